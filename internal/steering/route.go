@@ -1,0 +1,63 @@
+package steering
+
+import "net/netip"
+
+// An Epoch orders the owners of a bucket or a connection. Every attempt to
+// move one uses up an epoch, and the highest wins.
+type Epoch uint32
+
+// MaxEpoch is the highest epoch that fits in a gate's route.
+const MaxEpoch Epoch = 1<<29 - 1
+
+// A Route tells a gate what to do with a bucket or, overriding that, with one flow.
+type Route struct {
+	Kind  RouteKind
+	Epoch Epoch
+	Peer  netip.Addr // for Forward
+	Slot  Slot       // for InHandoff
+}
+
+// RouteKind is the verdict of a Route.
+type RouteKind uint8
+
+const (
+	// Unknown drops packets in both directions.
+	Unknown RouteKind = iota
+	// Local delivers packets to this host's sockets, and lets them answer.
+	Local
+	// Forward passes packets on to Peer, and fences this host's sockets.
+	Forward
+	// InHandoff follows the phase of the Record in Slot.
+	InHandoff
+	// Quiet is for a flow that ended on an earlier owner. It follows its
+	// bucket's route, but a late segment is not answered with a reset.
+	Quiet
+)
+
+// A Slot is the index of a Record in a gate.
+type Slot uint16
+
+// Slots is how many records a gate has.
+const Slots = 4096
+
+// A Record is a gate's memory of one handoff. Every route in the handoff
+// points at it, so one write to Phase switches them all.
+type Record struct {
+	Phase Phase
+	ID    uint64
+	Peer  netip.Addr
+}
+
+// Phase is how far a handoff has come on this gateway.
+type Phase uint32
+
+// phase      incoming packets   outgoing packets
+const (
+	Free      Phase = iota // decided again      decided again
+	Holding                // held               pass, except SYN-ACKs
+	Frozen                 // held               fenced
+	Committed              // forwarded to Peer  fenced
+	Aborted                // delivered          pass
+	Dormant                // held               fenced
+	Active                 // delivered          pass
+)

@@ -1,0 +1,62 @@
+// Package relay gives a server TCP connections that can move to another host
+// while the client keeps its socket.
+package relay
+
+import (
+	"errors"
+	"net"
+)
+
+// ErrMoving is returned by a Conn's Read once the connection has been asked to
+// move. The application answers by calling Handoff.
+var ErrMoving = errors.New("relay: connection is moving")
+
+// A Conn is a connection that can move. Layers such as relaytls wrap one Conn
+// in another, each carrying its own state.
+//
+// Only Read reports a move. Write keeps succeeding until Handoff, without
+// blocking, and what the socket has no room for travels with the connection.
+type Conn interface {
+	net.Conn
+
+	// Resumed reports whether an application has served this connection
+	// before: it has moved here, or is back from a handoff that was aborted.
+	Resumed() bool
+
+	// State returns what was passed to Handoff, or nil for a new connection.
+	State() []byte
+
+	// Moving returns a channel that is closed when Read starts to return
+	// ErrMoving, for handlers that may be busy with something other than Read.
+	Moving() <-chan struct{}
+
+	// Unread puts back bytes that were read but not consumed. The next Read
+	// returns them first, here or wherever the connection goes.
+	Unread(p []byte)
+
+	// Handoff gives the connection up, with the application's state. It will
+	// come out of Accept again: on another host, or here if the move fails.
+	// Afterwards this Conn is spent, and Close does nothing.
+	Handoff(state []byte) error
+
+	// Stay keeps the connection here until release is called, for work whose
+	// state cannot be saved. Meanwhile Read does not return ErrMoving.
+	Stay() (release func())
+
+	// CloseWrite ends the outgoing stream after what has been written.
+	CloseWrite() error
+}
+
+// A Listener accepts connections that are new, moved here, or back from an
+// aborted handoff, all in the same way.
+type Listener interface {
+	net.Listener
+
+	// AcceptConn is Accept without the type assertion.
+	AcceptConn() (Conn, error)
+
+	// CheckState sets a function that vets the state of each resumed
+	// connection before its move here commits. An error or a panic leaves that
+	// connection on its source. Call it before the first Accept.
+	CheckState(check func(state []byte) error)
+}
