@@ -1,0 +1,29 @@
+package workerlink
+
+import "golang.org/x/sys/unix"
+
+// maxDescriptors stands in for limits so high that they mean "none". A table
+// of this size takes 2 MiB of kernel memory.
+const maxDescriptors = 1 << 18
+
+// DescriptorLimit returns how many descriptors this process should count on.
+func DescriptorLimit() int {
+	limit := unix.Rlimit{Cur: 1024}
+	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit)
+	return int(min(limit.Cur, maxDescriptors))
+}
+
+// GrowDescriptorTable brings the process's descriptor table to its full size.
+// In a threaded process each doubling waits for an RCU grace period, which is
+// better spent at start-up than with connections frozen. The table never
+// shrinks, and a failure costs only that wait.
+func GrowDescriptorTable() {
+	fd, err := unix.Eventfd(0, unix.EFD_CLOEXEC)
+	if err != nil {
+		return
+	}
+	defer unix.Close(fd)
+	if last, err := unix.FcntlInt(uintptr(fd), unix.F_DUPFD_CLOEXEC, DescriptorLimit()-1); err == nil {
+		_ = unix.Close(last)
+	}
+}

@@ -1,0 +1,114 @@
+package workerlink
+
+import (
+	"bufio"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// Version is the version of the protocol that this package speaks.
+	Version = 1
+	// DefaultSocket is where an agent listens unless told otherwise.
+	DefaultSocket = "/run/relay/agent.sock"
+	// NoFD stands for the descriptor of a message that has none.
+	NoFD = -1
+	// MaxMessage is the size of the largest message, without its header.
+	MaxMessage = 32 << 20
+
+	headerSize = 4
+	// maxRights is how many descriptors the kernel passes in one call.
+	maxRights = 253
+	// closeGrace bounds how long Close waits for a peer that is not reading.
+	closeGrace = 100 * time.Millisecond
+)
+
+// A Link is one end of the connection between a worker and its agent. It is
+// safe for concurrent use.
+type Link struct {
+	conn    *net.UnixConn
+	wake    chan struct{} // tells the writer to look at the queue
+	stopped chan struct{} // closed when the writer has ended
+
+	mu    sync.Mutex
+	queue batch
+	err   error // why the link takes no more messages
+
+	receiving sync.Mutex
+	rights    rightsReader
+	frames    *bufio.Reader // reads from rights
+}
+
+// New takes over c. The link must be closed.
+func New(c *net.UnixConn) *Link {
+	l := &Link{
+		conn:    c,
+		wake:    make(chan struct{}, 1),
+		stopped: make(chan struct{}),
+		rights:  rightsReader{conn: c, control: make([]byte, unix.CmsgSpace(4*maxRights))},
+	}
+	l.frames = bufio.NewReaderSize(&l.rights, 64<<10)
+	go l.write()
+	return l
+}
+
+// Close sends what is queued, if the peer takes it promptly, and ends the
+// link. It may be called more than once.
+func (l *Link) Close() error {
+	l.refuse(net.ErrClosed)
+	_ = l.conn.SetWriteDeadline(time.Now().Add(closeGrace))
+	<-l.stopped
+
+	l.receiving.Lock()
+	defer l.receiving.Unlock()
+	closeAll(l.rights.fds)
+	l.rights.fds = nil
+	return nil
+}
+
+// fail ends the link at once. Receive reports the cause.
+func (l *Link) fail(cause error) {
+	l.refuse(cause)
+	_ = l.conn.Close()
+}
+
+// refuse makes Send fail from now on, and the writer end after its next batch.
+func (l *Link) refuse(cause error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.err == nil {
+		l.err = cause
+	}
+	l.wakeWriter()
+}
+
+func (l *Link) failure() error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.err
+}
+
+func (l *Link) wakeWriter() {
+	select {
+	case l.wake <- struct{}{}:
+	default:
+	}
+}
+
+// carriesDescriptor reports whether m is marked "+fd" in the protocol.
+func carriesDescriptor(m *Message) bool {
+	switch m.GetBody().(type) {
+	case *Message_Parked, *Message_Yielded, *Message_Adopt:
+		return true
+	}
+	return false
+}
+
+func closeAll(fds []int) {
+	for _, fd := range fds {
+		_ = unix.Close(fd)
+	}
+}

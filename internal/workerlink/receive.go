@@ -1,0 +1,115 @@
+package workerlink
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+
+	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/proto"
+)
+
+// maxEarlyDescriptors bounds the descriptors that wait for their messages.
+const maxEarlyDescriptors = 4 * maxRights
+
+// ErrMalformed is wrapped by the error for input that breaks the protocol.
+var ErrMalformed = errors.New("workerlink: malformed input")
+
+// Receive returns the next message and its descriptor, or NoFD. The caller
+// owns the descriptor. The error is io.EOF if the peer closed the link. After
+// any error, the caller may send a last message and must call Close.
+func (l *Link) Receive() (m *Message, fd int, err error) {
+	l.receiving.Lock()
+	defer l.receiving.Unlock()
+	m, err = decode(l.frames)
+	closedHere := errors.Is(l.failure(), net.ErrClosed)
+	switch {
+	case closedHere || errors.Is(err, net.ErrClosed):
+		return nil, NoFD, l.failure()
+	case err != nil:
+		return nil, NoFD, err
+	case !carriesDescriptor(m):
+		return m, NoFD, nil
+	case len(l.rights.fds) == 0:
+		return nil, NoFD, fmt.Errorf("%w: %T came without a descriptor", ErrMalformed, m.GetBody())
+	}
+	fd, l.rights.fds = l.rights.fds[0], l.rights.fds[1:]
+	return m, fd, nil
+}
+
+func decode(r *bufio.Reader) (*Message, error) {
+	header, err := take(r, headerSize)
+	if err != nil {
+		return nil, err
+	}
+	size := binary.BigEndian.Uint32(header)
+	if size > MaxMessage {
+		return nil, fmt.Errorf("%w: a message of %d bytes, and the limit is %d", ErrMalformed, size, MaxMessage)
+	}
+	body, err := take(r, int(size))
+	if errors.Is(err, io.EOF) {
+		err = io.ErrUnexpectedEOF
+	}
+	if err != nil {
+		return nil, err
+	}
+	m := new(Message)
+	if err := proto.Unmarshal(body, m); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
+	}
+	if m.GetBody() == nil {
+		return nil, fmt.Errorf("%w: a message of no known type", ErrMalformed)
+	}
+	return m, nil
+}
+
+// take returns the next n bytes, which are valid until r is read again.
+func take(r *bufio.Reader, n int) ([]byte, error) {
+	if n > r.Size() {
+		p := make([]byte, n)
+		_, err := io.ReadFull(r, p)
+		return p, err
+	}
+	p, err := r.Peek(n)
+	if errors.Is(err, io.EOF) && len(p) > 0 {
+		err = io.ErrUnexpectedEOF
+	}
+	_, _ = r.Discard(len(p))
+	return p, err
+}
+
+// A rightsReader reads a Unix stream, and sets its descriptors aside in order.
+type rightsReader struct {
+	conn    *net.UnixConn
+	control []byte
+	fds     []int
+}
+
+func (r *rightsReader) Read(p []byte) (int, error) {
+	n, controlSize, flags, _, err := r.conn.ReadMsgUnix(p, r.control)
+	if errors.Is(err, io.EOF) {
+		return 0, io.EOF
+	}
+	if err != nil {
+		return 0, err
+	}
+	messages, err := unix.ParseSocketControlMessage(r.control[:controlSize])
+	if err != nil {
+		return 0, err
+	}
+	for i := range messages {
+		if fds, err := unix.ParseUnixRights(&messages[i]); err == nil {
+			r.fds = append(r.fds, fds...)
+		}
+	}
+	if flags&unix.MSG_CTRUNC != 0 {
+		return 0, fmt.Errorf("workerlink: the kernel dropped a descriptor: %w", unix.EMFILE)
+	}
+	if len(r.fds) > maxEarlyDescriptors {
+		return 0, fmt.Errorf("%w: %d descriptors without messages", ErrMalformed, len(r.fds))
+	}
+	return n, nil
+}

@@ -1,0 +1,136 @@
+package workerlink
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/proto"
+)
+
+const (
+	maxQueuedBytes       = 256 << 20
+	maxQueuedDescriptors = 8192
+	// maxSpareBytes is the largest buffer that is kept for the next batch.
+	maxSpareBytes = 256 << 10
+)
+
+var errQueueFull = errors.New("workerlink: the peer is not reading, and the send queue is full")
+
+// Send queues m, and never blocks. fd is m's descriptor, or NoFD; the caller
+// keeps it. Any error also ends the link, because a peer that has missed one
+// message can trust none that follow.
+func (l *Link) Send(m *Message, fd int) error {
+	err := l.enqueue(m, fd)
+	if err != nil && l.failure() == nil {
+		l.fail(err)
+	}
+	return err
+}
+
+func (l *Link) enqueue(m *Message, fd int) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.err != nil {
+		return l.err
+	}
+	if len(l.queue.bytes) > maxQueuedBytes || len(l.queue.fds) >= maxQueuedDescriptors {
+		return errQueueFull
+	}
+	defer l.wakeWriter()
+	return l.queue.add(m, fd)
+}
+
+// write sends whatever has been queued while it was sending the last batch.
+func (l *Link) write() {
+	defer close(l.stopped)
+	defer l.conn.Close()
+	var b batch
+	for range l.wake {
+		l.mu.Lock()
+		b, l.queue = l.queue, b
+		last := l.err != nil
+		l.mu.Unlock()
+
+		if err := l.writeBatch(&b); err != nil {
+			l.fail(fmt.Errorf("workerlink: send: %w", err))
+		}
+		b.reset()
+		if last {
+			return
+		}
+	}
+}
+
+func (l *Link) writeBatch(b *batch) error {
+	start := 0
+	for i := 0; start < len(b.bytes); i += maxRights {
+		end, fds := len(b.bytes), b.fds[i:]
+		if len(fds) > maxRights {
+			end, fds = b.offsets[i+maxRights], fds[:maxRights]
+		}
+		if err := l.writeWithRights(b.bytes[start:end], fds); err != nil {
+			return err
+		}
+		start = end
+	}
+	return nil
+}
+
+func (l *Link) writeWithRights(p []byte, fds []int) error {
+	var rights []byte
+	if len(fds) > 0 {
+		rights = unix.UnixRights(fds...)
+	}
+	n, _, err := l.conn.WriteMsgUnix(p, rights, nil)
+	// The kernel limits the descriptors that one user has in transit, over all links.
+	for errors.Is(err, unix.ETOOMANYREFS) {
+		time.Sleep(time.Millisecond)
+		n, _, err = l.conn.WriteMsgUnix(p, rights, nil)
+	}
+	if err == nil && n < len(p) {
+		_, err = l.conn.Write(p[n:])
+	}
+	return err
+}
+
+// A batch is a run of framed messages, and owns their descriptors.
+type batch struct {
+	bytes   []byte
+	fds     []int
+	offsets []int // where the message of each descriptor starts
+}
+
+func (b *batch) add(m *Message, fd int) error {
+	if m.GetBody() == nil || carriesDescriptor(m) != (fd != NoFD) {
+		return fmt.Errorf("workerlink: cannot send %T with descriptor %d", m.GetBody(), fd)
+	}
+	size := proto.Size(m)
+	if size > MaxMessage {
+		return fmt.Errorf("workerlink: cannot send %d bytes: the limit is %d", size, MaxMessage)
+	}
+	framed := binary.BigEndian.AppendUint32(b.bytes, uint32(size))
+	framed, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(framed, m)
+	if err != nil {
+		return fmt.Errorf("workerlink: encode %T: %w", m.GetBody(), err)
+	}
+	if fd != NoFD {
+		dup, err := unix.FcntlInt(uintptr(fd), unix.F_DUPFD_CLOEXEC, 0)
+		if err != nil {
+			return fmt.Errorf("workerlink: duplicate descriptor: %w", err)
+		}
+		b.fds, b.offsets = append(b.fds, dup), append(b.offsets, len(b.bytes))
+	}
+	b.bytes = framed
+	return nil
+}
+
+func (b *batch) reset() {
+	closeAll(b.fds)
+	b.bytes, b.fds, b.offsets = b.bytes[:0], b.fds[:0], b.offsets[:0]
+	if cap(b.bytes) > maxSpareBytes {
+		b.bytes = nil
+	}
+}
