@@ -1,8 +1,29 @@
 // Package relay gives a server TCP connections that can move to another host
 // while the client keeps its socket.
+//
+// Each direction's bytes arrive once and in order, whatever moves when. Bytes
+// that were written but not yet sent, or put back with Unread, travel with the
+// connection, as does one blob of the application's state. A move that fails
+// brings the connection back out of Accept, so there is one path to get right:
+//
+//	relay.Serve(ln, func(c relay.Conn) {
+//		s := restore(c.State()) // nil for a new client
+//		for {
+//			n, err := c.Read(buf)
+//			if errors.Is(err, relay.ErrMoving) {
+//				c.Handoff(s.save())
+//				return
+//			}
+//			...
+//		}
+//	})
+//
+// The process needs no privileges. Its gateway's agent does the moving, and
+// without an agent the server works as any other, and nothing moves.
 package relay
 
 import (
+	"context"
 	"errors"
 	"net"
 )
@@ -16,6 +37,9 @@ var ErrMoving = errors.New("relay: connection is moving")
 //
 // Only Read reports a move. Write keeps succeeding until Handoff, without
 // blocking, and what the socket has no room for travels with the connection.
+// Socket options travel too, and deadlines do not.
+//
+// The connections of Listen also implement syscall.Conn, for socket options.
 type Conn interface {
 	net.Conn
 
@@ -36,7 +60,8 @@ type Conn interface {
 
 	// Handoff gives the connection up, with the application's state. It will
 	// come out of Accept again: on another host, or here if the move fails.
-	// Afterwards this Conn is spent, and Close does nothing.
+	// Afterwards this Conn is spent, and Close does nothing. A Write that has
+	// begun completes, and any later one fails and writes nothing.
 	Handoff(state []byte) error
 
 	// Stay keeps the connection here until release is called, for work whose
@@ -59,4 +84,10 @@ type Listener interface {
 	// connection before its move here commits. An error or a panic leaves that
 	// connection on its source. Call it before the first Accept.
 	CheckState(check func(state []byte) error)
+
+	// Retire stops accepting new clients, and has the agent hand every
+	// connection to the other workers on this host. Keep calling Accept
+	// meanwhile, for those that come back. Once the last has gone or ended,
+	// Retire returns nil, the listener is closed, and the process may exit.
+	Retire(ctx context.Context) error
 }

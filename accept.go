@@ -1,0 +1,116 @@
+package relay
+
+import (
+	"errors"
+	"net/netip"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tidewater/relay/internal/workerlink"
+)
+
+const (
+	// maxQueue is how far accepting runs ahead of the application. A connection
+	// can only move once it has left the kernel's queue and has a descriptor.
+	maxQueue = 4096
+	// acceptPause is the wait after running out of descriptors or memory.
+	acceptPause = 20 * time.Millisecond
+)
+
+var errFull = errors.New("the worker holds all the connections that it can")
+
+// acceptClients runs until stopAccepting, and then retires the listener.
+func (l *listener) acceptClients() {
+	raw, _ := l.file.SyscallConn() // fails only for a nil file
+	for failing := false; l.awaitRoom(); {
+		var err error
+		waitErr := raw.Read(func(fd uintptr) bool {
+			err = l.acceptOne(int(fd))
+			return !errors.Is(err, unix.EAGAIN)
+		})
+		if errors.Is(waitErr, os.ErrDeadlineExceeded) {
+			break
+		}
+		if err = errors.Join(err, waitErr); err != nil {
+			if !failing {
+				l.config.Logger.Warn("relay: cannot accept clients for now", "error", err)
+			}
+			time.Sleep(acceptPause)
+		}
+		failing = err != nil
+	}
+	// Closing the socket would reset what the kernel has queued on it.
+	_ = raw.Control(func(fd uintptr) {
+		for l.acceptOne(int(fd)) == nil {
+		}
+	})
+	_ = l.file.Close()
+
+	l.mu.Lock()
+	close(l.deaf)
+	l.sendLocked(retireMessage(), workerlink.NoFD)
+	l.mu.Unlock()
+	l.descriptorClosed()
+}
+
+// stopAccepting returns once the listening socket is closed.
+func (l *listener) stopAccepting() {
+	l.mu.Lock()
+	l.stopping = true
+	l.changed.Broadcast()
+	l.mu.Unlock()
+	_ = l.file.SetReadDeadline(longAgo)
+	l.Start()
+	<-l.deaf
+}
+
+// awaitRoom waits for room in the queue, and reports whether to go on.
+func (l *listener) awaitRoom() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for l.queue.Len() >= maxQueue && !l.stopping {
+		l.changed.Wait()
+	}
+	return !l.stopping
+}
+
+func (l *listener) acceptOne(listening int) error {
+	if processIsFull() {
+		return errFull
+	}
+	fd, client, err := unix.Accept4(listening, unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC)
+	if errors.Is(err, unix.ECONNABORTED) || errors.Is(err, unix.EINTR) {
+		return nil
+	}
+	if err != nil {
+		return os.NewSyscallError("accept4", err)
+	}
+	cookie, cookieErr := unix.GetsockoptUint64(fd, unix.SOL_SOCKET, unix.SO_COOKIE)
+	service, nameErr := unix.Getsockname(fd)
+	if err := errors.Join(cookieErr, nameErr); err != nil {
+		_ = unix.Close(fd)
+		return err
+	}
+	s := newSocket(l, fd, cookie, addrPort(client), addrPort(service))
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	l.mu.Lock()
+	l.addLocked(s)
+	l.sendLocked(openedMessage(s), workerlink.NoFD)
+	l.mu.Unlock()
+	l.enqueue(s)
+	return nil
+}
+
+func addrPort(sa unix.Sockaddr) netip.AddrPort {
+	switch sa := sa.(type) {
+	case *unix.SockaddrInet4:
+		return netip.AddrPortFrom(netip.AddrFrom4(sa.Addr), uint16(sa.Port))
+	case *unix.SockaddrInet6:
+		return netip.AddrPortFrom(netip.AddrFrom16(sa.Addr).Unmap(), uint16(sa.Port))
+	}
+	return netip.AddrPort{}
+}

@@ -1,0 +1,101 @@
+package relay
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tidewater/relay/internal/workerlink"
+)
+
+// maxChecks bounds the goroutines that a CheckState which hangs can pile up.
+const maxChecks = 16384
+
+// adopt handles an Adopt, and takes over fd.
+func (l *listener) adopt(m *workerlink.Adopt, fd int) {
+	s, err := l.unpack(m, fd)
+	if err != nil {
+		_ = unix.Close(fd)
+		l.refuse(m, err)
+		return
+	}
+	check, err := l.admit(s)
+	if err != nil {
+		_ = s.file.Close()
+		l.refuse(m, err)
+		return
+	}
+	if check == nil || !s.resumed || s.closed {
+		s.vote()
+		return
+	}
+	// On its own goroutine, a slow check delays no other connection.
+	l.checks.Add(1)
+	go func() {
+		defer l.checks.Add(-1)
+		if err := runCheck(check, m.GetCargo().GetState()); err != nil {
+			s.dropIf(func() bool { return s.checking }, func() { l.refuse(m, err) })
+			return
+		}
+		s.vote()
+	}()
+}
+
+func (l *listener) unpack(m *workerlink.Adopt, fd int) (*socket, error) {
+	client, clientErr := netip.ParseAddrPort(m.GetClient())
+	service, serviceErr := netip.ParseAddrPort(m.GetService())
+	if err := errors.Join(clientErr, serviceErr, unix.SetNonblock(fd, true)); err != nil {
+		return nil, err
+	}
+	s := newSocket(l, fd, m.GetSocket(), client, service)
+	s.handoff, s.ticket, s.parked, s.checking = m.GetHandoff(), m.GetTicket(), true, true
+	cargo := m.GetCargo()
+	s.state, s.unread, s.unflushed = cargo.GetState(), cargo.GetUnread(), cargo.GetUnflushed()
+	s.resumed, s.closed = cargo.GetResumed(), cargo.GetClosed()
+	s.writeClosed = cargo.GetWriteClosed() || s.closed
+	return s, nil
+}
+
+// admit adds an offered socket if there is room, and returns the check to run.
+func (l *listener) admit(s *socket) (func([]byte) error, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch {
+	case l.stopping:
+		return nil, errors.New("the worker is retiring")
+	case l.sockets[s.cookie] != nil:
+		return nil, errors.New("the worker already holds this socket")
+	case processIsFull():
+		return nil, errFull
+	case l.checks.Load() >= maxChecks:
+		return nil, errors.New("too many checks of state are unfinished")
+	}
+	l.addLocked(s)
+	return l.check, nil
+}
+
+func runCheck(check func([]byte) error, state []byte) (err error) {
+	defer func() {
+		if p := recover(); p != nil {
+			err = fmt.Errorf("the check of its state panicked: %v", p)
+		}
+	}()
+	return check(state)
+}
+
+func (l *listener) refuse(m *workerlink.Adopt, reason error) {
+	l.config.Logger.Warn("relay: refused a connection's move here", "client", m.GetClient(), "reason", reason)
+	l.send(declinedMessage(m.GetHandoff(), m.GetSocket(), reason.Error()), workerlink.NoFD)
+}
+
+// vote accepts an Adopt, unless it has been called off meanwhile. It takes mu.
+func (s *socket) vote() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.checking {
+		s.checking = false
+		s.listener.send(adoptedMessage(s), workerlink.NoFD)
+	}
+}

@@ -1,0 +1,125 @@
+package relay
+
+import (
+	"net"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tidewater/relay/internal/workerlink"
+)
+
+// Close returns at once, but the library keeps the descriptor until the FIN
+// exchange ends. A socket with no descriptor cannot move, so it would either
+// hold up a drain or lose what it has not yet delivered.
+func (c *conn) Close() error {
+	s := c.socket
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch {
+	case c.handedOff:
+		return nil
+	case c.spent():
+		return c.opError("close", net.ErrClosed)
+	}
+	s.close()
+	return nil
+}
+
+func (s *socket) close() {
+	s.conn, s.state, s.unread = nil, nil, nil
+	s.closed, s.writeClosed = true, true
+	s.interrupt()
+	// With SO_LINGER at zero, the application has asked for a reset.
+	if o, err := unix.GetsockoptLinger(s.fd, unix.SOL_SOCKET, unix.SO_LINGER); err == nil && o.Onoff != 0 && o.Linger == 0 {
+		s.broken = unix.ECONNABORTED
+	}
+	if !s.lend() {
+		s.flush()
+		s.proceed()
+	}
+}
+
+// abandonLater closes a socket that waits for a closed listener, unless the
+// agent finds it another worker in time. It needs no lock.
+func (s *socket) abandonLater() {
+	time.AfterFunc(s.listener.config.Linger, func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if s.waiting() {
+			s.listener.dequeue(s)
+			s.close()
+		}
+	})
+}
+
+// linger sees a closing socket to its end, unless it is parked first. It takes mu.
+func (s *socket) linger() {
+	s.in.turn.Lock()
+	defer s.in.turn.Unlock()
+	s.mu.Lock()
+	ended := s.awaitEnd()
+	s.lingering = false
+	if ended {
+		s.drop()
+	}
+	s.mu.Unlock()
+	if ended {
+		s.dispose(func() { s.listener.send(closedMessage(s), workerlink.NoFD) })
+	}
+}
+
+// awaitEnd discards input, and reports whether the descriptor should now be
+// closed. Only the client taking our bytes counts as progress, so one that
+// keeps sending cannot keep the descriptor.
+func (s *socket) awaitEnd() bool {
+	patience := s.listener.config.Linger
+	left, progressed := -1, time.Time{}
+	for s.usable() {
+		now := time.Now()
+		if s.broken == nil && s.ended() {
+			return true
+		}
+		if n := s.undelivered(); n != left {
+			left, progressed = n, now
+		}
+		if s.broken != nil || now.Sub(progressed) >= patience {
+			s.giveUp(left)
+			return true
+		}
+		nextLook := now.Add(patience / 4)
+		_ = s.in.poll(&nextLook, (*socket).discard)
+	}
+	return false
+}
+
+// sink is never written: MSG_TRUNC makes TCP drop the bytes instead.
+var sink [1 << 20]byte
+
+// discard drops some input, and reports whether to look at the socket again.
+func (s *socket) discard() bool {
+	n, _, _ := unix.Recvfrom(s.fd, sink[:], unix.MSG_TRUNC)
+	return n > 0 || s.ended()
+}
+
+func (s *socket) ended() bool {
+	info, err := unix.GetsockoptTCPInfo(s.fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+	return err != nil || info.State == unix.BPF_TCP_CLOSE
+}
+
+// undelivered counts the bytes, and the FIN, that the client has not acknowledged.
+func (s *socket) undelivered() int {
+	queued, _ := unix.IoctlGetInt(s.fd, unix.SIOCOUTQ)
+	return queued + len(s.unflushed)
+}
+
+// giveUp prepares a socket to be closed without leaving an orphan for long. A
+// client that lacks some of its bytes gets a reset, so that it cannot mistake
+// the rest for the whole. One that has them all gets nothing more.
+func (s *socket) giveUp(undelivered int) {
+	if undelivered > 0 || s.broken != nil {
+		_ = unix.SetsockoptLinger(s.fd, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
+	} else {
+		_ = unix.SetsockoptInt(s.fd, unix.IPPROTO_TCP, unix.TCP_LINGER2, 1)
+	}
+}

@@ -1,0 +1,138 @@
+package relay
+
+import (
+	"bytes"
+	"errors"
+	"net"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// A conn is a socket as one call of Accept handed it to the application. Its
+// methods take the socket's lock, which guards all but the first three fields.
+type conn struct {
+	socket  *socket
+	state   []byte
+	resumed bool
+
+	handedOff bool
+	told      bool          // the application knows of a move, which cannot be taken back
+	moving    chan struct{} // made when first asked for
+	stays     int
+
+	readDeadline, writeDeadline time.Time
+}
+
+func (c *conn) Resumed() bool        { return c.resumed }
+func (c *conn) State() []byte        { return c.state }
+func (c *conn) LocalAddr() net.Addr  { return net.TCPAddrFromAddrPort(c.socket.service) }
+func (c *conn) RemoteAddr() net.Addr { return net.TCPAddrFromAddrPort(c.socket.client) }
+
+func (c *conn) spent() bool { return c.socket.conn != c }
+
+func (c *conn) opError(op string, err error) error {
+	return &net.OpError{Op: op, Net: "tcp", Source: c.LocalAddr(), Addr: c.RemoteAddr(), Err: err}
+}
+
+// do calls f under the socket's lock, unless the conn is spent.
+func (c *conn) do(op string, f func(s *socket)) error {
+	c.socket.mu.Lock()
+	defer c.socket.mu.Unlock()
+	if c.spent() {
+		return c.opError(op, net.ErrClosed)
+	}
+	f(c.socket)
+	return nil
+}
+
+func (c *conn) Moving() <-chan struct{} {
+	c.socket.mu.Lock()
+	defer c.socket.mu.Unlock()
+	if c.moving == nil {
+		c.moving = make(chan struct{})
+		if c.told {
+			close(c.moving)
+		} else if c.socket.asked && !c.spent() {
+			c.tell()
+		}
+	}
+	return c.moving
+}
+
+// tell notes that the application has learnt of a move.
+func (c *conn) tell() {
+	if !c.told && c.moving != nil {
+		close(c.moving)
+	}
+	c.told = true
+}
+
+func (c *conn) Stay() (release func()) {
+	_ = c.do("stay", func(s *socket) {
+		c.stays++
+		s.decline(reasonStaying)
+	})
+	return sync.OnceFunc(func() {
+		_ = c.do("stay", func(s *socket) {
+			if c.stays--; c.stays == 0 && c.told {
+				s.in.interrupt()
+			}
+		})
+	})
+}
+
+func (c *conn) Handoff(state []byte) error {
+	state = bytes.Clone(state)
+	return c.do("handoff", func(s *socket) {
+		c.handedOff, s.conn, s.state = true, nil, state
+		if !s.writeClosed {
+			s.takeOverWrite()
+		}
+		s.interrupt()
+		if !s.lend() {
+			s.serve()
+		}
+	})
+}
+
+func (c *conn) SetDeadline(t time.Time) error {
+	return c.do("set", func(s *socket) {
+		c.readDeadline, c.writeDeadline = t, t
+		s.in.arm()
+		s.out.arm()
+	})
+}
+
+func (c *conn) SetReadDeadline(t time.Time) error {
+	return c.do("set", func(s *socket) {
+		c.readDeadline = t
+		s.in.arm()
+	})
+}
+
+func (c *conn) SetWriteDeadline(t time.Time) error {
+	return c.do("set", func(s *socket) {
+		c.writeDeadline = t
+		s.out.arm()
+	})
+}
+
+// SyscallConn gives access to socket options. The function passed to Control
+// must not block or use the connection. Raw reads and writes are unsupported:
+// they would overtake the bytes that the library holds.
+func (c *conn) SyscallConn() (syscall.RawConn, error) { return rawConn{c}, nil }
+
+type rawConn struct{ conn *conn }
+
+func (r rawConn) Control(f func(fd uintptr)) error {
+	return r.conn.do("raw-control", func(s *socket) { f(uintptr(s.fd)) })
+}
+
+func (r rawConn) Read(func(uintptr) bool) error {
+	return r.conn.opError("raw-read", errors.ErrUnsupported)
+}
+
+func (r rawConn) Write(func(uintptr) bool) error {
+	return r.conn.opError("raw-write", errors.ErrUnsupported)
+}

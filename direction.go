@@ -1,0 +1,71 @@
+package relay
+
+import (
+	"os"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// longAgo is the deadline that interrupts a wait. never is no deadline.
+var longAgo, never = time.Unix(1, 0), time.Time{}
+
+// A direction lets one goroutine at a time wait until a socket can be read, or
+// written, and lets any other interrupt it.
+//
+// The only way to wake a goroutine in the runtime's poller is a deadline that
+// has passed, and the wake-up is lost if the deadline changes again before that
+// goroutine runs. So an interruption stands until the waiter has returned.
+type direction struct {
+	turn sync.Mutex // held around poll, and taken before the socket's lock
+
+	socket      *socket
+	wait        func(syscall.RawConn, func(uintptr) bool) error
+	setDeadline func(*os.File, time.Time) error
+	attempt     func(uintptr) bool // d.try, bound once so that poll allocates nothing
+
+	step     func(*socket) bool
+	deadline *time.Time // the waiter's, or &longAgo; nil if there is no waiter
+	armed    time.Time  // what the poller has been told
+}
+
+func (d *direction) init(s *socket, wait func(syscall.RawConn, func(uintptr) bool) error, setDeadline func(*os.File, time.Time) error) {
+	d.socket, d.wait, d.setDeadline, d.attempt = s, wait, setDeadline, d.try
+}
+
+// poll calls step now, and whenever the socket becomes ready, until it returns
+// true or the deadline passes. It also returns nil if it is interrupted, and
+// step is never called after that. It releases the socket's lock while it waits.
+func (d *direction) poll(deadline *time.Time, step func(*socket) bool) error {
+	d.deadline, d.step = deadline, step
+	d.arm()
+	d.socket.mu.Unlock()
+	err := d.wait(d.socket.raw, d.attempt)
+	d.socket.mu.Lock()
+	if d.deadline == &longAgo {
+		err = nil
+	}
+	d.deadline = nil
+	return err
+}
+
+func (d *direction) try(uintptr) bool {
+	d.socket.mu.Lock()
+	defer d.socket.mu.Unlock()
+	return d.deadline == &longAgo || d.step(d.socket)
+}
+
+func (d *direction) interrupt() {
+	if d.deadline != nil {
+		d.deadline = &longAgo
+		d.arm()
+	}
+}
+
+// arm applies the waiter's deadline, which may have changed.
+func (d *direction) arm() {
+	if d.deadline != nil && !d.deadline.Equal(d.armed) {
+		d.armed = *d.deadline
+		_ = d.setDeadline(d.socket.file, d.armed) // fails only once the file is closed
+	}
+}

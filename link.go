@@ -1,0 +1,137 @@
+package relay
+
+import (
+	"fmt"
+	"net"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tidewater/relay/internal/workerlink"
+)
+
+// The longest wait is short because parked connections stall until the agent
+// is back, and trying a Unix socket costs next to nothing.
+const minRedial, maxRedial = 5 * time.Millisecond, 200 * time.Millisecond
+
+// keepLinked keeps a link to the agent until the listener's last socket has gone.
+func (l *listener) keepLinked() {
+	pause, lastProblem := minRedial, ""
+	for {
+		began := time.Now()
+		err := l.runLink()
+		if time.Since(began) > maxRedial {
+			pause, lastProblem = minRedial, ""
+		}
+		select {
+		case <-l.emptied:
+			return
+		case <-time.After(pause):
+		}
+		if err.Error() != lastProblem {
+			l.config.Logger.Warn("relay: no link to the agent, so connections cannot move for now", "error", err)
+		}
+		pause, lastProblem = min(2*pause, maxRedial), err.Error()
+	}
+}
+
+// runLink opens one link, and returns the error that ends it.
+func (l *listener) runLink() error {
+	c, err := net.DialUnix("unix", nil, &net.UnixAddr{Net: "unix", Name: l.config.Agent})
+	if err != nil {
+		return err
+	}
+	link := workerlink.New(c)
+	l.greet(link)
+	defer l.unlink(link)
+	for {
+		m, fd, err := link.Receive()
+		if err != nil {
+			return err
+		}
+		if err := l.handle(m, fd); err != nil {
+			return err
+		}
+	}
+}
+
+// greet tells a new agent about every socket. It can read their handoff fields
+// without their locks: those change only at an agent's request, and unlink has
+// withdrawn every request of the last one.
+func (l *listener) greet(link *workerlink.Link) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.open == 0 {
+		_ = link.Close()
+		return
+	}
+	l.link = link
+	l.sendLocked(helloMessage(l.addr.Port), workerlink.NoFD)
+	for _, s := range l.sockets {
+		l.sendLocked(openedMessage(s), workerlink.NoFD)
+	}
+	for _, s := range l.sockets {
+		if s.parked {
+			l.sendLocked(parkedMessage(s), s.fd)
+		}
+	}
+	l.sendLocked(readyMessage(), workerlink.NoFD)
+	select {
+	case <-l.deaf:
+		l.sendLocked(retireMessage(), workerlink.NoFD)
+	default:
+	}
+}
+
+func (l *listener) unlink(link *workerlink.Link) {
+	for _, s := range l.held() {
+		s.agentLost()
+	}
+	l.mu.Lock()
+	l.link = nil
+	l.mu.Unlock()
+	_ = link.Close()
+}
+
+func (l *listener) handle(m *workerlink.Message, fd int) error {
+	switch body := m.GetBody().(type) {
+	case *workerlink.Message_Yield:
+		if s := l.lookup(body.Yield.GetSocket()); s != nil {
+			s.ask(body.Yield.GetHandoff())
+		} else {
+			l.send(declinedMessage(body.Yield.GetHandoff(), body.Yield.GetSocket(), reasonUnknown), workerlink.NoFD)
+		}
+	case *workerlink.Message_Adopt:
+		l.adopt(body.Adopt, fd)
+	case *workerlink.Message_Resume:
+		if s := l.lookup(body.Resume.GetSocket()); s != nil {
+			s.resume(body.Resume.GetHandoff(), body.Resume.GetEpoch())
+		}
+	case *workerlink.Message_Release:
+		if s := l.lookup(body.Release.GetSocket()); s != nil {
+			s.release(body.Release.GetHandoff())
+		}
+	case *workerlink.Message_Rejected:
+		return fmt.Errorf("the agent rejected this worker: %s", body.Rejected.GetReason())
+	default:
+		if fd != workerlink.NoFD {
+			_ = unix.Close(fd)
+		}
+		return fmt.Errorf("the agent sent %T, which only a worker may", body)
+	}
+	return nil
+}
+
+// send tells the agent, if there is one. A failure ends the link, and the next
+// greeting makes up for whatever was missed.
+func (l *listener) send(m *workerlink.Message, fd int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.sendLocked(m, fd)
+}
+
+func (l *listener) sendLocked(m *workerlink.Message, fd int) {
+	if l.link != nil {
+		_ = l.link.Send(m, fd)
+	}
+}

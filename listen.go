@@ -1,0 +1,96 @@
+package relay
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"os"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tidewater/relay/internal/workerlink"
+)
+
+// A ListenConfig holds a listener's options. The zero value works.
+type ListenConfig struct {
+	// Agent is the path of the agent's socket. The default is $RELAY_AGENT, or
+	// else /run/relay/agent.sock.
+	Agent string
+
+	// Logger hears about the agent, and about moves that this worker refuses.
+	// The default is slog.Default().
+	Logger *slog.Logger
+
+	// KeepAlive is the idle time before, and between, keepalive probes on new
+	// connections. As in package net, the default is 15 seconds, and a negative
+	// value turns them off. A connection that moves keeps its own setting.
+	KeepAlive time.Duration
+
+	// MaxState is the size of the largest state that may travel. A connection
+	// with more stays where it is. The default is 1 MiB.
+	MaxState int
+
+	// Linger is how long a closed connection may wait for a client that neither
+	// takes more of its data nor closes. The default is one minute.
+	Linger time.Duration
+}
+
+// Listen is net.Listen for connections that can move. The network is "tcp",
+// "tcp4" or "tcp6". Workers of the same user may listen on the same address,
+// and then share its clients.
+func Listen(network, address string) (Listener, error) {
+	return ListenConfig{}.Listen(network, address)
+}
+
+var growDescriptorTable = sync.OnceFunc(workerlink.GrowDescriptorTable)
+
+// Listen is the package's Listen with these options.
+func (c ListenConfig) Listen(network, address string) (Listener, error) {
+	if network != "tcp" && network != "tcp4" && network != "tcp6" {
+		return nil, &net.OpError{Op: "listen", Net: network, Err: net.UnknownNetworkError(network)}
+	}
+	c.Agent = cmp.Or(c.Agent, os.Getenv("RELAY_AGENT"), workerlink.DefaultSocket)
+	c.Logger = cmp.Or(c.Logger, slog.Default())
+	c.KeepAlive = cmp.Or(c.KeepAlive, 15*time.Second)
+	c.MaxState = cmp.Or(c.MaxState, 1<<20)
+	c.Linger = cmp.Or(c.Linger, time.Minute)
+	growDescriptorTable()
+
+	plain := net.ListenConfig{Control: c.setOptions}
+	plain.SetMultipathTCP(false) // repair mode cannot move MPTCP
+	ln, err := plain.Listen(context.Background(), network, address)
+	if err != nil {
+		return nil, err
+	}
+	defer ln.Close()
+	// Only as a file does a listening socket let us call accept ourselves.
+	file, err := ln.(*net.TCPListener).File()
+	if err != nil {
+		return nil, err
+	}
+	return newListener(c, file, ln.Addr().(*net.TCPAddr)), nil
+}
+
+// setOptions sets up the listening socket. Accepted sockets inherit from it.
+func (c ListenConfig) setOptions(_, _ string, raw syscall.RawConn) error {
+	var failed error
+	err := raw.Control(func(fd uintptr) {
+		set := func(level, option, value int) {
+			failed = cmp.Or(failed, unix.SetsockoptInt(int(fd), level, option, value))
+		}
+		set(unix.SOL_SOCKET, unix.SO_REUSEPORT, 1)
+		set(unix.IPPROTO_TCP, unix.TCP_NODELAY, 1)
+		if c.KeepAlive > 0 {
+			seconds := int((c.KeepAlive + time.Second - 1) / time.Second)
+			set(unix.SOL_SOCKET, unix.SO_KEEPALIVE, 1)
+			set(unix.IPPROTO_TCP, unix.TCP_KEEPIDLE, seconds)
+			set(unix.IPPROTO_TCP, unix.TCP_KEEPINTVL, seconds)
+		}
+	})
+	return errors.Join(err, os.NewSyscallError("setsockopt", failed))
+}

@@ -1,0 +1,158 @@
+package relay
+
+import (
+	"container/list"
+	"context"
+	"fmt"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tidewater/relay/internal/workerlink"
+)
+
+// A listener holds sockets from two sources: clients that it accepts
+// (accept.go) and sockets that the agent offers (adopt.go). Both wait in one
+// queue for the application.
+type listener struct {
+	config ListenConfig
+	file   *os.File
+	addr   *net.TCPAddr
+
+	start   sync.Once
+	deaf    chan struct{} // closed with the listening socket
+	emptied chan struct{} // closed when it is deaf and its last socket has gone
+	checks  atomic.Int32  // calls of check in progress
+
+	mu       sync.Mutex // taken after a socket's, never before
+	changed  sync.Cond  // the queue, stopping or closed
+	sockets  map[uint64]*socket
+	queue    list.List // of the sockets that wait for Accept
+	open     int       // descriptors, the listening one too
+	check    func(state []byte) error
+	link     *workerlink.Link // nil while there is no agent
+	stopping bool             // it takes no more connections
+	closed   bool             // Accept fails
+}
+
+func newListener(config ListenConfig, file *os.File, addr *net.TCPAddr) *listener {
+	config.Logger = config.Logger.With("listener", addr.String())
+	l := &listener{
+		config:  config,
+		file:    file,
+		addr:    addr,
+		deaf:    make(chan struct{}),
+		emptied: make(chan struct{}),
+		sockets: make(map[uint64]*socket),
+		open:    1,
+	}
+	l.changed.L = &l.mu
+	return l
+}
+
+// Start begins to take connections. It is put off until the first Accept so
+// that layers can set CheckState, and is exported for package relaytest.
+func (l *listener) Start() {
+	l.start.Do(func() {
+		go l.acceptClients()
+		go l.keepLinked()
+	})
+}
+
+func (l *listener) Addr() net.Addr { return l.addr }
+
+func (l *listener) CheckState(check func(state []byte) error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.check = check
+}
+
+func (l *listener) Accept() (net.Conn, error) { return l.AcceptConn() }
+
+func (l *listener) AcceptConn() (Conn, error) {
+	l.Start()
+	for s := l.next(); s != nil; s = l.next() {
+		if c := s.claim(); c != nil {
+			return c, nil
+		}
+	}
+	return nil, l.closedError("accept")
+}
+
+func (l *listener) Retire(ctx context.Context) error {
+	l.stopAccepting()
+	select {
+	case <-l.emptied:
+		return nil
+	case <-ctx.Done():
+	}
+	if n := len(l.held()); n > 0 {
+		return fmt.Errorf("relay: retire: %d connections remain: %w", n, context.Cause(ctx))
+	}
+	<-l.emptied // the last descriptors are being closed
+	return nil
+}
+
+// Close ends Accept, and retires the listener without waiting. Connections
+// that are being served carry on until they end or move.
+func (l *listener) Close() error {
+	l.mu.Lock()
+	again := l.closed
+	l.closed = true
+	for e := l.queue.Front(); e != nil && !again; e = e.Next() {
+		e.Value.(*socket).abandonLater()
+	}
+	l.mu.Unlock()
+
+	l.stopAccepting()
+	if again {
+		return l.closedError("close")
+	}
+	return nil
+}
+
+func (l *listener) closedError(op string) error {
+	return &net.OpError{Op: op, Net: "tcp", Addr: l.addr, Err: net.ErrClosed}
+}
+
+// next waits for the head of the queue. It returns nil if no more will come.
+func (l *listener) next() *socket {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for !l.closed && l.open > 0 {
+		if head := l.queue.Front(); head != nil {
+			s := head.Value.(*socket)
+			l.dequeueLocked(s)
+			return s
+		}
+		l.changed.Wait()
+	}
+	return nil
+}
+
+func (l *listener) enqueue(s *socket) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if s.place == nil {
+		s.place = l.queue.PushBack(s)
+		l.changed.Broadcast()
+	}
+	if l.closed {
+		s.abandonLater()
+	}
+}
+
+func (l *listener) dequeueLocked(s *socket) {
+	if s.place != nil {
+		l.queue.Remove(s.place)
+		s.place = nil
+		l.changed.Broadcast()
+	}
+}
+
+func (l *listener) dequeue(s *socket) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.dequeueLocked(s)
+}

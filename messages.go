@@ -1,0 +1,64 @@
+package relay
+
+import (
+	"strings"
+
+	"github.com/tidewater/relay/internal/workerlink"
+)
+
+// maxReason bounds a reason, which may quote the application's error.
+const maxReason = 512
+
+func helloMessage(port int) *workerlink.Message {
+	return &workerlink.Message{Body: &workerlink.Message_Hello{Hello: &workerlink.Hello{
+		Version: workerlink.Version, Port: uint32(port), Capacity: uint32(capacity()),
+	}}}
+}
+
+func readyMessage() *workerlink.Message {
+	return &workerlink.Message{Body: &workerlink.Message_Ready{Ready: &workerlink.Ready{}}}
+}
+
+func retireMessage() *workerlink.Message {
+	return &workerlink.Message{Body: &workerlink.Message_Retire{Retire: &workerlink.Retire{}}}
+}
+
+func openedMessage(s *socket) *workerlink.Message {
+	return &workerlink.Message{Body: &workerlink.Message_Opened{Opened: &workerlink.Opened{
+		Socket: s.cookie, Client: s.client.String(), Service: s.service.String(), Epoch: s.epoch,
+	}}}
+}
+
+func closedMessage(s *socket) *workerlink.Message {
+	return &workerlink.Message{Body: &workerlink.Message_Closed{Closed: &workerlink.Closed{Socket: s.cookie}}}
+}
+
+func parkedMessage(s *socket) *workerlink.Message {
+	return &workerlink.Message{Body: &workerlink.Message_Parked{Parked: &workerlink.Parked{
+		Handoff: s.handoff, Socket: s.cookie, Ticket: s.ticket,
+	}}}
+}
+
+func yieldedMessage(s *socket) *workerlink.Message {
+	cargo := &workerlink.Cargo{
+		State: s.state, Unread: s.unread, Unflushed: s.unflushed,
+		Resumed: s.resumed, WriteClosed: s.writeClosed, Closed: s.closed,
+	}
+	return &workerlink.Message{Body: &workerlink.Message_Yielded{Yielded: &workerlink.Yielded{
+		Handoff: s.handoff, Socket: s.cookie, Cargo: cargo,
+	}}}
+}
+
+func adoptedMessage(s *socket) *workerlink.Message {
+	return &workerlink.Message{Body: &workerlink.Message_Adopted{Adopted: &workerlink.Adopted{
+		Handoff: s.handoff, Socket: s.cookie,
+	}}}
+}
+
+func declinedMessage(handoff, cookie uint64, reason string) *workerlink.Message {
+	// A string that is not UTF-8 cannot be encoded, and would end the link.
+	reason = strings.ToValidUTF8(reason[:min(len(reason), maxReason)], "?")
+	return &workerlink.Message{Body: &workerlink.Message_Declined{Declined: &workerlink.Declined{
+		Handoff: handoff, Socket: cookie, Reason: reason,
+	}}}
+}

@@ -1,0 +1,91 @@
+package relay
+
+import (
+	"errors"
+	"io"
+	"net"
+	"os"
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
+
+// A readCall is the buffer and the result of the current Read.
+type readCall struct {
+	p   []byte
+	n   int
+	err error
+}
+
+func (c *conn) Read(p []byte) (int, error) {
+	s := c.socket
+	s.in.turn.Lock()
+	defer s.in.turn.Unlock()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for {
+		switch {
+		case c.spent():
+			return 0, c.opError("read", net.ErrClosed)
+		case (s.asked || c.told) && c.stays == 0:
+			c.tell()
+			return 0, ErrMoving
+		case len(p) == 0:
+			return 0, nil
+		}
+		s.reading = readCall{p: p}
+		err := s.in.poll(&c.readDeadline, (*socket).receive)
+		call := s.reading
+		s.reading = readCall{}
+		switch {
+		case call.n > 0 || errors.Is(call.err, io.EOF):
+			return call.n, call.err
+		case call.err != nil:
+			return 0, c.opError("read", call.err)
+		case err != nil:
+			return 0, c.opError("read", err)
+		}
+	}
+}
+
+// receive tries to complete the current Read, and reports whether it did.
+func (s *socket) receive() bool {
+	call := &s.reading
+	if len(s.unread) > 0 {
+		call.n = copy(call.p, s.unread)
+		s.unread = consume(s.unread, call.n)
+		return true
+	}
+	switch n, err := unix.Read(s.fd, call.p); {
+	case err == unix.EAGAIN: //nolint:errorlint // a bare errno, on the hot path
+		return false
+	case err != nil:
+		call.err = os.NewSyscallError("read", err)
+	case n > 0:
+		call.n = n
+	case s.broken != nil && !errors.Is(s.broken, unix.EPIPE):
+		// The kernel reports a reset once, and a flush may have been the one to hear.
+		call.err = s.broken
+	default:
+		call.err = io.EOF
+	}
+	return true
+}
+
+func (c *conn) Unread(p []byte) {
+	if len(p) == 0 {
+		return
+	}
+	_ = c.do("unread", func(s *socket) {
+		s.unread = slices.Concat(p, s.unread)
+		s.in.interrupt()
+	})
+}
+
+// consume drops the first n bytes of p, and lets go of its memory with the last.
+func consume(p []byte, n int) []byte {
+	if n == len(p) {
+		return nil
+	}
+	return p[n:]
+}

@@ -1,0 +1,127 @@
+package relay
+
+import (
+	"container/list"
+	"net/netip"
+	"os"
+	"sync"
+	"syscall"
+)
+
+// A socket is a connection for as long as this worker holds its descriptor.
+// It is in one of these states:
+//
+//	waiting   in the listener's queue, for Accept
+//	served    by a conn; each Accept makes a new one, and Handoff spends it
+//	closing   the application is done, and the FIN exchange is not (close.go)
+//	parked    lent to the agent, or offered by it, until a verdict (yield.go)
+//	gone      the descriptor is closed, or about to be
+//
+// Every system call on the descriptor is made under mu and cannot block, so
+// whoever holds mu may park the socket, and knows that nothing is in progress.
+// Methods without a note to the contrary are called with mu held.
+type socket struct {
+	listener        *listener
+	cookie          uint64
+	client, service netip.AddrPort
+	fd              int
+	file            *os.File // puts fd in the runtime's poller
+	raw             syscall.RawConn
+
+	place *list.Element // in the listener's queue, and under its lock
+
+	mu      sync.Mutex
+	in, out direction
+	conn    *conn // set while served
+	gone    bool
+
+	// What travels.
+	state       []byte
+	unread      []byte
+	unflushed   []byte
+	resumed     bool
+	writeClosed bool
+	closed      bool
+
+	// The latest handoff.
+	handoff  uint64
+	epoch    uint32
+	asked    bool // its Yield awaits an answer
+	parked   bool
+	checking bool // its Adopt awaits an answer
+	ticket   []byte
+
+	// Input and output in progress.
+	reading       readCall
+	writing       []byte // what is left of the current Write
+	queuedWriters int32  // Writes that wait for their turn
+	flushing      bool   // flushInBackground is running
+	lingering     bool   // linger is running
+	finSent       bool
+	broken        error // why output was lost
+}
+
+// newSocket takes over fd, which is non-blocking. Unlike net.FileConn,
+// os.NewFile neither duplicates it nor overwrites its options.
+func newSocket(l *listener, fd int, cookie uint64, client, service netip.AddrPort) *socket {
+	s := &socket{listener: l, cookie: cookie, client: client, service: service, fd: fd}
+	s.file = os.NewFile(uintptr(fd), "tcp")
+	s.raw, _ = s.file.SyscallConn() // fails only for a nil file
+	s.in.init(s, syscall.RawConn.Read, (*os.File).SetReadDeadline)
+	s.out.init(s, syscall.RawConn.Write, (*os.File).SetWriteDeadline)
+	return s
+}
+
+// usable reports whether the descriptor may be touched.
+func (s *socket) usable() bool { return !s.parked && !s.gone }
+
+func (s *socket) waiting() bool { return s.usable() && s.conn == nil && !s.closed }
+
+// claim starts serving the socket, or returns nil if it has been taken away
+// since it left the queue. It takes mu.
+func (s *socket) claim() *conn {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.waiting() {
+		return nil
+	}
+	s.conn = &conn{socket: s, state: s.state, resumed: s.resumed}
+	s.state, s.resumed = nil, true
+	return s.conn
+}
+
+// proceed starts whatever the socket's state calls for.
+func (s *socket) proceed() {
+	if s.owesOutput() && !s.flushing {
+		s.flushing = true
+		go s.flushInBackground()
+	}
+	if s.usable() && s.closed && !s.lingering {
+		s.lingering = true
+		go s.linger()
+	}
+}
+
+// interrupt makes every goroutine that waits for the socket look at it again.
+func (s *socket) interrupt() {
+	s.in.interrupt()
+	s.out.interrupt()
+}
+
+// drop ends the socket's time here. The caller must call dispose next.
+func (s *socket) drop() {
+	s.gone, s.asked, s.checking, s.conn = true, false, false, nil
+	s.interrupt()
+	s.listener.remove(s)
+}
+
+// dispose closes the descriptor, and then calls report, if any. It is called
+// without mu, because it waits for the goroutines that drop has interrupted.
+func (s *socket) dispose(report func()) {
+	_ = s.file.Close()
+	socketsInProcess.Add(-1)
+	if report != nil {
+		report()
+	}
+	s.listener.descriptorClosed()
+}

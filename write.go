@@ -1,0 +1,146 @@
+package relay
+
+import (
+	"cmp"
+	"net"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// maxUnflushed bounds the output that the library holds for a moving
+// connection. A Write that would exceed it declines the move, and blocks.
+const maxUnflushed = 8 << 20
+
+func (c *conn) Write(p []byte) (int, error) {
+	s := c.socket
+	s.takeWriteTurn()
+	defer s.out.turn.Unlock()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+
+	err := c.writeError()
+	for s.writing = p; err == nil && len(s.writing) > 0; {
+		err = s.out.poll(&c.writeDeadline, (*socket).send)
+		if len(s.writing) == 0 {
+			err = nil
+			break
+		}
+		err = cmp.Or(err, c.writeError())
+	}
+	n := len(p) - len(s.writing)
+	s.writing = nil
+	s.proceed()
+	if err != nil {
+		return n, c.opError("write", err)
+	}
+	return n, nil
+}
+
+func (c *conn) writeError() error {
+	switch {
+	case c.spent():
+		return net.ErrClosed
+	case c.socket.writeClosed:
+		return os.NewSyscallError("write", unix.EPIPE)
+	}
+	return c.socket.broken
+}
+
+// takeWriteTurn is called without mu. A background flush makes way, because
+// the Write that waits behind it has a deadline to keep.
+func (s *socket) takeWriteTurn() {
+	if s.out.turn.TryLock() {
+		return
+	}
+	s.mu.Lock()
+	s.queuedWriters++
+	if s.flushing {
+		s.out.interrupt()
+	}
+	s.mu.Unlock()
+
+	s.out.turn.Lock()
+	s.mu.Lock()
+	s.queuedWriters--
+	s.mu.Unlock()
+}
+
+// send tries to complete the current Write, and reports whether it is over.
+func (s *socket) send() bool {
+	if s.flush() {
+		s.writing = s.writeSome(s.writing)
+	}
+	if len(s.writing) == 0 || s.broken != nil {
+		return true
+	}
+	if len(s.unflushed)+len(s.writing) > maxUnflushed {
+		s.decline(reasonUnflushed)
+	}
+	if s.asked {
+		s.takeOverWrite()
+	}
+	return len(s.writing) == 0
+}
+
+// takeOverWrite completes the current Write by keeping what is left of it.
+func (s *socket) takeOverWrite() {
+	s.unflushed = append(s.unflushed, s.writing...)
+	s.writing = nil
+}
+
+// writeSome writes what the kernel has room for, and returns the rest.
+func (s *socket) writeSome(p []byte) []byte {
+	for len(p) > 0 && s.broken == nil {
+		switch n, err := unix.Write(s.fd, p); {
+		case err == unix.EAGAIN: //nolint:errorlint // a bare errno, on the hot path
+			return p
+		case err != nil:
+			s.broken = os.NewSyscallError("write", err)
+		default:
+			p = consume(p, n)
+		}
+	}
+	return p
+}
+
+// owesOutput reports whether bytes, or a FIN, wait to be given to the kernel.
+func (s *socket) owesOutput() bool {
+	return (len(s.unflushed) > 0 || s.writeClosed && !s.finSent) && s.usable() && s.broken == nil
+}
+
+// flush gives the kernel what it has room for, and reports whether nothing is owed.
+func (s *socket) flush() bool {
+	if !s.owesOutput() {
+		return true
+	}
+	s.unflushed = s.writeSome(s.unflushed)
+	if len(s.unflushed) == 0 && s.writeClosed {
+		_ = unix.Shutdown(s.fd, unix.SHUT_WR) // fails only if the connection has ended
+		s.finSent = true
+	}
+	return !s.owesOutput()
+}
+
+// flushInBackground sends what is owed when no Write does. It takes mu.
+func (s *socket) flushInBackground() {
+	s.out.turn.Lock()
+	defer s.out.turn.Unlock()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for s.owesOutput() && s.queuedWriters == 0 {
+		if err := s.out.poll(&never, (*socket).flush); err != nil {
+			s.broken = err
+		}
+	}
+	s.flushing = false
+}
+
+func (c *conn) CloseWrite() error {
+	return c.do("close", func(s *socket) {
+		s.writeClosed = true
+		s.out.interrupt()
+		s.flush()
+		s.proceed()
+	})
+}
