@@ -1,0 +1,189 @@
+package relaytest
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tidewater/relay"
+	"github.com/tidewater/relay/internal/workerlink"
+)
+
+// A worker is what the fake agent knows of one link. The fleet's lock guards it.
+type worker struct {
+	link                  *workerlink.Link
+	port                  int
+	ready, retiring, gone bool
+	sockets               map[uint64]*socket
+	clients               map[string]bool // accepted, and not yet noticed by Dial
+	caughtUp              uint64          // the latest probe that it has answered
+}
+
+type socket struct {
+	cookie          uint64
+	client, service string
+	handoff         uint64 // its latest
+	epoch           uint32
+}
+
+func (f *Fleet) acceptWorkers() {
+	for {
+		c, err := f.agent.AcceptUnix()
+		if err != nil {
+			return
+		}
+		w := &worker{link: workerlink.New(c), sockets: map[uint64]*socket{}, clients: map[string]bool{}}
+		f.mu.Lock()
+		f.workers = append(f.workers, w)
+		if f.ended {
+			_ = w.link.Close()
+		}
+		f.mu.Unlock()
+		f.running.Go(func() { f.listenTo(w) })
+	}
+}
+
+func (f *Fleet) listenTo(w *worker) {
+	defer w.link.Close()
+	for gone := false; !gone; {
+		m, fd, err := w.link.Receive()
+		if errors.Is(err, workerlink.ErrMalformed) {
+			f.t.Errorf("relaytest: %v", err)
+		}
+		gone = err != nil
+		f.mu.Lock()
+		if w.gone = gone; gone {
+			clear(w.sockets)
+		} else if kept := f.note(w, m, fd); !kept && fd != workerlink.NoFD {
+			_ = unix.Close(fd)
+		}
+		f.changed.Broadcast()
+		f.mu.Unlock()
+	}
+}
+
+// note records a worker's message, and reports whether it kept the descriptor.
+func (f *Fleet) note(w *worker, m *workerlink.Message, fd int) bool {
+	switch body := m.GetBody().(type) {
+	case *workerlink.Message_Hello:
+		w.port = int(body.Hello.GetPort())
+	case *workerlink.Message_Ready:
+		w.ready = true
+	case *workerlink.Message_Opened:
+		o := body.Opened
+		w.sockets[o.GetSocket()] = &socket{cookie: o.GetSocket(), client: o.GetClient(), service: o.GetService(), epoch: o.GetEpoch()}
+		w.clients[o.GetClient()] = true
+	case *workerlink.Message_Closed:
+		delete(w.sockets, body.Closed.GetSocket())
+	case *workerlink.Message_Retire:
+		w.retiring = true
+		f.running.Go(func() { f.retire(w) })
+	case *workerlink.Message_Yielded:
+		if p := f.passenger(body.Yielded.GetHandoff(), body.Yielded.GetSocket()); p != nil {
+			p.fd, p.cargo = fd, body.Yielded.GetCargo()
+			return true
+		}
+	case *workerlink.Message_Adopted:
+		if p := f.passenger(body.Adopted.GetHandoff(), body.Adopted.GetSocket()); p != nil {
+			p.adopted = true
+		}
+	case *workerlink.Message_Declined:
+		if body.Declined.GetSocket() == noSocket {
+			w.caughtUp = body.Declined.GetHandoff()
+		} else if p := f.passenger(body.Declined.GetHandoff(), body.Declined.GetSocket()); p != nil {
+			p.refusal = errors.New(body.Declined.GetReason())
+		}
+	}
+	return false
+}
+
+// worker returns an endpoint's worker, waiting for its link if need be.
+func (f *Fleet) worker(e Endpoint) *worker {
+	f.t.Helper()
+	if ln, ok := f.listeners[port(e)].(interface{ Start() }); ok {
+		ln.Start() // the test may not have called Accept yet
+	}
+	var found *worker
+	f.must(f.await("the worker at "+e.Addr().String()+" to greet the agent", func() bool {
+		for _, w := range f.workers {
+			if w.ready && w.port == port(e) {
+				found = w
+			}
+		}
+		return found != nil
+	}))
+	return found
+}
+
+// noSocket is a cookie that the kernel never gives out.
+const noSocket = 0
+
+// catchUp returns once the worker has handled all that was sent to it, and all
+// that it had sent has arrived. A Yield that it must decline is the probe.
+func (f *Fleet) catchUp(w *worker) error {
+	f.lastHandoff++
+	probe := f.lastHandoff
+	w.yield(probe, noSocket)
+	return f.await("the worker to answer the agent", func() bool { return w.caughtUp >= probe || w.gone })
+}
+
+// retire hands a worker's connections to the latest worker that will have them.
+func (f *Fleet) retire(w *worker) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for ; !w.gone && !f.ending; f.pause() {
+		for _, heir := range slices.Backward(f.workers) {
+			if heir.ready && !heir.retiring && !heir.gone {
+				_ = f.ask(w, everySocket).moveTo(heir)
+				break
+			}
+		}
+	}
+}
+
+// pause lets others have the lock before something is tried again.
+func (f *Fleet) pause() {
+	f.mu.Unlock()
+	time.Sleep(2 * time.Millisecond)
+	f.mu.Lock()
+}
+
+// releaseAll makes a closed listener drop its sockets.
+func (f *Fleet) releaseAll(ln relay.Listener) {
+	over, cancel := context.WithCancel(context.Background())
+	cancel()
+	for began := time.Now(); ln.Retire(over) != nil && time.Since(began) < patience; f.pause() {
+		for _, w := range f.workers {
+			for _, s := range w.sockets {
+				if w.port == port(ln) {
+					w.release(s.handoff, s)
+				}
+			}
+		}
+	}
+}
+
+func (w *worker) yield(handoff, cookie uint64) {
+	yield := &workerlink.Yield{Handoff: handoff, Socket: cookie}
+	_ = w.link.Send(&workerlink.Message{Body: &workerlink.Message_Yield{Yield: yield}}, workerlink.NoFD)
+}
+
+func (w *worker) adopt(handoff uint64, p *passenger) {
+	adopt := &workerlink.Adopt{Handoff: handoff, Socket: p.cookie, Client: p.client, Service: p.service, Cargo: p.cargo}
+	_ = w.link.Send(&workerlink.Message{Body: &workerlink.Message_Adopt{Adopt: adopt}}, p.fd)
+}
+
+func (w *worker) resume(handoff uint64, s *socket) {
+	s.epoch++
+	resume := &workerlink.Resume{Handoff: handoff, Socket: s.cookie, Epoch: s.epoch}
+	_ = w.link.Send(&workerlink.Message{Body: &workerlink.Message_Resume{Resume: resume}}, workerlink.NoFD)
+}
+
+func (w *worker) release(handoff uint64, s *socket) {
+	delete(w.sockets, s.cookie)
+	release := &workerlink.Release{Handoff: handoff, Socket: s.cookie}
+	_ = w.link.Send(&workerlink.Message{Body: &workerlink.Message_Release{Release: release}}, workerlink.NoFD)
+}
