@@ -1,0 +1,59 @@
+// Flows and their hash.
+#pragma once
+
+#include "common.h"
+
+// steering.FlowKey
+struct flow {
+	union address client;
+	union address service;
+	__be16 client_port;
+	__be16 service_port;
+	__u32 zero;
+};
+
+INLINE __u64 rotate(__u64 x, int bits) { return x << bits | x >> (64 - bits); }
+
+INLINE void sip_round(__u64 v[4])
+{
+	v[0] += v[1];
+	v[2] += v[3];
+	v[1] = rotate(v[1], 13) ^ v[0];
+	v[3] = rotate(v[3], 16) ^ v[2];
+	v[0] = rotate(v[0], 32);
+	v[2] += v[1];
+	v[0] += v[3];
+	v[1] = rotate(v[1], 17) ^ v[2];
+	v[3] = rotate(v[3], 21) ^ v[0];
+	v[2] = rotate(v[2], 32);
+}
+
+INLINE void sip_absorb(__u64 v[4], __u64 word)
+{
+	v[3] ^= word;
+	sip_round(v);
+	sip_round(v);
+	v[0] ^= word;
+}
+
+// flow_hash is SipHash-2-4, and must agree with steering.Layout.Bucket.
+INLINE __u64 flow_hash(const struct flow *f)
+{
+	__u64 k0 = settings.hash_key[0], k1 = settings.hash_key[1];
+	__u64 v[4] = {k0 ^ 0x736f6d6570736575, k1 ^ 0x646f72616e646f6d,
+		      k0 ^ 0x6c7967656e657261, k1 ^ 0x7465646279746573};
+
+	sip_absorb(v, f->client.half[0]);
+	sip_absorb(v, f->client.half[1]);
+	sip_absorb(v, f->service.half[0]);
+	sip_absorb(v, f->service.half[1]);
+	sip_absorb(v, f->client_port | (__u64)f->service_port << 16);
+	sip_absorb(v, (__u64)sizeof(*f) << 56);
+
+	v[2] ^= 0xff;
+	sip_round(v);
+	sip_round(v);
+	sip_round(v);
+	sip_round(v);
+	return v[0] ^ v[1] ^ v[2] ^ v[3];
+}

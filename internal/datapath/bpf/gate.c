@@ -1,0 +1,247 @@
+// The gate delivers, holds or forwards what the fronts send to a gateway, and
+// fences what the gateway's sockets must not send.
+
+#include "gate_maps.h"
+#include "tunnel.h"
+
+// Every forward and every hold is a hop, so no packet circles for ever.
+#define MAX_HOPS 32
+
+enum counter {
+	DELIVERED,
+	FORWARDED,
+	HELD,
+	SENT,
+	FENCED,
+	FENCED_SYN_ACK,
+	FENCED_RESET,
+	FENCED_UNPARSED,
+	HANDSHAKES_NOTED,
+	HANDSHAKES_LOST,
+	DROP_UNTUNNELLED,
+	DROP_NOT_MEMBER,
+	DROP_MALFORMED,
+	DROP_NO_ROUTE,
+	DROP_FUTURE_EPOCH,
+	DROP_HOP_LIMIT,
+	DROP_REWRITE_FAILED,
+};
+
+const enum counter *counter_names; // keeps the enum in the object's type information
+
+// A decision is a route, and how it was reached.
+struct decision {
+	route_t route;
+	bool by_flow;
+	bool quiet;
+};
+
+// flow_route looks twice, because the kernel reuses a replaced entry at once:
+// the word read from it might already be another flow's route.
+INLINE bool flow_route(const struct flow *flow, route_t *route)
+{
+	for (int tries = 0; tries < 3; tries++) {
+		route_t *entry = bpf_map_lookup_elem(&flows, flow);
+		if (!entry)
+			return false;
+		*route = READ_ONCE(*entry);
+		route_t *again = bpf_map_lookup_elem(&flows, flow);
+		if (again && READ_ONCE(*again) == *route)
+			return true;
+	}
+	*route = 0;
+	return true;
+}
+
+INLINE struct decision decide(const struct flow *flow)
+{
+	route_t route = 0;
+	if (flow_route(flow, &route) && route_kind(route) != QUIET)
+		return (struct decision){.route = route, .by_flow = true};
+	return (struct decision){.route = bucket_route(flow_hash(flow)), .quiet = route_kind(route) == QUIET};
+}
+
+INLINE struct record *record_of(route_t route)
+{
+	__u32 slot = route_slot(route);
+	return bpf_map_lookup_elem(&records, &slot);
+}
+
+// Ingress
+
+// An arrival is a tunnelled packet on its way through the gate.
+struct arrival {
+	struct tunnel tunnel;
+	__be16 type;
+	struct decision by;
+};
+
+INLINE int deliver(struct __sk_buff *skb, const struct arrival *a)
+{
+	// The sender knows of a later owner, so this host has no right to answer, least of all with a reset.
+	if (!a->by.by_flow && bpf_ntohl(a->tunnel.epoch) > route_epoch(a->by.route))
+		return counted(DROP_FUTURE_EPOCH, DROP);
+	if (!decapsulate(skb, a->type))
+		return counted(DROP_REWRITE_FAILED, DROP);
+	return counted(DELIVERED, PASS);
+}
+
+INLINE int forward(struct __sk_buff *skb, struct arrival *a, __u32 peer)
+{
+	if (a->tunnel.hops++ >= MAX_HOPS)
+		return counted(DROP_HOP_LIMIT, DROP);
+	if (!address_to(skb, &a->tunnel, peer, route_epoch(a->by.route)))
+		return counted(DROP_REWRITE_FAILED, DROP);
+	return counted(FORWARDED, bpf_redirect(settings.link, 0));
+}
+
+INLINE __be16 held_mark(route_t route) { return bpf_htons(SLOT_HELD | route_slot(route)); }
+
+INLINE int hold(struct __sk_buff *skb, struct arrival *a)
+{
+	if (a->tunnel.hops++ >= MAX_HOPS)
+		return counted(DROP_HOP_LIMIT, DROP);
+	a->tunnel.slot = held_mark(a->by.route);
+	if (!write_tunnel(skb, &a->tunnel))
+		return counted(DROP_REWRITE_FAILED, DROP);
+	return counted(HELD, bpf_redirect(settings.tap, 0));
+}
+
+INLINE int follow_handoff(struct __sk_buff *skb, struct arrival *a)
+{
+	struct record *record = record_of(a->by.route);
+	if (!record)
+		return counted(DROP_NO_ROUTE, DROP);
+
+	enum phase phase = READ_ONCE(record->phase);
+	if (READ_ONCE(record->replaying) && a->tunnel.slot != held_mark(a->by.route))
+		return hold(skb, a);
+
+	switch (phase) {
+	case COMMITTED:
+		return forward(skb, a, READ_ONCE(record->peer));
+	case ABORTED:
+	case ACTIVE:
+		return deliver(skb, a);
+	default:
+		// FREE too: the route was being rewritten, and the agent replays the packet at once.
+		return hold(skb, a);
+	}
+}
+
+INLINE int screen_untunnelled(struct __sk_buff *skb)
+{
+	struct network n = {};
+	if (read_network(skb, ETH_HLEN, skb->protocol, &n) && is_vip(&n.dst))
+		return counted(DROP_UNTUNNELLED, DROP);
+	return PASS;
+}
+
+SEC("tc")
+int gate_ingress(struct __sk_buff *skb)
+{
+	struct arrival a = {};
+	struct flow flow = {};
+
+	if (!is_tunnelled(skb, &a.tunnel))
+		return screen_untunnelled(skb);
+	if (!bpf_map_lookup_elem(&members, &a.tunnel.ip.saddr))
+		return counted(DROP_NOT_MEMBER, DROP);
+	if (!read_tunnel(skb, &a.tunnel, &a.type) || parse_inbound(skb, INNER_OFFSET, a.type, &flow) != STEERED)
+		return counted(DROP_MALFORMED, DROP);
+
+	a.by = decide(&flow);
+	switch (route_kind(a.by.route)) {
+	case LOCAL:
+		return deliver(skb, &a);
+	case FORWARD:
+		return forward(skb, &a, route_peer(a.by.route));
+	case IN_HANDOFF:
+		return follow_handoff(skb, &a);
+	default:
+		return counted(DROP_NO_ROUTE, DROP);
+	}
+}
+
+// gate_replay runs on the TAP, and hands what the agent writes there back to gate_ingress.
+SEC("tc")
+int gate_replay(struct __sk_buff *skb)
+{
+	return bpf_redirect(settings.link, BPF_F_INGRESS);
+}
+
+// Egress
+
+// note_handshake ends in an atomic exchange either way, so the note is visible
+// before the route is read. Thus an agent that begins a hold and then reads
+// the notes finds every SYN-ACK that got out.
+INLINE void note_handshake(struct __sk_buff *skb, const struct flow *flow)
+{
+	struct bpf_sock *sk = skb->sk;
+	struct handshake note = {*flow, .cookie = !sk || sk->state == BPF_TCP_LISTEN};
+	__u32 only = 0;
+
+	if (!bpf_ringbuf_output(&handshakes, &note, sizeof(note), BPF_RB_NO_WAKEUP)) {
+		count(HANDSHAKES_NOTED);
+		return;
+	}
+	__u64 *lost = bpf_map_lookup_elem(&overflow, &only);
+	if (lost)
+		__sync_lock_test_and_set(lost, 1);
+	count(HANDSHAKES_LOST);
+}
+
+INLINE bool is_syn_ack(__u8 flags) { return (flags & (TCP_SYN | TCP_ACK)) == (TCP_SYN | TCP_ACK); }
+
+#define UNDECIDED -1
+
+// outcome returns the counter that names a segment's fate, or UNDECIDED if its route is being rewritten.
+INLINE int outcome(const struct flow *flow, __u8 flags)
+{
+	struct decision by = decide(flow);
+	if (by.quiet && flags & TCP_RST)
+		return FENCED_RESET;
+	if (route_kind(by.route) != IN_HANDOFF)
+		return route_kind(by.route) == LOCAL ? SENT : FENCED;
+
+	struct record *record = record_of(by.route);
+	if (!record)
+		return FENCED;
+	switch (READ_ONCE(record->phase)) {
+	case FREE:
+		return UNDECIDED;
+	case HOLDING:
+		return is_syn_ack(flags) ? FENCED_SYN_ACK : SENT;
+	case ABORTED:
+	case ACTIVE:
+		return SENT;
+	default:
+		return FENCED;
+	}
+}
+
+SEC("tc")
+int gate_egress(struct __sk_buff *skb)
+{
+	struct flow flow = {};
+	__u8 flags = 0;
+
+	switch (parse_outbound(skb, &flow, &flags)) {
+	case STEERED:
+		break;
+	case FRAGMENT:
+	case MALFORMED:
+		return counted(FENCED_UNPARSED, DROP);
+	default:
+		return PASS;
+	}
+
+	if (is_syn_ack(flags))
+		note_handshake(skb, &flow);
+	int fate = outcome(&flow, flags);
+	if (fate == UNDECIDED)
+		fate = outcome(&flow, flags);
+	if (fate == UNDECIDED)
+		fate = FENCED;
+	return counted(fate, fate == SENT ? PASS : DROP);
+}

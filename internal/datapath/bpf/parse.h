@@ -1,0 +1,180 @@
+// Finding the flow that a packet belongs to. Headers are copied out rather
+// than read in place, because a driver may leave them in the packet's pages.
+#pragma once
+
+#include <linux/if_ether.h>
+#include <linux/in.h>
+#include <linux/ip.h>
+#include <linux/ipv6.h>
+
+#include "flow.h"
+
+#define ETH_IPV4 bpf_htons(ETH_P_IP)
+#define ETH_IPV6 bpf_htons(ETH_P_IPV6)
+
+#define IP_DONT_FRAGMENT 0x4000
+#define IP_FRAGMENT_BITS 0x3fff
+
+#define TCP_SYN 0x02
+#define TCP_RST 0x04
+#define TCP_ACK 0x10
+
+enum parsed {
+	STEERED,   // it belongs to a flow
+	FOREIGN,   // the address that matters is not a VIP
+	UNSTEERED, // a VIP's, but neither TCP nor "too big"
+	FRAGMENT,
+	MALFORMED,
+};
+
+// What matters of an IP header of either version.
+struct network {
+	union address src, dst;
+	__u32 payload; // offset in the frame
+	__u8 protocol;
+	enum parsed flaw; // STEERED if it has none
+};
+
+struct tcp_header {
+	__be16 src, dst;
+	__be32 seq, ack;
+	__u8 offset, flags;
+	__be16 window, checksum, urgent;
+};
+
+struct icmp_header {
+	__u8 type, code;
+	__be16 checksum;
+	__be32 mtu;
+};
+
+INLINE union address mapped(__be32 addr)
+{
+	return (union address){.word = {0, 0, bpf_htonl(0xffff), addr}};
+}
+
+INLINE bool read_ipv4(struct __sk_buff *skb, __u32 at, struct network *n)
+{
+	struct iphdr ip;
+	if (bpf_skb_load_bytes(skb, at, &ip, sizeof(ip)))
+		return false;
+	n->src = mapped(ip.saddr);
+	n->dst = mapped(ip.daddr);
+	n->payload = at + ip.ihl * 4;
+	n->protocol = ip.protocol;
+	n->flaw = STEERED;
+	if (ip.version != 4 || ip.ihl < 5)
+		n->flaw = MALFORMED;
+	else if (ip.frag_off & bpf_htons(IP_FRAGMENT_BITS))
+		n->flaw = FRAGMENT;
+	return true;
+}
+
+INLINE bool is_extension(__u8 next)
+{
+	return next == IPPROTO_HOPOPTS || next == IPPROTO_ROUTING || next == IPPROTO_DSTOPTS;
+}
+
+INLINE bool is_mapped(const union address *a)
+{
+	return !a->half[0] && a->word[2] == bpf_htonl(0xffff);
+}
+
+INLINE bool read_ipv6(struct __sk_buff *skb, __u32 at, struct network *n)
+{
+	struct ipv6hdr ip __attribute__((aligned(8)));
+	if (bpf_skb_load_bytes(skb, at, &ip, sizeof(ip)))
+		return false;
+	__builtin_memcpy(&n->src, &ip.saddr, sizeof(n->src));
+	__builtin_memcpy(&n->dst, &ip.daddr, sizeof(n->dst));
+	n->payload = at + sizeof(ip);
+	n->protocol = ip.nexthdr;
+	n->flaw = STEERED;
+	// A mapped address would pose as an IPv4 flow, and an extension could hide TCP from the fence.
+	if (ip.version != 6 || is_mapped(&n->dst) || is_extension(ip.nexthdr))
+		n->flaw = MALFORMED;
+	else if (ip.nexthdr == IPPROTO_FRAGMENT)
+		n->flaw = FRAGMENT;
+	return true;
+}
+
+INLINE bool read_network(struct __sk_buff *skb, __u32 at, __be16 type, struct network *n)
+{
+	if (type == ETH_IPV4)
+		return read_ipv4(skb, at, n);
+	return type == ETH_IPV6 && read_ipv6(skb, at, n);
+}
+
+INLINE struct flow flow_of(union address client, __be16 client_port, union address service, __be16 service_port)
+{
+	return (struct flow){client, service, client_port, service_port};
+}
+
+INLINE bool is_too_big(__be16 type, const struct icmp_header *icmp)
+{
+	if (type == ETH_IPV4)
+		return icmp->type == 3 && icmp->code == 4;
+	return icmp->type == 2;
+}
+
+// parse_icmp finds the flow of the segment that a "too big" message quotes.
+INLINE enum parsed parse_icmp(struct __sk_buff *skb, __be16 type, const struct network *n, struct flow *f)
+{
+	struct icmp_header icmp;
+	struct network quoted = {};
+	__be16 ports[2];
+
+	if (bpf_skb_load_bytes(skb, n->payload, &icmp, sizeof(icmp)))
+		return MALFORMED;
+	if (!is_too_big(type, &icmp))
+		return UNSTEERED;
+	if (!read_network(skb, n->payload + sizeof(icmp), type, &quoted) || quoted.flaw)
+		return MALFORMED;
+	if (quoted.src.half[0] != n->dst.half[0] || quoted.src.half[1] != n->dst.half[1])
+		return MALFORMED;
+	if (quoted.protocol != IPPROTO_TCP)
+		return UNSTEERED;
+	if (bpf_skb_load_bytes(skb, quoted.payload, ports, sizeof(ports)))
+		return MALFORMED;
+	*f = flow_of(quoted.dst, ports[1], quoted.src, ports[0]);
+	return STEERED;
+}
+
+// parse_inbound finds the flow of a packet for a VIP, whose IP header is at the given offset.
+INLINE enum parsed parse_inbound(struct __sk_buff *skb, __u32 at, __be16 type, struct flow *f)
+{
+	struct network n = {};
+	struct tcp_header tcp;
+
+	if (!read_network(skb, at, type, &n) || !is_vip(&n.dst))
+		return FOREIGN;
+	if (n.flaw)
+		return n.flaw;
+	if (n.protocol == (type == ETH_IPV4 ? IPPROTO_ICMP : IPPROTO_ICMPV6))
+		return parse_icmp(skb, type, &n, f);
+	if (n.protocol != IPPROTO_TCP)
+		return UNSTEERED;
+	if (bpf_skb_load_bytes(skb, n.payload, &tcp, sizeof(tcp)))
+		return MALFORMED;
+	*f = flow_of(n.src, tcp.src, n.dst, tcp.dst);
+	return STEERED;
+}
+
+// parse_outbound finds the flow and the flags of a segment from a VIP.
+INLINE enum parsed parse_outbound(struct __sk_buff *skb, struct flow *f, __u8 *flags)
+{
+	struct network n = {};
+	struct tcp_header tcp;
+
+	if (!read_network(skb, ETH_HLEN, skb->protocol, &n) || !is_vip(&n.src))
+		return FOREIGN;
+	if (n.flaw)
+		return n.flaw;
+	if (n.protocol != IPPROTO_TCP)
+		return UNSTEERED;
+	if (bpf_skb_load_bytes(skb, n.payload, &tcp, sizeof(tcp)))
+		return MALFORMED;
+	*f = flow_of(n.dst, tcp.dst, n.src, tcp.src);
+	*flags = tcp.flags;
+	return STEERED;
+}

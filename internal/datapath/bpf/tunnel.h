@@ -1,0 +1,126 @@
+// The tunnel that carries a client's packet from a front to a gate, and from gate to gate.
+#pragma once
+
+#include <linux/udp.h>
+
+#include "parse.h"
+
+#define TUNNEL_PORT 7401
+#define TUNNEL_VERSION 1
+#define TUNNEL_TTL 64
+
+// Set in a header's slot while the packet is in this gate's hold.
+#define SLOT_HELD 0x8000
+
+// Linux 6.3 added this flag, so older headers lack it.
+#define ADJ_ROOM_DECAP_IPV6 (1ULL << 8)
+
+// All that lies between the Ethernet header and the client's packet.
+struct tunnel {
+	struct iphdr ip;
+	struct udphdr udp;
+	__u8 version;
+	__u8 hops;
+	__be16 slot;
+	__be32 epoch;
+};
+
+#define INNER_OFFSET (ETH_HLEN + sizeof(struct tunnel))
+
+INLINE __sum16 ip_checksum(const struct iphdr *ip)
+{
+	const __u16 *words = (const __u16 *)ip;
+	__u32 sum = 0;
+#pragma unroll
+	for (__u32 i = 0; i < sizeof(*ip) / 2; i++)
+		sum += words[i];
+	sum = (sum & 0xffff) + (sum >> 16);
+	return ~(sum + (sum >> 16));
+}
+
+INLINE bool write_tunnel(struct __sk_buff *skb, const struct tunnel *t)
+{
+	return !bpf_skb_store_bytes(skb, ETH_HLEN, t, sizeof(*t), BPF_F_RECOMPUTE_CSUM);
+}
+
+// turn_around addresses the frame to the router that it came from.
+INLINE bool turn_around(struct __sk_buff *skb)
+{
+	struct ethhdr in, out = {.h_proto = ETH_IPV4};
+	if (bpf_skb_load_bytes(skb, 0, &in, sizeof(in)))
+		return false;
+	__builtin_memcpy(out.h_dest, in.h_source, ETH_ALEN);
+	__builtin_memcpy(out.h_source, in.h_dest, ETH_ALEN);
+	return !bpf_skb_store_bytes(skb, 0, &out, sizeof(out), 0);
+}
+
+// address_to makes the frame ready to leave this node for peer.
+INLINE bool address_to(struct __sk_buff *skb, struct tunnel *t, __u32 peer, __u32 epoch)
+{
+	t->ip.saddr = bpf_htonl(settings.addr);
+	t->ip.daddr = bpf_htonl(peer);
+	t->ip.ttl = TUNNEL_TTL;
+	t->ip.check = 0;
+	t->ip.check = ip_checksum(&t->ip);
+	t->udp.check = 0;
+	t->slot = 0;
+	t->epoch = bpf_htonl(epoch);
+	return write_tunnel(skb, t) && turn_around(skb);
+}
+
+// length_field is zero for an offloaded batch too long for 16 bits, as in the
+// kernel's own. Segmentation writes the real lengths.
+INLINE __be16 length_field(__u32 length) { return length > 0xffff ? 0 : bpf_htons(length); }
+
+// encapsulate makes room for a tunnel header and starts one in t. The flags
+// keep a batch's segment size, and tell offloads where the inner headers are.
+INLINE bool encapsulate(struct __sk_buff *skb, struct tunnel *t, __u64 hash)
+{
+	__u32 length = skb->len - ETH_HLEN + sizeof(*t);
+	*t = (struct tunnel){
+		.ip = {
+			.version = 4,
+			.ihl = 5,
+			.tot_len = length_field(length),
+			.frag_off = bpf_htons(IP_DONT_FRAGMENT),
+			.protocol = IPPROTO_UDP,
+		},
+		.udp = {
+			// One port for each flow, for the sake of ECMP and receive queues.
+			.source = bpf_htons(0xc000 | hash >> 50),
+			.dest = bpf_htons(TUNNEL_PORT),
+			.len = length_field(length - sizeof(t->ip)),
+		},
+		.version = TUNNEL_VERSION,
+	};
+	return !bpf_skb_adjust_room(skb, sizeof(*t), BPF_ADJ_ROOM_MAC,
+				    BPF_F_ADJ_ROOM_FIXED_GSO | BPF_F_ADJ_ROOM_ENCAP_L3_IPV4 | BPF_F_ADJ_ROOM_ENCAP_L4_UDP);
+}
+
+// decapsulate leaves out BPF_F_ADJ_ROOM_NO_CSUM_RESET on purpose: what the NIC
+// verified was the outer packet, so the stack must check the inner one itself.
+INLINE bool decapsulate(struct __sk_buff *skb, __be16 type)
+{
+	__u64 flags = BPF_F_ADJ_ROOM_FIXED_GSO | (type == ETH_IPV6 ? ADJ_ROOM_DECAP_IPV6 : 0);
+	return !bpf_skb_adjust_room(skb, -(__s32)sizeof(struct tunnel), BPF_ADJ_ROOM_MAC, flags) &&
+	       !bpf_skb_store_bytes(skb, 2 * ETH_ALEN, &type, sizeof(type), 0);
+}
+
+// is_tunnelled reports whether the frame is for this node's tunnel port.
+INLINE bool is_tunnelled(struct __sk_buff *skb, struct tunnel *t)
+{
+	return skb->protocol == ETH_IPV4 &&
+	       !bpf_skb_load_bytes(skb, ETH_HLEN, t, sizeof(t->ip) + sizeof(t->udp)) &&
+	       t->ip.daddr == bpf_htonl(settings.addr) && t->ip.protocol == IPPROTO_UDP && t->ip.ihl == 5 &&
+	       !(t->ip.frag_off & bpf_htons(IP_FRAGMENT_BITS)) && t->udp.dest == bpf_htons(TUNNEL_PORT);
+}
+
+// read_tunnel reads the whole header, and the Ethernet type of the packet inside.
+INLINE bool read_tunnel(struct __sk_buff *skb, struct tunnel *t, __be16 *type)
+{
+	__u8 first;
+	if (bpf_skb_load_bytes(skb, ETH_HLEN, t, sizeof(*t)) || bpf_skb_load_bytes(skb, INNER_OFFSET, &first, 1))
+		return false;
+	*type = first >> 4 == 6 ? ETH_IPV6 : ETH_IPV4;
+	return t->version == TUNNEL_VERSION;
+}

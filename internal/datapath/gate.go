@@ -1,0 +1,88 @@
+package datapath
+
+import (
+	"fmt"
+	"sync/atomic"
+
+	"github.com/cilium/ebpf"
+)
+
+// A Gate stands between a gateway's link and its sockets, in both directions.
+type Gate struct {
+	node
+	objects    gateObjects
+	records    []record
+	hold       *hold
+	handshakes *handshakeLog
+}
+
+// OpenGate loads a gate, with the routes and records that are pinned if there
+// are any. The new programs see no packets until Attach. A new gate has no
+// routes and no members, so it drops everything to and from the VIPs.
+func OpenGate(c Config) (*Gate, error) {
+	g := new(Gate)
+	if err := g.open(c); err != nil {
+		g.Close()
+		return nil, fmt.Errorf("open gate: %w", err)
+	}
+	return g, nil
+}
+
+func (g *Gate) open(c Config) error {
+	if err := g.prepare(c, "gate"); err != nil {
+		return err
+	}
+	tap, err := openTAP()
+	if err != nil {
+		return err
+	}
+	g.onClose(tap.close)
+	g.settings.Tap = uint32(tap.index)
+
+	if err := g.load(loadGate, &g.objects); err != nil {
+		return err
+	}
+	if err := g.openMaps(); err != nil {
+		return err
+	}
+	g.hold = startHold(tap, g.records)
+	g.onClose(g.hold.stop)
+	return nil
+}
+
+func (g *Gate) openMaps() (err error) {
+	g.counters = g.objects.Counters
+	if g.buckets, err = share[atomic.Uint64](&g.node, g.objects.Buckets); err != nil {
+		return err
+	}
+	if g.records, err = share[record](&g.node, g.objects.Records); err != nil {
+		return err
+	}
+	g.handshakes, err = openHandshakeLog(&g.node, g.objects.Handshakes, g.objects.Overflow)
+	return err
+}
+
+// Attach puts the gate on its link, in place of any earlier one. The fence
+// goes up before anything can be delivered.
+func (g *Gate) Attach() error {
+	if err := g.attach("replay", g.objects.GateReplay, g.settings.Tap, ebpf.AttachTCXIngress); err != nil {
+		return err
+	}
+	if err := g.attach("egress", g.objects.GateEgress, g.settings.Link, ebpf.AttachTCXEgress); err != nil {
+		return err
+	}
+	return g.attach("ingress", g.objects.GateIngress, g.settings.Link, ebpf.AttachTCXIngress)
+}
+
+// Incarnation identifies the pinned maps, and is never zero. It is the same
+// after an agent restarts, and new after a reboot.
+func (g *Gate) Incarnation() uint64 { return g.identity.Incarnation }
+
+// Counters returns how many packets have met each fate, by name.
+func (g *Gate) Counters() (map[string]uint64, error) {
+	counters, err := g.node.Counters()
+	if err != nil {
+		return nil, err
+	}
+	return counters, g.hold.addCounters(counters)
+}

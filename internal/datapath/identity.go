@@ -1,0 +1,62 @@
+package datapath
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"math/rand/v2"
+
+	"github.com/cilium/ebpf"
+
+	"github.com/tidewater/relay/internal/steering"
+)
+
+// mapVersion rises whenever the pinned maps change in shape or meaning.
+const mapVersion = 1
+
+// An identity is pinned beside the maps, and says what they were made for.
+// Its own shape never changes.
+type identity struct {
+	Version     uint32
+	Buckets     uint32
+	KeyDigest   [sha256.Size]byte
+	Incarnation uint64
+}
+
+var identitySpec = &ebpf.MapSpec{
+	Name: "identity", Type: ebpf.Array, KeySize: 4, ValueSize: 48, MaxEntries: 1, Pinning: ebpf.PinByName,
+}
+
+// pinIdentity returns the identity pinned in dir, making one if there is none.
+// It fails if the maps there would mean something else under layout.
+func pinIdentity(dir string, layout steering.Layout) (identity, error) {
+	m, err := ebpf.NewMapWithOptions(identitySpec, ebpf.MapOptions{PinPath: dir})
+	if err != nil {
+		return identity{}, err
+	}
+	defer m.Close()
+
+	var pinned identity
+	if err := m.Lookup(uint32(0), &pinned); err != nil {
+		return identity{}, err
+	}
+	want := identity{mapVersion, layout.Buckets, sha256.Sum256(layout.HashKey[:]), max(rand.Uint64(), 1)}
+	if pinned.Version == 0 {
+		return want, m.Put(uint32(0), want)
+	}
+	if difference := pinned.differenceFrom(want); difference != "" {
+		return identity{}, fmt.Errorf("the maps pinned in %s have %s: drain this node, then remove that directory", dir, difference)
+	}
+	return pinned, nil
+}
+
+func (id identity) differenceFrom(want identity) string {
+	switch {
+	case id.Version != want.Version:
+		return fmt.Sprintf("version %d, not %d", id.Version, want.Version)
+	case id.Buckets != want.Buckets:
+		return fmt.Sprintf("%d buckets, not %d", id.Buckets, want.Buckets)
+	case id.KeyDigest != want.KeyDigest:
+		return "another hash key"
+	}
+	return ""
+}

@@ -1,0 +1,65 @@
+package datapath
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+
+	"github.com/cilium/ebpf"
+	"github.com/cilium/ebpf/features"
+	"golang.org/x/sys/unix"
+)
+
+const needsNewerKernel = "run Linux 6.6 or later, built with CONFIG_BPF_SYSCALL and CONFIG_NET_XGRESS"
+
+// probe names what the process or the kernel lacks, and the remedy.
+func probe(pinDir string) error {
+	if err := probeCapabilities(); err != nil {
+		return err
+	}
+	if err := features.HaveMapType(ebpf.RingBuf); err != nil {
+		return fmt.Errorf("eBPF ring buffers are unavailable (%s): %w", needsNewerKernel, err)
+	}
+	return probeBPFFS(pinDir)
+}
+
+func probeCapabilities() error {
+	var sets [2]unix.CapUserData
+	if err := unix.Capget(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &sets[0]); err != nil {
+		return fmt.Errorf("read capabilities: %w", err)
+	}
+	has := func(c int) bool { return sets[c/32].Effective&(1<<(c%32)) != 0 }
+
+	var missing []string
+	if !has(unix.CAP_NET_ADMIN) {
+		missing = append(missing, "CAP_NET_ADMIN")
+	}
+	if !has(unix.CAP_BPF) && !has(unix.CAP_SYS_ADMIN) {
+		missing = append(missing, "CAP_BPF")
+	}
+	if !has(unix.CAP_PERFMON) && !has(unix.CAP_SYS_ADMIN) {
+		missing = append(missing, "CAP_PERFMON")
+	}
+	if missing != nil {
+		return fmt.Errorf("the process lacks %v: run it as root, or grant them with AmbientCapabilities=", missing)
+	}
+	return nil
+}
+
+// probeBPFFS checks the file system on which dir is, or would be made.
+func probeBPFFS(dir string) error {
+	var stat unix.Statfs_t
+	err := unix.Statfs(dir, &stat)
+	for at := dir; errors.Is(err, fs.ErrNotExist) && at != filepath.Dir(at); {
+		at = filepath.Dir(at)
+		err = unix.Statfs(at, &stat)
+	}
+	if err != nil {
+		return fmt.Errorf("pin directory %s: %w", dir, err)
+	}
+	if uint32(stat.Type) != unix.BPF_FS_MAGIC {
+		return fmt.Errorf("%s is not on bpffs: choose a directory that is, or run `mount -t bpf bpf %[1]s`", dir)
+	}
+	return nil
+}

@@ -1,0 +1,126 @@
+package datapath
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"syscall"
+
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	tapName = "relay-hold"
+	// tapQueue is how many frames may wait in the kernel for the agent to read them.
+	tapQueue = 16384
+)
+
+// A tap is the device through which held frames reach this process and go
+// back. It offers no offloads, so the kernel cuts batches up and completes
+// their checksums first, and a frame's bytes are all there is to keep.
+// It is persistent, so that the pinned programs' index for it stays good.
+type tap struct {
+	index   int
+	fd      int
+	file    *os.File // owns fd
+	poller  syscall.RawConn
+	netlink *netlink.Handle // in the device's namespace
+}
+
+func openTAP() (*tap, error) {
+	fd, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil, fmt.Errorf("TUN is unavailable (run `modprobe tun`, and allow /dev/net/tun): %w", err)
+	}
+	if err := bindTAP(fd); err != nil {
+		unix.Close(fd)
+		return nil, fmt.Errorf("make %s: %w", tapName, err)
+	}
+	t := &tap{fd: fd, file: os.NewFile(uintptr(fd), tapName)}
+	if err := t.configure(); err != nil {
+		t.close()
+		return nil, fmt.Errorf("set up %s: %w", tapName, err)
+	}
+	return t, nil
+}
+
+func bindTAP(fd int) error {
+	request, err := unix.NewIfreq(tapName)
+	if err != nil {
+		return err
+	}
+	request.SetUint16(unix.IFF_TAP | unix.IFF_NO_PI)
+	if err := unix.IoctlIfreq(fd, unix.TUNSETIFF, request); errors.Is(err, unix.EBUSY) {
+		return fmt.Errorf("another agent is running on this host: %w", err)
+	} else if err != nil {
+		return err
+	}
+	return unix.IoctlSetInt(fd, unix.TUNSETPERSIST, 1)
+}
+
+func (t *tap) configure() (err error) {
+	if t.poller, err = t.file.SyscallConn(); err != nil {
+		return err
+	}
+	if t.netlink, err = netlink.NewHandle(unix.NETLINK_ROUTE); err != nil {
+		return err
+	}
+	device, err := t.netlink.LinkByName(tapName)
+	if err != nil {
+		return err
+	}
+	t.index = device.Attrs().Index
+	noQueue := &netlink.GenericQdisc{
+		QdiscAttrs: netlink.QdiscAttrs{LinkIndex: t.index, Parent: netlink.HANDLE_ROOT},
+		QdiscType:  "noqueue",
+	}
+	return errors.Join(
+		// A device that merely regains its carrier drops frames until a kernel worker notices.
+		t.netlink.LinkSetDown(device),
+		disableIPv6(tapName),
+		t.netlink.LinkSetTxQLen(device, tapQueue),
+		t.netlink.QdiscReplace(noQueue),
+		t.netlink.LinkSetUp(device),
+	)
+}
+
+func disableIPv6(device string) error {
+	err := os.WriteFile("/proc/sys/net/ipv6/conf/"+device+"/disable_ipv6", []byte("1"), 0)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+// read returns the next frame, in buf, without waiting for one.
+func (t *tap) read(buf []byte) (frame []byte, ok bool) {
+	n, err := unix.Read(t.fd, buf)
+	if err != nil {
+		return nil, false
+	}
+	return buf[:n], true
+}
+
+// write passes a frame through the gate again, on the calling thread.
+func (t *tap) write(frame []byte) error {
+	_, err := unix.Write(t.fd, frame)
+	return err
+}
+
+// dropped returns how many frames found the queue full, or no agent.
+func (t *tap) dropped() (uint64, error) {
+	device, err := t.netlink.LinkByIndex(t.index)
+	if err != nil {
+		return 0, fmt.Errorf("read the counters of %s: %w", tapName, err)
+	}
+	return device.Attrs().Statistics.TxDropped, nil
+}
+
+func (t *tap) close() error {
+	if t.netlink != nil {
+		t.netlink.Close()
+	}
+	return t.file.Close()
+}
