@@ -1,0 +1,40 @@
+package main
+
+import (
+	"context"
+	"flag"
+	"net/http"
+	"net/netip"
+	"time"
+
+	"github.com/tidewater/relay/examples/tidewater/auth"
+	"github.com/tidewater/relay/examples/tidewater/backbone"
+	"github.com/tidewater/relay/examples/tidewater/scores"
+)
+
+func runBackbone(ctx context.Context, args []string) error {
+	var addr netip.Addr
+	flags := flag.NewFlagSet("backbone", flag.ExitOnError)
+	flags.TextVar(&addr, "addr", addr, "the `IP` address to listen on")
+	dataDir := flags.String("data-dir", "", "the `directory` that messages are kept in")
+	retention := flags.Int64("retention", backbone.DefaultRetention, "how many `bytes` of messages to keep")
+	parseFlags(flags, args, "addr", "data-dir")
+
+	server, err := backbone.Start(ctx, netip.AddrPortFrom(addr, backbone.Port), *dataDir, *retention)
+	if err != nil {
+		return err
+	}
+	defer server.Close()
+	go scores.Play(ctx, backbone.NewClient(ctx, server.Addr().String()))
+
+	logins := &http.Server{
+		Addr:              netip.AddrPortFrom(addr, auth.Port).String(),
+		Handler:           auth.NewService(),
+		ReadHeaderTimeout: time.Minute,
+	}
+	context.AfterFunc(ctx, func() { logins.Close() })
+	if err := logins.ListenAndServe(); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}

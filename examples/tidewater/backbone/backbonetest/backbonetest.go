@@ -1,0 +1,118 @@
+// Package backbonetest runs a backbone for a test, and paths to it that can fail.
+package backbonetest
+
+import (
+	"io"
+	"net"
+	"net/netip"
+	"sync"
+	"testing"
+
+	"github.com/tidewater/relay/examples/tidewater/backbone"
+)
+
+// Start runs a backbone on loopback until the test ends, and returns its address.
+func Start(t testing.TB, retention int64) string {
+	t.Helper()
+	server, err := backbone.Start(t.Context(), netip.MustParseAddrPort("127.0.0.1:0"), t.TempDir(), retention)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(server.Close)
+	return server.Addr().String()
+}
+
+// A Path is a TCP proxy that can hold back or lose what the server sends.
+type Path struct {
+	ln net.Listener
+
+	mu    sync.Mutex
+	open  chan struct{} // closed unless holding
+	conns []net.Conn
+}
+
+// NewPath returns a path to server that lasts until the test ends.
+func NewPath(t testing.TB, server string) *Path {
+	t.Helper()
+	ln, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	p := &Path{ln: ln, open: make(chan struct{})}
+	close(p.open)
+	t.Cleanup(func() {
+		ln.Close()
+		p.Break()
+	})
+	go p.accept(server)
+	return p
+}
+
+// Addr returns the address to dial instead of the server's.
+func (p *Path) Addr() string { return p.ln.Addr().String() }
+
+// Hold keeps back what the server sends. Requests still reach it.
+func (p *Path) Hold() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.open = make(chan struct{})
+}
+
+// Release delivers what was held.
+func (p *Path) Release() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	select {
+	case <-p.open:
+	default:
+		close(p.open)
+	}
+}
+
+// Break closes every connection, losing what was held, and lets new ones through.
+func (p *Path) Break() {
+	p.mu.Lock()
+	for _, conn := range p.conns {
+		conn.Close()
+	}
+	p.conns = nil
+	p.mu.Unlock()
+	p.Release()
+}
+
+func (p *Path) accept(server string) {
+	for {
+		near, err := p.ln.Accept()
+		if err != nil {
+			return
+		}
+		far, err := net.Dial("tcp", server)
+		if err != nil {
+			near.Close()
+			continue
+		}
+		p.mu.Lock()
+		p.conns = append(p.conns, near, far)
+		p.mu.Unlock()
+		go pump(far, near)
+		go pump(heldConn{near, p}, far)
+	}
+}
+
+func pump(to io.WriteCloser, from io.Reader) {
+	_, _ = io.Copy(to, from)
+	to.Close()
+}
+
+type heldConn struct {
+	net.Conn
+	path *Path
+}
+
+func (c heldConn) Write(b []byte) (int, error) {
+	c.path.mu.Lock()
+	open := c.path.open
+	c.path.mu.Unlock()
+	<-open
+	return c.Conn.Write(b)
+}

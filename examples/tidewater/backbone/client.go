@@ -1,0 +1,118 @@
+package backbone
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+)
+
+const (
+	redialDelay = 50 * time.Millisecond
+	// publishTimeout ends retries while the server still knows them for what they are.
+	publishTimeout = duplicateWindow - time.Minute
+)
+
+// A Client is a process's connection to the backbone. Its calls wait out a
+// backbone that has not started yet, is restarting or is cut off.
+type Client struct {
+	turn chan struct{} // held while dialling
+	ctx  context.Context
+	addr string
+
+	mu   sync.Mutex
+	link *link
+}
+
+// NewClient returns a client that lives until ctx ends.
+func NewClient(ctx context.Context, addr string) *Client {
+	return &Client{ctx: ctx, addr: addr, turn: make(chan struct{}, 1)}
+}
+
+// Publish sequences pubs in order, and returns their numbers. After an error,
+// the first few may have been sequenced all the same.
+func (c *Client) Publish(ctx context.Context, pubs ...Publication) (seqs []uint64, err error) {
+	ctx, cancel := context.WithTimeout(ctx, publishTimeout)
+	defer cancel()
+	err = c.retry(ctx, func(l *link) (err error) {
+		seqs, err = l.publish(pubs)
+		return err
+	})
+	return seqs, err
+}
+
+// Fetch returns one or more of the messages that follow the given one, which
+// must not be the latest. If those are no longer kept, it returns the oldest
+// that are.
+func (c *Client) Fetch(ctx context.Context, after uint64) (page []Message, err error) {
+	err = c.retry(ctx, func(l *link) (err error) {
+		page, err = l.fetch(after)
+		return err
+	})
+	return page, err
+}
+
+// Head returns the number of the latest message.
+func (c *Client) Head(ctx context.Context) (head uint64, err error) {
+	err = c.retry(ctx, func(l *link) (err error) {
+		head, err = l.head()
+		return err
+	})
+	return head, err
+}
+
+// retry repeats op, on a new link each time, until it succeeds or ctx ends.
+func (c *Client) retry(ctx context.Context, op func(*link) error) error {
+	for {
+		l, err := c.connect(ctx)
+		if err != nil {
+			return err
+		}
+		if l.try(func() error { return op(l) }) == nil {
+			return nil
+		}
+	}
+}
+
+// connect returns a link that is not known to be broken.
+func (c *Client) connect(ctx context.Context) (*link, error) {
+	for ctx.Err() == nil {
+		if l := c.current(); l != nil {
+			return l, nil
+		}
+		select {
+		case c.turn <- struct{}{}:
+			c.redial()
+			<-c.turn
+		case <-ctx.Done():
+		case <-c.ctx.Done():
+			return nil, c.ctx.Err()
+		}
+	}
+	return nil, ctx.Err()
+}
+
+func (c *Client) current() *link {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.link == nil || c.link.ctx.Err() != nil {
+		return nil
+	}
+	return c.link
+}
+
+func (c *Client) redial() {
+	if c.current() != nil {
+		return
+	}
+	time.Sleep(redialDelay)
+	l, err := dial(c.ctx, c.addr)
+	if err != nil {
+		slog.Debug("cannot reach the backbone", "addr", c.addr, "err", err)
+		return
+	}
+	slog.Info("connected to the backbone", "addr", c.addr)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.link = l
+}

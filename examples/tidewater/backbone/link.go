@@ -1,0 +1,134 @@
+package backbone
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"github.com/nats-io/nats.go"
+	"github.com/nats-io/nats.go/jetstream"
+)
+
+const (
+	// linkTimeout is how long the server may take over anything.
+	linkTimeout = 2 * time.Second
+
+	fetchMessages = 1024
+	fetchBytes    = 1 << 20
+	liveBacklog   = 4096 // broadcasts beyond this are dropped, and fetched later
+)
+
+// A link is one TCP connection to the server. It never reconnects, and any
+// failure breaks it, so the server gets what was sent on it in order and with
+// nothing missing from the middle.
+type link struct {
+	ctx    context.Context // ends when the link breaks
+	cancel context.CancelFunc
+	nc     *nats.Conn
+	js     jetstream.JetStream
+	stream jetstream.Stream
+	live   chan *nats.Msg
+}
+
+func dial(ctx context.Context, addr string) (*link, error) {
+	l := &link{live: make(chan *nats.Msg, liveBacklog)}
+	l.ctx, l.cancel = context.WithCancel(ctx)
+	return l, l.try(func() (err error) {
+		l.nc, err = nats.Connect(addr, nats.SetCustomDialer(l), nats.NoReconnect(),
+			nats.ClosedHandler(func(*nats.Conn) { l.cancel() }),
+			nats.ErrorHandler(func(*nats.Conn, *nats.Subscription, error) {})) // gaps are repaired
+		if err != nil {
+			return err
+		}
+		if _, err = l.nc.ChanSubscribe(liveSubject, l.live); err != nil {
+			return err
+		}
+		if l.js, err = jetstream.New(l.nc, jetstream.WithPublishAsyncMaxPending(1<<16)); err != nil {
+			return err
+		}
+		l.stream, err = l.js.Stream(l.ctx, streamName)
+		return err
+	})
+}
+
+// Dial ties the socket's life to the link's, which frees a writer that is
+// stuck on a silent server.
+func (l *link) Dial(network, addr string) (net.Conn, error) {
+	conn, err := new(net.Dialer).DialContext(l.ctx, network, addr)
+	if err == nil {
+		context.AfterFunc(l.ctx, func() { conn.Close() })
+	}
+	return conn, err
+}
+
+// try breaks the link if op fails or is late.
+func (l *link) try(op func() error) error {
+	defer time.AfterFunc(linkTimeout, l.cancel).Stop()
+	err := op()
+	if err != nil {
+		l.cancel()
+	}
+	return err
+}
+
+// head returns the number of the latest message.
+func (l *link) head() (uint64, error) {
+	m, err := l.stream.GetLastMsgForSubject(l.ctx, publishSubject)
+	if errors.Is(err, jetstream.ErrMsgNotFound) {
+		return 0, nil
+	} else if err != nil {
+		return 0, err
+	}
+	return m.Sequence, nil
+}
+
+func (l *link) publish(pubs []Publication) (seqs []uint64, err error) {
+	acks := make([]jetstream.PubAckFuture, len(pubs))
+	for i, p := range pubs {
+		// NATS's own retries could overtake the rest of the pipeline.
+		if acks[i], err = l.js.PublishMsgAsync(p.encode(), jetstream.WithRetryAttempts(0)); err != nil {
+			return nil, err
+		}
+	}
+	for _, future := range acks {
+		select {
+		case ack := <-future.Ok():
+			seqs = append(seqs, ack.Sequence)
+		case err := <-future.Err():
+			return nil, err
+		case <-l.ctx.Done():
+			return nil, nats.ErrConnectionClosed
+		}
+	}
+	return seqs, nil
+}
+
+// fetch returns some of the oldest messages after the given one, which must
+// not be the latest.
+func (l *link) fetch(after uint64) (page []Message, err error) {
+	inbox, err := l.nc.SubscribeSync(l.nc.NewInbox())
+	if err != nil {
+		return nil, err
+	}
+	defer inbox.Unsubscribe() //nolint:errcheck // fails only on a broken link
+	request := fmt.Appendf(nil, `{"seq":%d,"batch":%d,"max_bytes":%d}`, after+1, fetchMessages, fetchBytes)
+	if err := l.nc.PublishRequest("$JS.API.DIRECT.GET."+streamName, inbox.Subject, request); err != nil {
+		return nil, err
+	}
+	for {
+		reply, err := inbox.NextMsgWithContext(l.ctx)
+		if err != nil {
+			return nil, err
+		}
+		if len(page) > 0 && reply.Header.Get("Status") == "204" { // end of batch
+			return page, nil
+		}
+		m, err := decode(reply)
+		if err != nil {
+			return nil, err
+		}
+		page = append(page, m)
+	}
+}

@@ -1,0 +1,73 @@
+package main
+
+import (
+	"context"
+	"flag"
+	"net"
+	"os"
+	"runtime"
+	"strconv"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidewater/relay"
+	"github.com/tidewater/relay/examples/tidewater/auth"
+	"github.com/tidewater/relay/examples/tidewater/backbone"
+	"github.com/tidewater/relay/examples/tidewater/gateway"
+)
+
+const (
+	retireTimeout = 30 * time.Second
+	// maxProcs suits a worker that shares its host with several others.
+	maxProcs = 8
+)
+
+func runGateway(stopping context.Context, args []string) error {
+	flags := flag.NewFlagSet("gateway", flag.ExitOnError)
+	name := flags.String("name", "", "the gateway's `name`, as PONG reports it")
+	host := flags.String("backbone", "", "the `IP` address of the backbone and the auth service")
+	certFile := flags.String("cert", "", "a certificate `file`, which turns on TLS and WebSocket")
+	keyFile := flags.String("key", "", "the certificate's key `file`")
+	parseFlags(flags, args, "name", "backbone")
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxProcs))
+	}
+
+	// The server outlives the signal: it serves each connection until that has left.
+	running, quit := context.WithCancel(context.Background())
+	defer quit()
+	started := context.AfterFunc(stopping, quit)
+	server, err := gateway.New(running, *name, hostPort(*host, backbone.Port), hostPort(*host, auth.Port))
+	if !started() {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	listeners, err := listen(*certFile, *keyFile)
+	if err != nil {
+		return err
+	}
+	return serve(stopping, server, listeners)
+}
+
+// serve runs until stopping ends, and then hands every connection to this
+// host's other workers.
+func serve(stopping context.Context, server *gateway.Server, listeners []relay.Listener) error {
+	group, stopping := errgroup.WithContext(stopping)
+	for _, ln := range listeners {
+		group.Go(func() error { return server.Serve(ln) })
+		group.Go(func() error {
+			defer ln.Close()
+			<-stopping.Done()
+			ctx, cancel := context.WithTimeout(context.Background(), retireTimeout)
+			defer cancel()
+			return ln.Retire(ctx)
+		})
+	}
+	return group.Wait()
+}
+
+func hostPort(host string, port int) string {
+	return net.JoinHostPort(host, strconv.Itoa(port))
+}

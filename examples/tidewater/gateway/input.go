@@ -1,0 +1,74 @@
+package gateway
+
+import (
+	"bytes"
+	"hash/crc32"
+	"io"
+)
+
+const (
+	maxLine    = 64 << 10 // with its newline
+	idleBuffer = 512
+)
+
+// An input splits a stream into lines, and tallies those that it hands out.
+// Going back to a copy undoes any calls of next since, but not a fill.
+type input struct {
+	buf   []byte
+	start int // buf[start:] is pending
+	count uint64
+	crc   uint32
+}
+
+func (in *input) pending() []byte { return in.buf[in.start:] }
+
+func (in *input) discard() { in.buf, in.start = nil, 0 }
+
+func (in *input) hasLine() bool { return len(in.peek()) > 0 }
+
+// peek returns the next line, with its newline; empty if it has not all come.
+func (in *input) peek() []byte {
+	return in.pending()[:bytes.IndexByte(in.pending(), '\n')+1]
+}
+
+// next consumes the line that peek returns.
+func (in *input) next() []byte {
+	line := in.peek()
+	in.start += len(line)
+	in.count += uint64(len(line))
+	in.crc = crc32.Update(in.crc, crc32.IEEETable, line)
+	return line
+}
+
+// fill reads until a whole line is pending.
+func (in *input) fill(r io.Reader) error {
+	for len(in.pending()) < maxLine {
+		in.makeRoom()
+		room := in.buf[len(in.buf):cap(in.buf)]
+		n, err := r.Read(room)
+		in.buf = in.buf[:len(in.buf)+n]
+		if bytes.IndexByte(room[:n], '\n') >= 0 {
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return errTooLong
+}
+
+// makeRoom moves what is pending to the front of a buffer that is large while
+// the client has much to say, and small once it has gone quiet.
+func (in *input) makeRoom() {
+	pending, size := in.pending(), cap(in.buf)
+	switch {
+	case len(pending) == 0:
+		size = idleBuffer
+	case len(in.buf) == size:
+		size = min(4*size, maxLine)
+	}
+	if size != cap(in.buf) {
+		in.buf = make([]byte, 0, size)
+	}
+	in.buf, in.start = append(in.buf[:0], pending...), 0
+}
