@@ -1,0 +1,117 @@
+package layer
+
+import (
+	"errors"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidewater/relay"
+)
+
+const (
+	open int32 = iota
+	closed
+	handedOff
+)
+
+// A Guard orders a layer's reads and writes with its Handoff, so that the
+// saved state accounts for every byte that the layer ever read or wrote.
+//
+// A layer holds Reading or Writing for the whole of a call, and checks Spent
+// once it has the lock. Reading is taken before Writing.
+type Guard struct {
+	Reading, Writing sync.Mutex
+
+	life  atomic.Int32
+	stays atomic.Int32
+}
+
+// Spent reports whether Close or Handoff has begun.
+func (g *Guard) Spent() bool { return g.life.Load() != open }
+
+// Stay is inner.Stay, counted for Moving.
+func (g *Guard) Stay(inner relay.Conn) (release func()) {
+	g.stays.Add(1)
+	releaseInner := inner.Stay()
+	return sync.OnceFunc(func() {
+		releaseInner()
+		g.stays.Add(-1)
+	})
+}
+
+// Moving reports whether inner.Read would return relay.ErrMoving. A layer asks
+// before it serves bytes that it has buffered, so that a move does not wait for
+// the application to work through them.
+func (g *Guard) Moving(inner relay.Conn) bool {
+	select {
+	case <-inner.Moving():
+		return g.stays.Load() == 0
+	default:
+		return false
+	}
+}
+
+// Handoff waits for the Write in progress, turns all later calls away, and
+// hands inner off with what save returns. save runs with both locks held. If
+// it fails, the layer could not carry on anywhere, so inner is closed.
+func (g *Guard) Handoff(inner relay.Conn, save func() ([]byte, error)) error {
+	if !g.life.CompareAndSwap(open, handedOff) {
+		return net.ErrClosed
+	}
+	g.evictReader(inner)
+	defer g.Reading.Unlock()
+	g.Writing.Lock()
+	defer g.Writing.Unlock()
+
+	state, err := save()
+	if err == nil {
+		err = inner.Handoff(state)
+	}
+	if err != nil {
+		_ = inner.Close()
+	}
+	return err
+}
+
+// evictReader takes Reading from a Read that may be blocked.
+func (g *Guard) evictReader(inner relay.Conn) {
+	if g.Reading.TryLock() {
+		return
+	}
+	_ = inner.SetReadDeadline(time.Unix(1, 0))
+	g.Reading.Lock()
+	_ = inner.SetReadDeadline(time.Time{})
+}
+
+// Close closes inner, unless it has been handed off. First it runs farewell
+// with Writing held, under a deadline.
+func (g *Guard) Close(inner relay.Conn, farewell func()) error {
+	if !g.life.CompareAndSwap(open, closed) {
+		if g.life.Load() == handedOff {
+			return nil
+		}
+		return net.ErrClosed
+	}
+	g.LastWords(inner, farewell)
+	return inner.Close()
+}
+
+// lastWordsTimeout bounds the wait for a peer that does not read.
+const lastWordsTimeout = time.Second
+
+// LastWords runs say with Writing held, on a connection that is ending. A
+// blocked Write, or a blocked say, fails after a second.
+func (g *Guard) LastWords(inner relay.Conn, say func()) {
+	_ = inner.SetWriteDeadline(time.Now().Add(lastWordsTimeout))
+	g.Writing.Lock()
+	defer g.Writing.Unlock()
+	say()
+}
+
+// Interrupted reports whether a failed Read may be tried again.
+func Interrupted(err error) bool {
+	return errors.Is(err, relay.ErrMoving) || errors.Is(err, os.ErrDeadlineExceeded)
+}

@@ -1,0 +1,186 @@
+package layer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"runtime/debug"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidewater/relay"
+)
+
+// DefaultTimeout bounds a handshake, and so how long one can hold up a drain.
+const DefaultTimeout = 5 * time.Second
+
+// maxHandshakes bounds the handshakes in progress. Beyond it new connections
+// are closed, because waiting would also hold up those that are moving here.
+const maxHandshakes = 16384
+
+// A Protocol is what sets one layer's listener apart from another's.
+type Protocol struct {
+	Format Format
+	// Handshake sets up a new connection, which is closed under it when ctx
+	// ends. It returns nil, nil if it has dealt with the client by itself.
+	Handshake func(ctx context.Context, inner relay.Conn) (relay.Conn, error)
+	// Check vets the layer's own state. What it passes, Restore must accept.
+	Check func(own []byte) error
+	// Restore rebuilds a resumed connection, whose State is to be upper.
+	Restore func(inner relay.Conn, own, upper []byte) (relay.Conn, error)
+
+	Timeout time.Duration // for Handshake; zero means DefaultTimeout
+	Logger  *slog.Logger  // nil means slog.Default()
+}
+
+type listener struct {
+	relay.Listener
+	protocol Protocol
+
+	checkUpper atomic.Pointer[func([]byte) error]
+	start      sync.Once
+	handshakes atomic.Int32
+	ready      chan relay.Conn
+	failures   chan error      // of the inner Accept, one to each caller of ours
+	ctx        context.Context // ends with the listener; its cause is what Accept returns from then on
+	stop       context.CancelCauseFunc
+}
+
+// NewListener returns a listener whose connections speak protocol over those of inner.
+func NewListener(inner relay.Listener, protocol Protocol) relay.Listener {
+	protocol.Timeout = cmp.Or(protocol.Timeout, DefaultTimeout)
+	protocol.Logger = cmp.Or(protocol.Logger, slog.Default()).With("layer", protocol.Format.Name)
+	l := &listener{Listener: inner, protocol: protocol, ready: make(chan relay.Conn), failures: make(chan error)}
+	l.ctx, l.stop = context.WithCancelCause(context.Background())
+	inner.CheckState(l.check)
+	return l
+}
+
+func (l *listener) CheckState(check func(state []byte) error) { l.checkUpper.Store(&check) }
+
+func (l *listener) check(state []byte) error {
+	own, upper, err := l.protocol.Format.Unwrap(state)
+	if err != nil {
+		return err
+	}
+	if err := l.protocol.Check(own); err != nil {
+		return err
+	}
+	if check := l.checkUpper.Load(); check != nil && *check != nil {
+		return (*check)(upper)
+	}
+	return nil
+}
+
+func (l *listener) Accept() (net.Conn, error) { return l.AcceptConn() }
+
+func (l *listener) AcceptConn() (relay.Conn, error) {
+	// Not before now, because CheckState may be called until the first Accept.
+	l.start.Do(func() { go l.pump() })
+	select {
+	case conn := <-l.ready:
+		return conn, nil
+	case err := <-l.failures:
+		return nil, err
+	case <-l.ctx.Done():
+		return nil, context.Cause(l.ctx)
+	}
+}
+
+func (l *listener) Close() error {
+	l.stop(net.ErrClosed)
+	return l.Listener.Close()
+}
+
+// pump accepts from the inner listener until that is closed.
+func (l *listener) pump() {
+	for l.ctx.Err() == nil {
+		inner, err := l.Listener.AcceptConn()
+		switch {
+		case errors.Is(err, net.ErrClosed):
+			l.stop(err)
+		case err != nil:
+			select {
+			case l.failures <- err:
+			case <-l.ctx.Done():
+			}
+		case inner.Resumed():
+			l.resume(inner)
+		default:
+			l.admit(inner)
+		}
+	}
+}
+
+func (l *listener) resume(inner relay.Conn) {
+	conn, err := l.restore(inner)
+	if err != nil {
+		l.protocol.Logger.Error("closing a connection that could not be restored", "client", inner.RemoteAddr(), "error", err)
+		_ = inner.Close()
+		return
+	}
+	l.deliver(conn)
+}
+
+func (l *listener) restore(inner relay.Conn) (relay.Conn, error) {
+	own, upper, err := l.protocol.Format.Unwrap(inner.State())
+	if err != nil {
+		return nil, err
+	}
+	return l.protocol.Restore(inner, own, upper)
+}
+
+func (l *listener) admit(inner relay.Conn) {
+	if l.handshakes.Load() >= maxHandshakes {
+		l.protocol.Logger.Warn("too many handshakes at once; closing a new connection", "client", inner.RemoteAddr())
+		_ = inner.Close()
+		return
+	}
+	l.handshakes.Add(1)
+	release := inner.Stay()
+	go func() {
+		defer l.handshakes.Add(-1)
+		conn := l.handshake(inner)
+		if conn == nil {
+			_ = inner.Close()
+		}
+		release()
+		if conn != nil {
+			l.deliver(conn)
+		}
+	}()
+}
+
+// handshake returns nil if there is no connection for the application.
+func (l *listener) handshake(inner relay.Conn) relay.Conn {
+	ctx, cancel := context.WithTimeout(l.ctx, l.protocol.Timeout)
+	defer cancel()
+	// Closing, unlike a deadline, also frees a drain from a hook that is stuck.
+	keep := context.AfterFunc(ctx, func() { _ = inner.Close() })
+	defer func() {
+		if v := recover(); v != nil {
+			l.protocol.Logger.Error("panic in a handshake", "client", inner.RemoteAddr(), "panic", v, "stack", string(debug.Stack()))
+		}
+	}()
+
+	conn, err := l.protocol.Handshake(ctx, inner)
+	if !keep() {
+		err = context.Cause(ctx)
+	}
+	if err != nil {
+		l.protocol.Logger.Debug("handshake failed", "client", inner.RemoteAddr(), "error", err)
+		return nil
+	}
+	return conn
+}
+
+func (l *listener) deliver(conn relay.Conn) {
+	select {
+	case l.ready <- conn:
+	case <-l.ctx.Done():
+		_ = conn.Close()
+	}
+}

@@ -1,0 +1,45 @@
+// Package layer holds what relaytls and relayws have in common: a listener
+// that sets connections up out of Accept's way, an envelope for stacked state,
+// the locking around Handoff, and buffers that an idle connection gives back.
+package layer
+
+import (
+	"encoding/binary"
+	"fmt"
+)
+
+// A Format names one layer's state, and the version of it that this build
+// reads and writes. The layer's own bytes are followed by those of the layer
+// above it, which it does not look into:
+//
+//	name | version (1 byte) | length of own (4 bytes) | own | upper
+type Format struct {
+	Name    string
+	Version byte
+}
+
+// Wrap puts a layer's own state in front of that of the layer above.
+func (f Format) Wrap(own, upper []byte) []byte {
+	state := make([]byte, 0, f.headerSize()+len(own)+len(upper))
+	state = append(append(state, f.Name...), f.Version)
+	state = binary.BigEndian.AppendUint32(state, uint32(len(own)))
+	return append(append(state, own...), upper...)
+}
+
+// Unwrap undoes Wrap. Its errors never quote the state, which may hold keys.
+func (f Format) Unwrap(state []byte) (own, upper []byte, err error) {
+	if len(state) < f.headerSize() || string(state[:len(f.Name)]) != f.Name {
+		return nil, nil, fmt.Errorf("%s: the state was not saved by this layer; both ends of a move must stack the same layers", f.Name)
+	}
+	header, body := state[len(f.Name):f.headerSize()], state[f.headerSize():]
+	if header[0] != f.Version {
+		return nil, nil, fmt.Errorf("%s: the state has version %d, and this build reads version %d", f.Name, header[0], f.Version)
+	}
+	size := binary.BigEndian.Uint32(header[1:])
+	if uint64(size) > uint64(len(body)) {
+		return nil, nil, fmt.Errorf("%s: the state is truncated", f.Name)
+	}
+	return body[:size:size], body[size:], nil
+}
+
+func (f Format) headerSize() int { return len(f.Name) + 1 + 4 }

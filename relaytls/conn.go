@@ -1,0 +1,85 @@
+package relaytls
+
+import (
+	"cmp"
+	"fmt"
+	"net"
+	"sync/atomic"
+
+	"github.com/tidewater/relay"
+	"github.com/tidewater/relay/internal/layer"
+)
+
+type inner = relay.Conn
+
+// A Conn is the server's end of a TLS connection, and a [relay.Conn].
+// Its methods may be called concurrently.
+type Conn struct {
+	inner
+	facts facts
+	upper []byte // the state of the layer above, if resumed
+	guard layer.Guard
+
+	// Guarded by guard.Reading.
+	in         *direction
+	input      layer.Input // records not yet opened
+	plaintext  []byte      // opened and not yet read; may point into input
+	keyUpdate  []byte      // the start of a KeyUpdate that is split across records
+	peerClosed bool        // close_notify has arrived
+	readErr    error
+
+	// Guarded by guard.Writing.
+	out         *direction
+	writeClosed bool // close_notify has been sent
+	writeErr    error
+
+	// These let the two sides tell each other something without waiting.
+	updateOwed  atomic.Bool  // the peer has asked for a KeyUpdate
+	idleRecords atomic.Int32 // received since data last went either way
+}
+
+// State returns what was passed to Handoff, or nil for a new connection.
+func (c *Conn) State() []byte { return c.upper }
+
+// Stay keeps the connection here until release is called.
+func (c *Conn) Stay() (release func()) { return c.guard.Stay(c.inner) }
+
+// Handoff gives the connection up, with the application's state wrapped in the
+// keys, the counters and whatever has arrived and not been read. It waits for
+// a Write in progress; any later one fails without sending anything.
+//
+// A connection on which a Write has failed or timed out, or an alert has been
+// sent or received, cannot go on anywhere. Handoff closes it and says why.
+func (c *Conn) Handoff(state []byte) error {
+	return c.guard.Handoff(c.inner, func() ([]byte, error) {
+		if err := cmp.Or(c.readErr, c.writeErr); err != nil {
+			return nil, fmt.Errorf("relaytls: a broken connection cannot move: %w", err)
+		}
+		c.inner.Unread(c.input.Bytes())
+		return format.Wrap(c.save().marshal(), state), nil
+	})
+}
+
+// CloseWrite sends close_notify, and then ends the outgoing TCP stream.
+func (c *Conn) CloseWrite() error {
+	c.guard.Writing.Lock()
+	defer c.guard.Writing.Unlock()
+	if c.guard.Spent() {
+		return net.ErrClosed
+	}
+	if err := c.sendCloseNotify(); err != nil {
+		return err
+	}
+	return c.inner.CloseWrite()
+}
+
+// Close sends close_notify, if that can be done within a second, and closes
+// the connection. After Handoff it does nothing.
+func (c *Conn) Close() error {
+	return c.guard.Close(c.inner, func() { _ = c.sendCloseNotify() })
+}
+
+// Format keeps the keys out of anything that prints a Conn, with any verb.
+func (c *Conn) Format(f fmt.State, _ rune) {
+	fmt.Fprintf(f, "relaytls.Conn(%v)", c.RemoteAddr())
+}

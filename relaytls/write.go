@@ -1,0 +1,117 @@
+package relaytls
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+
+	"github.com/tidewater/relay/internal/layer"
+)
+
+var (
+	errWriteClosed = fmt.Errorf("relaytls: write after CloseWrite: %w", net.ErrClosed)
+	errExhausted   = errors.New("relaytls: the connection has run out of sequence numbers")
+)
+
+// recordsPerWrite is how many records go to the inner connection at once. It
+// leaves room in the buffer for a KeyUpdate between them.
+const recordsPerWrite = layer.BufferSize / maxRecord
+
+// Write sends application data. As in crypto/tls, a Write that fails or times
+// out may leave half a record on the wire, so every later one fails too.
+func (c *Conn) Write(p []byte) (int, error) {
+	c.guard.Writing.Lock()
+	defer c.guard.Writing.Unlock()
+	if c.guard.Spent() {
+		return 0, net.ErrClosed
+	}
+	c.idleRecords.Store(0)
+	written := 0
+	for written < len(p) {
+		batch := p[written:min(len(p), written+recordsPerWrite*maxPlaintext)]
+		if err := c.send(func(records []byte) ([]byte, error) { return c.sealData(records, batch) }); err != nil {
+			return written, err
+		}
+		written += len(batch)
+	}
+	return written, nil
+}
+
+// UpdateKeys replaces the keys that protect what the server sends, and asks
+// the client to replace its own. It needs TLS 1.3. There is no need to call
+// it to stay within a key's limits, which Write sees to.
+func (c *Conn) UpdateKeys() error {
+	c.guard.Writing.Lock()
+	defer c.guard.Writing.Unlock()
+	if c.guard.Spent() {
+		return net.ErrClosed
+	}
+	if !c.out.suite.tls13 {
+		return fmt.Errorf("relaytls: updating keys needs TLS 1.3: %w", errors.ErrUnsupported)
+	}
+	c.idleRecords.Store(0)
+	return c.send(func(records []byte) ([]byte, error) { return c.sealKeyUpdate(records, updateRequested) })
+}
+
+func (c *Conn) sendCloseNotify() error {
+	if c.writeClosed {
+		return nil
+	}
+	err := c.sendControl(typeAlert, alertMessage(alertCloseNotify))
+	c.writeClosed = err == nil
+	return err
+}
+
+func (c *Conn) sendControl(typ recordType, content []byte) error {
+	return c.send(func(records []byte) ([]byte, error) { return c.sealRecord(records, typ, content) })
+}
+
+// send writes the records that seal appends. It is the only caller of the seal
+// methods and the only writer, and runs with guard.Writing held. So whenever
+// Handoff gets that lock, either every sequence number below out.seq is in the
+// inner connection as a whole record, or writeErr is set.
+func (c *Conn) send(seal func(records []byte) ([]byte, error)) error {
+	if c.writeErr != nil {
+		return c.writeErr
+	}
+	if c.writeClosed {
+		return errWriteClosed
+	}
+	buffer := layer.Borrow()
+	defer buffer.Return()
+	records, err := seal(buffer[:0])
+	if err == nil {
+		_, err = c.inner.Write(records)
+	}
+	c.writeErr = err
+	return err
+}
+
+func (c *Conn) sealData(records, data []byte) (_ []byte, err error) {
+	for len(data) > 0 && err == nil {
+		if c.out.suite.tls13 && (c.updateOwed.Swap(false) || c.out.seq >= keyLifetime) {
+			records, err = c.sealKeyUpdate(records, updateNotRequested)
+			continue
+		}
+		size := min(len(data), maxPlaintext)
+		records, err = c.sealRecord(records, typeData, data[:size])
+		data = data[size:]
+	}
+	return records, err
+}
+
+func (c *Conn) sealKeyUpdate(records []byte, request byte) ([]byte, error) {
+	records, err := c.sealRecord(records, typeHandshake, slices.Concat(keyUpdateHeader, []byte{request}))
+	if err != nil {
+		return nil, err
+	}
+	return records, c.out.update()
+}
+
+func (c *Conn) sealRecord(records []byte, typ recordType, content []byte) ([]byte, error) {
+	if c.out.seq == lastSeq {
+		return nil, errExhausted
+	}
+	return c.out.seal(records, typ, content), nil
+}

@@ -1,0 +1,72 @@
+package relayws
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/tidewater/relay"
+	"github.com/tidewater/relay/internal/layer"
+)
+
+type inner = relay.Conn
+
+// A Conn is the server's end of a WebSocket. It offers messages, and is also a
+// [relay.Conn] whose stream is their payloads, so that one handler can serve
+// TCP, TLS and WebSocket. Its methods may be called concurrently.
+type Conn struct {
+	inner
+	config *Config
+	facts  facts
+	upper  []byte // the application's state, if resumed
+	guard  layer.Guard
+
+	// Guarded by guard.Reading.
+	input    layer.Input // frames not yet parsed
+	incoming incoming
+	readErr  error
+
+	// Guarded by guard.Writing.
+	closeSent bool
+	writeErr  error
+
+	control control
+}
+
+// facts are what the upgrade settled.
+type facts struct{ requestURI, subprotocol, user string }
+
+// RequestURI returns the path and query that the client asked for.
+func (c *Conn) RequestURI() string { return c.facts.requestURI }
+
+// Subprotocol returns the one of [Config.Subprotocols] that was agreed, if any.
+func (c *Conn) Subprotocol() string { return c.facts.subprotocol }
+
+// User returns what [Config.Authorize] did.
+func (c *Conn) User() string { return c.facts.user }
+
+// NetConn returns the connection underneath, for instance to ask a
+// relaytls.Conn about its handshake. Do not read, write or hand it off.
+func (c *Conn) NetConn() relay.Conn { return c.inner }
+
+// State returns what was passed to Handoff, or nil for a new connection.
+func (c *Conn) State() []byte { return c.upper }
+
+// Stay keeps the connection here until release is called.
+func (c *Conn) Stay() (release func()) { return c.guard.Stay(c.inner) }
+
+// Handoff gives the connection up, with the application's state wrapped in
+// whatever has arrived and not been read. It waits for a write in progress;
+// any later one fails without sending anything.
+//
+// A connection on which a write has failed or timed out, or whose client has
+// broken the protocol, cannot go on anywhere. Handoff closes it and says why.
+func (c *Conn) Handoff(state []byte) error {
+	return c.guard.Handoff(c.inner, func() ([]byte, error) {
+		c.sendPongsPatiently() // they travel like any other bytes written
+		if err := cmp.Or(c.readErr, c.writeErr); err != nil {
+			return nil, fmt.Errorf("relayws: a broken connection cannot move: %w", err)
+		}
+		c.inner.Unread(c.input.Bytes())
+		return format.Wrap(c.save().marshal(), state), nil
+	})
+}

@@ -1,0 +1,133 @@
+package relayws
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// maxPongsOwed bounds the queue. Older pings may go unanswered (RFC 6455, section 5.5.3).
+	maxPongsOwed = 16
+	// pongTimeout is the least time that a pong gets, whatever write deadline
+	// the application has left behind.
+	pongTimeout = 10 * time.Second
+)
+
+// control is what reading and writing share. Its lock is never held across I/O,
+// so that a read does not wait for a client that is not reading.
+type control struct {
+	mu            sync.Mutex
+	pongsOwed     [][]byte
+	answering     bool // a goroutine is on its way to send them
+	lastPong      []byte
+	closed        *CloseError // the client's close frame
+	writeDeadline time.Time   // the application's
+}
+
+// Ping sends a ping of at most 125 bytes. The answer, which may arrive on
+// another host, shows in LastPong.
+func (c *Conn) Ping(payload []byte) error {
+	if len(payload) > maxControlPayload {
+		return fmt.Errorf("relayws: a ping holds at most %d bytes", maxControlPayload)
+	}
+	return c.write(opPing, payload)
+}
+
+// LastPong returns the payload of the last pong that a read has come across.
+func (c *Conn) LastPong() []byte {
+	c.control.mu.Lock()
+	defer c.control.mu.Unlock()
+	return bytes.Clone(c.control.lastPong)
+}
+
+// SetDeadline sets the deadlines for reading and writing.
+func (c *Conn) SetDeadline(t time.Time) error {
+	if err := c.SetReadDeadline(t); err != nil {
+		return err
+	}
+	return c.SetWriteDeadline(t)
+}
+
+// SetWriteDeadline sets the deadline for the application's writes.
+// One that has passed does not keep pings from being answered.
+func (c *Conn) SetWriteDeadline(t time.Time) error {
+	c.control.mu.Lock()
+	defer c.control.mu.Unlock()
+	c.control.writeDeadline = t
+	return c.inner.SetWriteDeadline(t)
+}
+
+func (c *Conn) receiveControl(op opcode, payload []byte) (err error) {
+	c.control.mu.Lock()
+	defer c.control.mu.Unlock()
+	switch op {
+	case opPing:
+		c.owePong(bytes.Clone(payload))
+	case opPong:
+		c.control.lastPong = bytes.Clone(payload)
+	default:
+		c.control.closed, err = parseClose(payload)
+	}
+	return err
+}
+
+func (c *Conn) owePong(payload []byte) {
+	if len(c.control.pongsOwed) == maxPongsOwed {
+		c.control.pongsOwed = slices.Delete(c.control.pongsOwed, 0, 1)
+	}
+	c.control.pongsOwed = append(c.control.pongsOwed, payload)
+	if !c.control.answering {
+		c.control.answering = true
+		go c.answerPings()
+	}
+}
+
+func (c *Conn) answerPings() {
+	c.guard.Writing.Lock()
+	defer c.guard.Writing.Unlock()
+	c.control.mu.Lock()
+	c.control.answering = false
+	c.control.mu.Unlock()
+	if !c.guard.Spent() { // Handoff and Close send their own
+		c.sendPongsPatiently()
+	}
+}
+
+// sendPongsPatiently is sendPongs for when the application is not writing, and
+// so its deadline may be one that it set long ago.
+func (c *Conn) sendPongsPatiently() {
+	c.applyWriteDeadline(time.Now().Add(pongTimeout))
+	defer c.applyWriteDeadline(time.Time{})
+	c.sendPongs()
+}
+
+// applyWriteDeadline sets the application's deadline, or least if that is later.
+func (c *Conn) applyWriteDeadline(least time.Time) {
+	c.control.mu.Lock()
+	defer c.control.mu.Unlock()
+	deadline := c.control.writeDeadline
+	if !deadline.IsZero() && deadline.Before(least) {
+		deadline = least
+	}
+	_ = c.inner.SetWriteDeadline(deadline)
+}
+
+// sendPongs runs with guard.Writing held. A failure shows in writeErr.
+func (c *Conn) sendPongs() {
+	c.control.mu.Lock()
+	owed := c.control.pongsOwed
+	c.control.pongsOwed = nil
+	c.control.mu.Unlock()
+	for _, payload := range owed {
+		_ = c.sendFrame(opPong, payload)
+	}
+}
+
+func (c *control) closeReceived() *CloseError {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.closed
+}

@@ -1,0 +1,30 @@
+// Package relayws serves WebSocket (RFC 6455) on connections that can move.
+// A move may fall anywhere: in the middle of a frame, between the fragments of
+// a message, or between a ping and its pong.
+//
+//	ln = relaytls.NewListener(ln, tlsConfig) // leave this out for ws://
+//	ln = relayws.NewListener(ln, relayws.Config{Path: "/ws", Handler: pages})
+//
+// Accept returns a [*Conn]. Use its ReadMessage and WriteMessage, or treat it
+// as any other [relay.Conn]. Either way, answer [relay.ErrMoving] with Handoff,
+// and save only your own state.
+//
+// # Guarantees
+//
+//   - A message is delivered whole or not at all, and text has been checked to
+//     be UTF-8. Bad input is answered with the close status that the RFC names.
+//   - Pings are answered while the application reads, and a read never waits
+//     for the answer to be written.
+//   - A target that cannot read the state, or whose MaxMessageSize is too small
+//     for the message that is arriving, declines before the commit.
+//   - An upgrade finishes where it began, away from Accept, and so does an
+//     ordinary request. A client that takes longer than the timeout is closed,
+//     so a browser's spare connection cannot hold up a drain.
+//
+// # Limits
+//
+// No extension is negotiated; a compressor's state could not be saved. Only
+// HTTP/1.1 is spoken, so do not offer "h2" in ALPN. [Config.Handler] suits a
+// page and its assets, not a busy site: it gets one request per connection,
+// and Request.TLS is not set.
+package relayws

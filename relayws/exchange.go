@@ -1,0 +1,85 @@
+package relayws
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+
+	"github.com/tidewater/relay"
+)
+
+const maxHeaderBytes = 32 << 10
+
+// An upgrader lets net/http serve the first request on each connection.
+type upgrader struct {
+	config *Config
+	server *http.Server
+}
+
+type exchangeKey struct{}
+
+func newUpgrader(config *Config) *upgrader {
+	u := &upgrader{config: config}
+	u.server = &http.Server{
+		Handler:        u,
+		MaxHeaderBytes: maxHeaderBytes,
+		ErrorLog:       slog.NewLogLogger(config.Logger.Handler(), slog.LevelError),
+		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
+			return context.WithValue(ctx, exchangeKey{}, conn)
+		},
+	}
+	// The state of net/http cannot be saved, so a connection that was kept
+	// alive could never move.
+	u.server.SetKeepAlivesEnabled(false)
+	return u
+}
+
+func (u *upgrader) handshake(ctx context.Context, inner relay.Conn) (relay.Conn, error) {
+	e := &exchange{Conn: inner, done: make(chan struct{})}
+	_ = u.server.Serve(&oneConn{conn: e, addr: inner.LocalAddr()}) // returns at once
+	select {
+	case <-e.done:
+		return e.upgraded, nil
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+}
+
+// An exchange is a connection while net/http has it.
+type exchange struct {
+	relay.Conn
+	once     sync.Once
+	upgraded relay.Conn // nil if it was closed instead
+	done     chan struct{}
+}
+
+func (e *exchange) finish(upgraded relay.Conn) {
+	e.once.Do(func() {
+		e.upgraded = upgraded
+		close(e.done)
+	})
+}
+
+func (e *exchange) Close() error {
+	defer e.finish(nil)
+	return e.Conn.Close()
+}
+
+// oneConn is a listener that accepts a single connection.
+type oneConn struct {
+	conn net.Conn
+	addr net.Addr
+}
+
+func (l *oneConn) Accept() (net.Conn, error) {
+	conn := l.conn
+	if l.conn = nil; conn == nil {
+		return nil, net.ErrClosed
+	}
+	return conn, nil
+}
+
+func (l *oneConn) Addr() net.Addr { return l.addr }
+func (l *oneConn) Close() error   { return nil }
