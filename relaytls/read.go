@@ -56,7 +56,7 @@ func (c *Conn) readable() error {
 		return net.ErrClosed
 	case c.readErr != nil:
 		return c.readErr
-	case c.guard.Moving(c.inner):
+	case layer.Moving(c.inner):
 		return relay.ErrMoving
 	}
 	return nil

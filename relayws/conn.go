@@ -51,9 +51,6 @@ func (c *Conn) NetConn() relay.Conn { return c.inner }
 // State returns what was passed to Handoff, or nil for a new connection.
 func (c *Conn) State() []byte { return c.upper }
 
-// Stay keeps the connection here until release is called.
-func (c *Conn) Stay() (release func()) { return c.guard.Stay(c.inner) }
-
 // Handoff gives the connection up, with the application's state wrapped in
 // whatever has arrived and not been read. It waits for a write in progress;
 // any later one fails without sending anything.

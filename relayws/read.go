@@ -32,6 +32,9 @@ type incoming struct {
 func (c *Conn) ReadMessage() (MessageType, []byte, error) {
 	c.guard.Reading.Lock()
 	defer c.guard.Reading.Unlock()
+	if err := c.readable(); err != nil {
+		return 0, nil, err
+	}
 	if err := c.awaitMessage(); err != nil {
 		return 0, nil, err
 	}
@@ -46,6 +49,9 @@ func (c *Conn) ReadMessage() (MessageType, []byte, error) {
 func (c *Conn) Read(p []byte) (n int, err error) {
 	c.guard.Reading.Lock()
 	defer c.guard.Reading.Unlock()
+	if err := c.readable(); err != nil {
+		return 0, err
+	}
 	for in := &c.incoming; n == 0 && len(p) > 0; {
 		if err := c.awaitMessage(); err != nil {
 			return 0, streamError(err)
@@ -69,15 +75,19 @@ func (c *Conn) Unread(p []byte) {
 	}
 }
 
-func (c *Conn) awaitMessage() error {
+func (c *Conn) readable() error {
 	switch {
 	case c.guard.Spent():
 		return net.ErrClosed
 	case c.readErr != nil:
 		return c.readErr
-	case c.guard.Moving(c.inner):
+	case layer.Moving(c.inner):
 		return relay.ErrMoving
 	}
+	return nil
+}
+
+func (c *Conn) awaitMessage() error {
 	for !c.incoming.hasReady {
 		if closed := c.control.closeReceived(); closed != nil {
 			return closed

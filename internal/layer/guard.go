@@ -25,34 +25,11 @@ const (
 type Guard struct {
 	Reading, Writing sync.Mutex
 
-	life  atomic.Int32
-	stays atomic.Int32
+	life atomic.Int32
 }
 
 // Spent reports whether Close or Handoff has begun.
 func (g *Guard) Spent() bool { return g.life.Load() != open }
-
-// Stay is inner.Stay, counted for Moving.
-func (g *Guard) Stay(inner relay.Conn) (release func()) {
-	g.stays.Add(1)
-	releaseInner := inner.Stay()
-	return sync.OnceFunc(func() {
-		releaseInner()
-		g.stays.Add(-1)
-	})
-}
-
-// Moving reports whether inner.Read would return relay.ErrMoving. A layer asks
-// before it serves bytes that it has buffered, so that a move does not wait for
-// the application to work through them.
-func (g *Guard) Moving(inner relay.Conn) bool {
-	select {
-	case <-inner.Moving():
-		return g.stays.Load() == 0
-	default:
-		return false
-	}
-}
 
 // Handoff waits for the Write in progress, turns all later calls away, and
 // hands inner off with what save returns. save runs with both locks held. If
@@ -114,4 +91,13 @@ func (g *Guard) LastWords(inner relay.Conn, say func()) {
 // Interrupted reports whether a failed Read may be tried again.
 func Interrupted(err error) bool {
 	return errors.Is(err, relay.ErrMoving) || errors.Is(err, os.ErrDeadlineExceeded)
+}
+
+// Moving reports whether inner.Read would return relay.ErrMoving. A layer asks
+// before it serves bytes that it has buffered, so that a move does not wait for
+// the application to work through them. Unlike inner.Moving, an empty Read
+// respects Stay.
+func Moving(inner relay.Conn) bool {
+	_, err := inner.Read(nil)
+	return errors.Is(err, relay.ErrMoving)
 }

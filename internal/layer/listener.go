@@ -181,6 +181,9 @@ func (l *listener) deliver(conn relay.Conn) {
 	select {
 	case l.ready <- conn:
 	case <-l.ctx.Done():
+		if conn.Resumed() {
+			_ = conn.Handoff(conn.State()) // the agent may yet find it another worker
+		}
 		_ = conn.Close()
 	}
 }
