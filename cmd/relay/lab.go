@@ -1,0 +1,79 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidewater/relay/internal/lab"
+)
+
+func newLabCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "lab",
+		Short: "Run a whole fleet in network namespaces (needs root)",
+		Args:  cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error {
+			return usageError{errors.New("lab needs a command")}
+		},
+	}
+	cmd.PersistentFlags().String("name", cmp.Or(os.Getenv(lab.NameVariable), lab.DefaultName), "the lab to act on; also $"+lab.NameVariable)
+	cmd.AddCommand(
+		newLabUpCommand(),
+		newLabStatusCommand(),
+		newLabExecCommand(),
+		newLabFaultCommand(),
+		newLabDownCommand(),
+	)
+	return cmd
+}
+
+// labName returns the lab that a command under "relay lab" is to act on.
+func labName(cmd *cobra.Command) string { return cmd.Flag("name").Value.String() }
+
+// withLab runs fn on the lab that cmd names.
+func withLab(cmd *cobra.Command, fn func(*lab.Lab) error) error {
+	l, err := lab.Open(labName(cmd))
+	if err != nil {
+		return labError(err)
+	}
+	return labError(fn(l))
+}
+
+// labError marks as bad usage what the lab refused as invalid.
+func labError(err error) error {
+	if errors.Is(err, lab.ErrInvalid) {
+		return usageError{err}
+	}
+	return err
+}
+
+func newLabDownCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "down",
+		Short: "End a lab and remove every trace of it",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if err := lab.Down(labName(cmd)); err != nil {
+				return labError(err)
+			}
+			fmt.Fprintf(os.Stderr, "Lab %s is down.\n", labName(cmd))
+			return nil
+		},
+	}
+}
+
+func newLabExecCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "exec NODE -- COMMAND...",
+		Short:   "Run a command on a node",
+		Example: "  relay lab exec client1 -- nc 192.0.2.1 7000",
+		Args:    cobra.MinimumNArgs(2),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return withLab(cmd, func(l *lab.Lab) error { return l.Exec(args[0], args[1:]) })
+		},
+	}
+}

@@ -1,0 +1,3 @@
+package fabric
+
+const detourBit = 1 << 16
