@@ -1,0 +1,86 @@
+package bench
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tidewater/relay/internal/verify/client"
+	"github.com/tidewater/relay/internal/verify/fleet"
+	"github.com/tidewater/relay/internal/verify/workload"
+)
+
+const (
+	// source is the gateway that holds the measured connections.
+	source = "gw1"
+
+	connsPerWorker = 7500 // few enough to leave each worker descriptors to spare
+	warmUp         = 3 * time.Second
+	// aftermath is the least time for which traffic runs on after an operation.
+	aftermath = 2 * time.Second
+)
+
+// Options describe a run.
+type Options struct {
+	Connections int           `json:"connections"` // on the source
+	Bystanders  int           `json:"bystanders"`  // about this many on the other gateways
+	Churn       float64       `json:"churn_per_second"`
+	Protocols   []string      `json:"protocols"`
+	Workload    workload.Spec `json:"workload"`
+	Window      time.Duration `json:"window_ns"`
+	Within      time.Duration `json:"within_ns"`
+	Fleet       fleet.Shape   `json:"fleet"`
+	Path        fleet.Path    `json:"path"`
+	Capture     bool          `json:"capture"`
+}
+
+// Defaults are the options of the standard run.
+func Defaults() Options {
+	return Options{
+		Connections: 60000,
+		Protocols:   []string{"tcp"},
+		Workload:    workload.Spec{Seed: 1, Rate: 2000, Round: 10 * time.Second, Burst: true},
+		Fleet:       fleet.Shape{Gateways: 4, Fronts: 4},
+	}
+}
+
+// Validate says what is wrong with the options, if anything.
+func (o Options) Validate() error {
+	switch {
+	case o.Connections < 1:
+		return errors.New("there must be at least one connection")
+	case o.Fleet.Gateways < 2 || o.Fleet.Fronts < 1:
+		return errors.New("a drain needs at least two gateways and a front")
+	case o.Workload.Round < time.Second || o.Workload.Rate < 1:
+		return errors.New("a round must last a second or more, at a positive rate")
+	case min(o.Window, o.Within, o.Fleet.SteeringSkew, o.Path.RTT, o.Path.Jitter) < 0,
+		min(o.Bystanders, o.Fleet.Workers, o.Workload.Topics) < 0, min(o.Churn, o.Path.LossPercent) < 0:
+		return errors.New("no time, count or rate may be negative")
+	case 2*o.resolved().Window > client.MaxRun-10*time.Minute:
+		return fmt.Errorf("two such windows do not fit in a run of %v", client.MaxRun)
+	case len(o.Protocols) == 0:
+		return errors.New("there must be at least one protocol")
+	}
+	for _, name := range o.Protocols {
+		if _, ok := client.Protocols[name]; !ok {
+			return fmt.Errorf("unknown protocol %q: choose from tcp, tls and ws", name)
+		}
+	}
+	return nil
+}
+
+// resolved fills in the options that were left at zero from the others.
+func (o Options) resolved() Options {
+	o.Bystanders = cmp.Or(o.Bystanders, max(o.Connections/10, 10*(o.Fleet.Gateways-1)))
+	o.Workload.Topics = cmp.Or(o.Workload.Topics, min(max(o.Connections/60, 8), 1000))
+	o.Fleet.Workers = cmp.Or(o.Fleet.Workers, max(divideUp(o.Connections, connsPerWorker), 2))
+	o.Fleet.Clients = 2 // one for the audience, one for the publishers
+	o.Window = cmp.Or(o.Window, max(o.Within, o.Fleet.SteeringSkew)+time.Second+aftermath)
+	o.Window = divideUp(o.Window, o.Workload.Round) * o.Workload.Round
+	return o
+}
+
+func (o Options) publishers() int { return min(divideUp(o.Workload.Topics, 32), 32) }
+
+func divideUp[N int | time.Duration](a, b N) N { return (a + b - 1) / b }

@@ -1,0 +1,48 @@
+package bench
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/tidewater/relay/internal/verify"
+	"github.com/tidewater/relay/internal/verify/meter"
+)
+
+// A Report is a run's findings and the verdict on them.
+type Report struct {
+	Passed     bool                `json:"passed"`
+	StallP99   verify.Milliseconds `json:"stall_p99_ms"` // the worse of moved and unmoved
+	Violations verify.Violations   `json:"violations"`
+	Options    Options             `json:"options"`
+	Outcome    Outcome             `json:"drain"`
+	verify.Findings
+	ControlUsage   meter.Usage `json:"control_usage"`
+	OperationUsage meter.Usage `json:"operation_usage"`
+	// Timeline is the worst delay in each tenth of a second since the control began.
+	Timeline []verify.Milliseconds `json:"timeline_ms"`
+}
+
+func (r *Report) judge() {
+	o := r.Options
+	subscribers := max(r.Clients.OnSource+r.Clients.Bystanders-o.publishers(), o.Connections)
+	v := verify.Judge(r.Findings, verify.Terms{
+		Connections:    o.Connections,
+		BytesPerSecond: float64(subscribers) * o.Workload.MeanRate(),
+		Lossy:          o.Path.LossPercent > 0,
+	})
+	limit := cmp.Or(o.Within, verify.DrainLimit)
+	v.Require(r.Outcome.Error == "", verify.AllOrNothing, "the operation failed: %s", r.Outcome.Error)
+	v.Require(r.Outcome.Seconds <= limit.Seconds(), verify.TimelyDrain, "the drain took %.2f s, more than %v", r.Outcome.Seconds, limit)
+	r.Violations, r.Passed = v, len(v) == 0
+	r.StallP99 = max(r.Operation.Moved.P99, r.Operation.Unmoved.P99)
+}
+
+// Headline is the verdict and the figures that matter most, on one line.
+func (r *Report) Headline() string {
+	verdict := "PASS"
+	if !r.Passed {
+		verdict = "FAIL"
+	}
+	return fmt.Sprintf("%s: p99 stall %.1f ms (control %.1f ms), %d connections moved in %.2f s, seed %d",
+		verdict, r.StallP99, max(r.Control.Moved.P99, r.Control.Unmoved.P99), r.Clients.Moved, r.Outcome.Seconds, r.Options.Workload.Seed)
+}

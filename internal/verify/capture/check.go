@@ -1,0 +1,87 @@
+package capture
+
+import (
+	"cmp"
+	"fmt"
+	"net/netip"
+	"slices"
+)
+
+// A Rule is something that holds of a connection with one sender at a time.
+type Rule string
+
+// The rules. Each is stated by its breach.
+const (
+	Interleaved   Rule = "senders took more turns than there were moves"
+	TwoHandshakes Rule = "two gateways answered one SYN differently"
+	SeqSkipped    Rule = "a new sender skipped sequence numbers"
+	SeqBehind     Rule = "a new sender never caught up with the old one's sequence number"
+	AckBehind     Rule = "a new sender acknowledged less than the old one had"
+	ClockBehind   Rule = "a new sender's timestamp stepped back"
+	SentReset     Rule = "a gateway sent a reset"
+	EarlyFIN      Rule = "a gateway sent a FIN to a client that had not left"
+)
+
+// Expectations are what the checker must be told about a run.
+type Expectations struct {
+	MaxMoves int                     // of any one connection
+	Left     map[netip.AddrPort]bool // clients that closed their connection themselves
+}
+
+// A Summary is the outcome of checking a trace.
+type Summary struct {
+	Segments    int      `json:"segments"`
+	Dropped     int      `json:"dropped"`
+	Connections int      `json:"connections"`
+	Moved       int      `json:"moved"` // connections whose sender changed
+	Breaches    []Breach `json:"breaches"`
+}
+
+// A Breach is a rule and the connections that broke it.
+type Breach struct {
+	Rule        Rule   `json:"rule"`
+	Connections int    `json:"connections"`
+	Example     string `json:"example"`
+}
+
+// Check applies the rules to every connection of a trace.
+func Check(trace Trace, expect Expectations) Summary {
+	summary := Summary{Dropped: trace.Dropped, Breaches: []Breach{}}
+	for flow, segments := range trace.Flows {
+		summary.Segments += len(segments)
+		slices.SortStableFunc(segments, func(a, b Segment) int { return cmp.Compare(a.Time, b.Time) })
+		for _, life := range lives(segments) {
+			c := connection{maxMoves: expect.MaxMoves, mayClose: expect.Left[flow.Client], broken: map[Rule]Segment{}}
+			c.replay(life)
+			summary.Connections++
+			summary.Moved += min(c.moves, 1)
+			for rule, s := range c.broken {
+				summary.add(rule, fmt.Sprintf("%s to %s, from %s: seq %d ack %d length %d timestamp %d flags %#x",
+					flow.Server, flow.Client, trace.Gateways[s.Gateway], s.Seq, s.Ack, s.Length, s.Timestamp, s.Flags))
+			}
+		}
+	}
+	slices.SortFunc(summary.Breaches, func(a, b Breach) int { return cmp.Compare(a.Rule, b.Rule) })
+	return summary
+}
+
+func (s *Summary) add(rule Rule, example string) {
+	if i := slices.IndexFunc(s.Breaches, func(b Breach) bool { return b.Rule == rule }); i >= 0 {
+		s.Breaches[i].Connections++
+		return
+	}
+	s.Breaches = append(s.Breaches, Breach{Rule: rule, Connections: 1, Example: example})
+}
+
+// lives splits a flow where its 4-tuple is reused: at the answer to a new SYN.
+func lives(segments []Segment) [][]Segment {
+	var all [][]Segment
+	start := 0
+	for i, s := range segments {
+		first := segments[start]
+		if i > start && s.Flags&SYN != 0 && (first.Flags&SYN == 0 || first.Ack != s.Ack) {
+			all, start = append(all, segments[start:i]), i
+		}
+	}
+	return append(all, segments[start:])
+}

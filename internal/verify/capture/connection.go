@@ -1,0 +1,86 @@
+package capture
+
+// A connection follows one connection's segments in the order of their sending.
+//
+// A single sender may repeat or reorder its own segments, so nothing is asked of
+// it. Each sender is compared only with how far the senders before it had got.
+type connection struct {
+	maxMoves int
+	mayClose bool
+
+	moves  int
+	ended  bool     // a FIN has been sent
+	before progress // of the earlier senders
+	own    progress // of the present one
+	broken map[Rule]Segment
+}
+
+// progress is the highest of each number that a sender has sent.
+type progress struct{ end, ack, timestamp uint32 }
+
+// after compares numbers that wrap around.
+func after(a, b uint32) bool { return int32(a-b) > 0 }
+
+func latest(a, b uint32) uint32 {
+	if after(a, b) {
+		return a
+	}
+	return b
+}
+
+func (p progress) merge(q progress) progress {
+	return progress{latest(p.end, q.end), latest(p.ack, q.ack), latest(p.timestamp, q.timestamp)}
+}
+
+func (s Segment) progress() progress { return progress{s.end(), s.Ack, s.Timestamp} }
+
+func (c *connection) replay(segments []Segment) {
+	last := segments[0]
+	c.own = last.progress()
+	for _, s := range segments {
+		if s.Flags&RST != 0 {
+			// A stray segment may draw one after a close, with no handoff to blame.
+			c.require(c.ended && c.moves == 0 && s.Gateway == last.Gateway, SentReset, s)
+			continue
+		}
+		if s.Gateway != last.Gateway {
+			c.changeSender(segments[0], s)
+		}
+		c.observe(s)
+		last = s
+	}
+	// Data is retransmitted from further back, so only the finish can be compared.
+	c.require(c.moves == 0 || c.ended || !after(c.before.end, c.own.end), SeqBehind, last)
+}
+
+func (c *connection) changeSender(first, s Segment) {
+	if c.moves == 0 {
+		c.before = c.own
+	}
+	c.before, c.own = c.before.merge(c.own), s.progress()
+	c.moves++
+	c.require(c.moves <= c.maxMoves, Interleaved, s)
+	c.require(s.Flags&SYN == 0 || s.Seq == first.Seq, TwoHandshakes, s)
+	c.require(!after(s.Seq, c.before.end), SeqSkipped, s)
+}
+
+func (c *connection) observe(s Segment) {
+	if c.moves > 0 {
+		c.require(!after(c.before.ack, s.Ack), AckBehind, s)
+		c.require(!after(c.before.timestamp, s.Timestamp), ClockBehind, s)
+	}
+	if s.Flags&FIN != 0 {
+		c.require(c.mayClose, EarlyFIN, s)
+		c.ended = true
+	}
+	c.own = c.own.merge(s.progress())
+}
+
+func (c *connection) require(holds bool, rule Rule, s Segment) {
+	if holds {
+		return
+	}
+	if _, known := c.broken[rule]; !known {
+		c.broken[rule] = s
+	}
+}

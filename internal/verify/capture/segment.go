@@ -1,0 +1,101 @@
+// Package capture records the TCP segments that leave each gateway's link, and
+// checks from those alone that a connection never has two senders.
+package capture
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"time"
+)
+
+// A Flow is a connection, as its server sees it.
+type Flow struct{ Server, Client netip.AddrPort }
+
+// A Segment is the header of a TCP segment that a gateway sent.
+type Segment struct {
+	Time      time.Duration // since 1970, by the kernel's clock
+	Seq, Ack  uint32
+	Timestamp uint32 // TSval; 0 if there is none
+	Length    uint32 // of the data
+	Gateway   uint16 // an index into the capture's names
+	Flags     uint8
+}
+
+// TCP's flags.
+const (
+	FIN = 0x01
+	SYN = 0x02
+	RST = 0x04
+	ACK = 0x10
+)
+
+// end is the sequence number that follows the segment.
+func (s Segment) end() uint32 {
+	if s.Flags&(SYN|FIN) != 0 {
+		return s.Seq + s.Length + 1
+	}
+	return s.Seq + s.Length
+}
+
+const (
+	ethernetLen = 14
+	ipv4Len     = 20
+	ipv6Len     = 40
+	tcpLen      = 20
+	protocolTCP = 6
+)
+
+// parse reads the start of an Ethernet frame that was wireLen bytes long.
+func parse(frame []byte, wireLen int) (flow Flow, s Segment, ok bool) {
+	from, to, offset := parseIP(frame)
+	if !from.IsValid() || len(frame) < offset+tcpLen {
+		return flow, s, false
+	}
+	tcp := frame[offset:]
+	headerLen := int(tcp[12]>>4) * 4
+	if headerLen < tcpLen || len(tcp) < headerLen {
+		return flow, s, false
+	}
+	flow.Server = netip.AddrPortFrom(from, binary.BigEndian.Uint16(tcp))
+	flow.Client = netip.AddrPortFrom(to, binary.BigEndian.Uint16(tcp[2:]))
+	return flow, Segment{
+		Seq:       binary.BigEndian.Uint32(tcp[4:]),
+		Ack:       binary.BigEndian.Uint32(tcp[8:]),
+		Timestamp: timestamp(tcp[tcpLen:headerLen]),
+		Length:    uint32(wireLen - offset - headerLen), // a virtual link adds no padding
+		Flags:     tcp[13],
+	}, true
+}
+
+// parseIP returns a TCP packet's addresses and where its TCP header starts.
+func parseIP(frame []byte) (from, to netip.Addr, offset int) {
+	if len(frame) < ethernetLen+ipv6Len { // as long as the shortest IPv4 segment
+		return from, to, 0
+	}
+	ip := frame[ethernetLen:]
+	switch etherType := binary.BigEndian.Uint16(frame[12:]); {
+	case etherType == 0x0800 && ip[9] == protocolTCP && ip[0]&0xf >= ipv4Len/4:
+		return netip.AddrFrom4([4]byte(ip[12:])), netip.AddrFrom4([4]byte(ip[16:])), ethernetLen + int(ip[0]&0xf)*4
+	case etherType == 0x86dd && ip[6] == protocolTCP:
+		return netip.AddrFrom16([16]byte(ip[8:])), netip.AddrFrom16([16]byte(ip[24:])), ethernetLen + ipv6Len
+	default:
+		return from, to, 0
+	}
+}
+
+func timestamp(options []byte) uint32 {
+	const noOperation, timestamps, timestampsLen = 1, 8, 10
+	for len(options) >= timestampsLen {
+		switch kind, length := options[0], int(options[1]); {
+		case kind == timestamps:
+			return binary.BigEndian.Uint32(options[2:])
+		case kind == noOperation:
+			options = options[1:]
+		case length < 2 || length > len(options):
+			return 0
+		default:
+			options = options[length:]
+		}
+	}
+	return 0
+}

@@ -1,0 +1,131 @@
+// Package fleet drives a lab as any script could: through the relay program's
+// documented commands, and nothing else.
+package fleet
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+)
+
+// Shape is the size of a lab.
+type Shape struct {
+	Gateways     int           `json:"gateways"`
+	Fronts       int           `json:"fronts"`
+	Clients      int           `json:"-"`
+	Workers      int           `json:"workers"`
+	SteeringSkew time.Duration `json:"steering_skew_ns"`
+}
+
+// A Fleet is a lab, by name.
+type Fleet struct {
+	Relay string // the program
+	Name  string
+}
+
+// Up starts the lab. Call Down whether or not it succeeds.
+func (f Fleet) Up(ctx context.Context, shape Shape) error {
+	return f.run(ctx, nil, nil, "lab", "up",
+		"--gateways", strconv.Itoa(shape.Gateways), "--fronts", strconv.Itoa(shape.Fronts),
+		"--clients", strconv.Itoa(shape.Clients), "--workers", strconv.Itoa(shape.Workers),
+		"--steering-skew", shape.SteeringSkew.String())
+}
+
+// Down removes the lab. Ctrl-C does not reach it.
+func (f Fleet) Down() error {
+	cmd := f.command(context.Background(), "lab", "down")
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	if out, err := cmd.CombinedOutput(); err != nil {
+		return fmt.Errorf("relay lab down --name %s: %w: %s", f.Name, err, out)
+	}
+	return nil
+}
+
+// Command prepares to run the relay program itself on a node.
+func (f Fleet) Command(node string, args ...string) *exec.Cmd {
+	return f.command(context.Background(), append([]string{"lab", "exec", node, "--", f.Relay}, args...)...)
+}
+
+// Kill cuts a node's power.
+func (f Fleet) Kill(ctx context.Context, node string) error {
+	return f.run(ctx, nil, nil, "lab", "fault", "kill", node)
+}
+
+// A Path is the network between a client and the fleet.
+type Path struct {
+	RTT         time.Duration `json:"rtt_ns"`
+	Jitter      time.Duration `json:"jitter_ns"`
+	LossPercent float64       `json:"loss_percent"`
+}
+
+// SetPath puts a client node behind path.
+func (f Fleet) SetPath(ctx context.Context, node string, path Path) error {
+	if path == (Path{}) {
+		return nil
+	}
+	return f.run(ctx, nil, nil, "lab", "wan", node,
+		"--rtt", path.RTT.String(), "--jitter", path.Jitter.String(), "--loss", fmt.Sprintf("%g%%", path.LossPercent))
+}
+
+// An Outcome is what drain and move report.
+type Outcome struct {
+	Moved     int     `json:"moved"`
+	Remaining int     `json:"remaining"`
+	Aborted   int     `json:"aborted"`
+	Seconds   float64 `json:"seconds"`
+}
+
+// Drain drains a gateway, flat out if within is 0. It shows the command's
+// progress on progress, unless that is nil.
+func (f Fleet) Drain(ctx context.Context, gateway string, within time.Duration, progress io.Writer) (outcome Outcome, err error) {
+	args := []string{"drain", gateway, "--json"}
+	if within > 0 {
+		args = append(args, "--within", within.String())
+	}
+	err = f.run(ctx, &outcome, progress, args...)
+	return outcome, err
+}
+
+// Undrain lets a gateway be a target again.
+func (f Fleet) Undrain(ctx context.Context, gateway string) error {
+	return f.run(ctx, nil, nil, "undrain", gateway)
+}
+
+// Move moves about count connections.
+func (f Fleet) Move(ctx context.Context, from, to string, count int) error {
+	return f.run(ctx, nil, nil, "move", "--from", from, "--to", to, "--count", strconv.Itoa(count), "--json")
+}
+
+// run runs a command. It decodes its output into result, if that is not nil,
+// even when the command fails.
+func (f Fleet) run(ctx context.Context, result any, progress io.Writer, args ...string) error {
+	var stderr strings.Builder
+	cmd := f.command(ctx, args...)
+	if cmd.Stderr = progress; progress == nil {
+		cmd.Stderr = &stderr
+	}
+	out, err := cmd.Output()
+	if result != nil && (err == nil || len(out) > 0) {
+		err = errors.Join(err, json.Unmarshal(out, result))
+	}
+	if err != nil {
+		return errors.Join(ctx.Err(), fmt.Errorf("relay %s: %w %s", strings.Join(args, " "), err, strings.TrimSpace(stderr.String())))
+	}
+	return nil
+}
+
+func (f Fleet) command(ctx context.Context, args ...string) *exec.Cmd {
+	cmd := exec.CommandContext(ctx, f.Relay, args...)
+	cmd.Env = append(os.Environ(), "RELAY_LAB="+f.Name)
+	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
+	cmd.WaitDelay = 30 * time.Second
+	return cmd
+}

@@ -1,0 +1,78 @@
+package fleet
+
+import (
+	"context"
+	"fmt"
+	"net/netip"
+	"runtime"
+
+	"github.com/vishvananda/netns"
+)
+
+// Status is what "relay lab status" reports.
+type Status struct {
+	VIP4       netip.Addr `json:"vip4"`
+	VIP6       netip.Addr `json:"vip6"`
+	ServerName string     `json:"server_name"`
+	CAFile     string     `json:"ca_file"`
+	Logins     int        `json:"logins"`
+	Nodes      []Node     `json:"nodes"`
+}
+
+// A Node is one of the lab's machines.
+type Node struct {
+	Name  string       `json:"name"`
+	Role  string       `json:"role"`
+	Netns string       `json:"netns"`
+	Link  string       `json:"link"`
+	Addrs []netip.Addr `json:"addrs"`
+	PIDs  []int        `json:"pids"`
+}
+
+// Status describes the lab.
+func (f Fleet) Status(ctx context.Context) (status Status, err error) {
+	err = f.run(ctx, &status, nil, "lab", "status", "--json")
+	return status, err
+}
+
+// Role returns the nodes that have a role, in order.
+func (s Status) Role(role string) []Node {
+	var nodes []Node
+	for _, node := range s.Nodes {
+		if node.Role == role {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
+// Enter runs fn on a thread in the node's network namespace.
+func (n Node) Enter(fn func() error) error {
+	ns, err := netns.GetFromName(n.Netns)
+	if err != nil {
+		return fmt.Errorf("namespace of %s: %w", n.Name, err)
+	}
+	defer ns.Close()
+	done := make(chan error)
+	go func() { done <- inside(ns, fn) }()
+	return <-done
+}
+
+// inside must have a goroutine to itself: if the way back fails, the thread
+// stays locked and so ends with it.
+func inside(ns netns.NsHandle, fn func() error) error {
+	runtime.LockOSThread()
+	home, err := netns.Get()
+	if err != nil {
+		return err
+	}
+	defer home.Close()
+	if err := netns.Set(ns); err != nil {
+		return err
+	}
+	err = fn()
+	if netns.Set(home) == nil {
+		runtime.UnlockOSThread()
+	}
+	return err
+}
