@@ -1,0 +1,60 @@
+package capture
+
+import (
+	"math"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+)
+
+var flow = Flow{netip.MustParseAddrPort("192.0.2.1:7001"), netip.MustParseAddrPort("198.51.100.1:40000")}
+
+// sent is a segment whose numbers are about to wrap around.
+func sent(gateway uint16, flags uint8, seq, length, ack, timestamp uint32) Segment {
+	const base = math.MaxUint32 - 150
+	return Segment{Gateway: gateway, Flags: flags | ACK, Seq: base + seq, Length: length, Ack: base + ack, Timestamp: base + timestamp}
+}
+
+func TestEachRuleCanBeBroken(t *testing.T) {
+	source := []Segment{sent(0, SYN, 0, 0, 1, 100), sent(0, 0, 1, 99, 100, 110), sent(0, 0, 100, 100, 200, 200)}
+	for name, c := range map[string]struct {
+		then  []Segment
+		left  bool
+		moved int
+		want  []Rule
+	}{
+		"no move":                  {},
+		"a clean move":             {then: []Segment{sent(1, 0, 200, 50, 200, 200)}, moved: 1},
+		"a probe and a resend":     {then: []Segment{sent(1, 0, 99, 0, 200, 201), sent(1, 0, 100, 100, 210, 202)}, moved: 1},
+		"a move, then a goodbye":   {then: []Segment{sent(1, FIN, 200, 0, 201, 201)}, left: true, moved: 1},
+		"the tuple is used again":  {then: []Segment{sent(0, FIN, 200, 0, 201, 201), sent(1, SYN, 7000, 0, 50, 1)}, left: true},
+		"a stray after the close":  {then: []Segment{sent(0, FIN, 200, 0, 201, 201), sent(0, RST, 201, 0, 0, 0)}, left: true},
+		"the source speaks again":  {then: []Segment{sent(1, 0, 200, 0, 200, 201), sent(0, 0, 200, 0, 200, 202)}, moved: 1, want: []Rule{Interleaved}},
+		"one SYN answered twice":   {then: []Segment{sent(1, SYN, 150, 0, 1, 201), sent(1, 0, 200, 0, 200, 202)}, moved: 1, want: []Rule{AckBehind, TwoHandshakes}},
+		"bytes skipped":            {then: []Segment{sent(1, 0, 201, 50, 200, 201)}, moved: 1, want: []Rule{SeqSkipped}},
+		"an old snapshot's bytes":  {then: []Segment{sent(1, 0, 100, 50, 200, 201)}, moved: 1, want: []Rule{SeqBehind}},
+		"acknowledged, then lost":  {then: []Segment{sent(1, 0, 200, 0, 100, 201)}, moved: 1, want: []Rule{AckBehind}},
+		"the clock steps back":     {then: []Segment{sent(1, 0, 200, 0, 200, 149)}, moved: 1, want: []Rule{ClockBehind}},
+		"a reset":                  {then: []Segment{sent(0, RST, 200, 0, 0, 0)}, want: []Rule{SentReset}},
+		"a stranger's reset":       {then: []Segment{sent(0, FIN, 200, 0, 201, 201), sent(1, RST, 201, 0, 0, 0)}, left: true, want: []Rule{SentReset}},
+		"a FIN that nobody wanted": {then: []Segment{sent(0, FIN, 200, 0, 200, 201)}, want: []Rule{EarlyFIN}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			segments := slices.Concat(source, c.then)
+			for i := range segments {
+				segments[i].Time = time.Duration(i)
+			}
+			slices.Reverse(segments) // taps deliver in no order
+			trace := Trace{Gateways: []string{"gw1", "gw2"}, Flows: map[Flow][]Segment{flow: segments}}
+			summary := Check(trace, Expectations{MaxMoves: 1, Left: map[netip.AddrPort]bool{flow.Client: c.left}})
+			var broken []Rule
+			for _, b := range summary.Breaches {
+				broken = append(broken, b.Rule)
+			}
+			if !slices.Equal(broken, c.want) || summary.Moved != c.moved {
+				t.Errorf("%d moved, and broke %q; want %d and %q", summary.Moved, broken, c.moved, c.want)
+			}
+		})
+	}
+}
