@@ -29,6 +29,7 @@ type Path struct {
 	mu    sync.Mutex
 	open  chan struct{} // closed unless holding
 	conns []net.Conn
+	era   int // connections of earlier eras are silent
 }
 
 // NewPath returns a path to server that lasts until the test ends.
@@ -69,6 +70,14 @@ func (p *Path) Release() {
 	}
 }
 
+// Silence makes the present connections lose what the server sends, for good
+// and with no sign. New ones work.
+func (p *Path) Silence() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.era++
+}
+
 // Break closes every connection, losing what was held, and lets new ones through.
 func (p *Path) Break() {
 	p.mu.Lock()
@@ -93,9 +102,9 @@ func (p *Path) accept(server string) {
 		}
 		p.mu.Lock()
 		p.conns = append(p.conns, near, far)
-		p.mu.Unlock()
 		go pump(far, near)
-		go pump(heldConn{near, p}, far)
+		go pump(heldConn{near, p, p.era}, far)
+		p.mu.Unlock()
 	}
 }
 
@@ -107,12 +116,16 @@ func pump(to io.WriteCloser, from io.Reader) {
 type heldConn struct {
 	net.Conn
 	path *Path
+	era  int
 }
 
 func (c heldConn) Write(b []byte) (int, error) {
 	c.path.mu.Lock()
-	open := c.path.open
+	open, silent := c.path.open, c.era < c.path.era
 	c.path.mu.Unlock()
+	if silent {
+		return len(b), nil
+	}
 	<-open
 	return c.Conn.Write(b)
 }

@@ -1,0 +1,225 @@
+package gateway
+
+import (
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+)
+
+func TestAMoveMayFallAtAnyByte(t *testing.T) {
+	w := newWorld(t)
+	const script = "LOGIN ann\nSUB t\nPUB u x\nnonsense\nUNSUB t\nSUB v\n"
+	p, from, to := w.dial(w.a), w.a, w.b
+	for i := range len(script) {
+		p.send(script[i : i+1])
+		w.Abort(from)
+		w.Move(from, to)
+		from, to = to, from
+	}
+	p.session = p.wantPrefix("WELCOME ann ")
+	p.want("SUBBED t", "PUBBED u 1", "ERR unknown request", "UNSUBBED t", "SUBBED v")
+	p.ping(from)
+	w.wantLogins(1)
+
+	w.publish("t", "unwanted", 1)
+	p.want(w.publish("v", "wanted", 1)...)
+}
+
+func TestMoveToAGatewayThatIsAhead(t *testing.T) {
+	w := newWorld(t)
+	p, watcher := w.login(w.a, "t"), w.login(w.b, "t")
+	w.a.backbonePath.Hold()
+	messages := w.publish("t", "x", 5)
+	watcher.want(messages...)
+
+	w.b.backbonePath.Hold() // its history must be enough
+	w.Move(w.a, w.b)
+	p.want(messages...)
+	w.b.backbonePath.Release()
+	p.wantNoMore("t")
+}
+
+func TestMoveToAGatewayThatIsBehind(t *testing.T) {
+	w := newWorld(t)
+	p := w.login(w.a, "t")
+	w.b.backbonePath.Hold()
+	p.want(w.publish("t", "early", 5)...)
+	w.Move(w.a, w.b)
+	p.ping(w.b)
+	late := w.publish("t", "late", 5)
+	w.b.backbonePath.Release()
+	p.want(late...)
+	p.wantNoMore("t")
+}
+
+func TestMoveToAGatewayThatStartedLater(t *testing.T) {
+	w := newWorld(t)
+	p := w.login(w.a, "t")
+	w.a.backbonePath.Hold()
+	messages := w.publish("t", "x", 2500)
+	w.Move(w.a, w.start("c", TCP))
+	messages = append(messages, w.publish("t", "y", 5)...)
+	p.want(messages...)
+	p.wantNoMore("t")
+}
+
+func TestMessagesLostToRetentionAreNeverAGap(t *testing.T) {
+	w := newWorldWith(t, 1<<20, TCP)
+	moved, stayed := w.login(w.a, "t"), w.login(w.b, "t")
+	w.a.backbonePath.Hold()
+	w.b.backbonePath.Hold()
+	w.publish("t", "lost", 1)
+	w.publish("u", strings.Repeat("x", 60_000), 40)
+	w.publish("t", "kept", 1)
+
+	w.Move(w.a, w.start("c", TCP))
+	w.b.backbonePath.Break()
+	for _, p := range []*peer{moved, stayed} {
+		p.want("ERR slow")
+		p.wantEOF()
+	}
+}
+
+func TestAPubInFlightMovesAndHappensOnce(t *testing.T) {
+	w := newWorld(t)
+	p, watcher := w.login(w.a), w.login(w.b, "t")
+	w.a.backbonePath.Hold()
+	p.send("PUB t one\nPUB t two\nPING p\n")
+	watcher.want("MSG t 1 one")
+
+	w.Move(w.a, w.b)
+	p.want("PUBBED t 1", "PUBBED t 2", p.pong(w.b))
+	watcher.want("MSG t 2 two")
+	watcher.wantNoMore("t")
+}
+
+func TestASubInFlightMoves(t *testing.T) {
+	w := newWorld(t)
+	p := w.login(w.a)
+	w.a.backbonePath.Hold()
+	w.publish("t", "before", 1)
+	p.send("nonsense\nSUB t\n")
+	p.want("ERR unknown request")
+
+	w.Move(w.a, w.b)
+	p.want("SUBBED t")
+	p.want(w.publish("t", "after", 1)...)
+	p.ping(w.b)
+}
+
+func TestALoginInFlightFinishesWhereItBegan(t *testing.T) {
+	w := newWorld(t)
+	calls, answer := make(chan struct{}, 100), make(chan struct{})
+	w.afterLogin = func() {
+		calls <- struct{}{}
+		<-answer
+	}
+	p := w.dial(w.a)
+	p.send("LOGIN ann\n")
+	<-calls
+	err := w.TryMove(w.a, w.b)
+	if close(answer); err == nil {
+		t.Fatal("it moved during the call to auth")
+	}
+	w.Move(w.a, w.b)
+	p.session = p.wantPrefix("WELCOME ann ")
+	p.ping(w.b)
+	w.wantLogins(1)
+}
+
+func TestStateThatCannotBeReadIsRefused(t *testing.T) {
+	future, _ := proto.Marshal(&State{Version: stateVersion + 1})
+	for _, state := range [][]byte{future, []byte("\xff")} {
+		if checkState(state) == nil {
+			t.Errorf("accepted %q", state)
+		}
+	}
+}
+
+// Clients pipeline PUBs and PINGs, and subscribe to one another, while they are
+// moved back and forth as fast as they will go.
+func TestConversationsSurviveConstantMoves(t *testing.T) {
+	w := newWorld(t)
+	const clients, rounds = 4, 400
+	var peers []*peer
+	for range clients {
+		peers = append(peers, w.login(w.a, "t"))
+	}
+	transcripts := make([][]string, clients)
+	var talking sync.WaitGroup
+	for i, p := range peers {
+		talking.Go(func() { transcripts[i] = converse(p, i, rounds, clients*rounds*2) })
+	}
+	done := make(chan struct{})
+	go func() {
+		talking.Wait()
+		close(done)
+	}()
+	moves := 0
+	for from, to := w.a, w.b; !closed(done); from, to, moves = to, from, moves+1 {
+		w.Move(from, to)
+	}
+
+	for _, transcript := range transcripts[1:] {
+		if fmt.Sprint(transcript) != fmt.Sprint(transcripts[0]) {
+			t.Error("subscribers disagree")
+		}
+	}
+	if moves < 2 {
+		t.Errorf("only %d moves", moves)
+	}
+}
+
+// converse checks a client's replies, and returns the messages that it got.
+func converse(p *peer, id, rounds, total int) (messages []string) {
+	var script string
+	var replies []string // the end of each; for a PUB, its payload
+	for n := range rounds {
+		script += p.tally(fmt.Sprintf("PUB t %d.%d.a\nPUB t %d.%d.b\nPING p\n", id, n, id, n))
+		replies = append(replies, fmt.Sprintf("%d.%d.a", id, n), fmt.Sprintf("%d.%d.b", id, n),
+			fmt.Sprintf(" %s %d %08x", p.session, p.count, p.crc))
+	}
+	go p.Write([]byte(script)) //nolint:errcheck // a failure shows as missing replies
+
+	var promised []string
+	for len(replies) > 0 || len(messages) < total {
+		line := p.read()
+		if strings.HasPrefix(line, "MSG ") {
+			if messages = append(messages, line); !strings.HasPrefix(line, fmt.Sprintf("MSG t %d ", len(messages))) {
+				p.t.Errorf("message %d is %q", len(messages), line)
+			}
+			continue
+		}
+		if seq, ok := strings.CutPrefix(line, "PUBBED t "); ok {
+			promised = append(promised, "MSG t "+seq+" "+replies[0])
+		} else if !strings.HasSuffix(line, replies[0]) {
+			p.t.Errorf("got %q, want ...%q", line, replies[0])
+		}
+		replies = replies[1:]
+	}
+	if !isSubsequence(promised, messages) {
+		p.t.Errorf("client %d's PUBs did not arrive in order under their numbers", id)
+	}
+	return messages
+}
+
+func isSubsequence(part, whole []string) bool {
+	for _, line := range whole {
+		if len(part) > 0 && part[0] == line {
+			part = part[1:]
+		}
+	}
+	return len(part) == 0
+}
+
+func closed(c chan struct{}) bool {
+	select {
+	case <-c:
+		return true
+	default:
+		return false
+	}
+}
