@@ -12,6 +12,7 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -22,8 +23,8 @@ type Namespace struct {
 	file *os.File
 }
 
-// New returns an empty namespace with its loopback up. IPv6 addresses in it
-// are usable at once: duplicate address detection is off.
+// New returns an empty namespace with its loopback up, and IPv6 duplicate
+// address detection off.
 func New(t testing.TB) *Namespace {
 	t.Helper()
 	ns := &Namespace{t: t}
@@ -81,6 +82,21 @@ func (ns *Namespace) IP(commands ...string) {
 	cmd := exec.Command("ip", "-batch", "-")
 	cmd.Stdin = strings.NewReader(strings.Join(commands, "\n") + "\n")
 	ns.run(cmd)
+}
+
+// AddAddr gives a link that is up an address, such as "fd00::1/64", and waits
+// until it is usable. The kernel sets up IPv6 addresses in the background.
+func (ns *Namespace) AddAddr(link, prefix string) {
+	ns.t.Helper()
+	ns.IP("addr add " + prefix + " dev " + link)
+	addr, _, _ := strings.Cut(prefix, "/")
+	deadline := time.Now().Add(time.Minute)
+	for strings.Contains(addr, ":") && ns.Run("ip", "-6", "route", "show", "table", "local", addr) == "" {
+		if time.Now().After(deadline) {
+			ns.t.Fatalf("%s never became usable on %s", addr, link)
+		}
+		time.Sleep(time.Millisecond)
+	}
 }
 
 // Run runs a program in the namespace and returns its output.
