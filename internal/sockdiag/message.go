@@ -1,0 +1,120 @@
+package sockdiag
+
+import (
+	"encoding/binary"
+	"errors"
+	"net/netip"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// From linux/inet_diag.h.
+const (
+	withDetails  = 1 << 1 // INET_DIAG_INFO, which brings the MD5 keys
+	md5Attribute = 18     // INET_DIAG_MD5SIG
+)
+
+// connected selects every TCP state that has a peer.
+const connected = (1<<(unix.BPF_TCP_NEW_SYN_RECV+1) - 1) &^ (1<<unix.BPF_TCP_LISTEN | 1<<unix.BPF_TCP_CLOSE)
+
+var anyCookie = [2]uint32{^uint32(0), ^uint32(0)}
+
+// socketID is struct inet_diag_sockid.
+type socketID struct {
+	LocalPort, RemotePort [2]byte
+	Local, Remote         [16]byte
+	Interface             uint32
+	Cookie                [2]uint32
+}
+
+// request is a netlink header and struct inet_diag_req_v2.
+type request struct {
+	Header                          unix.NlMsghdr
+	Family, Protocol, Extensions, _ uint8
+	States                          uint32
+	ID                              socketID
+}
+
+// description is struct inet_diag_msg.
+type description struct {
+	Family, State, _, _ uint8
+	ID                  socketID
+	_                   [5]uint32
+}
+
+type reply struct {
+	Socket
+	cookie [2]uint32
+	md5    bool
+}
+
+func newRequest(family uint8) request {
+	return request{Family: family, Protocol: unix.IPPROTO_TCP, States: connected, ID: socketID{Cookie: anyCookie}}
+}
+
+func requestFor(local, remote netip.AddrPort) request {
+	req := newRequest(unix.AF_INET6)
+	if local.Addr().Unmap().Is4() {
+		req.Family = unix.AF_INET
+	}
+	copy(req.ID.Local[:], local.Addr().Unmap().AsSlice())
+	copy(req.ID.Remote[:], remote.Addr().Unmap().AsSlice())
+	binary.BigEndian.PutUint16(req.ID.LocalPort[:], local.Port())
+	binary.BigEndian.PutUint16(req.ID.RemotePort[:], remote.Port())
+	return req
+}
+
+func (r *request) marshal(kind, flags uint16, seq uint32) []byte {
+	const size = unsafe.Sizeof(*r)
+	r.Header = unix.NlMsghdr{Len: uint32(size), Type: kind, Flags: unix.NLM_F_REQUEST | flags, Seq: seq}
+	return (*[size]byte)(unsafe.Pointer(r))[:]
+}
+
+func parseReply(data []byte) (reply, error) {
+	var d description
+	const size = int(unsafe.Sizeof(d))
+	if copy((*[size]byte)(unsafe.Pointer(&d))[:], data) < size {
+		return reply{}, errors.New("short sock_diag reply")
+	}
+	return reply{
+		Socket: Socket{
+			Local:  addrPort(d.Family, d.ID.Local, d.ID.LocalPort),
+			Remote: addrPort(d.Family, d.ID.Remote, d.ID.RemotePort),
+			State:  stateOf(d.State),
+		},
+		cookie: d.ID.Cookie,
+		md5:    hasAttribute(data[size:], md5Attribute),
+	}, nil
+}
+
+func addrPort(family uint8, addr [16]byte, port [2]byte) netip.AddrPort {
+	ip := netip.AddrFrom16(addr).Unmap()
+	if family == unix.AF_INET {
+		ip = netip.AddrFrom4([4]byte(addr[:]))
+	}
+	return netip.AddrPortFrom(ip, binary.BigEndian.Uint16(port[:]))
+}
+
+func stateOf(kernel uint8) State {
+	switch kernel {
+	case unix.BPF_TCP_LISTEN, unix.BPF_TCP_CLOSE:
+		return None
+	case unix.BPF_TCP_SYN_RECV, unix.BPF_TCP_NEW_SYN_RECV:
+		return SynRecv
+	case unix.BPF_TCP_TIME_WAIT:
+		return TimeWait
+	}
+	return Connected
+}
+
+func hasAttribute(attributes []byte, kind uint16) bool {
+	for len(attributes) >= unix.SizeofRtAttr {
+		if binary.NativeEndian.Uint16(attributes[2:]) == kind {
+			return true
+		}
+		size := max(int(binary.NativeEndian.Uint16(attributes)), unix.SizeofRtAttr)
+		attributes = attributes[min((size+3)&^3, len(attributes)):]
+	}
+	return false
+}

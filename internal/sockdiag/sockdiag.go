@@ -1,0 +1,90 @@
+// Package sockdiag asks the kernel which TCP sockets exist, including those
+// that no descriptor names: handshakes, orphans and TIME_WAIT.
+//
+// Addresses are never in their IPv6-mapped form. An IPv4 connection is found
+// whichever family its socket has.
+package sockdiag
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+
+	"golang.org/x/sys/unix"
+)
+
+// A State says what kind of socket holds a 4-tuple.
+type State uint8
+
+const (
+	None      State = iota // no socket, or only a listener
+	SynRecv                // a handshake that awaits its last ACK
+	TimeWait               // both ends have closed
+	Connected              // any other state, with or without a descriptor
+)
+
+func (s State) String() string {
+	return [...]string{"none", "syn-recv", "time-wait", "connected"}[s]
+}
+
+// A Socket is one end of a connection.
+type Socket struct {
+	Local, Remote netip.AddrPort
+	State         State
+}
+
+// Lookup returns the state of one connection, in constant time.
+func (c *Conn) Lookup(local, remote netip.AddrPort) (State, error) {
+	found, err := c.find(local, remote, 0)
+	return found.State, err
+}
+
+// SignedWithMD5 reports whether a connection's socket has a TCP MD5 key. The
+// kernel tells only callers with CAP_NET_ADMIN.
+func (c *Conn) SignedWithMD5(local, remote netip.AddrPort) (bool, error) {
+	found, err := c.find(local, remote, withDetails)
+	return found.md5, err
+}
+
+// List returns every socket but the listeners. One that opens or closes
+// meanwhile may be missed.
+func (c *Conn) List() ([]Socket, error) {
+	var sockets []Socket
+	for _, family := range []uint8{unix.AF_INET, unix.AF_INET6} {
+		err := c.exchange(unix.SOCK_DIAG_BY_FAMILY, unix.NLM_F_DUMP, newRequest(family), func(r reply) {
+			sockets = append(sockets, r.Socket)
+		})
+		if err != nil {
+			return nil, fmt.Errorf("listing sockets: %w", err)
+		}
+	}
+	return sockets, nil
+}
+
+// Destroy ends a connection's socket, if it has one. A connected socket sends a
+// reset as it goes.
+func (c *Conn) Destroy(local, remote netip.AddrPort) error {
+	found, err := c.find(local, remote, 0)
+	if err != nil || found.State == None {
+		return err
+	}
+	// If the socket ends first, the 4-tuple leads to the listener. The cookie
+	// makes the kernel spare it.
+	req := requestFor(local, remote)
+	req.ID.Cookie = found.cookie
+	err = c.exchange(unix.SOCK_DESTROY, unix.NLM_F_ACK, req, nil)
+	if err != nil && !errors.Is(err, unix.ENOENT) && !errors.Is(err, unix.ESTALE) {
+		return fmt.Errorf("destroying socket %v-%v: %w", local, remote, err)
+	}
+	return nil
+}
+
+func (c *Conn) find(local, remote netip.AddrPort, extensions uint8) (found reply, err error) {
+	req := requestFor(local, remote)
+	req.Extensions = extensions
+	err = c.exchange(unix.SOCK_DIAG_BY_FAMILY, 0, req, func(r reply) { found = r })
+	if err != nil && !errors.Is(err, unix.ENOENT) {
+		return reply{}, fmt.Errorf("looking up socket %v-%v: %w", local, remote, err)
+	}
+	return found, nil
+}
