@@ -1,0 +1,132 @@
+package repair
+
+import (
+	"errors"
+	"math"
+	"net/netip"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// Activate puts a dormant socket to work, once the gate is open. It may be
+// repeated, by any process. A connection that has ended meanwhile is no error:
+// its application will find out.
+func (h *Host) Activate(fd int, snap *Snapshot) error {
+	if err := snap.validate(); err != nil {
+		return err
+	}
+	s := &socket{fd: fd}
+	s.leaveRepair()
+	s.applyOptions(snap.Options, true)
+	if snap.Send.Overdue {
+		h.nudge(s, snap)
+	}
+	if int(snap.Send.Flight) < len(snap.Send.Data) || snap.State.writeClosed() {
+		s.push()
+	}
+	if snap.Receive.AckOwed {
+		h.provokeACK(s, snap.receiveNext(), snap.Send.Seq)
+	}
+	return unlessClosed(s.err)
+}
+
+// Thaw puts a source's socket back to work after an abort, once the gate is
+// open. It may be repeated, and the socket need not have been dumped.
+func (h *Host) Thaw(fd int) error {
+	s := &socket{fd: fd}
+	if s.get(tcpRepair) != 0 && s.get(tcpRepairQueue) == receiveQueue {
+		s.set(soPeekOff, math.MaxUint32) // a dump died while it was peeking
+	}
+	s.enterRepair()
+	receiveNext := s.queueEnd(receiveQueue)
+	sendNext := s.queueEnd(sendQueue)
+	s.leaveRepair()
+	s.push()
+	h.provokeACK(s, receiveNext, sendNext)
+	return unlessClosed(s.err)
+}
+
+// Discard ends a socket without a word to the peer, and frees its 4-tuple even
+// if other descriptors keep the socket open. It may be repeated.
+func Discard(fd int) error {
+	s := &socket{fd: fd}
+	if s.enterRepair(); s.err != nil {
+		return s.err
+	}
+	nowhere := unix.RawSockaddr{Family: unix.AF_UNSPEC}
+	if _, _, errno := unix.Syscall(unix.SYS_CONNECT, uintptr(fd), uintptr(unsafe.Pointer(&nowhere)), unsafe.Sizeof(nowhere)); errno != 0 {
+		s.check("disconnecting", errno)
+	}
+	return s.err
+}
+
+func unlessClosed(err error) error {
+	if errors.Is(err, ErrClosed) {
+		return nil
+	}
+	return err
+}
+
+// push sends what the windows allow. Uncorking does that even to a socket that
+// is not corked, and so changes no setting.
+func (s *socket) push() {
+	if s.get(tcpCork) == 0 {
+		s.set(tcpCork, 0)
+	}
+}
+
+// outOfReach is further ahead than any window, yet not so far as to wrap.
+const outOfReach = 3 << 29
+
+// provokeACK makes the socket send an ACK, by handing it a byte that it must
+// refuse. The answer to an empty segment would be rate-limited.
+func (h *Host) provokeACK(s *socket, receiveNext, sendNext uint32) {
+	if local, remote := s.ends(); s.err == nil {
+		h.sendHint(segment{
+			from: remote, to: local, flags: flagACK, payload: zeros[:1],
+			seq: receiveNext + outOfReach, ack: sendNext + outOfReach,
+		})
+	}
+}
+
+// nudge resends both ends of an overdue flight. The move restarted its timers
+// and forgot what the peer had reported. The first segment is the likeliest to
+// be missing, and the answer to the last shows any other hole.
+func (h *Host) nudge(s *socket, snap *Snapshot) {
+	send := snap.Send
+	queued := uint32(len(send.Data)) + count(snap.State.writeClosed())
+	if s.ioctl(unix.SIOCOUTQ) < queued {
+		return // held ACKs have got it moving
+	}
+	local, remote := s.ends()
+	size := min(s.get(tcpMaxSeg), send.Flight)
+	resend := func(offset uint32) {
+		seg := snap.flightSegment(local, remote, offset, size)
+		if seg.clock = s.get(tcpTimestamp); s.err == nil {
+			h.sendHint(seg)
+		}
+	}
+	resend(0)
+	if size < send.Flight {
+		resend(send.Flight - size)
+	}
+}
+
+func (s *Snapshot) flightSegment(local, remote netip.AddrPort, offset, size uint32) segment {
+	window := max(int32(s.Receive.WindowStart+s.Receive.Window-s.receiveNext()), 0)
+	seg := segment{
+		from: local, to: remote, seq: s.Send.Seq + offset, ack: s.receiveNext(), flags: flagACK,
+		window:      uint16(min(window>>s.Negotiated.ReceiveScale, math.MaxUint16)),
+		timestamped: s.Negotiated.Timestamps,
+		payload:     s.Send.Data[offset : offset+size],
+	}
+	if s.Send.FinSent && offset+size == s.Send.Flight {
+		seg.flags |= flagFIN
+	}
+	return seg
+}
+
+// sendHint sends a segment that only saves time. If it fails, as on a full
+// link, TCP's timers do its work, so that is no reason to fail a handoff.
+func (h *Host) sendHint(seg segment) { _ = h.sendSegment(seg) }

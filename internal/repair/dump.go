@@ -1,0 +1,162 @@
+package repair
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// ErrNotNow marks a dump that is worth trying again soon.
+var ErrNotNow = errors.New("a bad moment to move")
+
+var (
+	errOutOfOrder = fmt.Errorf("%w: data is waiting for a lost segment", ErrNotNow)
+	errUnsettled  = fmt.Errorf("%w: segments keep arriving", ErrNotNow)
+)
+
+const (
+	// dumpAttempts allows for segments that were past the hold when it began.
+	dumpAttempts = 3
+	// ackHorizon covers the longest delayed ACK and the time from fence to dump.
+	ackHorizon = time.Second
+	// overdueSlack is how late an ACK may be before the flight is taken for lost.
+	overdueSlack = 25 * time.Millisecond
+)
+
+// Dump reads the state of a socket that [Inspect] accepted and that is fenced
+// and held. It leaves the socket in repair mode, where closing it sends nothing.
+// After an error the socket is out of repair mode, and still needs [Host.Thaw].
+//
+// The kernel does not give up data that arrived out of order. The peer would
+// have to time out and send it again, so Dump declines with [ErrNotNow].
+func (h *Host) Dump(fd int) (*Snapshot, error) { return h.dump(fd, false) }
+
+// DumpNow is [Host.Dump] for a caller that has waited long enough. It leaves
+// out-of-order data behind, which costs the peer a delay and loses nothing.
+func (h *Host) DumpNow(fd int) (*Snapshot, error) { return h.dump(fd, true) }
+
+func (h *Host) dump(fd int, insist bool) (*Snapshot, error) {
+	s := &socket{fd: fd}
+	local, remote := s.ends()
+	snap := &Snapshot{Local: newEndpoint(local), Remote: newEndpoint(remote)}
+	snap.Options = s.changedOptions(h.family(domainOf(local.Addr())).defaults)
+	if s.enterRepair(); s.err != nil {
+		return nil, s.err
+	}
+	if err := dumpSettled(fd, snap, insist); err != nil {
+		s.leaveRepair()
+		return nil, errors.Join(err, s.err)
+	}
+	return snap, nil
+}
+
+// dumpSettled repeats the dump until no segment has arrived during it. One
+// that arrives later does no harm: the fence keeps it unacknowledged.
+func dumpSettled(fd int, snap *Snapshot, insist bool) error {
+	meter := &socket{fd: fd}
+	before := meter.info()
+	for range dumpAttempts {
+		if meter.err != nil {
+			return meter.err
+		}
+		if !before.state().movable() {
+			return ErrClosed
+		}
+		s := &socket{fd: fd}
+		s.dumpState(snap, &before, insist)
+		after := meter.info()
+		if after.sameInput(&before) {
+			return s.err
+		}
+		before = after
+	}
+	return errUnsettled
+}
+
+func (s *socket) dumpState(snap *Snapshot, i *info, insist bool) {
+	mem, win := s.memory(), s.windows()
+	snap.State = i.state()
+	snap.Clock = s.get(tcpTimestamp)
+	snap.Negotiated = s.dumpNegotiated(i)
+	snap.Path = s.dumpPath(i)
+	snap.Receive = s.dumpReceiver(i, mem, win)
+	if s.err == nil && !insist && holdsOutOfOrder(snap, i, mem) {
+		s.err = errOutOfOrder
+	}
+	snap.Send = s.dumpSender(i, mem, win)
+}
+
+// holdsOutOfOrder looks for receive memory that nothing else explains. It
+// cannot see out-of-order data behind unread data.
+func holdsOutOfOrder(snap *Snapshot, i *info, mem memory) bool {
+	return mem.received > 0 && i.Rcv_ooopack > 0 &&
+		len(snap.Receive.Data) == 0 && snap.Receive.Urgent == nil && !snap.State.peerClosed()
+}
+
+func (s *socket) dumpNegotiated(i *info) *Negotiated {
+	n := &Negotiated{
+		Mss:        s.get(tcpMaxSeg), // in repair mode, the peer's limit
+		Sack:       i.Options&hasSACK != 0,
+		Timestamps: i.Options&hasTimestamps != 0,
+	}
+	n.SendScale, n.ReceiveScale = i.scales()
+	return n
+}
+
+func (s *socket) dumpPath(i *info) *Path {
+	p := &Path{
+		RttMicros:         min(i.Rtt, uint32(maxRTT.Microseconds())),
+		CongestionControl: s.getString(tcpCongestion),
+		Mtu:               min(i.Pmtu, math.MaxUint16),
+	}
+	p.MinRttMicros = min(i.Min_rtt, p.RttMicros)
+	// A window that has lain unused says little about the path (RFC 5681, 4.1).
+	if millis(i.Last_data_sent) <= micros(i.Rto) {
+		p.CongestionWindow = min(i.Snd_cwnd, maxCongestionWindow)
+	}
+	return p
+}
+
+func (s *socket) dumpReceiver(i *info, mem memory, win windows) *Receiver {
+	next := s.queueEnd(receiveQueue)
+	r := &Receiver{
+		Seq:         next - count(i.state().peerClosed()),
+		Window:      win.receive,
+		WindowStart: win.receiveStart,
+		WindowClamp: s.get(tcpWindowClamp),
+		Buffer:      mem.receiveBuffer,
+		// The kernel counts an ACK that the fence dropped as sent.
+		AckOwed: win.receiveStart != next || millis(i.Last_data_recv) < ackHorizon,
+	}
+	if mem.received > 0 {
+		r.Data, r.Urgent = s.peekReceived()
+	}
+	s.set(tcpRepairQueue, noQueue)
+	return r
+}
+
+func (s *socket) dumpSender(i *info, mem memory, win windows) *Sender {
+	// These two count sequence numbers, so a FIN is in them until it is
+	// acknowledged or sent.
+	queued, unsent := i.Notsent_bytes, i.Notsent_bytes
+	if i.Unacked > 0 {
+		queued = s.ioctl(unix.SIOCOUTQ)
+	}
+	fin := count(i.state().writeClosed())
+	size := queued - min(queued, fin)
+	data, end := s.peekUnacknowledged(size)
+	return &Sender{
+		Seq:       end - fin - size,
+		Data:      data,
+		Flight:    min(queued-unsent, size),
+		FinSent:   fin > 0 && unsent == 0,
+		Overdue:   i.Unacked > 0 && (i.Sacked+i.Lost+i.Retrans > 0 || millis(i.Last_data_sent) > micros(i.Rtt)+overdueSlack),
+		Window:    win.send,
+		MaxWindow: max(win.maxSend, win.send),
+		WindowSeq: win.sendSeq,
+		Buffer:    mem.sendBuffer,
+	}
+}

@@ -1,0 +1,169 @@
+package repair
+
+import (
+	"net"
+	"net/netip"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cilium/ebpf"
+	"github.com/cilium/ebpf/asm"
+	"github.com/cilium/ebpf/link"
+	"golang.org/x/sys/unix"
+)
+
+// An addressing is a way for a client to reach a listener.
+type addressing struct {
+	name        string
+	client, vip netip.Addr
+	listen      netip.Addr
+}
+
+var (
+	ipv4   = addressing{"IPv4", netip.MustParseAddr("10.1.0.2"), netip.MustParseAddr("10.0.0.1"), netip.IPv4Unspecified()}
+	ipv6   = addressing{"IPv6", netip.MustParseAddr("fd01::2"), netip.MustParseAddr("fd00::1"), netip.IPv6Unspecified()}
+	mapped = addressing{"mapped", ipv4.client, ipv4.vip, netip.IPv6Unspecified()}
+)
+
+const servicePort = 7000
+
+func inEachFamily(t *testing.T, test func(*fleet)) {
+	t.Parallel()
+	for _, a := range []addressing{ipv4, ipv6, mapped} {
+		t.Run(a.name, func(t *testing.T) {
+			t.Parallel()
+			test(newFleet(t, a))
+		})
+	}
+}
+
+// A fleet is a client and two gateways. Connections start on the source.
+type fleet struct {
+	testing.TB
+	addressing
+	*network
+	clientNode     *node
+	source, target *gateway
+}
+
+func newFleet(t testing.TB, a addressing) *fleet {
+	f := &fleet{TB: t, addressing: a, clientNode: newNode(t, a.client)}
+	f.source, f.target = f.newGateway(), f.newGateway()
+	f.network = newNetwork(t, f.clientNode, f.source.node, f.target.node)
+	return f
+}
+
+func (f *fleet) must(err error) {
+	f.Helper()
+	if err != nil {
+		f.Fatal(err)
+	}
+}
+
+// eventually waits for something that must happen, however slow the machine.
+func (f *fleet) eventually(what string, happened func() bool) {
+	f.Helper()
+	for deadline := time.Now().Add(30 * time.Second); !happened(); time.Sleep(200 * time.Microsecond) {
+		if time.Now().After(deadline) {
+			f.Fatalf("gave up waiting for %s", what)
+		}
+	}
+}
+
+func (f *fleet) expect(what string, got, want any) {
+	f.Helper()
+	if got != want {
+		f.Fatalf("%s: got %v, want %v", what, got, want)
+	}
+}
+
+// expectNear allows a tenth either way.
+func (f *fleet) expectNear(what string, got, want uint32) {
+	f.Helper()
+	if got < want-want/10 || got > want+want/10 {
+		f.Fatalf("%s: got %d, want about %d", what, got, want)
+	}
+}
+
+func (f *fleet) service() netip.AddrPort { return netip.AddrPortFrom(f.vip, servicePort) }
+
+// counter reads one of a node's extended TCP statistics.
+func (n *node) counter(name string) (value int) {
+	n.Do(func() error {
+		text, err := os.ReadFile("/proc/thread-self/net/netstat")
+		if err != nil {
+			return err
+		}
+		lines := strings.Split(string(text), "\n")
+		value, err = strconv.Atoi(strings.Fields(lines[1])[slices.Index(strings.Fields(lines[0]), name)])
+		return err
+	})
+	return value
+}
+
+// A gateway has a listener, a Host and a fence that drops as the gate's does.
+type gateway struct {
+	*node
+	*Host
+	listener int
+	verdict  *ebpf.Map
+}
+
+func (f *fleet) newGateway() *gateway {
+	g := &gateway{node: newNode(f, f.vip)}
+	g.Do(func() (err error) {
+		g.Host, err = Open()
+		return err
+	})
+	f.Cleanup(func() { g.Close() })
+	g.listener = f.listenOn(g.node, unix.IPPROTO_TCP, servicePort)
+	f.attachFence(g)
+	return g
+}
+
+func (f *fleet) openSocket(n *node, domain, protocol int) (fd int) {
+	n.Do(func() (err error) {
+		fd, err = unix.Socket(domain, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, protocol)
+		return err
+	})
+	f.Cleanup(func() { unix.Close(fd) })
+	return fd
+}
+
+func (f *fleet) listenOn(n *node, protocol int, port uint16) int {
+	fd := f.openSocket(n, domainOf(f.listen), protocol)
+	f.must(unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1))
+	f.must(unix.Bind(fd, toSockaddr(netip.AddrPortFrom(f.listen, port))))
+	f.must(unix.Listen(fd, 16))
+	return fd
+}
+
+func (f *fleet) attachFence(g *gateway) {
+	var err error
+	g.verdict, err = ebpf.NewMap(&ebpf.MapSpec{Type: ebpf.Array, KeySize: 4, ValueSize: 4, MaxEntries: 1})
+	f.must(err)
+	f.Cleanup(func() { g.verdict.Close() })
+	program, err := ebpf.NewProgram(&ebpf.ProgramSpec{Type: ebpf.SchedCLS, Instructions: asm.Instructions{
+		asm.LoadMapValue(asm.R1, g.verdict.FD(), 0),
+		asm.LoadMem(asm.R0, asm.R1, 0, asm.Word),
+		asm.Return(),
+	}})
+	f.must(err)
+	defer program.Close()
+	g.Do(func() error {
+		eth0, err := net.InterfaceByName("eth0")
+		if err != nil {
+			return err
+		}
+		return link.RawAttachProgram(link.RawAttachProgramOptions{Target: eth0.Index, Program: program, Attach: ebpf.AttachTCXEgress})
+	})
+}
+
+const tcPass, tcDrop uint32 = 0, 2
+
+func (f *fleet) fence(g *gateway)   { f.must(g.verdict.Put(uint32(0), tcDrop)) }
+func (f *fleet) unfence(g *gateway) { f.must(g.verdict.Put(uint32(0), tcPass)) }

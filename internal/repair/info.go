@@ -1,0 +1,59 @@
+package repair
+
+import "golang.org/x/sys/unix"
+
+// Bits of tcp_info's options.
+const (
+	hasTimestamps = 1 << iota
+	hasSACK
+)
+
+// info is struct tcp_info.
+type info struct{ unix.TCPInfo }
+
+func (s *socket) info() (i info) {
+	s.read(tcpInfo, bytesOf(&i))
+	return i
+}
+
+func (i *info) state() State { return State(i.State) }
+
+// scales reads two bit fields that unix.TCPInfo takes for padding.
+func (i *info) scales() (send, receive uint32) {
+	both := uint32(bytesOf(i)[6])
+	return both & 0xf, both >> 4
+}
+
+// sameInput reports whether no segment was processed between two readings.
+func (i *info) sameInput(j *info) bool {
+	return i.State == j.State && i.Segs_in == j.Segs_in &&
+		i.Bytes_received == j.Bytes_received && i.Bytes_acked == j.Bytes_acked
+}
+
+// memory is what SO_MEMINFO reports, in bytes.
+type memory struct {
+	received      uint32 // in order or not, with overhead
+	receiveBuffer uint32
+	_             uint32
+	sendBuffer    uint32
+	_, _          uint32
+	options       uint32 // keys and filters
+}
+
+func (s *socket) memory() (m memory) {
+	s.read(soMemInfo, bytesOf(&m))
+	return m
+}
+
+// windows is struct tcp_repair_window.
+type windows struct {
+	sendSeq, send, maxSend uint32
+	receive, receiveStart  uint32
+}
+
+func (s *socket) windows() (w windows) {
+	s.read(tcpRepairWindow, bytesOf(&w))
+	return w
+}
+
+func (s *socket) setWindows(w windows) { s.write(tcpRepairWindow, bytesOf(&w)) }

@@ -1,0 +1,129 @@
+package repair
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
+
+// A socketOption is a setting of the application's that reads back as it was set.
+type socketOption struct {
+	sockopt
+	size int
+	// A deadly option can end a connection that hears nothing, so a dormant
+	// socket goes without it.
+	deadly bool
+}
+
+const maxOptionSize = 16
+
+func intOption(level, name int, label string) socketOption {
+	return socketOption{sockopt: sockopt{level, name, label}, size: 4}
+}
+
+// socketOptions are applied in this order. IP_TOS resets SO_PRIORITY, so it goes first.
+var socketOptions = []socketOption{
+	intOption(unix.SOL_IP, unix.IP_TOS, "IP_TOS"),
+	intOption(unix.SOL_IP, unix.IP_TTL, "IP_TTL"),
+	intOption(unix.SOL_IP, unix.IP_MINTTL, "IP_MINTTL"),
+	intOption(unix.SOL_IP, unix.IP_MTU_DISCOVER, "IP_MTU_DISCOVER"),
+	intOption(unix.SOL_IP, unix.IP_RECVERR, "IP_RECVERR"),
+
+	intOption(unix.SOL_IPV6, unix.IPV6_TCLASS, "IPV6_TCLASS"),
+	intOption(unix.SOL_IPV6, unix.IPV6_UNICAST_HOPS, "IPV6_UNICAST_HOPS"),
+	intOption(unix.SOL_IPV6, unix.IPV6_MINHOPCOUNT, "IPV6_MINHOPCOUNT"),
+	intOption(unix.SOL_IPV6, unix.IPV6_MTU_DISCOVER, "IPV6_MTU_DISCOVER"),
+	intOption(unix.SOL_IPV6, unix.IPV6_RECVERR, "IPV6_RECVERR"),
+	intOption(unix.SOL_IPV6, unix.IPV6_AUTOFLOWLABEL, "IPV6_AUTOFLOWLABEL"),
+
+	intOption(unix.SOL_SOCKET, unix.SO_PRIORITY, "SO_PRIORITY"),
+	intOption(unix.SOL_SOCKET, unix.SO_MARK, "SO_MARK"),
+	intOption(unix.SOL_SOCKET, unix.SO_RCVLOWAT, "SO_RCVLOWAT"),
+	intOption(unix.SOL_SOCKET, unix.SO_OOBINLINE, "SO_OOBINLINE"),
+	intOption(unix.SOL_SOCKET, unix.SO_REUSEPORT, "SO_REUSEPORT"),
+	intOption(unix.SOL_SOCKET, unix.SO_ZEROCOPY, "SO_ZEROCOPY"),
+	{sockopt: soPeekOff, size: 4},
+	{sockopt: soBufLock, size: 4},
+	{sockopt: soLinger, size: 8},
+	{sockopt: sockopt{unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, "SO_MAX_PACING_RATE"}, size: 8},
+	{sockopt: sockopt{unix.SOL_SOCKET, unix.SO_RCVTIMEO_NEW, "SO_RCVTIMEO"}, size: 16},
+	{sockopt: sockopt{unix.SOL_SOCKET, unix.SO_SNDTIMEO_NEW, "SO_SNDTIMEO"}, size: 16},
+
+	intOption(unix.SOL_TCP, unix.TCP_NODELAY, "TCP_NODELAY"),
+	intOption(unix.SOL_TCP, unix.TCP_KEEPIDLE, "TCP_KEEPIDLE"),
+	intOption(unix.SOL_TCP, unix.TCP_KEEPINTVL, "TCP_KEEPINTVL"),
+	intOption(unix.SOL_TCP, unix.TCP_KEEPCNT, "TCP_KEEPCNT"),
+	intOption(unix.SOL_TCP, unix.TCP_LINGER2, "TCP_LINGER2"),
+	intOption(unix.SOL_TCP, unix.TCP_INQ, "TCP_INQ"),
+	intOption(unix.SOL_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, "TCP_THIN_LINEAR_TIMEOUTS"),
+	intOption(unix.SOL_TCP, 44, "TCP_RTO_MAX_MS"),
+	intOption(unix.SOL_TCP, 45, "TCP_RTO_MIN_US"),
+	intOption(unix.SOL_TCP, 46, "TCP_DELACK_MAX_US"),
+	{sockopt: tcpCork, size: 4},
+	{sockopt: tcpNotSentLowat, size: 4},
+
+	{sockopt: sockopt{unix.SOL_SOCKET, unix.SO_KEEPALIVE, "SO_KEEPALIVE"}, size: 4, deadly: true},
+	{sockopt: sockopt{unix.SOL_TCP, unix.TCP_USER_TIMEOUT, "TCP_USER_TIMEOUT"}, size: 4, deadly: true},
+}
+
+// An optionDefault is an option's value on a new socket.
+type optionDefault struct {
+	sockopt
+	value []byte
+}
+
+// readDefaults returns the options that this kernel has for a family.
+func readDefaults(domain int) ([]optionDefault, error) {
+	s := newSocket(domain)
+	if s.err != nil {
+		return nil, s.err
+	}
+	defer unix.Close(s.fd)
+	foreign := unix.SOL_IP
+	if domain == unix.AF_INET {
+		foreign = unix.SOL_IPV6
+	}
+	var defaults []optionDefault
+	for _, o := range socketOptions {
+		if o.level == foreign {
+			continue
+		}
+		value := s.read(o.sockopt, make([]byte, o.size))
+		if errors.Is(s.err, unix.ENOPROTOOPT) {
+			s.err = nil
+			continue
+		}
+		defaults = append(defaults, optionDefault{o.sockopt, value})
+	}
+	return defaults, s.err
+}
+
+func (s *socket) changedOptions(defaults []optionDefault) []*Option {
+	var changed []*Option
+	var buf [maxOptionSize]byte
+	for _, d := range defaults {
+		if value := s.read(d.sockopt, buf[:len(d.value)]); !bytes.Equal(value, d.value) {
+			changed = append(changed, &Option{Level: int32(d.level), Name: int32(d.name), Value: bytes.Clone(value)})
+		}
+	}
+	return changed
+}
+
+// applyOptions sets either the deadly options or the others.
+func (s *socket) applyOptions(options []*Option, deadly bool) {
+	for _, o := range options {
+		if known := socketOptions[o.index()]; known.deadly == deadly {
+			s.write(known.sockopt, o.Value)
+		}
+	}
+}
+
+func (o *Option) index() int {
+	return slices.IndexFunc(socketOptions, func(known socketOption) bool {
+		return known.level == int(o.GetLevel()) && known.name == int(o.GetName()) && known.size == len(o.GetValue())
+	})
+}
+
+func (o *Option) unknown() bool { return o.index() < 0 }

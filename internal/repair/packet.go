@@ -1,0 +1,119 @@
+package repair
+
+import (
+	"encoding/binary"
+	"net/netip"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	flagFIN = 0x01
+	flagACK = 0x10
+	flagURG = 0x20
+
+	tcpHeaderSize       = 20
+	timestampOptionSize = 12
+	hopLimit            = 255 // passes any IP_MINTTL
+)
+
+var be = binary.BigEndian
+
+// A segment is a TCP segment that the kernel will not make for us.
+type segment struct {
+	from, to    netip.AddrPort
+	seq, ack    uint32
+	flags       uint8 // with flagURG, the first byte is the urgent one
+	window      uint16
+	timestamped bool
+	clock, echo uint32
+	payload     []byte
+}
+
+func ipHeaderSize(a netip.Addr) int {
+	if a.Is4() {
+		return 20
+	}
+	return 40
+}
+
+// headersSize is the difference between an MTU and an MSS.
+func headersSize(a netip.Addr) uint32 { return uint32(ipHeaderSize(a)) + tcpHeaderSize }
+
+// marshal returns the segment as an IP packet.
+func (s segment) marshal() []byte {
+	header := tcpHeaderSize + timestampOptionSize*int(count(s.timestamped))
+	packet, tcp := newPacket(s.from.Addr(), s.to.Addr(), unix.IPPROTO_TCP, header+len(s.payload))
+	be.PutUint16(tcp[0:], s.from.Port())
+	be.PutUint16(tcp[2:], s.to.Port())
+	be.PutUint32(tcp[4:], s.seq)
+	be.PutUint32(tcp[8:], s.ack)
+	tcp[12], tcp[13] = byte(header/4)<<4, s.flags
+	be.PutUint16(tcp[14:], s.window)
+	be.PutUint16(tcp[18:], uint16(count(s.flags&flagURG != 0)))
+	if s.timestamped {
+		copy(tcp[20:], []byte{1, 1, unix.TCPOPT_TIMESTAMP, 10})
+		be.PutUint32(tcp[24:], s.clock)
+		be.PutUint32(tcp[28:], s.echo)
+	}
+	copy(tcp[header:], s.payload)
+	be.PutUint16(tcp[16:], checksum(pseudoHeaderSum(s.from.Addr(), s.to.Addr(), unix.IPPROTO_TCP, len(tcp)), tcp))
+	return packet
+}
+
+// tooBig returns the ICMP message with which a router would refuse a segment.
+func tooBig(refused segment, mtu uint16) []byte {
+	from, to, quote := refused.to.Addr(), refused.from.Addr(), refused.marshal()
+	size := 8 + len(quote)
+	protocol, kind, code, sum := uint8(unix.IPPROTO_ICMP), uint8(3), uint8(4), uint32(0)
+	if to.Is6() {
+		protocol, kind, code, sum = unix.IPPROTO_ICMPV6, 2, 0, pseudoHeaderSum(from, to, unix.IPPROTO_ICMPV6, size)
+	}
+	packet, icmp := newPacket(from, to, protocol, size)
+	icmp[0], icmp[1] = kind, code
+	be.PutUint16(icmp[6:], mtu)
+	copy(icmp[8:], quote)
+	be.PutUint16(icmp[2:], checksum(sum, icmp))
+	return packet
+}
+
+// newPacket returns an IP packet and its empty body. The kernel fills in an
+// IPv4 header's checksum.
+func newPacket(from, to netip.Addr, protocol uint8, size int) (packet, body []byte) {
+	packet = make([]byte, ipHeaderSize(to)+size)
+	if to.Is4() {
+		packet[0], packet[6], packet[8], packet[9] = 0x45, 0x40, hopLimit, protocol // don't fragment
+		be.PutUint16(packet[2:], uint16(len(packet)))
+		*(*[4]byte)(packet[12:]), *(*[4]byte)(packet[16:]) = from.As4(), to.As4()
+	} else {
+		packet[0], packet[6], packet[7] = 0x60, protocol, hopLimit
+		be.PutUint16(packet[4:], uint16(size))
+		*(*[16]byte)(packet[8:]), *(*[16]byte)(packet[24:]) = from.As16(), to.As16()
+	}
+	return packet, packet[ipHeaderSize(to):]
+}
+
+// pseudoHeaderSum serves both families: the prefix that maps an IPv4 address
+// is a ones' complement zero.
+func pseudoHeaderSum(from, to netip.Addr, protocol uint8, size int) uint32 {
+	a, b := from.As16(), to.As16()
+	return sumWords(a[:]) + sumWords(b[:]) + uint32(protocol) + uint32(size)
+}
+
+func sumWords(data []byte) (sum uint32) {
+	for ; len(data) >= 2; data = data[2:] {
+		sum += uint32(be.Uint16(data))
+	}
+	if len(data) == 1 {
+		sum += uint32(data[0]) << 8
+	}
+	return sum
+}
+
+func checksum(sum uint32, data []byte) uint16 {
+	sum += sumWords(data)
+	for sum > 0xffff {
+		sum = sum&0xffff + sum>>16
+	}
+	return ^uint16(sum)
+}

@@ -1,0 +1,173 @@
+package repair
+
+import (
+	"fmt"
+	"net/netip"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// The queue that a socket in repair mode reads, writes and numbers.
+const (
+	noQueue = iota
+	receiveQueue
+	sendQueue
+)
+
+// A socket makes system calls on a descriptor until one fails. From then on
+// its methods do nothing and return zeros, so a long sequence of calls needs
+// one check, at the end.
+type socket struct {
+	fd  int
+	err error
+}
+
+func (s *socket) check(doing string, err error) {
+	if err != nil && s.err == nil {
+		s.err = fmt.Errorf("%s: %w", doing, err)
+	}
+}
+
+// A sockopt names a socket option.
+type sockopt struct {
+	level, name int
+	label       string
+}
+
+var (
+	tcpRepair        = sockopt{unix.SOL_TCP, unix.TCP_REPAIR, "TCP_REPAIR"}
+	tcpRepairQueue   = sockopt{unix.SOL_TCP, unix.TCP_REPAIR_QUEUE, "TCP_REPAIR_QUEUE"}
+	tcpRepairOptions = sockopt{unix.SOL_TCP, unix.TCP_REPAIR_OPTIONS, "TCP_REPAIR_OPTIONS"}
+	tcpRepairWindow  = sockopt{unix.SOL_TCP, unix.TCP_REPAIR_WINDOW, "TCP_REPAIR_WINDOW"}
+	tcpQueueSeq      = sockopt{unix.SOL_TCP, unix.TCP_QUEUE_SEQ, "TCP_QUEUE_SEQ"}
+	tcpTimestamp     = sockopt{unix.SOL_TCP, unix.TCP_TIMESTAMP, "TCP_TIMESTAMP"}
+	tcpInfo          = sockopt{unix.SOL_TCP, unix.TCP_INFO, "TCP_INFO"}
+	tcpMaxSeg        = sockopt{unix.SOL_TCP, unix.TCP_MAXSEG, "TCP_MAXSEG"}
+	tcpWindowClamp   = sockopt{unix.SOL_TCP, unix.TCP_WINDOW_CLAMP, "TCP_WINDOW_CLAMP"}
+	tcpCongestion    = sockopt{unix.SOL_TCP, unix.TCP_CONGESTION, "TCP_CONGESTION"}
+	tcpULP           = sockopt{unix.SOL_TCP, unix.TCP_ULP, "TCP_ULP"}
+	tcpCork          = sockopt{unix.SOL_TCP, unix.TCP_CORK, "TCP_CORK"}
+	tcpNotSentLowat  = sockopt{unix.SOL_TCP, unix.TCP_NOTSENT_LOWAT, "TCP_NOTSENT_LOWAT"}
+	soProtocol       = sockopt{unix.SOL_SOCKET, unix.SO_PROTOCOL, "SO_PROTOCOL"}
+	soCookie         = sockopt{unix.SOL_SOCKET, unix.SO_COOKIE, "SO_COOKIE"}
+	soMemInfo        = sockopt{unix.SOL_SOCKET, unix.SO_MEMINFO, "SO_MEMINFO"}
+	soReuseAddr      = sockopt{unix.SOL_SOCKET, unix.SO_REUSEADDR, "SO_REUSEADDR"}
+	soLinger         = sockopt{unix.SOL_SOCKET, unix.SO_LINGER, "SO_LINGER"}
+	soPeekOff        = sockopt{unix.SOL_SOCKET, unix.SO_PEEK_OFF, "SO_PEEK_OFF"}
+	soBufLock        = sockopt{unix.SOL_SOCKET, unix.SO_BUF_LOCK, "SO_BUF_LOCK"}
+	soSndBufForce    = sockopt{unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, "SO_SNDBUFFORCE"}
+	soRcvBufForce    = sockopt{unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, "SO_RCVBUFFORCE"}
+)
+
+// read fills buf with an option's value and returns the part used. Options
+// are most of a move's system calls and never wait for I/O, so read and write
+// do not tell the scheduler.
+func (s *socket) read(o sockopt, buf []byte) []byte {
+	if s.err != nil {
+		return nil
+	}
+	size := uint32(len(buf))
+	_, _, errno := unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(s.fd), uintptr(o.level), uintptr(o.name),
+		uintptr(unsafe.Pointer(unsafe.SliceData(buf))), uintptr(unsafe.Pointer(&size)), 0)
+	if errno != 0 {
+		s.check("reading "+o.label, errno)
+		return nil
+	}
+	return buf[:size]
+}
+
+func (s *socket) write(o sockopt, value []byte) {
+	if s.err != nil {
+		return
+	}
+	_, _, errno := unix.RawSyscall6(unix.SYS_SETSOCKOPT, uintptr(s.fd), uintptr(o.level), uintptr(o.name),
+		uintptr(unsafe.Pointer(unsafe.SliceData(value))), uintptr(len(value)), 0)
+	if errno != 0 {
+		s.check("setting "+o.label, errno)
+	}
+}
+
+func bytesOf[T any](v *T) []byte { return unsafe.Slice((*byte)(unsafe.Pointer(v)), unsafe.Sizeof(*v)) }
+
+func (s *socket) get(o sockopt) (value uint32) {
+	s.read(o, bytesOf(&value))
+	return value
+}
+
+func (s *socket) set(o sockopt, value uint32) { s.write(o, bytesOf(&value)) }
+
+func (s *socket) getString(o sockopt) string {
+	var name [16]byte
+	return unix.ByteSliceToString(s.read(o, name[:]))
+}
+
+func (s *socket) ioctl(request uint) uint32 {
+	if s.err != nil {
+		return 0
+	}
+	n, err := unix.IoctlGetUint32(s.fd, request)
+	s.check("measuring a queue", err)
+	return n
+}
+
+func (s *socket) enterRepair() { s.set(tcpRepair, unix.TCP_REPAIR_ON) }
+
+// leaveRepair sends nothing. The kernel clears SO_REUSEADDR here, which would
+// keep a new listener off the port.
+func (s *socket) leaveRepair() {
+	off := int32(unix.TCP_REPAIR_OFF_NO_WP)
+	s.write(tcpRepair, bytesOf(&off))
+	s.set(soReuseAddr, 1)
+}
+
+// queueEnd selects a queue and returns the sequence number just past it.
+func (s *socket) queueEnd(queue uint32) uint32 {
+	s.set(tcpRepairQueue, queue)
+	return s.get(tcpQueueSeq)
+}
+
+func (s *socket) ends() (local, remote netip.AddrPort) {
+	if s.err != nil {
+		return local, remote
+	}
+	name, err := unix.Getsockname(s.fd)
+	s.check("reading the local address", err)
+	peer, err := unix.Getpeername(s.fd)
+	if err == unix.ENOTCONN {
+		err = ErrClosed
+	}
+	s.check("reading the peer's address", err)
+	return fromSockaddr(name), fromSockaddr(peer)
+}
+
+func fromSockaddr(sa unix.Sockaddr) netip.AddrPort {
+	switch sa := sa.(type) {
+	case *unix.SockaddrInet4:
+		return netip.AddrPortFrom(netip.AddrFrom4(sa.Addr), uint16(sa.Port))
+	case *unix.SockaddrInet6:
+		return netip.AddrPortFrom(netip.AddrFrom16(sa.Addr).Unmap(), uint16(sa.Port))
+	}
+	return netip.AddrPort{}
+}
+
+func toSockaddr(a netip.AddrPort) unix.Sockaddr {
+	if a.Addr().Is4() {
+		return &unix.SockaddrInet4{Addr: a.Addr().As4(), Port: int(a.Port())}
+	}
+	return &unix.SockaddrInet6{Addr: a.Addr().As16(), Port: int(a.Port())}
+}
+
+func domainOf(a netip.Addr) int {
+	if a.Is4() {
+		return unix.AF_INET
+	}
+	return unix.AF_INET6
+}
+
+func newSocket(domain int) *socket {
+	fd, err := unix.Socket(domain, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, unix.IPPROTO_TCP)
+	s := &socket{fd: fd}
+	s.check("opening a socket", err)
+	return s
+}

@@ -1,0 +1,180 @@
+package repair
+
+import (
+	"hash/crc32"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+func loseAll(packet) bool        { return true }
+func loseUpward(p packet) bool   { return !p.down }
+func loseDownward(p packet) bool { return p.down }
+
+// stuff writes until the reader's window is shut and more is waiting.
+func (c *conn) stuff(from *end) {
+	c.eventually("a zero window", func() bool {
+		from.offer(1 << 20)
+		i := from.info()
+		return i.Snd_wnd == 0 && i.Unacked == 0 && i.Notsent_bytes > 0
+	})
+}
+
+func (c *conn) leaveUnread(size int) {
+	c.client.write(size)
+	c.eventually("unread data", func() bool { return c.server.unread() == c.client.wrote-c.server.read })
+}
+
+func (c *conn) peerCloses(state State) {
+	c.client.closeWrite()
+	c.server.reaches(state)
+}
+
+func finSent(s *Snapshot) bool   { return s.Send.FinSent }
+func finUnsent(s *Snapshot) bool { return !s.Send.FinSent && len(s.Send.Data) > 0 }
+
+// situations cover the connected states of CRIU's socket-tcp* tests, with each
+// kind of queue. The snapshot must show what the name says.
+var situations = []struct {
+	name  string
+	state State
+	reach func(*conn)
+	shows func(*Snapshot) bool
+}{
+	{"idle", State_ESTABLISHED, func(*conn) {},
+		func(s *Snapshot) bool { return len(s.Send.Data)+len(s.Receive.Data) == 0 }},
+	{"unread data", State_ESTABLISHED, func(c *conn) { c.leaveUnread(30_000) },
+		func(s *Snapshot) bool { return len(s.Receive.Data) == 30_000 }},
+	{"flight lost", State_ESTABLISHED, func(c *conn) { c.filter(loseDownward); c.server.write(5000) },
+		func(s *Snapshot) bool { return s.Send.Flight > 0 }},
+	{"ACKs lost", State_ESTABLISHED, func(c *conn) {
+		c.filter(loseUpward)
+		c.server.write(1000)
+		c.client.catchUp(c.server)
+	}, func(s *Snapshot) bool { return s.Send.Flight == 1000 }},
+	{"flight with a hole", State_ESTABLISHED, func(c *conn) {
+		hole := contentAt(c.server.wrote, 8)
+		c.filter(func(p packet) bool { return p.down && len(p.payload) >= 8 && string(p.payload[:8]) == string(hole) })
+		c.server.write(6000)
+		c.eventually("a SACK", func() bool { return c.server.info().Sacked > 0 })
+	}, func(s *Snapshot) bool { return s.Send.Overdue && len(s.Send.Data) == 6000 }},
+	{"corked", State_ESTABLISHED, func(c *conn) {
+		c.server.set(unix.SOL_TCP, unix.TCP_CORK, 1)
+		c.freeze()
+		c.server.write(100)
+	}, func(s *Snapshot) bool { return s.Send.Flight == 0 && len(s.Send.Data) == 100 }},
+	{"peer's window zero", State_ESTABLISHED, func(c *conn) { c.stuff(c.server) },
+		func(s *Snapshot) bool { return s.Send.Window == 0 && len(s.Send.Data) > 0 }},
+	{"our window zero", State_ESTABLISHED, func(c *conn) { c.stuff(c.client) },
+		func(s *Snapshot) bool { return s.Receive.Window == 0 && len(s.Receive.Data) > 0 }},
+	{"megabytes both ways", State_ESTABLISHED, func(c *conn) {
+		c.server.set(unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, 8<<20)
+		c.server.set(unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, 8<<20)
+		c.server.set(unix.SOL_TCP, unix.TCP_WINDOW_CLAMP, 8<<20)
+		c.client.set(unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, 8<<20)
+		c.server.write(6 << 20)
+		c.leaveUnread(4 << 20)
+		c.server.set(unix.SOL_TCP, unix.TCP_NOTSENT_LOWAT, 16<<10)
+		c.other.Sysctl("net.ipv4.tcp_notsent_lowat", "16384")
+	}, func(s *Snapshot) bool { return len(s.Send.Data) > 4<<20 && len(s.Receive.Data) == 4<<20 }},
+
+	{"CLOSE_WAIT", State_CLOSE_WAIT, func(c *conn) { c.leaveUnread(3000); c.peerCloses(State_CLOSE_WAIT) },
+		func(s *Snapshot) bool { return len(s.Receive.Data) == 3000 }},
+	{"CLOSE_WAIT, EOF read", State_CLOSE_WAIT, func(c *conn) { c.peerCloses(State_CLOSE_WAIT); c.server.drain() },
+		func(s *Snapshot) bool { return len(s.Receive.Data) == 0 }},
+	{"CLOSE_WAIT, peer's window zero", State_CLOSE_WAIT, func(c *conn) { c.stuff(c.server); c.peerCloses(State_CLOSE_WAIT) },
+		func(s *Snapshot) bool { return s.Send.Window == 0 }},
+	{"FIN_WAIT1, FIN alone", State_FIN_WAIT1, func(c *conn) { c.filter(loseDownward); c.server.closeWrite() }, finSent},
+	{"FIN_WAIT1, FIN behind a flight", State_FIN_WAIT1, func(c *conn) {
+		c.filter(loseUpward)
+		c.server.write(1000)
+		c.server.closeWrite()
+		c.client.reaches(State_CLOSE_WAIT)
+	}, func(s *Snapshot) bool { return s.Send.FinSent && s.Send.Flight == 1000 }},
+	{"FIN_WAIT1, FIN fenced", State_FIN_WAIT1, func(c *conn) { c.freeze(); c.server.closeWrite() },
+		func(s *Snapshot) bool { return !s.Send.FinSent && len(s.Send.Data) == 0 }},
+	{"FIN_WAIT1, FIN unsent", State_FIN_WAIT1, func(c *conn) { c.stuff(c.server); c.server.closeWrite() }, finUnsent},
+	{"FIN_WAIT2", State_FIN_WAIT2, func(c *conn) { c.leaveUnread(3000); c.server.closeWrite() },
+		func(s *Snapshot) bool { return len(s.Receive.Data) == 3000 }},
+	{"LAST_ACK, FIN sent", State_LAST_ACK, func(c *conn) {
+		c.leaveUnread(3000)
+		c.peerCloses(State_CLOSE_WAIT)
+		c.filter(loseDownward)
+		c.server.write(1000)
+		c.server.closeWrite()
+		c.eventually("the FIN to leave", func() bool { return c.server.info().Notsent_bytes == 0 })
+	}, finSent},
+	{"LAST_ACK, FIN unsent", State_LAST_ACK, func(c *conn) {
+		c.stuff(c.server)
+		c.peerCloses(State_CLOSE_WAIT)
+		c.server.closeWrite()
+	}, finUnsent},
+	{"CLOSING, FIN sent", State_CLOSING, func(c *conn) {
+		c.leaveUnread(3000)
+		c.filter(loseDownward)
+		c.server.closeWrite()
+		c.peerCloses(State_CLOSING)
+	}, finSent},
+	{"CLOSING, FIN unsent", State_CLOSING, func(c *conn) {
+		c.stuff(c.server)
+		c.server.closeWrite()
+		c.peerCloses(State_CLOSING)
+	}, finUnsent},
+}
+
+func inEachSituation(t *testing.T, test func(frozen)) {
+	t.Parallel()
+	for _, s := range situations {
+		t.Run(s.name, func(t *testing.T) {
+			inEachFamily(t, func(f *fleet) {
+				c := f.dial()
+				c.exchange(2000)
+				s.reach(c)
+				c.server.reaches(s.state)
+				z := c.dump()
+				c.expect("state", z.snap.State, s.state)
+				c.expect("the snapshot shows "+s.name, s.shows(z.snap), true)
+				test(z)
+				c.finish()
+			})
+		})
+	}
+}
+
+func TestMove(t *testing.T) {
+	inEachSituation(t, func(z frozen) {
+		z.restore()
+		again := z.dump()
+		z.expect("the dormant socket", essence(again.snap), essence(z.snap))
+		z.filter(nil)
+		z.activate()
+	})
+}
+
+func TestAbort(t *testing.T) {
+	inEachSituation(t, func(z frozen) {
+		z.other.Do(func() error {
+			dormant, err := z.other.Restore(z.snap, 0)
+			if err != nil {
+				return err
+			}
+			defer unix.Close(dormant)
+			return Discard(dormant)
+		})
+		z.filter(nil)
+		z.abort()
+	})
+}
+
+// essence is what a restore must reproduce exactly.
+func essence(s *Snapshot) any {
+	local, remote := s.Ends()
+	return [...]any{
+		local, remote, s.State, s.Negotiated.String(),
+		s.Send.Seq, digest(s.Send.Data), s.Send.Flight, s.Send.FinSent, s.Send.Window, s.Send.MaxWindow, s.Send.Buffer,
+		s.Receive.Seq, digest(s.Receive.Data), s.Receive.Urgent.String(), s.Receive.WindowClamp, s.Receive.Buffer,
+		s.Path.CongestionControl,
+	}
+}
+
+func digest(data []byte) [2]uint32 { return [2]uint32{uint32(len(data)), crc32.ChecksumIEEE(data)} }
