@@ -27,6 +27,9 @@ func newLabCommand() *cobra.Command {
 		newLabExecCommand(),
 		newLabFaultCommand(),
 		newLabDownCommand(),
+		newLabBenchCommand(),
+		newLabBenchClientCommand(),
+		newLabDemoCommand(),
 	)
 	return cmd
 }

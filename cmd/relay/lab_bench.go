@@ -1,0 +1,104 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidewater/relay/internal/verify/bench"
+	"github.com/tidewater/relay/internal/verify/fleet"
+)
+
+func newLabBenchCommand() *cobra.Command {
+	options := bench.Defaults()
+	var asJSON bool
+	cmd := &cobra.Command{
+		Use:   "bench",
+		Short: "Drain a loaded gateway, cut its power, and report what the clients saw",
+		Long: `Bench starts a lab of its own and puts checked, open-loop traffic on it. After a
+control window it drains gw1 through a match-end burst and cuts its power. It
+fails if any promise was broken. See docs/bench.md.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if err := options.Validate(); err != nil {
+				return usageError{err}
+			}
+			return runBench(cmd, options, func(report *bench.Report) error {
+				if !asJSON {
+					report.WriteText(os.Stdout)
+					return nil
+				}
+				defer fmt.Fprintln(os.Stderr, report.Headline())
+				return printJSON(report)
+			})
+		},
+	}
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print the report as JSON")
+	addBenchFlags(cmd, &options)
+	return cmd
+}
+
+func addBenchFlags(cmd *cobra.Command, o *bench.Options) {
+	f := cmd.Flags()
+	f.IntVar(&o.Connections, "connections", o.Connections, "connections on the gateway that is drained")
+	f.IntVar(&o.Bystanders, "bystanders", 0, "connections on the other gateways (default a tenth as many)")
+	f.Var(suffixed{&o.Churn, "/s"}, "churn", "clients that connect, talk and leave, as in 200/s")
+	f.StringSliceVar(&o.Protocols, "protocols", o.Protocols, "an even mix of any of tcp, tls and ws")
+	f.Uint64Var(&o.Workload.Seed, "seed", o.Workload.Seed, "chooses the topics, times, sizes and data")
+	f.IntVar(&o.Workload.Rate, "rate", o.Workload.Rate, "bytes a second to each connection, outside the burst")
+	f.BoolVar(&o.Workload.Burst, "burst", o.Workload.Burst, "open each round with a match-end burst")
+	f.DurationVar(&o.Workload.Round, "round", o.Workload.Round, "how often the traffic repeats itself")
+	f.DurationVar(&o.Window, "window", 0, "length of each window (default as many rounds as the drain should need)")
+	f.DurationVar(&o.Within, "within", 0, "spread the drain over this long (default flat out)")
+	f.IntVar(&o.Fleet.Gateways, "gateways", o.Fleet.Gateways, "gateways in the lab")
+	f.IntVar(&o.Fleet.Fronts, "fronts", o.Fleet.Fronts, "fronts in the lab")
+	f.IntVar(&o.Fleet.Workers, "workers", 0, "workers on each gateway (default one for every 7,500 connections)")
+	f.DurationVar(&o.Fleet.SteeringSkew, "steering-skew", 0, "make each front apply each update up to this late")
+	f.DurationVar(&o.Path.RTT, "rtt", 0, "add this to the clients' round trip")
+	f.DurationVar(&o.Path.Jitter, "jitter", 0, "and up to this much more")
+	f.Var(suffixed{&o.Path.LossPercent, "%"}, "loss", "packets lost each way, as in 1%")
+	f.BoolVar(&o.Capture, "capture", false, "capture on the gateways' links and check for one sender at a time")
+}
+
+// runBench runs the bench in a lab that no one else uses, and shows the report.
+func runBench(cmd *cobra.Command, options bench.Options, show func(*bench.Report) error) error {
+	self, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	// A closed terminal or pipe must not end us before the lab is removed.
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
+	ctx, stop := signal.NotifyContext(cmd.Context(), syscall.SIGHUP)
+	defer stop()
+
+	// The name is only a prefix, so that cleaning up can never take down the user's own lab.
+	lab := fleet.Fleet{Relay: self, Name: fmt.Sprintf("%s-%s-%d", labName(cmd), cmd.Name(), os.Getpid())}
+	report, err := bench.Run(ctx, lab, options, os.Stderr)
+	if report == nil {
+		return err
+	}
+	if err = errors.Join(err, show(report)); err == nil && !report.Passed {
+		return errors.New(report.Headline())
+	}
+	return err
+}
+
+// suffixed is a flag for a number that may be followed by its unit.
+type suffixed struct {
+	value *float64
+	unit  string
+}
+
+func (s suffixed) Type() string   { return "N" + s.unit }
+func (s suffixed) String() string { return strconv.FormatFloat(*s.value, 'g', -1, 64) }
+
+func (s suffixed) Set(text string) (err error) {
+	*s.value, err = strconv.ParseFloat(strings.TrimSuffix(text, s.unit), 64)
+	return err
+}
