@@ -114,7 +114,7 @@ type fleet struct {
 	gate, peer        *Gate
 }
 
-func newFleet(t *testing.T) *fleet {
+func newFleet(t testing.TB) *fleet {
 	router := netnstest.New(t)
 	router.Sysctl("net.ipv4.ip_forward", "1")
 	router.Sysctl("net.ipv4.conf.all.rp_filter", "0")
@@ -134,7 +134,7 @@ func newFleet(t *testing.T) *fleet {
 	return f
 }
 
-func newGateway(t *testing.T, router *netnstest.Namespace, addr netip.Addr) (*host, *Gate) {
+func newGateway(t testing.TB, router *netnstest.Namespace, addr netip.Addr) (*host, *Gate) {
 	h := newHost(t, router, addr, underlayMTU)
 	h.IP("addr add "+vip4.String()+" dev lo", "addr add "+vip6.String()+" dev lo nodad")
 	g := h.openGate()

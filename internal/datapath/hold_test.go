@@ -32,6 +32,10 @@ func (f *fleet) sendRaw(t *testing.T) func(packet []byte) {
 	return send
 }
 
+func (f *fleet) awaitHeld(t *testing.T, packets uint64) {
+	await(t, "the gate to hold every packet", func() bool { return counters(t, f.gate)["held"] == packets })
+}
+
 func numbered(n, size int) []byte {
 	payload := make([]byte, size)
 	binary.BigEndian.PutUint32(payload, uint32(n))
@@ -68,8 +72,9 @@ func TestHeldPacketsAreReplayedInOrder(t *testing.T) {
 	for n := range packets {
 		send(numbered(n, 100))
 	}
+	f.awaitHeld(t, packets)
 	f.gate.SetPhase(slot, steering.Dormant)
-	if c := counters(t, f.gate); c["held"] != packets || c["replayed"] != 0 {
+	if c := counters(t, f.gate); c["replayed"] != 0 {
 		t.Fatalf("during the hold: %v", c)
 	}
 	f.gate.SetPhase(slot, steering.Active)
@@ -131,7 +136,7 @@ func TestNoPacketIsLostOrDoubledWhilePhasesChange(t *testing.T) {
 	}
 }
 
-func TestHoldIsBounded(t *testing.T) {
+func TestEachSlotIsBounded(t *testing.T) {
 	f := newFleet(t)
 	send := f.sendRaw(t)
 	packet := numbered(0, 1460)
@@ -139,10 +144,24 @@ func TestHoldIsBounded(t *testing.T) {
 	for range fit + 10 {
 		send(packet)
 	}
-	f.gate.hold.collectAll()
+	f.awaitHeld(t, fit+10)
 	f.gate.SetPhase(slot, steering.Aborted)
 	if c := counters(t, f.gate); c["replayed"] != fit || c["drop_slot_full"] != 10 {
 		t.Errorf("%d fit; %v", fit, c)
+	}
+}
+
+func TestAllSlotsTogetherAreBounded(t *testing.T) {
+	g := detachedGate(t)
+	must(t, g.hold.stop())
+	frame := make([]byte, maxSlotBytes)
+	for s := range steering.Slot(maxHeldBytes/maxSlotBytes + 3) {
+		g.SetPhase(s, steering.Frozen)
+		binary.BigEndian.PutUint16(frame[slotOffset:], slotHeld|uint16(s))
+		g.hold.admit(frame)
+	}
+	if c := counters(t, g); c["drop_hold_full"] != 3 {
+		t.Errorf("counters %v", c)
 	}
 }
 

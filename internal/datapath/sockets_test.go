@@ -38,6 +38,11 @@ func counters(t testing.TB, c counting) map[string]uint64 {
 }
 
 func (h *host) serveEcho(addr netip.AddrPort) {
+	h.serve(addr, func(c net.Conn) { _, _ = io.Copy(c, c) }) // the client checks the outcome
+}
+
+// serve handles one connection.
+func (h *host) serve(addr netip.AddrPort, handle func(net.Conn)) {
 	var ln net.Listener
 	h.Do(func() (err error) {
 		ln, err = net.Listen("tcp", addr.String())
@@ -47,7 +52,7 @@ func (h *host) serveEcho(addr netip.AddrPort) {
 	go func() {
 		if c, err := ln.Accept(); err == nil {
 			defer c.Close()
-			_, _ = io.Copy(c, c) // the client checks the outcome
+			handle(c)
 		}
 	}()
 }
@@ -105,7 +110,7 @@ func echoThroughHold(t *testing.T, c net.Conn, g *Gate, outcome steering.Phase) 
 	})
 }
 
-func retransmissions(t *testing.T, c *net.TCPConn) (n uint32) {
+func retransmissions(t testing.TB, c *net.TCPConn) (n uint32) {
 	raw, err := c.SyscallConn()
 	must(t, err)
 	must(t, raw.Control(func(fd uintptr) {
