@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/tidewater/relay/internal/workerlink"
 )
 
 const (
@@ -50,7 +48,7 @@ func (l *listener) acceptClients() {
 
 	l.mu.Lock()
 	close(l.deaf)
-	l.sendLocked(retireMessage(), workerlink.NoFD)
+	l.sendLocked(retireMessage())
 	l.mu.Unlock()
 	l.descriptorClosed()
 }
@@ -99,7 +97,7 @@ func (l *listener) acceptOne(listening int) error {
 	defer s.mu.Unlock()
 	l.mu.Lock()
 	l.addLocked(s)
-	l.sendLocked(openedMessage(s), workerlink.NoFD)
+	l.sendLocked(openedMessage(s))
 	l.mu.Unlock()
 	l.enqueue(s)
 	return nil

@@ -87,7 +87,7 @@ func runCheck(check func([]byte) error, state []byte) (err error) {
 
 func (l *listener) refuse(m *workerlink.Adopt, reason error) {
 	l.config.Logger.Warn("relay: refused a connection's move here", "client", m.GetClient(), "reason", reason)
-	l.send(declinedMessage(m.GetHandoff(), m.GetSocket(), reason.Error()), workerlink.NoFD)
+	l.send(declinedMessage(m.GetHandoff(), m.GetSocket(), reason.Error()))
 }
 
 // vote accepts an Adopt, unless it has been called off meanwhile. It takes mu.
@@ -96,6 +96,6 @@ func (s *socket) vote() {
 	defer s.mu.Unlock()
 	if s.checking {
 		s.checking = false
-		s.listener.send(adoptedMessage(s), workerlink.NoFD)
+		s.listener.send(adoptedMessage(s))
 	}
 }

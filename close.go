@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/tidewater/relay/internal/workerlink"
 )
 
 // Close returns at once, but the library keeps the descriptor until the FIN
@@ -65,7 +63,7 @@ func (s *socket) linger() {
 	}
 	s.mu.Unlock()
 	if ended {
-		s.dispose(func() { s.listener.send(closedMessage(s), workerlink.NoFD) })
+		s.dispose(func() { s.listener.send(closedMessage(s)) })
 	}
 }
 

@@ -66,19 +66,19 @@ func (l *listener) greet(link *workerlink.Link) {
 		return
 	}
 	l.link = link
-	l.sendLocked(helloMessage(l.addr.Port), workerlink.NoFD)
+	l.sendLocked(helloMessage(l.addr.Port))
 	for _, s := range l.sockets {
-		l.sendLocked(openedMessage(s), workerlink.NoFD)
+		l.sendLocked(openedMessage(s))
 	}
 	for _, s := range l.sockets {
 		if s.parked {
-			l.sendLocked(parkedMessage(s), s.fd)
+			_ = link.Send(parkedMessage(s), s.fd)
 		}
 	}
-	l.sendLocked(readyMessage(), workerlink.NoFD)
+	l.sendLocked(readyMessage())
 	select {
 	case <-l.deaf:
-		l.sendLocked(retireMessage(), workerlink.NoFD)
+		l.sendLocked(retireMessage())
 	default:
 	}
 }
@@ -99,7 +99,7 @@ func (l *listener) handle(m *workerlink.Message, fd int) error {
 		if s := l.lookup(body.Yield.GetSocket()); s != nil {
 			s.ask(body.Yield.GetHandoff())
 		} else {
-			l.send(declinedMessage(body.Yield.GetHandoff(), body.Yield.GetSocket(), reasonUnknown), workerlink.NoFD)
+			l.send(declinedMessage(body.Yield.GetHandoff(), body.Yield.GetSocket(), reasonUnknown))
 		}
 	case *workerlink.Message_Adopt:
 		l.adopt(body.Adopt, fd)
@@ -124,14 +124,21 @@ func (l *listener) handle(m *workerlink.Message, fd int) error {
 
 // send tells the agent, if there is one. A failure ends the link, and the next
 // greeting makes up for whatever was missed.
-func (l *listener) send(m *workerlink.Message, fd int) {
+func (l *listener) send(m *workerlink.Message) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.sendLocked(m, fd)
+	l.sendLocked(m)
 }
 
-func (l *listener) sendLocked(m *workerlink.Message, fd int) {
+func (l *listener) sendLocked(m *workerlink.Message) {
 	if l.link != nil {
-		_ = l.link.Send(m, fd)
+		_ = l.link.Send(m, workerlink.NoFD)
 	}
+}
+
+// give answers a pending Yield, whose link is therefore still there, and takes over fd.
+func (l *listener) give(m *workerlink.Message, fd int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	_ = l.link.Give(m, fd)
 }

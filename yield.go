@@ -12,7 +12,6 @@ const (
 	reasonParked    = "the socket is part of another handoff"
 	reasonStaying   = "the application is keeping the connection here for now"
 	reasonUnflushed = "the application has written too much that the client has not taken"
-	reasonBroken    = "the connection has failed"
 )
 
 // maxCargo leaves room in a message for what surrounds the cargo.
@@ -27,7 +26,7 @@ func (s *socket) ask(handoff uint64) {
 		if s.gone {
 			reason = reasonUnknown
 		}
-		s.listener.send(declinedMessage(handoff, s.cookie, reason), workerlink.NoFD)
+		s.listener.send(declinedMessage(handoff, s.cookie, reason))
 		return
 	}
 	s.handoff, s.asked = handoff, true
@@ -48,7 +47,7 @@ func (s *socket) ask(handoff uint64) {
 func (s *socket) decline(reason string) {
 	if s.asked {
 		s.asked = false
-		s.listener.send(declinedMessage(s.handoff, s.cookie, reason), workerlink.NoFD)
+		s.listener.send(declinedMessage(s.handoff, s.cookie, reason))
 	}
 }
 
@@ -58,30 +57,31 @@ func (s *socket) lend() bool {
 	if !s.asked {
 		return false
 	}
-	if reason := s.obstacle(); reason != "" {
-		s.listener.config.Logger.Warn("relay: a connection cannot move", "client", s.client, "reason", reason)
-		s.decline(reason)
+	loan, err := s.makeLoan()
+	if err != nil {
+		s.listener.config.Logger.Warn("relay: a connection cannot move", "client", s.client, "reason", err)
+		s.decline(err.Error())
 		return false
 	}
 	s.asked, s.parked = false, true
 	s.interrupt()
 	s.listener.dequeue(s)
-	s.listener.send(yieldedMessage(s), s.fd)
+	s.listener.give(yieldedMessage(s), loan)
 	return true
 }
 
-// obstacle says why the socket cannot travel, or returns "".
-func (s *socket) obstacle() string {
+// makeLoan returns a descriptor for the agent, or why the socket cannot travel.
+func (s *socket) makeLoan() (int, error) {
 	if s.broken != nil {
-		return reasonBroken
+		return 0, fmt.Errorf("the connection has failed: %w", s.broken)
 	}
 	if limit := s.listener.config.MaxState; len(s.state) > limit {
-		return fmt.Sprintf("the state has %d bytes, and the limit is %d", len(s.state), limit)
+		return 0, fmt.Errorf("the state has %d bytes, and the limit is %d", len(s.state), limit)
 	}
 	if size := len(s.state) + len(s.unread) + len(s.unflushed); size > maxCargo {
-		return fmt.Sprintf("the state and the buffered data have %d bytes, and the limit is %d", size, maxCargo)
+		return 0, fmt.Errorf("the state and the buffered data have %d bytes, and the limit is %d", size, maxCargo)
 	}
-	return ""
+	return workerlink.Duplicate(s.fd)
 }
 
 // serve puts a socket that has no conn back to work.

@@ -1,6 +1,10 @@
 package workerlink
 
-import "golang.org/x/sys/unix"
+import (
+	"fmt"
+
+	"golang.org/x/sys/unix"
+)
 
 // maxDescriptors stands in for limits so high that they mean "none". A table
 // of this size takes 2 MiB of kernel memory.
@@ -11,6 +15,15 @@ func DescriptorLimit() int {
 	limit := unix.Rlimit{Cur: 1024}
 	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit)
 	return int(min(limit.Cur, maxDescriptors))
+}
+
+// Duplicate returns a second descriptor for fd's socket.
+func Duplicate(fd int) (int, error) {
+	dup, err := unix.FcntlInt(uintptr(fd), unix.F_DUPFD_CLOEXEC, 0)
+	if err != nil {
+		return NoFD, fmt.Errorf("workerlink: duplicate a descriptor: %w", err)
+	}
+	return dup, nil
 }
 
 // GrowDescriptorTable brings the process's descriptor table to its full size.

@@ -23,7 +23,22 @@ var errQueueFull = errors.New("workerlink: the peer is not reading, and the send
 // keeps it. Any error also ends the link, because a peer that has missed one
 // message can trust none that follow.
 func (l *Link) Send(m *Message, fd int) error {
+	if fd != NoFD {
+		var err error
+		if fd, err = Duplicate(fd); err != nil {
+			l.fail(err)
+			return err
+		}
+	}
+	return l.Give(m, fd)
+}
+
+// Give is Send for a descriptor that the link is to close, on failure too.
+func (l *Link) Give(m *Message, fd int) error {
 	err := l.enqueue(m, fd)
+	if err != nil && fd != NoFD {
+		_ = unix.Close(fd)
+	}
 	if err != nil && l.failure() == nil {
 		l.fail(err)
 	}
@@ -117,11 +132,7 @@ func (b *batch) add(m *Message, fd int) error {
 		return fmt.Errorf("workerlink: encode %T: %w", m.GetBody(), err)
 	}
 	if fd != NoFD {
-		dup, err := unix.FcntlInt(uintptr(fd), unix.F_DUPFD_CLOEXEC, 0)
-		if err != nil {
-			return fmt.Errorf("workerlink: duplicate descriptor: %w", err)
-		}
-		b.fds, b.offsets = append(b.fds, dup), append(b.offsets, len(b.bytes))
+		b.fds, b.offsets = append(b.fds, fd), append(b.offsets, len(b.bytes))
 	}
 	b.bytes = framed
 	return nil

@@ -1,0 +1,98 @@
+package relay_test
+
+import (
+	"errors"
+	"io"
+	"net"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tidewater/relay"
+)
+
+// hoard leaves data with the library that the client has not taken.
+func (s scene) hoard(t *testing.T) []byte {
+	data := random(2 << 20)
+	written := s.narrow(t).startBlockedWrite(t, data)
+	h := s.Ask(s.a)
+	check(t, <-written)
+	h.Withdraw()
+	return data
+}
+
+func (s scene) awaitEmpty(t *testing.T, ln relay.Listener) {
+	t.Helper()
+	eventually(t, "the worker to close the socket", func() bool { return s.Count(ln) == 0 })
+}
+
+func TestAClosingConnectionMovesAndDeliversEverything(t *testing.T) {
+	s := newScene(t, relay.ListenConfig{Linger: time.Hour})
+	s.b.CheckState(func([]byte) error { return errors.New("a closed connection has no state to check") })
+	data := s.hoard(t)
+	check(t, s.server.Close())
+	s.Move(s.a, s.b)
+	check(t, write(s.client, random(16<<20))) // more than any buffer holds, and no reset follows
+	s.Abort(s.b)
+	expect(t, s.client, data)
+	wantError(t, readError(s.client), io.EOF)
+	s.Move(s.b, s.a)
+	check(t, s.client.Close())
+	s.awaitEmpty(t, s.a)
+}
+
+func TestCloseAnswersAYield(t *testing.T) {
+	s := newScene(t, relay.ListenConfig{Linger: time.Hour})
+	check(t, s.client.CloseWrite())
+	h := s.Ask(s.a)
+	check(t, errors.Join(write(s.server, []byte("bye")), s.server.Close()))
+	expect(t, s.client, []byte("bye"))
+	eof := background(func() error { return readError(s.client) })
+	notYet(t, eof) // a parked socket sends nothing
+	check(t, h.MoveTo(s.b))
+	wantError(t, <-eof, io.EOF)
+	s.awaitEmpty(t, s.b)
+}
+
+func TestCloseWakesReadAndWrite(t *testing.T) {
+	s := newScene(t, relay.ListenConfig{}).narrow(t)
+	read := background(func() error { return readError(s.server) })
+	written := s.startBlockedWrite(t, random(2<<20))
+	check(t, s.server.Close())
+	wantError(t, <-read, net.ErrClosed)
+	wantError(t, <-written, net.ErrClosed)
+}
+
+func TestAClientThatNeverClosesIsLetGo(t *testing.T) {
+	s := newScene(t, relay.ListenConfig{Linger: 200 * time.Millisecond})
+	check(t, errors.Join(write(s.server, []byte("bye")), s.server.Close()))
+	s.awaitEmpty(t, s.a)
+	expect(t, s.client, []byte("bye"))
+	wantError(t, readError(s.client), io.EOF)
+}
+
+func TestAClientThatKeepsSendingIsLetGo(t *testing.T) {
+	s := newScene(t, relay.ListenConfig{Linger: 20 * time.Millisecond})
+	check(t, s.server.Close())
+	eventually(t, "the client to be refused", func() bool { return write(s.client, random(1000)) != nil })
+	s.awaitEmpty(t, s.a)
+}
+
+func TestAClientThatNeverReadsGetsAResetNotAShortStream(t *testing.T) {
+	s := newScene(t, relay.ListenConfig{Linger: 20 * time.Millisecond})
+	s.hoard(t)
+	check(t, s.server.Close())
+	s.awaitEmpty(t, s.a)
+	_, err := io.Copy(io.Discard, s.client)
+	wantError(t, err, unix.ECONNRESET)
+}
+
+func TestZeroLingerResets(t *testing.T) {
+	s := newScene(t, relay.ListenConfig{})
+	control(t, s.server, func(fd int) error {
+		return unix.SetsockoptLinger(fd, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
+	})
+	check(t, s.server.Close())
+	wantError(t, readError(s.client), unix.ECONNRESET)
+}
