@@ -25,6 +25,8 @@ func newLabCommand() *cobra.Command {
 		newLabUpCommand(),
 		newLabStatusCommand(),
 		newLabExecCommand(),
+		newLabWANCommand(),
+		newLabEmulateCommand(),
 		newLabFaultCommand(),
 		newLabDownCommand(),
 		newLabBenchCommand(),

@@ -39,5 +39,13 @@ func printLabStatus(ctx context.Context, l *lab.Lab, asJSON bool) error {
 	for _, n := range s.Nodes {
 		fmt.Fprintf(table, "%s\t%s\t%v\t%s\t%d\n", n.Name, n.State, n.Addrs[0], n.Netns, len(n.PIDs))
 	}
-	return table.Flush()
+	if err := table.Flush(); err != nil {
+		return err
+	}
+	for _, n := range s.Nodes {
+		if n.WAN != nil {
+			fmt.Printf("\n%s: %v\n", n.Name, n.WAN)
+		}
+	}
+	return nil
 }

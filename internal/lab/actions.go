@@ -42,7 +42,8 @@ func (f *fault) boot(ctx context.Context, wipe bool) error {
 }
 
 func (f *fault) killAgent(context.Context) error {
-	return machine.Kill(inRole(f.node.machine, f.daemon(f.node).Role)...)
+	f.ended = inRole(f.node.machine, f.daemon(f.node).Role)
+	return machine.Kill(f.ended...)
 }
 
 func (f *fault) restartAgent(ctx context.Context) error {
@@ -56,24 +57,22 @@ func (f *fault) restartAgent(ctx context.Context) error {
 
 // killWorker crashes one worker of each service.
 func (f *fault) killWorker(context.Context) error {
-	var victims []machine.Process
 	for _, s := range f.services(f.node) {
 		if workers := inRole(f.node.machine, s.program.Role); len(workers) > 0 {
-			victims = append(victims, workers[0])
+			f.ended = append(f.ended, workers[0])
 		}
 	}
-	if len(victims) == 0 {
+	if len(f.ended) == 0 {
 		return errors.New("it has no workers left")
 	}
-	return machine.Kill(victims...)
+	return machine.Kill(f.ended...)
 }
 
 // restartWorkers replaces every worker as a deployment would: once the new
 // ones listen, the old ones are told to hand over their connections and exit.
 func (f *fault) restartWorkers(ctx context.Context) error {
-	var old []machine.Process
 	for _, s := range f.services(f.node) {
-		old = append(old, inRole(f.node.machine, s.program.Role)...)
+		f.ended = append(f.ended, inRole(f.node.machine, s.program.Role)...)
 	}
 	workers, err := f.startWorkers(f.node)
 	if err != nil {
@@ -84,7 +83,7 @@ func (f *fault) restartWorkers(ctx context.Context) error {
 	if err := awaitAll(ctx, workers); err != nil {
 		return err
 	}
-	return machine.End(unix.SIGTERM, handoverTimeout, old...)
+	return machine.End(unix.SIGTERM, handoverTimeout, f.ended...)
 }
 
 func (f *fault) pause(context.Context) error {

@@ -21,9 +21,12 @@ var ErrNotReady = fmt.Errorf("started, but not ready after %v", readyTimeout)
 // A fault is one request to break or mend a node.
 type fault struct {
 	*Lab
-	node     node
-	peers    []fabric.Port
-	starting []startup // to wait for once the node is unlocked
+	node  node
+	peers []fabric.Port
+
+	// What to wait for once the node is unlocked.
+	starting []startup
+	ended    []machine.Process
 }
 
 type action struct {
@@ -119,8 +122,8 @@ func (l *Lab) newFault(nodeName, peer string) (*fault, error) {
 	return f, nil
 }
 
-// settle waits for whatever the fault started.
 func (f *fault) settle(ctx context.Context) error {
+	defer machine.AwaitReaped(f.ended...)
 	if len(f.starting) == 0 {
 		return nil
 	}

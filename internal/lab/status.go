@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewater/relay/internal/lab/fabric"
 	"github.com/tidewater/relay/internal/lab/machine"
+	"github.com/tidewater/relay/internal/lab/wan"
 	"github.com/tidewater/relay/internal/pki"
 )
 
@@ -33,8 +34,9 @@ type NodeStatus struct {
 	Netns     string            `json:"netns"`
 	Link      string            `json:"link"`
 	Addrs     []netip.Addr      `json:"addrs"`
-	PIDs      []int             `json:"pids"`      // of its daemon and workers
-	Processes []machine.Process `json:"processes"` // the same, with their roles
+	PIDs      []int             `json:"pids"`          // of its daemon and workers
+	Processes []machine.Process `json:"processes"`     // the same, with their roles
+	WAN       *wan.Report       `json:"wan,omitempty"` // of a client that has had one
 }
 
 // Node returns the node of that name, or the zero value.
@@ -66,7 +68,11 @@ func (l *Lab) Status(ctx context.Context) (Status, error) {
 		running[p.Machine] = append(running[p.Machine], p)
 	}
 	for _, n := range l.nodes {
-		s.Nodes = append(s.Nodes, nodeStatus(n, running[n.machine]))
+		status := nodeStatus(n, running[n.machine])
+		if status.WAN, err = l.wanReport(ctx, n); err != nil {
+			return Status{}, err
+		}
+		s.Nodes = append(s.Nodes, status)
 	}
 	return s, nil
 }

@@ -129,11 +129,14 @@ func Halt(machines ...Machine) error {
 		// minutes, trying to say goodbye. Failing to hurry them does no other harm.
 		_ = m.Sysctl(map[string]string{"net/ipv4/tcp_orphan_retries": "1", "net/ipv4/tcp_fin_timeout": "1"})
 	}
+	var killed []Process
+	defer func() { AwaitReaped(killed...) }()
 	// A process may fork between being listed and being killed.
 	for left := scan(machines); len(left) > 0; left = scan(machines) {
 		if err := Kill(left...); err != nil {
 			return err
 		}
+		killed = append(killed, left...)
 	}
 	var errs []error
 	for _, m := range machines {

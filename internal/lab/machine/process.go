@@ -157,7 +157,7 @@ func Stop(processes ...Process) error {
 	return err
 }
 
-// Kill ends the processes at once, and returns when they are gone.
+// Kill ends the processes at once, and returns when they have exited.
 func Kill(processes ...Process) error { return End(unix.SIGKILL, killTimeout, processes...) }
 
 // End sends sig to the processes and waits for them to exit.
@@ -167,9 +167,16 @@ func End(sig unix.Signal, timeout time.Duration, processes ...Process) error {
 	if !awaitAll(pidfds, timeout, hasExited) {
 		return errors.Join(err, fmt.Errorf("a process is still running %v after %s", timeout, unix.SignalName(sig)))
 	}
-	// A zombie holds nothing but looks alive to "kill -0". Its parent may never reap it.
-	awaitAll(pidfds, settleTimeout, isReaped)
 	return err
+}
+
+// AwaitReaped gives init a moment to reap processes that have ended. A zombie
+// holds nothing, but to a script's "kill -0" it looks alive.
+func AwaitReaped(processes ...Process) {
+	awaitAll(processes, settleTimeout, func(p Process) bool {
+		state, _ := stat(p.PID)
+		return state != 'Z'
+	})
 }
 
 func awaitAll[T any](items []T, timeout time.Duration, done func(T) bool) bool {
@@ -189,5 +196,3 @@ func hasExited(pidfd int) bool {
 	n, _ := unix.Poll([]unix.PollFd{{Fd: int32(pidfd), Events: unix.POLLIN}}, 0)
 	return n > 0
 }
-
-func isReaped(pidfd int) bool { return unix.PidfdSendSignal(pidfd, 0, nil, 0) != nil }
