@@ -15,9 +15,6 @@ import (
 )
 
 const (
-	echoPort      = 7000
-	tidewaterPort = 7001
-
 	probeTimeout  = time.Second
 	loginsTimeout = 10 * time.Second
 )

@@ -9,9 +9,15 @@ import (
 
 	"github.com/tidewater/relay/internal/lab/fabric"
 	"github.com/tidewater/relay/internal/lab/machine"
+	"github.com/tidewater/relay/internal/pki"
 )
 
 const (
+	echoPort      = 7000
+	tidewaterPort = 7001
+	tlsPort       = 7002
+	webSocketPort = 7003
+
 	storePort = 2379
 	natsPort  = 4222
 	authPort  = 8080
@@ -28,9 +34,11 @@ func (l *Lab) services(n node) []service {
 		env := []string{maxProcs(4), "RELAY_AGENT=" + n.socketPath()}
 		return machine.Program{Role: name, Path: l.bin(name), Args: args, Env: env, Unprivileged: true}
 	}
+	tidewater := worker("tidewater", "gateway", "--name", n.name, "--backbone", l.backbone.addr(),
+		"--cert", l.serviceFile(pki.CertFile), "--key", l.serviceFile(pki.KeyFile))
 	return []service{
 		{worker("echo"), []uint16{echoPort}},
-		{worker("tidewater", "gateway", "--name", n.name, "--backbone", l.backbone.addr()), []uint16{tidewaterPort}},
+		{tidewater, []uint16{tidewaterPort, tlsPort, webSocketPort}},
 	}
 }
 

@@ -3,11 +3,11 @@ package fabric
 import (
 	"github.com/cilium/ebpf"
 	"github.com/cilium/ebpf/asm"
+
+	"github.com/tidewater/relay/internal/datapath"
 )
 
 const (
-	tunnelPort = 7401
-
 	// Offsets in a tunnelled frame.
 	outerType     = 12
 	outerProtocol = 14 + 9
@@ -61,7 +61,7 @@ func cutterCode(cuts *ebpf.Map) asm.Instructions {
 		asm.FnSkbLoadBytes.Call(), asm.JNE.Imm(asm.R0, 0, "pass"))
 	passUnless(outerType, 0x08, 0x00)
 	passUnless(outerProtocol, 17)
-	passUnless(outerDstPort, tunnelPort>>8, tunnelPort&0xff)
+	passUnless(outerDstPort, datapath.TunnelPort>>8, datapath.TunnelPort&0xff)
 
 	// A client's number is the last byte of its prefix.
 	client := Port{Zone: Clients, Number: 1}.prefixes()

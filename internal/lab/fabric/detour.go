@@ -20,7 +20,7 @@ const detourBit = 1 << 16
 
 const (
 	// detourRing is how many packets each queue of the device holds.
-	detourRing = 1 << 15
+	detourRing = 1 << 14
 
 	// minMTU6 is the least that IPv6 allows.
 	minMTU6 = 1280
