@@ -26,7 +26,7 @@ func must(t failer, err error) {
 }
 
 // A variant is a version and a suite that the client of crypto/tls can be made
-// to choose. It cannot be told which suite of TLS 1.3 to use: see suites_test.go.
+// to choose. It cannot be told which suite of TLS 1.3 to use: see openssl_test.go.
 type variant struct {
 	name           string
 	version, suite uint16

@@ -1,0 +1,72 @@
+package relayws
+
+import (
+	"errors"
+	"io"
+	"math"
+	"net"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/gobwas/ws"
+
+	"github.com/tidewater/relay/internal/layer"
+)
+
+func TestMessagesOfEveryAwkwardLength(t *testing.T) {
+	p := newPair(t, Config{})
+	for _, edge := range []int{1, 126, layer.BufferSize - 4, math.MaxUint16 + 1} {
+		for length := edge - 1; length <= edge+1; length++ {
+			message := strings.Repeat("0123456", length)[:length]
+			send(t, p.server, []byte(message))
+			p.expectFrame(t, ws.OpBinary, message)
+			send(t, p.client, clientFrame(ws.OpBinary, true, message))
+			p.expectMessage(t, Binary, message)
+		}
+	}
+}
+
+func TestWhatWouldOffendTheClientIsNotSent(t *testing.T) {
+	p := newPair(t, Config{})
+	for i, err := range []error{
+		p.server.WriteMessage(Text, []byte("\xff")),
+		p.server.WriteMessage(MessageType(opClose), nil),
+		p.server.Ping(make([]byte, 126)),
+		p.server.CloseWithStatus(1006, ""),
+	} {
+		if err == nil {
+			t.Errorf("call %d succeeded", i)
+		}
+	}
+	p.expectFrame(t, ws.OpClose, closeBody(1011, ""))
+}
+
+func TestCloseWithStatus(t *testing.T) {
+	p := newPair(t, Config{})
+	must(t, p.server.CloseWithStatus(StatusPolicyViolation, "offside"))
+	p.expectFrame(t, ws.OpClose, closeBody(1008, "offside"))
+	expectError(t, p.client, io.EOF)
+	expectError(t, p.server, net.ErrClosed)
+}
+
+func TestAConnectionWhoseWriteTimedOutDoesNotMove(t *testing.T) {
+	p := newPair(t, Config{})
+	p.wire.SetWindow(3)
+	go func() {
+		_ = p.wire.AwaitBlockedWrite()
+		_ = p.server.SetWriteDeadline(time.Now())
+	}()
+	first := p.server.WriteMessage(Text, []byte("half a frame"))
+	p.wire.SetWindow(math.MaxInt)
+	must(t, p.server.SetWriteDeadline(time.Time{}))
+	for _, err := range []error{first, p.server.WriteMessage(Text, nil), p.server.Handoff(nil)} {
+		if !errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Fatalf("got %v, want the timeout", err)
+		}
+	}
+	if sent, err := io.ReadAll(p.client); len(sent) != 3 || err != nil || p.wire.Moves() != 0 {
+		t.Fatalf("the client got %d bytes and %v, after %d moves", len(sent), err, p.wire.Moves())
+	}
+}
