@@ -53,8 +53,6 @@ func (s *socket) abandonLater() {
 
 // linger sees a closing socket to its end, unless it is parked first. It takes mu.
 func (s *socket) linger() {
-	s.in.turn.Lock()
-	defer s.in.turn.Unlock()
 	s.mu.Lock()
 	ended := s.awaitEnd()
 	s.lingering = false
@@ -85,8 +83,9 @@ func (s *socket) awaitEnd() bool {
 			s.giveUp(left)
 			return true
 		}
-		nextLook := now.Add(patience / 4)
-		_ = s.in.poll(&nextLook, (*socket).discard)
+		if nextLook := now.Add(patience / 4); s.in.take() {
+			_ = s.in.poll(&nextLook, (*socket).discard)
+		}
 	}
 	return false
 }

@@ -10,11 +10,15 @@ import (
 )
 
 // A conn is a socket as one call of Accept handed it to the application. Its
-// methods take the socket's lock, which guards all but the first three fields.
+// methods take the socket's lock, which guards the fields from handedOff on.
 type conn struct {
 	socket  *socket
 	state   []byte
 	resumed bool
+
+	// One Read and one Write at a time. These are the conn's, not the socket's,
+	// so that a call on a spent conn never waits behind its successor.
+	readTurn, writeTurn sync.Mutex
 
 	handedOff bool
 	told      bool          // the application knows of a move, which cannot be taken back

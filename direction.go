@@ -2,7 +2,6 @@ package relay
 
 import (
 	"os"
-	"sync"
 	"syscall"
 	"time"
 )
@@ -17,8 +16,6 @@ var longAgo, never = time.Unix(1, 0), time.Time{}
 // has passed, and the wake-up is lost if the deadline changes again before that
 // goroutine runs. So an interruption stands until the waiter has returned.
 type direction struct {
-	turn sync.Mutex // held around poll, and taken before the socket's lock
-
 	socket      *socket
 	wait        func(syscall.RawConn, func(uintptr) bool) error
 	setDeadline func(*os.File, time.Time) error
@@ -27,11 +24,29 @@ type direction struct {
 	step     func(*socket) bool
 	deadline *time.Time // the waiter's, or &longAgo; nil if there is no waiter
 	armed    time.Time  // what the poller has been told
+	evictors int        // goroutines in take
 }
 
 func (d *direction) init(s *socket, wait func(syscall.RawConn, func(uintptr) bool) error, setDeadline func(*os.File, time.Time) error) {
 	d.socket, d.wait, d.setDeadline, d.attempt = s, wait, setDeadline, d.try
 }
+
+// take reports whether poll may be called. If not, it has waited for the last
+// waiter to leave, which was a spent conn or a background flush, and the caller
+// must look at the socket again.
+func (d *direction) take() bool {
+	if d.deadline == nil {
+		return true
+	}
+	d.evictors++
+	d.interrupt()
+	d.socket.vacated.Wait()
+	d.evictors--
+	return false
+}
+
+// idle reports whether nobody is using the direction, or about to.
+func (d *direction) idle() bool { return d.deadline == nil && d.evictors == 0 }
 
 // poll calls step now, and whenever the socket becomes ready, until it returns
 // true or the deadline passes. It also returns nil if it is interrupted, and
@@ -46,6 +61,9 @@ func (d *direction) poll(deadline *time.Time, step func(*socket) bool) error {
 		err = nil
 	}
 	d.deadline = nil
+	if d.evictors > 0 {
+		d.socket.vacated.Broadcast()
+	}
 	return err
 }
 

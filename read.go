@@ -19,8 +19,8 @@ type readCall struct {
 
 func (c *conn) Read(p []byte) (int, error) {
 	s := c.socket
-	s.in.turn.Lock()
-	defer s.in.turn.Unlock()
+	c.readTurn.Lock()
+	defer c.readTurn.Unlock()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for {
@@ -32,6 +32,8 @@ func (c *conn) Read(p []byte) (int, error) {
 			return 0, ErrMoving
 		case len(p) == 0:
 			return 0, nil
+		case !s.in.take():
+			continue
 		}
 		s.reading = readCall{p: p}
 		err := s.in.poll(&c.readDeadline, (*socket).receive)

@@ -32,7 +32,8 @@ type socket struct {
 
 	mu      sync.Mutex
 	in, out direction
-	conn    *conn // set while served
+	vacated sync.Cond // a waiter has left one of them
+	conn    *conn     // set while served
 	gone    bool
 
 	// What travels.
@@ -52,13 +53,12 @@ type socket struct {
 	ticket   []byte
 
 	// Input and output in progress.
-	reading       readCall
-	writing       []byte // what is left of the current Write
-	queuedWriters int32  // Writes that wait for their turn
-	flushing      bool   // flushInBackground is running
-	lingering     bool   // linger is running
-	finSent       bool
-	broken        error // why output was lost
+	reading   readCall
+	writing   []byte // what is left of the current Write
+	flushing  bool   // flushInBackground is running
+	lingering bool   // linger is running
+	finSent   bool
+	broken    error // why output was lost
 }
 
 // newSocket takes over fd, which is non-blocking. Unlike net.FileConn,
@@ -67,6 +67,7 @@ func newSocket(l *listener, fd int, cookie uint64, client, service netip.AddrPor
 	s := &socket{listener: l, cookie: cookie, client: client, service: service, fd: fd}
 	s.file = os.NewFile(uintptr(fd), "tcp")
 	s.raw, _ = s.file.SyscallConn() // fails only for a nil file
+	s.vacated.L = &s.mu
 	s.in.init(s, syscall.RawConn.Read, (*os.File).SetReadDeadline)
 	s.out.init(s, syscall.RawConn.Write, (*os.File).SetWriteDeadline)
 	return s

@@ -3,6 +3,7 @@ package relay_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"net"
@@ -11,6 +12,7 @@ import (
 	"testing"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"github.com/tidewater/relay"
 	"github.com/tidewater/relay/relaytest"
@@ -62,45 +64,64 @@ func TestWritesRacingWithHandoff(t *testing.T) {
 	}
 }
 
+// Each handoff starts together with a burst from every client, larger than the
+// server's send buffer, so it finds Reads, Writes and flushes in progress.
 func TestStreamsSurviveMovesAbortsAndWithdrawals(t *testing.T) {
+	const rounds, bursts, burstSize = 100, 3 * 100, 128 << 10
 	f := relaytest.New(t)
 	workers := []relay.Listener{f.Listen(), f.Listen()}
-	serve(echo, workers...)
 	var clients errgroup.Group
-	var enough atomic.Bool
-	for seed := range byte(8) {
-		c := f.Dial(workers[0])
+	var cues [8]chan struct{}
+	for i := range cues {
+		c, seed := f.Dial(workers[0]), [32]byte{byte(i)}
+		server := accept(t, workers[0])
+		control(t, server, func(fd int) error { return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF, 32<<10) })
+		go func() { echo(server); _ = server.Close() }()
+		cues[i] = make(chan struct{}, bursts)
 		clients.Go(func() error {
-			for source := rand.NewChaCha8([32]byte{seed}); !enough.Load(); {
-				if _, err := io.CopyN(c, source, 50<<10); err != nil {
+			source := rand.NewChaCha8(seed)
+			for range cues[i] {
+				if _, err := io.CopyN(c, source, burstSize); err != nil {
 					return err
 				}
 			}
 			return c.CloseWrite()
 		})
-		clients.Go(func() error { return compare(c, rand.NewChaCha8([32]byte{seed}), 50<<10) })
+		clients.Go(func() error { return compare(c, rand.NewChaCha8(seed), bursts, burstSize) })
 	}
-	for i := range 100 {
+	serve(echo, workers...)
+	for i := range rounds {
 		from, to := workers[i%2], workers[1-i%2]
-		f.Ask(from).Withdraw()
-		f.Abort(from)
-		f.Move(from, to)
+		for _, handoff := range []func(){
+			func() { f.Ask(from).Withdraw() },
+			func() { f.Abort(from) },
+			func() { f.Move(from, to) },
+		} {
+			for _, cue := range cues {
+				cue <- struct{}{}
+			}
+			handoff()
+		}
 	}
-	enough.Store(true)
+	for _, cue := range cues {
+		close(cue)
+	}
 	check(t, clients.Wait())
 }
 
-// compare reads whole blocks until the stream ends, and checks each.
-func compare(stream, source io.Reader, blockSize int) error {
+// compare checks that a stream holds the source's first blocks, and no more.
+func compare(stream, source io.Reader, blocks, blockSize int) error {
 	got, want := make([]byte, blockSize), make([]byte, blockSize)
-	for {
-		if _, err := io.ReadFull(stream, got); errors.Is(err, io.EOF) {
-			return nil
-		} else if err != nil {
-			return err
+	for i := range blocks {
+		if _, err := io.ReadFull(stream, got); err != nil {
+			return fmt.Errorf("block %d: %w", i, err)
 		}
 		if _, err := io.ReadFull(source, want); err != nil || !bytes.Equal(got, want) {
-			return errors.New("the stream was corrupted")
+			return fmt.Errorf("block %d is corrupt", i)
 		}
 	}
+	if rest, err := io.ReadAll(stream); len(rest) > 0 || err != nil {
+		return errors.Join(fmt.Errorf("%d bytes followed the last block", len(rest)), err)
+	}
+	return nil
 }

@@ -13,28 +13,39 @@ import (
 const maxUnflushed = 8 << 20
 
 func (c *conn) Write(p []byte) (int, error) {
-	s := c.socket
-	s.takeWriteTurn()
-	defer s.out.turn.Unlock()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-
-	err := c.writeError()
-	for s.writing = p; err == nil && len(s.writing) > 0; {
-		err = s.out.poll(&c.writeDeadline, (*socket).send)
-		if len(s.writing) == 0 {
-			err = nil
-			break
-		}
-		err = cmp.Or(err, c.writeError())
-	}
-	n := len(p) - len(s.writing)
-	s.writing = nil
-	s.proceed()
+	c.writeTurn.Lock()
+	defer c.writeTurn.Unlock()
+	c.socket.mu.Lock()
+	defer c.socket.mu.Unlock()
+	n, err := c.write(p)
+	c.socket.proceed()
 	if err != nil {
 		return n, c.opError("write", err)
 	}
 	return n, nil
+}
+
+// write takes the place of any background flush, and so sends what is owed
+// before p, and under the application's deadline.
+func (c *conn) write(p []byte) (int, error) {
+	s := c.socket
+	err := c.writeError()
+	for err == nil && !s.out.take() {
+		err = c.writeError()
+	}
+	if err != nil {
+		return 0, err
+	}
+	for s.writing = p; len(s.writing) > 0 && err == nil; {
+		err = s.out.poll(&c.writeDeadline, (*socket).send)
+		err = cmp.Or(err, c.writeError())
+	}
+	left := len(s.writing)
+	s.writing = nil
+	if left == 0 {
+		return len(p), nil // all of it is on its way, whatever has happened since
+	}
+	return len(p) - left, err
 }
 
 func (c *conn) writeError() error {
@@ -45,25 +56,6 @@ func (c *conn) writeError() error {
 		return os.NewSyscallError("write", unix.EPIPE)
 	}
 	return c.socket.broken
-}
-
-// takeWriteTurn is called without mu. A background flush makes way, because
-// the Write that waits behind it has a deadline to keep.
-func (s *socket) takeWriteTurn() {
-	if s.out.turn.TryLock() {
-		return
-	}
-	s.mu.Lock()
-	s.queuedWriters++
-	if s.flushing {
-		s.out.interrupt()
-	}
-	s.mu.Unlock()
-
-	s.out.turn.Lock()
-	s.mu.Lock()
-	s.queuedWriters--
-	s.mu.Unlock()
 }
 
 // send tries to complete the current Write, and reports whether it is over.
@@ -122,13 +114,11 @@ func (s *socket) flush() bool {
 	return !s.owesOutput()
 }
 
-// flushInBackground sends what is owed when no Write does. It takes mu.
+// flushInBackground sends what is owed until a Write takes over. It takes mu.
 func (s *socket) flushInBackground() {
-	s.out.turn.Lock()
-	defer s.out.turn.Unlock()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for s.owesOutput() && s.queuedWriters == 0 {
+	for s.owesOutput() && s.out.idle() {
 		if err := s.out.poll(&never, (*socket).flush); err != nil {
 			s.broken = err
 		}

@@ -174,3 +174,15 @@ func TestAPanicInServeClosesOneConnection(t *testing.T) {
 	wantError(t, readError(doomed), io.EOF)
 	echoes(t, spared)
 }
+
+func TestASpentConnDoesNotWaitBehindItsSuccessor(t *testing.T) {
+	s := newScene(t, relay.ListenConfig{}).narrow(t)
+	spent := s.server
+	check(t, spent.Handoff(nil))
+	s.server = accept(t, s.a)
+	read := background(func() error { return readError(s.server) })
+	s.startBlockedWrite(t, random(2<<20))
+	notYet(t, read)
+	wantError(t, readError(spent), net.ErrClosed)
+	wantError(t, write(spent, []byte{1}), net.ErrClosed)
+}
