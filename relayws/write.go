@@ -18,13 +18,20 @@ var errCloseSent = fmt.Errorf("relayws: write after the close frame: %w", net.Er
 // WriteMessage sends one message. A write that fails or times out may leave
 // half a frame on the wire, so every later one fails too.
 func (c *Conn) WriteMessage(typ MessageType, p []byte) error {
+	if err := checkOutgoing(typ, p); err != nil {
+		return err
+	}
+	return c.write(opcode(typ), p)
+}
+
+func checkOutgoing(typ MessageType, p []byte) error {
 	switch {
 	case typ != Text && typ != Binary:
 		return fmt.Errorf("relayws: unknown message type %d", typ)
 	case typ == Text && !utf8.Valid(p):
 		return ErrInvalidText
 	}
-	return c.write(opcode(typ), p)
+	return nil
 }
 
 // Write sends p as one message of [Config.WriteType].
@@ -45,15 +52,19 @@ func (c *Conn) write(op opcode, payload []byte) error {
 	return c.sendFrame(op, payload)
 }
 
-// sendFrame is the only writer, and runs with guard.Writing held. So whenever
-// Handoff gets that lock, either the inner connection has only whole frames,
-// or writeErr is set.
-func (c *Conn) sendFrame(op opcode, payload []byte) error {
-	if c.writeErr != nil {
-		return c.writeErr
-	}
-	if c.closeSent {
+func (c *Conn) writable() error {
+	if c.writeErr == nil && c.closeSent {
 		return errCloseSent
+	}
+	return c.writeErr
+}
+
+// sendFrame and sendFrames are the only writers, and run with guard.Writing
+// held. So whenever Handoff gets that lock, either the inner connection has
+// only whole frames, or writeErr is set.
+func (c *Conn) sendFrame(op opcode, payload []byte) error {
+	if err := c.writable(); err != nil {
+		return err
 	}
 	buffer := layer.Borrow()
 	defer buffer.Return()
