@@ -4,8 +4,6 @@ import (
 	"context"
 	"flag"
 	"net"
-	"os"
-	"runtime"
 	"strconv"
 	"time"
 
@@ -17,11 +15,7 @@ import (
 	"github.com/tidewater/relay/examples/tidewater/gateway"
 )
 
-const (
-	retireTimeout = 30 * time.Second
-	// maxProcs suits a worker that shares its host with several others.
-	maxProcs = 8
-)
+const retireTimeout = 30 * time.Second
 
 func runGateway(stopping context.Context, args []string) error {
 	flags := flag.NewFlagSet("gateway", flag.ExitOnError)
@@ -30,9 +24,6 @@ func runGateway(stopping context.Context, args []string) error {
 	certFile := flags.String("cert", "", "a certificate `file`, which turns on TLS and WebSocket")
 	keyFile := flags.String("key", "", "the certificate's key `file`")
 	parseFlags(flags, args, "name", "backbone")
-	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxProcs))
-	}
 
 	// The server outlives the signal: it serves each connection until that has left.
 	running, quit := context.WithCancel(context.Background())

@@ -18,13 +18,30 @@ const (
 	farTooSlow = nearlySlow + 48
 )
 
-// sleeper returns a subscriber that takes little until it is read from.
-func (w *world) sleeper(gw *worker, topic string) *peer {
-	p := w.login(gw, topic)
-	if err := p.Conn.(*net.TCPConn).SetReadBuffer(128 << 10); err != nil {
+// dialNarrow returns a connection that takes little until it is read from.
+func (w *world) dialNarrow(gw *worker) net.Conn {
+	conn := w.Dial(gw)
+	if err := conn.SetReadBuffer(128 << 10); err != nil {
 		w.t.Fatal(err)
 	}
+	return conn
+}
+
+func (w *world) sleeper(gw *worker, topic string) *peer {
+	p := newPeer(w.t, w.dialNarrow(gw))
+	p.login(topic)
 	return p
+}
+
+// wantSlow expects the first few messages, and then to be dismissed.
+func (p *peer) wantSlow(messages []string) {
+	p.t.Helper()
+	for i, line := 0, p.read(); line != "ERR slow"; i, line = i+1, p.read() {
+		if i == len(messages)-1 || line != messages[i] {
+			p.t.Fatalf("line %d is %.40q", i, line)
+		}
+	}
+	p.wantEOF()
 }
 
 // flood returns once gw has queued every message for its subscribers.
@@ -82,12 +99,7 @@ func TestASubscriberTooFarBehindIsToldSo(t *testing.T) {
 				p.send("unread input must not cause a reset")
 				w.Move(from, to)
 			}
-			for line := p.read(); line != "ERR slow"; line, messages = p.read(), messages[1:] {
-				if line != messages[0] {
-					t.Fatalf("got %.40q, want %.40q", line, messages[0])
-				}
-			}
-			p.wantEOF()
+			p.wantSlow(messages)
 		})
 	}
 }

@@ -1,12 +1,14 @@
 package gateway
 
 import (
+	"crypto/tls"
 	"net"
 	"syscall"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/tidewater/relay"
+	"github.com/tidewater/relay/relaytls"
 )
 
 // maxUnsent is about how much of a backlog the kernel takes. Left alone it
@@ -15,6 +17,11 @@ const maxUnsent = 128 << 10
 
 // TCP prepares a listener of package relay for Serve.
 func TCP(ln relay.Listener) relay.Listener { return shallowListener{ln} }
+
+// TLS is TCP with TLS on top. The layer carries its own state in a move.
+func TLS(ln relay.Listener, config *tls.Config) relay.Listener {
+	return relaytls.NewListener(TCP(ln), config)
+}
 
 type shallowListener struct{ relay.Listener }
 
