@@ -40,7 +40,7 @@ func Defaults() Options {
 	return Options{
 		Connections: 60000,
 		Protocols:   []string{"tcp"},
-		Workload:    workload.Spec{Seed: 1, Rate: 2000, Round: 10 * time.Second, Burst: true},
+		Workload:    workload.Spec{Seed: 1, Rate: 2000, Size: 2000, Round: 10 * time.Second, Burst: true},
 		Fleet:       fleet.Shape{Gateways: 4, Fronts: 4},
 	}
 }
@@ -54,6 +54,8 @@ func (o Options) Validate() error {
 		return errors.New("a drain needs at least two gateways and a front")
 	case o.Workload.Round < time.Second || o.Workload.Rate < 1:
 		return errors.New("a round must last a second or more, at a positive rate")
+	case o.Workload.Size < 100 || o.Workload.Size > 8000:
+		return errors.New("the mean size must be from 100 to 8000 bytes")
 	case min(o.Window, o.Within, o.Fleet.SteeringSkew, o.Path.RTT, o.Path.Jitter) < 0,
 		min(o.Bystanders, o.Fleet.Workers, o.Workload.Topics) < 0, min(o.Churn, o.Path.LossPercent) < 0:
 		return errors.New("no time, count or rate may be negative")

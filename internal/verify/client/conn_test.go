@@ -53,7 +53,7 @@ func processBefore(t *testing.T, hangUp func(*net.TCPConn)) *Process {
 
 	Protocols[t.Name()] = Protocol{Port: ln.Addr().(*net.TCPAddr).AddrPort().Port(), open: openPlain}
 	t.Cleanup(func() { delete(Protocols, t.Name()) })
-	spec := workload.Spec{Topics: 1, Rate: 2000, Round: time.Second}
+	spec := workload.Spec{Topics: 1, Rate: 2000, Size: 1000, Round: time.Second}
 	p := &Process{plan: workload.New(spec), config: Config{Protocols: []string{t.Name()}, Sources: []netip.Addr{loopback}, VIP4: loopback}}
 	p.clock.Set(Now())
 	return p

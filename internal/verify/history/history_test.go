@@ -16,7 +16,7 @@ const (
 	path  = 60 * time.Millisecond
 )
 
-var plan = workload.New(workload.Spec{Seed: 3, Topics: 4, Rate: 2000, Round: round})
+var plan = workload.New(workload.Spec{Seed: 3, Topics: 4, Rate: 2000, Size: 1000, Round: round})
 
 // A server answers as the contract says, written apart from the checker.
 type server struct {

@@ -9,7 +9,7 @@ import (
 const (
 	poolSize = 256 << 10 // small enough to stay in a core's cache
 	minSize  = 24
-	maxSize  = 32 << 10
+	maxSize  = 60 << 10 // a line holds 64 KiB
 	alphabet = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789_-"
 )
 

@@ -14,9 +14,6 @@ import (
 )
 
 const (
-	// MeanSize is the average payload of a score update, in bytes.
-	MeanSize = 1000
-
 	updatesPerRequest = 4  // a subscriber gets this many updates for each request that it sends
 	requestsPerPub    = 16 // one request in this many is a PUB; the rest are PINGs
 	zipfExponent      = 0.8
@@ -27,6 +24,7 @@ type Spec struct {
 	Seed   uint64        `json:"seed"`
 	Topics int           `json:"topics"`
 	Rate   int           `json:"bytes_per_second"` // for each subscriber, outside the burst
+	Size   int           `json:"mean_size"`        // of a score update's payload
 	Round  time.Duration `json:"round_ns"`
 	Burst  bool          `json:"burst"` // whether every round opens in a match-end burst
 }
@@ -57,8 +55,8 @@ func (p *Plan) Feed(topic int) Stream { return p.feeds[topic] }
 // Every feed carries exactly the same bytes in a round, so the load does not
 // depend on which sizes the seed happens to give to the popular topics.
 func (p *Plan) newFeed(topic int) Stream {
-	s := p.newStream("t"+strconv.Itoa(topic), float64(p.Rate)/MeanSize)
-	sizes := logNormalSizes(len(s.events))
+	s := p.newStream("t"+strconv.Itoa(topic), p.updatesPerSecond())
+	sizes := logNormalSizes(len(s.events), p.Size)
 	p.random(s.Topic).Shuffle(len(sizes), func(i, j int) { sizes[i], sizes[j] = sizes[j], sizes[i] })
 	for i := range s.events {
 		s.events[i].Size = sizes[i]
@@ -69,7 +67,7 @@ func (p *Plan) newFeed(topic int) Stream {
 // Requests is what a client sends unprompted. An event with a size is a PUB on
 // the stream's topic, which is the client's alone; one without is a PING.
 func (p *Plan) Requests(client int) Stream {
-	s := p.newStream(User(client), float64(p.Rate)/MeanSize/updatesPerRequest)
+	s := p.newStream(User(client), p.updatesPerSecond()/updatesPerRequest)
 	for i := range s.events {
 		if h := p.hash(s.Topic, "pub", i); h%requestsPerPub == 0 {
 			s.events[i].Size = 32 + int(h>>32%480)
@@ -97,8 +95,8 @@ func User(client int) string { return "u" + strconv.Itoa(client) }
 func (s Spec) RoundOf(t time.Duration) int { return int(t / s.Round) }
 
 // logNormalSizes returns n evenly spaced quantiles of a log-normal law, scaled
-// to average MeanSize.
-func logNormalSizes(n int) []int {
+// to average mean.
+func logNormalSizes(n, mean int) []int {
 	weights, total := make([]float64, n), 0.0
 	for i := range weights {
 		weights[i] = math.Exp(math.Sqrt2 * math.Erfinv(2*(float64(i)+0.5)/float64(n)-1))
@@ -106,7 +104,7 @@ func logNormalSizes(n int) []int {
 	}
 	sizes := make([]int, n)
 	for i, w := range weights {
-		sizes[i] = min(max(int(math.Round(w/total*float64(n)*MeanSize)), minSize), maxSize)
+		sizes[i] = min(max(int(math.Round(w/total*float64(n*mean))), minSize), maxSize)
 	}
 	return sizes
 }

@@ -55,8 +55,10 @@ func (s Spec) work() time.Duration {
 // MeanRate is the bytes of updates that a subscriber gets in a second, averaged
 // over a round with its burst.
 func (s Spec) MeanRate() float64 {
-	return float64(s.eventsPerRound(float64(s.Rate)/MeanSize)) * MeanSize / s.Round.Seconds()
+	return float64(s.eventsPerRound(s.updatesPerSecond())*s.Size) / s.Round.Seconds()
 }
+
+func (s Spec) updatesPerSecond() float64 { return float64(s.Rate) / float64(s.Size) }
 
 func (s Spec) eventsPerRound(perSecond float64) int {
 	return max(1, int(math.Round(perSecond*s.work().Seconds())))

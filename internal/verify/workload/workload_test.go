@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-var spec = Spec{Seed: 7, Topics: 100, Rate: 2000, Round: 10 * time.Second, Burst: true}
+var spec = Spec{Seed: 7, Topics: 100, Rate: 2000, Size: 1000, Round: 10 * time.Second, Burst: true}
 
 func TestFeedsRunAtTheRateAndTripleInTheBurst(t *testing.T) {
 	plan := New(spec)

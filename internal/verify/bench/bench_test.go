@@ -1,0 +1,37 @@
+package bench_test
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidewater/relay/internal/lab/labtest"
+	"github.com/tidewater/relay/internal/verify/bench"
+	"github.com/tidewater/relay/internal/verify/fleet"
+)
+
+func TestDrainWithStaleFrontsAndChurn(t *testing.T) {
+	options := bench.Defaults()
+	options.Connections, options.Churn, options.Capture = 500, 50, true
+	options.Fleet = fleet.Shape{Gateways: 3, Fronts: 40, SteeringSkew: 2 * time.Second}
+	options.Workload.Round = 5 * time.Second
+
+	var log strings.Builder
+	lab := fleet.Fleet{Relay: filepath.Join(labtest.BinDir(t), "relay"), Name: labtest.Reserve(t)}
+	report, err := bench.Run(t.Context(), lab, options, &log)
+	if err != nil {
+		t.Fatalf("%v\n%s", err, &log)
+	}
+	report.WriteText(&log)
+	t.Log(&log)
+
+	for _, v := range report.Violations {
+		if !v.Promise.Timed() {
+			t.Errorf("violated %s: %s", v.Promise, v.Detail)
+		}
+	}
+	if c := report.Clients; c.Moved != options.Connections || c.Bystanders == 0 || c.Alive != c.Moved+c.Bystanders || c.Visits == 0 {
+		t.Errorf("got %+v; want all of the source's connections moved, beside bystanders and visitors", c)
+	}
+}
