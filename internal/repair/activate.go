@@ -26,7 +26,7 @@ func (h *Host) Activate(fd int, snap *Snapshot) error {
 		s.push()
 	}
 	if snap.Receive.AckOwed {
-		h.provokeACK(s, snap.receiveNext(), snap.Send.Seq)
+		h.provokeACK(s, snap.receiveNext())
 	}
 	return unlessClosed(s.err)
 }
@@ -40,10 +40,9 @@ func (h *Host) Thaw(fd int) error {
 	}
 	s.enterRepair()
 	receiveNext := s.queueEnd(receiveQueue)
-	sendNext := s.queueEnd(sendQueue)
 	s.leaveRepair()
 	s.push()
-	h.provokeACK(s, receiveNext, sendNext)
+	h.provokeACK(s, receiveNext)
 	return unlessClosed(s.err)
 }
 
@@ -51,14 +50,20 @@ func (h *Host) Thaw(fd int) error {
 // if other descriptors keep the socket open. It may be repeated.
 func Discard(fd int) error {
 	s := &socket{fd: fd}
-	if s.enterRepair(); s.err != nil {
-		return s.err
+	s.enterRepair()
+	s.disconnect()
+	return s.err
+}
+
+func (s *socket) disconnect() {
+	if s.err != nil {
+		return
 	}
 	nowhere := unix.RawSockaddr{Family: unix.AF_UNSPEC}
-	if _, _, errno := unix.Syscall(unix.SYS_CONNECT, uintptr(fd), uintptr(unsafe.Pointer(&nowhere)), unsafe.Sizeof(nowhere)); errno != 0 {
+	_, _, errno := unix.Syscall(unix.SYS_CONNECT, uintptr(s.fd), uintptr(unsafe.Pointer(&nowhere)), unsafe.Sizeof(nowhere))
+	if errno != 0 {
 		s.check("disconnecting", errno)
 	}
-	return s.err
 }
 
 func unlessClosed(err error) error {
@@ -81,18 +86,16 @@ const outOfReach = 3 << 29
 
 // provokeACK makes the socket send an ACK, by handing it a byte that it must
 // refuse. The answer to an empty segment would be rate-limited.
-func (h *Host) provokeACK(s *socket, receiveNext, sendNext uint32) {
+func (h *Host) provokeACK(s *socket, receiveNext uint32) {
 	if local, remote := s.ends(); s.err == nil {
-		h.sendHint(segment{
-			from: remote, to: local, flags: flagACK, payload: zeros[:1],
-			seq: receiveNext + outOfReach, ack: sendNext + outOfReach,
-		})
+		h.sendHint(segment{from: remote, to: local, seq: receiveNext + outOfReach, flags: flagACK, payload: zeros[:1]})
 	}
 }
 
-// nudge resends both ends of an overdue flight. The move restarted its timers
-// and forgot what the peer had reported. The first segment is the likeliest to
-// be missing, and the answer to the last shows any other hole.
+// nudge resends an overdue flight, because the move restarted its timers and
+// forgot what the peer had reported. It sends no more than a new connection
+// may: the first segments, which are the likeliest to be missing, and the last,
+// whose answer shows any other hole.
 func (h *Host) nudge(s *socket, snap *Snapshot) {
 	send := snap.Send
 	queued := uint32(len(send.Data)) + count(snap.State.writeClosed())
@@ -107,10 +110,11 @@ func (h *Host) nudge(s *socket, snap *Snapshot) {
 			h.sendHint(seg)
 		}
 	}
-	resend(0)
-	if size < send.Flight {
-		resend(send.Flight - size)
+	last := send.Flight - size
+	for offset := uint32(0); offset < min(last, (initialWindow-1)*size); offset += size {
+		resend(offset)
 	}
+	resend(last)
 }
 
 func (s *Snapshot) flightSegment(local, remote netip.AddrPort, offset, size uint32) segment {

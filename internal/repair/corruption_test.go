@@ -55,20 +55,19 @@ func naivePeek(e *end, queue uint32) int {
 
 // A peek and SIOCINQ both stop at an urgent byte, which hides what follows it.
 func TestUrgentData(t *testing.T) {
-	t.Parallel()
-	for name, tc := range map[string]struct {
-		before, after int
-		inline, taken bool
-	}{
-		"in the middle": {before: 3, after: 4},
-		"first":         {after: 4},
-		"last":          {before: 3},
-		"alone":         {},
-		"already read":  {before: 3, after: 4, taken: true},
-		"inline":        {before: 3, after: 4, inline: true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			inEachFamily(t, func(f *fleet) {
+	inEachFamily(t, func(f *fleet) {
+		for name, tc := range map[string]struct {
+			before, after int
+			inline, taken bool
+		}{
+			"in the middle": {before: 3, after: 4},
+			"first":         {after: 4},
+			"last":          {before: 3},
+			"alone":         {},
+			"already read":  {before: 3, after: 4, taken: true},
+			"inline":        {before: 3, after: 4, inline: true},
+		} {
+			f.run(name, func(f *fleet) {
 				c := f.dial()
 				c.server.set(unix.SOL_SOCKET, unix.SO_OOBINLINE, int(count(tc.inline)))
 				c.client.write(tc.before)
@@ -92,8 +91,8 @@ func TestUrgentData(t *testing.T) {
 				}
 				c.finish()
 			})
-		})
-	}
+		}
+	})
 }
 
 func (c *conn) expectUrgent(want byte) {

@@ -83,8 +83,11 @@ func (s *socket) dumpState(snap *Snapshot, i *info, insist bool) {
 	snap.Negotiated = s.dumpNegotiated(i)
 	snap.Path = s.dumpPath(i)
 	snap.Receive = s.dumpReceiver(i, mem, win)
-	if s.err == nil && !insist && holdsOutOfOrder(snap, i, mem) {
-		s.err = errOutOfOrder
+	if s.err == nil && holdsOutOfOrder(snap, i, mem) {
+		snap.Receive.AckOwed = true // it tells the peer that the data is gone
+		if !insist {
+			s.err = errOutOfOrder
+		}
 	}
 	snap.Send = s.dumpSender(i, mem, win)
 }
@@ -128,8 +131,9 @@ func (s *socket) dumpReceiver(i *info, mem memory, win windows) *Receiver {
 		WindowStart: win.receiveStart,
 		WindowClamp: s.get(tcpWindowClamp),
 		Buffer:      mem.receiveBuffer,
-		// The kernel counts an ACK that the fence dropped as sent.
-		AckOwed: win.receiveStart != next || millis(i.Last_data_recv) < ackHorizon,
+		// The kernel counts an ACK that the fence dropped as sent, and does not
+		// note when a FIN came.
+		AckOwed: win.receiveStart != next || millis(i.Last_data_recv) < ackHorizon || i.state().peerClosed(),
 	}
 	if mem.received > 0 {
 		r.Data, r.Urgent = s.peekReceived()

@@ -57,6 +57,34 @@ func newFleet(t testing.TB, a addressing) *fleet {
 	return f
 }
 
+// run lends the fleet to a subtest, since namespaces are slow to make.
+func (f *fleet) run(name string, test func(*fleet)) {
+	f.TB.(*testing.T).Run(name, func(t *testing.T) {
+		lent := *f
+		lent.TB = t
+		lent.reset()
+		test(&lent)
+	})
+}
+
+// reset opens the way to the source, and forgets what earlier connections did.
+func (f *fleet) reset() {
+	f.unfence(f.source)
+	f.steer(f.source.node)
+	f.with(func() { f.lose, f.resets = nil, 0 })
+}
+
+// sysctl changes a TCP setting until the test ends.
+func (f *fleet) sysctl(n *node, name, value string) {
+	var old []byte
+	n.Do(func() (err error) {
+		old, err = os.ReadFile("/proc/sys/net/ipv4/" + name)
+		return err
+	})
+	n.Sysctl("net.ipv4."+name, value)
+	f.Cleanup(func() { n.Sysctl("net.ipv4."+name, string(old)) })
+}
+
 func (f *fleet) must(err error) {
 	f.Helper()
 	if err != nil {

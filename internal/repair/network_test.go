@@ -204,3 +204,5 @@ func (n *network) steer(owner *node) {
 
 // filter shows every packet to lose, which says whether it is lost.
 func (n *network) filter(lose func(packet) bool) { n.with(func() { n.lose = lose }) }
+
+func (n *network) reshape(s shape) { n.with(func() { n.shape = s }) }

@@ -31,12 +31,17 @@ func (r *restorer) primerSegment() uint32 {
 
 func (r *restorer) primesWindow() bool { return r.snap.Path.CongestionWindow >= minPrimedWindow }
 
-// primerSize is a segment for each that slow start must add, or else one byte.
+// primerSize is a segment for each that slow start must add. Otherwise it is
+// just enough for one sample, or for two if there is a flight: the second is
+// the minimum round trip, and loss detection ignores any SACK that beats it.
 func (r *restorer) primerSize() uint32 {
-	if !r.primesWindow() {
-		return 1
+	switch {
+	case r.primesWindow():
+		return (r.snap.Path.CongestionWindow - initialWindow) * r.primerSegment()
+	case r.snap.Send.Flight > 0:
+		return r.primerSegment() + 1
 	}
-	return (r.snap.Path.CongestionWindow - initialWindow) * r.primerSegment()
+	return 2
 }
 
 // prime needs the send queue selected.
@@ -51,9 +56,9 @@ func (r *restorer) prime() {
 	if !r.snap.Negotiated.Timestamps {
 		// Only header prediction reads a timestamp that was not negotiated. An
 		// ACK that announces the window turns it on for the next.
-		r.acknowledge(start, 0)
+		r.acknowledge(start+1, 0)
 	}
-	if r.primesWindow() {
+	if r.primerSize() > r.primerSegment() {
 		r.acknowledge(start+r.primerSegment(), path.RttMicros)
 		r.acknowledge(end, path.MinRttMicros)
 	} else {
@@ -78,7 +83,7 @@ func (r *restorer) acknowledge(ack, rttMicros uint32) {
 	if rttMicros > 0 {
 		// Our own value stays zero, which PAWS does not hold against the peer.
 		seg.timestamped = true
-		seg.echo = r.clock - uint32(micros(rttMicros).Round(tick(r.clock))/tick(r.clock))
+		seg.echo = r.clock - uint32(micros(rttMicros)/tick(r.clock))
 	}
 	r.inject(seg)
 }

@@ -1,11 +1,16 @@
 package repair
 
 import (
+	"bytes"
 	"hash/crc32"
 	"testing"
 
 	"golang.org/x/sys/unix"
 )
+
+func loseSegmentAt(offset int) func(packet) bool {
+	return func(p packet) bool { return bytes.HasPrefix(p.payload, contentAt(offset, 8)) }
+}
 
 func loseAll(packet) bool        { return true }
 func loseUpward(p packet) bool   { return !p.down }
@@ -53,8 +58,7 @@ var situations = []struct {
 		c.client.catchUp(c.server)
 	}, func(s *Snapshot) bool { return s.Send.Flight == 1000 }},
 	{"flight with a hole", State_ESTABLISHED, func(c *conn) {
-		hole := contentAt(c.server.wrote, 8)
-		c.filter(func(p packet) bool { return p.down && len(p.payload) >= 8 && string(p.payload[:8]) == string(hole) })
+		c.filter(loseSegmentAt(c.server.wrote))
 		c.server.write(6000)
 		c.eventually("a SACK", func() bool { return c.server.info().Sacked > 0 })
 	}, func(s *Snapshot) bool { return s.Send.Overdue && len(s.Send.Data) == 6000 }},
@@ -75,7 +79,7 @@ var situations = []struct {
 		c.server.write(6 << 20)
 		c.leaveUnread(4 << 20)
 		c.server.set(unix.SOL_TCP, unix.TCP_NOTSENT_LOWAT, 16<<10)
-		c.other.Sysctl("net.ipv4.tcp_notsent_lowat", "16384")
+		c.sysctl(c.other.node, "tcp_notsent_lowat", "16384")
 	}, func(s *Snapshot) bool { return len(s.Send.Data) > 4<<20 && len(s.Receive.Data) == 4<<20 }},
 
 	{"CLOSE_WAIT", State_CLOSE_WAIT, func(c *conn) { c.leaveUnread(3000); c.peerCloses(State_CLOSE_WAIT) },
@@ -123,10 +127,9 @@ var situations = []struct {
 }
 
 func inEachSituation(t *testing.T, test func(frozen)) {
-	t.Parallel()
-	for _, s := range situations {
-		t.Run(s.name, func(t *testing.T) {
-			inEachFamily(t, func(f *fleet) {
+	inEachFamily(t, func(f *fleet) {
+		for _, s := range situations {
+			f.run(s.name, func(f *fleet) {
 				c := f.dial()
 				c.exchange(2000)
 				s.reach(c)
@@ -137,8 +140,8 @@ func inEachSituation(t *testing.T, test func(frozen)) {
 				test(z)
 				c.finish()
 			})
-		})
-	}
+		}
+	})
 }
 
 func TestMove(t *testing.T) {

@@ -1,0 +1,71 @@
+package repair
+
+import (
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+)
+
+func TestAdvance(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		reading := rapid.Uint32().Draw(t, "reading")
+		elapsed := time.Duration(rapid.Int64Range(0, int64(10*time.Minute)).Draw(t, "elapsed"))
+		set, unit := advance(reading, elapsed), tick(reading)
+		if tick(set) != unit {
+			t.Fatalf("%d changes the unit", set)
+		}
+		if gain := time.Duration(set-reading)*unit - elapsed; gain <= 0 || gain > 2*unit {
+			t.Fatalf("%d gains %v", set, gain)
+		}
+	})
+}
+
+func TestTenThousandMoves(t *testing.T) {
+	t.Parallel()
+	for name, tc := range map[string]struct {
+		addressing
+		microseconds bool
+	}{"milliseconds": {ipv4, false}, "microseconds": {ipv6, true}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFleet(t, tc.addressing)
+			f.reshape(shape{rtt: 2 * time.Millisecond})
+			c := f.dial()
+			if tc.microseconds {
+				s := c.server.socket()
+				s.enterRepair()
+				s.set(tcpTimestamp, s.get(tcpTimestamp)|1)
+				s.leaveRepair()
+				c.must(s.err)
+			}
+			c.exchange(2000)
+			c.expect("microsecond ticks", c.server.socket().get(tcpTimestamp)&1, count(tc.microseconds))
+			c.moveOften(10_000)
+			c.finish()
+		})
+	}
+}
+
+func (c *conn) moveOften(moves int) {
+	start, first := time.Now(), c.server.socket().get(tcpTimestamp)
+	for range moves {
+		for _, e := range []*end{c.client, c.server} {
+			e.offer(100)
+			e.drain()
+		}
+		c.dumpWith(c.on.DumpNow).commit()
+	}
+	last := c.server.socket().get(tcpTimestamp)
+	drift := (time.Duration(last-first)*tick(last) - time.Since(start)) / time.Duration(moves)
+	rtt := micros(c.server.info().Rtt)
+	c.Logf("drift %v a move, round trip %v, %d bytes up and %d down", drift, rtt, c.server.read, c.client.read)
+
+	c.expect("unit", tick(last), tick(first))
+	c.expect("traffic flowed both ways", min(c.server.read, c.client.read) > 10*moves, true)
+	c.expect("drift is at most 2 ms a move", drift.Abs() <= 2*time.Millisecond, true)
+	c.expect("the round trip is sane", rtt >= time.Millisecond && rtt < time.Second, true)
+	for _, n := range []*node{c.clientNode, c.source.node, c.target.node} {
+		c.expect("PAWS drops", n.counter("PAWSEstab")+n.counter("PAWSOldAck"), 0)
+	}
+}

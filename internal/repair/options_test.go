@@ -1,0 +1,65 @@
+package repair
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+// unusual holds a value for each option that 1 does not suit.
+var unusual = map[string]uint32{
+	"IP_TOS": 0x28, "IP_TTL": 77, "IP_MTU_DISCOVER": unix.IP_PMTUDISC_DO,
+	"IPV6_TCLASS": 0x28, "IPV6_UNICAST_HOPS": 77, "IPV6_MTU_DISCOVER": unix.IPV6_PMTUDISC_DO, "IPV6_AUTOFLOWLABEL": 0,
+	"SO_PRIORITY": 5, "SO_RCVLOWAT": 9, "SO_BUF_LOCK": 3, "SO_LINGER": 1, "SO_MAX_PACING_RATE": 1 << 30,
+	"TCP_KEEPIDLE": 600, "TCP_KEEPINTVL": 60, "TCP_LINGER2": 50, "TCP_USER_TIMEOUT": 90_000, "TCP_NOTSENT_LOWAT": 50_000,
+	"TCP_RTO_MAX_MS": 50_000, "TCP_RTO_MIN_US": 100_000, "TCP_DELACK_MAX_US": 20_000,
+}
+
+func TestEveryOptionMoves(t *testing.T) {
+	inEachFamily(t, func(f *fleet) {
+		c := f.dial()
+		defaults := c.on.family(domainOf(f.vip)).defaults
+		want := map[sockopt][]byte{}
+		s := c.server.socket()
+		for _, d := range defaults {
+			value, ok := unusual[d.label]
+			if !ok {
+				value = 1
+			}
+			s.write(d.sockopt, append(bytesOf(&value), make([]byte, len(d.value)-4)...))
+			want[d.sockopt] = s.read(d.sockopt, make([]byte, maxOptionSize))
+			c.must(s.err)
+			c.expect(d.label+" is still at its default", bytes.Equal(want[d.sockopt], d.value), false)
+		}
+
+		z := c.dump()
+		z.restore()
+		keepalive, err := unix.GetsockoptInt(c.server.fd, unix.SOL_SOCKET, unix.SO_KEEPALIVE)
+		c.must(err)
+		c.expect("a dormant socket's keepalive", keepalive, 0)
+		z.activate()
+
+		for option, value := range want {
+			got := c.server.socket().read(option, make([]byte, maxOptionSize))
+			c.expect(option.label, fmt.Sprint(got), fmt.Sprint(value))
+		}
+		c.finish()
+	})
+}
+
+func TestBuffersKeepGrowing(t *testing.T) {
+	inEachFamily(t, func(f *fleet) {
+		c := f.dial()
+		c.move()
+		c.expect("locked buffers", c.server.socket().get(soBufLock), uint32(0))
+		before := c.server.socket().memory()
+		c.eventually("autotuning", func() bool {
+			c.exchange(500_000)
+			now := c.server.socket().memory()
+			return now.sendBuffer > before.sendBuffer && now.receiveBuffer > before.receiveBuffer
+		})
+		c.finish()
+	})
+}

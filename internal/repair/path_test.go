@@ -1,0 +1,155 @@
+package repair
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+func TestDumpSeesThePath(t *testing.T) {
+	inEachFamily(t, func(f *fleet) {
+		f.reshape(shape{rtt: 20 * time.Millisecond})
+		c := f.dial()
+		c.must(unix.SetsockoptString(c.server.fd, unix.SOL_TCP, unix.TCP_CONGESTION, "cubic"))
+		c.server.set(unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, 1<<20)
+		c.transfer(c.server, c.client, 100_000)
+		c.freeze()
+		c.server.write(1)
+		z, i := c.dump(), c.server.info()
+		c.expect("round trip", z.snap.Path.RttMicros, i.Rtt)
+		c.expect("minimum round trip is the path's", z.snap.Path.MinRttMicros >= 20_000, true)
+		idle := millis(i.Last_data_sent) > micros(i.Rto)
+		c.expect("the window is carried unless idle", idle || z.snap.Path.CongestionWindow == i.Snd_cwnd, true)
+		z.commit()
+		c.finish()
+	})
+}
+
+func TestPathMTU(t *testing.T) {
+	t.Parallel()
+	for _, when := range []string{"before", "during", "after"} {
+		t.Run("too big "+when, func(t *testing.T) {
+			inEachFamily(t, func(f *fleet) {
+				const mtu = 1300
+				c := f.dial()
+				c.exchange(2000)
+				c.filter(func(p packet) bool { return p.down && len(p.raw) > mtu })
+				c.server.write(5000)
+				z := c.dump()
+				complain := func(now string) {
+					if now == when {
+						local, remote := z.snap.Ends()
+						c.must(c.on.send(f.vip, tooBig(segment{from: local, to: remote, seq: z.snap.Send.Seq}, mtu)))
+						c.eventually("a smaller MTU", func() bool { return c.server.info().Pmtu == mtu })
+					}
+				}
+				complain("before")
+				z = c.dump()
+				z.restore()
+				complain("during")
+				z.activate()
+				complain("after")
+
+				c.transfer(c.server, c.client, 20_000)
+				c.expect("path MTU", c.server.info().Pmtu, uint32(mtu))
+				c.finish()
+			})
+		})
+	}
+}
+
+func TestOutOfOrderData(t *testing.T) {
+	inEachFamily(t, func(f *fleet) {
+		c := f.dial()
+		c.exchange(2000)
+		c.filter(loseSegmentAt(c.client.wrote))
+		c.client.write(6000)
+		c.eventually("a SACK", func() bool { return c.client.info().Sacked > 0 })
+
+		c.freeze()
+		_, err := c.on.Dump(c.server.fd)
+		c.expect("Dump declines", errors.Is(err, ErrNotNow), true)
+		c.expectUsable()
+		c.abort()
+
+		z := c.dumpWith(c.on.DumpNow)
+		c.filter(nil)
+		z.commit()
+		c.finish()
+	})
+}
+
+func TestDumpAcceptsAFilledHole(t *testing.T) {
+	inEachFamily(t, func(f *fleet) {
+		c := f.dial()
+		c.filter(loseSegmentAt(0))
+		c.client.write(6000)
+		c.eventually("a SACK", func() bool { return c.client.info().Sacked > 0 })
+		c.filter(nil)
+		c.leaveUnread(0)
+		c.move()
+		c.finish()
+	})
+}
+
+// stopTimers makes a restored socket wait minutes before it retransmits or probes.
+func (z frozen) stopTimers() {
+	z.snap.Path.RttMicros, z.snap.Path.MinRttMicros = 100e6, 100e6
+}
+
+// The client's retransmissions are lost, so only the gateway can end its wait.
+func TestOwedACKIsSent(t *testing.T) {
+	inEachFamily(t, func(f *fleet) {
+		for name, resume := range map[string]func(*conn){
+			"move":              (*conn).move,
+			"abort":             func(c *conn) { c.dump().abort() },
+			"abort, not dumped": func(c *conn) { c.freeze(); c.abort() },
+		} {
+			f.run(name, func(f *fleet) {
+				c := f.dial()
+				for range 3 { // more than a rate limit would allow
+					c.filter(nil)
+					c.fence(c.on)
+					c.transfer(c.client, c.server, 100)
+					c.filter(loseUpward)
+					c.expect("unacknowledged", c.client.unacknowledged(), 100)
+					resume(c)
+					c.eventually("the ACK", func() bool { return c.client.unacknowledged() == 0 })
+				}
+				c.finish()
+			})
+		}
+	})
+}
+
+func TestOverdueFlightIsResent(t *testing.T) {
+	inEachFamily(t, func(f *fleet) {
+		c := f.dial()
+		c.exchange(2000)
+		c.filter(loseDownward)
+		c.server.write(5000)
+		c.server.closeWrite()
+		c.eventually("a timeout", func() bool { return c.server.info().Lost > 0 })
+		z := c.dump()
+		c.expect("all is sent", z.snap.Send.FinSent, true)
+		z.stopTimers()
+		c.filter(nil)
+		z.commit()
+		c.finish()
+	})
+}
+
+func TestUnsentDataLeavesAtActivation(t *testing.T) {
+	inEachFamily(t, func(f *fleet) {
+		c := f.dial()
+		c.freeze()
+		c.server.write(100)
+		z := c.dump()
+		c.expect("flight", z.snap.Send.Flight, uint32(0))
+		z.stopTimers()
+		z.commit()
+		c.client.catchUp(c.server)
+	})
+}
