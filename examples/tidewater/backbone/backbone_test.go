@@ -44,9 +44,9 @@ func follow(c *backbone.Client) (*backbone.Feed, chan backbone.Message) {
 	return c.Follow(0, func(m backbone.Message) { messages <- m }), messages
 }
 
-func wantNumbered(t *testing.T, messages chan backbone.Message, first, last int) {
+func wantNumbered(t *testing.T, messages chan backbone.Message, last int) {
 	t.Helper()
-	for n := first; n <= last; n++ {
+	for n := 1; n <= last; n++ {
 		if m := <-messages; m.Seq != uint64(n) || m.Topic != "t" || string(m.Payload) != strconv.Itoa(n) {
 			t.Fatalf("message %d is %d %s %s", n, m.Seq, m.Topic, m.Payload)
 		}
@@ -63,7 +63,7 @@ func TestPublishIsRepeatedSafelyWhenItsAnswerIsLost(t *testing.T) {
 	path.Hold()
 	answer := make(chan []uint64)
 	go func() { answer <- publish(t, flaky, numbered(1, 3)...) }()
-	wantNumbered(t, messages, 1, 3)
+	wantNumbered(t, messages, 3)
 	path.Break()
 
 	if seqs := <-answer; !slices.Equal(seqs, []uint64{1, 2, 3}) || head(t, direct) != 3 {
@@ -80,7 +80,7 @@ func TestPipelinesKeepTheirOrderOverABreakingPath(t *testing.T) {
 		time.AfterFunc(time.Duration(batch)*100*time.Microsecond, path.Break)
 		publish(t, client, numbered(batch*200+1, batch*200+200)...)
 	}
-	wantNumbered(t, messages, 1, 4000)
+	wantNumbered(t, messages, 4000)
 }
 
 func TestFeedRecoversWhatItLost(t *testing.T) {
@@ -92,7 +92,7 @@ func TestFeedRecoversWhatItLost(t *testing.T) {
 	path.Hold()
 	publish(t, backbone.NewClient(t.Context(), addr), numbered(1, 3000)...)
 	path.Break()
-	wantNumbered(t, messages, 1, 3000) // with no later message to show the gap
+	wantNumbered(t, messages, 3000) // with no later message to show the gap
 }
 
 func TestSyncWaitsForAllThatWasSequenced(t *testing.T) {
@@ -144,5 +144,5 @@ func TestClientOutlastsARestart(t *testing.T) {
 	if seqs := <-answer; !slices.Equal(seqs, []uint64{2, 3, 4}) {
 		t.Errorf("published as %v", seqs)
 	}
-	wantNumbered(t, messages, 1, 4)
+	wantNumbered(t, messages, 4)
 }

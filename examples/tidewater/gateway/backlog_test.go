@@ -1,10 +1,12 @@
 package gateway
 
 import (
+	"errors"
 	"net"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/tidewater/relay"
 	"github.com/tidewater/relay/examples/tidewater/backbone"
@@ -27,9 +29,10 @@ func (w *world) dialNarrow(gw *worker) net.Conn {
 	return conn
 }
 
-func (w *world) sleeper(gw *worker, topic string) *peer {
-	p := newPeer(w.t, w.dialNarrow(gw))
-	p.login(topic)
+// sleeper returns a subscriber of "t", on gateway a, that is not reading.
+func (w *world) sleeper() *peer {
+	p := newPeer(w.t, w.dialNarrow(w.a))
+	p.login("t")
 	return p
 }
 
@@ -44,10 +47,10 @@ func (p *peer) wantSlow(messages []string) {
 	p.wantEOF()
 }
 
-// flood returns once gw has queued every message for its subscribers.
-func (w *world) flood(gw *worker, topic string, times int) []string {
-	messages := w.publish(topic, bulk, times)
-	w.login(gw, "barrier")
+// flood returns once gateway a has queued every message for the sleepers.
+func (w *world) flood(times int) []string {
+	messages := w.publish("t", bulk, times)
+	w.login(w.a, "barrier")
 	return messages
 }
 
@@ -67,6 +70,15 @@ func (m meter) AcceptConn() (relay.Conn, error) {
 	return meteredConn{conn, m.written}, err
 }
 
+// Read reports a move late, while Write is ready to take anything.
+func (c meteredConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if errors.Is(err, relay.ErrMoving) {
+		time.Sleep(20 * time.Millisecond)
+	}
+	return n, err
+}
+
 func (c meteredConn) Write(p []byte) (int, error) {
 	c.written.Add(int64(len(p)))
 	return c.Conn.Write(p)
@@ -77,8 +89,8 @@ func TestABacklogSurvivesMovesWithoutTravelling(t *testing.T) {
 	w := newWorldWith(t, backbone.DefaultRetention, func(ln relay.Listener) relay.Listener {
 		return meter{TCP(ln), &written}
 	})
-	p := w.sleeper(w.a, "t")
-	messages := w.flood(w.a, "t", nearlySlow)
+	p := w.sleeper()
+	messages := w.flood(nearlySlow)
 	w.Move(w.a, w.b)
 	w.Abort(w.b)
 	w.Move(w.b, w.a)
@@ -93,8 +105,8 @@ func TestASubscriberTooFarBehindIsToldSo(t *testing.T) {
 	for name, moves := range map[string]int{"in place": 0, "moving": 3} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)
-			p := w.sleeper(w.a, "t")
-			messages := w.flood(w.a, "t", farTooSlow)
+			p := w.sleeper()
+			messages := w.flood(farTooSlow)
 			for from, to := w.a, w.b; moves > 0; from, to, moves = to, from, moves-1 {
 				p.send("unread input must not cause a reset")
 				w.Move(from, to)
@@ -107,7 +119,7 @@ func TestASubscriberTooFarBehindIsToldSo(t *testing.T) {
 func TestSleepersDoNotHoldUpOthers(t *testing.T) {
 	w := newWorld(t)
 	for range 3 * flusherCount {
-		w.sleeper(w.a, "t")
+		w.sleeper()
 	}
 	awake := w.login(w.a, "t")
 	publisher := w.login(w.b)
@@ -118,8 +130,8 @@ func TestSleepersDoNotHoldUpOthers(t *testing.T) {
 
 func TestASleeperCanStillPublish(t *testing.T) {
 	w := newWorld(t)
-	p, watcher := w.sleeper(w.a, "t"), w.login(w.b, "u")
-	w.flood(w.a, "t", nearlySlow)
+	p, watcher := w.sleeper(), w.login(w.b, "u")
+	w.flood(nearlySlow)
 	p.send("PING p\nPUB u awake\n")
 	if line := watcher.read(); !strings.HasSuffix(line, " awake") {
 		t.Errorf("got %q", line)
@@ -128,8 +140,8 @@ func TestASleeperCanStillPublish(t *testing.T) {
 
 func TestUnsubBehindABacklogMoves(t *testing.T) {
 	w := newWorld(t)
-	p := w.sleeper(w.a, "t")
-	messages := w.flood(w.a, "t", nearlySlow)
+	p := w.sleeper()
+	messages := w.flood(nearlySlow)
 	p.send("UNSUB t\n")
 	w.Move(w.a, w.b)
 	p.want(append(messages, "UNSUBBED t")...)
@@ -138,8 +150,8 @@ func TestUnsubBehindABacklogMoves(t *testing.T) {
 
 func TestAHalfClosedSleeperMoves(t *testing.T) {
 	w := newWorld(t)
-	p := w.sleeper(w.a, "t")
-	messages := w.flood(w.a, "t", nearlySlow)
+	p := w.sleeper()
+	messages := w.flood(nearlySlow)
 	p.closeWrite()
 	w.Move(w.a, w.b)
 	w.Move(w.b, w.a)
@@ -149,7 +161,7 @@ func TestAHalfClosedSleeperMoves(t *testing.T) {
 
 func TestUnreadRepliesHoldBackRequestsButNotMoves(t *testing.T) {
 	w := newWorld(t)
-	p := w.sleeper(w.a, "t")
+	p := w.sleeper()
 	const pings = 40_000
 	go p.Write([]byte(p.tally(strings.Repeat("PING p\n", pings)))) //nolint:errcheck // a failure shows as missing replies
 	for range 10 {
