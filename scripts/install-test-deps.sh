@@ -4,4 +4,5 @@ set -eu
 cd "$(dirname "$0")/.."
 
 scripts/apt-install.sh \
-	iproute2
+	iproute2 \
+	python3

@@ -1,0 +1,85 @@
+"""One client's socket, and the cargo that travels with it."""
+
+import selectors
+import socket
+import struct
+import time
+
+LINGER = 60  # seconds for which a closing connection waits for a client that takes nothing
+TCP_CLOSE = 7
+
+
+class Connection:
+    def __init__(self, sock, cookie, client, service, session):
+        sock.setblocking(False)
+        self.sock, self.cookie, self.client, self.service = sock, cookie, client, service
+        self.session = session  # None once the application is done
+        self.unread = self.unflushed = b""
+        self.at_eof = self.failed = False
+        self.progressed = time.monotonic()
+        self.handoff, self.epoch, self.ticket, self.parked = 0, 0, b"", False
+
+    def cargo(self):
+        closed = self.session is None
+        return dict(
+            state=b"" if closed else self.session.save(),
+            unread=self.unread,
+            unflushed=self.unflushed,
+            resumed=True,
+            write_closed=closed,
+            closed=closed,
+        )
+
+    def events(self):
+        """Returns what to wait for. A client that takes no replies is not read."""
+        if self.parked:
+            return 0
+        reading = not self.at_eof and not (self.session and self.unflushed)
+        return selectors.EVENT_READ * reading | selectors.EVENT_WRITE * bool(self.unflushed)
+
+    def advance(self):
+        """Does what can be done without waiting."""
+        for step in (self.read, self.write):
+            try:
+                step()
+            except BlockingIOError:
+                pass
+            except OSError:
+                self.failed = True
+
+    def read(self):
+        self.consume(b"")  # the cargo's unread bytes come first
+        if self.events() & selectors.EVENT_READ:
+            data = self.sock.recv(1 << 16)
+            self.consume(data)
+            if not data:
+                self.at_eof, self.session = True, None
+
+    def consume(self, data):
+        if self.session is None:
+            return
+        reply, rest = self.session.feed(self.unread + data)
+        self.unflushed += reply
+        self.unread = rest or b""
+        self.progressed = time.monotonic()
+        if rest is None:
+            self.session = None
+
+    def write(self):
+        if self.unflushed:
+            self.unflushed = self.unflushed[self.sock.send(self.unflushed) :]
+            self.progressed = time.monotonic()
+        if self.session is None and not self.unflushed:
+            self.sock.shutdown(socket.SHUT_WR)
+
+    def is_over(self):
+        """A closing socket is kept until its FIN exchange ends, so that it can still move."""
+        if self.parked or self.session and not self.failed:
+            return False
+        state = self.sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)[0]
+        return self.failed or state == TCP_CLOSE or time.monotonic() - self.progressed > LINGER
+
+    def end(self):
+        """Closes with a reset, which does nothing to a connection that has ended."""
+        self.sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        self.sock.close()
