@@ -1,0 +1,58 @@
+// This server answers each line with its number. docs/adoption.md compares the
+// version in before with the one in after.
+package main
+
+import (
+	"bufio"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log"
+	"os"
+
+	"github.com/tidewater/relay"
+)
+
+func main() {
+	ln, err := relay.Listen("tcp", os.Args[1])
+	if err != nil {
+		log.Fatal(err)
+	}
+	ln.CheckState(func(state []byte) error { return json.Unmarshal(state, new(session)) })
+	log.Print("listening on ", ln.Addr())
+	for {
+		c, err := ln.AcceptConn()
+		if err != nil {
+			log.Fatal(err)
+		}
+		go handle(c)
+	}
+}
+
+type session struct {
+	Lines int
+}
+
+func handle(c relay.Conn) {
+	defer c.Close()
+	var s session
+	if c.Resumed() {
+		_ = json.Unmarshal(c.State(), &s) // CheckState has vetted it
+	}
+	r := bufio.NewReader(c)
+	for {
+		line, err := r.ReadSlice('\n')
+		if errors.Is(err, relay.ErrMoving) {
+			c.Unread(line) // the part of a line that has arrived so far
+			state, _ := json.Marshal(s)
+			_ = c.Handoff(state)
+		}
+		if err != nil {
+			return
+		}
+		s.Lines++
+		if _, err := fmt.Fprintf(c, "%d %s", s.Lines, line); err != nil {
+			return
+		}
+	}
+}
