@@ -4,6 +4,7 @@
 package steering
 
 import (
+	"cmp"
 	"encoding/binary"
 	"net/netip"
 
@@ -27,6 +28,11 @@ func unmap(a netip.AddrPort) netip.AddrPort {
 }
 
 func (f Flow) String() string { return f.Client.String() + "->" + f.Service.String() }
+
+// Compare orders flows.
+func (f Flow) Compare(other Flow) int {
+	return cmp.Or(f.Client.Compare(other.Client), f.Service.Compare(other.Service))
+}
 
 // A FlowKey is a flow as the datapath hashes and stores it: the client's
 // address, the service's address, their ports in network order, and four zero

@@ -45,7 +45,7 @@ const Slots = 4096
 type Record struct {
 	Phase Phase
 	ID    uint64
-	Peer  netip.Addr
+	Peer  Peer
 }
 
 // Phase is how far a handoff has come on this gateway.

@@ -1,0 +1,209 @@
+package handoff
+
+import (
+	"net/netip"
+	"time"
+
+	"github.com/tidewater/relay/internal/steering"
+)
+
+// The ledger knows every flow that has state on this gateway, bucket by
+// bucket. "No socket" would not do as a test: a SYN cookie has none, and
+// asking the kernel for all sockets takes longer than a handoff.
+type ledger struct {
+	buckets    []*bucket // by number; nil if never touched
+	sockets    map[SocketID]*entry
+	watched    []*entry  // those whose end no worker will report
+	split      []*bucket // those with stragglers, here or elsewhere
+	flowRoutes int
+	nextSweep  time.Duration
+}
+
+type bucket struct {
+	id      steering.Bucket
+	route   steering.Route // as in the gate
+	entries []*entry
+	busy    bool // in a handoff, as source or target
+
+	intent   steering.Intent // zero if none
+	storedAt uint64          // the version of the holdings that has the latest claim and intent
+
+	isSplit  bool
+	recalled bool          // its owner wants a follow-up
+	nextTry  time.Duration // for a follow-up or a Recall
+}
+
+func (b *bucket) owned() bool { return b.route.Kind == steering.Local }
+
+func (b *bucket) entry(f steering.Flow) *entry {
+	return find(b.entries, func(e *entry) bool { return e.flow == f })
+}
+
+type entryState uint8
+
+const (
+	handshaking entryState = iota // until a worker accepts it
+	served                        // by a worker
+	unattended                    // the kernel may have a socket; no worker is known to
+	gone                          // ended here, and its bucket's owner has yet to hear
+	ended                         // in TIME_WAIT, here or on an earlier owner
+	away                          // a straggler on another gateway
+	forgotten
+)
+
+type entry struct {
+	flow   steering.Flow
+	bucket *bucket
+	route  steering.Route // its own in the gate; zero if it follows its bucket
+	epoch  steering.Epoch
+	state  entryState
+
+	// While served.
+	socket SocketID
+	worker *worker
+	lent   bool
+	alone  bool          // it is big or slow, so it must not share a freeze
+	tries  int           // to move it from here
+	retry  time.Duration // when to try again
+	reason string        // why it did not move last time
+
+	// While watched.
+	isWatched bool
+	cookie    bool
+	until     time.Duration // when a handshake or a TIME_WAIT is over
+}
+
+// live reports whether powering this host off could hurt e's client.
+func (e *entry) live() bool { return e.state <= unattended }
+
+func (e *entry) pinned() bool { return e.route.Kind == steering.Local }
+
+func (n *Node) bucket(id steering.Bucket) *bucket {
+	if n.buckets[id] == nil {
+		n.buckets[id] = &bucket{id: id}
+	}
+	return n.buckets[id]
+}
+
+func (n *Node) bucketOf(f steering.Flow) *bucket { return n.bucket(n.layout.Bucket(f)) }
+
+// entryFor finds or adds f's entry. It returns nil if f's packets cannot reach
+// a socket here, so that whatever was seen of it is a leftover.
+func (n *Node) entryFor(f steering.Flow) *entry {
+	b := n.bucketOf(f)
+	if e := b.entry(f); e != nil {
+		if e.state == away {
+			return nil
+		}
+		return e
+	}
+	if !b.owned() && b.route.Kind != steering.InHandoff {
+		return nil
+	}
+	return b.add(f)
+}
+
+func (b *bucket) add(f steering.Flow) *entry {
+	e := &entry{flow: f, bucket: b, state: gone}
+	b.entries = append(b.entries, e)
+	return e
+}
+
+// become moves e to a new state, and lets go of what the old one held.
+func (n *Node) become(e *entry, state entryState) {
+	if e.state == served {
+		delete(n.sockets, e.socket)
+		e.worker.count(-1)
+		e.socket, e.worker = 0, nil
+	}
+	if e.route.Kind == steering.Quiet && state != ended {
+		n.routeFlow(e, steering.Route{})
+	}
+	e.state = state
+	if !e.isWatched && (state == handshaking || state == unattended || state == ended) {
+		e.isWatched = true
+		n.watched = append(n.watched, e)
+	}
+}
+
+func (n *Node) serve(e *entry, w *worker, socket SocketID) {
+	n.become(e, served)
+	e.socket, e.worker = socket, w
+	n.sockets[socket] = e
+	w.count(+1)
+}
+
+func (n *Node) sendAway(e *entry, holder netip.Addr) {
+	n.become(e, away)
+	n.routeFlow(e, steering.Route{Kind: steering.Forward, Peer: holder})
+	n.markSplit(e.bucket)
+}
+
+// pin keeps e here, wherever its bucket goes.
+func (n *Node) pin(e *entry) {
+	n.routeFlow(e, steering.Route{Kind: steering.Local})
+	n.markSplit(e.bucket)
+}
+
+// forget removes the entries of b for which drop is true.
+func (n *Node) forget(b *bucket, drop func(*entry) bool) {
+	kept := b.entries[:0]
+	for _, e := range b.entries {
+		if !drop(e) {
+			kept = append(kept, e)
+			continue
+		}
+		n.routeFlow(e, steering.Route{})
+		n.become(e, forgotten)
+	}
+	clear(b.entries[len(kept):])
+	b.entries = kept
+}
+
+// destroy ends the sockets of b's entries for which doomed is true, and forgets
+// them. Their routes must fence them, for the kernel sends a reset.
+func (n *Node) destroy(b *bucket, doomed func(*entry) bool) {
+	var flows []steering.Flow
+	for _, e := range b.entries {
+		if e.live() && doomed(e) {
+			flows = append(flows, e.flow)
+		}
+	}
+	if len(flows) > 0 {
+		n.do(Destroy{flows})
+	}
+	n.forget(b, doomed)
+}
+
+func (n *Node) routeFlow(e *entry, r steering.Route) {
+	if r == e.route {
+		return
+	}
+	if e.route.Kind == steering.Unknown {
+		n.flowRoutes++
+	} else if r.Kind == steering.Unknown {
+		n.flowRoutes--
+	}
+	e.route = r
+	n.do(SetFlow{e.flow, r})
+}
+
+func (n *Node) routeBucket(b *bucket, r steering.Route) {
+	b.route = r
+	n.do(SetBucket{b.id, r})
+}
+
+// own makes b this gateway's at the given epoch. Its stragglers here are home.
+func (n *Node) own(b *bucket, epoch steering.Epoch) {
+	n.routeBucket(b, steering.Route{Kind: steering.Local, Epoch: epoch})
+	for _, e := range b.entries {
+		if e.pinned() {
+			n.routeFlow(e, steering.Route{})
+		}
+	}
+	n.forget(b, func(e *entry) bool { return e.state == gone && e.route.Kind != steering.InHandoff })
+}
+
+func (n *Node) forward(b *bucket, owner netip.Addr, epoch steering.Epoch) {
+	n.routeBucket(b, steering.Route{Kind: steering.Forward, Epoch: epoch, Peer: owner})
+}

@@ -1,0 +1,56 @@
+package handoff
+
+import "time"
+
+// Deadlines. A client's stall is at most yieldTimeout + voteTimeout and a
+// little, whatever becomes of the target before it votes.
+const (
+	offerTimeout = 500 * time.Millisecond
+	yieldTimeout = 20 * time.Millisecond
+	voteTimeout  = 100 * time.Millisecond
+	adoptTimeout = 60 * time.Millisecond
+
+	// maxPatience bounds how often those deadlines are doubled.
+	maxPatience = 7
+	// reservationTimeout outlasts the most patient yield.
+	reservationTimeout = yieldTimeout<<maxPatience + time.Second
+	// transferRate, in bytes a second, is what big snapshots are given time for.
+	transferRate = 20 << 20
+
+	retryInterval   = 50 * time.Millisecond
+	recallInterval  = time.Second
+	publishInterval = 5 * time.Millisecond
+	sweepInterval   = 50 * time.Millisecond
+
+	// handshakeTimeout is how long a half-open connection can hold up a drain.
+	handshakeTimeout = 10 * time.Second
+	// timeWait is Linux's TCP_TIMEWAIT_LEN.
+	timeWait = 60 * time.Second
+)
+
+// Bounds. Past them a handoff is refused, or a connection waits for a later one.
+const (
+	maxLoansPerHandoff = 1024
+	maxIncomingConns   = 8192 // descriptors that an agent may hold as a target
+	maxIncoming        = 1024 // handoffs, most of them only waiting for the store
+	maxFollowUps       = 8
+	maxLooks           = 512 // per sweep
+
+	// maxSharedSize is the most queued data that a connection may bring into a
+	// handoff with others, and maxSharedTotal the most that they may together.
+	maxSharedSize  = 256 << 10
+	maxSharedTotal = 4 << 20
+
+	// insistAfter is how many times a connection may wait for a better moment.
+	insistAfter = 4
+
+	// maxBucketFlows stops a SYN flood from growing the ledger without end.
+	maxBucketFlows = 4096
+	// maxFlowRoutes keeps well inside the gate's map of flows.
+	maxFlowRoutes = 400_000
+)
+
+// transferTime is the extra time allowed for moving size bytes.
+func transferTime(size int) time.Duration {
+	return time.Duration(size) * time.Second / transferRate
+}

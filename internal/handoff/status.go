@@ -1,0 +1,84 @@
+package handoff
+
+import "github.com/tidewater/relay/internal/steering"
+
+// Status counts what is on a gateway.
+type Status struct {
+	Connections int // held by workers
+	Buckets     int
+	Stragglers  int // flows that are still routed here although their bucket has gone
+	Handoffs    int // unfinished, in either direction
+	Listeners   int
+	Stored      bool // the store has the latest holdings
+}
+
+// Empty reports whether nothing depends on the gateway but stale fronts.
+func (s Status) Empty() bool { return s.Buckets+s.Stragglers+s.Handoffs == 0 && s.Stored }
+
+// Status returns the gateway's counts.
+func (n *Node) Status() Status {
+	s := Status{
+		Connections: len(n.sockets),
+		Handoffs:    len(n.sources) + len(n.targets),
+		Listeners:   len(n.workers),
+		Stored:      n.publishing.stored == n.publishing.version,
+	}
+	for _, b := range n.buckets {
+		if b != nil && b.owned() {
+			s.Buckets++
+		}
+	}
+	for _, count := range n.Blockers() {
+		s.Stragglers += count
+	}
+	return s
+}
+
+// Blockers counts the stragglers here by the reason that they have not moved.
+func (n *Node) Blockers() map[string]int {
+	reasons := map[string]int{}
+	for _, b := range n.split {
+		for _, e := range b.entries {
+			if e.pinned() && !b.owned() {
+				reasons[e.blocker()]++
+			}
+		}
+	}
+	return reasons
+}
+
+func (e *entry) blocker() string {
+	switch {
+	case e.state == handshaking:
+		return "its handshake is not finished"
+	case e.state == unattended:
+		return "no worker answers for it"
+	case e.state == served && e.reason != "":
+		return e.reason
+	}
+	return "its bucket's owner has not taken it yet"
+}
+
+// A Load is an owned bucket and the connections that would move with it.
+type Load struct {
+	Bucket steering.Bucket
+	Conns  int
+}
+
+// Loads returns the buckets that are free to move.
+func (n *Node) Loads() []Load {
+	var loads []Load
+	for _, b := range n.buckets {
+		if b == nil || !b.owned() || b.busy {
+			continue
+		}
+		load := Load{Bucket: b.id}
+		for _, e := range b.entries {
+			if e.state == served {
+				load.Conns++
+			}
+		}
+		loads = append(loads, load)
+	}
+	return loads
+}

@@ -1,0 +1,82 @@
+package handoff
+
+import "github.com/tidewater/relay/internal/steering"
+
+func (h Handshake) apply(n *Node) {
+	if len(n.bucketOf(h.Flow).entries) >= maxBucketFlows {
+		return
+	}
+	e := n.entryFor(h.Flow)
+	if e == nil || e.state == served || e.state == handshaking {
+		return // a repeated SYN-ACK does not buy more time
+	}
+	n.become(e, handshaking)
+	e.cookie, e.until = h.Cookie, n.now+handshakeTimeout
+}
+
+// sweep asks the kernel about the flows whose end no worker will report.
+func (n *Node) sweep() {
+	if n.now < n.nextSweep {
+		return
+	}
+	n.nextSweep = n.now + sweepInterval
+
+	var waiting, looked []*entry
+	var flows []steering.Flow
+	for _, e := range n.watched {
+		switch {
+		case e.state == ended && n.now >= e.until && !e.bucket.busy:
+			n.drop(e)
+			e.isWatched = false
+		case e.state != handshaking && e.state != unattended && e.state != ended:
+			e.isWatched = false
+		case e.state == ended || len(flows) == maxLooks:
+			waiting = append(waiting, e)
+		default:
+			looked = append(looked, e)
+			flows = append(flows, e.flow)
+		}
+	}
+	n.watched = append(waiting, looked...) // the others go first next time
+	if len(flows) > 0 {
+		n.do(Look{flows})
+	}
+}
+
+func (s Sighted) apply(n *Node) {
+	for _, seen := range s.Sightings {
+		e := n.entryFor(seen.Flow)
+		if e == nil || e.state == served || e.lent {
+			continue
+		}
+		switch seen.State {
+		case Open:
+			n.become(e, unattended)
+		case TimeWait:
+			if e.state != ended {
+				n.become(e, ended)
+				e.until = n.now + timeWait
+			}
+		case HalfOpen:
+			if e.state != handshaking {
+				Handshake{Flow: e.flow}.apply(n)
+			} else if n.now >= e.until {
+				n.drop(e)
+			}
+		case NoSocket:
+			if e.state != handshaking || !e.cookie || n.now >= e.until {
+				n.drop(e)
+			}
+		}
+	}
+}
+
+// drop records that e is over. If its bucket's owner may be forwarding it
+// here, the entry has to stay until a follow-up has said so.
+func (n *Node) drop(e *entry) {
+	if e.bucket.owned() && !e.bucket.busy {
+		n.forget(e.bucket, func(other *entry) bool { return other == e })
+	} else {
+		n.become(e, gone)
+	}
+}

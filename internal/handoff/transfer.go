@@ -1,0 +1,214 @@
+package handoff
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidewater/relay/internal/steering"
+)
+
+const (
+	maxTransferSize = 128
+	maxTransfers    = 4
+	// transferMemory is how long a transfer's outcome is kept for a worker
+	// that missed its verdict.
+	transferMemory = time.Minute
+)
+
+type transferState uint8
+
+const (
+	collecting transferState = iota
+	distributing
+	remembered
+)
+
+// A transfer passes sockets from a retiring worker to others on this host.
+// They keep running, so there is no fence, no snapshot and no steering. For a
+// moment two workers have the same socket parked, and a record in the gate
+// tells an agent that restarts which of them is to have it.
+type transfer struct {
+	*Node
+	id       ID
+	slot     steering.Slot
+	state    transferState
+	deadline time.Duration
+	took     bool  // the adopters have the sockets
+	from, to loans // once distributing, in the same order
+}
+
+func (n *Node) transfer(id ID) *transfer {
+	return find(n.transfers, func(t *transfer) bool { return t.id == id })
+}
+
+func (t *transfer) undecided() bool { return t.state != remembered }
+
+func (n *Node) transferring() bool {
+	return slices.ContainsFunc(n.workers, func(w *worker) bool { return w.retiring && w.conns > 0 })
+}
+
+func (r Retiring) apply(n *Node) {
+	if w := n.worker(r.Worker); w != nil {
+		w.retiring = true
+	}
+}
+
+// retireWorkers starts transfers while there are sockets to pass on.
+func (n *Node) retireWorkers() {
+	running := 0
+	for _, t := range n.transfers {
+		if t.undecided() {
+			running++
+		}
+	}
+	if running >= maxTransfers || !n.transferring() {
+		return
+	}
+	var batch []*entry
+	for _, b := range n.buckets {
+		if b == nil || b.busy {
+			continue
+		}
+		for _, e := range b.entries {
+			if !n.movable(e) || !e.worker.retiring || n.roomiest(e.worker.port) == nil {
+				continue
+			}
+			if e.alone {
+				n.startTransfer([]*entry{e}, min(e.tries, maxPatience))
+			} else if batch = append(batch, e); len(batch) == maxTransferSize {
+				n.startTransfer(batch, 0)
+				batch = nil
+			} else {
+				continue
+			}
+			if running++; running >= maxTransfers {
+				return
+			}
+		}
+	}
+	if len(batch) > 0 {
+		n.startTransfer(batch, 0)
+	}
+}
+
+func (n *Node) startTransfer(entries []*entry, patience int) {
+	if len(n.transfers) >= steering.Slots/2 {
+		return
+	}
+	slot, ok := n.takeSlot()
+	if !ok {
+		return
+	}
+	t := &transfer{Node: n, id: n.newID(), slot: slot, deadline: n.now + yieldTimeout<<patience}
+	n.transfers = append(n.transfers, t)
+	for _, e := range entries {
+		e.lent = true
+		l := &loan{Loan: Loan{t.id, e.worker.id, e.socket}, entry: e}
+		t.from = append(t.from, l)
+		n.do(Yield{l.Loan, e.flow})
+	}
+}
+
+func (t *transfer) answered(a Answered) {
+	waiting := t.from
+	if t.state == distributing {
+		waiting = t.to
+	}
+	l := waiting.unanswered(a)
+	if l == nil {
+		return
+	}
+	l.answered, l.entry.reason = true, a.Declined
+	if waiting.allAnswered() {
+		t.advance()
+	}
+}
+
+func (t *transfer) tick() {
+	if t.now >= t.deadline {
+		t.advance()
+	}
+}
+
+func (t *transfer) advance() {
+	switch t.state {
+	case collecting:
+		t.distribute()
+	case distributing:
+		t.decide()
+	case remembered:
+		t.freeSlot(t.slot)
+		t.transfers = remove(t.transfers, t)
+	}
+}
+
+func failed(l *loan) bool { return !l.answered || l.entry.reason != "" || l.entry.socket != l.Socket }
+
+func (t *transfer) distribute() {
+	t.state, t.deadline = distributing, t.now+adoptTimeout
+	t.do(SetRecord{t.slot, steering.Record{Phase: steering.Frozen, ID: uint64(t.id), Peer: t.self}})
+	var kept loans
+	t.from, kept = t.from.split(func(l *loan) bool { return failed(l) || t.roomiest(l.entry.flow.Service.Port()) == nil })
+	t.keep(kept)
+	for _, l := range t.from {
+		w := t.roomiest(l.entry.flow.Service.Port())
+		if w == nil {
+			w = l.entry.worker // out of room just now; it declines a socket that it has
+		}
+		t.serve(l.entry, w, l.Socket)
+		adopter := &loan{Loan: Loan{t.id, w.id, l.Socket}, entry: l.entry}
+		t.to = append(t.to, adopter)
+		t.do(Adopt{adopter.Loan, l.entry.flow})
+	}
+	if len(t.to) == 0 {
+		t.decide()
+	}
+}
+
+// decide is all or nothing, because one record speaks for the whole transfer.
+// A socket that spoils it goes alone next time.
+func (t *transfer) decide() {
+	_, spoilers := t.to.split(failed)
+	t.took = len(spoilers) == 0
+	if t.took {
+		t.do(SetPhase{t.slot, steering.Committed})
+		t.release(t.id, t.from.names(), false)
+		t.resume(t.id, t.to.giveBack())
+	} else {
+		t.release(t.id, t.to.names(), false)
+		for _, l := range t.from {
+			if w := t.worker(l.Worker); w != nil && l.entry.state != forgotten {
+				t.serve(l.entry, w, l.Socket)
+			}
+		}
+		t.resume(t.id, t.from.giveBack())
+		t.postpone(spoilers)
+	}
+	t.state, t.deadline, t.from, t.to = remembered, t.now+transferMemory, nil, nil
+}
+
+func (t *transfer) keep(kept loans) {
+	t.postpone(kept)
+	t.resume(t.id, kept.giveBack())
+}
+
+func (t *transfer) postpone(ls loans) {
+	for _, l := range ls {
+		e := l.entry
+		e.alone, e.retry = e.tries > 0, t.now+backoff(e.tries)
+		e.tries++
+	}
+}
+
+func (n *Node) resumeTransfer(slot steering.Slot, r steering.Record) {
+	n.transfers = append(n.transfers, &transfer{
+		Node: n, id: ID(r.ID), slot: slot,
+		state: remembered, deadline: n.now + transferMemory, took: r.Phase == steering.Committed,
+	})
+}
+
+// lostTransfer reports whether p is the copy of a socket that a transfer left with the other worker.
+func (n *Node) lostTransfer(p Parked) bool {
+	t := n.transfer(p.Handoff)
+	return t != nil && p.Adopted != t.took
+}

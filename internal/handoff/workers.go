@@ -1,0 +1,158 @@
+package handoff
+
+import "slices"
+
+type worker struct {
+	id       WorkerID
+	port     uint16
+	process  *process
+	conns    int
+	ready    bool
+	retiring bool
+	left     bool
+}
+
+// A process has one descriptor limit, however many listeners it has.
+type process struct {
+	id   int
+	room int
+}
+
+func (w *worker) count(conns int) {
+	w.conns += conns
+	w.process.room -= conns
+}
+
+func (w *worker) takes(port uint16) bool { return w.port == port && w.ready && !w.retiring }
+
+func (n *Node) worker(id WorkerID) *worker {
+	return find(n.workers, func(w *worker) bool { return w.id == id })
+}
+
+// roomiest returns the worker for port with the most room, or nil if none has any.
+func (n *Node) roomiest(port uint16) *worker {
+	var best *worker
+	for _, w := range n.workers {
+		if w.takes(port) && w.process.room > 0 && (best == nil || w.process.room > best.process.room) {
+			best = w
+		}
+	}
+	return best
+}
+
+func (j Joined) apply(n *Node) {
+	w := &worker{id: j.Worker, port: j.Port, process: &process{id: j.Process, room: j.Capacity}}
+	if sibling := find(n.workers, func(o *worker) bool { return o.process.id == j.Process }); sibling != nil {
+		w.process = sibling.process
+	}
+	n.workers = append(n.workers, w)
+}
+
+func (r Ready) apply(n *Node) {
+	if w := n.worker(r.Worker); w != nil {
+		w.ready = true
+	}
+}
+
+func (l Left) apply(n *Node) {
+	w := n.worker(l.Worker)
+	if w == nil {
+		return
+	}
+	w.left = true
+	n.workers = remove(n.workers, w)
+	n.parked = slices.DeleteFunc(n.parked, func(p Parked) bool { return p.Worker == w.id })
+	for _, b := range n.buckets {
+		if b == nil {
+			continue
+		}
+		for _, e := range b.entries {
+			if e.worker == w {
+				n.become(e, unattended)
+			}
+		}
+	}
+}
+
+func (o Opened) apply(n *Node) {
+	w := n.worker(o.Worker)
+	if w == nil || w.port != o.Flow.Service.Port() || n.sockets[o.Socket] != nil {
+		return
+	}
+	if e := n.entryFor(o.Flow); e != nil {
+		n.serve(e, w, o.Socket)
+		e.epoch = max(e.epoch, o.Epoch)
+	}
+}
+
+func (c Closed) apply(n *Node) {
+	e := n.sockets[c.Socket]
+	if e == nil || e.worker.id != c.Worker {
+		return
+	}
+	n.become(e, unattended)
+	if e.lent {
+		for _, s := range slices.Clone(n.sources) {
+			Answered{Loan: Loan{s.id, c.Worker, c.Socket}, Declined: "it was closed"}.apply(n)
+		}
+	}
+}
+
+func (a Answered) apply(n *Node) {
+	if s := n.source(a.Handoff); s != nil {
+		s.answered(a)
+	} else if t := n.target(a.Handoff); t != nil {
+		t.answered(a)
+	} else if t := n.transfer(a.Handoff); t != nil {
+		t.answered(a)
+	}
+}
+
+// A loan is a handoff's hold on one entry. It keeps its own copy of the names,
+// because the worker may close the socket or leave at any time.
+type loan struct {
+	Loan
+	entry    *entry
+	answered bool
+	snapshot []byte
+}
+
+type loans []*loan
+
+func (ls loans) unanswered(a Answered) *loan {
+	return find(ls, func(l *loan) bool { return l.Loan == a.Loan && !l.answered })
+}
+
+func (ls loans) allAnswered() bool {
+	return !slices.ContainsFunc(ls, func(l *loan) bool { return !l.answered })
+}
+
+func (ls loans) names() []Loan {
+	names := make([]Loan, len(ls))
+	for i, l := range ls {
+		names[i] = l.Loan
+	}
+	return names
+}
+
+// giveBack ends the loans, and returns the verdicts for their workers.
+func (ls loans) giveBack() []Verdict {
+	verdicts := make([]Verdict, len(ls))
+	for i, l := range ls {
+		l.entry.lent = false
+		verdicts[i] = Verdict{l.Loan, l.entry.epoch}
+	}
+	return verdicts
+}
+
+// split parts the loans into those for which test is false and true.
+func (ls loans) split(test func(*loan) bool) (no, yes loans) {
+	for _, l := range ls {
+		if test(l) {
+			yes = append(yes, l)
+		} else {
+			no = append(no, l)
+		}
+	}
+	return no, yes
+}

@@ -1,0 +1,46 @@
+package steering
+
+import "net/netip"
+
+// A Peer is one life of a gateway. A gateway that boots, or that was taken for
+// dead, comes back as a new incarnation and inherits nothing by default.
+type Peer struct {
+	Addr        netip.Addr
+	Incarnation uint64
+}
+
+// A Claim says that its maker owns Bucket, unless there is a claim with a
+// higher Epoch. So claims can arrive late, twice or out of order.
+type Claim struct {
+	Bucket Bucket
+	Epoch  Epoch
+}
+
+// An Intent announces a handoff before it starts: Target may come to hold the
+// Claim. It tells the survivors of a crash where a bucket may have gone.
+type Intent struct {
+	Claim
+	Target Peer
+}
+
+// Holdings are all that one gateway publishes about its buckets.
+type Holdings struct {
+	Owner   Peer
+	Claims  []Claim
+	Intents []Intent
+}
+
+// A Table maps each bucket to its owner. A bucket with no owner has epoch 0.
+type Table interface {
+	Steering(Bucket) (owner netip.Addr, e Epoch)
+	Steer(b Bucket, owner netip.Addr, e Epoch)
+}
+
+// Merge applies the claims in h that beat what t has.
+func Merge(t Table, h Holdings) {
+	for _, c := range h.Claims {
+		if _, e := t.Steering(c.Bucket); c.Epoch > e {
+			t.Steer(c.Bucket, h.Owner.Addr, c.Epoch)
+		}
+	}
+}
