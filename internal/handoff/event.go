@@ -51,6 +51,12 @@ type (
 	// this gateway is to inherit from them has been delivered.
 	Buried struct{ Peers []steering.Peer }
 
+	// Located gives the highest stored claim on a bucket that is [Node.Adrift].
+	Located struct {
+		Claim steering.Claim
+		Owner netip.Addr
+	}
+
 	// Unreachable says that a message of this offer or handoff was not delivered.
 	Unreachable struct {
 		ID     ID

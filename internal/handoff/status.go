@@ -59,20 +59,14 @@ func (e *entry) blocker() string {
 	return "its bucket's owner has not taken it yet"
 }
 
-// A Load is an owned bucket and the connections that would move with it.
-type Load struct {
-	Bucket steering.Bucket
-	Conns  int
-}
-
 // Loads returns the buckets that are free to move.
-func (n *Node) Loads() []Load {
-	var loads []Load
+func (n *Node) Loads() []steering.Load {
+	var loads []steering.Load
 	for _, b := range n.buckets {
 		if b == nil || !b.owned() || b.busy {
 			continue
 		}
-		load := Load{Bucket: b.id}
+		load := steering.Load{Bucket: b.id}
 		for _, e := range b.entries {
 			if e.state == served {
 				load.Conns++

@@ -30,7 +30,7 @@ func (n *Node) tendStragglers() {
 		case b.owned():
 			n.recall(b)
 		case slices.Contains(n.condemned, b.route.Peer):
-			n.abandon(b)
+			// Adrift: wait to be told where the bucket is.
 		case followUps < maxFollowUps && n.followUp(b):
 			followUps++
 		}
@@ -94,6 +94,28 @@ func (n *Node) redirect(b *bucket, r Refuse) {
 	case r.Owner.IsValid() && r.Owner != n.self.Addr && r.Epoch > b.route.Epoch:
 		n.forward(b, r.Owner, r.Epoch)
 		b.nextTry = 0
+	}
+}
+
+// Adrift returns the buckets with stragglers here whose last known owner is condemned.
+func (n *Node) Adrift() []steering.Bucket {
+	var adrift []steering.Bucket
+	for _, b := range n.split {
+		if b.route.Kind == steering.Forward && slices.Contains(n.condemned, b.route.Peer) {
+			adrift = append(adrift, b.id)
+		}
+	}
+	return adrift
+}
+
+func (l Located) apply(n *Node) {
+	b := n.bucket(l.Claim.Bucket)
+	switch {
+	case b.busy || b.route.Kind != steering.Forward || l.Owner == n.self.Addr || l.Claim.Epoch < b.route.Epoch:
+	case slices.Contains(n.condemned, l.Owner):
+		n.abandon(b)
+	default:
+		n.forward(b, l.Owner, l.Claim.Epoch)
 	}
 }
 

@@ -60,6 +60,12 @@ func (k FlowKey) Flow() Flow {
 // A Bucket is the unit of steering: all flows that hash to it have one owner.
 type Bucket uint32
 
+// A Load is a bucket and how many connections would move with it.
+type Load struct {
+	Bucket Bucket
+	Conns  int
+}
+
 // A Layout is what every front and gate of a fleet must agree on.
 type Layout struct {
 	VIPs    []netip.Addr

@@ -1,0 +1,93 @@
+// Package fleet describes who is in a fleet, and who among them is alive.
+package fleet
+
+import (
+	"net/netip"
+	"slices"
+
+	"github.com/tidewater/relay/internal/steering"
+)
+
+// Mode is what the operator wants of a gateway. It survives a reboot.
+type Mode string
+
+// The modes.
+const (
+	Serving  Mode = "serving"
+	Draining Mode = "draining"
+	Drained  Mode = "drained"
+)
+
+// Life is what the fleet has decided about an incarnation. It only moves forward.
+type Life string
+
+// The stages of life.
+const (
+	Alive Life = "alive"
+	Dying Life = "dying" // the fronts are told to stop renewing its lease
+	Dead  Life = "dead"  // its lease has run out, so it can never send again
+)
+
+// Unborn is the incarnation that holds a gateway's first buckets until it boots.
+const Unborn uint64 = 1
+
+// A Gateway is the latest incarnation of a named gateway.
+type Gateway struct {
+	Name string `json:"-"`
+	steering.Peer
+	Mode Mode
+	Life Life
+}
+
+// A Front is a node that steers packets.
+type Front struct {
+	Name string `json:"-"`
+	Addr netip.Addr
+}
+
+// Members is the whole fleet, in order of name.
+type Members struct {
+	Gateways []Gateway
+	Fronts   []Front
+}
+
+// Named finds a gateway by name.
+func (m Members) Named(name string) (Gateway, bool) {
+	return m.find(func(g Gateway) bool { return g.Name == name })
+}
+
+// At finds a gateway by address.
+func (m Members) At(addr netip.Addr) (Gateway, bool) {
+	return m.find(func(g Gateway) bool { return g.Addr == addr })
+}
+
+func (m Members) find(match func(Gateway) bool) (Gateway, bool) {
+	if i := slices.IndexFunc(m.Gateways, match); i >= 0 {
+		return m.Gateways[i], true
+	}
+	return Gateway{}, false
+}
+
+// Buried reports whether p can never send again: it was declared dead, or its
+// host has booted since. A zero incarnation stands for the latest. A peer that
+// is not known is not buried, since the store may have lost its record.
+func (m Members) Buried(p steering.Peer) bool {
+	g, known := m.At(p.Addr)
+	return known && (g.Life == Dead || p.Incarnation != 0 && p.Incarnation != g.Incarnation)
+}
+
+// Condemned returns the addresses of the gateways that are dying or dead.
+func (m Members) Condemned() []netip.Addr {
+	var addrs []netip.Addr
+	for _, g := range m.Gateways {
+		if g.Life != Alive {
+			addrs = append(addrs, g.Addr)
+		}
+	}
+	return addrs
+}
+
+// TakesBuckets reports whether g may be given buckets.
+func (g Gateway) TakesBuckets() bool {
+	return g.Life == Alive && g.Mode == Serving && g.Incarnation != Unborn
+}

@@ -1,0 +1,132 @@
+package placement
+
+import (
+	"net/netip"
+	"slices"
+
+	"github.com/tidewater/relay/internal/fleet"
+	"github.com/tidewater/relay/internal/steering"
+)
+
+// maxHeirs is how many gateways share one dead gateway's buckets. Heirs take
+// turns at the store, so more would be slower.
+const maxHeirs = 4
+
+// A Census is the whole fleet at one revision of the store.
+type Census struct {
+	Members  fleet.Members
+	Present  []string // the gateways whose agents are in touch with the store
+	Holdings []steering.Holdings
+}
+
+// A Title is the highest claim on a bucket, with its maker's intent if it has one.
+type Title struct {
+	Owner  steering.Peer
+	Epoch  steering.Epoch
+	Intent steering.Intent
+}
+
+// Titles returns the title of each bucket, by number.
+func (c Census) Titles(buckets uint32) []Title {
+	titles := make([]Title, buckets)
+	for _, h := range c.Holdings {
+		for _, claim := range h.Claims {
+			if t := &titles[claim.Bucket]; claim.Epoch > t.Epoch {
+				*t = Title{Owner: h.Owner, Epoch: claim.Epoch}
+			}
+		}
+		for _, intent := range h.Intents {
+			if t := &titles[intent.Bucket]; t.Owner == h.Owner {
+				t.Intent = intent
+			}
+		}
+	}
+	return titles
+}
+
+// Inheritance returns the claims that self should now make. It is only good
+// while nobody else has inherited anything and the members are unchanged.
+func (c Census) Inheritance(titles []Title, self steering.Peer) []steering.Claim {
+	var claims []steering.Claim
+	heirs := map[steering.Peer][]steering.Peer{}
+	for b, t := range titles {
+		if t.Epoch == 0 {
+			continue
+		}
+		others, known := heirs[t.Owner]
+		if !known {
+			others = c.heirsOf(t.Owner)
+			heirs[t.Owner] = others
+		}
+		if c.heir(t, others, b) == self {
+			// Above any epoch that the dead could have used.
+			claims = append(claims, steering.Claim{Bucket: steering.Bucket(b), Epoch: max(t.Epoch, t.Intent.Epoch) + 1})
+		}
+	}
+	return claims
+}
+
+// heir returns who is to claim a bucket anew, or the zero Peer. A bucket under
+// an intent goes to the party that survives, which may have its connections.
+func (c Census) heir(t Title, others []steering.Peer, bucket int) steering.Peer {
+	hasIntent := t.Intent.Epoch != 0
+	if !hasIntent && len(others) == 0 {
+		return steering.Peer{}
+	}
+	targetDead := hasIntent && c.Members.Buried(t.Intent.Target)
+	if !c.Members.Buried(t.Owner) {
+		if targetDead {
+			return t.Owner
+		}
+		return steering.Peer{}
+	}
+	if target, _ := c.Members.At(t.Intent.Target.Addr); hasIntent && !targetDead && target.Mode != fleet.Drained {
+		return t.Intent.Target
+	}
+	if len(others) == 0 {
+		return steering.Peer{}
+	}
+	// Not bucket % n, for buckets were dealt in turn.
+	return others[(bucket*0x9e3779b1>>16)%len(others)]
+}
+
+// heirsOf returns who shares the buckets of owner, if it is dead: its own next
+// incarnation if that is serving, or else the gateways that follow it by name.
+func (c Census) heirsOf(owner steering.Peer) []steering.Peer {
+	if !c.Members.Buried(owner) {
+		return nil
+	}
+	if heirs := c.following(owner.Addr, fleet.Gateway.TakesBuckets); len(heirs) > 0 {
+		return heirs
+	}
+	// A drain can wait. Clients cannot.
+	return c.following(owner.Addr, func(g fleet.Gateway) bool { return g.Life == fleet.Alive && g.Mode == fleet.Draining })
+}
+
+func (c Census) following(addr netip.Addr, fit func(fleet.Gateway) bool) []steering.Peer {
+	gateways := c.Members.Gateways
+	start := slices.IndexFunc(gateways, func(g fleet.Gateway) bool { return g.Addr == addr })
+	if fit(gateways[start]) {
+		return []steering.Peer{gateways[start].Peer}
+	}
+	var heirs []steering.Peer
+	for i := 1; i < len(gateways) && len(heirs) < maxHeirs; i++ {
+		if g := gateways[(start+i)%len(gateways)]; fit(g) && slices.Contains(c.Present, g.Name) {
+			heirs = append(heirs, g.Peer)
+		}
+	}
+	return heirs
+}
+
+// Settled returns the dead whose buckets have all been claimed by others, so
+// that their holdings can be deleted.
+func (c Census) Settled(titles []Title) []steering.Peer {
+	var settled []steering.Peer
+	for _, h := range c.Holdings {
+		holds := slices.ContainsFunc(h.Claims, func(claim steering.Claim) bool { return titles[claim.Bucket].Owner == h.Owner })
+		if !holds && c.Members.Buried(h.Owner) {
+			settled = append(settled, h.Owner)
+		}
+	}
+	return settled
+}

@@ -1,0 +1,102 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/netip"
+	"slices"
+	"strconv"
+	"strings"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidewater/relay/internal/fleet"
+	"github.com/tidewater/relay/internal/steering"
+	"github.com/tidewater/relay/internal/wire"
+)
+
+// Members returns who is in the fleet.
+func (s *Store) Members(ctx context.Context) (fleet.Members, error) {
+	resp, err := s.txn(ctx, nil, getPrefix(membersPrefix))
+	if err != nil {
+		return fleet.Members{}, err
+	}
+	return withMembers(fleet.Members{}, results(resp, 0))
+}
+
+func results(resp *clientv3.TxnResponse, op int) []*mvccpb.KeyValue {
+	return resp.Responses[op].GetResponseRange().GetKvs()
+}
+
+// withMembers returns a copy of m with kvs applied. An empty value is a deletion.
+func withMembers(m fleet.Members, kvs []*mvccpb.KeyValue) (fleet.Members, error) {
+	m = fleet.Members{Gateways: slices.Clone(m.Gateways), Fronts: slices.Clone(m.Fronts)}
+	for _, kv := range kvs {
+		var err error
+		if name, ok := strings.CutPrefix(string(kv.Key), gatewaysPrefix); ok {
+			m.Gateways, err = withRecord(m.Gateways, fleet.Gateway{Name: name}, kv.Value, func(g fleet.Gateway) string { return g.Name })
+		} else if name, ok := strings.CutPrefix(string(kv.Key), frontsPrefix); ok {
+			m.Fronts, err = withRecord(m.Fronts, fleet.Front{Name: name}, kv.Value, func(f fleet.Front) string { return f.Name })
+		}
+		if err != nil {
+			return m, fmt.Errorf("%s: %w", kv.Key, err)
+		}
+	}
+	return m, nil
+}
+
+func withRecord[T any](sorted []T, record T, value []byte, name func(T) string) ([]T, error) {
+	i, found := slices.BinarySearchFunc(sorted, record, func(a, b T) int { return cmp.Compare(name(a), name(b)) })
+	if found {
+		sorted = slices.Delete(sorted, i, i+1)
+	}
+	if len(value) == 0 {
+		return sorted, nil
+	}
+	err := json.Unmarshal(value, &record)
+	return slices.Insert(sorted, i, record), err
+}
+
+func holdingsKey(owner steering.Peer) string {
+	return fmt.Sprintf("%s%v/%x", holdingsPrefix, owner.Addr, owner.Incarnation)
+}
+
+func holdingsOwner(key []byte) (owner steering.Peer, err error) {
+	addr, incarnation, _ := strings.Cut(strings.TrimPrefix(string(key), holdingsPrefix), "/")
+	if owner.Addr, err = netip.ParseAddr(addr); err == nil {
+		owner.Incarnation, err = strconv.ParseUint(incarnation, 16, 64)
+	}
+	return owner, err
+}
+
+func putHoldings(h steering.Holdings) clientv3.Op {
+	value, err := proto.Marshal(wire.EncodeHoldings(h))
+	if err != nil {
+		panic(err) // it has no field that could be invalid
+	}
+	return clientv3.OpPut(holdingsKey(h.Owner), string(value))
+}
+
+// holdingsIn decodes the holdings among kvs.
+func holdingsIn(kvs []*mvccpb.KeyValue, buckets uint32) ([]steering.Holdings, error) {
+	var all []steering.Holdings
+	for _, kv := range kvs {
+		if !strings.HasPrefix(string(kv.Key), holdingsPrefix) || len(kv.Value) == 0 {
+			continue
+		}
+		var in wire.Holdings
+		if err := proto.Unmarshal(kv.Value, &in); err != nil {
+			return nil, fmt.Errorf("%s: %w", kv.Key, err)
+		}
+		h, err := wire.DecodeHoldings(&in, buckets)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", kv.Key, err)
+		}
+		all = append(all, h)
+	}
+	return all, nil
+}

@@ -1,0 +1,160 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/tidewater/relay/internal/fleet"
+	"github.com/tidewater/relay/internal/steering"
+)
+
+// Reasons why a gateway cannot join.
+var (
+	ErrCondemned = errors.New("the fleet has taken this gateway for dead")
+	ErrNameTaken = errors.New("another gateway has this name or address")
+)
+
+// A Tenure is one incarnation's right to write its own records. Every write is
+// conditional on the one before, so none lands late, and none lands after the
+// fleet has condemned the gateway. After any error, Join again.
+type Tenure struct {
+	store *Store
+	// Gateway and Holdings are as stored.
+	Gateway  fleet.Gateway
+	Holdings steering.Holdings
+
+	gatewayRevision, holdingsRevision int64
+}
+
+// Join finds self in the fleet, or adds it. A new incarnation at a known
+// address proves that the last one is gone, and so replaces it.
+func (s *Store) Join(ctx context.Context, name string, self steering.Peer, buckets uint32) (*Tenure, error) {
+	resp, err := s.txn(ctx, nil, getPrefix(gatewaysPrefix), clientv3.OpGet(gatewaysPrefix+name), clientv3.OpGet(holdingsKey(self)))
+	if err != nil {
+		return nil, err
+	}
+	members, err := withMembers(fleet.Members{}, results(resp, 0))
+	if err != nil {
+		return nil, err
+	}
+	t := &Tenure{store: s, Holdings: steering.Holdings{Owner: self}}
+	for _, kv := range results(resp, 1) {
+		t.gatewayRevision = kv.ModRevision
+	}
+	stored, err := holdingsIn(results(resp, 2), buckets)
+	if err != nil {
+		return nil, err
+	}
+	if len(stored) > 0 {
+		t.Holdings, t.holdingsRevision = stored[0], results(resp, 2)[0].ModRevision
+	}
+
+	named, known := members.Named(name)
+	if here, ok := members.At(self.Addr); ok && here.Name != name {
+		return nil, fmt.Errorf("%w: %v is %s", ErrNameTaken, self.Addr, here.Name)
+	}
+	switch {
+	case !known:
+		named.Mode = fleet.Serving
+	case named.Addr != self.Addr:
+		return nil, fmt.Errorf("%w: %s is at %v", ErrNameTaken, name, named.Addr)
+	case named.Peer == self && named.Life != fleet.Alive:
+		return nil, ErrCondemned
+	case named.Peer == self:
+		t.Gateway = named
+		return t, nil
+	}
+	t.Gateway = fleet.Gateway{Name: name, Peer: self, Mode: named.Mode, Life: fleet.Alive}
+	if named.Incarnation == fleet.Unborn {
+		return t, t.firstBoot(ctx, named.Peer, buckets)
+	}
+	return t, t.SetMode(ctx, named.Mode)
+}
+
+// firstBoot joins and takes over the buckets that Init dealt, in one write.
+// Nobody else ever has a right to them, so a whole fleet can boot at once.
+func (t *Tenure) firstBoot(ctx context.Context, unborn steering.Peer, buckets uint32) error {
+	h, err := t.store.Holdings(ctx, unborn, buckets)
+	if err != nil {
+		return err
+	}
+	h.Owner = t.Gateway.Peer
+	err = t.publish(ctx, h, t.conditions(), clientv3.OpDelete(holdingsKey(unborn)), putJSON(gatewaysPrefix+t.Gateway.Name, t.Gateway))
+	t.gatewayRevision = t.holdingsRevision
+	return err
+}
+
+// SetMode stores the gateway's mode.
+func (t *Tenure) SetMode(ctx context.Context, mode fleet.Mode) error {
+	g := t.Gateway
+	g.Mode = mode
+	resp, err := t.store.txn(ctx, t.conditions(), putJSON(gatewaysPrefix+g.Name, g))
+	if err == nil {
+		t.Gateway, t.gatewayRevision = g, resp.Header.Revision
+	}
+	return err
+}
+
+// Publish stores the gateway's holdings.
+func (t *Tenure) Publish(ctx context.Context, h steering.Holdings) error {
+	return t.publish(ctx, h, t.conditions())
+}
+
+// Inherit is Publish for holdings with claims taken from the dead. It fails if
+// the members have changed, or anybody has inherited, since the census that
+// showed them.
+func (t *Tenure) Inherit(ctx context.Context, h steering.Holdings, census int64) error {
+	conditions := append(t.conditions(),
+		clientv3.Compare(clientv3.ModRevision(gatewaysPrefix), "<", census+1).WithPrefix(),
+		clientv3.Compare(clientv3.ModRevision(successionKey), "<", census+1),
+	)
+	return t.publish(ctx, h, conditions, clientv3.OpPut(successionKey, t.Gateway.Name))
+}
+
+func (t *Tenure) publish(ctx context.Context, h steering.Holdings, conditions []clientv3.Cmp, more ...clientv3.Op) error {
+	resp, err := t.store.txn(ctx, conditions, append(more, putHoldings(h))...)
+	if err == nil {
+		t.Holdings, t.holdingsRevision = h, resp.Header.Revision
+	}
+	return err
+}
+
+func (t *Tenure) conditions() []clientv3.Cmp {
+	return []clientv3.Cmp{
+		unchanged(gatewaysPrefix+t.Gateway.Name, t.gatewayRevision),
+		unchanged(holdingsKey(t.Gateway.Peer), t.holdingsRevision),
+	}
+}
+
+// presenceTTL is how long an agent may be silent and still count as in touch.
+const presenceTTL = 3 * time.Second
+
+// StayPresent shows that the named gateway's agent is in touch, until ctx ends.
+func (s *Store) StayPresent(ctx context.Context, name string) {
+	var lease clientv3.LeaseID
+	renew := func(ctx context.Context) error {
+		if lease != 0 {
+			_, err := s.client.KeepAliveOnce(ctx, lease)
+			return err
+		}
+		granted, err := s.client.Grant(ctx, int64(presenceTTL/time.Second))
+		if err != nil {
+			return err
+		}
+		lease = granted.ID
+		_, err = s.client.Put(ctx, presentPrefix+name, "", clientv3.WithLease(lease))
+		return err
+	}
+	for ctx.Err() == nil {
+		beat, cancel := context.WithTimeout(ctx, presenceTTL/3)
+		if renew(beat) != nil {
+			lease = 0
+		}
+		<-beat.Done()
+		cancel()
+	}
+}
