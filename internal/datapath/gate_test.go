@@ -42,7 +42,7 @@ func handoffIn(p steering.Phase) setting { return setting{bucket: inHandoff, pha
 
 func (s setting) apply(t *testing.T, g *Gate, f steering.Flow) {
 	g.SetBucket(layout.Bucket(f), s.bucket)
-	g.SetRecord(slot, steering.Record{Phase: s.phase, Peer: peerAddr})
+	g.SetRecord(slot, steering.Record{Phase: s.phase, Peer: steering.Peer{Addr: peerAddr, Incarnation: 7}})
 	must(t, g.DeleteFlow(f))
 	if s.flow != nil {
 		must(t, g.SetFlow(f, *s.flow))

@@ -27,7 +27,7 @@ func (f *fleet) sendRaw(t *testing.T) func(packet []byte) {
 	// Packets that wait for ARP can be dropped or overtaken.
 	send(request(flow4))
 	await(t, "the first packet", func() bool { return counters(t, f.gate)["delivered"] == 1 })
-	f.gate.SetRecord(slot, steering.Record{Phase: steering.Frozen, Peer: peerAddr})
+	f.gate.SetRecord(slot, steering.Record{Phase: steering.Frozen, Peer: steering.Peer{Addr: peerAddr, Incarnation: 7}})
 	routeAll(f.gate, inHandoff)
 	return send
 }

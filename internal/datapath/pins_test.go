@@ -20,7 +20,7 @@ func TestGateRemembersAcrossARestart(t *testing.T) {
 	h := loneHost(t, gateAddr)
 	g := h.openGate()
 	incarnation := g.Incarnation()
-	record := steering.Record{Phase: steering.Committed, ID: 1<<63 + 5, Peer: peerAddr}
+	record := steering.Record{Phase: steering.Committed, ID: 1<<63 + 5, Peer: steering.Peer{Addr: peerAddr, Incarnation: 7}}
 	routes := []steering.Route{{}, local, forward, inHandoff, quiet}
 	flows := map[steering.Flow]steering.Route{}
 	r := rand.New(rand.NewPCG(1, 2))

@@ -8,11 +8,12 @@ import (
 
 // A record is struct record of bpf/gate_maps.h, in memory shared with the gate.
 type record struct {
-	id        atomic.Uint64
-	phase     atomic.Uint32
-	peer      atomic.Uint32
-	replaying atomic.Uint32
-	_         uint32
+	id          atomic.Uint64
+	incarnation atomic.Uint64
+	phase       atomic.Uint32
+	peer        atomic.Uint32
+	replaying   atomic.Uint32
+	_           uint32
 }
 
 func (r *record) loadPhase() steering.Phase { return steering.Phase(r.phase.Load()) }
@@ -25,7 +26,8 @@ func holds(p steering.Phase) bool {
 // Record returns the record in slot s.
 func (g *Gate) Record(s steering.Slot) steering.Record {
 	r := &g.records[s]
-	return steering.Record{Phase: r.loadPhase(), ID: r.id.Load(), Peer: unpackAddr(r.peer.Load())}
+	peer := steering.Peer{Addr: unpackAddr(r.peer.Load()), Incarnation: r.incarnation.Load()}
+	return steering.Record{Phase: r.loadPhase(), ID: r.id.Load(), Peer: peer}
 }
 
 // SetRecord fills or frees slot s. Wherever a crash interrupts it, a slot that
@@ -35,7 +37,8 @@ func (g *Gate) SetRecord(s steering.Slot, r steering.Record) {
 		g.SetPhase(s, steering.Free)
 	}
 	g.records[s].id.Store(r.ID)
-	g.records[s].peer.Store(packAddr(r.Peer))
+	g.records[s].peer.Store(packAddr(r.Peer.Addr))
+	g.records[s].incarnation.Store(r.Peer.Incarnation)
 	g.SetPhase(s, r.Phase)
 }
 

@@ -141,7 +141,7 @@ func TestBulkDataSurvivesHoldsAndForwarding(t *testing.T) {
 		f := newFleet(t)
 		f.client.retransmitOnlyOnLoss()
 		f.peerHost.serveEcho(flow.Service)
-		f.gate.SetRecord(slot, steering.Record{Phase: steering.Committed, Peer: peerAddr})
+		f.gate.SetRecord(slot, steering.Record{Phase: steering.Committed, Peer: steering.Peer{Addr: peerAddr, Incarnation: 7}})
 		f.peer.SetRecord(slot, steering.Record{Phase: steering.Active})
 		routeAll(f.gate, inHandoff)
 		routeAll(f.peer, inHandoff)

@@ -87,6 +87,26 @@ func (m Members) Condemned() []netip.Addr {
 	return addrs
 }
 
+// AddrsBeyond returns the addresses of the members that before did not have.
+func (m Members) AddrsBeyond(before Members) []netip.Addr {
+	known := map[netip.Addr]bool{}
+	for _, addr := range before.addrs() {
+		known[addr] = true
+	}
+	return slices.DeleteFunc(m.addrs(), func(addr netip.Addr) bool { return known[addr] })
+}
+
+func (m Members) addrs() []netip.Addr {
+	var addrs []netip.Addr
+	for _, g := range m.Gateways {
+		addrs = append(addrs, g.Addr)
+	}
+	for _, f := range m.Fronts {
+		addrs = append(addrs, f.Addr)
+	}
+	return addrs
+}
+
 // TakesBuckets reports whether g may be given buckets.
 func (g Gateway) TakesBuckets() bool {
 	return g.Life == Alive && g.Mode == Serving && g.Incarnation != Unborn

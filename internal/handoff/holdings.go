@@ -11,6 +11,7 @@ import (
 type publishing struct {
 	version uint64
 	asked   uint64 // the version at the last Publish
+	planned uint64 // the version at the last Intend
 	stored  uint64
 	next    time.Duration
 }
@@ -53,6 +54,9 @@ func (n *Node) Holdings() (steering.Holdings, uint64) {
 	return h, n.publishing.version
 }
 
+// Stored reports whether the store has the latest holdings.
+func (n *Node) Stored() bool { return n.publishing.stored == n.publishing.version }
+
 func (p Published) apply(n *Node) {
 	n.publishing.stored = max(n.publishing.stored, p.Version)
 	for _, t := range slices.Clone(n.targets) {
@@ -73,6 +77,7 @@ func (in Intend) apply(n *Node) {
 			n.touch(b)
 		}
 	}
+	n.publishing.planned = n.publishing.version
 	n.publish()
 }
 

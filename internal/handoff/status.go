@@ -8,8 +8,12 @@ type Status struct {
 	Buckets     int
 	Stragglers  int // flows that are still routed here although their bucket has gone
 	Handoffs    int // unfinished, in either direction
-	Listeners   int
-	Stored      bool // the store has the latest holdings
+	// Unacknowledged counts the commits that their targets have yet to confirm.
+	Unacknowledged int
+	Listeners      int
+	Closed         string // why it refuses buckets, if it does
+	Planned        bool   // the store has the moves of the last Intend
+	Stored         bool   // the store has the latest holdings
 }
 
 // Empty reports whether nothing depends on the gateway but stale fronts.
@@ -21,7 +25,14 @@ func (n *Node) Status() Status {
 		Connections: len(n.sockets),
 		Handoffs:    len(n.sources) + len(n.targets),
 		Listeners:   len(n.workers),
-		Stored:      n.publishing.stored == n.publishing.version,
+		Closed:      n.closed,
+		Planned:     n.publishing.stored >= n.publishing.planned,
+		Stored:      n.Stored(),
+	}
+	for _, source := range n.sources {
+		if source.state >= committed {
+			s.Unacknowledged++
+		}
 	}
 	for _, b := range n.buckets {
 		if b != nil && b.owned() {

@@ -1,6 +1,9 @@
 package steering
 
-import "net/netip"
+import (
+	"net/netip"
+	"slices"
+)
 
 // A Peer is one life of a gateway. A gateway that boots, or that was taken for
 // dead, comes back as a new incarnation and inherits nothing by default.
@@ -28,6 +31,17 @@ type Holdings struct {
 	Owner   Peer
 	Claims  []Claim
 	Intents []Intent
+}
+
+// With returns h with claims in place of its own claims and intents on the same buckets.
+func (h Holdings) With(claims []Claim) Holdings {
+	replaced := make(map[Bucket]bool, len(claims))
+	for _, c := range claims {
+		replaced[c.Bucket] = true
+	}
+	h.Claims = append(slices.DeleteFunc(slices.Clone(h.Claims), func(c Claim) bool { return replaced[c.Bucket] }), claims...)
+	h.Intents = slices.DeleteFunc(slices.Clone(h.Intents), func(i Intent) bool { return replaced[i.Bucket] })
+	return h
 }
 
 // A Table maps each bucket to its owner. A bucket with no owner has epoch 0.

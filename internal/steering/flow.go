@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"net/netip"
+	"slices"
 
 	"github.com/dchest/siphash"
 )
@@ -72,6 +73,9 @@ type Layout struct {
 	Buckets uint32   // a power of two
 	HashKey [16]byte // secret, so that clients cannot crowd into one bucket
 }
+
+// Steers reports whether f is to one of the VIPs.
+func (l Layout) Steers(f Flow) bool { return slices.Contains(l.VIPs, f.Service.Addr()) }
 
 // Bucket returns the bucket of f: the low bits of the SipHash-2-4 of its key.
 func (l Layout) Bucket(f Flow) Bucket {

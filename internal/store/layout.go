@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -36,6 +37,19 @@ func (s *Store) Init(ctx context.Context, layout steering.Layout, gateways []fle
 		}
 	}
 	return nil
+}
+
+// AwaitLayout returns the fleet's layout, as soon as there is a store with a fleet in it.
+func (s *Store) AwaitLayout(ctx context.Context, log *slog.Logger) (layout steering.Layout, err error) {
+	said := ""
+	err = Retry(ctx, func() error {
+		if layout, err = s.Layout(ctx); err != nil && err.Error() != said {
+			said = err.Error()
+			log.Info("waiting for the store", "because", err)
+		}
+		return err
+	})
+	return layout, err
 }
 
 // Layout returns the fleet's layout, or ErrNoFleet.

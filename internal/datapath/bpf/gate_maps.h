@@ -11,6 +11,7 @@ enum phase { FREE, HOLDING, FROZEN, COMMITTED, ABORTED, DORMANT, ACTIVE };
 
 struct record {
 	__u64 id;
+	__u64 incarnation; // the peer's
 	__u32 phase;
 	__u32 peer; // in host order
 	// Set while the agent replays this slot, so that fresh packets queue up

@@ -1,0 +1,154 @@
+// Package admin is the operator's side of a fleet: it finds gateways in the
+// store, and asks their agents.
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/tidewater/relay/internal/fleet"
+	"github.com/tidewater/relay/internal/pki"
+	"github.com/tidewater/relay/internal/store"
+	"github.com/tidewater/relay/internal/wire"
+)
+
+// reachTimeout is how long the store or an agent has to answer at all.
+const reachTimeout = 10 * time.Second
+
+// A Client operates one fleet.
+type Client struct {
+	store  *store.Store
+	agents *wire.Pool
+}
+
+// Connect returns a client of the fleet whose store is at endpoints.
+func Connect(endpoints []string, id *pki.Identity, dial wire.Dialer) (*Client, error) {
+	s, err := store.Connect(endpoints, id.Client(), dial)
+	if err != nil {
+		return nil, err
+	}
+	return &Client{store: s, agents: wire.NewPool(id.Client(), dial)}, nil
+}
+
+// Close ends the client's connections.
+func (c *Client) Close() error {
+	c.agents.Close()
+	return c.store.Close()
+}
+
+// Progress is how far a drain or a move has come.
+type Progress struct {
+	Phase     string  `json:"phase"`
+	Moved     int     `json:"moved"`     // connections
+	Remaining int     `json:"remaining"` // connections
+	Aborted   int     `json:"aborted"`   // handoffs
+	Seconds   float64 `json:"seconds"`
+}
+
+// Drain empties a gateway, and returns nil only if it can be powered off.
+func (c *Client) Drain(ctx context.Context, name string, within time.Duration, watch func(Progress)) error {
+	return c.call(ctx, name, func(agent wire.AgentClient) error {
+		stream, err := agent.Drain(ctx, &wire.DrainRequest{WithinNs: int64(within)})
+		return follow(stream, err, watch)
+	})
+}
+
+// Move moves about count connections. If to is empty, they go to any gateways.
+func (c *Client) Move(ctx context.Context, from, to string, count int, watch func(Progress)) error {
+	if to != "" {
+		if _, err := c.find(ctx, to); err != nil {
+			return err
+		}
+	}
+	return c.call(ctx, from, func(agent wire.AgentClient) error {
+		stream, err := agent.Move(ctx, &wire.MoveRequest{To: to, Count: uint32(count)})
+		return follow(stream, err, watch)
+	})
+}
+
+// Undrain makes a gateway a target again.
+func (c *Client) Undrain(ctx context.Context, name string) error {
+	return c.call(ctx, name, func(agent wire.AgentClient) error {
+		_, err := agent.Undrain(ctx, &wire.Empty{})
+		return err
+	})
+}
+
+func follow(stream grpc.ServerStreamingClient[wire.Progress], err error, watch func(Progress)) error {
+	for err == nil {
+		var p *wire.Progress
+		if p, err = stream.Recv(); err == nil {
+			watch(Progress{p.Phase, int(p.Moved), int(p.Remaining), int(p.Aborted), p.Seconds})
+		}
+	}
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
+}
+
+func (c *Client) call(ctx context.Context, name string, call func(wire.AgentClient) error) error {
+	g, err := c.find(ctx, name)
+	if err != nil {
+		return err
+	}
+	reach, cancel := context.WithTimeout(ctx, reachTimeout)
+	defer cancel()
+	if err = store.Retry(reach, func() error { _, err := c.ask(reach, g); return err }); err == nil {
+		err = c.agents.Call(g.Addr, func(conn grpc.ClientConnInterface) error { return call(wire.NewAgentClient(conn)) })
+	}
+	switch s := status.Convert(err); {
+	case err == nil:
+		return nil
+	case ctx.Err() != nil:
+		return ctx.Err()
+	case s.Code() == codes.FailedPrecondition:
+		return fmt.Errorf("%s: %s", name, s.Message())
+	default:
+		return fmt.Errorf("cannot reach the agent of %s at %v (%s); check that the host is up and runs 'relay agent', then try again",
+			name, g.Addr, s.Message())
+	}
+}
+
+func (c *Client) ask(ctx context.Context, g fleet.Gateway) (*wire.GatewayStatus, error) {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	return c.agents.Status(ctx, g.Addr)
+}
+
+func (c *Client) members(ctx context.Context) (m fleet.Members, err error) {
+	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
+	defer cancel()
+	err = store.Retry(ctx, func() error {
+		m, err = c.store.Members(ctx)
+		return err
+	})
+	if err != nil {
+		return m, fmt.Errorf("%w; check that a majority of the stores is up, and that the certificates are this fleet's", err)
+	}
+	return m, nil
+}
+
+func (c *Client) find(ctx context.Context, name string) (fleet.Gateway, error) {
+	m, err := c.members(ctx)
+	g, known := m.Named(name)
+	if err != nil || known {
+		return g, err
+	}
+	var names []string
+	for _, g := range m.Gateways[:min(len(m.Gateways), 8)] {
+		names = append(names, g.Name)
+	}
+	if len(m.Gateways) > len(names) {
+		names = append(names, "...")
+	}
+	return g, fmt.Errorf("unknown gateway %q; the fleet has: %s", name, strings.Join(names, ", "))
+}

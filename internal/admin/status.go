@@ -1,0 +1,59 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"net/netip"
+	"slices"
+	"sync"
+
+	"github.com/tidewater/relay/internal/fleet"
+)
+
+// Status is the state of a fleet.
+type Status struct {
+	Gateways []GatewayStatus `json:"gateways"`
+}
+
+// GatewayStatus is what a gateway's agent says of it, just now.
+type GatewayStatus struct {
+	Name        string            `json:"name"`
+	Addr        netip.Addr        `json:"addr"`
+	State       string            `json:"state"` // a fleet.Mode, or "down" if the agent does not answer
+	Connections int               `json:"connections"`
+	Buckets     int               `json:"buckets"`
+	Stragglers  int               `json:"stragglers"`
+	Handoffs    int               `json:"handoffs"`
+	Listeners   int               `json:"listeners"`
+	Counters    map[string]uint64 `json:"counters,omitempty"`
+}
+
+// Status asks every gateway.
+func (c *Client) Status(ctx context.Context) (Status, error) {
+	m, err := c.members(ctx)
+	if err != nil {
+		return Status{}, err
+	}
+	all := make([]GatewayStatus, len(m.Gateways))
+	var asking sync.WaitGroup
+	for i, g := range m.Gateways {
+		asking.Go(func() { all[i] = c.gatewayStatus(ctx, g) })
+	}
+	asking.Wait()
+	// So that gw2 comes before gw10.
+	slices.SortStableFunc(all, func(a, b GatewayStatus) int { return cmp.Compare(len(a.Name), len(b.Name)) })
+	return Status{all}, nil
+}
+
+func (c *Client) gatewayStatus(ctx context.Context, g fleet.Gateway) GatewayStatus {
+	out := GatewayStatus{Name: g.Name, Addr: g.Addr, State: "down"}
+	if g.Life != fleet.Alive {
+		return out
+	}
+	if s, err := c.ask(ctx, g); err == nil {
+		out.State = cmp.Or(s.Mode, out.State)
+		out.Connections, out.Buckets, out.Stragglers = int(s.Connections), int(s.Buckets), int(s.Stragglers)
+		out.Handoffs, out.Listeners, out.Counters = int(s.Handoffs), int(s.Listeners), s.Counters
+	}
+	return out
+}

@@ -1,0 +1,133 @@
+// Package agent is the daemon on each gateway. It wires the protocol in
+// package handoff to the gate, the kernel, the workers, its peers and the
+// store, and makes few decisions of its own.
+//
+//	workers ─┐                              ┌─> gate     (perform.go)
+//	peers ───┼─> loop: Node.Step, actions ──┼─> sockets  (sockets.go)
+//	keeper ──┤   (loop.go)                  ├─> workers  (workers.go)
+//	drain ───┘                              ├─> peers    (peers.go)
+//	                                        └─> store    (keeper.go)
+//
+// Nothing that matters lives only here, so an agent may be killed at any time.
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidewater/relay/internal/datapath"
+	"github.com/tidewater/relay/internal/drain"
+	"github.com/tidewater/relay/internal/fleet"
+	"github.com/tidewater/relay/internal/pki"
+	"github.com/tidewater/relay/internal/repair"
+	"github.com/tidewater/relay/internal/sockdiag"
+	"github.com/tidewater/relay/internal/steering"
+	"github.com/tidewater/relay/internal/store"
+	"github.com/tidewater/relay/internal/wire"
+	"github.com/tidewater/relay/internal/workerlink"
+)
+
+// Config is what an agent needs to know.
+type Config struct {
+	Name     string
+	Addr     netip.Addr
+	Link     string
+	PinDir   string
+	Socket   string // for workers
+	Identity *pki.Identity
+	Store    *store.Store
+	Log      *slog.Logger
+	Ready    func() error // called once the gateway has joined the fleet
+}
+
+type agent struct {
+	Config
+	layout steering.Layout
+	self   steering.Peer
+
+	gate   *datapath.Gate
+	repair *repair.Host
+	kernel *sockdiag.Conn
+	peers  *wire.Pool
+
+	loop    *loop
+	keeper  *keeper
+	drainer *drain.Drainer
+	members atomic.Pointer[fleet.Members]
+	sending chan struct{} // a token for each message under way
+}
+
+// Run runs an agent until ctx ends. The gate keeps working after it returns.
+func Run(ctx context.Context, c Config) (err error) {
+	workerlink.GrowDescriptorTable()
+	a := &agent{Config: c, sending: make(chan struct{}, maxSending)}
+	a.members.Store(&fleet.Members{})
+
+	if a.repair, err = repair.Open(); err != nil {
+		return err
+	}
+	defer a.repair.Close()
+	if a.kernel, err = sockdiag.Open(); err != nil {
+		return err
+	}
+	defer a.kernel.Close()
+	if a.layout, err = c.Store.AwaitLayout(ctx, c.Log); err != nil {
+		return err
+	}
+	if a.gate, err = datapath.OpenGate(datapath.Config{Link: c.Link, Addr: c.Addr, Layout: a.layout, PinDir: c.PinDir}); err != nil {
+		return err
+	}
+	defer a.gate.Close()
+	if err := a.gate.Attach(); err != nil {
+		return err
+	}
+	a.self = steering.Peer{Addr: c.Addr, Incarnation: a.gate.Incarnation()}
+	a.peers = wire.NewPool(c.Identity.Client(), nil)
+	defer a.peers.Close()
+
+	if err := a.run(ctx); !errors.Is(err, context.Canceled) {
+		return err
+	}
+	return nil
+}
+
+func (a *agent) run(ctx context.Context) error {
+	fleetListener, err := net.Listen("tcp", netip.AddrPortFrom(a.Addr, wire.Port).String())
+	if err != nil {
+		return fmt.Errorf("listen for peers: %w", err)
+	}
+	defer fleetListener.Close()
+	workerListener, err := listenForWorkers(a.Socket)
+	if err != nil {
+		return fmt.Errorf("listen for workers: %w", err)
+	}
+	defer workerListener.Close()
+
+	group, ctx := errgroup.WithContext(ctx)
+	a.keeper = newKeeper(a)
+	a.loop = newLoop(ctx, a)
+	a.drainer = drain.New(ctx, gateway{a}, a.Log)
+	if err := a.loop.recover(); err != nil {
+		return fmt.Errorf("recover from the last agent: %w", err)
+	}
+	group.Go(a.loop.run)
+	group.Go(func() error { return a.keeper.run(ctx) })
+	group.Go(func() error { return a.serveWorkers(ctx, workerListener) })
+	group.Go(func() error { return a.serveFleet(ctx, fleetListener) })
+	group.Go(func() error { a.Store.StayPresent(ctx, a.Name); return nil })
+	group.Go(func() error { a.Store.FollowMembers(ctx, a.Log, a.keeper.seeMembers); return nil })
+	return group.Wait()
+}
+
+var started = time.Now()
+
+// now is the protocol's clock.
+func now() time.Duration { return time.Since(started) }

@@ -1,0 +1,78 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"google.golang.org/grpc/status"
+
+	"github.com/tidewater/relay/internal/drain"
+	"github.com/tidewater/relay/internal/fleet"
+	"github.com/tidewater/relay/internal/handoff"
+	"github.com/tidewater/relay/internal/placement"
+	"github.com/tidewater/relay/internal/steering"
+)
+
+// gateway is the agent as a [drain.Gateway].
+type gateway struct{ *agent }
+
+func (g gateway) State() drain.State {
+	return ask(g.loop, func(n *handoff.Node) drain.State {
+		return drain.State{Status: n.Status(), Blockers: n.Blockers(), Moved: g.loop.totals.moved, Aborted: g.loop.totals.aborted}
+	})
+}
+
+func (g gateway) Loads() []steering.Load { return ask(g.loop, (*handoff.Node).Loads) }
+
+func (g gateway) Intend(moves []handoff.Move) { g.loop.post(handoff.Intend{Moves: moves}) }
+
+func (g gateway) Hand(buckets []steering.Bucket, patience int) handoff.Decided {
+	l, answer := g.loop, make(chan handoff.Decided, 1)
+	l.do(func() {
+		l.requests++
+		l.waiting[l.requests] = answer
+		l.step(handoff.Start{Request: l.requests, Buckets: buckets, Patience: patience})
+	})
+	select {
+	case d := <-answer:
+		return d
+	case <-l.ctx.Done():
+		return handoff.Decided{Outcome: handoff.Refused, Reason: "the agent is stopping"}
+	}
+}
+
+func (g gateway) Mode() fleet.Mode { return g.keeper.mode() }
+
+func (g gateway) SetMode(ctx context.Context, mode fleet.Mode) error {
+	return g.keeper.setMode(ctx, mode)
+}
+
+func (g gateway) AwaitFronts(ctx context.Context) error { return g.Store.AwaitFronts(ctx) }
+
+// Others reads the store afresh, since an undrain may have just returned.
+func (g gateway) Others(ctx context.Context) ([]fleet.Gateway, error) {
+	members, err := g.Store.Members(ctx)
+	var others []fleet.Gateway
+	for _, other := range members.Gateways {
+		if other.Name != g.Name {
+			others = append(others, other)
+		}
+	}
+	return others, err
+}
+
+func (g gateway) Sound(ctx context.Context, other fleet.Gateway) (placement.Target, error) {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	s, err := g.peers.Status(ctx, other.Addr)
+	switch {
+	case err != nil:
+		return placement.Target{}, errors.New("it is unreachable: " + status.Convert(err).Message())
+	case s.Closed != "":
+		return placement.Target{}, errors.New(s.Closed)
+	case s.Peer.GetIncarnation() != other.Incarnation:
+		return placement.Target{}, errors.New("it has only just booted")
+	}
+	return placement.Target{Peer: other.Peer, Conns: int(s.Connections), Buckets: int(s.Buckets)}, nil
+}

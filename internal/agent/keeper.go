@@ -1,0 +1,189 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidewater/relay/internal/fleet"
+	"github.com/tidewater/relay/internal/handoff"
+	"github.com/tidewater/relay/internal/steering"
+	"github.com/tidewater/relay/internal/store"
+)
+
+// A keeper keeps the store's record of this gateway true. It makes every write,
+// one after another, so that none can undo a later one.
+type keeper struct {
+	*agent
+	wakeUp   chan struct{}
+	requests chan modeRequest
+	stored   atomic.Value // the fleet.Mode, once known
+	changed  atomic.Bool  // the members have, since the dead were last looked for
+
+	tenure    *store.Tenure // nil after a failure
+	version   uint64        // of the stored holdings
+	announced bool
+	mourning  bool // some dead gateway's affairs were still open at the last look
+	nextLook  time.Duration
+}
+
+type modeRequest struct {
+	ctx  context.Context
+	mode fleet.Mode
+	done chan error
+}
+
+func newKeeper(a *agent) *keeper {
+	k := &keeper{agent: a, wakeUp: make(chan struct{}, 1), requests: make(chan modeRequest)}
+	k.stored.Store(fleet.Mode(""))
+	return k
+}
+
+func (k *keeper) wake() {
+	select {
+	case k.wakeUp <- struct{}{}:
+	default:
+	}
+}
+
+func (k *keeper) mode() fleet.Mode { return k.stored.Load().(fleet.Mode) }
+
+func (k *keeper) run(ctx context.Context) error {
+	tick := time.NewTicker(200 * time.Millisecond)
+	defer tick.Stop()
+	failing := false
+	for {
+		err := k.sync(ctx)
+		if errors.Is(err, store.ErrCondemned) || errors.Is(err, store.ErrNameTaken) {
+			return err
+		} else if err != nil {
+			k.tenure = nil
+		}
+		if err != nil && !failing && !errors.Is(err, store.ErrConflict) && ctx.Err() == nil {
+			k.Log.Warn("cannot keep the store up to date; handoffs will wait", "error", err)
+		}
+		failing = err != nil
+
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-tick.C:
+		case <-k.wakeUp:
+		case r := <-k.requests:
+			r.done <- k.changeMode(r.ctx, r.mode)
+		}
+	}
+}
+
+func (k *keeper) sync(ctx context.Context) error {
+	if err := k.join(ctx); err != nil {
+		return err
+	}
+	if err := k.publish(ctx); err != nil {
+		return err
+	}
+	if err := k.mourn(ctx); err != nil {
+		return err
+	}
+	if !k.announced {
+		k.announced = true
+		return k.Ready()
+	}
+	return nil
+}
+
+// join reads this gateway's own records, which may hold more than the Node
+// knows: its first buckets, or the fruit of a write that seemed to fail.
+func (k *keeper) join(ctx context.Context) error {
+	if k.tenure != nil {
+		return nil
+	}
+	tenure, err := k.Store.Join(ctx, k.Name, k.self, k.layout.Buckets)
+	if err != nil {
+		return err
+	}
+	if err := k.inherit(ctx, tenure.Holdings.Claims); err != nil {
+		return err
+	}
+	k.tenure, k.version = tenure, 0
+	k.changed.Store(true)
+	k.applyMode(tenure.Gateway.Mode)
+	return nil
+}
+
+func (k *keeper) holdings(ctx context.Context) (h steering.Holdings, version uint64, err error) {
+	type versioned struct {
+		steering.Holdings
+		version uint64
+	}
+	v := ask(k.loop, func(n *handoff.Node) (v versioned) {
+		v.Holdings, v.version = n.Holdings()
+		return v
+	})
+	return v.Holdings, v.version, ctx.Err()
+}
+
+func (k *keeper) publish(ctx context.Context) error {
+	if k.version != 0 && ask(k.loop, (*handoff.Node).Stored) {
+		return nil
+	}
+	h, version, err := k.holdings(ctx)
+	if err != nil {
+		return err
+	}
+	if err := k.tenure.Publish(ctx, h); err != nil {
+		return err
+	}
+	k.version = version
+	k.loop.post(handoff.Published{Version: version})
+	return nil
+}
+
+func (k *keeper) setMode(ctx context.Context, mode fleet.Mode) error {
+	return store.Retry(ctx, func() error {
+		r := modeRequest{ctx, mode, make(chan error, 1)}
+		select {
+		case k.requests <- r:
+			return <-r.done
+		case <-ctx.Done():
+			return fmt.Errorf("the store did not answer: %w", ctx.Err())
+		}
+	})
+}
+
+func (k *keeper) changeMode(ctx context.Context, mode fleet.Mode) error {
+	if err := k.join(ctx); err != nil {
+		return err
+	}
+	if err := k.tenure.SetMode(ctx, mode); err != nil {
+		k.tenure = nil
+		return err
+	}
+	k.applyMode(mode)
+	return nil
+}
+
+func (k *keeper) applyMode(mode fleet.Mode) {
+	admission := handoff.Admission{}
+	if mode != fleet.Serving {
+		admission.Closed = "it is " + string(mode)
+	}
+	k.loop.post(admission)
+	k.stored.Store(mode)
+}
+
+// seeMembers only ever adds to the gate's members: a store that has lost a
+// record must not cut a front off.
+func (k *keeper) seeMembers(u store.Update) {
+	before := k.members.Swap(&u.Members)
+	for _, addr := range u.Members.AddrsBeyond(*before) {
+		if err := k.gate.SetMember(addr, true); err != nil {
+			k.Log.Error("could not tell the gate of a member", "addr", addr, "error", err)
+		}
+	}
+	k.loop.post(handoff.Condemned{Gateways: u.Members.Condemned()})
+	k.changed.Store(true)
+	k.wake()
+}

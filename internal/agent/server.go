@@ -1,0 +1,91 @@
+package agent
+
+import (
+	"context"
+	"net"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/tidewater/relay/internal/drain"
+	"github.com/tidewater/relay/internal/handoff"
+	"github.com/tidewater/relay/internal/wire"
+)
+
+// server is the agent's face to peers and operators.
+type server struct {
+	wire.UnimplementedAgentServer
+	*agent
+}
+
+func (a *agent) serveFleet(ctx context.Context, ln net.Listener) error {
+	s := wire.NewServer(a.Identity.Server())
+	wire.RegisterAgentServer(s, server{agent: a})
+	defer context.AfterFunc(ctx, s.Stop)()
+	if err := s.Serve(ln); ctx.Err() == nil {
+		return err
+	}
+	return ctx.Err()
+}
+
+func (s server) Status(context.Context, *wire.Empty) (*wire.GatewayStatus, error) {
+	counters, err := s.gate.Counters()
+	if err != nil {
+		return nil, err
+	}
+	st := ask(s.loop, (*handoff.Node).Status)
+	return &wire.GatewayStatus{
+		Mode: string(s.keeper.mode()), Peer: wire.EncodePeer(s.self), Closed: st.Closed,
+		Connections: uint32(st.Connections), Buckets: uint32(st.Buckets), Stragglers: uint32(st.Stragglers),
+		Handoffs: uint32(st.Handoffs), Listeners: uint32(st.Listeners), Counters: counters,
+	}, nil
+}
+
+func (s server) Drain(r *wire.DrainRequest, stream grpc.ServerStreamingServer[wire.Progress]) error {
+	op, err := s.drainer.Drain(stream.Context(), time.Duration(r.WithinNs))
+	return report(op, err, stream)
+}
+
+func (s server) Move(r *wire.MoveRequest, stream grpc.ServerStreamingServer[wire.Progress]) error {
+	op, err := s.drainer.Move(stream.Context(), int(r.Count), r.To)
+	return report(op, err, stream)
+}
+
+func (s server) Undrain(ctx context.Context, _ *wire.Empty) (*wire.Empty, error) {
+	return &wire.Empty{}, failed(s.drainer.Undrain(ctx))
+}
+
+// report streams an operation's progress until it ends, or the caller leaves.
+func report(op *drain.Operation, err error, stream grpc.ServerStreamingServer[wire.Progress]) error {
+	if err != nil {
+		return failed(err)
+	}
+	send := func() error {
+		p := op.Progress()
+		return stream.Send(&wire.Progress{
+			Phase: p.Phase, Moved: uint32(p.Moved), Remaining: uint32(p.Remaining), Aborted: uint32(p.Aborted), Seconds: p.Elapsed.Seconds(),
+		})
+	}
+	for {
+		if err := send(); err != nil {
+			return err
+		}
+		select {
+		case <-time.After(100 * time.Millisecond):
+		case <-op.Done():
+			if err := send(); err != nil {
+				return err
+			}
+			return failed(op.Err())
+		}
+	}
+}
+
+func failed(err error) error {
+	if err == nil {
+		return nil
+	}
+	return status.Error(codes.FailedPrecondition, err.Error())
+}

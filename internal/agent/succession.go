@@ -1,0 +1,113 @@
+package agent
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/tidewater/relay/internal/handoff"
+	"github.com/tidewater/relay/internal/steering"
+)
+
+// mourn deals with what dead gateways have left: their buckets, and their
+// handoffs with this one.
+func (k *keeper) mourn(ctx context.Context) error {
+	if now() < k.nextLook {
+		return nil
+	}
+	k.nextLook = now() + 200*time.Millisecond
+	involved := k.involved()
+	if k.changed.Swap(false) || k.mourning {
+		k.mourning = true // until it is known otherwise
+		estates, err := k.estates(ctx)
+		if err != nil {
+			return err
+		}
+		k.mourning = estates
+	}
+	if !involved && !k.mourning {
+		return nil
+	}
+	return k.succeed(ctx)
+}
+
+// involved reports whether this gateway is waiting on one that is dead.
+func (k *keeper) involved() bool {
+	members := k.members.Load()
+	return slices.ContainsFunc(k.tenure.Holdings.Intents, func(i steering.Intent) bool { return members.Buried(i.Target) }) ||
+		ask(k.loop, func(n *handoff.Node) bool {
+			return len(n.Adrift()) > 0 || slices.ContainsFunc(n.Partners(), members.Buried)
+		})
+}
+
+// estates reports whether any dead gateway still has claims. A drained one has
+// none, and so costs the fleet no census.
+func (k *keeper) estates(ctx context.Context) (bool, error) {
+	owners, err := k.Store.Owners(ctx)
+	if err != nil {
+		return false, err
+	}
+	for _, owner := range owners {
+		if !k.members.Load().Buried(owner) {
+			continue
+		}
+		if h, err := k.Store.Holdings(ctx, owner, k.layout.Buckets); err != nil || len(h.Claims) > 0 {
+			return true, err
+		}
+		// The members that we have may be too old to know a newer incarnation.
+		if members, err := k.Store.Members(ctx); err != nil {
+			return false, err
+		} else if members.Buried(owner) {
+			if err := k.Store.Forget(ctx, owner); err != nil {
+				return false, err
+			}
+		}
+	}
+	return false, nil
+}
+
+func (k *keeper) succeed(ctx context.Context) error {
+	// Asked before the census, so that it knows every one of them.
+	partners := ask(k.loop, (*handoff.Node).Partners)
+	census, revision, err := k.Store.Census(ctx, k.layout.Buckets)
+	if err != nil {
+		return err
+	}
+	titles := census.Titles(k.layout.Buckets)
+	if claims := census.Inheritance(titles, k.self); len(claims) > 0 {
+		if err := k.tenure.Inherit(ctx, k.tenure.Holdings.With(claims), revision); err != nil {
+			return err
+		}
+		k.Log.Warn("took over buckets from a dead gateway", "buckets", len(claims))
+		if err := k.inherit(ctx, claims); err != nil {
+			return err
+		}
+	}
+
+	dead := slices.DeleteFunc(partners, func(p steering.Peer) bool { return !census.Members.Buried(p) })
+	k.loop.post(handoff.Buried{Peers: dead})
+	for _, b := range ask(k.loop, (*handoff.Node).Adrift) {
+		if t := titles[b]; t.Epoch != 0 {
+			k.loop.post(handoff.Located{Claim: steering.Claim{Bucket: b, Epoch: t.Epoch}, Owner: t.Owner.Addr})
+		}
+	}
+	for _, owner := range census.Settled(titles) {
+		if err := k.Store.Forget(ctx, owner); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// inherit returns once the Node holds claims. Until then nothing may be
+// published, or the claims would be written out of the store again.
+func (k *keeper) inherit(ctx context.Context, claims []steering.Claim) error {
+	for ctx.Err() == nil {
+		k.loop.post(handoff.Inherit{Claims: claims})
+		if ask(k.loop, func(n *handoff.Node) bool { return n.Holds(claims) }) {
+			return nil
+		}
+		time.Sleep(time.Millisecond)
+	}
+	return ctx.Err()
+}

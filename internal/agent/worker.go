@@ -1,0 +1,49 @@
+package agent
+
+import (
+	"github.com/tidewater/relay/internal/handoff"
+	wl "github.com/tidewater/relay/internal/workerlink"
+)
+
+// A worker is the link to one listener. Sending never blocks. A message to a
+// worker that has left, or is nil, is lost like any other: the worker will say
+// what it has parked when it returns.
+type worker struct {
+	id   handoff.WorkerID
+	link *wl.Link
+}
+
+func (w *worker) send(m *wl.Message, fd int) {
+	if w != nil {
+		_ = w.link.Send(m, fd) // a failure closes the link, and its reader reports that
+	}
+}
+
+func (w *worker) yield(l handoff.Loan) {
+	w.send(&wl.Message{Body: &wl.Message_Yield{Yield: &wl.Yield{Handoff: uint64(l.Handoff), Socket: uint64(l.Socket)}}}, wl.NoFD)
+}
+
+func (w *worker) adopt(l handoff.Loan, s *socket) {
+	w.send(&wl.Message{Body: &wl.Message_Adopt{Adopt: &wl.Adopt{
+		Handoff: uint64(l.Handoff), Socket: uint64(l.Socket),
+		Client: s.flow.Client.String(), Service: s.flow.Service.String(),
+		Cargo: s.cargo, Ticket: s.ticket,
+	}}}, s.fd)
+}
+
+func (w *worker) resume(v handoff.Verdict) {
+	resume := &wl.Resume{Handoff: uint64(v.Handoff), Socket: uint64(v.Socket), Epoch: uint32(v.Epoch)}
+	w.send(&wl.Message{Body: &wl.Message_Resume{Resume: resume}}, wl.NoFD)
+}
+
+func (w *worker) release(l handoff.Loan) {
+	w.send(&wl.Message{Body: &wl.Message_Release{Release: &wl.Release{Handoff: uint64(l.Handoff), Socket: uint64(l.Socket)}}}, wl.NoFD)
+}
+
+func (w *worker) reject(reason error) {
+	w.send(&wl.Message{Body: &wl.Message_Rejected{Rejected: &wl.Rejected{Reason: reason.Error()}}}, wl.NoFD)
+}
+
+func (w *worker) loan(handoffID, socket uint64) handoff.Loan {
+	return handoff.Loan{Handoff: handoff.ID(handoffID), Worker: w.id, Socket: handoff.SocketID(socket)}
+}

@@ -1,0 +1,159 @@
+package drain
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tidewater/relay/internal/fleet"
+)
+
+const (
+	// stallTimeout is how long an operation goes on while nothing happens. It
+	// outlasts a handshake's timeout, and the burial of a dead target.
+	stallTimeout = 20 * time.Second
+	// lastPackets is time for what the fronts sent before they caught up.
+	lastPackets = 20 * time.Millisecond
+	// pacedShare of --within is spent on handoffs. The rest is for stragglers and fronts.
+	pacedShare = 0.55
+)
+
+func (op *Operation) drain(ctx context.Context) error {
+	g := op.gateway
+	was := g.Mode()
+	// Fail before anything has changed, if that is possible.
+	if op.before.Buckets > 0 {
+		if _, err := op.targets(ctx); err != nil {
+			return err
+		}
+	}
+	if was != fleet.Drained {
+		if err := op.setMode(ctx, fleet.Draining); err != nil {
+			return err
+		}
+	}
+
+	pace := newPace(op.begun, time.Duration(float64(op.within)*pacedShare), op.before.Connections+op.before.Buckets)
+	for {
+		if err := op.empty(ctx, pace); err != nil {
+			if errors.Is(err, errNowhere) && was == fleet.Serving {
+				// Another drain has taken our last target, and is looking for one itself.
+				err = errors.Join(err, op.setMode(ctx, fleet.Serving))
+			}
+			return err
+		}
+		op.enter("waiting for the fronts")
+		if err := op.awaitFronts(ctx); err != nil {
+			return err
+		}
+		if err := op.setMode(ctx, fleet.Drained); err != nil {
+			return err
+		}
+		// Until it was marked, it could still inherit from a dead gateway.
+		if g.State().Empty() {
+			return nil
+		}
+		if err := op.setMode(ctx, fleet.Draining); err != nil {
+			return err
+		}
+	}
+}
+
+// empty returns once the gateway has no bucket, straggler or handoff.
+func (op *Operation) empty(ctx context.Context, pace *pace) error {
+	var trouble error
+	watch := newWatchdog()
+	for patience := 0; ; {
+		s := op.gateway.State()
+		if s.Empty() {
+			return nil
+		}
+		if watch.stalled(s.Buckets+s.Stragglers) || ctx.Err() != nil {
+			return fmt.Errorf("%w: %w", cmp.Or(context.Cause(ctx), errStalled), explain(s, trouble))
+		}
+		loads := op.gateway.Loads()
+		if len(loads) == 0 {
+			op.enter("waiting for stragglers")
+			sleep(ctx, 2*time.Millisecond)
+			continue
+		}
+		r := op.round(ctx, loads, pace, patience)
+		if errors.Is(r.trouble, errNowhere) && watch.idle() > 3*time.Second {
+			return r.trouble
+		}
+		trouble, patience = cmp.Or(r.trouble, trouble), r.nextPatience(ctx, patience)
+	}
+}
+
+func (op *Operation) awaitFronts(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
+	defer cancel()
+	if err := op.gateway.AwaitFronts(ctx); err != nil {
+		return fmt.Errorf("it is empty, but not safe to power off: %w", err)
+	}
+	time.Sleep(lastPackets)
+	return nil
+}
+
+func (op *Operation) setMode(ctx context.Context, mode fleet.Mode) error {
+	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
+	defer cancel()
+	return op.gateway.SetMode(ctx, mode)
+}
+
+var errStalled = fmt.Errorf("nothing has moved for %v", stallTimeout)
+
+// explain lists what is left on a gateway, and why.
+func explain(s State, trouble error) error {
+	var left []string
+	if s.Buckets > 0 && trouble != nil {
+		left = append(left, fmt.Sprintf("%d buckets remain (%v)", s.Buckets, trouble))
+	} else if s.Buckets > 0 {
+		left = append(left, fmt.Sprintf("%d buckets remain", s.Buckets))
+	}
+	for _, reason := range slices.Sorted(maps.Keys(s.Blockers)) {
+		left = append(left, fmt.Sprintf("%d stragglers remain (%s)", s.Blockers[reason], reason))
+	}
+	if s.Handoffs > 0 {
+		left = append(left, fmt.Sprintf("%d handoffs are waiting for a peer", s.Handoffs))
+	}
+	if !s.Stored {
+		left = append(left, "the store has not taken its claims")
+	}
+	return errors.New(strings.Join(left, "; "))
+}
+
+// A watchdog notices when the work that is left stops shrinking.
+type watchdog struct {
+	left  int
+	since time.Time
+}
+
+func newWatchdog() *watchdog { return &watchdog{left: -1, since: time.Now()} }
+
+func (w *watchdog) stalled(left int) bool {
+	if w.left < 0 || left < w.left {
+		w.since = time.Now()
+	}
+	w.left = left
+	return w.idle() > stallTimeout
+}
+
+func (w *watchdog) idle() time.Duration { return time.Since(w.since) }
+
+func sleep(ctx context.Context, d time.Duration) {
+	if d <= 0 {
+		return
+	}
+	timer := time.NewTimer(d)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+	case <-ctx.Done():
+	}
+}

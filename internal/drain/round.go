@@ -1,0 +1,114 @@
+package drain
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/tidewater/relay/internal/handoff"
+	"github.com/tidewater/relay/internal/placement"
+	"github.com/tidewater/relay/internal/steering"
+)
+
+const (
+	// batchWeight is about how many connections share one freeze.
+	batchWeight = 48
+	// streams is how many handoffs are frozen at once.
+	streams = 8
+)
+
+// A result is what came of one round.
+type result struct {
+	conns, buckets int // in the batches that committed
+	aborted        bool
+	trouble        error // the last, if any
+}
+
+// round plans a move for each of loads, stores the plan, and tries each once.
+func (op *Operation) round(ctx context.Context, loads []steering.Load, pace *pace, patience int) result {
+	targets, err := op.targets(ctx)
+	if err != nil {
+		return result{trouble: err}
+	}
+	batches := placement.Spread(loads, targets, batchWeight)
+	if err := op.intend(ctx, batches); err != nil {
+		return result{trouble: err}
+	}
+	op.enter("moving")
+
+	var (
+		mu      sync.Mutex
+		r       result
+		strikes = map[steering.Peer]int{}
+		running sync.WaitGroup
+	)
+	tokens := make(chan struct{}, streams)
+	for _, b := range batches {
+		tokens <- struct{}{}
+		mu.Lock()
+		failing := strikes[b.Target] >= 3 // leave the rest of its share for the next round
+		mu.Unlock()
+		if !failing {
+			pace.wait(ctx, b.Weight())
+		}
+		if failing || ctx.Err() != nil {
+			<-tokens
+			continue
+		}
+		running.Go(func() {
+			defer func() { <-tokens }()
+			d := op.gateway.Hand(b.Buckets, patience)
+			mu.Lock()
+			defer mu.Unlock()
+			if r.add(b, d) {
+				strikes[b.Target] = 0
+			} else {
+				strikes[b.Target]++
+				pace.refund(b.Weight())
+			}
+		})
+	}
+	running.Wait()
+	return r
+}
+
+func (r *result) add(b placement.Batch, d handoff.Decided) (committed bool) {
+	if d.Outcome == handoff.Committed {
+		r.conns += b.Conns
+		r.buckets += len(b.Buckets)
+		return true
+	}
+	r.aborted = r.aborted || d.Outcome == handoff.Aborted
+	r.trouble = errors.New("a handoff to " + b.Target.Addr.String() + " was " + string(d.Outcome) + ": " + d.Reason)
+	return false
+}
+
+// nextPatience rests after a round that got nowhere. If that was because of
+// deadlines, a longer stall is better than no move at all.
+func (r result) nextPatience(ctx context.Context, patience int) int {
+	if r.buckets > 0 {
+		return 0
+	}
+	sleep(ctx, 50*time.Millisecond<<patience)
+	if r.aborted {
+		return min(patience+1, 4)
+	}
+	return patience
+}
+
+func (op *Operation) intend(ctx context.Context, batches []placement.Batch) error {
+	var moves []handoff.Move
+	for _, b := range batches {
+		for _, bucket := range b.Buckets {
+			moves = append(moves, handoff.Move{Bucket: bucket, Target: b.Target})
+		}
+	}
+	op.gateway.Intend(moves)
+	for begun := time.Now(); !op.gateway.State().Planned; sleep(ctx, time.Millisecond) {
+		if ctx.Err() != nil || time.Since(begun) > 5*time.Second {
+			return errors.New("the store has not taken the plan")
+		}
+	}
+	return nil
+}

@@ -1,0 +1,82 @@
+package drain
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	"github.com/tidewater/relay/internal/fleet"
+	"github.com/tidewater/relay/internal/placement"
+)
+
+const (
+	// maxTargets is how many gateways share one round.
+	maxTargets = 16
+	// soundingGrace is how long to wait for the others once one has answered.
+	soundingGrace = 100 * time.Millisecond
+)
+
+var errNowhere = errors.New("there is nowhere to go")
+
+// targets returns the gateways that can take buckets now.
+func (op *Operation) targets(ctx context.Context) ([]placement.Target, error) {
+	others, err := op.gateway.Others(ctx)
+	if err != nil {
+		return nil, err
+	}
+	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	var candidates []fleet.Gateway
+	var excuses []string
+	for _, g := range others {
+		switch {
+		case op.to != "" && g.Name != op.to:
+		case g.TakesBuckets():
+			candidates = append(candidates, g)
+		case g.Life == fleet.Alive && g.Mode != fleet.Serving:
+			excuses = append(excuses, fmt.Sprintf("%s: it is %s", g.Name, g.Mode))
+		default:
+			excuses = append(excuses, g.Name+": it is down")
+		}
+	}
+	targets, more := op.sound(ctx, candidates[:min(len(candidates), maxTargets)])
+	if len(targets) > 0 {
+		return targets, nil
+	}
+	if excuses = append(more, excuses...); len(excuses) == 0 {
+		excuses = []string{"there is no other gateway"}
+	}
+	return nil, fmt.Errorf("%w (%s); add a gateway, or bring one back with 'relay undrain'",
+		errNowhere, strings.Join(excuses[:min(len(excuses), 5)], "; "))
+}
+
+func (op *Operation) sound(ctx context.Context, gateways []fleet.Gateway) (targets []placement.Target, excuses []string) {
+	type answer struct {
+		name   string
+		target placement.Target
+		err    error
+	}
+	answers := make(chan answer, len(gateways))
+	for _, g := range gateways {
+		go func() {
+			target, err := op.gateway.Sound(ctx, g)
+			answers <- answer{g.Name, target, err}
+		}()
+	}
+	var enough <-chan time.Time
+	for range gateways {
+		select {
+		case <-enough:
+			return targets, excuses
+		case a := <-answers:
+			if a.err != nil {
+				excuses = append(excuses, fmt.Sprintf("%s: %v", a.name, a.err))
+			} else if targets = append(targets, a.target); enough == nil {
+				enough = time.After(soundingGrace)
+			}
+		}
+	}
+	return targets, excuses
+}

@@ -1,0 +1,77 @@
+package front
+
+import (
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/tidewater/relay/internal/steering"
+	"github.com/tidewater/relay/internal/store"
+)
+
+// A table applies updates to the front's steering, in any order, and says when
+// all up to a barrier are in.
+type table struct {
+	skew time.Duration
+	// reached holds the latest revision that is worth reporting: the first, and each barrier's.
+	reached chan int64
+
+	mu       sync.Mutex
+	steering steering.Table // nil once closed
+	pending  []*update      // in order of revision
+	started  bool
+}
+
+type update struct {
+	store.Update
+	applied bool
+}
+
+func newTable(t steering.Table, skew time.Duration) *table {
+	return &table{steering: t, skew: skew, reached: make(chan int64, 1)}
+}
+
+func (t *table) receive(in store.Update) {
+	u := &update{Update: in}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.pending = append(t.pending, u)
+	if !t.started {
+		t.started, u.Barrier = true, true
+	} else if t.skew > 0 && len(u.Holdings) > 0 {
+		time.AfterFunc(rand.N(t.skew), func() {
+			t.mu.Lock()
+			defer t.mu.Unlock()
+			t.apply(u)
+		})
+		return
+	}
+	t.apply(u)
+}
+
+func (t *table) apply(u *update) {
+	if t.steering == nil {
+		return
+	}
+	for _, h := range u.Holdings {
+		steering.Merge(t.steering, h)
+	}
+	u.applied, u.Holdings = true, nil
+
+	for len(t.pending) > 0 && t.pending[0].applied {
+		if first := t.pending[0]; first.Barrier {
+			select {
+			case <-t.reached:
+			default:
+			}
+			t.reached <- first.Revision
+		}
+		t.pending = t.pending[1:]
+	}
+}
+
+func (t *table) close() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.steering = nil
+}
