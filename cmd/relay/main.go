@@ -28,7 +28,16 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.AddCommand(newLabCommand())
+	group := func(id, title string, commands ...*cobra.Command) {
+		root.AddGroup(&cobra.Group{ID: id, Title: title})
+		for _, cmd := range commands {
+			cmd.GroupID = id
+			root.AddCommand(cmd)
+		}
+	}
+	group("operate", "Operate a fleet:", newStatusCommand(), newDrainCommand(), newUndrainCommand(), newMoveCommand())
+	group("run", "Run a fleet:", newInitCommand(), newStoreCommand(), newFrontCommand(), newAgentCommand())
+	group("try", "Try it out:", newLabCommand())
 	return root
 }
 

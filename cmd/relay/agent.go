@@ -1,0 +1,32 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/tidewater/relay/internal/agent"
+	"github.com/tidewater/relay/internal/workerlink"
+)
+
+func newAgentCommand() *cobra.Command {
+	var flags datapathFlags
+	var socket string
+	cmd := &cobra.Command{
+		Use:   "agent",
+		Short: "Run a gateway's daemon",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			store, id, err := flags.fleet.connect()
+			if err != nil {
+				return err
+			}
+			defer store.Close()
+			return agent.Run(cmd.Context(), agent.Config{
+				Name: flags.node.name, Addr: flags.node.addr, Link: flags.link, PinDir: flags.pinDir, Socket: socket,
+				Identity: id, Store: store, Log: flags.logger(), Ready: flags.ready,
+			})
+		},
+	}
+	flags.register(cmd)
+	cmd.Flags().StringVar(&socket, "socket", workerlink.DefaultSocket, "where workers find the agent")
+	return cmd
+}

@@ -1,0 +1,118 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidewater/relay/internal/pki"
+	"github.com/tidewater/relay/internal/store"
+)
+
+// fleetFlags say how to reach a fleet's store.
+type fleetFlags struct {
+	stores []string
+	certs  string
+}
+
+func (f *fleetFlags) register(cmd *cobra.Command) {
+	cmd.Flags().StringSliceVar(&f.stores, "store", strings.FieldsFunc(os.Getenv("RELAY_STORE"), func(r rune) bool { return r == ',' }),
+		"the stores, each as host or host:port; also $RELAY_STORE")
+	registerCerts(cmd, &f.certs)
+}
+
+func registerCerts(cmd *cobra.Command, dir *string) {
+	cmd.Flags().StringVar(dir, "certs", cmp.Or(os.Getenv("RELAY_CERTS"), "/etc/relay"),
+		"the directory with ca.pem, cert.pem and key.pem; also $RELAY_CERTS")
+}
+
+func (f *fleetFlags) connect() (*store.Store, *pki.Identity, error) {
+	if len(f.stores) == 0 {
+		return nil, nil, usageError{errors.New("say where the store is, with --store")}
+	}
+	id, err := pki.Load(f.certs)
+	if err != nil {
+		return nil, nil, err
+	}
+	s, err := store.Connect(f.stores, id.Client(), nil)
+	return s, id, err
+}
+
+// nodeFlags describe the host that a daemon runs on.
+type nodeFlags struct {
+	name string
+	addr netip.Addr
+}
+
+func (f *nodeFlags) register(cmd *cobra.Command) {
+	host, _ := os.Hostname()
+	cmd.Flags().StringVar(&f.name, "name", host, "this node's name in the fleet")
+	cmd.Flags().Func("addr", "this node's IPv4 `address`", func(s string) (err error) {
+		f.addr, err = parseIPv4(s)
+		return err
+	})
+	require(cmd, "addr")
+}
+
+// datapathFlags are common to the agent and the front.
+type datapathFlags struct {
+	fleet                   fleetFlags
+	node                    nodeFlags
+	link, pinDir, readyFile string
+	level                   slog.Level
+}
+
+func (f *datapathFlags) register(cmd *cobra.Command) {
+	f.fleet.register(cmd)
+	f.node.register(cmd)
+	cmd.Flags().StringVar(&f.link, "link", "eth0", "the link that carries the service's traffic")
+	cmd.Flags().StringVar(&f.pinDir, "pin-dir", "/sys/fs/bpf/relay", "where the datapath is pinned, so that it outlives this daemon")
+	cmd.Flags().StringVar(&f.readyFile, "ready-file", "", "a file to create once the daemon serves")
+	_ = f.level.UnmarshalText([]byte(os.Getenv("RELAY_LOG"))) // unset leaves it at info
+	cmd.Flags().TextVar(&f.level, "log", f.level, "the lowest `level` to log; also $RELAY_LOG")
+}
+
+func (f *datapathFlags) logger() *slog.Logger {
+	return slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: f.level}))
+}
+
+func (f *datapathFlags) ready() error {
+	if f.readyFile == "" {
+		return nil
+	}
+	return os.WriteFile(f.readyFile, nil, 0o644)
+}
+
+// namedAddrs registers a flag that may be repeated, each time as NAME=ADDRESS.
+func namedAddrs(cmd *cobra.Command, flag, usage string) map[string]netip.Addr {
+	addrs := map[string]netip.Addr{}
+	cmd.Flags().Func(flag, usage+", as `NAME=ADDRESS`; repeat it for each", func(s string) (err error) {
+		name, addr, _ := strings.Cut(s, "=")
+		if addrs[name].IsValid() {
+			return fmt.Errorf("%s is given twice", name)
+		}
+		addrs[name], err = parseIPv4(addr)
+		return err
+	})
+	return addrs
+}
+
+func parseIPv4(s string) (netip.Addr, error) {
+	addr, err := netip.ParseAddr(s)
+	if err != nil || !addr.Is4() {
+		return addr, fmt.Errorf("%q is not an IPv4 address", s)
+	}
+	return addr, nil
+}
+
+func require(cmd *cobra.Command, flags ...string) {
+	for _, flag := range flags {
+		cobra.CheckErr(cmd.MarkFlagRequired(flag))
+	}
+}

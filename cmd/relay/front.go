@@ -1,0 +1,33 @@
+package main
+
+import (
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidewater/relay/internal/front"
+)
+
+func newFrontCommand() *cobra.Command {
+	var flags datapathFlags
+	var skew time.Duration
+	cmd := &cobra.Command{
+		Use:   "front",
+		Short: "Run a front's daemon",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			store, _, err := flags.fleet.connect()
+			if err != nil {
+				return err
+			}
+			defer store.Close()
+			return front.Run(cmd.Context(), front.Config{
+				Name: flags.node.name, Addr: flags.node.addr, Link: flags.link, PinDir: flags.pinDir,
+				Store: store, Log: flags.logger(), Ready: flags.ready, Skew: skew,
+			})
+		},
+	}
+	flags.register(cmd)
+	cmd.Flags().DurationVar(&skew, "steering-skew", 0, "for tests: apply each update late, by a random time up to this")
+	return cmd
+}

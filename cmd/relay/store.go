@@ -1,0 +1,34 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidewater/relay/internal/store/embedded"
+)
+
+func newStoreCommand() *cobra.Command {
+	var node nodeFlags
+	var config embedded.Config
+	cmd := &cobra.Command{
+		Use:   "store",
+		Short: "Run a member of the store, for fleets with no etcd of their own",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			config.Name, config.Addr = node.name, node.addr
+			if len(config.Members) == 0 {
+				config.Members[node.name] = node.addr
+			}
+			if config.Members[node.name] != node.addr {
+				return usageError{fmt.Errorf("--member must include this one, %s=%v", node.name, node.addr)}
+			}
+			return embedded.Run(cmd.Context(), config)
+		},
+	}
+	node.register(cmd)
+	registerCerts(cmd, &config.CertDir)
+	cmd.Flags().StringVar(&config.DataDir, "data-dir", "/var/lib/relay", "where the member keeps its data")
+	config.Members = namedAddrs(cmd, "member", "a member of the store")
+	return cmd
+}
