@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/tidewater/relay/internal/lab"
@@ -48,12 +49,31 @@ func Reserve(t testing.TB) string {
 	t.Helper()
 	takeSlot(t)
 	name := "test-" + strings.ToLower(rand.Text()[:10])
+	watchOver(t, name)
 	t.Cleanup(func() {
 		if err := lab.Down(name); err != nil {
 			t.Errorf("take down lab %s: %v", name, err)
 		}
 	})
 	return name
+}
+
+// watchOver takes the lab down if this process dies without cleaning up, as
+// it does on a timeout or Ctrl-C. That closes the pipe that the shell reads.
+func watchOver(t testing.TB, name string) {
+	t.Helper()
+	watcher := exec.Command("sh", "-c", `read _; exec "$0" lab down --name "$1"`, filepath.Join(BinDir(t), "relay"), name)
+	watcher.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	if _, err := watcher.StdinPipe(); err != nil {
+		t.Fatal(err)
+	}
+	if err := watcher.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		_ = watcher.Process.Kill()
+		_ = watcher.Wait()
+	})
 }
 
 // A Result is how a command ended.
