@@ -35,8 +35,9 @@ var ErrMoving = errors.New("relay: connection is moving")
 // A Conn is a connection that can move. Layers such as relaytls wrap one Conn
 // in another, each carrying its own state.
 //
-// Only Read reports a move. Write keeps succeeding until Handoff, without
-// blocking, and what the socket has no room for travels with the connection.
+// Only Read reports a move; one with an empty buffer does so without waiting.
+// Write keeps succeeding until Handoff, without blocking, and what the socket
+// has no room for travels with the connection.
 // Socket options travel too, and deadlines do not.
 //
 // The connections of Listen also implement syscall.Conn, for socket options.

@@ -68,8 +68,8 @@ func (s *socket) send() bool {
 	}
 	if len(s.unflushed)+len(s.writing) > maxUnflushed {
 		s.decline(reasonUnflushed)
-	}
-	if s.asked {
+	} else if s.asked || s.conn != nil && s.conn.told {
+		// Even if the Yield has been withdrawn: the application is on its way to Handoff.
 		s.takeOverWrite()
 	}
 	return len(s.writing) == 0
