@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidewater/relay/internal/layer/layertest"
 )
@@ -178,6 +179,16 @@ func TestTheConfigsOwnKeyLogIsKept(t *testing.T) {
 			t.Fatalf("the server logged %q, and the client %q", &serverLog, &clientLog)
 		}
 	})
+}
+
+func TestAClientThatStallsItsHandshakeIsClosed(t *testing.T) {
+	server, _ := layertest.Configs()
+	b := shiftBench(t, server, WithHandshakeTimeout(20*time.Millisecond))
+	for _, sent := range [][]byte{nil, {22, 3, 1, 0, 200, 1}} {
+		wire := b.memory.Dial()
+		send(t, wire, sent)
+		expectError(t, wire, io.EOF)
+	}
 }
 
 func TestAPanicInAHookCostsOneConnection(t *testing.T) {

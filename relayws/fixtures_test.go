@@ -132,12 +132,12 @@ func (p *pair) expectMessage(t failer, wantType MessageType, want string) {
 
 func (p *pair) expectFrame(t failer, op ws.OpCode, payload string) {
 	t.Helper()
-	f, err := ws.ReadFrame(p.client)
+	header, err := ws.ReadHeader(p.client)
 	must(t, err)
-	must(t, ws.CheckHeader(f.Header, ws.StateClientSide))
-	if f.Header.OpCode != op || string(f.Payload) != payload {
-		t.Fatalf("the server sent opcode %d with %.32q, want %d with %.32q", f.Header.OpCode, f.Payload, op, payload)
+	if want := (ws.Header{Fin: true, OpCode: op, Length: int64(len(payload))}); header != want {
+		t.Fatalf("the server sent %+v, want %+v with %.32q", header, want, payload)
 	}
+	expect(t, p.client, payload)
 }
 
 // clientFrame has gobwas/ws encode a frame.

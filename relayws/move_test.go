@@ -48,7 +48,7 @@ func converse(t failer, b *bench, messages []outgoing, moveAt func(int) bool) (l
 	t.Helper()
 	stream, wire := b.dialStream()
 	client := upgrade(t, stream, "/", websocket.DialOptions{})
-	defer client.CloseNow()
+	defer func() { _ = client.CloseNow() }()
 	start, _ := wire.Offsets()
 	wire.MoveAt(moveAt)
 

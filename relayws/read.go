@@ -152,7 +152,7 @@ func (c *Conn) peekHeader() (f frame, size int, err error) {
 	return f, size, err
 }
 
-// readPayload grows the message by what has arrived, not by what the header
+// readPayload grows the message a buffer at a time, not by what the header
 // promised, so that a client must send the bytes that it makes us hold.
 func (c *Conn) readPayload() (err error) {
 	in := &c.incoming

@@ -39,7 +39,7 @@ func TestFactsSurviveMoves(t *testing.T) {
 		HTTPHeader:      http.Header{"Cookie": {"ada"}},
 		CompressionMode: websocket.CompressionContextTakeover, // offered, and must be ignored
 	})
-	defer client.CloseNow()
+	defer func() { _ = client.CloseNow() }()
 	for _, state := range []string{"", "mine"} {
 		if got, want := <-seen, "/ws?match=7 scores.v2 ada scores.test "+state; got != want {
 			t.Fatalf("got %q, want %q", got, want)

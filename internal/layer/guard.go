@@ -82,9 +82,13 @@ const lastWordsTimeout = time.Second
 // LastWords runs say with Writing held, on a connection that is ending. A
 // blocked Write, or a blocked say, fails after a second.
 func (g *Guard) LastWords(inner relay.Conn, say func()) {
-	_ = inner.SetWriteDeadline(time.Now().Add(lastWordsTimeout))
+	// A timer, because whoever has the lock may yet change the deadline.
+	deadline := time.Now().Add(lastWordsTimeout)
+	timer := time.AfterFunc(lastWordsTimeout, func() { _ = inner.SetWriteDeadline(deadline) })
+	defer timer.Stop()
 	g.Writing.Lock()
 	defer g.Writing.Unlock()
+	_ = inner.SetWriteDeadline(deadline)
 	say()
 }
 
