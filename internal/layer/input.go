@@ -25,7 +25,7 @@ func (b *Buffer) Return() { buffers.Put(b) }
 type Input struct {
 	data     []byte // read and not yet taken; its capacity runs to the end of its array
 	borrowed *Buffer
-	small    [1024]byte
+	small    [640]byte // a typical message, and each layer of an idle connection pays for it
 }
 
 // Bytes returns what has been read and not yet taken.
