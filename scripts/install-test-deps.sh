@@ -4,5 +4,12 @@ set -eu
 cd "$(dirname "$0")/.."
 
 scripts/apt-install.sh \
+	gnutls-bin \
 	iproute2 \
+	openssl \
 	python3
+
+# Node's own packages include npm, and conflict with Debian's.
+command -v npm >/dev/null || scripts/apt-install.sh nodejs npm
+cd test/interop/clients
+npm ls --silent >/dev/null 2>&1 || npm ci --no-audit --no-fund --ignore-scripts

@@ -1,0 +1,5 @@
+// Package interop tests that TLS and WebSocket clients which know nothing of
+// Relay keep one connection through many moves, on a real lab.
+//
+// It needs root, and what scripts/install-test-deps.sh installs.
+package interop
