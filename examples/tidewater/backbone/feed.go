@@ -107,8 +107,10 @@ func (f *Feed) run(ctx context.Context) {
 }
 
 func (f *Feed) receive(ctx context.Context, broadcast *nats.Msg) {
-	if m, err := decode(broadcast); err == nil && f.fetchThrough(ctx, m.Seq-1) {
-		f.advance(m)
+	for m, rest, ok := cutEntry(broadcast.Data); ok; m, rest, ok = cutEntry(rest) {
+		if f.fetchThrough(ctx, m.Seq-1) {
+			f.advance(m)
+		}
 	}
 }
 

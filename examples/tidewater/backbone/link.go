@@ -17,7 +17,7 @@ const (
 
 	fetchMessages = 1024
 	fetchBytes    = 1 << 20
-	liveBacklog   = 4096 // broadcasts beyond this are dropped, and fetched later
+	liveBacklog   = 256 // broadcasts beyond this are dropped, and fetched later
 )
 
 // A link is one TCP connection to the server. It never reconnects, and any
@@ -125,10 +125,10 @@ func (l *link) fetch(after uint64) (page []Message, err error) {
 		if len(page) > 0 && reply.Header.Get("Status") == "204" { // end of batch
 			return page, nil
 		}
-		m, err := decode(reply)
+		seq, err := sequence(reply)
 		if err != nil {
 			return nil, err
 		}
-		page = append(page, m)
+		page = append(page, decode(seq, reply.Data))
 	}
 }

@@ -32,11 +32,12 @@ func (p Publication) encode() *nats.Msg {
 	}
 }
 
-func decode(m *nats.Msg) (Message, error) {
-	seq, err := strconv.ParseUint(m.Header.Get(nats.JSSequence), 10, 64)
-	if err != nil {
-		return Message{}, fmt.Errorf("message without a sequence number: %v", m.Header)
-	}
-	topic, payload, _ := bytes.Cut(m.Data, []byte(" "))
-	return Message{Seq: seq, Topic: string(topic), Payload: payload}, nil
+func decode(seq uint64, data []byte) Message {
+	topic, payload, _ := bytes.Cut(data, []byte(" "))
+	return Message{Seq: seq, Topic: string(topic), Payload: payload}
+}
+
+// sequence returns the number of a message that comes from the stream.
+func sequence(m *nats.Msg) (uint64, error) {
+	return strconv.ParseUint(m.Header.Get(nats.JSSequence), 10, 64)
 }

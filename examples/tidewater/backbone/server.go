@@ -1,8 +1,8 @@
 // Package backbone puts all of Tidewater's messages into one order, in a NATS
 // JetStream stream, and carries them to every worker.
 //
-// The server keeps nothing per worker. It broadcasts each message as it stores
-// it, and a worker that notices a gap fetches what it missed.
+// The server keeps nothing per worker. It broadcasts the messages that it
+// stores, and a worker that notices a gap fetches what it missed.
 package backbone
 
 import (
@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"sync"
 	"time"
 
 	"github.com/nats-io/nats-server/v2/server"
@@ -26,6 +27,7 @@ const (
 
 	streamName     = "tidewater"
 	publishSubject = "tidewater.publish"
+	storedSubject  = "tidewater.stored"
 	liveSubject    = "tidewater.live"
 
 	// duplicateWindow is how long the server remembers a publication's ID.
@@ -34,7 +36,10 @@ const (
 
 // A Server is a running backbone.
 type Server struct {
-	nats *server.Server
+	nats   *server.Server
+	local  *nats.Conn
+	closed chan struct{}
+	close  sync.Once
 }
 
 // Start runs a backbone that keeps the latest retention bytes of messages in
@@ -63,25 +68,32 @@ func Start(ctx context.Context, addr netip.AddrPort, dataDir string, retention i
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{nats: ns}
+	s := &Server{nats: ns, closed: make(chan struct{})}
 	ns.Start()
-	if err := s.createStream(ctx, retention); err != nil {
+	if err := s.setUp(ctx, retention); err != nil {
 		s.Close()
 		return nil, fmt.Errorf("start the backbone on %s: %w", addr, err)
 	}
 	return s, nil
 }
 
-func (s *Server) createStream(ctx context.Context, retention int64) error {
+func (s *Server) setUp(ctx context.Context, retention int64) (err error) {
 	if !s.nats.ReadyForConnections(10 * time.Second) {
 		return errors.New("NATS is not listening; is the address free, and the data directory writable?")
 	}
-	nc, err := nats.Connect("", nats.InProcessServer(s.nats))
-	if err != nil {
+	if s.local, err = nats.Connect("", nats.InProcessServer(s.nats), nats.MaxReconnects(-1)); err != nil {
 		return err
 	}
-	defer nc.Close()
-	js, err := jetstream.New(nc)
+	stored := make(chan *nats.Msg, storedBacklog)
+	if _, err := s.local.ChanSubscribe(storedSubject, stored); err != nil {
+		return err
+	}
+	go s.broadcast(stored)
+	return s.createStream(ctx, retention)
+}
+
+func (s *Server) createStream(ctx context.Context, retention int64) error {
+	js, err := jetstream.New(s.local)
 	if err != nil {
 		return err
 	}
@@ -91,7 +103,7 @@ func (s *Server) createStream(ctx context.Context, retention int64) error {
 		MaxBytes:    retention,
 		Duplicates:  duplicateWindow,
 		AllowDirect: true,
-		RePublish:   &jetstream.RePublish{Source: publishSubject, Destination: liveSubject},
+		RePublish:   &jetstream.RePublish{Source: publishSubject, Destination: storedSubject},
 	})
 	return err
 }
@@ -103,6 +115,8 @@ func (s *Server) Addr() netip.AddrPort {
 
 // Close stops the server. Its messages stay on disk.
 func (s *Server) Close() {
+	s.close.Do(func() { close(s.closed) })
+	s.local.Close()
 	s.nats.Shutdown()
 	s.nats.WaitForShutdown()
 }
