@@ -48,7 +48,9 @@ func (r Router) OpenDetour(p Port, queues int) (fds []int, err error) {
 			}
 			fds = append(fds, fd)
 		}
-		return errors.Join(netlink.LinkSetTxQLen(linkAt(index), detourRing), netlink.QdiscReplace(noQueue), r.attachCutter(index), raise(index))
+		// The router's own ICMP errors come back out of the device, from its own address.
+		tuned := r.Sysctl(map[string]string{"net/ipv4/conf/" + p.DetourLink() + "/accept_local": "1"})
+		return errors.Join(tuned, netlink.LinkSetTxQLen(linkAt(index), detourRing), netlink.QdiscReplace(noQueue), r.attachCutter(index), raise(index))
 	})
 	if err != nil {
 		for _, fd := range fds {

@@ -38,6 +38,10 @@ func (r Router) Configure() error {
 	if err := r.Sysctl(routerSysctls); err != nil {
 		return err
 	}
+	// "all" decides whether to forward. This keeps new links from announcing a router.
+	if err := r.Sysctl(map[string]string{"net/ipv6/conf/default/forwarding": "0"}); err != nil {
+		return err
+	}
 	if err := r.loadCutter(); err != nil {
 		return err
 	}
