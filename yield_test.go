@@ -186,3 +186,14 @@ func TestASpentConnDoesNotWaitBehindItsSuccessor(t *testing.T) {
 	wantError(t, readError(spent), net.ErrClosed)
 	wantError(t, write(spent, []byte{1}), net.ErrClosed)
 }
+
+func TestAHandlerOnItsWayToHandoffNeverBlocksInWrite(t *testing.T) {
+	s := newScene(t, relay.ListenConfig{}).narrow(t)
+	h := s.Ask(s.a)
+	wantError(t, readError(s.server), relay.ErrMoving)
+	h.Withdraw()
+	data := random(2 << 20)
+	check(t, write(s.server, data))
+	check(t, s.server.Handoff(nil))
+	expect(t, s.client, data)
+}

@@ -67,14 +67,17 @@ func (c *client) expect(line string) {
 	}
 }
 
-// across makes something happen while the server has read half a line.
-func (c *client) across(event func()) {
-	c.t.Helper()
-	c.send("whole\ncut in ")
-	c.expect("whole")
+// across makes something happen while the server has read half a line from each client.
+func across(event func(), clients ...*client) {
+	for _, c := range clients {
+		c.send("whole\ncut in ")
+		c.expect("whole")
+	}
 	event()
-	c.send("half\n")
-	c.expect("cut in half")
+	for _, c := range clients {
+		c.send("half\n")
+		c.expect("cut in half")
+	}
 }
 
 func (c *client) expectEnd() {
@@ -89,8 +92,8 @@ func TestConnectionsMoveWithTheirState(t *testing.T) {
 	a, b := start(t, f), start(t, f)
 	c := newClient(t, f.Dial(a))
 	for range 50 {
-		c.across(func() { f.Move(a, b) })
-		c.across(func() { f.Abort(b) })
+		across(func() { f.Move(a, b) }, c)
+		across(func() { f.Abort(b) }, c)
 		a, b = b, a
 	}
 	check(t, c.conn.CloseWrite())
@@ -122,7 +125,7 @@ func TestCargoCrossesLanguages(t *testing.T) {
 	f := relaytest.New(t)
 	python, golang := start(t, f), f.Listen()
 	c := newClient(t, f.Dial(python))
-	c.across(func() {
+	across(func() {
 		f.Move(python, golang)
 		server, err := golang.AcceptConn()
 		check(t, err)
@@ -139,7 +142,7 @@ func TestCargoCrossesLanguages(t *testing.T) {
 		check(t, err)
 		check(t, server.Handoff(state))
 		f.Move(golang, python)
-	})
+	}, c)
 }
 
 func TestAClosingConnectionEndsAtAPythonWorker(t *testing.T) {
@@ -158,8 +161,8 @@ func TestAClosingConnectionEndsAtAPythonWorker(t *testing.T) {
 func TestARestartKeepsConnections(t *testing.T) {
 	f := relaytest.New(t)
 	old := start(t, f)
-	newClient(t, f.Dial(old)).across(func() {
+	across(func() {
 		start(t, f)
 		check(t, errors.Join(old.Process.Signal(syscall.SIGTERM), old.Wait()))
-	})
+	}, newClient(t, f.Dial(old)))
 }

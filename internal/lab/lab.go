@@ -80,6 +80,12 @@ func (l *Lab) Access() (stores []netip.Addr, certDir string) {
 	return stores, l.operatorCerts()
 }
 
+// AgentSocket returns the path at which a gateway's agent hears from workers.
+func (l *Lab) AgentSocket(gateway string) (string, error) {
+	n, err := l.node(gateway)
+	return n.socketPath(), err
+}
+
 // Dial connects to "ip:port" from the backbone, which no fault cuts off.
 func (l *Lab) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	return l.DialFrom(ctx, backboneName, addr)
