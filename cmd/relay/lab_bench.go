@@ -34,7 +34,9 @@ fails if any promise was broken. See docs/bench.md.`,
 					report.WriteText(os.Stdout)
 					return nil
 				}
-				defer fmt.Fprintln(os.Stderr, report.Headline())
+				if report.Passed { // otherwise the headline is the error
+					defer fmt.Fprintln(os.Stderr, report.Headline())
+				}
 				return printJSON(report)
 			})
 		},

@@ -17,6 +17,7 @@ const (
 
 	connsPerWorker = 7500 // few enough to leave each worker descriptors to spare
 	warmUp         = 3 * time.Second
+	powerOff       = 3 * time.Second // about what "lab fault kill" takes
 	// aftermath is the least time for which traffic runs on after an operation.
 	aftermath = 2 * time.Second
 )
@@ -78,7 +79,7 @@ func (o Options) resolved() Options {
 	o.Workload.Topics = cmp.Or(o.Workload.Topics, min(max(o.Connections/60, 8), 1000))
 	o.Fleet.Workers = cmp.Or(o.Fleet.Workers, max(divideUp(o.Connections, connsPerWorker), 2))
 	o.Fleet.Clients = 2 // one for the audience, one for the publishers
-	o.Window = cmp.Or(o.Window, max(o.Within, o.Fleet.SteeringSkew)+time.Second+aftermath)
+	o.Window = cmp.Or(o.Window, o.Within+o.Fleet.SteeringSkew+powerOff+aftermath)
 	o.Window = divideUp(o.Window, o.Workload.Round) * o.Workload.Round
 	return o
 }
