@@ -19,6 +19,9 @@ func (h *Host) Activate(fd int, snap *Snapshot) error {
 	s := &socket{fd: fd}
 	s.leaveRepair()
 	s.applyOptions(snap.Options, true)
+	if snap.Path.Bandwidth > 0 {
+		h.brakes.releaseLater(fd, brakeTime(snap.Path))
+	}
 	if snap.Send.Overdue {
 		h.nudge(s, snap)
 	}

@@ -3,7 +3,7 @@ package repair
 import (
 	"errors"
 	"fmt"
-	"math"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -42,7 +42,7 @@ func (h *Host) dump(fd int, insist bool) (*Snapshot, error) {
 	s := &socket{fd: fd}
 	local, remote := s.ends()
 	snap := &Snapshot{Local: newEndpoint(local), Remote: newEndpoint(remote)}
-	snap.Options = s.changedOptions(h.family(domainOf(local.Addr())).defaults)
+	snap.Options = slices.DeleteFunc(s.changedOptions(h.family(domainOf(local.Addr())).defaults), (*Option).isBrake)
 	if s.enterRepair(); s.err != nil {
 		return nil, s.err
 	}
@@ -107,20 +107,6 @@ func (s *socket) dumpNegotiated(i *info) *Negotiated {
 	}
 	n.SendScale, n.ReceiveScale = i.scales()
 	return n
-}
-
-func (s *socket) dumpPath(i *info) *Path {
-	p := &Path{
-		RttMicros:         min(i.Rtt, uint32(maxRTT.Microseconds())),
-		CongestionControl: s.getString(tcpCongestion),
-		Mtu:               min(i.Pmtu, math.MaxUint16),
-	}
-	p.MinRttMicros = min(i.Min_rtt, p.RttMicros)
-	// A window that has lain unused says little about the path (RFC 5681, 4.1).
-	if millis(i.Last_data_sent) <= micros(i.Rto) {
-		p.CongestionWindow = min(i.Snd_cwnd, maxCongestionWindow)
-	}
-	return p
 }
 
 func (s *socket) dumpReceiver(i *info, mem memory, win windows) *Receiver {

@@ -14,6 +14,7 @@ import (
 type Host struct {
 	ipv4, ipv6 family
 	diag       *sockdiag.Conn
+	brakes     brakes
 }
 
 // A family is what a Host keeps for one version of IP.
@@ -46,6 +47,7 @@ func Open() (*Host, error) {
 
 // Close releases the Host's own sockets. No other call may be under way.
 func (h *Host) Close() error {
+	h.brakes.releaseAll()
 	return errors.Join(h.diag.Close(), h.ipv4.close(), h.ipv6.close())
 }
 

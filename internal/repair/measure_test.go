@@ -23,10 +23,11 @@ type technique struct {
 }
 
 var (
-	noMove  = technique{"no move", nil}
-	plain   = technique{"plain", func(s *Snapshot) { rttOnly.strip(s); s.Path.RttMicros, s.Path.MinRttMicros = 0, 0 }}
-	rttOnly = technique{"RTT", func(s *Snapshot) { s.Path.CongestionWindow, s.Send.Overdue = 0, false }}
-	full    = technique{"full", func(*Snapshot) {}}
+	noMove    = technique{"no move", nil}
+	plain     = technique{"plain", func(s *Snapshot) { rttOnly.strip(s); s.Path.RttMicros, s.Path.MinRttMicros = 0, 0 }}
+	rttOnly   = technique{"RTT", func(s *Snapshot) { andWindow.strip(s); s.Path.CongestionWindow, s.Send.Overdue = 0, false }}
+	andWindow = technique{"window", func(s *Snapshot) { s.Path.PastSlowStart, s.Path.Bandwidth = false, 0 }}
+	full      = technique{"full", func(*Snapshot) {}}
 )
 
 const measuredFreeze = 10 * time.Millisecond
@@ -65,7 +66,7 @@ func BenchmarkBulk(b *testing.B) {
 	for _, path := range bulkPaths {
 		for _, direction := range []string{"download", "upload"} {
 			for _, algorithm := range []string{"cubic", "bbr"} {
-				for _, t := range []technique{noMove, plain, rttOnly, full} {
+				for _, t := range []technique{noMove, plain, rttOnly, andWindow, full} {
 					b.Run(fmt.Sprintf("%v/%s/%s/%s", path.rtt, direction, algorithm, t.name), func(b *testing.B) {
 						reportRates(b, func(f *fleet) (before, after float64) {
 							f.reshape(path)

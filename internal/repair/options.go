@@ -47,7 +47,7 @@ var socketOptions = []socketOption{
 	{sockopt: soPeekOff, size: 4},
 	{sockopt: soBufLock, size: 4},
 	{sockopt: soLinger, size: 8},
-	{sockopt: sockopt{unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, "SO_MAX_PACING_RATE"}, size: 8},
+	{sockopt: soMaxPacingRate, size: 8},
 	{sockopt: sockopt{unix.SOL_SOCKET, unix.SO_RCVTIMEO_NEW, "SO_RCVTIMEO"}, size: 16},
 	{sockopt: sockopt{unix.SOL_SOCKET, unix.SO_SNDTIMEO_NEW, "SO_SNDTIMEO"}, size: 16},
 
@@ -104,7 +104,7 @@ func (s *socket) changedOptions(defaults []optionDefault) []*Option {
 	var changed []*Option
 	var buf [maxOptionSize]byte
 	for _, d := range defaults {
-		if value := s.read(d.sockopt, buf[:len(d.value)]); !bytes.Equal(value, d.value) {
+		if value := s.read(d.sockopt, buf[:len(d.value)]); s.err == nil && !bytes.Equal(value, d.value) {
 			changed = append(changed, &Option{Level: int32(d.level), Name: int32(d.name), Value: bytes.Clone(value)})
 		}
 	}

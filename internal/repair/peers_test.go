@@ -93,6 +93,7 @@ func TestCongestionStateIsPrimed(t *testing.T) {
 			for _, window := range []uint32{minPrimedWindow, 700} {
 				z := c.dump()
 				z.snap.Path.RttMicros, z.snap.Path.MinRttMicros, z.snap.Path.CongestionWindow = 30e6, 20e6, window
+				z.snap.Path.PastSlowStart = false
 				z.restore()
 				i := c.server.info()
 				c.expect("algorithm", c.server.socket().getString(tcpCongestion), algorithm)
@@ -101,6 +102,24 @@ func TestCongestionStateIsPrimed(t *testing.T) {
 				c.expectNear("minimum round trip", i.Min_rtt, 20e6)
 				z.activate()
 			}
+		}
+		c.forgetPath()
+	})
+}
+
+func TestCubicStaysOutOfSlowStart(t *testing.T) {
+	inEachPeer(t, func(c *conn) {
+		for _, window := range []uint32{2 * hystartACKs, 700} {
+			z := c.dump()
+			z.snap.Path = &Path{
+				RttMicros: 30e6, MinRttMicros: 20e6, CongestionWindow: window, CongestionControl: "cubic", PastSlowStart: true,
+			}
+			z.restore()
+			i := c.server.info()
+			c.expectNear("congestion window", i.Snd_cwnd, window)
+			c.expectNear("slow start threshold", i.Snd_ssthresh, window)
+			c.expect("the next move would know", c.dump().snap.Path.PastSlowStart, true)
+			z.activate()
 		}
 		c.forgetPath()
 	})

@@ -6,73 +6,97 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Repair mode cannot set the round-trip time, the congestion window or the
-// path MTU, so a new socket is made to learn them. It starts its sequence
-// numbers early and "sends" a primer, which never leaves the host. Forged ACKs
-// then cover the primer, with timestamps that are one round trip old.
+// Repair mode cannot set the round-trip time, the congestion state or the path
+// MTU, so a new socket is made to learn them. It starts its sequence numbers
+// early and "sends" a primer, which never leaves the host. Forged ACKs then
+// cover the primer, with timestamps that are one round trip old.
 
 const (
 	initialWindow = 10 // segments
 	// minPrimedWindow is the smallest that one flight of slow start can reach:
 	// the kernel grows only a window that was more than half used.
 	minPrimedWindow = 16
+
+	// HyStart ends slow start after nine ACKs in one round that all took over
+	// 16 ms longer than the fastest. With the fastest, that makes ten.
+	hystartACKs        = 10
+	hystartDelayMicros = 20_000
 )
 
 var zeros [64 << 10]byte
 
-// primerSegment is the socket's segment size until its first ACK.
-func (r *restorer) primerSegment() uint32 {
-	size := uint32(536)
-	if r.local.Addr().Is6() {
-		size = 1220
-	}
-	return size - timestampOptionSize*count(r.snap.Negotiated.Timestamps)
+// A primer is the plan for priming one socket.
+type primer struct {
+	segment uint32 // the socket's segment size until its first ACK
+	size    uint32 // bytes that teach the round trip and the window
+	hystart uint32 // bytes after those, each a segment, that end slow start
+	window  bool   // whether the congestion window grows
 }
 
-func (r *restorer) primesWindow() bool { return r.snap.Path.CongestionWindow >= minPrimedWindow }
-
-// primerSize is a segment for each that slow start must add. Otherwise it is
-// just enough for one sample, or for two if there is a flight: the second is
-// the minimum round trip, and loss detection ignores any SACK that beats it.
-func (r *restorer) primerSize() uint32 {
-	switch {
-	case r.primesWindow():
-		return (r.snap.Path.CongestionWindow - initialWindow) * r.primerSegment()
-	case r.snap.Send.Flight > 0:
-		return r.primerSegment() + 1
+func planPrimer(s *Snapshot) primer {
+	p := primer{segment: 536, size: 2}
+	if local, _ := s.Ends(); local.Addr().Is6() {
+		p.segment = 1220
 	}
-	return 2
+	p.segment -= timestampOptionSize * count(s.Negotiated.Timestamps)
+
+	switch window := s.Path.CongestionWindow; {
+	case window >= minPrimedWindow:
+		p.window, p.size = true, (window-initialWindow)*p.segment
+		if s.Path.PastSlowStart && s.Path.CongestionControl == "cubic" {
+			p.hystart = hystartACKs
+		}
+	case s.Send.Flight > 0:
+		// Loss detection ignores a SACK that beats the minimum round trip, so
+		// that needs a sample of its own, and so a second segment.
+		p.size = p.segment + 1
+	}
+	return p
 }
 
 // prime needs the send queue selected.
 func (r *restorer) prime() {
-	path, end := r.snap.Path, r.snap.Send.Seq
-	start := end - r.primerSize()
-	if r.primesWindow() {
+	p, path := r.primer, r.snap.Path
+	end := r.snap.Send.Seq - p.hystart
+	start := end - p.size
+	if p.window {
 		// Reno takes ACKs at face value. The others would study their timing.
 		r.write(tcpCongestion, []byte("reno"))
 	}
-	r.writePrimer()
+	chunk := uint32(len(zeros)) / p.segment * p.segment
+	for left := p.size; left > 0; left -= min(left, chunk) {
+		r.enqueue(zeros[:min(left, chunk)])
+	}
 	if !r.snap.Negotiated.Timestamps {
 		// Only header prediction reads a timestamp that was not negotiated. An
 		// ACK that announces the window turns it on for the next.
 		r.acknowledge(start+1, 0)
 	}
-	if r.primerSize() > r.primerSegment() {
-		r.acknowledge(start+r.primerSegment(), path.RttMicros)
+	if p.size > p.segment {
+		r.acknowledge(start+p.segment, path.RttMicros)
 		r.acknowledge(end, path.MinRttMicros)
 	} else {
 		r.acknowledge(end, path.RttMicros)
 	}
-	r.await("the primer's ACK", func() bool { return r.ioctl(unix.SIOCOUTQ) == 0 })
+	r.awaitPrimer()
 	r.write(tcpCongestion, []byte(path.CongestionControl))
+	if p.hystart > 0 {
+		r.endSlowStart()
+	}
 }
 
-func (r *restorer) writePrimer() {
-	chunk := uint32(len(zeros)) / r.primerSegment() * r.primerSegment()
-	for left := r.primerSize(); left > 0; left -= min(left, chunk) {
-		r.enqueue(zeros[:min(left, chunk)])
+// endSlowStart keeps CUBIC from doubling a window that already fills the path.
+func (r *restorer) endSlowStart() {
+	path := r.snap.Path
+	for range r.primer.hystart {
+		r.enqueue(zeros[:1])
 	}
+	rtt := path.MinRttMicros
+	for left := r.primer.hystart; left > 0; left-- {
+		r.acknowledge(r.snap.Send.Seq-left+1, rtt)
+		rtt = max(path.RttMicros, path.MinRttMicros+hystartDelayMicros)
+	}
+	r.awaitPrimer()
 }
 
 // acknowledge forges an ACK that took rttMicros to come. It announces the
@@ -81,11 +105,15 @@ func (r *restorer) acknowledge(ack, rttMicros uint32) {
 	seg := r.fromPeer(r.receiveStart(), ack)
 	seg.window = uint16(min(max(r.snap.Send.MaxWindow>>r.snap.Negotiated.SendScale, 1), math.MaxUint16))
 	if rttMicros > 0 {
-		// Our own value stays zero, which PAWS does not hold against the peer.
+		// The segment's own timestamp stays zero, which PAWS does not hold against the peer.
 		seg.timestamped = true
 		seg.echo = r.clock - uint32(micros(rttMicros)/tick(r.clock))
 	}
 	r.inject(seg)
+}
+
+func (r *restorer) awaitPrimer() {
+	r.await("the primer's ACK", func() bool { return r.ioctl(unix.SIOCOUTQ) == 0 })
 }
 
 // narrowPath forges the ICMP message that taught the source its path MTU. The

@@ -18,6 +18,7 @@ type restorer struct {
 	host          *Host
 	snap          *Snapshot
 	local, remote netip.AddrPort
+	primer        primer
 	clock         uint32 // what the socket's timestamp clock was set to
 }
 
@@ -31,7 +32,7 @@ func (h *Host) Restore(s *Snapshot, age time.Duration) (fd int, err error) {
 	if err := s.validate(); err != nil {
 		return -1, err
 	}
-	r := &restorer{host: h, snap: s}
+	r := &restorer{host: h, snap: s, primer: planPrimer(s)}
 	r.local, r.remote = s.Ends()
 	if r.socket = newSocket(domainOf(r.local.Addr())); r.err != nil {
 		return -1, r.err
@@ -58,7 +59,7 @@ func (r *restorer) connect() {
 	r.set(tcpRepairQueue, receiveQueue)
 	r.set(tcpQueueSeq, r.receiveStart())
 	r.set(tcpRepairQueue, sendQueue)
-	r.set(tcpQueueSeq, r.snap.Send.Seq-r.primerSize())
+	r.set(tcpQueueSeq, r.snap.Send.Seq-r.primer.size-r.primer.hystart)
 	if r.err == nil {
 		r.check("binding", unix.Bind(r.fd, toSockaddr(r.local)))
 	}
@@ -105,7 +106,8 @@ func (r *restorer) negotiate() {
 func (r *restorer) settle() {
 	send, receive := r.snap.Send, r.snap.Receive
 	r.setBuffer(soSndBufForce, send.Buffer)
-	r.set(soBufLock, 0) // forcing a size turns autotuning off
+	r.set(soBufLock, 0)                 // forcing a size turns autotuning off
+	r.applyBrake(r.snap.Path.Bandwidth) // a limit of the application's own replaces it
 	// Setting some options pushes, so the send window opens after them.
 	r.applyOptions(r.snap.Options, false)
 	r.setWindows(windows{

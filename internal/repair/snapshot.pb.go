@@ -593,6 +593,8 @@ type Path struct {
 	CongestionWindow  uint32                 `protobuf:"varint,3,opt,name=congestion_window,json=congestionWindow,proto3" json:"congestion_window,omitempty"` // in segments
 	CongestionControl string                 `protobuf:"bytes,4,opt,name=congestion_control,json=congestionControl,proto3" json:"congestion_control,omitempty"`
 	Mtu               uint32                 `protobuf:"varint,5,opt,name=mtu,proto3" json:"mtu,omitempty"`
+	PastSlowStart     bool                   `protobuf:"varint,6,opt,name=past_slow_start,json=pastSlowStart,proto3" json:"past_slow_start,omitempty"`
+	Bandwidth         uint64                 `protobuf:"varint,7,opt,name=bandwidth,proto3" json:"bandwidth,omitempty"` // BBR's estimate for a bulk flow, in bytes a second
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -658,6 +660,20 @@ func (x *Path) GetCongestionControl() string {
 func (x *Path) GetMtu() uint32 {
 	if x != nil {
 		return x.Mtu
+	}
+	return 0
+}
+
+func (x *Path) GetPastSlowStart() bool {
+	if x != nil {
+		return x.PastSlowStart
+	}
+	return false
+}
+
+func (x *Path) GetBandwidth() uint64 {
+	if x != nil {
+		return x.Bandwidth
 	}
 	return 0
 }
@@ -775,14 +791,16 @@ const file_snapshot_proto_rawDesc = "" +
 	"\x06buffer\x18\b \x01(\rR\x06buffer\"6\n" +
 	"\x06Urgent\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\rR\x06offset\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value\"\xb9\x01\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value\"\xff\x01\n" +
 	"\x04Path\x12\x1d\n" +
 	"\n" +
 	"rtt_micros\x18\x01 \x01(\rR\trttMicros\x12$\n" +
 	"\x0emin_rtt_micros\x18\x02 \x01(\rR\fminRttMicros\x12+\n" +
 	"\x11congestion_window\x18\x03 \x01(\rR\x10congestionWindow\x12-\n" +
 	"\x12congestion_control\x18\x04 \x01(\tR\x11congestionControl\x12\x10\n" +
-	"\x03mtu\x18\x05 \x01(\rR\x03mtu\"H\n" +
+	"\x03mtu\x18\x05 \x01(\rR\x03mtu\x12&\n" +
+	"\x0fpast_slow_start\x18\x06 \x01(\bR\rpastSlowStart\x12\x1c\n" +
+	"\tbandwidth\x18\a \x01(\x04R\tbandwidth\"H\n" +
 	"\x06Option\x12\x14\n" +
 	"\x05level\x18\x01 \x01(\x05R\x05level\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\x05R\x04name\x12\x14\n" +

@@ -46,6 +46,7 @@ var (
 	tcpMaxSeg        = sockopt{unix.SOL_TCP, unix.TCP_MAXSEG, "TCP_MAXSEG"}
 	tcpWindowClamp   = sockopt{unix.SOL_TCP, unix.TCP_WINDOW_CLAMP, "TCP_WINDOW_CLAMP"}
 	tcpCongestion    = sockopt{unix.SOL_TCP, unix.TCP_CONGESTION, "TCP_CONGESTION"}
+	tcpCCInfo        = sockopt{unix.SOL_TCP, unix.TCP_CC_INFO, "TCP_CC_INFO"}
 	tcpULP           = sockopt{unix.SOL_TCP, unix.TCP_ULP, "TCP_ULP"}
 	tcpCork          = sockopt{unix.SOL_TCP, unix.TCP_CORK, "TCP_CORK"}
 	tcpNotSentLowat  = sockopt{unix.SOL_TCP, unix.TCP_NOTSENT_LOWAT, "TCP_NOTSENT_LOWAT"}
@@ -55,6 +56,7 @@ var (
 	soReuseAddr      = sockopt{unix.SOL_SOCKET, unix.SO_REUSEADDR, "SO_REUSEADDR"}
 	soLinger         = sockopt{unix.SOL_SOCKET, unix.SO_LINGER, "SO_LINGER"}
 	soPeekOff        = sockopt{unix.SOL_SOCKET, unix.SO_PEEK_OFF, "SO_PEEK_OFF"}
+	soMaxPacingRate  = sockopt{unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, "SO_MAX_PACING_RATE"}
 	soBufLock        = sockopt{unix.SOL_SOCKET, unix.SO_BUF_LOCK, "SO_BUF_LOCK"}
 	soSndBufForce    = sockopt{unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, "SO_SNDBUFFORCE"}
 	soRcvBufForce    = sockopt{unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, "SO_RCVBUFFORCE"}

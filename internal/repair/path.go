@@ -1,0 +1,46 @@
+package repair
+
+import (
+	"math"
+
+	"golang.org/x/sys/unix"
+)
+
+// noThreshold is the slow start threshold until a sender has found the path's limit.
+const noThreshold = math.MaxInt32
+
+// dumpPath reads what the sender has learnt about the network.
+func (s *socket) dumpPath(i *info) *Path {
+	p := &Path{
+		RttMicros:         min(i.Rtt, uint32(maxRTT.Microseconds())),
+		CongestionControl: s.getString(tcpCongestion),
+		Mtu:               min(i.Pmtu, math.MaxUint16),
+	}
+	p.MinRttMicros = min(i.Min_rtt, p.RttMicros)
+	// A window that has lain unused says little about the path (RFC 5681, 4.1).
+	if millis(i.Last_data_sent) > micros(i.Rto) {
+		return p
+	}
+	p.CongestionWindow = min(i.Snd_cwnd, maxCongestionWindow)
+	// A sender that is recovering from a loss will come out at its threshold.
+	p.PastSlowStart = i.Snd_cwnd >= i.Snd_ssthresh || i.Ca_state != 0 && i.Snd_ssthresh < noThreshold
+	if bulk := i.Notsent_bytes > 0 || i.Unacked >= minPrimedWindow; bulk && p.CongestionControl == "bbr" {
+		s.dumpBBR(p, i)
+	}
+	return p
+}
+
+func (s *socket) dumpBBR(p *Path, i *info) {
+	if isBrake(i.Max_pacing_rate) {
+		p.Bandwidth = i.Max_pacing_rate // it has not settled since its last move
+	}
+	if i.Snd_ssthresh == noThreshold {
+		return // still starting up
+	}
+	var bbr unix.TCPBBRInfo
+	s.read(tcpCCInfo, bytesOf(&bbr))
+	p.Bandwidth = uint64(bbr.Bw_hi)<<32 | uint64(bbr.Bw_lo)
+	// Every ten seconds BBR drops its window for a moment, to measure the path.
+	pipe := float64(p.Bandwidth) * micros(p.MinRttMicros).Seconds() / float64(max(i.Snd_mss, 1))
+	p.CongestionWindow = max(p.CongestionWindow, uint32(min(pipe, maxCongestionWindow)))
+}
