@@ -4,6 +4,7 @@ set -eu
 cd "$(dirname "$0")/.."
 
 scripts/apt-install.sh \
+	chromium \
 	gnutls-bin \
 	iproute2 \
 	openssl \
