@@ -18,7 +18,7 @@ const (
 	minPrimedWindow = 16
 
 	// HyStart ends slow start after nine ACKs in one round that all took over
-	// 16 ms longer than the fastest. With the fastest, that makes ten.
+	// 16 ms longer than the fastest. That one, in an earlier round, makes ten.
 	hystartACKs        = 10
 	hystartDelayMicros = 20_000
 )
@@ -87,14 +87,18 @@ func (r *restorer) prime() {
 
 // endSlowStart keeps CUBIC from doubling a window that already fills the path.
 func (r *restorer) endSlowStart() {
-	path := r.snap.Path
-	for range r.primer.hystart {
+	path, start := r.snap.Path, r.snap.Send.Seq-r.primer.hystart
+	r.primeRound(start, 1, path.MinRttMicros)
+	r.primeRound(start+1, r.primer.hystart-1, max(path.RttMicros, path.MinRttMicros+hystartDelayMicros))
+}
+
+// primeRound sends segments of one byte, then acknowledges each.
+func (r *restorer) primeRound(start, segments, rttMicros uint32) {
+	for range segments {
 		r.enqueue(zeros[:1])
 	}
-	rtt := path.MinRttMicros
-	for left := r.primer.hystart; left > 0; left-- {
-		r.acknowledge(r.snap.Send.Seq-left+1, rtt)
-		rtt = max(path.RttMicros, path.MinRttMicros+hystartDelayMicros)
+	for i := range segments {
+		r.acknowledge(start+i+1, rttMicros)
 	}
 	r.awaitPrimer()
 }
