@@ -53,7 +53,7 @@ func addBenchFlags(cmd *cobra.Command, o *bench.Options) {
 	f.Var(suffixed{&o.Churn, "/s"}, "churn", "clients that connect, talk and leave, as in 200/s")
 	f.StringSliceVar(&o.Protocols, "protocols", o.Protocols, "an even mix of any of tcp, tls and ws")
 	f.Uint64Var(&o.Workload.Seed, "seed", o.Workload.Seed, "chooses the topics, times, sizes and data")
-	f.IntVar(&o.Workload.Rate, "rate", o.Workload.Rate, "bytes a second to each connection, outside the burst")
+	f.IntVar(&o.Workload.Rate, "rate", o.Workload.Rate, "bytes a second to each connection, on average")
 	f.IntVar(&o.Workload.Size, "size", o.Workload.Size, "mean bytes in an update; smaller means more packets at the same rate")
 	f.BoolVar(&o.Workload.Burst, "burst", o.Workload.Burst, "open each round with a match-end burst")
 	f.DurationVar(&o.Workload.Round, "round", o.Workload.Round, "how often the traffic repeats itself")

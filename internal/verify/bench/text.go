@@ -34,9 +34,9 @@ func (r *Report) writeRun(w io.Writer) {
 	o, d := r.Options, r.Outcome
 	fmt.Fprintf(w, "fleet     %d gateways of %d workers, %d fronts, steering skew %v\n", o.Fleet.Gateways, o.Fleet.Workers, o.Fleet.Fronts, o.Fleet.SteeringSkew)
 	fmt.Fprintf(w, "path      round trip %v, jitter %v, loss %g%%\n", o.Path.RTT, o.Path.Jitter, o.Path.LossPercent)
-	fmt.Fprintf(w, "traffic   %s, %d topics, %d B/s each in updates of about %d B", strings.Join(o.Protocols, "+"), o.Workload.Topics, o.Workload.Rate, o.Workload.Size)
+	fmt.Fprintf(w, "traffic   %s, %d topics, a mean %d B/s each in updates of about %d B", strings.Join(o.Protocols, "+"), o.Workload.Topics, o.Workload.Rate, o.Workload.Size)
 	if before, after := o.Workload.BurstSpan(); o.Workload.Burst {
-		fmt.Fprintf(w, "; %d times that from %v before each window until %v into it, every %v", workload.BurstFactor, before, after, o.Workload.Round)
+		fmt.Fprintf(w, "; %d times the quiet rate from %v before each window until %v into it, every %v", workload.BurstFactor, before, after, o.Workload.Round)
 	}
 	fmt.Fprintf(w, "\ndrain     %.2f s, powered off by %.2f s; it reported %d moved, %d remaining, %d aborted, %.2f s\n",
 		d.Seconds, d.PoweredOff, d.Reported.Moved, d.Reported.Remaining, d.Reported.Aborted, d.Reported.Seconds)

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	updatesPerRequest = 4  // a subscriber gets this many updates for each request that it sends
+	updatesPerRequest = 5  // a subscriber gets this many updates for each request that it sends
 	requestsPerPub    = 16 // one request in this many is a PUB; the rest are PINGs
 	zipfExponent      = 0.8
 )
@@ -23,7 +23,7 @@ const (
 type Spec struct {
 	Seed   uint64        `json:"seed"`
 	Topics int           `json:"topics"`
-	Rate   int           `json:"bytes_per_second"` // for each subscriber, outside the burst
+	Rate   int           `json:"bytes_per_second"` // for each subscriber, averaged over a round
 	Size   int           `json:"mean_size"`        // of a score update's payload
 	Round  time.Duration `json:"round_ns"`
 	Burst  bool          `json:"burst"` // whether every round opens in a match-end burst

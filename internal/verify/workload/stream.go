@@ -52,8 +52,7 @@ func (s Spec) work() time.Duration {
 	return s.Round + (BurstFactor-1)*(before+after)
 }
 
-// MeanRate is the bytes of updates that a subscriber gets in a second, averaged
-// over a round with its burst.
+// MeanRate is Rate as it comes out, with a whole number of updates in a round.
 func (s Spec) MeanRate() float64 {
 	return float64(s.eventsPerRound(s.updatesPerSecond())*s.Size) / s.Round.Seconds()
 }
@@ -61,7 +60,7 @@ func (s Spec) MeanRate() float64 {
 func (s Spec) updatesPerSecond() float64 { return float64(s.Rate) / float64(s.Size) }
 
 func (s Spec) eventsPerRound(perSecond float64) int {
-	return max(1, int(math.Round(perSecond*s.work().Seconds())))
+	return max(1, int(math.Round(perSecond*s.Round.Seconds())))
 }
 
 // newStream puts one event at a random point of each equal share of the round's

@@ -23,9 +23,9 @@ func TestFeedsRunAtTheRateAndTripleInTheBurst(t *testing.T) {
 	}
 	before, after := spec.BurstSpan()
 	for name, c := range map[string]struct{ got, want, margin float64 }{
-		"quiet":       {rate(after, spec.Round-before), 2000, 0.1},
-		"burst":       {rate(spec.Round-before, spec.Round+after), 6000, 0.1},
-		"whole round": {rate(spec.Round, 2*spec.Round), spec.MeanRate(), 0.001},
+		"quiet":       {rate(after, spec.Round-before), 2000 / 1.4, 0.1},
+		"burst":       {rate(spec.Round-before, spec.Round+after), 3 * 2000 / 1.4, 0.1},
+		"whole round": {rate(spec.Round, 2*spec.Round), 2000, 0.001},
 	} {
 		if math.Abs(c.got/c.want-1) > c.margin {
 			t.Errorf("%s: %.0f B/s, want %.0f", name, c.got, c.want)
