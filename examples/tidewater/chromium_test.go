@@ -25,7 +25,7 @@ type browser struct {
 // startBrowser runs Chromium, which must be on PATH, by means of command.
 func startBrowser(t *testing.T, command func(argv ...string) *exec.Cmd, flags ...string) *browser {
 	flags = append(flags, "--headless", "--remote-debugging-pipe", "--user-data-dir="+t.TempDir(),
-		"--disable-gpu", "--disable-quic", "--no-first-run", "--no-proxy-server",
+		"--disable-gpu", "--hide-scrollbars", "--disable-quic", "--no-first-run", "--no-proxy-server",
 		"--disable-background-networking", "--disable-component-update", "--disable-sync")
 	if os.Geteuid() == 0 {
 		flags = append(flags, "--no-sandbox") // it will not start as root otherwise
@@ -95,7 +95,7 @@ func (b *browser) call(method string, p params, result any) {
 
 func (b *browser) open(url string) {
 	b.t.Helper()
-	b.call("Emulation.setDeviceMetricsOverride", params{"width": 1100, "height": 650, "deviceScaleFactor": 1.5, "mobile": false}, nil)
+	b.call("Emulation.setDeviceMetricsOverride", params{"width": 1100, "height": 664, "deviceScaleFactor": 1.5, "mobile": false}, nil)
 	var result struct{ ErrorText string }
 	if b.call("Page.navigate", params{"url": url}, &result); result.ErrorText != "" {
 		b.t.Fatalf("open %s: %s", url, result.ErrorText)

@@ -5,8 +5,8 @@ import "math/rand/v2"
 const (
 	fullTime = 90
 	interval = 8 // minutes from full time to the return match
-	// goalChance is per team and minute: about three goals a match.
-	goalChance = 0.018
+	// goalChance is per team and minute: four or five goals a match.
+	goalChance = 0.025
 )
 
 var fixtures = [][2]string{
