@@ -16,6 +16,7 @@ const (
 	source = "gw1"
 
 	connsPerWorker = 7500 // few enough to leave each worker descriptors to spare
+	slowDrain      = 4000 // connections a second; the windows have room for that
 	warmUp         = 3 * time.Second
 	powerOff       = 3 * time.Second // about what "lab fault kill" takes
 	// aftermath is the least time for which traffic runs on after an operation.
@@ -79,7 +80,8 @@ func (o Options) resolved() Options {
 	o.Workload.Topics = cmp.Or(o.Workload.Topics, min(max(o.Connections/60, 8), 1000))
 	o.Fleet.Workers = cmp.Or(o.Fleet.Workers, max(divideUp(o.Connections, connsPerWorker), 2))
 	o.Fleet.Clients = 2 // one for the audience, one for the publishers
-	o.Window = cmp.Or(o.Window, o.Within+o.Fleet.SteeringSkew+powerOff+aftermath)
+	drain := cmp.Or(o.Within, time.Duration(o.Connections)*time.Second/slowDrain)
+	o.Window = cmp.Or(o.Window, drain+o.Fleet.SteeringSkew+powerOff+aftermath)
 	o.Window = divideUp(o.Window, o.Workload.Round) * o.Workload.Round
 	return o
 }
