@@ -12,7 +12,7 @@ import (
 
 	"github.com/cilium/ebpf"
 	"github.com/cilium/ebpf/asm"
-	"github.com/cilium/ebpf/link"
+	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 )
 
@@ -182,12 +182,15 @@ func (f *fleet) attachFence(g *gateway) {
 	}})
 	f.must(err)
 	defer program.Close()
+	// Not tcx, which holds up every namespace on the machine while it attaches.
+	g.Run("tc", "qdisc", "add", "dev", "eth0", "clsact")
 	g.Do(func() error {
 		eth0, err := net.InterfaceByName("eth0")
 		if err != nil {
 			return err
 		}
-		return link.RawAttachProgram(link.RawAttachProgramOptions{Target: eth0.Index, Program: program, Attach: ebpf.AttachTCXEgress})
+		egress := netlink.FilterAttrs{LinkIndex: eth0.Index, Parent: netlink.HANDLE_MIN_EGRESS, Protocol: unix.ETH_P_ALL}
+		return netlink.FilterAdd(&netlink.BpfFilter{FilterAttrs: egress, Fd: program.FD(), DirectAction: true})
 	})
 }
 
