@@ -7,6 +7,7 @@ scripts/apt-install.sh \
 	chromium \
 	gnutls-bin \
 	iproute2 \
+	nftables \
 	openssl \
 	python3
 
