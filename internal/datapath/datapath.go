@@ -18,6 +18,7 @@ import (
 	"math/bits"
 	"net"
 	"net/netip"
+	"slices"
 
 	"github.com/tidewater/relay/internal/steering"
 )
@@ -47,10 +48,20 @@ func (c Config) validate() error {
 		return fmt.Errorf("the number of buckets must be a power of two, not %d", c.Layout.Buckets)
 	case len(c.Layout.VIPs) == 0 || len(c.Layout.VIPs) > maxVIPs:
 		return fmt.Errorf("there must be 1 to %d VIPs, not %d", maxVIPs, len(c.Layout.VIPs))
+	case !c.stampVIP().IsValid():
+		return errors.New("one of the VIPs must be IPv4, for gates to renew their leases through")
 	case c.PinDir == "":
 		return errors.New("no directory was given for pinned maps")
 	}
 	return nil
+}
+
+// stampVIP returns the first IPv4 VIP.
+func (c Config) stampVIP() netip.Addr {
+	if i := slices.IndexFunc(c.Layout.VIPs, netip.Addr.Is4); i >= 0 {
+		return c.Layout.VIPs[i]
+	}
+	return netip.Addr{}
 }
 
 // settings are the programs' constants. Both declare the same struct.
@@ -67,6 +78,7 @@ func (c Config) settings() (settings, error) {
 		VipCount:   uint32(len(c.Layout.VIPs)),
 		BucketMask: c.Layout.Buckets - 1,
 		Addr:       packAddr(c.Addr),
+		StampVip:   packAddr(c.stampVIP()),
 		Link:       uint32(link.Index),
 		Mtu:        uint32(link.MTU),
 	}

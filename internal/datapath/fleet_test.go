@@ -2,6 +2,7 @@ package datapath
 
 import (
 	"fmt"
+	"math"
 	"net/netip"
 	"testing"
 
@@ -99,10 +100,13 @@ func (h *host) openGate() (g *Gate) {
 			return err
 		}
 		h.t.Cleanup(func() { must(h.t, g.Close()) })
+		leaseForEver(g)
 		return g.Attach()
 	})
 	return g
 }
+
+func leaseForEver(g *Gate) { g.lease.until.Store(math.MaxInt64) }
 
 // A fleet is a client, a front and two gateways around one router. The front
 // steers everything to the first gateway, which delivers it.

@@ -14,22 +14,27 @@ import (
 )
 
 type frontConstants struct {
-	_          structs.HostLayout
-	HashKey    [2]uint64
-	Vips       [16][16]uint8
-	VipCount   uint32
-	BucketMask uint32
-	Addr       uint32
-	Link       uint32
-	Mtu        uint32
-	Tap        uint32
+	_           structs.HostLayout
+	HashKey     [2]uint64
+	Incarnation uint64
+	Vips        [16][16]uint8
+	VipCount    uint32
+	BucketMask  uint32
+	Addr        uint32
+	StampVip    uint32
+	Link        uint32
+	Mtu         uint32
+	Tap         uint32
+	_           [4]byte
 }
 
 // Names of all BPF objects in the ELF.
 //
 // Used for safe lookups in a Collection or CollectionSpec.
 const (
+	frontMapAllowed       = "allowed"
 	frontMapBuckets       = "buckets"
+	frontMapCondemned     = "condemned"
 	frontMapCounters      = "counters"
 	frontProgFrontIngress = "front_ingress"
 	frontVarCounterNames  = "counter_names"
@@ -85,8 +90,10 @@ type frontProgramSpecs struct {
 //
 // It can be passed ebpf.CollectionSpec.Assign.
 type frontMapSpecs struct {
-	Buckets  *ebpf.MapSpec `ebpf:"buckets"`
-	Counters *ebpf.MapSpec `ebpf:"counters"`
+	Allowed   *ebpf.MapSpec `ebpf:"allowed"`
+	Buckets   *ebpf.MapSpec `ebpf:"buckets"`
+	Condemned *ebpf.MapSpec `ebpf:"condemned"`
+	Counters  *ebpf.MapSpec `ebpf:"counters"`
 }
 
 // frontVariableSpecs contains global variables before they are loaded into the kernel.
@@ -117,13 +124,17 @@ func (o *frontObjects) Close() error {
 //
 // It can be passed to loadFrontObjects or ebpf.CollectionSpec.LoadAndAssign.
 type frontMaps struct {
-	Buckets  *ebpf.Map `ebpf:"buckets"`
-	Counters *ebpf.Map `ebpf:"counters"`
+	Allowed   *ebpf.Map `ebpf:"allowed"`
+	Buckets   *ebpf.Map `ebpf:"buckets"`
+	Condemned *ebpf.Map `ebpf:"condemned"`
+	Counters  *ebpf.Map `ebpf:"counters"`
 }
 
 func (m *frontMaps) Close() error {
 	return _FrontClose(
+		m.Allowed,
 		m.Buckets,
+		m.Condemned,
 		m.Counters,
 	)
 }

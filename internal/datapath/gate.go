@@ -12,13 +12,15 @@ type Gate struct {
 	node
 	objects    gateObjects
 	records    []record
+	lease      *lease
+	blanks     int // a socket
 	hold       *hold
 	handshakes *handshakeLog
 }
 
 // OpenGate loads a gate, with the routes and records that are pinned if there
 // are any. The new programs see no packets until Attach. A new gate has no
-// routes and no members, so it drops everything to and from the VIPs.
+// routes, members or lease, so it drops everything to and from the VIPs.
 func OpenGate(c Config) (*Gate, error) {
 	g := new(Gate)
 	if err := g.open(c); err != nil {
@@ -43,6 +45,9 @@ func (g *Gate) open(c Config) error {
 		return err
 	}
 	if err := g.openMaps(); err != nil {
+		return err
+	}
+	if err := g.openLease(c); err != nil {
 		return err
 	}
 	g.hold = startHold(tap, g.records)
@@ -75,7 +80,7 @@ func (g *Gate) Attach() error {
 }
 
 // Incarnation identifies the pinned maps, and is never zero. It is the same
-// after an agent restarts, and new after a reboot.
+// after an agent restarts, and new after a reboot or [Gate.Reincarnate].
 func (g *Gate) Incarnation() uint64 { return g.identity.Incarnation }
 
 // Counters returns how many packets have met each fate, by name.

@@ -20,6 +20,7 @@ const (
 	gateMapCounters     = "counters"
 	gateMapFlows        = "flows"
 	gateMapHandshakes   = "handshakes"
+	gateMapLease        = "lease"
 	gateMapMembers      = "members"
 	gateMapOverflow     = "overflow"
 	gateMapRecords      = "records"
@@ -85,6 +86,7 @@ type gateMapSpecs struct {
 	Counters   *ebpf.MapSpec `ebpf:"counters"`
 	Flows      *ebpf.MapSpec `ebpf:"flows"`
 	Handshakes *ebpf.MapSpec `ebpf:"handshakes"`
+	Lease      *ebpf.MapSpec `ebpf:"lease"`
 	Members    *ebpf.MapSpec `ebpf:"members"`
 	Overflow   *ebpf.MapSpec `ebpf:"overflow"`
 	Records    *ebpf.MapSpec `ebpf:"records"`
@@ -122,6 +124,7 @@ type gateMaps struct {
 	Counters   *ebpf.Map `ebpf:"counters"`
 	Flows      *ebpf.Map `ebpf:"flows"`
 	Handshakes *ebpf.Map `ebpf:"handshakes"`
+	Lease      *ebpf.Map `ebpf:"lease"`
 	Members    *ebpf.Map `ebpf:"members"`
 	Overflow   *ebpf.Map `ebpf:"overflow"`
 	Records    *ebpf.Map `ebpf:"records"`
@@ -133,6 +136,7 @@ func (m *gateMaps) Close() error {
 		m.Counters,
 		m.Flows,
 		m.Handshakes,
+		m.Lease,
 		m.Members,
 		m.Overflow,
 		m.Records,

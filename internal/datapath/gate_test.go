@@ -18,6 +18,7 @@ func detachedGate(t testing.TB) (g *Gate) {
 	})
 	t.Cleanup(func() { must(t, g.Close()) })
 	must(t, g.SetMember(frontAddr, true))
+	leaseForEver(g)
 	return g
 }
 

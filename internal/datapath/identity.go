@@ -39,7 +39,7 @@ func pinIdentity(dir string, layout steering.Layout) (identity, error) {
 	if err := m.Lookup(uint32(0), &pinned); err != nil {
 		return identity{}, err
 	}
-	want := identity{mapVersion, layout.Buckets, sha256.Sum256(layout.HashKey[:]), max(rand.Uint64(), 1)}
+	want := identity{mapVersion, layout.Buckets, sha256.Sum256(layout.HashKey[:]), newIncarnation()}
 	if pinned.Version == 0 {
 		return want, m.Put(uint32(0), want)
 	}
@@ -47,6 +47,19 @@ func pinIdentity(dir string, layout steering.Layout) (identity, error) {
 		return identity{}, fmt.Errorf("the maps pinned in %s have %s: drain this node, then remove that directory", dir, difference)
 	}
 	return pinned, nil
+}
+
+// newIncarnation avoids 0 and 1, to which the fleet gives meanings of its own.
+func newIncarnation() uint64 { return max(rand.Uint64(), 2) }
+
+// repin replaces the identity that is pinned in dir.
+func (id identity) repin(dir string) error {
+	m, err := ebpf.NewMapWithOptions(identitySpec, ebpf.MapOptions{PinPath: dir})
+	if err != nil {
+		return err
+	}
+	defer m.Close()
+	return m.Put(uint32(0), id)
 }
 
 func (id identity) differenceFrom(want identity) string {

@@ -43,6 +43,7 @@ func (n *node) prepare(c Config, role string) (err error) {
 		return err
 	}
 	n.identity, err = pinIdentity(n.dir, c.Layout)
+	n.settings.Incarnation = n.identity.Incarnation
 	return err
 }
 

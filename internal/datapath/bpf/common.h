@@ -27,10 +27,12 @@ union address {
 // The loader fills these in, so they may differ each time the programs are replaced.
 struct constants {
 	__u64 hash_key[2];
+	__u64 incarnation;
 	__u8 vips[MAX_VIPS][16];
 	__u32 vip_count;
 	__u32 bucket_mask;
 	__u32 addr; // this node, in host order
+	__u32 stamp_vip; // the first IPv4 VIP, in host order
 	__u32 link;
 	__u32 mtu;
 	__u32 tap; // gates only

@@ -36,24 +36,35 @@ INLINE void sip_absorb(__u64 v[4], __u64 word)
 	v[0] ^= word;
 }
 
-// flow_hash is SipHash-2-4, and must agree with steering.Layout.Bucket.
-INLINE __u64 flow_hash(const struct flow *f)
+INLINE void sip_start(__u64 v[4])
 {
 	__u64 k0 = settings.hash_key[0], k1 = settings.hash_key[1];
-	__u64 v[4] = {k0 ^ 0x736f6d6570736575, k1 ^ 0x646f72616e646f6d,
-		      k0 ^ 0x6c7967656e657261, k1 ^ 0x7465646279746573};
+	v[0] = k0 ^ 0x736f6d6570736575;
+	v[1] = k1 ^ 0x646f72616e646f6d;
+	v[2] = k0 ^ 0x6c7967656e657261;
+	v[3] = k1 ^ 0x7465646279746573;
+}
 
-	sip_absorb(v, f->client.half[0]);
-	sip_absorb(v, f->client.half[1]);
-	sip_absorb(v, f->service.half[0]);
-	sip_absorb(v, f->service.half[1]);
-	sip_absorb(v, f->client_port | (__u64)f->service_port << 16);
-	sip_absorb(v, (__u64)sizeof(*f) << 56);
-
+INLINE __u64 sip_finish(__u64 v[4], __u64 length)
+{
+	sip_absorb(v, length << 56);
 	v[2] ^= 0xff;
 	sip_round(v);
 	sip_round(v);
 	sip_round(v);
 	sip_round(v);
 	return v[0] ^ v[1] ^ v[2] ^ v[3];
+}
+
+// flow_hash is SipHash-2-4, and must agree with steering.Layout.Bucket.
+INLINE __u64 flow_hash(const struct flow *f)
+{
+	__u64 v[4];
+	sip_start(v);
+	sip_absorb(v, f->client.half[0]);
+	sip_absorb(v, f->client.half[1]);
+	sip_absorb(v, f->service.half[0]);
+	sip_absorb(v, f->service.half[1]);
+	sip_absorb(v, f->client_port | (__u64)f->service_port << 16);
+	return sip_finish(v, sizeof(*f));
 }

@@ -1,8 +1,9 @@
-// The front tunnels each packet for a VIP to the owner of its bucket.
+// The front tunnels each packet for a VIP to the owner of its bucket, and
+// renews the leases of living gateways.
 
 #include <linux/if_packet.h>
 
-#include "tunnel.h"
+#include "signal.h"
 
 enum counter {
 	STEERED_TO_OWNER,
@@ -12,9 +13,30 @@ enum counter {
 	DROP_NO_OWNER,
 	DROP_OVER_MTU,
 	DROP_REWRITE_FAILED,
+	STAMPS_ECHOED,
+	STAMPS_REFUSED,
+	PINGS_ANSWERED,
+	DROP_BAD_SIGNAL,
 };
 
 const enum counter *counter_names; // keeps the enum in the object's type information
+
+// The incarnation at each address whose stamps are echoed.
+struct {
+	__uint(type, BPF_MAP_TYPE_HASH);
+	__uint(map_flags, BPF_F_NO_PREALLOC);
+	__uint(max_entries, 1 << 13);
+	__type(key, __be32);
+	__type(value, __u64);
+} allowed SEC(".maps");
+
+// The incarnations that must never be allowed again. Only the daemon reads it.
+struct {
+	__uint(type, BPF_MAP_TYPE_LRU_HASH);
+	__uint(max_entries, 1 << 14);
+	__type(key, __u64);
+	__type(value, __u8);
+} condemned SEC(".maps");
 
 // An offloaded batch is cut to size later.
 INLINE bool fits_link(struct __sk_buff *skb)
@@ -37,6 +59,27 @@ INLINE int steer(struct __sk_buff *skb, const struct flow *flow)
 	return counted(STEERED_TO_OWNER, bpf_redirect(settings.link, 0));
 }
 
+INLINE int echo(struct __sk_buff *skb, struct signal *s)
+{
+	__u64 *incarnation = bpf_map_lookup_elem(&allowed, &s->ip.saddr);
+	if (!incarnation || *incarnation != s->incarnation)
+		return counted(STAMPS_REFUSED, DROP);
+	return counted(STAMPS_ECHOED, answer(skb, s, ECHO, bpf_htons(SIGNAL_PORT)));
+}
+
+INLINE int screen_unsteered(struct __sk_buff *skb)
+{
+	struct signal s;
+	if (!read_signal(skb, &s))
+		return counted(PASSED, PASS);
+	bool to_vip = s.ip.daddr == bpf_htonl(settings.stamp_vip);
+	if (!to_vip && s.ip.daddr != bpf_htonl(settings.addr))
+		return counted(PASSED, PASS);
+	if (!is_authentic(&s) || s.kind != (to_vip ? STAMP : PING))
+		return counted(DROP_BAD_SIGNAL, DROP);
+	return to_vip ? echo(skb, &s) : counted(PINGS_ANSWERED, answer_ping(skb, &s, PONG));
+}
+
 SEC("tc")
 int front_ingress(struct __sk_buff *skb)
 {
@@ -54,6 +97,6 @@ int front_ingress(struct __sk_buff *skb)
 	case MALFORMED:
 		return counted(DROP_MALFORMED, DROP);
 	default:
-		return counted(PASSED, PASS);
+		return screen_unsteered(skb);
 	}
 }

@@ -2,7 +2,7 @@
 // fences what the gateway's sockets must not send.
 
 #include "gate_maps.h"
-#include "tunnel.h"
+#include "lease.h"
 
 // Every forward and every hold is a hop, so no packet circles for ever.
 #define MAX_HOPS 32
@@ -25,6 +25,11 @@ enum counter {
 	DROP_FUTURE_EPOCH,
 	DROP_HOP_LIMIT,
 	DROP_REWRITE_FAILED,
+	FENCED_NO_LEASE,
+	STAMPS_SENT,
+	LEASE_RENEWED,
+	PINGS_ANSWERED,
+	DROP_BAD_SIGNAL,
 };
 
 const enum counter *counter_names; // keeps the enum in the object's type information
@@ -129,9 +134,26 @@ INLINE int follow_handoff(struct __sk_buff *skb, struct arrival *a)
 	}
 }
 
+INLINE int hear(struct __sk_buff *skb, struct signal *s)
+{
+	if (!is_authentic(s))
+		return counted(DROP_BAD_SIGNAL, DROP);
+	if (s->kind == ECHO && renew(s))
+		return counted(LEASE_RENEWED, DROP);
+	if (s->kind != PING)
+		return counted(DROP_BAD_SIGNAL, DROP);
+	if (!prod(skb))
+		return counted(DROP_REWRITE_FAILED, DROP);
+	return counted(PINGS_ANSWERED, answer_ping(skb, s, bpf_map_lookup_elem(&members, &s->ip.saddr) ? PONG : WHO));
+}
+
 INLINE int screen_untunnelled(struct __sk_buff *skb)
 {
 	struct network n = {};
+	struct signal s;
+
+	if (read_signal(skb, &s) && s.ip.daddr == bpf_htonl(settings.addr))
+		return hear(skb, &s);
 	if (read_network(skb, ETH_HLEN, skb->protocol, &n) && is_vip(&n.dst))
 		return counted(DROP_UNTUNNELLED, DROP);
 	return PASS;
@@ -149,6 +171,8 @@ int gate_ingress(struct __sk_buff *skb)
 		return counted(DROP_NOT_MEMBER, DROP);
 	if (!read_tunnel(skb, &a.tunnel, &a.type) || parse_inbound(skb, INNER_OFFSET, a.type, &flow) != STEERED)
 		return counted(DROP_MALFORMED, DROP);
+	if (!prod(skb))
+		return counted(DROP_REWRITE_FAILED, DROP);
 
 	a.by = decide(&flow);
 	switch (route_kind(a.by.route)) {
@@ -220,6 +244,18 @@ INLINE int outcome(const struct flow *flow, __u8 flags)
 	}
 }
 
+// vanish drops a packet and tells its sender that it left. TCP rides out minutes
+// of loss, but gives up after a few seconds of being told that it cannot send.
+INLINE int vanish(void) { return bpf_redirect(0, 0); }
+
+INLINE int fill_blank(struct __sk_buff *skb)
+{
+	struct signal s;
+	if (!read_signal(skb, &s) || s.ip.daddr != bpf_htonl(settings.stamp_vip))
+		return PASS;
+	return stamp(skb, &s) ? counted(STAMPS_SENT, PASS) : DROP;
+}
+
 SEC("tc")
 int gate_egress(struct __sk_buff *skb)
 {
@@ -233,7 +269,7 @@ int gate_egress(struct __sk_buff *skb)
 	case MALFORMED:
 		return counted(FENCED_UNPARSED, DROP);
 	default:
-		return PASS;
+		return fill_blank(skb);
 	}
 
 	if (is_syn_ack(flags))
@@ -243,5 +279,7 @@ int gate_egress(struct __sk_buff *skb)
 		fate = outcome(&flow, flags);
 	if (fate == UNDECIDED)
 		fate = FENCED;
+	if (fate == SENT && !is_leased())
+		return counted(FENCED_NO_LEASE, vanish());
 	return counted(fate, fate == SENT ? PASS : DROP);
 }
