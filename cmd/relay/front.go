@@ -16,14 +16,14 @@ func newFrontCommand() *cobra.Command {
 		Short: "Run a front's daemon",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			store, _, err := flags.fleet.connect()
+			store, id, err := flags.fleet.connect()
 			if err != nil {
 				return err
 			}
 			defer store.Close()
 			return front.Run(cmd.Context(), front.Config{
 				Name: flags.node.name, Addr: flags.node.addr, Link: flags.link, PinDir: flags.pinDir,
-				Store: store, Log: flags.logger(), Ready: flags.ready, Skew: skew,
+				Identity: id, Store: store, Log: flags.logger(), Ready: flags.ready, Skew: skew,
 			})
 		},
 	}

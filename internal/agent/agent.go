@@ -66,8 +66,17 @@ type agent struct {
 }
 
 // Run runs an agent until ctx ends. The gate keeps working after it returns.
-func Run(ctx context.Context, c Config) (err error) {
+func Run(ctx context.Context, c Config) error {
 	workerlink.GrowDescriptorTable()
+	for {
+		if err := live(ctx, c); !errors.Is(err, errReborn) {
+			return err
+		}
+	}
+}
+
+// live runs the agent for as long as its incarnation lasts.
+func live(ctx context.Context, c Config) (err error) {
 	a := &agent{Config: c, sending: make(chan struct{}, maxSending)}
 	a.members.Store(&fleet.Members{})
 
@@ -93,10 +102,16 @@ func Run(ctx context.Context, c Config) (err error) {
 	a.peers = wire.NewPool(c.Identity.Client(), nil)
 	defer a.peers.Close()
 
-	if err := a.run(ctx); !errors.Is(err, context.Canceled) {
-		return err
+	if !a.gate.Retired() {
+		err = a.run(ctx)
 	}
-	return nil
+	switch {
+	case a.gate.Retired():
+		return a.reincarnate()
+	case errors.Is(err, context.Canceled):
+		return nil
+	}
+	return err
 }
 
 func (a *agent) run(ctx context.Context) error {
@@ -122,6 +137,7 @@ func (a *agent) run(ctx context.Context) error {
 	group.Go(func() error { return a.keeper.run(ctx) })
 	group.Go(func() error { return a.serveWorkers(ctx, workerListener) })
 	group.Go(func() error { return a.serveFleet(ctx, fleetListener) })
+	group.Go(func() error { a.tendLease(ctx); return nil })
 	group.Go(func() error { a.Store.StayPresent(ctx, a.Name); return nil })
 	group.Go(func() error { a.Store.FollowMembers(ctx, a.Log, a.keeper.seeMembers); return nil })
 	return group.Wait()

@@ -56,7 +56,10 @@ func (k *keeper) run(ctx context.Context) error {
 	failing := false
 	for {
 		err := k.sync(ctx)
-		if errors.Is(err, store.ErrCondemned) || errors.Is(err, store.ErrNameTaken) {
+		if errors.Is(err, store.ErrCondemned) {
+			k.gate.Retire()
+			return err
+		} else if errors.Is(err, store.ErrNameTaken) {
 			return err
 		} else if err != nil {
 			k.tenure = nil
@@ -78,6 +81,10 @@ func (k *keeper) run(ctx context.Context) error {
 }
 
 func (k *keeper) sync(ctx context.Context) error {
+	seen, _ := k.members.Load().Named(k.Name)
+	if seen.Peer == k.self && seen.Life != fleet.Alive {
+		return store.ErrCondemned
+	}
 	if err := k.join(ctx); err != nil {
 		return err
 	}
@@ -87,7 +94,8 @@ func (k *keeper) sync(ctx context.Context) error {
 	if err := k.mourn(ctx); err != nil {
 		return err
 	}
-	if !k.announced {
+	// Members that include this gateway include every front that did not wait for its gate.
+	if !k.announced && seen.Peer == k.self && k.gate.Leased() {
 		k.announced = true
 		return k.Ready()
 	}
@@ -166,23 +174,19 @@ func (k *keeper) changeMode(ctx context.Context, mode fleet.Mode) error {
 }
 
 func (k *keeper) applyMode(mode fleet.Mode) {
-	admission := handoff.Admission{}
-	if mode != fleet.Serving {
-		admission.Closed = "it is " + string(mode)
-	}
-	k.loop.post(admission)
 	k.stored.Store(mode)
+	k.loop.do(k.loop.reviewAdmission)
 }
 
 // seeMembers only ever adds to the gate's members: a store that has lost a
 // record must not cut a front off.
 func (k *keeper) seeMembers(u store.Update) {
-	before := k.members.Swap(&u.Members)
-	for _, addr := range u.Members.AddrsBeyond(*before) {
+	for _, addr := range u.Members.AddrsBeyond(*k.members.Load()) {
 		if err := k.gate.SetMember(addr, true); err != nil {
 			k.Log.Error("could not tell the gate of a member", "addr", addr, "error", err)
 		}
 	}
+	k.members.Store(&u.Members)
 	k.loop.post(handoff.Condemned{Gateways: u.Members.Condemned()})
 	k.changed.Store(true)
 	k.wake()

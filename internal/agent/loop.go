@@ -174,7 +174,7 @@ func (l *loop) recover() (err error) {
 	var actions []handoff.Action
 	l.node, actions = handoff.Recover(handoff.Config{Self: l.self, Layout: l.layout, FirstID: handoff.ID(rand.Uint64())}, now(), r)
 	l.performAll(actions)
-	l.step(handoff.Admission{Closed: "it has not reached the store yet"})
+	l.reviewAdmission()
 	return l.failure
 }
 

@@ -12,7 +12,8 @@ import (
 // A table applies updates to the front's steering, in any order, and says when
 // all up to a barrier are in.
 type table struct {
-	skew time.Duration
+	skew   time.Duration
+	health *health
 	// reached holds the latest revision that is worth reporting: the first, and each barrier's.
 	reached chan int64
 
@@ -27,8 +28,8 @@ type update struct {
 	applied bool
 }
 
-func newTable(t steering.Table, skew time.Duration) *table {
-	return &table{steering: t, skew: skew, reached: make(chan int64, 1)}
+func newTable(t steering.Table, skew time.Duration, h *health) *table {
+	return &table{steering: t, skew: skew, health: h, reached: make(chan int64, 1)}
 }
 
 func (t *table) receive(in store.Update) {
@@ -59,7 +60,10 @@ func (t *table) apply(u *update) {
 	u.applied, u.Holdings = true, nil
 
 	for len(t.pending) > 0 && t.pending[0].applied {
-		if first := t.pending[0]; first.Barrier {
+		first := t.pending[0]
+		t.health.applied.Store(first.Revision)
+		t.health.changed.Store(first.Changed)
+		if first.Barrier {
 			select {
 			case <-t.reached:
 			default:

@@ -18,6 +18,7 @@ import (
 // An Update brings a follower up to Revision.
 type Update struct {
 	Revision       int64
+	Changed        int64 // the revision of its last change, which may be long before
 	Members        fleet.Members
 	MembersChanged bool
 	Holdings       []steering.Holdings // those that changed
@@ -112,6 +113,9 @@ func (f *follower) deliver(revision int64, kvs []*mvccpb.KeyValue) (err error) {
 		return slices.ContainsFunc(kvs, func(kv *mvccpb.KeyValue) bool { return strings.HasPrefix(string(kv.Key), prefix) })
 	}
 	u := Update{Revision: revision, Members: f.members, MembersChanged: has(membersPrefix), Barrier: has(barrierKey)}
+	for _, kv := range kvs {
+		u.Changed = max(u.Changed, kv.ModRevision)
+	}
 	if u.MembersChanged {
 		if u.Members, err = withMembers(f.members, kvs); err != nil {
 			return err

@@ -25,15 +25,23 @@ func (s *Store) ReportProgress(ctx context.Context, front string, revision int64
 	return err
 }
 
+// SetBarrier asks every front to report when it has applied the revision returned.
+func (s *Store) SetBarrier(ctx context.Context) (revision int64, err error) {
+	resp, err := s.txn(ctx, nil, putBarrier())
+	if err != nil {
+		return 0, err
+	}
+	return resp.Header.Revision, nil
+}
+
+func putBarrier() clientv3.Op { return clientv3.OpPut(barrierKey, "set") }
+
 // AwaitFronts returns once every front that can carry packets has applied all
 // that was stored before the call.
 func (s *Store) AwaitFronts(ctx context.Context) error {
 	var barrier int64
-	err := Retry(ctx, func() error {
-		resp, err := s.txn(ctx, nil, clientv3.OpPut(barrierKey, "set"))
-		if err == nil {
-			barrier = resp.Header.Revision
-		}
+	err := Retry(ctx, func() (err error) {
+		barrier, err = s.SetBarrier(ctx)
 		return err
 	})
 	for pause := 2 * time.Millisecond; ctx.Err() == nil; pause = min(2*pause, 100*time.Millisecond) {

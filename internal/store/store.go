@@ -8,6 +8,8 @@
 //	/relay/steering/barrier                    fronts answer a write to it in progress/
 //	/relay/fronts/progress/NAME                the last barrier that it applied
 //	/relay/fronts/evicted/NAME                 the router sends it no packets
+//	/relay/fronts/router                       written with every change to evicted/
+//	/relay/fronts/testimony/NAME               the gates that it finds silent
 //	/relay/present/NAME                        leased: the gateway's agent is in touch
 //	/relay/succession                          written with every inheritance
 package store
@@ -31,17 +33,19 @@ import (
 const ClientPort = 2379
 
 const (
-	steeringPrefix = "/relay/steering/"
-	layoutKey      = steeringPrefix + "layout"
-	membersPrefix  = steeringPrefix + "members/"
-	gatewaysPrefix = membersPrefix + "gateways/"
-	frontsPrefix   = membersPrefix + "fronts/"
-	holdingsPrefix = steeringPrefix + "holdings/"
-	barrierKey     = steeringPrefix + "barrier"
-	progressPrefix = "/relay/fronts/progress/"
-	evictedPrefix  = "/relay/fronts/evicted/"
-	presentPrefix  = "/relay/present/"
-	successionKey  = "/relay/succession"
+	steeringPrefix  = "/relay/steering/"
+	layoutKey       = steeringPrefix + "layout"
+	membersPrefix   = steeringPrefix + "members/"
+	gatewaysPrefix  = membersPrefix + "gateways/"
+	frontsPrefix    = membersPrefix + "fronts/"
+	holdingsPrefix  = steeringPrefix + "holdings/"
+	barrierKey      = steeringPrefix + "barrier"
+	progressPrefix  = "/relay/fronts/progress/"
+	evictedPrefix   = "/relay/fronts/evicted/"
+	routerKey       = "/relay/fronts/router"
+	testimonyPrefix = "/relay/fronts/testimony/"
+	presentPrefix   = "/relay/present/"
+	successionKey   = "/relay/succession"
 )
 
 // requestTimeout is short, because the next try goes to another store.

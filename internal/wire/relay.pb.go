@@ -59,6 +59,74 @@ func (*Empty) Descriptor() ([]byte, []int) {
 	return file_relay_proto_rawDescGZIP(), []int{0}
 }
 
+type FrontHealth struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ready         bool                   `protobuf:"varint,1,opt,name=ready,proto3" json:"ready,omitempty"`     // it has loaded its table, and the gates accept its packets
+	Deaf          bool                   `protobuf:"varint,2,opt,name=deaf,proto3" json:"deaf,omitempty"`       // no gate answers its pings
+	Applied       int64                  `protobuf:"varint,3,opt,name=applied,proto3" json:"applied,omitempty"` // it steers by everything up to this revision; 0 until it knows
+	Changed       int64                  `protobuf:"varint,4,opt,name=changed,proto3" json:"changed,omitempty"` // the last revision, up to that, in which steering changed
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FrontHealth) Reset() {
+	*x = FrontHealth{}
+	mi := &file_relay_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FrontHealth) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FrontHealth) ProtoMessage() {}
+
+func (x *FrontHealth) ProtoReflect() protoreflect.Message {
+	mi := &file_relay_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FrontHealth.ProtoReflect.Descriptor instead.
+func (*FrontHealth) Descriptor() ([]byte, []int) {
+	return file_relay_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *FrontHealth) GetReady() bool {
+	if x != nil {
+		return x.Ready
+	}
+	return false
+}
+
+func (x *FrontHealth) GetDeaf() bool {
+	if x != nil {
+		return x.Deaf
+	}
+	return false
+}
+
+func (x *FrontHealth) GetApplied() int64 {
+	if x != nil {
+		return x.Applied
+	}
+	return 0
+}
+
+func (x *FrontHealth) GetChanged() int64 {
+	if x != nil {
+		return x.Changed
+	}
+	return 0
+}
+
 type GatewayStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Mode          string                 `protobuf:"bytes,1,opt,name=mode,proto3" json:"mode,omitempty"`
@@ -76,7 +144,7 @@ type GatewayStatus struct {
 
 func (x *GatewayStatus) Reset() {
 	*x = GatewayStatus{}
-	mi := &file_relay_proto_msgTypes[1]
+	mi := &file_relay_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -88,7 +156,7 @@ func (x *GatewayStatus) String() string {
 func (*GatewayStatus) ProtoMessage() {}
 
 func (x *GatewayStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[1]
+	mi := &file_relay_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -101,7 +169,7 @@ func (x *GatewayStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayStatus.ProtoReflect.Descriptor instead.
 func (*GatewayStatus) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{1}
+	return file_relay_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *GatewayStatus) GetMode() string {
@@ -176,7 +244,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_relay_proto_msgTypes[2]
+	mi := &file_relay_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -188,7 +256,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[2]
+	mi := &file_relay_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -201,7 +269,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{2}
+	return file_relay_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *DrainRequest) GetWithinNs() int64 {
@@ -221,7 +289,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_relay_proto_msgTypes[3]
+	mi := &file_relay_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -233,7 +301,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[3]
+	mi := &file_relay_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -246,7 +314,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{3}
+	return file_relay_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *MoveRequest) GetTo() string {
@@ -276,7 +344,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_relay_proto_msgTypes[4]
+	mi := &file_relay_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -288,7 +356,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[4]
+	mi := &file_relay_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -301,7 +369,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{4}
+	return file_relay_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Progress) GetPhase() string {
@@ -362,7 +430,7 @@ type Envelope struct {
 
 func (x *Envelope) Reset() {
 	*x = Envelope{}
-	mi := &file_relay_proto_msgTypes[5]
+	mi := &file_relay_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -374,7 +442,7 @@ func (x *Envelope) String() string {
 func (*Envelope) ProtoMessage() {}
 
 func (x *Envelope) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[5]
+	mi := &file_relay_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -387,7 +455,7 @@ func (x *Envelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
 func (*Envelope) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{5}
+	return file_relay_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Envelope) GetFrom() *Peer {
@@ -567,7 +635,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_relay_proto_msgTypes[6]
+	mi := &file_relay_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -579,7 +647,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[6]
+	mi := &file_relay_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -592,7 +660,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{6}
+	return file_relay_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Peer) GetAddr() []byte {
@@ -620,7 +688,7 @@ type Claims struct {
 
 func (x *Claims) Reset() {
 	*x = Claims{}
-	mi := &file_relay_proto_msgTypes[7]
+	mi := &file_relay_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -632,7 +700,7 @@ func (x *Claims) String() string {
 func (*Claims) ProtoMessage() {}
 
 func (x *Claims) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[7]
+	mi := &file_relay_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -645,7 +713,7 @@ func (x *Claims) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claims.ProtoReflect.Descriptor instead.
 func (*Claims) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{7}
+	return file_relay_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Claims) GetBuckets() []uint32 {
@@ -673,7 +741,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_relay_proto_msgTypes[8]
+	mi := &file_relay_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -685,7 +753,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[8]
+	mi := &file_relay_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -698,7 +766,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{8}
+	return file_relay_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Offer) GetClaims() *Claims {
@@ -732,7 +800,7 @@ type Demand struct {
 
 func (x *Demand) Reset() {
 	*x = Demand{}
-	mi := &file_relay_proto_msgTypes[9]
+	mi := &file_relay_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -744,7 +812,7 @@ func (x *Demand) String() string {
 func (*Demand) ProtoMessage() {}
 
 func (x *Demand) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[9]
+	mi := &file_relay_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -757,7 +825,7 @@ func (x *Demand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Demand.ProtoReflect.Descriptor instead.
 func (*Demand) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{9}
+	return file_relay_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Demand) GetPort() uint32 {
@@ -786,7 +854,7 @@ type Refuse struct {
 
 func (x *Refuse) Reset() {
 	*x = Refuse{}
-	mi := &file_relay_proto_msgTypes[10]
+	mi := &file_relay_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -798,7 +866,7 @@ func (x *Refuse) String() string {
 func (*Refuse) ProtoMessage() {}
 
 func (x *Refuse) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[10]
+	mi := &file_relay_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -811,7 +879,7 @@ func (x *Refuse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refuse.ProtoReflect.Descriptor instead.
 func (*Refuse) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{10}
+	return file_relay_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Refuse) GetReason() string {
@@ -854,7 +922,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_relay_proto_msgTypes[11]
+	mi := &file_relay_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -866,7 +934,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[11]
+	mi := &file_relay_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -879,7 +947,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{11}
+	return file_relay_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Prepare) GetConns() []*Conn {
@@ -921,7 +989,7 @@ type Conn struct {
 
 func (x *Conn) Reset() {
 	*x = Conn{}
-	mi := &file_relay_proto_msgTypes[12]
+	mi := &file_relay_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -933,7 +1001,7 @@ func (x *Conn) String() string {
 func (*Conn) ProtoMessage() {}
 
 func (x *Conn) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[12]
+	mi := &file_relay_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -946,7 +1014,7 @@ func (x *Conn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conn.ProtoReflect.Descriptor instead.
 func (*Conn) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{12}
+	return file_relay_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Conn) GetFlow() []byte {
@@ -981,7 +1049,7 @@ type Straggler struct {
 
 func (x *Straggler) Reset() {
 	*x = Straggler{}
-	mi := &file_relay_proto_msgTypes[13]
+	mi := &file_relay_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -993,7 +1061,7 @@ func (x *Straggler) String() string {
 func (*Straggler) ProtoMessage() {}
 
 func (x *Straggler) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[13]
+	mi := &file_relay_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1006,7 +1074,7 @@ func (x *Straggler) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Straggler.ProtoReflect.Descriptor instead.
 func (*Straggler) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{13}
+	return file_relay_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Straggler) GetFlow() []byte {
@@ -1040,7 +1108,7 @@ type Ended struct {
 
 func (x *Ended) Reset() {
 	*x = Ended{}
-	mi := &file_relay_proto_msgTypes[14]
+	mi := &file_relay_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1052,7 +1120,7 @@ func (x *Ended) String() string {
 func (*Ended) ProtoMessage() {}
 
 func (x *Ended) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[14]
+	mi := &file_relay_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1065,7 +1133,7 @@ func (x *Ended) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ended.ProtoReflect.Descriptor instead.
 func (*Ended) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{14}
+	return file_relay_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Ended) GetFlow() []byte {
@@ -1091,7 +1159,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_relay_proto_msgTypes[15]
+	mi := &file_relay_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1103,7 +1171,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[15]
+	mi := &file_relay_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1116,7 +1184,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{15}
+	return file_relay_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Vote) GetRefused() []*Refusal {
@@ -1136,7 +1204,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_relay_proto_msgTypes[16]
+	mi := &file_relay_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1148,7 +1216,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[16]
+	mi := &file_relay_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1161,7 +1229,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{16}
+	return file_relay_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Refusal) GetFlow() []byte {
@@ -1188,7 +1256,7 @@ type Frozen struct {
 
 func (x *Frozen) Reset() {
 	*x = Frozen{}
-	mi := &file_relay_proto_msgTypes[17]
+	mi := &file_relay_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1200,7 +1268,7 @@ func (x *Frozen) String() string {
 func (*Frozen) ProtoMessage() {}
 
 func (x *Frozen) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[17]
+	mi := &file_relay_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1213,7 +1281,7 @@ func (x *Frozen) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Frozen.ProtoReflect.Descriptor instead.
 func (*Frozen) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{17}
+	return file_relay_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Frozen) GetSocket() []byte {
@@ -1241,7 +1309,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_relay_proto_msgTypes[18]
+	mi := &file_relay_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1253,7 +1321,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[18]
+	mi := &file_relay_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1266,7 +1334,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{18}
+	return file_relay_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Ticket) GetAdopted() bool {
@@ -1294,7 +1362,7 @@ type Holdings struct {
 
 func (x *Holdings) Reset() {
 	*x = Holdings{}
-	mi := &file_relay_proto_msgTypes[19]
+	mi := &file_relay_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1306,7 +1374,7 @@ func (x *Holdings) String() string {
 func (*Holdings) ProtoMessage() {}
 
 func (x *Holdings) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[19]
+	mi := &file_relay_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1319,7 +1387,7 @@ func (x *Holdings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holdings.ProtoReflect.Descriptor instead.
 func (*Holdings) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{19}
+	return file_relay_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Holdings) GetOwner() *Peer {
@@ -1353,7 +1421,7 @@ type Intents struct {
 
 func (x *Intents) Reset() {
 	*x = Intents{}
-	mi := &file_relay_proto_msgTypes[20]
+	mi := &file_relay_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1365,7 +1433,7 @@ func (x *Intents) String() string {
 func (*Intents) ProtoMessage() {}
 
 func (x *Intents) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[20]
+	mi := &file_relay_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1378,7 +1446,7 @@ func (x *Intents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intents.ProtoReflect.Descriptor instead.
 func (*Intents) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{20}
+	return file_relay_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Intents) GetTarget() *Peer {
@@ -1400,7 +1468,12 @@ var File_relay_proto protoreflect.FileDescriptor
 const file_relay_proto_rawDesc = "" +
 	"\n" +
 	"\vrelay.proto\x12\vrelay.fleet\"\a\n" +
-	"\x05Empty\"\xfb\x02\n" +
+	"\x05Empty\"k\n" +
+	"\vFrontHealth\x12\x14\n" +
+	"\x05ready\x18\x01 \x01(\bR\x05ready\x12\x12\n" +
+	"\x04deaf\x18\x02 \x01(\bR\x04deaf\x12\x18\n" +
+	"\aapplied\x18\x03 \x01(\x03R\aapplied\x12\x18\n" +
+	"\achanged\x18\x04 \x01(\x03R\achanged\"\xfb\x02\n" +
 	"\rGatewayStatus\x12\x12\n" +
 	"\x04mode\x18\x01 \x01(\tR\x04mode\x12%\n" +
 	"\x04peer\x18\x02 \x01(\v2\x11.relay.fleet.PeerR\x04peer\x12 \n" +
@@ -1501,7 +1574,9 @@ const file_relay_proto_rawDesc = "" +
 	"\x06Status\x12\x12.relay.fleet.Empty\x1a\x1a.relay.fleet.GatewayStatus\x12;\n" +
 	"\x05Drain\x12\x19.relay.fleet.DrainRequest\x1a\x15.relay.fleet.Progress0\x01\x129\n" +
 	"\x04Move\x12\x18.relay.fleet.MoveRequest\x1a\x15.relay.fleet.Progress0\x01\x121\n" +
-	"\aUndrain\x12\x12.relay.fleet.Empty\x1a\x12.relay.fleet.EmptyB*Z(github.com/tidewater/relay/internal/wireb\x06proto3"
+	"\aUndrain\x12\x12.relay.fleet.Empty\x1a\x12.relay.fleet.Empty2?\n" +
+	"\x05Front\x126\n" +
+	"\x06Health\x12\x12.relay.fleet.Empty\x1a\x18.relay.fleet.FrontHealthB*Z(github.com/tidewater/relay/internal/wireb\x06proto3"
 
 var (
 	file_relay_proto_rawDescOnce sync.Once
@@ -1515,66 +1590,69 @@ func file_relay_proto_rawDescGZIP() []byte {
 	return file_relay_proto_rawDescData
 }
 
-var file_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_relay_proto_goTypes = []any{
 	(*Empty)(nil),         // 0: relay.fleet.Empty
-	(*GatewayStatus)(nil), // 1: relay.fleet.GatewayStatus
-	(*DrainRequest)(nil),  // 2: relay.fleet.DrainRequest
-	(*MoveRequest)(nil),   // 3: relay.fleet.MoveRequest
-	(*Progress)(nil),      // 4: relay.fleet.Progress
-	(*Envelope)(nil),      // 5: relay.fleet.Envelope
-	(*Peer)(nil),          // 6: relay.fleet.Peer
-	(*Claims)(nil),        // 7: relay.fleet.Claims
-	(*Offer)(nil),         // 8: relay.fleet.Offer
-	(*Demand)(nil),        // 9: relay.fleet.Demand
-	(*Refuse)(nil),        // 10: relay.fleet.Refuse
-	(*Prepare)(nil),       // 11: relay.fleet.Prepare
-	(*Conn)(nil),          // 12: relay.fleet.Conn
-	(*Straggler)(nil),     // 13: relay.fleet.Straggler
-	(*Ended)(nil),         // 14: relay.fleet.Ended
-	(*Vote)(nil),          // 15: relay.fleet.Vote
-	(*Refusal)(nil),       // 16: relay.fleet.Refusal
-	(*Frozen)(nil),        // 17: relay.fleet.Frozen
-	(*Ticket)(nil),        // 18: relay.fleet.Ticket
-	(*Holdings)(nil),      // 19: relay.fleet.Holdings
-	(*Intents)(nil),       // 20: relay.fleet.Intents
-	nil,                   // 21: relay.fleet.GatewayStatus.CountersEntry
+	(*FrontHealth)(nil),   // 1: relay.fleet.FrontHealth
+	(*GatewayStatus)(nil), // 2: relay.fleet.GatewayStatus
+	(*DrainRequest)(nil),  // 3: relay.fleet.DrainRequest
+	(*MoveRequest)(nil),   // 4: relay.fleet.MoveRequest
+	(*Progress)(nil),      // 5: relay.fleet.Progress
+	(*Envelope)(nil),      // 6: relay.fleet.Envelope
+	(*Peer)(nil),          // 7: relay.fleet.Peer
+	(*Claims)(nil),        // 8: relay.fleet.Claims
+	(*Offer)(nil),         // 9: relay.fleet.Offer
+	(*Demand)(nil),        // 10: relay.fleet.Demand
+	(*Refuse)(nil),        // 11: relay.fleet.Refuse
+	(*Prepare)(nil),       // 12: relay.fleet.Prepare
+	(*Conn)(nil),          // 13: relay.fleet.Conn
+	(*Straggler)(nil),     // 14: relay.fleet.Straggler
+	(*Ended)(nil),         // 15: relay.fleet.Ended
+	(*Vote)(nil),          // 16: relay.fleet.Vote
+	(*Refusal)(nil),       // 17: relay.fleet.Refusal
+	(*Frozen)(nil),        // 18: relay.fleet.Frozen
+	(*Ticket)(nil),        // 19: relay.fleet.Ticket
+	(*Holdings)(nil),      // 20: relay.fleet.Holdings
+	(*Intents)(nil),       // 21: relay.fleet.Intents
+	nil,                   // 22: relay.fleet.GatewayStatus.CountersEntry
 }
 var file_relay_proto_depIdxs = []int32{
-	6,  // 0: relay.fleet.GatewayStatus.peer:type_name -> relay.fleet.Peer
-	21, // 1: relay.fleet.GatewayStatus.counters:type_name -> relay.fleet.GatewayStatus.CountersEntry
-	6,  // 2: relay.fleet.Envelope.from:type_name -> relay.fleet.Peer
-	6,  // 3: relay.fleet.Envelope.to:type_name -> relay.fleet.Peer
-	8,  // 4: relay.fleet.Envelope.offer:type_name -> relay.fleet.Offer
-	10, // 5: relay.fleet.Envelope.refuse:type_name -> relay.fleet.Refuse
-	11, // 6: relay.fleet.Envelope.prepare:type_name -> relay.fleet.Prepare
-	15, // 7: relay.fleet.Envelope.vote:type_name -> relay.fleet.Vote
+	7,  // 0: relay.fleet.GatewayStatus.peer:type_name -> relay.fleet.Peer
+	22, // 1: relay.fleet.GatewayStatus.counters:type_name -> relay.fleet.GatewayStatus.CountersEntry
+	7,  // 2: relay.fleet.Envelope.from:type_name -> relay.fleet.Peer
+	7,  // 3: relay.fleet.Envelope.to:type_name -> relay.fleet.Peer
+	9,  // 4: relay.fleet.Envelope.offer:type_name -> relay.fleet.Offer
+	11, // 5: relay.fleet.Envelope.refuse:type_name -> relay.fleet.Refuse
+	12, // 6: relay.fleet.Envelope.prepare:type_name -> relay.fleet.Prepare
+	16, // 7: relay.fleet.Envelope.vote:type_name -> relay.fleet.Vote
 	0,  // 8: relay.fleet.Envelope.ack:type_name -> relay.fleet.Empty
 	0,  // 9: relay.fleet.Envelope.query:type_name -> relay.fleet.Empty
-	7,  // 10: relay.fleet.Envelope.recall:type_name -> relay.fleet.Claims
-	7,  // 11: relay.fleet.Offer.claims:type_name -> relay.fleet.Claims
-	9,  // 12: relay.fleet.Offer.demand:type_name -> relay.fleet.Demand
-	12, // 13: relay.fleet.Prepare.conns:type_name -> relay.fleet.Conn
-	13, // 14: relay.fleet.Prepare.stragglers:type_name -> relay.fleet.Straggler
-	14, // 15: relay.fleet.Prepare.ended:type_name -> relay.fleet.Ended
-	16, // 16: relay.fleet.Vote.refused:type_name -> relay.fleet.Refusal
-	6,  // 17: relay.fleet.Holdings.owner:type_name -> relay.fleet.Peer
-	7,  // 18: relay.fleet.Holdings.claims:type_name -> relay.fleet.Claims
-	20, // 19: relay.fleet.Holdings.intents:type_name -> relay.fleet.Intents
-	6,  // 20: relay.fleet.Intents.target:type_name -> relay.fleet.Peer
-	7,  // 21: relay.fleet.Intents.claims:type_name -> relay.fleet.Claims
-	5,  // 22: relay.fleet.Agent.Deliver:input_type -> relay.fleet.Envelope
+	8,  // 10: relay.fleet.Envelope.recall:type_name -> relay.fleet.Claims
+	8,  // 11: relay.fleet.Offer.claims:type_name -> relay.fleet.Claims
+	10, // 12: relay.fleet.Offer.demand:type_name -> relay.fleet.Demand
+	13, // 13: relay.fleet.Prepare.conns:type_name -> relay.fleet.Conn
+	14, // 14: relay.fleet.Prepare.stragglers:type_name -> relay.fleet.Straggler
+	15, // 15: relay.fleet.Prepare.ended:type_name -> relay.fleet.Ended
+	17, // 16: relay.fleet.Vote.refused:type_name -> relay.fleet.Refusal
+	7,  // 17: relay.fleet.Holdings.owner:type_name -> relay.fleet.Peer
+	8,  // 18: relay.fleet.Holdings.claims:type_name -> relay.fleet.Claims
+	21, // 19: relay.fleet.Holdings.intents:type_name -> relay.fleet.Intents
+	7,  // 20: relay.fleet.Intents.target:type_name -> relay.fleet.Peer
+	8,  // 21: relay.fleet.Intents.claims:type_name -> relay.fleet.Claims
+	6,  // 22: relay.fleet.Agent.Deliver:input_type -> relay.fleet.Envelope
 	0,  // 23: relay.fleet.Agent.Status:input_type -> relay.fleet.Empty
-	2,  // 24: relay.fleet.Agent.Drain:input_type -> relay.fleet.DrainRequest
-	3,  // 25: relay.fleet.Agent.Move:input_type -> relay.fleet.MoveRequest
+	3,  // 24: relay.fleet.Agent.Drain:input_type -> relay.fleet.DrainRequest
+	4,  // 25: relay.fleet.Agent.Move:input_type -> relay.fleet.MoveRequest
 	0,  // 26: relay.fleet.Agent.Undrain:input_type -> relay.fleet.Empty
-	0,  // 27: relay.fleet.Agent.Deliver:output_type -> relay.fleet.Empty
-	1,  // 28: relay.fleet.Agent.Status:output_type -> relay.fleet.GatewayStatus
-	4,  // 29: relay.fleet.Agent.Drain:output_type -> relay.fleet.Progress
-	4,  // 30: relay.fleet.Agent.Move:output_type -> relay.fleet.Progress
-	0,  // 31: relay.fleet.Agent.Undrain:output_type -> relay.fleet.Empty
-	27, // [27:32] is the sub-list for method output_type
-	22, // [22:27] is the sub-list for method input_type
+	0,  // 27: relay.fleet.Front.Health:input_type -> relay.fleet.Empty
+	0,  // 28: relay.fleet.Agent.Deliver:output_type -> relay.fleet.Empty
+	2,  // 29: relay.fleet.Agent.Status:output_type -> relay.fleet.GatewayStatus
+	5,  // 30: relay.fleet.Agent.Drain:output_type -> relay.fleet.Progress
+	5,  // 31: relay.fleet.Agent.Move:output_type -> relay.fleet.Progress
+	0,  // 32: relay.fleet.Agent.Undrain:output_type -> relay.fleet.Empty
+	1,  // 33: relay.fleet.Front.Health:output_type -> relay.fleet.FrontHealth
+	28, // [28:34] is the sub-list for method output_type
+	22, // [22:28] is the sub-list for method input_type
 	22, // [22:22] is the sub-list for extension type_name
 	22, // [22:22] is the sub-list for extension extendee
 	0,  // [0:22] is the sub-list for field type_name
@@ -1585,7 +1663,7 @@ func file_relay_proto_init() {
 	if File_relay_proto != nil {
 		return
 	}
-	file_relay_proto_msgTypes[5].OneofWrappers = []any{
+	file_relay_proto_msgTypes[6].OneofWrappers = []any{
 		(*Envelope_Offer)(nil),
 		(*Envelope_Admit)(nil),
 		(*Envelope_Refuse)(nil),
@@ -1602,9 +1680,9 @@ func file_relay_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_relay_proto_rawDesc), len(file_relay_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
-			NumServices:   1,
+			NumServices:   2,
 		},
 		GoTypes:           file_relay_proto_goTypes,
 		DependencyIndexes: file_relay_proto_depIdxs,

@@ -286,3 +286,105 @@ var Agent_ServiceDesc = grpc.ServiceDesc{
 	},
 	Metadata: "relay.proto",
 }
+
+const (
+	Front_Health_FullMethodName = "/relay.fleet.Front/Health"
+)
+
+// FrontClient is the client API for Front service.
+//
+// For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
+type FrontClient interface {
+	Health(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*FrontHealth, error)
+}
+
+type frontClient struct {
+	cc grpc.ClientConnInterface
+}
+
+func NewFrontClient(cc grpc.ClientConnInterface) FrontClient {
+	return &frontClient{cc}
+}
+
+func (c *frontClient) Health(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*FrontHealth, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FrontHealth)
+	err := c.cc.Invoke(ctx, Front_Health_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// FrontServer is the server API for Front service.
+// All implementations must embed UnimplementedFrontServer
+// for forward compatibility.
+type FrontServer interface {
+	Health(context.Context, *Empty) (*FrontHealth, error)
+	mustEmbedUnimplementedFrontServer()
+}
+
+// UnimplementedFrontServer must be embedded to have
+// forward compatible implementations.
+//
+// NOTE: this should be embedded by value instead of pointer to avoid a nil
+// pointer dereference when methods are called.
+type UnimplementedFrontServer struct{}
+
+func (UnimplementedFrontServer) Health(context.Context, *Empty) (*FrontHealth, error) {
+	return nil, status.Error(codes.Unimplemented, "method Health not implemented")
+}
+func (UnimplementedFrontServer) mustEmbedUnimplementedFrontServer() {}
+func (UnimplementedFrontServer) testEmbeddedByValue()               {}
+
+// UnsafeFrontServer may be embedded to opt out of forward compatibility for this service.
+// Use of this interface is not recommended, as added methods to FrontServer will
+// result in compilation errors.
+type UnsafeFrontServer interface {
+	mustEmbedUnimplementedFrontServer()
+}
+
+func RegisterFrontServer(s grpc.ServiceRegistrar, srv FrontServer) {
+	// If the following call panics, it indicates UnimplementedFrontServer was
+	// embedded by pointer and is nil.  This will cause panics if an
+	// unimplemented method is ever invoked, so we test this at initialization
+	// time to prevent it from happening at runtime later due to I/O.
+	if t, ok := srv.(interface{ testEmbeddedByValue() }); ok {
+		t.testEmbeddedByValue()
+	}
+	s.RegisterService(&Front_ServiceDesc, srv)
+}
+
+func _Front_Health_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(FrontServer).Health(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Front_Health_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(FrontServer).Health(ctx, req.(*Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+// Front_ServiceDesc is the grpc.ServiceDesc for Front service.
+// It's only intended for direct use with grpc.RegisterService,
+// and not to be introspected or modified (even as a copy)
+var Front_ServiceDesc = grpc.ServiceDesc{
+	ServiceName: "relay.fleet.Front",
+	HandlerType: (*FrontServer)(nil),
+	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "Health",
+			Handler:    _Front_Health_Handler,
+		},
+	},
+	Streams:  []grpc.StreamDesc{},
+	Metadata: "relay.proto",
+}

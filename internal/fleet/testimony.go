@@ -1,0 +1,25 @@
+package fleet
+
+import (
+	"slices"
+
+	"github.com/tidewater/relay/internal/steering"
+)
+
+// Testimony is what a front says of the gates that it pings.
+type Testimony struct {
+	Silent []steering.Peer // for longer than a lease
+	Deaf   bool            // it hears none at all, so the fault may be its own
+}
+
+// Equal reports whether t and other say the same.
+func (t Testimony) Equal(other Testimony) bool {
+	return t.Deaf == other.Deaf && slices.Equal(t.Silent, other.Silent)
+}
+
+// Evidence is what the store knows, at one revision, of who is still there.
+type Evidence struct {
+	Revision  int64
+	Present   []string             // the gateways whose agents are in touch with the store
+	Testimony map[string]Testimony // of every front that is not evicted, even if it has given none
+}

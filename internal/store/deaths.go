@@ -1,0 +1,88 @@
+package store
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"strings"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/tidewater/relay/internal/fleet"
+)
+
+// Testify replaces a front's testimony.
+func (s *Store) Testify(ctx context.Context, front string, t fleet.Testimony) error {
+	_, err := s.txn(ctx, nil, putJSON(testimonyPrefix+front, t))
+	return err
+}
+
+// Evidence reads what is needed to tell whether a gateway is dead.
+func (s *Store) Evidence(ctx context.Context) (fleet.Evidence, error) {
+	keysOnly := clientv3.WithKeysOnly()
+	resp, err := s.txn(ctx, nil,
+		getPrefix(presentPrefix, keysOnly), getPrefix(frontsPrefix, keysOnly), getPrefix(evictedPrefix), getPrefix(testimonyPrefix))
+	if err != nil {
+		return fleet.Evidence{}, err
+	}
+	e := fleet.Evidence{Revision: resp.Header.Revision, Present: names(results(resp, 0), presentPrefix), Testimony: map[string]fleet.Testimony{}}
+	for _, front := range names(results(resp, 1), frontsPrefix) {
+		e.Testimony[front] = fleet.Testimony{}
+	}
+	for _, front := range names(results(resp, 2), evictedPrefix) {
+		delete(e.Testimony, front)
+	}
+	for _, kv := range results(resp, 3) {
+		front := strings.TrimPrefix(string(kv.Key), testimonyPrefix)
+		if t, counts := e.Testimony[front]; counts {
+			if err := json.Unmarshal(kv.Value, &t); err != nil {
+				return e, fmt.Errorf("%s: %w", kv.Key, err)
+			}
+			e.Testimony[front] = t
+		}
+	}
+	return e, nil
+}
+
+func names(kvs []*mvccpb.KeyValue, prefix string) []string {
+	all := make([]string, len(kvs))
+	for i, kv := range kvs {
+		all[i] = strings.TrimPrefix(string(kv.Key), prefix)
+	}
+	return all
+}
+
+// Condemn marks a living gateway as dying, unless its agent is present or some
+// testimony has changed since the evidence of the given revision.
+func (s *Store) Condemn(ctx context.Context, g fleet.Gateway, evidence int64) error {
+	return s.advance(ctx, g, fleet.Alive, fleet.Dying,
+		unchanged(presentPrefix+g.Name, 0),
+		clientv3.Compare(clientv3.ModRevision(testimonyPrefix), "<", evidence+1).WithPrefix())
+}
+
+// Bury marks a dying gateway as dead.
+func (s *Store) Bury(ctx context.Context, g fleet.Gateway) error {
+	return s.advance(ctx, g, fleet.Dying, fleet.Dead)
+}
+
+// advance returns ErrConflict unless the store has g's incarnation, at the stage from.
+func (s *Store) advance(ctx context.Context, g fleet.Gateway, from, to fleet.Life, conditions ...clientv3.Cmp) error {
+	key := gatewaysPrefix + g.Name
+	resp, err := s.txn(ctx, nil, clientv3.OpGet(key))
+	if err != nil {
+		return err
+	}
+	kvs := results(resp, 0)
+	members, err := withMembers(fleet.Members{}, kvs)
+	if err != nil {
+		return err
+	}
+	stored, known := members.Named(g.Name)
+	if !known || stored.Peer != g.Peer || stored.Life != from {
+		return ErrConflict
+	}
+	stored.Life = to
+	_, err = s.txn(ctx, append(conditions, unchanged(key, kvs[0].ModRevision)), putJSON(key, stored))
+	return err
+}
