@@ -53,8 +53,12 @@ type nodeFlags struct {
 func (f *nodeFlags) register(cmd *cobra.Command) {
 	host, _ := os.Hostname()
 	cmd.Flags().StringVar(&f.name, "name", host, "this node's name in the fleet")
+	registerAddr(cmd, &f.addr)
+}
+
+func registerAddr(cmd *cobra.Command, addr *netip.Addr) {
 	cmd.Flags().Func("addr", "this node's IPv4 `address`", func(s string) (err error) {
-		f.addr, err = parseIPv4(s)
+		*addr, err = parseIPv4(s)
 		return err
 	})
 	require(cmd, "addr")

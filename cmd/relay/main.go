@@ -36,7 +36,7 @@ func newRootCommand() *cobra.Command {
 		}
 	}
 	group("operate", "Operate a fleet:", newStatusCommand(), newDrainCommand(), newUndrainCommand(), newMoveCommand())
-	group("run", "Run a fleet:", newInitCommand(), newStoreCommand(), newFrontCommand(), newAgentCommand())
+	group("run", "Run a fleet:", newInitCommand(), newStoreCommand(), newRouterCommand(), newFrontCommand(), newAgentCommand())
 	group("try", "Try it out:", newLabCommand())
 	return root
 }

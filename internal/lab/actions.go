@@ -13,7 +13,7 @@ import (
 
 const handoverTimeout = 2 * time.Minute
 
-func (f *fault) kill(ctx context.Context) error { return f.powerOff(ctx, f.node) }
+func (f *fault) kill(context.Context) error { return f.powerOff(f.node) }
 
 func (f *fault) restart(ctx context.Context) error      { return f.boot(ctx, false) }
 func (f *fault) restartWiped(ctx context.Context) error { return f.boot(ctx, true) }
@@ -23,7 +23,7 @@ func (f *fault) boot(ctx context.Context, wipe bool) error {
 		return errors.New("it is running; kill it first")
 	}
 	// An interrupted kill may have left some of it.
-	err := f.powerOff(ctx, f.node)
+	err := f.powerOff(f.node)
 	if err == nil && wipe {
 		err = os.RemoveAll(f.node.diskDir())
 	}

@@ -129,8 +129,5 @@ func (f *fault) settle(ctx context.Context) error {
 	}
 	wait, cancel := context.WithTimeoutCause(ctx, readyTimeout, ErrNotReady)
 	defer cancel()
-	if err := awaitAll(wait, f.starting); err != nil {
-		return err
-	}
-	return f.routeVIPs(ctx)
+	return awaitAll(wait, f.starting)
 }

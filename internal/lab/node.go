@@ -38,7 +38,6 @@ func (n node) addr() string       { return n.port.Addr().String() }
 func (n node) certDir() string    { return filepath.Join(n.machine.Dir, "certs") }
 func (n node) diskDir() string    { return filepath.Join(n.machine.Dir, "disk") }
 func (n node) readyFile() string  { return filepath.Join(n.machine.RunDir(), "ready") }
-func (n node) wasReady() string   { return filepath.Join(n.machine.RunDir(), "was-ready") }
 func (n node) socketPath() string { return filepath.Join(n.machine.RunDir(), "agent.sock") }
 
 // layOut derives the lab's nodes from its options.

@@ -1,13 +1,10 @@
 package lab
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"net/netip"
 	"os"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/tidewater/relay/internal/lab/fabric"
 	"github.com/tidewater/relay/internal/lab/machine"
@@ -50,32 +47,9 @@ func (l *Lab) powerOn(n node) error {
 }
 
 // powerOff darkens the link first, so that no dying socket is heard from.
-func (l *Lab) powerOff(ctx context.Context, n node) error {
-	if n.role == Front {
-		// Routes go before the link does: IPv4 would drop every front's with it.
-		if err := errors.Join(os.RemoveAll(n.readyFile()), os.RemoveAll(n.wasReady()), l.routeVIPs(ctx)); err != nil {
-			return err
-		}
-	}
+func (l *Lab) powerOff(n node) error {
 	if err := l.router.Unplug(n.port); err != nil {
 		return err
 	}
 	return machine.Halt(n.machine)
-}
-
-// routeVIPs is the one place that chooses the fronts that get traffic: those
-// that have been ready since they booted. A datapath outlives its daemon.
-func (l *Lab) routeVIPs(ctx context.Context) error {
-	unlock, err := lockDir(ctx, l.router.Dir, unix.LOCK_EX)
-	if err != nil {
-		return err
-	}
-	defer unlock()
-	var fronts []fabric.Port
-	for _, n := range l.withRole(Front) {
-		if exists(n.readyFile()) || exists(n.wasReady()) {
-			fronts = append(fronts, n.port)
-		}
-	}
-	return l.router.RouteVIPs(fronts)
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"time"
 
@@ -19,12 +18,14 @@ type startup struct {
 }
 
 func (l *Lab) startDaemon(n node) (startup, error) {
-	if err := os.Rename(n.readyFile(), n.wasReady()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := os.RemoveAll(n.readyFile()); err != nil {
 		return startup{}, err
 	}
 	child, err := n.machine.Start(l.daemon(n))
 	switch n.role {
-	case Gateway, Front:
+	case Front:
+		return startup{child, func() error { return errors.Join(isReady(n), l.isRouted(n)) }}, err
+	case Gateway:
 		return startup{child, func() error { return isReady(n) }}, err
 	case Store:
 		return listening(child, storePort), err

@@ -79,7 +79,7 @@ func (l *Lab) claimName(ctx context.Context) (unlock func(), err error) {
 }
 
 func (l *Lab) build(ctx context.Context) error {
-	steps := []func(context.Context) error{l.issueCertificates, l.buildNetwork, l.startStores, l.startFleet, l.routeVIPs, l.awaitServices}
+	steps := []func(context.Context) error{l.issueCertificates, l.buildNetwork, l.startStores, l.startFleet, l.awaitServices}
 	for _, step := range steps {
 		if err := step(ctx); err != nil {
 			return err
@@ -149,6 +149,9 @@ func (l *Lab) startStores(ctx context.Context) error {
 // startFleet starts every daemon before it waits for any, since a gateway may
 // need the fronts in order to be ready.
 func (l *Lab) startFleet(ctx context.Context) error {
+	if err := l.StartRouter(); err != nil {
+		return err
+	}
 	nodes := append(l.withRole(Front), l.withRole(Gateway)...)
 	daemons := make(chan startup, len(nodes))
 	err := inParallel(ctx, nodes, func(_ context.Context, n node) error {

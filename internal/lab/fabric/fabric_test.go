@@ -2,6 +2,7 @@ package fabric_test
 
 import (
 	"crypto/rand"
+	"errors"
 	"net"
 	"net/netip"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/tidewater/relay/internal/datapath"
 	"github.com/tidewater/relay/internal/lab/fabric"
 	"github.com/tidewater/relay/internal/lab/machine"
+	"github.com/tidewater/relay/internal/router/ecmp"
 )
 
 const patience = time.Minute
@@ -127,6 +129,7 @@ func TestVIPsAreSpreadOverTheFronts(t *testing.T) {
 	client := plug(t, r, fabric.Port{Name: "client1", Zone: fabric.Clients, Number: 1})
 	a := plug(t, r, fabric.Port{Name: "front1", Zone: fabric.Fronts, Number: 1}, fabric.VIP4, fabric.VIP6)
 	b := plug(t, r, fabric.Port{Name: "front2", Zone: fabric.Fronts, Number: 2}, fabric.VIP4, fabric.VIP6)
+	check(t, r.Enter(func() error { return errors.Join(ecmp.Prepare(a.Addr()), ecmp.Prepare(b.Addr())) }))
 
 	for vip, src := range map[netip.Addr]netip.Addr{fabric.VIP4: client.Addr(), fabric.VIP6: client.Addrs()[fabric.ClientAddrs]} {
 		reached := make(chan string, 1)
@@ -139,10 +142,8 @@ func TestVIPsAreSpreadOverTheFronts(t *testing.T) {
 				}
 			}(service)
 		}
-		spread := func(fronts ...fabric.Port) map[string]int {
-			check(t, r.RouteVIPs(nil))
-			check(t, r.RouteVIPs([]fabric.Port{a.Port, b.Port}))
-			check(t, r.RouteVIPs(fronts))
+		spread := func(fronts ...netip.Addr) map[string]int {
+			check(t, r.Enter(func() error { return ecmp.Route([]netip.Addr{vip}, fronts) }))
 			flows := map[string]int{}
 			for range 64 {
 				send(t, client.listen(t, src, 0), service, nil)
@@ -155,10 +156,10 @@ func TestVIPsAreSpreadOverTheFronts(t *testing.T) {
 			}
 			return flows
 		}
-		if flows := spread(a.Port, b.Port); len(flows) != 2 {
+		if flows := spread(a.Addr(), b.Addr()); len(flows) != 2 {
 			t.Errorf("%v over both fronts: %v", vip, flows)
 		}
-		if flows := spread(b.Port); flows[b.Name] != 64 {
+		if flows := spread(b.Addr()); flows[b.Name] != 64 {
 			t.Errorf("%v over the second alone: %v", vip, flows)
 		}
 	}

@@ -24,13 +24,16 @@ var (
 	VIP6 = netip.MustParseAddr("2001:db8:ffff::1")
 )
 
+// RouterAddr is the router's own address.
+var RouterAddr = netip.MustParseAddr("198.18.0.1")
+
 var (
 	labPrefixes = []netip.Prefix{
 		netip.MustParsePrefix("198.18.0.0/15"),
 		netip.MustParsePrefix("192.0.2.0/24"),
 		netip.MustParsePrefix("2001:db8::/32"),
 	}
-	routerAddrs = []netip.Addr{netip.MustParseAddr("198.18.0.1"), netip.MustParseAddr("2001:db8::1")}
+	routerAddrs = []netip.Addr{RouterAddr, netip.MustParseAddr("2001:db8::1")}
 	routerMAC   = net.HardwareAddr{2, 0, 198, 18, 0, 1}
 )
 

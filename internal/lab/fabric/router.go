@@ -99,23 +99,3 @@ func (r Router) Unplug(p Port) error {
 		return nil
 	})
 }
-
-// RouteVIPs spreads the VIPs' traffic over exactly these fronts, by 5-tuple.
-func (r Router) RouteVIPs(fronts []Port) error {
-	return r.Enter(func() error {
-		for _, vip := range []netip.Addr{VIP4, VIP6} {
-			route := &netlink.Route{Dst: ipNet(single(vip))}
-			for _, front := range fronts {
-				route.MultiPath = append(route.MultiPath, &netlink.NexthopInfo{LinkIndex: front.index(), Gw: nextHop(vip), Flags: unix.RTNH_F_ONLINK})
-			}
-			apply := netlink.RouteReplace
-			if len(fronts) == 0 {
-				apply = netlink.RouteDel
-			}
-			if err := apply(route); err != nil && !errors.Is(err, unix.ESRCH) {
-				return fmt.Errorf("route %v: %w", vip, err)
-			}
-		}
-		return nil
-	})
-}
