@@ -1,18 +1,18 @@
 package gateway
 
 import (
+	"runtime"
 	"sync"
 	"time"
 )
 
-const (
-	// flusherCount is how many goroutines normally write messages. A goroutine
-	// per subscriber would put a hot topic's whole fan-out into Go's run queue,
-	// ahead of every request and handoff.
-	flusherCount = 4
-	// stuckAfter is how long one outbox may occupy a flusher.
-	stuckAfter = 2 * time.Millisecond
-)
+// stuckAfter is how long one outbox may occupy a flusher.
+const stuckAfter = 2 * time.Millisecond
+
+// flusherCount is how many goroutines normally write messages. It leaves one
+// processor for requests and handoffs. A goroutine per subscriber would put a
+// hot topic's whole fan-out into Go's run queue, ahead of them.
+var flusherCount = min(max(runtime.GOMAXPROCS(0)-1, 1), 8)
 
 // flushers write the outboxes that have messages, oldest first. The longer an
 // outbox waits its turn, the more one system call carries.
