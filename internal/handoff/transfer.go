@@ -135,7 +135,8 @@ func (t *transfer) advance() {
 	case collecting:
 		t.distribute()
 	case distributing:
-		t.decide()
+		_, spoilers := t.to.split(failed)
+		t.decide(spoilers)
 	case remembered:
 		t.freeSlot(t.slot)
 		t.transfers = remove(t.transfers, t)
@@ -147,49 +148,51 @@ func failed(l *loan) bool { return !l.answered || l.entry.reason != "" || l.entr
 func (t *transfer) distribute() {
 	t.state, t.deadline = distributing, t.now+adoptTimeout
 	t.do(SetRecord{t.slot, steering.Record{Phase: steering.Frozen, ID: uint64(t.id), Peer: t.self}})
-	var kept loans
-	t.from, kept = t.from.split(func(l *loan) bool { return failed(l) || t.roomiest(l.entry.flow.Service.Port()) == nil })
-	t.keep(kept)
-	for _, l := range t.from {
+	if _, spoilers := t.from.split(failed); len(spoilers) > 0 {
+		t.decide(spoilers)
+		return
+	}
+	for i, l := range t.from {
 		w := t.roomiest(l.entry.flow.Service.Port())
 		if w == nil {
-			w = l.entry.worker // out of room just now; it declines a socket that it has
+			t.decide(t.from[i:])
+			return
 		}
 		t.serve(l.entry, w, l.Socket)
 		adopter := &loan{Loan: Loan{t.id, w.id, l.Socket}, entry: l.entry}
 		t.to = append(t.to, adopter)
 		t.do(Adopt{adopter.Loan, l.entry.flow})
 	}
-	if len(t.to) == 0 {
-		t.decide()
-	}
 }
 
-// decide is all or nothing, because one record speaks for the whole transfer.
-// A socket that spoils it goes alone next time.
-func (t *transfer) decide() {
-	_, spoilers := t.to.split(failed)
-	t.took = len(spoilers) == 0
-	if t.took {
+// decide is all or nothing, because one record speaks for every socket that
+// was asked for. Those that spoil it wait, and the others try again at once.
+func (t *transfer) decide(spoilers loans) {
+	if t.took = len(spoilers) == 0; t.took {
 		t.do(SetPhase{t.slot, steering.Committed})
 		t.release(t.id, t.from.names(), false)
 		t.resume(t.id, t.to.giveBack())
 	} else {
-		t.release(t.id, t.to.names(), false)
-		for _, l := range t.from {
-			if w := t.worker(l.Worker); w != nil && l.entry.state != forgotten {
-				t.serve(l.entry, w, l.Socket)
-			}
-		}
-		t.resume(t.id, t.from.giveBack())
+		t.undo()
 		t.postpone(spoilers)
 	}
-	t.state, t.deadline, t.from, t.to = remembered, t.now+transferMemory, nil, nil
+	t.state, t.deadline = remembered, t.now+transferMemory
+	if len(t.to) == 0 {
+		t.deadline = t.now // no socket ever had two workers
+	}
+	t.from, t.to = nil, nil
 }
 
-func (t *transfer) keep(kept loans) {
-	t.postpone(kept)
-	t.resume(t.id, kept.giveBack())
+func (t *transfer) undo() {
+	t.release(t.id, t.to.names(), false)
+	for _, l := range t.from[:len(t.to)] {
+		if w := t.worker(l.Worker); w != nil && l.entry.state != forgotten {
+			t.serve(l.entry, w, l.Socket)
+		} else if l.entry.socket == l.Socket {
+			t.become(l.entry, unattended)
+		}
+	}
+	t.resume(t.id, t.from.giveBack())
 }
 
 func (t *transfer) postpone(ls loans) {
