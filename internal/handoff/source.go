@@ -252,8 +252,8 @@ func (s *source) finishIfDone() {
 		b.busy = false
 		if b.route.Kind == steering.InHandoff {
 			s.forward(b, s.peer.Addr, b.route.Epoch)
-			s.withdrawIntent(b)
 		}
+		s.withdrawIntent(b)
 		s.forget(b, func(e *entry) bool {
 			return e.route.Kind == steering.InHandoff || !e.pinned() && (!b.owned() || e.state == gone)
 		})
