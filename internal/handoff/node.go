@@ -30,6 +30,7 @@ type Node struct {
 	ledger
 	workers []*worker
 	parked  []Parked
+	rivals  []Opened
 
 	sources    []*source
 	targets    []*target
@@ -68,6 +69,7 @@ func (Tick) apply(n *Node) {
 	for _, t := range slices.Clone(n.transfers) {
 		t.tick()
 	}
+	n.promoteRivals()
 	n.redeemParked()
 	n.sweep()
 	n.tendStragglers()
@@ -148,6 +150,9 @@ func (n *Node) resume(id ID, verdicts []Verdict) {
 }
 
 func (n *Node) release(id ID, loans []Loan, discard bool) {
+	for _, l := range loans {
+		n.dropRival(l.Worker, l.Socket)
+	}
 	if len(loans) > 0 {
 		n.unsettled[id]++
 		n.do(Release{Handoff: id, Loans: loans, Discard: discard})

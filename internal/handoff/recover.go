@@ -146,6 +146,7 @@ func (n *Node) redeemParked() {
 		}
 		if n.lostTransfer(p) {
 			n.release(p.Handoff, []Loan{p.Loan}, false)
+			Closed{p.Worker, p.Socket}.apply(n)
 			return true
 		}
 		verdict := Verdict{Loan: p.Loan}

@@ -76,16 +76,47 @@ func (l Left) apply(n *Node) {
 
 func (o Opened) apply(n *Node) {
 	w := n.worker(o.Worker)
-	if w == nil || w.port != o.Flow.Service.Port() || n.sockets[o.Socket] != nil {
+	if w == nil || w.port != o.Flow.Service.Port() {
 		return
 	}
-	if e := n.entryFor(o.Flow); e != nil {
+	if e := n.sockets[o.Socket]; e != nil {
+		n.addRival(o)
+	} else if e := n.entryFor(o.Flow); e != nil {
 		n.serve(e, w, o.Socket)
 		e.epoch = max(e.epoch, o.Epoch)
 	}
 }
 
+// Links keep no order between them, so two can report one flow: a worker's old
+// link and its new one, both sides of a transfer, or the workers of a tuple's
+// last connection and of its next. The ledger has one of the reports. The other
+// waits as a rival, until it is withdrawn or is the only one left.
+func (n *Node) addRival(o Opened) {
+	if len(n.rivals) < maxRivals {
+		n.rivals = append(n.rivals, o)
+	}
+}
+
+func (n *Node) dropRival(w WorkerID, socket SocketID) {
+	n.rivals = slices.DeleteFunc(n.rivals, func(o Opened) bool { return o.Worker == w && o.Socket == socket })
+}
+
+func (n *Node) promoteRivals() {
+	n.rivals = slices.DeleteFunc(n.rivals, func(o Opened) bool {
+		e, w := n.bucketOf(o.Flow).entry(o.Flow), n.worker(o.Worker)
+		if e == nil || w == nil || e.worker == w && e.socket == o.Socket {
+			return true
+		}
+		if e.state == served || n.sockets[o.Socket] != nil {
+			return false
+		}
+		o.apply(n)
+		return true
+	})
+}
+
 func (c Closed) apply(n *Node) {
+	n.dropRival(c.Worker, c.Socket)
 	e := n.sockets[c.Socket]
 	if e == nil || e.worker.id != c.Worker {
 		return
