@@ -55,6 +55,7 @@ func (r *run) populate(ctx context.Context) error {
 			return err
 		}
 	}
+	r.say("connecting the publishers")
 	if err := r.load.Publish(ctx, r.host(r.newsroom), r.publishers(), source); err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"time"
 )
 
 // A Rule is something that holds of a connection with one sender at a time.
@@ -56,8 +57,7 @@ func Check(trace Trace, expect Expectations) Summary {
 			summary.Connections++
 			summary.Moved += min(c.moves, 1)
 			for rule, s := range c.broken {
-				summary.add(rule, fmt.Sprintf("%s to %s, from %s: seq %d ack %d length %d timestamp %d flags %#x",
-					flow.Server, flow.Client, trace.Gateways[s.Gateway], s.Seq, s.Ack, s.Length, s.Timestamp, s.Flags))
+				summary.add(rule, func() string { return trace.story(flow, life, s) })
 			}
 		}
 	}
@@ -65,12 +65,24 @@ func Check(trace Trace, expect Expectations) Summary {
 	return summary
 }
 
-func (s *Summary) add(rule Rule, example string) {
+func (s *Summary) add(rule Rule, example func() string) {
 	if i := slices.IndexFunc(s.Breaches, func(b Breach) bool { return b.Rule == rule }); i >= 0 {
 		s.Breaches[i].Connections++
 		return
 	}
-	s.Breaches = append(s.Breaches, Breach{Rule: rule, Connections: 1, Example: example})
+	s.Breaches = append(s.Breaches, Breach{Rule: rule, Connections: 1, Example: example()})
+}
+
+// story shows the segment that broke a rule, after the few that led up to it.
+func (t Trace) story(flow Flow, life []Segment, culprit Segment) string {
+	const context = 6
+	at := slices.Index(life, culprit)
+	story := fmt.Sprintf("%s to %s:", flow.Server, flow.Client)
+	for _, s := range life[max(0, at-context) : at+1] {
+		story += fmt.Sprintf("\n  %12v %s flags %#02x seq %d length %d ack %d timestamp %d",
+			(s.Time - culprit.Time).Round(time.Microsecond), t.Gateways[s.Gateway], s.Flags, s.Seq, s.Length, s.Ack, s.Timestamp)
+	}
+	return story
 }
 
 // lives splits a flow where its 4-tuple is reused: at the answer to a new SYN.
