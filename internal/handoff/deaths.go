@@ -53,7 +53,7 @@ func (in Inherit) apply(n *Node) {
 		if c.Epoch <= b.route.Epoch {
 			continue
 		}
-		if s := find(n.sources, func(s *source) bool { return slices.Contains(s.parts, b) }); s != nil {
+		if s := n.sourceOf(b); s != nil {
 			s.giveUp()
 		}
 		if t := find(n.targets, func(t *target) bool { return slices.Contains(t.parts, b) }); t != nil && !b.owned() {

@@ -66,7 +66,7 @@ func (p Published) apply(n *Node) {
 
 func (in Intend) apply(n *Node) {
 	for _, b := range n.buckets {
-		if b != nil && !b.busy {
+		if b != nil && b.intent.Epoch != 0 && n.sourceOf(b) == nil {
 			n.withdrawIntent(b)
 		}
 	}

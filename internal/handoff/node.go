@@ -186,6 +186,10 @@ func (n *Node) source(id ID) *source {
 	return find(n.sources, func(s *source) bool { return s.id == id })
 }
 
+func (n *Node) sourceOf(b *bucket) *source {
+	return find(n.sources, func(s *source) bool { return slices.Contains(s.parts, b) })
+}
+
 func (n *Node) target(id ID) *target {
 	return find(n.targets, func(t *target) bool { return t.id == id })
 }
