@@ -74,6 +74,10 @@ func vetFollowUp(b *bucket, holder steering.Peer) Refuse {
 	if b.route.Kind == steering.Forward {
 		return Refuse{Reason: "the bucket has moved on", Owner: b.route.Peer, Epoch: b.route.Epoch}
 	}
+	if !b.owned() {
+		// It has booted since, which says nothing of the list: that may have left in good time.
+		return Refuse{Reason: "it knows nothing of the bucket", Owner: holder.Addr}
+	}
 	if find(b.entries, func(e *entry) bool { return e.heldBy(holder.Addr) }) == nil {
 		return Refuse{Reason: "it lists no such stragglers", Disowned: true}
 	}

@@ -29,6 +29,7 @@ type bucket struct {
 	storedAt uint64          // the version of the holdings that has the latest claim and intent
 
 	isSplit  bool
+	adrift   bool          // the route leads to no owner
 	recalled bool          // its owner wants a follow-up
 	nextTry  time.Duration // for a follow-up or a Recall
 }
@@ -192,7 +193,7 @@ func (n *Node) routeFlow(e *entry, r steering.Route) {
 }
 
 func (n *Node) routeBucket(b *bucket, r steering.Route) {
-	b.route = r
+	b.route, b.adrift = r, false
 	n.do(SetBucket{b.id, r})
 }
 

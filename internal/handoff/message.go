@@ -40,7 +40,8 @@ type Admit struct{ Handoff ID }
 // Refuse turns down an Offer or a Prepare.
 type Refuse struct {
 	Reason string
-	// For a follow-up sent to a past owner: where the bucket went.
+	// For a follow-up sent to a past owner: where the bucket went. If it does
+	// not know, it names the source.
 	Owner netip.Addr
 	Epoch steering.Epoch
 	// Disowned says that the list naming the source's stragglers was lost with

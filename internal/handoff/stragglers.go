@@ -94,33 +94,33 @@ func (n *Node) redirect(b *bucket, r Refuse) {
 	case r.Owner.IsValid() && r.Owner != n.self.Addr && r.Epoch > b.route.Epoch:
 		n.forward(b, r.Owner, r.Epoch)
 		b.nextTry = 0
+	case r.Owner.IsValid():
+		b.adrift = true
 	}
 }
 
-// Adrift returns the buckets with stragglers here whose last known owner is condemned.
+// Adrift returns the buckets with stragglers here whose last known owner is
+// condemned, or cannot say where they went.
 func (n *Node) Adrift() []steering.Bucket {
 	var adrift []steering.Bucket
 	for _, b := range n.split {
-		if b.route.Kind == steering.Forward && slices.Contains(n.condemned, b.route.Peer) {
+		if b.route.Kind == steering.Forward && (b.adrift || slices.Contains(n.condemned, b.route.Peer)) {
 			adrift = append(adrift, b.id)
 		}
 	}
 	return adrift
 }
 
+// The stragglers of a dead owner wait for its heir, which may have their list.
 func (l Located) apply(n *Node) {
 	b := n.bucket(l.Claim.Bucket)
-	switch {
-	case b.busy || b.route.Kind != steering.Forward || l.Owner == n.self.Addr || l.Claim.Epoch < b.route.Epoch:
-	case slices.Contains(n.condemned, l.Owner):
-		n.abandon(b)
-	default:
+	if !b.busy && b.route.Kind == steering.Forward && l.Owner != n.self.Addr && l.Claim.Epoch >= b.route.Epoch {
 		n.forward(b, l.Owner, l.Claim.Epoch)
 	}
 }
 
-// abandon ends the stragglers of a bucket whose owner died. The next owner
-// will know nothing of them, and will answer their clients itself.
+// abandon ends the stragglers of a bucket whose list died with an owner. The
+// present one knows nothing of them, and answers their clients itself.
 func (n *Node) abandon(b *bucket) {
 	b.recalled = false
 	for _, e := range b.entries {
