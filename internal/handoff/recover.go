@@ -88,6 +88,12 @@ func (n *Node) resumeHandoff(slot steering.Slot, r steering.Record, parts []*buc
 			t.state = active
 			t.takeOver()
 		}
+		for _, e := range t.heldFlows() {
+			if e.state == handshaking { // it has no socket, and may be in TIME_WAIT on the source
+				n.become(e, ended)
+				e.until = n.now + timeWait
+			}
+		}
 		return
 	}
 

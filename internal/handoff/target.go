@@ -139,6 +139,14 @@ func (t *target) expectStragglers(p Prepare) {
 	}
 }
 
+// heldFlows returns the flows that a follow-up holds.
+func (t *target) heldFlows() []*entry {
+	if !t.followUp {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(t.parts[0].entries), func(e *entry) bool { return e.route.Kind != steering.InHandoff })
+}
+
 func (r Restored) apply(n *Node) {
 	t := n.target(r.Handoff)
 	if t == nil || t.state != restoring {
@@ -207,6 +215,12 @@ func (t *target) vote() {
 
 func (t *target) activate() {
 	t.state = active
+	// First, or what was held for them would be replayed to no socket, and draw a reset.
+	for _, e := range t.heldFlows() {
+		if e.state == ended {
+			t.routeFlow(e, steering.Route{Kind: steering.Quiet})
+		}
+	}
 	t.do(SetPhase{t.slot, steering.Active})
 	t.resume(t.id, t.loans.giveBack())
 	t.loans = nil
@@ -215,17 +229,10 @@ func (t *target) activate() {
 
 // takeOver makes the routes of an active handoff permanent, and has its claims stored.
 func (t *target) takeOver() {
+	for _, e := range t.heldFlows() {
+		t.routeFlow(e, steering.Route{})
+	}
 	for _, b := range t.parts {
-		for _, e := range b.entries {
-			if e.route.Kind != steering.InHandoff {
-				continue
-			}
-			route := steering.Route{}
-			if e.state == ended {
-				route.Kind = steering.Quiet
-			}
-			t.routeFlow(e, route)
-		}
 		t.own(b, b.route.Epoch)
 		if !t.followUp {
 			t.touch(b)
@@ -256,20 +263,17 @@ func (t *target) discard() {
 
 // unwind points the routes at the source, which keeps the epoch that the attempt used up.
 func (t *target) unwind() {
-	for _, b := range t.parts {
-		if !t.followUp {
+	for _, e := range t.heldFlows() {
+		if e.live() {
+			t.do(Destroy{[]steering.Flow{e.flow}})
+		}
+		e.lent = false
+		t.sendAway(e, t.peer.Addr)
+	}
+	if !t.followUp {
+		for _, b := range t.parts {
 			t.destroy(b, func(e *entry) bool { return !e.pinned() })
 			t.forward(b, t.peer.Addr, b.route.Epoch)
-			continue
-		}
-		for _, e := range b.entries {
-			if e.route.Kind == steering.InHandoff {
-				if e.live() {
-					t.do(Destroy{[]steering.Flow{e.flow}})
-				}
-				e.lent = false
-				t.sendAway(e, t.peer.Addr)
-			}
 		}
 	}
 	t.release(t.id, t.loans.names(), true)
