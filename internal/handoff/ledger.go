@@ -70,7 +70,7 @@ type entry struct {
 
 	// While watched.
 	isWatched bool
-	cookie    bool
+	cookie    bool          // a client may hold one, which needs no socket
 	until     time.Duration // when a handshake or a TIME_WAIT is over
 }
 

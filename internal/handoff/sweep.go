@@ -7,11 +7,14 @@ func (h Handshake) apply(n *Node) {
 		return
 	}
 	e := n.entryFor(h.Flow)
-	if e == nil || e.state == served || e.state == handshaking {
+	if e == nil || e.state == handshaking && (e.cookie || !h.Cookie) {
 		return // a repeated SYN-ACK does not buy more time
 	}
-	n.become(e, handshaking)
 	e.cookie, e.until = h.Cookie, n.now+handshakeTimeout
+	// A worker may have yet to report the end of the tuple's last connection.
+	if e.state != served {
+		n.become(e, handshaking)
+	}
 }
 
 // sweep asks the kernel about the flows whose end no worker will report.
@@ -52,10 +55,11 @@ func (s Sighted) apply(n *Node) {
 		switch seen.State {
 		case Open:
 			n.become(e, unattended)
+			e.cookie = false
 		case TimeWait:
 			if e.state != ended {
 				n.become(e, ended)
-				e.until = n.now + timeWait
+				e.cookie, e.until = false, n.now+timeWait
 			}
 		case HalfOpen:
 			if e.state != handshaking {
@@ -64,7 +68,7 @@ func (s Sighted) apply(n *Node) {
 				n.drop(e)
 			}
 		case NoSocket:
-			if e.state != handshaking || !e.cookie || n.now >= e.until {
+			if !e.cookie || n.now >= e.until {
 				n.drop(e)
 			}
 		}
