@@ -169,6 +169,9 @@ func (l *loop) recover() (err error) {
 	if r.Sockets, err = l.listSockets(); err != nil {
 		return err
 	}
+	if r.SentCookies, err = sockdiag.SentCookies(); err != nil {
+		return err
+	}
 	l.Log.Info("starting", "incarnation", l.self.Incarnation, "sockets", len(r.Sockets), "unfinished_handoffs", len(r.Records))
 
 	var actions []handoff.Action

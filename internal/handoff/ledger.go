@@ -17,6 +17,7 @@ type ledger struct {
 	split      []*bucket // those with stragglers, here or elsewhere
 	flowRoutes int
 	nextSweep  time.Duration
+	blindUntil time.Duration // till then, clients may hold cookies that only the last agent knew of
 }
 
 type bucket struct {

@@ -15,6 +15,8 @@ type Remains struct {
 	Flows   map[steering.Flow]steering.Route
 	Records map[steering.Slot]steering.Record // those not Free
 	Sockets []Sighting
+	// SentCookies says that the kernel has answered with SYN cookies at some time.
+	SentCookies bool
 }
 
 // Recover makes a Node from what the last agent left, and returns the actions
@@ -25,6 +27,9 @@ func Recover(cfg Config, now time.Duration, r Remains) (*Node, []Action) {
 	n.buckets = make([]*bucket, cfg.Layout.Buckets)
 	n.sockets = map[SocketID]*entry{}
 	n.publishing.change()
+	if r.SentCookies && len(r.Buckets) > 0 {
+		n.blindUntil = now + handshakeTimeout
+	}
 
 	parts := n.readRoutes(r)
 	Sighted{r.Sockets}.apply(n)

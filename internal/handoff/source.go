@@ -91,6 +91,8 @@ func (s *source) obstacle() string {
 		return "its buckets are busy"
 	case slices.Contains(s.condemned, s.peer.Addr):
 		return "the target is down"
+	case s.now < s.blindUntil && !s.followUp:
+		return "handshakes from before the agent restarted may be unfinished"
 	case s.flowRoutes > maxFlowRoutes && !s.followUp:
 		return "too many stragglers are waiting"
 	}
