@@ -69,7 +69,7 @@ func CheckFault(name, peer string) error {
 
 // Fault applies one of the actions in docs/lab.md to a node. For cut and heal,
 // an empty peer means every node. The restarts return when the node is ready,
-// or with [ErrNotReady].
+// or with [ErrNotReady]. "restart --wipe" is the action "restart-wiped".
 func (l *Lab) Fault(ctx context.Context, name, nodeName, peer string) error {
 	if err := CheckFault(name, peer); err != nil {
 		return err

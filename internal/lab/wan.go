@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	maxLanes = 8
+	maxLanes = 16
 
 	// flushSlack is allowed, beyond the path's own delay, for it to empty.
 	flushSlack = 100 * time.Millisecond
