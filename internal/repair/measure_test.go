@@ -11,10 +11,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// The benchmarks in this file give the figures in journal/priming.md. Run each
-// a few times over, on a quiet machine:
+// These benchmarks give the figures in journal/priming.md. A bulk run takes six
+// seconds, so pick some:
 //
-//	go test ./internal/repair -run '^$' -bench 'Bulk|LostFlight' -benchtime 3x
+//	go test ./internal/repair -run '^$' -bench Bulk/150ms/download -benchtime 5x
 
 // A technique is a restore that is denied part of its snapshot.
 type technique struct {

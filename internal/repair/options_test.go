@@ -2,7 +2,7 @@ package repair
 
 import (
 	"bytes"
-	"fmt"
+	"encoding/hex"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -43,7 +43,7 @@ func TestEveryOptionMoves(t *testing.T) {
 
 		for option, value := range want {
 			got := c.server.socket().read(option, make([]byte, maxOptionSize))
-			c.expect(option.label, fmt.Sprint(got), fmt.Sprint(value))
+			c.expect(option.label, hex.EncodeToString(got), hex.EncodeToString(value))
 		}
 		c.finish()
 	})
