@@ -1,0 +1,186 @@
+package datapath
+
+import (
+	"io"
+	"net"
+	"net/netip"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cilium/ebpf"
+	"github.com/gopacket/gopacket/layers"
+
+	"github.com/tidewater/relay/internal/steering"
+)
+
+const (
+	kindStamp = kindWho + 1 + iota
+	kindEcho
+)
+
+func (f *fleet) self() steering.Peer {
+	return steering.Peer{Addr: gateAddr, Incarnation: f.gate.Incarnation()}
+}
+
+func lapse(g *Gate) { g.lease.until.Store(0) }
+
+// expectRefusal prods the gate until the front has turned it down.
+func (f *fleet) expectRefusal(t *testing.T) {
+	t.Helper()
+	before := counters(t, f.front)["stamps_refused"]
+	await(t, "a refusal", func() bool { f.gate.Prod(); return counters(t, f.front)["stamps_refused"] > before })
+	if f.gate.Leased() {
+		t.Fatal("the gate has a lease")
+	}
+}
+
+func (h *host) openPinger(l steering.Layout) (p *Pinger) {
+	h.Do(func() (err error) {
+		p, err = OpenPinger(h.config.Addr, l)
+		return err
+	})
+	h.t.Cleanup(func() { p.Close() })
+	return p
+}
+
+func TestOnlyAnAllowedIncarnationGetsALease(t *testing.T) {
+	f := newFleet(t)
+	lapse(f.gate)
+	f.expectRefusal(t)
+	other := steering.Peer{Addr: gateAddr, Incarnation: f.gate.Incarnation() ^ 1}
+	must(t, f.front.Allow(other))
+	f.expectRefusal(t)
+
+	must(t, f.front.Allow(f.self()))
+	must(t, f.front.Condemn(other))
+	await(t, "a lease", func() bool { f.gate.Prod(); return f.gate.Leased() })
+
+	must(t, f.front.Condemn(f.self()))
+	must(t, f.front.Allow(f.self()))
+	time.Sleep(Lease)
+	f.expectRefusal(t)
+}
+
+func TestPingsAreAnsweredAndRenewTheLease(t *testing.T) {
+	f := newFleet(t)
+	lapse(f.gate)
+	must(t, f.front.Allow(f.self()))
+	pinger := f.peerHost.openPinger(layout)
+	expect := func(want Answer) {
+		t.Helper()
+		await(t, "an answer", func() bool { pinger.Ping(want.Addr); return slices.Contains(pinger.Answers(), want) })
+	}
+	expect(Answer{Peer: steering.Peer{Addr: frontAddr, Incarnation: f.front.identity.Incarnation}})
+	expect(Answer{Peer: f.self(), Stranger: true})
+	must(t, f.gate.SetMember(peerAddr, true))
+	expect(Answer{Peer: f.self()})
+	await(t, "a lease", func() bool { pinger.Ping(gateAddr); return f.gate.Leased() })
+}
+
+func TestTrafficAloneRenewsTheLease(t *testing.T) {
+	eachFamily(t, func(t *testing.T, flow steering.Flow) {
+		f := newFleet(t)
+		lapse(f.gate)
+		must(t, f.front.Allow(f.self()))
+		f.gateway.serveEcho(flow.Service)
+		c := f.client.dial(flow)
+		for range 5 {
+			echo(t, c, 100_000, func() { lapse(f.gate) })
+		}
+	})
+}
+
+// A socket that was told that it could not send would soon give up.
+func TestALapseLooksLikeLoss(t *testing.T) {
+	f := newFleet(t)
+	accepted := make(chan net.Conn)
+	f.gateway.serve(flow4.Service, func(c net.Conn) { accepted <- c; <-t.Context().Done() })
+	c, server := f.client.dial(flow4), <-accepted
+
+	lapse(f.gate)
+	_, err := server.Write([]byte("x"))
+	must(t, err)
+	await(t, "a fenced segment", func() bool { return counters(t, f.gate)["fenced_no_lease"] > 0 })
+	if n := f.gateway.Run("ss", "-tinH"); !strings.Contains(n, "unacked:1") {
+		t.Errorf("TCP should take the segment for lost, but: %s", n)
+	}
+	leaseForEver(f.gate)
+	_, err = io.ReadFull(c, make([]byte, 1))
+	must(t, err)
+}
+
+func TestARetiredGateStaysFencedUntilItIsReborn(t *testing.T) {
+	f := newFleet(t)
+	was := f.self()
+	must(t, f.front.Allow(was))
+	must(t, f.gate.SetFlow(flow4, local))
+	f.gate.SetRecord(slot, steering.Record{Phase: steering.Active})
+	reopen := func() {
+		must(t, f.gate.Close())
+		f.gateway.Do(func() (err error) {
+			if f.gate, err = OpenGate(f.gateway.config); err != nil {
+				return err
+			}
+			return f.gate.Attach()
+		})
+	}
+	defer func() { must(t, f.gate.Close()) }()
+
+	f.gate.Retire()
+	if reopen(); !f.gate.Retired() || f.gate.Leased() {
+		t.Fatal("the retirement was forgotten")
+	}
+	fate{verdict: redirect, counter: "fenced_no_lease"}.check(t, f.gate, f.gate.objects.GateEgress, leaving(reply(flow4, ack)))
+
+	must(t, f.gate.Clear())
+	must(t, f.gate.Reincarnate())
+	reopen()
+	flows, err := f.gate.Flows()
+	must(t, err)
+	if f.self() == was || f.gate.Retired() || len(flows) > 0 || f.gate.Bucket(0).Kind != steering.Unknown || f.gate.Record(slot).Phase != steering.Free {
+		t.Fatal("something is left of the last incarnation")
+	}
+	f.expectRefusal(t)
+}
+
+func TestOutsidersCannotForgeOrReflectSignals(t *testing.T) {
+	g, front := detachedGate(t), loneHost(t, frontAddr).openFront()
+	lapse(g)
+	must(t, front.Allow(steering.Peer{Addr: gateAddr, Incarnation: g.Incarnation()}))
+	datagram := func(from, to netip.Addr, s signal) []byte {
+		header := []byte{0xc0, 0, SignalPort >> 8, SignalPort & 0xff, 0, 36, 0, 0}
+		return arriving(ipPacket(from, to, layers.IPProtocolUDP, append(header, s.encode()...)))
+	}
+	for _, c := range []struct {
+		kind     uint32
+		from, to netip.Addr
+		node     counting
+		program  *ebpf.Program
+		counter  string
+	}{
+		{kindStamp, gateAddr, vip4, front, front.objects.FrontIngress, "stamps_echoed"},
+		{kindPing, peerAddr, frontAddr, front, front.objects.FrontIngress, "pings_answered"},
+		{kindEcho, frontAddr, gateAddr, g, g.objects.GateIngress, "lease_renewed"},
+		{kindPing, frontAddr, gateAddr, g, g.objects.GateIngress, "pings_answered"},
+	} {
+		genuine := signal{Kind: c.kind, Incarnation: g.Incarnation(), Time: 1 << 62}.signed(layout.HashKey, c.from)
+		later, answer := genuine, genuine
+		later.Time++
+		answer.Kind = kindPong
+		for _, forged := range [][]byte{
+			datagram(c.from, c.to, genuine.signed([16]byte{}, c.from)),
+			datagram(client4, c.to, genuine),
+			datagram(c.from, c.to, later),
+			datagram(c.from, c.to, answer.signed(layout.HashKey, c.from)),
+		} {
+			fate{verdict: drop, counter: "drop_bad_signal"}.check(t, c.node, c.program, forged)
+		}
+		_, _, err := run(c.program, datagram(c.from, c.to, genuine))
+		must(t, err)
+		if counters(t, c.node)[c.counter] != 1 {
+			t.Errorf("the genuine signal did not count as %s", c.counter)
+		}
+	}
+}
