@@ -185,12 +185,9 @@ func (t *transfer) decide(spoilers loans) {
 
 func (t *transfer) undo() {
 	t.release(t.id, t.to.names(), false)
-	for _, l := range t.from[:len(t.to)] {
-		if w := t.worker(l.Worker); w != nil && l.entry.state != forgotten {
-			t.serve(l.entry, w, l.Socket)
-		} else if l.entry.socket == l.Socket {
-			t.become(l.entry, unattended)
-		}
+	for i, adopter := range t.to {
+		Closed{adopter.Worker, adopter.Socket}.apply(t.Node)
+		Opened{Worker: t.from[i].Worker, Socket: adopter.Socket, Flow: adopter.entry.flow}.apply(t.Node)
 	}
 	t.resume(t.id, t.from.giveBack())
 }
