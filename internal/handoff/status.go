@@ -55,6 +55,11 @@ func (n *Node) Blockers() map[string]int {
 			}
 		}
 	}
+	for _, o := range n.rivals {
+		if n.sockets[o.Socket] == nil && !n.bucketOf(o.Flow).owned() {
+			reasons["it has ended, but its application may not have read it all"]++
+		}
+	}
 	return reasons
 }
 

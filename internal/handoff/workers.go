@@ -104,10 +104,10 @@ func (n *Node) dropRival(w WorkerID, socket SocketID) {
 func (n *Node) promoteRivals() {
 	n.rivals = slices.DeleteFunc(n.rivals, func(o Opened) bool {
 		e, w := n.bucketOf(o.Flow).entry(o.Flow), n.worker(o.Worker)
-		if e == nil || w == nil || e.worker == w && e.socket == o.Socket {
+		if w == nil || e != nil && e.worker == w && e.socket == o.Socket {
 			return true
 		}
-		if e.state == served || n.sockets[o.Socket] != nil {
+		if e == nil || e.state == served || e.state == away || n.sockets[o.Socket] != nil {
 			return false
 		}
 		o.apply(n)
