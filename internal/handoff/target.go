@@ -107,11 +107,17 @@ func (t *target) expectBuckets(p Prepare) {
 		t.routeBucket(b, steering.Route{Kind: steering.InHandoff, Epoch: t.claims[i].Epoch, Slot: t.slot})
 	}
 	for _, s := range p.Stragglers {
-		if b := t.bucketOf(s.Flow); s.Holder != t.self.Addr && b.entry(s.Flow) == nil {
-			e := b.add(s.Flow)
-			e.epoch = s.Epoch
-			t.sendAway(e, s.Holder)
+		if s.Holder == t.self.Addr {
+			continue
 		}
+		// Anything here is a straggler that an owner's death struck off the list.
+		b := t.bucketOf(s.Flow)
+		if b.entry(s.Flow) != nil {
+			t.destroy(b, func(e *entry) bool { return e.flow == s.Flow })
+		}
+		e := b.add(s.Flow)
+		e.epoch = s.Epoch
+		t.sendAway(e, s.Holder)
 	}
 	for _, end := range p.Ended {
 		if b := t.bucketOf(end.Flow); b.entry(end.Flow) == nil && t.flowRoutes < maxFlowRoutes/2 {
