@@ -129,9 +129,6 @@ func (n *Node) become(e *entry, state entryState) {
 }
 
 func (n *Node) serve(e *entry, w *worker, socket SocketID) {
-	if e.state == served && e.socket != socket {
-		n.addRival(Opened{e.worker.id, e.socket, e.flow, e.epoch})
-	}
 	n.become(e, served)
 	e.socket, e.worker = socket, w
 	n.sockets[socket] = e

@@ -34,7 +34,7 @@ const (
 	maxIncomingConns   = 8192 // descriptors that an agent may hold as a target
 	maxIncoming        = 1024 // handoffs, most of them only waiting for the store
 	maxFollowUps       = 8
-	maxRivals          = 1 << 16
+	maxStrays          = 1 << 16
 	maxLooks           = 512 // per sweep
 
 	// maxSharedSize is the most queued data that a connection may bring into a

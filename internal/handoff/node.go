@@ -30,7 +30,7 @@ type Node struct {
 	ledger
 	workers []*worker
 	parked  []Parked
-	rivals  []Opened
+	strays  []Opened
 
 	sources    []*source
 	targets    []*target
@@ -69,7 +69,7 @@ func (Tick) apply(n *Node) {
 	for _, t := range slices.Clone(n.transfers) {
 		t.tick()
 	}
-	n.promoteRivals()
+	n.placeStrays()
 	n.redeemParked()
 	n.sweep()
 	n.tendStragglers()
@@ -151,7 +151,7 @@ func (n *Node) resume(id ID, verdicts []Verdict) {
 
 func (n *Node) release(id ID, loans []Loan, discard bool) {
 	for _, l := range loans {
-		n.dropRival(l.Worker, l.Socket)
+		n.dropStray(l.Worker, l.Socket)
 	}
 	if len(loans) > 0 {
 		n.unsettled[id]++

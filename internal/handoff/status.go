@@ -55,7 +55,7 @@ func (n *Node) Blockers() map[string]int {
 			}
 		}
 	}
-	for _, o := range n.rivals {
+	for _, o := range n.strays {
 		if n.sockets[o.Socket] == nil && !n.bucketOf(o.Flow).owned() {
 			reasons["it has ended, but its application may not have read it all"]++
 		}

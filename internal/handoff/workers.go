@@ -1,6 +1,10 @@
 package handoff
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/tidewater/relay/internal/steering"
+)
 
 type worker struct {
 	id       WorkerID
@@ -74,49 +78,51 @@ func (l Left) apply(n *Node) {
 	}
 }
 
-func (o Opened) apply(n *Node) {
-	w := n.worker(o.Worker)
-	if w == nil || w.port != o.Flow.Service.Port() {
-		return
-	}
-	if e := n.sockets[o.Socket]; e != nil {
-		n.addRival(o)
-	} else if e := n.entryFor(o.Flow); e != nil {
-		n.serve(e, w, o.Socket)
-		e.epoch = max(e.epoch, o.Epoch)
-	}
-}
-
 // Links keep no order between them, so two can report one flow: a worker's old
 // link and its new one, both sides of a transfer, or the workers of a tuple's
-// last connection and of its next. The ledger has one of the reports. The other
-// waits as a rival, until it is withdrawn or is the only one left.
-func (n *Node) addRival(o Opened) {
-	if len(n.rivals) < maxRivals {
-		n.rivals = append(n.rivals, o)
+// last connection and of its next. A report can also come after its connection
+// has ended and its bucket has gone. One that has no place in the ledger waits
+// as a stray, until it gets one or its socket is closed.
+func (o Opened) apply(n *Node) {
+	w := n.worker(o.Worker)
+	if w != nil && w.port == o.Flow.Service.Port() && !n.place(w, o) && len(n.strays) < maxStrays {
+		n.strays = append(n.strays, o)
 	}
 }
 
-func (n *Node) dropRival(w WorkerID, socket SocketID) {
-	n.rivals = slices.DeleteFunc(n.rivals, func(o Opened) bool { return o.Worker == w && o.Socket == socket })
+// place reports whether the ledger has o, after adding it if there is room.
+func (n *Node) place(w *worker, o Opened) bool {
+	if e := n.sockets[o.Socket]; e != nil {
+		return e.worker == w
+	}
+	b := n.bucketOf(o.Flow)
+	e := b.entry(o.Flow)
+	switch {
+	case e == nil && b.owned():
+		e = b.add(o.Flow)
+	case e == nil || e.state == served || e.state == away:
+		return false
+	case !e.live() && (!b.owned() || e.route.Kind == steering.InHandoff):
+		return false // a handoff is saying that it has ended
+	}
+	n.serve(e, w, o.Socket)
+	e.epoch = max(e.epoch, o.Epoch)
+	return true
 }
 
-func (n *Node) promoteRivals() {
-	n.rivals = slices.DeleteFunc(n.rivals, func(o Opened) bool {
-		e, w := n.bucketOf(o.Flow).entry(o.Flow), n.worker(o.Worker)
-		if w == nil || e != nil && e.worker == w && e.socket == o.Socket {
-			return true
-		}
-		if e == nil || e.state == served || e.state == away || n.sockets[o.Socket] != nil {
-			return false
-		}
-		o.apply(n)
-		return true
+func (n *Node) placeStrays() {
+	n.strays = slices.DeleteFunc(n.strays, func(o Opened) bool {
+		w := n.worker(o.Worker)
+		return w == nil || n.place(w, o)
 	})
 }
 
+func (n *Node) dropStray(w WorkerID, socket SocketID) {
+	n.strays = slices.DeleteFunc(n.strays, func(o Opened) bool { return o.Worker == w && o.Socket == socket })
+}
+
 func (c Closed) apply(n *Node) {
-	n.dropRival(c.Worker, c.Socket)
+	n.dropStray(c.Worker, c.Socket)
 	e := n.sockets[c.Socket]
 	if e == nil || e.worker.id != c.Worker {
 		return
