@@ -1,0 +1,36 @@
+package sim
+
+// A Happening is something that runs must have plenty of, or they prove nothing.
+type Happening string
+
+// The happenings.
+const (
+	Commits            Happening = "committed handoffs"
+	FollowUps          Happening = "committed follow-ups"
+	Aborts             Happening = "aborted handoffs"
+	Refusals           Happening = "refused handoffs"
+	Transfers          Happening = "transfers between workers"
+	MovedConnections   Happening = "connections moved"
+	Stragglers         Happening = "stragglers left"
+	CleanConnections   Happening = "connections checked to their end"
+	CookieHandshakes   Happening = "handshakes by cookie"
+	ExcusedResets      Happening = "resets that a death excused"
+	HeldPackets        Happening = "packets held"
+	ForwardedPackets   Happening = "packets forwarded"
+	LostMessages       Happening = "messages lost"
+	StoreFailures      Happening = "failed calls to the store"
+	Faults             Happening = "faults"
+	AgentKills         Happening = "agents killed"
+	Recoveries         Happening = "restarts in the middle of a handoff"
+	ParkedSockets      Happening = "sockets reported as parked"
+	WorkerCrashes      Happening = "workers crashed"
+	Retirements        Happening = "workers retired"
+	PowerLosses        Happening = "power losses"
+	FalseDeaths        Happening = "gateways wrongly taken for dead"
+	DeathsBeforeCommit Happening = "targets that died dormant"
+	Inheritances       Happening = "inheritances"
+	Drains             Happening = "drained hosts powered off"
+)
+
+// Activity counts what happened.
+type Activity map[Happening]int

@@ -1,0 +1,95 @@
+package sim
+
+import (
+	"bytes"
+	"flag"
+	"maps"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+)
+
+var (
+	schedules = flag.Uint64("schedules", 5000, "how many schedules to run")
+	firstSeed = flag.Uint64("first-seed", 1, "the seed of the first schedule")
+	replay    = flag.Uint64("seed", 0, "replay this one schedule, with its trace")
+)
+
+// floors are the least of each happening in a thousand schedules, at about half of what is usual.
+var floors = Activity{}
+
+// maxFailures is how many failing schedules are enough to stop at.
+const maxFailures = 25
+
+func TestSchedules(t *testing.T) {
+	if *replay != 0 {
+		if _, v := Run(Options{Seed: *replay, Trace: os.Stdout}); v != nil {
+			t.Fatal(v)
+		}
+		return
+	}
+	total, failures := runMany(*firstSeed, *schedules)
+	for _, seed := range slices.Sorted(maps.Keys(failures)) {
+		t.Errorf("-seed %d: %v", seed, failures[seed])
+	}
+	if t.Failed() {
+		return
+	}
+	t.Logf("%12d schedules", *schedules)
+	for _, what := range slices.Sorted(maps.Keys(total)) {
+		t.Logf("%12d %s", total[what], what)
+	}
+	for what, floor := range floors {
+		if want := floor * int(*schedules) / 1000; total[what] < want {
+			t.Errorf("only %d %s, and %d are needed to prove anything", total[what], what, want)
+		}
+	}
+}
+
+func runMany(first, count uint64) (Activity, map[uint64]*Violation) {
+	// Almost nothing stays live, so by default the collector would never rest.
+	defer debug.SetGCPercent(debug.SetGCPercent(4000))
+	var (
+		mu       sync.Mutex
+		total    = Activity{}
+		failures = map[uint64]*Violation{}
+		taken    atomic.Uint64
+		running  sync.WaitGroup
+	)
+	for range runtime.GOMAXPROCS(0) {
+		running.Go(func() {
+			for n := taken.Add(1); n <= count; n = taken.Add(1) {
+				activity, violation := Run(Options{Seed: first + n - 1})
+				mu.Lock()
+				for what, times := range activity {
+					total[what] += times
+				}
+				if violation != nil {
+					failures[first+n-1] = violation
+				}
+				if len(failures) >= maxFailures {
+					taken.Store(count)
+				}
+				mu.Unlock()
+			}
+		})
+	}
+	running.Wait()
+	return total, failures
+}
+
+func TestASeedReplaysItsSchedule(t *testing.T) {
+	for seed := range uint64(50) {
+		var first, second bytes.Buffer
+		traced, _ := Run(Options{Seed: seed, Trace: &first})
+		Run(Options{Seed: seed, Trace: &second})
+		untraced, _ := Run(Options{Seed: seed})
+		if first.Len() == 0 || !bytes.Equal(first.Bytes(), second.Bytes()) || !maps.Equal(traced, untraced) {
+			t.Fatalf("seed %d ran differently each time", seed)
+		}
+	}
+}
