@@ -51,3 +51,7 @@ Linux 7.3, 32 cores shared with other work; one run each.
 | lab | `up` | `status` | `down` |
 |---|---|---|---|
 | 500 gateways, 40 fronts, `--workers 1`, with stand-ins for the daemons and workers | 6.4 s | 0.16 s | 3.8 s |
+| the same, with the real programs | 26 s | 0.22 s | 37 s |
+
+The real fleet took 17 GB. While it went down, the host's load average passed 600. Why `down` is so much slower with the
+real programs has not been looked into.
