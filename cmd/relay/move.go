@@ -32,7 +32,7 @@ func newMoveCommand() *cobra.Command {
 	flags.register(cmd)
 	cmd.Flags().StringVar(&from, "from", "", "the gateway to move them off")
 	cmd.Flags().StringVar(&to, "to", "", "the gateway to move them to; by default the least loaded")
-	cmd.Flags().IntVar(&count, "count", 0, "how many; connections move a bucket at a time")
+	cmd.Flags().IntVar(&count, "count", 0, "how many, to the nearest bucket; all, if it has fewer")
 	require(cmd, "from", "count")
 	return cmd
 }

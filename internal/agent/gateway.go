@@ -12,6 +12,8 @@ import (
 	"github.com/tidewater/relay/internal/handoff"
 	"github.com/tidewater/relay/internal/placement"
 	"github.com/tidewater/relay/internal/steering"
+	"github.com/tidewater/relay/internal/store"
+	"github.com/tidewater/relay/internal/wire"
 )
 
 // gateway is the agent as a [drain.Gateway].
@@ -63,9 +65,16 @@ func (g gateway) Others(ctx context.Context) ([]fleet.Gateway, error) {
 }
 
 func (g gateway) Sound(ctx context.Context, other fleet.Gateway) (placement.Target, error) {
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	// A peer that is busy, or whose agent is restarting, is worth a few tries.
+	ctx, cancel := context.WithTimeout(ctx, 4*time.Second)
 	defer cancel()
-	s, err := g.peers.Status(ctx, other.Addr)
+	var s *wire.GatewayStatus
+	err := store.Retry(ctx, func() (err error) {
+		try, cancel := context.WithTimeout(ctx, 2*time.Second)
+		defer cancel()
+		s, err = g.peers.Status(try, other.Addr)
+		return err
+	})
 	switch {
 	case err != nil:
 		return placement.Target{}, errors.New("it is unreachable: " + status.Convert(err).Message())

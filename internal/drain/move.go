@@ -32,22 +32,16 @@ func (op *Operation) move(ctx context.Context) error {
 			continue
 		}
 		if len(picked) == 0 {
-			break
+			break // it has no more
 		}
 		r := op.round(ctx, picked, nil, patience)
-		if r.conns == conns(picked) && r.conns < conns(loads) {
+		if r.conns == conns(picked) {
 			wanted = 0 // as near as whole buckets allow
 		}
 		wanted = max(wanted-r.conns, 0)
 		trouble, patience = cmp.Or(r.trouble, trouble), r.nextPatience(ctx, patience)
 	}
-	if err := op.settle(ctx); err != nil {
-		return err
-	}
-	if wanted > op.count/10 {
-		return fmt.Errorf("it had only %d connections to move", op.count-wanted)
-	}
-	return nil
+	return op.settle(ctx)
 }
 
 // settle waits until the targets have stored their claims, so that any command may follow.

@@ -58,6 +58,8 @@ func (op *Operation) sound(ctx context.Context, gateways []fleet.Gateway) (targe
 		target placement.Target
 		err    error
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	answers := make(chan answer, len(gateways))
 	for _, g := range gateways {
 		go func() {

@@ -138,7 +138,7 @@ func (d *decoder) peer(p *Peer) steering.Peer {
 
 func (d *decoder) addr(b []byte) netip.Addr {
 	addr, _ := netip.AddrFromSlice(b)
-	d.check(addr.Is4() && !addr.IsUnspecified(), "%x is not a gateway's address", b)
+	d.check(addr.Is4() && !addr.IsUnspecified(), "%v is not a gateway's address", addr)
 	return addr
 }
 

@@ -45,7 +45,9 @@ func TestMovesFollowOneAnotherAtOnce(t *testing.T) {
 		}
 		from, to = to, from
 	}
-	f.fails(1, words("move --from gw1 --count 4000"), "it had only")
+	if p := f.operate(words("move --from gw1 --count 4000")...); p.Moved == 0 || p.Remaining != 0 || f.gateway("gw2").Connections != 400 {
+		t.Fatalf("moving more than there are: %+v", p)
+	}
 	clients.Check()
 }
 
