@@ -71,8 +71,8 @@ type entry struct {
 
 	// While watched.
 	isWatched bool
-	cookie    bool          // a client may hold one, which needs no socket
-	until     time.Duration // when a handshake or a TIME_WAIT is over
+	cookie    time.Duration // until when a client may hold one, which needs no socket
+	until     time.Duration // when a half-open socket or a TIME_WAIT is over
 }
 
 // live reports whether powering this host off could hurt e's client.

@@ -74,7 +74,7 @@ func (n *Node) readRoutes(r Remains) map[steering.Slot][]*bucket {
 		default:
 			// It may be a SYN cookie, of which the kernel knows nothing.
 			n.become(e, handshaking)
-			e.cookie, e.until = true, n.now+handshakeTimeout
+			e.cookie, e.until = n.now+handshakeTimeout, n.now+handshakeTimeout
 		}
 	}
 	return parts

@@ -7,10 +7,12 @@ func (h Handshake) apply(n *Node) {
 		return
 	}
 	e := n.entryFor(h.Flow)
-	if e == nil || e.state == handshaking && (e.cookie || !h.Cookie) {
+	if e == nil || e.state == handshaking && (e.cookie > n.now || !h.Cookie) {
 		return // a repeated SYN-ACK does not buy more time
 	}
-	e.cookie, e.until = h.Cookie, n.now+handshakeTimeout
+	if e.until = n.now + handshakeTimeout; h.Cookie {
+		e.cookie = e.until
+	}
 	// A worker may have yet to report the end of the tuple's last connection.
 	if e.state != served {
 		n.become(e, handshaking)
@@ -55,11 +57,11 @@ func (s Sighted) apply(n *Node) {
 		switch seen.State {
 		case Open:
 			n.become(e, unattended)
-			e.cookie = false
+			e.cookie = 0
 		case TimeWait:
 			if e.state != ended {
 				n.become(e, ended)
-				e.cookie, e.until = false, n.now+timeWait
+				e.cookie, e.until = 0, n.now+timeWait
 			}
 		case HalfOpen:
 			if e.state != handshaking {
@@ -68,7 +70,7 @@ func (s Sighted) apply(n *Node) {
 				n.drop(e)
 			}
 		case NoSocket:
-			if !e.cookie || n.now >= e.until {
+			if n.now >= e.cookie {
 				n.drop(e)
 			}
 		}
