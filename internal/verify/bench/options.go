@@ -41,7 +41,7 @@ type Options struct {
 func Defaults() Options {
 	return Options{
 		Connections: 60000,
-		Protocols:   []string{"tcp"},
+		Protocols:   []string{"tcp", "tls", "ws"},
 		Workload:    workload.Spec{Seed: 1, Rate: 2000, Size: 2000, Round: 10 * time.Second, Burst: true},
 		Fleet:       fleet.Shape{Gateways: 4, Fronts: 4},
 	}
