@@ -85,13 +85,11 @@ func (l *loop) stop() {
 	}
 }
 
-// do has the loop run f, and reports whether it will.
-func (l *loop) do(f func()) bool {
+// do has the loop run f, unless the agent stops.
+func (l *loop) do(f func()) {
 	select {
 	case l.inbox <- f:
-		return true
 	case <-l.ctx.Done():
-		return false
 	}
 }
 

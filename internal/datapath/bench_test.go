@@ -60,3 +60,14 @@ func upload(c net.Conn, megabytesPerSecond int) {
 		}
 	}
 }
+
+// BenchmarkGateEgress is the cost of a segment that is sent, lease included.
+func BenchmarkGateEgress(b *testing.B) {
+	g := detachedGate(b)
+	routeAll(g, local)
+	v, took, err := g.objects.GateEgress.Benchmark(leaving(reply(flow4, ack)), b.N, b.ResetTimer)
+	if err != nil || verdict(v) != pass {
+		b.Fatalf("verdict %d, error %v", v, err)
+	}
+	b.ReportMetric(float64(took.Nanoseconds()), "ns/op")
+}

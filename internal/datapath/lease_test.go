@@ -79,15 +79,23 @@ func TestPingsAreAnsweredAndRenewTheLease(t *testing.T) {
 	await(t, "a lease", func() bool { pinger.Ping(gateAddr); return f.gate.Leased() })
 }
 
-func TestTrafficAloneRenewsTheLease(t *testing.T) {
+func TestTrafficAloneRenewsTheLeaseAndIsNoneTheWorse(t *testing.T) {
 	eachFamily(t, func(t *testing.T, flow steering.Flow) {
 		f := newFleet(t)
-		lapse(f.gate)
-		must(t, f.front.Allow(f.self()))
+		f.client.retransmitOnlyOnLoss()
 		f.gateway.serveEcho(flow.Service)
 		c := f.client.dial(flow)
-		for range 5 {
-			echo(t, c, 100_000, func() { lapse(f.gate) })
+		before := retransmissions(t, c)
+
+		must(t, f.front.Allow(f.self()))
+		lapse(f.gate)
+		await(t, "a first lease", func() bool { f.gate.Prod(); return f.gate.Leased() })
+		await(t, "three more", func() bool {
+			echo(t, c, 1000, func() {})
+			return counters(t, f.gate)["lease_renewed"] > 3
+		})
+		if n := retransmissions(t, c) - before; n > 0 {
+			t.Errorf("the client retransmitted %d segments", n)
 		}
 	})
 }
