@@ -4,8 +4,8 @@ import (
 	"crypto/tls"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
-	"slices"
 	"testing"
 	"time"
 
@@ -49,8 +49,8 @@ func pour(b *testing.B, from, to net.Conn, writes, size int) time.Duration {
 }
 
 // BenchmarkThroughput pits this package on the real library against crypto/tls
-// on package net. They take turns within each iteration, so that they suffer the
-// same noise, and the figures are medians over the iterations.
+// on package net. They take short turns, in random order, so that they suffer
+// the same noise.
 func BenchmarkThroughput(b *testing.B) {
 	for _, v := range []variant{tls13, tls12, variants[3]} {
 		for _, size := range []int{512, 16 << 10, 256 << 10} {
@@ -66,28 +66,25 @@ func compare(b *testing.B, v variant, way string, size int) {
 	server.DynamicRecordSizingDisabled = true
 	plain, err := tls.Listen("tcp", "127.0.0.1:0", server)
 	must(b, err)
-	ours, theirs := connectOver(b, NewListener(relaytest.New(b).Listen(), server), client), connectOver(b, plain, client)
+	movable := NewListener(relaytest.New(b).Listen(), server)
+	const ours, theirs = 0, 1
+	rivals := [2]ends{ours: connectOver(b, movable, client), theirs: connectOver(b, plain, client)}
 	writes := min(4<<20/size, 2000)
-	rate := func(e ends) float64 {
-		from, to := e.client, e.server
-		if way == "write" {
-			from, to = to, from
-		}
-		return float64(writes*size) / 1e6 / pour(b, from, to, writes, size).Seconds()
-	}
-	var ourRates, theirRates []float64
+	var spent [2]time.Duration
 	for b.Loop() {
-		ourRates, theirRates = append(ourRates, rate(ours)), append(theirRates, rate(theirs))
+		for _, i := range rand.Perm(len(rivals)) {
+			from, to := rivals[i].client, rivals[i].server
+			if way == "write" {
+				from, to = to, from
+			}
+			spent[i] += pour(b, from, to, writes, size)
+		}
 	}
+	megabytes := float64(b.N*writes*size) / 1e6
 	b.ReportMetric(0, "ns/op")
-	b.ReportMetric(median(ourRates), "relaytls-MB/s")
-	b.ReportMetric(median(theirRates), "crypto/tls-MB/s")
-	b.ReportMetric(100*median(ourRates)/median(theirRates), "%")
-}
-
-func median(values []float64) float64 {
-	slices.Sort(values)
-	return values[len(values)/2]
+	b.ReportMetric(megabytes/spent[ours].Seconds(), "relaytls-MB/s")
+	b.ReportMetric(megabytes/spent[theirs].Seconds(), "crypto/tls-MB/s")
+	b.ReportMetric(100*spent[theirs].Seconds()/spent[ours].Seconds(), "%")
 }
 
 // BenchmarkMove is this layer's share of a move: saving, checking and restoring.
