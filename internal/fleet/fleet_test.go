@@ -1,0 +1,65 @@
+package fleet_test
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+
+	"github.com/tidewater/relay/internal/fleet"
+	"github.com/tidewater/relay/internal/steering"
+)
+
+func peer(n byte, incarnation uint64) steering.Peer {
+	return steering.Peer{Addr: netip.AddrFrom4([4]byte{10, 0, 0, n}), Incarnation: incarnation}
+}
+
+var members = fleet.Members{
+	Gateways: []fleet.Gateway{
+		{Name: "alive", Peer: peer(1, 5), Mode: fleet.Serving, Life: fleet.Alive},
+		{Name: "dying", Peer: peer(2, 5), Mode: fleet.Serving, Life: fleet.Dying},
+		{Name: "dead", Peer: peer(3, 5), Mode: fleet.Serving, Life: fleet.Dead},
+		{Name: "draining", Peer: peer(4, 5), Mode: fleet.Draining, Life: fleet.Alive},
+		{Name: "unborn", Peer: peer(5, fleet.Unborn), Mode: fleet.Serving, Life: fleet.Alive},
+	},
+	Fronts: []fleet.Front{{Name: "front", Addr: peer(6, 0).Addr}},
+}
+
+func TestOnlyAPeerThatCanNeverSendAgainIsBuried(t *testing.T) {
+	for name, c := range map[string]struct {
+		peer steering.Peer
+		want bool
+	}{
+		"alive":                       {peer(1, 5), false},
+		"whichever is there, alive":   {peer(1, 0), false},
+		"an earlier life":             {peer(1, 4), true},
+		"dying, so it may still send": {peer(2, 5), false},
+		"dead":                        {peer(3, 5), true},
+		"whichever is there, dead":    {peer(3, 0), true},
+		"unknown to the store":        {peer(9, 5), false},
+	} {
+		if got := members.Buried(c.peer); got != c.want {
+			t.Errorf("%s: buried is %t", name, got)
+		}
+	}
+}
+
+func TestTheDyingAndTheDeadAreCondemned(t *testing.T) {
+	if got := members.Condemned(); !slices.Equal(got, []netip.Addr{peer(2, 0).Addr, peer(3, 0).Addr}) {
+		t.Errorf("got %v", got)
+	}
+}
+
+func TestOnlyALiveServingGatewayTakesBuckets(t *testing.T) {
+	for _, g := range members.Gateways {
+		if got := g.TakesBuckets(); got != (g.Name == "alive") {
+			t.Errorf("%s: got %t", g.Name, got)
+		}
+	}
+}
+
+func TestAddrsBeyondAreTheNewcomers(t *testing.T) {
+	got := members.AddrsBeyond(fleet.Members{Gateways: members.Gateways[1:]})
+	if !slices.Equal(got, []netip.Addr{peer(1, 0).Addr, peer(6, 0).Addr}) {
+		t.Errorf("got %v", got)
+	}
+}
