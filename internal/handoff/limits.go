@@ -22,6 +22,8 @@ const (
 	publishInterval = 5 * time.Millisecond
 	sweepInterval   = 50 * time.Millisecond
 
+	// relinkTimeout is several of a worker's longest waits between tries for a link.
+	relinkTimeout = time.Second
 	// handshakeTimeout is how long a half-open connection can hold up a drain.
 	handshakeTimeout = 10 * time.Second
 	// timeWait is Linux's TCP_TIMEWAIT_LEN.

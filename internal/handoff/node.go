@@ -28,9 +28,10 @@ type Node struct {
 	out []Action
 
 	ledger
-	workers []*worker
-	parked  []Parked
-	strays  []Opened
+	workers  []*worker
+	parked   []Parked
+	strays   []Opened
+	relinkBy time.Duration // by when the workers that lost their links should be back
 
 	sources    []*source
 	targets    []*target

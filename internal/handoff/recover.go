@@ -27,6 +27,9 @@ func Recover(cfg Config, now time.Duration, r Remains) (*Node, []Action) {
 	n.buckets = make([]*bucket, cfg.Layout.Buckets)
 	n.sockets = map[SocketID]*entry{}
 	n.publishing.change()
+	if len(r.Sockets) > 0 {
+		n.relinkBy = now + relinkTimeout
+	}
 	if r.SentCookies && len(r.Buckets) > 0 {
 		n.blindUntil = now + handshakeTimeout
 	}

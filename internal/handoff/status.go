@@ -14,10 +14,15 @@ type Status struct {
 	Closed         string // why it refuses buckets, if it does
 	Planned        bool   // the store has the moves of the last Intend
 	Stored         bool   // the store has the latest holdings
+	// Awaiting says that a worker may be about to link again. It could report a
+	// socket that the kernel has finished with, and its application has not.
+	Awaiting bool
 }
 
 // Empty reports whether nothing depends on the gateway but stale fronts.
-func (s Status) Empty() bool { return s.Buckets+s.Stragglers+s.Handoffs == 0 && s.Stored }
+func (s Status) Empty() bool {
+	return s.Buckets+s.Stragglers+s.Handoffs == 0 && s.Stored && !s.Awaiting
+}
 
 // Status returns the gateway's counts.
 func (n *Node) Status() Status {
@@ -28,6 +33,7 @@ func (n *Node) Status() Status {
 		Closed:      n.closed,
 		Planned:     n.publishing.stored >= n.publishing.planned,
 		Stored:      n.Stored(),
+		Awaiting:    n.now < n.relinkBy,
 	}
 	for _, source := range n.sources {
 		if source.state >= committed {

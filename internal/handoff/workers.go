@@ -13,7 +13,6 @@ type worker struct {
 	conns    int
 	ready    bool
 	retiring bool
-	left     bool
 }
 
 // A process has one descriptor limit, however many listeners it has.
@@ -63,7 +62,9 @@ func (l Left) apply(n *Node) {
 	if w == nil {
 		return
 	}
-	w.left = true
+	if w.conns > 0 {
+		n.relinkBy = n.now + relinkTimeout
+	}
 	n.workers = remove(n.workers, w)
 	n.parked = slices.DeleteFunc(n.parked, func(p Parked) bool { return p.Worker == w.id })
 	for _, b := range n.buckets {
