@@ -87,7 +87,7 @@ func (s *source) leaveBehind(l *loan, reason string) {
 func backoff(tries int) time.Duration { return min(10*time.Millisecond<<min(tries, 8), time.Second) }
 
 func (s *source) hold() {
-	_, late := s.loans.split(func(l *loan) bool { return !l.answered })
+	late := s.loans.where(func(l *loan) bool { return !l.answered })
 	for _, l := range late {
 		// Once may be bad luck. After that it gets more time, at nobody else's cost.
 		l.entry.alone = l.entry.alone || l.entry.tries > 0

@@ -211,7 +211,7 @@ func (t *target) refuse(l *loan, reason string) {
 }
 
 func (t *target) vote() {
-	_, late := t.loans.split(func(l *loan) bool { return !l.answered || l.entry.state != served })
+	late := t.loans.where(func(l *loan) bool { return !l.answered || l.entry.state != served })
 	for _, l := range late {
 		t.refuse(l, "a worker did not adopt it in time")
 	}

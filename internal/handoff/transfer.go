@@ -135,8 +135,7 @@ func (t *transfer) advance() {
 	case collecting:
 		t.distribute()
 	case distributing:
-		_, spoilers := t.to.split(failed)
-		t.decide(spoilers)
+		t.decide(t.to.where(failed))
 	case remembered:
 		t.freeSlot(t.slot)
 		t.transfers = remove(t.transfers, t)
@@ -148,7 +147,7 @@ func failed(l *loan) bool { return !l.answered || l.entry.reason != "" || l.entr
 func (t *transfer) distribute() {
 	t.state, t.deadline = distributing, t.now+adoptTimeout
 	t.do(SetRecord{t.slot, steering.Record{Phase: steering.Frozen, ID: uint64(t.id), Peer: t.self}})
-	if _, spoilers := t.from.split(failed); len(spoilers) > 0 {
+	if spoilers := t.from.where(failed); len(spoilers) > 0 {
 		t.decide(spoilers)
 		return
 	}

@@ -183,14 +183,7 @@ func (ls loans) giveBack() []Verdict {
 	return verdicts
 }
 
-// split parts the loans into those for which test is false and true.
-func (ls loans) split(test func(*loan) bool) (no, yes loans) {
-	for _, l := range ls {
-		if test(l) {
-			yes = append(yes, l)
-		} else {
-			no = append(no, l)
-		}
-	}
-	return no, yes
+// where returns the loans for which test is true.
+func (ls loans) where(test func(*loan) bool) loans {
+	return slices.DeleteFunc(slices.Clone(ls), func(l *loan) bool { return !test(l) })
 }
