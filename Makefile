@@ -5,7 +5,7 @@ PROGRAMS := $(sort $(dir $(wildcard ./cmd/*/main.go ./examples/*/main.go)))
 # The lab makes network namespaces, so the demo and the tests need root.
 AS_ROOT := $(if $(filter 0,$(shell id -u)),,sudo --preserve-env env "PATH=$(PATH)")
 
-.PHONY: build demo test lint generate check-generated
+.PHONY: build demo test sim lint generate check-generated
 
 build:
 	CGO_ENABLED=0 $(GO) build -o bin/ $(PROGRAMS)
@@ -16,6 +16,12 @@ demo: build
 test: build
 	$(AS_ROOT) scripts/install-test-deps.sh
 	$(AS_ROOT) $(GO) test -timeout 30m ./...
+
+# A short run measures coverage, because counting would slow the long one.
+SCHEDULES ?= 1000000
+sim:
+	$(GO) test ./internal/sim -count 1 -run TestSchedules -schedules 20000 -coverpkg ./internal/handoff
+	$(GO) test ./internal/sim -count 1 -timeout 0 -v -schedules $(SCHEDULES)
 
 lint:
 	$(GO) run $(LINT) run

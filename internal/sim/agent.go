@@ -23,7 +23,10 @@ type agent struct {
 	actions   []handoff.Action
 	scheduled bool
 	tickAt    time.Duration
-	fuse      int // it dies after this many more actions, if that is not zero
+
+	// A fault that is to strike after this many more actions.
+	fuse  int
+	fault func(*host)
 
 	links     map[handoff.WorkerID]*link
 	borrowed  map[socketKey]*borrowed
@@ -87,7 +90,7 @@ func (a *agent) kill() {
 		if !h.off {
 			h.startAgent()
 			if h.chance(0.2) && !h.healed {
-				h.agent.fuse = 1 + h.dice.IntN(8)
+				h.agent.fuse, h.agent.fault = 1+h.dice.IntN(8), killAgent
 			}
 		}
 	})
@@ -109,6 +112,9 @@ func (a *agent) step(ev handoff.Event) { a.queued = append(a.queued, ev) }
 func (a *agent) loop() {
 	for !a.dead && !a.over {
 		switch {
+		case a.now < a.pausedUntil:
+			a.later(0, a.loop)
+			return
 		case len(a.actions) > 0:
 			a.act(shift(&a.actions))
 			if a.chance(a.preemption) {
@@ -181,7 +187,8 @@ func (a *agent) act(action handoff.Action) {
 
 func (a *agent) burnFuse() {
 	if a.fuse--; a.fuse == 0 {
-		a.kill()
+		a.activity[Faults]++
+		a.fault(a.host)
 	}
 }
 

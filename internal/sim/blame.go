@@ -45,7 +45,7 @@ func (h *host) noteSent(s segment) {
 	if s.syn {
 		c.greeters = append(c.greeters, h)
 	}
-	if c.stranded && h.gate.flows[c.index].Kind == steering.Local {
+	if _, _, byFlow := h.gate.decide(c.tuple); c.stranded && byFlow && h.gate.buckets[c.bucket].Kind != steering.Local {
 		c.excuse("its tuple was a straggler of an owner that died")
 	}
 }

@@ -38,11 +38,12 @@ func drawWeather(c *clock) weather {
 			repairFails: sometimes(0.3), ambiguity: sometimes(0.2), preemption: sometimes(0.5),
 		},
 		latency: oneOf(c, 200*µs, ms, 4*ms), skew: oneOf(c, ms, 30*ms, 200*ms), coarseness: oneOf(c, 2*ms, 5*ms, 10*ms),
-		mourningPace: oneOf(c, 40*ms, 200*ms), restlessness: oneOf(c, 30*ms, 100*ms, 300*ms), faultGap: oneOf(c, 30*ms, 100*ms, 400*ms),
-		drains: sometimes(0.5), churn: oneOf(c, 0, 0.3, 0.9), cookies: sometimes(1), ghosts: sometimes(0.1), bigQueues: sometimes(0.4),
+		mourningPace: oneOf(c, 40*ms, 200*ms), restlessness: oneOf(c, 10*ms, 40*ms, 200*ms), faultGap: oneOf(c, 40*ms, 120*ms, 400*ms),
+		drains: sometimes(0.3), churn: oneOf(c, 0, 0.3, 0.9), cookies: sometimes(1), ghosts: sometimes(0.1), bigQueues: sometimes(0.4),
 	}
+	share := oneOf(c, 0.15, 0.4)
 	for i := range faults {
-		if c.chance(0.35) {
+		if c.chance(share) {
 			w.faults = append(w.faults, i)
 		}
 	}
@@ -50,9 +51,8 @@ func drawWeather(c *clock) weather {
 }
 
 var faults = []func(*host){
-	func(h *host) { h.agent.kill() },
-	func(h *host) { h.agent.fuse = 1 + h.dice.IntN(30) },
-	func(h *host) { h.agent.fuse = 1 + h.dice.IntN(10) },
+	killAgent,
+	killAgent,
 	func(h *host) { h.agent.pause(h.outage("a pause of its agent")) },
 	func(h *host) { h.peersUntil = h.now + h.outage("a cut from its peers") },
 	func(h *host) { h.storeUntil = h.now + h.outage("a cut from the store") },
@@ -71,14 +71,24 @@ func (w *world) injectFaults() {
 		return
 	}
 	if h := oneOf(&w.clock, w.machines...).current; h != nil {
-		w.activity[Faults]++
-		faults[oneOf(&w.clock, w.faults...)](h)
+		// Half of them wait for the middle of a handoff.
+		if fault := faults[oneOf(&w.clock, w.faults...)]; w.chance(0.5) {
+			w.activity[Faults]++
+			fault(h)
+		} else {
+			h.agent.fuse, h.agent.fault = 1+w.dice.IntN(oneOf(&w.clock, 10, 40)), fault
+		}
 	}
 	w.after(w.between(0, w.faultGap), w.injectFaults)
 }
 
+func killAgent(h *host) { h.agent.kill() }
+
 func (h *host) outage(what string) time.Duration {
 	d := h.between(0, oneOf(&h.clock, 30*ms, 150*ms, 600*ms))
+	if h.chance(0.01) {
+		d = 4 * time.Second // a reservation lapses
+	}
 	h.logf("%v suffers %s for %v", h, what, d)
 	return d
 }

@@ -72,7 +72,7 @@ func (w *world) run() {
 	}()
 	w.build()
 	w.after(w.between(10*ms, 40*ms), w.injectFaults)
-	w.after(w.between(200*ms, 900*ms), w.heal)
+	w.after(w.between(200*ms, oneOf(&w.clock, 500*ms, 1500*ms)), w.heal)
 	for !w.over {
 		w.advance()
 	}
@@ -86,7 +86,7 @@ func (w *world) build() {
 	for range 1 + w.dice.IntN(3) {
 		w.fronts = append(w.fronts, &front{world: w, table: make([]steerage, w.layout.Buckets)})
 	}
-	for i := range 2 + w.dice.IntN(6) {
+	for i := range 3 + w.dice.IntN(7) {
 		w.addTuple(i)
 	}
 	for i := range oneOf(&w.clock, 2, 3, 3, 4) {
