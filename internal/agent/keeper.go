@@ -20,13 +20,14 @@ type keeper struct {
 	wakeUp   chan struct{}
 	requests chan modeRequest
 	stored   atomic.Value // the fleet.Mode, once known
-	changed  atomic.Bool  // the members have, since the dead were last looked for
 
 	tenure    *store.Tenure // nil after a failure
 	version   uint64        // of the stored holdings
 	announced bool
 	mourning  bool // some dead gateway's affairs were still open at the last look
 	nextLook  time.Duration
+	reviewed  *fleet.Members // the last in which deaths were looked for
+	turn      time.Duration  // when to look into the latest
 }
 
 type modeRequest struct {
@@ -36,7 +37,7 @@ type modeRequest struct {
 }
 
 func newKeeper(a *agent) *keeper {
-	k := &keeper{agent: a, wakeUp: make(chan struct{}, 1), requests: make(chan modeRequest)}
+	k := &keeper{agent: a, wakeUp: make(chan struct{}, 1), requests: make(chan modeRequest), reviewed: &fleet.Members{}}
 	k.stored.Store(fleet.Mode(""))
 	return k
 }
@@ -116,7 +117,7 @@ func (k *keeper) join(ctx context.Context) error {
 		return err
 	}
 	k.tenure, k.version = tenure, 0
-	k.changed.Store(true)
+	k.turn = 0
 	k.applyMode(tenure.Gateway.Mode)
 	return nil
 }
@@ -188,6 +189,5 @@ func (k *keeper) seeMembers(u store.Update) {
 	}
 	k.members.Store(&u.Members)
 	k.loop.post(handoff.Condemned{Gateways: u.Members.Condemned()})
-	k.changed.Store(true)
 	k.wake()
 }

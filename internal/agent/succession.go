@@ -2,10 +2,12 @@ package agent
 
 import (
 	"context"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/tidewater/relay/internal/handoff"
+	"github.com/tidewater/relay/internal/placement"
 	"github.com/tidewater/relay/internal/steering"
 )
 
@@ -17,8 +19,13 @@ func (k *keeper) mourn(ctx context.Context) error {
 	}
 	k.nextLook = now() + 200*time.Millisecond
 	involved := k.involved()
-	if k.changed.Swap(false) || k.mourning {
-		k.mourning = true // until it is known otherwise
+	if err := k.awaitTurn(ctx); err != nil {
+		return err
+	}
+	if now() >= k.turn {
+		k.mourning, k.turn = true, never // until it is known otherwise
+	}
+	if k.mourning {
 		estates, err := k.estates(ctx)
 		if err != nil {
 			return err
@@ -29,6 +36,33 @@ func (k *keeper) mourn(ctx context.Context) error {
 		return nil
 	}
 	return k.succeed(ctx)
+}
+
+const (
+	never        = time.Duration(math.MaxInt64)
+	betweenTurns = 100 * time.Millisecond
+)
+
+// awaitTurn sets the time to look for the buckets of those who have just died.
+// If a large fleet all looked at once, the store would have no time for the heirs.
+func (k *keeper) awaitTurn(ctx context.Context) error {
+	members := k.members.Load()
+	if members == k.reviewed {
+		return nil
+	}
+	was, _ := k.reviewed.Named(k.Name)
+	if is, _ := members.Named(k.Name); is != was {
+		k.turn = 0 // it may have become fit to inherit
+	}
+	for _, dead := range members.BuriedSince(*k.reviewed) {
+		estate, err := k.Store.Holdings(ctx, dead, k.layout.Buckets)
+		if err != nil {
+			return err
+		}
+		k.turn = min(k.turn, now()+time.Duration(placement.Turn(*members, estate, k.self))*betweenTurns)
+	}
+	k.reviewed = members
+	return nil
 }
 
 // involved reports whether this gateway is waiting on one that is dead.

@@ -76,6 +76,21 @@ func (m Members) Buried(p steering.Peer) bool {
 	return known && (g.Life == Dead || p.Incarnation != 0 && p.Incarnation != g.Incarnation)
 }
 
+// BuriedSince returns the incarnations that were living in before, and are buried now.
+func (m Members) BuriedSince(before Members) []steering.Peer {
+	unburied := make(map[steering.Peer]bool, len(m.Gateways))
+	for _, g := range m.Gateways {
+		unburied[g.Peer] = g.Life != Dead
+	}
+	var buried []steering.Peer
+	for _, g := range before.Gateways {
+		if g.Life != Dead && g.Incarnation != Unborn && !unburied[g.Peer] && m.Buried(g.Peer) {
+			buried = append(buried, g.Peer)
+		}
+	}
+	return buried
+}
+
 // Condemned returns the addresses of the gateways that are dying or dead.
 func (m Members) Condemned() []netip.Addr {
 	var addrs []netip.Addr

@@ -118,6 +118,24 @@ func (c Census) following(addr netip.Addr, fit func(fleet.Gateway) bool) []steer
 	return heirs
 }
 
+// Turn returns how far down the line self is to inherit a dead gateway's
+// estate, judging without a census. It is zero for the likely heirs.
+func Turn(m fleet.Members, estate steering.Holdings, self steering.Peer) int {
+	if slices.ContainsFunc(estate.Intents, func(i steering.Intent) bool { return i.Target == self }) {
+		return 0
+	}
+	start := slices.IndexFunc(m.Gateways, func(g fleet.Gateway) bool { return g.Addr == estate.Owner.Addr })
+	ahead := 0
+	for _, g := range slices.Concat(m.Gateways[start:], m.Gateways[:start]) {
+		if g.Peer == self {
+			break
+		} else if g.TakesBuckets() {
+			ahead++
+		}
+	}
+	return max(0, ahead+1-maxHeirs)
+}
+
 // Settled returns the dead whose buckets have all been claimed by others, so
 // that their holdings can be deleted.
 func (c Census) Settled(titles []Title) []steering.Peer {
