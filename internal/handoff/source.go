@@ -71,7 +71,7 @@ func (s *source) offer() {
 		s.report(Refused, reason)
 		return
 	}
-	s.id, s.deadline = s.newID(), s.now+offerTimeout<<s.patience
+	s.id, s.deadline = s.newID(), s.now+min(offerTimeout<<s.patience, reservationTimeout)
 	s.sources = append(s.sources, s)
 
 	offer := Offer{FollowUp: s.followUp}
