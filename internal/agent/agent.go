@@ -58,11 +58,12 @@ type agent struct {
 	kernel *sockdiag.Conn
 	peers  *wire.Pool
 
-	loop    *loop
-	keeper  *keeper
-	drainer *drain.Drainer
-	members atomic.Pointer[fleet.Members]
-	sending chan struct{} // a token for each message under way
+	loop     *loop
+	keeper   *keeper
+	drainer  *drain.Drainer
+	members  atomic.Pointer[fleet.Members]
+	counters counters
+	sending  chan struct{} // a token for each message under way
 }
 
 // Run runs an agent until ctx ends. The gate keeps working after it returns.

@@ -21,7 +21,10 @@ type gateway struct{ *agent }
 
 func (g gateway) State() drain.State {
 	return ask(g.loop, func(n *handoff.Node) drain.State {
-		return drain.State{Status: n.Status(), Blockers: n.Blockers(), Moved: g.loop.totals.moved, Aborted: g.loop.totals.aborted}
+		return drain.State{
+			Status: n.Status(), Blockers: n.Blockers(),
+			Moved: int(g.counters[connectionsMoved].Load()), Aborted: int(g.counters[handoffsAborted].Load()),
+		}
 	})
 }
 

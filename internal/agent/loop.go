@@ -28,10 +28,7 @@ type loop struct {
 	parked   map[handoff.Loan]*socket
 	waiting  map[uint64]chan<- handoff.Decided
 	requests uint64
-	totals   totals
 }
-
-type totals struct{ moved, aborted int }
 
 func newLoop(ctx context.Context, a *agent) *loop {
 	return &loop{

@@ -24,9 +24,11 @@ const (
 // send makes each message its own call, so that a big one delays no other.
 // The protocol repeats whatever it cannot afford to lose.
 func (l *loop) send(m handoff.Message) {
+	l.counters.countSent(m.Body)
 	select {
 	case l.sending <- struct{}{}:
 	default:
+		l.counters.add(dropSendQueueFull, 1)
 		l.queued = append(l.queued, handoff.Unreachable{ID: m.ID, Reason: "too many messages are under way"})
 		return
 	}
@@ -40,6 +42,7 @@ func (l *loop) send(m handoff.Message) {
 		})
 		<-l.sending
 		if err != nil {
+			l.counters.add(dropUndelivered, 1)
 			l.post(handoff.Unreachable{ID: m.ID, Reason: status.Convert(err).Message()})
 		}
 	})
@@ -48,10 +51,12 @@ func (l *loop) send(m handoff.Message) {
 func (s server) Deliver(ctx context.Context, env *wire.Envelope) (*wire.Empty, error) {
 	m, err := wire.DecodeMessage(env, s.layout.Buckets)
 	if err != nil {
+		s.counters.add(refusedMessages, 1)
 		s.Log.Warn("refused a message", "error", err)
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
 	if !callerIs(ctx, m.From.Addr) {
+		s.counters.add(refusedMessages, 1)
 		return nil, status.Errorf(codes.PermissionDenied, "the caller's certificate is not for %v", m.From.Addr)
 	}
 	s.loop.post(m)

@@ -75,9 +75,8 @@ func (l *loop) destroy(flows []steering.Flow) error {
 }
 
 func (l *loop) decided(d handoff.Decided) {
-	l.totals.moved += d.Moved
+	l.counters.countDecided(d)
 	if d.Outcome == handoff.Aborted {
-		l.totals.aborted++
 		l.Log.Warn("aborted a handoff", "target", d.Target.Addr, "reason", d.Reason, "frozen", d.Frozen)
 	} else {
 		l.Log.Debug("decided a handoff", "target", d.Target.Addr, "outcome", d.Outcome, "reason", d.Reason,

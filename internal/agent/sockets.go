@@ -122,6 +122,7 @@ func (l *loop) resume(a handoff.Resume) {
 		}
 		if err := s.socket.wake(l.repair); err != nil {
 			// Its stream may have a hole now. A reset is the honest outcome.
+			l.counters.add(dropUnwoken, 1)
 			l.Log.Error("could not wake a socket, so ending it", "flow", s.socket.flow, "error", err)
 			l.discard(s.socket)
 		}

@@ -44,6 +44,7 @@ func (a *agent) serveWorkers(ctx context.Context, ln *net.UnixListener) error {
 		if ctx.Err() != nil {
 			return ctx.Err()
 		} else if err != nil {
+			a.counters.add(refusedLinks, 1)
 			a.Log.Warn("could not accept a worker", "error", err)
 			time.Sleep(100 * time.Millisecond)
 			continue
@@ -67,6 +68,7 @@ func (a *agent) serveWorker(ctx context.Context, id handoff.WorkerID, conn *net.
 		}
 	}
 	if ctx.Err() == nil && !errors.Is(err, io.EOF) {
+		a.counters.add(dropLinks, 1)
 		a.Log.Warn("dropped a worker's link", "pid", joined.Process, "port", joined.Port, "error", err)
 		w.reject(err)
 	}

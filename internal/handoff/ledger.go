@@ -16,6 +16,7 @@ type ledger struct {
 	watched    []*entry  // those whose end no worker will report
 	split      []*bucket // those with stragglers, here or elsewhere
 	flowRoutes int
+	shed       Shed
 	nextSweep  time.Duration
 	blindUntil time.Duration // till then, clients may hold cookies that only the last agent knew of
 }

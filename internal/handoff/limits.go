@@ -37,6 +37,7 @@ const (
 	maxIncoming        = 1024 // handoffs, most of them only waiting for the store
 	maxFollowUps       = 8
 	maxStrays          = 1 << 16
+	maxWorkerConns     = 1 << 18
 	maxLooks           = 512 // per sweep
 
 	// maxSharedSize is the most queued data that a connection may bring into a

@@ -17,6 +17,14 @@ type Status struct {
 	// Awaiting says that a worker may be about to link again. It could report a
 	// socket that the kernel has finished with, and its application has not.
 	Awaiting bool
+	Shed     Shed
+}
+
+// Shed counts what the ledger had no room for.
+type Shed struct {
+	Handshakes uint64 // the client is reset if its bucket moves before it is accepted
+	Reports    uint64 // the socket cannot move
+	TimeWaits  uint64 // a late segment may draw a reset
 }
 
 // Empty reports whether nothing depends on the gateway but stale fronts.
@@ -34,6 +42,7 @@ func (n *Node) Status() Status {
 		Planned:     n.publishing.stored >= n.publishing.planned,
 		Stored:      n.Stored(),
 		Awaiting:    n.now < n.relinkBy,
+		Shed:        n.shed,
 	}
 	for _, source := range n.sources {
 		if source.state >= committed {

@@ -4,6 +4,7 @@ import "github.com/tidewater/relay/internal/steering"
 
 func (h Handshake) apply(n *Node) {
 	if len(n.bucketOf(h.Flow).entries) >= maxBucketFlows {
+		n.shed.Handshakes++
 		return
 	}
 	e := n.entryFor(h.Flow)

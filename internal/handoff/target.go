@@ -120,7 +120,9 @@ func (t *target) expectBuckets(p Prepare) {
 		t.sendAway(e, s.Holder)
 	}
 	for _, end := range p.Ended {
-		if b := t.bucketOf(end.Flow); b.entry(end.Flow) == nil && t.flowRoutes < maxFlowRoutes/2 {
+		if t.flowRoutes >= maxFlowRoutes/2 {
+			t.shed.TimeWaits++
+		} else if b := t.bucketOf(end.Flow); b.entry(end.Flow) == nil {
 			e := b.add(end.Flow)
 			t.become(e, ended)
 			t.routeFlow(e, steering.Route{Kind: steering.Quiet})

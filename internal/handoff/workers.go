@@ -86,8 +86,15 @@ func (l Left) apply(n *Node) {
 // as a stray, until it gets one or its socket is closed.
 func (o Opened) apply(n *Node) {
 	w := n.worker(o.Worker)
-	if w != nil && w.port == o.Flow.Service.Port() && !n.place(w, o) && len(n.strays) < maxStrays {
+	switch {
+	case w == nil:
+	case w.port != o.Flow.Service.Port() || w.conns >= maxWorkerConns:
+		n.shed.Reports++
+	case n.place(w, o):
+	case len(n.strays) < maxStrays:
 		n.strays = append(n.strays, o)
+	default:
+		n.shed.Reports++
 	}
 }
 
