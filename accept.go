@@ -43,6 +43,8 @@ func (l *listener) acceptClients() {
 	_ = raw.Control(func(fd uintptr) {
 		for l.acceptOne(int(fd)) == nil {
 		}
+		// A duplicate may be on its way to an agent that is not reading.
+		_ = unix.Shutdown(int(fd), unix.SHUT_RD)
 	})
 	_ = l.file.Close()
 

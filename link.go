@@ -66,7 +66,7 @@ func (l *listener) greet(link *workerlink.Link) {
 		return
 	}
 	l.link = link
-	l.sendLocked(helloMessage(l.addr.Port))
+	l.sendHelloLocked()
 	for _, s := range l.sockets {
 		l.sendLocked(openedMessage(s))
 	}
@@ -80,6 +80,15 @@ func (l *listener) greet(link *workerlink.Link) {
 	case <-l.deaf:
 		l.sendLocked(retireMessage())
 	default:
+	}
+}
+
+// sendHelloLocked shows the listening socket, if it is still open, as proof of the port.
+func (l *listener) sendHelloLocked() {
+	raw, _ := l.file.SyscallConn() // fails only for a nil file
+	show := func(fd uintptr) { _ = l.link.Send(helloMessage(l.addr.Port, true), int(fd)) }
+	if raw.Control(show) != nil {
+		l.sendLocked(helloMessage(l.addr.Port, false))
 	}
 }
 

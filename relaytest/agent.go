@@ -70,6 +70,7 @@ func (f *Fleet) note(w *worker, m *workerlink.Message, fd int) bool {
 	switch body := m.GetBody().(type) {
 	case *workerlink.Message_Hello:
 		w.port = int(body.Hello.GetPort())
+		w.retiring = !body.Hello.GetListening()
 	case *workerlink.Message_Ready:
 		w.ready = true
 	case *workerlink.Message_Opened:

@@ -57,6 +57,7 @@ class Worker:
         if self.listener and self.retiring:
             self.accept()  # closing would reset what the kernel has queued
             self.watch(self.listener, 0)
+            self.listener.shutdown(socket.SHUT_RD)  # the agent may have yet to close its duplicate
             self.listener = self.listener.close()
             self.send("retire")
         elif self.listener:
@@ -112,7 +113,8 @@ class Worker:
         except OSError:
             return
         self.watch(self.link.sock, selectors.EVENT_READ, self.hear)
-        self.send("hello", version=VERSION, port=self.port, capacity=self.capacity)
+        proof = [self.listener.fileno()] if self.listener else []
+        self.send("hello", proof, version=VERSION, port=self.port, capacity=self.capacity, listening=len(proof))
         for c in self.connections.values():
             self.report(c)
         for c in self.connections.values():

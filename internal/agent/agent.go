@@ -50,8 +50,9 @@ type Config struct {
 
 type agent struct {
 	Config
-	layout steering.Layout
-	self   steering.Peer
+	layout    steering.Layout
+	self      steering.Peer
+	namespace uint64 // the cookie of its network namespace
 
 	gate   *datapath.Gate
 	repair *repair.Host
@@ -81,6 +82,9 @@ func live(ctx context.Context, c Config) (err error) {
 	a := &agent{Config: c, sending: make(chan struct{}, maxSending)}
 	a.members.Store(&fleet.Members{})
 
+	if a.namespace, err = ownNamespace(); err != nil {
+		return fmt.Errorf("identify the network namespace: %w", err)
+	}
 	if a.repair, err = repair.Open(); err != nil {
 		return err
 	}

@@ -11,7 +11,6 @@ import (
 	"github.com/tidewater/relay/internal/handoff"
 	"github.com/tidewater/relay/internal/repair"
 	"github.com/tidewater/relay/internal/steering"
-	"github.com/tidewater/relay/internal/wire"
 	"github.com/tidewater/relay/internal/workerlink"
 )
 
@@ -26,7 +25,7 @@ func (l *loop) hear(w *worker) error {
 	case *workerlink.Message_Opened:
 		return l.hearOpened(w, body.Opened)
 	case *workerlink.Message_Closed:
-		l.post(handoff.Closed{Worker: w.id, Socket: handoff.SocketID(body.Closed.Socket)})
+		l.post(handoff.Closed{Worker: w.id, Socket: socketID(w.port, body.Closed.Socket)})
 	case *workerlink.Message_Ready:
 		l.post(handoff.Ready{Worker: w.id})
 	case *workerlink.Message_Retire:
@@ -55,7 +54,7 @@ func (l *loop) hearOpened(w *worker, o *workerlink.Opened) error {
 	}
 	// Connections to the host's own addresses, such as health checks, never move.
 	if flow := steering.NewFlow(client, service); l.layout.Steers(flow) {
-		l.post(handoff.Opened{Worker: w.id, Socket: handoff.SocketID(o.Socket), Flow: flow, Epoch: steering.Epoch(o.Epoch)})
+		l.post(handoff.Opened{Worker: w.id, Socket: socketID(w.port, o.Socket), Flow: flow, Epoch: steering.Epoch(o.Epoch)})
 	}
 	return nil
 }
@@ -64,6 +63,7 @@ func (l *loop) hearYielded(w *worker, y *workerlink.Yielded, fd int) {
 	lent := &socket{fd: fd}
 	answer := handoff.Answered{Loan: w.loan(y.Handoff, y.Socket)}
 	identity, err := repair.Inspect(fd)
+	err = cmp.Or(l.checkNamespace(fd), err)
 	answer.Size = identity.Queued + proto.Size(y.Cargo)
 
 	l.do(func() {
@@ -84,15 +84,15 @@ func (l *loop) hearYielded(w *worker, y *workerlink.Yielded, fd int) {
 }
 
 func (l *loop) hearParked(w *worker, p *workerlink.Parked, fd int) error {
-	s := &socket{fd: fd, fenced: true}
+	s := &socket{fd: fd}
 	loan := w.loan(p.Handoff, p.Socket)
-	adopted, err := s.readTicket(loan.Socket, p.Ticket)
+	adopted, err := l.examineParked(s, w.port, p)
 	if err != nil {
 		s.close()
 		return fmt.Errorf("malformed Parked: %w", err)
 	}
 	l.do(func() {
-		if l.parked[loan] != nil {
+		if l.parked[loan] != nil || l.workers[w.id] == nil {
 			s.close()
 			return
 		}
@@ -102,23 +102,33 @@ func (l *loop) hearParked(w *worker, p *workerlink.Parked, fd int) error {
 	return nil
 }
 
-func (s *socket) readTicket(id handoff.SocketID, encoded []byte) (adopted bool, err error) {
-	if actual, err := socketID(s.fd); err != nil || actual != id {
+// examineParked finds out what it would take to wake s, and whether its worker adopted it.
+func (l *loop) examineParked(s *socket, port uint16, p *workerlink.Parked) (adopted bool, err error) {
+	if err := l.checkNamespace(s.fd); err != nil {
+		return false, err
+	}
+	if cookie, err := s.cookie(); err != nil || cookie != p.Socket {
 		return false, errors.New("the descriptor is not the socket that it names")
 	}
-	var ticket wire.Ticket
-	if err := proto.Unmarshal(encoded, &ticket); err != nil {
+	ticket, err := l.notary.open(p.Socket, p.Ticket)
+	if err != nil {
 		return false, err
 	}
 	identity, err := repair.Inspect(s.fd)
-	if errors.Is(err, repair.ErrClosed) {
-		s.fenced = false // there is nothing left to wake
+	if errors.Is(err, repair.ErrClosed) || errors.Is(err, repair.ErrUnmovable) {
+		return ticket.Adopted, nil // there is nothing to wake
+	} else if err != nil {
+		return false, err
+	}
+	if s.flow = steering.NewFlow(identity.Remote, identity.Local); !l.layout.Steers(s.flow) || s.flow.Service.Port() != port {
+		return false, fmt.Errorf("%v is not a connection of the worker's service", s.flow)
+	}
+	if len(ticket.Socket) == 0 {
+		s.fenced = repair.Frozen(s.fd) // which only an agent can have done
 		return ticket.Adopted, nil
-	} else if err != nil || len(ticket.Socket) == 0 {
-		return ticket.Adopted, err
 	}
 
-	s.flow, s.dormant = steering.NewFlow(identity.Remote, identity.Local), &repair.Snapshot{}
+	s.dormant = &repair.Snapshot{}
 	if err := proto.Unmarshal(ticket.Socket, s.dormant); err != nil {
 		return false, err
 	}

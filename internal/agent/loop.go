@@ -23,20 +23,24 @@ type loop struct {
 	queued  []handoff.Event // answers to the actions being performed
 	failure error
 
-	workers  map[handoff.WorkerID]*worker
-	borrowed map[socketKey]*socket
-	parked   map[handoff.Loan]*socket
-	waiting  map[uint64]chan<- handoff.Decided
-	requests uint64
+	workers    map[handoff.WorkerID]*worker
+	portOwners map[uint16]uint32 // by user ID
+	notary     notary
+	borrowed   map[socketKey]*socket
+	parked     map[handoff.Loan]*socket
+	waiting    map[uint64]chan<- handoff.Decided
+	requests   uint64
 }
 
 func newLoop(ctx context.Context, a *agent) *loop {
 	return &loop{
 		agent: a, ctx: ctx, inbox: make(chan func(), 4096),
-		workers:  map[handoff.WorkerID]*worker{},
-		borrowed: map[socketKey]*socket{},
-		parked:   map[handoff.Loan]*socket{},
-		waiting:  map[uint64]chan<- handoff.Decided{},
+		workers:    map[handoff.WorkerID]*worker{},
+		portOwners: map[uint16]uint32{},
+		notary:     notary{a.layout.HashKey},
+		borrowed:   map[socketKey]*socket{},
+		parked:     map[handoff.Loan]*socket{},
+		waiting:    map[uint64]chan<- handoff.Decided{},
 	}
 }
 
@@ -141,8 +145,8 @@ func (l *loop) queueHandshakes() error {
 		return nil
 	}
 	l.Log.Warn("missed some handshakes, so listing every socket")
-	sockets, err := l.listSockets()
-	l.queued = append(l.queued, handoff.Sighted{Sightings: sockets})
+	sockets, err := l.kernel.List()
+	l.queued = append(l.queued, handoff.Sighted{Sightings: l.sightings(sockets)})
 	return err
 }
 
@@ -161,9 +165,12 @@ func (l *loop) recover() (err error) {
 	if r.Flows, err = l.gate.Flows(); err != nil {
 		return err
 	}
-	if r.Sockets, err = l.listSockets(); err != nil {
+	sockets, err := l.kernel.List()
+	if err != nil {
 		return err
 	}
+	r.Sockets = l.sightings(sockets)
+	l.recallPortOwners(sockets)
 	if r.SentCookies, err = sockdiag.SentCookies(); err != nil {
 		return err
 	}
@@ -183,13 +190,12 @@ var kernelStates = map[sockdiag.State]handoff.KernelState{
 	sockdiag.TimeWait:  handoff.TimeWait,
 }
 
-func (l *loop) listSockets() ([]handoff.Sighting, error) {
-	sockets, err := l.kernel.List()
+func (l *loop) sightings(sockets []sockdiag.Socket) []handoff.Sighting {
 	var seen []handoff.Sighting
 	for _, s := range sockets {
 		if flow := steering.NewFlow(s.Remote, s.Local); l.layout.Steers(flow) {
 			seen = append(seen, handoff.Sighting{Flow: flow, State: kernelStates[s.State]})
 		}
 	}
-	return seen, err
+	return seen
 }

@@ -60,7 +60,7 @@ func (s *socket) dump(host *repair.Host, insist bool) ([]byte, error) {
 	return proto.Marshal(&frozen)
 }
 
-func restoreSocket(host *repair.Host, c handoff.Conn, age time.Duration) (*socket, handoff.SocketID, error) {
+func restoreSocket(host *repair.Host, n notary, c handoff.Conn, age time.Duration) (*socket, handoff.SocketID, error) {
 	s := &socket{flow: c.Flow, cargo: &workerlink.Cargo{}, dormant: &repair.Snapshot{}}
 	var frozen wire.Frozen
 	err := proto.Unmarshal(c.Snapshot, &frozen)
@@ -74,18 +74,16 @@ func restoreSocket(host *repair.Host, c handoff.Conn, age time.Duration) (*socke
 	if local, remote := s.dormant.Ends(); steering.NewFlow(remote, local) != c.Flow {
 		return nil, 0, errors.New("malformed snapshot: it is of another connection")
 	}
-	if s.ticket, err = proto.Marshal(&wire.Ticket{Adopted: true, Socket: frozen.Socket}); err != nil {
-		return nil, 0, err
-	}
 	if s.fd, err = host.Restore(s.dormant, age); err != nil {
 		return nil, 0, err
 	}
-	id, err := socketID(s.fd)
+	cookie, err := s.cookie()
 	if err != nil {
 		s.close()
 		return nil, 0, err
 	}
-	return s, id, nil
+	s.ticket = n.issue(cookie, frozen.Socket)
+	return s, socketID(c.Flow.Service.Port(), cookie), nil
 }
 
 // wake puts the socket back to work, if it was stopped.
@@ -111,7 +109,6 @@ func (s *socket) broken() bool {
 	}
 }
 
-func socketID(fd int) (handoff.SocketID, error) {
-	cookie, err := unix.GetsockoptUint64(fd, unix.SOL_SOCKET, unix.SO_COOKIE)
-	return handoff.SocketID(cookie), err
+func (s *socket) cookie() (uint64, error) {
+	return unix.GetsockoptUint64(s.fd, unix.SOL_SOCKET, unix.SO_COOKIE)
 }

@@ -4,11 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/tidewater/relay/internal/handoff"
 	"github.com/tidewater/relay/internal/repair"
-	"github.com/tidewater/relay/internal/wire"
 	"github.com/tidewater/relay/internal/workerlink"
 )
 
@@ -42,7 +39,7 @@ func (l *loop) restore(a handoff.Restore) {
 		sockets := make([]*socket, len(a.Conns))
 		results := make([]handoff.Result, len(a.Conns))
 		for i, c := range a.Conns {
-			s, id, err := restoreSocket(l.repair, c, a.Age+time.Since(begun))
+			s, id, err := restoreSocket(l.repair, l.notary, c, a.Age+time.Since(begun))
 			sockets[i], results[i] = s, handoff.Result{Socket: id, Failed: errorText(err)}
 		}
 		l.do(func() {
@@ -56,12 +53,10 @@ func (l *loop) restore(a handoff.Restore) {
 	})
 }
 
-var runningTicket, _ = proto.Marshal(&wire.Ticket{Adopted: true})
-
 func (l *loop) adopt(a handoff.Adopt) {
 	s := l.borrowed[keyOf(a.Loan)]
 	if s.dormant == nil {
-		s.ticket = runningTicket
+		s.ticket = l.notary.issue(cookieOf(a.Socket), nil)
 	}
 	l.workers[a.Worker].adopt(a.Loan, s)
 	s.cargo, s.ticket = nil, nil

@@ -3,17 +3,13 @@ package agent
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
-	"math"
 	"net"
 	"os"
 	"path/filepath"
 	"sync"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/tidewater/relay/internal/handoff"
 	"github.com/tidewater/relay/internal/workerlink"
@@ -38,6 +34,7 @@ func listenForWorkers(path string) (*net.UnixListener, error) {
 func (a *agent) serveWorkers(ctx context.Context, ln *net.UnixListener) error {
 	defer context.AfterFunc(ctx, func() { ln.Close() })()
 	var links sync.WaitGroup
+	var quota linkQuota
 	defer links.Wait()
 	for id := handoff.WorkerID(1); ; id++ {
 		conn, err := ln.AcceptUnix()
@@ -49,62 +46,52 @@ func (a *agent) serveWorkers(ctx context.Context, ln *net.UnixListener) error {
 			time.Sleep(100 * time.Millisecond)
 			continue
 		}
-		links.Go(func() { a.serveWorker(ctx, id, conn) })
+		peer, err := credentials(conn)
+		if err != nil || !quota.take(peer.Uid) {
+			a.counters.add(refusedLinks, 1)
+			conn.Close()
+			continue
+		}
+		links.Go(func() {
+			defer quota.giveBack(peer.Uid)
+			a.serveWorker(ctx, &worker{id: id, link: workerlink.New(conn), pid: int(peer.Pid), uid: peer.Uid}, conn)
+		})
 	}
 }
 
-func (a *agent) serveWorker(ctx context.Context, id handoff.WorkerID, conn *net.UnixConn) {
-	w := &worker{id: id, link: workerlink.New(conn)}
+func (a *agent) serveWorker(ctx context.Context, w *worker, conn *net.UnixConn) {
 	defer w.link.Close()
 	defer context.AfterFunc(ctx, func() { w.link.Close() })()
 
-	joined, err := greet(w, conn)
+	l, loss := a.loop, refusedLinks
+	joined, err := a.greet(w, conn)
 	if err == nil {
-		l := a.loop
-		l.do(func() { l.workers[id] = w; l.step(joined) })
-		defer l.do(func() { l.forgetWorker(id) })
-		for err == nil {
-			err = l.hear(w)
-		}
+		err = ask(l, func(*handoff.Node) error { return l.join(w, joined) })
+	}
+	if err == nil {
+		loss = dropLinks
+		defer l.do(func() { l.forgetWorker(w.id) })
+	}
+	for err == nil {
+		err = l.hear(w)
 	}
 	if ctx.Err() == nil && !errors.Is(err, io.EOF) {
-		a.counters.add(dropLinks, 1)
-		a.Log.Warn("dropped a worker's link", "pid", joined.Process, "port", joined.Port, "error", err)
+		a.counters.add(loss, 1)
+		a.Log.Warn("dropped a worker's link", "pid", w.pid, "uid", w.uid, "port", w.port, "error", err)
 		w.reject(err)
 	}
 }
 
-func greet(w *worker, conn *net.UnixConn) (handoff.Joined, error) {
-	m, fd, err := w.link.Receive()
-	if err != nil {
-		return handoff.Joined{}, err
+func (l *loop) join(w *worker, joined handoff.Joined) error {
+	if err := l.claimPort(w); err != nil {
+		return err
 	}
-	(&socket{fd: fd}).close()
-	hello := m.GetHello()
-	switch {
-	case hello == nil:
-		return handoff.Joined{}, errors.New("the first message must be Hello")
-	case hello.Version != workerlink.Version:
-		return handoff.Joined{}, fmt.Errorf("the worker speaks version %d, and the agent %d", hello.Version, workerlink.Version)
-	case hello.Port == 0 || hello.Port > math.MaxUint16:
-		return handoff.Joined{}, fmt.Errorf("%d is not a port", hello.Port)
+	l.workers[w.id] = w
+	l.step(joined)
+	if !w.proven {
+		l.step(handoff.Retiring{Worker: w.id}) // it may give sockets up, but gets none
 	}
-	peer, err := credentials(conn)
-	if err != nil {
-		return handoff.Joined{}, err
-	}
-	return handoff.Joined{Worker: w.id, Process: int(peer.Pid), Port: uint16(hello.Port), Capacity: int(hello.Capacity)}, nil
-}
-
-func credentials(conn *net.UnixConn) (peer *unix.Ucred, err error) {
-	raw, err := conn.SyscallConn()
-	if err != nil {
-		return nil, err
-	}
-	controlErr := raw.Control(func(fd uintptr) {
-		peer, err = unix.GetsockoptUcred(int(fd), unix.SOL_SOCKET, unix.SO_PEERCRED)
-	})
-	return peer, errors.Join(controlErr, err)
+	return nil
 }
 
 func (l *loop) forgetWorker(id handoff.WorkerID) {

@@ -1,6 +1,10 @@
 package handoff
 
-import "github.com/tidewater/relay/internal/steering"
+import (
+	"slices"
+
+	"github.com/tidewater/relay/internal/steering"
+)
 
 // Status counts what is on a gateway.
 type Status struct {
@@ -88,6 +92,15 @@ func (e *entry) blocker() string {
 		return e.reason
 	}
 	return "its bucket's owner has not taken it yet"
+}
+
+// HasConnections reports whether a connection to port may be alive here.
+func (n *Node) HasConnections(port uint16) bool {
+	return slices.ContainsFunc(n.buckets, func(b *bucket) bool {
+		return b != nil && slices.ContainsFunc(b.entries, func(e *entry) bool {
+			return (e.state == served || e.state == unattended) && e.flow.Service.Port() == port
+		})
+	})
 }
 
 // Loads returns the buckets that are free to move.

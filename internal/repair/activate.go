@@ -49,6 +49,9 @@ func (h *Host) Thaw(fd int) error {
 	return unlessClosed(s.err)
 }
 
+// Frozen reports whether a socket is in repair mode.
+func Frozen(fd int) bool { return (&socket{fd: fd}).get(tcpRepair) != 0 }
+
 // Discard ends a socket without a word to the peer, and frees its 4-tuple even
 // if other descriptors keep the socket open. It may be repeated.
 func Discard(fd int) error {

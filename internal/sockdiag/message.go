@@ -40,7 +40,15 @@ type request struct {
 type description struct {
 	Family, State, _, _ uint8
 	ID                  socketID
-	_                   [5]uint32
+	_                   [3]uint32
+	UID, Inode          uint32
+}
+
+func (d description) owner() uint32 {
+	if d.Inode == 0 {
+		return 0
+	}
+	return d.UID
 }
 
 type reply struct {
@@ -82,6 +90,7 @@ func parseReply(data []byte) (reply, error) {
 			Local:  addrPort(d.Family, d.ID.Local, d.ID.LocalPort),
 			Remote: addrPort(d.Family, d.ID.Remote, d.ID.RemotePort),
 			State:  stateOf(d.State),
+			UID:    d.owner(),
 		},
 		cookie: d.ID.Cookie,
 		md5:    hasAttribute(data[size:], md5Attribute),

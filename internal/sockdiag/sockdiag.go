@@ -31,6 +31,7 @@ func (s State) String() string {
 type Socket struct {
 	Local, Remote netip.AddrPort
 	State         State
+	UID           uint32 // its owner; zero if no process has a descriptor for it
 }
 
 // Lookup returns the state of one connection, in constant time.

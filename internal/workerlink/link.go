@@ -104,7 +104,7 @@ func carriesDescriptor(m *Message) bool {
 	case *Message_Parked, *Message_Yielded, *Message_Adopt:
 		return true
 	}
-	return false
+	return m.GetHello().GetListening()
 }
 
 func closeAll(fds []int) {

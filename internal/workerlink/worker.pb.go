@@ -218,7 +218,7 @@ type isMessage_Body interface {
 
 type Message_Hello struct {
 	// From the worker.
-	Hello *Hello `protobuf:"bytes,1,opt,name=hello,proto3,oneof"`
+	Hello *Hello `protobuf:"bytes,1,opt,name=hello,proto3,oneof"` // +fd if listening
 }
 
 type Message_Opened struct {
@@ -310,7 +310,10 @@ type Hello struct {
 	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Port    uint32                 `protobuf:"varint,2,opt,name=port,proto3" json:"port,omitempty"`
 	// How many connections the whole process can hold, over all its links.
-	Capacity      uint32 `protobuf:"varint,3,opt,name=capacity,proto3" json:"capacity,omitempty"`
+	Capacity uint32 `protobuf:"varint,3,opt,name=capacity,proto3" json:"capacity,omitempty"`
+	// The listening socket comes with this message, as proof that the port is the
+	// worker's. A worker that has closed it is offered no connection.
+	Listening     bool `protobuf:"varint,4,opt,name=listening,proto3" json:"listening,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -364,6 +367,13 @@ func (x *Hello) GetCapacity() uint32 {
 		return x.Capacity
 	}
 	return 0
+}
+
+func (x *Hello) GetListening() bool {
+	if x != nil {
+		return x.Listening
+	}
+	return false
 }
 
 // Ready says that the agent knows every socket, and may send more.
@@ -1200,11 +1210,12 @@ const file_worker_proto_rawDesc = "" +
 	"\x05adopt\x18\x12 \x01(\v2\x13.relay.worker.AdoptH\x00R\x05adopt\x12.\n" +
 	"\x06resume\x18\x13 \x01(\v2\x14.relay.worker.ResumeH\x00R\x06resume\x121\n" +
 	"\arelease\x18\x14 \x01(\v2\x15.relay.worker.ReleaseH\x00R\areleaseB\x06\n" +
-	"\x04body\"Q\n" +
+	"\x04body\"o\n" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04port\x18\x02 \x01(\rR\x04port\x12\x1a\n" +
-	"\bcapacity\x18\x03 \x01(\rR\bcapacity\"\a\n" +
+	"\bcapacity\x18\x03 \x01(\rR\bcapacity\x12\x1c\n" +
+	"\tlistening\x18\x04 \x01(\bR\tlistening\"\a\n" +
 	"\x05Ready\"\"\n" +
 	"\bRejected\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\"h\n" +
