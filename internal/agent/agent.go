@@ -70,6 +70,9 @@ type agent struct {
 // Run runs an agent until ctx ends. The gate keeps working after it returns.
 func Run(ctx context.Context, c Config) error {
 	workerlink.GrowDescriptorTable()
+	if err := c.begin(); err != nil {
+		return err
+	}
 	for {
 		if err := live(ctx, c); !errors.Is(err, errReborn) {
 			return err

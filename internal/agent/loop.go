@@ -122,7 +122,7 @@ func (l *loop) settle() {
 
 func (l *loop) performAll(actions []handoff.Action) {
 	for _, action := range actions {
-		if l.failure = l.perform(action); l.failure != nil {
+		if l.failure = l.act(action); l.failure != nil {
 			return
 		}
 	}

@@ -28,6 +28,7 @@ func (l *loop) dump(a handoff.Dump) {
 		for i, s := range sockets {
 			snapshot, err := s.dump(l.repair, a.Insist)
 			results[i] = handoff.Result{Snapshot: snapshot, Failed: errorText(err)}
+			progress[handoff.Dump](i+1, len(sockets))
 		}
 		l.post(handoff.Dumped{Handoff: a.Handoff, Results: results})
 	})
@@ -41,6 +42,7 @@ func (l *loop) restore(a handoff.Restore) {
 		for i, c := range a.Conns {
 			s, id, err := restoreSocket(l.repair, l.notary, c, a.Age+time.Since(begun))
 			sockets[i], results[i] = s, handoff.Result{Socket: id, Failed: errorText(err)}
+			progress[handoff.Restore](i+1, len(sockets))
 		}
 		l.do(func() {
 			for i, s := range sockets {
@@ -83,10 +85,11 @@ func (l *loop) take(v handoff.Verdict) settlement {
 
 // settleAll ends loans. A socket that is running may be asked for again at
 // once, so its verdict has to be sent at once. Only frozen ones take time.
-func (l *loop) settleAll(id handoff.ID, all []settlement, settle func(settlement)) {
+func settleAll[A handoff.Action](l *loop, id handoff.ID, all []settlement, settle func(settlement)) {
 	run := func() {
-		for _, s := range all {
+		for i, s := range all {
 			settle(s)
+			progress[A](i+1, len(all))
 		}
 	}
 	frozen := slices.ContainsFunc(all, func(s settlement) bool {
@@ -108,7 +111,7 @@ func (l *loop) resume(a handoff.Resume) {
 	for i, v := range a.Verdicts {
 		all[i] = l.take(v)
 	}
-	l.settleAll(a.Handoff, all, func(s settlement) {
+	settleAll[handoff.Resume](l, a.Handoff, all, func(s settlement) {
 		defer s.socket.close()
 		if s.parked && s.socket.broken() {
 			s.worker.release(s.Loan)
@@ -130,7 +133,7 @@ func (l *loop) release(a handoff.Release) {
 	for i, loan := range a.Loans {
 		all[i] = l.take(handoff.Verdict{Loan: loan})
 	}
-	l.settleAll(a.Handoff, all, func(s settlement) {
+	settleAll[handoff.Release](l, a.Handoff, all, func(s settlement) {
 		if a.Discard && s.socket != nil {
 			l.discard(s.socket)
 		}

@@ -72,7 +72,7 @@ func (f *fault) killWorker(context.Context) error {
 // ones listen, the old ones are told to hand over their connections and exit.
 func (f *fault) restartWorkers(ctx context.Context) error {
 	for _, s := range f.services(f.node) {
-		f.ended = append(f.ended, inRole(f.node.machine, s.program.Role)...)
+		f.retiring = append(f.retiring, inRole(f.node.machine, s.program.Role)...)
 	}
 	workers, err := f.startWorkers(f.node)
 	if err != nil {
@@ -80,10 +80,8 @@ func (f *fault) restartWorkers(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, readyTimeout)
 	defer cancel()
-	if err := awaitAll(ctx, workers); err != nil {
-		return err
-	}
-	return machine.End(unix.SIGTERM, handoverTimeout, f.ended...)
+	f.ended = f.retiring
+	return awaitAll(ctx, workers)
 }
 
 func (f *fault) pause(context.Context) error {

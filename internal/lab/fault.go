@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/tidewater/relay/internal/lab/fabric"
 	"github.com/tidewater/relay/internal/lab/machine"
 )
@@ -26,6 +28,7 @@ type fault struct {
 
 	// What to wait for once the node is unlocked.
 	starting []startup
+	retiring []machine.Process
 	ended    []machine.Process
 }
 
@@ -124,6 +127,9 @@ func (l *Lab) newFault(nodeName, peer string) (*fault, error) {
 
 func (f *fault) settle(ctx context.Context) error {
 	defer machine.AwaitReaped(f.ended...)
+	if len(f.retiring) > 0 {
+		return machine.End(unix.SIGTERM, handoverTimeout, f.retiring...)
+	}
 	if len(f.starting) == 0 {
 		return nil
 	}

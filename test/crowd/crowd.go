@@ -1,4 +1,4 @@
-// Package crowd keeps echo clients talking to a lab for the length of a test,
+// Package crowd keeps clients talking to a lab for the length of a test,
 // and fails the test on any reset, FIN or wrong byte.
 package crowd
 
@@ -33,6 +33,7 @@ type Crowd struct {
 
 type client struct {
 	conn   net.Conn
+	speak  func(random io.Reader, size int) error // one checked exchange
 	echoes atomic.Int64
 	failed atomic.Bool
 }
@@ -42,9 +43,15 @@ func Gather(t testing.TB, f *labtest.Fleet, n int) *Crowd {
 	t.Helper()
 	c := &Crowd{t: t, stop: make(chan struct{})}
 	for i, addr := 0, EchoAddrs(f); i < n; i++ {
-		c.clients = append(c.clients, &client{conn: Dial(t, f, addr[i%2])})
+		conn := Dial(t, f, addr[i%2])
+		c.clients = append(c.clients, &client{conn: conn, speak: func(random io.Reader, size int) error { return Echo(conn, random, size) }})
 	}
-	t.Cleanup(c.disperse) // after the Dials', so that it runs before them
+	return c.start()
+}
+
+func (c *Crowd) start() *Crowd {
+	c.t.Helper()
+	c.t.Cleanup(c.disperse) // after the Dials', so that it runs before them
 	for i, cl := range c.clients {
 		c.talking.Go(func() { c.talk(cl, uint64(i)) })
 	}
@@ -95,7 +102,7 @@ func (c *Crowd) talk(cl *client, seed uint64) {
 	random := Random(seed)
 	choose := rand.New(random)
 	for {
-		err := Echo(cl.conn, random, 1+choose.IntN(1<<choose.IntN(14)))
+		err := cl.speak(random, 1+choose.IntN(1<<choose.IntN(14)))
 		select {
 		case <-c.stop:
 			return

@@ -16,6 +16,22 @@ import (
 // BinDir returns a directory with the lab's programs, built from the current source.
 func BinDir(t testing.TB) string {
 	t.Helper()
+	return must(t, buildShipped)
+}
+
+// SabotagedBinDir is like BinDir, but the daemons can be told to fail. See package sabotage.
+func SabotagedBinDir(t testing.TB) string {
+	t.Helper()
+	return must(t, buildSabotaged)
+}
+
+var (
+	buildShipped   = sync.OnceValues(func() (string, error) { return build("test", "") })
+	buildSabotaged = sync.OnceValues(func() (string, error) { return build("sabotaged", "sabotage") })
+)
+
+func must(t testing.TB, build func() (string, error)) string {
+	t.Helper()
 	dir, err := build()
 	if err != nil {
 		t.Fatal(err)
@@ -24,13 +40,13 @@ func BinDir(t testing.TB) string {
 }
 
 // All test processes of a checkout share one directory, so only the first of them links.
-var build = sync.OnceValues(func() (string, error) {
+func build(name, tags string) (string, error) {
 	goMod, err := exec.Command("go", "env", "GOMOD").Output()
 	if err != nil {
 		return "", fmt.Errorf("find the module: %w", err)
 	}
 	root := filepath.Dir(strings.TrimSpace(string(goMod)))
-	dir := filepath.Join(root, "bin", "test")
+	dir := filepath.Join(root, "bin", name)
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return "", err
 	}
@@ -40,13 +56,13 @@ var build = sync.OnceValues(func() (string, error) {
 	}
 	defer lock.Close()
 
-	cmd := exec.Command("go", "build", "-buildvcs=false", "-o", dir+"/", "./cmd/relay", "./examples/echo", "./examples/tidewater")
+	cmd := exec.Command("go", "build", "-buildvcs=false", "-tags", tags, "-o", dir+"/", "./cmd/relay", "./examples/echo", "./examples/tidewater")
 	cmd.Dir, cmd.Env = root, append(os.Environ(), "CGO_ENABLED=0")
 	if out, err := cmd.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build the lab's programs: %w\n%s", err, out)
 	}
 	return dir, dependOn(root)
-})
+}
 
 // dependOn lists the module's directories, because "go test" reuses a result
 // until a file that the test process itself touched has changed.

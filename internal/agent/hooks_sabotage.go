@@ -1,0 +1,48 @@
+//go:build sabotage
+
+package agent
+
+import (
+	"time"
+
+	"github.com/tidewater/relay/internal/handoff"
+	"github.com/tidewater/relay/internal/sabotage"
+)
+
+var saboteur sabotage.Saboteur
+
+func (c Config) begin() error { return saboteur.Listen(c.Socket) }
+
+func (l *loop) act(action handoff.Action) error {
+	step := sabotage.StepOf(action)
+	if saboteur.Loses(step) {
+		return nil
+	}
+	saboteur.Pass(step.Before())
+	err := l.perform(action)
+	if saboteur.Awaits(step.After()) {
+		l.awaitEffect(action)
+	}
+	saboteur.Pass(step.After())
+	return err
+}
+
+// awaitEffect lets an action finish in the background, or dying after it would
+// be the same as dying before.
+func (l *loop) awaitEffect(action handoff.Action) {
+	switch action.(type) {
+	case handoff.Message:
+		for len(l.sending) > 0 {
+			time.Sleep(time.Millisecond)
+		}
+	case handoff.Yield, handoff.Dump, handoff.Restore, handoff.Adopt, handoff.Resume, handoff.Release:
+		time.Sleep(15 * time.Millisecond)
+	}
+}
+
+// progress says that an action has dealt with some of its sockets.
+func progress[A handoff.Action](done, of int) {
+	if done == (of+1)/2 {
+		saboteur.Pass(sabotage.StepOf(*new(A)).Amid())
+	}
+}

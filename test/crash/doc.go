@@ -1,0 +1,2 @@
+// Package crash stops agents and machines at named points of the protocol, on real sockets.
+package crash

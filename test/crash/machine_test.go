@@ -1,0 +1,97 @@
+package crash
+
+import (
+	"context"
+	"net"
+	"slices"
+	"testing"
+
+	"github.com/tidewater/relay/internal/sabotage"
+	"github.com/tidewater/relay/test/crowd"
+	"github.com/tidewater/relay/test/faults/rig"
+)
+
+var beforeTheVote = append(pointsOf("admit", "record", "hold-bucket", "restore", "adopt"), sabotage.Step("vote").Before())
+
+// The target stops at the point, and stays there until the fault has struck.
+func TestATargetLostBeforeItsVoteCostsNoConnection(t *testing.T) {
+	t.Parallel()
+	for fault, cure := range map[string]string{"kill": "restart", "pause": "resume", "cut": "heal"} {
+		t.Run(fault, func(t *testing.T) {
+			s := newStage(t, 3)
+			s.gather()
+			spare := "gw3"
+			for _, at := range beforeTheVote {
+				t.Logf("target/%s", at)
+				for try := 1; !s.loseTarget(at, fault, cure, spare); try++ {
+					if try == tries {
+						t.Fatalf("target/%s was never reached", at)
+					}
+				}
+				s.source, spare = spare, s.source
+			}
+		})
+	}
+}
+
+// loseTarget drains the source, at first to the target alone. The drain must go on to spare.
+func (s *stage) loseTarget(at sabotage.Point, fault, cure, spare string) (reached bool) {
+	s.t.Helper()
+	trap := s.set(s.target, sabotage.Order{At: at, Hang: true})
+	defer trap.Lift()
+	var drainErr error
+	done := s.inBackground(func(ctx context.Context) error { drainErr = s.startDrain(ctx); return nil })
+	if !sprung(trap, done) {
+		s.turn()
+		return false
+	}
+	s.undrain(spare)
+	s.Do(fault, s.target)
+	trap.Lift()
+	<-done
+	s.Check(drainErr)
+	s.checkClients()
+	s.Do(cure, s.target)
+	s.Eventually("the target was ready again", func() bool {
+		g := s.Gateway(s.target)
+		return g.State == "serving" && g.Handoffs == 0 && g.Listeners > 0
+	})
+	if g := s.Gateway(s.target); g.Connections > 0 {
+		s.t.Fatalf("the target came back with connections: %+v", g)
+	}
+	return true
+}
+
+// The target has the commit in hand, and has done nothing about it, as the power goes.
+func TestASourceLostAfterItsCommitArrivedCostsNoneOfThoseConnections(t *testing.T) {
+	s := newStage(t, 2)
+	for _, at := range pointsOf("activate", "resume", "keep-bucket", "publish") {
+		t.Logf("target/%s", at)
+		var conns []net.Conn
+		for i, addrs := 0, crowd.EchoAddrs(s.Fleet); i < clientsOfEachKind; i++ {
+			conns = append(conns, crowd.Dial(t, s.Fleet, addrs[i%2]))
+		}
+		s.ExpectEchoes(conns)
+
+		trap := s.set(s.target, sabotage.Order{At: at, Hang: true})
+		done := s.inBackground(s.startDrain)
+		if !sprung(trap, done) {
+			t.Fatalf("target/%s was never reached", at)
+		}
+		s.Do("kill", s.source)
+		arrived := s.Clients(s.target)
+		trap.Lift()
+
+		moved := slices.DeleteFunc(slices.Clone(conns), func(c net.Conn) bool { return !slices.Contains(arrived, rig.ClientAddr(c)) })
+		if len(moved) == 0 {
+			t.Fatal("the handoff carried no connection")
+		}
+		s.ExpectEchoes(moved)
+		s.Do("restart", s.source)
+		s.turn()
+		s.ExpectEchoes(moved)
+		for _, c := range conns {
+			c.Close()
+		}
+	}
+}
