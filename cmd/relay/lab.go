@@ -32,6 +32,7 @@ func newLabCommand() *cobra.Command {
 		newLabBenchCommand(),
 		newLabBenchClientCommand(),
 		newLabDemoCommand(),
+		newLabChaosCommand(),
 	)
 	return cmd
 }

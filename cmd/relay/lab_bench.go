@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -69,8 +70,22 @@ func addBenchFlags(cmd *cobra.Command, o *bench.Options) {
 	f.BoolVar(&o.Capture, "capture", false, "capture on the gateways' links and check for one sender at a time")
 }
 
-// runBench runs the bench in a lab that no one else uses, and shows the report.
+// runBench runs the bench and shows the report.
 func runBench(cmd *cobra.Command, options bench.Options, show func(*bench.Report) error) error {
+	return withOwnLab(cmd, func(ctx context.Context, lab fleet.Fleet) error {
+		report, err := bench.Run(ctx, lab, options, os.Stderr)
+		if report == nil {
+			return err
+		}
+		if err = errors.Join(err, show(report)); err == nil && !report.Passed {
+			return errors.New(report.Headline())
+		}
+		return err
+	})
+}
+
+// withOwnLab names a lab that no one else uses, for run to start and remove.
+func withOwnLab(cmd *cobra.Command, run func(context.Context, fleet.Fleet) error) error {
 	self, err := os.Executable()
 	if err != nil {
 		return err
@@ -81,15 +96,7 @@ func runBench(cmd *cobra.Command, options bench.Options, show func(*bench.Report
 	defer stop()
 
 	// The name is only a prefix, so that cleaning up can never take down the user's own lab.
-	lab := fleet.Fleet{Relay: self, Name: fmt.Sprintf("%s-%s-%d", labName(cmd), cmd.Name(), os.Getpid())}
-	report, err := bench.Run(ctx, lab, options, os.Stderr)
-	if report == nil {
-		return err
-	}
-	if err = errors.Join(err, show(report)); err == nil && !report.Passed {
-		return errors.New(report.Headline())
-	}
-	return err
+	return run(ctx, fleet.Fleet{Relay: self, Name: fmt.Sprintf("%s-%s-%d", labName(cmd), cmd.Name(), os.Getpid())})
 }
 
 // suffixed is a flag for a number that may be followed by its unit.

@@ -10,6 +10,7 @@
 //	meter     CPU use and the clients' kernel counters
 //	fleet     the relay program's commands
 //	bench     one operation under load, beside a control
+//	chaos     many operations under load, while nodes fail
 package verify
 
 import (

@@ -109,6 +109,12 @@ func (v *Violations) checkLoad(name string, w Window, terms Terms) {
 }
 
 func (v *Violations) checkCapture(s capture.Summary, c Clients) {
+	v.CheckCapture(s)
+	v.Require(s.Moved >= c.Moved, Witnessed, "the capture saw %d connections change sender, of %d that moved", s.Moved, c.Moved)
+}
+
+// CheckCapture adds the promises that a capture shows to be broken.
+func (v *Violations) CheckCapture(s capture.Summary) {
 	for _, b := range s.Breaches {
 		promise := OneSender
 		if b.Rule == capture.SentReset || b.Rule == capture.EarlyFIN {
@@ -117,5 +123,4 @@ func (v *Violations) checkCapture(s capture.Summary, c Clients) {
 		v.Require(false, promise, "%s, on %d connections, such as %s", b.Rule, b.Connections, b.Example)
 	}
 	v.Require(s.Dropped == 0, Witnessed, "the capture dropped %d packets", s.Dropped)
-	v.Require(s.Moved >= c.Moved, Witnessed, "the capture saw %d connections change sender, of %d that moved", s.Moved, c.Moved)
 }

@@ -19,6 +19,7 @@ const (
 	SeqBehind     Rule = "a new sender never caught up with the old one's sequence number"
 	AckBehind     Rule = "a new sender acknowledged less than the old one had"
 	ClockBehind   Rule = "a new sender's timestamp stepped back"
+	Undead        Rule = "a gateway sent for a connection that another had reset"
 	SentReset     Rule = "a gateway sent a reset"
 	EarlyFIN      Rule = "a gateway sent a FIN to a client that had not left"
 )
@@ -27,6 +28,12 @@ const (
 type Expectations struct {
 	MaxMoves int                     // of any one connection
 	Left     map[netip.AddrPort]bool // clients that closed their connection themselves
+
+	// For a run with faults.
+	Faulty bool                    // packets get lost, so the end of any connection may draw a late reset
+	Lost   map[netip.AddrPort]bool // clients whose connection died with its host or worker
+	// Died, if set, reports whether a gateway lost its sockets between two times.
+	Died func(gateway string, from, to time.Duration) bool
 }
 
 // A Summary is the outcome of checking a trace.
@@ -35,6 +42,7 @@ type Summary struct {
 	Dropped     int      `json:"dropped"`
 	Connections int      `json:"connections"`
 	Moved       int      `json:"moved"` // connections whose sender changed
+	Moves       int      `json:"moves"` // changes of sender
 	Breaches    []Breach `json:"breaches"`
 }
 
@@ -50,14 +58,18 @@ func Check(trace Trace, expect Expectations) Summary {
 	summary := Summary{Dropped: trace.Dropped, Breaches: []Breach{}}
 	for flow, segments := range trace.Flows {
 		summary.Segments += len(segments)
-		slices.SortStableFunc(segments, func(a, b Segment) int { return cmp.Compare(a.Time, b.Time) })
-		for _, life := range lives(segments) {
-			c := connection{maxMoves: expect.MaxMoves, mayClose: expect.Left[flow.Client], broken: map[Rule]Segment{}}
+		for _, life := range trace.Lives(flow) {
+			life = trace.withoutForgottenHandshakes(life, expect)
+			c := connection{
+				maxMoves: expect.MaxMoves, mayClose: expect.Left[flow.Client], broken: map[Rule]Segment{},
+				faulty: expect.Faulty, lost: expect.Lost[flow.Client],
+			}
 			c.replay(life)
+			summary.Moves += c.moves
 			summary.Connections++
 			summary.Moved += min(c.moves, 1)
 			for rule, s := range c.broken {
-				summary.add(rule, func() string { return trace.story(flow, life, s) })
+				summary.add(rule, func() string { return trace.Story(flow, life, s) })
 			}
 		}
 	}
@@ -73,8 +85,8 @@ func (s *Summary) add(rule Rule, example func() string) {
 	s.Breaches = append(s.Breaches, Breach{Rule: rule, Connections: 1, Example: example()})
 }
 
-// story shows the segment that broke a rule, after the few that led up to it.
-func (t Trace) story(flow Flow, life []Segment, culprit Segment) string {
+// Story shows the segment that broke a rule, after the few that led up to it.
+func (t Trace) Story(flow Flow, life []Segment, culprit Segment) string {
 	const context = 6
 	at := slices.Index(life, culprit)
 	story := fmt.Sprintf("%s to %s:", flow.Server, flow.Client)
@@ -85,8 +97,22 @@ func (t Trace) story(flow Flow, life []Segment, culprit Segment) string {
 	return story
 }
 
-// lives splits a flow where its 4-tuple is reused: at the answer to a new SYN.
-func lives(segments []Segment) [][]Segment {
+// withoutForgottenHandshakes skips the answers to a SYN that died with their
+// gateway's sockets, after which the client was answered afresh.
+func (t Trace) withoutForgottenHandshakes(life []Segment, expect Expectations) []Segment {
+	for i := 1; expect.Died != nil && i < len(life) && life[i].Flags&SYN != 0; i++ {
+		if last := life[i-1]; last.Seq != life[i].Seq && expect.Died(t.Gateways[last.Gateway], last.Time, life[i].Time) {
+			life, i = life[i:], 0
+		}
+	}
+	return life
+}
+
+// Lives puts a flow's segments in order, and splits them where its 4-tuple is
+// reused: at the answer to a new SYN.
+func (t Trace) Lives(flow Flow) [][]Segment {
+	segments := t.Flows[flow]
+	slices.SortStableFunc(segments, func(a, b Segment) int { return cmp.Compare(a.Time, b.Time) })
 	var all [][]Segment
 	start := 0
 	for i, s := range segments {

@@ -7,6 +7,8 @@ package capture
 type connection struct {
 	maxMoves int
 	mayClose bool
+	faulty   bool
+	lost     bool
 
 	moves  int
 	ended  bool     // a FIN has been sent
@@ -37,12 +39,15 @@ func (s Segment) progress() progress { return progress{s.end(), s.Ack, s.Timesta
 func (c *connection) replay(segments []Segment) {
 	last := segments[0]
 	c.own = last.progress()
+	var reset *Segment
 	for _, s := range segments {
 		if s.Flags&RST != 0 {
 			// A stray segment may draw one after a close, with no handoff to blame.
-			c.require(c.ended && c.moves == 0 && s.Gateway == last.Gateway, SentReset, s)
+			c.require(c.lost || c.ended && (c.faulty || c.moves == 0 && s.Gateway == last.Gateway), SentReset, s)
+			reset = &s
 			continue
 		}
+		c.require(reset == nil || reset.Gateway == s.Gateway || c.ended, Undead, s)
 		if s.Gateway != last.Gateway {
 			c.changeSender(segments[0], s)
 		}
@@ -50,7 +55,7 @@ func (c *connection) replay(segments []Segment) {
 		last = s
 	}
 	// Data is retransmitted from further back, so only the finish can be compared.
-	c.require(c.moves == 0 || c.ended || !after(c.before.end, c.own.end), SeqBehind, last)
+	c.require(c.moves == 0 || c.ended || c.lost || !after(c.before.end, c.own.end), SeqBehind, last)
 }
 
 func (c *connection) changeSender(first, s Segment) {
@@ -70,7 +75,7 @@ func (c *connection) observe(s Segment) {
 		c.require(!after(c.before.timestamp, s.Timestamp), ClockBehind, s)
 	}
 	if s.Flags&FIN != 0 {
-		c.require(c.mayClose, EarlyFIN, s)
+		c.require(c.mayClose || c.lost, EarlyFIN, s)
 		c.ended = true
 	}
 	c.own = c.own.merge(s.progress())

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -31,6 +32,7 @@ type Tap struct {
 	ring    *afpacket.TPacket
 	closing atomic.Bool
 	done    chan error
+	close   func() (dropped int, err error)
 
 	flows    map[Flow][]Segment
 	read     int // packets, of any kind
@@ -51,6 +53,7 @@ func Open(gateway, link string, vips ...netip.Addr) (*Tap, error) {
 		ring.Close()
 		return nil, err
 	}
+	t.close = sync.OnceValues(t.finish)
 	go func() { t.done <- t.record() }()
 	return t, nil
 }
@@ -100,8 +103,11 @@ func (t *Tap) keep(frame []byte, wireLen int, when time.Time) {
 	}
 }
 
-// close reads the ring to its end, and returns how many packets were missed.
-func (t *Tap) close() (dropped int, err error) {
+// Stop ends the recording early, and lets go of the link. Close still reports on it.
+func (t *Tap) Stop() { _, _ = t.close() }
+
+// finish reads the ring to its end, and returns how many packets were missed.
+func (t *Tap) finish() (dropped int, err error) {
 	defer t.ring.Close()
 	err = t.keepOutgoing(0)
 	t.closing.Store(true)
@@ -136,3 +142,6 @@ func Close(taps []*Tap) (Trace, error) {
 	}
 	return trace, errors.Join(errs...)
 }
+
+// Gateway is the name that the tap was opened with.
+func (t *Tap) Gateway() string { return t.gateway }

@@ -10,12 +10,10 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/tidewater/relay/internal/verify/history"
 )
-
-// patience is how long a client waits before it decides that something will
-// never arrive.
-const patience = 20 * time.Second
 
 // A conn is one client's connection and its history.
 type conn struct {
@@ -31,6 +29,7 @@ type conn struct {
 func (p *Process) newConn(client int, role history.Role) *conn {
 	h := history.New(p.plan, client, role, p.config.Path)
 	h.Protocol = p.config.Protocols[p.plan.Pick(client, "protocol", len(p.config.Protocols))]
+	h.Began = time.Now()
 	return &conn{process: p, protocol: Protocols[h.Protocol], history: h}
 }
 
@@ -42,14 +41,14 @@ func (c *conn) connect() (err error) {
 	if source.Is6() {
 		vip = config.VIP6
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	ctx, cancel := context.WithTimeout(context.Background(), config.Patience)
 	defer cancel()
 	if c.socket, err = dialTCP(ctx, source, netip.AddrPortFrom(vip, c.protocol.Port)); err != nil {
 		return err
 	}
 	local := c.socket.LocalAddr().(*net.TCPAddr).AddrPort()
 	c.history.Local = netip.AddrPortFrom(local.Addr().Unmap(), local.Port())
-	return c.socket.SetDeadline(time.Now().Add(patience))
+	return c.socket.SetDeadline(time.Now().Add(config.Patience))
 }
 
 func (c *conn) handshake() (err error) {
@@ -135,7 +134,27 @@ func (c *conn) close() {
 func (c *conn) fail(err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.history.End(endingOf(err), err)
+	if c.history.Ending != history.Open {
+		return
+	}
+	ending := endingOf(err)
+	if ending == history.Closed && c.history.Role != history.Visitor && c.wasReset() {
+		ending = history.Reset
+	}
+	c.history.Ended = time.Now()
+	c.history.End(ending, err)
+}
+
+// wasReset tells a reset from a FIN. Only one call is told of a reset, and if
+// that was a write, the reader sees a plain end of file.
+func (c *conn) wasReset() (reset bool) {
+	if raw, err := c.socket.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) {
+			info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
+			reset = err == nil && info.State == unix.BPF_TCP_CLOSE
+		})
+	}
+	return reset
 }
 
 func endingOf(err error) history.Ending {
@@ -147,6 +166,12 @@ func endingOf(err error) history.Ending {
 	default:
 		return history.Broken
 	}
+}
+
+func (c *conn) ended() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.history.Ending != history.Open
 }
 
 // awaits reports whether the connection is open and not yet done.

@@ -39,6 +39,10 @@ func (p *Process) pace(a agenda) {
 	heap.Init(&a)
 	for len(a) > 0 && p.waitFor(a[0].due) {
 		next := a[0]
+		if p.config.Rejoin && next.conn.ended() {
+			heap.Pop(&a) // another has taken its place
+			continue
+		}
 		next.conn.send(func(h *history.History) []byte {
 			h.Sending(next.due, p.clock.Now())
 			return h.Event(next.stream, next.index, next.due)

@@ -6,6 +6,7 @@
 package client
 
 import (
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
@@ -44,6 +45,10 @@ type Config struct {
 	ServerName string
 	CAFile     string
 	Path       time.Duration // the configured round trip plus jitter
+	// Patience is how long a client waits before it decides that something will
+	// never arrive. By default it is 20 s.
+	Patience time.Duration
+	Rejoin   bool // a subscriber that loses its connection makes another
 }
 
 // A Process holds its share of the connections. Its methods are remote
@@ -60,6 +65,7 @@ type Process struct {
 
 	residents []*conn
 	visitors  []*conn
+	rejoiners
 }
 
 // None stands for no argument, or no result.
@@ -80,6 +86,7 @@ func Serve(controller io.ReadWriteCloser) error {
 
 // Configure prepares the process, and tells its id.
 func (p *Process) Configure(config Config, pid *int) error {
+	config.Patience = cmp.Or(config.Patience, 20*time.Second)
 	p.config, p.plan, *pid = config, workload.New(config.Workload), os.Getpid()
 	if !slices.ContainsFunc(config.Protocols, func(name string) bool { return name != "tcp" }) {
 		return nil
@@ -131,11 +138,12 @@ func (p *Process) Connect(batch Batch, census *Census) error {
 
 // RollCall has every connection that stays prove itself with a PING.
 func (p *Process) RollCall(_ None, census *Census) error {
-	for _, c := range p.residents {
+	conns := p.staying()
+	for _, c := range conns {
 		c.send(func(h *history.History) []byte { return h.Ping(history.Untimed) })
 	}
-	await(p.residents, (*history.History).Answered)
-	*census = count(p.residents)
+	p.await(conns, (*history.History).Answered)
+	*census = count(conns)
 	return nil
 }
 

@@ -16,9 +16,9 @@ func (p *Process) settle(client int, role history.Role, avoid string) (*conn, er
 	for redials := range maxRedials {
 		c := p.newConn(client, role)
 		c.history.Logins = redials
-		err := c.join()
+		err := c.join((*history.History).Follow)
 		if err == nil && c.history.Gateway != avoid {
-			go func() { c.fail(c.listen()) }()
+			go p.attend(c)
 			return c, nil
 		}
 		if err == nil {
@@ -32,7 +32,7 @@ func (p *Process) settle(client int, role history.Role, avoid string) (*conn, er
 	return nil, fmt.Errorf("client %d reached %s %d times running", client, avoid, maxRedials)
 }
 
-func (c *conn) join() error {
+func (c *conn) join(follow func(*history.History) []byte) error {
 	if err := c.connect(); err != nil {
 		return err
 	}
@@ -42,7 +42,7 @@ func (c *conn) join() error {
 	h := c.history
 	lines := [][]byte{h.Login(history.Untimed)}
 	if h.Role == history.Subscriber {
-		lines = append(lines, h.Follow(), h.SubscribeOwn(history.Untimed))
+		lines = append(lines, follow(h), h.SubscribeOwn(history.Untimed))
 	}
 	if err := c.exchange(append(lines, h.Ping(history.Untimed))...); err != nil {
 		return err
@@ -54,8 +54,8 @@ func (c *conn) join() error {
 }
 
 // await waits until each connection is done or has ended, or patience runs out.
-func await(conns []*conn, done func(*history.History) bool) {
-	deadline := time.Now().Add(patience)
+func (p *Process) await(conns []*conn, done func(*history.History) bool) {
+	deadline := time.Now().Add(p.config.Patience)
 	for _, c := range conns {
 		for c.awaits(done) && time.Now().Before(deadline) {
 			time.Sleep(5 * time.Millisecond)

@@ -70,12 +70,13 @@ func (p *Process) Stop(end time.Duration, _ *None) error {
 		return fmt.Errorf("told to stop %v too late", late)
 	}
 	p.clock.sleepUntil(end)
-	for _, c := range p.residents {
+	for _, c := range p.staying() {
 		// This frees a sender that a dead connection has blocked, now or in the roll call.
-		_ = c.socket.SetWriteDeadline(time.Now().Add(3 * patience))
+		_ = c.socket.SetWriteDeadline(time.Now().Add(3 * p.config.Patience))
 	}
 	p.senders.Wait()
-	await(p.residents, func(h *history.History) bool { return h.Complete(end) })
+	p.stopRejoining()
+	p.await(p.staying(), func(h *history.History) bool { return h.Complete(end) })
 	return nil
 }
 
@@ -88,9 +89,13 @@ type Results struct {
 // Collect closes the books. The connections stay open until the process ends.
 func (p *Process) Collect(_ None, results *Results) error {
 	end, now := time.Duration(p.end.Load()), p.clock.Now()
-	for _, c := range slices.Concat(p.residents, p.visitors) {
+	for _, c := range slices.Concat(p.staying(), p.visitors, p.turnedAway) {
 		c.mu.Lock()
-		record := c.history.Finish(end, now)
+		until := end
+		if p.config.Rejoin && c.history.Ending != history.Open {
+			until = max(0, min(end, now-time.Since(c.history.Ended)))
+		}
+		record := c.history.Finish(until, now)
 		record.Rounds = slices.Clone(record.Rounds)
 		c.mu.Unlock()
 		results.Records = append(results.Records, record)

@@ -20,6 +20,7 @@ import (
 type Shape struct {
 	Gateways     int           `json:"gateways"`
 	Fronts       int           `json:"fronts"`
+	Stores       int           `json:"stores,omitempty"`
 	Clients      int           `json:"-"`
 	Workers      int           `json:"workers"`
 	SteeringSkew time.Duration `json:"steering_skew_ns"`
@@ -36,7 +37,7 @@ func (f Fleet) Up(ctx context.Context, shape Shape) error {
 	return f.run(ctx, nil, nil, "lab", "up",
 		"--gateways", strconv.Itoa(shape.Gateways), "--fronts", strconv.Itoa(shape.Fronts),
 		"--clients", strconv.Itoa(shape.Clients), "--workers", strconv.Itoa(shape.Workers),
-		"--steering-skew", shape.SteeringSkew.String())
+		"--stores", strconv.Itoa(max(shape.Stores, 1)), "--steering-skew", shape.SteeringSkew.String())
 }
 
 // Down removes the lab. Ctrl-C does not reach it.
@@ -51,12 +52,36 @@ func (f Fleet) Down() error {
 
 // Command prepares to run the relay program itself on a node.
 func (f Fleet) Command(node string, args ...string) *exec.Cmd {
-	return f.command(context.Background(), append([]string{"lab", "exec", node, "--", f.Relay}, args...)...)
+	return f.Exec(node, append([]string{f.Relay}, args...)...)
+}
+
+// Exec prepares to run any program on a node.
+func (f Fleet) Exec(node string, argv ...string) *exec.Cmd {
+	return f.command(context.Background(), append([]string{"lab", "exec", node, "--"}, argv...)...)
+}
+
+// Fault runs "relay lab fault".
+func (f Fleet) Fault(ctx context.Context, args ...string) error {
+	return f.run(ctx, nil, nil, append([]string{"lab", "fault"}, args...)...)
+}
+
+// A Gateway is what "relay status" says of one.
+type Gateway struct {
+	Name        string `json:"name"`
+	State       string `json:"state"`
+	Connections int    `json:"connections"`
+}
+
+// Gateways runs "relay status".
+func (f Fleet) Gateways(ctx context.Context) ([]Gateway, error) {
+	var status struct{ Gateways []Gateway }
+	err := f.run(ctx, &status, nil, "status", "--json")
+	return status.Gateways, err
 }
 
 // Kill cuts a node's power.
 func (f Fleet) Kill(ctx context.Context, node string) error {
-	return f.run(ctx, nil, nil, "lab", "fault", "kill", node)
+	return f.Fault(ctx, "kill", node)
 }
 
 // A Path is the network between a client and the fleet.

@@ -15,6 +15,7 @@ type Status struct {
 	VIP6       netip.Addr `json:"vip6"`
 	ServerName string     `json:"server_name"`
 	CAFile     string     `json:"ca_file"`
+	Dir        string     `json:"dir"`
 	Logins     int        `json:"logins"`
 	Nodes      []Node     `json:"nodes"`
 }
@@ -27,6 +28,14 @@ type Node struct {
 	Link  string       `json:"link"`
 	Addrs []netip.Addr `json:"addrs"`
 	PIDs  []int        `json:"pids"`
+
+	Processes []Process `json:"processes"`
+}
+
+// A Process is a daemon or a worker.
+type Process struct {
+	PID  int    `json:"pid"`
+	Role string `json:"role"`
 }
 
 // Status describes the lab.

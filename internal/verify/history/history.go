@@ -1,6 +1,7 @@
 package history
 
 import (
+	"math"
 	"time"
 
 	"github.com/tidewater/relay/internal/verify/workload"
@@ -29,6 +30,7 @@ type History struct {
 	feed     subscription
 	feedFrom int // the first update that is owed; the feed is silent until Begin
 	feedNext int
+	midway   bool // it joined a running feed, and has yet to learn where
 }
 
 type subscription struct {
@@ -56,6 +58,20 @@ func (h *History) Begin(t time.Duration) {
 	if h.feed.active {
 		h.feedFrom = h.feed.stream.First(t)
 		h.feedNext = h.feedFrom
+	}
+}
+
+// FollowMidway is like Follow, while the traffic runs. The feed may start at any
+// update, until Joined.
+func (h *History) FollowMidway() []byte {
+	h.midway, h.feedFrom, h.feedNext = true, math.MaxInt, math.MaxInt
+	return h.Follow()
+}
+
+// Joined says that FollowMidway was answered by t, so that all later updates are owed.
+func (h *History) Joined(t time.Duration) {
+	if h.midway {
+		h.Begin(t)
 	}
 }
 
@@ -95,6 +111,7 @@ func (h *History) End(how Ending, cause error) {
 // owed is missing, and counts as delayed until now, so that losing a connection
 // can never improve the percentiles.
 func (h *History) Finish(end, now time.Duration) Record {
+	skipped := h.Missing
 	for _, r := range append(h.replies, h.echoes...) {
 		h.miss(r.due, now, "the answer to "+r.verb)
 	}
@@ -108,6 +125,7 @@ func (h *History) Finish(end, now time.Duration) Record {
 			}
 		}
 	}
+	h.Owed = h.Missing - skipped
 	return h.Record
 }
 

@@ -42,6 +42,9 @@ func (h *History) message(line, rest []byte, now time.Duration) time.Duration {
 }
 
 func (h *History) update(line []byte, index int, seq uint64, now time.Duration) time.Duration {
+	if h.midway {
+		h.midway, h.feedFrom, h.feedNext = false, min(h.feedFrom, index), min(h.feedNext, index)
+	}
 	e := h.feed.stream.At(index)
 	switch {
 	case e.Due > now:

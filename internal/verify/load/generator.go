@@ -22,6 +22,7 @@ const connsPerProcess = 6000
 type Host struct {
 	Command func() *exec.Cmd // a program there that calls client.Serve on its standard input and output
 	Sources []netip.Addr
+	Server  netip.Addr // if set, it is dialled over plain TCP in place of the VIPs
 }
 
 // A Generator is the whole load. Its methods must be called one at a time.

@@ -49,6 +49,9 @@ func (g *Generator) spawn(ctx context.Context, host Host) (*process, error) {
 	g.processes = append(g.processes, p)
 	config := g.config
 	config.Sources = host.Sources
+	if host.Server.IsValid() {
+		config.VIP4, config.VIP6, config.Protocols = host.Server, host.Server, []string{"tcp"}
+	}
 	return p, p.call(ctx, "Configure", config, &p.pid)
 }
 
