@@ -26,9 +26,9 @@ message so far. Pongs that are owed are written by Handoff, and travel like any 
 ## Handshakes
 
 The state of crypto/tls and net/http cannot be saved, so they run under `Stay`, each in its own goroutine, for at most
-5 seconds. The timeout closes the connection instead of setting a deadline, which also covers a hook that is stuck.
+15 seconds (5 at first; see chaos.md). The timeout closes the connection instead of setting a deadline, which also covers a hook that is stuck.
 Ordinary HTTP gets one response per connection, since one kept alive could never move. The two layers time out
-separately, so a client that dawdles in both can hold a drain for 10 seconds.
+separately, so a client that dawdles in both can hold a drain for 30 seconds.
 
 At 16,384 handshakes in progress, new connections are closed. Waiting instead would stop Accept, and with it the
 connections that are moving here.

@@ -34,7 +34,7 @@ func NewListener(inner relay.Listener, config *tls.Config, options ...Option) re
 type Option struct{ apply func(*layer.Protocol) }
 
 // WithHandshakeTimeout sets how long a client has to complete its handshake,
-// which is also how long it can hold up a drain. The default is 5 seconds.
+// which is also how long it can hold up a drain. The default is 15 seconds.
 func WithHandshakeTimeout(d time.Duration) Option {
 	return Option{func(p *layer.Protocol) { p.Timeout = d }}
 }

@@ -45,7 +45,7 @@ type Config struct {
 	WriteType MessageType
 
 	// HandshakeTimeout is how long a client has to upgrade, or to fetch a page,
-	// and so how long it can hold up a drain. Zero means 5 seconds.
+	// and so how long it can hold up a drain. Zero means 15 seconds.
 	HandshakeTimeout time.Duration
 
 	// Logger hears of failed upgrades (at debug level) and of panics in the

@@ -15,7 +15,8 @@ import (
 )
 
 // DefaultTimeout bounds a handshake, and so how long one can hold up a drain.
-const DefaultTimeout = 5 * time.Second
+// After an outage of 6 s, TCP does not try again until 12.6 s have passed.
+const DefaultTimeout = 15 * time.Second
 
 // maxHandshakes bounds the handshakes in progress. Beyond it new connections
 // are closed, because waiting would also hold up those that are moving here.
