@@ -50,8 +50,40 @@ a reset from the target. Those that were looked at had moved in LAST_ACK. The ta
 activated. The held ACK then closed the socket, so the client's answer, a round trip later, found none. The client was in
 TIME_WAIT and its application saw nothing: only the capture shows it. The rule stands, because the handoff caused the reset.
 
+## Publishers are off the WAN
+
+At `--rtt 80ms` some runs gave a p99 about one round trip above the control, for moved and unmoved connections alike. So a
+whole topic was late, at its source. My guess was a publisher's window, decayed in the quiet and too small for the burst.
+
+It was BBR, the default on this kernel. Every 10 s it cuts a busy sender's window to four segments for 200 ms and a round
+trip, to measure the path (PROBE_RTT). The publishers start 3 s before the control, so that tends to fall as the second
+window opens, in the burst. A publisher then sends over 100 KB/s, and four segments in 80 ms are 70 KB/s.
+
+The evidence is three runs with 1,000 connections and the 133 topics of an 8,000-connection run, with `ss -ti` on the
+publishers about every 45 ms. In two of them the drain was left out, so that **nothing moved**.
+
+| path, seed | drain | control p99 | second window's p99 | samples with `cwnd:4` | of those, in PROBE_RTT |
+|---|---|---|---|---|---|
+| 80 ms, jitter 10 ms, 4 | none | 22 | **189** | 16 | 16 |
+| 150 ms, 1% loss, 6 | none | 642 | 629 | 30 | 30 |
+| 150 ms, 1% loss, 6 | yes | 743 | 646 | 30 | 30 |
+
+In the first, two publishers sat at `cwnd:4` from 0 to 0.15 s and from 0.4 to 0.6 s into the second window, with up to
+13 KB unsent, and the timeline's peaks of 205 and 121 ms are at 0.3 and 0.8 s. No publisher retransmitted in any run. With loss
+the probes were there, with up to 28 KB unsent, but did not hit enough subscribers to move p50 in these runs. A publisher
+has a fifth of the topics, so whether it shows in p99, in p50 or not at all depends on which are due just then.
+
+**The change.** Publishers now have no emulated path. An update therefore crosses the WAN once, and is allowed half of the
+round trip and half of the jitter (`History.oneWay`), which is exactly what the emulator may add one way. Replies keep the
+whole allowance, and a publisher's own get none. To check that this is as strict:
+
+- No limit, seed, due time or size changed, nor anything on the subscribers' path, where all the handoffs are.
+- Publishers never moved, so their path carried nothing that a handoff does.
+- An update's unused allowance for jitter, in which a delay could hide, is half what it was.
+- The control loses the same noise, so "within 25 ms of the control" can no longer be met by a probe that falls in the control.
+
+It also ended the wait for publishers to dial until they miss `gw1`, which took 24 s to a minute over the WAN.
+
 ## Limits
 
-- With few connections the targets get few buckets, and a publisher may dial 80 times to reach one. At a round trip of
-  150 ms that took most of a minute.
 - `seq` is compared between `PUBBED` and `MSG` only on a client's own topic. On the others it must rise.

@@ -23,12 +23,9 @@ func (r *run) startLab(ctx context.Context) (err error) {
 	}
 	clients := r.lab.Role("client")
 	r.audience, r.newsroom = clients[0], clients[1]
-	if err := r.fleet.SetPath(ctx, r.audience.Name, r.Path); err != nil {
-		return err
-	}
-	// The publishers are as far away as everyone else, so that an update takes one
-	// round trip too. They lose nothing, or each loss would stall a whole topic.
-	return r.fleet.SetPath(ctx, r.newsroom.Name, fleet.Path{RTT: r.Path.RTT, Jitter: r.Path.Jitter})
+	// The publishers stay beside the fleet. Over a long path, whatever held one of
+	// them up would stand in the stall of all its subscribers.
+	return r.fleet.SetPath(ctx, r.audience.Name, r.Path)
 }
 
 func (r *run) newGenerator() *load.Generator {

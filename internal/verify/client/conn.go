@@ -27,7 +27,11 @@ type conn struct {
 }
 
 func (p *Process) newConn(client int, role history.Role) *conn {
-	h := history.New(p.plan, client, role, p.config.Path)
+	path := p.config.Path
+	if role == history.Publisher {
+		path = 0
+	}
+	h := history.New(p.plan, client, role, path)
 	h.Protocol = p.config.Protocols[p.plan.Pick(client, "protocol", len(p.config.Protocols))]
 	h.Began = time.Now()
 	return &conn{process: p, protocol: Protocols[h.Protocol], history: h}

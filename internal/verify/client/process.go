@@ -44,7 +44,7 @@ type Config struct {
 	VIP4, VIP6 netip.Addr
 	ServerName string
 	CAFile     string
-	Path       time.Duration // the configured round trip plus jitter
+	Path       time.Duration // the configured round trip plus jitter; publishers have none
 	// Patience is how long a client waits before it decides that something will
 	// never arrive. By default it is 20 s.
 	Patience time.Duration

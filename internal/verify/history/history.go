@@ -121,12 +121,20 @@ func (h *History) Finish(end, now time.Duration) Record {
 			e := h.feed.stream.At(i)
 			h.offer(e.Due, e.Size)
 			if i >= h.feedNext {
-				h.miss(e.Due, now, "an update on "+h.feed.stream.Topic)
+				h.missUpdate(i, now)
 			}
 		}
 	}
 	h.Owed = h.Missing - skipped
 	return h.Record
+}
+
+// oneWay is the due time of an update as if it had made a whole round trip.
+// Publishers are beside the fleet, so it crosses the path only once.
+func (h *History) oneWay(due time.Duration) time.Duration { return due - h.path/2 }
+
+func (h *History) missUpdate(index int, now time.Duration) {
+	h.miss(h.oneWay(h.feed.stream.At(index).Due), now, "an update on "+h.feed.stream.Topic)
 }
 
 func (h *History) miss(due, now time.Duration, what string) {

@@ -155,13 +155,20 @@ func TestDelayRunsFromTheDueTimeLessThePath(t *testing.T) {
 	}
 }
 
+func TestAnUpdateIsAllowedThePathOneWayOnly(t *testing.T) {
+	h, s := subscriber()
+	if got := h.Receive([]byte(s.update(h, 0)), h.feed.stream.At(0).Due+path); got != path/2 {
+		t.Errorf("an update that took a round trip was delayed by %v, want %v", got, path/2)
+	}
+}
+
 func TestWhatNeverArrivesStallsUntilTheEnd(t *testing.T) {
 	h, _ := subscriber()
 	if h.Complete(round) {
 		t.Error("complete before any update")
 	}
 	r := h.Finish(round, 2*round)
-	if want := 2*round - h.feed.stream.At(0).Due - path; r.Rounds[2].Worst != want || r.Missing != r.Rounds[0].Offered.Deliveries {
+	if want := 2*round - h.feed.stream.At(0).Due - path/2; r.Rounds[2].Worst != want || r.Missing != r.Rounds[0].Offered.Deliveries {
 		t.Errorf("got %+v, want a stall of %v and everything missing", r, want)
 	}
 }

@@ -55,11 +55,11 @@ func (h *History) update(line []byte, index int, seq uint64, now time.Duration) 
 		return 0
 	}
 	for ; h.feedNext < index; h.feedNext++ {
-		h.miss(h.feed.stream.At(h.feedNext).Due, now, "an update on "+h.feed.stream.Topic)
+		h.missUpdate(h.feedNext, now)
 	}
 	h.feedNext++
 	h.checkRises(&h.feed, line, seq)
-	return h.deliver(e.Due, now, e.Size)
+	return h.deliver(h.oneWay(e.Due), now, e.Size)
 }
 
 func (h *History) echo(line []byte, index int, seq uint64, now time.Duration) time.Duration {

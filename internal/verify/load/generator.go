@@ -89,7 +89,7 @@ func (g *Generator) processWithRoom(ctx context.Context) (*process, error) {
 }
 
 // Publish connects the n publishers that will share out the topics, to any
-// gateway but avoid. Call it once.
+// gateway but avoid. Their host must have no delay on its path. Call it once.
 func (g *Generator) Publish(ctx context.Context, host Host, n int, avoid string) error {
 	p, err := g.spawn(ctx, host)
 	if err != nil {
