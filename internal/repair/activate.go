@@ -22,7 +22,9 @@ func (h *Host) Activate(fd int, snap *Snapshot) error {
 	if snap.Path.Bandwidth > 0 {
 		h.brakes.releaseLater(fd, brakeTime(snap.Path))
 	}
-	if snap.Send.Overdue {
+	// The ACK of the last FIN ends the socket. If that ACK is on its way after
+	// all, the peer's answer to a nudge would find nobody, and draw a reset.
+	if snap.Send.Overdue && (snap.State != State_LAST_ACK || !snap.Send.FinSent) {
 		h.nudge(s, snap)
 	}
 	if int(snap.Send.Flight) < len(snap.Send.Data) || snap.State.writeClosed() {

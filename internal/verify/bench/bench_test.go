@@ -16,7 +16,21 @@ func TestDrainWithStaleFrontsAndChurn(t *testing.T) {
 	options.Connections, options.Churn, options.Capture = 500, 50, true
 	options.Fleet = fleet.Shape{Gateways: 3, Fronts: 40, SteeringSkew: 2 * time.Second}
 	options.Workload.Round = 5 * time.Second
+	keepsPromises(t, options)
+}
 
+// On a long path, many connections move with their last FIN or its ACK in flight.
+func TestDrainWithChurnOnALongPath(t *testing.T) {
+	options := bench.Defaults()
+	options.Connections, options.Churn, options.Capture = 300, 150, true
+	options.Fleet = fleet.Shape{Gateways: 2, Fronts: 2}
+	options.Path.RTT = 80 * time.Millisecond
+	options.Workload.Round, options.Window = 4*time.Second, 4*time.Second
+	keepsPromises(t, options)
+}
+
+func keepsPromises(t *testing.T, options bench.Options) {
+	t.Parallel()
 	var log strings.Builder
 	lab := fleet.Fleet{Relay: filepath.Join(labtest.BinDir(t), "relay"), Name: labtest.Reserve(t)}
 	report, err := bench.Run(t.Context(), lab, options, &log)
