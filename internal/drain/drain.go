@@ -83,6 +83,9 @@ func (op *Operation) empty(ctx context.Context, pace *pace) error {
 			continue
 		}
 		r := op.round(ctx, loads, pace, patience)
+		if ctx.Err() != nil && trouble != nil {
+			continue // all that the last round found was the deadline
+		}
 		if errors.Is(r.trouble, errNowhere) && watch.idle() > 3*time.Second {
 			return r.trouble
 		}
