@@ -133,6 +133,7 @@ func TestGateScreensArrivals(t *testing.T) {
 func TestGateEgress(t *testing.T) {
 	g := detachedGate(t)
 	sent, fenced := fate{verdict: pass, counter: "sent"}, fate{verdict: drop, counter: "fenced"}
+	vanished := fate{verdict: redirect, counter: "fenced"} // to no link
 	eachFamily(t, func(t *testing.T, flow steering.Flow) {
 		for name, c := range map[string]struct {
 			setting
@@ -143,19 +144,20 @@ func TestGateEgress(t *testing.T) {
 			"local":                  {setting{bucket: local}, ack, sent},
 			"local, reset":           {setting{bucket: local}, reset, sent},
 			"local, SYN-ACK":         {setting{bucket: local}, synAck, sent},
-			"forward":                {setting{bucket: forward}, ack, fenced},
+			"forward":                {setting{bucket: forward}, ack, vanished},
 			"straggler here":         {setting{bucket: forward, flow: &local}, ack, sent},
-			"straggler elsewhere":    {setting{bucket: local, flow: &forward}, ack, fenced},
-			"straggler in a handoff": {setting{local, &inHandoff, steering.Frozen}, ack, fenced},
+			"straggler elsewhere":    {setting{bucket: local, flow: &forward}, ack, vanished},
+			"straggler in a handoff": {setting{local, &inHandoff, steering.Frozen}, ack, vanished},
 			"quiet":                  {setting{bucket: local, flow: &quiet}, synAck, sent},
 			"quiet, reset":           {setting{bucket: local, flow: &quiet}, reset, fate{verdict: drop, counter: "fenced_reset"}},
-			"quiet, forward":         {setting{bucket: forward, flow: &quiet}, ack, fenced},
-			"free":                   {handoffIn(steering.Free), ack, fenced},
+			"quiet, forward":         {setting{bucket: forward, flow: &quiet}, ack, vanished},
+			"free":                   {handoffIn(steering.Free), ack, vanished},
 			"holding":                {handoffIn(steering.Holding), ack, sent},
 			"holding, SYN-ACK":       {handoffIn(steering.Holding), synAck, fate{verdict: drop, counter: "fenced_syn_ack"}},
-			"frozen":                 {handoffIn(steering.Frozen), ack, fenced},
-			"committed":              {handoffIn(steering.Committed), ack, fenced},
-			"dormant":                {handoffIn(steering.Dormant), ack, fenced},
+			"frozen":                 {handoffIn(steering.Frozen), ack, vanished},
+			"frozen, FIN":            {handoffIn(steering.Frozen), layers.TCP{ACK: true, FIN: true}, fenced},
+			"committed":              {handoffIn(steering.Committed), ack, vanished},
+			"dormant":                {handoffIn(steering.Dormant), ack, vanished},
 			"aborted":                {handoffIn(steering.Aborted), synAck, sent},
 			"active":                 {handoffIn(steering.Active), ack, sent},
 		} {
@@ -167,6 +169,8 @@ func TestGateEgress(t *testing.T) {
 				}
 			})
 		}
+		handoffIn(steering.Frozen).apply(t, g, flow)
+		fenced.check(t, g, g.objects.GateEgress, leaving(segment(flow.Service, flow.Client, ack, []byte("x"))))
 	})
 }
 

@@ -192,3 +192,22 @@ func TestOutsidersCannotForgeOrReflectSignals(t *testing.T) {
 		}
 	}
 }
+
+// TCP gives up after this many window probes, and sends one every half second
+// if it is told that it cannot, however long it would otherwise have waited.
+func TestAFrozenSocketOutlivesItsWindowProbes(t *testing.T) {
+	f := newFleet(t)
+	f.gateway.Sysctl("net.ipv4.tcp_retries2", "5")
+	f.gate.SetRecord(slot, steering.Record{Phase: steering.Aborted})
+	routeAll(f.gate, inHandoff)
+	const size = 16 << 20
+	f.gateway.serve(flow4.Service, func(c net.Conn) { _, _ = c.Write(make([]byte, size)) }) // the client checks the outcome
+	c := f.client.dial(flow4)
+	await(t, "a full window", func() bool { return strings.Contains(f.gateway.Run("ss", "-tonH"), "persist") })
+
+	f.gate.SetPhase(slot, steering.Frozen)
+	time.Sleep(5 * time.Second)
+	f.gate.SetPhase(slot, steering.Aborted)
+	_, err := io.CopyN(io.Discard, c, size)
+	must(t, err)
+}

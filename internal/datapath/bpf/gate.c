@@ -261,8 +261,9 @@ int gate_egress(struct __sk_buff *skb)
 {
 	struct flow flow = {};
 	__u8 flags = 0;
+	bool has_data = false;
 
-	switch (parse_outbound(skb, &flow, &flags)) {
+	switch (parse_outbound(skb, &flow, &flags, &has_data)) {
 	case STEERED:
 		break;
 	case FRAGMENT:
@@ -281,5 +282,8 @@ int gate_egress(struct __sk_buff *skb)
 		fate = FENCED;
 	if (fate == SENT && !is_leased())
 		return counted(FENCED_NO_LEASE, vanish());
+	// It may be a window probe. Anything else must stay unsent, to go out the moment the fence is lifted.
+	if (fate == FENCED && flags == TCP_ACK && !has_data)
+		return counted(FENCED, vanish());
 	return counted(fate, fate == SENT ? PASS : DROP);
 }

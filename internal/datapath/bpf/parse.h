@@ -160,8 +160,8 @@ INLINE enum parsed parse_inbound(struct __sk_buff *skb, __u32 at, __be16 type, s
 	return STEERED;
 }
 
-// parse_outbound finds the flow and the flags of a segment from a VIP.
-INLINE enum parsed parse_outbound(struct __sk_buff *skb, struct flow *f, __u8 *flags)
+// parse_outbound finds the flow and the flags of a segment from a VIP, and whether it has data.
+INLINE enum parsed parse_outbound(struct __sk_buff *skb, struct flow *f, __u8 *flags, bool *has_data)
 {
 	struct network n = {};
 	struct tcp_header tcp;
@@ -176,5 +176,6 @@ INLINE enum parsed parse_outbound(struct __sk_buff *skb, struct flow *f, __u8 *f
 		return MALFORMED;
 	*f = flow_of(n.dst, tcp.dst, n.src, tcp.src);
 	*flags = tcp.flags;
+	*has_data = skb->len > n.payload + (tcp.offset >> 4) * 4;
 	return STEERED;
 }
