@@ -49,7 +49,7 @@ suspect, and the router has evicted the front by the time the others agree.
 ## The herd was not where we looked
 
 We built the coroner to cost the store nothing while all gates answer, and it was on time at 500 gateways. Then every agent
-read the whole fleet five times a second to learn whether it was an heir. 478 requests timed out, and 14 s after the
+read the whole fleet five times a second to learn whether it was an heir. Agents logged 479 timeouts, and 14 s after the
 power loss only one heir of four had its buckets. Now each agent reads the dead gateway's own record, and waits 100 ms for every
 gateway that is ahead of it in line, unless an intent names it. No request timed out after the death. Hundreds still do
 while all 500 boot at once, and are tried again.
