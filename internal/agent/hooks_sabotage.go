@@ -9,11 +9,25 @@ import (
 	"github.com/tidewater/relay/internal/sabotage"
 )
 
-var saboteur sabotage.Saboteur
+var (
+	saboteur sabotage.Saboteur
+	bug      sabotage.AgentBug
+)
 
 func (c Config) begin() error { return saboteur.Listen(c.Socket) }
 
 func (l *loop) act(action handoff.Action) error {
+	actions, events := bug.Twist(action)
+	l.queued = append(l.queued, events...)
+	for _, action := range actions {
+		if err := l.performByOrder(action); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *loop) performByOrder(action handoff.Action) error {
 	step := sabotage.StepOf(action)
 	if saboteur.Loses(step) {
 		return nil

@@ -55,7 +55,7 @@ func (t *table) apply(u *update) {
 		return
 	}
 	for _, h := range u.Holdings {
-		steering.Merge(t.steering, h)
+		merge(t.steering, h)
 	}
 	u.applied, u.Holdings = true, nil
 

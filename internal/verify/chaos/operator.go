@@ -77,13 +77,20 @@ func (r *run) undrain(ctx context.Context, gateway string) error {
 
 // settle drains each gateway of the mended fleet. A drain ends only when the
 // gateway has no bucket, straggler or handoff, so nothing was left half done.
-func (r *run) settle(ctx context.Context) {
+// The last is powered off for good, which shows up any front that still needs it.
+func (r *run) settle(ctx context.Context) error {
 	r.say("all is mended; draining each gateway")
-	for _, g := range names(r.lab.Role("gateway")) {
-		err := retry(ctx, min(recovery, r.Patience), func(ctx context.Context) error { _, err := r.drain(ctx, g); return err })
+	all := r.lab.Role("gateway")
+	for i, g := range all {
+		err := retry(ctx, r.Patience, func(ctx context.Context) error { _, err := r.drain(ctx, g.Name); return err })
 		r.require(err, verify.AllOrNothing, "a mended fleet could not be drained")
-		r.require(r.undrain(ctx, g), verify.AllOrNothing, "a gateway could not be undrained")
+		if err == nil && i == len(all)-1 {
+			r.note(func() { r.powerOffs++ })
+			return r.powerOff(ctx, g)
+		}
+		r.require(r.undrain(ctx, g.Name), verify.AllOrNothing, "a gateway could not be undrained")
 	}
+	return nil
 }
 
 // require logs a violation if there is an error.

@@ -85,7 +85,9 @@ func Run(ctx context.Context, f fleet.Fleet, options Options, progress io.Writer
 	if err := r.storm(ctx); err != nil {
 		return nil, err
 	}
-	r.settle(ctx)
+	if err := r.settle(ctx); err != nil {
+		return nil, err
+	}
 	return r.finish(ctx)
 }
 
