@@ -158,7 +158,11 @@ func (e evidence) measure(report *Report, kept []history.Record) {
 	report.Control, report.Calm = verify.Measure(e.records, "", control, round), verify.Measure(e.records, "", calm, round)
 	// What a lost connection was still owed counts as late, so only the others say anything.
 	report.Storm = verify.Measure(kept, "", verify.Span{From: calm.To, To: int(e.end/round) + 1, Last: true}, round)
-	for _, s := range []verify.Spread{report.Calm.Moved, report.Calm.Unmoved, report.Calm.Visitors} {
+	judged := []verify.Spread{report.Calm.Moved, report.Calm.Unmoved, report.Calm.Visitors}
+	if e.Faults == 0 {
+		judged = append(judged, report.Storm.Moved, report.Storm.Unmoved, report.Storm.Visitors)
+	}
+	for _, s := range judged {
 		v.Require(s.P99 < verify.InMilliseconds(verify.StallLimit), verify.ShortStall,
 			"p99 stall was %.1f ms with handoffs and no fault, and %.1f ms with neither", s.P99, report.Control.Moved.P99)
 	}
