@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/tidewater/relay/internal/datapath"
 	"github.com/tidewater/relay/internal/drain"
@@ -64,7 +65,7 @@ type agent struct {
 	drainer  *drain.Drainer
 	members  atomic.Pointer[fleet.Members]
 	counters counters
-	sending  chan struct{} // a token for each message under way
+	sending  *semaphore.Weighted // the messages under way
 }
 
 // Run runs an agent until ctx ends. The gate keeps working after it returns.
@@ -82,7 +83,7 @@ func Run(ctx context.Context, c Config) error {
 
 // live runs the agent for as long as its incarnation lasts.
 func live(ctx context.Context, c Config) (err error) {
-	a := &agent{Config: c, sending: make(chan struct{}, maxSending)}
+	a := &agent{Config: c, sending: semaphore.NewWeighted(maxSendingBytes)}
 	a.members.Store(&fleet.Members{})
 
 	if a.namespace, err = ownNamespace(); err != nil {

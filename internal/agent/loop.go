@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater/relay/internal/handoff"
 	"github.com/tidewater/relay/internal/sockdiag"
 	"github.com/tidewater/relay/internal/steering"
+	"github.com/tidewater/relay/internal/workerlink"
 )
 
 // A loop owns the Node, and everything else that is not safe for concurrent
@@ -177,7 +178,11 @@ func (l *loop) recover() (err error) {
 	l.Log.Info("starting", "incarnation", l.self.Incarnation, "sockets", len(r.Sockets), "unfinished_handoffs", len(r.Records))
 
 	var actions []handoff.Action
-	l.node, actions = handoff.Recover(handoff.Config{Self: l.self, Layout: l.layout, FirstID: handoff.ID(rand.Uint64())}, now(), r)
+	l.node, actions = handoff.Recover(handoff.Config{
+		Self: l.self, Layout: l.layout, FirstID: handoff.ID(rand.Uint64()),
+		// A socket on its way to a worker takes two, and a quarter is for everything else.
+		MaxLoans: workerlink.DescriptorLimit() * 3 / 8,
+	}, now(), r)
 	l.performAll(actions)
 	l.reviewAdmission()
 	return l.failure

@@ -17,17 +17,22 @@ import (
 )
 
 const (
-	maxSending  = 4096
-	sendTimeout = 2 * time.Second // and a second for each megabyte
+	// An aborted handoff's snapshots stay in memory for as long as their call lasts.
+	maxSendingBytes = 256 << 20
+	// messageWeight is what any message counts for, so at most 4,096 are under way.
+	messageWeight = maxSendingBytes / 4096
+	sendTimeout   = 2 * time.Second // and a second for each megabyte
 )
 
 // send makes each message its own call, so that a big one delays no other.
 // The protocol repeats whatever it cannot afford to lose.
 func (l *loop) send(m handoff.Message) {
 	l.counters.countSent(m.Body)
-	select {
-	case l.sending <- struct{}{}:
-	default:
+	weight := int64(messageWeight)
+	if prepare, ok := m.Body.(handoff.Prepare); ok {
+		weight += int64(prepare.Size())
+	}
+	if !l.sending.TryAcquire(weight) {
 		l.counters.add(dropSendQueueFull, 1)
 		l.queued = append(l.queued, handoff.Unreachable{ID: m.ID, Reason: "too many messages are under way"})
 		return
@@ -40,7 +45,7 @@ func (l *loop) send(m handoff.Message) {
 			_, err := wire.NewAgentClient(conn).Deliver(ctx, env)
 			return err
 		})
-		<-l.sending
+		l.sending.Release(weight)
 		if err != nil {
 			l.counters.add(dropUndelivered, 1)
 			l.post(handoff.Unreachable{ID: m.ID, Reason: status.Convert(err).Message()})

@@ -23,7 +23,7 @@ func (n *Node) offered(m Message, o Offer) {
 	}
 	t := &target{
 		Node: n, id: n.newID(), offer: m.ID, peer: m.From, slot: slot,
-		claims: o.Claims, followUp: o.FollowUp, demand: o.Demand,
+		claims: o.Claims, followUp: o.FollowUp, demand: o.Demand, size: likelySize(o.Demand),
 		admitted: n.now, deadline: n.now + reservationTimeout,
 	}
 	for _, c := range o.Claims {
@@ -86,11 +86,15 @@ func vetFollowUp(b *bucket, holder steering.Peer) Refuse {
 
 // shortage says what is lacking to take on demand, if anything.
 func (n *Node) shortage(demand []Demand) string {
+	if totalConns(demand) > max(n.spareLoans(), 0) {
+		return "its agent is out of descriptors"
+	}
+	if n.incomingBytes()+likelySize(demand) > maxIncomingBytes {
+		return "it has no memory for more snapshots"
+	}
 	promised := 0
 	for _, t := range n.targets {
-		for _, d := range t.demand {
-			promised += d.Conns
-		}
+		promised += totalConns(t.demand)
 	}
 	for _, d := range demand {
 		promised += d.Conns
@@ -104,8 +108,6 @@ func (n *Node) shortage(demand []Demand) string {
 		switch {
 		case workers == 0:
 			return fmt.Sprintf("it has no worker for port %d", d.Port)
-		case promised > maxIncomingConns:
-			return "it has too many handoffs under way"
 		case promised > room:
 			return fmt.Sprintf("its workers for port %d are out of descriptors", d.Port)
 		}

@@ -22,9 +22,10 @@ func (s *source) candidates() []*entry {
 		return []*entry{s.only}
 	}
 	var entries []*entry
+	room := min(s.spareLoans(), maxLoansPerHandoff)
 	for _, b := range s.parts {
 		for _, e := range b.entries {
-			if s.movable(e) && !e.alone && len(entries) < maxLoansPerHandoff {
+			if s.movable(e) && !e.alone && len(entries) < room {
 				entries = append(entries, e)
 			}
 		}
@@ -62,6 +63,10 @@ func (s *source) answered(a Answered) {
 	case s.only == nil && (a.Size > maxSharedSize || s.size+a.Size > maxSharedTotal):
 		s.leaveBehind(l, "its queues are big, so it moves alone")
 		l.entry.alone, l.entry.retry = a.Size > maxSharedSize, 0
+	case a.Size > maxOutgoingBytes:
+		s.leaveBehind(l, "its queues are too big for a snapshot")
+	case s.outgoingBytes()+a.Size > maxOutgoingBytes:
+		s.leaveBehind(l, "the agent has no memory for more snapshots")
 	default:
 		l.answered = true
 		s.size += a.Size

@@ -33,7 +33,7 @@ const (
 // Bounds. Past them a handoff is refused, or a connection waits for a later one.
 const (
 	maxLoansPerHandoff = 1024
-	maxIncomingConns   = 8192 // descriptors that an agent may hold as a target
+	maxLoans           = 8192 // over all handoffs, in both directions
 	maxIncoming        = 1024 // handoffs, most of them only waiting for the store
 	maxFollowUps       = 8
 	maxStrays          = 1 << 16
@@ -44,6 +44,10 @@ const (
 	// handoff with others, and maxSharedTotal the most that they may together.
 	maxSharedSize  = 256 << 10
 	maxSharedTotal = 4 << 20
+
+	// maxOutgoingBytes and maxIncomingBytes bound the snapshots of all handoffs.
+	maxOutgoingBytes = 128 << 20
+	maxIncomingBytes = 256 << 20
 
 	// insistAfter is how many times a connection may wait for a better moment.
 	insistAfter = 4

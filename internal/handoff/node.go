@@ -15,14 +15,17 @@ type Config struct {
 	// FirstID must be random, so that no other agent, past or present, counts
 	// through the same IDs.
 	FirstID ID
+	// MaxLoans is how many sockets the agent has descriptors for. Zero means plenty.
+	MaxLoans int
 }
 
 // A Node is one gateway's part in every handoff. It is not safe for
 // concurrent use. It never ranges over a map, so equal events give equal actions.
 type Node struct {
-	self   steering.Peer
-	layout steering.Layout
-	lastID ID
+	self     steering.Peer
+	layout   steering.Layout
+	lastID   ID
+	maxLoans int
 
 	now time.Duration
 	out []Action

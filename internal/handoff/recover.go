@@ -1,6 +1,7 @@
 package handoff
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -24,6 +25,7 @@ type Remains struct {
 // verdicts as their workers return.
 func Recover(cfg Config, now time.Duration, r Remains) (*Node, []Action) {
 	n := &Node{self: cfg.Self, layout: cfg.Layout, lastID: cfg.FirstID, now: now, unsettled: map[ID]int{}}
+	n.maxLoans = min(cmp.Or(cfg.MaxLoans, maxLoans), maxLoans)
 	n.buckets = make([]*bucket, cfg.Layout.Buckets)
 	n.sockets = map[SocketID]*entry{}
 	n.publishing.change()

@@ -28,6 +28,7 @@ type target struct {
 	parts     []*bucket // in the order of claims
 	followUp  bool
 	demand    []Demand // promised, and not yet given to workers
+	size      int      // of its snapshots; a guess until they come
 
 	state    targetState
 	deadline time.Duration
@@ -76,7 +77,12 @@ func (t *target) install(p Prepare) {
 		t.discard()
 		return
 	}
-	t.state = restoring
+	if excess := t.excess(p); excess != "" {
+		t.send(t.peer, t.id, Refuse{Reason: excess})
+		t.discard()
+		return
+	}
+	t.state, t.size = restoring, p.Size()
 	t.do(SetRecord{t.slot, steering.Record{Phase: steering.Dormant, ID: uint64(t.id), Peer: t.peer}})
 	if t.followUp {
 		t.expectStragglers(p)
@@ -84,7 +90,6 @@ func (t *target) install(p Prepare) {
 		t.expectBuckets(p)
 	}
 
-	size := 0
 	for _, c := range p.Conns {
 		b := t.bucketOf(c.Flow)
 		e := b.entry(c.Flow)
@@ -96,9 +101,8 @@ func (t *target) install(p Prepare) {
 		t.become(e, gone)
 		e.epoch, e.lent = c.Epoch, true
 		t.arriving = append(t.arriving, e)
-		size += len(c.Snapshot)
 	}
-	t.deadline = t.now + max(adoptTimeout, p.Waited) + transferTime(size)
+	t.deadline = t.now + max(adoptTimeout, p.Waited) + transferTime(t.size)
 	t.do(Restore{Handoff: t.id, Conns: p.Conns, Age: max(t.now-t.admitted-p.Waited, 0)})
 }
 

@@ -1,0 +1,65 @@
+package handoff
+
+// What handoffs may tie up on a gateway. A target refuses what it has no room
+// for, and a source leaves it for a follow-up.
+
+// spareLoans is how many more sockets the agent has descriptors for.
+func (n *Node) spareLoans() int {
+	spare := n.maxLoans
+	for _, s := range n.sources {
+		spare -= len(s.loans)
+	}
+	for _, t := range n.targets {
+		spare -= max(totalConns(t.demand), len(t.arriving)) + len(t.loans)
+	}
+	return spare
+}
+
+// outgoingBytes is the size of the connections that undecided handoffs have borrowed.
+func (n *Node) outgoingBytes() (total int) {
+	for _, s := range n.sources {
+		if s.state < committed {
+			total += s.size
+		}
+	}
+	return total
+}
+
+// incomingBytes is the size of the snapshots that are here, or may be on their way.
+func (n *Node) incomingBytes() (total int) {
+	for _, t := range n.targets {
+		if t.state < active {
+			total += t.size
+		}
+	}
+	return total
+}
+
+func totalConns(demand []Demand) (total int) {
+	for _, d := range demand {
+		total += d.Conns
+	}
+	return total
+}
+
+// likelySize is the most that demand can bring, unless it is one big connection.
+func likelySize(demand []Demand) int { return min(totalConns(demand)*maxSharedSize, maxSharedTotal) }
+
+// Size is the bytes of p's snapshots.
+func (p Prepare) Size() (total int) {
+	for _, c := range p.Conns {
+		total += len(c.Snapshot)
+	}
+	return total
+}
+
+// excess says what p needs beyond its reservation and cannot have, if anything.
+func (t *target) excess(p Prepare) string {
+	switch {
+	case t.incomingBytes()-t.size+p.Size() > maxIncomingBytes:
+		return "it has no memory for more snapshots"
+	case !t.followUp && t.flowRoutes+len(p.Stragglers) > maxFlowRoutes:
+		return "it has no room for more stragglers"
+	}
+	return ""
+}
