@@ -16,6 +16,7 @@ type ledger struct {
 	watched    []*entry  // those whose end no worker will report
 	split      []*bucket // those with stragglers, here or elsewhere
 	flowRoutes int
+	handshakes int // entries in that state
 	shed       Shed
 	nextSweep  time.Duration
 	blindUntil time.Duration // till then, clients may hold cookies that only the last agent knew of
@@ -122,7 +123,12 @@ func (n *Node) become(e *entry, state entryState) {
 	if e.route.Kind == steering.Quiet && state != ended {
 		n.routeFlow(e, steering.Route{})
 	}
-	e.state = state
+	if e.state == handshaking {
+		n.handshakes--
+	}
+	if e.state = state; state == handshaking {
+		n.handshakes++
+	}
 	if !e.isWatched && (state == handshaking || state == unattended || state == ended) {
 		e.isWatched = true
 		n.watched = append(n.watched, e)

@@ -52,8 +52,9 @@ const (
 	// insistAfter is how many times a connection may wait for a better moment.
 	insistAfter = 4
 
-	// maxBucketFlows stops a SYN flood from growing the ledger without end.
+	// maxBucketFlows and maxHandshakes stop a SYN flood from growing the ledger without end.
 	maxBucketFlows = 4096
+	maxHandshakes  = 100_000
 	// maxFlowRoutes keeps well inside the gate's map of flows.
 	maxFlowRoutes = 400_000
 )

@@ -3,7 +3,7 @@ package handoff
 import "github.com/tidewater/relay/internal/steering"
 
 func (h Handshake) apply(n *Node) {
-	if len(n.bucketOf(h.Flow).entries) >= maxBucketFlows {
+	if len(n.bucketOf(h.Flow).entries) >= maxBucketFlows || n.handshakes >= maxHandshakes {
 		n.shed.Handshakes++
 		return
 	}
