@@ -11,11 +11,14 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewater/relay/internal/fleet"
+	"github.com/tidewater/relay/internal/pki"
 	"github.com/tidewater/relay/internal/placement"
 	"github.com/tidewater/relay/internal/steering"
 	"github.com/tidewater/relay/internal/store"
+	"github.com/tidewater/relay/internal/wire"
 )
 
 func newInitCommand() *cobra.Command {
@@ -30,11 +33,14 @@ func newInitCommand() *cobra.Command {
 			if n := layout.Buckets; n == 0 || n&(n-1) != 0 || n > 1<<20 {
 				return usageError{fmt.Errorf("--buckets is %d, not a power of two up to 2^20", n)}
 			}
-			s, _, err := flags.connect()
+			s, id, err := flags.connect()
 			if err != nil {
 				return err
 			}
 			defer s.Close()
+			if err := refuseLiveFleet(cmd.Context(), id, gateways); err != nil {
+				return err
+			}
 			rand.Read(layout.HashKey[:])
 			return initFleet(cmd.Context(), s, layout, gateways)
 		},
@@ -49,6 +55,25 @@ func newInitCommand() *cobra.Command {
 	gateways = namedAddrs(cmd, "gateway", "a gateway that starts out with buckets")
 	require(cmd, "vip", "gateway")
 	return cmd
+}
+
+// refuseLiveFleet guards a fleet whose store has been wiped. An agent answers
+// only once it has a layout.
+func refuseLiveFleet(ctx context.Context, id *pki.Identity, gateways map[string]netip.Addr) error {
+	agents := wire.NewPool(id.Client(), nil)
+	defer agents.Close()
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	var asking errgroup.Group
+	for name, addr := range gateways {
+		asking.Go(func() error {
+			if _, err := agents.Status(ctx, addr); err == nil {
+				return fmt.Errorf("%s already belongs to a fleet; if the store has lost it, the fleet puts itself back", name)
+			}
+			return nil
+		})
+	}
+	return asking.Wait()
 }
 
 func initFleet(ctx context.Context, s *store.Store, layout steering.Layout, addrs map[string]netip.Addr) error {

@@ -128,11 +128,17 @@ func (c *Client) members(ctx context.Context) (m fleet.Members, err error) {
 	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
 	defer cancel()
 	err = store.Retry(ctx, func() error {
-		m, err = c.store.Members(ctx)
+		var failure error
+		if m, failure = c.store.Members(ctx); failure == nil || err == nil || ctx.Err() == nil {
+			err = failure // and not that of a try which the deadline cut short
+		}
 		return err
 	})
-	if err != nil {
-		return m, fmt.Errorf("%w; check that a majority of the stores is up, and that the certificates are this fleet's", err)
+	if errors.Is(err, store.ErrNoFleet) {
+		return m, fmt.Errorf("%w; a running fleet puts itself back, and a new one needs 'relay init'", err)
+	} else if err != nil {
+		return m, fmt.Errorf("%w; connections do not depend on it, but commands do: "+
+			"check that a majority of the stores is up, and that the certificates are this fleet's", err)
 	}
 	return m, nil
 }

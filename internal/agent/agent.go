@@ -54,6 +54,7 @@ type agent struct {
 	layout    steering.Layout
 	self      steering.Peer
 	namespace uint64 // the cookie of its network namespace
+	memory    memory
 
 	gate   *datapath.Gate
 	repair *repair.Host
@@ -97,7 +98,7 @@ func live(ctx context.Context, c Config) (err error) {
 		return err
 	}
 	defer a.kernel.Close()
-	if a.layout, err = c.Store.AwaitLayout(ctx, c.Log); err != nil {
+	if err := a.recall(ctx); err != nil {
 		return err
 	}
 	if a.gate, err = datapath.OpenGate(datapath.Config{Link: c.Link, Addr: c.Addr, Layout: a.layout, PinDir: c.PinDir}); err != nil {
@@ -143,12 +144,16 @@ func (a *agent) run(ctx context.Context) error {
 		return fmt.Errorf("recover from the last agent: %w", err)
 	}
 	group.Go(a.loop.run)
+	a.keeper.seeMembers(a.memo().Members)
 	group.Go(func() error { return a.keeper.run(ctx) })
 	group.Go(func() error { return a.serveWorkers(ctx, workerListener) })
 	group.Go(func() error { return a.serveFleet(ctx, fleetListener) })
 	group.Go(func() error { a.tendLease(ctx); return nil })
 	group.Go(func() error { a.Store.StayPresent(ctx, a.Name); return nil })
-	group.Go(func() error { a.Store.FollowMembers(ctx, a.Log, a.keeper.seeMembers); return nil })
+	group.Go(func() error {
+		a.Store.FollowMembers(ctx, store.Follower{Log: a.Log, Prepare: a.remind, Apply: a.keeper.follow})
+		return nil
+	})
 	return group.Wait()
 }
 

@@ -53,7 +53,7 @@ func (g gateway) SetMode(ctx context.Context, mode fleet.Mode) error {
 	return g.keeper.setMode(ctx, mode)
 }
 
-func (g gateway) AwaitFronts(ctx context.Context) error { return g.Store.AwaitFronts(ctx) }
+func (g gateway) AwaitFronts(ctx context.Context) error { return g.Store.AwaitSteering(ctx) }
 
 // Others reads the store afresh, since an undrain may have just returned.
 func (g gateway) Others(ctx context.Context) ([]fleet.Gateway, error) {

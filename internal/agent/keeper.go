@@ -20,6 +20,7 @@ type keeper struct {
 	wakeUp   chan struct{}
 	requests chan modeRequest
 	stored   atomic.Value // the fleet.Mode, once known
+	adoptAt  atomic.Int64 // when to look for buckets whose claims the store has lost
 
 	tenure    *store.Tenure // nil after a failure
 	version   uint64        // of the stored holdings
@@ -28,6 +29,7 @@ type keeper struct {
 	nextLook  time.Duration
 	reviewed  *fleet.Members // the last in which deaths were looked for
 	turn      time.Duration  // when to look into the latest
+	stranded  time.Duration  // since when it has been unable to rejoin, for want of a lease
 }
 
 type modeRequest struct {
@@ -39,6 +41,7 @@ type modeRequest struct {
 func newKeeper(a *agent) *keeper {
 	k := &keeper{agent: a, wakeUp: make(chan struct{}, 1), requests: make(chan modeRequest), reviewed: &fleet.Members{}}
 	k.stored.Store(fleet.Mode(""))
+	k.adoptAt.Store(int64(never))
 	return k
 }
 
@@ -69,6 +72,11 @@ func (k *keeper) run(ctx context.Context) error {
 			k.Log.Warn("cannot keep the store up to date; handoffs will wait", "error", err)
 		}
 		failing = err != nil
+		if err == nil || errors.Is(err, store.ErrUnreachable) {
+			if err := k.announce(); err != nil {
+				return err
+			}
+		}
 
 		select {
 		case <-ctx.Done():
@@ -92,9 +100,14 @@ func (k *keeper) sync(ctx context.Context) error {
 	if err := k.publish(ctx); err != nil {
 		return err
 	}
-	if err := k.mourn(ctx); err != nil {
+	if err := k.mourn(ctx); !errors.Is(err, store.ErrRestoring) {
 		return err
 	}
+	return nil
+}
+
+func (k *keeper) announce() error {
+	seen, _ := k.members.Load().Named(k.Name)
 	// Members that include this gateway include every front that did not wait for its gate.
 	if !k.announced && seen.Peer == k.self && k.gate.Leased() {
 		k.announced = true
@@ -106,11 +119,15 @@ func (k *keeper) sync(ctx context.Context) error {
 // join reads this gateway's own records, which may hold more than the Node
 // knows: its first buckets, or the fruit of a write that seemed to fail.
 func (k *keeper) join(ctx context.Context) error {
-	if k.tenure != nil {
+	if k.tenure != nil && k.tenure.Generation() == k.memo().Generation {
 		return nil
 	}
-	tenure, err := k.Store.Join(ctx, k.Name, k.self, k.layout.Buckets)
+	tenure, err := k.apply(ctx)
 	if err != nil {
+		return err
+	}
+	// Noted before it owns anything, so that it can never rejoin as a newcomer.
+	if err := k.remember(func(m *memo) { m.Joined, m.Mode = k.self, tenure.Gateway.Mode }); err != nil {
 		return err
 	}
 	if err := k.inherit(ctx, tenure.Holdings.Claims); err != nil {
@@ -118,8 +135,7 @@ func (k *keeper) join(ctx context.Context) error {
 	}
 	k.tenure, k.version = tenure, 0
 	k.turn = 0
-	k.applyMode(tenure.Gateway.Mode)
-	return nil
+	return k.applyMode(tenure.Gateway.Mode)
 }
 
 func (k *keeper) holdings(ctx context.Context) (h steering.Holdings, version uint64, err error) {
@@ -170,24 +186,35 @@ func (k *keeper) changeMode(ctx context.Context, mode fleet.Mode) error {
 		k.tenure = nil
 		return err
 	}
-	k.applyMode(mode)
+	return k.applyMode(mode)
+}
+
+func (k *keeper) applyMode(mode fleet.Mode) error {
+	if err := k.remember(func(m *memo) { m.Mode = mode }); err != nil {
+		return err
+	}
+	k.stored.Store(mode)
+	k.loop.do(k.loop.reviewAdmission)
 	return nil
 }
 
-func (k *keeper) applyMode(mode fleet.Mode) {
-	k.stored.Store(mode)
-	k.loop.do(k.loop.reviewAdmission)
+func (k *keeper) follow(u store.Update) {
+	if err := k.remember(func(m *memo) { m.Generation, m.Members = u.Generation, u.Members }); err != nil {
+		k.Log.Error("could not pin the members", "error", err)
+	}
+	k.planAdoption(u)
+	k.seeMembers(u.Members)
 }
 
 // seeMembers only ever adds to the gate's members: a store that has lost a
 // record must not cut a front off.
-func (k *keeper) seeMembers(u store.Update) {
-	for _, addr := range u.Members.AddrsBeyond(*k.members.Load()) {
+func (k *keeper) seeMembers(members fleet.Members) {
+	for _, addr := range members.AddrsBeyond(*k.members.Load()) {
 		if err := k.gate.SetMember(addr, true); err != nil {
 			k.Log.Error("could not tell the gate of a member", "addr", addr, "error", err)
 		}
 	}
-	k.members.Store(&u.Members)
-	k.loop.post(handoff.Condemned{Gateways: u.Members.Condemned()})
+	k.members.Store(&members)
+	k.loop.post(handoff.Condemned{Gateways: members.Condemned()})
 	k.wake()
 }

@@ -32,7 +32,7 @@ func (k *keeper) mourn(ctx context.Context) error {
 		}
 		k.mourning = estates
 	}
-	if !involved && !k.mourning {
+	if !involved && !k.mourning && now() < time.Duration(k.adoptAt.Load()) {
 		return nil
 	}
 	return k.succeed(ctx)
@@ -55,7 +55,7 @@ func (k *keeper) awaitTurn(ctx context.Context) error {
 		k.turn = 0 // it may have become fit to inherit
 	}
 	for _, dead := range members.BuriedSince(*k.reviewed) {
-		estate, err := k.Store.Holdings(ctx, dead, k.layout.Buckets)
+		estate, err := k.tenure.Store().Holdings(ctx, dead, k.layout.Buckets)
 		if err != nil {
 			return err
 		}
@@ -77,7 +77,7 @@ func (k *keeper) involved() bool {
 // estates reports whether any dead gateway still has claims. A drained one has
 // none, and so costs the fleet no census.
 func (k *keeper) estates(ctx context.Context) (bool, error) {
-	owners, err := k.Store.Owners(ctx)
+	owners, err := k.tenure.Store().Owners(ctx)
 	if err != nil {
 		return false, err
 	}
@@ -85,14 +85,14 @@ func (k *keeper) estates(ctx context.Context) (bool, error) {
 		if !k.members.Load().Buried(owner) {
 			continue
 		}
-		if h, err := k.Store.Holdings(ctx, owner, k.layout.Buckets); err != nil || len(h.Claims) > 0 {
+		if h, err := k.tenure.Store().Holdings(ctx, owner, k.layout.Buckets); err != nil || len(h.Claims) > 0 {
 			return true, err
 		}
 		// The members that we have may be too old to know a newer incarnation.
-		if members, err := k.Store.Members(ctx); err != nil {
+		if members, err := k.tenure.Store().Members(ctx); err != nil {
 			return false, err
 		} else if members.Buried(owner) {
-			if err := k.Store.Forget(ctx, owner); err != nil {
+			if err := k.tenure.Store().Forget(ctx, owner); err != nil {
 				return false, err
 			}
 		}
@@ -103,7 +103,7 @@ func (k *keeper) estates(ctx context.Context) (bool, error) {
 func (k *keeper) succeed(ctx context.Context) error {
 	// Asked before the census, so that it knows every one of them.
 	partners := ask(k.loop, (*handoff.Node).Partners)
-	census, revision, err := k.Store.Census(ctx, k.layout.Buckets)
+	census, revision, err := k.tenure.Store().Census(ctx, k.layout.Buckets)
 	if err != nil {
 		return err
 	}
@@ -126,9 +126,12 @@ func (k *keeper) succeed(ctx context.Context) error {
 		}
 	}
 	for _, owner := range census.Settled(titles) {
-		if err := k.Store.Forget(ctx, owner); err != nil {
+		if err := k.tenure.Store().Forget(ctx, owner); err != nil {
 			return err
 		}
+	}
+	if census.Floor > 0 && census.Adopted(titles) {
+		return k.tenure.Store().EndAdoption(ctx)
 	}
 	return nil
 }

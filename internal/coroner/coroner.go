@@ -101,7 +101,7 @@ func (c *coroner) investigate(ctx context.Context) error {
 		c.testified = &stored
 	}
 	for _, g := range c.inquest.verdicts(now(), c.Members(), e) {
-		if err := c.Store.Condemn(ctx, g, e.Revision); err == nil {
+		if err := c.Store.Condemn(ctx, g, e); err == nil {
 			c.Log.Warn("condemned a gateway that nobody can hear", "gateway", g.Name, "incarnation", g.Incarnation)
 		} else if !errors.Is(err, store.ErrConflict) {
 			return err

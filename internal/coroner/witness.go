@@ -45,8 +45,10 @@ func (w *witness) hear(now time.Duration, answers []datapath.Answer, next []stee
 	}
 	w.lastRound = now
 	for _, a := range answers {
-		if _, asked := w.gates[a.Peer]; asked {
-			w.gates[a.Peer] = gate{missed: -1, accepts: !a.Stranger}
+		for _, p := range []steering.Peer{a.Peer, {Addr: a.Addr, Incarnation: fleet.Missing}} {
+			if _, asked := w.gates[p]; asked {
+				w.gates[p] = gate{missed: -1, accepts: !a.Stranger}
+			}
 		}
 	}
 

@@ -1,6 +1,7 @@
 package datapath
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -90,8 +91,12 @@ func (f *Front) Allow(p steering.Peer) error {
 	return nil
 }
 
-// Condemn stops the front from ever renewing p's lease again.
+// Condemn stops the front from ever renewing p's lease again. A zero
+// incarnation stands for whichever it allows at that address.
 func (f *Front) Condemn(p steering.Peer) error {
+	if p.Incarnation = cmp.Or(p.Incarnation, f.allowed(p.Addr)); p.Incarnation == 0 {
+		return nil
+	}
 	err := f.objects.Condemned.Put(p.Incarnation, uint8(1))
 	if err == nil && f.allowed(p.Addr) == p.Incarnation {
 		err = deleteIfPresent(f.objects.Allowed, p.Addr.As4())
@@ -100,6 +105,11 @@ func (f *Front) Condemn(p steering.Peer) error {
 		return fmt.Errorf("condemn %v: %w", p.Addr, err)
 	}
 	return nil
+}
+
+// Condemned reports whether Condemn was ever called for p.
+func (f *Front) Condemned(p steering.Peer) bool {
+	return f.objects.Condemned.Lookup(p.Incarnation, new(uint8)) == nil
 }
 
 // allowed returns zero if there is no entry, the only way that the lookup can fail.

@@ -31,9 +31,13 @@ const (
 // Unborn is the incarnation that holds a gateway's first buckets until it boots.
 const Unborn uint64 = 1
 
+// Missing stands for whichever incarnation is at an address, after the store
+// has lost its record and until the gateway itself has put that back.
+const Missing uint64 = 0
+
 // A Gateway is the latest incarnation of a named gateway.
 type Gateway struct {
-	Name string `json:"-"`
+	Name string
 	steering.Peer
 	Mode Mode
 	Life Life
@@ -41,7 +45,7 @@ type Gateway struct {
 
 // A Front is a node that steers packets.
 type Front struct {
-	Name string `json:"-"`
+	Name string
 	Addr netip.Addr
 }
 
@@ -73,7 +77,18 @@ func (m Members) find(match func(Gateway) bool) (Gateway, bool) {
 // is not known is not buried, since the store may have lost its record.
 func (m Members) Buried(p steering.Peer) bool {
 	g, known := m.At(p.Addr)
-	return known && (g.Life == Dead || p.Incarnation != 0 && p.Incarnation != g.Incarnation)
+	return known && (g.Life == Dead || p.Incarnation != 0 && g.Incarnation != Missing && p.Incarnation != g.Incarnation)
+}
+
+// Missing returns the names of the gateways that may hold claims which the store lacks.
+func (m Members) Missing() []string {
+	var names []string
+	for _, g := range m.Gateways {
+		if g.Incarnation == Missing && g.Life != Dead {
+			names = append(names, g.Name)
+		}
+	}
+	return names
 }
 
 // BuriedSince returns the incarnations that were living in before, and are buried now.
@@ -124,5 +139,5 @@ func (m Members) addrs() []netip.Addr {
 
 // TakesBuckets reports whether g may be given buckets.
 func (g Gateway) TakesBuckets() bool {
-	return g.Life == Alive && g.Mode == Serving && g.Incarnation != Unborn
+	return g.Life == Alive && g.Mode == Serving && g.Incarnation != Unborn && g.Incarnation != Missing
 }

@@ -19,7 +19,8 @@ func (t Testimony) Equal(other Testimony) bool {
 
 // Evidence is what the store knows, at one revision, of who is still there.
 type Evidence struct {
-	Revision  int64
-	Present   []string             // the gateways whose agents are in touch with the store
-	Testimony map[string]Testimony // of every front that is not evicted, even if it has given none
+	Generation string // of the store
+	Revision   int64
+	Present    []string             // the gateways whose agents are in touch with the store
+	Testimony  map[string]Testimony // of every front that is not evicted, even if it has given none
 }

@@ -39,11 +39,13 @@ type Config struct {
 
 type front struct {
 	Config
-	path    *datapath.Front
-	table   *table
-	health  health
-	members atomic.Pointer[fleet.Members]
-	fail    context.CancelCauseFunc
+	path   *datapath.Front
+	table  *table
+	health health
+	fail   context.CancelCauseFunc
+
+	remembering sync.Mutex
+	memo        atomic.Pointer[memo]
 }
 
 // Run runs a front until ctx ends.
@@ -53,7 +55,6 @@ func Run(ctx context.Context, c Config) error {
 		return fmt.Errorf("listen for the router: %w", err)
 	}
 	f := &front{Config: c}
-	f.members.Store(&fleet.Members{})
 	ctx, f.fail = context.WithCancelCause(ctx)
 	var serving sync.WaitGroup
 	serving.Go(func() { f.fail(f.health.serve(ctx, ln, c.Identity)) })
@@ -65,11 +66,11 @@ func Run(ctx context.Context, c Config) error {
 	return nil
 }
 
-func (f *front) run(ctx context.Context) error {
-	layout, err := f.Store.AwaitLayout(ctx, f.Log)
-	if err != nil {
+func (f *front) run(ctx context.Context) (err error) {
+	if err := f.recall(ctx); err != nil {
 		return err
 	}
+	layout := f.memo.Load().Layout
 	if f.path, err = datapath.OpenFront(datapath.Config{Link: f.Link, Addr: f.Addr, Layout: layout, PinDir: f.PinDir}); err != nil {
 		return err
 	}
@@ -79,9 +80,6 @@ func (f *front) run(ctx context.Context) error {
 		return err
 	}
 	defer pinger.Close()
-	if err := store.Retry(ctx, func() error { return f.Store.AddFront(ctx, fleet.Front{Name: f.Name, Addr: f.Addr}) }); err != nil {
-		return err
-	}
 
 	ctx, cancel := context.WithCancel(ctx)
 	var running sync.WaitGroup
@@ -89,44 +87,63 @@ func (f *front) run(ctx context.Context) error {
 	defer cancel()
 	f.table = newTable(f.path, f.Skew, &f.health)
 	defer f.table.close()
-	running.Go(func() { f.Store.FollowSteering(ctx, f.Log, layout.Buckets, f.receive) })
+	running.Go(func() {
+		f.Store.FollowSteering(ctx, layout.Buckets, store.Follower{Log: f.Log, Prepare: f.register, Apply: f.receive})
+	})
+	running.Go(func() { f.reportProgress(ctx) })
+	running.Go(func() { f.helpRestore(ctx) })
 
-	for attached := false; ; attached = true {
-		var revision int64
+	if !f.memo.Load().Loaded {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
-		case revision = <-f.table.reached:
+		case <-f.table.started:
 		}
-		if !attached {
-			if err := f.path.Attach(); err != nil {
-				return err
-			}
-			running.Go(func() { f.runCoroner(ctx, pinger) })
+	}
+	if err := f.path.Attach(); err != nil {
+		return err
+	}
+	f.runCoroner(ctx, pinger)
+	return ctx.Err()
+}
+
+func (f *front) reportProgress(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case revision := <-f.table.reached:
+			// It fails only when ctx ends.
+			_ = store.Retry(ctx, func() error {
+				if err := f.Store.ReportProgress(ctx, f.Name, revision); !errors.Is(err, store.ErrLost) {
+					return err
+				}
+				return nil
+			})
 		}
-		// It fails only when ctx ends.
-		_ = store.Retry(ctx, func() error { return f.Store.ReportProgress(ctx, f.Name, revision) })
 	}
 }
 
 // receive deals with leases at once, so that any barrier after it covers them.
 func (f *front) receive(u store.Update) {
 	if u.MembersChanged {
-		if err := f.grantLeases(u.Members); err != nil {
+		err := f.remember(func(m *memo) { m.Generation, m.Members = u.Generation, u.Members })
+		if err = errors.Join(err, f.grantLeases(u.Members)); err != nil {
 			f.table.close() // it must report no more barriers
 			f.fail(err)
 		}
-		f.members.Store(&u.Members)
 	}
 	f.table.receive(u)
 }
 
-// grantLeases leaves alone a gateway that is missing: the store may have lost its record.
+// grantLeases leaves alone a gateway whose record the store has lost.
 func (f *front) grantLeases(m fleet.Members) error {
 	for _, g := range m.Gateways {
 		apply := f.path.Allow
 		if g.Life != fleet.Alive {
 			apply = f.path.Condemn
+		} else if g.Incarnation == fleet.Missing {
+			continue
 		}
 		if err := apply(g.Peer); err != nil {
 			return err
@@ -138,14 +155,19 @@ func (f *front) grantLeases(m fleet.Members) error {
 func (f *front) runCoroner(ctx context.Context, pinger *datapath.Pinger) {
 	coroner.Run(ctx, coroner.Config{
 		Front: f.Name, Pinger: pinger, Store: f.Store, Log: f.Log,
-		Members: func() fleet.Members { return *f.members.Load() },
+		Members: f.members,
 		Heard:   f.heard,
 	})
 }
 
 func (f *front) heard(h coroner.Hearing) {
 	f.health.deaf.Store(h.Deaf)
-	if h.Welcome && !f.health.ready.Swap(true) {
+	if at := f.health.position(); !f.memo.Load().Loaded && at.Number > 0 && at.stage == store.Whole {
+		if err := f.remember(func(m *memo) { m.Loaded = true }); err != nil {
+			f.fail(err)
+		}
+	}
+	if h.Welcome && f.memo.Load().Loaded && !f.health.ready.Swap(true) {
 		if err := f.Ready(); err != nil {
 			f.fail(err)
 		}

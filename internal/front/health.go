@@ -1,11 +1,13 @@
 package front
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"sync/atomic"
 
 	"github.com/tidewater/relay/internal/pki"
+	"github.com/tidewater/relay/internal/store"
 	"github.com/tidewater/relay/internal/wire"
 )
 
@@ -13,12 +15,25 @@ import (
 // daemon that is only waiting for the store does not look dead.
 type health struct {
 	wire.UnimplementedFrontServer
-	ready, deaf      atomic.Bool
-	applied, changed atomic.Int64
+	ready, deaf atomic.Bool
+	at          atomic.Pointer[position]
 }
 
+// A position is how far the table has come.
+type position struct {
+	store.Revision
+	changed int64
+	stage   store.Stage
+}
+
+func (h *health) position() position { return *cmp.Or(h.at.Load(), &position{}) }
+
 func (h *health) Health(context.Context, *wire.Empty) (*wire.FrontHealth, error) {
-	return &wire.FrontHealth{Ready: h.ready.Load(), Deaf: h.deaf.Load(), Applied: h.applied.Load(), Changed: h.changed.Load()}, nil
+	at := h.position()
+	return &wire.FrontHealth{
+		Ready: h.ready.Load(), Deaf: h.deaf.Load(),
+		Generation: string(at.Generation), Applied: at.Number, Changed: at.changed, Restoring: at.stage != store.Whole,
+	}, nil
 }
 
 func (h *health) serve(ctx context.Context, ln net.Listener, id *pki.Identity) error {

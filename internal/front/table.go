@@ -15,12 +15,13 @@ type table struct {
 	skew   time.Duration
 	health *health
 	// reached holds the latest revision that is worth reporting: the first, and each barrier's.
-	reached chan int64
+	reached chan store.Revision
+	started chan struct{} // closed once the first update is in
 
 	mu       sync.Mutex
 	steering steering.Table // nil once closed
 	pending  []*update      // in order of revision
-	started  bool
+	received bool
 }
 
 type update struct {
@@ -29,7 +30,7 @@ type update struct {
 }
 
 func newTable(t steering.Table, skew time.Duration, h *health) *table {
-	return &table{steering: t, skew: skew, health: h, reached: make(chan int64, 1)}
+	return &table{steering: t, skew: skew, health: h, reached: make(chan store.Revision, 1), started: make(chan struct{})}
 }
 
 func (t *table) receive(in store.Update) {
@@ -37,8 +38,9 @@ func (t *table) receive(in store.Update) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.pending = append(t.pending, u)
-	if !t.started {
-		t.started, u.Barrier = true, true
+	if !t.received {
+		t.received, u.Barrier = true, true
+		defer close(t.started)
 	} else if t.skew > 0 && len(u.Holdings) > 0 {
 		time.AfterFunc(rand.N(t.skew), func() {
 			t.mu.Lock()
@@ -61,14 +63,14 @@ func (t *table) apply(u *update) {
 
 	for len(t.pending) > 0 && t.pending[0].applied {
 		first := t.pending[0]
-		t.health.applied.Store(first.Revision)
-		t.health.changed.Store(first.Changed)
+		revision := store.Revision{Generation: first.Generation, Number: first.Revision}
+		t.health.at.Store(&position{revision, first.Changed, first.Stage})
 		if first.Barrier {
 			select {
 			case <-t.reached:
 			default:
 			}
-			t.reached <- first.Revision
+			t.reached <- revision
 		}
 		t.pending = t.pending[1:]
 	}

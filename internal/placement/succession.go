@@ -17,6 +17,8 @@ type Census struct {
 	Members  fleet.Members
 	Present  []string // the gateways whose agents are in touch with the store
 	Holdings []steering.Holdings
+	// Floor is above every claim that the store has lost, and zero if it lacks none.
+	Floor steering.Epoch
 }
 
 // A Title is the highest claim on a bucket, with its maker's intent if it has one.
@@ -49,8 +51,12 @@ func (c Census) Titles(buckets uint32) []Title {
 func (c Census) Inheritance(titles []Title, self steering.Peer) []steering.Claim {
 	var claims []steering.Claim
 	heirs := map[steering.Peer][]steering.Peer{}
+	adopters := c.adopters()
 	for b, t := range titles {
 		if t.Epoch == 0 {
+			if len(adopters) > 0 && pick(adopters, b) == self {
+				claims = append(claims, steering.Claim{Bucket: steering.Bucket(b), Epoch: c.Floor + 1})
+			}
 			continue
 		}
 		others, known := heirs[t.Owner]
@@ -60,7 +66,7 @@ func (c Census) Inheritance(titles []Title, self steering.Peer) []steering.Claim
 		}
 		if c.heir(t, others, b) == self {
 			// Above any epoch that the dead could have used.
-			claims = append(claims, steering.Claim{Bucket: steering.Bucket(b), Epoch: max(t.Epoch, t.Intent.Epoch) + 1})
+			claims = append(claims, steering.Claim{Bucket: steering.Bucket(b), Epoch: max(t.Epoch, t.Intent.Epoch, c.Floor) + 1})
 		}
 	}
 	return claims
@@ -86,8 +92,40 @@ func (c Census) heir(t Title, others []steering.Peer, bucket int) steering.Peer 
 	if len(others) == 0 {
 		return steering.Peer{}
 	}
-	// Not bucket % n, for buckets were dealt in turn.
-	return others[(bucket*0x9e3779b1>>16)%len(others)]
+	return pick(others, bucket)
+}
+
+// pick is not bucket % n, for buckets were dealt in turn.
+func pick(heirs []steering.Peer, bucket int) steering.Peer {
+	return heirs[(bucket*0x9e3779b1>>16)%len(heirs)]
+}
+
+// adopters returns who shares the buckets whose claims were lost with the
+// store, and whose owners did not live to put them back.
+func (c Census) adopters() []steering.Peer {
+	var adopters []steering.Peer
+	for _, mode := range []fleet.Mode{fleet.Serving, fleet.Draining} {
+		for _, g := range c.Members.Gateways {
+			if c.Floor > 0 && len(adopters) < maxHeirs && g.Life == fleet.Alive && g.Mode == mode && slices.Contains(c.Present, g.Name) {
+				adopters = append(adopters, g.Peer)
+			}
+		}
+		if len(adopters) > 0 {
+			break
+		}
+	}
+	return adopters
+}
+
+// Adopted reports whether no bucket is left that a lost claim could still cover.
+func (c Census) Adopted(titles []Title) bool {
+	dead := map[steering.Peer]bool{}
+	for _, h := range c.Holdings {
+		dead[h.Owner] = c.Members.Buried(h.Owner)
+	}
+	return !slices.ContainsFunc(titles, func(t Title) bool {
+		return t.Epoch == 0 || dead[t.Owner] || t.Intent.Epoch != 0 && c.Members.Buried(t.Intent.Target)
+	})
 }
 
 // heirsOf returns who shares the buckets of owner, if it is dead: its own next

@@ -44,7 +44,7 @@ func (r *router) ask(ctx context.Context, addr netip.Addr) *health {
 	if err != nil {
 		return nil
 	}
-	return &health{ready: h.Ready, deaf: h.Deaf, applied: h.Applied, changed: h.Changed}
+	return &health{ready: h.Ready, deaf: h.Deaf, applied: h.Applied, changed: h.Changed, generation: h.Generation, restoring: h.Restoring}
 }
 
 // updateStore sends the store what it lacks, and now and then checks that it
@@ -66,6 +66,7 @@ func (r *router) updateStore(ctx context.Context) {
 		}
 		r.do(ctx, func() {
 			if r.storing = false; err == nil {
+				r.policy.enter(string(list.Generation))
 				r.policy.stored(request, revision, list.Fronts)
 			}
 		})

@@ -24,6 +24,8 @@ const (
 type health struct {
 	ready, deaf      bool
 	applied, changed int64
+	generation       string
+	restoring        bool
 }
 
 // A sighting is what one round showed of a front.
@@ -68,7 +70,7 @@ func (f *front) see(s sighting) {
 		last := f.health
 		// A daemon that has restarted knows nothing yet, but its table is as it was.
 		if f.health = *s.health; f.health.applied == 0 {
-			f.health.applied = last.applied
+			f.health.applied, f.health.generation, f.health.restoring = last.applied, last.generation, last.restoring
 		}
 	}
 	tally(&f.missed, !s.answered)
@@ -76,6 +78,13 @@ func (f *front) see(s sighting) {
 	tally(&f.deaf, f.health.deaf)
 	tally(&f.waited, f.standing == pardoned && !f.routed)
 	f.barred = max(f.barred-1, 0)
+}
+
+// discount forgets the revisions of any generation of the store but this one.
+func (f *front) discount(generation string) {
+	if f.health.generation != generation {
+		f.health.applied, f.health.changed = 0, 0
+	}
 }
 
 // compare notes how long f has been without some change that another front has.

@@ -11,8 +11,9 @@ import (
 // A policy decides which fronts carry traffic. It does no I/O, and keeps one
 // rule above all: a front that the store may list as evicted is not in the route.
 type policy struct {
-	lagAfter int
-	fronts   []*front
+	lagAfter   int
+	fronts     []*front
+	generation string // of the store
 }
 
 func newPolicy(skew time.Duration) *policy {
@@ -30,11 +31,24 @@ func (p *policy) enrol(members []fleet.Front) {
 	}
 }
 
+// enter starts afresh if the store has lost its contents, and its count of revisions with them.
+func (p *policy) enter(generation string) {
+	if generation == p.generation {
+		return
+	}
+	p.generation = generation
+	for _, f := range p.fronts {
+		f.discount(generation)
+		f.standing, f.owed = unsure, 0
+	}
+}
+
 // observe takes in one round.
 func (p *policy) observe(sight func(fleet.Front) sighting) {
 	var latest int64
 	for _, f := range p.fronts {
-		if f.see(sight(f.Front)); f.fresh() {
+		f.see(sight(f.Front))
+		if f.discount(p.generation); f.fresh() {
 			latest = max(latest, f.health.changed)
 		}
 	}
@@ -83,7 +97,7 @@ func (p *policy) moves() []move {
 			moves = append(moves, move{f, "its kernel does not answer"})
 		case f.routed && p.ailment(f) != "" && anySound:
 			moves = append(moves, move{f, p.ailment(f)})
-		case !f.routed && p.eligible(f) && f.standing == pardoned && f.health.applied >= f.pardon:
+		case !f.routed && p.eligible(f) && f.standing == pardoned && f.health.applied >= f.pardon && !f.health.restoring:
 			moves = append(moves, move{front: f})
 		}
 	}

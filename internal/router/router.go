@@ -68,7 +68,8 @@ func Run(ctx context.Context, c Config) error {
 	defer r.pinger.Close()
 	defer r.background.Wait()
 	r.background.Go(func() {
-		c.Store.FollowMembers(ctx, c.Log, func(u store.Update) { r.do(ctx, func() { r.policy.enrol(u.Members.Fronts) }) })
+		enrol := func(u store.Update) { r.do(ctx, func() { r.policy.enrol(u.Members.Fronts) }) }
+		c.Store.FollowMembers(ctx, store.Follower{Log: c.Log, Apply: enrol})
 	})
 
 	tick := time.NewTicker(round)

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"strings"
 
@@ -12,10 +13,20 @@ import (
 )
 
 // Census reads the whole fleet at one revision, and returns that too. In a
-// large fleet it is megabytes, so ask Owners first.
+// large fleet it is megabytes, so ask Owners first. During a roll call it
+// returns ErrRestoring.
 func (s *Store) Census(ctx context.Context, buckets uint32) (c placement.Census, revision int64, err error) {
-	resp, err := s.txn(ctx, nil, getPrefix(membersPrefix), getPrefix(holdingsPrefix), getPrefix(presentPrefix))
+	if stage, err := s.Stage(ctx); err != nil || stage == RollCall {
+		return c, 0, cmp.Or(err, ErrRestoring) // spare the store the rest
+	}
+	resp, err := s.txn(ctx, nil, getPrefix(membersPrefix), getPrefix(holdingsPrefix), getPrefix(presentPrefix), getPrefix(floorPrefix))
 	if err != nil {
+		return c, 0, err
+	}
+	if stageIn(results(resp, 0)) == RollCall {
+		return c, 0, ErrRestoring
+	}
+	if c.Floor, err = floorIn(results(resp, 3)); err != nil {
 		return c, 0, err
 	}
 	if c.Members, err = withMembers(fleet.Members{}, results(resp, 0)); err != nil {

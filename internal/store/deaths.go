@@ -26,7 +26,7 @@ func (s *Store) Evidence(ctx context.Context) (fleet.Evidence, error) {
 	if err != nil {
 		return fleet.Evidence{}, err
 	}
-	e := fleet.Evidence{Revision: resp.Header.Revision, Present: names(results(resp, 0), presentPrefix), Testimony: map[string]fleet.Testimony{}}
+	e := fleet.Evidence{Generation: string(resp.generation), Revision: resp.Header.Revision, Present: names(results(resp, 0), presentPrefix), Testimony: map[string]fleet.Testimony{}}
 	for _, front := range names(results(resp, 1), frontsPrefix) {
 		e.Testimony[front] = fleet.Testimony{}
 	}
@@ -54,11 +54,17 @@ func names(kvs []*mvccpb.KeyValue, prefix string) []string {
 }
 
 // Condemn marks a living gateway as dying, unless its agent is present or some
-// testimony has changed since the evidence of the given revision.
-func (s *Store) Condemn(ctx context.Context, g fleet.Gateway, evidence int64) error {
-	return s.advance(ctx, g, fleet.Alive, fleet.Dying,
+// testimony has changed since the evidence was read.
+func (s *Store) Condemn(ctx context.Context, g fleet.Gateway, e fleet.Evidence) error {
+	return s.In(Generation(e.Generation)).advance(ctx, g, fleet.Alive, fleet.Dying,
 		unchanged(presentPrefix+g.Name, 0),
-		clientv3.Compare(clientv3.ModRevision(testimonyPrefix), "<", evidence+1).WithPrefix())
+		unchangedSince(testimonyPrefix, e.Revision))
+}
+
+// Recondemn marks as dying a gateway that was condemned in an earlier
+// generation, and came back on what was left of its lease.
+func (s *Store) Recondemn(ctx context.Context, g fleet.Gateway) error {
+	return s.advance(ctx, g, fleet.Alive, fleet.Dying)
 }
 
 // Bury marks a dying gateway as dead.
@@ -83,6 +89,6 @@ func (s *Store) advance(ctx context.Context, g fleet.Gateway, from, to fleet.Lif
 		return ErrConflict
 	}
 	stored.Life = to
-	_, err = s.txn(ctx, append(conditions, unchanged(key, kvs[0].ModRevision)), putJSON(key, stored))
+	_, err = s.In(resp.generation).txn(ctx, append(conditions, unchanged(key, kvs[0].ModRevision)), putJSON(key, stored))
 	return err
 }

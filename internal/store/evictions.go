@@ -10,9 +10,10 @@ import (
 // writes it. Every write is conditional on the one before, so an eviction that
 // seemed to fail cannot land after a readmission. After an error, read it again.
 type Evictions struct {
-	store    *Store
-	revision int64
-	Fronts   []string
+	store      *Store
+	revision   int64
+	Fronts     []string
+	Generation Generation
 }
 
 // Evictions reads the list.
@@ -21,7 +22,7 @@ func (s *Store) Evictions(ctx context.Context) (Evictions, error) {
 	if err != nil {
 		return Evictions{}, err
 	}
-	e := Evictions{store: s, Fronts: names(results(resp, 0), evictedPrefix)}
+	e := Evictions{store: s.In(resp.generation), Generation: resp.generation, Fronts: names(results(resp, 0), evictedPrefix)}
 	for _, kv := range results(resp, 1) {
 		e.revision = kv.ModRevision
 	}

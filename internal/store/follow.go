@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -17,63 +18,93 @@ import (
 
 // An Update brings a follower up to Revision.
 type Update struct {
+	Generation     Generation
 	Revision       int64
+	Stage          Stage
 	Changed        int64 // the revision of its last change, which may be long before
 	Members        fleet.Members
-	MembersChanged bool
+	MembersChanged bool                // or the stage or the generation
 	Holdings       []steering.Holdings // those that changed
 	Barrier        bool                // somebody waits to hear that this is applied
 }
 
-// FollowMembers calls apply with the members, and again whenever they change,
-// until ctx ends.
-func (s *Store) FollowMembers(ctx context.Context, log *slog.Logger, apply func(Update)) {
-	(&follower{Store: s, prefix: membersPrefix, apply: apply}).run(ctx, log)
+// A Follower is somebody who keeps up with the store.
+type Follower struct {
+	Log *slog.Logger
+	// Prepare, if set, comes before each reading of everything, and says of which generation.
+	Prepare func(context.Context) (Generation, error)
+	Apply   func(Update)
+}
+
+// FollowMembers gives f the members, and again whenever they change, until ctx ends.
+func (s *Store) FollowMembers(ctx context.Context, f Follower) {
+	(&follower{Follower: f, Store: s, prefix: membersPrefix}).run(ctx)
 }
 
 // FollowSteering is like FollowMembers, with holdings and barriers too.
-func (s *Store) FollowSteering(ctx context.Context, log *slog.Logger, buckets uint32, apply func(Update)) {
-	(&follower{Store: s, prefix: steeringPrefix, buckets: buckets, apply: apply}).run(ctx, log)
+func (s *Store) FollowSteering(ctx context.Context, buckets uint32, f Follower) {
+	(&follower{Follower: f, Store: s, prefix: steeringPrefix, buckets: buckets}).run(ctx)
 }
 
 type follower struct {
+	Follower
 	*Store
 	prefix  string
 	buckets uint32
-	apply   func(Update)
 
 	members  fleet.Members
+	stage    Stage
 	revision int64
 }
 
-func (f *follower) run(ctx context.Context, log *slog.Logger) {
-	for ctx.Err() == nil {
-		if Retry(ctx, func() error { return f.load(ctx) }) != nil {
-			return
+func (f *follower) run(ctx context.Context) {
+	said := ""
+	_ = Retry(ctx, func() error {
+		err := f.load(ctx)
+		if err == nil {
+			said, err = "", f.watch(ctx)
 		}
-		if err := f.watch(ctx); ctx.Err() == nil {
-			log.Warn("lost track of the store", "error", err)
+		if ctx.Err() == nil && err.Error() != said {
+			said = err.Error()
+			f.Log.Warn("lost track of the store", "error", err)
 		}
-	}
+		return err
+	})
 }
 
-func (f *follower) load(ctx context.Context) error {
-	resp, err := f.txn(ctx, nil, getPrefix(f.prefix))
+func (f *follower) load(ctx context.Context) (err error) {
+	var g Generation
+	if f.Prepare != nil {
+		if g, err = f.Prepare(ctx); err != nil {
+			return err
+		}
+	}
+	resp, err := f.In(g).txn(ctx, nil, getPrefix(f.prefix))
 	if err != nil {
 		return err
 	}
-	f.members = fleet.Members{}
+	f.Store, f.members, f.stage = f.In(resp.generation), fleet.Members{}, Whole
 	return f.deliver(resp.Header.Revision, results(resp, 0))
 }
 
 // watch asks for a sign of life every second, because a store that is paused
-// or cut off looks just like a fleet at rest.
+// or cut off looks just like a fleet at rest. So does one that has lost
+// everything, where the watch would wait for a revision far in the future.
 func (f *follower) watch(ctx context.Context) error {
-	watcher := clientv3.NewWatcher(f.client)
+	member, err := f.member(ctx)
+	if err != nil {
+		return err
+	}
+	watcher := clientv3.NewWatcher(member)
 	defer watcher.Close()
 	ctx, cancel := context.WithCancelCause(clientv3.WithRequireLeader(ctx))
 	defer cancel(nil)
-	silence := time.AfterFunc(time.Second+requestTimeout, func() { cancel(errors.New("it has gone silent")) })
+	pinned := f.Store
+	go func() { cancel(pinned.awaitFailure(ctx)) }()
+	silence := time.AfterFunc(time.Second+requestTimeout, func() {
+		f.trusted.CompareAndSwap(member, nil)
+		cancel(errors.New("it has gone silent"))
+	})
 	defer silence.Stop()
 
 	changes := watcher.Watch(ctx, f.prefix, clientv3.WithPrefix(), clientv3.WithRev(f.revision+1))
@@ -87,10 +118,24 @@ func (f *follower) watch(ctx context.Context) error {
 			}
 		case resp, ok := <-changes:
 			if !ok || resp.Err() != nil {
-				return errors.Join(resp.Err(), context.Cause(ctx))
+				return cmp.Or(context.Cause(ctx), resp.Err(), errors.New("it ended the watch"))
 			}
 			silence.Reset(time.Second + requestTimeout)
 			if err := f.deliverEvents(resp.Events); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// awaitFailure returns the first error of a read that it makes every second.
+func (s *Store) awaitFailure(ctx context.Context) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(time.Second):
+			if _, err := s.txn(ctx, nil); err != nil {
 				return err
 			}
 		}
@@ -112,7 +157,10 @@ func (f *follower) deliver(revision int64, kvs []*mvccpb.KeyValue) (err error) {
 	has := func(prefix string) bool {
 		return slices.ContainsFunc(kvs, func(kv *mvccpb.KeyValue) bool { return strings.HasPrefix(string(kv.Key), prefix) })
 	}
-	u := Update{Revision: revision, Members: f.members, MembersChanged: has(membersPrefix), Barrier: has(barrierKey)}
+	if has(stageKey) {
+		f.stage = stageIn(kvs)
+	}
+	u := Update{Generation: f.generation, Revision: revision, Stage: f.stage, Members: f.members, MembersChanged: has(membersPrefix), Barrier: has(barrierKey)}
 	for _, kv := range kvs {
 		u.Changed = max(u.Changed, kv.ModRevision)
 	}
@@ -125,6 +173,6 @@ func (f *follower) deliver(revision int64, kvs []*mvccpb.KeyValue) (err error) {
 		return err
 	}
 	f.members, f.revision = u.Members, revision
-	f.apply(u)
+	f.Apply(u)
 	return nil
 }

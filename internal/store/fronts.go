@@ -1,7 +1,9 @@
 package store
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -19,58 +21,78 @@ func (s *Store) AddFront(ctx context.Context, f fleet.Front) error {
 	return err
 }
 
-// ReportProgress says that a front steers by everything up to revision.
-func (s *Store) ReportProgress(ctx context.Context, front string, revision int64) error {
-	_, err := s.txn(ctx, nil, clientv3.OpPut(progressPrefix+front, strconv.FormatInt(revision, 10)))
+// ReportProgress says that a front steers by everything up to r.
+func (s *Store) ReportProgress(ctx context.Context, front string, r Revision) error {
+	_, err := s.In(r.Generation).txn(ctx, nil, clientv3.OpPut(progressPrefix+front, strconv.FormatInt(r.Number, 10)))
 	return err
 }
 
 // SetBarrier asks every front to report when it has applied the revision returned.
-func (s *Store) SetBarrier(ctx context.Context) (revision int64, err error) {
-	resp, err := s.txn(ctx, nil, putBarrier())
-	if err != nil {
-		return 0, err
+func (s *Store) SetBarrier(ctx context.Context) (Revision, error) { return s.setBarrier(ctx, nil) }
+
+func (s *Store) setBarrier(ctx context.Context, conditions []clientv3.Cmp) (Revision, error) {
+	resp, err := s.txn(ctx, conditions, putBarrier())
+	if errors.Is(err, ErrConflict) {
+		return Revision{}, ErrRestoring
+	} else if err != nil {
+		return Revision{}, err
 	}
-	return resp.Header.Revision, nil
+	return resp.revision(), nil
 }
 
 func putBarrier() clientv3.Op { return clientv3.OpPut(barrierKey, "set") }
 
 // AwaitFronts returns once every front that can carry packets has applied all
 // that was stored before the call.
-func (s *Store) AwaitFronts(ctx context.Context) error {
-	var barrier int64
-	err := Retry(ctx, func() (err error) {
-		barrier, err = s.SetBarrier(ctx)
-		return err
-	})
+func (s *Store) AwaitFronts(ctx context.Context) error { return s.awaitFronts(ctx) }
+
+// AwaitSteering is AwaitFronts for claims. If the store loses them, it waits
+// until they are all back.
+func (s *Store) AwaitSteering(ctx context.Context) error {
+	return s.awaitFronts(ctx, unchanged(stageKey, 0))
+}
+
+func (s *Store) awaitFronts(ctx context.Context, conditions ...clientv3.Cmp) error {
+	var barrier Revision
+	var trouble error
 	for pause := 2 * time.Millisecond; ctx.Err() == nil; pause = min(2*pause, 100*time.Millisecond) {
+		var err error
+		if barrier == (Revision{}) {
+			barrier, err = s.setBarrier(ctx, conditions)
+		}
 		time.Sleep(pause)
-		behind, readErr := s.frontsBehind(ctx, barrier)
-		switch {
-		case readErr == nil && len(behind) == 0:
+		if err == nil {
+			err = s.checkFronts(ctx, barrier)
+		}
+		if err == nil {
 			return nil
-		case readErr == nil:
-			err = fmt.Errorf("these fronts may still steer by old claims: %s", strings.Join(behind, ", "))
-		case err == nil || ctx.Err() == nil:
-			err = readErr
+		} else if errors.Is(err, ErrLost) {
+			barrier = Revision{}
+		}
+		if ctx.Err() == nil {
+			trouble = err
 		}
 	}
-	if err == nil {
-		err = ctx.Err()
+	return cmp.Or(trouble, ctx.Err())
+}
+
+func (s *Store) checkFronts(ctx context.Context, barrier Revision) error {
+	behind, err := s.frontsBehind(ctx, barrier)
+	if len(behind) > 0 {
+		return fmt.Errorf("these fronts may still steer by old claims: %s", strings.Join(behind, ", "))
 	}
 	return err
 }
 
-func (s *Store) frontsBehind(ctx context.Context, revision int64) ([]string, error) {
-	resp, err := s.txn(ctx, nil, getPrefix(frontsPrefix), getPrefix(progressPrefix), getPrefix(evictedPrefix))
+func (s *Store) frontsBehind(ctx context.Context, barrier Revision) ([]string, error) {
+	resp, err := s.In(barrier.Generation).txn(ctx, nil, getPrefix(frontsPrefix), getPrefix(progressPrefix), getPrefix(evictedPrefix))
 	if err != nil {
 		return nil, err
 	}
 	done := map[string]bool{}
 	for _, kv := range results(resp, 1) {
 		applied, _ := strconv.ParseInt(string(kv.Value), 10, 64)
-		done[strings.TrimPrefix(string(kv.Key), progressPrefix)] = applied >= revision
+		done[strings.TrimPrefix(string(kv.Key), progressPrefix)] = applied >= barrier.Number
 	}
 	for _, kv := range results(resp, 2) {
 		done[strings.TrimPrefix(string(kv.Key), evictedPrefix)] = true

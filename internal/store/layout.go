@@ -14,11 +14,8 @@ import (
 	"github.com/tidewater/relay/internal/steering"
 )
 
-// Errors about the fleet as a whole.
-var (
-	ErrNoFleet     = errors.New("the store holds no fleet; create one with 'relay init'")
-	ErrFleetExists = errors.New("the store already holds a fleet")
-)
+// ErrFleetExists is Init's refusal.
+var ErrFleetExists = errors.New("the store already holds a fleet")
 
 // Init creates a fleet, in which gateways[i] starts out with holdings[i].
 func (s *Store) Init(ctx context.Context, layout steering.Layout, gateways []fleet.Gateway, holdings []steering.Holdings) error {
@@ -26,14 +23,18 @@ func (s *Store) Init(ctx context.Context, layout steering.Layout, gateways []fle
 	for i, g := range gateways {
 		ops = append(ops, putJSON(gatewaysPrefix+g.Name, g), putHoldings(holdings[i]))
 	}
-	// The layout goes last, because nobody looks at the rest without it.
-	ops = append(ops, putJSON(layoutKey, layout))
-	for chunk := range slices.Chunk(ops, 64) {
-		_, err := s.txn(ctx, []clientv3.Cmp{unchanged(layoutKey, 0)}, chunk...)
-		if errors.Is(err, ErrConflict) {
-			return ErrFleetExists
-		} else if err != nil {
+	return s.found(ctx, layout, ops)
+}
+
+// found starts a generation in an empty store. Nobody looks at what it writes
+// first until the generation is there, which comes in one write with the last.
+func (s *Store) found(ctx context.Context, layout steering.Layout, first []clientv3.Op, last ...clientv3.Op) error {
+	last = append(last, putJSON(layoutKey, layout), putNewGeneration())
+	for _, ops := range append(slices.Collect(slices.Chunk(first, maxOps)), last) {
+		if resp, err := s.commit(ctx, []clientv3.Cmp{unchanged(generationKey, 0)}, ops); err != nil {
 			return err
+		} else if !resp.Succeeded {
+			return ErrFleetExists
 		}
 	}
 	return nil
@@ -54,17 +55,21 @@ func (s *Store) AwaitLayout(ctx context.Context, log *slog.Logger) (layout steer
 
 // Layout returns the fleet's layout, or ErrNoFleet.
 func (s *Store) Layout(ctx context.Context) (steering.Layout, error) {
-	var layout steering.Layout
+	layout, _, err := s.layout(ctx)
+	return layout, err
+}
+
+func (s *Store) layout(ctx context.Context) (layout steering.Layout, g Generation, err error) {
 	resp, err := s.txn(ctx, nil, clientv3.OpGet(layoutKey))
 	if err != nil {
-		return layout, err
+		return layout, "", err
 	}
 	kvs := results(resp, 0)
 	if len(kvs) == 0 {
-		return layout, ErrNoFleet
+		return layout, "", ErrNoFleet
 	}
 	if err := json.Unmarshal(kvs[0].Value, &layout); err != nil {
-		return layout, fmt.Errorf("%s: %w", layoutKey, err)
+		return layout, "", fmt.Errorf("%s: %w", layoutKey, err)
 	}
-	return layout, nil
+	return layout, resp.generation, nil
 }

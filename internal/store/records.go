@@ -28,7 +28,7 @@ func (s *Store) Members(ctx context.Context) (fleet.Members, error) {
 	return withMembers(fleet.Members{}, results(resp, 0))
 }
 
-func results(resp *clientv3.TxnResponse, op int) []*mvccpb.KeyValue {
+func results(resp answer, op int) []*mvccpb.KeyValue {
 	return resp.Responses[op].GetResponseRange().GetKvs()
 }
 

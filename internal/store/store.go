@@ -1,7 +1,10 @@
 // Package store keeps the fleet's layout, members and claims in etcd. It is on
 // neither the path of a packet nor that of a freeze.
 //
-//	/relay/steering/layout                     the fleet's Layout; written once
+//	/relay/generation                          random; new whenever the contents were lost
+//	/relay/layout                              the fleet's Layout; written with the generation
+//	/relay/floors/EPOCH                        after a loss: no lost claim was this high
+//	/relay/steering/members/stage              after a loss: how far they are restored
 //	/relay/steering/members/gateways/NAME      its latest incarnation
 //	/relay/steering/members/fronts/NAME
 //	/relay/steering/holdings/ADDR/INCARNATION  written by that incarnation alone
@@ -16,97 +19,52 @@ package store
 
 import (
 	"context"
-	"crypto/tls"
 	"encoding/json"
-	"errors"
-	"fmt"
-	"net/netip"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"go.uber.org/zap"
-
-	"github.com/tidewater/relay/internal/wire"
 )
 
 // ClientPort is where a store serves unless its address says otherwise.
 const ClientPort = 2379
 
 const (
-	steeringPrefix  = "/relay/steering/"
-	layoutKey       = steeringPrefix + "layout"
+	root            = "/relay/"
+	generationKey   = root + "generation"
+	layoutKey       = root + "layout"
+	floorPrefix     = root + "floors/"
+	steeringPrefix  = root + "steering/"
 	membersPrefix   = steeringPrefix + "members/"
+	stageKey        = membersPrefix + "stage"
 	gatewaysPrefix  = membersPrefix + "gateways/"
 	frontsPrefix    = membersPrefix + "fronts/"
 	holdingsPrefix  = steeringPrefix + "holdings/"
 	barrierKey      = steeringPrefix + "barrier"
-	progressPrefix  = "/relay/fronts/progress/"
-	evictedPrefix   = "/relay/fronts/evicted/"
-	routerKey       = "/relay/fronts/router"
-	testimonyPrefix = "/relay/fronts/testimony/"
-	presentPrefix   = "/relay/present/"
-	successionKey   = "/relay/succession"
+	progressPrefix  = root + "fronts/progress/"
+	evictedPrefix   = root + "fronts/evicted/"
+	routerKey       = root + "fronts/router"
+	testimonyPrefix = root + "fronts/testimony/"
+	presentPrefix   = root + "present/"
+	successionKey   = root + "succession"
 )
 
-// requestTimeout is short, because the next try goes to another store.
-const requestTimeout = 2 * time.Second
+// maxOps keeps a transaction well within the 128 operations that etcd allows by default.
+const maxOps = 64
 
-// ErrConflict says that a write lost a race. Read again, then try again.
-var ErrConflict = errors.New("the store changed meanwhile")
-
-// A Store is a connection to etcd.
+// A Store is the fleet's contents of an etcd.
 type Store struct {
-	client *clientv3.Client
-}
-
-// Connect returns at once; requests wait for the connection. Each endpoint is
-// a host, with or without a port.
-func Connect(endpoints []string, config *tls.Config, dial wire.Dialer) (*Store, error) {
-	urls := make([]string, len(endpoints))
-	for i, endpoint := range endpoints {
-		if addr, err := netip.ParseAddr(endpoint); err == nil {
-			endpoint = netip.AddrPortFrom(addr, ClientPort).String()
-		}
-		urls[i] = "https://" + endpoint
-	}
-	client, err := clientv3.New(clientv3.Config{
-		Endpoints:            urls,
-		TLS:                  config,
-		DialOptions:          dial.Options(),
-		DialKeepAliveTime:    10 * time.Second,
-		DialKeepAliveTimeout: requestTimeout,
-		MaxCallSendMsgSize:   MaxRequestSize,
-		Logger:               zap.NewNop(),
-	})
-	if err != nil {
-		return nil, fmt.Errorf("connect to the store: %w", err)
-	}
-	return &Store{client}, nil
-}
-
-// MaxRequestSize has room for one gateway to hold, and intend to move, 2^20 buckets.
-const MaxRequestSize = 16 << 20
-
-// Close ends the connection.
-func (s *Store) Close() error { return s.client.Close() }
-
-// txn runs ops at one revision if every condition holds, or returns ErrConflict.
-func (s *Store) txn(ctx context.Context, conditions []clientv3.Cmp, ops ...clientv3.Op) (*clientv3.TxnResponse, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	resp, err := s.client.Txn(ctx).If(conditions...).Then(ops...).Commit()
-	if err != nil {
-		return nil, fmt.Errorf("the store did not answer: %w", err)
-	}
-	if !resp.Succeeded {
-		return nil, ErrConflict
-	}
-	return resp, nil
+	*connection
+	generation Generation // if set, no other will do
 }
 
 // unchanged holds if key was last written at revision, where 0 means that it is absent.
 func unchanged(key string, revision int64) clientv3.Cmp {
 	return clientv3.Compare(clientv3.ModRevision(key), "=", revision)
+}
+
+// unchangedSince holds if no key under prefix has been written after revision.
+func unchangedSince(prefix string, revision int64) clientv3.Cmp {
+	return clientv3.Compare(clientv3.ModRevision(prefix), "<", revision+1).WithPrefix()
 }
 
 func getPrefix(prefix string, options ...clientv3.OpOption) clientv3.Op {

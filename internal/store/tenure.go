@@ -16,6 +16,7 @@ import (
 var (
 	ErrCondemned = errors.New("the fleet has taken this gateway for dead")
 	ErrNameTaken = errors.New("another gateway has this name or address")
+	ErrNoLease   = errors.New("the store has lost this gateway's record, and without a lease it may have been taken for dead")
 )
 
 // A Tenure is one incarnation's right to write its own records. Every write is
@@ -30,9 +31,22 @@ type Tenure struct {
 	gatewayRevision, holdingsRevision int64
 }
 
-// Join finds self in the fleet, or adds it. A new incarnation at a known
+// An Applicant is a gateway that wants its Tenure.
+type Applicant struct {
+	Name    string
+	Self    steering.Peer
+	Buckets uint32
+	// Recall is nil for an incarnation that has never joined. Otherwise it is
+	// called if the store has lost the records, and returns what they should be.
+	// It must return ErrNoLease unless the gate has a lease now: that alone
+	// proves that no lost record said it was dead.
+	Recall func() (fleet.Mode, steering.Holdings, error)
+}
+
+// Join finds a gateway in the fleet, or adds it. A new incarnation at a known
 // address proves that the last one is gone, and so replaces it.
-func (s *Store) Join(ctx context.Context, name string, self steering.Peer, buckets uint32) (*Tenure, error) {
+func (s *Store) Join(ctx context.Context, a Applicant) (*Tenure, error) {
+	name, self, buckets := a.Name, a.Self, a.Buckets
 	resp, err := s.txn(ctx, nil, getPrefix(gatewaysPrefix), clientv3.OpGet(gatewaysPrefix+name), clientv3.OpGet(holdingsKey(self)))
 	if err != nil {
 		return nil, err
@@ -41,7 +55,7 @@ func (s *Store) Join(ctx context.Context, name string, self steering.Peer, bucke
 	if err != nil {
 		return nil, err
 	}
-	t := &Tenure{store: s, Holdings: steering.Holdings{Owner: self}}
+	t := &Tenure{store: s.In(resp.generation), Holdings: steering.Holdings{Owner: self}}
 	for _, kv := range results(resp, 1) {
 		t.gatewayRevision = kv.ModRevision
 	}
@@ -62,18 +76,43 @@ func (s *Store) Join(ctx context.Context, name string, self steering.Peer, bucke
 		named.Mode = fleet.Serving
 	case named.Addr != self.Addr:
 		return nil, fmt.Errorf("%w: %s is at %v", ErrNameTaken, name, named.Addr)
-	case named.Peer == self && named.Life != fleet.Alive:
+	case (named.Peer == self || a.Recall != nil) && named.Life != fleet.Alive:
 		return nil, ErrCondemned
 	case named.Peer == self:
 		t.Gateway = named
 		return t, nil
 	}
 	t.Gateway = fleet.Gateway{Name: name, Peer: self, Mode: named.Mode, Life: fleet.Alive}
+	if a.Recall != nil {
+		return t, t.rejoin(ctx, a)
+	}
 	if named.Incarnation == fleet.Unborn {
 		return t, t.firstBoot(ctx, named.Peer, buckets)
 	}
 	return t, t.SetMode(ctx, named.Mode)
 }
+
+// rejoin answers the roll call. The claims come in the same write, so a census
+// has those of every gateway that is not missing.
+func (t *Tenure) rejoin(ctx context.Context, a Applicant) (err error) {
+	var h steering.Holdings
+	if t.Gateway.Mode, h, err = a.Recall(); err != nil {
+		return err
+	}
+	return t.enrol(ctx, h)
+}
+
+func (t *Tenure) enrol(ctx context.Context, h steering.Holdings, more ...clientv3.Op) error {
+	err := t.publish(ctx, h, t.conditions(), append(more, putJSON(gatewaysPrefix+t.Gateway.Name, t.Gateway))...)
+	t.gatewayRevision = t.holdingsRevision
+	return err
+}
+
+// Store returns the store for as long as it is of the tenure's generation.
+func (t *Tenure) Store() *Store { return t.store }
+
+// Generation returns the generation in which the tenure holds.
+func (t *Tenure) Generation() Generation { return t.store.generation }
 
 // firstBoot joins and takes over the buckets that Init dealt, in one write.
 // Nobody else ever has a right to them, so a whole fleet can boot at once.
@@ -83,9 +122,7 @@ func (t *Tenure) firstBoot(ctx context.Context, unborn steering.Peer, buckets ui
 		return err
 	}
 	h.Owner = t.Gateway.Peer
-	err = t.publish(ctx, h, t.conditions(), clientv3.OpDelete(holdingsKey(unborn)), putJSON(gatewaysPrefix+t.Gateway.Name, t.Gateway))
-	t.gatewayRevision = t.holdingsRevision
-	return err
+	return t.enrol(ctx, h, clientv3.OpDelete(holdingsKey(unborn)))
 }
 
 // SetMode stores the gateway's mode.
@@ -109,7 +146,7 @@ func (t *Tenure) Publish(ctx context.Context, h steering.Holdings) error {
 // showed them.
 func (t *Tenure) Inherit(ctx context.Context, h steering.Holdings, census int64) error {
 	conditions := append(t.conditions(),
-		clientv3.Compare(clientv3.ModRevision(gatewaysPrefix), "<", census+1).WithPrefix(),
+		unchangedSince(gatewaysPrefix, census),
 		clientv3.Compare(clientv3.ModRevision(successionKey), "<", census+1),
 	)
 	return t.publish(ctx, h, conditions, clientv3.OpPut(successionKey, t.Gateway.Name))
@@ -136,22 +173,22 @@ const presenceTTL = 3 * time.Second
 // StayPresent shows that the named gateway's agent is in touch, until ctx ends.
 func (s *Store) StayPresent(ctx context.Context, name string) {
 	var lease clientv3.LeaseID
-	renew := func(ctx context.Context) error {
+	renew := func(ctx context.Context, member *clientv3.Client) error {
 		if lease != 0 {
-			_, err := s.client.KeepAliveOnce(ctx, lease)
+			_, err := member.KeepAliveOnce(ctx, lease)
 			return err
 		}
-		granted, err := s.client.Grant(ctx, int64(presenceTTL/time.Second))
+		granted, err := member.Grant(ctx, int64(presenceTTL/time.Second))
 		if err != nil {
 			return err
 		}
 		lease = granted.ID
-		_, err = s.client.Put(ctx, presentPrefix+name, "", clientv3.WithLease(lease))
+		_, err = member.Put(ctx, presentPrefix+name, "", clientv3.WithLease(lease))
 		return err
 	}
 	for ctx.Err() == nil {
 		beat, cancel := context.WithTimeout(ctx, presenceTTL/3)
-		if renew(beat) != nil {
+		if s.request(beat, renew) != nil {
 			lease = 0
 		}
 		<-beat.Done()

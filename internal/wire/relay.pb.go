@@ -61,10 +61,12 @@ func (*Empty) Descriptor() ([]byte, []int) {
 
 type FrontHealth struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ready         bool                   `protobuf:"varint,1,opt,name=ready,proto3" json:"ready,omitempty"`     // it has loaded its table, and the gates accept its packets
-	Deaf          bool                   `protobuf:"varint,2,opt,name=deaf,proto3" json:"deaf,omitempty"`       // no gate answers its pings
-	Applied       int64                  `protobuf:"varint,3,opt,name=applied,proto3" json:"applied,omitempty"` // it steers by everything up to this revision; 0 until it knows
-	Changed       int64                  `protobuf:"varint,4,opt,name=changed,proto3" json:"changed,omitempty"` // the last revision, up to that, in which steering changed
+	Ready         bool                   `protobuf:"varint,1,opt,name=ready,proto3" json:"ready,omitempty"`          // it has loaded its table, and the gates accept its packets
+	Deaf          bool                   `protobuf:"varint,2,opt,name=deaf,proto3" json:"deaf,omitempty"`            // no gate answers its pings
+	Applied       int64                  `protobuf:"varint,3,opt,name=applied,proto3" json:"applied,omitempty"`      // it steers by everything up to this revision; 0 until it knows
+	Changed       int64                  `protobuf:"varint,4,opt,name=changed,proto3" json:"changed,omitempty"`      // the last revision, up to that, in which steering changed
+	Generation    string                 `protobuf:"bytes,5,opt,name=generation,proto3" json:"generation,omitempty"` // of the store, to which those revisions belong
+	Restoring     bool                   `protobuf:"varint,6,opt,name=restoring,proto3" json:"restoring,omitempty"`  // at that revision the store still lacked claims that it had lost
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -125,6 +127,20 @@ func (x *FrontHealth) GetChanged() int64 {
 		return x.Changed
 	}
 	return 0
+}
+
+func (x *FrontHealth) GetGeneration() string {
+	if x != nil {
+		return x.Generation
+	}
+	return ""
+}
+
+func (x *FrontHealth) GetRestoring() bool {
+	if x != nil {
+		return x.Restoring
+	}
+	return false
 }
 
 type GatewayStatus struct {
@@ -1468,12 +1484,16 @@ var File_relay_proto protoreflect.FileDescriptor
 const file_relay_proto_rawDesc = "" +
 	"\n" +
 	"\vrelay.proto\x12\vrelay.fleet\"\a\n" +
-	"\x05Empty\"k\n" +
+	"\x05Empty\"\xa9\x01\n" +
 	"\vFrontHealth\x12\x14\n" +
 	"\x05ready\x18\x01 \x01(\bR\x05ready\x12\x12\n" +
 	"\x04deaf\x18\x02 \x01(\bR\x04deaf\x12\x18\n" +
 	"\aapplied\x18\x03 \x01(\x03R\aapplied\x12\x18\n" +
-	"\achanged\x18\x04 \x01(\x03R\achanged\"\xfb\x02\n" +
+	"\achanged\x18\x04 \x01(\x03R\achanged\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x05 \x01(\tR\n" +
+	"generation\x12\x1c\n" +
+	"\trestoring\x18\x06 \x01(\bR\trestoring\"\xfb\x02\n" +
 	"\rGatewayStatus\x12\x12\n" +
 	"\x04mode\x18\x01 \x01(\tR\x04mode\x12%\n" +
 	"\x04peer\x18\x02 \x01(\v2\x11.relay.fleet.PeerR\x04peer\x12 \n" +
