@@ -86,11 +86,14 @@ func (f *datapathFlags) logger() *slog.Logger {
 	return slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: f.level}))
 }
 
-func (f *datapathFlags) ready() error {
-	if f.readyFile == "" {
+func (f *datapathFlags) ready() error { return touch(f.readyFile) }
+
+// touch creates a file, unless its path is empty.
+func touch(path string) error {
+	if path == "" {
 		return nil
 	}
-	return os.WriteFile(f.readyFile, nil, 0o644)
+	return os.WriteFile(path, nil, 0o644)
 }
 
 // namedAddrs registers a flag that may be repeated, each time as NAME=ADDRESS.

@@ -2,6 +2,8 @@ package main
 
 import (
 	"fmt"
+	"log/slog"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -11,6 +13,7 @@ import (
 func newStoreCommand() *cobra.Command {
 	var node nodeFlags
 	var config embedded.Config
+	var readyFile string
 	cmd := &cobra.Command{
 		Use:   "store",
 		Short: "Run a member of the store, for fleets with no etcd of their own",
@@ -23,12 +26,15 @@ func newStoreCommand() *cobra.Command {
 			if config.Members[node.name] != node.addr {
 				return usageError{fmt.Errorf("--member must include this one, %s=%v", node.name, node.addr)}
 			}
+			config.Log = slog.New(slog.NewTextHandler(os.Stderr, nil))
+			config.Ready = func() error { return touch(readyFile) }
 			return embedded.Run(cmd.Context(), config)
 		},
 	}
 	node.register(cmd)
 	registerCerts(cmd, &config.CertDir)
 	cmd.Flags().StringVar(&config.DataDir, "data-dir", "/var/lib/relay", "where the member keeps its data")
+	cmd.Flags().StringVar(&readyFile, "ready-file", "", "a file to create once the member votes, or can only wait for others")
 	config.Members = namedAddrs(cmd, "member", "a member of the store")
 	return cmd
 }

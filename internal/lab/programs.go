@@ -18,9 +18,8 @@ const (
 	tlsPort       = 7002
 	webSocketPort = 7003
 
-	storePort = 2379
-	natsPort  = 4222
-	authPort  = 8080
+	natsPort = 4222
+	authPort = 8080
 )
 
 // A service is an application whose workers run on every gateway.
@@ -50,7 +49,7 @@ func (l *Lab) daemon(n node) machine.Program {
 	case Front:
 		return l.relay("front", 2, append(l.datapathArgs(n), "--steering-skew", l.options.SteeringSkew.String()))
 	case Store:
-		args := []string{"--name", n.name, "--addr", n.addr(), "--data-dir", n.diskDir(), "--certs", n.certDir()}
+		args := []string{"--name", n.name, "--addr", n.addr(), "--data-dir", n.diskDir(), "--certs", n.certDir(), "--ready-file", n.readyFile()}
 		return l.relay("store", 8, append(args, l.memberArgs("--member", Store)...))
 	}
 	args := []string{"backbone", "--addr", n.addr(), "--data-dir", n.diskDir()}

@@ -25,10 +25,8 @@ func (l *Lab) startDaemon(n node) (startup, error) {
 	switch n.role {
 	case Front:
 		return startup{child, func() error { return errors.Join(isReady(n), l.isRouted(n)) }}, err
-	case Gateway:
+	case Gateway, Store:
 		return startup{child, func() error { return isReady(n) }}, err
-	case Store:
-		return listening(child, storePort), err
 	}
 	return listening(child, natsPort, authPort), err
 }

@@ -1,14 +1,29 @@
 // Package embedded runs an etcd member inside this process, for fleets that
 // have no etcd of their own.
+//
+// A member with an empty disk may have voted before, so it never takes its old
+// place. It asks the others what they have (report.go), and then:
+//
+//	some have a leader  ─> it is removed, added as a learner, and promoted  (join.go)
+//	all are empty       ─> they found a cluster with new identities         (found.go)
+//	otherwise           ─> it waits
+//
+// A member whose cluster has lost too many disks ever to have a leader again
+// gives up its own data. The fleet then restores the contents.
 package embedded
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"log/slog"
 	"net/netip"
 	"net/url"
 	"path/filepath"
 	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/embed"
@@ -17,7 +32,12 @@ import (
 	"github.com/tidewater/relay/internal/store"
 )
 
-const peerPort = 2380
+const (
+	peerPort   = 2380
+	reportPort = 2381
+
+	round = 100 * time.Millisecond
+)
 
 // Config describes one member.
 type Config struct {
@@ -26,38 +46,79 @@ type Config struct {
 	DataDir string
 	CertDir string
 	Members map[string]netip.Addr // all of them, this one included
+	Log     *slog.Logger
+	Ready   func() error // called once the member votes, or can only wait for others
+}
+
+type member struct {
+	Config
+	identity *pki.Identity
+	disk     disk
+	asker    asker
+	report   atomic.Pointer[func() report]
 }
 
 // Run serves until ctx ends.
 func Run(ctx context.Context, c Config) error {
-	server, err := embed.StartEtcd(c.etcd())
+	id, err := pki.Load(c.CertDir)
 	if err != nil {
+		return err
+	}
+	c.Ready = sync.OnceValue(c.Ready)
+	m := &member{Config: c, identity: id, disk: disk(c.DataDir), asker: newAsker(id)}
+	defer m.asker.CloseIdleConnections()
+	m.tell(report{})
+	stop, err := m.serveReports()
+	if err != nil {
+		return err
+	}
+	defer stop()
+
+	for {
+		err := m.live(ctx)
+		if ctx.Err() != nil {
+			return nil
+		} else if !errors.Is(err, errStartOver) {
+			return err
+		}
+		m.Log.Warn("setting this member's data aside", "because", err)
+		if err := m.disk.discard(); err != nil {
+			return err
+		}
+		time.Sleep(round)
+	}
+}
+
+var errStartOver = errors.New("it is of no more use")
+
+// live runs one identity of the member.
+func (m *member) live(ctx context.Context) error {
+	cfg := m.etcd()
+	if !m.disk.usable() {
+		if err := m.disk.discard(); err != nil {
+			return err
+		}
+		if err := m.findCluster(ctx, cfg); err != nil {
+			return err
+		}
+	}
+	etcd, err := embed.StartEtcd(cfg)
+	if err != nil && m.disk.learning() {
+		return fmt.Errorf("%w: could not join: %w", errStartOver, err)
+	} else if err != nil {
 		return fmt.Errorf("start etcd: %w", err)
 	}
-	defer server.Close()
-	select {
-	case <-ctx.Done():
-		return nil
-	case err := <-server.Err():
-		return err
-	case <-server.Server.StopNotify():
-		return fmt.Errorf("etcd has stopped")
-	}
+	defer etcd.Close()
+	return m.tend(ctx, etcd)
 }
 
 func (c Config) etcd() *embed.Config {
 	cfg := embed.NewConfig()
 	cfg.Name, cfg.Dir, cfg.LogLevel = c.Name, c.DataDir, "warn"
-	cfg.ListenClientUrls = []url.URL{endpoint(c.Addr, store.ClientPort)}
-	cfg.ListenPeerUrls = []url.URL{endpoint(c.Addr, peerPort)}
+	cfg.ListenClientUrls = []url.URL{*endpoint(c.Addr, store.ClientPort)}
+	cfg.ListenPeerUrls = []url.URL{*endpoint(c.Addr, peerPort)}
 	cfg.AdvertiseClientUrls, cfg.AdvertisePeerUrls = cfg.ListenClientUrls, cfg.ListenPeerUrls
-
-	var cluster []string
-	for name, addr := range c.Members {
-		peer := endpoint(addr, peerPort)
-		cluster = append(cluster, name+"="+peer.String())
-	}
-	cfg.InitialCluster = strings.Join(cluster, ",")
+	cfg.InitialCluster = c.cluster(func(string) bool { return true })
 
 	cfg.ClientTLSInfo = transport.TLSInfo{
 		CertFile:       filepath.Join(c.CertDir, pki.CertFile),
@@ -73,6 +134,26 @@ func (c Config) etcd() *embed.Config {
 	return cfg
 }
 
-func endpoint(addr netip.Addr, port uint16) url.URL {
-	return url.URL{Scheme: "https", Host: netip.AddrPortFrom(addr, port).String()}
+// cluster lists, in etcd's syntax, the members whose peer URLs are wanted.
+func (c Config) cluster(wanted func(url string) bool) string {
+	var members []string
+	for name, addr := range c.Members {
+		if peer := endpoint(addr, peerPort).String(); wanted(peer) {
+			members = append(members, name+"="+peer)
+		}
+	}
+	return strings.Join(members, ",")
+}
+
+func endpoint(addr netip.Addr, port uint16) *url.URL {
+	return &url.URL{Scheme: "https", Host: netip.AddrPortFrom(addr, port).String()}
+}
+
+func pause(ctx context.Context) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(round):
+		return nil
+	}
 }

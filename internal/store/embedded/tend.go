@@ -1,0 +1,94 @@
+package embedded
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+)
+
+// hopelessAfter is how many surveys in a row must find this member's data
+// useless. One is not enough, because its reports are not of one instant.
+const hopelessAfter = 10
+
+// tend watches over a running member until it stops or should start over.
+func (m *member) tend(ctx context.Context, etcd *embed.Etcd) error {
+	server, founders := etcd.Server, m.own().Founders
+	m.report.Store(new(func() report { return describe(server, founders) }))
+	defer m.tell(report{})
+
+	for hopeless := 0; ; {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case err := <-etcd.Err():
+			return err
+		case <-server.StopNotify():
+			return m.explainStop(ctx, server)
+		case <-time.After(round):
+		}
+		if err := m.advance(ctx, server); err != nil {
+			return err
+		}
+		if own := m.own(); own.Led || !outnumbered(own, m.survey(ctx)) {
+			hopeless = 0
+		} else if hopeless++; hopeless == hopelessAfter {
+			return fmt.Errorf("%w: too few members share it ever to make a majority", errStartOver)
+		}
+	}
+}
+
+func describe(server *etcdserver.EtcdServer, founders []string) report {
+	r := report{Founders: founders, Cluster: uint64(server.Cluster().ID()), Led: server.Leader() != 0, Learner: true}
+	for _, member := range server.Cluster().Members() {
+		r.Members = append(r.Members, uint64(member.ID))
+		if member.ID == server.MemberID() {
+			r.Learner = member.IsLearner
+		}
+	}
+	return r
+}
+
+// advance takes a learner a step towards voting.
+func (m *member) advance(ctx context.Context, server *etcdserver.EtcdServer) error {
+	if m.disk.learning() {
+		select {
+		case <-server.ReadyNotify(): // it has applied a write of its own, and so all before that
+			return m.disk.endLearning()
+		default:
+			return nil
+		}
+	}
+	if m.own().Learner {
+		if err := m.promote(ctx, uint64(server.MemberID())); !errors.Is(err, errWaiting) {
+			return nil // the next round shows whether it worked
+		}
+	}
+	return m.Ready()
+}
+
+// outnumbered reports whether own's cluster has lost its majority for good. A
+// member that does not answer may yet come back with its data.
+func outnumbered(own report, reports map[string]report) bool {
+	hopes := 0
+	for _, r := range reports {
+		if silent := r.Empty == "" && r.Cluster == 0; silent || r.Cluster == own.Cluster && !r.Learner {
+			hopes++
+		}
+	}
+	return hopes <= len(reports)/2
+}
+
+// explainStop recognises the disk of a member that has since been replaced.
+func (m *member) explainStop(ctx context.Context, server *etcdserver.EtcdServer) error {
+	for name, r := range m.survey(ctx) {
+		if name != m.Name && r.Cluster == uint64(server.Cluster().ID()) && !slices.Contains(r.Members, uint64(server.MemberID())) {
+			return fmt.Errorf("%w: the others have replaced this member", errStartOver)
+		}
+	}
+	return errors.New("etcd has stopped")
+}
