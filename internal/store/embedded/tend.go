@@ -26,9 +26,9 @@ func (m *member) tend(ctx context.Context, etcd *embed.Etcd) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		case err := <-etcd.Err():
-			return err
+			return m.explain(ctx, server, err)
 		case <-server.StopNotify():
-			return m.explainStop(ctx, server)
+			return m.explain(ctx, server, errors.New("etcd has stopped"))
 		case <-time.After(round):
 		}
 		if err := m.advance(ctx, server); err != nil {
@@ -83,12 +83,12 @@ func outnumbered(own report, reports map[string]report) bool {
 	return hopes <= len(reports)/2
 }
 
-// explainStop recognises the disk of a member that has since been replaced.
-func (m *member) explainStop(ctx context.Context, server *etcdserver.EtcdServer) error {
+// explain recognises, behind a failure, the disk of a member that has since been replaced.
+func (m *member) explain(ctx context.Context, server *etcdserver.EtcdServer, failure error) error {
 	for name, r := range m.survey(ctx) {
 		if name != m.Name && r.Cluster == uint64(server.Cluster().ID()) && !slices.Contains(r.Members, uint64(server.MemberID())) {
 			return fmt.Errorf("%w: the others have replaced this member", errStartOver)
 		}
 	}
-	return errors.New("etcd has stopped")
+	return failure
 }
