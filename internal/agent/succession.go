@@ -60,6 +60,9 @@ func (k *keeper) awaitTurn(ctx context.Context) error {
 			return err
 		}
 		k.turn = min(k.turn, now()+time.Duration(placement.Turn(*members, estate, k.self))*betweenTurns)
+		if placement.Shelters(k.tenure.Holdings, estate) {
+			k.turn = 0
+		}
 	}
 	k.reviewed = members
 	return nil

@@ -50,6 +50,9 @@ func (n *Node) Holdings() (steering.Holdings, uint64) {
 		if b.intent.Epoch != 0 {
 			h.Intents = append(h.Intents, b.intent)
 		}
+		if !b.owned() && slices.ContainsFunc(b.entries, (*entry).live) {
+			h.Sheltered = append(h.Sheltered, b.id)
+		}
 	}
 	return h, n.publishing.version
 }

@@ -26,6 +26,8 @@ type Title struct {
 	Owner  steering.Peer
 	Epoch  steering.Epoch
 	Intent steering.Intent
+	// Holder, if set, may have stragglers of the bucket, and is able to inherit it.
+	Holder steering.Peer
 }
 
 // Titles returns the title of each bucket, by number.
@@ -43,7 +45,26 @@ func (c Census) Titles(buckets uint32) []Title {
 			}
 		}
 	}
+	for _, h := range c.Holdings {
+		c.noteHolder(titles, h)
+	}
 	return titles
+}
+
+func (c Census) noteHolder(titles []Title, h steering.Holdings) {
+	g, _ := c.Members.At(h.Owner.Addr)
+	if g.Peer != h.Owner || g.Life != fleet.Alive || g.Mode == fleet.Drained || !slices.Contains(c.Present, g.Name) {
+		return
+	}
+	for _, b := range h.Sheltered {
+		titles[b].Holder = h.Owner
+	}
+	// A source that has not heard how its handoff ended has not listed what stayed.
+	for _, intent := range h.Intents {
+		if t := &titles[intent.Bucket]; t.Owner == intent.Target && t.Epoch == intent.Epoch {
+			t.Holder = h.Owner
+		}
+	}
 }
 
 // Inheritance returns the claims that self should now make. It is only good
@@ -74,6 +95,8 @@ func (c Census) Inheritance(titles []Title, self steering.Peer) []steering.Claim
 
 // heir returns who is to claim a bucket anew, or the zero Peer. A bucket under
 // an intent goes to the party that survives, which may have its connections.
+// Failing that it goes to a holder of its stragglers: their list died with the
+// owner, so any other heir would reset them.
 func (c Census) heir(t Title, others []steering.Peer, bucket int) steering.Peer {
 	hasIntent := t.Intent.Epoch != 0
 	if !hasIntent && len(others) == 0 {
@@ -89,8 +112,8 @@ func (c Census) heir(t Title, others []steering.Peer, bucket int) steering.Peer 
 	if target, _ := c.Members.At(t.Intent.Target.Addr); hasIntent && !targetDead && target.Mode != fleet.Drained {
 		return t.Intent.Target
 	}
-	if len(others) == 0 {
-		return steering.Peer{}
+	if t.Holder != (steering.Peer{}) || len(others) == 0 {
+		return t.Holder
 	}
 	return pick(others, bucket)
 }
@@ -172,6 +195,13 @@ func Turn(m fleet.Members, estate steering.Holdings, self steering.Peer) int {
 		}
 	}
 	return max(0, ahead+1-maxHeirs)
+}
+
+// Shelters reports whether own lists stragglers of a bucket in a dead gateway's
+// estate, or is about to, which makes its owner an heir whatever its turn.
+func Shelters(own, estate steering.Holdings) bool {
+	return slices.ContainsFunc(own.Intents, func(i steering.Intent) bool { return i.Target == estate.Owner }) ||
+		slices.ContainsFunc(estate.Claims, func(c steering.Claim) bool { return slices.Contains(own.Sheltered, c.Bucket) })
 }
 
 // Settled returns the dead whose buckets have all been claimed by others, so

@@ -35,6 +35,10 @@ func (c *census) intend(target int) {
 	c.Holdings[0].Intents = []steering.Intent{{Claim: steering.Claim{Epoch: 6}, Target: gw(target)}}
 }
 
+func (c *census) shelter(n int) {
+	c.Holdings = append(c.Holdings, steering.Holdings{Owner: gw(n), Sheltered: []steering.Bucket{0}})
+}
+
 func (c *census) heirs(buckets uint32) (heirs []string) {
 	for _, g := range c.Members.Gateways {
 		for _, claim := range c.Inheritance(c.Titles(buckets), g.Peer) {
@@ -53,6 +57,10 @@ func TestWhoInherits(t *testing.T) {
 		{"nobody, from the living", func(c *census) { c.intend(3) }, nil},
 		{"nobody, while the owner's lease may last", func(c *census) { c.gateway(1).Life = fleet.Dying }, nil},
 		{"the next gateway", func(c *census) { c.kill(1) }, []string{"gw2@6"}},
+		{"a holder of stragglers", func(c *census) { c.kill(1); c.shelter(3); c.gateway(3).Mode = fleet.Draining }, []string{"gw3@6"}},
+		{"not a holder that is out of touch", func(c *census) { c.kill(1); c.shelter(3); c.Present = []string{"gw2"} }, []string{"gw2@6"}},
+		{"a source that awaits the dead target's Ack", func(c *census) { c.intend(2); c.claim(2, 6); c.kill(2) }, []string{"gw1@7"}},
+		{"not the source, once it has heard", func(c *census) { c.claim(2, 6); c.kill(2) }, []string{"gw3@7"}},
 		{"the owner's next life", func(c *census) { c.gateway(1).Incarnation++ }, []string{"gw1@6"}},
 		{"not a next life that is drained", func(c *census) { c.gateway(1).Incarnation++; c.gateway(1).Mode = fleet.Drained }, []string{"gw2@6"}},
 		{"not one that is out of touch", func(c *census) { c.kill(1); c.Present = []string{"gw3"} }, []string{"gw3@6"}},
@@ -63,7 +71,6 @@ func TestWhoInherits(t *testing.T) {
 		{"the source of a dead target", func(c *census) { c.intend(3); c.kill(3) }, []string{"gw1@7"}},
 		{"a third, if both are dead", func(c *census) { c.intend(2); c.kill(1); c.kill(2) }, []string{"gw3@7"}},
 		{"nobody, once the target has stored its claim", func(c *census) { c.intend(3); c.claim(3, 6); c.kill(1) }, nil},
-		{"not the source, once the target has", func(c *census) { c.intend(2); c.claim(2, 6); c.kill(2) }, []string{"gw3@7"}},
 	} {
 		c := newCensus(3)
 		test.events(c)

@@ -31,6 +31,8 @@ type Holdings struct {
 	Owner   Peer
 	Claims  []Claim
 	Intents []Intent
+	// Sheltered are the buckets of others that had stragglers here at the time.
+	Sheltered []Bucket
 }
 
 // With returns h with claims in place of its own claims and intents on the same buckets.

@@ -74,6 +74,9 @@ func DecodeHoldings(in *Holdings, buckets uint32) (steering.Holdings, error) {
 			h.Intents = append(h.Intents, steering.Intent{Claim: c, Target: target})
 		}
 	}
+	for _, b := range in.GetSheltered() {
+		h.Sheltered = append(h.Sheltered, d.bucket(b))
+	}
 	return h, d.result("holdings")
 }
 
@@ -112,12 +115,16 @@ func (d *decoder) claims(in *Claims) []steering.Claim {
 	}
 	claims := make([]steering.Claim, len(buckets))
 	for i, b := range buckets {
-		if b >= d.buckets {
-			d.check(false, "bucket %d in a fleet of %d", b, d.buckets)
-		}
-		claims[i] = steering.Claim{Bucket: steering.Bucket(b), Epoch: d.epoch(epochs[i])}
+		claims[i] = steering.Claim{Bucket: d.bucket(b), Epoch: d.epoch(epochs[i])}
 	}
 	return claims
+}
+
+func (d *decoder) bucket(b uint32) steering.Bucket {
+	if b >= d.buckets {
+		d.check(false, "bucket %d in a fleet of %d", b, d.buckets)
+	}
+	return steering.Bucket(b)
 }
 
 func (d *decoder) epoch(e uint32) steering.Epoch {

@@ -54,6 +54,9 @@ func encodePrepare(p handoff.Prepare) *Prepare {
 // EncodeHoldings is the inverse of [DecodeHoldings], but for the order of intents.
 func EncodeHoldings(h steering.Holdings) *Holdings {
 	out := &Holdings{Owner: EncodePeer(h.Owner), Claims: encodeClaims(h.Claims)}
+	for _, b := range h.Sheltered {
+		out.Sheltered = append(out.Sheltered, uint32(b))
+	}
 	var targets []steering.Peer
 	for _, intent := range h.Intents {
 		i := slices.Index(targets, intent.Target)

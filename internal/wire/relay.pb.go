@@ -1372,6 +1372,7 @@ type Holdings struct {
 	Owner         *Peer                  `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
 	Claims        *Claims                `protobuf:"bytes,2,opt,name=claims,proto3" json:"claims,omitempty"`
 	Intents       []*Intents             `protobuf:"bytes,3,rep,name=intents,proto3" json:"intents,omitempty"`
+	Sheltered     []uint32               `protobuf:"varint,4,rep,packed,name=sheltered,proto3" json:"sheltered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1423,6 +1424,13 @@ func (x *Holdings) GetClaims() *Claims {
 func (x *Holdings) GetIntents() []*Intents {
 	if x != nil {
 		return x.Intents
+	}
+	return nil
+}
+
+func (x *Holdings) GetSheltered() []uint32 {
+	if x != nil {
+		return x.Sheltered
 	}
 	return nil
 }
@@ -1581,11 +1589,12 @@ const file_relay_proto_rawDesc = "" +
 	"\x05cargo\x18\x02 \x01(\fR\x05cargo\":\n" +
 	"\x06Ticket\x12\x18\n" +
 	"\aadopted\x18\x01 \x01(\bR\aadopted\x12\x16\n" +
-	"\x06socket\x18\x02 \x01(\fR\x06socket\"\x90\x01\n" +
+	"\x06socket\x18\x02 \x01(\fR\x06socket\"\xae\x01\n" +
 	"\bHoldings\x12'\n" +
 	"\x05owner\x18\x01 \x01(\v2\x11.relay.fleet.PeerR\x05owner\x12+\n" +
 	"\x06claims\x18\x02 \x01(\v2\x13.relay.fleet.ClaimsR\x06claims\x12.\n" +
-	"\aintents\x18\x03 \x03(\v2\x14.relay.fleet.IntentsR\aintents\"a\n" +
+	"\aintents\x18\x03 \x03(\v2\x14.relay.fleet.IntentsR\aintents\x12\x1c\n" +
+	"\tsheltered\x18\x04 \x03(\rR\tsheltered\"a\n" +
 	"\aIntents\x12)\n" +
 	"\x06target\x18\x01 \x01(\v2\x11.relay.fleet.PeerR\x06target\x12+\n" +
 	"\x06claims\x18\x02 \x01(\v2\x13.relay.fleet.ClaimsR\x06claims2\xa2\x02\n" +

@@ -95,3 +95,20 @@ func TestASourceLostAfterItsCommitArrivedCostsNoneOfThoseConnections(t *testing.
 		}
 	}
 }
+
+// The list of stragglers dies with the target, and the next gateway by name knows nothing of them.
+func TestATargetLostAfterTheCommitCostsNoStraggler(t *testing.T) {
+	s := newStage(t, 3)
+	s.gather()
+	trap := s.set(s.source, sabotage.Order{Lose: "yield"})
+	done := s.inBackground(s.startDrain)
+	s.Eventually("the buckets left", func() bool { return s.Gateway(s.source).Buckets == 0 && s.Gateway(s.target).Buckets == buckets })
+	s.Do("kill", s.target)
+	s.undrain("gw3")
+	s.checkClients()
+	trap.Lift()
+	<-done
+	s.drain(s.source)
+	s.Do("kill", s.source)
+	s.checkClients()
+}
