@@ -37,13 +37,21 @@ func (r *run) suffer(ctx context.Context, lasts time.Duration, cause, mend []str
 	return r.fleet.Fault(ctx, mend...)
 }
 
-func (r *run) killAllStores(ctx context.Context, f fault) error {
-	var group errgroup.Group
-	for _, f.node = range r.lab.Role("store") {
-		f := f
-		group.Go(func() error { return reboot()(r, ctx, f) })
+func rebootAllStores(flags ...string) infliction {
+	return func(r *run, ctx context.Context, f fault) error {
+		onAll := func(action string, flags ...string) error {
+			var group errgroup.Group
+			for _, store := range r.lab.Role("store") {
+				group.Go(func() error { return r.fleet.Fault(ctx, append([]string{action, store.Name}, flags...)...) })
+			}
+			return group.Wait()
+		}
+		if err := onAll("kill"); err != nil {
+			return err
+		}
+		sleep(ctx, f.lasts)
+		return onAll("restart", flags...)
 	}
-	return group.Wait()
 }
 
 // cutOffGateway counts as a death only if it outlasts the lease.

@@ -45,14 +45,14 @@ func (c *conn) connect() (err error) {
 	if source.Is6() {
 		vip = config.VIP6
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), config.Patience)
+	ctx, cancel := context.WithTimeout(context.Background(), config.patience())
 	defer cancel()
 	if c.socket, err = dialTCP(ctx, source, netip.AddrPortFrom(vip, c.protocol.Port)); err != nil {
 		return err
 	}
 	local := c.socket.LocalAddr().(*net.TCPAddr).AddrPort()
 	c.history.Local = netip.AddrPortFrom(local.Addr().Unmap(), local.Port())
-	return c.socket.SetDeadline(time.Now().Add(config.Patience))
+	return c.socket.SetDeadline(time.Now().Add(config.patience()))
 }
 
 func (c *conn) handshake() (err error) {

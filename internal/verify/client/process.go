@@ -51,6 +51,8 @@ type Config struct {
 	Rejoin   bool // a subscriber that loses its connection makes another
 }
 
+func (c Config) patience() time.Duration { return cmp.Or(c.Patience, 20*time.Second) }
+
 // A Process holds its share of the connections. Its methods are remote
 // procedures, and must be called one at a time.
 type Process struct {
@@ -86,7 +88,6 @@ func Serve(controller io.ReadWriteCloser) error {
 
 // Configure prepares the process, and tells its id.
 func (p *Process) Configure(config Config, pid *int) error {
-	config.Patience = cmp.Or(config.Patience, 20*time.Second)
 	p.config, p.plan, *pid = config, workload.New(config.Workload), os.Getpid()
 	if !slices.ContainsFunc(config.Protocols, func(name string) bool { return name != "tcp" }) {
 		return nil

@@ -55,7 +55,7 @@ func (c *conn) join(follow func(*history.History) []byte) error {
 
 // await waits until each connection is done or has ended, or patience runs out.
 func (p *Process) await(conns []*conn, done func(*history.History) bool) {
-	deadline := time.Now().Add(p.config.Patience)
+	deadline := time.Now().Add(p.config.patience())
 	for _, c := range conns {
 		for c.awaits(done) && time.Now().Before(deadline) {
 			time.Sleep(5 * time.Millisecond)

@@ -72,7 +72,7 @@ func (p *Process) Stop(end time.Duration, _ *None) error {
 	p.clock.sleepUntil(end)
 	for _, c := range p.staying() {
 		// This frees a sender that a dead connection has blocked, now or in the roll call.
-		_ = c.socket.SetWriteDeadline(time.Now().Add(3 * p.config.Patience))
+		_ = c.socket.SetWriteDeadline(time.Now().Add(3 * p.config.patience()))
 	}
 	p.senders.Wait()
 	p.stopRejoining()
