@@ -18,10 +18,12 @@ type world struct {
 	policy *policy
 	fronts map[string]*model
 
-	revision  int64
-	evicted   map[string]bool
-	storeDown bool
-	ackLost   bool // the store applies writes, and the router never learns it
+	generation string
+	restoring  bool
+	revision   int64
+	evicted    map[string]bool
+	storeDown  bool
+	ackLost    bool // the store applies writes, and the router never learns it
 }
 
 type model struct {
@@ -29,6 +31,8 @@ type model struct {
 	dead, mute, deaf, lost bool // lost: it has lost the store
 	applied                int64
 	pardonedAt             int64
+	generation             string
+	restoring              bool
 }
 
 func newWorld(t *testing.T) *world {
@@ -61,9 +65,9 @@ func (w *world) sight(f fleet.Front) sighting {
 	s := sighting{routed: m.routed, answered: !m.dead}
 	if !m.dead && !m.mute {
 		if !m.lost && !w.storeDown {
-			m.applied = w.revision
+			m.applied, m.generation, m.restoring = w.revision, w.generation, w.restoring
 		}
-		s.health = &health{ready: true, deaf: m.deaf, applied: m.applied, changed: m.applied}
+		s.health = &health{ready: true, deaf: m.deaf, applied: m.applied, changed: m.applied, generation: m.generation, restoring: m.restoring}
 	}
 	return s
 }
@@ -71,7 +75,7 @@ func (w *world) sight(f fleet.Front) sighting {
 func (w *world) move(m move) {
 	f := w.fronts[m.Name]
 	m.made()
-	if f.routed = m.routed; f.routed && (w.evicted[m.Name] || f.applied < f.pardonedAt) {
+	if f.routed = m.routed; f.routed && (w.evicted[m.Name] || f.applied < f.pardonedAt || f.generation != w.generation || f.restoring) {
 		w.t.Fatalf("%s was routed to too soon", m.Name)
 	}
 	if len(w.policy.routed()) == 0 {
@@ -95,6 +99,7 @@ func (w *world) store(r request) {
 		w.fronts[name].pardonedAt = w.revision
 	}
 	if !w.ackLost {
+		w.policy.enter(w.generation)
 		w.policy.stored(r, w.revision, before)
 	}
 }
@@ -218,4 +223,24 @@ func TestRandomFaultsKeepTheRulesAndHeal(t *testing.T) {
 		w.run(3 * time.Second)
 		w.expect("a", "b", "c")
 	}
+}
+
+func TestRevisionsFromBeforeALossCountForNothing(t *testing.T) {
+	w := newWorld(t)
+	w.revision = 5000
+	w.fronts["a"].dead = true
+	w.run(time.Second)
+	w.expect("b", "c")
+
+	w.generation, w.revision, w.restoring = "next", 1, true
+	clear(w.evicted)
+	w.fronts["a"].dead, w.fronts["b"].lost = false, true
+	w.run(2 * lagGrace)
+	if w.fronts["a"].routed || w.fronts["b"].routed || !w.fronts["c"].routed {
+		t.Fatalf("the route is %v", w.policy.routed())
+	}
+
+	w.restoring, w.fronts["b"].lost = false, false
+	w.run(3 * lagGrace)
+	w.expect("a", "b", "c")
 }

@@ -9,8 +9,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/tidewater/relay/internal/wire"
 )
@@ -83,7 +86,9 @@ func (c *connection) request(ctx context.Context, ask func(context.Context, *cli
 	}
 	ctx, cancel := context.WithTimeout(clientv3.WithRequireLeader(ctx), requestTimeout)
 	defer cancel()
-	if err := ask(ctx, member); err != nil {
+	if err := ask(ctx, member); errors.Is(err, rpctypes.ErrRequestTooLarge) || status.Code(err) == codes.ResourceExhausted {
+		return fmt.Errorf("the store refused a request (%w); run etcd with --max-request-bytes=%d", err, MaxRequestSize)
+	} else if err != nil {
 		c.trusted.CompareAndSwap(member, nil)
 		return fmt.Errorf("%w: %w", ErrUnreachable, err)
 	}

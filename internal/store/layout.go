@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -30,7 +29,7 @@ func (s *Store) Init(ctx context.Context, layout steering.Layout, gateways []fle
 // first until the generation is there, which comes in one write with the last.
 func (s *Store) found(ctx context.Context, layout steering.Layout, first []clientv3.Op, last ...clientv3.Op) error {
 	last = append(last, putJSON(layoutKey, layout), putNewGeneration())
-	for _, ops := range append(slices.Collect(slices.Chunk(first, maxOps)), last) {
+	for _, ops := range append(batches(first), last) {
 		if resp, err := s.commit(ctx, []clientv3.Cmp{unchanged(generationKey, 0)}, ops); err != nil {
 			return err
 		} else if !resp.Succeeded {

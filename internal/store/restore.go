@@ -95,8 +95,8 @@ func (s *Store) addMissing(ctx context.Context, remembered fleet.Members, highes
 			add(gatewaysPrefix+g.Name, g)
 		}
 	}
-	for chunk := range slices.Chunk(ops, maxOps) {
-		if _, err := s.txn(ctx, nil, chunk...); err != nil {
+	for _, batch := range batches(ops) {
+		if _, err := s.txn(ctx, nil, batch...); err != nil {
 			return err
 		}
 	}

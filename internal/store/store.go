@@ -48,9 +48,6 @@ const (
 	successionKey   = root + "succession"
 )
 
-// maxOps keeps a transaction well within the 128 operations that etcd allows by default.
-const maxOps = 64
-
 // A Store is the fleet's contents of an etcd.
 type Store struct {
 	*connection
@@ -77,6 +74,19 @@ func putJSON(key string, v any) clientv3.Op {
 		panic(err) // only this package's own types come here
 	}
 	return clientv3.OpPut(key, string(value))
+}
+
+// batches splits ops into transactions that are well within etcd's default limits.
+func batches(ops []clientv3.Op) (all [][]clientv3.Op) {
+	const maxOps, maxBytes = 64, 1 << 20
+	size := 0
+	for _, op := range ops {
+		if size += len(op.ValueBytes()); len(all) == 0 || len(all[len(all)-1]) == maxOps || size > maxBytes {
+			all, size = append(all, nil), len(op.ValueBytes())
+		}
+		all[len(all)-1] = append(all[len(all)-1], op)
+	}
+	return all
 }
 
 // Retry calls try until it succeeds or ctx ends, and then returns its last error.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater/relay/internal/fleet"
 	"github.com/tidewater/relay/internal/lab"
+	"github.com/tidewater/relay/internal/lab/labtest"
 	"github.com/tidewater/relay/internal/store"
 	"github.com/tidewater/relay/test/crowd"
 	"github.com/tidewater/relay/test/faults/rig"
@@ -68,11 +69,13 @@ func TestDaemonsRestartWhileTheStoreIsDown(t *testing.T) {
 		t.Errorf("the drain ended with status %d", code)
 	}
 
+	asked := make(chan labtest.Result, 1)
+	go func() { asked <- r.Relay("status") }()
 	r.Do("restart-agent", "gw1", "front1", "gw2")
 	r.Do("restart-workers", "gw1")
 	clients.Check()
 	r.AwaitService()
-	if status := r.Relay("status"); status.Code != 1 || !strings.Contains(status.Stderr, "majority of the stores") {
+	if status := <-asked; status.Code != 1 || !strings.Contains(status.Stderr, "majority of the stores") {
 		t.Errorf("status without a store: %+v", status)
 	}
 

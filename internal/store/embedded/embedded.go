@@ -68,11 +68,11 @@ func Run(ctx context.Context, c Config) error {
 	m := &member{Config: c, identity: id, disk: disk(c.DataDir), asker: newAsker(id)}
 	defer m.asker.CloseIdleConnections()
 	m.tell(report{})
-	stop, err := m.serveReports()
+	reports, err := m.serveReports()
 	if err != nil {
 		return err
 	}
-	defer stop()
+	defer reports.Close()
 
 	for {
 		err := m.live(ctx)

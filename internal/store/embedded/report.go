@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"net/netip"
 	"sync"
@@ -30,7 +31,7 @@ func (m *member) tell(r report) { m.report.Store(new(func() report { return r })
 
 func (m *member) own() report { return (*m.report.Load())() }
 
-func (m *member) serveReports() (stop func() error, err error) {
+func (m *member) serveReports() (io.Closer, error) {
 	ln, err := tls.Listen("tcp", netip.AddrPortFrom(m.Addr, reportPort).String(), m.identity.Server())
 	if err != nil {
 		return nil, fmt.Errorf("listen for other members: %w", err)
@@ -39,8 +40,8 @@ func (m *member) serveReports() (stop func() error, err error) {
 		ReadHeaderTimeout: 10 * time.Second,
 		Handler:           http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(m.own()) }),
 	}
-	go func() { _ = server.Serve(ln) }() // it returns only when stopped
-	return server.Close, nil
+	go func() { _ = server.Serve(ln) }() // it returns only when closed
+	return server, nil
 }
 
 // survey returns a report for each member by name, this one included.

@@ -1,0 +1,73 @@
+# The store, and losing it
+
+The keys are listed at the top of `internal/store/store.go`. All that a front needs is under one prefix, so one
+watch delivers members, claims and barriers in order. Figures are from `go test ./test/faults -run Store -v`, on
+a machine that was busy with other work. They are single runs.
+
+## Holdings are one record per gateway
+
+A key per bucket would be a million keys for each front to load, and a drain of 2,000 buckets would take 16
+transactions at etcd's default of 128 operations. One record has one writer, so a compare-and-swap on its revision
+is all the locking there is; its claims and intents change together; and a gateway can put it back in one write.
+The price is that it is rewritten whole, so etcd must compact. This was reasoned, not measured against the other.
+
+A claim takes about 4 bytes, and an intent as much again. So etcd's default 1.5 MiB request is enough for roughly
+150,000 buckets on a gateway that drains. `relay init` first batched by count alone, and a stock etcd refused 2^20
+buckets on 4 gateways. It now batches by size too. The package's tests use default limits, and also passed once
+against Debian's etcd 3.4.23.
+
+## One silent member
+
+etcd's client takes its endpoints in turn, and one that is paused or cut off still looks connected, so every
+third request would wait for its timeout. We keep a client per member, use one until it fails, and then race a
+read across all of them. A drain and an undrain, begun just as one store of three was paused, cut or killed, took
+0.3 to 3.4 s together in eight tries. A timeout is 2 s, and an election 1 to 2 s.
+
+## Starting without it
+
+The pinned identity has only a digest of the layout, and the gate's members have no names. So each daemon pins a
+memo: layout, members, generation, and for an agent its mode. A file would outlive a reboot, which the maps that
+it describes do not.
+
+## A member with an empty disk
+
+It may have voted before, so it must not take its old identity, and it cannot tell a wipe from a first boot. etcd
+cannot be asked before it has a leader, so members report to each other on port 2381. They found a cluster only
+when all of them say that they are empty. Their random words make the cluster's token, so no older disk belongs
+to it. Otherwise the member is removed, added as a learner and promoted. Until it has applied the log its disk is
+marked, and counts as empty.
+
+With two of three wiped, the third could force a new cluster from its own data. But that may lack the last
+writes, and would look whole. It sets its data aside instead, and the fleet restores the contents: one path, not
+two. That took 1.8 s from the last restart, and 0.8 s with all three wiped.
+
+## Losing everything
+
+Revisions start again, so every condition, barrier and progress report is tied to a random generation. A test
+replays the same history in a new store, where each old revision would match. A watch on an empty store just
+waits, so followers also read once a second. A revision that goes backwards means a backup was restored, and the
+daemon that sees it empties the store.
+
+1. Any daemon with a memo writes the fronts, then the layout and a new generation.
+2. **Roll call.** Each daemon adds the members that it remembers. Of a gateway it writes only a name, an address
+   and a mode: an old incarnation in that record would bury the living one. Each agent then replaces its own
+   record and writes its holdings, if its gate has a lease. One that has none for 10 s starts again as if it had
+   been buried. The coroners bury those that are silent. Nobody inherits.
+3. **Adoption.** Every gateway is back or buried, so a bucket with no claim had a dead owner. It is claimed above
+   the highest epoch that any front or gate reported, plus 1,024.
+
+Until both are over no drain reports success, and the router admits no front. With every gateway up the store was
+whole 0.4 to 1.1 s after it restarted. With one that died at the same time it took 9.1 s, nearly all of it burial.
+
+The first plan had fronts write their tables back as the estates of the dead. That is megabytes from each front,
+a stale table names the wrong owner, and a fleet whose fronts have rebooted has none. Only the epoch is needed.
+
+## What is left
+
+- An agent that is down while its gate still answers holds up the roll call, for its claims are unknown.
+- Intents of a gateway that dies with the store are lost. If its last commit reaches the target only after the
+  adoption, the target activates connections of a bucket that another gateway resets.
+- A bucket can stay without an owner if its last owner dies with the store, while the owner two moves back has
+  still not heard that its own handoff ended. The buckets in `relay status` then do not add up. Emptying the
+  store starts a new adoption.
+- A copy of a member's disk that is older than its last vote cannot be recognised. Wipe it instead.
