@@ -50,6 +50,13 @@ func (c *conn) connect() (err error) {
 	if c.socket, err = dialTCP(ctx, source, netip.AddrPortFrom(vip, c.protocol.Port)); err != nil {
 		return err
 	}
+	if config.Rejoin {
+		// A client that only waits is never told that its server's host has died.
+		probes := net.KeepAliveConfig{Enable: true, Idle: 10 * time.Second, Interval: 2 * time.Second, Count: 127}
+		if err := c.socket.SetKeepAliveConfig(probes); err != nil {
+			return err
+		}
+	}
 	local := c.socket.LocalAddr().(*net.TCPAddr).AddrPort()
 	c.history.Local = netip.AddrPortFrom(local.Addr().Unmap(), local.Port())
 	return c.socket.SetDeadline(time.Now().Add(config.patience()))
