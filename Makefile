@@ -5,10 +5,18 @@ PROGRAMS := $(sort $(dir $(wildcard ./cmd/*/main.go ./examples/*/main.go)))
 # The lab makes network namespaces, so the demo and the tests need root.
 AS_ROOT := $(if $(filter 0,$(shell id -u)),,sudo --preserve-env env "PATH=$(PATH)")
 
-.PHONY: build demo test sim lint generate check-generated
+.PHONY: build rivals compare demo test sim lint generate check-generated
 
 build:
 	CGO_ENABLED=0 $(GO) build -o bin/ $(PROGRAMS)
+
+# The builds that the bench compares Relay with. They are not for use.
+rivals: build
+	for tag in drop plain; do CGO_ENABLED=0 $(GO) build -tags $$tag -o bin/$$tag/ ./cmd/relay ./examples/echo ./examples/tidewater || exit; done
+
+# About ten minutes on 32 cores. For fewer: make compare BENCH='--connections 4000'
+compare: rivals
+	$(AS_ROOT) bin/relay lab bench --compare --report bin/report --summary $(BENCH)
 
 demo: build
 	$(AS_ROOT) bin/relay lab demo

@@ -18,7 +18,8 @@ import (
 
 func newLabBenchCommand() *cobra.Command {
 	options := bench.Defaults()
-	var asJSON bool
+	var out benchOutput
+	var compare, overhead bool
 	cmd := &cobra.Command{
 		Use:   "bench",
 		Short: "Drain a loaded gateway, cut its power, and report what the clients saw",
@@ -30,25 +31,34 @@ fails if any promise was broken. See docs/bench.md.`,
 			if err := options.Validate(); err != nil {
 				return usageError{err}
 			}
-			return runBench(cmd, options, func(report *bench.Report) error {
-				if !asJSON {
-					report.WriteText(os.Stdout)
-					return nil
-				}
-				if report.Passed { // otherwise the headline is the error
-					defer fmt.Fprintln(os.Stderr, report.Headline())
-				}
-				return printJSON(report)
-			})
+			switch {
+			case compare:
+				return withOwnLab(cmd, func(ctx context.Context, lab fleet.Fleet) error { return out.compare(ctx, lab, options) })
+			case out.summary || out.reportDir != "":
+				return usageError{errors.New("--summary and --report need --compare")}
+			case overhead:
+				return withOwnLab(cmd, func(ctx context.Context, lab fleet.Fleet) error { return out.overhead(ctx, lab, options) })
+			}
+			return runBench(cmd, options, out.single)
 		},
 	}
-	cmd.Flags().BoolVar(&asJSON, "json", false, "print the report as JSON")
+	f := cmd.Flags()
+	f.BoolVar(&out.json, "json", false, "print the report as JSON")
+	f.BoolVar(&compare, "compare", false, "run relay, drop, reconnect and reconnect-paced in turn, and measure the floor")
+	f.StringVar(&out.reportDir, "report", "", "write the comparison to this directory, as Markdown with plots")
+	f.BoolVar(&out.summary, "summary", false, "end with the comparison as one line, from which benchplot draws the report")
+	f.BoolVar(&overhead, "overhead", false, "run idle and plain in turn, and compare the gateway's CPU")
 	addBenchFlags(cmd, &options)
+	for _, single := range []string{"method", "move", "capture"} {
+		cmd.MarkFlagsMutuallyExclusive("compare", "overhead", single)
+	}
 	return cmd
 }
 
 func addBenchFlags(cmd *cobra.Command, o *bench.Options) {
 	f := cmd.Flags()
+	f.StringVar(&o.Method, "method", o.Method, "one of "+strings.Join(bench.Methods(), ", "))
+	f.IntVar(&o.Move, "move", 0, "shed this many connections instead of draining, and leave the power on")
 	f.IntVar(&o.Connections, "connections", o.Connections, "connections on the gateway that is drained")
 	f.IntVar(&o.Bystanders, "bystanders", 0, "connections on the other gateways (default a tenth as many)")
 	f.Var(suffixed{&o.Churn, "/s"}, "churn", "clients that connect, talk and leave, as in 200/s")
@@ -77,10 +87,7 @@ func runBench(cmd *cobra.Command, options bench.Options, show func(*bench.Report
 		if report == nil {
 			return err
 		}
-		if err = errors.Join(err, show(report)); err == nil && !report.Passed {
-			return errors.New(report.Headline())
-		}
-		return err
+		return errors.Join(err, show(report), verdict(report))
 	})
 }
 

@@ -104,7 +104,7 @@ func (h *hold) collectAll() {
 // admit queues a frame, unless its hold ended while it was on the way here.
 func (h *hold) admit(frame []byte) {
 	slot, ok := slotOf(frame)
-	if !ok {
+	if !ok || !keepsFrames {
 		return
 	}
 	r, q := &h.records[slot], &h.queues[slot]

@@ -50,6 +50,7 @@ func (h *Host) dump(fd int, insist bool) (*Snapshot, error) {
 		s.leaveRepair()
 		return nil, errors.Join(err, s.err)
 	}
+	snap.forget()
 	return snap, nil
 }
 

@@ -9,6 +9,8 @@
 //	capture   what left each gateway's link, and the rules for one sender
 //	meter     CPU use and the clients' kernel counters
 //	fleet     the relay program's commands
+//	floor     a bare dump and restore, to compare a drain with
+//	summary   a comparison of methods, in brief
 //	bench     one operation under load, beside a control
 //	chaos     many operations under load, while nodes fail
 package verify
@@ -18,6 +20,7 @@ import (
 
 	"github.com/tidewater/relay/internal/verify/capture"
 	"github.com/tidewater/relay/internal/verify/history"
+	"github.com/tidewater/relay/internal/verify/summary"
 )
 
 // Findings are all that the checkers look at.
@@ -44,6 +47,10 @@ type Clients struct {
 	Missing     Count `json:"missing"`
 	Repeated    Count `json:"repeated"`
 	ExtraLogins int   `json:"extra_logins"`
+
+	// Of clients that were told to reconnect.
+	Lost int    `json:"lost"`
+	Gap  Spread `json:"gap_in_service,omitzero"`
 }
 
 // A Count is a number of bad events, with the story of one connection that had any.
@@ -61,6 +68,8 @@ type Window struct {
 	Lateness Spread         `json:"generator_lateness"`
 	Offered  history.Volume `json:"offered"`
 	Achieved history.Volume `json:"achieved"`
+	// Curve is the stall of the moved at each of summary.Ranks.
+	Curve [len(summary.Ranks)]Milliseconds `json:"stall_moved_curve_ms"`
 }
 
 // A Spread is percentiles over connections of each one's worst time.

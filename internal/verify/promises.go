@@ -57,7 +57,8 @@ func (v *Violations) requireNone(c Count, promise Promise, what string) {
 
 // Terms are what a run was asked to do.
 type Terms struct {
-	Connections    int     // on the source, all of which must move
+	Connections    int     // on the source
+	MayStay        int     // how many of them need not move
 	BytesPerSecond float64 // of payload, to all clients together
 	Lossy          bool    // the path loses packets by itself
 }
@@ -87,7 +88,7 @@ func (v *Violations) checkClients(c Clients, terms Terms) {
 	v.Require(c.ExtraLogins <= 0, NoResetOrFIN, "the auth service served %d logins that no client asked for", c.ExtraLogins)
 	v.Require(c.ExtraLogins >= 0, Witnessed, "the auth service never saw %d logins", -c.ExtraLogins)
 	v.Require(c.OnSource >= terms.Connections, Witnessed, "the source held %d connections, not %d", c.OnSource, terms.Connections)
-	v.Require(c.Moved > 0 && c.Moved >= c.OnSource, Witnessed, "%d connections moved, of %d on the source", c.Moved, c.OnSource)
+	v.Require(c.Moved+terms.MayStay >= max(c.OnSource, 1), Witnessed, "%d connections moved, of %d on the source", c.Moved, c.OnSource)
 }
 
 func (v *Violations) checkStall(group string, operation, control Spread, terms Terms) {

@@ -2,18 +2,25 @@ package verify
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/tidewater/relay/internal/verify/history"
+	"github.com/tidewater/relay/internal/verify/summary"
 )
 
 // Tally sums up the records. logins is how many the auth service served for
 // these clients, and source is the gateway that the operation was to empty.
 func Tally(records []history.Record, source string, logins int) Clients {
 	c := Clients{ExtraLogins: logins}
+	var gaps []time.Duration
 	for _, r := range records {
 		c.ExtraLogins -= r.Logins
+		c.Lost += r.Lost
+		if r.Gap > 0 {
+			gaps = append(gaps, r.Gap)
+		}
 		c.place(r, source)
 		c.Wrong.add(r, r.Wrong)
 		c.Missing.add(r, r.Missing)
@@ -27,6 +34,7 @@ func Tally(records []history.Record, source string, logins int) Clients {
 			c.Broken.add(r, 1)
 		}
 	}
+	c.Gap = spread(gaps)
 	return c
 }
 
@@ -85,6 +93,9 @@ func Measure(records []history.Record, source string, span Span, round time.Dura
 		lateness = append(lateness, sum.Lateness)
 	}
 	w.Moved, w.Unmoved, w.Visitors, w.Lateness = spread(moved), spread(unmoved), spread(visitors), spread(lateness)
+	for i, rank := range summary.Ranks {
+		w.Curve[i] = percentile(moved, rank)
+	}
 	return w
 }
 
@@ -98,17 +109,23 @@ func (s Span) sum(rounds []history.Round) (sum history.Round) {
 	return sum
 }
 
-// spread uses nearest ranks, so every percentile is some connection's own time.
-func spread(times []time.Duration) Spread {
-	if len(times) == 0 {
-		return Spread{}
+// percentile uses nearest ranks, so it is some connection's own time.
+func percentile(sorted []time.Duration, rank float64) Milliseconds {
+	if len(sorted) == 0 {
+		return 0
 	}
+	const whole = 10000
+	return InMilliseconds(sorted[(len(sorted)*int(math.Round(rank*whole/100))+whole-1)/whole-1])
+}
+
+// spread sorts times.
+func spread(times []time.Duration) Spread {
 	slices.Sort(times)
-	perMille := func(n int) Milliseconds { return InMilliseconds(times[(len(times)*n+999)/1000-1]) }
 	within, _ := slices.BinarySearch(times, StallLimit)
 	return Spread{
 		Connections: len(times),
-		P50:         perMille(500), P90: perMille(900), P99: perMille(990), P999: perMille(999), Max: perMille(1000),
+		P50:         percentile(times, 50), P90: percentile(times, 90), P99: percentile(times, 99),
+		P999: percentile(times, 99.9), Max: percentile(times, 100),
 		OverLimit: len(times) - within,
 	}
 }

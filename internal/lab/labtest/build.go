@@ -25,6 +25,12 @@ func SabotagedBinDir(t testing.TB) string {
 	return must(t, buildSabotaged)
 }
 
+// BuildRival builds the programs with a tag, where the bench looks for them: under BinDir.
+func BuildRival(t testing.TB, tag string) {
+	t.Helper()
+	must(t, func() (string, error) { return build(filepath.Join("test", tag), tag) })
+}
+
 var (
 	buildShipped   = sync.OnceValues(func() (string, error) { return build("test", "") })
 	buildSabotaged = sync.OnceValues(func() (string, error) { return build("sabotaged", "sabotage") })

@@ -35,8 +35,9 @@ func (r *run) finish(ctx context.Context, report *Report, control, window verify
 		return closing, err
 	}
 	report.Clients = verify.Tally(results.Records, source, lab.Logins-r.lab.Logins)
-	report.Control = verify.Measure(results.Records, source, control, round)
-	report.Operation = verify.Measure(results.Records, source, window, round)
+	report.Logins = lab.Logins - r.loginsBefore
+	report.Control = verify.Measure(results.Records, r.emptied(), control, round)
+	report.Operation = verify.Measure(results.Records, r.emptied(), window, round)
 	report.Timeline = timeline(results.Timeline, time.Duration(control.From)*round)
 	return closing, nil
 }

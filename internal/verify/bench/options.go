@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/tidewater/relay/internal/verify/client"
@@ -25,8 +26,10 @@ const (
 
 // Options describe a run.
 type Options struct {
-	Connections int           `json:"connections"` // on the source
-	Bystanders  int           `json:"bystanders"`  // about this many on the other gateways
+	Method      string        `json:"method"`
+	Move        int           `json:"move,omitempty"` // shed this many, in place of a drain
+	Connections int           `json:"connections"`    // on the source
+	Bystanders  int           `json:"bystanders"`     // about this many on the other gateways
 	Churn       float64       `json:"churn_per_second"`
 	Protocols   []string      `json:"protocols"`
 	Workload    workload.Spec `json:"workload"`
@@ -40,6 +43,7 @@ type Options struct {
 // Defaults are the options of the standard run.
 func Defaults() Options {
 	return Options{
+		Method:      "relay",
 		Connections: 60000,
 		Protocols:   []string{"tcp", "tls", "ws"},
 		Workload:    workload.Spec{Seed: 1, Rate: 2000, Size: 2000, Round: 10 * time.Second, Burst: true},
@@ -49,7 +53,14 @@ func Defaults() Options {
 
 // Validate says what is wrong with the options, if anything.
 func (o Options) Validate() error {
+	m, known := methods[o.Method]
 	switch {
+	case !known:
+		return fmt.Errorf("unknown method %q: choose from %s", o.Method, strings.Join(Methods(), ", "))
+	case !m.moves && (o.Move != 0 || o.Capture):
+		return fmt.Errorf("method %s moves nothing, so there is nothing to count or capture", o.Method)
+	case o.Move < 0 || o.Move > o.Connections || o.Move > 0 && o.Within > 0:
+		return errors.New("a move takes no more connections than there are, and cannot be paced")
 	case o.Connections < 1:
 		return errors.New("there must be at least one connection")
 	case o.Fleet.Gateways < 2 || o.Fleet.Fronts < 1:
@@ -80,10 +91,29 @@ func (o Options) resolved() Options {
 	o.Workload.Topics = cmp.Or(o.Workload.Topics, min(max(o.Connections/60, 8), 1000))
 	o.Fleet.Workers = cmp.Or(o.Fleet.Workers, max(divideUp(o.Connections, connsPerWorker), 2))
 	o.Fleet.Clients = 2 // one for the audience, one for the publishers
-	drain := cmp.Or(o.Within, time.Duration(o.Connections)*time.Second/slowDrain)
+	drain := cmp.Or(o.Within, time.Duration(cmp.Or(o.Move, o.Connections))*time.Second/slowDrain)
 	o.Window = cmp.Or(o.Window, drain+o.Fleet.SteeringSkew+powerOff+aftermath)
 	o.Window = divideUp(o.Window, o.Workload.Round) * o.Workload.Round
 	return o
+}
+
+// mayStay is how many of the source's connections need not move.
+func (o Options) mayStay(onSource int) int {
+	switch {
+	case !methods[o.Method].moves:
+		return onSource
+	case o.Move > 0:
+		return onSource - divideUp(o.Move*95, 100) // a move goes by whole buckets
+	}
+	return 0
+}
+
+// emptied is the gateway whose connections all count as moved, if there is one.
+func (o Options) emptied() string {
+	if o.Move > 0 {
+		return ""
+	}
+	return source
 }
 
 func (o Options) publishers() int { return min(divideUp(o.Workload.Topics, 32), 32) }

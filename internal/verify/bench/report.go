@@ -15,6 +15,7 @@ type Report struct {
 	Violations verify.Violations   `json:"violations"`
 	Options    Options             `json:"options"`
 	Outcome    Outcome             `json:"drain"`
+	Logins     int                 `json:"logins"` // served while the traffic ran
 	verify.Findings
 	ControlUsage   meter.Usage `json:"control_usage"`
 	OperationUsage meter.Usage `json:"operation_usage"`
@@ -27,6 +28,7 @@ func (r *Report) judge() {
 	subscribers := max(r.Clients.OnSource+r.Clients.Bystanders-o.publishers(), o.Connections)
 	v := verify.Judge(r.Findings, verify.Terms{
 		Connections:    o.Connections,
+		MayStay:        o.mayStay(r.Clients.OnSource),
 		BytesPerSecond: float64(subscribers) * o.Workload.MeanRate(),
 		Lossy:          o.Path.LossPercent > 0,
 	})

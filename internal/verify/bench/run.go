@@ -20,21 +20,27 @@ import (
 
 type run struct {
 	Options
+	method   method
 	fleet    fleet.Fleet
 	progress io.Writer
 	began    time.Time
 
 	lab                fleet.Status // as it was before any client came
 	audience, newsroom fleet.Node   // where subscribers and publishers run
+	loginsBefore       int          // served before the traffic began
 	load               *load.Generator
 	meter              *meter.Meter
 	taps               []*capture.Tap
 }
 
-// Run starts lab f, measures a drain, and removes the lab however that ends. An
+// Run starts lab f, measures a method, and removes the lab however that ends. An
 // error means that there is no verdict; a failed run is a report with violations.
 func Run(ctx context.Context, f fleet.Fleet, options Options, progress io.Writer) (report *Report, err error) {
-	r := &run{Options: options.resolved(), fleet: f, progress: progress, began: time.Now()}
+	m := methods[options.Method]
+	if f, err = m.fleet(f); err != nil {
+		return nil, err
+	}
+	r := &run{Options: options.resolved(), method: m, fleet: f, progress: progress, began: time.Now()}
 	defer func() {
 		r.say("cleaning up")
 		err = errors.Join(err, f.Down())
@@ -47,18 +53,20 @@ func Run(ctx context.Context, f fleet.Fleet, options Options, progress io.Writer
 	if err := r.populate(ctx); err != nil {
 		return nil, err
 	}
+	populated, err := f.Status(ctx)
+	if err != nil {
+		return nil, err
+	}
+	r.loginsBefore = populated.Logins
 	r.startMeter()
 	defer func() { _, _ = capture.Close(r.taps) }() // on the way out after an error
 	if err := r.startCapture(); err != nil {
 		return nil, err
 	}
-	return r.measure(ctx, r.drainAndPowerOff)
+	return r.measure(ctx)
 }
 
-// An operation is what is done to the fleet as the second window opens.
-type operation func(context.Context) Outcome
-
-func (r *run) measure(ctx context.Context, operate operation) (*Report, error) {
+func (r *run) measure(ctx context.Context) (*Report, error) {
 	round := r.Workload.Round
 	rounds := int(r.Window / round)
 	control := verify.Span{From: 1, To: 1 + rounds}
@@ -76,7 +84,7 @@ func (r *run) measure(ctx context.Context, operate operation) (*Report, error) {
 	}
 
 	report := &Report{Options: r.Options}
-	report.Outcome = operate(ctx)
+	report.Outcome = r.method.operate(r, ctx)
 	window := verify.Span{From: control.To, To: max(control.To+rounds, int(divideUp(r.load.Now()+aftermath, round))), Last: true}
 	closing, err := r.finish(ctx, report, control, window)
 	if err != nil {

@@ -29,13 +29,20 @@ func (r *run) startLab(ctx context.Context) (err error) {
 }
 
 func (r *run) newGenerator() *load.Generator {
+	vip4 := r.lab.VIP4
+	if r.method.direct {
+		vip4 = r.lab.Node(source).Addrs[0]
+	}
 	return load.New(client.Config{
 		Workload: r.Workload, Protocols: r.Protocols, Path: r.Path.RTT + r.Path.Jitter,
-		VIP4: r.lab.VIP4, VIP6: r.lab.VIP6, ServerName: r.lab.ServerName, CAFile: r.lab.CAFile,
+		VIP4: vip4, VIP6: r.lab.VIP6, ServerName: r.lab.ServerName, CAFile: r.lab.CAFile,
 	}, r.host(r.audience))
 }
 
 func (r *run) host(node fleet.Node) load.Host {
+	if r.method.alone {
+		node.Addrs = onlyIPv4(node.Addrs)
+	}
 	return load.Host{
 		Command: func() *exec.Cmd { return r.fleet.Command(node.Name, ClientCommand...) },
 		Sources: node.Addrs,
@@ -45,6 +52,9 @@ func (r *run) host(node fleet.Node) load.Host {
 // populate leaves exactly the asked number of connections on the source, and
 // bystanders and publishers on the other gateways.
 func (r *run) populate(ctx context.Context) error {
+	if r.method.alone {
+		return r.populateAlone(ctx)
+	}
 	r.say("connecting %d clients to %s, and about %d to the other gateways", r.Connections, source, r.Bystanders)
 	steps := []func(context.Context) error{r.fillSource, r.shedBystanders, r.topUpSource}
 	for _, step := range steps {
@@ -61,13 +71,20 @@ func (r *run) populate(ctx context.Context) error {
 
 // fillSource drains the other gateways, so that every client lands on the source.
 func (r *run) fillSource(ctx context.Context) error {
+	if err := r.drainTargets(ctx); err != nil {
+		return err
+	}
+	_, err := r.load.Subscribe(ctx, r.Connections)
+	return err
+}
+
+func (r *run) drainTargets(ctx context.Context) error {
 	for _, target := range r.targets() {
 		if _, err := r.fleet.Drain(ctx, target, 0, nil); err != nil {
 			return err
 		}
 	}
-	_, err := r.load.Subscribe(ctx, r.Connections)
-	return err
+	return nil
 }
 
 // shedBystanders gives the other gateways the bystanders' share of the buckets.

@@ -15,7 +15,7 @@ import (
 
 // WriteText writes the whole report for a person, ending in the headline.
 func (r *Report) WriteText(w io.Writer) {
-	r.write(w, r.writeRun, r.writeUsage, r.writeStall, r.writeClients, r.writeVerdict)
+	r.write(w, r.writeRun, r.writeUsage, r.writeStall, r.writeClients, r.writeCost, r.writeVerdict)
 }
 
 // WriteBrief writes only what the clients saw.
@@ -38,8 +38,14 @@ func (r *Report) writeRun(w io.Writer) {
 	if before, after := o.Workload.BurstSpan(); o.Workload.Burst {
 		fmt.Fprintf(w, "; %d times the quiet rate from %v before each window until %v into it, every %v", workload.BurstFactor, before, after, o.Workload.Round)
 	}
-	fmt.Fprintf(w, "\ndrain     %.2f s, powered off by %.2f s; it reported %d moved, %d remaining, %d aborted, %.2f s\n",
-		d.Seconds, d.PoweredOff, d.Reported.Moved, d.Reported.Remaining, d.Reported.Aborted, d.Reported.Seconds)
+	fmt.Fprintf(w, "\nmethod    %s, %.2f s", o.Method, d.Seconds)
+	if d.PoweredOff > 0 {
+		fmt.Fprintf(w, ", powered off by %.2f s", d.PoweredOff)
+	}
+	if d.Reported.Moved > 0 {
+		fmt.Fprintf(w, "; it reported %d moved, %d remaining, %d aborted, %.2f s", d.Reported.Moved, d.Reported.Remaining, d.Reported.Aborted, d.Reported.Seconds)
+	}
+	fmt.Fprintln(w)
 }
 
 func (r *Report) writeUsage(w io.Writer) {
@@ -79,6 +85,9 @@ func (r *Report) writeStall(w io.Writer) {
 	pair("moved", r.Operation.Moved, r.Control.Moved)
 	pair("unmoved", r.Operation.Unmoved, r.Control.Unmoved)
 	pair("visitors", r.Operation.Visitors, r.Control.Visitors)
+	if r.Clients.Gap.Connections > 0 {
+		row("gap in service", "", r.Clients.Gap)
+	}
 	pair("generator lateness", r.Operation.Lateness, r.Control.Lateness)
 	if r.Operation.Seconds > r.Control.Seconds {
 		fmt.Fprintf(w, "The drain outlasted the control; for windows of equal length, run again with --window %.0fs.\n", r.Operation.Seconds)
@@ -93,9 +102,21 @@ func (r *Report) writeClients(w io.Writer) {
 	}
 	fmt.Fprintf(w, "endings      %d resets, %d FINs, %d broken; %d extra logins\n", c.Resets.N, c.FINs.N, c.Broken.N, c.ExtraLogins)
 	fmt.Fprintf(w, "deliveries   %d wrong, %d missing, %d repeated\n", c.Wrong.N, c.Missing.N, c.Repeated.N)
+	if c.Gap.Connections > 0 {
+		fmt.Fprintf(w, "reconnects   %d logins, %d messages lost\n", r.Logins, c.Lost)
+	}
 	if s := r.Capture; s != nil {
 		fmt.Fprintf(w, "capture      %d segments of %d connections; %d changed sender; %d rules broken; %d packets dropped\n",
 			s.Segments, s.Connections, s.Moved, len(s.Breaches), s.Dropped)
+	}
+}
+
+func (r *Report) writeCost(w io.Writer) {
+	peaks := r.OperationUsage.PeakMB
+	fmt.Fprintf(w, "peak memory  agent %.0f MB, worker %.0f MB\n", peaks["gateway/relay"], peaks["gateway/tidewater"])
+	if r.Clients.Moved > 0 && methods[r.Options.Method].moves {
+		fmt.Fprintf(w, "pace         %.1f µs a connection; %d client retransmission timeouts\n",
+			1e6*r.Outcome.Seconds/float64(r.Clients.Moved), r.OperationUsage.Counters["TcpExtTCPTimeouts"])
 	}
 }
 

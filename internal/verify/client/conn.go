@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -21,6 +22,10 @@ type conn struct {
 	protocol Protocol
 	socket   *net.TCPConn
 	lines    transport
+
+	line     sync.Mutex // held by the sender, or throughout a reconnect
+	hungUp   atomic.Bool
+	attended sync.WaitGroup
 
 	mu      sync.Mutex
 	history *history.History
@@ -108,6 +113,13 @@ func (c *conn) receive() error {
 // send writes the line that compose makes, without waiting for an answer. Only
 // one goroutine at a time may send.
 func (c *conn) send(compose func(*history.History) []byte) {
+	if !c.line.TryLock() {
+		c.mu.Lock()
+		c.history.Lost++
+		c.mu.Unlock()
+		return
+	}
+	defer c.line.Unlock()
 	c.mu.Lock()
 	line := compose(c.history)
 	open := c.history.Ending == history.Open
@@ -145,7 +157,7 @@ func (c *conn) close() {
 func (c *conn) fail(err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.history.Ending != history.Open {
+	if c.history.Ending != history.Open || c.hungUp.Load() {
 		return
 	}
 	ending := endingOf(err)

@@ -2,7 +2,7 @@
 // sockets that follow the workload and check what comes back.
 //
 // Package load drives it over net/rpc, in this order: Configure, Connect and
-// RollCall as often as needed, Start, Stop, RollCall, Collect.
+// RollCall as often as needed, Start, perhaps Reconnect, Stop, RollCall, Collect.
 package client
 
 import (

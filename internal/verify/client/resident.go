@@ -18,7 +18,7 @@ func (p *Process) settle(client int, role history.Role, avoid string) (*conn, er
 		c.history.Logins = redials
 		err := c.join((*history.History).Follow)
 		if err == nil && c.history.Gateway != avoid {
-			go p.attend(c)
+			c.attended.Go(func() { p.attend(c) })
 			return c, nil
 		}
 		if err == nil {

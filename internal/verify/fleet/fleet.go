@@ -129,6 +129,12 @@ func (f Fleet) Move(ctx context.Context, from, to string, count int) error {
 	return f.run(ctx, nil, nil, "move", "--from", from, "--to", to, "--count", strconv.Itoa(count), "--json")
 }
 
+// Shed moves about count connections to the least loaded gateways.
+func (f Fleet) Shed(ctx context.Context, from string, count int) (outcome Outcome, err error) {
+	err = f.run(ctx, &outcome, nil, "move", "--from", from, "--count", strconv.Itoa(count), "--json")
+	return outcome, err
+}
+
 // run runs a command. It decodes its output into result, if that is not nil,
 // even when the command fails.
 func (f Fleet) run(ctx context.Context, result any, progress io.Writer, args ...string) error {

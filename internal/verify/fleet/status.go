@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/netip"
 	"runtime"
+	"slices"
 
 	"github.com/vishvananda/netns"
 )
@@ -53,6 +54,11 @@ func (s Status) Role(role string) []Node {
 		}
 	}
 	return nodes
+}
+
+// Node returns the node of that name, which must exist.
+func (s Status) Node(name string) Node {
+	return s.Nodes[slices.IndexFunc(s.Nodes, func(n Node) bool { return n.Name == name })]
 }
 
 // Enter runs fn on a thread in the node's network namespace.

@@ -30,6 +30,7 @@ type History struct {
 	feed     subscription
 	feedFrom int // the first update that is owed; the feed is silent until Begin
 	feedNext int
+	excused  int  // updates before this one may have been lost in an outage
 	midway   bool // it joined a running feed, and has yet to learn where
 }
 
@@ -80,7 +81,7 @@ func (h *History) Answered() bool { return len(h.replies) == 0 && len(h.echoes) 
 
 // Complete reports whether everything due before end has arrived.
 func (h *History) Complete(end time.Duration) bool {
-	return h.Answered() && (!h.feed.active || h.feedNext >= h.feed.stream.First(end))
+	return h.Answered() && (!h.feed.active || max(h.feedNext, h.excused) >= h.feed.stream.First(end))
 }
 
 // Step records something other than a line that took that many round trips,
@@ -134,6 +135,10 @@ func (h *History) Finish(end, now time.Duration) Record {
 func (h *History) oneWay(due time.Duration) time.Duration { return due - h.path/2 }
 
 func (h *History) missUpdate(index int, now time.Duration) {
+	if index < h.excused && h.Ending == Open {
+		h.Lost++
+		return
+	}
 	h.miss(h.oneWay(h.feed.stream.At(index).Due), now, "an update on "+h.feed.stream.Topic)
 }
 

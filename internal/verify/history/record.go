@@ -42,7 +42,9 @@ type Record struct {
 	Began, Ended time.Time // by the wall clock, as in a capture
 	Wrong        int
 	Missing      int
-	Owed         int // of the missing, those at the very end, which no later delivery passed
+	Owed         int           // of the missing, those at the very end, which no later delivery passed
+	Lost         int           // messages that an outage cost it
+	Gap          time.Duration // the length of that outage
 	Repeated     int
 	Problem      string  // the first thing that went wrong, in words
 	Rounds       []Round // by number

@@ -65,6 +65,18 @@ func (g *Generator) SleepUntil(ctx context.Context, t time.Duration) error {
 	}
 }
 
+// Reconnect has a gateway's subscribers close their connections and make new
+// ones, spread evenly over a time. It returns when they are back.
+func (g *Generator) Reconnect(ctx context.Context, gateway string, over time.Duration) error {
+	clients := 0
+	for _, p := range g.subscribers {
+		clients += p.conns
+	}
+	storm := client.Storm{Gateway: gateway, From: g.Now(), Spacing: over / time.Duration(clients)}
+	_, err := callAll[client.None](ctx, g.subscribers, "Reconnect", func(*process) any { return storm })
+	return err
+}
+
 // Finish ends the traffic at end, which must be a second or more ahead. It
 // waits for what is owed, calls the roll, and returns what the clients saw.
 func (g *Generator) Finish(ctx context.Context, end time.Duration) (client.Results, error) {

@@ -1,4 +1,4 @@
-// Package meter reads CPU use and the clients' TCP counters from /proc.
+// Package meter reads CPU use, memory and the clients' TCP counters from /proc.
 package meter
 
 import (
@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -21,11 +22,12 @@ type Meter struct {
 	client int // a process in the clients' network namespace
 	labels map[int]string
 	used   map[int]time.Duration // kept for processes that have since died
+	peaks  map[string]float64    // likewise
 }
 
 // New makes a meter that reads the TCP counters which process client sees.
 func New(client int) *Meter {
-	return &Meter{client: client, labels: map[int]string{}, used: map[int]time.Duration{}}
+	return &Meter{client: client, labels: map[int]string{}, used: map[int]time.Duration{}, peaks: map[string]float64{}}
 }
 
 // Watch adds processes. Their CPU time is summed by role and program.
@@ -42,6 +44,7 @@ type Reading struct {
 	time     time.Time
 	cpu      map[string]time.Duration
 	counters map[string]int64
+	peaks    map[string]float64
 }
 
 // Read takes a reading. A process that has died counts as it was last read, so
@@ -53,7 +56,11 @@ func (m *Meter) Read() (Reading, error) {
 			m.used[pid] = processTime(stat)
 		}
 		r.cpu[label] += m.used[pid]
+		if status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid)); err == nil {
+			m.peaks[label] = max(m.peaks[label], peakMegabytes(status))
+		}
 	}
+	r.peaks = maps.Clone(m.peaks)
 	stat, err := os.ReadFile("/proc/stat")
 	if err != nil {
 		return r, err
@@ -67,11 +74,23 @@ func (m *Meter) Read() (Reading, error) {
 type Usage struct {
 	Cores    map[string]float64 `json:"cpu_cores"`
 	Counters map[string]int64   `json:"client_kernel"`
+	// PeakMB is the most memory that any one process has had resident, since it started.
+	PeakMB map[string]float64 `json:"peak_memory_mb"`
+}
+
+// Sum is the cores that the programs of some roles used.
+func (u Usage) Sum(roles ...string) (cores float64) {
+	for label, used := range u.Cores {
+		if role, _, _ := strings.Cut(label, "/"); slices.Contains(roles, role) {
+			cores += used
+		}
+	}
+	return cores
 }
 
 // Since is what was used between an earlier reading and r.
 func (r Reading) Since(earlier Reading) Usage {
-	u := Usage{Cores: map[string]float64{}, Counters: maps.Clone(r.counters)}
+	u := Usage{Cores: map[string]float64{}, Counters: maps.Clone(r.counters), PeakMB: r.peaks}
 	for label, used := range r.cpu {
 		u.Cores[label] = float64(used-earlier.cpu[label]) / float64(r.time.Sub(earlier.time))
 	}
@@ -85,6 +104,13 @@ func (r Reading) Since(earlier Reading) Usage {
 // program's name, which may hold spaces.
 func processTime(stat []byte) time.Duration {
 	return sumTicks(stat[bytes.LastIndexByte(stat, ')')+1:], 11, 12)
+}
+
+func peakMegabytes(status []byte) float64 {
+	var kibibytes float64
+	_, rest, _ := bytes.Cut(status, []byte("VmHWM:"))
+	_, _ = fmt.Sscan(string(rest), &kibibytes) // a zombie has none
+	return kibibytes * 1024 / 1e6
 }
 
 // machineTime is user, nice, system, irq and softirq.

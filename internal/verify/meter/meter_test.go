@@ -13,6 +13,9 @@ func TestParsing(t *testing.T) {
 	if got := machineTime([]byte("cpu  100 10 50 9999 999 20 20 9 0 0\ncpu0 1 1 1 1 1 1 1 1 0 0\n")); got != 2*time.Second {
 		t.Errorf("machine time is %v, want 2s", got)
 	}
+	if got := peakMegabytes([]byte("VmPeak:\t 999 kB\nVmHWM:\t  125000 kB\nVmRSS:\t 5 kB\n")); got != 128 {
+		t.Errorf("peak memory is %v MB, want 128", got)
+	}
 	got := map[string]int64{}
 	parseCounters("Tcp: RtoMin RetransSegs\nTcp: 200 7\nTcpExt: PAWSEstab TW\nTcpExt: 3 9\n", got)
 	if want := map[string]int64{"TcpRetransSegs": 7, "TcpExtPAWSEstab": 3}; !maps.Equal(got, want) {

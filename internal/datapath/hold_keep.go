@@ -1,0 +1,5 @@
+//go:build !drop
+
+package datapath
+
+const keepsFrames = true

@@ -1,0 +1,5 @@
+//go:build !drop
+
+package repair
+
+func (*Snapshot) forget() {}

@@ -1,0 +1,118 @@
+// Package floor times the kernel's share of a drain: dumping and restoring idle
+// sockets on every core, with no agent, worker, network or traffic.
+package floor
+
+import (
+	"runtime"
+	"time"
+
+	"github.com/vishvananda/netlink"
+	"github.com/vishvananda/netns"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/tidewater/relay/internal/repair"
+	"github.com/tidewater/relay/internal/workerlink"
+)
+
+// batch is how many connections exist at once. Each takes two descriptors.
+const batch = 6000
+
+// Measure moves that many sockets, in a network namespace of its own. The time
+// leaves out making the connections, and proving afterwards that each still works.
+func Measure(sockets int) (took time.Duration, err error) {
+	workerlink.GrowDescriptorTable()
+	err = onThread(func() error {
+		ns, err := isolate()
+		if err != nil {
+			return err
+		}
+		defer ns.Close()
+		host, err := repair.Open()
+		if err != nil {
+			return err
+		}
+		defer host.Close()
+		for left := sockets; left > 0 && err == nil; left -= batch {
+			var part time.Duration
+			part, err = measureBatch(ns, host, min(left, batch))
+			took += part
+		}
+		return err
+	})
+	return took, err
+}
+
+func measureBatch(ns netns.NsHandle, host *repair.Host, n int) (time.Duration, error) {
+	pairs, err := connect(n)
+	defer closeAll(pairs)
+	if err != nil {
+		return 0, err
+	}
+	cores := runtime.NumCPU()
+	var group errgroup.Group
+	began := time.Now()
+	for core := range cores {
+		group.Go(func() error {
+			return onThread(func() error {
+				err := netns.Set(ns)
+				for i := core; i < n && err == nil; i += cores {
+					err = pairs[i].move(host)
+				}
+				return err
+			})
+		})
+	}
+	err = group.Wait()
+	took := time.Since(began)
+	for i := 0; i < n && err == nil; i++ {
+		err = pairs[i].prove()
+	}
+	return took, err
+}
+
+func (p *pair) move(host *repair.Host) error {
+	snapshot, err := host.Dump(p.server)
+	if err != nil {
+		return err
+	}
+	unix.Close(p.server) // silently, in repair mode
+	if p.server, err = host.Restore(snapshot, 0); err != nil {
+		return err
+	}
+	return host.Activate(p.server, snapshot)
+}
+
+// isolate moves the calling thread to a new namespace.
+func isolate() (netns.NsHandle, error) {
+	ns, err := netns.New()
+	if err != nil {
+		return ns, err
+	}
+	loopback := &netlink.Device{LinkAttrs: netlink.LinkAttrs{Name: "lo", Index: 1}}
+	if err = netlink.LinkSetMTU(loopback, 1500); err == nil {
+		err = netlink.LinkSetUp(loopback)
+	}
+	if err != nil {
+		ns.Close()
+	}
+	return ns, err
+}
+
+// onThread runs fn on a thread that is put back in its namespace afterwards, or ended.
+func onThread(fn func() error) error {
+	done := make(chan error)
+	go func() {
+		runtime.LockOSThread()
+		home, err := netns.Get()
+		if err == nil {
+			err = fn()
+			if netns.Set(home) == nil {
+				runtime.UnlockOSThread()
+			}
+			home.Close()
+		}
+		done <- err
+	}()
+	return <-done
+}
