@@ -3,6 +3,7 @@ package capture
 import (
 	"errors"
 	"fmt"
+	"net"
 	"net/netip"
 	"slices"
 	"sync"
@@ -42,6 +43,12 @@ type Tap struct {
 
 // Open starts a tap on a link of the calling thread's network namespace.
 func Open(gateway, link string, vips ...netip.Addr) (*Tap, error) {
+	// The kernel never attaches a tap whose link comes up while its ring is being made.
+	if l, err := net.InterfaceByName(link); err == nil && l.Flags&net.FlagUp == 0 {
+		return nil, fmt.Errorf("capture on %s of %s: the link is down", link, gateway)
+	} else if err != nil {
+		return nil, fmt.Errorf("capture on %s of %s: %w", link, gateway, err)
+	}
 	ring, err := afpacket.NewTPacket(afpacket.OptInterface(link), afpacket.TPacketVersion3,
 		afpacket.OptBlockSize(1<<20), afpacket.OptNumBlocks(ringBlocks),
 		afpacket.OptBlockTimeout(blockAge), afpacket.OptPollTimeout(pollFor))
