@@ -111,28 +111,32 @@ func (t *target) expectBuckets(p Prepare) {
 		t.routeBucket(b, steering.Route{Kind: steering.InHandoff, Epoch: t.claims[i].Epoch, Slot: t.slot})
 	}
 	for _, s := range p.Stragglers {
-		if s.Holder == t.self.Addr {
-			continue
+		if s.Holder != t.self.Addr {
+			e := t.afresh(s.Flow)
+			e.epoch = s.Epoch
+			t.sendAway(e, s.Holder)
 		}
-		// Anything here is a straggler that an owner's death struck off the list.
-		b := t.bucketOf(s.Flow)
-		if b.entry(s.Flow) != nil {
-			t.destroy(b, func(e *entry) bool { return e.flow == s.Flow })
-		}
-		e := b.add(s.Flow)
-		e.epoch = s.Epoch
-		t.sendAway(e, s.Holder)
 	}
 	for _, end := range p.Ended {
 		if t.flowRoutes >= maxFlowRoutes/2 {
 			t.shed.TimeWaits++
-		} else if b := t.bucketOf(end.Flow); b.entry(end.Flow) == nil {
-			e := b.add(end.Flow)
-			t.become(e, ended)
-			t.routeFlow(e, steering.Route{Kind: steering.Quiet})
-			e.until = t.now + min(end.For, timeWait)
+			continue
 		}
+		e := t.afresh(end.Flow)
+		t.become(e, ended)
+		t.routeFlow(e, steering.Route{Kind: steering.Quiet})
+		e.until = t.now + min(end.For, timeWait)
 	}
+}
+
+// afresh adds an entry for a flow that an arriving bucket has elsewhere. Any that
+// is here already is a straggler which an owner's death struck off the list.
+func (t *target) afresh(f steering.Flow) *entry {
+	b := t.bucketOf(f)
+	if b.entry(f) != nil {
+		t.destroy(b, func(e *entry) bool { return e.flow == f })
+	}
+	return b.add(f)
 }
 
 // expectStragglers holds every flow that the source is giving up, be it a
