@@ -70,8 +70,9 @@ publishers about every 45 ms. In two of them the drain was left out, so that **n
 
 In the first, two publishers sat at `cwnd:4` from 0 to 0.15 s and from 0.4 to 0.6 s into the second window, with up to
 13 KB unsent, and the timeline's peaks of 205 and 121 ms are at 0.3 and 0.8 s. No publisher retransmitted in any run. With loss
-the probes were there, with up to 28 KB unsent, but did not hit enough subscribers to move p50 in these runs. A publisher
-has a fifth of the topics, so whether it shows in p99, in p50 or not at all depends on which are due just then.
+the probes were there too, with up to 28 KB unsent. A p50 of 165 ms had been seen once on that path, and these runs did not
+repeat it. I take it for the same thing: each publisher has a fifth of the topics, so whether a probe shows in p99, in p50 or
+not at all depends on which are due just then.
 
 **The change.** Publishers now have no emulated path. An update therefore crosses the WAN once, and is allowed half of the
 round trip and half of the jitter (`History.oneWay`), which is exactly what the emulator may add one way. Replies keep the

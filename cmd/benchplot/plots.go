@@ -52,7 +52,7 @@ func plotDistribution(s summary.Summary, path string) error {
 		ticks = append(ticks, plot.Tick{Value: nines(rank), Label: fmt.Sprint("p", rank)})
 	}
 	p.X.Tick.Marker = ticks
-	p.Legend.XOffs, p.Legend.YOffs = -10, 6
+	p.Legend.XOffs, p.Legend.YOffs, p.Legend.Padding = -10, 6, 2
 
 	control := curve(s.Control, grey)
 	control.Dashes = []vg.Length{6, 3}
@@ -71,8 +71,8 @@ func plotTimelines(s summary.Summary, path string) error {
 	var panels []*plot.Plot
 	for i, r := range s.Runs {
 		p := newPlot(s)
-		p.Title.Text = fmt.Sprintf("%s: %v s", r.Method, r.Seconds)
-		p.X.Label.Text, p.Y.Label.Text = "seconds since it began", fmt.Sprintf("worst delay in each %v s", r.Step)
+		p.Title.Text = fmt.Sprintf("%s took %v s", r.Method, r.Seconds)
+		p.X.Label.Text, p.Y.Label.Text = fmt.Sprintf("seconds since it began, in steps of %v", r.Step), "worst delay"
 		line := newLine(colour(i), 1.5)
 		line.StepStyle = plotter.PostStep
 		for point, worst := range append(slices.Clone(r.Timeline), r.Timeline[summary.Points-1]) {

@@ -15,15 +15,16 @@ import (
 
 // Status is what a client or a script needs to know about a lab.
 type Status struct {
-	Name       string       `json:"name"`
-	Dir        string       `json:"dir"`
-	VIP4       netip.Addr   `json:"vip4"`
-	VIP6       netip.Addr   `json:"vip6"`
-	ServerName string       `json:"server_name"`
-	CAFile     string       `json:"ca_file"`
-	Buckets    int          `json:"buckets"`
-	Logins     int64        `json:"logins"`
-	Nodes      []NodeStatus `json:"nodes"`
+	Name         string       `json:"name"`
+	Dir          string       `json:"dir"`
+	VIP4         netip.Addr   `json:"vip4"`
+	VIP6         netip.Addr   `json:"vip6"`
+	ServerName   string       `json:"server_name"`
+	CAFile       string       `json:"ca_file"`
+	Buckets      int          `json:"buckets"`
+	Logins       int64        `json:"logins"`
+	Nodes        []NodeStatus `json:"nodes"`
+	BackbonePIDs []int        `json:"backbone_pids"`
 }
 
 // A NodeStatus describes one node.
@@ -58,6 +59,9 @@ func (l *Lab) Status(ctx context.Context) (Status, error) {
 	s := Status{
 		Name: l.options.Name, Dir: l.Dir(), VIP4: fabric.VIP4, VIP6: fabric.VIP6,
 		ServerName: ServerName, CAFile: l.serviceFile(pki.CAFile), Buckets: l.options.Buckets, Logins: logins,
+	}
+	for _, p := range programsOn(l.backbone.machine) {
+		s.BackbonePIDs = append(s.BackbonePIDs, p.PID)
 	}
 	var machines []machine.Machine
 	for _, n := range l.nodes {

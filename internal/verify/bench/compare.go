@@ -72,7 +72,7 @@ func (r *Report) summary() summary.Run {
 		Stall:      rounded(r.Operation.Curve[:]),
 		ControlP99: summary.Round(float64(r.Control.Moved.P99)),
 		OverLimit:  r.Operation.Moved.OverLimit,
-		Timeouts:   r.OperationUsage.Counters["TcpExtTCPTimeouts"],
+		Timeouts:   r.OperationUsage.Timeouts(),
 		Logins:     r.Logins,
 		Missed:     r.Clients.Lost + r.Clients.Missing.N,
 		CPU:        summary.Round(extraCores * r.Operation.Seconds),

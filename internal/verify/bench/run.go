@@ -107,6 +107,7 @@ func (r *run) startMeter() {
 	pids := r.load.PIDs()
 	r.meter = meter.New(pids[0]) // the first process holds subscribers
 	r.meter.Watch("load", pids...)
+	r.meter.Watch("backbone", r.lab.BackbonePIDs...)
 	for _, node := range r.lab.Nodes {
 		r.meter.Watch(node.Role, node.PIDs...)
 	}

@@ -115,8 +115,8 @@ func (r *Report) writeCost(w io.Writer) {
 	peaks := r.OperationUsage.PeakMB
 	fmt.Fprintf(w, "peak memory  agent %.0f MB, worker %.0f MB\n", peaks["gateway/relay"], peaks["gateway/tidewater"])
 	if r.Clients.Moved > 0 && methods[r.Options.Method].moves {
-		fmt.Fprintf(w, "pace         %.1f µs a connection; %d client retransmission timeouts\n",
-			1e6*r.Outcome.Seconds/float64(r.Clients.Moved), r.OperationUsage.Counters["TcpExtTCPTimeouts"])
+		fmt.Fprintf(w, "pace         %.1f µs a connection; %d client timeouts and loss probes (control %d)\n",
+			1e6*r.Outcome.Seconds/float64(r.Clients.Moved), r.OperationUsage.Timeouts(), r.ControlUsage.Timeouts())
 	}
 }
 

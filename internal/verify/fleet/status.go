@@ -12,13 +12,14 @@ import (
 
 // Status is what "relay lab status" reports.
 type Status struct {
-	VIP4       netip.Addr `json:"vip4"`
-	VIP6       netip.Addr `json:"vip6"`
-	ServerName string     `json:"server_name"`
-	CAFile     string     `json:"ca_file"`
-	Dir        string     `json:"dir"`
-	Logins     int        `json:"logins"`
-	Nodes      []Node     `json:"nodes"`
+	VIP4         netip.Addr `json:"vip4"`
+	VIP6         netip.Addr `json:"vip6"`
+	ServerName   string     `json:"server_name"`
+	CAFile       string     `json:"ca_file"`
+	Dir          string     `json:"dir"`
+	Logins       int        `json:"logins"`
+	Nodes        []Node     `json:"nodes"`
+	BackbonePIDs []int      `json:"backbone_pids"`
 }
 
 // A Node is one of the lab's machines.

@@ -4,6 +4,7 @@ package floor
 
 import (
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	"github.com/vishvananda/netlink"
@@ -49,14 +50,14 @@ func measureBatch(ns netns.NsHandle, host *repair.Host, n int) (time.Duration, e
 	if err != nil {
 		return 0, err
 	}
-	cores := runtime.NumCPU()
+	var next atomic.Int64
 	var group errgroup.Group
 	began := time.Now()
-	for core := range cores {
+	for range runtime.NumCPU() {
 		group.Go(func() error {
 			return onThread(func() error {
 				err := netns.Set(ns)
-				for i := core; i < n && err == nil; i += cores {
+				for i := next.Add(1) - 1; i < int64(n) && err == nil; i = next.Add(1) - 1 {
 					err = pairs[i].move(host)
 				}
 				return err

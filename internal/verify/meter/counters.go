@@ -28,6 +28,12 @@ var Counters = []string{
 	"TcpOutRsts",
 }
 
+// Timeouts is how often a client gave up waiting for an ACK. The first time for
+// any one segment, the kernel usually calls it a loss probe.
+func (u Usage) Timeouts() int64 {
+	return u.Counters["TcpExtTCPTimeouts"] + u.Counters["TcpExtTCPLossProbes"]
+}
+
 // readCounters leaves out any counter that this kernel does not have.
 func readCounters(pid int) (map[string]int64, error) {
 	counters := map[string]int64{}

@@ -38,7 +38,7 @@ type Run struct {
 	Stall      []float64 `json:"q"` // at each of Ranks
 	ControlP99 float64   `json:"c99"`
 	OverLimit  int       `json:"over"`
-	Timeouts   int64     `json:"rto"` // the clients' retransmission timeouts
+	Timeouts   int64     `json:"rto"` // the clients' timeouts and loss probes
 	Logins     int       `json:"login"`
 	Missed     int       `json:"miss"`
 	CPU        float64   `json:"cpu"`  // the fleet's, in core-seconds over the control's
@@ -100,7 +100,7 @@ func (s Summary) WriteTable(w io.Writer) {
 	row("longest stall, ms", func(r Run) any { return r.At(100) })
 	row("control's p99, ms", func(r Run) any { return r.ControlP99 })
 	row("connections over 200 ms", func(r Run) any { return r.OverLimit })
-	row("clients' TCP timeouts", func(r Run) any { return r.Timeouts })
+	row("client timeouts, loss probes", func(r Run) any { return r.Timeouts })
 	row("logins", func(r Run) any { return r.Logins })
 	row("messages missed", func(r Run) any { return r.Missed })
 	row("fleet's extra CPU, s", func(r Run) any { return r.CPU })
