@@ -46,7 +46,7 @@ type (
 	// Look asks the kernel about flows, and is answered by Sighted.
 	Look struct{ Flows []steering.Flow }
 
-	// Destroy ends the sockets of fenced flows, whoever holds them.
+	// Destroy ends the sockets of fenced or half-open flows, whoever holds them.
 	Destroy struct{ Flows []steering.Flow }
 
 	// Yield asks a worker to lend a socket, and may be Answered.

@@ -68,7 +68,7 @@ func (s Sighted) apply(n *Node) {
 			if e.state != handshaking {
 				Handshake{Flow: e.flow}.apply(n)
 			} else if n.now >= e.until {
-				n.drop(e)
+				n.writeOff(e)
 			}
 		case NoSocket:
 			if n.now >= e.cookie {
@@ -76,6 +76,15 @@ func (s Sighted) apply(n *Node) {
 			}
 		}
 	}
+}
+
+// writeOff gives up on a half-open socket. A straggler's is ended, or each
+// SYN-ACK that it repeats would hold the drain up all over again.
+func (n *Node) writeOff(e *entry) {
+	if e.pinned() && e.bucket.route.Kind == steering.Forward {
+		n.do(Destroy{[]steering.Flow{e.flow}})
+	}
+	n.drop(e)
 }
 
 // drop records that e is over. If its bucket's owner may be forwarding it
