@@ -23,10 +23,8 @@ func (l *listener) keepLinked() {
 		if time.Since(began) > maxRedial {
 			pause, lastProblem = minRedial, ""
 		}
-		select {
-		case <-l.emptied:
+		if !l.rest(pause) {
 			return
-		case <-time.After(pause):
 		}
 		if err.Error() != lastProblem {
 			l.config.Logger.Warn("relay: no link to the agent, so connections cannot move for now", "error", err)
@@ -35,10 +33,28 @@ func (l *listener) keepLinked() {
 	}
 }
 
+// rest waits, and reports whether a link is still wanted. Meanwhile it keeps
+// the last link's descriptor from going to a client.
+func (l *listener) rest(pause time.Duration) bool {
+	if spare, err := unix.Eventfd(0, unix.EFD_CLOEXEC); err == nil {
+		defer unix.Close(spare)
+	}
+	select {
+	case <-l.emptied:
+		return false
+	case <-time.After(pause):
+		return true
+	}
+}
+
 // runLink opens one link, and returns the error that ends it.
 func (l *listener) runLink() error {
 	c, err := net.DialUnix("unix", nil, &net.UnixAddr{Net: "unix", Name: l.config.Agent})
 	if err != nil {
+		return err
+	}
+	if err := l.sayHello(c); err != nil {
+		_ = c.Close()
 		return err
 	}
 	link := workerlink.New(c)
@@ -55,6 +71,16 @@ func (l *listener) runLink() error {
 	}
 }
 
+// sayHello shows the listening socket, if it is still open, as proof of the port.
+func (l *listener) sayHello(c *net.UnixConn) (err error) {
+	raw, _ := l.file.SyscallConn() // fails only for a nil file
+	show := func(fd uintptr) { err = workerlink.SendFirst(c, helloMessage(l.addr.Port, true), int(fd)) }
+	if raw.Control(show) != nil {
+		return workerlink.SendFirst(c, helloMessage(l.addr.Port, false), workerlink.NoFD)
+	}
+	return err
+}
+
 // greet tells a new agent about every socket. It can read their handoff fields
 // without their locks: those change only at an agent's request, and unlink has
 // withdrawn every request of the last one.
@@ -66,13 +92,12 @@ func (l *listener) greet(link *workerlink.Link) {
 		return
 	}
 	l.link = link
-	l.sendHelloLocked()
 	for _, s := range l.sockets {
 		l.sendLocked(openedMessage(s))
 	}
 	for _, s := range l.sockets {
 		if s.parked {
-			_ = link.Send(parkedMessage(s), s.fd)
+			_ = link.Show(parkedMessage(s), s.fd)
 		}
 	}
 	l.sendLocked(readyMessage())
@@ -80,15 +105,6 @@ func (l *listener) greet(link *workerlink.Link) {
 	case <-l.deaf:
 		l.sendLocked(retireMessage())
 	default:
-	}
-}
-
-// sendHelloLocked shows the listening socket, if it is still open, as proof of the port.
-func (l *listener) sendHelloLocked() {
-	raw, _ := l.file.SyscallConn() // fails only for a nil file
-	show := func(fd uintptr) { _ = l.link.Send(helloMessage(l.addr.Port, true), int(fd)) }
-	if raw.Control(show) != nil {
-		l.sendLocked(helloMessage(l.addr.Port, false))
 	}
 }
 

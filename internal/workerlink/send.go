@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"net"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -35,17 +36,36 @@ func (l *Link) Send(m *Message, fd int) error {
 
 // Give is Send for a descriptor that the link is to close, on failure too.
 func (l *Link) Give(m *Message, fd int) error {
-	err := l.enqueue(m, fd)
+	err := l.post(m, fd, true)
 	if err != nil && fd != NoFD {
 		_ = unix.Close(fd)
 	}
+	return err
+}
+
+// Show is Send for a descriptor that stays open until the peer answers or the
+// link is closed. It works in a process that has no descriptor to spare.
+func (l *Link) Show(m *Message, fd int) error { return l.post(m, fd, false) }
+
+// SendFirst sends m on a connection that has no Link yet, and returns when the
+// kernel has it. It too needs no spare descriptor.
+func SendFirst(c *net.UnixConn, m *Message, fd int) error {
+	var b batch
+	if err := b.add(m, fd, false); err != nil {
+		return err
+	}
+	return writeWithRights(c, b.bytes, b.fds)
+}
+
+func (l *Link) post(m *Message, fd int, given bool) error {
+	err := l.enqueue(m, fd, given)
 	if err != nil && l.failure() == nil {
 		l.fail(err)
 	}
 	return err
 }
 
-func (l *Link) enqueue(m *Message, fd int) error {
+func (l *Link) enqueue(m *Message, fd int, given bool) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.err != nil {
@@ -55,7 +75,7 @@ func (l *Link) enqueue(m *Message, fd int) error {
 		return errQueueFull
 	}
 	defer l.wakeWriter()
-	return l.queue.add(m, fd)
+	return l.queue.add(m, fd, given)
 }
 
 // write sends whatever has been queued while it was sending the last batch.
@@ -86,7 +106,7 @@ func (l *Link) writeBatch(b *batch) error {
 		if len(fds) > maxRights {
 			end, fds = b.offsets[i+maxRights], fds[:maxRights]
 		}
-		if err := l.writeWithRights(b.bytes[start:end], fds); err != nil {
+		if err := writeWithRights(l.conn, b.bytes[start:end], fds); err != nil {
 			return err
 		}
 		start = end
@@ -94,31 +114,32 @@ func (l *Link) writeBatch(b *batch) error {
 	return nil
 }
 
-func (l *Link) writeWithRights(p []byte, fds []int) error {
+func writeWithRights(c *net.UnixConn, p []byte, fds []int) error {
 	var rights []byte
 	if len(fds) > 0 {
 		rights = unix.UnixRights(fds...)
 	}
-	n, _, err := l.conn.WriteMsgUnix(p, rights, nil)
+	n, _, err := c.WriteMsgUnix(p, rights, nil)
 	// The kernel limits the descriptors that one user has in transit, over all links.
 	for errors.Is(err, unix.ETOOMANYREFS) {
 		time.Sleep(time.Millisecond)
-		n, _, err = l.conn.WriteMsgUnix(p, rights, nil)
+		n, _, err = c.WriteMsgUnix(p, rights, nil)
 	}
 	if err == nil && n < len(p) {
-		_, err = l.conn.Write(p[n:])
+		_, err = c.Write(p[n:])
 	}
 	return err
 }
 
-// A batch is a run of framed messages, and owns their descriptors.
+// A batch is a run of framed messages, and their descriptors.
 type batch struct {
 	bytes   []byte
 	fds     []int
+	given   []int // those that it must close
 	offsets []int // where the message of each descriptor starts
 }
 
-func (b *batch) add(m *Message, fd int) error {
+func (b *batch) add(m *Message, fd int, given bool) error {
 	if m.GetBody() == nil || carriesDescriptor(m) != (fd != NoFD) {
 		return fmt.Errorf("workerlink: cannot send %T with descriptor %d", m.GetBody(), fd)
 	}
@@ -134,13 +155,16 @@ func (b *batch) add(m *Message, fd int) error {
 	if fd != NoFD {
 		b.fds, b.offsets = append(b.fds, fd), append(b.offsets, len(b.bytes))
 	}
+	if fd != NoFD && given {
+		b.given = append(b.given, fd)
+	}
 	b.bytes = framed
 	return nil
 }
 
 func (b *batch) reset() {
-	closeAll(b.fds)
-	b.bytes, b.fds, b.offsets = b.bytes[:0], b.fds[:0], b.offsets[:0]
+	closeAll(b.given)
+	b.bytes, b.fds, b.given, b.offsets = b.bytes[:0], b.fds[:0], b.given[:0], b.offsets[:0]
 	if cap(b.bytes) > maxSpareBytes {
 		b.bytes = nil
 	}
