@@ -91,15 +91,16 @@ func (l *loop) hearParked(w *worker, p *workerlink.Parked, fd int) error {
 		s.close()
 		return fmt.Errorf("malformed Parked: %w", err)
 	}
-	l.do(func() {
+	// One at a time, so that an agent that is short of descriptors gets through them all.
+	return ask(l, func(*handoff.Node) error {
 		if l.parked[loan] != nil || l.workers[w.id] == nil {
 			s.close()
-			return
+			return nil
 		}
 		l.parked[loan] = s
 		l.step(handoff.Parked{Loan: loan, Adopted: adopted})
+		return nil
 	})
-	return nil
 }
 
 // examineParked finds out what it would take to wake s, and whether its worker adopted it.

@@ -143,7 +143,7 @@ func (n *Node) tidy(b *bucket) {
 }
 
 func (p Parked) apply(n *Node) {
-	if n.worker(p.Worker) != nil {
+	if n.worker(p.Worker) != nil && !n.redeem(p) {
 		n.parked = append(n.parked, p)
 	}
 }
@@ -152,28 +152,28 @@ func (n *Node) isParked(socket SocketID) bool {
 	return slices.ContainsFunc(n.parked, func(p Parked) bool { return p.Socket == socket })
 }
 
-// redeemParked gives verdicts to parked sockets whose handoffs are decided.
-// Every socket that lost its handoff has been destroyed by then, so any that
-// is still whole belongs here.
-func (n *Node) redeemParked() {
-	n.parked = slices.DeleteFunc(n.parked, func(p Parked) bool {
-		if n.undecided(p.Handoff) {
-			return false
-		}
-		if n.lostTransfer(p) {
-			n.release(p.Handoff, []Loan{p.Loan}, false)
-			Closed{p.Worker, p.Socket}.apply(n)
-			return true
-		}
-		verdict := Verdict{Loan: p.Loan}
-		if e := n.sockets[p.Socket]; e != nil {
-			n.serve(e, n.worker(p.Worker), p.Socket)
-			e.epoch++
-			verdict.Epoch = e.epoch
-		}
-		n.resume(p.Handoff, []Verdict{verdict})
+func (n *Node) redeemParked() { n.parked = slices.DeleteFunc(n.parked, n.redeem) }
+
+// redeem gives a parked socket its verdict, if its handoff is decided. Every
+// socket that lost its handoff has been destroyed by then, so any that is
+// still whole belongs here.
+func (n *Node) redeem(p Parked) bool {
+	if n.undecided(p.Handoff) {
+		return false
+	}
+	if n.lostTransfer(p) {
+		n.release(p.Handoff, []Loan{p.Loan}, false)
+		Closed{p.Worker, p.Socket}.apply(n)
 		return true
-	})
+	}
+	verdict := Verdict{Loan: p.Loan}
+	if e := n.sockets[p.Socket]; e != nil {
+		n.serve(e, n.worker(p.Worker), p.Socket)
+		e.epoch++
+		verdict.Epoch = e.epoch
+	}
+	n.resume(p.Handoff, []Verdict{verdict})
+	return true
 }
 
 func (n *Node) undecided(id ID) bool {

@@ -44,7 +44,8 @@ func (l *Link) Give(m *Message, fd int) error {
 }
 
 // Show is Send for a descriptor that stays open until the peer answers or the
-// link is closed. It works in a process that has no descriptor to spare.
+// link is closed. It works in a process that has no descriptor to spare, and
+// sends them one at a time, for a peer that has only one.
 func (l *Link) Show(m *Message, fd int) error { return l.post(m, fd, false) }
 
 // SendFirst sends m on a connection that has no Link yet, and returns when the
@@ -100,11 +101,14 @@ func (l *Link) write() {
 }
 
 func (l *Link) writeBatch(b *batch) error {
-	start := 0
-	for i := 0; start < len(b.bytes); i += maxRights {
+	start, most := 0, maxRights
+	if len(b.given) < len(b.fds) {
+		most = 1 // some are only shown
+	}
+	for i := 0; start < len(b.bytes); i += most {
 		end, fds := len(b.bytes), b.fds[i:]
-		if len(fds) > maxRights {
-			end, fds = b.offsets[i+maxRights], fds[:maxRights]
+		if len(fds) > most {
+			end, fds = b.offsets[i+most], fds[:most]
 		}
 		if err := writeWithRights(l.conn, b.bytes[start:end], fds); err != nil {
 			return err
