@@ -59,17 +59,19 @@ func cookie(c syscall.Conn) uint64 {
 	return cookie
 }
 
-// An intruder says what it likes to gw1's agent.
+// An intruder says what it likes to an agent, by default gw1's.
 type intruder struct {
 	fleet
 	*wl.Link
 }
 
-func (f fleet) intrude(uid int) intruder {
-	path, err := f.AgentSocket("gw1")
+func (f fleet) intrude(uid int) intruder { return f.intrudeOn("gw1", uid) }
+
+func (f fleet) intrudeOn(gateway string, uid int) intruder {
+	path, err := f.AgentSocket(gateway)
 	check(f.t, err)
 	var conn *net.UnixConn
-	f.as(uid, "gw1", func() (err error) { conn, err = net.DialUnix("unix", nil, &net.UnixAddr{Name: path}); return err })
+	f.as(uid, gateway, func() (err error) { conn, err = net.DialUnix("unix", nil, &net.UnixAddr{Name: path}); return err })
 	check(f.t, conn.SetReadDeadline(time.Now().Add(time.Minute)))
 	link := wl.New(conn)
 	f.t.Cleanup(func() { link.Close() })

@@ -5,6 +5,8 @@ import (
 	"net/netip"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/tidewater/relay/test/crowd"
 )
 
@@ -21,11 +23,15 @@ func TestAWorkerCanHurtOnlyItsOwnService(t *testing.T) {
 		{"a link that was there before the service", claimEarly},
 		{"parking a socket of another service", parkForeignSockets},
 		{"parking with a forged ticket", parkWithForgedTicket},
+		{"parking a socket that was never frozen", parkRunningSocket},
 		{"links without end", openManyLinks},
 		{"reporting the sockets of another service", reportForeignSockets},
 	} {
 		t.Run(attack.name, func(t *testing.T) { attack.run(fleet{f.Fleet, t}) })
 		clients.Check()
+	}
+	if p := f.operate("drain", "gw1"); p.Moved != 50 {
+		t.Fatalf("the drain: %+v", p)
 	}
 	f.powerOff("gw1")
 	clients.Check()
@@ -85,7 +91,6 @@ func claimEarly(f fleet) {
 func (f fleet) ownConnection(port uint16) (ln *net.TCPListener, client, server *net.TCPConn) {
 	v4, _ := f.vips(port)
 	ln, client = f.listenAs(mallory, "gw1", v4.String()), crowd.Dial(f.t, f.Fleet, v4)
-	f.t.Cleanup(func() { client.Close() })
 	return ln, client, f.acceptAs(mallory, ln)
 }
 
@@ -120,29 +125,36 @@ func openManyLinks(f fleet) {
 	}
 }
 
-// The intruder reports the flow of a connection that has yet to be made, and
-// the cookies that the next sockets are likely to get.
-func reportForeignSockets(f fleet) {
-	const guesses = 20000
-	ln := f.listenAs(mallory, "gw1", ":7108")
-	own, _ := f.vips(7108)
-	echo, _ := f.vips(7000)
-	thief := f.intrude(mallory).hello(7108, ln).say(nil, "ready {}")
-	victim := crowd.Dial(f.t, f.Fleet, echo)
-	for i := range uint64(guesses) {
-		guess := cookie(ln) - guesses/2 + i
-		thief.say(nil, "opened {socket: %d, client: '198.19.1.1:%d', service: '%v'}", guess, i+1, own)
+// Thawing would hand the socket a forged segment.
+func parkRunningSocket(f fleet) {
+	ln, _, server := f.ownConnection(7109)
+	segments := func() uint32 {
+		return must(unix.GetsockoptTCPInfo(descriptor(server), unix.SOL_TCP, unix.TCP_INFO)).Segs_in
 	}
-	thief.say(nil, "opened {socket: 1, client: '%v', service: '%v'}", victim.LocalAddr(), echo)
-	eventually(f.t, "the foreign flow was dropped", func() bool { return f.gateway("gw1").Counters["drop_reports"] == 1 })
+	before := segments()
+	m, _, err := f.intrude(mallory).hello(7109, ln).say(server, "parked {handoff: 1, socket: %d}", cookie(server)).Receive()
+	if m.GetResume() == nil || segments() != before {
+		f.t.Fatalf("got %v, %v and %d segments; want its socket back, untouched", m, err, segments()-before)
+	}
+}
 
-	later := crowd.Gather(f.t, f.Fleet, 50)
-	eventually(f.t, "every real socket had its place", func() bool { return f.gateway("gw1").Connections == guesses+101 })
-	check(f.t, thief.Close())
-	eventually(f.t, "the lies were forgotten", func() bool { return f.gateway("gw1").Connections == 101 })
-	if p := f.operate("drain", "gw1"); p.Moved != 101 {
-		f.t.Fatalf("the drain: %+v", p)
+// The thief gets in first with the cookie and the flow of another user's connection.
+func reportForeignSockets(f fleet) {
+	const opened = "opened {socket: %d, client: '%v', service: '%v'}"
+	hers, _ := f.vips(7110)
+	his, _ := f.vips(7108)
+	ln := f.listenAs(alice, "gw1", hers.String())
+	client := crowd.Dial(f.t, f.Fleet, hers)
+	server := f.acceptAs(alice, ln)
+
+	thief := f.intrude(mallory).hello(7108, f.listenAs(mallory, "gw1", his.String()))
+	thief.say(nil, opened, cookie(server), client.LocalAddr(), his).say(nil, opened, 1, client.LocalAddr(), hers)
+	eventually(f.t, "the foreign flow was dropped", func() bool { return f.gateway("gw1").Counters["drop_reports"] == 1 })
+	f.intrude(alice).hello(7110, ln).say(nil, opened, cookie(server), client.LocalAddr(), hers)
+	eventually(f.t, "her socket had a place beside his lie", func() bool { return f.gateway("gw1").Connections == 52 })
+
+	if !thief.say(nil, "closed {socket: %d}", cookie(server)).wasHeard() {
+		f.t.Fatal("the thief was not heard out")
 	}
-	later.Check()
-	check(f.t, crowd.Echo(victim, crowd.Random(1), 1000))
+	eventually(f.t, "only his lie was forgotten", func() bool { return f.gateway("gw1").Connections == 51 })
 }
