@@ -21,7 +21,8 @@ against Debian's etcd 3.4.23.
 etcd's client takes its endpoints in turn, and one that is paused or cut off still looks connected, so every
 third request would wait for its timeout. We keep a client per member, use one until it fails, and then race a
 read across all of them. A drain and an undrain, begun just as one store of three was paused, cut or killed, took
-0.3 to 3.4 s together in eight tries. A timeout is 2 s, and an election 1 to 2 s.
+0.3 to 3.4 s together in ten tries; a timeout is 2 s, and an election 1 to 2 s. Two more tries failed. In one the
+whole machine stood still for 40 s. The other was a bug: a drain gave up if its first read of the members failed.
 
 ## Starting without it
 
@@ -39,7 +40,7 @@ marked, and counts as empty.
 
 With two of three wiped, the third could force a new cluster from its own data. But that may lack the last
 writes, and would look whole. It sets its data aside instead, and the fleet restores the contents: one path, not
-two. That took 1.8 s from the last restart, and 0.8 s with all three wiped.
+two. That took 1.8 s from the last restart, and about 1 s with all three wiped.
 
 ## Losing everything
 
@@ -57,7 +58,7 @@ daemon that sees it empties the store.
    the highest epoch that any front or gate reported, plus 1,024.
 
 Until both are over no drain reports success, and the router admits no front. With every gateway up the store was
-whole 0.4 to 1.1 s after it restarted. With one that died at the same time it took 9.1 s, nearly all of it burial.
+whole 0.4 to 1.2 s after it restarted. With one that died at the same time it took 9 to 9.5 s, nearly all of it burial.
 
 The first plan had fronts write their tables back as the estates of the dead. That is megabytes from each front,
 a stale table names the wrong owner, and a fleet whose fronts have rebooted has none. Only the epoch is needed.

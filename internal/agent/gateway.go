@@ -55,9 +55,18 @@ func (g gateway) SetMode(ctx context.Context, mode fleet.Mode) error {
 
 func (g gateway) AwaitFronts(ctx context.Context) error { return g.Store.AwaitSteering(ctx) }
 
+// storePatience outlasts the loss of one of the store's members, and an election.
+const storePatience = 10 * time.Second
+
 // Others reads the store afresh, since an undrain may have just returned.
 func (g gateway) Others(ctx context.Context) ([]fleet.Gateway, error) {
-	members, err := g.Store.Members(ctx)
+	ctx, cancel := context.WithTimeout(ctx, storePatience)
+	defer cancel()
+	var members fleet.Members
+	err := store.Retry(ctx, func() (err error) {
+		members, err = g.Store.Members(ctx)
+		return err
+	})
 	var others []fleet.Gateway
 	for _, other := range members.Gateways {
 		if other.Name != g.Name {
