@@ -23,6 +23,8 @@ third request would wait for its timeout. We keep a client per member, use one u
 read across all of them. A drain and an undrain, begun just as one store of three was paused, cut or killed, took
 0.3 to 3.4 s together in ten tries; a timeout is 2 s, and an election 1 to 2 s. Two more tries failed. In one the
 whole machine stood still for 40 s. The other was a bug: a drain gave up if its first read of the members failed.
+Likewise a drain that began just as the store returned could find that its only target had not reconnected yet.
+Both now try again.
 
 ## Starting without it
 

@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/status"
@@ -65,6 +66,9 @@ func (g gateway) Others(ctx context.Context) ([]fleet.Gateway, error) {
 	var members fleet.Members
 	err := store.Retry(ctx, func() (err error) {
 		members, err = g.Store.Members(ctx)
+		if len(members.Missing()) > 0 && !slices.ContainsFunc(members.Gateways, g.couldRelieve) {
+			return store.ErrRestoring
+		}
 		return err
 	})
 	var others []fleet.Gateway
@@ -76,6 +80,10 @@ func (g gateway) Others(ctx context.Context) ([]fleet.Gateway, error) {
 	return others, err
 }
 
+func (g gateway) couldRelieve(other fleet.Gateway) bool {
+	return other.Name != g.Name && other.TakesBuckets()
+}
+
 func (g gateway) Sound(ctx context.Context, other fleet.Gateway) (placement.Target, error) {
 	// A peer that is busy, or whose agent is restarting, is worth a few tries.
 	ctx, cancel := context.WithTimeout(ctx, 4*time.Second)
@@ -84,7 +92,9 @@ func (g gateway) Sound(ctx context.Context, other fleet.Gateway) (placement.Targ
 	err := store.Retry(ctx, func() (err error) {
 		try, cancel := context.WithTimeout(ctx, 2*time.Second)
 		defer cancel()
-		s, err = g.peers.Status(try, other.Addr)
+		if s, err = g.peers.Status(try, other.Addr); err == nil && s.Closed == notJoined {
+			return errors.New(s.Closed) // we have reached the store, so it is about to
+		}
 		return err
 	})
 	switch {

@@ -36,12 +36,14 @@ func (a *agent) tendLease(ctx context.Context) {
 	}
 }
 
+const notJoined = "it has not reached the store yet"
+
 // reviewAdmission tells the Node whether to take buckets.
 func (l *loop) reviewAdmission() {
 	var closed string
 	switch mode := l.keeper.mode(); {
 	case mode == "":
-		closed = "it has not reached the store yet"
+		closed = notJoined
 	case mode != fleet.Serving:
 		closed = "it is " + string(mode)
 	case !l.gate.Leased():
