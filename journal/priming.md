@@ -66,6 +66,28 @@ segments in the next two seconds.
   trips. It is the one thing that the agent must come back to undo. If the agent dies first, the flow stays at the rate it
   had, until its next move.
 
+## Bulk transfers through a real fleet
+
+The same measure, with fronts, agents, the library and `relay lab wan`. The second begins when the application yields.
+
+    go test ./test/tcp -run '^$' -bench Bulk -benchtime 4x
+
+Means of four moves, with the worst in brackets. The machine was far from quiet: its load average was 40 to 150.
+
+| path | | download | upload |
+|---|---|---|---|
+| 50 ms, 100 Mbit/s, 50 ms queue | CUBIC | 100 (93) | 100 (100) |
+| | BBR | 95 (91) | 98 (91) |
+| 80 ms, 50 Mbit/s, 20 ms queue | CUBIC | 89 (79) | 100 (100) |
+| | BBR | 92 (88) | 97 (86) |
+| 150 ms, 20 Mbit/s, 150 ms queue | CUBIC | 108 (71) | 100 (100) |
+| | BBR | 94 (91) | 100 (100) |
+
+Downloads over the shallow queue are at the 90 that we aim for, not clear of it. Ten more moves each gave 92 (76) for CUBIC
+and 90 (78) for BBR. A queue of 20 ms hides no more than 20 ms of freeze, and a connection with big queues yields twice,
+once with its bucket and once alone. We have not traced it further, nor run a control with no move. That CUBIC scores 71 and
+well over 100 on the last path shows how much of the spread is its own sawtooth.
+
 ## The clock
 
 A reading hides its lowest bit, and the clock must never step back, so each move gains up to two ticks.

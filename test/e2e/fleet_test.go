@@ -62,11 +62,11 @@ func expectFailure(t *testing.T, r labtest.Result, code int, phrases ...string) 
 	}
 }
 
-// signal signals a node's processes of one role.
-func (f fleet) signal(node, role string, sig syscall.Signal) {
+// signalEcho signals a node's echo workers.
+func (f fleet) signalEcho(node string, sig syscall.Signal) {
 	f.t.Helper()
 	for _, p := range f.MustStatus().Node(node).Processes {
-		if p.Role == role {
+		if p.Role == "echo" {
 			check(f.t, syscall.Kill(p.PID, sig))
 		}
 	}

@@ -43,12 +43,12 @@ func TestHandshakesSurviveADrain(t *testing.T) {
 
 func TestTheAcceptQueueSurvivesADrain(t *testing.T) {
 	f := startOnOne(t)
-	f.signal("gw1", "echo", syscall.SIGSTOP)
+	f.signalEcho("gw1", syscall.SIGSTOP)
 	echo := f.dialMany(40)
 	eventually(t, "all were queued", func() bool { return f.sockets("gw1", "established") == 40 })
 
 	drained := f.drainInBackground("gw1", 40)
-	f.signal("gw1", "echo", syscall.SIGCONT)
+	f.signalEcho("gw1", syscall.SIGCONT)
 	drained()
 	f.powerOff("gw1")
 	echo()

@@ -45,7 +45,7 @@ func (f fleet) starveAgent(gateway string) {
 // descriptors, and has spent some of them on other things. It returns how many are left.
 func (f fleet) useSmallWorker(gateway string, spent int) int {
 	before := f.gateway(gateway).Listeners
-	f.signal(gateway, "echo", syscall.SIGKILL)
+	f.signalEcho(gateway, syscall.SIGKILL)
 	eventually(f.t, "the agent missed its workers", func() bool { return f.gateway(gateway).Listeners == before-2 })
 	small := limited(f.Command(gateway, "env", "RELAY_AGENT="+must(f.AgentSocket(gateway)), filepath.Join(f.Options().BinDir, "echo")), 256)
 	null := must(os.Open(os.DevNull))

@@ -11,7 +11,7 @@ func TestARefusedOfferLeavesTheSourceServing(t *testing.T) {
 	f := startOnOne(t)
 	clients := crowd.Gather(t, f.Fleet, 200)
 	before := f.gateway("gw2").Listeners
-	f.signal("gw2", "echo", syscall.SIGKILL)
+	f.signalEcho("gw2", syscall.SIGKILL)
 	eventually(t, "gw2 missed its workers", func() bool { return f.gateway("gw2").Listeners == before-2 })
 
 	f.fails(1, words("drain gw1 --within 5s"), "refused", "no worker for port 7000")
@@ -25,14 +25,14 @@ func TestAFailedPrepareLeavesTheSourceServing(t *testing.T) {
 	f := startOnOne(t)
 	clients := crowd.Gather(t, f.Fleet, 200)
 	// gw2 admits, and restores the sockets, but no worker ever adopts them.
-	f.signal("gw2", "echo", syscall.SIGSTOP)
+	f.signalEcho("gw2", syscall.SIGSTOP)
 	f.fails(1, words("drain gw1 --within 8s"), "aborted")
 	if g := f.gateway("gw1"); g.Connections != 200 {
 		t.Fatalf("after the aborts: %+v", g)
 	}
 	clients.Check()
 
-	f.signal("gw2", "echo", syscall.SIGCONT)
+	f.signalEcho("gw2", syscall.SIGCONT)
 	if p := f.operate("drain", "gw1"); p.Moved != 200 {
 		t.Fatalf("the second drain: %+v", p)
 	}
@@ -43,10 +43,10 @@ func TestAFailedPrepareLeavesTheSourceServing(t *testing.T) {
 func TestAPausedApplicationBlocksOnlyTheEndOfADrain(t *testing.T) {
 	f := startOnOne(t)
 	clients := crowd.Gather(t, f.Fleet, 100)
-	f.signal("gw1", "echo", syscall.SIGSTOP)
+	f.signalEcho("gw1", syscall.SIGSTOP)
 	f.fails(1, words("drain gw1 --within 8s"), "100 stragglers remain", "did not yield in time")
 
-	f.signal("gw1", "echo", syscall.SIGCONT)
+	f.signalEcho("gw1", syscall.SIGCONT)
 	f.MustRelay("drain", "gw1")
 	f.powerOff("gw1")
 	clients.Check()

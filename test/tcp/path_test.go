@@ -25,10 +25,10 @@ func (a *actor) wan(client string, flags ...string) {
 	}
 }
 
-func (p *pair) hasMTU(want uint32) {
+func (p *pair) knowsPathIsNarrow() {
 	p.Helper()
-	if got := p.info(p.server()).Pmtu; got != want {
-		p.Fatalf("the server's path MTU is %d, want %d", got, want)
+	if got := p.info(p.server()).Pmtu; got != narrowMTU {
+		p.Fatalf("the server's path MTU is %d, want %d", got, narrowMTU)
 	}
 }
 
@@ -37,10 +37,10 @@ func tooBigBefore(a *actor) {
 	a.wan(p.from, "--mtu", "1300")
 	defer a.wan(p.from)
 	p.exchange(100_000)
-	p.hasMTU(narrowMTU)
+	p.knowsPathIsNarrow()
 	a.drain(p)
 	p.exchange(100_000)
-	p.hasMTU(narrowMTU)
+	p.knowsPathIsNarrow()
 }
 
 func tooBigAfter(a *actor) {
@@ -52,7 +52,7 @@ func tooBigAfter(a *actor) {
 	a.wan(p.from, "--mtu", "1300")
 	defer a.wan(p.from)
 	p.exchange(100_000)
-	p.hasMTU(narrowMTU)
+	p.knowsPathIsNarrow()
 }
 
 // No router can be made to answer within the freeze, so this script forges the
@@ -70,7 +70,7 @@ func tooBigDuring(a *actor) {
 	a.drain(p)
 	check(a, <-sent)
 	p.exchange(100_000)
-	p.hasMTU(narrowMTU)
+	p.knowsPathIsNarrow()
 }
 
 // tooBig returns an ICMP message that quotes the server's next segment.
