@@ -69,7 +69,8 @@ func (n *Node) Blockers() map[string]int {
 	reasons := map[string]int{}
 	for _, b := range n.split {
 		for _, e := range b.entries {
-			if e.pinned() && !b.owned() {
+			followingUp := e.lent && e.live() && b.route.Kind == steering.Forward
+			if e.pinned() && !b.owned() || followingUp {
 				reasons[e.blocker()]++
 			}
 		}
