@@ -121,6 +121,7 @@ func (n *Node) resumeHandoff(slot steering.Slot, r steering.Record, parts []*buc
 	}
 	s.state = committed
 	s.announce()
+	s.endTimeWaits()
 	for _, b := range parts {
 		n.destroy(b, func(e *entry) bool { return !e.pinned() })
 	}

@@ -184,6 +184,7 @@ func (s *source) commit() {
 	s.report(Committed, "")
 
 	s.release(s.id, s.loans.names(), true)
+	s.endTimeWaits()
 	for _, b := range s.parts {
 		s.forget(b, func(e *entry) bool { return !e.pinned() && e.route.Kind != steering.InHandoff })
 	}
@@ -193,6 +194,22 @@ func (s *source) commit() {
 		}
 	}
 	s.loans = nil
+}
+
+// endTimeWaits removes what is left of the ended connections that a commit gave
+// up. Should their bucket return, it would answer for a tuple's next connection.
+func (s *source) endTimeWaits() {
+	var flows []steering.Flow
+	for _, b := range s.parts {
+		for _, e := range b.entries {
+			if e.state == ended && !e.pinned() && e.route.Kind != steering.Quiet {
+				flows = append(flows, e.flow)
+			}
+		}
+	}
+	if len(flows) > 0 {
+		s.do(Destroy{flows})
+	}
 }
 
 func (s *source) announce() {

@@ -2,10 +2,12 @@ package crash
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"slices"
 	"testing"
 
+	"github.com/tidewater/relay/internal/lab/labtest"
 	"github.com/tidewater/relay/internal/sabotage"
 	"github.com/tidewater/relay/test/crowd"
 	"github.com/tidewater/relay/test/faults/rig"
@@ -111,4 +113,18 @@ func TestATargetLostAfterTheCommitCostsNoStraggler(t *testing.T) {
 	s.drain(s.source)
 	s.Do("kill", s.source)
 	s.checkClients()
+}
+
+// It would answer the tuple's next connection, if that were lost and its bucket came back.
+func TestATimeWaitDoesNotOutstayItsBucket(t *testing.T) {
+	s := newStage(t, 2)
+	s.leaveTimeWait()
+	timeWaits := func() string {
+		return labtest.Run(t, s.Command(s.source, "ss", "-Htn", "state", "time-wait", "sport", "=", fmt.Sprint(":", tlsPort))).Stdout
+	}
+	s.Eventually("there was a TIME_WAIT", func() bool { return timeWaits() != "" })
+	s.drain(s.source)
+	if left := timeWaits(); left != "" {
+		t.Errorf("the source still has %s", left)
+	}
 }
