@@ -24,6 +24,8 @@ type death struct {
 	// The sockets were lost between from and until, and the gateway served again by mended.
 	from, until, mended time.Time
 	sockets             map[netip.AddrPort]bool // their clients
+	// elsewhere are the clients of each other gateway's sockets, as a host died.
+	elsewhere map[string]map[netip.AddrPort]bool
 }
 
 // sockets returns the clients of a gateway's sockets, or of those that one process holds.
@@ -48,8 +50,8 @@ func (r *run) sockets(gateway string, pid int) (map[netip.AddrPort]bool, error) 
 }
 
 // explains reports whether d is why a client lost its connection. The dead must
-// have had the socket, or have been the last to send for it, and the connection
-// must have been heard from nowhere since.
+// have had the socket, have been the last to send for it, or have left it in
+// doubt, and the connection must have been heard from nowhere since.
 func (d death) explains(c history.Record, lastSender string, last capture.Segment) bool {
 	lastSent := time.Unix(0, int64(last.Time))
 	if c.Ended.Before(d.from) || c.Began.After(d.until) {
@@ -58,7 +60,23 @@ func (d death) explains(c history.Record, lastSender string, last capture.Segmen
 	if !d.wholeHost && lastSender == d.gateway {
 		return d.sockets[c.Local] // the kernel may go on sending what a dead worker left
 	}
-	return (d.sockets[c.Local] || lastSender == d.gateway) && lastSent.Before(d.until.Add(lastWords))
+	involved := d.sockets[c.Local] || lastSender == d.gateway || d.inDoubt(c.Local, lastSender)
+	return involved && lastSent.Before(d.until.Add(lastWords))
+}
+
+// inDoubt reports whether a socket had left its last sender, and lay silent on
+// a target. The dead may have had it in between, and taken the commit with it.
+func (d death) inDoubt(client netip.AddrPort, lastSender string) bool {
+	onSender, known := d.elsewhere[lastSender]
+	if !known || onSender[client] {
+		return false
+	}
+	for _, sockets := range d.elsewhere {
+		if sockets[client] {
+			return true
+		}
+	}
+	return false
 }
 
 // refuses reports whether d is why a client could not connect: a gateway that

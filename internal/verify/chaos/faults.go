@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/netip"
 	"syscall"
 	"time"
 
@@ -60,6 +61,9 @@ func (r *run) cutOffGateway(ctx context.Context, f fault) error {
 	if err != nil {
 		return err
 	}
+	if f.lasts > briefCut {
+		r.survey(&d)
+	}
 	sleep(ctx, f.lasts)
 	err = r.fleet.Fault(ctx, "heal", f.node.Name)
 	if time.Since(d.from) > lease {
@@ -81,6 +85,16 @@ func (r *run) darken(ctx context.Context, f fault) (d death, err error) {
 	return d, err
 }
 
+// survey notes the other gateways' sockets. One that is off has none to list.
+func (r *run) survey(d *death) {
+	d.elsewhere = map[string]map[netip.AddrPort]bool{}
+	for _, g := range without(names(r.lab.Role("gateway")), d.gateway) {
+		if sockets, err := r.sockets(g, 0); err == nil {
+			d.elsewhere[g] = sockets
+		}
+	}
+}
+
 func killGateway(flags ...string) infliction {
 	return func(r *run, ctx context.Context, f fault) error {
 		d, err := r.darken(ctx, f)
@@ -91,6 +105,7 @@ func killGateway(flags ...string) infliction {
 			return err
 		}
 		d.until = time.Now()
+		r.survey(&d)
 		sleep(ctx, f.lasts)
 		err = r.powerOn(ctx, f.node, flags...)
 		d.mended = time.Now()

@@ -26,6 +26,13 @@ func (l *loss) sentBy(gateway uint16, seconds int) {
 
 func (l *loss) listed() { l.death.sockets = map[netip.AddrPort]bool{l.client.Local: true} }
 
+func (l *loss) alsoOn(gateways ...string) {
+	l.death.elsewhere = map[string]map[netip.AddrPort]bool{"gw2": {}, "gw3": {}}
+	for _, g := range gateways {
+		l.death.elsewhere[g][l.client.Local] = true
+	}
+}
+
 func TestOnlyItsOwnHostOrWorkerExplainsALoss(t *testing.T) {
 	const explained = verify.Promise("")
 	for name, test := range map[string]struct {
@@ -34,6 +41,9 @@ func TestOnlyItsOwnHostOrWorkerExplainsALoss(t *testing.T) {
 	}{
 		"on the dead host":              {func(*loss) {}, explained},
 		"committed to it, and not sent": {func(l *loss) { l.sentBy(2, 9); l.listed() }, explained},
+		"left in doubt on its target":   {func(l *loss) { l.sentBy(2, 9); l.alsoOn("gw3") }, explained},
+		"still with its last sender":    {func(l *loss) { l.sentBy(2, 9); l.alsoOn("gw2", "gw3") }, verify.NoResetOrFIN},
+		"on no gateway at all":          {func(l *loss) { l.sentBy(2, 9); l.alsoOn() }, verify.NoResetOrFIN},
 		"on another host":               {func(l *loss) { l.sentBy(2, 9) }, verify.NoResetOrFIN},
 		"dormant on it, then resumed":   {func(l *loss) { l.sentBy(2, 15); l.listed() }, verify.NoResetOrFIN},
 		"on its next life":              {func(l *loss) { l.sentBy(1, 15) }, verify.NoResetOrFIN},
