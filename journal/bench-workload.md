@@ -83,6 +83,17 @@ whole allowance, and a publisher's own get none. To check that this is as strict
 - An update's unused allowance for jitter, in which a delay could hide, is half what it was.
 - The control loses the same noise, so "within 25 ms of the control" can no longer be met by a probe that falls in the control.
 
+Afterwards, with 8,000 connections, on a machine that others kept at a load average of about 80. Stall is of the moved, in ms:
+
+| path, seed | p50 (control) | p90 (control) | p99 (control) |
+|---|---|---|---|
+| 80 ms, jitter 10 ms, 4 | 14 (18) | 25 (41) | 37 (71) |
+| 150 ms, 1% loss, 6 | 28 (28) | 404 (377) | 785 (675) |
+
+The same two runs at a load average of 145 to 175 measured the machine: p50 was 950 ms for moved and unmoved alike, and the
+first one's control was itself over 200 ms. Of six runs with 1,000 connections at such loads, none had the unmoved a round trip
+behind their control at p50, nor at p99 without loss. In one, at 80 ms, the moved had a p99 of 85 ms against 45.
+
 It also ended the wait for publishers to dial until they miss `gw1`, which took 24 s to a minute over the WAN.
 
 ## Limits
