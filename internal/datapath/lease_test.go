@@ -211,3 +211,25 @@ func TestAFrozenSocketOutlivesItsWindowProbes(t *testing.T) {
 	_, err := io.CopyN(io.Discard, c, size)
 	must(t, err)
 }
+
+// TCP sends the data itself as its probe, since the window is open.
+func TestAFrozenSocketOutlivesItsUnsentData(t *testing.T) {
+	f := newFleet(t)
+	f.gateway.Sysctl("net.ipv4.tcp_retries2", "6")
+	f.gate.SetRecord(slot, steering.Record{Phase: steering.Aborted})
+	routeAll(f.gate, inHandoff)
+	accepted := make(chan struct{})
+	f.gateway.serve(flow4.Service, func(c net.Conn) {
+		f.gate.SetPhase(slot, steering.Frozen)
+		_, _ = c.Write([]byte{1}) // the client checks the outcome
+		close(accepted)
+		_, _ = c.Read(make([]byte, 1))
+	})
+	c := f.client.dial(flow4)
+	<-accepted
+
+	time.Sleep(4500 * time.Millisecond)
+	f.gate.SetPhase(slot, steering.Aborted)
+	_, err := io.CopyN(io.Discard, c, 1)
+	must(t, err)
+}

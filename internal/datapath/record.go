@@ -8,12 +8,12 @@ import (
 
 // A record is struct record of bpf/gate_maps.h, in memory shared with the gate.
 type record struct {
-	id          atomic.Uint64
-	incarnation atomic.Uint64
-	phase       atomic.Uint32
-	peer        atomic.Uint32
-	replaying   atomic.Uint32
-	_           uint32
+	id           atomic.Uint64
+	incarnation  atomic.Uint64
+	phase        atomic.Uint32
+	peer         atomic.Uint32
+	replaying    atomic.Uint32
+	fencingSince atomic.Uint32
 }
 
 func (r *record) loadPhase() steering.Phase { return steering.Phase(r.phase.Load()) }
@@ -36,6 +36,7 @@ func (g *Gate) SetRecord(s steering.Slot, r steering.Record) {
 	if r.Phase == steering.Free {
 		g.SetPhase(s, steering.Free)
 	}
+	g.records[s].fencingSince.Store(0)
 	g.records[s].id.Store(r.ID)
 	g.records[s].peer.Store(packAddr(r.Peer.Addr))
 	g.records[s].incarnation.Store(r.Peer.Incarnation)

@@ -217,9 +217,22 @@ INLINE void note_handshake(struct __sk_buff *skb, const struct flow *flow)
 
 INLINE bool is_syn_ack(__u8 flags) { return (flags & (TCP_SYN | TCP_ACK)) == (TCP_SYN | TCP_ACK); }
 
-#define UNDECIDED -1
+// Fates that have no counter of their own.
+#define UNDECIDED -1 // its route is being rewritten
+#define OVERDUE -2   // fenced, by a handoff that has stalled
 
-// outcome returns the counter that names a segment's fate, or UNDECIDED if its route is being rewritten.
+// OVERDUE_MS is well short of the 7.5 s after which TCP gives up on being refused.
+#define OVERDUE_MS 1000
+
+INLINE bool is_overdue(struct record *record)
+{
+	__u32 now = bpf_ktime_get_boot_ns() / 1000000 | 1, since = READ_ONCE(record->fencing_since);
+	if (!since)
+		record->fencing_since = now;
+	return since && (__s32)(now - since) > OVERDUE_MS;
+}
+
+// outcome returns a segment's fate, which is most often the counter that names it.
 INLINE int outcome(const struct flow *flow, __u8 flags)
 {
 	struct decision by = decide(flow);
@@ -240,7 +253,7 @@ INLINE int outcome(const struct flow *flow, __u8 flags)
 	case ACTIVE:
 		return SENT;
 	default:
-		return FENCED;
+		return is_overdue(record) ? OVERDUE : FENCED;
 	}
 }
 
@@ -282,8 +295,8 @@ int gate_egress(struct __sk_buff *skb)
 		fate = FENCED;
 	if (fate == SENT && !is_leased())
 		return counted(FENCED_NO_LEASE, vanish());
-	// It may be a window probe. Anything else must stay unsent, to go out the moment the fence is lifted.
-	if (fate == FENCED && flags == TCP_ACK && !has_data)
+	// It may be a window probe. Anything else should stay unsent, to go out the moment the fence is lifted.
+	if (fate == OVERDUE || (fate == FENCED && flags == TCP_ACK && !has_data))
 		return counted(FENCED, vanish());
 	return counted(fate, fate == SENT ? PASS : DROP);
 }

@@ -17,7 +17,7 @@ struct record {
 	// Set while the agent replays this slot, so that fresh packets queue up
 	// behind the held ones instead of overtaking them.
 	__u32 replaying;
-	__u32 unused;
+	__u32 fencing_since; // in milliseconds, set by the first segment that is fenced
 };
 
 struct handshake {
