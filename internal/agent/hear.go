@@ -75,6 +75,9 @@ func (l *loop) hearYielded(w *worker, y *workerlink.Yielded, fd int) {
 		if err == nil && (identity.Cookie != y.Socket || steering.NewFlow(identity.Remote, identity.Local) != s.flow) {
 			err = errors.New("its worker lent another socket")
 		}
+		if err == nil {
+			err = repair.Suspend(fd)
+		}
 		if answer.Declined = errorText(err); err != nil {
 			lent.close()
 		}

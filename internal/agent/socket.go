@@ -36,6 +36,7 @@ func keyOf(l handoff.Loan) socketKey { return socketKey{l.Handoff, l.Socket} }
 
 func (s *socket) close() {
 	if s != nil && s.fd != workerlink.NoFD {
+		repair.Unsuspend(s.fd) // however the loan ended, and whichever agent began it
 		unix.Close(s.fd)
 		s.fd = workerlink.NoFD
 	}

@@ -22,9 +22,7 @@ func (h *Host) Activate(fd int, snap *Snapshot) error {
 	if snap.Path.Bandwidth > 0 {
 		h.brakes.releaseLater(fd, brakeTime(snap.Path))
 	}
-	// The ACK of the last FIN ends the socket. If that ACK is on its way after
-	// all, the peer's answer to a nudge would find nobody, and draw a reset.
-	if snap.Send.Overdue && (snap.State != State_LAST_ACK || !snap.Send.FinSent) {
+	if !h.revive(s) && snap.Send.Overdue {
 		h.nudge(s, snap)
 	}
 	if int(snap.Send.Flight) < len(snap.Send.Data) || snap.State.writeClosed() {
@@ -46,6 +44,7 @@ func (h *Host) Thaw(fd int) error {
 	s.enterRepair()
 	receiveNext := s.queueEnd(receiveQueue)
 	s.leaveRepair()
+	h.revive(s)
 	s.push()
 	h.provokeACK(s, receiveNext)
 	return unlessClosed(s.err)
@@ -106,6 +105,11 @@ func (h *Host) provokeACK(s *socket, receiveNext uint32) {
 // whose answer shows any other hole.
 func (h *Host) nudge(s *socket, snap *Snapshot) {
 	send := snap.Send
+	// The ACK of the last FIN ends the socket. If that ACK is on its way after
+	// all, the peer's answer to a nudge would find nobody, and draw a reset.
+	if snap.State == State_LAST_ACK && send.FinSent {
+		return
+	}
 	queued := uint32(len(send.Data)) + count(snap.State.writeClosed())
 	if s.ioctl(unix.SIOCOUTQ) < queued {
 		return // held ACKs have got it moving

@@ -4,14 +4,14 @@
 // The calls go in this order:
 //
 //	source                                  target
-//	Inspect
+//	Inspect, Suspend
 //	        (fence and hold)                        (fence and hold)
 //	Dump    ─────────── snapshot ─────────> Restore
 //	        (commit)                                (open the gate)
 //	Discard                                 Activate
 //
-// After an abort, the source opens its gate and calls Thaw, and the target
-// calls Discard.
+// After an abort, the source opens its gate and calls Thaw and Unsuspend, and
+// the target calls Discard.
 //
 // Repair mode is not a freeze: a socket in it still acknowledges and
 // retransmits. The caller must fence the connection's egress and hold its

@@ -3,7 +3,6 @@ package repair
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -42,7 +41,7 @@ func (h *Host) dump(fd int, insist bool) (*Snapshot, error) {
 	s := &socket{fd: fd}
 	local, remote := s.ends()
 	snap := &Snapshot{Local: newEndpoint(local), Remote: newEndpoint(remote)}
-	snap.Options = slices.DeleteFunc(s.changedOptions(h.family(domainOf(local.Addr())).defaults), (*Option).isBrake)
+	snap.Options = ownOptions(s.changedOptions(h.family(domainOf(local.Addr())).defaults))
 	if s.enterRepair(); s.err != nil {
 		return nil, s.err
 	}

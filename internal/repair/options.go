@@ -64,8 +64,8 @@ var socketOptions = []socketOption{
 	{sockopt: tcpCork, size: 4},
 	{sockopt: tcpNotSentLowat, size: 4},
 
-	{sockopt: sockopt{unix.SOL_SOCKET, unix.SO_KEEPALIVE, "SO_KEEPALIVE"}, size: 4, deadly: true},
-	{sockopt: sockopt{unix.SOL_TCP, unix.TCP_USER_TIMEOUT, "TCP_USER_TIMEOUT"}, size: 4, deadly: true},
+	{sockopt: soKeepAlive, size: 4, deadly: true},
+	{sockopt: tcpUserTimeout, size: 4, deadly: true},
 }
 
 // An optionDefault is an option's value on a new socket.

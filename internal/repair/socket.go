@@ -50,6 +50,8 @@ var (
 	tcpULP           = sockopt{unix.SOL_TCP, unix.TCP_ULP, "TCP_ULP"}
 	tcpCork          = sockopt{unix.SOL_TCP, unix.TCP_CORK, "TCP_CORK"}
 	tcpNotSentLowat  = sockopt{unix.SOL_TCP, unix.TCP_NOTSENT_LOWAT, "TCP_NOTSENT_LOWAT"}
+	tcpUserTimeout   = sockopt{unix.SOL_TCP, unix.TCP_USER_TIMEOUT, "TCP_USER_TIMEOUT"}
+	soKeepAlive      = sockopt{unix.SOL_SOCKET, unix.SO_KEEPALIVE, "SO_KEEPALIVE"}
 	soProtocol       = sockopt{unix.SOL_SOCKET, unix.SO_PROTOCOL, "SO_PROTOCOL"}
 	soCookie         = sockopt{unix.SOL_SOCKET, unix.SO_COOKIE, "SO_COOKIE"}
 	soMemInfo        = sockopt{unix.SOL_SOCKET, unix.SO_MEMINFO, "SO_MEMINFO"}
