@@ -43,11 +43,15 @@ source says how long after receiving it the dump began. The difference bounds th
 **One state machine for the whole gateway.** Separate machines for each handoff would leave the ledger, admission and recovery in
 the daemon, under locks and out of the simulation's reach. With one, "killed between any two actions" is the whole crash model.
 
+**A commit can go round by the store.** At first a cut between the vote and the decision's arrival stalled those connections
+until it healed. Now a source with no `Ack` after 200 ms marks its stored intents as committed, and a target that has waited
+500 ms takes a census, as it does when the source is buried. The store only carries the decision, so no freeze waits for it.
+The target believes a mark only on the bucket's highest claim, so it never activates what an heir has taken.
+
 ## Left out
 
-The starting design has the source write its decision to the store when it cannot reach the target. We did not build that. A cut
-between the two, in the few hundred microseconds between the vote and the decision's arrival, stalls those connections until it
-heals. It loses none of them.
+An abort does not go by the store, since the target's waiting then stalls nobody. Nor does the commit of a follow-up, which
+has no intent: stragglers need the link between their holder and their owner anyway.
 
 ## Considered and dropped
 

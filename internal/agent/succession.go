@@ -68,12 +68,12 @@ func (k *keeper) awaitTurn(ctx context.Context) error {
 	return nil
 }
 
-// involved reports whether this gateway is waiting on one that is dead.
+// involved reports whether this gateway is waiting on one that is dead, or silent.
 func (k *keeper) involved() bool {
 	members := k.members.Load()
 	return slices.ContainsFunc(k.tenure.Holdings.Intents, func(i steering.Intent) bool { return members.Buried(i.Target) }) ||
 		ask(k.loop, func(n *handoff.Node) bool {
-			return len(n.Adrift()) > 0 || slices.ContainsFunc(n.Partners(), members.Buried)
+			return len(n.Adrift()) > 0 || n.InDoubt() || slices.ContainsFunc(n.Partners(), members.Buried)
 		})
 }
 
@@ -111,6 +111,7 @@ func (k *keeper) succeed(ctx context.Context) error {
 		return err
 	}
 	titles := census.Titles(k.layout.Buckets)
+	k.loop.post(handoff.Confirmed{Claims: placement.Confirmed(titles, k.self)})
 	if claims := census.Inheritance(titles, k.self); len(claims) > 0 {
 		if err := k.tenure.Inherit(ctx, k.tenure.Holdings.With(claims), revision); err != nil {
 			return err

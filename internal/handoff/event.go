@@ -43,6 +43,9 @@ type (
 	// Inherit brings claims that the store already holds for this gateway.
 	Inherit struct{ Claims []steering.Claim }
 
+	// Confirmed brings claims that the store says were committed to this gateway.
+	Confirmed struct{ Claims []steering.Claim }
+
 	// Condemned lists every gateway that is dead or will be: the fronts no
 	// longer renew its lease.
 	Condemned struct{ Gateways []netip.Addr }

@@ -48,7 +48,7 @@ func (n *Node) Holdings() (steering.Holdings, uint64) {
 			h.Claims = append(h.Claims, steering.Claim{Bucket: b.id, Epoch: b.intent.Epoch - 1})
 		}
 		if b.intent.Epoch != 0 {
-			h.Intents = append(h.Intents, b.intent)
+			h.Intents = append(h.Intents, n.intentOf(b))
 		}
 		if !b.owned() && slices.ContainsFunc(b.entries, (*entry).live) {
 			h.Sheltered = append(h.Sheltered, b.id)

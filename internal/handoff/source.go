@@ -33,15 +33,16 @@ type source struct {
 	only     *entry // in a follow-up, a straggler that moves alone
 	patience int
 
-	state    sourceState
-	deadline time.Duration
-	admitted time.Duration
-	waited   time.Duration
-	loans    loans
-	size     int
-	stayed   int
-	held     bool   // the gate has a record, and routes that point to it
-	doomed   string // why to abort as soon as the dump is done
+	state     sourceState
+	deadline  time.Duration
+	admitted  time.Duration
+	waited    time.Duration
+	loans     loans
+	size      int
+	stayed    int
+	held      bool   // the gate has a record, and routes that point to it
+	published bool   // the store has been given the commit
+	doomed    string // why to abort as soon as the dump is done
 }
 
 func (st Start) apply(n *Node) {
@@ -160,6 +161,7 @@ func (s *source) tick() {
 		s.abort("the target did not vote in time")
 	case committed:
 		s.announce()
+		s.publishCommit()
 	}
 }
 

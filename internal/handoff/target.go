@@ -33,6 +33,7 @@ type target struct {
 	state    targetState
 	deadline time.Duration
 	admitted time.Duration
+	votedAt  time.Duration
 	arriving []*entry // in the order of the Restore
 	loans    loans
 	refused  []Refusal
@@ -225,7 +226,7 @@ func (t *target) vote() {
 	for _, l := range late {
 		t.refuse(l, "a worker did not adopt it in time")
 	}
-	t.state, t.deadline = voted, t.now+retryInterval
+	t.state, t.votedAt, t.deadline = voted, t.now, t.now+retryInterval
 	t.send(t.peer, t.id, Vote{t.refused})
 }
 

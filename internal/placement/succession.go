@@ -67,6 +67,16 @@ func (c Census) noteHolder(titles []Title, h steering.Holdings) {
 	}
 }
 
+// Confirmed returns the claims that were committed to self, and that nobody has made or beaten.
+func Confirmed(titles []Title, self steering.Peer) (claims []steering.Claim) {
+	for _, t := range titles {
+		if t.Intent.Committed && t.Intent.Target == self {
+			claims = append(claims, t.Intent.Claim)
+		}
+	}
+	return claims
+}
+
 // Inheritance returns the claims that self should now make. It is only good
 // while nobody else has inherited anything and the members are unchanged.
 func (c Census) Inheritance(titles []Title, self steering.Peer) []steering.Claim {

@@ -28,6 +28,7 @@ const (
 	PowerLosses        Happening = "power losses"
 	FalseDeaths        Happening = "gateways wrongly taken for dead"
 	DeathsBeforeCommit Happening = "targets that died dormant"
+	Confirmations      Happening = "commits found in the store"
 	Inheritances       Happening = "inheritances"
 	Drains             Happening = "drained hosts powered off"
 )

@@ -185,7 +185,7 @@ func (k *keeper) involved() bool {
 	members := k.members
 	return slices.ContainsFunc(k.tenure.holdings.Intents, func(i steering.Intent) bool { return members.Buried(i.Target) }) ||
 		ask(&k.thread, k.agent, func(n *handoff.Node) bool {
-			return len(n.Adrift()) > 0 || slices.ContainsFunc(n.Partners(), members.Buried)
+			return len(n.Adrift()) > 0 || n.InDoubt() || slices.ContainsFunc(n.Partners(), members.Buried)
 		})
 }
 
@@ -216,6 +216,10 @@ func (k *keeper) succeed() error {
 		return err
 	}
 	titles := census.Titles(k.layout.Buckets)
+	if claims := placement.Confirmed(titles, k.self); len(claims) > 0 {
+		k.activity[Confirmations]++
+		k.post(handoff.Confirmed{Claims: claims})
+	}
 	if err := k.claim(census.Inheritance(titles, k.self), revision); err != nil {
 		return err
 	}

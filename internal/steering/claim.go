@@ -24,6 +24,8 @@ type Claim struct {
 type Intent struct {
 	Claim
 	Target Peer
+	// Committed says that the handoff is decided. Its absence says nothing.
+	Committed bool
 }
 
 // Holdings are all that one gateway publishes about its buckets.

@@ -71,7 +71,7 @@ func DecodeHoldings(in *Holdings, buckets uint32) (steering.Holdings, error) {
 	for _, group := range in.GetIntents() {
 		target := d.peer(group.GetTarget())
 		for _, c := range d.claims(group.GetClaims()) {
-			h.Intents = append(h.Intents, steering.Intent{Claim: c, Target: target})
+			h.Intents = append(h.Intents, steering.Intent{Claim: c, Target: target, Committed: group.GetCommitted()})
 		}
 	}
 	for _, b := range in.GetSheltered() {

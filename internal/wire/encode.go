@@ -57,12 +57,13 @@ func EncodeHoldings(h steering.Holdings) *Holdings {
 	for _, b := range h.Sheltered {
 		out.Sheltered = append(out.Sheltered, uint32(b))
 	}
-	var targets []steering.Peer
+	var groups []steering.Intent
 	for _, intent := range h.Intents {
-		i := slices.Index(targets, intent.Target)
+		group := steering.Intent{Target: intent.Target, Committed: intent.Committed}
+		i := slices.Index(groups, group)
 		if i < 0 {
-			i, targets = len(targets), append(targets, intent.Target)
-			out.Intents = append(out.Intents, &Intents{Target: EncodePeer(intent.Target), Claims: &Claims{}})
+			i, groups = len(groups), append(groups, group)
+			out.Intents = append(out.Intents, &Intents{Target: EncodePeer(intent.Target), Committed: intent.Committed, Claims: &Claims{}})
 		}
 		out.Intents[i].Claims.add(intent.Claim)
 	}

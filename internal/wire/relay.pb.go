@@ -1439,6 +1439,7 @@ type Intents struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Target        *Peer                  `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
 	Claims        *Claims                `protobuf:"bytes,2,opt,name=claims,proto3" json:"claims,omitempty"`
+	Committed     bool                   `protobuf:"varint,3,opt,name=committed,proto3" json:"committed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1485,6 +1486,13 @@ func (x *Intents) GetClaims() *Claims {
 		return x.Claims
 	}
 	return nil
+}
+
+func (x *Intents) GetCommitted() bool {
+	if x != nil {
+		return x.Committed
+	}
+	return false
 }
 
 var File_relay_proto protoreflect.FileDescriptor
@@ -1594,10 +1602,11 @@ const file_relay_proto_rawDesc = "" +
 	"\x05owner\x18\x01 \x01(\v2\x11.relay.fleet.PeerR\x05owner\x12+\n" +
 	"\x06claims\x18\x02 \x01(\v2\x13.relay.fleet.ClaimsR\x06claims\x12.\n" +
 	"\aintents\x18\x03 \x03(\v2\x14.relay.fleet.IntentsR\aintents\x12\x1c\n" +
-	"\tsheltered\x18\x04 \x03(\rR\tsheltered\"a\n" +
+	"\tsheltered\x18\x04 \x03(\rR\tsheltered\"\x7f\n" +
 	"\aIntents\x12)\n" +
 	"\x06target\x18\x01 \x01(\v2\x11.relay.fleet.PeerR\x06target\x12+\n" +
-	"\x06claims\x18\x02 \x01(\v2\x13.relay.fleet.ClaimsR\x06claims2\xa2\x02\n" +
+	"\x06claims\x18\x02 \x01(\v2\x13.relay.fleet.ClaimsR\x06claims\x12\x1c\n" +
+	"\tcommitted\x18\x03 \x01(\bR\tcommitted2\xa2\x02\n" +
 	"\x05Agent\x124\n" +
 	"\aDeliver\x12\x15.relay.fleet.Envelope\x1a\x12.relay.fleet.Empty\x128\n" +
 	"\x06Status\x12\x12.relay.fleet.Empty\x1a\x1a.relay.fleet.GatewayStatus\x12;\n" +

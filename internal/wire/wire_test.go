@@ -42,7 +42,7 @@ var (
 		handoff.Query{},
 		handoff.Recall{Claim: claims[1]},
 	}
-	holdings = steering.Holdings{Owner: alice, Claims: claims, Intents: []steering.Intent{{Claim: claims[0], Target: bob}}}
+	holdings = steering.Holdings{Owner: alice, Claims: claims, Intents: []steering.Intent{{Claim: claims[0], Target: bob}, {Claim: claims[1], Target: bob, Committed: true}}}
 )
 
 func message(body handoff.Body) handoff.Message {
