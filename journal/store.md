@@ -62,6 +62,10 @@ daemon that sees it empties the store.
 Until both are over no drain reports success, and the router admits no front. With every gateway up the store was
 whole 0.4 to 1.2 s after it restarted. With one that died at the same time it took 9 to 9.5 s, nearly all of it burial.
 
+The adoption once could end too soon. If a bucket's last owner died with the store, while the owner two moves back
+still awaited its `Ack`, that old claim made the bucket look owned, and was then dropped. Now the adoption lasts
+while any bucket's highest claim is under an intent that is marked committed.
+
 The first plan had fronts write their tables back as the estates of the dead. That is megabytes from each front,
 a stale table names the wrong owner, and a fleet whose fronts have rebooted has none. Only the epoch is needed.
 
@@ -70,7 +74,4 @@ a stale table names the wrong owner, and a fleet whose fronts have rebooted has 
 - An agent that is down while its gate still answers holds up the roll call, for its claims are unknown.
 - Intents of a gateway that dies with the store are lost. If its last commit reaches the target only after the
   adoption, the target activates connections of a bucket that another gateway resets.
-- A bucket can stay without an owner if its last owner dies with the store, while the owner two moves back has
-  still not heard that its own handoff ended. The buckets in `relay status` then do not add up. Emptying the
-  store starts a new adoption.
 - A copy of a member's disk that is older than its last vote cannot be recognised. Wipe it instead.

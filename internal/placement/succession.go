@@ -151,13 +151,14 @@ func (c Census) adopters() []steering.Peer {
 }
 
 // Adopted reports whether no bucket is left that a lost claim could still cover.
+// A source drops a committed claim when it hears, whoever has had the bucket since.
 func (c Census) Adopted(titles []Title) bool {
 	dead := map[steering.Peer]bool{}
 	for _, h := range c.Holdings {
 		dead[h.Owner] = c.Members.Buried(h.Owner)
 	}
 	return !slices.ContainsFunc(titles, func(t Title) bool {
-		return t.Epoch == 0 || dead[t.Owner] || t.Intent.Epoch != 0 && c.Members.Buried(t.Intent.Target)
+		return t.Epoch == 0 || dead[t.Owner] || t.Intent.Committed || t.Intent.Epoch != 0 && c.Members.Buried(t.Intent.Target)
 	})
 }
 

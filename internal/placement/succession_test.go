@@ -117,3 +117,19 @@ func TestAnEstateIsSettledOnceEveryClaimIsBeaten(t *testing.T) {
 		t.Errorf("settled %v, want only the dead", got)
 	}
 }
+
+// The bucket went on from gw2 to gw3, which died with the store.
+func TestAdoptionOutlastsAClaimThatIsAboutToBeDropped(t *testing.T) {
+	c := newCensus(3)
+	c.Floor = 100
+	c.kill(3)
+	c.intend(2)
+	c.Holdings[0].Intents[0].Committed = true
+	if c.Adopted(c.Titles(1)) {
+		t.Fatal("the adoption ended, so nobody will claim the bucket once gw1 has its Ack")
+	}
+	c.Holdings = nil
+	if got := c.heirs(1); len(got) != 1 {
+		t.Errorf("adopted by %v", got)
+	}
+}
