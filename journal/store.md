@@ -62,6 +62,11 @@ daemon that sees it empties the store.
 Until both are over no drain reports success, and the router admits no front. With every gateway up the store was
 whole 0.4 to 1.2 s after it restarted. With one that died at the same time it took 9 to 9.5 s, nearly all of it burial.
 
+A gateway that dies with the store takes its intents with it, and its last commit could reach the target after another
+gateway had adopted the bucket: two senders. So a gateway's holdings also list the claims that it expects, it admits no
+handoff from a gateway that is missing, and only it may adopt those buckets. Keeping such a target out of the roll call would
+deadlock, since it gives up on a source only after a census. Refusing every handoff during the roll call made drains fail.
+
 The adoption once could end too soon. If a bucket's last owner died with the store, while the owner two moves back
 still awaited its `Ack`, that old claim made the bucket look owned, and was then dropped. Now the adoption lasts
 while any bucket's highest claim is under an intent that is marked committed.
@@ -72,6 +77,4 @@ a stale table names the wrong owner, and a fleet whose fronts have rebooted has 
 ## What is left
 
 - An agent that is down while its gate still answers holds up the roll call, for its claims are unknown.
-- Intents of a gateway that dies with the store are lost. If its last commit reaches the target only after the
-  adoption, the target activates connections of a bucket that another gateway resets.
 - A copy of a member's disk that is older than its last vote cannot be recognised. Wipe it instead.

@@ -202,6 +202,7 @@ func (k *keeper) follow(u store.Update) {
 	if err := k.remember(func(m *memo) { m.Generation, m.Members = u.Generation, u.Members }); err != nil {
 		k.Log.Error("could not pin the members", "error", err)
 	}
+	k.loop.do(k.loop.reviewAdmission)
 	k.planAdoption(u)
 	k.seeMembers(u.Members)
 }

@@ -49,7 +49,13 @@ func (l *loop) reviewAdmission() {
 	case !l.gate.Leased():
 		closed = "it has no lease, since no front answers it"
 	}
-	l.step(handoff.Admission{Closed: closed})
+	admission, members := handoff.Admission{Closed: closed}, l.memo().Members
+	for _, g := range members.Gateways {
+		if g.Incarnation == fleet.Missing {
+			admission.Missing = append(admission.Missing, g.Addr)
+		}
+	}
+	l.step(admission)
 }
 
 var errReborn = errors.New("the gateway has a new incarnation")

@@ -72,6 +72,11 @@ func (k *keeper) apply(ctx context.Context) (*store.Tenure, error) {
 			if !k.gate.Leased() {
 				return "", steering.Holdings{}, store.ErrNoLease
 			}
+			// It must know who is missing, and so admit nothing more from them, before it says what it expects.
+			if k.memo().Generation != generation {
+				return "", steering.Holdings{}, store.ErrRestoring
+			}
+			k.loop.do(k.loop.reviewAdmission)
 			k.Log.Warn("the store has lost this gateway's records, so putting them back")
 			h, _, err := k.holdings(ctx)
 			return m.Mode, h, err

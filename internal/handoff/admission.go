@@ -42,8 +42,10 @@ func (n *Node) vet(from steering.Peer, o Offer) Refuse {
 		return Refuse{Reason: "malformed offer: wrong number of buckets"}
 	case from.Addr == n.self.Addr || slices.Contains(n.condemned, from.Addr):
 		return Refuse{Reason: "the source is not a live peer"}
-	case !o.FollowUp && n.closed != "":
-		return Refuse{Reason: n.closed}
+	case !o.FollowUp && n.admission.Closed != "":
+		return Refuse{Reason: n.admission.Closed}
+	case !o.FollowUp && slices.Contains(n.admission.Missing, from.Addr):
+		return Refuse{Reason: "the store has lost the source's intents"}
 	case len(n.targets) >= maxIncoming || !o.FollowUp && n.flowRoutes > maxFlowRoutes:
 		return Refuse{Reason: "it has too many handoffs under way"}
 	}

@@ -35,7 +35,12 @@ type (
 	}
 
 	// Admission says why buckets are refused here; empty if they are welcome.
-	Admission struct{ Closed string }
+	Admission struct {
+		Closed string
+		// Missing are the gateways whose intents the store has lost. If one died
+		// after its commit, nothing stored would say where the buckets went.
+		Missing []netip.Addr
+	}
 
 	// Published says that the [Node.Holdings] of this version are stored.
 	Published struct{ Version uint64 }

@@ -54,6 +54,11 @@ func (n *Node) Holdings() (steering.Holdings, uint64) {
 			h.Sheltered = append(h.Sheltered, b.id)
 		}
 	}
+	for _, t := range n.targets {
+		if t.state < active && !t.followUp {
+			h.Expected = append(h.Expected, t.claims...)
+		}
+	}
 	return h, n.publishing.version
 }
 

@@ -42,7 +42,7 @@ type Node struct {
 	slotInUse  [steering.Slots]bool
 	lastSlot   steering.Slot
 	unsettled  map[ID]int // Resume and Release actions not yet answered
-	closed     string     // why buckets are refused
+	admission  Admission
 	condemned  []netip.Addr
 	publishing publishing
 }
@@ -125,7 +125,7 @@ func (n *Node) answerForgotten(m Message) {
 	}
 }
 
-func (e Admission) apply(n *Node) { n.closed = e.Closed }
+func (e Admission) apply(n *Node) { n.admission = e }
 
 func (e Settled) apply(n *Node) {
 	if n.unsettled[e.Handoff]--; n.unsettled[e.Handoff] > 0 {

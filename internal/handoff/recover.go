@@ -93,6 +93,9 @@ func (n *Node) resumeHandoff(slot steering.Slot, r steering.Record, parts []*buc
 	followUp := len(parts) > 0 && parts[0].route.Kind != steering.InHandoff
 	if r.Phase == steering.Dormant || r.Phase == steering.Active {
 		t := &target{Node: n, id: ID(r.ID), peer: r.Peer, slot: slot, parts: parts, followUp: followUp, state: voted}
+		for _, b := range parts {
+			t.claims = append(t.claims, steering.Claim{Bucket: b.id, Epoch: b.route.Epoch})
+		}
 		n.targets = append(n.targets, t)
 		if r.Phase == steering.Active {
 			t.state = active

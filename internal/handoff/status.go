@@ -42,7 +42,7 @@ func (n *Node) Status() Status {
 		Connections: len(n.sockets),
 		Handoffs:    len(n.sources) + len(n.targets),
 		Listeners:   len(n.workers),
-		Closed:      n.closed,
+		Closed:      n.admission.Closed,
 		Planned:     n.publishing.stored >= n.publishing.planned,
 		Stored:      n.Stored(),
 		Awaiting:    n.now < n.relinkBy,

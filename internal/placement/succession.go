@@ -22,6 +22,7 @@ type Census struct {
 }
 
 // A Title is the highest claim on a bucket, with its maker's intent if it has one.
+// One with an intent and no claim stands for a handoff whose source's records were lost.
 type Title struct {
 	Owner  steering.Peer
 	Epoch  steering.Epoch
@@ -46,9 +47,20 @@ func (c Census) Titles(buckets uint32) []Title {
 		}
 	}
 	for _, h := range c.Holdings {
+		c.noteExpected(titles, h)
 		c.noteHolder(titles, h)
 	}
 	return titles
+}
+
+// noteExpected finds the handoffs that no stored intent announced. Their sources
+// died with the store, and a commit may still be on its way to h's owner.
+func (c Census) noteExpected(titles []Title, h steering.Holdings) {
+	for _, claim := range h.Expected {
+		if t := &titles[claim.Bucket]; c.Floor > 0 && claim.Epoch > max(t.Epoch, t.Intent.Epoch) && !c.Members.Buried(h.Owner) {
+			*t = Title{Intent: steering.Intent{Claim: claim, Target: h.Owner}}
+		}
+	}
 }
 
 func (c Census) noteHolder(titles []Title, h steering.Holdings) {
@@ -85,7 +97,7 @@ func (c Census) Inheritance(titles []Title, self steering.Peer) []steering.Claim
 	adopters := c.adopters()
 	for b, t := range titles {
 		if t.Epoch == 0 {
-			if len(adopters) > 0 && pick(adopters, b) == self {
+			if adopter(t, adopters, b) == self {
 				claims = append(claims, steering.Claim{Bucket: steering.Bucket(b), Epoch: c.Floor + 1})
 			}
 			continue
@@ -131,6 +143,14 @@ func (c Census) heir(t Title, others []steering.Peer, bucket int) steering.Peer 
 // pick is not bucket % n, for buckets were dealt in turn.
 func pick(heirs []steering.Peer, bucket int) steering.Peer {
 	return heirs[(bucket*0x9e3779b1>>16)%len(heirs)]
+}
+
+// adopter returns who is to claim a bucket that has no claim, or the zero Peer.
+func adopter(t Title, adopters []steering.Peer, bucket int) steering.Peer {
+	if t.Intent.Epoch != 0 || len(adopters) == 0 {
+		return t.Intent.Target
+	}
+	return pick(adopters, bucket)
 }
 
 // adopters returns who shares the buckets whose claims were lost with the

@@ -133,3 +133,26 @@ func TestAdoptionOutlastsAClaimThatIsAboutToBeDropped(t *testing.T) {
 		t.Errorf("adopted by %v", got)
 	}
 }
+
+// gw2 died with the store, and its commit may yet reach gw4.
+func TestABucketThatMayHaveMovedIsAdoptedByItsTargetAlone(t *testing.T) {
+	for _, test := range []struct {
+		name   string
+		events func(*census)
+		want   []string
+	}{
+		{"with no claim left", func(c *census) { c.Holdings = c.Holdings[1:] }, []string{"gw4@101"}},
+		{"with a claim from two moves back", func(c *census) { c.intend(2) }, []string{"gw4@101"}},
+		{"unless it has died too", func(c *census) { c.intend(2); c.kill(4) }, []string{"gw1@101"}},
+		{"unless the source lived to abort", func(c *census) { c.claim(3, 7) }, nil},
+	} {
+		c := newCensus(4)
+		c.Floor, c.Present = 100, []string{"gw1", "gw3"}
+		c.kill(2)
+		c.Holdings = append(c.Holdings, steering.Holdings{Owner: gw(4), Expected: []steering.Claim{{Epoch: 7}}})
+		test.events(c)
+		if got := c.heirs(1); !slices.Equal(got, test.want) {
+			t.Errorf("%s: got %v, want %v", test.name, got, test.want)
+		}
+	}
+}

@@ -35,6 +35,9 @@ type Holdings struct {
 	Intents []Intent
 	// Sheltered are the buckets of others that had stragglers here at the time.
 	Sheltered []Bucket
+	// Expected are the claims that handoffs under way may bring here. They stand
+	// in for the source's intents if those are lost with the store.
+	Expected []Claim
 }
 
 // With returns h with claims in place of its own claims and intents on the same buckets.

@@ -67,7 +67,7 @@ func DecodeMessage(env *Envelope, buckets uint32) (handoff.Message, error) {
 // DecodeHoldings checks and decodes holdings for a fleet with this many buckets.
 func DecodeHoldings(in *Holdings, buckets uint32) (steering.Holdings, error) {
 	d := &decoder{buckets: buckets}
-	h := steering.Holdings{Owner: d.peer(in.GetOwner()), Claims: d.claims(in.GetClaims())}
+	h := steering.Holdings{Owner: d.peer(in.GetOwner()), Claims: d.claims(in.GetClaims()), Expected: d.claims(in.GetExpected())}
 	for _, group := range in.GetIntents() {
 		target := d.peer(group.GetTarget())
 		for _, c := range d.claims(group.GetClaims()) {

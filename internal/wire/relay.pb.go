@@ -1373,6 +1373,7 @@ type Holdings struct {
 	Claims        *Claims                `protobuf:"bytes,2,opt,name=claims,proto3" json:"claims,omitempty"`
 	Intents       []*Intents             `protobuf:"bytes,3,rep,name=intents,proto3" json:"intents,omitempty"`
 	Sheltered     []uint32               `protobuf:"varint,4,rep,packed,name=sheltered,proto3" json:"sheltered,omitempty"`
+	Expected      *Claims                `protobuf:"bytes,5,opt,name=expected,proto3" json:"expected,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1431,6 +1432,13 @@ func (x *Holdings) GetIntents() []*Intents {
 func (x *Holdings) GetSheltered() []uint32 {
 	if x != nil {
 		return x.Sheltered
+	}
+	return nil
+}
+
+func (x *Holdings) GetExpected() *Claims {
+	if x != nil {
+		return x.Expected
 	}
 	return nil
 }
@@ -1597,12 +1605,13 @@ const file_relay_proto_rawDesc = "" +
 	"\x05cargo\x18\x02 \x01(\fR\x05cargo\":\n" +
 	"\x06Ticket\x12\x18\n" +
 	"\aadopted\x18\x01 \x01(\bR\aadopted\x12\x16\n" +
-	"\x06socket\x18\x02 \x01(\fR\x06socket\"\xae\x01\n" +
+	"\x06socket\x18\x02 \x01(\fR\x06socket\"\xdf\x01\n" +
 	"\bHoldings\x12'\n" +
 	"\x05owner\x18\x01 \x01(\v2\x11.relay.fleet.PeerR\x05owner\x12+\n" +
 	"\x06claims\x18\x02 \x01(\v2\x13.relay.fleet.ClaimsR\x06claims\x12.\n" +
 	"\aintents\x18\x03 \x03(\v2\x14.relay.fleet.IntentsR\aintents\x12\x1c\n" +
-	"\tsheltered\x18\x04 \x03(\rR\tsheltered\"\x7f\n" +
+	"\tsheltered\x18\x04 \x03(\rR\tsheltered\x12/\n" +
+	"\bexpected\x18\x05 \x01(\v2\x13.relay.fleet.ClaimsR\bexpected\"\x7f\n" +
 	"\aIntents\x12)\n" +
 	"\x06target\x18\x01 \x01(\v2\x11.relay.fleet.PeerR\x06target\x12+\n" +
 	"\x06claims\x18\x02 \x01(\v2\x13.relay.fleet.ClaimsR\x06claims\x12\x1c\n" +
@@ -1675,25 +1684,26 @@ var file_relay_proto_depIdxs = []int32{
 	7,  // 17: relay.fleet.Holdings.owner:type_name -> relay.fleet.Peer
 	8,  // 18: relay.fleet.Holdings.claims:type_name -> relay.fleet.Claims
 	21, // 19: relay.fleet.Holdings.intents:type_name -> relay.fleet.Intents
-	7,  // 20: relay.fleet.Intents.target:type_name -> relay.fleet.Peer
-	8,  // 21: relay.fleet.Intents.claims:type_name -> relay.fleet.Claims
-	6,  // 22: relay.fleet.Agent.Deliver:input_type -> relay.fleet.Envelope
-	0,  // 23: relay.fleet.Agent.Status:input_type -> relay.fleet.Empty
-	3,  // 24: relay.fleet.Agent.Drain:input_type -> relay.fleet.DrainRequest
-	4,  // 25: relay.fleet.Agent.Move:input_type -> relay.fleet.MoveRequest
-	0,  // 26: relay.fleet.Agent.Undrain:input_type -> relay.fleet.Empty
-	0,  // 27: relay.fleet.Front.Health:input_type -> relay.fleet.Empty
-	0,  // 28: relay.fleet.Agent.Deliver:output_type -> relay.fleet.Empty
-	2,  // 29: relay.fleet.Agent.Status:output_type -> relay.fleet.GatewayStatus
-	5,  // 30: relay.fleet.Agent.Drain:output_type -> relay.fleet.Progress
-	5,  // 31: relay.fleet.Agent.Move:output_type -> relay.fleet.Progress
-	0,  // 32: relay.fleet.Agent.Undrain:output_type -> relay.fleet.Empty
-	1,  // 33: relay.fleet.Front.Health:output_type -> relay.fleet.FrontHealth
-	28, // [28:34] is the sub-list for method output_type
-	22, // [22:28] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	8,  // 20: relay.fleet.Holdings.expected:type_name -> relay.fleet.Claims
+	7,  // 21: relay.fleet.Intents.target:type_name -> relay.fleet.Peer
+	8,  // 22: relay.fleet.Intents.claims:type_name -> relay.fleet.Claims
+	6,  // 23: relay.fleet.Agent.Deliver:input_type -> relay.fleet.Envelope
+	0,  // 24: relay.fleet.Agent.Status:input_type -> relay.fleet.Empty
+	3,  // 25: relay.fleet.Agent.Drain:input_type -> relay.fleet.DrainRequest
+	4,  // 26: relay.fleet.Agent.Move:input_type -> relay.fleet.MoveRequest
+	0,  // 27: relay.fleet.Agent.Undrain:input_type -> relay.fleet.Empty
+	0,  // 28: relay.fleet.Front.Health:input_type -> relay.fleet.Empty
+	0,  // 29: relay.fleet.Agent.Deliver:output_type -> relay.fleet.Empty
+	2,  // 30: relay.fleet.Agent.Status:output_type -> relay.fleet.GatewayStatus
+	5,  // 31: relay.fleet.Agent.Drain:output_type -> relay.fleet.Progress
+	5,  // 32: relay.fleet.Agent.Move:output_type -> relay.fleet.Progress
+	0,  // 33: relay.fleet.Agent.Undrain:output_type -> relay.fleet.Empty
+	1,  // 34: relay.fleet.Front.Health:output_type -> relay.fleet.FrontHealth
+	29, // [29:35] is the sub-list for method output_type
+	23, // [23:29] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_relay_proto_init() }

@@ -42,7 +42,7 @@ var (
 		handoff.Query{},
 		handoff.Recall{Claim: claims[1]},
 	}
-	holdings = steering.Holdings{Owner: alice, Claims: claims, Intents: []steering.Intent{{Claim: claims[0], Target: bob}, {Claim: claims[1], Target: bob, Committed: true}}}
+	holdings = steering.Holdings{Owner: alice, Claims: claims, Expected: claims, Intents: []steering.Intent{{Claim: claims[0], Target: bob}, {Claim: claims[1], Target: bob, Committed: true}}}
 )
 
 func message(body handoff.Body) handoff.Message {
@@ -135,7 +135,7 @@ func FuzzDecodeHoldings(f *testing.F) {
 		if err != nil {
 			return
 		}
-		all := slices.Clone(h.Claims)
+		all := slices.Concat(h.Claims, h.Expected)
 		for _, intent := range h.Intents {
 			all = append(all, intent.Claim)
 		}

@@ -73,3 +73,20 @@ func TestACommitReachesACutOffTargetThroughTheStore(t *testing.T) {
 	s.turn()
 	s.ExpectEchoes(conns)
 }
+
+// Had the target been paused with the commit unread, any other heir would be a second sender.
+func TestATargetInDoubtAdoptsWhatItsSourceLostWithTheStore(t *testing.T) {
+	s := newStage(t, 3)
+	trap := s.set(s.source, sabotage.Order{At: "after-commit", Hang: true})
+	defer trap.Lift()
+	if !sprung(trap, s.inBackground(s.startDrain)) {
+		t.Fatal("the source never committed")
+	}
+	s.undrain("gw3")
+	s.Do("kill", "store1", s.source)
+	s.Do("restart-wiped", "store1")
+	s.AwaitService()
+	if target, other := s.Gateway(s.target), s.Gateway("gw3"); target.Buckets != buckets {
+		t.Errorf("the target has %d buckets, and the bystander %d", target.Buckets, other.Buckets)
+	}
+}
