@@ -25,9 +25,16 @@ an unanswered window probe. A socket with one byte to send **timed out after 7.9
 link, the segment looks sent and lost, and the same socket was still open when we stopped watching at 20 s.
 
 The fence of a handoff had the same flaw: a frozen socket whose client's window was shut was reset after a pause
-(`TestAFrozenSocketOutlivesItsWindowProbes` failed before the change). There only bare acknowledgements vanish, because data
-that looks sent would wait for a timer after an abort. A frozen socket with unsent data, an open window and nothing in flight
-should still time out after 8 s. We have not reproduced that.
+(`TestAFrozenSocketOutlivesItsWindowProbes` failed before the change). There at first only bare acknowledgements vanished, because
+data that looks sent would wait for a timer after an abort. But with an open window and nothing in flight the probe is the data
+itself, and that socket was reset too (`TestAFrozenSocketOutlivesItsUnsentData`). Now everything vanishes once a handoff has been
+fencing for a second. The gate keeps that time, since the agent may be the one that is paused.
+
+The application's own keepalive and user timeout would still end a held socket. Turning them off needs a note of what they
+were that outlives the agent. Setting one high bit of the user timeout suspends both, and is its own note. A socket that wakes
+with timers behind it resends or probes at once. `go test ./test/crash -run Stalls -stall 60s` lost no connection at its
+three points. What remains is TCP's own limit: about 15 minutes for a dormant socket or a shut window, and 2 minutes for
+data in flight beyond a window that has shrunk to nothing (both from reading the kernel).
 
 ## The budget of 15 s
 

@@ -51,6 +51,13 @@ replays the same history in a new store, where each old revision would match. A 
 waits, so followers also read once a second. A revision that goes backwards means a backup was restored, and the
 daemon that sees it empties the store.
 
+Daemons that have all restarted do not see that, and the backup may show a buried gateway as alive. We feared that it would
+stay fenced for ever, but the fronts' pinned lists of the condemned already had it condemned again. Fronts that have
+rebooted have no list, so every daemon now repeats the verdicts in its memo when it reaches the store. Until one has,
+such a front renews the lease. So empty a store; do not restore it from a backup.
+
+Once the store is empty:
+
 1. Any daemon with a memo writes the fronts, then the layout and a new generation.
 2. **Roll call.** Each daemon adds the members that it remembers. Of a gateway it writes only a name, an address
    and a mode: an old incarnation in that record would bury the living one. Each agent then replaces its own

@@ -61,8 +61,8 @@ func (s *Store) Condemn(ctx context.Context, g fleet.Gateway, e fleet.Evidence) 
 		unchangedSince(testimonyPrefix, e.Revision))
 }
 
-// Recondemn marks as dying a gateway that was condemned in an earlier
-// generation, and came back on what was left of its lease.
+// Recondemn marks as dying a gateway that was condemned in a record that the
+// store has lost. It came back with a backup, or on what was left of its lease.
 func (s *Store) Recondemn(ctx context.Context, g fleet.Gateway) error {
 	return s.advance(ctx, g, fleet.Alive, fleet.Dying)
 }

@@ -57,9 +57,22 @@ func (s *Store) Remind(ctx context.Context, m Memory, highest func() steering.Ep
 	case layout.HashKey != m.Layout.HashKey:
 		return "", ErrOtherFleet
 	case g == m.Generation:
-		return g, nil
+		return g, s.In(g).repeatVerdicts(ctx, m.Members)
 	}
 	return g, s.In(g).addMissing(ctx, m.Members, highest())
+}
+
+// repeatVerdicts condemns again whoever a backup has brought back to life.
+func (s *Store) repeatVerdicts(ctx context.Context, remembered fleet.Members) error {
+	for _, g := range remembered.Gateways {
+		if g.Life == fleet.Alive {
+			continue
+		}
+		if err := s.Recondemn(ctx, g); err != nil && !errors.Is(err, ErrConflict) {
+			return err
+		}
+	}
+	return nil
 }
 
 // refound writes the fronts first, so that no barrier can pass without them.

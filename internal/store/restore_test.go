@@ -134,3 +134,15 @@ func TestAStoreThatHasGoneBackInTimeIsEmptied(t *testing.T) {
 		return err
 	})
 }
+
+// As after a backup is restored, if no daemon ran throughout and every front has rebooted.
+func TestARememberedVerdictIsPutBack(t *testing.T) {
+	e, _, _ := startFleet(t)
+	memory := e.memory()
+	memory.Members.Gateways[0].Life, memory.Members.Gateways[0].Incarnation = fleet.Dead, 6 // an earlier life
+	memory.Members.Gateways[1].Life = fleet.Dead
+	e.remind(memory, 0)
+	if g := e.members().Gateways; g[0].Life != fleet.Alive || g[1].Life != fleet.Dying {
+		t.Fatalf("the gateways are %+v", g)
+	}
+}
