@@ -35,3 +35,10 @@ shows shapes, and is no figure to quote. The floor was 0.03 s.
   probe. The sum of the two matches: 30 and 30 above. A target of "no timeouts" that left probes out would have been met by `drop`.
 - The floor first gave each core a fixed share of the sockets, and so timed the busiest core: 0.22 s for 4,000. The cores now
   take from one queue. The machine's load changed between those runs too.
+
+## Unexplained
+
+One run of `--connections 200000 --rate 200 --window 20s`, with the machine full (load average 260, control p99 340 ms), moved
+everything in 39 s and lost nothing. But the median stall was 38 s, for moved and unmoved alike, so the feed all but stopped for
+the whole drain. Tidewater's backbone, which then serves 108 workers and breaks a link after 2 s, is a suspect; that is a guess. The
+same 108 workers with 4,000 connections had a p99 of 15 ms.
