@@ -1,6 +1,9 @@
 package main
 
 import (
+	"os"
+	"runtime/debug"
+
 	"github.com/spf13/cobra"
 
 	"github.com/tidewater/relay/internal/agent"
@@ -20,6 +23,9 @@ func newAgentCommand() *cobra.Command {
 				return err
 			}
 			defer store.Close()
+			if os.Getenv("GOGC") == "" {
+				debug.SetGCPercent(300) // the heap is small, and a collection lengthens every freeze that it meets
+			}
 			return agent.Run(cmd.Context(), agent.Config{
 				Name: flags.node.name, Addr: flags.node.addr, Link: flags.link, PinDir: flags.pinDir, Socket: socket,
 				Identity: id, Store: store, Log: flags.logger(), Ready: flags.ready,

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tidewater/relay/internal/handoff"
@@ -25,11 +26,10 @@ func (l *loop) dump(a handoff.Dump) {
 	}
 	l.background.Go(func() {
 		results := make([]handoff.Result, len(sockets))
-		for i, s := range sockets {
-			snapshot, err := s.dump(l.repair, a.Insist)
+		sideBySide[handoff.Dump](len(sockets), func(i int) {
+			snapshot, err := sockets[i].dump(l.repair, a.Insist)
 			results[i] = handoff.Result{Snapshot: snapshot, Failed: errorText(err)}
-			progress[handoff.Dump](i+1, len(sockets))
-		}
+		})
 		l.post(handoff.Dumped{Handoff: a.Handoff, Results: results})
 	})
 }
@@ -39,11 +39,10 @@ func (l *loop) restore(a handoff.Restore) {
 	l.background.Go(func() {
 		sockets := make([]*socket, len(a.Conns))
 		results := make([]handoff.Result, len(a.Conns))
-		for i, c := range a.Conns {
-			s, id, err := restoreSocket(l.repair, l.notary, c, a.Age+time.Since(begun))
+		sideBySide[handoff.Restore](len(sockets), func(i int) {
+			s, id, err := restoreSocket(l.repair, l.notary, a.Conns[i], a.Age+time.Since(begun))
 			sockets[i], results[i] = s, handoff.Result{Socket: id, Failed: errorText(err)}
-			progress[handoff.Restore](i+1, len(sockets))
-		}
+		})
 		l.do(func() {
 			for i, s := range sockets {
 				if s != nil {
@@ -86,24 +85,41 @@ func (l *loop) take(v handoff.Verdict) settlement {
 // settleAll ends loans. A socket that is running may be asked for again at
 // once, so its verdict has to be sent at once. Only frozen ones take time.
 func settleAll[A handoff.Action](l *loop, id handoff.ID, all []settlement, settle func(settlement)) {
-	run := func() {
-		for i, s := range all {
-			settle(s)
-			progress[A](i+1, len(all))
-		}
-	}
 	frozen := slices.ContainsFunc(all, func(s settlement) bool {
 		return s.socket != nil && !s.parked && (s.socket.fenced || s.socket.dormant != nil)
 	})
 	if !frozen {
-		run()
+		for i, s := range all {
+			settle(s)
+			progress[A](i+1, len(all))
+		}
 		l.queued = append(l.queued, handoff.Settled{Handoff: id})
 		return
 	}
 	l.background.Go(func() {
-		run()
+		sideBySide[A](len(all), func(i int) { settle(all[i]) })
 		l.post(handoff.Settled{Handoff: id})
 	})
+}
+
+// socketsPerThread is a millisecond or two of repair.
+const socketsPerThread = 24
+
+// sideBySide does a job for each of n sockets, so that a big handoff freezes
+// them little longer than a small one.
+func sideBySide[A handoff.Action](n int, job func(i int)) {
+	run := func(from int) {
+		for i := from; i < min(from+socketsPerThread, n); i++ {
+			job(i)
+			progress[A](i+1, n)
+		}
+	}
+	var others sync.WaitGroup
+	for from := socketsPerThread; from < n; from += socketsPerThread {
+		others.Go(func() { run(from) })
+	}
+	run(0)
+	others.Wait()
 }
 
 func (l *loop) resume(a handoff.Resume) {

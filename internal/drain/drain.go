@@ -19,8 +19,6 @@ const (
 	stallTimeout = 20 * time.Second
 	// lastPackets is time for what the fronts sent before they caught up.
 	lastPackets = 20 * time.Millisecond
-	// pacedShare of --within is spent on handoffs. The rest is for stragglers and fronts.
-	pacedShare = 0.55
 )
 
 func (op *Operation) drain(ctx context.Context) error {
@@ -38,7 +36,7 @@ func (op *Operation) drain(ctx context.Context) error {
 		}
 	}
 
-	pace := newPace(op.begun, time.Duration(float64(op.within)*pacedShare), op.before.Connections+op.before.Buckets)
+	pace := newPace(op.begun, op.within, workOf(op.before.Connections, op.before.Buckets))
 	for {
 		if err := op.empty(ctx, pace); err != nil {
 			if errors.Is(err, errNowhere) && was == fleet.Serving {

@@ -19,7 +19,7 @@ func (op *Operation) move(ctx context.Context) error {
 	}
 	var trouble error
 	watch := newWatchdog()
-	wanted := op.count
+	wanted, pace := op.count, newPace(op.begun, 0, op.count)
 	for patience := 0; wanted > 0; {
 		s := op.gateway.State()
 		if watch.stalled(wanted) || ctx.Err() != nil {
@@ -34,7 +34,7 @@ func (op *Operation) move(ctx context.Context) error {
 		if len(picked) == 0 {
 			break // it has no more
 		}
-		r := op.round(ctx, picked, nil, patience)
+		r := op.round(ctx, picked, pace, patience)
 		if r.conns == conns(picked) {
 			wanted = 0 // as near as whole buckets allow
 		}

@@ -2,36 +2,116 @@ package drain
 
 import (
 	"context"
-	"sync/atomic"
+	"sync"
 	"time"
 )
 
-// A pace spreads an amount of work evenly over a span. A nil pace never waits.
+// Rates are in connections a second.
+const (
+	// freezeBudget is the longest that a handoff should take. Each one waits its
+	// turn in the workers on both sides, just as clients' requests do, so a
+	// slow one means that the hosts are too busy for this much moving.
+	freezeBudget = 20 * time.Millisecond
+
+	firstRate = 8_000
+	leastRate = 500
+	mostRate  = 200_000
+	// growth is the rate gained for each connection that moves within the budget.
+	growth = 6
+
+	// However busy the hosts stay, an operation with no deadline falls no more
+	// than slack behind steadyRate. That drains 60,000 connections in 23 s.
+	steadyRate = 3_000
+	slack      = 3 * time.Second
+
+	// A drain with a deadline spreads its handoffs over pacedShare of it, and may
+	// be late by slackShare. The rest is for stragglers and fronts.
+	pacedShare = 0.55
+	slackShare = 0.2
+
+	// A handoff takes batchTime's worth of connections, since big ones cost
+	// less for each connection and small ones freeze each for less.
+	batchTime  = 8 * time.Millisecond
+	leastBatch = 32
+	mostBatch  = 256
+)
+
+// A pace decides when each handoff starts, and how big it is. Like TCP, it
+// speeds up until it sees delay and then halves its rate, but it keeps between
+// the earliest and the latest that the operator allows.
 type pace struct {
-	start time.Time
-	span  time.Duration
-	total int
-	spent atomic.Int64
+	begun    time.Time
+	earliest schedule
+	latest   schedule
+
+	mu     sync.Mutex
+	rate   float64
+	next   time.Time // by that rate
+	slowed time.Time
+	spent  int
 }
 
-func newPace(start time.Time, span time.Duration, total int) *pace {
-	if span == 0 || total == 0 {
-		return nil
+// A schedule says when a given amount of work is due, from the beginning.
+type schedule struct {
+	delay time.Duration
+	rate  float64 // zero for no limit
+	end   time.Duration
+}
+
+func (s schedule) due(work int) time.Duration {
+	if s.rate == 0 {
+		return s.delay
 	}
-	return &pace{start: start, span: span, total: total}
+	return min(s.delay+seconds(float64(work)/s.rate), s.end)
 }
 
-// wait returns when the next piece of work is due.
-func (p *pace) wait(ctx context.Context, weight int) {
-	if p != nil {
-		share := min(float64(p.spent.Add(int64(weight)))/float64(p.total), 1)
-		sleep(ctx, time.Until(p.start.Add(time.Duration(share*float64(p.span)))))
+func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
+
+// newPace paces total work, within a time or else as fast as the budget allows.
+func newPace(begun time.Time, within time.Duration, total int) *pace {
+	p := &pace{begun: begun, rate: firstRate, latest: schedule{slack, steadyRate, 1<<63 - 1}}
+	if within > 0 {
+		span, late := seconds(within.Seconds()*pacedShare), seconds(within.Seconds()*slackShare)
+		rate := float64(max(total, 1)) / span.Seconds()
+		p.earliest, p.latest = schedule{0, rate, span}, schedule{late, rate, late + span}
 	}
+	return p
 }
 
-// refund takes back a piece of work that will have to be done again.
-func (p *pace) refund(weight int) {
-	if p != nil {
-		p.spent.Add(-int64(weight))
+// size is how much work the next handoff should take on.
+func (p *pace) size() int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	rate := p.rate
+	if p.earliest.rate > 0 {
+		rate = p.earliest.rate
+	}
+	return min(max(int(rate*batchTime.Seconds()), leastBatch), mostBatch)
+}
+
+// book returns when a piece of work should start, if it is asked for at now.
+func (p *pace) book(now time.Time, work int) time.Time {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.spent += work
+	due := max(min(p.next.Sub(p.begun), p.latest.due(p.spent)), p.earliest.due(p.spent), now.Sub(p.begun))
+	p.next = p.begun.Add(due + seconds(float64(work)/p.rate))
+	return p.begun.Add(due)
+}
+
+func (p *pace) wait(ctx context.Context, work int) { sleep(ctx, time.Until(p.book(time.Now(), work))) }
+
+// observe learns from a handoff that has just been decided.
+func (p *pace) observe(now time.Time, work int, frozen time.Duration, committed bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !committed {
+		p.spent -= work // it will have to be done again
+	}
+	switch {
+	case frozen <= freezeBudget && committed:
+		p.rate = min(p.rate+growth*float64(work), mostRate)
+	case frozen > freezeBudget && now.Add(-frozen).After(p.slowed): // else it began at the old rate
+		p.rate, p.slowed = max(p.rate/2, leastRate), now
 	}
 }

@@ -12,10 +12,11 @@ import (
 )
 
 const (
-	// batchWeight is about how many connections share one freeze.
-	batchWeight = 48
-	// streams is how many handoffs are frozen at once.
+	// streams is the most handoffs that are frozen at once.
 	streams = 8
+	// maxStrikes is how many handoffs in a row a target may fail, before the
+	// rest of its share is left for the next round.
+	maxStrikes = 3
 )
 
 // A result is what came of one round.
@@ -31,46 +32,39 @@ func (op *Operation) round(ctx context.Context, loads []steering.Load, pace *pac
 	if err != nil {
 		return result{trouble: err}
 	}
-	batches := placement.Spread(loads, targets, batchWeight)
+	batches := placement.Spread(loads, targets, leastBatch)
 	if err := op.intend(ctx, batches); err != nil {
 		return result{trouble: err}
 	}
 	op.enter("moving")
+	return op.execute(ctx, newPlan(batches), pace, patience)
+}
 
-	var (
-		mu      sync.Mutex
-		r       result
-		strikes = map[steering.Peer]int{}
-		running sync.WaitGroup
-	)
+func (op *Operation) execute(ctx context.Context, plan *plan, pace *pace, patience int) (r result) {
+	var mu sync.Mutex // guards plan and r
+	var running sync.WaitGroup
 	tokens := make(chan struct{}, streams)
-	for _, b := range batches {
+	for {
 		tokens <- struct{}{}
 		mu.Lock()
-		failing := strikes[b.Target] >= 3 // leave the rest of its share for the next round
+		b, ok := plan.take(pace.size())
 		mu.Unlock()
-		if !failing {
-			pace.wait(ctx, b.Weight())
+		if ok {
+			pace.wait(ctx, work(b))
 		}
-		if failing || ctx.Err() != nil {
-			<-tokens
-			continue
+		if !ok || ctx.Err() != nil {
+			running.Wait()
+			return r
 		}
 		running.Go(func() {
 			defer func() { <-tokens }()
 			d := op.gateway.Hand(b.Buckets, patience)
+			pace.observe(time.Now(), work(b), d.Frozen, d.Outcome == handoff.Committed)
 			mu.Lock()
 			defer mu.Unlock()
-			if r.add(b, d) {
-				strikes[b.Target] = 0
-			} else {
-				strikes[b.Target]++
-				pace.refund(b.Weight())
-			}
+			plan.report(b.Target, r.add(b, d))
 		})
 	}
-	running.Wait()
-	return r
 }
 
 func (r *result) add(b placement.Batch, d handoff.Decided) (committed bool) {

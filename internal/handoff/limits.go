@@ -19,7 +19,7 @@ const (
 
 	retryInterval   = 50 * time.Millisecond
 	recallInterval  = time.Second
-	publishInterval = 5 * time.Millisecond
+	publishInterval = 25 * time.Millisecond
 	sweepInterval   = 50 * time.Millisecond
 
 	// relinkTimeout is several of a worker's longest waits between tries for a link.
@@ -48,6 +48,9 @@ const (
 	// maxOutgoingBytes and maxIncomingBytes bound the snapshots of all handoffs.
 	maxOutgoingBytes = 128 << 20
 	maxIncomingBytes = 256 << 20
+
+	// adoptRun is how many of a handoff's sockets go to one worker together.
+	adoptRun = 24
 
 	// insistAfter is how many times a connection may wait for a better moment.
 	insistAfter = 4

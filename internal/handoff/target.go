@@ -170,9 +170,10 @@ func (r Restored) apply(n *Node) {
 		return
 	}
 	t.state, t.demand = adopting, nil
+	dealer := dealer{Node: n}
 	for i, e := range t.arriving {
 		l := &loan{Loan: Loan{Handoff: t.id, Socket: r.Results[i].Socket}, entry: e}
-		w := t.roomiest(e.flow.Service.Port())
+		w := dealer.next(e.flow.Service.Port())
 		switch {
 		case r.Results[i].Failed != "":
 			t.refuse(l, r.Results[i].Failed)

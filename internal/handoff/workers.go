@@ -43,6 +43,32 @@ func (n *Node) roomiest(port uint16) *worker {
 	return best
 }
 
+// A dealer gives sockets to the roomiest workers in runs, because waking a
+// worker costs more than adopting a socket does.
+type dealer struct {
+	*Node
+	runs []*run // one for each port
+}
+
+type run struct {
+	worker *worker
+	left   int
+}
+
+func (d *dealer) next(port uint16) *worker {
+	r := find(d.runs, func(r *run) bool { return r.worker.port == port && r.left > 0 && r.worker.process.room > 0 })
+	if r == nil {
+		w := d.roomiest(port)
+		if w == nil {
+			return nil
+		}
+		r = &run{w, adoptRun}
+		d.runs = append(d.runs, r)
+	}
+	r.left--
+	return r.worker
+}
+
 func (j Joined) apply(n *Node) {
 	w := &worker{id: j.Worker, port: j.Port, process: &process{id: j.Process, room: j.Capacity}}
 	if sibling := find(n.workers, func(o *worker) bool { return o.process.id == j.Process }); sibling != nil {
