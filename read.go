@@ -58,7 +58,7 @@ func (s *socket) receive() bool {
 		s.unread = consume(s.unread, call.n)
 		return true
 	}
-	switch n, err := unix.Read(s.fd, call.p); {
+	switch n, err := recv(s.fd, call.p); {
 	case err == unix.EAGAIN: //nolint:errorlint // a bare errno, on the hot path
 		return false
 	case err != nil:

@@ -84,7 +84,7 @@ func (s *socket) takeOverWrite() {
 // writeSome writes what the kernel has room for, and returns the rest.
 func (s *socket) writeSome(p []byte) []byte {
 	for len(p) > 0 && s.broken == nil {
-		switch n, err := unix.Write(s.fd, p); {
+		switch n, err := send(s.fd, p); {
 		case err == unix.EAGAIN: //nolint:errorlint // a bare errno, on the hot path
 			return p
 		case err != nil:
