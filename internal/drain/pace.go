@@ -11,9 +11,9 @@ const (
 	// freezeBudget is the longest that a handoff should take. Each one waits its
 	// turn in the workers on both sides, just as clients' requests do, so a
 	// slow one means that the hosts are too busy for this much moving.
-	freezeBudget = 20 * time.Millisecond
+	freezeBudget = 30 * time.Millisecond
 
-	firstRate = 8_000
+	firstRate = 6_000
 	leastRate = 500
 	mostRate  = 200_000
 	// growth is the rate gained for each connection that moves within the budget.
@@ -32,8 +32,8 @@ const (
 	// A handoff takes batchTime's worth of connections, since big ones cost
 	// less for each connection and small ones freeze each for less.
 	batchTime  = 8 * time.Millisecond
-	leastBatch = 32
-	mostBatch  = 256
+	leastBatch = 64
+	mostBatch  = 192
 )
 
 // A pace decides when each handoff starts, and how big it is. Like TCP, it

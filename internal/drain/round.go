@@ -13,7 +13,7 @@ import (
 
 const (
 	// streams is the most handoffs that are frozen at once.
-	streams = 8
+	streams = 6
 	// maxStrikes is how many handoffs in a row a target may fail, before the
 	// rest of its share is left for the next round.
 	maxStrikes = 3
