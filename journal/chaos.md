@@ -1,0 +1,77 @@
+# Crash points, chaos and planted bugs
+
+All runs were on one 32-core host that other work kept at a load average of 50 to 500. The stalls say as much about that as
+about Relay.
+
+## Choices
+
+**Crash points come from the actions.** Hand-placed points drift from the code. Every step already passes through
+`perform`, so one hook names them all. Sending, dumping and the like finish in the background, so the first "after" points
+would have been the same as "before"; the hook waits for the effect. Aborts and stragglers are brought about by losing votes
+and yields, because waiting for a deadline to be missed is not repeatable. There are 202 points. None lost a connection.
+
+**Losses are attributed one by one.** "A gateway was killed about then" would excuse almost anything with three faults at a
+time. The last sender in the capture is not enough either, since a target can own a connection and not yet have sent for it.
+So the link is cut first, the sockets are listed, and only then is the power cut. A worker is stopped, listed and killed.
+
+**Publishers are out of harm's way.** One that is lost cannot know which of its last messages were sequenced, and then a
+gap or a repeat in a feed would prove nothing. They use a Tidewater server on the backbone's node.
+
+## What chaos found in Relay
+
+| seed | what the clients saw | cause | fix |
+|---|---|---|---|
+| 1 | 2 FINs, from a healthy gateway | A TLS or WebSocket handshake had 5 s. A cut of 3 s and TCP's backoff used that up. | 15 s, which outlasts the retransmission at 12.6 s. A dawdling client can hold up a drain for longer. |
+| 2 | 1 reset, on a healthy gateway | It was a straggler, and its bucket's new owner died with the list. The heir knew nothing of it. The simulation had this down as excused. | Gateways publish the buckets whose stragglers they hold, and a holder is the heir. `TestATargetLostAfterTheCommitCostsNoStraggler` fails without it. |
+| 14 | 2 lost connections drew ACKs with foreign numbers, before their reset | By the numbers, a TIME_WAIT from the tuple's last connection, left on a gateway that the bucket later came back to. | A commit destroys the TIME_WAITs that it gives up. |
+
+The second fix is partial; [the limits](../docs/chaos.md#limits) say what is left. Publishing the stragglers' tuples would
+cover it all, but would put up to 400,000 flows in the store.
+
+## What was wrong with chaos
+
+| seed | false alarm | cause | change |
+|---|---|---|---|
+| 7 | 2 clients timed out and were never reset | They were waiting for an answer, with nothing in flight, when their host died. Nobody can tell such a client. | The clients send keepalives. The rule is as it was. |
+| 6 | 3,654 connections skipped sequence numbers | A tap saw nothing, and counted no drop. If a link comes up while a packet socket's ring is being made, Linux 6.18 never attaches the socket. A short script did the same when the link came up 10 or 20 ms in. | A tap refuses a link that is down. |
+| 14 | 2 resets that no fault explained | As far as the logs show, a source committed, its target's agent was killed, and the source then lost its power. That may cost a reset. But the source had never sent for them, and had closed their sockets. | The other gateways' sockets are listed too. This one loosens the check. |
+
+## Figures
+
+Four labs ran side by side, each for about eight minutes, with every kind of fault:
+
+    relay lab chaos --seed N --faults 260 --connections 4000 --size 2000 --operators 3 --min-handoffs 250000
+
+| seed | handoffs | violations | lost with a host | lost with a worker | p99 stall, ms: control | handoffs alone | with faults |
+|---|---|---|---|---|---|---|---|
+| 11 | 706,620 | 0 | 10,507 | 2,257 | 16.2 | 59.3 | 842 |
+| 12 | 738,813 | 0 | 11,809 | 7,138 | 17.4 | 39.3 | 6,158 |
+| 13 | 745,283 | 0 | 14,789 | 5,227 | 29.0 | 46.1 | 3,862 |
+| 14 | 575,904 | 0 | 18,938 | 5,508 | 27.1 | 57.9 | 3,347 |
+
+That is 1,040 faults and 2,766,620 handoffs. The same four seeds had run once before, without the changes that seed 14 led
+to: 11 and 12 passed, 14 is above, and **13 broke `short-stall`**, with a p99 of 215.5 ms among handoffs alone against a control
+of 14.2. All four labs were then in that window at once, on a host with a load average near 100. The second time they were
+started 18 s apart. Nothing in Relay was changed for it, and the load is only the likely cause.
+
+Earlier, shorter runs used `--without wipe-store`, and had no `wipe-all-stores`: seed 1 with `--connections 300 --faults 15`,
+seeds 2 to 4 with `--faults 60`, and seeds 5 to 7 with `--faults 120 --connections 4000 --size 2000 --operators 3`. Those that
+are not in the tables above passed.
+
+A target killed in a burst, before the TIME_WAIT fix:
+
+    relay lab chaos --seed 60 --connections 60000 --faults 1 --only kill-target --size 2000 --round 10s --operators 1 --churn 0
+
+The drain moved all 60,000 in 6.4 s and aborted 2 handoffs. The 1,214 connections that had been committed to the target were
+reset, and connected again. There was no violation in 273,883 handoffs. The p99 stall of those that lived was 131 ms, against a
+control of 38 ms.
+
+The planted bugs, from one run of `go test ./test/chaos -run Planted -v`, with 60 clients:
+
+| bug | what the checkers said |
+|---|---|
+| `no-fence` | 19 new senders acknowledged less than the old one had, and 19 clients never got all that they were owed |
+| `no-epoch-check` | 7 clients never got all that they were owed |
+| `early-activation` | 21 connections had senders taking turns, and 9 clients got wrong data |
+| `late-resumption` | 83 timestamps stepped back, and 17 clients got wrong data |
+| `no-forwarding` | p99 stall of 305 ms in the first second of handoffs, and 1,734 ms later; but the control had 267 ms |
