@@ -1,6 +1,7 @@
 package handoff
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/tidewater/relay/internal/steering"
@@ -40,6 +41,9 @@ func (n *Node) movable(e *entry) bool {
 
 func (s *source) yield() {
 	s.state, s.admitted, s.deadline = yielding, s.now, s.now+yieldTimeout<<s.patience
+	if s.only != nil {
+		s.deadline = s.now + yieldTimeout<<min(s.only.late, maxPatience)
+	}
 	for _, e := range s.candidates() {
 		e.lent = true
 		e.epoch++
@@ -57,6 +61,7 @@ func (s *source) answered(a Answered) {
 	if l == nil || s.state != yielding {
 		return
 	}
+	l.entry.late = 0
 	switch {
 	case a.Declined != "":
 		s.leaveBehind(l, a.Declined)
@@ -95,8 +100,13 @@ func (s *source) hold() {
 	late := s.loans.where(func(l *loan) bool { return !l.answered })
 	for _, l := range late {
 		// Once may be bad luck. After that it gets more time, at nobody else's cost.
-		l.entry.alone = l.entry.alone || l.entry.tries > 0
-		s.leaveBehind(l, "its application did not yield in time")
+		e, reason := l.entry, "its application did not yield in time"
+		if e.late++; e.late > 1 {
+			e.alone = true
+		} else {
+			reason = cmp.Or(e.reason, reason)
+		}
+		s.leaveBehind(l, reason)
 	}
 
 	s.state, s.held = flushing, true
@@ -158,7 +168,7 @@ func (d Dumped) apply(n *Node) {
 			size += len(l.snapshot)
 		}
 	}
-	s.state, s.deadline = voting, s.admitted+(yieldTimeout+voteTimeout)<<s.patience+transferTime(size)
+	s.state, s.deadline = voting, s.admitted+s.waited+voteTimeout<<s.patience+transferTime(size)
 	if s.doomed != "" {
 		s.abort(s.doomed)
 		return

@@ -33,6 +33,7 @@ type bucket struct {
 
 	isSplit  bool
 	adrift   bool          // the route leads to no owner
+	aborts   int           // of its follow-ups, in a row
 	recalled bool          // its owner wants a follow-up
 	nextTry  time.Duration // for a follow-up or a Recall
 }
@@ -68,6 +69,7 @@ type entry struct {
 	lent   bool
 	alone  bool          // it is big or slow, so it must not share a freeze
 	tries  int           // to move it from here
+	late   int           // times in a row that its application missed the deadline
 	retry  time.Duration // when to try again
 	reason string        // why it did not move last time
 

@@ -293,5 +293,10 @@ func (s *source) report(outcome Outcome, reason string) {
 	} else if s.followUp {
 		s.parts[0].nextTry = s.now + retryInterval + time.Duration(s.lastID%16)*time.Millisecond
 	}
+	if s.followUp && outcome == Aborted {
+		s.parts[0].aborts++
+	} else if s.followUp && outcome == Committed {
+		s.parts[0].aborts = 0
+	}
 	s.do(d)
 }

@@ -78,9 +78,8 @@ func (n *Node) followUp(b *bucket) bool {
 			return false
 		}
 	}
-	if s.only != nil {
-		s.patience = min(s.only.tries, maxPatience)
-	}
+	// A target that keeps missing the deadline is slow, not dead, or it would not admit.
+	s.patience = min(max(b.aborts-2, 0), 4)
 	b.recalled = false
 	s.offer()
 	return true

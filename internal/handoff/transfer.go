@@ -208,6 +208,10 @@ func (n *Node) resumeTransfer(slot steering.Slot, r steering.Record) {
 
 // lostTransfer reports whether p is the copy of a socket that a transfer left with the other worker.
 func (n *Node) lostTransfer(p Parked) bool {
-	t := n.transfer(p.Handoff)
-	return t != nil && p.Adopted != t.took
+	if t := n.transfer(p.Handoff); t != nil {
+		return p.Adopted != t.took
+	}
+	// It has been away for longer than a transfer is remembered.
+	e := n.sockets[p.Socket]
+	return e != nil && e.worker.id != p.Worker && e.worker.process != n.worker(p.Worker).process
 }
