@@ -35,7 +35,7 @@ func newRootCommand() *cobra.Command {
 			root.AddCommand(cmd)
 		}
 	}
-	group("operate", "Operate a fleet:", newStatusCommand(), newDrainCommand(), newUndrainCommand(), newMoveCommand())
+	group("operate", "Operate a fleet:", newStatusCommand(), newDrainCommand(), newUndrainCommand(), newMoveCommand(), newRebalanceCommand())
 	group("run", "Run a fleet:", newInitCommand(), newStoreCommand(), newRouterCommand(), newFrontCommand(), newAgentCommand())
 	group("try", "Try it out:", newLabCommand())
 	return root

@@ -76,3 +76,22 @@ func TestAPacedDrainOutlivesItsTerminalUntilItIsUndrained(t *testing.T) {
 	}
 	clients.Check()
 }
+
+func TestRebalanceFillsAnEmptyGatewayAndThenRests(t *testing.T) {
+	f := start(t, 3)
+	f.MustRelay("drain", "gw3")
+	clients := crowd.Gather(t, f.Fleet, 300)
+	f.MustRelay("undrain", "gw3")
+	if p := f.operate("rebalance"); p.Moved < 90 || p.Moved > 110 || p.Remaining != 0 {
+		t.Fatalf("rebalancing: %+v", p)
+	}
+	for _, name := range words("gw1 gw2 gw3") {
+		if g := f.gateway(name); g.Connections < 90 || g.Connections > 110 {
+			t.Errorf("after rebalancing: %+v", g)
+		}
+	}
+	if p := f.operate("rebalance"); p.Moved != 0 {
+		t.Errorf("rebalancing again: %+v", p)
+	}
+	clients.Check()
+}
