@@ -41,6 +41,7 @@ func (l *Lab) remove() error {
 	for _, entry := range entries {
 		machines = append(machines, l.newMachine(entry.Name()))
 	}
+	_ = l.router.StopForwarding() // it may never have booted
 	if err := machine.Halt(machines...); err != nil {
 		return err
 	}

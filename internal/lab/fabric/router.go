@@ -33,6 +33,12 @@ var routerSysctls = map[string]string{
 // A Router joins the nodes.
 type Router struct{ machine.Machine }
 
+// StopForwarding is for a router that is about to be halted. A WAN emulator's
+// queues close one by one, and the kernel logs each packet that picks a closed one.
+func (r Router) StopForwarding() error {
+	return r.Sysctl(map[string]string{"net/ipv4/ip_forward": "0", "net/ipv6/conf/all/forwarding": "0"})
+}
+
 // Configure turns a freshly booted machine into a router with no nodes.
 func (r Router) Configure() error {
 	if err := r.Sysctl(routerSysctls); err != nil {
