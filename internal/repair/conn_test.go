@@ -97,6 +97,7 @@ func (e *end) reaches(state State) {
 type conn struct {
 	*fleet
 	client, server *end
+	upward         way
 	on, other      *gateway
 }
 
@@ -118,6 +119,7 @@ func (f *fleet) dialListener(listener, protocol int, prepare ...func(*end)) *con
 		return err == nil
 	})
 	f.Cleanup(func() { unix.Close(c.server.fd) })
+	c.upward.from, c.upward.to = c.client.socket().ends()
 	c.client.set(unix.SOL_TCP, unix.TCP_NODELAY, 1)
 	c.server.set(unix.SOL_TCP, unix.TCP_NODELAY, 1)
 	return c
@@ -230,5 +232,5 @@ func (c *conn) finish() {
 	}
 	c.client.reaches(unix.BPF_TCP_CLOSE)
 	c.server.reaches(unix.BPF_TCP_CLOSE)
-	c.with(func() { c.expect("resets", c.resets, 0) })
+	c.expectNoResets()
 }

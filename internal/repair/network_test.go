@@ -83,7 +83,7 @@ type network struct {
 	held    [][]byte
 	lose    func(packet) bool
 	resets  int
-	finEnds map[[2]netip.AddrPort]uint32 // by sender and receiver
+	fins    map[way]*fin
 	up      line
 	down    line
 	closed  bool
@@ -97,7 +97,7 @@ type line struct {
 }
 
 func newNetwork(t testing.TB, client *node, gateways ...*node) *network {
-	n := &network{client: client, owner: gateways[0], finEnds: map[[2]netip.AddrPort]uint32{}}
+	n := &network{client: client, owner: gateways[0], fins: map[way]*fin{}}
 	var running sync.WaitGroup
 	for _, l := range []*line{&n.up, &n.down} {
 		l.packets = make(chan packet, 1<<13)
@@ -145,14 +145,14 @@ func (n *network) collect(from *node) {
 }
 
 func (n *network) admit(p packet) {
-	if p.flags&flagRST != 0 && !n.followsClose(p) {
-		n.resets++
+	if p.flags&flagRST != 0 {
+		n.noteReset(p)
 	}
 	if n.lose != nil && n.lose(p) {
 		return
 	}
 	if p.flags&flagFIN != 0 {
-		n.finEnds[[2]netip.AddrPort{p.from, p.to}] = p.seq + uint32(len(p.payload)) + 1
+		n.noteFIN(p)
 	}
 	if n.shape.rtt == 0 {
 		n.deliver(p)
@@ -172,14 +172,6 @@ func (n *network) admit(p packet) {
 	l.busyUntil = now.Add(wait)
 	p.due = l.busyUntil.Add(n.shape.rtt / 2)
 	l.packets <- p
-}
-
-// followsClose reports whether a reset answers a spare ACK of the last FIN. Any
-// TCP sends one if it retransmitted that FIN, when both streams have ended.
-func (n *network) followsClose(reset packet) bool {
-	end, closed := n.finEnds[[2]netip.AddrPort{reset.from, reset.to}]
-	_, peerClosed := n.finEnds[[2]netip.AddrPort{reset.to, reset.from}]
-	return closed && peerClosed && reset.seq == end
 }
 
 func (n *network) carry(l *line) {

@@ -141,6 +141,33 @@ func TestOverdueFlightIsResent(t *testing.T) {
 	})
 }
 
+// The ACK will end the socket, so the answer to a second FIN would draw a reset.
+func TestOverdueLastFINIsNotResent(t *testing.T) {
+	inEachFamily(t, func(f *fleet) {
+		c := f.dial()
+		c.exchange(2000)
+		c.peerCloses(State_CLOSE_WAIT)
+		c.hold()
+		c.server.closeWrite()
+		c.client.reaches(unix.BPF_TCP_CLOSE)
+		z := c.dump()
+		c.expect("state", z.snap.State, State_LAST_ACK)
+		c.collect(c.clientNode)
+		c.with(func() { c.held = c.held[len(c.held)-1:] }) // one ACK, even if the source repeated its FIN
+		z.snap.Send.Overdue = true
+		z.stopTimers()
+		z.restore()
+
+		c.unfence(c.on)
+		c.must(c.on.Activate(c.server.fd, z.snap))
+		c.collect(c.on.node)
+		c.collect(c.clientNode)
+		c.steer(c.on.node)
+		c.collect(c.on.node)
+		c.finish()
+	})
+}
+
 func TestUnsentDataLeavesAtActivation(t *testing.T) {
 	inEachFamily(t, func(f *fleet) {
 		c := f.dial()
