@@ -201,7 +201,7 @@ func (a *agent) perform(action handoff.Action) {
 	case handoff.SetBucket:
 		a.gate.setBucket(do.Bucket, do.Route)
 	case handoff.SetFlow:
-		a.gate.flows[a.tupleOf(do.Flow).index] = do.Route
+		a.gate.setFlow(a.tupleOf(do.Flow), do.Route)
 	case handoff.Flush:
 		a.readHandshakes()
 		a.step(handoff.Flushed(do))

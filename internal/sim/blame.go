@@ -45,7 +45,9 @@ func (h *host) noteSent(s segment) {
 	if s.syn {
 		c.greeters = append(c.greeters, h)
 	}
-	if _, _, byFlow := h.gate.decide(c.tuple); c.stranded && byFlow && h.gate.buckets[c.bucket].Kind != steering.Local {
+	_, _, byFlow := h.gate.decide(c.tuple)
+	leftover := byFlow && h.gate.routed[c.index] < c.number
+	if c.stranded && leftover && h.gate.buckets[c.bucket].Kind != steering.Local {
 		c.excuse("its tuple was a straggler of an owner that died")
 	}
 }
