@@ -103,13 +103,13 @@ func TestAFleetRestoresAWipedStore(t *testing.T) {
 
 	// Once more, in the middle of a drain, and with a front that must learn it all from the store.
 	buckets := r.Gateway("gw3").Buckets
-	drained := make(chan int)
-	go func() { drained <- r.Relay("drain", "gw3", "--within", "12s").Code }()
+	drained := make(chan labtest.Result)
+	go func() { drained <- r.Relay("drain", "gw3", "--within", "4s") }()
 	r.Eventually("the drain moved a bucket", func() bool { return r.Gateway("gw3").Buckets < buckets })
 	r.Do("kill", "store1", "front2")
 	r.Do("restart-wiped", "store1")
-	if code := <-drained; code != 0 {
-		r.MustRelay("drain", "gw3") // the outage may have outlasted --within
+	if drain := <-drained; drain.Code != 0 {
+		t.Fatalf("the drain did not outlast the store: %+v", drain)
 	}
 	r.Do("kill", "gw1", "gw3")
 	r.Do("restart", "front2")
