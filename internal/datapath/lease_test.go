@@ -100,6 +100,19 @@ func TestTrafficAloneRenewsTheLeaseAndIsNoneTheWorse(t *testing.T) {
 	})
 }
 
+// The lease lapses before the client writes, so it retransmits until there is
+// a new one. Once all its data is acknowledged, no traffic need come.
+func TestTrafficAloneRevivesALapsedLease(t *testing.T) {
+	eachFamily(t, func(t *testing.T, flow steering.Flow) {
+		f := newFleet(t)
+		f.gateway.serveEcho(flow.Service)
+		c := f.client.dial(flow)
+		must(t, f.front.Allow(f.self()))
+		lapse(f.gate)
+		echo(t, c, 100_000, func() {})
+	})
+}
+
 // A socket that was told that it could not send would soon give up.
 func TestALapseLooksLikeLoss(t *testing.T) {
 	f := newFleet(t)
