@@ -11,7 +11,7 @@ import (
 // moved back and forth after every few replies.
 func TestConversationsSurviveConstantMoves(t *testing.T) {
 	w := newWorld(t)
-	const clients, rounds = 4, 200
+	const clients, rounds = 4, 400
 	var peers []*peer
 	for range clients {
 		peers = append(peers, w.login(w.a, "t"))
