@@ -31,11 +31,13 @@ func (op *Operation) move(ctx context.Context) error {
 			sleep(ctx, 2*time.Millisecond) // some buckets have only just arrived
 			continue
 		}
-		if len(picked) == 0 {
+		// Too few are free to move, yet the busy buckets may have more.
+		short := len(loads) < s.Buckets && wanted-conns(loads) > op.count/10
+		if len(picked) == 0 && !short {
 			break // it has no more
 		}
 		r := op.round(ctx, picked, pace, patience)
-		if r.conns == conns(picked) {
+		if r.conns == conns(picked) && !short {
 			wanted = 0 // as near as whole buckets allow
 		}
 		wanted = max(wanted-r.conns, 0)
