@@ -19,6 +19,7 @@ import (
 	"net"
 	"net/netip"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -101,7 +102,7 @@ func live(ctx context.Context, c Config) (err error) {
 	if err := a.recall(ctx); err != nil {
 		return err
 	}
-	if a.gate, err = datapath.OpenGate(datapath.Config{Link: c.Link, Addr: c.Addr, Layout: a.layout, PinDir: c.PinDir}); err != nil {
+	if a.gate, err = openGate(datapath.Config{Link: c.Link, Addr: c.Addr, Layout: a.layout, PinDir: c.PinDir}); err != nil {
 		return err
 	}
 	defer a.gate.Close()
@@ -122,6 +123,16 @@ func live(ctx context.Context, c Config) (err error) {
 		return nil
 	}
 	return err
+}
+
+// openGate gives the last agent time to die: its hold's device outlives the signal.
+func openGate(c datapath.Config) (*datapath.Gate, error) {
+	for begun := time.Now(); ; time.Sleep(20 * time.Millisecond) {
+		gate, err := datapath.OpenGate(c)
+		if !errors.Is(err, syscall.EBUSY) || time.Since(begun) > 3*time.Second {
+			return gate, err
+		}
+	}
 }
 
 func (a *agent) run(ctx context.Context) error {
