@@ -25,6 +25,9 @@ gap or a repeat in a feed would prove nothing. They use a Tidewater server on th
 | 2 | 1 reset, on a healthy gateway | It was a straggler, and its bucket's new owner died with the list. The heir knew nothing of it. The simulation had this down as excused. | Gateways publish the buckets whose stragglers they hold, and a holder is the heir. `TestATargetLostAfterTheCommitCostsNoStraggler` fails without it. |
 | 14 | 2 lost connections drew ACKs with foreign numbers, before their reset | By the numbers, a TIME_WAIT from the tuple's last connection, left on a gateway that the bucket later came back to. | A commit destroys the TIME_WAITs that it gives up. |
 
+The crash points found one more, on a busy host: an agent that was started just after its predecessor's SIGKILL found the
+hold's device still taken, and exited. It now waits up to 3 s for it.
+
 The second fix is partial; [the limits](../docs/chaos.md#limits) say what is left. Publishing the stragglers' tuples would
 cover it all, but would put up to 400,000 flows in the store.
 
@@ -35,6 +38,11 @@ cover it all, but would put up to 400,000 flows in the store.
 | 7 | 2 clients timed out and were never reset | They were waiting for an answer, with nothing in flight, when their host died. Nobody can tell such a client. | The clients send keepalives. The rule is as it was. |
 | 6 | 3,654 connections skipped sequence numbers | A tap saw nothing, and counted no drop. If a link comes up while a packet socket's ring is being made, Linux 6.18 never attaches the socket. A short script did the same when the link came up 10 or 20 ms in. | A tap refuses a link that is down. |
 | 14 | 2 resets that no fault explained | As far as the logs show, a source committed, its target's agent was killed, and the source then lost its power. That may cost a reset. But the source had never sent for them, and had closed their sockets. | The other gateways' sockets are listed too. This one loosens the check. |
+
+Two tests depended on timing. `no-fence` was caught on 19 connections at first, but later on none in one run and on one in the
+next, so the bug now stretches each freeze, and was then caught on 51. And the test of a lost target undrained its spare gateway while the drain was
+running, which gives up after 3 s with nowhere to go. All three of its faults failed so in one run. The spare now serves
+throughout, and is only stopped until the point is reached.
 
 ## Figures
 
@@ -65,6 +73,10 @@ A target killed in a burst, before the TIME_WAIT fix:
 The drain moved all 60,000 in 6.4 s and aborted 2 handoffs. The 1,214 connections that had been committed to the target were
 reset, and connected again. There was no violation in 273,883 handoffs. The p99 stall of those that lived was 131 ms, against a
 control of 38 ms.
+
+The same command on later code, with the crash and chaos tests running beside it, **broke `short-stall`**: 209.9 ms among
+handoffs alone, against a control of 150.9. It kept the other promises. The drain took 8.5 s, and 205 connections were lost with
+the target.
 
 The planted bugs, from one run of `go test ./test/chaos -run Planted -v`, with 60 clients:
 

@@ -2,6 +2,7 @@ package sabotage
 
 import (
 	"os"
+	"time"
 
 	"github.com/tidewater/relay/internal/handoff"
 	"github.com/tidewater/relay/internal/steering"
@@ -12,7 +13,8 @@ const BugVariable = "RELAY_PLANTED_BUG"
 
 // The bugs.
 const (
-	// NoFence leaves the source's gate open from the snapshot to the commit.
+	// NoFence leaves the source's gate open from the snapshot to the commit. In
+	// a lab that is a millisecond, so the snapshots take 20 ms more to arrive.
 	NoFence = "no-fence"
 	// NoEpochCheck has a front believe whichever claim it applied last.
 	NoEpochCheck = "no-epoch-check"
@@ -53,6 +55,9 @@ func (b *AgentBug) Twist(action handoff.Action) ([]handoff.Action, []handoff.Eve
 	case handoff.Message:
 		if _, voting := a.Body.(handoff.Vote); voting && planted == EarlyActivation {
 			return b.activate(a)
+		}
+		if _, preparing := a.Body.(handoff.Prepare); preparing && planted == NoFence {
+			time.Sleep(20 * time.Millisecond)
 		}
 	}
 	return []handoff.Action{action}, nil

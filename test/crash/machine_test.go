@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/tidewater/relay/internal/lab/labtest"
@@ -36,18 +37,23 @@ func TestATargetLostBeforeItsVoteCostsNoConnection(t *testing.T) {
 	}
 }
 
-// loseTarget drains the source, at first to the target alone. The drain must go on to spare.
+// loseTarget drains the source, at first to the target alone, since spare does not answer.
+// The drain must go on to spare.
 func (s *stage) loseTarget(at sabotage.Point, fault, cure, spare string) (reached bool) {
 	s.t.Helper()
 	trap := s.set(s.target, sabotage.Order{At: at, Hang: true})
 	defer trap.Lift()
+	s.undrain(spare)
+	s.Signal(spare, "agent", syscall.SIGSTOP)
 	var drainErr error
 	done := s.inBackground(func(ctx context.Context) error { drainErr = s.startDrain(ctx); return nil })
-	if !sprung(trap, done) {
+	reached = sprung(trap, done)
+	s.Signal(spare, "agent", syscall.SIGCONT)
+	if !reached {
+		s.drain(spare)
 		s.turn()
 		return false
 	}
-	s.undrain(spare)
 	s.Do(fault, s.target)
 	trap.Lift()
 	<-done
