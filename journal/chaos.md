@@ -31,6 +31,10 @@ hold's device still taken, and exited. It now waits up to 3 s for it.
 The second fix is partial; [the limits](../docs/chaos.md#limits) say what is left. Publishing the stragglers' tuples would
 cover it all, but would put up to 400,000 flows in the store.
 
+Not yet fixed: after a source's agent restarts, its follow-ups can be aborted with "epoch 1 of ... is stale". They succeed in
+the end and lose nothing. It seems that a straggler's epoch starts again from zero, and rises by one with each try. The crash
+points of that path take about twice as long as the others.
+
 ## What was wrong with chaos
 
 | seed | false alarm | cause | change |
