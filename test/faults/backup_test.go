@@ -8,8 +8,13 @@ import (
 	"github.com/tidewater/relay/test/faults/rig"
 )
 
-// Every daemon is new, so none sees the store's revision go back.
 func TestTheBuriedCannotReturnThroughABackup(t *testing.T) {
+	t.Parallel()
+	t.Run("its agent and the router run throughout", func(t *testing.T) { returnThroughABackup(t, false) })
+	t.Run("no daemon sees the revision go back", func(t *testing.T) { returnThroughABackup(t, true) })
+}
+
+func returnThroughABackup(t *testing.T, allNew bool) {
 	r := rig.Start(t, withStores(1))
 	its, others := r.Split(64, "gw2")
 	buried := r.Record("gw2").Peer
@@ -17,7 +22,9 @@ func TestTheBuriedCannotReturnThroughABackup(t *testing.T) {
 	r.Do("kill", "store1")
 	r.Check(os.CopyFS(backup, os.DirFS(disk)))
 	r.Do("restart", "store1")
-	r.Do("kill-agent", "gw2")
+	if allNew {
+		r.Do("kill-agent", "gw2")
+	}
 	r.Do("cut", "gw2")
 	r.AwaitService()
 
@@ -25,11 +32,15 @@ func TestTheBuriedCannotReturnThroughABackup(t *testing.T) {
 	r.Check(os.RemoveAll(disk))
 	r.Check(os.CopyFS(disk, os.DirFS(backup)))
 	r.Do("restart-agent", "gw1", "gw3", "front1", "front2")
-	r.Check(r.KillRouter())
+	if allNew {
+		r.Check(r.KillRouter())
+	}
 	r.Do("heal", "gw2")
 	r.Do("restart", "store1")
-	r.Check(r.StartRouter())
-	r.Do("restart-agent", "gw2")
+	if allNew {
+		r.Check(r.StartRouter())
+		r.Do("restart-agent", "gw2")
+	}
 	r.Eventually("gw2 joined anew", func() bool { g := r.Record("gw2"); return g.Peer != buried && g.TakesBuckets() })
 	r.ExpectEchoes(others)
 	r.ExpectResets(its)

@@ -1,0 +1,62 @@
+# Tests that were changed after they failed
+
+A fault test may not be loosened. One that is wrong is replaced by one as strict, and someone who did not write the change
+checks it. These are the verdicts, from runs on a busy machine.
+
+## Weaker than they needed to be, and now mended
+
+**A reset after both FINs (c09ad47).** Some excuse is needed: without one, six passes of the move tests failed three times.
+But this one covered every such reset, and hid the nudge in LAST_ACK. Now an end is excused one reset for each repeat of its
+FIN, and no more than its own kernel retransmitted. `TestOverdueLastFINIsNotResent` forces the race: with the bug put back it
+failed 9 times of 9. Without the bug, 6,075 cases on four crowded cores passed.
+
+**A drain across a wiped store.** Going from `--within 4s` to 12 s, with a second try, was a loosening. The test was not wrong.
+It has 4 s and one try again, and passed 12 of 12. The first failure did not recur; 0a394ba and 91cab87 have since mended two ways
+in which a drain gave up on a store. The deadline does include the restart of the lab's store.
+
+**Renewal by traffic (b6797ce).** The old test was wrong, and still fails. It ended the lease in the middle of an echo, when
+the client may have nothing more to send, and only arriving packets renew. But its replacement no longer showed that traffic
+revives a lapsed lease. `TestTrafficAloneRevivesALapsedLease` does. Both fail if the gate does not prod on traffic.
+
+**The simulation's `noteSent`.** It is needed: 12 of 60,000 seeds fail without it. But a tuple stayed marked for good, so any
+later handshake of that tuple on a holder was excused. Now the holder's route must be older than the connection. Seeds 1 to
+400,000 pass. The reset that remains is real, and needs a death and a tuple reused at once.
+
+**`relay move` of more than there are (e627932).** That is a fair change of behaviour, and the new assertion is exact. But it also
+let a move succeed far short of its count, if the other buckets were busy for 2 s. Such a move now goes on, or fails. This
+came from reading, and has no test of its own.
+
+**Tidewater's churn test (f6d12c0)** lost half its rounds when its moves were paced. It has 400 again. The pacing stays: it
+makes 480 moves certain, where the old test asked for 2.
+
+**The return through a backup (d7fab5b)** had its scenario replaced by a harder one. Both now run.
+
+## Sound
+
+| change | why |
+|---|---|
+| The library's stream test (92bd556) | The old one still passes, but took 46 s on two cores against 1 s. The new one also checks the stream's length. Each caught a lost byte and overwritten output 4 times of 4. Neither caught a Write that overtakes a flush. |
+| Publishers off the WAN (11872bb) | The noise was there with nothing moving. An update is now allowed half the path, and the subscribers' path is as it was. |
+| `restart_before_commit.txt` (6bf6cab) | The same actions in the same order, without needing a tick. That is stricter. |
+| The simulation's `greet` | Without it 21 of 60,000 seeds fail. In both that I traced, one host got a dead connection's SYN in the middle of a cookie handshake, with no move between. The fault is left out of the model, though; its comment about timestamps holds only where there is a socket. |
+| Handshake timeouts (b7c809d) | The system changed, and the test did not. But TLS and WebSocket together may now take 30 s, and a drain gives up after 20 s without progress. |
+| The TLS benchmark (66519da) | Total time in random order favours neither side. One more run gave 89.8% to 136%, with one case of 18 under 90%. So the 90% target needs a quiet machine to settle. |
+| Keepalives in chaos (666d0d2) | Nobody can reset a client that sends nothing. The rule is the same. |
+| Others: f6abcf1, acdfaab, 14bd2dc, 055efd8, a4025b1 | They follow a change of behaviour, or tidy up. A drain must still move every connection. |
+
+## Not settled
+
+**The bench's load (5f744a0, 5a99ab9).** It is still 2 KB/s on average, with bursts, Zipf topics and uneven sizes. But it has a
+third of the deliveries that it began with, and the second cut came after two failed drains. Their controls were 185 and 470 ms,
+so they could not judge a drain; that is a reason to use a quiet machine, as much as to send less. That cut also went from one
+request in 4 updates to one in 5, which the average did not call for. The heavier loads have not been shown to pass:
+`--rate 2800` is near the second, and with `--size 1000` the first.
+
+**Chaos's seed 13** broke `short-stall` at 215.5 ms, and passed when it was run again with the labs started apart. That is a change
+of timing with no fix, so the failure stands.
+
+**Chaos's `inDoubt` (a821768).** The loss that it excuses is allowed. But it does not check that the dead gateway was the source,
+so a socket stuck on a target is excused by any host's death. To narrow it, chaos must learn each dormant socket's source.
+
+**With faults, the capture excuses any reset after a gateway's FIN (8f411d6).** Chaos would miss the nudge in LAST_ACK. The
+bench and `internal/repair` catch it.
