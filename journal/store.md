@@ -53,7 +53,8 @@ daemon that sees it empties the store.
 
 Daemons that have all restarted do not see that, and the backup may show a buried gateway as alive. We feared that it would
 stay fenced for ever, but the fronts' pinned lists of the condemned already had it condemned again. Fronts that have
-rebooted have no list, so every daemon now repeats the verdicts in its memo when it reaches the store. Until one has,
+rebooted have no list, so every daemon now repeats the verdicts in its memo when it reaches the store. One that finds a
+burial missing empties the store, which lacks the heirs' claims too. Until one has come,
 such a front renews the lease. So empty a store; do not restore it from a backup.
 
 Once the store is empty:

@@ -62,17 +62,34 @@ func (s *Store) Remind(ctx context.Context, m Memory, highest func() steering.Ep
 	return g, s.In(g).addMissing(ctx, m.Members, highest())
 }
 
-// repeatVerdicts condemns again whoever a backup has brought back to life.
+// repeatVerdicts condemns again whoever a backup has brought back to life. If
+// one had been buried, the backup also lacks the claims of its heirs, and would
+// have its buckets inherited twice.
 func (s *Store) repeatVerdicts(ctx context.Context, remembered fleet.Members) error {
 	for _, g := range remembered.Gateways {
 		if g.Life == fleet.Alive {
 			continue
+		}
+		if err := s.discardIfUnburied(ctx, g); err != nil {
+			return err
 		}
 		if err := s.Recondemn(ctx, g); err != nil && !errors.Is(err, ErrConflict) {
 			return err
 		}
 	}
 	return nil
+}
+
+func (s *Store) discardIfUnburied(ctx context.Context, g fleet.Gateway) error {
+	resp, err := s.txn(ctx, nil, clientv3.OpGet(gatewaysPrefix+g.Name))
+	if err != nil {
+		return err
+	}
+	members, err := withMembers(fleet.Members{}, results(resp, 0))
+	if stored, _ := members.Named(g.Name); g.Life == fleet.Dead && stored.Peer == g.Peer && stored.Life != fleet.Dead {
+		return errors.Join(ErrLost, s.discard(ctx, s.generation))
+	}
+	return err
 }
 
 // refound writes the fronts first, so that no barrier can pass without them.

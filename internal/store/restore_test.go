@@ -140,9 +140,20 @@ func TestARememberedVerdictIsPutBack(t *testing.T) {
 	e, _, _ := startFleet(t)
 	memory := e.memory()
 	memory.Members.Gateways[0].Life, memory.Members.Gateways[0].Incarnation = fleet.Dead, 6 // an earlier life
-	memory.Members.Gateways[1].Life = fleet.Dead
+	memory.Members.Gateways[1].Life = fleet.Dying
 	e.remind(memory, 0)
 	if g := e.members().Gateways; g[0].Life != fleet.Alive || g[1].Life != fleet.Dying {
 		t.Fatalf("the gateways are %+v", g)
 	}
+}
+
+func TestAStoreThatHasForgottenABurialIsRestoredAfresh(t *testing.T) {
+	e, _, _ := startFleet(t)
+	memory := e.memory()
+	memory.Members.Gateways[1].Life = fleet.Dead
+	if e.remind(memory, 0) == memory.Generation {
+		t.Fatal("the store kept its old claims")
+	}
+	_, _, err := e.Census(e.ctx, buckets)
+	e.expect(err, store.ErrRestoring)
 }
