@@ -29,7 +29,11 @@ came from reading, and has no test of its own.
 **Tidewater's churn test (f6d12c0)** lost half its rounds when its moves were paced. It has 400 again. The pacing stays: it
 makes 480 moves certain, where the old test asked for 2.
 
-**The return through a backup (d7fab5b)** had its scenario replaced by a harder one. Both now run.
+**The return through a backup (d7fab5b)** had its scenario replaced by a harder one. Both now run. The harder one
+failed 2 times of 8, on a real bug. The backup lacked the claims of the buried gateway's heirs, so its next life inherited the same
+buckets again, and a drain was refused for stale epochs. A daemon that remembers a burial which the store lacks now empties
+the store. Each scenario then passed 8 of 8, and `TestAStoreThatHasForgottenABurialIsRestoredAfresh` pins the fix.
+`TestARememberedVerdictIsPutBack` now covers the dying only; that change is mine, and nobody else has checked it.
 
 ## Sound
 
@@ -42,6 +46,7 @@ makes 480 moves certain, where the old test asked for 2.
 | Handshake timeouts (b7c809d) | The system changed, and the test did not. But TLS and WebSocket together may now take 30 s, and a drain gives up after 20 s without progress. |
 | The TLS benchmark (66519da) | Total time in random order favours neither side. One more run gave 89.8% to 136%, with one case of 18 under 90%. So the 90% target needs a quiet machine to settle. |
 | Keepalives in chaos (666d0d2) | Nobody can reset a client that sends nothing. The rule is the same. |
+| The spare for a lost target (bfde7ce) | The old test raced its own undrain against a drain that rightly gives up with nowhere to go. The faults, points and checks are the same. |
 | Others: f6abcf1, acdfaab, 14bd2dc, 055efd8, a4025b1 | They follow a change of behaviour, or tidy up. A drain must still move every connection. |
 
 ## Not settled
@@ -57,6 +62,9 @@ of timing with no fix, so the failure stands.
 
 **Chaos's `inDoubt` (a821768).** The loss that it excuses is allowed. But it does not check that the dead gateway was the source,
 so a socket stuck on a target is excused by any host's death. To narrow it, chaos must learn each dormant socket's source.
+
+**The planted `no-fence` (bfde7ce)** now stretches each freeze by 20 ms. That makes the bug easier to see, and no checker is looser.
+But chaos may miss a missing fence at real speeds; the simulation and the gate's tests are what guard it.
 
 **With faults, the capture excuses any reset after a gateway's FIN (8f411d6).** Chaos would miss the nudge in LAST_ACK. The
 bench and `internal/repair` catch it.
