@@ -29,11 +29,12 @@ func reusedOnTarget(a *actor) {
 	old.endInTimeWait("gw1")
 	check(a, old.server().Close())
 	a.drain()
+	if state := old.state("gw1"); state != "" {
+		a.Fatalf("the drain left a socket in %s, which would answer for the tuple's next connection", state)
+	}
 	p := old.redial()
 	p.isServedOn("gw2")
 	p.exchange(1000)
-
-	p.reaches("gw1", "TIME-WAIT")
 	a.drain(p)
 	p.exchange(1000)
 
