@@ -5,7 +5,7 @@ PROGRAMS := $(sort $(dir $(wildcard ./cmd/*/main.go ./examples/*/main.go)))
 # The lab makes network namespaces, so the demo and the tests need root.
 AS_ROOT := $(if $(filter 0,$(shell id -u)),,sudo --preserve-env env "PATH=$(PATH)")
 
-.PHONY: build rivals compare demo test sim lint generate check-generated
+.PHONY: build rivals compare demo test audit sim lint generate check-generated
 
 build:
 	CGO_ENABLED=0 $(GO) build -o bin/ $(PROGRAMS)
@@ -24,6 +24,11 @@ demo: build
 test: build
 	$(AS_ROOT) scripts/install-test-deps.sh
 	$(AS_ROOT) $(GO) test -timeout 30m ./...
+
+# Checks the promises from outside, in about five minutes. See test/audit/README.md.
+audit: build
+	$(GO) build -o bin/ ./test/audit
+	$(AS_ROOT) bin/audit $(AUDIT)
 
 # A short run measures coverage, because counting would slow the long one.
 SCHEDULES ?= 1000000

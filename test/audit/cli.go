@@ -1,0 +1,109 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"net/netip"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"time"
+)
+
+// The contract's JSON.
+type (
+	labStatus struct {
+		VIP4, VIP6 netip.Addr
+		ServerName string `json:"server_name"`
+		CAFile     string `json:"ca_file"`
+		Dir        string
+		Logins     int
+		Nodes      []node
+	}
+	node struct {
+		Name, Role, Netns, Link string
+		Addrs                   []netip.Addr
+		Pids                    []int
+	}
+	gatewayStatus struct {
+		Name, State string
+		Connections int
+	}
+	outcome struct {
+		Moved, Remaining, Aborted int
+		Seconds                   float64
+	}
+)
+
+func (l labStatus) node(name string) node {
+	return l.Nodes[slices.IndexFunc(l.Nodes, func(n node) bool { return n.Name == name })]
+}
+
+type result struct {
+	exit   int
+	stdout []byte
+	span
+}
+
+// run runs a program, notes it in the timeline, and holds it to the rule for --json.
+func (r *round) run(argv ...string) result {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+	defer cancel()
+	var stdout, stderr bytes.Buffer
+	cmd := exec.CommandContext(ctx, argv[0], argv[1:]...)
+	cmd.Env = append(os.Environ(), "RELAY_LAB="+r.labName)
+	cmd.Stdout, cmd.Stderr = &stdout, &stderr
+	from := now()
+	_ = cmd.Run() // the exit status tells
+	res := result{cmd.ProcessState.ExitCode(), stdout.Bytes(), span{from: from, to: now()}}
+	line := strings.Join(argv, " ")
+	r.note("%.3f-%.3f exit %d: %s %.120s %.400q", from.Seconds(), res.to.Seconds(), res.exit, line, bytes.Join(bytes.Fields(res.stdout), nil), stderr.String())
+	r.expect("C1", res.exit >= 0, "%s did not exit within a minute", line)
+	if slices.Contains(argv, "--json") && (res.exit == 0 || res.exit == 1) {
+		r.expect("C2", json.Valid(res.stdout), "%s exited %d and printed %.80q", line, res.exit, res.stdout)
+	}
+	return res
+}
+
+func (r *round) relay(line string) result {
+	return r.run(append([]string{*relayPath}, strings.Fields(line)...)...)
+}
+
+func (r *round) must(id, line string) result {
+	res := r.relay(line)
+	r.expect(id, res.exit == 0, "relay %s exited %d at %v", line, res.exit, res.to)
+	return res
+}
+
+func (r *round) labStatus() (s labStatus) {
+	_ = json.Unmarshal(r.must("L1", "lab status --json").stdout, &s) // run has judged the JSON
+	return s
+}
+
+func (r *round) status() (byName map[string]gatewayStatus, total int) {
+	var s struct{ Gateways []gatewayStatus }
+	_ = json.Unmarshal(r.must("C1", "status --json").stdout, &s)
+	byName = map[string]gatewayStatus{}
+	for _, g := range s.Gateways {
+		byName[g.Name] = g
+		total += g.Connections
+	}
+	return byName, total
+}
+
+// operate runs a drain, move or rebalance, which may take connections from source.
+func (r *round) operate(source, line string) (result, outcome) {
+	res := r.relay(line + " --json")
+	var o outcome
+	_ = json.Unmarshal(res.stdout, &o)
+	may := span{source, res.from, res.to}
+	if res.exit != 0 || o.Remaining > 0 {
+		may.to += 30 * time.Second // the agent may carry on, and stragglers follow later
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.record.moves = append(r.record.moves, may)
+	return res, o
+}

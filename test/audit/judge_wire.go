@@ -1,0 +1,123 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"os"
+	"slices"
+	"time"
+)
+
+const (
+	servedAgain    = 15 * time.Second
+	largestHandoff = 1024
+)
+
+// A turn is a run of one gateway's segments on one connection.
+type turn struct{ first, last segment }
+
+func turns(segments []segment) (all []turn) {
+	for _, s := range segments {
+		if n := len(all); n > 0 && all[n-1].last.gateway == s.gateway {
+			all[n-1].last = s
+		} else {
+			all = append(all, turn{s, s})
+		}
+	}
+	return all
+}
+
+// judgeWire holds the captures to one sender at a time, and to drained gateways being silent.
+func (v *verdict) judgeWire(r *record) {
+	slices.SortFunc(r.moves, func(a, b span) int { return int(a.to - b.to) })
+	var segments, changes int
+	for _, c := range r.conns {
+		sent := r.during(c)
+		v.expect("audit", len(sent) > 0 || len(c.got.bytes) == 0, "no capture saw %v", story{r, c})
+		segments += len(sent)
+		changes += v.judgeTurns(r, c, turns(sent))
+		for _, e := range r.empty {
+			late := slices.ContainsFunc(sent, func(s segment) bool { return s.gateway == e.gateway && e.holds(s.at) })
+			v.expect("D2", !late, "%s, drained at %v, sent for %v", e.gateway, e.from, story{r, c})
+		}
+		reset := slices.IndexFunc(sent, func(s segment) bool { return s.rst })
+		if reset >= 0 && c.err == nil {
+			carriedOn := slices.ContainsFunc(sent[reset:], func(s segment) bool { return !s.rst })
+			v.expect("P4", !carriedOn, "a reset that the client ignored at %v: %v", sent[reset].at, story{r, c})
+		}
+	}
+	v.remark("%d connections, %d segments, %d changes of sender", len(r.conns), segments, changes)
+}
+
+// judgeTurns wants a command of its own for each change of sender. Two senders
+// at once alternate, and so change more often than commands can explain.
+func (v *verdict) judgeTurns(r *record, c *conn, all []turn) (changes int) {
+	used := map[span]bool{}
+	for i := 1; i < len(all); i++ {
+		old, next := all[i-1].last, all[i].first
+		if next.rst {
+			v.expect("P2", !slices.ContainsFunc(all[i:], func(t turn) bool { return !t.last.rst }), "a sender after another's reset: %v", story{r, c})
+			break
+		}
+		if next.syn && old.syn {
+			continue // the client has no connection yet
+		}
+		changes++
+		cause := slices.IndexFunc(r.moves, func(m span) bool {
+			return !used[m] && (m.gateway == "" || m.gateway == old.gateway) && m.from <= next.at && m.to >= old.at
+		})
+		if v.expect("P2", cause >= 0, "no command explains the change at %v: %v", next.at, story{r, c}); cause >= 0 {
+			used[r.moves[cause]] = true
+		}
+		v.expect("P6", old.timestamp == 0 || int32(next.timestamp-old.timestamp) >= 0, "the timestamp fell at %v: %v", next.at, story{r, c})
+	}
+	return changes
+}
+
+// judgeEndings lets a connection break only if a loss explains it, and never lets one hang.
+func (v *verdict) judgeEndings(r *record) {
+	var onVictim, inHandoff int
+	for _, c := range r.conns {
+		for _, l := range r.losses {
+			slow := c.dialed > l.to+servedAgain && c.timed && c.open-c.dialed > 2*time.Second
+			v.expect("F2", !slow, "unanswered, 15 s after the loss of %s: %v", l.gateway, story{r, c})
+		}
+		switch {
+		case c.err == nil:
+		case errors.Is(c.err, os.ErrDeadlineExceeded), errors.Is(c.err, context.Canceled):
+			v.expect("F1", false, "hung: %v", story{r, c})
+		case slices.ContainsFunc(r.losses, func(l span) bool { return r.wasOn(c, l) }):
+			onVictim++
+		case slices.ContainsFunc(r.losses, func(l span) bool { return r.wasLeavingFor(c, l) }):
+			inHandoff++
+		default:
+			v.expect("P4", false, "broken: %v", story{r, c})
+		}
+	}
+	if len(r.losses) > 0 {
+		v.expect("P3", inHandoff <= largestHandoff, "%d connections were lost in handoffs", inHandoff)
+		v.remark("%d lost with the victim, %d on their way to it", onVictim, inHandoff)
+	}
+}
+
+// lastWord returns the last segment for c that was not a reset.
+func (r *record) lastWord(c *conn) segment {
+	for _, s := range slices.Backward(r.during(c)) {
+		if !s.rst {
+			return s
+		}
+	}
+	return segment{}
+}
+
+func (r *record) wasOn(c *conn, loss span) bool {
+	return r.lastWord(c).gateway == loss.gateway && c.ended >= loss.from && c.dialed <= loss.to
+}
+
+// wasLeavingFor reports whether c's last sender was moving connections at the loss, and sent no more for it.
+func (r *record) wasLeavingFor(c *conn, loss span) bool {
+	last := r.lastWord(c)
+	return c.ended >= loss.from && last.at <= loss.to && slices.ContainsFunc(r.moves, func(m span) bool {
+		return m.gateway == last.gateway && m.from <= loss.to && m.to >= loss.from
+	})
+}

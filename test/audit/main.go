@@ -1,0 +1,51 @@
+// Command audit checks Relay's promises from the outside. It knows Relay only
+// by its documents, and touches it only through bin/relay and sockets.
+package main
+
+import (
+	"flag"
+	"fmt"
+	"os"
+	"regexp"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+)
+
+var (
+	relayPath = flag.String("relay", "bin/relay", "the program under audit")
+	outDir    = flag.String("out", "bin/audit-evidence", "where each round leaves its timeline and evidence")
+	seed      = flag.Uint64("seed", 1, "seeds the load and the faults")
+	clients   = flag.Int("connections", 1500, "clients in each round")
+	parallel  = flag.Int("parallel", 3, "rounds that run at once, each in its own lab")
+	only      = flag.String("run", "", "run only the rounds that match this regular expression")
+)
+
+func main() {
+	flag.Parse()
+	wanted, err := regexp.Compile(*only)
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(2)
+	}
+	var ran, failed atomic.Int32
+	var lanes errgroup.Group
+	lanes.SetLimit(*parallel)
+	for i, p := range plans {
+		if !wanted.MatchString(p.name) {
+			continue
+		}
+		lanes.Go(func() error {
+			ran.Add(1)
+			if !play(p, uint64(i)) {
+				failed.Add(1)
+			}
+			return nil
+		})
+	}
+	_ = lanes.Wait()
+	fmt.Printf("seed %d: %d of %d rounds failed; timelines and evidence are in %s\n", *seed, failed.Load(), ran.Load(), *outDir)
+	if failed.Load() > 0 || ran.Load() == 0 {
+		os.Exit(1)
+	}
+}

@@ -1,0 +1,165 @@
+package main
+
+import (
+	"sync"
+	"time"
+)
+
+// A plan is a lab's shape and what is done to it.
+type plan struct {
+	name, flags string
+	script      func(*round)
+	still       bool // no client comes or goes, so that counts are exact
+}
+
+const (
+	oneStore    = "--stores 1 --steering-skew 100ms"
+	threeStores = "--stores 3 --steering-skew 500ms"
+	sec         = time.Second
+)
+
+// The longest come first, so that the lanes end together.
+var plans = []plan{
+	{name: "cuts", flags: threeStores, script: inDrains(
+		outage{"cut gw1 gw2", "heal gw1 gw2", 3 * sec},
+		outage{"cut gw1 front1, cut gw2 front2", "heal gw1 front1, heal gw2 front2", 3 * sec},
+		outage{"cut gw1 store1, cut gw1 store2, cut gw1 store3", "heal gw1", 5 * sec},
+		outage{"cut gw2 front1, cut gw2 front2, cut gw2 front3", "heal gw2", 6 * sec},
+		outage{"cut gw2", "heal gw2", 2 * sec},
+		outage{"cut gw1 client1", "heal gw1 client1", 2 * sec})},
+	{name: "gateways", flags: oneStore, script: inDrains(
+		outage{"kill-agent gw1", "restart-agent gw1", 2 * sec},
+		outage{"kill-agent gw2", "restart-agent gw2", 6 * sec},
+		outage{"pause gw1", "resume gw1", 2 * sec},
+		outage{"pause gw3", "resume gw3", 9 * sec},
+		outage{fault: "restart-workers gw1"},
+		outage{fault: "restart-workers gw2"})},
+	{name: "fronts", flags: threeStores, script: inDrains(
+		outage{"kill front1", "restart front1", 3 * sec},
+		outage{"kill-agent front2", "restart-agent front2", 5 * sec},
+		outage{"pause front3", "resume front3", 5 * sec},
+		outage{"cut front1", "heal front1", 4 * sec},
+		outage{"cut front2 store1, cut front2 store2, cut front2 store3", "heal front2", 5 * sec},
+		outage{"kill front2", "restart front2 --wipe", sec})},
+	{name: "three-stores", flags: threeStores, script: inDrains(
+		outage{"kill store1", "restart store1", 2 * sec},
+		outage{"kill store2", "restart store2 --wipe", sec},
+		outage{"pause store1, pause store3", "resume store1, resume store3", 5 * sec},
+		outage{"cut store3", "heal store3", 3 * sec},
+		outage{"kill-agent store1", "restart-agent store1", sec})},
+	{name: "one-store", flags: oneStore, script: inDrains(
+		outage{"kill store1", "restart store1", 6 * sec},
+		outage{"pause store1", "resume store1", 5 * sec},
+		outage{"cut store1", "heal store1", 3 * sec},
+		outage{"kill-agent store1", "restart-agent store1", sec},
+		outage{"kill store1", "restart store1 --wipe", sec})},
+	{name: "several-at-once", flags: oneStore, script: inDrains(
+		outage{"kill store1, kill-agent gw1, kill-agent gw2", "restart store1, restart-agent gw2, restart-agent gw1", 5 * sec},
+		outage{"kill-agent front1, kill-agent front2, kill-agent front3", "restart-agent front1, restart-agent front2, restart-agent front3", 4 * sec},
+		outage{"cut front1 store1, cut gw1 gw2, pause gw3", "resume gw3, heal gw1 gw2, heal front1", 4 * sec},
+		outage{"kill store1, kill-agent gw2, kill front1", "restart store1 --wipe, restart-agent gw2, restart front1", sec})},
+	{name: "agent-crashes", flags: oneStore, script: agentCrashes},
+	{name: "patching", flags: threeStores, script: patching},
+	{name: "commands", flags: "--stores 1", script: commands, still: true},
+	{name: "target-dies", flags: threeStores, script: targetDies},
+	{name: "source-dies", flags: oneStore, script: sourceDies},
+	{name: "isolated", flags: threeStores, script: isolated},
+	{name: "quick-reboot", flags: oneStore, script: quickReboot},
+	{name: "worker-dies", flags: oneStore, script: workerDies},
+}
+
+// patching reboots every gateway in turn, then drains all four at once.
+func patching(r *round) {
+	r.startFlood()
+	for i, g := range gateways {
+		from := now()
+		if !r.powerOff(g, "") {
+			r.expect("D1", false, "drain %s failed in a healthy fleet", g)
+			continue
+		}
+		time.Sleep(sec)
+		r.record.calm = append(r.record.calm, span{g, from, now()})
+		r.fault("restart " + g + []string{"", " --wipe"}[i%2])
+		time.Sleep(sec)
+		states, _ := r.status()
+		r.expect("D3", states[g].State == "drained" && states[g].Connections == 0, "after its reboot: %+v", states[g])
+		r.undrain(g)
+		r.rebalance()
+	}
+	var drains sync.WaitGroup
+	for _, g := range gateways {
+		drains.Go(func() { r.powerOff(g, "") })
+	}
+	drains.Wait()
+	time.Sleep(5 * sec)
+}
+
+// agentCrashes kills and pauses agents as often as it can, to land in every phase of a handoff.
+func agentCrashes(r *round) {
+	r.startFlood()
+	r.shuffle(func() {
+		for range 40 {
+			g := gateways[r.rand.IntN(len(gateways))]
+			o := outage{"kill-agent " + g, "restart-agent " + g, upTo(r.rand, 300*time.Millisecond)}
+			if r.rand.IntN(3) == 0 {
+				o.fault, o.repair = "pause "+g, "resume "+g
+			}
+			r.suffer(o)
+			time.Sleep(upTo(r.rand, 500*time.Millisecond))
+		}
+	})
+	r.patch(func() {})
+}
+
+func targetDies(r *round) {
+	r.patch(func() { r.lose("gw2", "kill") })
+	r.mourn("gw2")
+}
+
+func sourceDies(r *round) {
+	var drain sync.WaitGroup
+	drain.Go(func() {
+		r.expect("D1", r.drain("gw1", "--within 4s").exit == 1, "the drain of a dying gateway did not exit 1")
+	})
+	time.Sleep(500*time.Millisecond + upTo(r.rand, sec))
+	r.lose("gw1", "kill")
+	drain.Wait()
+	r.mourn("gw1")
+}
+
+// mourn leaves a gateway off for longer than its heirs may take, and then brings it back.
+func (r *round) mourn(gateway string) {
+	time.Sleep(r.record.losses[0].to + servedAgain + 3*sec - now())
+	states, _ := r.status()
+	r.expect("C8", states[gateway].State == "down", "18 s after its death: %+v", states[gateway])
+	r.fault("restart " + gateway)
+	r.undrain(gateway)
+	r.rebalance()
+}
+
+// isolated has the fleet bury a gateway that is still running, and then lets it speak again.
+func isolated(r *round) {
+	r.shuffle(func() { r.lose("gw2", "cut") })
+	time.Sleep(r.record.losses[0].to + 12*sec - now())
+	r.fault("pause gw2, heal gw2")
+	time.Sleep(2 * sec)
+	r.fault("resume gw2")
+	r.undrain("gw2")
+	r.rebalance()
+	r.patch(func() {})
+}
+
+// quickReboot brings a gateway back before the fleet has missed it.
+func quickReboot(r *round) {
+	r.shuffle(func() {
+		r.lose("gw3", "kill")
+		r.fault("restart gw3")
+	})
+	r.undrain("gw3")
+	r.rebalance()
+	r.patch(func() {})
+}
+
+func workerDies(r *round) {
+	r.patch(func() { r.lose("gw1", "kill-worker") })
+}

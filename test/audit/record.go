@@ -1,0 +1,87 @@
+package main
+
+import (
+	"net/netip"
+	"sort"
+	"time"
+)
+
+// An instant is wall-clock time since the audit began, because that is the
+// clock with which the kernel stamps captured packets.
+type instant = time.Duration
+
+const forever = instant(1 << 62)
+
+var began = time.Now().Round(0)
+
+func now() instant { return time.Since(began) }
+
+// A record is all that was observed in one round. The judges read nothing else.
+type record struct {
+	conns    []*conn
+	segments map[netip.AddrPort][]segment // by the client's end, which is never reused
+	moves    []span                       // commands that may move connections; no gateway means from any
+	empty    []span                       // from a drain's exit 0 until the undrain
+	losses   []span                       // faults that may cost a gateway its connections
+	control  span                         // no handoff and no fault
+	calm     []span                       // handoffs, and no fault that may cost time
+	logins   int                          // as the auth service counted them
+}
+
+type span struct {
+	gateway  string
+	from, to instant
+}
+
+func (s span) holds(t instant) bool { return s.from <= t && t <= s.to }
+
+// A conn is one client's account of one connection.
+type conn struct {
+	kind         string
+	port         uint16
+	local        netip.AddrPort
+	timed        bool // it reads at once, over a clean path
+	dialed, open instant
+	ended        instant
+	err          error // nil if it ended as the client meant it to
+	sent, got    transcript
+}
+
+// A transcript is one direction's bytes, and when each was due or arrived.
+type transcript struct {
+	bytes []byte
+	marks []mark
+}
+
+type mark struct {
+	at  instant
+	end int
+}
+
+func (t *transcript) add(at instant, b []byte) {
+	t.bytes = append(t.bytes, b...)
+	t.marks = append(t.marks, mark{at, len(t.bytes)})
+}
+
+// when returns the time by which the transcript had n bytes.
+func (t *transcript) when(n int) instant {
+	i := sort.Search(len(t.marks), func(i int) bool { return t.marks[i].end >= n })
+	if i == len(t.marks) {
+		return forever
+	}
+	return t.marks[i].at
+}
+
+// A segment is a TCP header that left a gateway's link.
+type segment struct {
+	at        instant
+	gateway   string
+	timestamp uint32
+	syn, rst  bool
+}
+
+// during returns, in order, the segments sent while the client had c.
+func (r *record) during(c *conn) []segment {
+	all := r.segments[c.local]
+	return all[:sort.Search(len(all), func(i int) bool { return all[i].at > c.ended })]
+}

@@ -1,0 +1,140 @@
+package main
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+)
+
+// patience is how long clients have to finish once every fault is repaired.
+const patience = 40 * time.Second
+
+// A round is one plan, played in a lab of its own.
+type round struct {
+	plan
+	verdict
+	labName  string
+	lab      labStatus
+	rand     *rand.Rand
+	load     *load
+	mu       sync.Mutex
+	record   record
+	captures []*capture
+	timeline []string
+}
+
+// play runs a plan, prints the verdict, and reports whether every promise held.
+func play(p plan, index uint64) bool {
+	r := &round{plan: p, labName: fmt.Sprintf("audit%d-%d", os.Getpid(), index), rand: rand.New(rand.NewPCG(*seed, index))}
+	dir, start := filepath.Join(*outDir, p.name), now()
+	r.check(os.RemoveAll(dir))
+	if r.must("L1", "lab up --gateways 4 --fronts 3 --clients 2 --workers 2 "+p.flags).exit == 0 {
+		r.lab = r.labStatus()
+		r.observe()
+		r.judge(&r.record)
+		r.keepLogs(dir)
+	}
+	r.down()
+	r.check(os.MkdirAll(dir, 0o755))
+	r.check(os.WriteFile(filepath.Join(dir, "timeline"), []byte(strings.Join(r.timeline, "\n")+"\n"), 0o644))
+	r.check(os.WriteFile(filepath.Join(dir, "violations"), []byte(r.list(1000, 5000)), 0o644))
+	word := map[bool]string{true: "ok  ", false: "FAIL"}[len(r.violations) == 0]
+	fmt.Printf("%s %s (%s, %.0f s)\n     %s\n%s", word, p.name, p.flags, (now() - start).Seconds(), strings.Join(r.remarks, "; "), r.list(3, 500))
+	return len(r.violations) == 0
+}
+
+// observe fills the record.
+func (r *round) observe() {
+	for _, g := range gateways {
+		r.capture(g)
+	}
+	r.must("L2", "lab wan client2 --rtt 60ms --jitter 10ms --loss 1% --mtu 1400")
+	running, finish := context.WithCancel(context.Background())
+	expired, giveUp := context.WithCancel(context.Background())
+	defer giveUp()
+	r.load = &load{lab: r.lab, tls: r.trust(), running: running, expired: expired}
+	r.load.populate(*clients, r.still, fork(r.rand))
+	time.Sleep(4 * time.Second)
+	r.record.control.from = now()
+	time.Sleep(2 * time.Second)
+	r.record.control.to = now()
+
+	r.script(r)
+
+	time.Sleep(time.Second)
+	finish()
+	r.note("%.3f the clients finish", now().Seconds())
+	time.AfterFunc(patience, giveUp)
+	r.load.clients.Wait()
+	r.record.conns = r.load.conns
+	r.record.logins = r.labStatus().Logins - r.lab.Logins
+	r.record.segments = map[netip.AddrPort][]segment{}
+	for _, c := range r.captures {
+		r.check(c.stop())
+		for client, segments := range c.segments {
+			r.record.segments[client] = append(r.record.segments[client], segments...)
+		}
+	}
+	for _, segments := range r.record.segments {
+		slices.SortStableFunc(segments, func(a, b segment) int { return int(a.at - b.at) })
+	}
+}
+
+func (r *round) trust() *tls.Config {
+	pem, err := os.ReadFile(r.lab.CAFile)
+	r.check(err)
+	roots := x509.NewCertPool()
+	roots.AppendCertsFromPEM(pem)
+	return &tls.Config{RootCAs: roots, ServerName: r.lab.ServerName}
+}
+
+func (r *round) capture(gateway string) {
+	c, err := startCapture(r.lab.node(gateway), [2]netip.Addr{r.lab.VIP4, r.lab.VIP6})
+	if r.check(err); err == nil {
+		r.captures = append(r.captures, c)
+	}
+}
+
+func (r *round) keepLogs(dir string) {
+	for _, n := range r.lab.Nodes {
+		logs := filepath.Join(r.lab.Dir, "nodes", n.Name, "log")
+		if len(r.violations) > 0 && n.Role != "client" {
+			r.check(os.CopyFS(filepath.Join(dir, n.Name), os.DirFS(logs)))
+		}
+	}
+}
+
+// down ends the lab, and looks for what is left of it.
+func (r *round) down() {
+	r.must("L4", "lab down")
+	left, _ := filepath.Glob("/run/netns/" + r.labName + "-*")
+	if _, err := os.Lstat(r.lab.Dir); err == nil {
+		left = append(left, r.lab.Dir)
+	}
+	processes, _ := filepath.Glob("/proc/[0-9]*/environ")
+	for _, p := range processes {
+		if env, _ := os.ReadFile(p); strings.Contains(string(env), "RELAY_LAB="+r.labName+"\x00") {
+			left = append(left, filepath.Dir(p))
+		}
+	}
+	r.expect("L4", len(left) == 0, "lab down left %v", left)
+	r.must("L4", "lab down")
+}
+
+func (r *round) note(format string, args ...any) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.timeline = append(r.timeline, fmt.Sprintf(format, args...))
+}
+
+// check fails the round if the audit itself could not do its job.
+func (r *round) check(err error) { r.expect("audit", err == nil, "%v", err) }

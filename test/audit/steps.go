@@ -1,0 +1,157 @@
+package main
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+)
+
+var gateways = []string{"gw1", "gw2", "gw3", "gw4"}
+
+// fault applies actions such as "cut gw1 gw2, pause store1".
+func (r *round) fault(actions string) {
+	for action := range strings.SplitSeq(actions, ", ") {
+		r.must("L3", "lab fault "+action)
+		if f := strings.Fields(action); f[0] == "restart" && slices.Contains(gateways, f[1]) {
+			r.capture(f[1])
+		}
+	}
+}
+
+// lose applies a fault that is allowed to cost the gateway's connections.
+func (r *round) lose(gateway, action string) {
+	from := now()
+	r.fault(action + " " + gateway)
+	r.record.losses = append(r.record.losses, span{gateway, from, now()})
+}
+
+// persist repeats a command that faults may have upset, for the 45 s that the contract gives undrain.
+func (r *round) persist(id, what string, try func() bool) bool {
+	for end := now() + 45*time.Second; now() < end; time.Sleep(500 * time.Millisecond) {
+		if try() {
+			return true
+		}
+	}
+	r.expect(id, false, "%s still fails at %v, 45 s after the last repair", what, now())
+	return false
+}
+
+func (r *round) undrain(gateway string) {
+	r.mu.Lock()
+	for i, s := range r.record.empty {
+		if s.gateway == gateway {
+			r.record.empty[i].to = min(s.to, now())
+		}
+	}
+	r.mu.Unlock()
+	r.persist("C7", "undrain "+gateway, func() bool { return r.relay("undrain "+gateway).exit == 0 })
+}
+
+func (r *round) rebalance() {
+	r.persist("C3", "rebalance", func() bool {
+		res, _ := r.operate("", "rebalance")
+		return res.exit == 0
+	})
+}
+
+func (r *round) drain(gateway, flags string) result {
+	res, o := r.operate(gateway, "drain "+gateway+" "+flags)
+	if res.exit == 0 {
+		r.expect("D1", o.Remaining == 0, "drain %s exited 0 with %d remaining", gateway, o.Remaining)
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.record.empty = append(r.record.empty, span{gateway, res.to, forever})
+	}
+	return res
+}
+
+// powerOff drains a gateway, and cuts its power the instant that the drain exits 0.
+func (r *round) powerOff(gateway, flags string) bool {
+	drained := r.drain(gateway, flags).exit == 0
+	if drained {
+		r.fault("kill " + gateway)
+	}
+	return drained
+}
+
+// patch takes gw1 through a drain and a reboot, and calls upset in the middle of the drain.
+func (r *round) patch(upset func()) {
+	off := make(chan bool)
+	go func() { off <- r.powerOff("gw1", "--within 4s") }()
+	time.Sleep(300*time.Millisecond + upTo(r.rand, time.Second))
+	upset()
+	if <-off || r.persist("C3", "drain gw1", func() bool { return r.powerOff("gw1", "") }) {
+		r.fault("restart gw1")
+	}
+	r.undrain("gw1")
+	r.rebalance()
+}
+
+// shuffle keeps connections moving between all gateways, so that upset lands inside handoffs.
+func (r *round) shuffle(upset func()) {
+	done := make(chan struct{})
+	var movers sync.WaitGroup
+	for _, from := range gateways {
+		own := fork(r.rand)
+		movers.Go(func() {
+			for {
+				select {
+				case <-done:
+					return
+				case <-time.After(upTo(own, 300*time.Millisecond)):
+					r.operate(from, fmt.Sprintf("move --from %s --count %d", from, *clients/10))
+				}
+			}
+		})
+	}
+	time.Sleep(time.Second)
+	upset()
+	close(done)
+	movers.Wait()
+}
+
+// An outage is a fault that must cost no connection, and its repair.
+type outage struct {
+	fault, repair string
+	lasts         time.Duration
+}
+
+func (r *round) suffer(o outage) {
+	r.fault(o.fault)
+	time.Sleep(o.lasts)
+	if o.repair != "" {
+		r.fault(o.repair)
+	}
+}
+
+// inDrains is the script that has each outage strike a drain, and then all of them strike moves.
+func inDrains(outages ...outage) func(*round) {
+	return func(r *round) {
+		for _, o := range outages {
+			r.patch(func() { r.suffer(o) })
+		}
+		r.shuffle(func() {
+			for _, o := range outages {
+				o.lasts = min(o.lasts, time.Second)
+				r.suffer(o)
+				time.Sleep(500 * time.Millisecond)
+			}
+		})
+	}
+}
+
+// startFlood adds a heavy topic, with subscribers that keep up, lag, and fall too far behind.
+func (r *round) startFlood() {
+	start := func(h habit) {
+		own := fork(r.rand)
+		r.load.clients.Go(func() { r.load.visit(r.load.running, h, own) })
+	}
+	for _, port := range []uint16{tcpPort, tlsPort, wsPort} {
+		for _, nap := range []time.Duration{0, time.Second, 14 * time.Second} {
+			start(habit{kind: "flooded", port: port, nap: nap, talk: (*client).watchFlood, nearby: true})
+		}
+	}
+	start(habit{kind: "flooding", port: tcpPort, talk: (*client).flood, nearby: true})
+}

@@ -1,0 +1,75 @@
+package main
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+)
+
+// A verdict collects violations under the ids that README.md gives the promises.
+type verdict struct {
+	lock       sync.Mutex
+	violations map[string][]string
+	remarks    []string
+}
+
+func (v *verdict) expect(id string, held bool, format string, args ...any) {
+	if held {
+		return
+	}
+	v.lock.Lock()
+	defer v.lock.Unlock()
+	if v.violations == nil {
+		v.violations = map[string][]string{}
+	}
+	v.violations[id] = append(v.violations[id], fmt.Sprintf(format, args...))
+}
+
+func (v *verdict) remark(format string, args ...any) {
+	v.remarks = append(v.remarks, fmt.Sprintf(format, args...))
+}
+
+// list shows the first few violations of each promise.
+func (v *verdict) list(few, width int) string {
+	var b strings.Builder
+	for _, id := range slices.Sorted(maps.Keys(v.violations)) {
+		all := v.violations[id]
+		for i, text := range all[:min(few, len(all))] {
+			fmt.Fprintf(&b, "     %s (%d of %d): %.*s\n", id, i+1, len(all), width, strings.ReplaceAll(text, "\n", "; "))
+		}
+	}
+	return b.String()
+}
+
+func (v *verdict) judge(r *record) {
+	v.judgeWire(r)
+	v.judgeEndings(r)
+	delays := v.judgeTidewater(r)
+	for _, c := range r.conns {
+		if c.port == echoPort {
+			delays[c] = v.judgeEcho(r, c)
+		}
+	}
+	v.judgeStall(r, delays)
+}
+
+// A story describes a connection and its senders, for a violation's text.
+type story struct {
+	*record
+	*conn
+}
+
+func (s story) String() string {
+	text := fmt.Sprintf("%s %v, %.3f to %.3f, sent %d, got %d, error %v; senders:",
+		s.kind, s.local, s.dialed.Seconds(), s.ended.Seconds(), len(s.sent.bytes), len(s.got.bytes), s.err)
+	all := turns(s.segments[s.local])
+	for _, t := range all[max(0, len(all)-6):] {
+		text += fmt.Sprintf(" %s %.3f-%.3f", t.first.gateway, t.first.at.Seconds(), t.last.at.Seconds())
+		if t.last.rst {
+			text += " RST"
+		}
+	}
+	return text
+}
