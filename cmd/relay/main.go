@@ -57,6 +57,9 @@ func run(ctx context.Context, args []string) int {
 		fmt.Fprintf(os.Stderr, "Run '%s --help' for usage.\n", cmd.CommandPath())
 		return 2
 	}
+	if asJSON, _ := cmd.Flags().GetBool("json"); asJSON && !printedJSON {
+		_ = printJSON(map[string]string{"error": err.Error()}) // stderr has it too
+	}
 	return 1
 }
 
@@ -77,7 +80,11 @@ func markStart(cmd *cobra.Command, started *bool) {
 // A usageError is a mistake on the command line that parsing could not catch.
 type usageError struct{ error }
 
+// printedJSON tells run whether a command that failed still owes --json its one document.
+var printedJSON bool
+
 func printJSON(v any) error {
+	printedJSON = true
 	enc := json.NewEncoder(os.Stdout)
 	enc.SetIndent("", "  ")
 	return enc.Encode(v)

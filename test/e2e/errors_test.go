@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"encoding/json"
 	"io"
 	"net"
 	"net/netip"
@@ -30,6 +31,7 @@ func TestMistakesGetClearErrorsAndCostNoConnection(t *testing.T) {
 	}{
 		{"unknown gateway", unknownGateway},
 		{"bad usage", badUsage},
+		{"failure with --json", failureAsJSON},
 		{"nowhere to go", nowhereToGo},
 		{"missing capability", missingCapability},
 		{"malformed message from a peer", malformedFromPeer},
@@ -54,6 +56,14 @@ func unknownGateway(f fleet) {
 func badUsage(f fleet) {
 	for _, command := range []string{"drain", "drain gw1 --within soon", "move --from gw1", "move --from gw1 --to gw1 --count 1", "dance"} {
 		f.fails(2, words(command), "--help")
+	}
+}
+
+func failureAsJSON(f fleet) {
+	for _, command := range []string{"status --name absent", "lab status --name absent", "drain gw1 --name absent", "drain gw9", "undrain gw9"} {
+		if r := f.Relay(words(command + " --json")...); r.Code != 1 || !json.Valid([]byte(r.Stdout)) {
+			f.t.Errorf("%s: exit status %d and %q, want 1 and one JSON document", command, r.Code, r.Stdout)
+		}
 	}
 }
 
