@@ -133,7 +133,7 @@ func (c *client) wrap() (io.ReadWriter, error) {
 func (c *client) converse(stream io.ReadWriter, finished func() bool, script func(sender)) error {
 	naps, stay := fork(c.rand), c.stay
 	if c.pace == 0 && c.life > 0 {
-		stay = context.Background() // it has nothing to say, so its nap is its life
+		stay = c.running // it has nothing to say, so its nap is its life
 	}
 	var hangUp context.CancelFunc
 	c.stay, hangUp = context.WithCancel(c.stay)

@@ -90,6 +90,7 @@ func (v *verdict) judgeEndings(r *record) {
 			onVictim++
 		case slices.ContainsFunc(r.losses, func(l span) bool { return r.wasLeavingFor(c, l) }):
 			inHandoff++
+			v.excused = append(v.excused, story{r, c}.String())
 		default:
 			v.expect("P4", false, "broken: %v", story{r, c})
 		}

@@ -56,11 +56,12 @@ type load struct {
 // A client is one connection in progress.
 type client struct {
 	habit
-	log    *conn
-	socket *net.TCPConn
-	tls    *tls.Config
-	rand   *rand.Rand
-	stay   context.Context
+	log     *conn
+	socket  *net.TCPConn
+	tls     *tls.Config
+	rand    *rand.Rand
+	stay    context.Context // ends when this client should leave
+	running context.Context // ends when all should
 }
 
 // populate starts n clients within two seconds. Unless they are to keep still, some come and go.
@@ -84,7 +85,7 @@ func (l *load) populate(n int, still bool, r *rand.Rand) {
 }
 
 func (l *load) visit(stay context.Context, h habit, r *rand.Rand) {
-	c := &client{habit: h, log: &conn{kind: h.kind, port: h.port, dialed: now(), open: forever}, tls: l.tls, rand: fork(r), stay: stay}
+	c := &client{habit: h, log: &conn{kind: h.kind, port: h.port, dialed: now(), open: forever}, tls: l.tls, rand: fork(r), stay: stay, running: l.running}
 	if c.log.err = l.dial(c); c.log.err == nil {
 		c.log.open = now()
 		if h.life > 0 {

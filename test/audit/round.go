@@ -45,8 +45,9 @@ func play(p plan, index uint64) bool {
 	}
 	r.down()
 	r.check(os.MkdirAll(dir, 0o755))
-	r.check(os.WriteFile(filepath.Join(dir, "timeline"), []byte(strings.Join(r.timeline, "\n")+"\n"), 0o644))
-	r.check(os.WriteFile(filepath.Join(dir, "violations"), []byte(r.list(1000, 5000)), 0o644))
+	for name, lines := range map[string][]string{"timeline": r.timeline, "lost-in-handoffs": r.excused, "violations": {r.list(1000, 5000)}} {
+		r.check(os.WriteFile(filepath.Join(dir, name), []byte(strings.Join(lines, "\n")+"\n"), 0o644))
+	}
 	word := map[bool]string{true: "ok  ", false: "FAIL"}[len(r.violations) == 0]
 	fmt.Printf("%s %s (%s, %.0f s)\n     %s\n%s", word, p.name, p.flags, (now() - start).Seconds(), strings.Join(r.remarks, "; "), r.list(3, 500))
 	return len(r.violations) == 0

@@ -13,6 +13,7 @@ type verdict struct {
 	lock       sync.Mutex
 	violations map[string][]string
 	remarks    []string
+	excused    []string // the connections that were lost in handoffs
 }
 
 func (v *verdict) expect(id string, held bool, format string, args ...any) {

@@ -1,0 +1,107 @@
+package main
+
+import (
+	"fmt"
+	"hash/crc32"
+	"maps"
+	"net/netip"
+	"os"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+)
+
+const (
+	requests = "LOGIN u\nSUB a\nPUB a x\nPUB a y\nUNSUB a\nPING bye\n"
+	replies  = "WELCOME u s\nSUBBED a\nPUBBED a 1\nMSG a 1 x\nPUBBED a 2\nMSG a 2 y\nUNSUBBED a\n"
+)
+
+// A sample is a faultless record: an echo client that gw1's drain moved to gw2, and a subscriber.
+type sample struct {
+	record
+	echo, subscriber *conn
+}
+
+func newSample() *sample {
+	s := &sample{
+		echo:       &conn{port: echoPort, local: netip.MustParseAddrPort("198.19.1.1:1"), timed: true, ended: 60 * sec},
+		subscriber: &conn{port: tcpPort, local: netip.MustParseAddrPort("198.19.1.1:2"), ended: 60 * sec},
+	}
+	s.record = record{
+		conns:  []*conn{s.echo, s.subscriber},
+		moves:  []span{{"gw1", 2 * sec, 4 * sec}},
+		calm:   []span{{"gw1", 2 * sec, 4 * sec}},
+		empty:  []span{{"gw1", 4 * sec, forever}},
+		logins: 1,
+		segments: map[netip.AddrPort][]segment{
+			s.echo.local:       {{at: sec, gateway: "gw1", timestamp: 10}, {at: 3 * sec, gateway: "gw2", timestamp: 20}},
+			s.subscriber.local: {{at: sec, gateway: "gw3"}},
+		},
+	}
+	s.echo.sent.add(3*sec, []byte("abc"))
+	s.echo.got.add(3*sec, []byte("abc"))
+	for i, l := range slices.Collect(strings.Lines(requests)) {
+		s.subscriber.sent.add(instant(i)*10*sec, []byte(l))
+	}
+	s.hear("", "")
+	return s
+}
+
+// hear gives the subscriber the right replies, but for one substitution.
+func (s *sample) hear(old, instead string) {
+	all := replies + fmt.Sprintf("PONG bye gw3 s %d %08x\n", len(requests), crc32.ChecksumIEEE([]byte(requests)))
+	s.subscriber.got = transcript{}
+	s.subscriber.got.add(15*sec, []byte(strings.Replace(all, old, instead, 1)))
+}
+
+func (s *sample) send(more ...segment) {
+	s.segments[s.echo.local] = append(s.segments[s.echo.local], more...)
+}
+
+func (s *sample) reset(losses ...span) { s.echo.err, s.losses = syscall.ECONNRESET, losses }
+
+func TestJudges(t *testing.T) {
+	for _, tc := range []struct {
+		name, want string
+		spoil      func(*sample)
+	}{
+		{"nothing wrong", "", func(*sample) {}},
+		{"a wrong byte", "P1", func(s *sample) { s.echo.got.bytes[1] = 'x' }},
+		{"a repeated byte", "P1", func(s *sample) { s.echo.got.add(4*sec, []byte("c")) }},
+		{"an early FIN", "P1", func(s *sample) { s.echo.sent.add(9*sec, []byte("d")) }},
+		{"two senders", "P2", func(s *sample) { s.send(segment{at: 3*sec + 1, gateway: "gw1", timestamp: 20}) }},
+		{"a move that nobody asked for", "P2", func(s *sample) { s.moves = nil }},
+		{"a drained sender", "D2", func(s *sample) { s.empty[0].from = 0 }},
+		{"a falling timestamp", "P6", func(s *sample) { s.segments[s.echo.local][1].timestamp = 9 }},
+		{"a long stall", "P5", func(s *sample) { s.echo.got.marks[0].at += 2 * sec }},
+		{"a reset", "P4", func(s *sample) { s.reset() }},
+		{"an ignored reset", "P4", func(s *sample) {
+			s.send(segment{at: 5 * sec, gateway: "gw2", rst: true}, segment{at: 6 * sec, gateway: "gw2"})
+		}},
+		{"a reset when its gateway died", "", func(s *sample) { s.reset(span{"gw2", 5 * sec, 6 * sec}) }},
+		{"a reset when another died", "P4", func(s *sample) { s.reset(span{"gw1", 5 * sec, 6 * sec}) }},
+		{"a hang", "F1", func(s *sample) { s.echo.err = os.ErrDeadlineExceeded }},
+		{"no heir", "F2", func(s *sample) { s.losses, s.echo.dialed, s.echo.open = []span{{}}, 16*sec, 20*sec }},
+		{"a blind capture", "audit", func(s *sample) { delete(s.segments, s.echo.local) }},
+		{"a missing reply", "T1", func(s *sample) { s.hear("UNSUBBED a\n", "") }},
+		{"a lost session", "T2", func(s *sample) { s.hear("gw3 s", "gw3 t") }},
+		{"a missing first message", "T3", func(s *sample) { s.hear("MSG a 1 x\n", "") }},
+		{"a missing last message", "T3", func(s *sample) { s.hear("MSG a 2 y\n", "") }},
+		{"a repeated message", "T3", func(s *sample) { s.hear("MSG a 2 y\n", "MSG a 2 y\nMSG a 2 y\n") }},
+		{"a message after UNSUBBED", "T3", func(s *sample) { s.hear("MSG a 2 y\nUNSUBBED a\n", "UNSUBBED a\nMSG a 2 y\n") }},
+		{"a PUB sequenced twice", "T4", func(s *sample) { s.hear("MSG a 2 y\n", "MSG a 2 y\nMSG a 3 y\n") }},
+		{"a second login", "T5", func(s *sample) { s.logins++ }},
+		{"a needless ERR slow", "T6", func(s *sample) { s.hear("UNSUBBED a\n", "ERR slow\n") }},
+	} {
+		t.Run(tc.name, func(t *testing.T) {
+			s := newSample()
+			tc.spoil(s)
+			var v verdict
+			v.judge(&s.record)
+			if got := strings.Join(slices.Sorted(maps.Keys(v.violations)), " "); got != tc.want {
+				t.Errorf("violated %q, want %q\n%s", got, tc.want, v.list(3, 300))
+			}
+		})
+	}
+}
