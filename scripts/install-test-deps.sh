@@ -9,7 +9,8 @@ scripts/apt-install.sh \
 	iproute2 \
 	nftables \
 	openssl \
-	python3
+	python3 \
+	util-linux
 
 # Node's own packages include npm, and conflict with Debian's.
 command -v npm >/dev/null || scripts/apt-install.sh nodejs npm
