@@ -105,6 +105,9 @@ func (c *client) session(script func(speaker)) error {
 		say(now(), "LOGIN u%d", c.log.local.Port())
 		script(say)
 		say(now(), "PING bye")
+		if half, ok := stream.(interface{ CloseWrite() error }); ok && c.rand.IntN(2) == 0 {
+			_ = half.CloseWrite() // the reader sees any failure
+		}
 	})
 	if err == nil && !finished() {
 		return io.ErrUnexpectedEOF
@@ -143,7 +146,7 @@ func (c *client) converse(stream io.ReadWriter, finished func() bool, script fun
 		script(func(due instant, b []byte) {
 			if err == nil {
 				c.log.sent.add(due, b)
-				_, err = stream.Write(b)
+				err = c.write(stream, b)
 			}
 		})
 		written <- err
@@ -157,6 +160,19 @@ func (c *client) converse(stream io.ReadWriter, finished func() bool, script fun
 	if unsent := <-written; !finished() {
 		err = errors.Join(err, unsent)
 	}
+	return err
+}
+
+func (c *client) write(stream io.Writer, b []byte) error {
+	if c.halting {
+		part := c.rand.IntN(len(b))
+		if _, err := stream.Write(b[:part]); err != nil {
+			return err
+		}
+		sleep(c.stay, upTo(c.rand, 500*time.Millisecond))
+		b = b[part:]
+	}
+	_, err := stream.Write(b)
 	return err
 }
 

@@ -15,6 +15,7 @@ func commands(r *round) {
 	r.accuracy()
 	r.within()
 	r.cancelling()
+	r.detaching()
 	r.allButOne()
 }
 
@@ -116,6 +117,18 @@ func (r *round) cancelling() {
 	drain.Wait()
 	states, _ = r.status()
 	r.expect("C11", states["gw2"].State == "serving" && states["gw2"].Connections > 0, "after a cancelled drain: %+v", states["gw2"])
+}
+
+// detaching interrupts a drain's command. The drain must finish without it.
+func (r *round) detaching() {
+	res := r.run("timeout", "--preserve-status", "--signal=INT", "1", *relayPath, "drain", "gw3", "--within", "4s", "--json")
+	r.expect("C1", res.exit == 1, "an interrupted drain exited %d", res.exit)
+	time.Sleep(4 * sec)
+	r.record.moves = append(r.record.moves, span{"gw3", res.from, now()})
+	states, _ := r.status()
+	r.expect("D5", states["gw3"].State == "drained", "after an interrupted drain: %+v", states["gw3"])
+	r.undrain("gw3")
+	r.rebalance()
 }
 
 func (r *round) allButOne() {

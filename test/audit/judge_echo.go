@@ -28,7 +28,7 @@ func (v *verdict) judgeStall(r *record, delays map[*conn][]delay) {
 	}
 	groups := map[string][]time.Duration{}
 	for c, all := range delays {
-		if !c.timed {
+		if !c.timed || c.err != nil {
 			continue
 		}
 		for i, window := range append([]span{r.control}, r.calm...) {

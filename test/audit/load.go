@@ -16,18 +16,19 @@ const echoPort, tcpPort, tlsPort, wsPort = 7000, 7001, 7002, 7003
 
 // A habit is how one kind of client behaves.
 type habit struct {
-	kind   string
-	share  int // in a hundred
-	port   uint16
-	pace   time.Duration // the mean time between sends, before each client's own factor
-	nap    time.Duration // if set, it has a small window and stops reading for about this long
-	life   time.Duration // if set, it leaves after about this long, and another comes
-	nearby bool          // it is never behind the WAN
-	talk   func(*client) error
+	kind    string
+	share   int // in a hundred
+	port    uint16
+	pace    time.Duration // the mean time between sends, before each client's own factor
+	nap     time.Duration // if set, it has a small window and stops reading for about this long
+	life    time.Duration // if set, it leaves after about this long, and another comes
+	nearby  bool          // it is never behind the WAN
+	halting bool          // it stops in the middle of each write
+	talk    func(*client) error
 }
 
 var habits = []habit{
-	{kind: "echo", share: 30, port: echoPort, pace: 500 * time.Millisecond, talk: (*client).echo},
+	{kind: "echo", share: 26, port: echoPort, pace: 500 * time.Millisecond, talk: (*client).echo},
 	{kind: "echo-idle", share: 5, port: echoPort, pace: 30 * time.Second, talk: (*client).echo},
 	{kind: "echo-brief", share: 8, port: echoPort, pace: 200 * time.Millisecond, life: 2 * time.Second, talk: (*client).echo},
 	{kind: "zero-window", share: 4, port: echoPort, pace: time.Second, nap: 8 * time.Second, talk: (*client).echo},
@@ -35,6 +36,8 @@ var habits = []habit{
 	{kind: "tcp", share: 16, port: tcpPort, pace: time.Second, talk: (*client).tidewater},
 	{kind: "tls", share: 12, port: tlsPort, pace: time.Second, talk: (*client).tidewater},
 	{kind: "ws", share: 12, port: wsPort, pace: time.Second, talk: (*client).tidewater},
+	{kind: "tcp-halting", share: 2, port: tcpPort, pace: 2 * time.Second, halting: true, talk: (*client).tidewater},
+	{kind: "tls-halting", share: 2, port: tlsPort, pace: 2 * time.Second, halting: true, talk: (*client).tidewater},
 	{kind: "tls-brief", share: 2, port: tlsPort, pace: time.Second, life: 3 * time.Second, talk: (*client).tidewater},
 	{kind: "ws-brief", share: 2, port: wsPort, pace: time.Second, life: 3 * time.Second, talk: (*client).tidewater},
 	{kind: "tcp-slow", share: 3, port: tcpPort, pace: time.Second, nap: 10 * time.Second, talk: (*client).tidewater},
@@ -106,7 +109,7 @@ func (l *load) visit(stay context.Context, h habit, r *rand.Rand) {
 // dial connects in either family, one time in five from client2, which is behind the WAN.
 func (l *load) dial(c *client) error {
 	from := l.lab.node("client1")
-	if c.log.timed = c.nap == 0; !c.nearby && c.rand.IntN(5) == 0 {
+	if c.log.timed = c.nap == 0 && !c.halting; !c.nearby && c.rand.IntN(5) == 0 {
 		from, c.log.timed = l.lab.node("client2"), false
 	}
 	addr, vip := from.Addrs[c.rand.IntN(len(from.Addrs))], l.lab.VIP4

@@ -58,6 +58,11 @@ var plans = []plan{
 		outage{"kill-agent front1, kill-agent front2, kill-agent front3", "restart-agent front1, restart-agent front2, restart-agent front3", 4 * sec},
 		outage{"cut front1 store1, cut gw1 gw2, pause gw3", "resume gw3, heal gw1 gw2, heal front1", 4 * sec},
 		outage{"kill store1, kill-agent gw2, kill front1", "restart store1 --wipe, restart-agent gw2, restart front1", sec})},
+	{name: "all-stores", flags: threeStores, script: allStores},
+	{name: "long-skew", flags: "--stores 1 --steering-skew 3s", script: inDrains(
+		outage{"pause front1", "resume front1", 8 * sec},
+		outage{"kill-agent gw1 & kill-agent front2", "restart-agent gw1 & restart-agent front2", sec})},
+	{name: "two-die", flags: threeStores, script: twoDie},
 	{name: "agent-crashes", flags: oneStore, script: agentCrashes},
 	{name: "patching", flags: threeStores, script: patching},
 	{name: "commands", flags: "--stores 1", script: commands, still: true},
@@ -112,8 +117,40 @@ func agentCrashes(r *round) {
 }
 
 func targetDies(r *round) {
+	from := now()
 	r.patch(func() { r.lose("gw2", "kill") })
+	r.record.calm = append(r.record.calm, span{from: from, to: now()})
 	r.mourn("gw2")
+}
+
+// allStores loses every store at once, last of all with their disks and while a drained gateway is off.
+func allStores(r *round) {
+	const kill = "kill store1 & kill store2 & kill store3"
+	const wipe = "restart store1 --wipe & restart store2 --wipe & restart store3 --wipe"
+	r.patch(func() { r.suffer(outage{kill, "restart store1 & restart store2 & restart store3", 2 * sec}) })
+	r.shuffle(func() { r.suffer(outage{kill, wipe, sec}) })
+	r.persist("C3", "drain gw4", func() bool { return r.powerOff("gw4", "") })
+	r.suffer(outage{kill, wipe, sec})
+	r.fault("restart gw4")
+	time.Sleep(3 * sec)
+	states, _ := r.status()
+	r.expect("D3", states["gw4"].State == "drained", "after its reboot, with the stores wiped: %+v", states["gw4"])
+	r.undrain("gw4")
+	r.patch(func() {})
+}
+
+// twoDie kills two gateways and a store while all gateways are both source and target.
+func twoDie(r *round) {
+	r.shuffle(func() {
+		var deaths sync.WaitGroup
+		deaths.Go(func() { r.lose("gw2", "kill") })
+		deaths.Go(func() { r.lose("gw3", "kill") })
+		r.fault("kill store1")
+		deaths.Wait()
+	})
+	r.mourn("gw2")
+	r.mourn("gw3")
+	r.patch(func() {})
 }
 
 func sourceDies(r *round) {

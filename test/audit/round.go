@@ -101,6 +101,8 @@ func (r *round) trust() *tls.Config {
 func (r *round) capture(gateway string) {
 	c, err := startCapture(r.lab.node(gateway), [2]netip.Addr{r.lab.VIP4, r.lab.VIP6})
 	if r.check(err); err == nil {
+		r.mu.Lock()
+		defer r.mu.Unlock()
 		r.captures = append(r.captures, c)
 	}
 }

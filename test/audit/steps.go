@@ -10,13 +10,19 @@ import (
 
 var gateways = []string{"gw1", "gw2", "gw3", "gw4"}
 
-// fault applies actions such as "cut gw1 gw2, pause store1".
+// fault applies actions such as "cut gw1 gw2, kill store1 & kill store2": in turn, or with & at once.
 func (r *round) fault(actions string) {
-	for action := range strings.SplitSeq(actions, ", ") {
-		r.must("L3", "lab fault "+action)
-		if f := strings.Fields(action); f[0] == "restart" && slices.Contains(gateways, f[1]) {
-			r.capture(f[1])
+	for step := range strings.SplitSeq(actions, ", ") {
+		var together sync.WaitGroup
+		for action := range strings.SplitSeq(step, " & ") {
+			together.Go(func() {
+				r.must("L3", "lab fault "+action)
+				if f := strings.Fields(action); f[0] == "restart" && slices.Contains(gateways, f[1]) {
+					r.capture(f[1])
+				}
+			})
 		}
+		together.Wait()
 	}
 }
 
@@ -24,6 +30,8 @@ func (r *round) fault(actions string) {
 func (r *round) lose(gateway, action string) {
 	from := now()
 	r.fault(action + " " + gateway)
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	r.record.losses = append(r.record.losses, span{gateway, from, now()})
 }
 
