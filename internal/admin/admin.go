@@ -55,7 +55,7 @@ type Progress struct {
 
 // Drain empties a gateway, and returns nil only if it can be powered off.
 func (c *Client) Drain(ctx context.Context, name string, within time.Duration, watch func(Progress)) error {
-	return c.call(ctx, name, func(agent wire.AgentClient) error {
+	return c.call(ctx, name, func(ctx context.Context, agent wire.AgentClient) error {
 		stream, err := agent.Drain(ctx, &wire.DrainRequest{WithinNs: int64(within)})
 		return follow(stream, err, watch)
 	})
@@ -68,7 +68,7 @@ func (c *Client) Move(ctx context.Context, from, to string, count int, watch fun
 			return err
 		}
 	}
-	return c.call(ctx, from, func(agent wire.AgentClient) error {
+	return c.call(ctx, from, func(ctx context.Context, agent wire.AgentClient) error {
 		stream, err := agent.Move(ctx, &wire.MoveRequest{To: to, Count: uint32(count)})
 		return follow(stream, err, watch)
 	})
@@ -76,7 +76,7 @@ func (c *Client) Move(ctx context.Context, from, to string, count int, watch fun
 
 // Undrain makes a gateway a target again.
 func (c *Client) Undrain(ctx context.Context, name string) error {
-	return c.call(ctx, name, func(agent wire.AgentClient) error {
+	return c.call(ctx, name, func(ctx context.Context, agent wire.AgentClient) error {
 		_, err := agent.Undrain(ctx, &wire.Empty{})
 		return err
 	})
@@ -95,7 +95,7 @@ func follow(stream grpc.ServerStreamingClient[wire.Progress], err error, watch f
 	return err
 }
 
-func (c *Client) call(ctx context.Context, name string, call func(wire.AgentClient) error) error {
+func (c *Client) call(ctx context.Context, name string, call func(context.Context, wire.AgentClient) error) error {
 	g, err := c.find(ctx, name)
 	if err != nil {
 		return err
@@ -103,7 +103,7 @@ func (c *Client) call(ctx context.Context, name string, call func(wire.AgentClie
 	reach, cancel := context.WithTimeout(ctx, reachTimeout)
 	defer cancel()
 	if err = store.Retry(reach, func() error { _, err := c.ask(reach, g); return err }); err == nil {
-		err = c.agents.Call(g.Addr, func(conn grpc.ClientConnInterface) error { return call(wire.NewAgentClient(conn)) })
+		err = c.whileAlive(ctx, g, call)
 	}
 	switch s := status.Convert(err); {
 	case err == nil:
@@ -116,6 +116,33 @@ func (c *Client) call(ctx context.Context, name string, call func(wire.AgentClie
 		return fmt.Errorf("cannot reach the agent of %s at %v (%s); check that the host is up and runs 'relay agent', then try again",
 			name, g.Addr, s.Message())
 	}
+}
+
+// whileAlive runs call, but gives up if the agent stops answering: a host that
+// loses power closes no connection, so a drain would wait for ever.
+func (c *Client) whileAlive(ctx context.Context, g fleet.Gateway, call func(context.Context, wire.AgentClient) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		for {
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(time.Second):
+			}
+			probe, done := context.WithTimeout(ctx, reachTimeout)
+			_, err := c.agents.Status(probe, g.Addr)
+			done()
+			if status.Code(err) == codes.DeadlineExceeded {
+				cancel(fmt.Errorf("it has not answered for %v", reachTimeout))
+			}
+		}
+	}()
+	err := c.agents.Call(g.Addr, func(conn grpc.ClientConnInterface) error { return call(ctx, wire.NewAgentClient(conn)) })
+	if err != nil && ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
 }
 
 func (c *Client) ask(ctx context.Context, g fleet.Gateway) (*wire.GatewayStatus, error) {
