@@ -15,8 +15,11 @@ import (
 
 const (
 	// stallTimeout is how long an operation goes on while nothing happens. It
-	// outlasts a handshake's timeout, and the burial of a dead target.
-	stallTimeout = 20 * time.Second
+	// outlasts the burial of a dead target, and a client that takes all the time
+	// allowed for TLS and then for WebSocket.
+	stallTimeout = 35 * time.Second
+	// storeTimeout is how long it waits for the store, or for the fronts.
+	storeTimeout = 20 * time.Second
 	// lastPackets is time for what the fronts sent before they caught up.
 	lastPackets = 20 * time.Millisecond
 )
@@ -92,7 +95,7 @@ func (op *Operation) empty(ctx context.Context, pace *pace) error {
 }
 
 func (op *Operation) awaitFronts(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
 	if err := op.gateway.AwaitFronts(ctx); err != nil {
 		return fmt.Errorf("it is empty, but not safe to power off: %w", err)
@@ -102,7 +105,7 @@ func (op *Operation) awaitFronts(ctx context.Context) error {
 }
 
 func (op *Operation) setMode(ctx context.Context, mode fleet.Mode) error {
-	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
 	return op.gateway.SetMode(ctx, mode)
 }

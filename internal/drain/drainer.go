@@ -106,7 +106,7 @@ func (d *Drainer) Undrain(ctx context.Context) error {
 		op.cancel(errUndrained)
 		<-op.Done()
 	}
-	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
 	return d.gateway.SetMode(ctx, fleet.Serving)
 }
