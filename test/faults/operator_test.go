@@ -7,14 +7,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewater/relay/test/crowd"
 	"github.com/tidewater/relay/test/faults/rig"
 )
 
 // A host that loses power closes nothing, so only the command can notice.
 func TestADrainFailsWhenItsGatewayDies(t *testing.T) {
 	r := rig.Start(t, small)
-	crowd.Gather(t, r.Fleet, 64)
+	r.Split(64, "gw1")
 	drain := r.RelayCommand("drain", "gw1", "--within", "5m")
 	stderr, err := drain.StderrPipe()
 	if err == nil {
