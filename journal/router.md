@@ -9,6 +9,11 @@ timeout cannot serve both, so we did not try one. The front's eBPF answers a pin
 six misses in a row mean that it is dead. The daemon is asked over gRPC, and has 3 s. The router counts rounds, not time, so its own
 stalls accuse nobody.
 
+That makes a slow round a slow eviction. Each round read the route, and the kernel answers that under RTNL, its one lock for the
+links of all namespaces. With other labs starting and stopping, a front that had lost the store was evicted after about 14 s, not 5, and a dead
+gateway's buckets went unserved for 20 s, against a promise of 15. On that host, 80 rounds that only read the route took up to 9.7 s,
+while 80 empty ones never took over 4.0. Now a round waits 25 ms for the answer, and then goes by the last one.
+
 | fault | result |
 |---|---|
 | the datapath stops, with the link up | out of the route after 313 and 347 ms |

@@ -44,6 +44,7 @@ type router struct {
 	background sync.WaitGroup
 
 	policy  *policy
+	route   routeReader
 	asking  map[netip.Addr]bool
 	reports map[netip.Addr]*health // since the last round
 	storing bool
@@ -60,6 +61,7 @@ func Run(ctx context.Context, c Config) error {
 	r := &router{
 		Config: c, vips: layout.VIPs, daemons: wire.NewPool(c.Identity.Client(), nil), inbox: make(chan func()),
 		policy: newPolicy(c.Skew), asking: map[netip.Addr]bool{}, reports: map[netip.Addr]*health{},
+		route: routeReader{read: ecmp.Fronts},
 	}
 	defer r.daemons.Close()
 	if r.pinger, err = datapath.OpenPinger(c.Addr, layout); err != nil {
@@ -94,7 +96,7 @@ func (r *router) do(ctx context.Context, f func()) {
 }
 
 func (r *router) runRound(ctx context.Context) error {
-	routed, err := ecmp.Fronts()
+	routed, err := r.route.fronts()
 	if err != nil {
 		return err
 	}
@@ -136,7 +138,7 @@ func (r *router) reroute(routed []netip.Addr) (errs error) {
 	// No barrier waits for a front that the store does not know.
 	known := r.policy.routed()
 	if len(known) > 0 && len(known) < len(routed) {
-		errs = errors.Join(errs, ecmp.Route(r.vips, known))
+		errs = errors.Join(errs, r.routeOver(known))
 	}
 	return errs
 }
@@ -144,12 +146,17 @@ func (r *router) reroute(routed []netip.Addr) (errs error) {
 func (r *router) apply(m move) error {
 	fronts := r.policy.routed()
 	if m.evictedFor != "" {
-		return ecmp.Route(r.vips, slices.DeleteFunc(fronts, func(addr netip.Addr) bool { return addr == m.Addr }))
+		return r.routeOver(slices.DeleteFunc(fronts, func(addr netip.Addr) bool { return addr == m.Addr }))
 	}
 	if err := ecmp.Prepare(m.Addr); err != nil {
 		return err
 	}
-	return ecmp.Route(r.vips, append(fronts, m.Addr))
+	return r.routeOver(append(fronts, m.Addr))
+}
+
+func (r *router) routeOver(fronts []netip.Addr) error {
+	defer r.route.forget()
+	return ecmp.Route(r.vips, fronts)
 }
 
 func (r *router) complain(err error) {
