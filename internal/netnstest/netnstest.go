@@ -50,6 +50,9 @@ func Veth(a *Namespace, aLink string, b *Namespace, bLink string) {
 	a.t.Helper()
 	a.IP(fmt.Sprintf("link add %s up type veth peer name %s netns %s", aLink, bLink, b.Path()))
 	b.IP("link set " + bLink + " up")
+	// The kernel notices a carrier in the background, and until then drops what is sent.
+	a.await("state UP", "link", "show", aLink)
+	b.await("state UP", "link", "show", bLink)
 }
 
 // Path names the namespace for other programs, such as nsenter.
@@ -89,13 +92,18 @@ func (ns *Namespace) IP(commands ...string) {
 func (ns *Namespace) AddAddr(link, prefix string) {
 	ns.t.Helper()
 	ns.IP("addr add " + prefix + " dev " + link)
-	addr, _, _ := strings.Cut(prefix, "/")
-	deadline := time.Now().Add(time.Minute)
-	for strings.Contains(addr, ":") && ns.Run("ip", "-6", "route", "show", "table", "local", addr) == "" {
+	if addr, _, _ := strings.Cut(prefix, "/"); strings.Contains(addr, ":") {
+		ns.await("local", "-6", "route", "show", "table", "local", addr)
+	}
+}
+
+// await asks ip(8) until its answer contains want.
+func (ns *Namespace) await(want string, args ...string) {
+	ns.t.Helper()
+	for deadline := time.Now().Add(time.Minute); !strings.Contains(ns.Run("ip", args...), want); time.Sleep(time.Millisecond) {
 		if time.Now().After(deadline) {
-			ns.t.Fatalf("%s never became usable on %s", addr, link)
+			ns.t.Fatalf("ip %s never showed %q", strings.Join(args, " "), want)
 		}
-		time.Sleep(time.Millisecond)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"time"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
@@ -46,6 +47,19 @@ func raise(index int, addrs ...netip.Addr) error {
 		}
 	}
 	return nil
+}
+
+// awaitCarrier returns once a link whose ends are both up can send. The kernel
+// sees to that in the background, and until then drops packets without a word.
+func awaitCarrier(index int) error {
+	for range 1000 {
+		link, err := netlink.LinkByIndex(index)
+		if err != nil || link.Attrs().OperState == netlink.OperUp {
+			return err
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+	return fmt.Errorf("link %d has no carrier", index)
 }
 
 // routeVia sends prefixes to the far end of a link.

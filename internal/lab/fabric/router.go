@@ -74,14 +74,18 @@ func (r Router) Plug(p Port, node machine.Machine, local ...netip.Addr) error {
 	if err := r.Enter(func() error { return r.addLink(p, netlink.NsFd(netns.Fd())) }); err != nil {
 		return err
 	}
-	return node.Enter(func() error {
+	err = node.Enter(func() error {
 		link, err := netlink.LinkByName(NodeLink)
 		if err != nil {
 			return err
 		}
 		index := link.Attrs().Index
-		return errors.Join(raise(loopbackIndex, local...), raise(index, p.Addrs()...), routeVia(index, routerMAC, labPrefixes))
+		return errors.Join(raise(loopbackIndex, local...), raise(index, p.Addrs()...), routeVia(index, routerMAC, labPrefixes), awaitCarrier(index))
 	})
+	if err != nil {
+		return err
+	}
+	return r.Enter(func() error { return awaitCarrier(p.index()) })
 }
 
 func (r Router) addLink(p Port, node netlink.NsFd) error {
