@@ -46,20 +46,40 @@ func raise(index int, addrs ...netip.Addr) error {
 			return fmt.Errorf("add address %v: %w", addr, err)
 		}
 	}
+	for _, addr := range addrs {
+		if err := awaitLocal(addr); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
-// awaitCarrier returns once a link whose ends are both up can send. The kernel
-// sees to that in the background, and until then drops packets without a word.
-func awaitCarrier(index int) error {
-	for range 1000 {
-		link, err := netlink.LinkByIndex(index)
-		if err != nil || link.Attrs().OperState == netlink.OperUp {
-			return err
-		}
-		time.Sleep(10 * time.Millisecond)
+func awaitLocal(addr netip.Addr) error {
+	if addr.Is4() {
+		return nil
 	}
-	return fmt.Errorf("link %d has no carrier", index)
+	return await(fmt.Sprint("the local route to ", addr), func() bool {
+		routes, err := netlink.RouteGet(addr.AsSlice())
+		return err == nil && routes[0].Type == unix.RTN_LOCAL
+	})
+}
+
+func awaitCarrier(index int) error {
+	return await(fmt.Sprint("the carrier of link ", index), func() bool {
+		link, err := netlink.LinkByIndex(index)
+		return err == nil && link.Attrs().OperState == netlink.OperUp
+	})
+}
+
+// await waits for something that the kernel sets up in the background: a link's
+// queue, or an IPv6 address. Until then it drops their packets without a word.
+func await(what string, ready func() bool) error {
+	for deadline := time.Now().Add(time.Minute); !ready(); time.Sleep(2 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			return fmt.Errorf("%s never came", what)
+		}
+	}
+	return nil
 }
 
 // routeVia sends prefixes to the far end of a link.
