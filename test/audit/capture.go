@@ -105,6 +105,9 @@ func (c *capture) collect(gateway string, vips [2]netip.Addr) error {
 		stamp := oob[unix.CmsgLen(0):]
 		at := time.Unix(int64(binary.NativeEndian.Uint64(stamp)), int64(binary.NativeEndian.Uint64(stamp[8:])))
 		s := segment{at: at.Sub(began), gateway: gateway, syn: tcp.SYN, rst: tcp.RST}
+		if tcp.ACK {
+			s.ack = tcp.Ack
+		}
 		for _, o := range tcp.Options {
 			if o.OptionType == layers.TCPOptionKindTimestamps {
 				s.timestamp = binary.BigEndian.Uint32(o.OptionData)

@@ -66,9 +66,12 @@ func (v *verdict) judgeTurns(r *record, c *conn, all []turn) (changes int) {
 		cause := slices.IndexFunc(r.moves, func(m span) bool {
 			return !used[m] && (m.gateway == "" || m.gateway == old.gateway) && m.from <= next.at && m.to >= old.at
 		})
-		if v.expect("P2", cause >= 0, "no command explains the change at %v: %v", next.at, story{r, c}); cause >= 0 {
+		if cause >= 0 {
 			used[r.moves[cause]] = true
+		} else {
+			v.expect("P2", false, "no command explains the last change in%s: %v", describe(all[max(0, i-5):i+1]), story{r, c})
 		}
+		v.expect("P2", old.ack == 0 || int32(next.ack-old.ack) >= 0, "a stale sender in%s: %v", describe(all[i-1:i+1]), story{r, c})
 		v.expect("P6", old.timestamp == 0 || int32(next.timestamp-old.timestamp) >= 0, "the timestamp fell at %v: %v", next.at, story{r, c})
 	}
 	return changes

@@ -77,6 +77,7 @@ type segment struct {
 	at        instant
 	gateway   string
 	timestamp uint32
+	ack       uint32 // 0 if it has none
 	syn, rst  bool
 }
 

@@ -66,8 +66,12 @@ func (s story) String() string {
 	text := fmt.Sprintf("%s %v, %.3f to %.3f, sent %d, got %d, error %v; senders:",
 		s.kind, s.local, s.dialed.Seconds(), s.ended.Seconds(), len(s.sent.bytes), len(s.got.bytes), s.err)
 	all := turns(s.segments[s.local])
-	for _, t := range all[max(0, len(all)-6):] {
-		text += fmt.Sprintf(" %s %.3f-%.3f", t.first.gateway, t.first.at.Seconds(), t.last.at.Seconds())
+	return text + describe(all[max(0, len(all)-6):])
+}
+
+func describe(turns []turn) (text string) {
+	for _, t := range turns {
+		text += fmt.Sprintf(" %s %.3f-%.3f ack %d+%d", t.first.gateway, t.first.at.Seconds(), t.last.at.Seconds(), t.first.ack, t.last.ack-t.first.ack)
 		if t.last.rst {
 			text += " RST"
 		}
