@@ -59,6 +59,14 @@ func (s *sample) send(more ...segment) {
 	s.segments[s.echo.local] = append(s.segments[s.echo.local], more...)
 }
 
+// alternate adds a move from gw2, and more turns while both commands run.
+func (s *sample) alternate(senders ...string) {
+	s.moves = append(s.moves, span{"gw2", 2 * sec, 4 * sec})
+	for i, g := range senders {
+		s.send(segment{at: 3*sec + instant(i+1), gateway: g, timestamp: 20})
+	}
+}
+
 func (s *sample) reset(losses ...span) { s.echo.err, s.losses = syscall.ECONNRESET, losses }
 
 func TestJudges(t *testing.T) {
@@ -71,6 +79,9 @@ func TestJudges(t *testing.T) {
 		{"a repeated byte", "P1", func(s *sample) { s.echo.got.add(4*sec, []byte("c")) }},
 		{"an early FIN", "P1", func(s *sample) { s.echo.sent.add(9*sec, []byte("d")) }},
 		{"two senders", "P2", func(s *sample) { s.send(segment{at: 3*sec + 1, gateway: "gw1", timestamp: 20}) }},
+		{"a stale sender", "P2", func(s *sample) { s.segments[s.echo.local][0].ack, s.segments[s.echo.local][1].ack = 8, 7 }},
+		{"taken twice by one move", "", func(s *sample) { s.alternate("gw1", "gw2") }},
+		{"two senders during two moves", "P2", func(s *sample) { s.alternate("gw1", "gw2", "gw1") }},
 		{"a move that nobody asked for", "P2", func(s *sample) { s.moves = nil }},
 		{"a drained sender", "D2", func(s *sample) { s.empty[0].from = 0 }},
 		{"a falling timestamp", "P6", func(s *sample) { s.segments[s.echo.local][1].timestamp = 9 }},

@@ -50,9 +50,10 @@ func (v *verdict) judgeWire(r *record) {
 }
 
 // judgeTurns wants a command of its own for each change of sender. Two senders
-// at once alternate, and so change more often than commands can explain.
+// at once alternate, and so change more often than commands can explain. A long
+// move may take a connection again, but only if a new command brought it back.
 func (v *verdict) judgeTurns(r *record, c *conn, all []turn) (changes int) {
-	used := map[span]bool{}
+	used, broughtBack := map[span]bool{}, false
 	for i := 1; i < len(all); i++ {
 		old, next := all[i-1].last, all[i].first
 		if next.rst {
@@ -63,12 +64,14 @@ func (v *verdict) judgeTurns(r *record, c *conn, all []turn) (changes int) {
 			continue // the client has no connection yet
 		}
 		changes++
-		cause := slices.IndexFunc(r.moves, func(m span) bool {
-			return !used[m] && (m.gateway == "" || m.gateway == old.gateway) && m.from <= next.at && m.to >= old.at
-		})
-		if cause >= 0 {
+		fits := func(m span) bool {
+			return (m.gateway == "" || m.gateway == old.gateway) && m.from <= next.at && m.to >= old.at
+		}
+		cause := slices.IndexFunc(r.moves, func(m span) bool { return fits(m) && !used[m] })
+		again := broughtBack && slices.ContainsFunc(r.moves, func(m span) bool { return fits(m) && m.gateway != "" })
+		if broughtBack = cause >= 0; broughtBack {
 			used[r.moves[cause]] = true
-		} else {
+		} else if !again {
 			v.expect("P2", false, "no command explains the last change in%s: %v", describe(all[max(0, i-5):i+1]), story{r, c})
 		}
 		v.expect("P2", old.ack == 0 || int32(next.ack-old.ack) >= 0, "a stale sender in%s: %v", describe(all[i-1:i+1]), story{r, c})

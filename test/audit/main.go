@@ -17,7 +17,7 @@ var (
 	outDir    = flag.String("out", "bin/audit-evidence", "where each round leaves its timeline and evidence")
 	seed      = flag.Uint64("seed", 1, "seeds the load and the faults")
 	clients   = flag.Int("connections", 1500, "clients in each round")
-	parallel  = flag.Int("parallel", 3, "rounds that run at once, each in its own lab")
+	parallel  = flag.Int("parallel", 4, "rounds that run at once, each in its own lab")
 	only      = flag.String("run", "", "run only the rounds that match this regular expression")
 )
 
