@@ -36,6 +36,17 @@ func (f *fleet) awaitHeld(t *testing.T, packets uint64) {
 	await(t, "the gate to hold every packet", func() bool { return counters(t, f.gate)["held"] == packets })
 }
 
+func TestFramesThatOverflowTheTAPAreCounted(t *testing.T) {
+	f := newFleet(t)
+	send := f.sendRaw(t)
+	f.gate.hold.mu.Lock() // so that nothing is collected
+	defer f.gate.hold.mu.Unlock()
+	for i := range tapQueue + 7 {
+		send(numbered(i, 4))
+	}
+	await(t, "seven drops", func() bool { return counters(t, f.gate)["drop_tap"] == 7 })
+}
+
 func numbered(n, size int) []byte {
 	payload := make([]byte, size)
 	binary.BigEndian.PutUint32(payload, uint32(n))

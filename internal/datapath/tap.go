@@ -1,10 +1,16 @@
 package datapath
 
 import (
+	"bufio"
+	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
+	"math"
 	"os"
+	"strconv"
+	"strings"
 	"syscall"
 
 	"github.com/vishvananda/netlink"
@@ -26,7 +32,7 @@ type tap struct {
 	fd      int
 	file    *os.File // owns fd
 	poller  syscall.RawConn
-	netlink *netlink.Handle // in the device's namespace
+	devices *os.File // the counters of the devices in its namespace
 }
 
 func openTAP() (*tap, error) {
@@ -64,10 +70,10 @@ func (t *tap) configure() (err error) {
 	if t.poller, err = t.file.SyscallConn(); err != nil {
 		return err
 	}
-	if t.netlink, err = netlink.NewHandle(unix.NETLINK_ROUTE); err != nil {
+	if t.devices, err = os.Open("/proc/thread-self/net/dev"); err != nil {
 		return err
 	}
-	device, err := t.netlink.LinkByName(tapName)
+	device, err := netlink.LinkByName(tapName)
 	if err != nil {
 		return err
 	}
@@ -78,11 +84,11 @@ func (t *tap) configure() (err error) {
 	}
 	return errors.Join(
 		// A device that merely regains its carrier drops frames until a kernel worker notices.
-		t.netlink.LinkSetDown(device),
+		netlink.LinkSetDown(device),
 		disableIPv6(tapName),
-		t.netlink.LinkSetTxQLen(device, tapQueue),
-		t.netlink.QdiscReplace(noQueue),
-		t.netlink.LinkSetUp(device),
+		netlink.LinkSetTxQLen(device, tapQueue),
+		netlink.QdiscReplace(noQueue),
+		netlink.LinkSetUp(device),
 	)
 }
 
@@ -109,18 +115,24 @@ func (t *tap) write(frame []byte) error {
 	return err
 }
 
-// dropped returns how many frames found the queue full, or no agent.
+// dropped returns how many frames found the queue full, or no agent. Netlink
+// would answer under a lock that a busy host holds for seconds, and an agent
+// that is so late with its status is taken to be down.
 func (t *tap) dropped() (uint64, error) {
-	device, err := t.netlink.LinkByIndex(t.index)
-	if err != nil {
-		return 0, fmt.Errorf("read the counters of %s: %w", tapName, err)
+	const txDropped = 11 // the column
+	lines := bufio.NewScanner(io.NewSectionReader(t.devices, 0, math.MaxInt64))
+	for lines.Scan() {
+		name, counters, _ := strings.Cut(lines.Text(), ":")
+		if columns := strings.Fields(counters); strings.TrimSpace(name) == tapName && len(columns) > txDropped {
+			return strconv.ParseUint(columns[txDropped], 10, 64)
+		}
 	}
-	return device.Attrs().Statistics.TxDropped, nil
+	return 0, fmt.Errorf("read the counters of %s: %w", tapName, cmp.Or(lines.Err(), fs.ErrNotExist))
 }
 
 func (t *tap) close() error {
-	if t.netlink != nil {
-		t.netlink.Close()
+	if t.devices != nil {
+		t.devices.Close()
 	}
 	return t.file.Close()
 }
