@@ -3,6 +3,7 @@ package agent
 import (
 	"fmt"
 
+	"github.com/tidewater/relay/internal/handoff"
 	"github.com/tidewater/relay/internal/sockdiag"
 	"github.com/tidewater/relay/internal/steering"
 )
@@ -47,7 +48,7 @@ func (l *loop) hasWorker(port uint16, uid uint32) bool {
 func (l *loop) evictStrangers(port uint16, owner uint32) {
 	for id, w := range l.workers {
 		if w.port == port && w.uid != owner && w.uid != root {
-			l.forgetWorker(id)
+			l.forgetWorker(handoff.Left{Worker: id})
 			go w.link.Close()
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/tidewater/relay/internal/handoff"
@@ -70,7 +71,10 @@ func (a *agent) serveWorker(ctx context.Context, w *worker, conn *net.UnixConn) 
 	}
 	if err == nil {
 		loss = dropLinks
-		defer l.do(func() { l.forgetWorker(w.id) })
+		defer func() {
+			left := handoff.Left{Worker: w.id, Starved: errors.Is(err, syscall.EMFILE)}
+			l.do(func() { l.forgetWorker(left) })
+		}()
 	}
 	for err == nil {
 		err = l.hear(w)
@@ -94,13 +98,13 @@ func (l *loop) join(w *worker, joined handoff.Joined) error {
 	return nil
 }
 
-func (l *loop) forgetWorker(id handoff.WorkerID) {
-	delete(l.workers, id)
+func (l *loop) forgetWorker(left handoff.Left) {
+	delete(l.workers, left.Worker)
 	for loan, s := range l.parked {
-		if loan.Worker == id {
+		if loan.Worker == left.Worker {
 			s.close()
 			delete(l.parked, loan)
 		}
 	}
-	l.step(handoff.Left{Worker: id})
+	l.step(left)
 }

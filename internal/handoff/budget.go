@@ -5,7 +5,7 @@ package handoff
 
 // spareLoans is how many more sockets the agent has descriptors for.
 func (n *Node) spareLoans() int {
-	spare := n.maxLoans
+	spare := n.ration(n.maxLoans)
 	for _, s := range n.sources {
 		spare -= len(s.loans)
 	}
@@ -13,6 +13,15 @@ func (n *Node) spareLoans() int {
 		spare -= max(totalConns(t.demand), len(t.arriving)) + len(t.loans)
 	}
 	return spare
+}
+
+// ration cuts a bound to one while the agent is starved. Otherwise each new
+// link would be asked for as many sockets as broke the last one.
+func (n *Node) ration(bound int) int {
+	if n.now < n.starvedUntil {
+		return 1
+	}
+	return bound
 }
 
 // outgoingBytes is the size of the connections that undecided handoffs have borrowed.

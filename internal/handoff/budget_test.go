@@ -99,6 +99,20 @@ func TestASourceBorrowsOnlyWhatItHasRoomFor(t *testing.T) {
 	}
 }
 
+func TestAStarvedAgentBorrowsOneSocketAtATimeForAWhile(t *testing.T) {
+	n := newNode(100)
+	n.Step(0, Joined{Worker: 2, Port: vip.Port()})
+	if n.Step(0, Left{Worker: 2}); n.spareLoans() != 100 {
+		t.Errorf("after a worker left, it may borrow %d", n.spareLoans())
+	}
+	if n.Step(0, Left{Worker: 1, Starved: true}); n.spareLoans() != 1 {
+		t.Errorf("once starved, it may borrow %d", n.spareLoans())
+	}
+	if n.Step(starvedFor, Tick{}); n.spareLoans() != 100 {
+		t.Errorf("later, it may borrow %d", n.spareLoans())
+	}
+}
+
 func TestASYNFloodIsBounded(t *testing.T) {
 	n := newNode(0)
 	for id := range steering.Bucket(n.layout.Buckets) {

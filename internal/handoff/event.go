@@ -95,7 +95,10 @@ type (
 	Retiring struct{ Worker WorkerID }
 
 	// Left says that the link is gone. The worker and its sockets may not be.
-	Left struct{ Worker WorkerID }
+	Left struct {
+		Worker  WorkerID
+		Starved bool // the agent had no room for a descriptor that came over it
+	}
 
 	// Opened reports a socket that the worker holds.
 	Opened struct {

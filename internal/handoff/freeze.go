@@ -103,7 +103,8 @@ func (s *source) hold() {
 		e, reason := l.entry, "its application did not yield in time"
 		if e.late++; e.late > 1 {
 			e.alone = true
-		} else {
+		}
+		if e.late < blameAfter {
 			reason = cmp.Or(e.reason, reason)
 		}
 		s.leaveBehind(l, reason)

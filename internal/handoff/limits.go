@@ -24,6 +24,8 @@ const (
 
 	// relinkTimeout is several of a worker's longest waits between tries for a link.
 	relinkTimeout = time.Second
+	// starvedFor is how long an agent that ran out of descriptors borrows one socket at a time.
+	starvedFor = 10 * time.Second
 	// handshakeTimeout is how long a half-open connection can hold up a drain.
 	handshakeTimeout = 10 * time.Second
 	// timeWait is Linux's TCP_TIMEWAIT_LEN.
@@ -54,6 +56,9 @@ const (
 
 	// insistAfter is how many times a connection may wait for a better moment.
 	insistAfter = 4
+
+	// blameAfter is how many late yields in a row displace another reason for staying.
+	blameAfter = 4
 
 	// maxBucketFlows and maxHandshakes stop a SYN flood from growing the ledger without end.
 	maxBucketFlows = 4096

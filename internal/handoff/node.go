@@ -26,6 +26,8 @@ type Node struct {
 	layout   steering.Layout
 	lastID   ID
 	maxLoans int
+	// starvedUntil is when to believe maxLoans again, once descriptors have run out below it.
+	starvedUntil time.Duration
 
 	now time.Duration
 	out []Action

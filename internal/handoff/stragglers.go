@@ -31,7 +31,7 @@ func (n *Node) tendStragglers() {
 			n.recall(b)
 		case slices.Contains(n.condemned, b.route.Peer):
 			// Adrift: wait to be told where the bucket is.
-		case followUps < maxFollowUps && n.followUp(b):
+		case followUps < n.ration(maxFollowUps) && n.followUp(b):
 			followUps++
 		}
 	}

@@ -88,6 +88,9 @@ func (l Left) apply(n *Node) {
 	if w == nil {
 		return
 	}
+	if l.Starved {
+		n.starvedUntil = n.now + starvedFor
+	}
 	if w.conns > 0 {
 		n.relinkBy = n.now + relinkTimeout
 	}
