@@ -2,6 +2,7 @@ package sabotage
 
 import (
 	"os"
+	"slices"
 	"time"
 
 	"github.com/tidewater/relay/internal/handoff"
@@ -16,7 +17,8 @@ const (
 	// NoFence leaves the source's gate open from the snapshot to the commit. In
 	// a lab that is a millisecond, so the snapshots take 20 ms more to arrive.
 	NoFence = "no-fence"
-	// NoEpochCheck has a front believe whichever claim it applied last.
+	// NoEpochCheck has a front believe whichever claim it applied last. Skew
+	// seldom puts a stale one last, so each gateway's first claims keep coming again.
 	NoEpochCheck = "no-epoch-check"
 	// EarlyActivation has a target activate as it votes. That is harmless unless
 	// the source then aborts, so one vote in four is lost as well.
@@ -78,13 +80,21 @@ func (b *AgentBug) activate(vote handoff.Message) (actions []handoff.Action, _ [
 	return actions, []handoff.Event{handoff.Message{From: vote.To, To: vote.From, ID: vote.ID, Body: handoff.Decision{Commit: true}}}
 }
 
+// firstHoldings belongs to whoever has the front's table.
+var firstHoldings []steering.Holdings
+
 // Merge is [steering.Merge], as a front with the planted bug does it.
 func Merge(t steering.Table, h steering.Holdings) {
 	if planted != NoEpochCheck {
 		steering.Merge(t, h)
 		return
 	}
-	for _, c := range h.Claims {
-		t.Steer(c.Bucket, h.Owner.Addr, c.Epoch)
+	if !slices.ContainsFunc(firstHoldings, func(first steering.Holdings) bool { return first.Owner.Addr == h.Owner.Addr }) {
+		firstHoldings = append(firstHoldings, h)
+	}
+	for _, h := range append([]steering.Holdings{h}, firstHoldings...) {
+		for _, c := range h.Claims {
+			t.Steer(c.Bucket, h.Owner.Addr, c.Epoch)
+		}
 	}
 }
