@@ -68,3 +68,15 @@ But chaos may miss a missing fence at real speeds; the simulation and the gate's
 
 **With faults, the capture excuses any reset after a gateway's FIN (8f411d6).** Chaos would miss the nudge in LAST_ACK. The
 bench and `internal/repair` catch it.
+
+## Made while steadying the suite
+
+These have yet to be checked by someone who did not write them.
+
+**A tuple reused on the target (df71819).** It waited for a TIME_WAIT that a commit now ends on purpose (024a14a). It still
+requires the TIME_WAIT before the drain, and now that it is gone after. So no lab test restores over a TIME_WAIT any more;
+`TestRestoreOverTimeWait` does, on real sockets.
+
+**The planted `no-epoch-check`.** It did harm only if the random skew put a stale claim last, for a bucket with a client, and in one
+run of four none was. That front now gets each gateway's first claims again after every update, which an epoch check would ignore.
+The test, its flags and the checkers are as they were.
