@@ -80,3 +80,9 @@ requires the TIME_WAIT before the drain, and now that it is gone after. So no la
 **The planted `no-epoch-check`.** It did harm only if the random skew put a stale claim last, for a bucket with a client, and in one
 run of four none was. That front now gets each gateway's first claims again after every update, which an epoch check would ignore.
 The test, its flags and the checkers are as they were.
+
+**A drain across a wiped store, again.** It failed once more, and the log shows why: the lab had the store running again 4.5 s after
+the drain began, and the drain had 4. Giving up was right, so the test was timing the lab. The deadline was there to stretch the
+drain, so that the wipe would fall inside it. Now the source is held at its first commit until the store is dead, which makes that
+certain. There is still one try, and the same checks after it. What is lost is the bound of 4 s: the drain has its usual 20 s without
+progress. `TestDaemonsRestartWhileTheStoreIsDown` raced against the same paced drain, though it had not yet lost, and is held in the same way.
