@@ -21,9 +21,10 @@ compare: rivals
 demo: build
 	$(AS_ROOT) bin/relay lab demo
 
+# A package's time includes its wait for a lab, and two cores run only one at once.
 test: build
 	$(AS_ROOT) scripts/install-test-deps.sh
-	$(AS_ROOT) $(GO) test -timeout 30m ./...
+	$(AS_ROOT) $(GO) test -timeout 80m ./...
 
 # Checks the promises from outside, in about five minutes. See test/audit/README.md.
 audit: build

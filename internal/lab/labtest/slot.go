@@ -14,7 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const coresPerLab = 2
+const coresPerLab = 4
 
 // holders are the tests of this process that have a slot, by name.
 var holders sync.Map
