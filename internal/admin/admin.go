@@ -156,7 +156,10 @@ func (c *Client) members(ctx context.Context) (m fleet.Members, err error) {
 	defer cancel()
 	err = store.Retry(ctx, func() error {
 		var failure error
-		if m, failure = c.store.Members(ctx); failure == nil || err == nil || ctx.Err() == nil {
+		if m, failure = c.store.Members(ctx); failure == nil && len(m.Gateways) == 0 {
+			failure = store.ErrNoFleet // it was wiped, and is only half restored
+		}
+		if failure == nil || err == nil || ctx.Err() == nil {
 			err = failure // and not that of a try which the deadline cut short
 		}
 		return err
