@@ -86,3 +86,11 @@ the drain began, and the drain had 4. Giving up was right, so the test was timin
 drain, so that the wipe would fall inside it. Now the source is held at its first commit until the store is dead, which makes that
 certain. There is still one try, and the same checks after it. What is lost is the bound of 4 s: the drain has its usual 20 s without
 progress. `TestDaemonsRestartWhileTheStoreIsDown` raced against the same paced drain, though it had not yet lost, and is held in the same way.
+
+## Checked later, by a third reader
+
+| change | verdict |
+|---|---|
+| The audit's `judgeTurns` (a3d99a0) | Sound. It excuses a second taking only right after a new command brought the connection back, and two senders alternating still fail. |
+| The clients of the dying drain's test (7ff5a71) | Sound. Their gateway loses its power, so a reset is their due. The test is about the command. |
+| `TestARememberedVerdictIsPutBack` (f990dad) | Sound. The case that it lost has a test of its own, for the new behaviour. |
