@@ -94,3 +94,8 @@ progress. `TestDaemonsRestartWhileTheStoreIsDown` raced against the same paced d
 | The audit's `judgeTurns` (a3d99a0) | Sound. It excuses a second taking only right after a new command brought the connection back, and two senders alternating still fail. |
 | The clients of the dying drain's test (7ff5a71) | Sound. Their gateway loses its power, so a reset is their due. The test is about the command. |
 | `TestARememberedVerdictIsPutBack` (f990dad) | Sound. The case that it lost has a test of its own, for the new behaviour. |
+
+**`TestPeers` saw a reset after both FINs.** Its cases share a network, and each begins by steering it back to the source. A repeat of
+the last client's FIN could still be in the TUN's queue, and then reached a host that had no TIME_WAIT. With the queue's reader slowed on
+purpose, that same message came 67 times in five passes. Now the queue is emptied before the steering changes, and it came in none. No reset is newly
+excused. The one real failure left no trace, so this cause is inferred.

@@ -13,6 +13,6 @@ namespaces, which labs that start and stop can hold for a second.
 | An agent with two spare descriptors never kept a worker's link | Each new link was asked for as many sockets as had broken the last. It got through by luck: six passes took 15 to 52 s. | For 10 s it borrows one at a time. 40 passes took 5 to 9 s. |
 | A drain blamed the application for a socket that can never move | Two late yields in a row, of 20 to 40 ms, displaced the real reason. | It takes four. |
 
-Three tests were themselves wrong. They are in [the list of changed tests](changed-tests.md).
+Four tests were themselves wrong. They are in [the list of changed tests](changed-tests.md).
 
 The tests now run one lab for every four cores, not two.

@@ -69,6 +69,7 @@ func (f *fleet) run(name string, test func(*fleet)) {
 
 // reset opens the way to the source, and forgets what earlier connections did.
 func (f *fleet) reset() {
+	f.collect(f.clientNode) // a repeat of the last FIN belongs to the gateway that it was sent to
 	f.unfence(f.source)
 	f.steer(f.source.node)
 	f.with(func() { f.lose, f.resets = nil, 0 })
