@@ -54,8 +54,8 @@ the store. Each scenario then passed 8 of 8, and `TestAStoreThatHasForgottenABur
 **The bench's load (5f744a0, 5a99ab9).** It is still 2 KB/s on average, with bursts, Zipf topics and uneven sizes. But it has a
 third of the deliveries that it began with, and the second cut came after two failed drains. Their controls were 185 and 470 ms,
 so they could not judge a drain; that is a reason to use a quiet machine, as much as to send less. That cut also went from one
-request in 4 updates to one in 5, which the average did not call for. The heavier loads have not been shown to pass:
-`--rate 2800` is near the second, and with `--size 1000` the first.
+request in 4 updates to one in 5, which the average did not call for. `--rate 2800` is near the second
+load, and has since passed once on a quiet machine (`pace.md`). With `--size 1000` too it is the first, which has not been tried again.
 
 **Chaos's seed 13** broke `short-stall` at 215.5 ms, and passed when it was run again with the labs started apart. That is a change
 of timing with no fix, so the failure stands.

@@ -66,6 +66,27 @@ to: 11 and 12 passed, 14 is above, and **13 broke `short-stall`**, with a p99 of
 of 14.2. All four labs were then in that window at once, on a host with a load average near 100. The second time they were
 started 18 s apart. Nothing in Relay was changed for it, and the load is only the likely cause.
 
+### Again on a quiet machine, with one violation that is still open
+
+The same four, started together at `4c30fcc57e77`, after the drain's pace had become adaptive:
+
+| seed | handoffs | violations | p99 stall, ms: control | handoffs alone |
+|---|---|---|---|---|
+| 11 | not kept | **1** | 11.9 | 56.4 |
+| 12 | 744,657 | 0 | 24.9 | 59.8 |
+| 13 | 575,119 | 0 | 15.4 | 137.8 |
+| 14 | 460,310 | 0 | 14.8 | 94.3 |
+
+Seed 11 broke `all-or-nothing`. One plain TCP client connected, had 116 bytes from gw1, and about a second after connecting heard the last
+of any gateway. It timed out 90 s later, never having been reset. Its logs were not kept, so **the cause is not known**, and it has not
+been run again. Use `--keep` next time. Two guesses, from reading: a `Quiet` route swallows the reset that the client is due, and each
+restart of an agent renews it for 60 s; or an owner goes on forwarding to a holder that has lost the flow.
+
+At that commit the 60,000-connection `kill-target` run below kept every promise: p99 stall 58 ms among handoffs and 85 ms with the
+fault, against a control of 44, and 247 connections lost with the target. A million simulated schedules passed too.
+
+### Before those
+
 Earlier, shorter runs used `--without wipe-store`, and had no `wipe-all-stores`: seed 1 with `--connections 300 --faults 15`,
 seeds 2 to 4 with `--faults 60`, and seeds 5 to 7 with `--faults 120 --connections 4000 --size 2000 --operators 3`. Those that
 are not in the tables above passed.

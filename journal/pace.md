@@ -84,6 +84,8 @@ Mixed protocols. The first four rows and the memory are at `97a8a4c0aa93`, the o
 | 200,000 on a gateway | 1.25 times the time for each | 71 s, at the governor's floor; p99 112 against 147 | **missed** |
 | the agent's memory | 200 MB | 150 to 167 MB; 322 MB at 200,000 | met at 60,000 |
 
+With 40% more traffic (`--rate 2800`, about what the bench began with), one run at `4c30fcc57e77` drained in 5.4 s, with a p99 of 77 against 74.
+
 Two seconds would take some 20 idle cores at today's cost, and this machine has 17 under the load. So the cost has to fall first. The next
 things to try are repair inside the worker, which saves passing each socket twice, and reading fewer of the 35 socket options.
 At 200,000 the machine is busy enough that every freeze is over budget with nothing moving; the budget should probably be relative to that.

@@ -100,3 +100,15 @@ A reading hides its lowest bit, and the clock must never step back, so each move
 
 The first estimate is high because each flight lives through several moves, and its sample includes all of their gains.
 A connection that moves at most once per round trip sees one.
+
+## In the bench, on long paths
+
+`relay lab bench --connections 8000 --window 10s`, at `754e26f21de7` on a quiet machine. Stall of the connections that moved, in ms, with
+the control in brackets.
+
+| path | seed | p50 | p90 | p99 |
+|---|---|---|---|---|
+| `--rtt 80ms --jitter 10ms` | 1 | 10.7 (12.1) | 18.9 (16.9) | 34.9 (26.1) |
+| | 2 | 7.1 (10.7) | 12.6 (13.6) | 28.2 (16.8) |
+| `--rtt 150ms --loss 1%` | 3 | 11.7 (20.7) | 397 (380) | 727 (640) |
+| | 4 | 12.1 (20.4) | 393 (387) | 719 (670) |
