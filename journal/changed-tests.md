@@ -93,6 +93,8 @@ progress. `TestDaemonsRestartWhileTheStoreIsDown` raced against the same paced d
 |---|---|
 | The audit's `judgeTurns` (a3d99a0) | Sound. It excuses a second taking only right after a new command brought the connection back, and two senders alternating still fail. |
 | The clients of the dying drain's test (7ff5a71) | Sound. Their gateway loses its power, so a reset is their due. The test is about the command. |
+| The reused tuple (df71819) | Sound. The TIME_WAIT is still seen before the drain, and must now be gone after it. |
+| The drain across a wiped store (658d4af) | The old test was wrong: the lab's own restart of the store could use up the deadline. The new one places the fault exactly, and still allows one try. It is **weaker in one way**: nothing bounds the drain's time but its own timeouts. |
 | `TestARememberedVerdictIsPutBack` (f990dad) | Sound. The case that it lost has a test of its own, for the new behaviour. |
 
 **`TestPeers` saw a reset after both FINs.** Its cases share a network, and each begins by steering it back to the source. A repeat of

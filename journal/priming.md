@@ -88,6 +88,9 @@ and 90 (78) for BBR. A queue of 20 ms hides no more than 20 ms of freeze, and a 
 once with its bucket and once alone. We have not traced it further, nor run a control with no move. That CUBIC scores 71 and
 well over 100 on the last path shows how much of the spread is its own sawtooth.
 
+On a quiet machine, at `29a2ad06098d`, eight moves each on the 80 ms path kept 93 (81) and 92 (85) in downloads under CUBIC and BBR,
+and 101 (99) and 100 (99) in uploads. So the mean meets the aim, and single moves of a download can miss it.
+
 ## The clock
 
 A reading hides its lowest bit, and the clock must never step back, so each move gains up to two ticks.
