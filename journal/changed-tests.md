@@ -95,6 +95,7 @@ progress. `TestDaemonsRestartWhileTheStoreIsDown` raced against the same paced d
 | The clients of the dying drain's test (7ff5a71) | Sound. Their gateway loses its power, so a reset is their due. The test is about the command. |
 | The reused tuple (df71819) | Sound. The TIME_WAIT is still seen before the drain, and must now be gone after it. |
 | The drain across a wiped store (658d4af) | The old test was wrong: the lab's own restart of the store could use up the deadline. The new one places the fault exactly, and still allows one try. It is **weaker in one way**: nothing bounds the drain's time but its own timeouts. |
+| The planted `no-epoch-check` (e46ab44), and `TestPeers` (ce8caca) | Sound. No checker changed, and nothing more is excused. |
 | `TestARememberedVerdictIsPutBack` (f990dad) | Sound. The case that it lost has a test of its own, for the new behaviour. |
 
 **`TestPeers` saw a reset after both FINs.** Its cases share a network, and each begins by steering it back to the source. A repeat of
