@@ -78,12 +78,25 @@ The same four, started together at `4c30fcc57e77`, after the drain's pace had be
 | 14 | 460,310 | 0 | 14.8 | 94.3 |
 
 Seed 11 broke `all-or-nothing`. One plain TCP client connected, had 116 bytes from gw1, and about a second after connecting heard the last
-of any gateway. It timed out 90 s later, never having been reset. Its logs were not kept, so **the cause is not known**, and it has not
-been run again. Use `--keep` next time. Two guesses, from reading: a `Quiet` route swallows the reset that the client is due, and each
+of any gateway. It timed out 90 s later, never having been reset. Its logs were not kept, and **the cause is not known**. Two guesses, from reading: a `Quiet` route swallows the reset that the client is due, and each
 restart of an agent renews it for 60 s; or an owner goes on forwarding to a holder that has lost the flow.
 
 At that commit the 60,000-connection `kill-target` run below kept every promise: p99 stall 58 ms among handoffs and 85 ms with the
 fault, against a control of 44, and 247 connections lost with the target. A million simulated schedules passed too.
+
+### Five more, to find that cause: two fail
+
+Seeds 11 and 21 to 24, together, on the same code but for tests and documents. Seeds 22 to 24 passed, with 1,702,467 handoffs.
+
+- **Seed 11 failed again, in the same place**, so it can be reproduced: fault 10, `kill-target gw3`, about 35 s in. Two clients that had just
+  connected to gw3 heard from it for the last time as it died, and timed out after 90 s with no reset. They had nothing
+  unacknowledged, so only their keepalives could have drawn one. Look first at whether those probes were sent, and then at what swallowed them or their resets.
+- **Seed 21 broke `one-sender` and `no-reset-or-fin`, on 68 connections.** gw1 was killed and rebooted while every store was wiped and gw2 was cut from gw3
+  (faults 205 to 207), and then the agents of gw2 and gw3 were killed. gw1 went on to reset connections that gw2 and gw3 were still serving.
+  No byte was wrong. They look like stragglers of gw1's buckets, whose holders lost their right to inherit along with the store,
+  and kept sending. That is a guess from the record.
+
+Neither is fixed.
 
 ### Before those
 
