@@ -17,6 +17,8 @@ func newAgentCommand() *cobra.Command {
 		Use:   "agent",
 		Short: "Run a gateway's daemon",
 		Args:  cobra.NoArgs,
+
+		Annotations: inSection("agent"),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			store, id, err := flags.fleet.connect()
 			if err != nil {
@@ -28,7 +30,7 @@ func newAgentCommand() *cobra.Command {
 			}
 			return agent.Run(cmd.Context(), agent.Config{
 				Name: flags.node.name, Addr: flags.node.addr, Link: flags.link, PinDir: flags.pinDir, Socket: socket,
-				Identity: id, Store: store, Log: flags.logger(), Ready: flags.ready,
+				Identity: id, Store: store, Log: flags.log.logger(cmd, flags.node.name), Ready: flags.ready,
 			})
 		},
 	}

@@ -1,10 +1,8 @@
 package main
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
-	"log/slog"
 	"net/netip"
 	"os"
 	"strings"
@@ -22,19 +20,18 @@ type fleetFlags struct {
 }
 
 func (f *fleetFlags) register(cmd *cobra.Command) {
-	cmd.Flags().StringSliceVar(&f.stores, "store", strings.FieldsFunc(os.Getenv("RELAY_STORE"), func(r rune) bool { return r == ',' }),
-		"the stores, each as host or host:port; also $RELAY_STORE")
+	cmd.Flags().StringSliceVar(&f.stores, "store", nil, "the stores, each as host or host:port")
 	registerCerts(cmd, &f.certs)
+	registerConfig(cmd)
 }
 
 func registerCerts(cmd *cobra.Command, dir *string) {
-	cmd.Flags().StringVar(dir, "certs", cmp.Or(os.Getenv("RELAY_CERTS"), "/etc/relay"),
-		"the directory with ca.pem, cert.pem and key.pem; also $RELAY_CERTS")
+	cmd.Flags().StringVar(dir, "certs", "/etc/relay", "the directory with ca.pem, cert.pem and key.pem")
 }
 
 func (f *fleetFlags) connect() (*store.Store, *pki.Identity, error) {
 	if len(f.stores) == 0 {
-		return nil, nil, usageError{errors.New("say where the store is, with --store")}
+		return nil, nil, usageError{errors.New("say where the store is, with --store, $RELAY_STORE or 'store' in " + defaultConfig)}
 	}
 	id, err := pki.Load(f.certs)
 	if err != nil {
@@ -69,7 +66,7 @@ type datapathFlags struct {
 	fleet                   fleetFlags
 	node                    nodeFlags
 	link, pinDir, readyFile string
-	level                   slog.Level
+	log                     logFlags
 }
 
 func (f *datapathFlags) register(cmd *cobra.Command) {
@@ -78,12 +75,7 @@ func (f *datapathFlags) register(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&f.link, "link", "eth0", "the link that carries the service's traffic")
 	cmd.Flags().StringVar(&f.pinDir, "pin-dir", "/sys/fs/bpf/relay", "where the datapath is pinned, so that it outlives this daemon")
 	cmd.Flags().StringVar(&f.readyFile, "ready-file", "", "a file to create once the daemon serves")
-	_ = f.level.UnmarshalText([]byte(os.Getenv("RELAY_LOG"))) // unset leaves it at info
-	cmd.Flags().TextVar(&f.level, "log", f.level, "the lowest `level` to log; also $RELAY_LOG")
-}
-
-func (f *datapathFlags) logger() *slog.Logger {
-	return slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: f.level}))
+	f.log.register(cmd)
 }
 
 func (f *datapathFlags) ready() error { return touch(f.readyFile) }
@@ -96,16 +88,20 @@ func touch(path string) error {
 	return os.WriteFile(path, nil, 0o644)
 }
 
-// namedAddrs registers a flag that may be repeated, each time as NAME=ADDRESS.
+// namedAddrs registers a flag that takes a list of NAME=ADDRESS, and may be repeated.
 func namedAddrs(cmd *cobra.Command, flag, usage string) map[string]netip.Addr {
 	addrs := map[string]netip.Addr{}
-	cmd.Flags().Func(flag, usage+", as `NAME=ADDRESS`; repeat it for each", func(s string) (err error) {
-		name, addr, _ := strings.Cut(s, "=")
-		if addrs[name].IsValid() {
-			return fmt.Errorf("%s is given twice", name)
+	cmd.Flags().Func(flag, usage+", as `NAME=ADDRESS`; repeat it for each", func(list string) (err error) {
+		for s := range strings.SplitSeq(list, ",") {
+			name, addr, _ := strings.Cut(s, "=")
+			if addrs[name].IsValid() {
+				return fmt.Errorf("%s is given twice", name)
+			}
+			if addrs[name], err = parseIPv4(addr); err != nil {
+				return err
+			}
 		}
-		addrs[name], err = parseIPv4(addr)
-		return err
+		return nil
 	})
 	return addrs
 }

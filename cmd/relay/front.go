@@ -15,6 +15,8 @@ func newFrontCommand() *cobra.Command {
 		Use:   "front",
 		Short: "Run a front's daemon",
 		Args:  cobra.NoArgs,
+
+		Annotations: inSection("front"),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			store, id, err := flags.fleet.connect()
 			if err != nil {
@@ -23,7 +25,7 @@ func newFrontCommand() *cobra.Command {
 			defer store.Close()
 			return front.Run(cmd.Context(), front.Config{
 				Name: flags.node.name, Addr: flags.node.addr, Link: flags.link, PinDir: flags.pinDir,
-				Identity: id, Store: store, Log: flags.logger(), Ready: flags.ready, Skew: skew,
+				Identity: id, Store: store, Log: flags.log.logger(cmd, flags.node.name), Ready: flags.ready, Skew: skew,
 			})
 		},
 	}

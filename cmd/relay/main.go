@@ -27,6 +27,8 @@ func newRootCommand() *cobra.Command {
 		Short:         "Hand open TCP connections from one server to another",
 		SilenceUsage:  true,
 		SilenceErrors: true,
+
+		PersistentPreRunE: configure,
 	}
 	group := func(id, title string, commands ...*cobra.Command) {
 		root.AddGroup(&cobra.Group{ID: id, Title: title})
@@ -64,7 +66,7 @@ func run(ctx context.Context, args []string) int {
 }
 
 // markStart notes when a command begins to run. Any error before that came
-// from cobra's parsing, and so is bad usage.
+// from parsing its flags and settings, and so is bad usage.
 func markStart(cmd *cobra.Command, started *bool) {
 	if runE := cmd.RunE; runE != nil {
 		cmd.RunE = func(cmd *cobra.Command, args []string) error {

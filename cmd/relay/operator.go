@@ -26,13 +26,20 @@ func (f *operatorFlags) register(cmd *cobra.Command) {
 	cmd.Flags().BoolVar(&f.json, "json", false, "print the result as JSON")
 }
 
+// actsOnLab says whether cmd is an operator's, and names a lab. Then the host's
+// own fleet, and its configuration, have no part in it.
+func actsOnLab(cmd *cobra.Command) bool {
+	name := cmd.Flags().Lookup("name")
+	return cmd.Annotations[sectionOf] == "" && name != nil && name.Value.String() != ""
+}
+
 func (f *operatorFlags) withFleet(fn func(*admin.Client) error) error {
 	stores, certs := f.fleet.stores, f.fleet.certs
 	var dial wire.Dialer
 	if f.lab != "" || len(stores) == 0 {
 		l, err := lab.Open(cmp.Or(f.lab, lab.DefaultName))
 		if err != nil && f.lab == "" {
-			return usageError{fmt.Errorf("say which fleet, with --store or $%s", lab.NameVariable)}
+			return usageError{fmt.Errorf("say which fleet, with --store, 'store' in %s, or $%s", defaultConfig, lab.NameVariable)}
 		} else if err != nil {
 			return labError(err)
 		}

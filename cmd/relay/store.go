@@ -2,8 +2,6 @@ package main
 
 import (
 	"fmt"
-	"log/slog"
-	"os"
 
 	"github.com/spf13/cobra"
 
@@ -12,12 +10,15 @@ import (
 
 func newStoreCommand() *cobra.Command {
 	var node nodeFlags
+	var log logFlags
 	var config embedded.Config
 	var readyFile string
 	cmd := &cobra.Command{
 		Use:   "store",
 		Short: "Run a member of the store, for fleets with no etcd of their own",
 		Args:  cobra.NoArgs,
+
+		Annotations: inSection("store-member"),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			config.Name, config.Addr = node.name, node.addr
 			if len(config.Members) == 0 {
@@ -26,12 +27,14 @@ func newStoreCommand() *cobra.Command {
 			if config.Members[node.name] != node.addr {
 				return usageError{fmt.Errorf("--member must include this one, %s=%v", node.name, node.addr)}
 			}
-			config.Log = slog.New(slog.NewTextHandler(os.Stderr, nil))
+			config.Log = log.logger(cmd, node.name)
 			config.Ready = func() error { return touch(readyFile) }
 			return embedded.Run(cmd.Context(), config)
 		},
 	}
 	node.register(cmd)
+	log.register(cmd)
+	registerConfig(cmd)
 	registerCerts(cmd, &config.CertDir)
 	cmd.Flags().StringVar(&config.DataDir, "data-dir", "/var/lib/relay", "where the member keeps its data")
 	cmd.Flags().StringVar(&readyFile, "ready-file", "", "a file to create once the member votes, or can only wait for others")

@@ -2,6 +2,7 @@ package lab
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"runtime"
 	"strconv"
@@ -65,7 +66,8 @@ func (l *Lab) initProgram() machine.Program {
 }
 
 func (l *Lab) relay(command string, threads int, args []string) machine.Program {
-	return machine.Program{Role: command, Path: l.bin("relay"), Args: append([]string{command}, args...), Env: []string{maxProcs(threads)}}
+	env := []string{maxProcs(threads), "RELAY_CONFIG=" + os.DevNull} // the host's file is for the host's fleet
+	return machine.Program{Role: command, Path: l.bin("relay"), Args: append([]string{command}, args...), Env: env}
 }
 
 func (l *Lab) datapathArgs(n node) []string {

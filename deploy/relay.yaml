@@ -1,0 +1,43 @@
+# /etc/relay/relay.yaml: one file for Relay's daemons and for the operator's commands.
+#
+# The keys are the flags' names; 'relay agent --help' lists the agent's. A flag beats its variable (--log-format is
+# $RELAY_LOG_FORMAT), which beats the daemon's section, which beats the top of this file. A line that is commented
+# out shows the default. An unknown key or a bad value anywhere stops every daemon from starting.
+
+# The stores, each as host or host:port. An operator's host needs only this and its certificate.
+store: [10.0.2.1, 10.0.2.2, 10.0.2.3]
+
+# The directory with ca.pem, cert.pem and key.pem.
+#certs: /etc/relay
+
+# This node's IPv4 address, for which its certificate is valid. Every daemon needs it.
+addr: 10.0.10.1
+
+# This node's name in the fleet. The default is the host's name.
+#name: gw1
+
+# The link that carries the service's traffic, on a gateway or a front.
+#link: eth0
+
+# debug, info, warn or error; and text or json.
+#log: info
+#log-format: text
+
+agent:
+  # Where workers find the agent. They look for it at $RELAY_AGENT, or else at the default.
+  #socket: /run/relay/agent.sock
+
+  # Where the gate is pinned, so that it outlives the agent.
+  #pin-dir: /sys/fs/bpf/relay
+
+front:
+  #pin-dir: /sys/fs/bpf/relay
+
+router:
+
+# For 'relay store', in a fleet with no etcd of its own.
+store-member:
+  #data-dir: /var/lib/relay
+
+  # All of the members, this one too. The default is this one alone.
+  #member: [store1=10.0.2.1, store2=10.0.2.2, store3=10.0.2.3]
