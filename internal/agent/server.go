@@ -41,11 +41,12 @@ func (s server) Status(context.Context, *wire.Empty) (*wire.GatewayStatus, error
 		Mode: string(s.keeper.mode()), Peer: wire.EncodePeer(s.self), Closed: st.Closed,
 		Connections: uint32(st.Connections), Buckets: uint32(st.Buckets), Stragglers: uint32(st.Stragglers),
 		Handoffs: uint32(st.Handoffs), Listeners: uint32(st.Listeners), Counters: counters,
+		Leased: s.gate.Leased(), Room: convertRoom[uint32, uint32](ask(s.loop, (*handoff.Node).Room)),
 	}, nil
 }
 
 func (s server) Drain(r *wire.DrainRequest, stream grpc.ServerStreamingServer[wire.Progress]) error {
-	op, err := s.drainer.Drain(stream.Context(), time.Duration(r.WithinNs))
+	op, err := s.drainer.Drain(stream.Context(), time.Duration(r.WithinNs), r.To)
 	return report(op, err, stream)
 }
 
@@ -58,17 +59,17 @@ func (s server) Undrain(ctx context.Context, _ *wire.Empty) (*wire.Empty, error)
 	return &wire.Empty{}, failed(s.drainer.Undrain(ctx))
 }
 
+func (s server) Cancel(ctx context.Context, _ *wire.Empty) (*wire.Progress, error) {
+	p, err := s.drainer.Cancel(ctx)
+	return encodeProgress(p), failed(err)
+}
+
 // report streams an operation's progress until it ends, or the caller leaves.
 func report(op *drain.Operation, err error, stream grpc.ServerStreamingServer[wire.Progress]) error {
 	if err != nil {
 		return failed(err)
 	}
-	send := func() error {
-		p := op.Progress()
-		return stream.Send(&wire.Progress{
-			Phase: p.Phase, Moved: uint32(p.Moved), Remaining: uint32(p.Remaining), Aborted: uint32(p.Aborted), Seconds: p.Elapsed.Seconds(),
-		})
-	}
+	send := func() error { return stream.Send(encodeProgress(op.Progress())) }
 	for {
 		if err := send(); err != nil {
 			return err
@@ -81,6 +82,12 @@ func report(op *drain.Operation, err error, stream grpc.ServerStreamingServer[wi
 			}
 			return failed(op.Err())
 		}
+	}
+}
+
+func encodeProgress(p drain.Progress) *wire.Progress {
+	return &wire.Progress{
+		Phase: p.Phase, Moved: uint32(p.Moved), Remaining: uint32(p.Remaining), Aborted: uint32(p.Aborted), Seconds: p.Elapsed.Seconds(),
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"strings"
 	"sync"
 	"time"
 
@@ -32,6 +33,9 @@ type Gateway interface {
 	Others(context.Context) ([]fleet.Gateway, error)
 	// Sound asks another gateway how loaded it is, or why it takes nothing.
 	Sound(context.Context, fleet.Gateway) (placement.Target, error)
+	// Room asks another gateway how many more connections it can take on each port.
+	Room(context.Context, fleet.Gateway) (map[uint16]int, error)
+	Inventory() handoff.Inventory
 }
 
 // State is a gateway at one moment.
@@ -57,20 +61,24 @@ func New(ctx context.Context, g Gateway, log *slog.Logger) *Drainer {
 	return &Drainer{ctx: ctx, gateway: g, log: log}
 }
 
-var errUndrained = errors.New("the drain was cancelled by an undrain")
+var (
+	errUndrained = errors.New("the drain was cancelled by an undrain")
+	errCancelled = errors.New("it was cancelled")
+)
 
 // Drain starts emptying the gateway, or returns the drain that is under way.
-// Within paces it and is its deadline; zero means as fast as is safe.
-func (d *Drainer) Drain(ctx context.Context, within time.Duration) (*Operation, error) {
-	op, _, err := d.begin(ctx, &Operation{isDrain: true, within: within})
+// Within paces it and is its deadline; zero means as fast as is safe. If to
+// names any gateways, they are its only targets.
+func (d *Drainer) Drain(ctx context.Context, within time.Duration, to []string) (*Operation, error) {
+	op, _, err := d.begin(ctx, &Operation{isDrain: true, within: within, to: to})
 	return op, err
 }
 
 // Move starts moving about count connections to the named gateway, or to any.
 func (d *Drainer) Move(ctx context.Context, count int, to string) (*Operation, error) {
-	op, begun, err := d.begin(ctx, &Operation{count: count, to: to})
+	op, begun, err := d.begin(ctx, &Operation{count: count, to: strings.Fields(to)})
 	if err == nil && !begun {
-		return nil, errors.New("it is being drained; wait for that, or cancel it with 'relay undrain'")
+		return nil, errors.New("it is being drained; wait for that, or stop it with 'relay cancel'")
 	}
 	return op, err
 }
@@ -106,6 +114,32 @@ func (d *Drainer) Undrain(ctx context.Context) error {
 		op.cancel(errUndrained)
 		<-op.Done()
 	}
+	return d.serve(ctx)
+}
+
+// Cancel stops the drain or move that is running, and returns how far it came.
+// What has moved stays moved. A gateway that was draining serves again, but
+// one that is drained stays so: somebody may be powering it off.
+func (d *Drainer) Cancel(ctx context.Context) (p Progress, err error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	op := d.current
+	running := op != nil && !op.finished()
+	if running {
+		op.cancel(errCancelled)
+		<-op.Done()
+		p = op.Progress()
+	}
+	switch mode := d.gateway.Mode(); {
+	case mode == fleet.Drained:
+		return p, errors.New("its drain has finished; 'relay undrain' makes it serve again")
+	case mode == fleet.Serving && !running:
+		return p, errors.New("no drain or move is running")
+	}
+	return p, d.serve(ctx)
+}
+
+func (d *Drainer) serve(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
 	return d.gateway.SetMode(ctx, fleet.Serving)

@@ -13,7 +13,7 @@ type Operation struct {
 	isDrain bool
 	within  time.Duration // a drain's
 	count   int           // a move's
-	to      string
+	to      []string      // the only targets, if any
 
 	cancel context.CancelCauseFunc
 	done   chan struct{}

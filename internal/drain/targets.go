@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 
@@ -27,12 +28,20 @@ func (op *Operation) targets(ctx context.Context) ([]placement.Target, error) {
 	if err != nil {
 		return nil, err
 	}
+	candidates, excuses := op.candidates(others)
+	targets, more := op.sound(ctx, candidates)
+	if len(targets) > 0 {
+		return targets, nil
+	}
+	return nil, fmt.Errorf("%w; %s", nowhere(append(more, excuses...)), op.remedyForNowhere())
+}
+
+// candidates picks the gateways to ask, and says why others are not worth asking.
+func (op *Operation) candidates(others []fleet.Gateway) (candidates []fleet.Gateway, excuses []string) {
 	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
-	var candidates []fleet.Gateway
-	var excuses []string
 	for _, g := range others {
 		switch {
-		case op.to != "" && g.Name != op.to:
+		case len(op.to) > 0 && !slices.Contains(op.to, g.Name):
 		case g.TakesBuckets():
 			candidates = append(candidates, g)
 		case g.Life == fleet.Alive && g.Mode != fleet.Serving:
@@ -41,15 +50,21 @@ func (op *Operation) targets(ctx context.Context) ([]placement.Target, error) {
 			excuses = append(excuses, g.Name+": it is down")
 		}
 	}
-	targets, more := op.sound(ctx, candidates[:min(len(candidates), maxTargets)])
-	if len(targets) > 0 {
-		return targets, nil
-	}
-	if excuses = append(more, excuses...); len(excuses) == 0 {
+	return candidates[:min(len(candidates), maxTargets)], excuses
+}
+
+func nowhere(excuses []string) error {
+	if len(excuses) == 0 {
 		excuses = []string{"there is no other gateway"}
 	}
-	return nil, fmt.Errorf("%w (%s); add a gateway, or bring one back with 'relay undrain'",
-		errNowhere, strings.Join(excuses[:min(len(excuses), 5)], "; "))
+	return fmt.Errorf("%w (%s)", errNowhere, strings.Join(excuses[:min(len(excuses), 5)], "; "))
+}
+
+func (op *Operation) remedyForNowhere() string {
+	if len(op.to) > 0 {
+		return "choose other targets, or bring one back with 'relay undrain'"
+	}
+	return "add a gateway, or bring one back with 'relay undrain'"
 }
 
 func (op *Operation) sound(ctx context.Context, gateways []fleet.Gateway) (targets []placement.Target, excuses []string) {

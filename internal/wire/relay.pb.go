@@ -154,6 +154,8 @@ type GatewayStatus struct {
 	Listeners     uint32                 `protobuf:"varint,7,opt,name=listeners,proto3" json:"listeners,omitempty"`
 	Closed        string                 `protobuf:"bytes,8,opt,name=closed,proto3" json:"closed,omitempty"` // why it refuses buckets, if it does
 	Counters      map[string]uint64      `protobuf:"bytes,9,rep,name=counters,proto3" json:"counters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Leased        bool                   `protobuf:"varint,10,opt,name=leased,proto3" json:"leased,omitempty"`
+	Room          map[uint32]uint32      `protobuf:"bytes,11,rep,name=room,proto3" json:"room,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // how many more connections its workers can take, for each port that they serve
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -251,9 +253,24 @@ func (x *GatewayStatus) GetCounters() map[string]uint64 {
 	return nil
 }
 
+func (x *GatewayStatus) GetLeased() bool {
+	if x != nil {
+		return x.Leased
+	}
+	return false
+}
+
+func (x *GatewayStatus) GetRoom() map[uint32]uint32 {
+	if x != nil {
+		return x.Room
+	}
+	return nil
+}
+
 type DrainRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	WithinNs      int64                  `protobuf:"varint,1,opt,name=within_ns,json=withinNs,proto3" json:"within_ns,omitempty"`
+	To            []string               `protobuf:"bytes,2,rep,name=to,proto3" json:"to,omitempty"` // the only targets; none means any
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -295,6 +312,277 @@ func (x *DrainRequest) GetWithinNs() int64 {
 	return 0
 }
 
+func (x *DrainRequest) GetTo() []string {
+	if x != nil {
+		return x.To
+	}
+	return nil
+}
+
+type Forecast struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Connections   uint32                 `protobuf:"varint,1,opt,name=connections,proto3" json:"connections,omitempty"`
+	Buckets       uint32                 `protobuf:"varint,2,opt,name=buckets,proto3" json:"buckets,omitempty"`
+	Targets       []string               `protobuf:"bytes,3,rep,name=targets,proto3" json:"targets,omitempty"`
+	Blockers      []*Blocker             `protobuf:"bytes,4,rep,name=blockers,proto3" json:"blockers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Forecast) Reset() {
+	*x = Forecast{}
+	mi := &file_relay_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Forecast) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Forecast) ProtoMessage() {}
+
+func (x *Forecast) ProtoReflect() protoreflect.Message {
+	mi := &file_relay_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Forecast.ProtoReflect.Descriptor instead.
+func (*Forecast) Descriptor() ([]byte, []int) {
+	return file_relay_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Forecast) GetConnections() uint32 {
+	if x != nil {
+		return x.Connections
+	}
+	return 0
+}
+
+func (x *Forecast) GetBuckets() uint32 {
+	if x != nil {
+		return x.Buckets
+	}
+	return 0
+}
+
+func (x *Forecast) GetTargets() []string {
+	if x != nil {
+		return x.Targets
+	}
+	return nil
+}
+
+func (x *Forecast) GetBlockers() []*Blocker {
+	if x != nil {
+		return x.Blockers
+	}
+	return nil
+}
+
+type Blocker struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	What          string                 `protobuf:"bytes,1,opt,name=what,proto3" json:"what,omitempty"`
+	Remedy        string                 `protobuf:"bytes,2,opt,name=remedy,proto3" json:"remedy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Blocker) Reset() {
+	*x = Blocker{}
+	mi := &file_relay_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Blocker) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Blocker) ProtoMessage() {}
+
+func (x *Blocker) ProtoReflect() protoreflect.Message {
+	mi := &file_relay_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Blocker.ProtoReflect.Descriptor instead.
+func (*Blocker) Descriptor() ([]byte, []int) {
+	return file_relay_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Blocker) GetWhat() string {
+	if x != nil {
+		return x.What
+	}
+	return ""
+}
+
+func (x *Blocker) GetRemedy() string {
+	if x != nil {
+		return x.Remedy
+	}
+	return ""
+}
+
+type WhereRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Client        string                 `protobuf:"bytes,1,opt,name=client,proto3" json:"client,omitempty"` // address and port
+	Service       string                 `protobuf:"bytes,2,opt,name=service,proto3" json:"service,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WhereRequest) Reset() {
+	*x = WhereRequest{}
+	mi := &file_relay_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WhereRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WhereRequest) ProtoMessage() {}
+
+func (x *WhereRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_relay_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WhereRequest.ProtoReflect.Descriptor instead.
+func (*WhereRequest) Descriptor() ([]byte, []int) {
+	return file_relay_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *WhereRequest) GetClient() string {
+	if x != nil {
+		return x.Client
+	}
+	return ""
+}
+
+func (x *WhereRequest) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+type Whereabouts struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	OwnsBucket    bool                   `protobuf:"varint,1,opt,name=owns_bucket,json=ownsBucket,proto3" json:"owns_bucket,omitempty"`
+	Epoch         uint32                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`                            // of the bucket
+	Moving        bool                   `protobuf:"varint,3,opt,name=moving,proto3" json:"moving,omitempty"`                          // the bucket is in a handoff
+	ForwardsTo    []byte                 `protobuf:"bytes,4,opt,name=forwards_to,json=forwardsTo,proto3" json:"forwards_to,omitempty"` // if the flow's packets go on to another gateway
+	Socket        string                 `protobuf:"bytes,5,opt,name=socket,proto3" json:"socket,omitempty"`                           // as the kernel has it
+	WorkerPid     uint32                 `protobuf:"varint,6,opt,name=worker_pid,json=workerPid,proto3" json:"worker_pid,omitempty"`
+	StaysBecause  string                 `protobuf:"bytes,7,opt,name=stays_because,json=staysBecause,proto3" json:"stays_because,omitempty"` // if it is a straggler here
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Whereabouts) Reset() {
+	*x = Whereabouts{}
+	mi := &file_relay_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Whereabouts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Whereabouts) ProtoMessage() {}
+
+func (x *Whereabouts) ProtoReflect() protoreflect.Message {
+	mi := &file_relay_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Whereabouts.ProtoReflect.Descriptor instead.
+func (*Whereabouts) Descriptor() ([]byte, []int) {
+	return file_relay_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Whereabouts) GetOwnsBucket() bool {
+	if x != nil {
+		return x.OwnsBucket
+	}
+	return false
+}
+
+func (x *Whereabouts) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Whereabouts) GetMoving() bool {
+	if x != nil {
+		return x.Moving
+	}
+	return false
+}
+
+func (x *Whereabouts) GetForwardsTo() []byte {
+	if x != nil {
+		return x.ForwardsTo
+	}
+	return nil
+}
+
+func (x *Whereabouts) GetSocket() string {
+	if x != nil {
+		return x.Socket
+	}
+	return ""
+}
+
+func (x *Whereabouts) GetWorkerPid() uint32 {
+	if x != nil {
+		return x.WorkerPid
+	}
+	return 0
+}
+
+func (x *Whereabouts) GetStaysBecause() string {
+	if x != nil {
+		return x.StaysBecause
+	}
+	return ""
+}
+
 type MoveRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	To            string                 `protobuf:"bytes,1,opt,name=to,proto3" json:"to,omitempty"`
@@ -305,7 +593,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_relay_proto_msgTypes[4]
+	mi := &file_relay_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -317,7 +605,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[4]
+	mi := &file_relay_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -330,7 +618,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{4}
+	return file_relay_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MoveRequest) GetTo() string {
@@ -360,7 +648,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_relay_proto_msgTypes[5]
+	mi := &file_relay_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -372,7 +660,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[5]
+	mi := &file_relay_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -385,7 +673,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{5}
+	return file_relay_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Progress) GetPhase() string {
@@ -446,7 +734,7 @@ type Envelope struct {
 
 func (x *Envelope) Reset() {
 	*x = Envelope{}
-	mi := &file_relay_proto_msgTypes[6]
+	mi := &file_relay_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -458,7 +746,7 @@ func (x *Envelope) String() string {
 func (*Envelope) ProtoMessage() {}
 
 func (x *Envelope) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[6]
+	mi := &file_relay_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -471,7 +759,7 @@ func (x *Envelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
 func (*Envelope) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{6}
+	return file_relay_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Envelope) GetFrom() *Peer {
@@ -651,7 +939,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_relay_proto_msgTypes[7]
+	mi := &file_relay_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -663,7 +951,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[7]
+	mi := &file_relay_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -676,7 +964,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{7}
+	return file_relay_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Peer) GetAddr() []byte {
@@ -704,7 +992,7 @@ type Claims struct {
 
 func (x *Claims) Reset() {
 	*x = Claims{}
-	mi := &file_relay_proto_msgTypes[8]
+	mi := &file_relay_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -716,7 +1004,7 @@ func (x *Claims) String() string {
 func (*Claims) ProtoMessage() {}
 
 func (x *Claims) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[8]
+	mi := &file_relay_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -729,7 +1017,7 @@ func (x *Claims) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claims.ProtoReflect.Descriptor instead.
 func (*Claims) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{8}
+	return file_relay_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Claims) GetBuckets() []uint32 {
@@ -757,7 +1045,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_relay_proto_msgTypes[9]
+	mi := &file_relay_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -769,7 +1057,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[9]
+	mi := &file_relay_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -782,7 +1070,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{9}
+	return file_relay_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Offer) GetClaims() *Claims {
@@ -816,7 +1104,7 @@ type Demand struct {
 
 func (x *Demand) Reset() {
 	*x = Demand{}
-	mi := &file_relay_proto_msgTypes[10]
+	mi := &file_relay_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -828,7 +1116,7 @@ func (x *Demand) String() string {
 func (*Demand) ProtoMessage() {}
 
 func (x *Demand) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[10]
+	mi := &file_relay_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -841,7 +1129,7 @@ func (x *Demand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Demand.ProtoReflect.Descriptor instead.
 func (*Demand) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{10}
+	return file_relay_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Demand) GetPort() uint32 {
@@ -870,7 +1158,7 @@ type Refuse struct {
 
 func (x *Refuse) Reset() {
 	*x = Refuse{}
-	mi := &file_relay_proto_msgTypes[11]
+	mi := &file_relay_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -882,7 +1170,7 @@ func (x *Refuse) String() string {
 func (*Refuse) ProtoMessage() {}
 
 func (x *Refuse) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[11]
+	mi := &file_relay_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -895,7 +1183,7 @@ func (x *Refuse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refuse.ProtoReflect.Descriptor instead.
 func (*Refuse) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{11}
+	return file_relay_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Refuse) GetReason() string {
@@ -938,7 +1226,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_relay_proto_msgTypes[12]
+	mi := &file_relay_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -950,7 +1238,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[12]
+	mi := &file_relay_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -963,7 +1251,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{12}
+	return file_relay_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Prepare) GetConns() []*Conn {
@@ -1005,7 +1293,7 @@ type Conn struct {
 
 func (x *Conn) Reset() {
 	*x = Conn{}
-	mi := &file_relay_proto_msgTypes[13]
+	mi := &file_relay_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1017,7 +1305,7 @@ func (x *Conn) String() string {
 func (*Conn) ProtoMessage() {}
 
 func (x *Conn) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[13]
+	mi := &file_relay_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1030,7 +1318,7 @@ func (x *Conn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conn.ProtoReflect.Descriptor instead.
 func (*Conn) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{13}
+	return file_relay_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Conn) GetFlow() []byte {
@@ -1065,7 +1353,7 @@ type Straggler struct {
 
 func (x *Straggler) Reset() {
 	*x = Straggler{}
-	mi := &file_relay_proto_msgTypes[14]
+	mi := &file_relay_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1077,7 +1365,7 @@ func (x *Straggler) String() string {
 func (*Straggler) ProtoMessage() {}
 
 func (x *Straggler) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[14]
+	mi := &file_relay_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1090,7 +1378,7 @@ func (x *Straggler) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Straggler.ProtoReflect.Descriptor instead.
 func (*Straggler) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{14}
+	return file_relay_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Straggler) GetFlow() []byte {
@@ -1124,7 +1412,7 @@ type Ended struct {
 
 func (x *Ended) Reset() {
 	*x = Ended{}
-	mi := &file_relay_proto_msgTypes[15]
+	mi := &file_relay_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1424,7 @@ func (x *Ended) String() string {
 func (*Ended) ProtoMessage() {}
 
 func (x *Ended) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[15]
+	mi := &file_relay_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1437,7 @@ func (x *Ended) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ended.ProtoReflect.Descriptor instead.
 func (*Ended) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{15}
+	return file_relay_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Ended) GetFlow() []byte {
@@ -1175,7 +1463,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_relay_proto_msgTypes[16]
+	mi := &file_relay_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1187,7 +1475,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[16]
+	mi := &file_relay_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1200,7 +1488,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{16}
+	return file_relay_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Vote) GetRefused() []*Refusal {
@@ -1220,7 +1508,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_relay_proto_msgTypes[17]
+	mi := &file_relay_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1232,7 +1520,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[17]
+	mi := &file_relay_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1245,7 +1533,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{17}
+	return file_relay_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Refusal) GetFlow() []byte {
@@ -1272,7 +1560,7 @@ type Frozen struct {
 
 func (x *Frozen) Reset() {
 	*x = Frozen{}
-	mi := &file_relay_proto_msgTypes[18]
+	mi := &file_relay_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1284,7 +1572,7 @@ func (x *Frozen) String() string {
 func (*Frozen) ProtoMessage() {}
 
 func (x *Frozen) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[18]
+	mi := &file_relay_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1297,7 +1585,7 @@ func (x *Frozen) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Frozen.ProtoReflect.Descriptor instead.
 func (*Frozen) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{18}
+	return file_relay_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Frozen) GetSocket() []byte {
@@ -1325,7 +1613,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_relay_proto_msgTypes[19]
+	mi := &file_relay_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1337,7 +1625,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[19]
+	mi := &file_relay_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1350,7 +1638,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{19}
+	return file_relay_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Ticket) GetAdopted() bool {
@@ -1380,7 +1668,7 @@ type Holdings struct {
 
 func (x *Holdings) Reset() {
 	*x = Holdings{}
-	mi := &file_relay_proto_msgTypes[20]
+	mi := &file_relay_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1392,7 +1680,7 @@ func (x *Holdings) String() string {
 func (*Holdings) ProtoMessage() {}
 
 func (x *Holdings) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[20]
+	mi := &file_relay_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1405,7 +1693,7 @@ func (x *Holdings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holdings.ProtoReflect.Descriptor instead.
 func (*Holdings) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{20}
+	return file_relay_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Holdings) GetOwner() *Peer {
@@ -1454,7 +1742,7 @@ type Intents struct {
 
 func (x *Intents) Reset() {
 	*x = Intents{}
-	mi := &file_relay_proto_msgTypes[21]
+	mi := &file_relay_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1466,7 +1754,7 @@ func (x *Intents) String() string {
 func (*Intents) ProtoMessage() {}
 
 func (x *Intents) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[21]
+	mi := &file_relay_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1479,7 +1767,7 @@ func (x *Intents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intents.ProtoReflect.Descriptor instead.
 func (*Intents) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{21}
+	return file_relay_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Intents) GetTarget() *Peer {
@@ -1517,7 +1805,7 @@ const file_relay_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x05 \x01(\tR\n" +
 	"generation\x12\x1c\n" +
-	"\trestoring\x18\x06 \x01(\bR\trestoring\"\xfb\x02\n" +
+	"\trestoring\x18\x06 \x01(\bR\trestoring\"\x86\x04\n" +
 	"\rGatewayStatus\x12\x12\n" +
 	"\x04mode\x18\x01 \x01(\tR\x04mode\x12%\n" +
 	"\x04peer\x18\x02 \x01(\v2\x11.relay.fleet.PeerR\x04peer\x12 \n" +
@@ -1529,12 +1817,41 @@ const file_relay_proto_rawDesc = "" +
 	"\bhandoffs\x18\x06 \x01(\rR\bhandoffs\x12\x1c\n" +
 	"\tlisteners\x18\a \x01(\rR\tlisteners\x12\x16\n" +
 	"\x06closed\x18\b \x01(\tR\x06closed\x12D\n" +
-	"\bcounters\x18\t \x03(\v2(.relay.fleet.GatewayStatus.CountersEntryR\bcounters\x1a;\n" +
+	"\bcounters\x18\t \x03(\v2(.relay.fleet.GatewayStatus.CountersEntryR\bcounters\x12\x16\n" +
+	"\x06leased\x18\n" +
+	" \x01(\bR\x06leased\x128\n" +
+	"\x04room\x18\v \x03(\v2$.relay.fleet.GatewayStatus.RoomEntryR\x04room\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"+\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a7\n" +
+	"\tRoomEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\";\n" +
 	"\fDrainRequest\x12\x1b\n" +
-	"\twithin_ns\x18\x01 \x01(\x03R\bwithinNs\"3\n" +
+	"\twithin_ns\x18\x01 \x01(\x03R\bwithinNs\x12\x0e\n" +
+	"\x02to\x18\x02 \x03(\tR\x02to\"\x92\x01\n" +
+	"\bForecast\x12 \n" +
+	"\vconnections\x18\x01 \x01(\rR\vconnections\x12\x18\n" +
+	"\abuckets\x18\x02 \x01(\rR\abuckets\x12\x18\n" +
+	"\atargets\x18\x03 \x03(\tR\atargets\x120\n" +
+	"\bblockers\x18\x04 \x03(\v2\x14.relay.fleet.BlockerR\bblockers\"5\n" +
+	"\aBlocker\x12\x12\n" +
+	"\x04what\x18\x01 \x01(\tR\x04what\x12\x16\n" +
+	"\x06remedy\x18\x02 \x01(\tR\x06remedy\"@\n" +
+	"\fWhereRequest\x12\x16\n" +
+	"\x06client\x18\x01 \x01(\tR\x06client\x12\x18\n" +
+	"\aservice\x18\x02 \x01(\tR\aservice\"\xd9\x01\n" +
+	"\vWhereabouts\x12\x1f\n" +
+	"\vowns_bucket\x18\x01 \x01(\bR\n" +
+	"ownsBucket\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x16\n" +
+	"\x06moving\x18\x03 \x01(\bR\x06moving\x12\x1f\n" +
+	"\vforwards_to\x18\x04 \x01(\fR\n" +
+	"forwardsTo\x12\x16\n" +
+	"\x06socket\x18\x05 \x01(\tR\x06socket\x12\x1d\n" +
+	"\n" +
+	"worker_pid\x18\x06 \x01(\rR\tworkerPid\x12#\n" +
+	"\rstays_because\x18\a \x01(\tR\fstaysBecause\"3\n" +
 	"\vMoveRequest\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\"\x88\x01\n" +
@@ -1615,13 +1932,16 @@ const file_relay_proto_rawDesc = "" +
 	"\aIntents\x12)\n" +
 	"\x06target\x18\x01 \x01(\v2\x11.relay.fleet.PeerR\x06target\x12+\n" +
 	"\x06claims\x18\x02 \x01(\v2\x13.relay.fleet.ClaimsR\x06claims\x12\x1c\n" +
-	"\tcommitted\x18\x03 \x01(\bR\tcommitted2\xa2\x02\n" +
+	"\tcommitted\x18\x03 \x01(\bR\tcommitted2\xd1\x03\n" +
 	"\x05Agent\x124\n" +
 	"\aDeliver\x12\x15.relay.fleet.Envelope\x1a\x12.relay.fleet.Empty\x128\n" +
 	"\x06Status\x12\x12.relay.fleet.Empty\x1a\x1a.relay.fleet.GatewayStatus\x12;\n" +
 	"\x05Drain\x12\x19.relay.fleet.DrainRequest\x1a\x15.relay.fleet.Progress0\x01\x129\n" +
 	"\x04Move\x12\x18.relay.fleet.MoveRequest\x1a\x15.relay.fleet.Progress0\x01\x121\n" +
-	"\aUndrain\x12\x12.relay.fleet.Empty\x1a\x12.relay.fleet.Empty2?\n" +
+	"\aUndrain\x12\x12.relay.fleet.Empty\x1a\x12.relay.fleet.Empty\x123\n" +
+	"\x06Cancel\x12\x12.relay.fleet.Empty\x1a\x15.relay.fleet.Progress\x12:\n" +
+	"\x06DryRun\x12\x19.relay.fleet.DrainRequest\x1a\x15.relay.fleet.Forecast\x12<\n" +
+	"\x05Where\x12\x19.relay.fleet.WhereRequest\x1a\x18.relay.fleet.Whereabouts2?\n" +
 	"\x05Front\x126\n" +
 	"\x06Health\x12\x12.relay.fleet.Empty\x1a\x18.relay.fleet.FrontHealthB*Z(github.com/tidewater/relay/internal/wireb\x06proto3"
 
@@ -1637,73 +1957,86 @@ func file_relay_proto_rawDescGZIP() []byte {
 	return file_relay_proto_rawDescData
 }
 
-var file_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_relay_proto_goTypes = []any{
 	(*Empty)(nil),         // 0: relay.fleet.Empty
 	(*FrontHealth)(nil),   // 1: relay.fleet.FrontHealth
 	(*GatewayStatus)(nil), // 2: relay.fleet.GatewayStatus
 	(*DrainRequest)(nil),  // 3: relay.fleet.DrainRequest
-	(*MoveRequest)(nil),   // 4: relay.fleet.MoveRequest
-	(*Progress)(nil),      // 5: relay.fleet.Progress
-	(*Envelope)(nil),      // 6: relay.fleet.Envelope
-	(*Peer)(nil),          // 7: relay.fleet.Peer
-	(*Claims)(nil),        // 8: relay.fleet.Claims
-	(*Offer)(nil),         // 9: relay.fleet.Offer
-	(*Demand)(nil),        // 10: relay.fleet.Demand
-	(*Refuse)(nil),        // 11: relay.fleet.Refuse
-	(*Prepare)(nil),       // 12: relay.fleet.Prepare
-	(*Conn)(nil),          // 13: relay.fleet.Conn
-	(*Straggler)(nil),     // 14: relay.fleet.Straggler
-	(*Ended)(nil),         // 15: relay.fleet.Ended
-	(*Vote)(nil),          // 16: relay.fleet.Vote
-	(*Refusal)(nil),       // 17: relay.fleet.Refusal
-	(*Frozen)(nil),        // 18: relay.fleet.Frozen
-	(*Ticket)(nil),        // 19: relay.fleet.Ticket
-	(*Holdings)(nil),      // 20: relay.fleet.Holdings
-	(*Intents)(nil),       // 21: relay.fleet.Intents
-	nil,                   // 22: relay.fleet.GatewayStatus.CountersEntry
+	(*Forecast)(nil),      // 4: relay.fleet.Forecast
+	(*Blocker)(nil),       // 5: relay.fleet.Blocker
+	(*WhereRequest)(nil),  // 6: relay.fleet.WhereRequest
+	(*Whereabouts)(nil),   // 7: relay.fleet.Whereabouts
+	(*MoveRequest)(nil),   // 8: relay.fleet.MoveRequest
+	(*Progress)(nil),      // 9: relay.fleet.Progress
+	(*Envelope)(nil),      // 10: relay.fleet.Envelope
+	(*Peer)(nil),          // 11: relay.fleet.Peer
+	(*Claims)(nil),        // 12: relay.fleet.Claims
+	(*Offer)(nil),         // 13: relay.fleet.Offer
+	(*Demand)(nil),        // 14: relay.fleet.Demand
+	(*Refuse)(nil),        // 15: relay.fleet.Refuse
+	(*Prepare)(nil),       // 16: relay.fleet.Prepare
+	(*Conn)(nil),          // 17: relay.fleet.Conn
+	(*Straggler)(nil),     // 18: relay.fleet.Straggler
+	(*Ended)(nil),         // 19: relay.fleet.Ended
+	(*Vote)(nil),          // 20: relay.fleet.Vote
+	(*Refusal)(nil),       // 21: relay.fleet.Refusal
+	(*Frozen)(nil),        // 22: relay.fleet.Frozen
+	(*Ticket)(nil),        // 23: relay.fleet.Ticket
+	(*Holdings)(nil),      // 24: relay.fleet.Holdings
+	(*Intents)(nil),       // 25: relay.fleet.Intents
+	nil,                   // 26: relay.fleet.GatewayStatus.CountersEntry
+	nil,                   // 27: relay.fleet.GatewayStatus.RoomEntry
 }
 var file_relay_proto_depIdxs = []int32{
-	7,  // 0: relay.fleet.GatewayStatus.peer:type_name -> relay.fleet.Peer
-	22, // 1: relay.fleet.GatewayStatus.counters:type_name -> relay.fleet.GatewayStatus.CountersEntry
-	7,  // 2: relay.fleet.Envelope.from:type_name -> relay.fleet.Peer
-	7,  // 3: relay.fleet.Envelope.to:type_name -> relay.fleet.Peer
-	9,  // 4: relay.fleet.Envelope.offer:type_name -> relay.fleet.Offer
-	11, // 5: relay.fleet.Envelope.refuse:type_name -> relay.fleet.Refuse
-	12, // 6: relay.fleet.Envelope.prepare:type_name -> relay.fleet.Prepare
-	16, // 7: relay.fleet.Envelope.vote:type_name -> relay.fleet.Vote
-	0,  // 8: relay.fleet.Envelope.ack:type_name -> relay.fleet.Empty
-	0,  // 9: relay.fleet.Envelope.query:type_name -> relay.fleet.Empty
-	8,  // 10: relay.fleet.Envelope.recall:type_name -> relay.fleet.Claims
-	8,  // 11: relay.fleet.Offer.claims:type_name -> relay.fleet.Claims
-	10, // 12: relay.fleet.Offer.demand:type_name -> relay.fleet.Demand
-	13, // 13: relay.fleet.Prepare.conns:type_name -> relay.fleet.Conn
-	14, // 14: relay.fleet.Prepare.stragglers:type_name -> relay.fleet.Straggler
-	15, // 15: relay.fleet.Prepare.ended:type_name -> relay.fleet.Ended
-	17, // 16: relay.fleet.Vote.refused:type_name -> relay.fleet.Refusal
-	7,  // 17: relay.fleet.Holdings.owner:type_name -> relay.fleet.Peer
-	8,  // 18: relay.fleet.Holdings.claims:type_name -> relay.fleet.Claims
-	21, // 19: relay.fleet.Holdings.intents:type_name -> relay.fleet.Intents
-	8,  // 20: relay.fleet.Holdings.expected:type_name -> relay.fleet.Claims
-	7,  // 21: relay.fleet.Intents.target:type_name -> relay.fleet.Peer
-	8,  // 22: relay.fleet.Intents.claims:type_name -> relay.fleet.Claims
-	6,  // 23: relay.fleet.Agent.Deliver:input_type -> relay.fleet.Envelope
-	0,  // 24: relay.fleet.Agent.Status:input_type -> relay.fleet.Empty
-	3,  // 25: relay.fleet.Agent.Drain:input_type -> relay.fleet.DrainRequest
-	4,  // 26: relay.fleet.Agent.Move:input_type -> relay.fleet.MoveRequest
-	0,  // 27: relay.fleet.Agent.Undrain:input_type -> relay.fleet.Empty
-	0,  // 28: relay.fleet.Front.Health:input_type -> relay.fleet.Empty
-	0,  // 29: relay.fleet.Agent.Deliver:output_type -> relay.fleet.Empty
-	2,  // 30: relay.fleet.Agent.Status:output_type -> relay.fleet.GatewayStatus
-	5,  // 31: relay.fleet.Agent.Drain:output_type -> relay.fleet.Progress
-	5,  // 32: relay.fleet.Agent.Move:output_type -> relay.fleet.Progress
-	0,  // 33: relay.fleet.Agent.Undrain:output_type -> relay.fleet.Empty
-	1,  // 34: relay.fleet.Front.Health:output_type -> relay.fleet.FrontHealth
-	29, // [29:35] is the sub-list for method output_type
-	23, // [23:29] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	11, // 0: relay.fleet.GatewayStatus.peer:type_name -> relay.fleet.Peer
+	26, // 1: relay.fleet.GatewayStatus.counters:type_name -> relay.fleet.GatewayStatus.CountersEntry
+	27, // 2: relay.fleet.GatewayStatus.room:type_name -> relay.fleet.GatewayStatus.RoomEntry
+	5,  // 3: relay.fleet.Forecast.blockers:type_name -> relay.fleet.Blocker
+	11, // 4: relay.fleet.Envelope.from:type_name -> relay.fleet.Peer
+	11, // 5: relay.fleet.Envelope.to:type_name -> relay.fleet.Peer
+	13, // 6: relay.fleet.Envelope.offer:type_name -> relay.fleet.Offer
+	15, // 7: relay.fleet.Envelope.refuse:type_name -> relay.fleet.Refuse
+	16, // 8: relay.fleet.Envelope.prepare:type_name -> relay.fleet.Prepare
+	20, // 9: relay.fleet.Envelope.vote:type_name -> relay.fleet.Vote
+	0,  // 10: relay.fleet.Envelope.ack:type_name -> relay.fleet.Empty
+	0,  // 11: relay.fleet.Envelope.query:type_name -> relay.fleet.Empty
+	12, // 12: relay.fleet.Envelope.recall:type_name -> relay.fleet.Claims
+	12, // 13: relay.fleet.Offer.claims:type_name -> relay.fleet.Claims
+	14, // 14: relay.fleet.Offer.demand:type_name -> relay.fleet.Demand
+	17, // 15: relay.fleet.Prepare.conns:type_name -> relay.fleet.Conn
+	18, // 16: relay.fleet.Prepare.stragglers:type_name -> relay.fleet.Straggler
+	19, // 17: relay.fleet.Prepare.ended:type_name -> relay.fleet.Ended
+	21, // 18: relay.fleet.Vote.refused:type_name -> relay.fleet.Refusal
+	11, // 19: relay.fleet.Holdings.owner:type_name -> relay.fleet.Peer
+	12, // 20: relay.fleet.Holdings.claims:type_name -> relay.fleet.Claims
+	25, // 21: relay.fleet.Holdings.intents:type_name -> relay.fleet.Intents
+	12, // 22: relay.fleet.Holdings.expected:type_name -> relay.fleet.Claims
+	11, // 23: relay.fleet.Intents.target:type_name -> relay.fleet.Peer
+	12, // 24: relay.fleet.Intents.claims:type_name -> relay.fleet.Claims
+	10, // 25: relay.fleet.Agent.Deliver:input_type -> relay.fleet.Envelope
+	0,  // 26: relay.fleet.Agent.Status:input_type -> relay.fleet.Empty
+	3,  // 27: relay.fleet.Agent.Drain:input_type -> relay.fleet.DrainRequest
+	8,  // 28: relay.fleet.Agent.Move:input_type -> relay.fleet.MoveRequest
+	0,  // 29: relay.fleet.Agent.Undrain:input_type -> relay.fleet.Empty
+	0,  // 30: relay.fleet.Agent.Cancel:input_type -> relay.fleet.Empty
+	3,  // 31: relay.fleet.Agent.DryRun:input_type -> relay.fleet.DrainRequest
+	6,  // 32: relay.fleet.Agent.Where:input_type -> relay.fleet.WhereRequest
+	0,  // 33: relay.fleet.Front.Health:input_type -> relay.fleet.Empty
+	0,  // 34: relay.fleet.Agent.Deliver:output_type -> relay.fleet.Empty
+	2,  // 35: relay.fleet.Agent.Status:output_type -> relay.fleet.GatewayStatus
+	9,  // 36: relay.fleet.Agent.Drain:output_type -> relay.fleet.Progress
+	9,  // 37: relay.fleet.Agent.Move:output_type -> relay.fleet.Progress
+	0,  // 38: relay.fleet.Agent.Undrain:output_type -> relay.fleet.Empty
+	9,  // 39: relay.fleet.Agent.Cancel:output_type -> relay.fleet.Progress
+	4,  // 40: relay.fleet.Agent.DryRun:output_type -> relay.fleet.Forecast
+	7,  // 41: relay.fleet.Agent.Where:output_type -> relay.fleet.Whereabouts
+	1,  // 42: relay.fleet.Front.Health:output_type -> relay.fleet.FrontHealth
+	34, // [34:43] is the sub-list for method output_type
+	25, // [25:34] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_relay_proto_init() }
@@ -1711,7 +2044,7 @@ func file_relay_proto_init() {
 	if File_relay_proto != nil {
 		return
 	}
-	file_relay_proto_msgTypes[6].OneofWrappers = []any{
+	file_relay_proto_msgTypes[10].OneofWrappers = []any{
 		(*Envelope_Offer)(nil),
 		(*Envelope_Admit)(nil),
 		(*Envelope_Refuse)(nil),
@@ -1728,7 +2061,7 @@ func file_relay_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_relay_proto_rawDesc), len(file_relay_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

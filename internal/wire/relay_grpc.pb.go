@@ -26,6 +26,9 @@ const (
 	Agent_Drain_FullMethodName   = "/relay.fleet.Agent/Drain"
 	Agent_Move_FullMethodName    = "/relay.fleet.Agent/Move"
 	Agent_Undrain_FullMethodName = "/relay.fleet.Agent/Undrain"
+	Agent_Cancel_FullMethodName  = "/relay.fleet.Agent/Cancel"
+	Agent_DryRun_FullMethodName  = "/relay.fleet.Agent/DryRun"
+	Agent_Where_FullMethodName   = "/relay.fleet.Agent/Where"
 )
 
 // AgentClient is the client API for Agent service.
@@ -40,6 +43,12 @@ type AgentClient interface {
 	Move(ctx context.Context, in *MoveRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Progress], error)
 	// Undrain also stops a drain that is running.
 	Undrain(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Empty, error)
+	// Cancel stops the drain or move that is running, and says how far it came.
+	Cancel(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Progress, error)
+	// DryRun says what would hold a drain up. It moves nothing.
+	DryRun(ctx context.Context, in *DrainRequest, opts ...grpc.CallOption) (*Forecast, error)
+	// Where says what this gateway does with the packets of one flow.
+	Where(ctx context.Context, in *WhereRequest, opts ...grpc.CallOption) (*Whereabouts, error)
 }
 
 type agentClient struct {
@@ -118,6 +127,36 @@ func (c *agentClient) Undrain(ctx context.Context, in *Empty, opts ...grpc.CallO
 	return out, nil
 }
 
+func (c *agentClient) Cancel(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Progress, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Progress)
+	err := c.cc.Invoke(ctx, Agent_Cancel_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *agentClient) DryRun(ctx context.Context, in *DrainRequest, opts ...grpc.CallOption) (*Forecast, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Forecast)
+	err := c.cc.Invoke(ctx, Agent_DryRun_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *agentClient) Where(ctx context.Context, in *WhereRequest, opts ...grpc.CallOption) (*Whereabouts, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Whereabouts)
+	err := c.cc.Invoke(ctx, Agent_Where_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AgentServer is the server API for Agent service.
 // All implementations must embed UnimplementedAgentServer
 // for forward compatibility.
@@ -130,6 +169,12 @@ type AgentServer interface {
 	Move(*MoveRequest, grpc.ServerStreamingServer[Progress]) error
 	// Undrain also stops a drain that is running.
 	Undrain(context.Context, *Empty) (*Empty, error)
+	// Cancel stops the drain or move that is running, and says how far it came.
+	Cancel(context.Context, *Empty) (*Progress, error)
+	// DryRun says what would hold a drain up. It moves nothing.
+	DryRun(context.Context, *DrainRequest) (*Forecast, error)
+	// Where says what this gateway does with the packets of one flow.
+	Where(context.Context, *WhereRequest) (*Whereabouts, error)
 	mustEmbedUnimplementedAgentServer()
 }
 
@@ -154,6 +199,15 @@ func (UnimplementedAgentServer) Move(*MoveRequest, grpc.ServerStreamingServer[Pr
 }
 func (UnimplementedAgentServer) Undrain(context.Context, *Empty) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method Undrain not implemented")
+}
+func (UnimplementedAgentServer) Cancel(context.Context, *Empty) (*Progress, error) {
+	return nil, status.Error(codes.Unimplemented, "method Cancel not implemented")
+}
+func (UnimplementedAgentServer) DryRun(context.Context, *DrainRequest) (*Forecast, error) {
+	return nil, status.Error(codes.Unimplemented, "method DryRun not implemented")
+}
+func (UnimplementedAgentServer) Where(context.Context, *WhereRequest) (*Whereabouts, error) {
+	return nil, status.Error(codes.Unimplemented, "method Where not implemented")
 }
 func (UnimplementedAgentServer) mustEmbedUnimplementedAgentServer() {}
 func (UnimplementedAgentServer) testEmbeddedByValue()               {}
@@ -252,6 +306,60 @@ func _Agent_Undrain_Handler(srv interface{}, ctx context.Context, dec func(inter
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Agent_Cancel_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AgentServer).Cancel(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Agent_Cancel_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AgentServer).Cancel(ctx, req.(*Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Agent_DryRun_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DrainRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AgentServer).DryRun(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Agent_DryRun_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AgentServer).DryRun(ctx, req.(*DrainRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Agent_Where_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(WhereRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AgentServer).Where(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Agent_Where_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AgentServer).Where(ctx, req.(*WhereRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Agent_ServiceDesc is the grpc.ServiceDesc for Agent service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -270,6 +378,18 @@ var Agent_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Undrain",
 			Handler:    _Agent_Undrain_Handler,
+		},
+		{
+			MethodName: "Cancel",
+			Handler:    _Agent_Cancel_Handler,
+		},
+		{
+			MethodName: "DryRun",
+			Handler:    _Agent_DryRun_Handler,
+		},
+		{
+			MethodName: "Where",
+			Handler:    _Agent_Where_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{
