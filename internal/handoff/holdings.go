@@ -37,9 +37,6 @@ func (n *Node) publish() {
 func (n *Node) Holdings() (steering.Holdings, uint64) {
 	h := steering.Holdings{Owner: n.self}
 	for _, b := range n.buckets {
-		if b == nil {
-			continue
-		}
 		switch {
 		case b.owned():
 			h.Claims = append(h.Claims, steering.Claim{Bucket: b.id, Epoch: b.route.Epoch})
@@ -74,7 +71,7 @@ func (p Published) apply(n *Node) {
 
 func (in Intend) apply(n *Node) {
 	for _, b := range n.buckets {
-		if b != nil && b.intent.Epoch != 0 && n.sourceOf(b) == nil {
+		if b.intent.Epoch != 0 && n.sourceOf(b) == nil {
 			n.withdrawIntent(b)
 		}
 	}

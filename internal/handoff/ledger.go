@@ -1,7 +1,9 @@
 package handoff
 
 import (
+	"cmp"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/tidewater/relay/internal/steering"
@@ -11,7 +13,7 @@ import (
 // bucket. "No socket" would not do as a test: a SYN cookie has none, and
 // asking the kernel for all sockets takes longer than a handoff.
 type ledger struct {
-	buckets    []*bucket // by number; nil if never touched
+	buckets    []*bucket // those that it has had to do with, which are few of the fleet's; in order
 	sockets    map[SocketID]*entry
 	watched    []*entry  // those whose end no worker will report
 	split      []*bucket // those with stragglers, here or elsewhere
@@ -85,10 +87,11 @@ func (e *entry) live() bool { return e.state <= unattended }
 func (e *entry) pinned() bool { return e.route.Kind == steering.Local }
 
 func (n *Node) bucket(id steering.Bucket) *bucket {
-	if n.buckets[id] == nil {
-		n.buckets[id] = &bucket{id: id}
+	i, known := slices.BinarySearchFunc(n.buckets, id, func(b *bucket, id steering.Bucket) int { return cmp.Compare(b.id, id) })
+	if !known {
+		n.buckets = slices.Insert(n.buckets, i, &bucket{id: id})
 	}
-	return n.buckets[id]
+	return n.buckets[i]
 }
 
 func (n *Node) bucketOf(f steering.Flow) *bucket { return n.bucket(n.layout.Bucket(f)) }

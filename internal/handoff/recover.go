@@ -26,7 +26,6 @@ type Remains struct {
 func Recover(cfg Config, now time.Duration, r Remains) (*Node, []Action) {
 	n := &Node{self: cfg.Self, layout: cfg.Layout, lastID: cfg.FirstID, now: now, unsettled: map[ID]int{}}
 	n.maxLoans = min(cmp.Or(cfg.MaxLoans, maxLoans), maxLoans)
-	n.buckets = make([]*bucket, cfg.Layout.Buckets)
 	n.sockets = map[SocketID]*entry{}
 	n.publishing.change()
 	if len(r.Sockets) > 0 {
@@ -43,7 +42,7 @@ func Recover(cfg Config, now time.Duration, r Remains) (*Node, []Action) {
 		n.resumeHandoff(slot, r.Records[slot], parts[slot])
 	}
 	for _, b := range n.buckets {
-		if b != nil && !b.busy {
+		if !b.busy {
 			n.tidy(b)
 		}
 	}

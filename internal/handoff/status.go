@@ -54,7 +54,7 @@ func (n *Node) Status() Status {
 		}
 	}
 	for _, b := range n.buckets {
-		if b != nil && b.owned() {
+		if b.owned() {
 			s.Buckets++
 		}
 	}
@@ -98,7 +98,7 @@ func (e *entry) blocker() string {
 // HasConnections reports whether a connection to port may be alive here.
 func (n *Node) HasConnections(port uint16) bool {
 	return slices.ContainsFunc(n.buckets, func(b *bucket) bool {
-		return b != nil && slices.ContainsFunc(b.entries, func(e *entry) bool {
+		return slices.ContainsFunc(b.entries, func(e *entry) bool {
 			return (e.state == served || e.state == unattended) && e.flow.Service.Port() == port
 		})
 	})
@@ -108,7 +108,7 @@ func (n *Node) HasConnections(port uint16) bool {
 func (n *Node) Loads() []steering.Load {
 	var loads []steering.Load
 	for _, b := range n.buckets {
-		if b == nil || !b.owned() || b.busy {
+		if !b.owned() || b.busy {
 			continue
 		}
 		load := steering.Load{Bucket: b.id}

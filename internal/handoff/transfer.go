@@ -66,7 +66,7 @@ func (n *Node) retireWorkers() {
 	}
 	var batch []*entry
 	for _, b := range n.buckets {
-		if b == nil || b.busy {
+		if b.busy {
 			continue
 		}
 		for _, e := range b.entries {

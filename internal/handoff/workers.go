@@ -97,9 +97,6 @@ func (l Left) apply(n *Node) {
 	n.workers = remove(n.workers, w)
 	n.parked = slices.DeleteFunc(n.parked, func(p Parked) bool { return p.Worker == w.id })
 	for _, b := range n.buckets {
-		if b == nil {
-			continue
-		}
 		for _, e := range b.entries {
 			if e.worker == w {
 				n.become(e, unattended)
