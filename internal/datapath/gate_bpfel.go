@@ -24,6 +24,7 @@ const (
 	gateMapMembers      = "members"
 	gateMapOverflow     = "overflow"
 	gateMapRecords      = "records"
+	gateMapTraffic      = "traffic"
 	gateProgGateEgress  = "gate_egress"
 	gateProgGateIngress = "gate_ingress"
 	gateProgGateReplay  = "gate_replay"
@@ -90,6 +91,7 @@ type gateMapSpecs struct {
 	Members    *ebpf.MapSpec `ebpf:"members"`
 	Overflow   *ebpf.MapSpec `ebpf:"overflow"`
 	Records    *ebpf.MapSpec `ebpf:"records"`
+	Traffic    *ebpf.MapSpec `ebpf:"traffic"`
 }
 
 // gateVariableSpecs contains global variables before they are loaded into the kernel.
@@ -128,6 +130,7 @@ type gateMaps struct {
 	Members    *ebpf.Map `ebpf:"members"`
 	Overflow   *ebpf.Map `ebpf:"overflow"`
 	Records    *ebpf.Map `ebpf:"records"`
+	Traffic    *ebpf.Map `ebpf:"traffic"`
 }
 
 func (m *gateMaps) Close() error {
@@ -140,6 +143,7 @@ func (m *gateMaps) Close() error {
 		m.Members,
 		m.Overflow,
 		m.Records,
+		m.Traffic,
 	)
 }
 

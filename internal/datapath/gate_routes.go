@@ -74,11 +74,17 @@ func deleteIfPresent(m *ebpf.Map, key any) error {
 
 // forEach reads in batches, which unlike an iterator do not start over when an entry is deleted.
 func forEach[K, V any](m *ebpf.Map, visit func(K, V)) error {
+	return inBatches(m, (*ebpf.Map).BatchLookup, visit)
+}
+
+type batchReader func(m *ebpf.Map, cursor *ebpf.MapBatchCursor, keys, values any, options *ebpf.BatchOptions) (int, error)
+
+func inBatches[K, V any](m *ebpf.Map, read batchReader, visit func(K, V)) error {
 	const batch = 1024
 	keys, values := make([]K, batch), make([]V, batch)
 	var cursor ebpf.MapBatchCursor
 	for {
-		n, err := m.BatchLookup(&cursor, keys, values, nil)
+		n, err := read(m, &cursor, keys, values, nil)
 		for i := range n {
 			visit(keys[i], values[i])
 		}

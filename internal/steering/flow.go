@@ -67,6 +67,9 @@ type Load struct {
 	Conns  int
 }
 
+// Usage is what a bucket's sockets have received and sent, together.
+type Usage struct{ Bytes, Packets uint64 }
+
 // A Layout is what every front and gate of a fleet must agree on.
 type Layout struct {
 	VIPs    []netip.Addr

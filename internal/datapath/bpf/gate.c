@@ -30,6 +30,7 @@ enum counter {
 	LEASE_RENEWED,
 	PINGS_ANSWERED,
 	DROP_BAD_SIGNAL,
+	UNMETERED,
 };
 
 const enum counter *counter_names; // keeps the enum in the object's type information
@@ -37,6 +38,7 @@ const enum counter *counter_names; // keeps the enum in the object's type inform
 // A decision is a route, and how it was reached.
 struct decision {
 	route_t route;
+	__u32 bucket;
 	bool by_flow;
 	bool quiet;
 };
@@ -61,9 +63,24 @@ INLINE bool flow_route(const struct flow *flow, route_t *route)
 INLINE struct decision decide(const struct flow *flow)
 {
 	route_t route = 0;
+	__u32 bucket = flow_hash(flow) & settings.bucket_mask;
 	if (flow_route(flow, &route) && route_kind(route) != QUIET)
-		return (struct decision){.route = route, .by_flow = true};
-	return (struct decision){.route = bucket_route(flow_hash(flow)), .quiet = route_kind(route) == QUIET};
+		return (struct decision){.route = route, .bucket = bucket, .by_flow = true};
+	return (struct decision){.route = bucket_route(bucket), .bucket = bucket, .quiet = route_kind(route) == QUIET};
+}
+
+// meter charges a bucket for a packet that reaches a socket, or leaves one.
+INLINE void meter(struct __sk_buff *skb, __u32 bucket)
+{
+	struct usage *used = bpf_map_lookup_elem(&traffic, &bucket);
+	if (used) {
+		__sync_fetch_and_add(&used->bytes, skb->len);
+		__sync_fetch_and_add(&used->packets, 1);
+		return;
+	}
+	struct usage first = {skb->len, 1};
+	if (bpf_map_update_elem(&traffic, &bucket, &first, BPF_NOEXIST))
+		count(UNMETERED);
 }
 
 INLINE struct record *record_of(route_t route)
@@ -88,6 +105,7 @@ INLINE int deliver(struct __sk_buff *skb, const struct arrival *a)
 		return counted(DROP_FUTURE_EPOCH, DROP);
 	if (!decapsulate(skb, a->type))
 		return counted(DROP_REWRITE_FAILED, DROP);
+	meter(skb, a->by.bucket);
 	return counted(DELIVERED, PASS);
 }
 
@@ -233,9 +251,8 @@ INLINE bool is_overdue(struct record *record)
 }
 
 // outcome returns a segment's fate, which is most often the counter that names it.
-INLINE int outcome(const struct flow *flow, __u8 flags)
+INLINE int outcome(struct decision by, __u8 flags)
 {
-	struct decision by = decide(flow);
 	if (by.quiet && flags & TCP_RST)
 		return FENCED_RESET;
 	if (route_kind(by.route) != IN_HANDOFF)
@@ -288,9 +305,10 @@ int gate_egress(struct __sk_buff *skb)
 
 	if (is_syn_ack(flags))
 		note_handshake(skb, &flow);
-	int fate = outcome(&flow, flags);
+	struct decision by = decide(&flow);
+	int fate = outcome(by, flags);
 	if (fate == UNDECIDED)
-		fate = outcome(&flow, flags);
+		fate = outcome(decide(&flow), flags);
 	if (fate == UNDECIDED)
 		fate = FENCED;
 	if (fate == SENT && !is_leased())
@@ -298,5 +316,8 @@ int gate_egress(struct __sk_buff *skb)
 	// It may be a window probe. Anything else should stay unsent, to go out the moment the fence is lifted.
 	if (fate == OVERDUE || (fate == FENCED && flags == TCP_ACK && !has_data))
 		return counted(FENCED, vanish());
-	return counted(fate, fate == SENT ? PASS : DROP);
+	if (fate != SENT)
+		return counted(fate, DROP);
+	meter(skb, by.bucket);
+	return counted(SENT, PASS);
 }

@@ -64,3 +64,19 @@ struct {
 	__type(key, __u32);
 	__type(value, __u64);
 } overflow SEC(".maps");
+
+// steering.Usage
+struct usage {
+	__u64 bytes;
+	__u64 packets;
+};
+
+// What each bucket has carried since the agent last emptied this. Only those
+// with traffic are in it, which are few of the fleet's.
+struct {
+	__uint(type, BPF_MAP_TYPE_HASH);
+	__uint(map_flags, BPF_F_NO_PREALLOC);
+	__uint(max_entries, 1 << 16);
+	__type(key, __u32);
+	__type(value, struct usage);
+} traffic SEC(".maps");
