@@ -36,7 +36,7 @@ func (n *Node) publish() {
 // Holdings returns what the store should say of this gateway, and its version.
 func (n *Node) Holdings() (steering.Holdings, uint64) {
 	h := steering.Holdings{Owner: n.self}
-	for _, b := range n.buckets {
+	for _, b := range n.met {
 		switch {
 		case b.owned():
 			h.Claims = append(h.Claims, steering.Claim{Bucket: b.id, Epoch: b.route.Epoch})
@@ -70,7 +70,7 @@ func (p Published) apply(n *Node) {
 }
 
 func (in Intend) apply(n *Node) {
-	for _, b := range n.buckets {
+	for _, b := range n.met {
 		if b.intent.Epoch != 0 && n.sourceOf(b) == nil {
 			n.withdrawIntent(b)
 		}

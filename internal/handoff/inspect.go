@@ -54,10 +54,11 @@ type Whereabouts struct {
 
 // Where says what this gateway does with the packets of f.
 func (n *Node) Where(f steering.Flow) Whereabouts {
-	b := n.buckets[n.layout.Bucket(f)]
-	if b == nil {
+	i, known := n.search(n.layout.Bucket(f))
+	if !known {
 		return Whereabouts{}
 	}
+	b := n.met[i]
 	w := Whereabouts{OwnsBucket: b.owned(), Epoch: b.route.Epoch, Moving: b.route.Kind == steering.InHandoff}
 	route := b.route
 	if e := b.entry(f); e != nil {

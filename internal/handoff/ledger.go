@@ -13,7 +13,7 @@ import (
 // bucket. "No socket" would not do as a test: a SYN cookie has none, and
 // asking the kernel for all sockets takes longer than a handoff.
 type ledger struct {
-	buckets    []*bucket // those that it has had to do with, which are few of the fleet's; in order
+	met        []*bucket // in order of number: the few of the fleet's that it has had to do with
 	sockets    map[SocketID]*entry
 	watched    []*entry  // those whose end no worker will report
 	split      []*bucket // those with stragglers, here or elsewhere
@@ -86,12 +86,17 @@ func (e *entry) live() bool { return e.state <= unattended }
 
 func (e *entry) pinned() bool { return e.route.Kind == steering.Local }
 
+// search returns where a bucket is among those that were met, or would be.
+func (n *Node) search(id steering.Bucket) (i int, known bool) {
+	return slices.BinarySearchFunc(n.met, id, func(b *bucket, id steering.Bucket) int { return cmp.Compare(b.id, id) })
+}
+
 func (n *Node) bucket(id steering.Bucket) *bucket {
-	i, known := slices.BinarySearchFunc(n.buckets, id, func(b *bucket, id steering.Bucket) int { return cmp.Compare(b.id, id) })
+	i, known := n.search(id)
 	if !known {
-		n.buckets = slices.Insert(n.buckets, i, &bucket{id: id})
+		n.met = slices.Insert(n.met, i, &bucket{id: id})
 	}
-	return n.buckets[i]
+	return n.met[i]
 }
 
 func (n *Node) bucketOf(f steering.Flow) *bucket { return n.bucket(n.layout.Bucket(f)) }

@@ -41,7 +41,7 @@ func Recover(cfg Config, now time.Duration, r Remains) (*Node, []Action) {
 		n.slotInUse[slot] = true
 		n.resumeHandoff(slot, r.Records[slot], parts[slot])
 	}
-	for _, b := range n.buckets {
+	for _, b := range n.met {
 		if !b.busy {
 			n.tidy(b)
 		}

@@ -53,7 +53,7 @@ func (n *Node) Status() Status {
 			s.Unacknowledged++
 		}
 	}
-	for _, b := range n.buckets {
+	for _, b := range n.met {
 		if b.owned() {
 			s.Buckets++
 		}
@@ -97,7 +97,7 @@ func (e *entry) blocker() string {
 
 // HasConnections reports whether a connection to port may be alive here.
 func (n *Node) HasConnections(port uint16) bool {
-	return slices.ContainsFunc(n.buckets, func(b *bucket) bool {
+	return slices.ContainsFunc(n.met, func(b *bucket) bool {
 		return slices.ContainsFunc(b.entries, func(e *entry) bool {
 			return (e.state == served || e.state == unattended) && e.flow.Service.Port() == port
 		})
@@ -107,7 +107,7 @@ func (n *Node) HasConnections(port uint16) bool {
 // Loads returns the buckets that are free to move.
 func (n *Node) Loads() []steering.Load {
 	var loads []steering.Load
-	for _, b := range n.buckets {
+	for _, b := range n.met {
 		if !b.owned() || b.busy {
 			continue
 		}

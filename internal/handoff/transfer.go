@@ -65,7 +65,7 @@ func (n *Node) retireWorkers() {
 		return
 	}
 	var batch []*entry
-	for _, b := range n.buckets {
+	for _, b := range n.met {
 		if b.busy {
 			continue
 		}

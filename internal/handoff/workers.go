@@ -96,7 +96,7 @@ func (l Left) apply(n *Node) {
 	}
 	n.workers = remove(n.workers, w)
 	n.parked = slices.DeleteFunc(n.parked, func(p Parked) bool { return p.Worker == w.id })
-	for _, b := range n.buckets {
+	for _, b := range n.met {
 		for _, e := range b.entries {
 			if e.worker == w {
 				n.become(e, unattended)
