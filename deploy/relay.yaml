@@ -23,6 +23,10 @@ addr: 10.0.10.1
 #log: info
 #log-format: text
 
+# Where /metrics, /healthz and /readyz are served, read-only, to anybody who can reach them; or off. Without a port,
+# the agent uses 7410, a front 7411 and the router 7412. For Prometheus to scrape it, give this node's address.
+#metrics: 127.0.0.1
+
 agent:
   # Where workers find the agent. They look for it at $RELAY_AGENT, or else at the default.
   #socket: /run/relay/agent.sock

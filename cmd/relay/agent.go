@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidewater/relay/internal/agent"
+	"github.com/tidewater/relay/internal/monitor"
 	"github.com/tidewater/relay/internal/workerlink"
 )
 
@@ -25,16 +26,21 @@ func newAgentCommand() *cobra.Command {
 				return err
 			}
 			defer store.Close()
+			log := flags.log.logger(cmd, flags.node.name)
+			m, err := flags.monitor.start(cmd, flags.node.name, store, id, log)
+			if err != nil {
+				return err
+			}
 			if os.Getenv("GOGC") == "" {
 				debug.SetGCPercent(300) // the heap is small, and a collection lengthens every freeze that it meets
 			}
 			return agent.Run(cmd.Context(), agent.Config{
 				Name: flags.node.name, Addr: flags.node.addr, Link: flags.link, PinDir: flags.pinDir, Socket: socket,
-				Identity: id, Store: store, Log: flags.log.logger(cmd, flags.node.name), Ready: flags.ready,
+				Identity: id, Store: store, Log: log, Monitor: m, Ready: flags.ready,
 			})
 		},
 	}
-	flags.register(cmd)
+	flags.register(cmd, monitor.AgentPort)
 	cmd.Flags().StringVar(&socket, "socket", workerlink.DefaultSocket, "where workers find the agent")
 	return cmd
 }

@@ -71,6 +71,7 @@ func TestABadSettingIsNamedWithItsOrigin(t *testing.T) {
 		"\naddr: 10.0.0.256":           `relay.yaml:2: bad value "10.0.0.256" for addr`,
 		"router:\n  steering-skew: 3":  `relay.yaml:2: bad value "3" for steering-skew`,
 		"store-member:\n  member: [a]": `relay.yaml:2: bad value "a" for member`,
+		"metrics: 0.0.0.0:9000":        "would include the VIPs",
 		"log-format: xml":              "it must be text or json",
 		"link: [a, b]":                 "relay.yaml:1: link takes one value",
 		"link:":                        "relay.yaml:1: link needs a value",

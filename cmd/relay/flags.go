@@ -67,15 +67,17 @@ type datapathFlags struct {
 	node                    nodeFlags
 	link, pinDir, readyFile string
 	log                     logFlags
+	monitor                 monitorFlags
 }
 
-func (f *datapathFlags) register(cmd *cobra.Command) {
+func (f *datapathFlags) register(cmd *cobra.Command, monitorPort uint16) {
 	f.fleet.register(cmd)
 	f.node.register(cmd)
 	cmd.Flags().StringVar(&f.link, "link", "eth0", "the link that carries the service's traffic")
 	cmd.Flags().StringVar(&f.pinDir, "pin-dir", "/sys/fs/bpf/relay", "where the datapath is pinned, so that it outlives this daemon")
 	cmd.Flags().StringVar(&f.readyFile, "ready-file", "", "a file to create once the daemon serves")
 	f.log.register(cmd)
+	f.monitor.register(cmd, monitorPort)
 }
 
 func (f *datapathFlags) ready() error { return touch(f.readyFile) }

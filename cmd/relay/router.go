@@ -3,12 +3,14 @@ package main
 import (
 	"github.com/spf13/cobra"
 
+	"github.com/tidewater/relay/internal/monitor"
 	"github.com/tidewater/relay/internal/router"
 )
 
 func newRouterCommand() *cobra.Command {
 	var fleet fleetFlags
 	var log logFlags
+	var metrics monitorFlags
 	var config router.Config
 	cmd := &cobra.Command{
 		Use:   "router",
@@ -22,11 +24,15 @@ func newRouterCommand() *cobra.Command {
 			}
 			defer config.Store.Close()
 			config.Log = log.logger(cmd, config.Addr.String())
+			if config.Monitor, err = metrics.start(cmd, config.Addr.String(), config.Store, config.Identity, config.Log); err != nil {
+				return err
+			}
 			return router.Run(cmd.Context(), config)
 		},
 	}
 	fleet.register(cmd)
 	log.register(cmd)
+	metrics.register(cmd, monitor.RouterPort)
 	registerAddr(cmd, &config.Addr)
 	cmd.Flags().DurationVar(&config.Skew, "steering-skew", 0, "for tests: how late the fronts apply updates on purpose")
 	return cmd

@@ -28,6 +28,7 @@ import (
 	"github.com/tidewater/relay/internal/datapath"
 	"github.com/tidewater/relay/internal/drain"
 	"github.com/tidewater/relay/internal/fleet"
+	"github.com/tidewater/relay/internal/monitor"
 	"github.com/tidewater/relay/internal/pki"
 	"github.com/tidewater/relay/internal/repair"
 	"github.com/tidewater/relay/internal/sockdiag"
@@ -47,6 +48,7 @@ type Config struct {
 	Identity *pki.Identity
 	Store    *store.Store
 	Log      *slog.Logger
+	Monitor  *monitor.Monitor
 	Ready    func() error // called once the gateway has joined the fleet
 }
 
@@ -67,6 +69,7 @@ type agent struct {
 	drainer  *drain.Drainer
 	members  atomic.Pointer[fleet.Members]
 	counters counters
+	meters   *meters
 	sending  *semaphore.Weighted // the messages under way
 }
 
@@ -76,16 +79,17 @@ func Run(ctx context.Context, c Config) error {
 	if err := c.begin(); err != nil {
 		return err
 	}
+	meters := newMeters(c.Monitor)
 	for {
-		if err := live(ctx, c); !errors.Is(err, errReborn) {
+		if err := live(ctx, c, meters); !errors.Is(err, errReborn) {
 			return err
 		}
 	}
 }
 
 // live runs the agent for as long as its incarnation lasts.
-func live(ctx context.Context, c Config) (err error) {
-	a := &agent{Config: c, sending: semaphore.NewWeighted(maxSendingBytes)}
+func live(ctx context.Context, c Config, meters *meters) (err error) {
+	a := &agent{Config: c, meters: meters, sending: semaphore.NewWeighted(maxSendingBytes)}
 	a.members.Store(&fleet.Members{})
 
 	if a.namespace, err = ownNamespace(); err != nil {
@@ -160,6 +164,7 @@ func (a *agent) run(ctx context.Context) error {
 	group.Go(func() error { return a.serveWorkers(ctx, workerListener) })
 	group.Go(func() error { return a.serveFleet(ctx, fleetListener) })
 	group.Go(func() error { a.tendLease(ctx); return nil })
+	group.Go(func() error { a.Monitor.Watch(ctx, a.sample); return nil })
 	group.Go(func() error { a.Store.StayPresent(ctx, a.Name); return nil })
 	group.Go(func() error {
 		a.Store.FollowMembers(ctx, store.Follower{Log: a.Log, Prepare: a.remind, Apply: a.keeper.follow})

@@ -30,6 +30,8 @@ type keeper struct {
 	reviewed  *fleet.Members // the last in which deaths were looked for
 	turn      time.Duration  // when to look into the latest
 	stranded  time.Duration  // since when it has been unable to rejoin, for want of a lease
+
+	committedAt time.Time // the oldest commit that it has taken, and not stored
 }
 
 type modeRequest struct {
@@ -145,6 +147,7 @@ func (k *keeper) holdings(ctx context.Context) (h steering.Holdings, version uin
 	}
 	v := ask(k.loop, func(n *handoff.Node) (v versioned) {
 		v.Holdings, v.version = n.Holdings()
+		v.CommittedAt = k.takeCommitTime()
 		return v
 	})
 	return v.Holdings, v.version, ctx.Err()
@@ -162,6 +165,7 @@ func (k *keeper) publish(ctx context.Context) error {
 		return err
 	}
 	k.version = version
+	k.noteStored()
 	k.loop.post(handoff.Published{Version: version})
 	return nil
 }

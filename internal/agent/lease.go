@@ -36,7 +36,10 @@ func (a *agent) tendLease(ctx context.Context) {
 	}
 }
 
-const notJoined = "it has not reached the store yet"
+const (
+	notJoined = "it has not reached the store yet"
+	noLease   = "it has no lease, since no front answers it"
+)
 
 // reviewAdmission tells the Node whether to take buckets.
 func (l *loop) reviewAdmission() {
@@ -47,7 +50,7 @@ func (l *loop) reviewAdmission() {
 	case mode != fleet.Serving:
 		closed = "it is " + string(mode)
 	case !l.gate.Leased():
-		closed = "it has no lease, since no front answers it"
+		closed = noLease
 	}
 	admission, members := handoff.Admission{Closed: closed}, l.memo().Members
 	for _, g := range members.Gateways {

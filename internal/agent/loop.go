@@ -24,6 +24,8 @@ type loop struct {
 	queued  []handoff.Event // answers to the actions being performed
 	failure error
 
+	committedAt time.Time // the oldest commit that the keeper has not taken
+
 	workers    map[handoff.WorkerID]*worker
 	portOwners map[uint16]uint32 // by user ID
 	notary     notary

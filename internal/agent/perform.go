@@ -14,6 +14,7 @@ func (l *loop) perform(action handoff.Action) error {
 	case handoff.SetPhase:
 		l.gate.SetPhase(a.Slot, a.Phase)
 	case handoff.SetBucket:
+		l.noteCommit(a)
 		l.gate.SetBucket(a.Bucket, a.Route)
 	case handoff.SetFlow:
 		if a.Route.Kind == steering.Unknown {
@@ -76,6 +77,7 @@ func (l *loop) destroy(flows []steering.Flow) error {
 
 func (l *loop) decided(d handoff.Decided) {
 	l.counters.countDecided(d)
+	l.meters.decided(d)
 	if d.Outcome == handoff.Aborted {
 		l.Log.Warn("aborted a handoff", "target", d.Target.Addr, "reason", d.Reason, "frozen", d.Frozen)
 	} else {

@@ -18,6 +18,7 @@ import (
 	"github.com/tidewater/relay/internal/coroner"
 	"github.com/tidewater/relay/internal/datapath"
 	"github.com/tidewater/relay/internal/fleet"
+	"github.com/tidewater/relay/internal/monitor"
 	"github.com/tidewater/relay/internal/pki"
 	"github.com/tidewater/relay/internal/store"
 	"github.com/tidewater/relay/internal/wire"
@@ -32,6 +33,7 @@ type Config struct {
 	Identity *pki.Identity
 	Store    *store.Store
 	Log      *slog.Logger
+	Monitor  *monitor.Monitor
 	Ready    func() error // called once the front steers by current claims, and the gates accept its packets
 	// Skew makes each update late by a random time up to this, to test gates.
 	Skew time.Duration
@@ -42,6 +44,7 @@ type front struct {
 	path   *datapath.Front
 	table  *table
 	health health
+	silent atomic.Int64 // how many gates
 	fail   context.CancelCauseFunc
 
 	remembering sync.Mutex
@@ -85,13 +88,14 @@ func (f *front) run(ctx context.Context) (err error) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	defer cancel()
-	f.table = newTable(f.path, f.Skew, &f.health)
+	f.table = newTable(f.path, f.Skew, &f.health, newLagMeter(f.Monitor, f.Log))
 	defer f.table.close()
 	running.Go(func() {
 		f.Store.FollowSteering(ctx, layout.Buckets, store.Follower{Log: f.Log, Prepare: f.register, Apply: f.receive})
 	})
 	running.Go(func() { f.reportProgress(ctx) })
 	running.Go(func() { f.helpRestore(ctx) })
+	running.Go(func() { f.Monitor.Watch(ctx, f.sample) })
 
 	if !f.memo.Load().Loaded {
 		select {
@@ -162,6 +166,7 @@ func (f *front) runCoroner(ctx context.Context, pinger *datapath.Pinger) {
 
 func (f *front) heard(h coroner.Hearing) {
 	f.health.deaf.Store(h.Deaf)
+	f.silent.Store(int64(len(h.Suspects)))
 	if at := f.health.position(); !f.memo.Load().Loaded && at.Number > 0 && at.stage == store.Whole {
 		if err := f.remember(func(m *memo) { m.Loaded = true }); err != nil {
 			f.fail(err)

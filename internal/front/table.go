@@ -22,21 +22,24 @@ type table struct {
 	steering steering.Table // nil once closed
 	pending  []*update      // in order of revision
 	received bool
+	lag      *lagMeter
 }
 
 type update struct {
 	store.Update
+	commits []commit
 	applied bool
 }
 
-func newTable(t steering.Table, skew time.Duration, h *health) *table {
-	return &table{steering: t, skew: skew, health: h, reached: make(chan store.Revision, 1), started: make(chan struct{})}
+func newTable(t steering.Table, skew time.Duration, h *health, lag *lagMeter) *table {
+	return &table{steering: t, skew: skew, health: h, lag: lag, reached: make(chan store.Revision, 1), started: make(chan struct{})}
 }
 
 func (t *table) receive(in store.Update) {
 	u := &update{Update: in}
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	u.commits = t.lag.news(u.Holdings)
 	t.pending = append(t.pending, u)
 	if !t.received {
 		t.received, u.Barrier = true, true
@@ -59,6 +62,7 @@ func (t *table) apply(u *update) {
 	for _, h := range u.Holdings {
 		merge(t.steering, h)
 	}
+	t.lag.applied(u.commits)
 	u.applied, u.Holdings = true, nil
 
 	for len(t.pending) > 0 && t.pending[0].applied {
@@ -74,6 +78,13 @@ func (t *table) apply(u *update) {
 		}
 		t.pending = t.pending[1:]
 	}
+}
+
+// position waits for any update that is being applied, and so shows a table that is stuck.
+func (t *table) position() position {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.health.position()
 }
 
 func (t *table) close() {

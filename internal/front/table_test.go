@@ -28,7 +28,7 @@ func claim(g store.Generation, revision int64, b steering.Bucket, e steering.Epo
 func TestABarrierIsReachedOnlyAfterEveryLateUpdateBeforeIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := routes{}
-		table := newTable(r, time.Second, &health{})
+		table := newTable(r, time.Second, &health{}, quietMeter())
 		table.receive(claim("a", 1, 0, 1))
 		if first := <-table.reached; first.Number != 1 || r[0].Epoch != 1 {
 			t.Fatalf("reached %v with %v", first, r)
@@ -48,7 +48,7 @@ func TestABarrierIsReachedOnlyAfterEveryLateUpdateBeforeIt(t *testing.T) {
 
 func TestANewGenerationRestartsRevisionsButNotEpochs(t *testing.T) {
 	r, h := routes{}, &health{}
-	table := newTable(r, 0, h)
+	table := newTable(r, 0, h, quietMeter())
 	table.receive(claim("a", 900, 0, 7))
 	u := claim("b", 3, 0, 1)
 	u.Barrier, u.Stage = true, store.RollCall
@@ -64,7 +64,7 @@ func TestANewGenerationRestartsRevisionsButNotEpochs(t *testing.T) {
 }
 
 func TestAClosedTablePassesNoBarrier(t *testing.T) {
-	table := newTable(routes{}, 0, &health{})
+	table := newTable(routes{}, 0, &health{}, quietMeter())
 	table.close()
 	table.receive(store.Update{Revision: 1, Barrier: true})
 	if len(table.reached) > 0 {

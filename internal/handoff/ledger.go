@@ -17,6 +17,7 @@ type ledger struct {
 	sockets    map[SocketID]*entry
 	watched    []*entry  // those whose end no worker will report
 	split      []*bucket // those with stragglers, here or elsewhere
+	ownedCount int       // buckets
 	flowRoutes int
 	handshakes int // entries in that state
 	shed       Shed
@@ -208,8 +209,18 @@ func (n *Node) routeFlow(e *entry, r steering.Route) {
 }
 
 func (n *Node) routeBucket(b *bucket, r steering.Route) {
-	b.route, b.adrift = r, false
+	n.noteRoute(b, r)
 	n.do(SetBucket{b.id, r})
+}
+
+// noteRoute keeps count, so that a Status need not look at a million buckets.
+func (n *Node) noteRoute(b *bucket, r steering.Route) {
+	if b.owned() {
+		n.ownedCount--
+	}
+	if b.route, b.adrift = r, false; b.owned() {
+		n.ownedCount++
+	}
 }
 
 // own makes b this gateway's at the given epoch. Its stragglers here are home.

@@ -60,7 +60,8 @@ func (n *Node) readRoutes(r Remains) map[steering.Slot][]*bucket {
 	}
 	for _, id := range slices.Sorted(maps.Keys(r.Buckets)) {
 		b := n.bucket(id)
-		b.route, b.storedAt = r.Buckets[id], n.publishing.version
+		n.noteRoute(b, r.Buckets[id])
+		b.storedAt = n.publishing.version
 		note(b, b.route)
 	}
 	for _, f := range slices.SortedFunc(maps.Keys(r.Flows), steering.Flow.Compare) {

@@ -40,6 +40,7 @@ func (s Status) Empty() bool {
 func (n *Node) Status() Status {
 	s := Status{
 		Connections: len(n.sockets),
+		Buckets:     n.ownedCount,
 		Handoffs:    len(n.sources) + len(n.targets),
 		Listeners:   len(n.workers),
 		Closed:      n.admission.Closed,
@@ -51,11 +52,6 @@ func (n *Node) Status() Status {
 	for _, source := range n.sources {
 		if source.state >= committed {
 			s.Unacknowledged++
-		}
-	}
-	for _, b := range n.met {
-		if b.owned() {
-			s.Buckets++
 		}
 	}
 	for _, count := range n.Blockers() {

@@ -73,7 +73,7 @@ func (l *Lab) relay(command string, threads int, args []string) machine.Program 
 func (l *Lab) datapathArgs(n node) []string {
 	return []string{
 		"--name", n.name, "--addr", n.addr(), "--link", fabric.NodeLink, "--store", l.storeList(),
-		"--certs", n.certDir(), "--pin-dir", n.machine.PinDir(), "--ready-file", n.readyFile(),
+		"--certs", n.certDir(), "--pin-dir", n.machine.PinDir(), "--ready-file", n.readyFile(), "--metrics", n.addr(),
 	}
 }
 

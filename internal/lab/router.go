@@ -14,7 +14,7 @@ import (
 func (l *Lab) StartRouter() error {
 	_, err := l.router.Start(l.relay(routerName, 2, []string{
 		"--addr", fabric.RouterAddr.String(), "--store", l.storeList(), "--certs", l.operatorCerts(),
-		"--steering-skew", l.options.SteeringSkew.String(),
+		"--steering-skew", l.options.SteeringSkew.String(), "--metrics", fabric.RouterAddr.String(),
 	}))
 	return err
 }

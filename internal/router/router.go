@@ -18,6 +18,7 @@ import (
 
 	"github.com/tidewater/relay/internal/datapath"
 	"github.com/tidewater/relay/internal/fleet"
+	"github.com/tidewater/relay/internal/monitor"
 	"github.com/tidewater/relay/internal/pki"
 	"github.com/tidewater/relay/internal/router/ecmp"
 	"github.com/tidewater/relay/internal/store"
@@ -30,6 +31,7 @@ type Config struct {
 	Identity *pki.Identity
 	Store    *store.Store
 	Log      *slog.Logger
+	Monitor  *monitor.Monitor
 	Skew     time.Duration // how late fronts may be on purpose
 }
 
@@ -50,6 +52,8 @@ type router struct {
 	storing bool
 	rounds  int
 	trouble string // the last that was logged
+
+	evictions map[string]uint64 // by front
 }
 
 // Run runs a router until ctx ends.
@@ -61,7 +65,7 @@ func Run(ctx context.Context, c Config) error {
 	r := &router{
 		Config: c, vips: layout.VIPs, daemons: wire.NewPool(c.Identity.Client(), nil), inbox: make(chan func()),
 		policy: newPolicy(c.Skew), asking: map[netip.Addr]bool{}, reports: map[netip.Addr]*health{},
-		route: routeReader{read: ecmp.Fronts},
+		route: routeReader{read: ecmp.Fronts}, evictions: map[string]uint64{},
 	}
 	defer r.daemons.Close()
 	if r.pinger, err = datapath.OpenPinger(c.Addr, layout); err != nil {
@@ -73,6 +77,7 @@ func Run(ctx context.Context, c Config) error {
 		enrol := func(u store.Update) { r.do(ctx, func() { r.policy.enrol(u.Members.Fronts) }) }
 		c.Store.FollowMembers(ctx, store.Follower{Log: c.Log, Apply: enrol})
 	})
+	r.background.Go(func() { r.watch(ctx) })
 
 	tick := time.NewTicker(round)
 	defer tick.Stop()
@@ -111,7 +116,7 @@ func (r *router) runRound(ctx context.Context) error {
 func (r *router) observe(routed []netip.Addr) {
 	for _, f := range r.policy.fronts {
 		if f.routed && !slices.Contains(routed, f.Addr) {
-			r.Log.Warn("evicted a front", "front", f.Name, "because", "its link went down")
+			r.noteEviction(f.Name, "its link went down")
 		}
 	}
 	answered := map[netip.Addr]bool{}
@@ -132,7 +137,7 @@ func (r *router) reroute(routed []netip.Addr) (errs error) {
 		} else if m.made(); m.routed {
 			r.Log.Info("admitted a front", "front", m.Name)
 		} else {
-			r.Log.Warn("evicted a front", "front", m.Name, "because", m.evictedFor)
+			r.noteEviction(m.Name, m.evictedFor)
 		}
 	}
 	// No barrier waits for a front that the store does not know.

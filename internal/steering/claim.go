@@ -38,6 +38,9 @@ type Holdings struct {
 	// Expected are the claims that handoffs under way may bring here. They stand
 	// in for the source's intents if those are lost with the store.
 	Expected []Claim
+	// CommittedAt is when the oldest of the handoffs that are new in these holdings
+	// committed, in nanoseconds since 1970, or zero. It is only for measuring.
+	CommittedAt int64
 }
 
 // With returns h with claims in place of its own claims and intents on the same buckets.

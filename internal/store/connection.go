@@ -30,9 +30,10 @@ var ErrUnreachable = errors.New("the store did not answer")
 // A connection uses one member until that fails it, and then whichever answers
 // first. etcd's own client takes them in turn, the paused and the cut off too.
 type connection struct {
-	members []*clientv3.Client
-	trusted atomic.Pointer[clientv3.Client]
-	latest  atomic.Pointer[Revision] // that any answer has shown
+	members  []*clientv3.Client
+	trusted  atomic.Pointer[clientv3.Client]
+	latest   atomic.Pointer[Revision] // that any answer has shown
+	answered atomic.Pointer[time.Time]
 }
 
 // Connect returns at once; requests wait for the connection. Each endpoint is
@@ -92,6 +93,7 @@ func (c *connection) request(ctx context.Context, ask func(context.Context, *cli
 		c.trusted.CompareAndSwap(member, nil)
 		return fmt.Errorf("%w: %w", ErrUnreachable, err)
 	}
+	c.answered.Store(new(time.Now()))
 	return nil
 }
 

@@ -45,7 +45,7 @@ func (s *Store) AwaitLayout(ctx context.Context, log *slog.Logger) (layout steer
 	err = Retry(ctx, func() error {
 		if layout, err = s.Layout(ctx); err != nil && err.Error() != said {
 			said = err.Error()
-			log.Info("waiting for the store", "because", err)
+			log.Info("waiting for the store", "error", err)
 		}
 		return err
 	})

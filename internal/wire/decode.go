@@ -68,6 +68,7 @@ func DecodeMessage(env *Envelope, buckets uint32) (handoff.Message, error) {
 func DecodeHoldings(in *Holdings, buckets uint32) (steering.Holdings, error) {
 	d := &decoder{buckets: buckets}
 	h := steering.Holdings{Owner: d.peer(in.GetOwner()), Claims: d.claims(in.GetClaims()), Expected: d.claims(in.GetExpected())}
+	h.CommittedAt = in.GetCommittedAt()
 	for _, group := range in.GetIntents() {
 		target := d.peer(group.GetTarget())
 		for _, c := range d.claims(group.GetClaims()) {

@@ -53,7 +53,7 @@ func encodePrepare(p handoff.Prepare) *Prepare {
 
 // EncodeHoldings is the inverse of [DecodeHoldings], but for the order of intents.
 func EncodeHoldings(h steering.Holdings) *Holdings {
-	out := &Holdings{Owner: EncodePeer(h.Owner), Claims: encodeClaims(h.Claims), Expected: encodeClaims(h.Expected)}
+	out := &Holdings{Owner: EncodePeer(h.Owner), Claims: encodeClaims(h.Claims), Expected: encodeClaims(h.Expected), CommittedAt: h.CommittedAt}
 	for _, b := range h.Sheltered {
 		out.Sheltered = append(out.Sheltered, uint32(b))
 	}

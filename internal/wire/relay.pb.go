@@ -1662,6 +1662,7 @@ type Holdings struct {
 	Intents       []*Intents             `protobuf:"bytes,3,rep,name=intents,proto3" json:"intents,omitempty"`
 	Sheltered     []uint32               `protobuf:"varint,4,rep,packed,name=sheltered,proto3" json:"sheltered,omitempty"`
 	Expected      *Claims                `protobuf:"bytes,5,opt,name=expected,proto3" json:"expected,omitempty"`
+	CommittedAt   int64                  `protobuf:"varint,6,opt,name=committed_at,json=committedAt,proto3" json:"committed_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1729,6 +1730,13 @@ func (x *Holdings) GetExpected() *Claims {
 		return x.Expected
 	}
 	return nil
+}
+
+func (x *Holdings) GetCommittedAt() int64 {
+	if x != nil {
+		return x.CommittedAt
+	}
+	return 0
 }
 
 type Intents struct {
@@ -1922,13 +1930,14 @@ const file_relay_proto_rawDesc = "" +
 	"\x05cargo\x18\x02 \x01(\fR\x05cargo\":\n" +
 	"\x06Ticket\x12\x18\n" +
 	"\aadopted\x18\x01 \x01(\bR\aadopted\x12\x16\n" +
-	"\x06socket\x18\x02 \x01(\fR\x06socket\"\xdf\x01\n" +
+	"\x06socket\x18\x02 \x01(\fR\x06socket\"\x82\x02\n" +
 	"\bHoldings\x12'\n" +
 	"\x05owner\x18\x01 \x01(\v2\x11.relay.fleet.PeerR\x05owner\x12+\n" +
 	"\x06claims\x18\x02 \x01(\v2\x13.relay.fleet.ClaimsR\x06claims\x12.\n" +
 	"\aintents\x18\x03 \x03(\v2\x14.relay.fleet.IntentsR\aintents\x12\x1c\n" +
 	"\tsheltered\x18\x04 \x03(\rR\tsheltered\x12/\n" +
-	"\bexpected\x18\x05 \x01(\v2\x13.relay.fleet.ClaimsR\bexpected\"\x7f\n" +
+	"\bexpected\x18\x05 \x01(\v2\x13.relay.fleet.ClaimsR\bexpected\x12!\n" +
+	"\fcommitted_at\x18\x06 \x01(\x03R\vcommittedAt\"\x7f\n" +
 	"\aIntents\x12)\n" +
 	"\x06target\x18\x01 \x01(\v2\x11.relay.fleet.PeerR\x06target\x12+\n" +
 	"\x06claims\x18\x02 \x01(\v2\x13.relay.fleet.ClaimsR\x06claims\x12\x1c\n" +

@@ -1,0 +1,79 @@
+package monitor
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/netip"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/net/netutil"
+)
+
+// Each daemon has its own port, so that several can share a host.
+const (
+	AgentPort  = 7410
+	FrontPort  = 7411
+	RouterPort = 7412
+)
+
+// Callers are not authenticated, so they get few of the daemon's descriptors and little of its time.
+const (
+	maxCallers = 32
+	maxScrapes = 2
+	patience   = 5 * time.Second
+)
+
+// Serve answers at addr, in the background, until ctx ends. A port that is
+// taken is waited for: that is no reason to keep a node out of service.
+func (m *Monitor) Serve(ctx context.Context, addr netip.AddrPort, log *slog.Logger) error {
+	ln, err := net.Listen("tcp", addr.String())
+	if errors.Is(err, syscall.EADDRINUSE) {
+		log.Warn("cannot serve metrics and health until their port is free", "error", err)
+	} else if err != nil {
+		return fmt.Errorf("listen for metrics: %w", err)
+	}
+	go func() {
+		for ; err != nil; ln, err = net.Listen("tcp", addr.String()) {
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(time.Second):
+			}
+		}
+		server := &http.Server{
+			Handler: m.handler(), ReadTimeout: patience, WriteTimeout: patience, MaxHeaderBytes: 8 << 10,
+			ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelDebug),
+		}
+		defer context.AfterFunc(ctx, func() { server.Close() })()
+		if err := server.Serve(netutil.LimitListener(ln, maxCallers)); ctx.Err() == nil {
+			log.Error("stopped serving metrics and health", "error", err)
+		}
+	}()
+	return nil
+}
+
+func (m *Monitor) handler() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", promhttp.HandlerFor(m.registry, promhttp.HandlerOpts{
+		MaxRequestsInFlight: maxScrapes, DisableCompression: true, ErrorHandling: promhttp.ContinueOnError,
+	}))
+	mux.Handle("GET /healthz", verdict(m.health))
+	mux.Handle("GET /readyz", verdict(m.readiness))
+	return mux
+}
+
+func verdict(check func() error) http.HandlerFunc {
+	return func(w http.ResponseWriter, _ *http.Request) {
+		if err := check(); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(w, "ok")
+	}
+}
