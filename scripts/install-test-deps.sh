@@ -5,8 +5,10 @@ cd "$(dirname "$0")/.."
 
 scripts/apt-install.sh \
 	chromium \
+	clang-14 \
 	gnutls-bin \
 	iproute2 \
+	libbpf-dev \
 	nftables \
 	openssl \
 	python3 \

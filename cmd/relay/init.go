@@ -18,12 +18,13 @@ import (
 	"github.com/tidewater/relay/internal/placement"
 	"github.com/tidewater/relay/internal/steering"
 	"github.com/tidewater/relay/internal/store"
+	"github.com/tidewater/relay/internal/version"
 	"github.com/tidewater/relay/internal/wire"
 )
 
 func newInitCommand() *cobra.Command {
 	var flags fleetFlags
-	var layout steering.Layout
+	layout := steering.Layout{Versions: version.NewFleet()}
 	var gateways map[string]netip.Addr
 	cmd := &cobra.Command{
 		Use:   "init",

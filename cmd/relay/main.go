@@ -40,6 +40,7 @@ func newRootCommand() *cobra.Command {
 	group("operate", "Operate a fleet:", newStatusCommand(), newDrainCommand(), newUndrainCommand(), newMoveCommand(), newRebalanceCommand())
 	group("run", "Run a fleet:", newInitCommand(), newStoreCommand(), newRouterCommand(), newFrontCommand(), newAgentCommand())
 	group("try", "Try it out:", newLabCommand())
+	root.AddCommand(newVersionCommand())
 	return root
 }
 

@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tidewater/relay/internal/handoff"
-	"github.com/tidewater/relay/internal/workerlink"
+	"github.com/tidewater/relay/internal/version"
 )
 
 // helloTimeout is how long a link may keep its place without a word.
@@ -30,12 +30,13 @@ func (a *agent) greet(w *worker, conn *net.UnixConn) (handoff.Joined, error) {
 	defer (&socket{fd: fd}).close()
 
 	hello := m.GetHello()
-	switch {
-	case hello == nil:
+	if hello == nil {
 		return handoff.Joined{}, errors.New("the first message must be Hello")
-	case hello.Version != workerlink.Version:
-		return handoff.Joined{}, fmt.Errorf("the worker speaks version %d, and the agent %d", hello.Version, workerlink.Version)
-	case hello.Port == 0 || hello.Port > math.MaxUint16:
+	}
+	if err := version.Worker.Meet("the worker", version.Only(hello.Version)); err != nil {
+		return handoff.Joined{}, err
+	}
+	if hello.Port == 0 || hello.Port > math.MaxUint16 {
 		return handoff.Joined{}, fmt.Errorf("%d is not a port", hello.Port)
 	}
 	w.port = uint16(hello.Port)

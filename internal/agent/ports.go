@@ -2,6 +2,7 @@ package agent
 
 import (
 	"fmt"
+	"os"
 
 	"github.com/tidewater/relay/internal/handoff"
 	"github.com/tidewater/relay/internal/sockdiag"
@@ -56,9 +57,10 @@ func (l *loop) evictStrangers(port uint16, owner uint32) {
 
 // recallPortOwners learns from the kernel what the last agent knew.
 func (l *loop) recallPortOwners(sockets []sockdiag.Socket) {
+	self := uint32(os.Geteuid())
 	for _, s := range sockets {
-		// Root's say nothing: without CAP_CHOWN, it owns every socket that has moved here.
-		if s.UID != root && l.layout.Steers(steering.NewFlow(s.Remote, s.Local)) {
+		// The agent's own say nothing: without CAP_CHOWN, it owns every socket that has moved here.
+		if s.UID != root && s.UID != self && l.layout.Steers(steering.NewFlow(s.Remote, s.Local)) {
 			l.portOwners[s.Local.Port()] = s.UID
 		}
 	}

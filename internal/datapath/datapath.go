@@ -53,7 +53,7 @@ func (c Config) validate() error {
 	case c.PinDir == "":
 		return errors.New("no directory was given for pinned maps")
 	}
-	return nil
+	return c.Layout.Versions.Check()
 }
 
 // stampVIP returns the first IPv4 VIP.

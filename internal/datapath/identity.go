@@ -8,10 +8,8 @@ import (
 	"github.com/cilium/ebpf"
 
 	"github.com/tidewater/relay/internal/steering"
+	"github.com/tidewater/relay/internal/version"
 )
-
-// mapVersion rises whenever the pinned maps change in shape or meaning.
-const mapVersion = 1
 
 // An identity is pinned beside the maps, and says what they were made for.
 // Its own shape never changes.
@@ -39,12 +37,12 @@ func pinIdentity(dir string, layout steering.Layout) (identity, error) {
 	if err := m.Lookup(uint32(0), &pinned); err != nil {
 		return identity{}, err
 	}
-	want := identity{mapVersion, layout.Buckets, sha256.Sum256(layout.HashKey[:]), newIncarnation()}
+	want := identity{version.Maps, layout.Buckets, sha256.Sum256(layout.HashKey[:]), newIncarnation()}
 	if pinned.Version == 0 {
 		return want, m.Put(uint32(0), want)
 	}
 	if difference := pinned.differenceFrom(want); difference != "" {
-		return identity{}, fmt.Errorf("the maps pinned in %s have %s: drain this node, then remove that directory", dir, difference)
+		return identity{}, cannotTakeOver(dir, difference)
 	}
 	return pinned, nil
 }

@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -24,21 +23,16 @@ func ReadFrontMemo(pinDir string, v any) error { return readMemo(filepath.Join(p
 func ReadGateMemo(pinDir string, v any) error { return readMemo(filepath.Join(pinDir, "gate"), v) }
 
 func readMemo(dir string, v any) error {
-	m, err := ebpf.LoadPinnedMap(filepath.Join(dir, memoName), nil)
-	if errors.Is(err, fs.ErrNotExist) {
+	return withPinned(dir, memoName, func(m *ebpf.Map) error {
+		text, err := m.LookupBytes(uint32(0))
+		if err == nil {
+			err = json.Unmarshal(text, v)
+		}
+		if err != nil {
+			return fmt.Errorf("read the pinned memo: %w", err)
+		}
 		return nil
-	} else if err != nil {
-		return fmt.Errorf("open the pinned memo: %w", err)
-	}
-	defer m.Close()
-	text, err := m.LookupBytes(uint32(0))
-	if err == nil {
-		err = json.Unmarshal(text, v)
-	}
-	if err != nil {
-		return fmt.Errorf("read the pinned memo: %w", err)
-	}
-	return nil
+	})
 }
 
 // WriteMemo pins v, as JSON, in place of the last memo. Calls must not overlap.

@@ -62,11 +62,8 @@ func (n *node) load(read func() (*ebpf.CollectionSpec, error), objects interface
 	if err := spec.Variables["settings"].Set(n.settings); err != nil {
 		return err
 	}
-	spec.Maps["buckets"].MaxEntries = n.identity.Buckets
-	for name, m := range spec.Maps {
-		if isSection := strings.HasPrefix(name, "."); !isSection {
-			m.Pinning = ebpf.PinByName
-		}
+	if err := checkShapes(n.dir, pinnedMaps(spec, n.identity.Buckets)); err != nil {
+		return err
 	}
 	if err := spec.LoadAndAssign(objects, &ebpf.CollectionOptions{Maps: ebpf.MapOptions{PinPath: n.dir}}); err != nil {
 		return fmt.Errorf("load eBPF programs: %w", err)

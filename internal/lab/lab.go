@@ -86,6 +86,12 @@ func (l *Lab) AgentSocket(gateway string) (string, error) {
 	return n.socketPath(), err
 }
 
+// PinDir returns where a node's datapath is pinned.
+func (l *Lab) PinDir(name string) (string, error) {
+	n, err := l.node(name)
+	return n.machine.PinDir(), err
+}
+
 // Dial connects to "ip:port" from the backbone, which no fault cuts off.
 func (l *Lab) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	return l.DialFrom(ctx, backboneName, addr)

@@ -10,6 +10,8 @@ import (
 	"slices"
 
 	"github.com/dchest/siphash"
+
+	"github.com/tidewater/relay/internal/version"
 )
 
 // A Flow names a connection by its two ends. IPv4 addresses are never in
@@ -72,9 +74,10 @@ type Usage struct{ Bytes, Packets uint64 }
 
 // A Layout is what every front and gate of a fleet must agree on.
 type Layout struct {
-	VIPs    []netip.Addr
-	Buckets uint32   // a power of two
-	HashKey [16]byte // secret, so that clients cannot crowd into one bucket
+	VIPs     []netip.Addr
+	Buckets  uint32   // a power of two
+	HashKey  [16]byte // secret, so that clients cannot crowd into one bucket
+	Versions version.Fleet
 }
 
 // Steers reports whether f is to one of the VIPs.

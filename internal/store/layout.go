@@ -7,10 +7,12 @@ import (
 	"fmt"
 	"log/slog"
 
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/tidewater/relay/internal/fleet"
 	"github.com/tidewater/relay/internal/steering"
+	"github.com/tidewater/relay/internal/version"
 )
 
 // ErrFleetExists is Init's refusal.
@@ -42,8 +44,12 @@ func (s *Store) found(ctx context.Context, layout steering.Layout, first []clien
 // AwaitLayout returns the fleet's layout, as soon as there is a store with a fleet in it.
 func (s *Store) AwaitLayout(ctx context.Context, log *slog.Logger) (layout steering.Layout, err error) {
 	said := ""
+	ctx, giveUp := context.WithCancel(ctx)
+	defer giveUp()
 	err = Retry(ctx, func() error {
-		if layout, err = s.Layout(ctx); err != nil && err.Error() != said {
+		if layout, err = s.Layout(ctx); errors.As(err, new(version.Mismatch)) {
+			giveUp()
+		} else if err != nil && err.Error() != said {
 			said = err.Error()
 			log.Info("waiting for the store", "error", err)
 		}
@@ -67,8 +73,22 @@ func (s *Store) layout(ctx context.Context) (layout steering.Layout, g Generatio
 	if len(kvs) == 0 {
 		return layout, "", ErrNoFleet
 	}
+	if err := checkVersions(kvs); err != nil {
+		return layout, "", err
+	}
 	if err := json.Unmarshal(kvs[0].Value, &layout); err != nil {
 		return layout, "", fmt.Errorf("%s: %w", layoutKey, err)
 	}
 	return layout, resp.generation, nil
+}
+
+// checkVersions reads the one part of a layout that every version has.
+func checkVersions(layouts []*mvccpb.KeyValue) error {
+	var layout struct{ Versions version.Fleet }
+	for _, kv := range layouts {
+		if err := json.Unmarshal(kv.Value, &layout); err != nil {
+			return fmt.Errorf("%s: %w", layoutKey, err)
+		}
+	}
+	return layout.Versions.Check()
 }

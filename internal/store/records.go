@@ -21,7 +21,10 @@ import (
 
 // Members returns who is in the fleet.
 func (s *Store) Members(ctx context.Context) (fleet.Members, error) {
-	resp, err := s.txn(ctx, nil, getPrefix(membersPrefix))
+	resp, err := s.txn(ctx, nil, getPrefix(membersPrefix), clientv3.OpGet(layoutKey))
+	if err == nil {
+		err = checkVersions(results(resp, 1))
+	}
 	if err != nil {
 		return fleet.Members{}, err
 	}

@@ -2,7 +2,7 @@
 // neither the path of a packet nor that of a freeze.
 //
 //	/relay/generation                          random; new whenever the contents were lost
-//	/relay/layout                              the fleet's Layout; written with the generation
+//	/relay/layout                              the fleet's Layout and versions; written with the generation
 //	/relay/floors/EPOCH                        after a loss: no lost claim was this high
 //	/relay/steering/members/stage              after a loss: how far they are restored
 //	/relay/steering/members/gateways/NAME      its latest incarnation

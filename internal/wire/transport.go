@@ -45,6 +45,8 @@ func (d Dialer) Options() []grpc.DialOption {
 func NewServer(config *tls.Config) *grpc.Server {
 	return grpc.NewServer(
 		grpc.Creds(credentials.NewTLS(config)),
+		grpc.ChainUnaryInterceptor(checkCall),
+		grpc.ChainStreamInterceptor(checkStream),
 		grpc.MaxRecvMsgSize(maxMessageSize),
 		grpc.StaticStreamWindowSize(window),
 		grpc.StaticConnWindowSize(window),
@@ -62,7 +64,7 @@ type Pool struct {
 // NewPool returns a pool that dials with config and dial.
 func NewPool(config *tls.Config, dial Dialer) *Pool {
 	return &Pool{
-		options: append(dial.Options(), grpc.WithTransportCredentials(credentials.NewTLS(config))),
+		options: append(dial.Options(), grpc.WithTransportCredentials(credentials.NewTLS(config)), introduce()),
 		conns:   map[netip.Addr]*grpc.ClientConn{},
 	}
 }

@@ -1,4 +1,4 @@
-// The gate's state. Changing its shape means a new mapVersion in the loader.
+// The gate's state. Changing its shape means a new version.Maps.
 #pragma once
 
 #include "flow.h"
