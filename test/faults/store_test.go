@@ -9,7 +9,6 @@ import (
 	"github.com/tidewater/relay/internal/fleet"
 	"github.com/tidewater/relay/internal/lab"
 	"github.com/tidewater/relay/internal/lab/labtest"
-	"github.com/tidewater/relay/internal/sabotage"
 	"github.com/tidewater/relay/internal/store"
 	"github.com/tidewater/relay/test/crowd"
 	"github.com/tidewater/relay/test/faults/rig"
@@ -43,29 +42,6 @@ func cycle(t *testing.T, r *rig.Rig, gateway string) {
 	t.Logf("drained and undrained %s in %v", gateway, time.Since(began))
 }
 
-// holdDrain starts a drain, and returns with its source standing at its first
-// commit. The lab must be sabotaged.
-func holdDrain(t *testing.T, r *rig.Rig, gateway string) (*sabotage.Trap, <-chan labtest.Result) {
-	t.Helper()
-	socket, err := r.AgentSocket(gateway)
-	r.Check(err)
-	trap, err := sabotage.Set(socket, sabotage.Order{At: "after-commit", Hang: true})
-	r.Check(err)
-	drained := make(chan labtest.Result, 1)
-	go func() { drained <- r.Relay("drain", gateway) }()
-	select {
-	case <-trap.Sprung():
-	case drain := <-drained:
-		t.Fatalf("the drain ended before it moved a bucket: %+v", drain)
-	}
-	return trap, drained
-}
-
-func sabotaged(t *testing.T, o lab.Options) lab.Options {
-	o.BinDir = labtest.SabotagedBinDir(t)
-	return o
-}
-
 func TestDrainsOutlastAnyOneStoreOfThree(t *testing.T) {
 	r := rig.Start(t, withStores(3))
 	clients := crowd.Gather(t, r.Fleet, 64)
@@ -82,14 +58,15 @@ func TestDrainsOutlastAnyOneStoreOfThree(t *testing.T) {
 }
 
 func TestDaemonsRestartWhileTheStoreIsDown(t *testing.T) {
-	r := rig.Start(t, sabotaged(t, small))
+	r := rig.Start(t, small)
 	clients := crowd.Gather(t, r.Fleet, 64)
-	trap, drained := holdDrain(t, r, "gw1")
+	drained := make(chan int)
+	go func() { drained <- r.Relay("drain", "gw1", "--within", "4s").Code }()
+	r.Eventually("the drain began", func() bool { return r.Record("gw1").Mode == fleet.Draining })
 	r.Do("kill", "store1")
 	r.Do("kill-agent", "gw1")
-	trap.Lift()
-	if drain := <-drained; drain.Code != 1 {
-		t.Errorf("the drain ended with status %d", drain.Code)
+	if code := <-drained; code != 1 {
+		t.Errorf("the drain ended with status %d", code)
 	}
 
 	asked := make(chan labtest.Result, 1)
@@ -109,7 +86,7 @@ func TestDaemonsRestartWhileTheStoreIsDown(t *testing.T) {
 }
 
 func TestAFleetRestoresAWipedStore(t *testing.T) {
-	r := rig.Start(t, sabotaged(t, withStores(1)))
+	r := rig.Start(t, withStores(1))
 	clients := crowd.Gather(t, r.Fleet, 64)
 	cycle(t, r, "gw2")
 	r.MustRelay("drain", "gw1")
@@ -125,9 +102,11 @@ func TestAFleetRestoresAWipedStore(t *testing.T) {
 	}
 
 	// Once more, in the middle of a drain, and with a front that must learn it all from the store.
-	trap, drained := holdDrain(t, r, "gw3")
+	buckets := r.Gateway("gw3").Buckets
+	drained := make(chan labtest.Result)
+	go func() { drained <- r.Relay("drain", "gw3", "--within", "4s") }()
+	r.Eventually("the drain moved a bucket", func() bool { return r.Gateway("gw3").Buckets < buckets })
 	r.Do("kill", "store1", "front2")
-	trap.Lift()
 	r.Do("restart-wiped", "store1")
 	if drain := <-drained; drain.Code != 0 {
 		t.Fatalf("the drain did not outlast the store: %+v", drain)
