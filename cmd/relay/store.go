@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
@@ -27,6 +28,13 @@ func newStoreCommand() *cobra.Command {
 			if config.Members[node.name] != node.addr {
 				return usageError{fmt.Errorf("--member must include this one, %s=%v", node.name, node.addr)}
 			}
+			var err error
+			if readyFile != "" {
+				readyFile, err = filepath.Abs(readyFile) // the member changes directory
+			}
+			if err != nil {
+				return err
+			}
 			config.Log = log.logger(cmd, node.name)
 			config.Ready = func() error { return touch(readyFile) }
 			return embedded.Run(cmd.Context(), config)
@@ -37,6 +45,7 @@ func newStoreCommand() *cobra.Command {
 	registerConfig(cmd)
 	registerCerts(cmd, &config.CertDir)
 	cmd.Flags().StringVar(&config.DataDir, "data-dir", "/var/lib/relay", "where the member keeps its data")
+	cmd.Flags().StringVar(&config.RunDir, "run-dir", "/run/relay", "where the member makes a private directory for its sockets")
 	cmd.Flags().StringVar(&readyFile, "ready-file", "", "a file to create once the member votes, or can only wait for others")
 	config.Members = namedAddrs(cmd, "member", "a member of the store")
 	return cmd

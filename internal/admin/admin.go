@@ -31,11 +31,11 @@ type Client struct {
 
 // Connect returns a client of the fleet whose store is at endpoints.
 func Connect(endpoints []string, id *pki.Identity, dial wire.Dialer) (*Client, error) {
-	s, err := store.Connect(endpoints, id.Client(), dial)
+	s, err := store.Connect(endpoints, id.Client, dial)
 	if err != nil {
 		return nil, err
 	}
-	return &Client{store: s, agents: wire.NewPool(id.Client(), dial)}, nil
+	return &Client{store: s, agents: wire.NewPool(id.Client, dial)}, nil
 }
 
 // Close ends the client's connections.

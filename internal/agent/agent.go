@@ -114,7 +114,7 @@ func live(ctx context.Context, c Config, meters *meters) (err error) {
 		return err
 	}
 	a.self = steering.Peer{Addr: c.Addr, Incarnation: a.gate.Incarnation()}
-	a.peers = wire.NewPool(c.Identity.Client(), nil)
+	a.peers = wire.NewPool(c.Identity.Client, nil)
 	defer a.peers.Close()
 
 	if !a.gate.Retired() {

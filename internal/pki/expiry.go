@@ -4,22 +4,21 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"os"
-	"path/filepath"
 	"time"
 )
 
 // Certificate returns the certificate that the next handshake would present.
-func (id *Identity) Certificate() *x509.Certificate { return id.current().Leaf }
+func (id *Identity) Certificate() *x509.Certificate { return id.pair.current().Leaf }
 
 // AuthorityExpiry returns when the last of the authorities that vouch for the
 // certificate expires. It is zero if none does.
 func (id *Identity) AuthorityExpiry() (expiry time.Time) {
-	chain := id.current().Certificate
+	chain := id.pair.current().Certificate
 	top, err := x509.ParseCertificate(chain[len(chain)-1])
 	if err != nil {
 		return expiry
 	}
-	text, _ := os.ReadFile(filepath.Join(id.dir, CAFile))
+	text, _ := os.ReadFile(id.roots.paths[0])
 	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
 		if ca, err := x509.ParseCertificate(block.Bytes); err == nil && ca.NotAfter.After(expiry) && top.CheckSignatureFrom(ca) == nil {
 			expiry = ca.NotAfter

@@ -1,88 +1,78 @@
 package pki
 
 import (
-	"bytes"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
-	"sync"
 )
 
-// An Identity is one member's certificate and the authority that it trusts.
-// The certificate and key may be replaced on disk at any time; the next
-// handshake uses the new pair.
+// An Identity is one member's certificate and the authorities that it trusts.
+// Any of its files may be replaced at any time; the next handshake uses the new one.
 type Identity struct {
-	dir   string
-	roots *x509.CertPool
-
-	mu      sync.Mutex
-	certPEM []byte
-	cert    *tls.Certificate
+	roots   files[*x509.CertPool]
+	pair    files[*tls.Certificate]
+	callers callers
 }
 
 // Load reads the identity in dir.
 func Load(dir string) (*Identity, error) {
-	caPath := filepath.Join(dir, CAFile)
-	ca, err := os.ReadFile(caPath)
-	if err != nil {
-		return nil, fmt.Errorf("load the fleet's authority: %w", err)
+	id := &Identity{}
+	id.roots.paths, id.roots.parse = []string{filepath.Join(dir, CAFile)}, parseRoots
+	id.pair.paths, id.pair.parse = []string{filepath.Join(dir, CertFile), filepath.Join(dir, KeyFile)}, parsePair
+	id.callers.roots = id.roots.current
+	if err := id.roots.refresh(); err != nil {
+		return nil, fmt.Errorf("load the fleet's authority in %s: %w", dir, err)
 	}
-	id := &Identity{dir: dir, roots: x509.NewCertPool()}
-	if !id.roots.AppendCertsFromPEM(ca) {
-		return nil, fmt.Errorf("%s holds no PEM certificate", caPath)
-	}
-	if err := id.refresh(); err != nil {
+	if err := id.pair.refresh(); err != nil {
 		return nil, fmt.Errorf("load the certificate in %s: %w", dir, err)
 	}
 	return id, nil
 }
 
-// Server returns a configuration that admits only members of the fleet.
-func (id *Identity) Server() *tls.Config {
+func parseRoots(pems [][]byte) (*x509.CertPool, error) {
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM(pems[0]) {
+		return nil, errors.New(CAFile + " holds no PEM certificate")
+	}
+	return roots, nil
+}
+
+func parsePair(pems [][]byte) (*tls.Certificate, error) {
+	cert, err := tls.X509KeyPair(pems[0], pems[1])
+	return &cert, err
+}
+
+// Server returns a configuration that admits only members of the fleet, and
+// hangs up on those whose authority is dropped later.
+func (id *Identity) Server(protocols ...string) *tls.Config {
 	return &tls.Config{
-		MinVersion:     tls.VersionTLS13,
-		ClientAuth:     tls.RequireAndVerifyClientCert,
-		ClientCAs:      id.roots,
-		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return id.current(), nil },
+		MinVersion: tls.VersionTLS13,
+		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+			return &tls.Config{
+				MinVersion:             tls.VersionTLS13,
+				NextProtos:             protocols,
+				Certificates:           []tls.Certificate{*id.pair.current()},
+				ClientAuth:             tls.RequireAndVerifyClientCert,
+				ClientCAs:              id.roots.current(),
+				SessionTicketsDisabled: true, // a ticket would outlive its authority
+				VerifyConnection: func(s tls.ConnectionState) error {
+					id.callers.add(hello.Conn, s.VerifiedChains)
+					return nil
+				},
+			}, nil
+		},
 	}
 }
 
 // Client returns a configuration that trusts only members of the fleet, each
-// for the names and addresses in its certificate.
+// for the names and addresses in its certificate. It has the authorities of
+// this moment, so ask again for each connection.
 func (id *Identity) Client() *tls.Config {
 	return &tls.Config{
 		MinVersion:           tls.VersionTLS13,
-		RootCAs:              id.roots,
-		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return id.current(), nil },
+		RootCAs:              id.roots.current(),
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return id.pair.current(), nil },
 	}
-}
-
-func (id *Identity) current() *tls.Certificate {
-	id.mu.Lock()
-	defer id.mu.Unlock()
-	// Halfway through a rotation the two files disagree. The last good pair serves until they match.
-	_ = id.refresh()
-	return id.cert
-}
-
-func (id *Identity) refresh() error {
-	certPEM, err := os.ReadFile(filepath.Join(id.dir, CertFile))
-	if err != nil {
-		return err
-	}
-	if id.cert != nil && bytes.Equal(certPEM, id.certPEM) {
-		return nil
-	}
-	keyPEM, err := os.ReadFile(filepath.Join(id.dir, KeyFile))
-	if err != nil {
-		return err
-	}
-	cert, err := tls.X509KeyPair(certPEM, keyPEM)
-	if err != nil {
-		return err
-	}
-	id.certPEM, id.cert = certPEM, &cert
-	return nil
 }

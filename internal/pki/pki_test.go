@@ -62,7 +62,8 @@ func TestOnlyMembersConnect(t *testing.T) {
 	if _, err := handshake(gw1.Server(), intruder); err == nil {
 		t.Error("a member served a stranger")
 	}
-	impostor := stranger.Server()
+	impostor := must(stranger.Server().GetConfigForClient(nil))
+	impostor.VerifyConnection = nil
 	impostor.ClientAuth = tls.NoClientCert
 	if _, err := handshake(impostor, gw2.Client()); err == nil {
 		t.Error("a member trusted a stranger")

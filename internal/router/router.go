@@ -63,7 +63,7 @@ func Run(ctx context.Context, c Config) error {
 		return err
 	}
 	r := &router{
-		Config: c, vips: layout.VIPs, daemons: wire.NewPool(c.Identity.Client(), nil), inbox: make(chan func()),
+		Config: c, vips: layout.VIPs, daemons: wire.NewPool(c.Identity.Client, nil), inbox: make(chan func()),
 		policy: newPolicy(c.Skew), asking: map[netip.Addr]bool{}, reports: map[netip.Addr]*health{},
 		route: routeReader{read: ecmp.Fronts}, evictions: map[string]uint64{},
 	}

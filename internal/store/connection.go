@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -38,7 +37,7 @@ type connection struct {
 
 // Connect returns at once; requests wait for the connection. Each endpoint is
 // a host, with or without a port.
-func Connect(endpoints []string, config *tls.Config, dial wire.Dialer) (*Store, error) {
+func Connect(endpoints []string, config wire.ClientTLS, dial wire.Dialer) (*Store, error) {
 	c := &connection{}
 	c.latest.Store(&Revision{})
 	for _, endpoint := range endpoints {
@@ -52,14 +51,13 @@ func Connect(endpoints []string, config *tls.Config, dial wire.Dialer) (*Store, 
 }
 
 // Dial returns a bare client of one member.
-func Dial(endpoint string, config *tls.Config, dial wire.Dialer) (*clientv3.Client, error) {
+func Dial(endpoint string, config wire.ClientTLS, dial wire.Dialer) (*clientv3.Client, error) {
 	if addr, err := netip.ParseAddr(endpoint); err == nil {
 		endpoint = netip.AddrPortFrom(addr, ClientPort).String()
 	}
 	client, err := clientv3.New(clientv3.Config{
 		Endpoints:            []string{"https://" + endpoint},
-		TLS:                  config,
-		DialOptions:          dial.Options(),
+		DialOptions:          append(dial.Options(), config.Option()),
 		DialKeepAliveTime:    10 * time.Second,
 		DialKeepAliveTimeout: requestTimeout,
 		MaxCallSendMsgSize:   MaxRequestSize,

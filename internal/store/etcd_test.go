@@ -59,7 +59,7 @@ func startEtcd(t *testing.T) *etcd {
 func (e *etcd) connect(endpoints ...string) *store.Store {
 	id, err := pki.Load(e.certs)
 	e.check(err)
-	s, err := store.Connect(endpoints, id.Client(), func(ctx context.Context, addr string) (net.Conn, error) {
+	s, err := store.Connect(endpoints, id.Client, func(ctx context.Context, addr string) (net.Conn, error) {
 		if addr == "127.0.0.1:2379" {
 			addr = e.server.Load().Clients[0].Addr().String()
 		}

@@ -62,9 +62,9 @@ type Pool struct {
 }
 
 // NewPool returns a pool that dials with config and dial.
-func NewPool(config *tls.Config, dial Dialer) *Pool {
+func NewPool(config ClientTLS, dial Dialer) *Pool {
 	return &Pool{
-		options: append(dial.Options(), grpc.WithTransportCredentials(credentials.NewTLS(config)), introduce()),
+		options: append(dial.Options(), config.Option(), introduce()),
 		conns:   map[netip.Addr]*grpc.ClientConn{},
 	}
 }

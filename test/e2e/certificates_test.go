@@ -6,7 +6,6 @@ import (
 	"io"
 	"net"
 	"net/netip"
-	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -14,11 +13,9 @@ import (
 
 	"github.com/tidewater/relay/internal/datapath"
 	"github.com/tidewater/relay/internal/lab"
-	"github.com/tidewater/relay/internal/lab/labtest"
 	"github.com/tidewater/relay/internal/pki"
 	"github.com/tidewater/relay/internal/store"
 	"github.com/tidewater/relay/internal/wire"
-	"github.com/tidewater/relay/test/crowd"
 )
 
 const storePeerPort = 2380
@@ -34,17 +31,23 @@ func doors(n lab.NodeStatus) (all []netip.AddrPort) {
 // knock calls from gw1, and returns nil if the server answers. In TLS 1.3 a client
 // hears that its certificate was refused only after its handshake.
 func (f fleet) knock(door netip.AddrPort, config *tls.Config) error {
+	conn, err := f.call(door, config)
+	conn.Close()
+	return err
+}
+
+// call is like knock, but leaves the connection open.
+func (f fleet) call(door netip.AddrPort, config *tls.Config) (*tls.Conn, error) {
 	raw, err := f.DialFrom(f.t.Context(), "gw1", door.String())
 	check(f.t, err)
-	defer raw.Close()
 	check(f.t, raw.SetDeadline(time.Now().Add(time.Minute)))
 	config.ServerName, config.NextProtos = door.Addr().String(), []string{"h2", "http/1.1"}
 	conn := tls.Client(raw, config)
 	_, writeErr := io.WriteString(conn, "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\x00\x00\x00\x04\x00\x00\x00\x00\x00")
 	if _, err := conn.Read(make([]byte, 1)); err != nil {
-		return errors.Join(err, writeErr)
+		return conn, errors.Join(err, writeErr)
 	}
-	return nil
+	return conn, nil
 }
 
 func (f fleet) certDir(node string) string { return filepath.Join(f.Dir(), "nodes", node, "certs") }
@@ -62,7 +65,10 @@ func TestStrangersAreKeptOut(t *testing.T) {
 	check(t, must(pki.NewAuthority()).Issue(strangerDir, "gw1", f.gateway("gw1").Addr))
 	for _, n := range f.MustStatus().Nodes {
 		for _, door := range doors(n) {
-			check(t, f.knock(door, member.Client()))
+			check(t, f.knock(door, must(pki.Load(f.certDir(n.Name))).Client()))
+			if door.Port() == storePeerPort && f.knock(door, member.Client()) == nil {
+				t.Errorf("%s took a gateway for a member of the store", n.Name)
+			}
 			none, foreign := member.Client(), member.Client()
 			none.GetClientCertificate, foreign.GetClientCertificate = nil, must(pki.Load(strangerDir)).Client().GetClientCertificate
 			for want, config := range map[string]*tls.Config{"certificate required": none, "unknown certificate authority": foreign} {
@@ -86,54 +92,4 @@ func TestStrangersAreKeptOut(t *testing.T) {
 	eventually(t, "the gate dropped a client's tunnel", func() bool {
 		return f.gateway("gw1").Counters["drop_not_member"] == before.Counters["drop_not_member"]+1
 	})
-}
-
-func TestCertificatesAreRotatedOnALiveFleet(t *testing.T) {
-	t.Parallel()
-	f := fleet{labtest.Start(t, lab.Options{Gateways: 2, Fronts: 2, Workers: 1}), t}
-	clients := crowd.Gather(t, f.Fleet, 50)
-	_, operator := f.Access()
-
-	// What each member is to have in the end.
-	next, issued, daemons := must(pki.NewAuthority()), map[string]string{operator: t.TempDir()}, []lab.NodeStatus(nil)
-	check(t, next.Issue(issued[operator], "operator"))
-	for _, n := range f.MustStatus().Nodes {
-		if dir := f.certDir(n.Name); n.Role != lab.Client {
-			issued[dir], daemons = t.TempDir(), append(daemons, n)
-			check(t, next.Issue(issued[dir], n.Name, n.Addrs...))
-		}
-	}
-	read := func(dir, name string) []byte { return must(os.ReadFile(filepath.Join(dir, name))) }
-	write := func(dir, name string, data []byte) { check(t, os.WriteFile(filepath.Join(dir, name), data, 0o600)) }
-	restart := func(node string) {
-		f.MustRelay("lab", "fault", "kill-agent", node)
-		f.MustRelay("lab", "fault", "restart-agent", node)
-	}
-
-	// A daemon reads its authorities when it starts.
-	for dir, from := range issued {
-		write(dir, pki.CAFile, append(read(dir, pki.CAFile), read(from, pki.CAFile)...))
-	}
-	for _, n := range daemons {
-		restart(n.Name)
-	}
-
-	for dir, from := range issued {
-		write(dir, pki.KeyFile, read(from, pki.KeyFile))
-		write(dir, pki.CertFile, read(from, pki.CertFile))
-	}
-	trustsOnlyNext := must(pki.Load(issued[f.certDir("gw1")]))
-	for _, n := range daemons {
-		for _, door := range doors(n) {
-			check(t, f.knock(door, trustsOnlyNext.Client()))
-		}
-	}
-
-	// The others must now show their new certificates as clients too.
-	storeCerts := f.certDir("store1")
-	write(storeCerts, pki.CAFile, read(issued[storeCerts], pki.CAFile))
-	restart("store1")
-	f.MustRelay("drain", "gw1")
-	f.powerOff("gw1")
-	clients.Check()
 }

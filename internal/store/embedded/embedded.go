@@ -19,13 +19,11 @@ import (
 	"log/slog"
 	"net/netip"
 	"net/url"
-	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/embed"
 
 	"github.com/tidewater/relay/internal/pki"
@@ -45,6 +43,7 @@ type Config struct {
 	Addr    netip.Addr
 	DataDir string
 	CertDir string
+	RunDir  string                // for its sockets
 	Members map[string]netip.Addr // all of them, this one included
 	Log     *slog.Logger
 	Ready   func() error // called once the member votes, or can only wait for others
@@ -58,8 +57,11 @@ type member struct {
 	report   atomic.Pointer[func() report]
 }
 
-// Run serves until ctx ends.
+// Run serves until ctx ends. It changes the working directory.
 func Run(ctx context.Context, c Config) error {
+	if err := c.enterRunDir(); err != nil {
+		return err
+	}
 	id, err := pki.Load(c.CertDir)
 	if err != nil {
 		return err
@@ -73,6 +75,11 @@ func Run(ctx context.Context, c Config) error {
 		return err
 	}
 	defer reports.Close()
+	doors, err := m.openDoors(ctx)
+	defer doors.close()
+	if err != nil {
+		return err
+	}
 
 	for {
 		err := m.live(ctx)
@@ -115,18 +122,11 @@ func (m *member) live(ctx context.Context) error {
 func (c Config) etcd() *embed.Config {
 	cfg := embed.NewConfig()
 	cfg.Name, cfg.Dir, cfg.LogLevel = c.Name, c.DataDir, "warn"
-	cfg.ListenClientUrls = []url.URL{*endpoint(c.Addr, store.ClientPort)}
-	cfg.ListenPeerUrls = []url.URL{*endpoint(c.Addr, peerPort)}
-	cfg.AdvertiseClientUrls, cfg.AdvertisePeerUrls = cfg.ListenClientUrls, cfg.ListenPeerUrls
+	cfg.ListenClientUrls = []url.URL{*socket(c.Addr, store.ClientPort)}
+	cfg.AdvertiseClientUrls = []url.URL{*endpoint(c.Addr, store.ClientPort)}
+	cfg.ListenPeerUrls = []url.URL{*socket(c.Addr, peerPort)}
+	cfg.AdvertisePeerUrls, cfg.EnableGRPCGateway = cfg.ListenPeerUrls, false
 	cfg.InitialCluster = c.cluster(func(string) bool { return true })
-
-	cfg.ClientTLSInfo = transport.TLSInfo{
-		CertFile:       filepath.Join(c.CertDir, pki.CertFile),
-		KeyFile:        filepath.Join(c.CertDir, pki.KeyFile),
-		TrustedCAFile:  filepath.Join(c.CertDir, pki.CAFile),
-		ClientCertAuth: true,
-	}
-	cfg.PeerTLSInfo = cfg.ClientTLSInfo
 
 	// Holdings are rewritten whole and often, and nobody needs their history.
 	cfg.AutoCompactionMode, cfg.AutoCompactionRetention = embed.CompactorModePeriodic, "1m"
@@ -138,7 +138,7 @@ func (c Config) etcd() *embed.Config {
 func (c Config) cluster(wanted func(url string) bool) string {
 	var members []string
 	for name, addr := range c.Members {
-		if peer := endpoint(addr, peerPort).String(); wanted(peer) {
+		if peer := socket(addr, peerPort).String(); wanted(peer) {
 			members = append(members, name+"="+peer)
 		}
 	}

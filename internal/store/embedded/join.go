@@ -19,7 +19,7 @@ const changeTimeout = 3 * time.Second
 // address. So it may be killed at any point, and begin again.
 func (m *member) join(ctx context.Context, cfg *embed.Config, reports map[string]report) error {
 	return m.withVoter(ctx, reports, func(ctx context.Context, voter *clientv3.Client) error {
-		self := endpoint(m.Addr, peerPort).String()
+		self := socket(m.Addr, peerPort).String()
 		list, err := voter.MemberList(ctx)
 		if err != nil {
 			return err
@@ -61,7 +61,7 @@ func (m *member) withVoter(ctx context.Context, reports map[string]report, f fun
 		if !r.Led || r.Learner {
 			continue
 		}
-		voter, err := store.Dial(m.Members[name].String(), m.identity.Client(), nil)
+		voter, err := store.Dial(m.Members[name].String(), m.identity.Client, nil)
 		if err != nil {
 			return err
 		}

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/netip"
 	"sync"
@@ -67,7 +68,8 @@ func (m *member) survey(ctx context.Context) map[string]report {
 type asker struct{ *http.Client }
 
 func newAsker(id *pki.Identity) asker {
-	return asker{&http.Client{Timeout: askTimeout, Transport: &http.Transport{TLSClientConfig: id.Client()}}}
+	dial := func(ctx context.Context, _, addr string) (net.Conn, error) { return dialMember(ctx, id, addr) }
+	return asker{&http.Client{Timeout: askTimeout, Transport: &http.Transport{DialTLSContext: dial}}}
 }
 
 func (a asker) ask(ctx context.Context, addr netip.Addr) (r report) {
