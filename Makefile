@@ -5,10 +5,14 @@ PROGRAMS := $(sort $(dir $(wildcard ./cmd/*/main.go ./examples/*/main.go)))
 # The lab makes network namespaces, so the demo and the tests need root.
 AS_ROOT := $(if $(filter 0,$(shell id -u)),,sudo --preserve-env env "PATH=$(PATH)")
 
-.PHONY: build rivals compare demo test audit sim lint generate check-generated
+.PHONY: build deb rivals compare demo test audit sim lint generate check-generated
 
 build:
 	CGO_ENABLED=0 $(GO) build -o bin/ $(PROGRAMS)
+
+# make deb VERSION=1.0.0; without one, the commit names it.
+deb:
+	scripts/build-deb.sh bin
 
 # The builds that the bench compares Relay with. They are not for use.
 rivals: build

@@ -12,6 +12,7 @@ scripts/apt-install.sh \
 	nftables \
 	openssl \
 	python3 \
+	systemd \
 	util-linux
 
 # Node's own packages include npm, and conflict with Debian's.

@@ -48,9 +48,13 @@ type nodeFlags struct {
 }
 
 func (f *nodeFlags) register(cmd *cobra.Command) {
-	host, _ := os.Hostname()
-	cmd.Flags().StringVar(&f.name, "name", host, "this node's name in the fleet")
+	registerName(cmd, &f.name)
 	registerAddr(cmd, &f.addr)
+}
+
+func registerName(cmd *cobra.Command, name *string) {
+	host, _ := os.Hostname()
+	cmd.Flags().StringVar(name, "name", host, "this node's name in the fleet")
 }
 
 func registerAddr(cmd *cobra.Command, addr *netip.Addr) {

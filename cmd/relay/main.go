@@ -38,7 +38,7 @@ func newRootCommand() *cobra.Command {
 		}
 	}
 	group("operate", "Operate a fleet:", newStatusCommand(), newDrainCommand(), newUndrainCommand(), newMoveCommand(), newRebalanceCommand())
-	group("run", "Run a fleet:", newInitCommand(), newStoreCommand(), newRouterCommand(), newFrontCommand(), newAgentCommand())
+	group("run", "Run a fleet:", newCertsCommand(), newInitCommand(), newStoreCommand(), newRouterCommand(), newFrontCommand(), newAgentCommand(), newHostCommand())
 	group("try", "Try it out:", newLabCommand())
 	root.AddCommand(newVersionCommand())
 	return root

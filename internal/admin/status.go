@@ -45,6 +45,15 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 	return Status{all}, nil
 }
 
+// Gateway asks one gateway.
+func (c *Client) Gateway(ctx context.Context, name string) (GatewayStatus, error) {
+	g, err := c.find(ctx, name)
+	if err != nil {
+		return GatewayStatus{}, err
+	}
+	return c.gatewayStatus(ctx, g), nil
+}
+
 func (c *Client) gatewayStatus(ctx context.Context, g fleet.Gateway) GatewayStatus {
 	out := GatewayStatus{Name: g.Name, Addr: g.Addr, State: "down"}
 	if g.Life != fleet.Alive {

@@ -29,7 +29,7 @@ const (
 	clockSkew = time.Hour
 )
 
-// An Authority signs certificates. Its key lives only in memory.
+// An Authority signs certificates.
 type Authority struct {
 	cert *x509.Certificate
 	key  *ecdsa.PrivateKey
@@ -42,6 +42,7 @@ func NewAuthority() (*Authority, error) {
 		return nil, err
 	}
 	ca := template("Relay CA " + rand.Text()[:8])
+	ca.NotAfter = ca.NotBefore.Add(10 * lifetime)
 	ca.IsCA = true
 	ca.MaxPathLenZero = true
 	ca.KeyUsage = x509.KeyUsageCertSign

@@ -1,0 +1,42 @@
+package pki
+
+import (
+	"crypto/ecdsa"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"os"
+	"path/filepath"
+)
+
+// authorityKeyFile stays with the operator. No node needs it.
+const authorityKeyFile = "ca-key.pem"
+
+// Save writes a to dir, which must not exist: a fleet whose authority was
+// overwritten could never renew a certificate.
+func (a *Authority) Save(dir string) error {
+	key, err := x509.MarshalPKCS8PrivateKey(a.key)
+	if err != nil {
+		return err
+	}
+	if err := os.Mkdir(dir, 0o700); err != nil {
+		return err
+	}
+	if err := writePEM(filepath.Join(dir, authorityKeyFile), "PRIVATE KEY", key, 0o600); err != nil {
+		return err
+	}
+	return writePEM(filepath.Join(dir, CAFile), "CERTIFICATE", a.cert.Raw, 0o644)
+}
+
+// OpenAuthority reads what Save wrote.
+func OpenAuthority(dir string) (*Authority, error) {
+	pair, err := tls.LoadX509KeyPair(filepath.Join(dir, CAFile), filepath.Join(dir, authorityKeyFile))
+	if err != nil {
+		return nil, fmt.Errorf("load the authority in %s: %w", dir, err)
+	}
+	key, ok := pair.PrivateKey.(*ecdsa.PrivateKey)
+	if !ok {
+		return nil, fmt.Errorf("the authority's key in %s is not ECDSA", dir)
+	}
+	return &Authority{cert: pair.Leaf, key: key}, nil
+}

@@ -1,0 +1,53 @@
+#!/bin/sh
+# Builds the Debian package into a directory, and prints its path.
+# $VERSION names the release, and $GOARCH may be amd64 or arm64.
+set -eu
+umask 022
+out=$(realpath -m "${1:?usage: build-deb.sh DIRECTORY}")
+cd "$(dirname "$0")/.."
+
+: "${VERSION:=$(TZ=UTC git log -1 --date=format-local:%Y%m%d.%H%M%S --format=0~git%cd.%h)}"
+arch=$(go env GOARCH)
+root=$(mktemp -d)
+trap 'rm -rf "$root"' EXIT
+chmod 755 "$root"
+
+build() {
+	CGO_ENABLED=0 go build -trimpath -buildvcs=false -o "$root/$1" \
+		-ldflags "-s -X github.com/tidewater/relay/internal/version.release=$VERSION" "$2"
+}
+build usr/bin/relay ./cmd/relay
+build usr/lib/relay/echo ./examples/echo
+
+put() {
+	to=$root/$1
+	shift
+	install -D -m 644 -t "$to" "$@"
+}
+for unit in deploy/systemd/*.service; do
+	put usr/lib/systemd/system "$unit"
+	put "usr/lib/systemd/system/${unit##*/}.d" deploy/systemd/sandbox.conf
+done
+put usr/share/relay deploy/relay.yaml deploy/sysctl/*
+put usr/share/doc/relay docs/*.md
+install -D -m 644 deploy/systemd/relay.sysusers "$root/usr/lib/sysusers.d/relay.conf"
+install -D -m 644 deploy/systemd/relay.tmpfiles "$root/usr/lib/tmpfiles.d/relay.conf"
+install -d "$root/etc/relay"
+
+# The programs are static, so they carry their libraries' terms.
+{
+	echo "Relay is under the Apache License 2.0: /usr/share/common-licenses/Apache-2.0."
+	go list -deps -f '{{with .Module}}{{if not .Main}}{{.Path}} {{.Dir}}{{end}}{{end}}' ./cmd/relay ./examples/echo | sort -u |
+		while read -r module dir; do
+			printf '\n== %s\n\n' "$module"
+			find "$dir" -maxdepth 1 -type f \( -iname 'licen[cs]e*' -o -iname 'copying*' -o -iname 'notice*' \) -exec cat {} +
+		done
+} >"$root/usr/share/doc/relay/copyright"
+
+size=$(du -sk "$root" | cut -f1)
+install -D -m 755 -t "$root/DEBIAN" deploy/debian/postinst deploy/debian/prerm deploy/debian/postrm
+sed "s/@VERSION@/$VERSION/; s/@ARCH@/$arch/; s/@SIZE@/$size/" deploy/debian/control >"$root/DEBIAN/control"
+
+mkdir -p "$out"
+dpkg-deb --root-owner-group -Zgzip --build "$root" "$out/relay_${VERSION}_$arch.deb" >&2
+echo "$out/relay_${VERSION}_$arch.deb"

@@ -1,0 +1,2 @@
+// Package install checks the Debian package and the systemd units in deploy/.
+package install
