@@ -37,10 +37,11 @@ func newRootCommand() *cobra.Command {
 			root.AddCommand(cmd)
 		}
 	}
-	group("operate", "Operate a fleet:", newStatusCommand(), newDrainCommand(), newUndrainCommand(), newMoveCommand(), newRebalanceCommand())
+	group("operate", "Operate a fleet:", newStatusCommand(), newDrainCommand(), newCancelCommand(), newUndrainCommand(),
+		newRollCommand(), newMoveCommand(), newRebalanceCommand())
 	group("run", "Run a fleet:", newCertsCommand(), newInitCommand(), newStoreCommand(), newRouterCommand(), newFrontCommand(), newAgentCommand(), newHostCommand())
 	group("try", "Try it out:", newLabCommand())
-	root.AddCommand(newVersionCommand())
+	root.AddCommand(newVersionCommand(), newRollGuardCommand())
 	return root
 }
 

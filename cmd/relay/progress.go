@@ -20,7 +20,7 @@ func (f *operatorFlags) operate(run func(*admin.Client, func(admin.Progress)) er
 		err := run(client, view.show)
 		view.finish()
 		if errors.Is(err, context.Canceled) {
-			err = errors.New("detached; the agent carries on. Run a drain again to watch it, or cancel it with 'relay undrain'")
+			err = errors.New("detached; the agent carries on. Run a drain again to watch it, or stop it with 'relay cancel'")
 		}
 		if f.json {
 			return errors.Join(err, printJSON(view.last))

@@ -44,6 +44,17 @@ func (c *Client) Close() error {
 	return c.store.Close()
 }
 
+// Store returns the fleet's store.
+func (c *Client) Store() *store.Store { return c.store }
+
+// Ask asks one gateway's agent for its status, until it answers or ctx ends.
+func (c *Client) Ask(ctx context.Context, g fleet.Gateway) (s *wire.GatewayStatus, err error) {
+	if store.Retry(ctx, func() error { s, err = c.agents.Status(ctx, g.Addr); return err }) != nil {
+		return nil, errors.New("its agent does not answer: " + status.Convert(err).Message())
+	}
+	return s, nil
+}
+
 // Progress is how far a drain or a move has come.
 type Progress struct {
 	Phase     string  `json:"phase"`
@@ -51,14 +62,6 @@ type Progress struct {
 	Remaining int     `json:"remaining"` // connections
 	Aborted   int     `json:"aborted"`   // handoffs
 	Seconds   float64 `json:"seconds"`
-}
-
-// Drain empties a gateway, and returns nil only if it can be powered off.
-func (c *Client) Drain(ctx context.Context, name string, within time.Duration, watch func(Progress)) error {
-	return c.call(ctx, name, func(ctx context.Context, agent wire.AgentClient) error {
-		stream, err := agent.Drain(ctx, &wire.DrainRequest{WithinNs: int64(within)})
-		return follow(stream, err, watch)
-	})
 }
 
 // Move moves about count connections. If to is empty, they go to any gateways.
@@ -82,11 +85,15 @@ func (c *Client) Undrain(ctx context.Context, name string) error {
 	})
 }
 
+func progressOf(p *wire.Progress) Progress {
+	return Progress{p.Phase, int(p.Moved), int(p.Remaining), int(p.Aborted), p.Seconds}
+}
+
 func follow(stream grpc.ServerStreamingClient[wire.Progress], err error, watch func(Progress)) error {
 	for err == nil {
 		var p *wire.Progress
 		if p, err = stream.Recv(); err == nil {
-			watch(Progress{p.Phase, int(p.Moved), int(p.Remaining), int(p.Aborted), p.Seconds})
+			watch(progressOf(p))
 		}
 	}
 	if errors.Is(err, io.EOF) {
@@ -151,7 +158,8 @@ func (c *Client) ask(ctx context.Context, g fleet.Gateway) (*wire.GatewayStatus,
 	return c.agents.Status(ctx, g.Addr)
 }
 
-func (c *Client) members(ctx context.Context) (m fleet.Members, err error) {
+// Members reads who is in the fleet. If it cannot, it says what to do.
+func (c *Client) Members(ctx context.Context) (m fleet.Members, err error) {
 	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
 	defer cancel()
 	err = store.Retry(ctx, func() error {
@@ -174,17 +182,31 @@ func (c *Client) members(ctx context.Context) (m fleet.Members, err error) {
 }
 
 func (c *Client) find(ctx context.Context, name string) (fleet.Gateway, error) {
-	m, err := c.members(ctx)
+	m, err := c.Members(ctx)
+	if err != nil {
+		return fleet.Gateway{}, err
+	}
+	return Find(m, name)
+}
+
+// Find returns the named gateway, or an error that names others.
+func Find(m fleet.Members, name string) (fleet.Gateway, error) {
 	g, known := m.Named(name)
-	if err != nil || known {
-		return g, err
+	if known {
+		return g, nil
 	}
 	var names []string
-	for _, g := range m.Gateways[:min(len(m.Gateways), 8)] {
+	for _, g := range m.Gateways {
 		names = append(names, g.Name)
 	}
-	if len(m.Gateways) > len(names) {
-		names = append(names, "...")
+	return g, fmt.Errorf("unknown gateway %q; the fleet has: %s", name, Abridge(names))
+}
+
+// Abridge lists the first few names.
+func Abridge(names []string) string {
+	const few = 8
+	if len(names) > few {
+		return fmt.Sprintf("%s and %d more", strings.Join(names[:few], ", "), len(names)-few)
 	}
-	return g, fmt.Errorf("unknown gateway %q; the fleet has: %s", name, strings.Join(names, ", "))
+	return strings.Join(names, ", ")
 }

@@ -30,7 +30,7 @@ type GatewayStatus struct {
 
 // Status asks every gateway.
 func (c *Client) Status(ctx context.Context) (Status, error) {
-	m, err := c.members(ctx)
+	m, err := c.Members(ctx)
 	if err != nil {
 		return Status{}, err
 	}

@@ -171,11 +171,17 @@ func (k *keeper) publish(ctx context.Context) error {
 }
 
 func (k *keeper) setMode(ctx context.Context, mode fleet.Mode) error {
+	ctx, giveUp := context.WithCancel(ctx)
+	defer giveUp()
 	return store.Retry(ctx, func() error {
 		r := modeRequest{ctx, mode, make(chan error, 1)}
 		select {
 		case k.requests <- r:
-			return <-r.done
+			err := <-r.done
+			if errors.Is(err, store.ErrLockedOut) {
+				giveUp()
+			}
+			return err
 		case <-ctx.Done():
 			return fmt.Errorf("the store did not answer: %w", ctx.Err())
 		}

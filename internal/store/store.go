@@ -15,6 +15,10 @@
 //	/relay/fronts/testimony/NAME               the gates that it finds silent
 //	/relay/present/NAME                        leased: the gateway's agent is in touch
 //	/relay/succession                          written with every inheritance
+//	/relay/roll/record                         the hook and the gateways of a roll that has not ended
+//	/relay/roll/turns/NAME                     how far that gateway has come
+//	/relay/roll/lock                           who runs it; rewritten every second
+//	/relay/roll/lockouts/NAME                  a hook may be running, so it cannot be undrained
 package store
 
 import (
@@ -46,6 +50,10 @@ const (
 	testimonyPrefix = root + "fronts/testimony/"
 	presentPrefix   = root + "present/"
 	successionKey   = root + "succession"
+	rollKey         = root + "roll/record"
+	turnsPrefix     = root + "roll/turns/"
+	rollLockKey     = root + "roll/lock"
+	lockoutPrefix   = root + "roll/lockouts/"
 )
 
 // A Store is the fleet's contents of an etcd.
@@ -67,6 +75,8 @@ func unchangedSince(prefix string, revision int64) clientv3.Cmp {
 func getPrefix(prefix string, options ...clientv3.OpOption) clientv3.Op {
 	return clientv3.OpGet(prefix, append(options, clientv3.WithPrefix())...)
 }
+
+func deletePrefix(prefix string) clientv3.Op { return clientv3.OpDelete(prefix, clientv3.WithPrefix()) }
 
 func putJSON(key string, v any) clientv3.Op {
 	value, err := json.Marshal(v)

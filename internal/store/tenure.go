@@ -125,11 +125,19 @@ func (t *Tenure) firstBoot(ctx context.Context, unborn steering.Peer, buckets ui
 	return t.enrol(ctx, h, clientv3.OpDelete(holdingsKey(unborn)))
 }
 
-// SetMode stores the gateway's mode.
+// SetMode stores the gateway's mode, unless a roll has locked it out.
 func (t *Tenure) SetMode(ctx context.Context, mode fleet.Mode) error {
 	g := t.Gateway
+	conditions := t.conditions()
+	if g.Mode == fleet.Drained && mode != fleet.Drained {
+		free, err := t.store.checkLockout(ctx, g.Name)
+		if err != nil {
+			return err
+		}
+		conditions = append(conditions, free)
+	}
 	g.Mode = mode
-	resp, err := t.store.txn(ctx, t.conditions(), putJSON(gatewaysPrefix+g.Name, g))
+	resp, err := t.store.txn(ctx, conditions, putJSON(gatewaysPrefix+g.Name, g))
 	if err == nil {
 		t.Gateway, t.gatewayRevision = g, resp.Header.Revision
 	}

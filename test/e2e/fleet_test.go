@@ -10,6 +10,8 @@ import (
 	"github.com/tidewater/relay/internal/admin"
 	"github.com/tidewater/relay/internal/lab"
 	"github.com/tidewater/relay/internal/lab/labtest"
+	"github.com/tidewater/relay/internal/pki"
+	"github.com/tidewater/relay/internal/store"
 )
 
 type fleet struct {
@@ -30,9 +32,20 @@ func startOnOne(t *testing.T) fleet {
 	return f
 }
 
-func (f fleet) gateway(name string) admin.GatewayStatus {
-	var status admin.Status
+func (f fleet) status() (status admin.Status) {
 	f.RelayJSON(&status, "status")
+	return status
+}
+
+func (f fleet) store() *store.Store {
+	addrs, certs := f.Access()
+	s := must(store.Connect([]string{addrs[0].String()}, must(pki.Load(certs)).Client, f.Dial))
+	f.t.Cleanup(func() { s.Close() })
+	return s
+}
+
+func (f fleet) gateway(name string) admin.GatewayStatus {
+	status := f.status()
 	return status.Gateways[slices.IndexFunc(status.Gateways, func(g admin.GatewayStatus) bool { return g.Name == name })]
 }
 

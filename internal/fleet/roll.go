@@ -1,0 +1,27 @@
+package fleet
+
+// A Roll is the record of a roll that has not ended.
+type Roll struct {
+	Hook     string
+	Gateways []string
+	Turns    map[string]Turn `json:"-"` // of those that have begun one
+}
+
+// A Turn is how far one gateway has come in a roll.
+type Turn struct {
+	Step        Step
+	Targets     []string `json:",omitempty"` // of its drain
+	Ports       []uint16 `json:",omitempty"` // that it served before, and so must serve after
+	Incarnation uint64   `json:",omitempty"` // when its hook began
+}
+
+// A Step is a part of a Turn.
+type Step string
+
+// The steps, in order.
+const (
+	Emptying  Step = "draining"
+	Patching  Step = "patching"  // its hook has begun, and has not been seen to succeed
+	Returning Step = "returning" // it has yet to be found healthy, and undrained
+	Patched   Step = "patched"
+)

@@ -1,0 +1,154 @@
+package store
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/tidewater/relay/internal/fleet"
+)
+
+// ErrLockedOut is why a gateway cannot be undrained or removed.
+var ErrLockedOut = errors.New("a roll may be running its hook on it; wait for that roll, or if it was killed, " +
+	"run it again or end it with 'relay roll --abandon'")
+
+// A RollHolder is the process that runs a roll.
+type RollHolder struct {
+	Who   string // for people
+	Token string // for the store
+	// Timeout is how long after its last write it has surely ended its hooks.
+	Timeout time.Duration
+}
+
+// A RollLock is the lock as it was read. Every write by its holder changes Revision.
+type RollLock struct {
+	Holder   RollHolder // zero if there is none
+	Revision Revision
+}
+
+// RollLock reads the lock.
+func (s *Store) RollLock(ctx context.Context) (lock RollLock, err error) {
+	resp, err := s.txn(ctx, nil, clientv3.OpGet(rollLockKey))
+	if err != nil {
+		return lock, err
+	}
+	lock.Revision.Generation = resp.generation
+	for _, kv := range results(resp, 0) {
+		lock.Revision.Number, err = kv.ModRevision, json.Unmarshal(kv.Value, &lock.Holder)
+	}
+	return lock, err
+}
+
+// A RollWriter is the right to change the roll's record. Each write fails with
+// ErrConflict once somebody else has the lock.
+type RollWriter struct {
+	store *Store
+	lock  clientv3.Op
+}
+
+// TakeRollLock takes a lock that is as it was seen: free, or silent for its
+// holder's Timeout. So no hook is running, and the lockouts go.
+func (s *Store) TakeRollLock(ctx context.Context, seen RollLock, self RollHolder) (*RollWriter, error) {
+	w := &RollWriter{store: s.In(seen.Revision.Generation), lock: putJSON(rollLockKey, self)}
+	ops := []clientv3.Op{w.lock}
+	if seen.Holder != self { // else an earlier try did land
+		ops = append(ops, deletePrefix(lockoutPrefix))
+	}
+	_, err := w.store.txn(ctx, []clientv3.Cmp{unchanged(rollLockKey, seen.Revision.Number)}, ops...)
+	return w, err
+}
+
+func (w *RollWriter) held() clientv3.Cmp {
+	return clientv3.Compare(clientv3.Value(rollLockKey), "=", string(w.lock.ValueBytes()))
+}
+
+func (w *RollWriter) write(ctx context.Context, ops ...clientv3.Op) error {
+	_, err := w.store.txn(ctx, []clientv3.Cmp{w.held()}, ops...)
+	return err
+}
+
+// Renew shows that the holder is alive.
+func (w *RollWriter) Renew(ctx context.Context) error { return w.write(ctx, w.lock) }
+
+// Release frees the lock. Every hook must have ended.
+func (w *RollWriter) Release(ctx context.Context) error {
+	return w.write(ctx, clientv3.OpDelete(rollLockKey), deletePrefix(lockoutPrefix))
+}
+
+// End deletes the record.
+func (w *RollWriter) End(ctx context.Context) error {
+	return w.write(ctx, clientv3.OpDelete(rollKey), deletePrefix(turnsPrefix))
+}
+
+// Save replaces the record, and locks the named gateways out.
+func (w *RollWriter) Save(ctx context.Context, r fleet.Roll, lockedOut []string) error {
+	var ops []clientv3.Op
+	for _, name := range lockedOut {
+		ops = append(ops, clientv3.OpPut(lockoutPrefix+name, ""))
+	}
+	for name, turn := range r.Turns {
+		ops = append(ops, putJSON(turnsPrefix+name, turn))
+	}
+	err := w.End(ctx)
+	for _, batch := range batches(append(ops, putJSON(rollKey, r))) {
+		if err == nil {
+			err = w.write(ctx, batch...)
+		}
+	}
+	return err
+}
+
+// SetTurn stores a turn, or deletes it if it has no step. It ends the gateway's lockout.
+func (w *RollWriter) SetTurn(ctx context.Context, gateway string, t fleet.Turn) error {
+	op := putJSON(turnsPrefix+gateway, t)
+	if t.Step == "" {
+		op = clientv3.OpDelete(turnsPrefix + gateway)
+	}
+	return w.write(ctx, op, clientv3.OpDelete(lockoutPrefix+gateway))
+}
+
+// LockOut is SetTurn for a gateway whose hook is about to run. It fails unless
+// the gateway is vacant, and it cannot be undrained until the next SetTurn.
+func (w *RollWriter) LockOut(ctx context.Context, gateway string, t fleet.Turn) (fleet.Gateway, error) {
+	g, unchanged, err := w.store.vacant(ctx, gateway)
+	if err != nil {
+		return g, err
+	}
+	t.Incarnation = g.Incarnation
+	_, err = w.store.txn(ctx, append(unchanged, w.held()), putJSON(turnsPrefix+gateway, t), clientv3.OpPut(lockoutPrefix+gateway, ""))
+	return g, err
+}
+
+// Roll returns the record of the roll that has not ended. If there is none, it has no gateways.
+func (s *Store) Roll(ctx context.Context) (fleet.Roll, error) {
+	r := fleet.Roll{Turns: map[string]fleet.Turn{}}
+	resp, err := s.txn(ctx, nil, clientv3.OpGet(rollKey), getPrefix(turnsPrefix))
+	if err != nil || len(results(resp, 0)) == 0 {
+		return r, err
+	}
+	if err := json.Unmarshal(results(resp, 0)[0].Value, &r); err != nil {
+		return r, fmt.Errorf("%s: %w", rollKey, err)
+	}
+	for _, kv := range results(resp, 1) {
+		var t fleet.Turn
+		if err := json.Unmarshal(kv.Value, &t); err != nil {
+			return r, fmt.Errorf("%s: %w", kv.Key, err)
+		}
+		r.Turns[strings.TrimPrefix(string(kv.Key), turnsPrefix)] = t
+	}
+	return r, nil
+}
+
+// checkLockout returns ErrLockedOut, or else a condition that keeps the answer true.
+func (s *Store) checkLockout(ctx context.Context, gateway string) (clientv3.Cmp, error) {
+	resp, err := s.txn(ctx, nil, clientv3.OpGet(lockoutPrefix+gateway))
+	if err == nil && len(results(resp, 0)) > 0 {
+		err = ErrLockedOut
+	}
+	return unchanged(lockoutPrefix+gateway, 0), err
+}
