@@ -74,9 +74,9 @@ func (l *listener) runLink() error {
 // sayHello shows the listening socket, if it is still open, as proof of the port.
 func (l *listener) sayHello(c *net.UnixConn) (err error) {
 	raw, _ := l.file.SyscallConn() // fails only for a nil file
-	show := func(fd uintptr) { err = workerlink.SendFirst(c, helloMessage(l.addr.Port, true), int(fd)) }
+	show := func(fd uintptr) { err = workerlink.SendFirst(c, helloMessage(l, true), int(fd)) }
 	if raw.Control(show) != nil {
-		return workerlink.SendFirst(c, helloMessage(l.addr.Port, false), workerlink.NoFD)
+		return workerlink.SendFirst(c, helloMessage(l, false), workerlink.NoFD)
 	}
 	return err
 }

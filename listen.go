@@ -73,7 +73,12 @@ func (c ListenConfig) Listen(network, address string) (Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newListener(c, file, ln.Addr().(*net.TCPAddr)), nil
+	addr := ln.Addr().(*net.TCPAddr)
+	beacon, err := workerlink.NewBeacon(addr.Port)
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return newListener(c, file, addr, beacon), nil
 }
 
 // setOptions sets up the listening socket. Accepted sockets inherit from it.

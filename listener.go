@@ -19,6 +19,7 @@ type listener struct {
 	config ListenConfig
 	file   *os.File
 	addr   *net.TCPAddr
+	beacon *workerlink.Beacon // lit from Start until it is emptied
 
 	start   sync.Once
 	deaf    chan struct{} // closed with the listening socket
@@ -36,12 +37,13 @@ type listener struct {
 	closed   bool             // Accept fails
 }
 
-func newListener(config ListenConfig, file *os.File, addr *net.TCPAddr) *listener {
+func newListener(config ListenConfig, file *os.File, addr *net.TCPAddr, beacon *workerlink.Beacon) *listener {
 	config.Logger = config.Logger.With("listener", addr.String())
 	l := &listener{
 		config:  config,
 		file:    file,
 		addr:    addr,
+		beacon:  beacon,
 		deaf:    make(chan struct{}),
 		emptied: make(chan struct{}),
 		sockets: make(map[uint64]*socket),
@@ -55,6 +57,9 @@ func newListener(config ListenConfig, file *os.File, addr *net.TCPAddr) *listene
 // that layers can set CheckState, and is exported for package relaytest.
 func (l *listener) Start() {
 	l.start.Do(func() {
+		if err := l.beacon.Light(); err != nil {
+			l.config.Logger.Error("relay: the agent will not wait for this worker if it loses its link", "error", err)
+		}
 		go l.acceptClients()
 		go l.keepLinked()
 	})

@@ -9,9 +9,9 @@ import (
 // maxReason bounds a reason, which may quote the application's error.
 const maxReason = 512
 
-func helloMessage(port int, listening bool) *workerlink.Message {
+func helloMessage(l *listener, listening bool) *workerlink.Message {
 	return &workerlink.Message{Body: &workerlink.Message_Hello{Hello: &workerlink.Hello{
-		Version: workerlink.Version, Port: uint32(port), Capacity: uint32(capacity()), Listening: listening,
+		Version: workerlink.Version, Port: uint32(l.addr.Port), Capacity: uint32(capacity()), Listening: listening, Beacon: l.beacon.Name,
 	}}}
 }
 

@@ -41,6 +41,7 @@ func (l *listener) descriptorClosed() {
 	l.open--
 	last, link := l.open == 0, l.link
 	if last {
+		_ = l.beacon.Close()
 		close(l.emptied)
 		l.changed.Broadcast()
 	}

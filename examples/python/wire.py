@@ -18,7 +18,7 @@ SEND_TIMEOUT = 1  # seconds for which an agent that is not reading may hold us u
 CARGO = dict(state=bytes, unread=bytes, unflushed=bytes, resumed=int, write_closed=int, closed=int)
 NAMES = dict(handoff=int, socket=int)
 BODIES = {
-    "hello": (1, dict(version=int, port=int, capacity=int, listening=int)),
+    "hello": (1, dict(version=int, port=int, capacity=int, listening=int, beacon=bytes)),
     "opened": (2, dict(socket=int, client=bytes, service=bytes, epoch=int)),
     "closed": (3, dict(socket=int)),
     "parked": (4, dict(NAMES, ticket=bytes)),

@@ -36,6 +36,9 @@ class Worker:
         self.listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)  # clients inherit it
         self.listener.setblocking(False)
         self.port = self.listener.getsockname()[1]
+        self.name = f"{self.port}/pid-{os.getpid()}-{os.urandom(4).hex()}"
+        self.beacon = socket.socket(socket.AF_UNIX)  # shows that we exist, even without a link
+        self.beacon.bind("\0relay/worker/" + self.name)
         self.capacity = resource.getrlimit(resource.RLIMIT_NOFILE)[0] * 3 // 4
         self.selector = selectors.DefaultSelector()
         self.connections = {}  # by cookie
@@ -50,6 +53,7 @@ class Worker:
             while (wait := next_tick - time.monotonic()) > 0:
                 for key, _ in self.selector.select(wait):
                     key.data()
+        self.beacon.close()
 
     def tick(self):
         if self.link is None:
@@ -114,7 +118,8 @@ class Worker:
             return
         self.watch(self.link.sock, selectors.EVENT_READ, self.hear)
         proof = [self.listener.fileno()] if self.listener else []
-        self.send("hello", proof, version=VERSION, port=self.port, capacity=self.capacity, listening=len(proof))
+        facts = dict(port=self.port, capacity=self.capacity, listening=len(proof), beacon=self.name.encode())
+        self.send("hello", proof, version=VERSION, **facts)
         for c in self.connections.values():
             self.report(c)
         for c in self.connections.values():

@@ -22,10 +22,14 @@ type gateway struct{ *agent }
 
 func (g gateway) State() drain.State {
 	return ask(g.loop, func(n *handoff.Node) drain.State {
-		return drain.State{
+		s := drain.State{
 			Status: n.Status(), Blockers: n.Blockers(),
 			Moved: int(g.counters[connectionsMoved].Load()), Aborted: int(g.counters[handoffsAborted].Load()),
 		}
+		if s.Empty() { // no sooner, because looking takes time that a freeze cannot spare
+			s.Absent = absentWorkers(n)
+		}
+		return s
 	})
 }
 

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidewater/relay/internal/handoff"
 	"github.com/tidewater/relay/internal/version"
+	"github.com/tidewater/relay/internal/workerlink"
 )
 
 // helloTimeout is how long a link may keep its place without a word.
@@ -39,6 +40,9 @@ func (a *agent) greet(w *worker, conn *net.UnixConn) (handoff.Joined, error) {
 	if hello.Port == 0 || hello.Port > math.MaxUint16 {
 		return handoff.Joined{}, fmt.Errorf("%d is not a port", hello.Port)
 	}
+	if hello.Beacon != "" && !workerlink.IsBeacon(hello.Beacon, hello.Port) {
+		return handoff.Joined{}, errors.New("the beacon must be named PORT/TAG, with the link's own port")
+	}
 	w.port = uint16(hello.Port)
 	if hello.Listening {
 		addr, err := a.listenerAddr(fd)
@@ -50,7 +54,7 @@ func (a *agent) greet(w *worker, conn *net.UnixConn) (handoff.Joined, error) {
 		}
 		w.proven = addr.Addr().IsUnspecified() || slices.Contains(a.layout.VIPs, addr.Addr())
 	}
-	return handoff.Joined{Worker: w.id, Process: w.pid, Port: w.port, Capacity: int(hello.Capacity)}, nil
+	return handoff.Joined{Worker: w.id, Process: w.pid, Port: w.port, Capacity: int(hello.Capacity), Beacon: hello.Beacon}, nil
 }
 
 func (a *agent) listenerAddr(fd int) (netip.AddrPort, error) {

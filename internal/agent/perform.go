@@ -31,6 +31,10 @@ func (l *loop) perform(action handoff.Action) error {
 		return l.destroy(a.Flows)
 	case handoff.Yield:
 		l.yield(a)
+	case handoff.Poll:
+		l.workers[a.Worker].yield(handoff.Loan{Handoff: a.ID}) // it holds no socket 0, and must say so
+	case handoff.Survey:
+		l.survey()
 	case handoff.Dump:
 		l.dump(a)
 	case handoff.Restore:

@@ -44,7 +44,12 @@ type State struct {
 	Blockers map[string]int
 	// Connections moved and handoffs aborted since the agent started.
 	Moved, Aborted int
+	// Absent names the workers that are alive and have no link, once nothing else is left.
+	Absent []string
 }
+
+// Empty reports whether nothing depends on the gateway but stale fronts.
+func (s State) Empty() bool { return s.Status.Empty() && len(s.Absent) == 0 }
 
 // A Drainer runs one operation at a time.
 type Drainer struct {

@@ -8,7 +8,7 @@ import (
 
 // An Action is something that a Node needs done: sending a [Message], or one
 // of the types in this file. Those that are answered by an event may finish in
-// the background, except Flush and Look. All others take effect before the next.
+// the background, except Flush, Look and Survey. All others take effect before the next.
 type Action interface{ action() }
 
 // On the gate.
@@ -54,6 +54,15 @@ type (
 		Loan
 		Flow steering.Flow
 	}
+
+	// Poll asks a worker for any answer, and may be Answered under ID.
+	Poll struct {
+		ID     ID
+		Worker WorkerID
+	}
+
+	// Survey lists the beacons of the workers that exist, and may be answered by Surveyed.
+	Survey struct{}
 
 	// Dump snapshots lent sockets, and is answered by Dumped.
 	Dump struct {
@@ -134,6 +143,8 @@ func (Flush) action()     {}
 func (Look) action()      {}
 func (Destroy) action()   {}
 func (Yield) action()     {}
+func (Poll) action()      {}
+func (Survey) action()    {}
 func (Dump) action()      {}
 func (Restore) action()   {}
 func (Adopt) action()     {}

@@ -86,6 +86,7 @@ type (
 		Process  int
 		Port     uint16
 		Capacity int
+		Beacon   string // the same on all its links; empty if it has none
 	}
 
 	// Ready says that the worker has reported all its sockets.
@@ -114,7 +115,7 @@ type (
 		Socket SocketID
 	}
 
-	// Answered is a worker's answer to Yield or Adopt.
+	// Answered is a worker's answer to Yield, Adopt or Poll.
 	Answered struct {
 		Loan
 		Declined string // why not, if not
@@ -148,6 +149,9 @@ type (
 
 	// Sighted reports what the kernel has for some flows.
 	Sighted struct{ Sightings []Sighting }
+
+	// Surveyed answers Survey.
+	Surveyed struct{ Beacons []string }
 
 	// Dumped answers Dump, with one result for each loan.
 	Dumped struct {

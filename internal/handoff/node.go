@@ -33,10 +33,11 @@ type Node struct {
 	out []Action
 
 	ledger
-	workers  []*worker
-	parked   []Parked
-	strays   []Opened
-	relinkBy time.Duration // by when the workers that lost their links should be back
+	workers    []*worker
+	parked     []Parked
+	strays     []Opened
+	relinkBy   time.Duration // by when the workers that lost their links should be back
+	nextSurvey time.Duration
 
 	sources    []*source
 	targets    []*target
@@ -77,6 +78,7 @@ func (Tick) apply(n *Node) {
 	}
 	n.placeStrays()
 	n.redeemParked()
+	n.tendMemories()
 	n.sweep()
 	n.tendStragglers()
 	n.retireWorkers()

@@ -10,9 +10,6 @@ import (
 const (
 	maxTransferSize = 128
 	maxTransfers    = 4
-	// transferMemory is how long a transfer's outcome is kept for a worker
-	// that missed its verdict.
-	transferMemory = time.Minute
 )
 
 type transferState uint8
@@ -20,7 +17,8 @@ type transferState uint8
 const (
 	collecting transferState = iota
 	distributing
-	remembered
+	polling   // decided, until its workers are known to have their verdicts (memory.go)
+	searching // decided, and a worker may have missed its verdict
 )
 
 // A transfer passes sockets from a retiring worker to others on this host.
@@ -35,13 +33,16 @@ type transfer struct {
 	deadline time.Duration
 	took     bool  // the adopters have the sockets
 	from, to loans // once distributing, in the same order
+
+	poll    ID
+	unheard []WorkerID
 }
 
 func (n *Node) transfer(id ID) *transfer {
 	return find(n.transfers, func(t *transfer) bool { return t.id == id })
 }
 
-func (t *transfer) undecided() bool { return t.state != remembered }
+func (t *transfer) undecided() bool { return t.state < polling }
 
 func (n *Node) transferring() bool {
 	return slices.ContainsFunc(n.workers, func(w *worker) bool { return w.retiring && w.conns > 0 })
@@ -125,7 +126,7 @@ func (t *transfer) answered(a Answered) {
 }
 
 func (t *transfer) tick() {
-	if t.now >= t.deadline {
+	if t.undecided() && t.now >= t.deadline {
 		t.advance()
 	}
 }
@@ -136,9 +137,6 @@ func (t *transfer) advance() {
 		t.distribute()
 	case distributing:
 		t.decide(t.to.where(failed))
-	case remembered:
-		t.freeSlot(t.slot)
-		t.transfers = remove(t.transfers, t)
 	}
 }
 
@@ -175,9 +173,10 @@ func (t *transfer) decide(spoilers loans) {
 		t.undo()
 		t.postpone(spoilers)
 	}
-	t.state, t.deadline = remembered, t.now+transferMemory
 	if len(t.to) == 0 {
-		t.deadline = t.now // no socket ever had two workers
+		t.remember(nil) // no socket ever had two workers
+	} else {
+		t.remember(slices.Concat(t.from, t.to))
 	}
 	t.from, t.to = nil, nil
 }
@@ -202,7 +201,7 @@ func (t *transfer) postpone(ls loans) {
 func (n *Node) resumeTransfer(slot steering.Slot, r steering.Record) {
 	n.transfers = append(n.transfers, &transfer{
 		Node: n, id: ID(r.ID), slot: slot,
-		state: remembered, deadline: n.now + transferMemory, took: r.Phase == steering.Committed,
+		state: searching, deadline: n.now + transferMemory, took: r.Phase == steering.Committed,
 	})
 }
 
@@ -211,7 +210,7 @@ func (n *Node) lostTransfer(p Parked) bool {
 	if t := n.transfer(p.Handoff); t != nil {
 		return p.Adopted != t.took
 	}
-	// It has been away for longer than a transfer is remembered.
+	// Only a worker without a beacon can have been away for longer than a transfer is remembered.
 	e := n.sockets[p.Socket]
 	return e != nil && e.worker.id != p.Worker && e.worker.process != n.worker(p.Worker).process
 }

@@ -9,6 +9,7 @@ import (
 type worker struct {
 	id       WorkerID
 	port     uint16
+	beacon   string
 	process  *process
 	conns    int
 	ready    bool
@@ -70,7 +71,7 @@ func (d *dealer) next(port uint16) *worker {
 }
 
 func (j Joined) apply(n *Node) {
-	w := &worker{id: j.Worker, port: j.Port, process: &process{id: j.Process, room: j.Capacity}}
+	w := &worker{id: j.Worker, port: j.Port, beacon: j.Beacon, process: &process{id: j.Process, room: j.Capacity}}
 	if sibling := find(n.workers, func(o *worker) bool { return o.process.id == j.Process }); sibling != nil {
 		w.process = sibling.process
 	}
@@ -176,6 +177,8 @@ func (a Answered) apply(n *Node) {
 		t.answered(a)
 	} else if t := n.transfer(a.Handoff); t != nil {
 		t.answered(a)
+	} else if t := find(n.transfers, func(t *transfer) bool { return t.poll == a.Handoff }); t != nil {
+		t.heard(a.Worker)
 	}
 }
 

@@ -213,6 +213,10 @@ func (a *agent) perform(action handoff.Action) {
 		}
 	case handoff.Yield:
 		a.yield(do)
+	case handoff.Poll:
+		a.links[do.Worker].tell(nil, func(w *worker) { w.yield(handoff.Loan{Handoff: do.ID, Worker: do.Worker}) })
+	case handoff.Survey:
+		a.survey()
 	case handoff.Dump:
 		a.dump(do)
 	case handoff.Restore:
@@ -240,6 +244,14 @@ func (a *agent) look(flows []steering.Flow) {
 		seen[i] = a.kernel.sight(a.tupleOf(f))
 	}
 	a.step(handoff.Sighted{Sightings: seen})
+}
+
+func (a *agent) survey() {
+	var beacons []string
+	for _, w := range a.workers {
+		beacons = append(beacons, w.String())
+	}
+	a.step(handoff.Surveyed{Beacons: beacons})
 }
 
 func (a *agent) decided(d handoff.Decided) {

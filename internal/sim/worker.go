@@ -50,7 +50,7 @@ func (w *worker) dial() {
 	w.link = l
 	l.call(nil, func(a *agent) {
 		a.links[l.id] = l
-		a.step(handoff.Joined{Worker: l.id, Process: w.pid, Port: service.Port(), Capacity: w.capacity})
+		a.step(handoff.Joined{Worker: l.id, Process: w.pid, Port: service.Port(), Capacity: w.capacity, Beacon: w.String()})
 	})
 	for _, h := range w.held {
 		h.report()

@@ -313,7 +313,10 @@ type Hello struct {
 	Capacity uint32 `protobuf:"varint,3,opt,name=capacity,proto3" json:"capacity,omitempty"`
 	// The listening socket comes with this message, as proof that the port is the
 	// worker's. A worker that has closed it is offered no connection.
-	Listening     bool `protobuf:"varint,4,opt,name=listening,proto3" json:"listening,omitempty"`
+	Listening bool `protobuf:"varint,4,opt,name=listening,proto3" json:"listening,omitempty"`
+	// The listener's beacon, "PORT/TAG": a Unix socket that is bound to the abstract
+	// name "relay/worker/PORT/TAG" for as long as the listener may hold a socket.
+	Beacon        string `protobuf:"bytes,5,opt,name=beacon,proto3" json:"beacon,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -374,6 +377,13 @@ func (x *Hello) GetListening() bool {
 		return x.Listening
 	}
 	return false
+}
+
+func (x *Hello) GetBeacon() string {
+	if x != nil {
+		return x.Beacon
+	}
+	return ""
 }
 
 // Ready says that the agent knows every socket, and may send more.
@@ -1210,12 +1220,13 @@ const file_worker_proto_rawDesc = "" +
 	"\x05adopt\x18\x12 \x01(\v2\x13.relay.worker.AdoptH\x00R\x05adopt\x12.\n" +
 	"\x06resume\x18\x13 \x01(\v2\x14.relay.worker.ResumeH\x00R\x06resume\x121\n" +
 	"\arelease\x18\x14 \x01(\v2\x15.relay.worker.ReleaseH\x00R\areleaseB\x06\n" +
-	"\x04body\"o\n" +
+	"\x04body\"\x87\x01\n" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04port\x18\x02 \x01(\rR\x04port\x12\x1a\n" +
 	"\bcapacity\x18\x03 \x01(\rR\bcapacity\x12\x1c\n" +
-	"\tlistening\x18\x04 \x01(\bR\tlistening\"\a\n" +
+	"\tlistening\x18\x04 \x01(\bR\tlistening\x12\x16\n" +
+	"\x06beacon\x18\x05 \x01(\tR\x06beacon\"\a\n" +
 	"\x05Ready\"\"\n" +
 	"\bRejected\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\"h\n" +

@@ -1,0 +1,25 @@
+package agent
+
+import (
+	"github.com/tidewater/relay/internal/handoff"
+	"github.com/tidewater/relay/internal/workerlink"
+)
+
+// survey leaves its action unanswered if it cannot see. The Node asks again.
+func (l *loop) survey() {
+	beacons, err := workerlink.Beacons()
+	if err != nil {
+		l.Log.Warn("could not look for workers", "error", err)
+		return
+	}
+	l.queued = append(l.queued, handoff.Surveyed{Beacons: beacons})
+}
+
+// absentWorkers names the workers that are alive and have no link.
+func absentWorkers(n *handoff.Node) []string {
+	beacons, err := workerlink.Beacons()
+	if err != nil {
+		return []string{"(unknown: " + err.Error() + ")"}
+	}
+	return n.Absent(beacons)
+}

@@ -1,0 +1,41 @@
+# A worker that is alive and has no link
+
+Two bugs had one cause: an agent could not tell a worker that had ended from one that was paused, so it used timers.
+
+- The outcome of a restart was kept for a minute. A worker that came back later was told to serve its copy of the socket. If the other
+  worker had finished with it, a request was served twice.
+- A drain waited a second for a lost link. A connection that both ends have closed is in none of the kernel's tables, though its
+  worker may not have read it. The drain said that the host could go.
+
+`test/crash/worker_test.go` shows both on real sockets, and failed on both before the change.
+
+## How to know that a worker exists
+
+- *Remember each link's process ID with the gate.* No change to the protocol. But a process outlives a listener that it closes while
+  the agent is down, and would block drains for good. It misses a worker that never linked, and fails across PID namespaces.
+- *Read `/proc/PID/fd`.* Exact, but the agent would need `CAP_SYS_PTRACE`.
+- *Hand each worker a locked file.* The kernel knows when it is gone. It takes a new message and a descriptor on every link, still misses a
+  worker that never linked, and fails silently if the directory is cleared.
+- *A Unix socket with an abstract name.* Chosen, and called a beacon. It is one `bind` in the worker and one field in `Hello`. The agent
+  keeps nothing: the absent are the beacons in `/proc/net/unix` less those of its links.
+
+The price is that any local user can light one. Such a user could already hold up a drain, by keeping a connection.
+
+## How to know that it has its verdict
+
+Our first plan was to forget an outcome once nobody was absent. That is not enough. A worker can be paused with its link intact
+and its verdict still in the agent's queue, and lose both later. So the agent asks. A `Yield` for socket 0 must be declined, and a
+link keeps order, so every existing worker already gives the answer. A restart's records are now freed at once, not after a minute.
+
+Having a worker stand down whenever the agent does not know its handoff would not do: that is also how every aborted handoff
+looks after a restart, and those connections must go on.
+
+The old timers remain as floors, for workers that have no beacon.
+
+## A worker that crashes with a dormant socket
+
+This was listed as an exception, and is not one. Before the worker's vote, or if the handoff aborts, the source keeps the connection.
+After it, the connection is that worker's own, and ends with its others. `test/crash/dormant_test.go` checks all three, and needed no fix.
+
+The agent could offer the socket to another worker until it activates it. We did not build that. It moves the line by the millisecond
+or two between vote and activation, and would give one socket two adopters, of which an agent that restarts must pick one.
