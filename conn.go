@@ -24,6 +24,8 @@ type conn struct {
 	told      bool          // the application knows of a move, which cannot be taken back
 	moving    chan struct{} // made when first asked for
 	stays     int
+	heldUp    time.Duration // how long staying has kept a move waiting
+	askedAt   time.Time     // when it last did
 
 	readDeadline, writeDeadline time.Time
 }
@@ -84,6 +86,25 @@ func (c *conn) Stay() (release func()) {
 			}
 		})
 	})
+}
+
+// HeldUp returns how long the connection has kept a move waiting, by staying.
+// It is for the layers, which must not let a handshake hold up a drain for ever.
+func (c *conn) HeldUp() (d time.Duration) {
+	_ = c.do("stay", func(*socket) { d = c.heldUp })
+	return d
+}
+
+// maxAskGap is well over the second after which an agent asks again. A longer
+// gap means that the move was given up, or that something was paused or cut off.
+const maxAskGap = 3 * time.Second
+
+func (c *conn) holdUp() {
+	now := time.Now()
+	if gap := now.Sub(c.askedAt); gap < maxAskGap {
+		c.heldUp += gap
+	}
+	c.askedAt = now
 }
 
 func (c *conn) Handoff(state []byte) error {

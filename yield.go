@@ -34,6 +34,7 @@ func (s *socket) ask(handoff uint64) {
 	case c == nil:
 		s.lend()
 	case c.stays > 0:
+		c.holdUp()
 		s.decline(reasonStaying)
 	default:
 		if c.moving != nil {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"sync/atomic"
+	"time"
 
 	"github.com/tidewater/relay"
 	"github.com/tidewater/relay/internal/layer"
@@ -40,6 +41,9 @@ type Conn struct {
 
 // State returns what was passed to Handoff, or nil for a new connection.
 func (c *Conn) State() []byte { return c.upper }
+
+// HeldUp returns how long the connection has kept a move waiting, by staying.
+func (c *Conn) HeldUp() time.Duration { return layer.HeldUp(c.inner) }
 
 // Handoff gives the connection up, with the application's state wrapped in the
 // keys, the counters and whatever has arrived and not been read. It waits for

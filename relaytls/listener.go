@@ -33,8 +33,9 @@ func NewListener(inner relay.Listener, config *tls.Config, options ...Option) re
 // An Option changes one of a listener's defaults.
 type Option struct{ apply func(*layer.Protocol) }
 
-// WithHandshakeTimeout sets how long a client has to complete its handshake,
-// which is also how long it can hold up a drain. The default is 15 seconds.
+// WithHandshakeTimeout sets how long a client has to complete its handshake.
+// The default is two minutes. Whatever it is, a handshake is closed once it has
+// held up a move for 15 seconds.
 func WithHandshakeTimeout(d time.Duration) Option {
 	return Option{func(p *layer.Protocol) { p.Timeout = d }}
 }

@@ -44,8 +44,9 @@ type Config struct {
 	// Zero means [Binary].
 	WriteType MessageType
 
-	// HandshakeTimeout is how long a client has to upgrade, or to fetch a page,
-	// and so how long it can hold up a drain. Zero means 15 seconds.
+	// HandshakeTimeout is how long a client has to upgrade, or to fetch a page.
+	// Zero means two minutes. Whatever it is, a connection is closed once its
+	// handshakes, that of TLS too, have held up a move for 15 seconds.
 	HandshakeTimeout time.Duration
 
 	// Logger hears of failed upgrades (at debug level) and of panics in the

@@ -73,6 +73,8 @@ func (c *counters) report(all map[string]uint64, shed handoff.Shed) {
 		all[name] = c[which].Load()
 	}
 	all["drop_handshake_notes"] = shed.Handshakes
+	all["drop_dawdlers"] = shed.Dawdlers
+	all["drop_cookies"] = shed.Cookies
 	all["drop_reports"] = shed.Reports
 	all["drop_time_waits"] = shed.TimeWaits
 }

@@ -52,7 +52,7 @@ func (l *loop) reviewAdmission() {
 	case !l.gate.Leased():
 		closed = noLease
 	}
-	admission, members := handoff.Admission{Closed: closed}, l.memo().Members
+	admission, members := handoff.Admission{Closed: closed, Draining: l.keeper.mode() == fleet.Draining}, l.memo().Members
 	for _, g := range members.Gateways {
 		if g.Incarnation == fleet.Missing {
 			admission.Missing = append(admission.Missing, g.Addr)

@@ -16,7 +16,7 @@ import (
 const (
 	// stallTimeout is how long an operation goes on while nothing happens. It
 	// outlasts the burial of a dead target, and a client that takes all the time
-	// allowed for TLS and then for WebSocket.
+	// allowed for its handshakes: 10 s for TCP, and 15 s for the layers above.
 	stallTimeout = 35 * time.Second
 	// storeTimeout is how long it waits for the store, or for the fronts.
 	storeTimeout = 20 * time.Second

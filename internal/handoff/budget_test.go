@@ -121,10 +121,15 @@ func TestASYNFloodIsBounded(t *testing.T) {
 	for i := range maxHandshakes + 100 {
 		n.Step(0, Handshake{Flow: nthFlow(i), Cookie: true})
 	}
+	n.Step(0, Tick{}) // sweeps out those that made room
 	if shed := n.Status().Shed.Handshakes; len(n.watched) != maxHandshakes || shed != 100 {
 		t.Fatalf("it remembers %d handshakes and shed %d", len(n.watched), shed)
 	}
-	n.Step(handshakeTimeout, Sighted{[]Sighting{{nthFlow(0), NoSocket}}})
+	newest := nthFlow(maxHandshakes + 99)
+	if n.bucketOf(newest).entry(newest) == nil {
+		t.Fatal("the newest handshake is not protected")
+	}
+	n.Step(handshakeTimeout, Sighted{[]Sighting{{newest, NoSocket}}})
 	if n.Step(handshakeTimeout, Handshake{Flow: nthFlow(1 << 20)}); n.Status().Shed.Handshakes != 100 {
 		t.Fatal("a handshake that expired did not make room")
 	}

@@ -37,6 +37,8 @@ type (
 	// Admission says why buckets are refused here; empty if they are welcome.
 	Admission struct {
 		Closed string
+		// Draining says that the gateway is to be emptied, so handshakes cannot take for ever.
+		Draining bool
 		// Missing are the gateways whose intents the store has lost. If one died
 		// after its commit, nothing stored would say where the buckets went.
 		Missing []netip.Addr

@@ -39,6 +39,9 @@ type bucket struct {
 	aborts   int           // of its follow-ups, in a row
 	recalled bool          // its owner wants a follow-up
 	nextTry  time.Duration // for a follow-up or a Recall
+
+	// Till when its owner counts as reachable, and when that was last news.
+	heardUntil, healedAt time.Duration
 }
 
 func (b *bucket) owned() bool { return b.route.Kind == steering.Local }
@@ -79,13 +82,17 @@ type entry struct {
 	// While watched.
 	isWatched bool
 	cookie    time.Duration // until when a client may hold one, which needs no socket
-	until     time.Duration // when a half-open socket or a TIME_WAIT is over
+	until     time.Duration // when a half-open socket has had its time, or a TIME_WAIT is over
 }
 
 // live reports whether powering this host off could hurt e's client.
 func (e *entry) live() bool { return e.state <= unattended }
 
-func (e *entry) pinned() bool { return e.route.Kind == steering.Local }
+// pinned reports whether e stays here when its bucket goes. One that was written
+// off is fenced, and still counts until the bucket's owner has heard.
+func (e *entry) pinned() bool {
+	return e.route.Kind == steering.Local || e.route.Kind == steering.Forward && e.state == gone
+}
 
 // search returns where a bucket is among those that were met, or would be.
 func (n *Node) search(id steering.Bucket) (i int, known bool) {

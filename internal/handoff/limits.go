@@ -26,8 +26,11 @@ const (
 	relinkTimeout = time.Second
 	// starvedFor is how long an agent that ran out of descriptors borrows one socket at a time.
 	starvedFor = 10 * time.Second
-	// handshakeTimeout is how long a half-open connection can hold up a drain.
+	// handshakeTimeout is how long a half-open connection can hold up a drain,
+	// and how long a SYN cookie is remembered.
 	handshakeTimeout = 10 * time.Second
+	// ownerSilence is how long after its last Recall an owner is taken to be cut off.
+	ownerSilence = 3 * recallInterval
 	// timeWait is Linux's TCP_TIMEWAIT_LEN.
 	timeWait = 60 * time.Second
 )

@@ -39,15 +39,16 @@ type Node struct {
 	relinkBy   time.Duration // by when the workers that lost their links should be back
 	nextSurvey time.Duration
 
-	sources    []*source
-	targets    []*target
-	transfers  []*transfer
-	slotInUse  [steering.Slots]bool
-	lastSlot   steering.Slot
-	unsettled  map[ID]int // Resume and Release actions not yet answered
-	admission  Admission
-	condemned  []netip.Addr
-	publishing publishing
+	sources       []*source
+	targets       []*target
+	transfers     []*transfer
+	slotInUse     [steering.Slots]bool
+	lastSlot      steering.Slot
+	unsettled     map[ID]int // Resume and Release actions not yet answered
+	admission     Admission
+	drainingSince time.Duration
+	condemned     []netip.Addr
+	publishing    publishing
 }
 
 // Step applies an event at time now, which never goes back, and returns the
@@ -129,7 +130,12 @@ func (n *Node) answerForgotten(m Message) {
 	}
 }
 
-func (e Admission) apply(n *Node) { n.admission = e }
+func (e Admission) apply(n *Node) {
+	if e.Draining && !n.admission.Draining {
+		n.drainingSince = n.now
+	}
+	n.admission = e
+}
 
 func (e Settled) apply(n *Node) {
 	if n.unsettled[e.Handoff]--; n.unsettled[e.Handoff] > 0 {

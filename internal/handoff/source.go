@@ -188,6 +188,9 @@ func (s *source) commit() {
 	s.release(s.id, s.loans.names(), true)
 	s.endTimeWaits()
 	for _, b := range s.parts {
+		if !s.followUp {
+			b.heardUntil = s.now + ownerSilence
+		}
 		s.forget(b, func(e *entry) bool { return !e.pinned() && e.route.Kind != steering.InHandoff })
 	}
 	for _, l := range s.loans {

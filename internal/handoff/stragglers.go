@@ -60,6 +60,7 @@ func (n *Node) recalled(owner netip.Addr, c steering.Claim) {
 		return
 	}
 	b := n.bucket(c.Bucket)
+	b.hearFromOwner(n.now)
 	if b.owned() || b.busy || c.Epoch < b.route.Epoch {
 		return
 	}

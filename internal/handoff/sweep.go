@@ -2,24 +2,6 @@ package handoff
 
 import "github.com/tidewater/relay/internal/steering"
 
-func (h Handshake) apply(n *Node) {
-	if len(n.bucketOf(h.Flow).entries) >= maxBucketFlows || n.handshakes >= maxHandshakes {
-		n.shed.Handshakes++
-		return
-	}
-	e := n.entryFor(h.Flow)
-	if e == nil || e.state == handshaking && (e.cookie > n.now || !h.Cookie) {
-		return // a repeated SYN-ACK does not buy more time
-	}
-	if e.until = n.now + handshakeTimeout; h.Cookie {
-		e.cookie = e.until
-	}
-	// A worker may have yet to report the end of the tuple's last connection.
-	if e.state != served {
-		n.become(e, handshaking)
-	}
-}
-
 // sweep asks the kernel about the flows whose end no worker will report.
 func (n *Node) sweep() {
 	if n.now < n.nextSweep {
@@ -67,22 +49,26 @@ func (s Sighted) apply(n *Node) {
 		case HalfOpen:
 			if e.state != handshaking {
 				Handshake{Flow: e.flow}.apply(n)
-			} else if n.now >= e.until {
+			} else if n.overdue(e) {
+				n.shed.Dawdlers++
 				n.writeOff(e)
 			}
 		case NoSocket:
 			if n.now >= e.cookie {
-				n.drop(e)
+				n.expire(e)
 			}
 		}
 	}
 }
 
-// writeOff gives up on a half-open socket. A straggler's is ended, or each
-// SYN-ACK that it repeats would hold the drain up all over again.
-func (n *Node) writeOff(e *entry) {
-	if e.pinned() && e.bucket.route.Kind == steering.Forward {
-		n.do(Destroy{[]steering.Flow{e.flow}})
+// expire is for a flow that has no socket, and no cookie that is still waited for.
+func (n *Node) expire(e *entry) {
+	if e.state == handshaking && e.cookie != 0 {
+		n.shed.Cookies++
+		if n.holdsUpDrain(e) {
+			n.writeOff(e)
+			return
+		}
 	}
 	n.drop(e)
 }

@@ -14,10 +14,6 @@ import (
 	"github.com/tidewater/relay"
 )
 
-// DefaultTimeout bounds a handshake, and so how long one can hold up a drain.
-// After an outage of 6 s, TCP does not try again until 12.6 s have passed.
-const DefaultTimeout = 15 * time.Second
-
 // maxHandshakes bounds the handshakes in progress. Beyond it new connections
 // are closed, because waiting would also hold up those that are moving here.
 const maxHandshakes = 16384
@@ -44,6 +40,7 @@ type listener struct {
 	checkUpper atomic.Pointer[func([]byte) error]
 	start      sync.Once
 	handshakes atomic.Int32
+	evicted    atomic.Uint64 // handshakes that were closed for being in the way
 	ready      chan relay.Conn
 	failures   chan error      // of the inner Accept, one to each caller of ours
 	ctx        context.Context // ends with the listener; its cause is what Accept returns from then on
@@ -157,8 +154,9 @@ func (l *listener) admit(inner relay.Conn) {
 
 // handshake returns nil if there is no connection for the application.
 func (l *listener) handshake(inner relay.Conn) relay.Conn {
-	ctx, cancel := context.WithTimeout(l.ctx, l.protocol.Timeout)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(l.ctx)
+	defer cancel(nil)
+	go func() { cancel(l.await(inner, ctx.Done())) }()
 	// Closing, unlike a deadline, also frees a drain from a hook that is stuck.
 	keep := context.AfterFunc(ctx, func() { _ = inner.Close() })
 	defer func() {
@@ -171,11 +169,15 @@ func (l *listener) handshake(inner relay.Conn) relay.Conn {
 	if !keep() {
 		err = context.Cause(ctx)
 	}
-	if err != nil {
+	switch {
+	case err == nil:
+		return conn
+	case errors.Is(err, errInTheWay) || errors.Is(err, errCrowded):
+		l.protocol.Logger.Warn("closed an unfinished handshake", "client", inner.RemoteAddr(), "reason", err, "total", l.evicted.Add(1))
+	default:
 		l.protocol.Logger.Debug("handshake failed", "client", inner.RemoteAddr(), "error", err)
-		return nil
 	}
-	return conn
+	return nil
 }
 
 func (l *listener) deliver(conn relay.Conn) {

@@ -130,6 +130,7 @@ func (k *keeper) applyMode() {
 	if k.mode = k.tenure.gateway.Mode; k.mode != fleet.Serving {
 		admission.Closed = "it is " + string(k.mode)
 	}
+	admission.Draining = k.mode == fleet.Draining
 	k.post(admission)
 }
 
