@@ -10,7 +10,7 @@ func newRebalanceCommand() *cobra.Command {
 	var flags operatorFlags
 	cmd := &cobra.Command{
 		Use:   "rebalance",
-		Short: "Even out the connections of the serving gateways",
+		Short: "Cool the gateways that are hot, and even out connections",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return flags.operate(func(c *admin.Client, watch func(admin.Progress)) error {

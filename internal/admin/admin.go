@@ -103,6 +103,12 @@ func follow(stream grpc.ServerStreamingClient[wire.Progress], err error, watch f
 }
 
 func (c *Client) call(ctx context.Context, name string, call func(context.Context, wire.AgentClient) error) error {
+	return c.callOn(ctx, name, func(ctx context.Context, conn grpc.ClientConnInterface) error {
+		return call(ctx, wire.NewAgentClient(conn))
+	})
+}
+
+func (c *Client) callOn(ctx context.Context, name string, call func(context.Context, grpc.ClientConnInterface) error) error {
 	g, err := c.find(ctx, name)
 	if err != nil {
 		return err
@@ -127,7 +133,7 @@ func (c *Client) call(ctx context.Context, name string, call func(context.Contex
 
 // whileAlive runs call, but gives up if the agent stops answering: a host that
 // loses power closes no connection, so a drain would wait for ever.
-func (c *Client) whileAlive(ctx context.Context, g fleet.Gateway, call func(context.Context, wire.AgentClient) error) error {
+func (c *Client) whileAlive(ctx context.Context, g fleet.Gateway, call func(context.Context, grpc.ClientConnInterface) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go func() {
@@ -145,7 +151,7 @@ func (c *Client) whileAlive(ctx context.Context, g fleet.Gateway, call func(cont
 			}
 		}
 	}()
-	err := c.agents.Call(g.Addr, func(conn grpc.ClientConnInterface) error { return call(ctx, wire.NewAgentClient(conn)) })
+	err := c.agents.Call(g.Addr, func(conn grpc.ClientConnInterface) error { return call(ctx, conn) })
 	if err != nil && ctx.Err() != nil {
 		return context.Cause(ctx)
 	}

@@ -2,45 +2,103 @@ package admin
 
 import (
 	"context"
-	"slices"
+	"errors"
+	"sync"
 	"time"
 
-	"github.com/tidewater/relay/internal/fleet"
-	"github.com/tidewater/relay/internal/placement"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+
+	"github.com/tidewater/relay/internal/balance"
+	"github.com/tidewater/relay/internal/wire"
 )
 
-// Rebalance evens out the connections of the serving gateways, one move at a time.
+const (
+	// maxShedding is how many gateways give buckets away at once. They may all have the same target.
+	maxShedding = 4
+	// settlingTime is how long to wait for traffic to be measured after buckets have moved.
+	settlingTime = 2 * balance.Window
+)
+
+// Rebalance cools the serving gateways that are hot, and evens out their connections.
 func (c *Client) Rebalance(ctx context.Context, watch func(Progress)) error {
-	begun := time.Now()
-	status, err := c.Status(ctx)
+	total := tally{begun: time.Now(), watch: watch}
+	s, err := c.settledSurvey(ctx)
 	if err != nil {
 		return err
 	}
-	serving := slices.DeleteFunc(status.Gateways, func(g GatewayStatus) bool { return g.State != string(fleet.Serving) })
-	loads := make([]placement.Target, len(serving))
-	for i, g := range serving {
-		loads[i] = placement.Target{Conns: g.Connections, Buckets: g.Buckets}
-	}
-	shifts := placement.Level(loads)
-
-	var total Progress // of the moves that are over
-	for _, s := range shifts {
-		total.Remaining += s.Conns
-	}
-	for _, s := range shifts {
-		before := total
-		err := c.Move(ctx, serving[s.From].Name, serving[s.To].Name, s.Conns, func(p Progress) {
-			total = Progress{
-				Phase: "moving", Moved: before.Moved + p.Moved, Remaining: before.Remaining - s.Conns + p.Remaining,
-				Aborted: before.Aborted + p.Aborted, Seconds: time.Since(begun).Seconds(),
-			}
-			watch(total)
-		})
-		if err != nil {
-			return err
+	plan := balance.Plan(s.loads, s.buckets)
+	total.parts = make([]Progress, len(plan))
+	for i, shares := range plan {
+		for _, share := range shares {
+			total.parts[i].Remaining += share.Conns
 		}
 	}
-	total.Phase, total.Seconds = "done", time.Since(begun).Seconds()
-	watch(total)
+
+	var shedding errgroup.Group
+	shedding.SetLimit(maxShedding)
+	failures := make([]error, len(plan))
+	for i, shares := range plan {
+		if len(shares) > 0 {
+			shedding.Go(func() error {
+				failures[i] = c.shed(ctx, s.gateways[i].Name, shares, func(p Progress) { total.update(i, p) })
+				return nil
+			})
+		}
+	}
+	if err := errors.Join(append(failures, shedding.Wait())...); err != nil {
+		total.show("moving")
+		return err
+	}
+	total.show("done")
 	return nil
+}
+
+// settledSurvey forgets all traffic if buckets keep moving, and so leaves only counts to go by.
+func (c *Client) settledSurvey(ctx context.Context) (survey, error) {
+	for begun := time.Now(); ; time.Sleep(balance.SampleInterval / 2) {
+		s, err := c.survey(ctx, false)
+		if err != nil {
+			return s, err
+		}
+		if s.settled() || time.Since(begun) > settlingTime {
+			break
+		}
+	}
+	s, err := c.survey(ctx, true)
+	if !s.settled() {
+		s.forgetTraffic()
+	}
+	return s, err
+}
+
+func (c *Client) shed(ctx context.Context, name string, shares []balance.Share, watch func(Progress)) error {
+	return c.callOn(ctx, name, func(ctx context.Context, conn grpc.ClientConnInterface) error {
+		stream, err := wire.NewBalancerClient(conn).Shed(ctx, wire.EncodeShares(shares))
+		return follow(stream, err, watch)
+	})
+}
+
+// A tally adds up the progress of several gateways.
+type tally struct {
+	begun time.Time
+	watch func(Progress)
+
+	mu    sync.Mutex
+	parts []Progress
+}
+
+func (t *tally) update(i int, p Progress) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.parts[i] = p
+	t.show("moving")
+}
+
+func (t *tally) show(phase string) {
+	sum := Progress{Phase: phase, Seconds: time.Since(t.begun).Seconds()}
+	for _, p := range t.parts {
+		sum.Moved, sum.Remaining, sum.Aborted = sum.Moved+p.Moved, sum.Remaining+p.Remaining, sum.Aborted+p.Aborted
+	}
+	t.watch(sum)
 }

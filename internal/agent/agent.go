@@ -67,6 +67,7 @@ type agent struct {
 	loop     *loop
 	keeper   *keeper
 	drainer  *drain.Drainer
+	scales   *scales
 	members  atomic.Pointer[fleet.Members]
 	counters counters
 	meters   *meters
@@ -154,6 +155,7 @@ func (a *agent) run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	a.keeper = newKeeper(a)
 	a.loop = newLoop(ctx, a)
+	a.scales = &scales{agent: a}
 	a.drainer = drain.New(ctx, gateway{a}, a.Log)
 	if err := a.loop.recover(); err != nil {
 		return fmt.Errorf("recover from the last agent: %w", err)
@@ -164,6 +166,8 @@ func (a *agent) run(ctx context.Context) error {
 	group.Go(func() error { return a.serveWorkers(ctx, workerListener) })
 	group.Go(func() error { return a.serveFleet(ctx, fleetListener) })
 	group.Go(func() error { a.tendLease(ctx); return nil })
+	group.Go(func() error { a.scales.run(ctx); return nil })
+	group.Go(func() error { a.keepBalance(ctx); return nil })
 	group.Go(func() error { a.Monitor.Watch(ctx, a.sample); return nil })
 	group.Go(func() error { a.Store.StayPresent(ctx, a.Name); return nil })
 	group.Go(func() error {

@@ -16,6 +16,7 @@ func (l *loop) perform(action handoff.Action) error {
 	case handoff.SetBucket:
 		l.noteCommit(a)
 		l.gate.SetBucket(a.Bucket, a.Route)
+		l.scales.rerouted.Store(int64(now()))
 	case handoff.SetFlow:
 		if a.Route.Kind == steering.Unknown {
 			return l.gate.DeleteFlow(a.Flow)

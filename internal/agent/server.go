@@ -23,6 +23,7 @@ type server struct {
 func (a *agent) serveFleet(ctx context.Context, ln net.Listener) error {
 	s := wire.NewServer(a.Identity.Server())
 	wire.RegisterAgentServer(s, server{agent: a})
+	wire.RegisterBalancerServer(s, a.scales)
 	defer context.AfterFunc(ctx, s.Stop)()
 	if err := s.Serve(ln); ctx.Err() == nil {
 		return err

@@ -81,7 +81,11 @@ func (d *Drainer) Drain(ctx context.Context, within time.Duration, to []string) 
 
 // Move starts moving about count connections to the named gateway, or to any.
 func (d *Drainer) Move(ctx context.Context, count int, to string) (*Operation, error) {
-	op, begun, err := d.begin(ctx, &Operation{count: count, to: strings.Fields(to)})
+	return d.beginMove(ctx, &Operation{count: count, to: strings.Fields(to)})
+}
+
+func (d *Drainer) beginMove(ctx context.Context, op *Operation) (*Operation, error) {
+	op, begun, err := d.begin(ctx, op)
 	if err == nil && !begun {
 		return nil, errors.New("it is being drained; wait for that, or stop it with 'relay cancel'")
 	}
@@ -102,6 +106,9 @@ func (d *Drainer) begin(ctx context.Context, op *Operation) (_ *Operation, begun
 		d.mu.Unlock()
 		if other.isDrain {
 			return other, false, nil
+		}
+		if other.givesWay {
+			other.cancel(errGaveWay)
 		}
 		select {
 		case <-other.Done():

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"sync"
 	"time"
+
+	"github.com/tidewater/relay/internal/steering"
 )
 
 // An Operation is a drain or a move. It runs whether or not anybody watches.
@@ -14,6 +16,9 @@ type Operation struct {
 	within  time.Duration // a drain's
 	count   int           // a move's
 	to      []string      // the only targets, if any
+
+	bound    map[steering.Bucket]steering.Peer // a move's buckets and their targets, if they were chosen for it
+	givesWay bool                              // nobody asked for it
 
 	cancel context.CancelCauseFunc
 	done   chan struct{}
@@ -57,6 +62,9 @@ func (op *Operation) start(d *Drainer) {
 }
 
 func (op *Operation) run(ctx context.Context) error {
+	if op.bound != nil {
+		return op.shed(ctx)
+	}
 	if !op.isDrain {
 		return op.move(ctx)
 	}

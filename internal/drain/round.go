@@ -32,7 +32,10 @@ func (op *Operation) round(ctx context.Context, loads []steering.Load, pace *pac
 	if err != nil {
 		return result{trouble: err}
 	}
-	batches := placement.Spread(loads, targets, leastBatch)
+	return op.attempt(ctx, placement.Spread(loads, targets, leastBatch), pace, patience)
+}
+
+func (op *Operation) attempt(ctx context.Context, batches []placement.Batch, pace *pace, patience int) result {
 	if err := op.intend(ctx, batches); err != nil {
 		return result{trouble: err}
 	}

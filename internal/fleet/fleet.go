@@ -53,6 +53,8 @@ type Front struct {
 type Members struct {
 	Gateways []Gateway
 	Fronts   []Front
+	// Balancing says that the operator has switched automatic balancing on.
+	Balancing bool
 }
 
 // Named finds a gateway by name.
@@ -104,6 +106,11 @@ func (m Members) BuriedSince(before Members) []steering.Peer {
 		}
 	}
 	return buried
+}
+
+// Patching reports whether a living gateway is being drained.
+func (m Members) Patching() bool {
+	return slices.ContainsFunc(m.Gateways, func(g Gateway) bool { return g.Mode == Draining && g.Life == Alive })
 }
 
 // Condemned returns the addresses of the gateways that are dying or dead.

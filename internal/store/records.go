@@ -37,13 +37,15 @@ func results(resp answer, op int) []*mvccpb.KeyValue {
 
 // withMembers returns a copy of m with kvs applied. An empty value is a deletion.
 func withMembers(m fleet.Members, kvs []*mvccpb.KeyValue) (fleet.Members, error) {
-	m = fleet.Members{Gateways: slices.Clone(m.Gateways), Fronts: slices.Clone(m.Fronts)}
+	m.Gateways, m.Fronts = slices.Clone(m.Gateways), slices.Clone(m.Fronts)
 	for _, kv := range kvs {
 		var err error
 		if name, ok := strings.CutPrefix(string(kv.Key), gatewaysPrefix); ok {
 			m.Gateways, err = withRecord(m.Gateways, fleet.Gateway{Name: name}, kv.Value, func(g fleet.Gateway) string { return g.Name })
 		} else if name, ok := strings.CutPrefix(string(kv.Key), frontsPrefix); ok {
 			m.Fronts, err = withRecord(m.Fronts, fleet.Front{Name: name}, kv.Value, func(f fleet.Front) string { return f.Name })
+		} else if string(kv.Key) == balancingKey {
+			m.Balancing = len(kv.Value) > 0
 		}
 		if err != nil {
 			return m, fmt.Errorf("%s: %w", kv.Key, err)

@@ -5,6 +5,7 @@
 //	/relay/layout                              the fleet's Layout and versions; written with the generation
 //	/relay/floors/EPOCH                        after a loss: no lost claim was this high
 //	/relay/steering/members/stage              after a loss: how far they are restored
+//	/relay/steering/members/balancing          present while automatic balancing is on
 //	/relay/steering/members/gateways/NAME      its latest incarnation
 //	/relay/steering/members/fronts/NAME
 //	/relay/steering/holdings/ADDR/INCARNATION  written by that incarnation alone
@@ -40,6 +41,7 @@ const (
 	steeringPrefix  = root + "steering/"
 	membersPrefix   = steeringPrefix + "members/"
 	stageKey        = membersPrefix + "stage"
+	balancingKey    = membersPrefix + "balancing"
 	gatewaysPrefix  = membersPrefix + "gateways/"
 	frontsPrefix    = membersPrefix + "fronts/"
 	holdingsPrefix  = steeringPrefix + "holdings/"
