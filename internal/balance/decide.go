@@ -30,7 +30,7 @@ func Decide(v View) []Request {
 	if !v.Self.Settled {
 		return nil
 	}
-	d := &draft{gateways: append([]Gateway{v.Self}, v.Neighbours...)}
+	d := &draft{gateways: v.gateways()}
 	d.buckets = make([][]Bucket, len(d.gateways))
 	aim := mean(d.gateways)
 	hot, takers := isHot(v.Self, d.gateways), d.takers(aim)
@@ -45,6 +45,13 @@ func Decide(v View) []Request {
 		return d.requests(d.cool(0), Load{math.MaxInt32, aim.Traffic})
 	}
 	return d.requests(d.levelOwn(takers, aim), aim)
+}
+
+// gateways puts itself first. It leaves out any that a roll is keeping empty for its next drain.
+func (v View) gateways() []Gateway {
+	all := append([]Gateway{v.Self}, v.Neighbours...)
+	half := mean(all).Conns / 2
+	return slices.DeleteFunc(all, func(g Gateway) bool { return v.Patching && g.Peer != v.Self.Peer && g.Conns < half })
 }
 
 // takers returns the neighbours to give connections to, the emptiest first.

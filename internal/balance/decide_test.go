@@ -70,6 +70,16 @@ func TestAnEmptyGatewayIsFilledUnlessTheFleetIsBeingPatched(t *testing.T) {
 	})
 }
 
+func TestCoolingDuringARollLeavesTheEmptyGatewayEmpty(t *testing.T) {
+	w := newWorld(6)
+	w.hosts[5].buckets, w.patching = nil, true
+	w.hosts[0].heat(20, 20)
+	w.rests(t)
+	if hot, other := w.hosts[0].load(), w.hosts[1].load(); len(w.hosts[5].buckets) > 0 || hot.Traffic > other.Traffic*5/4 {
+		t.Errorf("the empty one has %+v, the hot one %+v, and another %+v", w.hosts[5].load(), hot, other)
+	}
+}
+
 func TestAnElephantIsNotChased(t *testing.T) {
 	for _, times := range []int{60, bucketsEach, 50 * bucketsEach} {
 		inFleets(t, func(t *testing.T, w *world) {

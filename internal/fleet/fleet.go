@@ -55,6 +55,8 @@ type Members struct {
 	Fronts   []Front
 	// Balancing says that the operator has switched automatic balancing on.
 	Balancing bool
+	// Rolling says that a roll has begun, and has neither finished nor been abandoned.
+	Rolling bool
 }
 
 // Named finds a gateway by name.
@@ -108,9 +110,9 @@ func (m Members) BuriedSince(before Members) []steering.Peer {
 	return buried
 }
 
-// Patching reports whether a living gateway is being drained.
+// Patching reports whether a roll or a drain is under way.
 func (m Members) Patching() bool {
-	return slices.ContainsFunc(m.Gateways, func(g Gateway) bool { return g.Mode == Draining && g.Life == Alive })
+	return m.Rolling || slices.ContainsFunc(m.Gateways, func(g Gateway) bool { return g.Mode == Draining && g.Life == Alive })
 }
 
 // Condemned returns the addresses of the gateways that are dying or dead.

@@ -46,6 +46,8 @@ func withMembers(m fleet.Members, kvs []*mvccpb.KeyValue) (fleet.Members, error)
 			m.Fronts, err = withRecord(m.Fronts, fleet.Front{Name: name}, kv.Value, func(f fleet.Front) string { return f.Name })
 		} else if string(kv.Key) == balancingKey {
 			m.Balancing = len(kv.Value) > 0
+		} else if string(kv.Key) == rollingKey {
+			m.Rolling = len(kv.Value) > 0
 		}
 		if err != nil {
 			return m, fmt.Errorf("%s: %w", kv.Key, err)

@@ -82,7 +82,7 @@ func (w *RollWriter) Release(ctx context.Context) error {
 
 // End deletes the record.
 func (w *RollWriter) End(ctx context.Context) error {
-	return w.write(ctx, clientv3.OpDelete(rollKey), deletePrefix(turnsPrefix))
+	return w.write(ctx, clientv3.OpDelete(rollKey), clientv3.OpDelete(rollingKey), deletePrefix(turnsPrefix))
 }
 
 // Save replaces the record, and locks the named gateways out.
@@ -95,7 +95,7 @@ func (w *RollWriter) Save(ctx context.Context, r fleet.Roll, lockedOut []string)
 		ops = append(ops, putJSON(turnsPrefix+name, turn))
 	}
 	err := w.End(ctx)
-	for _, batch := range batches(append(ops, putJSON(rollKey, r))) {
+	for _, batch := range batches(append(ops, putJSON(rollKey, r), clientv3.OpPut(rollingKey, "yes"))) {
 		if err == nil {
 			err = w.write(ctx, batch...)
 		}

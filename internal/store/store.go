@@ -6,6 +6,7 @@
 //	/relay/floors/EPOCH                        after a loss: no lost claim was this high
 //	/relay/steering/members/stage              after a loss: how far they are restored
 //	/relay/steering/members/balancing          present while automatic balancing is on
+//	/relay/steering/members/rolling            present while a roll has not ended
 //	/relay/steering/members/gateways/NAME      its latest incarnation
 //	/relay/steering/members/fronts/NAME
 //	/relay/steering/holdings/ADDR/INCARNATION  written by that incarnation alone
@@ -42,6 +43,7 @@ const (
 	membersPrefix   = steeringPrefix + "members/"
 	stageKey        = membersPrefix + "stage"
 	balancingKey    = membersPrefix + "balancing"
+	rollingKey      = membersPrefix + "rolling"
 	gatewaysPrefix  = membersPrefix + "gateways/"
 	frontsPrefix    = membersPrefix + "fronts/"
 	holdingsPrefix  = steeringPrefix + "holdings/"

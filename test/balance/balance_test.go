@@ -80,3 +80,17 @@ func TestAutomaticBalancingFillsAGatewayOnceNoneIsDraining(t *testing.T) {
 	f.MustRelay("undrain", "gw3")
 	f.staysStill("it was switched off")
 }
+
+func TestAutomaticBalancingLeavesPatchedGatewaysEmptyUntilTheRollEnds(t *testing.T) {
+	t.Parallel()
+	f := start(t, 3, 300)
+	f.MustRelay("balance", "on")
+	if r := f.Relay("roll", "gw1", "--exec", "false"); r.Code != 1 {
+		t.Fatalf("a roll whose hook fails: %+v", r)
+	}
+	f.MustRelay("undrain", "gw1")
+	f.staysStill("a roll is unfinished")
+
+	f.MustRelay("roll", "--abandon")
+	f.eventually("gw1 was filled", func() bool { return len(on("gw1", f.clients)) >= 65 })
+}
