@@ -60,9 +60,6 @@ func (k *keeper) awaitTurn(ctx context.Context) error {
 			return err
 		}
 		k.turn = min(k.turn, now()+time.Duration(placement.Turn(*members, estate, k.self))*betweenTurns)
-		if placement.Shelters(k.tenure.Holdings, estate) {
-			k.turn = 0
-		}
 	}
 	k.reviewed = members
 	return nil
@@ -73,7 +70,7 @@ func (k *keeper) involved() bool {
 	members := k.members.Load()
 	return slices.ContainsFunc(k.tenure.Holdings.Intents, func(i steering.Intent) bool { return members.Buried(i.Target) }) ||
 		ask(k.loop, func(n *handoff.Node) bool {
-			return len(n.Adrift()) > 0 || n.InDoubt() || slices.ContainsFunc(n.Partners(), members.Buried)
+			return len(n.Uncanvassed()) > 0 || n.InDoubt() || slices.ContainsFunc(n.Partners(), members.Buried)
 		})
 }
 
@@ -113,6 +110,9 @@ func (k *keeper) succeed(ctx context.Context) error {
 	titles := census.Titles(k.layout.Buckets)
 	k.loop.post(handoff.Confirmed{Claims: placement.Confirmed(titles, k.self)})
 	if claims := census.Inheritance(titles, k.self); len(claims) > 0 {
+		if err := k.inherit(ctx, placement.Uncontested(titles, claims, k.self)); err != nil {
+			return err
+		}
 		if err := k.tenure.Inherit(ctx, k.tenure.Holdings.With(claims), revision); err != nil {
 			return err
 		}
@@ -121,14 +121,10 @@ func (k *keeper) succeed(ctx context.Context) error {
 			return err
 		}
 	}
+	k.loop.post(handoff.Holders{Of: census.Holders(ask(k.loop, (*handoff.Node).Uncanvassed))})
 
 	dead := slices.DeleteFunc(partners, func(p steering.Peer) bool { return !census.Members.Buried(p) })
 	k.loop.post(handoff.Buried{Peers: dead})
-	for _, b := range ask(k.loop, (*handoff.Node).Adrift) {
-		if t := titles[b]; t.Epoch != 0 {
-			k.loop.post(handoff.Located{Claim: steering.Claim{Bucket: b, Epoch: t.Epoch}, Owner: t.Owner.Addr})
-		}
-	}
 	for _, owner := range census.Settled(titles) {
 		if err := k.tenure.Store().Forget(ctx, owner); err != nil {
 			return err

@@ -27,6 +27,7 @@ var (
 	fromFront = tunnel{from: frontAddr, to: gateAddr, port: 50000, epoch: 2}
 
 	local   = steering.Route{Kind: steering.Local, Epoch: 2}
+	heir    = steering.Route{Kind: steering.Local, Epoch: 2, Quiet: true}
 	stale   = steering.Route{Kind: steering.Local, Epoch: 1}
 	forward = steering.Route{Kind: steering.Forward, Epoch: steering.MaxEpoch, Peer: otherPeer}
 	quiet   = steering.Route{Kind: steering.Quiet}
@@ -150,6 +151,8 @@ func TestGateEgress(t *testing.T) {
 			"straggler in a handoff": {setting{local, &inHandoff, steering.Frozen}, ack, vanished},
 			"quiet":                  {setting{bucket: local, flow: &quiet}, synAck, sent},
 			"quiet, reset":           {setting{bucket: local, flow: &quiet}, reset, fate{verdict: drop, counter: "fenced_reset"}},
+			"quiet bucket":           {setting{bucket: heir}, synAck, sent},
+			"quiet bucket, reset":    {setting{bucket: heir}, reset, fate{verdict: drop, counter: "fenced_heir_reset"}},
 			"quiet, forward":         {setting{bucket: forward, flow: &quiet}, ack, vanished},
 			"free":                   {handoffIn(steering.Free), ack, vanished},
 			"holding":                {handoffIn(steering.Holding), ack, sent},

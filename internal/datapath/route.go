@@ -11,11 +11,16 @@ import (
 const (
 	kindShift  = 61
 	epochShift = 32
+	quietBit   = 1
 )
 
 func packRoute(r steering.Route) uint64 {
 	word := uint64(r.Kind)<<kindShift | uint64(r.Epoch&steering.MaxEpoch)<<epochShift
 	switch r.Kind {
+	case steering.Local:
+		if r.Quiet {
+			word |= quietBit
+		}
 	case steering.Forward:
 		word |= uint64(packAddr(r.Peer))
 	case steering.InHandoff:
@@ -30,6 +35,8 @@ func unpackRoute(word uint64) steering.Route {
 		Epoch: steering.Epoch(word>>epochShift) & steering.MaxEpoch,
 	}
 	switch r.Kind {
+	case steering.Local:
+		r.Quiet = word&quietBit != 0
 	case steering.Forward:
 		r.Peer = unpackAddr(uint32(word))
 	case steering.InHandoff:

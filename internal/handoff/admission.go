@@ -7,6 +7,21 @@ import (
 	"github.com/tidewater/relay/internal/steering"
 )
 
+// A reservation is not among the claims that a gateway expects, for it has used
+// up no epoch, and another target may have one just like it. So it must not
+// outlive the stored intent that announced it.
+func (e Admission) apply(n *Node) {
+	if e.Draining && !n.admission.Draining {
+		n.drainingSince = n.now
+	}
+	n.admission = e
+	for _, t := range slices.Clone(n.targets) {
+		if t.state == reserved && !t.followUp && slices.Contains(e.Missing, t.peer.Addr) {
+			t.discard()
+		}
+	}
+}
+
 // offered reserves room for a handoff to this gateway, or refuses it.
 func (n *Node) offered(m Message, o Offer) {
 	if find(n.targets, func(t *target) bool { return t.offer == m.ID && t.peer == m.From }) != nil {
@@ -32,7 +47,16 @@ func (n *Node) offered(m Message, o Offer) {
 		t.parts = append(t.parts, b)
 	}
 	n.targets = append(n.targets, t)
-	n.send(m.From, m.ID, Admit{t.id})
+	n.send(m.From, m.ID, Admit{Handoff: t.id, Floor: t.floor()})
+}
+
+func (t *target) floor() (floor steering.Epoch) {
+	for _, e := range t.parts[0].entries {
+		if t.followUp && e.heldBy(t.peer.Addr) {
+			floor = max(floor, e.epoch)
+		}
+	}
+	return floor
 }
 
 // vet returns a Refuse with no Reason if the offer can be admitted.
@@ -77,8 +101,11 @@ func vetFollowUp(b *bucket, holder steering.Peer) Refuse {
 		return Refuse{Reason: "the bucket has moved on", Owner: b.route.Peer, Epoch: b.route.Epoch}
 	}
 	if !b.owned() {
-		// It has booted since, which says nothing of the list: that may have left in good time.
-		return Refuse{Reason: "it knows nothing of the bucket", Owner: holder.Addr}
+		// It has booted since. Whoever owns the bucket will recall or canvass the holder.
+		return Refuse{Reason: "it knows nothing of the bucket"}
+	}
+	if b.route.Quiet && (len(b.unheard) == 0 || slices.Contains(b.unheard, holder)) {
+		return Refuse{Reason: "it has yet to hear which stragglers there are"}
 	}
 	if find(b.entries, func(e *entry) bool { return e.heldBy(holder.Addr) }) == nil {
 		return Refuse{Reason: "it lists no such stragglers", Disowned: true}

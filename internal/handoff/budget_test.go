@@ -88,7 +88,7 @@ func TestASourceBorrowsOnlyWhatItHasRoomFor(t *testing.T) {
 	}
 	s := &source{Node: n, id: 1, peer: there, parts: []*bucket{n.bucket(0)}}
 	n.sources = append(n.sources, s, &source{Node: n, id: 2, state: voting, size: maxOutgoingBytes - 1500})
-	if answer(n, s.id, Admit{7}); len(s.loans) != 3 {
+	if answer(n, s.id, Admit{Handoff: 7}); len(s.loans) != 3 {
 		t.Fatalf("it borrowed %d sockets, with descriptors for 3", len(s.loans))
 	}
 	for _, l := range s.loans.names() {

@@ -27,6 +27,9 @@ func (e Buried) apply(n *Node) {
 		}
 	}
 	for _, b := range n.split {
+		if len(b.unheard) > 0 {
+			n.strikeOff(b, e.Peers...)
+		}
 		if !b.busy {
 			n.forget(b, func(en *entry) bool {
 				return en.state == away && slices.Contains(e.Peers, steering.Peer{Addr: en.route.Peer})
@@ -49,6 +52,9 @@ func (s *source) giveUp() {
 // so whoever sends Inherit repeats it until [Node.Holds] the claims.
 func (in Inherit) apply(n *Node) {
 	for _, c := range in.Claims {
+		n.bucket(c.Bucket).inherited = c.Epoch
+	}
+	for _, c := range in.Claims {
 		b := n.bucket(c.Bucket)
 		if c.Epoch <= b.route.Epoch {
 			continue
@@ -60,11 +66,16 @@ func (in Inherit) apply(n *Node) {
 			t.discard()
 		}
 		if b.owned() || !b.busy {
-			n.withdrawIntent(b)
-			n.own(b, c.Epoch)
-			n.touch(b)
+			n.inherit(b)
 		}
 	}
+}
+
+func (n *Node) inherit(b *bucket) {
+	n.withdrawIntent(b)
+	// One that is here already has its list, and one that was only just dealt needs none.
+	n.ownAs(b, b.inherited, b.route.Quiet || !b.owned() && b.inherited > 1)
+	n.touch(b)
 }
 
 // Holds reports whether this gateway has caught up with claims.
@@ -88,6 +99,9 @@ func (n *Node) Partners() []steering.Peer {
 		add(t.peer)
 	}
 	for _, b := range n.split {
+		for _, p := range b.unheard {
+			add(p)
+		}
 		for _, e := range b.entries {
 			if e.state == away {
 				add(steering.Peer{Addr: e.route.Peer})

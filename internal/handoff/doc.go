@@ -25,7 +25,8 @@
 // Connections that cannot move with their bucket are stragglers. They stay
 // live on the source, which is then their holder, and the bucket's owner
 // forwards their packets. A follow-up is a handoff of the same shape that
-// brings them to the owner, or reports that they have ended.
+// brings them to the owner, or reports that they have ended. If the owner dies,
+// its heir resets nobody until the holders have told it what they hold.
 //
 // Messages may be lost, repeated, reordered or late. The target names each
 // handoff afresh when it admits it, so an old message never matches a new one.

@@ -9,6 +9,9 @@ import (
 
 // A commit that a cut keeps from its target goes round by the store. The source
 // marks its intents, and a target in doubt looks for the marks.
+//
+// A follow-up's does not. Its connections depended on the holder, and on the way
+// to it, before it began: the same cut would stall them, and the same death end them.
 
 // doubtAfter is how long after its vote a target begins to look.
 const doubtAfter = 500 * time.Millisecond
@@ -41,9 +44,7 @@ func (n *Node) InDoubt() bool {
 // An attempt that came to a vote used up its epochs, so a claim names one handoff.
 func (c Confirmed) apply(n *Node) {
 	for _, t := range slices.Clone(n.targets) {
-		decides := func(b *bucket) bool {
-			return slices.Contains(c.Claims, steering.Claim{Bucket: b.id, Epoch: b.route.Epoch})
-		}
+		decides := func(b *bucket) bool { return slices.Contains(c.Claims, b.claim()) }
 		if t.state == voted && !t.followUp && slices.ContainsFunc(t.parts, decides) {
 			t.activate()
 		}

@@ -47,7 +47,7 @@ type (
 	// Published says that the [Node.Holdings] of this version are stored.
 	Published struct{ Version uint64 }
 
-	// Inherit brings claims that the store already holds for this gateway.
+	// Inherit brings claims that the store holds for this gateway, or that no other could make.
 	Inherit struct{ Claims []steering.Claim }
 
 	// Confirmed brings claims that the store says were committed to this gateway.
@@ -61,10 +61,10 @@ type (
 	// this gateway is to inherit from them has been delivered.
 	Buried struct{ Peers []steering.Peer }
 
-	// Located gives the highest stored claim on a bucket that is [Node.Adrift].
-	Located struct {
-		Claim steering.Claim
-		Owner netip.Addr
+	// Holders names every living gateway that may have stragglers of the
+	// buckets that are [Node.Uncanvassed].
+	Holders struct {
+		Of map[steering.Bucket][]steering.Peer
 	}
 
 	// Unreachable says that a message of this offer or handoff was not delivered.

@@ -46,7 +46,7 @@ func (s *source) yield() {
 	}
 	for _, e := range s.candidates() {
 		e.lent = true
-		e.epoch++
+		e.epoch = max(e.epoch, s.floor) + 1
 		l := &loan{Loan: Loan{s.id, e.worker.id, e.socket}, entry: e}
 		s.loans = append(s.loans, l)
 		s.do(Yield{l.Loan, e.flow})

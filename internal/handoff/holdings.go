@@ -39,7 +39,7 @@ func (n *Node) Holdings() (steering.Holdings, uint64) {
 	for _, b := range n.met {
 		switch {
 		case b.owned():
-			h.Claims = append(h.Claims, steering.Claim{Bucket: b.id, Epoch: b.route.Epoch})
+			h.Claims = append(h.Claims, b.claim())
 		case b.intent.Epoch != 0:
 			// On its way out. The old claim stands until the target has stored the new.
 			h.Claims = append(h.Claims, steering.Claim{Bucket: b.id, Epoch: b.intent.Epoch - 1})
@@ -47,12 +47,12 @@ func (n *Node) Holdings() (steering.Holdings, uint64) {
 		if b.intent.Epoch != 0 {
 			h.Intents = append(h.Intents, n.intentOf(b))
 		}
-		if !b.owned() && slices.ContainsFunc(b.entries, (*entry).live) {
+		if b.shelters() {
 			h.Sheltered = append(h.Sheltered, b.id)
 		}
 	}
 	for _, t := range n.targets {
-		if t.state < active && !t.followUp {
+		if t.state > reserved && t.state < active && !t.followUp {
 			h.Expected = append(h.Expected, t.claims...)
 		}
 	}
@@ -77,7 +77,7 @@ func (in Intend) apply(n *Node) {
 	}
 	for _, m := range in.Moves {
 		// A bucket moves again only once its claim is stored, which busy implies.
-		if b := n.bucket(m.Bucket); b.owned() && !b.busy && b.route.Epoch < steering.MaxEpoch {
+		if b := n.bucket(m.Bucket); b.free() && b.route.Epoch < steering.MaxEpoch {
 			b.intent = steering.Intent{Claim: steering.Claim{Bucket: b.id, Epoch: b.route.Epoch + 1}, Target: m.Target}
 			n.touch(b)
 		}

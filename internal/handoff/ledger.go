@@ -16,7 +16,7 @@ type ledger struct {
 	met        []*bucket // in order of number: the few of the fleet's that it has had to do with
 	sockets    map[SocketID]*entry
 	watched    []*entry  // those whose end no worker will report
-	split      []*bucket // those with stragglers, here or elsewhere
+	split      []*bucket // those that may have stragglers, here or elsewhere
 	ownedCount int       // buckets
 	flowRoutes int
 	handshakes int // entries in that state
@@ -31,20 +31,27 @@ type bucket struct {
 	entries []*entry
 	busy    bool // in a handoff, as source or target
 
-	intent   steering.Intent // zero if none
-	storedAt uint64          // the version of the holdings that has the latest claim and intent
+	inherited steering.Epoch  // of the last Inherit, which the route may have yet to reach
+	intent    steering.Intent // zero if none
+	storedAt  uint64          // the version of the holdings that has the latest claim and intent
 
 	isSplit  bool
-	adrift   bool          // the route leads to no owner
 	aborts   int           // of its follow-ups, in a row
 	recalled bool          // its owner wants a follow-up
-	nextTry  time.Duration // for a follow-up or a Recall
+	nextTry  time.Duration // for a follow-up, a Recall or a Canvass
+
+	unheard []steering.Peer // while it is quiet, the holders that have yet to answer
 
 	// Till when its owner counts as reachable, and when that was last news.
 	heardUntil, healedAt time.Duration
 }
 
 func (b *bucket) owned() bool { return b.route.Kind == steering.Local }
+
+// free reports whether b could be given to another gateway.
+func (b *bucket) free() bool { return b.owned() && !b.busy && !b.route.Quiet }
+
+func (b *bucket) claim() steering.Claim { return steering.Claim{Bucket: b.id, Epoch: b.route.Epoch} }
 
 func (b *bucket) entry(f steering.Flow) *entry {
 	return find(b.entries, func(e *entry) bool { return e.flow == f })
@@ -225,14 +232,20 @@ func (n *Node) noteRoute(b *bucket, r steering.Route) {
 	if b.owned() {
 		n.ownedCount--
 	}
-	if b.route, b.adrift = r, false; b.owned() {
+	if b.route = r; b.owned() {
 		n.ownedCount++
 	}
 }
 
-// own makes b this gateway's at the given epoch. Its stragglers here are home.
-func (n *Node) own(b *bucket, epoch steering.Epoch) {
-	n.routeBucket(b, steering.Route{Kind: steering.Local, Epoch: epoch})
+// own makes b this gateway's at the given epoch, and no more or less quiet than it was.
+func (n *Node) own(b *bucket, epoch steering.Epoch) { n.ownAs(b, epoch, b.route.Quiet) }
+
+// ownAs brings home the stragglers that b has here.
+func (n *Node) ownAs(b *bucket, epoch steering.Epoch, quiet bool) {
+	n.routeBucket(b, steering.Route{Kind: steering.Local, Epoch: epoch, Quiet: quiet})
+	if quiet {
+		n.markSplit(b)
+	}
 	for _, e := range b.entries {
 		if e.pinned() {
 			n.routeFlow(e, steering.Route{})

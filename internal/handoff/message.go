@@ -35,17 +35,20 @@ type Demand struct {
 }
 
 // Admit accepts an Offer, and names the handoff.
-type Admit struct{ Handoff ID }
+type Admit struct {
+	Handoff ID
+	// Floor, in a follow-up, is the highest epoch listed for the source's
+	// stragglers. An agent that has restarted may know only of lower ones.
+	Floor steering.Epoch
+}
 
 // Refuse turns down an Offer or a Prepare.
 type Refuse struct {
 	Reason string
-	// For a follow-up sent to a past owner: where the bucket went. If it does
-	// not know, it names the source.
+	// For a follow-up sent to a past owner: where the bucket went.
 	Owner netip.Addr
 	Epoch steering.Epoch
-	// Disowned says that the list naming the source's stragglers was lost with
-	// its owner, so their packets will never reach them again.
+	// Disowned says that the owner forwards nothing to the source, and never will.
 	Disowned bool
 }
 
@@ -100,6 +103,19 @@ type Query struct{}
 // Recall tells a holder who owns its stragglers' bucket now, and asks for a follow-up.
 type Recall struct{ Claim steering.Claim }
 
+// Canvass asks which stragglers are held of a bucket that the sender has inherited.
+type Canvass struct {
+	Claim steering.Claim
+	// Superseded are those of the last answer whose clients have connected anew.
+	Superseded []steering.Flow
+}
+
+// Held answers a Canvass.
+type Held struct {
+	Claim steering.Claim
+	Flows []steering.Flow
+}
+
 func (Offer) body()    {}
 func (Admit) body()    {}
 func (Refuse) body()   {}
@@ -109,3 +125,5 @@ func (Decision) body() {}
 func (Ack) body()      {}
 func (Query) body()    {}
 func (Recall) body()   {}
+func (Canvass) body()  {}
+func (Held) body()     {}

@@ -95,6 +95,10 @@ func (m Message) apply(n *Node) {
 		n.offered(m, body)
 	case Recall:
 		n.recalled(m.From.Addr, body.Claim)
+	case Canvass:
+		n.canvassed(m.From, body)
+	case Held:
+		n.heard(m.From, body)
 	case Prepare, Decision:
 		if t := n.target(m.ID); t != nil && t.peer == m.From {
 			t.receive(m.Body)
@@ -128,13 +132,6 @@ func (n *Node) answerForgotten(m Message) {
 			n.send(m.From, m.ID, Ack{})
 		}
 	}
-}
-
-func (e Admission) apply(n *Node) {
-	if e.Draining && !n.admission.Draining {
-		n.drainingSince = n.now
-	}
-	n.admission = e
 }
 
 func (e Settled) apply(n *Node) {

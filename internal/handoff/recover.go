@@ -63,6 +63,9 @@ func (n *Node) readRoutes(r Remains) map[steering.Slot][]*bucket {
 		n.noteRoute(b, r.Buckets[id])
 		b.storedAt = n.publishing.version
 		note(b, b.route)
+		if b.route.Quiet {
+			n.markSplit(b)
+		}
 	}
 	for _, f := range slices.SortedFunc(maps.Keys(r.Flows), steering.Flow.Compare) {
 		e := n.bucketOf(f).add(f)
@@ -94,7 +97,7 @@ func (n *Node) resumeHandoff(slot steering.Slot, r steering.Record, parts []*buc
 	if r.Phase == steering.Dormant || r.Phase == steering.Active {
 		t := &target{Node: n, id: ID(r.ID), peer: r.Peer, slot: slot, parts: parts, followUp: followUp, state: voted}
 		for _, b := range parts {
-			t.claims = append(t.claims, steering.Claim{Bucket: b.id, Epoch: b.route.Epoch})
+			t.claims = append(t.claims, b.claim())
 		}
 		n.targets = append(n.targets, t)
 		if r.Phase == steering.Active {
@@ -114,7 +117,7 @@ func (n *Node) resumeHandoff(slot steering.Slot, r steering.Record, parts []*buc
 	n.sources = append(n.sources, s)
 	if !followUp {
 		for _, b := range parts {
-			b.intent = steering.Intent{Claim: steering.Claim{Bucket: b.id, Epoch: b.route.Epoch}, Target: r.Peer}
+			b.intent = steering.Intent{Claim: b.claim(), Target: r.Peer}
 		}
 	}
 	if r.Phase != steering.Committed {

@@ -32,6 +32,7 @@ type source struct {
 	followUp bool
 	only     *entry // in a follow-up, a straggler that moves alone
 	patience int
+	floor    steering.Epoch // from the Admit
 
 	state     sourceState
 	deadline  time.Duration
@@ -51,7 +52,7 @@ func (st Start) apply(n *Node) {
 		b := n.bucket(id)
 		// The stored intent is what lets the fleet find the bucket if this
 		// gateway or the target dies.
-		ready := b.owned() && !b.busy && b.intent.Epoch > b.route.Epoch && b.storedAt <= n.publishing.stored
+		ready := b.free() && b.intent.Epoch > b.route.Epoch && b.storedAt <= n.publishing.stored
 		if ready && (len(s.parts) == 0 || b.intent.Target == s.peer) && !slices.Contains(s.parts, b) {
 			s.peer = b.intent.Target
 			s.parts = append(s.parts, b)
@@ -118,7 +119,7 @@ func (s *source) receive(m Message) {
 	switch body := m.Body.(type) {
 	case Admit:
 		if s.state == offering {
-			s.id, s.peer = body.Handoff, m.From
+			s.id, s.peer, s.floor = body.Handoff, m.From, body.Floor
 			s.yield()
 		}
 	case Refuse:
@@ -274,13 +275,21 @@ func (s *source) finishIfDone() {
 	}
 	for _, b := range s.parts {
 		b.busy = false
-		if b.route.Kind == steering.InHandoff {
+		// One that is coming back does so in one write, or a restart could find nobody claiming it.
+		returning := b.inherited > b.route.Epoch
+		if b.route.Kind == steering.InHandoff && !returning {
 			s.forward(b, s.peer.Addr, b.route.Epoch)
 		}
 		s.withdrawIntent(b)
 		s.forget(b, func(e *entry) bool {
 			return e.route.Kind == steering.InHandoff || !e.pinned() && (!b.owned() || e.state == gone)
 		})
+		if returning {
+			s.inherit(b)
+		}
+		if s.followUp && s.held && !b.shelters() {
+			s.publishing.change() // or an heir would wait to hear from this gateway
+		}
 	}
 	s.freeSlot(s.slot)
 	s.sources = remove(s.sources, s)
@@ -293,6 +302,10 @@ func (s *source) report(outcome Outcome, reason string) {
 	}
 	if outcome == Committed {
 		d.Moved, d.Stayed = len(s.loans), s.stayed
+		if s.followUp && d.Moved == 0 && d.Stayed > 0 {
+			// The owner cannot move the bucket during a follow-up, so leave it as long again.
+			s.parts[0].nextTry = s.now + min(d.Frozen, recallInterval)
+		}
 	} else if s.followUp {
 		s.parts[0].nextTry = s.now + retryInterval + time.Duration(s.lastID%16)*time.Millisecond
 	}

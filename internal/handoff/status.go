@@ -107,7 +107,7 @@ func (n *Node) HasConnections(port uint16) bool {
 func (n *Node) Loads() []steering.Load {
 	var loads []steering.Load
 	for _, b := range n.met {
-		if !b.owned() || b.busy {
+		if !b.free() {
 			continue
 		}
 		load := steering.Load{Bucket: b.id}

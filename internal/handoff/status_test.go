@@ -11,7 +11,7 @@ func TestAStragglerCountsUntilItsFollowUpCommits(t *testing.T) {
 	n.forward(b, there.Addr, 2)
 	n.followUp(b)
 	s := n.sources[0]
-	answer(n, s.id, Admit{7})
+	answer(n, s.id, Admit{Handoff: 7})
 	n.Step(0, Answered{Loan: s.loans[0].Loan})
 	if got := n.Status().Stragglers; !s.held || got != 1 {
 		t.Fatalf("%d stragglers while one is held (%t), want 1", got, s.held)

@@ -9,6 +9,11 @@ import (
 
 func (e *entry) heldBy(holder netip.Addr) bool { return e.state == away && e.route.Peer == holder }
 
+// shelters reports whether b is another gateway's, and has stragglers here.
+func (b *bucket) shelters() bool {
+	return !b.owned() && slices.ContainsFunc(b.entries, func(e *entry) bool { return e.pinned() || e.route.Kind == steering.InHandoff })
+}
+
 func (n *Node) markSplit(b *bucket) {
 	if !b.isSplit {
 		b.isSplit = true
@@ -29,14 +34,16 @@ func (n *Node) tendStragglers() {
 		case b.busy || n.now < b.nextTry:
 		case b.owned():
 			n.recall(b)
+			n.canvass(b)
 		case slices.Contains(n.condemned, b.route.Peer):
-			// Adrift: wait to be told where the bucket is.
+			// Wait for the heir to make itself known.
 		case followUps < n.ration(maxFollowUps) && n.followUp(b):
 			followUps++
 		}
 	}
 	n.split = slices.DeleteFunc(n.split, func(b *bucket) bool {
-		b.isSplit = b.busy || b.recalled || slices.ContainsFunc(b.entries, func(e *entry) bool { return e.pinned() || e.state == away })
+		b.isSplit = b.busy || b.recalled || b.route.Quiet ||
+			slices.ContainsFunc(b.entries, func(e *entry) bool { return e.pinned() || e.state == away })
 		return !b.isSplit
 	})
 }
@@ -48,7 +55,7 @@ func (n *Node) recall(b *bucket) {
 	for _, e := range b.entries {
 		if e.state == away && !slices.Contains(told, e.route.Peer) {
 			told = append(told, e.route.Peer)
-			n.send(steering.Peer{Addr: e.route.Peer}, 0, Recall{steering.Claim{Bucket: b.id, Epoch: b.route.Epoch}})
+			n.send(steering.Peer{Addr: e.route.Peer}, 0, Recall{b.claim()})
 		}
 	}
 }
@@ -56,17 +63,31 @@ func (n *Node) recall(b *bucket) {
 // recalled has a follow-up sent even if nothing is left here, as after a
 // reboot, so that the owner's list never outlives its stragglers.
 func (n *Node) recalled(owner netip.Addr, c steering.Claim) {
+	if b := n.learnOwner(owner, c); b != nil {
+		b.recalled = true
+		n.markSplit(b)
+	}
+}
+
+// learnOwner points a bucket at the maker of a claim. It returns nil if the
+// claim is stale, or the bucket is in a handoff.
+func (n *Node) learnOwner(owner netip.Addr, c steering.Claim) *bucket {
 	if uint32(c.Bucket) >= n.layout.Buckets || c.Epoch > steering.MaxEpoch {
-		return
+		return nil
 	}
 	b := n.bucket(c.Bucket)
 	b.hearFromOwner(n.now)
-	if b.owned() || b.busy || c.Epoch < b.route.Epoch {
-		return
+	news := c.Epoch > b.route.Epoch
+	if s := n.sourceOf(b); news && s != nil && s.followUp && s.state == offering {
+		s.abort("the bucket has a new owner")
 	}
-	n.forward(b, owner, c.Epoch)
-	b.recalled, b.nextTry = true, 0
-	n.markSplit(b)
+	if b.owned() || b.busy || c.Epoch < b.route.Epoch {
+		return nil
+	}
+	if n.forward(b, owner, c.Epoch); news {
+		b.nextTry = 0
+	}
+	return b
 }
 
 // followUp starts a follow-up for b, if there is anything to move or to tell.
@@ -90,42 +111,23 @@ func (n *Node) followUp(b *bucket) bool {
 func (n *Node) redirect(b *bucket, r Refuse) {
 	switch {
 	case r.Disowned:
-		n.abandon(b)
+		b.recalled = false
+		n.abandon(b, func(*entry) bool { return true })
 	case r.Owner.IsValid() && r.Owner != n.self.Addr && r.Epoch > b.route.Epoch:
 		n.forward(b, r.Owner, r.Epoch)
 		b.nextTry = 0
-	case r.Owner.IsValid():
-		b.adrift = true
 	}
 }
 
-// Adrift returns the buckets with stragglers here whose last known owner is
-// condemned, or cannot say where they went.
-func (n *Node) Adrift() []steering.Bucket {
-	var adrift []steering.Bucket
-	for _, b := range n.split {
-		if b.route.Kind == steering.Forward && (b.adrift || slices.Contains(n.condemned, b.route.Peer)) {
-			adrift = append(adrift, b.id)
+// abandon ends the stragglers for which doomed is true. Their bucket's owner
+// answers for those tuples itself.
+func (n *Node) abandon(b *bucket, doomed func(*entry) bool) {
+	for _, e := range b.entries {
+		if doomed(e) {
+			// Fence it by a route of its own, which a restart would still find.
+			n.routeFlow(e, steering.Route{Kind: steering.Forward, Peer: b.route.Peer})
+			n.publishing.change()
 		}
 	}
-	return adrift
-}
-
-// The stragglers of a dead owner wait for its heir, which may have their list.
-func (l Located) apply(n *Node) {
-	b := n.bucket(l.Claim.Bucket)
-	if !b.busy && b.route.Kind == steering.Forward && l.Owner != n.self.Addr && l.Claim.Epoch >= b.route.Epoch {
-		n.forward(b, l.Owner, l.Claim.Epoch)
-	}
-}
-
-// abandon ends the stragglers of a bucket whose list died with an owner. The
-// present one knows nothing of them, and answers their clients itself.
-func (n *Node) abandon(b *bucket) {
-	b.recalled = false
-	for _, e := range b.entries {
-		// Fence it by a route of its own, which a restart would still find.
-		n.routeFlow(e, steering.Route{Kind: steering.Forward, Peer: b.route.Peer})
-	}
-	n.destroy(b, func(*entry) bool { return true })
+	n.destroy(b, doomed)
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidewater/relay/internal/handoff"
 	"github.com/tidewater/relay/internal/sim/trace"
+	"github.com/tidewater/relay/internal/steering"
 )
 
 var rewrite = flag.Bool("rewrite", false, "write what happens into the transcripts, to be reviewed as a diff")
@@ -29,6 +30,7 @@ var rewrite = flag.Bool("rewrite", false, "write what happens into the transcrip
 //	publish gwN          the store takes its holdings
 //	restart gwN          its agent does
 //	reboot gwN           its host does
+//	inherit gwN gwN      the first takes the bucket from the dead, and the second may have stragglers
 //	status gwN
 //
 // A command that starts with "quietly" shows nothing.
@@ -111,6 +113,10 @@ func (s *stage) run(t *testing.T, line string) (output string) {
 		gw(1).restart()
 	case "reboot":
 		gw(1).boot()
+	case "inherit":
+		gw(1).step(
+			handoff.Inherit{Claims: []steering.Claim{{Epoch: 9}}},
+			handoff.Holders{Of: map[steering.Bucket][]steering.Peer{0: {gw(2).self}}})
 	case "status":
 		holdings, _ := gw(1).node.Holdings()
 		fmt.Fprintf(&s.out, "%s\n%s\n", trace.Describe(holdings), trace.Describe(gw(1).node.Status()))

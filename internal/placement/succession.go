@@ -27,8 +27,6 @@ type Title struct {
 	Owner  steering.Peer
 	Epoch  steering.Epoch
 	Intent steering.Intent
-	// Holder, if set, may have stragglers of the bucket, and is able to inherit it.
-	Holder steering.Peer
 }
 
 // Titles returns the title of each bucket, by number.
@@ -48,35 +46,46 @@ func (c Census) Titles(buckets uint32) []Title {
 	}
 	for _, h := range c.Holdings {
 		c.noteExpected(titles, h)
-		c.noteHolder(titles, h)
 	}
 	return titles
 }
 
 // noteExpected finds the handoffs that no stored intent announced. Their sources
 // died with the store, and a commit may still be on its way to h's owner.
+// A claim with no intent is not from before such a handoff: its maker has the bucket.
 func (c Census) noteExpected(titles []Title, h steering.Holdings) {
 	for _, claim := range h.Expected {
-		if t := &titles[claim.Bucket]; c.Floor > 0 && claim.Epoch > max(t.Epoch, t.Intent.Epoch) && !c.Members.Buried(h.Owner) {
+		t := &titles[claim.Bucket]
+		kept := t.Epoch != 0 && t.Intent.Epoch == 0
+		if c.Floor > 0 && !kept && claim.Epoch > t.Intent.Epoch && !c.Members.Buried(h.Owner) {
 			*t = Title{Intent: steering.Intent{Claim: claim, Target: h.Owner}}
 		}
 	}
 }
 
-func (c Census) noteHolder(titles []Title, h steering.Holdings) {
-	g, _ := c.Members.At(h.Owner.Addr)
-	if g.Peer != h.Owner || g.Life != fleet.Alive || g.Mode == fleet.Drained || !slices.Contains(c.Present, g.Name) {
-		return
+// Holders returns, for each of buckets, the living gateways that may have its
+// stragglers. None is missed: a source stores its intent before a handoff, and
+// withdraws it only in a write that says what it shelters.
+func (c Census) Holders(buckets []steering.Bucket) map[steering.Bucket][]steering.Peer {
+	holders := make(map[steering.Bucket][]steering.Peer, len(buckets))
+	for _, b := range buckets {
+		holders[b] = nil
 	}
-	for _, b := range h.Sheltered {
-		titles[b].Holder = h.Owner
-	}
-	// A source that has not heard how its handoff ended has not listed what stayed.
-	for _, intent := range h.Intents {
-		if t := &titles[intent.Bucket]; t.Owner == intent.Target && t.Epoch == intent.Epoch {
-			t.Holder = h.Owner
+	for _, h := range c.Holdings {
+		if c.Members.Buried(h.Owner) {
+			continue
+		}
+		candidates := slices.Clone(h.Sheltered)
+		for _, intent := range h.Intents {
+			candidates = append(candidates, intent.Bucket)
+		}
+		for _, b := range candidates {
+			if peers, wanted := holders[b]; wanted && !slices.Contains(peers, h.Owner) {
+				holders[b] = append(peers, h.Owner)
+			}
 		}
 	}
+	return holders
 }
 
 // Confirmed returns the claims that were committed to self, and that nobody has made or beaten.
@@ -115,10 +124,18 @@ func (c Census) Inheritance(titles []Title, self steering.Peer) []steering.Claim
 	return claims
 }
 
+// Uncontested returns those of self's claims that it has as a party to a handoff.
+// Nobody else could make them, so it must take them before it stores them. Were
+// they seen by a front and then lost with the store, it might keep the bucket at
+// a lower epoch than the front's, and never get its packets again.
+func Uncontested(titles []Title, claims []steering.Claim, self steering.Peer) []steering.Claim {
+	return slices.DeleteFunc(slices.Clone(claims), func(c steering.Claim) bool {
+		return titles[c.Bucket].Owner != self && titles[c.Bucket].Intent.Target != self
+	})
+}
+
 // heir returns who is to claim a bucket anew, or the zero Peer. A bucket under
 // an intent goes to the party that survives, which may have its connections.
-// Failing that it goes to a holder of its stragglers: their list died with the
-// owner, so any other heir would reset them.
 func (c Census) heir(t Title, others []steering.Peer, bucket int) steering.Peer {
 	hasIntent := t.Intent.Epoch != 0
 	if !hasIntent && len(others) == 0 {
@@ -134,8 +151,8 @@ func (c Census) heir(t Title, others []steering.Peer, bucket int) steering.Peer 
 	if target, _ := c.Members.At(t.Intent.Target.Addr); hasIntent && !targetDead && target.Mode != fleet.Drained {
 		return t.Intent.Target
 	}
-	if t.Holder != (steering.Peer{}) || len(others) == 0 {
-		return t.Holder
+	if len(others) == 0 {
+		return steering.Peer{}
 	}
 	return pick(others, bucket)
 }
@@ -226,13 +243,6 @@ func Turn(m fleet.Members, estate steering.Holdings, self steering.Peer) int {
 		}
 	}
 	return max(0, ahead+1-maxHeirs)
-}
-
-// Shelters reports whether own lists stragglers of a bucket in a dead gateway's
-// estate, or is about to, which makes its owner an heir whatever its turn.
-func Shelters(own, estate steering.Holdings) bool {
-	return slices.ContainsFunc(own.Intents, func(i steering.Intent) bool { return i.Target == estate.Owner }) ||
-		slices.ContainsFunc(estate.Claims, func(c steering.Claim) bool { return slices.Contains(own.Sheltered, c.Bucket) })
 }
 
 // Settled returns the dead whose buckets have all been claimed by others, so

@@ -57,10 +57,8 @@ func TestWhoInherits(t *testing.T) {
 		{"nobody, from the living", func(c *census) { c.intend(3) }, nil},
 		{"nobody, while the owner's lease may last", func(c *census) { c.gateway(1).Life = fleet.Dying }, nil},
 		{"the next gateway", func(c *census) { c.kill(1) }, []string{"gw2@6"}},
-		{"a holder of stragglers", func(c *census) { c.kill(1); c.shelter(3); c.gateway(3).Mode = fleet.Draining }, []string{"gw3@6"}},
-		{"not a holder that is out of touch", func(c *census) { c.kill(1); c.shelter(3); c.Present = []string{"gw2"} }, []string{"gw2@6"}},
-		{"a source that awaits the dead target's Ack", func(c *census) { c.intend(2); c.claim(2, 6); c.kill(2) }, []string{"gw1@7"}},
-		{"not the source, once it has heard", func(c *census) { c.claim(2, 6); c.kill(2) }, []string{"gw3@7"}},
+		{"the next gateway, whoever has stragglers", func(c *census) { c.kill(1); c.shelter(3) }, []string{"gw2@6"}},
+		{"not the source, once the target has stored its claim", func(c *census) { c.claim(2, 6); c.kill(2) }, []string{"gw3@7"}},
 		{"the owner's next life", func(c *census) { c.gateway(1).Incarnation++ }, []string{"gw1@6"}},
 		{"not a next life that is drained", func(c *census) { c.gateway(1).Incarnation++; c.gateway(1).Mode = fleet.Drained }, []string{"gw2@6"}},
 		{"not one that is out of touch", func(c *census) { c.kill(1); c.Present = []string{"gw3"} }, []string{"gw3@6"}},
@@ -80,6 +78,26 @@ func TestWhoInherits(t *testing.T) {
 				t.Errorf("%s: got %v, want %v", test.name, got, test.want)
 			}
 			slices.Reverse(c.Holdings)
+		}
+	}
+}
+
+func TestWhoMayHoldStragglers(t *testing.T) {
+	for _, test := range []struct {
+		name   string
+		events func(*census)
+		want   []steering.Peer
+	}{
+		{"nobody", func(c *census) { c.kill(1) }, nil},
+		{"all that say so, in touch or not", func(c *census) { c.shelter(2); c.shelter(3); c.Present = nil }, []steering.Peer{gw(2), gw(3)}},
+		{"a source that has not said what stayed", func(c *census) { c.intend(2); c.claim(2, 6); c.kill(2) }, []steering.Peer{gw(1)}},
+		{"one whose lease may last", func(c *census) { c.shelter(3); c.gateway(3).Life = fleet.Dying }, []steering.Peer{gw(3)}},
+		{"not the dead", func(c *census) { c.shelter(3); c.kill(3) }, nil},
+	} {
+		c := newCensus(3)
+		test.events(c)
+		if got, known := c.Holders([]steering.Bucket{0})[0]; !known || !slices.Equal(got, test.want) {
+			t.Errorf("%s: got %v, want %v", test.name, got, test.want)
 		}
 	}
 }
@@ -144,6 +162,7 @@ func TestABucketThatMayHaveMovedIsAdoptedByItsTargetAlone(t *testing.T) {
 		{"with no claim left", func(c *census) { c.Holdings = c.Holdings[1:] }, []string{"gw4@101"}},
 		{"with a claim from two moves back", func(c *census) { c.intend(2) }, []string{"gw4@101"}},
 		{"unless it has died too", func(c *census) { c.intend(2); c.kill(4) }, []string{"gw1@101"}},
+		{"unless the owner lives, and only made an offer", func(c *census) { c.claim(3, 6) }, nil},
 		{"unless the source lived to abort", func(c *census) { c.claim(3, 7) }, nil},
 	} {
 		c := newCensus(4)

@@ -30,6 +30,8 @@ const (
 	DeathsBeforeCommit Happening = "targets that died dormant"
 	Confirmations      Happening = "commits found in the store"
 	Inheritances       Happening = "inheritances"
+	Wipes              Happening = "stores wiped"
+	Relistings         Happening = "stragglers that an heir listed again"
 	Drains             Happening = "drained hosts powered off"
 )
 

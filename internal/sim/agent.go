@@ -201,7 +201,10 @@ func (a *agent) perform(action handoff.Action) {
 	case handoff.SetBucket:
 		a.gate.setBucket(do.Bucket, do.Route)
 	case handoff.SetFlow:
-		a.gate.setFlow(a.tupleOf(do.Flow), do.Route)
+		if do.Route.Kind == steering.Forward && a.gate.buckets[a.tupleOf(do.Flow).bucket].Quiet {
+			a.activity[Relistings]++
+		}
+		a.gate.flows[a.tupleOf(do.Flow).index] = do.Route
 	case handoff.Flush:
 		a.readHandshakes()
 		a.step(handoff.Flushed(do))

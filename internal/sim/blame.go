@@ -10,9 +10,12 @@ import (
 // A connection may be reset only if it is excused, and only a death excuses it:
 //
 //   - of the worker or the host that has it;
-//   - of the owner of its bucket, which keeps the list of stragglers;
+//   - of the owner of its bucket, once both ends have closed it;
 //   - of a source that has committed, before its target has heard;
 //   - of a target, or its worker, whose vote the source then commits on.
+//
+// An owner's death does not excuse its stragglers. It excuses only a handshake
+// that its heir answers, unaware that a holder answers for the same tuple.
 //
 // This is worked out from the gates and kernels, and never from what a Node believes.
 
@@ -33,22 +36,16 @@ func (c *conn) excuse(why string) {
 	}
 }
 
-func (c *conn) strand(why string) {
-	c.stranded = true
-	c.excuse(why)
-}
-
-// noteSent follows a SYN-ACK or a reset. A holder answers for a tuple until it
-// learns that no owner lists it, which is the ruin of the tuple's next connection too.
-func (h *host) noteSent(s segment) {
-	c := s.conn
-	if s.syn {
-		c.greeters = append(c.greeters, h)
+// noteGreeting follows a SYN-ACK.
+func (h *host) noteGreeting(c *conn) {
+	c.greeters = append(c.greeters, h)
+	if route, _, _ := h.gate.decide(c.tuple); !route.Quiet || c.home != nil {
+		return
 	}
-	_, _, byFlow := h.gate.decide(c.tuple)
-	leftover := byFlow && h.gate.routed[c.index] < c.number
-	if c.stranded && leftover && h.gate.buckets[c.bucket].Kind != steering.Local {
-		c.excuse("its tuple was a straggler of an owner that died")
+	for _, holder := range h.running() {
+		if _, _, byFlow := holder.gate.decide(c.tuple); byFlow {
+			c.excuse("an heir answered its SYN while its tuple was a straggler's")
+		}
 	}
 }
 
@@ -73,23 +70,23 @@ func (h *host) blame() {
 		if c.home != nil && c.home.host == h || c.home == nil && slices.Contains(c.greeters, h) {
 			c.excuse("its host died")
 		}
-		if flow := h.gate.flows[c.index]; h.answersFor(h.gate.buckets[c.bucket]) || flow.Kind == steering.InHandoff && h.answersFor(flow) {
-			c.strand("its bucket's owner died")
+		if c.home != nil && h.owesDecision(c) {
+			c.excuse("its source died before the commit had left")
+		}
+		if kind := h.gate.buckets[c.bucket].Kind; c.home != nil && c.home.finished() && (kind == steering.Local || kind == steering.InHandoff) {
+			c.excuse("the owner that stood in for its TIME_WAIT died")
 		}
 	}
 }
 
-func (h *host) answersFor(route steering.Route) bool {
-	if route.Kind != steering.InHandoff {
-		return route.Kind == steering.Local
+// owesDecision reports whether h has committed c to a target that has not heard.
+func (h *host) owesDecision(c *conn) bool {
+	for _, r := range h.gate.records {
+		if handoff.ID(r.ID) == c.home.restoredBy && r.Phase == steering.Committed && !h.attempt(r.ID).activated {
+			return true
+		}
 	}
-	switch r := h.gate.records[route.Slot]; r.Phase {
-	case steering.Dormant:
-		return h.attempt(r.ID).committed
-	case steering.Committed:
-		return !h.attempt(r.ID).activated
-	}
-	return true
+	return false
 }
 
 // noteDecision follows a commit or an activation in the gate.
@@ -106,13 +103,12 @@ func (h *host) noteDecision(slot steering.Slot, r steering.Record) {
 	target := h.machineAt(r.Peer.Addr).current
 	follows := func(route steering.Route) bool { return route.Kind == steering.InHandoff && route.Slot == slot }
 	for _, c := range h.conns {
-		if route, _, _ := h.gate.decide(c.tuple); follows(route) {
-			c.moveHome(handoff.ID(r.ID))
-		} else if !follows(h.gate.buckets[c.bucket]) {
+		if route, _, _ := h.gate.decide(c.tuple); !follows(route) {
 			continue
 		}
+		c.moveHome(handoff.ID(r.ID))
 		if h.doomed || target == nil || target.self != r.Peer || target.doomed {
-			c.strand("a party to its commit died")
+			c.excuse("a party to its commit died")
 		}
 	}
 }

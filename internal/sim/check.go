@@ -70,8 +70,9 @@ func (w *world) checkSenders() {
 // checkSent sees every segment that leaves a gate.
 func (h *host) checkSent(s segment) {
 	switch c := s.conn; {
-	case s.syn || s.rst:
-		h.noteSent(s)
+	case s.syn:
+		h.noteGreeting(c)
+	case s.rst:
 	case s.received < c.promised.received || s.written < c.promised.written:
 		h.fail(ExactlyOnce, "%v sent %v, after a gateway had sent %d bytes and acknowledged %d", h, s, c.promised.written, c.promised.received)
 	default:

@@ -15,8 +15,6 @@ type tuple struct {
 	index  int
 	flow   steering.Flow
 	bucket steering.Bucket
-
-	stranded bool // a list of stragglers that may have named it has been lost
 }
 
 // A conn is a client of an echo service, and all that is known of its connection.

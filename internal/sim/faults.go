@@ -64,6 +64,7 @@ var faults = []func(*host){
 	withWorker((*worker).crash),
 	(*host).losePower,
 	(*host).takeForDead,
+	(*host).wipeStore,
 }
 
 func (w *world) injectFaults() {

@@ -14,7 +14,6 @@ type gate struct {
 	host    *host
 	buckets []steering.Route
 	flows   []steering.Route // by tuple
-	routed  []int            // by tuple: the last connection made before it got that route
 	records map[steering.Slot]steering.Record
 	held    map[steering.Slot][]packet // in the agent's memory
 	notes   []handoff.Handshake
@@ -25,7 +24,7 @@ type gate struct {
 func (h *host) openGate() {
 	h.gate = gate{
 		host: h, buckets: make([]steering.Route, h.layout.Buckets), owned: make([]bool, h.layout.Buckets),
-		flows: make([]steering.Route, len(h.tuples)), routed: make([]int, len(h.tuples)),
+		flows:   make([]steering.Route, len(h.tuples)),
 		records: map[steering.Slot]steering.Record{}, held: map[steering.Slot][]packet{},
 	}
 }
@@ -72,7 +71,7 @@ func (g *gate) forward(p packet, to netip.Addr, epoch steering.Epoch) {
 func (g *gate) lets(s segment) bool {
 	route, r, _ := g.decide(s.conn.tuple)
 	switch {
-	case g.lapsed, s.rst && g.flows[s.conn.index].Kind == steering.Quiet:
+	case g.lapsed, s.rst && (route.Quiet || g.flows[s.conn.index].Kind == steering.Quiet):
 		return false
 	case r.Phase == steering.Holding:
 		return !s.syn
@@ -97,13 +96,6 @@ func (g *gate) egress(s segment) {
 
 func (g *gate) setBucket(b steering.Bucket, r steering.Route) {
 	g.buckets[b], g.owned[b] = r, g.owned[b] || r.Kind == steering.Local
-}
-
-func (g *gate) setFlow(t *tuple, r steering.Route) {
-	if _, _, byFlow := g.decide(t); !byFlow {
-		g.routed[t.index] = len(g.host.conns)
-	}
-	g.flows[t.index] = r
 }
 
 func (g *gate) setPhase(slot steering.Slot, p steering.Phase) {

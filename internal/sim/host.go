@@ -27,6 +27,7 @@ type host struct {
 	kernel  kernel
 	agent   *agent // the latest, which may be dead
 	workers []*worker
+	joined  bool // it has been in the store
 	off     bool
 	doomed  bool // off, or taken for dead
 }

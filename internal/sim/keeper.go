@@ -15,7 +15,11 @@ import (
 type keeper struct {
 	*agent
 	thread
-	members  fleet.Members
+	// As last seen in the store.
+	members    fleet.Members
+	generation int
+	stage      stage
+
 	tenure   *tenure // nil after a failure
 	version  uint64
 	mode     fleet.Mode // as stored, once known
@@ -85,21 +89,26 @@ func (k *keeper) sync() error {
 }
 
 func (k *keeper) join() error {
-	if k.tenure != nil {
+	if k.tenure != nil && k.tenure.generation == k.generation {
 		return nil
 	}
 	t, err := read(&k.thread, func(s *store) tenure { return s.tenureOf(k.host) })
 	if k.tenure = &t; err != nil {
 		return err
 	}
-	if t.gateway.Peer != k.self {
-		err = k.writeGateway(t.gateway.Mode)
-	} else if t.gateway.Life != fleet.Alive {
+	switch {
+	case (t.gateway.Peer == k.self || k.joined) && t.gateway.Life != fleet.Alive:
 		err = errCondemned
+	case t.gateway.Peer == k.self:
+	case k.joined:
+		err = k.rejoin()
+	default:
+		err = k.writeGateway(t.gateway.Mode)
 	}
 	if err != nil {
 		return err
 	}
+	k.joined = true
 	k.inherit(t.holdings.Claims)
 	k.version, k.changed = 0, true
 	k.applyMode()
@@ -126,23 +135,23 @@ func (k *keeper) changeMode() error {
 }
 
 func (k *keeper) applyMode() {
-	admission := handoff.Admission{}
-	if k.mode = k.tenure.gateway.Mode; k.mode != fleet.Serving {
-		admission.Closed = "it is " + string(k.mode)
-	}
-	admission.Draining = k.mode == fleet.Draining
-	k.post(admission)
+	k.mode = k.tenure.gateway.Mode
+	k.reviewAdmission()
+}
+
+func (k *keeper) holdings() (h steering.Holdings, version uint64) {
+	h = ask(&k.thread, k.agent, func(n *handoff.Node) (h steering.Holdings) {
+		h, version = n.Holdings()
+		return h
+	})
+	return h, version
 }
 
 func (k *keeper) publish() error {
 	if k.version != 0 && ask(&k.thread, k.agent, (*handoff.Node).Stored) {
 		return nil
 	}
-	var version uint64
-	h := ask(&k.thread, k.agent, func(n *handoff.Node) (h steering.Holdings) {
-		h, version = n.Holdings()
-		return h
-	})
+	h, version := k.holdings()
 	if err := k.write(func(s *store) error { s.putHoldings(h); return nil }); err != nil {
 		return err
 	}
@@ -158,7 +167,8 @@ func (k *keeper) watch() {
 			k.later(50*ms, k.watch)
 			return
 		}
-		k.members, k.changed = k.store.members, true
+		k.members, k.generation, k.stage, k.changed = k.store.members, k.store.generation, k.store.stage, true
+		k.reviewAdmission()
 		k.post(handoff.Condemned{Gateways: k.members.Condemned()})
 		k.nudge()
 	})
@@ -176,7 +186,7 @@ func (k *keeper) mourn() (err error) {
 			return err
 		}
 	}
-	if !involved && !k.mourning {
+	if !involved && !k.mourning && k.stage != adoption {
 		return nil
 	}
 	return k.succeed()
@@ -186,7 +196,7 @@ func (k *keeper) involved() bool {
 	members := k.members
 	return slices.ContainsFunc(k.tenure.holdings.Intents, func(i steering.Intent) bool { return members.Buried(i.Target) }) ||
 		ask(&k.thread, k.agent, func(n *handoff.Node) bool {
-			return len(n.Adrift()) > 0 || n.InDoubt() || slices.ContainsFunc(n.Partners(), members.Buried)
+			return len(n.Uncanvassed()) > 0 || n.InDoubt() || slices.ContainsFunc(n.Partners(), members.Buried)
 		})
 }
 
@@ -212,8 +222,13 @@ func (k *keeper) forget(owner steering.Peer) error {
 func (k *keeper) succeed() error {
 	partners := ask(&k.thread, k.agent, (*handoff.Node).Partners)
 	var revision int64
-	census, err := read(&k.thread, func(s *store) placement.Census { revision = s.revision; return s.census() })
-	if err != nil {
+	var restoring bool
+	generation := k.tenure.generation
+	census, err := read(&k.thread, func(s *store) placement.Census {
+		revision, restoring = s.revision, s.stage == rollCall || s.generation != generation
+		return s.census()
+	})
+	if err != nil || restoring {
 		return err
 	}
 	titles := census.Titles(k.layout.Buckets)
@@ -221,28 +236,28 @@ func (k *keeper) succeed() error {
 		k.activity[Confirmations]++
 		k.post(handoff.Confirmed{Claims: claims})
 	}
-	if err := k.claim(census.Inheritance(titles, k.self), revision); err != nil {
+	if err := k.claim(titles, census.Inheritance(titles, k.self), revision); err != nil {
 		return err
 	}
+	k.post(handoff.Holders{Of: census.Holders(ask(&k.thread, k.agent, (*handoff.Node).Uncanvassed))})
 	k.post(handoff.Buried{Peers: slices.DeleteFunc(partners, func(p steering.Peer) bool { return !census.Members.Buried(p) })})
-	for _, b := range ask(&k.thread, k.agent, (*handoff.Node).Adrift) {
-		if t := titles[b]; t.Epoch != 0 {
-			k.post(handoff.Located{Claim: steering.Claim{Bucket: b, Epoch: t.Epoch}, Owner: t.Owner.Addr})
-		}
-	}
 	for _, owner := range census.Settled(titles) {
 		if err := k.forget(owner); err != nil {
 			return err
 		}
 	}
+	if census.Floor > 0 && census.Adopted(titles) {
+		return k.endAdoption()
+	}
 	return nil
 }
 
 // claim stores an inheritance, unless the census that showed it is out of date.
-func (k *keeper) claim(claims []steering.Claim, census int64) error {
+func (k *keeper) claim(titles []placement.Title, claims []steering.Claim, census int64) error {
 	if len(claims) == 0 {
 		return nil
 	}
+	k.inherit(placement.Uncontested(titles, claims, k.self))
 	h := k.tenure.holdings.With(claims)
 	err := k.write(func(s *store) error {
 		if s.successionRevision > census {

@@ -94,6 +94,7 @@ func (o *operator) drain() {
 		}
 		o.sleep(o.between(ms, 20*ms) + o.slack()/2)
 	}
+	o.await(func() bool { return o.store.stage == whole })
 	barrier := o.store.revision
 	o.await(func() bool { return o.frontsHaveReached(barrier) })
 	o.setMode(fleet.Drained)

@@ -29,6 +29,8 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{"early removal of a bucket's forwarding", plant{action: noBucketForwarding}, Forwarding},
 		{"early removal of a straggler's forwarding", plant{action: noFlowForwarding}, NoReset},
 		{"SYN-ACKs that go unnoticed", plant{event: ignoreHandshakes}, NoReset},
+		{"an heir that asks nobody for stragglers", plant{event: noHolders}, NoReset},
+		{"an heir that resets before it has heard", plant{action: noQuiet}, NoReset},
 		{"a drain that does not wait for its claims", plant{event: ackAtOnce}, SafeDrain},
 	} {
 		t.Run(bug.name, func(t *testing.T) {
@@ -146,6 +148,23 @@ func ignoreHandshakes(_ *agent, ev handoff.Event) handoff.Event {
 		return handoff.Tick{}
 	}
 	return ev
+}
+
+func noHolders(_ *agent, ev handoff.Event) handoff.Event {
+	if holders, ok := ev.(handoff.Holders); ok {
+		for b := range holders.Of {
+			holders.Of[b] = nil
+		}
+	}
+	return ev
+}
+
+func noQuiet(_ *agent, action handoff.Action) handoff.Action {
+	if set, ok := action.(handoff.SetBucket); ok {
+		set.Route.Quiet = false
+		return set
+	}
+	return action
 }
 
 // ackAtOnce has a source believe that its target's claims are stored as soon as it commits.

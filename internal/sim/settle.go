@@ -47,6 +47,9 @@ func (w *world) unrest() string {
 			return h.String() + ": " + unrest
 		}
 	}
+	if w.store.stage != whole {
+		return "the store is not restored"
+	}
 	for _, h := range w.store.holdings {
 		if len(h.Intents) > 0 || w.store.members.Buried(h.Owner) {
 			return fmt.Sprintf("the store has intents, or claims of the dead: %v", h)
@@ -58,7 +61,7 @@ func (w *world) unrest() string {
 		}
 		for _, h := range w.running() {
 			route := h.gate.buckets[b]
-			if owns := h.self == title.Owner; owns != (route.Kind == steering.Local) || owns && route.Epoch != title.Epoch {
+			if owns := h.self == title.Owner; owns != (route.Kind == steering.Local) || owns && route.Epoch != title.Epoch || route.Quiet {
 				return fmt.Sprintf("the store has bucket%d as %v, and %v has it as %v", b, title, h, route)
 			}
 		}

@@ -26,6 +26,10 @@ type store struct {
 	holdings  []steering.Holdings
 	downUntil time.Duration
 
+	generation int // how often it has been wiped
+	stage      stage
+	floor      steering.Epoch
+
 	// When each key was last written.
 	gatewayRevision    map[string]int64
 	holdingsRevision   map[steering.Peer]int64
@@ -58,6 +62,10 @@ func (s *store) putGateway(g fleet.Gateway) {
 	s.gatewayRevision[g.Name], s.successionRevision = s.revision, s.revision
 	s.members.Gateways = slices.Clone(s.members.Gateways)
 	s.members.Gateways[slices.IndexFunc(s.members.Gateways, func(old fleet.Gateway) bool { return old.Name == g.Name })] = g
+	s.notifyKeepers()
+}
+
+func (s *store) notifyKeepers() {
 	for _, h := range s.running() {
 		h.agent.keeper.watch()
 	}
@@ -88,7 +96,7 @@ func (s *store) forget(owner steering.Peer) {
 }
 
 func (s *store) census() placement.Census {
-	c := placement.Census{Members: s.members, Holdings: s.holdings}
+	c := placement.Census{Members: s.members, Holdings: s.holdings, Floor: s.floor}
 	for _, h := range s.running() {
 		if s.now >= h.storeUntil {
 			c.Present = append(c.Present, h.label)
@@ -101,7 +109,7 @@ func (s *store) census() placement.Census {
 func (s *store) reap() {
 	for _, m := range s.machines {
 		g := s.gateway(m)
-		silent := m.current == nil || m.current.self != g.Peer || m.current.gate.lapsed
+		silent := m.current == nil || m.current.self != g.Peer && g.Incarnation != fleet.Missing || m.current.gate.lapsed
 		if !silent || g.Life == fleet.Dead || s.now < s.downUntil || s.chance(0.5) {
 			continue
 		}
@@ -112,6 +120,7 @@ func (s *store) reap() {
 		}
 		s.putGateway(g)
 	}
+	s.endRollCall()
 	s.after(s.between(10*ms, 100*ms)+s.slack(), s.reap)
 }
 
@@ -148,10 +157,11 @@ type tenure struct {
 	gateway                           fleet.Gateway
 	holdings                          steering.Holdings
 	gatewayRevision, holdingsRevision int64
+	generation                        int
 }
 
 func (s *store) tenureOf(h *host) tenure {
-	return tenure{s.gateway(h.machine), s.holdingsOf(h.self), s.gatewayRevision[h.label], s.holdingsRevision[h.self]}
+	return tenure{s.gateway(h.machine), s.holdingsOf(h.self), s.gatewayRevision[h.label], s.holdingsRevision[h.self], s.generation}
 }
 
 // write runs f if the keeper's records are as it last saw them.

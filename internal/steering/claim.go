@@ -34,6 +34,7 @@ type Holdings struct {
 	Claims  []Claim
 	Intents []Intent
 	// Sheltered are the buckets of others that had stragglers here at the time.
+	// With the intents, they cover every bucket that may have some now.
 	Sheltered []Bucket
 	// Expected are the claims that handoffs under way may bring here. They stand
 	// in for the source's intents if those are lost with the store.

@@ -15,6 +15,8 @@ type Route struct {
 	Epoch Epoch
 	Peer  netip.Addr // for Forward
 	Slot  Slot       // for InHandoff
+	// Quiet, for a Local bucket, fences resets: it may have stragglers that its owner has yet to hear of.
+	Quiet bool
 }
 
 // RouteKind is the verdict of a Route.

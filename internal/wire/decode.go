@@ -38,7 +38,7 @@ func DecodeMessage(env *Envelope, buckets uint32) (handoff.Message, error) {
 	case *Envelope_Offer:
 		m.Body = handoff.Offer{Claims: d.claims(b.Offer.GetClaims()), FollowUp: b.Offer.GetFollowUp(), Demand: each(b.Offer.GetDemand(), d.demand)}
 	case *Envelope_Admit:
-		m.Body = handoff.Admit{Handoff: handoff.ID(b.Admit)}
+		m.Body = handoff.Admit{Handoff: handoff.ID(b.Admit), Floor: d.epoch(env.GetFloor())}
 	case *Envelope_Refuse:
 		m.Body = d.refuse(b.Refuse)
 	case *Envelope_Prepare:
@@ -54,10 +54,11 @@ func DecodeMessage(env *Envelope, buckets uint32) (handoff.Message, error) {
 	case *Envelope_Query:
 		m.Body = handoff.Query{}
 	case *Envelope_Recall:
-		claims := d.claims(b.Recall)
-		if d.check(len(claims) == 1, "a recall of %d buckets", len(claims)); d.err == nil {
-			m.Body = handoff.Recall{Claim: claims[0]}
-		}
+		m.Body = handoff.Recall{Claim: d.claim("recall", b.Recall)}
+	case *Envelope_Canvass:
+		m.Body = handoff.Canvass{Claim: d.claim("canvass", b.Canvass.GetClaim()), Superseded: each(b.Canvass.GetFlows(), d.flow)}
+	case *Envelope_Held:
+		m.Body = handoff.Held{Claim: d.claim("list", b.Held.GetClaim()), Flows: each(b.Held.GetFlows(), d.flow)}
 	default:
 		d.check(false, "it has no body that this version knows")
 	}
@@ -119,6 +120,14 @@ func (d *decoder) claims(in *Claims) []steering.Claim {
 		claims[i] = steering.Claim{Bucket: d.bucket(b), Epoch: d.epoch(epochs[i])}
 	}
 	return claims
+}
+
+func (d *decoder) claim(what string, in *Claims) steering.Claim {
+	claims := d.claims(in)
+	if d.check(len(claims) == 1, "a %s of %d buckets", what, len(claims)); d.err != nil {
+		return steering.Claim{}
+	}
+	return claims[0]
 }
 
 func (d *decoder) bucket(b uint32) steering.Bucket {

@@ -17,7 +17,7 @@ func EncodeMessage(m handoff.Message) *Envelope {
 			Demand: each(b.Demand, func(d handoff.Demand) *Demand { return &Demand{Port: uint32(d.Port), Conns: uint32(d.Conns)} }),
 		}}
 	case handoff.Admit:
-		env.Body = &Envelope_Admit{uint64(b.Handoff)}
+		env.Body, env.Floor = &Envelope_Admit{uint64(b.Handoff)}, uint32(b.Floor)
 	case handoff.Refuse:
 		env.Body = &Envelope_Refuse{&Refuse{Reason: b.Reason, Owner: b.Owner.AsSlice(), Epoch: uint32(b.Epoch), Disowned: b.Disowned}}
 	case handoff.Prepare:
@@ -34,8 +34,16 @@ func EncodeMessage(m handoff.Message) *Envelope {
 		env.Body = &Envelope_Query{&Empty{}}
 	case handoff.Recall:
 		env.Body = &Envelope_Recall{encodeClaims([]steering.Claim{b.Claim})}
+	case handoff.Canvass:
+		env.Body = &Envelope_Canvass{encodeStragglers(b.Claim, b.Superseded)}
+	case handoff.Held:
+		env.Body = &Envelope_Held{encodeStragglers(b.Claim, b.Flows)}
 	}
 	return env
+}
+
+func encodeStragglers(c steering.Claim, flows []steering.Flow) *Stragglers {
+	return &Stragglers{Claim: encodeClaims([]steering.Claim{c}), Flows: each(flows, encodeFlow)}
 }
 
 func encodePrepare(p handoff.Prepare) *Prepare {

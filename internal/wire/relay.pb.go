@@ -727,7 +727,10 @@ type Envelope struct {
 	//	*Envelope_Ack
 	//	*Envelope_Query
 	//	*Envelope_Recall
+	//	*Envelope_Canvass
+	//	*Envelope_Held
 	Body          isEnvelope_Body `protobuf_oneof:"body"`
+	Floor         uint32          `protobuf:"varint,22,opt,name=floor,proto3" json:"floor,omitempty"` // with admit
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -871,6 +874,31 @@ func (x *Envelope) GetRecall() *Claims {
 	return nil
 }
 
+func (x *Envelope) GetCanvass() *Stragglers {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_Canvass); ok {
+			return x.Canvass
+		}
+	}
+	return nil
+}
+
+func (x *Envelope) GetHeld() *Stragglers {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_Held); ok {
+			return x.Held
+		}
+	}
+	return nil
+}
+
+func (x *Envelope) GetFloor() uint32 {
+	if x != nil {
+		return x.Floor
+	}
+	return 0
+}
+
 type isEnvelope_Body interface {
 	isEnvelope_Body()
 }
@@ -911,6 +939,14 @@ type Envelope_Recall struct {
 	Recall *Claims `protobuf:"bytes,12,opt,name=recall,proto3,oneof"`
 }
 
+type Envelope_Canvass struct {
+	Canvass *Stragglers `protobuf:"bytes,20,opt,name=canvass,proto3,oneof"`
+}
+
+type Envelope_Held struct {
+	Held *Stragglers `protobuf:"bytes,21,opt,name=held,proto3,oneof"`
+}
+
 func (*Envelope_Offer) isEnvelope_Body() {}
 
 func (*Envelope_Admit) isEnvelope_Body() {}
@@ -928,6 +964,10 @@ func (*Envelope_Ack) isEnvelope_Body() {}
 func (*Envelope_Query) isEnvelope_Body() {}
 
 func (*Envelope_Recall) isEnvelope_Body() {}
+
+func (*Envelope_Canvass) isEnvelope_Body() {}
+
+func (*Envelope_Held) isEnvelope_Body() {}
 
 type Peer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1402,6 +1442,58 @@ func (x *Straggler) GetHolder() []byte {
 	return nil
 }
 
+type Stragglers struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Claim         *Claims                `protobuf:"bytes,1,opt,name=claim,proto3" json:"claim,omitempty"`
+	Flows         [][]byte               `protobuf:"bytes,2,rep,name=flows,proto3" json:"flows,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stragglers) Reset() {
+	*x = Stragglers{}
+	mi := &file_relay_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stragglers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stragglers) ProtoMessage() {}
+
+func (x *Stragglers) ProtoReflect() protoreflect.Message {
+	mi := &file_relay_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stragglers.ProtoReflect.Descriptor instead.
+func (*Stragglers) Descriptor() ([]byte, []int) {
+	return file_relay_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Stragglers) GetClaim() *Claims {
+	if x != nil {
+		return x.Claim
+	}
+	return nil
+}
+
+func (x *Stragglers) GetFlows() [][]byte {
+	if x != nil {
+		return x.Flows
+	}
+	return nil
+}
+
 type Ended struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Flow          []byte                 `protobuf:"bytes,1,opt,name=flow,proto3" json:"flow,omitempty"`
@@ -1412,7 +1504,7 @@ type Ended struct {
 
 func (x *Ended) Reset() {
 	*x = Ended{}
-	mi := &file_relay_proto_msgTypes[19]
+	mi := &file_relay_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1424,7 +1516,7 @@ func (x *Ended) String() string {
 func (*Ended) ProtoMessage() {}
 
 func (x *Ended) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[19]
+	mi := &file_relay_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1437,7 +1529,7 @@ func (x *Ended) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ended.ProtoReflect.Descriptor instead.
 func (*Ended) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{19}
+	return file_relay_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Ended) GetFlow() []byte {
@@ -1463,7 +1555,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_relay_proto_msgTypes[20]
+	mi := &file_relay_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1475,7 +1567,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[20]
+	mi := &file_relay_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1488,7 +1580,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{20}
+	return file_relay_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Vote) GetRefused() []*Refusal {
@@ -1508,7 +1600,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_relay_proto_msgTypes[21]
+	mi := &file_relay_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1520,7 +1612,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[21]
+	mi := &file_relay_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1533,7 +1625,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{21}
+	return file_relay_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Refusal) GetFlow() []byte {
@@ -1560,7 +1652,7 @@ type Frozen struct {
 
 func (x *Frozen) Reset() {
 	*x = Frozen{}
-	mi := &file_relay_proto_msgTypes[22]
+	mi := &file_relay_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1572,7 +1664,7 @@ func (x *Frozen) String() string {
 func (*Frozen) ProtoMessage() {}
 
 func (x *Frozen) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[22]
+	mi := &file_relay_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1585,7 +1677,7 @@ func (x *Frozen) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Frozen.ProtoReflect.Descriptor instead.
 func (*Frozen) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{22}
+	return file_relay_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Frozen) GetSocket() []byte {
@@ -1613,7 +1705,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_relay_proto_msgTypes[23]
+	mi := &file_relay_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1625,7 +1717,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[23]
+	mi := &file_relay_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1638,7 +1730,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{23}
+	return file_relay_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Ticket) GetAdopted() bool {
@@ -1669,7 +1761,7 @@ type Holdings struct {
 
 func (x *Holdings) Reset() {
 	*x = Holdings{}
-	mi := &file_relay_proto_msgTypes[24]
+	mi := &file_relay_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1681,7 +1773,7 @@ func (x *Holdings) String() string {
 func (*Holdings) ProtoMessage() {}
 
 func (x *Holdings) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[24]
+	mi := &file_relay_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1694,7 +1786,7 @@ func (x *Holdings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holdings.ProtoReflect.Descriptor instead.
 func (*Holdings) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{24}
+	return file_relay_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Holdings) GetOwner() *Peer {
@@ -1750,7 +1842,7 @@ type Intents struct {
 
 func (x *Intents) Reset() {
 	*x = Intents{}
-	mi := &file_relay_proto_msgTypes[25]
+	mi := &file_relay_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1762,7 +1854,7 @@ func (x *Intents) String() string {
 func (*Intents) ProtoMessage() {}
 
 func (x *Intents) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[25]
+	mi := &file_relay_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1775,7 +1867,7 @@ func (x *Intents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intents.ProtoReflect.Descriptor instead.
 func (*Intents) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{25}
+	return file_relay_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Intents) GetTarget() *Peer {
@@ -1868,7 +1960,7 @@ const file_relay_proto_rawDesc = "" +
 	"\x05moved\x18\x02 \x01(\rR\x05moved\x12\x1c\n" +
 	"\tremaining\x18\x03 \x01(\rR\tremaining\x12\x18\n" +
 	"\aaborted\x18\x04 \x01(\rR\aaborted\x12\x18\n" +
-	"\aseconds\x18\x05 \x01(\x01R\aseconds\"\xd7\x03\n" +
+	"\aseconds\x18\x05 \x01(\x01R\aseconds\"\xd1\x04\n" +
 	"\bEnvelope\x12%\n" +
 	"\x04from\x18\x01 \x01(\v2\x11.relay.fleet.PeerR\x04from\x12!\n" +
 	"\x02to\x18\x02 \x01(\v2\x11.relay.fleet.PeerR\x02to\x12\x0e\n" +
@@ -1882,7 +1974,10 @@ const file_relay_proto_rawDesc = "" +
 	"\x03ack\x18\n" +
 	" \x01(\v2\x12.relay.fleet.EmptyH\x00R\x03ack\x12*\n" +
 	"\x05query\x18\v \x01(\v2\x12.relay.fleet.EmptyH\x00R\x05query\x12-\n" +
-	"\x06recall\x18\f \x01(\v2\x13.relay.fleet.ClaimsH\x00R\x06recallB\x06\n" +
+	"\x06recall\x18\f \x01(\v2\x13.relay.fleet.ClaimsH\x00R\x06recall\x123\n" +
+	"\acanvass\x18\x14 \x01(\v2\x17.relay.fleet.StragglersH\x00R\acanvass\x12-\n" +
+	"\x04held\x18\x15 \x01(\v2\x17.relay.fleet.StragglersH\x00R\x04held\x12\x14\n" +
+	"\x05floor\x18\x16 \x01(\rR\x05floorB\x06\n" +
 	"\x04body\"<\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04addr\x18\x01 \x01(\fR\x04addr\x12 \n" +
@@ -1916,7 +2011,11 @@ const file_relay_proto_rawDesc = "" +
 	"\tStraggler\x12\x12\n" +
 	"\x04flow\x18\x01 \x01(\fR\x04flow\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x16\n" +
-	"\x06holder\x18\x03 \x01(\fR\x06holder\"2\n" +
+	"\x06holder\x18\x03 \x01(\fR\x06holder\"M\n" +
+	"\n" +
+	"Stragglers\x12)\n" +
+	"\x05claim\x18\x01 \x01(\v2\x13.relay.fleet.ClaimsR\x05claim\x12\x14\n" +
+	"\x05flows\x18\x02 \x03(\fR\x05flows\"2\n" +
 	"\x05Ended\x12\x12\n" +
 	"\x04flow\x18\x01 \x01(\fR\x04flow\x12\x15\n" +
 	"\x06for_ns\x18\x02 \x01(\x03R\x05forNs\"6\n" +
@@ -1966,7 +2065,7 @@ func file_relay_proto_rawDescGZIP() []byte {
 	return file_relay_proto_rawDescData
 }
 
-var file_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_relay_proto_goTypes = []any{
 	(*Empty)(nil),         // 0: relay.fleet.Empty
 	(*FrontHealth)(nil),   // 1: relay.fleet.FrontHealth
@@ -1987,65 +2086,69 @@ var file_relay_proto_goTypes = []any{
 	(*Prepare)(nil),       // 16: relay.fleet.Prepare
 	(*Conn)(nil),          // 17: relay.fleet.Conn
 	(*Straggler)(nil),     // 18: relay.fleet.Straggler
-	(*Ended)(nil),         // 19: relay.fleet.Ended
-	(*Vote)(nil),          // 20: relay.fleet.Vote
-	(*Refusal)(nil),       // 21: relay.fleet.Refusal
-	(*Frozen)(nil),        // 22: relay.fleet.Frozen
-	(*Ticket)(nil),        // 23: relay.fleet.Ticket
-	(*Holdings)(nil),      // 24: relay.fleet.Holdings
-	(*Intents)(nil),       // 25: relay.fleet.Intents
-	nil,                   // 26: relay.fleet.GatewayStatus.CountersEntry
-	nil,                   // 27: relay.fleet.GatewayStatus.RoomEntry
+	(*Stragglers)(nil),    // 19: relay.fleet.Stragglers
+	(*Ended)(nil),         // 20: relay.fleet.Ended
+	(*Vote)(nil),          // 21: relay.fleet.Vote
+	(*Refusal)(nil),       // 22: relay.fleet.Refusal
+	(*Frozen)(nil),        // 23: relay.fleet.Frozen
+	(*Ticket)(nil),        // 24: relay.fleet.Ticket
+	(*Holdings)(nil),      // 25: relay.fleet.Holdings
+	(*Intents)(nil),       // 26: relay.fleet.Intents
+	nil,                   // 27: relay.fleet.GatewayStatus.CountersEntry
+	nil,                   // 28: relay.fleet.GatewayStatus.RoomEntry
 }
 var file_relay_proto_depIdxs = []int32{
 	11, // 0: relay.fleet.GatewayStatus.peer:type_name -> relay.fleet.Peer
-	26, // 1: relay.fleet.GatewayStatus.counters:type_name -> relay.fleet.GatewayStatus.CountersEntry
-	27, // 2: relay.fleet.GatewayStatus.room:type_name -> relay.fleet.GatewayStatus.RoomEntry
+	27, // 1: relay.fleet.GatewayStatus.counters:type_name -> relay.fleet.GatewayStatus.CountersEntry
+	28, // 2: relay.fleet.GatewayStatus.room:type_name -> relay.fleet.GatewayStatus.RoomEntry
 	5,  // 3: relay.fleet.Forecast.blockers:type_name -> relay.fleet.Blocker
 	11, // 4: relay.fleet.Envelope.from:type_name -> relay.fleet.Peer
 	11, // 5: relay.fleet.Envelope.to:type_name -> relay.fleet.Peer
 	13, // 6: relay.fleet.Envelope.offer:type_name -> relay.fleet.Offer
 	15, // 7: relay.fleet.Envelope.refuse:type_name -> relay.fleet.Refuse
 	16, // 8: relay.fleet.Envelope.prepare:type_name -> relay.fleet.Prepare
-	20, // 9: relay.fleet.Envelope.vote:type_name -> relay.fleet.Vote
+	21, // 9: relay.fleet.Envelope.vote:type_name -> relay.fleet.Vote
 	0,  // 10: relay.fleet.Envelope.ack:type_name -> relay.fleet.Empty
 	0,  // 11: relay.fleet.Envelope.query:type_name -> relay.fleet.Empty
 	12, // 12: relay.fleet.Envelope.recall:type_name -> relay.fleet.Claims
-	12, // 13: relay.fleet.Offer.claims:type_name -> relay.fleet.Claims
-	14, // 14: relay.fleet.Offer.demand:type_name -> relay.fleet.Demand
-	17, // 15: relay.fleet.Prepare.conns:type_name -> relay.fleet.Conn
-	18, // 16: relay.fleet.Prepare.stragglers:type_name -> relay.fleet.Straggler
-	19, // 17: relay.fleet.Prepare.ended:type_name -> relay.fleet.Ended
-	21, // 18: relay.fleet.Vote.refused:type_name -> relay.fleet.Refusal
-	11, // 19: relay.fleet.Holdings.owner:type_name -> relay.fleet.Peer
-	12, // 20: relay.fleet.Holdings.claims:type_name -> relay.fleet.Claims
-	25, // 21: relay.fleet.Holdings.intents:type_name -> relay.fleet.Intents
-	12, // 22: relay.fleet.Holdings.expected:type_name -> relay.fleet.Claims
-	11, // 23: relay.fleet.Intents.target:type_name -> relay.fleet.Peer
-	12, // 24: relay.fleet.Intents.claims:type_name -> relay.fleet.Claims
-	10, // 25: relay.fleet.Agent.Deliver:input_type -> relay.fleet.Envelope
-	0,  // 26: relay.fleet.Agent.Status:input_type -> relay.fleet.Empty
-	3,  // 27: relay.fleet.Agent.Drain:input_type -> relay.fleet.DrainRequest
-	8,  // 28: relay.fleet.Agent.Move:input_type -> relay.fleet.MoveRequest
-	0,  // 29: relay.fleet.Agent.Undrain:input_type -> relay.fleet.Empty
-	0,  // 30: relay.fleet.Agent.Cancel:input_type -> relay.fleet.Empty
-	3,  // 31: relay.fleet.Agent.DryRun:input_type -> relay.fleet.DrainRequest
-	6,  // 32: relay.fleet.Agent.Where:input_type -> relay.fleet.WhereRequest
-	0,  // 33: relay.fleet.Front.Health:input_type -> relay.fleet.Empty
-	0,  // 34: relay.fleet.Agent.Deliver:output_type -> relay.fleet.Empty
-	2,  // 35: relay.fleet.Agent.Status:output_type -> relay.fleet.GatewayStatus
-	9,  // 36: relay.fleet.Agent.Drain:output_type -> relay.fleet.Progress
-	9,  // 37: relay.fleet.Agent.Move:output_type -> relay.fleet.Progress
-	0,  // 38: relay.fleet.Agent.Undrain:output_type -> relay.fleet.Empty
-	9,  // 39: relay.fleet.Agent.Cancel:output_type -> relay.fleet.Progress
-	4,  // 40: relay.fleet.Agent.DryRun:output_type -> relay.fleet.Forecast
-	7,  // 41: relay.fleet.Agent.Where:output_type -> relay.fleet.Whereabouts
-	1,  // 42: relay.fleet.Front.Health:output_type -> relay.fleet.FrontHealth
-	34, // [34:43] is the sub-list for method output_type
-	25, // [25:34] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	19, // 13: relay.fleet.Envelope.canvass:type_name -> relay.fleet.Stragglers
+	19, // 14: relay.fleet.Envelope.held:type_name -> relay.fleet.Stragglers
+	12, // 15: relay.fleet.Offer.claims:type_name -> relay.fleet.Claims
+	14, // 16: relay.fleet.Offer.demand:type_name -> relay.fleet.Demand
+	17, // 17: relay.fleet.Prepare.conns:type_name -> relay.fleet.Conn
+	18, // 18: relay.fleet.Prepare.stragglers:type_name -> relay.fleet.Straggler
+	20, // 19: relay.fleet.Prepare.ended:type_name -> relay.fleet.Ended
+	12, // 20: relay.fleet.Stragglers.claim:type_name -> relay.fleet.Claims
+	22, // 21: relay.fleet.Vote.refused:type_name -> relay.fleet.Refusal
+	11, // 22: relay.fleet.Holdings.owner:type_name -> relay.fleet.Peer
+	12, // 23: relay.fleet.Holdings.claims:type_name -> relay.fleet.Claims
+	26, // 24: relay.fleet.Holdings.intents:type_name -> relay.fleet.Intents
+	12, // 25: relay.fleet.Holdings.expected:type_name -> relay.fleet.Claims
+	11, // 26: relay.fleet.Intents.target:type_name -> relay.fleet.Peer
+	12, // 27: relay.fleet.Intents.claims:type_name -> relay.fleet.Claims
+	10, // 28: relay.fleet.Agent.Deliver:input_type -> relay.fleet.Envelope
+	0,  // 29: relay.fleet.Agent.Status:input_type -> relay.fleet.Empty
+	3,  // 30: relay.fleet.Agent.Drain:input_type -> relay.fleet.DrainRequest
+	8,  // 31: relay.fleet.Agent.Move:input_type -> relay.fleet.MoveRequest
+	0,  // 32: relay.fleet.Agent.Undrain:input_type -> relay.fleet.Empty
+	0,  // 33: relay.fleet.Agent.Cancel:input_type -> relay.fleet.Empty
+	3,  // 34: relay.fleet.Agent.DryRun:input_type -> relay.fleet.DrainRequest
+	6,  // 35: relay.fleet.Agent.Where:input_type -> relay.fleet.WhereRequest
+	0,  // 36: relay.fleet.Front.Health:input_type -> relay.fleet.Empty
+	0,  // 37: relay.fleet.Agent.Deliver:output_type -> relay.fleet.Empty
+	2,  // 38: relay.fleet.Agent.Status:output_type -> relay.fleet.GatewayStatus
+	9,  // 39: relay.fleet.Agent.Drain:output_type -> relay.fleet.Progress
+	9,  // 40: relay.fleet.Agent.Move:output_type -> relay.fleet.Progress
+	0,  // 41: relay.fleet.Agent.Undrain:output_type -> relay.fleet.Empty
+	9,  // 42: relay.fleet.Agent.Cancel:output_type -> relay.fleet.Progress
+	4,  // 43: relay.fleet.Agent.DryRun:output_type -> relay.fleet.Forecast
+	7,  // 44: relay.fleet.Agent.Where:output_type -> relay.fleet.Whereabouts
+	1,  // 45: relay.fleet.Front.Health:output_type -> relay.fleet.FrontHealth
+	37, // [37:46] is the sub-list for method output_type
+	28, // [28:37] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_relay_proto_init() }
@@ -2063,6 +2166,8 @@ func file_relay_proto_init() {
 		(*Envelope_Ack)(nil),
 		(*Envelope_Query)(nil),
 		(*Envelope_Recall)(nil),
+		(*Envelope_Canvass)(nil),
+		(*Envelope_Held)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2070,7 +2175,7 @@ func file_relay_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_relay_proto_rawDesc), len(file_relay_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

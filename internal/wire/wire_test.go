@@ -26,7 +26,7 @@ var (
 
 	bodies = []handoff.Body{
 		handoff.Offer{Claims: claims, FollowUp: true, Demand: []handoff.Demand{{Port: 443, Conns: 30}}},
-		handoff.Admit{Handoff: 1<<64 - 1},
+		handoff.Admit{Handoff: 1<<64 - 1, Floor: 3},
 		handoff.Refuse{Reason: "full"},
 		handoff.Refuse{Reason: "moved", Owner: bob.Addr, Epoch: 3, Disowned: true},
 		handoff.Prepare{
@@ -41,6 +41,8 @@ var (
 		handoff.Ack{},
 		handoff.Query{},
 		handoff.Recall{Claim: claims[1]},
+		handoff.Canvass{Claim: claims[1], Superseded: []steering.Flow{flow4}},
+		handoff.Held{Claim: claims[1], Flows: []steering.Flow{flow4, flow6}},
 	}
 	holdings = steering.Holdings{Owner: alice, Claims: claims, Expected: claims, Intents: []steering.Intent{{Claim: claims[0], Target: bob}, {Claim: claims[1], Target: bob, Committed: true}}}
 )

@@ -51,7 +51,7 @@ INLINE bool is_vip(const union address *a)
 }
 
 // A route is one word, so that it changes atomically: 3 bits of kind, 29 of
-// epoch, and 32 of peer (in host order) or slot.
+// epoch, and 32 of peer (in host order), slot or quietness.
 typedef __u64 route_t;
 
 // steering.RouteKind
@@ -61,6 +61,7 @@ INLINE enum kind route_kind(route_t r) { return r >> 61; }
 INLINE __u32 route_epoch(route_t r) { return r >> 32 & ((1 << 29) - 1); }
 INLINE __u32 route_peer(route_t r) { return r; }
 INLINE __u16 route_slot(route_t r) { return r; }
+INLINE bool route_quiet(route_t r) { return route_kind(r) == LOCAL && r & 1; }
 
 struct {
 	__uint(type, BPF_MAP_TYPE_ARRAY);

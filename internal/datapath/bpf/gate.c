@@ -31,6 +31,7 @@ enum counter {
 	PINGS_ANSWERED,
 	DROP_BAD_SIGNAL,
 	UNMETERED,
+	FENCED_HEIR_RESET,
 };
 
 const enum counter *counter_names; // keeps the enum in the object's type information
@@ -255,6 +256,8 @@ INLINE int outcome(struct decision by, __u8 flags)
 {
 	if (by.quiet && flags & TCP_RST)
 		return FENCED_RESET;
+	if (route_quiet(by.route) && flags & TCP_RST)
+		return FENCED_HEIR_RESET;
 	if (route_kind(by.route) != IN_HANDOFF)
 		return route_kind(by.route) == LOCAL ? SENT : FENCED;
 

@@ -92,7 +92,9 @@ func route(r steering.Route) string {
 	kind := "none"
 	switch r.Kind {
 	case steering.Local:
-		kind = "local"
+		if kind = "local"; r.Quiet {
+			kind = "quietly-local"
+		}
 	case steering.Forward:
 		kind = "forward:" + value(r.Peer)
 	case steering.InHandoff:

@@ -15,14 +15,21 @@ import (
 	"github.com/tidewater/relay/test/crowd"
 )
 
-// Split connects n echo clients, and returns those that a gateway serves apart from the rest.
-func (r *Rig) Split(n int, gateway string) (its, others []net.Conn) {
+// Connect returns n echo clients that have been served.
+func (r *Rig) Connect(n int) (conns []net.Conn) {
 	r.t.Helper()
 	addrs := crowd.EchoAddrs(r.Fleet)
 	for i := range n {
-		others = append(others, crowd.Dial(r.t, r.Fleet, addrs[i%2]))
+		conns = append(conns, crowd.Dial(r.t, r.Fleet, addrs[i%2]))
 	}
-	r.ExpectEchoes(others)
+	r.ExpectEchoes(conns)
+	return conns
+}
+
+// Split connects n echo clients, and returns those that a gateway serves apart from the rest.
+func (r *Rig) Split(n int, gateway string) (its, others []net.Conn) {
+	r.t.Helper()
+	others = r.Connect(n)
 	served := r.Clients(gateway)
 	others = slices.DeleteFunc(others, func(c net.Conn) bool {
 		if !slices.Contains(served, ClientAddr(c)) {

@@ -1,0 +1,102 @@
+package handoff
+
+import (
+	"slices"
+
+	"github.com/tidewater/relay/internal/steering"
+)
+
+// A bucket's list of stragglers dies with its owner, so its heir cannot tell a
+// healthy holder's client from one of the dead's. It keeps the bucket quiet: new
+// clients are served, nobody is reset, and the bucket does not move. The store
+// names every gateway that may be a holder. The heir canvasses those, and the
+// quiet ends when each has answered or is buried, however long that takes.
+//
+// The gate remembers that a bucket is quiet, so a new agent canvasses afresh.
+
+// Uncanvassed returns the quiet buckets that are waiting for their [Holders].
+func (n *Node) Uncanvassed() []steering.Bucket {
+	var buckets []steering.Bucket
+	for _, b := range n.split {
+		if b.route.Quiet && len(b.unheard) == 0 {
+			buckets = append(buckets, b.id)
+		}
+	}
+	return buckets
+}
+
+func (h Holders) apply(n *Node) {
+	for _, id := range n.Uncanvassed() {
+		if holders, known := h.Of[id]; known {
+			b := n.bucket(id)
+			b.unheard, b.nextTry = slices.Clone(holders), 0
+			n.strikeOff(b, n.self)
+		}
+	}
+}
+
+// strikeOff stops waiting for some of b's holders, and ends its quiet if they were the last.
+func (n *Node) strikeOff(b *bucket, holders ...steering.Peer) {
+	b.unheard = slices.DeleteFunc(b.unheard, func(p steering.Peer) bool { return slices.Contains(holders, p) })
+	if len(b.unheard) == 0 {
+		n.routeBucket(b, steering.Route{Kind: steering.Local, Epoch: b.route.Epoch})
+	}
+}
+
+func (n *Node) canvass(b *bucket) {
+	for _, holder := range b.unheard {
+		n.send(holder, 0, Canvass{Claim: b.claim()})
+	}
+}
+
+// canvassed answers once any handoff of the bucket is over, for only then is it
+// certain what stays. From then on no flow can be added to those.
+func (n *Node) canvassed(heir steering.Peer, c Canvass) {
+	b := n.learnOwner(heir.Addr, c.Claim)
+	if b == nil {
+		return
+	}
+	n.abandon(b, func(e *entry) bool { return slices.Contains(c.Superseded, e.flow) })
+	held := Held{Claim: c.Claim}
+	for _, e := range b.entries {
+		held.Flows = append(held.Flows, e.flow)
+	}
+	n.send(heir, 0, held)
+}
+
+// heard lists a holder's stragglers again.
+func (n *Node) heard(holder steering.Peer, h Held) {
+	if uint32(h.Claim.Bucket) >= n.layout.Buckets {
+		return
+	}
+	b := n.bucket(h.Claim.Bucket)
+	if b.busy || h.Claim != b.claim() || !slices.Contains(b.unheard, holder) {
+		return
+	}
+	var superseded []steering.Flow
+	for _, f := range h.Flows {
+		if n.bucketOf(f) == b && !n.relist(b, f, holder) {
+			superseded = append(superseded, f)
+		}
+	}
+	if len(superseded) > 0 {
+		n.send(holder, 0, Canvass{Claim: h.Claim, Superseded: superseded})
+		return
+	}
+	n.strikeOff(b, holder)
+}
+
+// relist forwards f to its holder, unless its client has since completed a
+// handshake here. A mere SYN proves nothing: it may be the straggler's, repeated.
+func (n *Node) relist(b *bucket, f steering.Flow, holder steering.Peer) bool {
+	switch e := b.entry(f); {
+	case e == nil:
+		n.sendAway(b.add(f), holder.Addr)
+	case e.state == handshaking:
+		n.sendAway(e, holder.Addr)
+		n.do(Destroy{[]steering.Flow{f}})
+	default:
+		return e.heldBy(holder.Addr)
+	}
+	return true
+}
