@@ -176,8 +176,3 @@ func (a *agent) run(ctx context.Context) error {
 	})
 	return group.Wait()
 }
-
-var started = time.Now()
-
-// now is the protocol's clock.
-func now() time.Duration { return time.Since(started) }

@@ -173,6 +173,15 @@ func (n *Node) sendAway(e *entry, holder netip.Addr) {
 	n.markSplit(e.bucket)
 }
 
+// quieten keeps a late segment of an ended connection from drawing a reset.
+func (n *Node) quieten(e *entry) {
+	n.routeFlow(e, steering.Route{Kind: steering.Quiet, Epoch: e.endOfTimeWait()})
+}
+
+// endOfTimeWait goes into e's route. An agent that had to guess it after a
+// restart would keep back a reset that some client is waiting for.
+func (e *entry) endOfTimeWait() steering.Epoch { return steering.Epoch(e.until/time.Second) + 1 }
+
 // pin keeps e here, wherever its bucket goes.
 func (n *Node) pin(e *entry) {
 	n.routeFlow(e, steering.Route{Kind: steering.Local})

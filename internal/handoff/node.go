@@ -51,8 +51,8 @@ type Node struct {
 	publishing    publishing
 }
 
-// Step applies an event at time now, which never goes back, and returns the
-// actions to perform.
+// Step applies an event at time now, which never goes back, even from one
+// agent to the next. It returns the actions to perform.
 func (n *Node) Step(now time.Duration, ev Event) []Action {
 	n.now, n.out = now, nil
 	ev.apply(n)

@@ -73,12 +73,12 @@ func (n *Node) readRoutes(r Remains) map[steering.Slot][]*bucket {
 		n.flowRoutes++
 		n.markSplit(e.bucket)
 		note(e.bucket, e.route)
-		switch e.route.Kind {
-		case steering.Forward:
+		switch {
+		case e.route.Kind == steering.Forward:
 			e.state = away
-		case steering.Quiet:
+		case e.route.Kind == steering.Quiet || e.route.Epoch != 0:
 			n.become(e, ended)
-			e.until = n.now + timeWait
+			e.until = time.Duration(e.route.Epoch) * time.Second
 		default:
 			// It may be a SYN cookie, of which the kernel knows nothing.
 			n.become(e, handshaking)
@@ -105,9 +105,9 @@ func (n *Node) resumeHandoff(slot steering.Slot, r steering.Record, parts []*buc
 			t.takeOver()
 		}
 		for _, e := range t.heldFlows() {
-			if e.state == handshaking { // it has no socket, and may be in TIME_WAIT on the source
-				n.become(e, ended)
-				e.until = n.now + timeWait
+			if e.state == handshaking { // it has no socket here, and had none on the source
+				n.become(e, gone)
+				e.cookie = 0
 			}
 		}
 		return

@@ -98,6 +98,12 @@ func (g *gateway) open(n int) {
 	g.step(handoff.Opened{Worker: 1, Socket: id, Flow: flow(n)})
 }
 
+func (g *gateway) end(n int) {
+	delete(g.sockets, handoff.SocketID(n))
+	g.step(handoff.Closed{Worker: 1, Socket: handoff.SocketID(n)})
+	g.step(handoff.Sighted{Sightings: []handoff.Sighting{{Flow: flow(n), State: handoff.TimeWait}}})
+}
+
 func (g *gateway) publish() {
 	_, version := g.node.Holdings()
 	g.step(handoff.Published{Version: version})

@@ -125,8 +125,8 @@ func (t *target) expectBuckets(p Prepare) {
 		}
 		e := t.afresh(end.Flow)
 		t.become(e, ended)
-		t.routeFlow(e, steering.Route{Kind: steering.Quiet})
 		e.until = t.now + min(end.For, timeWait)
+		t.quieten(e)
 	}
 }
 
@@ -147,12 +147,14 @@ func (t *target) expectStragglers(p Prepare) {
 		if !e.heldBy(t.peer.Addr) || slices.ContainsFunc(p.Stragglers, func(s Straggler) bool { return s.Flow == e.flow }) {
 			continue
 		}
-		t.routeFlow(e, steering.Route{Kind: steering.InHandoff, Slot: t.slot})
+		held := steering.Route{Kind: steering.InHandoff, Slot: t.slot}
 		t.become(e, gone)
 		if i := slices.IndexFunc(p.Ended, func(end Ended) bool { return end.Flow == e.flow }); i >= 0 {
 			t.become(e, ended)
 			e.until = t.now + min(p.Ended[i].For, timeWait)
+			held.Epoch = e.endOfTimeWait()
 		}
+		t.routeFlow(e, held)
 	}
 }
 
@@ -236,7 +238,7 @@ func (t *target) activate() {
 	// First, or what was held for them would be replayed to no socket, and draw a reset.
 	for _, e := range t.heldFlows() {
 		if e.state == ended {
-			t.routeFlow(e, steering.Route{Kind: steering.Quiet})
+			t.quieten(e)
 		}
 	}
 	t.do(SetPhase{t.slot, steering.Active})

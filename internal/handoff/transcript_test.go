@@ -21,6 +21,7 @@ var rewrite = flag.Bool("rewrite", false, "write what happens into the transcrip
 // the gateways then do. The commands are:
 //
 //	open gwN flowN       a worker accepts a connection
+//	end gwN flowN        it closes it, which leaves a TIME_WAIT
 //	decline gwN flowN    the worker starts, or stops, declining to yield or adopt it
 //	move gwN gwN         the first stores its intent, and starts a handoff to the second
 //	shut gwN             it refuses buckets
@@ -84,6 +85,8 @@ func (s *stage) run(t *testing.T, line string) (output string) {
 	case "#":
 	case "open":
 		gw(1).open(number(2))
+	case "end":
+		gw(1).end(number(2))
 	case "decline":
 		gw(1).stubborn[flow(number(2))] = !gw(1).stubborn[flow(number(2))]
 	case "move":

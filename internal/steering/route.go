@@ -11,7 +11,9 @@ const MaxEpoch Epoch = 1<<29 - 1
 
 // A Route tells a gate what to do with a bucket or, overriding that, with one flow.
 type Route struct {
-	Kind  RouteKind
+	Kind RouteKind
+	// Epoch is a bucket's. A flow's route has none, and for a tuple in TIME_WAIT
+	// the field holds the second, on the agents' clock, at which that is over.
 	Epoch Epoch
 	Peer  netip.Addr // for Forward
 	Slot  Slot       // for InHandoff

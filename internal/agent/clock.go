@@ -1,0 +1,19 @@
+package agent
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+var booted = time.Now().Add(-uptime())
+
+// now is the protocol's clock. It runs from the host's boot, as the gate's routes
+// do, so a time that one agent leaves in them means the same to the next.
+func now() time.Duration { return time.Since(booted) }
+
+func uptime() time.Duration {
+	var t unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &t) // it fails only for an unknown clock
+	return time.Duration(t.Nano())
+}
