@@ -46,6 +46,8 @@ func newStoreCommand() *cobra.Command {
 	registerCerts(cmd, &config.CertDir)
 	cmd.Flags().StringVar(&config.DataDir, "data-dir", "/var/lib/relay", "where the member keeps its data")
 	cmd.Flags().StringVar(&config.RunDir, "run-dir", "/run/relay", "where the member makes a private directory for its sockets")
+	cmd.Flags().BoolVar(&config.WaitForAll, "wait-for-all", false,
+		"with no leader, start only once every member answers; for disks that may be rolled back to a snapshot")
 	cmd.Flags().StringVar(&readyFile, "ready-file", "", "a file to create once the member votes, or can only wait for others")
 	config.Members = namedAddrs(cmd, "member", "a member of the store")
 	return cmd

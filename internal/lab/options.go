@@ -41,6 +41,8 @@ type Options struct {
 	Buckets      int           `json:"buckets"`       // a power of two; by default, enough for the gateways
 	SteeringSkew time.Duration `json:"steering_skew"` // how late a front may apply an update
 	BinDir       string        `json:"bin_dir"`       // by default, that of this program
+
+	StoresWaitForAll bool `json:"stores_wait_for_all,omitempty"` // as in "relay store --wait-for-all"
 }
 
 // Defaults is the lab that "relay lab up" builds.

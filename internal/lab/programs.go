@@ -51,7 +51,7 @@ func (l *Lab) daemon(n node) machine.Program {
 		return l.relay("front", 2, append(l.datapathArgs(n), "--steering-skew", l.options.SteeringSkew.String()))
 	case Store:
 		args := []string{"--name", n.name, "--addr", n.addr(), "--data-dir", n.diskDir(), "--certs", n.certDir(), "--ready-file", n.readyFile()}
-		args = append(args, "--run-dir", n.machine.RunDir())
+		args = append(args, "--run-dir", n.machine.RunDir(), fmt.Sprint("--wait-for-all=", l.options.StoresWaitForAll))
 		return l.relay("store", 8, append(args, l.memberArgs("--member", Store)...))
 	}
 	args := []string{"backbone", "--addr", n.addr(), "--data-dir", n.diskDir()}

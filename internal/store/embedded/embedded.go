@@ -8,6 +8,9 @@
 //	all are empty       ─> they found a cluster with new identities         (found.go)
 //	otherwise           ─> it waits
 //
+// A disk with data may be a copy from before the member's last vote or write, so
+// that is vetted before etcd runs on it (vet.go, turn.go).
+//
 // A member whose cluster has lost too many disks ever to have a leader again
 // gives up its own data. The fleet then restores the contents.
 package embedded
@@ -45,8 +48,10 @@ type Config struct {
 	CertDir string
 	RunDir  string                // for its sockets
 	Members map[string]netip.Addr // all of them, this one included
-	Log     *slog.Logger
-	Ready   func() error // called once the member votes, or can only wait for others
+	// WaitForAll is for disks that may be rolled back beneath the filesystem. See turn.go.
+	WaitForAll bool
+	Log        *slog.Logger
+	Ready      func() error // called once the member votes, or can only wait for others
 }
 
 type member struct {
@@ -101,7 +106,11 @@ var errStartOver = errors.New("it is of no more use")
 // live runs one identity of the member.
 func (m *member) live(ctx context.Context) error {
 	cfg := m.etcd()
-	if !m.disk.usable() {
+	if m.disk.usable() {
+		if err := m.vet(ctx); err != nil {
+			return err
+		}
+	} else {
 		if err := m.disk.discard(); err != nil {
 			return err
 		}

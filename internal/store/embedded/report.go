@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -22,10 +23,20 @@ type report struct {
 	Empty    string   // random, and new each time that it finds itself with no data
 	Founders []string // the Empty of each member, if it has founded a cluster since it started
 
-	Cluster uint64   // if it is running
-	Members []uint64 // as far as it knows
+	Cluster uint64  // if it has data
+	Waiting *record // what is on its disk, if it has yet to start on that
+
+	Members []uint64 // as far as it knows, if it is running
 	Learner bool
-	Led     bool // it knows of a leader
+	Led     bool    // it knows of a leader
+	Leads   *office // if it is that leader
+}
+
+func (r report) silent() bool { return r.Empty == "" && r.Cluster == 0 }
+
+// disowns reports whether r is of a running member of the cluster that has no such member.
+func (r report) disowns(cluster, member uint64) bool {
+	return r.Cluster == cluster && r.Waiting == nil && !slices.Contains(r.Members, member)
 }
 
 func (m *member) tell(r report) { m.report.Store(new(func() report { return r })) }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"go.etcd.io/etcd/server/v3/embed"
@@ -14,6 +13,8 @@ import (
 // hopelessAfter is how many surveys in a row must find this member's data
 // useless. One is not enough, because its reports are not of one instant.
 const hopelessAfter = 10
+
+var errReplaced = fmt.Errorf("%w: the others have replaced this member", errStartOver)
 
 // tend watches over a running member until it stops or should start over.
 func (m *member) tend(ctx context.Context, etcd *embed.Etcd) error {
@@ -44,6 +45,7 @@ func (m *member) tend(ctx context.Context, etcd *embed.Etcd) error {
 
 func describe(server *etcdserver.EtcdServer, founders []string) report {
 	r := report{Founders: founders, Cluster: uint64(server.Cluster().ID()), Led: server.Leader() != 0, Learner: true}
+	r.Leads = currentOffice()
 	for _, member := range server.Cluster().Members() {
 		r.Members = append(r.Members, uint64(member.ID))
 		if member.ID == server.MemberID() {
@@ -63,6 +65,13 @@ func (m *member) advance(ctx context.Context, server *etcdserver.EtcdServer) err
 			return nil
 		}
 	}
+	select {
+	case <-server.ReadyNotify():
+		if err := m.disk.seal(); err != nil {
+			return err
+		}
+	default:
+	}
 	if m.own().Learner {
 		if err := m.promote(ctx, uint64(server.MemberID())); !errors.Is(err, errWaiting) {
 			return nil // the next round shows whether it worked
@@ -76,7 +85,7 @@ func (m *member) advance(ctx context.Context, server *etcdserver.EtcdServer) err
 func outnumbered(own report, reports map[string]report) bool {
 	hopes := 0
 	for _, r := range reports {
-		if silent := r.Empty == "" && r.Cluster == 0; silent || r.Cluster == own.Cluster && !r.Learner {
+		if r.silent() || r.Cluster == own.Cluster && !r.Learner {
 			hopes++
 		}
 	}
@@ -86,8 +95,8 @@ func outnumbered(own report, reports map[string]report) bool {
 // explain recognises, behind a failure, the disk of a member that has since been replaced.
 func (m *member) explain(ctx context.Context, server *etcdserver.EtcdServer, failure error) error {
 	for name, r := range m.survey(ctx) {
-		if name != m.Name && r.Cluster == uint64(server.Cluster().ID()) && !slices.Contains(r.Members, uint64(server.MemberID())) {
-			return fmt.Errorf("%w: the others have replaced this member", errStartOver)
+		if name != m.Name && r.disowns(uint64(server.Cluster().ID()), uint64(server.MemberID())) {
+			return errReplaced
 		}
 	}
 	return failure

@@ -1,0 +1,73 @@
+package embedded
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+// vet returns when etcd may start on the disk, or with errStartOver if it never may.
+func (m *member) vet(ctx context.Context) error {
+	own, err := m.disk.read()
+	if err != nil {
+		return fmt.Errorf("read the log in %s (if it is damaged, empty that directory): %w", m.DataDir, err)
+	}
+	m.tell(report{Cluster: own.Cluster, Waiting: &own})
+	for began, said := time.Now(), ""; ; {
+		reports := m.survey(ctx)
+		err := m.withVoter(ctx, reports, func(ctx context.Context, voter *clientv3.Client) error {
+			return m.vetByMajority(ctx, voter, own)
+		})
+		if errors.Is(err, errWaiting) {
+			err = awaitTurn(m.Name, reports, m.WaitForAll || time.Since(began) < silenceGrace)
+		}
+		if err == nil || errors.Is(err, errStartOver) {
+			return err
+		}
+		if err.Error() != said {
+			said = err.Error()
+			m.Log.Info("this member's data may be old, and it cannot start on it yet", "because", err)
+		}
+		if errors.Is(err, errSilence) {
+			if err := m.Ready(); err != nil {
+				return err
+			}
+		}
+		if err := pause(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+// vetByMajority is for when the others run without this member.
+func (m *member) vetByMajority(ctx context.Context, voter *clientv3.Client, own record) error {
+	// Once they have committed a write, a majority of them has every earlier one.
+	// Whatever this member has forgotten, its vote can then lose nothing.
+	if _, err := voter.Delete(ctx, "nothing"); err != nil {
+		return fmt.Errorf("have the others commit a write: %w", err)
+	}
+	list, err := voter.MemberList(ctx)
+	switch {
+	case err != nil:
+		return err
+	case !slices.ContainsFunc(list.Members, func(m *pb.Member) bool { return m.ID == own.Member }):
+		return errReplaced
+	case !own.Original:
+		return fmt.Errorf("%w: it is a copy", errStartOver)
+	}
+	// A leader never sends again what was acknowledged.
+	for _, r := range m.survey(ctx) {
+		if r.Cluster != own.Cluster || r.Leads == nil || r.Leads.Term < list.Header.RaftTerm {
+			continue
+		} else if r.Leads.forgottenBy(own) {
+			return fmt.Errorf("%w: it lacks writes that this member has acknowledged", errStartOver)
+		}
+		return nil
+	}
+	return errors.New("the leader does not answer")
+}
