@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"context"
 	"sync"
 	"testing"
 	"time"
@@ -9,28 +10,46 @@ import (
 	"github.com/tidewater/relay/test/faults/rig"
 )
 
-func TestADeadGatewayIsReplacedInTimeThoughAStoreFails(t *testing.T) {
-	t.Parallel()
-	t.Run("a follower dies with it", func(t *testing.T) { dieWithAStore(t, "kill", false) })
-	t.Run("the leader dies with it", func(t *testing.T) { dieWithAStore(t, "kill", true) })
+// A storeLoss is the death of one store of three, around that of a gateway.
+type storeLoss struct {
+	leader bool
+	after  time.Duration
 }
 
-func dieWithAStore(t *testing.T, fault string, leader bool) {
+func TestADeadGatewayIsReplacedInTimeThoughAStoreFails(t *testing.T) {
+	t.Parallel()
+	t.Run("a follower dies with it", storeLoss{}.run)
+	t.Run("the leader dies with it", storeLoss{leader: true}.run)
+	t.Run("the leader dies just before the verdict", storeLoss{leader: true, after: 4 * time.Second}.run)
+}
+
+func (s storeLoss) run(t *testing.T) {
 	r := rig.Start(t, lab.Options{Gateways: 3, Fronts: 4, Stores: 3, Workers: 1, SteeringSkew: 2 * time.Second})
 	lost, kept := r.Split(64, "gw1")
 	victim, followers := r.StoreRoles()
-	if !leader {
+	if !s.leader {
 		victim = followers[0]
 	}
 
-	killed := time.Now()
-	var faults sync.WaitGroup
-	var err error
-	faults.Go(func() { err = r.Fault(t.Context(), fault, victim, "") })
-	r.Do("kill", "gw1")
-	faults.Wait()
-	r.Check(err)
+	ctx, stop := context.WithCancel(t.Context())
+	var background sync.WaitGroup
+	defer background.Wait()
+	defer stop()
+	// Only changes of claims are skewed. With none on their way, the fronts would hear the verdict at once.
+	background.Go(func() {
+		for from, to := "gw2", "gw3"; ctx.Err() == nil; from, to = to, from {
+			r.Relay("move", "--from", from, "--to", to, "--count", "2")
+		}
+	})
 
+	killed := time.Now()
+	background.Go(func() {
+		time.Sleep(s.after)
+		if err := r.Fault(t.Context(), "kill", victim, ""); err != nil {
+			t.Error(err)
+		}
+	})
+	r.Do("kill", "gw1")
 	outage := r.AwaitService().Sub(killed)
 	t.Logf("served again after %v", outage)
 	if outage > 15*time.Second {
