@@ -24,6 +24,7 @@ func Down(name string) error {
 		return err
 	}
 	defer unlock()
+	giveWay(context.Background())
 	return l.remove()
 }
 
