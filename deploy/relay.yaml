@@ -42,6 +42,10 @@ router:
 # For 'relay store', in a fleet with no etcd of its own.
 store-member:
   #data-dir: /var/lib/relay
+  #run-dir: /run/relay
+
+  # Set this where a disk may be rolled back to a snapshot. See store.md.
+  #wait-for-all: false
 
   # All of the members, this one too. The default is this one alone.
   #member: [store1=10.0.2.1, store2=10.0.2.2, store3=10.0.2.3]

@@ -53,7 +53,7 @@ func (c *coroner) undertake(ctx context.Context) {
 				c.Log.Warn("buried a gateway", "gateway", g.Name, "incarnation", g.Incarnation)
 			}
 		}
-		if len(unfenced) > 0 && c.Store.AwaitFronts(ctx) == nil {
+		if len(unfenced) > 0 && c.Store.AwaitRefusals(ctx) == nil {
 			b.refused(now(), unfenced)
 		}
 	})

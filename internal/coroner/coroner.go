@@ -56,7 +56,8 @@ func Run(ctx context.Context, config Config) {
 	every(ctx, round/2, func() {
 		// The front's follower reports trouble with the store.
 		if c.testify(ctx) != nil || c.investigate(ctx) != nil {
-			c.testified, c.inquest = nil, inquest{}
+			c.testified = nil
+			c.inquest.adjourn()
 		}
 	})
 }

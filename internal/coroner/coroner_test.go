@@ -137,6 +137,28 @@ func TestAStoreThatHasJustComeBackIsNoWitness(t *testing.T) {
 	}
 }
 
+func TestOnlyAQuickElectionShortensTheWaitForTheStore(t *testing.T) {
+	for name, c := range map[string]struct {
+		generation string
+		term       uint64
+		gap, wait  time.Duration
+	}{
+		"an election":        {"a", 3, 2 * time.Second, leaderSettles},
+		"the same leader":    {"a", 2, 2 * time.Second, storeSettles},
+		"a long outage":      {"a", 3, maxElection + round, storeSettles},
+		"a store that's new": {"b", 3, 2 * time.Second, storeSettles},
+	} {
+		q, e := inquest{open: true, last: time.Minute, generation: "a", term: 2}, evidence(nil, accuses)
+		q.adjourn()
+		e.Generation, e.Term = c.generation, c.term
+		for since := time.Duration(0); since <= c.wait; since += round {
+			if got := q.verdicts(time.Minute+c.gap+since, fleetOf(one, fleet.Alive), e); len(got) > 0 != (since == c.wait) {
+				t.Errorf("%v after %s: condemned %v", since, name, got)
+			}
+		}
+	}
+}
+
 func TestBurialWaitsForTheFrontsAndThenForTheLease(t *testing.T) {
 	b, dying := burials{}, fleetOf(one, fleet.Dying)
 	b.review(0, dying)

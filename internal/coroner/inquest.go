@@ -8,24 +8,42 @@ import (
 	"github.com/tidewater/relay/internal/steering"
 )
 
-// storeSettles is how long the store must have been answering before an
-// agent's absence from it means anything.
-const storeSettles = 3 * time.Second
+const (
+	// storeSettles is how long the store must have been answering before an
+	// agent's absence from it means anything.
+	storeSettles = 3 * time.Second
+	// leaderSettles is enough after a mere election, for a new leader gives every
+	// agent that was present its whole time again.
+	leaderSettles = 1500 * time.Millisecond
+	maxElection   = 4 * time.Second
+)
 
 // An inquest weighs the evidence against suspects. Its zero value has not heard
-// from the store, and it must be set to that whenever the store fails.
+// from the store, and it must be adjourned whenever the store fails.
 type inquest struct {
 	open        bool
 	since, last time.Duration
+	generation  string
+	term        uint64
+}
+
+func (q *inquest) adjourn() { q.open = false }
+
+// hear notes that the store has answered.
+func (q *inquest) hear(now time.Duration, e fleet.Evidence) {
+	switch {
+	case q.open && now-q.last <= maxLapse:
+	case q.term != 0 && e.Term > q.term && e.Generation == q.generation && now-q.last <= maxElection:
+		q.since = max(q.since, now-storeSettles+leaderSettles)
+	default:
+		q.since = now
+	}
+	q.open, q.last, q.generation, q.term = true, now, e.Generation, e.Term
 }
 
 // verdicts returns the gateways to condemn.
 func (q *inquest) verdicts(now time.Duration, m fleet.Members, e fleet.Evidence) []fleet.Gateway {
-	if !q.open || now-q.last > maxLapse {
-		q.open, q.since = true, now
-	}
-	q.last = now
-	if now-q.since < storeSettles {
+	if q.hear(now, e); now-q.since < storeSettles {
 		return nil
 	}
 	var lost []fleet.Gateway

@@ -21,6 +21,7 @@ func (t Testimony) Equal(other Testimony) bool {
 type Evidence struct {
 	Generation string // of the store
 	Revision   int64
+	Term       uint64               // of the store's leader
 	Present    []string             // the gateways whose agents are in touch with the store
 	Testimony  map[string]Testimony // of every front that is not evicted, even if it has given none
 }

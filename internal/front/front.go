@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -41,11 +42,13 @@ type Config struct {
 
 type front struct {
 	Config
-	path   *datapath.Front
-	table  *table
-	health health
-	silent atomic.Int64 // how many gates
-	fail   context.CancelCauseFunc
+	path    *datapath.Front
+	table   *table
+	refused latest // barriers that have come while a gateway is dying
+	broken  bool   // it failed to apply the members, and must report no more barriers
+	health  health
+	silent  atomic.Int64 // how many gates
+	fail    context.CancelCauseFunc
 
 	remembering sync.Mutex
 	memo        atomic.Pointer[memo]
@@ -90,10 +93,12 @@ func (f *front) run(ctx context.Context) (err error) {
 	defer cancel()
 	f.table = newTable(f.path, f.Skew, &f.health, newLagMeter(f.Monitor, f.Log))
 	defer f.table.close()
+	f.refused = make(latest, 1)
 	running.Go(func() {
 		f.Store.FollowSteering(ctx, layout.Buckets, store.Follower{Log: f.Log, Prepare: f.register, Apply: f.receive})
 	})
-	running.Go(func() { f.reportProgress(ctx) })
+	running.Go(func() { f.report(ctx, f.table.reached, f.Store.ReportProgress) })
+	running.Go(func() { f.report(ctx, f.refused, f.Store.ReportRefusals) })
 	running.Go(func() { f.helpRestore(ctx) })
 	running.Go(func() { f.Monitor.Watch(ctx, f.sample) })
 
@@ -111,15 +116,15 @@ func (f *front) run(ctx context.Context) (err error) {
 	return ctx.Err()
 }
 
-func (f *front) reportProgress(ctx context.Context) {
+func (f *front) report(ctx context.Context, revisions latest, to func(context.Context, string, store.Revision) error) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case revision := <-f.table.reached:
+		case revision := <-revisions:
 			// It fails only when ctx ends.
 			_ = store.Retry(ctx, func() error {
-				if err := f.Store.ReportProgress(ctx, f.Name, revision); !errors.Is(err, store.ErrLost) {
+				if err := to(ctx, f.Name, revision); !errors.Is(err, store.ErrLost) {
 					return err
 				}
 				return nil
@@ -133,9 +138,14 @@ func (f *front) receive(u store.Update) {
 	if u.MembersChanged {
 		err := f.remember(func(m *memo) { m.Generation, m.Members = u.Generation, u.Members })
 		if err = errors.Join(err, f.grantLeases(u.Members)); err != nil {
-			f.table.close() // it must report no more barriers
+			f.broken = true
+			f.table.close()
 			f.fail(err)
 		}
+	}
+	dying := func(g fleet.Gateway) bool { return g.Life == fleet.Dying }
+	if u.Barrier && !f.broken && slices.ContainsFunc(u.Members.Gateways, dying) {
+		f.refused.set(store.Revision{Generation: u.Generation, Number: u.Revision})
 	}
 	f.table.receive(u)
 }

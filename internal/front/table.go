@@ -15,7 +15,7 @@ type table struct {
 	skew   time.Duration
 	health *health
 	// reached holds the latest revision that is worth reporting: the first, and each barrier's.
-	reached chan store.Revision
+	reached latest
 	started chan struct{} // closed once the first update is in
 
 	mu       sync.Mutex
@@ -25,6 +25,17 @@ type table struct {
 	lag      *lagMeter
 }
 
+// A latest holds the last revision that its one writer has set, until that is read.
+type latest chan store.Revision
+
+func (l latest) set(r store.Revision) {
+	select {
+	case <-l:
+	default:
+	}
+	l <- r
+}
+
 type update struct {
 	store.Update
 	commits []commit
@@ -32,7 +43,7 @@ type update struct {
 }
 
 func newTable(t steering.Table, skew time.Duration, h *health, lag *lagMeter) *table {
-	return &table{steering: t, skew: skew, health: h, lag: lag, reached: make(chan store.Revision, 1), started: make(chan struct{})}
+	return &table{steering: t, skew: skew, health: h, lag: lag, reached: make(latest, 1), started: make(chan struct{})}
 }
 
 func (t *table) receive(in store.Update) {
@@ -70,11 +81,7 @@ func (t *table) apply(u *update) {
 		revision := store.Revision{Generation: first.Generation, Number: first.Revision}
 		t.health.at.Store(&position{revision, first.Changed, first.Stage})
 		if first.Barrier {
-			select {
-			case <-t.reached:
-			default:
-			}
-			t.reached <- revision
+			t.reached.set(revision)
 		}
 		t.pending = t.pending[1:]
 	}

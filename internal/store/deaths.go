@@ -26,7 +26,10 @@ func (s *Store) Evidence(ctx context.Context) (fleet.Evidence, error) {
 	if err != nil {
 		return fleet.Evidence{}, err
 	}
-	e := fleet.Evidence{Generation: string(resp.generation), Revision: resp.Header.Revision, Present: names(results(resp, 0), presentPrefix), Testimony: map[string]fleet.Testimony{}}
+	e := fleet.Evidence{
+		Generation: string(resp.generation), Revision: resp.Header.Revision, Term: resp.Header.RaftTerm,
+		Present: names(results(resp, 0), presentPrefix), Testimony: map[string]fleet.Testimony{},
+	}
 	for _, front := range names(results(resp, 1), frontsPrefix) {
 		e.Testimony[front] = fleet.Testimony{}
 	}

@@ -23,7 +23,16 @@ func (s *Store) AddFront(ctx context.Context, f fleet.Front) error {
 
 // ReportProgress says that a front steers by everything up to r.
 func (s *Store) ReportProgress(ctx context.Context, front string, r Revision) error {
-	_, err := s.In(r.Generation).txn(ctx, nil, clientv3.OpPut(progressPrefix+front, strconv.FormatInt(r.Number, 10)))
+	return s.report(ctx, progressPrefix+front, r)
+}
+
+// ReportRefusals says that a front renews no lease of a gateway that was condemned by r.
+func (s *Store) ReportRefusals(ctx context.Context, front string, r Revision) error {
+	return s.report(ctx, refusalsPrefix+front, r)
+}
+
+func (s *Store) report(ctx context.Context, key string, r Revision) error {
+	_, err := s.In(r.Generation).txn(ctx, nil, clientv3.OpPut(key, strconv.FormatInt(r.Number, 10)))
 	return err
 }
 
@@ -44,15 +53,26 @@ func putBarrier() clientv3.Op { return clientv3.OpPut(barrierKey, "set") }
 
 // AwaitFronts returns once every front that can carry packets has applied all
 // that was stored before the call.
-func (s *Store) AwaitFronts(ctx context.Context) error { return s.awaitFronts(ctx) }
+func (s *Store) AwaitFronts(ctx context.Context) error { return s.awaitFronts(ctx, steered) }
+
+// AwaitRefusals is AwaitFronts for verdicts alone, which do not queue behind claims.
+func (s *Store) AwaitRefusals(ctx context.Context) error { return s.awaitFronts(ctx, refused) }
+
+// An aim is the prefixes of the reports by which a front may pass a barrier.
+type aim []string
+
+var (
+	steered = aim{progressPrefix}
+	refused = aim{progressPrefix, refusalsPrefix}
+)
 
 // AwaitSteering is AwaitFronts for claims. If the store loses them, it waits
 // until they are all back.
 func (s *Store) AwaitSteering(ctx context.Context) error {
-	return s.awaitFronts(ctx, unchanged(stageKey, 0))
+	return s.awaitFronts(ctx, steered, unchanged(stageKey, 0))
 }
 
-func (s *Store) awaitFronts(ctx context.Context, conditions ...clientv3.Cmp) error {
+func (s *Store) awaitFronts(ctx context.Context, a aim, conditions ...clientv3.Cmp) error {
 	var barrier Revision
 	var trouble error
 	for pause := 2 * time.Millisecond; ctx.Err() == nil; pause = min(2*pause, 100*time.Millisecond) {
@@ -62,7 +82,7 @@ func (s *Store) awaitFronts(ctx context.Context, conditions ...clientv3.Cmp) err
 		}
 		time.Sleep(pause)
 		if err == nil {
-			err = s.checkFronts(ctx, barrier)
+			err = s.checkFronts(ctx, a, barrier)
 		}
 		if err == nil {
 			return nil
@@ -76,25 +96,32 @@ func (s *Store) awaitFronts(ctx context.Context, conditions ...clientv3.Cmp) err
 	return cmp.Or(trouble, ctx.Err())
 }
 
-func (s *Store) checkFronts(ctx context.Context, barrier Revision) error {
-	behind, err := s.frontsBehind(ctx, barrier)
+func (s *Store) checkFronts(ctx context.Context, a aim, barrier Revision) error {
+	behind, err := s.frontsBehind(ctx, a, barrier)
 	if len(behind) > 0 {
 		return fmt.Errorf("these fronts may still steer by old claims: %s", strings.Join(behind, ", "))
 	}
 	return err
 }
 
-func (s *Store) frontsBehind(ctx context.Context, barrier Revision) ([]string, error) {
-	resp, err := s.In(barrier.Generation).txn(ctx, nil, getPrefix(frontsPrefix), getPrefix(progressPrefix), getPrefix(evictedPrefix))
+func (s *Store) frontsBehind(ctx context.Context, a aim, barrier Revision) ([]string, error) {
+	reads := []clientv3.Op{getPrefix(frontsPrefix), getPrefix(evictedPrefix)}
+	for _, prefix := range a {
+		reads = append(reads, getPrefix(prefix))
+	}
+	resp, err := s.In(barrier.Generation).txn(ctx, nil, reads...)
 	if err != nil {
 		return nil, err
 	}
 	done := map[string]bool{}
-	for _, kv := range results(resp, 1) {
-		applied, _ := strconv.ParseInt(string(kv.Value), 10, 64)
-		done[strings.TrimPrefix(string(kv.Key), progressPrefix)] = applied >= barrier.Number
+	for i, prefix := range a {
+		for _, kv := range results(resp, 2+i) {
+			if reached, _ := strconv.ParseInt(string(kv.Value), 10, 64); reached >= barrier.Number {
+				done[strings.TrimPrefix(string(kv.Key), prefix)] = true
+			}
+		}
 	}
-	for _, kv := range results(resp, 2) {
+	for _, kv := range results(resp, 1) {
 		done[strings.TrimPrefix(string(kv.Key), evictedPrefix)] = true
 	}
 	var behind []string

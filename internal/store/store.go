@@ -12,6 +12,7 @@
 //	/relay/steering/holdings/ADDR/INCARNATION  written by that incarnation alone
 //	/relay/steering/barrier                    fronts answer a write to it in progress/
 //	/relay/fronts/progress/NAME                the last barrier that it applied
+//	/relay/fronts/refusals/NAME                the last before which it refuses leases to the dying
 //	/relay/fronts/evicted/NAME                 the router sends it no packets
 //	/relay/fronts/router                       written with every change to evicted/
 //	/relay/fronts/testimony/NAME               the gates that it finds silent
@@ -49,6 +50,7 @@ const (
 	holdingsPrefix  = steeringPrefix + "holdings/"
 	barrierKey      = steeringPrefix + "barrier"
 	progressPrefix  = root + "fronts/progress/"
+	refusalsPrefix  = root + "fronts/refusals/"
 	evictedPrefix   = root + "fronts/evicted/"
 	routerKey       = root + "fronts/router"
 	testimonyPrefix = root + "fronts/testimony/"
