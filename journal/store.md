@@ -85,4 +85,5 @@ a stale table names the wrong owner, and a fleet whose fronts have rebooted has 
 ## What is left
 
 - An agent that is down while its gate still answers holds up the roll call, for its claims are unknown.
-- A copy of a member's disk that is older than its last vote cannot be recognised. Wipe it instead.
+
+A member with an old disk has [an entry of its own](old-disks.md).
