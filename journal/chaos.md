@@ -28,12 +28,8 @@ gap or a repeat in a feed would prove nothing. They use a Tidewater server on th
 The crash points found one more, on a busy host: an agent that was started just after its predecessor's SIGKILL found the
 hold's device still taken, and exited. It now waits up to 3 s for it.
 
-The second fix is partial; [the limits](../docs/chaos.md#limits) say what is left. Publishing the stragglers' tuples would
-cover it all, but would put up to 400,000 flows in the store.
-
-Not yet fixed: after a source's agent restarts, its follow-ups can be aborted with "epoch 1 of ... is stale". They succeed in
-the end and lose nothing. It seems that a straggler's epoch starts again from zero, and rises by one with each try. The crash
-points of that path take about twice as long as the others.
+The second fix was partial, and has been [replaced](heirs.md). That entry also has the follow-ups that were aborted with
+"epoch 1 of ... is stale" after their source's agent had restarted.
 
 ## What was wrong with chaos
 
@@ -94,7 +90,7 @@ Seeds 11 and 21 to 24, together, on the same code but for tests and documents. S
 - **Seed 21 broke `one-sender` and `no-reset-or-fin`, on 68 connections.** gw1 was killed and rebooted while every store was wiped and gw2 was cut from gw3
   (faults 205 to 207), and then the agents of gw2 and gw3 were killed. gw1 went on to reset connections that gw2 and gw3 were still serving.
   No byte was wrong. They look like stragglers of gw1's buckets, whose holders lost their right to inherit along with the store,
-  and kept sending. That is a guess from the record.
+  and kept sending. That was a guess from the record, and [a wrong one](heirs.md).
 
 Neither is fixed.
 

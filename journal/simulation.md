@@ -54,13 +54,13 @@ reported again (38380). A cookie shared its expiry with TIME_WAIT, and held a dr
   design allows. Its client reuses the tuple within moments, a stale front sends some of the new packets to the holder,
   which still answers for the tuple, and the new connection is reset too. I count that as part of the same death, and
   excused it: only for a tuple that the death struck, and only when a gateway that does not own the bucket answers by a
-  route for that flow. This loosened the checker.
+  route for that flow. This loosened the checker. Both excuses have [since gone](heirs.md).
 
 ## That it can fail
 
-`planted_test.go` plants twelve bugs by rewriting events and actions, and each must break a named promise: no fence (three
+`planted_test.go` plants fourteen bugs by rewriting events and actions, and each must break a named promise: no fence (three
 ways), no epoch check (in a front, in a gateway), activation before the commit, resuming after it (the worker, the gate),
-early removal of forwarding (a bucket's, a straggler's), unnoticed SYN-ACKs, and an early acknowledgement.
+early removal of forwarding (a bucket's, a straggler's), unnoticed SYN-ACKs, an heir that does not wait for the holders (two ways), and an early acknowledgement.
 
 ## The last run
 
@@ -83,7 +83,8 @@ was not run again. So expect more at that rate, and try fresh seeds. `go test` r
 
 - The models follow `internal/agent`, `internal/store` and `gate.c` by hand. A bug in those files is not seen here, and a
   change to them must be copied.
-- Leases and evictions are assumed to work: a gateway is marked dead only once it is fenced. The store never loses data.
+- Leases and evictions are assumed to work: a gateway is marked dead only once it is fenced. The store is lost whole or not at all, and
+  the daemons remind it of every member at once.
 - No bound is reached (slots, flow routes, the ring of SYN-ACKs), and nothing is measured in time.
 - No pause is longer than about 4 s. From reading the code, longer ones have three known costs:
   - a handshake that takes over 10 s while its bucket moves is reset;

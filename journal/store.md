@@ -74,6 +74,7 @@ A gateway that dies with the store takes its intents with it, and its last commi
 gateway had adopted the bucket: two senders. So a gateway's holdings also list the claims that it expects, it admits no
 handoff from a gateway that is missing, and only it may adopt those buckets. Keeping such a target out of the roll call would
 deadlock, since it gives up on a source only after a census. Refusing every handoff during the roll call made drains fail.
+At first a mere reservation counted as expected, which [took buckets from the living](heirs.md).
 
 The adoption once could end too soon. If a bucket's last owner died with the store, while the owner two moves back
 still awaited its `Ack`, that old claim made the bucket look owned, and was then dropped. Now the adoption lasts

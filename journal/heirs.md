@@ -1,0 +1,59 @@
+# What an heir may assume
+
+## The problem
+
+Chaos seed 21 had a gateway reset 68 connections that others were still serving, just after a death with every store wiped. The logs
+were lost. We guessed at stragglers of the dead gateway, since that was a known hole: a bucket went to one holder of its stragglers, if the store
+showed one in touch, and any other heir reset them. Adoption after a wipe did not look at holders at all.
+
+The hole was real. Two tests in `test/faults/stragglers_test.go` had their stragglers reset, one with the store wiped and one with the
+holder's agent down. **But the guess was wrong**, as the second half of this entry tells.
+
+## Stragglers: the options
+
+| option | why not, or why |
+|---|---|
+| Prefer a holder as heir, in adoption too | Still fails with two holders, or with one whose agent is down. |
+| Store the stragglers' tuples | Up to 400,000 flows. They are known only during the freeze, which would have to wait for the store. |
+| Ask the holders, and only then claim | Simplest, and no tuple can be contested. But one dead agent leaves those buckets unserved for good, not for 15 s. |
+| Claim, but send no reset until every living gateway has answered | 499 questions from each heir. One dead agent in 500 withholds every reset, and a timeout would be unsound. |
+| **The same, but ask only those that the store names** | Chosen. Usually that is nobody, and it is read from the census that the heir takes anyway. |
+
+The store never misses a holder. A source stores its intent before a handoff, and the write that withdraws it also says what the source
+shelters. A roll call waits for every gateway. After the owner's burial nobody can become a holder.
+
+Quiet is one bit in the bucket's route, so it outlives the agent, and the next agent asks again. A quiet bucket does not move, so the
+bit never has to travel. Gone with this: the holder as heir, and a holder's search of the store for its bucket's owner. An older gate
+would ignore the bit; no release has one, so no version was raised.
+
+An heir may have answered a SYN for a tuple that a holder then lists. If that handshake is finished, the client has replaced the
+straggler, and the holder is told to end it. If not, the SYN may be the straggler's own, repeated, so the list wins. That can cost
+a new handshake, and is what is left of the exception. Waiting to see would stall a healthy straggler for 10 s.
+
+## What the simulation found, once it could lose the store
+
+It now wipes the store, calls the roll and adopts. It no longer excuses a straggler whose owner dies. Two excuses took that one's place: the
+handshake above, and a connection that both ends have closed, whose TIME_WAIT the dead owner stood in for. Two planted bugs bring
+the old behaviour back, and are caught.
+
+| seeds | what went wrong | fix |
+|---|---|---|
+| 156, 265, and about one in a hundred | A target had reserved room for an offer that its source gave up. It listed those claims as expected. During an adoption that passed for a handoff whose source had died, so it took buckets **that had a living owner**. | A reservation is not expected, and ends if its source goes missing. A claim with no intent is never overridden. |
+| 137824, 197237, 285895 | A source stored a claim from its dead target, a front applied it, the answer was lost, and the store was wiped. The source kept the bucket at its old epoch, and dropped that front's packets for ever. | A party to the handoff, which no other heir can contest, takes the claim first and stores it after. |
+| 487, 17025 | My first form of that fix. The source forwarded the bucket and then took it back, in two writes. Killed between them, it left nobody with a claim. | One write. |
+
+The first is what chaos saw. Seed 21, run again on the old code with its logs kept, failed at the same faults, on 30 connections. gw3 "took over" 32
+buckets, one batch, a second into a drain of gw1, which was alive. A dead agent was keeping the adoption open. Some buckets had two owners
+from then on, and no drain could finish. The logs do not show the offer itself; `TestAnAbandonedOfferIsNotAdopted` stages one.
+
+## Follow-ups
+
+**Stale epochs.** A holder's new agent takes each straggler's epoch from its worker, which never saw the attempts that it was too slow
+for. So its follow-ups were refused until they had counted up again. Now the `Admit` says how high the owner's list goes.
+
+**Their commits do not go through the store, and need not.** A cut between holder and owner stalls a straggler with or without a
+follow-up, since its packets cross that cut. If the holder then dies, the straggler would have died with it anyway. The owner gives up only
+on a burial, and the holder cannot finish a drain without the `Ack`. So no connection is lost that would otherwise have lived.
+
+**They could starve the owner.** With its worker stopped, a holder tried again the moment each 2.5 s try had failed, and a bucket cannot move
+during a follow-up. The owner's drain failed after 35 s. The test of two holders found it. A try that moves nothing is now followed by a pause.
