@@ -40,7 +40,7 @@ func newRootCommand() *cobra.Command {
 	group("operate", "Operate a fleet:", newStatusCommand(), newDrainCommand(), newCancelCommand(), newUndrainCommand(),
 		newRollCommand(), newMoveCommand(), newRebalanceCommand(), newBalanceCommand())
 	group("run", "Run a fleet:", newCertsCommand(), newInitCommand(), newStoreCommand(), newRouterCommand(), newFrontCommand(), newAgentCommand(), newHostCommand())
-	group("try", "Try it out:", newLabCommand())
+	group("try", "Try it out:", newLabCommand(), newSimulateCommand())
 	root.AddCommand(newVersionCommand(), newRollGuardCommand())
 	return root
 }
