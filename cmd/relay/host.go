@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -61,12 +62,8 @@ func (h *host) undrain(ctx context.Context) error {
 		return nil
 	}
 	return h.withFleet(func(c *admin.Client) error {
-		g, err := c.Gateway(ctx, h.name)
-		if err != nil {
+		if err := h.awaitWorker(ctx, c); err != nil {
 			return err
-		}
-		if g.Listeners == 0 {
-			return fmt.Errorf("%s has no worker yet; try again", h.name)
 		}
 		if err := c.Undrain(ctx, h.name); err != nil {
 			return err
@@ -74,4 +71,19 @@ func (h *host) undrain(ctx context.Context) error {
 		fmt.Printf("%s is serving.\n", h.name)
 		return os.Remove(h.note)
 	})
+}
+
+func (h *host) awaitWorker(ctx context.Context, c *admin.Client) error {
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	for {
+		if g, err := c.Gateway(ctx, h.name); err != nil || g.Listeners > 0 {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("no worker has reached the agent of %s, so it stays drained", h.name)
+		case <-time.After(500 * time.Millisecond):
+		}
+	}
 }

@@ -6,7 +6,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/tidewater/relay/internal/admin"
 	"github.com/tidewater/relay/internal/lab"
@@ -77,7 +76,6 @@ func TestABootUndoesOnlyTheShutdownsDrain(t *testing.T) {
 	reboot := func(want string) {
 		host("drain")
 		f.do("lab fault kill gw1", "lab fault restart gw1")
-		f.awaitWorkers()
 		host("undrain")
 		if state := f.first().State; state != want {
 			t.Errorf("after a reboot it is %s, want %s", state, want)
@@ -93,13 +91,4 @@ func (f fleet) first() admin.GatewayStatus {
 	var status admin.Status
 	f.RelayJSON(&status, "status")
 	return status.Gateways[0]
-}
-
-// awaitWorkers returns when gw1's agent has heard from one.
-func (f fleet) awaitWorkers() {
-	for deadline := time.Now().Add(time.Minute); f.first().Listeners == 0; time.Sleep(50 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			f.t.Fatal("no worker came")
-		}
-	}
 }
