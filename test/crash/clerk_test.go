@@ -26,6 +26,7 @@ import (
 const (
 	clerkVariable = "RELAY_TEST_CLERK"
 	clerkPort     = 7100
+	theOrder      = "one pizza"
 
 	prompt = "prompt" // reads at once
 	tardy  = "tardy"  // ends its own stream at once, and reads when its stdin closes
@@ -104,10 +105,10 @@ func (c *clerk) pause() {
 
 func (c *clerk) kill() { _, _ = c.Process.Kill(), c.Wait() }
 
-func (c *clerk) expectOrder(want string) {
+func (c *clerk) expectOrder() {
 	c.s.t.Helper()
-	if got, err := c.stdout.ReadString('\n'); got != want+"\n" {
-		c.s.t.Fatalf("the clerk took %q (%v), want %q", got, err, want)
+	if got, err := c.stdout.ReadString('\n'); got != theOrder+"\n" {
+		c.s.t.Fatalf("the clerk took %q (%v), want %q", got, err, theOrder)
 	}
 }
 
@@ -120,12 +121,12 @@ func (c *clerk) retire() string {
 }
 
 // order sends an order that is not finished yet, once a clerk has the connection.
-func (s *stage) order(text string) *net.TCPConn {
+func (s *stage) order() *net.TCPConn {
 	conn := crowd.Dial(s.t, s.Fleet, netip.AddrPortFrom(s.MustStatus().VIP4, clerkPort))
 	if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
 		s.Check(err)
 	}
-	_, err := conn.Write([]byte(text))
+	_, err := conn.Write([]byte(theOrder))
 	s.Check(err)
 	return conn
 }

@@ -21,7 +21,7 @@ type adoption struct {
 func newAdoption(t *testing.T) adoption {
 	s := newStage(t, 2)
 	s.hire(s.source, prompt)
-	return adoption{s, s.order("one pizza"), s.hire(s.target, prompt)}
+	return adoption{s, s.order(), s.hire(s.target, prompt)}
 }
 
 // crash kills the clerk while the target's agent hangs at a point, with a dormant socket.
@@ -57,7 +57,7 @@ func TestAWorkerThatCrashesWithADormantSocket(t *testing.T) {
 			heir := a.hire(a.target, prompt)
 			a.turn()
 			a.Check(a.conn.CloseWrite())
-			heir.expectOrder("one pizza")
+			heir.expectOrder()
 		})
 	}
 	t.Run("after the commit loses only its own", func(t *testing.T) {

@@ -33,7 +33,7 @@ func TestAWorkerThatSleepsThroughItsRestartServesNothingTwice(t *testing.T) {
 // is to lose it. The other serves the connection to its end.
 func (s *stage) sleepThroughRestart(gateway string, at sabotage.Point) (loser *clerk) {
 	old := s.hire(gateway, prompt)
-	conn := s.order("one pizza")
+	conn := s.order()
 	s.Eventually("the clerk had read the order", func() bool { return strings.HasPrefix(s.sockets(gateway, "established"), "0 ") })
 	heir := s.hire(gateway, prompt)
 
@@ -49,7 +49,7 @@ func (s *stage) sleepThroughRestart(gateway string, at sabotage.Point) (loser *c
 	s.Do("restart-agent", gateway)
 
 	s.Check(conn.CloseWrite())
-	winner.expectOrder("one pizza")
+	winner.expectOrder()
 	_, err := io.Copy(io.Discard, conn)
 	s.Check(err)
 	return loser
@@ -58,7 +58,7 @@ func (s *stage) sleepThroughRestart(gateway string, at sabotage.Point) (loser *c
 func TestADrainWaitsForAWorkerWithoutALink(t *testing.T) {
 	s := newStage(t, 2)
 	c := s.hire(s.source, tardy)
-	s.Check(s.order("one pizza").CloseWrite())
+	s.Check(s.order().CloseWrite())
 	s.Eventually("both ends had closed", func() bool { return s.sockets(s.source, "time-wait") != "" })
 	c.pause()
 	s.Do("kill-agent", s.source)
@@ -73,14 +73,14 @@ func TestADrainWaitsForAWorkerWithoutALink(t *testing.T) {
 		t.Fatalf("the order is still unread, and the drain exited with %d", r.Code)
 	}
 	s.Check(c.stdin.Close())
-	c.expectOrder("one pizza")
+	c.expectOrder()
 	s.drain(s.source)
 }
 
 func TestADrainDoesNotWaitForAWorkerThatHasDied(t *testing.T) {
 	s := newStage(t, 2)
 	c := s.hire(s.source, prompt)
-	conn := s.order("one pizza")
+	conn := s.order()
 	s.Do("kill-agent", s.source)
 	c.kill()
 	conn.Close()

@@ -29,7 +29,7 @@ func (f fleet) stallHandshakes(n int) (finish func()) {
 func TestASlowHandshakeSurvivesAMoveIfNoDrainIsWaiting(t *testing.T) {
 	f := startOnOne(t)
 	finish := f.stallHandshakes(10)
-	f.drainInBackground("gw1", 10)
+	f.drainInBackground(10)
 	f.MustRelay("undrain", "gw1")
 	time.Sleep(pastTCPGrace)
 	finish()
@@ -38,7 +38,7 @@ func TestASlowHandshakeSurvivesAMoveIfNoDrainIsWaiting(t *testing.T) {
 func TestACutInADrainCostsNoHandshake(t *testing.T) {
 	f := startOnOne(t)
 	finish := f.stallHandshakes(10)
-	drained := f.drainInBackground("gw1", 10)
+	drained := f.drainInBackground(10)
 	f.MustRelay("lab", "fault", "cut", "gw1", "gw2")
 	time.Sleep(pastTCPGrace)
 	f.MustRelay("lab", "fault", "heal", "gw1", "gw2")

@@ -31,7 +31,7 @@ func TestHandshakesSurviveADrain(t *testing.T) {
 				t.Fatalf("gw1 has %d request sockets, want %d and no connection", got, want)
 			}
 
-			drained := f.drainInBackground("gw1", 40)
+			drained := f.drainInBackground(40)
 			f.run("client1", "", "nft", "delete", "table", "inet", "stall")
 			echo()
 			drained()
@@ -47,16 +47,17 @@ func TestTheAcceptQueueSurvivesADrain(t *testing.T) {
 	echo := f.dialMany(40)
 	eventually(t, "all were queued", func() bool { return f.sockets("gw1", "established") == 40 })
 
-	drained := f.drainInBackground("gw1", 40)
+	drained := f.drainInBackground(40)
 	f.signalEcho("gw1", syscall.SIGCONT)
 	drained()
 	f.powerOff("gw1")
 	echo()
 }
 
-// drainInBackground returns once the buckets have gone and left these many
+// drainInBackground returns once gw1's buckets have gone and left these many
 // stragglers, and gives a function that waits for the drain to succeed.
-func (f fleet) drainInBackground(gateway string, stragglers int) (wait func()) {
+func (f fleet) drainInBackground(stragglers int) (wait func()) {
+	const gateway = "gw1"
 	f.t.Helper()
 	var stderr strings.Builder
 	drain := f.RelayCommand("drain", gateway)
