@@ -37,8 +37,8 @@ func newRootCommand() *cobra.Command {
 			root.AddCommand(cmd)
 		}
 	}
-	group("operate", "Operate a fleet:", newStatusCommand(), newDrainCommand(), newCancelCommand(), newUndrainCommand(),
-		newRollCommand(), newMoveCommand(), newRebalanceCommand(), newBalanceCommand())
+	group("operate", "Operate a fleet:", newStatusCommand(), newWhereCommand(), newDrainCommand(), newCancelCommand(), newUndrainCommand(),
+		newRollCommand(), newRemoveCommand(), newMoveCommand(), newRebalanceCommand(), newBalanceCommand())
 	group("run", "Run a fleet:", newCertsCommand(), newInitCommand(), newStoreCommand(), newRouterCommand(), newFrontCommand(), newAgentCommand(), newHostCommand())
 	group("try", "Try it out:", newLabCommand(), newSimulateCommand())
 	root.AddCommand(newVersionCommand(), newRollGuardCommand())

@@ -16,7 +16,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidewater/relay/internal/admin"
-	"github.com/tidewater/relay/internal/fleet"
 	"github.com/tidewater/relay/internal/roll"
 )
 
@@ -140,12 +139,7 @@ func abandonRoll(ctx context.Context, client *admin.Client, asJSON bool) error {
 	if err != nil {
 		return err
 	}
-	out := map[string]fleet.Step{}
-	for name, t := range last.Turns {
-		if t.Step != fleet.Patched {
-			out[name] = t.Step
-		}
-	}
+	out := last.Out()
 	if asJSON {
 		return printJSON(map[string]any{"abandoned": len(last.Gateways) > 0, "out": out})
 	}

@@ -2,7 +2,10 @@ package main
 
 import (
 	"fmt"
+	"io"
+	"maps"
 	"os"
+	"slices"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
@@ -12,32 +15,65 @@ import (
 
 func newStatusCommand() *cobra.Command {
 	var flags operatorFlags
+	var watch bool
 	cmd := &cobra.Command{
 		Use:   "status",
-		Short: "Show each gateway's state and connections",
+		Short: "Show the state of each gateway and front",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return flags.withFleet(func(c *admin.Client) error {
-				status, err := c.Status(cmd.Context())
+				if watch {
+					watchStatus(cmd.Context(), c)
+					return nil
+				}
+				status, err := c.Overview(cmd.Context())
 				if err != nil {
 					return err
 				}
 				if flags.json {
 					return printJSON(status)
 				}
-				return printStatus(status)
+				return printStatus(os.Stdout, status)
 			})
 		},
 	}
 	flags.register(cmd)
+	cmd.Flags().BoolVarP(&watch, "watch", "w", false, "show it again every second, until Ctrl-C")
+	cmd.MarkFlagsMutuallyExclusive("watch", "json")
 	return cmd
 }
 
-func printStatus(status admin.Status) error {
-	w := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+func printStatus(out io.Writer, status admin.Overview) error {
+	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(w, "GATEWAY\tSTATE\tCONNECTIONS\tBUCKETS\tSTRAGGLERS\tHANDOFFS")
 	for _, g := range status.Gateways {
 		fmt.Fprintf(w, "%s\t%s\t%d\t%d\t%d\t%d\n", g.Name, g.State, g.Connections, g.Buckets, g.Stragglers, g.Handoffs)
 	}
+	fmt.Fprintln(w, "\nFRONT\tSTATE")
+	for _, f := range status.Fronts {
+		if f.Trouble != "" {
+			f.State += " (" + f.Trouble + ")"
+		}
+		fmt.Fprintf(w, "%s\t%s\n", f.Name, f.State)
+	}
+	if status.Roll != nil {
+		fmt.Fprintln(w, "\n"+describeRoll(status.Roll))
+	}
 	return w.Flush()
+}
+
+func describeRoll(r *admin.RollStatus) string {
+	s := "A roll has stopped"
+	if r.RunBy != "" {
+		s = "A roll is held by " + r.RunBy
+	}
+	s += fmt.Sprintf(", with %d of %d gateways patched.", r.Patched, r.Gateways)
+	var out []string
+	for _, name := range slices.Sorted(maps.Keys(r.Out)) {
+		out = append(out, fmt.Sprintf("%s (%s)", name, r.Out[name]))
+	}
+	if len(out) > 0 {
+		s += " Out: " + admin.Abridge(out) + "."
+	}
+	return s
 }

@@ -34,6 +34,10 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 	if err != nil {
 		return Status{}, err
 	}
+	return c.statusOf(ctx, m), nil
+}
+
+func (c *Client) statusOf(ctx context.Context, m fleet.Members) Status {
 	all := make([]GatewayStatus, len(m.Gateways))
 	var asking sync.WaitGroup
 	for i, g := range m.Gateways {
@@ -42,7 +46,7 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 	asking.Wait()
 	// So that gw2 comes before gw10.
 	slices.SortStableFunc(all, func(a, b GatewayStatus) int { return cmp.Compare(len(a.Name), len(b.Name)) })
-	return Status{all}, nil
+	return Status{all}
 }
 
 // Gateway asks one gateway.

@@ -53,6 +53,9 @@ type Front struct {
 type Members struct {
 	Gateways []Gateway
 	Fronts   []Front
+	// Removed are dead, and no longer members. Each is listed, in order of
+	// address, until another gateway joins at that address.
+	Removed []Gateway
 	// Balancing says that the operator has switched automatic balancing on.
 	Balancing bool
 	// Rolling says that a roll has begun, and has neither finished nor been abandoned.
@@ -81,8 +84,19 @@ func (m Members) find(match func(Gateway) bool) (Gateway, bool) {
 // is not known is not buried, since the store may have lost its record.
 func (m Members) Buried(p steering.Peer) bool {
 	g, known := m.At(p.Addr)
-	return known && (g.Life == Dead || p.Incarnation != 0 && g.Incarnation != Missing && p.Incarnation != g.Incarnation)
+	if !known {
+		return m.WasRemoved(p.Addr)
+	}
+	return g.Life == Dead || p.Incarnation != 0 && g.Incarnation != Missing && p.Incarnation != g.Incarnation
 }
+
+// WasRemoved reports whether the last gateway at addr was.
+func (m Members) WasRemoved(addr netip.Addr) bool {
+	return slices.ContainsFunc(m.Removed, func(g Gateway) bool { return g.Addr == addr })
+}
+
+// WithRemoved returns the gateways, and then those that were removed.
+func (m Members) WithRemoved() []Gateway { return slices.Concat(m.Gateways, m.Removed) }
 
 // Missing returns the names of the gateways that may hold claims which the store lacks.
 func (m Members) Missing() []string {
@@ -118,7 +132,7 @@ func (m Members) Patching() bool {
 // Condemned returns the addresses of the gateways that are dying or dead.
 func (m Members) Condemned() []netip.Addr {
 	var addrs []netip.Addr
-	for _, g := range m.Gateways {
+	for _, g := range m.WithRemoved() {
 		if g.Life != Alive {
 			addrs = append(addrs, g.Addr)
 		}

@@ -25,3 +25,14 @@ const (
 	Returning Step = "returning" // it has yet to be found healthy, and undrained
 	Patched   Step = "patched"
 )
+
+// Out returns the gateways whose turns have begun and not ended.
+func (r Roll) Out() map[string]Step {
+	out := map[string]Step{}
+	for name, t := range r.Turns {
+		if t.Step != Patched {
+			out[name] = t.Step
+		}
+	}
+	return out
+}

@@ -152,7 +152,7 @@ func (f *front) receive(u store.Update) {
 
 // grantLeases leaves alone a gateway whose record the store has lost.
 func (f *front) grantLeases(m fleet.Members) error {
-	for _, g := range m.Gateways {
+	for _, g := range m.WithRemoved() {
 		apply := f.path.Allow
 		if g.Life != fleet.Alive {
 			apply = f.path.Condemn

@@ -70,6 +70,9 @@ func (f *front) helpRestore(ctx context.Context) {
 				_ = s.Recondemn(ctx, g)
 			}
 		}
+		if at.Number > 0 && !slices.ContainsFunc(f.members().Fronts, func(m fleet.Front) bool { return m.Name == f.Name }) {
+			_ = s.AddFront(ctx, fleet.Front{Name: f.Name, Addr: f.Addr}) // it was removed while it was away
+		}
 		if at.stage == store.RollCall && len(f.members().Missing()) == 0 {
 			_ = s.EndRollCall(ctx)
 		}

@@ -215,7 +215,7 @@ func (c Census) heirsOf(owner steering.Peer) []steering.Peer {
 func (c Census) following(addr netip.Addr, fit func(fleet.Gateway) bool) []steering.Peer {
 	gateways := c.Members.Gateways
 	start := slices.IndexFunc(gateways, func(g fleet.Gateway) bool { return g.Addr == addr })
-	if fit(gateways[start]) {
+	if start >= 0 && fit(gateways[start]) {
 		return []steering.Peer{gateways[start].Peer}
 	}
 	var heirs []steering.Peer
@@ -233,7 +233,7 @@ func Turn(m fleet.Members, estate steering.Holdings, self steering.Peer) int {
 	if slices.ContainsFunc(estate.Intents, func(i steering.Intent) bool { return i.Target == self }) {
 		return 0
 	}
-	start := slices.IndexFunc(m.Gateways, func(g fleet.Gateway) bool { return g.Addr == estate.Owner.Addr })
+	start := max(0, slices.IndexFunc(m.Gateways, func(g fleet.Gateway) bool { return g.Addr == estate.Owner.Addr })) // it may have been removed
 	ahead := 0
 	for _, g := range slices.Concat(m.Gateways[start:], m.Gateways[:start]) {
 		if g.Peer == self {

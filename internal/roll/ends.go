@@ -43,17 +43,22 @@ func (r *roll) choose(members fleet.Members) (chosen []string, err error) {
 // beginOrResume never resumes by accident, since it would skip gateways that a new hook has not patched.
 func (r *roll) beginOrResume(ctx context.Context, chosen []string) error {
 	last := r.record.snapshot()
+	removed := func(name string) bool { _, known := r.members.Load().Named(name); return !known }
+	last.Gateways = slices.DeleteFunc(slices.Clone(last.Gateways), removed)
 	switch {
 	case len(last.Gateways) == 0 && r.Resume:
 		return errors.New("there is no roll to resume")
 	case len(last.Gateways) == 0:
-		return r.record.begin(ctx, fleet.Roll{Hook: r.Hook, Gateways: chosen, Turns: map[string]fleet.Turn{}})
+		if err := r.record.end(ctx); err != nil { // a save that was cut short may have left turns
+			return err
+		}
+		return r.record.set(ctx, r.Hook, chosen)
 	case !r.Resume && (last.Hook != r.Hook || !slices.Equal(last.Gateways, chosen)):
 		return fmt.Errorf("a roll of %s with the hook %q is unfinished; carry it on with --resume, or forget it with 'relay roll --abandon'",
 			admin.Abridge(last.Gateways), last.Hook)
 	}
 	r.Say("resuming the roll that was left unfinished")
-	return nil
+	return r.record.set(ctx, r.Hook, last.Gateways)
 }
 
 // conclude keeps the record unless every gateway has been patched or skipped.

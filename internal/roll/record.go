@@ -109,15 +109,31 @@ func (r *record) write(ctx context.Context, request func(*store.RollWriter) erro
 	})
 }
 
-func (r *record) begin(ctx context.Context, roll fleet.Roll) error {
+// set says which hook the roll runs, and on which gateways. The others lose their turns.
+func (r *record) set(ctx context.Context, command string, gateways []string) error {
+	for name := range r.snapshot().Turns {
+		if !slices.Contains(gateways, name) {
+			if err := r.setTurn(ctx, name, fleet.Turn{}); err != nil {
+				return err
+			}
+		}
+	}
 	r.mu.Lock()
-	r.roll = roll
+	r.roll.Hook, r.roll.Gateways = command, gateways
 	r.mu.Unlock()
 	return r.write(ctx, func(w *store.RollWriter) error { return r.save(ctx, w) })
 }
 
 func (r *record) end(ctx context.Context) error {
-	return r.write(ctx, func(w *store.RollWriter) error { return w.End(ctx) })
+	return r.write(ctx, func(w *store.RollWriter) error {
+		err := w.End(ctx)
+		if err == nil {
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			r.roll = fleet.Roll{Turns: map[string]fleet.Turn{}}
+		}
+		return err
+	})
 }
 
 // release is a courtesy, which spares the next roll a wait.

@@ -153,5 +153,6 @@ func Abandon(ctx context.Context, client *admin.Client, say func(string)) (fleet
 		return fleet.Roll{}, err
 	}
 	defer record.release(ctx)
-	return record.snapshot(), record.end(ctx)
+	last := record.snapshot()
+	return last, record.end(ctx)
 }

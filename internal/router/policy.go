@@ -20,7 +20,12 @@ func newPolicy(skew time.Duration) *policy {
 	return &policy{lagAfter: int((skew + lagGrace) / round)}
 }
 
-// enrol never forgets a front, since the store may have lost its record.
+// forget drops the fronts that are no longer members, but not one in the route:
+// the store may only have lost its record.
+func (p *policy) forget(members []fleet.Front) {
+	p.fronts = slices.DeleteFunc(p.fronts, func(f *front) bool { return !f.routed && !slices.Contains(members, f.Front) })
+}
+
 func (p *policy) enrol(members []fleet.Front) {
 	for _, m := range members {
 		if i := slices.IndexFunc(p.fronts, func(f *front) bool { return f.Name == m.Name }); i < 0 {

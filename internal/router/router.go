@@ -74,7 +74,9 @@ func Run(ctx context.Context, c Config) error {
 	defer r.pinger.Close()
 	defer r.background.Wait()
 	r.background.Go(func() {
-		enrol := func(u store.Update) { r.do(ctx, func() { r.policy.enrol(u.Members.Fronts) }) }
+		enrol := func(u store.Update) {
+			r.do(ctx, func() { r.policy.enrol(u.Members.Fronts); r.policy.forget(u.Members.Fronts) })
+		}
 		c.Store.FollowMembers(ctx, store.Follower{Log: c.Log, Apply: enrol})
 	})
 	r.background.Go(func() { r.watch(ctx) })

@@ -33,16 +33,18 @@ func (s *Store) Evictions(ctx context.Context) (Evictions, error) {
 // Those may be routed to once they have applied the revision that it returns.
 func (e Evictions) Change(ctx context.Context, evict, pardon []string) (revision int64, err error) {
 	ops := []clientv3.Op{clientv3.OpPut(routerKey, "")}
+	conditions := []clientv3.Cmp{unchanged(routerKey, e.revision)}
 	for _, front := range evict {
-		ops = append(ops, clientv3.OpPut(evictedPrefix+front, ""))
+		ops = append(ops, clientv3.OpTxn([]clientv3.Cmp{exists(frontsPrefix + front)}, []clientv3.Op{clientv3.OpPut(evictedPrefix+front, "")}, nil))
 	}
 	for _, front := range pardon {
+		conditions = append(conditions, exists(frontsPrefix+front)) // or no barrier would wait for it
 		ops = append(ops, clientv3.OpDelete(evictedPrefix+front))
 	}
 	if len(pardon) > 0 {
 		ops = append(ops, putBarrier())
 	}
-	resp, err := e.store.txn(ctx, []clientv3.Cmp{unchanged(routerKey, e.revision)}, ops...)
+	resp, err := e.store.txn(ctx, conditions, ops...)
 	if err != nil {
 		return 0, err
 	}

@@ -37,13 +37,16 @@ func results(resp answer, op int) []*mvccpb.KeyValue {
 
 // withMembers returns a copy of m with kvs applied. An empty value is a deletion.
 func withMembers(m fleet.Members, kvs []*mvccpb.KeyValue) (fleet.Members, error) {
-	m.Gateways, m.Fronts = slices.Clone(m.Gateways), slices.Clone(m.Fronts)
+	m.Gateways, m.Fronts, m.Removed = slices.Clone(m.Gateways), slices.Clone(m.Fronts), slices.Clone(m.Removed)
 	for _, kv := range kvs {
 		var err error
 		if name, ok := strings.CutPrefix(string(kv.Key), gatewaysPrefix); ok {
 			m.Gateways, err = withRecord(m.Gateways, fleet.Gateway{Name: name}, kv.Value, func(g fleet.Gateway) string { return g.Name })
 		} else if name, ok := strings.CutPrefix(string(kv.Key), frontsPrefix); ok {
 			m.Fronts, err = withRecord(m.Fronts, fleet.Front{Name: name}, kv.Value, func(f fleet.Front) string { return f.Name })
+		} else if text, ok := strings.CutPrefix(string(kv.Key), removedPrefix); ok {
+			addr, _ := netip.ParseAddr(text)
+			m.Removed, err = withRecord(m.Removed, fleet.Gateway{Peer: steering.Peer{Addr: addr}}, kv.Value, func(g fleet.Gateway) string { return g.Addr.String() })
 		} else if string(kv.Key) == balancingKey {
 			m.Balancing = len(kv.Value) > 0
 		} else if string(kv.Key) == rollingKey {

@@ -66,7 +66,7 @@ func (s *Store) Remind(ctx context.Context, m Memory, highest func() steering.Ep
 // one had been buried, the backup also lacks the claims of its heirs, and would
 // have its buckets inherited twice.
 func (s *Store) repeatVerdicts(ctx context.Context, remembered fleet.Members) error {
-	for _, g := range remembered.Gateways {
+	for _, g := range remembered.WithRemoved() {
 		if g.Life == fleet.Alive {
 			continue
 		}
@@ -120,7 +120,7 @@ func (s *Store) addMissing(ctx context.Context, remembered fleet.Members, highes
 		}
 	}
 	for _, g := range remembered.Gateways {
-		if _, known := stored.Named(g.Name); !known {
+		if _, known := stored.Named(g.Name); !known && !stored.WasRemoved(g.Addr) {
 			g.Incarnation, g.Life = fleet.Missing, fleet.Alive
 			add(gatewaysPrefix+g.Name, g)
 		}

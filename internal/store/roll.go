@@ -85,7 +85,7 @@ func (w *RollWriter) End(ctx context.Context) error {
 	return w.write(ctx, clientv3.OpDelete(rollKey), clientv3.OpDelete(rollingKey), deletePrefix(turnsPrefix))
 }
 
-// Save replaces the record, and locks the named gateways out.
+// Save writes the record over what is there, and locks the named gateways out.
 func (w *RollWriter) Save(ctx context.Context, r fleet.Roll, lockedOut []string) error {
 	var ops []clientv3.Op
 	for _, name := range lockedOut {
@@ -94,13 +94,12 @@ func (w *RollWriter) Save(ctx context.Context, r fleet.Roll, lockedOut []string)
 	for name, turn := range r.Turns {
 		ops = append(ops, putJSON(turnsPrefix+name, turn))
 	}
-	err := w.End(ctx)
 	for _, batch := range batches(append(ops, putJSON(rollKey, r), clientv3.OpPut(rollingKey, "yes"))) {
-		if err == nil {
-			err = w.write(ctx, batch...)
+		if err := w.write(ctx, batch...); err != nil {
+			return err
 		}
 	}
-	return err
+	return nil
 }
 
 // SetTurn stores a turn, or deletes it if it has no step. It ends the gateway's lockout.

@@ -9,6 +9,7 @@
 //	/relay/steering/members/rolling            present while a roll has not ended
 //	/relay/steering/members/gateways/NAME      its latest incarnation
 //	/relay/steering/members/fronts/NAME
+//	/relay/steering/members/removed/ADDR       the dead gateway that was removed from there
 //	/relay/steering/holdings/ADDR/INCARNATION  written by that incarnation alone
 //	/relay/steering/barrier                    fronts answer a write to it in progress/
 //	/relay/fronts/progress/NAME                the last barrier that it applied
@@ -47,6 +48,7 @@ const (
 	rollingKey      = membersPrefix + "rolling"
 	gatewaysPrefix  = membersPrefix + "gateways/"
 	frontsPrefix    = membersPrefix + "fronts/"
+	removedPrefix   = membersPrefix + "removed/"
 	holdingsPrefix  = steeringPrefix + "holdings/"
 	barrierKey      = steeringPrefix + "barrier"
 	progressPrefix  = root + "fronts/progress/"

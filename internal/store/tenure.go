@@ -47,7 +47,7 @@ type Applicant struct {
 // address proves that the last one is gone, and so replaces it.
 func (s *Store) Join(ctx context.Context, a Applicant) (*Tenure, error) {
 	name, self, buckets := a.Name, a.Self, a.Buckets
-	resp, err := s.txn(ctx, nil, getPrefix(gatewaysPrefix), clientv3.OpGet(gatewaysPrefix+name), clientv3.OpGet(holdingsKey(self)))
+	resp, err := s.txn(ctx, nil, getPrefix(membersPrefix), clientv3.OpGet(gatewaysPrefix+name), clientv3.OpGet(holdingsKey(self)))
 	if err != nil {
 		return nil, err
 	}
@@ -72,6 +72,8 @@ func (s *Store) Join(ctx context.Context, a Applicant) (*Tenure, error) {
 		return nil, fmt.Errorf("%w: %v is %s", ErrNameTaken, self.Addr, here.Name)
 	}
 	switch {
+	case members.WasRemoved(self.Addr) && a.Recall != nil:
+		return nil, ErrCondemned
 	case !known:
 		named.Mode = fleet.Serving
 	case named.Addr != self.Addr:
@@ -89,7 +91,7 @@ func (s *Store) Join(ctx context.Context, a Applicant) (*Tenure, error) {
 	if named.Incarnation == fleet.Unborn {
 		return t, t.firstBoot(ctx, named.Peer, buckets)
 	}
-	return t, t.SetMode(ctx, named.Mode)
+	return t, t.putGateway(ctx, t.Gateway, t.conditions(), clientv3.OpDelete(removedKey(t.Gateway)))
 }
 
 // rejoin answers the roll call. The claims come in the same write, so a census
@@ -137,7 +139,11 @@ func (t *Tenure) SetMode(ctx context.Context, mode fleet.Mode) error {
 		conditions = append(conditions, free)
 	}
 	g.Mode = mode
-	resp, err := t.store.txn(ctx, conditions, putJSON(gatewaysPrefix+g.Name, g))
+	return t.putGateway(ctx, g, conditions)
+}
+
+func (t *Tenure) putGateway(ctx context.Context, g fleet.Gateway, conditions []clientv3.Cmp, more ...clientv3.Op) error {
+	resp, err := t.store.txn(ctx, conditions, append(more, putJSON(gatewaysPrefix+g.Name, g))...)
 	if err == nil {
 		t.Gateway, t.gatewayRevision = g, resp.Header.Revision
 	}

@@ -33,7 +33,7 @@ func (s *Store) vacant(ctx context.Context, name string) (g fleet.Gateway, condi
 	} else if g.Mode != fleet.Drained {
 		return g, nil, fmt.Errorf("%w: it is %s", ErrInUse, g.Mode)
 	}
-	h, err := s.Holdings(ctx, g.Peer, 1<<32-1)
+	h, err := s.Holdings(ctx, g.Peer, anyBuckets)
 	if err == nil && len(h.Claims) > 0 {
 		err = fmt.Errorf("%w: it claims %d buckets", ErrInUse, len(h.Claims))
 	}

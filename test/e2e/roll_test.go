@@ -106,7 +106,7 @@ func TestAFailedHookStopsTheRollWhereItCanResume(t *testing.T) {
 
 	w.fails(1, w.roll("true"), "is unfinished", "--resume")
 	w.fails(1, w.roll("sleep 600", "--resume", "--hook-timeout", "1s"), "took more than 1s")
-	w.MustRelay(args...)
+	w.MustRelay(append(args, "--resume")...)
 	if calls = w.read("calls"); len(calls) != 5 || calls[3] != calls[1] || slices.Contains(calls[:4], calls[4]) {
 		t.Errorf("hooks ran for %v", calls)
 	}
