@@ -39,3 +39,9 @@ After it, the connection is that worker's own, and ends with its others. `test/c
 
 The agent could offer the socket to another worker until it activates it. We did not build that. It moves the line by the millisecond
 or two between vote and activation, and would give one socket two adopters, of which an agent that restarts must pick one.
+
+## A report that comes too late
+
+The simulation found one more, after 140,000 schedules. A connection ended while its worker was absent, and its bucket left and came
+back, so its TIME_WAIT was now only a quiet route. The worker's `Opened` was taken for a new connection, which removed the route, and the
+client's repeated FIN drew a reset. Such a report now waits as a stray, unless the kernel has a socket for it.

@@ -54,7 +54,7 @@ func (s Sighted) apply(n *Node) {
 				n.writeOff(e)
 			}
 		case NoSocket:
-			if n.now >= e.cookie {
+			if n.now >= e.cookie && e.route.Kind != steering.Quiet {
 				n.expire(e)
 			}
 		}

@@ -120,6 +120,9 @@ func (o Opened) apply(n *Node) {
 	case n.place(w, o):
 	case len(n.strays) < maxStrays:
 		n.strays = append(n.strays, o)
+		if e := n.bucketOf(o.Flow).entry(o.Flow); e != nil && e.route.Kind == steering.Quiet {
+			n.do(Look{[]steering.Flow{o.Flow}}) // in case it is the tuple's next connection after all
+		}
 	default:
 		n.shed.Reports++
 	}
@@ -137,6 +140,8 @@ func (n *Node) place(w *worker, o Opened) bool {
 		e = b.add(o.Flow)
 	case e == nil || e.state == served || e.state == away:
 		return false
+	case e.route.Kind == steering.Quiet:
+		return false // it has ended, and its client may still be owed silence
 	case !e.live() && (!b.owned() || e.route.Kind == steering.InHandoff):
 		return false // a handoff is saying that it has ended
 	}
