@@ -25,6 +25,7 @@ type Status struct {
 	Logins       int64        `json:"logins"`
 	Nodes        []NodeStatus `json:"nodes"`
 	BackbonePIDs []int        `json:"backbone_pids"`
+	RouterNetns  string       `json:"router_netns"`
 }
 
 // A NodeStatus describes one node.
@@ -59,6 +60,7 @@ func (l *Lab) Status(ctx context.Context) (Status, error) {
 	s := Status{
 		Name: l.options.Name, Dir: l.Dir(), VIP4: fabric.VIP4, VIP6: fabric.VIP6,
 		ServerName: ServerName, CAFile: l.serviceFile(pki.CAFile), Buckets: l.options.Buckets, Logins: logins,
+		RouterNetns: l.router.Name,
 	}
 	for _, p := range programsOn(l.backbone.machine) {
 		s.BackbonePIDs = append(s.BackbonePIDs, p.PID)

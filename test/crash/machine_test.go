@@ -10,7 +10,6 @@ import (
 
 	"github.com/tidewater/relay/internal/lab/labtest"
 	"github.com/tidewater/relay/internal/sabotage"
-	"github.com/tidewater/relay/test/crowd"
 	"github.com/tidewater/relay/test/faults/rig"
 )
 
@@ -75,11 +74,7 @@ func TestASourceLostAfterItsCommitArrivedCostsNoneOfThoseConnections(t *testing.
 	s := newStage(t, 2)
 	for _, at := range pointsOf("activate", "resume", "keep-bucket", "publish") {
 		t.Logf("target/%s", at)
-		var conns []net.Conn
-		for i, addrs := 0, crowd.EchoAddrs(s.Fleet); i < clientsOfEachKind; i++ {
-			conns = append(conns, crowd.Dial(t, s.Fleet, addrs[i%2]))
-		}
-		s.ExpectEchoes(conns)
+		conns := s.dial()
 
 		trap := s.set(s.target, sabotage.Order{At: at, Hang: true})
 		done := s.inBackground(s.startDrain)

@@ -30,8 +30,8 @@ type Expectations struct {
 	Left     map[netip.AddrPort]bool // clients that closed their connection themselves
 
 	// For a run with faults.
-	Faulty bool                    // packets get lost, so the end of any connection may draw a late reset
-	Lost   map[netip.AddrPort]bool // clients whose connection died with its host or worker
+	// Lost, if set, reports whether one life of a flow died with its host or worker, and when.
+	Lost func(Flow, []Segment) (since time.Duration, lost bool)
 	// Died, if set, reports whether a gateway lost its sockets between two times.
 	Died func(gateway string, from, to time.Duration) bool
 }
@@ -60,9 +60,9 @@ func Check(trace Trace, expect Expectations) Summary {
 		summary.Segments += len(segments)
 		for _, life := range trace.Lives(flow) {
 			life = trace.withoutForgottenHandshakes(life, expect)
-			c := connection{
-				maxMoves: expect.MaxMoves, mayClose: expect.Left[flow.Client], broken: map[Rule]Segment{},
-				faulty: expect.Faulty, lost: expect.Lost[flow.Client],
+			c := connection{maxMoves: expect.MaxMoves, mayClose: expect.Left[flow.Client], broken: map[Rule]Segment{}}
+			if expect.Lost != nil {
+				c.lostSince, c.lost = expect.Lost(flow, life)
 			}
 			c.replay(life)
 			summary.Moves += c.moves
@@ -117,7 +117,7 @@ func (t Trace) Lives(flow Flow) [][]Segment {
 	start := 0
 	for i, s := range segments {
 		first := segments[start]
-		if i > start && s.Flags&SYN != 0 && (first.Flags&SYN == 0 || first.Ack != s.Ack) {
+		if i > start && (s.Refusal() || s.Flags&SYN != 0 && (first.Flags&SYN == 0 || first.Ack != s.Ack)) {
 			all, start = append(all, segments[start:i]), i
 		}
 	}

@@ -24,21 +24,23 @@ func TestEachRuleCanBeBroken(t *testing.T) {
 		moved int
 		want  []Rule
 	}{
-		"no move":                  {},
-		"a clean move":             {then: []Segment{sent(1, 0, 200, 50, 200, 200)}, moved: 1},
-		"a probe and a resend":     {then: []Segment{sent(1, 0, 99, 0, 200, 201), sent(1, 0, 100, 100, 210, 202)}, moved: 1},
-		"a move, then a goodbye":   {then: []Segment{sent(1, FIN, 200, 0, 201, 201)}, left: true, moved: 1},
-		"the tuple is used again":  {then: []Segment{sent(0, FIN, 200, 0, 201, 201), sent(1, SYN, 7000, 0, 50, 1)}, left: true},
-		"a stray after the close":  {then: []Segment{sent(0, FIN, 200, 0, 201, 201), sent(0, RST, 201, 0, 0, 0)}, left: true},
-		"the source speaks again":  {then: []Segment{sent(1, 0, 200, 0, 200, 201), sent(0, 0, 200, 0, 200, 202)}, moved: 1, want: []Rule{Interleaved}},
-		"one SYN answered twice":   {then: []Segment{sent(1, SYN, 150, 0, 1, 201), sent(1, 0, 200, 0, 200, 202)}, moved: 1, want: []Rule{AckBehind, TwoHandshakes}},
-		"bytes skipped":            {then: []Segment{sent(1, 0, 201, 50, 200, 201)}, moved: 1, want: []Rule{SeqSkipped}},
-		"an old snapshot's bytes":  {then: []Segment{sent(1, 0, 100, 50, 200, 201)}, moved: 1, want: []Rule{SeqBehind}},
-		"acknowledged, then lost":  {then: []Segment{sent(1, 0, 200, 0, 100, 201)}, moved: 1, want: []Rule{AckBehind}},
-		"the clock steps back":     {then: []Segment{sent(1, 0, 200, 0, 200, 149)}, moved: 1, want: []Rule{ClockBehind}},
-		"a reset":                  {then: []Segment{sent(0, RST, 200, 0, 0, 0)}, want: []Rule{SentReset}},
-		"a stranger's reset":       {then: []Segment{sent(0, FIN, 200, 0, 201, 201), sent(1, RST, 201, 0, 0, 0)}, left: true, want: []Rule{SentReset}},
-		"a FIN that nobody wanted": {then: []Segment{sent(0, FIN, 200, 0, 200, 201)}, want: []Rule{EarlyFIN}},
+		"no move":                   {},
+		"a clean move":              {then: []Segment{sent(1, 0, 200, 50, 200, 200)}, moved: 1},
+		"a probe and a resend":      {then: []Segment{sent(1, 0, 99, 0, 200, 201), sent(1, 0, 100, 100, 210, 202)}, moved: 1},
+		"a move, then a goodbye":    {then: []Segment{sent(1, FIN, 200, 0, 201, 201)}, left: true, moved: 1},
+		"the tuple is used again":   {then: []Segment{sent(0, FIN, 200, 0, 201, 201), sent(1, SYN, 7000, 0, 50, 1)}, left: true},
+		"a stray after the close":   {then: []Segment{sent(0, FIN, 200, 0, 201, 201), sent(0, RST, 201, 0, 0, 0)}, left: true},
+		"the source speaks again":   {then: []Segment{sent(1, 0, 200, 0, 200, 201), sent(0, 0, 200, 0, 200, 202)}, moved: 1, want: []Rule{Interleaved}},
+		"one SYN answered twice":    {then: []Segment{sent(1, SYN, 150, 0, 1, 201), sent(1, 0, 200, 0, 200, 202)}, moved: 1, want: []Rule{AckBehind, TwoHandshakes}},
+		"bytes skipped":             {then: []Segment{sent(1, 0, 201, 50, 200, 201)}, moved: 1, want: []Rule{SeqSkipped}},
+		"an old snapshot's bytes":   {then: []Segment{sent(1, 0, 100, 50, 200, 201)}, moved: 1, want: []Rule{SeqBehind}},
+		"acknowledged, then lost":   {then: []Segment{sent(1, 0, 200, 0, 100, 201)}, moved: 1, want: []Rule{AckBehind}},
+		"the clock steps back":      {then: []Segment{sent(1, 0, 200, 0, 200, 149)}, moved: 1, want: []Rule{ClockBehind}},
+		"a reset":                   {then: []Segment{sent(0, RST, 200, 0, 0, 0)}, want: []Rule{SentReset}},
+		"a stranger's reset":        {then: []Segment{sent(0, FIN, 200, 0, 201, 201), sent(1, RST, 201, 0, 0, 0)}, left: true, want: []Rule{SentReset}},
+		"a reset after a moved FIN": {then: []Segment{sent(1, FIN, 200, 0, 201, 201), sent(1, RST, 201, 0, 0, 0)}, left: true, moved: 1, want: []Rule{SentReset}},
+		"undead after a FIN":        {then: []Segment{sent(0, FIN, 200, 0, 201, 201), sent(1, RST, 201, 0, 0, 0), sent(0, FIN, 200, 0, 201, 202)}, left: true, want: []Rule{SentReset, Undead}},
+		"a FIN that nobody wanted":  {then: []Segment{sent(0, FIN, 200, 0, 200, 201)}, want: []Rule{EarlyFIN}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			segments := slices.Concat(source, c.then)

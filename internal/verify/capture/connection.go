@@ -1,14 +1,16 @@
 package capture
 
+import "time"
+
 // A connection follows one connection's segments in the order of their sending.
 //
 // A single sender may repeat or reorder its own segments, so nothing is asked of
 // it. Each sender is compared only with how far the senders before it had got.
 type connection struct {
-	maxMoves int
-	mayClose bool
-	faulty   bool
-	lost     bool
+	maxMoves  int
+	mayClose  bool
+	lost      bool
+	lostSince time.Duration
 
 	moves  int
 	ended  bool     // a FIN has been sent
@@ -43,11 +45,11 @@ func (c *connection) replay(segments []Segment) {
 	for _, s := range segments {
 		if s.Flags&RST != 0 {
 			// A stray segment may draw one after a close, with no handoff to blame.
-			c.require(c.lost || c.ended && (c.faulty || c.moves == 0 && s.Gateway == last.Gateway), SentReset, s)
+			c.require(c.lostBy(s) || c.ended && c.moves == 0 && s.Gateway == last.Gateway, SentReset, s)
 			reset = &s
 			continue
 		}
-		c.require(reset == nil || reset.Gateway == s.Gateway || c.ended, Undead, s)
+		c.require(reset == nil || reset.Gateway == s.Gateway, Undead, s)
 		if s.Gateway != last.Gateway {
 			c.changeSender(segments[0], s)
 		}
@@ -57,6 +59,8 @@ func (c *connection) replay(segments []Segment) {
 	// Data is retransmitted from further back, so only the finish can be compared.
 	c.require(c.moves == 0 || c.ended || c.lost || !after(c.before.end, c.own.end), SeqBehind, last)
 }
+
+func (c *connection) lostBy(s Segment) bool { return c.lost && s.Time >= c.lostSince }
 
 func (c *connection) changeSender(first, s Segment) {
 	if c.moves == 0 {
@@ -75,7 +79,7 @@ func (c *connection) observe(s Segment) {
 		c.require(!after(c.before.timestamp, s.Timestamp), ClockBehind, s)
 	}
 	if s.Flags&FIN != 0 {
-		c.require(c.mayClose || c.lost, EarlyFIN, s)
+		c.require(c.mayClose || c.lostBy(s), EarlyFIN, s)
 		c.ended = true
 	}
 	c.own = c.own.merge(s.progress())

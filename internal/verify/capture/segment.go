@@ -29,6 +29,9 @@ const (
 	ACK = 0x10
 )
 
+// Refusal reports whether s is the answer to a SYN for which nobody listens.
+func (s Segment) Refusal() bool { return s.Flags == RST|ACK && s.Seq == 0 }
+
 // end is the sequence number that follows the segment.
 func (s Segment) end() uint32 {
 	if s.Flags&(SYN|FIN) != 0 {
@@ -47,11 +50,24 @@ const (
 
 // parse reads the start of an Ethernet frame that was wireLen bytes long.
 func parse(frame []byte, wireLen int) (flow Flow, s Segment, ok bool) {
-	from, to, offset := parseIP(frame)
-	if !from.IsValid() || len(frame) < offset+tcpLen {
+	if len(frame) < ethernetLen || !isIP(frame) {
 		return flow, s, false
 	}
-	tcp := frame[offset:]
+	return parsePacket(frame[ethernetLen:], wireLen-ethernetLen)
+}
+
+func isIP(frame []byte) bool {
+	etherType := binary.BigEndian.Uint16(frame[12:])
+	return etherType == 0x0800 || etherType == 0x86dd
+}
+
+// parsePacket takes an IP packet's sender for the server.
+func parsePacket(packet []byte, wireLen int) (flow Flow, s Segment, ok bool) {
+	from, to, offset := parseIP(packet)
+	if !from.IsValid() || len(packet) < offset+tcpLen {
+		return flow, s, false
+	}
+	tcp := packet[offset:]
 	headerLen := int(tcp[12]>>4) * 4
 	if headerLen < tcpLen || len(tcp) < headerLen {
 		return flow, s, false
@@ -68,16 +84,15 @@ func parse(frame []byte, wireLen int) (flow Flow, s Segment, ok bool) {
 }
 
 // parseIP returns a TCP packet's addresses and where its TCP header starts.
-func parseIP(frame []byte) (from, to netip.Addr, offset int) {
-	if len(frame) < ethernetLen+ipv6Len { // as long as the shortest IPv4 segment
+func parseIP(ip []byte) (from, to netip.Addr, offset int) {
+	if len(ip) < ipv6Len { // as long as the shortest IPv4 segment
 		return from, to, 0
 	}
-	ip := frame[ethernetLen:]
-	switch etherType := binary.BigEndian.Uint16(frame[12:]); {
-	case etherType == 0x0800 && ip[9] == protocolTCP && ip[0]&0xf >= ipv4Len/4:
-		return netip.AddrFrom4([4]byte(ip[12:])), netip.AddrFrom4([4]byte(ip[16:])), ethernetLen + int(ip[0]&0xf)*4
-	case etherType == 0x86dd && ip[6] == protocolTCP:
-		return netip.AddrFrom16([16]byte(ip[8:])), netip.AddrFrom16([16]byte(ip[24:])), ethernetLen + ipv6Len
+	switch version := ip[0] >> 4; {
+	case version == 4 && ip[9] == protocolTCP && ip[0]&0xf >= ipv4Len/4:
+		return netip.AddrFrom4([4]byte(ip[12:])), netip.AddrFrom4([4]byte(ip[16:])), int(ip[0]&0xf) * 4
+	case version == 6 && ip[6] == protocolTCP:
+		return netip.AddrFrom16([16]byte(ip[8:])), netip.AddrFrom16([16]byte(ip[24:])), ipv6Len
 	default:
 		return from, to, 0
 	}

@@ -1,86 +1,76 @@
 package chaos
 
 import (
-	"fmt"
 	"net/netip"
-	"strings"
+	"slices"
 	"time"
 
 	"github.com/tidewater/relay/internal/verify/capture"
-	"github.com/tidewater/relay/internal/verify/history"
+	"github.com/tidewater/relay/internal/verify/survey"
 )
 
+// What docs/promises.md allows.
 const (
-	// lease is how long the documents let a gateway be cut off at no cost.
-	lease = 3 * time.Second
-	// lastWords is time for a source to find that its target is gone, and resume.
-	lastWords = time.Second
+	fatalCut    = 4500 * time.Millisecond // a gateway that is cut off for longer may be taken for dead
+	lease       = 3 * time.Second
+	servedAgain = 15 * time.Second // after a gateway's death
 )
 
 // A death is a fault that may cost connections: a host's, or one worker's.
 type death struct {
 	cause, gateway string
+	addr           netip.Addr
 	wholeHost      bool
-	// The sockets were lost between from and until, and the gateway served again by mended.
-	from, until, mended time.Time
-	sockets             map[netip.AddrPort]bool // their clients
-	// elsewhere are the clients of each other gateway's sockets, as a host died.
-	elsewhere map[string]map[netip.AddrPort]bool
+	// It began after from. By struck no connection could reach or leave the
+	// dead, by until its sockets were lost, and by mended the gateway served again.
+	from, struck, until, mended time.Time
+
+	had       survey.Sockets   // by the dead
+	elsewhere []survey.Sockets // by each other gateway that was running, soon after
+	surveyed  time.Time
 }
 
-// sockets returns the clients of a gateway's sockets, or of those that one process holds.
-func (r *run) sockets(gateway string, pid int) (map[netip.AddrPort]bool, error) {
-	flags := "-Htn"
-	if pid != 0 {
-		flags += "p"
-	}
-	out, err := r.fleet.Exec(gateway, "ss", flags, "state", "connected").Output()
-	if err != nil {
-		return nil, fmt.Errorf("list the sockets of %s: %w", gateway, err)
-	}
-	clients := map[netip.AddrPort]bool{}
-	for line := range strings.Lines(string(out)) {
-		const peerColumn = 4
-		peer, err := netip.ParseAddrPort(strings.Fields(line)[peerColumn])
-		if err == nil && (pid == 0 || strings.Contains(line, fmt.Sprintf("pid=%d,", pid))) {
-			clients[netip.AddrPortFrom(peer.Addr().Unmap(), peer.Port())] = true
-		}
-	}
-	return clients, nil
-}
-
-// explains reports whether d is why a client lost its connection. The dead must
-// have had the socket, have been the last to send for it, or have left it in
-// doubt, and the connection must have been heard from nowhere since.
-func (d death) explains(c history.Record, lastSender string, last capture.Segment) bool {
-	lastSent := time.Unix(0, int64(last.Time))
-	if c.Ended.Before(d.from) || c.Began.After(d.until) {
+// explains reports whether d ended a connection. The dead must have had it or
+// have left it in doubt, and it must not have lived on elsewhere.
+func (d death) explains(l life) bool {
+	sender, last, sent := l.lastSent()
+	if !sent || l.segments[0].Time > sinceEpoch(d.until) || d.wholeHost && last.Time > sinceEpoch(d.until) {
 		return false
 	}
-	if !d.wholeHost && lastSender == d.gateway {
-		return d.sockets[c.Local] // the kernel may go on sending what a dead worker left
-	}
-	involved := d.sockets[c.Local] || lastSender == d.gateway || d.inDoubt(c.Local, lastSender)
-	return involved && lastSent.Before(d.until.Add(lastWords))
-}
-
-// inDoubt reports whether a socket had left its last sender, and lay silent on
-// a target. The dead may have had it in between, and taken the commit with it.
-func (d death) inDoubt(client netip.AddrPort, lastSender string) bool {
-	onSender, known := d.elsewhere[lastSender]
-	if !known || onSender[client] {
+	// A SYN cookie has no socket, and one that is taken for dead may go on for a moment.
+	lastWords := d.wholeHost && sender == d.gateway && (last.Flags&capture.SYN != 0 || last.Time > sinceEpoch(d.from))
+	if !lastWords && !d.held(l) && !d.leftInDoubt(l.flow) {
 		return false
 	}
-	for _, sockets := range d.elsewhere {
-		if sockets[client] {
-			return true
-		}
-	}
-	return false
+	cameBack := sender == d.gateway && last.Time > sinceEpoch(d.surveyed)
+	return !l.sentByAnother(d.gateway, sinceEpoch(d.struck)) && (cameBack || !d.survivedBy(l.flow))
 }
 
-// refuses reports whether d is why a client could not connect: a gateway that
+func (d death) held(l life) bool {
+	standing := d.had[l.flow].Standing
+	return standing != survey.Absent && (standing != survey.Ended || l.closed())
+}
+
+// leftInDoubt reports whether the dead host was the source of a handoff that
+// had brought the connection to a target, and had not told it the decision.
+func (d death) leftInDoubt(f capture.Flow) bool {
+	return d.wholeHost && slices.ContainsFunc(d.elsewhere, func(sockets survey.Sockets) bool {
+		return sockets[f] == survey.Socket{Standing: survey.Dormant, Peer: d.addr}
+	})
+}
+
+// survivedBy reports whether another gateway had the connection for its own: a
+// source that aborted, or a target that heard of the commit.
+func (d death) survivedBy(f capture.Flow) bool {
+	return slices.ContainsFunc(d.elsewhere, func(sockets survey.Sockets) bool {
+		s := sockets[f]
+		return s.Standing == survey.Serving || s.Standing == survey.Leaving && s.Peer != d.addr
+	})
+}
+
+// refuses reports whether l is the dead host's refusal of a SYN. A gateway that
 // boots has its buckets for a moment before its workers listen.
-func (d death) refuses(c history.Record) bool {
-	return d.wholeHost && c.Ending == history.Reset && c.Ended.After(d.from) && c.Ended.Before(d.mended)
+func (d death) refuses(l life) bool {
+	s := l.segments[0]
+	return d.wholeHost && s.Refusal() && l.sender(s) == d.gateway && s.Time > sinceEpoch(d.until) && s.Time < sinceEpoch(d.mended)
 }

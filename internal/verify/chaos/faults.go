@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/netip"
 	"syscall"
 	"time"
 
@@ -55,18 +54,18 @@ func rebootAllStores(flags ...string) infliction {
 	}
 }
 
-// cutOffGateway counts as a death only if it outlasts the lease.
+// cutOffGateway counts as a death only if it lasts long enough for a verdict.
 func (r *run) cutOffGateway(ctx context.Context, f fault) error {
 	d, err := r.darken(ctx, f)
 	if err != nil {
 		return err
 	}
-	if f.lasts > briefCut {
-		r.survey(&d)
-	}
-	sleep(ctx, f.lasts)
+	// By now a source has found its target gone, and nobody has been buried.
+	sleep(ctx, min(f.lasts, briefCut))
+	r.surveyOthers(&d)
+	sleep(ctx, f.lasts-briefCut)
 	err = r.fleet.Fault(ctx, "heal", f.node.Name)
-	if time.Since(d.from) > lease {
+	if time.Since(d.from) > fatalCut {
 		// The verdict may be on its way as the cut heals.
 		d.until = time.Now().Add(lease)
 		d.mended = d.until
@@ -78,21 +77,12 @@ func (r *run) cutOffGateway(ctx context.Context, f fault) error {
 // darken cuts a gateway off, and notes which sockets it has then. That is the
 // only way to know of one that had been committed to it and had yet to send.
 func (r *run) darken(ctx context.Context, f fault) (d death, err error) {
-	d = death{cause: f.name, gateway: f.node.Name, from: time.Now(), wholeHost: true}
+	d = death{cause: f.name, gateway: f.node.Name, addr: f.node.Addrs[0], from: time.Now(), wholeHost: true}
 	if err = r.fleet.Fault(ctx, "cut", f.node.Name); err == nil {
-		d.sockets, err = r.sockets(f.node.Name, 0)
+		d.struck = time.Now()
+		d.had, err = r.survey(f.node)
 	}
 	return d, err
-}
-
-// survey notes the other gateways' sockets. One that is off has none to list.
-func (r *run) survey(d *death) {
-	d.elsewhere = map[string]map[netip.AddrPort]bool{}
-	for _, g := range without(names(r.lab.Role("gateway")), d.gateway) {
-		if sockets, err := r.sockets(g, 0); err == nil {
-			d.elsewhere[g] = sockets
-		}
-	}
 }
 
 func killGateway(flags ...string) infliction {
@@ -105,7 +95,7 @@ func killGateway(flags ...string) infliction {
 			return err
 		}
 		d.until = time.Now()
-		r.survey(&d)
+		r.surveyOthers(&d)
 		sleep(ctx, f.lasts)
 		err = r.powerOn(ctx, f.node, flags...)
 		d.mended = time.Now()
@@ -149,14 +139,16 @@ func (r *run) killWorker(ctx context.Context, f fault) error {
 	if err != nil {
 		return err
 	}
-	d := death{cause: f.name, gateway: f.node.Name, from: time.Now()}
+	d := death{cause: f.name, gateway: f.node.Name, addr: f.node.Addrs[0], from: time.Now()}
 	if err := syscall.Kill(victim, syscall.SIGSTOP); err != nil {
 		return err
 	}
-	d.sockets, err = r.sockets(f.node.Name, victim)
+	d.had, err = r.heldBy(f.node.Name, victim)
 	if err = errors.Join(err, syscall.Kill(victim, syscall.SIGKILL)); err != nil {
 		return err
 	}
+	d.struck = time.Now()
+	r.surveyOthers(&d)
 	sleep(ctx, f.lasts)
 	err = r.restartWorkers(ctx, f)
 	d.until, d.mended = time.Now(), time.Now()

@@ -9,7 +9,7 @@ import (
 
 	"github.com/tidewater/relay/internal/verify"
 	"github.com/tidewater/relay/internal/verify/capture"
-	"github.com/tidewater/relay/internal/verify/client"
+	"github.com/tidewater/relay/internal/verify/fleet"
 	"github.com/tidewater/relay/internal/verify/history"
 )
 
@@ -23,11 +23,11 @@ func (r *run) finish(ctx context.Context) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	trace, err := capture.Close(r.taps)
+	trace, hops, err := r.endCapture()
 	if err != nil {
 		return nil, err
 	}
-	e := evidence{Options: r.Options, log: r.log, records: results.Records, trace: trace, vips: []netip.Addr{r.lab.VIP4, r.lab.VIP6}, end: end}
+	e := evidence{Options: r.Options, log: r.log, lab: r.lab, records: results.Records, trace: trace, hops: hops, end: end}
 	return e.judge(), nil
 }
 
@@ -35,9 +35,10 @@ func (r *run) finish(ctx context.Context) (*Report, error) {
 type evidence struct {
 	Options
 	log
+	lab     fleet.Status
 	records []history.Record
 	trace   capture.Trace
-	vips    []netip.Addr
+	hops    map[capture.Flow][]capture.Hop
 	end     time.Duration // of the traffic
 }
 
@@ -46,10 +47,9 @@ func (e evidence) judge() *Report {
 		Options: e.Options, Seconds: e.end.Seconds(), Struck: e.faults, Operations: e.operations, PowerOffs: e.powerOffs,
 		Lost: map[string]int{}, Violations: append(verify.Violations{}, e.violations...),
 	}
-	expect := capture.Expectations{
-		MaxMoves: e.operations, Faulty: e.Faults > 0, Died: e.died,
-		Left: map[netip.AddrPort]bool{}, Lost: map[netip.AddrPort]bool{},
-	}
+	expect := capture.Expectations{MaxMoves: e.operations, Left: map[netip.AddrPort]bool{}, Lost: e.lost, Died: e.died}
+	refusals := e.refusals()
+	slices.SortStableFunc(e.records, func(a, b history.Record) int { return a.Ended.Compare(b.Ended) })
 	var found tally
 	var kept []history.Record
 	for _, c := range e.records {
@@ -60,15 +60,17 @@ func (e evidence) judge() *Report {
 			kept = append(kept, c)
 			continue
 		}
+		if refusals.take(c) {
+			report.Lost["refused while a gateway booted"]++
+			continue
+		}
 		cause, promise, what := e.account(c)
 		found.add(cause == "", promise, what, func() string { return e.story(c) })
 		if cause != "" {
 			report.Lost[cause]++
-			expect.Lost[c.Local] = true
 		}
 	}
 	found.report(&report.Violations)
-	e.excuseRefusals(expect)
 	report.Capture = capture.Check(e.trace, expect)
 	report.Violations.CheckCapture(report.Capture)
 	e.measure(report, kept)
@@ -79,61 +81,40 @@ func (e evidence) judge() *Report {
 // account returns the fault that cost a client its connection or, if none did,
 // the promise that this breaks.
 func (e evidence) account(c history.Record) (cause string, promise verify.Promise, what string) {
-	if c.Ending == history.Broken {
+	l := e.lifeOf(c)
+	d, explained := e.deathOf(l)
+	explained = explained && c.Ended.After(d.from)
+	switch {
+	case explained && d.wholeHost && e.swallowed(c, l, d):
+		return "", verify.AllOrNothing, "lost their host, and then sent something that a sound node did not answer"
+	case c.Ending == history.Broken && explained && d.wholeHost && e.outOfLuck(c, l, d):
+		return "timed out, since later faults took every try", "", ""
+	case c.Ending == history.Broken:
 		return "", verify.AllOrNothing, "timed out or broke, and were never reset"
-	}
-	_, life := e.life(c)
-	i := lastSent(life)
-	for _, d := range slices.Backward(e.deaths) {
-		switch {
-		case i < 0 && d.refuses(c):
-			return "refused while a gateway booted", "", ""
-		case i < 0 || !d.explains(c, e.trace.Gateways[life[i].Gateway], life[i]):
-		case c.Ending == history.Reset || !d.wholeHost: // the kernel closes a dead worker's sockets politely
-			return d.cause, "", ""
-		}
+	case explained && (c.Ending == history.Reset || !d.wholeHost): // the kernel closes a dead worker's sockets politely
+		return d.cause, "", ""
 	}
 	return "", verify.NoResetOrFIN, "were reset or closed, and no fault explains it"
 }
 
-// life returns what the gateways sent to a client.
-func (e evidence) life(c history.Record) (capture.Flow, []capture.Segment) {
-	vip := e.vips[0]
-	if c.Local.Addr().Is6() {
-		vip = e.vips[1]
-	}
-	flow := capture.Flow{Server: netip.AddrPortFrom(vip, client.Protocols[c.Protocol].Port), Client: c.Local}
-	for _, life := range e.trace.Lives(flow) {
-		if len(life) > 0 && life[0].Time >= sinceEpoch(c.Began) {
-			return flow, life
+// deathOf returns the first death that explains the end of a connection.
+func (e evidence) deathOf(l life) (first death, found bool) {
+	for _, d := range e.deaths {
+		if (!found || d.from.Before(first.from)) && d.explains(l) {
+			first, found = d, true
 		}
 	}
-	return flow, nil
+	return first, found
 }
 
-// lastSent is the index of the last segment that came from a socket, or -1.
-func lastSent(life []capture.Segment) int {
-	for i, s := range slices.Backward(life) {
-		if s.Flags&capture.RST == 0 {
-			return i
-		}
+// lost is for [capture.Expectations].
+func (e evidence) lost(flow capture.Flow, segments []capture.Segment) (since time.Duration, lost bool) {
+	l := life{flow, segments, e.trace.Gateways}
+	if e.refusedByABoot(l) {
+		return 0, true
 	}
-	return -1
-}
-
-// excuseRefusals covers the resets of SYNs, whose clients never had an address to record.
-func (e evidence) excuseRefusals(expect capture.Expectations) {
-	for flow := range e.trace.Flows {
-		for _, life := range e.trace.Lives(flow) {
-			first := life[0]
-			refused := history.Record{Ending: history.Reset, Ended: time.Unix(0, int64(life[len(life)-1].Time))}
-			if lastSent(life) < 0 && slices.ContainsFunc(e.deaths, func(d death) bool {
-				return d.gateway == e.trace.Gateways[first.Gateway] && d.refuses(refused)
-			}) {
-				expect.Lost[flow.Client] = true
-			}
-		}
-	}
+	d, lost := e.deathOf(l)
+	return sinceEpoch(d.from), lost
 }
 
 func (e evidence) died(gateway string, from, to time.Duration) bool {
@@ -144,12 +125,13 @@ func (e evidence) died(gateway string, from, to time.Duration) bool {
 
 func (e evidence) story(c history.Record) string {
 	story := fmt.Sprintf("client %d (%s from %s, from %s to %s): %s", c.Client, c.Protocol, c.Local, clock(c.Began), clock(c.Ended), c.Problem)
-	flow, life := e.life(c)
-	if len(life) == 0 {
+	l := e.lifeOf(c)
+	if len(l.segments) == 0 {
 		return story
 	}
-	at := life[min(lastSent(life)+1, len(life)-1)]
-	return fmt.Sprintf("%s; at %s, %s", story, clock(time.Unix(0, int64(at.Time))), e.trace.Story(flow, life, at))
+	_, last, _ := l.lastSent()
+	at := l.segments[min(slices.Index(l.segments, last)+1, len(l.segments)-1)]
+	return fmt.Sprintf("%s; at %s, %s\n  its last packets went at %s", story, clock(time.Unix(0, int64(at.Time))), e.trace.Story(l.flow, l.segments, at), e.whereTheyWent(c, l))
 }
 
 // measure judges the stall where no fault can be the cause, and whether enough happened.

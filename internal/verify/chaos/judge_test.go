@@ -7,65 +7,192 @@ import (
 
 	"github.com/tidewater/relay/internal/verify"
 	"github.com/tidewater/relay/internal/verify/capture"
+	"github.com/tidewater/relay/internal/verify/fleet"
 	"github.com/tidewater/relay/internal/verify/history"
+	"github.com/tidewater/relay/internal/verify/survey"
 )
+
+var flow = capture.Flow{Server: netip.MustParseAddrPort("192.0.2.1:7001"), Client: netip.MustParseAddrPort("198.19.1.1:40000")}
 
 func at(seconds int) time.Time { return time.Unix(int64(seconds), 0) }
 
+func gw(n int) netip.Addr { return netip.AddrFrom4([4]byte{10, 0, 0, byte(n)}) }
+
 // A loss starts as a client that last heard from gw1 at 9 s and was reset at
-// 20 s, and a gw1 that lost its power between 10 and 11 s.
+// 100 s, and a gw1 that had its socket, and lost its power between 10 and 12 s.
 type loss struct {
+	evidence
 	client history.Record
-	last   capture.Segment
 	death  death
 }
 
-func (l *loss) sentBy(gateway uint16, seconds int) {
-	l.last = capture.Segment{Gateway: gateway - 1, Time: sinceEpoch(at(seconds)), Flags: capture.ACK}
+func newLoss() *loss {
+	l := &loss{
+		client: history.Record{Protocol: "tcp", Local: flow.Client, Began: at(1), Ended: at(100), Ending: history.Reset},
+		death:  death{cause: "kill", gateway: "gw1", addr: gw(1), wholeHost: true, from: at(10), struck: at(11), until: at(12), surveyed: at(13), mended: at(14)},
+	}
+	l.lab = fleet.Status{VIP4: flow.Server.Addr(), Nodes: []fleet.Node{{Name: "front1", Role: "front"}}}
+	l.trace = capture.Trace{Gateways: []string{"gw1", "gw2", "gw3"}, Flows: map[capture.Flow][]capture.Segment{}}
+	l.hops = map[capture.Flow][]capture.Hop{}
+	for i, name := range l.trace.Gateways {
+		l.lab.Nodes = append(l.lab.Nodes, fleet.Node{Name: name, Role: "gateway", Addrs: []netip.Addr{gw(i + 1)}})
+	}
+	l.sends(1, 9, capture.ACK)
+	l.had(survey.Serving)
+	return l
 }
 
-func (l *loss) listed() { l.death.sockets = map[netip.AddrPort]bool{l.client.Local: true} }
+func (l *loss) sends(gateway uint16, seconds int, flags uint8) {
+	l.trace.Flows[flow] = append(l.trace.Flows[flow], capture.Segment{Gateway: gateway - 1, Time: sinceEpoch(at(seconds)), Flags: flags})
+}
 
-func (l *loss) alsoOn(gateways ...string) {
-	l.death.elsewhere = map[string]map[netip.AddrPort]bool{"gw2": {}, "gw3": {}}
+func (l *loss) onlySender(gateway uint16, seconds int, flags uint8) {
+	clear(l.trace.Flows)
+	l.sends(gateway, seconds, flags)
+}
+
+func (l *loss) had(s survey.Standing) { l.death.had = survey.Sockets{flow: {Standing: s}} }
+
+func (l *loss) elsewhere(s survey.Standing, peer int) {
+	l.death.elsewhere = append(l.death.elsewhere, survey.Sockets{flow: {Standing: s, Peer: gw(peer)}})
+}
+
+// passedThrough is a connection that gw2 last sent for, and of which gw1 had nothing.
+func (l *loss) passedThrough() {
+	l.onlySender(2, 9, capture.ACK)
+	l.had(survey.Absent)
+}
+
+// tries sends a packet of the client's to a front, and from there through some gateways.
+func (l *loss) tries(seconds int, gateways ...int) {
+	hop := capture.Hop{Time: sinceEpoch(at(seconds))}
+	l.hops[flow] = append(l.hops[flow], hop)
 	for _, g := range gateways {
-		l.death.elsewhere[g][l.client.Local] = true
+		hop = capture.Hop{Time: hop.Time + 1, From: hop.To, To: gw(g).As4()}
+		l.hops[flow] = append(l.hops[flow], hop)
+	}
+}
+
+func (l *loss) out(node string, from, to int) {
+	l.outages = append(l.outages, outage{node, sinceEpoch(at(from)), sinceEpoch(at(to))})
+}
+
+func (l *loss) timesOut() { l.client.Ending, l.client.TimedOut = history.Broken, true }
+
+func (l *loss) ofAWorker() { l.death.wholeHost = false }
+
+const explained = verify.Promise("")
+
+type lossCases map[string]struct {
+	change func(*loss)
+	want   verify.Promise
+}
+
+func (cases lossCases) run(t *testing.T) {
+	for name, test := range cases {
+		l := newLoss()
+		test.change(l)
+		l.deaths = append(l.deaths, l.death)
+		if cause, broken, _ := l.account(l.client); broken != test.want || (cause == "") == (test.want == explained) {
+			t.Errorf("%s: put down to %q, breaking %q; want it to break %q", name, cause, broken, test.want)
+		}
 	}
 }
 
 func TestOnlyItsOwnHostOrWorkerExplainsALoss(t *testing.T) {
-	const explained = verify.Promise("")
-	for name, test := range map[string]struct {
-		change func(*loss)
-		want   verify.Promise
-	}{
+	const ack, reported = capture.ACK, verify.NoResetOrFIN
+	lossCases{
 		"on the dead host":              {func(*loss) {}, explained},
-		"committed to it, and not sent": {func(l *loss) { l.sentBy(2, 9); l.listed() }, explained},
-		"left in doubt on its target":   {func(l *loss) { l.sentBy(2, 9); l.alsoOn("gw3") }, explained},
-		"still with its last sender":    {func(l *loss) { l.sentBy(2, 9); l.alsoOn("gw2", "gw3") }, verify.NoResetOrFIN},
-		"on no gateway at all":          {func(l *loss) { l.sentBy(2, 9); l.alsoOn() }, verify.NoResetOrFIN},
-		"on another host":               {func(l *loss) { l.sentBy(2, 9) }, verify.NoResetOrFIN},
-		"dormant on it, then resumed":   {func(l *loss) { l.sentBy(2, 15); l.listed() }, verify.NoResetOrFIN},
-		"on its next life":              {func(l *loss) { l.sentBy(1, 15) }, verify.NoResetOrFIN},
-		"lost before it died":           {func(l *loss) { l.client.Ended = at(9) }, verify.NoResetOrFIN},
-		"closed as if all were well":    {func(l *loss) { l.client.Ending = history.Closed }, verify.NoResetOrFIN},
-		"left to time out":              {func(l *loss) { l.client.Ending = history.Broken }, verify.AllOrNothing},
-		"the dead worker's":             {func(l *loss) { l.death.wholeHost = false; l.client.Ending = history.Closed; l.listed() }, explained},
-		"another worker's":              {func(l *loss) { l.death.wholeHost = false }, verify.NoResetOrFIN},
+		"committed to it, and not sent": {func(l *loss) { l.onlySender(2, 9, ack); l.had(survey.Dormant) }, explained},
+		"its SYN cookie":                {func(l *loss) { l.onlySender(1, 9, capture.SYN|ack); l.had(survey.Absent) }, explained},
+		"on another host":               {(*loss).passedThrough, reported},
+		"gone from it before it died":   {func(l *loss) { l.had(survey.Absent) }, reported},
+		"an earlier use's TIME_WAIT":    {func(l *loss) { l.passedThrough(); l.had(survey.Ended) }, reported},
+		"on its next life":              {func(l *loss) { l.sends(1, 15, ack) }, reported},
+		"lost before it died":           {func(l *loss) { l.client.Ended = at(9) }, reported},
+		"closed as if all were well":    {func(l *loss) { l.client.Ending = history.Closed }, reported},
+
+		"in doubt, and it was the source":   {func(l *loss) { l.passedThrough(); l.elsewhere(survey.Dormant, 1) }, explained},
+		"in doubt, but another's":           {func(l *loss) { l.passedThrough(); l.elsewhere(survey.Dormant, 2) }, reported},
+		"a leftover on some gateway":        {func(l *loss) { l.passedThrough(); l.elsewhere(survey.Fenced, 1) }, reported},
+		"its commit had reached the target": {func(l *loss) { l.elsewhere(survey.Serving, 0) }, reported},
+		"its target has passed it on":       {func(l *loss) { l.elsewhere(survey.Leaving, 3) }, reported},
+		"a target, whose source aborted":    {func(l *loss) { l.onlySender(2, 9, ack); l.had(survey.Dormant); l.elsewhere(survey.Serving, 0) }, reported},
+		"a target, whose source sent again": {func(l *loss) { l.onlySender(2, 12, ack); l.had(survey.Dormant) }, reported},
+		"a target, whose source may commit": {func(l *loss) { l.onlySender(2, 9, ack); l.had(survey.Dormant); l.elsewhere(survey.Leaving, 1) }, explained},
+		"a stale copy lies on some third":   {func(l *loss) { l.elsewhere(survey.Dormant, 2) }, explained},
+
+		"the dead worker's":           {func(l *loss) { l.ofAWorker(); l.client.Ending = history.Closed; l.sends(1, 30, ack) }, explained},
+		"another worker's":            {func(l *loss) { l.ofAWorker(); l.had(survey.Absent) }, reported},
+		"in doubt, and a worker died": {func(l *loss) { l.ofAWorker(); l.passedThrough(); l.elsewhere(survey.Dormant, 1) }, reported},
+		"it outlived the worker":      {func(l *loss) { l.ofAWorker(); l.sends(2, 12, ack); l.sends(1, 13, ack) }, reported},
+	}.run(t)
+}
+
+func TestADeadHostsClientIsOwedAResetForWhateverItSends(t *testing.T) {
+	const rst, reported = capture.RST, verify.AllOrNothing
+	lossCases{
+		"answered":                         {func(l *loss) { l.tries(40, 2); l.sends(2, 41, rst) }, explained},
+		"sent to the dead, within 15 s":    {func(l *loss) { l.tries(24, 1) }, explained},
+		"sent to the dead, later":          {func(l *loss) { l.tries(26, 1) }, reported},
+		"the same, with the store down":    {func(l *loss) { l.tries(26, 1); l.out(allStores, 12, 20) }, explained},
+		"forwarded to the dead":            {func(l *loss) { l.tries(40, 2, 1) }, reported},
+		"swallowed by the heir":            {func(l *loss) { l.tries(40, 2) }, reported},
+		"swallowed, though reset at last":  {func(l *loss) { l.tries(40, 2); l.tries(90, 2); l.sends(2, 91, rst) }, reported},
+		"swallowed between agents' faults": {func(l *loss) { l.tries(40, 2); l.out("gw2", 30, 35); l.out("gw2", 45, 50) }, reported},
+		"swallowed while another was out":  {func(l *loss) { l.tries(40, 2); l.out("gw3", 39, 41) }, reported},
+		"held for that, and then lost":     {func(l *loss) { l.tries(40, 2); l.out("gw3", 39, 41); l.out("gw2", 45, 50) }, explained},
+		"lost with the heir's own fault":   {func(l *loss) { l.tries(40, 2); l.out("gw2", 39, 41) }, explained},
+		"swallowed by a front":             {func(l *loss) { l.tries(40) }, reported},
+		"lost with a front":                {func(l *loss) { l.tries(40); l.out("front1", 39, 41) }, explained},
+		"timed out, every try lost":        {func(l *loss) { l.timesOut(); l.tries(40, 2); l.out("gw2", 39, 41) }, explained},
+		"timed out, one try swallowed":     {func(l *loss) { l.timesOut(); l.tries(40, 2); l.out("gw2", 39, 41); l.tries(60, 3) }, reported},
+		"timed out, and never seen to try": {(*loss).timesOut, reported},
+		"timed out, deaf to a reset":       {func(l *loss) { l.timesOut(); l.tries(40, 2); l.sends(2, 41, rst) }, reported},
+		"timed out, though its host lived": {func(l *loss) { l.timesOut(); l.passedThrough(); l.tries(40, 2); l.out("gw2", 39, 41) }, reported},
+		"broke, rather than timed out":     {func(l *loss) { l.client.Ending = history.Broken; l.tries(40, 2); l.out("gw2", 39, 41) }, reported},
+	}.run(t)
+}
+
+func TestOnlyADeathExcusesACapturedReset(t *testing.T) {
+	const fin, rst = capture.FIN | capture.ACK, capture.RST
+	for name, test := range map[string]struct {
+		change  func(*loss)
+		excused bool
+	}{
+		"the heir's":                      {func(l *loss) { l.sends(2, 20, rst) }, true},
+		"one from before the death":       {func(l *loss) { l.onlySender(1, 5, capture.ACK); l.sends(1, 6, rst) }, false},
+		"after a FIN on the dead host":    {func(l *loss) { l.sends(1, 9, fin); l.had(survey.Ended); l.sends(2, 20, rst) }, true},
+		"after a FIN elsewhere":           {func(l *loss) { l.passedThrough(); l.sends(2, 9, fin); l.sends(3, 20, rst) }, false},
+		"after a move had repeated a FIN": {func(l *loss) { l.passedThrough(); l.sends(2, 20, fin); l.sends(3, 20, fin); l.sends(3, 20, rst) }, false},
+		"on the tuple's next connection":  {func(l *loss) { l.sends(2, 30, capture.SYN|capture.ACK); l.sends(2, 31, rst) }, false},
+		"a refusal as it boots":           {func(l *loss) { l.onlySender(1, 13, rst|capture.ACK) }, true},
+		"a refusal once it has booted":    {func(l *loss) { l.sends(1, 15, rst|capture.ACK) }, false},
+		"another gateway's refusal":       {func(l *loss) { l.onlySender(2, 13, rst|capture.ACK) }, false},
 	} {
-		l := loss{
-			client: history.Record{Protocol: "tcp", Local: netip.MustParseAddrPort("198.19.1.1:40000"), Began: at(1), Ended: at(20), Ending: history.Reset},
-			death:  death{cause: "kill", gateway: "gw1", wholeHost: true, from: at(10), until: at(11), mended: at(12)},
+		l := newLoss()
+		test.change(l)
+		l.deaths = []death{l.death}
+		summary := capture.Check(l.trace, capture.Expectations{MaxMoves: 9, Left: map[netip.AddrPort]bool{flow.Client: true}, Lost: l.lost})
+		if excused := len(summary.Breaches) == 0; excused != test.excused {
+			t.Errorf("%s: the capture found %+v", name, summary.Breaches)
 		}
-		l.sentBy(1, 9)
-		test.change(&l)
-		server := netip.MustParseAddrPort("192.0.2.1:7001")
-		e := evidence{log: log{deaths: []death{l.death}}, vips: []netip.Addr{server.Addr()}, trace: capture.Trace{
-			Gateways: []string{"gw1", "gw2"},
-			Flows:    map[capture.Flow][]capture.Segment{{Server: server, Client: l.client.Local}: {l.last}},
-		}}
-		if cause, broken, _ := e.account(l.client); broken != test.want || (cause == "") == (test.want == explained) {
-			t.Errorf("%s: put down to %q, breaking %q; want it to break %q", name, cause, broken, test.want)
+	}
+}
+
+func TestARefusalExcusesOneClient(t *testing.T) {
+	l := newLoss()
+	l.onlySender(1, 13, capture.RST|capture.ACK)
+	l.deaths = []death{l.death}
+	refusals := l.refusals()
+	for i, test := range []struct {
+		protocol     string
+		began, ended int
+		want         bool
+	}{{"tcp", 11, 12, false}, {"tls", 12, 14, false}, {"tcp", 12, 14, true}, {"tcp", 12, 14, false}} {
+		c := history.Record{Protocol: test.protocol, Began: at(test.began), Ended: at(test.ended), Ending: history.Reset}
+		if got := refusals.take(c); got != test.want {
+			t.Errorf("client %d, %+v: excused is %v", i, test, got)
 		}
 	}
 }

@@ -40,8 +40,9 @@ type run struct {
 	broken   claims // nodes that have a fault
 	operated claims // gateways that an operator is working on
 
-	mu   sync.Mutex
-	taps []*capture.Tap
+	mu    sync.Mutex
+	taps  []*capture.Tap
+	trail *capture.Trail
 	log
 }
 
@@ -51,6 +52,7 @@ type log struct {
 	operations int
 	powerOffs  int // of gateways, as soon as they were drained
 	deaths     []death
+	outages    []outage
 	violations verify.Violations
 }
 
@@ -71,7 +73,7 @@ func Run(ctx context.Context, f fleet.Fleet, options Options, progress io.Writer
 	if r.lab, err = f.Status(ctx); err != nil {
 		return nil, err
 	}
-	defer func() { _, _ = capture.Close(r.taps) }() // on the way out after an error
+	defer func() { _, _, _ = r.endCapture() }() // on the way out after an error
 	for _, g := range r.lab.Role("gateway") {
 		if err := r.tap(g); err != nil {
 			return nil, err
@@ -155,6 +157,9 @@ func (r *run) storm(ctx context.Context) error {
 		if err := r.load.SleepUntil(ctx, time.Duration(calm.To)*round); err != nil {
 			return err
 		}
+		if err := r.follow(); err != nil {
+			return err
+		}
 		return r.inflict(ctx)
 	})
 	return group.Wait()
@@ -168,6 +173,27 @@ func (r *run) tap(g fleet.Node) error {
 		}
 		return err
 	})
+}
+
+// follow starts the trail, which is needed only once there are faults.
+func (r *run) follow() error {
+	if r.Faults == 0 {
+		return nil
+	}
+	return fleet.Node{Name: "the router", Netns: r.lab.RouterNetns}.Enter(func() (err error) {
+		r.trail, err = capture.Follow(r.lab.VIP4, r.lab.VIP6)
+		return err
+	})
+}
+
+func (r *run) endCapture() (trace capture.Trace, hops map[capture.Flow][]capture.Hop, err error) {
+	trace, err = capture.Close(r.taps)
+	if r.trail == nil {
+		return trace, nil, err
+	}
+	hops, dropped, trailErr := r.trail.Close()
+	trace.Dropped += dropped
+	return trace, hops, errors.Join(err, trailErr)
 }
 
 func (r *run) keepLogs() error {

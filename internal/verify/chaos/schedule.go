@@ -30,10 +30,11 @@ type kind struct {
 type scope int
 
 const (
-	itsNode  scope = iota
-	aPair          // and any other node
-	itsRole        // all the nodes that have it
-	theFleet       // nothing else may fail or be operated meanwhile
+	itsNode    scope = iota
+	itsWorkers       // its node too, though it leaves the gate and the agent alone
+	aPair            // and any other node
+	itsRole          // all the nodes that have it
+	theFleet         // nothing else may fail or be operated meanwhile
 )
 
 const (
@@ -64,8 +65,8 @@ var kinds = []kind{
 	{"wipe-store", 1, stores, itsRole, instant, 3 * time.Second, reboot("--wipe")},
 	{"kill-all-stores", 1, stores, itsRole, instant, 5 * time.Second, rebootAllStores()},
 	{"wipe-all-stores", 1, stores, itsRole, instant, 5 * time.Second, rebootAllStores("--wipe")},
-	{"kill-worker", 3, gateways, itsNode, instant, time.Second, (*run).killWorker},
-	{"restart-workers", 6, gateways, itsNode, instant, instant, (*run).restartWorkers},
+	{"kill-worker", 3, gateways, itsWorkers, instant, time.Second, (*run).killWorker},
+	{"restart-workers", 6, gateways, itsWorkers, instant, instant, (*run).restartWorkers},
 	{"kill-target", 1, gateways, theFleet, instant, 300 * time.Millisecond, (*run).killTarget},
 }
 
@@ -140,11 +141,15 @@ func (r *run) inflict(ctx context.Context) error {
 			defer room.Release(1)
 			defer r.broken.release(f.needs...)
 			r.say("fault %d: %v", i+1, f)
+			began := time.Now()
 			if err := f.inflict(r, ctx, f); err != nil {
 				return fmt.Errorf("fault %d, %v: %w", i+1, f, err)
 			}
 			r.say("fault %d is mended", i+1)
-			r.note(func() { r.faults[f.name]++ })
+			r.note(func() {
+				r.faults[f.name]++
+				r.outages = append(r.outages, f.outages(began)...)
+			})
 			return nil
 		})
 	}

@@ -20,6 +20,7 @@ type Status struct {
 	Logins       int        `json:"logins"`
 	Nodes        []Node     `json:"nodes"`
 	BackbonePIDs []int      `json:"backbone_pids"`
+	RouterNetns  string     `json:"router_netns"`
 }
 
 // A Node is one of the lab's machines.

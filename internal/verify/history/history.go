@@ -1,7 +1,9 @@
 package history
 
 import (
+	"errors"
 	"math"
+	"os"
 	"time"
 
 	"github.com/tidewater/relay/internal/verify/workload"
@@ -102,7 +104,7 @@ func (h *History) End(how Ending, cause error) {
 	if h.Ending != Open {
 		return
 	}
-	h.Ending = how
+	h.Ending, h.TimedOut = how, errors.Is(cause, os.ErrDeadlineExceeded)
 	if cause != nil {
 		h.note("%v", cause)
 	}

@@ -39,6 +39,7 @@ type Record struct {
 	Gateway      string // the one named in the last PONG
 	Moves        int    // changes of gateway since Home
 	Ending       Ending
+	TimedOut     bool      // it is Broken because the client's patience ran out
 	Began, Ended time.Time // by the wall clock, as in a capture
 	Wrong        int
 	Missing      int

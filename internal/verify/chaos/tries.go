@@ -1,0 +1,89 @@
+package chaos
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tidewater/relay/internal/verify/capture"
+	"github.com/tidewater/relay/internal/verify/history"
+)
+
+// A client whose host has died is owed a reset for whatever it sends. But TCP
+// tries again ever more seldom, at 13, 26, 52 and 104 s, and each of those may
+// fall into some later fault. So the packets are judged, and not only the wait.
+
+// tries returns the hops of what a client sent between its host's death and its end.
+func (e evidence) tries(c history.Record, l life, d death) []capture.Hop {
+	return slices.DeleteFunc(slices.Clone(e.hops[l.flow]), func(h capture.Hop) bool {
+		return h.Time < sinceEpoch(d.struck) || h.Time > sinceEpoch(c.Ended)
+	})
+}
+
+// swallowed reports whether one of the client's packets drew no reset in time,
+// and went no further than a node that had no fault.
+func (e evidence) swallowed(c history.Record, l life, d death) bool {
+	served := e.unserved(d).to
+	return slices.ContainsFunc(e.tries(c, l, d), func(h capture.Hop) bool {
+		due := max(h.Time+servedAgain, served)
+		answered := slices.ContainsFunc(l.segments, func(s capture.Segment) bool { return isReset(s) && s.Time >= h.Time && s.Time <= due })
+		return !answered && !e.passedOn(l.flow, h, due) && !e.lostToAFault(h, due)
+	})
+}
+
+func (e evidence) passedOn(f capture.Flow, h capture.Hop, due time.Duration) bool {
+	return slices.ContainsFunc(e.hops[f], func(next capture.Hop) bool {
+		if e.receiver(h) == aFront { // which holds nothing back
+			return next.Time >= h.Time && next.Time < h.Time+settling && e.receiver(next) != aFront
+		}
+		return next.Time >= h.Time && next.Time <= due && next.From == h.To
+	})
+}
+
+func (e evidence) lostToAFault(h capture.Hop, due time.Duration) bool {
+	receiver := e.receiver(h)
+	if receiver == aFront {
+		return e.isOut(h.Time, h.Time, names(e.lab.Role("front"))...)
+	}
+	// A gateway may hold a packet while it waits for another, and then fail itself.
+	if !e.isOut(h.Time, h.Time, names(e.lab.Role("gateway"))...) {
+		due = h.Time + settling
+	}
+	return e.isOut(h.Time, due, receiver)
+}
+
+// outOfLuck reports whether a client timed out although it kept trying and
+// nothing was swallowed, with no reset that could have reached it.
+func (e evidence) outOfLuck(c history.Record, l life, d death) bool {
+	reachedIt := func(s capture.Segment) bool {
+		return isReset(s) && s.Time < sinceEpoch(c.Ended) && !e.isOut(s.Time, s.Time, l.sender(s))
+	}
+	keptTrying := slices.ContainsFunc(e.tries(c, l, d), func(h capture.Hop) bool { return h.Time > sinceEpoch(d.from)+servedAgain })
+	return c.TimedOut && keptTrying && !slices.ContainsFunc(l.segments, reachedIt)
+}
+
+const aFront = "a front"
+
+func (e evidence) receiver(h capture.Hop) string {
+	for _, n := range e.lab.Nodes {
+		if slices.Contains(n.Addrs, netip.AddrFrom4(h.To)) {
+			return n.Name
+		}
+	}
+	return aFront
+}
+
+// whereTheyWent tells the end of a client's tries.
+func (e evidence) whereTheyWent(c history.Record, l life) string {
+	const maxHops = 16
+	_, last, _ := l.lastSent()
+	var stops []string
+	for _, h := range e.hops[l.flow] {
+		if h.Time > last.Time && h.Time <= sinceEpoch(c.Ended) {
+			stops = append(stops, fmt.Sprintf("%s to %s", clock(time.Unix(0, int64(h.Time))), e.receiver(h)))
+		}
+	}
+	return strings.Join(stops[max(0, len(stops)-maxHops):], ", ")
+}
