@@ -65,13 +65,13 @@ func TestASurveyTellsTheTwoSidesOfAHandoffApart(t *testing.T) {
 	conns := s.dial()
 	source, target := s.Record(s.source).Addr, s.Record(s.target).Addr
 	count := func(gateway string, want survey.Socket) (n int) {
-		var sockets survey.Sockets
+		var found survey.Gateway
 		s.Check(s.Enter(gateway, func() (err error) {
-			sockets, err = survey.Take(s.Pin(gateway, ""))
+			found, err = survey.Take(s.Pin(gateway, ""))
 			return err
 		}))
 		for _, c := range conns {
-			if sockets[capture.Flow{Server: c.RemoteAddr().(*net.TCPAddr).AddrPort(), Client: rig.ClientAddr(c)}] == want {
+			if found.Sockets[capture.Flow{Server: c.RemoteAddr().(*net.TCPAddr).AddrPort(), Client: rig.ClientAddr(c)}] == want {
 				n++
 			}
 		}

@@ -25,8 +25,9 @@ type death struct {
 	// dead, by until its sockets were lost, and by mended the gateway served again.
 	from, struck, until, mended time.Time
 
-	had       survey.Sockets   // by the dead
-	elsewhere []survey.Sockets // by each other gateway that was running, soon after
+	had       survey.Sockets          // by the dead
+	owned     func(capture.Flow) bool // the buckets of a dead host
+	elsewhere []survey.Sockets        // by each other gateway that was running, soon after
 	surveyed  time.Time
 }
 

@@ -78,10 +78,12 @@ func (r *run) cutOffGateway(ctx context.Context, f fault) error {
 // only way to know of one that had been committed to it and had yet to send.
 func (r *run) darken(ctx context.Context, f fault) (d death, err error) {
 	d = death{cause: f.name, gateway: f.node.Name, addr: f.node.Addrs[0], from: time.Now(), wholeHost: true}
-	if err = r.fleet.Fault(ctx, "cut", f.node.Name); err == nil {
-		d.struck = time.Now()
-		d.had, err = r.survey(f.node)
+	if err = r.fleet.Fault(ctx, "cut", f.node.Name); err != nil {
+		return d, err
 	}
+	d.struck = time.Now()
+	found, err := r.survey(f.node)
+	d.had, d.owned = found.Sockets, found.Owns
 	return d, err
 }
 

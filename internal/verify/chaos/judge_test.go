@@ -31,6 +31,7 @@ func newLoss() *loss {
 		client: history.Record{Protocol: "tcp", Local: flow.Client, Began: at(1), Ended: at(100), Ending: history.Reset},
 		death:  death{cause: "kill", gateway: "gw1", addr: gw(1), wholeHost: true, from: at(10), struck: at(11), until: at(12), surveyed: at(13), mended: at(14)},
 	}
+	l.death.owned = func(capture.Flow) bool { return true }
 	l.lab = fleet.Status{VIP4: flow.Server.Addr(), Nodes: []fleet.Node{{Name: "front1", Role: "front"}}}
 	l.trace = capture.Trace{Gateways: []string{"gw1", "gw2", "gw3"}, Flows: map[capture.Flow][]capture.Segment{}}
 	l.hops = map[capture.Flow][]capture.Hop{}
@@ -75,6 +76,14 @@ func (l *loss) tries(seconds int, gateways ...int) {
 
 func (l *loss) out(node string, from, to int) {
 	l.outages = append(l.outages, outage{node, sinceEpoch(at(from)), sinceEpoch(at(to))})
+}
+
+// gw3Dies has a second host lose its power at 35 s.
+func (l *loss) gw3Dies(ownsTheBucket bool) {
+	l.deaths = append(l.deaths, death{
+		gateway: "gw3", wholeHost: true, from: at(35), struck: at(35), until: at(36), mended: at(37),
+		owned: func(capture.Flow) bool { return ownsTheBucket },
+	})
 }
 
 func (l *loss) timesOut() { l.client.Ending, l.client.TimedOut = history.Broken, true }
@@ -143,6 +152,9 @@ func TestADeadHostsClientIsOwedAResetForWhateverItSends(t *testing.T) {
 		"swallowed while another was out":  {func(l *loss) { l.tries(40, 2); l.out("gw3", 39, 41) }, reported},
 		"held for that, and then lost":     {func(l *loss) { l.tries(40, 2); l.out("gw3", 39, 41); l.out("gw2", 45, 50) }, explained},
 		"lost with the heir's own fault":   {func(l *loss) { l.tries(40, 2); l.out("gw2", 39, 41) }, explained},
+		"its bucket lost its next owner":   {func(l *loss) { l.tries(40, 2); l.gw3Dies(true) }, explained},
+		"some other bucket did":            {func(l *loss) { l.tries(40, 2); l.gw3Dies(false) }, reported},
+		"the heir waits for a holder":      {func(l *loss) { l.tries(27, 2); l.out("gw3", 20, 28) }, explained},
 		"swallowed by a front":             {func(l *loss) { l.tries(40) }, reported},
 		"lost with a front":                {func(l *loss) { l.tries(40); l.out("front1", 39, 41) }, explained},
 		"timed out, every try lost":        {func(l *loss) { l.timesOut(); l.tries(40, 2); l.out("gw2", 39, 41) }, explained},

@@ -3,6 +3,8 @@ package chaos
 import (
 	"slices"
 	"time"
+
+	"github.com/tidewater/relay/internal/verify/capture"
 )
 
 // settling is time for a node that has been mended to renew its lease or catch up.
@@ -17,10 +19,10 @@ type outage struct {
 // outages returns those that a fault caused, if it struck at from and has just been mended.
 func (f fault) outages(from time.Time) (outages []outage) {
 	nodes := without([]string{f.node.Name, f.peer}, "")
-	switch {
-	case f.scope == theFleet, f.scope == itsWorkers:
+	switch f.scope {
+	case theFleet, itsWorkers:
 		return nil // a death stands for the first, and workers lose no packet
-	case f.scope == itsRole:
+	case itsRole:
 		nodes = []string{allStores}
 	}
 	for _, node := range nodes {
@@ -43,9 +45,30 @@ func (l log) unserved(d death) outage {
 	return o
 }
 
+// isOrphaned reports whether a flow's bucket had just lost its owner. The heir
+// resets nobody until it has heard from the holders, one of which may be out.
+func (e evidence) isOrphaned(f capture.Flow, when time.Duration) bool {
+	return slices.ContainsFunc(e.deaths, func(d death) bool {
+		if !d.wholeHost || when < sinceEpoch(d.from) || !d.owned(f) {
+			return false
+		}
+		end := e.unserved(d).to
+		return when <= end || slices.ContainsFunc(names(e.lab.Role("gateway")), func(holder string) bool {
+			return holder != d.gateway && e.isOutThroughout(end, when, holder)
+		})
+	})
+}
+
 // isOut reports whether any of nodes could lose packets at some time between from and to.
 func (l log) isOut(from, to time.Duration, nodes ...string) bool {
-	during := func(o outage) bool { return o.from <= to && o.to >= from && slices.Contains(nodes, o.node) }
-	return slices.ContainsFunc(l.outages, during) ||
-		slices.ContainsFunc(l.deaths, func(d death) bool { return d.wholeHost && during(l.unserved(d)) })
+	return l.anyOutage(func(o outage) bool { return o.from <= to && o.to >= from && slices.Contains(nodes, o.node) })
+}
+
+func (l log) isOutThroughout(from, to time.Duration, node string) bool {
+	return l.anyOutage(func(o outage) bool { return o.from <= from && o.to >= to && o.node == node })
+}
+
+func (l log) anyOutage(matches func(outage) bool) bool {
+	return slices.ContainsFunc(l.outages, matches) ||
+		slices.ContainsFunc(l.deaths, func(d death) bool { return d.wholeHost && matches(l.unserved(d)) })
 }

@@ -12,15 +12,15 @@ import (
 	"github.com/tidewater/relay/internal/verify/survey"
 )
 
-func (r *run) survey(g fleet.Node) (sockets survey.Sockets, err error) {
+func (r *run) survey(g fleet.Node) (found survey.Gateway, err error) {
 	err = g.Enter(func() error {
-		sockets, err = survey.Take(filepath.Join(r.lab.Dir, "nodes", g.Name, "run", "bpf"))
+		found, err = survey.Take(filepath.Join(r.lab.Dir, "nodes", g.Name, "run", "bpf"))
 		return err
 	})
 	if err != nil {
-		return nil, fmt.Errorf("list the sockets of %s: %w", g.Name, err)
+		return found, fmt.Errorf("list the sockets of %s: %w", g.Name, err)
 	}
-	return sockets, nil
+	return found, nil
 }
 
 // surveyOthers notes the other gateways' sockets. One that is off or booting has none to list.
@@ -29,8 +29,8 @@ func (r *run) surveyOthers(d *death) {
 		if g.Name == d.gateway {
 			continue
 		}
-		if sockets, err := r.survey(g); err == nil {
-			d.elsewhere = append(d.elsewhere, sockets)
+		if found, err := r.survey(g); err == nil {
+			d.elsewhere = append(d.elsewhere, found.Sockets)
 		}
 	}
 	d.surveyed = time.Now()

@@ -25,11 +25,10 @@ func (e evidence) tries(c history.Record, l life, d death) []capture.Hop {
 // swallowed reports whether one of the client's packets drew no reset in time,
 // and went no further than a node that had no fault.
 func (e evidence) swallowed(c history.Record, l life, d death) bool {
-	served := e.unserved(d).to
 	return slices.ContainsFunc(e.tries(c, l, d), func(h capture.Hop) bool {
-		due := max(h.Time+servedAgain, served)
+		due := h.Time + servedAgain
 		answered := slices.ContainsFunc(l.segments, func(s capture.Segment) bool { return isReset(s) && s.Time >= h.Time && s.Time <= due })
-		return !answered && !e.passedOn(l.flow, h, due) && !e.lostToAFault(h, due)
+		return !answered && !e.passedOn(l.flow, h, due) && !e.lostToAFault(h, due) && !e.isOrphaned(l.flow, h.Time)
 	})
 }
 

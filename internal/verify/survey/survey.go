@@ -34,18 +34,33 @@ type Socket struct {
 // Sockets are all of one gateway's.
 type Sockets map[capture.Flow]Socket
 
+// A Gateway is what a survey found.
+type Gateway struct {
+	Sockets Sockets
+	// Owns reports whether a flow's bucket was the gateway's, or in a handoff of its.
+	Owns func(capture.Flow) bool
+}
+
 // Take surveys the gateway in whose network namespace the calling thread is.
-func Take(pinDir string) (Sockets, error) {
+func Take(pinDir string) (Gateway, error) {
 	var memo struct{ Layout steering.Layout }
 	if err := datapath.ReadGateMemo(pinDir, &memo); err != nil || memo.Layout.Buckets == 0 {
-		return nil, errors.Join(errors.New("the gate has no layout"), err)
+		return Gateway{}, errors.Join(errors.New("the gate has no layout"), err)
 	}
 	// Routes first: a socket that leaves is gone before its bucket can be Local again.
 	gate, err := datapath.ViewGate(pinDir)
 	if err != nil {
-		return nil, err
+		return Gateway{}, err
+	}
+	owns := func(f capture.Flow) bool {
+		kind := gate.Buckets[memo.Layout.Bucket(steering.NewFlow(f.Client, f.Server))].Kind
+		return kind == steering.Local || kind == steering.InHandoff
 	}
 	listed, err := list()
+	return Gateway{classify(listed, gate, memo.Layout), owns}, err
+}
+
+func classify(listed []sockdiag.Socket, gate datapath.View, layout steering.Layout) Sockets {
 	sockets := Sockets{}
 	for f, route := range gate.Flows {
 		if route.Kind == steering.Quiet {
@@ -54,14 +69,14 @@ func Take(pinDir string) (Sockets, error) {
 	}
 	for _, s := range listed {
 		socket := Socket{Standing: Ended}
-		if f := steering.NewFlow(s.Remote, s.Local); !memo.Layout.Steers(f) {
+		if f := steering.NewFlow(s.Remote, s.Local); !layout.Steers(f) {
 			continue
 		} else if s.State != sockdiag.TimeWait {
-			socket = standing(gate, f, memo.Layout.Bucket(f))
+			socket = standing(gate, f, layout.Bucket(f))
 		}
 		sockets[capture.Flow{Server: s.Local, Client: s.Remote}] = socket
 	}
-	return sockets, err
+	return sockets
 }
 
 // list looks twice, since one look can miss a socket while others come and go.
