@@ -35,6 +35,10 @@ buckets again, and a drain was refused for stale epochs. A daemon that remembers
 the store. Each scenario then passed 8 of 8, and `TestAStoreThatHasForgottenABurialIsRestoredAfresh` pins the fix.
 `TestARememberedVerdictIsPutBack` now covers the dying only; that change is mine, and nobody else has checked it.
 
+**Chaos's `inDoubt` (a821768), and any reset after a FIN (8f411d6).** Both excuses are now [as narrow as the promises](chaos.md#narrowing-the-excuses).
+With them, [the rule for a client that times out](chaos.md#clients-that-were-never-reset) was replaced. It excuses one whose every try was lost to a
+fault, and newly holds each packet to 15 s. Nobody else has checked these yet.
+
 ## Sound
 
 | change | why |
@@ -60,14 +64,8 @@ load, and has since passed once on a quiet machine (`pace.md`). With `--size 100
 **Chaos's seed 13** broke `short-stall` at 215.5 ms, and passed when it was run again with the labs started apart. That is a change
 of timing with no fix, so the failure stands.
 
-**Chaos's `inDoubt` (a821768).** The loss that it excuses is allowed. But it does not check that the dead gateway was the source,
-so a socket stuck on a target is excused by any host's death. To narrow it, chaos must learn each dormant socket's source.
-
 **The planted `no-fence` (bfde7ce)** now stretches each freeze by 20 ms. That makes the bug easier to see, and no checker is looser.
 But chaos may miss a missing fence at real speeds; the simulation and the gate's tests are what guard it.
-
-**With faults, the capture excuses any reset after a gateway's FIN (8f411d6).** Chaos would miss the nudge in LAST_ACK. The
-bench and `internal/repair` catch it.
 
 ## Made while steadying the suite
 

@@ -44,6 +44,55 @@ next, so the bug now stretches each freeze, and was then caught on 51. And the t
 running, which gives up after 3 s with nowhere to go. All three of its faults failed so in one run. The spare now serves
 throughout, and is only stopped until the point is reached.
 
+## Clients that were never reset
+
+Seed 11 left a few clients to time out after 90 s. I took three guesses into it: they sent no keepalives, a quiet route swallowed
+their resets, or an owner forwarded to a dead holder. None was the cause. Nor was it true that they had nothing unacknowledged: the
+capture had only what the servers sent.
+
+With `--faults 14` it passed twice. With 70, `ss` on the client showed dozens of sockets in their seventh and eighth backoff, with
+data in flight, and such a socket sends no keepalive. So I ran `--faults 60 --churn 100` with a sniffer on the router. It failed, on 8
+clients. Of the 63 that I followed, each silent for over 28 s, **every unanswered try had been tunnelled to a gateway that was cut off, or had died in the last
+15 s or so**. One of them:
+
+| silent for | its try went to | which was |
+|---|---|---|
+| 12 s | gw2 | 2 s into `wipe-gateway`, after 7 s of `isolate-gateway` |
+| 18 s | gw2 | back, but all the stores had been wiped |
+| 32 s | gw2 | 2 s into `kill-gateway` |
+| 60 s | gw3 | dead, in `kill-target` |
+| 113 s | gw3 | sound, and the wait ended |
+
+The seed fixes the faults' order and lengths, so its deaths kept falling on TCP's backoff. Subscribers waited just as long, unnoticed:
+only visitors have a deadline. So the test was wrong twice. It blamed Relay for packets that it had itself destroyed, and it would have
+passed a reset that was swallowed for a minute.
+
+| option | why not |
+|---|---|
+| More patience | A plain loosening, and four lost tries make it 208 s. |
+| Cap the clients' backoff | They would no longer be stock, and more tries would hide a swallowed one. |
+| Excuse a timeout if faults were about | Some always are. |
+| **Follow each packet** | Chosen. The patience is still 90 s, and every dead host's client is now held to 15 s for each packet. |
+
+The guess about quiet routes was a real bug all the same, in two forms. Each restart of an agent gave them another minute. And an agent
+that restarted in a follow-up took every flow with no socket for a TIME_WAIT, so a rebooted holder's clients got no reset for that minute.
+The route now holds the time at which it ends, on a clock that runs from boot. `quiet_ends.txt`, `lost_straggler.txt` and
+`TestTheStragglersOfADeadHolderAreReset` fail without that. The last also shows that an owner stops forwarding to a holder that stays off.
+
+## Narrowing the excuses
+
+| was excused | is now |
+|---|---|
+| a socket gone from its last sender and lying on any gateway, by any host's death | only if that gateway's gate has it dormant, from the dead host |
+| anything that the dead host had last sent for, or had a socket for | not if it had already gone, or another gateway was serving it |
+| a connection that another gateway went on sending for, up to a second after the death | not |
+| any reset after a FIN, and any sender after such a reset | as in the bench |
+| every reset and FIN to a lost client's address and port, at any time | that connection's, from the death on |
+| any refusal between a gateway's death and its return | one client for each refusal that this gateway sent after it had lost power |
+| a cut of over 3 s | over 4.5 s, as promised |
+
+The gates are read from their pinned maps. Asking the agents would have been simpler, but in the case that began this the agent was dead.
+
 ## Figures
 
 Four labs ran side by side, each for about eight minutes, with every kind of fault:
@@ -62,7 +111,7 @@ to: 11 and 12 passed, 14 is above, and **13 broke `short-stall`**, with a p99 of
 of 14.2. All four labs were then in that window at once, on a host with a load average near 100. The second time they were
 started 18 s apart. Nothing in Relay was changed for it, and the load is only the likely cause.
 
-### Again on a quiet machine, with one violation that is still open
+### Again on a quiet machine, with one violation
 
 The same four, started together at `4c30fcc57e77`, after the drain's pace had become adaptive:
 
@@ -74,7 +123,7 @@ The same four, started together at `4c30fcc57e77`, after the drain's pace had be
 | 14 | 460,310 | 0 | 14.8 | 94.3 |
 
 Seed 11 broke `all-or-nothing`. One plain TCP client connected, had 116 bytes from gw1, and about a second after connecting heard the last
-of any gateway. It timed out 90 s later, never having been reset. Its logs were not kept, and **the cause is not known**. Two guesses, from reading: a `Quiet` route swallows the reset that the client is due, and each
+of any gateway. It timed out 90 s later, never having been reset. Its logs were not kept, and the cause was [found later](#clients-that-were-never-reset). Two guesses, from reading: a `Quiet` route swallows the reset that the client is due, and each
 restart of an agent renews it for 60 s; or an owner goes on forwarding to a holder that has lost the flow.
 
 At that commit the 60,000-connection `kill-target` run below kept every promise: p99 stall 58 ms among handoffs and 85 ms with the
@@ -92,7 +141,7 @@ Seeds 11 and 21 to 24, together, on the same code but for tests and documents. S
   No byte was wrong. They look like stragglers of gw1's buckets, whose holders lost their right to inherit along with the store,
   and kept sending. That was a guess from the record, and [a wrong one](heirs.md).
 
-Neither is fixed.
+[The first](#clients-that-were-never-reset) was the test's own fault.
 
 ### Before those
 
