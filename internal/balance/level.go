@@ -6,17 +6,21 @@ import (
 )
 
 // level moves want.Conns connections, or as many as it can within want.Traffic.
-// It takes buckets as they come, empty ones too, so that the target gets its
-// share of new connections as well.
+// It takes buckets as they come. An empty one goes where the one before it goes,
+// so that the target gets its share of new connections as well.
 func (d *draft) level(from, to int, want Load) (moves []move) {
 	var got Load
+	taking := false
 	for _, b := range d.buckets[from] {
 		if got.Conns >= want.Conns {
 			break
 		}
-		// The traffic is spent evenly, or a few busy buckets would leave none for the rest.
 		next := got.plus(b.Load)
-		if next.within(want) && float64(next.Traffic) <= float64(want.Traffic)*float64(next.Conns)/float64(want.Conns) {
+		if b.Load != (Load{}) {
+			// The traffic is spent evenly, or a few busy buckets would leave none for the rest.
+			taking = next.within(want) && float64(next.Traffic) <= float64(want.Traffic)*float64(next.Conns)/float64(want.Conns)
+		}
+		if taking {
 			got, moves = next, append(moves, d.book(from, move{b, to}))
 		}
 	}

@@ -1,6 +1,11 @@
 package balance_test
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/tidewater/relay/internal/balance"
+	"github.com/tidewater/relay/internal/steering"
+)
 
 func TestAPlanLeavesCountsEvenAndThenHasNothingToDo(t *testing.T) {
 	for name, test := range map[string]struct {
@@ -27,5 +32,26 @@ func TestAPlanLeavesCountsEvenAndThenHasNothingToDo(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+func TestEmptyBucketsMoveInProportionToFullOnes(t *testing.T) {
+	// The second gateway has no room for traffic, so few buckets can go to it as they come.
+	gateways := []balance.Gateway{
+		{Peer: peer(0), Load: balance.Load{Conns: 100, Traffic: 1e6}, Settled: true, Open: true},
+		{Peer: peer(1), Load: balance.Load{Conns: 1, Traffic: 1.1e6}, Settled: true, Open: true},
+	}
+	var own []balance.Bucket
+	for id := range steering.Bucket(1000) {
+		if own = append(own, balance.Bucket{ID: id}); id%10 == 0 {
+			own[id].Load = balance.Load{Conns: 1, Traffic: 1e4}
+		}
+	}
+	for traffic, want := range map[int]int{0: 490, 1.1e6: 49} {
+		gateways[1].Traffic = traffic
+		s := balance.Plan(gateways, [][]balance.Bucket{own, {{ID: 1000, Load: gateways[1].Load}}})[0][0]
+		if s.Conns != 49 || len(s.Buckets) > 490 || len(s.Buckets) < want-10 {
+			t.Errorf("to a gateway with traffic %d went %d connections in %d buckets", traffic, s.Conns, len(s.Buckets))
+		}
 	}
 }
