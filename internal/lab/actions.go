@@ -13,14 +13,7 @@ import (
 
 const handoverTimeout = 2 * time.Minute
 
-func (f *fault) kill(ctx context.Context) error {
-	release, err := takePrecedence(ctx)
-	if err != nil {
-		return err
-	}
-	defer release()
-	return f.powerOff(f.node)
-}
+func (f *fault) kill(context.Context) error { return f.powerOff(f.node) }
 
 func (f *fault) restart(ctx context.Context) error      { return f.boot(ctx, false) }
 func (f *fault) restartWiped(ctx context.Context) error { return f.boot(ctx, true) }
@@ -29,11 +22,7 @@ func (f *fault) boot(ctx context.Context, wipe bool) error {
 	if f.node.machine.Running() {
 		return errors.New("it is running; kill it first")
 	}
-	release, err := takePrecedence(ctx)
-	if err != nil {
-		return err
-	}
-	defer release()
+	var err error
 	// An interrupted kill may have left some of it. One that finished has removed this last.
 	if exists(f.node.machine.RunDir()) {
 		err = f.powerOff(f.node)

@@ -24,7 +24,6 @@ func Down(name string) error {
 		return err
 	}
 	defer unlock()
-	giveWay(context.Background())
 	return l.remove()
 }
 

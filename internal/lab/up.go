@@ -81,7 +81,6 @@ func (l *Lab) claimName(ctx context.Context) (unlock func(), err error) {
 func (l *Lab) build(ctx context.Context) error {
 	steps := []func(context.Context) error{l.issueCertificates, l.buildNetwork, l.startStores, l.startFleet, l.awaitServices}
 	for _, step := range steps {
-		giveWay(ctx)
 		if err := step(ctx); err != nil {
 			return err
 		}
