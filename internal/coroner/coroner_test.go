@@ -159,6 +159,19 @@ func TestOnlyAQuickElectionShortensTheWaitForTheStore(t *testing.T) {
 	}
 }
 
+func TestAnAgentMustShowItselfToANewLeader(t *testing.T) {
+	m := fleetOf(one, fleet.Alive)
+	for _, carried := range [][]string{nil, {m.Gateways[0].Name}} {
+		q, e := inquest{open: true, last: time.Minute, term: 2}, evidence([]string{m.Gateways[0].Name}, accuses)
+		e.Term, e.Carried = 3, carried
+		for since := time.Duration(0); since <= 2*carriedFor; since += round {
+			if got := q.verdicts(time.Minute+since, m, e); len(got) > 0 != (carried != nil && since >= carriedFor) {
+				t.Errorf("%v after the election, carried %v: condemned %v", since, carried, got)
+			}
+		}
+	}
+}
+
 func TestBurialWaitsForTheFrontsAndThenForTheLease(t *testing.T) {
 	b, dying := burials{}, fleetOf(one, fleet.Dying)
 	b.review(0, dying)

@@ -15,7 +15,9 @@ const (
 	// leaderSettles is enough after a mere election, for a new leader gives every
 	// agent that was present its whole time again.
 	leaderSettles = 1500 * time.Millisecond
-	maxElection   = 4 * time.Second
+	// carriedFor is how long an agent counts as present on its word to the last leader.
+	carriedFor  = 2500 * time.Millisecond
+	maxElection = 4 * time.Second
 )
 
 // An inquest weighs the evidence against suspects. Its zero value has not heard
@@ -25,6 +27,7 @@ type inquest struct {
 	since, last time.Duration
 	generation  string
 	term        uint64
+	termSince   time.Duration // that it has answered in this term, with no failure
 }
 
 func (q *inquest) adjourn() { q.open = false }
@@ -38,6 +41,9 @@ func (q *inquest) hear(now time.Duration, e fleet.Evidence) {
 	default:
 		q.since = now
 	}
+	if e.Term != q.term || !q.open || now-q.last > maxLapse {
+		q.termSince = now
+	}
 	q.open, q.last, q.generation, q.term = true, now, e.Generation, e.Term
 }
 
@@ -48,11 +54,15 @@ func (q *inquest) verdicts(now time.Duration, m fleet.Members, e fleet.Evidence)
 	}
 	var lost []fleet.Gateway
 	for _, g := range m.Gateways {
-		if g.Life == fleet.Alive && g.Incarnation != fleet.Unborn && isSilent(g.Peer, e) && !slices.Contains(e.Present, g.Name) {
+		if g.Life == fleet.Alive && g.Incarnation != fleet.Unborn && isSilent(g.Peer, e) && q.absent(g.Name, e) {
 			lost = append(lost, g)
 		}
 	}
 	return lost
+}
+
+func (q *inquest) absent(name string, e fleet.Evidence) bool {
+	return !slices.Contains(e.Present, name) || slices.Contains(e.Carried, name) && q.last-q.termSince >= carriedFor
 }
 
 // isSilent reports whether every front finds p silent, and one of them can hear.

@@ -4,6 +4,8 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
+	"strconv"
 	"strings"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -22,13 +24,18 @@ func (s *Store) Testify(ctx context.Context, front string, t fleet.Testimony) er
 func (s *Store) Evidence(ctx context.Context) (fleet.Evidence, error) {
 	keysOnly := clientv3.WithKeysOnly()
 	resp, err := s.txn(ctx, nil,
-		getPrefix(presentPrefix, keysOnly), getPrefix(frontsPrefix, keysOnly), getPrefix(evictedPrefix), getPrefix(testimonyPrefix))
+		getPrefix(presentPrefix), getPrefix(frontsPrefix, keysOnly), getPrefix(evictedPrefix), getPrefix(testimonyPrefix))
 	if err != nil {
 		return fleet.Evidence{}, err
 	}
 	e := fleet.Evidence{
 		Generation: string(resp.generation), Revision: resp.Header.Revision, Term: resp.Header.RaftTerm,
 		Present: names(results(resp, 0), presentPrefix), Testimony: map[string]fleet.Testimony{},
+	}
+	for i, kv := range results(resp, 0) {
+		if term, err := strconv.ParseUint(string(kv.Value), 10, 64); err == nil && term < e.Term {
+			e.Carried = append(e.Carried, e.Present[i])
+		}
 	}
 	for _, front := range names(results(resp, 1), frontsPrefix) {
 		e.Testimony[front] = fleet.Testimony{}
@@ -59,9 +66,11 @@ func names(kvs []*mvccpb.KeyValue, prefix string) []string {
 // Condemn marks a living gateway as dying, unless its agent is present or some
 // testimony has changed since the evidence was read.
 func (s *Store) Condemn(ctx context.Context, g fleet.Gateway, e fleet.Evidence) error {
-	return s.In(Generation(e.Generation)).advance(ctx, g, fleet.Alive, fleet.Dying,
-		unchanged(presentPrefix+g.Name, 0),
-		unchangedSince(testimonyPrefix, e.Revision))
+	absent := unchanged(presentPrefix+g.Name, 0)
+	if slices.Contains(e.Carried, g.Name) {
+		absent = clientv3.Compare(clientv3.ModRevision(presentPrefix+g.Name), "<", e.Revision+1)
+	}
+	return s.In(Generation(e.Generation)).advance(ctx, g, fleet.Alive, fleet.Dying, absent, unchangedSince(testimonyPrefix, e.Revision))
 }
 
 // Recondemn marks as dying a gateway that was condemned in a record that the

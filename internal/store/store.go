@@ -17,7 +17,7 @@
 //	/relay/fronts/evicted/NAME                 the router sends it no packets
 //	/relay/fronts/router                       written with every change to evicted/
 //	/relay/fronts/testimony/NAME               the gates that it finds silent
-//	/relay/present/NAME                        leased: the gateway's agent is in touch
+//	/relay/present/NAME                        leased: the gateway's agent is in touch, since this term of the store's
 //	/relay/succession                          written with every inheritance
 //	/relay/roll/record                         the hook and the gateways of a roll that has not ended
 //	/relay/roll/turns/NAME                     how far that gateway has come

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -187,17 +188,20 @@ const presenceTTL = 3 * time.Second
 // StayPresent shows that the named gateway's agent is in touch, until ctx ends.
 func (s *Store) StayPresent(ctx context.Context, name string) {
 	var lease clientv3.LeaseID
+	var term uint64
 	renew := func(ctx context.Context, member *clientv3.Client) error {
 		if lease != 0 {
-			_, err := member.KeepAliveOnce(ctx, lease)
-			return err
+			// A new leader prolongs the leases of the dead too, so the living tell it themselves.
+			if kept, err := member.KeepAliveOnce(ctx, lease); err != nil || kept.RaftTerm == term {
+				return err
+			}
 		}
 		granted, err := member.Grant(ctx, int64(presenceTTL/time.Second))
 		if err != nil {
 			return err
 		}
-		lease = granted.ID
-		_, err = member.Put(ctx, presentPrefix+name, "", clientv3.WithLease(lease))
+		lease, term = granted.ID, granted.RaftTerm
+		_, err = member.Put(ctx, presentPrefix+name, strconv.FormatUint(term, 10), clientv3.WithLease(lease))
 		return err
 	}
 	for ctx.Err() == nil {

@@ -20,6 +20,7 @@ func TestADeadGatewayIsReplacedInTimeThoughAStoreFails(t *testing.T) {
 	t.Parallel()
 	t.Run("a follower dies with it", storeLoss{}.run)
 	t.Run("the leader dies with it", storeLoss{leader: true}.run)
+	t.Run("the leader dies just before its agent is missed", storeLoss{leader: true, after: 2500 * time.Millisecond}.run)
 	t.Run("the leader dies just before the verdict", storeLoss{leader: true, after: 4 * time.Second}.run)
 }
 
@@ -57,4 +58,20 @@ func (s storeLoss) run(t *testing.T) {
 	}
 	r.ExpectResets(lost)
 	r.ExpectEchoes(kept)
+}
+
+func TestAnElectionDoesNotBuryAGatewayThatOnlyTheStoreHears(t *testing.T) {
+	r := rig.Start(t, withStores(3))
+	its, _ := r.Split(64, "gw1")
+	leader, _ := r.StoreRoles()
+	before := r.Record("gw1")
+	r.Between("cut", "gw1", "front1", "front2")
+	time.Sleep(5 * time.Second) // the fronts testify
+	r.Do("kill", leader)
+	time.Sleep(8 * time.Second)
+	if after := r.Record("gw1"); after != before {
+		t.Fatalf("%+v became %+v", before, after)
+	}
+	r.Between("heal", "gw1", "front1", "front2")
+	r.ExpectEchoes(its)
 }
