@@ -100,3 +100,22 @@ progress. `TestDaemonsRestartWhileTheStoreIsDown` raced against the same paced d
 the last client's FIN could still be in the TUN's queue, and then reached a host that had no TIME_WAIT. With the queue's reader slowed on
 purpose, that same message came 67 times in five passes. Now the queue is emptied before the steering changes, and it came in none. No reset is newly
 excused. The one real failure left no trace, so this cause is inferred.
+
+## The drain across a wiped store has its bound again
+
+658d4af is undone: both of its tests are as they were, with `--within 4s` and one try.
+
+**Why it missed.** The lab's two kills and one boot usually take 0.4 s. They wait several times for RTNL, the kernel's one lock on links, and
+sampled stacks show who holds it: tcx, through an RCU grace period for each program that any lab attaches or releases. With five labs
+coming and going, single waits took 0.7 s. At a load of 120, with four such labs, the three faults took 3.9 to 5.3 s from the command line, so the store was
+off for the whole deadline. It is not the disk, or etcd, which was ready in 0.2 s. The fleet then needs 1.0 to 1.2 s to restore the store and end the drain:
+it met the bound with the store back at 2.6 s, and missed it at 3.3 s.
+
+**What changed.** A boot no longer takes RTNL to remove a link that is already gone, a wait that once took 0.6 s. We also had other labs give
+way while a node's power was cycled (9ed310f). That showed no gain, on a host where not every lab took part, and we took it out.
+
+**So this is not fixed.** The test passed 23 times of 23 at loads of 4 to 45, and will fail when the host keeps the store off for over
+about 3 s. The cure is a power cycle that needs no RTNL, such as a spare namespace that is plugged in beforehand.
+
+**Other tests.** `TestCertificatesAreRotatedOnALiveFleet` was replaced by one with no restarts, three stores and moves. `TestStrangersAreKeptOut`
+now knocks with each node's own certificate, and also requires that the stores' peer port refuses a gateway's. Nobody else has checked these.
