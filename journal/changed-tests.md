@@ -108,7 +108,7 @@ excused. The one real failure left no trace, so this cause is inferred.
 **Why it missed.** The lab's two kills and one boot usually take 0.4 s. They wait several times for RTNL, the kernel's one lock on links, and
 sampled stacks show who holds it: tcx, through an RCU grace period for each program that any lab attaches or releases. With five labs
 coming and going, single waits took 0.7 s. At a load of 120, with four such labs, the three faults took 3.9 to 5.3 s from the command line, so the store was
-off for the whole deadline. It is not the disk, or etcd, which was ready in 0.2 s. The fleet then needs 1.0 to 1.2 s to restore the store and end the drain:
+off for the whole deadline. That matches the first failure's 4.5 s, whose log is gone. The fleet then needs 1.0 to 1.2 s to restore the store and end the drain:
 it met the bound with the store back at 2.6 s, and missed it at 3.3 s.
 
 **What changed.** A boot no longer takes RTNL to remove a link that is already gone, a wait that once took 0.6 s. We also had other labs give
