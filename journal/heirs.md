@@ -41,6 +41,7 @@ the old behaviour back, and are caught.
 | 156, 265, and about one in a hundred | A target had reserved room for an offer that its source gave up. It listed those claims as expected. During an adoption that passed for a handoff whose source had died, so it took buckets **that had a living owner**. | A reservation is not expected, and ends if its source goes missing. A claim with no intent is never overridden. |
 | 137824, 197237, 285895 | A source stored a claim from its dead target, a front applied it, the answer was lost, and the store was wiped. The source kept the bucket at its old epoch, and dropped that front's packets for ever. | A party to the handoff, which no other heir can contest, takes the claim first and stores it after. |
 | 487, 17025 | My first form of that fix. The source forwarded the bucket and then took it back, in two writes. Killed between them, it left nobody with a claim. | One write. |
+| 627090, 783403 | Mine again, and two in a million. A target took a claim, failed to store it, and was then marked drained, which let another heir make the same claim. | Claims are stored before any change of mode. |
 
 The first is what chaos saw. Seed 21, run again on the old code with its logs kept, failed at the same faults, on 30 connections. gw3 "took over" 32
 buckets, one batch, a second into a drain of gw1, which was alive. A dead agent was keeping the adoption open. Some buckets had two owners

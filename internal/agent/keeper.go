@@ -192,7 +192,12 @@ func (k *keeper) changeMode(ctx context.Context, mode fleet.Mode) error {
 	if err := k.join(ctx); err != nil {
 		return err
 	}
-	if err := k.tenure.SetMode(ctx, mode); err != nil {
+	// Claims first: once it is drained, others may inherit what it has taken and not yet stored.
+	err := k.publish(ctx)
+	if err == nil {
+		err = k.tenure.SetMode(ctx, mode)
+	}
+	if err != nil {
 		k.tenure = nil
 		return err
 	}

@@ -80,7 +80,7 @@ func (k *keeper) sync() error {
 	if seen, _ := k.members.Named(k.label); seen.Peer == k.self && seen.Life != fleet.Alive {
 		return errCondemned
 	}
-	for _, step := range []func() error{k.join, k.changeMode, k.publish, k.mourn} {
+	for _, step := range []func() error{k.join, k.publish, k.changeMode, k.mourn} {
 		if err := step(); err != nil {
 			return err
 		}
