@@ -30,6 +30,9 @@ link keeps order, so every existing worker already gives the answer. A restart's
 Having a worker stand down whenever the agent does not know its handoff would not do: that is also how every aborted handoff
 looks after a restart, and those connections must go on.
 
+A drain ends with the same poll. A worker can be paused between accepting a client and reporting it, with its link intact, so a
+paused worker now holds up a drain even if it seems to have nothing.
+
 The old timers remain as floors, for workers that have no beacon.
 
 ## A worker that crashes with a dormant socket

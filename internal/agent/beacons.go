@@ -15,11 +15,12 @@ func (l *loop) survey() {
 	l.queued = append(l.queued, handoff.Surveyed{Beacons: beacons})
 }
 
-// absentWorkers names the workers that are alive and have no link.
-func absentWorkers(n *handoff.Node) []string {
+// absentWorkers names the workers that are alive, and have no link or have yet to answer.
+func (l *loop) absentWorkers() []string {
+	l.step(handoff.CallRoll{})
 	beacons, err := workerlink.Beacons()
 	if err != nil {
 		return []string{"(unknown: " + err.Error() + ")"}
 	}
-	return n.Absent(beacons)
+	return l.node.Unaccounted(beacons)
 }

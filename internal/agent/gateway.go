@@ -27,7 +27,7 @@ func (g gateway) State() drain.State {
 			Moved: int(g.counters[connectionsMoved].Load()), Aborted: int(g.counters[handoffsAborted].Load()),
 		}
 		if s.Empty() { // no sooner, because looking takes time that a freeze cannot spare
-			s.Absent = absentWorkers(n)
+			s.Absent = g.loop.absentWorkers()
 		}
 		return s
 	})

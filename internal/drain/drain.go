@@ -127,7 +127,7 @@ func explain(s State, trouble error) error {
 		left = append(left, fmt.Sprintf("%d handoffs are waiting for a peer", s.Handoffs))
 	}
 	for _, worker := range s.Absent {
-		left = append(left, "worker "+worker+" has no link to the agent, and may have bytes yet to read (resume it, or end it)")
+		left = append(left, "worker "+worker+" does not answer the agent, and may have bytes yet to read (resume it, or end it)")
 	}
 	if !s.Stored {
 		left = append(left, "the store has not taken its claims")

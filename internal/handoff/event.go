@@ -44,6 +44,9 @@ type (
 		Missing []netip.Addr
 	}
 
+	// CallRoll polls the workers that have not been since the last commit from here.
+	CallRoll struct{}
+
 	// Published says that the [Node.Holdings] of this version are stored.
 	Published struct{ Version uint64 }
 

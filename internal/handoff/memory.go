@@ -66,7 +66,7 @@ func (n *Node) tendMemories() {
 }
 
 func (s Surveyed) apply(n *Node) {
-	if len(n.Absent(s.Beacons)) > 0 {
+	if absent := n.except(s.Beacons, func(w *worker) bool { return w.ready }); len(absent) > 0 {
 		return
 	}
 	var workers []WorkerID
@@ -79,11 +79,4 @@ func (s Surveyed) apply(n *Node) {
 			t.pollAll(slices.Clone(workers))
 		}
 	}
-}
-
-// Absent returns those of the beacons whose workers may hold sockets that they have not reported.
-func (n *Node) Absent(beacons []string) []string {
-	return slices.DeleteFunc(slices.Clone(beacons), func(beacon string) bool {
-		return slices.ContainsFunc(n.workers, func(w *worker) bool { return w.ready && w.beacon == beacon })
-	})
 }

@@ -38,6 +38,7 @@ type Node struct {
 	strays     []Opened
 	relinkBy   time.Duration // by when the workers that lost their links should be back
 	nextSurvey time.Duration
+	departures uint64 // commits from here
 
 	sources       []*source
 	targets       []*target

@@ -183,6 +183,7 @@ func (s *source) commit() {
 	// From this write on the connections are the target's, whatever happens here.
 	s.do(SetPhase{s.slot, steering.Committed})
 	s.state = committed
+	s.departures++
 	s.announce()
 	s.report(Committed, "")
 

@@ -20,7 +20,7 @@ type Status struct {
 	Stored         bool   // the store has the latest holdings
 	// Awaiting says that a worker may be about to link again. It could report a
 	// socket that the kernel has finished with, and its application has not.
-	// One that has a beacon is waited for beyond that: see [Node.Absent].
+	// One that has a beacon is waited for beyond that: see [Node.Unaccounted].
 	Awaiting bool
 	Shed     Shed
 }

@@ -14,6 +14,9 @@ type worker struct {
 	conns    int
 	ready    bool
 	retiring bool
+
+	calledAfter uint64 // the count of departures at its last roll call
+	call        ID     // of that poll, until it is answered
 }
 
 // A process has one descriptor limit, however many listeners it has.
@@ -184,6 +187,8 @@ func (a Answered) apply(n *Node) {
 		t.answered(a)
 	} else if t := find(n.transfers, func(t *transfer) bool { return t.poll == a.Handoff }); t != nil {
 		t.heard(a.Worker)
+	} else if w := n.worker(a.Worker); w != nil && w.call == a.Handoff {
+		w.call = 0
 	}
 }
 

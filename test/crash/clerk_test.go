@@ -82,6 +82,8 @@ func (s *stage) hire(gateway, manner string) *clerk {
 	self, err := os.Executable()
 	s.Check(err)
 	c := &clerk{Cmd: s.Command(gateway, "env", "RELAY_AGENT="+socket, clerkVariable+"="+manner, self), s: s}
+	// Were it in our process group, the kernel would wake it when our shell exits.
+	c.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	c.stdin, err = c.StdinPipe()
 	s.Check(err)
 	stdout, err := c.StdoutPipe()
@@ -116,7 +118,7 @@ func (c *clerk) expectOrder() {
 func (c *clerk) retire() string {
 	c.signal(syscall.SIGTERM)
 	orders, err := io.ReadAll(c.stdout)
-	c.s.Check(err)
+	c.s.Check(errors.Join(err, c.Wait()))
 	return string(orders)
 }
 

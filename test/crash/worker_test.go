@@ -64,10 +64,7 @@ func TestADrainWaitsForAWorkerWithoutALink(t *testing.T) {
 	s.Do("kill-agent", s.source)
 	s.Do("restart-agent", s.source)
 
-	r := s.Relay("drain", s.source, "--within", "6s")
-	if worker := fmt.Sprintf("worker %d/pid-%d-", clerkPort, c.Process.Pid); r.Code != 1 || !strings.Contains(r.Stderr, worker) {
-		t.Fatalf("an order is unread, so the drain should fail and name %q; it exited with %d: %s", worker, r.Code, r.Stderr)
-	}
+	s.expectDrainToWaitFor(c)
 	c.signal(syscall.SIGCONT)
 	if r := s.Relay("drain", s.source, "--within", "2s"); r.Code != 1 {
 		t.Fatalf("the order is still unread, and the drain exited with %d", r.Code)
@@ -86,4 +83,22 @@ func TestADrainDoesNotWaitForAWorkerThatHasDied(t *testing.T) {
 	conn.Close()
 	s.Do("restart-agent", s.source)
 	s.Eventually("a drain succeeded", func() bool { return s.startDrain(t.Context()) == nil })
+}
+
+// It may have accepted a client, and been paused before it could say so.
+func TestADrainWaitsForAPausedWorkerThatSeemsIdle(t *testing.T) {
+	s := newStage(t, 2)
+	c := s.hire(s.source, prompt)
+	c.pause()
+	s.expectDrainToWaitFor(c)
+	c.signal(syscall.SIGCONT)
+	s.drain(s.source)
+}
+
+func (s *stage) expectDrainToWaitFor(c *clerk) {
+	s.t.Helper()
+	r := s.Relay("drain", s.source, "--within", "6s")
+	if worker := fmt.Sprintf("worker %d/pid-%d-", clerkPort, c.Process.Pid); r.Code != 1 || !strings.Contains(r.Stderr, worker) {
+		s.t.Fatalf("the drain should fail and name %q; it exited with %d: %s", worker, r.Code, r.Stderr)
+	}
 }
