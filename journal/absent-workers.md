@@ -7,7 +7,8 @@ Two bugs had one cause: an agent could not tell a worker that had ended from one
 - A drain waited a second for a lost link. A connection that both ends have closed is in none of the kernel's tables, though its
   worker may not have read it. The drain said that the host could go.
 
-`test/crash/worker_test.go` shows both on real sockets, and failed on both before the change.
+`test/crash/worker_test.go` shows both on real sockets, and failed on both before the change. At first it sometimes passed
+without the fix. The paused worker was in the test's process group, which the kernel wakes when its shell exits. It now has its own session.
 
 ## How to know that a worker exists
 
