@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 
 	"golang.org/x/sync/errgroup"
 
@@ -25,9 +26,8 @@ type sighting struct {
 
 // survey asks the named gateways, and tells the loop.
 func (r *roll) survey(ctx context.Context, names []string) {
-	for name, s := range r.sight(ctx, names) {
-		r.do(func() { r.sightings[name] = s })
-	}
+	found := r.sight(ctx, names)
+	r.do(func() { maps.Copy(r.sightings, found) })
 }
 
 func (r *roll) sight(ctx context.Context, names []string) map[string]sighting {
@@ -78,13 +78,10 @@ func (r *roll) unfit(g fleet.Gateway) error {
 
 // inform brings the plan up to date.
 func (r *roll) inform() {
-	members := r.members.Load()
-	for _, g := range members.Gateways {
-		r.plan.Observe(rollplan.Gateway{Name: g.Name, Load: r.sightings[g.Name].load, Serving: r.unfit(g) == nil})
-	}
 	for name := range r.sightings {
-		if _, known := members.Named(name); !known {
-			r.plan.Observe(rollplan.Gateway{Name: name})
-		}
+		r.plan.Observe(rollplan.Gateway{Name: name}) // in case it has been removed
+	}
+	for _, g := range r.members.Load().Gateways {
+		r.plan.Observe(rollplan.Gateway{Name: g.Name, Load: r.sightings[g.Name].load, Serving: r.unfit(g) == nil})
 	}
 }

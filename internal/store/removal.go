@@ -78,7 +78,7 @@ func removedKey(g fleet.Gateway) string { return removedPrefix + g.Addr.String()
 func (s *Store) RemoveFront(ctx context.Context, name string) error {
 	_, err := s.txn(ctx, []clientv3.Cmp{exists(evictedPrefix + name)},
 		clientv3.OpDelete(frontsPrefix+name), clientv3.OpDelete(evictedPrefix+name),
-		clientv3.OpDelete(progressPrefix+name), clientv3.OpDelete(testimonyPrefix+name))
+		clientv3.OpDelete(progressPrefix+name), clientv3.OpDelete(refusalsPrefix+name), clientv3.OpDelete(testimonyPrefix+name))
 	if errors.Is(err, ErrConflict) {
 		return ErrNotEvicted
 	}

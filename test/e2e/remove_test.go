@@ -80,6 +80,10 @@ func TestAGatewayThatDiedIsRemovedOnceItsBucketsHaveHeirs(t *testing.T) {
 func TestARemovedFrontHoldsNothingUpAndCountsAgainIfItReturns(t *testing.T) {
 	f := start(t, 2)
 	clients := crowd.Gather(t, f.Fleet, 150)
+	f.MustRelay("drain", "gw2")
+	f.powerOff("gw2")
+	f.MustRelay("remove", "gw2") // a drain and a burial leave all of a front's keys
+	f.MustRelay("lab", "fault", "restart", "gw2")
 	f.fails(1, words("remove front2"), "its daemon is running")
 	f.MustRelay("lab", "fault", "kill-agent", "front2") // its table still steers, and it remembers being a member
 	f.MustRelay("remove", "front2")
