@@ -56,16 +56,16 @@ func reportWhere(found []admin.Location, err error, asJSON bool) error {
 		return errors.Join(err, printJSON(map[string]any{"flows": found}))
 	}
 	w := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(w, "SERVICE\tGATEWAY\tSOCKET\tBUCKET\tOWNER\tEPOCH")
+	fmt.Fprintln(w, "SERVICE\tGATEWAY\tSOCKET\tBUCKET\tOWNER\tEPOCH\t")
 	for _, l := range found {
-		fmt.Fprintf(w, "%v\t%s\t%s\t%d\t%s\t%d%s\n", l.Service, cmp.Or(l.Holder, l.Owner), l.Socket, l.Bucket, l.Owner, l.Epoch, remarks(l))
+		fmt.Fprintf(w, "%v\t%s\t%s\t%d\t%s\t%d\t%s\n", l.Service, cmp.Or(l.Holder, l.Owner), l.Socket, l.Bucket, l.Owner, l.Epoch, remarks(l))
 	}
 	return errors.Join(err, w.Flush())
 }
 
 func remarks(l admin.Location) (s string) {
 	if l.Worker != 0 {
-		s += fmt.Sprintf("\tin process %d", l.Worker)
+		s += fmt.Sprintf("in process %d", l.Worker)
 	}
 	if l.Holder != "" {
 		s += "\ta straggler: " + l.StaysBecause

@@ -69,8 +69,10 @@ func (r *record) keep(ctx context.Context) error {
 
 func (r *record) renew(ctx context.Context) error {
 	err := r.writer.Renew(ctx) // only this goroutine replaces the writer
-	if errors.Is(err, store.ErrLost) || errors.Is(err, store.ErrConflict) {
+	if errors.Is(err, store.ErrLost) {
 		return r.putBack(ctx)
+	} else if errors.Is(err, store.ErrConflict) {
+		return errAnotherRoll
 	}
 	return err
 }
@@ -101,14 +103,6 @@ func (r *record) save(ctx context.Context, w *store.RollWriter) error {
 	return w.Save(ctx, r.roll, slices.Collect(maps.Keys(r.lockedOut)))
 }
 
-func (r *record) write(ctx context.Context, request func(*store.RollWriter) error) error {
-	return persist(ctx, func() error {
-		r.writing.RLock()
-		defer r.writing.RUnlock()
-		return request(r.writer)
-	})
-}
-
 // set says which hook the roll runs, and on which gateways. The others lose their turns.
 func (r *record) set(ctx context.Context, command string, gateways []string) error {
 	for name := range r.snapshot().Turns {
@@ -118,58 +112,53 @@ func (r *record) set(ctx context.Context, command string, gateways []string) err
 			}
 		}
 	}
-	r.mu.Lock()
-	r.roll.Hook, r.roll.Gateways = command, gateways
-	r.mu.Unlock()
-	return r.write(ctx, func(w *store.RollWriter) error { return r.save(ctx, w) })
+	roll := r.snapshot()
+	roll.Hook, roll.Gateways = command, gateways
+	return r.change(ctx, func(w *store.RollWriter) error { return w.Save(ctx, roll, nil) }, func() { r.roll = roll })
+}
+
+// release lifts every lockout, and spares the next roll a wait. If it fails, it is as if the roll had been killed.
+func (r *record) release(ctx context.Context) { _ = r.writer.Release(context.WithoutCancel(ctx)) }
+
+// change makes a write, and then the same change to the copy that putBack uses.
+func (r *record) change(ctx context.Context, request func(*store.RollWriter) error, note func()) error {
+	return persist(ctx, func() error {
+		r.writing.RLock()
+		defer r.writing.RUnlock()
+		if err := request(r.writer); err != nil {
+			return err
+		}
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		note()
+		return nil
+	})
 }
 
 func (r *record) end(ctx context.Context) error {
-	return r.write(ctx, func(w *store.RollWriter) error {
-		err := w.End(ctx)
-		if err == nil {
-			r.mu.Lock()
-			defer r.mu.Unlock()
-			r.roll = fleet.Roll{Turns: map[string]fleet.Turn{}}
-		}
-		return err
-	})
+	return r.change(ctx, func(w *store.RollWriter) error { return w.End(ctx) },
+		func() { r.roll = fleet.Roll{Turns: map[string]fleet.Turn{}} })
 }
-
-// release is a courtesy, which spares the next roll a wait.
-func (r *record) release(ctx context.Context) { _ = r.writer.Release(context.WithoutCancel(ctx)) }
 
 func (r *record) setTurn(ctx context.Context, name string, t fleet.Turn) error {
-	return r.write(ctx, func(w *store.RollWriter) error {
-		err := w.SetTurn(ctx, name, t)
-		if err == nil {
-			r.note(name, t, false)
+	return r.change(ctx, func(w *store.RollWriter) error { return w.SetTurn(ctx, name, t) }, func() {
+		if r.roll.Turns[name] = t; t.Step == "" {
+			delete(r.roll.Turns, name)
 		}
-		return err
 	})
 }
 
-// lockOut makes sure that a gateway is safe to power off, and stays so until the next setTurn.
+// lockOut makes sure that a gateway is safe to power off, and stays so until lift.
 func (r *record) lockOut(ctx context.Context, name string, t fleet.Turn) (g fleet.Gateway, err error) {
-	err = r.write(ctx, func(w *store.RollWriter) (err error) {
-		if g, err = w.LockOut(ctx, name, t); err == nil {
-			t.Incarnation = g.Incarnation
-			r.note(name, t, true)
-		}
-		return err
+	err = r.change(ctx, func(w *store.RollWriter) (err error) { g, err = w.LockOut(ctx, name, t); return err }, func() {
+		t.Incarnation = g.Incarnation
+		r.roll.Turns[name], r.lockedOut[name] = t, true
 	})
 	return g, err
 }
 
-func (r *record) note(name string, t fleet.Turn, lockedOut bool) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.roll.Turns[name] = t; t.Step == "" {
-		delete(r.roll.Turns, name)
-	}
-	if r.lockedOut[name] = true; !lockedOut {
-		delete(r.lockedOut, name)
-	}
+func (r *record) lift(ctx context.Context, name string) error {
+	return r.change(ctx, func(w *store.RollWriter) error { return w.Lift(ctx, name) }, func() { delete(r.lockedOut, name) })
 }
 
 // snapshot returns a copy of the record.

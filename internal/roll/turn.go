@@ -34,6 +34,9 @@ func (t *turn) take(ctx context.Context) error {
 	if err := t.awaitHealth(ctx); err != nil {
 		return err
 	}
+	if err := t.record.lift(ctx, t.name); err != nil {
+		return err
+	}
 	if err := t.fleet.Undrain(ctx, t.name); err != nil {
 		return err
 	}
@@ -119,8 +122,7 @@ func (t *turn) patch(ctx context.Context) error {
 	t.Incarnation = g.Incarnation
 	t.say("running the hook")
 	if err := t.runHook(ctx, g); err != nil {
-		t.stop(fmt.Errorf("%s failed", t.name))
-		return errors.Join(fmt.Errorf("its hook failed, and it stays drained: %w", err), t.record.setTurn(ctx, t.name, t.Turn))
+		return fmt.Errorf("its hook failed, and it stays drained: %w", err)
 	}
 	t.Step = fleet.Returning
 	return t.record.setTurn(ctx, t.name, t.Turn)

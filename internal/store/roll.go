@@ -102,17 +102,22 @@ func (w *RollWriter) Save(ctx context.Context, r fleet.Roll, lockedOut []string)
 	return nil
 }
 
-// SetTurn stores a turn, or deletes it if it has no step. It ends the gateway's lockout.
+// SetTurn stores a turn, or deletes it if it has no step.
 func (w *RollWriter) SetTurn(ctx context.Context, gateway string, t fleet.Turn) error {
 	op := putJSON(turnsPrefix+gateway, t)
 	if t.Step == "" {
 		op = clientv3.OpDelete(turnsPrefix + gateway)
 	}
-	return w.write(ctx, op, clientv3.OpDelete(lockoutPrefix+gateway))
+	return w.write(ctx, op)
+}
+
+// Lift ends a gateway's lockout.
+func (w *RollWriter) Lift(ctx context.Context, gateway string) error {
+	return w.write(ctx, clientv3.OpDelete(lockoutPrefix+gateway))
 }
 
 // LockOut is SetTurn for a gateway whose hook is about to run. It fails unless
-// the gateway is vacant, and it cannot be undrained until the next SetTurn.
+// the gateway is vacant, and it cannot be undrained until Lift or Release.
 func (w *RollWriter) LockOut(ctx context.Context, gateway string, t fleet.Turn) (fleet.Gateway, error) {
 	g, unchanged, err := w.store.vacant(ctx, gateway)
 	if err != nil {

@@ -80,7 +80,7 @@ func TestARollRebootsEveryGatewayAndMovesEachConnectionAboutOnce(t *testing.T) {
 	clients.Check()
 	w.expectStates("serving serving serving serving serving serving")
 
-	// Two of the six have no patched target. With any target it would be about 1.9.
+	// Two of the six have no patched target, so theirs move twice.
 	if len(result.Patched) != 6 || len(w.read("calls")) != 6 || result.Moved < conns || result.Moved > conns*3/2 {
 		t.Errorf("%+v, with hooks for %v", result, w.read("calls"))
 	}
@@ -94,7 +94,7 @@ func TestARollRebootsEveryGatewayAndMovesEachConnectionAboutOnce(t *testing.T) {
 func TestAFailedHookStopsTheRollWhereItCanResume(t *testing.T) {
 	w := newWorkshop(start(t, 3))
 	clients := crowd.Gather(t, w.Fleet, 150)
-	args := w.roll(`test $(wc -l < calls) != 2 || { echo the disk is full; exit 7; }`)
+	args := w.roll(`test $(wc -l < calls) != 2 || { echo the disk is full; exit 7; }; ` + powerOff + `; ` + powerOn)
 	r := w.Relay(append(args, "--json")...)
 	expectFailure(t, r, 1, "the disk is full", "exit status 7", "run it again")
 	var result roll.Result
@@ -104,6 +104,8 @@ func TestAFailedHookStopsTheRollWhereItCanResume(t *testing.T) {
 		t.Fatalf("%+v, with hooks for %v", result, calls)
 	}
 
+	w.MustRelay("undrain", calls[1]) // so the hook must not run again until it has been drained again
+	w.MustRelay("rebalance")
 	w.fails(1, w.roll("true"), "is unfinished", "--resume")
 	w.fails(1, w.roll("sleep 600", "--resume", "--hook-timeout", "1s"), "took more than 1s")
 	w.MustRelay(append(args, "--resume")...)

@@ -48,7 +48,8 @@ func (h Hook) Run(ctx context.Context) error {
 	out := &lines{say: h.Say}
 	defer out.flush()
 	guard := exec.Command("/proc/self/exe", GuardCommand, h.Command)
-	guard.Args[0], guard.Env, guard.Stdout, guard.Stderr = "relay", append(os.Environ(), h.Env...), out, out
+	guard.Args[0] = "hook" // whoever kills the roll by its name should miss the guard
+	guard.Env, guard.Stdout, guard.Stderr = append(os.Environ(), h.Env...), out, out
 	guard.SysProcAttr = &syscall.SysProcAttr{Setsid: true} // out of reach of Ctrl-C and Ctrl-Z
 	guard.WaitDelay = time.Second                          // a daemon that it started may keep the output open
 	permits, err := guard.StdinPipe()
