@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"os"
 	"testing"
 	"unsafe"
 
@@ -18,6 +19,9 @@ func TestADrainNamesWhatCannotMove(t *testing.T) {
 	const port = 7100
 	f := startOnOne(t)
 	ln := f.listenAs(alice, "gw1", fmt.Sprint(":", port))
+	for _, node := range []string{"gw1", "client1"} { // some kernels start a namespace with it off
+		check(t, f.Enter(node, func() error { return os.WriteFile("/proc/sys/net/mptcp/enabled", []byte("1"), 0) }))
+	}
 	var multipath net.ListenConfig
 	multipath.SetMultipathTCP(true)
 	var mpLn net.Listener
