@@ -12,7 +12,7 @@ build:
 
 # make deb VERSION=1.0.0; without one, the commit names it.
 deb:
-	scripts/build-deb.sh bin
+	GOFLAGS=-trimpath scripts/build-deb.sh bin
 
 # The builds that the bench compares Relay with. They are not for use.
 rivals: build

@@ -13,7 +13,7 @@ trap 'rm -rf "$root"' EXIT
 chmod 755 "$root"
 
 build() {
-	CGO_ENABLED=0 go build -trimpath -buildvcs=false -o "$root/$1" \
+	CGO_ENABLED=0 go build -buildvcs=false -o "$root/$1" \
 		-ldflags "-s -X github.com/tidewater/relay/internal/version.release=$VERSION" "$2"
 }
 build usr/bin/relay ./cmd/relay
