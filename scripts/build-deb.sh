@@ -28,7 +28,7 @@ for unit in deploy/systemd/*.service; do
 	put usr/lib/systemd/system "$unit"
 	put "usr/lib/systemd/system/${unit##*/}.d" deploy/systemd/sandbox.conf
 done
-put usr/share/relay deploy/relay.yaml deploy/sysctl/*
+put usr/share/relay deploy/relay.yaml deploy/sysctl/* deploy/prometheus/* deploy/grafana/*
 put usr/share/doc/relay docs/*.md
 install -D -m 644 deploy/systemd/relay.sysusers "$root/usr/lib/sysusers.d/relay.conf"
 install -D -m 644 deploy/systemd/relay.tmpfiles "$root/usr/lib/tmpfiles.d/relay.conf"

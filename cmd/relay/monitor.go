@@ -5,13 +5,13 @@ import (
 	"fmt"
 	"log/slog"
 	"net/netip"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tidewater/relay/internal/monitor"
 	"github.com/tidewater/relay/internal/pki"
 	"github.com/tidewater/relay/internal/store"
+	"github.com/tidewater/relay/internal/version"
 )
 
 // monitorFlags say where a daemon serves its metrics and health.
@@ -47,18 +47,22 @@ func parseMonitorAddr(s string, port uint16) (netip.AddrPort, error) {
 
 var (
 	buildMetric     = monitor.Describe("relay_build_info", "Always 1. The labels say which daemon this is, and which build.", "daemon", "node", "version")
+	protocolMetric  = monitor.Describe("relay_protocol_version", "The oldest and newest version that this build speaks of each thing that builds share.", "protocol", "end")
 	reachableMetric = monitor.Describe("relay_store_reachable", "Whether a majority of the store has answered in the last five seconds.")
 	expiryMetric    = monitor.Describe("relay_certificate_expiry_timestamp_seconds", "When the node's certificate, or its authority, expires.", "certificate")
 )
 
 // start serves what all daemons have in common, and returns the monitor for the rest.
 func (f *monitorFlags) start(cmd *cobra.Command, node string, st *store.Store, id *pki.Identity, log *slog.Logger) (*monitor.Monitor, error) {
-	m, build := monitor.New(), ""
-	if info, ok := debug.ReadBuildInfo(); ok {
-		build = info.Main.Version
-	}
+	m, build := monitor.New(), version.Build()
 	m.OnScrape(func(s *monitor.Sample) {
 		s.Gauge(buildMetric, 1, cmd.Name(), node, build)
+		for name, span := range map[string]version.Span{
+			"wire": version.Wire, "records": version.Records, "worker": version.Worker, "maps": version.Only(version.Maps),
+		} {
+			s.Gauge(protocolMetric, float64(span.Oldest), name, "oldest")
+			s.Gauge(protocolMetric, float64(span.Newest), name, "newest")
+		}
 		s.Flag(reachableMetric, st.Reachable())
 		s.Gauge(expiryMetric, float64(id.Certificate().NotAfter.Unix()), "node")
 		s.Gauge(expiryMetric, float64(max(id.AuthorityExpiry().Unix(), 0)), "authority")

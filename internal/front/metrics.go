@@ -9,7 +9,7 @@ import (
 var (
 	revisionMetric  = monitor.Describe("relay_steering_revision", "The store's revision up to which this front's table is complete.")
 	restoringMetric = monitor.Describe("relay_store_restoring", "Whether the store has lost its contents, and the fleet is putting them back.")
-	gatewaysMetric  = monitor.Describe("relay_gateways", "Gateways by what the fleet has decided about them, as this front last read it.", "life")
+	gatewaysMetric  = monitor.Describe("relay_gateways", "Gateways by life and mode, as this front last read them.", "life", "mode")
 	silentMetric    = monitor.Describe("relay_gateways_silent", "Living gateways that have not answered this front's pings for a second.")
 )
 
@@ -18,13 +18,7 @@ func (f *front) sample(s *monitor.Sample) {
 	s.Gauge(revisionMetric, float64(at.Number))
 	s.Flag(restoringMetric, at.stage != store.Whole)
 	s.Gauge(silentMetric, float64(f.silent.Load()))
-	lives := map[fleet.Life]int{fleet.Alive: 0, fleet.Dying: 0, fleet.Dead: 0}
-	for _, g := range f.members().Gateways {
-		lives[g.Life]++
-	}
-	for life, count := range lives {
-		s.Gauge(gatewaysMetric, float64(count), string(life))
-	}
+	countGateways(s, f.members().Gateways)
 	if packets, err := f.path.Counters(); err == nil {
 		s.Counters(monitor.Packets, packets)
 	}
@@ -36,5 +30,17 @@ func (f *front) sample(s *monitor.Sample) {
 	}
 	if f.health.deaf.Load() {
 		s.Unready("it hears no gate")
+	}
+}
+
+func countGateways(s *monitor.Sample, gateways []fleet.Gateway) {
+	counts := map[fleet.Gateway]int{}
+	for _, g := range gateways {
+		counts[fleet.Gateway{Life: g.Life, Mode: g.Mode}]++
+	}
+	for _, life := range []fleet.Life{fleet.Alive, fleet.Dying, fleet.Dead} {
+		for _, mode := range []fleet.Mode{fleet.Serving, fleet.Draining, fleet.Drained} {
+			s.Gauge(gatewaysMetric, float64(counts[fleet.Gateway{Life: life, Mode: mode}]), string(life), string(mode))
+		}
 	}
 }

@@ -1,0 +1,15 @@
+# The least that Prometheus needs to watch a fleet. relay-targets.yml lists each daemon's --metrics address:
+#
+#   - {targets: ["10.0.10.1:7410"], labels: {instance: gw1}}
+#   - {targets: ["10.0.1.1:7411"], labels: {instance: front1}}
+#   - {targets: ["10.0.0.1:7412"], labels: {instance: router}}
+global:
+  scrape_interval: 15s
+  evaluation_interval: 15s
+
+rule_files: [relay-alerts.yml]
+
+scrape_configs:
+  - job_name: relay # the alerts know it by this name
+    file_sd_configs:
+      - files: [relay-targets.yml]

@@ -1,0 +1,146 @@
+# Alerts for Relay. Each runbook is a section of docs/runbook.md. "page" means that clients suffer, or that the fleet
+# could not mend the next failure; "ticket" can wait for the morning.
+groups:
+  - name: relay
+    rules:
+      - alert: RelayDaemonDown
+        expr: up{job="relay"} == 0 unless on (instance) last_over_time(relay_mode{mode="drained"}[1h]) == 1
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer, and was not drained."
+          runbook: docs/runbook.md#daemon-down
+
+      - alert: RelayDaemonStuck
+        expr: relay_healthy == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The loop of {{ $labels.instance }} has stopped turning."
+          runbook: docs/runbook.md#daemon-stuck
+
+      - alert: RelayNodeNotReady
+        expr: relay_ready == 0 unless on (instance) last_over_time(relay_mode{mode="drained"}[1h]) == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} cannot carry traffic. Its /readyz says why."
+          runbook: docs/runbook.md#node-not-ready
+
+      - alert: RelayLeaseLapsed
+        expr: relay_leased == 0 and relay_buckets > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} owns buckets and has no lease, so its clients get nothing."
+          runbook: docs/runbook.md#lease-lapsed
+
+      - alert: RelayGatewayDead
+        expr: sum(max by (mode) (relay_gateways{life="dead", mode!="drained"})) > 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} gateways died without being drained."
+          runbook: docs/runbook.md#gateway-dead
+
+      - alert: RelayStoreUnreachable
+        expr: count(relay_store_reachable == 0) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} daemons cannot reach the store."
+          runbook: docs/runbook.md#store-unreachable
+
+      - alert: RelayStoreRestoring
+        expr: max(relay_store_restoring) == 1
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "The store lost its contents, and the fleet has not finished putting them back."
+          runbook: docs/runbook.md#store-restoring
+
+      - alert: RelayFrontEvicted
+        expr: relay_front_routed == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.front }} is out of the route."
+          runbook: docs/runbook.md#front-evicted
+
+      - alert: RelayNoFrontRouted
+        expr: sum by (instance) (relay_front_routed) == 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has no front to send clients to."
+          runbook: docs/runbook.md#no-front-routed
+
+      - alert: RelaySteeringSlow
+        expr: histogram_quantile(0.99, rate(relay_steering_lag_seconds_bucket[5m])) > 0.25
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} applies commits {{ $value | humanizeDuration }} late at p99."
+          runbook: docs/runbook.md#steering-slow
+
+      - alert: RelayClocksDiffer
+        expr: increase(relay_steering_lag_negative_total[15m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} is behind some gateway's."
+          runbook: docs/runbook.md#clocks-differ
+
+      - alert: RelayFreezesLong
+        expr: histogram_quantile(0.99, sum by (le) (rate(relay_freeze_seconds_bucket[5m]))) > 0.15
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Freezes last {{ $value | humanizeDuration }} at p99, which leaves little of the 200 ms that a client may stall."
+          runbook: docs/runbook.md#freezes-long
+
+      - alert: RelayHandoffsAborting
+        expr: sum(rate(relay_handoffs_total{outcome="aborted"}[5m])) / sum(rate(relay_handoffs_total{outcome!="refused"}[5m])) > 0.05
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of handoffs abort."
+          runbook: docs/runbook.md#handoffs-aborting
+
+      - alert: RelayDrainStuck
+        expr: relay_mode{mode="draining"} == 1 and on (instance) increase(relay_handoffs_total{outcome="committed"}[2m]) == 0
+        for: 3m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is draining, and nothing moves."
+          runbook: docs/runbook.md#drain-stuck
+
+      - alert: RelayPacketsDropped
+        expr: rate(relay_packets_total{fate=~"drop_.*", fate!~"drop_(malformed|fragment|bad_signal|untunnelled)"}[2m]) > 1
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} drops {{ $value | humanize }} packets a second as {{ $labels.fate }}."
+          runbook: docs/runbook.md#packets-dropped
+
+      - alert: RelayConnectionsEnded
+        expr: increase(relay_agent_events_total{event="drop_unwoken"}[10m]) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} ended connections that it could not wake after a handoff."
+          runbook: docs/runbook.md#connections-ended
+
+      - alert: RelayCertificateExpiring
+        expr: relay_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The {{ $labels.certificate }} certificate of {{ $labels.instance }} has under 14 days left."
+          runbook: docs/runbook.md#certificate-expiring
+
+      - alert: RelayBuildsMixed
+        expr: count(count by (version) (relay_build_info)) > 1
+        for: 24h
+        labels: {severity: ticket}
+        annotations:
+          summary: "The fleet has run {{ $value }} builds for a day."
+          runbook: docs/runbook.md#builds-mixed

@@ -1,0 +1,43 @@
+# For promtool. Each series is sound for ten minutes, and then not.
+rule_files: [../../../deploy/prometheus/relay-alerts.yml]
+evaluation_interval: 1m
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'relay_healthy', values: '1x10 0x20'}
+      - {series: 'relay_store_restoring', values: '0x10 1x20'}
+      - {series: 'relay_steering_lag_seconds_bucket{le="0.25"}', values: '0+100x10 1000+90x20'}
+      - {series: 'relay_steering_lag_seconds_bucket{le="0.5"}', values: '0+100x10 1000+100x20'}
+      - {series: 'relay_steering_lag_seconds_bucket{le="+Inf"}', values: '0+100x10 1000+100x20'}
+      - {series: 'relay_steering_lag_negative_total', values: '0x10 0+1x20'}
+      - {series: 'relay_freeze_seconds_bucket{le="0.15"}', values: '0+100x10 1000+90x20'}
+      - {series: 'relay_freeze_seconds_bucket{le="0.2"}', values: '0+100x10 1000+100x20'}
+      - {series: 'relay_freeze_seconds_bucket{le="+Inf"}', values: '0+100x10 1000+100x20'}
+      - {series: 'relay_mode{instance="gw1", mode="draining"}', values: '1x30'}
+      - {series: 'relay_handoffs_total{instance="gw1", outcome="committed"}', values: '0+100x10 1000x20'}
+      - {series: 'relay_handoffs_total{instance="gw1", outcome="aborted"}', values: '0+1x30'}
+      - {series: 'relay_packets_total{fate="drop_malformed"}', values: '0+1000x30'}
+      - {series: 'relay_packets_total{fate="drop_over_mtu"}', values: '0x10 0+1000x20'}
+      - {series: 'relay_agent_events_total{event="drop_unwoken"}', values: '0x10 0+1x20'}
+      - {series: 'relay_certificate_expiry_timestamp_seconds', values: '31536000x10 86400x20'}
+      - {series: 'relay_build_info{version="1"}', values: '1x1500'}
+      - {series: 'relay_build_info{version="2"}', values: '_x10 1x1490'}
+    promql_expr_test:
+      - {expr: 'ALERTS', eval_time: 9m, exp_samples: []}
+      - expr: 'count by (alertname) (ALERTS{alertstate="firing"})'
+        eval_time: 30m
+        exp_samples:
+          - {labels: '{alertname="RelayDaemonStuck"}', value: 1}
+          - {labels: '{alertname="RelayStoreRestoring"}', value: 1}
+          - {labels: '{alertname="RelaySteeringSlow"}', value: 1}
+          - {labels: '{alertname="RelayClocksDiffer"}', value: 1}
+          - {labels: '{alertname="RelayFreezesLong"}', value: 1}
+          - {labels: '{alertname="RelayHandoffsAborting"}', value: 1}
+          - {labels: '{alertname="RelayDrainStuck"}', value: 1}
+          - {labels: '{alertname="RelayPacketsDropped"}', value: 1}
+          - {labels: '{alertname="RelayConnectionsEnded"}', value: 1}
+          - {labels: '{alertname="RelayCertificateExpiring"}', value: 1}
+      - expr: 'count by (alertname) (ALERTS{alertstate="firing"})'
+        eval_time: 25h
+        exp_samples:
+          - {labels: '{alertname="RelayBuildsMixed"}', value: 1}
