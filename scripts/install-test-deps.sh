@@ -11,6 +11,7 @@ scripts/apt-install.sh \
 	libbpf-dev \
 	nftables \
 	openssl \
+	procps \
 	prometheus \
 	python3 \
 	systemd \

@@ -50,6 +50,7 @@ type nodeFlags struct {
 func (f *nodeFlags) register(cmd *cobra.Command) {
 	registerName(cmd, &f.name)
 	registerAddr(cmd, &f.addr)
+	require(cmd, "addr")
 }
 
 func registerName(cmd *cobra.Command, name *string) {
@@ -62,7 +63,6 @@ func registerAddr(cmd *cobra.Command, addr *netip.Addr) {
 		*addr, err = parseIPv4(s)
 		return err
 	})
-	require(cmd, "addr")
 }
 
 // datapathFlags are common to the agent and the front.
@@ -77,11 +77,15 @@ type datapathFlags struct {
 func (f *datapathFlags) register(cmd *cobra.Command, monitorPort uint16) {
 	f.fleet.register(cmd)
 	f.node.register(cmd)
-	cmd.Flags().StringVar(&f.link, "link", "eth0", "the link that carries the service's traffic")
-	cmd.Flags().StringVar(&f.pinDir, "pin-dir", "/sys/fs/bpf/relay", "where the datapath is pinned, so that it outlives this daemon")
+	registerDatapath(cmd, &f.link, &f.pinDir)
 	cmd.Flags().StringVar(&f.readyFile, "ready-file", "", "a file to create once the daemon serves")
 	f.log.register(cmd)
 	f.monitor.register(cmd, monitorPort)
+}
+
+func registerDatapath(cmd *cobra.Command, link, pinDir *string) {
+	cmd.Flags().StringVar(link, "link", "eth0", "the link that carries the service's traffic")
+	cmd.Flags().StringVar(pinDir, "pin-dir", "/sys/fs/bpf/relay", "where the datapath is pinned, so that it outlives the daemon")
 }
 
 func (f *datapathFlags) ready() error { return touch(f.readyFile) }

@@ -25,6 +25,7 @@ func newLabCommand() *cobra.Command {
 		newLabUpCommand(),
 		newLabStatusCommand(),
 		newLabExecCommand(),
+		newLabDoctorCommand(),
 		newLabWANCommand(),
 		newLabEmulateCommand(),
 		newLabFaultCommand(),

@@ -34,6 +34,7 @@ func newRouterCommand() *cobra.Command {
 	log.register(cmd)
 	metrics.register(cmd, monitor.RouterPort)
 	registerAddr(cmd, &config.Addr)
+	require(cmd, "addr")
 	cmd.Flags().DurationVar(&config.Skew, "steering-skew", 0, "for tests: how late the fronts apply updates on purpose")
 	return cmd
 }

@@ -91,6 +91,21 @@ func OpenPinger(addr netip.Addr, layout steering.Layout) (*Pinger, error) {
 // Ping asks the datapath at addr.
 func (p *Pinger) Ping(addr netip.Addr) { sendSignal(p.fd, p.ping, addr) }
 
+// PingPadded asks with an IP packet of the given size. The answer is as big, and
+// no datapath answers a fragment, so it comes only if the path carries that size.
+func (p *Pinger) PingPadded(addr netip.Addr, size int) {
+	const headers = 20 + 8
+	payload := p.ping.encode()
+	payload = append(payload, make([]byte, max(size-headers-len(payload), 0))...)
+	_ = unix.Sendto(p.fd, payload, 0, &unix.SockaddrInet4{Addr: addr.As4(), Port: SignalPort})
+}
+
+// IgnorePathMTU keeps the kernel from learning any path's MTU from these pings,
+// and from heeding one that it has learnt, which a tunnelled packet would not.
+func (p *Pinger) IgnorePathMTU() error {
+	return unix.SetsockoptInt(p.fd, unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_INTERFACE)
+}
+
 // Answers returns those that have come since the last call.
 func (p *Pinger) Answers() []Answer {
 	const most = 1 << 14 // a flood must not keep us here

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cilium/ebpf"
 	"github.com/cilium/ebpf/features"
+	"github.com/cilium/ebpf/link"
 	"golang.org/x/sys/unix"
 )
 
@@ -21,7 +22,34 @@ func probe(pinDir string) error {
 	if err := features.HaveMapType(ebpf.RingBuf); err != nil {
 		return fmt.Errorf("eBPF ring buffers are unavailable (%s): %w", needsNewerKernel, err)
 	}
-	return probeBPFFS(pinDir)
+	return ProbeBPFFS(pinDir)
+}
+
+// ProbeFront has the kernel verify a front's programs, and keeps nothing of them.
+func ProbeFront() error { return probePrograms(loadFront) }
+
+// ProbeGate is like ProbeFront.
+func ProbeGate() error { return probePrograms(loadGate) }
+
+func probePrograms(read func() (*ebpf.CollectionSpec, error)) error {
+	const loopback = 1
+	if _, err := link.QueryPrograms(link.QueryOptions{Target: loopback, Attach: ebpf.AttachTCXIngress}); err != nil {
+		return fmt.Errorf("tcx is unavailable: %w", err)
+	}
+	spec, err := read()
+	if err != nil {
+		return err
+	}
+	// The verifier skips what is dead, and with no VIP nearly everything is.
+	if err := spec.Variables["settings"].Set(settings{VipCount: uint32(maxVIPs), Mtu: 1500}); err != nil {
+		return err
+	}
+	loaded, err := ebpf.NewCollection(spec)
+	if err != nil {
+		return fmt.Errorf("load eBPF programs: %w", err)
+	}
+	loaded.Close()
+	return nil
 }
 
 func probeCapabilities() error {
@@ -47,8 +75,8 @@ func probeCapabilities() error {
 	return nil
 }
 
-// probeBPFFS checks the file system on which dir is, or would be made.
-func probeBPFFS(dir string) error {
+// ProbeBPFFS checks the file system on which dir is, or would be made.
+func ProbeBPFFS(dir string) error {
 	var stat unix.Statfs_t
 	err := unix.Statfs(dir, &stat)
 	for at := dir; errors.Is(err, fs.ErrNotExist) && at != filepath.Dir(at); {

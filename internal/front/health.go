@@ -5,6 +5,7 @@ import (
 	"context"
 	"net"
 	"sync/atomic"
+	"time"
 
 	"github.com/tidewater/relay/internal/pki"
 	"github.com/tidewater/relay/internal/store"
@@ -31,7 +32,7 @@ func (h *health) position() position { return *cmp.Or(h.at.Load(), &position{}) 
 func (h *health) Health(context.Context, *wire.Empty) (*wire.FrontHealth, error) {
 	at := h.position()
 	return &wire.FrontHealth{
-		Ready: h.ready.Load(), Deaf: h.deaf.Load(),
+		Ready: h.ready.Load(), Deaf: h.deaf.Load(), ClockNs: time.Now().UnixNano(),
 		Generation: string(at.Generation), Applied: at.Number, Changed: at.changed, Restoring: at.stage != store.Whole,
 	}, nil
 }

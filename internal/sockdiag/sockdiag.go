@@ -80,6 +80,15 @@ func (c *Conn) Destroy(local, remote netip.AddrPort) error {
 	return nil
 }
 
+// ProbeDestroy checks that the kernel would destroy a socket, by asking it for one that cannot exist.
+func (c *Conn) ProbeDestroy() error {
+	nowhere := netip.AddrPortFrom(netip.IPv4Unspecified(), 0)
+	if err := c.exchange(unix.SOCK_DESTROY, unix.NLM_F_ACK, requestFor(nowhere, nowhere), nil); !errors.Is(err, unix.ENOENT) {
+		return fmt.Errorf("destroying sockets: %w", err)
+	}
+	return nil
+}
+
 func (c *Conn) find(local, remote netip.AddrPort, extensions uint8) (found reply, err error) {
 	req := requestFor(local, remote)
 	req.Extensions = extensions

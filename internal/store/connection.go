@@ -4,7 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/netip"
+	"net"
+	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -50,13 +51,18 @@ func Connect(endpoints []string, config wire.ClientTLS, dial wire.Dialer) (*Stor
 	return &Store{connection: c}, nil
 }
 
+// HostPort gives an endpoint the usual port, unless it has one.
+func HostPort(endpoint string) string {
+	if _, _, err := net.SplitHostPort(endpoint); err == nil {
+		return endpoint
+	}
+	return net.JoinHostPort(endpoint, strconv.Itoa(ClientPort))
+}
+
 // Dial returns a bare client of one member.
 func Dial(endpoint string, config wire.ClientTLS, dial wire.Dialer) (*clientv3.Client, error) {
-	if addr, err := netip.ParseAddr(endpoint); err == nil {
-		endpoint = netip.AddrPortFrom(addr, ClientPort).String()
-	}
 	client, err := clientv3.New(clientv3.Config{
-		Endpoints:            []string{"https://" + endpoint},
+		Endpoints:            []string{"https://" + HostPort(endpoint)},
 		DialOptions:          append(dial.Options(), config.Option()),
 		DialKeepAliveTime:    10 * time.Second,
 		DialKeepAliveTimeout: requestTimeout,

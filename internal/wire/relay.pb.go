@@ -61,12 +61,13 @@ func (*Empty) Descriptor() ([]byte, []int) {
 
 type FrontHealth struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ready         bool                   `protobuf:"varint,1,opt,name=ready,proto3" json:"ready,omitempty"`          // it has loaded its table, and the gates accept its packets
-	Deaf          bool                   `protobuf:"varint,2,opt,name=deaf,proto3" json:"deaf,omitempty"`            // no gate answers its pings
-	Applied       int64                  `protobuf:"varint,3,opt,name=applied,proto3" json:"applied,omitempty"`      // it steers by everything up to this revision; 0 until it knows
-	Changed       int64                  `protobuf:"varint,4,opt,name=changed,proto3" json:"changed,omitempty"`      // the last revision, up to that, in which steering changed
-	Generation    string                 `protobuf:"bytes,5,opt,name=generation,proto3" json:"generation,omitempty"` // of the store, to which those revisions belong
-	Restoring     bool                   `protobuf:"varint,6,opt,name=restoring,proto3" json:"restoring,omitempty"`  // at that revision the store still lacked claims that it had lost
+	Ready         bool                   `protobuf:"varint,1,opt,name=ready,proto3" json:"ready,omitempty"`                     // it has loaded its table, and the gates accept its packets
+	Deaf          bool                   `protobuf:"varint,2,opt,name=deaf,proto3" json:"deaf,omitempty"`                       // no gate answers its pings
+	Applied       int64                  `protobuf:"varint,3,opt,name=applied,proto3" json:"applied,omitempty"`                 // it steers by everything up to this revision; 0 until it knows
+	Changed       int64                  `protobuf:"varint,4,opt,name=changed,proto3" json:"changed,omitempty"`                 // the last revision, up to that, in which steering changed
+	Generation    string                 `protobuf:"bytes,5,opt,name=generation,proto3" json:"generation,omitempty"`            // of the store, to which those revisions belong
+	Restoring     bool                   `protobuf:"varint,6,opt,name=restoring,proto3" json:"restoring,omitempty"`             // at that revision the store still lacked claims that it had lost
+	ClockNs       int64                  `protobuf:"varint,15,opt,name=clock_ns,json=clockNs,proto3" json:"clock_ns,omitempty"` // since 1970
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -143,6 +144,13 @@ func (x *FrontHealth) GetRestoring() bool {
 	return false
 }
 
+func (x *FrontHealth) GetClockNs() int64 {
+	if x != nil {
+		return x.ClockNs
+	}
+	return 0
+}
+
 type GatewayStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Mode          string                 `protobuf:"bytes,1,opt,name=mode,proto3" json:"mode,omitempty"`
@@ -156,6 +164,7 @@ type GatewayStatus struct {
 	Counters      map[string]uint64      `protobuf:"bytes,9,rep,name=counters,proto3" json:"counters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	Leased        bool                   `protobuf:"varint,10,opt,name=leased,proto3" json:"leased,omitempty"`
 	Room          map[uint32]uint32      `protobuf:"bytes,11,rep,name=room,proto3" json:"room,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // how many more connections its workers can take, for each port that they serve
+	ClockNs       int64                  `protobuf:"varint,15,opt,name=clock_ns,json=clockNs,proto3" json:"clock_ns,omitempty"`                                                       // since 1970
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -265,6 +274,13 @@ func (x *GatewayStatus) GetRoom() map[uint32]uint32 {
 		return x.Room
 	}
 	return nil
+}
+
+func (x *GatewayStatus) GetClockNs() int64 {
+	if x != nil {
+		return x.ClockNs
+	}
+	return 0
 }
 
 type DrainRequest struct {
@@ -1896,7 +1912,7 @@ var File_relay_proto protoreflect.FileDescriptor
 const file_relay_proto_rawDesc = "" +
 	"\n" +
 	"\vrelay.proto\x12\vrelay.fleet\"\a\n" +
-	"\x05Empty\"\xa9\x01\n" +
+	"\x05Empty\"\xc4\x01\n" +
 	"\vFrontHealth\x12\x14\n" +
 	"\x05ready\x18\x01 \x01(\bR\x05ready\x12\x12\n" +
 	"\x04deaf\x18\x02 \x01(\bR\x04deaf\x12\x18\n" +
@@ -1905,7 +1921,8 @@ const file_relay_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x05 \x01(\tR\n" +
 	"generation\x12\x1c\n" +
-	"\trestoring\x18\x06 \x01(\bR\trestoring\"\x86\x04\n" +
+	"\trestoring\x18\x06 \x01(\bR\trestoring\x12\x19\n" +
+	"\bclock_ns\x18\x0f \x01(\x03R\aclockNs\"\xa1\x04\n" +
 	"\rGatewayStatus\x12\x12\n" +
 	"\x04mode\x18\x01 \x01(\tR\x04mode\x12%\n" +
 	"\x04peer\x18\x02 \x01(\v2\x11.relay.fleet.PeerR\x04peer\x12 \n" +
@@ -1920,7 +1937,8 @@ const file_relay_proto_rawDesc = "" +
 	"\bcounters\x18\t \x03(\v2(.relay.fleet.GatewayStatus.CountersEntryR\bcounters\x12\x16\n" +
 	"\x06leased\x18\n" +
 	" \x01(\bR\x06leased\x128\n" +
-	"\x04room\x18\v \x03(\v2$.relay.fleet.GatewayStatus.RoomEntryR\x04room\x1a;\n" +
+	"\x04room\x18\v \x03(\v2$.relay.fleet.GatewayStatus.RoomEntryR\x04room\x12\x19\n" +
+	"\bclock_ns\x18\x0f \x01(\x03R\aclockNs\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a7\n" +

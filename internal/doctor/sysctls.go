@@ -1,0 +1,63 @@
+package doctor
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+)
+
+const sysctlRoot = "/proc/sys/"
+
+type sysctl struct {
+	name string
+	good []string // the first is the one to suggest
+	or   string   // what happens otherwise
+}
+
+var roleSysctls = map[Role][]sysctl{
+	Gateway: {
+		{"net/ipv4/tcp_ecn", []string{"0"}, "a connection that has moved ignores congestion marks"},
+		{"net/ipv4/tcp_timestamps", []string{"1", "2"}, "a connection that has moved forgets its round trip"},
+		{"net/ipv4/tcp_shrink_window", []string{"0"}, "a target may take back a window that the source promised"},
+		{"net/ipv4/tcp_migrate_req", []string{"1"}, "a worker that retires resets its unfinished handshakes"},
+	},
+	Router: {
+		{"net/ipv4/ip_forward", []string{"1"}, "it does not route"},
+	},
+}
+
+func (e *exam) checkSysctls() Finding {
+	var faults, settings []string
+	for _, s := range e.sysctls() {
+		// One that is absent belongs to a feature that this kernel does not have.
+		if value, err := readSysctl(s.name); err == nil && !slices.Contains(s.good, value) {
+			name := strings.NewReplacer("/", ".", ".", "/").Replace(s.name)
+			faults = append(faults, fmt.Sprintf("%s is %s, so %s", name, value, s.or))
+			settings = append(settings, name+"="+s.good[0])
+		}
+	}
+	if len(faults) > 0 {
+		return fail(strings.Join(faults, "; "), "sysctl -w "+strings.Join(settings, " ")+", and the same in /etc/sysctl.d")
+	}
+	return ok("they are as a %s needs them", e.Role)
+}
+
+func (e *exam) sysctls() []sysctl {
+	list := slices.Clone(roleSysctls[e.Role])
+	if all, _ := readSysctl("net/ipv4/conf/all/rp_filter"); e.Role == Router && all != "2" { // a link heeds the higher of that and its own
+		filters, _ := filepath.Glob(sysctlRoot + "net/ipv4/conf/*/rp_filter")
+		for _, path := range filters {
+			if link := filepath.Base(filepath.Dir(path)); link != "lo" {
+				list = append(list, sysctl{strings.TrimPrefix(path, sysctlRoot), []string{"0", "2"}, "it may drop what gateways send from the VIPs"})
+			}
+		}
+	}
+	return list
+}
+
+func readSysctl(name string) (string, error) {
+	text, err := os.ReadFile(filepath.Join(sysctlRoot, name))
+	return strings.TrimSpace(string(text)), err
+}
