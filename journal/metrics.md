@@ -13,6 +13,11 @@ The agent's counts belong to its loop, and a millisecond spent there is added to
 We took the third, and the ledger now keeps its count of buckets, so a sample looks only at handoffs and stragglers. Histograms and the
 count of handoffs are updated as things happen, with atomic adds.
 
+That keeps callers off the loop, but not off the CPU and the collector. We first allowed two scrapes at a time, at any rate. With 2^20 buckets a
+scrape took 1.7 ms (p50 of 500, 17 KB), and a drain under back-to-back scrapes had a mean freeze of 23 ms, against 5 ms for the one before it.
+The host's load average was over 200 and the two drains were not alike, so that proves nothing; but nothing bounded it either. Requests now
+wait their turn, at 20 a second.
+
 A handoff's reason is a sentence, sometimes a peer's or a worker's, so as a label it has no bound. A code beside each sentence would
 have changed the wire protocol, for the sake of a dashboard. The agent sorts sentences into twelve labels by phrase, and a test reads the
 protocol's source so that a new sentence does not become `other` unnoticed.

@@ -59,6 +59,18 @@ func TestRequestsNeverReachTheLoopAndShowWhenItIsStuck(t *testing.T) {
 	})
 }
 
+func TestAFloodOfRequestsIsPaced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h, begun := paced(http.NotFoundHandler()), time.Now()
+		for range 11 * requestsPerSecond {
+			h.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "/", nil))
+		}
+		if took := time.Since(begun); took.Round(time.Second) != 10*time.Second {
+			t.Errorf("they took %v, want 10s", took)
+		}
+	})
+}
+
 func TestATakenPortIsWaitedFor(t *testing.T) {
 	squatter, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {

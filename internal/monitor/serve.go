@@ -13,6 +13,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/net/netutil"
+	"golang.org/x/time/rate"
 )
 
 // Each daemon has its own port, so that several can share a host.
@@ -24,9 +25,9 @@ const (
 
 // Callers are not authenticated, so they get few of the daemon's descriptors and little of its time.
 const (
-	maxCallers = 32
-	maxScrapes = 2
-	patience   = 5 * time.Second
+	maxCallers        = 32
+	requestsPerSecond = 20 // a scrape takes about a millisecond
+	patience          = 5 * time.Second
 )
 
 // Serve answers at addr, in the background, until ctx ends. A port that is
@@ -47,7 +48,7 @@ func (m *Monitor) Serve(ctx context.Context, addr netip.AddrPort, log *slog.Logg
 			}
 		}
 		server := &http.Server{
-			Handler: m.handler(), ReadTimeout: patience, WriteTimeout: patience, MaxHeaderBytes: 8 << 10,
+			Handler: paced(m.handler()), ReadTimeout: patience, WriteTimeout: patience, MaxHeaderBytes: 8 << 10,
 			ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelDebug),
 		}
 		defer context.AfterFunc(ctx, func() { server.Close() })()
@@ -61,11 +62,21 @@ func (m *Monitor) Serve(ctx context.Context, addr netip.AddrPort, log *slog.Logg
 func (m *Monitor) handler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(m.registry, promhttp.HandlerOpts{
-		MaxRequestsInFlight: maxScrapes, DisableCompression: true, ErrorHandling: promhttp.ContinueOnError,
+		DisableCompression: true, ErrorHandling: promhttp.ContinueOnError,
 	}))
 	mux.Handle("GET /healthz", verdict(m.health))
 	mux.Handle("GET /readyz", verdict(m.readiness))
 	return mux
+}
+
+// paced makes requests wait their turn. Refusing them would let a flood fail the health checks.
+func paced(next http.Handler) http.Handler {
+	limiter := rate.NewLimiter(requestsPerSecond, requestsPerSecond)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if limiter.Wait(r.Context()) == nil {
+			next.ServeHTTP(w, r)
+		}
+	})
 }
 
 func verdict(check func() error) http.HandlerFunc {
