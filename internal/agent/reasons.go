@@ -25,8 +25,8 @@ var reasons = []struct {
 	{"not_serving", []string{"draining", "drained", "no lease"}},
 	{"store", []string{"the store"}},
 	{"restart", []string{"the agent restarted"}},
-	{"busy", []string{"are busy", "in another handoff"}},
-	{"stale", []string{"is stale", "has moved on", "knows nothing of", "no such stragglers"}},
+	{"busy", []string{"are busy", "in another handoff", "yet to hear"}},
+	{"stale", []string{"is stale", "has moved on", "new owner", "knows nothing of", "no such stragglers"}},
 	{"malformed", []string{"malformed"}},
 }
 

@@ -93,7 +93,7 @@ func Run(ctx context.Context, c Config) error {
 		} else if !errors.Is(err, errStartOver) {
 			return err
 		}
-		m.Log.Warn("setting this member's data aside", "because", err)
+		m.Log.Warn("setting this member's data aside", "error", err)
 		if err := m.disk.discard(); err != nil {
 			return err
 		}

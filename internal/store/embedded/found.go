@@ -30,7 +30,7 @@ func (m *member) findCluster(ctx context.Context, cfg *embed.Config) error {
 		}
 		if err.Error() != said {
 			said = err.Error()
-			m.Log.Info("this member has no data, and cannot join yet", "because", err)
+			m.Log.Info("this member has no data, and cannot join yet", "error", err)
 		}
 		if errors.Is(err, errWaiting) {
 			if err := m.Ready(); err != nil {

@@ -31,7 +31,7 @@ func (m *member) vet(ctx context.Context) error {
 		}
 		if err.Error() != said {
 			said = err.Error()
-			m.Log.Info("this member's data may be old, and it cannot start on it yet", "because", err)
+			m.Log.Info("this member's data may be old, and it cannot start on it yet", "error", err)
 		}
 		if errors.Is(err, errSilence) {
 			if err := m.Ready(); err != nil {
