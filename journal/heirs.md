@@ -26,7 +26,7 @@ Quiet is one bit in the bucket's route, so it outlives the agent, and the next a
 bit never has to travel. Gone with this: the holder as heir, and a holder's search of the store for its bucket's owner. An older gate
 would ignore the bit; no release has one, so no version was raised.
 
-An heir may have answered a SYN for a tuple that a holder then lists. If that handshake is finished, the client has replaced the
+An heir may have answered a SYN for a tuple that a holder then lists. If that handshake is known to be finished, the client has replaced the
 straggler, and the holder is told to end it. If not, the SYN may be the straggler's own, repeated, so the list wins. That can cost
 a new handshake, and is what is left of the exception. Waiting to see would stall a healthy straggler for 10 s.
 
@@ -42,6 +42,7 @@ the old behaviour back, and are caught.
 | 137824, 197237, 285895 | A source stored a claim from its dead target, a front applied it, the answer was lost, and the store was wiped. The source kept the bucket at its old epoch, and dropped that front's packets for ever. | A party to the handoff, which no other heir can contest, takes the claim first and stores it after. |
 | 487, 17025 | My first form of that fix. The source forwarded the bucket and then took it back, in two writes. Killed between them, it left nobody with a claim. | One write. |
 | 627090, 783403 | Mine again, and two in a million. A target took a claim, failed to store it, and was then marked drained, which let another heir make the same claim. | Claims are stored before any change of mode. |
+| none | That was too rare to trust a clean run, so for one experiment most such writes were made to fail. In 100,000 schedules it then came up three times before the fix, and never after. A fourth failure was new: a holder's list came twice, and took a tuple that it had given up in between. | Only the answer to the latest canvass counts. |
 
 The first is what chaos saw. Seed 21, run again on the old code with its logs kept, failed at the same faults, on 30 connections. gw3 "took over" 32
 buckets, one batch, a second into a drain of gw1, which was alive. A dead agent was keeping the adoption open. Some buckets had two owners

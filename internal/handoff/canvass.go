@@ -44,14 +44,17 @@ func (n *Node) strikeOff(b *bucket, holders ...steering.Peer) {
 }
 
 func (n *Node) canvass(b *bucket) {
+	if len(b.unheard) > 0 {
+		b.canvassID = n.newID()
+	}
 	for _, holder := range b.unheard {
-		n.send(holder, 0, Canvass{Claim: b.claim()})
+		n.send(holder, b.canvassID, Canvass{Claim: b.claim()})
 	}
 }
 
 // canvassed answers once any handoff of the bucket is over, for only then is it
 // certain what stays. From then on no flow can be added to those.
-func (n *Node) canvassed(heir steering.Peer, c Canvass) {
+func (n *Node) canvassed(heir steering.Peer, id ID, c Canvass) {
 	b := n.learnOwner(heir.Addr, c.Claim)
 	if b == nil {
 		return
@@ -61,16 +64,17 @@ func (n *Node) canvassed(heir steering.Peer, c Canvass) {
 	for _, e := range b.entries {
 		held.Flows = append(held.Flows, e.flow)
 	}
-	n.send(heir, 0, held)
+	n.send(heir, id, held)
 }
 
-// heard lists a holder's stragglers again.
-func (n *Node) heard(holder steering.Peer, h Held) {
+// heard lists a holder's stragglers again. An answer to an earlier canvass could
+// name a tuple that the holder has since given up.
+func (n *Node) heard(holder steering.Peer, id ID, h Held) {
 	if uint32(h.Claim.Bucket) >= n.layout.Buckets {
 		return
 	}
 	b := n.bucket(h.Claim.Bucket)
-	if b.busy || h.Claim != b.claim() || !slices.Contains(b.unheard, holder) {
+	if b.busy || id != b.canvassID || !slices.Contains(b.unheard, holder) {
 		return
 	}
 	var superseded []steering.Flow
@@ -80,7 +84,8 @@ func (n *Node) heard(holder steering.Peer, h Held) {
 		}
 	}
 	if len(superseded) > 0 {
-		n.send(holder, 0, Canvass{Claim: h.Claim, Superseded: superseded})
+		b.canvassID = n.newID()
+		n.send(holder, b.canvassID, Canvass{Claim: b.claim(), Superseded: superseded})
 		return
 	}
 	n.strikeOff(b, holder)

@@ -40,7 +40,8 @@ type bucket struct {
 	recalled bool          // its owner wants a follow-up
 	nextTry  time.Duration // for a follow-up, a Recall or a Canvass
 
-	unheard []steering.Peer // while it is quiet, the holders that have yet to answer
+	unheard   []steering.Peer // while it is quiet, the holders that have yet to answer
+	canvassID ID              // of the latest
 
 	// Till when its owner counts as reachable, and when that was last news.
 	heardUntil, healedAt time.Duration

@@ -97,9 +97,9 @@ func (m Message) apply(n *Node) {
 	case Recall:
 		n.recalled(m.From.Addr, body.Claim)
 	case Canvass:
-		n.canvassed(m.From, body)
+		n.canvassed(m.From, m.ID, body)
 	case Held:
-		n.heard(m.From, body)
+		n.heard(m.From, m.ID, body)
 	case Prepare, Decision:
 		if t := n.target(m.ID); t != nil && t.peer == m.From {
 			t.receive(m.Body)
