@@ -47,6 +47,7 @@ the old behaviour back, and are caught.
 The first is what chaos saw. Seed 21, run again on the old code with its logs kept, failed at the same faults, on 30 connections. gw3 "took over" 32
 buckets, one batch, a second into a drain of gw1, which was alive. A dead agent was keeping the adoption open. Some buckets had two owners
 from then on, and no drain could finish. The logs do not show the offer itself; `TestAnAbandonedOfferIsNotAdopted` stages one.
+At `1566fdd` the same seed kept every promise, through 398,862 handoffs.
 
 ## Follow-ups
 
