@@ -80,7 +80,7 @@ func (e evidence) whereTheyWent(c history.Record, l life) string {
 	_, last, _ := l.lastSent()
 	var stops []string
 	for _, h := range e.hops[l.flow] {
-		if h.Time > last.Time && h.Time <= sinceEpoch(c.Ended) {
+		if h.Time > last.Time && (c.Ending == history.Open || h.Time <= sinceEpoch(c.Ended)) {
 			stops = append(stops, fmt.Sprintf("%s to %s", clock(time.Unix(0, int64(h.Time))), e.receiver(h)))
 		}
 	}
