@@ -93,6 +93,24 @@ The route now holds the time at which it ends, on a clock that runs from boot. `
 
 The gates are read from their pinned maps. Asking the agents would have been simpler, but in the case that began this the agent was dead.
 
+The narrower checker found nothing more in Relay. These ran two at a time on a busy host, with `--connections 4000 --size 2000 --operators 3`.
+The last three had the heir's quiet, and the allowance for it.
+
+| seed | faults | churn | handoffs | violations |
+|---|---|---|---|---|
+| 11 | 60 | 100 | 187,225 | 0 |
+| 12 | 40 | 300 | 111,474 | 0 |
+| 13 | 150 | 200 | 368,304 | 0 |
+| 11 | 260 | 20 | 590,476 | 0 |
+| 14 | 150 | 300 | 314,865 | 0 |
+| 11 | 60 | 100 | 227,310 | 0 |
+| 11, with `--patience 45s` | 37 | 100 | 99,830 | 0 |
+
+No dead host's client timed out in those, so the new excuse has been seen only in unit tests. I cut the patience to 35 s to provoke it, and that run
+**failed**: 36 clients timed out. The three that it described were still connecting, from the start of `isolate-gateway gw2`, which two more deaths and a wipe of
+the stores followed. A SYN is sent again at 19 s and then at 35, and I left that unexcused. With an heir's quiet made endless on purpose, the new rule reported
+the swallowed packets.
+
 ## Figures
 
 Four labs ran side by side, each for about eight minutes, with every kind of fault:
