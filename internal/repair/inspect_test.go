@@ -48,7 +48,7 @@ func TestInspect(t *testing.T) {
 
 func TestMPTCPIsRefused(t *testing.T) {
 	inEachFamily(t, func(f *fleet) {
-		f.source.node.Sysctl("net.mptcp.enabled", "1") // some kernels start a namespace with it off
+		f.source.Sysctl("net.mptcp.enabled", "1") // some kernels start a namespace with it off
 		f.clientNode.Sysctl("net.mptcp.enabled", "1")
 		f.must(unix.Shutdown(f.source.listener, unix.SHUT_RD))
 		listener := f.listenOn(f.source.node, unix.IPPROTO_MPTCP, servicePort)
