@@ -24,7 +24,7 @@ We thought of sending a bucket's rate along in its handoff. That would put it in
 | option | with 500 gateways | |
 |---|---|---|
 | a leader | 500 calls a second from one node | needs an election, and a hot gateway waits out each one |
-| loads in the store | 500 writes a second, and 250,000 events if all watch | more than a whole roll costs it |
+| loads in the store | 500 writes a second, and 250,000 events if all watch | even at rest, and in the way of claims |
 | random peers each time | in the end 250,000 TLS connections | |
 | **16 lasting neighbours** | 8,000 small calls a second in all, and nothing from the store | chosen |
 

@@ -14,7 +14,7 @@ func newSimulateCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "simulate",
 		Short: "Simulate the roll of a large fleet, with the real planning code",
-		Long:  "Simulate needs no fleet and no root. As it is, it takes under a minute and 1 GB.\nSee docs/scale.md for what it assumes.",
+		Long:  "Simulate needs no fleet and no root. As it is, it takes about a minute and 1.2 GB.\nSee docs/scale.md for what it assumes.",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if err := o.Validate(); err != nil {
