@@ -72,6 +72,7 @@ func addBenchFlags(cmd *cobra.Command, o *bench.Options) {
 	f.DurationVar(&o.Within, "within", 0, "spread the drain over this long (default flat out)")
 	f.IntVar(&o.Fleet.Gateways, "gateways", o.Fleet.Gateways, "gateways in the lab")
 	f.IntVar(&o.Fleet.Fronts, "fronts", o.Fleet.Fronts, "fronts in the lab")
+	f.IntVar(&o.Fleet.Stores, "stores", o.Fleet.Stores, "stores in the lab")
 	f.IntVar(&o.Fleet.Workers, "workers", 0, "workers on each gateway (default one for every 7,500 connections)")
 	f.DurationVar(&o.Fleet.SteeringSkew, "steering-skew", 0, "make each front apply each update up to this late")
 	f.DurationVar(&o.Path.RTT, "rtt", 0, "add this to the clients' round trip")

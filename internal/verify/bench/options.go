@@ -47,7 +47,7 @@ func Defaults() Options {
 		Connections: 60000,
 		Protocols:   []string{"tcp", "tls", "ws"},
 		Workload:    workload.Spec{Seed: 1, Rate: 2000, Size: 2000, Round: 10 * time.Second, Burst: true},
-		Fleet:       fleet.Shape{Gateways: 4, Fronts: 4},
+		Fleet:       fleet.Shape{Gateways: 4, Fronts: 4, Stores: 1},
 	}
 }
 
@@ -70,7 +70,7 @@ func (o Options) Validate() error {
 	case o.Workload.Size < 100 || o.Workload.Size > 8000:
 		return errors.New("the mean size must be from 100 to 8000 bytes")
 	case min(o.Window, o.Within, o.Fleet.SteeringSkew, o.Path.RTT, o.Path.Jitter) < 0,
-		min(o.Bystanders, o.Fleet.Workers, o.Workload.Topics) < 0, min(o.Churn, o.Path.LossPercent) < 0:
+		min(o.Bystanders, o.Fleet.Stores, o.Fleet.Workers, o.Workload.Topics) < 0, min(o.Churn, o.Path.LossPercent) < 0:
 		return errors.New("no time, count or rate may be negative")
 	case 2*o.resolved().Window > client.MaxRun-10*time.Minute:
 		return fmt.Errorf("two such windows do not fit in a run of %v", client.MaxRun)
