@@ -169,7 +169,6 @@ func (a *agent) run(ctx context.Context) error {
 	group.Go(func() error { a.scales.run(ctx); return nil })
 	group.Go(func() error { a.keepBalance(ctx); return nil })
 	group.Go(func() error { a.Monitor.Watch(ctx, a.sample); return nil })
-	group.Go(func() error { a.Store.TrackLeader(ctx); return nil })
 	group.Go(func() error { a.Store.StayPresent(ctx, a.Name); return nil })
 	group.Go(func() error {
 		a.Store.FollowMembers(ctx, store.Follower{Log: a.Log, Prepare: a.remind, Apply: a.keeper.follow})

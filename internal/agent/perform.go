@@ -50,23 +50,12 @@ func (l *loop) perform(action handoff.Action) error {
 		l.send(a)
 	case handoff.Publish:
 		l.keeper.wake()
-	case handoff.Propose:
-		go l.propose(a)
 	case handoff.Decided:
 		l.decided(a)
 	default:
 		return fmt.Errorf("no way to perform %T", action)
 	}
 	return nil
-}
-
-func (l *loop) propose(p handoff.Propose) {
-	begun := now()
-	if commit, err := l.Store.Decide(l.ctx, uint64(p.Handoff), p.Commit); err == nil {
-		took := now() - begun
-		l.post(handoff.Resolved{Handoff: p.Handoff, Commit: commit})
-		l.Log.Debug("the store decided", "proposed", p.Commit, "commit", commit, "took", took)
-	}
 }
 
 func (l *loop) look(flows []steering.Flow) error {

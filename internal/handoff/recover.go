@@ -120,24 +120,16 @@ func (n *Node) resumeHandoff(slot steering.Slot, r steering.Record, parts []*buc
 			b.intent = steering.Intent{Claim: b.claim(), Target: r.Peer}
 		}
 	}
-	switch r.Phase {
-	case steering.Committed:
-		s.resumeCommit()
-	case steering.Frozen: // the last agent may have proposed a commit
-		s.recovered = true
-		s.propose(false)
-	default:
+	if r.Phase != steering.Committed {
 		s.state = voting
 		s.abort("the agent restarted")
+		return
 	}
-}
-
-func (s *source) resumeCommit() {
 	s.state = committed
 	s.announce()
 	s.endTimeWaits()
-	for _, b := range s.parts {
-		s.destroy(b, func(e *entry) bool { return !e.pinned() })
+	for _, b := range parts {
+		n.destroy(b, func(e *entry) bool { return !e.pinned() })
 	}
 }
 

@@ -15,7 +15,6 @@ const (
 	flushing
 	dumping
 	voting
-	deciding  // until the store answers
 	committed // until the target acknowledges
 	closing   // until the workers have their verdicts
 )
@@ -44,7 +43,6 @@ type source struct {
 	stayed    int
 	held      bool   // the gate has a record, and routes that point to it
 	published bool   // the store has been given the commit
-	recovered bool   // from the last agent
 	doomed    string // why to abort as soon as the dump is done
 }
 
@@ -178,11 +176,11 @@ func (s *source) voted(v Vote) {
 			s.leaveBehind(l, "the target refused it: "+r.Reason)
 		}
 	}
-	s.propose(true)
+	s.commit()
 }
 
 func (s *source) commit() {
-	// The connections have been the target's since the store said so.
+	// From this write on the connections are the target's, whatever happens here.
 	s.do(SetPhase{s.slot, steering.Committed})
 	s.state = committed
 	s.departures++
@@ -229,7 +227,7 @@ func (s *source) announce() {
 // abort does nothing once the handoff is decided.
 func (s *source) abort(reason string) {
 	switch s.state {
-	case deciding, committed, closing:
+	case committed, closing:
 		return
 	case flushing, dumping:
 		s.doomed = reason

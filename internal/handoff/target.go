@@ -37,7 +37,6 @@ type target struct {
 	arriving []*entry // in the order of the Restore
 	loans    loans
 	refused  []Refusal
-	proposed bool   // an abort, to the store
 	doomed   bool   // discard as soon as the restore is done
 	storedAt uint64 // the version of the holdings that has its claims
 }
@@ -68,7 +67,6 @@ func (t *target) tick() {
 		t.vote()
 	case voted:
 		t.send(t.peer, t.id, Query{})
-		t.settle()
 		t.deadline = t.now + retryInterval
 	}
 }

@@ -32,7 +32,6 @@ var ErrUnreachable = errors.New("the store did not answer")
 type connection struct {
 	members  []*clientv3.Client
 	trusted  atomic.Pointer[clientv3.Client]
-	leader   atomic.Pointer[clientv3.Client]
 	latest   atomic.Pointer[Revision] // that any answer has shown
 	answered atomic.Pointer[time.Time]
 }
