@@ -68,6 +68,17 @@ func TestAWitnessKnowsWhenItIsDeaf(t *testing.T) {
 	}
 }
 
+func TestAWitnessThatWasDeafWaitsAWholeSilence(t *testing.T) {
+	var w watch
+	w.rounds(2 * silentAfter)
+	if h := w.rounds(1, from(two)); h.HearsNone {
+		t.Error("it hears a gate, and should say so to the router at once")
+	}
+	if !w.rounds(silentAfter-1, from(two)).Deaf || w.rounds(1, from(two)).Deaf {
+		t.Error("its word should count after a whole silence, and not before")
+	}
+}
+
 func TestWelcome(t *testing.T) {
 	for name, c := range map[string]struct {
 		rounds  int

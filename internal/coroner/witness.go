@@ -23,14 +23,16 @@ const (
 // A Hearing is what one front can tell of the gates.
 type Hearing struct {
 	fleet.Testimony
-	Suspects []steering.Peer // those that have begun to be silent
-	Welcome  bool            // every gate that answers accepts this front's tunnel
+	HearsNone bool            // just now
+	Suspects  []steering.Peer // those that have begun to be silent
+	Welcome   bool            // every gate that answers accepts this front's tunnel
 }
 
 // A witness keeps count of the pings that each gate has missed.
 type witness struct {
 	gates     map[steering.Peer]gate
 	lastRound time.Duration
+	unsure    int // rounds until it trusts its hearing again
 }
 
 type gate struct {
@@ -70,7 +72,11 @@ func (w *witness) hear(now time.Duration, answers []datapath.Answer, next []stee
 		}
 	}
 	w.gates = gates
-	h.Deaf = len(next) > 0 && len(h.Suspects) == len(next)
+	// After an outage the gates come back one by one. The first must not turn the others' silence into proof.
+	if h.HearsNone = len(next) > 0 && len(h.Suspects) == len(next); h.HearsNone {
+		w.unsure = silentAfter + 1
+	}
+	h.Deaf, w.unsure = w.unsure > 0, max(w.unsure-1, 0)
 	return h
 }
 

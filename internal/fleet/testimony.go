@@ -9,7 +9,7 @@ import (
 // Testimony is what a front says of the gates that it pings.
 type Testimony struct {
 	Silent []steering.Peer // for longer than a lease
-	Deaf   bool            // it hears none at all, so the fault may be its own
+	Deaf   bool            // it hears none at all, or lately did not, so the fault may be its own
 }
 
 // Equal reports whether t and other say the same.

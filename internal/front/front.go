@@ -175,7 +175,7 @@ func (f *front) runCoroner(ctx context.Context, pinger *datapath.Pinger) {
 }
 
 func (f *front) heard(h coroner.Hearing) {
-	f.health.deaf.Store(h.Deaf)
+	f.health.deaf.Store(h.HearsNone)
 	f.silent.Store(int64(len(h.Suspects)))
 	if at := f.health.position(); !f.memo.Load().Loaded && at.Number > 0 && at.stage == store.Whole {
 		if err := f.remember(func(m *memo) { m.Loaded = true }); err != nil {
