@@ -2,6 +2,7 @@ package upgrade
 
 import (
 	"maps"
+	"net"
 	"os/exec"
 	"reflect"
 	"strings"
@@ -15,6 +16,7 @@ import (
 	"github.com/tidewater/relay/internal/pki"
 	"github.com/tidewater/relay/internal/version"
 	"github.com/tidewater/relay/internal/wire"
+	"github.com/tidewater/relay/internal/workerlink"
 )
 
 func TestAFleetIsUpgradedAndRolledBackWhileConnectionsMove(t *testing.T) {
@@ -110,7 +112,7 @@ func TestAnIncompatibleBuildIsRefusedAndTouchesNothing(t *testing.T) {
 	f.checkClients()
 }
 
-func TestAnIncompatibleCallerIsRefused(t *testing.T) {
+func TestIncompatibleCallersAndWorkersAreRefused(t *testing.T) {
 	f := start(t) // not in parallel, since it changes what this process speaks
 	defer func(was version.Span) { version.Wire = was }(version.Wire)
 	version.Wire = version.Only(99)
@@ -133,6 +135,17 @@ func TestAnIncompatibleCallerIsRefused(t *testing.T) {
 		if err == nil || !strings.Contains(err.Error(), "the caller has version 99 of the wire protocol") {
 			t.Errorf("error %v", err)
 		}
+	}
+
+	socket, err := f.AgentSocket("gw1")
+	check(t, err)
+	conn, err := net.DialUnix("unix", nil, &net.UnixAddr{Name: socket})
+	check(t, err)
+	link := workerlink.New(conn)
+	defer link.Close()
+	check(t, link.Send(&workerlink.Message{Body: &workerlink.Message_Hello{Hello: &workerlink.Hello{Version: 99}}}, workerlink.NoFD))
+	if m, _, err := link.Receive(); !strings.Contains(m.GetRejected().GetReason(), "the worker has version 99 of the worker protocol") {
+		t.Errorf("got %v, %v", m, err)
 	}
 }
 
