@@ -34,6 +34,8 @@ func newLabCommand() *cobra.Command {
 		newLabBenchClientCommand(),
 		newLabDemoCommand(),
 		newLabChaosCommand(),
+		newLabScaleCommand(),
+		newLabScaleClientCommand(),
 	)
 	return cmd
 }

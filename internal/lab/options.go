@@ -42,6 +42,7 @@ type Options struct {
 	SteeringSkew time.Duration `json:"steering_skew"` // how late a front may apply an update
 	BinDir       string        `json:"bin_dir"`       // by default, that of this program
 
+	EchoOnly         bool `json:"echo_only,omitempty"`           // the gateways run no Tidewater, whose every worker follows the whole feed
 	StoresWaitForAll bool `json:"stores_wait_for_all,omitempty"` // as in "relay store --wait-for-all"
 }
 

@@ -19,11 +19,11 @@ const (
 	loginsTimeout = 10 * time.Second
 )
 
-// awaitServices returns when both services answer on both VIPs.
+// awaitServices returns when every service answers on both VIPs.
 func (l *Lab) awaitServices(ctx context.Context) error {
 	for _, vip := range []netip.Addr{fabric.VIP4, fabric.VIP6} {
-		for _, port := range []uint16{echoPort, tidewaterPort} {
-			addr := netip.AddrPortFrom(vip, port).String()
+		for _, s := range l.services(l.withRole(Gateway)[0]) {
+			addr := netip.AddrPortFrom(vip, s.ports[0]).String()
 			if err := poll(ctx, func() error { return l.probe(ctx, addr) }); err != nil {
 				return fmt.Errorf("no answer from %s: %w%s", addr, err, l.Logs(3))
 			}

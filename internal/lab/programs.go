@@ -34,12 +34,13 @@ func (l *Lab) services(n node) []service {
 		env := []string{maxProcs(4), "RELAY_AGENT=" + n.socketPath()}
 		return machine.Program{Role: name, Path: l.bin(name), Args: args, Env: env, Unprivileged: true}
 	}
+	echo := service{worker("echo"), []uint16{echoPort}}
+	if l.options.EchoOnly {
+		return []service{echo}
+	}
 	tidewater := worker("tidewater", "gateway", "--name", n.name, "--backbone", l.backbone.addr(),
 		"--cert", l.serviceFile(pki.CertFile), "--key", l.serviceFile(pki.KeyFile))
-	return []service{
-		{worker("echo"), []uint16{echoPort}},
-		{tidewater, []uint16{tidewaterPort, tlsPort, webSocketPort}},
-	}
+	return []service{echo, {tidewater, []uint16{tidewaterPort, tlsPort, webSocketPort}}}
 }
 
 // daemon returns the one program that a node runs besides workers. A client has none.

@@ -13,6 +13,8 @@
 //	summary   a comparison of methods, in brief
 //	bench     one operation under load, beside a control
 //	chaos     many operations under load, while nodes fail
+//	echo      a load of connections that is cheap enough for 500 gateways
+//	scale     a roll of a large fleet, and what it costs
 package verify
 
 import (

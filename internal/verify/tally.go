@@ -34,7 +34,7 @@ func Tally(records []history.Record, source string, logins int) Clients {
 			c.Broken.add(r, 1)
 		}
 	}
-	c.Gap = spread(gaps)
+	c.Gap = SpreadOf(gaps)
 	return c
 }
 
@@ -92,7 +92,7 @@ func Measure(records []history.Record, source string, span Span, round time.Dura
 		}
 		lateness = append(lateness, sum.Lateness)
 	}
-	w.Moved, w.Unmoved, w.Visitors, w.Lateness = spread(moved), spread(unmoved), spread(visitors), spread(lateness)
+	w.Moved, w.Unmoved, w.Visitors, w.Lateness = SpreadOf(moved), SpreadOf(unmoved), SpreadOf(visitors), SpreadOf(lateness)
 	for i, rank := range summary.Ranks {
 		w.Curve[i] = percentile(moved, rank)
 	}
@@ -118,8 +118,8 @@ func percentile(sorted []time.Duration, rank float64) Milliseconds {
 	return InMilliseconds(sorted[(len(sorted)*int(math.Round(rank*whole/100))+whole-1)/whole-1])
 }
 
-// spread sorts times.
-func spread(times []time.Duration) Spread {
+// SpreadOf sums up times, and sorts them.
+func SpreadOf(times []time.Duration) Spread {
 	slices.Sort(times)
 	within, _ := slices.BinarySearch(times, StallLimit)
 	return Spread{

@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"io"
 	"net/netip"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"sync"
@@ -61,8 +60,8 @@ type log struct {
 func Run(ctx context.Context, f fleet.Fleet, options Options, progress io.Writer) (report *Report, err error) {
 	r := &run{Options: options.resolved(), fleet: f, progress: progress, began: time.Now(), log: log{faults: map[string]int{}}}
 	defer func() {
-		if r.Keep != "" && r.lab.Dir != "" && (report == nil || !report.Passed) {
-			err = errors.Join(err, r.keepLogs())
+		if report == nil || !report.Passed {
+			err = errors.Join(err, r.lab.KeepLogs(r.Keep))
 		}
 		err = errors.Join(err, f.Down())
 	}()
@@ -194,14 +193,6 @@ func (r *run) endCapture() (trace capture.Trace, hops map[capture.Flow][]capture
 	hops, dropped, trailErr := r.trail.Close()
 	trace.Dropped += dropped
 	return trace, hops, errors.Join(err, trailErr)
-}
-
-func (r *run) keepLogs() error {
-	logs, err := filepath.Glob(filepath.Join(r.lab.Dir, "nodes", "*", "log"))
-	for _, dir := range logs {
-		err = errors.Join(err, os.CopyFS(filepath.Join(r.Keep, r.fleet.Name, filepath.Base(filepath.Dir(dir))), os.DirFS(dir)))
-	}
-	return err
 }
 
 // note changes the log.

@@ -52,7 +52,7 @@ func (c *conn) connect() (err error) {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), config.patience())
 	defer cancel()
-	if c.socket, err = dialTCP(ctx, source, netip.AddrPortFrom(vip, c.protocol.Port)); err != nil {
+	if c.socket, err = DialTCP(ctx, source, netip.AddrPortFrom(vip, c.protocol.Port)); err != nil {
 		return err
 	}
 	if config.Rejoin {

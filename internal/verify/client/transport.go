@@ -43,9 +43,9 @@ type transport interface {
 	goodbye() error
 }
 
-// dialTCP connects from a chosen address. It leaves the port to connect(2),
+// DialTCP connects from a chosen address. It leaves the port to connect(2),
 // which finds a free one far faster than bind(2) does among many sockets.
-func dialTCP(ctx context.Context, from netip.Addr, to netip.AddrPort) (*net.TCPConn, error) {
+func DialTCP(ctx context.Context, from netip.Addr, to netip.AddrPort) (*net.TCPConn, error) {
 	dialer := net.Dialer{
 		KeepAlive: -1,
 		Control: func(_, _ string, raw syscall.RawConn) (err error) {

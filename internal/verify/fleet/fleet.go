@@ -10,6 +10,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -24,12 +25,15 @@ type Shape struct {
 	Clients      int           `json:"-"`
 	Workers      int           `json:"workers"`
 	SteeringSkew time.Duration `json:"steering_skew_ns"`
+	Buckets      int           `json:"buckets,omitempty"`
+	EchoOnly     bool          `json:"echo_only,omitempty"`
 }
 
 // A Fleet is a lab, by name.
 type Fleet struct {
 	Relay string // the program
 	Name  string
+	Env   []string // for every command, and so for the daemons that they start
 }
 
 // Up starts the lab. Call Down whether or not it succeeds.
@@ -37,7 +41,8 @@ func (f Fleet) Up(ctx context.Context, shape Shape) error {
 	return f.run(ctx, nil, nil, "lab", "up",
 		"--gateways", strconv.Itoa(shape.Gateways), "--fronts", strconv.Itoa(shape.Fronts),
 		"--clients", strconv.Itoa(shape.Clients), "--workers", strconv.Itoa(shape.Workers),
-		"--stores", strconv.Itoa(max(shape.Stores, 1)), "--steering-skew", shape.SteeringSkew.String())
+		"--stores", strconv.Itoa(max(shape.Stores, 1)), "--steering-skew", shape.SteeringSkew.String(),
+		"--buckets", strconv.Itoa(shape.Buckets), "--echo-only="+strconv.FormatBool(shape.EchoOnly))
 }
 
 // Down removes the lab. Ctrl-C does not reach it.
@@ -155,7 +160,7 @@ func (f Fleet) run(ctx context.Context, result any, progress io.Writer, args ...
 
 func (f Fleet) command(ctx context.Context, args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(ctx, f.Relay, args...)
-	cmd.Env = append(os.Environ(), "RELAY_LAB="+f.Name)
+	cmd.Env = slices.Concat(os.Environ(), f.Env, []string{"RELAY_LAB=" + f.Name})
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
 	cmd.WaitDelay = 30 * time.Second
 	return cmd

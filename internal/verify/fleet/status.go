@@ -2,8 +2,11 @@ package fleet
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/netip"
+	"os"
+	"path/filepath"
 	"runtime"
 	"slices"
 
@@ -90,6 +93,18 @@ func inside(ns netns.NsHandle, fn func() error) error {
 	err = fn()
 	if netns.Set(home) == nil {
 		runtime.UnlockOSThread()
+	}
+	return err
+}
+
+// KeepLogs copies every node's logs into dir, under the lab's name, unless dir is empty.
+func (s Status) KeepLogs(dir string) error {
+	if dir == "" || s.Dir == "" {
+		return nil
+	}
+	logs, err := filepath.Glob(filepath.Join(s.Dir, "nodes", "*", "log"))
+	for _, log := range logs {
+		err = errors.Join(err, os.CopyFS(filepath.Join(dir, filepath.Base(s.Dir), filepath.Base(filepath.Dir(log))), os.DirFS(log)))
 	}
 	return err
 }

@@ -1,0 +1,21 @@
+package fleet
+
+import (
+	"context"
+	"io"
+	"strconv"
+)
+
+// A Roll is what "relay roll" reports.
+type Roll struct {
+	Patched []string `json:"patched"`
+	Moved   int      `json:"moved"`
+	Aborted int      `json:"aborted"`
+	Seconds float64  `json:"seconds"`
+}
+
+// Roll runs a hook that reboots on every gateway, so many at once.
+func (f Fleet) Roll(ctx context.Context, hook string, parallel int, progress io.Writer) (roll Roll, err error) {
+	err = f.run(ctx, &roll, progress, "roll", "--json", "--reboots", "--parallel", strconv.Itoa(parallel), "--exec", hook)
+	return roll, err
+}
