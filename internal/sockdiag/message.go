@@ -54,6 +54,7 @@ func (d description) owner() uint32 {
 type reply struct {
 	Socket
 	cookie [2]uint32
+	inode  uint32
 	md5    bool
 }
 
@@ -92,6 +93,7 @@ func parseReply(data []byte) (reply, error) {
 			State:  stateOf(d.State),
 			UID:    d.owner(),
 		},
+		inode:  d.Inode,
 		cookie: d.ID.Cookie,
 		md5:    hasAttribute(data[size:], md5Attribute),
 	}, nil

@@ -51,15 +51,27 @@ func (c *Conn) SignedWithMD5(local, remote netip.AddrPort) (bool, error) {
 // meanwhile may be missed.
 func (c *Conn) List() ([]Socket, error) {
 	var sockets []Socket
-	for _, family := range []uint8{unix.AF_INET, unix.AF_INET6} {
-		err := c.exchange(unix.SOCK_DIAG_BY_FAMILY, unix.NLM_F_DUMP, newRequest(family), func(r reply) {
-			sockets = append(sockets, r.Socket)
-		})
-		if err != nil {
-			return nil, fmt.Errorf("listing sockets: %w", err)
-		}
+	if err := c.dump(connected, func(r reply) { sockets = append(sockets, r.Socket) }); err != nil {
+		return nil, err
 	}
 	return sockets, nil
+}
+
+// Listeners returns the port of each listening socket, by its inode.
+func (c *Conn) Listeners() (map[uint32]uint16, error) {
+	ports := map[uint32]uint16{}
+	return ports, c.dump(1<<unix.BPF_TCP_LISTEN, func(r reply) { ports[r.inode] = r.Local.Port() })
+}
+
+func (c *Conn) dump(states uint32, visit func(reply)) error {
+	for _, family := range []uint8{unix.AF_INET, unix.AF_INET6} {
+		req := newRequest(family)
+		req.States = states
+		if err := c.exchange(unix.SOCK_DIAG_BY_FAMILY, unix.NLM_F_DUMP, req, visit); err != nil {
+			return fmt.Errorf("listing sockets: %w", err)
+		}
+	}
+	return nil
 }
 
 // Destroy ends a connection's socket, if it has one. A connected socket sends a
