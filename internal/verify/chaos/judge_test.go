@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -32,7 +33,7 @@ func newLoss() *loss {
 		death:  death{cause: "kill", gateway: "gw1", addr: gw(1), wholeHost: true, from: at(10), struck: at(11), until: at(12), surveyed: at(13), mended: at(14)},
 	}
 	l.death.owned = func(capture.Flow) bool { return true }
-	l.lab = fleet.Status{VIP4: flow.Server.Addr(), Nodes: []fleet.Node{{Name: "front1", Role: "front"}}}
+	l.lab = fleet.Status{VIP4: flow.Server.Addr(), Nodes: []fleet.Node{{Name: "front1", Role: "front"}, {Name: "client1", Role: "client"}}}
 	l.trace = capture.Trace{Gateways: []string{"gw1", "gw2", "gw3"}, Flows: map[capture.Flow][]capture.Segment{}}
 	l.hops = map[capture.Flow][]capture.Hop{}
 	for i, name := range l.trace.Gateways {
@@ -75,7 +76,16 @@ func (l *loss) tries(seconds int, gateways ...int) {
 }
 
 func (l *loss) out(node string, from, to int) {
-	l.outages = append(l.outages, outage{node, sinceEpoch(at(from)), sinceEpoch(at(to))})
+	l.outages = append(l.outages, outage{node: node, dark: true, from: sinceEpoch(at(from)), to: sinceEpoch(at(to))})
+}
+
+// suffers has a kind of fault strike from 39 to 41 s, in a fleet with three stores.
+func (l *loss) suffers(name, node, peer string) {
+	f := fault{kind: kinds[slices.Index(Kinds(), name)], node: fleet.Node{Name: node}, peer: peer, needs: make([]string, 3)}
+	for _, o := range f.outages(at(39)) {
+		o.to = sinceEpoch(at(41))
+		l.outages = append(l.outages, o)
+	}
 }
 
 // gw3Dies has a second host lose its power at 35 s.
@@ -163,6 +173,33 @@ func TestADeadHostsClientIsOwedAResetForWhateverItSends(t *testing.T) {
 		"timed out, deaf to a reset":       {func(l *loss) { l.timesOut(); l.tries(40, 2); l.sends(2, 41, rst) }, reported},
 		"timed out, though its host lived": {func(l *loss) { l.timesOut(); l.passedThrough(); l.tries(40, 2); l.out("gw2", 39, 41) }, reported},
 		"broke, rather than timed out":     {func(l *loss) { l.client.Ending = history.Broken; l.tries(40, 2); l.out("gw2", 39, 41) }, reported},
+	}.run(t)
+}
+
+func TestOnlyAFaultInAPacketsWayExcusesATimeout(t *testing.T) {
+	const reported = verify.AllOrNothing
+	during := func(name, node, peer string, path ...int) func(*loss) {
+		return func(l *loss) { l.timesOut(); l.tries(40, path...); l.suffers(name, node, peer) }
+	}
+	unburied := func(name string) func(*loss) {
+		return func(l *loss) { l.timesOut(); l.death.mended = at(39); l.suffers(name, "store1", ""); l.tries(50, 1) }
+	}
+	answered := func(name, node, peer string) func(*loss) {
+		return func(l *loss) { during(name, node, peer, 2)(l); l.sends(2, 41, capture.RST) }
+	}
+	lossCases{
+		"the heir is cut off":             {during("blip-gateway", "gw2", "", 2), explained},
+		"the heir has no agent":           {during("kill-agent", "gw2", "", 2), reported},
+		"the heir is cut from a store":    {during("cut", "store1", "gw2", 2), reported},
+		"the way to the heir is cut":      {during("cut", "gw2", "gw3", 3, 2), explained},
+		"some other way to it is":         {during("cut", "gw2", "gw3", 2), reported},
+		"a front is off":                  {during("kill-front", "front1", ""), explained},
+		"a front has no daemon":           {during("kill-agent", "front1", ""), reported},
+		"the reset's way is cut":          {answered("cut", "client1", "gw2"), explained},
+		"the reset's sender has no agent": {answered("kill-agent", "gw2", ""), reported},
+		"the heir fails only later":       {func(l *loss) { during("kill-agent", "gw3", "", 2)(l); l.out("gw2", 45, 50) }, reported},
+		"unburied, with no store":         {unburied("kill-all-stores"), explained},
+		"unburied, with two stores":       {unburied("wipe-store"), reported},
 	}.run(t)
 }
 

@@ -14,21 +14,26 @@ const settling = time.Second
 type outage struct {
 	node     string
 	from, to time.Duration
+	dark     bool   // it is off, paused or cut off, and so certain to lose them
+	cutFrom  string // or only from this node
 }
 
 // outages returns those that a fault caused, if it struck at from and has just been mended.
-func (f fault) outages(from time.Time) (outages []outage) {
-	nodes := without([]string{f.node.Name, f.peer}, "")
-	switch f.scope {
-	case theFleet, itsWorkers:
+func (f fault) outages(from time.Time) []outage {
+	o := outage{node: f.node.Name, from: sinceEpoch(from), to: sinceEpoch(time.Now().Add(settling))}
+	switch {
+	case f.scope == theFleet || f.scope == itsWorkers:
 		return nil // a death stands for the first, and workers lose no packet
-	case itsRole:
-		nodes = []string{allStores}
+	case f.scope == itsRole || f.scope == itsPeers && len(f.needs) == 1:
+		o.node = allStores
+	case f.scope == aPair:
+		other := o
+		o.cutFrom, other.node, other.cutFrom = f.peer, f.peer, o.node
+		return []outage{o, other}
+	default:
+		o.dark = f.scope != itsDaemon
 	}
-	for _, node := range nodes {
-		outages = append(outages, outage{node, sinceEpoch(from), sinceEpoch(time.Now().Add(settling))})
-	}
-	return outages
+	return []outage{o}
 }
 
 const allStores = "the store"
@@ -36,7 +41,7 @@ const allStores = "the store"
 // unserved is the time for which a dead host's buckets may have no server. It
 // begins again after the store has been down, since nobody is buried meanwhile.
 func (l log) unserved(d death) outage {
-	o := outage{d.gateway, sinceEpoch(d.from), max(sinceEpoch(d.from)+servedAgain, sinceEpoch(d.mended)+settling)}
+	o := outage{node: d.gateway, dark: true, from: sinceEpoch(d.from), to: max(sinceEpoch(d.from)+servedAgain, sinceEpoch(d.mended)+settling)}
 	for _, store := range l.outages {
 		if store.node == allStores && store.from < o.to && store.to > o.from {
 			o.to = max(o.to, store.to+servedAgain)
@@ -62,6 +67,13 @@ func (e evidence) isOrphaned(f capture.Flow, when time.Duration) bool {
 // isOut reports whether any of nodes could lose packets at some time between from and to.
 func (l log) isOut(from, to time.Duration, nodes ...string) bool {
 	return l.anyOutage(func(o outage) bool { return o.from <= to && o.to >= from && slices.Contains(nodes, o.node) })
+}
+
+// isSevered reports whether a fault stood in the way of packets between a node and any of peers.
+func (l log) isSevered(when time.Duration, node string, peers ...string) bool {
+	return l.anyOutage(func(o outage) bool {
+		return o.node == node && o.from <= when && when <= o.to && (o.dark || slices.Contains(peers, o.cutFrom))
+	})
 }
 
 func (l log) isOutThroughout(from, to time.Duration, node string) bool {

@@ -32,6 +32,8 @@ type scope int
 const (
 	itsNode    scope = iota
 	itsWorkers       // its node too, though it leaves the gate and the agent alone
+	itsDaemon        // its node too, though it leaves the datapath alone
+	itsPeers         // and the others of its role, which stay sound
 	aPair            // and any other node
 	itsRole          // all the nodes that have it
 	theFleet         // nothing else may fail or be operated meanwhile
@@ -51,7 +53,7 @@ var (
 )
 
 var kinds = []kind{
-	{"kill-agent", 24, servers, itsNode, instant, 2 * time.Second, toggle("kill-agent", "restart-agent")},
+	{"kill-agent", 24, servers, itsDaemon, instant, 2 * time.Second, toggle("kill-agent", "restart-agent")},
 	{"pause", 20, servers, itsNode, instant, 5 * time.Second, toggle("pause", "resume")},
 	{"cut", 20, servers, aPair, instant, 5 * time.Second, toggle("cut", "heal")},
 	{"cut-off", 6, []string{"front", "store"}, itsNode, instant, 5 * time.Second, toggle("cut", "heal")},
@@ -62,7 +64,7 @@ var kinds = []kind{
 	{"kill-front", 4, fronts, itsNode, instant, 3 * time.Second, reboot()},
 	{"wipe-front", 2, fronts, itsNode, instant, 3 * time.Second, reboot("--wipe")},
 	{"kill-store", 3, stores, itsNode, instant, 3 * time.Second, reboot()},
-	{"wipe-store", 1, stores, itsRole, instant, 3 * time.Second, reboot("--wipe")},
+	{"wipe-store", 1, stores, itsPeers, instant, 3 * time.Second, reboot("--wipe")},
 	{"kill-all-stores", 1, stores, itsRole, instant, 5 * time.Second, rebootAllStores()},
 	{"wipe-all-stores", 1, stores, itsRole, instant, 5 * time.Second, rebootAllStores("--wipe")},
 	{"kill-worker", 3, gateways, itsWorkers, instant, time.Second, (*run).killWorker},
@@ -116,7 +118,7 @@ func (k kind) draw(random *rand.Rand, lab fleet.Status) fault {
 	case aPair:
 		f.peer = pick(random, without(names(lab.Nodes), f.node.Name))
 		f.needs = append(f.needs, f.peer)
-	case itsRole:
+	case itsRole, itsPeers:
 		f.needs = names(lab.Role(f.node.Role))
 	case theFleet:
 		f.needs = names(lab.Nodes)

@@ -22,14 +22,18 @@ func (e evidence) tries(c history.Record, l life, d death) []capture.Hop {
 	})
 }
 
-// swallowed reports whether one of the client's packets drew no reset in time,
-// and went no further than a node that had no fault.
-func (e evidence) swallowed(c history.Record, l life, d death) bool {
-	return slices.ContainsFunc(e.tries(c, l, d), func(h capture.Hop) bool {
+// deadEnds returns the tries that drew no reset in time and went no further, though their bucket had an owner.
+func (e evidence) deadEnds(c history.Record, l life, d death) []capture.Hop {
+	return slices.DeleteFunc(e.tries(c, l, d), func(h capture.Hop) bool {
 		due := h.Time + servedAgain
 		answered := slices.ContainsFunc(l.segments, func(s capture.Segment) bool { return isReset(s) && s.Time >= h.Time && s.Time <= due })
-		return !answered && !e.passedOn(l.flow, h, due) && !e.lostToAFault(h, due) && !e.isOrphaned(l.flow, h.Time)
+		return answered || e.passedOn(l.flow, h, due) || e.isOrphaned(l.flow, h.Time)
 	})
+}
+
+// swallowed reports whether one of the client's packets came to an end in a node that had no fault.
+func (e evidence) swallowed(c history.Record, l life, d death) bool {
+	return slices.ContainsFunc(e.deadEnds(c, l, d), func(h capture.Hop) bool { return !e.mayBeLost(h) })
 }
 
 func (e evidence) passedOn(f capture.Flow, h capture.Hop, due time.Duration) bool {
@@ -41,8 +45,8 @@ func (e evidence) passedOn(f capture.Flow, h capture.Hop, due time.Duration) boo
 	})
 }
 
-func (e evidence) lostToAFault(h capture.Hop, due time.Duration) bool {
-	receiver := e.receiver(h)
+func (e evidence) mayBeLost(h capture.Hop) bool {
+	receiver, due := e.receiver(h), h.Time+servedAgain
 	if receiver == aFront {
 		return e.isOut(h.Time, h.Time, names(e.lab.Role("front"))...)
 	}
@@ -53,21 +57,30 @@ func (e evidence) lostToAFault(h capture.Hop, due time.Duration) bool {
 	return e.isOut(h.Time, due, receiver)
 }
 
-// outOfLuck reports whether a client timed out although it kept trying and
-// nothing was swallowed, with no reset that could have reached it.
+// outOfLuck reports whether a client timed out although it kept trying, because
+// a fault destroyed each try or its answer. A fault that merely may have is not enough.
 func (e evidence) outOfLuck(c history.Record, l life, d death) bool {
+	clients := names(e.lab.Role("client"))
 	reachedIt := func(s capture.Segment) bool {
-		return isReset(s) && s.Time < sinceEpoch(c.Ended) && !e.isOut(s.Time, s.Time, l.sender(s))
+		return isReset(s) && s.Time < sinceEpoch(c.Ended) && !e.isSevered(s.Time, l.sender(s), clients...)
+	}
+	arrived := func(h capture.Hop) bool {
+		if e.receiver(h) != aFront {
+			return !e.isSevered(h.Time, e.receiver(h), e.nodeAt(h.From))
+		}
+		return !slices.ContainsFunc(names(e.lab.Role("front")), func(front string) bool { return e.isSevered(h.Time, front, clients...) })
 	}
 	keptTrying := slices.ContainsFunc(e.tries(c, l, d), func(h capture.Hop) bool { return h.Time > sinceEpoch(d.from)+servedAgain })
-	return c.TimedOut && keptTrying && !slices.ContainsFunc(l.segments, reachedIt)
+	return c.TimedOut && keptTrying && !slices.ContainsFunc(e.deadEnds(c, l, d), arrived) && !slices.ContainsFunc(l.segments, reachedIt)
 }
 
 const aFront = "a front"
 
-func (e evidence) receiver(h capture.Hop) string {
+func (e evidence) receiver(h capture.Hop) string { return e.nodeAt(h.To) }
+
+func (e evidence) nodeAt(addr [4]byte) string {
 	for _, n := range e.lab.Nodes {
-		if slices.Contains(n.Addrs, netip.AddrFrom4(h.To)) {
+		if slices.Contains(n.Addrs, netip.AddrFrom4(addr)) {
 			return n.Name
 		}
 	}
