@@ -2,6 +2,7 @@ package datapath
 
 import (
 	"fmt"
+	"net/netip"
 	"os"
 	"slices"
 	"strings"
@@ -10,10 +11,20 @@ import (
 	"github.com/cilium/ebpf"
 	"github.com/cilium/ebpf/btf"
 
+	"github.com/tidewater/relay/internal/steering"
 	"github.com/tidewater/relay/internal/version"
 )
 
-// The kernel compares only sizes. This notices a field or a counter that has moved.
+// To the kernel a route is only a number.
+var routesOfEachKind = map[string]steering.Route{
+	"local":         {Kind: steering.Local, Epoch: 2},
+	"local, quiet":  {Kind: steering.Local, Epoch: 2, Quiet: true},
+	"forward":       {Kind: steering.Forward, Epoch: steering.MaxEpoch, Peer: netip.MustParseAddr("10.0.3.4")},
+	"in a handoff":  {Kind: steering.InHandoff, Epoch: 2, Slot: 5},
+	"quiet, ending": {Kind: steering.Quiet, Epoch: 61},
+}
+
+// The kernel compares only sizes. This notices a field, a counter or a route's bit that has moved.
 func TestTheMapsAreAsTheirVersionRecords(t *testing.T) {
 	var built []string
 	for role, read := range map[string]func() (*ebpf.CollectionSpec, error){"front": loadFront, "gate": loadGate} {
@@ -27,6 +38,9 @@ func TestTheMapsAreAsTheirVersionRecords(t *testing.T) {
 		for _, v := range counters.Values {
 			built = append(built, fmt.Sprintf("%s counter %02d: %s", role, v.Value, v.Name))
 		}
+	}
+	for name, route := range routesOfEachKind {
+		built = append(built, fmt.Sprintf("route %s: %016x", name, packRoute(route)))
 	}
 	path := fmt.Sprintf("testdata/maps-v%d.txt", version.Maps)
 	text, err := os.ReadFile(path)
