@@ -9,9 +9,8 @@ import (
 	"github.com/tidewater/relay/internal/balance"
 )
 
-// cool is the most traffic, over the fleet's mean, that may be left alone. A
-// gateway may be a fifth above its neighbours, who have taken some of its heat.
-const cool = 1.25
+// cool is the most traffic, over the fleet's mean, that may be left alone.
+const cool = 1.2
 
 func inFleets(t *testing.T, test func(*testing.T, *world)) {
 	for _, gateways := range []int{2, 4, 60} {
@@ -41,7 +40,11 @@ func TestAHotGatewayIsCooledByMovingItsBusiestBuckets(t *testing.T) {
 	inFleets(t, func(t *testing.T, w *world) {
 		w.staysStill(t, 5*time.Second)
 		w.hosts[0].heat(20, 20)
-		if moved := w.run(5 * time.Second); w.traffic().most > cool || moved > 20*40 {
+		limit := cool
+		if len(w.hosts) > 17 { // it sees only its 16 neighbours' mean, which its own heat has raised
+			limit = 1.25
+		}
+		if moved := w.run(5 * time.Second); w.traffic().most > limit || moved > 20*40 {
 			t.Errorf("%d moved, and traffic is at %.2f", moved, w.traffic())
 		}
 		w.rests(t)

@@ -121,6 +121,13 @@ func TestASYNFloodIsBounded(t *testing.T) {
 	for i := range maxHandshakes + 100 {
 		n.Step(0, Handshake{Flow: nthFlow(i), Cookie: true})
 	}
+	kept := 0
+	for _, b := range n.met {
+		kept += len(b.entries)
+	}
+	if kept != maxHandshakes {
+		t.Fatalf("its ledger has %d handshakes", kept)
+	}
 	n.Step(0, Tick{}) // sweeps out those that made room
 	if shed := n.Status().Shed.Handshakes; len(n.watched) != maxHandshakes || shed != 100 {
 		t.Fatalf("it remembers %d handshakes and shed %d", len(n.watched), shed)

@@ -66,8 +66,8 @@ func TestStrangersAreKeptOut(t *testing.T) {
 	for _, n := range f.MustStatus().Nodes {
 		for _, door := range doors(n) {
 			check(t, f.knock(door, must(pki.Load(f.certDir(n.Name))).Client()))
-			if door.Port() == storePeerPort && f.knock(door, member.Client()) == nil {
-				t.Errorf("%s took a gateway for a member of the store", n.Name)
+			if err := f.knock(door, member.Client()); (err != nil) != (door.Port() == storePeerPort) {
+				t.Errorf("%s at %v must admit a gateway, unless that door is for the store's members: %v", n.Name, door, err)
 			}
 			none, foreign := member.Client(), member.Client()
 			none.GetClientCertificate, foreign.GetClientCertificate = nil, must(pki.Load(strangerDir)).Client().GetClientCertificate
