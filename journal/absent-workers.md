@@ -21,6 +21,8 @@ without the fix. The paused worker was in the test's process group, which the ke
   keeps nothing: the absent are the beacons in `/proc/net/unix` less those of its links.
 
 The price is that any local user can light one. Such a user could already hold up a drain, by keeping a connection.
+We looked again at ignoring strangers' beacons. The kernel can say whose one is, but a new agent cannot say who is a stranger: the worker
+that matters has no link, and perhaps no socket in any table. A wrong guess loses bytes, where a false beacon only fails a drain that names it.
 
 ## How to know that it has its verdict
 
