@@ -30,6 +30,10 @@ An heir may have answered a SYN for a tuple that a holder then lists. If that ha
 straggler, and the holder is told to end it. If not, the SYN may be the straggler's own, repeated, so the list wins. That can cost
 a new handshake, and is what is left of the exception. Waiting to see would stall a healthy straggler for 10 s.
 
+At first "known" meant that a worker had reported it, or a sweep had seen it. The simulation excused every such handshake, and so hid
+the ones that a worker was already serving. With the excuse cut down to the promise, seeds 96928 and 228403 had the heir destroy one, a moment before its
+report came. Now the heir asks the kernel first (`straggler_heir_race.txt`). The few microseconds between that look and the route remain.
+
 ## What the simulation found, once it could lose the store
 
 It now wipes the store, calls the roll and adopts. It no longer excuses a straggler whose owner dies. Two excuses took that one's place: the

@@ -67,18 +67,42 @@ func (n *Node) canvassed(heir steering.Peer, id ID, c Canvass) {
 	n.send(heir, id, held)
 }
 
-// heard lists a holder's stragglers again. An answer to an earlier canvass could
-// name a tuple that the holder has since given up.
-func (n *Node) heard(holder steering.Peer, id ID, h Held) {
-	if uint32(h.Claim.Bucket) >= n.layout.Buckets {
+// A listing is a holder's answer to a canvass.
+type listing struct {
+	Held
+	holder steering.Peer
+	id     ID
+}
+
+// heard takes a list once the kernel has said which handshakes on its tuples are
+// finished. A worker may be serving one that it has yet to report.
+func (n *Node) heard(l listing) {
+	var unfinished []steering.Flow
+	for _, f := range l.Flows {
+		if e := n.bucketOf(f).entry(f); e != nil && e.state == handshaking {
+			unfinished = append(unfinished, f)
+		}
+	}
+	if len(unfinished) == 0 {
+		n.takeList(l)
 		return
 	}
-	b := n.bucket(h.Claim.Bucket)
-	if b.busy || id != b.canvassID || !slices.Contains(b.unheard, holder) {
+	n.afterLook = &l
+	n.do(Look{unfinished})
+}
+
+// takeList lists a holder's stragglers again. An answer to an earlier canvass could
+// name a tuple that the holder has since given up.
+func (n *Node) takeList(l listing) {
+	if uint32(l.Claim.Bucket) >= n.layout.Buckets {
+		return
+	}
+	b, holder := n.bucket(l.Claim.Bucket), l.holder
+	if b.busy || l.id != b.canvassID || !slices.Contains(b.unheard, holder) {
 		return
 	}
 	var superseded []steering.Flow
-	for _, f := range h.Flows {
+	for _, f := range l.Flows {
 		if n.bucketOf(f) == b && !n.relist(b, f, holder) {
 			superseded = append(superseded, f)
 		}

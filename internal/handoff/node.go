@@ -38,7 +38,8 @@ type Node struct {
 	strays     []Opened
 	relinkBy   time.Duration // by when the workers that lost their links should be back
 	nextSurvey time.Duration
-	departures uint64 // commits from here
+	departures uint64   // commits from here
+	afterLook  *listing // to be taken with the next Sighted
 
 	sources       []*source
 	targets       []*target
@@ -99,7 +100,7 @@ func (m Message) apply(n *Node) {
 	case Canvass:
 		n.canvassed(m.From, m.ID, body)
 	case Held:
-		n.heard(m.From, m.ID, body)
+		n.heard(listing{body, m.From, m.ID})
 	case Prepare, Decision:
 		if t := n.target(m.ID); t != nil && t.peer == m.From {
 			t.receive(m.Body)

@@ -39,8 +39,9 @@ type gateway struct {
 	node     *handoff.Node
 	starts   int
 	remains  handoff.Remains
-	sockets  map[handoff.SocketID]*handoff.Parked // nil while it is served
-	stubborn map[steering.Flow]bool               // its worker declines these
+	sockets  map[handoff.SocketID]*handoff.Parked  // nil while it is served
+	stubborn map[steering.Flow]bool                // its worker declines these
+	greeted  map[steering.Flow]handoff.KernelState // those that no worker has reported
 }
 
 func newStage() *stage {
@@ -57,6 +58,7 @@ func newStage() *stage {
 func (g *gateway) boot() {
 	g.self.Incarnation++
 	g.sockets, g.stubborn = map[handoff.SocketID]*handoff.Parked{}, map[steering.Flow]bool{}
+	g.greeted = map[steering.Flow]handoff.KernelState{}
 	g.remains = handoff.Remains{
 		Buckets: map[steering.Bucket]steering.Route{},
 		Flows:   map[steering.Flow]steering.Route{},
@@ -96,6 +98,11 @@ func (g *gateway) open(n int) {
 		g.sockets[id] = nil
 	}
 	g.step(handoff.Opened{Worker: 1, Socket: id, Flow: flow(n)})
+}
+
+func (g *gateway) greet(n int, state handoff.KernelState) {
+	g.greeted[flow(n)] = state
+	g.step(handoff.Handshake{Flow: flow(n)})
 }
 
 func (g *gateway) end(n int) {
@@ -158,6 +165,14 @@ func (g *gateway) perform(action handoff.Action) handoff.Event {
 		set(g.remains.Flows, a.Flow, a.Route, a.Route == steering.Route{})
 	case handoff.Flush:
 		return handoff.Flushed(a)
+	case handoff.Look:
+		var seen handoff.Sighted
+		for _, f := range a.Flows {
+			if state, greeted := g.greeted[f]; greeted {
+				seen.Sightings = append(seen.Sightings, handoff.Sighting{Flow: f, State: state})
+			}
+		}
+		return seen
 	case handoff.Yield:
 		return g.park(a.Flow, handoff.Parked{Loan: a.Loan})
 	case handoff.Adopt:

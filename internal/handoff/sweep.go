@@ -59,6 +59,10 @@ func (s Sighted) apply(n *Node) {
 			}
 		}
 	}
+	if l := n.afterLook; l != nil {
+		n.afterLook = nil
+		n.takeList(*l)
+	}
 }
 
 // expire is for a flow that has no socket, and no cookie that is still waited for.

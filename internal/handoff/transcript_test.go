@@ -21,7 +21,9 @@ var rewrite = flag.Bool("rewrite", false, "write what happens into the transcrip
 // the gateways then do. The commands are:
 //
 //	open gwN flowN       a worker accepts a connection
-//	end gwN flowN        it closes it, which leaves a TIME_WAIT
+//	accept gwN flowN     the same, but its report has yet to come
+//	greet gwN flowN      the kernel answers a SYN, and hears no more
+//	end gwN flowN        the worker closes one, which leaves a TIME_WAIT
 //	decline gwN flowN    the worker starts, or stops, declining to yield or adopt it
 //	move gwN gwN         the first stores its intent, and starts a handoff to the second
 //	shut gwN             it refuses buckets
@@ -85,6 +87,10 @@ func (s *stage) run(t *testing.T, line string) (output string) {
 	case "#":
 	case "open":
 		gw(1).open(number(2))
+	case "accept":
+		gw(1).greet(number(2), handoff.Open)
+	case "greet":
+		gw(1).greet(number(2), handoff.HalfOpen)
 	case "end":
 		gw(1).end(number(2))
 	case "decline":

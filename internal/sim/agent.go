@@ -202,7 +202,7 @@ func (a *agent) perform(action handoff.Action) {
 		a.gate.setBucket(do.Bucket, do.Route)
 	case handoff.SetFlow:
 		if do.Route.Kind == steering.Forward && a.gate.buckets[a.tupleOf(do.Flow).bucket].Quiet {
-			a.activity[Relistings]++
+			a.noteRelisting(a.tupleOf(do.Flow))
 		}
 		a.gate.flows[a.tupleOf(do.Flow).index] = do.Route
 	case handoff.Flush:

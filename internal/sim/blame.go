@@ -10,12 +10,12 @@ import (
 // A connection may be reset only if it is excused, and only a death excuses it:
 //
 //   - of the worker or the host that has it;
-//   - of the owner of its bucket, once both ends have closed it;
+//   - of the owner of its bucket, once both ends have closed it, if that had a route for it;
 //   - of a source that has committed, before its target has heard;
 //   - of a target, or its worker, whose vote the source then commits on.
 //
 // An owner's death does not excuse its stragglers. It excuses only a handshake
-// that its heir answers, unaware that a holder answers for the same tuple.
+// that its heir answers, and that falls to a holder of the same tuple before a worker accepts it.
 //
 // This is worked out from the gates and kernels, and never from what a Node believes.
 
@@ -43,8 +43,25 @@ func (h *host) noteGreeting(c *conn) {
 		return
 	}
 	for _, holder := range h.running() {
-		if _, _, byFlow := holder.gate.decide(c.tuple); byFlow {
-			c.excuse("an heir answered its SYN while its tuple was a straggler's")
+		if route, _, byFlow := holder.gate.decide(c.tuple); byFlow && holder != h && route.Kind != steering.Forward {
+			c.contested = true
+		}
+	}
+}
+
+// noteReset follows a reset. A stale front may take the end of a contested handshake to the holder.
+func (h *host) noteReset(c *conn) {
+	if _, _, byFlow := h.gate.decide(c.tuple); byFlow && c.contested && c.home == nil {
+		c.excuse("an heir answered its SYN, and a holder of its tuple got the ACK")
+	}
+}
+
+// noteRelisting follows an heir's forwarding of a tuple to its holder.
+func (h *host) noteRelisting(t *tuple) {
+	h.activity[Relistings]++
+	for _, c := range h.conns {
+		if c.tuple == t && c.contested && (c.home == nil || c.home.host == h && len(c.home.holdings) == 0) {
+			c.excuse("an heir answered its SYN, and then heard that its tuple was a straggler's")
 		}
 	}
 }
@@ -73,10 +90,15 @@ func (h *host) blame() {
 		if c.home != nil && h.owesDecision(c) {
 			c.excuse("its source died before the commit had left")
 		}
-		if kind := h.gate.buckets[c.bucket].Kind; c.home != nil && c.home.finished() && (kind == steering.Local || kind == steering.InHandoff) {
+		if c.home != nil && c.home.finished() && h.standsInFor(c.tuple) {
 			c.excuse("the owner that stood in for its TIME_WAIT died")
 		}
 	}
+}
+
+func (h *host) standsInFor(t *tuple) bool {
+	kind := h.gate.buckets[t.bucket].Kind
+	return (kind == steering.Local || kind == steering.InHandoff) && h.gate.flows[t.index].Kind != steering.Unknown
 }
 
 // owesDecision reports whether h has committed c to a target that has not heard.

@@ -49,6 +49,8 @@ type record struct {
 	consumed int
 	promised endpoint // the most that any gateway has sent or acknowledged
 	excused  bool
+
+	contested bool // an heir answered its SYN, unaware that a holder had its tuple
 }
 
 // checkSenders runs after every change to a gate or to a socket in a handoff.
@@ -73,6 +75,7 @@ func (h *host) checkSent(s segment) {
 	case s.syn:
 		h.noteGreeting(c)
 	case s.rst:
+		h.noteReset(c)
 	case s.received < c.promised.received || s.written < c.promised.written:
 		h.fail(ExactlyOnce, "%v sent %v, after a gateway had sent %d bytes and acknowledged %d", h, s, c.promised.written, c.promised.received)
 	default:
