@@ -27,12 +27,17 @@ import (
 // Config is what a coroner needs.
 type Config struct {
 	Front   string
-	Members func() fleet.Members // the latest that the front has seen
+	Members func() fleet.Members  // the latest that the front has seen
+	Seen    func() store.Revision // the latest that the front has received, if any
 	Pinger  *datapath.Pinger
 	Store   *store.Store
 	Log     *slog.Logger
 	Heard   func(Hearing) // called after every round of pings
 }
+
+// A barrier from the last barrierLooks looks will do for a new suspect. That is
+// half a second, so it was set after the gate fell silent.
+const barrierLooks = 4
 
 type coroner struct {
 	Config
@@ -41,6 +46,7 @@ type coroner struct {
 	testified *fleet.Testimony // nil unless the store is known to have it
 	suspects  []steering.Peer
 	inquest   inquest
+	seen      [barrierLooks]store.Revision // at the last few looks, oldest first
 }
 
 // Run runs a coroner until ctx ends. Its pings also prod the gates to renew their leases.
@@ -54,6 +60,7 @@ func Run(ctx context.Context, config Config) {
 	running.Go(func() { every(ctx, round, func() { c.listen(&w) }) })
 	running.Go(func() { c.undertake(ctx) })
 	every(ctx, round/2, func() {
+		defer func() { c.seen = [barrierLooks]store.Revision(append(c.seen[1:], c.Seen())) }()
 		// The front's follower reports trouble with the store.
 		if c.testify(ctx) != nil || c.investigate(ctx) != nil {
 			c.testified = nil
@@ -83,10 +90,10 @@ func (c *coroner) testify(ctx context.Context) error {
 
 // investigate costs the store nothing while every gate answers.
 func (c *coroner) investigate(ctx context.Context) error {
-	suspects := c.hearing.Load().Suspects
+	h := c.hearing.Load()
+	suspects := h.Suspects
 	if slices.ContainsFunc(suspects, func(p steering.Peer) bool { return !slices.Contains(c.suspects, p) }) {
-		// A front that has lost the store could never testify. This makes it lag, so that it is evicted.
-		if _, err := c.Store.SetBarrier(ctx); err != nil {
+		if err := c.summon(ctx); err != nil {
 			return err
 		}
 	}
@@ -94,14 +101,16 @@ func (c *coroner) investigate(ctx context.Context) error {
 		return nil
 	}
 
-	e, err := c.Store.Evidence(ctx)
+	// A verdict takes every front's word, so this one need only ask after those that it accuses.
+	accused := slices.DeleteFunc(slices.Clone(c.Members().Gateways), func(g fleet.Gateway) bool { return !slices.Contains(h.Silent, g.Peer) })
+	e, err := c.Store.Evidence(ctx, accused...)
 	if err != nil {
 		return err
 	}
 	if stored, counts := e.Testimony[c.Front]; counts {
 		c.testified = &stored
 	}
-	for _, g := range c.inquest.verdicts(now(), c.Members(), e) {
+	for _, g := range c.inquest.verdicts(now(), fleet.Members{Gateways: accused}, e) {
 		if err := c.Store.Condemn(ctx, g, e); err == nil {
 			c.Log.Warn("condemned a gateway that nobody can hear", "gateway", g.Name, "incarnation", g.Incarnation)
 		} else if !errors.Is(err, store.ErrConflict) {
@@ -109,6 +118,18 @@ func (c *coroner) investigate(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// summon makes a front that has lost the store lag, so that it is evicted. It could never testify.
+func (c *coroner) summon(ctx context.Context) (err error) {
+	lately := c.seen[0]
+	if lately.Number > 0 {
+		_, err = c.Store.ShareBarrier(ctx, lately)
+	}
+	if lately.Number == 0 || errors.Is(err, store.ErrLost) {
+		_, err = c.Store.SetBarrier(ctx)
+	}
+	return err
 }
 
 func every(ctx context.Context, interval time.Duration, f func()) {

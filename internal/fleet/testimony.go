@@ -22,7 +22,7 @@ type Evidence struct {
 	Generation string // of the store
 	Revision   int64
 	Term       uint64               // of the store's leader
-	Present    []string             // the gateways whose agents are in touch with the store
+	Present    []string             // of the gateways asked about, those whose agents are in touch with the store
 	Carried    []string             // of those, the ones that have not been in touch with this leader
 	Testimony  map[string]Testimony // of every front that is not evicted, even if it has given none
 }

@@ -44,8 +44,10 @@ type front struct {
 	Config
 	path    *datapath.Front
 	table   *table
-	refused latest // barriers that have come while a gateway is dying
-	broken  bool   // it failed to apply the members, and must report no more barriers
+	refused latest                // barriers that have come while a gateway is dying
+	broken  bool                  // it failed to apply the members, and must report no more barriers
+	allowed map[netip.Addr]uint64 // the incarnations that need not be allowed again
+	seen    atomic.Pointer[store.Revision]
 	health  health
 	silent  atomic.Int64 // how many gates
 	fail    context.CancelCauseFunc
@@ -60,7 +62,8 @@ func Run(ctx context.Context, c Config) error {
 	if err != nil {
 		return fmt.Errorf("listen for the router: %w", err)
 	}
-	f := &front{Config: c}
+	f := &front{Config: c, allowed: map[netip.Addr]uint64{}}
+	f.seen.Store(&store.Revision{})
 	ctx, f.fail = context.WithCancelCause(ctx)
 	var serving sync.WaitGroup
 	serving.Go(func() { f.fail(f.health.serve(ctx, ln, c.Identity)) })
@@ -135,6 +138,8 @@ func (f *front) report(ctx context.Context, revisions latest, to func(context.Co
 
 // receive deals with leases at once, so that any barrier after it covers them.
 func (f *front) receive(u store.Update) {
+	revision := store.Revision{Generation: u.Generation, Number: u.Revision}
+	f.seen.Store(&revision)
 	if u.MembersChanged {
 		err := f.remember(func(m *memo) { m.Generation, m.Members = u.Generation, u.Members })
 		if err = errors.Join(err, f.grantLeases(u.Members)); err != nil {
@@ -145,7 +150,7 @@ func (f *front) receive(u store.Update) {
 	}
 	dying := func(g fleet.Gateway) bool { return g.Life == fleet.Dying }
 	if u.Barrier && !f.broken && slices.ContainsFunc(u.Members.Gateways, dying) {
-		f.refused.set(store.Revision{Generation: u.Generation, Number: u.Revision})
+		f.refused.set(revision)
 	}
 	f.table.receive(u)
 }
@@ -153,13 +158,15 @@ func (f *front) receive(u store.Update) {
 // grantLeases leaves alone a gateway whose record the store has lost.
 func (f *front) grantLeases(m fleet.Members) error {
 	for _, g := range m.WithRemoved() {
-		apply := f.path.Allow
+		var err error
 		if g.Life != fleet.Alive {
-			apply = f.path.Condemn
-		} else if g.Incarnation == fleet.Missing {
-			continue
+			delete(f.allowed, g.Addr)
+			err = f.path.Condemn(g.Peer)
+		} else if g.Incarnation != fleet.Missing && g.Incarnation != f.allowed[g.Addr] {
+			f.allowed[g.Addr] = g.Incarnation
+			err = f.path.Allow(g.Peer)
 		}
-		if err := apply(g.Peer); err != nil {
+		if err != nil {
 			return err
 		}
 	}
@@ -170,6 +177,7 @@ func (f *front) runCoroner(ctx context.Context, pinger *datapath.Pinger) {
 	coroner.Run(ctx, coroner.Config{
 		Front: f.Name, Pinger: pinger, Store: f.Store, Log: f.Log,
 		Members: f.members,
+		Seen:    func() store.Revision { return *f.seen.Load() },
 		Heard:   f.heard,
 	})
 }

@@ -20,30 +20,28 @@ func (s *Store) Testify(ctx context.Context, front string, t fleet.Testimony) er
 	return err
 }
 
-// Evidence reads what is needed to tell whether a gateway is dead.
-func (s *Store) Evidence(ctx context.Context) (fleet.Evidence, error) {
-	keysOnly := clientv3.WithKeysOnly()
-	resp, err := s.txn(ctx, nil,
-		getPrefix(presentPrefix), getPrefix(frontsPrefix, keysOnly), getPrefix(evictedPrefix), getPrefix(testimonyPrefix))
+// Evidence reads what is needed to tell whether the accused are dead. Every front
+// asks for as long as any gateway is off, so it may say nothing of the others.
+func (s *Store) Evidence(ctx context.Context, accused ...fleet.Gateway) (fleet.Evidence, error) {
+	reads := []clientv3.Op{getPrefix(frontsPrefix, clientv3.WithKeysOnly()), getPrefix(evictedPrefix), getPrefix(testimonyPrefix)}
+	resp, err := s.txn(ctx, nil, append(reads, getPresence(accused)...)...)
 	if err != nil {
 		return fleet.Evidence{}, err
 	}
 	e := fleet.Evidence{
 		Generation: string(resp.generation), Revision: resp.Header.Revision, Term: resp.Header.RaftTerm,
-		Present: names(results(resp, 0), presentPrefix), Testimony: map[string]fleet.Testimony{},
+		Testimony: map[string]fleet.Testimony{},
 	}
-	for i, kv := range results(resp, 0) {
-		if term, err := strconv.ParseUint(string(kv.Value), 10, 64); err == nil && term < e.Term {
-			e.Carried = append(e.Carried, e.Present[i])
-		}
+	for op := len(reads); op < len(resp.Responses); op++ {
+		notePresence(&e, results(resp, op))
 	}
-	for _, front := range names(results(resp, 1), frontsPrefix) {
+	for _, front := range names(results(resp, 0), frontsPrefix) {
 		e.Testimony[front] = fleet.Testimony{}
 	}
-	for _, front := range names(results(resp, 2), evictedPrefix) {
+	for _, front := range names(results(resp, 1), evictedPrefix) {
 		delete(e.Testimony, front)
 	}
-	for _, kv := range results(resp, 3) {
+	for _, kv := range results(resp, 2) {
 		front := strings.TrimPrefix(string(kv.Key), testimonyPrefix)
 		if t, counts := e.Testimony[front]; counts {
 			if err := json.Unmarshal(kv.Value, &t); err != nil {
@@ -53,6 +51,25 @@ func (s *Store) Evidence(ctx context.Context) (fleet.Evidence, error) {
 		}
 	}
 	return e, nil
+}
+
+func getPresence(gateways []fleet.Gateway) (reads []clientv3.Op) {
+	if len(gateways) > maxOps {
+		return []clientv3.Op{getPrefix(presentPrefix)}
+	}
+	for _, g := range gateways {
+		reads = append(reads, clientv3.OpGet(presentPrefix+g.Name))
+	}
+	return reads
+}
+
+func notePresence(e *fleet.Evidence, kvs []*mvccpb.KeyValue) {
+	for i, name := range names(kvs, presentPrefix) {
+		e.Present = append(e.Present, name)
+		if term, err := strconv.ParseUint(string(kvs[i].Value), 10, 64); err == nil && term < e.Term {
+			e.Carried = append(e.Carried, name)
+		}
+	}
 }
 
 func names(kvs []*mvccpb.KeyValue, prefix string) []string {

@@ -37,9 +37,35 @@ func (s *Store) report(ctx context.Context, key string, r Revision) error {
 }
 
 // SetBarrier asks every front to report when it has applied the revision returned.
-func (s *Store) SetBarrier(ctx context.Context) (Revision, error) { return s.setBarrier(ctx, nil) }
+func (s *Store) SetBarrier(ctx context.Context) (Revision, error) { return s.setBarrier(ctx) }
 
-func (s *Store) setBarrier(ctx context.Context, conditions []clientv3.Cmp) (Revision, error) {
+// ShareBarrier returns a barrier that is later than r, and sets one only if
+// there is none. Every front answers every barrier, so if each of them set its
+// own, the writes would go with the square of their number.
+func (s *Store) ShareBarrier(ctx context.Context, r Revision) (Revision, error) {
+	earlier := clientv3.Compare(clientv3.ModRevision(barrierKey), "<", r.Number+1)
+	put := clientv3.OpTxn([]clientv3.Cmp{earlier}, []clientv3.Op{putBarrier()}, nil)
+	resp, err := s.In(r.Generation).txn(ctx, nil, put, clientv3.OpGet(barrierKey))
+	if err != nil {
+		return Revision{}, err
+	}
+	return Revision{resp.generation, results(resp, 1)[0].ModRevision}, nil
+}
+
+// barrierAfterMembers returns a barrier that is later than every member's record.
+func (s *Store) barrierAfterMembers(ctx context.Context) (Revision, error) {
+	resp, err := s.txn(ctx, nil, getPrefix(membersPrefix, append(clientv3.WithLastRev(), clientv3.WithKeysOnly())...))
+	if err != nil {
+		return Revision{}, err
+	}
+	last := resp.revision()
+	for _, kv := range results(resp, 0) {
+		last.Number = kv.ModRevision
+	}
+	return s.ShareBarrier(ctx, last)
+}
+
+func (s *Store) setBarrier(ctx context.Context, conditions ...clientv3.Cmp) (Revision, error) {
 	resp, err := s.txn(ctx, conditions, putBarrier())
 	if errors.Is(err, ErrConflict) {
 		return Revision{}, ErrRestoring
@@ -53,10 +79,14 @@ func putBarrier() clientv3.Op { return clientv3.OpPut(barrierKey, "set") }
 
 // AwaitFronts returns once every front that can carry packets has applied all
 // that was stored before the call.
-func (s *Store) AwaitFronts(ctx context.Context) error { return s.awaitFronts(ctx, steered) }
+func (s *Store) AwaitFronts(ctx context.Context) error {
+	return s.awaitFronts(ctx, steered, s.SetBarrier)
+}
 
 // AwaitRefusals is AwaitFronts for verdicts alone, which do not queue behind claims.
-func (s *Store) AwaitRefusals(ctx context.Context) error { return s.awaitFronts(ctx, refused) }
+func (s *Store) AwaitRefusals(ctx context.Context) error {
+	return s.awaitFronts(ctx, refused, s.barrierAfterMembers)
+}
 
 // An aim is the prefixes of the reports by which a front may pass a barrier.
 type aim []string
@@ -69,16 +99,16 @@ var (
 // AwaitSteering is AwaitFronts for claims. If the store loses them, it waits
 // until they are all back.
 func (s *Store) AwaitSteering(ctx context.Context) error {
-	return s.awaitFronts(ctx, steered, unchanged(stageKey, 0))
+	return s.awaitFronts(ctx, steered, func(ctx context.Context) (Revision, error) { return s.setBarrier(ctx, unchanged(stageKey, 0)) })
 }
 
-func (s *Store) awaitFronts(ctx context.Context, a aim, conditions ...clientv3.Cmp) error {
+func (s *Store) awaitFronts(ctx context.Context, a aim, set func(context.Context) (Revision, error)) error {
 	var barrier Revision
 	var trouble error
 	for pause := 2 * time.Millisecond; ctx.Err() == nil; pause = min(2*pause, 100*time.Millisecond) {
 		var err error
 		if barrier == (Revision{}) {
-			barrier, err = s.setBarrier(ctx, conditions)
+			barrier, err = set(ctx)
 		}
 		time.Sleep(pause)
 		if err == nil {

@@ -94,9 +94,11 @@ func putJSON(key string, v any) clientv3.Op {
 	return clientv3.OpPut(key, string(value))
 }
 
-// batches splits ops into transactions that are well within etcd's default limits.
+// These keep a transaction well within etcd's default limits.
+const maxOps, maxBytes = 64, 1 << 20
+
+// batches splits ops into such transactions.
 func batches(ops []clientv3.Op) (all [][]clientv3.Op) {
-	const maxOps, maxBytes = 64, 1 << 20
 	size := 0
 	for _, op := range ops {
 		if size += len(op.ValueBytes()); len(all) == 0 || len(all[len(all)-1]) == maxOps || size > maxBytes {

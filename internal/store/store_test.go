@@ -1,9 +1,11 @@
 package store_test
 
 import (
+	"fmt"
 	"net"
 	"net/netip"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
@@ -120,6 +122,41 @@ func TestABarrierWaitsForEveryFrontThatIsNotEvicted(t *testing.T) {
 	_, err = evictions.Change(e.ctx, []string{"front2"}, nil)
 	e.check(err)
 	e.check(e.AwaitFronts(e.ctx))
+}
+
+func TestABarrierIsSharedOnlyIfItIsLaterThanEveryVerdict(t *testing.T) {
+	e, _, _ := startFleet(t)
+	e.check(e.AddFront(e.ctx, front1))
+	earlier, err := e.SetBarrier(e.ctx)
+	e.check(err)
+	e.check(e.ReportRefusals(e.ctx, "front1", earlier))
+	e.check(e.AwaitRefusals(e.ctx)) // the front has answered no other
+
+	g, _ := e.members().Named("gw1")
+	e.check(e.Recondemn(e.ctx, g))
+	e.blocks(e.AwaitRefusals)
+	later, err := e.ShareBarrier(e.ctx, earlier)
+	e.check(err)
+	e.check(e.ReportRefusals(e.ctx, "front1", later))
+	e.check(e.AwaitRefusals(e.ctx))
+	if next, err := e.ShareBarrier(e.ctx, later); err != nil || next.Number <= later.Number {
+		t.Errorf("the barrier after %v is %v, %v", later, next, err)
+	}
+}
+
+func TestEvidenceShowsThePresenceOfTheAccused(t *testing.T) {
+	e, gw1, gw2 := startFleet(t)
+	go e.StayPresent(e.ctx, "gw1")
+	for _, absent := range []int{1, 200} { // the second is too many for one transaction
+		accused := append(slices.Repeat([]fleet.Gateway{gw2.Gateway}, absent), gw1.Gateway)
+		e.check(store.Retry(e.ctx, func() error {
+			evidence, err := e.Evidence(e.ctx, accused...)
+			if err == nil && !slices.Equal(evidence.Present, []string{"gw1"}) {
+				err = fmt.Errorf("present are %v", evidence.Present)
+			}
+			return err
+		}))
+	}
 }
 
 func TestASilentMemberFailsNoRequest(t *testing.T) {
