@@ -24,7 +24,7 @@ type Update struct {
 	Changed        int64 // the revision of its last change, which may be long before
 	Members        fleet.Members
 	MembersChanged bool                // or the stage or the generation
-	Holdings       []steering.Holdings // those that changed
+	Holdings       []steering.Holdings // those that changed, with nothing of handoffs under way
 	Barrier        bool                // somebody waits to hear that this is applied
 }
 
@@ -169,7 +169,7 @@ func (f *follower) deliver(revision int64, kvs []*mvccpb.KeyValue) (err error) {
 			return err
 		}
 	}
-	if u.Holdings, err = holdingsIn(kvs, f.buckets); err != nil {
+	if u.Holdings, err = holdingsIn(kvs, f.buckets, claimsAlone); err != nil {
 		return err
 	}
 	f.members, f.revision = u.Members, revision

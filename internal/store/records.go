@@ -91,8 +91,11 @@ func putHoldings(h steering.Holdings) clientv3.Op {
 	return clientv3.OpPut(holdingsKey(h.Owner), string(value))
 }
 
-// holdingsIn decodes the holdings among kvs.
-func holdingsIn(kvs []*mvccpb.KeyValue, buckets uint32) ([]steering.Holdings, error) {
+// claimsAlone drops what a front has no use for, which is most of a draining gateway's record.
+func claimsAlone(h *wire.Holdings) { h.Intents, h.Expected, h.Sheltered = nil, nil, nil }
+
+// holdingsIn decodes the holdings among kvs, less what any of trims removes.
+func holdingsIn(kvs []*mvccpb.KeyValue, buckets uint32, trims ...func(*wire.Holdings)) ([]steering.Holdings, error) {
 	var all []steering.Holdings
 	for _, kv := range kvs {
 		if !strings.HasPrefix(string(kv.Key), holdingsPrefix) || len(kv.Value) == 0 {
@@ -101,6 +104,9 @@ func holdingsIn(kvs []*mvccpb.KeyValue, buckets uint32) ([]steering.Holdings, er
 		var in wire.Holdings
 		if err := proto.Unmarshal(kv.Value, &in); err != nil {
 			return nil, fmt.Errorf("%s: %w", kv.Key, err)
+		}
+		for _, trim := range trims {
+			trim(&in)
 		}
 		h, err := wire.DecodeHoldings(&in, buckets)
 		if err != nil {
