@@ -41,6 +41,9 @@ func (k *keeper) mourn(ctx context.Context) error {
 const (
 	never        = time.Duration(math.MaxInt64)
 	betweenTurns = 100 * time.Millisecond
+	// A drained gateway leaves only a record, which the first in line delete. The
+	// others still look, in case they have missed a later life of it that had claims.
+	afterEmptyEstate = 30 * time.Second
 )
 
 // awaitTurn sets the time to look for the buckets of those who have just died.
@@ -59,7 +62,11 @@ func (k *keeper) awaitTurn(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		k.turn = min(k.turn, now()+time.Duration(placement.Turn(*members, estate, k.self))*betweenTurns)
+		wait := time.Duration(placement.Turn(*members, estate, k.self)) * betweenTurns
+		if wait > 0 && len(estate.Claims) == 0 {
+			wait += afterEmptyEstate
+		}
+		k.turn = min(k.turn, now()+wait)
 	}
 	k.reviewed = members
 	return nil
