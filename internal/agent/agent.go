@@ -166,6 +166,7 @@ func (a *agent) run(ctx context.Context) error {
 	group.Go(func() error { return a.serveWorkers(ctx, workerListener) })
 	group.Go(func() error { return a.serveFleet(ctx, fleetListener) })
 	group.Go(func() error { a.tendLease(ctx); return nil })
+	group.Go(func() error { a.keepPinned(ctx); return nil })
 	group.Go(func() error { a.scales.run(ctx); return nil })
 	group.Go(func() error { a.keepBalance(ctx); return nil })
 	group.Go(func() error { a.Monitor.Watch(ctx, a.sample); return nil })

@@ -214,7 +214,7 @@ func (k *keeper) applyMode(mode fleet.Mode) error {
 }
 
 func (k *keeper) follow(u store.Update) {
-	if err := k.remember(func(m *memo) { m.Generation, m.Members = u.Generation, u.Members }); err != nil {
+	if err := k.rememberMembers(u); err != nil {
 		k.Log.Error("could not pin the members", "error", err)
 	}
 	k.loop.do(k.loop.reviewAdmission)

@@ -17,6 +17,9 @@ import (
 // By then it must assume that a record which the store has lost said it was dead.
 const strandedAfter = 10 * time.Second
 
+// pinInterval is how far the pinned memo may be behind in routine changes.
+const pinInterval = 2 * time.Second
+
 // A memo is pinned with the gate. With it an agent can start while the store
 // is down, and put back what the store has lost.
 type memo struct {
@@ -26,8 +29,9 @@ type memo struct {
 }
 
 type memory struct {
-	mu   sync.Mutex
-	memo memo
+	mu       sync.Mutex
+	memo     memo
+	unpinned bool // it has routine changes that the pinned one lacks
 }
 
 // recall reads the memo. After a boot there is none, and the store has to answer.
@@ -53,7 +57,43 @@ func (a *agent) remember(change func(*memo)) error {
 	a.memory.mu.Lock()
 	defer a.memory.mu.Unlock()
 	change(&a.memory.memo)
-	return a.gate.WriteMemo(a.memory.memo)
+	return a.pin()
+}
+
+func (a *agent) pin() error {
+	err := a.gate.WriteMemo(a.memory.memo)
+	a.memory.unpinned = err != nil
+	return err
+}
+
+// rememberMembers leaves routine changes to keepPinned. A roll makes six for each
+// gateway, every agent hears them all, and the memo is as long as the fleet.
+func (a *agent) rememberMembers(u store.Update) error {
+	a.memory.mu.Lock()
+	defer a.memory.mu.Unlock()
+	m := &a.memory.memo
+	routine := m.Generation == u.Generation && u.Members.RoutineSince(m.Members, a.Name)
+	m.Generation, m.Members, a.memory.unpinned = u.Generation, u.Members, true
+	if routine {
+		return nil
+	}
+	return a.pin()
+}
+
+func (a *agent) keepPinned(ctx context.Context) {
+	for ctx.Err() == nil {
+		select {
+		case <-ctx.Done():
+		case <-time.After(pinInterval):
+		}
+		a.memory.mu.Lock()
+		if a.memory.unpinned {
+			if err := a.pin(); err != nil {
+				a.Log.Error("could not pin the members", "error", err)
+			}
+		}
+		a.memory.mu.Unlock()
+	}
 }
 
 func (a *agent) remind(ctx context.Context) (store.Generation, error) {

@@ -111,17 +111,30 @@ func (m Members) Missing() []string {
 
 // BuriedSince returns the incarnations that were living in before, and are buried now.
 func (m Members) BuriedSince(before Members) []steering.Peer {
-	unburied := make(map[steering.Peer]bool, len(m.Gateways))
-	for _, g := range m.Gateways {
-		unburied[g.Peer] = g.Life != Dead
-	}
 	var buried []steering.Peer
-	for _, g := range before.Gateways {
-		if g.Life != Dead && g.Incarnation != Unborn && !unburied[g.Peer] && m.Buried(g.Peer) {
+	for i, g := range before.Gateways {
+		unchanged := i < len(m.Gateways) && m.Gateways[i] == g // nearly always, which spares a search
+		if g.Life != Dead && g.Incarnation != Unborn && !unchanged && m.Buried(g.Peer) {
 			buried = append(buried, g.Peer)
 		}
 	}
 	return buried
+}
+
+// RoutineSince reports whether nothing has changed since before but what a roll
+// changes in gateways other than self: their modes, and the lives of the drained.
+func (m Members) RoutineSince(before Members, self string) bool {
+	routine := func(is, was Gateway) bool {
+		if is.Name != self {
+			if was.Mode == Drained && is.Mode == Drained && was.Incarnation != Missing {
+				was.Incarnation, was.Life = is.Incarnation, is.Life
+			}
+			was.Mode = is.Mode
+		}
+		return is == was
+	}
+	return m.Balancing == before.Balancing && m.Rolling == before.Rolling && slices.Equal(m.Fronts, before.Fronts) &&
+		slices.Equal(m.Removed, before.Removed) && slices.EqualFunc(m.Gateways, before.Gateways, routine)
 }
 
 // Patching reports whether a roll or a drain is under way.
@@ -132,16 +145,23 @@ func (m Members) Patching() bool {
 // Condemned returns the addresses of the gateways that are dying or dead.
 func (m Members) Condemned() []netip.Addr {
 	var addrs []netip.Addr
-	for _, g := range m.WithRemoved() {
+	for _, g := range m.Gateways {
 		if g.Life != Alive {
 			addrs = append(addrs, g.Addr)
 		}
+	}
+	for _, g := range m.Removed {
+		addrs = append(addrs, g.Addr)
 	}
 	return addrs
 }
 
 // AddrsBeyond returns the addresses of the members that before did not have.
 func (m Members) AddrsBeyond(before Members) []netip.Addr {
+	sameAddr := func(a, b Gateway) bool { return a.Addr == b.Addr }
+	if slices.Equal(m.Fronts, before.Fronts) && slices.EqualFunc(m.Gateways, before.Gateways, sameAddr) {
+		return nil
+	}
 	known := map[netip.Addr]bool{}
 	for _, addr := range before.addrs() {
 		known[addr] = true

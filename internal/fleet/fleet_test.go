@@ -63,3 +63,30 @@ func TestAddrsBeyondAreTheNewcomers(t *testing.T) {
 		t.Errorf("got %v", got)
 	}
 }
+
+func TestOnlyWhatARollDoesToOthersIsRoutine(t *testing.T) {
+	serving := fleet.Gateway{Name: "gw", Peer: peer(1, 5), Mode: fleet.Serving, Life: fleet.Alive}
+	drained := serving
+	drained.Mode = fleet.Drained
+	for name, c := range map[string]struct {
+		was     fleet.Gateway
+		change  func(*fleet.Gateway)
+		routine bool
+	}{
+		"a drain":                {serving, func(g *fleet.Gateway) { g.Mode = fleet.Draining }, true},
+		"a drained one's burial": {drained, func(g *fleet.Gateway) { g.Life = fleet.Dead }, true},
+		"a drained one's reboot": {drained, func(g *fleet.Gateway) { g.Incarnation++ }, true},
+		"a serving one's burial": {serving, func(g *fleet.Gateway) { g.Life = fleet.Dead }, false},
+		"a serving one's reboot": {serving, func(g *fleet.Gateway) { g.Incarnation++ }, false},
+		"another one's address":  {drained, func(g *fleet.Gateway) { g.Addr = g.Addr.Next() }, false},
+	} {
+		before, after := fleet.Members{Gateways: []fleet.Gateway{c.was}}, fleet.Members{Gateways: []fleet.Gateway{c.was}}
+		c.change(&after.Gateways[0])
+		if after.RoutineSince(before, "other") != c.routine || after.RoutineSince(before, "gw") {
+			t.Errorf("%s: routine should be %v, and never for the gateway itself", name, c.routine)
+		}
+	}
+	if members.RoutineSince(fleet.Members{Gateways: members.Gateways}, "other") {
+		t.Error("a new front is routine")
+	}
+}
