@@ -41,6 +41,7 @@ or the roll did not finish. The defaults need a large machine: see docs/scale.md
 	f.IntVar(&o.Fleet.Fronts, "fronts", o.Fleet.Fronts, "fronts in the lab")
 	f.IntVar(&o.Fleet.Buckets, "buckets", 0, "a power of two (default: at least 2,048 for each gateway)")
 	f.IntVar(&o.Parallel, "parallel", o.Parallel, "gateways that are out at once")
+	f.DurationVar(&o.Within, "within", 0, "spread each drain over this long (default flat out)")
 	f.IntVar(&o.PerGateway, "per-gateway", o.PerGateway, "connections for each gateway")
 	f.DurationVar(&o.Every, "every", o.Every, "how often each connection asks for an echo")
 	f.DurationVar(&o.Off, "off", o.Off, "how long each gateway is without power")

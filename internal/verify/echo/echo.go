@@ -26,8 +26,13 @@ type Config struct {
 	Connections      int
 	Every            time.Duration // between one echo and the next message
 	Patience         time.Duration // after which an echo counts as lost
-	Sources          []netip.Addr
 	Server4, Server6 netip.Addr
+}
+
+// A Host is a place to run clients.
+type Host struct {
+	Command func() *exec.Cmd // a program there that calls [Serve]
+	Sources []netip.Addr
 }
 
 // A Load is as many client processes as it takes. Its zero value has none.
@@ -39,13 +44,13 @@ type process struct {
 	answers *gob.Decoder
 }
 
-// Start returns once every client has had an echo. Each command must call
-// [Serve]. Call Close whether or not it succeeds.
-func (l *Load) Start(ctx context.Context, c Config, command func() *exec.Cmd) error {
+// Start returns once every client has had an echo. Call Close whether or not it succeeds.
+func (l *Load) Start(ctx context.Context, c Config, hosts []Host) error {
 	for first := 0; first < c.Connections; first += connsPerProcess {
-		s := share{c, first}
+		host := hosts[len(l.processes)%len(hosts)]
+		s := share{c, host.Sources, first}
 		s.Connections = min(connsPerProcess, c.Connections-first)
-		if err := l.spawn(command(), s); err != nil {
+		if err := l.spawn(host.Command(), s); err != nil {
 			return fmt.Errorf("start a client process: %w", err)
 		}
 	}

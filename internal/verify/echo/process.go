@@ -28,7 +28,8 @@ const (
 // A share is one process's part of the load.
 type share struct {
 	Config
-	First int // the number of its first client
+	Sources []netip.Addr
+	First   int // the number of its first client
 }
 
 // A Record is what one connection saw.

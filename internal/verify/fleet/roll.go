@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"strconv"
+	"time"
 )
 
 // A Roll is what "relay roll" reports.
@@ -14,8 +15,9 @@ type Roll struct {
 	Seconds float64  `json:"seconds"`
 }
 
-// Roll runs a hook that reboots on every gateway, so many at once.
-func (f Fleet) Roll(ctx context.Context, hook string, parallel int, progress io.Writer) (roll Roll, err error) {
-	err = f.run(ctx, &roll, progress, "roll", "--json", "--reboots", "--parallel", strconv.Itoa(parallel), "--exec", hook)
+// Roll runs a hook that reboots on every gateway, so many at once. Its drains go flat out if within is 0.
+func (f Fleet) Roll(ctx context.Context, hook string, parallel int, within time.Duration, progress io.Writer) (roll Roll, err error) {
+	err = f.run(ctx, &roll, progress, "roll", "--json", "--reboots", "--parallel", strconv.Itoa(parallel),
+		"--within", within.String(), "--exec", hook)
 	return roll, err
 }

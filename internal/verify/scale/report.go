@@ -56,6 +56,9 @@ func (r *Report) WriteText(w io.Writer) {
 	s, rolling, rest := r.Steering, r.Rolling, r.AtRest
 	row("fleet", "%d gateways, %d fronts, %d buckets", r.Fleet.Gateways, r.Fleet.Fronts, r.Fleet.Buckets)
 	row("roll", "%d rebooted in %.0f s, %d at once, each off for %v", len(r.Roll.Patched), r.Roll.Seconds, r.Parallel, r.Off)
+	if r.Within > 0 {
+		row("drains", "each within %v", r.Within)
+	}
 	row("connections", "%d, of which %d lost; %d echoes checked", r.connections(), r.Lost.N, r.Echoes)
 	row("moves", "%.3f for each connection; %d handoffs aborted", float64(r.Roll.Moved)/float64(r.connections()), r.Roll.Aborted)
 	row("longest wait for echo", "p50 %.0f ms, p99 %.0f, max %.0f; %d over 200", r.Waits.P50, r.Waits.P99, r.Waits.Max, r.Waits.OverLimit)

@@ -59,11 +59,12 @@ func (r *run) prepare(ctx context.Context) (err error) {
 		return err
 	}
 	r.say("connecting %d clients", r.connections())
-	host := r.lab.Role("client")[0]
-	return r.load.Start(ctx, echo.Config{
-		Connections: r.connections(), Every: r.Every, Patience: patience,
-		Sources: host.Addrs, Server4: r.lab.VIP4, Server6: r.lab.VIP6,
-	}, func() *exec.Cmd { return r.fleet.Command(host.Name, ClientCommand...) })
+	var hosts []echo.Host
+	for _, node := range r.lab.Role("client") {
+		hosts = append(hosts, echo.Host{Command: func() *exec.Cmd { return r.fleet.Command(node.Name, ClientCommand...) }, Sources: node.Addrs})
+	}
+	config := echo.Config{Connections: r.connections(), Every: r.Every, Patience: patience, Server4: r.lab.VIP4, Server6: r.lab.VIP6}
+	return r.load.Start(ctx, config, hosts)
 }
 
 func (r *run) measure(ctx context.Context) (_ *Report, err error) {
@@ -74,7 +75,7 @@ func (r *run) measure(ctx context.Context) (_ *Report, err error) {
 	}
 	r.say("rolling, %d at once", r.Parallel)
 	var rollErr error
-	report.Rolling, err = r.during(ctx, func() { report.Roll, rollErr = r.fleet.Roll(ctx, r.hook(), r.Parallel, r.progress) })
+	report.Rolling, err = r.during(ctx, func() { report.Roll, rollErr = r.fleet.Roll(ctx, r.hook(), r.Parallel, r.Within, r.progress) })
 	if err != nil {
 		return nil, err
 	}
