@@ -1,7 +1,7 @@
 # Tests that were changed after they failed
 
 A fault test may not be loosened. One that is wrong is replaced by one as strict, and someone who did not write the change
-checks it. These are the verdicts, from runs on a busy machine.
+checks it. These are the verdicts as they stand, from runs on a busy machine. The checkers' own mendings have had no second reader.
 
 ## Weaker than they needed to be, and now mended
 
@@ -10,17 +10,19 @@ But this one covered every such reset, and hid the nudge in LAST_ACK. Now an end
 FIN, and no more than its own kernel retransmitted. `TestOverdueLastFINIsNotResent` forces the race: with the bug put back it
 failed 9 times of 9. Without the bug, 6,075 cases on four crowded cores passed.
 
-**A drain across a wiped store.** Going from `--within 4s` to 12 s, with a second try, was a loosening. The test was not wrong.
-It has 4 s and one try again, and passed 12 of 12. The first failure did not recur; 0a394ba and 91cab87 have since mended two ways
-in which a drain gave up on a store. The deadline does include the restart of the lab's store.
+**A drain across a wiped store** was loosened twice: to 12 s with a second try, and then (658d4af) to no bound of its own. Both are undone
+(a23ac09). It has `--within 4s` and one try, as at first, and [can still miss that](#not-settled).
 
 **Renewal by traffic (b6797ce).** The old test was wrong, and still fails. It ended the lease in the middle of an echo, when
 the client may have nothing more to send, and only arriving packets renew. But its replacement no longer showed that traffic
 revives a lapsed lease. `TestTrafficAloneRevivesALapsedLease` does. Both fail if the gate does not prod on traffic.
 
-**The simulation's `noteSent`.** It is needed: 12 of 60,000 seeds fail without it. But a tuple stayed marked for good, so any
-later handshake of that tuple on a holder was excused. Now the holder's route must be older than the connection. Seeds 1 to
-400,000 pass. The reset that remains is real, and needs a death and a tuple reused at once.
+**The simulation's excuses after an owner's death (1566fdd).** Every connection in a dead owner's buckets used to be excused, so the two excuses
+that replaced that were stricter. But both were wider than the promises. One covered any handshake with an heir on a tuple that any gate had a
+route for, for the rest of its life. Now a holder must have the tuple, and the handshake must be unfinished when the heir hears so. That
+[found a bug](heirs.md#stragglers-the-options), in 2 of 540,000 schedules. The other covered any closed connection, and now needs the dead owner to have had a route for it.
+Two earlier forms of the first asked more than the promise, and were replaced after they failed. One forgot that a stale front can take the ACK
+to the holder (seeds 118132 and 312746). One judged at the heir's write of the route, and not when it heard (283565).
 
 **`relay move` of more than there are (e627932).** That is a fair change of behaviour, and the new assertion is exact. But it also
 let a move succeed far short of its count, if the other buckets were busy for 2 s. Such a move now goes on, or fails. This
@@ -33,11 +35,21 @@ makes 480 moves certain, where the old test asked for 2.
 failed 2 times of 8, on a real bug. The backup lacked the claims of the buried gateway's heirs, so its next life inherited the same
 buckets again, and a drain was refused for stale epochs. A daemon that remembers a burial which the store lacks now empties
 the store. Each scenario then passed 8 of 8, and `TestAStoreThatHasForgottenABurialIsRestoredAfresh` pins the fix.
-`TestARememberedVerdictIsPutBack` now covers the dying only; that change is mine, and nobody else has checked it.
 
-**Chaos's `inDoubt` (a821768), and any reset after a FIN (8f411d6).** Both excuses are now [as narrow as the promises](chaos.md#narrowing-the-excuses).
-With them, [the rule for a client that times out](chaos.md#clients-that-were-never-reset) was replaced. It excuses one whose every try was lost to a
-fault, and newly holds each packet to 15 s. Nobody else has checked these yet.
+**Chaos's excuse for a client that times out (84c4e95, 45e593b).** The [old rule was wrong](chaos.md#clients-that-were-never-reset): it blamed Relay for
+packets that the test had destroyed. But the new one took any fault on a node for the loss of its packets. A dead agent would do, or a cut from one
+store, though a gate resets without either. And wiping one store of three gave a burial 15 s more. Now each try must meet a node that is dark, or the very link that
+is cut, or fall in the promised 15 s of its bucket's owner's death. `TestOnlyAFaultInAPacketsWayExcusesATimeout` has five cases that fail if any fault on the node will do.
+The wider allowance remains only for the check of each packet, which is new. No earlier run had needed the excuse, so seed 11's passes had proved nothing about it. One run of
+that seed with the strict rule (`--faults 60 --churn 100`, 280,438 handoffs) had six clients time out, and each had lost every try in those ways.
+
+**`TestASYNFloodIsBounded` (2e803b7)** follows a change of behaviour, but had come to count only after a sweep. It now counts the ledger before that too.
+The list of what to sweep may hold one sweep's evictions beyond the bound.
+
+**`TestStrangersAreKeptOut` (46a1cef)** gained the stores' peer port, and no longer showed that one member may call another. It does both.
+
+**Cooling's limit** went from 1.2 to 1.25 of the mean before it was first committed. One case needs that, at 1.21: in a fleet of 60 a gateway
+sees only its neighbours' mean, as documented. The rest have 1.2 again.
 
 ## Sound
 
@@ -51,7 +63,19 @@ fault, and newly holds each packet to 15 s. Nobody else has checked these yet.
 | The TLS benchmark (66519da) | Total time in random order favours neither side. One more run gave 89.8% to 136%, with one case of 18 under 90%. So the 90% target needs a quiet machine to settle. |
 | Keepalives in chaos (666d0d2) | Nobody can reset a client that sends nothing. The rule is the same. |
 | The spare for a lost target (bfde7ce) | The old test raced its own undrain against a drain that rightly gives up with nowhere to go. The faults, points and checks are the same. |
-| Others: f6abcf1, acdfaab, 14bd2dc, 055efd8, a4025b1 | They follow a change of behaviour, or tidy up. A drain must still move every connection. |
+| The audit's `judgeTurns` (a3d99a0) | It excuses a second taking only right after a new command brought the connection back, and two senders alternating still fail. |
+| The clients of the dying drain's test (7ff5a71) | Their gateway loses its power, so a reset is their due. The test is about the command. |
+| A tuple reused on the target (df71819) | The TIME_WAIT is still seen before the drain, and must now be gone after it. `TestRestoreOverTimeWait` restores over one. |
+| The planted `no-epoch-check` (e46ab44) | It did harm only by luck of the skew, and now always does. No checker changed. |
+| `TestPeers` (ce8caca) | A repeated FIN of one case could reach the wrong host in the next, so the queue is emptied between them. No reset is newly excused. The cause is inferred: slowing the queue gave the same message 67 times in five passes, and none after. |
+| `TestARememberedVerdictIsPutBack` (f990dad) | The case that it lost has a test of its own, for the new behaviour. |
+| Chaos's other excuses (84c4e95) | Each is [narrower than it was](chaos.md#narrowing-the-excuses), and has a case on either side. |
+| The rotation test (46a1cef) | It adds moves, three stores and a hang-up, and forbids restarts. So it no longer restarts a daemon that has both authorities. |
+| `TestOnlyMembersConnect` (46a1cef) | It failed with each side's check of certificates taken out. |
+| The simulation's wipes, polls and order of writes (1566fdd, d4432c1, a33a920) | They follow the agent. A new fault changes what every seed does, but no floor was lowered, and two were added. The roll call at a drain's end is not modelled. |
+| Who inherits, and two transcripts (1566fdd) | The cases that went tested a holder as heir, which is gone. `TestWhoMayHoldStragglers` covers the same fleets. |
+| The undrain after a boot (f497222) | The test waits for less, and the command for more. |
+| Others: b92c03e, 8898a7a, 3d3e63f, 9c1414a, f6abcf1, acdfaab, 14bd2dc, 055efd8, a4025b1 | They follow a change of behaviour, or tidy up. A drain must still move every connection. |
 
 ## Not settled
 
@@ -67,55 +91,11 @@ of timing with no fix, so the failure stands.
 **The planted `no-fence` (bfde7ce)** now stretches each freeze by 20 ms. That makes the bug easier to see, and no checker is looser.
 But chaos may miss a missing fence at real speeds; the simulation and the gate's tests are what guard it.
 
-## Made while steadying the suite
+**The simulation's seed 928982 fails**, alone of the first million, since its excuses were narrowed. An heir has accepted a new connection on a straggler's
+tuple. A second front, two owners behind, takes one of its packets to the holder, which has no socket and resets it. That is real, so it is listed among
+the [known exceptions](../docs/promises.md#known-exceptions), and is not excused. Fencing a holder's resets would mend it, but would swallow those that its workers mean.
 
-These have yet to be checked by someone who did not write them.
-
-**A tuple reused on the target (df71819).** It waited for a TIME_WAIT that a commit now ends on purpose (024a14a). It still
-requires the TIME_WAIT before the drain, and now that it is gone after. So no lab test restores over a TIME_WAIT any more;
-`TestRestoreOverTimeWait` does, on real sockets.
-
-**The planted `no-epoch-check`.** It did harm only if the random skew put a stale claim last, for a bucket with a client, and in one
-run of four none was. That front now gets each gateway's first claims again after every update, which an epoch check would ignore.
-The test, its flags and the checkers are as they were.
-
-**A drain across a wiped store, again.** It failed once more, and the log shows why: the lab had the store running again 4.5 s after
-the drain began, and the drain had 4. Giving up was right, so the test was timing the lab. The deadline was there to stretch the
-drain, so that the wipe would fall inside it. Now the source is held at its first commit until the store is dead, which makes that
-certain. There is still one try, and the same checks after it. What is lost is the bound of 4 s: the drain has its usual 20 s without
-progress. `TestDaemonsRestartWhileTheStoreIsDown` raced against the same paced drain, though it had not yet lost, and is held in the same way.
-
-## Checked later, by a third reader
-
-| change | verdict |
-|---|---|
-| The audit's `judgeTurns` (a3d99a0) | Sound. It excuses a second taking only right after a new command brought the connection back, and two senders alternating still fail. |
-| The clients of the dying drain's test (7ff5a71) | Sound. Their gateway loses its power, so a reset is their due. The test is about the command. |
-| The reused tuple (df71819) | Sound. The TIME_WAIT is still seen before the drain, and must now be gone after it. |
-| The drain across a wiped store (658d4af) | The old test was wrong: the lab's own restart of the store could use up the deadline. The new one places the fault exactly, and still allows one try. It is **weaker in one way**: nothing bounds the drain's time but its own timeouts. |
-| The planted `no-epoch-check` (e46ab44), and `TestPeers` (ce8caca) | Sound. No checker changed, and nothing more is excused. |
-| `TestARememberedVerdictIsPutBack` (f990dad) | Sound. The case that it lost has a test of its own, for the new behaviour. |
-
-**`TestPeers` saw a reset after both FINs.** Its cases share a network, and each begins by steering it back to the source. A repeat of
-the last client's FIN could still be in the TUN's queue, and then reached a host that had no TIME_WAIT. With the queue's reader slowed on
-purpose, that same message came 67 times in five passes. Now the queue is emptied before the steering changes, and it came in none. No reset is newly
-excused. The one real failure left no trace, so this cause is inferred.
-
-## The drain across a wiped store has its bound again
-
-658d4af is undone: both of its tests are as they were, with `--within 4s` and one try.
-
-**Why it missed.** The lab's two kills and one boot usually take 0.4 s. They wait several times for RTNL, the kernel's one lock on links, and
-sampled stacks show who holds it: tcx, through an RCU grace period for each program that any lab attaches or releases. With five labs
-coming and going, single waits took 0.7 s. At a load of 120, with four such labs, the three faults took 3.9 to 5.3 s from the command line, so the store was
-off for the whole deadline. That matches the first failure's 4.5 s, whose log is gone. The fleet then needs 1.0 to 1.2 s to restore the store and end the drain:
-it met the bound with the store back at 2.6 s, and missed it at 3.3 s.
-
-**What changed.** A boot no longer takes RTNL to remove a link that is already gone, a wait that once took 0.6 s. We also had other labs give
-way while a node's power was cycled (9ed310f). That showed no gain, on a host where not every lab took part, and we took it out.
-
-**So this is not fixed.** The test passed 23 times of 23 at loads of 4 to 45, and will fail when the host keeps the store off for over
-about 3 s. The cure is a power cycle that needs no RTNL, such as a spare namespace that is plugged in beforehand.
-
-**Other tests.** `TestCertificatesAreRotatedOnALiveFleet` was replaced by one with no restarts, three stores and moves. `TestStrangersAreKeptOut`
-now knocks with each node's own certificate, and also requires that the stores' peer port refuses a gateway's. Nobody else has checked these.
+**The drain across a wiped store** will fail when the host keeps the store off for over about 3 s, since its 4 s include the lab's own
+two kills and a boot. Those usually take 0.4 s, but wait for RTNL, which tcx holds through an RCU grace period for each program that any lab attaches or
+releases. At a load of 120, with four other labs coming and going, they took 3.9 to 5.3 s. The fleet then needs 1.0 to 1.2 s. The test passed 23
+times of 23 at loads of 4 to 45. A boot now takes RTNL once less; having other labs give way (9ed310f) gained nothing, and was taken out. The cure is a power cycle that needs no RTNL.

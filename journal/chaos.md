@@ -106,7 +106,7 @@ The last three had the heir's quiet, and the allowance for it.
 | 11 | 60 | 100 | 227,310 | 0 |
 | 11, with `--patience 45s` | 37 | 100 | 99,830 | 0 |
 
-No dead host's client timed out in those, so the new excuse has been seen only in unit tests. I cut the patience to 35 s to provoke it, and that run
+No dead host's client timed out in those, so they did not try the new excuse; [a later run](changed-tests.md) did, with a stricter form of it. I cut the patience to 35 s to provoke it, and that run
 **failed**: 36 clients timed out. The three that it described were still connecting, from the start of `isolate-gateway gw2`, which two more deaths and a wipe of
 the stores followed. A SYN is sent again at 19 s and then at 35, and I left that unexcused. With an heir's quiet made endless on purpose, the new rule reported
 the swallowed packets.

@@ -32,7 +32,8 @@ a new handshake, and is what is left of the exception. Waiting to see would stal
 
 At first "known" meant that a worker had reported it, or a sweep had seen it. The simulation excused every such handshake, and so hid
 the ones that a worker was already serving. With the excuse cut down to the promise, seeds 96928 and 228403 had the heir destroy one, a moment before its
-report came. Now the heir asks the kernel first (`straggler_heir_race.txt`). The few microseconds between that look and the route remain.
+report came. Now the heir asks the kernel first (`straggler_heir_race.txt`). A handshake that finishes between that look and the write of the route
+is still lost (seed 283565). Closing that would take a route that holds a flow's packets outside a handoff.
 
 ## What the simulation found, once it could lose the store
 

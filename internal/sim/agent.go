@@ -165,6 +165,11 @@ func (a *agent) apply(ev handoff.Event) {
 	if a.plant.event != nil {
 		ev = a.plant.event(a, ev)
 	}
+	if m, ok := ev.(handoff.Message); ok {
+		if held, ok := m.Body.(handoff.Held); ok {
+			a.noteList(held)
+		}
+	}
 	a.actions = a.node.Step(a.now, ev)
 	if a.tracing() && (len(a.actions) > 0 || ev != handoff.Event(handoff.Tick{})) {
 		a.logf("%v <- %s", a.host, trace.Describe(ev))

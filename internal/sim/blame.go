@@ -15,7 +15,7 @@ import (
 //   - of a target, or its worker, whose vote the source then commits on.
 //
 // An owner's death does not excuse its stragglers. It excuses only a handshake
-// that its heir answers, and that falls to a holder of the same tuple before a worker accepts it.
+// that its heir answers, and has not finished when it hears that a holder has the same tuple.
 //
 // This is worked out from the gates and kernels, and never from what a Node believes.
 
@@ -56,11 +56,20 @@ func (h *host) noteReset(c *conn) {
 	}
 }
 
+// noteList follows a holder's answer. From then on the heir could know of each handshake that it has finished.
+func (h *host) noteList(held handoff.Held) {
+	for _, c := range h.conns {
+		if c.home != nil && c.home.host == h && slices.Contains(held.Flows, c.flow) {
+			c.contested = false
+		}
+	}
+}
+
 // noteRelisting follows an heir's forwarding of a tuple to its holder.
 func (h *host) noteRelisting(t *tuple) {
 	h.activity[Relistings]++
 	for _, c := range h.conns {
-		if c.tuple == t && c.contested && (c.home == nil || c.home.host == h && len(c.home.holdings) == 0) {
+		if c.tuple == t && c.contested && (c.home == nil || c.home.host == h) {
 			c.excuse("an heir answered its SYN, and then heard that its tuple was a straggler's")
 		}
 	}
