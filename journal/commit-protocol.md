@@ -12,7 +12,8 @@ points at one record in the gate, and the commit is a 4-byte store to that recor
 agent. The sockets are in the workers, so they do too. A reboot loses both together, which is why there is no fsync.
 
 The other candidate was to commit in etcd, which would let a target finish alone when the source dies at the wrong moment. That puts
-a quorum write into each freeze, and a store outage could strand frozen connections.
+a quorum write into each freeze, and a store outage could strand frozen connections. We later
+[built it and ran both](commit-through-the-store.md).
 
 The price is the classic one: a target that has voted must wait for the source's word. It asks every 50 ms, and gives up only
 when the fleet has buried the source.
