@@ -23,7 +23,8 @@ const (
 func (r *roll) loop(ctx context.Context) {
 	tick := time.NewTicker(resurveyInterval)
 	defer tick.Stop()
-	for surveying := false; ; {
+	surveying := false // not the loop's own, of which each round would have a copy
+	for {
 		r.inform()
 		r.startTurns(ctx)
 		serving, absent := r.plan.Waiting()

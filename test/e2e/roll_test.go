@@ -11,6 +11,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/tidewater/relay/internal/roll"
 	"github.com/tidewater/relay/test/crowd"
@@ -182,4 +183,12 @@ func TestAnInterruptedRollFinishesItsHooksThoughTheStoreIsWiped(t *testing.T) {
 		t.Errorf("hooks ran for %v", calls)
 	}
 	clients.Check()
+}
+
+func TestARollEndsThoughItHadToAskAGatewayAgain(t *testing.T) {
+	w := newWorkshop(start(t, 3))
+	w.MustRelay("lab", "fault", "kill-agent", "gw3")
+	cmd := w.launch(w.roll("sleep 3", "--reserve", "1", "gw1")) // long enough to be asked
+	defer time.AfterFunc(time.Minute, func() { _ = cmd.Process.Kill() }).Stop()
+	check(t, cmd.Wait())
 }
