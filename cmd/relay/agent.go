@@ -21,22 +21,14 @@ func newAgentCommand() *cobra.Command {
 
 		Annotations: inSection("agent"),
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			store, id, err := flags.fleet.connect()
-			if err != nil {
-				return err
-			}
-			defer store.Close()
-			log := flags.log.logger(cmd, flags.node.name)
-			m, err := flags.monitor.start(cmd, flags.node.name, store, id, log)
-			if err != nil {
-				return err
-			}
-			if os.Getenv("GOGC") == "" {
-				debug.SetGCPercent(300) // the heap is small, and a collection lengthens every freeze that it meets
-			}
-			return agent.Run(cmd.Context(), agent.Config{
-				Name: flags.node.name, Addr: flags.node.addr, Link: flags.link, PinDir: flags.pinDir, Socket: socket,
-				Identity: id, Store: store, Log: log, Monitor: m, Ready: flags.ready,
+			return flags.run(cmd, flags.node.name, func(d daemon) error {
+				if os.Getenv("GOGC") == "" {
+					debug.SetGCPercent(300) // the heap is small, and a collection lengthens every freeze that it meets
+				}
+				return agent.Run(cmd.Context(), agent.Config{
+					Name: flags.node.name, Addr: flags.node.addr, Link: flags.link, PinDir: flags.pinDir, Socket: socket,
+					Identity: d.identity, Store: d.store, Log: d.log, Monitor: d.monitor, Ready: flags.ready,
+				})
 			})
 		},
 	}

@@ -3,7 +3,6 @@ package main
 import (
 	"fmt"
 	"os"
-	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 
@@ -48,7 +47,7 @@ func printBalance(b admin.Balance) error {
 	default:
 		fmt.Println("Automatic balancing is on.")
 	}
-	w := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	w := newTable(os.Stdout)
 	fmt.Fprintln(w, "GATEWAY\tCONNECTIONS\tTRAFFIC")
 	for _, g := range b.Gateways {
 		fmt.Fprintf(w, "%s\t%d\t%.1f MB/s\n", g.Name, g.Connections, float64(g.Traffic)/1e6)

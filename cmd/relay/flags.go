@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/netip"
 	"os"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -41,18 +42,6 @@ func (f *fleetFlags) connect() (*store.Store, *pki.Identity, error) {
 	return s, id, err
 }
 
-// nodeFlags describe the host that a daemon runs on.
-type nodeFlags struct {
-	name string
-	addr netip.Addr
-}
-
-func (f *nodeFlags) register(cmd *cobra.Command) {
-	registerName(cmd, &f.name)
-	registerAddr(cmd, &f.addr)
-	require(cmd, "addr")
-}
-
 func registerName(cmd *cobra.Command, name *string) {
 	host, _ := os.Hostname()
 	cmd.Flags().StringVar(name, "name", host, "this node's name in the fleet")
@@ -65,30 +54,10 @@ func registerAddr(cmd *cobra.Command, addr *netip.Addr) {
 	})
 }
 
-// datapathFlags are common to the agent and the front.
-type datapathFlags struct {
-	fleet                   fleetFlags
-	node                    nodeFlags
-	link, pinDir, readyFile string
-	log                     logFlags
-	monitor                 monitorFlags
-}
-
-func (f *datapathFlags) register(cmd *cobra.Command, monitorPort uint16) {
-	f.fleet.register(cmd)
-	f.node.register(cmd)
-	registerDatapath(cmd, &f.link, &f.pinDir)
-	cmd.Flags().StringVar(&f.readyFile, "ready-file", "", "a file to create once the daemon serves")
-	f.log.register(cmd)
-	f.monitor.register(cmd, monitorPort)
-}
-
 func registerDatapath(cmd *cobra.Command, link, pinDir *string) {
 	cmd.Flags().StringVar(link, "link", "eth0", "the link that carries the service's traffic")
 	cmd.Flags().StringVar(pinDir, "pin-dir", "/sys/fs/bpf/relay", "where the datapath is pinned, so that it outlives the daemon")
 }
-
-func (f *datapathFlags) ready() error { return touch(f.readyFile) }
 
 // touch creates a file, unless its path is empty.
 func touch(path string) error {
@@ -128,4 +97,19 @@ func require(cmd *cobra.Command, flags ...string) {
 	for _, flag := range flags {
 		cobra.CheckErr(cmd.MarkFlagRequired(flag))
 	}
+}
+
+// suffixed is a flag for a number that may be followed by its unit.
+type suffixed struct {
+	value *float64
+	unit  string
+}
+
+func (s suffixed) Type() string { return "N" + s.unit }
+
+func (s suffixed) String() string { return strconv.FormatFloat(*s.value, 'g', -1, 64) }
+
+func (s suffixed) Set(text string) (err error) {
+	*s.value, err = strconv.ParseFloat(strings.TrimSuffix(text, s.unit), 64)
+	return err
 }

@@ -19,19 +19,11 @@ func newFrontCommand() *cobra.Command {
 
 		Annotations: inSection("front"),
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			store, id, err := flags.fleet.connect()
-			if err != nil {
-				return err
-			}
-			defer store.Close()
-			log := flags.log.logger(cmd, flags.node.name)
-			m, err := flags.monitor.start(cmd, flags.node.name, store, id, log)
-			if err != nil {
-				return err
-			}
-			return front.Run(cmd.Context(), front.Config{
-				Name: flags.node.name, Addr: flags.node.addr, Link: flags.link, PinDir: flags.pinDir,
-				Identity: id, Store: store, Log: log, Monitor: m, Ready: flags.ready, Skew: skew,
+			return flags.run(cmd, flags.node.name, func(d daemon) error {
+				return front.Run(cmd.Context(), front.Config{
+					Name: flags.node.name, Addr: flags.node.addr, Link: flags.link, PinDir: flags.pinDir,
+					Identity: d.identity, Store: d.store, Log: d.log, Monitor: d.monitor, Ready: flags.ready, Skew: skew,
+				})
 			})
 		},
 	}

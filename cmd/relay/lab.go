@@ -2,13 +2,17 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"os"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tidewater/relay/internal/lab"
+	"github.com/tidewater/relay/internal/verify/fleet"
 )
 
 func newLabCommand() *cobra.Command {
@@ -85,4 +89,19 @@ func newLabExecCommand() *cobra.Command {
 			return withLab(cmd, func(l *lab.Lab) error { return l.Exec(args[0], args[1:]) })
 		},
 	}
+}
+
+// withOwnLab names a lab that no one else uses, for run to start and remove.
+func withOwnLab(cmd *cobra.Command, run func(context.Context, fleet.Fleet) error) error {
+	self, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	// A closed terminal or pipe must not end us before the lab is removed.
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
+	ctx, stop := signal.NotifyContext(cmd.Context(), syscall.SIGHUP)
+	defer stop()
+
+	// The name is only a prefix, so that cleaning up can never take down the user's own lab.
+	return run(ctx, fleet.Fleet{Relay: self, Name: fmt.Sprintf("%s-%s-%d", labName(cmd), cmd.Name(), os.Getpid())})
 }

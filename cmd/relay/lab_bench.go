@@ -3,12 +3,8 @@ package main
 import (
 	"context"
 	"errors"
-	"fmt"
 	"os"
-	"os/signal"
-	"strconv"
 	"strings"
-	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -90,33 +86,4 @@ func runBench(cmd *cobra.Command, options bench.Options, show func(*bench.Report
 		}
 		return errors.Join(err, show(report), verdict(report))
 	})
-}
-
-// withOwnLab names a lab that no one else uses, for run to start and remove.
-func withOwnLab(cmd *cobra.Command, run func(context.Context, fleet.Fleet) error) error {
-	self, err := os.Executable()
-	if err != nil {
-		return err
-	}
-	// A closed terminal or pipe must not end us before the lab is removed.
-	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
-	ctx, stop := signal.NotifyContext(cmd.Context(), syscall.SIGHUP)
-	defer stop()
-
-	// The name is only a prefix, so that cleaning up can never take down the user's own lab.
-	return run(ctx, fleet.Fleet{Relay: self, Name: fmt.Sprintf("%s-%s-%d", labName(cmd), cmd.Name(), os.Getpid())})
-}
-
-// suffixed is a flag for a number that may be followed by its unit.
-type suffixed struct {
-	value *float64
-	unit  string
-}
-
-func (s suffixed) Type() string   { return "N" + s.unit }
-func (s suffixed) String() string { return strconv.FormatFloat(*s.value, 'g', -1, 64) }
-
-func (s suffixed) Set(text string) (err error) {
-	*s.value, err = strconv.ParseFloat(strings.TrimSuffix(text, s.unit), 64)
-	return err
 }

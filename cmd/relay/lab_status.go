@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 
@@ -34,7 +33,7 @@ func printLabStatus(ctx context.Context, l *lab.Lab, asJSON bool) error {
 		return printJSON(s)
 	}
 	fmt.Printf("VIPs:   %v and %v\nLogins: %d\nLogs:   %s/nodes/*/log\n\n", s.VIP4, s.VIP6, s.Logins, s.Dir)
-	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	table := newTable(os.Stdout)
 	fmt.Fprintln(table, "NODE\tSTATE\tADDRESS\tNETNS\tPROCESSES")
 	for _, n := range s.Nodes {
 		fmt.Fprintf(table, "%s\t%s\t%v\t%s\t%d\n", n.Name, n.State, n.Addrs[0], n.Netns, len(n.PIDs))

@@ -4,7 +4,6 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -83,13 +82,3 @@ func markStart(cmd *cobra.Command, started *bool) {
 
 // A usageError is a mistake on the command line that parsing could not catch.
 type usageError struct{ error }
-
-// printedJSON tells run whether a command that failed still owes --json its one document.
-var printedJSON bool
-
-func printJSON(v any) error {
-	printedJSON = true
-	enc := json.NewEncoder(os.Stdout)
-	enc.SetIndent("", "  ")
-	return enc.Encode(v)
-}

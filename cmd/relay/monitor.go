@@ -3,14 +3,11 @@ package main
 import (
 	"errors"
 	"fmt"
-	"log/slog"
 	"net/netip"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tidewater/relay/internal/monitor"
-	"github.com/tidewater/relay/internal/pki"
-	"github.com/tidewater/relay/internal/store"
 	"github.com/tidewater/relay/internal/version"
 )
 
@@ -53,7 +50,7 @@ var (
 )
 
 // start serves what all daemons have in common, and returns the monitor for the rest.
-func (f *monitorFlags) start(cmd *cobra.Command, node string, st *store.Store, id *pki.Identity, log *slog.Logger) (*monitor.Monitor, error) {
+func (f *monitorFlags) start(cmd *cobra.Command, node string, d daemon) (*monitor.Monitor, error) {
 	m, build := monitor.New(), version.Build()
 	m.OnScrape(func(s *monitor.Sample) {
 		s.Gauge(buildMetric, 1, cmd.Name(), node, build)
@@ -63,12 +60,12 @@ func (f *monitorFlags) start(cmd *cobra.Command, node string, st *store.Store, i
 			s.Gauge(protocolMetric, float64(span.Oldest), name, "oldest")
 			s.Gauge(protocolMetric, float64(span.Newest), name, "newest")
 		}
-		s.Flag(reachableMetric, st.Reachable())
-		s.Gauge(expiryMetric, float64(id.Certificate().NotAfter.Unix()), "node")
-		s.Gauge(expiryMetric, float64(max(id.AuthorityExpiry().Unix(), 0)), "authority")
+		s.Flag(reachableMetric, d.store.Reachable())
+		s.Gauge(expiryMetric, float64(d.identity.Certificate().NotAfter.Unix()), "node")
+		s.Gauge(expiryMetric, float64(max(d.identity.AuthorityExpiry().Unix(), 0)), "authority")
 	})
 	if !f.addr.IsValid() {
 		return m, nil
 	}
-	return m, m.Serve(cmd.Context(), f.addr, log)
+	return m, m.Serve(cmd.Context(), f.addr, d.log)
 }

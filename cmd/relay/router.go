@@ -8,9 +8,7 @@ import (
 )
 
 func newRouterCommand() *cobra.Command {
-	var fleet fleetFlags
-	var log logFlags
-	var metrics monitorFlags
+	var flags daemonFlags
 	var config router.Config
 	cmd := &cobra.Command{
 		Use:   "router",
@@ -18,21 +16,14 @@ func newRouterCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 
 		Annotations: inSection("router"),
-		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			if config.Store, config.Identity, err = fleet.connect(); err != nil {
-				return err
-			}
-			defer config.Store.Close()
-			config.Log = log.logger(cmd, config.Addr.String())
-			if config.Monitor, err = metrics.start(cmd, config.Addr.String(), config.Store, config.Identity, config.Log); err != nil {
-				return err
-			}
-			return router.Run(cmd.Context(), config)
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return flags.run(cmd, config.Addr.String(), func(d daemon) error {
+				config.Store, config.Identity, config.Log, config.Monitor = d.store, d.identity, d.log, d.monitor
+				return router.Run(cmd.Context(), config)
+			})
 		},
 	}
-	fleet.register(cmd)
-	log.register(cmd)
-	metrics.register(cmd, monitor.RouterPort)
+	flags.register(cmd, monitor.RouterPort)
 	registerAddr(cmd, &config.Addr)
 	require(cmd, "addr")
 	cmd.Flags().DurationVar(&config.Skew, "steering-skew", 0, "for tests: how late the fronts apply updates on purpose")

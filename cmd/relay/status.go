@@ -6,7 +6,6 @@ import (
 	"maps"
 	"os"
 	"slices"
-	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 
@@ -44,7 +43,7 @@ func newStatusCommand() *cobra.Command {
 }
 
 func printStatus(out io.Writer, status admin.Overview) error {
-	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	w := newTable(out)
 	fmt.Fprintln(w, "GATEWAY\tSTATE\tCONNECTIONS\tBUCKETS\tSTRAGGLERS\tHANDOFFS")
 	for _, g := range status.Gateways {
 		fmt.Fprintf(w, "%s\t%s\t%d\t%d\t%d\t%d\n", g.Name, g.State, g.Connections, g.Buckets, g.Stragglers, g.Handoffs)

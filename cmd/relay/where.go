@@ -7,7 +7,6 @@ import (
 	"net/netip"
 	"os"
 	"slices"
-	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 
@@ -55,7 +54,7 @@ func reportWhere(found []admin.Location, err error, asJSON bool) error {
 	if asJSON {
 		return errors.Join(err, printJSON(map[string]any{"flows": found}))
 	}
-	w := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	w := newTable(os.Stdout)
 	fmt.Fprintln(w, "SERVICE\tGATEWAY\tSOCKET\tBUCKET\tOWNER\tEPOCH\t")
 	for _, l := range found {
 		fmt.Fprintf(w, "%v\t%s\t%s\t%d\t%s\t%d\t%s\n", l.Service, cmp.Or(l.Holder, l.Owner), l.Socket, l.Bucket, l.Owner, l.Epoch, remarks(l))
