@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -53,7 +52,7 @@ func (c *Client) Balance(ctx context.Context) (Balance, error) {
 	for i, g := range s.loads {
 		b.Gateways = append(b.Gateways, GatewayLoad{s.gateways[i].Name, g.Conns, g.Traffic, g.Settled})
 	}
-	slices.SortStableFunc(b.Gateways, func(a, b GatewayLoad) int { return cmp.Compare(len(a.Name), len(b.Name)) })
+	slices.SortStableFunc(b.Gateways, func(a, b GatewayLoad) int { return shorterFirst(a.Name, b.Name) })
 	return b, err
 }
 

@@ -46,19 +46,6 @@ func (c *Client) StartDrain(ctx context.Context, name string, o DrainOptions, wa
 	return err
 }
 
-func (c *Client) findAll(ctx context.Context, names []string) error {
-	if len(names) == 0 {
-		return nil
-	}
-	m, err := c.Members(ctx)
-	for _, name := range names {
-		if err == nil {
-			_, err = Find(m, name)
-		}
-	}
-	return err
-}
-
 // Cancel stops a gateway's drain or move, and says how far that had come.
 func (c *Client) Cancel(ctx context.Context, name string) (p Progress, err error) {
 	err = c.call(ctx, name, func(ctx context.Context, agent wire.AgentClient) error {
@@ -72,33 +59,23 @@ func (c *Client) Cancel(ctx context.Context, name string) (p Progress, err error
 	return p, err
 }
 
-// A Forecast is what a drain would do, and what would hold it up.
-type Forecast struct {
-	Connections int       `json:"connections"`
-	Buckets     int       `json:"buckets"`
-	Targets     []string  `json:"targets"`
-	Blockers    []Blocker `json:"blockers"`
-}
-
-// A Blocker is one reason why a drain would not finish.
-type Blocker struct {
-	What   string `json:"what"`
-	Remedy string `json:"remedy"`
-}
-
-// DryRun asks a gateway what stands in the way of its drain.
-func (c *Client) DryRun(ctx context.Context, name string, to []string) (Forecast, error) {
-	if err := c.findAll(ctx, to); err != nil {
-		return Forecast{}, err
-	}
-	var answer *wire.Forecast
-	err := c.call(ctx, name, func(ctx context.Context, agent wire.AgentClient) (err error) {
-		answer, err = agent.DryRun(ctx, &wire.DrainRequest{To: to})
+// Undrain makes a gateway a target again.
+func (c *Client) Undrain(ctx context.Context, name string) error {
+	return c.call(ctx, name, func(ctx context.Context, agent wire.AgentClient) error {
+		_, err := agent.Undrain(ctx, &wire.Empty{})
 		return err
 	})
-	f := Forecast{int(answer.GetConnections()), int(answer.GetBuckets()), append([]string{}, answer.GetTargets()...), []Blocker{}}
-	for _, b := range answer.GetBlockers() {
-		f.Blockers = append(f.Blockers, Blocker{b.What, b.Remedy})
+}
+
+// Move moves about count connections. If to is empty, they go to any gateways.
+func (c *Client) Move(ctx context.Context, from, to string, count int, watch func(Progress)) error {
+	if to != "" {
+		if _, err := c.find(ctx, to); err != nil {
+			return err
+		}
 	}
-	return f, err
+	return c.call(ctx, from, func(ctx context.Context, agent wire.AgentClient) error {
+		stream, err := agent.Move(ctx, &wire.MoveRequest{To: to, Count: uint32(count)})
+		return follow(stream, err, watch)
+	})
 }

@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"cmp"
 	"context"
 	"net/netip"
 	"slices"
@@ -64,7 +63,7 @@ func (c *Client) Overview(ctx context.Context) (o Overview, err error) {
 	}
 	o.Status = c.statusOf(ctx, m)
 	asking.Wait()
-	slices.SortStableFunc(o.Fronts, func(a, b FrontStatus) int { return cmp.Compare(len(a.Name), len(b.Name)) })
+	slices.SortStableFunc(o.Fronts, func(a, b FrontStatus) int { return shorterFirst(a.Name, b.Name) })
 	return o, nil
 }
 

@@ -3,7 +3,6 @@ package admin
 import (
 	"context"
 	"errors"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -77,28 +76,4 @@ func (c *Client) shed(ctx context.Context, name string, shares []balance.Share, 
 		stream, err := wire.NewBalancerClient(conn).Shed(ctx, wire.EncodeShares(shares))
 		return follow(stream, err, watch)
 	})
-}
-
-// A tally adds up the progress of several gateways.
-type tally struct {
-	begun time.Time
-	watch func(Progress)
-
-	mu    sync.Mutex
-	parts []Progress
-}
-
-func (t *tally) update(i int, p Progress) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.parts[i] = p
-	t.show("moving")
-}
-
-func (t *tally) show(phase string) {
-	sum := Progress{Phase: phase, Seconds: time.Since(t.begun).Seconds()}
-	for _, p := range t.parts {
-		sum.Moved, sum.Remaining, sum.Aborted = sum.Moved+p.Moved, sum.Remaining+p.Remaining, sum.Aborted+p.Aborted
-	}
-	t.watch(sum)
 }

@@ -43,7 +43,7 @@ func (c *Client) stepToRemoval(ctx context.Context, g fleet.Gateway) error {
 	case g.Life == fleet.Dying:
 		return errors.New("the fronts have not buried it")
 	}
-	if s, err := c.ask(ctx, g); err == nil && g.Mode == fleet.Drained {
+	if s, err := c.askOnce(ctx, g); err == nil && g.Mode == fleet.Drained {
 		return refusal{errors.New("its agent is running, and would join again; power it off, or stop the agent")}
 	} else if err == nil {
 		return refusal{fmt.Errorf("it is %s, with %d connections; run 'relay drain %s', and then power it off", g.Mode, s.Connections, g.Name)}

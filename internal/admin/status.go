@@ -28,15 +28,6 @@ type GatewayStatus struct {
 	Counters    map[string]uint64 `json:"counters,omitempty"`
 }
 
-// Status asks every gateway.
-func (c *Client) Status(ctx context.Context) (Status, error) {
-	m, err := c.Members(ctx)
-	if err != nil {
-		return Status{}, err
-	}
-	return c.statusOf(ctx, m), nil
-}
-
 func (c *Client) statusOf(ctx context.Context, m fleet.Members) Status {
 	all := make([]GatewayStatus, len(m.Gateways))
 	var asking sync.WaitGroup
@@ -44,8 +35,7 @@ func (c *Client) statusOf(ctx context.Context, m fleet.Members) Status {
 		asking.Go(func() { all[i] = c.gatewayStatus(ctx, g) })
 	}
 	asking.Wait()
-	// So that gw2 comes before gw10.
-	slices.SortStableFunc(all, func(a, b GatewayStatus) int { return cmp.Compare(len(a.Name), len(b.Name)) })
+	slices.SortStableFunc(all, func(a, b GatewayStatus) int { return shorterFirst(a.Name, b.Name) })
 	return Status{all}
 }
 
@@ -63,7 +53,7 @@ func (c *Client) gatewayStatus(ctx context.Context, g fleet.Gateway) GatewayStat
 	if g.Life != fleet.Alive {
 		return out
 	}
-	if s, err := c.ask(ctx, g); err == nil {
+	if s, err := c.askOnce(ctx, g); err == nil {
 		out.State = cmp.Or(s.Mode, out.State)
 		out.Connections, out.Buckets, out.Stragglers = int(s.Connections), int(s.Buckets), int(s.Stragglers)
 		out.Handoffs, out.Listeners, out.Counters = int(s.Handoffs), int(s.Listeners), s.Counters

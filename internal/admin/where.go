@@ -75,7 +75,7 @@ func (c *Client) possibleFlows(ctx context.Context, m fleet.Members, layout stee
 		if g.Life != fleet.Alive || answers == 3 {
 			continue
 		}
-		if s, _ := c.ask(ctx, g); len(s.GetRoom()) > 0 {
+		if s, _ := c.askOnce(ctx, g); len(s.GetRoom()) > 0 {
 			maps.Copy(ports, s.Room)
 			answers++
 		}
