@@ -8,6 +8,13 @@
 //	drain ───┘                              ├─> peers    (peers.go)
 //	                                        └─> store    (keeper.go)
 //
+// Beside that path:
+//
+//   - server.go and inspect.go answer operators, and gateway.go is all that a drain sees;
+//   - greet.go, hear.go, ports.go and ticket.go take nothing from a worker on trust;
+//   - lease.go, succession.go and rebirth.go deal with deaths, this gateway's too;
+//   - scales.go weighs the buckets, and balancer.go acts on that.
+//
 // Nothing that matters lives only here, so an agent may be killed at any time.
 package agent
 

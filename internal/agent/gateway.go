@@ -111,3 +111,12 @@ func (g gateway) Sound(ctx context.Context, other fleet.Gateway) (placement.Targ
 	}
 	return placement.Target{Peer: other.Peer, Conns: int(s.Connections), Buckets: int(s.Buckets)}, nil
 }
+
+func (g gateway) Inventory() handoff.Inventory { return ask(g.loop, (*handoff.Node).Inventory) }
+
+func (g gateway) Room(ctx context.Context, other fleet.Gateway) (map[uint16]int, error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	s, err := g.peers.Status(ctx, other.Addr)
+	return convertRoom[uint16, int](s.GetRoom()), err
+}

@@ -4,12 +4,10 @@ import (
 	"context"
 	"errors"
 	"net/netip"
-	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/tidewater/relay/internal/fleet"
 	"github.com/tidewater/relay/internal/handoff"
 	"github.com/tidewater/relay/internal/sockdiag"
 	"github.com/tidewater/relay/internal/steering"
@@ -49,15 +47,6 @@ func (s server) Where(_ context.Context, r *wire.WhereRequest) (*wire.Whereabout
 		OwnsBucket: a.OwnsBucket, Epoch: uint32(a.Epoch), Moving: a.Moving, ForwardsTo: a.ForwardsTo.AsSlice(),
 		Socket: a.socket.String(), WorkerPid: uint32(a.Process), StaysBecause: a.StaysBecause,
 	}, failed(a.err)
-}
-
-func (g gateway) Inventory() handoff.Inventory { return ask(g.loop, (*handoff.Node).Inventory) }
-
-func (g gateway) Room(ctx context.Context, other fleet.Gateway) (map[uint16]int, error) {
-	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
-	defer cancel()
-	s, err := g.peers.Status(ctx, other.Addr)
-	return convertRoom[uint16, int](s.GetRoom()), err
 }
 
 func convertRoom[P, N, FromP, FromN uint16 | uint32 | int](from map[FromP]FromN) map[P]N {

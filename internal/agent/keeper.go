@@ -3,7 +3,6 @@ package agent
 import (
 	"context"
 	"errors"
-	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -34,12 +33,6 @@ type keeper struct {
 	committedAt time.Time // the oldest commit that it has taken, and not stored
 }
 
-type modeRequest struct {
-	ctx  context.Context
-	mode fleet.Mode
-	done chan error
-}
-
 func newKeeper(a *agent) *keeper {
 	k := &keeper{agent: a, wakeUp: make(chan struct{}, 1), requests: make(chan modeRequest), reviewed: &fleet.Members{}}
 	k.stored.Store(fleet.Mode(""))
@@ -53,8 +46,6 @@ func (k *keeper) wake() {
 	default:
 	}
 }
-
-func (k *keeper) mode() fleet.Mode { return k.stored.Load().(fleet.Mode) }
 
 func (k *keeper) run(ctx context.Context) error {
 	tick := time.NewTicker(200 * time.Millisecond)
@@ -118,28 +109,6 @@ func (k *keeper) announce() error {
 	return nil
 }
 
-// join reads this gateway's own records, which may hold more than the Node
-// knows: its first buckets, or the fruit of a write that seemed to fail.
-func (k *keeper) join(ctx context.Context) error {
-	if k.tenure != nil && k.tenure.Generation() == k.memo().Generation {
-		return nil
-	}
-	tenure, err := k.apply(ctx)
-	if err != nil {
-		return err
-	}
-	// Noted before it owns anything, so that it can never rejoin as a newcomer.
-	if err := k.remember(func(m *memo) { m.Joined, m.Mode = k.self, tenure.Gateway.Mode }); err != nil {
-		return err
-	}
-	if err := k.inherit(ctx, tenure.Holdings.Claims); err != nil {
-		return err
-	}
-	k.tenure, k.version = tenure, 0
-	k.turn = 0
-	return k.applyMode(tenure.Gateway.Mode)
-}
-
 func (k *keeper) holdings(ctx context.Context) (h steering.Holdings, version uint64, err error) {
 	type versioned struct {
 		steering.Holdings
@@ -167,49 +136,6 @@ func (k *keeper) publish(ctx context.Context) error {
 	k.version = version
 	k.noteStored()
 	k.loop.post(handoff.Published{Version: version})
-	return nil
-}
-
-func (k *keeper) setMode(ctx context.Context, mode fleet.Mode) error {
-	ctx, giveUp := context.WithCancel(ctx)
-	defer giveUp()
-	return store.Retry(ctx, func() error {
-		r := modeRequest{ctx, mode, make(chan error, 1)}
-		select {
-		case k.requests <- r:
-			err := <-r.done
-			if errors.Is(err, store.ErrLockedOut) {
-				giveUp()
-			}
-			return err
-		case <-ctx.Done():
-			return fmt.Errorf("the store did not answer: %w", ctx.Err())
-		}
-	})
-}
-
-func (k *keeper) changeMode(ctx context.Context, mode fleet.Mode) error {
-	if err := k.join(ctx); err != nil {
-		return err
-	}
-	// Claims first: once it is drained, others may inherit what it has taken and not yet stored.
-	err := k.publish(ctx)
-	if err == nil {
-		err = k.tenure.SetMode(ctx, mode)
-	}
-	if err != nil {
-		k.tenure = nil
-		return err
-	}
-	return k.applyMode(mode)
-}
-
-func (k *keeper) applyMode(mode fleet.Mode) error {
-	if err := k.remember(func(m *memo) { m.Mode = mode }); err != nil {
-		return err
-	}
-	k.stored.Store(mode)
-	k.loop.do(k.loop.reviewAdmission)
 	return nil
 }
 

@@ -2,20 +2,14 @@ package agent
 
 import (
 	"context"
-	"errors"
 	"sync"
 	"time"
 
 	"github.com/tidewater/relay/internal/datapath"
 	"github.com/tidewater/relay/internal/fleet"
-	"github.com/tidewater/relay/internal/placement"
 	"github.com/tidewater/relay/internal/steering"
 	"github.com/tidewater/relay/internal/store"
 )
-
-// strandedAfter is how long a gateway holds up a roll call for want of a lease.
-// By then it must assume that a record which the store has lost said it was dead.
-const strandedAfter = 10 * time.Second
 
 // pinInterval is how far the pinned memo may be behind in routine changes.
 const pinInterval = 2 * time.Second
@@ -98,49 +92,4 @@ func (a *agent) keepPinned(ctx context.Context) {
 
 func (a *agent) remind(ctx context.Context) (store.Generation, error) {
 	return a.Store.Remind(ctx, a.memo().Memory, a.gate.HighestEpoch)
-}
-
-// apply asks the store for this gateway's tenure.
-func (k *keeper) apply(ctx context.Context) (*store.Tenure, error) {
-	generation, err := k.remind(ctx)
-	if err != nil {
-		return nil, err
-	}
-	applicant := store.Applicant{Name: k.Name, Self: k.self, Buckets: k.layout.Buckets}
-	if m := k.memo(); m.Joined == k.self {
-		applicant.Recall = func() (fleet.Mode, steering.Holdings, error) {
-			if !k.gate.Leased() {
-				return "", steering.Holdings{}, store.ErrNoLease
-			}
-			// It must know who is missing, and so admit nothing more from them, before it says what it expects.
-			if k.memo().Generation != generation {
-				return "", steering.Holdings{}, store.ErrRestoring
-			}
-			k.loop.do(k.loop.reviewAdmission)
-			k.Log.Warn("the store has lost this gateway's records, so putting them back")
-			h, _, err := k.holdings(ctx)
-			return m.Mode, h, err
-		}
-	}
-
-	tenure, err := k.Store.In(generation).Join(ctx, applicant)
-	switch {
-	case !errors.Is(err, store.ErrNoLease):
-		k.stranded = 0
-	case k.stranded == 0:
-		k.stranded = now()
-	case now()-k.stranded > strandedAfter:
-		return nil, store.ErrCondemned
-	}
-	return tenure, err
-}
-
-// planAdoption has the likely adopters, who come first by name, look first.
-func (k *keeper) planAdoption(u store.Update) {
-	if u.Stage != store.Adoption || len(u.Members.Gateways) == 0 {
-		k.adoptAt.Store(int64(never))
-		return
-	}
-	turn := placement.Turn(u.Members, steering.Holdings{Owner: u.Members.Gateways[0].Peer}, k.self)
-	k.adoptAt.CompareAndSwap(int64(never), int64(now()+time.Duration(turn)*betweenTurns))
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater/relay/internal/handoff"
 	"github.com/tidewater/relay/internal/placement"
 	"github.com/tidewater/relay/internal/steering"
+	"github.com/tidewater/relay/internal/store"
 )
 
 // mourn deals with what dead gateways have left: their buckets, and their
@@ -154,4 +155,14 @@ func (k *keeper) inherit(ctx context.Context, claims []steering.Claim) error {
 		time.Sleep(time.Millisecond)
 	}
 	return ctx.Err()
+}
+
+// planAdoption has the likely adopters, who come first by name, look first.
+func (k *keeper) planAdoption(u store.Update) {
+	if u.Stage != store.Adoption || len(u.Members.Gateways) == 0 {
+		k.adoptAt.Store(int64(never))
+		return
+	}
+	turn := placement.Turn(u.Members, steering.Holdings{Owner: u.Members.Gateways[0].Peer}, k.self)
+	k.adoptAt.CompareAndSwap(int64(never), int64(now()+time.Duration(turn)*betweenTurns))
 }
