@@ -70,13 +70,13 @@ func (c *counters) countSent(body handoff.Body) {
 }
 
 // report adds the agent's counters, and the ledger's, to the gate's.
-func (c *counters) report(all map[string]uint64, shed handoff.Shed) {
+func (c *counters) report(all map[string]uint64, dropped handoff.Dropped) {
 	for which, name := range counterNames {
 		all[name] = c[which].Load()
 	}
-	all["drop_handshake_notes"] = shed.Handshakes
-	all["drop_dawdlers"] = shed.Dawdlers
-	all["drop_cookies"] = shed.Cookies
-	all["drop_reports"] = shed.Reports
-	all["drop_time_waits"] = shed.TimeWaits
+	all["drop_handshake_notes"] = dropped.Handshakes
+	all["drop_dawdlers"] = dropped.Dawdlers
+	all["drop_cookies"] = dropped.Cookies
+	all["drop_reports"] = dropped.Reports
+	all["drop_time_waits"] = dropped.TimeWaits
 }

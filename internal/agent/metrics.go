@@ -73,7 +73,7 @@ func (a *agent) sample(s *monitor.Sample) {
 	s.Gauge(remainingMetric, float64(remaining))
 
 	events := map[string]uint64{}
-	a.counters.report(events, st.Shed)
+	a.counters.report(events, st.Dropped)
 	s.Counters(eventsMetric, events)
 	if packets, err := a.gate.Counters(); err == nil {
 		s.Counters(monitor.Packets, packets)

@@ -37,7 +37,7 @@ func (s server) Status(context.Context, *wire.Empty) (*wire.GatewayStatus, error
 		return nil, err
 	}
 	st := ask(s.loop, (*handoff.Node).Status)
-	s.counters.report(counters, st.Shed)
+	s.counters.report(counters, st.Dropped)
 	return &wire.GatewayStatus{
 		Mode: string(s.keeper.mode()), Peer: wire.EncodePeer(s.self), Closed: st.Closed,
 		Connections: uint32(st.Connections), Buckets: uint32(st.Buckets), Stragglers: uint32(st.Stragglers),

@@ -129,15 +129,15 @@ func TestASYNFloodIsBounded(t *testing.T) {
 		t.Fatalf("its ledger has %d handshakes", kept)
 	}
 	n.Step(0, Tick{}) // sweeps out those that made room
-	if shed := n.Status().Shed.Handshakes; len(n.watched) != maxHandshakes || shed != 100 {
-		t.Fatalf("it remembers %d handshakes and shed %d", len(n.watched), shed)
+	if dropped := n.Status().Dropped.Handshakes; len(n.watched) != maxHandshakes || dropped != 100 {
+		t.Fatalf("it remembers %d handshakes and dropped %d", len(n.watched), dropped)
 	}
 	newest := nthFlow(maxHandshakes + 99)
 	if n.bucketOf(newest).entry(newest) == nil {
 		t.Fatal("the newest handshake is not protected")
 	}
 	n.Step(handshakeTimeout, Sighted{[]Sighting{{newest, NoSocket}}})
-	if n.Step(handshakeTimeout, Handshake{Flow: nthFlow(1 << 20)}); n.Status().Shed.Handshakes != 100 {
+	if n.Step(handshakeTimeout, Handshake{Flow: nthFlow(1 << 20)}); n.Status().Dropped.Handshakes != 100 {
 		t.Fatal("a handshake that expired did not make room")
 	}
 }

@@ -13,7 +13,7 @@ import (
 func (h Handshake) apply(n *Node) {
 	b := n.bucketOf(h.Flow)
 	if b.entry(h.Flow) == nil && (len(b.entries) >= maxBucketFlows || n.handshakes >= maxHandshakes) {
-		if n.shed.Handshakes++; !n.evictHandshake(b) {
+		if n.dropped.Handshakes++; !n.evictHandshake(b) {
 			return
 		}
 	}

@@ -20,7 +20,7 @@ type ledger struct {
 	ownedCount int       // buckets
 	flowRoutes int
 	handshakes int // entries in that state
-	shed       Shed
+	dropped    Dropped
 	nextSweep  time.Duration
 	blindUntil time.Duration // till then, clients may hold cookies that only the last agent knew of
 }

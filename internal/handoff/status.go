@@ -22,11 +22,11 @@ type Status struct {
 	// socket that the kernel has finished with, and its application has not.
 	// One that has a beacon is waited for beyond that: see [Node.Unaccounted].
 	Awaiting bool
-	Shed     Shed
+	Dropped  Dropped
 }
 
-// Shed counts what the ledger had no room or no time for.
-type Shed struct {
+// Dropped counts what the ledger had no room or no time for.
+type Dropped struct {
 	Handshakes uint64 // the client is reset if its bucket moves before it is accepted
 	Dawdlers   uint64 // half-open sockets that a drain has ended
 	Cookies    uint64 // not answered in time: the client is reset if it answers after its bucket has moved
@@ -50,7 +50,7 @@ func (n *Node) Status() Status {
 		Planned:     n.publishing.stored >= n.publishing.planned,
 		Stored:      n.Stored(),
 		Awaiting:    n.now < n.relinkBy,
-		Shed:        n.shed,
+		Dropped:     n.dropped,
 	}
 	for _, source := range n.sources {
 		if source.state >= committed {

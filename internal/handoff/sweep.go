@@ -50,7 +50,7 @@ func (s Sighted) apply(n *Node) {
 			if e.state != handshaking {
 				Handshake{Flow: e.flow}.apply(n)
 			} else if n.overdue(e) {
-				n.shed.Dawdlers++
+				n.dropped.Dawdlers++
 				n.writeOff(e)
 			}
 		case NoSocket:
@@ -68,7 +68,7 @@ func (s Sighted) apply(n *Node) {
 // expire is for a flow that has no socket, and no cookie that is still waited for.
 func (n *Node) expire(e *entry) {
 	if e.state == handshaking && e.cookie != 0 {
-		n.shed.Cookies++
+		n.dropped.Cookies++
 		if n.holdsUpDrain(e) {
 			n.writeOff(e)
 			return

@@ -120,7 +120,7 @@ func (t *target) expectBuckets(p Prepare) {
 	}
 	for _, end := range p.Ended {
 		if t.flowRoutes >= maxFlowRoutes/2 {
-			t.shed.TimeWaits++
+			t.dropped.TimeWaits++
 			continue
 		}
 		e := t.afresh(end.Flow)

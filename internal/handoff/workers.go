@@ -119,7 +119,7 @@ func (o Opened) apply(n *Node) {
 	switch {
 	case w == nil:
 	case w.port != o.Flow.Service.Port() || w.conns >= maxWorkerConns:
-		n.shed.Reports++
+		n.dropped.Reports++
 	case n.place(w, o):
 	case len(n.strays) < maxStrays:
 		n.strays = append(n.strays, o)
@@ -127,7 +127,7 @@ func (o Opened) apply(n *Node) {
 			n.do(Look{[]steering.Flow{o.Flow}}) // in case it is the tuple's next connection after all
 		}
 	default:
-		n.shed.Reports++
+		n.dropped.Reports++
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 	"github.com/tidewater/relay/internal/lab/machine"
 )
 
-const handoverTimeout = 2 * time.Minute
+const retireTimeout = 2 * time.Minute
 
 func (f *fault) kill(context.Context) error { return f.powerOff(f.node) }
 

@@ -128,7 +128,7 @@ func (l *Lab) newFault(nodeName, peer string) (*fault, error) {
 func (f *fault) settle(ctx context.Context) error {
 	defer machine.AwaitReaped(f.ended...)
 	if len(f.retiring) > 0 {
-		return machine.End(unix.SIGTERM, handoverTimeout, f.retiring...)
+		return machine.End(unix.SIGTERM, retireTimeout, f.retiring...)
 	}
 	if len(f.starting) == 0 {
 		return nil
