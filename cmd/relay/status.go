@@ -62,6 +62,9 @@ func printStatus(out io.Writer, status admin.Overview) error {
 }
 
 func describeRoll(r *admin.RollStatus) string {
+	if r.Lost {
+		return "The store has lost the record of a roll. Unless that is still running, run it again or end it with 'relay roll --abandon'."
+	}
 	s := "A roll has stopped"
 	if r.RunBy != "" {
 		s = "A roll is held by " + r.RunBy

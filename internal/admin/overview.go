@@ -36,6 +36,7 @@ type RollStatus struct {
 	Gateways int                   `json:"gateways"`
 	Patched  int                   `json:"patched"`
 	Out      map[string]fleet.Step `json:"out"`
+	Lost     bool                  `json:"lost,omitempty"` // by the store, so nothing else is known
 }
 
 // Overview asks every gateway and every front.
@@ -100,10 +101,13 @@ func (c *Client) health(ctx context.Context, f fleet.Front) (h *wire.FrontHealth
 
 func (c *Client) roll(ctx context.Context) (*RollStatus, error) {
 	r, err := c.store.Roll(ctx)
-	if err != nil || len(r.Gateways) == 0 {
+	if err != nil {
 		return nil, err
 	}
 	lock, err := c.store.RollLock(ctx)
+	if err != nil || len(r.Gateways) == 0 && !lock.Lost {
+		return nil, err
+	}
 	out := r.Out()
-	return &RollStatus{RunBy: lock.Holder.Who, Gateways: len(r.Gateways), Patched: len(r.Turns) - len(out), Out: out}, err
+	return &RollStatus{RunBy: lock.Holder.Who, Gateways: len(r.Gateways), Patched: len(r.Turns) - len(out), Out: out, Lost: lock.Lost}, nil
 }

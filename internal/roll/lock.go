@@ -1,6 +1,7 @@
 package roll
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -14,6 +15,9 @@ import (
 
 // MinLockTimeout leaves a hook its grace between the end of its permit and the end of the lock.
 const MinLockTimeout = 5 * hook.Grace
+
+// DefaultLockTimeout is also the least that is allowed to a roll whose lock the store has lost.
+const DefaultLockTimeout = 20 * time.Second
 
 const renewInterval = time.Second
 
@@ -30,27 +34,32 @@ func newHolder(timeout time.Duration) store.RollHolder {
 // awaitLock returns the lock once it is free, or has lapsed.
 func awaitLock(ctx context.Context, s *store.Store, self store.RollHolder, say func(string)) (store.RollLock, error) {
 	first, err := readLock(ctx, s)
-	if err != nil || first.Holder == (store.RollHolder{}) || first.Holder == self {
+	if err != nil || isFree(first) || first.Holder == self {
 		return first, err
 	}
-	say(fmt.Sprintf("the last roll (%s) did not end; waiting up to %v to see whether it is alive", first.Holder.Who, first.Holder.Timeout))
+	last := cmp.Or(first.Holder, store.RollHolder{Who: "which the store has lost", Timeout: max(self.Timeout, DefaultLockTimeout)})
+	say(fmt.Sprintf("the last roll (%s) did not end; waiting up to %v to see whether it is alive", last.Who, last.Timeout))
 	for begun := time.Now(); ; {
-		lapsed := time.Since(begun) > first.Holder.Timeout
+		lapsed := time.Since(begun) > last.Timeout
 		switch lock, err := readLock(ctx, s); {
 		case err != nil:
 			return lock, err
 		case lock.Revision.Generation != first.Revision.Generation:
 			return lock, store.ErrLost
-		case lock.Holder == (store.RollHolder{}) || lock == first && lapsed:
+		case isFree(lock) || lock.Revision == first.Revision && lapsed:
 			return lock, nil
-		case lock != first:
+		case lock.Holder != (store.RollHolder{}) && lock.Revision != first.Revision:
 			return lock, anotherRoll(lock)
+		case lock.Revision != first.Revision:
+			return lock, store.ErrConflict
 		}
 		if err := sleep(ctx, renewInterval/4); err != nil {
 			return first, err
 		}
 	}
 }
+
+func isFree(lock store.RollLock) bool { return lock.Holder == (store.RollHolder{}) && !lock.Lost }
 
 var errAnotherRoll = errors.New("another roll is running")
 

@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/tidewater/relay/internal/admin"
 	"github.com/tidewater/relay/internal/fleet"
 	"github.com/tidewater/relay/internal/roll/hook"
+	"github.com/tidewater/relay/internal/store"
 )
 
 // A turn takes one gateway out, and brings it back. It may begin at any step.
@@ -37,10 +39,22 @@ func (t *turn) take(ctx context.Context) error {
 	if err := t.record.lift(ctx, t.name); err != nil {
 		return err
 	}
-	if err := t.fleet.Undrain(ctx, t.name); err != nil {
+	if err := t.undrain(ctx); err != nil {
 		return err
 	}
 	return t.record.setTurn(ctx, t.name, fleet.Turn{Step: fleet.Patched})
+}
+
+// undrain is refused if the store has just lost the record. A lift waits until that is back.
+func (t *turn) undrain(ctx context.Context) error {
+	err := t.fleet.Undrain(ctx, t.name)
+	if err == nil || !strings.Contains(err.Error(), store.ErrLockedOut.Error()) {
+		return err
+	}
+	if err := t.record.lift(ctx, t.name); err != nil {
+		return err
+	}
+	return t.fleet.Undrain(ctx, t.name)
 }
 
 func (t *turn) say(format string, args ...any) { t.Say(t.name + ": " + fmt.Sprintf(format, args...)) }
@@ -102,7 +116,7 @@ func (t *turn) giveBack(ctx context.Context, why error) error {
 	if t.Step != fleet.Emptying {
 		return why
 	}
-	err := t.fleet.Undrain(ctx, t.name)
+	err := t.undrain(ctx)
 	if err == nil {
 		t.say("serving again, unpatched")
 		err = t.record.setTurn(ctx, t.name, fleet.Turn{})

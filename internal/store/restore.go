@@ -98,10 +98,15 @@ func (s *Store) refound(ctx context.Context, m Memory) error {
 	for _, f := range m.Members.Fronts {
 		fronts = append(fronts, putJSON(frontsPrefix+f.Name, f))
 	}
-	return s.found(ctx, m.Layout, fronts,
+	last := []clientv3.Op{
 		clientv3.OpPut(stageKey, string(RollCall)),
 		// An Init may have got half way.
-		clientv3.OpDelete(gatewaysPrefix, clientv3.WithPrefix()), clientv3.OpDelete(holdingsPrefix, clientv3.WithPrefix()))
+		clientv3.OpDelete(gatewaysPrefix, clientv3.WithPrefix()), clientv3.OpDelete(holdingsPrefix, clientv3.WithPrefix()),
+	}
+	if m.Members.Rolling {
+		last = append(last, putRollLost())
+	}
+	return s.found(ctx, m.Layout, fronts, last...)
 }
 
 func (s *Store) addMissing(ctx context.Context, remembered fleet.Members, highest steering.Epoch) error {
@@ -111,6 +116,9 @@ func (s *Store) addMissing(ctx context.Context, remembered fleet.Members, highes
 	}
 	floor := clientv3.OpPut(fmt.Sprintf("%s%010d", floorPrefix, min(highest+epochMargin, steering.MaxEpoch-1)), "")
 	ops := []clientv3.Op{clientv3.OpTxn([]clientv3.Cmp{unchanged(stageKey, 0)}, nil, []clientv3.Op{floor})}
+	if remembered.Rolling {
+		ops = append(ops, putRollLost())
+	}
 	add := func(key string, record any) {
 		ops = append(ops, clientv3.OpTxn([]clientv3.Cmp{unchanged(key, 0)}, []clientv3.Op{putJSON(key, record)}, nil))
 	}

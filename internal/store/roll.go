@@ -5,17 +5,33 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/tidewater/relay/internal/fleet"
 )
 
 // ErrLockedOut is why a gateway cannot be undrained or removed.
-var ErrLockedOut = errors.New("a roll may be running its hook on it; wait for that roll, or if it was killed, " +
-	"run it again or end it with 'relay roll --abandon'")
+var ErrLockedOut = errors.New("a roll may be running its hook on it; wait for that roll, or if it was killed " +
+	"or the store has lost it, run it again or end it with 'relay roll --abandon'")
+
+// rollLost is what the daemons put back of a roll, after a loss. They do not know
+// whom it had locked out, so that is every drained gateway, until a Save or an End.
+const rollLost = "lost"
+
+func putRollLost() clientv3.Op {
+	return clientv3.OpTxn([]clientv3.Cmp{unchanged(rollingKey, 0)}, []clientv3.Op{clientv3.OpPut(rollingKey, rollLost)}, nil)
+}
+
+func rollLostIn(kvs []*mvccpb.KeyValue) bool {
+	return slices.ContainsFunc(kvs, func(kv *mvccpb.KeyValue) bool {
+		return string(kv.Key) == rollingKey && string(kv.Value) == rollLost
+	})
+}
 
 // A RollHolder is the process that runs a roll.
 type RollHolder struct {
@@ -29,15 +45,16 @@ type RollHolder struct {
 type RollLock struct {
 	Holder   RollHolder // zero if there is none
 	Revision Revision
+	Lost     bool // a roll may be running that has yet to put its record back
 }
 
 // RollLock reads the lock.
 func (s *Store) RollLock(ctx context.Context) (lock RollLock, err error) {
-	resp, err := s.txn(ctx, nil, clientv3.OpGet(rollLockKey))
+	resp, err := s.txn(ctx, nil, clientv3.OpGet(rollLockKey), clientv3.OpGet(rollingKey))
 	if err != nil {
 		return lock, err
 	}
-	lock.Revision.Generation = resp.generation
+	lock.Revision.Generation, lock.Lost = resp.generation, rollLostIn(results(resp, 1))
 	for _, kv := range results(resp, 0) {
 		lock.Revision.Number, err = kv.ModRevision, json.Unmarshal(kv.Value, &lock.Holder)
 	}
@@ -80,9 +97,9 @@ func (w *RollWriter) Release(ctx context.Context) error {
 	return w.write(ctx, clientv3.OpDelete(rollLockKey), deletePrefix(lockoutPrefix))
 }
 
-// End deletes the record.
+// End deletes the record. It leaves a mark, so that no daemon with a stale memory says that it was lost.
 func (w *RollWriter) End(ctx context.Context) error {
-	return w.write(ctx, clientv3.OpDelete(rollKey), clientv3.OpDelete(rollingKey), deletePrefix(turnsPrefix))
+	return w.write(ctx, clientv3.OpDelete(rollKey), clientv3.OpPut(rollingKey, ""), deletePrefix(turnsPrefix))
 }
 
 // Save writes the record over what is there, and locks the named gateways out.
@@ -150,8 +167,8 @@ func (s *Store) Roll(ctx context.Context) (fleet.Roll, error) {
 
 // checkLockout returns ErrLockedOut, or else a condition that keeps the answer true.
 func (s *Store) checkLockout(ctx context.Context, gateway string) (clientv3.Cmp, error) {
-	resp, err := s.txn(ctx, nil, clientv3.OpGet(lockoutPrefix+gateway))
-	if err == nil && len(results(resp, 0)) > 0 {
+	resp, err := s.txn(ctx, nil, clientv3.OpGet(lockoutPrefix+gateway), clientv3.OpGet(rollingKey))
+	if err == nil && (len(results(resp, 0)) > 0 || rollLostIn(results(resp, 1))) {
 		err = ErrLockedOut
 	}
 	return unchanged(lockoutPrefix+gateway, 0), err

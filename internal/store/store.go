@@ -6,7 +6,7 @@
 //	/relay/floors/EPOCH                        after a loss: no lost claim was this high
 //	/relay/steering/members/stage              after a loss: how far they are restored
 //	/relay/steering/members/balancing          present while automatic balancing is on
-//	/relay/steering/members/rolling            present while a roll has not ended
+//	/relay/steering/members/rolling            "yes" until a roll ends, and then empty; "lost" if its record was
 //	/relay/steering/members/gateways/NAME      its latest incarnation
 //	/relay/steering/members/fronts/NAME
 //	/relay/steering/members/removed/ADDR       the dead gateway that was removed from there

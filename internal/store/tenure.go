@@ -75,6 +75,8 @@ func (s *Store) Join(ctx context.Context, a Applicant) (*Tenure, error) {
 	switch {
 	case members.WasRemoved(self.Addr) && a.Recall != nil:
 		return nil, ErrCondemned
+	case !known && a.Recall == nil && stageIn(results(resp, 0)) == RollCall && rollLostIn(results(resp, 0)):
+		return nil, ErrRestoring // a hook may have rebooted it, and somebody may yet remember it as drained
 	case !known:
 		named.Mode = fleet.Serving
 	case named.Addr != self.Addr:
