@@ -49,7 +49,24 @@ The lock alone does not stop an undrain by hand, or by a roll that was suspended
 agent's own write to the store: a **lockout** key, which is made in a transaction that also finds the gateway drained.
 
 A hook like `ssh reboot` returns while the host is still healthy. We cannot know that a hook means to reboot, so `--reboots` says so, and health
-then needs a new incarnation.
+then needs a new boot. At first a new incarnation would do, but a gateway that is cut off and buried gets one too, with its reboot still to come.
+So the agent also reports the kernel's boot id, with its network namespace's cookie, which is what changes when a lab's machine boots. A number in the pinned
+memo would have changed with any hook that removes the pins.
+
+## When the store loses a lockout
+
+The roll puts its record back at its next renewal. That is a second later, or much more if it is paused, and an undrain in between went through.
+
+| option | why not, or why |
+|---|---|
+| the agent pins its own lockout | the hook reboots it, and the memo goes; and it may not have heard when the hook begins |
+| every daemon remembers every lockout | they too hear of it late; and a stale one would put back a lockout that was lifted |
+| no undrain for a while after any loss | how long depends on `--lock-timeout`, and fleets with no roll would wait too |
+| **the daemons put back only that a roll had not ended** | they knew that already, and since before the drain: a front cannot pass the drain's barrier without it |
+
+That mark locks out every drained gateway, until a roll saves a record or ends one. The price is that a stopped roll, once lost, must be run again or abandoned
+before an undrain; `status` and the refusal both say so. A roll that finds the mark waits as if for a silent holder. It cannot know that holder's timeout, and
+uses its own. So one gap is left: the lost roll is paused, it had a longer timeout, and the operator starts or abandons another.
 
 ## Removing a gateway
 

@@ -19,12 +19,14 @@
 package agent
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/netip"
+	"os"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -64,6 +66,7 @@ type agent struct {
 	layout    steering.Layout
 	self      steering.Peer
 	namespace uint64 // the cookie of its network namespace
+	boot      string
 	memory    memory
 
 	gate   *datapath.Gate
@@ -103,6 +106,9 @@ func live(ctx context.Context, c Config, meters *meters) (err error) {
 	if a.namespace, err = ownNamespace(); err != nil {
 		return fmt.Errorf("identify the network namespace: %w", err)
 	}
+	if a.boot, err = identifyBoot(a.namespace); err != nil {
+		return fmt.Errorf("identify this boot: %w", err)
+	}
 	if a.repair, err = repair.Open(); err != nil {
 		return err
 	}
@@ -135,6 +141,12 @@ func live(ctx context.Context, c Config, meters *meters) (err error) {
 		return nil
 	}
 	return err
+}
+
+// identifyBoot includes the namespace, because a container or a lab's machine boots without its kernel.
+func identifyBoot(namespace uint64) (string, error) {
+	kernel, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	return fmt.Sprintf("%s/%d", bytes.TrimSpace(kernel), namespace), err
 }
 
 // openGate gives the last agent time to die: its hold's device outlives the signal.

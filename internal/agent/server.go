@@ -42,7 +42,7 @@ func (s server) Status(context.Context, *wire.Empty) (*wire.GatewayStatus, error
 		Mode: string(s.keeper.mode()), Peer: wire.EncodePeer(s.self), Closed: st.Closed,
 		Connections: uint32(st.Connections), Buckets: uint32(st.Buckets), Stragglers: uint32(st.Stragglers),
 		Handoffs: uint32(st.Handoffs), Listeners: uint32(st.Listeners), Counters: counters, ClockNs: time.Now().UnixNano(),
-		Leased: s.gate.Leased(), Room: convertRoom[uint32, uint32](ask(s.loop, (*handoff.Node).Room)),
+		Boot: s.boot, Leased: s.gate.Leased(), Room: convertRoom[uint32, uint32](ask(s.loop, (*handoff.Node).Room)),
 	}, nil
 }
 

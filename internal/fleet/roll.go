@@ -13,6 +13,7 @@ type Turn struct {
 	Targets     []string `json:",omitempty"` // of its drain
 	Ports       []uint16 `json:",omitempty"` // that it served before, and so must serve after
 	Incarnation uint64   `json:",omitempty"` // when its hook began
+	Boot        string   `json:",omitempty"` // the last that its agent reported before that
 }
 
 // A Step is a part of a Turn.

@@ -63,10 +63,15 @@ func (t *turn) awaitHealth(ctx context.Context) error {
 	}
 }
 
+// rebooted needs more than a new incarnation, which a gateway also gets if it is wrongly taken for dead.
+func (t *turn) rebooted(r report) bool {
+	return r.GetPeer().GetIncarnation() != t.Incarnation && (t.Boot == "" || r.GetBoot() != t.Boot)
+}
+
 func (t *turn) ailment(r report) error {
 	g, _ := t.members.Load().Named(t.name)
 	switch incarnation := r.GetPeer().GetIncarnation(); {
-	case t.Reboots && incarnation == t.Incarnation:
+	case t.Reboots && !t.rebooted(r):
 		return errors.New("it has not rebooted")
 	case r.GetMode() == "" || g.Incarnation != incarnation || g.Life != fleet.Alive:
 		return errors.New("it has not joined the fleet")

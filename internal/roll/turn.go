@@ -1,6 +1,7 @@
 package roll
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -75,7 +76,12 @@ func (t *turn) empty() error {
 			return t.stopped(err)
 		}
 	}
-	return t.stopped(t.drain(ctx))
+	if err := t.drain(ctx); err != nil {
+		return t.stopped(err)
+	}
+	last, _ := t.ask(ctx, t.name) // it may have crashed and booted in the drain
+	t.Boot = cmp.Or(last.GetBoot(), s.GetBoot())
+	return t.stopped(nil)
 }
 
 func (t *turn) stopped(err error) error {

@@ -165,6 +165,7 @@ type GatewayStatus struct {
 	Leased        bool                   `protobuf:"varint,10,opt,name=leased,proto3" json:"leased,omitempty"`
 	Room          map[uint32]uint32      `protobuf:"bytes,11,rep,name=room,proto3" json:"room,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // how many more connections its workers can take, for each port that they serve
 	ClockNs       int64                  `protobuf:"varint,15,opt,name=clock_ns,json=clockNs,proto3" json:"clock_ns,omitempty"`                                                       // since 1970
+	Boot          string                 `protobuf:"bytes,16,opt,name=boot,proto3" json:"boot,omitempty"`                                                                             // changes only when the host boots, unlike the incarnation
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -281,6 +282,13 @@ func (x *GatewayStatus) GetClockNs() int64 {
 		return x.ClockNs
 	}
 	return 0
+}
+
+func (x *GatewayStatus) GetBoot() string {
+	if x != nil {
+		return x.Boot
+	}
+	return ""
 }
 
 type DrainRequest struct {
@@ -1922,7 +1930,7 @@ const file_relay_proto_rawDesc = "" +
 	"generation\x18\x05 \x01(\tR\n" +
 	"generation\x12\x1c\n" +
 	"\trestoring\x18\x06 \x01(\bR\trestoring\x12\x19\n" +
-	"\bclock_ns\x18\x0f \x01(\x03R\aclockNs\"\xa1\x04\n" +
+	"\bclock_ns\x18\x0f \x01(\x03R\aclockNs\"\xb5\x04\n" +
 	"\rGatewayStatus\x12\x12\n" +
 	"\x04mode\x18\x01 \x01(\tR\x04mode\x12%\n" +
 	"\x04peer\x18\x02 \x01(\v2\x11.relay.fleet.PeerR\x04peer\x12 \n" +
@@ -1938,7 +1946,8 @@ const file_relay_proto_rawDesc = "" +
 	"\x06leased\x18\n" +
 	" \x01(\bR\x06leased\x128\n" +
 	"\x04room\x18\v \x03(\v2$.relay.fleet.GatewayStatus.RoomEntryR\x04room\x12\x19\n" +
-	"\bclock_ns\x18\x0f \x01(\x03R\aclockNs\x1a;\n" +
+	"\bclock_ns\x18\x0f \x01(\x03R\aclockNs\x12\x12\n" +
+	"\x04boot\x18\x10 \x01(\tR\x04boot\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a7\n" +
