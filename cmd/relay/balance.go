@@ -12,8 +12,10 @@ import (
 func newBalanceCommand() *cobra.Command {
 	var flags operatorFlags
 	cmd := &cobra.Command{
-		Use:       "balance [on|off]",
-		Short:     "Show each gateway's traffic, or switch automatic balancing for the fleet",
+		Use:   "balance [on|off]",
+		Short: "Show each gateway's traffic, or switch automatic balancing for the fleet",
+		Long: `Show each gateway's traffic, or switch automatic balancing for the fleet.
+Traffic is the bytes that its sockets receive and send, and 1,000 more for each packet.`,
 		ValidArgs: []string{"on", "off"},
 		Args:      cobra.MatchAll(cobra.MaximumNArgs(1), cobra.OnlyValidArgs),
 		RunE: func(cmd *cobra.Command, args []string) error {

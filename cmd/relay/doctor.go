@@ -19,7 +19,8 @@ func newDoctorCommand() *cobra.Command {
 		Long: `Check this host's kernel, settings, certificate and paths to the rest of the fleet. It changes nothing.
 
 It reads the same configuration as the role's daemon. With no role it takes that of the first
-Relay unit that is enabled, or else an operator's. Exits 1 if any check fails.`,
+Relay unit that is enabled, or else an operator's. Exits 1 if any check fails.
+For a node of a lab, use 'relay lab doctor NODE'.`,
 		ValidArgs: []string{string(doctor.Gateway), string(doctor.Front), string(doctor.Router), string(doctor.Operator)},
 		Args:      cobra.MatchAll(cobra.MaximumNArgs(1), cobra.OnlyValidArgs),
 		PersistentPreRunE: func(cmd *cobra.Command, args []string) error {

@@ -26,7 +26,8 @@ func newDrainCommand() *cobra.Command {
 unless --detach or --dry-run is given.
 
 The drain runs in the gateway's agent. Ctrl-C detaches from it, running it again
-reattaches, and 'relay cancel' stops it. It never closes a connection.`,
+reattaches, and 'relay cancel' stops it. It never closes a connection, except one that
+will not finish its handshake.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			switch ctx, name := cmd.Context(), args[0]; {

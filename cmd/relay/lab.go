@@ -19,10 +19,6 @@ func newLabCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "lab",
 		Short: "Run a whole fleet in network namespaces (needs root)",
-		Args:  cobra.NoArgs,
-		RunE: func(*cobra.Command, []string) error {
-			return usageError{errors.New("lab needs a command")}
-		},
 	}
 	cmd.PersistentFlags().String("name", cmp.Or(os.Getenv(lab.NameVariable), lab.DefaultName), "the lab to act on; also $"+lab.NameVariable)
 	cmd.AddCommand(

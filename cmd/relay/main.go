@@ -41,6 +41,7 @@ func newRootCommand() *cobra.Command {
 	group("run", "Run a fleet:", newCertsCommand(), newInitCommand(), newStoreCommand(), newRouterCommand(), newFrontCommand(), newAgentCommand(), newHostCommand(), newDoctorCommand())
 	group("try", "Try it out:", newLabCommand(), newSimulateCommand())
 	root.AddCommand(newVersionCommand(), newRollGuardCommand())
+	eachCommand(root, explainUsage)
 	return root
 }
 
@@ -49,7 +50,7 @@ func run(ctx context.Context, args []string) int {
 	root := newRootCommand()
 	root.SetArgs(args)
 	started := false
-	markStart(root, &started)
+	eachCommand(root, func(cmd *cobra.Command) { markStart(cmd, &started) })
 
 	cmd, err := root.ExecuteContextC(ctx)
 	if err == nil {
@@ -75,10 +76,12 @@ func markStart(cmd *cobra.Command, started *bool) {
 			return runE(cmd, args)
 		}
 	}
-	for _, sub := range cmd.Commands() {
-		markStart(sub, started)
-	}
 }
 
-// A usageError is a mistake on the command line that parsing could not catch.
-type usageError struct{ error }
+// eachCommand visits every command below parent.
+func eachCommand(parent *cobra.Command, visit func(*cobra.Command)) {
+	for _, cmd := range parent.Commands() {
+		visit(cmd)
+		eachCommand(cmd, visit)
+	}
+}

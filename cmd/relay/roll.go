@@ -60,7 +60,6 @@ A failure or Ctrl-C stops the roll, and the same command resumes it.`,
 	f.DurationVar(&c.LockTimeout, "lock-timeout", roll.DefaultLockTimeout, "how long the next roll waits if this one is killed; without the store, hooks are ended sooner than that")
 	f.BoolVar(&c.Resume, "resume", false, "carry on the unfinished roll, though with another hook")
 	f.BoolVar(&abandon, "abandon", false, "forget the unfinished roll, and do nothing else")
-	cmd.MarkFlagsOneRequired("exec", "abandon")
 	cmd.MarkFlagsMutuallyExclusive("exec", "abandon")
 	return cmd
 }
@@ -68,7 +67,7 @@ A failure or Ctrl-C stops the roll, and the same command resumes it.`,
 func checkRoll(c roll.Config) error {
 	switch {
 	case strings.TrimSpace(c.Hook) == "":
-		return errors.New("--exec is empty")
+		return errors.New("say how to patch a gateway, with --exec CMD")
 	case c.Parallel < 1:
 		return errors.New("--parallel must be at least 1")
 	case min(c.Within, c.HealthyFor) < 0 || min(c.HookTimeout, c.HealthTimeout) <= 0:

@@ -22,6 +22,7 @@ const (
 // Rebalance cools the serving gateways that are hot, and evens out their connections.
 func (c *Client) Rebalance(ctx context.Context, watch func(Progress)) error {
 	total := tally{begun: time.Now(), watch: watch}
+	total.show("planning")
 	s, err := c.settledSurvey(ctx)
 	if err != nil {
 		return err
