@@ -31,4 +31,4 @@ about 10,290 connections change sender, and never two senders at once.
 `86c9219a4289` passed on two seeds of three: p99 250, 151 and 137 ms, against controls of 186, 67 and 69. Relay did not change
 between the two commits in any way that matters. The workload did. That version put the burst on top of 2 KB/s, so the
 average was 3 KB/s, and in the burst the machine was full before any drain began. `bench-workload.md` has the details.
-So the baseline meets the promise at the customer's stated traffic, with little to spare on this hardware.
+So the baseline meets the promise at Tidewater's stated traffic, with little to spare on this hardware.

@@ -33,6 +33,8 @@ separately, so a client that dawdles in both can hold a drain for 30 seconds.
 At 16,384 handshakes in progress, new connections are closed. Waiting instead would stop Accept, and with it the
 connections that are moving here.
 
+Those timers have [since changed](slow-handshakes.md#tls-and-websocket).
+
 ## Wrong guesses
 
 - I first asked `Moving()` whether to return ErrMoving ahead of buffered data. That channel ignores `Stay`, so each

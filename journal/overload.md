@@ -41,3 +41,4 @@ that came after we had written the flow off began a new ten seconds.
 
 When the ledger is full we could stop moving buckets, or forget handshakes. Stopping would let anybody with a flood
 block every drain. We forget, and count it. The price is a reset for a real client that is in its handshake just then.
+[Later](slow-handshakes.md) we made that the oldest handshake, not the newest.

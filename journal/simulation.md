@@ -86,9 +86,9 @@ was not run again. So expect more at that rate, and try fresh seeds. `go test` r
 - Leases and evictions are assumed to work: a gateway is marked dead only once it is fenced. The store is lost whole or not at all, and
   the daemons remind it of every member at once.
 - No bound is reached (slots, flow routes, the ring of SYN-ACKs), and nothing is measured in time.
-- No pause is longer than about 4 s. From reading the code, longer ones have three known costs:
+- No pause is longer than about 4 s. From reading the code, longer ones had three costs, since dealt with in
+  [slow handshakes](slow-handshakes.md) and [absent workers](absent-workers.md):
   - a handshake that takes over 10 s while its bucket moves is reset;
   - a worker that misses a transfer's verdict and stays away for over a minute resumes a socket that another has;
   - a worker that stays unlinked for over a second does not hold a drain up for a connection that TCP has finished with.
-- Also from reading: a straggler's patience doubles its vote deadline too. If its target fails before voting, one that
-  has been left behind seven times stalls for up to 15 s.
+- Also from reading: a straggler's patience doubled its vote deadline too, up to 15 s. Now only aborts do that, four times at most.

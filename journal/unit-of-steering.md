@@ -2,8 +2,8 @@
 
 ## The problem
 
-Forty fronts must agree, nearly, on where 30 million connections live, while thousands move each second. We knew the sizes from
-the customer, so this was settled by arithmetic, and only the winner was built.
+Forty fronts must agree, nearly, on where 30 million connections live, while thousands move each second. The sizes were
+known, so this was settled by arithmetic, and only the winner was built.
 
 | unit | state on each front | updates for one drain | why not |
 |---|---|---|---|
@@ -38,4 +38,4 @@ Two things came out simpler than the starting design had them.
   still hold exactly those". Ending, moving and rebooting are then one case. The owner sends `Recall` every second while it lists
   any, so a holder never has to look up where the bucket went.
 
-One loss is accepted. The list lives with the owner, so if the owner dies, stragglers on healthy holders are lost with it.
+The list lives with the owner, so at first stragglers on healthy holders were lost if it died. Now its [heir asks them](heirs.md).

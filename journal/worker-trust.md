@@ -37,4 +37,4 @@ dumped waits for TCP's own timer, which is a cost only after an agent's death.
 
 ## Authorities
 
-We wanted to reload `ca.pem` too. etcd reads it once, and so a bundle and a rolling restart are needed in any case.
+We wanted to reload `ca.pem` too. etcd reads it once, and so at first a bundle and a rolling restart were needed. [Not any more](authority-rotation.md).

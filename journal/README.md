@@ -1,0 +1,60 @@
+# The journal
+
+One entry for each design decision: the problem, the options with their numbers, and the wrong guesses. An entry tells how things
+stood when it was written. For how they stand now, read the [documents](../docs/README.md).
+
+| the handoff | what was decided |
+|---|---|
+| [The unit of steering](unit-of-steering.md) | Buckets of about 30 connections move, and those that cannot are listed as stragglers. |
+| [The commit protocol](commit-protocol.md) | The source decides alone, with one write to its gate. |
+| [Committing through the store](commit-through-the-store.md) | Built, measured and removed: a store's election would freeze clients for a second. |
+| [Hold versus drop](hold-versus-drop.md) | Packets that arrive during a freeze are held, so no client's timer fires. |
+| [The datapath](datapath.md) | Fresh packets queue behind a replay. |
+| [Dump and restore](repair.md) | All that can fail is done before the commit. |
+| [Repair in the worker](repair-in-worker.md) | Built, measured and removed: repair stays in the agent, and workers need no privileges. |
+| [Priming](priming.md) | Forged ACKs teach a new socket its round trip and window. |
+| [Batch size and pace](pace.md) | A drain slows down when its freezes grow long. |
+| [Overload](overload.md) | Everything has a bound, and recovery needs nothing that may have run out. |
+| [Slow handshakes](slow-handshakes.md) | An unfinished handshake is given up only when it is in the way. |
+
+| the application | |
+|---|---|
+| [The library's API](library-api.md) | A move is an error from `Read`, and every connection comes out of `Accept`. |
+| [Layered state](layered-state.md) | TLS and WebSocket are listeners that save their own state. |
+| [The TLS record layer](tls-record-layer.md) | crypto/tls shakes hands, and we protect the records. |
+| [Trusting a worker](worker-trust.md) | A worker proves its port with its listening socket, and can hurt no other. |
+| [Absent workers](absent-workers.md) | A beacon, not a timer, tells a paused worker from one that has ended. |
+| [Resuming a subscriber](tidewater-resume.md) | A number for each topic travels, not a queue. |
+| [The longest line](longest-line.md) | Tidewater delivers every legal message whole. |
+
+| failures | |
+|---|---|
+| [The lease and the coroner](lease.md) | The fronts renew a gate's lease, and the store has no part in it. |
+| [Fifteen seconds](fifteen-seconds.md) | Three needless waits were taken out of a burial. |
+| [Heirs](heirs.md) | An heir sends no reset until the holders of stragglers have answered. |
+| [The router](router.md) | A front's kernel and its daemon are probed apart, and routed by nexthop groups. |
+| [The store](store.md) | One record for each gateway, which the fleet can put back if all is lost. |
+| [Old disks](old-disks.md) | A member of the store is vetted by the others before it votes. |
+
+| running a fleet | |
+|---|---|
+| [Rolling](roll.md) | Each drain gets patched targets of its own, and a hook cannot outlive the roll's lock. |
+| [Balancing](balancing.md) | Each gateway compares itself with 16 neighbours, and nobody is in charge. |
+| [Metrics](metrics.md) | A daemon samples itself, so a scrape cannot slow a handoff. |
+| [Configuration](configuration.md) | The flags are the file's schema. |
+| [Draining at shutdown](units.md) | One systemd unit drains as it stops, and another undrains. |
+| [Versions](versions.md) | The fleet has a version, and a build speaks a span of them. |
+| [Changing the authority](authority-rotation.md) | Relay does etcd's TLS for it, so nothing restarts. |
+
+| checking it | |
+|---|---|
+| [The lab's fabric](lab-fabric.md) | No mounts and no pid files, so a lab leaves nothing behind. |
+| [The WAN emulator](wan-emulator.md) | It runs in user space, keeps each flow in order, and owns up to its drops. |
+| [The bench's workload](bench-workload.md) | All traffic follows from a seed, and repeats exactly for the control. |
+| [The baseline](baseline.md) | The first version to keep the promises at 60,000, against which later ones are measured. |
+| [Comparisons](comparisons.md) | Each rival gets a fresh lab, the same traffic, and every advantage. |
+| [The simulation](simulation.md) | The real protocol runs against models, a million schedules at a time. |
+| [Simulating 30 million](scale-simulation.md) | Twelve bytes for each connection, and the real planners. |
+| [Chaos](chaos.md) | Every lost connection must be put down to one fault. |
+| [Flaky tests](flaky-tests.md) | Each was traced, and most were the system's fault. |
+| [Changed tests](changed-tests.md) | Each test that was changed after it failed, and whether it is as strict. |
