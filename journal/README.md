@@ -11,7 +11,7 @@ stood when it was written. For how they stand now, read the [documents](../docs/
 | [Hold versus drop](hold-versus-drop.md) | Packets that arrive during a freeze are held, so no client's timer fires. |
 | [The datapath](datapath.md) | Fresh packets queue behind a replay. |
 | [Dump and restore](repair.md) | All that can fail is done before the commit. |
-| [Repair in the worker](repair-in-worker.md) | Built, measured and removed: repair stays in the agent, and workers need no privileges. |
+| [Repair in the worker](repair-in-worker.md) | Built and measured, and it gained nothing, so repair stays in the agent. |
 | [Priming](priming.md) | Forged ACKs teach a new socket its round trip and window. |
 | [Batch size and pace](pace.md) | A drain slows down when its freezes grow long. |
 | [Overload](overload.md) | Everything has a bound, and recovery needs nothing that may have run out. |
