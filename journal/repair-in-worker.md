@@ -22,7 +22,8 @@ answers a run of adoptions in one write.
 ## Measured
 
 60,000 mixed connections through a burst, on an otherwise idle 32-core virtual machine, alternately. Every run passed, with every byte checked
-and no client timeout. The command is `scripts/move-cost.py --seed N`, of `2bfc788a1be4`, which wraps `relay lab bench`. Controls are in brackets.
+and no `TCPTimeouts` at a client (we did not record loss probes). Steady traffic was not measured.
+The command is `scripts/move-cost.py --seed N`, of `2bfc788a1be4`, which wraps `relay lab bench`. Controls are in brackets.
 
 | seed | repair in the | drain, s | moved p99, ms | unmoved p99, ms | longest, ms | µs in agents | in workers | in all | stolen, s |
 |---|---|---|---|---|---|---|---|---|---|
