@@ -1,7 +1,7 @@
 # Tests that were changed after they failed
 
 A fault test may not be loosened. One that is wrong is replaced by one as strict, and someone who did not write the change
-checks it. These are the verdicts as they stand, from runs on a busy machine. The checkers' own mendings have had no second reader.
+checks it. These are the verdicts as they stand, from runs on a busy machine. The first reader's own mendings had [a second](#the-second-reading).
 
 ## Weaker than they needed to be, and now mended
 
@@ -77,7 +77,23 @@ sees only its neighbours' mean, as documented. The rest have 1.2 again.
 | The undrain after a boot (f497222) | The test waits for less, and the command for more. |
 | Others: b92c03e, 8898a7a, 3d3e63f, 9c1414a, f6abcf1, acdfaab, 14bd2dc, 055efd8, a4025b1 | They follow a change of behaviour, or tidy up. A drain must still move every connection. |
 
+## The second reading
+
+By reading, against what stood at 35ccfb3, before any of these changes.
+
+| change | verdict |
+|---|---|
+| Chaos's timeout excuse (b3e4360) | Stricter than its parent in every case. Looser than 35ccfb3, which excused no timeout; the promises allow one whose every try a fault took. It is still **wider than they are in two ways**, [below](#not-settled). No fault's weight, target or timing changed. |
+| The simulation's excuse for a TIME_WAIT (9268f9f) | Sound. It needs a death, both ends closed, and a route on the dead owner. 35ccfb3 excused everything in that owner's buckets. |
+| Its excuse for a contested handshake (9268f9f, 5660366) | Narrower than 35ccfb3's, which excused every straggler of a dead owner and its tuple's next connection, and within the known exception of the time. But both revisions widened it after a seed had failed on a real reset (118132, 312746, 283565), and the exception was reworded to fit. That should have been a fix. It [now is](heirs.md#one-tuple-on-two-hosts): the excuse and the exception are gone, and so is the failure of seed 928982. |
+| `TestStrangersAreKeptOut` (4496874) | Sound. It asks all that 35ccfb3 did, and that the stores' peer port refuses a gateway. |
+| `TestASYNFloodIsBounded` (4496874) | Sound. The ledger is held to the same bound at the same moment as then. Only the list of what to sweep is counted later. |
+| Cooling's limit (4496874) | Sound, and tighter than its parent; the test is newer than 35ccfb3. The 1.25 is left to one test, in the fleet of 60. |
+
 ## Not settled
+
+**Chaos's timeout excuse** lets off a try that came after the 15 s, if any other gateway has had any fault ever since. The promise covers only a holder
+of that bucket which cannot answer, and chaos does not know the holders. And a try that ended at a front is let off if any front was dark, since the trail does not say which it went to.
 
 **The bench's load (5f744a0, 5a99ab9).** It is still 2 KB/s on average, with bursts, Zipf topics and uneven sizes. But it has a
 third of the deliveries that it began with, and the second cut came after two failed drains. Their controls were 185 and 470 ms,
@@ -90,10 +106,6 @@ of timing with no fix, so the failure stands.
 
 **The planted `no-fence` (bfde7ce)** now stretches each freeze by 20 ms. That makes the bug easier to see, and no checker is looser.
 But chaos may miss a missing fence at real speeds; the simulation and the gate's tests are what guard it.
-
-**The simulation's seed 928982 fails**, alone of the first million, since its excuses were narrowed. An heir has accepted a new connection on a straggler's
-tuple. A second front, two owners behind, takes one of its packets to the holder, which has no socket and resets it. That is real, so it is listed among
-the [known exceptions](../docs/promises.md#known-exceptions), and is not excused. Fencing a holder's resets would mend it, but would swallow those that its workers mean.
 
 **The drain across a wiped store** will fail when the host keeps the store off for over about 3 s, since its 4 s include the lab's own
 two kills and a boot. Those usually take 0.4 s, but wait for RTNL, which tcx holds through an RCU grace period for each program that any lab attaches or

@@ -28,17 +28,36 @@ would ignore the bit; no release has one, so no version was raised.
 
 An heir may have answered a SYN for a tuple that a holder then lists. If that handshake is known to be finished, the client has replaced the
 straggler, and the holder is told to end it. If not, the SYN may be the straggler's own, repeated, so the list wins. That can cost
-a new handshake, and is what is left of the exception. Waiting to see would stall a healthy straggler for 10 s.
+a new handshake, and was [for a time](#one-tuple-on-two-hosts) a known exception. Waiting to see would stall a healthy straggler for 10 s.
 
 At first "known" meant that a worker had reported it, or a sweep had seen it. The simulation excused every such handshake, and so hid
 the ones that a worker was already serving. With the excuse cut down to the promise, seeds 96928 and 228403 had the heir destroy one, a moment before its
 report came. Now the heir asks the kernel first (`straggler_heir_race.txt`). A handshake that finishes between that look and the write of the route
-is still lost (seed 283565). Closing that would take a route that holds a flow's packets outside a handoff.
+was still lost (seed 283565).
+
+## One tuple on two hosts
+
+Seed 928982 then lost a finished connection. The heir had accepted it on a straggler's tuple, and a stale front took one of its packets to the
+holder, which reset it. All three losses have one cause: until the list arrives, two hosts answer for one tuple.
+
+| option | why not, or why |
+|---|---|
+| A holder fences its resets | Swallows those that its workers mean, and the list still takes unfinished handshakes. |
+| A holder delivers only what the owner forwards | Mends this seed, and no more. Every straggler pays two hops while a front is stale. |
+| The heir takes no SYN until all have answered | Sound. But a holder's dead agent leaves the buckets unserved, which a test of the 15 s forbids. |
+| **The heir's gate asks the holder's gate about each SYN** | Chosen. The holder's flow routes are its list, and a gate needs no agent to read them. |
+
+A route has room for one peer, so SYNs are dropped while two holders are unheard. That is one round trip, unless both agents are down. They are also dropped
+between the claim and the census that names the holders, and while the one holder's host is out of reach. Each of those costs time, where the old way could cost a reset.
+
+The simulation's excuse is gone, and seeds 1 to 1,000,000 pass. In those no list met a handshake or a connection of the heir's. The code for that
+stays, since a list can be read after its holder has rebooted. With the heir clearing its own SYNs on purpose, 2 of 40,000 schedules fail. That is too rare for a planted
+bug, so a test of the gate and one on a lab pin it.
 
 ## What the simulation found, once it could lose the store
 
 It now wipes the store, calls the roll and adopts. It no longer excuses a straggler whose owner dies. Two excuses took that one's place: the
-handshake above, and a connection that both ends have closed, whose TIME_WAIT the dead owner stood in for. Two planted bugs bring
+handshake above (since gone), and a connection that both ends have closed, whose TIME_WAIT the dead owner stood in for. Two planted bugs bring
 the old behaviour back, and are caught.
 
 | seeds | what went wrong | fix |

@@ -11,7 +11,7 @@ import (
 const (
 	kindShift  = 61
 	epochShift = 32
-	quietBit   = 1
+	nobody     = 1 // the peer of a quiet route that has none
 )
 
 func packRoute(r steering.Route) uint64 {
@@ -19,7 +19,7 @@ func packRoute(r steering.Route) uint64 {
 	switch r.Kind {
 	case steering.Local:
 		if r.Quiet {
-			word |= quietBit
+			word |= uint64(max(packAddr(r.Peer), nobody))
 		}
 	case steering.Forward:
 		word |= uint64(packAddr(r.Peer))
@@ -36,7 +36,9 @@ func unpackRoute(word uint64) steering.Route {
 	}
 	switch r.Kind {
 	case steering.Local:
-		r.Quiet = word&quietBit != 0
+		if r.Quiet = uint32(word) != 0; uint32(word) > nobody {
+			r.Peer = unpackAddr(uint32(word))
+		}
 	case steering.Forward:
 		r.Peer = unpackAddr(uint32(word))
 	case steering.InHandoff:

@@ -18,6 +18,7 @@ import (
 // To the kernel a route is only a number.
 var routesOfEachKind = map[string]steering.Route{
 	"local":         {Kind: steering.Local, Epoch: 2},
+	"local, asking": asking,
 	"local, quiet":  {Kind: steering.Local, Epoch: 2, Quiet: true},
 	"forward":       {Kind: steering.Forward, Epoch: steering.MaxEpoch, Peer: netip.MustParseAddr("10.0.3.4")},
 	"in a handoff":  {Kind: steering.InHandoff, Epoch: 2, Slot: 5},

@@ -7,10 +7,13 @@ import (
 )
 
 // A bucket's list of stragglers dies with its owner, so its heir cannot tell a
-// healthy holder's client from one of the dead's. It keeps the bucket quiet: new
-// clients are served, nobody is reset, and the bucket does not move. The store
-// names every gateway that may be a holder. The heir canvasses those, and the
-// quiet ends when each has answered or is buried, however long that takes.
+// healthy holder's client from one of the dead's. It keeps the bucket quiet:
+// nobody is reset, and the bucket does not move. The store names every gateway
+// that may be a holder. The heir canvasses those, and the quiet ends when each
+// has answered or is buried, however long that takes.
+//
+// New clients are served once at most one holder is unheard, for the heir's gate
+// can then ask that one's about each SYN. So no tuple comes into use on both.
 //
 // The gate remembers that a bucket is quiet, so a new agent canvasses afresh.
 
@@ -38,8 +41,12 @@ func (h Holders) apply(n *Node) {
 // strikeOff stops waiting for some of b's holders, and ends its quiet if they were the last.
 func (n *Node) strikeOff(b *bucket, holders ...steering.Peer) {
 	b.unheard = slices.DeleteFunc(b.unheard, func(p steering.Peer) bool { return slices.Contains(holders, p) })
-	if len(b.unheard) == 0 {
-		n.routeBucket(b, steering.Route{Kind: steering.Local, Epoch: b.route.Epoch})
+	route := steering.Route{Kind: steering.Local, Epoch: b.route.Epoch}
+	if len(b.unheard) == 1 {
+		route.Quiet, route.Peer = true, b.unheard[0].Addr
+	}
+	if len(b.unheard) <= 1 && route != b.route {
+		n.routeBucket(b, route)
 	}
 }
 
@@ -115,8 +122,9 @@ func (n *Node) takeList(l listing) {
 	n.strikeOff(b, holder)
 }
 
-// relist forwards f to its holder, unless its client has since completed a
-// handshake here. A mere SYN proves nothing: it may be the straggler's, repeated.
+// relist forwards f to its holder, unless its client has completed a handshake here,
+// as it may if the list is out of date. A half-open socket proves nothing: it
+// may be left from an earlier time that the bucket was here.
 func (n *Node) relist(b *bucket, f steering.Flow, holder steering.Peer) bool {
 	switch e := b.entry(f); {
 	case e == nil:

@@ -252,7 +252,11 @@ func (n *Node) own(b *bucket, epoch steering.Epoch) { n.ownAs(b, epoch, b.route.
 
 // ownAs brings home the stragglers that b has here.
 func (n *Node) ownAs(b *bucket, epoch steering.Epoch, quiet bool) {
-	n.routeBucket(b, steering.Route{Kind: steering.Local, Epoch: epoch, Quiet: quiet})
+	route := steering.Route{Kind: steering.Local, Epoch: epoch, Quiet: quiet}
+	if b.route.Quiet {
+		route.Peer = b.route.Peer
+	}
+	n.routeBucket(b, route)
 	if quiet {
 		n.markSplit(b)
 	}

@@ -32,6 +32,7 @@ const (
 	Inheritances       Happening = "inheritances"
 	Wipes              Happening = "stores wiped"
 	Relistings         Happening = "stragglers that an heir listed again"
+	AskedSYNs          Happening = "SYNs that an heir asked a holder about"
 	Drains             Happening = "drained hosts powered off"
 )
 

@@ -165,11 +165,6 @@ func (a *agent) apply(ev handoff.Event) {
 	if a.plant.event != nil {
 		ev = a.plant.event(a, ev)
 	}
-	if m, ok := ev.(handoff.Message); ok {
-		if held, ok := m.Body.(handoff.Held); ok {
-			a.noteList(held)
-		}
-	}
 	a.actions = a.node.Step(a.now, ev)
 	if a.tracing() && (len(a.actions) > 0 || ev != handoff.Event(handoff.Tick{})) {
 		a.logf("%v <- %s", a.host, trace.Describe(ev))
@@ -207,7 +202,7 @@ func (a *agent) perform(action handoff.Action) {
 		a.gate.setBucket(do.Bucket, do.Route)
 	case handoff.SetFlow:
 		if do.Route.Kind == steering.Forward && a.gate.buckets[a.tupleOf(do.Flow).bucket].Quiet {
-			a.noteRelisting(a.tupleOf(do.Flow))
+			a.activity[Relistings]++
 		}
 		a.gate.flows[a.tupleOf(do.Flow).index] = do.Route
 	case handoff.Flush:

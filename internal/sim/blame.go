@@ -14,8 +14,7 @@ import (
 //   - of a source that has committed, before its target has heard;
 //   - of a target, or its worker, whose vote the source then commits on.
 //
-// An owner's death does not excuse its stragglers. It excuses only a handshake
-// that its heir answers, and has not finished when it hears that a holder has the same tuple.
+// An owner's death does not excuse its stragglers, nor a new connection on one's tuple.
 //
 // This is worked out from the gates and kernels, and never from what a Node believes.
 
@@ -33,45 +32,6 @@ func (c *conn) excuse(why string) {
 	if !c.excused {
 		c.logf("%v is excused: %s", c, why)
 		c.excused = true
-	}
-}
-
-// noteGreeting follows a SYN-ACK.
-func (h *host) noteGreeting(c *conn) {
-	c.greeters = append(c.greeters, h)
-	if route, _, _ := h.gate.decide(c.tuple); !route.Quiet || c.home != nil {
-		return
-	}
-	for _, holder := range h.running() {
-		if route, _, byFlow := holder.gate.decide(c.tuple); byFlow && holder != h && route.Kind != steering.Forward {
-			c.contested = true
-		}
-	}
-}
-
-// noteReset follows a reset. A stale front may take the end of a contested handshake to the holder.
-func (h *host) noteReset(c *conn) {
-	if _, _, byFlow := h.gate.decide(c.tuple); byFlow && c.contested && c.home == nil {
-		c.excuse("an heir answered its SYN, and a holder of its tuple got the ACK")
-	}
-}
-
-// noteList follows a holder's answer. From then on the heir could know of each handshake that it has finished.
-func (h *host) noteList(held handoff.Held) {
-	for _, c := range h.conns {
-		if c.home != nil && c.home.host == h && slices.Contains(held.Flows, c.flow) {
-			c.contested = false
-		}
-	}
-}
-
-// noteRelisting follows an heir's forwarding of a tuple to its holder.
-func (h *host) noteRelisting(t *tuple) {
-	h.activity[Relistings]++
-	for _, c := range h.conns {
-		if c.tuple == t && c.contested && (c.home == nil || c.home.host == h) {
-			c.excuse("an heir answered its SYN, and then heard that its tuple was a straggler's")
-		}
 	}
 }
 

@@ -49,8 +49,6 @@ type record struct {
 	consumed int
 	promised endpoint // the most that any gateway has sent or acknowledged
 	excused  bool
-
-	contested bool // an heir answered its SYN, unaware that a holder had its tuple
 }
 
 // checkSenders runs after every change to a gate or to a socket in a handoff.
@@ -73,9 +71,8 @@ func (w *world) checkSenders() {
 func (h *host) checkSent(s segment) {
 	switch c := s.conn; {
 	case s.syn:
-		h.noteGreeting(c)
+		c.greeters = append(c.greeters, h)
 	case s.rst:
-		h.noteReset(c)
 	case s.received < c.promised.received || s.written < c.promised.written:
 		h.fail(ExactlyOnce, "%v sent %v, after a gateway had sent %d bytes and acknowledged %d", h, s, c.promised.written, c.promised.received)
 	default:

@@ -44,6 +44,8 @@ func (g *gate) decide(t *tuple) (route steering.Route, r steering.Record, byFlow
 func (g *gate) ingress(p packet) {
 	route, r, byFlow := g.decide(p.conn.tuple)
 	switch {
+	case p.mark == asked && !byFlow:
+		g.sendOn(p, p.from, p.epoch, cleared)
 	case route.Kind == steering.Unknown:
 		g.host.checkForwarding(p)
 	case route.Kind == steering.Forward:
@@ -52,19 +54,33 @@ func (g *gate) ingress(p packet) {
 		g.forward(p, r.Peer.Addr, route.Epoch)
 	case route.Kind == steering.Local || r.Phase == steering.Aborted || r.Phase == steering.Active:
 		if byFlow || p.epoch <= route.Epoch {
-			g.host.kernel.receive(p.segment)
+			g.deliver(p, route)
 		}
 	case r.Phase != steering.Free && p.hops < maxHops && !g.host.agent.dead:
-		p.hops++
+		p.hops, p.mark = p.hops+1, unmarked
 		g.held[route.Slot] = append(g.held[route.Slot], p)
 		g.host.activity[HeldPackets]++
 	}
 }
 
+func (g *gate) deliver(p packet, route steering.Route) {
+	switch {
+	case !route.Quiet || !p.syn || p.mark == cleared && p.epoch == route.Epoch:
+		g.host.kernel.receive(p.segment)
+	case route.Peer.IsValid():
+		g.host.activity[AskedSYNs]++
+		g.sendOn(p, route.Peer, route.Epoch, asked)
+	}
+}
+
 func (g *gate) forward(p packet, to netip.Addr, epoch steering.Epoch) {
+	g.sendOn(p, to, epoch, unmarked)
+}
+
+func (g *gate) sendOn(p packet, to netip.Addr, epoch steering.Epoch, m mark) {
 	if p.hops < maxHops {
 		g.host.activity[ForwardedPackets]++
-		g.host.tunnel(to, packet{p.segment, epoch, p.hops + 1})
+		g.host.tunnel(to, packet{segment: p.segment, from: g.host.addr, epoch: epoch, hops: p.hops + 1, mark: m})
 	}
 }
 

@@ -12,9 +12,20 @@ import (
 // A packet is a client's segment in the tunnel.
 type packet struct {
 	segment
+	from  netip.Addr // if from a gate
 	epoch steering.Epoch
 	hops  int
+	mark  mark
 }
+
+// A mark says that an heir is asking a holder about a SYN, or has its answer.
+type mark int
+
+const (
+	unmarked mark = iota
+	asked
+	cleared
+)
 
 // carry delivers something after a delay, perhaps twice, or never. It reports which.
 func (w *world) carry(l lossiness, deliver func()) (lost bool) {

@@ -25,7 +25,7 @@ var floors = Activity{
 	CleanConnections: 3600, CookieHandshakes: 1500, ExcusedResets: 800, HeldPackets: 5000, ForwardedPackets: 25000,
 	LostMessages: 1100, StoreFailures: 7000, Faults: 4000, AgentKills: 950, Recoveries: 250, ParkedSockets: 100,
 	WorkerCrashes: 300, Retirements: 300, PowerLosses: 220, FalseDeaths: 190, DeathsBeforeCommit: 40, Inheritances: 300, Drains: 380,
-	Confirmations: 2, Wipes: 290, Relistings: 15,
+	Confirmations: 2, Wipes: 290, Relistings: 15, AskedSYNs: 6,
 }
 
 // maxFailures is how many failing schedules are enough to stop at.

@@ -15,9 +15,10 @@ type Route struct {
 	// Epoch is a bucket's. A flow's route has none, and for a tuple in TIME_WAIT
 	// the field holds the second, on the agents' clock, at which that is over.
 	Epoch Epoch
-	Peer  netip.Addr // for Forward
+	Peer  netip.Addr // for Forward, or with Quiet
 	Slot  Slot       // for InHandoff
 	// Quiet, for a Local bucket, fences resets: it may have stragglers that its owner has yet to hear of.
+	// A SYN must first be cleared by the gate of Peer, their holder. With no Peer it is dropped.
 	Quiet bool
 }
 

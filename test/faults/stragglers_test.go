@@ -84,6 +84,51 @@ func TestStragglersOutliveTheirOwnerWhileTheirAgentIsDown(t *testing.T) {
 	release(t, r, stragglers, "gw1")
 }
 
+// If the heir answered these too, a stale front could take their packets to the holder, which would reset them.
+func TestAStragglersTupleStaysWithItsHolderUntilTheHeirHasHeard(t *testing.T) {
+	r := rig.Start(t, fewBuckets(3))
+	r.MustRelay("drain", "gw2")
+	r.MustRelay("drain", "gw3")
+	conns := r.Connect(16)
+	r.MustRelay("undrain", "gw2")
+	strand(t, r, "gw1")
+	r.MustRelay("undrain", "gw3")
+	r.Do("kill-agent", "gw1")
+	for _, c := range conns {
+		r.Check(c.(*net.TCPConn).SetLinger(0))
+		r.Check(c.Close())
+	}
+	has := func(gateway string) bool {
+		clients := r.Clients(gateway)
+		return slices.ContainsFunc(conns, func(c net.Conn) bool { return slices.Contains(clients, rig.ClientAddr(c)) })
+	}
+	r.Eventually("the stragglers had ended", func() bool { return !has("gw1") })
+
+	r.Do("kill", "gw2")
+	r.AwaitService()
+	for i, c := range conns {
+		conns[i] = redial(t, r, c)
+	}
+	nudge(r, conns)
+	if has("gw3") {
+		t.Fatal("the heir answered for a tuple that the holder has")
+	}
+	r.Do("restart-agent", "gw1")
+	release(t, r, conns, "gw1")
+}
+
+// redial connects again from the same port.
+func redial(t *testing.T, r *rig.Rig, old net.Conn) (c net.Conn) {
+	t.Helper()
+	dialer := net.Dialer{LocalAddr: old.LocalAddr(), Timeout: time.Minute}
+	r.Check(r.Enter("client1", func() (err error) {
+		c, err = dialer.Dial("tcp", old.RemoteAddr().String())
+		return err
+	}))
+	t.Cleanup(func() { _ = c.Close() })
+	return c
+}
+
 // fewBuckets makes sure that holders share them.
 func fewBuckets(gateways int) lab.Options {
 	return lab.Options{Gateways: gateways, Fronts: 2, Workers: 1, Stores: 1, Buckets: 8}

@@ -51,8 +51,11 @@ INLINE bool is_vip(const union address *a)
 }
 
 // A route is one word, so that it changes atomically: 3 bits of kind, 29 of
-// epoch, and 32 of peer (in host order), slot or quietness.
+// epoch, and 32 of peer (in host order) or slot. A LOCAL route has a peer only
+// while it is quiet: the holder to ask about SYNs, or NOBODY.
 typedef __u64 route_t;
+
+#define NOBODY 1
 
 // steering.RouteKind
 enum kind { UNKNOWN, LOCAL, FORWARD, IN_HANDOFF, QUIET };
@@ -61,7 +64,7 @@ INLINE enum kind route_kind(route_t r) { return r >> 61; }
 INLINE __u32 route_epoch(route_t r) { return r >> 32 & ((1 << 29) - 1); }
 INLINE __u32 route_peer(route_t r) { return r; }
 INLINE __u16 route_slot(route_t r) { return r; }
-INLINE bool route_quiet(route_t r) { return route_kind(r) == LOCAL && r & 1; }
+INLINE bool route_quiet(route_t r) { return route_kind(r) == LOCAL && route_peer(r); }
 
 struct {
 	__uint(type, BPF_MAP_TYPE_ARRAY);

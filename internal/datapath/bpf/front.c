@@ -54,7 +54,7 @@ INLINE int steer(struct __sk_buff *skb, const struct flow *flow)
 		return counted(DROP_NO_OWNER, DROP);
 	if (!fits_link(skb))
 		return counted(DROP_OVER_MTU, DROP);
-	if (!encapsulate(skb, &t, hash) || !address_to(skb, &t, route_peer(route), route_epoch(route)))
+	if (!encapsulate(skb, &t, hash) || !address_to(skb, &t, route_peer(route), route_epoch(route), 0))
 		return counted(DROP_REWRITE_FAILED, DROP);
 	return counted(STEERED_TO_OWNER, bpf_redirect(settings.link, 0));
 }

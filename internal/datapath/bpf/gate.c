@@ -32,6 +32,9 @@ enum counter {
 	DROP_BAD_SIGNAL,
 	UNMETERED,
 	FENCED_HEIR_RESET,
+	SYNS_ASKED,
+	SYNS_CLEARED,
+	DROP_HEIR_SYN,
 };
 
 const enum counter *counter_names; // keeps the enum in the object's type information
@@ -99,24 +102,52 @@ struct arrival {
 	struct decision by;
 };
 
-INLINE int deliver(struct __sk_buff *skb, const struct arrival *a)
+INLINE int send_on(struct __sk_buff *skb, struct arrival *a, __u32 peer, __u32 epoch, __u16 mark, enum counter counter)
 {
-	// The sender knows of a later owner, so this host has no right to answer, least of all with a reset.
-	if (!a->by.by_flow && bpf_ntohl(a->tunnel.epoch) > route_epoch(a->by.route))
-		return counted(DROP_FUTURE_EPOCH, DROP);
-	if (!decapsulate(skb, a->type))
+	if (a->tunnel.hops++ >= MAX_HOPS)
+		return counted(DROP_HOP_LIMIT, DROP);
+	if (!address_to(skb, &a->tunnel, peer, epoch, mark))
 		return counted(DROP_REWRITE_FAILED, DROP);
-	meter(skb, a->by.bucket);
-	return counted(DELIVERED, PASS);
+	return counted(counter, bpf_redirect(settings.link, 0));
 }
 
 INLINE int forward(struct __sk_buff *skb, struct arrival *a, __u32 peer)
 {
-	if (a->tunnel.hops++ >= MAX_HOPS)
-		return counted(DROP_HOP_LIMIT, DROP);
-	if (!address_to(skb, &a->tunnel, peer, route_epoch(a->by.route)))
+	return send_on(skb, a, peer, route_epoch(a->by.route), 0, FORWARDED);
+}
+
+// An heir must not answer a SYN for a straggler's tuple, or two hosts would have
+// it. So it asks the gate of the holder that it has yet to hear from, which needs
+// no agent: that keeps the SYN if it has the tuple, and otherwise clears it.
+
+INLINE bool is_cleared(const struct arrival *a)
+{
+	return a->tunnel.slot == bpf_htons(SLOT_CLEARED) && bpf_ntohl(a->tunnel.epoch) == route_epoch(a->by.route);
+}
+
+INLINE int ask_holder(struct __sk_buff *skb, struct arrival *a)
+{
+	if (route_peer(a->by.route) == NOBODY)
+		return counted(DROP_HEIR_SYN, DROP);
+	return send_on(skb, a, route_peer(a->by.route), route_epoch(a->by.route), SLOT_ASKED, SYNS_ASKED);
+}
+
+INLINE int clear(struct __sk_buff *skb, struct arrival *a)
+{
+	return send_on(skb, a, bpf_ntohl(a->tunnel.ip.saddr), bpf_ntohl(a->tunnel.epoch), SLOT_CLEARED, SYNS_CLEARED);
+}
+
+INLINE int deliver(struct __sk_buff *skb, struct arrival *a)
+{
+	// The sender knows of a later owner, so this host has no right to answer, least of all with a reset.
+	if (!a->by.by_flow && bpf_ntohl(a->tunnel.epoch) > route_epoch(a->by.route))
+		return counted(DROP_FUTURE_EPOCH, DROP);
+	if (route_quiet(a->by.route) && !is_cleared(a) && is_syn(skb, INNER_OFFSET, a->type))
+		return ask_holder(skb, a);
+	if (!decapsulate(skb, a->type))
 		return counted(DROP_REWRITE_FAILED, DROP);
-	return counted(FORWARDED, bpf_redirect(settings.link, 0));
+	meter(skb, a->by.bucket);
+	return counted(DELIVERED, PASS);
 }
 
 INLINE __be16 held_mark(route_t route) { return bpf_htons(SLOT_HELD | route_slot(route)); }
@@ -194,6 +225,8 @@ int gate_ingress(struct __sk_buff *skb)
 		return counted(DROP_REWRITE_FAILED, DROP);
 
 	a.by = decide(&flow);
+	if (a.tunnel.slot == bpf_htons(SLOT_ASKED) && !a.by.by_flow)
+		return clear(skb, &a);
 	switch (route_kind(a.by.route)) {
 	case LOCAL:
 		return deliver(skb, &a);

@@ -160,6 +160,16 @@ INLINE enum parsed parse_inbound(struct __sk_buff *skb, __u32 at, __be16 type, s
 	return STEERED;
 }
 
+// is_syn reports whether a packet that parse_inbound has steered could begin a connection.
+INLINE bool is_syn(struct __sk_buff *skb, __u32 at, __be16 type)
+{
+	struct network n = {};
+	struct tcp_header tcp;
+
+	return read_network(skb, at, type, &n) && n.protocol == IPPROTO_TCP &&
+	       !bpf_skb_load_bytes(skb, n.payload, &tcp, sizeof(tcp)) && tcp.flags & TCP_SYN;
+}
+
 // parse_outbound finds the flow and the flags of a segment from a VIP, and whether it has data.
 INLINE enum parsed parse_outbound(struct __sk_buff *skb, struct flow *f, __u8 *flags, bool *has_data)
 {

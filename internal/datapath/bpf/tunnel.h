@@ -11,6 +11,9 @@
 
 // Set in a header's slot while the packet is in this gate's hold.
 #define SLOT_HELD 0x8000
+// The whole of the slot, when an heir asks a holder about a SYN, and when the holder sends it back.
+#define SLOT_ASKED 0x4000
+#define SLOT_CLEARED 0x2000
 
 // Linux 6.3 added this flag, so older headers lack it.
 #define ADJ_ROOM_DECAP_IPV6 (1ULL << 8)
@@ -55,7 +58,7 @@ INLINE bool turn_around(struct __sk_buff *skb)
 }
 
 // address_to makes the frame ready to leave this node for peer.
-INLINE bool address_to(struct __sk_buff *skb, struct tunnel *t, __u32 peer, __u32 epoch)
+INLINE bool address_to(struct __sk_buff *skb, struct tunnel *t, __u32 peer, __u32 epoch, __u16 mark)
 {
 	t->ip.saddr = bpf_htonl(settings.addr);
 	t->ip.daddr = bpf_htonl(peer);
@@ -63,7 +66,7 @@ INLINE bool address_to(struct __sk_buff *skb, struct tunnel *t, __u32 peer, __u3
 	t->ip.check = 0;
 	t->ip.check = ip_checksum(&t->ip);
 	t->udp.check = 0;
-	t->slot = 0;
+	t->slot = bpf_htons(mark);
 	t->epoch = bpf_htonl(epoch);
 	return write_tunnel(skb, t) && turn_around(skb);
 }

@@ -95,6 +95,9 @@ func route(r steering.Route) string {
 		if kind = "local"; r.Quiet {
 			kind = "quietly-local"
 		}
+		if r.Peer.IsValid() {
+			kind += ",asking:" + value(r.Peer)
+		}
 	case steering.Forward:
 		kind = "forward:" + value(r.Peer)
 	case steering.InHandoff:
