@@ -111,3 +111,4 @@ But chaos may miss a missing fence at real speeds; the simulation and the gate's
 two kills and a boot. Those usually take 0.4 s, but wait for RTNL, which tcx holds through an RCU grace period for each program that any lab attaches or
 releases. At a load of 120, with four other labs coming and going, they took 3.9 to 5.3 s. The fleet then needs 1.0 to 1.2 s. The test passed 23
 times of 23 at loads of 4 to 45. A boot now takes RTNL once less; having other labs give way (9ed310f) gained nothing, and was taken out. The cure is a power cycle that needs no RTNL.
+That would not be all of it: the store's program, like every `relay` command, [waits for RTNL as it starts](slow-restarts.md).

@@ -94,7 +94,7 @@ the `Decision` in one, the proposal in the other. Each is sent as the vote arriv
 deciding later. And a source that loses its power loses every connection that has yet to move, whichever way it commits.
 
 Waiting for the agent took 3.1 to 3.6 s, or 6.5 s if the agent came back just after the clients' retransmission. In 3 runs of 83, on a
-busy machine and in both designs, it took 13 or 27 s. Those are later retransmissions. We did not find why the earlier ones went unanswered.
+busy machine and in both designs, it took 13 or 27 s. Those are later retransmissions. The agent was [slow to start](slow-restarts.md).
 
 ## The choice
 
