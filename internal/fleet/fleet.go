@@ -125,7 +125,7 @@ func (m Members) BuriedSince(before Members) []steering.Peer {
 // changes in gateways other than self: their modes, and the lives of the drained.
 func (m Members) RoutineSince(before Members, self string) bool {
 	routine := func(is, was Gateway) bool {
-		if is.Name != self {
+		if is != was && is.Name != self {
 			if was.Mode == Drained && is.Mode == Drained && was.Incarnation != Missing {
 				was.Incarnation, was.Life = is.Incarnation, is.Life
 			}

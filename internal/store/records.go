@@ -61,14 +61,15 @@ func withMembers(m fleet.Members, kvs []*mvccpb.KeyValue) (fleet.Members, error)
 
 func withRecord[T any](sorted []T, record T, value []byte, name func(T) string) ([]T, error) {
 	i, found := slices.BinarySearchFunc(sorted, record, func(a, b T) int { return cmp.Compare(name(a), name(b)) })
+	end := i
 	if found {
-		sorted = slices.Delete(sorted, i, i+1)
+		end++
 	}
 	if len(value) == 0 {
-		return sorted, nil
+		return slices.Delete(sorted, i, end), nil
 	}
 	err := json.Unmarshal(value, &record)
-	return slices.Insert(sorted, i, record), err
+	return slices.Replace(sorted, i, end, record), err
 }
 
 func holdingsKey(owner steering.Peer) string {
