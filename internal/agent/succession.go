@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater/relay/internal/fleet"
 	"github.com/tidewater/relay/internal/handoff"
 	"github.com/tidewater/relay/internal/placement"
 	"github.com/tidewater/relay/internal/steering"
@@ -89,23 +90,28 @@ func (k *keeper) estates(ctx context.Context) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	for _, owner := range owners {
-		if !k.members.Load().Buried(owner) {
-			continue
-		}
+	if owners = buried(owners, *k.members.Load()); len(owners) == 0 {
+		return false, nil
+	}
+	// The members that we have may be too old to know a newer incarnation, as when a whole fleet boots.
+	members, err := k.tenure.Store().Members(ctx)
+	if err != nil {
+		return false, err
+	}
+	for _, owner := range buried(owners, members) {
 		if h, err := k.tenure.Store().Holdings(ctx, owner, k.layout.Buckets); err != nil || len(h.Claims) > 0 {
 			return true, err
 		}
-		// The members that we have may be too old to know a newer incarnation.
-		if members, err := k.tenure.Store().Members(ctx); err != nil {
+		if err := k.tenure.Store().Forget(ctx, owner); err != nil {
 			return false, err
-		} else if members.Buried(owner) {
-			if err := k.tenure.Store().Forget(ctx, owner); err != nil {
-				return false, err
-			}
 		}
 	}
 	return false, nil
+}
+
+// buried keeps those of peers that are.
+func buried(peers []steering.Peer, m fleet.Members) []steering.Peer {
+	return slices.DeleteFunc(peers, func(p steering.Peer) bool { return !m.Buried(p) })
 }
 
 func (k *keeper) succeed(ctx context.Context) error {
@@ -131,8 +137,7 @@ func (k *keeper) succeed(ctx context.Context) error {
 	}
 	k.loop.post(handoff.Holders{Of: census.Holders(ask(k.loop, (*handoff.Node).Uncanvassed))})
 
-	dead := slices.DeleteFunc(partners, func(p steering.Peer) bool { return !census.Members.Buried(p) })
-	k.loop.post(handoff.Buried{Peers: dead})
+	k.loop.post(handoff.Buried{Peers: buried(partners, census.Members)})
 	for _, owner := range census.Settled(titles) {
 		if err := k.tenure.Store().Forget(ctx, owner); err != nil {
 			return err
