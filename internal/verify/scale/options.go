@@ -24,6 +24,7 @@ type Options struct {
 	Every      time.Duration `json:"echo_every_ns"`
 	Off        time.Duration `json:"off_ns"`  // how long each gateway is without power
 	Rest       time.Duration `json:"rest_ns"` // how long the fleet is measured before the roll
+	Favour     bool          `json:"favour"`  // the store and the fronts have priority
 	Keep       string        `json:"-"`       // where to copy the logs of a run that fails
 }
 

@@ -58,6 +58,11 @@ func (r *run) prepare(ctx context.Context) (err error) {
 	if r.lab, err = r.fleet.Status(ctx); err != nil {
 		return err
 	}
+	if r.Favour {
+		if err := r.favour(); err != nil {
+			return err
+		}
+	}
 	r.say("connecting %d clients", r.connections())
 	var hosts []echo.Host
 	for _, node := range r.lab.Role("client") {
