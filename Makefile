@@ -30,7 +30,7 @@ test: build
 	$(AS_ROOT) scripts/install-test-deps.sh
 	$(AS_ROOT) $(GO) test -timeout 80m ./...
 
-# Checks the promises from outside, in about five minutes. See test/audit/README.md.
+# Checks the promises from outside, in about ten minutes. See test/audit/README.md.
 audit: build
 	$(GO) build -o bin/ ./test/audit
 	$(AS_ROOT) bin/audit $(AUDIT)

@@ -25,11 +25,20 @@ type (
 	node struct {
 		Name, Role, Netns, Link string
 		Addrs                   []netip.Addr
-		Pids                    []int
+		Processes               []process
+	}
+	process struct {
+		Pid  int
+		Role string
 	}
 	gatewayStatus struct {
 		Name, State string
 		Connections int
+		Counters    map[string]int
+	}
+	flow struct {
+		Owner, Holder string
+		Worker        int `json:"worker_pid"`
 	}
 	outcome struct {
 		Moved, Remaining, Aborted int
@@ -44,23 +53,32 @@ func (l labStatus) node(name string) node {
 type result struct {
 	exit   int
 	stdout []byte
+	stderr string
 	span
 }
 
-// run runs a program, notes it in the timeline, and holds it to the rule for --json.
+// run runs a program that must exit within a minute.
 func (r *round) run(argv ...string) result {
 	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 	defer cancel()
+	res := r.runUntil(ctx, os.Kill, argv...)
+	r.expect("C1", res.exit >= 0, "%s did not exit within a minute", strings.Join(argv, " "))
+	return res
+}
+
+// runUntil runs a program, signals it when ctx ends, notes it in the timeline, and holds it to the rule for --json.
+func (r *round) runUntil(ctx context.Context, signal os.Signal, argv ...string) result {
 	var stdout, stderr bytes.Buffer
 	cmd := exec.CommandContext(ctx, argv[0], argv[1:]...)
+	cmd.Cancel = func() error { return cmd.Process.Signal(signal) }
+	cmd.WaitDelay = time.Minute
 	cmd.Env = append(os.Environ(), "RELAY_LAB="+r.labName)
 	cmd.Stdout, cmd.Stderr = &stdout, &stderr
 	from := now()
 	_ = cmd.Run() // the exit status tells
-	res := result{cmd.ProcessState.ExitCode(), stdout.Bytes(), span{from: from, to: now()}}
+	res := result{cmd.ProcessState.ExitCode(), stdout.Bytes(), stderr.String(), span{from: from, to: now()}}
 	line := strings.Join(argv, " ")
-	r.note("%.3f-%.3f exit %d: %s %.120s %.400q", from.Seconds(), res.to.Seconds(), res.exit, line, bytes.Join(bytes.Fields(res.stdout), nil), stderr.String())
-	r.expect("C1", res.exit >= 0, "%s did not exit within a minute", line)
+	r.note("%.3f-%.3f exit %d: %s %.300s %.1500q", from.Seconds(), res.to.Seconds(), res.exit, line, bytes.Join(bytes.Fields(res.stdout), nil), stderr.String())
 	if slices.Contains(argv, "--json") && (res.exit == 0 || res.exit == 1) {
 		r.expect("C2", json.Valid(res.stdout), "%s exited %d and printed %.80q", line, res.exit, res.stdout)
 	}
@@ -102,8 +120,12 @@ func (r *round) operate(source, line string) (result, outcome) {
 	if res.exit != 0 || o.Remaining > 0 {
 		may.to += 30 * time.Second // the agent may carry on, and stragglers follow later
 	}
+	r.add(&r.record.moves, may)
+	return res, o
+}
+
+func (r *round) add(to *[]span, s span) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.record.moves = append(r.record.moves, may)
-	return res, o
+	*to = append(*to, s)
 }

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 )
 
 const (
@@ -86,6 +87,13 @@ func TestJudges(t *testing.T) {
 		{"a drained sender", "D2", func(s *sample) { s.empty[0].from = 0 }},
 		{"a falling timestamp", "P6", func(s *sample) { s.segments[s.echo.local][1].timestamp = 9 }},
 		{"a long stall", "P5", func(s *sample) { s.echo.got.marks[0].at += 2 * sec }},
+		{"a stall of 200 ms", "P5", func(s *sample) { s.echo.got.marks[0].at += promisedStall }},
+		{"a stall of 199 ms", "", func(s *sample) { s.echo.got.marks[0].at += promisedStall - time.Millisecond }},
+		{"a stall of 200 ms in the control too", "", func(s *sample) { s.control = s.calm[0]; s.echo.got.marks[0].at += promisedStall }},
+		{"a reset when another worker crashed", "P4", func(s *sample) {
+			s.reset(span{"gw2", 3 * sec, 6 * sec})
+			s.spared = map[span]sockets{s.losses[0]: {s.echo.local: 1}}
+		}},
 		{"a reset", "P4", func(s *sample) { s.reset() }},
 		{"an ignored reset", "P4", func(s *sample) {
 			s.send(segment{at: 5 * sec, gateway: "gw2", rst: true}, segment{at: 6 * sec, gateway: "gw2"})

@@ -118,13 +118,14 @@ func (r *record) lastWord(c *conn) segment {
 }
 
 func (r *record) wasOn(c *conn, loss span) bool {
-	return r.lastWord(c).gateway == loss.gateway && c.ended >= loss.from && c.dialed <= loss.to
+	there := r.lastWord(c).gateway == loss.gateway || r.doomed[loss][c.local] != 0
+	return there && r.spared[loss][c.local] == 0 && c.ended >= loss.from && c.dialed <= loss.to
 }
 
 // wasLeavingFor reports whether c's last sender was moving connections at the loss, and sent no more for it.
 func (r *record) wasLeavingFor(c *conn, loss span) bool {
 	last := r.lastWord(c)
-	return c.ended >= loss.from && last.at <= loss.to && slices.ContainsFunc(r.moves, func(m span) bool {
+	return r.spared[loss][c.local] == 0 && c.ended >= loss.from && last.at <= loss.to && slices.ContainsFunc(r.moves, func(m span) bool {
 		return m.gateway == last.gateway && m.from <= loss.to && m.to >= loss.from
 	})
 }

@@ -19,16 +19,20 @@ var (
 	clients   = flag.Int("connections", 1500, "clients in each round")
 	parallel  = flag.Int("parallel", 4, "rounds that run at once, each in its own lab")
 	only      = flag.String("run", "", "run only the rounds that match this regular expression")
+	hookPath  = flag.String("hook", "", "be a roll's hook, for the audit that listens at this socket")
 )
 
 func main() {
 	flag.Parse()
+	if *hookPath != "" {
+		os.Exit(beHook(*hookPath))
+	}
 	wanted, err := regexp.Compile(*only)
 	if err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(2)
 	}
-	var ran, failed atomic.Int32
+	var ran, failed, unjudged atomic.Int32
 	var lanes errgroup.Group
 	lanes.SetLimit(*parallel)
 	for i, p := range plans {
@@ -37,14 +41,21 @@ func main() {
 		}
 		lanes.Go(func() error {
 			ran.Add(1)
-			if !play(p, uint64(i)) {
+			v := play(p, uint64(i))
+			if len(v.violations) > 0 {
 				failed.Add(1)
+			}
+			if v.tooBusy {
+				unjudged.Add(1)
 			}
 			return nil
 		})
 	}
 	_ = lanes.Wait()
 	fmt.Printf("seed %d: %d of %d rounds failed; timelines and evidence are in %s\n", *seed, failed.Load(), ran.Load(), *outDir)
+	if unjudged.Load() > 0 {
+		fmt.Printf("THE 200 MS WAS NOT JUDGED in %d rounds, whose controls missed it too. Use a quieter host, or -parallel 1.\n", unjudged.Load())
+	}
 	if failed.Load() > 0 || ran.Load() == 0 {
 		os.Exit(1)
 	}

@@ -18,7 +18,7 @@ const (
 	sec         = time.Second
 )
 
-// The longest come first, so that the lanes end together.
+// A plan's place in the list is part of its seed, so new ones go last.
 var plans = []plan{
 	{name: "cuts", flags: threeStores, script: inDrains(
 		outage{"cut gw1 gw2", "heal gw1 gw2", 3 * sec},
@@ -71,6 +71,35 @@ var plans = []plan{
 	{name: "isolated", flags: threeStores, script: isolated},
 	{name: "quick-reboot", flags: oneStore, script: quickReboot},
 	{name: "worker-dies", flags: oneStore, script: workerDies},
+	{name: "roll-faults", flags: threeStores, script: rollUnder(
+		outage{"kill store1", "restart store1", 2 * sec},
+		outage{"kill-agent gw1", "restart-agent gw1", sec},
+		outage{"kill front1", "restart front1", 2 * sec},
+		outage{"pause gw2", "resume gw2", 2 * sec},
+		outage{"cut gw3 gw4", "heal gw3 gw4", 2 * sec},
+		outage{"kill-agent gw4", "restart-agent gw4", sec},
+		outage{"pause front2", "resume front2", 4 * sec},
+		outage{fault: "restart-workers gw3"})},
+	{name: "roll-one-store", flags: oneStore, script: rollUnder(
+		outage{"kill store1", "restart store1 --wipe", sec},
+		outage{"kill-agent gw2", "restart-agent gw2", sec},
+		outage{"pause store1", "resume store1", 5 * sec},
+		outage{"cut gw1", "heal gw1", 2 * sec},
+		outage{"kill store1", "restart store1", 3 * sec})},
+	{name: "paused-worker", flags: oneStore, script: pausedWorker, still: true},
+	{name: "roll", flags: threeStores, script: rolls},
+	{name: "roll-stops", flags: oneStore, script: rollStops},
+	{name: "roll-death", flags: threeStores, script: rollDeath},
+	{name: "stragglers", flags: threeStores, script: stragglers, still: true},
+	{name: "overload", flags: oneStore, script: overload},
+	{name: "removal", flags: threeStores, script: removal},
+	{name: "old-disks", flags: threeStores, script: oldDisks},
+	{name: "balancing", flags: oneStore, script: balancing},
+	{name: "new-authority", flags: threeStores, script: newAuthority},
+	{name: "slow-handshakes", flags: oneStore, script: slowHandshakes},
+	{name: "controls", flags: oneStore, script: controls, still: true},
+	{name: "restarts", flags: oneStore, script: restarts},
+	{name: "worker-crashes", flags: oneStore, script: workerCrashes},
 }
 
 // patching reboots every gateway in turn, then drains all four at once.

@@ -23,10 +23,17 @@ type record struct {
 	moves    []span                       // commands that may move connections; no gateway means from any
 	empty    []span                       // from a drain's exit 0 until the undrain
 	losses   []span                       // faults that may cost a gateway its connections
+	spared   map[span]sockets             // what each loss may not cost, though it was near
+	doomed   map[span]sockets             // what the victim's kernel showed on it, though it may not have sent yet
+	excepted sockets                      // on a paused worker, so their stall is not judged
+	hiccups  []delay                      // how late the audit's own timer was
 	control  span                         // no handoff and no fault
 	calm     []span                       // handoffs, and no fault that may cost time
 	logins   int                          // as the auth service counted them
 }
+
+// sockets maps clients' ends to the processes that hold their connections.
+type sockets map[netip.AddrPort]int
 
 type span struct {
 	gateway  string

@@ -30,11 +30,13 @@ type round struct {
 	record   record
 	captures []*capture
 	timeline []string
+	power    [4]sync.Mutex // a gateway's, held by whoever is rebooting it or upsetting it during a roll
 }
 
-// play runs a plan, prints the verdict, and reports whether every promise held.
-func play(p plan, index uint64) bool {
+// play runs a plan, and prints the verdict.
+func play(p plan, index uint64) *verdict {
 	r := &round{plan: p, labName: fmt.Sprintf("audit%d-%d", os.Getpid(), index), rand: rand.New(rand.NewPCG(*seed, index))}
+	r.record.spared, r.record.doomed = map[span]sockets{}, map[span]sockets{}
 	dir, start := filepath.Join(*outDir, p.name), now()
 	r.check(os.RemoveAll(dir))
 	if r.must("L1", "lab up --gateways 4 --fronts 3 --clients 2 --workers 2 "+p.flags).exit == 0 {
@@ -50,7 +52,7 @@ func play(p plan, index uint64) bool {
 	}
 	word := map[bool]string{true: "ok  ", false: "FAIL"}[len(r.violations) == 0]
 	fmt.Printf("%s %s (%s, %.0f s)\n     %s\n%s", word, p.name, p.flags, (now() - start).Seconds(), strings.Join(r.remarks, "; "), r.list(3, 500))
-	return len(r.violations) == 0
+	return &r.verdict
 }
 
 // observe fills the record.
@@ -64,6 +66,7 @@ func (r *round) observe() {
 	defer giveUp()
 	r.load = &load{lab: r.lab, tls: r.trust(), running: running, expired: expired}
 	r.load.populate(*clients, r.still, fork(r.rand))
+	r.load.clients.Go(func() { r.record.hiccups = hiccups(running) })
 	time.Sleep(4 * time.Second)
 	r.record.control.from = now()
 	time.Sleep(2 * time.Second)
@@ -88,6 +91,15 @@ func (r *round) observe() {
 	for _, segments := range r.record.segments {
 		slices.SortStableFunc(segments, func(a, b segment) int { return int(a.at - b.at) })
 	}
+}
+
+// hiccups notes when the audit itself woke late. That excuses nothing, but helps to explain a stall.
+func hiccups(ctx context.Context) (all []delay) {
+	const tick = 10 * time.Millisecond
+	for due := now() + tick; sleep(ctx, tick); due = now() + tick {
+		all = append(all, delay{due, now() - due})
+	}
+	return all
 }
 
 func (r *round) trust() *tls.Config {

@@ -46,14 +46,19 @@ func (r *round) persist(id, what string, try func() bool) bool {
 	return false
 }
 
-func (r *round) undrain(gateway string) {
+// reopen ends the time in which a gateway must send nothing.
+func (r *round) reopen(gateway string) {
 	r.mu.Lock()
+	defer r.mu.Unlock()
 	for i, s := range r.record.empty {
 		if s.gateway == gateway {
 			r.record.empty[i].to = min(s.to, now())
 		}
 	}
-	r.mu.Unlock()
+}
+
+func (r *round) undrain(gateway string) {
+	r.reopen(gateway)
 	r.persist("C7", "undrain "+gateway, func() bool { return r.relay("undrain "+gateway).exit == 0 })
 }
 
@@ -150,16 +155,20 @@ func inDrains(outages ...outage) func(*round) {
 	}
 }
 
-// startFlood adds a heavy topic, with subscribers that keep up, lag, and fall too far behind.
-func (r *round) startFlood() {
-	start := func(h habit) {
+// join adds n clients to the load.
+func (r *round) join(n int, h habit) {
+	for range n {
 		own := fork(r.rand)
 		r.load.clients.Go(func() { r.load.visit(r.load.running, h, own) })
 	}
+}
+
+// startFlood adds a heavy topic, with subscribers that keep up, lag, and fall too far behind.
+func (r *round) startFlood() {
 	for _, port := range []uint16{tcpPort, tlsPort, wsPort} {
 		for _, nap := range []time.Duration{0, time.Second, 14 * time.Second} {
-			start(habit{kind: "flooded", port: port, nap: nap, talk: (*client).watchFlood, nearby: true})
+			r.join(1, habit{kind: "flooded", port: port, nap: nap, talk: (*client).watchFlood, nearby: true})
 		}
 	}
-	start(habit{kind: "flooding", port: tcpPort, talk: (*client).flood, nearby: true})
+	r.join(1, habit{kind: "flooding", port: tcpPort, talk: (*client).flood, nearby: true})
 }

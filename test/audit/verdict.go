@@ -14,6 +14,7 @@ type verdict struct {
 	violations map[string][]string
 	remarks    []string
 	excused    []string // the connections that were lost in handoffs
+	tooBusy    bool     // even the control missed the promised stall
 }
 
 func (v *verdict) expect(id string, held bool, format string, args ...any) {
