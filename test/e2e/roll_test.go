@@ -188,7 +188,7 @@ func TestAnInterruptedRollFinishesItsHooksThoughTheStoreIsWiped(t *testing.T) {
 func TestARollEndsThoughItHadToAskAGatewayAgain(t *testing.T) {
 	w := newWorkshop(start(t, 3))
 	w.MustRelay("lab", "fault", "kill-agent", "gw3")
-	cmd := w.launch(w.roll("sleep 3", "--reserve", "1", "gw1")) // long enough to be asked
+	cmd := w.launch(w.roll("sleep 3", "--reserve", "1", "gw1", "gw2")) // long enough to be asked
 	defer time.AfterFunc(time.Minute, func() { _ = cmd.Process.Kill() }).Stop()
 	check(t, cmd.Wait())
 }
