@@ -1,7 +1,7 @@
 # Rolling 500 gateways on one machine
 
-The figures are single runs of `relay lab scale`, with 40 fronts and 25 gateways out at once, on 32 cores. Other work had about
-four of them in most runs. [scale.md](../docs/scale.md) has the results.
+The figures are single runs of `relay lab scale`, with 40 fronts and 25 gateways out at once, on 32 cores. Other work had from
+4 to 18 of them in the runs at 50 and 125 gateways. [scale.md](../docs/scale.md) has the results.
 
 ## What to run
 
@@ -15,7 +15,7 @@ four of them in most runs. [scale.md](../docs/scale.md) has the results.
 ## What grew too fast
 
 **Barriers, with the square of the fronts.** We expected holdings to be most of the writes. But a drain and reboot cost 1,598 writes at 50
-gateways, and holdings were about 20. Each front set a barrier when it first suspected the gateway, and another when it was dying, and
+gateways, and only 11 of them carried new claims. Each front set a barrier when it first suspected the gateway, and another when it was dying, and
 every front answered each. Now a front sets one only if there is none that is late enough, in one transaction (c32859a). For a burial that means
 later than every member's record, which proves just what a new barrier would. For a suspect it means from the last half second, and so after the gate fell
 silent. Writes fell to 183 at 50 gateways, and from 1,373 to 212 at 125. Limiting how often a front answers would have slowed every drain.
