@@ -36,7 +36,11 @@ func (op *Operation) drain(ctx context.Context) error {
 		}
 	}
 
-	pace := newPace(op.begun, op.within, workOf(op.before.Connections, op.before.Buckets))
+	gait := gentle
+	if op.within > 0 {
+		gait = brisk
+	}
+	pace := newPace(gait, op.begun, op.within, workOf(op.before.Connections, op.before.Buckets))
 	for {
 		if err := op.empty(ctx, pace); err != nil {
 			if errors.Is(err, errNowhere) && was == fleet.Serving {

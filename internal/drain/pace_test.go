@@ -9,11 +9,11 @@ import (
 // frozen says, and returns when its last handoff starts.
 func run(within time.Duration, total int, frozen func(since time.Duration) time.Duration) (last time.Duration, movedBy func(time.Duration) int) {
 	begun := time.Unix(0, 0)
-	p := newPace(begun, within, total)
+	p := newPace(gentle, begun, within, total)
 	var starts []time.Duration
 	var sizes []int
 	for now, left := begun, total; left > 0; {
-		size := min(p.size(), left)
+		size := min(p.size(now), left)
 		now = p.book(now, size)
 		took := frozen(now.Sub(begun))
 		p.observe(now.Add(took), size, took, true)
@@ -40,7 +40,7 @@ func TestIdleHostsAreDrainedAtOnce(t *testing.T) {
 func TestADrainWaitsOutABurst(t *testing.T) {
 	last, movedBy := run(0, 60_000, func(since time.Duration) time.Duration {
 		if since < 2*time.Second {
-			return 3 * freezeBudget
+			return 3 * gentle.budget
 		}
 		return time.Millisecond
 	})
@@ -50,7 +50,7 @@ func TestADrainWaitsOutABurst(t *testing.T) {
 }
 
 func TestHostsThatStayBusyAreStillDrainedIn30Seconds(t *testing.T) {
-	if last, _ := run(0, 60_000, always(3*freezeBudget)); last > 24*time.Second {
+	if last, _ := run(0, 60_000, always(3*gentle.budget)); last > 24*time.Second {
 		t.Errorf("the last handoff started after %v", last)
 	}
 }
@@ -58,7 +58,7 @@ func TestHostsThatStayBusyAreStillDrainedIn30Seconds(t *testing.T) {
 func TestADeadlineBoundsTheDrainOnBothSides(t *testing.T) {
 	const within = 20 * time.Second
 	for _, total := range []int{1, 300, 60_000} {
-		for _, frozen := range []time.Duration{time.Millisecond, 3 * freezeBudget} {
+		for _, frozen := range []time.Duration{time.Millisecond, 3 * gentle.budget} {
 			if last, _ := run(within, total, always(frozen)); last < within/2 || last > within*4/5 {
 				t.Errorf("%d connections, frozen for %v: the last handoff started after %v", total, frozen, last)
 			}

@@ -11,13 +11,9 @@ import (
 	"github.com/tidewater/relay/internal/steering"
 )
 
-const (
-	// streams is the most handoffs that are frozen at once.
-	streams = 6
-	// maxStrikes is how many handoffs in a row a target may fail, before the
-	// rest of its share is left for the next round.
-	maxStrikes = 3
-)
+// maxStrikes is how many handoffs in a row a target may fail, before the rest
+// of its share is left for the next round.
+const maxStrikes = 3
 
 // A result is what came of one round.
 type result struct {
@@ -32,7 +28,7 @@ func (op *Operation) round(ctx context.Context, loads []steering.Load, pace *pac
 	if err != nil {
 		return result{trouble: err}
 	}
-	return op.attempt(ctx, placement.Spread(loads, targets, leastBatch), pace, patience)
+	return op.attempt(ctx, placement.Spread(loads, targets, grain), pace, patience)
 }
 
 func (op *Operation) attempt(ctx context.Context, batches []placement.Batch, pace *pace, patience int) result {
@@ -46,11 +42,11 @@ func (op *Operation) attempt(ctx context.Context, batches []placement.Batch, pac
 func (op *Operation) execute(ctx context.Context, plan *plan, pace *pace, patience int) (r result) {
 	var mu sync.Mutex // guards plan and r
 	var running sync.WaitGroup
-	tokens := make(chan struct{}, streams)
+	tokens := make(chan struct{}, pace.streams)
 	for {
 		tokens <- struct{}{}
 		mu.Lock()
-		b, ok := plan.take(pace.size())
+		b, ok := plan.take(pace.size(time.Now()))
 		mu.Unlock()
 		if ok {
 			pace.wait(ctx, work(b))

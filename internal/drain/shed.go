@@ -51,7 +51,7 @@ func newShed(shares []balance.Share) *Operation {
 
 func (op *Operation) shed(ctx context.Context) error {
 	var trouble error
-	watch, pace := newWatchdog(), newPace(op.begun, 0, op.count)
+	watch, pace := newWatchdog(), newPace(brisk, op.begun, 0, op.count)
 	for patience, left := 0, len(op.bound); left > 0; {
 		loads := op.gateway.Loads()
 		batches := op.boundBatches(loads)
@@ -86,7 +86,7 @@ func (op *Operation) boundBatches(loads []steering.Load) (batches []placement.Ba
 		}
 	}
 	for to, loads := range byTarget {
-		batches = append(batches, placement.Spread(loads, []placement.Target{{Peer: to}}, leastBatch)...)
+		batches = append(batches, placement.Spread(loads, []placement.Target{{Peer: to}}, grain)...)
 	}
 	return batches
 }
