@@ -6,8 +6,9 @@
 package fanout
 
 import (
+	"bytes"
 	"context"
-	"fmt"
+	"strconv"
 	"sync"
 
 	"github.com/tidewater/relay/examples/tidewater/backbone"
@@ -26,7 +27,9 @@ type message struct {
 }
 
 func newMessage(m backbone.Message) *message {
-	return &message{m.Seq, m.Topic, fmt.Appendf(nil, "MSG %s %d %s\n", m.Topic, m.Seq, m.Payload)}
+	var space [96]byte
+	head := strconv.AppendUint(append(append(append(space[:0], "MSG "...), m.Topic...), ' '), m.Seq, 10)
+	return &message{m.Seq, m.Topic, bytes.Join([][]byte{head, {' '}, m.Payload, {'\n'}}, nil)}
 }
 
 // A Hub knows who subscribes to what, and the recent messages.
