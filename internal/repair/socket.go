@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"encoding/binary"
 	"fmt"
 	"net/netip"
 	"unsafe"
@@ -110,8 +111,10 @@ func (s *socket) ioctl(request uint) uint32 {
 	if s.err != nil {
 		return 0
 	}
-	n, err := unix.IoctlGetUint32(s.fd, request)
-	s.check("measuring a queue", err)
+	var n uint32
+	if _, _, errno := unix.RawSyscall(unix.SYS_IOCTL, uintptr(s.fd), uintptr(request), uintptr(unsafe.Pointer(&n))); errno != 0 {
+		s.check("measuring a queue", errno)
+	}
 	return n
 }
 
@@ -132,25 +135,29 @@ func (s *socket) queueEnd(queue uint32) uint32 {
 }
 
 func (s *socket) ends() (local, remote netip.AddrPort) {
-	if s.err != nil {
-		return local, remote
-	}
-	name, err := unix.Getsockname(s.fd)
-	s.check("reading the local address", err)
-	peer, err := unix.Getpeername(s.fd)
-	if err == unix.ENOTCONN {
-		err = ErrClosed
-	}
-	s.check("reading the peer's address", err)
-	return fromSockaddr(name), fromSockaddr(peer)
+	return s.address(unix.SYS_GETSOCKNAME, "reading the local address"), s.address(unix.SYS_GETPEERNAME, "reading the peer's address")
 }
 
-func fromSockaddr(sa unix.Sockaddr) netip.AddrPort {
-	switch sa := sa.(type) {
-	case *unix.SockaddrInet4:
-		return netip.AddrPortFrom(netip.AddrFrom4(sa.Addr), uint16(sa.Port))
-	case *unix.SockaddrInet6:
-		return netip.AddrPortFrom(netip.AddrFrom16(sa.Addr).Unmap(), uint16(sa.Port))
+// address makes one system call where package unix would make two.
+func (s *socket) address(call uintptr, doing string) netip.AddrPort {
+	if s.err != nil {
+		return netip.AddrPort{}
+	}
+	var sa unix.RawSockaddrInet6
+	size := uint32(unix.SizeofSockaddrInet6)
+	switch _, _, errno := unix.RawSyscall(call, uintptr(s.fd), uintptr(unsafe.Pointer(&sa)), uintptr(unsafe.Pointer(&size))); errno {
+	case 0:
+	case unix.ENOTCONN:
+		s.check(doing, ErrClosed)
+	default:
+		s.check(doing, errno)
+	}
+	port := binary.BigEndian.Uint16(bytesOf(&sa.Port))
+	switch sa.Family {
+	case unix.AF_INET:
+		return netip.AddrPortFrom(netip.AddrFrom4((*unix.RawSockaddrInet4)(unsafe.Pointer(&sa)).Addr), port)
+	case unix.AF_INET6:
+		return netip.AddrPortFrom(netip.AddrFrom16(sa.Addr).Unmap(), port)
 	}
 	return netip.AddrPort{}
 }
