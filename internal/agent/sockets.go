@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -97,7 +98,17 @@ func settleAll[A handoff.Action](l *loop, id handoff.ID, all []settlement, settl
 		return
 	}
 	l.background.Go(func() {
-		sideBySide[A](len(all), func(i int) { settle(all[i]) })
+		slices.SortStableFunc(all, func(a, b settlement) int { return cmp.Compare(a.Worker, b.Worker) })
+		inRuns(len(all), func(from, to int) {
+			for i := from; i < to; i++ {
+				if w := all[i].worker; w != nil && (i == from || w != all[i-1].worker) {
+					w.link.Cork()
+					defer w.link.Uncork()
+				}
+				settle(all[i])
+				progress[A](i+1, len(all))
+			}
+		})
 		l.post(handoff.Settled{Handoff: id})
 	})
 }
@@ -105,20 +116,24 @@ func settleAll[A handoff.Action](l *loop, id handoff.ID, all []settlement, settl
 // socketsPerThread is a millisecond or two of repair.
 const socketsPerThread = 24
 
-// sideBySide does a job for each of n sockets, so that a big handoff freezes
-// them little longer than a small one.
+// sideBySide does a job for each of n sockets.
 func sideBySide[A handoff.Action](n int, job func(i int)) {
-	run := func(from int) {
-		for i := from; i < min(from+socketsPerThread, n); i++ {
+	inRuns(n, func(from, to int) {
+		for i := from; i < to; i++ {
 			job(i)
 			progress[A](i+1, n)
 		}
-	}
+	})
+}
+
+// inRuns shares n sockets among threads, so that a big handoff freezes them
+// little longer than a small one.
+func inRuns(n int, run func(from, to int)) {
 	var others sync.WaitGroup
 	for from := socketsPerThread; from < n; from += socketsPerThread {
-		others.Go(func() { run(from) })
+		others.Go(func() { run(from, min(from+socketsPerThread, n)) })
 	}
-	run(0)
+	run(0, min(socketsPerThread, n))
 	others.Wait()
 }
 

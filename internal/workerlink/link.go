@@ -36,6 +36,7 @@ type Link struct {
 	mu    sync.Mutex
 	queue batch
 	err   error // why the link takes no more messages
+	corks int
 
 	receiving sync.Mutex
 	rights    rightsReader

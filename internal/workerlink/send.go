@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"runtime"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -75,8 +76,27 @@ func (l *Link) enqueue(m *Message, fd int, given bool) error {
 	if len(l.queue.bytes) > maxQueuedBytes || len(l.queue.fds) >= maxQueuedDescriptors {
 		return errQueueFull
 	}
-	defer l.wakeWriter()
+	if l.corks == 0 {
+		defer l.wakeWriter()
+	}
 	return l.queue.add(m, fd, given)
+}
+
+// Cork holds messages back until Uncork, so that they wake the peer once. That
+// costs more than any one message does. Whichever Uncork comes first sends them.
+func (l *Link) Cork() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.corks++
+}
+
+// Uncork undoes one Cork.
+func (l *Link) Uncork() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.corks--; len(l.queue.bytes) > 0 {
+		l.wakeWriter()
+	}
 }
 
 // write sends whatever has been queued while it was sending the last batch.
@@ -85,6 +105,7 @@ func (l *Link) write() {
 	defer l.conn.Close()
 	var b batch
 	for range l.wake {
+		runtime.Gosched() // whoever else is about to answer joins this batch
 		l.mu.Lock()
 		b, l.queue = l.queue, b
 		last := l.err != nil
