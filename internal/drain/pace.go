@@ -2,6 +2,7 @@ package drain
 
 import (
 	"context"
+	"github.com/tidewater/relay/internal/knob"
 	"sync"
 	"time"
 )
@@ -11,13 +12,9 @@ const (
 	// freezeBudget is the longest that a handoff should take. Each one waits its
 	// turn in the workers on both sides, just as clients' requests do, so a
 	// slow one means that the hosts are too busy for this much moving.
-	freezeBudget = 30 * time.Millisecond
 
-	firstRate = 6_000
 	leastRate = 500
-	mostRate  = 200_000
 	// growth is the rate gained for each connection that moves within the budget.
-	growth = 6
 
 	// However busy the hosts stay, an operation with no deadline falls no more
 	// than slack behind steadyRate. That drains 60,000 connections in 23 s.
@@ -31,9 +28,7 @@ const (
 
 	// A handoff takes batchTime's worth of connections, since big ones cost
 	// less for each connection and small ones freeze each for less.
-	batchTime  = 8 * time.Millisecond
 	leastBatch = 64
-	mostBatch  = 192
 )
 
 // A pace decides when each handoff starts, and how big it is. Like TCP, it
@@ -82,6 +77,9 @@ func newPace(begun time.Time, within time.Duration, total int) *pace {
 func (p *pace) size() int {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if b := knob.Get("batch", 0); b > 0 {
+		return b
+	}
 	rate := p.rate
 	if p.earliest.rate > 0 {
 		rate = p.earliest.rate
@@ -112,6 +110,21 @@ func (p *pace) observe(now time.Time, work int, frozen time.Duration, committed 
 	case frozen <= freezeBudget && committed:
 		p.rate = min(p.rate+growth*float64(work), mostRate)
 	case frozen > freezeBudget && now.Add(-frozen).After(p.slowed): // else it began at the old rate
-		p.rate, p.slowed = max(p.rate/2, leastRate), now
+		p.rate, p.slowed = max(p.rate*backOff(frozen), leastRate), now
 	}
 }
+
+// backOff is the share of the rate to keep after a freeze that was over budget.
+// One that is only just over is more often luck than load.
+func backOff(frozen time.Duration) float64 {
+	return min(max(float64(freezeBudget)/float64(frozen), 0.5), 0.9)
+}
+
+var (
+	freezeBudget = time.Duration(knob.Get("budget", 30)) * time.Millisecond
+	firstRate    = float64(knob.Get("first", 12000))
+	mostRate     = float64(knob.Get("most", 40000))
+	growth       = float64(knob.Get("growth", 3))
+	mostBatch    = knob.Get("mostbatch", 224)
+	batchTime    = time.Duration(knob.Get("batchtime", 8)) * time.Millisecond
+)

@@ -3,6 +3,7 @@ package drain
 import (
 	"context"
 	"errors"
+	"github.com/tidewater/relay/internal/knob"
 	"sync"
 	"time"
 
@@ -46,7 +47,7 @@ func (op *Operation) attempt(ctx context.Context, batches []placement.Batch, pac
 func (op *Operation) execute(ctx context.Context, plan *plan, pace *pace, patience int) (r result) {
 	var mu sync.Mutex // guards plan and r
 	var running sync.WaitGroup
-	tokens := make(chan struct{}, streams)
+	tokens := make(chan struct{}, knob.Get("streams", streams))
 	for {
 		tokens <- struct{}{}
 		mu.Lock()

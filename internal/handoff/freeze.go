@@ -161,6 +161,7 @@ func (d Dumped) apply(n *Node) {
 		return
 	}
 	size := 0
+	s.dumpedAt = s.now
 	for i, l := range append(loans(nil), s.loans...) {
 		if result := d.Results[i]; result.Failed != "" {
 			s.leaveBehind(l, result.Failed)

@@ -1,6 +1,8 @@
 package handoff
 
 import (
+	"fmt"
+	"os"
 	"slices"
 	"time"
 
@@ -34,16 +36,16 @@ type source struct {
 	patience int
 	floor    steering.Epoch // from the Admit
 
-	state     sourceState
-	deadline  time.Duration
-	admitted  time.Duration
-	waited    time.Duration
-	loans     loans
-	size      int
-	stayed    int
-	held      bool   // the gate has a record, and routes that point to it
-	published bool   // the store has been given the commit
-	doomed    string // why to abort as soon as the dump is done
+	state              sourceState
+	deadline           time.Duration
+	admitted, dumpedAt time.Duration
+	waited             time.Duration
+	loans              loans
+	size               int
+	stayed             int
+	held               bool   // the gate has a record, and routes that point to it
+	published          bool   // the store has been given the commit
+	doomed             string // why to abort as soon as the dump is done
 }
 
 func (st Start) apply(n *Node) {
@@ -314,6 +316,12 @@ func (s *source) report(outcome Outcome, reason string) {
 		s.parts[0].aborts++
 	} else if s.followUp && outcome == Committed {
 		s.parts[0].aborts = 0
+	}
+	if outcome == Committed {
+		if f, err := os.OpenFile("/tmp/phases", os.O_APPEND|os.O_WRONLY|os.O_CREATE, 0o666); err == nil {
+			fmt.Fprintln(f, d.Moved, s.waited.Microseconds(), (s.dumpedAt - s.admitted - s.waited).Microseconds(), (s.now - s.dumpedAt).Microseconds(), d.Frozen.Microseconds(), d.Stayed)
+			f.Close()
+		}
 	}
 	s.do(d)
 }

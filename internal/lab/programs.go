@@ -2,6 +2,7 @@ package lab
 
 import (
 	"fmt"
+	"github.com/tidewater/relay/internal/knob"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -31,7 +32,7 @@ type service struct {
 
 func (l *Lab) services(n node) []service {
 	worker := func(name string, args ...string) machine.Program {
-		env := []string{maxProcs(4), "RELAY_AGENT=" + n.socketPath()}
+		env := []string{maxProcs(knob.Get("wprocs", 4)), fmt.Sprint("GOGC=", knob.Get("wgc", 100)), "RELAY_AGENT=" + n.socketPath()}
 		return machine.Program{Role: name, Path: l.bin(name), Args: args, Env: env, Unprivileged: true}
 	}
 	echo := service{worker("echo"), []uint16{echoPort}}
@@ -47,7 +48,7 @@ func (l *Lab) services(n node) []service {
 func (l *Lab) daemon(n node) machine.Program {
 	switch n.role {
 	case Gateway:
-		return l.relay("agent", 8, append(l.datapathArgs(n), "--socket", n.socketPath()))
+		return l.relay("agent", knob.Get("aprocs", 8), append(l.datapathArgs(n), "--socket", n.socketPath()))
 	case Front:
 		return l.relay("front", 2, append(l.datapathArgs(n), "--steering-skew", l.options.SteeringSkew.String()))
 	case Store:
