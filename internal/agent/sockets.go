@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tidewater/relay/internal/handoff"
+	"github.com/tidewater/relay/internal/knob"
 	"github.com/tidewater/relay/internal/repair"
 	"github.com/tidewater/relay/internal/workerlink"
 )
@@ -114,7 +115,7 @@ func settleAll[A handoff.Action](l *loop, id handoff.ID, all []settlement, settl
 }
 
 // socketsPerThread is a millisecond or two of repair.
-const socketsPerThread = 24
+var socketsPerThread = knob.Get("run", 24)
 
 // sideBySide does a job for each of n sockets.
 func sideBySide[A handoff.Action](n int, job func(i int)) {

@@ -84,7 +84,7 @@ func (p *pace) size() int {
 	if p.earliest.rate > 0 {
 		rate = p.earliest.rate
 	}
-	return min(max(int(rate*batchTime.Seconds()), leastBatch), mostBatch)
+	return min(max(int(rate*batchTime.Seconds()), knob.Get("leastbatch", 128)), mostBatch)
 }
 
 // book returns when a piece of work should start, if it is asked for at now.

@@ -33,7 +33,7 @@ func (op *Operation) round(ctx context.Context, loads []steering.Load, pace *pac
 	if err != nil {
 		return result{trouble: err}
 	}
-	return op.attempt(ctx, placement.Spread(loads, targets, leastBatch), pace, patience)
+	return op.attempt(ctx, placement.Spread(loads, targets, knob.Get("grain", 32)), pace, patience)
 }
 
 func (op *Operation) attempt(ctx context.Context, batches []placement.Batch, pace *pace, patience int) result {
