@@ -2,6 +2,7 @@ package main
 
 import (
 	"os"
+	"runtime"
 	"runtime/debug"
 
 	"github.com/spf13/cobra"
@@ -32,7 +33,7 @@ func newAgentCommand() *cobra.Command {
 				return err
 			}
 			if os.Getenv("GOGC") == "" {
-				debug.SetGCPercent(300) // the heap is small, and a collection lengthens every freeze that it meets
+				defer runtime.KeepAlive(spaceCollections())
 			}
 			return agent.Run(cmd.Context(), agent.Config{
 				Name: flags.node.name, Addr: flags.node.addr, Link: flags.link, PinDir: flags.pinDir, Socket: socket,
@@ -43,4 +44,13 @@ func newAgentCommand() *cobra.Command {
 	flags.register(cmd, monitor.AgentPort)
 	cmd.Flags().StringVar(&socket, "socket", workerlink.DefaultSocket, "where workers find the agent")
 	return cmd
+}
+
+// spaceCollections lets the heap grow by a half and 32 MB between collections,
+// for as long as the ballast lives. A collection lengthens every freeze that it
+// meets, and no percentage alone suits both an empty gateway and a full one.
+// The ballast is never touched, so it takes no memory.
+func spaceCollections() (ballast []byte) {
+	debug.SetGCPercent(50)
+	return make([]byte, 64<<20)
 }
