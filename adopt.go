@@ -3,9 +3,6 @@ package relay
 import (
 	"errors"
 	"fmt"
-	"net/netip"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/tidewater/relay/internal/workerlink"
 )
@@ -13,14 +10,14 @@ import (
 // maxChecks bounds the goroutines that a CheckState which hangs can pile up.
 const maxChecks = 16384
 
-// adopt handles an Adopt, and takes over fd.
-func (l *listener) adopt(m *workerlink.Adopt, fd int) {
-	s, err := l.unpack(m, fd)
+// adopt handles an Adopt.
+func (l *listener) adopt(m *workerlink.Adopt) {
+	s, err := l.restore(m)
 	if err != nil {
-		_ = unix.Close(fd)
 		l.refuse(m, err)
 		return
 	}
+	state := s.state
 	check, err := l.admit(s)
 	if err != nil {
 		_ = s.file.Close()
@@ -35,27 +32,12 @@ func (l *listener) adopt(m *workerlink.Adopt, fd int) {
 	l.checks.Add(1)
 	go func() {
 		defer l.checks.Add(-1)
-		if err := runCheck(check, m.GetCargo().GetState()); err != nil {
+		if err := runCheck(check, state); err != nil {
 			s.dropIf(func() bool { return s.checking }, func() { l.refuse(m, err) })
 			return
 		}
 		s.vote()
 	}()
-}
-
-func (l *listener) unpack(m *workerlink.Adopt, fd int) (*socket, error) {
-	client, clientErr := netip.ParseAddrPort(m.GetClient())
-	service, serviceErr := netip.ParseAddrPort(m.GetService())
-	if err := errors.Join(clientErr, serviceErr, unix.SetNonblock(fd, true)); err != nil {
-		return nil, err
-	}
-	s := newSocket(l, fd, m.GetSocket(), client, service)
-	s.handoff, s.ticket, s.parked, s.checking = m.GetHandoff(), m.GetTicket(), true, true
-	cargo := m.GetCargo()
-	s.state, s.unread, s.unflushed = cargo.GetState(), cargo.GetUnread(), cargo.GetUnflushed()
-	s.resumed, s.closed = cargo.GetResumed(), cargo.GetClosed()
-	s.writeClosed = cargo.GetWriteClosed() || s.closed
-	return s, nil
 }
 
 // admit adds an offered socket if there is room, and returns the check to run.

@@ -49,6 +49,9 @@ func (l *listener) rest(pause time.Duration) bool {
 
 // runLink opens one link, and returns the error that ends it.
 func (l *listener) runLink() error {
+	if _, err := repairHost(); err != nil {
+		return err
+	}
 	c, err := net.DialUnix("unix", nil, &net.UnixAddr{Net: "unix", Name: l.config.Agent})
 	if err != nil {
 		return err
@@ -60,13 +63,24 @@ func (l *listener) runLink() error {
 	link := workerlink.New(c)
 	l.greet(link)
 	defer l.unlink(link)
+	var adopting uint64 // the handoff whose answers are being gathered
 	for {
 		m, fd, err := link.Receive()
 		if err != nil {
 			return err
 		}
+		if next := m.GetAdopt().GetHandoff(); next != adopting {
+			link.Uncork()
+			if adopting = next; adopting != 0 {
+				link.Cork()
+			}
+		}
 		if err := l.handle(m, fd); err != nil {
 			return err
+		}
+		if adopting != 0 && !link.Pending() {
+			adopting = 0
+			link.Uncork()
 		}
 	}
 }
@@ -97,7 +111,7 @@ func (l *listener) greet(link *workerlink.Link) {
 	}
 	for _, s := range l.sockets {
 		if s.parked {
-			_ = link.Show(parkedMessage(s), s.fd)
+			l.sendLocked(parkedMessage(s))
 		}
 	}
 	l.sendLocked(readyMessage())
@@ -127,14 +141,18 @@ func (l *listener) handle(m *workerlink.Message, fd int) error {
 			l.send(declinedMessage(body.Yield.GetHandoff(), body.Yield.GetSocket(), reasonUnknown))
 		}
 	case *workerlink.Message_Adopt:
-		l.adopt(body.Adopt, fd)
+		l.adopt(body.Adopt)
+	case *workerlink.Message_Dump:
+		l.send(doneMessage(body.Dump.GetRequest(), l.dump(body.Dump)))
+	case *workerlink.Message_Confirm:
+		l.send(doneMessage(body.Confirm.GetRequest(), nil))
 	case *workerlink.Message_Resume:
 		if s := l.lookup(body.Resume.GetSocket()); s != nil {
 			s.resume(body.Resume.GetHandoff(), body.Resume.GetEpoch())
 		}
 	case *workerlink.Message_Release:
 		if s := l.lookup(body.Release.GetSocket()); s != nil {
-			s.release(body.Release.GetHandoff())
+			s.release(body.Release.GetHandoff(), body.Release.GetDiscard())
 		}
 	case *workerlink.Message_Rejected:
 		return fmt.Errorf("the agent rejected this worker: %s", body.Rejected.GetReason())
@@ -159,11 +177,4 @@ func (l *listener) sendLocked(m *workerlink.Message) {
 	if l.link != nil {
 		_ = l.link.Send(m, workerlink.NoFD)
 	}
-}
-
-// give answers a pending Yield, whose link is therefore still there, and takes over fd.
-func (l *listener) give(m *workerlink.Message, fd int) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	_ = l.link.Give(m, fd)
 }

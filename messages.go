@@ -35,18 +35,18 @@ func closedMessage(s *socket) *workerlink.Message {
 
 func parkedMessage(s *socket) *workerlink.Message {
 	return &workerlink.Message{Body: &workerlink.Message_Parked{Parked: &workerlink.Parked{
-		Handoff: s.handoff, Socket: s.cookie, Ticket: s.ticket,
+		Handoff: s.handoff, Socket: s.cookie, Adopted: s.dormant != nil,
 	}}}
 }
 
-func yieldedMessage(s *socket) *workerlink.Message {
-	cargo := &workerlink.Cargo{
-		State: s.state, Unread: s.unread, Unflushed: s.unflushed,
-		Resumed: s.resumed, WriteClosed: s.writeClosed, Closed: s.closed,
-	}
+func yieldedMessage(s *socket, size int) *workerlink.Message {
 	return &workerlink.Message{Body: &workerlink.Message_Yielded{Yielded: &workerlink.Yielded{
-		Handoff: s.handoff, Socket: s.cookie, Cargo: cargo,
+		Handoff: s.handoff, Socket: s.cookie, Size: uint64(size),
 	}}}
+}
+
+func doneMessage(request uint64, dumped []*workerlink.Dumped) *workerlink.Message {
+	return &workerlink.Message{Body: &workerlink.Message_Done{Done: &workerlink.Done{Request: request, Dumped: dumped}}}
 }
 
 func adoptedMessage(s *socket) *workerlink.Message {

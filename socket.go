@@ -6,6 +6,8 @@ import (
 	"os"
 	"sync"
 	"syscall"
+
+	"github.com/tidewater/relay/internal/repair"
 )
 
 // A socket is a connection for as long as this worker holds its descriptor.
@@ -14,7 +16,7 @@ import (
 //	waiting   in the listener's queue, for Accept
 //	served    by a conn; each Accept makes a new one, and Handoff spends it
 //	closing   the application is done, and the FIN exchange is not (close.go)
-//	parked    lent to the agent, or offered by it, until a verdict (yield.go)
+//	parked    yielded or restored, until a verdict (yield.go)
 //	gone      the descriptor is closed, or about to be
 //
 // Every system call on the descriptor is made under mu and cannot block, so
@@ -49,8 +51,9 @@ type socket struct {
 	epoch    uint32
 	asked    bool // its Yield awaits an answer
 	parked   bool
-	checking bool // its Adopt awaits an answer
-	ticket   []byte
+	checking bool             // its Adopt awaits an answer
+	fenced   bool             // it was dumped, and so may have missed a chance to send
+	dormant  *repair.Snapshot // what it was restored from, until it is activated
 
 	// Input and output in progress.
 	reading   readCall

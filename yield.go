@@ -3,6 +3,7 @@ package relay
 import (
 	"fmt"
 
+	"github.com/tidewater/relay/internal/repair"
 	"github.com/tidewater/relay/internal/workerlink"
 )
 
@@ -58,7 +59,7 @@ func (s *socket) lend() bool {
 	if !s.asked {
 		return false
 	}
-	loan, err := s.makeLoan()
+	size, err := s.suspend()
 	if err != nil {
 		s.listener.config.Logger.Warn("relay: a connection cannot move", "client", s.client, "reason", err)
 		s.decline(err.Error())
@@ -67,22 +68,30 @@ func (s *socket) lend() bool {
 	s.asked, s.parked = false, true
 	s.interrupt()
 	s.listener.dequeue(s)
-	s.listener.give(yieldedMessage(s), loan)
+	s.listener.send(yieldedMessage(s, size))
 	return true
 }
 
-// makeLoan returns a descriptor for the agent, or why the socket cannot travel.
-func (s *socket) makeLoan() (int, error) {
+// suspend returns the size of what would travel, or why the socket cannot.
+func (s *socket) suspend() (int, error) {
 	if s.broken != nil {
 		return 0, fmt.Errorf("the connection has failed: %w", s.broken)
 	}
 	if limit := s.listener.config.MaxState; len(s.state) > limit {
 		return 0, fmt.Errorf("the state has %d bytes, and the limit is %d", len(s.state), limit)
 	}
-	if size := len(s.state) + len(s.unread) + len(s.unflushed); size > maxCargo {
+	size := len(s.state) + len(s.unread) + len(s.unflushed)
+	if size > maxCargo {
 		return 0, fmt.Errorf("the state and the buffered data have %d bytes, and the limit is %d", size, maxCargo)
 	}
-	return workerlink.Duplicate(s.fd)
+	identity, err := repair.Inspect(s.fd)
+	if err != nil {
+		return 0, err
+	}
+	if size += identity.Queued; size > maxCargo {
+		return 0, fmt.Errorf("the queues and the state have %d bytes, and the limit is %d", size, maxCargo)
+	}
+	return size, repair.Suspend(s.fd)
 }
 
 // serve puts a socket that has no conn back to work.
@@ -102,14 +111,20 @@ func (s *socket) resume(handoff uint64, epoch uint32) {
 	}
 	s.epoch, s.asked = max(s.epoch, epoch), false
 	if s.parked {
-		s.parked, s.ticket = false, nil
+		s.wake()
+		s.parked = false
 		s.serve()
 	}
 }
 
 // release handles the verdict that the socket lives elsewhere. It takes mu.
-func (s *socket) release(handoff uint64) {
-	s.dropIf(func() bool { return handoff == s.handoff }, nil)
+func (s *socket) release(handoff uint64, discard bool) {
+	s.dropIf(func() bool {
+		if handoff == s.handoff && discard {
+			s.silence()
+		}
+		return handoff == s.handoff
+	}, nil)
 }
 
 // agentLost withdraws a Yield, and refuses an Adopt, that was not yet

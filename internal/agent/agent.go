@@ -30,7 +30,6 @@ import (
 	"github.com/tidewater/relay/internal/fleet"
 	"github.com/tidewater/relay/internal/monitor"
 	"github.com/tidewater/relay/internal/pki"
-	"github.com/tidewater/relay/internal/repair"
 	"github.com/tidewater/relay/internal/sockdiag"
 	"github.com/tidewater/relay/internal/steering"
 	"github.com/tidewater/relay/internal/store"
@@ -60,7 +59,6 @@ type agent struct {
 	memory    memory
 
 	gate   *datapath.Gate
-	repair *repair.Host
 	kernel *sockdiag.Conn
 	peers  *wire.Pool
 
@@ -96,10 +94,6 @@ func live(ctx context.Context, c Config, meters *meters) (err error) {
 	if a.namespace, err = ownNamespace(); err != nil {
 		return fmt.Errorf("identify the network namespace: %w", err)
 	}
-	if a.repair, err = repair.Open(); err != nil {
-		return err
-	}
-	defer a.repair.Close()
 	if a.kernel, err = sockdiag.Open(); err != nil {
 		return err
 	}

@@ -28,7 +28,9 @@ func (a *agent) greet(w *worker, conn *net.UnixConn) (handoff.Joined, error) {
 	}
 	_ = conn.SetReadDeadline(time.Time{})
 	// Kept any longer, it would go on taking clients after its worker's death.
-	defer (&socket{fd: fd}).close()
+	if fd != workerlink.NoFD {
+		defer unix.Close(fd)
+	}
 
 	hello := m.GetHello()
 	if hello == nil {

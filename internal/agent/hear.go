@@ -4,18 +4,17 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"net/netip"
 
-	"google.golang.org/protobuf/proto"
+	"golang.org/x/sys/unix"
 
 	"github.com/tidewater/relay/internal/handoff"
-	"github.com/tidewater/relay/internal/repair"
 	"github.com/tidewater/relay/internal/steering"
 	"github.com/tidewater/relay/internal/workerlink"
 )
 
-// hear passes a worker's next message to the loop. It runs outside the loop,
-// and takes nothing on trust that the kernel can be asked.
+// hear passes a worker's next message to the loop. It runs outside the loop.
 func (l *loop) hear(w *worker) error {
 	m, fd, err := w.link.Receive()
 	if err != nil {
@@ -36,11 +35,17 @@ func (l *loop) hear(w *worker) error {
 		d := body.Declined
 		l.post(handoff.Answered{Loan: w.loan(d.Handoff, d.Socket), Declined: cmp.Or(d.Reason, "its worker declined")})
 	case *workerlink.Message_Yielded:
-		l.hearYielded(w, body.Yielded, fd)
+		y := body.Yielded
+		l.post(handoff.Answered{Loan: w.loan(y.Handoff, y.Socket), Size: int(min(y.Size, math.MaxInt32))})
+	case *workerlink.Message_Done:
+		l.do(func() { l.heard(w.id, body.Done.Request, body.Done) })
 	case *workerlink.Message_Parked:
-		return l.hearParked(w, body.Parked, fd)
+		p := body.Parked
+		l.post(handoff.Parked{Loan: w.loan(p.Handoff, p.Socket), Adopted: p.Adopted})
 	default:
-		(&socket{fd: fd}).close()
+		if fd != workerlink.NoFD {
+			unix.Close(fd)
+		}
 		return fmt.Errorf("a worker may not send %T", body)
 	}
 	return nil
@@ -57,87 +62,4 @@ func (l *loop) hearOpened(w *worker, o *workerlink.Opened) error {
 		l.post(handoff.Opened{Worker: w.id, Socket: socketID(w.port, o.Socket), Flow: flow, Epoch: steering.Epoch(o.Epoch)})
 	}
 	return nil
-}
-
-func (l *loop) hearYielded(w *worker, y *workerlink.Yielded, fd int) {
-	lent := &socket{fd: fd}
-	answer := handoff.Answered{Loan: w.loan(y.Handoff, y.Socket)}
-	identity, err := repair.Inspect(fd)
-	err = cmp.Or(l.checkNamespace(fd), err)
-	answer.Size = identity.Queued + proto.Size(y.Cargo)
-
-	l.do(func() {
-		s := l.borrowed[keyOf(answer.Loan)]
-		if s == nil || s.lender != w.id || s.fd != workerlink.NoFD {
-			lent.close() // too late, and its verdict has been sent
-			return
-		}
-		if err == nil && (identity.Cookie != y.Socket || steering.NewFlow(identity.Remote, identity.Local) != s.flow) {
-			err = errors.New("its worker lent another socket")
-		}
-		if err == nil {
-			err = repair.Suspend(fd)
-		}
-		if answer.Declined = errorText(err); err != nil {
-			lent.close()
-		}
-		s.fd, s.cargo = lent.fd, y.Cargo
-		l.step(answer)
-	})
-}
-
-func (l *loop) hearParked(w *worker, p *workerlink.Parked, fd int) error {
-	s := &socket{fd: fd}
-	loan := w.loan(p.Handoff, p.Socket)
-	adopted, err := l.examineParked(s, w.port, p)
-	if err != nil {
-		s.close()
-		return fmt.Errorf("malformed Parked: %w", err)
-	}
-	// One at a time, so that an agent that is short of descriptors gets through them all.
-	return ask(l, func(*handoff.Node) error {
-		if l.parked[loan] != nil || l.workers[w.id] == nil {
-			s.close()
-			return nil
-		}
-		l.parked[loan] = s
-		l.step(handoff.Parked{Loan: loan, Adopted: adopted})
-		return nil
-	})
-}
-
-// examineParked finds out what it would take to wake s, and whether its worker adopted it.
-func (l *loop) examineParked(s *socket, port uint16, p *workerlink.Parked) (adopted bool, err error) {
-	if err := l.checkNamespace(s.fd); err != nil {
-		return false, err
-	}
-	if cookie, err := s.cookie(); err != nil || cookie != p.Socket {
-		return false, errors.New("the descriptor is not the socket that it names")
-	}
-	ticket, err := l.notary.open(p.Socket, p.Ticket)
-	if err != nil {
-		return false, err
-	}
-	identity, err := repair.Inspect(s.fd)
-	if errors.Is(err, repair.ErrClosed) || errors.Is(err, repair.ErrUnmovable) {
-		return ticket.Adopted, nil // there is nothing to wake
-	} else if err != nil {
-		return false, err
-	}
-	if s.flow = steering.NewFlow(identity.Remote, identity.Local); !l.layout.Steers(s.flow) || s.flow.Service.Port() != port {
-		return false, fmt.Errorf("%v is not a connection of the worker's service", s.flow)
-	}
-	if len(ticket.Socket) == 0 {
-		s.fenced = repair.Frozen(s.fd) // which only an agent can have done
-		return ticket.Adopted, nil
-	}
-
-	s.dormant = &repair.Snapshot{}
-	if err := proto.Unmarshal(ticket.Socket, s.dormant); err != nil {
-		return false, err
-	}
-	if local, remote := s.dormant.Ends(); steering.NewFlow(remote, local) != s.flow {
-		return false, errors.New("the ticket is for another connection")
-	}
-	return true, nil
 }

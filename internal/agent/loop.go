@@ -28,9 +28,11 @@ type loop struct {
 
 	workers    map[handoff.WorkerID]*worker
 	portOwners map[uint16]uint32 // by user ID
-	notary     notary
-	borrowed   map[socketKey]*socket
-	parked     map[handoff.Loan]*socket
+	arriving   map[handoff.SocketID]arrival
+	lastName   uint64
+	loans      map[handoff.Loan]loan
+	errands    map[uint64]*errand
+	lastErrand uint64
 	waiting    map[uint64]chan<- handoff.Decided
 	requests   uint64
 }
@@ -40,9 +42,10 @@ func newLoop(ctx context.Context, a *agent) *loop {
 		agent: a, ctx: ctx, inbox: make(chan func(), 4096),
 		workers:    map[handoff.WorkerID]*worker{},
 		portOwners: map[uint16]uint32{},
-		notary:     notary{a.layout.HashKey},
-		borrowed:   map[socketKey]*socket{},
-		parked:     map[handoff.Loan]*socket{},
+		arriving:   map[handoff.SocketID]arrival{},
+		lastName:   rand.Uint64(),
+		loans:      map[handoff.Loan]loan{},
+		errands:    map[uint64]*errand{},
 		waiting:    map[uint64]chan<- handoff.Decided{},
 	}
 }
@@ -50,7 +53,7 @@ func newLoop(ctx context.Context, a *agent) *loop {
 // run returns an error if the gate fails it. Starting again from what the gate
 // really holds is the only safe way on.
 func (l *loop) run() error {
-	defer l.stop()
+	defer l.background.Wait()
 	due := now()
 	tick := time.NewTimer(0)
 	for l.failure == nil {
@@ -77,16 +80,6 @@ func (l *loop) run() error {
 		}
 	}
 	return l.failure
-}
-
-func (l *loop) stop() {
-	l.background.Wait()
-	for _, s := range l.borrowed {
-		s.close()
-	}
-	for _, s := range l.parked {
-		s.close()
-	}
 }
 
 // do has the loop run f, unless the agent stops.

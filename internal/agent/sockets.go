@@ -1,172 +1,143 @@
 package agent
 
 import (
-	"slices"
-	"sync"
+	"cmp"
 	"time"
 
 	"github.com/tidewater/relay/internal/handoff"
-	"github.com/tidewater/relay/internal/repair"
+	"github.com/tidewater/relay/internal/steering"
 	"github.com/tidewater/relay/internal/workerlink"
 )
 
-// The actions on sockets. Those with work for the kernel run in the background,
-// and the Node sends no other for the same sockets until they have answered.
+// The actions on sockets. The agent holds none: it tells their workers what to do.
+
+const (
+	dumpPatience   = 250 * time.Millisecond
+	settlePatience = time.Second
+)
+
+// A loan is a socket that its worker has been asked to park.
+type loan struct {
+	flow   steering.Flow
+	frozen bool // its verdict has work for the kernel
+}
+
+// An arrival is a snapshot that has no worker yet.
+type arrival struct {
+	handoff.Conn
+	dumpedBy time.Duration
+}
 
 func (l *loop) yield(a handoff.Yield) {
-	l.borrowed[keyOf(a.Loan)] = &socket{flow: a.Flow, lender: a.Worker, fd: workerlink.NoFD}
+	l.loans[a.Loan] = loan{flow: a.Flow}
 	l.workers[a.Worker].yield(a.Loan)
 }
 
+// dump comes after the fence.
 func (l *loop) dump(a handoff.Dump) {
-	sockets := make([]*socket, len(a.Loans))
-	for i, loan := range a.Loans {
-		sockets[i] = l.borrowed[keyOf(loan)]
-		sockets[i].fenced = true
+	results := make([]handoff.Result, len(a.Loans))
+	shares := map[handoff.WorkerID][]int{}
+	for i, name := range a.Loans {
+		results[i].Failed = "its worker did not dump it in time"
+		if l.workers[name.Worker] != nil {
+			l.loans[name] = loan{l.loans[name].flow, true}
+			shares[name.Worker] = append(shares[name.Worker], i)
+		}
 	}
-	l.background.Go(func() {
-		results := make([]handoff.Result, len(sockets))
-		sideBySide[handoff.Dump](len(sockets), func(i int) {
-			snapshot, err := sockets[i].dump(l.repair, a.Insist)
-			results[i] = handoff.Result{Snapshot: snapshot, Failed: errorText(err)}
-		})
-		l.post(handoff.Dumped{Handoff: a.Handoff, Results: results})
-	})
+	e := &errand{
+		awaited: map[handoff.WorkerID]func(*workerlink.Done){},
+		finish:  func() { l.queued = append(l.queued, handoff.Dumped{Handoff: a.Handoff, Results: results}) },
+	}
+	for w, share := range shares {
+		e.awaited[w] = func(done *workerlink.Done) {
+			if len(done.GetDumped()) != len(share) {
+				return
+			}
+			for k, d := range done.Dumped {
+				results[share[k]] = handoff.Result{Snapshot: d.Frozen, Failed: d.Failed}
+			}
+		}
+	}
+	request := l.await(e, dumpPatience)
+	for w, share := range shares {
+		order := &workerlink.Dump{Request: request, Handoff: uint64(a.Handoff), Insist: a.Insist}
+		for _, i := range share {
+			order.Sockets = append(order.Sockets, cookieOf(a.Loans[i].Socket))
+		}
+		l.workers[w].dump(order)
+	}
 }
 
+// restore only names the sockets. A worker makes each as it adopts it, so
+// restoring and adopting take one round trip between them.
 func (l *loop) restore(a handoff.Restore) {
-	begun := time.Now()
-	l.background.Go(func() {
-		sockets := make([]*socket, len(a.Conns))
-		results := make([]handoff.Result, len(a.Conns))
-		sideBySide[handoff.Restore](len(sockets), func(i int) {
-			s, id, err := restoreSocket(l.repair, l.notary, a.Conns[i], a.Age+time.Since(begun))
-			sockets[i], results[i] = s, handoff.Result{Socket: id, Failed: errorText(err)}
-		})
-		l.do(func() {
-			for i, s := range sockets {
-				if s != nil {
-					l.borrowed[socketKey{a.Handoff, results[i].Socket}] = s
-				}
-			}
-			l.step(handoff.Restored{Handoff: a.Handoff, Results: results})
-		})
-	})
+	results := make([]handoff.Result, len(a.Conns))
+	dumpedBy := now() - a.Age
+	for i, c := range a.Conns {
+		l.lastName++
+		const aboveAllCookies = 1 << (cookieBits - 1)
+		results[i].Socket = socketID(c.Flow.Service.Port(), l.lastName|aboveAllCookies)
+		l.arriving[results[i].Socket] = arrival{c, dumpedBy}
+	}
+	l.queued = append(l.queued, handoff.Restored{Handoff: a.Handoff, Results: results})
 }
 
 func (l *loop) adopt(a handoff.Adopt) {
-	s := l.borrowed[keyOf(a.Loan)]
-	if s.dormant == nil {
-		s.ticket = l.notary.issue(cookieOf(a.Socket), nil)
-	}
-	l.workers[a.Worker].adopt(a.Loan, s)
-	s.cargo, s.ticket = nil, nil
-}
-
-// A settlement is the end of one loan.
-type settlement struct {
-	handoff.Verdict
-	socket *socket // nil if it was never lent, or has been settled with another worker
-	worker *worker // nil if it has left
-	parked bool
-}
-
-func (l *loop) take(v handoff.Verdict) settlement {
-	s := settlement{Verdict: v, worker: l.workers[v.Worker]}
-	if s.socket, s.parked = l.parked[v.Loan]; s.parked {
-		delete(l.parked, v.Loan)
-	} else {
-		s.socket = l.borrowed[keyOf(v.Loan)]
-		delete(l.borrowed, keyOf(v.Loan))
-	}
-	return s
-}
-
-// settleAll ends loans. A socket that is running may be asked for again at
-// once, so its verdict has to be sent at once. Only frozen ones take time.
-func settleAll[A handoff.Action](l *loop, id handoff.ID, all []settlement, settle func(settlement)) {
-	frozen := slices.ContainsFunc(all, func(s settlement) bool {
-		return s.socket != nil && !s.parked && (s.socket.fenced || s.socket.dormant != nil)
-	})
-	if !frozen {
-		for i, s := range all {
-			settle(s)
-			progress[A](i+1, len(all))
-		}
-		l.queued = append(l.queued, handoff.Settled{Handoff: id})
+	arrived, ok := l.arriving[a.Socket]
+	if !ok {
+		l.queued = append(l.queued, handoff.Answered{Loan: a.Loan, Declined: "sockets cannot pass between the workers of one host"})
 		return
 	}
-	l.background.Go(func() {
-		sideBySide[A](len(all), func(i int) { settle(all[i]) })
-		l.post(handoff.Settled{Handoff: id})
-	})
+	delete(l.arriving, a.Socket)
+	l.loans[a.Loan] = loan{a.Flow, true}
+	l.workers[a.Worker].adopt(a.Loan, arrived)
 }
 
-// socketsPerThread is a millisecond or two of repair.
-const socketsPerThread = 24
+// frozenFlows are those that each worker has to wake or discard.
+type frozenFlows map[handoff.WorkerID][]steering.Flow
 
-// sideBySide does a job for each of n sockets, so that a big handoff freezes
-// them little longer than a small one.
-func sideBySide[A handoff.Action](n int, job func(i int)) {
-	run := func(from int) {
-		for i := from; i < min(from+socketsPerThread, n); i++ {
-			job(i)
-			progress[A](i+1, n)
-		}
+func (l *loop) endLoan(name handoff.Loan, frozen frozenFlows) {
+	if ended := l.loans[name]; ended.frozen && l.workers[name.Worker] != nil {
+		frozen[name.Worker] = append(frozen[name.Worker], ended.flow)
 	}
-	var others sync.WaitGroup
-	for from := socketsPerThread; from < n; from += socketsPerThread {
-		others.Go(func() { run(from) })
-	}
-	run(0)
-	others.Wait()
+	delete(l.loans, name)
+	delete(l.arriving, name.Socket)
 }
 
 func (l *loop) resume(a handoff.Resume) {
-	all := make([]settlement, len(a.Verdicts))
-	for i, v := range a.Verdicts {
-		all[i] = l.take(v)
+	frozen := frozenFlows{}
+	for _, v := range a.Verdicts {
+		l.endLoan(v.Loan, frozen)
+		l.workers[v.Worker].resume(v)
 	}
-	settleAll[handoff.Resume](l, a.Handoff, all, func(s settlement) {
-		defer s.socket.close()
-		if s.parked && s.socket.broken() {
-			s.worker.release(s.Loan)
-			l.queued = append(l.queued, handoff.Closed{Worker: s.Worker, Socket: s.Socket})
-			return
-		}
-		if err := s.socket.wake(l.repair); err != nil {
-			// Its stream may have a hole now. A reset is the honest outcome.
-			l.counters.add(dropUnwoken, 1)
-			l.Log.Error("could not wake a socket, so ending it", "flow", s.socket.flow, "error", err)
-			l.discard(s.socket)
-		}
-		s.worker.resume(s.Verdict)
-	})
+	l.awaitVerdicts(a.Handoff, frozen, false)
 }
 
 func (l *loop) release(a handoff.Release) {
-	all := make([]settlement, len(a.Loans))
-	for i, loan := range a.Loans {
-		all[i] = l.take(handoff.Verdict{Loan: loan})
+	frozen := frozenFlows{}
+	for _, name := range a.Loans {
+		l.endLoan(name, frozen)
+		l.workers[name.Worker].release(name, a.Discard)
 	}
-	settleAll[handoff.Release](l, a.Handoff, all, func(s settlement) {
-		if a.Discard && s.socket != nil {
-			l.discard(s.socket)
+	l.awaitVerdicts(a.Handoff, frozen, a.Discard)
+}
+
+// awaitVerdicts settles when the workers have obeyed. What one fails to discard
+// the agent destroys by its tuple, but it cannot wake a socket for a worker.
+func (l *loop) awaitVerdicts(id handoff.ID, frozen frozenFlows, discard bool) {
+	e := &errand{
+		awaited: map[handoff.WorkerID]func(*workerlink.Done){},
+		finish:  func() { l.queued = append(l.queued, handoff.Settled{Handoff: id}) },
+	}
+	for w, flows := range frozen {
+		e.awaited[w] = func(done *workerlink.Done) {
+			if done == nil && discard {
+				l.failure = cmp.Or(l.failure, l.destroy(flows))
+			}
 		}
-		s.socket.close()
-		s.worker.release(s.Loan)
-	})
-}
-
-func (l *loop) discard(s *socket) {
-	if err := repair.Discard(s.fd); err != nil {
-		l.Log.Error("could not discard a socket", "flow", s.flow, "error", err)
 	}
-}
-
-func errorText(err error) string {
-	if err == nil {
-		return ""
+	request := l.await(e, settlePatience)
+	for w := range frozen {
+		l.workers[w].confirm(request)
 	}
-	return err.Error()
 }

@@ -1,8 +1,6 @@
 package agent
 
 import (
-	"golang.org/x/sys/unix"
-
 	"github.com/tidewater/relay/internal/handoff"
 	wl "github.com/tidewater/relay/internal/workerlink"
 )
@@ -40,17 +38,18 @@ func (w *worker) yield(l handoff.Loan) {
 	w.send(&wl.Message{Body: &wl.Message_Yield{Yield: &wl.Yield{Handoff: uint64(l.Handoff), Socket: cookieOf(l.Socket)}}}, wl.NoFD)
 }
 
-func (w *worker) adopt(l handoff.Loan, s *socket) {
-	if w == nil {
-		return
-	}
-	// The next agent reads from the kernel whose port this is.
-	_ = unix.Fchown(s.fd, int(w.uid), -1)
+func (w *worker) adopt(l handoff.Loan, a arrival) {
 	w.send(&wl.Message{Body: &wl.Message_Adopt{Adopt: &wl.Adopt{
 		Handoff: uint64(l.Handoff), Socket: cookieOf(l.Socket),
-		Client: s.flow.Client.String(), Service: s.flow.Service.String(),
-		Cargo: s.cargo, Ticket: s.ticket,
-	}}}, s.fd)
+		Client: a.Flow.Client.String(), Service: a.Flow.Service.String(),
+		Frozen: a.Snapshot, DumpedBy: int64(a.dumpedBy),
+	}}}, wl.NoFD)
+}
+
+func (w *worker) dump(d *wl.Dump) { w.send(&wl.Message{Body: &wl.Message_Dump{Dump: d}}, wl.NoFD) }
+
+func (w *worker) confirm(request uint64) {
+	w.send(&wl.Message{Body: &wl.Message_Confirm{Confirm: &wl.Confirm{Request: request}}}, wl.NoFD)
 }
 
 func (w *worker) resume(v handoff.Verdict) {
@@ -58,8 +57,9 @@ func (w *worker) resume(v handoff.Verdict) {
 	w.send(&wl.Message{Body: &wl.Message_Resume{Resume: resume}}, wl.NoFD)
 }
 
-func (w *worker) release(l handoff.Loan) {
-	w.send(&wl.Message{Body: &wl.Message_Release{Release: &wl.Release{Handoff: uint64(l.Handoff), Socket: cookieOf(l.Socket)}}}, wl.NoFD)
+func (w *worker) release(l handoff.Loan, discard bool) {
+	release := &wl.Release{Handoff: uint64(l.Handoff), Socket: cookieOf(l.Socket), Discard: discard}
+	w.send(&wl.Message{Body: &wl.Message_Release{Release: release}}, wl.NoFD)
 }
 
 func (w *worker) reject(reason error) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"maps"
 	"net"
 	"os"
 	"path/filepath"
@@ -100,11 +101,9 @@ func (l *loop) join(w *worker, joined handoff.Joined) error {
 
 func (l *loop) forgetWorker(left handoff.Left) {
 	delete(l.workers, left.Worker)
-	for loan, s := range l.parked {
-		if loan.Worker == left.Worker {
-			s.close()
-			delete(l.parked, loan)
-		}
+	maps.DeleteFunc(l.loans, func(name handoff.Loan, _ loan) bool { return name.Worker == left.Worker })
+	for request := range l.errands {
+		l.heard(left.Worker, request, nil)
 	}
 	l.step(left)
 }

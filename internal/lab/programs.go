@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"strings"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/tidewater/relay/internal/lab/fabric"
 	"github.com/tidewater/relay/internal/lab/machine"
 	"github.com/tidewater/relay/internal/pki"
@@ -31,8 +33,9 @@ type service struct {
 
 func (l *Lab) services(n node) []service {
 	worker := func(name string, args ...string) machine.Program {
+		repairing := []uintptr{unix.CAP_NET_ADMIN, unix.CAP_NET_RAW}
 		env := []string{maxProcs(4), "RELAY_AGENT=" + n.socketPath()}
-		return machine.Program{Role: name, Path: l.bin(name), Args: args, Env: env, Unprivileged: true}
+		return machine.Program{Role: name, Path: l.bin(name), Args: args, Env: env, Unprivileged: true, Capabilities: repairing}
 	}
 	tidewater := worker("tidewater", "gateway", "--name", n.name, "--backbone", l.backbone.addr(),
 		"--cert", l.serviceFile(pki.CertFile), "--key", l.serviceFile(pki.KeyFile))

@@ -15,7 +15,7 @@ var (
 	// Records are the keys and values in the store.
 	Records = Span{Of: "the store's records", Oldest: 1, Newest: 1}
 	// Worker is the protocol between an agent and its workers.
-	Worker = Span{Of: "the worker protocol", Oldest: 1, Newest: 1}
+	Worker = Span{Of: "the worker protocol", Oldest: 2, Newest: 2}
 )
 
 // Maps is the shape and meaning of all that a daemon pins, its memo included.

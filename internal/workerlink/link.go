@@ -11,7 +11,7 @@ import (
 
 const (
 	// Version is the version of the protocol that this package speaks.
-	Version = 1
+	Version = 2
 	// DefaultSocket is where an agent listens unless told otherwise.
 	DefaultSocket = "/run/relay/agent.sock"
 	// NoFD stands for the descriptor of a message that has none.
@@ -33,9 +33,10 @@ type Link struct {
 	wake    chan struct{} // tells the writer to look at the queue
 	stopped chan struct{} // closed when the writer has ended
 
-	mu    sync.Mutex
-	queue batch
-	err   error // why the link takes no more messages
+	mu     sync.Mutex
+	queue  batch
+	corked bool  // the writer is not woken for new messages
+	err    error // why the link takes no more messages
 
 	receiving sync.Mutex
 	rights    rightsReader
@@ -100,10 +101,6 @@ func (l *Link) wakeWriter() {
 
 // carriesDescriptor reports whether m is marked "+fd" in the protocol.
 func carriesDescriptor(m *Message) bool {
-	switch m.GetBody().(type) {
-	case *Message_Parked, *Message_Yielded, *Message_Adopt:
-		return true
-	}
 	return m.GetHello().GetListening()
 }
 

@@ -40,6 +40,17 @@ func (l *Link) Receive() (m *Message, fd int, err error) {
 	return m, fd, nil
 }
 
+// Pending reports whether Receive would return without waiting.
+func (l *Link) Pending() bool {
+	l.receiving.Lock()
+	defer l.receiving.Unlock()
+	if l.frames.Buffered() < headerSize {
+		return false
+	}
+	header, _ := l.frames.Peek(headerSize)
+	return l.frames.Buffered()-headerSize >= int(binary.BigEndian.Uint32(header))
+}
+
 func decode(r *bufio.Reader) (*Message, error) {
 	header, err := take(r, headerSize)
 	if err != nil {

@@ -75,8 +75,25 @@ func (l *Link) enqueue(m *Message, fd int, given bool) error {
 	if len(l.queue.bytes) > maxQueuedBytes || len(l.queue.fds) >= maxQueuedDescriptors {
 		return errQueueFull
 	}
-	defer l.wakeWriter()
+	if !l.corked {
+		defer l.wakeWriter()
+	}
 	return l.queue.add(m, fd, given)
+}
+
+// Cork lets messages gather until Uncork, so that they wake the peer once.
+func (l *Link) Cork() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.corked = true
+}
+
+// Uncork sends what has gathered.
+func (l *Link) Uncork() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.corked = false
+	l.wakeWriter()
 }
 
 // write sends whatever has been queued while it was sending the last batch.

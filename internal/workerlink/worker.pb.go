@@ -39,11 +39,14 @@ type Message struct {
 	//	*Message_Adopted
 	//	*Message_Declined
 	//	*Message_Retire
+	//	*Message_Done
 	//	*Message_Rejected
 	//	*Message_Yield
 	//	*Message_Adopt
 	//	*Message_Resume
 	//	*Message_Release
+	//	*Message_Dump
+	//	*Message_Confirm
 	Body          isMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -167,6 +170,15 @@ func (x *Message) GetRetire() *Retire {
 	return nil
 }
 
+func (x *Message) GetDone() *Done {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Done); ok {
+			return x.Done
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetRejected() *Rejected {
 	if x != nil {
 		if x, ok := x.Body.(*Message_Rejected); ok {
@@ -212,6 +224,24 @@ func (x *Message) GetRelease() *Release {
 	return nil
 }
 
+func (x *Message) GetDump() *Dump {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Dump); ok {
+			return x.Dump
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetConfirm() *Confirm {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Confirm); ok {
+			return x.Confirm
+		}
+	}
+	return nil
+}
+
 type isMessage_Body interface {
 	isMessage_Body()
 }
@@ -230,7 +260,7 @@ type Message_Closed struct {
 }
 
 type Message_Parked struct {
-	Parked *Parked `protobuf:"bytes,4,opt,name=parked,proto3,oneof"` // +fd
+	Parked *Parked `protobuf:"bytes,4,opt,name=parked,proto3,oneof"`
 }
 
 type Message_Ready struct {
@@ -238,7 +268,7 @@ type Message_Ready struct {
 }
 
 type Message_Yielded struct {
-	Yielded *Yielded `protobuf:"bytes,6,opt,name=yielded,proto3,oneof"` // +fd
+	Yielded *Yielded `protobuf:"bytes,6,opt,name=yielded,proto3,oneof"`
 }
 
 type Message_Adopted struct {
@@ -253,6 +283,10 @@ type Message_Retire struct {
 	Retire *Retire `protobuf:"bytes,9,opt,name=retire,proto3,oneof"`
 }
 
+type Message_Done struct {
+	Done *Done `protobuf:"bytes,10,opt,name=done,proto3,oneof"`
+}
+
 type Message_Rejected struct {
 	// From the agent.
 	Rejected *Rejected `protobuf:"bytes,16,opt,name=rejected,proto3,oneof"`
@@ -263,7 +297,7 @@ type Message_Yield struct {
 }
 
 type Message_Adopt struct {
-	Adopt *Adopt `protobuf:"bytes,18,opt,name=adopt,proto3,oneof"` // +fd
+	Adopt *Adopt `protobuf:"bytes,18,opt,name=adopt,proto3,oneof"`
 }
 
 type Message_Resume struct {
@@ -272,6 +306,14 @@ type Message_Resume struct {
 
 type Message_Release struct {
 	Release *Release `protobuf:"bytes,20,opt,name=release,proto3,oneof"`
+}
+
+type Message_Dump struct {
+	Dump *Dump `protobuf:"bytes,21,opt,name=dump,proto3,oneof"`
+}
+
+type Message_Confirm struct {
+	Confirm *Confirm `protobuf:"bytes,22,opt,name=confirm,proto3,oneof"`
 }
 
 func (*Message_Hello) isMessage_Body() {}
@@ -292,6 +334,8 @@ func (*Message_Declined) isMessage_Body() {}
 
 func (*Message_Retire) isMessage_Body() {}
 
+func (*Message_Done) isMessage_Body() {}
+
 func (*Message_Rejected) isMessage_Body() {}
 
 func (*Message_Yield) isMessage_Body() {}
@@ -301,6 +345,10 @@ func (*Message_Adopt) isMessage_Body() {}
 func (*Message_Resume) isMessage_Body() {}
 
 func (*Message_Release) isMessage_Body() {}
+
+func (*Message_Dump) isMessage_Body() {}
+
+func (*Message_Confirm) isMessage_Body() {}
 
 // Hello opens a link, which serves one listener. An Opened follows for every
 // socket that the worker holds, then a Parked for those that await a verdict,
@@ -637,13 +685,13 @@ func (x *Yield) GetSocket() uint64 {
 	return 0
 }
 
-// Yielded lends a socket. The worker parks its own descriptor: it keeps it
-// open, and does not touch it until the verdict.
+// Yielded says that the worker has parked a socket, and that it can move.
 type Yielded struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Handoff       uint64                 `protobuf:"varint,1,opt,name=handoff,proto3" json:"handoff,omitempty"`
 	Socket        uint64                 `protobuf:"varint,2,opt,name=socket,proto3" json:"socket,omitempty"`
-	Cargo         *Cargo                 `protobuf:"bytes,3,opt,name=cargo,proto3" json:"cargo,omitempty"`
+	Cargo         *Cargo                 `protobuf:"bytes,3,opt,name=cargo,proto3" json:"cargo,omitempty"` // only in version 1
+	Size          uint64                 `protobuf:"varint,4,opt,name=size,proto3" json:"size,omitempty"`  // of its queues and cargo
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -699,24 +747,304 @@ func (x *Yielded) GetCargo() *Cargo {
 	return nil
 }
 
-// Adopt offers a dormant socket. The answer is Adopted, once the worker has
-// checked the cargo and parked the socket, or Declined, once it has closed it.
+func (x *Yielded) GetSize() uint64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+// Dump says that yielded sockets are now fenced and held. The answer is Done.
+type Dump struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Request       uint64                 `protobuf:"varint,1,opt,name=request,proto3" json:"request,omitempty"`
+	Handoff       uint64                 `protobuf:"varint,2,opt,name=handoff,proto3" json:"handoff,omitempty"`
+	Sockets       []uint64               `protobuf:"varint,3,rep,packed,name=sockets,proto3" json:"sockets,omitempty"`
+	Insist        bool                   `protobuf:"varint,4,opt,name=insist,proto3" json:"insist,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Dump) Reset() {
+	*x = Dump{}
+	mi := &file_worker_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Dump) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Dump) ProtoMessage() {}
+
+func (x *Dump) ProtoReflect() protoreflect.Message {
+	mi := &file_worker_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Dump.ProtoReflect.Descriptor instead.
+func (*Dump) Descriptor() ([]byte, []int) {
+	return file_worker_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Dump) GetRequest() uint64 {
+	if x != nil {
+		return x.Request
+	}
+	return 0
+}
+
+func (x *Dump) GetHandoff() uint64 {
+	if x != nil {
+		return x.Handoff
+	}
+	return 0
+}
+
+func (x *Dump) GetSockets() []uint64 {
+	if x != nil {
+		return x.Sockets
+	}
+	return nil
+}
+
+func (x *Dump) GetInsist() bool {
+	if x != nil {
+		return x.Insist
+	}
+	return false
+}
+
+// Confirm is answered by Done, once the worker has acted on all that came before.
+type Confirm struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Request       uint64                 `protobuf:"varint,1,opt,name=request,proto3" json:"request,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Confirm) Reset() {
+	*x = Confirm{}
+	mi := &file_worker_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Confirm) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Confirm) ProtoMessage() {}
+
+func (x *Confirm) ProtoReflect() protoreflect.Message {
+	mi := &file_worker_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Confirm.ProtoReflect.Descriptor instead.
+func (*Confirm) Descriptor() ([]byte, []int) {
+	return file_worker_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Confirm) GetRequest() uint64 {
+	if x != nil {
+		return x.Request
+	}
+	return 0
+}
+
+type Done struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Request       uint64                 `protobuf:"varint,1,opt,name=request,proto3" json:"request,omitempty"`
+	Dumped        []*Dumped              `protobuf:"bytes,2,rep,name=dumped,proto3" json:"dumped,omitempty"` // in the order of a Dump's sockets
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Done) Reset() {
+	*x = Done{}
+	mi := &file_worker_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Done) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Done) ProtoMessage() {}
+
+func (x *Done) ProtoReflect() protoreflect.Message {
+	mi := &file_worker_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Done.ProtoReflect.Descriptor instead.
+func (*Done) Descriptor() ([]byte, []int) {
+	return file_worker_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Done) GetRequest() uint64 {
+	if x != nil {
+		return x.Request
+	}
+	return 0
+}
+
+func (x *Done) GetDumped() []*Dumped {
+	if x != nil {
+		return x.Dumped
+	}
+	return nil
+}
+
+type Dumped struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Frozen        []byte                 `protobuf:"bytes,1,opt,name=frozen,proto3" json:"frozen,omitempty"` // a Frozen
+	Failed        string                 `protobuf:"bytes,2,opt,name=failed,proto3" json:"failed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Dumped) Reset() {
+	*x = Dumped{}
+	mi := &file_worker_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Dumped) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Dumped) ProtoMessage() {}
+
+func (x *Dumped) ProtoReflect() protoreflect.Message {
+	mi := &file_worker_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Dumped.ProtoReflect.Descriptor instead.
+func (*Dumped) Descriptor() ([]byte, []int) {
+	return file_worker_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Dumped) GetFrozen() []byte {
+	if x != nil {
+		return x.Frozen
+	}
+	return nil
+}
+
+func (x *Dumped) GetFailed() string {
+	if x != nil {
+		return x.Failed
+	}
+	return ""
+}
+
+// Frozen is a whole connection. Only workers read it.
+type Frozen struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Socket        []byte                 `protobuf:"bytes,1,opt,name=socket,proto3" json:"socket,omitempty"` // a relay.repair.Snapshot
+	Cargo         *Cargo                 `protobuf:"bytes,2,opt,name=cargo,proto3" json:"cargo,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Frozen) Reset() {
+	*x = Frozen{}
+	mi := &file_worker_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Frozen) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Frozen) ProtoMessage() {}
+
+func (x *Frozen) ProtoReflect() protoreflect.Message {
+	mi := &file_worker_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Frozen.ProtoReflect.Descriptor instead.
+func (*Frozen) Descriptor() ([]byte, []int) {
+	return file_worker_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Frozen) GetSocket() []byte {
+	if x != nil {
+		return x.Socket
+	}
+	return nil
+}
+
+func (x *Frozen) GetCargo() *Cargo {
+	if x != nil {
+		return x.Cargo
+	}
+	return nil
+}
+
+// Adopt says that a flow is fenced and held here, and asks the worker to restore
+// it. The answer is Adopted, once the worker has checked the cargo and parked
+// the socket, or Declined, once it has closed it.
 type Adopt struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Handoff uint64                 `protobuf:"varint,1,opt,name=handoff,proto3" json:"handoff,omitempty"`
-	Socket  uint64                 `protobuf:"varint,2,opt,name=socket,proto3" json:"socket,omitempty"`
-	Client  string                 `protobuf:"bytes,3,opt,name=client,proto3" json:"client,omitempty"`
-	Service string                 `protobuf:"bytes,4,opt,name=service,proto3" json:"service,omitempty"`
-	Cargo   *Cargo                 `protobuf:"bytes,5,opt,name=cargo,proto3" json:"cargo,omitempty"`
-	// Opaque. The worker keeps it while the socket is parked, for an agent that restarts.
-	Ticket        []byte `protobuf:"bytes,6,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Handoff       uint64                 `protobuf:"varint,1,opt,name=handoff,proto3" json:"handoff,omitempty"`
+	Socket        uint64                 `protobuf:"varint,2,opt,name=socket,proto3" json:"socket,omitempty"` // the agent's name for it, which stands in for its cookie
+	Client        string                 `protobuf:"bytes,3,opt,name=client,proto3" json:"client,omitempty"`
+	Service       string                 `protobuf:"bytes,4,opt,name=service,proto3" json:"service,omitempty"`
+	Cargo         *Cargo                 `protobuf:"bytes,5,opt,name=cargo,proto3" json:"cargo,omitempty"`                        // only in version 1
+	Ticket        []byte                 `protobuf:"bytes,6,opt,name=ticket,proto3" json:"ticket,omitempty"`                      // only in version 1
+	Frozen        []byte                 `protobuf:"bytes,7,opt,name=frozen,proto3" json:"frozen,omitempty"`                      // a Frozen
+	DumpedBy      int64                  `protobuf:"varint,8,opt,name=dumped_by,json=dumpedBy,proto3" json:"dumped_by,omitempty"` // no later than the dump, in nanoseconds of this host's CLOCK_MONOTONIC
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Adopt) Reset() {
 	*x = Adopt{}
-	mi := &file_worker_proto_msgTypes[8]
+	mi := &file_worker_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -728,7 +1056,7 @@ func (x *Adopt) String() string {
 func (*Adopt) ProtoMessage() {}
 
 func (x *Adopt) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[8]
+	mi := &file_worker_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -741,7 +1069,7 @@ func (x *Adopt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Adopt.ProtoReflect.Descriptor instead.
 func (*Adopt) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{8}
+	return file_worker_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Adopt) GetHandoff() uint64 {
@@ -786,6 +1114,20 @@ func (x *Adopt) GetTicket() []byte {
 	return nil
 }
 
+func (x *Adopt) GetFrozen() []byte {
+	if x != nil {
+		return x.Frozen
+	}
+	return nil
+}
+
+func (x *Adopt) GetDumpedBy() int64 {
+	if x != nil {
+		return x.DumpedBy
+	}
+	return 0
+}
+
 type Adopted struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Handoff       uint64                 `protobuf:"varint,1,opt,name=handoff,proto3" json:"handoff,omitempty"`
@@ -796,7 +1138,7 @@ type Adopted struct {
 
 func (x *Adopted) Reset() {
 	*x = Adopted{}
-	mi := &file_worker_proto_msgTypes[9]
+	mi := &file_worker_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -808,7 +1150,7 @@ func (x *Adopted) String() string {
 func (*Adopted) ProtoMessage() {}
 
 func (x *Adopted) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[9]
+	mi := &file_worker_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -821,7 +1163,7 @@ func (x *Adopted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Adopted.ProtoReflect.Descriptor instead.
 func (*Adopted) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{9}
+	return file_worker_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Adopted) GetHandoff() uint64 {
@@ -849,7 +1191,7 @@ type Declined struct {
 
 func (x *Declined) Reset() {
 	*x = Declined{}
-	mi := &file_worker_proto_msgTypes[10]
+	mi := &file_worker_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -861,7 +1203,7 @@ func (x *Declined) String() string {
 func (*Declined) ProtoMessage() {}
 
 func (x *Declined) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[10]
+	mi := &file_worker_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -874,7 +1216,7 @@ func (x *Declined) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Declined.ProtoReflect.Descriptor instead.
 func (*Declined) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{10}
+	return file_worker_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Declined) GetHandoff() uint64 {
@@ -898,19 +1240,20 @@ func (x *Declined) GetReason() string {
 	return ""
 }
 
-// Parked lends a socket again whose verdict was lost with the last link.
+// Parked reports a socket whose verdict was lost with the last link.
 type Parked struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Handoff       uint64                 `protobuf:"varint,1,opt,name=handoff,proto3" json:"handoff,omitempty"`
 	Socket        uint64                 `protobuf:"varint,2,opt,name=socket,proto3" json:"socket,omitempty"`
-	Ticket        []byte                 `protobuf:"bytes,3,opt,name=ticket,proto3" json:"ticket,omitempty"` // from Adopt; empty after Yielded
+	Ticket        []byte                 `protobuf:"bytes,3,opt,name=ticket,proto3" json:"ticket,omitempty"`    // only in version 1
+	Adopted       bool                   `protobuf:"varint,4,opt,name=adopted,proto3" json:"adopted,omitempty"` // else yielded
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Parked) Reset() {
 	*x = Parked{}
-	mi := &file_worker_proto_msgTypes[11]
+	mi := &file_worker_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -922,7 +1265,7 @@ func (x *Parked) String() string {
 func (*Parked) ProtoMessage() {}
 
 func (x *Parked) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[11]
+	mi := &file_worker_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -935,7 +1278,7 @@ func (x *Parked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parked.ProtoReflect.Descriptor instead.
 func (*Parked) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{11}
+	return file_worker_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Parked) GetHandoff() uint64 {
@@ -959,6 +1302,13 @@ func (x *Parked) GetTicket() []byte {
 	return nil
 }
 
+func (x *Parked) GetAdopted() bool {
+	if x != nil {
+		return x.Adopted
+	}
+	return false
+}
+
 // Resume is the verdict that the worker serves the socket, with its cargo. It
 // also withdraws a Yield that has not been answered. A verdict that names
 // another handoff than the socket's latest is ignored.
@@ -973,7 +1323,7 @@ type Resume struct {
 
 func (x *Resume) Reset() {
 	*x = Resume{}
-	mi := &file_worker_proto_msgTypes[12]
+	mi := &file_worker_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -985,7 +1335,7 @@ func (x *Resume) String() string {
 func (*Resume) ProtoMessage() {}
 
 func (x *Resume) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[12]
+	mi := &file_worker_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -998,7 +1348,7 @@ func (x *Resume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resume.ProtoReflect.Descriptor instead.
 func (*Resume) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{12}
+	return file_worker_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Resume) GetHandoff() uint64 {
@@ -1028,13 +1378,14 @@ type Release struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Handoff       uint64                 `protobuf:"varint,1,opt,name=handoff,proto3" json:"handoff,omitempty"`
 	Socket        uint64                 `protobuf:"varint,2,opt,name=socket,proto3" json:"socket,omitempty"`
+	Discard       bool                   `protobuf:"varint,3,opt,name=discard,proto3" json:"discard,omitempty"` // end the socket silently first
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_worker_proto_msgTypes[13]
+	mi := &file_worker_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1046,7 +1397,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[13]
+	mi := &file_worker_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1059,7 +1410,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{13}
+	return file_worker_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Release) GetHandoff() uint64 {
@@ -1076,6 +1427,13 @@ func (x *Release) GetSocket() uint64 {
 	return 0
 }
 
+func (x *Release) GetDiscard() bool {
+	if x != nil {
+		return x.Discard
+	}
+	return false
+}
+
 // Retire asks the agent to hand this link's sockets to other workers on this
 // host, and to send it no more.
 type Retire struct {
@@ -1086,7 +1444,7 @@ type Retire struct {
 
 func (x *Retire) Reset() {
 	*x = Retire{}
-	mi := &file_worker_proto_msgTypes[14]
+	mi := &file_worker_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1098,7 +1456,7 @@ func (x *Retire) String() string {
 func (*Retire) ProtoMessage() {}
 
 func (x *Retire) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[14]
+	mi := &file_worker_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1111,7 +1469,7 @@ func (x *Retire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retire.ProtoReflect.Descriptor instead.
 func (*Retire) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{14}
+	return file_worker_proto_rawDescGZIP(), []int{19}
 }
 
 // Cargo is what travels with a connection besides the kernel's state. Only
@@ -1130,7 +1488,7 @@ type Cargo struct {
 
 func (x *Cargo) Reset() {
 	*x = Cargo{}
-	mi := &file_worker_proto_msgTypes[15]
+	mi := &file_worker_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1142,7 +1500,7 @@ func (x *Cargo) String() string {
 func (*Cargo) ProtoMessage() {}
 
 func (x *Cargo) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[15]
+	mi := &file_worker_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1155,7 +1513,7 @@ func (x *Cargo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cargo.ProtoReflect.Descriptor instead.
 func (*Cargo) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{15}
+	return file_worker_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Cargo) GetState() []byte {
@@ -1204,7 +1562,7 @@ var File_worker_proto protoreflect.FileDescriptor
 
 const file_worker_proto_rawDesc = "" +
 	"\n" +
-	"\fworker.proto\x12\frelay.worker\"\xba\x05\n" +
+	"\fworker.proto\x12\frelay.worker\"\xc1\x06\n" +
 	"\aMessage\x12+\n" +
 	"\x05hello\x18\x01 \x01(\v2\x13.relay.worker.HelloH\x00R\x05hello\x12.\n" +
 	"\x06opened\x18\x02 \x01(\v2\x14.relay.worker.OpenedH\x00R\x06opened\x12.\n" +
@@ -1214,12 +1572,16 @@ const file_worker_proto_rawDesc = "" +
 	"\ayielded\x18\x06 \x01(\v2\x15.relay.worker.YieldedH\x00R\ayielded\x121\n" +
 	"\aadopted\x18\a \x01(\v2\x15.relay.worker.AdoptedH\x00R\aadopted\x124\n" +
 	"\bdeclined\x18\b \x01(\v2\x16.relay.worker.DeclinedH\x00R\bdeclined\x12.\n" +
-	"\x06retire\x18\t \x01(\v2\x14.relay.worker.RetireH\x00R\x06retire\x124\n" +
+	"\x06retire\x18\t \x01(\v2\x14.relay.worker.RetireH\x00R\x06retire\x12(\n" +
+	"\x04done\x18\n" +
+	" \x01(\v2\x12.relay.worker.DoneH\x00R\x04done\x124\n" +
 	"\brejected\x18\x10 \x01(\v2\x16.relay.worker.RejectedH\x00R\brejected\x12+\n" +
 	"\x05yield\x18\x11 \x01(\v2\x13.relay.worker.YieldH\x00R\x05yield\x12+\n" +
 	"\x05adopt\x18\x12 \x01(\v2\x13.relay.worker.AdoptH\x00R\x05adopt\x12.\n" +
 	"\x06resume\x18\x13 \x01(\v2\x14.relay.worker.ResumeH\x00R\x06resume\x121\n" +
-	"\arelease\x18\x14 \x01(\v2\x15.relay.worker.ReleaseH\x00R\areleaseB\x06\n" +
+	"\arelease\x18\x14 \x01(\v2\x15.relay.worker.ReleaseH\x00R\arelease\x12(\n" +
+	"\x04dump\x18\x15 \x01(\v2\x12.relay.worker.DumpH\x00R\x04dump\x121\n" +
+	"\aconfirm\x18\x16 \x01(\v2\x15.relay.worker.ConfirmH\x00R\aconfirmB\x06\n" +
 	"\x04body\"\x87\x01\n" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
@@ -1239,36 +1601,57 @@ const file_worker_proto_rawDesc = "" +
 	"\x06socket\x18\x01 \x01(\x04R\x06socket\"9\n" +
 	"\x05Yield\x12\x18\n" +
 	"\ahandoff\x18\x01 \x01(\x04R\ahandoff\x12\x16\n" +
-	"\x06socket\x18\x02 \x01(\x04R\x06socket\"f\n" +
+	"\x06socket\x18\x02 \x01(\x04R\x06socket\"z\n" +
 	"\aYielded\x12\x18\n" +
 	"\ahandoff\x18\x01 \x01(\x04R\ahandoff\x12\x16\n" +
 	"\x06socket\x18\x02 \x01(\x04R\x06socket\x12)\n" +
-	"\x05cargo\x18\x03 \x01(\v2\x13.relay.worker.CargoR\x05cargo\"\xae\x01\n" +
+	"\x05cargo\x18\x03 \x01(\v2\x13.relay.worker.CargoR\x05cargo\x12\x12\n" +
+	"\x04size\x18\x04 \x01(\x04R\x04size\"l\n" +
+	"\x04Dump\x12\x18\n" +
+	"\arequest\x18\x01 \x01(\x04R\arequest\x12\x18\n" +
+	"\ahandoff\x18\x02 \x01(\x04R\ahandoff\x12\x18\n" +
+	"\asockets\x18\x03 \x03(\x04R\asockets\x12\x16\n" +
+	"\x06insist\x18\x04 \x01(\bR\x06insist\"#\n" +
+	"\aConfirm\x12\x18\n" +
+	"\arequest\x18\x01 \x01(\x04R\arequest\"N\n" +
+	"\x04Done\x12\x18\n" +
+	"\arequest\x18\x01 \x01(\x04R\arequest\x12,\n" +
+	"\x06dumped\x18\x02 \x03(\v2\x14.relay.worker.DumpedR\x06dumped\"8\n" +
+	"\x06Dumped\x12\x16\n" +
+	"\x06frozen\x18\x01 \x01(\fR\x06frozen\x12\x16\n" +
+	"\x06failed\x18\x02 \x01(\tR\x06failed\"K\n" +
+	"\x06Frozen\x12\x16\n" +
+	"\x06socket\x18\x01 \x01(\fR\x06socket\x12)\n" +
+	"\x05cargo\x18\x02 \x01(\v2\x13.relay.worker.CargoR\x05cargo\"\xe3\x01\n" +
 	"\x05Adopt\x12\x18\n" +
 	"\ahandoff\x18\x01 \x01(\x04R\ahandoff\x12\x16\n" +
 	"\x06socket\x18\x02 \x01(\x04R\x06socket\x12\x16\n" +
 	"\x06client\x18\x03 \x01(\tR\x06client\x12\x18\n" +
 	"\aservice\x18\x04 \x01(\tR\aservice\x12)\n" +
 	"\x05cargo\x18\x05 \x01(\v2\x13.relay.worker.CargoR\x05cargo\x12\x16\n" +
-	"\x06ticket\x18\x06 \x01(\fR\x06ticket\";\n" +
+	"\x06ticket\x18\x06 \x01(\fR\x06ticket\x12\x16\n" +
+	"\x06frozen\x18\a \x01(\fR\x06frozen\x12\x1b\n" +
+	"\tdumped_by\x18\b \x01(\x03R\bdumpedBy\";\n" +
 	"\aAdopted\x12\x18\n" +
 	"\ahandoff\x18\x01 \x01(\x04R\ahandoff\x12\x16\n" +
 	"\x06socket\x18\x02 \x01(\x04R\x06socket\"T\n" +
 	"\bDeclined\x12\x18\n" +
 	"\ahandoff\x18\x01 \x01(\x04R\ahandoff\x12\x16\n" +
 	"\x06socket\x18\x02 \x01(\x04R\x06socket\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"R\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"l\n" +
 	"\x06Parked\x12\x18\n" +
 	"\ahandoff\x18\x01 \x01(\x04R\ahandoff\x12\x16\n" +
 	"\x06socket\x18\x02 \x01(\x04R\x06socket\x12\x16\n" +
-	"\x06ticket\x18\x03 \x01(\fR\x06ticket\"P\n" +
+	"\x06ticket\x18\x03 \x01(\fR\x06ticket\x12\x18\n" +
+	"\aadopted\x18\x04 \x01(\bR\aadopted\"P\n" +
 	"\x06Resume\x12\x18\n" +
 	"\ahandoff\x18\x01 \x01(\x04R\ahandoff\x12\x16\n" +
 	"\x06socket\x18\x02 \x01(\x04R\x06socket\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\rR\x05epoch\";\n" +
+	"\x05epoch\x18\x03 \x01(\rR\x05epoch\"U\n" +
 	"\aRelease\x12\x18\n" +
 	"\ahandoff\x18\x01 \x01(\x04R\ahandoff\x12\x16\n" +
-	"\x06socket\x18\x02 \x01(\x04R\x06socket\"\b\n" +
+	"\x06socket\x18\x02 \x01(\x04R\x06socket\x12\x18\n" +
+	"\adiscard\x18\x03 \x01(\bR\adiscard\"\b\n" +
 	"\x06Retire\"\xa8\x01\n" +
 	"\x05Cargo\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\fR\x05state\x12\x16\n" +
@@ -1290,7 +1673,7 @@ func file_worker_proto_rawDescGZIP() []byte {
 	return file_worker_proto_rawDescData
 }
 
-var file_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_worker_proto_goTypes = []any{
 	(*Message)(nil),  // 0: relay.worker.Message
 	(*Hello)(nil),    // 1: relay.worker.Hello
@@ -1300,37 +1683,47 @@ var file_worker_proto_goTypes = []any{
 	(*Closed)(nil),   // 5: relay.worker.Closed
 	(*Yield)(nil),    // 6: relay.worker.Yield
 	(*Yielded)(nil),  // 7: relay.worker.Yielded
-	(*Adopt)(nil),    // 8: relay.worker.Adopt
-	(*Adopted)(nil),  // 9: relay.worker.Adopted
-	(*Declined)(nil), // 10: relay.worker.Declined
-	(*Parked)(nil),   // 11: relay.worker.Parked
-	(*Resume)(nil),   // 12: relay.worker.Resume
-	(*Release)(nil),  // 13: relay.worker.Release
-	(*Retire)(nil),   // 14: relay.worker.Retire
-	(*Cargo)(nil),    // 15: relay.worker.Cargo
+	(*Dump)(nil),     // 8: relay.worker.Dump
+	(*Confirm)(nil),  // 9: relay.worker.Confirm
+	(*Done)(nil),     // 10: relay.worker.Done
+	(*Dumped)(nil),   // 11: relay.worker.Dumped
+	(*Frozen)(nil),   // 12: relay.worker.Frozen
+	(*Adopt)(nil),    // 13: relay.worker.Adopt
+	(*Adopted)(nil),  // 14: relay.worker.Adopted
+	(*Declined)(nil), // 15: relay.worker.Declined
+	(*Parked)(nil),   // 16: relay.worker.Parked
+	(*Resume)(nil),   // 17: relay.worker.Resume
+	(*Release)(nil),  // 18: relay.worker.Release
+	(*Retire)(nil),   // 19: relay.worker.Retire
+	(*Cargo)(nil),    // 20: relay.worker.Cargo
 }
 var file_worker_proto_depIdxs = []int32{
 	1,  // 0: relay.worker.Message.hello:type_name -> relay.worker.Hello
 	4,  // 1: relay.worker.Message.opened:type_name -> relay.worker.Opened
 	5,  // 2: relay.worker.Message.closed:type_name -> relay.worker.Closed
-	11, // 3: relay.worker.Message.parked:type_name -> relay.worker.Parked
+	16, // 3: relay.worker.Message.parked:type_name -> relay.worker.Parked
 	2,  // 4: relay.worker.Message.ready:type_name -> relay.worker.Ready
 	7,  // 5: relay.worker.Message.yielded:type_name -> relay.worker.Yielded
-	9,  // 6: relay.worker.Message.adopted:type_name -> relay.worker.Adopted
-	10, // 7: relay.worker.Message.declined:type_name -> relay.worker.Declined
-	14, // 8: relay.worker.Message.retire:type_name -> relay.worker.Retire
-	3,  // 9: relay.worker.Message.rejected:type_name -> relay.worker.Rejected
-	6,  // 10: relay.worker.Message.yield:type_name -> relay.worker.Yield
-	8,  // 11: relay.worker.Message.adopt:type_name -> relay.worker.Adopt
-	12, // 12: relay.worker.Message.resume:type_name -> relay.worker.Resume
-	13, // 13: relay.worker.Message.release:type_name -> relay.worker.Release
-	15, // 14: relay.worker.Yielded.cargo:type_name -> relay.worker.Cargo
-	15, // 15: relay.worker.Adopt.cargo:type_name -> relay.worker.Cargo
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	14, // 6: relay.worker.Message.adopted:type_name -> relay.worker.Adopted
+	15, // 7: relay.worker.Message.declined:type_name -> relay.worker.Declined
+	19, // 8: relay.worker.Message.retire:type_name -> relay.worker.Retire
+	10, // 9: relay.worker.Message.done:type_name -> relay.worker.Done
+	3,  // 10: relay.worker.Message.rejected:type_name -> relay.worker.Rejected
+	6,  // 11: relay.worker.Message.yield:type_name -> relay.worker.Yield
+	13, // 12: relay.worker.Message.adopt:type_name -> relay.worker.Adopt
+	17, // 13: relay.worker.Message.resume:type_name -> relay.worker.Resume
+	18, // 14: relay.worker.Message.release:type_name -> relay.worker.Release
+	8,  // 15: relay.worker.Message.dump:type_name -> relay.worker.Dump
+	9,  // 16: relay.worker.Message.confirm:type_name -> relay.worker.Confirm
+	20, // 17: relay.worker.Yielded.cargo:type_name -> relay.worker.Cargo
+	11, // 18: relay.worker.Done.dumped:type_name -> relay.worker.Dumped
+	20, // 19: relay.worker.Frozen.cargo:type_name -> relay.worker.Cargo
+	20, // 20: relay.worker.Adopt.cargo:type_name -> relay.worker.Cargo
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_worker_proto_init() }
@@ -1348,11 +1741,14 @@ func file_worker_proto_init() {
 		(*Message_Adopted)(nil),
 		(*Message_Declined)(nil),
 		(*Message_Retire)(nil),
+		(*Message_Done)(nil),
 		(*Message_Rejected)(nil),
 		(*Message_Yield)(nil),
 		(*Message_Adopt)(nil),
 		(*Message_Resume)(nil),
 		(*Message_Release)(nil),
+		(*Message_Dump)(nil),
+		(*Message_Confirm)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1360,7 +1756,7 @@ func file_worker_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_worker_proto_rawDesc), len(file_worker_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -26,6 +26,7 @@ type Program struct {
 	Args         []string
 	Env          []string // besides the caller's RELAY_ and GO variables
 	Unprivileged bool
+	Capabilities []uintptr // that an unprivileged program keeps
 }
 
 // A Child is a program that this process started, and which may outlive it.
@@ -93,6 +94,7 @@ func (m Machine) spawn(p Program, path string, files ...*os.File) (*Child, error
 	}
 	if p.Unprivileged {
 		attr.Sys.Credential = &syscall.Credential{Uid: Nobody, Gid: Nobody}
+		attr.Sys.AmbientCaps = p.Capabilities
 	}
 	pid, err := syscall.ForkExec(path, append([]string{p.Path}, p.Args...), attr)
 	if err != nil {
