@@ -111,6 +111,7 @@ func (l *listener) greet(link *workerlink.Link) {
 	}
 	for _, s := range l.sockets {
 		if s.parked {
+			s.reported = true
 			l.sendLocked(parkedMessage(s))
 		}
 	}

@@ -109,11 +109,21 @@ func (s *socket) wake() {
 		}
 		repair.Unsuspend(s.fd)
 	}
-	s.fenced, s.dormant = false, nil
+	s.fenced, s.reported, s.dormant = false, false, nil
 	if err != nil {
 		// Its stream may have a hole now. A reset is the honest outcome.
 		s.listener.config.Logger.Error("relay: could not wake a socket, so ending it", "client", s.client, "error", err)
 		s.silence()
+	}
+}
+
+// destroyed reports whether the socket was reset or destroyed, without clearing its error.
+func (s *socket) destroyed() bool {
+	fds := []unix.PollFd{{Fd: int32(s.fd)}}
+	for {
+		if _, err := unix.Poll(fds, 0); err != unix.EINTR {
+			return err != nil || fds[0].Revents&unix.POLLERR != 0
+		}
 	}
 }
 

@@ -52,6 +52,7 @@ type socket struct {
 	asked    bool // its Yield awaits an answer
 	parked   bool
 	checking bool             // its Adopt awaits an answer
+	reported bool             // by Parked, so its verdict comes late
 	fenced   bool             // it was dumped, and so may have missed a chance to send
 	dormant  *repair.Snapshot // what it was restored from, until it is activated
 

@@ -104,6 +104,9 @@ func (s *socket) serve() {
 
 // resume handles the verdict that the socket is this worker's. It takes mu.
 func (s *socket) resume(handoff uint64, epoch uint32) {
+	// If its verdict was lost and it has been destroyed, its cargo lives elsewhere.
+	s.dropIf(func() bool { return handoff == s.handoff && s.reported && s.destroyed() },
+		func() { s.listener.send(closedMessage(s)) })
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.gone || s.checking || handoff != s.handoff {
