@@ -59,12 +59,15 @@ func (l *loop) dump(a handoff.Dump) {
 		}
 	}
 	request := l.await(e, dumpPatience)
+	asked := 0
 	for w, share := range shares {
 		order := &workerlink.Dump{Request: request, Handoff: uint64(a.Handoff), Insist: a.Insist}
 		for _, i := range share {
 			order.Sockets = append(order.Sockets, cookieOf(a.Loans[i].Socket))
 		}
 		l.workers[w].dump(order)
+		asked++
+		progress[handoff.Dump](asked, len(shares))
 	}
 }
 
@@ -78,6 +81,7 @@ func (l *loop) restore(a handoff.Restore) {
 		const aboveAllCookies = 1 << (cookieBits - 1)
 		results[i].Socket = socketID(c.Flow.Service.Port(), l.lastName|aboveAllCookies)
 		l.arriving[results[i].Socket] = arrival{c, dumpedBy}
+		progress[handoff.Restore](i+1, len(a.Conns))
 	}
 	l.queued = append(l.queued, handoff.Restored{Handoff: a.Handoff, Results: results})
 }
@@ -106,18 +110,20 @@ func (l *loop) endLoan(name handoff.Loan, frozen frozenFlows) {
 
 func (l *loop) resume(a handoff.Resume) {
 	frozen := frozenFlows{}
-	for _, v := range a.Verdicts {
+	for i, v := range a.Verdicts {
 		l.endLoan(v.Loan, frozen)
 		l.workers[v.Worker].resume(v)
+		progress[handoff.Resume](i+1, len(a.Verdicts))
 	}
 	l.awaitVerdicts(a.Handoff, frozen, false)
 }
 
 func (l *loop) release(a handoff.Release) {
 	frozen := frozenFlows{}
-	for _, name := range a.Loans {
+	for i, name := range a.Loans {
 		l.endLoan(name, frozen)
 		l.workers[name.Worker].release(name, a.Discard)
+		progress[handoff.Release](i+1, len(a.Loans))
 	}
 	l.awaitVerdicts(a.Handoff, frozen, a.Discard)
 }
