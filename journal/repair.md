@@ -42,3 +42,13 @@ that steps back. Fuzzing ran 600,000 inputs through decoding and Restore, on rea
 One check was wrong. It allowed no reset at all, and failed on two overloaded cores. The packets showed ordinary TCP: an end
 had retransmitted its last FIN, got two ACKs, and reset the second because its socket had gone. The check now excuses
 exactly that reset, after both FINs and just past its sender's, and no other.
+
+## A timestamp that fell
+
+The audit saw a timestamp fall at one change of sender in some 60,000, on a slow reader. We had taken the socket's clock for the highest
+timestamp that it had sent. It is not: a paced socket, which is any under BBR or `fq`, stamps even a bare ACK with the time at which its next data may leave.
+The peer then discards the target's segments until the clock catches up. `TestAPacedSocketsClockDoesNotStepBack` forces that, and saw 7 discarded.
+That the audit's case was this one is inferred; it had not kept the two values.
+
+The kernel does not tell that time. A fixed jump of a second would be safe, but would spoil the round-trip samples from held ACKs, on every move. So the dump
+works out twice what the last burst can have been given, less the time since. That is nothing for an idle socket, and a few milliseconds for most others.

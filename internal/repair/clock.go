@@ -10,6 +10,22 @@ func tick(clock uint32) time.Duration {
 	return time.Millisecond
 }
 
+// latestStamp returns the highest timestamp that the peer may have seen. A paced
+// socket stamps even a bare ACK with the time at which its next data may leave,
+// which is ahead of its clock until the last burst has had its share of the rate.
+func latestStamp(reading uint32, i *info) uint32 {
+	if i.Pacing_rate == 0 {
+		return reading
+	}
+	// The kernel's tcp_tso_autosize: a millisecond's worth, and more on a short path.
+	burst := max(i.Pacing_rate>>10+uint64(64<<10)>>(i.Min_rtt>>9), 2*uint64(i.Snd_mss))
+	// Twice that, for the rate may have been lower. Idle time is counted in jiffies.
+	const jiffy = 10 * time.Millisecond
+	share := time.Duration(2 * float64(min(burst, i.Bytes_sent)) / float64(i.Pacing_rate) * float64(time.Second))
+	lead := min(share-max(millis(i.Last_data_sent)-jiffy, 0), maxRTT)
+	return reading + uint32(max(lead, 0)/tick(reading))&^1
+}
+
 // advance returns what a clock should be set to some time after a reading.
 //
 // If it stepped back, the peer would discard our segments (PAWS). If it left

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
 	"pgregory.net/rapid"
 )
 
@@ -68,4 +69,24 @@ func (c *conn) moveOften(moves int) {
 	for _, n := range []*node{c.clientNode, c.source.node, c.target.node} {
 		c.expect("PAWS drops", n.counter("PAWSEstab")+n.counter("PAWSOldAck"), 0)
 	}
+}
+
+// A paced socket stamps its ACKs with the time at which it may next send data.
+func TestAPacedSocketsClockDoesNotStepBack(t *testing.T) {
+	inEachFamily(t, func(f *fleet) {
+		c := f.dial()
+		c.exchange(100_000) // the first ten segments are not paced
+		c.server.set(unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, 2000)
+		c.exchange(1000)
+		c.transfer(c.server, c.client, 1000)
+		c.client.set(unix.SOL_TCP, unix.TCP_NODELAY, 1)
+		c.transfer(c.client, c.server, 4000)
+		c.eventually("the server acknowledged", func() bool { return c.client.unacknowledged() == 0 })
+
+		c.move()
+		c.server.set(unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, -1)
+		c.exchange(1000)
+		c.expect("PAWS drops", c.clientNode.counter("PAWSEstab")+c.clientNode.counter("PAWSOldAck"), 0)
+		c.finish()
+	})
 }

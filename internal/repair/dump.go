@@ -79,7 +79,7 @@ func dumpSettled(fd int, snap *Snapshot, insist bool) error {
 func (s *socket) dumpState(snap *Snapshot, i *info, insist bool) {
 	mem, win := s.memory(), s.windows()
 	snap.State = i.state()
-	snap.Clock = s.get(tcpTimestamp)
+	snap.Clock = latestStamp(s.get(tcpTimestamp), i)
 	snap.Negotiated = s.dumpNegotiated(i)
 	snap.Path = s.dumpPath(i)
 	snap.Receive = s.dumpReceiver(i, mem, win)
