@@ -55,6 +55,7 @@ stood when it was written. For how they stand now, read the [documents](../docs/
 | [Comparisons](comparisons.md) | Each rival gets a fresh lab, the same traffic, and every advantage. |
 | [The simulation](simulation.md) | The real protocol runs against models, a million schedules at a time. |
 | [Rolling 500 gateways](scale.md) | The fronts share barriers; the long steering delays are the one machine's. |
+| [Separate machines](separate-machines.md) | Twelve gateways, installed by the guide, rolled under faults; it found two bugs. |
 | [Simulating 30 million](scale-simulation.md) | Twelve bytes for each connection, and the real planners. |
 | [Chaos](chaos.md) | Every lost connection must be put down to one fault. |
 | [Flaky tests](flaky-tests.md) | Each was traced, and most were the system's fault. |
