@@ -75,7 +75,7 @@ func (v *verdict) judgeTurns(r *record, c *conn, all []turn) (changes int) {
 			v.expect("P2", false, "no command explains the last change in%s: %v", describe(all[max(0, i-5):i+1]), story{r, c})
 		}
 		v.expect("P2", old.ack == 0 || int32(next.ack-old.ack) >= 0, "a stale sender in%s: %v", describe(all[i-1:i+1]), story{r, c})
-		v.expect("P6", old.timestamp == 0 || int32(next.timestamp-old.timestamp) >= 0, "the timestamp fell at %v: %v", next.at, story{r, c})
+		v.expect("P6", old.timestamp == 0 || int32(next.timestamp-old.timestamp) >= 0, "the timestamp fell from %d to %d at %v: %v", old.timestamp, next.timestamp, next.at, story{r, c})
 	}
 	return changes
 }
