@@ -16,11 +16,10 @@ func (l *loop) survey() {
 }
 
 // absentWorkers names the workers that are alive, and have no link or have yet to answer.
-func (l *loop) absentWorkers() []string {
-	l.step(handoff.CallRoll{})
+func absentWorkers(among func(beacons []string) []string) []string {
 	beacons, err := workerlink.Beacons()
 	if err != nil {
 		return []string{"(unknown: " + err.Error() + ")"}
 	}
-	return l.node.Unaccounted(beacons)
+	return among(beacons)
 }

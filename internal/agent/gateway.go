@@ -26,8 +26,12 @@ func (g gateway) State() drain.State {
 			Status: n.Status(), Blockers: n.Blockers(),
 			Moved: int(g.counters[connectionsMoved].Load()), Aborted: int(g.counters[handoffsAborted].Load()),
 		}
-		if s.Empty() { // no sooner, because looking takes time that a freeze cannot spare
-			s.Absent = g.loop.absentWorkers()
+		// No sooner, because looking takes time that a freeze cannot spare.
+		if s.Empty() {
+			g.loop.step(handoff.CallRoll{})
+			s.Absent = absentWorkers(n.Unaccounted)
+		} else if s.Buckets+s.Handoffs == 0 && s.Blockers[handoff.Unattended] > 0 {
+			s.Absent = absentWorkers(n.Unlinked)
 		}
 		return s
 	})

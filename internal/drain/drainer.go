@@ -44,7 +44,7 @@ type State struct {
 	Blockers map[string]int
 	// Connections moved and handoffs aborted since the agent started.
 	Moved, Aborted int
-	// Absent names the workers that are alive and do not answer, once nothing else is left.
+	// Absent names the workers that are alive and do not answer, once nothing else is left but their stragglers.
 	Absent []string
 }
 

@@ -21,6 +21,11 @@ func (n *Node) Unaccounted(beacons []string) []string {
 	return n.except(beacons, func(w *worker) bool { return w.ready && w.calledAfter == n.departures && w.call == 0 })
 }
 
+// Unlinked returns those of the beacons whose workers have not said what they hold.
+func (n *Node) Unlinked(beacons []string) []string {
+	return n.except(beacons, func(w *worker) bool { return w.ready })
+}
+
 // except returns the beacons that have no worker for which present is true.
 func (n *Node) except(beacons []string, present func(*worker) bool) []string {
 	return slices.DeleteFunc(slices.Clone(beacons), func(beacon string) bool {

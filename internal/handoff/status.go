@@ -63,6 +63,9 @@ func (n *Node) Status() Status {
 	return s
 }
 
+// Unattended is the blocker of a straggler whose worker has no link.
+const Unattended = "no worker answers for it"
+
 // Blockers counts the stragglers here by the reason that they have not moved.
 func (n *Node) Blockers() map[string]int {
 	reasons := map[string]int{}
@@ -87,7 +90,7 @@ func (e *entry) blocker() string {
 	case e.state == handshaking:
 		return "its handshake is not finished"
 	case e.state == unattended:
-		return "no worker answers for it"
+		return Unattended
 	case e.state == served && e.reason != "":
 		return e.reason
 	}
