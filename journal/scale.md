@@ -22,7 +22,7 @@ silent. Writes fell to 183 at 50 gateways, and from 1,373 to 212 at 125. Limitin
 
 **A census by every agent at boot.** At 500 gateways the largest agent had been to 433 MB before any drain, against 62 MB at 50. An agent that
 saw holdings of an incarnation which its members lacked took that one for dead, and read the whole fleet. It now reads the members again
-first (dc8d8af). The largest agent went from 62 to 47 MB at 50 gateways, and from 78 to 51 at 125.
+first (dc8d8af). The largest agent went from 62 to 47 MB at 50 gateways, and from 78 to 51 at 125, and from 433 to 75 at 500.
 
 **Work for each member, at each change, on each daemon.** A roll changes a gateway's record six times. That is linear for any one
 host, but here all of them share a machine. These were found by profile at 125 gateways or by reading, and changed together:
@@ -46,6 +46,8 @@ requests that took 200 ms to apply. After the first wave p99 was 95 ms.
 
 To test that, `--favour` gives the store and the fronts priority. At 125 gateways p99 fell to 73 ms, first wave included. The shortage only
 moved: on a machine that other work kept two thirds busy, 449 handoffs aborted, and 6% of the clients once waited over 200 ms. None was lost.
+At 500 it was the same, and stronger: p99 fell from 2,152 to 89 ms, 1,239 handoffs aborted, and 64% of the clients once waited over 200 ms. We put those waits down to
+the priority, and did not trace them; the machine was three quarters busy on average. Cores set aside for the store might be a fairer stand-in.
 
 Starting the drains apart would hide the tail, and change nothing for drains of 60,000 connections, which overlap anyway. We did not.
 
@@ -57,4 +59,4 @@ Starting the drains apart would hide the tail, and change nothing for drains of 
 - Each agent reads one record for each burial, and hears of each change. So a drain's requests and bytes are linear in the fleet, and a whole roll's are quadratic.
 - Pings are 160 a second for each gateway, and with the rest of the fronts' work took 2.2 cores at 500. Sampling traffic took 0.4, and the loops over 2^20 buckets
   in recovery about 0.05. Listing sockets at boot took 0.7, but only because all namespaces share one table.
-- `lab down` still takes 45 s at this size.
+- `lab down` still takes 45 to 60 s at this size.
