@@ -219,7 +219,7 @@ func (a *agent) perform(action handoff.Action) {
 	case handoff.Poll:
 		a.links[do.Worker].tell(nil, func(w *worker) { w.yield(handoff.Loan{Handoff: do.ID, Worker: do.Worker}) })
 	case handoff.Survey:
-		a.survey()
+		a.step(handoff.Surveyed{Beacons: a.beacons()})
 	case handoff.Dump:
 		a.dump(do)
 	case handoff.Restore:
@@ -249,12 +249,11 @@ func (a *agent) look(flows []steering.Flow) {
 	a.step(handoff.Sighted{Sightings: seen})
 }
 
-func (a *agent) survey() {
-	var beacons []string
+func (a *agent) beacons() (beacons []string) {
 	for _, w := range a.workers {
 		beacons = append(beacons, w.String())
 	}
-	a.step(handoff.Surveyed{Beacons: beacons})
+	return beacons
 }
 
 func (a *agent) decided(d handoff.Decided) {

@@ -39,6 +39,15 @@ func (o *operator) operate() {
 
 func (o *operator) status() handoff.Status { return ask(&o.thread, o.agent, (*handoff.Node).Status) }
 
+// empty calls the roll of the workers once nothing else is left.
+func (o *operator) empty() bool {
+	if !o.status().Empty() {
+		return false
+	}
+	o.post(handoff.CallRoll{})
+	return ask(&o.thread, o.agent, func(n *handoff.Node) bool { return n.Status().Empty() && len(n.Unaccounted(o.beacons())) == 0 })
+}
+
 func (o *operator) loads() []steering.Load { return ask(&o.thread, o.agent, (*handoff.Node).Loads) }
 
 func (o *operator) await(done func() bool) {
@@ -88,7 +97,7 @@ func (o *operator) round(loads []steering.Load) bool {
 // is healed, it may give up only for want of a target.
 func (o *operator) drain() {
 	o.setMode(fleet.Draining)
-	for !o.status().Empty() {
+	for !o.empty() {
 		if loads := o.loads(); len(loads) > 0 && !o.round(loads) || !o.healed && o.chance(0.02) {
 			return
 		}
@@ -98,7 +107,7 @@ func (o *operator) drain() {
 	barrier := o.store.revision
 	o.await(func() bool { return o.frontsHaveReached(barrier) })
 	o.setMode(fleet.Drained)
-	if !o.status().Empty() {
+	if !o.empty() {
 		return
 	}
 	o.activity[Drains]++
