@@ -56,7 +56,7 @@ func (in Inherit) apply(n *Node) {
 	}
 	for _, c := range in.Claims {
 		b := n.bucket(c.Bucket)
-		if c.Epoch <= b.route.Epoch {
+		if !b.lacks(c.Epoch) {
 			continue
 		}
 		if s := n.sourceOf(b); s != nil {
@@ -71,6 +71,12 @@ func (in Inherit) apply(n *Node) {
 	}
 }
 
+// lacks reports whether an inherited epoch is news. The dead may have taken the same
+// one and told a holder of it, without storing it. No front steers by such a claim.
+func (b *bucket) lacks(inherited steering.Epoch) bool {
+	return inherited > b.route.Epoch || inherited == b.route.Epoch && b.route.Kind == steering.Forward
+}
+
 func (n *Node) inherit(b *bucket) {
 	n.withdrawIntent(b)
 	// One that is here already has its list, and one that was only just dealt needs none.
@@ -80,7 +86,7 @@ func (n *Node) inherit(b *bucket) {
 
 // Holds reports whether this gateway has caught up with claims.
 func (n *Node) Holds(claims []steering.Claim) bool {
-	return !slices.ContainsFunc(claims, func(c steering.Claim) bool { return c.Epoch > n.bucket(c.Bucket).route.Epoch })
+	return !slices.ContainsFunc(claims, func(c steering.Claim) bool { return n.bucket(c.Bucket).lacks(c.Epoch) })
 }
 
 // Partners returns the peers that this gateway is waiting on: the other
