@@ -72,7 +72,7 @@ sees only its neighbours' mean, as documented. The rest have 1.2 again.
 | Chaos's other excuses (84c4e95) | Each is [narrower than it was](chaos.md#narrowing-the-excuses), and has a case on either side. |
 | The rotation test (46a1cef) | It adds moves, three stores and a hang-up, and forbids restarts. So it no longer restarts a daemon that has both authorities. |
 | `TestOnlyMembersConnect` (46a1cef) | It failed with each side's check of certificates taken out. |
-| The simulation's wipes, polls and order of writes (1566fdd, d4432c1, a33a920) | They follow the agent. A new fault changes what every seed does, but no floor was lowered, and two were added. The roll call at a drain's end is not modelled. |
+| The simulation's wipes, polls and order of writes (1566fdd, d4432c1, a33a920) | They follow the agent. A new fault changes what every seed does, but no floor was lowered, and two were added. |
 | Who inherits, and two transcripts (1566fdd) | The cases that went tested a holder as heir, which is gone. `TestWhoMayHoldStragglers` covers the same fleets. |
 | The undrain after a boot (f497222) | The test waits for less, and the command for more. |
 | Others: b92c03e, 8898a7a, 3d3e63f, 9c1414a, f6abcf1, acdfaab, 14bd2dc, 055efd8, a4025b1 | They follow a change of behaviour, or tidy up. A drain must still move every connection. |
@@ -91,6 +91,12 @@ By reading, against what stood at 35ccfb3, before any of these changes.
 | Cooling's limit (4496874) | Sound, and tighter than its parent; the test is newer than 35ccfb3. The 1.25 is left to one test, in the fleet of 60. |
 
 ## Not settled
+
+**The simulation's drains now call the roll of the workers**, as the agent's do. Without it seed 1421977 powered a host off under a paused worker that had
+lost its link. With it that schedule is the same until the roll call, and the drain waits for the worker. No checker changed, but later draws did. This has had no second reader.
+
+**`TestAStragglersTupleStaysWithItsHolderUntilTheHeirHasHeard`** failed once in 15 runs because no volley of 64 new clients was served within its 500 ms, for a minute.
+A fleet of 500 was rolling on the same machine, but the cause is not known. Three more of the 15 failed later in the test, together, when an agent took over 20 s to start at a load of 660.
 
 **Chaos's timeout excuse** lets off a try that came after the 15 s, if any other gateway has had any fault ever since. The promise covers only a holder
 of that bucket which cannot answer, and chaos does not know the holders. And a try that ended at a front is let off if any front was dark, since the trail does not say which it went to.

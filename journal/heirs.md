@@ -68,7 +68,10 @@ the old behaviour back, and are caught.
 | 627090, 783403 | Mine again, and two in a million. A target took a claim, failed to store it, and was then marked drained, which let another heir make the same claim. | Claims are stored before any change of mode. |
 | none | That was too rare to trust a clean run, so for one experiment most such writes were made to fail. In 100,000 schedules it then came up three times before the fix, and never after. A fourth failure was new: a holder's list came twice, and took a tuple that it had given up in between. | Only the answer to the latest canvass counts. |
 
-The first is what chaos saw. Seed 21, run again on the old code with its logs kept, failed at the same faults, on 30 connections. gw3 "took over" 32
+Later, seed 686211: a condemned party took its claim, told a holder, and died before it had stored it. That holder then inherited at the same
+epoch, and took that for old news. Fronts steered to it for good, and it only forwarded. Now an inheritance beats a forward at its own epoch.
+
+The first in the table is what chaos saw. Seed 21, run again on the old code with its logs kept, failed at the same faults, on 30 connections. gw3 "took over" 32
 buckets, one batch, a second into a drain of gw1, which was alive. A dead agent was keeping the adoption open. Some buckets had two owners
 from then on, and no drain could finish. The logs do not show the offer itself; `TestAnAbandonedOfferIsNotAdopted` stages one.
 At `1566fdd` the same seed kept every promise, through 398,862 handoffs.
