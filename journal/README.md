@@ -31,6 +31,7 @@ stood when it was written. For how they stand now, read the [documents](../docs/
 |---|---|
 | [The lease and the coroner](lease.md) | The fronts renew a gate's lease, and the store has no part in it. |
 | [Fifteen seconds](fifteen-seconds.md) | Three needless waits were taken out of a burial. |
+| [Slow restarts](slow-restarts.md) | A starting agent waits for the kernel's lock on links, and its clients for their next try. Nothing was changed. |
 | [Heirs](heirs.md) | An heir sends no reset until the holders of stragglers have answered. |
 | [The router](router.md) | A front's kernel and its daemon are probed apart, and routed by nexthop groups. |
 | [The store](store.md) | One record for each gateway, which the fleet can put back if all is lost. |
