@@ -57,7 +57,7 @@ A failure or Ctrl-C stops the roll, and the same command resumes it.`,
 	f.DurationVar(&c.HealthTimeout, "health-timeout", 10*time.Minute, "stop if a gateway is not healthy this long after its hook")
 	f.DurationVar(&c.HealthyFor, "healthy-for", time.Second, "how long a gateway must stay healthy before it is undrained")
 	f.BoolVar(&c.Reboots, "reboots", false, "the hook reboots the gateway, so it is not healthy until it has booted")
-	f.DurationVar(&c.LockTimeout, "lock-timeout", roll.DefaultLockTimeout, "how long the next roll waits if this one is killed; without the store, hooks are ended sooner than that")
+	f.DurationVar(&c.LockTimeout, "lock-timeout", roll.DefaultLockTimeout, "how long the next roll waits if this one is killed, at least 10s; without the store, hooks are ended sooner than that")
 	f.BoolVar(&c.Resume, "resume", false, "carry on the unfinished roll, though with another hook")
 	f.BoolVar(&abandon, "abandon", false, "forget the unfinished roll, and do nothing else")
 	cmd.MarkFlagsMutuallyExclusive("exec", "abandon")

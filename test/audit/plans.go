@@ -206,7 +206,7 @@ func (r *round) mourn(gateway string) {
 // isolated has the fleet bury a gateway that is still running, and then lets it speak again.
 func isolated(r *round) {
 	r.shuffle(func() { r.lose("gw2", "cut") })
-	r.record.cutOff = r.sockets("gw2")
+	r.record.doomed[r.record.losses[0]] = r.sockets("gw2") // nothing can come to it or leave it now
 	time.Sleep(r.record.losses[0].to + 12*sec - now())
 	r.fault("pause gw2, heal gw2")
 	time.Sleep(2 * sec)

@@ -26,7 +26,6 @@ type record struct {
 	spared   map[span]sockets             // what each loss may not cost, though it was near
 	doomed   map[span]sockets             // what the victim's kernel showed on it, though it may not have sent yet
 	excepted sockets                      // on a paused worker, so their stall is not judged
-	cutOff   sockets                      // what a gateway held once it was cut off; it explains a violation, and excuses none
 	hiccups  []delay                      // how late the audit's own timer was
 	control  span                         // no handoff and no fault
 	calm     []span                       // handoffs, and no fault that may cost time

@@ -66,9 +66,6 @@ type story struct {
 func (s story) String() string {
 	text := fmt.Sprintf("%s %v, %.3f to %.3f, sent %d, got %d, error %v; senders:",
 		s.kind, s.local, s.dialed.Seconds(), s.ended.Seconds(), len(s.sent.bytes), len(s.got.bytes), s.err)
-	if s.cutOff[s.local] != 0 {
-		text = "(the gateway that was cut off held it) " + text
-	}
 	all := turns(s.segments[s.local])
 	return text + describe(all[max(0, len(all)-6):])
 }
