@@ -43,7 +43,7 @@ type Memory struct {
 // Remind returns the store's generation. If m is of another, it first gives the
 // store what it lacks, and the highest epoch that the daemon has seen.
 //
-// A memory may be stale, so of each gateway it says only that it is missing.
+// A memory may be stale, so of each gateway it says only that it is missing, and its mode.
 func (s *Store) Remind(ctx context.Context, m Memory, highest func() steering.Epoch) (Generation, error) {
 	layout, g, err := s.layout(ctx)
 	if errors.Is(err, ErrNoFleet) && m.Generation != "" {
@@ -135,6 +135,30 @@ func (s *Store) addMissing(ctx context.Context, remembered fleet.Members, highes
 	}
 	for _, batch := range batches(ops) {
 		if _, err := s.txn(ctx, nil, batch...); err != nil {
+			return err
+		}
+	}
+	return s.keepDrained(ctx, remembered)
+}
+
+// keepDrained marks a missing gateway as drained, though a staler memory came
+// first. Otherwise it would boot and take buckets while thought safe to power off.
+func (s *Store) keepDrained(ctx context.Context, remembered fleet.Members) error {
+	for _, g := range remembered.Gateways {
+		if g.Mode != fleet.Drained {
+			continue
+		}
+		key := gatewaysPrefix + g.Name
+		resp, err := s.txn(ctx, nil, clientv3.OpGet(key))
+		if err != nil {
+			return err
+		}
+		members, err := withMembers(fleet.Members{}, results(resp, 0))
+		if stored, known := members.Named(g.Name); err == nil && known && stored.Incarnation == fleet.Missing && stored.Mode != fleet.Drained {
+			stored.Mode = fleet.Drained
+			_, err = s.txn(ctx, []clientv3.Cmp{unchanged(key, results(resp, 0)[0].ModRevision)}, putJSON(key, stored))
+		}
+		if err != nil {
 			return err
 		}
 	}

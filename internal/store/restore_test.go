@@ -157,3 +157,20 @@ func TestAStoreThatHasForgottenABurialIsRestoredAfresh(t *testing.T) {
 	_, _, err := e.Census(e.ctx, buckets)
 	e.expect(err, store.ErrRestoring)
 }
+
+// It may have been powered off, so it cannot say so itself.
+func TestAStaleMemoryDoesNotUndrainAGateway(t *testing.T) {
+	e, gw1, _ := startFleet(t)
+	stale := e.memory()
+	e.check(gw1.SetMode(e.ctx, fleet.Drained))
+	fresh := e.memory()
+	e.wipe()
+	for _, m := range []store.Memory{stale, fresh, stale} {
+		e.remind(m, 5)
+	}
+	for i, want := range []fleet.Mode{fleet.Drained, fleet.Serving} {
+		if g := e.join(applicant(i+1, 8)).Gateway; g.Mode != want {
+			t.Errorf("%s booted %s, and was %s", g.Name, g.Mode, want)
+		}
+	}
+}
