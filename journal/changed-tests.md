@@ -90,10 +90,21 @@ By reading, against what stood at 35ccfb3, before any of these changes.
 | `TestASYNFloodIsBounded` (4496874) | Sound. The ledger is held to the same bound at the same moment as then. Only the list of what to sweep is counted later. |
 | Cooling's limit (4496874) | Sound, and tighter than its parent; the test is newer than 35ccfb3. The 1.25 is left to one test, in the fleet of 60. |
 
+## The late changes
+
+By reading, and by someone who wrote none of them.
+
+| change | verdict |
+|---|---|
+| `relay lab scale` (05b6657) | No checker is looser. Two functions are exported, and the keeping of logs has moved. A lab still awaits both services unless it is `--echo-only`, which chaos and the bench do not ask for. |
+| The pace's tests (db5d9b6) | The same figures and bounds. But they all use the gentle gait, and a drain with a deadline uses the brisk one. With that put in, the tests of deadlines and of busy hosts passed too. |
+| The simulation's roll call of the workers (af2c248) | Sound. Its drain asks what the agent's does, before and after it is marked. Without it seed 1421977 powered a host off under a paused worker that had lost its link. No checker changed, but later draws did. |
+| Corked links (129fe71) | No test changed, but the crash points amid a resume and a release now reach less: see [below](#not-settled). |
+
 ## Not settled
 
-**The simulation's drains now call the roll of the workers**, as the agent's do. Without it seed 1421977 powered a host off under a paused worker that had
-lost its link. With it that schedule is the same until the roll call, and the drain waits for the worker. No checker changed, but later draws did. This has had no second reader.
+**A crash amid a resume or a release** used to find some verdicts sent, if the link's writer had been quick. Now a run of up to 24 sockets holds
+its verdicts until it ends, so in a small handoff that point finds none sent. A kill between two workers' writes can still leave some told and some not, and no crash point aims at that.
 
 **`TestAStragglersTupleStaysWithItsHolderUntilTheHeirHasHeard`** failed once in 15 runs because no volley of 64 new clients was served within its 500 ms, for a minute.
 A fleet of 500 was rolling on the same machine, but the cause is not known. Three more of the 15 failed later in the test, together, when an agent took over 20 s to start at a load of 660.
