@@ -11,3 +11,5 @@ func (Config) begin() error { return nil }
 func (l *loop) act(action handoff.Action) error { return l.perform(action) }
 
 func progress[A handoff.Action](done, of int) {}
+
+func corkedProgress[A handoff.Action](corked []settlement, done, of int) {}

@@ -60,3 +60,18 @@ func progress[A handoff.Action](done, of int) {
 		saboteur.Pass(sabotage.StepOf(*new(A)).Amid())
 	}
 }
+
+// corkedProgress first lets out the verdicts so far, so that dying amid an
+// action leaves some sockets told and some not.
+func corkedProgress[A handoff.Action](corked []settlement, done, of int) {
+	if done == (of+1)/2 && saboteur.Awaits(sabotage.StepOf(*new(A)).Amid()) {
+		for _, s := range corked {
+			if s.worker != nil {
+				s.worker.link.Cork()
+				s.worker.link.Uncork()
+			}
+		}
+		time.Sleep(15 * time.Millisecond)
+	}
+	progress[A](done, of)
+}

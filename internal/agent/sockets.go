@@ -106,7 +106,7 @@ func settleAll[A handoff.Action](l *loop, id handoff.ID, all []settlement, settl
 					defer w.link.Uncork()
 				}
 				settle(all[i])
-				progress[A](i+1, len(all))
+				corkedProgress[A](all[from:i+1], i+1, len(all))
 			}
 		})
 		l.post(handoff.Settled{Handoff: id})
