@@ -106,8 +106,9 @@ By reading, and by someone who wrote none of them.
 **A crash amid a resume or a release** used to find some verdicts sent, if the link's writer had been quick. Now a run of up to 24 sockets holds
 its verdicts until it ends, so in a small handoff that point finds none sent. A kill between two workers' writes can still leave some told and some not, and no crash point aims at that.
 
-**`TestAStragglersTupleStaysWithItsHolderUntilTheHeirHasHeard`** failed once in 15 runs because no volley of 64 new clients was served within its 500 ms, for a minute.
-A fleet of 500 was rolling on the same machine, but the cause is not known. Three more of the 15 failed later in the test, together, when an agent took over 20 s to start at a load of 660.
+**`TestAStragglersTupleStaysWithItsHolderUntilTheHeirHasHeard`** failed 3 times in 36 while it waited for service. In the two that were traced, one probe connected and then
+read nothing: it must have drawn a straggler's freed port, and so reached the holder's stopped worker. Now the ports are taken again first, with the same checks. This has had no second reader.
+Three more runs failed together, when an agent took over 20 s to start at a load of 660.
 
 **Chaos's timeout excuse** lets off a try that came after the 15 s, if any other gateway has had any fault ever since. The promise covers only a holder
 of that bucket which cannot answer, and chaos does not know the holders. And a try that ended at a front is let off if any front was dark, since the trail does not say which it went to.

@@ -105,10 +105,10 @@ func TestAStragglersTupleStaysWithItsHolderUntilTheHeirHasHeard(t *testing.T) {
 	r.Eventually("the stragglers had ended", func() bool { return !has("gw1") })
 
 	r.Do("kill", "gw2")
-	r.AwaitService()
 	for i, c := range conns {
 		conns[i] = redial(t, r, c)
 	}
+	r.AwaitService() // no sooner, or one of its clients could draw such a port, and wait for the stopped worker
 	nudge(r, conns)
 	if has("gw3") {
 		t.Fatal("the heir answered for a tuple that the holder has")
