@@ -25,9 +25,10 @@ type death struct {
 	// dead, by until its sockets were lost, and by mended the gateway served again.
 	from, struck, until, mended time.Time
 
-	had       survey.Sockets          // by the dead
-	owned     func(capture.Flow) bool // the buckets of a dead host
-	elsewhere []survey.Sockets        // by each other gateway that was running, soon after
+	had       survey.Sockets                     // by the dead
+	owned     func(capture.Flow) bool            // the buckets of a dead host
+	elsewhere []survey.Sockets                   // by each other gateway that was running, soon after
+	holds     map[string]func(capture.Flow) bool // the buckets in which each of those had a socket
 	surveyed  time.Time
 }
 

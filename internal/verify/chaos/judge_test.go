@@ -19,6 +19,8 @@ func at(seconds int) time.Time { return time.Unix(int64(seconds), 0) }
 
 func gw(n int) netip.Addr { return netip.AddrFrom4([4]byte{10, 0, 0, byte(n)}) }
 
+func front(n int) netip.Addr { return netip.AddrFrom4([4]byte{10, 0, 1, byte(n)}) }
+
 // A loss starts as a client that last heard from gw1 at 9 s and was reset at
 // 100 s, and a gw1 that had its socket, and lost its power between 10 and 12 s.
 type loss struct {
@@ -33,7 +35,11 @@ func newLoss() *loss {
 		death:  death{cause: "kill", gateway: "gw1", addr: gw(1), wholeHost: true, from: at(10), struck: at(11), until: at(12), surveyed: at(13), mended: at(14)},
 	}
 	l.death.owned = func(capture.Flow) bool { return true }
-	l.lab = fleet.Status{VIP4: flow.Server.Addr(), Nodes: []fleet.Node{{Name: "front1", Role: "front"}, {Name: "client1", Role: "client"}}}
+	l.lab = fleet.Status{VIP4: flow.Server.Addr(), Nodes: []fleet.Node{
+		{Name: "front1", Role: "front", Addrs: []netip.Addr{front(1)}},
+		{Name: "front2", Role: "front", Addrs: []netip.Addr{front(2)}},
+		{Name: "client1", Role: "client"},
+	}}
 	l.trace = capture.Trace{Gateways: []string{"gw1", "gw2", "gw3"}, Flows: map[capture.Flow][]capture.Segment{}}
 	l.hops = map[capture.Flow][]capture.Hop{}
 	for i, name := range l.trace.Gateways {
@@ -73,6 +79,11 @@ func (l *loss) tries(seconds int, gateways ...int) {
 		hop = capture.Hop{Time: hop.Time + 1, From: hop.To, To: gw(g).As4()}
 		l.hops[flow] = append(l.hops[flow], hop)
 	}
+}
+
+// crossed has a front pass a packet of the client's to gw1.
+func (l *loss) crossed(n, seconds int) {
+	l.hops[flow] = append(l.hops[flow], capture.Hop{Time: sinceEpoch(at(seconds)), From: front(n).As4(), To: gw(1).As4()})
 }
 
 func (l *loss) out(node string, from, to int) {
@@ -179,7 +190,7 @@ func TestADeadHostsClientIsOwedAResetForWhateverItSends(t *testing.T) {
 func TestOnlyAFaultInAPacketsWayExcusesATimeout(t *testing.T) {
 	const reported = verify.AllOrNothing
 	during := func(name, node, peer string, path ...int) func(*loss) {
-		return func(l *loss) { l.timesOut(); l.tries(40, path...); l.suffers(name, node, peer) }
+		return func(l *loss) { l.timesOut(); l.crossed(1, 9); l.tries(40, path...); l.suffers(name, node, peer) }
 	}
 	unburied := func(name string) func(*loss) {
 		return func(l *loss) { l.timesOut(); l.death.mended = at(39); l.suffers(name, "store1", ""); l.tries(50, 1) }
@@ -200,6 +211,56 @@ func TestOnlyAFaultInAPacketsWayExcusesATimeout(t *testing.T) {
 		"the heir fails only later":       {func(l *loss) { during("kill-agent", "gw3", "", 2)(l); l.out("gw2", 45, 50) }, reported},
 		"unburied, with no store":         {unburied("kill-all-stores"), explained},
 		"unburied, with two stores":       {unburied("wipe-store"), reported},
+	}.run(t)
+}
+
+func TestOnlyItsOwnFrontExcusesATimeout(t *testing.T) {
+	const reported = verify.AllOrNothing
+	lostAt := func(dark string, before []int, after ...int) func(*loss) {
+		return func(l *loss) {
+			for i, n := range before {
+				l.crossed(n, 5+i)
+			}
+			l.tries(40)
+			for i, n := range after {
+				l.crossed(n, 50+i)
+				l.out("gw1", 50+i, 50+i)
+			}
+			l.timesOut()
+			l.out(dark, 39, 41)
+		}
+	}
+	lossCases{
+		"the one that it last crossed": {lostAt("front1", []int{2, 1}, 2), explained},
+		"the one that it next crossed": {lostAt("front1", []int{2}, 1), explained},
+		"another":                      {lostAt("front2", []int{1}, 1), reported},
+		"one that it had left":         {lostAt("front2", []int{2, 1}), reported},
+		"one that it came to later":    {lostAt("front2", []int{1}, 1, 2), reported},
+		"it never crossed one":         {lostAt("front1", nil), reported},
+	}.run(t)
+}
+
+func TestOnlyASilentHolderExcusesATimeoutAfterThe15Seconds(t *testing.T) {
+	const reported = verify.AllOrNothing
+	waitsFor := func(holds bool, o outage, path ...int) func(*loss) {
+		return func(l *loss) {
+			l.death.holds = map[string]func(capture.Flow) bool{"gw3": func(capture.Flow) bool { return holds }}
+			o.node, o.from, o.to = "gw3", max(o.from, sinceEpoch(at(20))), sinceEpoch(at(41))
+			l.outages = append(l.outages, o)
+			l.timesOut()
+			l.tries(40, path...)
+		}
+	}
+	lossCases{
+		"a holder is dark":           {waitsFor(true, outage{dark: true}, 2), explained},
+		"it has no agent":            {waitsFor(true, outage{}, 2), explained},
+		"it is cut from the heir":    {waitsFor(true, outage{cutFrom: "gw2"}, 2), explained},
+		"it is cut from a front":     {waitsFor(true, outage{cutFrom: "front1"}, 2), reported},
+		"it had time to answer":      {waitsFor(true, outage{dark: true, from: sinceEpoch(at(30))}, 2), reported},
+		"the try ended at a front":   {waitsFor(true, outage{dark: true}), reported},
+		"it is the heir itself":      {waitsFor(true, outage{}, 3), reported},
+		"one that holds nothing is":  {waitsFor(false, outage{dark: true}, 2), reported},
+		"one that was off all along": {func(l *loss) { waitsFor(true, outage{dark: true}, 2)(l); clear(l.death.holds) }, reported},
 	}.run(t)
 }
 

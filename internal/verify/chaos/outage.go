@@ -51,17 +51,22 @@ func (l log) unserved(d death) outage {
 }
 
 // isOrphaned reports whether a flow's bucket had just lost its owner. The heir
-// resets nobody until it has heard from the holders, one of which may be out.
-func (e evidence) isOrphaned(f capture.Flow, when time.Duration) bool {
-	return slices.ContainsFunc(e.deaths, func(d death) bool {
+// resets nobody until it has heard from the holders, so that lasts for as long
+// as an outage which delays it.
+func (l log) isOrphaned(f capture.Flow, when time.Duration, delays func(death, outage) bool) bool {
+	return slices.ContainsFunc(l.deaths, func(d death) bool {
 		if !d.wholeHost || when < sinceEpoch(d.from) || !d.owned(f) {
 			return false
 		}
-		end := e.unserved(d).to
-		return when <= end || slices.ContainsFunc(names(e.lab.Role("gateway")), func(holder string) bool {
-			return holder != d.gateway && e.isOutThroughout(end, when, holder)
-		})
+		end := l.unserved(d).to
+		return when <= end || l.anyOutage(func(o outage) bool { return o.from <= end && o.to >= when && delays(d, o) })
 	})
+}
+
+// silencesAHolder reports whether o kept the heir of f's bucket from hearing a gateway that had sockets in it.
+func (d death) silencesAHolder(o outage, f capture.Flow, heir string) bool {
+	holds, surveyed := d.holds[o.node]
+	return surveyed && holds(f) && heir != aFront && heir != o.node && (o.cutFrom == "" || o.cutFrom == heir)
 }
 
 // isOut reports whether any of nodes could lose packets at some time between from and to.
@@ -74,10 +79,6 @@ func (l log) isSevered(when time.Duration, node string, peers ...string) bool {
 	return l.anyOutage(func(o outage) bool {
 		return o.node == node && o.from <= when && when <= o.to && (o.dark || slices.Contains(peers, o.cutFrom))
 	})
-}
-
-func (l log) isOutThroughout(from, to time.Duration, node string) bool {
-	return l.anyOutage(func(o outage) bool { return o.from <= from && o.to >= to && o.node == node })
 }
 
 func (l log) anyOutage(matches func(outage) bool) bool {

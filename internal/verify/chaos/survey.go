@@ -25,12 +25,14 @@ func (r *run) survey(g fleet.Node) (found survey.Gateway, err error) {
 
 // surveyOthers notes the other gateways' sockets. One that is off or booting has none to list.
 func (r *run) surveyOthers(d *death) {
+	d.holds = map[string]func(capture.Flow) bool{}
 	for _, g := range r.lab.Role("gateway") {
 		if g.Name == d.gateway {
 			continue
 		}
 		if found, err := r.survey(g); err == nil {
 			d.elsewhere = append(d.elsewhere, found.Sockets)
+			d.holds[g.Name] = found.Holds
 		}
 	}
 	d.surveyed = time.Now()

@@ -22,18 +22,22 @@ func (e evidence) tries(c history.Record, l life, d death) []capture.Hop {
 	})
 }
 
-// deadEnds returns the tries that drew no reset in time and went no further, though their bucket had an owner.
+// deadEnds returns the tries that drew no reset in time and went no further.
 func (e evidence) deadEnds(c history.Record, l life, d death) []capture.Hop {
 	return slices.DeleteFunc(e.tries(c, l, d), func(h capture.Hop) bool {
 		due := h.Time + servedAgain
 		answered := slices.ContainsFunc(l.segments, func(s capture.Segment) bool { return isReset(s) && s.Time >= h.Time && s.Time <= due })
-		return answered || e.passedOn(l.flow, h, due) || e.isOrphaned(l.flow, h.Time)
+		return answered || e.passedOn(l.flow, h, due)
 	})
 }
 
 // swallowed reports whether one of the client's packets came to an end in a node that had no fault.
 func (e evidence) swallowed(c history.Record, l life, d death) bool {
-	return slices.ContainsFunc(e.deadEnds(c, l, d), func(h capture.Hop) bool { return !e.mayBeLost(h) })
+	gateways := names(e.lab.Role("gateway"))
+	mayDelay := func(d death, o outage) bool { return o.node != d.gateway && slices.Contains(gateways, o.node) }
+	return slices.ContainsFunc(e.deadEnds(c, l, d), func(h capture.Hop) bool {
+		return !e.mayBeLost(h) && !e.isOrphaned(l.flow, h.Time, mayDelay)
+	})
 }
 
 func (e evidence) passedOn(f capture.Flow, h capture.Hop, due time.Duration) bool {
@@ -65,13 +69,32 @@ func (e evidence) outOfLuck(c history.Record, l life, d death) bool {
 		return isReset(s) && s.Time < sinceEpoch(c.Ended) && !e.isSevered(s.Time, l.sender(s), clients...)
 	}
 	arrived := func(h capture.Hop) bool {
+		if e.isOrphaned(l.flow, h.Time, func(d death, o outage) bool { return d.silencesAHolder(o, l.flow, e.receiver(h)) }) {
+			return false
+		}
 		if e.receiver(h) != aFront {
 			return !e.isSevered(h.Time, e.receiver(h), e.nodeAt(h.From))
 		}
-		return !slices.ContainsFunc(names(e.lab.Role("front")), func(front string) bool { return e.isSevered(h.Time, front, clients...) })
+		return !slices.ContainsFunc(e.frontsAround(l.flow, h.Time), func(front string) bool { return e.isSevered(h.Time, front, clients...) })
 	}
 	keptTrying := slices.ContainsFunc(e.tries(c, l, d), func(h capture.Hop) bool { return h.Time > sinceEpoch(d.from)+servedAgain })
 	return c.TimedOut && keptTrying && !slices.ContainsFunc(e.deadEnds(c, l, d), arrived) && !slices.ContainsFunc(l.segments, reachedIt)
+}
+
+// frontsAround returns the fronts that passed on a flow's last packet before a time, and
+// its first after. The trail does not say which front a packet went to, but the
+// router keeps a flow on one until it evicts or admits some front.
+func (e evidence) frontsAround(f capture.Flow, when time.Duration) []string {
+	fronts, before := names(e.lab.Role("front")), ""
+	for _, h := range e.hops[f] {
+		if sender := e.nodeAt(h.From); slices.Contains(fronts, sender) {
+			if h.Time > when {
+				return []string{before, sender}
+			}
+			before = sender
+		}
+	}
+	return []string{before}
 }
 
 const aFront = "a front"

@@ -39,6 +39,8 @@ type Gateway struct {
 	Sockets Sockets
 	// Owns reports whether a flow's bucket was the gateway's, or in a handoff of its.
 	Owns func(capture.Flow) bool
+	// Holds reports whether the gateway had any socket in a flow's bucket.
+	Holds func(capture.Flow) bool
 }
 
 // Take surveys the gateway in whose network namespace the calling thread is.
@@ -52,12 +54,17 @@ func Take(pinDir string) (Gateway, error) {
 	if err != nil {
 		return Gateway{}, err
 	}
+	bucket := func(f capture.Flow) steering.Bucket { return memo.Layout.Bucket(steering.NewFlow(f.Client, f.Server)) }
 	owns := func(f capture.Flow) bool {
-		kind := gate.Buckets[memo.Layout.Bucket(steering.NewFlow(f.Client, f.Server))].Kind
+		kind := gate.Buckets[bucket(f)].Kind
 		return kind == steering.Local || kind == steering.InHandoff
 	}
 	listed, err := list()
-	return Gateway{classify(listed, gate, memo.Layout), owns}, err
+	sockets, held := classify(listed, gate, memo.Layout), map[steering.Bucket]bool{}
+	for f := range sockets {
+		held[bucket(f)] = true
+	}
+	return Gateway{sockets, owns, func(f capture.Flow) bool { return held[bucket(f)] }}, err
 }
 
 func classify(listed []sockdiag.Socket, gate datapath.View, layout steering.Layout) Sockets {
