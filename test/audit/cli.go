@@ -12,7 +12,7 @@ import (
 	"time"
 )
 
-// The contract's JSON.
+// The documented JSON.
 type (
 	labStatus struct {
 		VIP4, VIP6 netip.Addr

@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// commands holds each command to the contract, in a healthy fleet.
+// commands holds each command to its documents, in a healthy fleet.
 func commands(r *round) {
 	r.usage()
 	r.namespaces()

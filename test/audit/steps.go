@@ -35,7 +35,7 @@ func (r *round) lose(gateway, action string) {
 	r.record.losses = append(r.record.losses, span{gateway, from, now()})
 }
 
-// persist repeats a command that faults may have upset, for the 45 s that the contract gives undrain.
+// persist repeats a command that faults may have upset, for the 45 s that an undrain may take after a boot.
 func (r *round) persist(id, what string, try func() bool) bool {
 	for end := now() + 45*time.Second; now() < end; time.Sleep(500 * time.Millisecond) {
 		if try() {

@@ -18,7 +18,7 @@ const (
 
 var plan = workload.New(workload.Spec{Seed: 3, Topics: 4, Rate: 2000, Size: 1000, Round: round})
 
-// A server answers as the contract says, written apart from the checker.
+// A server answers as Tidewater's protocol says, written apart from the checker.
 type server struct {
 	gateway string
 	read    []byte
