@@ -70,6 +70,11 @@ func (s *sample) alternate(senders ...string) {
 
 func (s *sample) reset(losses ...span) { s.echo.err, s.losses = syscall.ECONNRESET, losses }
 
+func (s *sample) resetWithASocketOn(loss span) {
+	s.reset(loss)
+	s.doomed = map[span]sockets{loss: {s.echo.local: 1}}
+}
+
 func TestJudges(t *testing.T) {
 	for _, tc := range []struct {
 		name, want string
@@ -100,6 +105,8 @@ func TestJudges(t *testing.T) {
 		}},
 		{"a reset when its gateway died", "", func(s *sample) { s.reset(span{"gw2", 5 * sec, 6 * sec}) }},
 		{"a reset when another died", "P4", func(s *sample) { s.reset(span{"gw1", 5 * sec, 6 * sec}) }},
+		{"a reset when it had moved there in silence", "", func(s *sample) { s.resetWithASocketOn(span{"gw3", 5 * sec, 6 * sec}) }},
+		{"a reset after it had lived on elsewhere", "P4", func(s *sample) { s.resetWithASocketOn(span{"gw3", sec, 2*sec - 1}) }},
 		{"a hang", "F1", func(s *sample) { s.echo.err = os.ErrDeadlineExceeded }},
 		{"no heir", "F2", func(s *sample) { s.losses, s.echo.dialed, s.echo.open = []span{{}}, 16*sec, 20*sec }},
 		{"a blind capture", "audit", func(s *sample) { delete(s.segments, s.echo.local) }},

@@ -117,8 +117,10 @@ func (r *record) lastWord(c *conn) segment {
 	return segment{}
 }
 
+// wasOn reports whether the victim had c. A socket there is not enough if c lived on elsewhere.
 func (r *record) wasOn(c *conn, loss span) bool {
-	there := r.lastWord(c).gateway == loss.gateway || r.doomed[loss][c.local] != 0
+	last := r.lastWord(c)
+	there := last.gateway == loss.gateway || r.doomed[loss][c.local] != 0 && last.at <= loss.to
 	return there && r.spared[loss][c.local] == 0 && c.ended >= loss.from && c.dialed <= loss.to
 }
 
