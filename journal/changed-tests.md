@@ -83,7 +83,7 @@ By reading, against what stood at 35ccfb3, before any of these changes.
 
 | change | verdict |
 |---|---|
-| Chaos's timeout excuse (b3e4360) | Stricter than its parent in every case. Looser than 35ccfb3, which excused no timeout; the promises allow one whose every try a fault took. It is still **wider than they are in two ways**, [below](#not-settled). No fault's weight, target or timing changed. |
+| Chaos's timeout excuse (b3e4360) | Stricter than its parent in every case. Looser than 35ccfb3, which excused no timeout; the promises allow one whose every try a fault took. It was still wider than they are in two ways, [since narrowed](#the-last-reading). No fault's weight, target or timing changed. |
 | The simulation's excuse for a TIME_WAIT (9268f9f) | Sound. It needs a death, both ends closed, and a route on the dead owner. 35ccfb3 excused everything in that owner's buckets. |
 | Its excuse for a contested handshake (9268f9f, 5660366) | Narrower than 35ccfb3's, which excused every straggler of a dead owner and its tuple's next connection, and within the known exception of the time. But both revisions widened it after a seed had failed on a real reset (118132, 312746, 283565), and the exception was reworded to fit. That should have been a fix. It [now is](heirs.md#one-tuple-on-two-hosts): the excuse and the exception are gone, and so is the failure of seed 928982. |
 | `TestStrangersAreKeptOut` (4496874) | Sound. It asks all that 35ccfb3 did, and that the stores' peer port refuses a gateway. |
@@ -99,19 +99,36 @@ By reading, and by someone who wrote none of them.
 | `relay lab scale` (05b6657) | No checker is looser. Two functions are exported, and the keeping of logs has moved. A lab still awaits both services unless it is `--echo-only`, which chaos and the bench do not ask for. |
 | The pace's tests (db5d9b6) | The same figures and bounds. But they all use the gentle gait, and a drain with a deadline uses the brisk one. With that put in, the tests of deadlines and of busy hosts passed too. |
 | The simulation's roll call of the workers (af2c248) | Sound. Its drain asks what the agent's does, before and after it is marked. Without it seed 1421977 powered a host off under a paused worker that had lost its link. No checker changed, but later draws did. |
-| Corked links (129fe71) | No test changed, but the crash points amid a resume and a release now reach less: see [below](#not-settled). |
+| Corked links (129fe71) | No test changed, but the crash points amid a resume and a release reached less, until [6d1582f](#the-last-reading). |
+
+## The last reading
+
+By someone who wrote none of these, nor the code that they test.
+
+| change | verdict |
+|---|---|
+| Chaos's timeout excuse (b3e4360) | Too wide, and **narrowed** (5793bf1). Only a gateway with a socket in the client's bucket, which the heir could not hear, stretches the 15 s. Only the client's own front excuses a try that ended at one. Nine new cases fail on the old rule. [What is left](#not-settled). |
+| `TestAStragglersTupleStaysWithItsHolderUntilTheHeirHasHeard` (8296607) | Sound. It had failed 3 times in 36, while it waited for service. A probe that draws a straggler's freed port rightly waits for the stopped worker; that cause is inferred from two traces. Now the ports are taken first. No check or limit changed, and the SYNs now meet the heir sooner. It passed 2 runs of 2, and failed both with the gate's asking taken out. |
+| The simulation (d3b07b2) | Stricter. Two excuses are gone, no floor is lower, and one is new. Its gate asks and clears as `gate.c` does. With the asking taken out, the default 5,000 schedules fail on that floor; a lost connection is [too rare](heirs.md#one-tuple-on-two-hosts) to rely on. |
+| The audit's `isolated` (2cb38bc), and `removal`, `stragglers` and `worker-crashes` (4ca7957) | A quiet connection can move without a segment, so the kernel is the right witness. But the rule was **too wide**: it excused any later break of a connection that `ss` had shown on the victim, even one that another gateway went on serving. `ss` also shows dormant copies, and in `worker-crashes` it looks before the kill, amid moves. Now no other gateway may have sent for it after the fault (45f8a99). All four rounds passed so, once, with the seed that had failed. That finding 11's three connections were on `gw2` remains likely, and unproved. |
+| The audit's stall (4ca7957) | Stricter: 200 ms, where it was a second over the control. The old limit remains if the control misses 200 ms; the audit then says so loudly, but exits 0. Only a paused worker's own connections are left out, as promised. |
+| The crash points amid verdicts (6d1582f) | Sound, and they reach more. No check changed, and the shipped hook is empty. It relies on 15 ms for the write, and nothing asserts that some sockets were told and some not. If the middle socket ends a run of 24, all may have been. |
+| MPTCP in the tests' namespaces (3d3e63f) | Sound. It supplies what the tests need, inside their own namespaces. No assertion changed, and nothing is skipped. |
 
 ## Not settled
 
-**A crash amid a resume or a release** used to find some verdicts sent, if the link's writer had been quick. Now a run of up to 24 sockets holds
-its verdicts until it ends, so in a small handoff that point finds none sent. A kill between two workers' writes can still leave some told and some not, and no crash point aims at that.
+**`TestAStragglersTupleStaysWithItsHolderUntilTheHeirHasHeard`** also failed in three runs together, when an agent took over 20 s to start at a load of 660.
 
-**`TestAStragglersTupleStaysWithItsHolderUntilTheHeirHasHeard`** failed 3 times in 36 while it waited for service. In the two that were traced, one probe connected and then
-read nothing: it must have drawn a straggler's freed port, and so reached the holder's stopped worker. Now the ports are taken again first, with the same checks. This has had no second reader.
-Three more runs failed together, when an agent took over 20 s to start at a load of 660.
+**Chaos's timeout excuse** is as narrow as its record allows (5793bf1), which is not exact:
 
-**Chaos's timeout excuse** lets off a try that came after the 15 s, if any other gateway has had any fault ever since. The promise covers only a holder
-of that bucket which cannot answer, and chaos does not know the holders. And a try that ended at a front is let off if any front was dark, since the trail does not say which it went to.
+- The trail sees a packet reach the router, and not which front it was for. So the front is inferred from the client's packets before and after.
+  If those crossed two fronts, a fault of either will do. If the router had put it on a third meanwhile, that is a false alarm.
+- A holder is a gateway that had any socket in the bucket just after the death, even a TIME_WAIT or a dormant copy. The record does not show whether the heir
+  canvassed it, or had its answer before the fault. One that had only an intent, or could not be surveyed, is no excuse.
+- An outage runs from before its command until 1 s after its repair.
+- The check of each packet keeps both wider allowances. It judges every dead host's client, so those guesses would often be wrong there. It excuses no timeout.
+
+That change and 45f8a99 only take excuses away, and have had no second reader.
 
 **The bench's load (5f744a0, 5a99ab9).** It is still 2 KB/s on average, with bursts, Zipf topics and uneven sizes. But it has a
 third of the deliveries that it began with, and the second cut came after two failed drains. Their controls were 185 and 470 ms,
@@ -120,7 +137,7 @@ request in 4 updates to one in 5, which the average did not call for. `--rate 28
 load, and has since passed once on a quiet machine (`pace.md`). With `--size 1000` too it is the first, which has not been tried again.
 
 **Chaos's seed 13** broke `short-stall` at 215.5 ms, and passed when it was run again with the labs started apart. That is a change
-of timing with no fix, so the failure stands.
+of timing with no fix, so the failure stands. Its later runs are in [chaos.md](chaos.md#the-final-campaign).
 
 **The planted `no-fence` (bfde7ce)** now stretches each freeze by 20 ms. That makes the bug easier to see, and no checker is looser.
 But chaos may miss a missing fence at real speeds; the simulation and the gate's tests are what guard it.

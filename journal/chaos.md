@@ -127,7 +127,7 @@ Four labs ran side by side, each for about eight minutes, with every kind of fau
 That is 1,040 faults and 2,766,620 handoffs. The same four seeds had run once before, without the changes that seed 14 led
 to: 11 and 12 passed, 14 is above, and **13 broke `short-stall`**, with a p99 of 215.5 ms among handoffs alone against a control
 of 14.2. All four labs were then in that window at once, on a host with a load average near 100. The second time they were
-started 18 s apart. Nothing in Relay was changed for it, and the load is only the likely cause.
+started 18 s apart. Nothing in Relay was changed for it, and the load is only the likely cause. [The final campaign](#the-final-campaign) started them together again.
 
 ### Again on a quiet machine, with one violation
 
@@ -142,7 +142,7 @@ The same four, started together at `4c30fcc57e77`, after the drain's pace had be
 
 Seed 11 broke `all-or-nothing`. One plain TCP client connected, had 116 bytes from gw1, and about a second after connecting heard the last
 of any gateway. It timed out 90 s later, never having been reset. Its logs were not kept, and the cause was [found later](#clients-that-were-never-reset). Two guesses, from reading: a `Quiet` route swallows the reset that the client is due, and each
-restart of an agent renews it for 60 s; or an owner goes on forwarding to a holder that has lost the flow.
+restart of an agent renews it for 60 s; or an owner goes on forwarding to a holder that has lost the flow. Neither was the cause; the first was a bug all the same, and is fixed.
 
 At that commit the 60,000-connection `kill-target` run below kept every promise: p99 stall 58 ms among handoffs and 85 ms with the
 fault, against a control of 44, and 247 connections lost with the target. A million simulated schedules passed too.
@@ -153,13 +153,13 @@ Seeds 11 and 21 to 24, together, on the same code but for tests and documents. S
 
 - **Seed 11 failed again, in the same place**, so it can be reproduced: fault 10, `kill-target gw3`, about 35 s in. Two clients that had just
   connected to gw3 heard from it for the last time as it died, and timed out after 90 s with no reset. They had nothing
-  unacknowledged, so only their keepalives could have drawn one. Look first at whether those probes were sent, and then at what swallowed them or their resets.
+  unacknowledged, so only their keepalives could have drawn one. That reading was wrong too: [later faults had taken every try](#clients-that-were-never-reset).
 - **Seed 21 broke `one-sender` and `no-reset-or-fin`, on 68 connections.** gw1 was killed and rebooted while every store was wiped and gw2 was cut from gw3
   (faults 205 to 207), and then the agents of gw2 and gw3 were killed. gw1 went on to reset connections that gw2 and gw3 were still serving.
   No byte was wrong. They look like stragglers of gw1's buckets, whose holders lost their right to inherit along with the store,
-  and kept sending. That was a guess from the record, and [a wrong one](heirs.md).
+  and kept sending. That was a guess from the record, and a wrong one. The cause, and its fix, are in [heirs.md](heirs.md#what-the-simulation-found-once-it-could-lose-the-store).
 
-[The first](#clients-that-were-never-reset) was the test's own fault.
+The first was the test's own fault. Both seeds ran again in [the final campaign](#the-final-campaign).
 
 ### Before those
 
@@ -177,7 +177,7 @@ control of 38 ms.
 
 The same command on later code, with the crash and chaos tests running beside it, **broke `short-stall`**: 209.9 ms among
 handoffs alone, against a control of 150.9. It kept the other promises. The drain took 8.5 s, and 205 connections were lost with
-the target.
+the target. It ran alone in [the final campaign](#the-final-campaign).
 
 The planted bugs, from one run of `go test ./test/chaos -run Planted -v`, with 60 clients:
 
@@ -188,3 +188,26 @@ The planted bugs, from one run of `go test ./test/chaos -run Planted -v`, with 6
 | `early-activation` | 21 connections had senders taking turns, and 9 clients got wrong data |
 | `late-resumption` | 83 timestamps stepped back, and 17 clients got wrong data |
 | `no-forwarding` | p99 stall of 305 ms in the first second of handoffs, and 1,734 ms later; but the control had 267 ms |
+
+## The final campaign
+
+At `5793bf1`, with the [narrowest excuses](changed-tests.md#the-last-reading). Each command ran once, and none is left out. The first four started together, as in
+[Figures](#figures), and the 60,000 connections ran alone afterwards, by the command [above](#before-those). Four rounds of the audit and a few small tests ran beside
+the four for some minutes, after their faults had begun.
+
+| seed | faults | handoffs | violations | lost with a host | with a worker | p99 stall, ms: control | handoffs alone | with faults |
+|---|---|---|---|---|---|---|---|---|
+| 11 | 260 | 741,232 | 0 | 7,617 | 4,986 | 7.5 | 42.6 | 6,788 |
+| 13 | 260 | 818,991 | 0 | 13,623 | 6,874 | 10.5 | 124.9 | 2,436 |
+| 21 | 260 | 674,443 | 0 | 15,142 | 8,408 | 9.9 | 58.5 | 2,276 |
+| 77 | 260 | 791,724 | 0 | 9,817 | 3,615 | 6.8 | 66.6 | 6,657 |
+| 60 | 1 | 388,003 | 0 | 955 | 0 | 23.9 | 59.1 | 60.3 |
+
+That is 1,041 faults and 3,414,393 handoffs. Each of the four had all 17 kinds of fault. With seed 60 the drain moved 60,000 connections in 4.1 s, and aborted one handoff.
+
+- **Every loss was put down to the death of its own host or worker.** No client timed out, and none was refused in a boot. So neither of those excuses was used, and only
+  unit tests have tried the narrower one. The report does not count how often the check of each packet made an allowance.
+- Seeds 13 and 21 ended with 3,968 and 3,999 of their 4,000 connected. Each had lost a gateway in its last seconds, and nobody connects again once the traffic stops,
+  which is the likely reason.
+- Seeds 11, 13 and 21 had each failed before. A seed does not replay a failure, so these passes add to the evidence and do not undo those runs. Seed 13's stall is
+  again the worst of the four.
