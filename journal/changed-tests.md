@@ -115,6 +115,15 @@ By someone who wrote none of these, nor the code that they test.
 | The crash points amid verdicts (6d1582f) | Sound, and they reach more. No check changed, and the shipped hook is empty. It relies on 15 ms for the write, and nothing asserts that some sockets were told and some not. If the middle socket ends a run of 24, all may have been. |
 | MPTCP in the tests' namespaces (3d3e63f) | Sound. It supplies what the tests need, inside their own namespaces. No assertion changed, and nothing is skipped. |
 
+## The two narrowings, read again
+
+By someone who wrote neither, nor the audit, nor the code that they test. Each is compared with its parent. The new tests of each pass, and fail with the parent's rule put back.
+
+| change | verdict |
+|---|---|
+| Chaos's timeout excuse (5793bf1) | **At least as strict.** The orphan's allowance moved from `deadEnds` into its two callers. For the check of each packet it is the same condition as before. For a timeout it is a subset: the holder must still be another gateway, out for the same span, and now also have a socket in the bucket and be silent to the heir. The fronts that can excuse a try are at most two of those that could. One helper of the old cases now has the client cross `front1` first, which the new rule needs; no expected verdict changed. No fault, limit or timing changed. |
+| The audit's `ss` excuse (45f8a99) | **At least as strict.** It adds one condition to `wasOn`, which is only ever an excuse. What it takes away cannot come back as "lost in a handoff" of that fault, which has the same condition. No round, limit or old case changed. It is still not exact: a connection that `ss` showed on the victim, even as a dormant copy, is excused if nobody sent it anything but resets after the fault. |
+
 ## Not settled
 
 **`TestAStragglersTupleStaysWithItsHolderUntilTheHeirHasHeard`** also failed in three runs together, when an agent took over 20 s to start at a load of 660.
@@ -128,7 +137,7 @@ By someone who wrote none of these, nor the code that they test.
 - An outage runs from before its command until 1 s after its repair.
 - The check of each packet keeps both wider allowances. It judges every dead host's client, so those guesses would often be wrong there. It excuses no timeout.
 
-That change and 45f8a99 only take excuses away, and have had no second reader.
+That change and 45f8a99 only take excuses away, as a [second reader](#the-two-narrowings-read-again) confirmed.
 
 **The bench's load (5f744a0, 5a99ab9).** It is still 2 KB/s on average, with bursts, Zipf topics and uneven sizes. But it has a
 third of the deliveries that it began with, and the second cut came after two failed drains. Their controls were 185 and 470 ms,
