@@ -43,6 +43,10 @@ func (v *verdict) judgeStall(r *record, delays map[*conn][]delay) {
 	}
 	for _, name := range []string{"control", "moved", "unmoved"} {
 		g := groups[name]
+		if len(g) == 0 {
+			v.remark("%s stall NOT JUDGED: no such connection lived to the end", name)
+			continue
+		}
 		v.remark("%s stall p50 %v p99 %v p99.9 %v max %v", name, quantile(g, .5), quantile(g, .99), quantile(g, .999), quantile(g, 1))
 		v.expect("P5", quantile(g, .99) < limit, "%s p99 stall is %v", name, quantile(g, .99))
 	}
