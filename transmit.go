@@ -9,7 +9,22 @@ import (
 // quickSize is the most that a system call may copy without the scheduler knowing.
 const quickSize = 64 << 10
 
-func recv(fd int, p []byte) (int, error) { return transmit(unix.SYS_RECVFROM, fd, p) }
+// recv checks an EAGAIN, because Linux also says that at an urgent byte if a
+// signal is pending. The poller would never report the data behind it again.
+func recv(fd int, p []byte) (int, error) {
+	for {
+		n, err := transmit(unix.SYS_RECVFROM, fd, p)
+		if err != unix.EAGAIN || !readable(fd) { //nolint:errorlint // a bare errno, on the hot path
+			return n, err
+		}
+	}
+}
+
+func readable(fd int) bool {
+	poll, now := unix.PollFd{Fd: int32(fd), Events: unix.POLLIN}, unix.Timespec{}
+	_, _, _ = unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&poll)), 1, uintptr(unsafe.Pointer(&now)), 0, 0, 0)
+	return poll.Revents&unix.POLLIN != 0
+}
 
 func send(fd int, p []byte) (int, error) { return transmit(unix.SYS_SENDTO, fd, p) }
 

@@ -16,3 +16,12 @@ namespaces, which labs that start and stop can hold for a second.
 Four tests were themselves wrong. They are in [the list of changed tests](changed-tests.md).
 
 The tests now run one lab for every four cores, not two.
+
+## A read that hung at an urgent byte
+
+`TestEveryStateSurvivesADrain` once waited 90 s for the bytes behind an urgent one, and then passed 42 times. Nothing in the dump could have lost them
+without a trace, so we read `tcp_recvmsg`. At the urgent mark, with a signal pending, it says `EAGAIN` though it has data. Go signals its own threads, and its
+poller reports each arrival only once. So that read waits until the client sends again, with or without a move.
+
+The library now checks each `EAGAIN` with `poll`. That is one more system call for each wait, and came after the measurements in [targets.md](targets.md).
+`TestASignalDoesNotHideWhatFollowsAnUrgentByte` failed within 100 rounds without it. That the one failure was this is inferred: it left no trace.
