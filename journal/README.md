@@ -14,6 +14,7 @@ stood when it was written. For how they stand now, read the [documents](../docs/
 | [Repair in the worker](repair-in-worker.md) | Built and measured, and it gained nothing, so repair stays in the agent. |
 | [Priming](priming.md) | Forged ACKs teach a new socket its round trip and window. |
 | [Batch size and pace](pace.md) | A drain slows down when its freezes grow long. |
+| [The speed targets, measured](targets.md) | Which are met and which are missed, with every run. |
 | [Overload](overload.md) | Everything has a bound, and recovery needs nothing that may have run out. |
 | [Slow handshakes](slow-handshakes.md) | An unfinished handshake is given up only when it is in the way. |
 
