@@ -19,7 +19,7 @@ Stalls are in ms. A difference is followed by the p99 and its control's.
 | already on the targets: burst p99 | +5 | +14.6 (66.0, 51.4) | +10.6 (47.4, 36.8) | +21.4 (49.3, 27.9) | +21.4 | **missed** |
 | shedding 10,000 | 0.5 s | 0.74 | 0.61 | 0.58 | 0.74 | **missed** |
 | 200,000 against 60,000: µs a connection | 1.25 times | 2.62 (130.1, 49.6) | 2.09 (97.4, 46.7) | 2.16 (91.7, 42.4) | 2.62 | **missed** |
-| no drain: gateway CPU | +10% | +4.3% | +8.2% | +7.9% | +8.2% | met |
+| no drain: gateway CPU | +10% | +4.3% | +8.2% | +7.9% | +8.2% | met; [+11.6% on a busy host](#cpu-with-no-drain-after-the-last-fix) |
 | agent's peak: steady, burst | 200 MB | 125, 126 | 124, 127 | 124, 167 | 167 | met |
 | agent's peak with 200,000 | 200 MB | 179 | 192 | 174 | 192 | met, barely |
 | library's heap for an idle connection | 1 KB | | | | 982 B, one run | met, barely |
@@ -115,3 +115,15 @@ whole core, against 0.4 at most in any run above. Relay's control had a p99 of 1
 Relay's drain took 6.9 s, with a p99 of 116 ms. **One connection of the 60,000 stalled for 208 ms**, which is over the target. No client timed out.
 The run cannot tell how much of that stall was the move and how much the host. `drop` had the lower p99 (99 ms, against a control of 88), but 258
 connections over 200 ms.
+
+## CPU with no drain, after the last fix
+
+Checking each `EAGAIN` ([why](flaky-tests.md#a-read-that-hung-at-an-urgent-byte)) added a system call, so `--overhead --window 10s` ran again, alternately.
+
+| seed | `6e13bf6a4598` | `0d48436db572` | stolen, s |
+|---|---:|---:|---|
+| 51 | **+11.6%** | +10.0% | 185 and 163 |
+| 52 | +5.1% | +5.4% | 69 and 23 |
+| 53 | +4.5% | +6.8% | 6 and 6 |
+
+Its cost is within the noise. On a host that steals this much, both builds are at or past the 10%.
