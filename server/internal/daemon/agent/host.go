@@ -87,9 +87,11 @@ type Ports interface {
 	ClosePort(port uint16) error
 }
 
-// Windows is the part of the gate that tells a window probe from a keepalive. Any goroutine may use it.
+// Windows is the part of the gate that knows what a socket cannot say or be told: what tells
+// a window probe from a keepalive, and its last timestamp. Any goroutine may use it.
 type Windows interface {
 	NoteShutWindow(f steering.Flow, seq uint32) error
+	LastDeparture(steering.Flow) time.Time
 }
 
 // Pins keeps a note for the next agent, until the machine boots.

@@ -56,7 +56,9 @@ func (o socketOps) close(sockets ...*socket) {
 }
 
 func (o socketOps) dump(s *socket, fenced time.Duration, insist bool) ([]byte, error) {
-	snapshot, err := o.repair.Dump(s.fd, repair.DumpOptions{Fenced: fenced, Insist: insist, Inherited: s.inherited})
+	snapshot, err := o.repair.Dump(s.fd, repair.DumpOptions{
+		Fenced: fenced, Insist: insist, Inherited: s.inherited, LastDeparture: o.windows.LastDeparture(s.flow),
+	})
 	if err != nil {
 		return nil, err
 	}

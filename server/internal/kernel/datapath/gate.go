@@ -16,6 +16,7 @@ type Gate struct {
 	objects    gateObjects
 	layout     steering.Layout
 	births     []atomic.Uint64
+	departures []atomic.Int64
 	records    []record
 	lease      *lease
 	hold       *hold
@@ -69,6 +70,9 @@ func (g *Gate) openMaps() (err error) {
 		return err
 	}
 	if g.births, err = share[atomic.Uint64](&g.node, g.objects.Births); err != nil {
+		return err
+	}
+	if g.departures, err = share[atomic.Int64](&g.node, g.objects.Departures); err != nil {
 		return err
 	}
 	g.handshakes, err = openHandshakeLog(&g.node, g.objects.Handshakes, g.objects.Overflow)

@@ -21,6 +21,7 @@ const (
 	gateMapBuckets       = "buckets"
 	gateMapCopiedFlows   = "copied_flows"
 	gateMapCounters      = "counters"
+	gateMapDepartures    = "departures"
 	gateMapFirstTries    = "first_tries"
 	gateMapFlows         = "flows"
 	gateMapHandshakes    = "handshakes"
@@ -95,6 +96,7 @@ type gateMapSpecs struct {
 	Buckets       *ebpf.MapSpec `ebpf:"buckets"`
 	CopiedFlows   *ebpf.MapSpec `ebpf:"copied_flows"`
 	Counters      *ebpf.MapSpec `ebpf:"counters"`
+	Departures    *ebpf.MapSpec `ebpf:"departures"`
 	FirstTries    *ebpf.MapSpec `ebpf:"first_tries"`
 	Flows         *ebpf.MapSpec `ebpf:"flows"`
 	Handshakes    *ebpf.MapSpec `ebpf:"handshakes"`
@@ -141,6 +143,7 @@ type gateMaps struct {
 	Buckets       *ebpf.Map `ebpf:"buckets"`
 	CopiedFlows   *ebpf.Map `ebpf:"copied_flows"`
 	Counters      *ebpf.Map `ebpf:"counters"`
+	Departures    *ebpf.Map `ebpf:"departures"`
 	FirstTries    *ebpf.Map `ebpf:"first_tries"`
 	Flows         *ebpf.Map `ebpf:"flows"`
 	Handshakes    *ebpf.Map `ebpf:"handshakes"`
@@ -161,6 +164,7 @@ func (m *gateMaps) Close() error {
 		m.Buckets,
 		m.CopiedFlows,
 		m.Counters,
+		m.Departures,
 		m.FirstTries,
 		m.Flows,
 		m.Handshakes,

@@ -32,20 +32,32 @@ func tick(clock uint32) time.Duration {
 	return time.Millisecond
 }
 
-// latestStamp returns the highest timestamp that the peer may have seen. A paced
-// socket stamps even a bare ACK with the time at which its next data may leave,
-// which is ahead of its clock until the last burst has had its share of the rate.
-func latestStamp(reading uint32, i *info) uint32 {
-	if i.Pacing_rate == 0 {
+// latestStamp returns the highest timestamp that the peer may have seen. A paced socket stamps
+// even a bare ACK with the time at which its next data may leave, which is ahead of its clock.
+func (h *Host) latestStamp(s *socket, i *info, lastDeparture time.Time) uint32 {
+	lead := time.Until(lastDeparture) // before the clock is read, so that a delay only adds
+	reading := h.withUnit(s.get(tcpTimestamp))
+	if lastDeparture.IsZero() {
+		return reading + uint32(guessLead(i)/tick(reading))&^1
+	}
+	if lead <= 0 {
 		return reading
+	}
+	return advance(reading, lead)
+}
+
+// guessLead is for a socket that nobody has measured, as just after an upgrade from
+// a gate that did not. It falls short if the pacing rate has risen since the last burst.
+func guessLead(i *info) time.Duration {
+	if i.Pacing_rate == 0 {
+		return 0
 	}
 	// The kernel's tcp_tso_autosize: a millisecond's worth, and more on a short path.
 	burst := max(i.Pacing_rate>>10+uint64(64<<10)>>(i.Min_rtt>>9), 2*uint64(i.Snd_mss))
 	// Twice that, for the rate may have been lower. Idle time is counted in jiffies.
 	const jiffy = 10 * time.Millisecond
 	share := time.Duration(2 * float64(min(burst, i.Bytes_sent)) / float64(i.Pacing_rate) * float64(time.Second))
-	lead := min(share-max(millis(i.Last_data_sent)-jiffy, 0), maxRTT)
-	return reading + uint32(max(lead, 0)/tick(reading))&^1
+	return max(min(share-max(millis(i.Last_data_sent)-jiffy, 0), maxRTT), 0)
 }
 
 // advance returns what a clock should be set to some time after a reading.

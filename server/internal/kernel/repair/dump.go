@@ -33,6 +33,9 @@ type DumpOptions struct {
 	Insist bool
 	// Inherited, if not nil, stands in for the socket's own options.
 	Inherited *Inherited
+	// LastDeparture is the latest time with which the socket has stamped a segment, as
+	// measured on the way out. It is zero if that is not known.
+	LastDeparture time.Time
 }
 
 // Dump reads the state of a socket that [Inspect] accepted and that is fenced
@@ -83,7 +86,7 @@ func (h *Host) dumpSettled(fd int, snap *Snapshot, o DumpOptions) error {
 func (h *Host) dumpState(s *socket, snap *Snapshot, i *info, o DumpOptions) {
 	mem, win := s.memory(), s.windows()
 	snap.State = i.state()
-	snap.Clock = latestStamp(h.withUnit(s.get(tcpTimestamp)), i)
+	snap.Clock = h.latestStamp(s, i, o.LastDeparture)
 	snap.Negotiated = s.dumpNegotiated(i)
 	snap.Path = s.dumpPath(i)
 	var unread uint32

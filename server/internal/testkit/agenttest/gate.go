@@ -66,6 +66,7 @@ func (g *gate) Birth(f steering.Flow) time.Duration        { defer g.lock()(); r
 func (g *gate) SetBirth(f steering.Flow, at time.Duration) { defer g.lock()(); g.births[f] = at }
 
 func (g *gate) NoteShutWindow(steering.Flow, uint32) error { return nil }
+func (g *gate) LastDeparture(steering.Flow) time.Time      { return time.Time{} }
 
 func (g *gate) Flows() (map[steering.Flow]steering.Route, error) {
 	defer g.lock()()

@@ -6,6 +6,7 @@
 #include "handshake.h"
 #include "health.h"
 #include "lease.h"
+#include "pacing.h"
 #include "priority.h"
 #include "probes.h"
 #include "progress.h"
@@ -416,6 +417,7 @@ int gate_egress(struct __sk_buff *skb)
 	}
 	if (is_syn_ack(flags))
 		note_handshake(skb, &flow);
+	note_departure(skb, &flow);
 	struct decision by = decide(&flow);
 	int fate = outcome(by, flags);
 	if (fate == UNDECIDED)
