@@ -1,7 +1,6 @@
 package relaytls
 
 import (
-	"cmp"
 	"fmt"
 	"net"
 	"sync/atomic"
@@ -49,12 +48,14 @@ func (c *Conn) HeldUp() time.Duration { return layer.HeldUp(c.inner) }
 // keys, the counters and whatever has arrived and not been read. It waits for
 // a Write in progress; any later one fails without sending anything.
 //
-// A connection on which a Write has failed or timed out, or an alert has been
-// sent or received, cannot go on anywhere. Handoff closes it and says why.
+// A failure travels too: after a Write has failed or timed out, every later one
+// fails wherever the connection goes, and its input can still be read. Only if
+// Read has failed, and there is no state and nothing unread, does Handoff close
+// the connection and say why.
 func (c *Conn) Handoff(state []byte) error {
 	return c.guard.Handoff(c.inner, func() ([]byte, error) {
-		if err := cmp.Or(c.readErr, c.writeErr); err != nil {
-			return nil, fmt.Errorf("relaytls: a broken connection cannot move: %w", err)
+		if c.readErr != nil && len(c.plaintext)+len(state) == 0 {
+			return nil, fmt.Errorf("relaytls: a broken connection has nothing to move: %w", c.readErr)
 		}
 		c.inner.Unread(c.input.Bytes())
 		return format.Wrap(c.save().marshal(), state), nil

@@ -54,10 +54,10 @@ func (c *Conn) readable() error {
 	switch {
 	case c.guard.Spent():
 		return net.ErrClosed
-	case c.readErr != nil:
-		return c.readErr
 	case layer.Moving(c.inner):
 		return relay.ErrMoving
+	case len(c.plaintext) == 0:
+		return c.readErr
 	}
 	return nil
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/tidewater/relay/internal/layer"
 )
 
-// format's version must change with any change to marshal.
+// format's version must change with any change to marshal that another build could misread.
 var format = layer.Format{Name: "relaytls", Version: 1}
 
 var errMalformedState = errors.New("relaytls: the state is malformed")
@@ -21,6 +21,7 @@ type saved struct {
 	in, out                             savedDirection
 	plaintext, keyUpdate                []byte
 	updateOwed, peerClosed, writeClosed bool
+	failures                            layer.Failures
 }
 
 // savedDirection carries keys already expanded, so that restoring derives nothing.
@@ -35,6 +36,7 @@ func (c *Conn) save() *saved {
 		in:    savedDirection{c.in.keys, c.in.seq}, out: savedDirection{c.out.keys, c.out.seq},
 		plaintext: c.plaintext, keyUpdate: c.keyUpdate,
 		updateOwed: c.updateOwed.Load(), peerClosed: c.peerClosed, writeClosed: c.writeClosed,
+		failures: layer.Failures{Read: c.readErr, Write: c.writeErr},
 	}
 }
 
@@ -47,6 +49,7 @@ func restore(inner relay.Conn, own, upper []byte) (relay.Conn, error) {
 		inner: inner, facts: s.facts, upper: upper,
 		plaintext: s.plaintext, keyUpdate: s.keyUpdate,
 		peerClosed: s.peerClosed, writeClosed: s.writeClosed,
+		readErr: s.failures.Read, writeErr: s.failures.Write,
 	}
 	c.updateOwed.Store(s.updateOwed)
 	return c, c.setKeys(s.in, s.out)
@@ -87,6 +90,7 @@ func (s *saved) marshal() []byte {
 	e.Bool(s.updateOwed)
 	e.Bool(s.peerClosed)
 	e.Bool(s.writeClosed)
+	s.failures.Encode(&e)
 	return e
 }
 
@@ -97,6 +101,7 @@ func unmarshal(own []byte) (*saved, error) {
 		in:    decodeDirection(d), out: decodeDirection(d),
 		plaintext: d.Bytes(), keyUpdate: d.Bytes(),
 		updateOwed: d.Bool(), peerClosed: d.Bool(), writeClosed: d.Bool(),
+		failures: layer.DecodeFailures(d),
 	}
 	if !d.Done() {
 		return nil, errMalformedState

@@ -70,7 +70,7 @@ func (c *Conn) sendControl(typ recordType, content []byte) error {
 // send writes the records that seal appends. It is the only caller of the seal
 // methods and the only writer, and runs with guard.Writing held. So whenever
 // Handoff gets that lock, either every sequence number below out.seq is in the
-// inner connection as a whole record, or writeErr is set.
+// inner connection as a whole record, or writeErr is set, and nothing is ever sealed again.
 func (c *Conn) send(seal func(records []byte) ([]byte, error)) error {
 	if c.writeErr != nil {
 		return c.writeErr

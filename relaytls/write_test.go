@@ -81,7 +81,7 @@ func TestSequenceNumbersNeverWrap(t *testing.T) {
 	p.expectAlert(t, alertInternalError)
 }
 
-func TestAConnectionWhoseWriteTimedOutDoesNotMove(t *testing.T) {
+func TestAConnectionWhoseWriteTimedOutMovesAndNeverSealsAgain(t *testing.T) {
 	p := newPair(t, tls13)
 	p.wire.SetWindow(10)
 	go func() {
@@ -92,13 +92,20 @@ func TestAConnectionWhoseWriteTimedOutDoesNotMove(t *testing.T) {
 	p.wire.SetWindow(math.MaxInt)
 	must(t, p.server.SetWriteDeadline(time.Time{}))
 	_, second := p.server.Write([]byte("x"))
-	for _, err := range []error{first, second, p.server.Handoff(nil)} {
+	send(t, p.client, []byte("unread"))
+	seq := p.server.out.seq
+	p.move(t)
+	p.move(t)
+	_, third := p.server.Write([]byte("x"))
+	for _, err := range []error{first, second, third, p.server.UpdateKeys(), p.server.CloseWrite()} {
 		if !errors.Is(err, os.ErrDeadlineExceeded) {
 			t.Fatalf("got %v, want the timeout", err)
 		}
 	}
-	if sent, err := io.ReadAll(p.wire); len(sent) != 10 || err != nil || p.wire.Moves() != 0 {
-		t.Fatalf("the client got %d bytes and %v, after %d moves", len(sent), err, p.wire.Moves())
+	expect(t, p.server, []byte("unread"))
+	must(t, p.server.Close())
+	if sent, err := io.ReadAll(p.wire); len(sent) != 10 || err != nil || p.server.out.seq != seq {
+		t.Fatalf("the client got %d bytes and %v, and the counter went from %d to %d", len(sent), err, seq, p.server.out.seq)
 	}
 }
 

@@ -1,7 +1,6 @@
 package relayws
 
 import (
-	"cmp"
 	"fmt"
 
 	"github.com/tidewater/relay"
@@ -58,13 +57,15 @@ func (c *Conn) State() []byte { return c.upper }
 // whatever has arrived and not been read. It waits for a write in progress;
 // any later one fails without sending anything.
 //
-// A connection on which a write has failed or timed out, or whose client has
-// broken the protocol, cannot go on anywhere. Handoff closes it and says why.
+// A failure travels too: after a write has failed or timed out, every later one
+// fails wherever the connection goes, and its messages can still be read. Only if
+// a read has failed, and there is no state and nothing unread, does Handoff close
+// the connection and say why.
 func (c *Conn) Handoff(state []byte) error {
 	return c.guard.Handoff(c.inner, func() ([]byte, error) {
 		c.sendPongsPatiently() // they travel like any other bytes written
-		if err := cmp.Or(c.readErr, c.writeErr); err != nil {
-			return nil, fmt.Errorf("relayws: a broken connection cannot move: %w", err)
+		if c.readErr != nil && !c.incoming.hasReady && len(state) == 0 {
+			return nil, fmt.Errorf("relayws: a broken connection has nothing to move: %w", c.readErr)
 		}
 		c.inner.Unread(c.input.Bytes())
 		return format.Wrap(c.save().marshal(), state), nil

@@ -80,10 +80,10 @@ func (c *Conn) readable() error {
 	switch {
 	case c.guard.Spent():
 		return net.ErrClosed
-	case c.readErr != nil:
-		return c.readErr
 	case layer.Moving(c.inner):
 		return relay.ErrMoving
+	case !c.incoming.hasReady:
+		return c.readErr
 	}
 	return nil
 }

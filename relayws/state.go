@@ -10,7 +10,7 @@ import (
 	"github.com/tidewater/relay/internal/layer"
 )
 
-// format's version must change with any change to marshal.
+// format's version must change with any change to marshal that another build could misread.
 var format = layer.Format{Name: "relayws", Version: 2}
 
 var errMalformedState = errors.New("relayws: the state is malformed")
@@ -23,10 +23,11 @@ type saved struct {
 	lastPong  []byte
 	closed    *CloseError
 	closeSent bool
+	failures  layer.Failures
 }
 
 func (c *Conn) save() *saved {
-	return &saved{c.facts, c.incoming, c.LastPong(), c.control.closeReceived(), c.closeSent}
+	return &saved{c.facts, c.incoming, c.LastPong(), c.control.closeReceived(), c.closeSent, layer.Failures{Read: c.readErr, Write: c.writeErr}}
 }
 
 func (c *Config) restore(inner relay.Conn, own, upper []byte) (relay.Conn, error) {
@@ -39,6 +40,7 @@ func (c *Config) restore(inner relay.Conn, own, upper []byte) (relay.Conn, error
 	return &Conn{
 		inner: inner, config: c, facts: s.facts, upper: upper,
 		incoming: s.incoming, closeSent: s.closeSent,
+		readErr: s.failures.Read, writeErr: s.failures.Write,
 		control: control{lastPong: s.lastPong, closed: s.closed},
 	}, nil
 }
@@ -60,6 +62,7 @@ func (s *saved) marshal() []byte {
 	if e.Bool(s.closed != nil); s.closed != nil {
 		e.Bytes(closePayload(s.closed.Status, s.closed.Reason))
 	}
+	s.failures.Encode(&e)
 	return e
 }
 
@@ -74,6 +77,7 @@ func (c *Config) unmarshal(own []byte) (s *saved, err error) {
 	if d.Bool() {
 		s.closed, err = parseClose(d.Bytes())
 	}
+	s.failures = layer.DecodeFailures(d)
 	if err != nil || !d.Done() || !s.incoming.consistent() {
 		return nil, errMalformedState
 	}

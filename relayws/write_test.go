@@ -49,7 +49,7 @@ func TestCloseWithStatus(t *testing.T) {
 	expectError(t, p.server, net.ErrClosed)
 }
 
-func TestAConnectionWhoseWriteTimedOutDoesNotMove(t *testing.T) {
+func TestAConnectionWhoseWriteTimedOutMovesAndNeverWritesAgain(t *testing.T) {
 	p := newPair(t, Config{})
 	p.wire.SetWindow(3)
 	go func() {
@@ -59,12 +59,18 @@ func TestAConnectionWhoseWriteTimedOutDoesNotMove(t *testing.T) {
 	first := p.server.WriteMessage(Text, []byte("half a frame"))
 	p.wire.SetWindow(math.MaxInt)
 	must(t, p.server.SetWriteDeadline(time.Time{}))
-	for _, err := range []error{first, p.server.WriteMessage(Text, nil), p.server.Handoff(nil)} {
+	second := p.server.WriteMessage(Text, nil)
+	send(t, p.client, clientFrame(opPing, true, ""), clientFrame(opText, true, "unread"))
+	p.move(t)
+	p.move(t)
+	for _, err := range []error{first, second, p.server.WriteMessage(Text, nil)} {
 		if !errors.Is(err, os.ErrDeadlineExceeded) {
 			t.Fatalf("got %v, want the timeout", err)
 		}
 	}
-	if sent, err := io.ReadAll(p.client); len(sent) != 3 || err != nil || p.wire.Moves() != 0 {
-		t.Fatalf("the client got %d bytes and %v, after %d moves", len(sent), err, p.wire.Moves())
+	p.expectMessage(t, Text, "unread")
+	must(t, p.server.Close())
+	if sent, err := io.ReadAll(p.client); len(sent) != 3 || err != nil {
+		t.Fatalf("the client got %d bytes and %v", len(sent), err)
 	}
 }

@@ -33,7 +33,7 @@ func (g *Guard) Spent() bool { return g.life.Load() != open }
 
 // Handoff waits for the Write in progress, turns all later calls away, and
 // hands inner off with what save returns. save runs with both locks held. If
-// it fails, the layer could not carry on anywhere, so inner is closed.
+// it fails, there is nothing to carry on with anywhere, so inner is closed.
 func (g *Guard) Handoff(inner relay.Conn, save func() ([]byte, error)) error {
 	if !g.life.CompareAndSwap(open, handedOff) {
 		return net.ErrClosed

@@ -76,7 +76,7 @@ func (l *listener) check(state []byte) error {
 
 // Accept must not opt in on behalf of an application that knows nothing of moves.
 func (l *listener) Accept() (net.Conn, error) {
-	if l.checkUpper.Load() == nil {
+	if check := l.checkUpper.Load(); check == nil || *check == nil {
 		l.start.Do(func() {
 			l.Listener.CheckState(nil)
 			go l.pump(l.acceptStationary)
