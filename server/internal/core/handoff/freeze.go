@@ -43,7 +43,7 @@ func (n *Node) movable(e *entry) bool {
 }
 
 func (s *source) yield() {
-	s.state, s.admitted, s.deadline = yielding, s.now, s.now+yieldTimeout<<s.patience
+	s.state, s.admitted, s.deadline = yielding, s.now, s.now+yieldTimeout<<s.patience+s.leeway
 	if s.only != nil {
 		s.deadline = s.now + yieldTimeout<<min(s.only.late, maxPatience)
 	}
@@ -184,7 +184,7 @@ func (d Dumped) apply(n *Node) {
 			size += len(l.snapshot)
 		}
 	}
-	s.state, s.deadline = voting, s.admitted+s.waited+voteTimeout<<s.patience+s.extra+transferTime(size)
+	s.state, s.deadline = voting, s.admitted+s.waited+voteTimeout<<s.patience+s.extra+transferTime(size)+2*s.leeway
 	if s.doomed.Given() {
 		s.abort(s.doomed)
 		return

@@ -17,6 +17,8 @@ type Config struct {
 	FirstID ID
 	// MaxLoans is how many sockets the agent has descriptors for. Zero means plenty.
 	MaxLoans int
+	// Leeway is added to a handoff's deadlines, for tests that must take the same path on a busy machine.
+	Leeway time.Duration
 }
 
 // A Node is one gateway's part in every handoff. It is not safe for
@@ -26,6 +28,7 @@ type Node struct {
 	layout   steering.Layout
 	lastID   ID
 	maxLoans int
+	leeway   time.Duration
 	// starvedUntil is when to believe maxLoans again, once descriptors have run out below it.
 	starvedUntil time.Duration
 

@@ -28,6 +28,7 @@ type Leftovers struct {
 // verdicts as their workers return.
 func Recover(cfg Config, now time.Duration, r Leftovers) (*Node, []Action) {
 	n := &Node{self: cfg.Self, layout: cfg.Layout, lastID: cfg.FirstID, now: now, unsettled: map[ID]int{}}
+	n.leeway = cfg.Leeway
 	n.maxLoans = min(cmp.Or(cfg.MaxLoans, maxLoans), maxLoans)
 	n.sockets = map[SocketID]*entry{}
 	n.publishing.change()

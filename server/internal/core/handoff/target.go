@@ -106,7 +106,7 @@ func (t *target) install(p Prepare) {
 		e.epoch, e.born, e.lent = c.Epoch, c.Born(t.admitted+p.Waited), true
 		t.arriving = append(t.arriving, e)
 	}
-	t.deadline = t.now + max(adoptTimeout, p.Waited) + t.extra + transferTime(t.size)
+	t.deadline = t.now + max(adoptTimeout, p.Waited) + t.extra + transferTime(t.size) + t.leeway
 	t.do(Restore{Handoff: t.id, Conns: p.Conns, Age: max(t.now-t.admitted-p.Waited, 0)})
 }
 

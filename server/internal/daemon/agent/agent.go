@@ -29,6 +29,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/netip"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -55,7 +56,8 @@ type Config struct {
 	Store     *store.Store
 	Log       *slog.Logger
 	Monitor   *monitor.Monitor
-	Ready     func() // called once the gateway has joined the fleet
+	Leeway    time.Duration // as in [handoff.Config]
+	Ready     func()        // called once the gateway has joined the fleet
 }
 
 // Run runs an agent on this machine until ctx ends. The gate keeps working after it returns.
@@ -143,7 +145,7 @@ func serve(ctx context.Context, c Config, h *Host, memo memo, metrics *metrics) 
 		mail: mail, members: members, memory: memory, counters: counters, log: c.Log,
 	}
 
-	if err := loop.recover(); err != nil {
+	if err := loop.recover(c.Leeway); err != nil {
 		return fmt.Errorf("recover from the last agent: %w", err)
 	}
 	group.Go(loop.run)

@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/tidewater/relay/server/internal/core/steering"
 	"github.com/tidewater/relay/server/internal/ops/admin"
@@ -24,7 +25,16 @@ func check(t *testing.T, err error) {
 // start returns a fleet whose first gateway has 100 connections, and those.
 func start(t *testing.T, gateways int) (*agenttest.Fleet, map[steering.Flow]string) {
 	t.Parallel()
-	f := agenttest.Start(t, gateways)
+	return connect(agenttest.Start(t, gateways))
+}
+
+// startUnhurried is start for a test that needs every connection to be in its first handoff.
+func startUnhurried(t *testing.T, gateways int) (*agenttest.Fleet, map[steering.Flow]string) {
+	t.Parallel()
+	return connect(agenttest.StartUnhurried(t, gateways))
+}
+
+func connect(f *agenttest.Fleet) (*agenttest.Fleet, map[steering.Flow]string) {
 	f.Gateways[0].Connect(100)
 	return f, f.Connections()
 }
@@ -68,7 +78,7 @@ func TestConnectionsMoveThereAndBackWithTheirState(t *testing.T) {
 }
 
 func TestAHandoffWhoseTargetDoesNotVoteIsAborted(t *testing.T) {
-	f, conns := start(t, 2)
+	f, conns := startUnhurried(t, 2)
 	gw1, gw2 := f.Gateways[0], f.Gateways[1]
 	stuck := make(chan struct{})
 	release := sync.OnceFunc(func() { close(stuck) })
@@ -89,7 +99,7 @@ func TestAHandoffWhoseTargetDoesNotVoteIsAborted(t *testing.T) {
 }
 
 func TestAHandoffWhoseConnectionsAreAllRejectedIsAborted(t *testing.T) {
-	f, conns := start(t, 2)
+	f, conns := startUnhurried(t, 2)
 	f.Gateways[1].Worker().Follow(agenttest.Policy{Rejects: "the state is too new"})
 	check(t, f.Admin().StartDrain(t.Context(), "gw1", admin.DrainOptions{}, ignore))
 	awaitLog(f, f.Gateways[0], `aborted a handoff.* reason=connections_refused .*the state is too new`)
@@ -112,6 +122,13 @@ func TestAConnectionThatItsApplicationKeepsFollowsLater(t *testing.T) {
 		}
 	}))
 	expectOn(f, gw2, conns)
+}
+
+func TestConnectionsThatAreYieldedLateFollowTheirBuckets(t *testing.T) {
+	f, conns := start(t, 2)
+	f.Gateways[0].Worker().Follow(agenttest.Policy{Late: 50 * time.Millisecond})
+	check(t, f.Admin().Drain(t.Context(), "gw1", 0, ignore))
+	expectOn(f, f.Gateways[1], conns)
 }
 
 func TestEitherAgentMayRestartInTheMiddleOfAHandoff(t *testing.T) {

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"math/rand/v2"
+	"time"
 
 	"github.com/tidewater/relay/internal/workerlink"
 	"github.com/tidewater/relay/server/internal/core/handoff"
@@ -9,7 +10,7 @@ import (
 )
 
 // recover makes the Node from what the last agent left in the gate and the kernel.
-func (l *loop) recover() (err error) {
+func (l *loop) recover(leeway time.Duration) (err error) {
 	l.workers = map[handoff.WorkerID]*worker{}
 	l.borrowed, l.suspended = map[socketKey]*socket{}, map[handoff.Loan]*socket{}
 	l.waiting = map[uint64]chan<- handoff.Decided{}
@@ -43,7 +44,7 @@ func (l *loop) recover() (err error) {
 
 	var actions []handoff.Action
 	l.node, actions = handoff.Recover(handoff.Config{
-		Self: l.self, Layout: l.layout, FirstID: handoff.ID(rand.Uint64()),
+		Self: l.self, Layout: l.layout, FirstID: handoff.ID(rand.Uint64()), Leeway: leeway,
 		// A socket on its way to a worker takes two, and a quarter is for everything else.
 		MaxLoans: workerlink.DescriptorLimit() * 3 / 8,
 	}, now(), r)

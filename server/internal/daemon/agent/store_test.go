@@ -54,27 +54,18 @@ func TestAGatewayWithoutTheStoreAdmitsNothingUntilItIsBack(t *testing.T) {
 
 // Its source must go on forwarding, since no front has heard of the new claims.
 func TestADrainNamesATargetThatLostTheStoreInAHandoffAndEndsWhenItIsBack(t *testing.T) {
-	f, conns := start(t, 2)
-	for try := 1; ; try++ {
-		cut := sync.OnceValue(f.Gateways[1].CutFromStore)
-		f.Gateways[1].Worker().Follow(agenttest.Policy{BeforeAdopting: func() { cut() }})
-		var last admin.Progress
-		named := false
-		err := f.Admin().Drain(t.Context(), "gw1", 0, func(p admin.Progress) {
-			if last = p; strings.Contains(strings.Join(p.WaitingFor, ";"), "the agent of gw2") {
-				named = true
-				cut()()
-			}
-		})
-		// On a busy machine no handoff may get as far as its commit. The drain must name the target then too.
-		if try < 3 && err != nil && last.Moved == 0 && last.Aborted > 0 && strings.Contains(err.Error(), "gw2") {
+	f, conns := startUnhurried(t, 2)
+	cut := sync.OnceValue(f.Gateways[1].CutFromStore)
+	f.Gateways[1].Worker().Follow(agenttest.Policy{BeforeAdopting: func() { cut() }})
+	named := false
+	check(t, f.Admin().Drain(t.Context(), "gw1", 0, func(p admin.Progress) {
+		if strings.Contains(strings.Join(p.WaitingFor, ";"), "the agent of gw2") {
+			named = true
 			cut()()
-			continue
 		}
-		if check(t, err); !named {
-			t.Error("the drain ended though its target had stored nothing")
-		}
-		break
+	}))
+	if !named {
+		t.Error("the drain ended though its target had stored nothing")
 	}
 	expectOn(f, f.Gateways[1], conns)
 }

@@ -38,6 +38,7 @@ type Fleet struct {
 
 	t         testing.TB
 	layout    steering.Layout
+	leeway    time.Duration
 	authority *pki.Authority
 	network   *network
 	admin     *admin.Client
@@ -47,7 +48,18 @@ type Fleet struct {
 // Start returns once every gateway is serving.
 func Start(t testing.TB, gateways int) *Fleet {
 	t.Helper()
-	f := &Fleet{t: t, layout: steering.Layout{VIPs: []netip.Addr{Service.Addr()}, Buckets: Buckets, HashKey: [16]byte{1}}}
+	return start(t, gateways, 0)
+}
+
+// StartUnhurried is like Start, but a handoff misses a deadline only if the test holds it up, and not because the machine is busy.
+func StartUnhurried(t testing.TB, gateways int) *Fleet {
+	t.Helper()
+	return start(t, gateways, 2*time.Second)
+}
+
+func start(t testing.TB, gateways int, leeway time.Duration) *Fleet {
+	t.Helper()
+	f := &Fleet{t: t, leeway: leeway, layout: steering.Layout{VIPs: []netip.Addr{Service.Addr()}, Buckets: Buckets, HashKey: [16]byte{1}}}
 	var err error
 	f.authority, err = pki.NewAuthority()
 	f.check(err)

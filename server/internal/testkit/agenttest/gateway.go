@@ -67,7 +67,7 @@ func (g *Gateway) StartAgent() {
 	s, err := store.Connect([]string{storetest.Endpoint}, id.Client, f.network.dialer(g.Addr))
 	f.check(err)
 	c := agent.Config{
-		Name: g.Name, Addr: g.Addr, Identity: id, Store: s, Monitor: monitor.New(),
+		Name: g.Name, Addr: g.Addr, Identity: id, Store: s, Monitor: monitor.New(), Leeway: f.leeway,
 		Log:   slog.New(slog.NewTextHandler(&g.log, &slog.HandlerOptions{Level: slog.LevelDebug})),
 		Ready: sync.OnceFunc(func() { close(ready) }),
 	}

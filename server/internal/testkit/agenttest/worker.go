@@ -27,6 +27,7 @@ type Policy struct {
 	Keeps   string        // why it declines to yield
 	Rejects string        // why it declines to adopt
 	Delay   time.Duration // how long it takes to answer a poll
+	Late    time.Duration // how long it takes to yield
 	// BeforeAdopting runs in the agent's loop, so it holds up the target's vote.
 	BeforeAdopting func()
 }
@@ -92,6 +93,10 @@ func (w *Worker) hear(m *wl.Message, fd int) {
 	defer w.lock()()
 	switch body := m.Body.(type) {
 	case *wl.Message_Yield:
+		if w.policy.Late > 0 {
+			time.AfterFunc(w.policy.Late, func() { defer w.lock()(); w.yield(body.Yield) })
+			return
+		}
 		w.yield(body.Yield)
 	case *wl.Message_Adopt:
 		w.adopt(body.Adopt, fd)

@@ -1,0 +1,15 @@
+# T1: four of the agent's tests failed on a busy machine
+
+**How it showed.** With `-race` on three busy cores, they failed in 1 to 5 runs of 44. There was no data race.
+
+**The cause.** Three assumed that the worker yields within the 20 ms that a handoff allows. When it did not, the first handoff committed its buckets
+with no connection, which is right, but is not the case that those tests are about. The fourth gave a real drain 10 s, of which its pace spends 7.5.
+
+**The fix.** `agenttest.StartUnhurried` adds two seconds to a handoff's deadlines (`handoff.Config.Leeway`, which no daemon sets). The three tests assert what they did.
+`TestADrainNamesATargetThatLostTheStoreInAHandoffAndEndsWhenItIsBack` now sets its fault up once, where it had three tries.
+The late worker has a test of its own, `TestConnectionsThatAreYieldedLateFollowTheirBuckets`.
+
+The fourth is now two tests. `TestADrainThatGivesWayToABurstStillEndsInTime` keeps the 10 s, on a fake clock. `TestADrainGivesWayToABurstAndSaysSo` checks
+that real agents notice the burst, say so and finish, within 30 s.
+
+**Seen.** 18 runs of each passed with `-race`, six processes at once on two cores. It costs the product nothing.
