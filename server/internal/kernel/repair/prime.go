@@ -87,6 +87,29 @@ func (r *restorer) prime() {
 	if p.hystart > 0 {
 		r.endSlowStart()
 	}
+	r.predictWindow()
+}
+
+// predictWindow forges a last ACK, with the window that the socket will be given. Header
+// prediction skips the window of any ACK that repeats the last one, and repair mode does not
+// tell it of a change. So it would miss every ACK of a peer that had opened its window fully.
+func (r *restorer) predictWindow() {
+	seg := r.fromPeer(r.receiveStart(), r.snap.Send.Seq)
+	if seg.window = r.scaled(r.snap.Send.Window); seg.window == r.largestWindow() {
+		return
+	}
+	w := r.windows()
+	w.sendSeq = seg.seq - 1 // only a later segment may shrink a window
+	r.setWindows(w)
+	r.inject(seg)
+	r.await("the peer's window", func() bool { return r.windows().sendSeq == seg.seq })
+}
+
+func (r *restorer) largestWindow() uint16 { return max(r.scaled(r.snap.Send.MaxWindow), 1) }
+
+// scaled returns a window as the peer would announce it.
+func (r *restorer) scaled(window uint32) uint16 {
+	return uint16(min(window>>r.snap.Negotiated.SendScale, math.MaxUint16))
 }
 
 // endSlowStart keeps CUBIC from doubling a window that already fills the path.
@@ -111,7 +134,7 @@ func (r *restorer) primeRound(start, segments, rttMicros uint32) {
 // peer's largest window, which makes the kernel work out its segment size anew.
 func (r *restorer) acknowledge(ack, rttMicros uint32) {
 	seg := r.fromPeer(r.receiveStart(), ack)
-	seg.window = uint16(min(max(r.snap.Send.MaxWindow>>r.snap.Negotiated.SendScale, 1), math.MaxUint16))
+	seg.window = r.largestWindow()
 	if rttMicros > 0 {
 		// The segment's own timestamp stays zero, which PAWS does not hold against the peer.
 		seg.timestamped = true
