@@ -2,7 +2,6 @@ package fanout
 
 import (
 	"cmp"
-	"context"
 	"slices"
 )
 
@@ -16,7 +15,8 @@ func (s *Subscriber) pause() {
 // catchUp makes a paused subscriber live, once the hub has all that it missed.
 // If not, it asks the router, and failing that the archive, and is called again with the answer.
 func (s *Subscriber) catchUp() {
-	if s.live || s.stopFetch != nil || s.Slow() {
+	h := s.hub
+	if s.live || h.behind.has(s) || h.doubted.has(s) || s.Slow() {
 		return
 	}
 	var waiting, tooOld bool
@@ -27,16 +27,17 @@ func (s *Subscriber) catchUp() {
 		}
 		if need < t.asked {
 			t.asked, t.unanswered = need, t.unanswered+1
-			s.hub.request(kindWant, Message{Seq: need, Topic: t.name})
+			h.request(kindWant, Message{Seq: need, Topic: t.name})
 		}
 		waiting, tooOld = waiting || t.unanswered > 0, true
 	}
+	_, doubted := s.doubt()
 	switch {
+	case doubted:
+		h.doubted.add(s, h.prove)
 	case waiting:
 	case tooOld:
-		var ctx context.Context
-		ctx, s.stopFetch = context.WithCancel(context.Background())
-		go s.fetch(ctx, s.offered)
+		h.behind.add(s, h.read)
 	default:
 		s.goLive()
 	}
@@ -62,37 +63,14 @@ func (s *Subscriber) goLive() {
 	}
 }
 
-// fetch replays a page of the archive, and fails the subscriber if that has lost the next message.
-func (s *Subscriber) fetch(ctx context.Context, after uint64) {
-	h := s.hub
-	select {
-	case h.turns <- struct{}{}:
-	case <-ctx.Done():
-		return
-	}
-	page, err := h.archive.Fetch(ctx, after)
-	<-h.turns
-
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if ctx.Err() != nil {
-		return
-	}
-	s.stopFetch()
-	s.stopFetch = nil
-	if err != nil || page[0].Seq != after+1 {
-		s.markSlow()
-		page = nil
-	}
-	for _, m := range page {
-		if m.Seq > h.head {
-			break // a subscription that begins now must not find itself overtaken
-		}
-		if i, found := s.find(m.Topic); found && s.subs[i].wants(m.Seq) {
-			s.push(h.newMessage(m))
-		}
-		s.offered = m.Seq
-	}
+// fail gives the subscriber nothing more, and has it told.
+func (s *Subscriber) fail(why failure) {
+	s.stop(why)
+	s.stopWaiting()
 	s.wake()
-	s.catchUp()
+}
+
+func (s *Subscriber) stopWaiting() {
+	s.hub.behind.remove(s)
+	s.hub.doubted.remove(s)
 }

@@ -21,6 +21,7 @@ type Message struct {
 	Seq     uint64
 	Topic   string
 	Payload []byte
+	Stamp   uint64 // when the log took it, in nanoseconds. Only a router is told
 }
 
 // An Archive is the log, for messages that are too old for a router.

@@ -41,7 +41,9 @@ func TestMovesNeverLoseOrRepeat(t *testing.T) {
 				got = append(got, r.takeThrough(r.End(topic))...)
 				r.Remove(topic)
 			},
-			"neighbour": func(t *rapid.T) { anyWorker.Draw(t, "worker").join(Position{anyTopic.Draw(t, "topic"), anyPlace(t)}) },
+			"neighbour": func(t *rapid.T) {
+				anyWorker.Draw(t, "worker").join(Position{Topic: anyTopic.Draw(t, "topic"), After: anyPlace(t)})
+			},
 			"take":      func(t *rapid.T) { got = r.Take(got, len(got)+rapid.IntRange(1, 40).Draw(t, "bytes")) },
 			"reconnect": func(t *rapid.T) { anyWorker.Draw(t, "worker").reconnect() },
 			"restart":   func(t *rapid.T) { anyWorker.Draw(t, "worker").useRouter(anyPlace(t)) },
@@ -57,7 +59,7 @@ func TestMovesNeverLoseOrRepeat(t *testing.T) {
 func TestAHubGetsOnlyItsTopics(t *testing.T) {
 	var s stream
 	w := newWorker(&s, 0)
-	r := w.join(Position{"mine", 0}, Position{"dropped", 0})
+	r := w.join(Position{Topic: "mine", After: 0}, Position{Topic: "dropped", After: 0})
 	w.sync()
 	r.Remove("dropped")
 	w.sync()
@@ -77,7 +79,7 @@ func TestHistorySparesTheArchive(t *testing.T) {
 	}
 	w := newWorker(&s, 0)
 	w.sync()
-	lines := w.join(Position{"t", 0}).takeThrough(count)
+	lines := w.join(Position{Topic: "t", After: 0}).takeThrough(count)
 	if n := bytes.Count(lines, []byte("\n")); n != count || s.fetches != 0 {
 		t.Errorf("replayed %d messages, with %d fetches", n, s.fetches)
 	}
@@ -91,7 +93,7 @@ func TestArchiveHasWhatHistoryDropped(t *testing.T) {
 	}
 	last := s.publish("quiet", 1)
 
-	got := newWorker(&s, 0).join(Position{"quiet", 0}).takeThrough(last.Seq)
+	got := newWorker(&s, 0).join(Position{Topic: "quiet", After: 0}).takeThrough(last.Seq)
 	if want := slices.Concat(line(first), line(last)); !bytes.Equal(got, want) || s.fetches == 0 {
 		t.Errorf("got %q with %d fetches, want %q", got, s.fetches, want)
 	}
@@ -100,12 +102,12 @@ func TestArchiveHasWhatHistoryDropped(t *testing.T) {
 func TestLostMessagesMakeASubscriberSlow(t *testing.T) {
 	s := stream{discarded: 1}
 	w := newWorker(&s, 0)
-	behind, ahead := w.join(Position{"t", 0}), w.join(Position{"t", 1})
+	behind, ahead := w.join(Position{Topic: "t", After: 0}), w.join(Position{Topic: "t", After: 1})
 	w.sync()
 	s.publish("t", 1)
 	second := s.publish("t", 1)
 
-	replaying := newWorker(&s, 2).join(Position{"t", 0})
+	replaying := newWorker(&s, 2).join(Position{Topic: "t", After: 0})
 	if lines := replaying.takeThrough(2); len(lines) > 0 || !replaying.Slow() {
 		t.Errorf("a replay across a gap gave %q", lines)
 	}
@@ -122,7 +124,7 @@ func TestLostMessagesMakeASubscriberSlow(t *testing.T) {
 func TestATopicThatHasEndedDoesNotResumeAfterAGap(t *testing.T) {
 	var s stream
 	w := newWorker(&s, 0)
-	r := w.join(Position{"t", 0})
+	r := w.join(Position{Topic: "t", After: 0})
 	w.sync()
 	r.End("t")
 	s.publish("t", 1)
@@ -135,7 +137,7 @@ func TestATopicThatHasEndedDoesNotResumeAfterAGap(t *testing.T) {
 func TestBacklogLimitIsExact(t *testing.T) {
 	var s stream
 	w := newWorker(&s, 0)
-	r := w.join(Position{"t", 0})
+	r := w.join(Position{Topic: "t", After: 0})
 	w.sync()
 	s.publish("t", MaxBacklog-len("MSG t 1 \n"))
 	if w.sync(); r.Slow() {
@@ -152,7 +154,7 @@ func TestLeavingKeepsOthersSubscribed(t *testing.T) {
 	w := newWorker(&s, 0)
 	var readers []reader
 	for range 4 {
-		readers = append(readers, w.join(Position{"t", 0}))
+		readers = append(readers, w.join(Position{Topic: "t", After: 0}))
 	}
 	for _, i := range []int{0, 3, 1} {
 		readers[i].Leave()
@@ -171,13 +173,13 @@ func TestLeavingKeepsOthersSubscribed(t *testing.T) {
 }
 
 func FuzzABatchNeverPanics(f *testing.F) {
-	f.Add(appendEntry(appendEntry(nil, kindOlder, Message{1, "t", []byte("x")}), kindAnswer, Message{Topic: "t"}))
+	f.Add(appendEntry(appendEntry(nil, kindOlder, Message{Seq: 1, Topic: "t", Payload: []byte("x")}), kindAnswer, Message{Topic: "t"}))
 	f.Add(appendEntry(nil, kindWant, Message{Topic: "t"}))
 	f.Fuzz(func(_ *testing.T, batch []byte) {
 		var s stream
 		s.publish("t", 1)
 		w := newWorker(&s, 0)
-		w.join(Position{"t", 1})
+		w.join(Position{Topic: "t", After: 1})
 		w.session.Receive(batch)
 		_ = w.Receive(batch)
 	})

@@ -7,7 +7,6 @@ import "sync"
 type Hub struct {
 	archive Archive
 	format  func(Message) []byte
-	turns   chan struct{} // bounds how many subscribers read the archive at once
 	asking  chan struct{}
 	writers writers
 
@@ -16,6 +15,13 @@ type Hub struct {
 	latest uint64     // the highest that head has been; a new router may be behind the last
 	topics map[string]*topic
 	older  []*message // of an answer that has begun to arrive
+
+	mark     Mark              // the latest that the hub has heard of
+	run      uint64            // of its router
+	proved   map[uint64]uint64 // by run: up to where other routers' marks are known to be of the same history
+	expiring uint64            // the log will not keep messages up to this one for long
+	doubted  errand            // subscribers whose marks are not known to be
+	behind   errand            // subscribers that are owed what only the archive has
 
 	requests  [][]byte
 	nextSync  chan struct{} // what Sync returns, until the router is asked
@@ -33,7 +39,7 @@ type question struct {
 func NewHub(archive Archive, format func(Message) []byte) *Hub {
 	return &Hub{
 		archive: archive, format: format, topics: map[string]*topic{},
-		turns: make(chan struct{}, 2), asking: make(chan struct{}, 1),
+		proved: map[uint64]uint64{}, asking: make(chan struct{}, 1),
 	}
 }
 
@@ -73,7 +79,7 @@ func (h *Hub) takeRequests() (batches [][]byte) {
 
 func (h *Hub) request(kind byte, m Message) {
 	last := len(h.requests) - 1
-	if last < 0 || len(h.requests[last]) >= batchBytes {
+	if last < 0 || overflows(h.requests[last], m) {
 		h.requests, last = append(h.requests, nil), last+1
 	}
 	h.requests[last] = appendEntry(h.requests[last], kind, m)
@@ -102,11 +108,16 @@ func (h *Hub) handle(e entry) {
 			close(h.syncs[0].answered)
 			h.syncs = h.syncs[1:]
 		}
+	case e.kind == kindMark:
+		var m Mark
+		if h.expiring = e.seq; m.UnmarshalBinary(e.payload) == nil && m.Seq >= h.mark.Seq {
+			h.mark = m
+		}
 	case t == nil: // it was dropped, and the router had not heard
 	case e.kind == kindMessage:
-		t.deliver(h.newMessage(Message{e.seq, t.name, e.payload}))
+		t.deliver(h.newMessage(Message{Seq: e.seq, Topic: t.name, Payload: e.payload}))
 	case e.kind == kindOlder:
-		h.older = append(h.older, h.newMessage(Message{e.seq, t.name, e.payload}))
+		h.older = append(h.older, h.newMessage(Message{Seq: e.seq, Topic: t.name, Payload: e.payload}))
 	case e.kind == kindAnswer:
 		t.answered(e.seq, h.older)
 		h.older = nil

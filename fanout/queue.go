@@ -1,6 +1,9 @@
 package fanout
 
-import "sync"
+import (
+	"cmp"
+	"sync"
+)
 
 // MaxBacklog is how many bytes a subscriber may fall behind.
 const MaxBacklog = 4 << 20
@@ -13,18 +16,26 @@ type queue struct {
 	mu       sync.Mutex
 	messages []*message
 	bytes    int
-	slow     bool
+	failure  failure
 }
+
+// A failure is why a subscriber gets no more messages.
+type failure uint8
+
+const (
+	tooSlow failure = iota + 1
+	logLost
+)
 
 // push reports whether the taker has news: a first message, or that it is slow.
 func (q *queue) push(m *message) (news bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.slow {
+	if q.failure != 0 {
 		return false
 	}
 	if q.bytes += len(m.data); q.bytes > MaxBacklog {
-		q.slow, q.messages = true, nil
+		q.failure, q.messages = tooSlow, nil
 		return true
 	}
 	q.messages = append(q.messages, m)
@@ -53,18 +64,23 @@ func (q *queue) Take(buf []byte, limit int) []byte {
 	return buf
 }
 
-// Slow reports whether the subscriber has fallen too far behind, in which case
-// it gets no more messages.
-func (q *queue) Slow() bool {
+// Slow reports whether the subscriber has fallen too far behind, or is Lost. It then
+// gets no more messages, and its connection must be ended with an error.
+func (q *queue) Slow() bool { return q.failed() != 0 }
+
+// Lost reports whether the subscriber is Slow through no fault of its own: the log has lost messages, or is another one.
+func (q *queue) Lost() bool { return q.failed() == logLost }
+
+func (q *queue) failed() failure {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	return q.slow
+	return q.failure
 }
 
-func (q *queue) markSlow() {
+func (q *queue) stop(why failure) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.slow, q.messages = true, nil
+	q.failure, q.messages = cmp.Or(q.failure, why), nil
 }
 
 func (q *queue) clear() {

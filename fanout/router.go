@@ -1,6 +1,7 @@
 package fanout
 
 import (
+	"math/rand/v2"
 	"slices"
 	"sort"
 	"sync"
@@ -15,10 +16,13 @@ const (
 // A Router takes every message of the log, keeps the latest, and passes on to
 // each of its hubs those that it wants. It is safe for concurrent use.
 type Router struct {
-	sync func() <-chan struct{}
+	sync     func() <-chan struct{}
+	log, run uint64
 
 	mu       sync.Mutex
 	head     uint64 // the latest message
+	stamp    uint64 // of that one
+	expiring uint64
 	floor    uint64 // the latest that is no longer kept
 	history  []Message
 	bytes    int
@@ -36,7 +40,42 @@ type route struct {
 // NewRouter returns a router whose first message will be the one after head.
 // sync must return a channel that is closed once all that is now in the log has been added.
 func NewRouter(head uint64, sync func() <-chan struct{}) *Router {
-	return &Router{sync: sync, head: head, floor: head, routes: map[string]*route{}, sessions: map[*Session]struct{}{}}
+	return NewRouterOf(0, head, sync)
+}
+
+// NewRouterOf is NewRouter for a log that has an identity. If that log loses messages, make another router.
+func NewRouterOf(log, head uint64, sync func() <-chan struct{}) *Router {
+	r := &Router{sync: sync, log: log, head: head, floor: head, routes: map[string]*route{}, sessions: map[*Session]struct{}{}}
+	if log != 0 {
+		r.run = rand.Uint64() | 1
+	}
+	return r
+}
+
+// Mark returns that of the latest message, for [Hub.Meet].
+func (r *Router) Mark() Mark {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.mark()
+}
+
+func (r *Router) mark() Mark {
+	if r.log == 0 {
+		return Mark{}
+	}
+	return Mark{Log: r.log, Run: r.run, Seq: r.head, Stamp: r.stamp}
+}
+
+// Expire tells the hubs that the log has discarded the messages up to seq, or soon will.
+func (r *Router) Expire(seq uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if seq > r.expiring {
+		r.expiring = seq
+		for s := range r.sessions {
+			s.sendMarked()
+		}
+	}
 }
 
 // Add takes the log's next message. The hubs get it when a batch is full, or at the next Flush.
@@ -47,6 +86,7 @@ func (r *Router) Add(m Message) {
 		r.skipTo(m.Seq - 1)
 	}
 	route := r.route(m.Topic)
+	r.stamp = m.Stamp
 	r.head, r.history, route.recent = m.Seq, append(r.history, m), append(route.recent, m)
 	for _, s := range route.sessions {
 		s.add(kindMessage, m)

@@ -89,14 +89,22 @@ func (s *Session) end() {
 }
 
 func (s *Session) add(kind byte, m Message) {
-	if s.batch = appendEntry(s.batch, kind, m); len(s.batch) >= batchBytes {
+	if overflows(s.batch, m) {
 		s.flush()
 	}
+	s.batch = appendEntry(s.batch, kind, m)
 }
 
 func (s *Session) flush() {
 	if len(s.batch) > 0 {
-		s.send(s.batch)
-		s.batch = s.batch[:0]
+		s.sendMarked()
 	}
+}
+
+func (s *Session) sendMarked() {
+	var space [markBytes]byte
+	mark, _ := s.router.mark().AppendBinary(space[:0])
+	s.batch = appendEntry(s.batch, kindMark, Message{Seq: s.router.expiring, Payload: mark})
+	s.send(s.batch)
+	s.batch = s.batch[:0]
 }

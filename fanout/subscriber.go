@@ -1,16 +1,17 @@
 package fanout
 
 import (
-	"context"
 	"slices"
 	"strings"
 	"sync/atomic"
 )
 
-// A Position says that a subscriber is owed the messages of Topic after After.
+// A Position says that a subscriber is owed the messages of Topic after After, in the log that Mark names.
+// Keep all of it: without the mark, nobody would notice that the log has come back empty or older.
 type Position struct {
 	Topic string
 	After uint64
+	Mark  Mark `json:",omitzero"`
 }
 
 // A Subscriber is one connection's topics, and the messages that it is owed.
@@ -22,10 +23,9 @@ type Subscriber struct {
 	queue
 
 	// Guarded by hub.mu.
-	subs      []*subscription // sorted by topic
-	live      bool            // messages are queued as they arrive
-	offered   uint64          // nothing up to this message remains to be queued
-	stopFetch context.CancelFunc
+	subs    []*subscription // sorted by topic
+	live    bool            // messages are queued as they arrive
+	offered uint64          // nothing up to this message remains to be queued
 }
 
 // A subscription wants the messages of its topic in (after, until].
@@ -33,7 +33,8 @@ type subscription struct {
 	owner        *Subscriber
 	topic        *topic
 	after, until uint64
-	index        int // in topic.subs
+	mark         *Mark // that it came with, unless the hub's own said as much
+	index        int   // in topic.subs
 }
 
 func (sub *subscription) need() uint64          { return max(sub.after, sub.owner.offered) }
@@ -70,8 +71,11 @@ func (h *Hub) NewSubscriber(positions []Position, write func()) *Subscriber {
 func (s *Subscriber) Add(topic string) {
 	s.hub.mu.Lock()
 	defer s.hub.mu.Unlock()
-	s.pause()
-	s.insert(Position{topic, s.hub.latest})
+	if s.pause(); len(s.subs) == 0 { // what it had reached may be of a log that has gone
+		s.stopWaiting()
+		s.offered = s.hub.latest
+	}
+	s.insert(Position{Topic: topic, After: s.hub.latest})
 	s.catchUp()
 }
 
@@ -113,29 +117,42 @@ func (s *Subscriber) Topics() []string {
 	return topics
 }
 
-// Owed reports whether any message up to seq may be waiting to be taken.
+// Owed reports whether any message up to seq may be waiting to be taken. A Slow subscriber is owed for ever.
 func (s *Subscriber) Owed(seq uint64) bool {
 	s.hub.mu.Lock()
 	defer s.hub.mu.Unlock()
-	return s.cursor() < seq
+	return s.cursor() < seq || s.Slow()
+}
+
+// Expiring reports whether the log has discarded a message that is waiting to be taken, or soon will.
+// No other hub could then find it, so Take everything before Leave, and send it with the connection.
+func (s *Subscriber) Expiring() bool {
+	s.hub.mu.Lock()
+	defer s.hub.mu.Unlock()
+	seq, ok := s.oldest()
+	return ok && seq <= s.hub.expiring
 }
 
 // Leave ends the subscriber, and returns the positions from which another carries
-// on with the first message that was not taken. They mean nothing if it is Slow.
+// on with the first message that was not taken. If it is Slow, so will that one be.
 func (s *Subscriber) Leave() []Position {
 	s.hub.mu.Lock()
 	defer s.hub.mu.Unlock()
-	cursor := s.cursor()
+	cursor, slow := s.cursor(), s.Slow()
 	positions := make([]Position, 0, len(s.subs))
 	for _, sub := range s.subs {
-		if cursor < sub.until { // otherwise it has ended, and would resume after a gap
-			positions = append(positions, Position{sub.topic.name, max(sub.after, cursor)})
+		p := Position{sub.topic.name, max(sub.after, cursor), s.hub.mark}
+		if slow {
+			p.Mark = lostMark
+		} else if sub.mark != nil && !s.hub.covers(*sub.mark) {
+			p.Mark = *sub.mark
+		}
+		if slow || cursor < sub.until { // otherwise it has ended, and would resume after a gap
+			positions = append(positions, p)
 		}
 		s.unlist(sub)
 	}
-	if s.stopFetch != nil {
-		s.stopFetch()
-	}
+	s.stopWaiting()
 	s.subs = nil
 	s.clear()
 	return positions
@@ -143,18 +160,25 @@ func (s *Subscriber) Leave() []Position {
 
 // cursor returns the message up to which nothing is owed.
 func (s *Subscriber) cursor() uint64 {
-	if seq, ok := s.oldest(); ok {
-		return seq - 1
-	}
+	cursor := s.offered
 	if s.live {
-		return max(s.offered, s.hub.head)
+		cursor = max(cursor, s.hub.head)
 	}
-	return s.offered
+	if seq, ok := s.oldest(); ok {
+		cursor = min(cursor, seq-1)
+	}
+	return cursor
 }
 
 func (s *Subscriber) insert(p Position) {
 	if i, found := s.find(p.Topic); !found {
 		sub := &subscription{owner: s, topic: s.hub.topic(p.Topic), after: p.After, until: unknown}
+		if p.Mark == lostMark {
+			s.fail(logLost)
+		} else if p.Mark != (Mark{}) && !s.hub.covers(p.Mark) {
+			sub.mark = new(Mark)
+			*sub.mark = p.Mark
+		}
 		sub.topic.list(sub)
 		s.subs = slices.Insert(s.subs, i, sub)
 	}

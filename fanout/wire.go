@@ -18,10 +18,15 @@ const (
 	kindAnswer  // to a want: the older messages just sent are all of the topic's after seq
 	kindThrough // every wanted message up to seq has been sent
 	kindSynced  // the answer to a sync
+	kindMark    // ends each batch: the payload is the router's mark, and messages up to seq are expiring
 )
 
-// batchBytes is the size at which a batch is full. One entry can take it over.
+// batchBytes is the size at which a batch is full. A larger message has one to itself.
 const batchBytes = 128 << 10
+
+func overflows(batch []byte, m Message) bool {
+	return len(batch) > 0 && len(batch)+len(m.Topic)+len(m.Payload) > batchBytes
+}
 
 var errBadBatch = errors.New("fanout: a batch is malformed")
 

@@ -2,20 +2,29 @@ package backbone
 
 import (
 	"context"
+	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/nats-io/nats.go"
+	"github.com/nats-io/nats.go/jetstream"
 
 	"github.com/tidewater/relay/fanout"
 )
 
 const (
 	redialDelay = 50 * time.Millisecond
-	// publishTimeout ends retries while the server still knows them for what they are.
-	publishTimeout = duplicateWindow - time.Minute
+	// PublishTimeout ends retries while the server still knows them for what they are. Whoever
+	// publishes an ID again must count it from the first try.
+	PublishTimeout = duplicateWindow - time.Minute
+	// missingPatience is how long NATS must say that there is no stream. A cluster that is starting may be wrong.
+	missingPatience = 10 * time.Second
 )
+
+// ErrNoStream says that NATS answers, and does not have the log.
+var ErrNoStream = errors.New("backbone: NATS has no stream " + streamName)
 
 // A Client is a process's connection to the backbone. Its calls wait out a
 // backbone that has not started yet, is restarting or is cut off.
@@ -25,8 +34,11 @@ type Client struct {
 	addr    string
 	options []nats.Option
 
-	mu   sync.Mutex
-	link *link
+	mu           sync.Mutex
+	link         *link
+	confirmed    receipt // the latest
+	warned       time.Time
+	missingSince time.Time // if NATS says that there is no stream
 }
 
 // NewClient returns a client that lives until ctx ends. addr may list several NATS servers, with commas between.
@@ -34,20 +46,31 @@ func NewClient(ctx context.Context, addr string, options ...nats.Option) *Client
 	return &Client{ctx: ctx, addr: addr, options: options, turn: make(chan struct{}, 1)}
 }
 
-// Publish sequences pubs in order, and returns their numbers. After an error,
+// Publish sequences pubs in order, and returns their numbers once they are on disk. After an error,
 // the first few may have been sequenced all the same.
 func (c *Client) Publish(ctx context.Context, pubs ...Publication) (seqs []uint64, err error) {
-	ctx, cancel := context.WithTimeout(ctx, publishTimeout)
+	ctx, cancel := context.WithTimeout(ctx, PublishTimeout)
 	defer cancel()
-	for len(seqs) < len(pubs) && err == nil {
-		err = c.call(ctx, func(l *link) error {
-			more, err := l.publish(pubs[len(seqs):])
-			seqs = append(seqs, more...)
-			return err
-		})
-	}
-	if err != nil {
-		return nil, err
+	var log uint64
+	for len(seqs) < len(pubs) {
+		l, err := c.connect(ctx)
+		if err != nil {
+			return nil, err
+		}
+		limit := min(MaxPublication, int(l.nc.MaxPayload())-envelope)
+		if log != l.log { // the first link, or the first to a log that has lost what this call has sent
+			if log, seqs = l.log, nil; slices.ContainsFunc(pubs, func(p Publication) bool { return p.exceeds(limit) }) {
+				return nil, ErrTooLarge
+			}
+		}
+		more, err := l.publish(ctx, pubs[len(seqs):])
+		for _, seq := range more {
+			c.confirm(receipt{log, seq, pubs[len(seqs)].ID})
+			seqs = append(seqs, seq)
+		}
+		if err != nil {
+			l.cancel()
+		}
 	}
 	return seqs, nil
 }
@@ -72,13 +95,31 @@ func (c *Client) Head(ctx context.Context) (head uint64, err error) {
 	return head, err
 }
 
-// Created returns when the log was made. That tells it from any other, in which a position would mean something else.
+// Created returns when the log was made, which tells it from one that has replaced it. It fails with [ErrNoStream] if none has.
 func (c *Client) Created(ctx context.Context) (time.Time, error) {
-	l, err := c.connect(ctx)
-	if err != nil {
-		return time.Time{}, err
+	for {
+		try, cancel := context.WithTimeout(ctx, time.Second)
+		var created time.Time
+		err := c.call(try, func(l *link) error {
+			info, err := l.info()
+			if err == nil {
+				created = info.Created
+			}
+			return err
+		})
+		cancel()
+		if err == nil || ctx.Err() != nil || c.ctx.Err() != nil {
+			return created, err
+		} else if c.missing() {
+			return created, ErrNoStream
+		}
 	}
-	return l.stream.CachedInfo().Created, nil
+}
+
+func (c *Client) missing() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return !c.missingSince.IsZero() && time.Since(c.missingSince) > missingPatience
 }
 
 // call is retry for something that should be quick.
@@ -133,12 +174,24 @@ func (c *Client) redial() {
 	}
 	time.Sleep(redialDelay)
 	l, err := dial(c.ctx, c.addr, c.options)
-	if err != nil {
-		slog.Debug("cannot reach the backbone", "addr", c.addr, "err", err)
-		return
+	if err == nil {
+		err = l.try(func() error { return c.testify(l) })
 	}
-	slog.Info("connected to the backbone", "addr", c.addr)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.link = l
+	if !errors.Is(err, jetstream.ErrStreamNotFound) {
+		c.missingSince = time.Time{}
+	} else if c.missingSince.IsZero() {
+		c.missingSince = time.Now()
+	}
+	switch {
+	case errors.Is(err, nats.ErrAuthorization) && time.Since(c.warned) > time.Minute:
+		c.warned = time.Now()
+		slog.Error("the backbone refuses this process: give both the same secret", "addr", c.addr)
+	case err != nil:
+		slog.Debug("cannot reach the backbone", "addr", c.addr, "err", err)
+	default:
+		slog.Info("connected to the backbone", "addr", c.addr)
+		c.link = l
+	}
 }

@@ -1,11 +1,14 @@
 package backbone
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"sync"
 	"time"
 
 	"github.com/nats-io/nats.go"
+	"github.com/nats-io/nats.go/jetstream"
 
 	"github.com/tidewater/relay/fanout"
 )
@@ -17,41 +20,42 @@ const pollInterval = 500 * time.Millisecond
 // storedBacklog is how many messages may wait for a feed. It fetches those that it had no room for.
 const storedBacklog = 1 << 15
 
+var errFeedLost = errors.New("the log no longer has what the feed has delivered")
+
 // A Feed delivers every message of every topic once, in order, as a router needs. It skips only messages that
 // the backbone discarded before the feed could reach them.
 type Feed struct {
 	client  *Client
+	ctx     context.Context
+	stop    context.CancelFunc
 	deliver func(fanout.Message)
-	last    uint64 // the latest message delivered
+	expire  func(seq uint64)
+	last    fanout.Mark   // of the latest message delivered
+	unseen  int64         // bytes delivered since the last survey
+	wanted  chan struct{} // someone waits for next
 
-	wanted   chan struct{} // someone waits for next
-	barriers chan barrier
-
-	mu   sync.Mutex
-	next chan struct{} // what Sync returns, until the backbone is asked
+	mu    sync.Mutex
+	next  chan struct{}   // what Sync returns, until the backbone is asked
+	asked []chan struct{} // what it returned before
 }
 
-// A barrier's channel is closed once the feed has delivered head.
-type barrier struct {
-	head    uint64
-	reached chan struct{}
-}
-
-// Follow calls deliver with each message after the given one, from one
-// goroutine, for as long as the client lives.
+// Follow calls deliver with each message after the given one, from one goroutine, until the feed is Done.
 func (c *Client) Follow(after uint64, deliver func(fanout.Message)) *Feed {
-	f := &Feed{
-		client:   c,
-		deliver:  deliver,
-		last:     after,
-		wanted:   make(chan struct{}, 1),
-		barriers: make(chan barrier),
-		next:     make(chan struct{}),
-	}
-	go f.poll(c.ctx)
-	go c.retry(c.ctx, f.run) //nolint:errcheck // ends with the client
+	f := c.newFeed(fanout.Mark{Seq: after})
+	f.deliver = deliver
+	go f.follow()
 	return f
 }
+
+func (c *Client) newFeed(after fanout.Mark) *Feed {
+	f := &Feed{client: c, last: after, expire: func(uint64) {}, wanted: make(chan struct{}, 1), next: make(chan struct{})}
+	f.ctx, f.stop = context.WithCancel(c.ctx)
+	return f
+}
+
+// Done is closed when the client ends, or if the log no longer has the latest message that was
+// delivered. It may then have come back empty or older, so its numbers mean something else.
+func (f *Feed) Done() <-chan struct{} { return f.ctx.Done() }
 
 // Sync returns a channel that is closed once the feed has delivered all that
 // was sequenced before this call. Concurrent callers share one round trip.
@@ -65,76 +69,174 @@ func (f *Feed) Sync() <-chan struct{} {
 	return f.next
 }
 
-// poll asks the backbone how far the feed should have got.
-func (f *Feed) poll(ctx context.Context) {
-	ticks := time.Tick(pollInterval)
-	for {
-		select {
-		case <-f.wanted:
-		case <-ticks:
-		}
-		f.mu.Lock()
-		reached := f.next
-		f.next = make(chan struct{})
-		f.mu.Unlock()
-
-		head, err := f.client.Head(ctx)
-		if err != nil {
-			return
-		}
-		select {
-		case f.barriers <- barrier{head, reached}:
-		case <-ctx.Done():
-			return
-		}
+// release frees those who wait for a feed that is Done.
+func (f *Feed) release() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, c := range append(f.asked, f.next) {
+		close(c)
 	}
+	f.asked = nil
 }
 
+func (f *Feed) follow() {
+	defer f.stop()
+	_ = f.client.retry(f.ctx, func(l *link) error {
+		if err := f.run(l); !errors.Is(err, errFeedLost) {
+			return err
+		}
+		return nil
+	})
+}
+
+// A survey is how far the feed should have got.
+type survey struct {
+	head uint64
+	err  error
+}
+
+// run reads only from l, and only once that has shown that it leads to the same log.
 func (f *Feed) run(l *link) error {
-	ctx, stored := f.client.ctx, make(chan *nats.Msg, storedBacklog)
-	if _, err := l.nc.ChanSubscribe(storedSubject, stored); err != nil {
+	stored := make(chan *nats.Msg, storedBacklog)
+	sub, err := l.nc.ChanSubscribe(storedSubject, stored)
+	if err != nil {
 		return err
 	}
-	for {
+	defer sub.Unsubscribe() //nolint:errcheck // fails only on a broken link
+	f.last.Log = cmp.Or(f.last.Log, l.log)
+	err = f.check(l, f.last)
+	surveys, ticks, retention := make(chan survey, 1), time.Tick(pollInterval), l.stream.CachedInfo().Config.MaxBytes
+	for asking, wanted, due := false, true, false; err == nil; {
+		if due = due || retention > 0 && f.unseen > retention/8; !asking && (wanted || due) {
+			f.ask(l, due, surveys)
+			asking, wanted, due = true, false, false
+		}
 		select {
 		case m := <-stored:
-			f.receive(ctx, m)
-		case b := <-f.barriers:
-			for f.last < b.head && len(stored) > 0 {
-				f.receive(ctx, <-stored)
-			}
-			if f.fetchThrough(ctx, b.head) {
-				close(b.reached)
-			}
+			err = f.receive(l, m)
+		case s := <-surveys:
+			asking, err = false, f.reach(l, s, stored)
+		case <-f.wanted:
+			wanted = true
+		case <-ticks:
+			due = true
 		case <-l.ctx.Done():
-			return l.ctx.Err()
+			err = l.ctx.Err()
+		case <-f.ctx.Done():
+			return nil
 		}
 	}
+	return err
 }
 
-func (f *Feed) receive(ctx context.Context, m *nats.Msg) {
-	if seq, err := sequence(m); err == nil && f.fetchThrough(ctx, seq-1) {
-		f.advance(decode(seq, m.Data))
+// ask has the backbone surveyed while the feed carries on.
+func (f *Feed) ask(l *link, thorough bool, answer chan<- survey) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.ctx.Err() != nil {
+		return
+	} else if thorough {
+		f.unseen = 0
 	}
+	f.asked, f.next = append(f.asked, f.next), make(chan struct{})
+	go func(last fanout.Mark) {
+		var s survey
+		s.err = l.try(func() (err error) {
+			s.head, err = l.head()
+			return err
+		})
+		if s.err == nil && (thorough || s.head < last.Seq) {
+			s.err = f.check(l, last)
+		}
+		answer <- s
+	}(f.last)
 }
 
-// fetchThrough fills the gap up to seq. It fails only when ctx ends.
-func (f *Feed) fetchThrough(ctx context.Context, seq uint64) bool {
-	for f.last < seq {
-		page, err := f.client.Fetch(ctx, f.last)
+// reach delivers all that a survey found, and tells those who waited for it.
+func (f *Feed) reach(l *link, s survey, stored <-chan *nats.Msg) error {
+	for s.err == nil && f.last.Seq < s.head && len(stored) > 0 {
+		s.err = f.receive(l, <-stored)
+	}
+	if s.err != nil {
+		return s.err
+	} else if err := f.fetchThrough(l, s.head); err != nil {
+		return err
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, c := range f.asked {
+		close(c)
+	}
+	f.asked = nil
+	return nil
+}
+
+// check fails unless the log has the marked message.
+func (f *Feed) check(l *link, last fanout.Mark) error {
+	var held bool
+	err := l.try(func() error {
+		info, err := l.info()
 		if err != nil {
-			return false
+			return err
+		}
+		if held, err = l.holds(info, last); held {
+			f.expire(expiring(info))
+		}
+		return err
+	})
+	if err == nil && !held {
+		return errFeedLost
+	}
+	return err
+}
+
+// expiring estimates the latest message that has had half of its time in the log.
+func expiring(info *jetstream.StreamInfo) uint64 {
+	discarded, half := max(info.State.FirstSeq, 1)-1, info.Config.MaxBytes/2
+	if half <= 0 || info.State.Bytes <= uint64(half) {
+		return discarded
+	}
+	return discarded + uint64(float64(info.State.Msgs)*(1-float64(half)/float64(info.State.Bytes)))
+}
+
+func (f *Feed) receive(l *link, stored *nats.Msg) error {
+	m, err := decode(stored)
+	if err != nil || m.Seq <= f.last.Seq && m.Stamp > f.last.Stamp { // word of a loss, or a number that is used again
+		return f.check(l, f.last)
+	} else if err := f.fetchThrough(l, m.Seq-1); err != nil {
+		return err
+	}
+	f.advance(m)
+	return nil
+}
+
+// fetchThrough fills the gap up to seq.
+func (f *Feed) fetchThrough(l *link, seq uint64) error {
+	for f.last.Seq < seq {
+		var page []fanout.Message
+		errFetch := l.try(func() (err error) {
+			page, err = l.fetch(f.last.Seq)
+			return err
+		})
+		if errFetch != nil {
+			return errFetch
+		}
+		// If the log has turned over, it is too late to tell. Nobody is led across that gap.
+		if page[0].Seq == f.last.Seq+1 {
+			if err := f.check(l, f.last); err != nil {
+				return err
+			}
 		}
 		for _, m := range page {
 			f.advance(m)
 		}
 	}
-	return true
+	return nil
 }
 
 func (f *Feed) advance(m fanout.Message) {
-	if m.Seq > f.last {
-		f.last = m.Seq
+	if m.Seq > f.last.Seq {
+		f.last.Seq, f.last.Stamp, f.unseen = m.Seq, m.Stamp, f.unseen+int64(len(m.Payload))
 		f.deliver(m)
 	}
 }

@@ -38,6 +38,12 @@ func (l *link) feed(hub *fanout.Hub) error {
 	if err != nil {
 		return err
 	}
+	var mark fanout.Mark
+	if err := mark.UnmarshalText([]byte(found.Header.Get(markHeader))); err != nil {
+		return err
+	} else if err := hub.Meet(l.ctx, mark); err != nil {
+		return err
+	}
 	router, own, batches := string(found.Data), l.nc.NewInbox(), make(chan *nats.Msg, hubBacklog)
 	if _, err := l.nc.ChanSubscribe(own, batches); err != nil {
 		return err

@@ -21,6 +21,9 @@ const (
 	// memberLag is about how long a cluster's other members take to follow its leader.
 	memberLag = 5 * time.Millisecond
 
+	// maxPipeline is how many of one call's publications may wait for the disk, ahead of everybody else's.
+	maxPipeline = 256
+
 	fetchMessages = 1024
 	fetchBytes    = 1 << 20
 )
@@ -34,6 +37,7 @@ type link struct {
 	nc     *nats.Conn
 	js     jetstream.JetStream
 	stream jetstream.Stream
+	log    uint64 // the stream's identity when the link was made
 }
 
 func dial(ctx context.Context, addr string, options []nats.Option) (*link, error) {
@@ -49,7 +53,9 @@ func dial(ctx context.Context, addr string, options []nats.Option) (*link, error
 		if l.js, err = jetstream.New(l.nc, jetstream.WithPublishAsyncMaxPending(1<<16)); err != nil {
 			return err
 		}
-		l.stream, err = l.js.Stream(l.ctx, streamName)
+		if l.stream, err = l.js.Stream(l.ctx, streamName); err == nil {
+			l.log = identity(l.stream.CachedInfo())
+		}
 		return err
 	})
 }
@@ -79,11 +85,14 @@ func (l *link) embedded() bool { return l.stream.CachedInfo().Config.Metadata[em
 // head returns the number of the latest message.
 func (l *link) head() (uint64, error) {
 	if !l.embedded() { // any member of a cluster may answer the cheaper question below, even one that is behind
-		stream, err := l.js.Stream(l.ctx, streamName)
+		info, err := l.info()
 		if err != nil {
 			return 0, err
+		} else if info.State.Msgs > 0 && info.State.NumDeleted == 0 {
+			return info.State.LastSeq, nil
 		}
-		return stream.CachedInfo().State.LastSeq, nil
+		m, _, err := l.askLeader(fmt.Sprintf(`{"last_by_subj":%q}`, publishSubject)) // LastSeq may have gone
+		return m.Seq, err
 	}
 	m, err := l.stream.GetLastMsgForSubject(l.ctx, publishSubject)
 	if errors.Is(err, jetstream.ErrMsgNotFound) {
@@ -96,10 +105,12 @@ func (l *link) head() (uint64, error) {
 
 // publish sequences one or more of pubs, from the first. Only the embedded server gets a pipeline.
 // Another may lose a message from the middle of one, when it is busy or changes its leader, and take the next.
-func (l *link) publish(pubs []Publication) (seqs []uint64, err error) {
-	if !l.embedded() {
+func (l *link) publish(ctx context.Context, pubs []Publication) (seqs []uint64, err error) {
+	if pubs = pubs[:min(len(pubs), maxPipeline)]; !l.embedded() {
 		pubs = pubs[:1]
 	}
+	late := time.AfterFunc(linkTimeout, l.cancel)
+	defer late.Stop()
 	acks := make([]jetstream.PubAckFuture, len(pubs))
 	for i, p := range pubs {
 		// NATS's own retries could overtake the rest of the pipeline.
@@ -107,14 +118,26 @@ func (l *link) publish(pubs []Publication) (seqs []uint64, err error) {
 			return nil, err
 		}
 	}
-	for _, future := range acks {
+	var head uint64
+	for poll := time.Tick(pollInterval); len(seqs) < len(acks); {
 		select {
-		case ack := <-future.Ok():
+		case ack := <-acks[len(seqs)].Ok():
 			seqs = append(seqs, ack.Sequence)
-		case err := <-future.Err():
-			return nil, err
+			late.Reset(linkTimeout)
+		case err := <-acks[len(seqs)].Err():
+			return seqs, err
+		case <-poll:
+			// A queue for the disk is no reason to break the link, and so join the queue again.
+			if !l.embedded() {
+				continue
+			} else if now, err := l.head(); err == nil && now > head {
+				head = now
+				late.Reset(linkTimeout)
+			}
+		case <-ctx.Done():
+			return seqs, nil
 		case <-l.ctx.Done():
-			return nil, nats.ErrConnectionClosed
+			return seqs, nats.ErrConnectionClosed
 		}
 	}
 	return seqs, nil
@@ -145,10 +168,10 @@ func (l *link) fetch(after uint64) (page []fanout.Message, err error) {
 				continue
 			}
 		}
-		seq, err := sequence(reply)
+		m, err := decode(reply)
 		if err != nil {
 			return nil, err
 		}
-		page = append(page, decode(seq, reply.Data))
+		page = append(page, m)
 	}
 }

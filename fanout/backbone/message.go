@@ -2,7 +2,9 @@ package backbone
 
 import (
 	"encoding/binary"
+	"errors"
 	"strconv"
+	"time"
 
 	"github.com/nats-io/nats.go"
 
@@ -17,6 +19,22 @@ type Publication struct {
 	Payload []byte
 }
 
+const (
+	// MaxPublication is the most that a publication's ID, topic and payload may come to.
+	// It is less on a NATS whose max_payload is under the default.
+	MaxPublication = 1<<20 - envelope
+	// envelope is room for what NATS and a router put around a message.
+	envelope = 1 << 10
+	maxID    = 16 << 10
+)
+
+// ErrTooLarge refuses a publication that could not be delivered. None of that call's is published.
+var ErrTooLarge = errors.New("backbone: the publication is too large")
+
+func (p Publication) exceeds(limit int) bool {
+	return len(p.ID) > maxID || len(p.ID)+len(p.Topic)+len(p.Payload) > limit
+}
+
 func (p Publication) encode() *nats.Msg {
 	return &nats.Msg{
 		Subject: publishSubject,
@@ -25,15 +43,16 @@ func (p Publication) encode() *nats.Msg {
 	}
 }
 
-func decode(seq uint64, data []byte) fanout.Message {
-	length, n := binary.Uvarint(data)
-	if n <= 0 || length > uint64(len(data)-n) {
-		return fanout.Message{Seq: seq} // a stranger's, which must still take its place
+// decode takes a message that comes from the stream.
+func decode(m *nats.Msg) (fanout.Message, error) {
+	seq, errSeq := strconv.ParseUint(m.Header.Get(nats.JSSequence), 10, 64)
+	at, errTime := time.Parse(time.RFC3339Nano, m.Header.Get(nats.JSTimeStamp))
+	decoded := fanout.Message{Seq: seq, Stamp: stamp(at)}
+	// Otherwise it is a stranger's, which must still take its place.
+	if length, n := binary.Uvarint(m.Data); n > 0 && length <= uint64(len(m.Data)-n) {
+		decoded.Topic, decoded.Payload = string(m.Data[n:][:length]), m.Data[n:][length:]
 	}
-	return fanout.Message{Seq: seq, Topic: string(data[n:][:length]), Payload: data[n:][length:]}
+	return decoded, errors.Join(errSeq, errTime)
 }
 
-// sequence returns the number of a message that comes from the stream.
-func sequence(m *nats.Msg) (uint64, error) {
-	return strconv.ParseUint(m.Header.Get(nats.JSSequence), 10, 64)
-}
+func stamp(t time.Time) uint64 { return uint64(t.UnixNano()) }

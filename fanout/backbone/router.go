@@ -21,33 +21,60 @@ const (
 	preloaded = 4096
 
 	routersQueue = "routers"
+	markHeader   = "Fanout-Mark"
 )
 
 // Route runs a router for as long as the client lives, and returns once it has
 // caught up. A server runs one itself. Each reads every message, and a worker uses any one.
 func (c *Client) Route(ctx context.Context) error {
-	head, err := c.Head(ctx)
+	serve, err := c.newRouter(ctx)
 	if err != nil {
 		return err
 	}
-	start, added := head-min(head, preloaded), make(chan struct{}, 1)
-	var feed *Feed
-	router := fanout.NewRouter(start, func() <-chan struct{} { return feed.Sync() })
-	feed = c.Follow(start, func(m fanout.Message) {
-		router.Add(m)
-		select {
-		case added <- struct{}{}:
-		default:
+	go func() {
+		for err := error(nil); err == nil; serve, err = c.newRouter(c.ctx) {
+			serve()
 		}
-	})
-	select {
-	case <-feed.Sync():
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-	go keepFlushing(c.ctx, router, added)
-	go c.retry(c.ctx, func(l *link) error { return l.serveHubs(router) }) //nolint:errcheck // ends with the client
+	}()
 	return nil
+}
+
+// newRouter returns once a router has caught up. serve runs it until the log loses messages, or the client ends.
+func (c *Client) newRouter(ctx context.Context) (serve func(), err error) {
+	for {
+		var start fanout.Mark
+		err := c.call(ctx, func(l *link) error {
+			head, err := l.head()
+			start = fanout.Mark{Log: l.log, Seq: head - min(head, preloaded)}
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+		feed, added := c.newFeed(start), make(chan struct{}, 1)
+		router := fanout.NewRouterOf(start.Log, start.Seq, feed.Sync)
+		feed.expire, feed.deliver = router.Expire, func(m fanout.Message) {
+			router.Add(m)
+			select {
+			case added <- struct{}{}:
+			default:
+			}
+		}
+		synced := feed.Sync()
+		go feed.follow()
+		select {
+		case <-synced:
+			return func() {
+				go keepFlushing(feed.ctx, router, added)
+				_ = c.retry(feed.ctx, func(l *link) error { return l.serveHubs(feed.ctx, router) })
+				feed.release()
+			}, nil
+		case <-feed.Done():
+		case <-ctx.Done():
+			feed.stop()
+			return nil, ctx.Err()
+		}
+	}
 }
 
 func keepFlushing(ctx context.Context, router *fanout.Router, added <-chan struct{}) {
@@ -88,14 +115,20 @@ type hubSession struct {
 	heard time.Time
 }
 
-// serveHubs runs until the link breaks. A hub is known by the subject at which it
+// serveHubs runs until the link breaks or ctx ends. A hub is known by the subject at which it
 // listens. Its first request goes to any router, and the answer says where the rest go.
-func (l *link) serveHubs(router *fanout.Router) error {
+func (l *link) serveHubs(ctx context.Context, router *fanout.Router) error {
 	requests, own := make(chan *nats.Msg, 1<<16), l.nc.NewInbox()
-	if _, err := l.nc.ChanSubscribe(own, requests); err != nil {
+	inbox, err := l.nc.ChanSubscribe(own, requests)
+	if err != nil {
 		return err
 	}
-	if _, err := l.nc.QueueSubscribe(findSubject, routersQueue, func(m *nats.Msg) { _ = m.Respond([]byte(own)) }); err != nil {
+	defer inbox.Unsubscribe() //nolint:errcheck // fails only on a broken link
+	finder, err := l.nc.QueueSubscribe(findSubject, routersQueue, func(m *nats.Msg) {
+		mark, _ := router.Mark().MarshalText()
+		_ = m.RespondMsg(&nats.Msg{Data: []byte(own), Header: nats.Header{markHeader: {string(mark)}}})
+	})
+	if err != nil {
 		return err
 	}
 	sessions := map[string]*hubSession{}
@@ -103,7 +136,7 @@ func (l *link) serveHubs(router *fanout.Router) error {
 		sessions[hub].Close()
 		delete(sessions, hub)
 	}
-	for sweep := time.Tick(sessionTimeout / 2); l.ctx.Err() == nil; {
+	for sweep := time.Tick(sessionTimeout / 2); l.ctx.Err() == nil && ctx.Err() == nil; {
 		select {
 		case m := <-requests:
 			s := sessions[m.Reply]
@@ -125,8 +158,10 @@ func (l *link) serveHubs(router *fanout.Router) error {
 				}
 			}
 		case <-l.ctx.Done():
+		case <-ctx.Done():
 		}
 	}
+	_ = finder.Unsubscribe()
 	for hub := range sessions {
 		end(hub)
 	}

@@ -15,7 +15,6 @@ import (
 
 	"github.com/nats-io/nats-server/v2/server"
 	"github.com/nats-io/nats.go"
-	"github.com/nats-io/nats.go/jetstream"
 )
 
 const (
@@ -28,6 +27,7 @@ const (
 	publishSubject = "fanout.publish"
 	storedSubject  = "fanout.stored"
 	findSubject    = "fanout.router"
+	brokenSubject  = "fanout.broken"
 
 	// embeddedKey, in the stream's metadata, says that Start runs it: on one server, which sheds nothing.
 	embeddedKey = "fanout.embedded"
@@ -38,19 +38,58 @@ const (
 
 // A Server is a running backbone.
 type Server struct {
-	nats *server.Server
-	stop context.CancelFunc // the router
+	addr      netip.AddrPort
+	dataDir   string
+	retention int64
+	token     string
+
+	stop    context.CancelFunc
+	stopped chan struct{}
 }
 
+// An Option changes how [Start] runs a backbone.
+type Option func(*Server)
+
+// RequireToken refuses every client that was not made with nats.Token(token). Without it,
+// whoever can reach the port reads and writes every topic.
+func RequireToken(token string) Option { return func(s *Server) { s.token = token } }
+
 // Start runs a backbone that keeps the latest retention bytes of messages in
-// dataDir. Port 0 picks a free port.
-func Start(ctx context.Context, addr netip.AddrPort, dataDir string, retention int64) (*Server, error) {
+// dataDir, and syncs each before it is confirmed or delivered. Port 0 picks a free port.
+func Start(ctx context.Context, addr netip.AddrPort, dataDir string, retention int64, options ...Option) (*Server, error) {
+	s := &Server{addr: addr, dataDir: dataDir, retention: retention, stopped: make(chan struct{})}
+	for _, option := range options {
+		option(s)
+	}
+	first, err := s.start(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("start the backbone on %s: %w", addr, err)
+	}
+	s.addr = first.addr()
+	var running context.Context
+	running, s.stop = context.WithCancel(context.Background())
+	go s.tend(running, first)
+	return s, nil
+}
+
+// An instance is one run of NATS, with its router.
+type instance struct {
+	nats  *server.Server
+	local *nats.Conn
+	stop  context.CancelFunc // the router
+}
+
+func (s *Server) start(ctx context.Context) (*instance, error) {
 	opts := &server.Options{
-		Host:      addr.Addr().String(),
-		Port:      int(addr.Port()),
-		JetStream: true,
-		StoreDir:  dataDir,
-		NoSigs:    true,
+		Host:          s.addr.Addr().String(),
+		Port:          int(s.addr.Port()),
+		Authorization: s.token,
+		JetStream:     true,
+		StoreDir:      s.dataDir,
+		SyncAlways:    true,
+		NoSigs:        true,
+		// Room for the largest message that an earlier release took.
+		MaxPayload: 1<<20 + envelope,
 		// A worker that stops reading is dropped, and slows nobody else.
 		NoFastProducerStall: true,
 		// Publish relies on the server not shedding from the middle of a pipeline.
@@ -58,73 +97,61 @@ func Start(ctx context.Context, addr netip.AddrPort, dataDir string, retention i
 		StreamMaxBufferedSize: 1 << 32,
 		// The default is a share of the disk that is free, which refuses a
 		// stream that may never grow that large.
-		JetStreamMaxStore:  2 * retention,
+		JetStreamMaxStore:  2 * s.retention,
 		JetStreamMaxMemory: 1 << 20,
 	}
 	if opts.Port == 0 {
 		opts.Port = server.RANDOM_PORT
 	}
+	// A process that was killed may have written a message and not synced it, which a retry would now confirm.
+	if err := syncTree(s.dataDir); err != nil {
+		return nil, err
+	}
 	ns, err := server.NewServer(opts)
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{nats: ns, stop: func() {}}
+	in := &instance{nats: ns, stop: func() {}}
 	ns.Start()
-	if err := s.setUp(ctx, retention); err != nil {
-		s.Close()
-		return nil, fmt.Errorf("start the backbone on %s: %w", addr, err)
+	if err := s.setUp(ctx, in); err != nil {
+		in.close()
+		return nil, err
 	}
-	return s, nil
+	return in, nil
 }
 
-func (s *Server) setUp(ctx context.Context, retention int64) error {
-	if !s.nats.ReadyForConnections(10 * time.Second) {
+func (s *Server) setUp(ctx context.Context, in *instance) (err error) {
+	if !in.nats.ReadyForConnections(10 * time.Second) {
 		return errors.New("NATS is not listening; is the address free, and the data directory writable?")
 	}
-	local, err := nats.Connect("", nats.InProcessServer(s.nats))
-	if err != nil {
+	if in.local, err = nats.Connect("", nats.InProcessServer(in.nats), nats.Token(s.token)); err != nil {
 		return err
 	}
-	defer local.Close()
-	if err := createStream(ctx, local, retention, 1, map[string]string{embeddedKey: "true"}); err != nil {
+	if err := createStream(ctx, in.local, s.retention, 1, map[string]string{embeddedKey: "true"}); err != nil {
+		return err
+	}
+	if err := syncTree(s.dataDir); err != nil { // NATS does not sync the directories that it makes
 		return err
 	}
 	var running context.Context
-	running, s.stop = context.WithCancel(context.Background())
-	return NewClient(running, s.Addr().String()).Route(ctx)
+	running, in.stop = context.WithCancel(context.Background())
+	return NewClient(running, in.addr().String(), nats.Token(s.token)).Route(ctx)
 }
 
-// CreateStream prepares a NATS cluster of your own to be the backbone. It then needs at least one [Client.Route].
-func CreateStream(ctx context.Context, nc *nats.Conn, retention int64, replicas int) error {
-	return createStream(ctx, nc, retention, replicas, nil)
-}
+func (in *instance) addr() netip.AddrPort { return in.nats.Addr().(*net.TCPAddr).AddrPort() }
 
-func createStream(ctx context.Context, nc *nats.Conn, retention int64, replicas int, metadata map[string]string) error {
-	js, err := jetstream.New(nc)
-	if err != nil {
-		return err
-	}
-	_, err = js.CreateOrUpdateStream(ctx, jetstream.StreamConfig{
-		Name:        streamName,
-		Subjects:    []string{publishSubject},
-		Replicas:    replicas,
-		MaxBytes:    retention,
-		Duplicates:  duplicateWindow,
-		AllowDirect: true,
-		Metadata:    metadata,
-		RePublish:   &jetstream.RePublish{Source: publishSubject, Destination: storedSubject},
-	})
-	return err
+func (in *instance) close() {
+	in.stop()
+	in.local.Close()
+	in.nats.Shutdown()
+	in.nats.WaitForShutdown()
 }
 
 // Addr returns the address that the server listens on.
-func (s *Server) Addr() netip.AddrPort {
-	return s.nats.Addr().(*net.TCPAddr).AddrPort()
-}
+func (s *Server) Addr() netip.AddrPort { return s.addr }
 
 // Close stops the server. Its messages stay on disk.
 func (s *Server) Close() {
 	s.stop()
-	s.nats.Shutdown()
-	s.nats.WaitForShutdown()
+	<-s.stopped
 }

@@ -21,6 +21,7 @@ const (
 // These end a connection. Their text is what follows "ERR".
 var (
 	errSlow    = errors.New("slow")
+	errLost    = errors.New("messages lost")
 	errTooLong = errors.New("line too long")
 )
 
@@ -40,6 +41,8 @@ type client struct {
 	// synced says that the hub has every message that was sequenced before the
 	// buffered requests were sent.
 	synced bool
+	// publishingSince is when the next request, a PUB, was first tried on any worker.
+	publishingSince time.Time
 }
 
 // Ready does all that can be done without waiting for the client.
@@ -53,7 +56,7 @@ func (c *client) Ready() error {
 	}
 	switch {
 	case c.topics.Slow():
-		c.dismiss(errSlow)
+		c.dismiss(c.whySlow())
 	case errors.Is(err, errTooLong):
 		c.dismiss(errTooLong)
 	default:
@@ -104,6 +107,13 @@ func (c *client) finish() error {
 		return cmp.Or(err, relay.ErrWouldBlock)
 	}
 	return io.EOF
+}
+
+func (c *client) whySlow() error {
+	if c.topics.Lost() {
+		return errLost
+	}
+	return errSlow
 }
 
 // dismiss queues the connection's last line.

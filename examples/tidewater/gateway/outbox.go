@@ -75,6 +75,15 @@ func (o *outbox) write() {
 	}
 }
 
+// spill puts every message behind the replies, for stop to write.
+func (o *outbox) spill() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.topics != nil {
+		o.replies = o.topics.Take(o.replies, len(o.replies)+fanout.MaxBacklog)
+	}
+}
+
 // watch has the client woken after the next delivery.
 func (o *outbox) watch() {
 	o.mu.Lock()

@@ -145,10 +145,19 @@ func (c *client) publish(req request) error {
 	}
 	var seqs []uint64
 	var failure error
-	if err := c.call(func(ctx context.Context) { seqs, failure = c.server.backbone.Publish(ctx, pubs...) }); err != nil {
+	if c.publishingSince.IsZero() {
+		c.publishingSince = time.Now()
+	}
+	giveUp := c.publishingSince.Add(backbone.PublishTimeout)
+	err := c.call(func(ctx context.Context) {
+		ctx, cancel := context.WithDeadline(ctx, giveUp)
+		defer cancel()
+		seqs, failure = c.server.backbone.Publish(ctx, pubs...)
+	})
+	if err != nil {
 		return err
 	}
-	c.synced = false
+	c.synced, c.publishingSince = false, time.Time{}
 	for i, p := range pubs {
 		if failure != nil {
 			c.out.reply("ERR backbone unavailable\n")

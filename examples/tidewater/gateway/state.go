@@ -33,6 +33,11 @@ func parseState(saved []byte) (*State, error) {
 	if state.Version != stateVersion {
 		return nil, fmt.Errorf("tidewater state: version %d, want %d", state.Version, stateVersion)
 	}
+	for _, mark := range state.Marks {
+		if err := new(fanout.Mark).UnmarshalBinary(mark); err != nil {
+			return nil, fmt.Errorf("tidewater state: %w", err)
+		}
+	}
 	return state, nil
 }
 
@@ -49,9 +54,14 @@ func (s *Server) open(conn relay.Conn) (relay.Handler, error) {
 	if c.session == "" {
 		_ = conn.SetReadDeadline(time.Now().Add(loginTimeout)) // it fails only if the next Read will
 	}
+	if state.PublishingMs > 0 {
+		c.publishingSince = time.Now().Add(-time.Duration(state.PublishingMs) * time.Millisecond)
+	}
 	positions := make([]fanout.Position, 0, len(state.Topics))
 	for topic, after := range state.Topics {
-		positions = append(positions, fanout.Position{Topic: topic, After: after})
+		p := fanout.Position{Topic: topic, After: after}
+		_ = p.Mark.UnmarshalBinary(state.Marks[topic]) // parseState has vetted it
+		positions = append(positions, p)
 	}
 	c.out.mu.Lock() // the hub may call at once
 	defer c.out.mu.Unlock()
@@ -62,17 +72,24 @@ func (s *Server) open(conn relay.Conn) (relay.Handler, error) {
 
 // Save gives the connection up. Requests that have not been carried out go back
 // into it, replies go with it, and of the messages that the client is still
-// owed, only its positions do.
+// owed, only its positions do, unless the log will not have them.
 func (c *client) Save() ([]byte, error) {
+	if c.topics.Expiring() {
+		c.out.spill()
+	}
 	err := c.out.stop()
 	state := &State{Version: stateVersion, Id: c.id, Session: c.session, Count: c.in.count, Crc: c.in.crc}
-	state.Topics = map[string]uint64{}
+	if !c.publishingSince.IsZero() {
+		state.PublishingMs = 1 + time.Since(c.publishingSince).Milliseconds()
+	}
+	state.Topics, state.Marks = map[string]uint64{}, map[string][]byte{}
 	for _, p := range c.topics.Leave() {
 		state.Topics[p.Topic] = p.After
+		state.Marks[p.Topic], _ = p.Mark.AppendBinary(make([]byte, 0, 32))
 	}
 	if c.topics.Slow() {
-		c.dismiss(errSlow)
-		clear(state.Topics)
+		c.dismiss(c.whySlow())
+		state.Topics, state.Marks = nil, nil
 		err = c.out.stop()
 	}
 	if err != nil {

@@ -31,6 +31,8 @@ type State struct {
 	Crc           uint32                 `protobuf:"fixed32,5,opt,name=crc,proto3" json:"crc,omitempty"`                                                                                // of those bytes
 	Topics        map[string]uint64      `protobuf:"bytes,6,rep,name=topics,proto3" json:"topics,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // each is owed the messages after this one
 	Closing       bool                   `protobuf:"varint,7,opt,name=closing,proto3" json:"closing,omitempty"`                                                                         // the last reply has been written
+	Marks         map[string][]byte      `protobuf:"bytes,8,rep,name=marks,proto3" json:"marks,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`    // of each topic: the log in which its number means that
+	PublishingMs  int64                  `protobuf:"varint,9,opt,name=publishing_ms,json=publishingMs,proto3" json:"publishing_ms,omitempty"`                                           // for how long the next PUB has been tried
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -114,11 +116,25 @@ func (x *State) GetClosing() bool {
 	return false
 }
 
+func (x *State) GetMarks() map[string][]byte {
+	if x != nil {
+		return x.Marks
+	}
+	return nil
+}
+
+func (x *State) GetPublishingMs() int64 {
+	if x != nil {
+		return x.PublishingMs
+	}
+	return 0
+}
+
 var File_state_proto protoreflect.FileDescriptor
 
 const file_state_proto_rawDesc = "" +
 	"\n" +
-	"\vstate.proto\x12\ttidewater\"\xfe\x01\n" +
+	"\vstate.proto\x12\ttidewater\"\x90\x03\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x18\n" +
@@ -126,10 +142,16 @@ const file_state_proto_rawDesc = "" +
 	"\x05count\x18\x04 \x01(\x04R\x05count\x12\x10\n" +
 	"\x03crc\x18\x05 \x01(\aR\x03crc\x124\n" +
 	"\x06topics\x18\x06 \x03(\v2\x1c.tidewater.State.TopicsEntryR\x06topics\x12\x18\n" +
-	"\aclosing\x18\a \x01(\bR\aclosing\x1a9\n" +
+	"\aclosing\x18\a \x01(\bR\aclosing\x121\n" +
+	"\x05marks\x18\b \x03(\v2\x1b.tidewater.State.MarksEntryR\x05marks\x12#\n" +
+	"\rpublishing_ms\x18\t \x01(\x03R\fpublishingMs\x1a9\n" +
 	"\vTopicsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B7Z5github.com/tidewater/relay/examples/tidewater/gatewayb\x06proto3"
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a8\n" +
+	"\n" +
+	"MarksEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01B7Z5github.com/tidewater/relay/examples/tidewater/gatewayb\x06proto3"
 
 var (
 	file_state_proto_rawDescOnce sync.Once
@@ -143,18 +165,20 @@ func file_state_proto_rawDescGZIP() []byte {
 	return file_state_proto_rawDescData
 }
 
-var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_state_proto_goTypes = []any{
 	(*State)(nil), // 0: tidewater.State
 	nil,           // 1: tidewater.State.TopicsEntry
+	nil,           // 2: tidewater.State.MarksEntry
 }
 var file_state_proto_depIdxs = []int32{
 	1, // 0: tidewater.State.topics:type_name -> tidewater.State.TopicsEntry
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	2, // 1: tidewater.State.marks:type_name -> tidewater.State.MarksEntry
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }
@@ -168,7 +192,7 @@ func file_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_state_proto_rawDesc), len(file_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

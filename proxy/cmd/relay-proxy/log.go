@@ -1,10 +1,13 @@
 package main
 
 import (
-	"cmp"
 	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
+	"log/slog"
 	"time"
 
 	"github.com/nats-io/nats.go"
@@ -15,16 +18,22 @@ import (
 
 // openLog runs the log, or joins one.
 func openLog(starting context.Context, o options) (log *backbone.Client, stop func(), err error) {
+	token := logToken(o.Secret)
 	if o.nats == "" {
-		server, err := backbone.Start(starting, o.logListen, o.dataDir, backbone.DefaultRetention)
+		if token == "" && !o.logListen.Addr().IsLoopback() {
+			slog.Warn("anybody who can reach the log can read and forge every message: give it and the proxies $"+secretVariable, "address", o.logListen)
+		}
+		server, err := backbone.Start(starting, o.logListen, o.dataDir, backbone.DefaultRetention, backbone.RequireToken(token))
 		if err != nil {
 			return nil, nil, fmt.Errorf("%w (to share another proxy's log, give --nats)", err)
 		}
-		return backbone.NewClient(context.Background(), server.Addr().String()), server.Close, nil
+		return backbone.NewClient(context.Background(), server.Addr().String(), nats.Token(token)), server.Close, nil
 	}
 	var credentials []nats.Option
 	if o.natsCredentials != "" {
 		credentials = append(credentials, nats.UserCredentials(o.natsCredentials))
+	} else if token != "" {
+		credentials = append(credentials, nats.Token(token))
 	}
 	log = backbone.NewClient(context.Background(), o.nats, credentials...)
 	if !o.route {
@@ -41,34 +50,46 @@ func openLog(starting context.Context, o options) (log *backbone.Client, stop fu
 	return log, func() {}, log.Route(starting)
 }
 
+// logToken opens the log to those who know the secret, and does not give that away.
+func logToken(secret []byte) string {
+	if len(secret) == 0 {
+		return ""
+	}
+	mac := hmac.New(sha256.New, secret)
+	mac.Write([]byte("relay-proxy log"))
+	return hex.EncodeToString(mac.Sum(nil))
+}
+
 // logUp asks at each scrape. Without the log, clients stay connected and hear nothing, which no other metric would show.
 func logUp(log *backbone.Client) prometheus.Collector {
-	return prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "relay_proxy_log_up", Help: "1 if the message log answers."}, func() float64 {
+	return prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "relay_proxy_log_up", Help: "1 if the message log answers, and can write."}, func() float64 {
 		ctx, cancel := context.WithTimeout(context.Background(), 2*time.Second)
 		defer cancel()
-		if _, err := log.Head(ctx); err != nil {
+		if log.Ping(ctx) != nil {
 			return 0
 		}
 		return 1
 	})
 }
 
-var errLogReplaced = errors.New("the log has been replaced by an empty one, so clients would miss messages and not know; they must reconnect")
+var errLogReplaced = errors.New("the log has been replaced by an empty one, so clients have missed messages; they must reconnect")
 
-// watchLog calls replaced if the log starts again from nothing. Since that costs every connection, it takes two signs.
+// watchLog calls replaced if the log has gone, or is a new one, whose proxies would refuse this one's connections.
+// It is the hub that ends the subscribers, as it does when the log is only older.
 func watchLog(starting context.Context, log *backbone.Client, replaced func()) error {
-	seen, errHead := log.Head(starting)
+	if _, err := log.Head(starting); err != nil { // it waits for somebody to make the stream
+		return err
+	}
 	ours, err := log.Created(starting)
-	if err := cmp.Or(errHead, err); err != nil {
+	if err != nil {
 		return err
 	}
 	go func() {
 		for range time.Tick(time.Second) {
-			head, _ := log.Head(context.Background()) // these wait for the log
-			if created, _ := log.Created(context.Background()); head < seen && !created.Equal(ours) {
+			if created, err := log.Created(context.Background()); errors.Is(err, backbone.ErrNoStream) || err == nil && !created.Equal(ours) {
+				time.Sleep(time.Second) // for the clients to be told why
 				replaced()
 			}
-			seen = max(seen, head)
 		}
 	}()
 	return nil

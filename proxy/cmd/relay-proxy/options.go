@@ -32,7 +32,7 @@ func (o options) servesClients() bool { return o.listen != "" || o.listenTLS != 
 func parseOptions(args []string) (o options, err error) {
 	flags := flag.NewFlagSet("relay-proxy", flag.ExitOnError)
 	flags.Usage = func() {
-		fmt.Fprintf(flags.Output(), "Usage: relay-proxy --backend URL [flags]\n\n$%s signs requests to the backend, and is needed to publish.\nAn empty address turns its listener off.\n\n", secretVariable)
+		fmt.Fprintf(flags.Output(), "Usage: relay-proxy --backend URL [flags]\n\n$%s signs requests to the backend, and is needed to publish and to use the log.\nAn empty address turns its listener off.\n\n", secretVariable)
 		flags.PrintDefaults()
 	}
 	backend := flags.String("backend", "", "the `URL` that gets every request")
@@ -51,7 +51,7 @@ func parseOptions(args []string) (o options, err error) {
 	flags.StringVar(&o.natsCredentials, "nats-credentials", "", "a NATS credentials `file`")
 	flags.BoolVar(&o.route, "route", false, "create the log's stream in a NATS of your own, and feed other proxies from it")
 	flags.IntVar(&o.replicas, "replicas", 1, "of the stream that --route creates")
-	flags.TextVar(&o.logListen, "log-listen", netip.MustParseAddrPort("127.0.0.1:4222"), "the `address` at which other proxies reach this one's log, with no authentication")
+	flags.TextVar(&o.logListen, "log-listen", netip.MustParseAddrPort("127.0.0.1:4222"), "the `address` at which other proxies reach this one's log, if they have the same secret")
 	flags.StringVar(&o.dataDir, "data-dir", cmp.Or(os.Getenv("STATE_DIRECTORY"), "relay-proxy-data"), "the `directory` for this one's log")
 	_ = flags.Parse(args) // it exits
 	o.Secret = []byte(os.Getenv(secretVariable))
@@ -67,8 +67,15 @@ func parseOptions(args []string) (o options, err error) {
 		return o, errors.New("--backend-timeout, --backend-outage and --backend-calls must be positive")
 	case o.publish != "" && len(o.Secret) == 0 && !o.publishWithoutKey && !isLoopback(o.publish):
 		return o, fmt.Errorf("publishing on %s needs a key: set $%s", o.publish, secretVariable)
+	case o.nats == "" && len(o.Secret) == 0 && !isPrivate(o.logListen.Addr()):
+		return o, fmt.Errorf("a log on %s needs a key: set $%s, here and for every proxy", o.logListen, secretVariable)
 	}
 	return o, nil
+}
+
+// isPrivate reports whether the internet has no way to addr. The prefixes are those of carriers' NAT, and of benchmarks.
+func isPrivate(addr netip.Addr) bool {
+	return addr.IsLoopback() || addr.IsPrivate() || netip.MustParsePrefix("100.64.0.0/10").Contains(addr) || netip.MustParsePrefix("198.18.0.0/15").Contains(addr)
 }
 
 func isLoopback(address string) bool {

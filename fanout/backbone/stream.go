@@ -1,0 +1,59 @@
+package backbone
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strconv"
+
+	"github.com/nats-io/nats.go"
+	"github.com/nats-io/nats.go/jetstream"
+)
+
+// leastPayload is what a router's full batch needs.
+const leastPayload = 128<<10 + envelope
+
+// CreateStream prepares a NATS cluster of your own to be the backbone. It then needs at least one [Client.Route].
+// Every server must have sync_interval: always, or a power loss takes messages that were confirmed.
+func CreateStream(ctx context.Context, nc *nats.Conn, retention int64, replicas int) error {
+	if nc.MaxPayload() < leastPayload {
+		return fmt.Errorf("NATS has a max_payload of %d, and the backbone needs %d", nc.MaxPayload(), leastPayload)
+	}
+	return createStream(ctx, nc, retention, replicas, map[string]string{})
+}
+
+func createStream(ctx context.Context, nc *nats.Conn, retention int64, replicas int, metadata map[string]string) error {
+	js, err := jetstream.New(nc)
+	if err != nil {
+		return err
+	}
+	config := jetstream.StreamConfig{
+		Name:        streamName,
+		Subjects:    []string{publishSubject},
+		Replicas:    replicas,
+		MaxBytes:    retention,
+		Duplicates:  duplicateWindow,
+		AllowDirect: true,
+		Metadata:    metadata,
+		RePublish:   &jetstream.RePublish{Source: publishSubject, Destination: storedSubject},
+	}
+	stream, err := js.Stream(ctx, streamName)
+	if errors.Is(err, jetstream.ErrStreamNotFound) {
+		metadata[identityKey] = strconv.FormatUint(rand.Uint64()|1, 10)
+		if _, err = js.CreateStream(ctx, config); !errors.Is(err, jetstream.ErrStreamNameAlreadyInUse) {
+			return err
+		}
+		stream, err = js.Stream(ctx, streamName) // another router was first
+	}
+	if err != nil {
+		return err
+	}
+	has := stream.CachedInfo().Config
+	if has.Metadata[identityKey] != "" && has.Metadata[embeddedKey] == metadata[embeddedKey] && has.MaxBytes == retention && has.Replicas == replicas {
+		return nil // to write the identity back could undo a change to it
+	}
+	metadata[identityKey] = strconv.FormatUint(identity(stream.CachedInfo()), 10)
+	_, err = js.UpdateStream(ctx, config)
+	return err
+}

@@ -1,0 +1,154 @@
+package backbone
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"log/slog"
+	"maps"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/nats-io/nats.go"
+	"github.com/nats-io/nats.go/jetstream"
+
+	"github.com/tidewater/relay/fanout"
+)
+
+// A log cannot know that it is an older copy of itself, so its users tell it. Each router, hub, subscriber and
+// publisher remembers the latest message that it knows of. The first to find that one gone changes the log's
+// identity, which also ends the subscribers that never heard of the lost messages. A restart that lost nothing changes nothing.
+
+// identityKey is in the stream's metadata.
+const identityKey = "fanout.identity"
+
+var errOtherLog = errors.New("the log has another identity")
+
+func identity(info *jetstream.StreamInfo) uint64 {
+	if id, err := strconv.ParseUint(info.Config.Metadata[identityKey], 10, 64); err == nil {
+		return id
+	}
+	return stamp(info.Created) // an earlier release made it
+}
+
+// info fails if the log's identity has changed since the link was made.
+func (l *link) info() (*jetstream.StreamInfo, error) {
+	stream, err := l.js.Stream(l.ctx, streamName)
+	if err != nil {
+		return nil, err
+	} else if identity(stream.CachedInfo()) != l.log {
+		return nil, errOtherLog
+	}
+	return stream.CachedInfo(), nil
+}
+
+// Holds reports whether the log is the marked one, and still has the marked message. It makes a client a [fanout.Witness].
+func (c *Client) Holds(ctx context.Context, m fanout.Mark) (held bool, err error) {
+	err = c.call(ctx, func(l *link) error {
+		info, err := l.info()
+		if err == nil {
+			held, err = l.holds(info, m)
+		}
+		return err
+	})
+	return held, err
+}
+
+func (l *link) holds(info *jetstream.StreamInfo, m fanout.Mark) (bool, error) {
+	switch {
+	case m.Log != l.log:
+		return false, nil
+	case m.Stamp == 0 || m.Seq == info.State.LastSeq && info.State.Msgs == 0 && m.Stamp == stamp(info.State.LastTime): // purged
+		return true, nil
+	}
+	return l.find(m.Seq, func(stored storedMessage) bool { return stamp(stored.Time) == m.Stamp })
+}
+
+// find reports whether message seq is the expected one. If it is not, and not merely because it was old, the log gets a new identity.
+func (l *link) find(seq uint64, expected func(storedMessage) bool) (bool, error) {
+	stored, found, err := l.askLeader(`{"seq":` + strconv.FormatUint(seq, 10) + `}`)
+	if err != nil || found && expected(stored) {
+		return err == nil, err
+	}
+	info, err := l.info()
+	if err == nil && (found || seq >= info.State.FirstSeq) {
+		l.disown(info.Config)
+	}
+	return false, err
+}
+
+// disown gives the log its next identity. All who find the same loss choose the same one.
+func (l *link) disown(config jetstream.StreamConfig) {
+	slog.Error("the log has lost messages, so every subscriber will be ended")
+	config.Metadata = maps.Collect(maps.All(config.Metadata))
+	config.Metadata[identityKey] = strconv.FormatUint(l.log+2, 10)
+	ctx, cancel := context.WithTimeout(l.ctx, linkTimeout/2)
+	defer cancel()
+	_, err := l.js.UpdateStream(ctx, config)
+	if err == nil { // so that the routers hear before the next message
+		err = errors.Join(l.nc.Publish(storedSubject, nil), l.nc.FlushWithContext(ctx))
+	}
+	if err != nil {
+		slog.Error("cannot tell the log's other users", "err", err)
+	}
+}
+
+type storedMessage struct {
+	Seq    uint64
+	Time   time.Time
+	Header []byte `json:"hdrs"`
+}
+
+// askLeader gets a message from the one member that is never behind.
+func (l *link) askLeader(request string) (m storedMessage, found bool, err error) {
+	reply, err := l.nc.RequestWithContext(l.ctx, "$JS.API.STREAM.MSG.GET."+streamName, []byte(request))
+	if err != nil {
+		return m, false, err
+	}
+	var answer struct {
+		Message storedMessage
+		Error   *jetstream.APIError
+	}
+	if err := json.Unmarshal(reply.Data, &answer); err != nil {
+		return m, false, err
+	} else if answer.Error != nil && answer.Error.ErrorCode != jetstream.JSErrCodeMessageNotFound {
+		return m, false, answer.Error
+	}
+	return answer.Message, answer.Error == nil, nil
+}
+
+// A receipt is a publisher's mark.
+type receipt struct {
+	log, seq uint64
+	id       string
+}
+
+func (c *Client) confirm(r receipt) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if r.log != c.confirmed.log || r.seq > c.confirmed.seq {
+		c.confirmed = r
+	}
+}
+
+// testify looks for the client's latest publication, before a new link carries another.
+func (c *Client) testify(l *link) error {
+	c.mu.Lock()
+	r := c.confirmed
+	c.mu.Unlock()
+	if r.log != l.log {
+		return nil
+	}
+	held, err := l.find(r.seq, func(stored storedMessage) bool {
+		header, err := nats.DecodeHeadersMsg(stored.Header)
+		// Only the words are compared, since NATS changes white space.
+		return err == nil && strings.Join(strings.Fields(header.Get(nats.MsgIdHdr)), "") == strings.Join(strings.Fields(r.id), "")
+	})
+	if err != nil || held {
+		return err
+	}
+	c.confirm(receipt{})
+	_, err = l.info()
+	return err
+}
