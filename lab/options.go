@@ -57,9 +57,11 @@ type Options struct {
 	FixedARP   bool `json:"fixed_arp,omitempty"`  // on a flat subnet, packets for a gateway that is off still reach the wire
 	Firewall   bool `json:"firewall,omitempty"`   // gateways and fronts track connections, and drop by default
 
-	EchoOnly         bool `json:"echo_only,omitempty"`           // the gateways run no Tidewater, whose every worker follows the whole feed
-	Proxy            bool `json:"proxy,omitempty"`               // the gateways run relay-proxy too
-	StoresWaitForAll bool `json:"stores_wait_for_all,omitempty"` // as in "relay store --wait-for-all"
+	EchoOnly bool `json:"echo_only,omitempty"` // the gateways run no Tidewater, whose every worker follows the whole feed
+	Proxy    bool `json:"proxy,omitempty"`     // the gateways run relay-proxy too
+	// Each gives "relay store" a value for --wait-for-all: true, or false. With neither it has its default.
+	StoresWaitForAll bool `json:"stores_wait_for_all,omitempty"`
+	StoresGoOn       bool `json:"stores_go_on,omitempty"`
 }
 
 // Defaults is the lab that "relay lab up" builds.

@@ -59,7 +59,10 @@ func (l *Lab) daemon(n node, role Role) machine.Program {
 		return l.frontProgram(n)
 	case Store:
 		args := []string{"--name", n.name, "--addr", n.addr(), "--data-dir", n.diskDir(), "--certs", n.certDir()}
-		args = append(args, "--run-dir", n.machine.RunDir(), fmt.Sprint("--wait-for-all=", l.options.StoresWaitForAll))
+		args = append(args, "--run-dir", n.machine.RunDir())
+		if l.options.StoresWaitForAll || l.options.StoresGoOn {
+			args = append(args, fmt.Sprint("--wait-for-all=", l.options.StoresWaitForAll))
+		}
 		return l.relay("store", 8, append(args, l.memberArgs("--member", Store)...))
 	}
 	args := []string{"backbone", "--addr", n.addr(), "--data-dir", n.diskDir()}

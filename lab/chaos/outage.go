@@ -82,13 +82,28 @@ func (o outage) hidesTheStore() bool { return o.cutFrom.Name == "" || o.cutFrom.
 func (l log) storeIsOut(when time.Duration) bool {
 	out := map[string]bool{}
 	for _, o := range l.outages {
-		if o.isAmong(store) && o.overlaps(when-reconnecting, when) {
+		if o.to = l.votesAgain(o); o.isAmong(store) && o.overlaps(when-reconnecting, when) {
 			if out[o.node] = true; len(out) > 1 || when < o.from+reconnecting {
 				return true
 			}
 		}
 	}
 	return false
+}
+
+// votesAgain returns when a fault is over for a member of the store. One that was
+// restarted while another was out waits for that one, as store.md says.
+func (l log) votesAgain(o outage) time.Duration {
+	end := o.to
+	if o.role != store || !o.killsTheDaemon() && !o.cutsThePower() {
+		return end
+	}
+	for _, other := range l.outages {
+		if other.node != o.node && other.isAmong(store) && other.overlaps(o.to-settling, o.to) {
+			end = max(end, other.to)
+		}
+	}
+	return end
 }
 
 // outlasting returns when something that needs that long undisturbed, from a time, must be over.

@@ -67,6 +67,8 @@ func TestAStoreOnAnOldDiskLosesNoWrite(t *testing.T) {
 			a.Do("kill", a.third)
 			a.leaderLast(a.third, a.forgetter)
 		}},
+		"a snapshot while the old leader is down": {back: inPlace, thirdLags: true, restart: func(a amnesia) { a.leaderLast(a.forgetter) }},
+		"a snapshot between two that are cut":     {back: inPlace, thirdLags: true, restart: amnesia.betweenTheOthers},
 	} {
 		t.Run(name, a.run)
 	}
@@ -134,6 +136,15 @@ func (a amnesia) leaderLast(restarted ...string) {
 	a.Do("restart", a.oldLeader)
 }
 
+// betweenTheOthers has it come back as the only one who hears both of them, so that they need its vote.
+func (a amnesia) betweenTheOthers() {
+	a.Between("heal", a.third, a.forgetter)
+	a.Do("restart", a.forgetter)
+	forgetter := a.Member(a.forgetter)
+	a.Eventually("the store answered in spite of the cut", func() bool { return a.answers(a.forgetter, forgetter) })
+	a.Do("heal", a.third)
+}
+
 func briefly(t *testing.T, member *clientv3.Client, op clientv3.Op) (clientv3.OpResponse, error) {
 	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
 	defer cancel()
@@ -141,7 +152,9 @@ func briefly(t *testing.T, member *clientv3.Client, op clientv3.Op) (clientv3.Op
 }
 
 func TestTwoStoresOfThreeRestartWithoutTheThird(t *testing.T) {
-	r := rig.Start(t, withStores(3))
+	options := withStores(3)
+	options.StoresGoOn = true
+	r := rig.Start(t, options)
 	clients := crowd.Gather(t, r.Fleet, 32)
 	r.StoreRoles()
 	first := generation(t, r)

@@ -40,8 +40,8 @@ func newStoreCommand() *cobra.Command {
 	registerCerts(cmd, &member.CertDir)
 	cmd.Flags().StringVar(&member.DataDir, "data-dir", "/var/lib/relay", "where the member keeps its data")
 	cmd.Flags().StringVar(&member.RunDir, "run-dir", "/run/relay", "where the member makes a private directory for its sockets")
-	cmd.Flags().BoolVar(&member.WaitForAll, "wait-for-all", false,
-		"with no leader, start only once every member answers; for disks that may be rolled back to a snapshot")
+	cmd.Flags().BoolVar(&member.WaitForAll, "wait-for-all", true,
+		"with no leader, start only once every member answers; with false, writes are lost if this disk was rolled back to a snapshot")
 	member.Members = namedAddrs(cmd, "member", "a member of the store")
 	return cmd
 }

@@ -29,7 +29,8 @@ func (c *Client) Members(ctx context.Context) (m fleet.Members, err error) {
 		return m, fmt.Errorf("%w; a running fleet puts itself back, and a new one needs 'relay init'", err)
 	} else if err != nil {
 		return m, fmt.Errorf("%w; connections do not depend on it, but commands do: "+
-			"check that a majority of the stores is up and not behind a firewall, that the certificates are this fleet's, and that the clocks are right", err)
+			"check that a majority of the stores is up and not behind a firewall, that the certificates are this fleet's, and that the clocks are right; "+
+			"a member that has restarted may be waiting for all the others, and then its log says how to go on", err)
 	}
 	return m, nil
 }

@@ -5,13 +5,11 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"maps"
 	"net"
 	"net/netip"
 	"net/url"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"github.com/tidewater/relay/server/internal/control/store"
 )
@@ -49,10 +47,13 @@ func (c *Config) enterRunDir() error {
 func (m *member) openDoors(ctx context.Context) (d doors, err error) {
 	err = errors.Join(
 		d.inwards(ctx, socket(m.Addr, store.ClientPort).Host, m.identity.Server("h2", "http/1.1"), func(*tls.Conn) bool { return true }),
-		d.inwards(ctx, socket(m.Addr, peerPort).Host, m.identity.Server(), m.isMember))
+		d.inwards(ctx, socket(m.Addr, peerPort).Host, m.identity.Server(), m.isPeer))
 	for name, addr := range m.Members {
 		if other := socket(addr, peerPort).Host; name != m.Name {
 			err = errors.Join(err, d.open("unix", other, func(conn net.Conn) {
+				if m.shuns(name) {
+					return
+				}
 				if far, err := dialMember(ctx, m.identity, other); err == nil {
 					splice(conn, far)
 				}
@@ -62,11 +63,15 @@ func (m *member) openDoors(ctx context.Context) (d doors, err error) {
 	return d, err
 }
 
-func (m *member) isMember(caller *tls.Conn) bool {
+// isPeer reports whether a caller is a member with whom etcd may talk.
+func (m *member) isPeer(caller *tls.Conn) bool {
 	cert := caller.ConnectionState().PeerCertificates[0]
-	return slices.ContainsFunc(slices.Collect(maps.Values(m.Members)), func(addr netip.Addr) bool {
-		return cert.VerifyHostname(addr.String()) == nil
-	})
+	for name, addr := range m.Members {
+		if cert.VerifyHostname(addr.String()) == nil && !m.shuns(name) {
+			return true
+		}
+	}
+	return false
 }
 
 func (d *doors) inwards(ctx context.Context, addr string, config *tls.Config, welcome func(*tls.Conn) bool) error {

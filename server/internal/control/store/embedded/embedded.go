@@ -9,7 +9,7 @@
 //	otherwise           ─> it waits
 //
 // A disk with data may be a copy from before the member's last vote or write, so
-// that is vetted before etcd runs on it (vet.go, turn.go).
+// that is vetted before etcd runs on it (vet.go, turn.go, shun.go).
 //
 // A member whose cluster has lost too many disks ever to have a leader again
 // gives up its own data. The fleet then restores the contents.
@@ -48,10 +48,10 @@ type Config struct {
 	CertDir string
 	RunDir  string                // for its sockets
 	Members map[string]netip.Addr // all of them, this one included
-	// WaitForAll is for disks that may be rolled back beneath the filesystem. See turn.go.
-	WaitForAll bool
-	Log        *slog.Logger
-	Ready      func() // called once the member votes, or can only wait for others
+	// GoOn is the operator's word that the disk has not been rolled back. See turn.go.
+	GoOn  bool
+	Log   *slog.Logger
+	Ready func() // called once the member votes, or can only wait for others
 }
 
 type member struct {
@@ -60,6 +60,7 @@ type member struct {
 	disk     disk
 	asker    asker
 	report   atomic.Pointer[func() report]
+	shunned  atomic.Pointer[[]string] // by name; see shun.go
 }
 
 // Run serves until ctx ends. It changes the working directory.
@@ -90,6 +91,8 @@ func Run(ctx context.Context, c Config) error {
 		err := m.live(ctx)
 		if ctx.Err() != nil {
 			return nil
+		} else if errors.Is(err, errVetAgain) {
+			continue
 		} else if !errors.Is(err, errStartOver) {
 			return err
 		}
@@ -106,6 +109,7 @@ var errStartOver = errors.New("it is of no more use")
 // live runs one identity of the member.
 func (m *member) live(ctx context.Context) error {
 	cfg := m.etcd()
+	defer m.shunned.Store(nil)
 	if m.disk.usable() {
 		if err := m.vet(ctx); err != nil {
 			return err
@@ -124,8 +128,15 @@ func (m *member) live(ctx context.Context) error {
 	} else if err != nil {
 		return fmt.Errorf("start etcd: %w", err)
 	}
-	defer etcd.Close()
+	defer stop(etcd)
 	return m.tend(ctx, etcd)
+}
+
+func stop(etcd *embed.Etcd) {
+	if !caughtUp(etcd.Server) {
+		etcd.Server.HardStop() // or Close would wait for it to catch up, which takes a majority
+	}
+	etcd.Close()
 }
 
 func (c Config) etcd() *embed.Config {

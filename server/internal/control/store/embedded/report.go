@@ -16,7 +16,10 @@ import (
 	"github.com/tidewater/relay/server/internal/control/pki"
 )
 
-const askTimeout = time.Second
+const (
+	askTimeout = time.Second
+	logPath    = "/log" // where a member says what is on its disk at this moment
+)
 
 // A report is what a member says of itself. The zero report says nothing.
 type report struct {
@@ -48,10 +51,14 @@ func (m *member) serveReports() (io.Closer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("listen for other members: %w", err)
 	}
-	server := &http.Server{
-		ReadHeaderTimeout: 10 * time.Second,
-		Handler:           http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(m.own()) }),
-	}
+	mux := http.NewServeMux()
+	mux.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(m.own()) })
+	mux.HandleFunc(logPath, func(w http.ResponseWriter, _ *http.Request) {
+		if log, err := m.disk.read(); err == nil {
+			_ = json.NewEncoder(w).Encode(log)
+		}
+	})
+	server := &http.Server{ReadHeaderTimeout: 10 * time.Second, Handler: mux}
 	go func() { _ = server.Serve(ln) }() // it returns only when closed
 	return server, nil
 }
@@ -65,7 +72,7 @@ func (m *member) survey(ctx context.Context) map[string]report {
 		asking.Go(func() {
 			r := m.own()
 			if name != m.Name {
-				r = m.asker.ask(ctx, addr)
+				r = ask[report](ctx, m.asker, addr, "/", askTimeout)
 			}
 			mu.Lock()
 			defer mu.Unlock()
@@ -80,21 +87,25 @@ type asker struct{ *http.Client }
 
 func newAsker(id *pki.Identity) asker {
 	dial := func(ctx context.Context, _, addr string) (net.Conn, error) { return dialMember(ctx, id, addr) }
-	return asker{&http.Client{Timeout: askTimeout, Transport: &http.Transport{DialTLSContext: dial}}}
+	return asker{&http.Client{Transport: &http.Transport{DialTLSContext: dial}}}
 }
 
-func (a asker) ask(ctx context.Context, addr netip.Addr) (r report) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, endpoint(addr, reportPort).String(), nil)
+// ask returns zero if there is no answer in time.
+func ask[T any](ctx context.Context, a asker, addr netip.Addr, path string, timeout time.Duration) (none T) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, endpoint(addr, reportPort).String()+path, nil)
 	if err != nil {
-		return report{}
+		return none
 	}
 	resp, err := a.Do(request)
 	if err != nil {
-		return report{}
+		return none
 	}
 	defer resp.Body.Close()
-	if json.NewDecoder(resp.Body).Decode(&r) != nil {
-		return report{}
+	var answer T
+	if json.NewDecoder(resp.Body).Decode(&answer) != nil {
+		return none
 	}
-	return r
+	return answer
 }

@@ -32,7 +32,7 @@ func (m *member) tend(ctx context.Context, etcd *embed.Etcd) error {
 			return m.explain(ctx, server, errors.New("etcd has stopped"))
 		case <-time.After(round):
 		}
-		if err := m.advance(ctx, server); err != nil {
+		if err := errors.Join(m.advance(ctx, server), m.reviewShunning(ctx, server)); err != nil {
 			return err
 		}
 		if own := m.own(); own.Led || !outnumbered(own, m.survey(ctx)) {
@@ -55,22 +55,28 @@ func describe(server *etcdserver.EtcdServer, founders []string) report {
 	return r
 }
 
+// caughtUp reports whether a server has applied a write of its own since it started, and so all before that.
+func caughtUp(server *etcdserver.EtcdServer) bool {
+	select {
+	case <-server.ReadyNotify():
+		return true
+	default:
+		return false
+	}
+}
+
 // advance takes a learner a step towards voting.
 func (m *member) advance(ctx context.Context, server *etcdserver.EtcdServer) error {
 	if m.disk.learning() {
-		select {
-		case <-server.ReadyNotify(): // it has applied a write of its own, and so all before that
+		if caughtUp(server) {
 			return m.disk.endLearning()
-		default:
-			return nil
 		}
+		return nil
 	}
-	select {
-	case <-server.ReadyNotify():
+	if caughtUp(server) {
 		if err := m.disk.seal(); err != nil {
 			return err
 		}
-	default:
 	}
 	if m.own().Learner {
 		if err := m.promote(ctx, uint64(server.MemberID())); !errors.Is(err, errWaiting) {

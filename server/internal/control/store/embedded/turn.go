@@ -4,13 +4,19 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
+	"strings"
 	"time"
 )
 
-// silenceGrace is how long a member on its original files waits for one that does not answer.
+// silenceGrace is how long a member may be silent before that is an error, or the operator's word to go on is taken.
 const silenceGrace = 5 * time.Second
 
-var errSilence = errors.New("a member that does not answer may be the only one with the last writes")
+var (
+	errSilence  = errors.New("a member that does not answer may be the only one with the last writes")
+	errElecting = errors.New("the others are about to elect a leader")
+)
 
 // awaitTurn is for when nobody leads. It returns nil if the named member may start.
 //
@@ -20,8 +26,8 @@ var errSilence = errors.New("a member that does not answer may be the only one w
 // that majority.
 //
 // A silent member may be the best. A copy waits for it however long that takes.
-// Original files wait only if patient: otherwise no restart would be possible
-// with a member down. A snapshot of a whole device passes for the original.
+// So do original files, while patient: a snapshot of a whole device passes for
+// the original, and only the operator can know that there was none.
 func awaitTurn(name string, reports map[string]report, patient bool) error {
 	own, voters := *reports[name].Waiting, 0
 	var silence, emptiness bool
@@ -32,7 +38,7 @@ func awaitTurn(name string, reports map[string]report, patient bool) error {
 		}
 	}
 	if voters > len(reports)/2 {
-		return errors.New("the others are about to elect a leader")
+		return errElecting
 	} else if silence && (patient || !own.Original) {
 		return errSilence
 	}
@@ -45,6 +51,18 @@ func awaitTurn(name string, reports map[string]report, patient bool) error {
 		return fmt.Errorf("%w: it is a copy, and too few others have their data", errStartOver)
 	}
 	return nil
+}
+
+// waysOn tells an operator how to end the wait for silent members, and what each way risks.
+func waysOn(own record, reports map[string]report) string {
+	silent := slices.DeleteFunc(slices.Sorted(maps.Keys(reports)), func(name string) bool { return !reports[name].silent() })
+	ways := "start " + strings.Join(silent, " and ") + ", with an empty disk if the old one is gone for good"
+	if !own.Original {
+		return ways
+	}
+	return ways + ". If you cannot wait, restart the members that log this with --wait-for-all=false " +
+		"('wait-for-all: false' under store-member in relay.yaml), and undo that afterwards. " +
+		"That loses acknowledged writes if one of their disks was rolled back to a snapshot"
 }
 
 // compareDisks puts originals above copies. If they are a majority, they have every write.

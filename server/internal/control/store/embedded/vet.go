@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"time"
 
@@ -18,20 +19,31 @@ func (m *member) vet(ctx context.Context) error {
 		return fmt.Errorf("read the log in %s (if it is damaged, empty that directory): %w", m.DataDir, err)
 	}
 	m.tell(report{Cluster: own.Cluster, Waiting: &own})
-	for began, said := time.Now(), ""; ; {
+	began, electing := time.Now(), time.Now()
+	for said := ""; ; {
 		reports := m.survey(ctx)
+		graced := time.Since(began) < silenceGrace
 		err := m.withVoter(ctx, reports, func(ctx context.Context, voter *clientv3.Client) error {
 			return m.vetByMajority(ctx, voter, own)
 		})
 		if errors.Is(err, errWaiting) {
-			err = awaitTurn(m.Name, reports, m.WaitForAll || time.Since(began) < silenceGrace)
+			err = awaitTurn(m.Name, reports, !m.GoOn || graced)
+		}
+		if !errors.Is(err, errElecting) {
+			electing = time.Now()
+		} else if own.Original && time.Since(electing) > electionGrace {
+			err = m.startBesideTheBest(ctx, own)
 		}
 		if err == nil || errors.Is(err, errStartOver) {
 			return err
 		}
+		level := slog.LevelInfo
+		if errors.Is(err, errSilence) && !graced {
+			level, err = slog.LevelError, fmt.Errorf("%w; %s", err, waysOn(own, reports))
+		}
 		if err.Error() != said {
 			said = err.Error()
-			m.Log.Info("this member's data may be old, and it cannot start on it yet", "error", err)
+			m.Log.Log(ctx, level, "this member's data may be old, and it cannot start on it yet", "error", err)
 		}
 		if errors.Is(err, errSilence) {
 			m.Ready()
