@@ -64,5 +64,11 @@ func TestTheFirstPageOfTheGuide(t *testing.T) {
 	// Once more, as to renew the certificates; and with the firewall as a boot would load it.
 	on("b", "relay join - < "+filepath.Join(dir, addr("a"), "relay-fleet/b.json")+" && nft -f /etc/nftables.conf")
 	on("b", "relay move --from c --count 10 && relay doctor front")
+
+	// Neither the operator's edits nor the fleet's authority give way to a repeat.
+	const edited = " /etc/relay/relay.yaml /etc/keepalived/keepalived.conf /etc/relay/firewall.nft"
+	on("b", "echo '# mine' | tee -a"+edited+" && sha256sum /etc/relay/ca.pem"+edited+" >sums")
+	on("b", "relay join - < "+filepath.Join(dir, addr("a"), "relay-fleet/b.json")+" && sha256sum -c sums")
+	on("b", "! relay setup --vip 10.0.0.100 --host a=10.0.0.11,b=10.0.0.12,c=10.0.0.13 && sha256sum -c sums && test ! -e relay-fleet")
 	clients.Check()
 }

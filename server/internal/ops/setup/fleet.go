@@ -40,7 +40,12 @@ func (f Fleet) Stores() []string { return f.Names()[:min(len(f.Hosts), storeMemb
 func TicketFile(dir, name string) string { return filepath.Join(dir, name+".json") }
 
 // WriteTickets writes one for each host into dir, under the authority that is there or else a new one.
+// On a host that is already in a fleet, it must be that fleet's.
 func (f Fleet) WriteTickets(dir string) error {
+	kept, _ := os.ReadFile(filepath.Join(dir, "ca", pki.CAFile))
+	if err := checkAuthority(configDir, kept); err != nil {
+		return err
+	}
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}

@@ -2,25 +2,16 @@ package setup
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"maps"
 	"net"
 	"net/netip"
-	"os"
 	"os/exec"
-	"os/user"
-	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 )
 
-const (
-	configDir = "/etc/relay"
-	// mark begins every file that Install may write again.
-	mark = "# Written by 'relay setup'.\n"
-)
+const configDir = "/etc/relay"
 
 // Install makes this machine the ticket's host, and starts it. It is safe to repeat.
 func (t Ticket) Install(say func(string)) (err error) {
@@ -37,12 +28,11 @@ func (t Ticket) Install(say func(string)) (err error) {
 			return err
 		}
 	}
-	if err := t.writeCertificates(); err != nil {
+	if err := t.installCertificates(say); err != nil {
 		return err
 	}
 	for _, path := range slices.Sorted(maps.Keys(files)) {
-		say("writing " + path)
-		if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o755), os.WriteFile(path, []byte(mark+files[path]), 0o644)); err != nil {
+		if err := writeUnlessEdited(path, files[path], say); err != nil {
 			return err
 		}
 	}
@@ -81,29 +71,6 @@ func (t Ticket) units() []string {
 		units = append(units, "relay-echo@1", "relay-echo@2")
 	}
 	return units
-}
-
-// checkReplaceable spares a file that somebody else wrote.
-func checkReplaceable(path string) error {
-	text, err := os.ReadFile(path)
-	stock, _ := os.ReadFile("/usr/share/bird2/bird.conf")
-	if err != nil || bytes.HasPrefix(text, []byte(mark)) || bytes.Equal(text, stock) {
-		return nil //nolint:nilerr // it is absent, or the write will say what is wrong
-	}
-	return fmt.Errorf("%s is in use, so nothing was changed; move it away, or set this host up by hand as install.md says", path)
-}
-
-func (t Ticket) writeCertificates() error {
-	owner, err := user.Lookup("relay")
-	if err != nil {
-		return fmt.Errorf("install Relay's package first: %w", err)
-	}
-	uid, err := strconv.Atoi(owner.Uid)
-	for _, name := range certFiles {
-		path := filepath.Join(configDir, name)
-		err = errors.Join(err, os.WriteFile(path, t.Certs[name], 0o600), os.Chown(path, uid, -1))
-	}
-	return err
 }
 
 // LinkOf returns the link that has addr, if any does.
