@@ -51,8 +51,9 @@ store-member:
   #data-dir: /var/lib/relay
   #run-dir: /run/relay
 
-  # Set this where a disk may be rolled back to a snapshot. See store.md.
-  #wait-for-all: false
+  # With no leader, start only once every member answers. With false, writes are
+  # lost if this disk was rolled back to a snapshot. See store.md.
+  #wait-for-all: true
 
   # All of the members, this one too. The default is this one alone.
   #member: [store1=10.0.2.1, store2=10.0.2.2, store3=10.0.2.3]

@@ -23,6 +23,6 @@ We weighed three answers.
 - Go on, and have the fleet restore the contents. After a power cut to the whole fleet there would be nobody to remember them.
 - Wait only if the files are a copy. That misses a snapshot of the device, in a case where no majority with its data runs anyway.
 
-We chose the last, with `--wait-for-all` for those who have such snapshots.
+We chose the last, with `--wait-for-all` for those who have such snapshots. That lost writes, and [waiting is now the default](L10-waiting-for-all.md).
 
-One cost is new. A member that restarts while the other two are up, but cut from each other, waits for that cut to heal.
+One cost is new. A member that restarts while the other two are up, but cut from each other, waited for that cut to heal, until [H9](H9-store-hangs.md).

@@ -2,7 +2,6 @@ package wire
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"io"
 	"iter"
@@ -14,7 +13,6 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/status"
 )
 
@@ -45,19 +43,6 @@ func (d Dialer) Options() []grpc.DialOption {
 		options = append(options, grpc.WithContextDialer(d))
 	}
 	return options
-}
-
-// NewServer returns a server for the clients that config admits.
-func NewServer(config *tls.Config) *grpc.Server {
-	return grpc.NewServer(
-		grpc.Creds(credentials.NewTLS(config)),
-		grpc.ChainUnaryInterceptor(checkCall),
-		grpc.ChainStreamInterceptor(checkStream),
-		grpc.MaxRecvMsgSize(maxMessageSize),
-		grpc.NumStreamWorkers(8), // whose stacks have grown already
-		grpc.StaticStreamWindowSize(window),
-		grpc.StaticConnWindowSize(window),
-	)
 }
 
 // A Pool keeps one connection to each node that it has called.

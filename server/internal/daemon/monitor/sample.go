@@ -33,6 +33,11 @@ func (s *Sample) Flag(d *prometheus.Desc, set bool, labels ...string) {
 	}
 }
 
+// Counter adds a value that only goes up.
+func (s *Sample) Counter(d *prometheus.Desc, count uint64) {
+	s.add(d, prometheus.CounterValue, float64(count), nil)
+}
+
 // Counters adds counts, each with its name as d's one label.
 func (s *Sample) Counters(d *prometheus.Desc, counts map[string]uint64) {
 	for name, count := range counts {

@@ -12,8 +12,9 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
-	"golang.org/x/net/netutil"
 	"golang.org/x/time/rate"
+
+	"github.com/tidewater/relay/server/internal/control/lobby"
 )
 
 // Each daemon has its own port, so that several can share a host.
@@ -46,12 +47,18 @@ func (m *Monitor) Serve(ctx context.Context, addr netip.AddrPort, log *slog.Logg
 			case <-time.After(time.Second):
 			}
 		}
+		callers := lobby.New(maxCallers) // none ever shows who it is, so each keeps its seat
 		server := &http.Server{
 			Handler: paced(m.handler()), ReadTimeout: patience, WriteTimeout: patience, MaxHeaderBytes: 8 << 10,
-			ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelDebug),
+			ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelDebug), ConnContext: callers.Context,
+			ConnState: func(conn net.Conn, state http.ConnState) {
+				if state == http.StateClosed {
+					callers.Leave(conn)
+				}
+			},
 		}
 		defer context.AfterFunc(ctx, func() { server.Close() })()
-		if err := server.Serve(netutil.LimitListener(ln, maxCallers)); ctx.Err() == nil {
+		if err := server.Serve(callers.Listen(ln)); ctx.Err() == nil {
 			log.Error("stopped serving metrics and health", "error", err)
 		}
 	}()
@@ -71,10 +78,22 @@ func (m *Monitor) handler() http.Handler {
 // paced makes requests wait their turn. Refusing them would let a flood fail the health checks.
 func paced(next http.Handler) http.Handler {
 	limiter := rate.NewLimiter(requestsPerSecond, requestsPerSecond)
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if limiter.Wait(r.Context()) == nil {
-			next.ServeHTTP(w, r)
+	// Only the first in line books a turn. One that is booked and abandoned is lost to everybody.
+	first := make(chan struct{}, 1)
+	wait := func(ctx context.Context) error {
+		select {
+		case first <- struct{}{}:
+			defer func() { <-first }()
+			return limiter.Wait(ctx)
+		case <-ctx.Done():
+			return ctx.Err()
 		}
+	}
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if wait(r.Context()) != nil {
+			panic(http.ErrAbortHandler) // to return would be to say 200
+		}
+		next.ServeHTTP(w, r)
 	})
 }
 

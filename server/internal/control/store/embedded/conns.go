@@ -15,8 +15,7 @@ import (
 )
 
 const (
-	handshakeTimeout = 10 * time.Second
-	dialTimeout      = 2 * time.Second
+	dialTimeout = 2 * time.Second
 	// deadAfter is what etcd allows a silent connection, when it can see the network.
 	deadAfter = 5 * time.Second
 )

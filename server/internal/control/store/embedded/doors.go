@@ -4,13 +4,11 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"net"
 	"net/netip"
 	"net/url"
-	"os"
-	"path/filepath"
 
+	"github.com/tidewater/relay/server/internal/control/lobby"
 	"github.com/tidewater/relay/server/internal/control/store"
 )
 
@@ -20,34 +18,25 @@ import (
 //
 //	a client  ─TLS─> ADDR:2379 ─> ./ADDR:2379 ─> etcd
 //	a member  ─TLS─> ADDR:2380 ─> ./ADDR:2380 ─> etcd
+//	a member  ─TLS─> ADDR:2381 ─> ./ADDR:2381 ─> report.go
 //	etcd ─> ./OTHER:2380 ─TLS─> OTHER:2380
-type doors []net.Listener
+type doors struct {
+	listeners []net.Listener
+	callers   *lobby.Lobby
+}
 
 // socket is relative, because every member must know another by the same URL.
 func socket(addr netip.Addr, port uint16) *url.URL {
 	return &url.URL{Scheme: "unix", Host: netip.AddrPortFrom(addr, port).String()}
 }
 
-func (c *Config) enterRunDir() error {
-	for _, path := range []*string{&c.DataDir, &c.CertDir} {
-		abs, err := filepath.Abs(*path)
-		if err != nil {
-			return err
-		}
-		*path = abs
-	}
-	// Whoever can enter it needs no certificate.
-	dir := filepath.Join(c.RunDir, "store-"+c.Name)
-	if err := errors.Join(os.MkdirAll(c.RunDir, 0o755), os.RemoveAll(dir), os.Mkdir(dir, 0o700)); err != nil {
-		return fmt.Errorf("make a directory for the member's sockets: %w", err)
-	}
-	return os.Chdir(dir)
-}
-
 func (m *member) openDoors(ctx context.Context) (d doors, err error) {
+	d.callers = lobby.New(lobby.Seats)
+	anybody := func(*tls.Conn) bool { return true }
 	err = errors.Join(
-		d.inwards(ctx, socket(m.Addr, store.ClientPort).Host, m.identity.Server("h2", "http/1.1"), func(*tls.Conn) bool { return true }),
-		d.inwards(ctx, socket(m.Addr, peerPort).Host, m.identity.Server(), m.isPeer))
+		d.inwards(socket(m.Addr, store.ClientPort).Host, m.identity.Server("h2", "http/1.1"), anybody),
+		d.inwards(socket(m.Addr, peerPort).Host, m.identity.Server(), m.isPeer),
+		d.inwards(socket(m.Addr, reportPort).Host, m.identity.Server(), anybody))
 	for name, addr := range m.Members {
 		if other := socket(addr, peerPort).Host; name != m.Name {
 			err = errors.Join(err, d.open("unix", other, func(conn net.Conn) {
@@ -74,12 +63,15 @@ func (m *member) isPeer(caller *tls.Conn) bool {
 	return false
 }
 
-func (d *doors) inwards(ctx context.Context, addr string, config *tls.Config, welcome func(*tls.Conn) bool) error {
+func (d *doors) inwards(addr string, config *tls.Config, welcome func(*tls.Conn) bool) error {
+	callers := d.callers
 	return d.open("tcp", addr, func(conn net.Conn) {
-		ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
-		defer cancel()
-		caller := tls.Server(conn, config)
-		if caller.HandshakeContext(ctx) != nil || !welcome(caller) {
+		var caller *tls.Conn
+		shake := func(conn net.Conn) error {
+			caller = tls.Server(conn, config)
+			return caller.Handshake()
+		}
+		if callers.Handshake(conn, shake) != nil || !welcome(caller) {
 			return
 		}
 		if etcd, err := net.Dial("unix", addr); err == nil {
@@ -93,13 +85,16 @@ func (d *doors) open(network, addr string, serve func(net.Conn)) error {
 	if err != nil {
 		return err
 	}
-	*d = append(*d, ln)
+	if network == "tcp" {
+		ln = d.callers.Listen(ln)
+	}
+	d.listeners = append(d.listeners, ln)
 	go acceptAll(ln, serve)
 	return nil
 }
 
 func (d doors) close() {
-	for _, ln := range d {
+	for _, ln := range d.listeners {
 		ln.Close()
 	}
 }

@@ -22,12 +22,14 @@ import (
 	"log/slog"
 	"net/netip"
 	"net/url"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/server/v3/embed"
+	"golang.org/x/time/rate"
 
 	"github.com/tidewater/relay/server/internal/control/pki"
 	"github.com/tidewater/relay/server/internal/control/store"
@@ -61,20 +63,45 @@ type member struct {
 	asker    asker
 	report   atomic.Pointer[func() report]
 	shunned  atomic.Pointer[[]string] // by name; see shun.go
+
+	sealFailures rate.Sometimes
 }
 
 // Run serves until ctx ends. It changes the working directory.
 func Run(ctx context.Context, c Config) error {
-	if err := c.enterRunDir(); err != nil {
-		return err
+	for _, path := range []*string{&c.DataDir, &c.CertDir, &c.RunDir} {
+		abs, err := filepath.Abs(*path)
+		if err != nil {
+			return err
+		}
+		*path = abs
 	}
 	id, err := pki.Load(c.CertDir)
 	if err != nil {
 		return err
 	}
 	c.Ready = sync.OnceFunc(c.Ready)
-	m := &member{Config: c, identity: id, disk: disk(c.DataDir), asker: newAsker(id)}
+	m := &member{Config: c, identity: id, disk: disk(c.DataDir), asker: newAsker(id), sealFailures: rate.Sometimes{Interval: time.Minute}}
 	defer m.asker.CloseIdleConnections()
+	for {
+		if err := m.run(ctx); ctx.Err() != nil {
+			return nil
+		} else if !errors.Is(err, errSocketsGone) {
+			return err
+		}
+		m.Log.Warn("restarting this member", "error", errSocketsGone)
+	}
+}
+
+// run lasts as long as the sockets do.
+func (m *member) run(ctx context.Context) error {
+	dir, err := m.enterRunDir()
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 	m.tell(report{})
 	reports, err := m.serveReports()
 	if err != nil {
@@ -86,11 +113,12 @@ func Run(ctx context.Context, c Config) error {
 	if err != nil {
 		return err
 	}
+	go func() { cancel(m.watchSockets(ctx)) }()
 
 	for {
 		err := m.live(ctx)
 		if ctx.Err() != nil {
-			return nil
+			return context.Cause(ctx)
 		} else if errors.Is(err, errVetAgain) {
 			continue
 		} else if !errors.Is(err, errStartOver) {

@@ -2,7 +2,6 @@ package embedded
 
 import (
 	"context"
-	"crypto/tls"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -47,7 +46,7 @@ func (m *member) tell(r report) { m.report.Store(new(func() report { return r })
 func (m *member) own() report { return (*m.report.Load())() }
 
 func (m *member) serveReports() (io.Closer, error) {
-	ln, err := tls.Listen("tcp", netip.AddrPortFrom(m.Addr, reportPort).String(), m.identity.Server())
+	ln, err := net.Listen("unix", socket(m.Addr, reportPort).Host)
 	if err != nil {
 		return nil, fmt.Errorf("listen for other members: %w", err)
 	}

@@ -74,8 +74,9 @@ func (m *member) advance(ctx context.Context, server *etcdserver.EtcdServer) err
 		return nil
 	}
 	if caughtUp(server) {
+		// Without its seal, a disk is merely taken for a copy.
 		if err := m.disk.seal(); err != nil {
-			return err
+			m.sealFailures.Do(func() { m.Log.Warn("cannot check or write the seal of this member's data", "error", err) })
 		}
 	}
 	if m.own().Learner {

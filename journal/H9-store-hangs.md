@@ -1,0 +1,18 @@
+# H9: the store hung without a majority
+
+**How it showed.** With two disks of three wiped and all three restarted, the store never came back. SIGTERM did not end a member that had
+never had a majority. A member that restarted between two that could not hear each other waited for ever for them to elect a leader.
+
+**Cause.** etcd's `Close` waits until the server is ready, which takes a majority. And two running members were taken to need no third.
+
+**Fix.** A server that has not caught up is stopped with `HardStop` first. If the others elect nobody for 4 s, the member asks each what is
+in its log now, and starts. Simply starting would bring L10 back, for it might vote for the one that lags. So until it has caught up,
+its doors are open only to those with the best log. If one that it shuns is elected anyway, it stops and is vetted again.
+
+**Tests.** `TestAStoreThatNeverHadAMajorityStopsAndGivesUpItsData`, and "a snapshot between two that are cut" in
+`TestAStoreOnAnOldDiskLosesNoWrite`. Both fail without the fix. `TestAMemberThatMayHaveForgottenHearsOnlyTheBestLog` has the rule.
+
+**Cost.** Port 2381 has a second page, `/log`. A member of 0.1.0 lacks it, and is waited for as before.
+
+**What is left.** A member whose files are a copy still waits for such a cut to heal, and so do all three if they all restart during it.
+If a majority of the disks is lost and every host has rebooted too, the last disk is set aside, since it may lag, and the fleet needs `relay init`.

@@ -1,0 +1,17 @@
+# S3: strangers used up descriptors
+
+**How it showed.** 9,000 silent connections made a store exit, or left an agent unable to drain. 2,000 half-sent hellos cost an agent 260 MB.
+
+**Cause.** Nothing bounded unfinished TLS handshakes, and gRPC gave each two minutes. The store took a failure to check its seal for fatal.
+The metrics' ports were bounded, but by making the newest caller wait, so 32 silent ones kept health checks out.
+
+**Fix.** One `lobby` for the agent's, the front's and the store's ports: 512 handshakes, each of 10 s and 32 KiB. When it is full, the oldest from the address with
+the most is closed, and addresses from which members have called are spared. The metrics use one of 32. There, only the first in line books a turn, since
+a flood of abandoned bookings ran the limiter into debt. A seal that cannot be written is a warning.
+
+**Tests.** `TestSilentStrangersKeepNoMemberOutAndTakeFewDescriptors` fails without the fix. Those in `control/lobby` have the rules.
+
+**Not chosen.** Freeing a seat in `VerifyConnection`. That runs before the caller has proved that it has the key.
+
+**Cost.** If over 512 members call one node in the same instant, some must call again. A chain of certificates must fit in about 30 KiB.
+A flood from a member's own address, or from over 512 addresses before a member's first call, can still displace it if it is faster than a handshake.
