@@ -82,6 +82,7 @@ func (l *listener) acceptOne(listening int) error {
 	if processIsFull() {
 		return errFull
 	}
+	l.spares.refill()
 	fd, client, err := unix.Accept4(listening, unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC)
 	if errors.Is(err, unix.ECONNABORTED) || errors.Is(err, unix.EINTR) {
 		return nil

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -60,6 +61,12 @@ func (l *listener) unpack(m *workerlink.Adopt, fd int) (*socket, error) {
 	s.resumed, s.closed = cargo.GetResumed(), cargo.GetClosed()
 	s.touched = !cargo.GetUntouched()
 	s.writeClosed = cargo.GetWriteClosed() || s.closed
+	if len(s.unflushed) > 0 {
+		s.patience, s.ownLinger = max(time.Duration(cargo.GetPatience()), 0), &unix.Linger{}
+		if cargo.Linger != nil {
+			s.ownLinger = &unix.Linger{Onoff: 1, Linger: cargo.GetLinger()}
+		}
+	}
 	return s, nil
 }
 

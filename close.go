@@ -36,7 +36,7 @@ const suspiciousCloses = 3
 
 // abandons reports whether it is a move that makes the application close c.
 // After ErrMoving that is certain. One that only watches Moving may have
-// finished with c just then.
+// finished with c just then, above all if the move has completed its last Write.
 func (c *conn) abandons() bool {
 	s := c.socket
 	switch {
@@ -45,7 +45,7 @@ func (c *conn) abandons() bool {
 	case c.readMoving:
 		return true
 	}
-	return !c.keptWaiting() && s.tcpInfo().State == unix.BPF_TCP_ESTABLISHED && s.listener.unanswered.Add(1) >= suspiciousCloses
+	return !c.unblocked && !c.keptWaiting() && s.tcpInfo().State == unix.BPF_TCP_ESTABLISHED && s.listener.unanswered.Add(1) >= suspiciousCloses
 }
 
 func (s *socket) close() {
@@ -54,26 +54,13 @@ func (s *socket) close() {
 	s.closed, s.writeClosed = true, true
 	s.interrupt()
 	// With SO_LINGER at zero, the application has asked for a reset.
-	if o, err := unix.GetsockoptLinger(s.fd, unix.SOL_SOCKET, unix.SO_LINGER); err == nil && o.Onoff != 0 && o.Linger == 0 {
+	if o := s.lingerOption(); o.Onoff != 0 && o.Linger == 0 {
 		s.broken = unix.ECONNABORTED
 	}
 	if !s.lend() {
 		s.flush()
 		s.proceed()
 	}
-}
-
-// closeLater closes a socket that waits for a closed listener, unless the
-// agent finds it another worker in time. It needs no lock.
-func (s *socket) closeLater() {
-	time.AfterFunc(s.listener.config.Linger, func() {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		if s.waiting() {
-			s.listener.dequeue(s)
-			s.close()
-		}
-	})
 }
 
 // linger sees a closing socket to its end, unless it is suspended first. It takes mu.
@@ -94,8 +81,9 @@ func (s *socket) linger() {
 // closed. Only the client taking our bytes counts as progress, so one that
 // keeps sending cannot keep the descriptor. Time does not count while the client
 // is silent: it may be this host that is cut off, and TCP has its own timeout.
+// The wait of a Write that a move took over comes on top.
 func (s *socket) awaitEnd() bool {
-	patience := s.listener.config.Linger
+	linger := s.listener.config.Linger
 	left, progressed := -1, time.Time{}
 	for s.usable() {
 		now := time.Now()
@@ -105,11 +93,11 @@ func (s *socket) awaitEnd() bool {
 		if n := s.undelivered(); n != left || n > 0 && s.unanswered() {
 			left, progressed = n, now
 		}
-		if s.broken != nil || now.Sub(progressed) >= patience {
+		if s.broken != nil || now.Sub(progressed)-s.patience >= linger {
 			s.giveUp(left)
 			return true
 		}
-		if nextLook := now.Add(patience / 4); s.in.take() {
+		if nextLook := now.Add(linger / 4); s.in.take() {
 			_ = s.in.poll(&nextLook, (*socket).discard)
 		}
 	}
@@ -152,7 +140,7 @@ func (s *socket) undelivered() int {
 // the rest for the whole. One that has them all gets nothing more.
 func (s *socket) giveUp(undelivered int) {
 	if undelivered > 0 || s.broken != nil {
-		_ = unix.SetsockoptLinger(s.fd, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
+		s.setLingerOption(&unix.Linger{Onoff: 1})
 	} else {
 		_ = unix.SetsockoptInt(s.fd, unix.IPPROTO_TCP, unix.TCP_LINGER2, 1)
 	}

@@ -24,6 +24,15 @@ func (s scene) hoard(t *testing.T) []byte {
 	return data
 }
 
+// hoardWithin is hoard for a Write with a deadline.
+func (s scene) hoardWithin(t *testing.T, timeout time.Duration) []byte {
+	data := random(2 << 20)
+	h := s.narrow(t).Ask(s.a)
+	check(t, errors.Join(s.server.SetWriteDeadline(time.Now().Add(timeout)), write(s.server, data)))
+	h.Withdraw()
+	return data
+}
+
 func (s scene) awaitEmpty(t *testing.T, ln relay.Listener) {
 	t.Helper()
 	eventually(t, "the worker to close the socket", func() bool { return s.Count(ln) == 0 })
@@ -81,13 +90,33 @@ func TestAClientThatKeepsSendingIsLetGo(t *testing.T) {
 	s.awaitEmpty(t, s.a)
 }
 
+// These are the ways to a backlog for which nobody would have waited for ever.
 func TestAClientThatNeverReadsGetsAResetNotAShortStream(t *testing.T) {
-	s := newScene(t, relay.ListenConfig{Linger: 20 * time.Millisecond})
-	s.hoard(t)
-	check(t, s.server.Close())
-	s.awaitEmpty(t, s.a)
-	_, err := io.Copy(io.Discard, s.client)
-	wantError(t, err, unix.ECONNRESET)
+	for name, closeWithBacklog := range map[string]func(*testing.T, scene){
+		"parked": func(t *testing.T, s scene) {
+			s.narrow(t).server.Park(func() {})
+			check(t, errors.Join(write(s.server, random(2<<20)), s.server.Close()))
+		},
+		"a deadline": func(t *testing.T, s scene) {
+			s.hoardWithin(t, time.Second)
+			check(t, s.server.Close())
+		},
+		"Close ends a Write": func(t *testing.T, s scene) {
+			s.hoard(t)
+			written := background(func() error { return write(s.server, []byte("more")) })
+			eventually(t, "the Write to wait", func() bool { return relay.IsWriting(s.server) })
+			check(t, s.server.Close())
+			wantError(t, <-written, net.ErrClosed)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScene(t, relay.ListenConfig{Linger: 20 * time.Millisecond})
+			closeWithBacklog(t, s)
+			s.awaitEmpty(t, s.a)
+			_, err := io.Copy(io.Discard, s.client)
+			wantError(t, err, unix.ECONNRESET)
+		})
+	}
 }
 
 func TestZeroLingerResets(t *testing.T) {

@@ -25,6 +25,8 @@ type conn struct {
 	handedOff  bool
 	told       bool          // the application knows of a move, which cannot be taken back
 	readMoving bool          // and it was Read that said so
+	unblocked  bool          // the move has completed a Write, and Moving has not been called since
+	hurried    bool          // a layer is closing it
 	moving     chan struct{} // made when first asked for
 	waker      *waker        // nil unless it is parked
 	stays      int
@@ -32,6 +34,7 @@ type conn struct {
 	askedAt    time.Time     // when it last did
 
 	readDeadline, writeDeadline time.Time
+	allowed                     time.Duration // how long the deadline gives the current Write
 }
 
 func (c *conn) Resumed() bool        { return c.resumed }
@@ -59,6 +62,7 @@ func (c *conn) do(op string, f func(s *socket)) error {
 func (c *conn) Moving() <-chan struct{} {
 	c.socket.mu.Lock()
 	defer c.socket.mu.Unlock()
+	c.unblocked = false
 	if c.moving == nil {
 		c.moving = make(chan struct{})
 		if c.told {
@@ -84,7 +88,7 @@ func (c *conn) Handoff(state []byte) error {
 		c.handedOff, s.state = true, state
 		s.dismiss()
 		if !s.writeClosed {
-			s.takeOverWrite()
+			c.takeOverWrite()
 		}
 		s.listener.unanswered.Store(0)
 		s.interrupt()
@@ -100,7 +104,7 @@ func (c *conn) Handoff(state []byte) error {
 
 func (c *conn) SetDeadline(t time.Time) error {
 	return c.do("set", func(s *socket) {
-		c.readDeadline, c.writeDeadline = t, t
+		c.readDeadline, c.writeDeadline, c.allowed = t, t, timeLeft(t)
 		c.waker.wakeAt(t)
 		s.in.arm()
 		s.out.arm()
@@ -117,7 +121,7 @@ func (c *conn) SetReadDeadline(t time.Time) error {
 
 func (c *conn) SetWriteDeadline(t time.Time) error {
 	return c.do("set", func(s *socket) {
-		c.writeDeadline = t
+		c.writeDeadline, c.allowed = t, timeLeft(t)
 		s.out.arm()
 	})
 }
@@ -132,6 +136,8 @@ type rawConn struct{ conn *conn }
 func (r rawConn) Control(f func(fd uintptr)) error {
 	return r.conn.do("raw-control", func(s *socket) {
 		s.touched = true
+		s.restoreLinger()
+		defer s.resetOnExit()
 		f(uintptr(s.fd))
 	})
 }

@@ -122,18 +122,24 @@ func TestABlockedWriteEndsAndItsBytesFollow(t *testing.T) {
 	expect(t, moved, []byte("up"))
 }
 
+// The client here takes nothing for longer than the Write that travelled would have waited.
 func TestAWriteBehindTravelledBytesKeepsItsDeadlineAndOrder(t *testing.T) {
-	s := newScene(t, relay.ListenConfig{}).narrow(t)
-	data := random(2 << 20)
-	written := s.startBlockedWrite(t, data)
+	s := newScene(t, relay.ListenConfig{})
+	data := s.hoardWithin(t, time.Second)
 	moved := s.move(t, nil)
-	check(t, <-written)
 
-	check(t, moved.SetWriteDeadline(time.Now().Add(20*time.Millisecond)))
-	wantError(t, write(moved, []byte("late")), os.ErrDeadlineExceeded)
+	eventually(t, "a Write to time out", func() bool {
+		check(t, moved.SetWriteDeadline(time.Now().Add(20*time.Millisecond)))
+		if err := write(moved, []byte("late")); err != nil {
+			wantError(t, err, os.ErrDeadlineExceeded)
+			return true
+		}
+		data = append(data, "late"...)
+		return false
+	})
 	expect(t, s.client, data[:1<<20]) // the expired deadline does not stop the flush
 	check(t, moved.SetWriteDeadline(time.Time{}))
-	written = background(func() error { return write(moved, []byte("next")) })
+	written := background(func() error { return write(moved, []byte("next")) })
 	expect(t, s.client, append(data[1<<20:], "next"...))
 	check(t, <-written)
 }

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"os"
 	"syscall"
 	"testing"
 	"time"
@@ -20,7 +21,12 @@ import (
 	"github.com/tidewater/relay/relaytest"
 )
 
-func TestMain(m *testing.M) { testkit.RunWithoutLeaks(m) }
+func TestMain(m *testing.M) {
+	if os.Getenv("RELAY_TEST_DOWNLOADS") != "" {
+		serveParkedDownloads()
+	}
+	testkit.RunWithoutLeaks(m)
+}
 
 // A scene is two workers, and one client that the test itself serves at a.
 type scene struct {

@@ -41,6 +41,7 @@ type ListenConfig struct {
 
 	// Linger is how long a closed connection may wait for a client that answers,
 	// but neither takes more of its data nor closes. The default is one minute.
+	// If a move has completed a Write early, the time that it would have waited comes on top.
 	Linger time.Duration
 }
 

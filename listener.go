@@ -4,12 +4,11 @@ package relay
 
 import (
 	"container/list"
-	"context"
-	"fmt"
 	"net"
 	"os"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/tidewater/relay/internal/workerlink"
 )
@@ -25,6 +24,11 @@ type listener struct {
 
 	poller *poller
 	pool   pool // runs checks of state, and wakes parked conns
+	spares spares
+
+	closeTurn sync.Mutex // held throughout Close, and taken before any other
+	closedAt  time.Time
+	underway  []*socket // those that were then between two calls of Accept
 
 	firstAccept sync.Once
 	stationary  atomic.Bool  // the application has not opted in, so nothing moves
@@ -44,7 +48,7 @@ type listener struct {
 	link     *workerlink.Link // nil while there is no agent
 	draining chan struct{}    // made when asked for
 	stopping bool             // it takes no more connections
-	closed   bool             // Accept fails
+	closed   bool             // Accept fails, once no connection can come back (stop.go)
 }
 
 func newListener(config ListenConfig, file *os.File, addr *net.TCPAddr, beacon *workerlink.Beacon, poller *poller) *listener {
@@ -122,40 +126,10 @@ func (l *listener) AcceptConn() (Conn, error) {
 			return c, nil
 		}
 	}
+	if c := l.takeBack(); c != nil {
+		return c, nil
+	}
 	return nil, l.closedError("accept")
-}
-
-func (l *listener) Retire(ctx context.Context) error {
-	l.stopAccepting()
-	l.announceDrain()
-	select {
-	case <-l.emptied:
-		return nil
-	case <-ctx.Done():
-	}
-	if n := len(l.held()); n > 0 {
-		return fmt.Errorf("relay: retire: %d connections remain: %w", n, context.Cause(ctx))
-	}
-	<-l.emptied // the last descriptors are being closed
-	return nil
-}
-
-// Close ends Accept, and retires the listener without waiting. Connections
-// that are being served carry on until they end or move.
-func (l *listener) Close() error {
-	l.mu.Lock()
-	again := l.closed
-	l.closed = true
-	for e := l.queue.Front(); e != nil && !again; e = e.Next() {
-		e.Value.(*socket).closeLater()
-	}
-	l.mu.Unlock()
-
-	l.stopAccepting()
-	if again {
-		return l.closedError("close")
-	}
-	return nil
 }
 
 func (l *listener) closedError(op string) error {

@@ -54,6 +54,10 @@ func yieldedMessage(s *socket) *workerlink.Message {
 	cargo := &workerlink.Cargo{
 		State: s.state, Unread: s.unread, Unflushed: s.unflushed,
 		Resumed: s.resumed, WriteClosed: s.writeClosed, Closed: s.closed, Untouched: !s.touched,
+		Patience: int64(s.patience),
+	}
+	if own := s.ownLinger; own != nil && own.Onoff != 0 {
+		cargo.Linger = &own.Linger
 	}
 	return &workerlink.Message{Body: &workerlink.Message_Yielded{Yielded: &workerlink.Yielded{
 		Handoff: s.handoff, Socket: s.cookie, Cargo: cargo,

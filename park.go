@@ -94,7 +94,7 @@ func (c *conn) writeNow(p []byte) error {
 		p = s.writeSome(p)
 	}
 	if s.broken == nil && len(p) > 0 {
-		s.unflushed = append(s.unflushed, p...)
+		s.keep(p)
 		s.proceed()
 	}
 	return s.broken

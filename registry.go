@@ -44,6 +44,7 @@ func (l *listener) descriptorClosed() {
 	last, link := l.open == 0, l.link
 	if last {
 		_ = l.beacon.Close()
+		l.spares.close()
 		close(l.emptied)
 		l.changed.Broadcast()
 	}

@@ -50,7 +50,8 @@ var errBacklog = errors.New("relay: the client is too far behind")
 //
 // Only Read reports a move; one with an empty buffer does so without waiting.
 // Write keeps succeeding until Handoff, without blocking, and what the socket
-// has no room for travels with the connection.
+// has no room for travels with the connection. The wait for that backlog counts
+// against neither Linger nor a later Write's deadline.
 // Socket options travel too, and deadlines do not.
 //
 // The connections of Listen also implement syscall.Conn, for socket options.
@@ -118,6 +119,11 @@ type Conn interface {
 // Its connections move only if the application has opted in, by calling
 // AcceptConn or CheckState before any Accept. So a Listener that wraps another
 // should pass Accept on as Accept.
+//
+// After Close, the connections that are being served stay until they end, and a
+// drain waits for them: Retire is what moves them. Go on calling Accept until it
+// fails, since it still returns those whose move had begun and then failed. Close
+// waits a moment for the host's other workers to take the clients that were never accepted.
 type Listener interface {
 	net.Listener
 
@@ -132,7 +138,7 @@ type Listener interface {
 	// Draining returns a channel that is closed when a drain has moved what it can, and
 	// is waiting for connections of this host to end or to be released. New clients go
 	// elsewhere by then, so a server may ask those that cannot move to reconnect, as
-	// with HTTP/2's GOAWAY. Retire closes it too. Call it again for the next time,
+	// with HTTP/2's GOAWAY. Retire closes it in the same way. Call it again for the next time,
 	// which may be a second later.
 	Draining() <-chan struct{}
 

@@ -8,8 +8,9 @@ import (
 	"os"
 	"sync"
 	"syscall"
-
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/tidewater/relay/internal/workerlink"
 )
@@ -43,13 +44,15 @@ type socket struct {
 	gone    bool
 
 	// What travels.
-	state       []byte
-	unread      []byte
-	unflushed   []byte
 	resumed     bool
 	writeClosed bool
 	touched     bool // an application has had its descriptor
 	closed      bool
+	state       []byte
+	unread      []byte
+	unflushed   []byte
+	patience    time.Duration // zero unless a move has left unflushed (backlog.go)
+	ownLinger   *unix.Linger  // the application's SO_LINGER, while unflushed overrides it
 
 	// The latest handoff.
 	handoff   uint64
@@ -63,18 +66,19 @@ type socket struct {
 	awaiting  *time.Timer // keeps it out of the queue, for a Yield that is expected
 
 	// For parked conns.
+	failure   error // why it cannot be watched
 	watched   bool  // by the listener's poller
 	hasInput  bool  // perhaps
 	irregular bool  // its stream has an end, an error or an urgent byte
-	failure   error // why it cannot be watched
 
 	// Input and output in progress.
-	reading   readCall
-	writing   []byte // what is left of the current Write
-	flushing  bool   // flushInBackground is running
-	lingering bool   // linger is running
+	flushing  bool // flushInBackground is running
+	lingering bool // linger is running
 	finSent   bool
-	broken    error // why output was lost
+	reading   readCall
+	writing   []byte        // what is left of the current Write
+	flushedAt time.Duration // when the backlog that a move has left last shrank, since epoch
+	broken    error         // why output was lost
 }
 
 // newSocket takes over fd, which is non-blocking.
@@ -165,6 +169,7 @@ func (s *socket) drop() {
 // without mu, because it waits for the goroutines that drop has interrupted.
 func (s *socket) dispose(report func()) {
 	s.closeDescriptor()
+	s.listener.spares.refill()
 	socketsInProcess.Add(-1)
 	if report != nil {
 		report()

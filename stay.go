@@ -49,18 +49,31 @@ func (c *conn) Pin(reason string) {
 
 // declineForNow refuses the pending Yield, and remembers it.
 func (c *conn) declineForNow() {
-	if c.keptWaiting() && !c.socket.unhurried {
+	if c.keptWaiting() && !c.socket.unhurried && !c.socket.delayedHere() {
 		c.heldUp += time.Since(c.askedAt)
 	}
 	c.askedAt = time.Now()
 	c.socket.decline(reasonStaying)
 }
 
+// delayedHere reports whether the client is waiting for output, on a connection whose segments
+// this host has refused to send, as a full link does. Linux counts those as sent, though the
+// stream has not advanced. No client can bring that about.
+func (s *socket) delayedHere() bool {
+	undelivered := s.undelivered()
+	if undelivered == 0 {
+		return false
+	}
+	info := s.tcpInfo()
+	return info.Bytes_sent-info.Bytes_retrans+uint64(info.Notsent_bytes) > info.Bytes_acked+uint64(undelivered)
+}
+
 // keptWaiting reports whether a move is probably still waiting for c.
 func (c *conn) keptWaiting() bool { return !c.askedAt.IsZero() && time.Since(c.askedAt) < maxAskGap }
 
-// HeldUp returns how long the connection has kept a drain or its worker's exit waiting, by staying.
-// It is for the layers, which must not let a handshake hold up a drain for ever.
+// HeldUp returns how long the connection has kept a drain or its worker's exit waiting, by staying,
+// apart from the time for which this host's link is to blame. It is for the layers,
+// which must not let a handshake hold up a drain for ever.
 func (c *conn) HeldUp() (d time.Duration) {
 	_ = c.do("stay", func(*socket) { d = c.heldUp })
 	return d

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"net"
 	"os"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -30,7 +31,7 @@ func (c *conn) Write(p []byte) (int, error) {
 }
 
 // write takes the place of any background flush, and so sends what is owed
-// before p, and under the application's deadline.
+// before p. For what that does to the deadline, see awaitBacklog.
 func (c *conn) write(p []byte) (int, error) {
 	s := c.socket
 	err := c.writeError()
@@ -40,14 +41,22 @@ func (c *conn) write(p []byte) (int, error) {
 	if err != nil {
 		return 0, err
 	}
+	c.allowed = timeLeft(c.writeDeadline)
 	for s.writing = p; len(s.writing) > 0 && err == nil; {
-		err = s.out.poll(&c.writeDeadline, (*socket).send)
+		if s.patience > 0 {
+			err = c.awaitBacklog()
+		} else {
+			err = s.out.poll(&c.writeDeadline, (*socket).send)
+		}
 		err = cmp.Or(err, c.writeError())
 	}
 	left := len(s.writing)
 	s.writing = nil
 	if left == 0 {
 		return len(p), nil // all of it is on its way, whatever has happened since
+	}
+	if c.spent() {
+		s.patience = 0 // with no move, Close would have ended the wait
 	}
 	return len(p) - left, err
 }
@@ -70,19 +79,18 @@ func (s *socket) send() bool {
 	if len(s.writing) == 0 || s.broken != nil {
 		return true
 	}
-	if len(s.unflushed)+len(s.writing) > maxUnflushed {
+	switch c := s.conn; { // there is one, or the Write would have been interrupted
+	case !s.hasRoomForWrite():
 		s.decline(reasonUnflushed) // and the Write blocks
-	} else if s.asked || s.conn != nil && s.conn.told {
+	case c.hurried && s.patience > 0:
+		s.keep(s.writing)
+		s.writing = nil
+	case s.asked || c.told:
 		// Even if the Yield has been withdrawn: the application is on its way to Handoff.
-		s.takeOverWrite()
+		c.unblocked = true
+		c.takeOverWrite()
 	}
 	return len(s.writing) == 0
-}
-
-// takeOverWrite completes the current Write by keeping what is left of it.
-func (s *socket) takeOverWrite() {
-	s.unflushed = append(s.unflushed, s.writing...)
-	s.writing = nil
 }
 
 // writeSome writes what the kernel has room for, and returns the rest.
@@ -110,7 +118,14 @@ func (s *socket) flush() bool {
 	if !s.owesOutput() {
 		return true
 	}
-	s.unflushed = s.writeSome(s.unflushed)
+	owed := len(s.unflushed)
+	if s.unflushed = s.writeSome(s.unflushed); s.patience > 0 && len(s.unflushed) < owed {
+		s.flushedAt = time.Since(epoch)
+	}
+	if len(s.unflushed) == 0 {
+		s.patience = 0
+		s.restoreLinger()
+	}
 	if len(s.unflushed) == 0 && s.writeClosed {
 		_ = unix.Shutdown(s.fd, unix.SHUT_WR) // fails only if the connection has ended
 		s.finSent = true

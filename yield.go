@@ -4,6 +4,9 @@ package relay
 
 import (
 	"fmt"
+	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/tidewater/relay/internal/workerlink"
 )
@@ -15,6 +18,7 @@ const (
 	reasonStaying    = "the application is keeping the connection here for now"
 	reasonStationary = "the application has not opted in to moves: it calls Accept, not AcceptConn or Serve"
 	reasonAbandoned  = "the application closed it instead of handing it off"
+	reasonClosed     = "the application has closed its listener, so a move that failed would have nowhere to return; it should call Retire"
 	reasonUnflushed  = "the application has written too much that the client has not taken"
 )
 
@@ -41,6 +45,8 @@ func (s *socket) ask(y *workerlink.Yield) {
 		s.decline(s.pinned)
 	case c == nil:
 		s.lend()
+	case !c.told && s.listener.isClosed():
+		s.decline(reasonClosed)
 	case c.stays > 0:
 		c.declineForNow()
 	default:
@@ -90,7 +96,7 @@ func (s *socket) makeLoan() (int, error) {
 	if size := len(s.state) + len(s.unread) + len(s.unflushed); size > maxCargo {
 		return 0, fmt.Errorf("the state and the buffered data have %d bytes, and the limit is %d", size, maxCargo)
 	}
-	return workerlink.Duplicate(s.fd)
+	return s.listener.spares.duplicate(s.fd)
 }
 
 // serve puts a socket that has no conn back to work.
@@ -102,15 +108,18 @@ func (s *socket) serve() {
 }
 
 // resume handles the verdict that the socket is this worker's. It takes mu.
-func (s *socket) resume(handoff uint64, epoch uint32) {
+func (s *socket) resume(handoff uint64, latest uint32) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.gone || s.checking || handoff != s.handoff {
 		return
 	}
-	s.epoch, s.asked = max(s.epoch, epoch), false
+	s.epoch, s.asked = max(s.epoch, latest), false
 	if s.suspended {
-		s.suspended, s.ticket = false, nil
+		s.suspended, s.ticket, s.flushedAt = false, nil, time.Since(epoch)
+		if s.ownLinger != nil {
+			s.setLingerOption(&unix.Linger{Onoff: 1}) // a socket that was rebuilt may have only its listener's options
+		}
 		s.serve()
 	}
 }

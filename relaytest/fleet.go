@@ -194,7 +194,7 @@ func (f *Fleet) end() {
 	f.ending = true
 	f.changed.Broadcast()
 	for _, ln := range f.listeners {
-		_ = ln.Close()
+		f.spawn(func() { _ = ln.Close() }) // it may wait for the agent
 	}
 	for _, h := range f.handoffs {
 		_ = h.decide(nil)

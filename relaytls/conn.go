@@ -41,6 +41,9 @@ type Conn struct {
 // State returns what was passed to Handoff, or nil for a new connection.
 func (c *Conn) State() []byte { return c.upper }
 
+// NetConn returns the connection underneath. Do not read, write or hand it off.
+func (c *Conn) NetConn() relay.Conn { return c.inner }
+
 // HeldUp returns how long the connection has kept a drain waiting, by staying.
 func (c *Conn) HeldUp() time.Duration { return layer.HeldUp(c.inner) }
 

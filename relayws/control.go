@@ -13,6 +13,8 @@ const (
 	maxPongsOwed = 16
 	// maxBacklogForPongs keeps a client that pings and never reads from filling a backlog.
 	maxBacklogForPongs = 64 << 10
+	// pongRetry is how often a pong looks whether such a backlog has been sent.
+	pongRetry = 100 * time.Millisecond
 	// pongTimeout is the least time that a pong gets, whatever write deadline
 	// the application has left behind.
 	pongTimeout = 10 * time.Second
@@ -93,13 +95,18 @@ func (c *Conn) owePong(payload []byte) {
 func (c *Conn) answerPings() {
 	c.guard.Writing.Lock()
 	defer c.guard.Writing.Unlock()
+	if c.guard.Spent() {
+		return // Handoff and Close send their own
+	}
+	// So does the next write, but there may be none after a backlog has been sent.
+	if c.Backlog() >= maxBacklogForPongs {
+		time.AfterFunc(pongRetry, c.answerPings)
+		return
+	}
 	c.control.mu.Lock()
 	c.control.answering = false
 	c.control.mu.Unlock()
-	// Handoff and Close send their own. So does the next write, if a parked client is far behind.
-	if !c.guard.Spent() && c.Backlog() < maxBacklogForPongs {
-		c.sendPongsPatiently()
-	}
+	c.sendPongsPatiently()
 }
 
 // sendPongsPatiently is sendPongs for when the application is not writing, and

@@ -2,12 +2,14 @@ package relayws
 
 import (
 	"context"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
 	"sync"
 
 	"github.com/tidewater/relay"
+	"github.com/tidewater/relay/internal/layer"
 )
 
 const maxHeaderBytes = 32 << 10
@@ -37,7 +39,7 @@ func newHandshaker(config *Config) *handshaker {
 }
 
 func (u *handshaker) handshake(ctx context.Context, inner relay.Conn) (relay.Conn, error) {
-	e := &exchange{Conn: inner, done: make(chan struct{})}
+	e := &exchange{Conn: inner, tab: layer.TabOf(ctx), done: make(chan struct{})}
 	_ = u.server.Serve(&oneConn{conn: e, addr: inner.LocalAddr()}) // returns at once
 	select {
 	case <-e.done:
@@ -50,6 +52,7 @@ func (u *handshaker) handshake(ctx context.Context, inner relay.Conn) (relay.Con
 // An exchange is a connection while net/http has it.
 type exchange struct {
 	relay.Conn
+	tab      *layer.Tab
 	once     sync.Once
 	upgraded relay.Conn // nil if it was closed instead
 	done     chan struct{}
@@ -60,6 +63,43 @@ func (e *exchange) finish(upgraded relay.Conn) {
 		e.upgraded = upgraded
 		close(e.done)
 	})
+}
+
+// serve lets the application answer a request. A drain cuts that short only if the client stops doing its part.
+func (e *exchange) serve(h http.Handler, w http.ResponseWriter, r *http.Request) {
+	if r.Body != http.NoBody {
+		own := *r // net/http goes by the type of the original's body
+		own.Body, r = awaitedBody{r.Body, e.tab}, &own
+		defer func() {
+			if own.MultipartForm != nil { // as net/http does for the original
+				_ = own.MultipartForm.RemoveAll()
+			}
+		}()
+	}
+	e.tab.Serve(func() { h.ServeHTTP(w, r) })
+}
+
+// Write goes a buffer at a time, to tell a slow client from one that has stopped.
+func (e *exchange) Write(p []byte) (written int, err error) {
+	for written < len(p) && err == nil {
+		var n int
+		e.tab.Wait(func() { n, err = e.Conn.Write(p[written:min(len(p), written+layer.BufferSize)]) })
+		e.tab.Progress()
+		written += n
+	}
+	return written, err
+}
+
+type awaitedBody struct {
+	io.ReadCloser
+	tab *layer.Tab
+}
+
+func (b awaitedBody) Read(p []byte) (n int, err error) {
+	if b.tab.Wait(func() { n, err = b.ReadCloser.Read(p) }); n > 0 {
+		b.tab.Progress()
+	}
+	return n, err
 }
 
 func (e *exchange) Close() error {

@@ -55,6 +55,7 @@ type Config struct {
 	// HandshakeTimeout is how long a client has to upgrade, or to fetch a page.
 	// Zero means two minutes. Whatever it is, a connection is closed once its
 	// handshakes, that of TLS too, have held up a drain for 15 seconds.
+	// Once Handler has the request, only 15 seconds in which the client does nothing count.
 	HandshakeTimeout time.Duration
 
 	// Logger hears of failed upgrades (at debug level) and of panics in the

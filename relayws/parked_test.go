@@ -5,6 +5,7 @@ import (
 	"net"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidewater/relay"
 )
@@ -96,4 +97,26 @@ func TestAParkedClientThatPingsAndNeverReadsFillsNoBacklog(t *testing.T) {
 	if <-read; p.server.Backlog() > before {
 		t.Errorf("the backlog grew from %d to %d", before, p.server.Backlog())
 	}
+}
+
+func TestAPingIsAnsweredOnceTheBacklogHasBeenSent(t *testing.T) {
+	s := newStack(t)
+	p := s.connect(s.listen())
+	read := make(chan struct{})
+	p.server.Park(func() {
+		if _, _, err := p.server.ReadMessage(); err == nil {
+			close(read)
+		}
+	})
+	message, count := make([]byte, 1<<20), 0
+	for ; p.server.Backlog() < 4<<20; count++ { // more than the kernel may yet take
+		must(t, p.server.WriteMessage(Binary, message))
+	}
+	send(t, p.client, clientFrame(opPing, true, "?"), clientFrame(opText, true, "last"))
+	<-read
+	must(t, p.client.SetReadDeadline(time.Now().Add(20*time.Second)))
+	for range count {
+		p.expectFrame(t, opBinary, string(message))
+	}
+	p.expectFrame(t, opPong, "?")
 }

@@ -19,7 +19,7 @@ func (u *handshaker) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case onPath && hasToken(r.Header, "Upgrade", "websocket"):
 		u.upgrade(w, r)
 	case u.config.Handler != nil:
-		u.config.Handler.ServeHTTP(w, r)
+		r.Context().Value(exchangeKey{}).(*exchange).serve(u.config.Handler, w, r)
 	case onPath:
 		refuse(w, http.StatusUpgradeRequired)
 	default:

@@ -81,8 +81,12 @@ func (g *Guard) Close(inner relay.Conn, farewell func()) error {
 const lastWordsTimeout = time.Second
 
 // LastWords runs say with Writing held, on a connection that is ending. A
-// blocked Write, or a blocked say, fails after a second.
+// blocked Write, or a blocked say, fails after a second, unless what blocks it
+// is the backlog that a move has left. Then it joins that at once.
 func (g *Guard) LastWords(inner relay.Conn, say func()) {
+	if b := baseOf(inner); b != nil {
+		b.Hurry()
+	}
 	// A timer, because whoever has the lock may yet change the deadline.
 	deadline := time.Now().Add(lastWordsTimeout)
 	timer := time.AfterFunc(lastWordsTimeout, func() { _ = inner.SetWriteDeadline(deadline) })

@@ -42,10 +42,14 @@ type listener struct {
 	start      sync.Once
 	handshakes atomic.Int32
 	givenUp    atomic.Uint64 // handshakes that were closed for being in the way
+	gaveBack   atomic.Bool   // since the last Close
+	closeTurn  sync.Mutex
 	ready      chan relay.Conn
 	failures   chan error      // of the inner Accept, one to each caller of ours
 	ctx        context.Context // ends with the listener; its cause is what Accept returns from then on
 	stop       context.CancelCauseFunc
+	closing    context.Context // ends at Close, after which Accept returns only what comes back from a move
+	close      context.CancelFunc
 }
 
 // NewListener returns a listener whose connections speak protocol over those of inner.
@@ -54,6 +58,7 @@ func NewListener(inner relay.Listener, protocol Protocol) relay.Listener {
 	protocol.Logger = cmp.Or(protocol.Logger, slog.Default()).With("layer", protocol.Format.Name)
 	l := &listener{Listener: inner, protocol: protocol, ready: make(chan relay.Conn), failures: make(chan error)}
 	l.ctx, l.stop = context.WithCancelCause(context.Background())
+	l.closing, l.close = context.WithCancel(l.ctx)
 	inner.CheckState(l.check)
 	return l
 }
@@ -106,13 +111,10 @@ func (l *listener) AcceptConn() (relay.Conn, error) {
 	case err := <-l.failures:
 		return nil, err
 	case <-l.ctx.Done():
+		l.closeTurn.Lock() // a process may exit as soon as Accept has failed
+		defer l.closeTurn.Unlock()
 		return nil, context.Cause(l.ctx)
 	}
-}
-
-func (l *listener) Close() error {
-	l.stop(net.ErrClosed)
-	return l.Listener.Close()
 }
 
 // pump accepts from the inner listener until that is closed.
@@ -125,9 +127,10 @@ func (l *listener) pump(accept func() (relay.Conn, error)) {
 		case err != nil:
 			select {
 			case l.failures <- err:
-			case <-l.ctx.Done():
+			case <-l.closing.Done():
+				l.stop(net.ErrClosed)
 			}
-		case inner.Resumed():
+		case inner.Resumed() || len(inner.State()) > 0: // see giveBack
 			l.resume(inner)
 		default:
 			l.admit(inner)
@@ -149,6 +152,9 @@ func (l *listener) restore(inner relay.Conn) (relay.Conn, error) {
 	own, upper, err := l.protocol.Format.Unwrap(inner.State())
 	if err != nil {
 		return nil, err
+	}
+	if !inner.Resumed() && len(upper) == 0 {
+		upper = nil
 	}
 	return l.protocol.Restore(inner, own, upper)
 }
@@ -176,9 +182,11 @@ func (l *listener) admit(inner relay.Conn) {
 
 // handshake returns nil if there is no connection for the application.
 func (l *listener) handshake(inner relay.Conn) relay.Conn {
-	ctx, cancel := context.WithCancelCause(l.ctx)
+	ctx, cancel := context.WithCancelCause(context.Background())
 	defer cancel(nil)
-	go func() { cancel(l.await(inner, ctx.Done())) }()
+	tab := new(Tab)
+	ctx = context.WithValue(ctx, tabKey{}, tab)
+	go func() { cancel(l.await(inner, tab, ctx.Done())) }()
 	// Closing, unlike a deadline, also frees a drain from a hook that is stuck.
 	closed := make(chan struct{})
 	keep := context.AfterFunc(ctx, func() {
@@ -205,15 +213,4 @@ func (l *listener) handshake(inner relay.Conn) relay.Conn {
 		l.protocol.Logger.Debug("handshake failed", "client", inner.RemoteAddr(), "error", err)
 	}
 	return nil
-}
-
-func (l *listener) deliver(conn relay.Conn) {
-	select {
-	case l.ready <- conn:
-	case <-l.ctx.Done():
-		if conn.Resumed() {
-			_ = conn.Handoff(conn.State()) // the agent may yet find it another worker
-		}
-		_ = conn.Close()
-	}
 }

@@ -1,7 +1,10 @@
 package layer
 
 import (
+	"context"
 	"errors"
+	"net"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewater/relay"
@@ -25,25 +28,71 @@ var (
 
 // HeldUp returns how long c has kept a drain waiting, by staying.
 func HeldUp(c relay.Conn) time.Duration {
-	if c, ok := c.(interface{ HeldUp() time.Duration }); ok {
-		return c.HeldUp()
+	if b := baseOf(c); b != nil {
+		return b.HeldUp()
 	}
 	return 0
 }
 
+// A Tab tells a listener which part of a handshake's time the client owes. That is all
+// of it, until the application answers a request by itself.
+type Tab struct {
+	serving, progressed atomic.Bool
+	waits               atomic.Int32
+}
+
+type tabKey struct{}
+
+// TabOf returns the Tab of the handshake that was given ctx.
+func TabOf(ctx context.Context) *Tab { return ctx.Value(tabKey{}).(*Tab) }
+
+// Serve calls answer, whose time the client does not owe, except in Wait.
+func (t *Tab) Serve(answer func()) {
+	t.serving.Store(true)
+	defer t.serving.Store(false)
+	defer t.progressed.Store(true)
+	answer()
+}
+
+// Wait calls f, which waits for the client.
+func (t *Tab) Wait(f func()) {
+	t.waits.Add(1)
+	defer t.waits.Add(-1)
+	f()
+}
+
+// Progress notes that the client has taken part of an answer.
+func (t *Tab) Progress() {
+	if t.serving.Load() {
+		t.progressed.Store(true)
+	}
+}
+
+func (t *Tab) settled() bool {
+	return t.progressed.Swap(false) || t.serving.Load() && t.waits.Load() == 0
+}
+
 // await returns nil once done is closed, or else why to give up on c's handshake.
-func (l *listener) await(c relay.Conn, done <-chan struct{}) error {
+func (l *listener) await(c relay.Conn, tab *Tab, done <-chan struct{}) error {
 	interval := min(lookInterval, l.protocol.Timeout)
+	var excused time.Duration
 	for age := interval; ; age += interval {
+		wasClosed := l.closing.Err() != nil
 		select {
 		case <-done:
 			return nil
 		case <-time.After(interval):
 		}
+		heldUp, settled := HeldUp(c), tab.settled()
+		if settled {
+			excused = heldUp
+		}
 		switch {
 		case age >= l.protocol.Timeout:
 			return errTimeout
-		case HeldUp(c) >= grace:
+		case wasClosed && !settled && !tab.serving.Load():
+			return net.ErrClosed
+		case heldUp-excused >= grace:
 			return errInTheWay
 		case age >= grace && l.handshakes.Load() > maxHandshakes/2:
 			return errCrowded

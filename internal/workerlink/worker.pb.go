@@ -1316,14 +1316,20 @@ func (*Retire) Descriptor() ([]byte, []int) {
 // Cargo is what travels with a connection besides the kernel's state. Only
 // workers read it.
 type Cargo struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	State         []byte                 `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
-	Unread        []byte                 `protobuf:"bytes,2,opt,name=unread,proto3" json:"unread,omitempty"`                               // read from the socket, not consumed
-	Unflushed     []byte                 `protobuf:"bytes,3,opt,name=unflushed,proto3" json:"unflushed,omitempty"`                         // written by the application, not yet to the socket
-	Resumed       bool                   `protobuf:"varint,4,opt,name=resumed,proto3" json:"resumed,omitempty"`                            // false if no application has seen the connection yet
-	WriteClosed   bool                   `protobuf:"varint,5,opt,name=write_closed,json=writeClosed,proto3" json:"write_closed,omitempty"` // shut down for writing once unflushed has left
-	Closed        bool                   `protobuf:"varint,6,opt,name=closed,proto3" json:"closed,omitempty"`                              // the application is done; only the FIN exchange remains
-	Untouched     bool                   `protobuf:"varint,7,opt,name=untouched,proto3" json:"untouched,omitempty"`                        // no application has set an option on it, so its listener's will do
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	State       []byte                 `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
+	Unread      []byte                 `protobuf:"bytes,2,opt,name=unread,proto3" json:"unread,omitempty"`                               // read from the socket, not consumed
+	Unflushed   []byte                 `protobuf:"bytes,3,opt,name=unflushed,proto3" json:"unflushed,omitempty"`                         // written by the application, not yet to the socket
+	Resumed     bool                   `protobuf:"varint,4,opt,name=resumed,proto3" json:"resumed,omitempty"`                            // false if no application has seen the connection yet
+	WriteClosed bool                   `protobuf:"varint,5,opt,name=write_closed,json=writeClosed,proto3" json:"write_closed,omitempty"` // shut down for writing once unflushed has left
+	Closed      bool                   `protobuf:"varint,6,opt,name=closed,proto3" json:"closed,omitempty"`                              // the application is done; only the FIN exchange remains
+	Untouched   bool                   `protobuf:"varint,7,opt,name=untouched,proto3" json:"untouched,omitempty"`                        // no application has set an option on it, so its listener's will do
+	// If a move cut writes short to make unflushed: how long they would have waited
+	// for a client that takes nothing, in nanoseconds. The largest value is for ever.
+	Patience int64 `protobuf:"varint,8,opt,name=patience,proto3" json:"patience,omitempty"`
+	// While there is unflushed, SO_LINGER may be zero, so that an exit resets the
+	// client. This is the application's own setting, in seconds, if it has one.
+	Linger        *int32 `protobuf:"varint,9,opt,name=linger,proto3,oneof" json:"linger,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1405,6 +1411,20 @@ func (x *Cargo) GetUntouched() bool {
 		return x.Untouched
 	}
 	return false
+}
+
+func (x *Cargo) GetPatience() int64 {
+	if x != nil {
+		return x.Patience
+	}
+	return 0
+}
+
+func (x *Cargo) GetLinger() int32 {
+	if x != nil && x.Linger != nil {
+		return *x.Linger
+	}
+	return 0
 }
 
 var File_worker_proto protoreflect.FileDescriptor
@@ -1490,7 +1510,7 @@ const file_worker_proto_rawDesc = "" +
 	"\x06socket\x18\x02 \x01(\x04R\x06socket\"\n" +
 	"\n" +
 	"\bDraining\"\b\n" +
-	"\x06Retire\"\xc6\x01\n" +
+	"\x06Retire\"\x8a\x02\n" +
 	"\x05Cargo\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\fR\x05state\x12\x16\n" +
 	"\x06unread\x18\x02 \x01(\fR\x06unread\x12\x1c\n" +
@@ -1498,7 +1518,10 @@ const file_worker_proto_rawDesc = "" +
 	"\aresumed\x18\x04 \x01(\bR\aresumed\x12!\n" +
 	"\fwrite_closed\x18\x05 \x01(\bR\vwriteClosed\x12\x16\n" +
 	"\x06closed\x18\x06 \x01(\bR\x06closed\x12\x1c\n" +
-	"\tuntouched\x18\a \x01(\bR\tuntouchedB0Z.github.com/tidewater/relay/internal/workerlinkb\x06proto3"
+	"\tuntouched\x18\a \x01(\bR\tuntouched\x12\x1a\n" +
+	"\bpatience\x18\b \x01(\x03R\bpatience\x12\x1b\n" +
+	"\x06linger\x18\t \x01(\x05H\x00R\x06linger\x88\x01\x01B\t\n" +
+	"\a_lingerB0Z.github.com/tidewater/relay/internal/workerlinkb\x06proto3"
 
 var (
 	file_worker_proto_rawDescOnce sync.Once
@@ -1585,6 +1608,7 @@ func file_worker_proto_init() {
 		(*Message_Release)(nil),
 		(*Message_Draining)(nil),
 	}
+	file_worker_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

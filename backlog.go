@@ -1,0 +1,108 @@
+//go:build linux
+
+package relay
+
+import (
+	"math"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// The backlog is output that Write has accepted and the kernel has not. A parked
+// conn makes its own. Any other has one only because a move took over a Write that
+// would have waited. That wait is then the library's to do, with the same patience,
+// and it counts against neither Linger nor a later Write's deadline.
+
+// forever is the patience of a Write with no deadline.
+const forever = time.Duration(math.MaxInt64)
+
+func timeLeft(deadline time.Time) time.Duration {
+	if deadline.IsZero() {
+		return forever
+	}
+	return time.Until(deadline)
+}
+
+// keep adds p to the backlog.
+func (s *socket) keep(p []byte) {
+	s.unflushed = append(s.unflushed, p...)
+	s.resetOnExit()
+}
+
+func (s *socket) hasRoomForWrite() bool { return len(s.unflushed)+len(s.writing) <= maxUnflushed }
+
+// takeOverWrite completes the current Write, if there is one, by keeping what is left of it.
+func (c *conn) takeOverWrite() {
+	s := c.socket
+	if len(s.writing) == 0 {
+		return
+	}
+	if s.patience == 0 {
+		s.flushedAt = time.Since(epoch)
+	}
+	s.patience = max(s.patience, c.allowed)
+	s.keep(s.writing)
+	s.writing = nil
+}
+
+// awaitBacklog is one wait of a Write for the backlog that a move has left, after which
+// the deadline starts afresh. If that comes first, the Write joins the backlog. It times
+// out only if the client has taken nothing for too long, so that a Write would have anyway.
+func (c *conn) awaitBacklog() error {
+	s := c.socket
+	err := s.out.poll(&c.writeDeadline, func(s *socket) bool { return s.flush() || s.send() })
+	if c.allowed <= 0 || c.allowed == forever || c.writeError() != nil {
+		return err
+	}
+	if stalled := time.Since(epoch) - s.flushedAt; stalled >= c.allowed && (stalled >= s.patience || !s.hasRoomForWrite()) {
+		return err
+	}
+	if c.writeDeadline = time.Now().Add(c.allowed); err != nil && s.hasRoomForWrite() {
+		c.takeOverWrite()
+	}
+	return nil
+}
+
+// Hurry is for a layer that is about to close. Its last words, and a Write that is in
+// their way, join the backlog that a move has left instead of waiting for it.
+func (c *conn) Hurry() {
+	_ = c.do("write", func(s *socket) {
+		if c.hurried = true; len(s.writing) > 0 {
+			s.patience = min(s.patience, 1) // with no move, this would have ended the Write that waits
+			s.out.interrupt()
+		}
+	})
+}
+
+// resetOnExit has the kernel reset the client if the process ends while there is a backlog.
+// A FIN would pass off part of the stream as the whole.
+func (s *socket) resetOnExit() {
+	if len(s.unflushed) > 0 && s.ownLinger == nil {
+		s.ownLinger = s.lingerOption()
+		s.setLingerOption(&unix.Linger{Onoff: 1})
+	}
+}
+
+// restoreLinger undoes resetOnExit.
+func (s *socket) restoreLinger() {
+	if s.ownLinger != nil {
+		s.setLingerOption(s.ownLinger)
+		s.ownLinger = nil
+	}
+}
+
+// lingerOption returns SO_LINGER as the application left it.
+func (s *socket) lingerOption() *unix.Linger {
+	if s.ownLinger != nil {
+		return s.ownLinger
+	}
+	if o, err := unix.GetsockoptLinger(s.fd, unix.SOL_SOCKET, unix.SO_LINGER); err == nil {
+		return o
+	}
+	return &unix.Linger{}
+}
+
+func (s *socket) setLingerOption(o *unix.Linger) {
+	_ = unix.SetsockoptLinger(s.fd, unix.SOL_SOCKET, unix.SO_LINGER, o) // fails only for a bad descriptor
+}

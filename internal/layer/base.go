@@ -1,0 +1,23 @@
+package layer
+
+import (
+	"time"
+
+	"github.com/tidewater/relay"
+)
+
+// base is what package relay's connections offer to the layers alone.
+type base interface {
+	HeldUp() time.Duration
+	Hurry()
+	Unclaim()
+}
+
+// baseOf looks beneath every layer of c. It returns nil for a connection of another kind.
+func baseOf(c relay.Conn) base {
+	if upper, ok := c.(interface{ NetConn() relay.Conn }); ok {
+		return baseOf(upper.NetConn())
+	}
+	b, _ := c.(base)
+	return b
+}

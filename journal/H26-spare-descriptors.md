@@ -1,0 +1,9 @@
+# H26: a worker with no descriptor left could not be drained
+
+**How it showed.** A worker had spent most of its descriptors on other things, and clients had taken the rest. Not one connection moved.
+
+**Cause.** Lending a socket duplicates its descriptor, and accepting took each one that came free.
+
+**Fix.** A listener keeps 16 spares, and duplicates onto one with `dup3`, so nobody can take its place meanwhile. They are refilled before any accept. `TestAWorkerWithNoDescriptorLeftCanStillLend` shows it.
+
+**Cost.** 16 descriptors for each listener. How fast an agent asks again for connections that were declined is unchanged.

@@ -1,0 +1,14 @@
+# L9: the backlog that a move left ended the connection
+
+**How it showed.** A client that paused was reset after 229 KB of 4 MB. One that read steadily saw a later write time out, or got no close frame. None of that happened without a move.
+
+**Cause.** A move completes a blocked `Write` by keeping its bytes. The wait for them then fell on whatever came next: `Linger`, the next write's deadline, or the second that a layer allows for its last words.
+
+**Fix.** The backlog has the patience of the writes that made it, and that travels (`backlog.go`). `Linger` comes on top. A later `Write` waits for the backlog until its deadline, and then joins it and succeeds. The deadline starts afresh.
+It times out only once the client has taken nothing for longer than either write would have waited, or at 8 MiB. Last words join at once. Closing on a `Write` that is waiting ends the patience, as it would have ended the first.
+
+**Tests.** `TestLingerSparesWhatAMoveTookFromAWrite`, `TestADeadlineSparesAWriteBehindWhatAMoveTook`, `TestLastWordsQueueBehindWhatAMoveTook`. Two older tests asserted the bug:
+`TestAClientThatNeverReadsGetsAResetNotAShortStream` and `TestAWriteBehindTravelledBytesKeepsItsDeadlineAndOrder` made their backlog with a `Write` that had no deadline. They demand the same as before, of a backlog that has a limit.
+
+**Cost.** If the `Write` had no deadline, a client that answers but never reads keeps its socket and up to 8 MiB for good, as it would have kept the handler.
+Read deadlines are [still affected](L15-read-deadline.md).

@@ -1,0 +1,165 @@
+//go:build linux
+
+package relay
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// announceInterval is that of a drain, which also says again and again that it is waiting.
+	announceInterval = time.Second
+	// maxPassWait is how long Close waits for other workers to take what nobody has accepted.
+	maxPassWait = time.Second
+	// maxReturnWait is how long Accept outlives Close, for moves that had begun.
+	maxReturnWait = 5 * time.Second
+	// lookAgain is the pause in those two waits.
+	lookAgain = 2 * time.Millisecond
+)
+
+func (l *listener) Retire(ctx context.Context) error {
+	l.stopAccepting()
+	for ctx.Err() == nil {
+		l.announceDrain()
+		select {
+		case <-l.emptied:
+			return nil
+		case <-ctx.Done():
+		case <-time.After(announceInterval):
+		}
+	}
+	l.announceDrain()
+	if n := len(l.held()); n > 0 {
+		return fmt.Errorf("relay: retire: %d connections remain: %w", n, context.Cause(ctx))
+	}
+	<-l.emptied // the last descriptors are being closed
+	return nil
+}
+
+// Close starts no move of a connection that is being served: if that failed, there would be
+// no Accept to come back to. The agent passes on the others, which the application does not have.
+func (l *listener) Close() error {
+	l.closeTurn.Lock()
+	defer l.closeTurn.Unlock()
+	l.mu.Lock()
+	again := l.closed
+	l.closed, l.stopping = true, true
+	for e := l.queue.Front(); e != nil && !again; e = e.Next() {
+		e.Value.(*socket).closeLater()
+	}
+	l.mu.Unlock()
+
+	if !again {
+		l.keepServed()
+	}
+	l.stopAccepting()
+	l.awaitPassing() // again too, since a layer may have given some back
+	if again {
+		return l.closedError("close")
+	}
+	return nil
+}
+
+func (l *listener) isClosed() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.closed
+}
+
+// keepServed calls off the moves that the application has not heard of, and notes the others.
+func (l *listener) keepServed() {
+	l.closedAt = time.Now()
+	for _, s := range l.held() {
+		s.mu.Lock()
+		if c := s.conn; c != nil && !c.told {
+			c.askedAt = time.Time{}
+			s.decline(reasonClosed)
+		} else if s.mayReturn() {
+			l.underway = append(l.underway, s)
+		}
+		s.mu.Unlock()
+	}
+}
+
+// mayReturn reports whether an application has served the socket, and may have to again.
+func (s *socket) mayReturn() bool {
+	return s.resumed && !s.closed && !s.gone && (s.conn == nil || s.conn.told)
+}
+
+// takeBack is Accept for a closed listener. It returns nil once no move can fail any more.
+func (l *listener) takeBack() *conn {
+	if !l.isClosed() {
+		return nil
+	}
+	for ; ; time.Sleep(lookAgain) {
+		if c, more := l.claimReturned(); c != nil || !more {
+			return c
+		}
+	}
+}
+
+// claimReturned waits for Close, since a process may exit as soon as Accept has failed.
+func (l *listener) claimReturned() (c *conn, more bool) {
+	l.closeTurn.Lock()
+	defer l.closeTurn.Unlock()
+	l.underway = slices.DeleteFunc(l.underway, func(s *socket) bool { return !s.is((*socket).mayReturn) })
+	for _, s := range l.underway {
+		if c := s.claim(); c != nil {
+			l.dequeue(s)
+			return c, true
+		}
+	}
+	return nil, len(l.underway) > 0 && time.Since(l.closedAt) < maxReturnWait
+}
+
+// awaitPassing keeps a process that is about to exit from taking with it the
+// clients that it never accepted, whose first bytes may have been acknowledged.
+func (l *listener) awaitPassing() {
+	l.mu.Lock()
+	linked := l.link != nil
+	l.mu.Unlock()
+	if !linked || l.stationary.Load() {
+		return
+	}
+	until := time.Now().Add(maxPassWait)
+	for _, s := range l.held() {
+		for s.is((*socket).unserved) && !hasPassed(until) {
+			time.Sleep(lookAgain)
+		}
+	}
+}
+
+func (s *socket) unserved() bool { return !s.resumed && !s.closed && !s.gone }
+
+// is takes mu.
+func (s *socket) is(condition func(*socket) bool) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return condition(s)
+}
+
+// Unclaim is for a layer that has done its handshake, and whose listener was closed before
+// the application had the connection. After Handoff it is still new, though it has a state.
+func (c *conn) Unclaim() { _ = c.do("handoff", func(s *socket) { s.resumed = false }) }
+
+// closeLater closes a socket that waits for a closed listener, unless the
+// agent finds it another worker in time. It needs no lock.
+func (s *socket) closeLater() {
+	time.AfterFunc(s.listener.config.Linger, func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if !s.waiting() {
+			return
+		}
+		if queued, _ := unix.IoctlGetInt(s.fd, unix.SIOCINQ); queued+len(s.unread) > 0 && s.undelivered() == 0 {
+			s.broken = unix.ECONNABORTED // a FIN would let the client think that its input was read
+		}
+		s.listener.dequeue(s)
+		s.close()
+	})
+}

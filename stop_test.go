@@ -1,0 +1,131 @@
+//go:build linux
+
+package relay_test
+
+import (
+	"context"
+	"errors"
+	"net"
+	"os"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tidewater/relay"
+	"github.com/tidewater/relay/relaytest"
+)
+
+func TestClosingAListenerCutsNoWriteShort(t *testing.T) {
+	s := newScene(t, relay.ListenConfig{}).narrow(t)
+	serve(echo, s.b)
+	s.Count(s.b)
+	data := random(2 << 20)
+	written := s.startBlockedWrite(t, data)
+	check(t, s.a.Close())
+	eventually(t, "a move to be declined", func() bool {
+		notYet(t, written)
+		err := s.TryMove(s.a, s.b) // unless the agent is trying one of its own
+		return err != nil && strings.Contains(err.Error(), "closed its listener")
+	})
+	notYet(t, written)
+	expect(t, s.client, data)
+	check(t, <-written)
+	converse(t, s.client, s.server)
+}
+
+func TestAMoveThatFailsAfterCloseStillComesBack(t *testing.T) {
+	eachPile(t, func(t *testing.T, p pile) {
+		f := relaytest.New(t)
+		a := p.over(f.Listen())
+		client, server := p.connect(t, f, a)
+		h := f.Ask(a)
+		wantError(t, readError(server), relay.ErrMoving)
+		client.say(t, "unread")
+		check(t, a.Close())
+		var back relay.Conn
+		accepted := background(func() (err error) { back, err = a.AcceptConn(); return err })
+		check(t, errors.Join(server.Handoff([]byte("state")), h.Abort()))
+		check(t, <-accepted)
+		if !back.Resumed() || string(back.State()) != "state" {
+			t.Fatalf("resumed %v with state %q", back.Resumed(), back.State())
+		}
+		expect(t, back, []byte("unread"))
+		_, err := a.Accept()
+		wantError(t, err, net.ErrClosed)
+	})
+}
+
+func TestClosePassesOnAClientThatWasNeverAccepted(t *testing.T) {
+	eachPile(t, func(t *testing.T, p pile) {
+		f := relaytest.New(t)
+		a, b := p.over(f.Listen()), p.over(f.Listen())
+		b.CheckState(func([]byte) error { return errors.New("a new connection has no state to check") })
+		_, first := p.connect(t, f, a) // from now on the layers do handshakes
+		client := p.greet(t, f.Dial(a))
+		client.say(t, "unread")
+		f.Count(b)
+		check(t, a.Close())
+		defer time.AfterFunc(20*time.Second, func() { _ = b.Close() }).Stop()
+		server := accept(t, b)
+		if server.Resumed() || server.State() != nil || server.RemoteAddr().String() == first.RemoteAddr().String() {
+			t.Fatalf("%v is resumed %v, with state %q", server.RemoteAddr(), server.Resumed(), server.State())
+		}
+		expect(t, server, []byte("unread"))
+	})
+}
+
+func TestInputThatNobodyCanAcceptGetsAReset(t *testing.T) {
+	f := relaytest.New(t)
+	ln := f.ListenWith(relay.ListenConfig{Linger: 100 * time.Millisecond})
+	client := pile{}.greet(t, f.Dial(ln))
+	client.say(t, "unread")
+	check(t, ln.Close())
+	wantError(t, readError(client), unix.ECONNRESET)
+}
+
+func TestRetireKeepsSayingThatItWaits(t *testing.T) {
+	s := newScene(t, relay.ListenConfig{})
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	go func() { _ = s.a.Retire(ctx) }()
+	for range 3 {
+		select {
+		case <-s.a.Draining():
+		case <-ctx.Done():
+			t.Fatal("a request that began late never heard of it")
+		}
+	}
+}
+
+func TestAWorkerWithNoDescriptorLeftCanStillLend(t *testing.T) {
+	s := newScript(t)
+	client, server, id := s.open()
+	s.send("yield{handoff:1 socket:%d}", id)
+	wantError(t, readError(server), relay.ErrMoving)
+
+	var limit unix.Rlimit
+	check(t, unix.Getrlimit(unix.RLIMIT_NOFILE, &limit))
+	open, err := os.ReadDir("/proc/self/fd")
+	check(t, err)
+	var highest uint64
+	for _, entry := range open {
+		fd, _ := strconv.ParseUint(entry.Name(), 10, 64)
+		highest = max(highest, fd)
+	}
+	check(t, unix.Setrlimit(unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: highest + 1, Max: limit.Max}))
+	for fd, err := unix.Eventfd(0, unix.EFD_CLOEXEC); err == nil; fd, err = unix.Eventfd(0, unix.EFD_CLOEXEC) {
+		defer unix.Close(fd)
+	}
+	err = server.Handoff(nil)
+	check(t, errors.Join(unix.Setrlimit(unix.RLIMIT_NOFILE, &limit), err))
+
+	if m := s.next(); m.GetYielded() == nil {
+		t.Errorf("the answer was %v", m)
+	}
+	s.send("resume{handoff:1 socket:%d}", id)
+	check(t, errors.Join(accept(t, s.ln).Close(), client.Close()))
+	s.expect("closed{socket:%d}", id)
+}
