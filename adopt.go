@@ -62,7 +62,7 @@ func (l *listener) unpack(m *workerlink.Adopt, fd int) (*socket, error) {
 	s.touched = !cargo.GetUntouched()
 	s.writeClosed = cargo.GetWriteClosed() || s.closed
 	if len(s.unflushed) > 0 {
-		s.patience, s.ownLinger = max(time.Duration(cargo.GetPatience()), 0), &unix.Linger{}
+		s.patience, s.ahead, s.ownLinger = max(time.Duration(cargo.GetPatience()), 0), cargo.GetAhead(), &unix.Linger{}
 		if cargo.Linger != nil {
 			s.ownLinger = &unix.Linger{Onoff: 1, Linger: cargo.GetLinger()}
 		}

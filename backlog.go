@@ -12,7 +12,7 @@ import (
 // The backlog is output that Write has accepted and the kernel has not. A parked
 // conn makes its own. Any other has one only because a move took over a Write that
 // would have waited. That wait is then the library's to do, with the same patience,
-// and it counts against neither Linger nor a later Write's deadline.
+// and it counts against neither Linger nor a later deadline.
 
 // forever is the patience of a Write with no deadline.
 const forever = time.Duration(math.MaxInt64)
@@ -41,7 +41,7 @@ func (c *conn) takeOverWrite() {
 	if s.patience == 0 {
 		s.flushedAt = time.Since(epoch)
 	}
-	s.patience = max(s.patience, c.allowed)
+	s.patience, s.ahead = max(s.patience, c.allowed), s.ahead || !c.readMoving && s.in.idle()
 	s.keep(s.writing)
 	s.writing = nil
 }
@@ -60,6 +60,28 @@ func (c *conn) awaitBacklog() error {
 	}
 	if c.writeDeadline = time.Now().Add(c.allowed); err != nil && s.hasRoomForWrite() {
 		c.takeOverWrite()
+	}
+	return nil
+}
+
+// leastExtension keeps a very short deadline from making a Read spin.
+const leastExtension = 10 * time.Millisecond
+
+// readBehindBacklog is one wait of a Read that would not have begun until a Write had
+// ended, if a move had not taken that over. Its deadline runs from when the backlog has left.
+func (c *conn) readBehindBacklog() error {
+	s, deadline := c.socket, c.readDeadline
+	allowed := timeLeft(deadline)
+	err := s.in.poll(&c.readDeadline, (*socket).receive)
+	switch stalled := time.Since(epoch) - s.flushedAt; {
+	case allowed <= 0 || allowed == forever || !deadline.Equal(c.readDeadline) || s.broken != nil:
+		return err
+	case !s.ahead:
+		c.readDeadline = time.Now().Add(allowed - stalled)
+	case stalled < s.patience:
+		c.readDeadline = time.Now().Add(max(allowed, leastExtension))
+	default:
+		return err
 	}
 	return nil
 }

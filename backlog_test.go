@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tidewater/relay"
-	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/relaytest"
 )
 
@@ -76,20 +75,27 @@ func TestLastWordsQueueBehindWhatAMoveTook(t *testing.T) {
 	})
 }
 
-// Nothing says whether the application would have set this deadline only after the Write.
-func TestAReadDeadlineSparesAClientThatIsTakingWhatAMoveTook(t *testing.T) {
+func TestAReadDeadlineWaitsForWhatAMoveTookFromAWrite(t *testing.T) {
 	t.Parallel()
-	bug := testkit.KnownBug(t, "L15")
 	s := newScene(t, relay.ListenConfig{})
 	data := s.hoard(t)
-	check(t, s.server.SetReadDeadline(time.Now().Add(time.Second)))
-	read := background(func() error { return readError(s.server) })
-	time.Sleep(2 * time.Second)
+	moved := s.move(t, nil)
+	check(t, moved.SetReadDeadline(time.Now().Add(500*time.Millisecond)))
+	read := background(func() error { return readError(moved) })
+	time.Sleep(1500 * time.Millisecond)
+	notYet(t, read)
 	expect(t, s.client, data)
-	check(t, write(s.client, []byte("x")))
-	if err := <-read; err != nil {
-		bug.Errorf("the client answered as soon as it had everything, but: %v", err)
-	}
+	wantError(t, <-read, os.ErrDeadlineExceeded)
+}
+
+func TestAReaderThatNeverWaitedForTheWriteKeepsItsDeadline(t *testing.T) {
+	s := newScene(t, relay.ListenConfig{}).narrow(t)
+	h := s.Ask(s.a)
+	wantError(t, readError(s.server), relay.ErrMoving)
+	check(t, errors.Join(write(s.server, random(2<<20)), s.server.Handoff(nil), h.MoveTo(s.b)))
+	moved := accept(t, s.b)
+	check(t, moved.SetReadDeadline(time.Now().Add(20*time.Millisecond)))
+	wantError(t, readError(moved), os.ErrDeadlineExceeded)
 }
 
 func TestAMoveKeepsTheApplicationsLingerBehindABacklog(t *testing.T) {

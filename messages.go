@@ -54,7 +54,7 @@ func yieldedMessage(s *socket) *workerlink.Message {
 	cargo := &workerlink.Cargo{
 		State: s.state, Unread: s.unread, Unflushed: s.unflushed,
 		Resumed: s.resumed, WriteClosed: s.writeClosed, Closed: s.closed, Untouched: !s.touched,
-		Patience: int64(s.patience),
+		Patience: int64(s.patience), Ahead: s.ahead,
 	}
 	if own := s.ownLinger; own != nil && own.Onoff != 0 {
 		cargo.Linger = &own.Linger

@@ -45,7 +45,12 @@ func (c *conn) Read(p []byte) (int, error) {
 			continue
 		}
 		s.reading = readCall{p: p}
-		err := s.in.poll(&c.readDeadline, (*socket).receive)
+		var err error
+		if s.ahead {
+			err = c.readBehindBacklog()
+		} else {
+			err = s.in.poll(&c.readDeadline, (*socket).receive)
+		}
 		call := s.reading
 		s.reading = readCall{}
 		switch {

@@ -51,7 +51,7 @@ var errBacklog = errors.New("relay: the client is too far behind")
 // Only Read reports a move; one with an empty buffer does so without waiting.
 // Write keeps succeeding until Handoff, without blocking, and what the socket
 // has no room for travels with the connection. The wait for that backlog counts
-// against neither Linger nor a later Write's deadline.
+// against neither Linger nor a later deadline.
 // Socket options travel too, and deadlines do not.
 //
 // The connections of Listen also implement syscall.Conn, for socket options.

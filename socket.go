@@ -48,6 +48,7 @@ type socket struct {
 	writeClosed bool
 	touched     bool // an application has had its descriptor
 	closed      bool
+	ahead       bool // nobody was reading when a move took over a Write (backlog.go)
 	state       []byte
 	unread      []byte
 	unflushed   []byte

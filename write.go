@@ -123,7 +123,7 @@ func (s *socket) flush() bool {
 		s.flushedAt = time.Since(epoch)
 	}
 	if len(s.unflushed) == 0 {
-		s.patience = 0
+		s.patience, s.ahead = 0, false
 		s.restoreLinger()
 	}
 	if len(s.unflushed) == 0 && s.writeClosed {

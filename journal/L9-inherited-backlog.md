@@ -7,8 +7,11 @@
 **Fix.** The backlog has the patience of the writes that made it, and that travels (`backlog.go`). `Linger` comes on top. A later `Write` waits for the backlog until its deadline, and then joins it and succeeds. The deadline starts afresh.
 It times out only once the client has taken nothing for longer than either write would have waited, or at 8 MiB. Last words join at once. Closing on a `Write` that is waiting ends the patience, as it would have ended the first.
 
-**Tests.** `TestLingerSparesWhatAMoveTookFromAWrite`, `TestADeadlineSparesAWriteBehindWhatAMoveTook`, `TestLastWordsQueueBehindWhatAMoveTook`. Two older tests asserted the bug:
+A read deadline had the same fault: an idle timeout that follows a large answer ran while the client was still receiving it. If nobody was reading when the move took the `Write` over, a read deadline
+now runs from when the backlog has left. A handler with a reader of its own never waited for the `Write`, and keeps its deadlines.
+
+**Tests.** `TestAReadDeadlineWaitsForWhatAMoveTookFromAWrite`, `TestLingerSparesWhatAMoveTookFromAWrite`, `TestADeadlineSparesAWriteBehindWhatAMoveTook`, `TestLastWordsQueueBehindWhatAMoveTook`. Two older tests asserted the bug:
 `TestAClientThatNeverReadsGetsAResetNotAShortStream` and `TestAWriteBehindTravelledBytesKeepsItsDeadlineAndOrder` made their backlog with a `Write` that had no deadline. They demand the same as before, of a backlog that has a limit.
 
 **Cost.** If the `Write` had no deadline, a client that answers but never reads keeps its socket and up to 8 MiB for good, as it would have kept the handler.
-Read deadlines are [still affected](L15-read-deadline.md).
+A `Read` can outlast its deadline, by as long as its handler would have been in `Write`.
