@@ -149,8 +149,9 @@ func (h *Hub) Reset() {
 
 // A message is formatted once, and shared by every subscriber's queue.
 type message struct {
-	seq  uint64
-	data []byte
+	seq   uint64
+	topic string
+	data  []byte
 }
 
-func (h *Hub) newMessage(m Message) *message { return &message{m.Seq, h.format(m)} }
+func (h *Hub) newMessage(m Message) *message { return &message{m.Seq, m.Topic, h.format(m)} }

@@ -45,11 +45,17 @@ func (q *queue) push(m *message) (news bool) {
 // Take appends the oldest messages to buf, until buf holds limit
 // bytes or none is left.
 func (q *queue) Take(buf []byte, limit int) []byte {
+	buf, _ = q.TakeThrough(buf, limit, unknown)
+	return buf
+}
+
+// TakeThrough is Take for the messages up to seq. It also returns the number of the last that it took, or 0.
+func (q *queue) TakeThrough(buf []byte, limit int, seq uint64) (_ []byte, last uint64) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	n := 0
-	for ; n < len(q.messages) && len(buf) < limit; n++ {
-		buf = append(buf, q.messages[n].data...)
+	for ; n < len(q.messages) && len(buf) < limit && q.messages[n].seq <= seq; n++ {
+		buf, last = append(buf, q.messages[n].data...), q.messages[n].seq
 		q.bytes -= len(q.messages[n].data)
 		q.messages[n] = nil
 	}
@@ -61,7 +67,7 @@ func (q *queue) Take(buf []byte, limit int) []byte {
 	default:
 		q.messages = nil
 	}
-	return buf
+	return buf, last
 }
 
 // Slow reports whether the subscriber has fallen too far behind, or is Lost. It then
