@@ -109,20 +109,32 @@ func (c *Conn) Close() error { return c.CloseWithStatus(c.partingStatus(), "") }
 // CloseWithStatus is Close with a status, and a reason of at most 123 bytes of
 // UTF-8. If those cannot be sent, it closes with [StatusInternalError] and says so.
 func (c *Conn) CloseWithStatus(status Status, reason string) error {
-	if status != StatusNone && !status.sendable() || len(reason) > maxControlPayload-statusSize || !utf8.ValidString(reason) {
-		return errors.Join(errors.New("relayws: invalid close status or reason"), c.CloseWithStatus(StatusInternalError, ""))
+	if !validClose(status, reason) {
+		return errors.Join(errInvalidClose, c.CloseWithStatus(StatusInternalError, ""))
 	}
 	return c.guard.Close(c.inner, func() { _ = c.sendClose(status, reason) })
 }
 
 // CloseWrite sends a close frame. Reads go on until the client's arrives.
-func (c *Conn) CloseWrite() error {
+func (c *Conn) CloseWrite() error { return c.CloseWriteWithStatus(c.partingStatus(), "") }
+
+// CloseWriteWithStatus is CloseWrite with a status and a reason, as CloseWithStatus takes them.
+func (c *Conn) CloseWriteWithStatus(status Status, reason string) error {
+	if !validClose(status, reason) {
+		return errors.Join(errInvalidClose, c.CloseWriteWithStatus(StatusInternalError, ""))
+	}
 	c.guard.Writing.Lock()
 	defer c.guard.Writing.Unlock()
 	if c.guard.Spent() {
 		return net.ErrClosed
 	}
-	return c.sendClose(c.partingStatus(), "")
+	return c.sendClose(status, reason)
+}
+
+var errInvalidClose = errors.New("relayws: invalid close status or reason")
+
+func validClose(status Status, reason string) bool {
+	return (status == StatusNone || status.sendable()) && len(reason) <= maxControlPayload-statusSize && utf8.ValidString(reason)
 }
 
 // partingStatus echoes the client's, if it closed first.

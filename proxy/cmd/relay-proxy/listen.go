@@ -20,7 +20,8 @@ import (
 )
 
 // Clients' messages are read in batches, which wakes fewer threads.
-var listening = relay.ListenConfig{Gather: 4 * time.Millisecond}
+// The state of one that is far behind may hold a whole answer of the backend's.
+var listening = relay.ListenConfig{Gather: 4 * time.Millisecond, MaxState: 7 << 20}
 
 // listen opens the clients' ports.
 func listen(o options) (listeners []relay.Listener, err error) {

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"os/signal"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -56,7 +57,14 @@ func run(o options) error {
 		return err
 	}
 	defer closeAPIs()
-	if err := watchLog(starting, log, func() { exit(1, errLogReplaced) }); err != nil {
+	var serving atomic.Pointer[hold.Proxy]
+	replaced := func() {
+		if proxy := serving.Load(); proxy != nil {
+			proxy.Stop()
+		}
+		exit(1, errLogReplaced)
+	}
+	if err := watchLog(starting, log, replaced); err != nil {
 		return noLog(o, err)
 	}
 	if !o.servesClients() {
@@ -67,6 +75,7 @@ func run(o options) error {
 	if err != nil {
 		return noLog(o, err)
 	}
+	serving.Store(proxy)
 	listeners, err := listen(o)
 	if err != nil {
 		return err
@@ -94,7 +103,12 @@ func serve(stopped context.Context, proxy *hold.Proxy, listeners []relay.Listene
 			defer ln.Close()
 			ctx, cancel := context.WithTimeout(context.Background(), retireTimeout)
 			defer cancel()
-			return ln.Retire(ctx)
+			err := ln.Retire(ctx)
+			if err != nil {
+				slog.Warn("closing the clients that no other proxy has taken, and waiting until the backend has their messages", "error", err)
+				proxy.Stop()
+			}
+			return err
 		})
 	}
 	err := group.Wait()

@@ -45,7 +45,7 @@ func parseOptions(args []string) (o options, err error) {
 	flags.StringVar(&o.metrics, "metrics", "", "the `address` for /metrics")
 	flags.StringVar(&o.Issuer, "issuer", "relay-proxy", "the `name` in Grip-Sig")
 	flags.DurationVar(&o.Timeout, "backend-timeout", hold.DefaultTimeout, "how long the backend may take to answer")
-	flags.DurationVar(&o.Outage, "backend-outage", hold.DefaultOutage, "how long a client's messages wait for a backend that cannot be reached")
+	flags.DurationVar(&o.Outage, "backend-outage", hold.DefaultOutage, "how long a client with messages waits for a backend that cannot be reached, before it is closed")
 	flags.IntVar(&o.Calls, "backend-calls", hold.DefaultCalls, "the most requests with WebSocket events that the backend has at once")
 	flags.StringVar(&o.nats, "nats", "", "the log's NATS `servers`, with commas between; by default, this process runs the log")
 	flags.StringVar(&o.natsCredentials, "nats-credentials", "", "a NATS credentials `file`")

@@ -74,7 +74,7 @@ type signature struct {
 func (p *Proxy) signature() string {
 	s := p.signed.Load()
 	if s == nil || time.Since(s.made) > time.Second {
-		s = &signature{p.Secret.Sign(p.Issuer), time.Now()}
+		s = &signature{p.Secret.SignRequest(p.Issuer), time.Now()}
 		p.signed.Store(s)
 	}
 	return s.token

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"net/textproto"
 	"strings"
 	"time"
@@ -33,8 +34,12 @@ func (p *Proxy) call(s *socketState, events []byte) (answer, error) {
 // callInTurn is call after awaitTurn.
 func (p *Proxy) callInTurn(s *socketState, events []byte) (_ answer, err error) {
 	defer func() { p.endTurn(err) }()
-	ctx, cancel := context.WithTimeout(context.Background(), p.Timeout)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(context.Background())
+	defer cancel(nil)
+	late := time.AfterFunc(p.Timeout, func() { cancel(errLate) })
+	defer late.Stop()
+	// The backend has its whole time once it has asked for the events, however long they waited.
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got100Continue: func() { late.Reset(p.Timeout) }})
 	target := strings.TrimSuffix(p.Backend.String(), "/") + string(s.Target)
 	request, err := http.NewRequest(http.MethodPost, target, nil)
 	if err != nil {

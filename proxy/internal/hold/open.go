@@ -9,7 +9,6 @@ import (
 	"strings"
 
 	"github.com/tidewater/relay"
-	"github.com/tidewater/relay/fanout"
 	"github.com/tidewater/relay/proxy/internal/grip"
 	"github.com/tidewater/relay/relayws"
 )
@@ -26,6 +25,7 @@ func (p *Proxy) openSocket(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	saved := state{Socket: p.describe(r)}
+	before := p.look()
 	a, err := p.call(&saved.Socket, opening)
 	if err != nil {
 		refuse(w, r, err)
@@ -46,15 +46,15 @@ func (p *Proxy) openSocket(w http.ResponseWriter, r *http.Request) {
 	}
 	saved.Socket.Prefix, saved.Socket.Controlled = grip.Extension(a.header)
 
-	// The subscriptions come before the upgrade, so a client that is open misses nothing.
 	s := &socket{socketState: saved.Socket}
-	orders, err := s.prepare(p, a.header, events[1:])
+	if s.plan, err = s.prepare(a.header, events[1:]); err == nil {
+		err = s.place(p, before, false)
+	}
 	if err != nil {
 		refuse(w, r, err)
 		p.sayFarewell(s.socketState, disconnect)
 		return
 	}
-	saved.Positions = p.firstPositions(orders)
 	a.passHeader(w)
 	w.Header().Del("Content-Type")
 	if s.ws, err = p.upgrader.Upgrade(w, r); err != nil {
@@ -62,21 +62,9 @@ func (p *Proxy) openSocket(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	relay.ServeParkedConn(s.ws, func(c relay.Conn) (relay.Handler, error) {
-		defer s.start(p, c, grip.WebSocketFormat, saved, s.writeMessages)()
-		s.obey(orders)
+		s.serve(p, c, saved)
 		return s, nil
 	})
-}
-
-// firstPositions returns where in the log the subscriptions among orders begin.
-func (p *Proxy) firstPositions(orders []order) []fanout.Position {
-	early := p.hub.NewSubscriber(nil, func() {})
-	for _, o := range orders {
-		if o.control.Type == "subscribe" && early.Len() < maxChannels {
-			early.Add(grip.Topic(grip.WebSocketFormat, o.control.Channel))
-		}
-	}
-	return early.Leave()
 }
 
 // describe makes what every request for this WebSocket will repeat.
@@ -113,7 +101,10 @@ func (p *Proxy) resumeSocket(ws *relayws.Conn) {
 			return nil, err
 		}
 		s := &socket{ws: ws, socketState: saved.Socket}
-		defer s.start(p, c, grip.WebSocketFormat, saved, s.writeMessages)()
+		if s.plan, err = s.restore(saved.Plan); err != nil {
+			return nil, err
+		}
+		s.serve(p, c, saved)
 		return s, nil
 	})
 }

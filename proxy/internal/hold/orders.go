@@ -10,22 +10,75 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/tidewater/relay/fanout"
 	"github.com/tidewater/relay/proxy/internal/grip"
 	"github.com/tidewater/relay/relayws"
 )
 
 // An order is one of the backend's events: a message for the client, or else a control.
 type order struct {
+	event   grip.Event
 	message grip.Message
 	control grip.Control
 }
 
-// prepare does all of an answer that can fail or wait, so that a bad one has no effect on the client but to end it.
-func (s *socketState) prepare(p *Proxy, h http.Header, events []grip.Event) (orders []order, err error) {
+func (o order) subscribes() bool   { return o.control.Type == "subscribe" }
+func (o order) unsubscribes() bool { return o.control.Type == "unsubscribe" }
+
+// ends reports whether the client must first be given what has been published.
+func (o order) ends() bool { return o.unsubscribes() || o.message.Kind == grip.Close }
+
+// A plan is an answer's orders, and their places in the log; see place.go.
+type plan struct {
+	orders []order
+	places
+}
+
+type places struct {
+	From    fanout.Position `json:",omitzero"`  // where subscriptions begin
+	Through uint64          `json:",omitempty"` // an order that ends something follows this one
+}
+
+// A savedPlan travels with a client that is too far behind to have reached one of the orders.
+type savedPlan struct {
+	Events []byte
+	places
+}
+
+func (p *plan) save() (saved savedPlan) {
+	for _, o := range p.orders {
+		saved = savedPlan{o.event.Append(saved.Events), p.places}
+	}
+	return saved
+}
+
+func (s *socketState) restore(saved savedPlan) (plan, error) {
+	events, err := grip.ParseEvents(saved.Events)
+	if err != nil {
+		return plan{}, err
+	}
+	orders, err := s.interpretAll(events)
+	return plan{orders, saved.places}, err
+}
+
+// place finds the places that the orders need. before is from before their request.
+func (p *plan) place(proxy *Proxy, before sighting, subscribed bool) (err error) {
+	has := func(f func(order) bool) bool { return slices.ContainsFunc(p.orders, f) }
+	if has(order.ends) && (subscribed || has(order.subscribes)) {
+		p.Through, err = proxy.placeNow(has(order.unsubscribes))
+	}
+	if err == nil && has(order.subscribes) {
+		p.From, err = proxy.placeOf(before)
+	}
+	return err
+}
+
+// prepare checks all of an answer, so that a bad one has no effect on the client but to end it.
+func (s *socketState) prepare(h http.Header, events []grip.Event) (plan, error) {
 	for name := range h {
 		if meta, ok := strings.CutPrefix(name, "Set-Meta-"); ok {
 			if err := s.setMeta(meta, h.Get(name)); err != nil {
-				return nil, err
+				return plan{}, err
 			}
 		}
 	}
@@ -33,17 +86,20 @@ func (s *socketState) prepare(p *Proxy, h http.Header, events []grip.Event) (ord
 		s.Interval = time.Duration(seconds) * time.Second
 	}
 	s.postponeCall()
+	orders, err := s.interpretAll(events)
+	return plan{orders: orders}, err
+}
+
+func (s *socketState) interpretAll(events []grip.Event) (orders []order, err error) {
 	for _, e := range events {
 		o, err := s.interpret(e)
 		if err != nil {
 			return nil, errMalformed.because(err)
 		}
+		o.event = e
 		orders = append(orders, o)
 	}
-	if slices.ContainsFunc(orders, func(o order) bool { return o.control.Type == "subscribe" }) {
-		err = p.catchUp()
-	}
-	return orders, err
+	return orders, nil
 }
 
 func (s *socketState) postponeCall() {
@@ -75,26 +131,42 @@ func (s *socketState) interpret(e grip.Event) (o order, err error) {
 	return o, err
 }
 
-// obey carries the orders out with nothing published in between. The caller holds the lock.
-func (s *socket) obey(orders []order) {
-	for _, o := range orders {
-		var err error
-		switch c := o.control; c.Type {
-		case "subscribe":
-			err = s.subscribe(c.Channel)
-		case "unsubscribe":
-			s.topics.Remove(grip.Topic(s.format, c.Channel))
-		case "set-meta":
-			err = s.setMeta(c.Name, c.Value)
-		case "keep-alive":
-			s.setKeepAlive(c.KeepAlive)
-		case "detach":
-			s.Detached = true
+// obey carries out the plan, and then delivers what is published. It reports whether an order is waiting for its place.
+func (s *socket) obey() (behind bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.obeyLocked()
+}
+
+func (s *socket) obeyLocked() (behind bool) {
+	for s.gate = (gate{through: s.Through, awaited: true}); len(s.orders) > 0; s.orders = s.orders[1:] {
+		if s.orders[0].ends() && s.owes(s.Through) {
+			return true
 		}
-		if err != nil {
-			s.fail(err)
-		} else if o.message.Kind != 0 {
-			s.send(o.message)
-		}
+		s.carryOut(s.orders[0])
+	}
+	s.plan, s.gate = plan{}, openGate
+	s.flush()
+	return false
+}
+
+func (s *socket) carryOut(o order) {
+	var err error
+	switch c := o.control; c.Type {
+	case "subscribe":
+		err = s.subscribe(c.Channel, s.From)
+	case "unsubscribe":
+		s.topics.Drop(grip.Topic(s.format, c.Channel))
+	case "set-meta":
+		err = s.setMeta(c.Name, c.Value)
+	case "keep-alive":
+		s.setKeepAlive(c.KeepAlive)
+	case "detach":
+		s.Detached = true
+	}
+	if err != nil {
+		s.send(s.failure(err))
+	} else if o.message.Kind != 0 {
+		s.send(o.message)
 	}
 }

@@ -2,6 +2,7 @@ package hold
 
 import (
 	"fmt"
+	"math"
 	"net"
 	"sync"
 	"time"
@@ -16,7 +17,22 @@ const (
 	// writeSize is about the most that is written at once, and so the most of a backlog that travels.
 	writeSize   = 32 << 10
 	maxChannels = 256
+
+	// While the backend has a client's request, what is published for it is held back, since the answer may add a channel
+	// whose messages come in between. After maxHold, or maxHeld bytes, it is sent, and such a channel begins after it.
+	maxHold   = time.Second
+	maxHeld   = fanout.MaxBacklog / 4
+	heldDelay = 10 * time.Millisecond // between looks at how much is held
 )
+
+// A gate says how far in the log an outbox may deliver.
+type gate struct {
+	through uint64
+	opensAt moment // by itself
+	awaited bool   // the handler has something to do there
+}
+
+var openGate = gate{through: math.MaxUint64}
 
 // An outbox writes to one parked client, from its channels and from the backend, and never waits.
 // Only deliver is called from outside the connection's own handler.
@@ -27,8 +43,10 @@ type outbox struct {
 	write  func([]grip.Message) error // none of them a Close
 	alarm  *time.Timer
 
-	mu     sync.Mutex
-	topics *fanout.Subscriber // nil once the outbox has stopped
+	mu      sync.Mutex
+	topics  *fanout.Subscriber // nil once the outbox has stopped
+	gate    gate
+	looking bool // deliver is about to be called for what is held
 	outboxState
 }
 
@@ -36,7 +54,7 @@ type outbox struct {
 func (o *outbox) start(p *Proxy, c relay.Conn, format string, s state, write func([]grip.Message) error) (unlock func()) {
 	o.mu.Lock()
 	o.proxy, o.conn, o.format, o.write, o.outboxState = p, c, format, write, s.outboxState
-	o.topics = p.hub.NewSubscriber(s.Positions, o.deliver)
+	o.topics, o.gate = p.hub.NewSubscriber(s.Positions, o.deliver), openGate
 	connections.WithLabelValues(format).Inc()
 	return o.mu.Unlock
 }
@@ -52,7 +70,9 @@ func (o *outbox) stop() state {
 		o.alarm.Stop()
 	}
 	positions := o.topics.Leave()
-	o.checkPace()
+	if o.checkPace(); o.Closing != nil {
+		positions = nil
+	}
 	o.topics = nil
 	connections.WithLabelValues(o.format).Dec()
 	return state{Log: o.proxy.log, Positions: positions, outboxState: o.outboxState}
@@ -72,11 +92,52 @@ func (o *outbox) deliver() {
 	if o.topics == nil {
 		return
 	}
+	if o.flush(); o.gate.awaited {
+		o.conn.Wake()
+	}
+}
+
+// holdAfter stops deliveries at a message, until the time given or the next obey.
+func (o *outbox) holdAfter(seq uint64, until moment) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.gate = (gate{through: seq, opensAt: until}); o.topics.Len() == 0 {
+		o.Given = 0 // it may be of a log that has gone
+	}
+	o.flush()
+}
+
+// limitHold opens the gate if too much is waiting at it, or has waited too long.
+func (o *outbox) limitHold() {
+	if held := o.topics.Queued(); held > maxHeld || o.gate.opensAt.passed() {
+		o.gate = openGate
+	} else if held > 0 && !o.looking {
+		o.looking = true
+		time.AfterFunc(heldDelay, func() {
+			o.mu.Lock()
+			o.looking = false
+			o.mu.Unlock()
+			o.deliver()
+		})
+	}
+}
+
+// owes writes what it can, and reports whether the client has yet to be given a message up to seq.
+func (o *outbox) owes(seq uint64) bool {
+	o.flush()
+	return o.Closing == nil && o.topics.Len() > 0 && o.topics.Owed(seq)
+}
+
+func (o *outbox) flush() {
 	b := batches.Get().(*batch)
 	defer batches.Put(b)
-	o.checkPace()
+	if o.checkPace(); !o.gate.opensAt.IsZero() {
+		o.limitHold()
+	}
 	for more := true; more && o.Closing == nil && o.conn.Backlog() == 0; more = len(b.records) >= writeSize {
-		b.records, b.messages = o.topics.Take(b.records[:0], writeSize), b.messages[:0]
+		var last uint64
+		b.records, last = o.topics.TakeThrough(b.records[:0], writeSize, o.gate.through)
+		b.messages, o.Given = b.messages[:0], max(o.Given, last)
 		for m, rest, ok := grip.CutRecord(b.records); ok; m, rest, ok = grip.CutRecord(rest) {
 			b.messages = append(b.messages, m)
 		}
@@ -91,7 +152,7 @@ func (o *outbox) checkPace() {
 	}
 }
 
-// send, like end, subscribe and setKeepAlive, needs the lock.
+// send, like flush, owes, end, subscribe and setKeepAlive, needs the lock.
 func (o *outbox) send(messages ...grip.Message) {
 	if o.Closing != nil || len(messages) == 0 {
 		return
@@ -114,6 +175,21 @@ func (o *outbox) end(m grip.Message) {
 	o.conn.Wake()
 }
 
+// abandon ends the output with m, unless it has ended already.
+func (o *outbox) abandon(m grip.Message) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.Closing == nil && o.topics != nil {
+		o.end(m)
+	}
+}
+
+func (o *outbox) subscribed() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.topics.Len() > 0
+}
+
 // closing returns the message that has ended the connection, if any has.
 func (o *outbox) closing() *grip.Message {
 	o.mu.Lock()
@@ -121,21 +197,16 @@ func (o *outbox) closing() *grip.Message {
 	return o.Closing
 }
 
-// subscribe must follow catchUp, or the client could get what was published before it subscribed.
-func (o *outbox) subscribe(channel string) error {
-	if o.topics.Add(grip.Topic(o.format, channel)); o.topics.Len() > maxChannels {
+// subscribe begins a channel at from, or after the client's last message if that is later: the log's order holds across channels.
+func (o *outbox) subscribe(channel string, from fanout.Position) error {
+	if o.Closing != nil {
+		return nil
+	}
+	from.Topic, from.After = grip.Topic(o.format, channel), max(from.After, o.Given)
+	if o.topics.AddAt(from); o.topics.Len() > maxChannels {
 		return errMalformed.because(fmt.Errorf("a connection may have %d channels", maxChannels))
 	}
 	return nil
-}
-
-func (p *Proxy) catchUp() error {
-	select {
-	case <-p.hub.Sync():
-		return nil
-	case <-time.After(p.Timeout):
-		return errNoLog
-	}
 }
 
 func (o *outbox) setKeepAlive(k *grip.KeepAlive) {

@@ -1,6 +1,7 @@
 package hold
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net/http"
@@ -18,27 +19,37 @@ var errHeld = errors.New("the response has become a stream")
 func (p *Proxy) pass(w http.ResponseWriter, r *http.Request) {
 	control := http.NewResponseController(w)
 	_ = control.SetWriteDeadline(time.Time{}) // the last response's
+	before := p.look()                        // any response may become a stream
+	// A request that has arrived is passed on even if its client has left.
+	ctx, cancel := context.WithCancel(context.WithoutCancel(r.Context()))
+	defer cancel()
 	(&httputil.ReverseProxy{
 		Transport: p.requests,
 		Rewrite: func(pr *httputil.ProxyRequest) {
 			p.address(pr)
+			pr.Out.Trailer = nil // or they would get round the filter on headers
 			pr.Out.Header.Set("Grip-Sig", p.signature())
 		},
 		ModifyResponse: func(response *http.Response) error {
-			if response.Header.Get("Grip-Hold") != "" {
-				return p.openStream(w, r, response)
+			context.AfterFunc(r.Context(), cancel)
+			if response.StatusCode == http.StatusSwitchingProtocols {
+				return errMalformed.because(errors.New("it switches protocols"))
+			} else if response.Header.Get("Grip-Hold") != "" {
+				return p.openStream(w, r, response, before)
 			}
-			if dropPrivate(response.Header); response.StatusCode != http.StatusSwitchingProtocols {
-				response.Body = pacedBody{response.Body, control}
-			}
+			dropPrivate(response.Header)
+			response.Body = pacedBody{response.Body, control}
 			return nil
 		},
 		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, err error) {
-			if !errors.Is(err, errHeld) && r.Context().Err() == nil {
-				refuse(w, r, err)
+			if errors.Is(err, errHeld) {
+				return
+			} else if r.Context().Err() != nil {
+				panic(http.ErrAbortHandler) // or a client that has only half closed would get an empty 200
 			}
+			refuse(w, r, err)
 		},
-	}).ServeHTTP(w, r)
+	}).ServeHTTP(w, r.WithContext(ctx))
 }
 
 func (p *Proxy) address(pr *httputil.ProxyRequest) {

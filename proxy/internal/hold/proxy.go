@@ -7,7 +7,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"fmt"
+	"math"
 	"net/http"
 	"net/url"
 	"strings"
@@ -41,7 +41,7 @@ type Config struct {
 	Secret  grip.Secret   // signs requests to the backend
 	Issuer  string        // is named in the signature
 	Timeout time.Duration // for the backend's answer, or the log's
-	Outage  time.Duration // how long a client's messages wait for a backend that cannot be reached
+	Outage  time.Duration // how long a client with messages waits for a backend that cannot be reached
 	Calls   int           // the most requests with WebSocket events that the backend has at once
 }
 
@@ -49,7 +49,9 @@ type Config struct {
 type Proxy struct {
 	Config
 	hub        *fanout.Hub
-	log        int64 // tells the hub's log from any other
+	archive    *backbone.Client
+	overdue    atomic.Pointer[<-chan struct{}] // see look
+	log        int64                           // tells the hub's log from any other
 	upgrader   relayws.Upgrader
 	events     *http.Transport
 	requests   *http.Transport // apart, so that long downloads cannot hold up events
@@ -57,6 +59,8 @@ type Proxy struct {
 	continuing atomic.Int32    // see unsent.go
 	signed     atomic.Pointer[signature]
 	farewells  sync.WaitGroup
+	sockets    sync.Map // of *socket, for Stop
+	stopped    atomic.Bool
 }
 
 // New returns a proxy once it has reached the log.
@@ -70,10 +74,10 @@ func New(ctx context.Context, log *backbone.Client, config Config) (*Proxy, erro
 	if err != nil {
 		return nil, err
 	}
-	p := &Proxy{Config: config, log: created.UnixNano()}
+	p := &Proxy{Config: config, archive: log, log: created.UnixNano()}
 	p.requests, p.events, p.turns = newTransport(config), newTransport(config), make(chan struct{}, config.Calls)
-	p.events.MaxConnsPerHost, p.events.ExpectContinueTimeout = config.Calls, config.Timeout/3
-	p.upgrader.CheckOrigin = func(*http.Request) bool { return true } // the backend has
+	p.events.MaxConnsPerHost, p.events.ExpectContinueTimeout = config.Calls, math.MaxInt64 // see send
+	p.upgrader.CheckOrigin = func(*http.Request) bool { return true }                      // the backend has
 	p.upgrader.MovedIn, p.upgrader.Parked, p.upgrader.CheckState = p.resumeSocket, true, p.checkState
 	p.hub, err = log.NewHub(ctx, wholeRecord)
 	return p, err
@@ -96,24 +100,19 @@ func (p *Proxy) Serve(ln relay.Listener) error {
 	return relayhttp.Serve(server, streamListener{p.upgrader.Listener(ln), p})
 }
 
-// Wait returns when the backend has been told of the WebSockets that have ended, or could not be.
+// Wait returns when the backend has been told of the WebSockets that failed to open, or could not be.
 func (p *Proxy) Wait() { p.farewells.Wait() }
 
 func (p *Proxy) route(w http.ResponseWriter, r *http.Request) {
-	// A client must not speak for the proxy: the backend trusts whatever is signed.
-	for name, values := range r.Header {
-		plain := strings.ToLower(strings.ReplaceAll(name, "_", "-")) // as CGI sees it
-		if strings.HasPrefix(plain, "grip-") || strings.HasPrefix(plain, "meta-") || plain == "connection-id" {
-			delete(r.Header, name)
-		} else if plain == "content-type" && strings.Contains(strings.ToLower(fmt.Sprint(values)), grip.EventsType) {
-			http.Error(w, "only the proxy may send "+grip.EventsType, http.StatusBadRequest)
-			return
-		}
+	if err := filter(r); err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+		return
 	}
 	r.Header.Del("Accept-Encoding") // nothing could be added to a compressed stream
 	if strings.EqualFold(r.Header.Get("Upgrade"), "websocket") {
 		p.openSocket(w, r)
 	} else {
+		r.Header.Del("Upgrade") // nothing would filter what went through a tunnel
 		p.pass(w, r)
 	}
 }

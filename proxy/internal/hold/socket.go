@@ -1,7 +1,6 @@
 package hold
 
 import (
-	"encoding/binary"
 	"errors"
 	"time"
 
@@ -15,54 +14,91 @@ const (
 	callSize = 64 << 10
 	// maxBacklog is how much a client may leave unread before it is not read either.
 	maxBacklog = 256 << 10
+	// owedDelay is how often to look whether the hub has reached an order's place, which no message may mark.
+	owedDelay = 5 * time.Millisecond
 )
-
-var disconnect = grip.Event{Type: "DISCONNECT"}
 
 // A socket is a client's WebSocket. It makes one request of the backend at a time, and
 // does not move during one. So a message is either in Unsent or answered, never both.
 type socket struct {
 	outbox
 	socketState
-	ws       *relayws.Conn
-	farewell grip.Event // for the backend, once the client has ended
+	plan   // what is left of the backend's last answer
+	ws     *relayws.Conn
+	broken bool
+}
+
+func (s *socket) serve(p *Proxy, c relay.Conn, saved state) {
+	defer s.start(p, c, grip.WebSocketFormat, saved, s.writeMessages)()
+	p.sockets.Store(s, nil)
+	s.obeyLocked()
 }
 
 func (s *socket) Ready() error {
-	s.deliver()
-	for s.closing() == nil {
+	for done := true; done; {
+		behind := s.obey()
+		s.sendClose()
 		s.gather()
-		if s.farewell.Type != "" {
-			return s.part()
-		}
-		if len(s.Unsent) == 0 && (s.Detached || !s.CallAt.passed()) {
-			if s.Detached {
-				s.CallAt = moment{}
-			}
-			s.rest(s.CallAt)
+		switch sending := len(s.Unsent) > 0; {
+		case !behind && (sending || s.wantsCall()):
+			done = s.exchange()
+		case sending || !s.Ended:
+			s.rest(s.nextTurn(behind))
 			return nil
-		}
-		if !s.exchange(s.ws.Moving()) {
-			s.rest(after(retryDelay))
+		case !behind && s.closing() == nil:
+			s.answerClose()
+		case !s.Told && !s.Detached:
+			done = s.tell()
+		case s.closing() == nil:
+			s.rest(s.nextTurn(behind))
 			return nil
+		default:
+			err := s.leave()
+			_ = s.ws.CloseWithStatus(closeStatus(s.closing()))
+			return err
 		}
 	}
-	return s.part()
+	s.rest(after(retryDelay))
+	return nil
+}
+
+// wantsCall reports whether the backend's keep-alive is due.
+func (s *socket) wantsCall() bool {
+	return s.CallAt.passed() && !s.Detached && !s.Ended && s.HangUpAt.IsZero()
+}
+
+// nextTurn returns when there will be something to do that nothing else announces.
+func (s *socket) nextTurn(behind bool) moment {
+	switch {
+	case behind && s.ws.Backlog() == 0:
+		return after(owedDelay)
+	case !s.HangUpAt.IsZero():
+		return s.HangUpAt
+	case behind || s.Detached:
+		return moment{}
+	}
+	return s.CallAt
 }
 
 // gather adds the client's messages to Unsent.
 func (s *socket) gather() {
-	for len(s.Unsent) < callSize && s.ws.Backlog() < maxBacklog {
+	closed := !s.HangUpAt.IsZero()
+	if s.Detached {
+		s.Unsent = nil
+	}
+	for !s.Ended && len(s.Unsent) < callSize && (closed || s.ws.Backlog() < maxBacklog) {
 		typ, content, err := s.ws.ReadMessage()
-		if closed, ok := errors.AsType[*relayws.CloseError](err); ok && !closed.Local {
-			if s.farewell.Type = "CLOSE"; closed.Status != relayws.StatusNone {
-				s.farewell.Content = grip.Closing(uint16(closed.Status), closed.Reason).Content
-			}
-		} else if err != nil && !isPause(err) {
-			s.farewell = disconnect
-		}
-		if err != nil {
+		switch {
+		case closed && (s.Detached || s.Late > maxLate || s.HangUpAt.passed() && errors.Is(err, relay.ErrWouldBlock)):
+			s.hangUp()
 			return
+		case isPause(err):
+			return
+		case err != nil:
+			s.endInput(err)
+			return
+		case closed:
+			s.Late += len(content) + 6 // and its frame's header
 		}
 		e := grip.Event{Type: "TEXT", Content: append([]byte{}, content...)}
 		if typ == relayws.Binary {
@@ -74,67 +110,75 @@ func (s *socket) gather() {
 	}
 }
 
-// exchange posts Unsent and obeys the answer. It returns false if it should be tried again later.
-func (s *socket) exchange(moving <-chan struct{}) bool {
-	var a answer
-	err := s.proxy.awaitTurn(moving)
-	if errors.Is(err, relay.ErrMoving) {
-		return false
-	} else if err == nil {
-		defer s.ws.Stay()()
-		a, err = s.proxy.callInTurn(&s.socketState, s.Unsent)
+// awaitTurn keeps the connection here from the start of its turn until release.
+func (s *socket) awaitTurn() (release func(), err error) {
+	moving := s.ws.Moving()
+	if s.broken {
+		moving = nil
 	}
-	if err != nil && len(s.Unsent) == 0 { // only the backend's keep-alive is lost
+	if err := s.proxy.awaitTurn(moving); err != nil {
+		return func() {}, err
+	}
+	return s.ws.Stay(), nil
+}
+
+// exchange posts Unsent and plans the answer. It returns false if it should be tried again later.
+func (s *socket) exchange() bool {
+	var a answer
+	var before sighting
+	release, err := s.awaitTurn()
+	defer release()
+	defer s.obey() // which ends any hold
+	if err == nil {
+		if s.Controlled && s.closing() == nil {
+			before = s.proxy.look()
+			s.holdAfter(before.head.After, after(maxHold))
+		}
+		a, err = s.proxy.callInTurn(&s.socketState, s.Unsent)
+		s.holdAfter(0, moment{})
+	}
+	switch {
+	case isPause(err):
+		return false
+	case err != nil && len(s.Unsent) == 0: // only the backend's keep-alive is lost
 		s.postponeCall()
 		return true
-	} else if errors.Is(err, errUnreachable) {
-		if s.GiveUpAt.IsZero() {
-			s.GiveUpAt = after(s.proxy.Outage)
+	case errors.Is(err, errUnreachable):
+		if s.outageIsOver() && !s.Ended && s.closing() == nil {
+			s.fail(err) // but its messages are kept, since it saw them acknowledged
 		}
-		if !s.GiveUpAt.passed() {
-			return false
-		}
+		return false
 	}
 	s.Unsent, s.GiveUpAt = nil, moment{}
 	var events []grip.Event
-	var orders []order
 	if err == nil {
 		events, err = a.events()
 	}
 	if err == nil {
-		orders, err = s.prepare(s.proxy, a.header, events)
+		s.plan, err = s.prepare(a.header, events)
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.obey(orders); err != nil {
+	if err == nil && s.closing() == nil {
+		err = s.place(s.proxy, before, s.subscribed())
+	}
+	if err != nil {
+		s.plan = plan{}
 		s.fail(err)
 	}
 	return true
 }
 
-func (s *socket) fail(err error) {
-	s.send(grip.Closing(uint16(relayws.StatusInternalError), string(report(err, s.ws.RemoteAddr().String()))))
+// outageIsOver reports whether the client has waited for the backend as long as it should.
+func (s *socket) outageIsOver() bool {
+	if s.GiveUpAt.IsZero() {
+		s.GiveUpAt = after(s.proxy.Outage)
+	}
+	return s.GiveUpAt.passed()
 }
 
-// part ends the WebSocket, for the client's reasons or the backend's.
-func (s *socket) part() error {
-	err := s.leave()
-	if s.farewell.Type == "CLOSE" && len(s.Unsent) > 0 {
-		s.exchange(nil) // the client still reads, and is owed the answers
-	}
-	closing := s.closing()
-	if closing == nil {
-		return err
-	}
-	status, reason := relayws.StatusNormal, ""
-	if c := closing.Content; len(c) >= 2 && binary.BigEndian.Uint16(c) != 0 {
-		status, reason = relayws.Status(binary.BigEndian.Uint16(c)), string(c[2:])
-	}
-	if s.farewell.Type == "" && status != relayws.StatusInternalError { // after a failure, it is a DISCONNECT
-		s.farewell = grip.Event{Type: "CLOSE", Content: grip.Closing(uint16(status), "").Content}
-	}
-	_ = s.ws.CloseWithStatus(status, reason)
-	return err
+func (s *socket) fail(err error) { s.abandon(s.failure(err)) }
+
+func (s *socket) failure(err error) grip.Message {
+	return grip.Closing(uint16(relayws.StatusInternalError), string(report(err, s.ws.RemoteAddr().String())))
 }
 
 func (s *socket) writeMessages(messages []grip.Message) (err error) {
@@ -160,30 +204,7 @@ func (s *socket) writeMessages(messages []grip.Message) (err error) {
 
 func (s *socket) Save() ([]byte, error) {
 	saved := s.stop()
-	saved.Socket = s.socketState
+	saved.Socket, saved.Plan = s.socketState, s.save()
+	s.proxy.sockets.Delete(s)
 	return saved.marshal()
-}
-
-func (s *socket) Close() error {
-	if s.stop(); s.farewell.Type == "" {
-		s.farewell = disconnect
-	}
-	s.proxy.sayFarewell(s.socketState, s.farewell)
-	return nil
-}
-
-// sayFarewell gives the backend a connection's last events, in the background.
-func (p *Proxy) sayFarewell(s socketState, last grip.Event) {
-	if s.Detached {
-		return
-	}
-	p.farewells.Go(func() {
-		events, giveUp := last.Append(s.Unsent), after(p.Outage)
-		for pause := retryDelay; ; pause = min(2*pause, 10*retryDelay) {
-			if _, err := p.call(&s, events); !errors.Is(err, errUnreachable) || giveUp.passed() {
-				return
-			}
-			time.Sleep(pause)
-		}
-	})
 }

@@ -11,7 +11,11 @@ import (
 )
 
 // format's version must change with any change to state that an older proxy could not ignore.
-var format = layer.Format{Name: "relay-proxy", Version: 1}
+// Only a connection that needs version 2 is saved with it, so the others can go back to an older proxy.
+var (
+	format       = layer.Format{Name: "relay-proxy", Version: 1}
+	endingFormat = layer.Format{Name: format.Name, Version: 2}
+)
 
 // state is all that travels with a connection.
 type state struct {
@@ -20,15 +24,22 @@ type state struct {
 	outboxState
 	Chunked bool        `json:",omitempty"` // of a stream
 	Socket  socketState `json:",omitzero"`
+	Plan    savedPlan   `json:",omitzero"`
 }
 
 func (s state) marshal() ([]byte, error) {
 	text, err := json.Marshal(s)
+	if len(s.Plan.Events) > 0 || s.Socket.Ended || !s.Socket.HangUpAt.IsZero() {
+		return endingFormat.Wrap(text, nil), err
+	}
 	return format.Wrap(text, nil), err
 }
 
 func (p *Proxy) parseState(saved []byte) (s state, err error) {
 	text, _, err := format.Unwrap(saved)
+	if err != nil {
+		text, _, err = endingFormat.Unwrap(saved)
+	}
 	if err == nil {
 		err = json.Unmarshal(text, &s)
 	}
@@ -47,6 +58,7 @@ type outboxState struct {
 	KeepAlive   *grip.KeepAlive `json:",omitempty"`
 	KeepAliveAt moment          `json:",omitzero"`
 	Closing     *grip.Message   `json:",omitempty"` // nothing more is written, and the connection is to end
+	Given       uint64          `json:",omitempty"` // the last message of the log that it was sent
 }
 
 type socketState struct {
@@ -59,9 +71,16 @@ type socketState struct {
 	Detached   bool   `json:",omitempty"` // it wants no more events
 
 	Unsent   []byte        `json:",omitempty"` // events that the backend has certainly not seen
-	GiveUpAt moment        `json:",omitzero"`  // on those
+	GiveUpAt moment        `json:",omitzero"`  // on the client, if the backend cannot be reached
 	Interval time.Duration `json:",omitempty"` // the longest that the backend wants between requests
 	CallAt   moment        `json:",omitzero"`
+
+	// See ending.go.
+	Ended    bool        `json:",omitempty"` // there is no more input
+	Farewell *grip.Event `json:",omitempty"` // for the backend, after Unsent
+	Told     bool        `json:",omitempty"` // it has had that
+	HangUpAt moment      `json:",omitzero"`  // set when the output has been closed
+	Late     int         `json:",omitempty"` // bytes of input since then
 }
 
 // A moment travels as the time left until it, since hosts' clocks differ. Zero is never.

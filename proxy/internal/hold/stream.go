@@ -19,7 +19,7 @@ type stream struct {
 }
 
 // openStream returns errHeld once it has taken the connection over.
-func (p *Proxy) openStream(w http.ResponseWriter, r *http.Request, response *http.Response) error {
+func (p *Proxy) openStream(w http.ResponseWriter, r *http.Request, response *http.Response, before sighting) error {
 	hold, err := grip.ParseStream(response.Header)
 	if err != nil {
 		return errMalformed.because(err)
@@ -27,7 +27,9 @@ func (p *Proxy) openStream(w http.ResponseWriter, r *http.Request, response *htt
 	body, err := p.readBody(response)
 	if err != nil {
 		return err
-	} else if err := p.catchUp(); err != nil {
+	}
+	place, err := p.placeOf(before)
+	if err != nil {
 		return err
 	}
 	hijacked, _, err := http.NewResponseController(w).Hijack()
@@ -40,7 +42,7 @@ func (p *Proxy) openStream(w http.ResponseWriter, r *http.Request, response *htt
 		s := &stream{chunked: r.ProtoAtLeast(1, 1) && r.Method != http.MethodHead}
 		defer s.start(p, c, grip.StreamFormat, state{}, s.writeChunk)()
 		for _, channel := range hold.Channels {
-			err = cmp.Or(err, s.subscribe(channel))
+			err = cmp.Or(err, s.subscribe(channel, place))
 		}
 		if err == nil {
 			_, err = c.Write(s.head(cmp.Or(hold.Status, response.StatusCode), response.Header))

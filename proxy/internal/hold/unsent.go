@@ -14,6 +14,7 @@ import (
 
 // A backend that stops, however gracefully, drops the requests that it has not begun, and nothing tells
 // those from ones that it has acted on. So events wait for its "100 Continue", and until then can be sent again.
+// If that does not come in time they are withdrawn, never sent unasked.
 
 // probeTimeout is how long they wait for a backend that has yet to say it once.
 const probeTimeout = 200 * time.Millisecond
@@ -23,6 +24,7 @@ const (
 	mayContinue = iota
 	continues
 	neverContinues
+	silent // it used to, and has let a request wait in vain. It is stuck, or has been replaced by one that does not
 )
 
 // send returns errUnreachable if the backend has certainly not seen the events. With ask, it waits to be told to send them.
@@ -44,11 +46,18 @@ func (p *Proxy) send(ctx context.Context, request *http.Request, events []byte, 
 	response, err := transport.RoundTrip(request.WithContext(ctx))
 	switch {
 	case err != nil && body.withdraw():
+		if ask && ctx.Err() != nil {
+			p.continuing.CompareAndSwap(continues, silent)
+		}
 		return nil, errUnreachable.because(err)
 	case err != nil:
 		return nil, classify(err)
 	case told.Load():
-		p.continuing.CompareAndSwap(mayContinue, continues)
+		p.continuing.CompareAndSwap(known, continues)
+	case !ask && known == silent:
+		p.continuing.CompareAndSwap(silent, mayContinue) // so it is not stuck
+	case ask && isAway(response.StatusCode) && (body.withdraw() || known != mayContinue):
+		return nil, errUnreachable.because(errors.Join(errors.New(response.Status), response.Body.Close()))
 	case ask && response.StatusCode == http.StatusOK:
 		p.stopAsking()
 	case ask && response.StatusCode == http.StatusExpectationFailed:
@@ -56,6 +65,11 @@ func (p *Proxy) send(ctx context.Context, request *http.Request, events []byte, 
 		return nil, errUnreachable.because(errors.Join(errors.New(response.Status), response.Body.Close()))
 	}
 	return response, nil
+}
+
+// isAway reports whether a status is how a server says that it is starting or stopping.
+func isAway(status int) bool {
+	return status == http.StatusBadGateway || status == http.StatusServiceUnavailable || status == http.StatusGatewayTimeout
 }
 
 func (p *Proxy) stopAsking() {

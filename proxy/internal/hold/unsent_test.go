@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/tidewater/relay/proxy/internal/hold"
 )
@@ -62,6 +63,37 @@ func TestABackendThatDoesNotContinueIsAskedOnce(t *testing.T) {
 				w.equal(c.read(), text)
 			}
 			w.equal(asked.Load(), int32(1))
+		})
+	}
+}
+
+func TestAMessageIsNeverSentToABackendThatHasNotAskedForIt(t *testing.T) {
+	t.Parallel()
+	const timeout = 3 * time.Second
+	for name, stop := range map[string]func(http.ResponseWriter){
+		"it drops the request late": func(out http.ResponseWriter) {
+			time.Sleep(timeout / 2)
+			conn, _, _ := http.NewResponseController(out).Hijack()
+			conn.Close()
+		},
+		"it says nothing": func(out http.ResponseWriter) {
+			conn, in, _ := http.NewResponseController(out).Hijack()
+			defer conn.Close()
+			_, _ = io.Copy(io.Discard, in)
+		},
+		"it says that it is unavailable": func(out http.ResponseWriter) { out.WriteHeader(http.StatusServiceUnavailable) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, hold.Config{Timeout: timeout})
+			c := w.dial("")
+			c.echo("first")
+			w.intercept(func(out http.ResponseWriter, _ *http.Request) bool {
+				w.first.Store(nil)
+				stop(out)
+				return true
+			})
+			c.echo("second")
 		})
 	}
 }

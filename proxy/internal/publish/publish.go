@@ -45,7 +45,7 @@ func Handler(log *backbone.Client, secret grip.Secret) http.Handler {
 
 func publish(log *backbone.Client, secret grip.Secret, r *http.Request) (status int, err error) {
 	if len(secret) > 0 {
-		if err := secret.Check(strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")); err != nil {
+		if err := secret.CheckPublisher(strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")); err != nil {
 			return http.StatusUnauthorized, fmt.Errorf("publishing needs a bearer token that the proxy's secret has signed: %w", err)
 		}
 	}

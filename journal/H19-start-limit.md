@@ -1,0 +1,9 @@
+# H19: systemd gave up on the proxy
+
+**How it showed.** Before the network was up, `relay-proxy --route` exited at once, five times in a second, and its unit stayed down.
+
+**Cause and fix.** The two units lacked `StartLimitIntervalSec=0`, which the daemons' have. They now have it, and wait a second between starts.
+
+**Test.** `TestSystemdNeverGivesUpOnAProxy` reads the units; no test runs them under systemd.
+
+**Cost.** A proxy that crashes is back after 1 s, not 100 ms.

@@ -1,0 +1,20 @@
+# L6: the backend's orders had no place in the log
+
+**How it showed.** The backend published, got 200, and answered `CLOSE`: 49 of 50 clients closed cleanly without the message. With a slow link to the log, a new stream
+missed what was published after its answer, and a client got what was published after it was unsubscribed.
+
+**Cause.** An order took effect wherever the hub happened to be.
+
+**Fix.** The proxy asks for the log's head before each request, and a subscription begins there. An unsubscribe or a close comes at the head after the answer: the rest of
+the answer waits, and can move, until the client has been given all up to there. If the log is slow to say, the request goes ahead, and the place is found afterwards
+by the log's own timestamps (`HeadAt`). See `proxy/internal/hold/place.go`.
+
+**What would not do.** The hub's own head is a few milliseconds old, so a client would get what was published before it asked. Waiting for the log would stop every request
+when it is away. `End` stops at the hub's head, which after a slow answer is too late. And a channel that begins in the past would come out of order with the client's others,
+so those are held during a request, for at most 1 s or 1 MiB.
+
+**Tests.** `TestASubscriptionBeginsWhereItsRequestDid`, `TestACloseFollowsWhatWasPublished`, `TestPlacesAreFoundThoughTheLogIsSlowToAnswer`,
+`TestAnAnswerWaitsItsTurnBehindASlowClientAndMovesMeanwhile`, and in `fanout`, `TestTopicsBeginAndEndAtTheirPlaces`.
+
+**Cost.** A shared round trip to the log before each request, and at most 100 ms as the log goes away. Publications wait for their client's own request.
+Unsubscribing and closing now need the log, and end in 1011 without it.

@@ -1,0 +1,138 @@
+package hold
+
+import (
+	"encoding/binary"
+	"errors"
+	"io"
+	"time"
+
+	"github.com/tidewater/relay/proxy/internal/grip"
+	"github.com/tidewater/relay/relayws"
+)
+
+// A WebSocket's input and output end apart, in either order. The connection is kept until
+// the backend has had all the input and been told of the end, so a drain moves it or waits for it.
+
+const (
+	// hangUpTimeout is how long a client has to answer the proxy's close frame.
+	hangUpTimeout = 5 * time.Second
+	// maxLate is the most that it may send meanwhile, which is more than a socket can have acknowledged.
+	maxLate = 8 << 20
+)
+
+var disconnect = grip.Event{Type: "DISCONNECT"}
+
+// endInput takes the error that followed the client's last message.
+func (s *socket) endInput(err error) {
+	farewell := disconnect
+	if closed, ok := errors.AsType[*relayws.CloseError](err); ok && !closed.Local {
+		if farewell.Type = "CLOSE"; closed.Status != relayws.StatusNone {
+			farewell.Content = grip.Closing(uint16(closed.Status), closed.Reason).Content
+		}
+	} else {
+		s.abandon(grip.Closing(uint16(relayws.StatusNormal), ""))
+		s.HangUpAt = after(0) // with no close frame yet: it would draw a reset, and then the socket could not move
+		if !ok && !errors.Is(err, io.ErrUnexpectedEOF) {
+			s.keepHere()
+		}
+	}
+	if s.Ended = true; s.Farewell == nil {
+		s.Farewell = &farewell
+	}
+}
+
+// keepHere is for a connection that has been reset, and so cannot move.
+func (s *socket) keepHere() {
+	s.broken = true
+	s.ws.Stay()
+}
+
+// answerClose has the client's close frame answered after all that has been published.
+func (s *socket) answerClose() {
+	s.plan = plan{orders: []order{{event: grip.Event{Type: "CLOSE", Content: statusOnly(s.Farewell.Content)}}}}
+	s.orders[0].message = grip.Message{Kind: grip.Close, Content: s.orders[0].event.Content}
+	if s.subscribed() {
+		s.Through = s.proxy.look().head.After // it is leaving, so it need not wait for a log that is away
+	}
+}
+
+func statusOnly(closing []byte) []byte { return closing[:min(len(closing), 2)] }
+
+func closeStatus(m *grip.Message) (relayws.Status, string) {
+	if c := m.Content; len(c) >= 2 && binary.BigEndian.Uint16(c) != 0 {
+		return relayws.Status(binary.BigEndian.Uint16(c)), string(c[2:])
+	}
+	return relayws.StatusNormal, ""
+}
+
+// sendClose sends the close frame once the output has ended. Messages that cross it are still passed on.
+func (s *socket) sendClose() {
+	closing := s.closing()
+	if closing == nil || !s.HangUpAt.IsZero() {
+		return
+	}
+	s.HangUpAt = after(hangUpTimeout)
+	status, reason := closeStatus(closing)
+	switch err := s.ws.CloseWriteWithStatus(status, reason); {
+	case err != nil || s.Farewell != nil:
+	case status == relayws.StatusInternalError:
+		s.Farewell = &disconnect
+	default:
+		s.Farewell = &grip.Event{Type: "CLOSE", Content: grip.Closing(uint16(status), "").Content}
+	}
+}
+
+// hangUp stops listening to a client that has been sent a close frame.
+func (s *socket) hangUp() {
+	if s.Ended = true; s.Farewell == nil {
+		s.Farewell = &disconnect
+	}
+}
+
+// tell gives the backend the farewell. It returns false if it should be tried again later.
+func (s *socket) tell() bool {
+	release, err := s.awaitTurn()
+	defer release()
+	if err == nil {
+		_, err = s.proxy.callInTurn(&s.socketState, s.Farewell.Append(nil))
+	}
+	s.Told = !isPause(err) && (!errors.Is(err, errUnreachable) || s.outageIsOver() || s.proxy.stopped.Load())
+	return s.Told
+}
+
+func (s *socket) Close() error {
+	s.stop()
+	if s.hangUp(); !s.Told { // only after a panic, or a handoff that broke it
+		s.proxy.sayFarewell(s.socketState, *s.Farewell)
+	}
+	s.proxy.sockets.Delete(s)
+	return nil
+}
+
+// sayFarewell gives the backend, in the background, the last events of a WebSocket that has no connection.
+func (p *Proxy) sayFarewell(s socketState, last grip.Event) {
+	if s.Detached {
+		return
+	}
+	p.farewells.Go(func() {
+		events, giveUp := last.Append(s.Unsent), after(p.Outage)
+		for pause := retryDelay; ; pause = min(2*pause, 10*retryDelay) {
+			if _, err := p.call(&s, events); !errors.Is(err, errUnreachable) || giveUp.passed() {
+				return
+			}
+			time.Sleep(pause)
+		}
+	})
+}
+
+// Stop closes the WebSockets that no other proxy has taken, and returns once the backend has all their messages.
+func (p *Proxy) Stop() {
+	p.stopped.Store(true)
+	for idle := 0; idle < 2; time.Sleep(retryDelay) { // twice, for one that is on its way back from a handoff
+		idle++
+		for s := range p.sockets.Range {
+			idle = 0
+			s.(*socket).abandon(grip.Closing(uint16(relayws.StatusGoingAway), ""))
+		}
+	}
+}

@@ -1,0 +1,137 @@
+package hold_test
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/coder/websocket"
+
+	"github.com/tidewater/relay/fanout/backbone"
+	"github.com/tidewater/relay/fanout/backbone/backbonetest"
+	"github.com/tidewater/relay/proxy/internal/hold"
+	"github.com/tidewater/relay/proxy/internal/publish"
+)
+
+func command(verb, channel string) string {
+	return event("TEXT", fmt.Sprintf(`c:{"type":%q,"channel":%q}`, verb, channel))
+}
+
+// during has the backend do something before it deals with its next request.
+func (w *world) during(f func()) {
+	w.intercept(func(http.ResponseWriter, *http.Request) bool {
+		w.first.Store(nil)
+		f()
+		return false
+	})
+}
+
+func (c client) expect(messages ...string) {
+	c.Helper()
+	for _, want := range messages {
+		c.equal(c.read(), want)
+	}
+}
+
+func TestASubscriptionBeginsWhereItsRequestDid(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, hold.Config{})
+	w.publish("news", "too early")
+	time.Sleep(time.Second) // more than a round trip, in case the log is slow to answer and its clock is asked
+	w.during(func() { w.publish("news", "for the stream") })
+	expectLine, _ := w.stream("")
+	w.publish("news", "next")
+	expectLine("for the stream")
+
+	time.Sleep(time.Second)
+	w.during(func() { w.publish("news", "for the socket") })
+	c := w.dial("")
+	w.publish("news", "next")
+	c.expect("for the socket", "next")
+
+	w.during(func() { w.publish("sport", "goal") })
+	c.send("say " + command("subscribe", "sport") + event("TEXT", "m:subscribed"))
+	c.expect("subscribed")
+	w.publish("sport", "next")
+	c.expect("goal", "next")
+}
+
+func TestWhatIsPublishedIsNotHeldForASlowAnswer(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, hold.Config{Timeout: 2 * patience})
+	c := w.dial("")
+	c.send("wait")
+	w.expectHeard("TEXT wait ada")
+	w.publish("news", "goal")
+	c.expect("goal")
+	close(w.gate)
+}
+
+func TestACloseFollowsWhatWasPublished(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, hold.Config{})
+	for range 10 {
+		for status, closing := range map[websocket.StatusCode]string{0x0f01: event("CLOSE", "\x0f\x01"), 1001: "DISCONNECT\r\n"} {
+			c := w.dial("")
+			w.during(func() { w.publish("news", "half time"); w.publish("news", "final score") })
+			c.send("say " + closing)
+			for c.read() != "final score" {
+			}
+			c.expectClose(status, "")
+			if <-w.heard; status != 1001 {
+				w.expectHeard("CLOSE \x0f\x01 ada")
+			}
+		}
+	}
+}
+
+func TestAnAnswerWaitsItsTurnBehindASlowClientAndMovesMeanwhile(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, hold.Config{Timeout: patience})
+	c, conn := w.dialRaw()
+	w.check(conn.SetReadBuffer(128 << 10))
+	const backlog = 20 // more than the sockets hold, and too little more to make it slow
+	for i := range backlog {
+		if w.publish("news", strings.Repeat("x", 256<<10)); i == backlog/2 {
+			c.send("say ") // by the time of that request, the proxy has written what it can
+			<-w.heard
+		}
+	}
+	c.send("say " + command("unsubscribe", "news") + command("subscribe", "lobby") + event("TEXT", "m:unsubscribed"))
+	<-w.heard
+	w.move() // which waits for the answer
+	w.publish("news", "for members only")
+	w.publish("lobby", "welcome")
+	w.move()
+	for range backlog {
+		if got := c.read(); len(got) < 256<<10 {
+			t.Fatalf("%q came before the last message of the channel", got)
+		}
+	}
+	c.expect("unsubscribed", "welcome")
+}
+
+// The proxy hears nothing from the log from before the request until after the answer.
+func TestPlacesAreFoundThoughTheLogIsSlowToAnswer(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, hold.Config{Timeout: patience})
+	addr := backbonetest.Start(t, 1<<28)
+	path := backbonetest.NewPath(t, addr)
+	w.here, w.publisher = w.newProxy(backbone.NewClient(w.ctx, path.Addr())), publish.Handler(backbone.NewClient(w.ctx, addr), secret)
+	c := w.dial("")
+	c.echo("first")
+	const apart = 2 * time.Second // far more than a round trip
+	path.Hold()
+	w.publish("lobby", "too early")
+	time.Sleep(apart)
+	w.during(func() { w.publish("news", "last"); w.publish("lobby", "first") })
+	c.send("say " + command("subscribe", "lobby") + command("unsubscribe", "news") + event("TEXT", "m:done"))
+	<-w.heard
+	time.Sleep(apart)
+	w.publish("news", "too late")
+	w.publish("lobby", "next")
+	path.Release()
+	c.expect("last", "first", "done", "next")
+}
