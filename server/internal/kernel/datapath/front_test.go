@@ -41,6 +41,7 @@ func TestFront(t *testing.T) {
 	f := detachedFront(t, layout.Buckets)
 	var (
 		passed    = fate{verdict: pass, counter: "passed"}
+		unsteered = fate{verdict: drop, counter: "drop_unsteered"}
 		malformed = fate{verdict: drop, counter: "drop_malformed"}
 		fragment  = fate{verdict: drop, counter: "drop_fragment"}
 
@@ -54,25 +55,29 @@ func TestFront(t *testing.T) {
 		packet []byte
 		want   fate
 	}{
-		"TCP over IPv4":          {tcp4, steered(layout, flow4, tcp4)},
-		"TCP over IPv6":          {tcp6, steered(layout, flow6, tcp6)},
-		"IPv4 options":           {options, steered(layout, flow4, options)},
-		"full size":              {full, steered(layout, flow4, full)},
-		"too big, IPv4":          {big4, steered(layout, flow4, big4)},
-		"too big, IPv6":          {big6, steered(layout, flow6, big6)},
-		"not for a VIP":          {reply(flow4, ack), passed},
-		"UDP":                    {ipPacket(client4, vip4, layers.IPProtocolUDP, make([]byte, 8)), passed},
-		"ping":                   {patched(big4, 20, 8, 0), passed},
-		"too big, about UDP":     {patched(big4, 28+9, 17), passed},
-		"too big, about another": {tooBig(vip4, tcp4), malformed},
-		"too big, quote cut":     {big6[:len(big6)-5], malformed},
-		"first IPv4 fragment":    {patched(tcp4, 6, 0x20, 0), fragment},
-		"last IPv4 fragment":     {patched(tcp4, 6, 0, 1), fragment},
-		"IPv6 fragment":          {patched(tcp6, 6, 44), fragment},
-		"IPv6 extension":         {patched(tcp6, 6, 60), malformed},
-		"IPv6 posing as IPv4":    {patched(tcp6, 24, mappedVIP[:]...), malformed},
-		"short IPv4 header":      {patched(tcp4, 0, 0x44), malformed},
-		"short TCP header":       {tcp4[:39], malformed},
+		"TCP over IPv4":           {tcp4, steered(layout, flow4, tcp4)},
+		"TCP over IPv6":           {tcp6, steered(layout, flow6, tcp6)},
+		"IPv4 options":            {options, steered(layout, flow4, options)},
+		"full size":               {full, steered(layout, flow4, full)},
+		"too big, IPv4":           {big4, steered(layout, flow4, big4)},
+		"too big, IPv6":           {big6, steered(layout, flow6, big6)},
+		"not for a VIP":           {reply(flow4, ack), passed},
+		"UDP":                     {ipPacket(client4, vip4, layers.IPProtocolUDP, make([]byte, 8)), unsteered},
+		"ping":                    {patched(big4, 20, 8, 0), unsteered},
+		"too big, about UDP":      {patched(big4, 28+9, 17), unsteered},
+		"UDP over IPv6":           {ipPacket(client6, vip6, layers.IPProtocolUDP, make([]byte, 8)), unsteered},
+		"ping over IPv6":          {patched(big6, 40, 128), unsteered},
+		"neighbour solicitation":  {patched(big6, 40, 135), passed},
+		"neighbour advertisement": {patched(big6, 40, 136), passed},
+		"too big, about another":  {tooBig(vip4, tcp4), malformed},
+		"too big, quote cut":      {big6[:len(big6)-5], malformed},
+		"first IPv4 fragment":     {patched(tcp4, 6, 0x20, 0), fragment},
+		"last IPv4 fragment":      {patched(tcp4, 6, 0, 1), fragment},
+		"IPv6 fragment":           {patched(tcp6, 6, 44), fragment},
+		"IPv6 extension":          {patched(tcp6, 6, 60), malformed},
+		"IPv6 posing as IPv4":     {patched(tcp6, 24, mappedVIP[:]...), malformed},
+		"short IPv4 header":       {patched(tcp4, 0, 0x44), malformed},
+		"short TCP header":        {tcp4[:39], malformed},
 	} {
 		t.Run(name, func(t *testing.T) { c.want.check(t, f, f.objects.FrontIngress, arriving(c.packet)) })
 	}

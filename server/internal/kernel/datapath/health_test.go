@@ -12,9 +12,11 @@ import (
 	"time"
 	"unsafe"
 
+	"github.com/gopacket/gopacket/layers"
 	"golang.org/x/sys/unix"
 
 	"github.com/tidewater/relay/server/internal/core/routing"
+	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
 func TestTheDatapathAnswersHealthChecks(t *testing.T) {
@@ -42,6 +44,41 @@ func TestTheDatapathAnswersHealthChecks(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestAFrontNeverAnswersAnAnswer(t *testing.T) {
+	f := detachedFront(t, layout.Buckets)
+	must(t, f.SetAnnouncement(routing.Preferred))
+	at, syn := netip.AddrPortFrom, layers.TCP{SYN: true}
+	for name, c := range map[string]struct {
+		from netip.AddrPort
+		tcp  layers.TCP
+		want verdict
+	}{
+		"a client's SYN":             {flow4.Client, syn, redirect},
+		"a SYN-ACK":                  {flow4.Client, synAck, drop},
+		"from a VIP":                 {at(vip4, 7000), syn, drop},
+		"from its own health check":  {at(vip4, HealthPort), syn, drop},
+		"from another front's":       {at(peerAddr, HealthPort), syn, drop},
+		"a FIN from another front's": {at(peerAddr, PreferredHealthPort), layers.TCP{ACK: true, FIN: true}, drop},
+	} {
+		for _, to := range []netip.Addr{frontAddr, vip4} {
+			v, _, err := run(f.objects.FrontIngress, arriving(segment(c.from, at(to, HealthPort), c.tcp, nil)))
+			if err != nil || v != c.want {
+				t.Errorf("%s, to %v: verdict %d, want %d; error %v", name, to, v, c.want, err)
+			}
+		}
+	}
+}
+
+// The health check is IPv4 only, so over IPv6 its ports are a service's like any other.
+func TestTheFenceCoversTheHealthPortsOverIPv6(t *testing.T) {
+	g := detachedGate(t)
+	for _, port := range []uint16{HealthPort, PreferredHealthPort} {
+		flow := steering.NewFlow(flow6.Client, netip.AddrPortFrom(vip6, port))
+		handoffIn(steering.Frozen).apply(t, g, flow)
+		fate{verdict: drop, counter: "fenced"}.check(t, g, g.objects.GateEgress, leaving(segment(flow.Service, flow.Client, ack, []byte("x"))))
 	}
 }
 

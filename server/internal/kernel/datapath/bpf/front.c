@@ -21,6 +21,7 @@ enum counter {
 	PINGS_ANSWERED,
 	DROP_BAD_SIGNAL,
 	HEALTH_CHECKED,
+	DROP_UNSTEERED,
 };
 
 const enum counter *counter_names; // keeps the enum in the object's type information
@@ -72,7 +73,16 @@ INLINE int hear_stamp(struct __sk_buff *skb, struct signal *s)
 	return counted(STAMPS_ECHOED, send_signal(skb, s, ECHO, s->ip.saddr));
 }
 
+// Under keepalived a VIP is this host's own address, and the stack would offer its services there.
 INLINE int screen_unsteered(struct __sk_buff *skb)
+{
+	struct network n = {};
+	if (read_network(skb, ETH_HLEN, skb->protocol, &n) && is_neighbour_discovery(skb, &n))
+		return counted(PASSED, PASS);
+	return counted(DROP_UNSTEERED, DROP);
+}
+
+INLINE int screen_foreign(struct __sk_buff *skb)
 {
 	struct signal s = {};
 	// The other kinds are for a gate, which may share the link.
@@ -103,8 +113,10 @@ int front_ingress(struct __sk_buff *skb)
 		return counted(DROP_FRAGMENT, DROP);
 	case MALFORMED:
 		return counted(DROP_MALFORMED, DROP);
-	default:
+	case UNSTEERED:
 		return screen_unsteered(skb);
+	default:
+		return screen_foreign(skb);
 	}
 }
 

@@ -239,14 +239,6 @@ INLINE void hear_tunnel(struct __sk_buff *skb, const struct tunnel *t, __u32 *se
 		tend_lease(skb, l, now);
 }
 
-// Under keepalived a VIP is on the link. The router solicits it there, and this host solicits the router from it.
-INLINE bool is_neighbour_discovery(struct __sk_buff *skb, const struct network *n)
-{
-	__u8 type = 0;
-	return n->protocol == IPPROTO_ICMPV6 && !n->flaw && !bpf_skb_load_bytes(skb, n->payload, &type, 1) &&
-	       (type == 135 || type == 136);
-}
-
 INLINE int screen_untunnelled(struct __sk_buff *skb)
 {
 	struct network n = {};
@@ -409,7 +401,7 @@ int gate_egress(struct __sk_buff *skb)
 	}
 
 	__u8 flags = tcp.flags;
-	if (is_health_port(flow.service_port))
+	if (skb->protocol == ETH_IPV4 && is_health_port(flow.service_port))
 		return PASS; // the answer of a front that shares this host
 	if (skb->mark == MARK_CLEARED) {
 		skb->mark = 0;

@@ -106,6 +106,14 @@ INLINE bool read_network(struct __sk_buff *skb, __u32 at, __be16 type, struct ne
 	return type == ETH_IPV6 && read_ipv6(skb, at, n);
 }
 
+// Under keepalived a VIP is on the link. The router solicits it there, and this host solicits the router from it.
+INLINE bool is_neighbour_discovery(struct __sk_buff *skb, const struct network *n)
+{
+	__u8 type = 0;
+	return n->protocol == IPPROTO_ICMPV6 && !n->flaw && !bpf_skb_load_bytes(skb, n->payload, &type, 1) &&
+	       (type == 135 || type == 136);
+}
+
 INLINE struct flow flow_of(union address client, __be16 client_port, union address service, __be16 service_port)
 {
 	return (struct flow){client, service, client_port, service_port};

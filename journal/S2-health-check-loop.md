@@ -1,0 +1,11 @@
+# S2: a health check answered itself for ever
+
+**How it showed.** One SYN from VIP:7403 to VIP:7403 went round between the router and the fronts, even through restarts of their daemons.
+
+**Cause.** The check keeps no state, and took anything with a SYN flag for a probe, its own SYN-ACK too. Two fronts could be set on each other in the same way, with a SYN or a FIN.
+
+**Fix.** Every answer comes from a health port, and nothing from a health port is answered. Nor is a SYN-ACK, or anything from a VIP.
+
+**Test.** `TestAFrontNeverAnswersAnAnswer`, in `datapath`.
+
+**Cost.** A balancer that happens to check from port 7403 or 7404 loses that check.
