@@ -4,8 +4,8 @@
 
 **Cause.** The check keeps no state, and took anything with a SYN flag for a probe, its own SYN-ACK too. Two fronts could be set on each other in the same way, with a SYN or a FIN.
 
-**Fix.** Every answer comes from a health port, and nothing from a health port is answered. Nor is a SYN-ACK, or anything from a VIP.
+**Fix.** Every answer is an ACK from a health port, and none of those is answered. Nor is a SYN-ACK, or anything from a VIP.
 
 **Test.** `TestAFrontNeverAnswersAnAnswer`, in `datapath`.
 
-**Cost.** A balancer that happens to check from port 7403 or 7404 loses that check.
+**Cost.** A balancer that happens to check from port 7403 or 7404 can connect, but gets no text.

@@ -156,7 +156,7 @@ groups:
           runbook: docs/guides/runbook.md#drain-stuck
 
       - alert: RelayPacketsDropped
-        expr: rate(relay_packets_total{fate=~"drop_.*", fate!~"drop_(malformed|fragment|bad_signal|copy|untunnelled|closed_port)"}[2m]) > 1
+        expr: rate(relay_packets_total{fate=~"drop_.*", fate!~"drop_(malformed|fragment|bad_signal|copy|untunnelled|closed_port|unsteered|forged)"}[2m]) > 1
         for: 2m
         labels: {severity: page}
         annotations:

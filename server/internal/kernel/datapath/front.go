@@ -48,6 +48,9 @@ func (f *Front) Attach() error {
 	if err := f.attach("loopback", f.objects.FrontLoopback, loopback, ebpf.AttachTCXIngress); err != nil {
 		return err
 	}
+	if err := f.attach("egress", f.objects.FrontEgress, f.settings.Link, ebpf.AttachTCXEgress); err != nil {
+		return err
+	}
 	return f.attach("ingress", f.objects.FrontIngress, f.settings.Link, ebpf.AttachTCXIngress)
 }
 

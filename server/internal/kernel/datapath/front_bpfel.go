@@ -37,6 +37,7 @@ const (
 	frontMapBuckets        = "buckets"
 	frontMapCounters       = "counters"
 	frontMapRefused        = "refused"
+	frontProgFrontEgress   = "front_egress"
 	frontProgFrontIngress  = "front_ingress"
 	frontProgFrontLoopback = "front_loopback"
 	frontVarCounterNames   = "counter_names"
@@ -85,6 +86,7 @@ type frontSpecs struct {
 //
 // It can be passed ebpf.CollectionSpec.Assign.
 type frontProgramSpecs struct {
+	FrontEgress   *ebpf.ProgramSpec `ebpf:"front_egress"`
 	FrontIngress  *ebpf.ProgramSpec `ebpf:"front_ingress"`
 	FrontLoopback *ebpf.ProgramSpec `ebpf:"front_loopback"`
 }
@@ -160,12 +162,14 @@ type frontVariables struct {
 //
 // It can be passed to loadFrontObjects or ebpf.CollectionSpec.LoadAndAssign.
 type frontPrograms struct {
+	FrontEgress   *ebpf.Program `ebpf:"front_egress"`
 	FrontIngress  *ebpf.Program `ebpf:"front_ingress"`
 	FrontLoopback *ebpf.Program `ebpf:"front_loopback"`
 }
 
 func (p *frontPrograms) Close() error {
 	return _FrontClose(
+		p.FrontEgress,
 		p.FrontIngress,
 		p.FrontLoopback,
 	)

@@ -56,12 +56,12 @@ func TestAFrontNeverAnswersAnAnswer(t *testing.T) {
 		tcp  layers.TCP
 		want verdict
 	}{
-		"a client's SYN":             {flow4.Client, syn, redirect},
-		"a SYN-ACK":                  {flow4.Client, synAck, drop},
-		"from a VIP":                 {at(vip4, 7000), syn, drop},
-		"from its own health check":  {at(vip4, HealthPort), syn, drop},
-		"from another front's":       {at(peerAddr, HealthPort), syn, drop},
-		"a FIN from another front's": {at(peerAddr, PreferredHealthPort), layers.TCP{ACK: true, FIN: true}, drop},
+		"a client's SYN":            {flow4.Client, syn, redirect},
+		"a SYN-ACK":                 {flow4.Client, synAck, drop},
+		"from a VIP":                {at(vip4, 7000), syn, drop},
+		"from its own health check": {at(vip4, HealthPort), syn, drop},
+		"another front's SYN-ACK":   {at(peerAddr, HealthPort), synAck, drop},
+		"another front's FIN":       {at(peerAddr, PreferredHealthPort), layers.TCP{ACK: true, FIN: true}, drop},
 	} {
 		for _, to := range []netip.Addr{frontAddr, vip4} {
 			v, _, err := run(f.objects.FrontIngress, arriving(segment(c.from, at(to, HealthPort), c.tcp, nil)))

@@ -3,6 +3,7 @@
 
 #include <linux/if_packet.h>
 
+#include "forgery.h"
 #include "health.h"
 #include "too_big.h"
 #include "vouch.h"
@@ -22,6 +23,7 @@ enum counter {
 	DROP_BAD_SIGNAL,
 	HEALTH_CHECKED,
 	DROP_UNSTEERED,
+	DROP_FORGED,
 };
 
 const enum counter *counter_names; // keeps the enum in the object's type information
@@ -120,16 +122,25 @@ int front_ingress(struct __sk_buff *skb)
 	}
 }
 
-// front_loopback hands the link's programs what this host sends to its own tunnel
-// port. That is how a front and a gate that share a host hear each other's signals.
+SEC("tc")
+int front_egress(struct __sk_buff *skb)
+{
+	return is_forged_tunnel(skb) ? counted(DROP_FORGED, DROP) : PASS;
+}
+
+// front_loopback hands the link's programs the signals that this host sends to its own
+// tunnel port. That is how a front and a gate that share a host hear each other.
 SEC("tc")
 int front_loopback(struct __sk_buff *skb)
 {
 	struct tunnel t = {};
+	struct signal s = {};
 	__u8 mac[ETH_ALEN];
 
 	if (!is_tunnelled(skb, &t))
 		return PASS;
+	if (!read_signal(skb, &s))
+		return counted(DROP_FORGED, DROP);
 	for (int i = 0; i < ETH_ALEN; i++)
 		mac[i] = settings.mac[i];
 	return bpf_skb_store_bytes(skb, 0, mac, sizeof(mac), 0) ? DROP : bpf_redirect(settings.link, BPF_F_INGRESS);

@@ -3,6 +3,7 @@
 
 #include "gate_maps.h"
 #include "closing.h"
+#include "forgery.h"
 #include "handshake.h"
 #include "health.h"
 #include "lease.h"
@@ -44,6 +45,7 @@ enum counter {
 	DROP_COPY,
 	HEARTBEATS_ANSWERED,
 	DROP_CLOSED_PORT,
+	DROP_FORGED,
 };
 
 const enum counter *counter_names; // keeps the enum in the object's type information
@@ -396,6 +398,8 @@ int gate_egress(struct __sk_buff *skb)
 	case MALFORMED:
 		return counted(FENCED_UNPARSED, DROP);
 	default:
+		if (is_forged_tunnel(skb))
+			return counted(DROP_FORGED, DROP);
 		prioritise(skb);
 		return PASS;
 	}

@@ -47,8 +47,8 @@ INLINE int answer_header(struct probe *p, enum announced announced)
 	__u8 got = p->tcp.flags, flags = TCP_ACK;
 	int text = 0;
 
-	// Every answer comes from a health port, so none is ever answered, and a forged probe cannot start a loop.
-	if (got & TCP_RST || (got & TCP_SYN && got & TCP_ACK) || is_health_port(p->tcp.src) || is_vip(&flow.client))
+	// Every answer is an ACK from a health port. None is answered, so a forged probe cannot start a loop.
+	if (got & TCP_RST || (got & TCP_ACK && (got & TCP_SYN || is_health_port(p->tcp.src))) || is_vip(&flow.client))
 		return -1;
 	if (got & TCP_SYN) {
 		bool open = announced >= (p->tcp.dst == bpf_htons(HEALTH_PORT) ? STANDBY : PREFERRED);

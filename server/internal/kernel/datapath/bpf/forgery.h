@@ -1,0 +1,26 @@
+// A gate believes what is tunnelled from a member's address, and any user of a member can send
+// UDP from that. So each member keeps such datagrams in. No real one comes from a socket: the
+// datapath makes each out of a packet that has arrived. Sockets send only signals, which are signed.
+#pragma once
+
+#include "tunnel.h"
+
+#define IP_OFFSET_BITS 0x1fff
+
+// is_forged_tunnel is for a frame that is leaving the link.
+INLINE bool is_forged_tunnel(struct __sk_buff *skb)
+{
+	struct iphdr ip;
+	struct udphdr udp;
+	__u8 first;
+
+	if (skb->ingress_ifindex == skb->ifindex || skb->protocol != ETH_IPV4 || bpf_skb_load_bytes(skb, ETH_HLEN, &ip, sizeof(ip)) ||
+	    ip.protocol != IPPROTO_UDP || ip.saddr != bpf_htonl(settings.addr))
+		return false;
+	// A first fragment counts, since a router may put the datagram together again.
+	__u32 at = ETH_HLEN + ip.ihl * 4;
+	if (ip.frag_off & bpf_htons(IP_OFFSET_BITS) || bpf_skb_load_bytes(skb, at, &udp, sizeof(udp)) || udp.dest != bpf_htons(TUNNEL_PORT))
+		return false;
+	// A batch could hide one behind a harmless first datagram.
+	return skb->gso_size || bpf_skb_load_bytes(skb, at + sizeof(udp), &first, 1) || first == TUNNEL_VERSION;
+}
