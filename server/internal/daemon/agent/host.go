@@ -47,6 +47,7 @@ type Gate interface {
 	Ports
 	Windows
 	Maintain(context.Context, *slog.Logger) error
+	Members() ([]netip.Addr, error)
 	SetMember(addr netip.Addr, member bool) error
 	ActiveHolders() ([]netip.Addr, error)
 	HighestEpoch() steering.Epoch

@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tidewater/relay/server/internal/control/store"
 	"github.com/tidewater/relay/server/internal/core/failover"
+	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
@@ -127,19 +129,40 @@ func (p *publisher) announce() {
 
 // followMembers runs beside run, and so touches none of its fields.
 func (p *publisher) followMembers(ctx context.Context) {
+	pruned := false // since this agent started, or a member last left
 	p.store.FollowMembers(ctx, store.Follower{Log: p.log, Prepare: p.remind, Apply: func(u store.Update) {
 		if err := p.memory.setMembers(u, p.name); err != nil {
 			p.log.Error("could not pin the members", "error", err)
 		}
+		pruned = pruned && len(p.members.all().AddrsBeyond(u.Members)) == 0
 		p.see(failover.View{Generation: string(u.Generation), Stage: u.Stage, Members: u.Members})
+		// A store that is being restored may lack a record, and that must not cut a front off.
+		if !pruned && u.Stage == fleet.Whole {
+			err := p.pruneGate(u.Members)
+			if pruned = err == nil; !pruned {
+				p.log.Error("could not tell the gate that a member has left", "error", err)
+			}
+		}
 	}})
+}
+
+// pruneGate shuts the tunnel to the addresses of former members, which anybody may have next.
+func (p *publisher) pruneGate(members fleet.Members) error {
+	current := members.AddrsBeyond(fleet.Members{})
+	allowed, err := p.gate.Members()
+	for _, addr := range allowed {
+		if !slices.Contains(current, addr) {
+			err = errors.Join(err, p.gate.SetMember(addr, false))
+		}
+	}
+	return err
 }
 
 func (p *publisher) remind(ctx context.Context) (store.Generation, error) {
 	return p.store.Remind(ctx, p.memory.read().Memory, p.gate.HighestEpoch)
 }
 
-// see only ever adds to the gate's members: a store that has lost a record must not cut a front off.
+// see only ever adds to the gate's members, since v may be a memory.
 func (p *publisher) see(v failover.View) {
 	for _, addr := range v.Members.AddrsBeyond(*p.members.all()) {
 		if err := p.gate.SetMember(addr, true); err != nil {

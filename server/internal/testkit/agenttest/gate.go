@@ -8,6 +8,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -26,12 +27,13 @@ type gate struct {
 	births      map[steering.Flow]time.Duration
 	records     [steering.Slots]steering.Record
 	ports       map[uint16]uint32
+	members     map[netip.Addr]bool
 	memo        []byte
 	swelling    time.Time // since when the packets that it has sent grow without end
 }
 
 func newGate(layout steering.Layout) *gate {
-	g := &gate{layout: layout, births: map[steering.Flow]time.Duration{}, ports: map[uint16]uint32{}}
+	g := &gate{layout: layout, births: map[steering.Flow]time.Duration{}, ports: map[uint16]uint32{}, members: map[netip.Addr]bool{}}
 	_, _ = g.Clear(), g.Reincarnate()
 	return g
 }
@@ -134,12 +136,24 @@ func (g *gate) readMemo(v any) error {
 	return json.Unmarshal(g.memo, v)
 }
 
+func (g *gate) Members() ([]netip.Addr, error) {
+	defer g.lock()()
+	return slices.Collect(maps.Keys(g.members)), nil
+}
+
+func (g *gate) SetMember(addr netip.Addr, member bool) error {
+	defer g.lock()()
+	if delete(g.members, addr); member {
+		g.members[addr] = true
+	}
+	return nil
+}
+
 // The rest concern only packets.
 
 func (*gate) Maintain(context.Context, *slog.Logger) error                    { return nil }
 func (*gate) AllowResets(time.Duration)                                       {}
 func (*gate) ActiveHolders() ([]netip.Addr, error)                            { return nil, nil }
-func (*gate) SetMember(netip.Addr, bool) error                                { return nil }
 func (*gate) Handshakes(func(steering.Flow, bool, time.Duration)) (lost bool) { return false }
 func (*gate) Traffic() (map[steering.Bucket]steering.Usage, error)            { return nil, nil }
 

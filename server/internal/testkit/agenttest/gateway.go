@@ -137,6 +137,13 @@ func (g *Gateway) Connect(n int) {
 // Connections returns what the worker serves: each flow's application state, and the bytes in its socket.
 func (g *Gateway) Connections() map[steering.Flow]string { return g.Worker().serving() }
 
+// TakesTunnelFrom reports whether its gate would.
+func (g *Gateway) TakesTunnelFrom(addr netip.Addr) bool {
+	gate := g.machine.Load().gate
+	defer gate.lock()()
+	return gate.members[addr]
+}
+
 // Worker returns the gateway's application.
 func (g *Gateway) Worker() *Worker { return g.machine.Load().worker }
 

@@ -1,0 +1,12 @@
+# S14: a removed node's address could still tunnel
+
+**How it showed.** After `relay remove gw3`, forged SYNs from its address were still answered by every gateway.
+
+**Cause.** An agent only ever added to its gate's members, so that a store that had lost a record could not cut a front off.
+
+**Fix.** It also takes out every address that the store does not list, when it starts and whenever one leaves. It does not while the store is being restored,
+nor on the strength of its own memory. That covers gateways, fronts, and a node that has changed its address.
+
+**Test.** `TestAGateForgetsAnAddressThatHasLeftTheFleet`, in `daemon/agent`, with one agent running and one stopped during the removal.
+
+**Cost.** A front that was removed while it still carried packets is cut off until its daemon has joined again. A gate whose agent is stopped keeps the address until that starts.
