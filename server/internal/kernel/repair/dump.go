@@ -88,6 +88,7 @@ func (h *Host) dumpState(s *socket, snap *Snapshot, i *info, o DumpOptions) {
 	snap.State = i.state()
 	snap.Clock = h.latestStamp(s, i, o.LastDeparture)
 	snap.Negotiated = s.dumpNegotiated(i)
+	snap.Negotiated.Mss = provenMSS(snap, i, win)
 	snap.Path = s.dumpPath(i)
 	var unread uint32
 	if mem.received > 0 {

@@ -44,3 +44,15 @@ func (s *socket) dumpBBR(p *Path, i *info) {
 	pipe := float64(p.Bandwidth) * micros(p.MinRttMicros).Seconds() / float64(max(i.Snd_mss, 1))
 	p.CongestionWindow = max(p.CongestionWindow, uint32(min(pipe, maxCongestionWindow)))
 }
+
+// provenMSS returns the peer's limit, or the smaller size that MTU probing has fallen back to on a path
+// that sends no ICMP. Nothing can set the state of that search, and to repeat it takes seconds.
+func provenMSS(snap *Snapshot, i *info, win windows) uint32 {
+	local, _ := snap.Ends()
+	limit, used := snap.Negotiated.Mss, i.Snd_mss+timestampOptionSize*count(snap.Negotiated.Timestamps)
+	// The other reasons for a small segment: the path's MTU, a small window, or a search that has only begun.
+	if used+headersSize(local.Addr()) >= i.Pmtu || win.maxSend <= 3*i.Snd_mss || i.Total_retrans == 0 {
+		return limit
+	}
+	return min(limit, used)
+}

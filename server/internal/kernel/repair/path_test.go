@@ -236,3 +236,20 @@ func TestUnsentDataLeavesAtActivation(t *testing.T) {
 		c.client.catchUp(c.server)
 	})
 }
+
+func TestASegmentSizeThatProbingFoundIsKept(t *testing.T) {
+	inEachFamily(t, func(f *fleet) {
+		f.sysctl(f.source.node, "tcp_mtu_probing", "1")
+		f.sysctl(f.source.node, "tcp_retries1", "0") // to search at the first timeout
+		c := f.dial()
+		c.filter(func(p packet) bool { return p.down && len(p.raw) > 1400 })
+		c.exchange(5000)
+		found := c.server.info().Snd_mss
+		for range 2 {
+			c.move()
+			c.expect("the segment size", c.server.info().Snd_mss, found)
+			c.exchange(5000)
+		}
+		c.finish()
+	})
+}

@@ -8,10 +8,32 @@ import "encoding/binary"
 // it is suspended, and what to go back to, whichever process looks.
 const patience = 1 << 30
 
+// For a socket that counts microseconds, Linux 6.12 multiplies the timeout by 1,000 in 32 signed
+// bits. That leaves nothing of patience, and holds 35 minutes at most. So a timeout of under
+// half that gets a margin too, and a bit that says so, of which nothing is left either.
+const (
+	margin    = 1 << 20
+	hasMargin = 1 << 29
+)
+
+func suspended(timeout uint32, microseconds bool) uint32 {
+	if own := unsuspended(timeout); microseconds && own < margin {
+		return own | patience | margin | hasMargin
+	}
+	return timeout | patience
+}
+
+func unsuspended(timeout uint32) uint32 {
+	if all := uint32(patience | margin | hasMargin); timeout&all == all {
+		return timeout &^ all
+	}
+	return timeout &^ patience
+}
+
 // Suspend keeps a socket's timeouts from ending it, until [Unsuspend].
 func Suspend(fd int) error {
 	s := &socket{fd: fd}
-	s.set(tcpUserTimeout, s.get(tcpUserTimeout)|patience)
+	s.set(tcpUserTimeout, suspended(s.get(tcpUserTimeout), s.info().Options&hasMicroseconds != 0))
 	return s.err
 }
 
@@ -19,7 +41,7 @@ func Suspend(fd int) error {
 func Unsuspend(fd int) {
 	s := &socket{fd: fd}
 	if timeout := s.get(tcpUserTimeout); timeout&patience != 0 {
-		s.set(tcpUserTimeout, timeout&^patience)
+		s.set(tcpUserTimeout, unsuspended(timeout))
 	}
 }
 
@@ -27,7 +49,7 @@ func Unsuspend(fd int) {
 func ownOptions(options []*Option) (own []*Option) {
 	for _, o := range options {
 		if socketOptions[o.index()].sockopt == tcpUserTimeout {
-			timeout := binary.NativeEndian.Uint32(o.Value) &^ patience
+			timeout := unsuspended(binary.NativeEndian.Uint32(o.Value))
 			if o.Value = bytesOf(&timeout); timeout == 0 {
 				continue
 			}

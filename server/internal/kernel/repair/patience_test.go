@@ -58,3 +58,37 @@ func TestALongFreezeOutlastsTheSocketsTimeouts(t *testing.T) {
 		}
 	}
 }
+
+// Linux 6.12 ends the socket at its second retransmission if the timeout's microseconds have
+// overflowed. Later kernels do not, so this does their arithmetic for them.
+func TestASuspendedTimeoutIsLongInMicrosecondsToo(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, ipv4)
+	f.sysctl(f.source.node, "tcp_retries2", "15")
+	c := f.dial()
+	s := c.server.socket()
+	s.enterRepair()
+	s.set(tcpTimestamp, (s.get(tcpTimestamp)+2)|1)
+	s.leaveRepair()
+	c.exchange(1000)
+
+	for _, own := range []uint32{1, 30_000, 1<<20 - 1, 1 << 20, 1_800_000, 0} {
+		s.set(tcpUserTimeout, own)
+		c.must(Suspend(s.fd))
+		c.must(Suspend(s.fd))
+		if left := time.Duration(int32(s.get(tcpUserTimeout)*1000)) * time.Microsecond; c.on.microseconds && left < 15*time.Minute {
+			t.Errorf("a timeout of %d ms is suspended for %v", own, left)
+		}
+		Unsuspend(s.fd)
+		c.expect("the user timeout", s.get(tcpUserTimeout), own)
+	}
+
+	c.filter(loseDownward)
+	c.server.write(1000)
+	c.must(Suspend(s.fd))
+	c.eventually("three timeouts, or the end", func() bool { i := s.info(); return i.Retransmits >= 3 || i.state() != State_ESTABLISHED })
+	c.move()
+	c.expect("the user timeout after a move", c.server.socket().get(tcpUserTimeout), uint32(0))
+	c.must(s.err)
+	c.finish()
+}
