@@ -215,6 +215,8 @@ func (a *agent) perform(action handoff.Action) {
 		a.step(handoff.Flushed(do))
 	case handoff.Look:
 		a.look(do.Flows)
+	case handoff.ListSockets:
+		a.listSockets(do)
 	case handoff.Destroy:
 		for _, f := range do.Flows {
 			a.kernel.destroy(a.tupleOf(f))
@@ -252,6 +254,19 @@ func (a *agent) look(flows []steering.Flow) {
 		seen[i] = a.kernel.sight(a.tupleOf(f))
 	}
 	a.step(handoff.Observed{Observations: seen})
+}
+
+func (a *agent) listSockets(do handoff.ListSockets) {
+	if do.IfQueued && len(a.kernel.backlog) == 0 {
+		return
+	}
+	var listed handoff.Listed
+	for _, t := range a.tuples {
+		if a.kernel.sight(t).State == handoff.Open {
+			listed.Flows = append(listed.Flows, t.flow)
+		}
+	}
+	a.step(listed)
 }
 
 func (a *agent) beacons() (beacons []string) {

@@ -54,6 +54,7 @@ func (g *gate) ingress(p packet) {
 		g.forward(p, route.Peer, route.Epoch)
 	case r.Phase == steering.Committed:
 		g.forward(p, r.Peer.Addr, route.Epoch)
+	case byFlow && p.syn && route.IsSealed(g.host.now):
 	case route.Kind == steering.Local || r.Phase == steering.Aborted || r.Phase == steering.Active:
 		if byFlow || p.copy || p.epoch <= route.Epoch {
 			g.deliver(p, route)

@@ -9,7 +9,7 @@ import (
 
 // An Action is something that a Node needs done: sending a [Message], or one
 // of the types in this file. Those that are answered by an event may finish in
-// the background, except Flush, Look and Survey. All others take effect before the next.
+// the background, except Flush, Look, ListSockets and Survey. All others take effect before the next.
 type Action interface{ action() }
 
 // On the gate.
@@ -46,6 +46,10 @@ type (
 type (
 	// Look asks the kernel about flows, and is answered by Observed.
 	Look struct{ Flows []steering.Flow }
+
+	// ListSockets asks the kernel for every connection, and is answered by Listed.
+	// With IfQueued there is no list, and no answer, if every accept queue is empty.
+	ListSockets struct{ IfQueued bool }
 
 	// Destroy ends the sockets of fenced or half-open flows, whoever holds them.
 	Destroy struct{ Flows []steering.Flow }
@@ -141,21 +145,22 @@ const (
 	Aborted   Outcome = "aborted"
 )
 
-func (Message) action()   {}
-func (SetRecord) action() {}
-func (SetPhase) action()  {}
-func (SetBucket) action() {}
-func (SetFlow) action()   {}
-func (Flush) action()     {}
-func (Look) action()      {}
-func (Destroy) action()   {}
-func (Yield) action()     {}
-func (Poll) action()      {}
-func (Survey) action()    {}
-func (Dump) action()      {}
-func (Restore) action()   {}
-func (Adopt) action()     {}
-func (Resume) action()    {}
-func (Release) action()   {}
-func (Publish) action()   {}
-func (Decided) action()   {}
+func (Message) action()     {}
+func (SetRecord) action()   {}
+func (SetPhase) action()    {}
+func (SetBucket) action()   {}
+func (SetFlow) action()     {}
+func (Flush) action()       {}
+func (Look) action()        {}
+func (ListSockets) action() {}
+func (Destroy) action()     {}
+func (Yield) action()       {}
+func (Poll) action()        {}
+func (Survey) action()      {}
+func (Dump) action()        {}
+func (Restore) action()     {}
+func (Adopt) action()       {}
+func (Resume) action()      {}
+func (Release) action()     {}
+func (Publish) action()     {}
+func (Decided) action()     {}

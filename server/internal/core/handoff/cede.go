@@ -84,11 +84,13 @@ func (n *Node) beginCession(owners []Owner) {
 	}
 	n.ceding = &cession{n.newID(), slot, slices.Clip(owners)}
 	n.do(SetRecord{slot, steering.Record{Phase: steering.Holding, ID: uint64(n.ceding.id), Peer: owners[0].Peer}})
+	var parts []*bucket
 	for _, o := range owners {
 		b := n.bucket(o.Bucket)
-		b.busy = true
+		b.busy, parts = true, append(parts, b)
 		n.routeBucket(b, steering.Route{Kind: steering.InHandoff, Epoch: b.route.Epoch, Slot: slot, Quiet: b.route.Quiet})
 	}
+	n.findUnseen(parts...)
 	n.do(Flush{n.ceding.id})
 }
 

@@ -186,6 +186,12 @@ type (
 		At     time.Duration // when it was sent; zero means just now
 	}
 
+	// Missed says that some SYN-ACKs were not noted.
+	Missed struct{}
+
+	// Listed answers ListSockets with the flows that are established, or have yet to finish closing.
+	Listed struct{ Flows []steering.Flow }
+
 	// Flushed answers Flush.
 	Flushed struct{ Handoff ID }
 

@@ -126,6 +126,9 @@ func (s *source) hold() {
 			}
 		}
 	}
+	if !s.followUp {
+		s.findUnseen(s.parts...)
+	}
 	s.do(Flush{s.id})
 }
 

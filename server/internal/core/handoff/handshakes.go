@@ -13,10 +13,8 @@ import (
 
 func (h Handshake) apply(n *Node) {
 	b := n.bucketOf(h.Flow)
-	if b.entry(h.Flow) == nil && (len(b.entries) >= maxBucketFlows || n.handshakes >= maxHandshakes) {
-		if n.dropped.Handshakes++; !n.evictHandshake(b) {
-			return
-		}
+	if b.entry(h.Flow) == nil && b.mayBeHere() && !n.makeRoom(b) {
+		return
 	}
 	n.contestAgain(b, h)
 	e := n.entryFor(h.Flow)
@@ -26,7 +24,7 @@ func (h Handshake) apply(n *Node) {
 	if e.born = cmp.Or(h.At, n.now); e.state == handshaking && !n.renews(e, h) {
 		return
 	}
-	if e.until = n.now + handshakeTimeout; h.Cookie {
+	if e.until = n.handshakeDeadline(e); h.Cookie {
 		e.cookie = e.until
 	}
 	// A worker may have yet to report the end of the tuple's last connection.
@@ -40,16 +38,12 @@ func (n *Node) renews(e *entry, h Handshake) bool {
 	return h.Cookie && (e.cookie < e.until || !n.holdsUpDrain(e))
 }
 
-// evictHandshake forgets the oldest of b's handshakes that no peer has been told of.
-// A real client answers within a round trip, so that one is the likeliest to be of a flood.
-func (n *Node) evictHandshake(b *bucket) bool {
-	oldest := find(b.entries, func(e *entry) bool {
-		return e.state == handshaking && !e.lent && e.route.Kind == steering.Unknown
-	})
-	if oldest != nil {
-		n.forget(b, func(e *entry) bool { return e == oldest })
+// handshakeDeadline counts, in a drain, from the first of the tuple's handshakes that is unfinished.
+func (n *Node) handshakeDeadline(e *entry) time.Duration {
+	if e.unfinished && n.holdsUpDrain(e) && n.now <= e.bucket.heardUntil {
+		return min(n.now+handshakeTimeout, n.waitedForUntil(e))
 	}
-	return oldest != nil
+	return n.now + handshakeTimeout
 }
 
 func (n *Node) holdsUpDrain(e *entry) bool {
@@ -67,9 +61,28 @@ func (b *bucket) hearFromOwner(now time.Duration) {
 // overdue reports whether a drain has waited long enough for a half-open
 // socket. A cut from its bucket's owner is not its client's fault.
 func (n *Node) overdue(e *entry) bool {
-	b := e.bucket
-	return n.holdsUpDrain(e) && n.now <= b.heardUntil &&
-		n.now >= max(e.until, n.drainingSince+handshakeTimeout, b.healedAt+handshakeTimeout)
+	return n.holdsUpDrain(e) && n.now <= e.bucket.heardUntil && n.now >= n.waitedForUntil(e)
+}
+
+func (n *Node) waitedForUntil(e *entry) time.Duration {
+	return max(e.until, n.drainingSince+handshakeTimeout, e.bucket.healedAt+handshakeTimeout)
+}
+
+// seal keeps a tuple that holds up a drain from beginning again here, which could go on for ever. The next
+// connection waits for the follow-up. That takes both agents, so the seal lapses unless they keep renewing it.
+func (n *Node) seal(e *entry) {
+	if until := e.bucket.heardUntil - recallInterval; n.holdsUpDrain(e) && e.route.Kind == steering.Local && n.now < until {
+		n.routeFlow(e, steering.Sealed(until))
+	}
+}
+
+// renewSeals spares a first handshake, whose client may have to repeat its SYN.
+func (n *Node) renewSeals(b *bucket) {
+	for _, e := range b.entries {
+		if e.state != handshaking || e.route.Epoch != 0 {
+			n.seal(e)
+		}
+	}
 }
 
 // writeOff ends a straggler that cannot move. It is fenced first, so that it sends

@@ -2,6 +2,7 @@ package handoff
 
 import (
 	"cmp"
+	"container/list"
 	"net/netip"
 	"slices"
 	"time"
@@ -21,18 +22,26 @@ type ledger struct {
 	ownedCount int       // buckets
 	gained     uint64    // rises whenever a bucket is made local
 	flowRoutes int
-	handshakes int // entries in that state
+	handshakes int       // entries in that state
+	line       list.List // those of them that have no route of their own, oldest first
 	dropped    Dropped
 	lookedAt   time.Duration // when the kernel was last asked
 	nextSweep  time.Duration
+	hurried    bool          // the last sweep left handshakes that were due
 	blindUntil time.Duration // till then, clients may hold cookies that only the last agent knew of
+
+	missedUntil time.Duration // as a bucket's unseenUntil, for them all
+	listedAt    time.Duration // when the kernel last listed its sockets
 }
 
 type bucket struct {
 	id      steering.Bucket
 	route   steering.Route // as in the gate
 	entries []*entry
+	tally   tally
 	busy    bool // in a handoff, as source or target
+
+	unseenUntil time.Duration // till then, a handshake that it has forgotten may finish
 
 	inherited steering.Epoch  // of an Inherit that the route has yet to reach, or zero
 	intent    steering.Intent // zero if none
@@ -58,6 +67,9 @@ type bucket struct {
 }
 
 func (b *bucket) owned() bool { return b.route.Kind == steering.Local }
+
+// mayBeHere reports whether a packet of b can have reached a socket here with no route of its own.
+func (b *bucket) mayBeHere() bool { return b.owned() || b.route.Kind == steering.InHandoff }
 
 // free reports whether b could be given to another gateway.
 func (b *bucket) free() bool { return b.owned() && !b.busy && !b.holdersUnknown() }
@@ -89,6 +101,9 @@ type entry struct {
 	epoch  steering.Epoch
 	state  entryState
 	born   time.Duration // when a SYN for it was last answered; zero if that is not known
+
+	unfinished bool          // no handshake has been seen to finish since the last began
+	inLine     *list.Element // its place in the ledger's line
 
 	// While served.
 	socket SocketID
@@ -145,7 +160,7 @@ func (n *Node) entryFor(f steering.Flow) *entry {
 		}
 		return e
 	}
-	if !b.owned() && b.route.Kind != steering.InHandoff {
+	if !b.mayBeHere() {
 		return nil
 	}
 	return b.add(f)
@@ -170,8 +185,12 @@ func (n *Node) become(e *entry, state entryState) {
 	if e.state == handshaking {
 		n.handshakes--
 	}
-	if e.state = state; state == handshaking {
+	changed := state != e.state
+	if n.set(e, state, e.route); state == handshaking {
 		n.handshakes++
+	}
+	if e.unfinished = state == handshaking || e.unfinished && state == gone; changed {
+		n.seal(e)
 	}
 	if state == unattended {
 		e.until = n.now + spentTimeout
@@ -206,7 +225,9 @@ func (e *entry) endOfTimeWait() steering.Epoch { return steering.Epoch(e.until/t
 
 // pin keeps e here, wherever its bucket goes.
 func (n *Node) pin(e *entry) {
-	n.routeFlow(e, steering.Route{Kind: steering.Local})
+	if e.route.Kind != steering.Local { // else it may be sealed
+		n.routeFlow(e, steering.Route{Kind: steering.Local})
+	}
 	n.markSplit(e.bucket)
 }
 
@@ -249,7 +270,7 @@ func (n *Node) routeFlow(e *entry, r steering.Route) {
 	} else if r.Kind == steering.Unknown {
 		n.flowRoutes--
 	}
-	e.route = r
+	n.set(e, e.state, r)
 	n.do(SetFlow{e.flow, r})
 }
 

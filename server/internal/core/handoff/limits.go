@@ -29,6 +29,8 @@ const (
 	recallInterval  = time.Second
 	publishInterval = 25 * time.Millisecond
 	sweepInterval   = 50 * time.Millisecond
+	// hurriedSweep is the interval while more handshakes have had their time than one sweep can end.
+	hurriedSweep = 10 * time.Millisecond
 
 	// staleLook is the age past which nothing is ended on the kernel's word.
 	staleLook = time.Second
@@ -39,6 +41,10 @@ const (
 	// handshakeTimeout is how long a half-open connection can hold up a drain,
 	// and how long a SYN cookie is remembered.
 	handshakeTimeout = 10 * time.Second
+	// handshakeLife outlasts a half-open socket's 247 s, and a SYN cookie's two minutes.
+	handshakeLife = 5 * time.Minute
+	// listEvery, for each connection, is about ten times what the kernel takes to list it.
+	listEvery = 10 * time.Microsecond
 	// spentTimeout is how long a straggler that has no descriptor, and nothing left to send, waits for its client to close.
 	spentTimeout = 10 * time.Second
 	// ownerSilence is how long after its last Recall an owner is taken to be cut off.
@@ -81,6 +87,8 @@ const (
 	// maxBucketFlows and maxHandshakes stop a SYN flood from growing the ledger without end.
 	maxBucketFlows = 4096
 	maxHandshakes  = 100_000
+	// floodedAbove is how many unfinished handshakes a bucket's stragglers may have and still be reported one by one.
+	floodedAbove = 8
 	// maxFlowRoutes keeps well inside the gate's map of flows.
 	maxFlowRoutes = 400_000
 )

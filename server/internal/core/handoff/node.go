@@ -76,6 +76,9 @@ func (n *Node) TickInterval() time.Duration {
 	if len(n.sources)+len(n.targets)+len(n.suspended) > 0 || n.transferring() || n.publishing.wanted() || n.now < n.eagerUntil {
 		return 2 * time.Millisecond
 	}
+	if n.hurried {
+		return hurriedSweep
+	}
 	return sweepInterval
 }
 

@@ -37,6 +37,7 @@ func Recover(cfg Config, now time.Duration, r Leftovers) (*Node, []Action) {
 	}
 	if r.SentCookies && len(r.Buckets) > 0 {
 		n.blindUntil = now + handshakeTimeout
+		Missed{}.apply(n)
 	}
 
 	parts := n.readRoutes(r)
@@ -75,14 +76,14 @@ func (n *Node) readRoutes(r Leftovers) map[steering.Slot][]*bucket {
 	}
 	for _, f := range slices.SortedFunc(maps.Keys(r.Flows), steering.Flow.Compare) {
 		e := n.bucketOf(f).add(f)
-		e.route = r.Flows[f]
+		n.set(e, gone, r.Flows[f])
 		n.flowRoutes++
 		n.markSplit(e.bucket)
 		note(e.bucket, e.route)
 		switch {
 		case e.route.Kind == steering.Forward:
-			e.state = away
-		case e.route.Kind == steering.Quiet || e.route.Epoch != 0:
+			n.become(e, away)
+		case e.route.Kind == steering.Quiet || e.route.Kind == steering.InHandoff && e.route.Epoch != 0:
 			n.become(e, ended)
 			e.until = time.Duration(e.route.Epoch) * time.Second
 		default:

@@ -32,7 +32,7 @@ type Status struct {
 
 // Dropped counts what the ledger had no room or no time for.
 type Dropped struct {
-	Handshakes     uint64 // the client is reset if its bucket moves before it is accepted
+	Handshakes     uint64 // the client is reset if its bucket moves before it has finished
 	SlowHandshakes uint64 // half-open sockets that a drain has ended
 	Cookies        uint64 // not answered in time: the client is reset if it answers after its bucket has moved
 	Reports        uint64 // the socket cannot move
@@ -56,6 +56,7 @@ func (n *Node) Status() Status {
 		gained:      n.gained,
 		Connections: len(n.sockets),
 		Buckets:     n.ownedCount + len(n.inheriting),
+		Stragglers:  n.stragglers(),
 		Handoffs:    len(n.sources) + len(n.targets),
 		Listeners:   len(n.workers),
 		Closed:      n.admission.Closed,
@@ -71,46 +72,7 @@ func (n *Node) Status() Status {
 			s.Unacknowledged++
 		}
 	}
-	for _, count := range n.Blockers() {
-		s.Stragglers += count
-	}
 	return s
-}
-
-// Unattended is the blocker of a straggler whose worker has no link.
-var Unattended = reason.NoWorker.Because("no worker answers for it")
-
-// Blockers counts the stragglers here by the reason that they have not moved.
-func (n *Node) Blockers() map[reason.Reason]int {
-	reasons := map[reason.Reason]int{}
-	for _, b := range n.split {
-		for _, e := range b.entries {
-			followingUp := e.lent && e.live() && b.route.Kind == steering.Forward
-			if e.pinned() && !b.owned() || followingUp {
-				reasons[e.blocker()]++
-			}
-		}
-	}
-	for _, o := range n.unplaced {
-		if n.sockets[o.Socket] == nil && !n.bucketOf(o.Flow).owned() {
-			reasons[reason.Closed.Because("it has ended, but its application may not have read it all")]++
-		}
-	}
-	return reasons
-}
-
-func (e *entry) blocker() reason.Reason {
-	switch {
-	case e.state == handshaking:
-		return reason.Handshake.Because("its handshake is not finished")
-	case e.state == unattended:
-		return Unattended
-	case e.state == served && !e.worker.yields():
-		return e.worker.immovable()
-	case e.state == served && e.stays.Given():
-		return e.stays
-	}
-	return reason.Busy.Because("its bucket's owner has not taken it yet")
 }
 
 // HasConnections reports whether a connection to port may be alive here.

@@ -66,7 +66,11 @@ func (n *Node) recall(b *bucket) {
 // recalled has a follow-up sent even if nothing is left here, as after a
 // reboot, so that the owner's list never outlives its stragglers.
 func (n *Node) recalled(owner netip.Addr, c steering.Claim) {
-	if b := n.learnOwner(owner, c); b != nil {
+	b := n.learnOwner(owner, c)
+	if i, known := n.search(c.Bucket); known {
+		n.renewSeals(n.met[i])
+	}
+	if b != nil {
 		b.recalled = true
 		n.markSplit(b)
 		if n.awaitsReturn(b) {
@@ -98,8 +102,11 @@ func (n *Node) learnOwner(owner netip.Addr, c steering.Claim) *bucket {
 
 // followUp starts a follow-up for b, if there is anything to move or to tell.
 func (n *Node) followUp(b *bucket) bool {
+	news := b.hasNews()
+	if !news && b.tally.unfinished+b.tally.over == len(b.entries) {
+		return false
+	}
 	s := &source{Node: n, followUp: true, parts: []*bucket{b}, peer: steering.Peer{Addr: b.route.Peer}}
-	news := b.recalled || slices.ContainsFunc(b.entries, func(e *entry) bool { return !e.live() })
 	if len(s.candidates()) == 0 {
 		s.only = find(b.entries, n.movable)
 		if s.only == nil && !news {
@@ -111,6 +118,15 @@ func (n *Node) followUp(b *bucket) bool {
 	b.recalled = false
 	s.offer()
 	return true
+}
+
+// hasNews reports whether b's owner should be told which stragglers are left. Those of a flood end
+// one after another, and a follow-up for each would keep connections waiting, so they go with a Recall's.
+func (b *bucket) hasNews() bool {
+	if b.tally.unfinished > floodedAbove {
+		return b.recalled && b.tally.over > 0
+	}
+	return b.recalled || slices.ContainsFunc(b.entries, func(e *entry) bool { return !e.live() })
 }
 
 // redirect follows a refusal's word on where b's owner is.

@@ -9,8 +9,10 @@ func (n *Node) sweep() {
 	}
 	n.nextSweep = n.now + sweepInterval
 
-	var waiting, looked []*entry
+	waiting := n.watched[:0]
+	var looked []*entry
 	var flows []steering.Flow
+	due := 0
 	for _, e := range n.watched {
 		switch {
 		case e.state == ended && n.now >= e.until && !e.bucket.busy:
@@ -18,17 +20,32 @@ func (n *Node) sweep() {
 			e.isWatched = false
 		case e.state != handshaking && e.state != unattended && e.state != ended:
 			e.isWatched = false
-		case e.state == ended || len(flows) == maxLooks:
+		case n.isDue(e) && due < maxLooks: // a drain must not wait for their turn
+			due++
+			looked = append(looked, e)
+			flows = append(flows, e.flow)
+		case e.state == ended || len(flows)-due == maxLooks:
 			waiting = append(waiting, e)
 		default:
 			looked = append(looked, e)
 			flows = append(flows, e.flow)
 		}
 	}
+	all := n.watched
 	n.watched = append(waiting, looked...) // the others go first next time
+	clear(all[len(n.watched):])
+	if n.hurried = due == maxLooks; n.hurried {
+		n.nextSweep = n.now + hurriedSweep
+	}
 	if len(flows) > 0 {
 		n.askKernel(flows...)
 	}
+}
+
+// isDue reports whether e is a handshake that a drain would end, if the kernel says that it is still unfinished.
+func (n *Node) isDue(e *entry) bool {
+	return e.state == handshaking && e.route.Kind == steering.Local && n.holdsUpDrain(e) &&
+		n.now <= e.bucket.heardUntil && (e.cookie != 0 && n.now >= e.cookie || n.overdue(e))
 }
 
 func (n *Node) askKernel(flows ...steering.Flow) {
@@ -91,6 +108,7 @@ func (n *Node) outstays(e *entry) bool {
 func (n *Node) expire(e *entry) {
 	if e.state == handshaking && e.cookie != 0 {
 		n.dropped.Cookies++
+		n.mayFinishUnseen(e.bucket)
 		if n.holdsUpDrain(e) {
 			n.writeOff(e)
 			return

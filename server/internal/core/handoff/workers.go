@@ -138,6 +138,7 @@ func (o Opened) apply(n *Node) {
 	case n.place(w, o):
 	case len(n.unplaced) < maxUnplaced:
 		n.unplaced = append(n.unplaced, &unplacedReport{Opened: o})
+		n.keepForUnseen(o.Flow)
 		if e := n.bucketOf(o.Flow).entry(o.Flow); e != nil && e.route.Kind == steering.Quiet {
 			n.askKernel(o.Flow) // in case it is the tuple's next connection after all
 		}

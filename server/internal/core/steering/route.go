@@ -1,6 +1,9 @@
 package steering
 
-import "net/netip"
+import (
+	"net/netip"
+	"time"
+)
 
 // An Epoch orders the owners of a bucket or a connection. Every attempt to
 // move one uses up an epoch, and the highest wins.
@@ -13,7 +16,7 @@ const MaxEpoch Epoch = 1<<29 - 1
 type Route struct {
 	Kind RouteKind
 	// Epoch is a bucket's. A flow's route has none, and for a tuple in TIME_WAIT
-	// the field holds the second, on the agents' clock, at which that is over.
+	// the field holds the second, on the agents' clock, at which that is over. See also [Sealed].
 	Epoch Epoch
 	Peer  netip.Addr // for Forward, or with Quiet
 	Slot  Slot       // for InHandoff
@@ -23,6 +26,17 @@ type Route struct {
 	Quiet bool
 	// Ceded, on a bucket's Forward route, tells the next agent that this gateway wants it back.
 	Ceded bool
+}
+
+// sealTick is the unit of a seal's time, about a quarter of a second. bpf/handshake.h has it too.
+const sealTick = 1 << 28 * time.Nanosecond
+
+// Sealed returns a Local route for a flow, which takes no SYN until a time on the agents' clock.
+func Sealed(until time.Duration) Route { return Route{Kind: Local, Epoch: Epoch(until / sealTick)} }
+
+// IsSealed reports whether a flow's route takes no SYN just now.
+func (r Route) IsSealed(now time.Duration) bool {
+	return r.Kind == Local && Epoch(now/sealTick) < r.Epoch
 }
 
 // RouteKind is the verdict of a Route.

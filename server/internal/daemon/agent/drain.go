@@ -35,9 +35,10 @@ func (g drainGateway) State() drain.State {
 	return call(g.mail, func(l *loop) drain.State {
 		n := l.node
 		s := drain.State{
-			Status: n.Status(), Blockers: n.Blockers(),
-			Moved: int(g.counters[connectionsMoved].Load()), Aborted: int(g.counters[handoffsAborted].Load()),
+			Status: n.Status(),
+			Moved:  int(g.counters[connectionsMoved].Load()), Aborted: int(g.counters[handoffsAborted].Load()),
 		}
+		s.Blockers, s.Examples = n.Blockers()
 		for _, addr := range n.Unfinished() {
 			peer, _ := g.members.all().At(addr)
 			s.Peers = append(s.Peers, cmp.Or(peer.Name, addr.String()))

@@ -101,6 +101,8 @@ type Pins interface{ WriteMemo(v any) error }
 // A SocketTable is the kernel's list of sockets, as package sockdiag reads it. Only the loop uses it.
 type SocketTable interface {
 	List() ([]sockdiag.Socket, error)
+	Connections() ([]sockdiag.Socket, error)
+	AwaitingAccept() (bool, error)
 	Lookup(local, remote netip.AddrPort) (sockdiag.State, error)
 	Destroy(local, remote netip.AddrPort) error
 	SentCookies() (bool, error)

@@ -136,7 +136,7 @@ func (l *loop) queueHandshakes() error {
 	}
 	l.log.Warn("missed some handshakes, so listing every socket")
 	sockets, err := l.table.List()
-	l.queued = append(l.queued, handoff.Observed{Observations: l.observations(sockets)})
+	l.queued = append(l.queued, handoff.Missed{}, handoff.Observed{Observations: l.observations(sockets)})
 	return err
 }
 

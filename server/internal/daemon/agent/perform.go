@@ -29,6 +29,8 @@ func (l *loop) perform(action handoff.Action) error {
 		return err
 	case handoff.Look:
 		return l.look(a.Flows)
+	case handoff.ListSockets:
+		return l.listSockets(a)
 	case handoff.Destroy:
 		return l.destroy(a.Flows)
 	case handoff.Yield:
@@ -70,6 +72,21 @@ func (l *loop) look(flows []steering.Flow) error {
 	}
 	l.queued = append(l.queued, handoff.Observed{Observations: seen})
 	return nil
+}
+
+func (l *loop) listSockets(a handoff.ListSockets) error {
+	if a.IfQueued {
+		if some, err := l.table.AwaitingAccept(); err != nil || !some {
+			return err
+		}
+	}
+	sockets, err := l.table.Connections()
+	var listed handoff.Listed
+	for _, seen := range l.observations(sockets) {
+		listed.Flows = append(listed.Flows, seen.Flow)
+	}
+	l.queued = append(l.queued, listed)
+	return err
 }
 
 func (l *loop) destroy(flows []steering.Flow) error {

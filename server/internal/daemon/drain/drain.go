@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tidewater/relay/server/internal/core/fleet"
+	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/reason"
 )
 
@@ -80,7 +81,7 @@ func (op *Operation) empty(ctx context.Context, pace *pace) error {
 		if err := op.checkAbandoned(s); err != nil || s.Empty() {
 			return err
 		}
-		if watch.stalled(s.Buckets+s.Stragglers) || ctx.Err() != nil {
+		if watch.stalled(s.Buckets, s.Stragglers, s.Blockers[handoff.Unfinished]) || ctx.Err() != nil {
 			return fmt.Errorf("%w: %w", cmp.Or(context.Cause(ctx), errStalled), explain(s, trouble))
 		}
 		// No sooner, or a client that is asked to reconnect could come back here.

@@ -50,6 +50,7 @@ type Gateway interface {
 type State struct {
 	handoff.Status
 	Blockers map[reason.Reason]int
+	Examples map[reason.Reason]handoff.Example // of each of those
 	// Connections moved and handoffs aborted since the agent started.
 	Moved, Aborted int
 	// Peers names the other parties of its unfinished handoffs.

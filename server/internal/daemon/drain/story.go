@@ -31,11 +31,15 @@ type story struct {
 type obstacle struct {
 	what string // how much, which changes from moment to moment
 	why  reason.Reason
+	such string // one of them, if it can be named
 }
 
 func (o obstacle) asReason() reason.Reason {
 	if o.what == "" {
 		return o.why
+	}
+	if o.such != "" {
+		return o.why.Code.Becausef("%s (%s), such as %s", o.what, o.why, o.such)
 	}
 	return o.why.Code.Becausef("%s (%s)", o.what, o.why)
 }
@@ -83,7 +87,11 @@ func (s *story) waitFor(obstacles ...obstacle) {
 	for _, o := range obstacles {
 		s.waitingFor = append(s.waitingFor, o.asReason())
 		if s.isNews(o.why) {
-			s.log.Info("the "+s.kind+" is waiting", "reason", o.why.Code.String(), "for", o.asReason().Text)
+			attrs := []any{"reason", o.why.Code.String(), "for", obstacle{what: o.what, why: o.why}.asReason().Text}
+			if o.such != "" {
+				attrs = append(attrs, "such_as", o.such)
+			}
+			s.log.Info("the "+s.kind+" is waiting", attrs...)
 		}
 	}
 }

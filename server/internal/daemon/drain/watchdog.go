@@ -14,15 +14,18 @@ import (
 
 // A watchdog notices when the work that is left stops shrinking.
 type watchdog struct {
-	left  int
+	left  []int
 	since time.Time
 }
 
-func newWatchdog() *watchdog { return &watchdog{left: -1, since: time.Now()} }
+func newWatchdog() *watchdog { return &watchdog{since: time.Now()} }
 
-func (w *watchdog) stalled(left int) bool {
-	if w.left < 0 || left < w.left {
-		w.since = time.Now()
+// stalled takes a count for each kind of work, since one can grow as another is done.
+func (w *watchdog) stalled(left ...int) bool {
+	for i := range left {
+		if w.left == nil || left[i] < w.left[i] {
+			w.since = time.Now()
+		}
 	}
 	w.left = left
 	return w.idle() > stallTimeout
@@ -55,13 +58,17 @@ func (op *Operation) review(w *watchdog, s State, trouble error) {
 func obstacles(s State, trouble error) (all []obstacle) {
 	if s.Buckets > 0 {
 		why := cmp.Or(reason.Other.For(trouble), reason.Busy.Because("their turn has not come"))
-		all = append(all, obstacle{fmt.Sprintf("%d buckets remain", s.Buckets), why})
+		all = append(all, obstacle{what: fmt.Sprintf("%d buckets remain", s.Buckets), why: why})
 	}
 	for _, why := range sorted(s.Blockers) {
-		all = append(all, obstacle{fmt.Sprintf("%d stragglers remain", s.Blockers[why]), why})
+		o := obstacle{what: fmt.Sprintf("%d stragglers remain", s.Blockers[why]), why: why}
+		if example, ok := s.Examples[why]; ok {
+			o.such = example.String()
+		}
+		all = append(all, o)
 	}
 	if s.Handoffs > 0 {
-		all = append(all, obstacle{fmt.Sprintf("%d handoffs are waiting for a peer", s.Handoffs), waitingForPeers(s)})
+		all = append(all, obstacle{what: fmt.Sprintf("%d handoffs are waiting for a peer", s.Handoffs), why: waitingForPeers(s)})
 	}
 	for _, worker := range s.Absent {
 		all = append(all, obstacle{why: reason.NoWorker.Because("worker " + worker + " does not answer the agent, and may have bytes yet to read (resume it, or end it)")})

@@ -5,8 +5,10 @@ import (
 	"maps"
 	"net/netip"
 	"testing"
+	"time"
 
 	"github.com/gopacket/gopacket/layers"
+	"golang.org/x/sys/unix"
 
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
@@ -67,5 +69,31 @@ func TestASYNACKAsksForSegmentsThatFitTheTunnel(t *testing.T) {
 				fate{pass, "sent", asking(min(mss, most))}.check(t, g, g.objects.GateEgress, asking(mss))
 			}
 		}
+	})
+}
+
+func TestNoConnectionBeginsFromPortZeroOrOnASealedTuple(t *testing.T) {
+	g := detachedGate(t)
+	routeAll(g, steering.Route{Kind: steering.Local, Epoch: steering.MaxEpoch}) // a bucket's epoch is no seal
+	eachFamily(t, func(t *testing.T, flow steering.Flow) {
+		expect := func(packet []byte, delivered bool) {
+			t.Helper()
+			want := fate{verdict: drop, counter: "drop_closed_port"}
+			if delivered {
+				want = fate{pass, "delivered", arriving(packet)}
+			}
+			want.check(t, g, g.objects.GateIngress, arriving(fromFront.around(packet)))
+		}
+		syn := segment(flow.Client, flow.Service, layers.TCP{SYN: true}, nil)
+		expect(segment(netip.AddrPortFrom(flow.Client.Addr(), 0), flow.Service, layers.TCP{SYN: true}, nil), false)
+		expect(syn, true)
+
+		var now unix.Timespec
+		must(t, unix.ClockGettime(unix.CLOCK_MONOTONIC, &now))
+		must(t, g.SetFlow(flow, steering.Sealed(time.Duration(now.Nano())+time.Minute)))
+		expect(syn, false)
+		expect(segment(flow.Client, flow.Service, ack, []byte("x")), true)
+		must(t, g.SetFlow(flow, steering.Sealed(time.Duration(now.Nano()))))
+		expect(syn, true)
 	})
 }

@@ -73,6 +73,20 @@ func (c *Conn) List() ([]Socket, error) {
 	return sockets, nil
 }
 
+// Connections is List without the handshakes and TIME_WAITs, of which a flood leaves many.
+func (c *Conn) Connections() ([]Socket, error) {
+	const states = connected &^ (1<<unix.BPF_TCP_SYN_RECV | 1<<unix.BPF_TCP_NEW_SYN_RECV | 1<<unix.BPF_TCP_TIME_WAIT)
+	var sockets []Socket
+	err := c.dump(states, func(r reply) { sockets = append(sockets, r.Socket) })
+	return sockets, err
+}
+
+// AwaitingAccept reports whether any connection is waiting in an accept queue.
+func (c *Conn) AwaitingAccept() (some bool, err error) {
+	err = c.dump(1<<unix.BPF_TCP_LISTEN, func(r reply) { some = some || r.unread > 0 })
+	return some, err
+}
+
 // Listeners returns the port of each listening socket, by its inode.
 func (c *Conn) Listeners() (map[uint32]uint16, error) {
 	ports := map[uint32]uint16{}

@@ -106,6 +106,10 @@ func (k *kernel) List() (all []sockdiag.Socket, _ error) {
 	return all, nil
 }
 
+func (k *kernel) Connections() ([]sockdiag.Socket, error) { return k.List() }
+
+func (*kernel) AwaitingAccept() (bool, error) { return false, nil }
+
 func (k *kernel) Lookup(local, remote netip.AddrPort) (sockdiag.State, error) {
 	defer k.lock()()
 	if k.find(steering.NewFlow(remote, local)) == nil {

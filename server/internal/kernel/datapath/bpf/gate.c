@@ -159,6 +159,8 @@ INLINE int deliver(struct __sk_buff *skb, struct arrival *a)
 	// The sender knows of a later owner, so this host has no right to answer, unless that owner asks it to.
 	if (!a->by.by_flow && !is_copy(a) && bpf_ntohl(a->tunnel.epoch) > route_epoch(a->by.route))
 		return counted(DROP_FUTURE_EPOCH, DROP);
+	if (is_unwanted_syn(&a->tcp, a->by.route, a->by.by_flow))
+		return counted(DROP_CLOSED_PORT, DROP);
 	__u32 state = socket_state(skb, &a->flow, a->type);
 	if (has_holder(a->by.route) && !(a->tcp.flags & TCP_SYN) && !is_connected(state))
 		spin_off(skb, MARK_COPY);

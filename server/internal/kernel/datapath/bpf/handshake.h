@@ -44,6 +44,15 @@ INLINE enum admission admit(struct __sk_buff *skb, __be16 type)
 	return rewrite_tcp(skb, n.payload, TCP_FLAGS_OFFSET, bpf_htons(flags), bpf_htons(flags & ~TCP_ECN_FLAGS)) ? ADMITTED : NOT_REWRITTEN;
 }
 
+// is_unwanted_syn is true of one from port 0, which accept() refuses, so that it leaves a socket
+// that nobody can move; and of one on a tuple that a drain has sealed, as in steering.Sealed.
+INLINE bool is_unwanted_syn(const struct tcp_header *tcp, route_t route, bool by_flow)
+{
+	if (!(tcp->flags & TCP_SYN))
+		return false;
+	return !tcp->src || (by_flow && route_kind(route) == LOCAL && bpf_ktime_get_ns() >> 28 < route_epoch(route));
+}
+
 // clamp_mss makes a SYN-ACK ask for segments that leave room for the tunnel.
 // Linux puts the option first, or after a signature and its padding.
 INLINE bool clamp_mss(struct __sk_buff *skb)

@@ -1,0 +1,19 @@
+# S15: a flood made the agent forget finished connections
+
+**How it showed.** 300 clients waited in a full worker's accept queue, each with a line acknowledged. A SYN flood came and went. A later drain
+exited 0, and reset 246 of them.
+
+**Cause.** The ledger made room by forgetting its oldest handshake, without knowing whether it had finished. No worker reports a socket in an
+accept queue, so the bucket left without it. The same held for a cookie that came back after 10 s, a note that the gate had no room for, and a
+cookie that only the last agent knew of.
+
+**Fix** (`core/handoff/forgotten.go`). Each of those marks the bucket. A marked bucket has the kernel's connections listed once it is held, in a
+handoff or a cession, and what is found stays as a straggler. A report that arrives for such a bucket before the commit aborts the handoff.
+The oldest handshake is now the gateway's oldest and not the bucket's, since a bucket that arrived during a flood had none to spare, and so never got room.
+
+**Tests.** `TestAForgottenHandshakeThatHasFinishedStaysAsAStraggler` and its neighbours; `TestADrainKeepsConnectionsWhoseHandshakesWereForgotten` in the lab.
+
+**Not taken.** Asking the kernel at each eviction misses a handshake that finishes afterwards. Listing at every handoff would add the whole list to each freeze.
+
+**Cost.** A list lengthens a freeze, and only after something was forgotten. Lists are spaced by 10 µs for each connection, unless an accept queue has
+something in it. Their time on a gateway with very many connections has not been measured.

@@ -1,0 +1,14 @@
+# S16: a flood kept real connections from moving
+
+**How it showed.** In a flood of 40,000 SYNs a second, 364 of 497 connections were still on the gateway 30 s into its drain. An empty gateway took 48 s.
+
+**Cause.** Each look at the gateway's state went through 100,000 stragglers twice, on the agent's loop, and each tick did so three times more.
+The sweep ended only 10,000 a second, and each one that ended began a follow-up, for which real stragglers then waited.
+
+**Fix.** Each bucket keeps exact counts (`core/handoff/tally.go`), changed in one place. Handshakes that have had their time go first in a sweep, which hurries
+while there are more. A flooded bucket reports those that have ended once a second. A drain also counts a bucket's leaving as progress, though it adds stragglers.
+
+**Tests.** `TestAFloodsStragglersAreCountedWithoutGoingThroughThem`, `TestAFloodsHandshakesAreEndedSoonAfterTheirTime`.
+In the lab, no connection was left after 30 s, and the empty gateway took 12 s.
+
+**Cost.** In a flooded bucket, the tuple of a straggler that has ended goes back to its owner later.

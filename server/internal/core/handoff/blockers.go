@@ -1,0 +1,132 @@
+package handoff
+
+import (
+	"fmt"
+
+	"github.com/tidewater/relay/server/internal/core/reason"
+	"github.com/tidewater/relay/server/internal/core/steering"
+)
+
+// Unattended is the blocker of a straggler whose worker has no link, or has yet to accept it.
+var Unattended = reason.NoWorker.Because("no worker answers for it")
+
+// Unfinished is the blocker of a straggler that is still in its TCP handshake.
+var Unfinished = reason.Handshake.Because("its handshake is not finished")
+
+var (
+	notTaken = reason.Busy.Because("its bucket's owner has not taken it yet")
+	notRead  = reason.Closed.Because("it has ended, but its application may not have read it all")
+)
+
+// An Example is one straggler, for an operator to begin with.
+type Example struct {
+	Flow    steering.Flow
+	Process int // zero if none is known to have it
+}
+
+func (x Example) String() string {
+	text := fmt.Sprintf("client %v on port %d", x.Flow.Client, x.Flow.Service.Port())
+	if x.Process != 0 {
+		text += fmt.Sprintf(", in process %d", x.Process)
+	}
+	return text
+}
+
+// Blockers counts the stragglers here by the reason that they have not moved, and names one for each reason.
+func (n *Node) Blockers() (map[reason.Reason]int, map[reason.Reason]Example) {
+	counts, examples := map[reason.Reason]int{}, map[reason.Reason]Example{}
+	add := func(why reason.Reason, count int, example func() Example) {
+		if count > 0 && counts[why] == 0 {
+			examples[why] = example()
+		}
+		if count > 0 {
+			counts[why] += count
+		}
+	}
+	for _, b := range n.split {
+		if b.owned() {
+			continue
+		}
+		t := b.tally
+		add(Unfinished, t.unfinished, func() Example { return n.example(b.firstPinned(handshaking)) })
+		add(notTaken, t.over, func() Example { return n.example(b.firstPinned(gone)) })
+		if t.pinned+t.held == t.unfinished+t.over {
+			continue
+		}
+		for _, e := range b.entries {
+			if e.pinned() && e.state != handshaking && e.state != gone || e.followingUp() {
+				add(e.blocker(), 1, func() Example { return n.example(e) })
+			}
+		}
+	}
+	for _, o := range n.unplaced {
+		if n.isUnread(o) {
+			add(notRead, 1, func() Example { return Example{o.Flow, n.processOf(o.Worker)} })
+		}
+	}
+	return counts, examples
+}
+
+// stragglers is the sum of the Blockers.
+func (n *Node) stragglers() (count int) {
+	for _, b := range n.split {
+		if b.owned() {
+			continue
+		}
+		count += b.tally.pinned
+		if b.tally.held == 0 {
+			continue
+		}
+		for _, e := range b.entries {
+			if e.followingUp() {
+				count++
+			}
+		}
+	}
+	for _, o := range n.unplaced {
+		if n.isUnread(o) {
+			count++
+		}
+	}
+	return count
+}
+
+func (e *entry) followingUp() bool {
+	return e.route.Kind == steering.InHandoff && e.lent && e.live() && e.bucket.route.Kind == steering.Forward
+}
+
+func (n *Node) isUnread(o *unplacedReport) bool {
+	return n.sockets[o.Socket] == nil && !n.bucketOf(o.Flow).owned()
+}
+
+func (b *bucket) firstPinned(state entryState) *entry {
+	return find(b.entries, func(e *entry) bool { return e.pinned() && e.state == state })
+}
+
+func (n *Node) example(e *entry) Example {
+	if e.state != served {
+		return Example{Flow: e.flow}
+	}
+	return Example{e.flow, e.worker.process.id}
+}
+
+func (n *Node) processOf(id WorkerID) int {
+	if w := n.worker(id); w != nil {
+		return w.process.id
+	}
+	return 0
+}
+
+func (e *entry) blocker() reason.Reason {
+	switch {
+	case e.state == handshaking:
+		return Unfinished
+	case e.state == unattended:
+		return Unattended
+	case e.state == served && !e.worker.yields():
+		return e.worker.immovable()
+	case e.state == served && e.stays.Given():
+		return e.stays
+	}
+	return notTaken
+}

@@ -1,0 +1,92 @@
+package handoff
+
+import (
+	"time"
+
+	"github.com/tidewater/relay/server/internal/core/reason"
+	"github.com/tidewater/relay/server/internal/core/steering"
+)
+
+// The ledger forgets a handshake when a flood needs the room, or when its cookie is late. Its
+// client may have finished it, or may yet, and then wait in an accept queue where no worker
+// reports it. So a bucket that has forgotten one does not leave until the kernel has been asked.
+
+// makeRoom reports whether b can have one more handshake, after forgetting another if need be.
+func (n *Node) makeRoom(b *bucket) bool {
+	var oldest *entry // a real client answers within a round trip, so that one is the likeliest to be of a flood
+	switch {
+	case b.route.Kind == steering.InHandoff:
+		return true // it takes no more SYNs, so these are its last
+	case len(b.entries) >= maxBucketFlows:
+		oldest = find(b.entries, (*entry).evictable)
+	case n.handshakes >= maxHandshakes:
+		oldest = n.oldestHandshake()
+	default:
+		return true
+	}
+	n.dropped.Handshakes++
+	if oldest == nil {
+		n.mayFinishUnseen(b)
+		return false
+	}
+	n.mayFinishUnseen(oldest.bucket)
+	n.forget(oldest.bucket, func(e *entry) bool { return e == oldest })
+	return true
+}
+
+// evictable reports whether e is a handshake that no peer has been told of, or is about to be.
+func (e *entry) evictable() bool {
+	return e.inLine != nil && !e.lent && e.bucket.route.Kind != steering.InHandoff
+}
+
+func (n *Node) oldestHandshake() *entry {
+	for place := n.line.Front(); place != nil; place = place.Next() {
+		if e := place.Value.(*entry); e.evictable() {
+			return e
+		}
+	}
+	return nil
+}
+
+func (n *Node) mayFinishUnseen(b *bucket) { b.unseenUntil = n.now + handshakeLife }
+
+func (Missed) apply(n *Node) { n.missedUntil = n.now + handshakeLife }
+
+// mayHaveUnseen stays true until the kernel is asked at a time when no forgotten handshake can finish any more.
+func (n *Node) mayHaveUnseen(b *bucket) bool { return n.listedAt < max(b.unseenUntil, n.missedUntil) }
+
+// findUnseen is for buckets that are held, so that no more can finish. A list takes
+// time that a freeze can ill spare, so soon after one, it is made only for an accept queue.
+func (n *Node) findUnseen(buckets ...*bucket) {
+	if find(buckets, n.mayHaveUnseen) != nil {
+		n.do(ListSockets{IfQueued: n.now < n.listedAt+time.Duration(len(n.sockets))*listEvery})
+	}
+}
+
+func (l Listed) apply(n *Node) {
+	n.listedAt = n.now
+	for _, f := range l.Flows {
+		if b := n.bucketOf(f); b.owned() || n.isLeaving(b) {
+			if e := b.entry(f); e == nil || e.evictable() || e.state == ended && e.route.Kind != steering.InHandoff {
+				n.become(n.entryFor(f), unattended)
+			}
+		}
+	}
+}
+
+func (n *Node) isLeaving(b *bucket) bool {
+	if b.route.Kind != steering.InHandoff {
+		return false
+	}
+	s := n.sourceOf(b)
+	return s != nil && s.state == flushing || n.ceding != nil && n.ceding.slot == b.route.Slot
+}
+
+// keepForUnseen calls off the handoff of a bucket in which a worker has
+// accepted a forgotten handshake. Its report was on the way when the queues were seen to be empty.
+func (n *Node) keepForUnseen(f steering.Flow) {
+	b := n.bucketOf(f)
+	if s := n.sourceOf(b); s != nil && !s.followUp && b.entry(f) == nil && n.mayHaveUnseen(b) {
+		s.abort(reason.Handshake.Because("a connection was accepted as its bucket was leaving"))
+	}
+}

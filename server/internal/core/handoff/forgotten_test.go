@@ -1,0 +1,151 @@
+package handoff
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidewater/relay/server/internal/core/steering"
+)
+
+var keptHere = Action(SetFlow{theFlow, steering.Route{Kind: steering.Local}})
+
+// ownAll gives n every bucket.
+func ownAll(n *Node) {
+	for id := range steering.Bucket(n.layout.Buckets) {
+		n.own(n.bucket(id), 5)
+	}
+}
+
+func sendFlood(n *Node, now time.Duration, count int) {
+	for i := range count {
+		n.Step(now, Handshake{Flow: nthFlow(1000 + i), Cookie: true})
+	}
+}
+
+// withQueued answers for a kernel that has theFlow in an accept queue, and returns every action.
+func withQueued(n *Node, now time.Duration, ev Event) (all []Action) {
+	for events := []Event{ev}; len(events) > 0; events = events[1:] {
+		for _, action := range n.Step(now, events[0]) {
+			switch all = append(all, action); a := action.(type) {
+			case ListSockets:
+				events = append(events, Listed{[]steering.Flow{theFlow}})
+			case Flush:
+				events = append(events, Flushed(a))
+			}
+		}
+	}
+	return all
+}
+
+// admitAt is the target's answer to an offer of b, made at the given time.
+func admitAt(n *Node, now time.Duration, b *bucket) Message {
+	n.Step(now, Intend{Moves: []Move{{b.id, there}}})
+	_, version := n.Holdings()
+	n.Step(now, Published{version})
+	n.Step(now, Start{Request: 1, Buckets: []steering.Bucket{b.id}})
+	return from(there, n.sourceOf(b).id, Admit{Handoff: 7})
+}
+
+func TestAForgottenHandshakeThatHasFinishedStaysAsAStraggler(t *testing.T) {
+	const later = time.Hour
+	for how, forget := range map[string]func(*Node) *Node{
+		"a flood pushed it out": func(n *Node) *Node {
+			n.Step(0, Handshake{Flow: theFlow, Cookie: true})
+			sendFlood(n, 0, maxHandshakes)
+			return n
+		},
+		"its bucket was full": func(n *Node) *Node {
+			for b := n.bucketOf(theFlow); len(b.entries) < maxBucketFlows; {
+				b.add(nthFlow(1000 + len(b.entries)))
+			}
+			n.Step(0, Handshake{Flow: theFlow})
+			return n
+		},
+		"its cookie was late": func(n *Node) *Node {
+			n.Step(0, Handshake{Flow: theFlow, Cookie: true})
+			step(n, handshakeTimeout, NoSocket, Tick{})
+			return n
+		},
+		"its note was lost": func(n *Node) *Node { n.Step(0, Missed{}); return n },
+		"the last agent knew of its cookie": func(n *Node) *Node {
+			buckets := map[steering.Bucket]steering.Route{n.layout.Bucket(theFlow): {Kind: steering.Local, Epoch: 5}}
+			n, _ = Recover(Config{Self: here, Layout: n.layout}, 0, Leftovers{Buckets: buckets, SentCookies: true})
+			return n
+		},
+	} {
+		for way, leave := range map[string]func(*Node, *bucket) Event{
+			"a handoff": func(n *Node, b *bucket) Event { return admitAt(n, later, b) },
+			"a cession": func(_ *Node, b *bucket) Event {
+				return Superseded{By: []Owner{{steering.Claim{Bucket: b.id, Epoch: 6}, there}}}
+			},
+		} {
+			n := newNode(0)
+			ownAll(n)
+			n = forget(n)
+			b := n.bucketOf(theFlow)
+			if b.entry(theFlow) != nil {
+				t.Fatalf("%s, but it is remembered", how)
+			}
+			if !slices.Contains(withQueued(n, later, leave(n, b)), keptHere) || n.Status().Stragglers == 0 {
+				t.Errorf("%s, and %s left its socket to be reset", how, way)
+			}
+		}
+	}
+}
+
+func TestTheKernelIsNotAskedForEverySocketMoreThanNeedBe(t *testing.T) {
+	n, b := owner()
+	asks := func(now time.Duration) []Action { n.now, n.out = now, nil; n.findUnseen(b); return n.out }
+	n.Step(0, Opened{Worker: 1, Socket: 1, Flow: neighbour(n)})
+	if got := asks(time.Second); len(got) > 0 {
+		t.Errorf("with nothing forgotten: %+v", got)
+	}
+	n.Step(time.Second, Missed{})
+	n.Step(time.Second, Listed{})
+	if got := asks(time.Second); !slices.Contains(got, Action(ListSockets{IfQueued: true})) {
+		t.Errorf("just after a list: %+v", got)
+	}
+	if got := asks(2 * time.Second); !slices.Contains(got, Action(ListSockets{})) {
+		t.Errorf("a second later: %+v", got)
+	}
+	if n.Step(time.Second+handshakeLife, Listed{}); len(asks(time.Hour)) > 0 {
+		t.Error("it still asks when no forgotten handshake can finish")
+	}
+}
+
+func TestABucketStaysForAForgottenHandshakeThatIsReportedAsItLeaves(t *testing.T) {
+	n, b := owner()
+	n.Step(0, Missed{})
+	n.Step(0, admitAt(n, 0, b))
+	n.Step(0, Flushed{7})
+	n.Step(0, Dumped{Handoff: 7})
+	n.Step(0, Opened{Worker: 1, Socket: 1, Flow: theFlow})
+	n.Step(0, from(there, 7, Vote{}))
+	if n.Step(0, Tick{}); !b.owned() || n.Status().Connections != 1 {
+		t.Errorf("the bucket's route is %+v, with %d connections", b.route, n.Status().Connections)
+	}
+}
+
+func TestAFloodLeavesRoomInABucketThatArrivesDuringIt(t *testing.T) {
+	n := newNode(0)
+	ownAll(n)
+	b := n.bucketOf(theFlow)
+	n.forward(b, there.Addr, 6)
+	sendFlood(n, 0, 2*maxHandshakes)
+	n.own(b, 7)
+	if n.Step(0, Handshake{Flow: theFlow, Cookie: true}); b.entry(theFlow) == nil || n.handshakes != maxHandshakes {
+		t.Errorf("the newest handshake is not among the %d that it remembers", n.handshakes)
+	}
+}
+
+func TestAFloodPushesNoHandshakeOutOfABucketThatIsHeld(t *testing.T) {
+	n := newNode(0)
+	ownAll(n)
+	n.Step(0, Handshake{Flow: theFlow, Cookie: true})
+	n.Step(0, admitAt(n, 0, n.bucketOf(theFlow)))
+	sendFlood(n, 0, 2*maxHandshakes)
+	if !slices.Contains(n.Step(0, Flushed{7}), keptHere) {
+		t.Error("it was forgotten after the kernel could have been asked")
+	}
+}

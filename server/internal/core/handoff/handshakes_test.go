@@ -1,0 +1,133 @@
+package handoff
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidewater/relay/server/internal/core/steering"
+)
+
+// leaveAll makes stragglers of all that n has, in a drain whose target is well.
+func leaveAll(n *Node) {
+	n.Step(0, Admission{Draining: true})
+	for _, b := range n.met {
+		for _, e := range b.entries {
+			n.pin(e)
+		}
+		n.forward(b, there.Addr, 6)
+	}
+	recallAll(n, 0)
+}
+
+func recallAll(n *Node, now time.Duration) {
+	for _, b := range n.met {
+		n.Step(now, from(there, 0, Recall{b.claim()}))
+	}
+}
+
+// tickWithNoSockets is a Tick on a kernel that has nothing. Every offer is refused.
+func tickWithNoSockets(n *Node, now time.Duration) {
+	for _, action := range n.Step(now, Tick{}) {
+		switch a := action.(type) {
+		case Look:
+			var seen Observed
+			for _, f := range a.Flows {
+				seen.Observations = append(seen.Observations, Observation{Flow: f})
+			}
+			n.Step(now, seen)
+		case Message:
+			n.Step(now, from(there, a.ID, Refuse{}))
+		}
+	}
+}
+
+func TestAFloodsStragglersAreCountedWithoutGoingThroughThem(t *testing.T) {
+	n := newNode(0)
+	ownAll(n)
+	sendFlood(n, 0, maxHandshakes)
+	leaveAll(n)
+	for _, b := range n.met {
+		clear(b.entries[1:]) // so that going through them panics
+	}
+	n.nextSweep = time.Hour
+	if has[Message](n.Step(0, Tick{})) {
+		t.Error("a follow-up began, with nothing to move or to tell")
+	}
+	blockers, examples := n.Blockers()
+	if got := n.Status().Stragglers; got != maxHandshakes || blockers[Unfinished] != got || !examples[Unfinished].Flow.Client.IsValid() {
+		t.Errorf("%d stragglers: %v, such as %v", got, blockers, examples)
+	}
+}
+
+func TestAFloodsHandshakesAreEndedSoonAfterTheirTime(t *testing.T) {
+	const flood = maxHandshakes / 4
+	n := newNode(0)
+	ownAll(n)
+	sendFlood(n, 0, flood)
+	leaveAll(n)
+	for now := time.Duration(0); now < handshakeTimeout+time.Second; now += n.TickInterval() {
+		if now > n.met[0].heardUntil-ownerSilence+recallInterval {
+			recallAll(n, now)
+		}
+		if now < handshakeTimeout && n.handshakes != flood {
+			t.Fatalf("only %d were waited for at %v", n.handshakes, now)
+		}
+		tickWithNoSockets(n, now)
+	}
+	if n.handshakes > 0 {
+		t.Errorf("a second after their time, %d are left", n.handshakes)
+	}
+}
+
+func TestOpeningAHandshakeAgainBuysNoTimeFromADrain(t *testing.T) {
+	for name, again := range map[string]Handshake{"a request socket": {Flow: theFlow}, "a cookie": {Flow: theFlow, Cookie: true}} {
+		for _, between := range []KernelState{NoSocket, HalfOpen} {
+			n, _ := owner()
+			n.Step(0, Handshake{Flow: theFlow})
+			leaveAll(n)
+			var actions []Action
+			for now := time.Second; now <= handshakeTimeout; now += time.Second {
+				recallAll(n, now)
+				n.lookedAt = now
+				if now == handshakeTimeout-time.Second {
+					n.Step(now, Observed{[]Observation{{Flow: theFlow, State: between}}})
+					n.Step(now, again)
+				}
+				state := map[bool]KernelState{false: HalfOpen, true: NoSocket}[again.Cookie && now >= handshakeTimeout-time.Second]
+				if actions = n.Step(now, Observed{[]Observation{{Flow: theFlow, State: state}}}); has[Destroy](actions) != (now == handshakeTimeout) {
+					t.Errorf("with %s after state %d, at %v: %+v", name, between, now, actions)
+				}
+			}
+		}
+	}
+}
+
+func TestADrainSealsAStragglersTupleOnlyWhileItsOwnerIsHeard(t *testing.T) {
+	n, b := owner()
+	n.Step(0, Handshake{Flow: theFlow, Cookie: true})
+	leaveAll(n)
+	sealed := func(now time.Duration, want bool, when string) {
+		t.Helper()
+		if got := b.entry(theFlow).route.IsSealed(now); got != want {
+			t.Errorf("%s, sealed = %t", when, got)
+		}
+	}
+	sealed(0, false, "in its first handshake")
+	n.Step(0, Opened{Worker: 1, Socket: 1, Flow: theFlow})
+	sealed(0, true, "once that has finished")
+	n.pin(b.entry(theFlow))
+	sealed(recallInterval, true, "after a follow-up has left it behind")
+	sealed(2*recallInterval, false, "with no word from its owner")
+	recallAll(n, time.Minute)
+	sealed(time.Minute, true, "after a Recall")
+
+	flows := map[steering.Flow]steering.Route{theFlow: b.entry(theFlow).route}
+	next, _ := Recover(Config{Self: here, Layout: n.layout}, time.Minute, Leftovers{Buckets: map[steering.Bucket]steering.Route{b.id: b.route}, Flows: flows})
+	if !next.bucketOf(theFlow).entry(theFlow).live() {
+		t.Error("the next agent took the seal for the end of a TIME_WAIT")
+	}
+
+	n.Step(time.Hour, Admission{})
+	recallAll(n, time.Hour)
+	sealed(time.Hour, false, "after an undrain")
+}
