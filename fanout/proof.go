@@ -17,10 +17,11 @@ func (h *Hub) Meet(ctx context.Context, router Mark) error {
 	if known {
 		return nil
 	}
+	unmarked := seen.Log == 0 || router.Log == 0 // the hub is new, or a router is of an earlier release
 	held, err := h.holds(ctx, seen)
 	if err != nil {
 		return err
-	} else if held && seen.Log != 0 && seen.Log != router.Log {
+	} else if held && !unmarked && seen.Log != router.Log {
 		return errStaleRouter
 	}
 
@@ -38,7 +39,7 @@ func (h *Hub) Meet(ctx context.Context, router Mark) error {
 	if !held {
 		h.head, h.latest, h.expiring = router.Seq, router.Seq, 0
 	}
-	if !held || seen.Log == 0 {
+	if !held || unmarked {
 		h.mark = router
 	}
 	h.run, h.proved = router.Run, map[uint64]uint64{}
@@ -58,7 +59,7 @@ func (h *Hub) holds(ctx context.Context, m Mark) (bool, error) {
 // believes reports whether m is known to be of the history that the hub follows.
 func (h *Hub) believes(m Mark) bool {
 	through, ok := h.proved[m.Run]
-	return m.Log == h.mark.Log && m != lostMark && (m.Run == h.run || ok && m.Seq <= through)
+	return h.mark.Log == 0 || m.Log == h.mark.Log && (m.Run == h.run || ok && m.Seq <= through)
 }
 
 // covers reports whether the hub's own mark proves all that m does.

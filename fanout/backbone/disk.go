@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"strings"
 	"time"
 
 	"github.com/nats-io/nats-server/v2/server"
@@ -33,7 +34,7 @@ func (s *Server) tend(ctx context.Context, in *instance) {
 		}
 		if in != nil {
 			problem := in.nats.Healthz(&server.HealthzOptions{}).Error
-			if problem == "" && in.nats.JetStreamEnabled() {
+			if !strings.Contains(problem, "write error") && in.nats.JetStreamEnabled() {
 				continue
 			} else if broken == nil {
 				slog.Error("the log takes no messages until its disk works", "dir", s.dataDir, "err", problem)

@@ -53,7 +53,7 @@ func (c *Client) newFeed(after fanout.Mark) *Feed {
 	return f
 }
 
-// Done is closed when the client ends, or if the log no longer has the latest message that was
+// Done is closed when the client ends, or if the log has lost the latest message that was
 // delivered. It may then have come back empty or older, so its numbers mean something else.
 func (f *Feed) Done() <-chan struct{} { return f.ctx.Done() }
 
@@ -171,15 +171,12 @@ func (f *Feed) reach(l *link, s survey, stored <-chan *nats.Msg) error {
 	return nil
 }
 
-// check fails unless the log has the marked message.
+// check fails if the log has lost the marked message.
 func (f *Feed) check(l *link, last fanout.Mark) error {
 	var held bool
-	err := l.try(func() error {
-		info, err := l.info()
-		if err != nil {
-			return err
-		}
-		if held, err = l.holds(info, last); held {
+	err := l.try(func() (err error) {
+		var info *jetstream.StreamInfo
+		if held, info, err = l.holds(last); held {
 			f.expire(expiring(info))
 		}
 		return err
@@ -214,18 +211,15 @@ func (f *Feed) receive(l *link, stored *nats.Msg) error {
 func (f *Feed) fetchThrough(l *link, seq uint64) error {
 	for f.last.Seq < seq {
 		var page []fanout.Message
-		errFetch := l.try(func() (err error) {
+		err := l.try(func() (err error) {
 			page, err = l.fetch(f.last.Seq)
 			return err
 		})
-		if errFetch != nil {
-			return errFetch
+		if err == nil {
+			err = f.check(l, f.last) // or the page may be of another history
 		}
-		// If the log has turned over, it is too late to tell. Nobody is led across that gap.
-		if page[0].Seq == f.last.Seq+1 {
-			if err := f.check(l, f.last); err != nil {
-				return err
-			}
+		if err != nil {
+			return err
 		}
 		for _, m := range page {
 			f.advance(m)

@@ -43,45 +43,43 @@ func (l *link) info() (*jetstream.StreamInfo, error) {
 	return stream.CachedInfo(), nil
 }
 
-// Holds reports whether the log is the marked one, and still has the marked message. It makes a client a [fanout.Witness].
+// Holds reports whether the log is the marked one, and has not lost the marked message. It makes a client a [fanout.Witness].
 func (c *Client) Holds(ctx context.Context, m fanout.Mark) (held bool, err error) {
-	err = c.call(ctx, func(l *link) error {
-		info, err := l.info()
-		if err == nil {
-			held, err = l.holds(info, m)
-		}
+	err = c.call(ctx, func(l *link) (err error) {
+		held, _, err = l.holds(m)
 		return err
 	})
 	return held, err
 }
 
-func (l *link) holds(info *jetstream.StreamInfo, m fanout.Mark) (bool, error) {
-	switch {
-	case m.Log != l.log:
-		return false, nil
-	case m.Stamp == 0 || m.Seq == info.State.LastSeq && info.State.Msgs == 0 && m.Stamp == stamp(info.State.LastTime): // purged
-		return true, nil
+func (l *link) holds(m fanout.Mark) (held bool, info *jetstream.StreamInfo, err error) {
+	if m.Log != l.log || m.Stamp == 0 {
+		info, err = l.info()
+		return err == nil && m.Log == l.log, info, err
 	}
 	return l.find(m.Seq, func(stored storedMessage) bool { return stamp(stored.Time) == m.Stamp })
 }
 
-// find reports whether message seq is the expected one. If it is not, and not merely because it was old, the log gets a new identity.
-func (l *link) find(seq uint64, expected func(storedMessage) bool) (bool, error) {
+// find reports whether message seq is the expected one, and if not, gives the log a new identity. One that
+// was discarded for its age passes: whoever needs what followed it will find that gone too.
+func (l *link) find(seq uint64, expected func(storedMessage) bool) (held bool, info *jetstream.StreamInfo, err error) {
 	stored, found, err := l.askLeader(`{"seq":` + strconv.FormatUint(seq, 10) + `}`)
-	if err != nil || found && expected(stored) {
-		return err == nil, err
+	if err != nil {
+		return false, nil, err
 	}
-	info, err := l.info()
-	if err == nil && (found || seq >= info.State.FirstSeq) {
+	if info, err = l.info(); err != nil {
+		return false, nil, err
+	}
+	if held = found && expected(stored) || !found && seq < info.State.FirstSeq; !held {
 		l.disown(info.Config)
 	}
-	return false, err
+	return held, info, nil
 }
 
 // disown gives the log its next identity. All who find the same loss choose the same one.
 func (l *link) disown(config jetstream.StreamConfig) {
 	slog.Error("the log has lost messages, so every subscriber will be ended")
-	config.Metadata = maps.Collect(maps.All(config.Metadata))
+	config.Metadata = maps.Collect(maps.All(config.Metadata)) // which may be nil
 	config.Metadata[identityKey] = strconv.FormatUint(l.log+2, 10)
 	ctx, cancel := context.WithTimeout(l.ctx, linkTimeout/2)
 	defer cancel()
@@ -140,7 +138,7 @@ func (c *Client) testify(l *link) error {
 	if r.log != l.log {
 		return nil
 	}
-	held, err := l.find(r.seq, func(stored storedMessage) bool {
+	held, _, err := l.find(r.seq, func(stored storedMessage) bool {
 		header, err := nats.DecodeHeadersMsg(stored.Header)
 		// Only the words are compared, since NATS changes white space.
 		return err == nil && strings.Join(strings.Fields(header.Get(nats.MsgIdHdr)), "") == strings.Join(strings.Fields(r.id), "")

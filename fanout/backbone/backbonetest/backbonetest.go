@@ -3,6 +3,7 @@ package backbonetest
 
 import (
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/netip"
 	"sync"
@@ -20,6 +21,11 @@ func Start(t testing.TB, retention int64) string {
 	}
 	t.Cleanup(server.Close)
 	return server.Addr().String()
+}
+
+// Host returns a loopback address that nobody else has, so a server can stop there and get its port back.
+func Host() netip.Addr {
+	return netip.AddrFrom4([4]byte{127, 200 + rand.N[byte](50), rand.N[byte](255), 1 + rand.N[byte](250)})
 }
 
 // A Path is a TCP proxy that can hold back or lose what the server sends.
@@ -41,10 +47,7 @@ func NewPath(t testing.TB, server string) *Path {
 	}
 	p := &Path{ln: ln, open: make(chan struct{})}
 	close(p.open)
-	t.Cleanup(func() {
-		ln.Close()
-		p.Break()
-	})
+	t.Cleanup(p.Close)
 	go p.accept(server)
 	return p
 }
@@ -87,6 +90,12 @@ func (p *Path) Break() {
 	p.conns = nil
 	p.mu.Unlock()
 	p.Release()
+}
+
+// Close breaks the path for good.
+func (p *Path) Close() {
+	p.ln.Close()
+	p.Break()
 }
 
 func (p *Path) accept(server string) {

@@ -1,0 +1,119 @@
+package gateway
+
+import (
+	"net/http/httptest"
+	"net/netip"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidewater/relay"
+	"github.com/tidewater/relay/examples/tidewater/auth"
+	"github.com/tidewater/relay/fanout/backbone"
+	"github.com/tidewater/relay/fanout/backbone/backbonetest"
+	"github.com/tidewater/relay/relaytest"
+)
+
+func TestClientsAreToldThatTheBackboneHasLostItsData(t *testing.T) {
+	t.Parallel()
+	start := func(addr netip.AddrPort) *backbone.Server {
+		server, err := backbone.Start(t.Context(), addr, t.TempDir(), backbone.DefaultRetention)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(server.Close)
+		return server
+	}
+	first := start(netip.AddrPortFrom(backbonetest.Host(), 0))
+	w := &world{t: t, backbone: first.Addr().String(), auth: httptest.NewServer(auth.NewService()), Fleet: relaytest.New(t)}
+	t.Cleanup(w.auth.Close)
+	a, b := w.start("a", bare), w.start("b", bare)
+	moves, stays := w.login(a, "t"), w.login(b, "t")
+	before := w.publish("t", "before", 10)
+	moves.want(before...)
+	stays.want(before...)
+
+	a.backbonePath.Close() // so that it is the target that finds out
+	first.Close()
+	start(first.Addr())
+	w.publish("t", "after", 15)
+	w.Move(a, w.start("c", bare))
+	for _, p := range []*peer{moves, stays} {
+		p.want("ERR messages lost")
+		p.wantEOF()
+	}
+	w.login(b, "t").want(w.publish("t", "fresh", 1)...)
+}
+
+func TestAClientThatGrowsSlowDuringUnsubIsNotToldUnsubbed(t *testing.T) {
+	w := newWorld(t)
+	p, watcher := newPeer(t, w.dialNarrow(w.a)), w.login(w.b, "v")
+	p.login("t", "u")
+	messages := w.flood(64)
+	p.send("PUB v read\nUNSUB t\n")
+	watcher.wantPrefix("MSG v ")
+	w.login(w.a, "barrier")
+	w.publish("u", bulk, nearlySlow)
+	w.login(w.a, "barrier")
+	for line := p.read(); line != "ERR slow"; line = p.read() {
+		if line == messages[0] {
+			messages = messages[1:]
+		} else if line != "PUBBED v 65" {
+			t.Fatalf("got %.20q, with %d messages to come", line, len(messages))
+		}
+	}
+}
+
+func TestABacklogThatTheLogHasDiscardedTravels(t *testing.T) {
+	for name, move := range map[string]func(*world){
+		"move":  func(w *world) { w.Move(w.a, w.b) },
+		"abort": func(w *world) { w.Abort(w.a) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorldWith(t, 16<<20, bare)
+			p := w.sleeper()
+			messages := w.flood(32)
+			publisher := w.login(w.start("others", bare))
+			for range 18 { // more than the router keeps, too
+				publisher.publish("other", bulk, 64)
+			}
+			w.login(w.a, "barrier")
+			move(w)
+			p.want(messages...)
+			p.wantNoMore("t")
+		})
+	}
+}
+
+// An aging listener's connections arrive as if their PUB had been tried for much longer, if its time has travelled.
+type aging struct{ relay.Listener }
+
+type agedConn struct{ relay.Conn }
+
+func (a aging) AcceptConn() (relay.Conn, error) {
+	conn, err := a.Listener.AcceptConn()
+	return agedConn{conn}, err
+}
+
+func (c agedConn) State() []byte {
+	state, _ := parseState(c.Conn.State())
+	if state.PublishingMs == 0 {
+		return c.Conn.State()
+	}
+	state.PublishingMs += int64(backbone.PublishTimeout / time.Millisecond)
+	aged, _ := proto.Marshal(state)
+	return aged
+}
+
+// The backbone would have forgotten the first try, and made a second message.
+func TestAMoveDoesNotRestartTheRetriesOfAPub(t *testing.T) {
+	w := newWorldWith(t, backbone.DefaultRetention, func(ln relay.Listener) relay.Listener { return aging{ln} })
+	p, watcher := w.login(w.a), w.login(w.b, "t")
+	w.a.backbonePath.Hold()
+	p.send("PUB t one\n")
+	watcher.want("MSG t 1 one")
+	w.Move(w.a, w.b)
+	p.want("ERR backbone unavailable")
+	watcher.want(p.publish("t", "two", 1)...)
+}

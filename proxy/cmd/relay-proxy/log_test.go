@@ -1,0 +1,64 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"net/netip"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/nats-io/nats.go"
+
+	"github.com/tidewater/relay/fanout/backbone"
+	"github.com/tidewater/relay/fanout/backbone/backbonetest"
+)
+
+func TestOnlyProxiesWithTheSecretReachTheLog(t *testing.T) {
+	t.Setenv(secretVariable, "sesame")
+	addr := netip.AddrPortFrom(backbonetest.Host(), 14222).String()
+	open := func(args ...string) *backbone.Client {
+		o, err := parseOptions(append(args, "--listen="))
+		check(t, err)
+		log, stop, err := openLog(t.Context(), o)
+		check(t, err)
+		t.Cleanup(stop)
+		return log
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	check(t, open("--log-listen", addr, "--data-dir", t.TempDir()).Ping(ctx))
+	check(t, open("--nats", addr).Ping(ctx))
+	check(t, open("--nats", backbonetest.Start(t, 1<<20)).Ping(ctx)) // a log that has yet to be given the secret
+	if _, err := nats.Connect(addr, nats.Timeout(time.Minute)); !errors.Is(err, nats.ErrAuthorization) {
+		t.Errorf("a stranger: %v", err)
+	}
+}
+
+func TestALogThatTheInternetMayReachNeedsAKey(t *testing.T) {
+	for address, allowed := range map[string]bool{"127.0.0.1:1": true, "10.0.0.9:1": true, "0.0.0.0:1": false, "[::]:1": false, "203.0.113.1:1": false} {
+		for _, secret := range []string{"", "sesame"} {
+			t.Setenv(secretVariable, secret)
+			if _, err := parseOptions([]string{"--listen=", "--log-listen", address}); (allowed || secret != "") != (err == nil) {
+				t.Errorf("%s, with secret %q: %v", address, secret, err)
+			}
+		}
+	}
+}
+
+func TestAProxyNoticesThatTheStreamHasGone(t *testing.T) {
+	t.Parallel()
+	addr := backbonetest.Start(t, 1<<20)
+	replaced := make(chan struct{})
+	check(t, watchLog(t.Context(), backbone.NewClient(t.Context(), addr), sync.OnceFunc(func() { close(replaced) })))
+	nc, err := nats.Connect(addr, nats.Timeout(time.Minute))
+	check(t, err)
+	defer nc.Close()
+	_, err = nc.Request("$JS.API.STREAM.DELETE.fanout", nil, time.Minute)
+	check(t, err)
+	select {
+	case <-replaced:
+	case <-time.After(time.Minute):
+		t.Error("it has not noticed")
+	}
+}
