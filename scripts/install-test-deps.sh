@@ -8,6 +8,7 @@ scripts/apt-install.sh \
 	chromium \
 	curl \
 	clang-14 \
+	e2fsprogs \
 	ethtool \
 	frr \
 	gnutls-bin \
