@@ -82,14 +82,21 @@ func (r *room) talk(c *relayws.Conn, m member) {
 		m.write(ctx, c)
 	}()
 	err := r.read(c)
-	if stop(); !errors.Is(err, relay.ErrMoving) {
+	if stop(); !errors.Is(err, relay.ErrMoving) && !m.Slow() {
 		return
 	}
+	if m.Slow() {
+		_ = c.SetWriteDeadline(time.Now().Add(time.Minute)) // for a client that does not read
+	}
 	<-stopped // so that the positions are those of what has been written
+	// Nobody else could send messages that are expiring.
+	if m.Expiring() && c.WriteMessage(relayws.Text, m.Take(nil, fanout.MaxBacklog)) != nil {
+		return
+	}
 	state, _ := json.Marshal(m.Leave())
 	if m.Slow() {
 		defer c.Stay()() // it is closed on purpose
-		_ = c.CloseWithStatus(relayws.StatusPolicyViolation, "too slow")
+		_ = c.CloseWithStatus(relayws.StatusPolicyViolation, "messages were missed")
 		return
 	}
 	_ = c.Handoff(state)

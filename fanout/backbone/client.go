@@ -174,6 +174,9 @@ func (c *Client) redial() {
 	}
 	time.Sleep(redialDelay)
 	l, err := dial(c.ctx, c.addr, c.options)
+	if errors.Is(err, nats.ErrAuthorization) { // a NATS that lets strangers in may refuse a token that it does not know
+		l, err = dial(c.ctx, c.addr, append(slices.Clone(c.options), nats.Token("")))
+	}
 	if err == nil {
 		err = l.try(func() error { return c.testify(l) })
 	}
@@ -193,5 +196,6 @@ func (c *Client) redial() {
 	default:
 		slog.Info("connected to the backbone", "addr", c.addr)
 		c.link = l
+		context.AfterFunc(l.ctx, c.standBy)
 	}
 }

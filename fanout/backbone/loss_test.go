@@ -229,6 +229,19 @@ func TestALossEndsASubscriberThatNeverSawTheLostMessages(t *testing.T) {
 	})
 }
 
+func TestAPublisherThatHasFallenSilentStillReportsALoss(t *testing.T) {
+	onEachSite(t, func(t *testing.T, s *site) {
+		restore := s.backup()
+		path := backbonetest.NewPath(t, s.addr.String())
+		cutOff := join(newHub(t, backbone.NewClient(t.Context(), path.Addr())))
+		path.Hold()
+		publish(t, s.client(), numbered(1, 3)...)
+		s.restart(restore)
+		path.Break()
+		wantEnded(t, cutOff)
+	})
+}
+
 func TestAStreamThatIsMadeAgainUnderLiveLinksEndsSubscribers(t *testing.T) {
 	t.Parallel()
 	s := &site{t: t, own: true, addr: netip.AddrPortFrom(backbonetest.Host(), 0), dir: t.TempDir()}

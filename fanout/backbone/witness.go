@@ -130,6 +130,16 @@ func (c *Client) confirm(r receipt) {
 	}
 }
 
+// standBy makes a new link for a publisher that may have nothing more to say, and may be the only one to know of a loss.
+func (c *Client) standBy() {
+	c.mu.Lock()
+	published := c.confirmed != receipt{}
+	c.mu.Unlock()
+	if published {
+		_, _ = c.connect(c.ctx) // it ends with the client
+	}
+}
+
 // testify looks for the client's latest publication, before a new link carries another.
 func (c *Client) testify(l *link) error {
 	c.mu.Lock()

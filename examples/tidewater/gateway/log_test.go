@@ -3,6 +3,8 @@ package gateway
 import (
 	"net/http/httptest"
 	"net/netip"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -12,22 +14,56 @@ import (
 	"github.com/tidewater/relay/examples/tidewater/auth"
 	"github.com/tidewater/relay/fanout/backbone"
 	"github.com/tidewater/relay/fanout/backbone/backbonetest"
+	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/relaytest"
 )
 
+func startBackbone(t *testing.T, addr netip.AddrPort, dir string) *backbone.Server {
+	server, err := backbone.Start(t.Context(), addr, dir, backbone.DefaultRetention)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(server.Close)
+	return server
+}
+
+func newWorldAround(t *testing.T, log *backbone.Server) *world {
+	w := &world{t: t, backbone: log.Addr().String(), auth: httptest.NewServer(auth.NewService()), Fleet: relaytest.New(t)}
+	t.Cleanup(w.auth.Close)
+	return w
+}
+
+// Every process that is left is in just the state that it would be in if nothing had been published.
+func TestALossThatNobodyRemembersIsNoticed(t *testing.T) {
+	t.Parallel()
+	bug := testkit.KnownBug(t, "L3")
+	dir, backup := t.TempDir(), filepath.Join(t.TempDir(), "log")
+	log := startBackbone(t, netip.AddrPortFrom(backbonetest.Host(), 0), dir)
+	log.Close()
+	if err := os.CopyFS(backup, os.DirFS(dir)); err != nil {
+		t.Fatal(err)
+	}
+	log = startBackbone(t, log.Addr(), dir)
+	w := newWorldAround(t, log)
+	cutOff, gone := w.start("a", bare), w.start("b", bare)
+	p := w.login(cutOff, "t")
+	cutOff.backbonePath.Hold()
+	w.login(gone).publish("t", "forgotten", 1)
+	gone.backbonePath.Close()
+
+	log.Close()
+	startBackbone(t, log.Addr(), backup)
+	cutOff.backbonePath.Break()
+	w.publish("t", "after", 1)
+	if line := p.read(); line != "ERR messages lost" {
+		bug.Errorf("got %q", line)
+	}
+}
+
 func TestClientsAreToldThatTheBackboneHasLostItsData(t *testing.T) {
 	t.Parallel()
-	start := func(addr netip.AddrPort) *backbone.Server {
-		server, err := backbone.Start(t.Context(), addr, t.TempDir(), backbone.DefaultRetention)
-		if err != nil {
-			t.Fatal(err)
-		}
-		t.Cleanup(server.Close)
-		return server
-	}
-	first := start(netip.AddrPortFrom(backbonetest.Host(), 0))
-	w := &world{t: t, backbone: first.Addr().String(), auth: httptest.NewServer(auth.NewService()), Fleet: relaytest.New(t)}
-	t.Cleanup(w.auth.Close)
+	first := startBackbone(t, netip.AddrPortFrom(backbonetest.Host(), 0), t.TempDir())
+	w := newWorldAround(t, first)
 	a, b := w.start("a", bare), w.start("b", bare)
 	moves, stays := w.login(a, "t"), w.login(b, "t")
 	before := w.publish("t", "before", 10)
@@ -36,7 +72,7 @@ func TestClientsAreToldThatTheBackboneHasLostItsData(t *testing.T) {
 
 	a.backbonePath.Close() // so that it is the target that finds out
 	first.Close()
-	start(first.Addr())
+	startBackbone(t, first.Addr(), t.TempDir())
 	w.publish("t", "after", 15)
 	w.Move(a, w.start("c", bare))
 	for _, p := range []*peer{moves, stays} {

@@ -74,7 +74,7 @@ func (s *Server) open(conn relay.Conn) (relay.Handler, error) {
 // into it, replies go with it, and of the messages that the client is still
 // owed, only its positions do, unless the log will not have them.
 func (c *client) Save() ([]byte, error) {
-	if c.topics.Expiring() {
+	if c.topics.Expiring() && c.conn.Backlog() <= fanout.MaxBacklog { // or each move would add to it
 		c.out.spill()
 	}
 	err := c.out.stop()

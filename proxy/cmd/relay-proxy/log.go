@@ -40,6 +40,9 @@ func openLog(starting context.Context, o options) (log *backbone.Client, stop fu
 		return log, func() {}, nil
 	}
 	nc, err := nats.Connect(o.nats, credentials...)
+	if errors.Is(err, nats.ErrAuthorization) { // as the client does
+		nc, err = nats.Connect(o.nats, append(credentials, nats.Token(""))...)
+	}
 	if err != nil {
 		return nil, nil, err
 	}

@@ -8,10 +8,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/nats-io/nats-server/v2/server"
 	"github.com/nats-io/nats.go"
 
 	"github.com/tidewater/relay/fanout/backbone"
 	"github.com/tidewater/relay/fanout/backbone/backbonetest"
+	"github.com/tidewater/relay/internal/testkit"
 )
 
 func TestOnlyProxiesWithTheSecretReachTheLog(t *testing.T) {
@@ -29,9 +31,44 @@ func TestOnlyProxiesWithTheSecretReachTheLog(t *testing.T) {
 	defer cancel()
 	check(t, open("--log-listen", addr, "--data-dir", t.TempDir()).Ping(ctx))
 	check(t, open("--nats", addr).Ping(ctx))
-	check(t, open("--nats", backbonetest.Start(t, 1<<20)).Ping(ctx)) // a log that has yet to be given the secret
 	if _, err := nats.Connect(addr, nats.Timeout(time.Minute)); !errors.Is(err, nats.ErrAuthorization) {
 		t.Errorf("a stranger: %v", err)
+	}
+}
+
+func TestTheSecretDoesNotKeepAProxyOutOfYourOwnNATS(t *testing.T) {
+	t.Setenv(secretVariable, "sesame")
+	own, err := server.NewServer(&server.Options{
+		Host: "127.0.0.1", Port: server.RANDOM_PORT, JetStream: true, JetStreamMaxStore: 1 << 31, JetStreamMaxMemory: 1 << 20, StoreDir: t.TempDir(), NoSigs: true,
+		Users: []*server.User{{Username: "guest", Password: "x"}}, NoAuthUser: "guest",
+	})
+	check(t, err)
+	own.Start()
+	defer own.Shutdown()
+	if !own.ReadyForConnections(time.Minute) {
+		t.Fatal("NATS has not started")
+	}
+	o, err := parseOptions([]string{"--listen=", "--nats", own.ClientURL(), "--route"})
+	check(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	_, _, err = openLog(ctx, o)
+	check(t, err)
+}
+
+// A fleet of 0.1.0 may have given the secret only to its proxies, and must go on working.
+func TestALogWithoutTheSecretIsClosedByProxiesThatHaveIt(t *testing.T) {
+	bug := testkit.KnownBug(t, "S6")
+	t.Setenv(secretVariable, "sesame")
+	addr := backbonetest.Start(t, 1<<20)
+	o, err := parseOptions([]string{"--listen=", "--nats", addr})
+	check(t, err)
+	log, _, err := openLog(t.Context(), o)
+	check(t, err)
+	check(t, log.Ping(t.Context()))
+	if nc, err := nats.Connect(addr, nats.Timeout(time.Minute)); err == nil {
+		nc.Close()
+		bug.Errorf("a stranger has reached the log")
 	}
 }
 
