@@ -53,6 +53,7 @@ func (s *socket) close() {
 	s.state, s.unread = nil, nil
 	s.closed, s.writeClosed = true, true
 	s.interrupt()
+	s.unpinLater()
 	// With SO_LINGER at zero, the application has asked for a reset.
 	if o := s.lingerOption(); o.Onoff != 0 && o.Linger == 0 {
 		s.broken = unix.ECONNABORTED

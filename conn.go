@@ -42,6 +42,9 @@ func (c *conn) State() []byte        { return c.state }
 func (c *conn) LocalAddr() net.Addr  { return net.TCPAddrFromAddrPort(c.socket.service) }
 func (c *conn) RemoteAddr() net.Addr { return net.TCPAddrFromAddrPort(c.socket.client) }
 
+// MaxState is for the layers, which must not let a client make their state too large to travel.
+func (c *conn) MaxState() int { return c.socket.listener.config.MaxState }
+
 func (c *conn) spent() bool { return c.socket.conn != c }
 
 func (c *conn) opError(op string, err error) error {

@@ -81,13 +81,15 @@ type Conn interface {
 
 	// Stay keeps the connection here until release is called, for work whose
 	// state cannot be saved. Meanwhile Read does not return ErrMoving. A move
-	// that was asked for meanwhile begins at the release.
+	// that was asked for meanwhile begins at the release. So that a client
+	// which does not read cannot put that off, the last 256 KiB of output need not wait for it.
 	//
 	// To end a connection that is moving, on purpose, call Stay and then Close.
 	Stay() (release func())
 
 	// Pin keeps the connection here for good, for a protocol that cannot move.
 	// A drain waits for it to end, and gives the reason if it does not.
+	// A second after Close, what is left of it may move.
 	Pin(reason string)
 
 	// CloseWrite ends the outgoing stream after what has been written.

@@ -63,7 +63,7 @@ type socket struct {
 	suspended bool
 	checking  bool // its Adopt awaits an answer
 	ticket    []byte
-	pinned    string      // why it never moves, not even once it is closing
+	pinned    string      // why it does not move, until a while after its Close
 	awaiting  *time.Timer // keeps it out of the queue, for a Yield that is expected
 
 	// For parked conns.

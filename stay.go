@@ -21,6 +21,10 @@ const (
 	maxAskGap = 3 * time.Second
 	// maxYieldWait is how long a client waits if the agent does not answer Available.
 	maxYieldWait = 100 * time.Millisecond
+	// lastPinned is time for a pinned connection to end where it is, once it is closed.
+	lastPinned = time.Second
+	// maxStayingBacklog bounds the output that is kept so that a Stay can end though its client does not read.
+	maxStayingBacklog = 256 << 10
 )
 
 func (c *conn) Stay() (release func()) {
@@ -47,6 +51,22 @@ func (c *conn) Pin(reason string) {
 	})
 }
 
+// unpinLater lets a closed socket move if its client does not close too. No protocol is left to keep it here.
+func (s *socket) unpinLater() {
+	if s.pinned != "" {
+		time.AfterFunc(lastPinned, func() {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.pinned = ""
+		})
+	}
+}
+
+// holdsUpAMove reports whether the current Write is a small one that keeps a Stay from ending.
+func (c *conn) holdsUpAMove() bool {
+	return c.keptWaiting() && len(c.socket.unflushed)+len(c.socket.writing) <= maxStayingBacklog
+}
+
 // declineForNow refuses the pending Yield, and remembers it.
 func (c *conn) declineForNow() {
 	if c.keptWaiting() && !c.socket.unhurried && !c.socket.delayedHere() {
@@ -54,6 +74,7 @@ func (c *conn) declineForNow() {
 	}
 	c.askedAt = time.Now()
 	c.socket.decline(reasonStaying)
+	c.socket.out.interrupt()
 }
 
 // delayedHere reports whether the client is waiting for output, on a connection whose segments

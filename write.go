@@ -89,6 +89,8 @@ func (s *socket) send() bool {
 		// Even if the Yield has been withdrawn: the application is on its way to Handoff.
 		c.unblocked = true
 		c.takeOverWrite()
+	case c.holdsUpAMove():
+		c.takeOverWrite()
 	}
 	return len(s.writing) == 0
 }

@@ -9,39 +9,51 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/tidewater/relay"
+	"github.com/tidewater/relay/internal/layer"
 	"github.com/tidewater/relay/relaytls"
 )
 
+var errMalformed = errors.New("relayhttp: the request is malformed")
+
 // A conn is what net/http serves. It stays from the end of a request's head until
-// the response is complete. At any other time net/http is waiting in Read, with nothing
-// but the start of a head, which the conn has too. So Read can hand it off, and say EOF.
+// the response is complete, and net/http gets no byte of the next request before then.
+// At any other time net/http is waiting in Read, with nothing but the start of a head,
+// which the conn has too. So Read can hand it off, and say EOF.
 type conn struct {
 	net.Conn // inner, without the methods that a hijacker could misuse
 	inner    relay.Conn
 	listener *listener
 	tls      *tls.ConnectionState
+	room     int // for the client's bytes in the saved state
 
 	hijacked atomic.Bool // and not yet used
 
 	mu       sync.Mutex
 	framing  framing
-	release  func()       // of the Stay for a request
-	stream   *eventStream // while a Resumable handler runs
-	saved    *savedStream // if its current request is a stream that has moved here
-	response []byte       // the start of that request's response, whose head the client has had
-	swallow  bool         // the rest of that head is yet to come
+	release  func()       // of its Stay
+	current  *exchange    // nil between requests
+	saved    *savedStream // that has moved here, until its head has been read
+	raw      bool         // it is hijacked or speaks HTTP/2, and has no more exchanges
+	begun    bool         // net/http has had a request on it
+	used     bool         // a server has answered one, here or elsewhere
+	deadline time.Time    // for reading
+	idle     idleness
+	owed     time.Duration // see patience.go
 }
 
 func newConn(l *listener, inner relay.Conn) *conn {
-	c := &conn{Conn: inner, inner: inner, listener: l, tls: tlsState(inner)}
+	c := &conn{Conn: inner, inner: inner, listener: l, tls: tlsState(inner), room: layer.MaxState(inner) / 4 * 3}
 	if inner.Resumed() {
-		c.saved, _ = parseState(inner.State()) // CheckState has vetted it
+		c.saved, c.used, _ = parseState(inner.State()) // CheckState has vetted it
 	}
-	if c.swallow = c.saved != nil; c.swallow {
-		c.release = inner.Stay() // its head is not the client's to be read again elsewhere
+	if c.saved != nil {
+		c.stay() // its head is not the client's to be read again elsewhere
 		inner.Unread(c.saved.head)
+	} else {
+		c.idle.waiting = c.used
 	}
 	return c
 }
@@ -60,11 +72,40 @@ func tlsState(c relay.Conn) *tls.ConnectionState {
 	}
 }
 
+// stay is called with mu held, and so is free.
+func (c *conn) stay() {
+	if c.release == nil {
+		c.release = c.inner.Stay()
+	}
+}
+
+func (c *conn) free() {
+	if c.release != nil {
+		c.release()
+		c.release = nil
+	}
+}
+
 func (c *conn) Read(p []byte) (int, error) {
 	c.pinIfHijacked()
 	for {
-		n, err := c.inner.Read(p)
+		c.mu.Lock()
+		c.beginIdling()
+		raw, part, x, staying := c.raw, c.framing.part, c.current, c.release != nil
+		c.mu.Unlock()
 		switch {
+		case raw || len(p) == 0:
+			return c.inner.Read(p)
+		case part == lost:
+			return 0, errMalformed
+		case part == atEnd:
+			return 0, x.watch()
+		}
+		read := c.inner.Read
+		if staying && (part == inHead || c.listener.server.ReadTimeout <= 0) {
+			read = c.readOwed
+		}
+		switch n, err := read(p); {
 		case n > 0:
 			if n = c.admit(p[:n]); n > 0 {
 				return n, nil
@@ -81,63 +122,58 @@ func (c *conn) Read(p []byte) (int, error) {
 func (c *conn) admit(p []byte) int {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.release == nil && c.framing.part == inHead && len(c.framing.head) == 0 {
+	if c.framing.part == inHead && len(c.framing.head) == 0 {
 		// net/http allows blank lines only after a POST, which may have been served elsewhere.
 		p = p[:copy(p, bytes.TrimLeft(p, "\r\n"))]
 	}
-	n, begun := c.framing.take(p)
-	if n < len(p) {
-		c.inner.Unread(p[n:])
+	n, complete := c.framing.take(p)
+	c.inner.Unread(p[n:])
+	c.endIdling(complete)
+	if complete || len(c.framing.head) > c.room {
+		c.stay()
 	}
-	if begun && bytes.HasPrefix(c.framing.last, []byte("PRI ")) {
+	switch {
+	case !complete:
+	case !c.begun && c.listener.speaksHTTP2(c.framing.head):
+		c.raw = true
 		c.inner.Pin(pinnedForHTTP2)
-	} else if c.framing.part == lost && begun {
-		c.inner.Pin("its client does not speak HTTP")
-	}
-	if begun && c.release == nil {
-		c.release = c.inner.Stay()
+	default:
+		c.current = &exchange{conn: c, head: c.framing.head, request: c.framing.request, resumed: c.saved, stirred: make(chan struct{}, 1)}
+		c.saved, c.begun = nil, true
 	}
 	return n
 }
 
-// move reports whether the connection has gone. If not, it is staying.
+// move hands the connection off between requests, and reports whether it has.
 func (c *conn) move() bool {
 	c.mu.Lock()
-	stream, head, serving := c.stream, c.framing.head, c.release != nil
+	head, used, staying := c.framing.head, c.used, c.release != nil
 	c.mu.Unlock()
-	switch {
-	case stream != nil:
-		return stream.move(head)
-	case serving:
-		return false
+	if !staying {
+		c.inner.Unread(head)
+		_ = c.inner.Handoff(marshalIdle(used)) // if it fails, the connection is closed
 	}
-	c.inner.Unread(head)
-	_ = c.inner.Handoff(format.Wrap(nil, nil)) // if it fails, the connection is closed
-	return true
+	return !staying
 }
 
 func (c *conn) enter(state http.ConnState) {
-	if state == http.StateHijacked {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.framing = framing{part: lost}
-		c.hijacked.Store(true)
-		return // with the request's Stay
-	}
-	if state != http.StateIdle {
-		return
-	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.saved, c.framing.last = nil, nil; c.release != nil && c.framing.part == inHead {
-		c.release()
-		c.release = nil
+	switch {
+	case state == http.StateHijacked:
+		c.stay()
+		c.raw = true
+		c.hijacked.Store(true)
+	case state != http.StateIdle || c.raw:
+	case c.framing.part == atEnd:
+		c.current.over = true
+		c.current.stir()
+		c.framing, c.current, c.used, c.owed = framing{}, nil, true, 0
+		c.free()
+	default: // net/http would take the rest of this request for the next
+		c.stay()
+		c.framing.part = lost
 	}
-}
-
-func (c *conn) pin(reason string) {
-	c.framing.part = lost
-	c.inner.Pin(reason)
 }
 
 func (c *conn) pinIfHijacked() {
@@ -148,36 +184,39 @@ func (c *conn) pinIfHijacked() {
 
 // Movable is for relayws, which has hijacked the connection and can carry its own state.
 func (c *conn) Movable() (inner relay.Conn, release func()) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.inner, c.release
+	return c.inner, func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.free()
+	}
 }
 
 // CloseWrite lets net/http end its last response cleanly.
 func (c *conn) CloseWrite() error { return c.inner.CloseWrite() }
 
-func (c *conn) resuming() *savedStream {
+func (c *conn) Close() error {
+	err := c.inner.Close()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.saved
+	c.current.stir()
+	return err
 }
 
-var errNotResumed = errors.New("relayhttp: a stream that had moved here got another response")
-
-// Write drops the head of a resumed stream's response, if the rest can follow what the client has.
 func (c *conn) Write(p []byte) (int, error) {
-	if c.pinIfHijacked(); !c.swallow {
-		return c.inner.Write(p)
+	c.pinIfHijacked()
+	c.mu.Lock()
+	pass, err := p, error(nil)
+	if c.saved != nil {
+		err = errNotResumed // net/http has refused its head
+	} else if c.current != nil {
+		pass, err = c.current.filter(p)
 	}
-	c.response = append(c.response, p...)
-	head, body, complete := bytes.Cut(c.response, []byte("\r\n\r\n"))
-	if !complete {
+	c.mu.Unlock()
+	if err != nil {
+		return 0, errors.Join(err, c.Close())
+	} else if len(pass) == 0 {
 		return len(p), nil
 	}
-	if !bytes.Contains(head, []byte("\r\n"+resumedHeader+":")) || bytes.Contains(head, []byte("\r\nContent-Encoding:")) {
-		return 0, errors.Join(errNotResumed, c.inner.Close())
-	}
-	c.swallow, c.response = false, nil
-	_, err := c.inner.Write(body)
-	return len(p), err
+	n, err := c.inner.Write(pass)
+	return max(0, n+len(p)-len(pass)), err
 }

@@ -10,7 +10,8 @@
 //   - An HTTP/1 connection moves between requests. Pipelined requests go with it,
 //     and so does one whose headers have only partly arrived. No request is served twice.
 //   - A request that has begun finishes where it began, and a move waits for it. A
-//     handler that may take long, such as a long poll, should watch [Draining].
+//     handler that may take long, such as a long poll, should watch [Draining]. The
+//     server's ReadTimeout and WriteTimeout bound how long a client can make it last.
 //   - A Server-Sent Events stream moves in the middle, if its handler is [Resumable].
 //   - A WebSocket moves, if it was made by a relayws.Upgrader.
 //
@@ -21,4 +22,5 @@
 // asks HTTP/2 clients to reconnect. To keep every client movable, do not offer "h2" in ALPN.
 //
 // To the server's hooks and timeouts, a connection that moves is closed on one host and new on the next.
+// But one that was idle has IdleTimeout for its next request.
 package relayhttp

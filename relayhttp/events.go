@@ -6,13 +6,11 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+
+	"github.com/tidewater/relay/internal/layer"
 )
 
-const (
-	lastEventID = "Last-Event-ID"
-	// resumedHeader shows a conn that the response comes from a Resumable handler. No client sees it.
-	resumedHeader = "Relay-Resumed"
-)
+const lastEventID = "Last-Event-ID"
 
 // Resumable marks a handler of Server-Sent Events as one that carries on after the
 // event that the request's Last-Event-ID header names, as it would for a client that
@@ -25,14 +23,12 @@ const (
 // A stream moves only when its last event had an ID, or it has had none and the request named
 // one. So begin with an ID: "id: 41\n\n" is no event to the client. It cannot move if it is compressed.
 // Lines must end in "\n" or "\r\n".
+//
+// Only a GET with no body is repeated on another host, and only if its head fits in the saved
+// state. Any other request's stream is closed once it has held up a drain for 15 seconds.
 func Resumable(h http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		c := connOf(r.Context())
-		if c == nil || r.ProtoMajor != 1 || r.Method != http.MethodGet || r.ContentLength != 0 {
-			h.ServeHTTP(w, r)
-			return
-		}
-		if s := c.beginStream(w, r.Header.Get(lastEventID)); s != nil {
+		if s := exchangeOf(r.Context()).beginStream(w, r.Header.Get(lastEventID)); s != nil {
 			defer s.end()
 			w = s
 		}
@@ -43,15 +39,15 @@ func Resumable(h http.Handler) http.Handler {
 // Resumed reports whether r is an event stream that has moved here. It has passed the same
 // middleware before, on another host, so a costly check such as a login need not be repeated.
 func Resumed(r *http.Request) bool {
-	c := connOf(r.Context())
-	return c != nil && c.resuming() != nil
+	x := exchangeOf(r.Context())
+	return x != nil && x.resumed != nil
 }
 
 // An eventStream passes on whole events only, so that it can be cut after any write.
 type eventStream struct {
 	http.ResponseWriter
-	conn    *conn
-	resumed bool
+	x        *exchange
+	portable bool // another host could be given its request
 
 	mu      sync.Mutex
 	saved   savedStream
@@ -59,58 +55,66 @@ type eventStream struct {
 	events  bool   // and the response is an event stream that can be cut
 	partial []byte // of the next event
 	placed  bool   // lastID says exactly what the client has
-	release func() // of the Stay while it cannot move
+	spare   func() // stops the watch on a stream that its request keeps here
 	over    bool
 }
 
-// beginStream takes over the request's Stay. It returns nil if a stream has already.
-func (c *conn) beginStream(w http.ResponseWriter, lastID string) *eventStream {
-	c.mu.Lock()
-	if c.stream != nil {
-		c.mu.Unlock()
+// beginStream returns nil if there is no request to stream for, or it has a stream already.
+func (x *exchange) beginStream(w http.ResponseWriter, lastID string) *eventStream {
+	if x == nil {
 		return nil
 	}
-	s := &eventStream{
-		ResponseWriter: w, conn: c, resumed: c.saved != nil,
-		saved: savedStream{c.framing.last, lastID}, placed: lastID != "", release: c.release,
+	x.conn.mu.Lock()
+	if x.stream != nil || x.over {
+		x.conn.mu.Unlock()
+		return nil
 	}
-	c.stream, c.release = s, nil
-	c.mu.Unlock()
-	if s.resumed {
-		// At once, so that net/http frames the body as it did before, however short it is.
-		w.Header().Set(resumedHeader, "1")
-		w.Header().Set("Content-Type", "text/event-stream")
-		s.Flush()
+	s := &eventStream{ResponseWriter: w, x: x, saved: savedStream{x.head, lastID}, placed: lastID != ""}
+	s.portable = x.resumed != nil || x.repeatable && len(x.head)+len(lastID) <= x.conn.room
+	x.stream = s
+	x.conn.mu.Unlock()
+	if x.resumed != nil {
+		s.resume()
 	}
 	return s
+}
+
+// resume has the head written at once, so that net/http frames the body as it did before, however short it is.
+func (s *eventStream) resume() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.Header().Set("Content-Type", "text/event-stream")
+	if s.start(http.StatusOK); s.x.accept() {
+		s.review()
+	} else {
+		s.abort()
+	}
+}
+
+func (s *eventStream) abort() {
+	s.x.keep(true)
+	s.over = true
+	s.x.conn.end()
 }
 
 func (s *eventStream) end() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.stay()
+	s.x.keep(true)
 	if !s.over && len(s.partial) > 0 {
 		_, _ = s.ResponseWriter.Write(s.partial)
 	}
-	s.over = true
-	s.conn.mu.Lock()
-	defer s.conn.mu.Unlock()
-	s.conn.stream, s.conn.release = nil, s.release
+	if s.over = true; s.spare != nil {
+		s.spare()
+	}
+	s.x.conn.mu.Lock()
+	defer s.x.conn.mu.Unlock()
+	s.x.stream = nil
 }
 
-func (s *eventStream) stay() {
-	if s.release == nil {
-		s.release = s.conn.inner.Stay()
-	}
-}
-
-func (s *eventStream) review() {
-	if !s.events || !s.placed {
-		s.stay()
-	} else if s.release != nil {
-		s.release()
-		s.release = nil
-	}
+// review has the connection stay unless the stream could move now, and reports whether it could.
+func (s *eventStream) review() bool {
+	return s.x.keep(s.over || !s.events || !s.placed || !s.portable)
 }
 
 // Unwrap lets an http.ResponseController set deadlines.
@@ -119,10 +123,8 @@ func (s *eventStream) Unwrap() http.ResponseWriter { return s.ResponseWriter }
 func (s *eventStream) WriteHeader(status int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.resumed && status != http.StatusOK && !s.over {
-		s.stay()
-		s.over = true
-		_ = s.conn.inner.Close()
+	if s.x.resumed != nil && status != http.StatusOK && !s.over {
+		s.abort()
 	} else if status < http.StatusOK {
 		s.ResponseWriter.WriteHeader(status)
 	} else {
@@ -134,10 +136,18 @@ func (s *eventStream) start(status int) {
 	if s.started {
 		return
 	}
-	s.started = true
-	s.ResponseWriter.WriteHeader(status)
-	h := s.Header()
-	if status == http.StatusOK && strings.HasPrefix(h.Get("Content-Type"), "text/event-stream") && h.Get("Content-Length")+h.Get("Transfer-Encoding") == "" {
+	if s.started = true; !s.x.hasBegunResponse() {
+		s.ResponseWriter.WriteHeader(status)
+	}
+	h, c := s.Header(), s.x.conn
+	switch {
+	case status != http.StatusOK || !strings.HasPrefix(h.Get("Content-Type"), "text/event-stream"):
+	case !s.portable:
+		s.spare = c.whenHeldUp(layer.HeldUp(c.inner)+c.listener.grace, func() {
+			c.end()
+			s.x.cancel()
+		})
+	case h.Get("Content-Length")+h.Get("Transfer-Encoding") == "":
 		s.events = s.flush() == nil && h.Get("Content-Encoding") == "" // a compressor may decide only now
 	}
 	s.review()
@@ -150,17 +160,18 @@ func (s *eventStream) Flush() { _ = s.FlushError() }
 func (s *eventStream) FlushError() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.over {
+	if s.over || s.x.deaf.Load() {
 		return net.ErrClosed
 	}
 	s.start(http.StatusOK)
+	defer s.review() // middleware may have held the head back until now
 	return s.flush()
 }
 
 func (s *eventStream) Write(p []byte) (int, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.over {
+	if s.over || s.x.deaf.Load() {
 		return 0, net.ErrClosed
 	}
 	if s.start(http.StatusOK); !s.events {
@@ -203,18 +214,17 @@ func (s *eventStream) scan() (whole int) {
 	return whole
 }
 
-// move is called by the Read with which net/http watches for the client's end.
-func (s *eventStream) move(pipelined []byte) (gone bool) {
+// move reports whether the connection has gone. If not, it is staying.
+func (s *eventStream) move() (gone bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.release != nil {
+	if !s.review() {
 		return false
 	}
 	if s.over = true; s.flush() != nil {
-		s.stay() // it is the failed write that ends it, and not the move
+		s.x.keep(true) // it is the failed write that ends it, and not the move
 		return true
 	}
-	s.conn.inner.Unread(pipelined)
-	_ = s.conn.inner.Handoff(s.saved.marshal())
+	_ = s.x.conn.inner.Handoff(s.saved.marshal())
 	return true
 }

@@ -145,3 +145,50 @@ func TestARefusalAfterAMoveEndsTheStreamAndIsNoPartOfIt(t *testing.T) {
 		})
 	}
 }
+
+func TestAStreamMovesThoughItsMiddlewareHasBegunTheResponse(t *testing.T) {
+	for name, c := range map[string]struct {
+		begin    func(http.ResponseWriter)
+		preamble string
+	}{
+		"with a flush":     {begin: func(w http.ResponseWriter) { w.(http.Flusher).Flush() }},
+		"with its status":  {begin: func(w http.ResponseWriter) { w.WriteHeader(http.StatusOK) }},
+		"with a greeting":  {begin: func(w http.ResponseWriter) { fmt.Fprint(w, "data: hello\n\n") }, preamble: "data: hello\n\n"},
+		"with early hints": {begin: func(w http.ResponseWriter) { w.WriteHeader(http.StatusEarlyHints) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newSite(t, false, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				w.Header().Set("Content-Type", "text/event-stream")
+				c.begin(w)
+				ticker.ServeHTTP(w, r)
+			}))
+			client := s.dial()
+			client.send(get("/"))
+			body := client.response()
+			if body == http.NoBody { // the hints
+				body = client.response()
+			}
+			expectText(t, body, c.preamble)
+			s.expectTicksThroughMoves(body)
+		})
+	}
+}
+
+func TestMiddlewareThatSendsTheHeadAndThenRefusesAddsNothingToAStream(t *testing.T) {
+	s := newSite(t, false, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Type", "text/event-stream")
+		if w.(http.Flusher).Flush(); relayhttp.Resumed(r) {
+			fmt.Fprint(w, "data: no\n\n")
+		} else {
+			idle(nil, "id: 1\n\n", nil).ServeHTTP(w, r)
+		}
+	}))
+	c := s.dial()
+	c.send(get("/"))
+	expectText(t, c.response(), "id: 1\n\n")
+	s.move()
+	if rest, err := io.ReadAll(c.r); strings.TrimSpace(string(rest)) != "" || err != nil {
+		t.Fatalf("the client got %q, %v", rest, err)
+	}
+}

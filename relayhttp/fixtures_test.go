@@ -27,14 +27,21 @@ type site struct {
 }
 
 func newSite(t *testing.T, secure bool, handler http.Handler, options ...relayhttp.Option) *site {
+	return newSiteWith(t, secure, relay.ListenConfig{}, nil, &http.Server{Handler: handler}, options...)
+}
+
+// newSiteWith shares server between the workers, as between two ports. wrap may be nil.
+func newSiteWith(t *testing.T, secure bool, listen relay.ListenConfig, wrap func(relay.Listener) relay.Listener, server *http.Server, options ...relayhttp.Option) *site {
 	s := &site{Fleet: relaytest.New(t), t: t}
 	config, client := layertest.Configs()
 	config.NextProtos = []string{"h2", "http/1.1"}
-	server := &http.Server{Handler: handler} // shared, as between two ports
 	for i := range s.workers {
-		ln := s.Listen()
+		ln := s.ListenWith(listen)
 		if secure {
 			ln, s.tls = relaytls.NewListener(ln, config), client
+		}
+		if wrap != nil {
+			ln = wrap(ln)
 		}
 		s.workers[i] = ln
 		go func() { _ = relayhttp.Serve(server, ln, options...) }()

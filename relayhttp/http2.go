@@ -47,8 +47,15 @@ func (h *http2Server) Accept() (net.Conn, error) {
 	}
 }
 
+// speaksHTTP2 reports whether net/http takes a connection's first head for the start of unencrypted HTTP/2.
+func (l *listener) speaksHTTP2(head []byte) bool {
+	p := l.server.Protocols
+	return p != nil && p.UnencryptedHTTP2() && string(head) == "PRI * HTTP/2.0\r\n\r\n"
+}
+
 func (l *listener) serveHTTP2(c *conn) {
-	c.pin(pinnedForHTTP2)
+	c.raw = true
+	c.inner.Pin(pinnedForHTTP2)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.http2 == nil {

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"time"
 
 	"github.com/tidewater/relay"
 )
@@ -25,12 +26,12 @@ func WithGoAway() Option { return Option{func(l *listener) { l.goAway = true }} 
 // To restart without dropping clients, call ln.Retire: Shutdown closes idle connections.
 func Serve(server *http.Server, ln relay.Listener, options ...Option) error {
 	prepare(server)
-	l := &listener{Listener: ln, server: server}
+	l := &listener{Listener: ln, server: server, grace: defaultGrace}
 	for _, option := range options {
 		option.apply(l)
 	}
 	ln.CheckState(func(state []byte) error {
-		_, err := parseState(state)
+		_, _, err := parseState(state)
 		return err
 	})
 	ctx, stop := context.WithCancel(context.Background())
@@ -55,6 +56,7 @@ type listener struct {
 	relay.Listener
 	server *http.Server
 	goAway bool
+	grace  time.Duration
 
 	mu    sync.Mutex
 	http2 *http2Server // for the connections since the last drain
@@ -117,8 +119,13 @@ type handler struct{ next http.Handler }
 func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if c := connOf(r.Context()); c != nil {
 		r.TLS = c.tls
-		if saved := c.resuming(); saved != nil {
-			r.Header.Set(lastEventID, saved.lastID)
+		x, ok := c.claim(r)
+		if !ok {
+			panic(http.ErrAbortHandler) // closes the connection, and logs nothing
+		}
+		if x != nil {
+			x.prepare(r)
+			defer x.finish()
 		}
 	}
 	if h.next == nil {

@@ -21,3 +21,11 @@ func baseOf(c relay.Conn) base {
 	b, _ := c.(base)
 	return b
 }
+
+// MaxState returns the size of the largest state that may travel with c, counting that of every layer.
+func MaxState(c relay.Conn) int {
+	if b, ok := baseOf(c).(interface{ MaxState() int }); ok {
+		return b.MaxState()
+	}
+	return 1 << 20 // ListenConfig's default
+}

@@ -1,0 +1,284 @@
+package relayhttp_test
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tidewater/relay"
+	"github.com/tidewater/relay/internal/layer"
+	"github.com/tidewater/relay/internal/layer/layertest"
+	"github.com/tidewater/relay/relayhttp"
+	"github.com/tidewater/relay/relayws"
+)
+
+var badTrailers = map[string]string{"LF LF": "X: y\n\n", "LF CRLF": "X: y\n\r\n", "CRLF LF": "X: y\r\n\n", "LF": "\n"}
+
+func TestNothingIsServedBehindATrailerThatNetHTTPWouldReadPast(t *testing.T) {
+	for name, trailer := range badTrailers {
+		t.Run(name, func(t *testing.T) {
+			var served atomic.Int32
+			s := newSite(t, false, describe(&served))
+			c := s.dial()
+			c.send(chunked + "0\r\n" + trailer + get("/next"))
+			if got, _ := io.ReadAll(io.LimitReader(c.response(), 100)); !strings.HasPrefix(string(got), "/chunked") {
+				t.Fatalf("got %q", got)
+			}
+			if _, err := c.r.Peek(1); !errors.Is(err, io.EOF) || served.Load() != 1 {
+				t.Errorf("%d requests were served, and then came %v", served.Load(), err)
+			}
+		})
+	}
+}
+
+func TestOnlyOneWholeRequestCanBeResumed(t *testing.T) {
+	ln := layertest.NewListener()
+	defer ln.Close()
+	go func() { _ = relayhttp.Serve(&http.Server{Handler: http.NotFoundHandler()}, ln) }()
+	c := ln.Dial()
+	fmt.Fprint(c, get("/"))
+	expectText(t, c, "HTTP/1.1 404") // so CheckState has been called
+	for head, good := range map[string]bool{get("/"): true, "": false, "GET /private": false, get("/") + "GET": false, chunked: false} {
+		var e layer.Encoder
+		e.Bytes([]byte(head))
+		e.Bytes([]byte("1"))
+		if err := ln.Check(layer.Format{Name: "relayhttp", Version: 1}.Wrap(e, nil)); good != (err == nil) {
+			t.Errorf("a stream with the head %q: %v", head, err)
+		}
+	}
+}
+
+func TestResumedIsTrueOfOneRequestAlone(t *testing.T) {
+	first := make(chan *http.Request, 1)
+	mux := http.NewServeMux()
+	stream := idle(nil, "id: 1\n\n", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, relayhttp.Resumed(<-first)) })
+	mux.Handle("/events", stream)
+	mux.HandleFunc("/first", func(_ http.ResponseWriter, r *http.Request) { first <- r })
+	mux.HandleFunc("/last", func(w http.ResponseWriter, r *http.Request) { fmt.Fprint(w, relayhttp.Resumed(r)) })
+	s := newSite(t, false, mux)
+	c := s.dial()
+	c.send(get("/first") + get("/events") + get("/last"))
+	c.expect("")
+	body := c.response()
+	expectText(t, body, "id: 1\n\n")
+	s.move()
+	if rest, err := io.ReadAll(body); string(rest) != "false" || err != nil {
+		t.Fatalf("got %q, %v", rest, err)
+	}
+	c.expect("false")
+}
+
+func TestAWebSocketMovesThoughItsHandlerWasMarkedResumable(t *testing.T) {
+	echo := func(c *relayws.Conn) {
+		if _, err := io.Copy(c, c); errors.Is(err, relay.ErrMoving) {
+			_ = c.Handoff(nil)
+		}
+	}
+	upgrader := &relayws.Upgrader{MovedIn: echo}
+	s := newSiteWith(t, false, relay.ListenConfig{}, upgrader.Listener, &http.Server{
+		Handler: relayhttp.Resumable(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if c, err := upgrader.Upgrade(w, r); err == nil {
+				defer c.Close()
+				echo(c)
+			}
+		})),
+	})
+	c := s.dial()
+	c.send("GET / HTTP/1.1\r\nHost: a\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n" +
+		"Sec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\nSec-WebSocket-Version: 13\r\n\r\n")
+	c.expect("")
+	s.move()
+	c.send("\x82\x81\x00\x00\x00\x00x")
+	expectText(t, c.r, "\x82\x01x")
+}
+
+// drain asks until the first worker has no connection left.
+func (s *site) drain() {
+	s.t.Helper()
+	var err error
+	for began := time.Now(); s.Count(s.workers[0]) > 0; time.Sleep(5 * time.Millisecond) {
+		if time.Since(began) > 20*time.Second {
+			s.t.Fatalf("the connection has neither moved nor ended: %v", err)
+		}
+		err = s.TryMove(s.workers[0], s.workers[1])
+	}
+}
+
+// ticker sends an event every millisecond until a write fails, whatever becomes of its request.
+var ticker = relayhttp.Resumable(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set("Content-Type", "text/event-stream")
+	var n int
+	_, _ = fmt.Sscan(r.Header.Get("Last-Event-ID"), &n)
+	for n++; ; n++ {
+		fmt.Fprintf(w, "id: %d\n\n", n)
+		if http.NewResponseController(w).Flush() != nil {
+			return
+		}
+		time.Sleep(time.Millisecond)
+	}
+}))
+
+// expectTicksThroughMoves reads a ticker's stream while it moves there and back.
+func (s *site) expectTicksThroughMoves(body io.Reader) {
+	s.t.Helper()
+	for n := 1; n <= 200; n++ {
+		if expectText(s.t, body, fmt.Sprintf("id: %d\n\n", n)); n%50 == 10 {
+			s.move()
+		}
+	}
+}
+
+func TestAStreamMovesWhateverItsClientSendsBehindIt(t *testing.T) {
+	for name, more := range map[string]string{"a byte": "G", "a blank line": "\r\n", "requests": strings.Repeat(get("/"), 1000), "a FIN": ""} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			eachStack(t, func(t *testing.T, secure bool) {
+				s := newSite(t, secure, ticker)
+				c := s.dial()
+				if c.send(get("/") + more); more == "" {
+					must(t, c.Conn.(interface{ CloseWrite() error }).CloseWrite())
+				}
+				s.expectTicksThroughMoves(c.response())
+			})
+		})
+	}
+}
+
+func TestAStreamEndsIfItsClientBreaksOffATLSRecord(t *testing.T) {
+	s := newSite(t, true, ticker)
+	c := s.dial()
+	c.send(get("/"))
+	expectText(t, c.response(), "id: 1\n\n")
+	beneath := c.Conn.(*tls.Conn).NetConn().(*net.TCPConn)
+	fmt.Fprint(beneath, "\x17")
+	must(t, beneath.CloseWrite())
+	if _, err := io.Copy(io.Discard, beneath); errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Error("the stream went on, and could never have moved")
+	}
+}
+
+func TestNoRequestHoldsUpADrainOfAServerWithNoTimeouts(t *testing.T) {
+	const long = 1 << 20
+	padded := func(size int) string { return "GET /events HTTP/1.1\r\nHost: a\r\nX: " + strings.Repeat("x", size) }
+	for name, c := range map[string]struct {
+		request  string
+		answered bool
+		maxState int
+	}{
+		"not HTTP":                {request: "hello\r\n\r\n", answered: true},
+		"the method PRI":          {request: "PRI / HTTP/1.1\r\nHost: a\r\n\r\n", answered: true},
+		"the preface of HTTP/2":   {request: "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", answered: true},
+		"a long, unfinished head": {request: padded(long)},
+		"one over a low MaxState": {request: padded(70 << 10), maxState: 64 << 10},
+		"a stream's long head":    {request: padded(long) + "\r\n\r\n", answered: true},
+		"a stream's long ID":      {request: "GET /events HTTP/1.1\r\nHost: a\r\nLast-Event-ID: " + strings.Repeat("x", long/2) + "\r\n\r\n", answered: true},
+		"a stream with a body":    {request: "GET /events HTTP/1.1\r\nHost: a\r\nContent-Length: 1\r\n\r\nx", answered: true},
+		"a stream by HEAD":        {request: "HEAD /events HTTP/1.1\r\nHost: a\r\n\r\n", answered: true},
+		"a stream by POST":        {request: "POST /events HTTP/1.1\r\nHost: a\r\n\r\n", answered: true},
+		"a body that never comes": {request: "POST / HTTP/1.1\r\nHost: a\r\nExpect: 100-continue\r\nContent-Length: 1\r\n\r\n", answered: true},
+		"a trailer with no end":   {request: chunked + "0\r\nX: y\r\n"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			mux := http.NewServeMux()
+			mux.Handle("/events", idle(nil, ": hello\n\nid: 1\n\n", func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }))
+			mux.Handle("/", describe(new(atomic.Int32)))
+			s := newSiteWith(t, true, relay.ListenConfig{MaxState: c.maxState}, nil, &http.Server{Handler: mux}, relayhttp.WithGrace(150*time.Millisecond))
+			client := s.dial()
+			if client.send(c.request); c.answered {
+				_, err := client.r.Peek(1)
+				must(t, err)
+			} else {
+				time.Sleep(300 * time.Millisecond) // usually enough for it to be read
+			}
+			s.drain()
+		})
+	}
+}
+
+func TestABodyThatTricklesIsEndedAndOneThatArrivesIsNot(t *testing.T) {
+	for name, c := range map[string]struct {
+		piece       int
+		readTimeout time.Duration
+		served      bool
+	}{"a trickle": {1, 0, false}, "a trickle within ReadTimeout": {1, time.Hour, true}, "an upload": {2 << 10, 0, true}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const pieces, grace = 50, 3200 * time.Millisecond // no one pause of the test counts for as much
+			begun := make(chan struct{})
+			s := newSiteWith(t, false, relay.ListenConfig{}, nil, &http.Server{ReadTimeout: c.readTimeout, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				close(begun)
+				_, err := io.Copy(io.Discard, r.Body)
+				fmt.Fprint(w, err)
+			})}, relayhttp.WithGrace(grace))
+			client := s.dial()
+			client.send(fmt.Sprintf("POST / HTTP/1.1\r\nHost: a\r\nContent-Length: %d\r\n\r\n", pieces*c.piece))
+			<-begun
+			for range pieces {
+				_ = s.TryMove(s.workers[0], s.workers[1])
+				time.Sleep(grace * 3 / 2 / pieces)
+				_, _ = client.Write(make([]byte, c.piece))
+			}
+			if c.served {
+				client.expect("<nil>")
+			} else if _, err := client.r.Peek(1); err == nil {
+				t.Error("the request was answered")
+			}
+		})
+	}
+}
+
+func TestAClientThatReadsNoAnswersMovesAndGetsThemAll(t *testing.T) {
+	const requests = 400
+	page := strings.Repeat("x", 32<<10)
+	var served atomic.Int32
+	s := newSite(t, false, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		served.Add(1)
+		fmt.Fprint(w, page)
+	}))
+	c := s.dial()
+	c.send(strings.Repeat(get("/"), requests))
+	for last := int32(0); last == 0 || last != served.Load(); time.Sleep(200 * time.Millisecond) {
+		last = served.Load() // until the socket is full
+	}
+	s.drain()
+	for range requests {
+		c.expect(page)
+	}
+}
+
+func TestAPinnedConnectionMovesOnceTheServerHasClosedIt(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, false, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		if c, _, err := http.NewResponseController(w).Hijack(); err == nil {
+			fmt.Fprint(c, "bye")
+			_ = c.Close()
+		}
+	}))
+	c := s.dial()
+	c.send(get("/"))
+	expectText(t, c.r, "bye")
+	s.drain()
+}
+
+func TestUnencryptedHTTP2WorksAndIsNamed(t *testing.T) {
+	protocols := new(http.Protocols)
+	protocols.SetUnencryptedHTTP2(true)
+	s := newSiteWith(t, false, relay.ListenConfig{}, nil, &http.Server{Handler: describe(new(atomic.Int32)), Protocols: protocols})
+	transport := &http.Transport{Protocols: protocols, DialContext: func(context.Context, string, string) (net.Conn, error) { return s.Dial(s.workers[0]), nil }}
+	defer transport.CloseIdleConnections()
+	response, err := (&http.Client{Transport: transport}).Get("http://scores.test/two")
+	must(t, err)
+	defer response.Body.Close()
+	expectText(t, response.Body, "/two")
+	s.expectToStay("it uses HTTP/2")
+}
