@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater/relay/internal/workerlink"
 	"github.com/tidewater/relay/relaytest"
 )
 
@@ -165,4 +166,44 @@ func TestARestartKeepsConnections(t *testing.T) {
 		start(t, f)
 		check(t, errors.Join(old.Process.Signal(syscall.SIGTERM), old.Wait()))
 	}, newClient(t, f.Dial(old)))
+}
+
+// A worker that waited for such an agent would give the link up, and stall its clients with each new one.
+func TestAnAgentThatDoesNotReadHoldsUpNoClient(t *testing.T) {
+	dir, err := os.MkdirTemp("", "agent") // t.TempDir can be too long for a socket's name
+	check(t, err)
+	defer os.RemoveAll(dir)
+	agent, err := net.ListenUnix("unix", &net.UnixAddr{Net: "unix", Name: filepath.Join(dir, "agent.sock")})
+	check(t, err)
+	defer agent.Close()
+	cmd := exec.Command("python3", script(t), "0")
+	cmd.Env = append(cmd.Environ(), "RELAY_AGENT="+agent.Addr().String())
+	check(t, cmd.Start())
+	defer func() { _, _ = cmd.Process.Kill(), cmd.Wait() }()
+	check(t, agent.SetDeadline(time.Now().Add(time.Minute)))
+	conn, err := agent.AcceptUnix()
+	check(t, err)
+	link := workerlink.New(conn)
+	defer link.Close()
+	hello, listener, err := link.Receive()
+	check(t, err)
+	workerlink.CloseDescriptor(listener)
+
+	const clients = 600 // their reports are more than the link can hold
+	for range clients {
+		conn, err := net.Dial("tcp", fmt.Sprint("127.0.0.1:", hello.GetHello().GetPort()))
+		check(t, err)
+		defer conn.Close()
+		c := newClient(t, conn)
+		c.send("x\n")
+		c.expect("x")
+	}
+	for opened := 0; opened < clients; {
+		m, _, err := link.Receive()
+		if err != nil {
+			t.Fatalf("after %d reports: %v", opened, err)
+		} else if m.GetOpened() != nil {
+			opened++
+		}
+	}
 }

@@ -12,7 +12,7 @@ import types
 
 MAX_MESSAGE = 32 << 20
 MAX_RIGHTS = 253
-SEND_TIMEOUT = 1  # seconds for which an agent that is not reading may hold us up
+MAX_QUEUED = 256 << 20  # bytes that may wait for an agent that is not reading
 
 # Each message's fields, in the order of their numbers, which start at 1.
 CARGO = dict(state=bytes, unread=bytes, unflushed=bytes, resumed=int, write_closed=int, closed=int)
@@ -85,11 +85,13 @@ def decode(schema, data):
 
 
 class Link:
-    """One connection to the agent. After any failure, receive raises OSError."""
+    """One connection to the agent. It never waits. After any failure, receive raises OSError."""
 
     def __init__(self, path):
         self.sock = socket.socket(socket.AF_UNIX)
-        self.sock.settimeout(SEND_TIMEOUT)
+        self.sock.setblocking(False)
+        self.queue = collections.deque()  # of frames, each with its files
+        self.queued = 0  # bytes
         self.pending = bytearray()
         self.fds = collections.deque()
         try:
@@ -98,19 +100,48 @@ class Link:
             self.sock.close()
             raise
 
-    def send(self, kind, fds=(), **values):
+    def send(self, kind, socks=(), **values):
         number, schema = BODIES[kind]
         message = field(number, encode(schema, values))
         frame = struct.pack(">I", len(message)) + message
+        # A file keeps its socket's descriptor open until its turn, and needs none of its own.
+        self.queue.append((memoryview(frame), [sock.makefile("rb", 0) for sock in socks]))
+        self.queued += len(frame)
+        self.flush()
+
+    def flush(self):
+        """Sends what there is room for. While the queue is not empty, call it when there is more."""
         try:
-            sent = socket.send_fds(self.sock, [frame], fds) if fds else 0
-            self.sock.sendall(frame[sent:])
+            while self.queue:
+                frame, files = self.queue[0]
+                fds = [file.fileno() for file in files]
+                sent = socket.send_fds(self.sock, [frame], fds) if fds else self.sock.send(frame)
+                self.queued -= sent
+                self.pop()
+                if sent < len(frame):
+                    self.queue.appendleft((frame[sent:], []))
+        except BlockingIOError:
+            if self.queued > MAX_QUEUED:
+                self.fail()
         except OSError:
-            self.sock.shutdown(socket.SHUT_RDWR)
+            self.fail()
+
+    def pop(self):
+        for file in self.queue.popleft()[1]:
+            file.close()
+
+    def fail(self):
+        """An agent that has missed one message can trust none that follow."""
+        self.sock.shutdown(socket.SHUT_RDWR)
+        while self.queue:
+            self.pop()
 
     def receive(self):
         """Reads once, and yields the kind and the body of each whole message."""
-        data, fds, flags, _ = socket.recv_fds(self.sock, 1 << 16, MAX_RIGHTS)
+        try:
+            data, fds, flags, _ = socket.recv_fds(self.sock, 1 << 16, MAX_RIGHTS)
+        except BlockingIOError:
+            return
         self.fds.extend(fds)
         if not data or flags & socket.MSG_CTRUNC:
             raise OSError("the link has ended, or lost a descriptor")
@@ -137,6 +168,7 @@ class Link:
         return kind, body
 
     def close(self):
+        self.fail()
         self.sock.close()
         while self.fds:
             os.close(self.fds.pop())

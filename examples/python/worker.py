@@ -105,9 +105,14 @@ class Worker:
         self.watch(c.sock, 0)
         return self.connections.pop(c.cookie)
 
-    def send(self, kind, fds=(), **values):
+    def send(self, kind, socks=(), **values):
         if self.link:
-            self.link.send(kind, fds, **values)
+            self.link.send(kind, socks, **values)
+            self.watch_link()
+
+    def watch_link(self):
+        events = selectors.EVENT_READ | selectors.EVENT_WRITE * bool(self.link.queue)
+        self.selector.modify(self.link.sock, events, self.hear)
 
     def report(self, c):
         self.send("opened", socket=c.cookie, client=c.client, service=c.service, epoch=c.epoch)
@@ -118,14 +123,14 @@ class Worker:
         except OSError:
             return
         self.watch(self.link.sock, selectors.EVENT_READ, self.hear)
-        proof = [self.listener.fileno()] if self.listener else []
+        proof = [self.listener] if self.listener else []
         facts = dict(port=self.port, capacity=self.capacity, listening=len(proof), beacon=self.name.encode())
         self.send("hello", proof, version=VERSION, **facts)
         for c in self.connections.values():
             self.report(c)
         for c in self.connections.values():
             if c.suspended:
-                self.send("suspended", [c.sock.fileno()], handoff=c.handoff, socket=c.cookie, ticket=c.ticket)
+                self.send("suspended", [c.sock], handoff=c.handoff, socket=c.cookie, ticket=c.ticket)
         self.send("ready")
         if self.listener is None:
             self.send("retire")
@@ -133,8 +138,10 @@ class Worker:
 
     def hear(self):
         try:
+            self.link.flush()
             for kind, m in self.link.receive():
                 getattr(self, "on_" + kind, self.on_rejected)(m)
+            self.watch_link()
         except OSError as e:
             logging.warning("lost the agent: %s", e)
             self.watch(self.link.sock, 0)
@@ -156,7 +163,7 @@ class Worker:
             return
         c.handoff, c.ticket, c.suspended = m.handoff, b"", True
         self.watch(c.sock, 0)
-        self.send("yielded", [c.sock.fileno()], handoff=m.handoff, socket=m.socket, cargo=c.cargo())
+        self.send("yielded", [c.sock], handoff=m.handoff, socket=m.socket, cargo=c.cargo())
 
     def on_adopt(self, m):
         try:
