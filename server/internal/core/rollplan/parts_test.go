@@ -52,3 +52,25 @@ func TestARollKeepsAFrontAndTheStoresMajority(t *testing.T) {
 		}
 	}
 }
+
+func TestARollKeepsHalfOfAnOddNumberOfFronts(t *testing.T) {
+	var fleet []Gateway
+	for _, name := range []string{"v", "w", "x", "y", "z"} {
+		fleet = append(fleet, Gateway{Name: name, Front: true, OnlyFront: true})
+	}
+	if got, want := waves(fleet), [][]string{{"v", "w"}, {"x", "y"}, {"z"}}; !slices.EqualFunc(got, want, slices.Equal) {
+		t.Errorf("%v, want %v", got, want)
+	}
+}
+
+func TestGatewaysThatAnnounceDoNotCountTowardsThatHalf(t *testing.T) {
+	fleet := []Gateway{{Name: "y", Front: true, OnlyFront: true}, {Name: "z", Front: true, OnlyFront: true}}
+	p := New(Limits{Parallel: 10}, []string{"y", "z"})
+	for _, g := range append(fleet, Gateway{Name: "a", Serving: true, Front: true}, Gateway{Name: "b", Serving: true, Front: true}) {
+		p.Observe(g)
+	}
+	_, first := p.Next()
+	if _, second := p.Next(); !first || second {
+		t.Errorf("the first went out: %t, and the second with it: %t", first, second)
+	}
+}

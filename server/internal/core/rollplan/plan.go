@@ -108,7 +108,13 @@ func (p *Plan) Next() (Turn, bool) {
 
 // nextFront keeps half of the fronts, since those that stay carry the traffic of those that go.
 func (p *Plan) nextFront() (Turn, bool) {
-	reserve := max(len(p.where(func(g *gateway) bool { return g.Front || g.OnlyFront && g.out }))/2, 1)
+	all := p.where(func(g *gateway) bool { return g.Front || g.OnlyFront && g.out })
+	only := slices.DeleteFunc(slices.Clone(all), func(g *gateway) bool { return !g.OnlyFront })
+	// Half of the hosts that are only fronts stay too, unless there is one.
+	if len(p.where(func(g *gateway) bool { return g.OnlyFront && g.out })) >= max(len(only)/2, 1) {
+		return Turn{}, false
+	}
+	reserve := (len(all) + 1) / 2
 	for _, g := range p.gateways {
 		if g.waiting && g.OnlyFront && g.Front && p.canSpare(g, reserve) {
 			p.Resume(Turn{Gateway: g.Name})

@@ -7,7 +7,7 @@ import (
 	"os"
 	"os/signal"
 	"runtime"
-	"strconv"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -39,6 +39,7 @@ func Guard(command string) int {
 type guard struct {
 	permit atomic.Int64 // a Time
 	shell  int          // its process, and so its process group
+	job    int          // the last that was found outside that group
 	status syscall.WaitStatus
 }
 
@@ -51,13 +52,13 @@ func (g *guard) run(command string) error {
 	if err := g.start(command); err != nil {
 		return err
 	}
-	if g.await(func() Time { return Time(g.permit.Load()) }) {
+	if await(g.isOver, func() Time { return Time(g.permit.Load()) }) {
 		return nil
 	}
-	_ = syscall.Kill(-g.shell, syscall.SIGTERM)
-	if end := Now() + Grace; !g.await(func() Time { return end }) {
-		_ = syscall.Kill(-g.shell, syscall.SIGKILL)
-		g.await(func() Time { return end + Grace })
+	_ = syscall.Kill(-g.shell, syscall.SIGTERM) // at once, so that the shell begins nothing more
+	signalAll(slices.DeleteFunc(descendants(os.Getpid()), func(p process) bool { return p.group == g.shell }), syscall.SIGTERM)
+	if end := Now() + Grace; !await(func() bool { return g.isGone(0) }, func() Time { return end }) {
+		await(func() bool { return g.isGone(syscall.SIGKILL) }, func() Time { return end + Grace })
 	}
 	return errors.New("ended the hook")
 }
@@ -70,7 +71,7 @@ func (g *guard) readPermit() bool {
 }
 
 func (g *guard) start(command string) error {
-	// Orphans come to the guard, so that none lingers in the group as a zombie.
+	// Orphans come to the guard, so that it can find them, and none lingers as a zombie.
 	if err := unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0); err != nil {
 		return err
 	}
@@ -89,35 +90,44 @@ func (g *guard) start(command string) error {
 	return err
 }
 
-// await reports whether the process group became empty before the deadline.
-func (g *guard) await(deadline func() Time) bool {
+// await reports whether the condition held before the deadline.
+func await(condition func() bool, deadline func() Time) bool {
 	for ; Now() < deadline(); time.Sleep(poll) {
-		g.reap()
-		if syscall.Kill(-g.shell, 0) == syscall.ESRCH {
+		if condition() {
 			return true
 		}
 	}
 	return false
 }
 
-func (g *guard) reap() {
-	for {
-		var status syscall.WaitStatus
-		if pid, _ := syscall.Wait4(-1, &status, syscall.WNOHANG, nil); pid <= 0 {
-			return
-		} else if pid == g.shell {
-			g.status = status
-		}
+// isOver reports whether the shell and its jobs have ended. A daemon, such as ssh's master, never would.
+func (g *guard) isOver() bool {
+	g.reap()
+	if job, ok := lookUp(g.job); ok && job.session == os.Getpid() || syscall.Kill(-g.shell, 0) != syscall.ESRCH {
+		return false // with no search of every process
 	}
+	if left := jobs(os.Getpid()); len(left) > 0 {
+		g.job = left[0].pid
+		return false
+	}
+	return !g.reap()
 }
 
-// killSession ends what a guard that was itself killed has left running.
-func killSession(session int) {
-	processes, _ := os.ReadDir("/proc")
-	for _, p := range processes {
-		pid, err := strconv.Atoi(p.Name())
-		if sid, _ := unix.Getsid(pid); err == nil && sid == session {
-			_ = syscall.Kill(pid, syscall.SIGKILL)
+// isGone signals what is left of the hook, and reports whether that was nothing.
+func (g *guard) isGone(signal syscall.Signal) bool {
+	left := descendants(os.Getpid())
+	signalAll(left, signal)
+	return !g.reap() && len(left) == 0
+}
+
+// reap reports whether a child had ended. If so, a search meanwhile may have missed one that it forked.
+func (g *guard) reap() (some bool) {
+	for ; ; some = true {
+		var status syscall.WaitStatus
+		if pid, _ := syscall.Wait4(-1, &status, syscall.WNOHANG, nil); pid <= 0 {
+			return some
+		} else if pid == g.shell {
+			g.status = status
 		}
 	}
 }

@@ -3,7 +3,7 @@
 // The command runs under a guard, which is a process of its own and so is not
 // killed or stopped with the caller. The caller keeps writing later deadlines to
 // the guard's stdin. When one passes, or stdin closes, the guard ends the
-// command's whole process group.
+// command, and what that has started.
 package hook
 
 import (
@@ -42,8 +42,8 @@ type Hook struct {
 	Permit  func() Time       // until when it may run; asked again and again
 }
 
-// Run returns once the command has ended, with all that it left in its process
-// group. If ctx ends first, it ends them.
+// Run returns once the command has ended, with all that it left in its session.
+// If ctx ends first, it ends them, and their daemons too.
 func (h Hook) Run(ctx context.Context) error {
 	out := &lines{say: h.Say}
 	defer out.flush()
@@ -64,7 +64,7 @@ func (h Hook) Run(ctx context.Context) error {
 	if guard.ProcessState.Success() {
 		return nil
 	} else if !guard.ProcessState.Exited() {
-		killSession(guard.Process.Pid)
+		signalAll(jobs(guard.Process.Pid), syscall.SIGKILL) // the guard was itself killed
 	}
 	return errors.Join(context.Cause(ctx), err)
 }

@@ -1,7 +1,9 @@
 package hook
 
 import (
+	"context"
 	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -46,5 +48,53 @@ func TestAHookDoesNotOutliveItsGuard(t *testing.T) {
 			pid, _ := strconv.Atoi(said[0])
 			t.Fatal("its job is still running; killing it:", syscall.Kill(pid, syscall.SIGKILL))
 		}
+	}
+}
+
+// timeout(1), like a shell with job control, gives its command a process group of its own.
+func TestAHookLastsAsLongAsJobsInOtherProcessGroups(t *testing.T) {
+	t.Parallel()
+	done := filepath.Join(t.TempDir(), "done")
+	_, err := run(t, "timeout 60 sh -c 'sleep 1.5; touch "+done+"' >/dev/null 2>&1 & sleep 0.3", time.Hour)
+	if _, missing := os.Stat(done); err != nil || missing != nil {
+		t.Errorf("the hook returned %v, and then: %v", err, missing)
+	}
+}
+
+func TestAHookDoesNotWaitForADaemon(t *testing.T) {
+	t.Parallel()
+	said, err := run(t, "setsid sleep 600 >/dev/null 2>&1 & echo $!", time.Hour)
+	if err != nil || len(said) != 1 {
+		t.Fatalf("it said %q: %v", said, err)
+	}
+	if pid, _ := strconv.Atoi(said[0]); syscall.Kill(pid, syscall.SIGKILL) != nil {
+		t.Error("the daemon had been ended")
+	}
+}
+
+func TestEndingAHookEndsAllThatItStarted(t *testing.T) {
+	const job = `sh -c 'trap "" TERM; echo $$; exec sleep 600'`
+	for name, command := range map[string]string{
+		"under timeout":        "timeout 600 " + job + "; true",
+		"in another session":   "setsid " + job + "; true",
+		"there, and an orphan": "(setsid " + job + " &); sleep 600",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			var pid int
+			err := Hook{Command: command, Permit: func() Time { return Now() + time.Hour }, Say: func(line string) {
+				if pid == 0 {
+					pid, _ = strconv.Atoi(line)
+				}
+				cancel()
+			}}.Run(ctx)
+			if err == nil || pid == 0 {
+				t.Fatalf("its job was process %d: %v", pid, err)
+			} else if syscall.Kill(pid, syscall.SIGKILL) == nil {
+				t.Error("its job was still running")
+			}
+		})
 	}
 }
