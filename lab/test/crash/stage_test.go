@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/tidewater/relay/server/internal/control/pki"
 	"github.com/tidewater/relay/server/internal/ops/admin"
@@ -35,7 +36,11 @@ type stage struct {
 }
 
 func newStage(t *testing.T, gateways int) *stage {
-	r := rig.Start(t, lab.Options{Gateways: gateways, Fronts: 2, Workers: 1, Buckets: buckets, Grace: rig.ShortGrace, BinDir: labtest.SabotagedBinDir(t)})
+	return newStageWithGrace(t, gateways, rig.ShortGrace)
+}
+
+func newStageWithGrace(t *testing.T, gateways int, grace time.Duration) *stage {
+	r := rig.Start(t, lab.Options{Gateways: gateways, Fronts: 2, Workers: 1, Buckets: buckets, Grace: grace, BinDir: labtest.SabotagedBinDir(t)})
 	s := &stage{Rig: r, t: t, source: "gw1", target: "gw2"}
 	stores, certs := r.Access()
 	id, err := pki.Load(certs)

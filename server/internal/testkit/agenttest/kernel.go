@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/netip"
 	"sync"
+	"time"
 
 	"github.com/tidewater/relay/internal/workerlink"
 	"github.com/tidewater/relay/server/internal/core/steering"
@@ -22,10 +23,11 @@ type kernel struct {
 }
 
 type socket struct {
-	cookie uint64
-	flow   steering.Flow // zero if it listens
-	unsent []byte
-	state  socketState
+	cookie  uint64
+	flow    steering.Flow // zero if it listens
+	unsent  []byte
+	state   socketState
+	departs time.Time // when its last segment leaves the link's queue
 }
 
 type socketState uint8

@@ -55,7 +55,7 @@ func (k *kernel) Activate(fd int, _ *repair.Snapshot) error {
 func (k *kernel) Thaw(fd int) error    { return k.become(fd, running) }
 func (k *kernel) Discard(fd int) error { return k.become(fd, destroyed) }
 func (k *kernel) Frozen(fd int) bool   { return k.peek(fd).state == frozen }
-func (*kernel) Queued(int) bool        { return false }
+func (k *kernel) Queued(fd int) bool   { return time.Now().Before(k.peek(fd).departs) }
 func (*kernel) Suspend(int) error      { return nil }
 func (*kernel) Unsuspend(int)          {}
 

@@ -28,6 +28,7 @@ type Policy struct {
 	Rejects string        // why it declines to adopt
 	Delay   time.Duration // how long it takes to answer a poll
 	Late    time.Duration // how long it takes to yield
+	Paced   time.Duration // how far ahead its sockets always have segments in the link's queue, as under fq
 	// BeforeAdopting runs in the agent's loop, so it holds up the target's vote.
 	BeforeAdopting func()
 }
@@ -123,6 +124,9 @@ func (w *Worker) yield(y *wl.Yield) {
 		return
 	}
 	c.suspended = y.Handoff
+	unlock := w.kernel.lock()
+	w.kernel.at(c.fd).departs = time.Now().Add(w.policy.Paced)
+	unlock()
 	w.link.tell(&wl.Message{Body: &wl.Message_Yielded{Yielded: &wl.Yielded{Handoff: y.Handoff, Socket: y.Socket, Cargo: &wl.Cargo{State: c.state}}}}, c.fd)
 }
 

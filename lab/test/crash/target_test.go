@@ -1,0 +1,55 @@
+package crash
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidewater/relay/internal/testkit"
+	"github.com/tidewater/relay/server/internal/testkit/sabotage"
+	"github.com/tidewater/relay/server/lab/test/faults/rig"
+)
+
+// The grace period is the default, and the target stays off.
+func TestADrainOutlivesATargetThatDiesAfterACommit(t *testing.T) {
+	s := newStageWithGrace(t, 3, time.Minute)
+	bug := testkit.KnownBug(t, "H2")
+	conns := s.Connect(24)
+
+	// Nobody yields in the first handoff, so that every client is still on the source when the target dies.
+	noYields := s.set(s.source, sabotage.Order{Lose: "yield"})
+	trap := s.set(s.target, sabotage.Order{At: "before-activate", Hang: true})
+	var err error
+	done := s.inBackground(func(ctx context.Context) error { err = s.startDrain(ctx); return nil })
+	if !sprung(trap, done) {
+		t.Fatal("the target never got a commit")
+	}
+	s.Do("kill", s.target)
+	noYields.Lift()
+	s.undrain("gw3")
+	s.ExpectEchoes(conns)
+
+	if <-done; err != nil && strings.Contains(err.Error(), "waiting for a peer") {
+		bug.Errorf("gw3 was serving, but the drain failed: %v", err)
+		return
+	}
+	s.Check(err)
+	s.Do("kill", s.source)
+	s.ExpectEchoes(conns)
+}
+
+func TestATargetThatFailsBeforeItsVoteFreezesNoStraggler(t *testing.T) {
+	s := newStage(t, 2)
+	bug := testkit.KnownBug(t, "H8")
+	conns := s.Connect(24)
+	defer s.set(s.source, leaveStragglers).Lift()
+	trap := s.set(s.target, sabotage.Order{Begin: "ack", At: "amid-restore"})
+	if !sprung(trap, s.inBackground(s.startDrain)) {
+		t.Fatal("the point was never reached")
+	}
+	s.Eventually("the source aborted", func() bool { return s.Gateway(s.source).Counters["handoffs_aborted"] > 0 })
+	if errs := rig.Unanswered(conns, 10*time.Second); len(errs) > 0 {
+		bug.Errorf("the source has aborted, and yet %d of %d clients had no answer", len(errs), len(conns))
+	}
+}

@@ -1,0 +1,151 @@
+package known
+
+import (
+	"net"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/gopacket/gopacket"
+	"github.com/gopacket/gopacket/layers"
+
+	"github.com/tidewater/relay/internal/testkit"
+	"github.com/tidewater/relay/server/internal/core/fleet"
+	"github.com/tidewater/relay/server/lab"
+)
+
+func TestAStaleMemoryOfADrainCostsNoGracePeriod(t *testing.T) {
+	s := start(t, lab.Options{Gateways: 3, Fronts: 2, Grace: 5 * time.Minute})
+	bug := testkit.KnownBug(t, "W9")
+	s.MustRelay("drain", "gw1")
+	time.Sleep(3 * time.Second) // for every daemon to remember it
+	s.Do("kill-agent", "gw3")
+	s.MustRelay("undrain", "gw1")
+	s.Connect(60)
+	had := s.Gateway("gw2").Buckets
+	s.MustRelay("move", "--from", "gw2", "--to", "gw1", "--count", "20")
+	time.Sleep(3 * time.Second)
+
+	s.Do("cut", "gw1")
+	s.Eventually("gw2 had succeeded to every bucket of gw1", func() bool { return s.Gateway("gw2").Buckets == had })
+	time.Sleep(2 * time.Second) // for the fronts to hear of that
+	s.Do("kill", "store1")
+	s.Do("restart-wiped", "store1")
+	s.Do("restart-agent", "gw3")
+	for range 40 {
+		if s.Record("gw1").Life == fleet.Dead {
+			bug.Errorf("gw1 was declared dead with its clients, well inside its grace period")
+			return
+		}
+		time.Sleep(time.Second)
+	}
+}
+
+func TestAFrontsDaemonThatKeepsRestartingBlocksNoFailover(t *testing.T) {
+	s := start(t, lab.Options{Gateways: 3, Fronts: 3})
+	bug := testkit.KnownBug(t, "H11")
+	argv := s.commandOf("front3", "front")
+	s.Do("kill-agent", "front3")
+	s.every(0, func() {
+		_ = s.Command("front3", append([]string{"env", "RELAY_CONFIG=/dev/null", "timeout", "-s", "KILL", "2"}, argv...)...).Run()
+	})
+	s.Do("kill", "gw1")
+	time.Sleep(successorTime)
+	if n := s.Unserved(90, 3*time.Second); n > 0 {
+		bug.Errorf("%d of 90 new clients were not served", n)
+	}
+}
+
+func TestAFrontWithoutItsDaemonSendsNobodyToADeadGateway(t *testing.T) {
+	s := start(t, lab.Options{Gateways: 2, Fronts: 2})
+	bug := testkit.KnownBug(t, "H12")
+	s.Do("kill-agent", "front1")
+	s.Do("kill", "gw1")
+	s.Eventually("relay dead took the operator's word", func() bool { return s.Relay("dead", "gw1").Code == 0 })
+	time.Sleep(15 * time.Second)
+	if n := s.Unserved(120, 900*time.Millisecond); n > 0 { // before a second SYN, which might take the other front
+		bug.Errorf("%d of 120 new clients were not served", n)
+	}
+}
+
+func TestAStrangersACKsKeepNoDeadGatewayAlive(t *testing.T) {
+	s := start(t, lab.Options{Gateways: 2, Fronts: 1, Grace: 10 * time.Second})
+	bug := testkit.KnownBug(t, "S12")
+	conns, _ := s.Split(40, "gw1")
+	status := s.MustStatus()
+	from, to := net.IP(status.Node("client1").Addrs[0].AsSlice()), net.IP(status.VIP4.AsSlice())
+	var raw net.Conn
+	s.Check(s.Enter("client1", func() (err error) {
+		raw, err = net.DialIP("ip:tcp", &net.IPAddr{IP: from}, &net.IPAddr{IP: to})
+		return err
+	}))
+	defer raw.Close()
+
+	s.Do("kill", "gw1")
+	var ack uint32
+	s.every(time.Second, func() {
+		ack++
+		for port := range layers.TCPPort(40) { // so that some are in gw1's buckets
+			tcp, segment := &layers.TCP{SrcPort: 1000 + port, DstPort: 9, Seq: 1, Ack: ack, ACK: true, Window: 65535}, gopacket.NewSerializeBuffer()
+			_ = tcp.SetNetworkLayerForChecksum(&layers.IPv4{SrcIP: from, DstIP: to})
+			_ = tcp.SerializeTo(segment, gopacket.SerializeOptions{FixLengths: true, ComputeChecksums: true})
+			_, _ = raw.Write(segment.Bytes())
+		}
+	})
+	time.Sleep(35 * time.Second) // it is due to be dead after 17
+	if s.Record("gw1").Life != fleet.Dead {
+		bug.Errorf("gw1 has not been declared dead")
+		return
+	}
+	s.ExpectResets(conns)
+}
+
+func TestAFrontCannotTakeAnothersName(t *testing.T) {
+	s := start(t, lab.Options{Gateways: 2, Fronts: 2, Routers: 1})
+	bug := testkit.KnownBug(t, "H5")
+	stores, _ := s.Access()
+	clone, node := s.MustStatus().Node("gw2").Addrs[0], s.Dir()+"/nodes/gw2"
+	s.background("gw2", s.RelayCommand().Path, "front", "--name", "front1", "--addr", clone.String(), "--store", stores[0].String(),
+		"--certs", node+"/certs", "--pin-dir", node+"/run/bpf", "--metrics", "off")
+	for range 200 {
+		fronts, err := s.Store.Fronts(t.Context())
+		s.Check(err)
+		for _, f := range fronts.Fronts {
+			if f.Name == "front1" && f.Addr == clone {
+				bug.Errorf("the record of front1, which is serving, now has the address of gw2")
+				return
+			}
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+}
+
+func TestAStaleMemoryBringsBackNoRemovedGateway(t *testing.T) {
+	s := start(t, lab.Options{Gateways: 3, Fronts: 2})
+	bug := testkit.KnownBug(t, "H10")
+	renamed := s.commandOf("gw3", "agent")
+	for i, arg := range renamed {
+		if arg == "gw3" {
+			renamed[i] = "gw9"
+		}
+	}
+	s.MustRelay("drain", "gw3")
+	time.Sleep(3 * time.Second) // for every daemon to remember it
+	s.Do("kill-agent", "gw2", "gw3")
+	s.MustRelay("remove", "gw3")
+	s.background("gw3", renamed...)
+	s.Eventually("gw9 joined", func() bool { return s.Record("gw9").TakesBuckets() })
+	time.Sleep(3 * time.Second)
+
+	s.Do("kill", "store1")
+	s.Do("restart-wiped", "store1")
+	s.Do("restart-agent", "gw2")
+	for range 20 {
+		if status := s.Relay("status").Stdout; strings.Contains(status, "\ngw3 ") {
+			bug.Errorf("gw3 is back:\n%s", status)
+			return
+		}
+		time.Sleep(time.Second)
+	}
+	s.MustRelay("drain", "gw1")
+}
