@@ -37,6 +37,8 @@ type Client struct {
 	mu           sync.Mutex
 	link         *link
 	confirmed    receipt // the latest
+	log          uint64
+	created      time.Time // of that one
 	warned       time.Time
 	missingSince time.Time // if NATS says that there is no stream
 }
@@ -103,7 +105,7 @@ func (c *Client) Created(ctx context.Context) (time.Time, error) {
 		err := c.call(try, func(l *link) error {
 			info, err := l.info()
 			if err == nil {
-				created = info.Created
+				created = c.firstSaid(l.log, info.Created)
 			}
 			return err
 		})
@@ -114,6 +116,16 @@ func (c *Client) Created(ctx context.Context) (time.Time, error) {
 			return created, ErrNoStream
 		}
 	}
+}
+
+// firstSaid keeps to one answer for one identity, whichever member of a cluster gives it.
+func (c *Client) firstSaid(log uint64, created time.Time) time.Time {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.log != log {
+		c.log, c.created = log, created
+	}
+	return c.created
 }
 
 func (c *Client) missing() bool {

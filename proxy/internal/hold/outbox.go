@@ -69,6 +69,9 @@ func (o *outbox) stop() state {
 	if o.alarm != nil {
 		o.alarm.Stop()
 	}
+	if o.topics.Expiring() { // no other proxy could find these messages, so they travel
+		o.fill(2 * fanout.MaxBacklog)
+	}
 	positions := o.topics.Leave()
 	if o.checkPace(); o.Closing != nil {
 		positions = nil
@@ -128,13 +131,16 @@ func (o *outbox) owes(seq uint64) bool {
 	return o.Closing == nil && o.topics.Len() > 0 && o.topics.Owed(seq)
 }
 
-func (o *outbox) flush() {
+func (o *outbox) flush() { o.fill(0) }
+
+// fill writes until more than backlog bytes are waiting for the kernel.
+func (o *outbox) fill(backlog int) {
 	b := batches.Get().(*batch)
 	defer batches.Put(b)
 	if o.checkPace(); !o.gate.opensAt.IsZero() {
 		o.limitHold()
 	}
-	for more := true; more && o.Closing == nil && o.conn.Backlog() == 0; more = len(b.records) >= writeSize {
+	for more := true; more && o.Closing == nil && o.conn.Backlog() <= backlog; more = len(b.records) >= writeSize {
 		var last uint64
 		b.records, last = o.topics.TakeThrough(b.records[:0], writeSize, o.gate.through)
 		b.messages, o.Given = b.messages[:0], max(o.Given, last)
@@ -147,7 +153,11 @@ func (o *outbox) flush() {
 }
 
 func (o *outbox) checkPace() {
-	if o.Closing == nil && o.topics.Slow() {
+	switch {
+	case o.Closing != nil || !o.topics.Slow():
+	case o.topics.Lost():
+		o.end(grip.Closing(uint16(relayws.StatusInternalError), string(report(errLost, o.conn.RemoteAddr().String()))))
+	default:
 		o.end(grip.Closing(uint16(relayws.StatusPolicyViolation), string(report(errSlow, o.conn.RemoteAddr().String()))))
 	}
 }

@@ -61,7 +61,9 @@ func (p *Proxy) placeOf(s sighting) (fanout.Position, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), p.Timeout)
 	defer cancel()
 	head, err := p.catchUp(ctx)
-	if err == nil {
+	if err == nil && head.Mark.Log != s.head.Mark.Log {
+		return s.head, nil // the log has lost messages since, which its subscriber will be told
+	} else if err == nil {
 		head.After, _, err = p.archive.HeadAt(ctx, s.at, s.head.After, head.After)
 	}
 	if err != nil {

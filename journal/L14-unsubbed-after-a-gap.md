@@ -1,0 +1,11 @@
+# L14: `UNSUBBED` followed a gap
+
+**How it showed.** A client that grew slow while its `UNSUB` waited got `UNSUBBED` without its last messages.
+
+**Cause.** A slow subscriber's queue is dropped, and `Owed` then said that nothing was.
+
+**Fix.** In `fanout`, for every caller: a slow subscriber is owed for ever, and its positions make a slow one.
+
+**Tests.** `TestAClientThatGrowsSlowDuringUnsubIsNotToldUnsubbed`, `TestASlowSubscriberStaysOwedAndSlow`.
+
+**Cost.** None.

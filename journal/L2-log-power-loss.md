@@ -1,0 +1,24 @@
+# L2: a power loss of the log took confirmed publications
+
+**How it showed.** 20 of 20 publications that had got 200 were gone after the log's disk was stopped unflushed.
+
+**Cause.** NATS confirms a message once it is written, and syncs every two minutes.
+
+**Fix.** The embedded server syncs each message before it confirms or delivers it. At its start it syncs what a killed process left unsynced, which a
+retry would confirm, and the directories. A call sends at most 256 at once, and a queue for the disk no longer counts as a dead link. A NATS of your
+own needs `sync_interval: always`, which a client can neither set nor see.
+
+**Tests.** `TestPublicationsOutliveTheLogsPowerLosses`, on a lab, with an ext4 that is shut down at random under load and moves. Without the sync,
+numbers were given twice at the first loss.
+
+**Cost.** `BenchmarkPublish`, 1,000 bytes, one run of each on a busy machine, in messages a second:
+
+| | one at a time | 128 at a time |
+|---|---|---|
+| a virtual disk, unsynced | 4,300 | 45,500 |
+| the same, synced | 1,300 | 2,900 |
+| memory, as in the lab, unsynced | 5,700 | 32,500 |
+| the same, synced | 3,900 | 48,300 |
+
+The rows for memory differ both ways, within that machine's noise. Syncing several at once was not built: NATS's atomic batches are delivered before
+they are synced.

@@ -1,0 +1,21 @@
+# L3: a log that came back empty or older gave a silent gap
+
+**How it showed.** 5 of 15 confirmed messages arrived, and the connection stayed open.
+
+**Cause.** The log used its numbers again, and a position was only a number. The proxy polled for two signs that a regrown or older log does not give.
+
+**Fix.** A position has a mark: the log's identity, and the number and time of a message that it held. A feed checks its own on each link, twice a
+second, and around each gap; if that fails, its router is replaced. A hub checks its own when it meets another router, and a subscriber's if it comes
+from one. A publisher checks its last receipt. Whoever finds a message gone changes the identity, which reaches those who never saw it. Changing it at
+each unclean start was rejected: that ends everybody for a crash that lost nothing, and cannot be done to another's NATS.
+
+Still open: an older copy is restored, and nobody who is left saw a message that it lacks. Every process is then as it would be had nothing been
+published, so none can tell. `TestALossThatNobodyRemembersIsNoticed` shows it. And a subscriber that returns before the only witness does is ended
+when that returns, not at the gap.
+
+**Tests.** `fanout/backbone/loss_test.go` crosses three losses with the embedded log and a stock NATS: `TestALossEndsSubscribersAndNewOnesAreServed`,
+`TestAPositionInALostLogIsRefused`, `TestALossEndsASubscriberThatNeverSawTheLostMessages`, and the control, `TestARestartThatLosesNothingEndsNobody`.
+Also `TestClientsAreToldThatTheBackboneHasLostItsData` and `TestAProxyNoticesThatTheStreamHasGone`.
+
+**Cost.** 32 bytes for each topic in a connection's state, and 36 in each batch. Four more requests a second from each router. A subscriber from
+another router waits for four round trips before its messages resume; within one router, for none. A loss ends all subscribers, whatever their topics.

@@ -1,0 +1,62 @@
+package hold_test
+
+import (
+	"net/netip"
+	"strings"
+	"testing"
+
+	"github.com/coder/websocket"
+
+	"github.com/tidewater/relay/fanout/backbone"
+	"github.com/tidewater/relay/fanout/backbone/backbonetest"
+	"github.com/tidewater/relay/proxy/internal/hold"
+	"github.com/tidewater/relay/proxy/internal/publish"
+)
+
+func (w *world) useLog(addr string) {
+	log := backbone.NewClient(w.ctx, addr)
+	w.here, w.there, w.publisher = w.newProxy(log), w.newProxy(log), publish.Handler(log, secret)
+}
+
+func TestAClientIsToldThatTheLogHasLostMessages(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, hold.Config{Timeout: patience})
+	start := func(addr netip.AddrPort) *backbone.Server {
+		server, err := backbone.Start(w.ctx, addr, t.TempDir(), 1<<24)
+		w.check(err)
+		t.Cleanup(server.Close)
+		return server
+	}
+	first := start(netip.AddrPortFrom(backbonetest.Host(), 0))
+	w.useLog(first.Addr().String())
+	c := w.dial("")
+	w.publish("news", "before")
+	c.expect("before")
+	first.Close()
+	w.move()
+	start(first.Addr())
+	c.expectClose(websocket.StatusInternalError, "has lost messages")
+}
+
+func TestMessagesThatTheLogHasDiscardedMoveWithTheirClient(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, hold.Config{Timeout: patience})
+	w.useLog(backbonetest.Start(t, 16<<20))
+	c, conn := w.dialRaw()
+	w.check(conn.SetReadBuffer(128 << 10))
+	const backlog = 12
+	bulk := strings.Repeat("x", 256<<10)
+	for range backlog {
+		w.publish("news", bulk)
+	}
+	for range 70 { // in two formats, so more than the router keeps, too
+		w.publish("other", bulk)
+	}
+	w.dial("") // which waits for the hub
+	w.move()
+	w.publish("news", "next")
+	for range backlog {
+		c.equal(len(c.read()), len(bulk))
+	}
+	c.expect("next")
+}
