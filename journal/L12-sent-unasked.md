@@ -10,4 +10,7 @@
 **Test.** `TestAMessageIsNeverSentToABackendThatHasNotAskedForIt`.
 
 **Cost.** A request may take two timeouts. If the backend is replaced by one that ignores `Expect`, messages wait for one timeout, and then until it has answered an `OPEN`.
-A proxy's very first messages are still sent after 200 ms, since that is how it learns whether the backend ever says to continue.
+
+**Still open.** A proxy's very first messages are sent after 200 ms, since that is how it learns whether the backend ever says to continue. A client that moves in
+now brings that knowledge, so this is left to a proxy that has only had new clients. `TestAProxysFirstMessageIsSentAgainIfItIsDroppedUnread` is expected to fail.
+Asking with `OPEN`, which may be lost, would close it; but `TestABackendThatDoesNotContinueIsAskedOnce` wants the one question to come with a message.

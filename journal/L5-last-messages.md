@@ -12,5 +12,8 @@ farewell. A reset one stays, so a drain waits. The proxy's own close is a handsh
 **Tests.** `TestTheLastMessagesOfAClientThatHasLeftMoveWithIt`, `TestEveryAcknowledgedMessageReachesTheBackend`, `TestAProxyThatStopsWaitsUntilTheBackendHasEveryMessage`
 and `TestARequestIsPassedOnThoughItsClientHasLeft`.
 
+**On the way.** At first later messages were passed on after a backend had crashed with one. The audit's `proxy-backend` found the gap that this made,
+so that connection's input ends there, as it did (`TestNoMessageFollowsOneThatTheBackendMayHaveLost`).
+
 **Cost.** While the backend is away, a reset client with messages fails a drain and holds up SIGTERM, and a client's close frame is not answered until they are delivered.
 A client that was closed with 1011 may have its messages delivered later. One that the backend closes can be heard for 5 s more. An ending connection's state has version 2.

@@ -60,7 +60,6 @@ func TestTheLastMessagesOfAClientThatHasLeftMoveWithIt(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			w := newWorld(t, hold.Config{Outage: time.Millisecond}) // which must not discard them
-			w.teachTheOther()
 			c, conn := w.dialRaw()
 			dropped := w.takeBackendAway()
 			c.send("buy 100")
@@ -77,16 +76,6 @@ func TestTheLastMessagesOfAClientThatHasLeftMoveWithIt(t *testing.T) {
 			w.eventually(func() bool { return w.fleet.Count(w.here)+w.fleet.Count(w.there) == 0 })
 		})
 	}
-}
-
-// teachTheOther has the other proxy learn that the backend says to continue.
-func (w *world) teachTheOther() {
-	w.here, w.there = w.there, w.here
-	c, _ := w.dialRaw()
-	w.check(c.ws.CloseNow())
-	w.expectHeard("DISCONNECT  ada")
-	w.eventually(func() bool { return w.fleet.Count(w.here) == 0 })
-	w.here, w.there = w.there, w.here
 }
 
 // More is sent than one request carries, so some is still in the socket when the connection ends.

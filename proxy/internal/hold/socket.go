@@ -2,6 +2,7 @@ package hold
 
 import (
 	"errors"
+	"net/http"
 	"time"
 
 	"github.com/tidewater/relay"
@@ -30,7 +31,9 @@ type socket struct {
 
 func (s *socket) serve(p *Proxy, c relay.Conn, saved state) {
 	defer s.start(p, c, grip.WebSocketFormat, saved, s.writeMessages)()
-	p.sockets.Store(s, nil)
+	if p.sockets.Store(s, nil); saved.Continues {
+		p.continuing.CompareAndSwap(mayContinue, continues)
+	}
 	s.obeyLocked()
 }
 
@@ -150,6 +153,9 @@ func (s *socket) exchange() bool {
 		return false
 	}
 	s.Unsent, s.GiveUpAt = nil, moment{}
+	if err != nil || a.status != http.StatusOK { // it may not have these messages, so later ones would follow a gap
+		s.Ended, s.Farewell = true, &disconnect
+	}
 	var events []grip.Event
 	if err == nil {
 		events, err = a.events()
@@ -204,7 +210,7 @@ func (s *socket) writeMessages(messages []grip.Message) (err error) {
 
 func (s *socket) Save() ([]byte, error) {
 	saved := s.stop()
-	saved.Socket, saved.Plan = s.socketState, s.save()
+	saved.Socket, saved.Plan, saved.Continues = s.socketState, s.save(), s.proxy.continuing.Load() == continues
 	s.proxy.sockets.Delete(s)
 	return saved.marshal()
 }

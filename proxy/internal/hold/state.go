@@ -22,9 +22,10 @@ type state struct {
 	Log       int64
 	Positions []fanout.Position `json:",omitempty"`
 	outboxState
-	Chunked bool        `json:",omitempty"` // of a stream
-	Socket  socketState `json:",omitzero"`
-	Plan    savedPlan   `json:",omitzero"`
+	Chunked   bool        `json:",omitempty"` // of a stream
+	Socket    socketState `json:",omitzero"`
+	Continues bool        `json:",omitempty"` // its last proxy had learnt that of the backend; see unsent.go
+	Plan      savedPlan   `json:",omitzero"`
 }
 
 func (s state) marshal() ([]byte, error) {

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/proxy/internal/hold"
 )
 
@@ -96,4 +97,53 @@ func TestAMessageIsNeverSentToABackendThatHasNotAskedForIt(t *testing.T) {
 			c.echo("second")
 		})
 	}
+}
+
+// dropLate has the backend drop its next request unread, after a time, or once its body comes.
+func (w *world) dropLate(after time.Duration) {
+	w.intercept(func(out http.ResponseWriter, _ *http.Request) bool {
+		w.first.Store(nil)
+		conn, in, _ := http.NewResponseController(out).Hijack()
+		_ = conn.SetReadDeadline(time.Now().Add(after))
+		_, _ = in.Peek(1)
+		return conn.Close() == nil
+	})
+}
+
+func TestAProxyLearnsFromAClientThatMovesInThatTheBackendContinues(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, hold.Config{})
+	c := w.dial("")
+	c.echo("first")
+	w.move()
+	w.dropLate(2 * time.Second)
+	c.echo("second")
+}
+
+func TestAProxysFirstMessageIsSentAgainIfItIsDroppedUnread(t *testing.T) {
+	t.Parallel()
+	bug := testkit.KnownBug(t, "L12")
+	w := newWorld(t, hold.Config{})
+	c := w.dial("")
+	w.dropLate(10 * time.Second)
+	c.send("first")
+	if _, _, err := c.ws.Read(w.ctx); err != nil {
+		bug.Errorf("the message was sent unasked, and lost: %v", err)
+	}
+}
+
+func TestNoMessageFollowsOneThatTheBackendMayHaveLost(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, hold.Config{})
+	c, conn := w.dialRaw()
+	w.intercept(func(_ http.ResponseWriter, r *http.Request) bool {
+		w.first.Store(nil)
+		_, _ = io.Copy(io.Discard, r.Body)
+		c.send("third")
+		w.eventually(func() bool { return unacknowledged(conn) == 0 })
+		panic(http.ErrAbortHandler)
+	})
+	c.send("second")
+	c.expectClose(1011, "backend failed")
+	w.expectHeard("DISCONNECT  ada")
 }
