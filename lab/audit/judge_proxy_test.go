@@ -29,11 +29,12 @@ func TestJudgesBehindTheProxy(t *testing.T) {
 		{"a call to the auth service", "T5", func(s *sample, _ *caller) { s.logins++ }},
 		{"a whole stream", "", func(s *sample, c *caller) { stream(s, c, "MSG a 1 x\nMSG a 2 y\n") }},
 		{"a stream without its last message", "T3", func(s *sample, c *caller) { stream(s, c, "MSG a 1 x\n") }},
-		{"an earlier message after UNSUBBED", "", func(s *sample, _ *caller) {
+		{"an earlier message after UNSUBBED", "T3", func(s *sample, _ *caller) {
 			s.hear("MSG a 2 y\nUNSUBBED a\n", "UNSUBBED a\nMSG a 2 y\n")
 			s.subscriber.got.marks[0].at = 35 * sec
 		}},
 		{"a later one", "T3", func(s *sample, _ *caller) { s.hear("MSG a 2 y\nUNSUBBED a\n", "UNSUBBED a\nMSG a 2 y\n") }},
+		{"a message dropped at an unsubscribe", "T3", func(s *sample, _ *caller) { s.hear("MSG a 2 y\nUNSUBBED a\n", "UNSUBBED a\n") }},
 		{"closed as the backend crashed with its request", "", func(s *sample, c *caller) {
 			s.subscriber.err, s.crashes, c.requests = closed, []span{{"", 2 * sec, 3 * sec}}, []span{{"", sec, 3 * sec}}
 		}},

@@ -40,7 +40,6 @@ type subscription struct {
 	conn                   *conn
 	topic                  string
 	asked, granted, ending instant // ending is when UNSUB was sent, if UNSUBBED came
-	left                   instant // behind the proxy, when UNSUBBED came. What was on its way may follow, or be dropped
 	seqs                   []uint64
 	slow                   bool
 }
@@ -60,7 +59,6 @@ type hearing struct {
 	subscriptions   []*subscription
 	pushes          []push
 	asked, welcomed int
-	trailing        int // MSGs that followed UNSUBBED, behind the proxy
 }
 
 // judgeTidewater returns how late each reply was, and how long after its PUBBED each MSG came.
@@ -98,11 +96,11 @@ type conversation struct {
 	*conn
 	session          string
 	lastPub, lastMsg uint64
-	topics, left     map[string]*subscription
+	topics           map[string]*subscription
 }
 
 func (h *hearing) replay(log *conn, pending []line) (delays []delay) {
-	c := &conversation{conn: log, topics: map[string]*subscription{}, left: map[string]*subscription{}}
+	c := &conversation{conn: log, topics: map[string]*subscription{}}
 	for _, l := range c.got.lines() {
 		switch {
 		case l.words[0] == "MSG":
@@ -147,11 +145,7 @@ func (h *hearing) answers(c *conversation, request, reply line) bool {
 		c.topics[name] = &subscription{conn: c.conn, topic: name, asked: request.at, granted: reply.at}
 		h.subscriptions = append(h.subscriptions, c.topics[name])
 	case "UNSUB":
-		if s := c.topics[name]; c.proxied() {
-			s.left, c.left[name] = reply.at, s
-		} else {
-			s.ending = request.at
-		}
+		c.topics[name].ending = request.at
 		delete(c.topics, name)
 	case "PUB":
 		m := h.messages[request.words[2]]
@@ -170,10 +164,6 @@ func (h *hearing) answers(c *conversation, request, reply line) bool {
 
 func (h *hearing) delivery(c *conversation, l line) {
 	m, s := h.messages[l.words[3]], c.topics[l.words[1]]
-	if old := c.left[l.words[1]]; s == nil && m != nil && old != nil && m.sent < old.left {
-		s = old
-		h.trailing++
-	}
 	if m == nil || s == nil || m.topic != s.topic {
 		h.expect("T3", false, "not published, or not subscribed to: %.40q: %v", l.words, story{h.record, c.conn})
 		return
@@ -219,7 +209,4 @@ func (h *hearing) judgeSubscriptions() {
 		h.expect("T6", !s.slow || behind > 4<<20, "ERR slow, at most %d bytes behind: %v", behind, story{h.record, s.conn})
 	}
 	h.remark("%d PUBs, %d MSGs", len(h.messages), delivered)
-	if h.trailing > 0 {
-		h.remark("%d of them after UNSUBBED", h.trailing)
-	}
 }

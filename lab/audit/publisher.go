@@ -12,15 +12,13 @@ import (
 )
 
 // A publisher makes one of GRIP's publish calls at a time, so the log's order is that of its own numbers.
-// Items that come meanwhile share the next call.
+// Each has one item. That makes the backend slow at busy times, and a move must then wait for it.
 type publisher struct {
-	round   *round
-	client  *http.Client
-	calling sync.Mutex
+	round  *round
+	client *http.Client
 
-	queueing sync.Mutex
-	seq      int
-	items    []any
+	calling sync.Mutex
+	seq     int
 }
 
 func newPublisher(r *round) *publisher {
@@ -36,37 +34,19 @@ func newPublisher(r *round) *publisher {
 
 // publish returns the message's number, once a call has taken it.
 func (p *publisher) publish(channel string, content func(seq int) string) int {
-	p.queueing.Lock()
-	p.seq++
-	seq, format := p.seq, map[string]string{"content": content(p.seq)}
-	p.items = append(p.items, map[string]any{"channel": channel, "formats": map[string]any{"ws-message": format, "http-stream": format}})
-	p.queueing.Unlock()
-
 	p.calling.Lock()
 	defer p.calling.Unlock()
-	for items := p.takeIfQueued(seq); len(items) > 0; items = p.takeIfQueued(seq) {
-		p.call(items)
-	}
-	return seq
+	p.seq++
+	format := map[string]string{"content": content(p.seq)}
+	p.call(map[string]any{"channel": channel, "formats": map[string]any{"ws-message": format, "http-stream": format}})
+	return p.seq
 }
 
-// takeIfQueued returns the oldest items, unless an earlier call has taken seq.
-func (p *publisher) takeIfQueued(seq int) (items []any) {
-	p.queueing.Lock()
-	defer p.queueing.Unlock()
-	if seq <= p.seq-len(p.items) {
-		return nil
-	}
-	n := min(len(p.items), 64)
-	items, p.items = p.items[:n], p.items[n:]
-	return items
-}
-
-func (p *publisher) call(items []any) {
-	body, _ := json.Marshal(map[string]any{"items": items}) // they are only strings
+func (p *publisher) call(item any) {
+	body, _ := json.Marshal(map[string]any{"items": []any{item}}) // they are only strings
 	defer func(from instant) {
 		if now()-from > promisedStall/4 {
-			p.round.note("%.3f-%.3f a slow publish call, of %d items", from.Seconds(), now().Seconds(), len(items))
+			p.round.note("%.3f-%.3f a slow publish call", from.Seconds(), now().Seconds())
 		}
 	}(now())
 	response, err := p.client.Post(p.round.lab.Proxy.PublishURL+"/publish/", "application/json", bytes.NewReader(body))
