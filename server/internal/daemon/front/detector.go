@@ -3,6 +3,7 @@ package front
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 
 	"github.com/tidewater/relay/server/internal/control/store"
@@ -30,7 +31,11 @@ func (f *front) detect(ctx context.Context, pinger *datapath.Pinger) {
 			f.fail(err)
 		}
 		for _, g := range h.Ping {
-			pinger.Heartbeat(g.Addr, vouches(g.Addr))
+			if slices.Contains(h.Silent, g) {
+				pinger.HeartbeatToSilent(g.Addr, vouches(g.Addr))
+			} else {
+				pinger.Heartbeat(g.Addr, vouches(g.Addr))
+			}
 		}
 		if was := f.hearing.Swap(&h); !was.Equal(h.Report) {
 			select {

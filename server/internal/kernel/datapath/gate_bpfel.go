@@ -22,6 +22,7 @@ const (
 	gateMapCopiedFlows   = "copied_flows"
 	gateMapCounters      = "counters"
 	gateMapDepartures    = "departures"
+	gateMapDoubt         = "doubt"
 	gateMapFirstTries    = "first_tries"
 	gateMapFlows         = "flows"
 	gateMapHandshakes    = "handshakes"
@@ -32,6 +33,7 @@ const (
 	gateMapPorts         = "ports"
 	gateMapRecords       = "records"
 	gateMapShutWindows   = "shut_windows"
+	gateMapSyns          = "syns"
 	gateMapTraffic       = "traffic"
 	gateProgGateEgress   = "gate_egress"
 	gateProgGateIngress  = "gate_ingress"
@@ -97,6 +99,7 @@ type gateMapSpecs struct {
 	CopiedFlows   *ebpf.MapSpec `ebpf:"copied_flows"`
 	Counters      *ebpf.MapSpec `ebpf:"counters"`
 	Departures    *ebpf.MapSpec `ebpf:"departures"`
+	Doubt         *ebpf.MapSpec `ebpf:"doubt"`
 	FirstTries    *ebpf.MapSpec `ebpf:"first_tries"`
 	Flows         *ebpf.MapSpec `ebpf:"flows"`
 	Handshakes    *ebpf.MapSpec `ebpf:"handshakes"`
@@ -107,6 +110,7 @@ type gateMapSpecs struct {
 	Ports         *ebpf.MapSpec `ebpf:"ports"`
 	Records       *ebpf.MapSpec `ebpf:"records"`
 	ShutWindows   *ebpf.MapSpec `ebpf:"shut_windows"`
+	Syns          *ebpf.MapSpec `ebpf:"syns"`
 	Traffic       *ebpf.MapSpec `ebpf:"traffic"`
 }
 
@@ -144,6 +148,7 @@ type gateMaps struct {
 	CopiedFlows   *ebpf.Map `ebpf:"copied_flows"`
 	Counters      *ebpf.Map `ebpf:"counters"`
 	Departures    *ebpf.Map `ebpf:"departures"`
+	Doubt         *ebpf.Map `ebpf:"doubt"`
 	FirstTries    *ebpf.Map `ebpf:"first_tries"`
 	Flows         *ebpf.Map `ebpf:"flows"`
 	Handshakes    *ebpf.Map `ebpf:"handshakes"`
@@ -154,6 +159,7 @@ type gateMaps struct {
 	Ports         *ebpf.Map `ebpf:"ports"`
 	Records       *ebpf.Map `ebpf:"records"`
 	ShutWindows   *ebpf.Map `ebpf:"shut_windows"`
+	Syns          *ebpf.Map `ebpf:"syns"`
 	Traffic       *ebpf.Map `ebpf:"traffic"`
 }
 
@@ -165,6 +171,7 @@ func (m *gateMaps) Close() error {
 		m.CopiedFlows,
 		m.Counters,
 		m.Departures,
+		m.Doubt,
 		m.FirstTries,
 		m.Flows,
 		m.Handshakes,
@@ -175,6 +182,7 @@ func (m *gateMaps) Close() error {
 		m.Ports,
 		m.Records,
 		m.ShutWindows,
+		m.Syns,
 		m.Traffic,
 	)
 }

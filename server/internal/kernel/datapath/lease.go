@@ -29,7 +29,7 @@ func (g *Gate) openLease() error {
 	return err
 }
 
-// Leased reports whether the gate has a lease. Without one it sends nothing but SYN-ACKs.
+// Leased reports whether the gate has a lease. Without one it sends nothing but answers to SYNs.
 func (g *Gate) Leased() bool {
 	return readClock(unix.CLOCK_BOOTTIME) < g.lease.until.Load() && !g.Retired()
 }

@@ -4,6 +4,7 @@
 #include "gate_maps.h"
 #include "closing.h"
 #include "forgery.h"
+#include "half_open.h"
 #include "handshake.h"
 #include "health.h"
 #include "lease.h"
@@ -53,6 +54,7 @@ const enum counter *counter_names; // keeps the enum in the object's type inform
 // A decision is a route, and how it was reached.
 struct decision {
 	route_t route;
+	__u64 hash;
 	__u32 bucket;
 	bool by_flow;
 	bool quiet;
@@ -78,10 +80,11 @@ INLINE bool flow_route(const struct flow *flow, route_t *route)
 INLINE struct decision decide(const struct flow *flow)
 {
 	route_t route = 0;
-	__u32 bucket = flow_hash(flow) & settings.bucket_mask;
+	__u64 hash = flow_hash(flow);
+	__u32 bucket = hash & settings.bucket_mask;
 	if (flow_route(flow, &route) && route_kind(route) != QUIET)
-		return (struct decision){.route = route, .bucket = bucket, .by_flow = true};
-	return (struct decision){.route = bucket_route(bucket), .bucket = bucket, .quiet = route_kind(route) == QUIET};
+		return (struct decision){.route = route, .hash = hash, .bucket = bucket, .by_flow = true};
+	return (struct decision){.route = bucket_route(bucket), .hash = hash, .bucket = bucket, .quiet = route_kind(route) == QUIET};
 }
 
 // meter charges a bucket for a packet that reaches a socket, or leaves one.
@@ -164,6 +167,10 @@ INLINE int deliver(struct __sk_buff *skb, struct arrival *a)
 	__u32 state = socket_state(skb, &a->flow, a->type);
 	if (has_holder(a->by.route) && !(a->tcp.flags & TCP_SYN) && !is_connected(state))
 		spin_off(skb, MARK_COPY);
+	if (a->tcp.flags & TCP_SYN)
+		note_syn(a->by.hash);
+	else if (a->tcp.flags & TCP_ACK && state == BPF_TCP_NEW_SYN_RECV && has_holder(a->by.route))
+		note_answered(a->by.hash);
 	if (state == BPF_TCP_LAST_ACK)
 		note_last_ack(&a->flow);
 	note_window(&a->flow, &a->tcp);
@@ -371,7 +378,7 @@ INLINE int stall(struct __sk_buff *skb, const struct flow *flow, const struct tc
 }
 
 // check_lease is for a segment that its route lets out. It returns its fate.
-INLINE enum counter check_lease(struct __sk_buff *skb, __u32 bucket, __u8 flags)
+INLINE enum counter check_lease(struct __sk_buff *skb, __u64 hash, __u8 flags)
 {
 	struct lease *l = own_lease();
 	__u64 now = bpf_ktime_get_boot_ns();
@@ -379,9 +386,11 @@ INLINE enum counter check_lease(struct __sk_buff *skb, __u32 bucket, __u8 flags)
 		return FENCED_NO_LEASE;
 	tend_lease(skb, l, now);
 	// Two gateways may answer one SYN, and the stamp that the SYN set off has yet to be echoed.
-	if (now >= READ_ONCE(l->until) && !is_syn_ack(flags))
+	if (is_syn_ack(flags))
+		return is_stray_repeat(skb, hash, l, now) ? FENCED_SYN_ACK : SENT;
+	if (now >= READ_ONCE(l->until))
 		return FENCED_NO_LEASE;
-	if (flags & TCP_RST && !is_from_connection(skb) && !(knows_every_tuple(bucket_route(bucket)) && may_reset(l, now)))
+	if (flags & TCP_RST && !is_from_connection(skb) && !(knows_every_tuple(bucket_route(hash)) && may_reset(l, now)))
 		return FENCED_UNPROVEN_RESET;
 	return SENT;
 }
@@ -425,7 +434,7 @@ int gate_egress(struct __sk_buff *skb)
 	if (fate == SENT && flags == TCP_RST && has_just_closed(&flow))
 		fate = FENCED_RESET;
 	if (fate == SENT)
-		fate = check_lease(skb, by.bucket, flags);
+		fate = check_lease(skb, by.hash, flags);
 	if (fate == FENCED_NO_LEASE || fate == OVERDUE)
 		return counted(fate == OVERDUE ? FENCED : fate, stall(skb, &flow, &tcp, has_data));
 	// It may be a window probe. Anything else should stay unsent, to go out the moment the fence is lifted.

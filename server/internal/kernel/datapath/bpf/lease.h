@@ -41,6 +41,29 @@ INLINE struct lease *own_lease(void)
 	return l && READ_ONCE(l->retired) != settings.incarnation ? l : NULL;
 }
 
+// One word: the last time at which this gateway may have been unheard, as far as the gate can tell.
+struct {
+	__uint(type, BPF_MAP_TYPE_ARRAY);
+	__uint(max_entries, 1);
+	__type(key, __u32);
+	__type(value, __u64);
+} doubt SEC(".maps");
+
+INLINE void note_doubt(__u64 now)
+{
+	__u32 only = 0;
+	__u64 *last = bpf_map_lookup_elem(&doubt, &only);
+	if (last)
+		*last = now;
+}
+
+INLINE __u64 last_doubt(void)
+{
+	__u32 only = 0;
+	__u64 *last = bpf_map_lookup_elem(&doubt, &only);
+	return last ? READ_ONCE(*last) : 0;
+}
+
 INLINE void note_front(struct lease *l, __be32 front)
 {
 	for (__u32 i = 0; i < KNOWN_FRONTS; i++) {
@@ -74,6 +97,8 @@ INLINE void keep_alive(struct lease *l, __u64 now, __be32 front)
 // A host that is its own front keeps its lease when it is cut off. This tells it that it may be.
 INLINE void note_reached(struct lease *l, __u64 now)
 {
+	if (now > READ_ONCE(l->reached_until))
+		note_doubt(now);
 	if (now + LEASE > READ_ONCE(l->reached_until) + RENEW_AFTER)
 		l->reached_until = now + LEASE;
 }
@@ -147,6 +172,8 @@ INLINE int answer_heartbeat(struct __sk_buff *skb, struct signal *s, bool from_m
 	__u64 now = bpf_ktime_get_boot_ns();
 	if (l)
 		note_front(l, s->ip.saddr);
+	if (s->time == VOUCHED_UNHEARD)
+		note_doubt(now);
 	if (l && s->time)
 		keep_alive(l, now, s->ip.saddr);
 	if (l && s->ip.saddr != bpf_htonl(settings.addr))
@@ -162,6 +189,9 @@ INLINE bool renew(const struct signal *echo)
 	struct lease *l = own_lease();
 	if (!l || echo->incarnation != settings.incarnation)
 		return false;
+	__u64 now = bpf_ktime_get_boot_ns();
+	if (now >= READ_ONCE(l->until))
+		note_doubt(now);
 	extend(l, echo->time, echo->ip.saddr);
 	return true;
 }

@@ -21,10 +21,12 @@ struct signal {
 	__u32 kind;
 	__u64 incarnation;
 	// On the clock of the gate that stamped it, or zero if that wants no lease.
-	// In a heartbeat, whether the front vouches for the gate.
+	// In a heartbeat, zero unless the front vouches for the gate.
 	__u64 time;
 	__u64 tag;
 };
+
+#define VOUCHED_UNHEARD 2 // a heartbeat's time, from a front that has long had no answer
 
 // read_signal reports whether the frame has the shape of a signal for this node.
 INLINE bool read_signal(struct __sk_buff *skb, struct signal *s)
