@@ -6,11 +6,12 @@
 
 **Fix.** No real tunnelled packet comes from a socket: the datapath makes each out of a packet that arrived on the link. So a member drops, as it leaves the link,
 a datagram from its address to port 7401 that did not arrive there and that begins as a tunnelled packet does (`bpf/forgery.h`). It also drops a batch, which could hide one.
-A front has a new program for that, and hands on only signals from loopback. It is all in pinned programs, so it needs no daemon, and `nft flush ruleset` leaves it alone.
+A front has a new program for that, and hands on only signals from loopback. The host's other links get a filter that does the same, since any user may bind a socket to one;
+a link that is added later gets it within a second of a daemon running. It is all in attached programs, so it needs no daemon, and `nft flush ruleset` leaves it alone.
 
 We chose against a rule on the socket's user, which a reload of the firewall removes, and against a mark on real packets, which a gate of the older build on the same host would not set.
 
 **Test.** `TestNoSocketOnAMemberCanTunnel`, in `datapath`, from a front, a gateway and a host that is both.
 
-**Cost.** One more program on a front's way out, which stays attached after a rollback, and harms nothing then. A fleet is safe once every member has been upgraded.
+**Cost.** One more program on a front's way out, and a `clsact` qdisc and a filter on each other link. They stay after a rollback, and harm nothing then. A fleet is safe once every member has been upgraded.
 Without tcx, other software's egress filters on a host that is both must now have priority 3 or more, as its ingress filters already had to.

@@ -2,20 +2,24 @@ package datapath
 
 import (
 	"bytes"
+	"fmt"
 	"net/netip"
+	"strings"
 	"testing"
 
 	"github.com/gopacket/gopacket/layers"
 	"golang.org/x/sys/unix"
 
 	"github.com/tidewater/relay/server/internal/core/steering"
+	"github.com/tidewater/relay/server/internal/testkit/netnstest"
 )
 
 // A forgery is a way to send a tunnelled packet that needs no privilege.
 type forgery func(fd int, datagram []byte) ([]byte, error)
 
 var forgeries = map[string]forgery{
-	"plainly": func(_ int, datagram []byte) ([]byte, error) { return datagram, nil },
+	"plainly":         func(_ int, datagram []byte) ([]byte, error) { return datagram, nil },
+	"by another link": func(fd int, datagram []byte) ([]byte, error) { return datagram, unix.BindToDevice(fd, "eth1") },
 	"in a batch, behind a signal": func(fd int, datagram []byte) ([]byte, error) {
 		return append(bytes.Repeat([]byte{kindPing}, len(datagram)), datagram...), unix.SetsockoptInt(fd, unix.SOL_UDP, unix.UDP_SEGMENT, len(datagram))
 	},
@@ -31,14 +35,39 @@ func (h *host) forge(how forgery, to netip.Addr) {
 			return err
 		}
 		defer unix.Close(fd)
+		must(h.t, unix.Bind(fd, &unix.SockaddrInet4{Addr: h.config.Addr.As4()}))
 		datagram, err := how(fd, fromFront.around(syn)[outerHeaders:])
 		_ = unix.Sendto(fd, datagram, 0, &unix.SockaddrInet4{Addr: to.As4(), Port: TunnelPort}) // it may be refused
 		return err
 	})
 }
 
+// addSecondLink joins the host to its router once more.
+func (h *host) addSecondLink() {
+	n := h.config.Addr.As4()[2]
+	netnstest.Veth(h.router, fmt.Sprint("spare", n), h.Namespace, "eth1")
+	h.router.IP(fmt.Sprintf("addr add 10.1.%d.1/24 dev spare%d", n, n))
+	h.IP(fmt.Sprintf("addr add 10.1.%d.2/24 dev eth1", n), fmt.Sprintf("route add default via 10.1.%d.1 metric 9", n))
+}
+
+func TestALinkThatIsAddedLaterIsGuardedOnce(t *testing.T) {
+	h := loneHost(t, frontAddr)
+	guards := func() int {
+		return strings.Count(h.Run("tc", "filter", "show", "dev", "eth1", "egress"), "relay-front-elsewhere")
+	}
+	first := h.openFront()
+	h.addSecondLink()
+	h.Do(func() error { _, err := first.guardingChore(first.objects.FrontElsewhere).do(); return err })
+	if n := guards(); n != 1 {
+		t.Fatalf("%d filters", n)
+	}
+	if h.openFront(); guards() != 1 {
+		t.Errorf("%d filters after a restart", guards())
+	}
+}
+
 func TestNoSocketOnAMemberCanTunnel(t *testing.T) {
-	f := newFleet(t)
+	f := newFleetOf(t, (*host).addSecondLink)
 	for _, g := range []*Gate{f.gate, f.peer} {
 		routeAll(g, steering.Route{Kind: steering.Local, Epoch: 2})
 		must(t, g.SetMember(peerAddr, true))
@@ -48,20 +77,27 @@ func TestNoSocketOnAMemberCanTunnel(t *testing.T) {
 		h.Run("nft", "flush ruleset")
 	}
 	for name, c := range map[string]struct {
-		from  *host
-		guard counting
-		gate  *Gate
-		to    netip.Addr
+		from *host
+		gate *Gate
+		to   netip.Addr
 	}{
-		"a front":                  {f.frontHost, f.front, f.gate, gateAddr},
-		"a gateway":                {f.gateway, f.gate, f.peer, peerAddr},
-		"a host that is both":      {f.peerHost, shared, f.gate, gateAddr},
-		"such a host, to its gate": {f.peerHost, shared, f.peer, peerAddr},
+		"a front":                  {f.frontHost, f.gate, gateAddr},
+		"a gateway":                {f.gateway, f.peer, peerAddr},
+		"a host that is both":      {f.peerHost, f.gate, gateAddr},
+		"such a host, to its gate": {f.peerHost, f.peer, peerAddr},
 	} {
 		for way, how := range forgeries {
+			if way == "by another link" && c.to == c.from.config.Addr {
+				continue // there is no such way to itself
+			}
 			t.Run(name+"/"+way, func(t *testing.T) {
 				// On loopback a batch stays whole, and is taken for one signal.
-				stopped := func() uint64 { return counters(t, c.guard)["drop_forged"] + counters(t, c.guard)["drop_bad_signal"] }
+				stopped := func() (n uint64) {
+					for _, node := range []counting{f.front, f.gate, f.peer, shared} {
+						n += counters(t, node)["drop_forged"] + counters(t, node)["drop_bad_signal"]
+					}
+					return n
+				}
 				before, delivered := stopped(), counters(t, c.gate)["delivered"]
 				c.from.forge(how, c.to)
 				await(t, "its fate", func() bool { return stopped() > before || counters(t, c.gate)["delivered"] > delivered })

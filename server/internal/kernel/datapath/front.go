@@ -45,6 +45,7 @@ func (f *Front) Attach() error {
 	if _, err := nic.DisableLRO(int(f.settings.Link)); err != nil {
 		return err
 	}
+	_, _ = f.guardOtherLinks(f.objects.FrontElsewhere) // Maintain tries again, and warns
 	if err := f.attach("loopback", f.objects.FrontLoopback, loopback, ebpf.AttachTCXIngress); err != nil {
 		return err
 	}

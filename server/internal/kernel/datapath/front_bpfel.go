@@ -31,17 +31,18 @@ type frontConstants struct {
 //
 // Used for safe lookups in a Collection or CollectionSpec.
 const (
-	frontMapAbstaining     = "abstaining"
-	frontMapAnnouncement   = "announcement"
-	frontMapAnswers        = "answers"
-	frontMapBuckets        = "buckets"
-	frontMapCounters       = "counters"
-	frontMapRefused        = "refused"
-	frontProgFrontEgress   = "front_egress"
-	frontProgFrontIngress  = "front_ingress"
-	frontProgFrontLoopback = "front_loopback"
-	frontVarCounterNames   = "counter_names"
-	frontVarSettings       = "settings"
+	frontMapAbstaining      = "abstaining"
+	frontMapAnnouncement    = "announcement"
+	frontMapAnswers         = "answers"
+	frontMapBuckets         = "buckets"
+	frontMapCounters        = "counters"
+	frontMapRefused         = "refused"
+	frontProgFrontEgress    = "front_egress"
+	frontProgFrontElsewhere = "front_elsewhere"
+	frontProgFrontIngress   = "front_ingress"
+	frontProgFrontLoopback  = "front_loopback"
+	frontVarCounterNames    = "counter_names"
+	frontVarSettings        = "settings"
 )
 
 // loadFront returns the embedded CollectionSpec for front.
@@ -86,9 +87,10 @@ type frontSpecs struct {
 //
 // It can be passed ebpf.CollectionSpec.Assign.
 type frontProgramSpecs struct {
-	FrontEgress   *ebpf.ProgramSpec `ebpf:"front_egress"`
-	FrontIngress  *ebpf.ProgramSpec `ebpf:"front_ingress"`
-	FrontLoopback *ebpf.ProgramSpec `ebpf:"front_loopback"`
+	FrontEgress    *ebpf.ProgramSpec `ebpf:"front_egress"`
+	FrontElsewhere *ebpf.ProgramSpec `ebpf:"front_elsewhere"`
+	FrontIngress   *ebpf.ProgramSpec `ebpf:"front_ingress"`
+	FrontLoopback  *ebpf.ProgramSpec `ebpf:"front_loopback"`
 }
 
 // frontMapSpecs contains maps before they are loaded into the kernel.
@@ -162,14 +164,16 @@ type frontVariables struct {
 //
 // It can be passed to loadFrontObjects or ebpf.CollectionSpec.LoadAndAssign.
 type frontPrograms struct {
-	FrontEgress   *ebpf.Program `ebpf:"front_egress"`
-	FrontIngress  *ebpf.Program `ebpf:"front_ingress"`
-	FrontLoopback *ebpf.Program `ebpf:"front_loopback"`
+	FrontEgress    *ebpf.Program `ebpf:"front_egress"`
+	FrontElsewhere *ebpf.Program `ebpf:"front_elsewhere"`
+	FrontIngress   *ebpf.Program `ebpf:"front_ingress"`
+	FrontLoopback  *ebpf.Program `ebpf:"front_loopback"`
 }
 
 func (p *frontPrograms) Close() error {
 	return _FrontClose(
 		p.FrontEgress,
+		p.FrontElsewhere,
 		p.FrontIngress,
 		p.FrontLoopback,
 	)

@@ -82,7 +82,8 @@ func (g *Gate) openMaps() (err error) {
 // Attach puts the gate on its link, in place of any earlier one. The fence
 // goes up before anything can be delivered.
 func (g *Gate) Attach() error {
-	_ = firewall.Untrack(g.layout.VIPs) // a kernel without nftables may need none; Maintain tries again, and warns
+	_ = firewall.Untrack(g.layout.VIPs)               // a kernel without nftables may need none; Maintain tries again, and warns
+	_, _ = g.guardOtherLinks(g.objects.GateElsewhere) // so too
 	if err := g.attach("replay", g.objects.GateReplay, g.settings.Tap, ebpf.AttachTCXIngress); err != nil {
 		return err
 	}

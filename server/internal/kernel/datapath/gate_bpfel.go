@@ -16,30 +16,31 @@ import (
 //
 // Used for safe lookups in a Collection or CollectionSpec.
 const (
-	gateMapActiveHolders = "active_holders"
-	gateMapBirths        = "births"
-	gateMapBuckets       = "buckets"
-	gateMapCopiedFlows   = "copied_flows"
-	gateMapCounters      = "counters"
-	gateMapDepartures    = "departures"
-	gateMapDoubt         = "doubt"
-	gateMapFirstTries    = "first_tries"
-	gateMapFlows         = "flows"
-	gateMapHandshakes    = "handshakes"
-	gateMapLastAcks      = "last_acks"
-	gateMapLease         = "lease"
-	gateMapMembers       = "members"
-	gateMapOverflow      = "overflow"
-	gateMapPorts         = "ports"
-	gateMapRecords       = "records"
-	gateMapShutWindows   = "shut_windows"
-	gateMapSyns          = "syns"
-	gateMapTraffic       = "traffic"
-	gateProgGateEgress   = "gate_egress"
-	gateProgGateIngress  = "gate_ingress"
-	gateProgGateReplay   = "gate_replay"
-	gateVarCounterNames  = "counter_names"
-	gateVarSettings      = "settings"
+	gateMapActiveHolders  = "active_holders"
+	gateMapBirths         = "births"
+	gateMapBuckets        = "buckets"
+	gateMapCopiedFlows    = "copied_flows"
+	gateMapCounters       = "counters"
+	gateMapDepartures     = "departures"
+	gateMapDoubt          = "doubt"
+	gateMapFirstTries     = "first_tries"
+	gateMapFlows          = "flows"
+	gateMapHandshakes     = "handshakes"
+	gateMapLastAcks       = "last_acks"
+	gateMapLease          = "lease"
+	gateMapMembers        = "members"
+	gateMapOverflow       = "overflow"
+	gateMapPorts          = "ports"
+	gateMapRecords        = "records"
+	gateMapShutWindows    = "shut_windows"
+	gateMapSyns           = "syns"
+	gateMapTraffic        = "traffic"
+	gateProgGateEgress    = "gate_egress"
+	gateProgGateElsewhere = "gate_elsewhere"
+	gateProgGateIngress   = "gate_ingress"
+	gateProgGateReplay    = "gate_replay"
+	gateVarCounterNames   = "counter_names"
+	gateVarSettings       = "settings"
 )
 
 // loadGate returns the embedded CollectionSpec for gate.
@@ -84,9 +85,10 @@ type gateSpecs struct {
 //
 // It can be passed ebpf.CollectionSpec.Assign.
 type gateProgramSpecs struct {
-	GateEgress  *ebpf.ProgramSpec `ebpf:"gate_egress"`
-	GateIngress *ebpf.ProgramSpec `ebpf:"gate_ingress"`
-	GateReplay  *ebpf.ProgramSpec `ebpf:"gate_replay"`
+	GateEgress    *ebpf.ProgramSpec `ebpf:"gate_egress"`
+	GateElsewhere *ebpf.ProgramSpec `ebpf:"gate_elsewhere"`
+	GateIngress   *ebpf.ProgramSpec `ebpf:"gate_ingress"`
+	GateReplay    *ebpf.ProgramSpec `ebpf:"gate_replay"`
 }
 
 // gateMapSpecs contains maps before they are loaded into the kernel.
@@ -199,14 +201,16 @@ type gateVariables struct {
 //
 // It can be passed to loadGateObjects or ebpf.CollectionSpec.LoadAndAssign.
 type gatePrograms struct {
-	GateEgress  *ebpf.Program `ebpf:"gate_egress"`
-	GateIngress *ebpf.Program `ebpf:"gate_ingress"`
-	GateReplay  *ebpf.Program `ebpf:"gate_replay"`
+	GateEgress    *ebpf.Program `ebpf:"gate_egress"`
+	GateElsewhere *ebpf.Program `ebpf:"gate_elsewhere"`
+	GateIngress   *ebpf.Program `ebpf:"gate_ingress"`
+	GateReplay    *ebpf.Program `ebpf:"gate_replay"`
 }
 
 func (p *gatePrograms) Close() error {
 	return _GateClose(
 		p.GateEgress,
+		p.GateElsewhere,
 		p.GateIngress,
 		p.GateReplay,
 	)

@@ -38,12 +38,13 @@ type chore struct {
 // Maintain undoes what other software does to the host while the front runs.
 // It returns nil when ctx ends, or else an [ErrDetached].
 func (f *Front) Maintain(ctx context.Context, log *slog.Logger) error {
-	return f.maintain(ctx, log, chore{"switched LRO off again", func() (bool, error) { return nic.DisableLRO(int(f.settings.Link)) }})
+	return f.maintain(ctx, log, f.guardingChore(f.objects.FrontElsewhere),
+		chore{"switched LRO off again", func() (bool, error) { return nic.DisableLRO(int(f.settings.Link)) }})
 }
 
 // Maintain is like [Front.Maintain].
 func (g *Gate) Maintain(ctx context.Context, log *slog.Logger) error {
-	return g.maintain(ctx, log,
+	return g.maintain(ctx, log, g.guardingChore(g.objects.GateElsewhere),
 		chore{"put back the firewall's table inet " + firewall.Table, func() (bool, error) { return firewall.Restore(g.layout.VIPs) }},
 		chore{"gave the link's rate limit a queue with priorities, so that a drain need not wait behind the clients",
 			func() (bool, error) { return nic.HeedPriorities(int(g.settings.Link)) }})

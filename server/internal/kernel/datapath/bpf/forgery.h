@@ -7,20 +7,25 @@
 
 #define IP_OFFSET_BITS 0x1fff
 
-// is_forged_tunnel is for a frame that is leaving the link.
+// is_forged_tunnel is for a packet that is leaving by any kind of link.
 INLINE bool is_forged_tunnel(struct __sk_buff *skb)
 {
 	struct iphdr ip;
 	struct udphdr udp;
 	__u8 first;
 
-	if (skb->ingress_ifindex == skb->ifindex || skb->protocol != ETH_IPV4 || bpf_skb_load_bytes(skb, ETH_HLEN, &ip, sizeof(ip)) ||
-	    ip.protocol != IPPROTO_UDP || ip.saddr != bpf_htonl(settings.addr))
+	if (skb->ingress_ifindex == skb->ifindex || skb->protocol != ETH_IPV4 ||
+	    bpf_skb_load_bytes_relative(skb, 0, &ip, sizeof(ip), BPF_HDR_START_NET) || ip.protocol != IPPROTO_UDP ||
+	    ip.saddr != bpf_htonl(settings.addr))
 		return false;
 	// A first fragment counts, since a router may put the datagram together again.
-	__u32 at = ETH_HLEN + ip.ihl * 4;
+	__u32 at = skb->len - bpf_ntohs(ip.tot_len) + ip.ihl * 4;
 	if (ip.frag_off & bpf_htons(IP_OFFSET_BITS) || bpf_skb_load_bytes(skb, at, &udp, sizeof(udp)) || udp.dest != bpf_htons(TUNNEL_PORT))
 		return false;
 	// A batch could hide one behind a harmless first datagram.
 	return skb->gso_size || bpf_skb_load_bytes(skb, at + sizeof(udp), &first, 1) || first == TUNNEL_VERSION;
 }
+
+// is_forged_elsewhere is for the host's other links, to which any user may bind a socket.
+// Real tunnelled packets may cross one that lies beneath the datapath's.
+INLINE bool is_forged_elsewhere(struct __sk_buff *skb) { return !skb->ingress_ifindex && is_forged_tunnel(skb); }

@@ -145,3 +145,9 @@ int front_loopback(struct __sk_buff *skb)
 		mac[i] = settings.mac[i];
 	return bpf_skb_store_bytes(skb, 0, mac, sizeof(mac), 0) ? DROP : bpf_redirect(settings.link, BPF_F_INGRESS);
 }
+
+SEC("tc")
+int front_elsewhere(struct __sk_buff *skb)
+{
+	return is_forged_elsewhere(skb) ? counted(DROP_FORGED, DROP) : PASS;
+}

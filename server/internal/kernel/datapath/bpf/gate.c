@@ -456,3 +456,9 @@ int gate_egress(struct __sk_buff *skb)
 		return counted(SENT, send_syn_ack(skb));
 	return counted(SENT, is_starving(skb, &flow, &tcp, has_data) ? spare_from_starving(skb) : PASS);
 }
+
+SEC("tc")
+int gate_elsewhere(struct __sk_buff *skb)
+{
+	return is_forged_elsewhere(skb) ? counted(DROP_FORGED, DROP) : PASS;
+}

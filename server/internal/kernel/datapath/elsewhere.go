@@ -1,0 +1,67 @@
+package datapath
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+
+	"github.com/cilium/ebpf"
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
+)
+
+// guardOtherLinks keeps forged packets from leaving by the host's other links: see bpf/forgery.h.
+// It uses filters on every kernel, since links come and go, and a filter leaves no pin behind.
+func (n *node) guardOtherLinks(program *ebpf.Program) (changed bool, _ error) {
+	info, err := program.Info()
+	if err != nil {
+		return false, err
+	}
+	id, _ := info.ID()
+	links, err := netlink.LinkList()
+	if errors.Is(err, netlink.ErrDumpInterrupted) {
+		err = nil // the next time will do for any that it missed
+	}
+	for _, link := range links {
+		if !n.isWayOut(link) {
+			continue
+		}
+		device := uint32(link.Attrs().Index)
+		if filters, _ := listFilters(device, ebpf.AttachTCXEgress); slices.Contains(programsOf(filters), id) {
+			continue
+		}
+		if failed := n.guard(device, program); failed != nil {
+			err = errors.Join(err, fmt.Errorf("keep forged packets from leaving by %s: %w", link.Attrs().Name, failed))
+		} else {
+			changed = true
+		}
+	}
+	return changed, err
+}
+
+// isWayOut leaves out a member of a bond or a bridge, which hears no answer to its own ARP.
+func (n *node) isWayOut(link netlink.Link) bool {
+	a := link.Attrs()
+	isMember := a.MasterIndex != 0 && (a.Slave == nil || a.Slave.SlaveType() != "vrf")
+	return uint32(a.Index) != n.settings.Link && a.Flags&net.FlagLoopback == 0 && a.Name != tapName && link.Type() != "dummy" && !isMember
+}
+
+// guard replaces the filter of an earlier daemon, which has the same handle.
+func (n *node) guard(device uint32, program *ebpf.Program) error {
+	if err := addClsact(device); err != nil {
+		return err
+	}
+	attrs := netlink.FilterAttrs{
+		LinkIndex: int(device), Parent: netlink.HANDLE_MIN_EGRESS, Protocol: unix.ETH_P_ALL,
+		Priority: 3, Handle: TunnelPort, // clear of the priorities that the datapath would need here
+	}
+	if n.role() == "front" {
+		attrs.Handle++
+	}
+	return netlink.FilterReplace(&netlink.BpfFilter{FilterAttrs: attrs, Name: "relay-" + n.role() + "-elsewhere", Fd: program.FD(), DirectAction: true})
+}
+
+func (n *node) guardingChore(program *ebpf.Program) chore {
+	return chore{"attached a filter to another link, so that no user can tunnel packets by it", func() (bool, error) { return n.guardOtherLinks(program) }}
+}
