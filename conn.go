@@ -33,6 +33,8 @@ type conn struct {
 	heldUp     time.Duration // how long staying has kept a drain waiting
 	askedAt    time.Time     // when it last did
 
+	keptForStay int // output that has joined the backlog so that a Stay could end
+
 	readDeadline, writeDeadline time.Time
 	allowed                     time.Duration // how long the deadline gives the current Write
 }

@@ -64,7 +64,7 @@ func (s *socket) unpinLater() {
 
 // holdsUpAMove reports whether the current Write is a small one that keeps a Stay from ending.
 func (c *conn) holdsUpAMove() bool {
-	return c.keptWaiting() && len(c.socket.unflushed)+len(c.socket.writing) <= maxStayingBacklog
+	return c.keptWaiting() && c.keptForStay+len(c.socket.writing) <= maxStayingBacklog
 }
 
 // declineForNow refuses the pending Yield, and remembers it.

@@ -90,6 +90,7 @@ func (s *socket) send() bool {
 		c.unblocked = true
 		c.takeOverWrite()
 	case c.holdsUpAMove():
+		c.keptForStay += len(s.writing)
 		c.takeOverWrite()
 	}
 	return len(s.writing) == 0

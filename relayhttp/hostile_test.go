@@ -238,8 +238,8 @@ func TestABodyThatTricklesIsEndedAndOneThatArrivesIsNot(t *testing.T) {
 }
 
 func TestAClientThatReadsNoAnswersMovesAndGetsThemAll(t *testing.T) {
-	const requests = 400
-	page := strings.Repeat("x", 32<<10)
+	const requests = 100
+	page := strings.Repeat("x", 200<<10)
 	var served atomic.Int32
 	s := newSite(t, false, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		served.Add(1)
@@ -247,10 +247,13 @@ func TestAClientThatReadsNoAnswersMovesAndGetsThemAll(t *testing.T) {
 	}))
 	c := s.dial()
 	c.send(strings.Repeat(get("/"), requests))
-	for last := int32(0); last == 0 || last != served.Load(); time.Sleep(200 * time.Millisecond) {
-		last = served.Load() // until the socket is full
+	for range 4 { // each leaves more of a backlog
+		for last := int32(0); last == 0 || last != served.Load(); time.Sleep(200 * time.Millisecond) {
+			last = served.Load() // until the socket is full
+		}
+		s.drain()
+		s.workers[0], s.workers[1] = s.workers[1], s.workers[0]
 	}
-	s.drain()
 	for range requests {
 		c.expect(page)
 	}
