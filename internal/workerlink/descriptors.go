@@ -6,6 +6,8 @@ import (
 	"fmt"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/tidewater/relay/internal/nolinger"
 )
 
 // maxDescriptors stands in for limits so high that they mean "none". A table
@@ -44,7 +46,7 @@ func GrowDescriptorTable() {
 }
 
 // CloseDescriptor closes one that came with a message.
-func CloseDescriptor(fd int) { _ = unix.Close(fd) }
+func CloseDescriptor(fd int) { nolinger.Close(fd) }
 
 // rightsSpace has room for the most descriptors that one call can bring.
 var rightsSpace = unix.CmsgSpace(4 * maxRights)

@@ -68,10 +68,11 @@ func (l *Link) Close() error {
 	return nil
 }
 
-// fail ends the link at once. Receive reports the cause.
+// fail ends the link at once. Receive reports the cause. It leaves closing to the
+// writer, since the peer can make that slow.
 func (l *Link) fail(cause error) {
 	l.refuse(cause)
-	_ = l.conn.Close()
+	_ = l.conn.SetWriteDeadline(time.Unix(1, 0))
 }
 
 // refuse makes Send fail from now on, and the writer end after its next batch.

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/proto"
+
+	"github.com/tidewater/relay/internal/nolinger"
 )
 
 const (
@@ -102,7 +104,7 @@ func (l *Link) Uncork() {
 // write sends whatever has been queued while it was sending the last batch.
 func (l *Link) write() {
 	defer close(l.stopped)
-	defer l.conn.Close()
+	defer nolinger.Run(func() { _ = l.conn.Close() }) // and with it the descriptors that are unread
 	var b batch
 	for range l.wake {
 		runtime.Gosched() // whoever else is about to answer joins this batch

@@ -30,6 +30,10 @@ const (
 
 	prompt = "prompt" // reads at once
 	tardy  = "tardy"  // ends its own stream at once, and reads when its stdin closes
+
+	// These two print what they have read, however the connection ends.
+	thorough = "thorough"
+	curt     = "curt" // ends its own stream at once
 )
 
 func TestMain(m *testing.M) {
@@ -47,6 +51,7 @@ func runClerk(manner string) {
 	}
 	stopped, _ := signal.NotifyContext(context.Background(), syscall.SIGTERM)
 	context.AfterFunc(stopped, func() { _ = ln.Retire(context.Background()) })
+	go dropLinksOnSignal()
 	if err := relay.Serve(ln, func(c relay.Conn) { takeOrder(c, manner) }); err != nil {
 		log.Fatal(err)
 	}
@@ -56,6 +61,8 @@ func takeOrder(c relay.Conn, manner string) {
 	if manner == tardy {
 		_ = c.CloseWrite()
 		_, _ = io.Copy(io.Discard, os.Stdin)
+	} else if manner == curt {
+		_ = c.CloseWrite()
 	} else if !c.Resumed() {
 		_, _ = c.Write([]byte{'?'})
 	}
@@ -63,7 +70,7 @@ func takeOrder(c relay.Conn, manner string) {
 	case errors.Is(err, relay.ErrMoving):
 		c.Unread(order)
 		_ = c.Handoff(nil)
-	case err == nil:
+	case err == nil, manner == thorough, manner == curt:
 		fmt.Printf("%s\n", order)
 	}
 }

@@ -112,11 +112,13 @@ func serve(ctx context.Context, c Config, h *Host, memo memo, metrics *metrics) 
 	defer peers.Close()
 
 	mail, counters := newMailbox(ctx), &counters{}
+	errands := &errands{}
+	defer waitBriefly(&errands.running)
 	defer mail.abandonAll()
 	memory := &memory{pins: h.Gate, log: c.Log, memo: memo}
 	members := newMembership()
 	admission := admission{members, h.Gate, c.Store}
-	ops := socketOps{h.Repair, h.Descriptors, h.Gate, newTicketKey(layout.HashKey)}
+	ops := socketOps{h.Repair, h.Descriptors, h.Gate, newTicketKey(layout.HashKey), errands}
 	load := &loadMeter{self: self, gate: h.Gate, mail: mail, log: c.Log}
 	publisher := &publisher{
 		name: c.Name, self: self, buckets: layout.Buckets, store: c.Store, gate: h.Gate, ready: c.Ready,

@@ -18,15 +18,19 @@ import (
 // maxHeard bounds how long one worker's messages keep the loop.
 const maxHeard = 128
 
+var errAnotherSocket = errors.New("its worker lent another socket")
+
 // A reader reads one worker's link. It runs outside the loop, and takes
 // nothing on trust that the kernel can be asked.
 type reader struct {
 	*workerServer
+	ready bool
 	heard []task // and not yet passed to the loop
 }
 
 // hearAll passes on the messages that came together, and so wakes the loop once for them.
 func (s *reader) hearAll(w *worker) error {
+	s.ops.errands.await(s.mail.ctx, w.uid, maxErrands)
 	defer s.passOn()
 	for {
 		if err := s.hear(w); err != nil || len(s.heard) == maxHeard || !w.link.Buffered() {
@@ -57,6 +61,7 @@ func (s *reader) hear(w *worker) error {
 	case *workerlink.Message_Closed:
 		s.post(handoff.Closed{Worker: w.id, Socket: socketID(w.port, body.Closed.Socket)})
 	case *workerlink.Message_Ready:
+		s.ready = true
 		s.post(handoff.Ready{Worker: w.id})
 	case *workerlink.Message_Retire:
 		s.post(handoff.Retiring{Worker: w.id})
@@ -96,28 +101,35 @@ func (s *reader) hearOpened(w *worker, o *workerlink.Opened) error {
 }
 
 func (s *reader) hearYielded(w *worker, y *workerlink.Yielded, fd int) {
-	lent := &socket{fd: fd}
+	lent := &socket{fd: fd, user: w.uid}
 	answer := handoff.Answered{Loan: w.loan(y.Handoff, y.Socket)}
 	identity, err := s.ops.repair.Inspect(fd)
 	err = cmp.Or(s.ops.fds.CheckNamespace(fd), err)
+	if err == nil && identity.Cookie != y.Socket {
+		err = errAnotherSocket
+	}
+	if err == nil {
+		err = s.ops.repair.Suspend(fd)
+	}
+	if err != nil {
+		s.ops.close(lent)
+	}
 	answer.Size = identity.Queued + proto.Size(y.Cargo)
 
-	s.heard = append(s.heard, task{abandon: func() { s.ops.close(lent) }, run: func(l *loop) {
+	s.heard = append(s.heard, task{abandon: func() { s.ops.letGo(lent) }, run: func(l *loop) {
 		sock := l.borrowed[keyOf(answer.Loan)]
 		if sock == nil || sock.lender != w.id || sock.fd != workerlink.NoFD {
-			s.ops.close(lent) // too late, and its verdict has been sent
+			s.ops.letGo(lent) // too late, and its verdict has been sent
 			return
 		}
-		if err == nil && (identity.Cookie != y.Socket || steering.NewFlow(identity.Remote, identity.Local) != sock.flow) {
-			err = errors.New("its worker lent another socket")
+		if err == nil && steering.NewFlow(identity.Remote, identity.Local) != sock.flow {
+			err = errAnotherSocket
+			s.ops.letGo(lent)
 		}
-		if err == nil {
-			err = s.ops.repair.Suspend(fd)
+		if answer.Declined = socketTrouble(err); err == nil {
+			sock.fd, sock.user, sock.cargo = fd, w.uid, y.Cargo
 		}
-		if answer.Declined = socketTrouble(err); err != nil {
-			s.ops.close(lent)
-		}
-		if sock.fd, sock.cargo = lent.fd, y.Cargo; y.Cargo.GetUntouched() {
+		if y.Cargo.GetUntouched() {
 			sock.inherited = w.inherited
 		}
 		l.step(answer)
@@ -125,16 +137,22 @@ func (s *reader) hearYielded(w *worker, y *workerlink.Yielded, fd int) {
 }
 
 func (s *reader) hearSuspended(w *worker, p *workerlink.Suspended, fd int) error {
-	sock := &socket{fd: fd}
+	sock := &socket{fd: fd, user: w.uid}
 	loan := w.loan(p.Handoff, p.Socket)
 	adopted, err := s.examineSuspended(sock, w.port, p)
+	if s.ready { // it could pass for a loan of this link's, and take its verdict
+		err = errors.New("it came after Ready")
+	}
 	if err != nil {
+		if s.ops.repair.Frozen(fd) && sock.flow.Client.IsValid() && sock.flow.Service.Port() != w.port {
+			_ = s.ops.repair.Discard(fd) // its worker has given it another service's port
+		}
 		s.ops.close(sock)
 		return fmt.Errorf("malformed Suspended: %w", err)
 	}
-	s.heard = append(s.heard, task{abandon: func() { s.ops.close(sock) }, run: func(l *loop) {
+	s.heard = append(s.heard, task{abandon: func() { s.ops.closeLater(sock) }, run: func(l *loop) {
 		if l.suspended[loan] != nil || l.workers[w.id] == nil {
-			s.ops.close(sock)
+			s.ops.closeLater(sock)
 			return
 		}
 		l.suspended[loan] = sock
@@ -142,7 +160,9 @@ func (s *reader) hearSuspended(w *worker, p *workerlink.Suspended, fd int) error
 	}})
 	// One at a time, so that an agent that is short of descriptors gets through them all.
 	s.passOn()
-	return call(s.mail, func(*loop) error { return nil })
+	call(s.mail, func(*loop) bool { return true })
+	s.ops.errands.await(s.mail.ctx, w.uid, 0)
+	return nil
 }
 
 // examineSuspended finds out what it would take to wake it, and whether its worker adopted it.
@@ -157,13 +177,13 @@ func (s *workerServer) examineSuspended(sock *socket, port uint16, p *workerlink
 	if err != nil {
 		return false, err
 	}
-	identity, err := s.ops.repair.Inspect(sock.fd)
-	if errors.Is(err, repair.ErrClosed) || errors.Is(err, repair.ErrUnmovable) {
-		return ticket.Adopted, nil // there is nothing to wake
-	} else if err != nil {
-		return false, err
+	// A connection that has ended is woken like any other. It may have bytes for its application.
+	local, remote, err := s.ops.repair.Ends(sock.fd)
+	if err != nil {
+		sock.disconnected = true
+		return ticket.Adopted, nil //nolint:nilerr // there is nothing to wake
 	}
-	if sock.flow = steering.NewFlow(identity.Remote, identity.Local); !s.layout.Steers(sock.flow) || sock.flow.Service.Port() != port {
+	if sock.flow = steering.NewFlow(remote, local); !s.layout.Steers(sock.flow) || sock.flow.Service.Port() != port {
 		return false, fmt.Errorf("%v is not a connection of the worker's service", sock.flow)
 	}
 	if len(ticket.Socket) == 0 {

@@ -119,6 +119,7 @@ type Repair interface {
 	Queued(fd int) bool
 	ReadInherited(listener int) *repair.Inherited
 	Dump(fd int, o repair.DumpOptions) (*repair.Snapshot, error)
+	Ends(fd int) (local, remote netip.AddrPort, err error)
 	Frozen(fd int) bool
 	Thaw(fd int) error
 	Restore(s *repair.Snapshot, age time.Duration) (fd int, err error)
@@ -134,8 +135,10 @@ type Descriptors interface {
 	CheckNamespace(fd int) error
 	// ListenerAddr fails unless the socket listens for TCP.
 	ListenerAddr(fd int) (netip.AddrPort, error)
-	// Broken reports whether the socket was reset or destroyed, without clearing its error.
-	Broken(fd int) bool
+	// GivenUp reports whether an agent has discarded the socket, or destroyed it while it was
+	// frozen. Its connection may then live elsewhere. It leaves the socket's error alone, and never waits.
+	GivenUp(fd int) bool
+	// Chown never waits.
 	Chown(fd int, uid uint32)
 	Close(fd int)
 }

@@ -79,7 +79,7 @@ func (m linux) Open(layout steering.Layout) (_ *Host, err error) {
 	}
 	opened = append(opened, workers)
 	return &Host{
-		Boot: boot, Gate: gate, Table: linuxTable{table}, Repair: linuxRepair{repairer}, Descriptors: linuxDescriptors{namespace},
+		Boot: boot, Gate: gate, Table: linuxTable{table, gate}, Repair: linuxRepair{repairer}, Descriptors: linuxDescriptors{namespace, gate},
 		Workers: linuxWorkers{workers}, Fleet: fleet, Close: closeAll,
 		Keep: func(ctx context.Context) { announce.KeepLocal(ctx, layout.VIPs, m.Log) },
 		Ping: func(fronts []netip.Addr) ([]netip.Addr, error) { return pingFronts(m.Addr, layout, fronts) },

@@ -8,12 +8,29 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/tidewater/relay/internal/nolinger"
+	"github.com/tidewater/relay/server/internal/kernel/datapath"
 	"github.com/tidewater/relay/server/internal/kernel/repair"
 	"github.com/tidewater/relay/server/internal/kernel/reuseport"
 	"github.com/tidewater/relay/server/internal/kernel/sockdiag"
 )
 
-type linuxTable struct{ *sockdiag.Conn }
+type linuxTable struct {
+	*sockdiag.Conn
+	gate *datapath.Gate
+}
+
+// Destroy leaves the note that [Descriptors.GivenUp] reads.
+func (t linuxTable) Destroy(local, remote netip.AddrPort) error {
+	cookie, err := t.Held(local, remote)
+	if err == nil && cookie != 0 {
+		err = t.gate.NoteDestroyed(cookie)
+	}
+	if err != nil {
+		return err
+	}
+	return t.Conn.Destroy(local, remote)
+}
 
 func (linuxTable) SentCookies() (bool, error) { return sockdiag.SentCookies() }
 
@@ -40,8 +57,11 @@ func (linuxRepair) Unsuspend(fd int)                        { repair.Unsuspend(f
 func (linuxRepair) Frozen(fd int) bool                      { return repair.Frozen(fd) }
 func (linuxRepair) Discard(fd int) error                    { return repair.Discard(fd) }
 
+func (linuxRepair) Ends(fd int) (local, remote netip.AddrPort, err error) { return repair.Ends(fd) }
+
 type linuxDescriptors struct {
 	namespace uint64 // the cookie of the agent's own
+	gate      *datapath.Gate
 }
 
 func (linuxDescriptors) Cookie(fd int) (uint64, error) {
@@ -69,19 +89,15 @@ func (linuxDescriptors) ListenerAddr(fd int) (netip.AddrPort, error) {
 	return netip.AddrPort{}, errors.New("the descriptor is not a listening TCP socket")
 }
 
-func (linuxDescriptors) Broken(fd int) bool {
-	fds := []unix.PollFd{{Fd: int32(fd)}}
-	for {
-		if _, err := unix.Poll(fds, 0); err != unix.EINTR {
-			return err != nil || fds[0].Revents&unix.POLLERR != 0
-		}
-	}
+func (d linuxDescriptors) GivenUp(fd int) bool {
+	cookie, _ := d.Cookie(fd) // zero is no socket's
+	return repair.Discarded(fd) || repair.Frozen(fd) && d.gate.WasDestroyed(cookie)
 }
 
 // Chown fails without CAP_CHOWN, and the socket then stays the agent's.
 func (linuxDescriptors) Chown(fd int, uid uint32) { _ = unix.Fchown(fd, int(uid), -1) }
 
-func (linuxDescriptors) Close(fd int) { _ = unix.Close(fd) }
+func (linuxDescriptors) Close(fd int) { nolinger.Close(fd) }
 
 func ownNamespace() (uint64, error) {
 	fd, err := unix.Socket(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)

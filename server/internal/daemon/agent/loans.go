@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"cmp"
 	"slices"
 	"sync"
 
@@ -66,6 +65,7 @@ func (l *loop) adopt(a handoff.Adopt) {
 		s.ticket = l.ops.tickets.issue(cookieOf(a.Socket), nil)
 	}
 	if w := l.workers[a.Worker]; w != nil {
+		s.user = w.uid
 		l.ops.fds.Chown(s.fd, w.uid)
 		l.cork(w).adopt(a.Loan, s)
 	}
@@ -87,55 +87,6 @@ func (l *loop) uncork() {
 		w.link.Uncork()
 	}
 	l.corked = l.corked[:0]
-}
-
-// A settlement is the end of one loan.
-type settlement struct {
-	handoff.Verdict
-	socket    *socket // nil if it was never lent, or has been settled with another worker
-	worker    *worker // nil if it has left
-	suspended bool
-}
-
-func (l *loop) take(v handoff.Verdict) settlement {
-	s := settlement{Verdict: v, worker: l.workers[v.Worker]}
-	if s.socket, s.suspended = l.suspended[v.Loan]; s.suspended {
-		delete(l.suspended, v.Loan)
-	} else {
-		s.socket = l.borrowed[keyOf(v.Loan)]
-		delete(l.borrowed, keyOf(v.Loan))
-	}
-	return s
-}
-
-// settleAll ends loans. A socket that is running may be asked for again at
-// once, so its verdict has to be sent at once. Only frozen ones take time.
-func settleAll[A handoff.Action](l *loop, id handoff.ID, all []settlement, settle func(settlement)) {
-	frozen := slices.ContainsFunc(all, func(s settlement) bool {
-		return s.socket != nil && !s.suspended && (s.socket.fenced || s.socket.dormant != nil)
-	})
-	if !frozen {
-		for i, s := range all {
-			settle(s)
-			progress[A](i+1, len(all))
-		}
-		l.queued = append(l.queued, handoff.Settled{Handoff: id})
-		return
-	}
-	l.background.Go(func() {
-		slices.SortStableFunc(all, func(a, b settlement) int { return cmp.Compare(a.Worker, b.Worker) })
-		inRuns(len(all), func(from, to int) {
-			for i := from; i < to; i++ {
-				if w := all[i].worker; w != nil && (i == from || w != all[i-1].worker) {
-					w.link.Cork()
-					defer w.link.Uncork()
-				}
-				settle(all[i])
-				corkedProgress[A](all[from:i+1], i+1, len(all))
-			}
-		})
-		l.mail.post(handoff.Settled{Handoff: id})
-	})
 }
 
 // socketsPerThread is two or three milliseconds of repair.
@@ -160,46 +111,4 @@ func inRuns(n int, run func(from, to int)) {
 	}
 	run(0, min(socketsPerThread, n))
 	others.Wait()
-}
-
-func (l *loop) resume(a handoff.Resume) {
-	all := make([]settlement, len(a.Verdicts))
-	for i, v := range a.Verdicts {
-		all[i] = l.take(v)
-	}
-	settleAll[handoff.Resume](l, a.Handoff, all, func(s settlement) {
-		defer l.ops.close(s.socket)
-		if s.suspended && l.ops.fds.Broken(s.socket.fd) {
-			s.worker.release(s.Loan)
-			l.queued = append(l.queued, handoff.Closed{Worker: s.Worker, Socket: s.Socket})
-			return
-		}
-		if err := l.ops.wake(s.socket); err != nil {
-			// Its stream may have a hole now. A reset is the honest outcome.
-			l.counters.add(dropUnwoken, 1)
-			l.log.Error("could not wake a socket, so ending it", "handoff", logID(s.Handoff), "flow", s.socket.flow, "error", err)
-			l.discard(s)
-		}
-		s.worker.resume(s.Verdict)
-	})
-}
-
-func (l *loop) release(a handoff.Release) {
-	all := make([]settlement, len(a.Loans))
-	for i, loan := range a.Loans {
-		all[i] = l.take(handoff.Verdict{Loan: loan})
-	}
-	settleAll[handoff.Release](l, a.Handoff, all, func(s settlement) {
-		if a.Discard && s.socket != nil {
-			l.discard(s)
-		}
-		l.ops.close(s.socket)
-		s.worker.release(s.Loan)
-	})
-}
-
-func (l *loop) discard(s settlement) {
-	if err := l.ops.repair.Discard(s.socket.fd); err != nil {
-		l.log.Error("could not discard a socket", "handoff", logID(s.Handoff), "flow", s.socket.flow, "error", err)
-	}
 }

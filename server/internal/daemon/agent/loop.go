@@ -86,12 +86,12 @@ func (l *loop) run() error {
 }
 
 func (l *loop) stop() {
-	l.background.Wait()
+	waitBriefly(&l.background)
 	for _, s := range l.borrowed {
-		l.ops.close(s)
+		l.ops.closeLater(s)
 	}
 	for _, s := range l.suspended {
-		l.ops.close(s)
+		l.ops.closeLater(s)
 	}
 }
 

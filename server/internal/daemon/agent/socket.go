@@ -20,7 +20,8 @@ import (
 type socket struct {
 	flow   steering.Flow
 	lender handoff.WorkerID
-	fd     int // NoFD until it is lent
+	user   uint32 // of the worker that shares it
+	fd     int    // NoFD until it is lent
 	cargo  *workerlink.Cargo
 	// inherited is set if its worker says that it has only its listener's options.
 	inherited *repair.Inherited
@@ -28,6 +29,8 @@ type socket struct {
 	fenced  bool             // it may have missed a chance to send
 	dormant *repair.Snapshot // what it was restored from
 	ticket  []byte
+	// disconnected is for one that was reported suspended, and no longer has a peer.
+	disconnected bool
 }
 
 type socketKey struct {
@@ -37,25 +40,55 @@ type socketKey struct {
 
 func keyOf(l handoff.Loan) socketKey { return socketKey{l.Handoff, l.Socket} }
 
-// socketOps does the work on one socket. It has no state, so any goroutine that has the socket may use it.
+// socketOps does the work on one socket. Any goroutine that has the socket may use it,
+// but the loop calls nothing that could wait: see errands.go.
 type socketOps struct {
 	repair  Repair
 	fds     Descriptors
 	windows Windows
 	tickets ticketKey
+	errands *errands
 }
 
+// close leaves a socket's timeouts suspended. Without a verdict it may stay frozen for long.
 func (o socketOps) close(sockets ...*socket) {
 	for _, s := range sockets {
 		if s != nil && s.fd != workerlink.NoFD {
-			o.repair.Unsuspend(s.fd) // however the loan ended, and whichever agent began it
 			o.fds.Close(s.fd)
 			s.fd = workerlink.NoFD
 		}
 	}
 }
 
+// closeLater is close for the loop.
+func (o socketOps) closeLater(s *socket) {
+	if s != nil && s.fd != workerlink.NoFD {
+		o.errands.do(s.user, func() { o.close(s) })
+	}
+}
+
+// unsuspend lets a socket's timeouts run again, whichever agent suspended them.
+func (o socketOps) unsuspend(s *socket) {
+	if s != nil && s.fd != workerlink.NoFD {
+		o.repair.Unsuspend(s.fd)
+	}
+}
+
+// letGo is for a running socket that has had its verdict. The loop may call it.
+func (o socketOps) letGo(s *socket) {
+	if s != nil && s.fd != workerlink.NoFD {
+		o.errands.do(s.user, func() { o.unsuspend(s); o.close(s) })
+	}
+}
+
+// stopped reports whether it needs work before a verdict.
+func (s *socket) stopped() bool { return s != nil && (s.fenced || s.dormant != nil) }
+
 func (o socketOps) dump(s *socket, fenced time.Duration, insist bool) ([]byte, error) {
+	// Again, since the end of an earlier loan may have crossed the start of this one.
+	if err := o.repair.Suspend(s.fd); err != nil {
+		return nil, err
+	}
 	snapshot, err := o.repair.Dump(s.fd, repair.DumpOptions{
 		Fenced: fenced, Insist: insist, Inherited: s.inherited, LastDeparture: o.windows.LastDeparture(s.flow),
 	})
@@ -104,14 +137,21 @@ func (o socketOps) restore(c handoff.Conn, age time.Duration) (*socket, handoff.
 }
 
 // wake puts the socket back to work, if it was stopped.
-func (o socketOps) wake(s *socket) error {
+func (o socketOps) wake(s *socket) (err error) {
 	switch {
-	case s == nil || s.fd == workerlink.NoFD:
+	case !s.stopped() || s.fd == workerlink.NoFD:
 		return nil
 	case s.dormant != nil:
-		return o.repair.Activate(s.fd, s.dormant)
-	case s.fenced:
-		return o.repair.Thaw(s.fd)
+		err = o.repair.Activate(s.fd, s.dormant)
+	default:
+		err = o.repair.Thaw(s.fd)
+	}
+	if err != nil {
+		return err
+	}
+	// Only now, when it is out of repair mode, is the answer final.
+	if local, remote, err := o.repair.Ends(s.fd); err != nil || steering.NewFlow(remote, local) != s.flow {
+		return errors.New("its worker has given it other addresses")
 	}
 	return nil
 }

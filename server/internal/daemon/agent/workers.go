@@ -28,7 +28,7 @@ func (s *workerServer) run(ctx context.Context, ln Workers) error {
 	defer context.AfterFunc(ctx, func() { ln.Close() })()
 	var links sync.WaitGroup
 	var quota linkQuota
-	defer links.Wait()
+	defer waitBriefly(&links)
 	for id := handoff.WorkerID(1); ; id++ {
 		link, pid, uid, err := ln.Accept()
 		if err != nil && ctx.Err() != nil {
@@ -93,7 +93,7 @@ func (l *loop) forgetWorker(left handoff.Left) {
 	delete(l.workers, left.Worker)
 	for loan, s := range l.suspended {
 		if loan.Worker == left.Worker {
-			l.ops.close(s)
+			l.ops.closeLater(s)
 			delete(l.suspended, loan)
 		}
 	}

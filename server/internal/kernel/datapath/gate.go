@@ -18,6 +18,7 @@ type Gate struct {
 	births     []atomic.Uint64
 	departures []atomic.Int64
 	records    []record
+	destroyed  *ebpf.Map
 	lease      *lease
 	hold       *hold
 	handshakes *handshakeLog
@@ -51,6 +52,9 @@ func (g *Gate) open(c Config) error {
 		return err
 	}
 	if err := g.openMaps(); err != nil {
+		return err
+	}
+	if err := g.openDestroyed(); err != nil {
 		return err
 	}
 	if err := g.openLease(); err != nil {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"math"
 	"net/netip"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -55,26 +54,6 @@ func (h *Host) Thaw(fd int) error {
 
 // Frozen reports whether a socket is in repair mode.
 func Frozen(fd int) bool { return (&socket{fd: fd}).get(tcpRepair) != 0 }
-
-// Discard ends a socket without a word to the peer, and frees its 4-tuple even
-// if other descriptors keep the socket open. It may be repeated.
-func Discard(fd int) error {
-	s := &socket{fd: fd}
-	s.enterRepair()
-	s.disconnect()
-	return s.err
-}
-
-func (s *socket) disconnect() {
-	if s.err != nil {
-		return
-	}
-	nowhere := unix.RawSockaddr{Family: unix.AF_UNSPEC}
-	_, _, errno := unix.Syscall(unix.SYS_CONNECT, uintptr(s.fd), uintptr(unsafe.Pointer(&nowhere)), unsafe.Sizeof(nowhere))
-	if errno != 0 {
-		s.check("disconnecting", errno)
-	}
-}
 
 func unlessClosed(err error) error {
 	if errors.Is(err, ErrClosed) {

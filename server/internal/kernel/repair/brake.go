@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/tidewater/relay/internal/nolinger"
 )
 
 // BBR cannot be primed past its startup, in which it sends at nearly three
@@ -52,7 +54,8 @@ func releaseBrake(fd int) {
 	}
 }
 
-// brakes holds a descriptor for each socket whose brake is on.
+// brakes holds a descriptor for each socket whose brake is on. Its lock is
+// never held during a call on a socket, which that socket's worker could hold up.
 type brakes struct {
 	mu     sync.Mutex
 	timers map[*time.Timer]int
@@ -60,42 +63,52 @@ type brakes struct {
 
 // releaseLater releases the brake at once if it cannot keep the socket.
 func (b *brakes) releaseLater(fd int, after time.Duration) {
+	if !b.keep(fd, after) {
+		releaseBrake(fd)
+	}
+}
+
+func (b *brakes) keep(fd int, after time.Duration) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if len(b.timers) == maxBrakes {
-		releaseBrake(fd)
-		return
+		return false
 	}
 	kept, err := unix.FcntlInt(uintptr(fd), unix.F_DUPFD_CLOEXEC, 0)
 	if err != nil {
-		releaseBrake(fd)
-		return
+		return false
 	}
 	if b.timers == nil {
 		b.timers = map[*time.Timer]int{}
 	}
 	var timer *time.Timer
 	timer = time.AfterFunc(after, func() {
+		releaseBrake(kept)
+		nolinger.Close(kept)
 		b.mu.Lock()
 		defer b.mu.Unlock()
-		b.release(timer)
+		delete(b.timers, timer)
 	})
 	b.timers[timer] = kept
+	return true
 }
 
+// releaseAll waits no longer than a brake can last.
 func (b *brakes) releaseAll() {
 	b.mu.Lock()
-	defer b.mu.Unlock()
 	for timer := range b.timers {
-		timer.Stop()
-		b.release(timer)
+		if timer.Stop() {
+			timer.Reset(0)
+		}
+	}
+	b.mu.Unlock()
+	for begun := time.Now(); b.count() > 0 && time.Since(begun) < maxBrakeTime; {
+		time.Sleep(time.Millisecond)
 	}
 }
 
-func (b *brakes) release(timer *time.Timer) {
-	if fd, ok := b.timers[timer]; ok {
-		delete(b.timers, timer)
-		releaseBrake(fd)
-		unix.Close(fd)
-	}
+func (b *brakes) count() int {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return len(b.timers)
 }

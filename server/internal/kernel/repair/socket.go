@@ -68,15 +68,15 @@ var (
 	soRcvBufForce    = sockopt{unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, "SO_RCVBUFFORCE"}
 )
 
-// read fills buf with an option's value and returns the part used. Options
-// are most of a move's system calls and never wait for I/O, so read and write
-// do not tell the scheduler.
+// read fills buf with an option's value and returns the part used. Whoever
+// shares the socket can keep its lock, so every call tells the scheduler. One
+// that did not would stop the whole process at its next garbage collection.
 func (s *socket) read(o sockopt, buf []byte) []byte {
 	if s.err != nil {
 		return nil
 	}
 	size := uint32(len(buf))
-	_, _, errno := unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(s.fd), uintptr(o.level), uintptr(o.name),
+	_, _, errno := unix.Syscall6(unix.SYS_GETSOCKOPT, uintptr(s.fd), uintptr(o.level), uintptr(o.name),
 		uintptr(unsafe.Pointer(unsafe.SliceData(buf))), uintptr(unsafe.Pointer(&size)), 0)
 	if errno != 0 {
 		s.check("reading "+o.label, errno)
@@ -89,7 +89,7 @@ func (s *socket) write(o sockopt, value []byte) {
 	if s.err != nil {
 		return
 	}
-	_, _, errno := unix.RawSyscall6(unix.SYS_SETSOCKOPT, uintptr(s.fd), uintptr(o.level), uintptr(o.name),
+	_, _, errno := unix.Syscall6(unix.SYS_SETSOCKOPT, uintptr(s.fd), uintptr(o.level), uintptr(o.name),
 		uintptr(unsafe.Pointer(unsafe.SliceData(value))), uintptr(len(value)), 0)
 	if errno != 0 {
 		s.check("setting "+o.label, errno)
@@ -140,7 +140,7 @@ func (s *socket) ioctl(request uint) uint32 {
 		return 0
 	}
 	var n uint32
-	if _, _, errno := unix.RawSyscall(unix.SYS_IOCTL, uintptr(s.fd), uintptr(request), uintptr(unsafe.Pointer(&n))); errno != 0 {
+	if _, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(s.fd), uintptr(request), uintptr(unsafe.Pointer(&n))); errno != 0 {
 		s.check("measuring a queue", errno)
 	}
 	return n
@@ -173,17 +173,22 @@ func (s *socket) address(call uintptr, doing string) netip.AddrPort {
 	}
 	var sa unix.RawSockaddrInet6
 	size := uint32(unix.SizeofSockaddrInet6)
-	switch _, _, errno := unix.RawSyscall(call, uintptr(s.fd), uintptr(unsafe.Pointer(&sa)), uintptr(unsafe.Pointer(&size))); errno {
+	switch _, _, errno := unix.Syscall(call, uintptr(s.fd), uintptr(unsafe.Pointer(&sa)), uintptr(unsafe.Pointer(&size))); errno {
 	case 0:
 	case unix.ENOTCONN:
 		s.check(doing, ErrClosed)
 	default:
 		s.check(doing, errno)
 	}
+	return fromSockaddr(&sa)
+}
+
+// fromSockaddr reads either family's.
+func fromSockaddr(sa *unix.RawSockaddrInet6) netip.AddrPort {
 	port := binary.BigEndian.Uint16(bytesOf(&sa.Port))
 	switch sa.Family {
 	case unix.AF_INET:
-		return netip.AddrPortFrom(netip.AddrFrom4((*unix.RawSockaddrInet4)(unsafe.Pointer(&sa)).Addr), port)
+		return netip.AddrPortFrom(netip.AddrFrom4((*unix.RawSockaddrInet4)(unsafe.Pointer(sa)).Addr), port)
 	case unix.AF_INET6:
 		return netip.AddrPortFrom(netip.AddrFrom16(sa.Addr).Unmap(), port)
 	}

@@ -17,9 +17,10 @@ import (
 type kernel struct {
 	machine *machine
 
-	mu     sync.Mutex
-	fds    map[int]*socket
-	serial int // the last descriptor or cookie
+	mu            sync.Mutex
+	fds           map[int]*socket
+	beforeLocking func()
+	serial        int // the last descriptor or cookie
 }
 
 type socket struct {
@@ -28,6 +29,7 @@ type socket struct {
 	unsent  []byte
 	state   socketState
 	departs time.Time // when its last segment leaves the link's queue
+	patient bool      // its timeouts are suspended
 }
 
 type socketState uint8
@@ -89,7 +91,7 @@ func (k *kernel) Close(fd int) {
 }
 
 func (k *kernel) Cookie(fd int) (uint64, error)          { return k.peek(fd).cookie, nil }
-func (k *kernel) Broken(fd int) bool                     { return k.peek(fd).state == destroyed }
+func (k *kernel) GivenUp(fd int) bool                    { return k.peek(fd).state == destroyed }
 func (*kernel) ListenerAddr(int) (netip.AddrPort, error) { return Service, nil }
 func (*kernel) CheckNamespace(int) error                 { return nil }
 func (*kernel) Chown(int, uint32)                        {}

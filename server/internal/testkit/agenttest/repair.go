@@ -21,6 +21,11 @@ func (k *kernel) Inspect(fd int) (repair.Identity, error) {
 	return repair.Identity{Cookie: s.cookie, Local: s.flow.Service, Remote: s.flow.Client, Queued: len(s.unsent)}, nil
 }
 
+func (k *kernel) Ends(fd int) (local, remote netip.AddrPort, _ error) {
+	flow := k.peek(fd).flow
+	return flow.Service, flow.Client, nil
+}
+
 func (*kernel) ReadInherited(int) *repair.Inherited { return nil }
 
 func (k *kernel) Dump(fd int, _ repair.DumpOptions) (*repair.Snapshot, error) {
@@ -56,8 +61,40 @@ func (k *kernel) Thaw(fd int) error    { return k.become(fd, running) }
 func (k *kernel) Discard(fd int) error { return k.become(fd, destroyed) }
 func (k *kernel) Frozen(fd int) bool   { return k.peek(fd).state == frozen }
 func (k *kernel) Queued(fd int) bool   { return time.Now().Before(k.peek(fd).departs) }
-func (*kernel) Suspend(int) error      { return nil }
-func (*kernel) Unsuspend(int)          {}
+func (k *kernel) Suspend(fd int) error { k.setPatient(fd, true); return nil }
+func (k *kernel) Unsuspend(fd int)     { k.setPatient(fd, false) }
+
+func (k *kernel) setPatient(fd int, patient bool) {
+	unlock := k.lock()
+	before := k.beforeLocking
+	if unlock(); before != nil {
+		before()
+	}
+	defer k.lock()()
+	k.at(fd).patient = patient
+}
+
+// BeforeLocking has f run first whenever the agent suspends a socket's timeouts or lets them run, which takes the socket's lock.
+func (g *Gateway) BeforeLocking(f func()) {
+	k := g.machine.Load().kernel
+	defer k.lock()()
+	k.beforeLocking = f
+}
+
+// Frozen counts the descriptors of frozen sockets, and those among them whose timeouts are running.
+func (g *Gateway) Frozen() (all, impatient int) {
+	k := g.machine.Load().kernel
+	defer k.lock()()
+	for _, s := range k.fds {
+		if s.state != frozen {
+			continue
+		}
+		if all++; !s.patient {
+			impatient++
+		}
+	}
+	return all, impatient
+}
 
 func (k *kernel) become(fd int, state socketState) error {
 	defer k.lock()()

@@ -123,6 +123,10 @@ func (w *Worker) yield(y *wl.Yield) {
 		w.decline(y.Handoff, y.Socket, cmp.Or(w.policy.Keeps, "no such socket"))
 		return
 	}
+	if c.suspended != 0 {
+		w.decline(y.Handoff, y.Socket, "it is part of another handoff")
+		return
+	}
 	c.suspended = y.Handoff
 	unlock := w.kernel.lock()
 	w.kernel.at(c.fd).departs = time.Now().Add(w.policy.Paced)

@@ -1,0 +1,19 @@
+# L4: a connection that ended during a recovery lost its input
+
+**How it showed.** A socket was suspended when its agent restarted, or when only its worker's link dropped. If the client then sent
+bytes, saw them acknowledged, and closed or reset, no application read them.
+
+**The causes.** After both FINs the agent thought that there was nothing to wake, and gave the socket back in repair mode, where it cannot be read.
+And it took any socket with an error for one that had lost its handoff, so a client's reset drew `Release`.
+
+**The fix.** A socket that has ended is woken like any other; `SO_PEERNAME` still gives its addresses. It is released only if an agent gave it up:
+it was discarded, or it was destroyed while frozen. Before an agent destroys a socket that somebody holds, it notes the cookie in a pinned map, `destroyed`.
+
+**What would not do.** "It has an error and is frozen" still loses the input of a socket that is reset while it waits, frozen, for its worker.
+`SO_ERROR` tells a reset from a destruction, but clears the error, and the application would then see a clean end.
+
+**Tests.** `TestInputSurvivesAResetDuringARecovery` (a dropped link, a frozen source, a dormant target, and the copy that a commit leaves) and
+`TestInputSurvivesAFINDuringARecovery`, in `lab/test/crash`.
+
+**The cost.** One more lookup for each socket that is destroyed, and a map of 65,536 entries, about 4 MB.
+A reset that slips past the hold after the dump, if the agent then dies between its commit and the discard, leaves a copy that is read again.

@@ -1,0 +1,48 @@
+package agent_test
+
+import (
+	"sync"
+	"testing"
+
+	"github.com/tidewater/relay/server/internal/ops/admin"
+	"github.com/tidewater/relay/server/internal/testkit/agenttest"
+)
+
+// trap returns a function that waits, when first called, until release is.
+func trap(t *testing.T) (wait func(), sprung <-chan struct{}, release func()) {
+	reached, stuck := make(chan struct{}), make(chan struct{})
+	release = sync.OnceFunc(func() { close(stuck) })
+	t.Cleanup(release)
+	return sync.OnceFunc(func() { close(reached); <-stuck }), reached, release
+}
+
+func TestAnAgentThatStopsLeavesFrozenSocketsPatient(t *testing.T) {
+	f, conns := startUnhurried(t, 2)
+	gw1, gw2 := f.Gateways[0], f.Gateways[1]
+	wait, adopting, release := trap(t)
+	gw2.Worker().Follow(agenttest.Policy{BeforeAdopting: wait})
+	check(t, f.Admin().StartDrain(t.Context(), "gw1", admin.DrainOptions{}, ignore))
+	<-adopting
+	gw1.StopAgent()
+	if frozen, impatient := gw1.Frozen(); impatient > 0 {
+		t.Errorf("the timeouts of %d of %d frozen sockets are running", impatient, frozen)
+	}
+	release()
+	gw1.StartAgent()
+	gw1.AwaitReady()
+	check(t, f.Admin().Drain(t.Context(), "gw1", 0, ignore))
+	expectOn(f, gw2, conns)
+}
+
+func TestAWorkerThatHoldsItsSocketsLockDoesNotStopItsAgent(t *testing.T) {
+	f, conns := start(t, 2)
+	gw1 := f.Gateways[0]
+	wait, locked, release := trap(t)
+	gw1.BeforeLocking(wait)
+	check(t, f.Admin().StartDrain(t.Context(), "gw1", admin.DrainOptions{}, ignore))
+	<-locked
+	awaitLog(f, gw1, `committed a handoff.* moved=0`) // without the worker's connections
+	release()
+	check(t, f.Admin().Drain(t.Context(), "gw1", 0, ignore))
+	expectOn(f, f.Gateways[1], conns)
+}
