@@ -34,6 +34,9 @@ agent:
   # Where workers find the agent. They look for it at $RELAY_AGENT, or else at the default.
   #socket: /run/relay/agent.sock
 
+  # The package's unit lets only system users and systemd's dynamic users run workers. These may too. By default there are none.
+  #worker-user: [alice]
+
   # Ports that clients may reach at the VIPs though no worker has them. By default there are none.
   #open-port: [80, 443]
 

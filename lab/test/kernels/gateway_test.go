@@ -42,6 +42,10 @@ install -o relay -m 600 -t /etc/relay certs/*.pem
 cp relay.yaml /etc/relay
 cp /usr/share/relay/gateway.conf /etc/sysctl.d/60-relay.conf
 systemctl restart systemd-sysctl
+# A connection moves only to the user that it had, and the lab's workers are nobody.
+mkdir -p /etc/systemd/system/relay-echo@.service.d
+printf '[Service]\nUser=nobody\nGroup=nogroup\n' >/etc/systemd/system/relay-echo@.service.d/user.conf
+systemctl daemon-reload
 systemctl enable --now relay-agent relay-echo@1 relay-echo@2
 `
 
@@ -70,7 +74,7 @@ func replaceWithGuest(t *testing.T, f *labtest.Fleet, name string, kernel guest.
 	for file, text := range map[string]string{
 		"network.batch":   strings.Join(network, "\n"),
 		"network.service": networkUnit,
-		"relay.yaml":      fmt.Sprintf("store: %v\nname: %s\naddr: %v\nlink: eth0\n", stores, name, status.Node(name).Addrs[0]),
+		"relay.yaml":      fmt.Sprintf("store: %v\nname: %s\naddr: %v\nlink: eth0\nagent:\n  worker-user: [nobody]\n", stores, name, status.Node(name).Addrs[0]),
 	} {
 		check(t, os.WriteFile(filepath.Join(g.Shared(), file), []byte(text), 0o644))
 	}

@@ -20,6 +20,7 @@ func newAgentCommand() *cobra.Command {
 	var flags datapathFlags
 	var socket string
 	var openPorts []uint16
+	var workers agent.WorkerPolicy
 	cmd := &cobra.Command{
 		Use:   "agent",
 		Short: "Run a gateway's daemon",
@@ -33,7 +34,7 @@ func newAgentCommand() *cobra.Command {
 				}
 				return agent.Run(cmd.Context(), agent.Config{
 					Name: flags.node.name, Addr: flags.node.addr, Link: flags.link, PinDir: flags.pinDir, Socket: socket,
-					MTU: flags.mtu, OpenPorts: openPorts,
+					MTU: flags.mtu, OpenPorts: openPorts, Workers: workers,
 					Identity: d.identity, Store: d.store, Log: d.log, Monitor: d.monitor, Ready: cli.NotifyReady,
 				})
 			})
@@ -41,6 +42,8 @@ func newAgentCommand() *cobra.Command {
 	}
 	flags.register(cmd, monitor.AgentPort)
 	cmd.Flags().StringVar(&socket, "socket", workerlink.DefaultSocket, "where workers find the agent")
+	cmd.Flags().BoolVar(&workers.ServiceUsersOnly, "only-service-users", false, "let only system users, systemd's dynamic users and each --worker-user run workers")
+	cmd.Flags().StringSliceVar(&workers.Also, "worker-user", nil, "another `user` who may run workers, in spite of --only-service-users")
 	cmd.Flags().Func("open-port", "a `port` that clients may reach at the VIPs though no worker has it; repeat it for each", func(list string) error {
 		for text := range strings.SplitSeq(list, ",") {
 			port, err := strconv.ParseUint(text, 10, 16)

@@ -131,7 +131,9 @@ func (d *decoder) refusal(in *Reason) reason.Reason {
 
 func (d *decoder) demand(in *Demand) handoff.Demand {
 	d.check(in.GetPort() <= math.MaxUint16, "port %d", in.GetPort())
-	return handoff.Demand{Port: uint16(in.GetPort()), Conns: int(in.GetConns())}
+	vip, ok := netip.AddrFromSlice(in.GetVip())
+	d.check(ok || len(in.GetVip()) == 0, "a VIP of %d bytes", len(in.GetVip()))
+	return handoff.Demand{Port: uint16(in.GetPort()), Conns: int(in.GetConns()), VIP: vip, User: in.GetUser()}
 }
 
 func (d *decoder) claims(in *Claims) []steering.Claim {

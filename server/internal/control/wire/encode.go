@@ -14,7 +14,9 @@ func EncodeMessage(m handoff.Message) *Envelope {
 	case handoff.Offer:
 		env.Body = &Envelope_Offer{&Offer{
 			Claims: encodeClaims(b.Claims), FollowUp: b.FollowUp, Patient: b.Patient,
-			Demand: each(b.Demand, func(d handoff.Demand) *Demand { return &Demand{Port: uint32(d.Port), Conns: uint32(d.Conns)} }),
+			Demand: each(b.Demand, func(d handoff.Demand) *Demand {
+				return &Demand{Port: uint32(d.Port), Conns: uint32(d.Conns), Vip: d.VIP.AsSlice(), User: d.User}
+			}),
 		}}
 	case handoff.Admit:
 		env.Body, env.Floor, env.ExtraNs = &Envelope_Admit{uint64(b.Handoff)}, uint32(b.Floor), int64(b.Extra)

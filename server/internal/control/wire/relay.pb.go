@@ -1652,6 +1652,8 @@ type Demand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Port          uint32                 `protobuf:"varint,1,opt,name=port,proto3" json:"port,omitempty"`
 	Conns         uint32                 `protobuf:"varint,2,opt,name=conns,proto3" json:"conns,omitempty"`
+	Vip           []byte                 `protobuf:"bytes,3,opt,name=vip,proto3" json:"vip,omitempty"`   // empty if their worker listens at all
+	User          string                 `protobuf:"bytes,4,opt,name=user,proto3" json:"user,omitempty"` // empty if that is root
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1698,6 +1700,20 @@ func (x *Demand) GetConns() uint32 {
 		return x.Conns
 	}
 	return 0
+}
+
+func (x *Demand) GetVip() []byte {
+	if x != nil {
+		return x.Vip
+	}
+	return nil
+}
+
+func (x *Demand) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
 }
 
 type Refuse struct {
@@ -2356,6 +2372,7 @@ type Frozen struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Socket        []byte                 `protobuf:"bytes,1,opt,name=socket,proto3" json:"socket,omitempty"` // a repair.Snapshot
 	Cargo         []byte                 `protobuf:"bytes,2,opt,name=cargo,proto3" json:"cargo,omitempty"`   // a workerlink.Cargo
+	User          string                 `protobuf:"bytes,3,opt,name=user,proto3" json:"user,omitempty"`     // only a worker of this user's, or of root's, may be given it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2402,6 +2419,13 @@ func (x *Frozen) GetCargo() []byte {
 		return x.Cargo
 	}
 	return nil
+}
+
+func (x *Frozen) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
 }
 
 // A Ticket is what a worker keeps for the agent while it has a socket suspended.
@@ -2826,10 +2850,12 @@ const file_relay_proto_rawDesc = "" +
 	"\x06claims\x18\x01 \x01(\v2\x13.relay.fleet.ClaimsR\x06claims\x12\x1b\n" +
 	"\tfollow_up\x18\x02 \x01(\bR\bfollowUp\x12+\n" +
 	"\x06demand\x18\x03 \x03(\v2\x13.relay.fleet.DemandR\x06demand\x12\x18\n" +
-	"\apatient\x18\x04 \x01(\bR\apatient\"2\n" +
+	"\apatient\x18\x04 \x01(\bR\apatient\"X\n" +
 	"\x06Demand\x12\x12\n" +
 	"\x04port\x18\x01 \x01(\rR\x04port\x12\x14\n" +
-	"\x05conns\x18\x02 \x01(\rR\x05conns\"}\n" +
+	"\x05conns\x18\x02 \x01(\rR\x05conns\x12\x10\n" +
+	"\x03vip\x18\x03 \x01(\fR\x03vip\x12\x12\n" +
+	"\x04user\x18\x04 \x01(\tR\x04user\"}\n" +
 	"\x06Refuse\x12+\n" +
 	"\x06reason\x18\x01 \x01(\v2\x13.relay.fleet.ReasonR\x06reason\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\fR\x05owner\x12\x14\n" +
@@ -2876,10 +2902,11 @@ const file_relay_proto_rawDesc = "" +
 	"\arefused\x18\x01 \x03(\v2\x14.relay.fleet.RefusalR\arefused\"J\n" +
 	"\aRefusal\x12\x12\n" +
 	"\x04flow\x18\x01 \x01(\fR\x04flow\x12+\n" +
-	"\x06reason\x18\x02 \x01(\v2\x13.relay.fleet.ReasonR\x06reason\"6\n" +
+	"\x06reason\x18\x02 \x01(\v2\x13.relay.fleet.ReasonR\x06reason\"J\n" +
 	"\x06Frozen\x12\x16\n" +
 	"\x06socket\x18\x01 \x01(\fR\x06socket\x12\x14\n" +
-	"\x05cargo\x18\x02 \x01(\fR\x05cargo\":\n" +
+	"\x05cargo\x18\x02 \x01(\fR\x05cargo\x12\x12\n" +
+	"\x04user\x18\x03 \x01(\tR\x04user\":\n" +
 	"\x06Ticket\x12\x18\n" +
 	"\aadopted\x18\x01 \x01(\bR\aadopted\x12\x16\n" +
 	"\x06socket\x18\x02 \x01(\fR\x06socket\"\xc0\x02\n" +

@@ -26,7 +26,7 @@ var (
 	claims = []steering.Claim{{Bucket: 0, Epoch: 1}, {Bucket: buckets - 1, Epoch: steering.MaxEpoch}}
 
 	bodies = []handoff.Body{
-		handoff.Offer{Claims: claims, FollowUp: true, Demand: []handoff.Demand{{Port: 443, Conns: 30}}},
+		handoff.Offer{Claims: claims, FollowUp: true, Demand: []handoff.Demand{{Port: 443, Conns: 30}, {Port: 80, Conns: 1, VIP: netip.MustParseAddr("2001:db8::1"), User: "shop"}}},
 		handoff.Admit{Handoff: 1<<64 - 1, Floor: 3},
 		handoff.Refuse{Reason: reason.Overload.Because("full")},
 		handoff.Refuse{Reason: reason.Stale.Because("moved"), Owner: bob.Addr, Epoch: 3, Disowned: true},

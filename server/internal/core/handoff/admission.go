@@ -125,6 +125,9 @@ func (n *Node) shortage(demand []Demand) reason.Reason {
 		promised += totalConns(t.demand)
 	}
 	for _, d := range demand {
+		if why := n.mismatch(d); why.Given() {
+			return why
+		}
 		promised += d.Conns
 		room, workers := 0, 0
 		for _, w := range n.workers {

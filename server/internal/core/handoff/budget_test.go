@@ -37,7 +37,7 @@ func answer(n *Node, id ID, body Body) (last Body) {
 }
 
 func offer(n *Node, bucket steering.Bucket, conns int) Body {
-	return answer(n, ID(1000+bucket), Offer{Claims: []steering.Claim{{Bucket: bucket, Epoch: 2}}, Demand: []Demand{{vip.Port(), conns}}})
+	return answer(n, ID(1000+bucket), Offer{Claims: []steering.Claim{{Bucket: bucket, Epoch: 2}}, Demand: []Demand{{Port: vip.Port(), Conns: conns}}})
 }
 
 func expectRefusal(t *testing.T, got Body, text string) {

@@ -116,6 +116,11 @@ type (
 		Beacon   string // the same on all its links; empty if it has none
 		// Stationary says that its application has not opted in to moves.
 		Stationary bool
+		// User runs it, and has that name on every gateway. It is empty for root, who may serve anybody's.
+		User string
+		// VIPs are those at which it listens; nil means all. Bound says that its listener names one.
+		VIPs  []netip.Addr
+		Bound bool
 	}
 
 	// Ready says that the worker has reported all its sockets.

@@ -30,10 +30,12 @@ type Offer struct {
 	Patient  bool // an earlier attempt failed, so a longer freeze is better than no move
 }
 
-// Demand is how many connections to one port an Offer may bring.
+// Demand is how many connections to one service an Offer may bring.
 type Demand struct {
 	Port  uint16
 	Conns int
+	VIP   netip.Addr // zero if their worker listens at all
+	User  string     // as in their worker's Joined
 }
 
 // Admit accepts an Offer, and names the handoff.

@@ -98,7 +98,7 @@ func (s *source) offer() {
 		offer.Claims = append(offer.Claims, steering.Claim{Bucket: b.id, Epoch: b.intent.Epoch})
 	}
 	for _, e := range s.candidates() {
-		offer.Demand = addDemand(offer.Demand, e.flow.Service.Port())
+		offer.Demand = addDemand(offer.Demand, e)
 	}
 	s.reminder, s.remindAt = Message{From: s.self, To: s.peer, ID: s.id, Body: offer}, s.now+sendingTimeout
 	s.do(s.reminder)
@@ -120,16 +120,6 @@ func (s *source) obstacle() reason.Reason {
 		return s.abandoning()
 	}
 	return reason.Reason{}
-}
-
-func addDemand(demand []Demand, port uint16) []Demand {
-	for i := range demand {
-		if demand[i].Port == port {
-			demand[i].Conns++
-			return demand
-		}
-	}
-	return append(demand, Demand{port, 1})
 }
 
 func (s *source) isWith(p steering.Peer) bool {

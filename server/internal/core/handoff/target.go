@@ -187,12 +187,12 @@ func (r Restored) apply(n *Node) {
 	picker := picker{Node: n}
 	for i, e := range t.arriving {
 		l := &loan{Loan: Loan{Handoff: t.id, Socket: r.Results[i].Socket}, entry: e}
-		w := picker.next(e.flow.Service.Port())
+		w := picker.next(e.flow.Service)
 		switch {
 		case r.Results[i].Failed.Given():
 			t.refuse(l, r.Results[i].Failed)
 		case w == nil:
-			t.refuse(l, reason.Overload.Because("no worker has room"))
+			t.refuse(l, reason.Overload.Because("no worker for "+e.flow.Service.String()+" has room"))
 		default:
 			l.Worker = w.id
 			t.serve(e, w, l.Socket)

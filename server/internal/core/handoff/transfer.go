@@ -72,7 +72,7 @@ func (n *Node) retireWorkers() {
 			continue
 		}
 		for _, e := range b.entries {
-			if !n.movable(e) || !e.worker.retiring || n.roomiest(e.worker.port) == nil {
+			if !n.movable(e) || !e.worker.retiring || n.roomiest(e.flow.Service) == nil {
 				continue
 			}
 			if e.alone {
@@ -147,7 +147,7 @@ func failed(l *loan) bool { return !l.answered || l.entry.stays.Given() || l.ent
 func (t *transfer) distribute() {
 	var demand []Demand
 	for _, l := range t.from {
-		demand = addDemand(demand, l.entry.flow.Service.Port())
+		demand = addDemand(demand, l.entry)
 	}
 	t.state, t.askedAt, t.deadline = distributing, t.now, t.now+adoptTimeout+t.extraTime(demand)
 	t.do(SetRecord{t.slot, steering.Record{Phase: steering.Frozen, ID: uint64(t.id), Peer: t.self}})
@@ -156,7 +156,7 @@ func (t *transfer) distribute() {
 		return
 	}
 	for i, l := range t.from {
-		w := t.roomiest(l.entry.flow.Service.Port())
+		w := t.roomiest(l.entry.flow.Service)
 		if w == nil {
 			t.decide(t.from[i:])
 			return

@@ -1,6 +1,7 @@
 package handoff
 
 import (
+	"net/netip"
 	"slices"
 
 	"github.com/tidewater/relay/server/internal/core/reason"
@@ -11,6 +12,9 @@ type worker struct {
 	id       WorkerID
 	port     uint16
 	beacon   string
+	user     string
+	vips     []netip.Addr
+	bound    bool
 	process  *process
 	conns    int
 	ready    bool
@@ -43,11 +47,11 @@ func (n *Node) worker(id WorkerID) *worker {
 	return find(n.workers, func(w *worker) bool { return w.id == id })
 }
 
-// roomiest returns the worker for port with the most room, or nil if none has any.
-func (n *Node) roomiest(port uint16) *worker {
+// roomiest returns the worker for service with the most room, or nil if none has any.
+func (n *Node) roomiest(service netip.AddrPort) *worker {
 	var best *worker
 	for _, w := range n.workers {
-		if w.takes(port) && w.process.room > 0 && (best == nil || n.prefers(w, best)) {
+		if n.serves(w, service) && w.process.room > 0 && (best == nil || n.prefers(w, best)) {
 			best = w
 		}
 	}
@@ -66,22 +70,23 @@ func (n *Node) prefers(w, other *worker) bool {
 // worker costs more than adopting a socket does.
 type picker struct {
 	*Node
-	runs []*run // one for each port
+	runs []*run // one for each service
 }
 
 type run struct {
-	worker *worker
-	left   int
+	service netip.AddrPort
+	worker  *worker
+	left    int
 }
 
-func (d *picker) next(port uint16) *worker {
-	r := find(d.runs, func(r *run) bool { return r.worker.port == port && r.left > 0 && r.worker.process.room > 0 })
+func (d *picker) next(service netip.AddrPort) *worker {
+	r := find(d.runs, func(r *run) bool { return r.service == service && r.left > 0 && r.worker.process.room > 0 })
 	if r == nil {
-		w := d.roomiest(port)
+		w := d.roomiest(service)
 		if w == nil {
 			return nil
 		}
-		r = &run{w, adoptRun}
+		r = &run{service, w, adoptRun}
 		d.runs = append(d.runs, r)
 	}
 	r.left--
@@ -90,6 +95,7 @@ func (d *picker) next(port uint16) *worker {
 
 func (j Joined) apply(n *Node) {
 	w := &worker{id: j.Worker, port: j.Port, beacon: j.Beacon, stationary: j.Stationary, process: &process{id: j.Process, room: j.Capacity}}
+	w.user, w.vips, w.bound = j.User, j.VIPs, j.Bound
 	if sibling := find(n.workers, func(o *worker) bool { return o.process.id == j.Process }); sibling != nil {
 		w.process = sibling.process
 	}

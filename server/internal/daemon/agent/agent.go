@@ -51,7 +51,8 @@ type Config struct {
 	PinDir    string
 	Socket    string   // for workers
 	OpenPorts []uint16 // at the VIPs, besides the workers'
-	MTU       int      // as in [datapath.Config]
+	Workers   WorkerPolicy
+	MTU       int // as in [datapath.Config]
 	Identity  *pki.Identity
 	Store     *store.Store
 	Log       *slog.Logger
@@ -118,7 +119,7 @@ func serve(ctx context.Context, c Config, h *Host, memo memo, metrics *metrics) 
 	memory := &memory{pins: h.Gate, log: c.Log, memo: memo}
 	members := newMembership()
 	admission := admission{members, h.Gate, c.Store}
-	ops := socketOps{h.Repair, h.Descriptors, h.Gate, newTicketKey(layout.HashKey), errands}
+	ops := socketOps{h.Repair, h.Descriptors, h.Gate, newTicketKey(layout.HashKey), errands, &users{}}
 	load := &loadMeter{self: self, gate: h.Gate, mail: mail, log: c.Log}
 	publisher := &publisher{
 		name: c.Name, self: self, buckets: layout.Buckets, store: c.Store, gate: h.Gate, ready: c.Ready,
@@ -131,7 +132,7 @@ func serve(ctx context.Context, c Config, h *Host, memo memo, metrics *metrics) 
 		admission: admission.current, publish: members.wake, rerouted: load.noteReroute,
 		mail: mail, counters: counters, metrics: metrics, log: c.Log,
 	}
-	workers := &workerServer{layout: layout, table: h.Table, ops: ops, mail: mail, counters: counters, log: c.Log}
+	workers := &workerServer{policy: c.Workers, layout: layout, table: h.Table, ops: ops, mail: mail, counters: counters, log: c.Log}
 	drainer := drain.New(ctx, drainGateway{
 		gate:   h.Gate,
 		fronts: frontBarrier{store: c.Store, ping: h.Ping, counters: h.Gate.Counters},

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -40,24 +41,43 @@ func (s *workerServer) greet(w *worker) (handoff.Joined, error) {
 		return handoff.Joined{}, errors.New("the beacon must be named PORT/TAG, with the link's own port")
 	}
 	w.port = uint16(hello.Port)
-	if hello.Listening {
-		if err := s.ops.fds.CheckNamespace(fd); err != nil {
-			return handoff.Joined{}, err
-		}
-		addr, err := s.ops.fds.ListenerAddr(fd)
-		if err != nil {
-			return handoff.Joined{}, err
-		}
-		if addr.Port() != w.port {
-			return handoff.Joined{}, fmt.Errorf("the worker listens on port %d, not %d", addr.Port(), w.port)
-		}
-		w.inherited = s.ops.repair.ReadInherited(fd)
-		w.proven = addr.Addr().IsUnspecified() || slices.Contains(s.layout.VIPs, addr.Addr())
-		if w.proven && !hello.Stationary {
-			_ = s.table.ChooseByBucket(fd, w.port) // it only makes moves cheaper
-		}
-	}
-	return handoff.Joined{
+	w.user = s.ops.users.withID(w.uid).name
+	w.barred = !s.policy.admits(w.uid, w.user)
+	joined := handoff.Joined{
 		Worker: w.id, Process: w.pid, Port: w.port, Capacity: int(hello.Capacity), Beacon: hello.Beacon, Stationary: hello.Stationary,
-	}, nil
+	}
+	if w.uid != root {
+		joined.User = w.user
+	}
+	if hello.Listening {
+		err = s.checkListener(w, &joined, fd)
+	}
+	return joined, err
+}
+
+// checkListener finds out at which VIPs a worker listens.
+func (s *workerServer) checkListener(w *worker, joined *handoff.Joined, fd int) error {
+	if err := s.ops.fds.CheckNamespace(fd); err != nil {
+		return err
+	}
+	addr, dualStack, err := s.ops.fds.ListenerAddr(fd)
+	if err != nil {
+		return err
+	}
+	if addr.Port() != w.port {
+		return fmt.Errorf("the worker listens on port %d, not %d", addr.Port(), w.port)
+	}
+	w.inherited = s.ops.repair.ReadInherited(fd)
+	at := addr.Addr()
+	vips := slices.DeleteFunc(slices.Clone(s.layout.VIPs), func(vip netip.Addr) bool {
+		return vip != at && !dualStack && (!at.IsUnspecified() || at.Is4() != vip.Is4())
+	})
+	w.proven, joined.Bound = len(vips) > 0, !at.IsUnspecified()
+	if w.proven && len(vips) < len(s.layout.VIPs) {
+		joined.VIPs = vips
+	}
+	if w.proven && !joined.Stationary {
+		_ = s.table.ChooseByBucket(fd, w.port) // it only makes moves cheaper
+	}
+	return nil
 }

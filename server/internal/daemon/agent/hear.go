@@ -114,6 +114,10 @@ func (s *reader) hearYielded(w *worker, y *workerlink.Yielded, fd int) {
 	if err != nil {
 		s.ops.close(lent)
 	}
+	owner := owner{w.user, w.uid}
+	if err == nil && w.uid == root {
+		owner = s.ops.users.withID(s.ops.fds.Owner(fd)) // it may have been standing in for another
+	}
 	answer.Size = identity.Queued + proto.Size(y.Cargo)
 
 	s.heard = append(s.heard, task{abandon: func() { s.ops.letGo(lent) }, run: func(l *loop) {
@@ -127,7 +131,7 @@ func (s *reader) hearYielded(w *worker, y *workerlink.Yielded, fd int) {
 			s.ops.letGo(lent)
 		}
 		if answer.Declined = socketTrouble(err); err == nil {
-			sock.fd, sock.user, sock.cargo = fd, w.uid, y.Cargo
+			sock.fd, sock.user, sock.owner, sock.cargo = fd, w.uid, owner, y.Cargo
 		}
 		if y.Cargo.GetUntouched() {
 			sock.inherited = w.inherited

@@ -133,8 +133,10 @@ type Descriptors interface {
 	// CheckNamespace fails unless the socket is of the agent's network namespace.
 	// Anybody can make another, and in it a socket with any address.
 	CheckNamespace(fd int) error
-	// ListenerAddr fails unless the socket listens for TCP.
-	ListenerAddr(fd int) (netip.AddrPort, error)
+	// ListenerAddr fails unless the socket listens for TCP. One at "::" may take IPv4 too.
+	ListenerAddr(fd int) (addr netip.AddrPort, dualStack bool, err error)
+	// Owner is the user who made or accepted the socket, or was given it by Chown.
+	Owner(fd int) (uid uint32)
 	// GivenUp reports whether an agent has discarded the socket, or destroyed it while it was
 	// frozen. Its connection may then live elsewhere. It leaves the socket's error alone, and never waits.
 	GivenUp(fd int) bool

@@ -75,23 +75,31 @@ func (d linuxDescriptors) CheckNamespace(fd int) error {
 	return nil
 }
 
-func (linuxDescriptors) ListenerAddr(fd int) (netip.AddrPort, error) {
+func (linuxDescriptors) ListenerAddr(fd int) (_ netip.AddrPort, dualStack bool, _ error) {
 	listening, _ := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_ACCEPTCONN)
 	protocol, _ := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_PROTOCOL)
 	if listening != 0 && (protocol == unix.IPPROTO_TCP || protocol == unix.IPPROTO_MPTCP) {
 		switch name, _ := unix.Getsockname(fd); name := name.(type) {
 		case *unix.SockaddrInet4:
-			return netip.AddrPortFrom(netip.AddrFrom4(name.Addr), uint16(name.Port)), nil
+			return netip.AddrPortFrom(netip.AddrFrom4(name.Addr), uint16(name.Port)), false, nil
 		case *unix.SockaddrInet6:
-			return netip.AddrPortFrom(netip.AddrFrom16(name.Addr).Unmap(), uint16(name.Port)), nil
+			only, _ := unix.GetsockoptInt(fd, unix.SOL_IPV6, unix.IPV6_V6ONLY)
+			addr := netip.AddrFrom16(name.Addr).Unmap()
+			return netip.AddrPortFrom(addr, uint16(name.Port)), addr == netip.IPv6Unspecified() && only == 0, nil
 		}
 	}
-	return netip.AddrPort{}, errors.New("the descriptor is not a listening TCP socket")
+	return netip.AddrPort{}, false, errors.New("the descriptor is not a listening TCP socket")
 }
 
 func (d linuxDescriptors) GivenUp(fd int) bool {
 	cookie, _ := d.Cookie(fd) // zero is no socket's
 	return repair.Discarded(fd) || repair.Frozen(fd) && d.gate.WasDestroyed(cookie)
+}
+
+func (linuxDescriptors) Owner(fd int) uint32 {
+	var stat unix.Stat_t
+	_ = unix.Fstat(fd, &stat) // root, who trusts the fewest
+	return stat.Uid
 }
 
 // Chown fails without CAP_CHOWN, and the socket then stays the agent's.

@@ -1,11 +1,13 @@
 package agent
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 
 	"github.com/tidewater/relay/internal/workerlink"
 	"github.com/tidewater/relay/server/internal/core/handoff"
+	"github.com/tidewater/relay/server/internal/core/reason"
 )
 
 // The actions on sockets. Those with work for the kernel run in the background,
@@ -40,11 +42,15 @@ func (l *loop) dump(a handoff.Dump) {
 
 func (l *loop) restore(a handoff.Restore) {
 	dumped := now() - a.Age
+	rootServes := map[uint16]bool{}
+	for _, w := range l.workers {
+		rootServes[w.port] = rootServes[w.port] || w.uid == root
+	}
 	l.background.Go(func() {
 		sockets := make([]*socket, len(a.Conns))
 		results := make([]handoff.Result, len(a.Conns))
 		sideBySide[handoff.Restore](len(sockets), func(i int) {
-			s, id, err := l.ops.restore(a.Conns[i], now()-dumped)
+			s, id, err := l.ops.restore(a.Conns[i], now()-dumped, rootServes[a.Conns[i].Flow.Service.Port()])
 			sockets[i], results[i] = s, handoff.Result{Socket: id, Failed: socketTrouble(err)}
 		})
 		l.mail.send(task{abandon: func() { l.ops.close(sockets...) }, run: func(l *loop) {
@@ -64,9 +70,12 @@ func (l *loop) adopt(a handoff.Adopt) {
 	if s.dormant == nil {
 		s.ticket = l.ops.tickets.issue(cookieOf(a.Socket), nil)
 	}
-	if w := l.workers[a.Worker]; w != nil {
+	if w := l.workers[a.Worker]; w != nil && !w.mayHave(s.owner) {
+		why := reason.NoWorker.Becausef("its worker for port %d is run by %s, not by %s", w.port, w.user, s.owner.name)
+		l.queued = append(l.queued, handoff.Answered{Loan: a.Loan, Declined: why})
+	} else if w != nil {
 		s.user = w.uid
-		l.ops.fds.Chown(s.fd, w.uid)
+		l.ops.fds.Chown(s.fd, cmp.Or(w.uid, s.owner.uid)) // with root it stays its owner's, so that it can go back
 		l.cork(w).adopt(a.Loan, s)
 	}
 	s.cargo, s.ticket = nil, nil

@@ -18,7 +18,10 @@ const root = 0
 func (l *loop) claimPort(w *worker) error {
 	owner, owned := l.portOwners[w.port]
 	if owned && owner == w.uid {
-		return nil
+		return nil // even one that is no longer admitted, so that an upgrade stops no service
+	}
+	if w.barred {
+		return fmt.Errorf("user %s is not a service's user: to let it run workers, add it to worker-user in the agent's configuration", w.user)
 	}
 	if owned && (l.hasWorker(w.port, owner) || l.node.HasConnections(w.port) || l.hasBeacon(w.port, owner)) {
 		if w.uid == root {

@@ -22,6 +22,7 @@ type socket struct {
 	lender handoff.WorkerID
 	user   uint32 // of the worker that shares it
 	fd     int    // NoFD until it is lent
+	owner  owner
 	cargo  *workerlink.Cargo
 	// inherited is set if its worker says that it has only its listener's options.
 	inherited *repair.Inherited
@@ -48,6 +49,7 @@ type socketOps struct {
 	windows Windows
 	tickets ticketKey
 	errands *errands
+	users   *users
 }
 
 // close leaves a socket's timeouts suspended. Without a verdict it may stay frozen for long.
@@ -95,7 +97,7 @@ func (o socketOps) dump(s *socket, fenced time.Duration, insist bool) ([]byte, e
 	if err != nil {
 		return nil, err
 	}
-	var frozen wire.Frozen
+	frozen := wire.Frozen{User: s.owner.name}
 	if frozen.Socket, err = proto.Marshal(snapshot); err != nil {
 		return nil, err
 	}
@@ -105,7 +107,8 @@ func (o socketOps) dump(s *socket, fenced time.Duration, insist bool) ([]byte, e
 	return proto.Marshal(&frozen)
 }
 
-func (o socketOps) restore(c handoff.Conn, age time.Duration) (*socket, handoff.SocketID, error) {
+// restore looks the socket's owner up only if a worker of root's may adopt it.
+func (o socketOps) restore(c handoff.Conn, age time.Duration, forRoot bool) (*socket, handoff.SocketID, error) {
 	s := &socket{flow: c.Flow, cargo: &workerlink.Cargo{}, dormant: &repair.Snapshot{}}
 	var frozen wire.Frozen
 	err := proto.Unmarshal(c.Snapshot, &frozen)
@@ -114,6 +117,10 @@ func (o socketOps) restore(c handoff.Conn, age time.Duration) (*socket, handoff.
 	}
 	if err != nil {
 		return nil, 0, fmt.Errorf("malformed snapshot: %w", err)
+	}
+	if s.owner.name = frozen.User; forRoot && frozen.User != "" {
+		local, _ := o.users.find(frozen.User) // without such a user here, it becomes root's
+		s.owner.uid = local.uid
 	}
 	// Only the offered flow is fenced.
 	if local, remote := s.dormant.Ends(); steering.NewFlow(remote, local) != c.Flow {

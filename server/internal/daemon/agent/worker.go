@@ -14,6 +14,8 @@ type worker struct {
 	link   Link
 	pid    int
 	uid    uint32
+	user   string // as in an owner
+	barred bool   // by the WorkerPolicy
 	port   uint16
 	proven bool // it listens on port, for a VIP
 

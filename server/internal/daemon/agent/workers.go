@@ -16,6 +16,7 @@ import (
 // A workerServer reads each worker's link in a goroutine of its own, checks
 // what comes, and passes that to the loop.
 type workerServer struct {
+	policy   WorkerPolicy
 	layout   steering.Layout
 	table    SocketTable
 	ops      socketOps

@@ -90,14 +90,15 @@ func (k *kernel) Close(fd int) {
 	delete(k.fds, fd)
 }
 
-func (k *kernel) Cookie(fd int) (uint64, error)          { return k.peek(fd).cookie, nil }
-func (k *kernel) GivenUp(fd int) bool                    { return k.peek(fd).state == destroyed }
-func (*kernel) ListenerAddr(int) (netip.AddrPort, error) { return Service, nil }
-func (*kernel) CheckNamespace(int) error                 { return nil }
-func (*kernel) Chown(int, uint32)                        {}
-func (*kernel) SentCookies() (bool, error)               { return false, nil }
-func (*kernel) ChooseByBucket(int, uint16) error         { return nil }
-func (*kernel) Abstracts() ([]sockdiag.Abstract, error)  { return nil, nil }
+func (k *kernel) Cookie(fd int) (uint64, error)                { return k.peek(fd).cookie, nil }
+func (k *kernel) GivenUp(fd int) bool                          { return k.peek(fd).state == destroyed }
+func (*kernel) ListenerAddr(int) (netip.AddrPort, bool, error) { return Service, false, nil }
+func (*kernel) Owner(int) uint32                               { return 0 }
+func (*kernel) CheckNamespace(int) error                       { return nil }
+func (*kernel) Chown(int, uint32)                              {}
+func (*kernel) SentCookies() (bool, error)                     { return false, nil }
+func (*kernel) ChooseByBucket(int, uint16) error               { return nil }
+func (*kernel) Abstracts() ([]sockdiag.Abstract, error)        { return nil, nil }
 
 func (k *kernel) List() (all []sockdiag.Socket, _ error) {
 	defer k.lock()()

@@ -39,6 +39,7 @@ type conn struct {
 	state     []byte
 	epoch     uint32
 	suspended uint64 // for this handoff
+	reported  bool   // as suspended, to a new agent
 	ticket    []byte
 }
 
@@ -68,7 +69,7 @@ func (w *Worker) listen() agent.Workers {
 		w.report(cookie, c)
 	}
 	for cookie, c := range w.conns {
-		if c.suspended != 0 {
+		if c.reported = c.suspended != 0; c.reported {
 			w.link.tell(&wl.Message{Body: &wl.Message_Suspended{Suspended: &wl.Suspended{Handoff: c.suspended, Socket: cookie, Ticket: c.ticket}}}, c.fd)
 		}
 	}
@@ -103,7 +104,7 @@ func (w *Worker) hear(m *wl.Message, fd int) {
 		w.adopt(body.Adopt, fd)
 	case *wl.Message_Resume:
 		if c := w.conns[body.Resume.Socket]; c != nil && c.suspended == body.Resume.Handoff {
-			c.suspended, c.ticket, c.epoch = 0, nil, body.Resume.Epoch
+			c.suspended, c.reported, c.ticket, c.epoch = 0, false, nil, body.Resume.Epoch
 		}
 	case *wl.Message_Release:
 		if c := w.conns[body.Release.Socket]; c != nil && c.suspended == body.Release.Handoff {
@@ -123,7 +124,7 @@ func (w *Worker) yield(y *wl.Yield) {
 		w.decline(y.Handoff, y.Socket, cmp.Or(w.policy.Keeps, "no such socket"))
 		return
 	}
-	if c.suspended != 0 {
+	if c.reported {
 		w.decline(y.Handoff, y.Socket, "it is part of another handoff")
 		return
 	}

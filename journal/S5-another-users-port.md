@@ -1,0 +1,17 @@
+# S5: any local user was handed TLS secrets
+
+**How it showed.** With a service down on one gateway, another user listened on its port, and a drain gave that user its connections and their state.
+Any user could also open any port at the VIPs, by acting as a worker.
+
+**The cause.** A port had an owner on each gateway, but nothing compared them.
+
+**The fix.** An offer names the user, and a gateway whose worker is another's refuses it before anything is frozen. Each snapshot names the user too, and
+the target checks it as it hands the socket over. Root may take anybody's connection, which stays that user's: the socket is given to that user, so no agent has to remember.
+The package's unit passes `--only-service-users`, so whoever can merely log in cannot be a worker.
+
+**What would not do.** Comparing numbers: `useradd` and `DynamicUser` give a name different ones on different hosts. Closing the socket's
+directory to all but a group: every unit that was copied from ours would have lost its agent at the upgrade.
+
+**Tests.** `TestAConnectionGoesOnlyToItsOwnUsersWorker` in `lab/test/e2e`, and `TestOnlyAServicesUserMayOpenAPort`.
+
+**The cost.** A service must have one user's name on all gateways, and a connection that root accepted goes only to root. Two new fields on the wire; a snapshot from an older agent names nobody, and is not checked.

@@ -1,0 +1,58 @@
+package agent
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+)
+
+// An owner is the user whose service a connection is of. Gateways compare names,
+// since a user's number is often another on each. A user with no name is called by its number.
+type owner struct {
+	name string // empty if the source's agent is too old to say
+	uid  uint32 // on this gateway, if that has been looked up
+}
+
+var rootOwner = owner{"root", root}
+
+// mayHave reports whether w may be given a connection of o's.
+func (w *worker) mayHave(o owner) bool { return w.uid == root || o.name == "" || o.name == w.user }
+
+// A WorkerPolicy says which users may be workers. The zero value admits all.
+type WorkerPolicy struct {
+	// ServiceUsersOnly admits only the kinds of user that root makes for a service, and Also.
+	ServiceUsersOnly bool
+	Also             []string // names or numbers
+}
+
+// The ranges are those of Debian and of systemd's DynamicUser.
+func isServiceUser(uid uint32) bool { return uid < 1000 || 61184 <= uid && uid <= 65519 }
+
+func (p WorkerPolicy) admits(uid uint32, name string) bool {
+	return !p.ServiceUsersOnly || isServiceUser(uid) || slices.Contains(p.Also, name) || slices.Contains(p.Also, fmt.Sprint(uid))
+}
+
+// userMemory is how long an answer is kept. It spares a freeze the lookups.
+const userMemory = 10 * time.Second
+
+// users looks owners up, by name or by number. It may take seconds, so it is not for the loop.
+type users struct {
+	known sync.Map // of func() (owner, bool)
+}
+
+func (u *users) withID(uid uint32) owner {
+	if uid == root {
+		return rootOwner
+	}
+	o, _ := u.find(fmt.Sprint(uid))
+	return o
+}
+
+func (u *users) find(key string) (owner, bool) {
+	answer, asked := u.known.LoadOrStore(key, sync.OnceValues(func() (owner, bool) { return lookUpUser(key) }))
+	if !asked {
+		time.AfterFunc(userMemory, func() { u.known.Delete(key) })
+	}
+	return answer.(func() (owner, bool))()
+}
