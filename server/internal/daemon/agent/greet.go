@@ -67,6 +67,7 @@ func (s *workerServer) checkListener(w *worker, joined *handoff.Joined, fd int) 
 	if addr.Port() != w.port {
 		return fmt.Errorf("the worker listens on port %d, not %d", addr.Port(), w.port)
 	}
+	s.ops.fds.NoteListener(fd)
 	w.inherited = s.ops.repair.ReadInherited(fd)
 	at := addr.Addr()
 	vips := slices.DeleteFunc(slices.Clone(s.layout.VIPs), func(vip netip.Addr) bool {

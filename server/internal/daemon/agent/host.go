@@ -135,6 +135,8 @@ type Descriptors interface {
 	CheckNamespace(fd int) error
 	// ListenerAddr fails unless the socket listens for TCP. One at "::" may take IPv4 too.
 	ListenerAddr(fd int) (addr netip.AddrPort, dualStack bool, err error)
+	// NoteListener tells the gate whose a listening socket is.
+	NoteListener(fd int)
 	// Owner is the user who made or accepted the socket, or was given it by Chown.
 	Owner(fd int) (uid uint32)
 	// GivenUp reports whether an agent has discarded the socket, or destroyed it while it was

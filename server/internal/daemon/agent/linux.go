@@ -62,6 +62,9 @@ func (m linux) Open(layout steering.Layout) (_ *Host, err error) {
 		return nil, err
 	}
 	opened = append(opened, gate)
+	if err := gate.ListPorts(m.OpenPorts); err != nil {
+		return nil, fmt.Errorf("list the open ports: %w", err)
+	}
 	if err := gate.Attach(); err != nil {
 		return nil, err
 	}

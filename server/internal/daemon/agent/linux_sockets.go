@@ -96,6 +96,9 @@ func (d linuxDescriptors) GivenUp(fd int) bool {
 	return repair.Discarded(fd) || repair.Frozen(fd) && d.gate.WasDestroyed(cookie)
 }
 
+// NoteListener may fail, since the gate learns the same from any SYN-ACK that is not a cookie.
+func (d linuxDescriptors) NoteListener(fd int) { _ = d.gate.NoteListener(fd, d.Owner(fd)) }
+
 func (linuxDescriptors) Owner(fd int) uint32 {
 	var stat unix.Stat_t
 	_ = unix.Fstat(fd, &stat) // root, who trusts the fewest

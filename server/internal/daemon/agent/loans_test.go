@@ -46,3 +46,15 @@ func TestAWorkerThatHoldsItsSocketsLockDoesNotStopItsAgent(t *testing.T) {
 	check(t, f.Admin().Drain(t.Context(), "gw1", 0, ignore))
 	expectOn(f, f.Gateways[1], conns)
 }
+
+func TestASocketThatWasGivenOtherAddressesIsNotGivenBack(t *testing.T) {
+	f, _ := startUnhurried(t, 2)
+	gw1, gw2 := f.Gateways[0], f.Gateways[1]
+	wait, adopting, release := trap(t)
+	gw2.Worker().Follow(agenttest.Policy{BeforeAdopting: wait, Rejects: "the state is too new"})
+	check(t, f.Admin().StartDrain(t.Context(), "gw1", admin.DrainOptions{}, ignore))
+	<-adopting
+	discarded := gw1.Reshape(7100)
+	release()
+	f.Eventually(discarded)
+}

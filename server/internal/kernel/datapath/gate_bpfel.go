@@ -28,6 +28,8 @@ const (
 	gateMapHandshakes     = "handshakes"
 	gateMapLastAcks       = "last_acks"
 	gateMapLease          = "lease"
+	gateMapListedPorts    = "listed_ports"
+	gateMapListenerUsers  = "listener_users"
 	gateMapMembers        = "members"
 	gateMapOverflow       = "overflow"
 	gateMapPorts          = "ports"
@@ -107,6 +109,8 @@ type gateMapSpecs struct {
 	Handshakes    *ebpf.MapSpec `ebpf:"handshakes"`
 	LastAcks      *ebpf.MapSpec `ebpf:"last_acks"`
 	Lease         *ebpf.MapSpec `ebpf:"lease"`
+	ListedPorts   *ebpf.MapSpec `ebpf:"listed_ports"`
+	ListenerUsers *ebpf.MapSpec `ebpf:"listener_users"`
 	Members       *ebpf.MapSpec `ebpf:"members"`
 	Overflow      *ebpf.MapSpec `ebpf:"overflow"`
 	Ports         *ebpf.MapSpec `ebpf:"ports"`
@@ -156,6 +160,8 @@ type gateMaps struct {
 	Handshakes    *ebpf.Map `ebpf:"handshakes"`
 	LastAcks      *ebpf.Map `ebpf:"last_acks"`
 	Lease         *ebpf.Map `ebpf:"lease"`
+	ListedPorts   *ebpf.Map `ebpf:"listed_ports"`
+	ListenerUsers *ebpf.Map `ebpf:"listener_users"`
 	Members       *ebpf.Map `ebpf:"members"`
 	Overflow      *ebpf.Map `ebpf:"overflow"`
 	Ports         *ebpf.Map `ebpf:"ports"`
@@ -179,6 +185,8 @@ func (m *gateMaps) Close() error {
 		m.Handshakes,
 		m.LastAcks,
 		m.Lease,
+		m.ListedPorts,
+		m.ListenerUsers,
 		m.Members,
 		m.Overflow,
 		m.Ports,

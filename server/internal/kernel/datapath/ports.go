@@ -2,8 +2,10 @@ package datapath
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math"
+	"slices"
 )
 
 // NoOwner is the owner of a port that is open, and is no user's.
@@ -28,3 +30,26 @@ func (g *Gate) Ports() (map[uint16]uint32, error) {
 }
 
 func portKey(port uint16) [2]byte { return [2]byte{byte(port >> 8), byte(port)} }
+
+// ListPorts says on which ports anybody's listener may answer. On any other that has an owner, only that user's and root's may.
+func (g *Gate) ListPorts(ports []uint16) error {
+	var before []uint16
+	err := forEach(g.objects.ListedPorts, func(key [2]byte, _ uint8) { before = append(before, binary.BigEndian.Uint16(key[:])) })
+	for _, port := range before {
+		if !slices.Contains(ports, port) {
+			err = errors.Join(err, deleteIfPresent(g.objects.ListedPorts, portKey(port)))
+		}
+	}
+	for _, port := range ports {
+		err = errors.Join(err, g.objects.ListedPorts.Put(portKey(port), uint8(1)))
+	}
+	return err
+}
+
+// NoteListener tells the gate whose a listening socket is, which it cannot see in a SYN cookie.
+func (g *Gate) NoteListener(fd int, user uint32) error {
+	if err := g.objects.ListenerUsers.Put(int32(fd), user); err != nil {
+		return fmt.Errorf("note whose listener it is: %w", err)
+	}
+	return nil
+}

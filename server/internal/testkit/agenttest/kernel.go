@@ -94,6 +94,7 @@ func (k *kernel) Cookie(fd int) (uint64, error)                { return k.peek(f
 func (k *kernel) GivenUp(fd int) bool                          { return k.peek(fd).state == destroyed }
 func (*kernel) ListenerAddr(int) (netip.AddrPort, bool, error) { return Service, false, nil }
 func (*kernel) Owner(int) uint32                               { return 0 }
+func (*kernel) NoteListener(int)                               {}
 func (*kernel) CheckNamespace(int) error                       { return nil }
 func (*kernel) Chown(int, uint32)                              {}
 func (*kernel) SentCookies() (bool, error)                     { return false, nil }

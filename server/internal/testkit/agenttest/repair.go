@@ -1,7 +1,9 @@
 package agenttest
 
 import (
+	"fmt"
 	"net/netip"
+	"slices"
 	"syscall"
 	"time"
 
@@ -102,4 +104,23 @@ func (k *kernel) become(fd int, state socketState) error {
 		s.state = state
 	}
 	return nil
+}
+
+// Reshape gives every frozen socket another port, as its worker could. What it returns fails until all have been discarded.
+func (g *Gateway) Reshape(port uint16) (discarded func() error) {
+	k := g.machine.Load().kernel
+	defer k.lock()()
+	var reshaped []*socket
+	for _, s := range k.fds {
+		if s.state == frozen {
+			s.flow.Service, reshaped = netip.AddrPortFrom(s.flow.Service.Addr(), port), append(reshaped, s)
+		}
+	}
+	return func() error {
+		defer k.lock()()
+		if i := slices.IndexFunc(reshaped, func(s *socket) bool { return s.state != destroyed }); i >= 0 {
+			return fmt.Errorf("%v lives on", reshaped[i].flow)
+		}
+		return nil
+	}
 }

@@ -8,6 +8,7 @@
 #include "handshake.h"
 #include "health.h"
 #include "lease.h"
+#include "listeners.h"
 #include "pacing.h"
 #include "priority.h"
 #include "probes.h"
@@ -47,6 +48,7 @@ enum counter {
 	HEARTBEATS_ANSWERED,
 	DROP_CLOSED_PORT,
 	DROP_FORGED,
+	DROP_OTHER_USER,
 };
 
 const enum counter *counter_names; // keeps the enum in the object's type information
@@ -422,6 +424,8 @@ int gate_egress(struct __sk_buff *skb)
 		skb->mark = 0;
 		return PASS; // it has been through once
 	}
+	if (is_syn_ack(flags) && is_from_stranger(skb, &flow))
+		return counted(DROP_OTHER_USER, DROP);
 	if (is_syn_ack(flags))
 		note_handshake(skb, &flow);
 	note_departure(skb, &flow);

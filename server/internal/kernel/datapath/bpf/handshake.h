@@ -4,7 +4,7 @@
 
 #include "tunnel.h"
 
-// The ports on which a connection may begin. Only the agent reads the value, a user's ID.
+// The ports on which a connection may begin. The value is the owner's user ID.
 struct {
 	__uint(type, BPF_MAP_TYPE_HASH);
 	__uint(map_flags, BPF_F_NO_PREALLOC);

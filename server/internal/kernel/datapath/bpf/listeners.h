@@ -1,0 +1,70 @@
+// On a port that has an owner, only that user's listeners and root's may finish a handshake.
+// Another's can be there while the service is down, or beside it, if its socket was once in repair mode.
+//
+// The kernel tells whose listener it is only as the SYN-ACK leaves, and not even then if that
+// is a cookie. So the answer is kept with the listener: by the gate, and by the agent at each Hello.
+#pragma once
+
+#include "handshake.h"
+#include "parse.h"
+
+#define ROOT 0
+#define NO_OWNER 0xffffffff
+
+// The operator's ports, on which anybody may listen.
+struct {
+	__uint(type, BPF_MAP_TYPE_HASH);
+	__uint(map_flags, BPF_F_NO_PREALLOC);
+	__uint(max_entries, 1 << 16);
+	__type(key, __be16);
+	__type(value, __u8);
+} listed_ports SEC(".maps");
+
+struct {
+	__uint(type, BPF_MAP_TYPE_SK_STORAGE);
+	__uint(map_flags, BPF_F_NO_PREALLOC);
+	__type(key, int);
+	__type(value, __u32);
+} listener_users SEC(".maps");
+
+// recall_user returns NO_OWNER for a listener that has sent only cookies, and has no link.
+INLINE __u32 recall_user(struct __sk_buff *skb, const struct flow *f)
+{
+	struct bpf_sock_tuple tuple = {}; // with no client, it leads to a listener
+	struct bpf_sock *sk;
+
+	if (skb->protocol == ETH_IPV4) {
+		tuple.ipv4.daddr = f->service.word[3];
+		tuple.ipv4.dport = f->service_port;
+		sk = bpf_sk_lookup_tcp(skb, &tuple, sizeof(tuple.ipv4), BPF_F_CURRENT_NETNS, 0);
+	} else {
+		__builtin_memcpy(tuple.ipv6.daddr, f->service.word, sizeof(tuple.ipv6.daddr));
+		tuple.ipv6.dport = f->service_port;
+		sk = bpf_sk_lookup_tcp(skb, &tuple, sizeof(tuple.ipv6), BPF_F_CURRENT_NETNS, 0);
+	}
+	if (!sk)
+		return NO_OWNER;
+	__u32 *noted = bpf_sk_storage_get(&listener_users, sk, 0, 0);
+	__u32 user = noted ? *noted : NO_OWNER;
+	bpf_sk_release(sk);
+	return user;
+}
+
+INLINE __u32 user_of_syn_ack(struct __sk_buff *skb, const struct flow *f)
+{
+	struct bpf_sock *sk = skb->sk;
+	if (!sk)
+		return recall_user(skb, f);
+	__u32 user = bpf_get_socket_uid(skb);
+	if ((sk = bpf_get_listener_sock(sk)))
+		bpf_sk_storage_get(&listener_users, sk, &user, BPF_SK_STORAGE_GET_F_CREATE);
+	return user;
+}
+
+// is_from_stranger is for a SYN-ACK.
+INLINE bool is_from_stranger(struct __sk_buff *skb, const struct flow *f)
+{
+	__u32 user = user_of_syn_ack(skb, f);
+	__u32 *owner = bpf_map_lookup_elem(&ports, &f->service_port);
+	return owner && *owner != NO_OWNER && user != *owner && user != ROOT && !bpf_map_lookup_elem(&listed_ports, &f->service_port);
+}

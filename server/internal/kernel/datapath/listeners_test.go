@@ -1,0 +1,77 @@
+package datapath
+
+import (
+	"net"
+	"net/netip"
+	"os"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tidewater/relay/server/internal/core/steering"
+)
+
+func TestOnlyTheListenerOfAPortsOwnerFinishesAHandshake(t *testing.T) {
+	const root, alice, mallory = 0, 40001, 40002
+	eachFamily(t, func(t *testing.T, flow steering.Flow) {
+		f := newFleet(t)
+		port := uint16(8000)
+		listen := func(user uint32) (service netip.AddrPort, fd int) {
+			port++
+			service = netip.AddrPortFrom(flow.Service.Addr(), port)
+			must(t, f.gate.OpenPort(port, alice))
+			var file *os.File
+			f.gateway.Do(func() error {
+				var config net.ListenConfig
+				config.SetMultipathTCP(false)
+				ln, err := config.Listen(t.Context(), "tcp", service.String())
+				if err == nil {
+					defer ln.Close()
+					file, err = ln.(*net.TCPListener).File()
+				}
+				return err
+			})
+			t.Cleanup(func() { file.Close() })
+			must(t, file.Chown(int(user), -1))
+			return service, int(file.Fd())
+		}
+		expect := func(what string, service netip.AddrPort, want bool) {
+			t.Helper()
+			domain, to := unix.AF_INET6, unix.Sockaddr(&unix.SockaddrInet6{Addr: service.Addr().As16(), Port: int(service.Port())})
+			if service.Addr().Is4() {
+				domain, to = unix.AF_INET, &unix.SockaddrInet4{Addr: service.Addr().As4(), Port: int(service.Port())}
+			}
+			var client int
+			f.client.Do(func() (err error) {
+				client, err = unix.Socket(domain, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
+				return err
+			})
+			defer unix.Close(client)
+			connected := func() bool { _, err := unix.Getpeername(client); return err == nil }
+			before := counters(t, f.gate)["drop_other_user"]
+			_ = unix.Connect(client, to)
+			await(t, what, func() bool { return connected() || !want && counters(t, f.gate)["drop_other_user"] > before })
+			if connected() != want {
+				t.Errorf("%s got a client", what)
+			}
+		}
+		hers, _ := listen(alice)
+		roots, _ := listen(root)
+		his, _ := listen(mallory)
+		listed, _ := listen(mallory)
+		must(t, f.gate.ListPorts([]uint16{his.Port()}))
+		must(t, f.gate.ListPorts([]uint16{listed.Port()}))
+		for _, cookies := range []string{"0", "2"} {
+			f.gateway.Sysctl("net.ipv4.tcp_syncookies", cookies)
+			expect("the owner's listener", hers, true)
+			expect("root's", roots, true)
+			expect("another's, on a port that is listed", listed, true)
+			expect("another's", his, false)
+		}
+		unseen, _ := listen(mallory)
+		expect("another's that sends only cookies", unseen, false)
+		noted, fd := listen(alice)
+		must(t, f.gate.NoteListener(fd, alice))
+		expect("the owner's that sends only cookies", noted, true)
+	})
+}
