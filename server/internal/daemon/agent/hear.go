@@ -108,6 +108,9 @@ func (s *reader) hearYielded(w *worker, y *workerlink.Yielded, fd int) {
 	if err == nil && identity.Cookie != y.Socket {
 		err = errAnotherSocket
 	}
+	if err == nil && proto.Size(y.Cargo) > workerlink.MaxMessage-maxTicket {
+		err = errors.New("its cargo is too big to pass on")
+	}
 	if err == nil {
 		err = s.ops.repair.Suspend(fd)
 	}

@@ -3,6 +3,7 @@ package agent
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"log/slog"
 	"sync"
 	"time"
@@ -37,6 +38,9 @@ type memory struct {
 func recall(ctx context.Context, c Config, machine Machine) (m memo, err error) {
 	if err = machine.ReadMemo(&m); err == nil && m.Layout.Buckets == 0 {
 		m.Layout, err = c.Store.AwaitLayout(ctx, c.Log)
+	}
+	if was := m.Joined.Addr; err == nil && was.IsValid() && was != c.Addr {
+		err = fmt.Errorf("the gate here is that of %v, not %v: set addr back, or drain this gateway with that setting and reboot it", was, c.Addr)
 	}
 	return m, cmp.Or(err, m.Members.Versions.Check())
 }

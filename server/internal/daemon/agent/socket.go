@@ -139,6 +139,9 @@ func (o socketOps) restore(c handoff.Conn, age time.Duration, forRoot bool) (*so
 		o.close(s)
 		return nil, 0, err
 	}
+	if len(frozen.Socket) > maxTicket/2 {
+		frozen.Socket, _ = proto.Marshal(s.dormant.Brief()) // it was unmarshalled a moment ago
+	}
 	s.ticket = o.tickets.issue(cookie, frozen.Socket)
 	return s, socketID(c.Flow.Service.Port(), cookie), nil
 }

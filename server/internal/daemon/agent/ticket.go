@@ -13,6 +13,9 @@ import (
 	"github.com/tidewater/relay/server/internal/control/wire"
 )
 
+// maxTicket leaves the rest of a message to the cargo.
+const maxTicket = 2 << 20
+
 // A ticketKey seals the tickets that workers keep, because the agent acts on a
 // ticket's snapshot with its own privileges. It is a secret of the fleet,
 // which outlives an agent and which no worker knows.

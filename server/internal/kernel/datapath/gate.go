@@ -2,6 +2,7 @@ package datapath
 
 import (
 	"fmt"
+	"os"
 	"sync/atomic"
 
 	"github.com/cilium/ebpf"
@@ -101,8 +102,13 @@ func (g *Gate) Attach() error {
 // after an agent restarts, and new after a reboot or [Gate.Reincarnate].
 func (g *Gate) Incarnation() uint64 { return g.identity.Incarnation }
 
-// Counters returns how many packets have met each fate, by name.
+// Counters returns how many packets have met each fate, by name. It may outlive Close, and then fails.
 func (g *Gate) Counters() (map[string]uint64, error) {
+	g.closing.RLock()
+	defer g.closing.RUnlock()
+	if g.releases == nil {
+		return nil, os.ErrClosed
+	}
 	counters, err := g.node.Counters()
 	if err != nil {
 		return nil, err

@@ -25,7 +25,9 @@ type node struct {
 	buckets      []atomic.Uint64
 	counters     *ebpf.Map
 	counterNames []btf.EnumValue
-	releases     []func() error
+
+	closing  sync.RWMutex
+	releases []func() error // nil once it is closed
 
 	spec        *ebpf.CollectionSpec // with its settings
 	attaching   sync.Mutex
@@ -45,6 +47,9 @@ func (n *node) prepare(c Config, role string) (err error) {
 	}
 	n.dir = filepath.Join(c.PinDir, role)
 	if err := checkSolePins(n.dir); err != nil {
+		return err
+	}
+	if err := n.checkPlace(c); err != nil {
 		return err
 	}
 	if err := os.MkdirAll(n.dir, 0o700); err != nil {
@@ -115,6 +120,8 @@ func (n *node) onClose(release func() error) { n.releases = append(n.releases, r
 
 // Close releases what this process holds, and leaves the datapath running.
 func (n *node) Close() error {
+	n.closing.Lock()
+	defer n.closing.Unlock()
 	var err error
 	for _, release := range slices.Backward(n.releases) {
 		err = errors.Join(err, release())

@@ -1,0 +1,42 @@
+package agent
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidewater/relay/internal/workerlink"
+	"github.com/tidewater/relay/server/internal/control/wire"
+	"github.com/tidewater/relay/server/internal/core/handoff"
+	"github.com/tidewater/relay/server/internal/core/steering"
+	"github.com/tidewater/relay/server/internal/kernel/repair"
+)
+
+type idleKernel struct {
+	Repair
+	Descriptors
+}
+
+func (idleKernel) Restore(*repair.Snapshot, time.Duration) (int, error) { return 3, nil }
+func (idleKernel) Cookie(int) (uint64, error)                           { return 1, nil }
+
+func TestATicketFitsInAMessageHoweverMuchIsQueued(t *testing.T) {
+	flow := steering.NewFlow(netip.MustParseAddrPort("198.51.100.1:1"), netip.MustParseAddrPort("192.0.2.1:7000"))
+	queue := make([]byte, workerlink.MaxMessage)
+	snapshot, _ := proto.Marshal(&repair.Snapshot{
+		Local:  &repair.Endpoint{Addr: flow.Service.Addr().AsSlice(), Port: 7000},
+		Remote: &repair.Endpoint{Addr: flow.Client.Addr().AsSlice(), Port: 1},
+		Send:   &repair.Sender{Window: 1, Data: queue}, Receive: &repair.Receiver{Data: queue},
+	})
+	frozen, _ := proto.Marshal(&wire.Frozen{Socket: snapshot})
+	ops := socketOps{repair: idleKernel{}, fds: idleKernel{}, tickets: newTicketKey([16]byte{})}
+	s, _, err := ops.restore(handoff.Conn{Flow: flow, Snapshot: frozen}, 0, false)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if len(s.ticket) > maxTicket {
+		t.Errorf("the ticket has %d bytes", len(s.ticket))
+	}
+}
