@@ -1,6 +1,7 @@
 package crash
 
 import (
+	"errors"
 	"io"
 	"net"
 	"net/netip"
@@ -57,7 +58,7 @@ func newOffice(t *testing.T, manner string) *office {
 // interrupt connects a client, which sends first, and drains until an agent comes to the order's point.
 func (o *office) interrupt(first, gateway string, order sabotage.Order) *sabotage.Trap {
 	o.conn = crowd.Dial(o.t, o.Fleet, netip.AddrPortFrom(o.MustStatus().VIP4, clerkPort))
-	if _, err := o.conn.Read(make([]byte, 1)); err != io.EOF {
+	if _, err := o.conn.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
 		o.Check(err)
 	}
 	o.send(first)
