@@ -30,6 +30,7 @@ type conn struct {
 	moving     chan struct{} // made when first asked for
 	waker      *waker        // nil unless it is parked
 	stays      int
+	greeting   bool          // one of those is a layer's handshake
 	heldUp     time.Duration // how long staying has kept a drain waiting
 	askedAt    time.Time     // when it last did
 

@@ -7,6 +7,8 @@ import (
 	"os"
 	"sync"
 	"time"
+
+	"github.com/tidewater/relay/internal/workerlink"
 )
 
 // A connection that is nearly always staying would never be free when the agent
@@ -43,6 +45,16 @@ func (c *conn) Stay() (release func()) {
 	})
 }
 
+// StayForHandshake is Stay for the layers, and tells the agent why.
+func (c *conn) StayForHandshake() (release func()) {
+	_ = c.do("stay", func(*socket) { c.greeting = true })
+	stay := c.Stay()
+	return func() {
+		_ = c.do("stay", func(*socket) { c.greeting = false })
+		stay()
+	}
+}
+
 func (c *conn) Pin(reason string) {
 	_ = c.do("pin", func(s *socket) {
 		c.stays++
@@ -73,7 +85,11 @@ func (c *conn) declineForNow() {
 		c.heldUp += time.Since(c.askedAt)
 	}
 	c.askedAt = time.Now()
-	c.socket.decline(reasonStaying)
+	if c.greeting {
+		c.socket.decline(workerlink.InHandshake)
+	} else {
+		c.socket.decline(reasonStaying)
+	}
 	c.socket.out.interrupt()
 }
 

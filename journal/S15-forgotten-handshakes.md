@@ -10,6 +10,7 @@ cookie that only the last agent knew of.
 **Fix** (`core/handoff/forgotten.go`). Each of those marks the bucket. A marked bucket has the kernel's connections listed once it is held, in a
 handoff or a cession, and what is found stays as a straggler. A report that arrives for such a bucket before the commit aborts the handoff.
 The oldest handshake is now the gateway's oldest and not the bucket's, since a bucket that arrived during a flood had none to spare, and so never got room.
+Nor can stragglers take all of it.
 
 **Tests.** `TestAForgottenHandshakeThatHasFinishedStaysAsAStraggler` and its neighbours; `TestADrainKeepsConnectionsWhoseHandshakesWereForgotten` in the lab.
 

@@ -29,3 +29,10 @@ func MaxState(c relay.Conn) int {
 	}
 	return 1 << 20 // ListenConfig's default
 }
+
+func stayForHandshake(c relay.Conn) (release func()) {
+	if b, ok := baseOf(c).(interface{ StayForHandshake() func() }); ok {
+		return b.StayForHandshake()
+	}
+	return c.Stay()
+}

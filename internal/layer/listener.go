@@ -166,7 +166,7 @@ func (l *listener) admit(inner relay.Conn) {
 		return
 	}
 	l.handshakes.Add(1)
-	release := inner.Stay()
+	release := stayForHandshake(inner)
 	go func() {
 		defer l.handshakes.Add(-1)
 		conn := l.handshake(inner)

@@ -21,13 +21,16 @@ var (
 // An Example is one straggler, for an operator to begin with.
 type Example struct {
 	Flow    steering.Flow
-	Process int // zero if none is known to have it
+	Process int   // zero if none is known to have it
+	Servers []int // if so, the processes that listen on its port
 }
 
 func (x Example) String() string {
 	text := fmt.Sprintf("client %v on port %d", x.Flow.Client, x.Flow.Service.Port())
 	if x.Process != 0 {
 		text += fmt.Sprintf(", in process %d", x.Process)
+	} else if len(x.Servers) > 0 {
+		text += fmt.Sprintf(", where processes %v listen", x.Servers)
 	}
 	return text
 }
@@ -50,7 +53,7 @@ func (n *Node) Blockers() (map[reason.Reason]int, map[reason.Reason]Example) {
 		t := b.tally
 		add(Unfinished, t.unfinished, func() Example { return n.example(b.firstPinned(handshaking)) })
 		add(notTaken, t.over, func() Example { return n.example(b.firstPinned(gone)) })
-		if t.pinned+t.held == t.unfinished+t.over {
+		if t.onlyOfAFlood() {
 			continue
 		}
 		for _, e := range b.entries {
@@ -61,7 +64,7 @@ func (n *Node) Blockers() (map[reason.Reason]int, map[reason.Reason]Example) {
 	}
 	for _, o := range n.unplaced {
 		if n.isUnread(o) {
-			add(notRead, 1, func() Example { return Example{o.Flow, n.processOf(o.Worker)} })
+			add(notRead, 1, func() Example { return Example{Flow: o.Flow, Process: n.processOf(o.Worker)} })
 		}
 	}
 	return counts, examples
@@ -91,6 +94,22 @@ func (n *Node) stragglers() (count int) {
 	return count
 }
 
+// LeftBehind counts, by bucket, the stragglers that an application has and could hand off.
+func (n *Node) LeftBehind() map[steering.Bucket]int {
+	left := map[steering.Bucket]int{}
+	for _, b := range n.split {
+		if b.owned() || b.tally.onlyOfAFlood() {
+			continue
+		}
+		for _, e := range b.entries {
+			if (e.pinned() || e.followingUp()) && (e.state == served && !e.worker.stationary || e.unlinked) && e.stays.Code != reason.Handshake {
+				left[b.id]++
+			}
+		}
+	}
+	return left
+}
+
 func (e *entry) followingUp() bool {
 	return e.route.Kind == steering.InHandoff && e.lent && e.live() && e.bucket.route.Kind == steering.Forward
 }
@@ -104,10 +123,17 @@ func (b *bucket) firstPinned(state entryState) *entry {
 }
 
 func (n *Node) example(e *entry) Example {
-	if e.state != served {
-		return Example{Flow: e.flow}
+	x := Example{Flow: e.flow}
+	if e.state == served {
+		x.Process = e.worker.process.id
+		return x
 	}
-	return Example{e.flow, e.worker.process.id}
+	for _, w := range n.workers {
+		if w.port == e.flow.Service.Port() {
+			x.Servers = appendNew(x.Servers, w.process.id)
+		}
+	}
+	return x
 }
 
 func (n *Node) processOf(id WorkerID) int {

@@ -19,7 +19,7 @@ func (n *Node) makeRoom(b *bucket) bool {
 		return true // it takes no more SYNs, so these are its last
 	case len(b.entries) >= maxBucketFlows:
 		oldest = find(b.entries, (*entry).evictable)
-	case n.handshakes >= maxHandshakes:
+	case n.handshakes >= maxHandshakes && n.line.Len() >= minHandshakes:
 		oldest = n.oldestHandshake()
 	default:
 		return true

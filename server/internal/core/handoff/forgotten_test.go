@@ -149,3 +149,18 @@ func TestAFloodPushesNoHandshakeOutOfABucketThatIsHeld(t *testing.T) {
 		t.Error("it was forgotten after the kernel could have been asked")
 	}
 }
+
+func TestAFloodsStragglersLeaveRoomForTheBucketsThatAreStillHere(t *testing.T) {
+	n := newNode(0)
+	ownAll(n)
+	sendFlood(n, 0, maxHandshakes)
+	leaveAll(n)
+	b := n.bucketOf(theFlow)
+	n.forget(b, func(*entry) bool { return true })
+	n.own(b, 7)
+	n.handshakes = maxHandshakes // as when it had none
+	n.Step(0, Handshake{Flow: theFlow, Cookie: true})
+	if loads := n.Loads(); b.entry(theFlow) == nil || loads[0].Strays != 1 {
+		t.Errorf("a new client's handshake is not remembered: %+v", loads)
+	}
+}

@@ -90,10 +90,13 @@ func (n *Node) Where(f steering.Flow) FlowState {
 	return w
 }
 
-// Unfinished returns the other party of each handoff that is not over, once each.
+// Unfinished returns the other party of each handoff that is not over, once each. It leaves out follow-ups
+// to an owner that is answering: they come and go for as long as a straggler is stuck, through no fault of that owner's.
 func (n *Node) Unfinished() (peers []netip.Addr) {
 	for _, s := range n.sources {
-		peers = append(peers, s.peer.Addr)
+		if !s.followUp || s.state == committed && s.repeated || s.state != closing && n.now > s.parts[0].heardUntil {
+			peers = append(peers, s.peer.Addr)
+		}
 	}
 	for _, t := range n.targets {
 		peers = append(peers, t.peer.Addr)

@@ -121,6 +121,7 @@ type entry struct {
 
 	// While watched.
 	isWatched bool
+	unlinked  bool          // it is unattended because its worker lost its link
 	wasQuiet  bool          // until a cession pinned it, so its TIME_WAIT has no socket
 	cookie    time.Duration // until when a client may hold one, which needs no socket
 	until     time.Duration // when a half-open or spent socket has had its time, or a TIME_WAIT is over
@@ -190,6 +191,7 @@ func (n *Node) become(e *entry, state entryState) {
 		n.handshakes++
 	}
 	if e.unfinished = state == handshaking || e.unfinished && state == gone; changed {
+		e.unlinked = false
 		n.seal(e)
 	}
 	if state == unattended {

@@ -87,6 +87,8 @@ const (
 	// maxBucketFlows and maxHandshakes stop a SYN flood from growing the ledger without end.
 	maxBucketFlows = 4096
 	maxHandshakes  = 100_000
+	// minHandshakes is the room that the buckets which are still here keep, however many have stayed as stragglers.
+	minHandshakes = maxHandshakes / 8
 	// floodedAbove is how many unfinished handshakes a bucket's stragglers may have and still be reported one by one.
 	floodedAbove = 8
 	// maxFlowRoutes keeps well inside the gate's map of flows.

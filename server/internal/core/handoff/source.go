@@ -47,6 +47,7 @@ type source struct {
 	stayed    int
 	held      bool          // the gate has a record, and routes that point to it
 	recovered bool          // after its commit, by a new agent
+	repeated  bool          // its commit was not acknowledged at once
 	published bool          // the store has been given the commit
 	doomed    reason.Reason // why to abort as soon as the dump is done
 }
@@ -187,6 +188,7 @@ func (s *source) tick() {
 	case voting:
 		s.abort(reason.Timeout.Because("the target did not vote in time"))
 	case committed:
+		s.repeated = true
 		s.announce()
 		s.publishCommit()
 	}

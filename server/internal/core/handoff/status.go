@@ -91,9 +91,18 @@ func (n *Node) Loads() []steering.Load {
 		if !b.free() {
 			continue
 		}
-		loads = append(loads, steering.Load{Bucket: b.id, Conns: b.movers(), Worker: uint64(b.firstWorker())})
+		loads = append(loads, steering.Load{Bucket: b.id, Conns: b.movers(), Strays: b.strays(), Worker: uint64(b.firstWorker())})
 	}
 	return loads
+}
+
+func (b *bucket) strays() (count int) {
+	for _, e := range b.entries {
+		if e.state == handshaking || e.state == away {
+			count++
+		}
+	}
+	return count
 }
 
 // firstWorker returns the lowest ID among b's workers, or zero. Usually there is one for each port.

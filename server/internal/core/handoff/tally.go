@@ -25,6 +25,9 @@ func (t *tally) count(e *entry, by int) {
 	}
 }
 
+// onlyOfAFlood reports whether no straggler is more than a handshake, or what is left of one.
+func (t tally) onlyOfAFlood() bool { return t.pinned+t.held == t.unfinished+t.over }
+
 // set is the only way to change an entry's state or route, since it keeps the counts and the line of handshakes.
 func (n *Node) set(e *entry, state entryState, route steering.Route) {
 	e.bucket.tally.count(e, -1)

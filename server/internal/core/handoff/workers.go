@@ -125,6 +125,7 @@ func (l Left) apply(n *Node) {
 		for _, e := range b.entries {
 			if e.worker == w {
 				n.become(e, unattended)
+				e.unlinked = !w.stationary
 			}
 		}
 	}

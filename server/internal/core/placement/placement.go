@@ -19,12 +19,16 @@ type Batch struct {
 	Target  steering.Peer
 	Buckets []steering.Bucket
 	Conns   int
+	Strays  int
 	Worker  uint64 // of its first load
 }
 
 // Weight is the work of moving a batch. An empty bucket counts too, because
-// it will fill.
-func (b Batch) Weight() int { return b.Conns + len(b.Buckets) }
+// it will fill. So do a flood's handshakes, or their routes would not be written in time.
+func (b Batch) Weight() int { return b.Conns + len(b.Buckets) + b.Strays/straysPerConn }
+
+// straysPerConn is about how many routes can be written while one connection is moved.
+const straysPerConn = 8
 
 // Spread packs loads into batches of about the given weight, and gives each to
 // the target that is then the lightest. It keeps each worker's loads together,
@@ -40,6 +44,7 @@ func Spread(loads []steering.Load, targets []Target, weight int) []Batch {
 		b := &batches[len(batches)-1]
 		b.Buckets = append(b.Buckets, l.Bucket)
 		b.Conns += l.Conns
+		b.Strays += l.Strays
 	}
 
 	targets = slices.Clone(targets)

@@ -67,6 +67,8 @@ type Load struct {
 	Conns  int
 	// Worker is the same for buckets whose connections are in the same workers, as far as one number can say.
 	Worker uint64
+	// Strays counts its handshakes, and its stragglers on other gateways. They do not move, but each needs a route.
+	Strays int
 }
 
 // Usage is what a bucket's sockets have received and sent, together.
@@ -79,8 +81,17 @@ type Layout struct {
 	HashKey [16]byte // secret, so that clients cannot crowd into one bucket
 }
 
-// Steers reports whether f is to one of the VIPs.
-func (l Layout) Steers(f Flow) bool { return slices.Contains(l.VIPs, f.Service.Addr()) }
+// Steers reports whether f is to one of the VIPs, and comes through a front. A program
+// that dials a VIP on a gateway is given that as its own address, and its packets never leave the host.
+func (l Layout) Steers(f Flow) bool {
+	client := f.Client.Addr()
+	return slices.Contains(l.VIPs, f.Service.Addr()) && !slices.Contains(l.VIPs, client) && !client.IsLoopback()
+}
+
+// SteersTo is Steers for one gateway, whose programs may choose its own address instead.
+func (l Layout) SteersTo(gateway netip.Addr, f Flow) bool {
+	return l.Steers(f) && f.Client.Addr() != gateway
+}
 
 // Bucket returns the bucket of f: the low bits of the SipHash-2-4 of its key.
 func (l Layout) Bucket(f Flow) Bucket { return Bucket(l.Hash(f) & uint64(l.Buckets-1)) }

@@ -35,8 +35,8 @@ func (g drainGateway) State() drain.State {
 	return call(g.mail, func(l *loop) drain.State {
 		n := l.node
 		s := drain.State{
-			Status: n.Status(),
-			Moved:  int(g.counters[connectionsMoved].Load()), Aborted: int(g.counters[handoffsAborted].Load()),
+			Status: n.Status(), LeftBehind: n.LeftBehind(),
+			Moved: int(g.counters[connectionsMoved].Load()), Aborted: int(g.counters[handoffsAborted].Load()),
 		}
 		s.Blockers, s.Examples = n.Blockers()
 		for _, addr := range n.Unfinished() {

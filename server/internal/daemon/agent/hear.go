@@ -75,7 +75,7 @@ func (s *reader) hear(w *worker) error {
 		s.post(handoff.Answered{Loan: w.loan(body.Adopted.Handoff, body.Adopted.Socket)})
 	case *workerlink.Message_Declined:
 		d := body.Declined
-		s.post(handoff.Answered{Loan: w.loan(d.Handoff, d.Socket), Declined: reason.Application.Because(cmp.Or(d.Reason, "its worker declined"))})
+		s.post(handoff.Answered{Loan: w.loan(d.Handoff, d.Socket), Declined: declinedBecause(d.Reason)})
 	case *workerlink.Message_Yielded:
 		s.hearYielded(w, body.Yielded, fd)
 	case *workerlink.Message_Suspended:
@@ -87,14 +87,21 @@ func (s *reader) hear(w *worker) error {
 	return nil
 }
 
+func declinedBecause(text string) reason.Reason {
+	if text == workerlink.InHandshake {
+		return reason.Handshake.Because(text)
+	}
+	return reason.Application.Because(cmp.Or(text, "its worker declined"))
+}
+
 func (s *reader) hearOpened(w *worker, o *workerlink.Opened) error {
 	client, clientErr := netip.ParseAddrPort(o.Client)
 	service, serviceErr := netip.ParseAddrPort(o.Service)
 	if err := errors.Join(clientErr, serviceErr); err != nil {
 		return fmt.Errorf("malformed Opened: %w", err)
 	}
-	// Connections to the host's own addresses, such as health checks, never move.
-	if flow := steering.NewFlow(client, service); s.layout.Steers(flow) {
+	// Connections to the host's own addresses, such as health checks, never move. Nor do those from this host.
+	if flow := steering.NewFlow(client, service); s.layout.SteersTo(s.addr, flow) {
 		s.post(handoff.Opened{Worker: w.id, Socket: socketID(w.port, o.Socket), Flow: flow, Epoch: steering.Epoch(o.Epoch)})
 	}
 	return nil

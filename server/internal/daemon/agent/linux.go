@@ -18,7 +18,6 @@ import (
 	"github.com/tidewater/relay/server/internal/kernel/announce"
 	"github.com/tidewater/relay/server/internal/kernel/datapath"
 	"github.com/tidewater/relay/server/internal/kernel/repair"
-	"github.com/tidewater/relay/server/internal/kernel/sockdiag"
 )
 
 // linux is the real Machine.
@@ -52,7 +51,7 @@ func (m linux) Open(layout steering.Layout) (_ *Host, err error) {
 		return nil, err
 	}
 	opened = append(opened, repairer)
-	table, err := sockdiag.Open()
+	table, err := openTable(m.Link)
 	if err != nil {
 		return nil, err
 	}

@@ -2,7 +2,9 @@ package agent
 
 import (
 	"errors"
+	"fmt"
 	"maps"
+	"net"
 	"net/netip"
 	"sync"
 
@@ -30,6 +32,19 @@ func (t linuxTable) Destroy(local, remote netip.AddrPort) error {
 		return err
 	}
 	return t.Conn.Destroy(local, remote)
+}
+
+// openTable finds the sockets of a listener that is bound to the link too. No other device delivers a client's packets.
+func openTable(link string) (*sockdiag.Conn, error) {
+	device, err := net.InterfaceByName(link)
+	if err != nil {
+		return nil, fmt.Errorf("find link %q: %w", link, err)
+	}
+	table, err := sockdiag.Open()
+	if err == nil {
+		table.SetDevice(uint32(device.Index))
+	}
+	return table, err
 }
 
 func (linuxTable) SentCookies() (bool, error) { return sockdiag.SentCookies() }

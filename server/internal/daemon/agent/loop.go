@@ -151,7 +151,7 @@ var kernelStates = map[sockdiag.State]handoff.KernelState{
 func (l *loop) observations(sockets []sockdiag.Socket) []handoff.Observation {
 	var seen []handoff.Observation
 	for _, s := range sockets {
-		if flow := steering.NewFlow(s.Remote, s.Local); l.layout.Steers(flow) {
+		if flow := steering.NewFlow(s.Remote, s.Local); l.layout.SteersTo(l.self.Addr, flow) {
 			seen = append(seen, handoff.Observation{Flow: flow, State: kernelStates[s.State]})
 		}
 	}

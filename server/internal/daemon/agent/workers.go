@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"net/netip"
 	"sync"
 	"syscall"
 	"time"
@@ -17,6 +18,7 @@ import (
 // what comes, and passes that to the loop.
 type workerServer struct {
 	policy   WorkerPolicy
+	addr     netip.Addr
 	layout   steering.Layout
 	table    SocketTable
 	ops      socketOps

@@ -51,9 +51,11 @@ type State struct {
 	handoff.Status
 	Blockers map[reason.Reason]int
 	Examples map[reason.Reason]handoff.Example // of each of those
+	// LeftBehind counts, by bucket, the stragglers that are a server's connections.
+	LeftBehind map[steering.Bucket]int
 	// Connections moved and handoffs aborted since the agent started.
 	Moved, Aborted int
-	// Peers names the other parties of its unfinished handoffs.
+	// Peers names the other parties of its unfinished handoffs, if those may be waiting for them.
 	Peers []string
 	// Absent names the workers that are alive and do not answer, once nothing else is left but their stragglers.
 	Absent []string

@@ -10,7 +10,7 @@ import (
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
-// stragglerGrace is how long a move waits for the next of its stragglers. They follow in any case.
+// stragglerGrace is how long a move waits for the next of the stragglers that it was not asked to move, such as handshakes.
 const stragglerGrace = 2 * time.Second
 
 func (op *Operation) move(ctx context.Context) error {
@@ -51,28 +51,39 @@ func (op *Operation) move(ctx context.Context) error {
 }
 
 // settle waits until the targets have stored their claims, so that any command may follow,
-// and for as long as stragglers keep following, so that they are counted.
+// and until its connections have followed their buckets. It fails if they stop doing so.
 func (op *Operation) settle(ctx context.Context) error {
-	op.enter(WaitingForStragglers)
 	moved, lastMoved := -1, time.Time{}
 	for ; ; sleep(ctx, 2*time.Millisecond) {
 		s := op.gateway.State()
+		left := op.countLeftBehind(s)
+		op.enter(WaitingForStragglers)
 		if err := op.checkAbandoned(s); err != nil {
 			return err
 		}
-		if s.Moved > moved {
+		if s.Buckets = 0; s.Moved > moved { // the rest of the buckets are to stay
 			moved, lastMoved = s.Moved, time.Now()
 		}
 		switch waited := time.Since(lastMoved); {
-		case s.Unacknowledged == 0 && (s.Stragglers == 0 || waited > stragglerGrace):
+		case s.Unacknowledged == 0 && (s.Stragglers == 0 || waited > stragglerGrace && (left == 0 || op.automatic)):
 			return nil
+		case (waited > stallTimeout || ctx.Err() != nil) && s.Unacknowledged == 0:
+			return fmt.Errorf("%w: %w; those connections still work, and follow their buckets when they can",
+				cmp.Or(context.Cause(ctx), errStalled), explain(s, nil))
 		case waited > stallTimeout || ctx.Err() != nil:
 			return fmt.Errorf("%d handoffs are committed, but their targets have not acknowledged them; %w", s.Unacknowledged, waitingForPeers(s))
 		case waited > noticeable:
-			s.Buckets = 0 // they are to stay
 			op.waitFor(obstacles(s, nil)...)
 		}
 	}
+}
+
+func (op *Operation) countLeftBehind(s State) (left int) {
+	for _, b := range op.sent {
+		left += s.LeftBehind[b]
+	}
+	op.leftBehind.Store(int64(left))
+	return left
 }
 
 func conns(loads []steering.Load) (total int) {

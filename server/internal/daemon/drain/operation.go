@@ -31,6 +31,9 @@ type Operation struct {
 
 	bursting atomic.Bool
 
+	sent       []steering.Bucket // those that it has committed; only its own goroutine uses this
+	leftBehind atomic.Int64      // their connections that are still here, once all have gone
+
 	mu    sync.Mutex
 	final *Progress
 	err   error
@@ -135,6 +138,8 @@ func (op *Operation) Progress() Progress {
 	switch {
 	case op.isDrain:
 		p.Remaining = max(s.Connections, s.Stragglers)
+	case p.Phase == WaitingForStragglers:
+		p.Remaining = int(op.leftBehind.Load())
 	case p.Phase != Done:
 		p.Remaining = max(op.count-p.Moved, 0)
 	}

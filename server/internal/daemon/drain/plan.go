@@ -54,6 +54,7 @@ func (s *share) join(size int) (joined placement.Batch, pieces int) {
 			break
 		}
 		joined.Buckets, joined.Conns, pieces = append(joined.Buckets, b.Buckets...), joined.Conns+b.Conns, pieces+1
+		joined.Strays += b.Strays
 	}
 	return joined, pieces
 }

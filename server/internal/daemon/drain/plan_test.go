@@ -24,3 +24,15 @@ func TestHandoffsGoRoundTheWorkersAndAreFilledUp(t *testing.T) {
 		t.Errorf("got %v, want %v", got, want)
 	}
 }
+
+func TestAFloodMakesHandoffsSmaller(t *testing.T) {
+	const each = 100
+	loads := make([]steering.Load, 1000)
+	for i := range loads {
+		loads[i] = steering.Load{Bucket: steering.Bucket(i), Strays: each}
+	}
+	joined, _ := newPlan(placement.Spread(loads, []placement.Target{{}}, grain)).next().join(batch)
+	if routes := len(joined.Buckets) * each; routes > 1500 {
+		t.Errorf("one handoff has %d routes to write", routes)
+	}
+}

@@ -73,6 +73,9 @@ func (op *Operation) execute(ctx context.Context, plan *plan, pace *pace, patien
 		case o := <-done:
 			running--
 			committed := r.add(o.Batch, o.Decided)
+			if committed && !op.isDrain {
+				op.sent = append(op.sent, o.Buckets...)
+			}
 			plan.report(o.Batch.Target, committed)
 			pace.end(time.Now(), work(o.Batch), o.Frozen, committed)
 		}

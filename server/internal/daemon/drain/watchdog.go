@@ -67,8 +67,10 @@ func obstacles(s State, trouble error) (all []obstacle) {
 		}
 		all = append(all, o)
 	}
-	if s.Handoffs > 0 {
+	if len(s.Peers) > 0 {
 		all = append(all, obstacle{what: fmt.Sprintf("%d handoffs are waiting for a peer", s.Handoffs), why: waitingForPeers(s)})
+	} else if s.Handoffs > 0 && len(all) == 0 {
+		all = append(all, obstacle{why: reason.Busy.Becausef("%d handoffs have yet to end", s.Handoffs)})
 	}
 	for _, worker := range s.Absent {
 		all = append(all, obstacle{why: reason.NoWorker.Because("worker " + worker + " does not answer the agent, and may have bytes yet to read (resume it, or end it)")})

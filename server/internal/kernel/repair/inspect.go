@@ -87,6 +87,7 @@ func (s *socket) refuseSigned(id Identity) {
 		return
 	}
 	defer diag.Close()
+	diag.SetDevice(s.get(soBoundDevice))
 	signed, err := diag.SignedWithMD5(id.Local, id.Remote)
 	if s.check("looking for MD5 keys", err); signed {
 		s.refuse("it uses TCP MD5 signatures")

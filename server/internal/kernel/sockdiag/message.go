@@ -63,8 +63,9 @@ func newRequest(family uint8) request {
 	return request{Family: family, Protocol: unix.IPPROTO_TCP, States: connected, ID: socketID{Cookie: anyCookie}}
 }
 
-func requestFor(local, remote netip.AddrPort) request {
+func (c *Conn) requestFor(local, remote netip.AddrPort) request {
 	req := newRequest(unix.AF_INET6)
+	req.ID.Interface = c.device
 	if local.Addr().Unmap().Is4() {
 		req.Family = unix.AF_INET
 	}

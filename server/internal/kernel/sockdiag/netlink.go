@@ -14,10 +14,11 @@ import (
 // A Conn sees the network namespace in which it was opened. It is safe for
 // concurrent use, and serves one call at a time.
 type Conn struct {
-	mu  sync.Mutex
-	fd  int // -1 once closed
-	seq uint32
-	buf [32 << 10]byte // the kernel's largest batch of replies
+	mu     sync.Mutex
+	fd     int // -1 once closed
+	seq    uint32
+	device uint32
+	buf    [32 << 10]byte // the kernel's largest batch of replies
 }
 
 // Open connects to the kernel.
@@ -28,6 +29,10 @@ func Open() (*Conn, error) {
 	}
 	return &Conn{fd: fd}, nil
 }
+
+// SetDevice has it find, by their addresses, the sockets that are bound to one
+// device as well as those that are bound to none. Call it before any other method.
+func (c *Conn) SetDevice(index uint32) { c.device = index }
 
 // Close releases the connection.
 func (c *Conn) Close() error {

@@ -37,14 +37,14 @@ type Socket struct {
 
 // Lookup returns the state of one connection, in constant time.
 func (c *Conn) Lookup(local, remote netip.AddrPort) (State, error) {
-	found, err := c.find(requestFor(local, remote))
+	found, err := c.find(c.requestFor(local, remote))
 	return found.State, err
 }
 
 // SignedWithMD5 reports whether a connection's socket has a TCP MD5 key. The
 // kernel tells only callers with CAP_NET_ADMIN.
 func (c *Conn) SignedWithMD5(local, remote netip.AddrPort) (bool, error) {
-	req := requestFor(local, remote)
+	req := c.requestFor(local, remote)
 	req.Extensions = withDetails
 	found, err := c.find(req)
 	return found.md5, err
@@ -54,7 +54,7 @@ func (c *Conn) SignedWithMD5(local, remote netip.AddrPort) (bool, error) {
 // and its application has not read. Unlike SIOCINQ, it counts a FIN and does not
 // stop at an urgent byte. device is the one that the socket is bound to, or zero.
 func (c *Conn) Unread(local, remote netip.AddrPort, device uint32) (uint32, error) {
-	req := requestFor(local, remote)
+	req := c.requestFor(local, remote)
 	req.ID.Interface = device
 	found, err := c.find(req)
 	if err == nil && found.State != Connected {
@@ -107,13 +107,13 @@ func (c *Conn) dump(states uint32, visit func(reply)) error {
 // Destroy ends a connection's socket, if it has one. A connected socket sends a
 // reset as it goes.
 func (c *Conn) Destroy(local, remote netip.AddrPort) error {
-	found, err := c.find(requestFor(local, remote))
+	found, err := c.find(c.requestFor(local, remote))
 	if err != nil || found.State == None {
 		return err
 	}
 	// If the socket ends first, the 4-tuple leads to the listener. The cookie
 	// makes the kernel spare it.
-	req := requestFor(local, remote)
+	req := c.requestFor(local, remote)
 	req.ID.Cookie = found.cookie
 	err = c.exchange(unix.SOCK_DESTROY, unix.NLM_F_ACK, req, nil)
 	if err != nil && !errors.Is(err, unix.ENOENT) && !errors.Is(err, unix.ESTALE) {
@@ -125,7 +125,7 @@ func (c *Conn) Destroy(local, remote netip.AddrPort) error {
 // ProbeDestroy checks that the kernel would destroy a socket, by asking it for one that cannot exist.
 func (c *Conn) ProbeDestroy() error {
 	nowhere := netip.AddrPortFrom(netip.IPv4Unspecified(), 0)
-	if err := c.exchange(unix.SOCK_DESTROY, unix.NLM_F_ACK, requestFor(nowhere, nowhere), nil); !errors.Is(err, unix.ENOENT) {
+	if err := c.exchange(unix.SOCK_DESTROY, unix.NLM_F_ACK, c.requestFor(nowhere, nowhere), nil); !errors.Is(err, unix.ENOENT) {
 		return fmt.Errorf("destroying sockets: %w", err)
 	}
 	return nil

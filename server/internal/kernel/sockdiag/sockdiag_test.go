@@ -199,3 +199,22 @@ func TestConcurrentListsSpanBatches(t *testing.T) {
 		callers.Wait()
 	})
 }
+
+func TestTheSocketsOfAListenerThatIsBoundToADeviceAreFound(t *testing.T) {
+	inEachFamily(t, func(h *host) {
+		const loopback = 1
+		h.diag.SetDevice(loopback)
+		_, unbound := h.dial()
+		h.await(unbound, sockdiag.SynRecv)
+
+		raw, err := h.listener.(*net.TCPListener).SyscallConn()
+		h.must(err)
+		h.must(raw.Control(func(fd uintptr) { h.must(unix.BindToDevice(int(fd), "lo")) }))
+		client, addr := h.dial()
+		h.await(addr, sockdiag.SynRecv)
+		h.accept(client)
+		h.await(addr, sockdiag.Connected)
+		h.must(h.diag.Destroy(h.service, addr))
+		h.await(addr, sockdiag.None)
+	})
+}

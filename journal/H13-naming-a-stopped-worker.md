@@ -1,0 +1,10 @@
+# H13: a drain did not name the stopped worker that blocked it
+
+**How it showed.** The drain said that stragglers had not yielded in time, named no process, and told the operator to check the targets' agents, which were well.
+
+**Cause.** Reasons were only counted. And a stuck straggler is asked for again and again, so some follow-up was always open, and its peer was blamed.
+
+**Fix.** Each reason names one straggler, by client, port and process; for one that no worker has reported, by the processes that listen on its port.
+A follow-up's peer is blamed only if it has gone silent, or has not acknowledged a commit.
+
+**Test.** `TestAStuckStragglerIsNamedAndItsOwnerIsBlamedOnlyIfSilent`. **Cost.** None.

@@ -1,0 +1,12 @@
+# W12: a gateway's connections to its own VIP were reset
+
+**How it showed.** A program on a gateway dialled the VIP. It was reset when its bucket moved, or at once if that bucket had left earlier.
+
+**Cause.** The agent took every connection to a VIP for one that the fronts steer. These go over `lo`, and never pass the gate.
+
+**Fix.** A flow whose client is a VIP, a loopback address or the gateway's `addr` is not steered, like one to the host's own address.
+A source that is bound to some other address of the host is still not recognised.
+
+**Test.** `TestAGatewaysConnectionsToItsOwnVIPAreLeftAlone`.
+
+**Cost.** Such a connection is no longer passed on when its worker restarts.

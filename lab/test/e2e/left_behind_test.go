@@ -1,0 +1,70 @@
+package e2e
+
+import (
+	"crypto/tls"
+	"net"
+	"net/netip"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/tidewater/relay/server/lab/test/crowd"
+)
+
+func TestAMoveWaitsForItsConnectionsButNotForHandshakes(t *testing.T) {
+	f := startOnOne(t)
+	wss, _ := f.vips(7003)
+	slow := tls.Client(crowd.Dial(t, f.Fleet, wss), &tls.Config{InsecureSkipVerify: true})
+	check(t, slow.Handshake()) // so the worker has it, and awaits its request for a WebSocket
+	echo := f.dialMany(20)
+	echo()
+	eventually(t, "all were reported", func() bool { return f.gateway("gw1").Connections == 21 })
+
+	f.signalEcho("gw1", syscall.SIGSTOP)
+	var stderr strings.Builder
+	move := f.RelayCommand("move", "--from", "gw1", "--count", "100")
+	move.Stderr = &stderr
+	check(t, move.Start())
+	eventually(t, "their buckets left", func() bool { return f.gateway("gw1").Stragglers == 21 })
+	done := make(chan error, 1)
+	go func() { done <- move.Wait() }()
+	select {
+	case err := <-done:
+		t.Fatalf("it ended with nothing moved: %v: %s", err, &stderr)
+	case <-time.After(4 * time.Second):
+	}
+	f.signalEcho("gw1", syscall.SIGCONT)
+	if err := <-done; err != nil || f.gateway("gw1").Connections != 1 {
+		t.Fatalf("%v: %s\n%+v", err, &stderr, f.gateway("gw1"))
+	}
+	echo()
+}
+
+func TestAGatewaysConnectionsToItsOwnVIPAreLeftAlone(t *testing.T) {
+	f := startOnOne(t)
+	var conns []net.Conn
+	dialAndEcho := func() {
+		addrs := crowd.EchoAddrs(f.Fleet)
+		own := net.TCPAddrFromAddrPort(netip.AddrPortFrom(f.MustStatus().Node("gw1").Addrs[0], 0))
+		for i, d := range []net.Dialer{{}, {}, {LocalAddr: own}} {
+			check(t, f.Enter("gw1", func() error {
+				c, err := d.Dial("tcp", addrs[i%2].String())
+				if err == nil {
+					t.Cleanup(func() { c.Close() })
+					conns = append(conns, c)
+				}
+				return err
+			}))
+		}
+		for range 3 {
+			for i, c := range conns {
+				check(t, crowd.Echo(c, crowd.Random(uint64(i)), 100))
+			}
+			time.Sleep(100 * time.Millisecond) // in which the agent would end them
+		}
+	}
+	dialAndEcho()
+	f.MustRelay("drain", "gw1")
+	dialAndEcho()
+}
