@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -31,7 +32,9 @@ reattaches, and 'relay cancel' stops it. It never closes a connection, except on
 will not finish its handshake.
 
 A front withdraws its route. Its drain ends once clients' packets have stopped arriving and
-another front is announced. A host that is both is withdrawn first, and then emptied.`,
+another front is announced. A host that is both is withdrawn first, and then emptied.
+
+A host without which the store has no majority is drained all the same, but the exit status is 1.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			switch ctx, name := cmd.Context(), args[0]; {
@@ -58,9 +61,14 @@ another front is announced. A host that is both is withdrawn first, and then emp
 }
 
 func (f *drainFlags) drain(ctx context.Context, name string) error {
-	err := f.operate(func(c *admin.Client, watch func(admin.Progress)) error {
-		return c.DrainHost(ctx, name, f.DrainOptions, watch)
+	var caveat string
+	err := f.operate(func(c *admin.Client, watch func(admin.Progress)) (err error) {
+		caveat, err = c.DrainToPowerOff(ctx, name, f.DrainOptions, watch)
+		return err
 	})
+	if caveat != "" {
+		fmt.Fprintln(os.Stderr, caveat)
+	}
 	if err == nil && !f.json {
 		fmt.Printf("%s can be powered off.\n", name)
 	}
@@ -69,12 +77,12 @@ func (f *drainFlags) drain(ctx context.Context, name string) error {
 
 func (f *drainFlags) start(ctx context.Context, c *admin.Client, name string) error {
 	var last admin.Progress
-	roles, err := c.Roles(ctx, name)
+	roles, err := c.OrderDrain(ctx, name)
 	if err == nil && roles.Front {
-		err = c.DrainFront(ctx, name) // which is too short to detach from
+		err = c.DrainFront(ctx, roles.FrontName) // which is too short to detach from
 	}
 	if err == nil && roles.Gateway {
-		err = c.StartDrain(ctx, name, f.DrainOptions, func(p admin.Progress) { last = p })
+		err = c.StartDrain(ctx, roles.GatewayName, f.DrainOptions, func(p admin.Progress) { last = p })
 	}
 	if err != nil {
 		return err

@@ -6,7 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net"
+	"net/netip"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -18,8 +21,9 @@ import (
 // A host is the gateway or front that a command runs on, as the agent's configuration describes it.
 type host struct {
 	operatorFlags
-	name string
-	note string // a file, there while a drain is the shutdown's own
+	name  string
+	named bool   // by a setting, and not after the host, whose name may have changed since the daemons started
+	note  string // a file, there while a drain is the shutdown's own
 }
 
 func newHostCommand() *cobra.Command {
@@ -35,7 +39,10 @@ func newHostVerb(use, short string, verb func(*host, context.Context) error) *co
 	h := new(host)
 	cmd := &cobra.Command{
 		Use: use, Short: short, Args: cobra.NoArgs, Annotations: inSection("agent"),
-		RunE: func(cmd *cobra.Command, _ []string) error { return verb(h, cmd.Context()) },
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			h.named = cmd.Flags().Changed("name")
+			return verb(h, cmd.Context())
+		},
 	}
 	h.fleet.register(cmd)
 	registerName(cmd, &h.name)
@@ -45,71 +52,87 @@ func newHostVerb(use, short string, verb func(*host, context.Context) error) *co
 
 func (h *host) drain(ctx context.Context) error {
 	return h.operate(func(c *admin.Client, watch func(admin.Progress)) error {
-		mode, _, err := h.look(ctx, c)
-		if err != nil {
-			return err
-		}
-		// Without the note it stays drained, which is better than not draining.
-		var noting error
-		if mode == fleet.Serving {
-			noting = os.WriteFile(h.note, nil, 0o644)
-		}
-		again := func(err error) { fmt.Fprintf(os.Stderr, "%v; trying again\n", err) }
-		return errors.Join(c.DrainForShutdown(ctx, h.name, watch, again), noting)
+		var noting error // without the note it stays drained, which is better than not draining
+		err := c.DrainForShutdown(ctx, admin.Shutdown{
+			Addrs: localAddrs(), Name: h.nameIn, Watch: watch,
+			Serving: func() { noting = os.WriteFile(h.note, nil, 0o644) },
+			Again:   func(err error) { fmt.Fprintf(os.Stderr, "%v; trying again\n", err) },
+		})
+		return errors.Join(err, noting)
 	})
 }
 
-func (h *host) look(ctx context.Context, c *admin.Client) (fleet.Mode, admin.Roles, error) {
-	m, err := c.Members(ctx)
-	if err != nil {
-		return "", admin.Roles{}, err
+// nameIn returns what the fleet calls this host.
+func (h *host) nameIn(m fleet.Members) string {
+	addrs := localAddrs()
+	if roles, err := admin.RolesOf(m, h.name); err == nil && (h.named || slices.Contains(addrs, roles.Addr)) {
+		return h.name
 	}
-	g, _ := m.Named(h.name)
-	f, _ := m.FrontNamed(h.name)
-	roles, err := admin.RolesOf(m, h.name)
-	return cmp.Or(g.Mode, f.Mode), roles, err
+	return cmp.Or(admin.NameAt(m, addrs), h.name)
+}
+
+// localAddrs returns those that a daemon here could have. The VIPs are on the loopback link.
+func localAddrs() (all []netip.Addr) {
+	links, _ := net.Interfaces()
+	for _, link := range links {
+		addrs, _ := link.Addrs()
+		for _, a := range addrs {
+			if prefix, err := netip.ParsePrefix(a.String()); err == nil && prefix.Addr().Is4() && link.Flags&net.FlagLoopback == 0 {
+				all = append(all, prefix.Addr())
+			}
+		}
+	}
+	return all
 }
 
 // undrain runs after every boot, since a gateway that lost power comes back empty too.
 func (h *host) undrain(ctx context.Context) error {
 	return h.operate(func(c *admin.Client, watch func(admin.Progress)) error {
-		mode, roles, err := h.look(ctx, c)
+		m, err := c.Members(ctx)
+		if err != nil {
+			return err
+		}
+		name := h.nameIn(m)
+		roles, err := admin.RolesOf(m, name)
 		if err != nil {
 			return err
 		}
 		_, err = os.Stat(h.note)
 		noted := !errors.Is(err, fs.ErrNotExist)
-		if !noted && mode != fleet.Serving {
-			fmt.Fprintf(os.Stderr, "%s was not drained for a shutdown, so it stays %s.\n", h.name, mode)
+		if !noted && roles.Mode != fleet.Serving {
+			fmt.Fprintf(os.Stderr, "%s was not drained for a shutdown, so it stays %s.\n", name, roles.Mode)
 			return nil
 		}
 		if roles.Gateway {
-			if err := h.awaitWorker(ctx, c); err != nil {
+			if err := awaitWorker(ctx, c, roles.GatewayName); err != nil {
 				return err
 			}
 		}
 		if noted {
-			if err := c.UndrainHost(ctx, h.name); err != nil {
+			if undone, err := c.UndoShutdown(ctx, name); err != nil {
 				return err
+			} else if !undone {
+				fmt.Fprintf(os.Stderr, "An operator has drained %s since its shutdown, so it stays as it is.\n", name)
+				return os.RemoveAll(h.note)
 			}
 		}
 		if err := os.RemoveAll(h.note); err != nil {
 			return err
 		}
-		return c.Refill(ctx, []string{h.name}, watch)
+		return c.Refill(ctx, []string{roles.GatewayName}, watch)
 	})
 }
 
-func (h *host) awaitWorker(ctx context.Context, c *admin.Client) error {
+func awaitWorker(ctx context.Context, c *admin.Client, name string) error {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
 	for {
-		if g, err := c.Gateway(ctx, h.name); err != nil || g.Listeners > 0 {
+		if g, err := c.Gateway(ctx, name); err != nil || g.Listeners > 0 {
 			return err
 		}
 		select {
 		case <-ctx.Done():
-			return fmt.Errorf("no worker has reached the agent of %s", h.name)
+			return fmt.Errorf("no worker has reached the agent of %s", name)
 		case <-time.After(500 * time.Millisecond):
 		}
 	}

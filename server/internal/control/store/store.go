@@ -19,6 +19,7 @@
 //	/relay/fronts/reports/NAME                 leased: the gates that it finds silent, and for how long
 //	/relay/present/NAME                        leased: the gateway's agent is in touch
 //	/relay/succession                          written with every inheritance
+//	/relay/ordered/ADDR                        an operator has asked for a drain since that host last shut down
 //	/relay/roll/record                         the hook and the gateways of a roll that has not ended
 //	/relay/roll/turns/NAME                     how far that gateway has come
 //	/relay/roll/lock                           who runs it; rewritten every second
@@ -59,6 +60,7 @@ const (
 	reportsPrefix   = root + "fronts/reports/"
 	presentPrefix   = root + "present/"
 	successionKey   = root + "succession"
+	orderedPrefix   = root + "ordered/"
 	rollKey         = root + "roll/record"
 	turnsPrefix     = root + "roll/turns/"
 	rollLockKey     = root + "roll/lock"

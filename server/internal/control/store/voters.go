@@ -21,7 +21,16 @@ type Voter struct {
 type Voters []Voter
 
 // Voters asks every member. One that is not among this connection's endpoints counts as unhealthy.
-func (c *connection) Voters(ctx context.Context) (voters Voters, err error) {
+func (c *connection) Voters(ctx context.Context) (Voters, error) {
+	return c.voters(ctx, c.healthyMembers)
+}
+
+// ListVoters is Voters without their health, so it waits for no member that is down.
+func (c *connection) ListVoters(ctx context.Context) (Voters, error) {
+	return c.voters(ctx, func(context.Context) []uint64 { return nil })
+}
+
+func (c *connection) voters(ctx context.Context, healthyMembers func(context.Context) []uint64) (voters Voters, err error) {
 	var list *clientv3.MemberListResponse
 	if err := c.request(ctx, func(ctx context.Context, member *clientv3.Client) (err error) {
 		list, err = member.MemberList(ctx)
@@ -29,7 +38,7 @@ func (c *connection) Voters(ctx context.Context) (voters Voters, err error) {
 	}); err != nil {
 		return nil, err
 	}
-	healthy := c.healthyMembers(ctx)
+	healthy := healthyMembers(ctx)
 	for _, m := range list.Members {
 		if !m.IsLearner {
 			voters = append(voters, Voter{hostsOf(ctx, slices.Concat(m.PeerURLs, m.ClientURLs)), slices.Contains(healthy, m.ID)})

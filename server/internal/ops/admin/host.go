@@ -12,35 +12,33 @@ import (
 // ErrFrontStays says that a drain went no further than the host's front.
 var ErrFrontStays = errors.New("it is not safe to power off")
 
-// Roles is what a name stands for: a gateway, a front, or a host that is both.
-type Roles struct{ Gateway, Front bool }
-
-// RolesOf looks a name up.
-func RolesOf(m fleet.Members, name string) (r Roles, err error) {
-	_, r.Gateway = m.Named(name)
-	if _, r.Front = m.FrontNamed(name); !r.Front {
-		_, err = Find(m, name)
-	}
-	return r, err
-}
-
-// Roles looks a name up in the store.
-func (c *Client) Roles(ctx context.Context, name string) (Roles, error) {
-	m, err := c.Members(ctx)
-	if err != nil {
-		return Roles{}, err
-	}
-	return RolesOf(m, name)
-}
-
-// DrainHost drains a gateway, a front, or a host that is both. It returns nil only if that can be powered off.
-func (c *Client) DrainHost(ctx context.Context, name string, o DrainOptions, watch func(Progress)) error {
-	begun := time.Now()
+// OrderDrain is what an operator's drain of a host begins with, so that the host's boot does not undo it.
+func (c *Client) OrderDrain(ctx context.Context, name string) (Roles, error) {
 	roles, err := c.Roles(ctx, name)
 	if err != nil {
+		return roles, err
+	}
+	return roles, c.setDrainOrdered(ctx, roles, true)
+}
+
+func (c *Client) setDrainOrdered(ctx context.Context, roles Roles, ordered bool) error {
+	return insist(ctx, reachTimeout, func(ctx context.Context) error { return c.store.SetDrainOrdered(ctx, roles.Addr, ordered) })
+}
+
+// DrainHost drains a gateway, a front, or a host that is both. It returns nil only
+// if no client would notice it go off. [Client.DrainToPowerOff] asks the store too.
+func (c *Client) DrainHost(ctx context.Context, name string, o DrainOptions, watch func(Progress)) error {
+	roles, err := c.OrderDrain(ctx, name)
+	if err != nil {
 		return err
-	} else if !roles.Front {
-		return c.DrainWith(ctx, name, o, watch)
+	}
+	return c.drainRoles(ctx, roles, o, watch)
+}
+
+func (c *Client) drainRoles(ctx context.Context, roles Roles, o DrainOptions, watch func(Progress)) error {
+	begun := time.Now()
+	if !roles.Front {
+		return c.DrainWith(ctx, roles.GatewayName, o, watch)
 	}
 
 	// The front goes first, so that the gateway's drain need not wait for its table.
@@ -51,7 +49,7 @@ func (c *Client) DrainHost(ctx context.Context, name string, o DrainOptions, wat
 		withdrawing, cancel = context.WithTimeout(ctx, o.Within)
 		defer cancel()
 	}
-	if err := c.DrainFront(withdrawing, name); err != nil {
+	if err := c.DrainFront(withdrawing, roles.FrontName); err != nil {
 		return fmt.Errorf("%w: %w", ErrFrontStays, err)
 	}
 	spent := time.Since(begun)
@@ -62,11 +60,11 @@ func (c *Client) DrainHost(ctx context.Context, name string, o DrainOptions, wat
 	if o.Within > 0 {
 		o.Within = max(o.Within-spent, time.Nanosecond)
 	}
-	err = c.DrainWith(ctx, name, o, func(p Progress) { p.Seconds += spent.Seconds(); watch(p) })
+	err := c.DrainWith(ctx, roles.GatewayName, o, func(p Progress) { p.Seconds += spent.Seconds(); watch(p) })
 	if err == nil {
-		return c.DrainFront(ctx, name) // the front that it relied on may have gone meanwhile
-	} else if g, failure := c.find(ctx, name); failure == nil && g.Mode == fleet.Serving {
-		err = errors.Join(err, c.UndrainFront(ctx, name)) // the gateway refused, so the host stays as it was
+		return c.DrainFront(ctx, roles.FrontName) // the front that it relied on may have gone meanwhile
+	} else if g, failure := c.find(ctx, roles.GatewayName); failure == nil && g.Mode == fleet.Serving {
+		err = errors.Join(err, c.UndrainFront(ctx, roles.FrontName)) // the gateway refused, so the host stays as it was
 	}
 	return err
 }
@@ -75,10 +73,10 @@ func (c *Client) DrainHost(ctx context.Context, name string, o DrainOptions, wat
 func (c *Client) UndrainHost(ctx context.Context, name string) error {
 	roles, err := c.Roles(ctx, name)
 	if err == nil && roles.Gateway {
-		err = c.Undrain(ctx, name)
+		err = c.Undrain(ctx, roles.GatewayName)
 	}
 	if err == nil && roles.Front {
-		err = c.UndrainFront(ctx, name)
+		err = c.UndrainFront(ctx, roles.FrontName)
 	}
 	return err
 }
@@ -89,17 +87,21 @@ func (c *Client) CancelHost(ctx context.Context, name string) (p Progress, err e
 	if err != nil {
 		return p, err
 	}
-	f, isFront := m.FrontNamed(name)
-	g, isGateway := m.Named(name)
+	roles, err := RolesOf(m, name)
+	if err != nil {
+		return p, err
+	}
+	f, isFront := m.FrontNamed(roles.FrontName)
+	g, isGateway := m.Named(roles.GatewayName)
 	onlyTheFront := isFront && f.Mode != fleet.Serving && (!isGateway || g.Mode == fleet.Serving)
 	switch {
 	case isFront && !isGateway && f.Mode != fleet.Draining:
 		return p, fmt.Errorf("%s is %s, and no drain is running", name, f.Mode)
 	case onlyTheFront:
-		return Progress{Phase: "cancelled"}, c.UndrainFront(ctx, name)
+		return Progress{Phase: "cancelled"}, c.UndrainFront(ctx, roles.FrontName)
 	}
-	if p, err = c.Cancel(ctx, name); err == nil && isFront {
-		err = c.UndrainFront(ctx, name)
+	if p, err = c.Cancel(ctx, roles.GatewayName); err == nil && isFront {
+		err = c.UndrainFront(ctx, roles.FrontName)
 	}
 	return p, err
 }
@@ -113,11 +115,16 @@ func (c *Client) DryRunHost(ctx context.Context, name string, to []string) (DryR
 	}
 	roles, err := RolesOf(m, name)
 	if err == nil && roles.Gateway {
-		forecast, err = c.DryRun(ctx, name, to)
+		forecast, err = c.DryRun(ctx, roles.GatewayName, to)
 	}
-	if f, isFront := m.FrontNamed(name); err == nil && isFront {
+	if f, isFront := m.FrontNamed(roles.FrontName); err == nil && isFront {
 		if err := c.checkFrontCanGo(ctx, m, f); err != nil {
 			forecast.Blockers = append(forecast.Blockers, Blocker{"its front cannot be withdrawn", err.Error()})
+		}
+	}
+	if err == nil && c.hasVoter(ctx, roles) {
+		if _, err := c.checkStoreCanSpare(ctx, roles, 0); err != nil {
+			forecast.Blockers = append(forecast.Blockers, Blocker{"the store needs its member", err.Error()})
 		}
 	}
 	return forecast, err

@@ -3,42 +3,98 @@ package admin
 import (
 	"context"
 	"errors"
+	"net/netip"
 	"slices"
 	"time"
 
 	"github.com/tidewater/relay/server/internal/core/fleet"
 )
 
-// shutdownPatience is as long as relay-drain.service holds up a shutdown.
-const shutdownPatience = 5 * time.Minute
+const (
+	// shutdownPatience is as long as relay-drain.service holds up a shutdown.
+	shutdownPatience = 5 * time.Minute
+	// absencePatience is how long it is held up for an agent that has never said what it has.
+	absencePatience = 30 * time.Second
+)
 
-// DrainForShutdown is DrainHost for a host that will go down whatever comes of it. So it keeps
-// trying while there are connections to save and a gateway to take them, and tells again why.
-func (c *Client) DrainForShutdown(ctx context.Context, name string, watch func(Progress), again func(error)) error {
-	m, err := c.Members(ctx)
-	if err != nil {
+// A Shutdown is the drain of a host that will go down whatever comes of it.
+type Shutdown struct {
+	Addrs   []netip.Addr               // at which its agent may be, for when the store cannot say
+	Name    func(fleet.Members) string // finds the host
+	Serving func()                     // is called if the drain is the shutdown's own
+	Watch   func(Progress)
+	Again   func(error) // is told why a try failed
+}
+
+// DrainForShutdown keeps trying until the agent says that it has no connections, or no gateway could take them.
+func (c *Client) DrainForShutdown(ctx context.Context, s Shutdown) error {
+	var roles Roles
+	var alone bool
+	try := func() error {
+		m, err := c.Members(ctx)
+		if err != nil {
+			return err
+		} else if roles, err = RolesOf(m, s.Name(m)); err != nil {
+			return err
+		}
+		s.Addrs = []netip.Addr{roles.Addr}
+		alone = !slices.ContainsFunc(m.Gateways, func(g fleet.Gateway) bool { return g.Name != roles.GatewayName && g.TakesBuckets() })
+		if roles.Mode == fleet.Serving {
+			_ = c.setDrainOrdered(ctx, roles, false) // or else it stays drained, which is better than not draining
+			s.Serving()
+		}
+		if err = c.drainRoles(ctx, roles, DrainOptions{}, s.Watch); errors.Is(err, ErrFrontStays) && roles.Gateway {
+			err = errors.Join(err, c.Drain(ctx, roles.GatewayName, 0, s.Watch))
+		}
 		return err
 	}
-	_, isGateway := m.Named(name)
-	remaining := 0
-	count := func(p Progress) {
-		if watch(p); p.ID != "" { // only the agent counts connections
-			remaining = p.Remaining
-		}
-	}
+	var patience time.Duration
 	for begun := time.Now(); ; time.Sleep(time.Second) {
-		if err = c.DrainHost(ctx, name, DrainOptions{}, count); errors.Is(err, ErrFrontStays) && isGateway {
-			err = errors.Join(err, c.Drain(ctx, name, 0, count))
+		err := try()
+		if err == nil {
+			return nil
 		}
-		if err == nil || remaining == 0 || ctx.Err() != nil || time.Since(begun) > shutdownPatience {
+		if connections, answered := c.connectionsAt(ctx, s.Addrs); connections > 0 {
+			patience = shutdownPatience
+		} else if answered {
+			return err
+		} else if roles.Gateway {
+			patience = max(patience, absencePatience)
+		}
+		if alone || ctx.Err() != nil || time.Since(begun) > patience {
 			return err
 		}
-		if now, err := c.Members(ctx); err == nil { // a store that is away may be the very trouble
-			m = now
-		}
-		if !slices.ContainsFunc(m.Gateways, func(g fleet.Gateway) bool { return g.Name != name && g.TakesBuckets() }) {
-			return err
-		}
-		again(err)
+		s.Again(err)
 	}
+}
+
+// connectionsAt asks the agent that is at any of addrs.
+func (c *Client) connectionsAt(ctx context.Context, addrs []netip.Addr) (connections int, answered bool) {
+	for _, addr := range addrs {
+		ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
+		s, err := c.agents.Status(ctx, addr)
+		if cancel(); err == nil {
+			return int(s.Connections + s.Stragglers), true
+		}
+	}
+	return 0, false
+}
+
+// UndoShutdown undrains a host, unless an operator has asked for its drain since it shut down.
+func (c *Client) UndoShutdown(ctx context.Context, name string) (undone bool, err error) {
+	roles, err := c.Roles(ctx, name)
+	if err != nil {
+		return false, err
+	}
+	if ordered, err := c.store.DrainOrdered(ctx, roles.Addr); err != nil || ordered {
+		return false, err
+	}
+	if err := c.UndrainHost(ctx, name); err != nil {
+		return false, err
+	}
+	ordered, err := c.store.DrainOrdered(ctx, roles.Addr)
+	if ordered { // at this very moment
+		err = c.drainRoles(ctx, roles, DrainOptions{}, func(Progress) {})
+	}
+	return err == nil && !ordered, err
 }

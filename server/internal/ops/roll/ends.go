@@ -46,6 +46,13 @@ func (r *roll) choose(members fleet.Members) (chosen []string, err error) {
 	if len(chosen) == 0 {
 		return nil, errors.New("that leaves nothing to roll")
 	}
+	// A turn, its lockout and the plan's reserves all go by name.
+	for _, name := range chosen {
+		if roles, _ := admin.RolesOf(members, name); roles.Gateway && roles.Front && roles.GatewayName != roles.FrontName {
+			return nil, fmt.Errorf("the gateway %s and the front %s are one host, %v, and a roll needs them to have one name; leave both out with --except, and use 'relay drain' for that host",
+				roles.GatewayName, roles.FrontName, roles.Addr)
+		}
+	}
 	return chosen, nil
 }
 

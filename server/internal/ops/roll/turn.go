@@ -65,7 +65,7 @@ func (t *turn) empty() error {
 	defer func() { t.emptied(t.name, targets) }()
 	boot, ports, err := t.identify(ctx)
 	if err != nil && t.Step == fleet.Patching {
-		return t.stopped(nil) // the last hook may have left it off, and the store knows whether that is safe
+		return t.stopped(t.checkMajority(ctx)) // the last hook may have left it off, and the store knows whether that is safe
 	} else if err != nil {
 		return t.stopped(err)
 	}

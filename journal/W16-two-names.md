@@ -1,0 +1,11 @@
+# W16: one host with two names
+
+**How it showed.** A host's front and gateway had different names. The drain of the front said "can be powered off", with every connection still there.
+
+**Cause.** Roles were looked up by name alone.
+
+**Fix.** What is at the same address counts too, in `drain`, `undrain`, `cancel` and `host`. A roll's turns, lockouts and reserves all go by name, so it refuses such a host and says why.
+
+**Test.** `TestAHostWithTwoNamesIsDrainedWhole` fails without the fix.
+
+**Cost.** To be rolled, such a host must be given one name.

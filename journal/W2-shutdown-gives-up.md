@@ -1,0 +1,15 @@
+# W2: a shutdown gave up too soon
+
+**How it showed.** A reboot dropped every connection if the store was away for over 10 s, or if the host's name had changed since its agent started.
+
+**Cause.** `relay host drain` read the store once, outside its loop, and took "the agent never reported progress" for "nothing remains".
+It looked for the host by name alone.
+
+**Fix.** All of it is tried again until the agent itself says that it has no connections, which needs no store. Unless a setting gives a name that the
+fleet knows, the host is found by the addresses on its links.
+
+**Test.** `TestAShutdownOutwaitsTheStoreAndFindsARenamedHost` fails without the fix.
+
+**Cost.** A gateway with connections and no store now takes the whole five minutes to shut down, as does the last of three hosts. One whose agent does not answer takes 30 s.
+
+**What is left,** from reading alone. systemd does not restart an agent that dies during the shutdown. Removing the package stops the workers though their drain failed.

@@ -1,0 +1,57 @@
+package install
+
+import (
+	"bufio"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tidewater/relay/server/lab/labtest"
+	"github.com/tidewater/relay/server/lab/test/crowd"
+)
+
+func TestAShutdownOutwaitsTheStoreAndFindsARenamedHost(t *testing.T) {
+	f := start(t)
+	echoes := crowd.Gather(t, f.Fleet, 100)
+	f.do("lab fault pause store1")
+
+	// With no --name, it has this machine's, of which the fleet has never heard.
+	stores, certs := f.Access()
+	drain := f.Command("gw1", f.Options().BinDir+"/real", "host", "drain", "--note", filepath.Join(t.TempDir(), "note"), "--store", stores[0].String(), "--certs", certs)
+	stderr, err := drain.StderrPipe()
+	check(t, err)
+	check(t, drain.Start())
+	var said []string
+	for lines := bufio.NewScanner(stderr); lines.Scan(); {
+		if said = append(said, lines.Text()); strings.HasSuffix(lines.Text(), "trying again") {
+			f.do("lab fault resume store1")
+		}
+	}
+	if err := drain.Wait(); err != nil || !slices.ContainsFunc(said, func(line string) bool { return strings.Contains(line, "the store did not answer") }) {
+		t.Fatalf("the drain: %v\n%s", err, strings.Join(said, "\n"))
+	}
+	f.do("lab fault kill gw1")
+	echoes.Check()
+}
+
+func TestABootSparesADrainThatAnOperatorOrderedAfterTheShutdown(t *testing.T) {
+	f := start(t)
+	note := filepath.Join(t.TempDir(), "note")
+	host := func(verb string) {
+		if r := labtest.Run(t, f.host(verb, note)); r.Code != 0 {
+			t.Fatalf("relay host %s: %s", verb, r.Stderr)
+		}
+	}
+	host("drain")
+	f.do("drain gw1")
+	if host("undrain"); f.first().State != "drained" {
+		t.Errorf("an operator's drain was undone: it is %s", f.first().State)
+	}
+
+	f.do("undrain gw1")
+	host("drain")
+	if host("undrain"); f.first().State != "serving" {
+		t.Errorf("an earlier order outlived the next shutdown: it is %s", f.first().State)
+	}
+}
