@@ -5,7 +5,9 @@
 **Cause.** The directory was emptied unchecked, and nothing ever looked at the sockets again.
 
 **Fix.** A member locks its directory, and a second is refused. It looks for its sockets each second, and restarts within the process if one is gone.
+An agent looks for the workers' socket as often, and listens again.
 
-**Test.** `TestAStoreKeepsItsSockets` fails without the fix.
+**Tests.** `TestAStoreKeepsItsSockets` and `TestAnAgentKeepsItsSocket` fail without the fix.
 
 **Cost.** That restart is vetted like any other, so it waits if another member is down.
+Under the units, a `/run/relay` that is itself removed cannot be made again: the store exits, and the agent logs it until it is restarted.

@@ -90,3 +90,15 @@ func TestAStoreKeepsItsSockets(t *testing.T) {
 	check(t, os.RemoveAll(node+"/run/store-store1"))
 	eventually(t, "the store made its sockets again", func() bool { return f.Relay("status").Code == 0 })
 }
+
+func TestAnAgentKeepsItsSocket(t *testing.T) {
+	f := start(t, 1)
+	socket := must(f.AgentSocket("gw1"))
+	check(t, os.Remove(socket))
+	eventually(t, "the agent listened again", func() bool {
+		conn, err := net.Dial("unix", socket)
+		return err == nil && conn.Close() == nil
+	})
+	f.MustRelay("lab", "fault", "restart-workers", "gw1")
+	eventually(t, "a new worker reached it", func() bool { return f.gateway("gw1").Listeners > 0 })
+}

@@ -75,8 +75,8 @@ func (m linux) Open(layout steering.Layout) (_ *Host, err error) {
 		return nil, fmt.Errorf("listen for peers: %w", err)
 	}
 	opened = append(opened, fleet)
-	workers, err := listenForWorkers(m.Socket)
-	if err != nil {
+	workers := &keptSocket{path: m.Socket}
+	if workers.ln, err = listenForWorkers(m.Socket); err != nil {
 		return nil, fmt.Errorf("listen for workers: %w", err)
 	}
 	opened = append(opened, workers)

@@ -29,7 +29,7 @@ func listenForWorkers(path string) (*net.UnixListener, error) {
 	return ln, os.Chmod(path, 0o666)
 }
 
-type linuxWorkers struct{ *net.UnixListener }
+type linuxWorkers struct{ *keptSocket }
 
 func (w linuxWorkers) Accept() (_ Link, pid int, uid uint32, _ error) {
 	conn, err := w.AcceptUnix()
