@@ -6,10 +6,11 @@
 It looked for the host by name alone.
 
 **Fix.** All of it is tried again until the agent itself says that it has no connections, which needs no store. Unless a setting gives a name that the
-fleet knows, the host is found by the addresses on its links.
+fleet knows, the host is found by the addresses on its links. Removing the package, which stopped the workers whatever came of the drain, is now refused if that fails.
 
-**Test.** `TestAShutdownOutwaitsTheStoreAndFindsARenamedHost` fails without the fix.
+**Tests.** `TestAShutdownOutwaitsTheStoreAndFindsARenamedHost` and `TestRemovingThePackageStopsNothingIfTheDrainFails` fail without the fix.
 
 **Cost.** A gateway with connections and no store now takes the whole five minutes to shut down, as does the last of three hosts. One whose agent does not answer takes 30 s.
+To remove the package from the last gateway, stop `relay-drain` first.
 
-**What is left,** from reading alone. systemd does not restart an agent that dies during the shutdown. Removing the package stops the workers though their drain failed.
+**What is left,** from reading alone. systemd does not restart an agent that dies during the shutdown.

@@ -2,6 +2,8 @@ package install
 
 import (
 	"bufio"
+	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -53,5 +55,19 @@ func TestABootSparesADrainThatAnOperatorOrderedAfterTheShutdown(t *testing.T) {
 	host("drain")
 	if host("undrain"); f.first().State != "serving" {
 		t.Errorf("an earlier order outlived the next shutdown: it is %s", f.first().State)
+	}
+}
+
+func TestRemovingThePackageStopsNothingIfTheDrainFails(t *testing.T) {
+	t.Parallel()
+	script, err := os.ReadFile("../../../deploy/debian/prerm")
+	check(t, err)
+	for _, drains := range []string{"true", "false"} {
+		const standIns = `systemctl() { echo "$@"; }; invoke() { echo "$@"; }; runuser() { $DRAINS; }` + "\n"
+		prerm := strings.NewReplacer("/run/systemd/system", "/", "deb-systemd-invoke", "invoke").Replace(string(script))
+		out, err := exec.CommandContext(t.Context(), "env", "DRAINS="+drains, "sh", "-c", standIns+prerm, "prerm", "remove").Output()
+		if want := drains == "true"; (err == nil) != want || strings.Contains(string(out), "stop relay-echo") != want {
+			t.Errorf("with a drain that ends %s: %v: %s", drains, err, out)
+		}
 	}
 }
