@@ -16,5 +16,8 @@ Nor can stragglers take all of it.
 
 **Not taken.** Asking the kernel at each eviction misses a handshake that finishes afterwards. Listing at every handoff would add the whole list to each freeze.
 
-**Cost.** A list lengthens a freeze, and only after something was forgotten. Lists are spaced by 10 µs for each connection, unless an accept queue has
-something in it. Their time on a gateway with very many connections has not been measured.
+**What failed.** Lists were first spaced by the number of connections. But the kernel also walks a flood's request sockets, so in a flood they took two thirds
+of the agent's time, and over 300 handoffs of a drain were aborted. Spaced by what the last one took, and not counted against deadlines, the same drain had none.
+
+**Cost.** A list lengthens a freeze, and only after something was forgotten. Lists take at most a twentieth of the time, unless an accept queue stays full
+for 4 ms; then each handoff has one. Their time on a gateway with very many connections has not been measured.

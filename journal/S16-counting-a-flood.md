@@ -8,7 +8,7 @@ The sweep ended only 10,000 a second, and each one that ended began a follow-up,
 **Fix.** Each bucket keeps exact counts (`core/handoff/tally.go`), changed in one place. Handshakes that have had their time go first in a sweep, which hurries
 while there are more. A flooded bucket reports those that have ended once a second. A drain also counts a bucket's leaving as progress, though it adds stragglers.
 
-That left handoffs too big: 128 empty buckets brought 9,000 routes, and 139 handoffs of one drain missed their deadline. So handshakes now count in a handoff's size.
+Handshakes also count in a handoff's size, since 128 buckets of a flood would bring 9,000 routes to write in one freeze.
 
 **Tests.** `TestAFloodMakesHandoffsSmaller`, `TestAFloodsStragglersAreCountedWithoutGoingThroughThem`, `TestAFloodsHandshakesAreEndedSoonAfterTheirTime`.
 In the lab, no connection was left after 30 s, and the empty gateway took 12 s.

@@ -260,7 +260,7 @@ func (a *agent) listSockets(do handoff.ListSockets) {
 	if do.IfQueued && len(a.kernel.backlog) == 0 {
 		return
 	}
-	var listed handoff.Listed
+	listed := handoff.Listed{Took: ms}
 	for _, t := range a.tuples {
 		if a.kernel.sight(t).State == handoff.Open {
 			listed.Flows = append(listed.Flows, t.flow)

@@ -195,7 +195,10 @@ type (
 	Missed struct{}
 
 	// Listed answers ListSockets with the flows that are established, or have yet to finish closing.
-	Listed struct{ Flows []steering.Flow }
+	Listed struct {
+		Flows []steering.Flow
+		Took  time.Duration
+	}
 
 	// Flushed answers Flush.
 	Flushed struct{ Handoff ID }

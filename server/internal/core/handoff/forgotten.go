@@ -59,18 +59,30 @@ func (n *Node) mayHaveUnseen(b *bucket) bool { return n.listedAt < max(b.unseenU
 // time that a freeze can ill spare, so soon after one, it is made only for an accept queue.
 func (n *Node) findUnseen(buckets ...*bucket) {
 	if find(buckets, n.mayHaveUnseen) != nil {
-		n.do(ListSockets{IfQueued: n.now < n.listedAt+time.Duration(len(n.sockets))*listEvery})
+		n.do(ListSockets{IfQueued: n.now < n.nextList})
 	}
 }
 
 func (l Listed) apply(n *Node) {
-	n.listedAt = n.now
+	n.listedAt, n.nextList = n.now, n.now+min(listSpacing*l.Took, maxListGap)
+	for _, s := range n.sources {
+		s.excuse(l.Took)
+	}
 	for _, f := range l.Flows {
 		if b := n.bucketOf(f); b.owned() || n.isLeaving(b) {
 			if e := b.entry(f); e == nil || e.evictable() || e.state == ended && e.route.Kind != steering.InHandoff {
 				n.become(n.entryFor(f), unattended)
 			}
 		}
+	}
+}
+
+// excuse keeps a list, in which the agent does nothing else, from making a handoff late.
+func (s *source) excuse(took time.Duration) {
+	if s.state == dumping {
+		s.extra += took
+	} else if s.state < committed {
+		s.deadline += took
 	}
 }
 

@@ -29,7 +29,7 @@ func withQueued(n *Node, now time.Duration, ev Event) (all []Action) {
 		for _, action := range n.Step(now, events[0]) {
 			switch all = append(all, action); a := action.(type) {
 			case ListSockets:
-				events = append(events, Listed{[]steering.Flow{theFlow}})
+				events = append(events, Listed{Flows: []steering.Flow{theFlow}})
 			case Flush:
 				events = append(events, Flushed(a))
 			}
@@ -97,12 +97,11 @@ func TestAForgottenHandshakeThatHasFinishedStaysAsAStraggler(t *testing.T) {
 func TestTheKernelIsNotAskedForEverySocketMoreThanNeedBe(t *testing.T) {
 	n, b := owner()
 	asks := func(now time.Duration) []Action { n.now, n.out = now, nil; n.findUnseen(b); return n.out }
-	n.Step(0, Opened{Worker: 1, Socket: 1, Flow: neighbour(n)})
 	if got := asks(time.Second); len(got) > 0 {
 		t.Errorf("with nothing forgotten: %+v", got)
 	}
 	n.Step(time.Second, Missed{})
-	n.Step(time.Second, Listed{})
+	n.Step(time.Second, Listed{Took: 10 * time.Millisecond})
 	if got := asks(time.Second); !slices.Contains(got, Action(ListSockets{IfQueued: true})) {
 		t.Errorf("just after a list: %+v", got)
 	}
@@ -162,5 +161,16 @@ func TestAFloodsStragglersLeaveRoomForTheBucketsThatAreStillHere(t *testing.T) {
 	n.Step(0, Handshake{Flow: theFlow, Cookie: true})
 	if loads := n.Loads(); b.entry(theFlow) == nil || loads[0].Strays != 1 {
 		t.Errorf("a new client's handshake is not remembered: %+v", loads)
+	}
+}
+
+func TestAListOfSocketsMakesNoHandoffLate(t *testing.T) {
+	n, b := owner()
+	n.Step(0, admitAt(n, 0, b))
+	n.Step(0, Flushed{7})
+	n.Step(0, Dumped{Handoff: 7})
+	n.Step(time.Second, Listed{Took: time.Second})
+	if n.Step(time.Second, Tick{}); b.owned() {
+		t.Error("it was aborted for the time that the agent spent on another")
 	}
 }

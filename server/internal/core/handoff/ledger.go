@@ -32,6 +32,7 @@ type ledger struct {
 
 	missedUntil time.Duration // as a bucket's unseenUntil, for them all
 	listedAt    time.Duration // when the kernel last listed its sockets
+	nextList    time.Duration // till then, it is asked again only for an accept queue
 }
 
 type bucket struct {

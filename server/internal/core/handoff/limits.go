@@ -43,8 +43,8 @@ const (
 	handshakeTimeout = 10 * time.Second
 	// handshakeLife outlasts a half-open socket's 247 s, and a SYN cookie's two minutes.
 	handshakeLife = 5 * time.Minute
-	// listEvery, for each connection, is about ten times what the kernel takes to list it.
-	listEvery = 10 * time.Microsecond
+	// listSpacing times what a list of sockets took is the wait for the next, up to maxListGap.
+	listSpacing, maxListGap = 20, 2 * time.Second
 	// spentTimeout is how long a straggler that has no descriptor, and nothing left to send, waits for its client to close.
 	spentTimeout = 10 * time.Second
 	// ownerSilence is how long after its last Recall an owner is taken to be cut off.

@@ -102,7 +102,7 @@ type Pins interface{ WriteMemo(v any) error }
 type SocketTable interface {
 	List() ([]sockdiag.Socket, error)
 	Connections() ([]sockdiag.Socket, error)
-	AwaitingAccept() (bool, error)
+	AwaitingAccept() (inodes []uint32, err error)
 	Lookup(local, remote netip.AddrPort) (sockdiag.State, error)
 	Destroy(local, remote netip.AddrPort) error
 	SentCookies() (bool, error)

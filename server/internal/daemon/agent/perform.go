@@ -74,21 +74,6 @@ func (l *loop) look(flows []steering.Flow) error {
 	return nil
 }
 
-func (l *loop) listSockets(a handoff.ListSockets) error {
-	if a.IfQueued {
-		if some, err := l.table.AwaitingAccept(); err != nil || !some {
-			return err
-		}
-	}
-	sockets, err := l.table.Connections()
-	var listed handoff.Listed
-	for _, seen := range l.observations(sockets) {
-		listed.Flows = append(listed.Flows, seen.Flow)
-	}
-	l.queued = append(l.queued, listed)
-	return err
-}
-
 func (l *loop) destroy(flows []steering.Flow) error {
 	for _, f := range flows {
 		if err := l.table.Destroy(f.Service, f.Client); err != nil {

@@ -81,10 +81,14 @@ func (c *Conn) Connections() ([]Socket, error) {
 	return sockets, err
 }
 
-// AwaitingAccept reports whether any connection is waiting in an accept queue.
-func (c *Conn) AwaitingAccept() (some bool, err error) {
-	err = c.dump(1<<unix.BPF_TCP_LISTEN, func(r reply) { some = some || r.unread > 0 })
-	return some, err
+// AwaitingAccept returns the inodes of the listeners that have a connection in their accept queues.
+func (c *Conn) AwaitingAccept() (inodes []uint32, err error) {
+	err = c.dump(1<<unix.BPF_TCP_LISTEN, func(r reply) {
+		if r.unread > 0 {
+			inodes = append(inodes, r.inode)
+		}
+	})
+	return inodes, err
 }
 
 // Listeners returns the port of each listening socket, by its inode.

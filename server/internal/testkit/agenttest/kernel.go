@@ -114,7 +114,7 @@ func (k *kernel) List() (all []sockdiag.Socket, _ error) {
 
 func (k *kernel) Connections() ([]sockdiag.Socket, error) { return k.List() }
 
-func (*kernel) AwaitingAccept() (bool, error) { return false, nil }
+func (*kernel) AwaitingAccept() ([]uint32, error) { return nil, nil }
 
 func (k *kernel) Lookup(local, remote netip.AddrPort) (sockdiag.State, error) {
 	defer k.lock()()

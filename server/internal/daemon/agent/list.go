@@ -1,0 +1,40 @@
+package agent
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidewater/relay/server/internal/core/handoff"
+)
+
+// acceptPatience is how long a busy worker gets to empty its accept queue. A list of sockets takes much longer.
+const acceptPatience = 4 * time.Millisecond
+
+func (l *loop) listSockets(a handoff.ListSockets) error {
+	begun := now()
+	if a.IfQueued {
+		if emptied, err := l.awaitAccepts(); emptied || err != nil {
+			return err
+		}
+	}
+	sockets, err := l.table.Connections()
+	var listed handoff.Listed
+	for _, seen := range l.observations(sockets) {
+		listed.Flows = append(listed.Flows, seen.Flow)
+	}
+	listed.Took = now() - begun
+	l.queued = append(l.queued, listed)
+	return err
+}
+
+// awaitAccepts reports whether each accept queue was seen empty, so that all that was in it at the call has been accepted.
+func (l *loop) awaitAccepts() (emptied bool, _ error) {
+	waiting, err := l.table.AwaitingAccept()
+	for begun := now(); err == nil && len(waiting) > 0 && now()-begun < acceptPatience; {
+		time.Sleep(acceptPatience / 8)
+		var still []uint32
+		still, err = l.table.AwaitingAccept()
+		waiting = slices.DeleteFunc(waiting, func(inode uint32) bool { return !slices.Contains(still, inode) })
+	}
+	return len(waiting) == 0, err
+}
