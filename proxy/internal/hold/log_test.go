@@ -44,10 +44,13 @@ func TestMessagesThatTheLogHasDiscardedMoveWithTheirClient(t *testing.T) {
 	w.useLog(backbonetest.Start(t, 16<<20))
 	c, conn := w.dialRaw()
 	w.check(conn.SetReadBuffer(128 << 10))
-	const backlog = 12
+	const backlog = 20 // more than the sockets hold, and too little more to make it slow
 	bulk := strings.Repeat("x", 256<<10)
-	for range backlog {
-		w.publish("news", bulk)
+	for i := range backlog {
+		if w.publish("news", bulk); i == backlog/2 {
+			c.send("say ") // by the time of that request, the proxy has written what it can
+			w.expectHeard("TEXT say  ada")
+		}
 	}
 	for range 70 { // in two formats, so more than the router keeps, too
 		w.publish("other", bulk)
