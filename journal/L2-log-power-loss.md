@@ -11,14 +11,14 @@ own needs `sync_interval: always`, which a client can neither set nor see.
 **Tests.** `TestPublicationsOutliveTheLogsPowerLosses`, on a lab, with an ext4 that is shut down at random under load and moves. Without the sync,
 numbers were given twice at the first loss.
 
-**Cost.** `BenchmarkPublish`, 1,000 bytes, one run of each on a busy machine, in messages a second:
+**Cost.** `BenchmarkPublish`, 1,000 bytes, on a busy machine, in messages a second:
 
 | | one at a time | 128 at a time |
 |---|---|---|
 | a virtual disk, unsynced | 4,300 | 45,500 |
 | the same, synced | 1,300 | 2,900 |
-| memory, as in the lab, unsynced | 5,700 | 32,500 |
-| the same, synced | 3,900 | 48,300 |
+| memory, as in the lab, before these fixes | 5,700 | 36,200 |
+| the same, after | 5,600 | 34,200 |
 
-The rows for memory differ both ways, within that machine's noise. Syncing several at once was not built: NATS's atomic batches are delivered before
-they are synced.
+The rows for memory are medians of five alternating runs, which varied by more than they differ. The lab's bench was not run.
+Syncing several at once was not built: by reading, NATS's atomic batches are delivered before they are synced.
