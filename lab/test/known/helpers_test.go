@@ -53,13 +53,11 @@ func (s *site) onRouter(script string) string {
 	return s.run(exec.Command("ip", "netns", "exec", s.MustStatus().RouterNetns, "sh", "-ec", script))
 }
 
-// background runs a daemon on a node, until it is stopped or the test ends.
-func (s *site) background(node string, argv ...string) (stop func()) {
+// background runs a daemon on a node, until the test ends.
+func (s *site) background(node string, argv ...string) {
 	cmd := s.Command(node, append([]string{"env", "RELAY_CONFIG=" + os.DevNull}, argv...)...)
 	s.Check(cmd.Start())
-	stop = sync.OnceFunc(func() { _, _ = cmd.Process.Kill(), cmd.Wait() })
-	s.t.Cleanup(stop)
-	return stop
+	s.t.Cleanup(func() { _, _ = cmd.Process.Kill(), cmd.Wait() })
 }
 
 // commandOf returns the arguments of a node's daemon.
