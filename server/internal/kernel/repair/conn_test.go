@@ -234,6 +234,11 @@ func (c *conn) finish() {
 		if !from.closed {
 			c.expect("early end of stream", to.sawEOF, false)
 			c.transfer(from, to, 100_000)
+			w := c.upward
+			if from == c.server {
+				w = w.back()
+			}
+			c.with(func() { c.allRead = w })
 			from.closeWrite()
 		}
 		c.eventually("the end of the stream", func() bool { to.drain(); return to.sawEOF })

@@ -93,6 +93,7 @@ type network struct {
 	lose    func(packet) bool
 	resets  int
 	fins    map[way]*fin
+	allRead way // the last whose data had all been read when its sender closed
 	up      line
 	down    line
 	closed  bool
@@ -162,6 +163,8 @@ func (n *network) admit(p packet) {
 	}
 	if p.flags&flagFIN != 0 {
 		n.noteFIN(p)
+	} else if len(p.payload) > 0 {
+		n.noteData(p)
 	}
 	if n.shape.rtt == 0 {
 		n.deliver(p)

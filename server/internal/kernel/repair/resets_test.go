@@ -12,15 +12,16 @@ type fin struct {
 	end    uint32
 	copies int // that were not lost
 	resets int // at end, once both ways had ended
+	late   int // segments of data behind it, when all had been read before it was sent
 
 	finished        bool
 	retransmissions int // by the sender's kernel, once finished
 }
 
 // unexplained leaves out the resets that an end would have sent with no move:
-// its kernel repeated the last FIN, and the second ACK found no socket. A FIN
-// that we repeat is no retransmission to the kernel, and so excuses nothing.
-func (f *fin) unexplained() int { return max(f.resets-min(f.copies-1, f.retransmissions), 0) }
+// its kernel repeated the last FIN, or data behind that, and the second ACK found no socket.
+// A FIN that we repeat is no retransmission to the kernel, and so excuses nothing.
+func (f *fin) unexplained() int { return max(f.resets-min(f.copies-1+f.late, f.retransmissions), 0) }
 
 func (n *network) noteFIN(p packet) {
 	w, end := way{p.from, p.to}, p.seq+uint32(len(p.payload))+1
@@ -28,6 +29,14 @@ func (n *network) noteFIN(p packet) {
 		n.fins[w] = &fin{end: end}
 	}
 	n.fins[w].copies++
+}
+
+// noteData counts what a kernel resends, after a needless timeout, when nothing is left to deliver.
+func (n *network) noteData(p packet) {
+	w := way{p.from, p.to}
+	if f := n.fins[w]; f != nil && n.allRead == w && !p.forged() {
+		f.late++
+	}
 }
 
 func (n *network) noteReset(p packet) {
