@@ -17,7 +17,8 @@ func trap(t *testing.T) (wait func(), sprung <-chan struct{}, release func()) {
 }
 
 func TestAnAgentThatStopsLeavesFrozenSocketsPatient(t *testing.T) {
-	f, conns := startUnhurried(t, 2)
+	t.Parallel()
+	f, conns := connect(agenttest.StartUnhurried(t, 2))
 	gw1, gw2 := f.Gateways[0], f.Gateways[1]
 	wait, adopting, release := trap(t)
 	gw2.Worker().Follow(agenttest.Policy{BeforeAdopting: wait})
@@ -48,7 +49,8 @@ func TestAWorkerThatHoldsItsSocketsLockDoesNotStopItsAgent(t *testing.T) {
 }
 
 func TestASocketThatWasGivenOtherAddressesIsNotGivenBack(t *testing.T) {
-	f, _ := startUnhurried(t, 2)
+	t.Parallel()
+	f, _ := connect(agenttest.StartUnhurried(t, 2))
 	gw1, gw2 := f.Gateways[0], f.Gateways[1]
 	wait, adopting, release := trap(t)
 	gw2.Worker().Follow(agenttest.Policy{BeforeAdopting: wait, Rejects: "the state is too new"})
