@@ -14,6 +14,11 @@ waited, and other services' connections stayed frozen.
 
 **What would not do.** Clearing `SO_LINGER`: the worker can set it again, and an honest one means it.
 
-**Tests.** `TestALingeringSocketHoldsUpNobody` in `lab/test/e2e`, and those of `internal/nolinger`.
+**Tests.** `TestALingeringSocketHoldsUpNobody` in `lab/test/e2e`, `TestAWorkerThatHoldsItsSocketsLockDoesNotStopItsAgent`,
+`TestALinkThatWasNeverAcceptedDoesNotHoldUpAStop`, and those of `internal/nolinger`.
 
-**The cost.** A timer for each close, and two more calls for each dump. A worker that holds its socket's lock during a dump still holds up that one handoff.
+**The cost.** A timer for each close, and two more calls for each dump.
+
+**Still open.** A worker that keeps its socket's lock, which takes something like a FUSE mount, holds up the handoff that has the socket. It holds up the
+loop too if that must destroy the socket by its addresses, which has to be done before the next step. We have shown this only on the kernel's twin:
+`TestAWorkerThatHoldsTheLockOfASocketWhichMustBeDestroyedDoesNotStopItsAgent` is expected to fail.

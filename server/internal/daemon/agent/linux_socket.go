@@ -7,6 +7,8 @@ import (
 	"os"
 	"sync"
 	"time"
+
+	"github.com/tidewater/relay/internal/nolinger"
 )
 
 // A keptSocket listens again if its file is removed, since no new worker could find it.
@@ -37,7 +39,7 @@ func (s *keptSocket) current() (*net.UnixListener, error) {
 	if _, err := os.Lstat(s.path); s.closed || !errors.Is(err, fs.ErrNotExist) {
 		return s.ln, nil
 	}
-	s.ln.Close() // first, for that removes the path
+	_ = closeListener(s.ln) // first, for that removes the path
 	ln, err := listenForWorkers(s.path)
 	if ln != nil {
 		s.ln = ln
@@ -49,5 +51,14 @@ func (s *keptSocket) Close() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.closed = true
-	return s.ln.Close()
+	return closeListener(s.ln)
+}
+
+// closeListener also closes the descriptors in links that were never accepted, which can linger.
+// It keeps the last descriptor for itself, or Go would leave that to a goroutine in Accept.
+func closeListener(ln *net.UnixListener) error {
+	if last, err := ln.File(); err == nil {
+		defer nolinger.Run(func() { _ = last.Close() })
+	}
+	return ln.Close()
 }

@@ -1,9 +1,14 @@
 package agent_test
 
 import (
+	"context"
 	"sync"
 	"testing"
+	"time"
 
+	"github.com/tidewater/relay/internal/testkit"
+	"github.com/tidewater/relay/server/internal/core/fleet"
+	"github.com/tidewater/relay/server/internal/core/steering"
 	"github.com/tidewater/relay/server/internal/ops/admin"
 	"github.com/tidewater/relay/server/internal/testkit/agenttest"
 )
@@ -59,4 +64,21 @@ func TestASocketThatWasGivenOtherAddressesIsNotGivenBack(t *testing.T) {
 	discarded := gw1.Reshape(7100)
 	release()
 	f.Eventually(discarded)
+}
+
+func TestAWorkerThatHoldsTheLockOfASocketWhichMustBeDestroyedDoesNotStopItsAgent(t *testing.T) {
+	t.Parallel()
+	bug := testkit.KnownBug(t, "S7")
+	f, _ := connect(agenttest.StartUnhurried(t, 2))
+	gw2 := f.Gateways[1]
+	wait, locked, _ := trap(t)
+	gw2.BeforeLocking(wait)
+	gw2.Worker().Follow(agenttest.Policy{Rejects: "it means harm"})
+	check(t, f.Admin().StartDrain(t.Context(), "gw1", admin.DrainOptions{}, ignore))
+	<-locked
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	if _, err := f.Admin().Ask(ctx, fleet.Gateway{Peer: steering.Peer{Addr: gw2.Addr}}); err != nil {
+		bug.Errorf("its agent does not answer: %v", err)
+	}
 }

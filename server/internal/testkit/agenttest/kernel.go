@@ -125,6 +125,7 @@ func (k *kernel) Lookup(local, remote netip.AddrPort) (sockdiag.State, error) {
 }
 
 func (k *kernel) Destroy(local, remote netip.AddrPort) error {
+	k.awaitSocketLock()
 	defer k.lock()()
 	if s := k.find(steering.NewFlow(remote, local)); s != nil {
 		s.state = destroyed

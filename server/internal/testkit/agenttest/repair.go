@@ -66,17 +66,21 @@ func (k *kernel) Queued(fd int) bool   { return time.Now().Before(k.peek(fd).dep
 func (k *kernel) Suspend(fd int) error { k.setPatient(fd, true); return nil }
 func (k *kernel) Unsuspend(fd int)     { k.setPatient(fd, false) }
 
-func (k *kernel) setPatient(fd int, patient bool) {
+func (k *kernel) awaitSocketLock() {
 	unlock := k.lock()
 	before := k.beforeLocking
 	if unlock(); before != nil {
 		before()
 	}
+}
+
+func (k *kernel) setPatient(fd int, patient bool) {
+	k.awaitSocketLock()
 	defer k.lock()()
 	k.at(fd).patient = patient
 }
 
-// BeforeLocking has f run first whenever the agent suspends a socket's timeouts or lets them run, which takes the socket's lock.
+// BeforeLocking has f run first whenever the agent destroys a socket, or suspends its timeouts or lets them run. Each takes the socket's lock.
 func (g *Gateway) BeforeLocking(f func()) {
 	k := g.machine.Load().kernel
 	defer k.lock()()
