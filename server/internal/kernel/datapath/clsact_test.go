@@ -62,6 +62,7 @@ func TestAFilterLeavesItsOldLink(t *testing.T) {
 	moved := h.config
 	moved.Link = "eth1"
 	must(t, h.tryOpen("front", h.config))
+	h.IP("addr add " + frontAddr.String() + "/32 dev eth1")
 	must(t, h.tryOpen("front", moved))
 	if left := h.ingressPrograms(); len(left) > 0 {
 		t.Errorf("programs %v are left on eth0", left)
