@@ -10,7 +10,8 @@ connection, input and all. A write that timed out, or a pong that failed, did th
 writes fail as before, so nothing is sealed again, and reads go on. A failed read travels too, behind what the application put back.
 Such a connection is closed only if it has no state and nothing unread.
 
-**Tests.** `TestInputOutlivesAFailedWriteAndAMove` and `TestWhatWasPutBackOutlivesAFailedReadAndAMove`, over all four stacks. Each layer's
+**Tests.** `TestInputOutlivesAFailedWriteAndAMove` and `TestWhatWasPutBackOutlivesAFailedReadAndAMove`, over all four stacks. On a real lab, `TestNoEndingLosesInputOrOutput`
+crosses five endings at random with drains, aborts, `Retire`, `Close` and a killed agent; it also met [L4](L4-ending-in-a-recovery.md) before that was fixed. Each layer's
 `TestAConnectionWhoseWriteTimedOutDoesNotMove` asserted the loss. Its replacement still demands that not a byte follows the half record.
 
 **Cost.** A drain waits for the application to read a dead client's input, as it does over TCP. The state's version is unchanged, since a new one would
