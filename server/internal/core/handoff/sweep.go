@@ -12,7 +12,10 @@ func (n *Node) sweep() {
 	waiting := n.watched[:0]
 	var looked []*entry
 	var flows []steering.Flow
-	due := 0
+	due, mostDue := 0, maxLooks
+	if n.ownedCount == 0 {
+		mostDue *= 4 // few are left whom a long sweep could keep frozen
+	}
 	for _, e := range n.watched {
 		switch {
 		case e.state == ended && n.now >= e.until && !e.bucket.busy:
@@ -20,7 +23,7 @@ func (n *Node) sweep() {
 			e.isWatched = false
 		case e.state != handshaking && e.state != unattended && e.state != ended:
 			e.isWatched = false
-		case n.isDue(e) && due < maxLooks: // a drain must not wait for their turn
+		case n.isDue(e) && due < mostDue: // a drain must not wait for their turn
 			due++
 			looked = append(looked, e)
 			flows = append(flows, e.flow)
@@ -34,7 +37,7 @@ func (n *Node) sweep() {
 	all := n.watched
 	n.watched = append(waiting, looked...) // the others go first next time
 	clear(all[len(n.watched):])
-	if n.hurried = due == maxLooks; n.hurried {
+	if n.hurried = due == mostDue; n.hurried {
 		n.nextSweep = n.now + hurriedSweep
 	}
 	if len(flows) > 0 {
