@@ -36,6 +36,8 @@ agent:
 
   # The package's unit lets only system users and systemd's dynamic users run workers. These may too. By default there are none.
   #worker-user: [alice]
+  # Who may be given the connections, and the secrets, that root's workers have accepted. By default only root.
+  #for-root: [app]
 
   # Ports that clients may reach at the VIPs though no worker has them. By default there are none.
   #open-port: [80, 443]

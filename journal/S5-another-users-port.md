@@ -12,6 +12,8 @@ The package's unit passes `--only-service-users`, so whoever can merely log in c
 **What would not do.** Comparing numbers: `useradd` and `DynamicUser` give a name different ones on different hosts. Closing the socket's
 directory to all but a group: every unit that was copied from ours would have lost its agent at the upgrade.
 
+**What it broke.** A worker that was started by hand on the lab, as root, could no longer be drained to the lab's own. The agent's `for-root` names a user who may take root's connections; it is empty unless set, and the lab sets it.
+
 **Tests.** `TestAConnectionGoesOnlyToItsOwnUsersWorker` in `lab/test/e2e`, and `TestOnlyAServicesUserMayOpenAPort`.
 
 **The cost.** A service must have one user's name on all gateways, and a connection that root accepted goes only to root. Two new fields on the wire; a snapshot from an older agent names nobody, and is not checked.

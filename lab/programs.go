@@ -54,7 +54,10 @@ func (l *Lab) daemon(n node, role Role) machine.Program {
 		for _, port := range l.options.OpenPorts {
 			args = append(args, "--open-port", strconv.Itoa(port))
 		}
-		return l.relay("agent", 8, args)
+		agent := l.relay("agent", 8, args)
+		// The lab's workers take over from one that is started by hand. An older build ignores the variable, as it would not a flag.
+		agent.Env = append(agent.Env, "RELAY_FOR_ROOT=65534")
+		return agent
 	case Front:
 		return l.frontProgram(n)
 	case Store:

@@ -30,6 +30,9 @@ func TestADrainKeepsConnectionsWhoseHandshakesWereForgotten(t *testing.T) {
 	drained := f.drainInBackground(clients)
 	f.signalEcho("gw1", syscall.SIGCONT)
 	drained()
+	if got := f.sockets("gw2", "established"); got != clients {
+		t.Errorf("%d of %d reached gw2", got, clients)
+	}
 	f.powerOff("gw1")
 	for i, c := range conns {
 		_, err := io.ReadFull(c, make([]byte, 1))

@@ -44,6 +44,7 @@ func newAgentCommand() *cobra.Command {
 	cmd.Flags().StringVar(&socket, "socket", workerlink.DefaultSocket, "where workers find the agent")
 	cmd.Flags().BoolVar(&workers.ServiceUsersOnly, "only-service-users", false, "let only system users, systemd's dynamic users and each --worker-user run workers")
 	cmd.Flags().StringSliceVar(&workers.Also, "worker-user", nil, "another `user` who may run workers, in spite of --only-service-users")
+	cmd.Flags().StringSliceVar(&workers.ForRoot, "for-root", nil, "a `user` whose workers may be given the connections that root's have accepted")
 	cmd.Flags().Func("open-port", "a `port` that clients may reach at the VIPs though no worker has it; repeat it for each", func(list string) error {
 		for text := range strings.SplitSeq(list, ",") {
 			port, err := strconv.ParseUint(text, 10, 16)

@@ -17,9 +17,9 @@ func ownAll(n *Node) {
 	}
 }
 
-func sendFlood(n *Node, now time.Duration, count int) {
+func sendFlood(n *Node, count int) {
 	for i := range count {
-		n.Step(now, Handshake{Flow: nthFlow(1000 + i), Cookie: true})
+		n.Step(0, Handshake{Flow: nthFlow(1000 + i), Cookie: true})
 	}
 }
 
@@ -52,7 +52,7 @@ func TestAForgottenHandshakeThatHasFinishedStaysAsAStraggler(t *testing.T) {
 	for how, forget := range map[string]func(*Node) *Node{
 		"a flood pushed it out": func(n *Node) *Node {
 			n.Step(0, Handshake{Flow: theFlow, Cookie: true})
-			sendFlood(n, 0, maxHandshakes)
+			sendFlood(n, maxHandshakes)
 			return n
 		},
 		"its bucket was full": func(n *Node) *Node {
@@ -131,7 +131,7 @@ func TestAFloodLeavesRoomInABucketThatArrivesDuringIt(t *testing.T) {
 	ownAll(n)
 	b := n.bucketOf(theFlow)
 	n.forward(b, there.Addr, 6)
-	sendFlood(n, 0, 2*maxHandshakes)
+	sendFlood(n, 2*maxHandshakes)
 	n.own(b, 7)
 	if n.Step(0, Handshake{Flow: theFlow, Cookie: true}); b.entry(theFlow) == nil || n.handshakes != maxHandshakes {
 		t.Errorf("the newest handshake is not among the %d that it remembers", n.handshakes)
@@ -143,7 +143,7 @@ func TestAFloodPushesNoHandshakeOutOfABucketThatIsHeld(t *testing.T) {
 	ownAll(n)
 	n.Step(0, Handshake{Flow: theFlow, Cookie: true})
 	n.Step(0, admitAt(n, 0, n.bucketOf(theFlow)))
-	sendFlood(n, 0, 2*maxHandshakes)
+	sendFlood(n, 2*maxHandshakes)
 	if !slices.Contains(n.Step(0, Flushed{7}), keptHere) {
 		t.Error("it was forgotten after the kernel could have been asked")
 	}
@@ -152,7 +152,7 @@ func TestAFloodPushesNoHandshakeOutOfABucketThatIsHeld(t *testing.T) {
 func TestAFloodsStragglersLeaveRoomForTheBucketsThatAreStillHere(t *testing.T) {
 	n := newNode(0)
 	ownAll(n)
-	sendFlood(n, 0, maxHandshakes)
+	sendFlood(n, maxHandshakes)
 	leaveAll(n)
 	b := n.bucketOf(theFlow)
 	n.forget(b, func(*entry) bool { return true })

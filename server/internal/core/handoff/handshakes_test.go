@@ -44,7 +44,7 @@ func tickWithNoSockets(n *Node, now time.Duration) {
 func TestAFloodsStragglersAreCountedWithoutGoingThroughThem(t *testing.T) {
 	n := newNode(0)
 	ownAll(n)
-	sendFlood(n, 0, maxHandshakes)
+	sendFlood(n, maxHandshakes)
 	leaveAll(n)
 	for _, b := range n.met {
 		clear(b.entries[1:]) // so that going through them panics
@@ -63,7 +63,7 @@ func TestAFloodsHandshakesAreEndedSoonAfterTheirTime(t *testing.T) {
 	const flood = maxHandshakes / 4
 	n := newNode(0)
 	ownAll(n)
-	sendFlood(n, 0, flood)
+	sendFlood(n, flood)
 	leaveAll(n)
 	for now := time.Duration(0); now < handshakeTimeout+time.Second; now += n.TickInterval() {
 		if now > n.met[0].heardUntil-ownerSilence+recallInterval {

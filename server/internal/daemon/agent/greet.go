@@ -43,6 +43,7 @@ func (s *workerServer) greet(w *worker) (handoff.Joined, error) {
 	w.port = uint16(hello.Port)
 	w.user = s.ops.users.withID(w.uid).name
 	w.barred = !s.policy.admits(w.uid, w.user)
+	w.forRoot = namesUser(s.policy.ForRoot, w.uid, w.user)
 	joined := handoff.Joined{
 		Worker: w.id, Process: w.pid, Port: w.port, Capacity: int(hello.Capacity), Beacon: hello.Beacon, Stationary: hello.Stationary,
 	}

@@ -17,20 +17,28 @@ type owner struct {
 var rootOwner = owner{"root", root}
 
 // mayHave reports whether w may be given a connection of o's.
-func (w *worker) mayHave(o owner) bool { return w.uid == root || o.name == "" || o.name == w.user }
+func (w *worker) mayHave(o owner) bool {
+	return w.uid == root || o.name == "" || o.name == w.user || w.forRoot && o.name == rootOwner.name
+}
 
 // A WorkerPolicy says which users may be workers. The zero value admits all.
 type WorkerPolicy struct {
 	// ServiceUsersOnly admits only the kinds of user that root makes for a service, and Also.
 	ServiceUsersOnly bool
 	Also             []string // names or numbers
+	// ForRoot may be given the connections that root accepted, as when a service stops running as root.
+	ForRoot []string
 }
 
 // The ranges are those of Debian and of systemd's DynamicUser.
 func isServiceUser(uid uint32) bool { return uid < 1000 || 61184 <= uid && uid <= 65519 }
 
 func (p WorkerPolicy) admits(uid uint32, name string) bool {
-	return !p.ServiceUsersOnly || isServiceUser(uid) || slices.Contains(p.Also, name) || slices.Contains(p.Also, fmt.Sprint(uid))
+	return !p.ServiceUsersOnly || isServiceUser(uid) || namesUser(p.Also, uid, name)
+}
+
+func namesUser(list []string, uid uint32, name string) bool {
+	return slices.Contains(list, name) || slices.Contains(list, fmt.Sprint(uid))
 }
 
 // userMemory is how long an answer is kept. It spares a freeze the lookups.

@@ -41,3 +41,10 @@ func TestAUserIsKnownByNameIfItHasOne(t *testing.T) {
 		t.Errorf("a name that is nobody's is %v", o)
 	}
 }
+
+func TestOnlyAUserThatIsNamedForRootTakesRootsConnections(t *testing.T) {
+	named, other := &worker{uid: 500, user: "app", forRoot: true}, &worker{uid: 501, user: "other"}
+	if !named.mayHave(rootOwner) || other.mayHave(rootOwner) || named.mayHave(owner{"other", 501}) {
+		t.Error("for-root must give its user root's connections, and nobody anything else")
+	}
+}

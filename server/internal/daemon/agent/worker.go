@@ -10,14 +10,15 @@ import (
 // worker that has left, or is nil, is lost like any other: the worker will say
 // what it has suspended when it returns.
 type worker struct {
-	id     handoff.WorkerID
-	link   Link
-	pid    int
-	uid    uint32
-	user   string // as in an owner
-	barred bool   // by the WorkerPolicy
-	port   uint16
-	proven bool // it listens on port, for a VIP
+	id      handoff.WorkerID
+	link    Link
+	pid     int
+	uid     uint32
+	user    string // as in an owner
+	barred  bool   // by the WorkerPolicy
+	forRoot bool   // the operator lets it take root's connections
+	port    uint16
+	proven  bool // it listens on port, for a VIP
 
 	inherited *repair.Inherited // its listener's options, or nil
 }
