@@ -10,11 +10,13 @@ import (
 
 var keptHere = Action(SetFlow{theFlow, steering.Route{Kind: steering.Local}})
 
-// ownAll gives n every bucket.
-func ownAll(n *Node) {
+func ownerOfAll(buckets uint32) *Node {
+	n := newNode(0)
+	n.layout.Buckets = buckets
 	for id := range steering.Bucket(n.layout.Buckets) {
 		n.own(n.bucket(id), 5)
 	}
+	return n
 }
 
 func sendFlood(n *Node, count int) {
@@ -48,6 +50,7 @@ func admitAt(n *Node, now time.Duration, b *bucket) Message {
 }
 
 func TestAForgottenHandshakeThatHasFinishedStaysAsAStraggler(t *testing.T) {
+	t.Parallel()
 	const later = time.Hour
 	for how, forget := range map[string]func(*Node) *Node{
 		"a flood pushed it out": func(n *Node) *Node {
@@ -80,8 +83,7 @@ func TestAForgottenHandshakeThatHasFinishedStaysAsAStraggler(t *testing.T) {
 				return Superseded{By: []Owner{{steering.Claim{Bucket: b.id, Epoch: 6}, there}}}
 			},
 		} {
-			n := newNode(0)
-			ownAll(n)
+			n := ownerOfAll(4096)
 			n = forget(n)
 			b := n.bucketOf(theFlow)
 			if b.entry(theFlow) != nil {
@@ -127,11 +129,11 @@ func TestABucketStaysForAForgottenHandshakeThatIsReportedAsItLeaves(t *testing.T
 }
 
 func TestAFloodLeavesRoomInABucketThatArrivesDuringIt(t *testing.T) {
-	n := newNode(0)
-	ownAll(n)
+	t.Parallel()
+	n := ownerOfAll(4096)
 	b := n.bucketOf(theFlow)
 	n.forward(b, there.Addr, 6)
-	sendFlood(n, 2*maxHandshakes)
+	sendFlood(n, maxHandshakes+1000)
 	n.own(b, 7)
 	if n.Step(0, Handshake{Flow: theFlow, Cookie: true}); b.entry(theFlow) == nil || n.handshakes != maxHandshakes {
 		t.Errorf("the newest handshake is not among the %d that it remembers", n.handshakes)
@@ -139,19 +141,19 @@ func TestAFloodLeavesRoomInABucketThatArrivesDuringIt(t *testing.T) {
 }
 
 func TestAFloodPushesNoHandshakeOutOfABucketThatIsHeld(t *testing.T) {
-	n := newNode(0)
-	ownAll(n)
+	t.Parallel()
+	n := ownerOfAll(4096)
 	n.Step(0, Handshake{Flow: theFlow, Cookie: true})
 	n.Step(0, admitAt(n, 0, n.bucketOf(theFlow)))
-	sendFlood(n, 2*maxHandshakes)
+	sendFlood(n, maxHandshakes+1000)
 	if !slices.Contains(n.Step(0, Flushed{7}), keptHere) {
 		t.Error("it was forgotten after the kernel could have been asked")
 	}
 }
 
 func TestAFloodsStragglersLeaveRoomForTheBucketsThatAreStillHere(t *testing.T) {
-	n := newNode(0)
-	ownAll(n)
+	t.Parallel()
+	n := ownerOfAll(4096)
 	sendFlood(n, maxHandshakes)
 	leaveAll(n)
 	b := n.bucketOf(theFlow)

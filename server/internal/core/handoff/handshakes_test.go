@@ -42,8 +42,8 @@ func tickWithNoSockets(n *Node, now time.Duration) {
 }
 
 func TestAFloodsStragglersAreCountedWithoutGoingThroughThem(t *testing.T) {
-	n := newNode(0)
-	ownAll(n)
+	t.Parallel()
+	n := ownerOfAll(4096)
 	sendFlood(n, maxHandshakes)
 	leaveAll(n)
 	for _, b := range n.met {
@@ -60,9 +60,9 @@ func TestAFloodsStragglersAreCountedWithoutGoingThroughThem(t *testing.T) {
 }
 
 func TestAFloodsHandshakesAreEndedSoonAfterTheirTime(t *testing.T) {
+	t.Parallel()
 	const flood = maxHandshakes / 4
-	n := newNode(0)
-	ownAll(n)
+	n := ownerOfAll(256)
 	sendFlood(n, flood)
 	leaveAll(n)
 	for now := time.Duration(0); now < handshakeTimeout+time.Second; now += n.TickInterval() {
