@@ -27,6 +27,10 @@ func (h Handshake) apply(n *Node) {
 	if e.until = n.handshakeDeadline(e); h.Cookie {
 		e.cookie = e.until
 	}
+	if e.state != handshaking && n.holdsUpDrain(e) {
+		e.reopened = true
+		n.seal(e)
+	}
 	// A worker may have yet to report the end of the tuple's last connection.
 	if e.state != served {
 		n.become(e, handshaking)
@@ -68,7 +72,7 @@ func (n *Node) waitedForUntil(e *entry) time.Duration {
 	return max(e.until, n.drainingSince+handshakeTimeout, e.bucket.healedAt+handshakeTimeout)
 }
 
-// seal keeps a tuple that holds up a drain from beginning again here, which could go on for ever. The next
+// seal keeps a tuple that has begun again in a drain from doing so once more, which could go on for ever. The next
 // connection waits for the follow-up. That takes both agents, so the seal lapses unless they keep renewing it.
 func (n *Node) seal(e *entry) {
 	if until := e.bucket.heardUntil - recallInterval; n.holdsUpDrain(e) && e.route.Kind == steering.Local && n.now < until {
@@ -76,10 +80,9 @@ func (n *Node) seal(e *entry) {
 	}
 }
 
-// renewSeals spares a first handshake, whose client may have to repeat its SYN.
 func (n *Node) renewSeals(b *bucket) {
 	for _, e := range b.entries {
-		if e.state != handshaking || e.route.Epoch != 0 {
+		if e.reopened {
 			n.seal(e)
 		}
 	}

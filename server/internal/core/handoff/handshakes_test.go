@@ -114,7 +114,9 @@ func TestADrainSealsAStragglersTupleOnlyWhileItsOwnerIsHeard(t *testing.T) {
 	}
 	sealed(0, false, "in its first handshake")
 	n.Step(0, Opened{Worker: 1, Socket: 1, Flow: theFlow})
-	sealed(0, true, "once that has finished")
+	sealed(0, false, "in its first connection, which an application may keep long after its client has left")
+	n.Step(0, Handshake{Flow: theFlow})
+	sealed(0, true, "once it has begun again")
 	n.pin(b.entry(theFlow))
 	sealed(recallInterval, true, "after a follow-up has left it behind")
 	sealed(2*recallInterval, false, "with no word from its owner")

@@ -104,6 +104,7 @@ type entry struct {
 	born   time.Duration // when a SYN for it was last answered; zero if that is not known
 
 	unfinished bool          // no handshake has been seen to finish since the last began
+	reopened   bool          // a connection has begun on it while it held up a drain
 	inLine     *list.Element // its place in the ledger's line
 
 	// While served.
@@ -193,7 +194,6 @@ func (n *Node) become(e *entry, state entryState) {
 	}
 	if e.unfinished = state == handshaking || e.unfinished && state == gone; changed {
 		e.unlinked = false
-		n.seal(e)
 	}
 	if state == unattended {
 		e.until = n.now + spentTimeout

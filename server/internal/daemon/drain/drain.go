@@ -81,7 +81,7 @@ func (op *Operation) empty(ctx context.Context, pace *pace) error {
 		if err := op.checkAbandoned(s); err != nil || s.Empty() {
 			return err
 		}
-		if watch.stalled(s.Buckets, s.Stragglers, s.Blockers[handoff.Unfinished]) || ctx.Err() != nil {
+		if watch.stalled(s.Buckets, s.Stragglers, s.Blockers[handoff.Unfinished], -s.Ended) || ctx.Err() != nil {
 			return fmt.Errorf("%w: %w", cmp.Or(context.Cause(ctx), errStalled), explain(s, trouble))
 		}
 		// No sooner, or a client that is asked to reconnect could come back here.
