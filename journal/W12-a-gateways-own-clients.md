@@ -4,8 +4,8 @@
 
 **Cause.** The agent took every connection to a VIP for one that the fronts steer. These go over `lo`, and never pass the gate.
 
-**Fix.** A flow whose client is a VIP, a loopback address or the gateway's `addr` is not steered, like one to the host's own address.
-A source that is bound to some other address of the host is still not recognised.
+**Fix.** A flow whose client is a VIP, or any other address of the host, is not steered, like one to the host's own address.
+The agent reads those addresses once a second at most.
 
 **Test.** `TestAGatewaysConnectionsToItsOwnVIPAreLeftAlone`.
 

@@ -43,10 +43,12 @@ func TestAMoveWaitsForItsConnectionsButNotForHandshakes(t *testing.T) {
 
 func TestAGatewaysConnectionsToItsOwnVIPAreLeftAlone(t *testing.T) {
 	f := startOnOne(t)
+	f.run("gw1", "", "ip", "addr", "add", "203.0.113.9/32", "dev", "lo")
+	time.Sleep(time.Second) // the agent reads the host's addresses that often
 	var conns []net.Conn
 	dialAndEcho := func() {
 		addrs := crowd.EchoAddrs(f.Fleet)
-		own := net.TCPAddrFromAddrPort(netip.AddrPortFrom(f.MustStatus().Node("gw1").Addrs[0], 0))
+		own := net.TCPAddrFromAddrPort(netip.MustParseAddrPort("203.0.113.9:0"))
 		for i, d := range []net.Dialer{{}, {}, {LocalAddr: own}} {
 			check(t, f.Enter("gw1", func() error {
 				c, err := d.Dial("tcp", addrs[i%2].String())

@@ -88,11 +88,6 @@ func (l Layout) Steers(f Flow) bool {
 	return slices.Contains(l.VIPs, f.Service.Addr()) && !slices.Contains(l.VIPs, client) && !client.IsLoopback()
 }
 
-// SteersTo is Steers for one gateway, whose programs may choose its own address instead.
-func (l Layout) SteersTo(gateway netip.Addr, f Flow) bool {
-	return l.Steers(f) && f.Client.Addr() != gateway
-}
-
 // Bucket returns the bucket of f: the low bits of the SipHash-2-4 of its key.
 func (l Layout) Bucket(f Flow) Bucket { return Bucket(l.Hash(f) & uint64(l.Buckets-1)) }
 

@@ -132,7 +132,7 @@ func serve(ctx context.Context, c Config, h *Host, memo memo, metrics *metrics) 
 		admission: admission.current, publish: members.wake, rerouted: load.noteReroute,
 		mail: mail, counters: counters, metrics: metrics, log: c.Log,
 	}
-	workers := &workerServer{addr: c.Addr, policy: c.Workers, layout: layout, table: h.Table, ops: ops, mail: mail, counters: counters, log: c.Log}
+	workers := &workerServer{policy: c.Workers, layout: layout, table: h.Table, ops: ops, mail: mail, counters: counters, log: c.Log}
 	drainer := drain.New(ctx, drainGateway{
 		gate:   h.Gate,
 		fronts: frontBarrier{store: c.Store, ping: h.Ping, counters: h.Gate.Counters},

@@ -101,7 +101,7 @@ func (s *reader) hearOpened(w *worker, o *workerlink.Opened) error {
 		return fmt.Errorf("malformed Opened: %w", err)
 	}
 	// Connections to the host's own addresses, such as health checks, never move. Nor do those from this host.
-	if flow := steering.NewFlow(client, service); s.layout.SteersTo(s.addr, flow) {
+	if flow := steering.NewFlow(client, service); s.layout.Steers(flow) && !s.own.has(flow.Client.Addr()) {
 		s.post(handoff.Opened{Worker: w.id, Socket: socketID(w.port, o.Socket), Flow: flow, Epoch: steering.Epoch(o.Epoch)})
 	}
 	return nil

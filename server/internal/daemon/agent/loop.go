@@ -16,6 +16,7 @@ import (
 type loop struct {
 	self      steering.Peer
 	layout    steering.Layout
+	own       ownAddrs
 	gate      Routes
 	ports     Ports
 	lease     Lease
@@ -151,7 +152,7 @@ var kernelStates = map[sockdiag.State]handoff.KernelState{
 func (l *loop) observations(sockets []sockdiag.Socket) []handoff.Observation {
 	var seen []handoff.Observation
 	for _, s := range sockets {
-		if flow := steering.NewFlow(s.Remote, s.Local); l.layout.SteersTo(l.self.Addr, flow) {
+		if flow := steering.NewFlow(s.Remote, s.Local); l.layout.Steers(flow) && !l.own.has(flow.Client.Addr()) {
 			seen = append(seen, handoff.Observation{Flow: flow, State: kernelStates[s.State]})
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"log/slog"
-	"net/netip"
 	"sync"
 	"syscall"
 	"time"
@@ -18,7 +17,7 @@ import (
 // what comes, and passes that to the loop.
 type workerServer struct {
 	policy   WorkerPolicy
-	addr     netip.Addr
+	own      ownAddrs
 	layout   steering.Layout
 	table    SocketTable
 	ops      socketOps
