@@ -29,6 +29,7 @@ func (s *Server) tend(ctx context.Context, in *instance) {
 		case <-ctx.Done():
 			if in != nil {
 				in.close()
+				s.seal()
 			}
 			return
 		}

@@ -89,10 +89,11 @@ func (s *site) restart(meanwhile func()) {
 	s.start()
 }
 
-// backup returns a function that puts the disk back as it is now.
+// backup returns a function that puts the disk back as it is now. Like a snapshot, it leaves no broken seal.
 func (s *site) backup() (restore func()) {
 	copied := filepath.Join(s.t.TempDir(), "log")
 	s.restart(func() { check(s.t, os.CopyFS(copied, os.DirFS(s.dir))) })
+	check(s.t, os.RemoveAll(filepath.Join(copied, "jetstream", "$G", "streams", "fanout", "seal")))
 	return func() { s.dir = copied }
 }
 

@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"net/netip"
 	"time"
@@ -127,12 +128,18 @@ func (s *Server) setUp(ctx context.Context, in *instance) (err error) {
 	if in.local, err = nats.Connect("", nats.InProcessServer(in.nats), nats.Token(s.token)); err != nil {
 		return err
 	}
-	if err := createStream(ctx, in.local, s.retention, 1, map[string]string{embeddedKey: "true"}); err != nil {
+	metadata := map[string]string{embeddedKey: "true"}
+	if s.isCopy() {
+		slog.Error("the log is a copy, and may lack messages, so every subscriber will be ended", "dir", s.dataDir)
+		metadata[identityKey] = newIdentity()
+	}
+	if err := createStream(ctx, in.local, s.retention, 1, metadata); err != nil {
 		return err
 	}
 	if err := syncTree(s.dataDir); err != nil { // NATS does not sync the directories that it makes
 		return err
 	}
+	s.seal()
 	var running context.Context
 	running, in.stop = context.WithCancel(context.Background())
 	return NewClient(running, in.addr().String(), nats.Token(s.token)).Route(ctx)

@@ -1,6 +1,7 @@
 package backbone
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,6 +24,9 @@ func CreateStream(ctx context.Context, nc *nats.Conn, retention int64, replicas 
 	return createStream(ctx, nc, retention, replicas, map[string]string{})
 }
 
+func newIdentity() string { return strconv.FormatUint(rand.Uint64()|1, 10) }
+
+// createStream keeps the identity of a stream that exists, unless metadata has another.
 func createStream(ctx context.Context, nc *nats.Conn, retention int64, replicas int, metadata map[string]string) error {
 	js, err := jetstream.New(nc)
 	if err != nil {
@@ -40,20 +44,21 @@ func createStream(ctx context.Context, nc *nats.Conn, retention int64, replicas 
 	}
 	stream, err := js.Stream(ctx, streamName)
 	if errors.Is(err, jetstream.ErrStreamNotFound) {
-		metadata[identityKey] = strconv.FormatUint(rand.Uint64()|1, 10)
+		metadata[identityKey] = newIdentity()
 		if _, err = js.CreateStream(ctx, config); !errors.Is(err, jetstream.ErrStreamNameAlreadyInUse) {
 			return err
 		}
+		delete(metadata, identityKey)
 		stream, err = js.Stream(ctx, streamName) // another router was first
 	}
 	if err != nil {
 		return err
 	}
 	has := stream.CachedInfo().Config
-	if has.Metadata[identityKey] != "" && has.Metadata[embeddedKey] == metadata[embeddedKey] && has.MaxBytes == retention && has.Replicas == replicas {
+	if metadata[identityKey] == "" && has.Metadata[identityKey] != "" && has.Metadata[embeddedKey] == metadata[embeddedKey] && has.MaxBytes == retention && has.Replicas == replicas {
 		return nil // to write the identity back could undo a change to it
 	}
-	metadata[identityKey] = strconv.FormatUint(identity(stream.CachedInfo()), 10)
+	metadata[identityKey] = cmp.Or(metadata[identityKey], strconv.FormatUint(identity(stream.CachedInfo()), 10))
 	_, err = js.UpdateStream(ctx, config)
 	return err
 }

@@ -16,7 +16,7 @@ import (
 	"github.com/tidewater/relay/fanout"
 )
 
-// A log cannot know that it is an older copy of itself, so its users tell it. Each router, hub, subscriber and
+// A log cannot always know that it is an older copy of itself, so its users tell it. Each router, hub, subscriber and
 // publisher remembers the latest message that it knows of. The first to find that one gone changes the log's
 // identity, which also ends the subscribers that never heard of the lost messages. A restart that lost nothing changes nothing.
 

@@ -34,6 +34,7 @@ func newWorldAround(t *testing.T, log *backbone.Server) *world {
 }
 
 // Every process that is left is in just the state that it would be in if nothing had been published.
+// The backup stands for a snapshot of the whole disk, which does not break the log's seal.
 func TestALossThatNobodyRemembersIsNoticed(t *testing.T) {
 	t.Parallel()
 	bug := testkit.KnownBug(t, "L3")
@@ -41,6 +42,9 @@ func TestALossThatNobodyRemembersIsNoticed(t *testing.T) {
 	log := startBackbone(t, netip.AddrPortFrom(backbonetest.Host(), 0), dir)
 	log.Close()
 	if err := os.CopyFS(backup, os.DirFS(dir)); err != nil {
+		t.Fatal(err)
+	}
+	if err := os.Remove(filepath.Join(backup, "jetstream", "$G", "streams", "fanout", "seal")); err != nil {
 		t.Fatal(err)
 	}
 	log = startBackbone(t, log.Addr(), dir)
