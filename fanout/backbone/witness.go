@@ -23,7 +23,13 @@ import (
 // identityKey is in the stream's metadata.
 const identityKey = "fanout.identity"
 
-var errOtherLog = errors.New("the log has another identity")
+// lease is less than the 4 s that a cluster's members wait before they choose another leader.
+const lease = 3 * time.Second
+
+var (
+	errOtherLog  = errors.New("the log has another identity")
+	errOldLeader = errors.New("the member that answers may have been replaced as the leader")
+)
 
 func identity(info *jetstream.StreamInfo) uint64 {
 	if id, err := strconv.ParseUint(info.Config.Metadata[identityKey], 10, 64); err == nil {
@@ -39,8 +45,25 @@ func (l *link) info() (*jetstream.StreamInfo, error) {
 		return nil, err
 	} else if identity(stream.CachedInfo()) != l.log {
 		return nil, errOtherLog
+	} else if !leads(stream.CachedInfo()) {
+		return nil, errOldLeader
 	}
 	return stream.CachedInfo(), nil
+}
+
+// leads reports whether info's author has heard from a majority lately. A leader that is cut
+// off goes on answering for up to 20 s, without the messages that the next one has confirmed.
+func leads(info *jetstream.StreamInfo) bool {
+	if info.Cluster == nil {
+		return true
+	}
+	heard := 1
+	for _, peer := range info.Cluster.Replicas {
+		if 0 < peer.Active && peer.Active < lease { // zero is never
+			heard++
+		}
+	}
+	return heard > info.Config.Replicas/2
 }
 
 // Holds reports whether the log is the marked one, and has not lost the marked message. It makes a client a [fanout.Witness].
@@ -70,6 +93,9 @@ func (l *link) find(seq uint64, expected func(storedMessage) bool) (held bool, i
 	if info, err = l.info(); err != nil {
 		return false, nil, err
 	}
+	if s := info.State; !found && info.Config.Replicas > 1 && s.NumDeleted == 0 && s.FirstSeq <= seq && seq <= s.LastSeq {
+		return false, nil, errOldLeader // two have answered
+	}
 	if held = found && expected(stored) || !found && seq < info.State.FirstSeq; !held {
 		l.disown(info.Config)
 	}
@@ -98,7 +124,7 @@ type storedMessage struct {
 	Header []byte `json:"hdrs"`
 }
 
-// askLeader gets a message from the one member that is never behind.
+// askLeader gets a message from a member that takes itself for the leader.
 func (l *link) askLeader(request string) (m storedMessage, found bool, err error) {
 	reply, err := l.nc.RequestWithContext(l.ctx, "$JS.API.STREAM.MSG.GET."+streamName, []byte(request))
 	if err != nil {
