@@ -140,6 +140,9 @@ func (s *socket) obey() (behind bool) {
 
 func (s *socket) obeyLocked() (behind bool) {
 	for s.gate = (gate{through: s.Through, awaited: true}); len(s.orders) > 0; s.orders = s.orders[1:] {
+		if s.orders[0].unsubscribes() && s.topics.Len() > 0 && s.topics.Owed(s.Through) {
+			s.subscribeAhead()
+		}
 		if s.orders[0].ends() && s.owes(s.Through) {
 			return true
 		}
@@ -148,6 +151,18 @@ func (s *socket) obeyLocked() (behind bool) {
 	s.plan, s.gate = plan{}, openGate
 	s.flush()
 	return false
+}
+
+// subscribeAhead begins the channels that come before the answer's next message. What the client
+// is about to be given would otherwise overtake their first messages, and those would be skipped.
+func (s *socket) subscribeAhead() {
+	for _, o := range s.orders {
+		if o.message.Kind != 0 || s.topics.Len() >= maxChannels {
+			return
+		} else if o.subscribes() {
+			s.carryOut(o) // in its turn, it will change nothing
+		}
+	}
 }
 
 func (s *socket) carryOut(o order) {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidewater/relay/fanout/backbone"
 	"github.com/tidewater/relay/fanout/backbone/backbonetest"
+	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/proxy/internal/hold"
 	"github.com/tidewater/relay/proxy/internal/publish"
 )
@@ -134,4 +135,37 @@ func TestPlacesAreFoundThoughTheLogIsSlowToAnswer(t *testing.T) {
 	w.publish("lobby", "next")
 	path.Release()
 	c.expect("last", "first", "done", "next")
+}
+
+// The old channel's last message must be given before it is left, and the new one's first comes before that.
+func TestAClientThatChangesChannelsMissesNothingOfEither(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, hold.Config{Timeout: patience})
+	w.switchChannels(command("unsubscribe", "hall")+command("subscribe", "lobby")+event("TEXT", "m:done")).
+		expect("joined", "left", "done", "next")
+}
+
+// The new channel's first message is older than one that the client must be given before it is told that it has left the old.
+func TestAMessageBetweenLeavingAndJoiningCostsNoPublication(t *testing.T) {
+	t.Parallel()
+	bug := testkit.KnownBug(t, "L6b")
+	c := newWorld(t, hold.Config{Timeout: patience}).
+		switchChannels(command("unsubscribe", "hall") + event("TEXT", "m:done") + command("subscribe", "lobby"))
+	for got := ""; got != "joined"; {
+		if got = c.read(); got == "next" {
+			bug.Errorf("the new channel's first message was skipped")
+			return
+		}
+	}
+}
+
+// switchChannels has the backend publish on both, and then answer. The old one begins in that answer too, so that maxHold plays no part.
+func (w *world) switchChannels(answer string) client {
+	c := w.dial("")
+	w.during(func() { w.publish("lobby", "joined"); w.publish("hall", "left") })
+	c.send("say " + command("subscribe", "hall") + answer)
+	<-w.heard
+	w.move() // which waits for the answer
+	w.publish("lobby", "next")
+	return c
 }
