@@ -23,6 +23,9 @@ func (p *Proxy) openSocket(w http.ResponseWriter, r *http.Request) {
 	if r.Method != http.MethodGet || r.Header.Get("Sec-WebSocket-Key") == "" || !strings.HasPrefix(r.URL.RequestURI(), "/") {
 		http.Error(w, "this is not a WebSocket handshake", http.StatusBadRequest)
 		return
+	} else if p.stopped.Load() { // or clients that reconnect would keep Stop waiting for ever
+		http.Error(w, "relay-proxy: it is stopping", http.StatusServiceUnavailable)
+		return
 	}
 	saved := state{Socket: p.describe(r)}
 	before := p.look()
