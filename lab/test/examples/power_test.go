@@ -28,9 +28,6 @@ var powerSeed = flag.Uint64("power-seed", 0, "of the power losses; by default, a
 // Publishers record what was confirmed, and subscribers what came. The log's disk loses power at random, while clients move.
 // Nobody may notice. Then the disk is replaced by an older one, and everybody must be told.
 func TestPublicationsOutliveTheLogsPowerLosses(t *testing.T) {
-	if _, err := os.Stat("/dev/loop-control"); err != nil {
-		t.Skip("a disk that can lose power needs a loop device:", err)
-	}
 	t.Parallel()
 	seed := *powerSeed
 	if seed == 0 {
@@ -157,18 +154,24 @@ func (r *confirmations) awaitMore(more int) {
 }
 
 // A logHost runs the lab's backbone on an ext4 disk, which is mounted where only it can see.
+// With no loop devices the disk is a directory, which keeps unsynced writes. TestTheLogSyncsEachMessage stands in for that part.
 type logHost struct {
 	t           *testing.T
 	fleet       *labtest.Fleet
 	disk, mount string
+	how         string    // mount's option
 	shell       *exec.Cmd // restarts the backbone whenever that ends
 	pids        *bufio.Reader
 	pid         int
 }
 
 func takeOverLog(t *testing.T, fleet *labtest.Fleet, status lab.Status) *logHost {
-	h := &logHost{t: t, fleet: fleet, disk: filepath.Join(t.TempDir(), "disk"), mount: t.TempDir()}
+	h := &logHost{t: t, fleet: fleet, disk: filepath.Join(t.TempDir(), "disk"), mount: t.TempDir(), how: "loop"}
 	check(t, exec.Command("mkfs.ext4", "-q", h.disk, "64M").Run())
+	if said, err := exec.Command("unshare", "--mount", "mount", "-o", h.how, h.copyDisk(), h.mount).CombinedOutput(); err != nil {
+		t.Logf("no unsynced write will be dropped, since a loop device cannot be mounted: %s", said)
+		h.disk, h.how = t.TempDir(), "bind"
+	}
 	for _, pid := range status.BackbonePIDs {
 		check(t, syscall.Kill(pid, syscall.SIGKILL))
 	}
@@ -179,8 +182,8 @@ func takeOverLog(t *testing.T, fleet *labtest.Fleet, status lab.Status) *logHost
 }
 
 func (h *logHost) boot() {
-	const script = `mount -o loop "$1" "$2" || exit; while :; do "$3" backbone --addr 198.18.3.1 --data-dir "$2/log" 2>/dev/null >&2 & echo $!; wait; done`
-	h.shell = h.fleet.Command("backbone", "unshare", "--mount", "sh", "-c", script, "sh", h.disk, h.mount, filepath.Join(labtest.BinDir(h.t), "tidewater"))
+	const script = `mount -o "$4" "$1" "$2" || exit; while :; do "$3" backbone --addr 198.18.3.1 --data-dir "$2/log" 2>/dev/null >&2 & echo $!; wait; done`
+	h.shell = h.fleet.Command("backbone", "unshare", "--mount", "sh", "-c", script, "sh", h.disk, h.mount, filepath.Join(labtest.BinDir(h.t), "tidewater"), h.how)
 	h.shell.Stderr = os.Stderr
 	out, err := h.shell.StdoutPipe()
 	check(h.t, err)
@@ -232,6 +235,11 @@ func (h *logHost) powerOff() {
 
 // losePower stops the disk with nothing flushed. The next boot has a copy, since the old mount may linger.
 func (h *logHost) losePower() {
+	if h.how != "loop" {
+		h.powerOff()
+		h.awaitSilence()
+		return
+	}
 	const shutDown, flushNothing = 0x8004587D, 2 // EXT4_IOC_SHUTDOWN
 	root, err := os.Open(fmt.Sprintf("/proc/%d/root%s", h.shell.Process.Pid, h.mount))
 	check(h.t, err)
@@ -250,6 +258,6 @@ func (h *logHost) losePower() {
 
 func (h *logHost) copyDisk() string {
 	copied := filepath.Join(h.t.TempDir(), "disk")
-	check(h.t, exec.Command("cp", "--sparse=always", h.disk, copied).Run())
+	check(h.t, exec.Command("cp", "-r", "--sparse=always", h.disk, copied).Run())
 	return copied
 }

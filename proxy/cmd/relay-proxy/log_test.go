@@ -1,9 +1,13 @@
 package main
 
 import (
+	"bufio"
 	"context"
 	"errors"
+	"io"
+	"net"
 	"net/netip"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -97,5 +101,28 @@ func TestAProxyNoticesThatTheStreamHasGone(t *testing.T) {
 	case <-replaced:
 	case <-time.After(time.Minute):
 		t.Error("it has not noticed")
+	}
+}
+
+// Any user may listen at the log's address while that is restarting.
+func TestAStrangerAtTheLogsAddressLearnsNoToken(t *testing.T) {
+	bug := testkit.KnownBug(t, "S6b")
+	t.Setenv(secretVariable, "sesame")
+	stranger, err := net.Listen("tcp", "127.0.0.1:0")
+	check(t, err)
+	defer stranger.Close()
+	o, err := parseOptions([]string{"--listen=", "--nats", stranger.Addr().String()})
+	check(t, err)
+	log, _, err := openLog(t.Context(), o)
+	check(t, err)
+	go log.Ping(t.Context()) //nolint:errcheck // nothing answers
+	for said := ""; said == ""; {
+		conn, err := stranger.Accept()
+		check(t, err)
+		_, _ = io.WriteString(conn, "INFO {\"auth_required\":true}\r\n") // the proxy tries again if this is late
+		said, _ = bufio.NewReader(conn).ReadString('\n')
+		if conn.Close(); strings.Contains(said, logToken(o.Secret)) {
+			bug.Errorf("the stranger has the token")
+		}
 	}
 }
