@@ -10,3 +10,6 @@ its clients. `log_up` is 0 meanwhile.
 **Tests.** `TestTheLogResumesOnceItsDiskHasRoom`.
 
 **Cost.** A health check each second.
+
+**Review.** The disk was filled eight times under four publishers, on tmpfs and on ext4, with the log turning over. All 64,134 confirmed messages came once, in order, under
+their numbers, and nobody was ended.

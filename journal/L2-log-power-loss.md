@@ -22,3 +22,6 @@ numbers were given twice at the first loss.
 
 The rows for memory are medians of five alternating runs, which varied by more than they differ. The lab's bench was not run.
 Syncing several at once was not built: by reading, NATS's atomic batches are delivered before they are synced.
+
+**Review.** The lab's test skipped without loop devices, and then nothing checked the sync. It now runs on a directory there, with its crashes, moves and older
+disk, and `TestTheLogSyncsEachMessage` checks the setting everywhere.

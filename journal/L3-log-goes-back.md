@@ -9,7 +9,7 @@ second, and around each gap; if that fails, its router is replaced. A hub checks
 from one. A publisher checks its last receipt. Whoever finds a message gone changes the identity, which reaches those who never saw it. Changing it at
 each unclean start was rejected: that ends everybody for a crash that lost nothing, and cannot be done to another's NATS.
 
-Still open: an older copy is restored, and nobody who is left saw a message that it lacks. Every process is then as it would be had nothing been
+Still open: a disk goes back to a snapshot, and nobody who is left saw a message that it lacks. Every process is then as it would be had nothing been
 published, so none can tell. `TestALossThatNobodyRemembersIsNoticed` shows it. And a subscriber that returns before the only witness does is ended
 when that returns, not at the gap.
 
@@ -19,3 +19,10 @@ Also `TestClientsAreToldThatTheBackboneHasLostItsData` and `TestAProxyNoticesTha
 
 **Cost.** 32 bytes for each topic in a connection's state, and 36 in each batch. Four more requests a second from each router. A subscriber from
 another router waits for four round trips before its messages resume; within one router, for none. A loss ends all subscribers, whatever their topics.
+
+**Review.** A restored *directory* can tell by itself. The embedded log now keeps a seal, a file that holds its own time of birth, and takes a new identity if that is
+untrue (`TestARestoredCopyEndsSubscribersOnceWithNoWitness`). So moving the log by copying ends its subscribers once, and each start and stop has two more syncs.
+A snapshot is bit for bit the disk after a power loss at that moment: only ending everybody at every start would catch it.
+
+A cluster's leader was cut off with nftables. After the next had confirmed two messages, it still said that they were lost, and gave the old head: a needless
+end, or an early place for an unsubscribe. An answer now counts only if its author has heard from a majority within 3 s (`TestALeaderThatHasBeenReplacedIsNotBelieved`).

@@ -17,3 +17,6 @@ so that connection's input ends there, as it did (`TestNoMessageFollowsOneThatTh
 
 **Cost.** While the backend is away, a reset client with messages fails a drain and holds up SIGTERM, and a client's close frame is not answered until they are delivered.
 A client that was closed with 1011 may have its messages delivered later. One that the backend closes can be heard for 5 s more. An ending connection's state has version 2.
+
+**Review.** When its log was replaced, a proxy waited for its last WebSocket while it took new ones. With clients that reconnect it never exited, and closed each with 1001.
+It now refuses them with 503 (`TestAProxyStopsThoughItsClientsReconnect`).

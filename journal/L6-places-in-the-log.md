@@ -18,3 +18,7 @@ so those are held during a request, for at most 1 s or 1 MiB.
 
 **Cost.** A shared round trip to the log before each request, and at most 100 ms as the log goes away. Publications wait for their client's own request.
 Unsubscribing and closing now need the log, and end in 1011 without it.
+
+**Review.** A client that changed rooms, by `unsubscribe` and then `subscribe`, silently missed the new room's first messages: the old room's last had overtaken them.
+Those channels now begin before the wait (`TestAClientThatChangesChannelsMissesNothingOfEither`). If a message of the backend's comes between the two, no order keeps
+every rule, and they are still skipped, as they are after a hold of 1 s. That is L6b (`TestAMessageBetweenLeavingAndJoiningCostsNoPublication`).

@@ -16,3 +16,9 @@ private topics.
 
 **Cost.** Proxies must be upgraded before their log, and a new secret given to all at once. The token crosses the network unencrypted, as the messages
 do.
+
+**Review.** The case with no secret stays open: an honest proxy that has none looks just like a stranger, and to adopt the first token offered would lock out the rest of
+a fleet that is being given its secret host by host. With no secret, the publish port admits every local user too.
+
+New, and open as S6b: a proxy offers its token to whatever listens at the log's address (`TestAStrangerAtTheLogsAddressLearnsNoToken`). The log would have to prove
+itself, and proxies to refuse one that does not, which again stops those fleets.
