@@ -47,7 +47,7 @@ func (c *conn) takeOverWrite() {
 }
 
 // awaitBacklog is one wait of a Write for the backlog that a move has left, after which
-// the deadline starts afresh. If that comes first, the Write joins the backlog. It times
+// the deadline starts afresh. If that comes first, the Write joins the backlog, if there is room. It times
 // out only if the client has taken nothing for too long, so that a Write would have anyway.
 func (c *conn) awaitBacklog() error {
 	s := c.socket
@@ -55,7 +55,7 @@ func (c *conn) awaitBacklog() error {
 	if c.allowed <= 0 || c.allowed == forever || c.writeError() != nil {
 		return err
 	}
-	if stalled := time.Since(epoch) - s.flushedAt; stalled >= c.allowed && (stalled >= s.patience || !s.hasRoomForWrite()) {
+	if stalled := time.Since(epoch) - s.flushedAt; stalled >= max(c.allowed, s.patience) {
 		return err
 	}
 	if c.writeDeadline = time.Now().Add(c.allowed); err != nil && s.hasRoomForWrite() {

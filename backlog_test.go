@@ -56,6 +56,21 @@ func TestADeadlineSparesAWriteBehindWhatAMoveTook(t *testing.T) {
 	wantError(t, readError(s.client), io.EOF)
 }
 
+// With no move, the first Write would still be waiting, and the second's deadline would not have been set.
+func TestADeadlineSparesAWriteThatIsTooLargeToJoinTheBacklog(t *testing.T) {
+	t.Parallel()
+	s := newScene(t, relay.ListenConfig{})
+	data, more := s.hoard(t), random(7<<20)
+	moved := s.move(t, nil)
+	check(t, moved.SetWriteDeadline(time.Now().Add(time.Second)))
+	written := background(func() error { return write(moved, more) })
+	time.Sleep(2500 * time.Millisecond)
+	notYet(t, written)
+	check(t, moved.SetWriteDeadline(inAMinute()))
+	expect(t, s.client, append(data, more...))
+	check(t, <-written)
+}
+
 func TestLastWordsQueueBehindWhatAMoveTook(t *testing.T) {
 	eachPile(t, func(t *testing.T, p pile) {
 		f := relaytest.New(t)

@@ -100,7 +100,7 @@ func (c *conn) Handoff(state []byte) error {
 		s.interrupt()
 		switch {
 		case s.lend():
-		case c.keptWaiting():
+		case c.keptWaiting() || s.listener.isClosed(): // another worker is the better place
 			s.awaitYield()
 		default:
 			s.serve()

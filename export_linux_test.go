@@ -4,3 +4,23 @@ package relay
 func IsWriting(c Conn) bool {
 	return c.(*conn).socket.is(func(s *socket) bool { return len(s.writing) > 0 })
 }
+
+// IsListening reports whether ln's listening socket is open.
+func IsListening(ln Listener) bool {
+	select {
+	case <-ln.(*listener).deaf:
+		return false
+	default:
+		return true
+	}
+}
+
+// Suspended counts the sockets of ln that wait for a verdict.
+func Suspended(ln Listener) (n int) {
+	for _, s := range ln.(*listener).held() {
+		if s.is(func(s *socket) bool { return s.suspended }) {
+			n++
+		}
+	}
+	return n
+}

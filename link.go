@@ -52,7 +52,7 @@ func (l *listener) rest(pause time.Duration) bool {
 // runLink opens one link, and returns the error that ends it.
 func (l *listener) runLink() error {
 	c, err := net.DialUnix("unix", nil, &net.UnixAddr{Net: "unix", Name: l.config.Agent})
-	if err != nil {
+	if l.agentAway.Store(err != nil); err != nil {
 		return err
 	}
 	if err := l.sayHello(c); err != nil {

@@ -28,11 +28,14 @@ type listener struct {
 
 	closeTurn sync.Mutex // held throughout Close, and taken before any other
 	closedAt  time.Time
-	underway  []*socket // those that were then between two calls of Accept
+	underway  []*socket // those that Accept had then yet to return, or to return again
 
 	firstAccept sync.Once
 	stationary  atomic.Bool  // the application has not opted in, so nothing moves
 	unanswered  atomic.Int32 // closes after Moving, since the last Handoff
+	agentAway   atomic.Bool  // the last attempt to reach it failed
+	attended    atomic.Bool  // somebody takes what comes back after Accept has failed
+	retiring    atomic.Int32 // calls of Retire in progress
 
 	start   sync.Once
 	deaf    chan struct{} // closed with the listening socket
@@ -121,10 +124,8 @@ func (l *listener) Accept() (net.Conn, error) {
 func (l *listener) AcceptConn() (Conn, error) {
 	l.firstAccept.Do(func() {})
 	l.Start()
-	for s := l.next(); s != nil; s = l.next() {
-		if c := s.claim(); c != nil {
-			return c, nil
-		}
+	if c := l.claimNext(false); c != nil {
+		return c, nil
 	}
 	if c := l.takeBack(); c != nil {
 		return c, nil
@@ -136,11 +137,20 @@ func (l *listener) closedError(op string) error {
 	return &net.OpError{Op: op, Net: "tcp", Addr: l.addr, Err: net.ErrClosed}
 }
 
+func (l *listener) claimNext(evenIfClosed bool) *conn {
+	for s := l.next(evenIfClosed); s != nil; s = l.next(evenIfClosed) {
+		if c := s.claim(); c != nil {
+			return c
+		}
+	}
+	return nil
+}
+
 // next waits for the head of the queue. It returns nil if no more will come.
-func (l *listener) next() *socket {
+func (l *listener) next(evenIfClosed bool) *socket {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for !l.closed && l.open > 0 {
+	for (evenIfClosed || !l.closed) && l.open > 0 {
 		if head := l.queue.Front(); head != nil {
 			s := head.Value.(*socket)
 			l.dequeueLocked(s)

@@ -123,9 +123,9 @@ type Conn interface {
 // should pass Accept on as Accept.
 //
 // After Close, the connections that are being served stay until they end, and a
-// drain waits for them: Retire is what moves them. Go on calling Accept until it
-// fails, since it still returns those whose move had begun and then failed. Close
-// waits a moment for the host's other workers to take the clients that were never accepted.
+// drain waits for them: Retire is what moves them. Close waits a moment for the host's
+// other workers to take the clients that were never accepted. Go on calling Accept until
+// it fails, since it still returns the rest, and those whose move had begun and then failed.
 type Listener interface {
 	net.Listener
 

@@ -11,6 +11,7 @@ import (
 // here or back from an aborted handoff. When handle returns without a Handoff,
 // the connection is closed. If it panics, that connection alone is closed, and
 // the panic is logged. Serve returns nil once ln is closed or has retired.
+// Even then, a connection that comes back from a move that failed is given to handle.
 func Serve(ln Listener, handle func(Conn)) error {
 	return acceptAll(ln, func(c Conn) { go serveConn(c, handle) })
 }
@@ -19,12 +20,21 @@ func acceptAll(ln Listener, start func(Conn)) error {
 	for {
 		c, err := ln.AcceptConn()
 		if errors.Is(err, net.ErrClosed) {
+			go acceptLate(ln, start)
 			return nil
 		}
 		if err != nil {
 			return err
 		}
 		start(c)
+	}
+}
+
+func acceptLate(ln Listener, start func(Conn)) {
+	if late, ok := ln.(interface{ AcceptLate() Conn }); ok {
+		for c := late.AcceptLate(); c != nil; c = late.AcceptLate() {
+			start(c)
+		}
 	}
 }
 

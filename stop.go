@@ -23,6 +23,8 @@ const (
 )
 
 func (l *listener) Retire(ctx context.Context) error {
+	l.retiring.Add(1)
+	defer l.retiring.Add(-1)
 	l.stopAccepting()
 	for ctx.Err() == nil {
 		l.announceDrain()
@@ -42,7 +44,7 @@ func (l *listener) Retire(ctx context.Context) error {
 }
 
 // Close starts no move of a connection that is being served: if that failed, there would be
-// no Accept to come back to. The agent passes on the others, which the application does not have.
+// no Accept to come back to. The agent passes on the others, and Accept returns those that nobody takes.
 func (l *listener) Close() error {
 	l.closeTurn.Lock()
 	defer l.closeTurn.Unlock()
@@ -54,14 +56,13 @@ func (l *listener) Close() error {
 	}
 	l.mu.Unlock()
 
-	if !again {
-		l.keepServed()
-	}
-	l.stopAccepting()
-	l.awaitPassing() // again too, since a layer may have given some back
 	if again {
+		l.awaitPassing((*socket).unattended) // a layer may have given some back
 		return l.closedError("close")
 	}
+	l.stopAccepting()
+	l.keepServed()
+	l.awaitPassing((*socket).unserved)
 	return nil
 }
 
@@ -69,6 +70,11 @@ func (l *listener) isClosed() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.closed
+}
+
+// keepsServed reports whether a move that failed would leave its connection with nobody.
+func (l *listener) keepsServed() bool {
+	return l.isClosed() && (l.retiring.Load() == 0 || !l.attended.Load())
 }
 
 // keepServed calls off the moves that the application has not heard of, and notes the others.
@@ -86,9 +92,9 @@ func (l *listener) keepServed() {
 	}
 }
 
-// mayReturn reports whether an application has served the socket, and may have to again.
+// mayReturn reports whether the socket waits for Accept, or will if its move fails.
 func (s *socket) mayReturn() bool {
-	return s.resumed && !s.closed && !s.gone && (s.conn == nil || s.conn.told)
+	return !s.closed && !s.gone && (s.conn == nil || s.conn.told)
 }
 
 // takeBack is Accept for a closed listener. It returns nil once no move can fail any more.
@@ -107,34 +113,44 @@ func (l *listener) takeBack() *conn {
 func (l *listener) claimReturned() (c *conn, more bool) {
 	l.closeTurn.Lock()
 	defer l.closeTurn.Unlock()
-	l.underway = slices.DeleteFunc(l.underway, func(s *socket) bool { return !s.is((*socket).mayReturn) })
-	for _, s := range l.underway {
+	for i, s := range l.underway {
 		if c := s.claim(); c != nil {
+			l.underway[i] = l.underway[0] // each comes out once, so that a layer can give it back
+			l.underway = l.underway[1:]
 			l.dequeue(s)
 			return c, true
 		}
 	}
+	l.underway = slices.DeleteFunc(l.underway, func(s *socket) bool { return !s.is((*socket).mayReturn) })
 	return nil, len(l.underway) > 0 && time.Since(l.closedAt) < maxReturnWait
+}
+
+// AcceptLate is for Serve, whose handler can still take a connection once Accept has failed.
+// It returns nil when the last one has gone.
+func (l *listener) AcceptLate() Conn {
+	l.attended.Store(true)
+	if c := l.claimNext(true); c != nil {
+		return c
+	}
+	return nil
 }
 
 // awaitPassing keeps a process that is about to exit from taking with it the
 // clients that it never accepted, whose first bytes may have been acknowledged.
-func (l *listener) awaitPassing() {
-	l.mu.Lock()
-	linked := l.link != nil
-	l.mu.Unlock()
-	if !linked || l.stationary.Load() {
+func (l *listener) awaitPassing(toPass func(*socket) bool) {
+	if l.stationary.Load() {
 		return
 	}
 	until := time.Now().Add(maxPassWait)
 	for _, s := range l.held() {
-		for s.is((*socket).unserved) && !hasPassed(until) {
+		for s.is(toPass) && !l.agentAway.Load() && !hasPassed(until) {
 			time.Sleep(lookAgain)
 		}
 	}
 }
 
-func (s *socket) unserved() bool { return !s.resumed && !s.closed && !s.gone }
+func (s *socket) unattended() bool { return s.conn == nil && !s.closed && !s.gone }
+func (s *socket) unserved() bool   { return s.unattended() && !s.resumed }
 
 // is takes mu.
 func (s *socket) is(condition func(*socket) bool) bool {
@@ -147,13 +163,19 @@ func (s *socket) is(condition func(*socket) bool) bool {
 // the application had the connection. After Handoff it is still new, though it has a state.
 func (c *conn) Unclaim() { _ = c.do("handoff", func(s *socket) { s.resumed = false }) }
 
+// Silent is for the layers, and reports whether the client has yet to send a byte.
+func (c *conn) Silent() (silent bool) {
+	_ = c.do("read", func(s *socket) { silent = s.tcpInfo().Bytes_received == 0 })
+	return silent
+}
+
 // closeLater closes a socket that waits for a closed listener, unless the
 // agent finds it another worker in time. It needs no lock.
 func (s *socket) closeLater() {
 	time.AfterFunc(s.listener.config.Linger, func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		if !s.waiting() {
+		if !s.waiting() || s.listener.attended.Load() {
 			return
 		}
 		if queued, _ := unix.IoctlGetInt(s.fd, unix.SIOCINQ); queued+len(s.unread) > 0 && s.undelivered() == 0 {

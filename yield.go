@@ -18,7 +18,7 @@ const (
 	reasonStaying    = "the application is keeping the connection here for now"
 	reasonStationary = "the application has not opted in to moves: it calls Accept, not AcceptConn or Serve"
 	reasonAbandoned  = "the application closed it instead of handing it off"
-	reasonClosed     = "the application has closed its listener, so a move that failed would have nowhere to return; it should call Retire"
+	reasonClosed     = "the application has closed its listener, so a move that failed would have nowhere to return; it should call Retire instead"
 	reasonUnflushed  = "the application has written too much that the client has not taken"
 )
 
@@ -45,7 +45,7 @@ func (s *socket) ask(y *workerlink.Yield) {
 		s.decline(s.pinned)
 	case c == nil:
 		s.lend()
-	case !c.told && s.listener.isClosed():
+	case !c.told && s.listener.keepsServed():
 		s.decline(reasonClosed)
 	case c.stays > 0:
 		c.declineForNow()

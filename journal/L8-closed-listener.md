@@ -11,4 +11,17 @@ another worker as a new one that has a state. `Close` waits a second for the age
 
 **On the way.** WebSocket over TLS lost the upper state at first, because the lower layer thought that a new connection has none.
 
-**Cost.** `Close` can take a second, and two more for each layer, if there is no other worker or a client is silent. A move that fails over 5 s after `Close` still needs another worker.
+**Cost.** `Close` can take a second, and two more for each layer, if there is no other worker or a client is silent.
+
+**Review.** A second engineer closed listeners with no agent, with no other worker, in a handshake, and under `Shutdown`. Each lost input (`closed_test.go`).
+
+| what was lost | now |
+|---|---|
+| a client that no other worker took | `Accept` returns it |
+| a handshake that ended after `Close`, which `crypto/tls` would have served | it goes to `Accept`, and to another worker only if nobody calls that |
+| a handshake that took over a second more, as on a busy server, with the first message behind it | only a client that has sent nothing is closed |
+| a move that failed over 5 s after `Close` | `Serve` and `ServeParked` go on taking those, in the background |
+| a request that came back during `Shutdown`. This was new: `net/http` read it and dropped it | `relayhttp` leaves it to another worker |
+
+`Close` also did not wait for an agent that it was still connecting to. An unfinished handshake now delays the failure of `Accept` by up to 5 s.
+What is left is [L8b](L7b-L8b-no-loop-to-return-to.md).

@@ -5,7 +5,7 @@
 **Cause.** A move completes a blocked `Write` by keeping its bytes. The wait for them then fell on whatever came next: `Linger`, the next write's deadline, or the second that a layer allows for its last words.
 
 **Fix.** The backlog has the patience of the writes that made it, and that travels (`backlog.go`). `Linger` comes on top. A later `Write` waits for the backlog until its deadline, and then joins it and succeeds. The deadline starts afresh.
-It times out only once the client has taken nothing for longer than either write would have waited, or at 8 MiB. Last words join at once. Closing on a `Write` that is waiting ends the patience, as it would have ended the first.
+It times out only once the client has taken nothing for longer than either write would have waited. Last words join at once. Closing on a `Write` that is waiting ends the patience, as it would have ended the first.
 
 A read deadline had the same fault: an idle timeout that follows a large answer ran while the client was still receiving it. If nobody was reading when the move took the `Write` over, a read deadline
 now runs from when the backlog has left. A handler with a reader of its own never waited for the `Write`, and keeps its deadlines.
@@ -15,3 +15,6 @@ now runs from when the backlog has left. A handler with a reader of its own neve
 
 **Cost.** If the `Write` had no deadline, a client that answers but never reads keeps its socket and up to 8 MiB for good, as it would have kept the handler.
 A `Read` can outlast its deadline, by as long as its handler would have been in `Write`.
+
+**Review.** A second engineer found that a later `Write` still timed out if it was too large to join the backlog. It now waits as the first would have
+(`TestADeadlineSparesAWriteThatIsTooLargeToJoinTheBacklog`). The two changed tests still demand the reset, the timeout and the order.

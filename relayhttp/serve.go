@@ -6,9 +6,11 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewater/relay"
+	"github.com/tidewater/relay/internal/layer"
 )
 
 // An Option changes one of Serve's defaults.
@@ -57,16 +59,29 @@ type listener struct {
 	server *http.Server
 	goAway bool
 	grace  time.Duration
+	shut   atomic.Bool // net/http has closed it, and would drop any further request unanswered
 
 	mu    sync.Mutex
 	http2 *http2Server // for the connections since the last drain
 }
 
+func (l *listener) Close() error {
+	l.shut.Store(true)
+	return l.Listener.Close()
+}
+
 func (l *listener) Accept() (net.Conn, error) {
-	for {
+	for gaveBack := false; ; {
 		inner, err := l.AcceptConn()
 		if err != nil {
+			if gaveBack {
+				_ = l.Listener.Close() // which waits for them to be passed on
+			}
 			return nil, err
+		}
+		if l.shut.Load() {
+			gaveBack = layer.GiveBack(inner) || gaveBack
+			continue
 		}
 		c := newConn(l, inner)
 		if c.tls == nil || c.tls.NegotiatedProtocol != "h2" {

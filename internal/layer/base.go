@@ -30,6 +30,11 @@ func MaxState(c relay.Conn) int {
 	return 1 << 20 // ListenConfig's default
 }
 
+func isSilent(c relay.Conn) bool {
+	b, ok := baseOf(c).(interface{ Silent() bool })
+	return !ok || b.Silent()
+}
+
 func stayForHandshake(c relay.Conn) (release func()) {
 	if b, ok := baseOf(c).(interface{ StayForHandshake() func() }); ok {
 		return b.StayForHandshake()

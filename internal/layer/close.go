@@ -7,56 +7,80 @@ import (
 	"github.com/tidewater/relay"
 )
 
-// closeGrace is how long a closed listener waits for a handshake, or for a call of Accept.
-const closeGrace = time.Second
+const (
+	// closeGrace is how long Close waits for a handshake, and a connection then for a call of Accept.
+	closeGrace = time.Second
+	// lastHandshake is how long Accept waits for them. Shutdown of net/http waits as long for a new client.
+	lastHandshake = 5 * time.Second
+)
 
 // Close lets the handshakes finish, because a client that has done its part of one
-// may have sent more, and seen that acknowledged. They go to the host's other workers.
+// may have sent more, and seen that acknowledged. They go to Accept, or else to the host's other workers.
 func (l *listener) Close() error {
 	l.closeTurn.Lock()
 	defer l.closeTurn.Unlock()
 	l.close()
 	err := l.Listener.Close()
-	for began := time.Now(); l.handshakes.Load() > 0 && time.Since(began) < closeGrace; {
-		time.Sleep(2 * time.Millisecond)
-	}
+	l.awaitHandshakes(closeGrace)
 	if l.gaveBack.Swap(false) {
 		_ = l.Listener.Close() // which waits for them to be passed on
 	}
 	return err
 }
 
-// deliver gives conn to Accept. Once the listener is closed, that is only for one that has been served before.
-func (l *listener) deliver(conn relay.Conn) {
-	if l.closing.Err() == nil {
-		select {
-		case l.ready <- conn:
-			return
-		case <-l.closing.Done():
-		}
+func (l *listener) awaitHandshakes(limit time.Duration) {
+	for began := time.Now(); l.delivering.Load() > 0 || l.handshakes.Load() > 0 && time.Since(began) < limit; {
+		time.Sleep(2 * time.Millisecond)
 	}
-	if conn.Resumed() {
-		select {
-		case l.ready <- conn:
-			return
-		case <-time.After(closeGrace):
-			l.stop(net.ErrClosed)
-		}
-	}
-	l.giveBack(conn)
 }
 
-// giveBack lets the agent find conn another worker. If it is new, it stays so, but has the layers' state.
-func (l *listener) giveBack(conn relay.Conn) {
+// deliver gives conn to Accept, unless the listener is closed and nobody calls that any more.
+func (l *listener) deliver(conn relay.Conn) {
+	select {
+	case l.ready <- conn:
+		return
+	case <-l.closing.Done():
+	}
+	l.delivering.Add(1)
+	defer l.delivering.Add(-1)
+	select {
+	case l.ready <- conn:
+		return
+	case <-l.ctx.Done():
+	case <-time.After(closeGrace):
+		l.stop(net.ErrClosed)
+	}
+	if GiveBack(conn) {
+		l.gaveBack.Store(true)
+	}
+}
+
+// GiveBack lets the agent find another worker for a connection that Accept has just returned.
+// If it is new, it stays so, but has the layers' state. If that cannot be done, it is closed.
+func GiveBack(conn relay.Conn) bool {
 	defer conn.Close()
 	if !conn.Resumed() {
 		b := baseOf(conn)
 		if b == nil {
-			return
+			return false
 		}
 		b.Unclaim()
 	}
-	if conn.Handoff(conn.State()) == nil {
-		l.gaveBack.Store(true)
+	return conn.Handoff(conn.State()) == nil
+}
+
+// AcceptLate passes on that of package relay.
+func (l *listener) AcceptLate() (conn relay.Conn) {
+	late, ok := l.Listener.(interface{ AcceptLate() relay.Conn })
+	for ok && conn == nil {
+		switch inner := late.AcceptLate(); {
+		case inner == nil:
+			return nil
+		case hasState(inner):
+			conn = l.resume(inner)
+		default:
+			l.admit(inner) // which gives it back, with a state
+		}
 	}
+	return conn
 }

@@ -42,13 +42,14 @@ type listener struct {
 	start      sync.Once
 	handshakes atomic.Int32
 	givenUp    atomic.Uint64 // handshakes that were closed for being in the way
+	delivering atomic.Int32  // connections that wait for Accept, since Close
 	gaveBack   atomic.Bool   // since the last Close
 	closeTurn  sync.Mutex
 	ready      chan relay.Conn
 	failures   chan error      // of the inner Accept, one to each caller of ours
 	ctx        context.Context // ends with the listener; its cause is what Accept returns from then on
 	stop       context.CancelCauseFunc
-	closing    context.Context // ends at Close, after which Accept returns only what comes back from a move
+	closing    context.Context // ends at Close, after which Accept returns only what was on its way
 	close      context.CancelFunc
 }
 
@@ -123,6 +124,8 @@ func (l *listener) pump(accept func() (relay.Conn, error)) {
 		inner, err := accept()
 		switch {
 		case errors.Is(err, net.ErrClosed):
+			l.close()
+			l.awaitHandshakes(lastHandshake)
 			l.stop(err)
 		case err != nil:
 			select {
@@ -130,22 +133,28 @@ func (l *listener) pump(accept func() (relay.Conn, error)) {
 			case <-l.closing.Done():
 				l.stop(net.ErrClosed)
 			}
-		case inner.Resumed() || len(inner.State()) > 0: // see giveBack
-			l.resume(inner)
+		case hasState(inner):
+			if conn := l.resume(inner); conn != nil {
+				l.deliver(conn)
+			}
 		default:
 			l.admit(inner)
 		}
 	}
 }
 
-func (l *listener) resume(inner relay.Conn) {
+// hasState is true of a new connection too, after GiveBack.
+func hasState(c relay.Conn) bool { return c.Resumed() || len(c.State()) > 0 }
+
+// resume returns nil if there is no connection for the application.
+func (l *listener) resume(inner relay.Conn) relay.Conn {
 	conn, err := l.restore(inner)
 	if err != nil {
 		l.protocol.Logger.Error("closing a connection that could not be restored", "client", inner.RemoteAddr(), "error", err)
 		_ = inner.Close()
-		return
+		return nil
 	}
-	l.deliver(conn)
+	return conn
 }
 
 func (l *listener) restore(inner relay.Conn) (relay.Conn, error) {

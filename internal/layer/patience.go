@@ -90,7 +90,7 @@ func (l *listener) await(c relay.Conn, tab *Tab, done <-chan struct{}) error {
 		switch {
 		case age >= l.protocol.Timeout:
 			return errTimeout
-		case wasClosed && !settled && !tab.serving.Load():
+		case wasClosed && isSilent(c): // any other may have had its first message acknowledged
 			return net.ErrClosed
 		case heldUp-excused >= grace:
 			return errInTheWay
