@@ -24,8 +24,9 @@ var errAnotherSocket = errors.New("its worker lent another socket")
 // nothing on trust that the kernel can be asked.
 type reader struct {
 	*workerServer
-	ready bool
-	heard []task // and not yet passed to the loop
+	ready    bool
+	retiring bool
+	heard    []task // and not yet passed to the loop
 }
 
 // hearAll passes on the messages that came together, and so wakes the loop once for them.
@@ -64,6 +65,7 @@ func (s *reader) hear(w *worker) error {
 		s.ready = true
 		s.post(handoff.Ready{Worker: w.id})
 	case *workerlink.Message_Retire:
+		s.retiring = true
 		s.post(handoff.Retiring{Worker: w.id})
 	case *workerlink.Message_Available:
 		s.post(handoff.Available{Worker: w.id, Socket: socketID(w.port, body.Available.Socket)})
@@ -110,7 +112,7 @@ func (s *reader) hearOpened(w *worker, o *workerlink.Opened) error {
 func (s *reader) hearYielded(w *worker, y *workerlink.Yielded, fd int) {
 	lent := &socket{fd: fd, user: w.uid}
 	answer := handoff.Answered{Loan: w.loan(y.Handoff, y.Socket)}
-	identity, err := s.ops.repair.Inspect(fd)
+	identity, err := s.identify(fd)
 	err = cmp.Or(s.ops.fds.CheckNamespace(fd), err)
 	if err == nil && identity.Cookie != y.Socket {
 		err = errAnotherSocket
@@ -148,6 +150,21 @@ func (s *reader) hearYielded(w *worker, y *workerlink.Yielded, fd int) {
 		}
 		l.step(answer)
 	}})
+}
+
+// identify lets a retiring worker lend a socket that has been reset. That can go to no other
+// host, but another worker of this one can read its input, as a closed listener never will.
+func (s *reader) identify(fd int) (repair.Identity, error) {
+	id, err := s.ops.repair.Inspect(fd)
+	if !s.retiring || !errors.Is(err, repair.ErrClosed) {
+		return id, err
+	}
+	var noEnds, noCookie error
+	id.Local, id.Remote, noEnds = s.ops.repair.Ends(fd)
+	if id.Cookie, noCookie = s.ops.fds.Cookie(fd); noEnds != nil || noCookie != nil {
+		return id, err
+	}
+	return id, nil
 }
 
 func (s *reader) hearSuspended(w *worker, p *workerlink.Suspended, fd int) error {
