@@ -6,6 +6,7 @@ No application ever read it, and the drain failed after 35 s: "socket is not con
 **Cause.** A closed listener leaves what it has not accepted to the host's other workers. But the agent would borrow no socket that had ended, since that cannot go to another host.
 
 **Fix.** From a retiring worker it borrows one all the same (`identify` in `daemon/agent/hear.go`). Passing it on within the host needs no snapshot. `Retire` can pass such sockets on too.
+That was not enough: in a drain, follow-ups took the socket first at every retry. They now leave it to a transfer (`mayLeave`).
 
 **Test.** `TestAClosedListenerPassesOnAClientThatWasResetUnaccepted`.
 

@@ -12,10 +12,11 @@ import (
 	"github.com/tidewater/relay/server/lab/test/crowd"
 )
 
-// Its socket can go to no other host, and its own worker will never accept it.
+// Its socket can go to no other host, and its own worker will never accept it. A drain must not keep trying the first.
 func TestAClosedListenerPassesOnAClientThatWasResetUnaccepted(t *testing.T) {
-	w := &world{Fleet: labtest.Start(t, lab.Options{Gateways: 1, Fronts: 1, Workers: 1, Buckets: 256, EchoOnly: true}), t: t}
+	w := &world{Fleet: labtest.Start(t, lab.Options{Gateways: 2, Fronts: 1, Workers: 1, Buckets: 256, EchoOnly: true}), t: t}
 	status, plain := w.MustStatus(), transports[0]
+	w.MustRelay("drain", "gw2")
 	old := w.listen("gw1", plain)
 	old.(interface{ Start() }).Start()
 	vips := []netip.Addr{status.VIP4, status.VIP6}
@@ -29,6 +30,18 @@ func TestAClosedListenerPassesOnAClientThatWasResetUnaccepted(t *testing.T) {
 	}
 	w.await("the resets to arrive", func() bool {
 		return labtest.Run(t, w.Command("gw1", "ss", "-Htn", "sport", "=", ":7150")).Stdout == ""
+	})
+
+	far := w.listen("gw2", plain)
+	defer far.Close()
+	go relay.Serve(far, func(relay.Conn) {}) //nolint:errcheck // it ends with far
+	w.MustRelay("undrain", "gw2")
+	drain := w.RelayCommand("drain", "gw1")
+	w.check(drain.Start())
+	w.await("the buckets to move", func() bool {
+		var fleet struct{ Gateways []struct{ Buckets int } }
+		w.RelayJSON(&fleet, "status")
+		return fleet.Gateways[0].Buckets == 0
 	})
 
 	next, heard := w.listen("gw1", plain), make(chan string, len(vips))
@@ -48,4 +61,5 @@ func TestAClosedListenerPassesOnAClientThatWasResetUnaccepted(t *testing.T) {
 			t.Fatal("no worker got the connection")
 		}
 	}
+	w.check(drain.Wait())
 }

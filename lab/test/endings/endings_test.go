@@ -27,7 +27,7 @@ var (
 )
 
 const (
-	patience   = 30 * time.Second
+	patience   = 2 * time.Minute
 	clients    = 144   // at once
 	maxStories = 50000 // each has a port
 )

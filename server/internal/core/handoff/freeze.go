@@ -29,7 +29,7 @@ func (s *source) candidates() []*entry {
 	room := min(s.spareLoans(), maxLoansPerHandoff)
 	for _, b := range s.parts {
 		for _, e := range b.entries {
-			if s.movable(e) && !e.alone && len(entries) < room {
+			if s.mayLeave(e) && !e.alone && len(entries) < room {
 				entries = append(entries, e)
 			}
 		}
@@ -40,6 +40,12 @@ func (s *source) candidates() []*entry {
 func (n *Node) movable(e *entry) bool {
 	// A worker that is not ready may yet say that the socket is suspended.
 	return e.state == served && e.worker.ready && e.worker.yields() && !e.lent && e.retry <= n.now && !n.isSuspended(e.socket)
+}
+
+// mayLeave is movable, but leaves a retiring worker's socket that has ended to a transfer. Nothing
+// else can save its input, and a handoff that kept trying would always get there first.
+func (n *Node) mayLeave(e *entry) bool {
+	return n.movable(e) && (e.stays.Code != reason.Closed || !e.worker.retiring || n.roomiest(e.flow.Service) == nil)
 }
 
 func (s *source) yield() {

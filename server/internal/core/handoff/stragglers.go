@@ -108,7 +108,7 @@ func (n *Node) followUp(b *bucket) bool {
 	}
 	s := &source{Node: n, followUp: true, parts: []*bucket{b}, peer: steering.Peer{Addr: b.route.Peer}}
 	if len(s.candidates()) == 0 {
-		s.only = find(b.entries, n.movable)
+		s.only = find(b.entries, n.mayLeave)
 		if s.only == nil && !news {
 			return false
 		}
