@@ -41,7 +41,6 @@ func TestADrainOutlivesATargetThatDiesAfterACommit(t *testing.T) {
 
 func TestATargetThatFailsBeforeItsVoteFreezesNoStraggler(t *testing.T) {
 	s := newStage(t, 2)
-	bug := testkit.KnownBug(t, "H8")
 	conns := s.Connect(24)
 	defer s.set(s.source, leaveStragglers).Lift()
 	trap := s.set(s.target, sabotage.Order{Begin: "ack", At: "amid-restore"})
@@ -50,6 +49,6 @@ func TestATargetThatFailsBeforeItsVoteFreezesNoStraggler(t *testing.T) {
 	}
 	s.Eventually("the source aborted", func() bool { return s.Gateway(s.source).Counters["handoffs_aborted"] > 0 })
 	if errs := rig.Unanswered(conns, 10*time.Second); len(errs) > 0 {
-		bug.Errorf("the source has aborted, and yet %d of %d clients had no answer", len(errs), len(conns))
+		t.Errorf("the source has aborted, and yet %d of %d clients had no answer", len(errs), len(conns))
 	}
 }

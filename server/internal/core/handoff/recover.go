@@ -43,6 +43,7 @@ func Recover(cfg Config, now time.Duration, r Leftovers) (*Node, []Action) {
 	parts := n.readRoutes(r)
 	Observed{r.Sockets}.apply(n)
 	n.recallBirths(r)
+	n.destroyUnvoted(r.Sockets)
 	for _, slot := range slices.Sorted(maps.Keys(r.Records)) {
 		n.slotInUse[slot] = true
 		n.resumeHandoff(slot, r.Records[slot], parts[slot])
@@ -93,6 +94,19 @@ func (n *Node) readRoutes(r Leftovers) map[steering.Slot][]*bucket {
 		}
 	}
 	return parts
+}
+
+// destroyUnvoted ends the sockets that a follow-up had restored, and not yet voted for. Their flows are still forwarded.
+func (n *Node) destroyUnvoted(sockets []Observation) {
+	var flows []steering.Flow
+	for _, o := range sockets {
+		if e := n.bucketOf(o.Flow).entry(o.Flow); e != nil && e.state == away && o.State == Open {
+			flows = append(flows, o.Flow)
+		}
+	}
+	if len(flows) > 0 {
+		n.do(Destroy{flows})
+	}
 }
 
 func (n *Node) resumeHandoff(slot steering.Slot, r steering.Record, parts []*bucket) {

@@ -74,7 +74,7 @@ func (t *target) tick() {
 	}
 }
 
-// install fences and holds the flows, and only then makes their sockets.
+// install fences the flows, and only then makes their sockets.
 func (t *target) install(p Prepare) {
 	if flaw := t.flaw(p); flaw != "" {
 		t.send(t.peer, t.id, Refuse{Reason: reason.Malformed.Because("malformed prepare: " + flaw)})
@@ -147,8 +147,9 @@ func (t *target) afresh(f steering.Flow) *entry {
 	return b.add(f)
 }
 
-// expectStragglers holds every flow that the source is giving up, be it a
-// connection or one that has ended.
+// expectStragglers notes a hold for every flow that the source is giving up, be it a
+// connection or one that has ended. The gate hears of it only at the vote. Till then it
+// forwards, which fences as well, and still serves the clients if this agent fails.
 func (t *target) expectStragglers(p Prepare) {
 	for _, e := range t.parts[0].entries {
 		if !e.heldBy(t.peer.Addr) || slices.ContainsFunc(p.Stragglers, func(s Straggler) bool { return s.Flow == e.flow }) {
@@ -161,7 +162,7 @@ func (t *target) expectStragglers(p Prepare) {
 			e.until, e.born = t.now+min(p.Ended[i].For, timeWait), bornAt(t.admitted+p.Waited, p.Ended[i].Age)
 			held.Epoch = e.endOfTimeWait()
 		}
-		t.routeFlow(e, held)
+		t.set(e, e.state, held)
 	}
 }
 
@@ -241,6 +242,11 @@ func (t *target) vote() {
 	late := t.loans.where(func(l *loan) bool { return !l.answered || l.entry.state != served })
 	for _, l := range late {
 		t.refuse(l, reason.Timeout.Because("a worker did not adopt it in time"))
+	}
+	if t.followUp {
+		for _, e := range t.heldFlows() {
+			t.do(SetFlow{e.flow, e.route})
+		}
 	}
 	t.state, t.votedAt, t.deadline = voted, t.now, t.now+retryInterval
 	t.send(t.peer, t.id, Vote{t.refused})
