@@ -24,6 +24,7 @@ func (a *agent) startOperator() {
 
 func (o *operator) operate() {
 	for o.sleep(o.between(0, 50*ms)); !o.healed; o.sleep(o.between(0, o.restlessness)) {
+		o.post(handoff.CheckWorkers{}) // as another gateway's probe would
 		switch {
 		case o.still:
 		case o.chance(o.drains) && o.mayDrain():

@@ -16,21 +16,6 @@ import (
 	"github.com/tidewater/relay/server/lab"
 )
 
-func TestADrainGoesRoundAGatewayWithNoWorker(t *testing.T) {
-	s := start(t, lab.Options{Gateways: 3, Fronts: 2})
-	bug := testkit.KnownBug(t, "H1")
-	s.MustRelay("drain", "gw3")
-	s.Signal("gw3", "echo", syscall.SIGKILL)
-	s.Eventually("gw3 had no worker", func() bool { return s.Gateway("gw3").Listeners == 0 })
-	s.MustRelay("undrain", "gw3")
-	conns := s.Connect(200)
-	drain := s.Relay("drain", "gw1")
-	s.ExpectEchoes(conns)
-	if given := s.Gateway("gw3").Buckets; drain.Code != 0 || given > 0 {
-		bug.Errorf("gw2 had room, but the drain exited %d, and gave gw3 %d buckets", drain.Code, given)
-	}
-}
-
 func TestNewClientsAvoidAGatewayWithNoWorker(t *testing.T) {
 	s := start(t, lab.Options{Gateways: 3, Fronts: 2})
 	bug := testkit.KnownBug(t, "H4")

@@ -487,12 +487,13 @@ const file_balance_proto_rawDesc = "" +
 	"\x05Share\x12!\n" +
 	"\x02to\x18\x01 \x01(\v2\x11.relay.fleet.PeerR\x02to\x12\x18\n" +
 	"\abuckets\x18\x02 \x03(\rR\abuckets\x12%\n" +
-	"\x04load\x18\x03 \x01(\v2\x11.relay.fleet.LoadR\x04load2\xf5\x01\n" +
+	"\x04load\x18\x03 \x01(\v2\x11.relay.fleet.LoadR\x04load2\xad\x02\n" +
 	"\bBalancer\x126\n" +
 	"\aCurrent\x12\x12.relay.fleet.Empty\x1a\x17.relay.fleet.LoadReport\x127\n" +
 	"\aReserve\x12\x18.relay.fleet.Reservation\x1a\x12.relay.fleet.Grant\x12=\n" +
 	"\x06Survey\x12\x1a.relay.fleet.SurveyRequest\x1a\x17.relay.fleet.LoadReport\x129\n" +
-	"\x04Shed\x12\x18.relay.fleet.ShedRequest\x1a\x15.relay.fleet.Progress0\x01B9Z7github.com/tidewater/relay/server/internal/control/wireb\x06proto3"
+	"\x04Shed\x12\x18.relay.fleet.ShedRequest\x1a\x15.relay.fleet.Progress0\x01\x126\n" +
+	"\x06PassOn\x12\x18.relay.fleet.ShedRequest\x1a\x12.relay.fleet.EmptyB9Z7github.com/tidewater/relay/server/internal/control/wireb\x06proto3"
 
 var (
 	file_balance_proto_rawDescOnce sync.Once
@@ -534,12 +535,14 @@ var file_balance_proto_depIdxs = []int32{
 	4,  // 10: relay.fleet.Balancer.Reserve:input_type -> relay.fleet.Reservation
 	3,  // 11: relay.fleet.Balancer.Survey:input_type -> relay.fleet.SurveyRequest
 	6,  // 12: relay.fleet.Balancer.Shed:input_type -> relay.fleet.ShedRequest
-	1,  // 13: relay.fleet.Balancer.Current:output_type -> relay.fleet.LoadReport
-	5,  // 14: relay.fleet.Balancer.Reserve:output_type -> relay.fleet.Grant
-	1,  // 15: relay.fleet.Balancer.Survey:output_type -> relay.fleet.LoadReport
-	10, // 16: relay.fleet.Balancer.Shed:output_type -> relay.fleet.Progress
-	13, // [13:17] is the sub-list for method output_type
-	9,  // [9:13] is the sub-list for method input_type
+	6,  // 13: relay.fleet.Balancer.PassOn:input_type -> relay.fleet.ShedRequest
+	1,  // 14: relay.fleet.Balancer.Current:output_type -> relay.fleet.LoadReport
+	5,  // 15: relay.fleet.Balancer.Reserve:output_type -> relay.fleet.Grant
+	1,  // 16: relay.fleet.Balancer.Survey:output_type -> relay.fleet.LoadReport
+	10, // 17: relay.fleet.Balancer.Shed:output_type -> relay.fleet.Progress
+	9,  // 18: relay.fleet.Balancer.PassOn:output_type -> relay.fleet.Empty
+	14, // [14:19] is the sub-list for method output_type
+	9,  // [9:14] is the sub-list for method input_type
 	9,  // [9:9] is the sub-list for extension type_name
 	9,  // [9:9] is the sub-list for extension extendee
 	0,  // [0:9] is the sub-list for field type_name

@@ -25,6 +25,7 @@ const (
 	Balancer_Reserve_FullMethodName = "/relay.fleet.Balancer/Reserve"
 	Balancer_Survey_FullMethodName  = "/relay.fleet.Balancer/Survey"
 	Balancer_Shed_FullMethodName    = "/relay.fleet.Balancer/Shed"
+	Balancer_PassOn_FullMethodName  = "/relay.fleet.Balancer/PassOn"
 )
 
 // BalancerClient is the client API for Balancer service.
@@ -39,6 +40,8 @@ type BalancerClient interface {
 	Survey(ctx context.Context, in *SurveyRequest, opts ...grpc.CallOption) (*LoadReport, error)
 	// Shed runs in the agent like a Move.
 	Shed(ctx context.Context, in *ShedRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Progress], error)
+	// PassOn is Shed for a peer whose stragglers this gateway refuses. It ends if the caller leaves, and gives way to any command.
+	PassOn(ctx context.Context, in *ShedRequest, opts ...grpc.CallOption) (*Empty, error)
 }
 
 type balancerClient struct {
@@ -98,6 +101,16 @@ func (c *balancerClient) Shed(ctx context.Context, in *ShedRequest, opts ...grpc
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Balancer_ShedClient = grpc.ServerStreamingClient[Progress]
 
+func (c *balancerClient) PassOn(ctx context.Context, in *ShedRequest, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Balancer_PassOn_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // BalancerServer is the server API for Balancer service.
 // All implementations must embed UnimplementedBalancerServer
 // for forward compatibility.
@@ -110,6 +123,8 @@ type BalancerServer interface {
 	Survey(context.Context, *SurveyRequest) (*LoadReport, error)
 	// Shed runs in the agent like a Move.
 	Shed(*ShedRequest, grpc.ServerStreamingServer[Progress]) error
+	// PassOn is Shed for a peer whose stragglers this gateway refuses. It ends if the caller leaves, and gives way to any command.
+	PassOn(context.Context, *ShedRequest) (*Empty, error)
 	mustEmbedUnimplementedBalancerServer()
 }
 
@@ -131,6 +146,9 @@ func (UnimplementedBalancerServer) Survey(context.Context, *SurveyRequest) (*Loa
 }
 func (UnimplementedBalancerServer) Shed(*ShedRequest, grpc.ServerStreamingServer[Progress]) error {
 	return status.Error(codes.Unimplemented, "method Shed not implemented")
+}
+func (UnimplementedBalancerServer) PassOn(context.Context, *ShedRequest) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method PassOn not implemented")
 }
 func (UnimplementedBalancerServer) mustEmbedUnimplementedBalancerServer() {}
 func (UnimplementedBalancerServer) testEmbeddedByValue()                  {}
@@ -218,6 +236,24 @@ func _Balancer_Shed_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Balancer_ShedServer = grpc.ServerStreamingServer[Progress]
 
+func _Balancer_PassOn_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ShedRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BalancerServer).PassOn(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Balancer_PassOn_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BalancerServer).PassOn(ctx, req.(*ShedRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Balancer_ServiceDesc is the grpc.ServiceDesc for Balancer service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -236,6 +272,10 @@ var Balancer_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Survey",
 			Handler:    _Balancer_Survey_Handler,
+		},
+		{
+			MethodName: "PassOn",
+			Handler:    _Balancer_PassOn_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

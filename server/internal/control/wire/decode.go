@@ -39,7 +39,7 @@ func DecodeMessage(env *Envelope, buckets uint32) (handoff.Message, error) {
 	case *Envelope_Offer:
 		m.Body = handoff.Offer{
 			Claims: d.claims(b.Offer.GetClaims()), FollowUp: b.Offer.GetFollowUp(), Patient: b.Offer.GetPatient(),
-			Demand: each(b.Offer.GetDemand(), d.demand),
+			Demand: each(b.Offer.GetDemand(), d.demand), Services: each(b.Offer.GetServices(), d.demand),
 		}
 	case *Envelope_Admit:
 		m.Body = handoff.Admit{Handoff: handoff.ID(b.Admit), Floor: d.epoch(env.GetFloor()), Extra: time.Duration(env.GetExtraNs())}

@@ -14,9 +14,7 @@ func EncodeMessage(m handoff.Message) *Envelope {
 	case handoff.Offer:
 		env.Body = &Envelope_Offer{&Offer{
 			Claims: encodeClaims(b.Claims), FollowUp: b.FollowUp, Patient: b.Patient,
-			Demand: each(b.Demand, func(d handoff.Demand) *Demand {
-				return &Demand{Port: uint32(d.Port), Conns: uint32(d.Conns), Vip: d.VIP.AsSlice(), User: d.User}
-			}),
+			Demand: each(b.Demand, encodeDemand), Services: each(b.Services, encodeDemand),
 		}}
 	case handoff.Admit:
 		env.Body, env.Floor, env.ExtraNs = &Envelope_Admit{uint64(b.Handoff)}, uint32(b.Floor), int64(b.Extra)
@@ -44,6 +42,10 @@ func EncodeMessage(m handoff.Message) *Envelope {
 		env.Body = &Envelope_Held{&Held{Claim: encodeClaims([]steering.Claim{b.Claim}), Reclaim: b.Reclaim, Flows: each(b.Flows, encodeHeldFlow)}}
 	}
 	return env
+}
+
+func encodeDemand(d handoff.Demand) *Demand {
+	return &Demand{Port: uint32(d.Port), Conns: uint32(d.Conns), Vip: d.VIP.AsSlice(), User: d.User}
 }
 
 func encodeHeldFlow(h handoff.HeldFlow) *HeldFlow {

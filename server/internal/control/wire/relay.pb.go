@@ -178,7 +178,7 @@ func (x Progress_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Progress_Phase.Descriptor instead.
 func (Progress_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{13, 0}
+	return file_relay_proto_rawDescGZIP(), []int{15, 0}
 }
 
 type Empty struct {
@@ -569,6 +569,119 @@ func (x *LeaveRequest) GetRevision() int64 {
 	return 0
 }
 
+type ProbeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Services      []*Demand              `protobuf:"bytes,1,rep,name=services,proto3" json:"services,omitempty"` // the source's
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProbeRequest) Reset() {
+	*x = ProbeRequest{}
+	mi := &file_relay_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProbeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProbeRequest) ProtoMessage() {}
+
+func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_relay_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
+func (*ProbeRequest) Descriptor() ([]byte, []int) {
+	return file_relay_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ProbeRequest) GetServices() []*Demand {
+	if x != nil {
+		return x.Services
+	}
+	return nil
+}
+
+// A Fitness mirrors the type in package handoff.
+type Fitness struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Trouble       *Reason                `protobuf:"bytes,1,opt,name=trouble,proto3" json:"trouble,omitempty"`
+	Unfit         bool                   `protobuf:"varint,2,opt,name=unfit,proto3" json:"unfit,omitempty"`
+	Room          uint32                 `protobuf:"varint,3,opt,name=room,proto3" json:"room,omitempty"`
+	Checking      bool                   `protobuf:"varint,4,opt,name=checking,proto3" json:"checking,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Fitness) Reset() {
+	*x = Fitness{}
+	mi := &file_relay_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fitness) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fitness) ProtoMessage() {}
+
+func (x *Fitness) ProtoReflect() protoreflect.Message {
+	mi := &file_relay_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fitness.ProtoReflect.Descriptor instead.
+func (*Fitness) Descriptor() ([]byte, []int) {
+	return file_relay_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Fitness) GetTrouble() *Reason {
+	if x != nil {
+		return x.Trouble
+	}
+	return nil
+}
+
+func (x *Fitness) GetUnfit() bool {
+	if x != nil {
+		return x.Unfit
+	}
+	return false
+}
+
+func (x *Fitness) GetRoom() uint32 {
+	if x != nil {
+		return x.Room
+	}
+	return 0
+}
+
+func (x *Fitness) GetChecking() bool {
+	if x != nil {
+		return x.Checking
+	}
+	return false
+}
+
 type GatewayStatus struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
 	Mode                 string                 `protobuf:"bytes,1,opt,name=mode,proto3" json:"mode,omitempty"`
@@ -582,6 +695,7 @@ type GatewayStatus struct {
 	Counters             map[string]uint64      `protobuf:"bytes,9,rep,name=counters,proto3" json:"counters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	Leased               bool                   `protobuf:"varint,10,opt,name=leased,proto3" json:"leased,omitempty"`
 	Room                 map[uint32]uint32      `protobuf:"bytes,11,rep,name=room,proto3" json:"room,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // how many more connections its workers can take, for each port that they serve
+	Fitness              *Fitness               `protobuf:"bytes,25,opt,name=fitness,proto3" json:"fitness,omitempty"`                                                                       // only in answer to a Probe
 	ClockNs              int64                  `protobuf:"varint,15,opt,name=clock_ns,json=clockNs,proto3" json:"clock_ns,omitempty"`                                                       // since 1970
 	Boot                 string                 `protobuf:"bytes,16,opt,name=boot,proto3" json:"boot,omitempty"`                                                                             // changes only when the host boots, unlike the incarnation
 	UnreachableNeighbour string                 `protobuf:"bytes,20,opt,name=unreachable_neighbour,json=unreachableNeighbour,proto3" json:"unreachable_neighbour,omitempty"`                 // the gateway whose agent it calls now and then, if that did not answer
@@ -592,7 +706,7 @@ type GatewayStatus struct {
 
 func (x *GatewayStatus) Reset() {
 	*x = GatewayStatus{}
-	mi := &file_relay_proto_msgTypes[6]
+	mi := &file_relay_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -604,7 +718,7 @@ func (x *GatewayStatus) String() string {
 func (*GatewayStatus) ProtoMessage() {}
 
 func (x *GatewayStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[6]
+	mi := &file_relay_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -617,7 +731,7 @@ func (x *GatewayStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayStatus.ProtoReflect.Descriptor instead.
 func (*GatewayStatus) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{6}
+	return file_relay_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GatewayStatus) GetMode() string {
@@ -697,6 +811,13 @@ func (x *GatewayStatus) GetRoom() map[uint32]uint32 {
 	return nil
 }
 
+func (x *GatewayStatus) GetFitness() *Fitness {
+	if x != nil {
+		return x.Fitness
+	}
+	return nil
+}
+
 func (x *GatewayStatus) GetClockNs() int64 {
 	if x != nil {
 		return x.ClockNs
@@ -735,7 +856,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_relay_proto_msgTypes[7]
+	mi := &file_relay_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -747,7 +868,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[7]
+	mi := &file_relay_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -760,7 +881,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{7}
+	return file_relay_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DrainRequest) GetWithinNs() int64 {
@@ -789,7 +910,7 @@ type DryRunReport struct {
 
 func (x *DryRunReport) Reset() {
 	*x = DryRunReport{}
-	mi := &file_relay_proto_msgTypes[8]
+	mi := &file_relay_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -801,7 +922,7 @@ func (x *DryRunReport) String() string {
 func (*DryRunReport) ProtoMessage() {}
 
 func (x *DryRunReport) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[8]
+	mi := &file_relay_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -814,7 +935,7 @@ func (x *DryRunReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DryRunReport.ProtoReflect.Descriptor instead.
 func (*DryRunReport) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{8}
+	return file_relay_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DryRunReport) GetConnections() uint32 {
@@ -855,7 +976,7 @@ type Blocker struct {
 
 func (x *Blocker) Reset() {
 	*x = Blocker{}
-	mi := &file_relay_proto_msgTypes[9]
+	mi := &file_relay_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -867,7 +988,7 @@ func (x *Blocker) String() string {
 func (*Blocker) ProtoMessage() {}
 
 func (x *Blocker) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[9]
+	mi := &file_relay_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -880,7 +1001,7 @@ func (x *Blocker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blocker.ProtoReflect.Descriptor instead.
 func (*Blocker) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{9}
+	return file_relay_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Blocker) GetWhat() string {
@@ -907,7 +1028,7 @@ type WhereRequest struct {
 
 func (x *WhereRequest) Reset() {
 	*x = WhereRequest{}
-	mi := &file_relay_proto_msgTypes[10]
+	mi := &file_relay_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -919,7 +1040,7 @@ func (x *WhereRequest) String() string {
 func (*WhereRequest) ProtoMessage() {}
 
 func (x *WhereRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[10]
+	mi := &file_relay_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -932,7 +1053,7 @@ func (x *WhereRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhereRequest.ProtoReflect.Descriptor instead.
 func (*WhereRequest) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{10}
+	return file_relay_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WhereRequest) GetClient() string {
@@ -965,7 +1086,7 @@ type FlowState struct {
 
 func (x *FlowState) Reset() {
 	*x = FlowState{}
-	mi := &file_relay_proto_msgTypes[11]
+	mi := &file_relay_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -977,7 +1098,7 @@ func (x *FlowState) String() string {
 func (*FlowState) ProtoMessage() {}
 
 func (x *FlowState) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[11]
+	mi := &file_relay_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -990,7 +1111,7 @@ func (x *FlowState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlowState.ProtoReflect.Descriptor instead.
 func (*FlowState) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{11}
+	return file_relay_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FlowState) GetOwnsBucket() bool {
@@ -1059,7 +1180,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_relay_proto_msgTypes[12]
+	mi := &file_relay_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1071,7 +1192,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[12]
+	mi := &file_relay_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1084,7 +1205,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{12}
+	return file_relay_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MoveRequest) GetTo() string {
@@ -1118,7 +1239,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_relay_proto_msgTypes[13]
+	mi := &file_relay_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1130,7 +1251,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[13]
+	mi := &file_relay_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1143,7 +1264,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{13}
+	return file_relay_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Progress) GetPhase() Progress_Phase {
@@ -1236,7 +1357,7 @@ type Envelope struct {
 
 func (x *Envelope) Reset() {
 	*x = Envelope{}
-	mi := &file_relay_proto_msgTypes[14]
+	mi := &file_relay_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1248,7 +1369,7 @@ func (x *Envelope) String() string {
 func (*Envelope) ProtoMessage() {}
 
 func (x *Envelope) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[14]
+	mi := &file_relay_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1261,7 +1382,7 @@ func (x *Envelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
 func (*Envelope) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{14}
+	return file_relay_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Envelope) GetFrom() *Peer {
@@ -1485,7 +1606,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_relay_proto_msgTypes[15]
+	mi := &file_relay_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1497,7 +1618,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[15]
+	mi := &file_relay_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1510,7 +1631,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{15}
+	return file_relay_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Peer) GetAddr() []byte {
@@ -1538,7 +1659,7 @@ type Claims struct {
 
 func (x *Claims) Reset() {
 	*x = Claims{}
-	mi := &file_relay_proto_msgTypes[16]
+	mi := &file_relay_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1550,7 +1671,7 @@ func (x *Claims) String() string {
 func (*Claims) ProtoMessage() {}
 
 func (x *Claims) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[16]
+	mi := &file_relay_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1563,7 +1684,7 @@ func (x *Claims) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claims.ProtoReflect.Descriptor instead.
 func (*Claims) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{16}
+	return file_relay_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Claims) GetBuckets() []uint32 {
@@ -1586,13 +1707,14 @@ type Offer struct {
 	FollowUp      bool                   `protobuf:"varint,2,opt,name=follow_up,json=followUp,proto3" json:"follow_up,omitempty"`
 	Demand        []*Demand              `protobuf:"bytes,3,rep,name=demand,proto3" json:"demand,omitempty"`
 	Patient       bool                   `protobuf:"varint,4,opt,name=patient,proto3" json:"patient,omitempty"`
+	Services      []*Demand              `protobuf:"bytes,5,rep,name=services,proto3" json:"services,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_relay_proto_msgTypes[17]
+	mi := &file_relay_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1604,7 +1726,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[17]
+	mi := &file_relay_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1617,7 +1739,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{17}
+	return file_relay_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Offer) GetClaims() *Claims {
@@ -1648,6 +1770,13 @@ func (x *Offer) GetPatient() bool {
 	return false
 }
 
+func (x *Offer) GetServices() []*Demand {
+	if x != nil {
+		return x.Services
+	}
+	return nil
+}
+
 type Demand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Port          uint32                 `protobuf:"varint,1,opt,name=port,proto3" json:"port,omitempty"`
@@ -1660,7 +1789,7 @@ type Demand struct {
 
 func (x *Demand) Reset() {
 	*x = Demand{}
-	mi := &file_relay_proto_msgTypes[18]
+	mi := &file_relay_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1672,7 +1801,7 @@ func (x *Demand) String() string {
 func (*Demand) ProtoMessage() {}
 
 func (x *Demand) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[18]
+	mi := &file_relay_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1685,7 +1814,7 @@ func (x *Demand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Demand.ProtoReflect.Descriptor instead.
 func (*Demand) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{18}
+	return file_relay_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Demand) GetPort() uint32 {
@@ -1728,7 +1857,7 @@ type Refuse struct {
 
 func (x *Refuse) Reset() {
 	*x = Refuse{}
-	mi := &file_relay_proto_msgTypes[19]
+	mi := &file_relay_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1740,7 +1869,7 @@ func (x *Refuse) String() string {
 func (*Refuse) ProtoMessage() {}
 
 func (x *Refuse) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[19]
+	mi := &file_relay_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1753,7 +1882,7 @@ func (x *Refuse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refuse.ProtoReflect.Descriptor instead.
 func (*Refuse) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{19}
+	return file_relay_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Refuse) GetReason() *Reason {
@@ -1797,7 +1926,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_relay_proto_msgTypes[20]
+	mi := &file_relay_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1809,7 +1938,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[20]
+	mi := &file_relay_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1822,7 +1951,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{20}
+	return file_relay_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Prepare) GetConns() []*Conn {
@@ -1872,7 +2001,7 @@ type Conn struct {
 
 func (x *Conn) Reset() {
 	*x = Conn{}
-	mi := &file_relay_proto_msgTypes[21]
+	mi := &file_relay_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1884,7 +2013,7 @@ func (x *Conn) String() string {
 func (*Conn) ProtoMessage() {}
 
 func (x *Conn) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[21]
+	mi := &file_relay_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1897,7 +2026,7 @@ func (x *Conn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conn.ProtoReflect.Descriptor instead.
 func (*Conn) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{21}
+	return file_relay_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Conn) GetFlow() []byte {
@@ -1939,7 +2068,7 @@ type Straggler struct {
 
 func (x *Straggler) Reset() {
 	*x = Straggler{}
-	mi := &file_relay_proto_msgTypes[22]
+	mi := &file_relay_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1951,7 +2080,7 @@ func (x *Straggler) String() string {
 func (*Straggler) ProtoMessage() {}
 
 func (x *Straggler) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[22]
+	mi := &file_relay_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1964,7 +2093,7 @@ func (x *Straggler) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Straggler.ProtoReflect.Descriptor instead.
 func (*Straggler) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{22}
+	return file_relay_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Straggler) GetFlow() []byte {
@@ -1998,7 +2127,7 @@ type Quiet struct {
 
 func (x *Quiet) Reset() {
 	*x = Quiet{}
-	mi := &file_relay_proto_msgTypes[23]
+	mi := &file_relay_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2010,7 +2139,7 @@ func (x *Quiet) String() string {
 func (*Quiet) ProtoMessage() {}
 
 func (x *Quiet) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[23]
+	mi := &file_relay_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2023,7 +2152,7 @@ func (x *Quiet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quiet.ProtoReflect.Descriptor instead.
 func (*Quiet) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{23}
+	return file_relay_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Quiet) GetBucket() uint32 {
@@ -2050,7 +2179,7 @@ type List struct {
 
 func (x *List) Reset() {
 	*x = List{}
-	mi := &file_relay_proto_msgTypes[24]
+	mi := &file_relay_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2062,7 +2191,7 @@ func (x *List) String() string {
 func (*List) ProtoMessage() {}
 
 func (x *List) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[24]
+	mi := &file_relay_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2075,7 +2204,7 @@ func (x *List) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use List.ProtoReflect.Descriptor instead.
 func (*List) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{24}
+	return file_relay_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *List) GetClaim() *Claims {
@@ -2103,7 +2232,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_relay_proto_msgTypes[25]
+	mi := &file_relay_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2115,7 +2244,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[25]
+	mi := &file_relay_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2128,7 +2257,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{25}
+	return file_relay_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Held) GetClaim() *Claims {
@@ -2163,7 +2292,7 @@ type HeldFlow struct {
 
 func (x *HeldFlow) Reset() {
 	*x = HeldFlow{}
-	mi := &file_relay_proto_msgTypes[26]
+	mi := &file_relay_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2175,7 +2304,7 @@ func (x *HeldFlow) String() string {
 func (*HeldFlow) ProtoMessage() {}
 
 func (x *HeldFlow) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[26]
+	mi := &file_relay_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2188,7 +2317,7 @@ func (x *HeldFlow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldFlow.ProtoReflect.Descriptor instead.
 func (*HeldFlow) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{26}
+	return file_relay_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *HeldFlow) GetFlow() []byte {
@@ -2223,7 +2352,7 @@ type Ended struct {
 
 func (x *Ended) Reset() {
 	*x = Ended{}
-	mi := &file_relay_proto_msgTypes[27]
+	mi := &file_relay_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2235,7 +2364,7 @@ func (x *Ended) String() string {
 func (*Ended) ProtoMessage() {}
 
 func (x *Ended) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[27]
+	mi := &file_relay_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2248,7 +2377,7 @@ func (x *Ended) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ended.ProtoReflect.Descriptor instead.
 func (*Ended) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{27}
+	return file_relay_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Ended) GetFlow() []byte {
@@ -2281,7 +2410,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_relay_proto_msgTypes[28]
+	mi := &file_relay_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2293,7 +2422,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[28]
+	mi := &file_relay_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2306,7 +2435,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{28}
+	return file_relay_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Vote) GetRefused() []*Refusal {
@@ -2326,7 +2455,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_relay_proto_msgTypes[29]
+	mi := &file_relay_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2338,7 +2467,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[29]
+	mi := &file_relay_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2351,7 +2480,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{29}
+	return file_relay_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Refusal) GetFlow() []byte {
@@ -2379,7 +2508,7 @@ type Frozen struct {
 
 func (x *Frozen) Reset() {
 	*x = Frozen{}
-	mi := &file_relay_proto_msgTypes[30]
+	mi := &file_relay_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2391,7 +2520,7 @@ func (x *Frozen) String() string {
 func (*Frozen) ProtoMessage() {}
 
 func (x *Frozen) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[30]
+	mi := &file_relay_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2404,7 +2533,7 @@ func (x *Frozen) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Frozen.ProtoReflect.Descriptor instead.
 func (*Frozen) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{30}
+	return file_relay_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Frozen) GetSocket() []byte {
@@ -2439,7 +2568,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_relay_proto_msgTypes[31]
+	mi := &file_relay_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2451,7 +2580,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[31]
+	mi := &file_relay_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2464,7 +2593,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{31}
+	return file_relay_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Ticket) GetAdopted() bool {
@@ -2496,7 +2625,7 @@ type Holdings struct {
 
 func (x *Holdings) Reset() {
 	*x = Holdings{}
-	mi := &file_relay_proto_msgTypes[32]
+	mi := &file_relay_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2508,7 +2637,7 @@ func (x *Holdings) String() string {
 func (*Holdings) ProtoMessage() {}
 
 func (x *Holdings) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[32]
+	mi := &file_relay_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2521,7 +2650,7 @@ func (x *Holdings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holdings.ProtoReflect.Descriptor instead.
 func (*Holdings) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{32}
+	return file_relay_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Holdings) GetOwner() *Peer {
@@ -2583,7 +2712,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_relay_proto_msgTypes[33]
+	mi := &file_relay_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2595,7 +2724,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[33]
+	mi := &file_relay_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2608,7 +2737,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{33}
+	return file_relay_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Change) GetRemoved() *Holdings {
@@ -2636,7 +2765,7 @@ type Intents struct {
 
 func (x *Intents) Reset() {
 	*x = Intents{}
-	mi := &file_relay_proto_msgTypes[34]
+	mi := &file_relay_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2648,7 +2777,7 @@ func (x *Intents) String() string {
 func (*Intents) ProtoMessage() {}
 
 func (x *Intents) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[34]
+	mi := &file_relay_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2661,7 +2790,7 @@ func (x *Intents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intents.ProtoReflect.Descriptor instead.
 func (*Intents) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{34}
+	return file_relay_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Intents) GetTarget() *Peer {
@@ -2747,7 +2876,14 @@ const file_relay_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x01 \x01(\tR\n" +
 	"generation\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x03R\brevision\"\xa9\x05\n" +
+	"\brevision\x18\x02 \x01(\x03R\brevision\"?\n" +
+	"\fProbeRequest\x12/\n" +
+	"\bservices\x18\x01 \x03(\v2\x13.relay.fleet.DemandR\bservices\"~\n" +
+	"\aFitness\x12-\n" +
+	"\atrouble\x18\x01 \x01(\v2\x13.relay.fleet.ReasonR\atrouble\x12\x14\n" +
+	"\x05unfit\x18\x02 \x01(\bR\x05unfit\x12\x12\n" +
+	"\x04room\x18\x03 \x01(\rR\x04room\x12\x1a\n" +
+	"\bchecking\x18\x04 \x01(\bR\bchecking\"\xd9\x05\n" +
 	"\rGatewayStatus\x12\x12\n" +
 	"\x04mode\x18\x01 \x01(\tR\x04mode\x12%\n" +
 	"\x04peer\x18\x02 \x01(\v2\x11.relay.fleet.PeerR\x04peer\x12 \n" +
@@ -2762,7 +2898,8 @@ const file_relay_proto_rawDesc = "" +
 	"\bcounters\x18\t \x03(\v2(.relay.fleet.GatewayStatus.CountersEntryR\bcounters\x12\x16\n" +
 	"\x06leased\x18\n" +
 	" \x01(\bR\x06leased\x128\n" +
-	"\x04room\x18\v \x03(\v2$.relay.fleet.GatewayStatus.RoomEntryR\x04room\x12\x19\n" +
+	"\x04room\x18\v \x03(\v2$.relay.fleet.GatewayStatus.RoomEntryR\x04room\x12.\n" +
+	"\afitness\x18\x19 \x01(\v2\x14.relay.fleet.FitnessR\afitness\x12\x19\n" +
 	"\bclock_ns\x18\x0f \x01(\x03R\aclockNs\x12\x12\n" +
 	"\x04boot\x18\x10 \x01(\tR\x04boot\x123\n" +
 	"\x15unreachable_neighbour\x18\x14 \x01(\tR\x14unreachableNeighbour\x12(\n" +
@@ -2845,12 +2982,13 @@ const file_relay_proto_rawDesc = "" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\":\n" +
 	"\x06Claims\x12\x18\n" +
 	"\abuckets\x18\x01 \x03(\rR\abuckets\x12\x16\n" +
-	"\x06epochs\x18\x02 \x03(\rR\x06epochs\"\x98\x01\n" +
+	"\x06epochs\x18\x02 \x03(\rR\x06epochs\"\xc9\x01\n" +
 	"\x05Offer\x12+\n" +
 	"\x06claims\x18\x01 \x01(\v2\x13.relay.fleet.ClaimsR\x06claims\x12\x1b\n" +
 	"\tfollow_up\x18\x02 \x01(\bR\bfollowUp\x12+\n" +
 	"\x06demand\x18\x03 \x03(\v2\x13.relay.fleet.DemandR\x06demand\x12\x18\n" +
-	"\apatient\x18\x04 \x01(\bR\apatient\"X\n" +
+	"\apatient\x18\x04 \x01(\bR\apatient\x12/\n" +
+	"\bservices\x18\x05 \x03(\v2\x13.relay.fleet.DemandR\bservices\"X\n" +
 	"\x06Demand\x12\x12\n" +
 	"\x04port\x18\x01 \x01(\rR\x04port\x12\x14\n" +
 	"\x05conns\x18\x02 \x01(\rR\x05conns\x12\x10\n" +
@@ -2924,11 +3062,11 @@ const file_relay_proto_rawDesc = "" +
 	"\aIntents\x12)\n" +
 	"\x06target\x18\x01 \x01(\v2\x11.relay.fleet.PeerR\x06target\x12+\n" +
 	"\x06claims\x18\x02 \x01(\v2\x13.relay.fleet.ClaimsR\x06claims\x12\x1c\n" +
-	"\tcommitted\x18\x03 \x01(\bR\tcommitted2\x8e\x04\n" +
+	"\tcommitted\x18\x03 \x01(\bR\tcommitted2\x95\x04\n" +
 	"\x05Agent\x126\n" +
 	"\aDeliver\x12\x15.relay.fleet.Envelope\x1a\x12.relay.fleet.Empty(\x01\x128\n" +
-	"\x06Status\x12\x12.relay.fleet.Empty\x1a\x1a.relay.fleet.GatewayStatus\x127\n" +
-	"\x05Probe\x12\x12.relay.fleet.Empty\x1a\x1a.relay.fleet.GatewayStatus\x12;\n" +
+	"\x06Status\x12\x12.relay.fleet.Empty\x1a\x1a.relay.fleet.GatewayStatus\x12>\n" +
+	"\x05Probe\x12\x19.relay.fleet.ProbeRequest\x1a\x1a.relay.fleet.GatewayStatus\x12;\n" +
 	"\x05Drain\x12\x19.relay.fleet.DrainRequest\x1a\x15.relay.fleet.Progress0\x01\x129\n" +
 	"\x04Move\x12\x18.relay.fleet.MoveRequest\x1a\x15.relay.fleet.Progress0\x01\x121\n" +
 	"\aUndrain\x12\x12.relay.fleet.Empty\x1a\x12.relay.fleet.Empty\x123\n" +
@@ -2952,7 +3090,7 @@ func file_relay_proto_rawDescGZIP() []byte {
 }
 
 var file_relay_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_relay_proto_goTypes = []any{
 	(Reason_Code)(0),      // 0: relay.fleet.Reason.Code
 	(Progress_Phase)(0),   // 1: relay.fleet.Progress.Phase
@@ -2962,113 +3100,119 @@ var file_relay_proto_goTypes = []any{
 	(*Build)(nil),         // 5: relay.fleet.Build
 	(*Versions)(nil),      // 6: relay.fleet.Versions
 	(*LeaveRequest)(nil),  // 7: relay.fleet.LeaveRequest
-	(*GatewayStatus)(nil), // 8: relay.fleet.GatewayStatus
-	(*DrainRequest)(nil),  // 9: relay.fleet.DrainRequest
-	(*DryRunReport)(nil),  // 10: relay.fleet.DryRunReport
-	(*Blocker)(nil),       // 11: relay.fleet.Blocker
-	(*WhereRequest)(nil),  // 12: relay.fleet.WhereRequest
-	(*FlowState)(nil),     // 13: relay.fleet.FlowState
-	(*MoveRequest)(nil),   // 14: relay.fleet.MoveRequest
-	(*Progress)(nil),      // 15: relay.fleet.Progress
-	(*Envelope)(nil),      // 16: relay.fleet.Envelope
-	(*Peer)(nil),          // 17: relay.fleet.Peer
-	(*Claims)(nil),        // 18: relay.fleet.Claims
-	(*Offer)(nil),         // 19: relay.fleet.Offer
-	(*Demand)(nil),        // 20: relay.fleet.Demand
-	(*Refuse)(nil),        // 21: relay.fleet.Refuse
-	(*Prepare)(nil),       // 22: relay.fleet.Prepare
-	(*Conn)(nil),          // 23: relay.fleet.Conn
-	(*Straggler)(nil),     // 24: relay.fleet.Straggler
-	(*Quiet)(nil),         // 25: relay.fleet.Quiet
-	(*List)(nil),          // 26: relay.fleet.List
-	(*Held)(nil),          // 27: relay.fleet.Held
-	(*HeldFlow)(nil),      // 28: relay.fleet.HeldFlow
-	(*Ended)(nil),         // 29: relay.fleet.Ended
-	(*Vote)(nil),          // 30: relay.fleet.Vote
-	(*Refusal)(nil),       // 31: relay.fleet.Refusal
-	(*Frozen)(nil),        // 32: relay.fleet.Frozen
-	(*Ticket)(nil),        // 33: relay.fleet.Ticket
-	(*Holdings)(nil),      // 34: relay.fleet.Holdings
-	(*Change)(nil),        // 35: relay.fleet.Change
-	(*Intents)(nil),       // 36: relay.fleet.Intents
-	nil,                   // 37: relay.fleet.GatewayStatus.CountersEntry
-	nil,                   // 38: relay.fleet.GatewayStatus.RoomEntry
+	(*ProbeRequest)(nil),  // 8: relay.fleet.ProbeRequest
+	(*Fitness)(nil),       // 9: relay.fleet.Fitness
+	(*GatewayStatus)(nil), // 10: relay.fleet.GatewayStatus
+	(*DrainRequest)(nil),  // 11: relay.fleet.DrainRequest
+	(*DryRunReport)(nil),  // 12: relay.fleet.DryRunReport
+	(*Blocker)(nil),       // 13: relay.fleet.Blocker
+	(*WhereRequest)(nil),  // 14: relay.fleet.WhereRequest
+	(*FlowState)(nil),     // 15: relay.fleet.FlowState
+	(*MoveRequest)(nil),   // 16: relay.fleet.MoveRequest
+	(*Progress)(nil),      // 17: relay.fleet.Progress
+	(*Envelope)(nil),      // 18: relay.fleet.Envelope
+	(*Peer)(nil),          // 19: relay.fleet.Peer
+	(*Claims)(nil),        // 20: relay.fleet.Claims
+	(*Offer)(nil),         // 21: relay.fleet.Offer
+	(*Demand)(nil),        // 22: relay.fleet.Demand
+	(*Refuse)(nil),        // 23: relay.fleet.Refuse
+	(*Prepare)(nil),       // 24: relay.fleet.Prepare
+	(*Conn)(nil),          // 25: relay.fleet.Conn
+	(*Straggler)(nil),     // 26: relay.fleet.Straggler
+	(*Quiet)(nil),         // 27: relay.fleet.Quiet
+	(*List)(nil),          // 28: relay.fleet.List
+	(*Held)(nil),          // 29: relay.fleet.Held
+	(*HeldFlow)(nil),      // 30: relay.fleet.HeldFlow
+	(*Ended)(nil),         // 31: relay.fleet.Ended
+	(*Vote)(nil),          // 32: relay.fleet.Vote
+	(*Refusal)(nil),       // 33: relay.fleet.Refusal
+	(*Frozen)(nil),        // 34: relay.fleet.Frozen
+	(*Ticket)(nil),        // 35: relay.fleet.Ticket
+	(*Holdings)(nil),      // 36: relay.fleet.Holdings
+	(*Change)(nil),        // 37: relay.fleet.Change
+	(*Intents)(nil),       // 38: relay.fleet.Intents
+	nil,                   // 39: relay.fleet.GatewayStatus.CountersEntry
+	nil,                   // 40: relay.fleet.GatewayStatus.RoomEntry
 }
 var file_relay_proto_depIdxs = []int32{
 	0,  // 0: relay.fleet.Reason.code:type_name -> relay.fleet.Reason.Code
 	5,  // 1: relay.fleet.FrontStatus.build:type_name -> relay.fleet.Build
 	6,  // 2: relay.fleet.Build.newest:type_name -> relay.fleet.Versions
 	6,  // 3: relay.fleet.Build.pinned:type_name -> relay.fleet.Versions
-	17, // 4: relay.fleet.GatewayStatus.peer:type_name -> relay.fleet.Peer
-	3,  // 5: relay.fleet.GatewayStatus.closed:type_name -> relay.fleet.Reason
-	37, // 6: relay.fleet.GatewayStatus.counters:type_name -> relay.fleet.GatewayStatus.CountersEntry
-	38, // 7: relay.fleet.GatewayStatus.room:type_name -> relay.fleet.GatewayStatus.RoomEntry
-	5,  // 8: relay.fleet.GatewayStatus.build:type_name -> relay.fleet.Build
-	11, // 9: relay.fleet.DryRunReport.blockers:type_name -> relay.fleet.Blocker
-	3,  // 10: relay.fleet.FlowState.stays_because:type_name -> relay.fleet.Reason
-	1,  // 11: relay.fleet.Progress.phase:type_name -> relay.fleet.Progress.Phase
-	3,  // 12: relay.fleet.Progress.waiting_for:type_name -> relay.fleet.Reason
-	3,  // 13: relay.fleet.Progress.passed_over:type_name -> relay.fleet.Reason
-	17, // 14: relay.fleet.Envelope.from:type_name -> relay.fleet.Peer
-	17, // 15: relay.fleet.Envelope.to:type_name -> relay.fleet.Peer
-	19, // 16: relay.fleet.Envelope.offer:type_name -> relay.fleet.Offer
-	21, // 17: relay.fleet.Envelope.refuse:type_name -> relay.fleet.Refuse
-	22, // 18: relay.fleet.Envelope.prepare:type_name -> relay.fleet.Prepare
-	30, // 19: relay.fleet.Envelope.vote:type_name -> relay.fleet.Vote
-	2,  // 20: relay.fleet.Envelope.ack:type_name -> relay.fleet.Empty
-	2,  // 21: relay.fleet.Envelope.query:type_name -> relay.fleet.Empty
-	18, // 22: relay.fleet.Envelope.recall:type_name -> relay.fleet.Claims
-	26, // 23: relay.fleet.Envelope.list:type_name -> relay.fleet.List
-	27, // 24: relay.fleet.Envelope.held:type_name -> relay.fleet.Held
-	18, // 25: relay.fleet.Offer.claims:type_name -> relay.fleet.Claims
-	20, // 26: relay.fleet.Offer.demand:type_name -> relay.fleet.Demand
-	3,  // 27: relay.fleet.Refuse.reason:type_name -> relay.fleet.Reason
-	23, // 28: relay.fleet.Prepare.conns:type_name -> relay.fleet.Conn
-	24, // 29: relay.fleet.Prepare.stragglers:type_name -> relay.fleet.Straggler
-	29, // 30: relay.fleet.Prepare.ended:type_name -> relay.fleet.Ended
-	25, // 31: relay.fleet.Prepare.quiet:type_name -> relay.fleet.Quiet
-	17, // 32: relay.fleet.Quiet.holders:type_name -> relay.fleet.Peer
-	18, // 33: relay.fleet.List.claim:type_name -> relay.fleet.Claims
-	18, // 34: relay.fleet.Held.claim:type_name -> relay.fleet.Claims
-	28, // 35: relay.fleet.Held.flows:type_name -> relay.fleet.HeldFlow
-	31, // 36: relay.fleet.Vote.refused:type_name -> relay.fleet.Refusal
-	3,  // 37: relay.fleet.Refusal.reason:type_name -> relay.fleet.Reason
-	17, // 38: relay.fleet.Holdings.owner:type_name -> relay.fleet.Peer
-	18, // 39: relay.fleet.Holdings.claims:type_name -> relay.fleet.Claims
-	36, // 40: relay.fleet.Holdings.intents:type_name -> relay.fleet.Intents
-	18, // 41: relay.fleet.Holdings.expected:type_name -> relay.fleet.Claims
-	18, // 42: relay.fleet.Holdings.inherited:type_name -> relay.fleet.Claims
-	34, // 43: relay.fleet.Change.removed:type_name -> relay.fleet.Holdings
-	34, // 44: relay.fleet.Change.added:type_name -> relay.fleet.Holdings
-	17, // 45: relay.fleet.Intents.target:type_name -> relay.fleet.Peer
-	18, // 46: relay.fleet.Intents.claims:type_name -> relay.fleet.Claims
-	16, // 47: relay.fleet.Agent.Deliver:input_type -> relay.fleet.Envelope
-	2,  // 48: relay.fleet.Agent.Status:input_type -> relay.fleet.Empty
-	2,  // 49: relay.fleet.Agent.Probe:input_type -> relay.fleet.Empty
-	9,  // 50: relay.fleet.Agent.Drain:input_type -> relay.fleet.DrainRequest
-	14, // 51: relay.fleet.Agent.Move:input_type -> relay.fleet.MoveRequest
-	2,  // 52: relay.fleet.Agent.Undrain:input_type -> relay.fleet.Empty
-	2,  // 53: relay.fleet.Agent.Cancel:input_type -> relay.fleet.Empty
-	9,  // 54: relay.fleet.Agent.DryRun:input_type -> relay.fleet.DrainRequest
-	12, // 55: relay.fleet.Agent.Where:input_type -> relay.fleet.WhereRequest
-	2,  // 56: relay.fleet.Front.Status:input_type -> relay.fleet.Empty
-	7,  // 57: relay.fleet.Front.Leave:input_type -> relay.fleet.LeaveRequest
-	2,  // 58: relay.fleet.Agent.Deliver:output_type -> relay.fleet.Empty
-	8,  // 59: relay.fleet.Agent.Status:output_type -> relay.fleet.GatewayStatus
-	8,  // 60: relay.fleet.Agent.Probe:output_type -> relay.fleet.GatewayStatus
-	15, // 61: relay.fleet.Agent.Drain:output_type -> relay.fleet.Progress
-	15, // 62: relay.fleet.Agent.Move:output_type -> relay.fleet.Progress
-	2,  // 63: relay.fleet.Agent.Undrain:output_type -> relay.fleet.Empty
-	15, // 64: relay.fleet.Agent.Cancel:output_type -> relay.fleet.Progress
-	10, // 65: relay.fleet.Agent.DryRun:output_type -> relay.fleet.DryRunReport
-	13, // 66: relay.fleet.Agent.Where:output_type -> relay.fleet.FlowState
-	4,  // 67: relay.fleet.Front.Status:output_type -> relay.fleet.FrontStatus
-	4,  // 68: relay.fleet.Front.Leave:output_type -> relay.fleet.FrontStatus
-	58, // [58:69] is the sub-list for method output_type
-	47, // [47:58] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	22, // 4: relay.fleet.ProbeRequest.services:type_name -> relay.fleet.Demand
+	3,  // 5: relay.fleet.Fitness.trouble:type_name -> relay.fleet.Reason
+	19, // 6: relay.fleet.GatewayStatus.peer:type_name -> relay.fleet.Peer
+	3,  // 7: relay.fleet.GatewayStatus.closed:type_name -> relay.fleet.Reason
+	39, // 8: relay.fleet.GatewayStatus.counters:type_name -> relay.fleet.GatewayStatus.CountersEntry
+	40, // 9: relay.fleet.GatewayStatus.room:type_name -> relay.fleet.GatewayStatus.RoomEntry
+	9,  // 10: relay.fleet.GatewayStatus.fitness:type_name -> relay.fleet.Fitness
+	5,  // 11: relay.fleet.GatewayStatus.build:type_name -> relay.fleet.Build
+	13, // 12: relay.fleet.DryRunReport.blockers:type_name -> relay.fleet.Blocker
+	3,  // 13: relay.fleet.FlowState.stays_because:type_name -> relay.fleet.Reason
+	1,  // 14: relay.fleet.Progress.phase:type_name -> relay.fleet.Progress.Phase
+	3,  // 15: relay.fleet.Progress.waiting_for:type_name -> relay.fleet.Reason
+	3,  // 16: relay.fleet.Progress.passed_over:type_name -> relay.fleet.Reason
+	19, // 17: relay.fleet.Envelope.from:type_name -> relay.fleet.Peer
+	19, // 18: relay.fleet.Envelope.to:type_name -> relay.fleet.Peer
+	21, // 19: relay.fleet.Envelope.offer:type_name -> relay.fleet.Offer
+	23, // 20: relay.fleet.Envelope.refuse:type_name -> relay.fleet.Refuse
+	24, // 21: relay.fleet.Envelope.prepare:type_name -> relay.fleet.Prepare
+	32, // 22: relay.fleet.Envelope.vote:type_name -> relay.fleet.Vote
+	2,  // 23: relay.fleet.Envelope.ack:type_name -> relay.fleet.Empty
+	2,  // 24: relay.fleet.Envelope.query:type_name -> relay.fleet.Empty
+	20, // 25: relay.fleet.Envelope.recall:type_name -> relay.fleet.Claims
+	28, // 26: relay.fleet.Envelope.list:type_name -> relay.fleet.List
+	29, // 27: relay.fleet.Envelope.held:type_name -> relay.fleet.Held
+	20, // 28: relay.fleet.Offer.claims:type_name -> relay.fleet.Claims
+	22, // 29: relay.fleet.Offer.demand:type_name -> relay.fleet.Demand
+	22, // 30: relay.fleet.Offer.services:type_name -> relay.fleet.Demand
+	3,  // 31: relay.fleet.Refuse.reason:type_name -> relay.fleet.Reason
+	25, // 32: relay.fleet.Prepare.conns:type_name -> relay.fleet.Conn
+	26, // 33: relay.fleet.Prepare.stragglers:type_name -> relay.fleet.Straggler
+	31, // 34: relay.fleet.Prepare.ended:type_name -> relay.fleet.Ended
+	27, // 35: relay.fleet.Prepare.quiet:type_name -> relay.fleet.Quiet
+	19, // 36: relay.fleet.Quiet.holders:type_name -> relay.fleet.Peer
+	20, // 37: relay.fleet.List.claim:type_name -> relay.fleet.Claims
+	20, // 38: relay.fleet.Held.claim:type_name -> relay.fleet.Claims
+	30, // 39: relay.fleet.Held.flows:type_name -> relay.fleet.HeldFlow
+	33, // 40: relay.fleet.Vote.refused:type_name -> relay.fleet.Refusal
+	3,  // 41: relay.fleet.Refusal.reason:type_name -> relay.fleet.Reason
+	19, // 42: relay.fleet.Holdings.owner:type_name -> relay.fleet.Peer
+	20, // 43: relay.fleet.Holdings.claims:type_name -> relay.fleet.Claims
+	38, // 44: relay.fleet.Holdings.intents:type_name -> relay.fleet.Intents
+	20, // 45: relay.fleet.Holdings.expected:type_name -> relay.fleet.Claims
+	20, // 46: relay.fleet.Holdings.inherited:type_name -> relay.fleet.Claims
+	36, // 47: relay.fleet.Change.removed:type_name -> relay.fleet.Holdings
+	36, // 48: relay.fleet.Change.added:type_name -> relay.fleet.Holdings
+	19, // 49: relay.fleet.Intents.target:type_name -> relay.fleet.Peer
+	20, // 50: relay.fleet.Intents.claims:type_name -> relay.fleet.Claims
+	18, // 51: relay.fleet.Agent.Deliver:input_type -> relay.fleet.Envelope
+	2,  // 52: relay.fleet.Agent.Status:input_type -> relay.fleet.Empty
+	8,  // 53: relay.fleet.Agent.Probe:input_type -> relay.fleet.ProbeRequest
+	11, // 54: relay.fleet.Agent.Drain:input_type -> relay.fleet.DrainRequest
+	16, // 55: relay.fleet.Agent.Move:input_type -> relay.fleet.MoveRequest
+	2,  // 56: relay.fleet.Agent.Undrain:input_type -> relay.fleet.Empty
+	2,  // 57: relay.fleet.Agent.Cancel:input_type -> relay.fleet.Empty
+	11, // 58: relay.fleet.Agent.DryRun:input_type -> relay.fleet.DrainRequest
+	14, // 59: relay.fleet.Agent.Where:input_type -> relay.fleet.WhereRequest
+	2,  // 60: relay.fleet.Front.Status:input_type -> relay.fleet.Empty
+	7,  // 61: relay.fleet.Front.Leave:input_type -> relay.fleet.LeaveRequest
+	2,  // 62: relay.fleet.Agent.Deliver:output_type -> relay.fleet.Empty
+	10, // 63: relay.fleet.Agent.Status:output_type -> relay.fleet.GatewayStatus
+	10, // 64: relay.fleet.Agent.Probe:output_type -> relay.fleet.GatewayStatus
+	17, // 65: relay.fleet.Agent.Drain:output_type -> relay.fleet.Progress
+	17, // 66: relay.fleet.Agent.Move:output_type -> relay.fleet.Progress
+	2,  // 67: relay.fleet.Agent.Undrain:output_type -> relay.fleet.Empty
+	17, // 68: relay.fleet.Agent.Cancel:output_type -> relay.fleet.Progress
+	12, // 69: relay.fleet.Agent.DryRun:output_type -> relay.fleet.DryRunReport
+	15, // 70: relay.fleet.Agent.Where:output_type -> relay.fleet.FlowState
+	4,  // 71: relay.fleet.Front.Status:output_type -> relay.fleet.FrontStatus
+	4,  // 72: relay.fleet.Front.Leave:output_type -> relay.fleet.FrontStatus
+	62, // [62:73] is the sub-list for method output_type
+	51, // [51:62] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_relay_proto_init() }
@@ -3076,7 +3220,7 @@ func file_relay_proto_init() {
 	if File_relay_proto != nil {
 		return
 	}
-	file_relay_proto_msgTypes[14].OneofWrappers = []any{
+	file_relay_proto_msgTypes[16].OneofWrappers = []any{
 		(*Envelope_Offer)(nil),
 		(*Envelope_Admit)(nil),
 		(*Envelope_Refuse)(nil),
@@ -3095,7 +3239,7 @@ func file_relay_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_relay_proto_rawDesc), len(file_relay_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   37,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

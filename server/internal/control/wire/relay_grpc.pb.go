@@ -39,8 +39,8 @@ type AgentClient interface {
 	// Deliver carries messages of the handoff protocol, one way. Its answer says that all of them have arrived.
 	Deliver(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[Envelope, Empty], error)
 	Status(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*GatewayStatus, error)
-	// Probe is Status for a source that is choosing targets: the agent first checks that it can reach the store.
-	Probe(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*GatewayStatus, error)
+	// Probe is Status for a source that is choosing targets: the agent first checks that it can reach the store, and polls its workers.
+	Probe(ctx context.Context, in *ProbeRequest, opts ...grpc.CallOption) (*GatewayStatus, error)
 	// Drain and Move run in the agent, and go on if the caller leaves.
 	Drain(ctx context.Context, in *DrainRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Progress], error)
 	Move(ctx context.Context, in *MoveRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Progress], error)
@@ -85,7 +85,7 @@ func (c *agentClient) Status(ctx context.Context, in *Empty, opts ...grpc.CallOp
 	return out, nil
 }
 
-func (c *agentClient) Probe(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*GatewayStatus, error) {
+func (c *agentClient) Probe(ctx context.Context, in *ProbeRequest, opts ...grpc.CallOption) (*GatewayStatus, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(GatewayStatus)
 	err := c.cc.Invoke(ctx, Agent_Probe_FullMethodName, in, out, cOpts...)
@@ -180,8 +180,8 @@ type AgentServer interface {
 	// Deliver carries messages of the handoff protocol, one way. Its answer says that all of them have arrived.
 	Deliver(grpc.ClientStreamingServer[Envelope, Empty]) error
 	Status(context.Context, *Empty) (*GatewayStatus, error)
-	// Probe is Status for a source that is choosing targets: the agent first checks that it can reach the store.
-	Probe(context.Context, *Empty) (*GatewayStatus, error)
+	// Probe is Status for a source that is choosing targets: the agent first checks that it can reach the store, and polls its workers.
+	Probe(context.Context, *ProbeRequest) (*GatewayStatus, error)
 	// Drain and Move run in the agent, and go on if the caller leaves.
 	Drain(*DrainRequest, grpc.ServerStreamingServer[Progress]) error
 	Move(*MoveRequest, grpc.ServerStreamingServer[Progress]) error
@@ -209,7 +209,7 @@ func (UnimplementedAgentServer) Deliver(grpc.ClientStreamingServer[Envelope, Emp
 func (UnimplementedAgentServer) Status(context.Context, *Empty) (*GatewayStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method Status not implemented")
 }
-func (UnimplementedAgentServer) Probe(context.Context, *Empty) (*GatewayStatus, error) {
+func (UnimplementedAgentServer) Probe(context.Context, *ProbeRequest) (*GatewayStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method Probe not implemented")
 }
 func (UnimplementedAgentServer) Drain(*DrainRequest, grpc.ServerStreamingServer[Progress]) error {
@@ -277,7 +277,7 @@ func _Agent_Status_Handler(srv interface{}, ctx context.Context, dec func(interf
 }
 
 func _Agent_Probe_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(Empty)
+	in := new(ProbeRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -289,7 +289,7 @@ func _Agent_Probe_Handler(srv interface{}, ctx context.Context, dec func(interfa
 		FullMethod: Agent_Probe_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(AgentServer).Probe(ctx, req.(*Empty))
+		return srv.(AgentServer).Probe(ctx, req.(*ProbeRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }

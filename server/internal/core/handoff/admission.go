@@ -1,6 +1,7 @@
 package handoff
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -88,7 +89,7 @@ func (n *Node) checkOffer(from steering.Peer, o Offer) Refuse {
 			return Refuse{Reason: reason.Stale.Becausef("epoch %d of bucket %d is stale", c.Epoch, c.Bucket)}
 		}
 	}
-	return Refuse{Reason: n.shortage(o.Demand)}
+	return Refuse{Reason: cmp.Or(n.shortage(o.Demand), n.unfit(o))}
 }
 
 func sameBucket(c steering.Claim) func(steering.Claim) bool {
@@ -140,9 +141,9 @@ func (n *Node) shortage(demand []Demand) reason.Reason {
 		case workers == 0 && find(n.workers, func(w *worker) bool { return w.port == d.Port && w.stationary }) != nil:
 			return reason.NotOptedIn.Becausef("its server on port %d has not opted in to moves", d.Port)
 		case workers == 0:
-			return reason.NoWorker.Becausef("it has no worker for port %d", d.Port)
+			return noWorkerFor(d.Port)
 		case promised > room:
-			return reason.Overload.Becausef("its workers for port %d are out of descriptors", d.Port)
+			return noRoomFor(d.Port)
 		}
 	}
 	return reason.Reason{}

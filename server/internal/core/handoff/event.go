@@ -46,6 +46,9 @@ type (
 	// PollWorkers polls the workers that have not been since the last commit from here.
 	PollWorkers struct{}
 
+	// CheckWorkers polls the workers that have not answered lately, for [Node.Fitness].
+	CheckWorkers struct{}
+
 	// Retry is an operator's new command, which tries again the workers that have [Abandoned] connections.
 	Retry struct{}
 

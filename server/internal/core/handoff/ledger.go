@@ -50,6 +50,7 @@ type bucket struct {
 
 	isSplit  bool
 	aborts   int           // of its follow-ups, in a row
+	refusals refusals      // of its stragglers
 	recalled bool          // its owner wants a follow-up
 	nextTry  time.Duration // for a follow-up, a Recall or a List
 

@@ -32,6 +32,15 @@ const (
 	// hurriedSweep is the interval while more handshakes have had their time than one sweep can end.
 	hurriedSweep = 10 * time.Millisecond
 
+	// hungAfter is how long a worker may leave a question unanswered, and still be given new clients.
+	hungAfter = 500 * time.Millisecond
+	// trustedFor is how long after an answer it is not checked again.
+	trustedFor = 200 * time.Millisecond
+	// unwelcomeAfter is how long an owner must go on refusing stragglers, for a drain to look for another.
+	unwelcomeAfter = time.Second
+	// refusalMemory outlasts the pause between two tries, and a slow worker's time to adopt.
+	refusalMemory = 4 * time.Second
+
 	// staleLook is the age past which nothing is ended on the kernel's word.
 	staleLook = time.Second
 	// relinkTimeout is several of a worker's longest waits between tries for a link.

@@ -27,7 +27,8 @@ type Offer struct {
 	Claims   []steering.Claim // what the target would come to hold
 	FollowUp bool             // for the stragglers of Claims[0].Bucket, not the bucket
 	Demand   []Demand
-	Patient  bool // an earlier attempt failed, so a longer freeze is better than no move
+	Services []Demand // whose new clients come with the buckets; their Conns are zero
+	Patient  bool     // an earlier attempt failed, so a longer freeze is better than no move
 }
 
 // Demand is how many connections to one service an Offer may bring.

@@ -34,8 +34,10 @@ func addDemand(demand []Demand, e *entry) []Demand {
 
 func (w *worker) listensAt(vip netip.Addr) bool { return w.vips == nil || slices.Contains(w.vips, vip) }
 
-func (w *worker) meets(d Demand) bool {
-	return w.takes(d.Port) && (!d.VIP.IsValid() || w.listensAt(d.VIP)) && (d.User == "" || w.user == "" || d.User == w.user)
+func (w *worker) meets(d Demand) bool { return w.takes(d.Port) && w.matches(d) }
+
+func (w *worker) matches(d Demand) bool {
+	return w.port == d.Port && (!d.VIP.IsValid() || w.listensAt(d.VIP)) && (d.User == "" || w.user == "" || d.User == w.user)
 }
 
 // serves chooses as the kernel does for a new client: a listener that is bound to the VIP hides one that is not.

@@ -24,6 +24,10 @@ type slowness struct {
 	until   time.Duration
 
 	silentUntil time.Duration // it has missed an Adopt, and answered nothing since
+
+	asked        bool // by a check, and it has answered nothing since askedAt
+	askedAt      time.Duration
+	trustedUntil time.Duration
 }
 
 // overdue is a handoff that went on without the worker's answer.
@@ -44,7 +48,7 @@ func (n *Node) missed(ls loans, askedAt time.Duration) {
 }
 
 func (s *slowness) answered(handoff ID, now time.Duration) {
-	s.silentUntil = 0
+	s.silentUntil, s.asked, s.trustedUntil = 0, false, now+trustedFor
 	for _, o := range s.overdue {
 		if took := now - o.askedAt; o.handoff == handoff && took <= maxAdoptTime {
 			s.needs, s.until = max(s.need(now), took), now+slowFor

@@ -94,6 +94,9 @@ func (s *source) offer() {
 	s.sources = append(s.sources, s)
 
 	offer := Offer{FollowUp: s.followUp, Patient: s.patience > 0}
+	if !s.followUp {
+		offer.Services = s.Services()
+	}
 	for _, b := range s.parts {
 		b.busy = true
 		offer.Claims = append(offer.Claims, steering.Claim{Bucket: b.id, Epoch: b.intent.Epoch})
@@ -139,6 +142,7 @@ func (s *source) receive(m Message) {
 		offering := s.state == offering
 		s.abort(body.Reason)
 		if offering && s.followUp {
+			s.followUpRefused(body.Reason)
 			s.redirect(s.parts[0], body)
 		}
 	case Vote:
@@ -199,9 +203,12 @@ func (s *source) voted(v Vote) {
 		s.abort(reason.ConnectionsRefused.Because("the target refused every connection: " + v.Refused[0].Reason.Text))
 		return
 	}
+	if s.followUp && len(v.Refused) > 0 {
+		s.noteRefusal()
+	}
 	for _, r := range v.Refused {
 		if l := find(s.loans, func(l *loan) bool { return l.entry.flow == r.Flow }); l != nil {
-			s.leaveBehind(l, r.Reason.Code.Because("the target refused it: "+r.Reason.Text))
+			s.leaveBehind(l, refusedByTarget(r.Reason))
 		}
 	}
 	s.commit()

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
@@ -12,6 +13,20 @@ import (
 type Target struct {
 	Peer           steering.Peer
 	Conns, Buckets int
+	handoff.Fitness
+}
+
+// Take counts b as t's.
+func (t *Target) Take(b Batch) {
+	t.Conns, t.Buckets, t.Room = t.Conns+b.Conns, t.Buckets+len(b.Buckets), max(t.Room-b.Weight(), 0)
+}
+
+// suits reports whether b had better go to t than to other: to one with room for it, and then to the lighter.
+func (t Target) suits(b Batch, other Target) bool {
+	if room, others := min(t.Room, b.Weight()), min(other.Room, b.Weight()); room != others {
+		return room > others
+	}
+	return t.Conns+t.Buckets < other.Conns+other.Buckets
 }
 
 // A Batch is the buckets of one handoff.
@@ -31,7 +46,7 @@ func (b Batch) Weight() int { return b.Conns + len(b.Buckets) + b.Strays/straysP
 const straysPerConn = 8
 
 // Spread packs loads into batches of about the given weight, and gives each to
-// the target that is then the lightest. It keeps each worker's loads together,
+// the lightest target that has room. It keeps each worker's loads together,
 // because a handoff wakes each of its workers twice and waits for the slowest.
 func Spread(loads []steering.Load, targets []Target, weight int) []Batch {
 	loads = slices.Clone(loads)
@@ -51,13 +66,12 @@ func Spread(loads []steering.Load, targets []Target, weight int) []Batch {
 	for i := range batches {
 		lightest := &targets[0]
 		for j := range targets {
-			if t := &targets[j]; t.Conns+t.Buckets < lightest.Conns+lightest.Buckets {
+			if t := &targets[j]; t.suits(batches[i], *lightest) {
 				lightest = t
 			}
 		}
 		batches[i].Target = lightest.Peer
-		lightest.Conns += batches[i].Conns
-		lightest.Buckets += len(batches[i].Buckets)
+		lightest.Take(batches[i])
 	}
 	return batches
 }

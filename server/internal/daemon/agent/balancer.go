@@ -61,7 +61,8 @@ func (b *balancer) balanceOnce(ctx context.Context, m fleet.Members) {
 	b.log.Info("balancing", "connections", view.Self.Conns, "traffic", view.Self.Traffic, "targets", len(shares))
 	ctx, cancel := context.WithTimeout(ctx, balance.MoveTimeout)
 	defer cancel()
-	b.counters.add(connectionsBalanced, b.drainer.ShedIfIdle(ctx, shares).Moved)
+	p, _ := b.drainer.ShedIfIdle(ctx, "automatic balancing", shares) // it has logged any failure
+	b.counters.add(connectionsBalanced, p.Moved)
 }
 
 func (b *balancer) neighbourLoad(ctx context.Context, other fleet.Gateway) (balance.Gateway, bool) {

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -17,13 +18,17 @@ func (b *balancer) Current(context.Context, *wire.Empty) (*wire.LoadReport, erro
 	return wire.EncodeLoadReport(b.load.promised(), nil), nil
 }
 
-func (b *balancer) Reserve(_ context.Context, r *wire.Reservation) (*wire.Grant, error) {
+func (b *balancer) Reserve(ctx context.Context, r *wire.Reservation) (*wire.Grant, error) {
+	if b.load.mail.awaitFitness(ctx, nil, neighbourPatience).Checking {
+		return &wire.Grant{}, nil
+	}
 	return &wire.Grant{Granted: b.load.grant(wire.DecodeLoad(r.More), wire.DecodeLoad(r.Limit))}, nil
 }
 
-func (b *balancer) Survey(_ context.Context, r *wire.SurveyRequest) (*wire.LoadReport, error) {
+func (b *balancer) Survey(ctx context.Context, r *wire.SurveyRequest) (*wire.LoadReport, error) {
 	var buckets []balance.Bucket
 	if r.Buckets {
+		b.load.mail.awaitFitness(ctx, nil, time.Second) // moves will follow, which it must refuse if a worker is hung
 		buckets = b.load.buckets()
 	}
 	return wire.EncodeLoadReport(b.load.measured(), buckets), nil
@@ -36,4 +41,13 @@ func (b *balancer) Shed(r *wire.ShedRequest, stream grpc.ServerStreamingServer[w
 	}
 	op, err := b.drainer.Shed(stream.Context(), wire.Caller(stream.Context()), shares)
 	return report(op, err, stream)
+}
+
+func (b *balancer) PassOn(ctx context.Context, r *wire.ShedRequest) (*wire.Empty, error) {
+	shares, err := wire.DecodeShares(r, b.buckets)
+	if err != nil {
+		return nil, status.Error(codes.InvalidArgument, err.Error())
+	}
+	_, err = b.drainer.ShedIfIdle(ctx, "the drain of "+wire.Caller(ctx), shares)
+	return &wire.Empty{}, wire.EncodeFailure(err)
 }

@@ -3,6 +3,7 @@ package agent
 import (
 	"cmp"
 	"context"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 
 	"github.com/tidewater/relay/server/internal/control/store"
 	"github.com/tidewater/relay/server/internal/control/wire"
+	"github.com/tidewater/relay/server/internal/core/balance"
 	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/placement"
@@ -35,7 +37,7 @@ func (g drainGateway) State() drain.State {
 	return call(g.mail, func(l *loop) drain.State {
 		n := l.node
 		s := drain.State{
-			Status: n.Status(), LeftBehind: n.LeftBehind(),
+			Status: n.Status(), LeftBehind: n.LeftBehind(), Unwelcome: n.Unwelcome(),
 			Moved: int(g.counters[connectionsMoved].Load()), Aborted: int(g.counters[handoffsAborted].Load()),
 		}
 		s.Blockers, s.Examples = n.Blockers()
@@ -126,7 +128,7 @@ func (g drainGateway) Probe(ctx context.Context, other fleet.Gateway) (placement
 	defer cancel()
 	var s *wire.GatewayStatus
 	err := g.peers.Call(other.Addr, func(conn grpc.ClientConnInterface) (err error) {
-		s, err = wire.NewAgentClient(conn).Probe(ctx, &wire.Empty{})
+		s, err = wire.NewAgentClient(conn).Probe(ctx, wire.EncodeProbe(ask(g.mail, (*handoff.Node).Services)))
 		return err
 	})
 	switch {
@@ -137,7 +139,14 @@ func (g drainGateway) Probe(ctx context.Context, other fleet.Gateway) (placement
 	case s.Peer.GetIncarnation() != other.Incarnation:
 		return placement.Target{}, reason.Starting.Because("it has only just booted")
 	}
-	return placement.Target{Peer: other.Peer, Conns: int(s.Connections), Buckets: int(s.Buckets)}, nil
+	return placement.Target{Peer: other.Peer, Conns: int(s.Connections), Buckets: int(s.Buckets), Fitness: wire.DecodeFitness(s.Fitness)}, nil
+}
+
+func (g drainGateway) PassOn(ctx context.Context, owner netip.Addr, shares []balance.Share) error {
+	_, err := wire.CallBalancer(ctx, g.peers, owner, func(ctx context.Context, c wire.BalancerClient) (*wire.Empty, error) {
+		return c.PassOn(ctx, wire.EncodeShares(shares))
+	})
+	return err
 }
 
 func (g drainGateway) Inventory() handoff.Inventory { return ask(g.mail, (*handoff.Node).Inventory) }

@@ -55,7 +55,8 @@ func (m *loadMeter) noteReroute() { m.rerouted.Store(int64(now())) }
 
 func (m *loadMeter) measured() balance.Gateway {
 	st := ask(m.mail, (*handoff.Node).Status)
-	g := balance.Gateway{Peer: m.self, Open: !st.Closed.Given() && st.Listeners > 0 && m.gate.Leased()}
+	fit := !m.mail.fitness(ask(m.mail, (*handoff.Node).Services)).Trouble.Given()
+	g := balance.Gateway{Peer: m.self, Open: !st.Closed.Given() && fit && m.gate.Leased()}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	g.Conns = st.Connections

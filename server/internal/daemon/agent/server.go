@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/tidewater/relay/server/internal/control/pki"
 	"github.com/tidewater/relay/server/internal/control/store"
@@ -62,7 +64,12 @@ func (s *server) Status(context.Context, *wire.Empty) (*wire.GatewayStatus, erro
 }
 
 // Probe exists because a lost store takes seconds to be missed, and a drain needs less to give a gateway its share.
-func (s *server) Probe(ctx context.Context, _ *wire.Empty) (*wire.GatewayStatus, error) {
+func (s *server) Probe(ctx context.Context, r *wire.ProbeRequest) (*wire.GatewayStatus, error) {
+	services, err := wire.DecodeProbe(r)
+	if err != nil {
+		return nil, status.Error(codes.InvalidArgument, err.Error())
+	}
+	s.mail.post(handoff.CheckWorkers{})
 	// A request that is cut short counts against the store's member, so this one outlasts an impatient source.
 	ping, cancel := context.WithTimeout(context.WithoutCancel(ctx), probeTimeout*3/4)
 	defer cancel()
@@ -75,6 +82,9 @@ func (s *server) Probe(ctx context.Context, _ *wire.Empty) (*wire.GatewayStatus,
 	}
 	if err == nil && st.Closed == nil && !reached {
 		st.Closed = wire.EncodeReason(noStore)
+	}
+	if err == nil {
+		st.Fitness = wire.EncodeFitness(s.mail.fitness(services)) // without waiting, or the source would take it for unreachable
 	}
 	return st, err
 }

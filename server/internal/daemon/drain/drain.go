@@ -5,11 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/netip"
 	"time"
 
 	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/reason"
+	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
 const (
@@ -75,14 +77,14 @@ func (op *Operation) drain(ctx context.Context) error {
 func (op *Operation) empty(ctx context.Context, pace *pace) error {
 	var trouble error
 	var announced time.Time
-	watch := newWatchdog()
+	watch, detour := newWatchdog(), &detour{refusers: map[steering.Bucket][]netip.Addr{}}
 	for patience := 0; ; {
 		s := op.gateway.State()
 		if err := op.checkAbandoned(s); err != nil || s.Empty() {
 			return err
 		}
 		if watch.stalled(s.Buckets, s.Stragglers, s.Blockers[handoff.Unfinished], -s.Ended) || ctx.Err() != nil {
-			return fmt.Errorf("%w: %w", cmp.Or(context.Cause(ctx), errStalled), explain(s, trouble))
+			return fmt.Errorf("%w: %w", cmp.Or(context.Cause(ctx), errStalled), op.explain(s, trouble))
 		}
 		// No sooner, or a client that is asked to reconnect could come back here.
 		if s.Buckets == 0 && s.Stragglers > 0 && time.Since(announced) > time.Second {
@@ -95,6 +97,7 @@ func (op *Operation) empty(ctx context.Context, pace *pace) error {
 		loads := op.gateway.Loads()
 		if op.review(watch, s, trouble); len(loads) == 0 {
 			op.enter(WaitingForStragglers)
+			op.reroute(ctx, detour, s.Unwelcome)
 			sleep(ctx, 2*time.Millisecond)
 			continue
 		}

@@ -8,10 +8,12 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/netip"
 	"strings"
 	"sync"
 	"time"
 
+	"github.com/tidewater/relay/server/internal/core/balance"
 	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/placement"
@@ -39,10 +41,12 @@ type Gateway interface {
 	AwaitFronts(context.Context) error
 
 	Others(context.Context) ([]fleet.Gateway, error)
-	// Probe asks another gateway how loaded it is, or why it takes nothing.
+	// Probe asks another gateway how loaded and how fit it is, or why it takes nothing.
 	Probe(context.Context, fleet.Gateway) (placement.Target, error)
 	// Room asks another gateway how many more connections it can take on each port.
 	Room(context.Context, fleet.Gateway) (map[uint16]int, error)
+	// PassOn asks the owner of some buckets to move them.
+	PassOn(ctx context.Context, owner netip.Addr, shares []balance.Share) error
 	Inventory() handoff.Inventory
 }
 
@@ -53,6 +57,8 @@ type State struct {
 	Examples map[reason.Reason]handoff.Example // of each of those
 	// LeftBehind counts, by bucket, the stragglers that are a server's connections.
 	LeftBehind map[steering.Bucket]int
+	// Unwelcome has, by owner, the buckets whose stragglers it keeps refusing.
+	Unwelcome map[netip.Addr][]steering.Load
 	// Connections moved and handoffs aborted since the agent started.
 	Moved, Aborted int
 	// Peers names the other parties of its unfinished handoffs, if those may be waiting for them.

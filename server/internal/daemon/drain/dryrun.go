@@ -9,7 +9,6 @@ import (
 
 	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/core/handoff"
-	"github.com/tidewater/relay/server/internal/core/placement"
 )
 
 // frontsPatience is time enough for a front that has just failed to be missed.
@@ -65,11 +64,13 @@ func (f *DryRunReport) checkConnections(inv handoff.Inventory) {
 }
 
 func (f *DryRunReport) checkTargets(ctx context.Context, op *Operation, others []fleet.Gateway, inv handoff.Inventory) {
-	candidates, notServing := op.candidates(others)
-	targets, unfit := op.probe(ctx, candidates)
-	room := map[uint16]int{}
-	for _, g := range candidates {
-		if !slices.ContainsFunc(targets, func(t placement.Target) bool { return t.Peer == g.Peer }) {
+	found := op.ask(ctx, others)
+	best, _ := op.record.Choose(found.targets)
+	room, unfit, remedy := map[uint16]int{}, found.unfit, op.remedyForNowhere()
+	for _, t := range found.targets {
+		g := found.gateway(t)
+		if t.Unfit {
+			unfit, remedy = append(unfit, about(g, t.Trouble)), "start, resume or add workers on a target"
 			continue
 		}
 		theirs, err := op.gateway.Room(ctx, g)
@@ -77,14 +78,16 @@ func (f *DryRunReport) checkTargets(ctx context.Context, op *Operation, others [
 			unfit = append(unfit, about(g, err))
 			continue
 		}
-		f.Targets = append(f.Targets, g.Name)
+		if slices.Contains(best, t) {
+			f.Targets = append(f.Targets, g.Name)
+		}
 		for port, n := range theirs {
 			room[port] += n
 		}
 	}
 	slices.Sort(f.Targets)
 	if len(f.Targets) == 0 {
-		f.block(op.remedyForNowhere(), "%v", nowhere(append(unfit, notServing...)))
+		f.block(remedy, "%v", nowhere(append(unfit, found.notServing...)))
 		return
 	}
 	for _, port := range slices.Sorted(maps.Keys(inv.ByPort)) {

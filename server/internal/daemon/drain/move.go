@@ -26,7 +26,7 @@ func (op *Operation) move(ctx context.Context) error {
 			return err
 		}
 		if watch.stalled(wanted) || ctx.Err() != nil {
-			return fmt.Errorf("%w: %w", cmp.Or(context.Cause(ctx), errStalled), explain(s, trouble))
+			return fmt.Errorf("%w: %w", cmp.Or(context.Cause(ctx), errStalled), op.explain(s, trouble))
 		}
 		loads := op.gateway.Loads()
 		op.review(watch, s, trouble)

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidewater/relay/server/internal/core/placement"
 	"github.com/tidewater/relay/server/internal/core/reason"
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
@@ -30,6 +31,7 @@ type Operation struct {
 	story
 
 	bursting atomic.Bool
+	record   placement.Record // only its own goroutine writes this, and never during a probe
 
 	sent       []steering.Bucket // those that it has committed; only its own goroutine uses this
 	leftBehind atomic.Int64      // their connections that are still here, once all have gone
@@ -66,6 +68,7 @@ type Progress struct {
 
 func (op *Operation) start(d *Drainer) {
 	op.gateway, op.begun, op.done = d.gateway, time.Now(), make(chan struct{})
+	op.record = placement.Record{}
 	if !op.automatic {
 		d.gateway.Retry()
 	}

@@ -13,8 +13,12 @@ type plan struct{ shares []*share }
 type share struct {
 	target   steering.Peer
 	batches  []placement.Batch
-	failures int
+	failures int  // in a row
+	took     bool // some connections
 }
+
+// failed reports whether the target was given up on, or took nothing that it was offered.
+func (s *share) failed() bool { return s.failures >= maxFailures || s.failures > 0 && !s.took }
 
 func newPlan(batches []placement.Batch) *plan {
 	p := &plan{}
@@ -70,7 +74,7 @@ func (s *share) take(pieces int) {
 func (p *plan) report(target steering.Peer, committed bool) {
 	s := p.share(target)
 	if s.failures++; committed {
-		s.failures = 0
+		s.failures, s.took = 0, true
 	}
 }
 

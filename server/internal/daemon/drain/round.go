@@ -37,7 +37,12 @@ func (op *Operation) attempt(ctx context.Context, batches []placement.Batch, pac
 		return result{trouble: err}
 	}
 	op.enter(Moving)
-	return op.execute(ctx, newPlan(batches), pace, patience)
+	plan := newPlan(batches)
+	r := op.execute(ctx, plan, pace, patience)
+	for _, s := range plan.shares {
+		op.record.Note(s.target, s.failed())
+	}
+	return r
 }
 
 // execute owns plan and pace. The handoffs that it starts answer on a channel.
@@ -76,7 +81,9 @@ func (op *Operation) execute(ctx context.Context, plan *plan, pace *pace, patien
 			if committed && !op.isDrain {
 				op.sent = append(op.sent, o.Buckets...)
 			}
-			plan.report(o.Batch.Target, committed)
+			if !committed || o.Conns > 0 { // a target that can take no connection may still take empty buckets
+				plan.report(o.Batch.Target, committed)
+			}
 			pace.end(time.Now(), work(o.Batch), o.Frozen, committed)
 		}
 	}
@@ -106,8 +113,10 @@ func (r *result) add(b placement.Batch, d handoff.Decided) (committed bool) {
 		r.buckets += len(b.Buckets)
 		return true
 	}
+	if d.Outcome == handoff.Aborted || !r.aborted { // an abort has the more telling reason
+		r.trouble = fmt.Errorf("a handoff to %v was %s: %w", b.Target.Addr, d.Outcome, d.Reason)
+	}
 	r.aborted = r.aborted || d.Outcome == handoff.Aborted
-	r.trouble = fmt.Errorf("a handoff to %v was %s: %w", b.Target.Addr, d.Outcome, d.Reason)
 	return false
 }
 

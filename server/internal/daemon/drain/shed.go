@@ -21,21 +21,21 @@ func (d *Drainer) Shed(ctx context.Context, by string, shares []balance.Share) (
 	return d.beginMove(ctx, newShed(by, shares))
 }
 
-// ShedIfIdle is Shed for automatic balancing. It lasts no longer than ctx, gives
+// ShedIfIdle is Shed for when no operator has asked. It lasts no longer than ctx, gives
 // way to any other operation, and does nothing if one is running.
-func (d *Drainer) ShedIfIdle(ctx context.Context, shares []balance.Share) Progress {
+func (d *Drainer) ShedIfIdle(ctx context.Context, by string, shares []balance.Share) (Progress, error) {
 	d.mu.Lock()
 	if d.current != nil && !d.current.finished() {
 		d.mu.Unlock()
-		return Progress{}
+		return Progress{}, nil
 	}
-	op := newShed("automatic balancing", shares)
+	op := newShed(by, shares)
 	op.automatic, d.current = true, op
 	op.start(d)
 	d.mu.Unlock()
 	defer context.AfterFunc(ctx, func() { op.cancel(context.Cause(ctx)) })()
 	<-op.Done()
-	return op.Progress()
+	return op.Progress(), op.Err()
 }
 
 func newShed(by string, shares []balance.Share) *Operation {

@@ -21,8 +21,8 @@ const (
 	maxTargets = 16
 	// probePatience is how long a peer has that is busy, restarting, or between two members of the store.
 	probePatience = 6 * time.Second
-	// probeGrace is how long to wait for the others once one has answered.
-	probeGrace = 100 * time.Millisecond
+	// probeGrace is how long to wait for the others once one has answered, and longGrace if that one is a poor choice.
+	probeGrace, longGrace = 100 * time.Millisecond, time.Second
 )
 
 var (
@@ -41,19 +41,45 @@ func (op *Operation) awaitTargets(ctx context.Context) error {
 	}
 }
 
-// targets returns the gateways that can take buckets now.
+// targets returns the gateways that had best take buckets now.
 func (op *Operation) targets(ctx context.Context) ([]placement.Target, error) {
-	var others []fleet.Gateway
-	err := op.waitWhile(slowStore, func() (err error) { others, err = op.gateway.Others(ctx); return err })
+	found, err := op.survey(ctx)
 	if err != nil {
 		return nil, err
 	}
-	candidates, notServing := op.candidates(others)
-	targets, unfit := op.probe(ctx, candidates)
-	if op.passOver(unfit); len(targets) > 0 {
-		return targets, nil
+	best, rest := op.record.Choose(found.targets)
+	for _, t := range rest {
+		found.unfit = append(found.unfit, about(found.gateway(t), t.Objection()))
 	}
-	return nil, fmt.Errorf("%w; %s", nowhere(append(unfit, notServing...)), op.remedyForNowhere())
+	if op.passOver(found.unfit); len(best) > 0 {
+		return best, nil
+	}
+	return nil, fmt.Errorf("%w; %s", nowhere(append(found.unfit, found.notServing...)), op.remedyForNowhere())
+}
+
+// A survey is what the other gateways have said.
+type survey struct {
+	candidates        []fleet.Gateway
+	targets           []placement.Target
+	unfit, notServing []reason.Reason // why each of the rest is no target
+}
+
+func (op *Operation) survey(ctx context.Context) (s survey, err error) {
+	var others []fleet.Gateway
+	if err := op.waitWhile(slowStore, func() (err error) { others, err = op.gateway.Others(ctx); return err }); err != nil {
+		return s, err
+	}
+	return op.ask(ctx, others), nil
+}
+
+func (op *Operation) ask(ctx context.Context, others []fleet.Gateway) (s survey) {
+	s.candidates, s.notServing = op.candidates(others)
+	s.targets, s.unfit = op.probe(ctx, s.candidates)
+	return s
+}
+
+func (s survey) gateway(t placement.Target) fleet.Gateway {
+	return s.candidates[slices.IndexFunc(s.candidates, func(g fleet.Gateway) bool { return g.Peer == t.Peer })]
 }
 
 // candidates picks the gateways to ask, and says why others are not worth asking.
@@ -73,16 +99,20 @@ func (op *Operation) candidates(others []fleet.Gateway) (candidates []fleet.Gate
 	return candidates[:min(len(candidates), maxTargets)], notServing
 }
 
-func nowhere(reasons []reason.Reason) error {
+func summary(reasons []reason.Reason) string {
 	var texts []string
 	for _, why := range reasons[:min(len(reasons), 5)] {
 		texts = append(texts, why.Text)
 	}
+	return strings.Join(texts, "; ")
+}
+
+func nowhere(reasons []reason.Reason) error {
 	err := errNowhere
 	if slices.ContainsFunc(reasons, func(why reason.Reason) bool { return why.Code == reason.Unreachable }) {
 		err = errNowhereYet
 	}
-	return fmt.Errorf("%w (%s)", err, cmp.Or(strings.Join(texts, "; "), "there is no other gateway"))
+	return fmt.Errorf("%w (%s)", err, cmp.Or(summary(reasons), "there is no other gateway"))
 }
 
 func (op *Operation) remedyForNowhere() string {
@@ -96,12 +126,20 @@ func (op *Operation) remedyForNowhere() string {
 func (op *Operation) probe(ctx context.Context, gateways []fleet.Gateway) (targets []placement.Target, unfit []reason.Reason) {
 	ctx, cancel := context.WithTimeout(ctx, probePatience)
 	defer cancel()
+	soon, enough := context.WithCancel(ctx)
+	defer enough()
 	found, errs := make([]placement.Target, len(gateways)), make([]error, len(gateways))
 	var probing sync.WaitGroup
 	for i, g := range gateways {
 		probing.Go(func() {
-			if found[i], errs[i] = op.probeOne(ctx, g); errs[i] == nil {
-				time.AfterFunc(probeGrace, cancel)
+			// One that has answered is given the time that its workers have.
+			for found[i], errs[i] = op.probeOne(soon, g); found[i].Checking; found[i], errs[i] = op.probeOne(ctx, g) {
+				sleep(ctx, 10*time.Millisecond)
+			}
+			if errs[i] == nil && op.record.Rank(found[i]) == 0 {
+				time.AfterFunc(probeGrace, enough)
+			} else if errs[i] == nil {
+				time.AfterFunc(longGrace, enough)
 			}
 		})
 	}

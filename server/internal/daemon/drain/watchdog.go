@@ -92,3 +92,12 @@ func explain(s State, trouble error) error {
 	}
 	return errors.New(strings.Join(left, "; "))
 }
+
+// explain adds what was wrong with the gateways that were not tried.
+func (op *Operation) explain(s State, trouble error) error {
+	err := explain(s, trouble)
+	if passed := op.soFar().PassedOver; s.Buckets > 0 && len(passed) > 0 {
+		return fmt.Errorf("%w; it passed over others (%s)", err, summary(passed))
+	}
+	return err
+}

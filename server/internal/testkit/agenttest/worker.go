@@ -24,6 +24,7 @@ type Worker struct {
 
 // A Policy says how a Worker misbehaves. The zero Policy does all that is asked.
 type Policy struct {
+	Hung    bool          // it answers nothing
 	Keeps   string        // why it declines to yield
 	Rejects string        // why it declines to adopt
 	Delay   time.Duration // how long it takes to answer a poll
@@ -93,6 +94,12 @@ func (w *Worker) report(cookie uint64, c *conn) {
 // hear takes a message from the agent, and fd with it.
 func (w *Worker) hear(m *wl.Message, fd int) {
 	defer w.lock()()
+	if w.policy.Hung {
+		if _, lent := m.Body.(*wl.Message_Adopt); lent {
+			w.kernel.Close(fd)
+		}
+		return
+	}
 	switch body := m.Body.(type) {
 	case *wl.Message_Yield:
 		if w.policy.Late > 0 {

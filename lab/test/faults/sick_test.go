@@ -1,0 +1,45 @@
+package faults
+
+import (
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/tidewater/relay/server/lab"
+	"github.com/tidewater/relay/server/lab/test/faults/rig"
+)
+
+func echoFleet(gateways int) lab.Options {
+	return lab.Options{Gateways: gateways, Fronts: 2, Workers: 1, EchoOnly: true}
+}
+
+func TestADrainGoesRoundAGatewayWithNoWorker(t *testing.T) {
+	r := rig.Start(t, echoFleet(3))
+	r.MustRelay("drain", "gw3")
+	r.Signal("gw3", "echo", syscall.SIGKILL)
+	r.Eventually("gw3 had no worker", func() bool { return r.Gateway("gw3").Listeners == 0 })
+	r.MustRelay("undrain", "gw3")
+	conns := r.Connect(200)
+	drain := r.Relay("drain", "gw1")
+	r.ExpectEchoes(conns)
+	if given := r.Gateway("gw3").Buckets; drain.Code != 0 || given > 0 {
+		t.Errorf("gw2 had room, but the drain exited %d, and gave gw3 %d buckets", drain.Code, given)
+	}
+}
+
+func TestTheBalancerGivesAHungGatewayNothing(t *testing.T) {
+	r := rig.Start(t, echoFleet(3))
+	r.MustRelay("drain", "gw2")
+	r.MustRelay("drain", "gw3")
+	conns := r.Connect(300)
+	r.Signal("gw3", "echo", syscall.SIGSTOP)
+	r.MustRelay("undrain", "gw2")
+	r.MustRelay("undrain", "gw3")
+	r.MustRelay("balance", "on")
+	r.Eventually("the healthy gw2 was given connections", func() bool { return r.Gateway("gw2").Connections > 50 })
+	time.Sleep(2 * time.Second) // for the rest of that move
+	if given := r.Gateway("gw3").Buckets; given > 0 {
+		t.Errorf("gw3 was given %d buckets", given)
+	}
+	r.ExpectEchoes(conns)
+}

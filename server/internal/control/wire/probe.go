@@ -1,0 +1,32 @@
+package wire
+
+import (
+	"math"
+
+	"github.com/tidewater/relay/server/internal/core/handoff"
+)
+
+// EncodeProbe is the inverse of [DecodeProbe].
+func EncodeProbe(services []handoff.Demand) *ProbeRequest {
+	return &ProbeRequest{Services: each(services, encodeDemand)}
+}
+
+// DecodeProbe checks and decodes the services that a source asks about.
+func DecodeProbe(r *ProbeRequest) ([]handoff.Demand, error) {
+	d := &decoder{}
+	services := each(r.GetServices(), d.demand)
+	return services, d.result("probe")
+}
+
+// EncodeFitness is the inverse of [DecodeFitness].
+func EncodeFitness(f handoff.Fitness) *Fitness {
+	return &Fitness{Trouble: EncodeReason(f.Trouble), Unfit: f.Unfit, Room: uint32(min(f.Room, math.MaxInt32)), Checking: f.Checking}
+}
+
+// DecodeFitness takes an agent that is too old to say for fit, with room enough.
+func DecodeFitness(f *Fitness) handoff.Fitness {
+	if f == nil {
+		return handoff.Fitness{Room: math.MaxInt32}
+	}
+	return handoff.Fitness{Trouble: DecodeReason(f.Trouble), Unfit: f.Unfit, Room: int(min(f.Room, math.MaxInt32)), Checking: f.Checking}
+}

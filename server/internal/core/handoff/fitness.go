@@ -1,0 +1,124 @@
+package handoff
+
+import (
+	"cmp"
+	"net/netip"
+	"slices"
+
+	"github.com/tidewater/relay/server/internal/core/reason"
+)
+
+// A bucket brings new clients, even if it has no connection. So it goes only to a gateway
+// that has, for each service of its source's, a worker that answers and has room.
+// What the source lacks too is not asked for, so a fault that all gateways share changes nothing.
+
+// Services returns what this gateway's workers listen for, in order of port.
+func (n *Node) Services() (services []Demand) {
+	for _, w := range n.workers {
+		vips := w.vips
+		if vips == nil {
+			vips = []netip.Addr{{}}
+		}
+		for _, vip := range vips {
+			if w.listens() {
+				services = appendNew(services, Demand{Port: w.port, VIP: vip, User: w.user})
+			}
+		}
+	}
+	slices.SortStableFunc(services, func(a, b Demand) int { return cmp.Compare(a.Port, b.Port) })
+	return services
+}
+
+func (w *worker) listens() bool { return w.ready && !w.retiring }
+
+func (CheckWorkers) apply(n *Node) {
+	for _, w := range n.workers {
+		if w.listens() && !w.slowness.asked && n.now >= w.slowness.trustedUntil {
+			w.slowness.asked, w.slowness.askedAt = true, n.now
+			n.do(Poll{n.newID(), w.id})
+		}
+	}
+}
+
+func (n *Node) isHung(w *worker) bool {
+	return w.slowness.asked && n.now >= w.slowness.askedAt+hungAfter+n.leeway
+}
+
+// Fitness says how well a gateway would serve the new clients of some services.
+type Fitness struct {
+	// Trouble is what is wrong with its workers, if anything.
+	Trouble reason.Reason
+	// Unfit says that some service could not be served at all.
+	Unfit bool
+	// Room is for the service that has the least. It is zero if none was named.
+	Room int
+	// Checking says that a worker has yet to answer [CheckWorkers], and still has time.
+	Checking bool
+}
+
+// Fitness goes by the last [CheckWorkers].
+func (n *Node) Fitness(services []Demand) (f Fitness) {
+	f.Trouble = reason.NoWorker.Because("it has no worker")
+	if slices.ContainsFunc(n.workers, (*worker).listens) {
+		f.Trouble = reason.Reason{}
+	}
+	for _, w := range n.workers {
+		f.Checking = f.Checking || w.listens() && w.slowness.asked && !n.isHung(w)
+		if w.listens() && n.isHung(w) {
+			f.Trouble = w.hang()
+		}
+	}
+	for i, d := range services {
+		room, why := n.roomFor(d, false)
+		if why.Given() {
+			return Fitness{Trouble: why, Unfit: true}
+		} else if i == 0 || room < f.Room {
+			f.Room = room
+		}
+	}
+	return f
+}
+
+// unfit says why an offer's buckets may not come here. A worker that is offered connections
+// gets its chance though it seems hung: it may be only slow, and the vote will tell.
+func (n *Node) unfit(o Offer) reason.Reason {
+	for _, d := range o.Services {
+		tried := slices.ContainsFunc(o.Demand, func(other Demand) bool { return other.Port == d.Port })
+		if _, why := n.roomFor(d, tried); why.Given() {
+			return why
+		}
+	}
+	return reason.Reason{}
+}
+
+// roomFor returns how many new clients of a service could be served, or else why none could.
+func (n *Node) roomFor(d Demand, evenIfHung bool) (room int, why reason.Reason) {
+	why = cmp.Or(n.mismatch(d), noWorkerFor(d.Port))
+	for _, w := range n.workers {
+		switch {
+		case !w.listens() || !w.matches(d):
+		case n.isHung(w) && !evenIfHung:
+			why = w.hang()
+		case w.process.room <= 0:
+			why = noRoomFor(d.Port)
+		default:
+			room += w.process.room
+		}
+	}
+	if room > 0 {
+		return room, reason.Reason{}
+	}
+	return 0, why
+}
+
+func (w *worker) hang() reason.Reason {
+	return reason.NoWorker.Becausef("its server on port %d (process %d) does not answer", w.port, w.process.id)
+}
+
+func noWorkerFor(port uint16) reason.Reason {
+	return reason.NoWorker.Becausef("it has no worker for port %d", port)
+}
+
+func noRoomFor(port uint16) reason.Reason {
+	return reason.Overload.Becausef("its workers for port %d are out of descriptors", port)
+}

@@ -1,0 +1,127 @@
+package agent_test
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidewater/relay/server/internal/ops/admin"
+	"github.com/tidewater/relay/server/internal/testkit/agenttest"
+)
+
+type sickness struct {
+	strike func(*agenttest.Fleet, *agenttest.Gateway)
+	named  string
+}
+
+var sicknesses = map[string]sickness{
+	"dead": {func(f *agenttest.Fleet, g *agenttest.Gateway) {
+		g.Worker().Unlink()
+		f.Eventually(func() error {
+			if s, _ := f.Admin().Gateway(context.Background(), g.Name); s.Listeners > 0 {
+				return errors.New("its worker is still linked")
+			}
+			return nil
+		})
+	}, "no worker for port 7000"},
+	"hung": {func(_ *agenttest.Fleet, g *agenttest.Gateway) {
+		g.Worker().Follow(agenttest.Policy{Hung: true})
+	}, "does not answer"},
+}
+
+func bucketsOf(t *testing.T, f *agenttest.Fleet, name string) int {
+	t.Helper()
+	g, err := f.Admin().Gateway(t.Context(), name)
+	check(t, err)
+	return g.Buckets
+}
+
+func TestADrainGivesASickGatewayNothing(t *testing.T) {
+	for name, sick := range sicknesses {
+		t.Run(name, func(t *testing.T) {
+			f, conns := start(t, 3)
+			had := bucketsOf(t, f, "gw2")
+			sick.strike(f, f.Gateways[1])
+
+			report, err := f.Admin().DryRun(t.Context(), "gw1", nil)
+			if check(t, err); len(report.Blockers) > 0 || !slices.Equal(report.Targets, []string{"gw3"}) {
+				t.Errorf("the dry run: %+v", report)
+			}
+			check(t, f.Admin().Drain(t.Context(), "gw1", 0, ignore))
+			expectOn(f, f.Gateways[2], conns)
+			if has := bucketsOf(t, f, "gw2"); has != had {
+				t.Errorf("gw2 went from %d buckets to %d", had, has)
+			}
+		})
+	}
+}
+
+func TestEmptyBucketsStayIfTheOnlyTargetIsSick(t *testing.T) {
+	for name, sick := range sicknesses {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := agenttest.Start(t, 2)
+			sick.strike(f, f.Gateways[1])
+
+			report, err := f.Admin().DryRun(t.Context(), "gw1", nil)
+			if check(t, err); len(report.Blockers) != 1 || !strings.Contains(report.Blockers[0].What, sick.named) {
+				t.Errorf("the dry run: %+v", report)
+			}
+			if err := f.Admin().Drain(t.Context(), "gw1", 4*time.Second, ignore); err == nil || !strings.Contains(err.Error(), sick.named) {
+				t.Errorf("the drain: %v", err)
+			}
+			if has := bucketsOf(t, f, "gw1"); has != agenttest.Buckets/2 {
+				t.Errorf("gw1 is left with %d buckets", has)
+			}
+		})
+	}
+}
+
+func TestAFleetWithNoWorkersCanBeDrained(t *testing.T) {
+	t.Parallel()
+	f := agenttest.Start(t, 2)
+	for _, g := range f.Gateways {
+		sicknesses["dead"].strike(f, g)
+	}
+	check(t, f.Admin().Drain(t.Context(), "gw1", 0, ignore))
+}
+
+func TestADrainTurnsFromTheLightestTargetIfThatRejectsTheState(t *testing.T) {
+	f, _ := start(t, 3)
+	f.Gateways[2].Connect(200)
+	conns := f.Connections()
+	f.Gateways[1].Worker().Follow(agenttest.Policy{Rejects: "the state is too new"})
+	check(t, f.Admin().Drain(t.Context(), "gw1", 0, ignore))
+	expectOn(f, f.Gateways[2], conns)
+}
+
+func TestStragglersGetAnotherOwnerIfTheirsFallsSick(t *testing.T) {
+	rejects := sickness{strike: func(_ *agenttest.Fleet, g *agenttest.Gateway) {
+		g.Worker().Follow(agenttest.Policy{Rejects: "the state is too new"})
+	}}
+	for name, sick := range map[string]sickness{"dead": sicknesses["dead"], "hung": sicknesses["hung"], "rejecting": rejects} {
+		t.Run(name, func(t *testing.T) {
+			f, conns := start(t, 3)
+			gw1 := f.Gateways[0]
+			gw1.Worker().Follow(agenttest.Policy{Keeps: "a payment is under way"})
+			check(t, f.Admin().Drain(t.Context(), "gw3", 0, ignore))
+			drained := make(chan error, 1)
+			go func() { drained <- f.Admin().DrainWith(t.Context(), "gw1", admin.DrainOptions{}, ignore) }()
+			f.Eventually(func() error {
+				if bucketsOf(t, f, "gw2") < agenttest.Buckets {
+					return errors.New("gw2 has yet to get every bucket")
+				}
+				return nil
+			})
+
+			check(t, f.Admin().Undrain(t.Context(), "gw3"))
+			sick.strike(f, f.Gateways[1])
+			gw1.Worker().Follow(agenttest.Policy{})
+			check(t, <-drained)
+			expectOn(f, f.Gateways[2], conns)
+		})
+	}
+}

@@ -1,0 +1,66 @@
+package drain
+
+import (
+	"context"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/tidewater/relay/server/internal/core/balance"
+	"github.com/tidewater/relay/server/internal/core/placement"
+	"github.com/tidewater/relay/server/internal/core/steering"
+)
+
+const (
+	// passOnPatience is how long an owner has to pass buckets on, before another target is tried.
+	passOnPatience = 3 * time.Second
+	// passOnPause lets the stragglers hear of their new owner.
+	passOnPause = time.Second
+)
+
+// A detour finds other owners for the buckets whose stragglers are unwelcome.
+type detour struct {
+	// refusers never get that bucket again, or one that nobody can take would go round and round.
+	refusers map[steering.Bucket][]netip.Addr
+	next     time.Time
+}
+
+// reroute asks each owner that refuses stragglers to pass their buckets on.
+func (op *Operation) reroute(ctx context.Context, d *detour, unwelcome map[netip.Addr][]steering.Load) {
+	if len(unwelcome) == 0 || time.Now().Before(d.next) {
+		return
+	}
+	defer func() { d.next = time.Now().Add(passOnPause) }()
+	for owner, loads := range unwelcome {
+		found, _ := op.survey(ctx) // with none, the stragglers' own reason is the one to report
+		shares := d.plan(owner, loads, found.targets, op.record)
+		if len(shares) == 0 {
+			continue
+		}
+		wait, cancel := context.WithTimeout(ctx, passOnPatience)
+		err := op.gateway.PassOn(wait, owner, shares)
+		cancel()
+		op.log.Info("asked an owner that refuses stragglers to pass their buckets on", "owner", owner, "buckets", len(loads), "error", err)
+		for _, s := range shares {
+			op.record.Note(s.To, err != nil)
+		}
+	}
+}
+
+func (d *detour) plan(owner netip.Addr, loads []steering.Load, targets []placement.Target, record placement.Record) (shares []balance.Share) {
+	for _, l := range loads {
+		if !slices.Contains(d.refusers[l.Bucket], owner) {
+			d.refusers[l.Bucket] = append(d.refusers[l.Bucket], owner)
+		}
+		best, _ := record.Choose(slices.DeleteFunc(slices.Clone(targets), func(t placement.Target) bool {
+			return t.Unfit || slices.Contains(d.refusers[l.Bucket], t.Peer.Addr)
+		}))
+		if len(best) == 0 {
+			continue
+		}
+		batch := placement.Spread([]steering.Load{l}, best, grain)[0]
+		targets[slices.IndexFunc(targets, func(t placement.Target) bool { return t.Peer == batch.Target })].Take(batch)
+		shares = append(shares, balance.Share{To: batch.Target, Buckets: batch.Buckets})
+	}
+	return shares
+}
