@@ -2,7 +2,6 @@ package crash
 
 import (
 	"context"
-	"strings"
 	"testing"
 	"time"
 
@@ -14,7 +13,6 @@ import (
 // The grace period is the default, and the target stays off.
 func TestADrainOutlivesATargetThatDiesAfterACommit(t *testing.T) {
 	s := newStageWithGrace(t, 3, time.Minute)
-	bug := testkit.KnownBug(t, "H2")
 	conns := s.Connect(24)
 
 	// Nobody yields in the first handoff, so that every client is still on the source when the target dies.
@@ -30,13 +28,26 @@ func TestADrainOutlivesATargetThatDiesAfterACommit(t *testing.T) {
 	s.undrain("gw3")
 	s.ExpectEchoes(conns)
 
-	if <-done; err != nil && strings.Contains(err.Error(), "waiting for a peer") {
-		bug.Errorf("gw3 was serving, but the drain failed: %v", err)
-		return
-	}
+	<-done
 	s.Check(err)
 	s.Do("kill", s.source)
 	s.ExpectEchoes(conns)
+}
+
+// Their packets go to the dead owner until it has a successor, which takes over 6 s.
+func TestStragglersDoNotWaitForTheirDeadOwner(t *testing.T) {
+	s := newStage(t, 2)
+	bug := testkit.KnownBug(t, "H2")
+	conns := s.Connect(24)
+	defer s.set(s.source, sabotage.Order{Lose: "yield"}).Lift()
+	s.inBackground(s.startDrain)
+	s.Eventually("the buckets left", func() bool { return s.Gateway(s.source).Buckets == 0 && s.Gateway(s.target).Buckets == buckets })
+	time.Sleep(2 * time.Second) // for the fronts to learn of it
+	s.ExpectEchoes(conns)
+	s.Do("kill", s.target)
+	if errs := rig.Unanswered(conns, time.Second); len(errs) > 0 {
+		bug.Errorf("%d of %d clients of the healthy source had no answer for a second", len(errs), len(conns))
+	}
 }
 
 func TestATargetThatFailsBeforeItsVoteFreezesNoStraggler(t *testing.T) {

@@ -15,10 +15,12 @@ type Status struct {
 	Handoffs    int // unfinished, in either direction
 	// Unacknowledged counts the commits that their targets have yet to confirm.
 	Unacknowledged int
-	Listeners      int
-	Closed         reason.Reason // why it refuses buckets, if it does
-	Planned        bool          // the store has the moves of the last Intend
-	Stored         bool          // the store has the latest holdings
+	// Unheard counts the handoffs that can end only when an unheard peer returns, or is declared dead.
+	Unheard   int
+	Listeners int
+	Closed    reason.Reason // why it refuses buckets, if it does
+	Planned   bool          // the store has the moves of the last Intend
+	Stored    bool          // the store has the latest holdings
 	// Awaiting says that a worker may be about to link again. It could report a
 	// socket that the kernel has finished with, and its application has not.
 	// One that has a beacon is waited for beyond that: see [Node.Unaccounted].
@@ -70,6 +72,14 @@ func (n *Node) Status() Status {
 	for _, source := range n.sources {
 		if source.state >= committed {
 			s.Unacknowledged++
+		}
+		if source.state == committed && n.isDown(source.peer.Addr) {
+			s.Unheard++
+		}
+	}
+	for _, target := range n.targets {
+		if target.state == voted && n.isDown(target.peer.Addr) {
+			s.Unheard++
 		}
 	}
 	return s

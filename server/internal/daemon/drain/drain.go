@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/tidewater/relay/server/internal/core/failover"
 	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/reason"
@@ -19,6 +20,9 @@ const (
 	// outlasts the failover of a dead target, and a client that takes all the time
 	// allowed for its handshakes: 10 s for TCP, and 15 s for the layers above.
 	stallTimeout = 35 * time.Second
+	// deathTimeout takes its place while a handoff's other party is unheard. That one may come back and
+	// need this gateway's word, until it is declared dead. This outlasts the default grace period, and the verdicts.
+	deathTimeout = failover.DefaultGrace + 30*time.Second
 	// storeTimeout is how long it waits for the store, or for the fronts.
 	storeTimeout = 20 * time.Second
 	// lastPackets is time for what the fronts sent before they caught up.
@@ -83,7 +87,7 @@ func (op *Operation) empty(ctx context.Context, pace *pace) error {
 		if err := op.checkAbandoned(s); err != nil || s.Empty() {
 			return err
 		}
-		if watch.stalled(s.Buckets, s.Stragglers, s.Blockers[handoff.Unfinished], -s.Ended) || ctx.Err() != nil {
+		if watch.await(s.Unheard > 0); watch.stalled(s.Buckets, s.Stragglers, s.Blockers[handoff.Unfinished], -s.Ended) || ctx.Err() != nil {
 			return fmt.Errorf("%w: %w", cmp.Or(context.Cause(ctx), errStalled), op.explain(s, trouble))
 		}
 		// No sooner, or a client that is asked to reconnect could come back here.

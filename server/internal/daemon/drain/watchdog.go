@@ -16,6 +16,8 @@ import (
 type watchdog struct {
 	left  []int
 	since time.Time
+	// unheard says that the work is waiting for a gateway that may be dead.
+	unheard bool
 }
 
 func newWatchdog() *watchdog { return &watchdog{since: time.Now()} }
@@ -28,7 +30,14 @@ func (w *watchdog) stalled(left ...int) bool {
 		}
 	}
 	w.left = left
-	return w.idle() > stallTimeout
+	return w.idle() > stallTimeout && !w.unheard || w.idle() > deathTimeout
+}
+
+// await starts the clock afresh when the wait for an unheard gateway begins or ends.
+func (w *watchdog) await(unheard bool) {
+	if unheard != w.unheard {
+		w.unheard, w.since = unheard, time.Now()
+	}
 }
 
 func (w *watchdog) idle() time.Duration { return time.Since(w.since) }
@@ -82,6 +91,10 @@ func obstacles(s State, trouble error) (all []obstacle) {
 }
 
 func waitingForPeers(s State) reason.Reason {
+	if s.Unheard > 0 {
+		return reason.Busy.Becausef("check that the agent of %s runs; one that is unheard is waited for until it returns or is dead, "+
+			"so if its host is off, say so with 'relay dead'", strings.Join(s.Peers, ", "))
+	}
 	return reason.Busy.Becausef("check that the agent of %s runs, and can reach this gateway and the store", strings.Join(s.Peers, ", "))
 }
 

@@ -1,0 +1,20 @@
+# H2: a target that died in a drain failed it
+
+**How it showed.** A target lost power between a commit and its acknowledgement, and stayed off. The drain exited 1 after 35 s,
+with a healthy gateway serving. The source's stragglers in those buckets waited 7 s.
+
+**Cause.** Only an acknowledgement or a proved death ends a commit, and the drain's 35 s were shorter than the grace period.
+
+**Fix.** While a handoff's other party is unheard, a drain waits up to 90 s, and says that `relay dead` would end the wait.
+
+**Tests.** `TestADrainOutlivesATargetThatDiesAfterACommit` and `TestADrainWaitsOutTheGracePeriodOfItsTargetAndNoMore`.
+
+**Why it does not end sooner.** The target may be only cut off. A follow-up's commit is recorded nowhere but on its source, so a target
+that returned to find the source off would discard live connections. A bucket's commit is in the store, but the source's gate rebuilds
+that record from the bucket's route, which it would have to give up for its stragglers to follow the successor. That was judged from the code, and not tried.
+
+**Cost.** Such a drain takes the grace period and about 10 s more. With a grace period over about 80 s, or while no death can be declared, it still fails.
+
+**Still open: the stragglers' 7 s.** The fronts send their packets to the dead owner. It takes 3 s to be unheard, and a successor must
+then wait 3 s for its right to reset to run out. Taking the bucket back cannot beat the first 3 s, so 200 ms needs fronts that know
+where stragglers are. `TestStragglersDoNotWaitForTheirDeadOwner` shows it.

@@ -1,0 +1,51 @@
+package drain
+
+import (
+	"errors"
+	"log/slog"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tidewater/relay/server/internal/core/reason"
+	"github.com/tidewater/relay/server/internal/core/steering"
+)
+
+// A bereavedGateway has one handoff left, whose target is unheard after 3 s. Its stragglers leave a second after that is dead.
+type bereavedGateway struct {
+	Gateway
+	struck    time.Time
+	deadAfter time.Duration
+}
+
+func (g bereavedGateway) State() (s State) {
+	s.Stored = true
+	switch since := time.Since(g.struck); {
+	case since < 3*time.Second:
+		s.Handoffs, s.Stragglers, s.Peers = 1, 5, []string{"gw2"}
+	case since < g.deadAfter:
+		s.Handoffs, s.Stragglers, s.Peers, s.Unheard = 1, 5, []string{"gw2"}, 1
+	case since < g.deadAfter+time.Second:
+		s.Stragglers = 5
+	}
+	s.Blockers = map[reason.Reason]int{reason.Busy.Because("not taken yet"): s.Stragglers}
+	return s
+}
+
+func (bereavedGateway) Loads() []steering.Load { return nil }
+func (bereavedGateway) Announce()              {}
+
+func TestADrainWaitsOutTheGracePeriodOfItsTargetAndNoMore(t *testing.T) {
+	for deadAfter, want := range map[time.Duration]error{70 * time.Second: nil, time.Hour: errStalled} {
+		synctest.Test(t, func(t *testing.T) {
+			g := bereavedGateway{struck: time.Now(), deadAfter: deadAfter}
+			op := &Operation{gateway: g, isDrain: true}
+			op.logStart(slog.New(slog.DiscardHandler))
+			err := op.empty(t.Context(), nil)
+			if took := time.Since(g.struck); !errors.Is(err, want) || took > 95*time.Second || err != nil && !strings.Contains(err.Error(), "relay dead") {
+				t.Errorf("with a death after %v, it ended after %v: %v", deadAfter, took, err)
+			}
+		})
+	}
+}
