@@ -28,11 +28,11 @@ groups:
           runbook: docs/guides/runbook.md#node-not-ready
 
       - alert: RelayNoWorkers
-        expr: relay_listeners == 0 and relay_buckets > 0
+        expr: relay_listeners == 0 and relay_buckets > 0 or relay_listeners == 0 and on (instance) relay_mode{mode="serving"} == 1
         for: 30s
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} is sent new clients, and has no worker to serve them."
+          summary: "{{ $labels.instance }} is in service, and has no worker to serve clients."
           runbook: docs/guides/runbook.md#no-workers
 
       - alert: RelayLeaseLapsed

@@ -43,3 +43,19 @@ func TestTheBalancerGivesAHungGatewayNothing(t *testing.T) {
 	}
 	r.ExpectEchoes(conns)
 }
+
+func TestNewClientsAvoidAGatewayWithNoWorker(t *testing.T) {
+	r := rig.Start(t, echoFleet(3))
+	r.AwaitService()
+	had := r.Gateway("gw1").Buckets
+	r.Signal("gw1", "echo", syscall.SIGKILL)
+	time.Sleep(15 * time.Second) // as long as a dead gateway's new clients may have to wait
+	if n := r.Unserved(100, 5*time.Second); n > 0 {
+		t.Errorf("%d of 100 new clients were not served", n)
+	}
+
+	conns := r.Connect(100)
+	r.Do("restart-workers", "gw1")
+	r.Eventually("gw1 had its buckets back", func() bool { return r.Gateway("gw1").Buckets == had })
+	r.ExpectEchoes(conns)
+}

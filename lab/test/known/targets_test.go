@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"net/netip"
 	"slices"
-	"syscall"
 	"testing"
 	"time"
 
@@ -15,17 +14,6 @@ import (
 	"github.com/tidewater/relay/server/internal/core/steering"
 	"github.com/tidewater/relay/server/lab"
 )
-
-func TestNewClientsAvoidAGatewayWithNoWorker(t *testing.T) {
-	s := start(t, lab.Options{Gateways: 3, Fronts: 2})
-	bug := testkit.KnownBug(t, "H4")
-	s.AwaitService()
-	s.Signal("gw1", "echo", syscall.SIGKILL)
-	time.Sleep(successorTime)
-	if n := s.Unserved(100, answerTime); n > 0 {
-		bug.Errorf("%d of 100 new clients were not served", n)
-	}
-}
 
 func TestAFleetOutlivesThousandsOfRemovals(t *testing.T) {
 	s := start(t, lab.Options{Gateways: 2, Fronts: 1})

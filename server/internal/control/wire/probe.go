@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/tidewater/relay/server/internal/core/handoff"
+	"github.com/tidewater/relay/server/internal/core/reason"
 )
 
 // EncodeProbe is the inverse of [DecodeProbe].
@@ -23,9 +24,12 @@ func EncodeFitness(f handoff.Fitness) *Fitness {
 	return &Fitness{Trouble: EncodeReason(f.Trouble), Unfit: f.Unfit, Room: uint32(min(f.Room, math.MaxInt32)), Checking: f.Checking}
 }
 
-// DecodeFitness takes an agent that is too old to say for fit, with room enough.
-func DecodeFitness(f *Fitness) handoff.Fitness {
-	if f == nil {
+// DecodeFitness takes an agent that is too old to say for fit, with room enough, if it has any worker.
+func DecodeFitness(s *GatewayStatus) handoff.Fitness {
+	f := s.GetFitness()
+	if f == nil && s.GetListeners() == 0 {
+		return handoff.Fitness{Trouble: reason.NoWorker.Because("it has no worker")}
+	} else if f == nil {
 		return handoff.Fitness{Room: math.MaxInt32}
 	}
 	return handoff.Fitness{Trouble: DecodeReason(f.Trouble), Unfit: f.Unfit, Room: int(min(f.Room, math.MaxInt32)), Checking: f.Checking}

@@ -104,3 +104,14 @@ func (n *Node) Unfinished() (peers []netip.Addr) {
 	slices.SortFunc(peers, netip.Addr.Compare)
 	return slices.Compact(peers)
 }
+
+// Away sorts those of the buckets that this gateway forwards by where they go.
+func (n *Node) Away(ids []steering.Bucket) map[netip.Addr][]steering.Bucket {
+	away := map[netip.Addr][]steering.Bucket{}
+	for _, id := range ids {
+		if r := n.bucket(id).route; r.Kind == steering.Forward {
+			away[r.Peer] = append(away[r.Peer], id)
+		}
+	}
+	return away
+}

@@ -139,7 +139,7 @@ func (g drainGateway) Probe(ctx context.Context, other fleet.Gateway) (placement
 	case s.Peer.GetIncarnation() != other.Incarnation:
 		return placement.Target{}, reason.Starting.Because("it has only just booted")
 	}
-	return placement.Target{Peer: other.Peer, Conns: int(s.Connections), Buckets: int(s.Buckets), Fitness: wire.DecodeFitness(s.Fitness)}, nil
+	return placement.Target{Peer: other.Peer, Conns: int(s.Connections), Buckets: int(s.Buckets), Fitness: wire.DecodeFitness(s)}, nil
 }
 
 func (g drainGateway) PassOn(ctx context.Context, owner netip.Addr, shares []balance.Share) error {

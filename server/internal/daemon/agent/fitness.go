@@ -2,9 +2,12 @@ package agent
 
 import (
 	"context"
+	"net/netip"
 	"time"
 
+	"github.com/tidewater/relay/server/internal/core/balance"
 	"github.com/tidewater/relay/server/internal/core/handoff"
+	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
 // fitness polls the workers, and says what is known of them so far.
@@ -22,4 +25,21 @@ func (m mailbox) awaitFitness(ctx context.Context, services []handoff.Demand, pa
 			return f
 		}
 	}
+}
+
+func (g drainGateway) Health(check bool) (balance.Health, int) {
+	s := ask(g.mail, (*handoff.Node).Status)
+	if s.Listeners == 0 {
+		// One that has only lost its link goes on serving.
+		if len(call(g.mail, func(l *loop) []string { return l.absentWorkers(l.node.Unlinked) })) == 0 {
+			return balance.NoWorker, s.Buckets
+		}
+	} else if check && !g.mail.fitness(ask(g.mail, (*handoff.Node).Services)).Trouble.Given() {
+		return balance.Well, s.Buckets
+	}
+	return balance.Ailing, s.Buckets
+}
+
+func (g drainGateway) Away(buckets []steering.Bucket) map[netip.Addr][]steering.Bucket {
+	return call(g.mail, func(l *loop) map[netip.Addr][]steering.Bucket { return l.node.Away(buckets) })
 }

@@ -80,11 +80,17 @@ func TestEmptyBucketsStayIfTheOnlyTargetIsSick(t *testing.T) {
 	}
 }
 
-func TestAFleetWithNoWorkersCanBeDrained(t *testing.T) {
+func TestAFleetWithNoWorkersMovesNothingUntilItIsDrained(t *testing.T) {
 	t.Parallel()
 	f := agenttest.Start(t, 2)
 	for _, g := range f.Gateways {
 		sicknesses["dead"].strike(f, g)
+	}
+	time.Sleep(10 * time.Second) // by when a gateway that was alone in this would have lent its buckets
+	for _, g := range f.Gateways {
+		if strings.Contains(g.Log(), "a move began") {
+			t.Errorf("%s tried to move its buckets", g.Name)
+		}
 	}
 	check(t, f.Admin().Drain(t.Context(), "gw1", 0, ignore))
 }

@@ -11,6 +11,7 @@ import (
 	"net/netip"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewater/relay/server/internal/core/balance"
@@ -48,6 +49,11 @@ type Gateway interface {
 	// PassOn asks the owner of some buckets to move them.
 	PassOn(ctx context.Context, owner netip.Addr, shares []balance.Share) error
 	Inventory() handoff.Inventory
+
+	// Health says how its own workers are, and how many buckets it has. They are Well only if it is told to check.
+	Health(check bool) (_ balance.Health, buckets int)
+	// Away sorts those of the buckets that are elsewhere by their last known owner.
+	Away([]steering.Bucket) map[netip.Addr][]steering.Bucket
 }
 
 // State is a gateway at one moment.
@@ -77,6 +83,8 @@ type Drainer struct {
 	log     *slog.Logger
 	usual   usualTraffic
 
+	drainBegun atomic.Bool // since Lend last looked
+
 	mu      sync.Mutex
 	current *Operation
 }
@@ -92,6 +100,7 @@ func New(ctx context.Context, g Gateway, log *slog.Logger) *Drainer {
 // Within paces it and is its deadline; zero means as fast as is safe. If to
 // names any gateways, they are its only targets.
 func (d *Drainer) Drain(ctx context.Context, by string, within time.Duration, to []string) (*Operation, error) {
+	d.drainBegun.Store(true)
 	op, begun, err := d.begin(ctx, &Operation{by: by, isDrain: true, within: within, to: to})
 	if err == nil && !begun {
 		op.log.Info("the drain was asked for again, and goes on as it was", "by", by)

@@ -77,6 +77,8 @@ func (c *Client) gatewayStatus(ctx context.Context, g fleet.Gateway) GatewayStat
 	}
 	if s.Listeners == 0 && s.Buckets > 0 {
 		out.Trouble = troubles(out.Trouble, "no worker is linked to its agent, so new clients may be refused; start the application, or drain it")
+	} else if s.Listeners == 0 && s.Mode == string(fleet.Serving) {
+		out.Trouble = troubles(out.Trouble, "no worker is linked to its agent, so it is given no clients; start the application, or drain it")
 	}
 	out.Trouble = troubles(out.Trouble, clockTrouble(s.ClockNs, asked))
 	return out

@@ -1,0 +1,15 @@
+# H4: a gateway with no worker kept its new clients
+
+**How it showed.** A gateway's only worker was killed. Its share of new clients was refused for as long as anybody watched.
+
+**Cause.** Nothing acted on it.
+
+**Fix.** After 8 s with no link and no beacon, the agent moves its buckets to the gateways that a probe finds well, and asks for them back
+once it has had a worker for 3 s. Both are ordinary moves, which give way to any command. `balance.Lender` decides when. If nobody
+has a worker, nothing moves. `relay status` and `RelayNoWorkers` no longer need the gateway to have buckets.
+
+**Tests.** `TestNewClientsAvoidAGatewayWithNoWorker`, `TestAFleetWithNoWorkersMovesNothingUntilItIsDrained`, `TestALenderActsOnlyOnWhatLasts`.
+
+**Cost.** Connections that were made meanwhile move once, unasked. The list of what was lent is only in the agent's memory, so after
+its restart the gateway stays empty until a rebalance. A gateway that has lost only some services, or whose workers hang, keeps its
+buckets: giving them away would move or strand its live connections.

@@ -1,0 +1,36 @@
+package balance_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidewater/relay/server/internal/core/balance"
+)
+
+func TestALenderActsOnlyOnWhatLasts(t *testing.T) {
+	var l balance.Lender
+	for _, c := range []struct {
+		second    time.Duration
+		health    balance.Health
+		has, lent bool
+		want      balance.Step
+	}{
+		{100, balance.NoWorker, true, false, balance.Wait},
+		{105, balance.Ailing, true, false, balance.Wait}, // a restart
+		{106, balance.NoWorker, true, false, balance.Wait},
+		{113, balance.NoWorker, true, false, balance.Wait},
+		{114, balance.NoWorker, true, false, balance.Lend},
+		{115, balance.NoWorker, false, true, balance.Wait},
+		{120, balance.Well, false, true, balance.Wait},
+		{121, balance.Ailing, false, true, balance.Wait},
+		{130, balance.Ailing, false, true, balance.Wait},
+		{131, balance.Well, false, true, balance.Wait},
+		{134, balance.Well, false, true, balance.Reclaim},
+		{140, balance.Well, true, false, balance.Wait},
+		{200, balance.Well, true, true, balance.Forget},
+	} {
+		if got := l.Step(c.second*time.Second, c.health, c.has, c.lent); got != c.want {
+			t.Errorf("at %+v it said %d", c, got)
+		}
+	}
+}
