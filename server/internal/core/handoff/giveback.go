@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater/relay/server/internal/core/reason"
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
@@ -25,7 +26,7 @@ type givingBack struct {
 // wantsBack gives way to an earlier owner. If a gateway and its successor both return, the bucket is the first one's.
 func (n *Node) wantsBack(b *bucket) bool {
 	home := slices.ContainsFunc(b.keptFor, func(p steering.Peer) bool { return p.Addr == b.route.Peer })
-	return b.ceded && !home && !n.admission.Draining
+	return b.ceded && !home && !n.admission.Draining && n.admission.Closed.Code != reason.NotServing
 }
 
 func (n *Node) awaitsReturn(b *bucket) bool { return n.wantsBack(b) && n.now < b.returnedBy }
