@@ -8,7 +8,7 @@ five of the new clients. The balancer fed a hung one unasked.
 
 **Fix.**
 
-- An offer and a probe name the source's services. A target refuses buckets unless each has a worker with room that is not hung
+- An offer and a probe name the source's services. A target refuses buckets if it has none of them, or its workers for one are hung or full
   (`core/handoff/fitness.go`). Hung is a poll unanswered for 500 ms. Probes and the balancer's calls send the polls.
 - A drain ranks its targets by that and by its own failed rounds, uses the best, and plans within their room (`core/placement`).
 - If an owner refuses stragglers for a second, the drain asks it to pass their buckets on. That is an ordinary move, so the protocol is unchanged.
@@ -16,8 +16,10 @@ five of the new clients. The balancer fed a hung one unasked.
 **Tests.** `daemon/agent/sick_target_test.go`, `TestAnEmptyBucketGoesOnlyWhereItsClientsWouldBeServed`, `placement/choice_test.go`,
 and in a lab `TestADrainGoesRoundAGatewayWithNoWorker` and `TestTheBalancerGivesAHungGatewayNothing`.
 
+**What failed.** At first a target had to have every service. Then a gateway that alone ran some idle server could never be drained,
+as `TestADrainWaitsForAPausedWorkerThatSeemsIdle` showed. Now a target that lacks only some is ranked last by a drain or a move. The balancer does not ask.
+
 **Not done.** Dropping a sick target outright would fail a drain whose only target is restarting its workers, so it is only ranked last.
 A dry run cannot foresee that a worker will reject the state.
 
-**Cost.** A hung target adds half a second to each round. A gateway can no longer be drained if it alone serves some port, even with no
-connection there: stop that server first. Passing a bucket on moves the owner's own connections in it too.
+**Cost.** A hung target adds half a second to each round. Passing a bucket on moves the owner's own connections in it too.

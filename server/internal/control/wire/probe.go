@@ -21,7 +21,7 @@ func DecodeProbe(r *ProbeRequest) ([]handoff.Demand, error) {
 
 // EncodeFitness is the inverse of [DecodeFitness].
 func EncodeFitness(f handoff.Fitness) *Fitness {
-	return &Fitness{Trouble: EncodeReason(f.Trouble), Unfit: f.Unfit, Room: uint32(min(f.Room, math.MaxInt32)), Checking: f.Checking}
+	return &Fitness{Trouble: EncodeReason(f.Trouble), Unfit: f.Unfit, Room: uint32(min(f.Room, math.MaxInt32)), Checking: f.Checking, Unserved: uint32(f.Unserved)}
 }
 
 // DecodeFitness takes an agent that is too old to say for fit, with room enough, if it has any worker.
@@ -32,5 +32,8 @@ func DecodeFitness(s *GatewayStatus) handoff.Fitness {
 	} else if f == nil {
 		return handoff.Fitness{Room: math.MaxInt32}
 	}
-	return handoff.Fitness{Trouble: DecodeReason(f.Trouble), Unfit: f.Unfit, Room: int(min(f.Room, math.MaxInt32)), Checking: f.Checking}
+	return handoff.Fitness{
+		Trouble: DecodeReason(f.Trouble), Unfit: f.Unfit, Checking: f.Checking,
+		Room: int(min(f.Room, math.MaxInt32)), Unserved: int(min(f.Unserved, math.MaxUint16)),
+	}
 }

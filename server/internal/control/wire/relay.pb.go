@@ -620,6 +620,7 @@ type Fitness struct {
 	Unfit         bool                   `protobuf:"varint,2,opt,name=unfit,proto3" json:"unfit,omitempty"`
 	Room          uint32                 `protobuf:"varint,3,opt,name=room,proto3" json:"room,omitempty"`
 	Checking      bool                   `protobuf:"varint,4,opt,name=checking,proto3" json:"checking,omitempty"`
+	Unserved      uint32                 `protobuf:"varint,5,opt,name=unserved,proto3" json:"unserved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -680,6 +681,13 @@ func (x *Fitness) GetChecking() bool {
 		return x.Checking
 	}
 	return false
+}
+
+func (x *Fitness) GetUnserved() uint32 {
+	if x != nil {
+		return x.Unserved
+	}
+	return 0
 }
 
 type GatewayStatus struct {
@@ -2878,12 +2886,13 @@ const file_relay_proto_rawDesc = "" +
 	"generation\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\"?\n" +
 	"\fProbeRequest\x12/\n" +
-	"\bservices\x18\x01 \x03(\v2\x13.relay.fleet.DemandR\bservices\"~\n" +
+	"\bservices\x18\x01 \x03(\v2\x13.relay.fleet.DemandR\bservices\"\x9a\x01\n" +
 	"\aFitness\x12-\n" +
 	"\atrouble\x18\x01 \x01(\v2\x13.relay.fleet.ReasonR\atrouble\x12\x14\n" +
 	"\x05unfit\x18\x02 \x01(\bR\x05unfit\x12\x12\n" +
 	"\x04room\x18\x03 \x01(\rR\x04room\x12\x1a\n" +
-	"\bchecking\x18\x04 \x01(\bR\bchecking\"\xd9\x05\n" +
+	"\bchecking\x18\x04 \x01(\bR\bchecking\x12\x1a\n" +
+	"\bunserved\x18\x05 \x01(\rR\bunserved\"\xd9\x05\n" +
 	"\rGatewayStatus\x12\x12\n" +
 	"\x04mode\x18\x01 \x01(\tR\x04mode\x12%\n" +
 	"\x04peer\x18\x02 \x01(\v2\x11.relay.fleet.PeerR\x04peer\x12 \n" +

@@ -8,8 +8,9 @@ import (
 	"github.com/tidewater/relay/server/internal/core/reason"
 )
 
-// A bucket brings new clients, even if it has no connection. So it goes only to a gateway
-// that has, for each service of its source's, a worker that answers and has room.
+// A bucket brings new clients, even if it has no connection. So a gateway refuses it if its workers
+// for one of the source's services are hung or full, or if it has none of those services. One that
+// lacks only some is a drain's last choice, but is not barred: a service may run on one gateway alone.
 // What the source lacks too is not asked for, so a fault that all gateways share changes nothing.
 
 // Services returns what this gateway's workers listen for, in order of port.
@@ -46,11 +47,13 @@ func (n *Node) isHung(w *worker) bool {
 
 // Fitness says how well a gateway would serve the new clients of some services.
 type Fitness struct {
-	// Trouble is what is wrong with its workers, if anything.
+	// Trouble is the worst that is wrong with its workers, if anything.
 	Trouble reason.Reason
-	// Unfit says that some service could not be served at all.
+	// Unserved counts the services whose clients it could not serve.
+	Unserved int
+	// Unfit says that it would refuse even an empty bucket.
 	Unfit bool
-	// Room is for the service that has the least. It is zero if none was named.
+	// Room is for the service that has the least, of those that it serves.
 	Room int
 	// Checking says that a worker has yet to answer [CheckWorkers], and still has time.
 	Checking bool
@@ -58,9 +61,8 @@ type Fitness struct {
 
 // Fitness goes by the last [CheckWorkers].
 func (n *Node) Fitness(services []Demand) (f Fitness) {
-	f.Trouble = reason.NoWorker.Because("it has no worker")
-	if slices.ContainsFunc(n.workers, (*worker).listens) {
-		f.Trouble = reason.Reason{}
+	if !slices.ContainsFunc(n.workers, (*worker).listens) {
+		f.Trouble = reason.NoWorker.Because("it has no worker")
 	}
 	for _, w := range n.workers {
 		f.Checking = f.Checking || w.listens() && w.slowness.asked && !n.isHung(w)
@@ -68,13 +70,15 @@ func (n *Node) Fitness(services []Demand) (f Fitness) {
 			f.Trouble = w.hang()
 		}
 	}
-	for i, d := range services {
-		room, why := n.roomFor(d, false)
-		if why.Given() {
-			return Fitness{Trouble: why, Unfit: true}
-		} else if i == 0 || room < f.Room {
+	for _, d := range slices.Backward(services) {
+		if room, why := n.roomFor(d, false); why.Given() {
+			f.Trouble, f.Unserved = why, f.Unserved+1
+		} else if f.Room == 0 || room < f.Room {
 			f.Room = room
 		}
+	}
+	if why := n.unfit(Offer{Services: services}); why.Given() {
+		f.Trouble, f.Unfit = why, true
 	}
 	return f
 }
@@ -82,13 +86,18 @@ func (n *Node) Fitness(services []Demand) (f Fitness) {
 // unfit says why an offer's buckets may not come here. A worker that is offered connections
 // gets its chance though it seems hung: it may be only slow, and the vote will tell.
 func (n *Node) unfit(o Offer) reason.Reason {
+	hasAny := slices.ContainsFunc(o.Services, n.has)
 	for _, d := range o.Services {
 		tried := slices.ContainsFunc(o.Demand, func(other Demand) bool { return other.Port == d.Port })
-		if _, why := n.roomFor(d, tried); why.Given() {
+		if _, why := n.roomFor(d, tried); why.Given() && (n.has(d) || !hasAny) {
 			return why
 		}
 	}
 	return reason.Reason{}
+}
+
+func (n *Node) has(service Demand) bool {
+	return slices.ContainsFunc(n.workers, func(w *worker) bool { return w.listens() && w.matches(service) })
 }
 
 // roomFor returns how many new clients of a service could be served, or else why none could.

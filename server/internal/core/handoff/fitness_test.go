@@ -34,7 +34,7 @@ func TestAnEmptyBucketGoesOnlyWhereItsClientsWouldBeServed(t *testing.T) {
 	} {
 		n := newNode(0)
 		c.setUp(n)
-		o := Offer{Claims: []steering.Claim{{Epoch: 2}}, Services: []Demand{{Port: vip.Port()}, {Port: port, User: "app"}}}
+		o := Offer{Claims: []steering.Claim{{Epoch: 2}}, Services: []Demand{{Port: port, User: "app"}}}
 		actions := n.Step(time.Second, Message{From: there, To: here, ID: 1, Body: o})
 		refuse, refused := actions[len(actions)-1].(Message).Body.(Refuse)
 		if refused != (c.refusal != "") || !strings.Contains(refuse.Reason.Text, c.refusal) {
@@ -43,5 +43,17 @@ func TestAnEmptyBucketGoesOnlyWhereItsClientsWouldBeServed(t *testing.T) {
 		if f := n.Fitness(o.Services); f.Unfit != refused || f.Trouble != refuse.Reason || f.Checking || !refused && f.Room != 5 {
 			t.Errorf("%s: a probe would say %+v", name, f)
 		}
+	}
+}
+
+func TestAGatewayThatLacksOneServiceOfTwoIsTroubledButNotUnfit(t *testing.T) {
+	n, services := newNode(0), []Demand{{Port: vip.Port()}, {Port: 7001}}
+	if f := n.Fitness(services); f.Unfit || f.Unserved != 1 || f.Trouble != noWorkerFor(7001) {
+		t.Errorf("with no worker for one: %+v", f)
+	}
+	n.Step(0, Joined{Worker: 2, Process: 22, Port: 7001})
+	n.Step(0, Ready{Worker: 2})
+	if f := n.Fitness(services); !f.Unfit || f.Trouble != noRoomFor(7001) {
+		t.Errorf("with a full worker for one: %+v", f)
 	}
 }

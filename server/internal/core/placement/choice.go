@@ -13,7 +13,8 @@ type Record map[steering.Peer]int
 const (
 	// roundsForgiven is how many rounds a target may fail and lose no rank. A busy moment can spoil one.
 	roundsForgiven = 1
-	// troubleRank is added for a target that says what is wrong with it, and again if that makes it unfit.
+	// troubleRank is added for a target that says what is wrong with it, again for each service
+	// that it could not serve, and again if it is unfit.
 	troubleRank = 2
 )
 
@@ -28,7 +29,7 @@ func (r Record) Note(target steering.Peer, failed bool) {
 func (r Record) Rank(t Target) int {
 	rank := r[t.Peer] / (roundsForgiven + 1)
 	if t.Trouble.Given() {
-		rank += troubleRank
+		rank += troubleRank * (1 + t.Unserved)
 	}
 	if t.Unfit {
 		rank += troubleRank
