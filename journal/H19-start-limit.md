@@ -7,3 +7,5 @@
 **Test.** `TestSystemdNeverGivesUpOnAProxy` reads the units; no test runs them under systemd.
 
 **Cost.** A proxy that crashes is back after 1 s, not 100 ms.
+
+**Review.** `systemd-analyze verify` finds no bad setting in the log's unit. The one other unit that restarts and keeps the limit, `relay-echo@`, needs no network to start.

@@ -10,3 +10,5 @@ a hole within a page, which the old one crossed.
 **Tests.** `TestSubscribersShareOneReadingOfTheArchive`, `TestAHoleInAPageIsNotCrossed`.
 
 **Cost.** Each page costs two more round trips, to check that the log is still the same.
+
+**Review.** Both reproductions hold, and so do 20,000 runs of the randomized test of `fanout`. Nothing was found.

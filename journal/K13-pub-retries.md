@@ -10,3 +10,5 @@ has forgotten the ID by then.
 **Tests.** `TestAMoveDoesNotRestartTheRetriesOfAPub`.
 
 **Cost.** None.
+
+**Review.** With three `PUB`s, an abort and then a move, the time still travelled, and each got `ERR backbone unavailable`.

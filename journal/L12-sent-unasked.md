@@ -14,3 +14,6 @@
 **Still open.** A proxy's very first messages are sent after 200 ms, since that is how it learns whether the backend ever says to continue. A client that moves in
 now brings that knowledge, so this is left to a proxy that has only had new clients. `TestAProxysFirstMessageIsSentAgainIfItIsDroppedUnread` is expected to fail.
 Asking with `OPEN`, which may be lost, would close it; but `TestABackendThatDoesNotContinueIsAskedOnce` wants the one question to come with a message.
+
+**Review.** A message that had been withdrawn from a stuck backend, and then moved, was sent unasked by its new proxy and lost: the move no longer said that the backend
+continues. It does now (`TestAMessageThatHasWaitedInVainIsNotSentUnaskedAfterAMove`). A 103, a 504 and half a status line cost nothing.

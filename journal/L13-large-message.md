@@ -10,3 +10,5 @@ itself; before, it retried for four minutes. `CreateStream` refuses a `max_paylo
 **Tests.** `TestTheLargestPublicationIsDeliveredAndALargerOneRefused`.
 
 **Cost.** The limit is 1 KiB lower.
+
+**Review.** Messages of the largest size, most of it ID, topic or payload, behind a nearly full batch, all reached a live subscriber and a moved one, on both kinds of log.

@@ -9,3 +9,5 @@
 **Tests.** `TestAClientThatGrowsSlowDuringUnsubIsNotToldUnsubbed`, `TestASlowSubscriberStaysOwedAndSlow`.
 
 **Cost.** None.
+
+**Review.** With three moves while the `UNSUB` waited and the client grew slow, it got `ERR slow`, and no `UNSUBBED`.

@@ -9,3 +9,5 @@ name counts as a dash. A `Grip-Sig` has the claim `"use": "grip-sig"`, which the
 **Tests.** `TestAClientCannotGetRoundTheFilter`, `TestAReflectedSignatureCannotPublish`.
 
 **Cost.** No tunnels or request trailers through the proxy.
+
+**Review.** Repeated, folded and oddly punctuated headers, two `Upgrade`s in either order, `Grip-Sig` in `Connection`, and a trailer were all refused or dropped.

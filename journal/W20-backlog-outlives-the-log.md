@@ -10,3 +10,5 @@ the chat then write its queue out, to travel with the connection.
 **Tests.** `TestABacklogThatTheLogHasDiscardedTravels`, `TestMessagesThatTheLogHasDiscardedMoveWithTheirClient`.
 
 **Cost.** Such a connection carries up to 4 MiB more. Others carry nothing more.
+
+**Review.** The log turned over three times behind one sleeping client, with an abort and three moves after each. It got every message.

@@ -210,7 +210,8 @@ func (s *socket) writeMessages(messages []grip.Message) (err error) {
 
 func (s *socket) Save() ([]byte, error) {
 	saved := s.stop()
-	saved.Socket, saved.Plan, saved.Continues = s.socketState, s.save(), s.proxy.continuing.Load() == continues
+	known := s.proxy.continuing.Load()
+	saved.Socket, saved.Plan, saved.Continues = s.socketState, s.save(), known == continues || known == silent
 	s.proxy.sockets.Delete(s)
 	return saved.marshal()
 }

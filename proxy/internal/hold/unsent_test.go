@@ -147,3 +147,27 @@ func TestNoMessageFollowsOneThatTheBackendMayHaveLost(t *testing.T) {
 	c.expectClose(1011, "backend failed")
 	w.expectHeard("DISCONNECT  ada")
 }
+
+func TestAMessageThatHasWaitedInVainIsNotSentUnaskedAfterAMove(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, hold.Config{Timeout: 3 * time.Second})
+	c := w.dial("")
+	c.echo("first")
+	var requests, sentUnasked atomic.Int32
+	w.intercept(func(out http.ResponseWriter, _ *http.Request) bool {
+		requests.Add(1)
+		conn, in, _ := http.NewResponseController(out).Hijack()
+		if _, err := in.Peek(1); err == nil {
+			sentUnasked.Add(1)
+		}
+		return conn.Close() == nil
+	})
+	c.send("second")
+	w.eventually(func() bool { return requests.Load() > 0 })
+	w.move() // which waits until that request has been withdrawn
+	before := requests.Load()
+	w.eventually(func() bool { return requests.Load() > before })
+	w.first.Store(nil)
+	w.equal(c.read(), "second")
+	w.equal(sentUnasked.Load(), int32(0))
+}
