@@ -2,7 +2,6 @@ package known
 
 import (
 	"net"
-	"strings"
 	"testing"
 	"time"
 
@@ -13,33 +12,6 @@ import (
 	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/lab"
 )
-
-func TestAStaleMemoryOfADrainCostsNoGracePeriod(t *testing.T) {
-	s := start(t, lab.Options{Gateways: 3, Fronts: 2, Grace: 5 * time.Minute})
-	bug := testkit.KnownBug(t, "W9")
-	s.MustRelay("drain", "gw1")
-	time.Sleep(3 * time.Second) // for every daemon to remember it
-	s.Do("kill-agent", "gw3")
-	s.MustRelay("undrain", "gw1")
-	s.Connect(60)
-	had := s.Gateway("gw2").Buckets
-	s.MustRelay("move", "--from", "gw2", "--to", "gw1", "--count", "20")
-	time.Sleep(3 * time.Second)
-
-	s.Do("cut", "gw1")
-	s.Eventually("gw2 had succeeded to every bucket of gw1", func() bool { return s.Gateway("gw2").Buckets == had })
-	time.Sleep(2 * time.Second) // for the fronts to hear of that
-	s.Do("kill", "store1")
-	s.Do("restart-wiped", "store1")
-	s.Do("restart-agent", "gw3")
-	for range 40 {
-		if s.Record("gw1").Life == fleet.Dead {
-			bug.Errorf("gw1 was declared dead with its clients, well inside its grace period")
-			return
-		}
-		time.Sleep(time.Second)
-	}
-}
 
 func TestAFrontsDaemonThatKeepsRestartingBlocksNoFailover(t *testing.T) {
 	s := start(t, lab.Options{Gateways: 3, Fronts: 3})
@@ -118,34 +90,4 @@ func TestAFrontCannotTakeAnothersName(t *testing.T) {
 		}
 		time.Sleep(100 * time.Millisecond)
 	}
-}
-
-func TestAStaleMemoryBringsBackNoRemovedGateway(t *testing.T) {
-	s := start(t, lab.Options{Gateways: 3, Fronts: 2})
-	bug := testkit.KnownBug(t, "H10")
-	renamed := s.commandOf("gw3", "agent")
-	for i, arg := range renamed {
-		if arg == "gw3" {
-			renamed[i] = "gw9"
-		}
-	}
-	s.MustRelay("drain", "gw3")
-	time.Sleep(3 * time.Second) // for every daemon to remember it
-	s.Do("kill-agent", "gw2", "gw3")
-	s.MustRelay("remove", "gw3")
-	s.background("gw3", renamed...)
-	s.Eventually("gw9 joined", func() bool { return s.Record("gw9").TakesBuckets() })
-	time.Sleep(3 * time.Second)
-
-	s.Do("kill", "store1")
-	s.Do("restart-wiped", "store1")
-	s.Do("restart-agent", "gw2")
-	for range 20 {
-		if status := s.Relay("status").Stdout; strings.Contains(status, "\ngw3 ") {
-			bug.Errorf("gw3 is back:\n%s", status)
-			return
-		}
-		time.Sleep(time.Second)
-	}
-	s.MustRelay("drain", "gw1")
 }

@@ -3,7 +3,6 @@ package store
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -15,28 +14,17 @@ import (
 // can remember that. Every front does: none passes a drain's barrier without
 // having heard that the gateway is draining.
 
-// modeOrder ends with the mode that is safest to assume.
-var modeOrder = []fleet.Mode{fleet.Serving, fleet.Draining, fleet.Drained}
-
-// keepDrained marks a missing gateway as draining or drained, though a staler memory came first.
+// keepDrained adds a memory to the records of the missing, though a staler one came first.
 func (s *Store) keepDrained(ctx context.Context, remembered fleet.Members) error {
-	for _, g := range remembered.Gateways {
-		if g.Mode == fleet.Serving {
-			continue
-		}
-		key := gatewaysPrefix + g.Name
-		resp, err := s.txn(ctx, nil, clientv3.OpGet(key))
-		if err != nil {
-			return err
-		}
-		members, err := withMembers(fleet.Members{}, results(resp, 0))
-		stored, known := members.Named(g.Name)
-		if err == nil && known && stored.Incarnation == fleet.Missing && slices.Index(modeOrder, stored.Mode) < slices.Index(modeOrder, g.Mode) {
-			stored.Mode = g.Mode
-			_, err = s.txn(ctx, []clientv3.Cmp{unchanged(key, results(resp, 0)[0].ModRevision)}, putJSON(key, stored))
-		}
-		if err != nil {
-			return err
+	stored, err := s.Members(ctx)
+	if err != nil {
+		return err
+	}
+	for _, memory := range remembered.Gateways {
+		if g, known := stored.Named(memory.Name); known && g.Recalling(memory) != g {
+			if err := s.replace(ctx, g, g.Recalling(memory)); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

@@ -46,3 +46,16 @@ func TestAGatewayThatNobodyHasRememberedYetIsNotTakenForANewOne(t *testing.T) {
 		t.Errorf("it booted %s", g.Mode)
 	}
 }
+
+func TestAGatewayIsNotSurelyDrainedIfAnyMemorySaysOtherwise(t *testing.T) {
+	e, gw1, gw2 := startFleet(t)
+	e.check(e.setMode(gw1, fleet.Drained))
+	e.check(e.setMode(gw2, fleet.Drained))
+	stale := e.memory()
+	e.check(e.setMode(gw1, fleet.Serving))
+	e.inEachOrder(stale, e.memory(), func() {
+		if g := e.members().Gateways; g[0].SurelyDrained() || !g[1].SurelyDrained() {
+			t.Errorf("only gw1 was undrained: %+v", g)
+		}
+	})
+}

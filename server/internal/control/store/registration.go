@@ -81,8 +81,16 @@ func (s *Store) Join(ctx context.Context, a JoinRequest) (*Registration, error) 
 	}
 
 	named, known := members.Named(name)
-	if here, ok := members.At(self.Addr); ok && here.Name != name {
-		return nil, fmt.Errorf("%w: %v is %s", ErrNameTaken, self.Addr, here.Name)
+	for _, here := range members.Gateways {
+		if here.Addr != self.Addr || here.Name == name {
+			continue
+		} else if here.Incarnation != fleet.Missing || named.Addr != self.Addr {
+			return nil, fmt.Errorf("%w: %v is %s", ErrNameTaken, self.Addr, here.Name)
+		}
+		// Memories have two names for this address, and the agent there knows which is right.
+		if err := t.store.ForgetMissing(ctx, here); err != nil {
+			return nil, err
+		}
 	}
 	switch {
 	case members.WasRemoved(self.Addr) && a.Remembered != nil, len(results(resp, 2)) > 0:
@@ -91,6 +99,8 @@ func (s *Store) Join(ctx context.Context, a JoinRequest) (*Registration, error) 
 		return nil, ErrRestoring // it may not be new: somebody may yet remember it as drained
 	case !known:
 		named.Mode = fleet.Serving
+	case named.Addr != self.Addr && named.Incarnation == fleet.Missing && a.Remembered != nil:
+		// A stale memory has the gateway that had this name before.
 	case named.Addr != self.Addr:
 		return nil, fmt.Errorf("%w: %s is at %v", ErrNameTaken, name, named.Addr)
 	case (named.Peer == self || a.Remembered != nil) && named.Life != fleet.Alive:

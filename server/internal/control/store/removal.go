@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 
@@ -65,7 +66,29 @@ func (s *Store) RemoveGateway(ctx context.Context, g fleet.Gateway) error {
 	}
 	_, err = s.In(resp.generation).txn(ctx, []clientv3.Cmp{unchanged(key, results(resp, 0)[0].ModRevision), free},
 		clientv3.OpDelete(key), deletePrefix(bases), deletePrefix(changes), clientv3.OpDelete(newClaimsKey(g.Addr)), putJSON(removedKey(g), g))
+	if err == nil {
+		_ = s.In(resp.generation).expireRemovals(ctx) // or the next removal will
+	}
 	return err
+}
+
+// expireRemovals unlists all but the latest, since every daemon keeps the list. The others still cannot join again.
+func (s *Store) expireRemovals(ctx context.Context) error {
+	resp, err := s.txn(ctx, nil, getPrefix(removedPrefix, clientv3.WithSort(clientv3.SortByModRevision, clientv3.SortAscend)))
+	if err != nil {
+		return err
+	}
+	kvs := results(resp, 0)
+	var ops []clientv3.Op
+	for _, kv := range kvs[:max(0, len(kvs)-fleet.MaxRemoved)] {
+		var g fleet.Gateway
+		if err := json.Unmarshal(kv.Value, &g); err != nil {
+			return err
+		}
+		key := string(kv.Key)
+		ops = append(ops, clientv3.OpTxn([]clientv3.Cmp{unchanged(key, kv.ModRevision)}, []clientv3.Op{clientv3.OpPut(deadKey(g.Peer), ""), clientv3.OpDelete(key)}, nil))
+	}
+	return s.inBatches(ctx, ops)
 }
 
 func removedKey(g fleet.Gateway) string { return removedPrefix + g.Addr.String() }

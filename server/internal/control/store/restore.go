@@ -100,10 +100,15 @@ func (s *Store) recreate(ctx context.Context, m Memory) error {
 }
 
 func (s *Store) addMissing(ctx context.Context, remembered fleet.Members, highest steering.Epoch) error {
+	removed, err := s.keepRemoved(ctx, remembered)
+	if err != nil {
+		return err
+	}
 	stored, err := s.Members(ctx)
 	if err != nil {
 		return err
 	}
+	remembered.Gateways = slices.DeleteFunc(slices.Clone(remembered.Gateways), func(g fleet.Gateway) bool { return removed.has(g.AsMissing()) })
 	floor := clientv3.OpPut(fmt.Sprintf("%s%010d", floorPrefix, min(highest+epochMargin, steering.MaxEpoch-1)), "")
 	ops := []clientv3.Op{clientv3.OpTxn([]clientv3.Cmp{unchanged(stageKey, 0)}, nil, []clientv3.Op{floor})}
 	if remembered.Rolling {
@@ -121,15 +126,12 @@ func (s *Store) addMissing(ctx context.Context, remembered fleet.Members, highes
 		}
 	}
 	for _, g := range remembered.Gateways {
-		if _, known := stored.Named(g.Name); !known && !stored.WasRemoved(g.Addr) {
-			g.Incarnation, g.Life = fleet.Missing, fleet.Alive
-			add(gatewaysPrefix+g.Name, g)
+		if _, known := stored.Named(g.Name); !known && !stored.WasRemoved(g.Addr) && !stored.JoinedAt(g) {
+			add(gatewaysPrefix+g.Name, g.AsMissing())
 		}
 	}
-	for _, batch := range batches(ops) {
-		if _, err := s.txn(ctx, nil, batch...); err != nil {
-			return err
-		}
+	if err := s.inBatches(ctx, ops); err != nil {
+		return err
 	}
 	return errors.Join(s.keepDead(ctx, remembered), s.keepDrained(ctx, remembered))
 }

@@ -4,6 +4,8 @@
 //	/relay/generation                          random; new whenever the contents were lost
 //	/relay/layout                              the fleet's Layout; written with the generation
 //	/relay/floors/EPOCH                        no claim that the store has ever lost was this high
+//	/relay/dead/ADDR/INCARNATION               it may never join again
+//	/relay/gone/ADDR/INCARNATION               nor may any memory bring it back, for it was removed
 //	/relay/steering/members/stage              after a loss: how far they are restored
 //	/relay/steering/members/balancing          present while automatic balancing is on
 //	/relay/steering/members/rolling            "yes" until a roll ends, and then empty; "lost" if its record was
@@ -43,6 +45,7 @@ const (
 	layoutKey       = root + "layout"
 	floorPrefix     = root + "floors/"
 	deadPrefix      = root + "dead/"
+	gonePrefix      = root + "gone/"
 	steeringPrefix  = root + "steering/"
 	membersPrefix   = steeringPrefix + "members/"
 	stageKey        = membersPrefix + "stage"

@@ -64,10 +64,17 @@ func NewDetector(grace time.Duration) *Detector { return &Detector{grace: rounds
 // stopped vouching for the gateways that m says are dying.
 //
 // A gateway that is missing from a wiped store holds up its restoration. So it gets
-// no grace if vacant says that this front knows it to have no clients.
+// no grace if vacant says that this front knows it to have no clients. But a drain may
+// have been undone since, so that counts only if nobody remembers otherwise, or yet may.
 func (d *Detector) Round(m fleet.Members, answers []Answer, vacant func(fleet.Gateway) bool) Hearing {
 	d.count(m, answers)
-	spent := func(g fleet.Gateway) bool { return g.Incarnation == fleet.Missing && d.silent(g) && vacant(g) }
+	awaited := slices.ContainsFunc(m.Gateways, func(g fleet.Gateway) bool {
+		return g.Incarnation == fleet.Missing && g.Life == fleet.Alive && g.Mode != fleet.Drained
+	})
+	spent := func(g fleet.Gateway) bool {
+		doubtful := g.Mode == fleet.Drained && (g.Disputed || awaited)
+		return g.Incarnation == fleet.Missing && d.silent(g) && !doubtful && vacant(g)
+	}
 	h := Hearing{Welcome: true, Many: TooMany(m, func(g fleet.Gateway) bool { return d.silent(g) && !spent(g) })}
 	// One that has only just come to its notice may turn out to be silent too.
 	unsure := TooMany(m, func(g fleet.Gateway) bool { return (d.silent(g) || !d.gates[g.Peer].everAnswered) && !spent(g) })
@@ -149,7 +156,7 @@ func (h *Hearing) note(g fleet.Gateway, state gate, overdue bool) {
 func TooMany(m fleet.Members, unheard func(fleet.Gateway) bool) bool {
 	var all, lost int
 	for _, g := range m.Gateways {
-		if g.Life == fleet.Alive && g.Mode != fleet.Drained && g.Incarnation != fleet.NeverBooted {
+		if g.Life == fleet.Alive && !g.SurelyDrained() && g.Incarnation != fleet.NeverBooted {
 			if all++; unheard(g) {
 				lost++
 			}

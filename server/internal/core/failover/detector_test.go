@@ -250,3 +250,25 @@ func TestWelcome(t *testing.T) {
 		}
 	}
 }
+
+func TestAMemoryOfADrainCostsNoGracePeriodWhileItIsInDoubt(t *testing.T) {
+	start := func() *site {
+		s := newSite(t)
+		s.Gateways[0].Incarnation, s.Gateways[0].Mode, s.vacant, s.off = fleet.Missing, fleet.Drained, true, []int{1}
+		return s
+	}
+	s := start()
+	s.Gateways[0].Disputed = true
+	s.after(grace, "unheard")
+	s.after(grace, "dead")
+
+	s = start()
+	s.Gateways[1].Incarnation = fleet.Missing // its agent has yet to say what it remembers
+	s.after(grace/2, "unheard")
+	s.Gateways[1].Peer = gw(2)
+	s.after(time.Second, "dying")
+
+	s = start()
+	s.Gateways[0].Disputed, s.off = true, []int{1, 2} // which are too many
+	s.after(time.Hour, "unheard")
+}

@@ -51,6 +51,10 @@ type Gateway struct {
 	// Bypassed is not zero once others may inherit what was on its way to it, since its
 	// agent was away. It is different each time, and is set and cleared with Returning.
 	Bypassed int64 `json:",omitempty"`
+	// Disputed says of a missing gateway that memories differ on its mode. So it may have clients, though it is Drained.
+	Disputed bool `json:",omitempty"`
+	// Was is the incarnation of a missing gateway, if every memory has the same.
+	Was uint64 `json:",omitempty"`
 }
 
 // Down reports whether g is unheard, dying or dead.
@@ -59,12 +63,15 @@ func (g Gateway) Down() bool { return g.Life != Alive || g.Unheard != 0 }
 // Current reports whether g is up, and knows that nobody has taken its buckets.
 func (g Gateway) Current() bool { return !g.Down() && !g.Returning && g.Incarnation != Missing }
 
+// MaxRemoved is how many removed gateways stay listed.
+const MaxRemoved = 2048
+
 // Members is the whole fleet, in order of name.
 type Members struct {
 	Gateways []Gateway
 	Fronts   []Front
 	// Removed are dead, and no longer members. Each is listed, in order of
-	// address, until another gateway joins at that address.
+	// address, until another gateway joins at that address, or [MaxRemoved] more have been removed.
 	Removed []Gateway
 	// Balancing says that the operator has switched automatic balancing on.
 	Balancing bool

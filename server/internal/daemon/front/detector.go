@@ -54,8 +54,12 @@ func (f *front) answers() (answers []failover.Answer) {
 	if err != nil {
 		f.fail(err)
 	}
+	restoring := len(f.members().Missing()) > 0
 	for _, a := range heard {
-		answers = append(answers, failover.Answer(a))
+		// The gate of a dead gateway may still answer. Taken for a missing one, it would be awaited for ever.
+		if !restoring || !f.refused(a.Peer) {
+			answers = append(answers, failover.Answer(a))
+		}
 	}
 	return answers
 }
@@ -115,6 +119,10 @@ func (f *front) vacant(g fleet.Gateway) bool {
 func (f *front) reviewVouching(m fleet.Members) error {
 	self, _ := m.FrontNamed(f.Name)
 	err := f.path.Abstain(self.Mode == fleet.Drained)
+	m.Removed = m.Removed[:min(len(m.Removed), 2*fleet.MaxRemoved)] // a store from 0.1.0 may list any number
+	if !slices.Equal(m.Removed, f.members().Removed) {
+		err = errors.Join(err, f.path.PruneRefusals(m.Addrs(func(fleet.Gateway) bool { return true })))
+	}
 	known := f.members().Gateways
 	for i, g := range m.WithRemoved() {
 		switch {

@@ -78,6 +78,9 @@ func (f *front) helpRestore(ctx context.Context) {
 				_ = s.MarkDyingAgain(ctx, g)
 			}
 		}
+		for _, g := range f.members().Displaced() {
+			_ = s.ForgetMissing(ctx, g)
+		}
 		if _, known := f.members().FrontNamed(f.Name); at.Number > 0 && !known {
 			_ = s.AddFront(ctx, f.newRecord()) // it was removed while it was away
 		}

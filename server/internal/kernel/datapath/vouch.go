@@ -34,6 +34,22 @@ func (f *Front) VouchAgain(addr netip.Addr) error {
 	return deleteIfPresent(f.objects.Refused, addr.As4())
 }
 
+// PruneRefusals forgets the refusals at all other addresses, once they have taken half of the room.
+func (f *Front) PruneRefusals(keep []netip.Addr) error {
+	refused := map[[4]byte]bool{}
+	err := forEach(f.objects.Refused, func(addr [4]byte, _ uint64) { refused[addr] = true })
+	if len(refused) < int(f.objects.Refused.MaxEntries()/2) {
+		return err
+	}
+	for _, addr := range keep {
+		delete(refused, addr.As4())
+	}
+	for addr := range refused {
+		err = errors.Join(err, deleteIfPresent(f.objects.Refused, addr))
+	}
+	return err
+}
+
 // Abstain says whether the front is to vouch for nobody at all.
 func (f *Front) Abstain(abstain bool) error {
 	var word uint32

@@ -63,7 +63,7 @@ func whyDown(g fleet.Gateway) string {
 // problems says why gateways that are down are not being declared dead, and what else holds the whole fleet up.
 func (c *Client) problems(ctx context.Context, m fleet.Members) (problems []string, err error) {
 	down := slices.DeleteFunc(slices.Clone(m.Gateways), func(g fleet.Gateway) bool {
-		return !g.Down() || g.Life == fleet.Dead || g.Mode == fleet.Drained
+		return !g.Down() || g.Life == fleet.Dead || g.SurelyDrained()
 	})
 	e, err := c.store.Evidence(ctx, down...)
 	if err != nil {

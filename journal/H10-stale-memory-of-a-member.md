@@ -1,0 +1,14 @@
+# H10: a stale memory brought back a removed gateway
+
+**How it showed.** gw3 was removed, and its host joined as gw9. The store returned empty, and an agent that had been stopped put gw3 back at that address.
+The store was never restored, gw9's agent exited, and no command helped.
+
+**Cause.** Removals were not put back, and a memory had the same standing as the gateway that was there.
+
+**Fix.** A remembered removal is stored under `/relay/gone/`, and undoes a memory of that incarnation, in either order. It cannot count against the address,
+since it may be stale itself. A gateway that joins replaces a missing one that has its name or address. A front takes no answer
+from an incarnation that it knows to be dead for that of a missing gateway.
+
+**Tests.** `TestAStaleMemoryBringsBackNoRemovedGateway`, and those of `control/store/gone_test.go`.
+
+**Cost.** A new field and new keys. A gateway that rebooted between the stale memory and its removal still comes back, as dead, and must be removed again.

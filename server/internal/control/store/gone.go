@@ -1,0 +1,84 @@
+package store
+
+import (
+	"context"
+	"fmt"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/tidewater/relay/server/internal/core/fleet"
+	"github.com/tidewater/relay/server/internal/core/steering"
+)
+
+// A gateway that was removed must stay so, though the store loses that and a stale memory
+// still has it as a member. The memory of the removal may be the stale one, and another gateway
+// have that address by now. So it counts only against the incarnation that was removed.
+
+func goneKey(p steering.Peer) string {
+	return fmt.Sprintf("%s%v/%d", gonePrefix, p.Addr, p.Incarnation)
+}
+
+func putGone(p steering.Peer) []clientv3.Op {
+	return []clientv3.Op{clientv3.OpPut(deadKey(p), ""), clientv3.OpPut(goneKey(p), "")}
+}
+
+// gone is a set of keys.
+type gone map[string]bool
+
+func (keys gone) has(missing fleet.Gateway) bool {
+	return missing.Incarnation == fleet.Missing && keys[goneKey(steering.Peer{Addr: missing.Addr, Incarnation: missing.Was})]
+}
+
+// keepRemoved stores the removals that are remembered, and undoes what staler memories have put back. It returns all that it knows of.
+func (s *Store) keepRemoved(ctx context.Context, remembered fleet.Members) (gone, error) {
+	resp, err := s.txn(ctx, nil, getPrefix(gonePrefix))
+	if err != nil {
+		return nil, err
+	}
+	keys := gone{}
+	for _, kv := range results(resp, 0) {
+		keys[string(kv.Key)] = true
+	}
+	var ops []clientv3.Op
+	for _, g := range remembered.Removed {
+		if g.Incarnation != fleet.Missing && !keys[goneKey(g.Peer)] {
+			keys[goneKey(g.Peer)], ops = true, append(ops, putGone(g.Peer)...)
+		}
+	}
+	if err := s.inBatches(ctx, ops); err != nil {
+		return nil, err
+	}
+	stored, err := s.Members(ctx)
+	for _, g := range stored.Gateways {
+		if err == nil && keys.has(g) {
+			err = s.ForgetMissing(ctx, g)
+		}
+	}
+	return keys, err
+}
+
+// ForgetMissing deletes a record that only a stale memory has put there. It returns ErrConflict if that is no longer g.
+func (s *Store) ForgetMissing(ctx context.Context, g fleet.Gateway) error {
+	key := gatewaysPrefix + g.Name
+	resp, err := s.txn(ctx, nil, clientv3.OpGet(key))
+	if err != nil {
+		return err
+	}
+	members, err := withMembers(fleet.Members{}, results(resp, 0))
+	if stored, known := members.Named(g.Name); err != nil || !known {
+		return err
+	} else if stored != g || g.Incarnation != fleet.Missing {
+		return ErrConflict
+	}
+	_, err = s.In(resp.generation).txn(ctx, []clientv3.Cmp{unchanged(key, results(resp, 0)[0].ModRevision)}, clientv3.OpDelete(key))
+	return err
+}
+
+func (s *Store) inBatches(ctx context.Context, ops []clientv3.Op) error {
+	for _, batch := range batches(ops) {
+		if _, err := s.txn(ctx, nil, batch...); err != nil {
+			return err
+		}
+	}
+	return nil
+}

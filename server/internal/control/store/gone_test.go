@@ -1,0 +1,76 @@
+package store_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/tidewater/relay/server/internal/control/store"
+)
+
+func (e *etcd) remove(g *store.Registration) {
+	e.t.Helper()
+	e.kill(g.Gateway.Name)
+	e.check(e.Forget(e.ctx, g.Gateway.Peer))
+	dead, _ := e.members().Named(g.Gateway.Name)
+	e.check(e.RemoveGateway(e.ctx, dead))
+}
+
+func (e *etcd) expectMissing(names ...string) {
+	e.t.Helper()
+	if m := e.members(); !slices.Equal(m.Missing(), names) {
+		e.t.Fatalf("want %v missing, in %+v", names, m.Gateways)
+	}
+}
+
+// inEachOrder loses the store, gives it both memories, and calls check.
+func (e *etcd) inEachOrder(stale, fresh store.Memory, check func()) {
+	for _, order := range [][]store.Memory{{stale, fresh}, {fresh, stale}} {
+		e.wipe()
+		for _, m := range order {
+			e.remind(m, 5)
+		}
+		check()
+	}
+}
+
+func TestNoMemoryBringsBackARemovedGateway(t *testing.T) {
+	e, gw1, _ := startFleet(t)
+	stale := e.memory()
+	e.remove(gw1)
+	e.inEachOrder(stale, e.memory(), func() {
+		e.expectMissing("gw2")
+		_, err := e.Join(e.ctx, rejoin(gw1))
+		e.expect(err, store.ErrDead)
+	})
+}
+
+func TestAStaleMemoryOfARemovalSparesTheNextGatewayThere(t *testing.T) {
+	e, gw1, _ := startFleet(t)
+	e.remove(gw1)
+	stale := e.memory()
+	next := e.join(joinRequest(1, 8))
+	e.inEachOrder(stale, e.memory(), func() {
+		e.expectMissing("gw1", "gw2")
+		e.join(rejoin(next))
+	})
+}
+
+func TestAGatewayOutranksAMemoryOfWhoHadItsNameOrAddress(t *testing.T) {
+	renamed, moved := joinRequest(1, 8), joinRequest(3, 8)
+	renamed.Name, moved.Name = "gw9", "gw1"
+	for _, request := range []store.JoinRequest{renamed, moved} {
+		t.Run(request.Name, func(t *testing.T) {
+			e, gw1, _ := startFleet(t)
+			stale := e.memory()
+			e.check(e.Forget(e.ctx, gw1.Gateway.Peer))
+			e.remove(e.join(joinRequest(1, 17))) // a life that that memory never knew
+			next := e.join(request)
+			e.inEachOrder(stale, e.memory(), func() {
+				e.join(rejoin(next))
+				e.expectMissing("gw2")
+				e.remind(stale, 5)
+				e.expectMissing("gw2")
+			})
+		})
+	}
+}

@@ -1,0 +1,51 @@
+package fleet
+
+import "slices"
+
+// A store that has lost its contents gets them back from what the daemons remember.
+// Any memory may be stale, and nothing says which is the latest.
+
+// modeOrder ends with the mode that is safest to boot in, for somebody may be about to cut the power.
+var modeOrder = []Mode{Serving, Draining, Drained}
+
+// AsMissing returns the record that stands for a remembered gateway until it is back.
+func (g Gateway) AsMissing() Gateway {
+	if g.Incarnation != Missing {
+		g.Was = g.Incarnation
+	}
+	g.Incarnation, g.Life = Missing, Alive
+	return g
+}
+
+// Recalling returns g's record, given one more memory of it.
+func (g Gateway) Recalling(memory Gateway) Gateway {
+	if g.Incarnation != Missing {
+		return g
+	}
+	g.Disputed = g.Disputed || memory.Disputed || g.Mode != memory.Mode
+	if slices.Index(modeOrder, g.Mode) < slices.Index(modeOrder, memory.Mode) {
+		g.Mode = memory.Mode
+	}
+	if g.Was != memory.AsMissing().Was {
+		g.Was = 0
+	}
+	return g
+}
+
+// SurelyDrained reports whether g is drained, by every memory if it is missing.
+func (g Gateway) SurelyDrained() bool { return g.Mode == Drained && !g.Disputed }
+
+// Displaced returns the missing gateways at whose addresses another has joined.
+func (m Members) Displaced() (displaced []Gateway) {
+	for _, g := range m.Gateways {
+		if g.Incarnation == Missing && m.JoinedAt(g) {
+			displaced = append(displaced, g)
+		}
+	}
+	return displaced
+}
+
+// JoinedAt reports whether a gateway that is not missing has g's address.
+func (m Members) JoinedAt(g Gateway) bool {
+	return slices.ContainsFunc(m.Gateways, func(o Gateway) bool { return o.Addr == g.Addr && o.Incarnation != Missing })
+}
