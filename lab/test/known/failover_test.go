@@ -13,21 +13,6 @@ import (
 	"github.com/tidewater/relay/server/lab"
 )
 
-func TestAFrontsDaemonThatKeepsRestartingBlocksNoFailover(t *testing.T) {
-	s := start(t, lab.Options{Gateways: 3, Fronts: 3})
-	bug := testkit.KnownBug(t, "H11")
-	argv := s.commandOf("front3", "front")
-	s.Do("kill-agent", "front3")
-	s.every(0, func() {
-		_ = s.Command("front3", append([]string{"env", "RELAY_CONFIG=/dev/null", "timeout", "-s", "KILL", "2"}, argv...)...).Run()
-	})
-	s.Do("kill", "gw1")
-	time.Sleep(successorTime)
-	if n := s.Unserved(90, 3*time.Second); n > 0 {
-		bug.Errorf("%d of 90 new clients were not served", n)
-	}
-}
-
 func TestAFrontWithoutItsDaemonSendsNobodyToADeadGateway(t *testing.T) {
 	s := start(t, lab.Options{Gateways: 2, Fronts: 2})
 	bug := testkit.KnownBug(t, "H12")
@@ -55,7 +40,7 @@ func TestAStrangersACKsKeepNoDeadGatewayAlive(t *testing.T) {
 
 	s.Do("kill", "gw1")
 	var ack uint32
-	s.every(time.Second, func() {
+	s.Every(time.Second, func() {
 		ack++
 		for port := range layers.TCPPort(40) { // so that some are in gw1's buckets
 			tcp, segment := &layers.TCP{SrcPort: 1000 + port, DstPort: 9, Seq: 1, Ack: ack, ACK: true, Window: 65535}, gopacket.NewSerializeBuffer()
@@ -70,24 +55,4 @@ func TestAStrangersACKsKeepNoDeadGatewayAlive(t *testing.T) {
 		return
 	}
 	s.ExpectResets(conns)
-}
-
-func TestAFrontCannotTakeAnothersName(t *testing.T) {
-	s := start(t, lab.Options{Gateways: 2, Fronts: 2, Routers: 1})
-	bug := testkit.KnownBug(t, "H5")
-	stores, _ := s.Access()
-	clone, node := s.MustStatus().Node("gw2").Addrs[0], s.Dir()+"/nodes/gw2"
-	s.background("gw2", s.RelayCommand().Path, "front", "--name", "front1", "--addr", clone.String(), "--store", stores[0].String(),
-		"--certs", node+"/certs", "--pin-dir", node+"/run/bpf", "--metrics", "off")
-	for range 200 {
-		fronts, err := s.Store.Fronts(t.Context())
-		s.Check(err)
-		for _, f := range fronts.Fronts {
-			if f.Name == "front1" && f.Addr == clone {
-				bug.Errorf("the record of front1, which is serving, now has the address of gw2")
-				return
-			}
-		}
-		time.Sleep(100 * time.Millisecond)
-	}
 }

@@ -2,12 +2,8 @@ package known
 
 import (
 	"errors"
-	"fmt"
-	"os"
 	"os/exec"
 	"slices"
-	"strings"
-	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -51,37 +47,6 @@ func (s *site) on(node, script string) string {
 func (s *site) onRouter(script string) string {
 	s.t.Helper()
 	return s.run(exec.Command("ip", "netns", "exec", s.MustStatus().RouterNetns, "sh", "-ec", script))
-}
-
-// background runs a daemon on a node, until the test ends.
-func (s *site) background(node string, argv ...string) {
-	cmd := s.Command(node, append([]string{"env", "RELAY_CONFIG=" + os.DevNull}, argv...)...)
-	s.Check(cmd.Start())
-	s.t.Cleanup(func() { _, _ = cmd.Process.Kill(), cmd.Wait() })
-}
-
-// commandOf returns the arguments of a node's daemon.
-func (s *site) commandOf(node, role string) []string {
-	for _, p := range s.MustStatus().Node(node).Processes {
-		if p.Role == role {
-			text, err := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", p.PID))
-			s.Check(err)
-			return strings.Split(strings.TrimRight(string(text), "\x00"), "\x00")
-		}
-	}
-	s.t.Fatalf("%s runs no %s", node, role)
-	return nil
-}
-
-// every calls f again and again, until the test ends.
-func (s *site) every(interval time.Duration, f func()) {
-	var running sync.WaitGroup
-	running.Go(func() {
-		for ; s.t.Context().Err() == nil; time.Sleep(interval) {
-			f()
-		}
-	})
-	s.t.Cleanup(running.Wait)
 }
 
 func anyReset(errs []error) bool {

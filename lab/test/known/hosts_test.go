@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"os"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -80,23 +79,6 @@ func TestAHostThatIsCutFromItsPeersLeavesThemTheVIP(t *testing.T) {
 	time.Sleep(successorTime)
 	if strings.Contains(s.on("gw3", "ip address show eth0"), s.MustStatus().VIP4.String()+"/") {
 		bug.Errorf("gw3 answers for the VIP, though it can serve only a third of its clients")
-	}
-}
-
-func TestTheOnlyFrontWithARouteIsNotDrained(t *testing.T) {
-	s := start(t, lab.Options{Gateways: 2, Fronts: 2, Routers: 1})
-	bug := testkit.KnownBug(t, "W14")
-	s.Signal("front2", "bird", syscall.SIGTERM)
-	s.Eventually("the routers stopped using front2", func() bool { return !s.Routed("front2") })
-	conns := s.Connect(20)
-	drain := s.Relay("drain", "front1", "--within", "15s")
-	if drain.Code != 0 {
-		s.ExpectEchoes(conns)
-		return
-	}
-	s.Eventually("the routers stopped using front1", func() bool { return !s.Routed("front1") })
-	if errs := rig.Unanswered(conns, answerTime); len(errs) > 0 {
-		bug.Errorf("the drain exited 0, and %d of %d clients have no answer", len(errs), len(conns))
 	}
 }
 

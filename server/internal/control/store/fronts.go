@@ -2,6 +2,9 @@ package store
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"slices"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -40,25 +43,50 @@ func (all Fronts) Put(ctx context.Context, f fleet.Front) error {
 	return err
 }
 
+// ErrFrontTaken says why a front cannot register.
+var ErrFrontTaken = errors.New("another front has this name or address")
+
 // AddFront registers a front, which keeps its mode if it is known. It must do so before
 // it reads any claim, so that a barrier either waits for it or was written before it read.
+//
+// It takes no other's name or address. That one might go on carrying packets, with nobody waiting for it.
 func (s *Store) AddFront(ctx context.Context, f fleet.Front) error {
-	key := frontsPrefix + f.Name
-	resp, err := s.txn(ctx, nil, clientv3.OpTxn([]clientv3.Cmp{unchanged(key, 0)}, []clientv3.Op{putJSON(key, f)}, nil), clientv3.OpGet(key))
-	if err != nil {
-		return err
+	for {
+		all, err := s.Fronts(ctx)
+		if err != nil {
+			return err
+		}
+		if stored, known := all.FrontNamed(f.Name); known && stored.Addr == f.Addr {
+			return nil
+		} else if known {
+			return fmt.Errorf("%w: %s is at %v; give this one another name, or if that host is gone, run 'relay remove %[2]s'", ErrFrontTaken, f.Name, stored.Addr)
+		}
+		if i := slices.IndexFunc(all.Fronts, func(o fleet.Front) bool { return o.Addr == f.Addr }); i >= 0 {
+			return fmt.Errorf("%w: %v is %s; to rename it, start it as %[3]s and drain it, and then stop it and run 'relay remove %[3]s'", ErrFrontTaken, f.Addr, all.Fronts[i].Name)
+		}
+		if err := all.Put(ctx, f); !errors.Is(err, ErrConflict) {
+			return err
+		}
 	}
-	members, err := withMembers(fleet.Members{}, results(resp, 1))
-	if stored, _ := members.FrontNamed(f.Name); err == nil && stored.Addr != f.Addr {
-		stored.Addr = f.Addr
-		_, err = s.txn(ctx, []clientv3.Cmp{unchanged(key, results(resp, 1)[0].ModRevision)}, putJSON(key, stored))
-	}
-	return err
 }
 
 // RestoreFront puts back a front's own memory of itself, after the store has lost that.
+// It outranks the others' memories of who had its name or its address.
 func (s *Store) RestoreFront(ctx context.Context, f fleet.Front) error {
-	_, err := s.txn(ctx, nil, putJSON(frontsPrefix+f.Name, f))
+	if _, err := s.txn(ctx, nil, putJSON(frontsPrefix+f.Name, f)); err != nil {
+		return err
+	}
+	return s.ForgetOtherNames(ctx, f)
+}
+
+// ForgetOtherNames removes the records that have f's address under another name. Only f itself can know that they are stale.
+func (s *Store) ForgetOtherNames(ctx context.Context, f fleet.Front) error {
+	all, err := s.Fronts(ctx)
+	for _, other := range all.Fronts {
+		if other.Addr == f.Addr && other.Name != f.Name {
+			err = errors.Join(err, all.Remove(ctx, other.Name))
+		}
+	}
 	return err
 }
 

@@ -17,7 +17,7 @@ func (e *etcd) awaitSteering(ctx context.Context) error {
 
 func (e *etcd) addFronts(names ...string) store.Fronts {
 	for _, name := range names {
-		e.check(e.AddFront(e.ctx, fleet.Front{Name: name, Addr: front1.Addr, Mode: fleet.Serving}))
+		e.check(e.AddFront(e.ctx, fleet.Front{Name: name, Addr: peer(1000+int(name[0]), 0).Addr, Mode: fleet.Serving}))
 	}
 	all, err := e.Fronts(e.ctx)
 	e.check(err)
@@ -71,4 +71,27 @@ func TestAnotherNodesMemoryCannotExcuseAFront(t *testing.T) {
 	if f := e.members().Fronts[0]; f.Mode != fleet.Draining {
 		t.Errorf("it may have been undrained since, but came back as %+v", f)
 	}
+}
+
+func TestAFrontTakesNeitherAnothersNameNorItsAddress(t *testing.T) {
+	e, _, _ := startFleet(t)
+	all := e.addFronts("a")
+	clone, renamed := all.Fronts[0], all.Fronts[0]
+	clone.Addr, renamed.Name = clone.Addr.Next(), "b"
+	e.expect(e.AddFront(e.ctx, clone), store.ErrFrontTaken)
+	e.expect(e.AddFront(e.ctx, renamed), store.ErrFrontTaken)
+	if fronts := e.members().Fronts; !slices.Equal(fronts, all.Fronts) {
+		t.Fatalf("the fronts are %v", fronts)
+	}
+
+	stale := e.memory()
+	e.check(all.Remove(e.ctx, "a"))
+	e.check(e.AddFront(e.ctx, renamed))
+	e.inEachOrder(stale, e.memory(), func() {
+		e.check(e.RestoreFront(e.ctx, renamed))
+		e.remind(stale, 5)
+		if fronts := e.members().Fronts; !slices.Equal(fronts, []fleet.Front{renamed}) {
+			t.Errorf("after a loss the fronts are %v", fronts)
+		}
+	})
 }

@@ -26,7 +26,16 @@ func (s *Store) StayPresent(ctx context.Context, name string) {
 
 // KeepReporting stores a front's latest report, for as long as it is in touch and until ctx ends.
 func (s *Store) KeepReporting(ctx context.Context, front string, reports <-chan failover.Report) {
-	s.keepLeased(ctx, reportsPrefix+front, "{}", reports)
+	select {
+	case <-ctx.Done():
+	case first := <-reports: // an empty one in its place would say that the front hears everybody
+		s.keepLeased(ctx, reportsPrefix+front, encodeReport(first), reports)
+	}
+}
+
+func encodeReport(r failover.Report) string {
+	text, _ := json.Marshal(r) // it has no field that could fail
+	return string(text)
 }
 
 func (s *Store) keepLeased(ctx context.Context, key, value string, reports <-chan failover.Report) {
@@ -43,8 +52,7 @@ func (s *Store) keepLeased(ctx context.Context, key, value string, reports <-cha
 		select {
 		case <-beat.Done():
 		case r := <-reports:
-			text, _ := json.Marshal(r) // it has no field that could fail
-			k.value, k.stored = string(text), false
+			k.value, k.stored = encodeReport(r), false
 		}
 		cancel()
 	}

@@ -121,7 +121,7 @@ func (s *Store) addMissing(ctx context.Context, remembered fleet.Members, highes
 		ops = append(ops, clientv3.OpTxn([]clientv3.Cmp{unchanged(key, 0)}, []clientv3.Op{putJSON(key, record)}, nil))
 	}
 	for _, f := range remembered.Fronts {
-		if _, known := stored.FrontNamed(f.Name); !known {
+		if !slices.ContainsFunc(stored.Fronts, func(o fleet.Front) bool { return o.Name == f.Name || o.Addr == f.Addr }) {
 			ops = append(ops, putRememberedFront(f))
 		}
 	}

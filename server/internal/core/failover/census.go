@@ -15,6 +15,7 @@ type ReadCensus struct {
 	config   Config
 	silenced []mark
 	unlisted []steering.Bucket
+	late     bool // buckets have been without a successor for too long
 }
 
 // Counted is what a census means for one gateway.
@@ -39,7 +40,11 @@ func (r ReadCensus) Answer(c placement.Census, revision int64) Counted {
 		revision: revision, members: c.Members, floor: c.Floor, ownerships: ownerships, intended: c.IntendedFor(self),
 		absent: c.Absentees(ownerships, silenced), settled: c.Settled(ownerships), adopted: c.Adopting && c.Adopted(ownerships),
 	}
-	counted.inherits, counted.orphans = c.Inheritance(ownerships, silenced, self)
+	inheritance := c.Inheritance
+	if r.late {
+		inheritance = c.Leftovers
+	}
+	counted.inherits, counted.orphans = inheritance(ownerships, silenced, self)
 	quiet := slices.Clone(r.unlisted)
 	for _, claim := range counted.inherits {
 		quiet = append(quiet, claim.Bucket)
@@ -60,6 +65,7 @@ func (r ReadCensus) stillSilenced(members fleet.Members) (peers []steering.Peer)
 
 func (m *Member) readCensus() ReadCensus {
 	r := ReadCensus{config: m.Config, unlisted: m.node.Unlisted()}
+	r.late = m.orphans && m.now >= max(m.orphanedAt, m.failedAt)+successorsTime
 	for _, k := range m.marks {
 		if m.now >= k.silenced {
 			r.silenced = append(r.silenced, k)
@@ -70,5 +76,9 @@ func (m *Member) readCensus() ReadCensus {
 
 func (c Counted) apply(m *Member) {
 	m.request, m.pollAt, m.pause = nil, m.now+m.pause, min(2*m.pause, longestPause)
+	if !m.orphans {
+		m.orphanedAt = m.now
+	}
+	m.orphans = c.orphans
 	m.beginReview(c)
 }

@@ -37,11 +37,13 @@ type Report struct {
 	Silent  []steering.Peer `json:",omitempty"` // for [UnheardAfter]
 	Overdue []steering.Peer `json:",omitempty"` // for the grace period too
 	Fenced  []steering.Peer `json:",omitempty"` // dying, and any lease from this front has run out
+	Unsure  []steering.Peer `json:",omitempty"` // they have never answered this daemon, which has only just begun to ask
 }
 
 // Equal reports whether r and other say the same.
 func (r Report) Equal(other Report) bool {
-	return slices.Equal(r.Silent, other.Silent) && slices.Equal(r.Overdue, other.Overdue) && slices.Equal(r.Fenced, other.Fenced)
+	return slices.Equal(r.Silent, other.Silent) && slices.Equal(r.Overdue, other.Overdue) &&
+		slices.Equal(r.Fenced, other.Fenced) && slices.Equal(r.Unsure, other.Unsure)
 }
 
 // A Hearing is the outcome of a round.
@@ -141,6 +143,9 @@ func (h *Hearing) note(g fleet.Gateway, state gate, overdue bool) {
 	// A drained gateway has nothing to take over. If every front reported each reboot of a roll, that would be most of the store's writes.
 	if state.missed >= rounds(UnheardAfter) && (overdue || g.Mode != fleet.Drained || !g.Current()) {
 		h.Silent = append(h.Silent, p)
+	}
+	if !state.everAnswered && state.missed > 0 && state.missed < rounds(UnheardAfter) && g.Mode != fleet.Drained {
+		h.Unsure = append(h.Unsure, p)
 	}
 	if overdue {
 		h.Overdue = append(h.Overdue, p)

@@ -272,3 +272,21 @@ func TestAMemoryOfADrainCostsNoGracePeriodWhileItIsInDoubt(t *testing.T) {
 	s.Gateways[0].Disputed, s.off = true, []int{1, 2} // which are too many
 	s.after(time.Hour, "unheard")
 }
+
+func TestADaemonThatKeepsRestartingSpeaksOnlyForThoseThatAnswerIt(t *testing.T) {
+	for want, deafTo := range map[string][]int{"unheard": {1}, "alive": nil} {
+		s := newSite(t)
+		s.fronts[0].deafTo, s.fronts[1].deafTo = []int{1}, deafTo
+		for range 10 {
+			s.fronts[1].Detector = failover.NewDetector(grace)
+			s.run(2 * time.Second)
+		}
+		s.after(0, want)
+	}
+}
+
+func TestFrontsThatAreAllUnsureAccuseNobody(t *testing.T) {
+	s := newSite(t)
+	s.off = []int{1}
+	s.after(failover.UnheardAfter, "alive")
+}

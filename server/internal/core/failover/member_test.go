@@ -192,3 +192,15 @@ func TestAfterAWipeAGatewayDoesNotOutbidTheTargetOfItsLostSuccessor(t *testing.T
 	m.run(3 * time.Second)
 	m.expect(steering.Route{Kind: steering.Local, Epoch: 1})
 }
+
+func TestASuccessorTakesTheShareOfOneThatDoesNot(t *testing.T) {
+	m := newMember(t, 1)
+	m.store.Members, m.store.Present = gateways(3), []string{"gw2", "gw3"}
+	m.store.Members.Gateways[0], m.store.Members.Gateways[2] = m.store.Members.Gateways[2], m.store.Members.Gateways[0] // so that gw3 is chosen
+	m.store.Members.Gateways[2].Unheard = 1
+	m.watch()
+	m.run(failover.ResetProof + 2*time.Second)
+	m.expect(steering.Route{})
+	m.run(4 * time.Second)
+	m.expect(steering.Route{Kind: steering.Local, Epoch: 2, Quiet: true, Peer: gw(1).Addr})
+}

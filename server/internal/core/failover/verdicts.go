@@ -67,9 +67,12 @@ func (e Evidence) confirmed(p steering.Peer, list func(*Report) []steering.Peer)
 // Absent returns the fronts that cannot be asked.
 func (e Evidence) Absent() []string { return e.where(func(r *Report) bool { return r == nil }) }
 
-// Hearing returns the fronts that have not found p silent.
+// Hearing returns the fronts that have not found p silent. One that is unsure gives way
+// to one that has, for a daemon that keeps restarting would never be sure.
 func (e Evidence) Hearing(p steering.Peer) []string {
-	return e.where(func(r *Report) bool { return r != nil && !slices.Contains(r.Silent, p) })
+	silent := func(r *Report) bool { return r != nil && slices.Contains(r.Silent, p) }
+	missed := len(e.where(silent)) > 0
+	return e.where(func(r *Report) bool { return r != nil && !silent(r) && (!missed || !slices.Contains(r.Unsure, p)) })
 }
 
 func (e Evidence) where(match func(*Report) bool) (fronts []string) {

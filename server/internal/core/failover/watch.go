@@ -17,6 +17,8 @@ const (
 	// The pause between one census and the next doubles for as long as nothing changes.
 	shortestPause, longestPause = 200 * time.Millisecond, 2 * time.Second
 	betweenTurns                = 250 * time.Millisecond
+	// successorsTime is how long a successor's share is kept for it. Its agent may never live long enough to take it.
+	successorsTime = 3 * time.Second
 )
 
 type watch struct {
@@ -28,6 +30,8 @@ type watch struct {
 	pause      time.Duration
 	restoredAt time.Duration // when the last missing gateway was accounted for, after a wipe
 	pollAt     time.Duration // when to ask the Node whether it needs a census
+	orphans    bool          // the last census had buckets that need a successor
+	orphanedAt time.Duration // and so has every one since then
 }
 
 // A mark is a gateway's being unheard or bypassed, as this one first saw it.

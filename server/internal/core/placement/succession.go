@@ -18,11 +18,20 @@ const maxSuccessors = 4
 //
 // A gateway that is unheard or bypassed counts as such only once it is in silenced: it can no longer reset anybody.
 func (c Census) Inheritance(ownerships []Ownership, silenced []steering.Peer, self steering.Peer) (claims []steering.Claim, needed bool) {
+	return c.inheritance(ownerships, silenced, func(candidates []steering.Peer, b int) bool { return pick(candidates, b) == self })
+}
+
+// Leftovers is Inheritance once the other successors have had time to take their shares. It includes those.
+func (c Census) Leftovers(ownerships []Ownership, silenced []steering.Peer, self steering.Peer) (claims []steering.Claim, needed bool) {
+	return c.inheritance(ownerships, silenced, func(candidates []steering.Peer, _ int) bool { return slices.Contains(candidates, self) })
+}
+
+func (c Census) inheritance(ownerships []Ownership, silenced []steering.Peer, takes func([]steering.Peer, int) bool) (claims []steering.Claim, needed bool) {
 	s := succession{Census: c, silenced: silenced, candidates: map[handover][]steering.Peer{}}
 	for b, t := range ownerships {
 		candidates, orphaned := s.of(t)
 		needed = needed || orphaned
-		if len(candidates) > 0 && pick(candidates, b) == self {
+		if len(candidates) > 0 && takes(candidates, b) {
 			// Above any epoch that the failed could have used.
 			claims = append(claims, steering.Claim{Bucket: steering.Bucket(b), Epoch: max(t.Epoch, t.Intent.Epoch, c.Floor) + 1})
 		}

@@ -16,7 +16,8 @@ import (
 	"github.com/tidewater/relay/server/internal/core/fleet"
 )
 
-// Quiet is how long a front must get no client's packet to know that the routers have gone elsewhere.
+// Quiet is how long a front must get no packet for a VIP to know that the routers have gone elsewhere.
+// Clients may be silent for longer, so one that is leaving sends such packets itself.
 const Quiet = 500 * time.Millisecond
 
 // A State is all that the next announcement depends on.
@@ -45,4 +46,10 @@ func (s State) Next() Announcement {
 		return Standby
 	}
 	return Preferred
+}
+
+// Abstains says whether the front must keep no lease alive, if it can tell. Once it has withdrawn, the store
+// may have it as drained at any moment, and a death then no longer waits for it. It may never hear of that.
+func (s State) Abstains() (abstains, known bool) {
+	return s.Mode == fleet.Drained || s.Mode == fleet.Draining && s.Announced == Withdrawn, s.Mode != ""
 }

@@ -21,6 +21,7 @@ const (
 type announcedPath interface {
 	Counters() (map[string]uint64, error)
 	SetAnnouncement(routing.Announcement) error
+	Abstain(bool) error
 }
 
 // An announcer keeps the front's routes and health check as package routing wants
@@ -29,6 +30,7 @@ type announcer struct {
 	name     string
 	boot     string
 	setLinks func(routing.Announcement) error
+	probe    func() // sends a packet to each VIP, by way of the routers
 	path     announcedPath
 	table    *table
 	view     func() routing.View
@@ -43,12 +45,17 @@ type announcer struct {
 	packets   uint64
 	idleSince time.Time
 	idle      time.Duration
+	probes    int  // since idleSince
+	abstains  bool // as it last told the datapath
 }
 
 func (a *announcer) run(ctx context.Context) {
 	var repaired time.Time
 	every(ctx, reviewEvery, func() {
 		was, next := a.review()
+		if was == routing.Leaving {
+			a.probe()
+		}
 		if next == was && time.Since(repaired) < repairEvery {
 			return
 		}
@@ -62,6 +69,7 @@ func (a *announcer) run(ctx context.Context) {
 func (a *announcer) review() (was, next routing.Announcement) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	a.reviewAbstaining()
 	a.measureIdle()
 	if next = a.stateLocked().Next(); next != a.announced {
 		a.idle = 0 // so that no drain ends while the change is being made
@@ -69,13 +77,33 @@ func (a *announcer) review() (was, next routing.Announcement) {
 	return a.announced, next
 }
 
+// reviewAbstaining starts the idle time again until it is done, since a drain counts the last lease from that.
+func (a *announcer) reviewAbstaining() {
+	abstains, known := a.stateLocked().Abstains()
+	if !known {
+		return
+	}
+	err := a.path.Abstain(abstains)
+	if abstains && !a.abstains {
+		a.restartIdle()
+	}
+	a.abstains = abstains && err == nil
+}
+
 func (a *announcer) measureIdle() {
 	counters, err := a.path.Counters()
-	if packets := counters["steered_to_owner"]; err != nil || packets != a.packets {
-		a.packets, a.idleSince = packets, time.Now()
+	if packets := counters["steered_to_owner"] + counters["drop_unsteered"]; err != nil || packets != a.packets {
+		a.packets = packets
+		a.restartIdle()
 	}
 	a.idle = time.Since(a.idleSince)
+	if a.announced == routing.Leaving { // a daemon that was short of CPU has not been probing
+		a.idle = min(a.idle, time.Duration(a.probes)*reviewEvery)
+		a.probes++
+	}
 }
+
+func (a *announcer) restartIdle() { a.idleSince, a.idle, a.probes = time.Now(), 0, 0 }
 
 // set holds no lock while it changes links. That can take seconds on a busy host, and heartbeats must go on.
 func (a *announcer) set(was, next routing.Announcement) error {
@@ -88,7 +116,8 @@ func (a *announcer) set(was, next routing.Announcement) error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.log.Info("changed its announcement", "from", a.announced, "to", next, "trouble", a.worse)
-	a.announced, a.idleSince, a.idle = next, time.Now(), 0
+	a.announced = next
+	a.restartIdle()
 	return nil
 }
 
@@ -123,6 +152,7 @@ func (a *announcer) leave(r store.Revision) {
 	if r.Generation != a.leaveAt.Generation || r.Number > a.leaveAt.Number {
 		a.leaveAt = r
 	}
+	a.reviewAbstaining()
 }
 
 func (a *announcer) setWelcome(welcome bool) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidewater/relay/server/internal/control/store"
+	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/core/routing"
 )
 
@@ -13,6 +14,46 @@ type idlePath struct{}
 
 func (idlePath) Counters() (map[string]uint64, error)       { return map[string]uint64{}, nil }
 func (idlePath) SetAnnouncement(routing.Announcement) error { return nil }
+
+func (idlePath) Abstain(bool) error { return nil }
+
+type abstainingPath struct {
+	idlePath
+	abstains bool
+}
+
+func (p *abstainingPath) Abstain(abstain bool) error { p.abstains = abstain; return nil }
+
+func TestAFrontThatIsDrainedWithoutTheStoreKeepsNoLeaseAlive(t *testing.T) {
+	path := &abstainingPath{}
+	a := &announcer{
+		name: "front1", path: path, table: newTable(routes{}, nil, func(store.Revision) {}, quietMeter()), log: slog.New(slog.DiscardHandler),
+		setLinks: func(routing.Announcement) error { return nil }, announced: routing.Preferred, view: func() routing.View { return routing.View{} },
+	}
+	hear := func(revision int64, mode fleet.Mode) {
+		a.table.receive(store.Update{Generation: "g", Revision: revision, Members: fleet.Members{Fronts: []fleet.Front{{Name: a.name, Mode: mode}}}})
+	}
+	step := func(want routing.Announcement, abstains bool) {
+		t.Helper()
+		for range 2 * routing.Quiet / reviewEvery {
+			a.idleSince = time.Time{}
+			if _ = a.set(a.review()); a.announced == want {
+				break
+			}
+		}
+		if a.review(); a.announced != want || path.abstains != abstains {
+			t.Fatalf("it is %v, and abstains: %t", a.announced, path.abstains)
+		}
+	}
+	hear(1, fleet.Serving)
+	a.leave(store.Revision{Generation: "g", Number: 2})
+	step(routing.Leaving, false)
+	step(routing.Withdrawn, true)
+	hear(2, fleet.Draining) // and no more, though the store has it as drained
+	step(routing.Withdrawn, true)
+	hear(4, fleet.Serving)
+	step(routing.Withdrawn, false)
+}
 
 func TestNobodyWaitsForTheKernelsLockOnLinks(t *testing.T) {
 	stuck, done := make(chan struct{}), make(chan struct{})

@@ -19,11 +19,18 @@ func (f *front) detect(ctx context.Context, pinger *datapath.Pinger) {
 	reports := make(chan failover.Report, 1)
 	var running sync.WaitGroup
 	defer running.Wait()
-	running.Go(func() { f.Store.KeepReporting(ctx, f.Name, reports) })
+	running.Go(func() {
+		select {
+		case <-ctx.Done():
+		case <-f.registered: // until then the name may be another front's
+			f.Store.KeepReporting(ctx, f.Name, reports)
+		}
+	})
 	running.Go(func() { every(ctx, failover.Round/2, func() { f.judge(ctx) }) })
 	running.Go(func() { every(ctx, failover.Round/2, func() { f.heard(*f.hearing.Load()) }) })
 
 	detector := newDetector(f.Grace)
+	rounds := 0
 	round := func() {
 		h := detector.Round(f.members(), f.answers(), f.vacant)
 		vouches, err := f.path.Vouching()
@@ -37,7 +44,8 @@ func (f *front) detect(ctx context.Context, pinger *datapath.Pinger) {
 				pinger.Heartbeat(g.Addr, vouches(g.Addr))
 			}
 		}
-		if was := f.hearing.Swap(&h); !was.Equal(h.Report) {
+		rounds++ // the first has asked nobody yet, and so has nothing to report
+		if was := f.hearing.Swap(&h); rounds == 2 || rounds > 2 && !was.Equal(h.Report) {
 			select {
 			case <-reports:
 			default:
@@ -118,7 +126,10 @@ func (f *front) vacant(g fleet.Gateway) bool {
 // vouches again for an incarnation that it has refused.
 func (f *front) reviewVouching(m fleet.Members) error {
 	self, _ := m.FrontNamed(f.Name)
-	err := f.path.Abstain(self.Mode == fleet.Drained)
+	var err error
+	if self.Mode == fleet.Drained { // the announcer does the rest, once it runs
+		err = f.path.Abstain(true)
+	}
 	m.Removed = m.Removed[:min(len(m.Removed), 2*fleet.MaxRemoved)] // a store from 0.1.0 may list any number
 	if !slices.Equal(m.Removed, f.members().Removed) {
 		err = errors.Join(err, f.path.PruneRefusals(m.Addrs(func(fleet.Gateway) bool { return true })))

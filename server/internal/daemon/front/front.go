@@ -58,6 +58,8 @@ type front struct {
 	hearing             atomic.Pointer[failover.Hearing] // of the last round
 	gates, unheardGates atomic.Int64                     // of those that are not drained
 	fail                context.CancelCauseFunc
+	registered          chan struct{} // closed once the store has it under its name
+	noteRegistered      func()
 
 	remembering sync.Mutex
 	memo        atomic.Pointer[memo]
@@ -65,7 +67,8 @@ type front struct {
 
 // Run runs a front until ctx ends.
 func Run(ctx context.Context, c Config) error {
-	f := &front{Config: c, progress: newProgress()}
+	f := &front{Config: c, progress: newProgress(), registered: make(chan struct{})}
+	f.noteRegistered = sync.OnceFunc(func() { close(f.registered) })
 	f.seen.Store(&store.Revision{})
 	f.hearing.Store(&failover.Hearing{})
 	ctx, f.fail = context.WithCancelCause(ctx)
@@ -111,6 +114,7 @@ func (f *front) run(ctx context.Context) (err error) {
 	f.announcer = &announcer{
 		name: f.Name, boot: fmt.Sprintf("%s/%x", bytes.TrimSpace(boot), f.path.Incarnation()), path: f.path, table: f.table, view: f.view, log: f.Log,
 		setLinks:  func(a routing.Announcement) error { return announce.Set(a, layout.VIPs) },
+		probe:     func() { announce.Probe(f.Link, f.Addr, layout.VIPs) },
 		announced: f.path.Announcement(), idleSince: time.Now(), complete: func() bool { return f.memo.Load().Loaded },
 	}
 	if f.announcer.announced == routing.Standby {

@@ -3,6 +3,8 @@ package front
 import (
 	"cmp"
 	"context"
+	"errors"
+	"slices"
 	"time"
 
 	"github.com/tidewater/relay/server/internal/control/store"
@@ -51,15 +53,24 @@ func (f *front) register(ctx context.Context) (store.Generation, error) {
 	if err != nil {
 		return generation, err
 	}
-	if self, known := m.Members.FrontNamed(f.Name); known && generation != m.Generation {
-		self.Addr = f.Addr
-		return generation, f.Store.In(generation).RestoreFront(ctx, self)
+	if self, _ := m.Members.FrontNamed(f.Name); self.Addr == f.Addr && generation != m.Generation {
+		err = f.Store.In(generation).RestoreFront(ctx, self)
+	} else {
+		err = f.join(ctx, f.Store.In(generation))
 	}
-	return generation, f.Store.In(generation).AddFront(ctx, f.newRecord())
+	if err == nil {
+		f.noteRegistered()
+	}
+	return generation, err
 }
 
-func (f *front) newRecord() fleet.Front {
-	return fleet.Front{Name: f.Name, Addr: f.Addr, Mode: fleet.Serving}
+// join ends the daemon if it has another front's name or address.
+func (f *front) join(ctx context.Context, s *store.Store) error {
+	err := s.AddFront(ctx, fleet.Front{Name: f.Name, Addr: f.Addr, Mode: fleet.Serving})
+	if errors.Is(err, store.ErrFrontTaken) {
+		f.fail(err)
+	}
+	return err
 }
 
 // helpRestore does the fronts' part after the store has lost its contents.
@@ -81,8 +92,10 @@ func (f *front) helpRestore(ctx context.Context) {
 		for _, g := range f.members().Displaced() {
 			_ = s.ForgetMissing(ctx, g)
 		}
-		if _, known := f.members().FrontNamed(f.Name); at.Number > 0 && !known {
-			_ = s.AddFront(ctx, f.newRecord()) // it was removed while it was away
+		if self, _ := f.members().FrontNamed(f.Name); at.Number > 0 && self.Addr != f.Addr {
+			_ = f.join(ctx, s) // it was removed while it was away
+		} else if at.Number > 0 && slices.ContainsFunc(f.members().Fronts, func(o fleet.Front) bool { return o.Addr == f.Addr && o != self }) {
+			_ = s.ForgetOtherNames(ctx, self)
 		}
 		if at.stage == fleet.Restoring && len(f.members().Missing()) == 0 {
 			_ = s.BeginAdoption(ctx)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidewater/relay/server/internal/control/store"
 	"github.com/tidewater/relay/server/internal/control/wire"
+	"github.com/tidewater/relay/server/internal/core/failover"
 	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/core/routing"
 )
@@ -56,6 +57,14 @@ func (c *Client) finishFrontDrain(ctx context.Context, f fleet.Front, all store.
 	}
 	if err := c.checkFrontCanGo(ctx, all.Members, f); err != nil || f.Mode == fleet.Drained {
 		return err
+	}
+	m, err := c.Members(ctx)
+	if err != nil {
+		return err
+	}
+	// A death waits for no drained front, so the last lease that this one gave must be over.
+	if slices.ContainsFunc(m.Gateways, func(g fleet.Gateway) bool { return g.Life == fleet.Dying }) && time.Duration(s.IdleNs) < failover.LeaseOver {
+		return errors.New("a dying gateway may still have a lease from it")
 	}
 	f.Mode = fleet.Drained
 	return all.Put(ctx, f)

@@ -1,0 +1,14 @@
+# H11: a daemon that kept restarting blocked failover
+
+**How it showed.** A gateway lost power while one front's daemon, or one successor's agent, restarted every 2 s. New clients waited for as long as that went on.
+
+**Cause.** A new daemon's empty report counted as hearing everybody. A new agent began its wait of 3 s again, and its share of the buckets was kept for it.
+
+**Fix.** A daemon reports nothing until it has asked, and then lists as `Unsure` those that have never answered it. That gives way to a front that has found them silent.
+A successor that has seen buckets go unclaimed for 3 s takes them. That is as safe as any inheritance, since the store lets only one through.
+
+**Tests.** `TestAFrontsDaemonThatKeepsRestartingBlocksNoFailover`, `TestADaemonThatKeepsRestartingSpeaksOnlyForThoseThatAnswerIt`, `TestASuccessorTakesTheShareOfOneThatDoesNot`.
+
+**Cost.** A slow successor loses its share. A report has a new field.
+
+**Left.** Such a front never sees a grace period end, so the death takes `relay dead`. If the only possible successor keeps restarting, nobody takes its place.

@@ -1,0 +1,12 @@
+# H5: a front took another's name
+
+**How it showed.** A cloned host replaced the record of a serving front. That one stayed announced but was no member, and 26 of 200 clients hung.
+
+**Cause.** Registering overwrote the address.
+
+**Fix.** It is refused, by name and by address, and the daemon exits with the remedy. It reports nothing until it has registered.
+After a loss of the store, a front's memory of itself outranks the others' memories of an earlier name.
+
+**Tests.** `TestAFrontCannotTakeAnothersName`, `TestAFrontTakesNeitherAnothersNameNorItsAddress`. The store's tests gave all of their fronts one address, and now give each its own.
+
+**Cost.** A front whose address changes must be removed first, or take a new name.

@@ -1,0 +1,12 @@
+# W14: a front's drain withdrew the only route
+
+**How it showed.** The other front's BGP daemon was dead, and clients spoke every 2 s. The drain exited 0, and nobody was served.
+
+**Cause.** Half a second without a packet was taken for proof that the routers had a better route.
+
+**Fix.** A front that is leaving sends each VIP an empty datagram every 50 ms, by way of the routers. While those come back, it does not withdraw.
+Waiting for another front's counter to rise would have failed every drain of an idle fleet.
+
+**Test.** `TestTheOnlyFrontWithARouteIsNotDrained`.
+
+**Cost.** A few packets, which a front counts as `drop_unsteered`. They try only the routers that this front uses itself, and show nothing if a firewall drops them.

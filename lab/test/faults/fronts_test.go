@@ -1,0 +1,66 @@
+package faults
+
+import (
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/tidewater/relay/server/lab"
+	"github.com/tidewater/relay/server/lab/test/faults/rig"
+)
+
+const (
+	// answerTime is how long a client that is being served may have to wait, on a busy machine.
+	answerTime = 5 * time.Second
+	// successorTime is the 15 s in which new clients are promised a successor, and some to spare.
+	successorTime = 20 * time.Second
+)
+
+func TestAFrontsDaemonThatKeepsRestartingBlocksNoFailover(t *testing.T) {
+	r := rig.Start(t, lab.Options{Workers: 1, EchoOnly: true, Gateways: 3, Fronts: 3})
+	argv := r.CommandOf("front3", "front")
+	r.Do("kill-agent", "front3")
+	r.Every(0, func() {
+		_ = r.Command("front3", append([]string{"env", "RELAY_CONFIG=/dev/null", "timeout", "-s", "KILL", "2"}, argv...)...).Run()
+	})
+	r.Do("kill", "gw1")
+	time.Sleep(successorTime)
+	if n := r.Unserved(90, 3*time.Second); n > 0 {
+		t.Errorf("%d of 90 new clients were not served", n)
+	}
+}
+
+func TestAFrontCannotTakeAnothersName(t *testing.T) {
+	r := rig.Start(t, lab.Options{Workers: 1, EchoOnly: true, Gateways: 2, Fronts: 2, Routers: 1})
+	stores, _ := r.Access()
+	clone, node := r.MustStatus().Node("gw2").Addrs[0], r.Dir()+"/nodes/gw2"
+	r.Background("gw2", r.RelayCommand().Path, "front", "--name", "front1", "--addr", clone.String(), "--store", stores[0].String(),
+		"--certs", node+"/certs", "--pin-dir", node+"/run/bpf", "--metrics", "off")
+	for range 200 {
+		fronts, err := r.Store.Fronts(t.Context())
+		r.Check(err)
+		for _, f := range fronts.Fronts {
+			if f.Name == "front1" && f.Addr == clone {
+				t.Errorf("the record of front1, which is serving, now has the address of gw2")
+				return
+			}
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+}
+
+func TestTheOnlyFrontWithARouteIsNotDrained(t *testing.T) {
+	r := rig.Start(t, lab.Options{Workers: 1, EchoOnly: true, Gateways: 2, Fronts: 2, Routers: 1})
+	r.Signal("front2", "bird", syscall.SIGTERM)
+	r.Eventually("the routers stopped using front2", func() bool { return !r.Routed("front2") })
+	conns := r.Connect(20)
+	drain := r.Relay("drain", "front1", "--within", "15s")
+	if drain.Code != 0 {
+		r.ExpectEchoes(conns)
+		return
+	}
+	r.Eventually("the routers stopped using front1", func() bool { return !r.Routed("front1") })
+	if errs := rig.Unanswered(conns, answerTime); len(errs) > 0 {
+		t.Errorf("the drain exited 0, and %d of %d clients have no answer", len(errs), len(conns))
+	}
+}
