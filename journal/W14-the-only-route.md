@@ -4,9 +4,9 @@
 
 **Cause.** Half a second without a packet was taken for proof that the routers had a better route.
 
-**Fix.** A front that is leaving sends each VIP an empty datagram every 50 ms, by way of the routers. While those come back, it does not withdraw.
+**Fix.** A front that is leaving sends each VIP an empty datagram every 50 ms, by way of the routers. While those come back, it does not withdraw. Nor does it while keepalived leaves the VIP on its link.
 Waiting for another front's counter to rise would have failed every drain of an idle fleet.
 
-**Test.** `TestTheOnlyFrontWithARouteIsNotDrained`.
+**Tests.** `TestTheOnlyFrontWithARouteIsNotDrained`, `TestTheOnlyFrontWithKeepalivedIsNotDrained`.
 
 **Cost.** A few packets, which a front counts as `drop_unsteered`. They try only the routers that this front uses itself, and show nothing if a firewall drops them.

@@ -64,3 +64,14 @@ func TestTheOnlyFrontWithARouteIsNotDrained(t *testing.T) {
 		t.Errorf("the drain exited 0, and %d of %d clients have no answer", len(errs), len(conns))
 	}
 }
+
+func TestTheOnlyFrontWithKeepalivedIsNotDrained(t *testing.T) {
+	r := rig.Start(t, lab.Options{Workers: 1, EchoOnly: true, Gateways: 1, Fronts: 2, Keepalived: true})
+	r.Signal("front2", "keepalived", syscall.SIGTERM)
+	r.Eventually("front1 alone had the VIP", func() bool { return r.Routed("front1") && !r.Routed("front2") })
+	conns := r.Connect(5)
+	if r.Relay("drain", "front1", "--within", "5s").Code == 0 {
+		t.Error("the drain exited 0")
+	}
+	r.ExpectEchoes(conns)
+}

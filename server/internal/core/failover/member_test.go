@@ -204,3 +204,14 @@ func TestASuccessorTakesTheShareOfOneThatDoesNot(t *testing.T) {
 	m.run(4 * time.Second)
 	m.expect(steering.Route{Kind: steering.Local, Epoch: 2, Quiet: true, Peer: gw(1).Addr})
 }
+
+func TestARestartedSuccessorWaitsOnlyForTheRest(t *testing.T) {
+	m := newMember(t, 1)
+	m.store.Members.Gateways[0].Unheard = 1
+	m.step(failover.View{Generation: "first", Members: fleet.Members{Gateways: slices.Clone(m.store.Members.Gateways)}, Age: 2 * time.Second})
+	m.watch()
+	m.run(failover.ResetProof - 2*time.Second)
+	m.expect(steering.Route{})
+	m.run(time.Second)
+	m.expect(steering.Route{Kind: steering.Local, Epoch: 2, Quiet: true, Peer: gw(1).Addr})
+}

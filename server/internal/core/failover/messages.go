@@ -23,6 +23,7 @@ type (
 		Generation string // new whenever the store has lost its contents
 		Stage      fleet.Stage
 		Members    fleet.Members
+		Age        time.Duration // for one that an earlier agent saw: at least how long ago
 	}
 
 	// WantMode asks for a mode to be stored. It is forgotten if a request fails first.

@@ -84,3 +84,8 @@ func (e Evidence) where(match func(*Report) bool) (fronts []string) {
 	slices.Sort(fronts)
 	return fronts
 }
+
+// Unready returns the fronts that cannot confirm a death: the absent, and those whose daemons have only just started.
+func (e Evidence) Unready() []string {
+	return e.where(func(r *Report) bool { return r == nil || len(r.Unsure) > 0 })
+}

@@ -152,7 +152,7 @@ func serve(ctx context.Context, c Config, h *Host, memo memo, metrics *metrics) 
 		return fmt.Errorf("recover from the last agent: %w", err)
 	}
 	group.Go(loop.run)
-	publisher.see(failover.View{Generation: string(memo.Generation), Members: memo.Members})
+	publisher.see(failover.View{Generation: string(memo.Generation), Members: memo.Members, Age: memo.age()})
 	group.Go(func() error { return publisher.run(ctx) })
 	group.Go(func() error { return h.Gate.Maintain(ctx, c.Log) })
 	group.Go(func() error { return workers.run(ctx, h.Workers) })

@@ -5,8 +5,11 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/tidewater/relay/server/internal/control/store"
 	"github.com/tidewater/relay/server/internal/core/fleet"
@@ -22,6 +25,22 @@ type memo struct {
 	store.Memory
 	Joined steering.Peer // the last incarnation that did
 	Mode   fleet.Mode
+	SeenAt time.Duration `json:",omitempty"` // by [sinceBoot], when the gateways last changed
+}
+
+// age spares an agent that keeps restarting from beginning a successor's wait again each time.
+func (m memo) age() time.Duration {
+	if m.SeenAt == 0 {
+		return 0
+	}
+	return max(0, sinceBoot()-m.SeenAt)
+}
+
+// sinceBoot is a clock that lasts as long as the memo.
+func sinceBoot() time.Duration {
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &now) // it cannot fail
+	return time.Duration(now.Nano())
 }
 
 // memory holds the memo, for any goroutine.
@@ -70,6 +89,9 @@ func (m *memory) setMembers(u store.Update, self string) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	routine := m.memo.Generation == u.Generation && u.Members.RoutineSince(m.memo.Members, self)
+	if m.memo.Generation != u.Generation || !slices.Equal(m.memo.Members.Gateways, u.Members.Gateways) {
+		m.memo.SeenAt = sinceBoot()
+	}
 	m.memo.Generation, m.memo.Members, m.unpinned = u.Generation, u.Members, true
 	if routine {
 		return nil

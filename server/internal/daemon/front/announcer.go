@@ -31,6 +31,7 @@ type announcer struct {
 	boot     string
 	setLinks func(routing.Announcement) error
 	probe    func() // sends a packet to each VIP, by way of the routers
+	holdsVIP func() bool
 	path     announcedPath
 	table    *table
 	view     func() routing.View
@@ -54,7 +55,7 @@ func (a *announcer) run(ctx context.Context) {
 	every(ctx, reviewEvery, func() {
 		was, next := a.review()
 		if was == routing.Leaving {
-			a.probe()
+			a.askNetwork()
 		}
 		if next == was && time.Since(repaired) < repairEvery {
 			return
@@ -75,6 +76,15 @@ func (a *announcer) review() (was, next routing.Announcement) {
 		a.idle = 0 // so that no drain ends while the change is being made
 	}
 	return a.announced, next
+}
+
+// askNetwork finds out whether clients' packets would still come here, though they may be sending none.
+func (a *announcer) askNetwork() {
+	if a.probe(); a.holdsVIP() {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		a.restartIdle()
+	}
 }
 
 // reviewAbstaining starts the idle time again until it is done, since a drain counts the last lease from that.

@@ -115,6 +115,7 @@ func (f *front) run(ctx context.Context) (err error) {
 		name: f.Name, boot: fmt.Sprintf("%s/%x", bytes.TrimSpace(boot), f.path.Incarnation()), path: f.path, table: f.table, view: f.view, log: f.Log,
 		setLinks:  func(a routing.Announcement) error { return announce.Set(a, layout.VIPs) },
 		probe:     func() { announce.Probe(f.Link, f.Addr, layout.VIPs) },
+		holdsVIP:  func() bool { return announce.Holds(f.Link, layout.VIPs) },
 		announced: f.path.Announcement(), idleSince: time.Now(), complete: func() bool { return f.memo.Load().Loaded },
 	}
 	if f.announcer.announced == routing.Standby {

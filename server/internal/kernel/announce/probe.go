@@ -1,7 +1,9 @@
 package announce
 
 import (
+	"net"
 	"net/netip"
+	"slices"
 
 	"golang.org/x/sys/unix"
 )
@@ -19,6 +21,19 @@ func Probe(link string, addr netip.Addr, vips []netip.Addr) {
 			send(link, unix.AF_INET6, &unix.SockaddrInet6{}, &unix.SockaddrInet6{Addr: vip.As16(), Port: discardPort})
 		}
 	}
+}
+
+// Holds reports whether a VIP is an address of link, as it is while keepalived has chosen this host.
+func Holds(link string, vips []netip.Addr) bool {
+	l, err := net.InterfaceByName(link)
+	if err != nil {
+		return false
+	}
+	addrs, _ := l.Addrs()
+	return slices.ContainsFunc(addrs, func(a net.Addr) bool {
+		prefix, err := netip.ParsePrefix(a.String())
+		return err == nil && slices.Contains(vips, prefix.Addr())
+	})
 }
 
 // send takes a new port each time, to try every path.

@@ -77,9 +77,9 @@ func (c *Client) problems(ctx context.Context, m fleet.Members) (problems []stri
 		problems = append(problems, fmt.Sprintf("%d gateways are unheard at once, so none is declared dead by a timer. "+
 			"Check the network, or run 'relay dead' for each host that is off.", len(down)))
 	}
-	if absent := e.Absent(); len(absent) > 0 && len(down) > 0 {
+	if absent := e.Unready(); len(absent) > 0 && len(down) > 0 {
 		problems = append(problems, fmt.Sprintf("No gateway is declared dead by a timer, since %s cannot confirm it. "+
-			"Give each front its daemon and the store, or drain it; or run 'relay dead'.", Abridge(absent)))
+			"Give each front its daemon and the store, or drain it, or remove it if its host is off; or run 'relay dead'.", Abridge(absent)))
 	}
 	for _, g := range down {
 		if g.Life == fleet.Alive && slices.Contains(e.Present, g.Name) {
