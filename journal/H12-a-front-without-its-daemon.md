@@ -1,13 +1,17 @@
-# H12: a front without its daemon sends new clients to a dead gateway (open)
+# H12: a front without its daemon sent new clients to a dead gateway
 
 **How it showed.** With one front's daemon stopped, that front's share of a dead gateway's new clients waited, even after `relay dead`.
 
-**Cause.** Only the daemon changes a front's steering, and only it can take down the links that BIRD and keepalived watch.
+**Cause.** Only the daemon changed a front's steering.
 
-**Fixed so far.** `relay status` and the runbook advised draining a front that is off, which fails. They now name `relay remove`.
+**Fix.** Withdrawing that front was no answer: only its daemon can take down the links that BIRD watches, and a stopped daemon must move no traffic. So its kernel now takes signed claims from
+another front, which sends them while a gateway is down. Claims merge by epoch in any order, so a late or replayed one is harmless. The runbook and `relay status` now name `relay remove` for a front that is off.
 
-**Why it is open.** Withdrawing whenever the daemon stops would let Relay's own failure stop traffic. A sound fix is for a front that has its daemon
-to send the other's kernel a signed, short-lived order to pass it that gateway's packets. That is a new path through the datapath, and has not been tried.
-A gateway that goes while the store is being restored also gets no successor until it is dead, since nobody knows which buckets are its own.
+**Tests.** `TestAFrontWithoutItsDaemonSendsNobodyToADeadGateway`, `TestAFrontTakesOnlyASignedClaimWithAHigherEpoch`. `TestAGatewayThatAStaleFrontFeedsResetsNoneOfItsSuccessorsClients`
+now kills the other front before it heals the stale one, which must stay stale.
 
-**Test.** `TestAFrontWithoutItsDaemonSendsNobodyToADeadGateway` is expected to fail.
+**Cost.** A new signal, which a front of 0.1.0 does not heed. Up to 25,000 small packets a second, while a daemon and a gateway are both down. If only the front with no daemon can
+reach an unheard gateway, that gateway's clients no longer get through by it. They wait, like those behind the other fronts.
+
+**Still open.** A gateway that goes while the store is being restored gets no successor until it is back or dead, since nobody knows which buckets are its own.
+No fix was tried. `TestAGatewayThatGoesWithTheStoresContentsGetsASuccessor` is expected to fail.

@@ -65,7 +65,6 @@ func TestAFrontThatCannotConfirmLeavesClientsInSilence(t *testing.T) {
 			func(s *scene) { s.Do("kill-agent", "front1") },
 			func(s *scene) { s.Do("restart-agent", "front1") },
 		},
-		// A front with no daemon would go on sending its share to the dead. This one makes way.
 		"until an operator's word": {
 			func(s *scene) { s.Between("cut", "front1", "store1") },
 			func(s *scene) { s.declareDead("gw1") },

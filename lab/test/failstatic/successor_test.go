@@ -107,8 +107,8 @@ func TestAGatewayThatAStaleFrontFeedsResetsNoneOfItsSuccessorsClients(t *testing
 	s.expectNewClientsServed(since)
 	newcomers := s.Connect(64)
 
+	s.Do("kill", "front2") // first, or it would tell front1 of the successors
 	s.Do("heal", "front1")
-	s.Do("kill", "front2")
 	waiting := s.nudge(newcomers, 4*time.Second)
 	watcher.Await(`relay_packets_total{instance="gw1", fate="fenced_unproven_reset"} > 0`) // or else this proves nothing
 	s.checkTalkers()                                                                       // its own clients need no proof

@@ -75,3 +75,14 @@ func TestTheOnlyFrontWithKeepalivedIsNotDrained(t *testing.T) {
 	}
 	r.ExpectEchoes(conns)
 }
+
+func TestAFrontWithoutItsDaemonSendsNobodyToADeadGateway(t *testing.T) {
+	r := rig.Start(t, lab.Options{Workers: 1, EchoOnly: true, Gateways: 2, Fronts: 2})
+	r.Do("kill-agent", "front1")
+	r.Do("kill", "gw1")
+	r.Eventually("relay dead took the operator's word", func() bool { return r.Relay("dead", "gw1").Code == 0 })
+	time.Sleep(15 * time.Second)
+	if n := r.Unserved(120, 900*time.Millisecond); n > 0 { // before a second SYN, which might take the other front
+		t.Errorf("%d of 120 new clients were not served", n)
+	}
+}

@@ -13,18 +13,6 @@ import (
 	"github.com/tidewater/relay/server/lab"
 )
 
-func TestAFrontWithoutItsDaemonSendsNobodyToADeadGateway(t *testing.T) {
-	s := start(t, lab.Options{Gateways: 2, Fronts: 2})
-	bug := testkit.KnownBug(t, "H12")
-	s.Do("kill-agent", "front1")
-	s.Do("kill", "gw1")
-	s.Eventually("relay dead took the operator's word", func() bool { return s.Relay("dead", "gw1").Code == 0 })
-	time.Sleep(15 * time.Second)
-	if n := s.Unserved(120, 900*time.Millisecond); n > 0 { // before a second SYN, which might take the other front
-		bug.Errorf("%d of 120 new clients were not served", n)
-	}
-}
-
 func TestAStrangersACKsKeepNoDeadGatewayAlive(t *testing.T) {
 	s := start(t, lab.Options{Gateways: 2, Fronts: 1, Grace: 10 * time.Second})
 	bug := testkit.KnownBug(t, "S12")
@@ -55,4 +43,16 @@ func TestAStrangersACKsKeepNoDeadGatewayAlive(t *testing.T) {
 		return
 	}
 	s.ExpectResets(conns)
+}
+
+func TestAGatewayThatGoesWithTheStoresContentsGetsASuccessor(t *testing.T) {
+	s := start(t, lab.Options{Gateways: 2, Fronts: 1, Grace: 5 * time.Minute})
+	bug := testkit.KnownBug(t, "H12")
+	s.Do("kill", "store1")
+	s.Do("freeze", "gw1")
+	s.Do("restart-wiped", "store1")
+	time.Sleep(successorTime)
+	if n := s.Unserved(60, 3*time.Second); n > 0 {
+		bug.Errorf("%d of 60 new clients were not served", n)
+	}
 }

@@ -84,3 +84,11 @@ func TestAFrontLeavesStandbyOnlyOnEvidence(t *testing.T) {
 		}
 	}
 }
+
+func TestAFrontTellsThoseWithNoDaemonUpToTheNextThatHasTheStore(t *testing.T) {
+	views := map[string]*View{"b": {}, "d": {HasStore: true}}
+	wards := Wards([]fleet.Front{{Name: "a"}, {Name: "b"}, {Name: "c"}, {Name: "d"}, {Name: "e"}}, func(f fleet.Front) *View { return views[f.Name] })
+	if len(wards) != 2 || wards[0].Name != "a" || wards[1].Name != "c" {
+		t.Errorf("it tells %v", wards)
+	}
+}

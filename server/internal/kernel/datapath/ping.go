@@ -23,6 +23,7 @@ const (
 	kindPong
 	kindWho
 	kindHeartbeat
+	kindClaim = kindHeartbeat + 5
 )
 
 func (s signal) encode() []byte {
@@ -106,6 +107,15 @@ func (p *Pinger) heartbeat(addr netip.Addr, vouches bool, word uint64) {
 		s.Time = word
 	}
 	sendSignal(p.fd, s.signed(p.key, p.addr), addr)
+}
+
+// Claim has the front at addr send b's packets to owner, unless it knows of a higher epoch. It needs no daemon there.
+func (p *Pinger) Claim(addr netip.Addr, b steering.Bucket, owner netip.Addr, e steering.Epoch) {
+	sendSignal(p.fd, claimSignal(b, owner, e).signed(p.key, p.addr), addr)
+}
+
+func claimSignal(b steering.Bucket, owner netip.Addr, e steering.Epoch) signal {
+	return signal{Kind: kindClaim, Incarnation: packRoute(steering.Route{Kind: steering.Forward, Epoch: e, Peer: owner}), Time: uint64(b)}
 }
 
 // PingPadded asks with an IP packet of the given size. The answer is as big, and

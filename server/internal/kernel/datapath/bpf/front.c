@@ -24,6 +24,7 @@ enum counter {
 	HEALTH_CHECKED,
 	DROP_UNSTEERED,
 	DROP_FORGED,
+	CLAIMS_HEARD,
 };
 
 const enum counter *counter_names; // keeps the enum in the object's type information
@@ -75,6 +76,19 @@ INLINE int hear_stamp(struct __sk_buff *skb, struct signal *s)
 	return counted(STAMPS_ECHOED, send_signal(skb, s, ECHO, s->ip.saddr));
 }
 
+// The highest epoch wins, as when the daemon merges claims. So one that is late or replayed changes nothing.
+INLINE int hear_claim(const struct signal *s)
+{
+	__u32 bucket = s->time;
+	route_t *route = bpf_map_lookup_elem(&buckets, &bucket), claimed = s->incarnation;
+	if (!route || route_kind(claimed) != FORWARD)
+		return counted(DROP_BAD_SIGNAL, DROP);
+	route_t was = READ_ONCE(*route);
+	if (route_epoch(claimed) > route_epoch(was))
+		__sync_val_compare_and_swap(route, was, claimed); // a daemon may just have stored a higher one
+	return counted(CLAIMS_HEARD, DROP);
+}
+
 // Under keepalived a VIP is this host's own address, and the stack would offer its services there.
 INLINE int screen_unsteered(struct __sk_buff *skb)
 {
@@ -92,6 +106,8 @@ INLINE int screen_foreign(struct __sk_buff *skb)
 		return counted(PASSED, PASS);
 	if (!is_authentic(&s) || s.kind == PONG || s.kind == WHO)
 		return counted(DROP_BAD_SIGNAL, DROP);
+	if (s.kind == CLAIM)
+		return hear_claim(&s);
 	return s.kind == PING ? counted(PINGS_ANSWERED, answer_ping(skb, &s, PONG)) : hear_stamp(skb, &s);
 }
 

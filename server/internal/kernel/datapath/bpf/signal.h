@@ -4,6 +4,7 @@
 //	HEARTBEAT  from a front's daemon to a gate, which answers ALIVE
 //	STAMP      from a gate to a front, which answers ECHO to renew its lease; ALIVE may ask that too
 //	PING       from any socket to a front or a gate, which answers PONG
+//	CLAIM      from a front's daemon to a front that has none; its incarnation is a route, and its time the bucket
 //
 // A gate that would not take the sender's tunnel answers STRANGER or WHO instead.
 #pragma once
@@ -11,7 +12,7 @@
 #include "tunnel.h"
 
 // The first byte is where a tunnelled packet has its version.
-enum signal_kind { PING = 0x81, PONG, WHO, HEARTBEAT, ALIVE, STRANGER, STAMP, ECHO };
+enum signal_kind { PING = 0x81, PONG, WHO, HEARTBEAT, ALIVE, STRANGER, STAMP, ECHO, CLAIM };
 
 // All that follows the Ethernet header. It is no longer than the headers of a
 // tunnelled packet, so one can be made out of those. Whatever follows is padding.
