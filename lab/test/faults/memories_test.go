@@ -61,6 +61,7 @@ func TestAStaleMemoryBringsBackNoRemovedGateway(t *testing.T) {
 	r.Do("kill", "store1")
 	r.Do("restart-wiped", "store1")
 	r.Do("restart-agent", "gw2")
+	awaitRestored(t, r) // until then, that memory may be all that the store has
 	for range 20 {
 		if status := r.Relay("status").Stdout; strings.Contains(status, "\ngw3 ") {
 			t.Errorf("gw3 is back:\n%s", status)
