@@ -100,12 +100,25 @@ func TestRetireKeepsSayingThatItWaits(t *testing.T) {
 	}
 }
 
+// There are more moves that fail than spares, and the process takes each descriptor that a loan leaves free.
 func TestAWorkerWithNoDescriptorLeftCanStillLend(t *testing.T) {
 	s := newScript(t)
 	client, server, id := s.open()
-	s.send("yield{handoff:1 socket:%d}", id)
-	wantError(t, readError(server), relay.ErrMoving)
+	for handoff := 1; handoff <= 20; handoff++ {
+		s.send("yield{handoff:%d socket:%d}", handoff, id)
+		wantError(t, readError(server), relay.ErrMoving)
+		withNoDescriptorLeft(t, func() error { return server.Handoff(nil) })
+		if m := s.next(); m.GetYielded() == nil {
+			t.Errorf("the answer to handoff %d was %v", handoff, m)
+		}
+		s.send("resume{handoff:%d socket:%d}", handoff, id)
+		server = accept(t, s.ln)
+	}
+	check(t, errors.Join(server.Close(), client.Close()))
+	s.expect("closed{socket:%d}", id)
+}
 
+func withNoDescriptorLeft(t *testing.T, f func() error) {
 	var limit unix.Rlimit
 	check(t, unix.Getrlimit(unix.RLIMIT_NOFILE, &limit))
 	open, err := os.ReadDir("/proc/self/fd")
@@ -119,13 +132,6 @@ func TestAWorkerWithNoDescriptorLeftCanStillLend(t *testing.T) {
 	for fd, err := unix.Eventfd(0, unix.EFD_CLOEXEC); err == nil; fd, err = unix.Eventfd(0, unix.EFD_CLOEXEC) {
 		defer unix.Close(fd)
 	}
-	err = server.Handoff(nil)
+	err = f()
 	check(t, errors.Join(unix.Setrlimit(unix.RLIMIT_NOFILE, &limit), err))
-
-	if m := s.next(); m.GetYielded() == nil {
-		t.Errorf("the answer was %v", m)
-	}
-	s.send("resume{handoff:1 socket:%d}", id)
-	check(t, errors.Join(accept(t, s.ln).Close(), client.Close()))
-	s.expect("closed{socket:%d}", id)
 }

@@ -7,3 +7,5 @@
 **Fix.** A close does not count if the move completed a `Write` and the handler has not called `Moving` since. `TestADownloadThatAMoveCompletedIsNotAbandoned` shows it.
 
 **Cost.** A faulty handler that keeps the channel, and closes on it after a blocked write, is noticed only by its other connections. A close after `ErrMoving` always counts.
+
+**Review.** A second engineer tried it over all four stacks, with a handler that keeps the channel. No close was counted.

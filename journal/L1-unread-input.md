@@ -16,3 +16,5 @@ crosses five endings at random with drains, aborts, `Retire`, `Close` and a kill
 
 **Cost.** A drain waits for the application to read a dead client's input, as it does over TCP. The state's version is unchanged, since a new one would
 stop every move between releases: the new fields are there only after a failure, and 0.1.0 refuses just those connections.
+
+**Review.** A second engineer let a write time out on real sockets, and moved the connection three times. Its input was read and every write failed. Only `send` seals, and it looks at the failure first, so no nonce is used twice. Both replaced tests are as strict as before.

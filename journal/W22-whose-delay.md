@@ -10,3 +10,5 @@ Linux adds a refused segment to `tcpi_bytes_sent` though the stream does not adv
 **Tests.** `TestADrainChargesAPageOnlyWithItsClientsDelay`, `TestOutputThatThisHostRefusesIsNotTheClientsDelay`.
 
 **Cost.** Either can now hold a drain for the handshake's whole timeout, two minutes by default, so the drain may give up and have to be run again. A full link beyond the host still counts against the client.
+
+**Review.** A second engineer tried to get a client excused by shutting its window, by shrinking it, and by a move with a backlog. Each was charged in full.

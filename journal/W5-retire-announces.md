@@ -5,3 +5,5 @@
 **Cause.** `Retire` closed `Draining` once. A drain does so every second.
 
 **Fix.** So does `Retire`. `TestRetireKeepsSayingThatItWaits` shows it. It costs an early answer to each poll, every second until it has moved.
+
+**Review.** A second engineer tried it through every layer, and after `Close`. It held.

@@ -41,3 +41,8 @@ One seed of 30,000 (15636) still does it, with 4 KiB and no window scaling, and 
 The stream is right, but slow. A restored socket guesses that the peer's segments hold 88 bytes, so it took one of 117 as typical, judged from its
 overhead that the buffer holds little, and cut its window clamp from 5,120 to 1,152. We left this. Priming the guess would take a forged segment and a read
 in every move, and we have seen it matter only where the application fixed its buffer at a few segments.
+
+## With SO_RCVLOWAT (K23)
+
+A signal at the urgent byte can still give `EAGAIN` while less than the low-water mark has arrived. That is the wait that the option asks for.
+In 5,000 rounds under a storm of signals, every read that had reached the mark returned. Nothing was changed.

@@ -2,6 +2,7 @@ package tcp
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"sync"
 	"testing"
@@ -16,6 +17,12 @@ func TestNoEndingLosesInputOrOutput(t *testing.T) {
 	t.Log("seed", seed)
 	random := rand.New(rand.NewPCG(seed, 0))
 	s := newShop(t)
+	retire := func(c *counter) error {
+		ctx, cancel := context.WithTimeout(t.Context(), patience)
+		defer cancel()
+		defer c.gone.Store(true)
+		return c.Retire(ctx)
+	}
 	upsets := []struct {
 		name string
 		run  func()
@@ -26,14 +33,8 @@ func TestNoEndingLosesInputOrOutput(t *testing.T) {
 			time.AfterFunc(500*time.Millisecond, func() { s.refusing.Store(false) })
 			s.drain()
 		}},
-		{"Retire", func() {
-			s.replaceWorkers(func(c *counter) error {
-				ctx, cancel := context.WithTimeout(t.Context(), patience)
-				defer cancel()
-				defer c.gone.Store(true)
-				return c.Retire(ctx)
-			})
-		}},
+		{"Retire", func() { s.replaceWorkers(retire) }},
+		{"Close and then Retire", func() { s.replaceWorkers(func(c *counter) error { return errors.Join(c.Close(), retire(c)) }) }},
 		{"Close", func() { s.replaceWorkers(func(c *counter) error { return c.Close() }) }},
 		{"a killed agent", func() {
 			drain := s.RelayCommand("drain", s.source)
