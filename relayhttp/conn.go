@@ -41,7 +41,6 @@ type conn struct {
 	used     bool         // a server has answered one, here or elsewhere
 	deadline time.Time    // for reading
 	idle     idleness
-	owed     time.Duration // see patience.go
 }
 
 func newConn(l *listener, inner relay.Conn) *conn {
@@ -91,7 +90,7 @@ func (c *conn) Read(p []byte) (int, error) {
 	for {
 		c.mu.Lock()
 		c.beginIdling()
-		raw, part, x, staying := c.raw, c.framing.part, c.current, c.release != nil
+		raw, part, x := c.raw, c.framing.part, c.current
 		c.mu.Unlock()
 		switch {
 		case raw || len(p) == 0:
@@ -101,11 +100,7 @@ func (c *conn) Read(p []byte) (int, error) {
 		case part == atEnd:
 			return 0, x.watch()
 		}
-		read := c.inner.Read
-		if staying && (part == inHead || c.listener.server.ReadTimeout <= 0) {
-			read = c.readOwed
-		}
-		switch n, err := read(p); {
+		switch n, err := c.inner.Read(p); {
 		case n > 0:
 			if n = c.admit(p[:n]); n > 0 {
 				return n, nil
@@ -168,7 +163,7 @@ func (c *conn) enter(state http.ConnState) {
 	case c.framing.part == atEnd:
 		c.current.over = true
 		c.current.stir()
-		c.framing, c.current, c.used, c.owed = framing{}, nil, true, 0
+		c.framing, c.current, c.used = framing{}, nil, true
 		c.free()
 	default: // net/http would take the rest of this request for the next
 		c.stay()

@@ -6,8 +6,6 @@ import (
 	"net/http"
 	"strings"
 	"sync"
-
-	"github.com/tidewater/relay/internal/layer"
 )
 
 const lastEventID = "Last-Event-ID"
@@ -24,11 +22,12 @@ const lastEventID = "Last-Event-ID"
 // one. So begin with an ID: "id: 41\n\n" is no event to the client. It cannot move if it is compressed.
 // Lines must end in "\n" or "\r\n".
 //
-// Only a GET with no body is repeated on another host, and only if its head fits in the saved
-// state. Any other request's stream is closed once it has held up a drain for 15 seconds.
+// Only a GET is repeated on another host, so route no other method to it: that stream would stay.
+// A GET that could not be repeated gets no stream, but 400 if it has a body, and 431 if its head
+// does not fit in the saved state. A HEAD request ends with the response's head.
 func Resumable(h http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if s := exchangeOf(r.Context()).beginStream(w, r.Header.Get(lastEventID)); s != nil {
+		if s := exchangeOf(r.Context()).beginStream(w, r); s != nil {
 			defer s.end()
 			w = s
 		}
@@ -48,6 +47,7 @@ type eventStream struct {
 	http.ResponseWriter
 	x        *exchange
 	portable bool // another host could be given its request
+	instead  int  // if not zero, the status that ends the response if it would be a stream
 
 	mu      sync.Mutex
 	saved   savedStream
@@ -55,12 +55,11 @@ type eventStream struct {
 	events  bool   // and the response is an event stream that can be cut
 	partial []byte // of the next event
 	placed  bool   // lastID says exactly what the client has
-	spare   func() // stops the watch on a stream that its request keeps here
 	over    bool
 }
 
 // beginStream returns nil if there is no request to stream for, or it has a stream already.
-func (x *exchange) beginStream(w http.ResponseWriter, lastID string) *eventStream {
+func (x *exchange) beginStream(w http.ResponseWriter, r *http.Request) *eventStream {
 	if x == nil {
 		return nil
 	}
@@ -69,8 +68,19 @@ func (x *exchange) beginStream(w http.ResponseWriter, lastID string) *eventStrea
 		x.conn.mu.Unlock()
 		return nil
 	}
+	lastID := r.Header.Get(lastEventID)
 	s := &eventStream{ResponseWriter: w, x: x, saved: savedStream{x.head, lastID}, placed: lastID != ""}
 	s.portable = x.resumed != nil || x.repeatable && len(x.head)+len(lastID) <= x.conn.room
+	switch {
+	case s.portable:
+	case r.Method == http.MethodHead:
+		s.instead = http.StatusOK
+	case r.Method != http.MethodGet:
+	case r.ContentLength != 0:
+		s.instead = http.StatusBadRequest
+	case x.repeatable:
+		s.instead = http.StatusRequestHeaderFieldsTooLarge
+	}
 	x.stream = s
 	x.conn.mu.Unlock()
 	if x.resumed != nil {
@@ -94,7 +104,7 @@ func (s *eventStream) resume() {
 func (s *eventStream) abort() {
 	s.x.keep(true)
 	s.over = true
-	s.x.conn.end()
+	_ = s.x.conn.Close()
 }
 
 func (s *eventStream) end() {
@@ -104,9 +114,7 @@ func (s *eventStream) end() {
 	if !s.over && len(s.partial) > 0 {
 		_, _ = s.ResponseWriter.Write(s.partial)
 	}
-	if s.over = true; s.spare != nil {
-		s.spare()
-	}
+	s.over = true
 	s.x.conn.mu.Lock()
 	defer s.x.conn.mu.Unlock()
 	s.x.stream = nil
@@ -136,21 +144,28 @@ func (s *eventStream) start(status int) {
 	if s.started {
 		return
 	}
+	h := s.Header()
+	stream := status == http.StatusOK && strings.HasPrefix(h.Get("Content-Type"), "text/event-stream")
+	if stream && s.instead != 0 { // or its client could keep it here for ever
+		status, s.over = s.instead, true
+		s.x.cancel()
+	}
 	if s.started = true; !s.x.hasBegunResponse() {
 		s.ResponseWriter.WriteHeader(status)
 	}
-	h, c := s.Header(), s.x.conn
-	switch {
-	case status != http.StatusOK || !strings.HasPrefix(h.Get("Content-Type"), "text/event-stream"):
-	case !s.portable:
-		s.spare = c.whenHeldUp(layer.HeldUp(c.inner)+c.listener.grace, func() {
-			c.end()
-			s.x.cancel()
-		})
-	case h.Get("Content-Length")+h.Get("Transfer-Encoding") == "":
+	if stream && s.portable && h.Get("Content-Length")+h.Get("Transfer-Encoding") == "" {
 		s.events = s.flush() == nil && h.Get("Content-Encoding") == "" // a compressor may decide only now
 	}
 	s.review()
+}
+
+// open begins the response, and reports whether more may be written.
+func (s *eventStream) open() bool {
+	if s.over || s.x.deaf.Load() {
+		return false
+	}
+	s.start(http.StatusOK)
+	return !s.over
 }
 
 func (s *eventStream) flush() error { return http.NewResponseController(s.ResponseWriter).Flush() }
@@ -160,10 +175,9 @@ func (s *eventStream) Flush() { _ = s.FlushError() }
 func (s *eventStream) FlushError() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.over || s.x.deaf.Load() {
+	if !s.open() {
 		return net.ErrClosed
 	}
-	s.start(http.StatusOK)
 	defer s.review() // middleware may have held the head back until now
 	return s.flush()
 }
@@ -171,10 +185,9 @@ func (s *eventStream) FlushError() error {
 func (s *eventStream) Write(p []byte) (int, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.over || s.x.deaf.Load() {
+	if !s.open() {
 		return 0, net.ErrClosed
-	}
-	if s.start(http.StatusOK); !s.events {
+	} else if !s.events {
 		return s.ResponseWriter.Write(p)
 	}
 	s.partial = append(s.partial, p...)

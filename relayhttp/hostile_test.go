@@ -1,6 +1,7 @@
 package relayhttp_test
 
 import (
+	"compress/gzip"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -17,6 +18,7 @@ import (
 	"github.com/tidewater/relay"
 	"github.com/tidewater/relay/internal/layer"
 	"github.com/tidewater/relay/internal/layer/layertest"
+	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/relayhttp"
 	"github.com/tidewater/relay/relayws"
 )
@@ -166,75 +168,129 @@ func TestAStreamEndsIfItsClientBreaksOffATLSRecord(t *testing.T) {
 	}
 }
 
-func TestNoRequestHoldsUpADrainOfAServerWithNoTimeouts(t *testing.T) {
+func padded(size int) string {
+	return "GET /events HTTP/1.1\r\nHost: a\r\nX: " + strings.Repeat("x", size)
+}
+
+func TestNoRequestHoldsUpADrainBeyondTheServersTimeouts(t *testing.T) {
 	const long = 1 << 20
-	padded := func(size int) string { return "GET /events HTTP/1.1\r\nHost: a\r\nX: " + strings.Repeat("x", size) }
 	for name, c := range map[string]struct {
 		request  string
-		answered bool
+		status   int // if zero, the request is unfinished, and only then has the server a timeout
 		maxState int
 	}{
-		"not HTTP":                {request: "hello\r\n\r\n", answered: true},
-		"the method PRI":          {request: "PRI / HTTP/1.1\r\nHost: a\r\n\r\n", answered: true},
-		"the preface of HTTP/2":   {request: "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", answered: true},
+		"not HTTP":                {request: "hello\r\n\r\n", status: 400},
+		"the method PRI":          {request: "PRI / HTTP/1.1\r\nHost: a\r\n\r\n", status: 200},
+		"the preface of HTTP/2":   {request: "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", status: 400},
 		"a long, unfinished head": {request: padded(long)},
 		"one over a low MaxState": {request: padded(70 << 10), maxState: 64 << 10},
-		"a stream's long head":    {request: padded(long) + "\r\n\r\n", answered: true},
-		"a stream's long ID":      {request: "GET /events HTTP/1.1\r\nHost: a\r\nLast-Event-ID: " + strings.Repeat("x", long/2) + "\r\n\r\n", answered: true},
-		"a stream with a body":    {request: "GET /events HTTP/1.1\r\nHost: a\r\nContent-Length: 1\r\n\r\nx", answered: true},
-		"a stream by HEAD":        {request: "HEAD /events HTTP/1.1\r\nHost: a\r\n\r\n", answered: true},
-		"a stream by POST":        {request: "POST /events HTTP/1.1\r\nHost: a\r\n\r\n", answered: true},
-		"a body that never comes": {request: "POST / HTTP/1.1\r\nHost: a\r\nExpect: 100-continue\r\nContent-Length: 1\r\n\r\n", answered: true},
+		"a stream's long head":    {request: padded(long) + "\r\n\r\n", status: 431},
+		"a stream's long ID":      {request: "GET /events HTTP/1.1\r\nHost: a\r\nLast-Event-ID: " + strings.Repeat("x", long/2) + "\r\n\r\n", status: 431},
+		"a stream with a body":    {request: "GET /events HTTP/1.1\r\nHost: a\r\nContent-Length: 1\r\n\r\nx", status: 400},
+		"a stream by HEAD":        {request: "HEAD /events HTTP/1.1\r\nHost: a\r\n\r\n", status: 200},
+		"a body that never comes": {request: "POST / HTTP/1.1\r\nHost: a\r\nExpect: 100-continue\r\nContent-Length: 1\r\n\r\n"},
 		"a trailer with no end":   {request: chunked + "0\r\nX: y\r\n"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			mux := http.NewServeMux()
-			mux.Handle("/events", idle(nil, ": hello\n\nid: 1\n\n", func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }))
+			mux.Handle("GET /events", idle(nil, ": hello\n\nid: 1\n\n", func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }))
 			mux.Handle("/", describe(new(atomic.Int32)))
-			s := newSiteWith(t, true, relay.ListenConfig{MaxState: c.maxState}, nil, &http.Server{Handler: mux}, relayhttp.WithGrace(150*time.Millisecond))
+			server := &http.Server{Handler: mux}
+			if c.status == 0 {
+				server.ReadTimeout = 2 * time.Second
+			}
+			s := newSiteWith(t, true, relay.ListenConfig{MaxState: c.maxState}, nil, server)
 			client := s.dial()
-			if client.send(c.request); c.answered {
-				_, err := client.r.Peek(1)
-				must(t, err)
+			if c.status == 0 {
+				_, _ = io.WriteString(client, c.request) // on a busy machine, the timeout may come first
+				time.Sleep(300 * time.Millisecond)       // usually enough for it to be read
 			} else {
-				time.Sleep(300 * time.Millisecond) // usually enough for it to be read
+				client.send(c.request)
+				expectText(t, client.r, fmt.Sprint("HTTP/1.1 ", c.status))
 			}
 			s.drain()
 		})
 	}
 }
 
-func TestABodyThatTricklesIsEndedAndOneThatArrivesIsNot(t *testing.T) {
-	for name, c := range map[string]struct {
-		piece       int
-		readTimeout time.Duration
-		served      bool
-	}{"a trickle": {1, 0, false}, "a trickle within ReadTimeout": {1, time.Hour, true}, "an upload": {2 << 10, 0, true}} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			const pieces, grace = 50, 3200 * time.Millisecond // no one pause of the test counts for as much
-			begun := make(chan struct{})
-			s := newSiteWith(t, false, relay.ListenConfig{}, nil, &http.Server{ReadTimeout: c.readTimeout, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-				close(begun)
-				_, err := io.Copy(io.Discard, r.Body)
-				fmt.Fprint(w, err)
-			})}, relayhttp.WithGrace(grace))
-			client := s.dial()
-			client.send(fmt.Sprintf("POST / HTTP/1.1\r\nHost: a\r\nContent-Length: %d\r\n\r\n", pieces*c.piece))
-			<-begun
-			for range pieces {
-				_ = s.TryMove(s.workers[0], s.workers[1])
-				time.Sleep(grace * 3 / 2 / pieces)
-				_, _ = client.Write(make([]byte, c.piece))
-			}
-			if c.served {
-				client.expect("<nil>")
-			} else if _, err := client.r.Peek(1); err == nil {
-				t.Error("the request was answered")
-			}
-		})
+// The pause is longer than a handshake may take in a drain.
+func TestADrainClosesNoRequestThatPauses(t *testing.T) {
+	t.Parallel()
+	more := make(chan struct{})
+	mux := http.NewServeMux()
+	begun := make(chan struct{})
+	mux.HandleFunc("POST /upload", func(w http.ResponseWriter, r *http.Request) {
+		close(begun)
+		_, _ = io.Copy(w, r.Body)
+	})
+	mux.HandleFunc("GET /events", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "page") })
+	mux.Handle("POST /events", relayhttp.Resumable(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Type", "text/event-stream")
+		w.(http.Flusher).Flush()
+		<-more
+		fmt.Fprint(w, "data: last\n\n")
+	})))
+	s := newSite(t, false, mux)
+	upload, head, stream := s.dial(), s.dial(), s.dial()
+	upload.send("POST /upload HTTP/1.1\r\nHost: a\r\nContent-Length: 2\r\n\r\na")
+	head.send(padded(900 << 10))
+	stream.send("POST /events HTTP/1.1\r\nHost: a\r\n\r\n")
+	events := stream.response()
+	<-begun
+	for began := time.Now(); time.Since(began) < 18*time.Second; time.Sleep(300 * time.Millisecond) {
+		_ = s.TryMove(s.workers[0], s.workers[1])
 	}
+	upload.send("b")
+	head.send("\r\n\r\n")
+	close(more)
+	upload.expect("ab")
+	head.expect("page")
+	expectText(t, events, "data: last\n\n")
+	s.drain()
+}
+
+func TestOnlyAStreamIsRefusedToAGETWithABody(t *testing.T) {
+	s := newSite(t, false, relayhttp.Resumable(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/events" {
+			ticker.ServeHTTP(w, r)
+		} else {
+			_, _ = io.Copy(w, r.Body)
+		}
+	})))
+	c := s.dial()
+	c.send("GET /events HTTP/1.1\r\nHost: a\r\nContent-Length: 1\r\n\r\nx" + "GET / HTTP/1.1\r\nHost: a\r\nContent-Length: 1\r\n\r\ny")
+	c.expect("")
+	c.expect("y")
+}
+
+// Where middleware compresses streams, any client can ask for one.
+func TestACompressedStreamHoldsUpNoDrain(t *testing.T) {
+	bug := testkit.KnownBug(t, "S10b")
+	s := newSite(t, false, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Encoding", "gzip")
+		ticker.ServeHTTP(compressor{w, gzip.NewWriter(w)}, r)
+	}))
+	c := s.dial()
+	c.send("GET / HTTP/1.1\r\nHost: a\r\nAccept-Encoding: gzip\r\n\r\n")
+	events, err := gzip.NewReader(c.response())
+	must(t, err)
+	expectText(t, events, "id: 1\n\n")
+	if err := s.TryMove(s.workers[0], s.workers[1]); err != nil {
+		bug.Errorf("it did not move: %v", err)
+	}
+	expectText(t, events, "id: 2\n\n")
+}
+
+type compressor struct {
+	http.ResponseWriter
+	zipped *gzip.Writer
+}
+
+func (c compressor) Write(p []byte) (int, error) { return c.zipped.Write(p) }
+
+func (c compressor) FlushError() error {
+	return errors.Join(c.zipped.Flush(), http.NewResponseController(c.ResponseWriter).Flush())
 }
 
 func TestAClientThatReadsNoAnswersMovesAndGetsThemAll(t *testing.T) {

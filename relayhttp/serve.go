@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/tidewater/relay"
 	"github.com/tidewater/relay/internal/layer"
@@ -28,7 +27,7 @@ func WithGoAway() Option { return Option{func(l *listener) { l.goAway = true }} 
 // To restart without dropping clients, call ln.Retire: Shutdown closes idle connections.
 func Serve(server *http.Server, ln relay.Listener, options ...Option) error {
 	prepare(server)
-	l := &listener{Listener: ln, server: server, grace: defaultGrace}
+	l := &listener{Listener: ln, server: server}
 	for _, option := range options {
 		option.apply(l)
 	}
@@ -58,7 +57,6 @@ type listener struct {
 	relay.Listener
 	server *http.Server
 	goAway bool
-	grace  time.Duration
 	shut   atomic.Bool // net/http has closed it, and would drop any further request unanswered
 
 	mu    sync.Mutex
