@@ -9,9 +9,13 @@ The metrics' ports were bounded, but by making the newest caller wait, so 32 sil
 the most is closed, and addresses from which members have called are spared. The metrics use one of 32. There, only the first in line books a turn, since
 a flood of abandoned bookings ran the limiter into debt. A seal that cannot be written is a warning.
 
-**Tests.** `TestSilentStrangersKeepNoMemberOutAndTakeFewDescriptors` fails without the fix. Those in `control/lobby` have the rules.
+**Tests.** `TestSilentStrangersKeepNoMemberOutAndTakeFewDescriptors` fails without the fix. Those in `internal/lobby` have the rules.
 
 **Not chosen.** Freeing a seat in `VerifyConnection`. That runs before the caller has proved that it has the key.
 
 **Cost.** If over 512 members call one node in the same instant, some must call again. A chain of certificates must fit in about 30 KiB.
 A flood from a member's own address, or from over 512 addresses before a member's first call, can still displace it if it is faster than a handshake.
+
+**Review.** The proxy's ports for metrics and publishing had no bound, and took the descriptors of its clients. They now have lobbies, of 32 and 1,024, and 16 KiB for a head.
+A connection gives up its seat with its first request that may publish. `TestStrangersTakeFewOfAProxysDescriptorsAndKeepNoPublisherOut` fails without that.
+With no key, whoever reaches the port is a publisher, so only silent callers are bounded.

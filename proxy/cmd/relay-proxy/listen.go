@@ -15,6 +15,7 @@ import (
 
 	"github.com/tidewater/relay"
 	"github.com/tidewater/relay/fanout/backbone"
+	"github.com/tidewater/relay/internal/lobby"
 	"github.com/tidewater/relay/proxy/internal/publish"
 	"github.com/tidewater/relay/relaytls"
 )
@@ -47,7 +48,7 @@ func listen(o options) (listeners []relay.Listener, err error) {
 // serveAPIs serves publish calls and metrics, which do not move.
 func serveAPIs(o options, log *backbone.Client) (stop func(), err error) {
 	var servers []*http.Server
-	start := func(config net.ListenConfig, address string, handler http.Handler) error {
+	start := func(config net.ListenConfig, address string, seats int, trusts func(*http.Request) bool, handler http.Handler) error {
 		if address == "" {
 			return nil
 		}
@@ -55,9 +56,10 @@ func serveAPIs(o options, log *backbone.Client) (stop func(), err error) {
 		if err != nil {
 			return err
 		}
-		server := &http.Server{Handler: handler, ReadTimeout: 30 * time.Second, WriteTimeout: time.Minute, IdleTimeout: 10 * time.Minute}
+		callers := lobby.New(seats)
+		server := newAPIServer(callers, trusts, handler)
 		servers = append(servers, server)
-		go func() { _ = server.Serve(ln) }()
+		go func() { _ = server.Serve(callers.Listen(ln)) }()
 		return nil
 	}
 	secret, shared := o.Secret, net.ListenConfig{}
@@ -68,7 +70,9 @@ func serveAPIs(o options, log *backbone.Client) (stop func(), err error) {
 		shared.Control = reusePort
 	}
 	prometheus.MustRegister(logUp(log))
-	err = errors.Join(start(shared, o.publish, publish.Handler(log, secret)), start(net.ListenConfig{}, o.metrics, promhttp.Handler()))
+	err = errors.Join(
+		start(shared, o.publish, publishSeats, func(r *http.Request) bool { return publish.Authorize(secret, r) == nil }, publish.Handler(log, secret)),
+		start(net.ListenConfig{}, o.metrics, metricsSeats, func(*http.Request) bool { return false }, promhttp.Handler()))
 	return func() {
 		ctx, cancel := context.WithTimeout(context.Background(), exitTimeout)
 		defer cancel()

@@ -43,11 +43,17 @@ func Handler(log *backbone.Client, secret grip.Secret) http.Handler {
 	return http.NewCrossOriginProtection().Handler(mux)
 }
 
+// Authorize returns why r may not publish.
+func Authorize(secret grip.Secret, r *http.Request) error {
+	if len(secret) == 0 {
+		return nil
+	}
+	return secret.CheckPublisher(strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer "))
+}
+
 func publish(log *backbone.Client, secret grip.Secret, r *http.Request) (status int, err error) {
-	if len(secret) > 0 {
-		if err := secret.CheckPublisher(strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")); err != nil {
-			return http.StatusUnauthorized, fmt.Errorf("publishing needs a bearer token that the proxy's secret has signed: %w", err)
-		}
+	if err := Authorize(secret, r); err != nil {
+		return http.StatusUnauthorized, fmt.Errorf("publishing needs a bearer token that the proxy's secret has signed: %w", err)
 	}
 	body, err := io.ReadAll(io.LimitReader(r.Body, maxBody+1))
 	if err != nil {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tidewater/relay/server/internal/control/lobby"
+	"github.com/tidewater/relay/internal/lobby"
 	"github.com/tidewater/relay/server/internal/core/version"
 	"github.com/tidewater/relay/server/internal/daemon/monitor"
 )

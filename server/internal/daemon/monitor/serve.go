@@ -14,7 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/time/rate"
 
-	"github.com/tidewater/relay/server/internal/control/lobby"
+	"github.com/tidewater/relay/internal/lobby"
 )
 
 // Each daemon has its own port, so that several can share a host.

@@ -132,6 +132,9 @@ func (l *Lobby) find(conn net.Conn) int {
 // Leave gives up conn's seat, if it still has one.
 func (l *Lobby) Leave(conn net.Conn) { l.leave(conn, false) }
 
+// Admit is Leave for a caller that has shown who it is by other means than a handshake.
+func (l *Lobby) Admit(conn net.Conn) { l.leave(conn, true) }
+
 func (l *Lobby) leave(conn net.Conn, member bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()

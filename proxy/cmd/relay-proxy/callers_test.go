@@ -1,0 +1,66 @@
+package main
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"testing"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/tidewater/relay/relaytest"
+)
+
+func TestStrangersTakeFewOfAProxysDescriptorsAndKeepNoPublisherOut(t *testing.T) {
+	const key, item = "a secret that is long enough for anybody", `{"items":[{"channel":"news","ws-message":{"content":"goal"}}]}`
+	host := fmt.Sprintf("127.98.%d.%d", rand.N(256), 1+rand.N(254))
+	metrics, publishing := host+":19001", host+":15561"
+	cmd := exec.Command(os.Args[0], "--backend", "http://app", "--listen", "127.0.0.1:0",
+		"--metrics", metrics, "--publish", publishing, "--log-listen", host+":14222", "--data-dir", t.TempDir())
+	cmd.Env = append(os.Environ(), asProgram+"=1", secretVariable+"="+key)
+	relaytest.New(t).Start(cmd)
+	token, err := jwt.NewWithClaims(jwt.SigningMethodHS256, jwt.MapClaims{"exp": time.Now().Add(time.Hour).Unix()}).SignedString([]byte(key))
+	check(t, err)
+
+	dial := func(address string) net.Conn {
+		conn, err := net.Dial("tcp", address)
+		check(t, err)
+		t.Cleanup(func() { conn.Close() })
+		return conn
+	}
+	post := func(conn net.Conn, token string, want int) {
+		t.Helper()
+		fmt.Fprintf(conn, "POST /publish HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s", token, len(item), item)
+		response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+		check(t, err)
+		defer response.Body.Close()
+		if text, _ := io.ReadAll(response.Body); response.StatusCode != want {
+			t.Fatalf("got %s: %s", response.Status, text)
+		}
+	}
+	publisher, refused := dial(publishing), dial(publishing)
+	post(publisher, token, http.StatusOK)
+	post(refused, "wrong", http.StatusUnauthorized)
+	oldest := []net.Conn{refused, dial(metrics)}
+	for address, seats := range map[string]int{publishing: publishSeats, metrics: metricsSeats} {
+		for range seats {
+			dial(address)
+		}
+	}
+	for _, conn := range oldest {
+		check(t, conn.SetDeadline(time.Now().Add(20*time.Second))) // before the server's own timeouts
+		if _, err := conn.Read(make([]byte, 1)); errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Errorf("%v has let in every stranger", conn.RemoteAddr())
+		}
+	}
+	post(publisher, token, http.StatusOK)
+	post(dial(publishing), token, http.StatusOK)
+	awaitMetrics(t, metrics, `publish_calls_total{code="200"} 3`)
+}
