@@ -17,3 +17,6 @@ its doors are open only to those with the best log. If one that it shuns is elec
 **What is left.** A member whose files are a copy still waits for such a cut to heal, and so do all three if they all restart during it.
 If a majority of the disks is lost and every host has rebooted too, the last disk is set aside, since it may lag, and the fleet needs `relay init`.
 `TestOneGoodDiskRestoresAFleetThatHasAllRebooted` is expected to fail for that. No fix has been tried.
+
+**Review.** If the member with the best log went down or lost its disk before the election, the newcomer shunned the only other one for good, and said nothing.
+It is now vetted again: `TestAMemberIsVettedAgainOnceTheBestLogIsGone`.

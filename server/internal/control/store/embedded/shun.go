@@ -21,7 +21,7 @@ const (
 	logTimeout    = 10 * time.Second // to read a log from its disk
 )
 
-var errVetAgain = errors.New("the others have elected a leader after all")
+var errVetAgain = errors.New("the members that it waits for will not lead")
 
 // startBesideTheBest returns nil if etcd may start, with some members shunned.
 func (m *member) startBesideTheBest(ctx context.Context, own record) error {
@@ -56,16 +56,26 @@ func (m *member) shuns(name string) bool {
 	return shunned != nil && slices.Contains(*shunned, name)
 }
 
-// reviewShunning ends it once the member has caught up, or cannot, because it shuns the leader.
+// reviewShunning ends it once the member has caught up, or cannot.
 func (m *member) reviewShunning(ctx context.Context, server *etcdserver.EtcdServer) error {
 	if m.shunned.Load() == nil || caughtUp(server) {
 		m.shunned.Store(nil)
 		return nil
 	}
-	for name, r := range m.survey(ctx) {
-		if r.Leads != nil && m.shuns(name) {
-			return errVetAgain
-		}
+	if m.shunsInVain(m.survey(ctx)) {
+		return errVetAgain
 	}
 	return nil
+}
+
+// shunsInVain reports whether it shuns the leader, or all those that still run on their data.
+func (m *member) shunsInVain(reports map[string]report) bool {
+	hope := false
+	for name, r := range reports {
+		if m.shuns(name) && r.Leads != nil {
+			return true
+		}
+		hope = hope || name != m.Name && !m.shuns(name) && r.Cluster == reports[m.Name].Cluster && !r.Learner
+	}
+	return !hope
 }

@@ -22,3 +22,25 @@ func TestAMemberThatMayHaveForgottenHearsOnlyTheBestLog(t *testing.T) {
 		}
 	}
 }
+
+func TestAMemberIsVettedAgainOnceTheBestLogIsGone(t *testing.T) {
+	voter := report{Cluster: 1}
+	m := &member{Config: Config{Name: "own"}}
+	m.shunned.Store(&[]string{"lagging"})
+	for name, c := range map[string]struct {
+		best, lagging report
+		inVain        bool
+	}{
+		"nothing has changed":     {best: voter, lagging: voter},
+		"the lagging one is down": {best: voter},
+		"the best is restarting":  {best: report{Cluster: 1, Waiting: &record{}}, lagging: voter},
+		"the best leads":          {best: report{Cluster: 1, Leads: &office{}}, lagging: voter},
+		"the lagging one leads":   {best: voter, lagging: report{Cluster: 1, Leads: &office{}}, inVain: true},
+		"the best is down":        {lagging: voter, inVain: true},
+		"the best has no data":    {best: report{Empty: "x"}, lagging: voter, inVain: true},
+	} {
+		if got := m.shunsInVain(map[string]report{"own": voter, "best": c.best, "lagging": c.lagging}); got != c.inVain {
+			t.Errorf("%s: in vain is %v", name, got)
+		}
+	}
+}
