@@ -91,19 +91,21 @@ func (l log) storeIsOut(when time.Duration) bool {
 	return false
 }
 
-// votesAgain returns when a fault is over for a member of the store. One that was
-// restarted while another was out waits for that one, as store.md says.
+// votesAgain returns when a fault is over for a member of the store. One that
+// was restarted waits until no other is out, as store.md says.
 func (l log) votesAgain(o outage) time.Duration {
-	end := o.to
 	if o.role != store || !o.killsTheDaemon() && !o.cutsThePower() {
-		return end
+		return o.to
 	}
-	for _, other := range l.outages {
-		if other.node != o.node && other.isAmong(store) && other.overlaps(o.to-settling, o.to) {
-			end = max(end, other.to)
+	for end := o.to; ; {
+		i := slices.IndexFunc(l.outages, func(other outage) bool {
+			return other.node != o.node && other.isAmong(store) && other.from <= end && other.to > end
+		})
+		if i < 0 {
+			return end
 		}
+		end = l.outages[i].to
 	}
-	return end
 }
 
 // outlasting returns when something that needs that long undisturbed, from a time, must be over.
