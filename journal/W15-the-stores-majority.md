@@ -12,3 +12,6 @@ The host stays drained, so one host can still serve alone. A dry run lists it as
 **Not chosen.** Failing while the other member's host is drained but on, for all gateways but one may be drained; or for a store of one or two, which could never be patched. Both get a warning.
 
 **Cost.** One more read for each drain. On a member's host, every member must be in `--store`, and the check takes 2 s if one is silent.
+
+**Review.** With members on three of four gateways, all three were drained in turn, and each drain exited 0. So did one straight after a member's host came back, with its disk or without.
+With one member's host off, the next drain exited 1, as it should.

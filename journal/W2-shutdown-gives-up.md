@@ -14,3 +14,5 @@ fleet knows, the host is found by the addresses on its links. Removing the packa
 To remove the package from the last gateway, stop `relay-drain` first.
 
 **What is left,** from reading alone. systemd does not restart an agent that dies during the shutdown.
+
+**Review.** What is left has an expected failure, `TestAnAgentThatCrashesInAShutdownIsStartedAgain`. It reads the units, and runs no systemd.

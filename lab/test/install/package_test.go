@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/tidewater/relay/internal/testkit"
 )
 
 // unpack builds the package, and returns a directory with its files and, in DEBIAN, its scripts.
@@ -75,6 +77,17 @@ func TestOnlyAShutdownDrains(t *testing.T) {
 		if tied := append(drain[tie], worker[tie]...); len(tied) > 0 {
 			t.Errorf("through %s, restarting %v would drain or stop a worker", tie, tied)
 		}
+	}
+}
+
+// systemd restarts no unit that it is about to stop, as it is the agent's throughout a shutdown's drain.
+// So something other than Restart= would have to start the agent again.
+func TestAnAgentThatCrashesInAShutdownIsStartedAgain(t *testing.T) {
+	bug := testkit.KnownBug(t, "W2")
+	agent, drain := readUnit(t, "relay-agent"), readUnit(t, "relay-drain")
+	unsupervised := strings.HasPrefix(strings.Join(agent["ExecStart"], " "), "/usr/bin/relay agent")
+	if unsupervised && agent["OnFailure"] == nil && strings.Join(drain["ExecStop"], " ") == "/usr/bin/relay host drain" {
+		bug.Errorf("only Restart=%s would start it again", strings.Join(agent["Restart"], " "))
 	}
 }
 
