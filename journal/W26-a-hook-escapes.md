@@ -4,11 +4,14 @@
 
 **Cause.** The guard knew only the shell's process group, and `timeout` makes its own.
 
-**Fix.** The guard waits for its whole session. To end a hook it signals all its descendants, in any session, until none is left.
+**Fix.** The guard waits for all its descendants. To end a hook it signals all its descendants, in any session, until none is left.
 
-**What it does not do.** It does not wait for a descendant in another session: ssh's master connection, or a lab's node that the hook has booted, would never end.
-Nor does it end one that also has a network namespace of its own, which would power that node off again.
+**What it does not do.** It does not wait for ssh's master connection or an agent for keys, which would never end. A daemon with a network namespace
+of its own is neither waited for nor ended: it is a container, or a lab's node that the hook has booted.
 
-**Tests.** `TestAHookLastsAsLongAsJobsInOtherProcessGroups`, `TestEndingAHookEndsAllThatItStarted`, and `TestAHookDoesNotWaitForADaemon` for the other side.
+**Tests.** `TestAHookLastsAsLongAsJobsInOtherProcessGroups`, `TestEndingAHookEndsAllThatItStarted`, and `TestAHookDoesNotWaitForWhatSSHLeavesBehind` for the other side.
 
 **Cost.** A search of `/proc` when a hook's shell has ended, and every 20 ms while a hook is being ended.
+
+**Review.** A job under `setsid` still outlived a hook that had succeeded, since the guard waited only for its session. `TestAHookLastsAsLongAsJobsInOtherSessions` shows it.
+The cost of waiting: a hook that starts a daemon on the operator's own host does not finish. The guard names that process.

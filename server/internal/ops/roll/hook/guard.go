@@ -100,17 +100,22 @@ func await(condition func() bool, deadline func() Time) bool {
 	return false
 }
 
-// isOver reports whether the shell and its jobs have ended. A daemon, such as ssh's master, never would.
+// isOver reports whether the shell has ended, and all that could still act for it.
 func (g *guard) isOver() bool {
 	g.reap()
-	if job, ok := lookUp(g.job); ok && job.session == os.Getpid() || syscall.Kill(-g.shell, 0) != syscall.ESRCH {
+	self := os.Getpid()
+	if job, ok := lookUp(g.job); ok && job.parent == self && job.isOf(self) && !job.onlyListens(self) || syscall.Kill(-g.shell, 0) != syscall.ESRCH {
 		return false // with no search of every process
 	}
-	if left := jobs(os.Getpid()); len(left) > 0 {
-		g.job = left[0].pid
-		return false
+	left := slices.DeleteFunc(descendants(self), func(p process) bool { return p.onlyListens(self) })
+	if len(left) == 0 {
+		return !g.reap()
 	}
-	return !g.reap()
+	if job := left[0]; job.pid != g.job && job.session != self {
+		fmt.Fprintf(os.Stderr, "waiting for process %d (%s), which the hook has left running\n", job.pid, job.read("comm"))
+	}
+	g.job = left[0].pid
+	return false
 }
 
 // isGone signals what is left of the hook, and reports whether that was nothing.

@@ -42,8 +42,8 @@ type Hook struct {
 	Permit  func() Time       // until when it may run; asked again and again
 }
 
-// Run returns once the command has ended, with all that it left in its session.
-// If ctx ends first, it ends them, and their daemons too.
+// Run returns once the command has ended, with all that it has started.
+// If ctx ends first, it ends them.
 func (h Hook) Run(ctx context.Context) error {
 	out := &lines{say: h.Say}
 	defer out.flush()

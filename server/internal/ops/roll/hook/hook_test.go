@@ -61,14 +61,28 @@ func TestAHookLastsAsLongAsJobsInOtherProcessGroups(t *testing.T) {
 	}
 }
 
-func TestAHookDoesNotWaitForADaemon(t *testing.T) {
+func TestAHookLastsAsLongAsJobsInOtherSessions(t *testing.T) {
 	t.Parallel()
-	said, err := run(t, "setsid sleep 600 >/dev/null 2>&1 & echo $!", time.Hour)
-	if err != nil || len(said) != 1 {
-		t.Fatalf("it said %q: %v", said, err)
+	done := filepath.Join(t.TempDir(), "done")
+	_, err := run(t, "setsid sh -c 'sleep 1.5; touch "+done+"' >/dev/null 2>&1 & sleep 0.3", time.Hour)
+	if _, missing := os.Stat(done); err != nil || missing != nil {
+		t.Errorf("the hook returned %v, and then: %v", err, missing)
 	}
-	if pid, _ := strconv.Atoi(said[0]); syscall.Kill(pid, syscall.SIGKILL) != nil {
-		t.Error("the daemon had been ended")
+}
+
+func TestAHookDoesNotWaitForWhatSSHLeavesBehind(t *testing.T) {
+	for name, title := range map[string]string{"ssh": "ssh: /run/control [mux]", "ssh-agent": "ssh-agent"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			program := filepath.Join(t.TempDir(), name)
+			said, err := run(t, "ln -s $(command -v sleep) "+program+`; setsid bash -c 'exec -a "`+title+`" `+program+" 600' >/dev/null 2>&1 & echo $!", time.Hour)
+			if err != nil || len(said) == 0 {
+				t.Fatalf("it said %q: %v", said, err)
+			}
+			if pid, _ := strconv.Atoi(said[0]); pid == 0 || syscall.Kill(pid, syscall.SIGKILL) != nil {
+				t.Error("the daemon had been ended")
+			}
+		})
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"strconv"
+	"strings"
 	"syscall"
 )
 
@@ -41,20 +42,35 @@ func jobs(guard int) (found []process) {
 	return found
 }
 
-// descendants returns a guard's jobs, and the daemons that they have started. A daemon with a
-// network of its own is left out: it is a container, or a lab's node, that the hook has brought back.
+// descendants returns a guard's jobs, and the daemons that they have started.
 func descendants(guard int) (found []process) {
 	children := map[int][]process{}
 	for _, p := range processes() {
 		children[p.parent] = append(children[p.parent], p)
 	}
 	for next := children[guard]; len(next) > 0; next = next[1:] {
-		if p := next[0]; p.session == guard || network(p.pid) == network(guard) {
+		if p := next[0]; p.isOf(guard) {
 			found, next = append(found, p), append(next, children[p.pid]...)
 			delete(children, p.pid)
 		}
 	}
 	return found
+}
+
+// isOf leaves out a daemon with a network of its own: it is a container, or a lab's node, that the hook has brought back.
+func (p process) isOf(guard int) bool {
+	return p.session == guard || network(p.pid) == network(guard)
+}
+
+// onlyListens knows the daemons that ssh leaves behind. They never end, and do nothing unasked.
+func (p process) onlyListens(guard int) bool {
+	name := p.read("comm")
+	return p.session != guard && (name == "ssh-agent" || name == "gpg-agent" || name == "ssh" && strings.Contains(p.read("cmdline"), " [mux]"))
+}
+
+func (p process) read(file string) string {
+	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/%s", p.pid, file))
+	return strings.TrimSpace(string(text))
 }
 
 func network(pid int) string {
