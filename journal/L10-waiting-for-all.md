@@ -18,4 +18,4 @@ No rule can avoid this: the two see the same whether or not one of them was roll
 The judge of `relay lab chaos` counts a member that was restarted while another was out as out until that one is back.
 
 **Review.** The rules were read against each order of starting, with one disk rolled back, and no lost write was found. The judge's allowance is needed, since a run can restart one
-member during another's long fault. It left out a member that waits for one and then for the other. `TestOnlyARestartBesideAnAbsentMemberKeepsTheStoreOut` now holds it to what the store does.
+member during another's long fault. It excused too much beside a filter of one port, which keeps no member waiting, and too little for a member that waits for one and then for the other. `TestOnlyARestartBesideAnAbsentMemberKeepsTheStoreOut` now holds it to what the store does.

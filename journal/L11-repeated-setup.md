@@ -16,3 +16,5 @@ made a new authority and installed it on a live host. Both exited 0.
 
 **Cost.** Files of 0.1.0 have no checksum, so one that differs from today's text counts as edited, and must be merged by hand.
 To put a host in another fleet, remove its `ca.pem` first.
+
+**Review.** A ticket of another fleet, a line above the mark, a changed mode, a lost key and a lost directory were tried. Each kept the operator's files and the host's authority.

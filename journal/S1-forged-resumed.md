@@ -20,3 +20,5 @@ moves with what a plain server does, and skips no input: `go test -fuzz Framing 
 connection if the handler is full duplex, and takes the rest of the trailer for a request. So the trailer is now parsed too.
 
 **Cost.** A context and a comparison of headers for each request; not measured. A request with such a trailer fails, and is its connection's last.
+
+**Review.** Read afresh for another way to `Resumed`, and fuzzed for 142,000 more inputs. Nothing was found.

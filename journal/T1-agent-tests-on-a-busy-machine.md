@@ -13,3 +13,6 @@ The fourth is now two tests. `TestADrainThatGivesWayToABurstStillEndsInTime` kee
 that real agents notice the burst, say so and finish, within 30 s.
 
 **Seen.** 18 runs of each passed with `-race`, six processes at once on two cores. It costs the product nothing.
+
+**Review.** The three assert what they did, and the one that had three tries is stricter. The fourth's deadline is now checked only on the fake clock,
+where a drain that goes on giving way when it is late fails it.

@@ -71,7 +71,8 @@ var (
 	aServer  = oneOf(gateway, gateway, front, store)
 
 	killDaemon = toggle("kill-agent", "restart-agent")
-	filter     = toggle("filter", "unfilter", "", "tcp/7400", "tcp/2379")
+	filter     = toggle("filter", "unfilter", filtered...)
+	filtered   = []string{"", "tcp/7400", "tcp/2379"}
 )
 
 var kinds = []kind{

@@ -24,14 +24,16 @@ type outage struct {
 	from, to   time.Duration
 	effect     effect
 	cutFrom    lab.NodeStatus // if the effect is only between these two
+	onePort    bool           // it is a filter that spares the ports between the store's members
 }
 
 func (f fault) outages(status lab.Status, from, mended time.Time) (all []outage) {
 	if f.effect == harmless {
 		return nil
 	}
+	onePort := strings.HasSuffix(f.name, "filter") && filtered[f.variant%len(filtered)] != ""
 	add := func(n, cutFrom lab.NodeStatus) {
-		all = append(all, outage{f.name, n.Name, n.Role, sinceEpoch(from), sinceEpoch(mended) + settling, f.effect, cutFrom})
+		all = append(all, outage{f.name, n.Name, n.Role, sinceEpoch(from), sinceEpoch(mended) + settling, f.effect, cutFrom, onePort})
 	}
 	for _, n := range f.nodes {
 		if f.peer == "" {
@@ -99,7 +101,7 @@ func (l log) votesAgain(o outage) time.Duration {
 	}
 	for end := o.to; ; {
 		i := slices.IndexFunc(l.outages, func(other outage) bool {
-			return other.node != o.node && other.isAmong(store) && other.from <= end && other.to > end
+			return other.node != o.node && other.isAmong(store) && !other.onePort && other.from <= end && other.to > end
 		})
 		if i < 0 {
 			return end

@@ -1,6 +1,9 @@
 package chaos
 
-import "testing"
+import (
+	"slices"
+	"testing"
+)
 
 func TestOnlyARestartBesideAnAbsentMemberKeepsTheStoreOut(t *testing.T) {
 	type strike struct {
@@ -32,6 +35,18 @@ func TestOnlyARestartBesideAnAbsentMemberKeepsTheStoreOut(t *testing.T) {
 		}
 		if got := l.storeIsOut(sinceEpoch(at(50))); got != c.out {
 			t.Errorf("%s: out is %v", name, got)
+		}
+	}
+}
+
+func TestARestartedMemberDoesNotWaitForOneThatOnlyItsClientsHaveLost(t *testing.T) {
+	for variant, traffic := range filtered {
+		l := newLoss()
+		f := fault{kind: kinds[slices.Index(Kinds(), "long-filter")], nodes: l.lab.Role(store)[:1], variant: variant}
+		l.outages = f.outages(l.lab, at(10), at(60))
+		l.suffers("kill-store", 20, 22, "store2")
+		if got := l.storeIsOut(sinceEpoch(at(50))); got != (traffic == "") {
+			t.Errorf("behind the filter %q: out is %v", traffic, got)
 		}
 	}
 }
