@@ -67,7 +67,7 @@ func TestARollThatIsCutFromTheStoreEndsItsHookAndResumes(t *testing.T) {
 	w := newWorkshop(start(t, 2))
 	clients := crowd.Gather(t, w.Fleet, 100)
 	// The first hook hangs. Later ones fail if it lives.
-	args := w.roll(`if test -e hook; then test ! -e /proc/$(cat hook); else echo $$ > hook; exec sleep 600; fi; `+powerOff+`; `+powerOn,
+	args := w.roll(births+`if test -e hook; then test "$(birth $(cat hook))" != "$(cat born)"; else birth $$ > born; echo $$ > hook; exec sleep 600; fi; `+powerOff+`; `+powerOn,
 		"--lock-timeout", "10s")
 	first := w.launch(args)
 	w.await("hook")

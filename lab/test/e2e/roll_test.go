@@ -123,15 +123,18 @@ func TestAFailedHookStopsTheRollWhereItCanResume(t *testing.T) {
 	clients.Check()
 }
 
+// births gives a hook the time at which a process began. A busy machine soon reuses its ID.
+const births = `birth() { cut -d' ' -f22 /proc/$1/stat 2>/dev/null; }; `
+
 func TestARollThatIsKilledOrPausedLeavesNoHookBehind(t *testing.T) {
 	for name, signal := range map[string]syscall.Signal{"killed": syscall.SIGKILL, "paused": syscall.SIGSTOP} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorkshop(start(t, 2))
 			clients := crowd.Gather(t, w.Fleet, 100)
 			// The first hook hangs, in a child that ignores SIGTERM, with its gateway off. Later ones fail if that lives.
-			args := w.roll(`if test -e child; then test ! -e /proc/$(cat child); else
+			args := w.roll(births + `if test -e child; then test "$(birth $(cat child))" != "$(cat born)"; else
 				relay undrain $RELAY_GATEWAY 2> undrain || true; ` + powerOff + `
-				(trap '' TERM; exec sleep 600) & echo $! > child; wait
+				(trap '' TERM; exec sleep 600) & birth $! > born; echo $! > child; wait
 			fi; ` + powerOff + ` || true; ` + powerOn)
 			first := w.launch(args)
 			child, _ := strconv.Atoi(w.await("child"))
