@@ -10,3 +10,6 @@ A forged "too big" would not do: it expires, it affects the client's other conne
 **Test.** `TestASegmentSizeThatProbingFoundIsKept`, in `repair`.
 
 **Cost.** That connection never tries bigger segments again, even if the path heals.
+
+**Review.** A second engineer found a new bug. Linux takes an outage for a narrow path too, and halves the size at each timeout, down to 48 bytes. A move made that permanent.
+The size that is kept is now at least 536 (`TestASegmentSizeThatAnOutageShrankIsNotKeptForEver`).

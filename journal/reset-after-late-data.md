@@ -9,3 +9,6 @@ The check excused it only if the repeat was of the FIN itself. That the first tw
 
 **Fix.** The check also excuses one reset for each segment of data that follows a FIN which was sent after all data had been read. As before, a segment that
 Relay forges excuses nothing, and the total cannot exceed what the sender's own kernel retransmitted.
+
+**Review.** A second engineer narrowed the excuse to data that follows both FINs, since no other can draw such a reset. Nothing moves between the 100,000 bytes
+that the check sends last and their FIN, so no move can cause what it excuses.

@@ -1,12 +1,17 @@
 package datapath
 
 import (
+	"net"
+	"net/netip"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/gopacket/gopacket/layers"
 	"golang.org/x/sys/unix"
 
+	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
@@ -44,6 +49,7 @@ func TestASynAckIsRepeatedUnlessAnotherGatewayMayHaveTheConnection(t *testing.T)
 		repeated  bool
 	}{
 		"with no agent":              {unproven, (*fleet).heartbeat, true},
+		"with no daemon at all":      {unproven, func(f *fleet) func() { return func() { lapse(f.gate) } }, true},
 		"on a successor":             {succeed, (*fleet).heartbeat, true},
 		"unheard, with no successor": {func(*fleet) {}, unheard, true},
 		"unheard":                    {unproven, unheard, false},
@@ -86,6 +92,94 @@ func TestASynAckIsRepeatedUnlessAnotherGatewayMayHaveTheConnection(t *testing.T)
 				t.Error("a repeat was kept in")
 			}
 		})
+	}
+}
+
+// A listener that defers, like one whose queue is full, drops the last ACK and asks for it again.
+func TestASuccessorAsksAgainForAnACKThatItsListenerDropped(t *testing.T) {
+	t.Parallel()
+	eachFamily(t, func(t *testing.T, flow steering.Flow) {
+		f := newFleet(t)
+		routeAll(f.gate, steering.Route{Kind: steering.Local, Epoch: 1, Quiet: true, Peer: peerAddr})
+		var ln *net.TCPListener
+		f.gateway.Do(func() (err error) {
+			ln, err = net.ListenTCP("tcp", net.TCPAddrFromAddrPort(flow.Service))
+			return err
+		})
+		defer ln.Close()
+		raw, err := ln.SyscallConn()
+		must(t, err)
+		must(t, raw.Control(func(fd uintptr) { err = unix.SetsockoptInt(int(fd), unix.SOL_TCP, unix.TCP_DEFER_ACCEPT, 1) }))
+		must(t, err)
+		f.client.dial(flow)
+		must(t, ln.SetDeadline(time.Now().Add(patience)))
+		c, err := ln.Accept()
+		must(t, err)
+		c.Close()
+	})
+}
+
+func TestAClientThatAwaitsAGreetingOutlivesACutWithNoAgent(t *testing.T) {
+	t.Parallel()
+	bug := testkit.KnownBug(t, "W19b")
+	f := newFleet(t)
+	f.gate.AllowResets(0)
+	var greeted atomic.Bool
+	f.gateway.serve(flow4.Service, func(net.Conn) { greeted.Store(true) })
+	f.client.Run("nft", "add table inet lossy; add chain inet lossy out { type filter hook output priority 0; };"+
+		"add rule inet lossy out tcp flags & syn == 0 drop")
+	f.client.dial(flow4)
+	time.Sleep(600 * time.Millisecond) // or the SYN might have been what woke it
+	beat := f.heartbeat()
+	beat()
+	lapse(f.gate)
+	await(t, "a lease", func() bool { beat(); return f.gate.Leased() })
+	f.client.Run("nft", "delete table inet lossy")
+
+	before := counters(t, f.gate)["fenced_syn_ack"]
+	await(t, "a repeat", func() bool { beat(); return greeted.Load() || counters(t, f.gate)["fenced_syn_ack"] > before })
+	if !greeted.Load() {
+		bug.Errorf("the cut is over, and the gate keeps in the repeat that would wake the client")
+	}
+}
+
+// A handoff's messages go behind the SYN-ACKs that its source has sent, but ahead of a cookie.
+func TestNoSynAckLeavesAFullLinkAfterAHandoffsMessage(t *testing.T) {
+	t.Parallel()
+	bug := testkit.KnownBug(t, "K15")
+	f := newFleet(t)
+	f.gateway.Sysctl("net.ipv4.tcp_syncookies", "2")
+	f.gateway.serveEcho(flow4.Service)
+	const discard, agent = 9, 7400
+	send := func(port uint16, size int) {
+		f.gateway.sendRaw(segment(netip.AddrPortFrom(gateAddr, 40000), netip.AddrPortFrom(client4, port), layers.TCP{RST: true}, make([]byte, size)))
+	}
+	arrivals := f.client.watchSegments()
+	arrived := func(what string, is func(*layers.TCP) bool) {
+		await(t, what, func() bool { return slices.ContainsFunc(arrivals(), is) })
+	}
+	send(discard, 0)
+	arrived("the router's address to be known", func(*layers.TCP) bool { return true })
+	rate := func(verb, rate string) {
+		f.gateway.Run("tc", "qdisc", verb, "dev", "eth0", "root", "handle", "1:", "tbf", "rate", rate, "burst", "1600", "limit", "100000")
+	}
+	rate("add", "80bit")
+	f.gateway.Run("tc", "qdisc", "add", "dev", "eth0", "parent", "1:1", "pfifo_fast")
+	send(discard, 1400)
+	send(discard, 1400) // this one waits for two minutes
+
+	f.client.sendRaw(segment(flow4.Client, flow4.Service, layers.TCP{SYN: true}, nil))
+	await(t, "the SYN-ACK to pass the gate", func() bool { return counters(t, f.gate)["sent"] > 0 })
+	routeAll(f.gate, steering.Route{Kind: steering.Forward, Epoch: 2, Peer: peerAddr})
+	send(agent, 0)
+	rate("change", "1mbit")
+	send(discard, 0) // wakes the queue
+
+	isSynAck, isMessage := func(s *layers.TCP) bool { return s.SYN }, func(s *layers.TCP) bool { return s.DstPort == agent }
+	arrived("the SYN-ACK", isSynAck)
+	arrived("the message", isMessage)
+	if slices.IndexFunc(arrivals(), isSynAck) > slices.IndexFunc(arrivals(), isMessage) {
+		bug.Errorf("the SYN-ACK left after the message that lets another gateway send")
 	}
 }
 

@@ -54,8 +54,8 @@ func awaitACK(t *testing.T, from net.Conn) {
 	})
 }
 
-// watchStamps returns a way to read the last timestamp that has reached the host.
-func (h *host) watchStamps() (last func() uint32) {
+// watchSegments returns a way to list the segments that have reached the host since.
+func (h *host) watchSegments() (all func() []*layers.TCP) {
 	var fd int
 	h.Do(func() (err error) {
 		const all = unix.ETH_P_ALL << 8 // in network order
@@ -64,19 +64,27 @@ func (h *host) watchStamps() (last func() uint32) {
 	})
 	h.t.Cleanup(func() { unix.Close(fd) })
 	must(h.t, unix.SetsockoptInt(fd, unix.SOL_PACKET, unix.PACKET_IGNORE_OUTGOING, 1))
-	return func() (stamp uint32) {
+	var seen []*layers.TCP
+	return func() []*layers.TCP {
 		buf := make([]byte, 1<<16)
 		for n, err := unix.Read(fd, buf); err == nil; n, err = unix.Read(fd, buf) {
 			if tcp, ok := gopacket.NewPacket(buf[:n], layers.LayerTypeEthernet, gopacket.Default).TransportLayer().(*layers.TCP); ok {
-				for _, o := range tcp.Options {
-					if o.OptionType == layers.TCPOptionKindTimestamps {
-						stamp = binary.BigEndian.Uint32(o.OptionData)
-					}
-				}
+				seen = append(seen, tcp)
 			}
 		}
-		return stamp
+		return seen
 	}
+}
+
+func lastStamp(segments []*layers.TCP) (stamp uint32) {
+	for _, tcp := range segments {
+		for _, o := range tcp.Options {
+			if o.OptionType == layers.TCPOptionKindTimestamps {
+				stamp = binary.BigEndian.Uint32(o.OptionData)
+			}
+		}
+	}
+	return stamp
 }
 
 // The socket's stamps lead its clock by a burst at the rate at which that left, whatever the rate is now.
@@ -98,7 +106,7 @@ func TestASnapshotHasTheLastTimestampThatWasSent(t *testing.T) {
 		pace(-1)
 		f.gate.SetPhase(slot, steering.Aborted)
 		awaitACK(t, server)
-		lastStamp := f.client.watchStamps()
+		arrivals := f.client.watchSegments()
 		transfer(t, client, server, 4000)
 
 		f.gate.SetPhase(slot, steering.Frozen)
@@ -116,7 +124,7 @@ func TestASnapshotHasTheLastTimestampThatWasSent(t *testing.T) {
 				return err
 			})
 		})
-		sent := lastStamp()
+		sent := lastStamp(arrivals())
 		if lead := int32(sent - uint32(clock)); lead < 20_000 {
 			t.Fatalf("the last timestamp was only %d ms ahead of the clock", lead)
 		}

@@ -54,5 +54,7 @@ func provenMSS(snap *Snapshot, i *info, win windows) uint32 {
 	if used+headersSize(local.Addr()) >= i.Pmtu || win.maxSend <= 3*i.Snd_mss || i.Total_retrans == 0 {
 		return limit
 	}
-	return min(limit, used)
+	// An outage looks the same, and leaves a size as low as 48, from which only a live search recovers.
+	const fitsAnyPath = 536
+	return min(limit, max(used, fitsAnyPath))
 }

@@ -253,3 +253,21 @@ func TestASegmentSizeThatProbingFoundIsKept(t *testing.T) {
 		c.finish()
 	})
 }
+
+// Linux takes an outage for a narrow path too, and halves its segments at every timeout.
+func TestASegmentSizeThatAnOutageShrankIsNotKeptForEver(t *testing.T) {
+	inEachFamily(t, func(f *fleet) {
+		f.sysctl(f.source.node, "tcp_mtu_probing", "1")
+		f.sysctl(f.source.node, "tcp_retries1", "0")
+		f.sysctl(f.source.node, "tcp_base_mss", "400") // to need fewer timeouts
+		c := f.dial()
+		c.filter(func(p packet) bool { return p.down && len(p.payload) > 200 })
+		c.exchange(1000)
+		c.filter(func(packet) bool { return false })
+		c.move()
+		if size := c.server.info().Snd_mss; size < 500 {
+			c.Errorf("the segment size is %d for good", size)
+		}
+		c.finish()
+	})
+}

@@ -12,7 +12,7 @@ type fin struct {
 	end    uint32
 	copies int // that were not lost
 	resets int // at end, once both ways had ended
-	late   int // segments of data behind it, when all had been read before it was sent
+	late   int // segments of data behind both FINs, when all had been read before it was sent
 
 	finished        bool
 	retransmissions int // by the sender's kernel, once finished
@@ -34,7 +34,7 @@ func (n *network) noteFIN(p packet) {
 // noteData counts what a kernel resends, after a needless timeout, when nothing is left to deliver.
 func (n *network) noteData(p packet) {
 	w := way{p.from, p.to}
-	if f := n.fins[w]; f != nil && n.allRead == w && !p.forged() {
+	if f := n.fins[w]; f != nil && n.fins[w.back()] != nil && n.allRead == w && !p.forged() {
 		f.late++
 	}
 }

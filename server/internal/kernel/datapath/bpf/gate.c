@@ -172,7 +172,7 @@ INLINE int deliver(struct __sk_buff *skb, struct arrival *a)
 	if (a->tcp.flags & TCP_SYN)
 		note_syn(a->by.hash);
 	else if (a->tcp.flags & TCP_ACK && state == BPF_TCP_NEW_SYN_RECV && has_holder(a->by.route))
-		note_answered(a->by.hash);
+		note_answered(a->by.hash, a->tcp.ack);
 	if (state == BPF_TCP_LAST_ACK)
 		note_last_ack(&a->flow);
 	note_window(&a->flow, &a->tcp);
@@ -380,7 +380,7 @@ INLINE int stall(struct __sk_buff *skb, const struct flow *flow, const struct tc
 }
 
 // check_lease is for a segment that its route lets out. It returns its fate.
-INLINE enum counter check_lease(struct __sk_buff *skb, __u64 hash, __u8 flags)
+INLINE enum counter check_lease(struct __sk_buff *skb, __u64 hash, __u8 flags, __be32 seq)
 {
 	struct lease *l = own_lease();
 	__u64 now = bpf_ktime_get_boot_ns();
@@ -389,7 +389,7 @@ INLINE enum counter check_lease(struct __sk_buff *skb, __u64 hash, __u8 flags)
 	tend_lease(skb, l, now);
 	// Two gateways may answer one SYN, and the stamp that the SYN set off has yet to be echoed.
 	if (is_syn_ack(flags))
-		return is_stray_repeat(skb, hash, l, now) ? FENCED_SYN_ACK : SENT;
+		return is_stray_repeat(skb, hash, seq, l, now) ? FENCED_SYN_ACK : SENT;
 	if (now >= READ_ONCE(l->until))
 		return FENCED_NO_LEASE;
 	if (flags & TCP_RST && !is_from_connection(skb) && !(knows_every_tuple(bucket_route(hash)) && may_reset(l, now)))
@@ -438,7 +438,7 @@ int gate_egress(struct __sk_buff *skb)
 	if (fate == SENT && flags == TCP_RST && has_just_closed(&flow))
 		fate = FENCED_RESET;
 	if (fate == SENT)
-		fate = check_lease(skb, by.hash, flags);
+		fate = check_lease(skb, by.hash, flags, tcp.seq);
 	if (fate == FENCED_NO_LEASE || fate == OVERDUE)
 		return counted(fate == OVERDUE ? FENCED : fate, stall(skb, &flow, &tcp, has_data));
 	// It may be a window probe. Anything else should stay unsent, to go out the moment the fence is lifted.

@@ -16,7 +16,7 @@
 // A flow's last SYN, by its hash. A later flow may take the place.
 struct syn {
 	__u32 tag;
-	__u32 answered_elsewhere;
+	__be32 acked; // by the client since, on a successor
 	__u64 time; // since boot
 };
 
@@ -41,16 +41,16 @@ INLINE void note_syn(__u64 hash)
 }
 
 // note_answered is for any other segment that reaches a successor's half-open socket. It ends
-// the handshake, or else the client has taken the SYN-ACK of the holder, to which it is copied.
-INLINE void note_answered(__u64 hash)
+// the handshake, or the listener has no room yet, or the client has taken the SYN-ACK of the holder.
+INLINE void note_answered(__u64 hash, __be32 ack)
 {
 	struct syn *s = syn_place(hash);
 	if (s && s->tag == (__u32)hash)
-		s->answered_elsewhere = true;
+		s->acked = ack;
 }
 
 // is_stray_repeat takes a SYN-ACK that its route lets out.
-INLINE bool is_stray_repeat(struct __sk_buff *skb, __u64 hash, struct lease *l, __u64 now)
+INLINE bool is_stray_repeat(struct __sk_buff *skb, __u64 hash, __be32 seq, struct lease *l, __u64 now)
 {
 	struct bpf_sock *sk = skb->sk;
 	struct syn *s = syn_place(hash);
@@ -61,13 +61,17 @@ INLINE bool is_stray_repeat(struct __sk_buff *skb, __u64 hash, struct lease *l, 
 		since = now > asked ? now - asked : 0;
 		if (since < PROMPT_MS * MILLISECOND)
 			return false;
-		if (s->answered_elsewhere)
+		__u32 acked = bpf_ntohl(READ_ONCE(s->acked));
+		if (acked && acked != bpf_ntohl(seq) + 1)
 			return true;
 	}
+	// The SYN came from a front with no daemon, and none has spoken since. Then silence means nothing.
+	if (last_time(HEARTBEAT_CAME) + LEASE + since < now)
+		return false;
 	if (now >= READ_ONCE(l->until))
 		return true;
 	if (may_reset(l, now) && knows_every_tuple(bucket_route(hash)))
 		return false;
 	// The SYN itself may have ended a silence.
-	return now > READ_ONCE(l->reached_until) || last_doubt() + since > now + PROMPT_MS * MILLISECOND;
+	return now > READ_ONCE(l->reached_until) || last_time(DOUBTED) + since > now + PROMPT_MS * MILLISECOND;
 }

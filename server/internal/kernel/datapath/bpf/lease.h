@@ -41,26 +41,30 @@ INLINE struct lease *own_lease(void)
 	return l && READ_ONCE(l->retired) != settings.incarnation ? l : NULL;
 }
 
-// One word: the last time at which this gateway may have been unheard, as far as the gate can tell.
+enum event {
+	DOUBTED, // this gateway may have been unheard, as far as the gate can tell
+	HEARTBEAT_CAME,
+	EVENTS,
+};
+
+// The last time of each event.
 struct {
 	__uint(type, BPF_MAP_TYPE_ARRAY);
-	__uint(max_entries, 1);
+	__uint(max_entries, EVENTS);
 	__type(key, __u32);
 	__type(value, __u64);
 } doubt SEC(".maps");
 
-INLINE void note_doubt(__u64 now)
+INLINE void note_time(__u32 event, __u64 now)
 {
-	__u32 only = 0;
-	__u64 *last = bpf_map_lookup_elem(&doubt, &only);
+	__u64 *last = bpf_map_lookup_elem(&doubt, &event);
 	if (last)
 		*last = now;
 }
 
-INLINE __u64 last_doubt(void)
+INLINE __u64 last_time(__u32 event)
 {
-	__u32 only = 0;
-	__u64 *last = bpf_map_lookup_elem(&doubt, &only);
+	__u64 *last = bpf_map_lookup_elem(&doubt, &event);
 	return last ? READ_ONCE(*last) : 0;
 }
 
@@ -98,7 +102,7 @@ INLINE void keep_alive(struct lease *l, __u64 now, __be32 front)
 INLINE void note_reached(struct lease *l, __u64 now)
 {
 	if (now > READ_ONCE(l->reached_until))
-		note_doubt(now);
+		note_time(DOUBTED, now);
 	if (now + LEASE > READ_ONCE(l->reached_until) + RENEW_AFTER)
 		l->reached_until = now + LEASE;
 }
@@ -172,8 +176,9 @@ INLINE int answer_heartbeat(struct __sk_buff *skb, struct signal *s, bool from_m
 	__u64 now = bpf_ktime_get_boot_ns();
 	if (l)
 		note_front(l, s->ip.saddr);
+	note_time(HEARTBEAT_CAME, now);
 	if (s->time == VOUCHED_UNHEARD)
-		note_doubt(now);
+		note_time(DOUBTED, now);
 	if (l && s->time)
 		keep_alive(l, now, s->ip.saddr);
 	if (l && s->ip.saddr != bpf_htonl(settings.addr))
@@ -191,7 +196,7 @@ INLINE bool renew(const struct signal *echo)
 		return false;
 	__u64 now = bpf_ktime_get_boot_ns();
 	if (now >= READ_ONCE(l->until))
-		note_doubt(now);
+		note_time(DOUBTED, now);
 	extend(l, echo->time, echo->ip.saddr);
 	return true;
 }
