@@ -9,3 +9,6 @@
 **Test.** `TestFront`, in `datapath`. Three of its rows said that UDP and ICMP pass, and now say that they are dropped. Four are new.
 
 **Cost.** A VIP on a keepalived front no longer answers pings. It never did in any other layout.
+
+**Review.** A second engineer checked that "too big" still reaches its socket, and that no guide pings a VIP. A neighbour on the front's own link can still reach a UDP service
+in a broadcast frame, by reading; it can reach the front's own address anyway.

@@ -9,3 +9,5 @@
 **Test.** `TestAFrontNeverAnswersAnAnswer`, in `datapath`.
 
 **Cost.** A balancer that happens to check from port 7403 or 7404 can connect, but gets no text.
+
+**Review.** A second engineer followed each kind of answer into another front and into a stack, and found none that is answered twice.

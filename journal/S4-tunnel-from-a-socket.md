@@ -15,3 +15,7 @@ We chose against a rule on the socket's user, which a reload of the firewall rem
 
 **Cost.** One more program on a front's way out, and a `clsact` qdisc and a filter on each other link. They stay after a rollback, and harm nothing then. A fleet is safe once every member has been upgraded.
 Without tcx, other software's egress filters on a host that is both must now have priority 3 or more, as its ingress filters already had to.
+
+**Review.** A second engineer forged a packet by a link that had the older `ingress` qdisc, where the daemon only warned. With tcx, a link that refuses the filter now gets a pinned
+program instead (`TestALinkThatCanTakeNoFilterIsGuardedToo`). Before Linux 6.6 the warning is still all. Reading found no way round by fragments, IP options, or a container's NAT.
+The filters outlast the package, until a reboot.

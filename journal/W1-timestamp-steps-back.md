@@ -16,3 +16,7 @@ can fail to be allocated and makes every socket look as if it had MD5 keys; agai
 
 **Cost.** A new pinned map of 512 KiB, which needs no new version. A reading of the clock for each segment, and a hash for each that is ahead of it.
 A lead counts up to 1,000 s, which takes a rate of 3 bytes a second.
+
+**Review.** A second engineer found that a gain is not free. Held ACKs echo the old clock, so a gain of 4 s set a socket's retransmission timeout to 9.3 s, and any flow that shared
+a word with a paced one got that. Each flow now has two words of 2 MiB, and the earlier counts, which makes that about a hundred times rarer on a full gateway. The same test checks half a million neighbours.
+A flow that leads by itself still pays it, until its next ACKs. An upgrade from 10ca791, a rollback and another upgrade, while connections moved, lost no client.

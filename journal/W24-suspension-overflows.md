@@ -10,3 +10,5 @@ The kernel's arithmetic holds no more than 35 minutes.
 **Test.** `TestASuspendedTimeoutIsLongInMicrosecondsToo`, in `repair`. It does that arithmetic on any kernel, and also lets the timer run.
 
 **Cost.** One system call for each loan. If an agent is rolled back in the middle of a handoff, such a socket is left with a user timeout of 6 days.
+
+**Review.** A second engineer checked the arithmetic at its edges, and that a socket which is suspended twice comes back to its own timeout.

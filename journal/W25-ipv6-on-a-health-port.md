@@ -9,3 +9,5 @@
 **Test.** `TestTheFenceCoversTheHealthPortsOverIPv6`, in `datapath`.
 
 **Cost.** None.
+
+**Review.** A second engineer looked for another exemption by port in the fence, and found none.

@@ -11,3 +11,5 @@ It was half, because the fast path also wants a timestamp that counts as later t
 **Test.** `TestAWindowThatOpensFullyAfterAMoveIsUsed`, in `repair`. Without the fix the window stays at 500 bytes.
 
 **Cost.** One forged segment and three system calls, for a socket whose peer's window is not at its largest.
+
+**Review.** A second engineer restored windows of 0 to 9,000 bytes, in each family, with and without timestamps, and moved twice more at once. The window always opened.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"path/filepath"
 	"slices"
 
 	"github.com/cilium/ebpf"
@@ -31,7 +32,14 @@ func (n *node) guardOtherLinks(program *ebpf.Program) (changed bool, _ error) {
 		if filters, _ := listFilters(device, ebpf.AttachTCXEgress); slices.Contains(programsOf(filters), id) {
 			continue
 		}
-		if failed := n.guard(device, program); failed != nil {
+		if attached, _ := attachedPrograms(device, ebpf.AttachTCXEgress); slices.Contains(attached, id) {
+			continue
+		}
+		failed := n.guard(device, program)
+		if failed != nil && hasTCX() { // other software has the filter's place
+			failed = n.attachTCX(filepath.Join(n.dir, fmt.Sprint("elsewhere_", device)), program, device, ebpf.AttachTCXEgress)
+		}
+		if failed != nil {
 			err = errors.Join(err, fmt.Errorf("keep forged packets from leaving by %s: %w", link.Attrs().Name, failed))
 		} else {
 			changed = true

@@ -66,6 +66,27 @@ func TestALinkThatIsAddedLaterIsGuardedOnce(t *testing.T) {
 	}
 }
 
+func TestALinkThatCanTakeNoFilterIsGuardedToo(t *testing.T) {
+	if !hasTCX() {
+		t.Skip("without tcx the daemon can only warn")
+	}
+	f := newFleetOf(t, func(h *host) { h.addSecondLink(); h.Run("tc", "qdisc", "add", "dev", "eth1", "ingress") })
+	routeAll(f.gate, steering.Route{Kind: steering.Local, Epoch: 2})
+	front := f.frontHost.openFront() // a restart
+	f.frontHost.Do(func() error {
+		changed, err := front.guardOtherLinks(front.objects.FrontElsewhere)
+		if changed || err != nil {
+			t.Errorf("looking again: changed %v, error %v", changed, err)
+		}
+		return nil
+	})
+	f.frontHost.forge(forgeries["by another link"], gateAddr)
+	await(t, "its fate", func() bool { return counters(t, front)["drop_forged"]+counters(t, f.gate)["delivered"] > 0 })
+	if counters(t, f.gate)["delivered"] > 0 {
+		t.Error("the gate delivered it")
+	}
+}
+
 func TestNoSocketOnAMemberCanTunnel(t *testing.T) {
 	f := newFleetOf(t, (*host).addSecondLink)
 	for _, g := range []*Gate{f.gate, f.peer} {

@@ -11,7 +11,8 @@ import (
 // LastDeparture returns the latest time, or a later one, with which a fenced flow has stamped a
 // segment. It is zero if the gate has seen none that was ahead of its clock. See bpf/pacing.h.
 func (g *Gate) LastDeparture(f steering.Flow) time.Time {
-	due := g.departures[g.layout.Hash(f)>>32%uint64(len(g.departures))].Load()
+	hash, words := g.layout.Hash(f), uint64(len(g.departures))
+	due := min(g.departures[hash>>28%words].Load(), g.departures[hash>>46%words].Load())
 	if due == 0 {
 		return time.Time{}
 	}

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"io"
 	"net"
+	"net/netip"
 	"testing"
 
 	"github.com/gopacket/gopacket"
@@ -132,5 +133,16 @@ func TestASnapshotHasTheLastTimestampThatWasSent(t *testing.T) {
 		if gain := int32(snap.Clock - sent); gain < -1 || gain > 10_000 {
 			t.Errorf("the snapshot's clock is %d ms from the last timestamp", gain)
 		}
+		f.wantNoLeadBeside(t, flow)
 	})
+}
+
+// A clock that gains makes the next round trip look that much longer, so a lead must stay its flow's own.
+func (f *fleet) wantNoLeadBeside(t *testing.T, flow steering.Flow) {
+	for n := range 1 << 19 {
+		other := steering.NewFlow(netip.AddrPortFrom(flow.Client.Addr(), uint16(n)), netip.AddrPortFrom(flow.Service.Addr(), uint16(1+n>>16)))
+		if !f.gate.LastDeparture(other).IsZero() {
+			t.Fatalf("%v has the lead of %v", other, flow)
+		}
+	}
 }
