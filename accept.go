@@ -83,6 +83,8 @@ func (l *listener) acceptOne(listening int) error {
 		return errFull
 	}
 	l.spares.refill()
+	l.acceptTurn.Lock()
+	defer l.acceptTurn.Unlock()
 	fd, client, err := unix.Accept4(listening, unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC)
 	if errors.Is(err, unix.ECONNABORTED) || errors.Is(err, unix.EINTR) {
 		return nil

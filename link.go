@@ -126,7 +126,10 @@ func (l *listener) handle(m *workerlink.Message, fd int) error {
 		if s := l.lookup(body.Yield.GetSocket()); s != nil {
 			s.ask(body.Yield)
 		} else {
+			// The agent takes this to mean that every client that has left the kernel's queue has been reported.
+			l.acceptTurn.Lock()
 			l.send(declinedMessage(body.Yield.GetHandoff(), body.Yield.GetSocket(), reasonUnknown))
+			l.acceptTurn.Unlock()
 		}
 	case *workerlink.Message_Adopt:
 		l.adopt(body.Adopt, fd)

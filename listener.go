@@ -30,6 +30,8 @@ type listener struct {
 	closedAt  time.Time
 	underway  []*socket // those that Accept had then yet to return, or to return again
 
+	acceptTurn sync.Mutex // held from a client's accept until its report, and taken before a socket's mu
+
 	firstAccept sync.Once
 	stationary  atomic.Bool  // the application has not opted in, so nothing moves
 	unanswered  atomic.Int32 // closes after Moving, since the last Handoff

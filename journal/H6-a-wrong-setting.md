@@ -5,8 +5,11 @@
 **The cause.** It replaced the running programs before anything had checked either. A front did the same.
 
 **The fix.** While programs of its role are running, a daemon refuses an `addr` that is not the host's own, and another `link` unless that has the address.
-An agent also refuses an `addr` other than the one with which its gate joined. It exits 1, not 2, so that its unit tries again: the address may only be missing for now.
+An agent also refuses an `addr` other than the one with which its gate joined.
 
 **The test.** `TestAWrongSettingLeavesTheRunningProgramsAlone`, in `server/internal/kernel/datapath`.
 
 **The cost.** Changing a gateway's address takes a drain and a reboot.
+
+**Review.** Each refusal exited 1, though a bad setting is promised to exit 2. Now it does, unless the host merely lacks the address, which may come back: then its unit must try again.
+A front does not remember its address, so for it another host's `addr` is such a case.

@@ -16,4 +16,7 @@ it was discarded, or it was destroyed while frozen. Before an agent destroys a s
 `TestInputSurvivesAFINDuringARecovery`, in `lab/test/crash`. In one run under load, with 527 dropped links among 181 moves, each of 49,095 acknowledged messages was read once.
 
 **The cost.** One more lookup for each socket that is destroyed, and a map of 65,536 entries, about 4 MB.
-A reset that slips past the hold after the dump, if the agent then dies between its commit and the discard, leaves a copy that is read again.
+
+**Review.** A copy that ended after its dump could not be destroyed by its addresses, so if the agent died between its commit and the discard, the input was read on both gateways.
+Now the next agent notes each handoff that it finds committed, and releases its ended sockets, except those noted as left behind. A handoff that leaves none behind pays nothing.
+`TestInputIsNotReadTwiceFromACopyThatEndedAfterItsDump` shows it.

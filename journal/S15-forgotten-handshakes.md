@@ -21,3 +21,11 @@ of the agent's time, and over 300 handoffs of a drain were aborted. Spaced by wh
 
 **Cost.** A list lengthens a freeze, and only after something was forgotten. Lists take at most a twentieth of the time, unless an accept queue stays full
 for 4 ms; then each handoff has one. Their time on a gateway with very many connections has not been measured.
+
+**Review.** A worker that accepted a forgotten handshake between two lists, and then stopped, lost it. Now a handoff that has only looked at the accept queues polls the workers, and its commit waits
+for their answers; after 10 ms it lists the sockets instead. The library answers only once it has reported all that it has accepted. A cession always lists.
+`TestAWorkerThatSaysNothingLosesNoForgottenHandshakeThatItHasAccepted` shows it.
+
+**Still open (S15b).** A forgotten handshake that finishes after its bucket has left is reset. None of its bytes was acknowledged. Holding the bucket until such handshakes are 10 s old would let a flood
+stop a drain for ever. Remembering more only moves the rate at which it begins, and the bucket's owner cannot check this kernel's cookies. What is left is for the owner to pass unknown ACKs back, which is
+a change to the gate and the protocol, and has not been tried. `TestAFloodCutsNoHandshakeShort` is expected to fail.

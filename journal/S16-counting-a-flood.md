@@ -14,3 +14,7 @@ Handshakes also count in a handoff's size, since 128 buckets of a flood would br
 In the lab, no connection was left after 30 s, and the empty gateway took 12 s.
 
 **Cost.** In a flooded bucket, the tuple of a straggler that has ended goes back to its owner later.
+
+**Review.** On a busy machine the empty gateway took 19 s, and limits.md had been loosened to allow it. The promise of ten seconds is back, and the rest is a known issue, S16b:
+a flood's handshakes all fall due when the drain is 10 s old, and are then ended one by one. Ending them sooner would break the promise of 10 s to a slow client.
+`TestAFloodDelaysADrainByTenSecondsAtMost` is expected to fail.

@@ -17,3 +17,6 @@ directory to all but a group: every unit that was copied from ours would have lo
 **Tests.** `TestAConnectionGoesOnlyToItsOwnUsersWorker` in `lab/test/e2e`, and `TestOnlyAServicesUserMayOpenAPort`.
 
 **The cost.** A service must have one user's name on all gateways, and a connection that root accepted goes only to root. Two new fields on the wire; a snapshot from an older agent names nobody, and is not checked.
+
+**Review.** On a lab, 70 busy connections went from a worker of root's to the lab's own, on to a third gateway and back, also across an agent's restart, with no loss.
+Between two other users nothing moves, on the lab either: that is the attack itself.

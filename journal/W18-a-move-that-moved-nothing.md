@@ -10,3 +10,6 @@ That alone would have let anybody fail a move, or the end of a roll, with an unf
 **Tests.** `TestAMoveFailsForTheConnectionsThatItLeavesBehind`, `TestAMoveWaitsForItsConnectionsButNotForHandshakes`.
 
 **Cost.** Such a move takes 35 s, not 2, and a command that follows it waits. Automatic balancing still waits 2 s.
+
+**Review.** A connection that its client had reset, and that its application still held, counted as left behind, so any client could make a move wait 35 s and fail.
+It no longer counts, though a drain still waits for it: `TestAConnectionThatHasEndedIsNotLeftBehind`.

@@ -2,6 +2,7 @@ package crash
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/netip"
@@ -15,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tidewater/relay/server/internal/testkit/sabotage"
+	"github.com/tidewater/relay/server/lab/labtest"
 	"github.com/tidewater/relay/server/lab/test/crowd"
 )
 
@@ -142,6 +144,23 @@ func TestInputSurvivesAResetDuringARecovery(t *testing.T) {
 
 	// The copy that a commit left behind looks much the same, and must not be read.
 	o.interrupt("only", o.source, sabotage.Order{At: "after-commit"}).Lift()
+	o.Do("restart-agent", o.source)
+	o.turn()
+	o.send(" once")
+	o.finish()
+	o.expect("only once")
+}
+
+// Here ss ends the source's copy, as a reset would that had passed the gate just before the hold.
+func TestInputIsNotReadTwiceFromACopyThatEndedAfterItsDump(t *testing.T) {
+	o := newOffice(t, thorough)
+	o.interrupt("only", o.source, sabotage.Order{At: "after-commit"}).Lift()
+	if len(o.sockets(o.source, "established")) == 0 {
+		t.Fatal("the source has no copy")
+	}
+	if o.isConnected(o.target) { // else a clerk was late, and the source's is the only one
+		labtest.Run(t, o.Command(o.source, "ss", "-Kt", "state", "established", "sport", "=", fmt.Sprint(":", clerkPort)))
+	}
 	o.Do("restart-agent", o.source)
 	o.turn()
 	o.send(" once")

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"log/slog"
 	"net/netip"
 
@@ -9,6 +10,8 @@ import (
 	"github.com/tidewater/relay/server/internal/control/pki"
 	"github.com/tidewater/relay/server/internal/control/store"
 	"github.com/tidewater/relay/server/internal/daemon/monitor"
+	"github.com/tidewater/relay/server/internal/kernel/datapath"
+	"github.com/tidewater/relay/server/internal/ops/cli"
 	"github.com/tidewater/relay/server/internal/ops/config"
 )
 
@@ -42,7 +45,10 @@ func (f *daemonFlags) run(cmd *cobra.Command, node string, run func(daemon) erro
 	if d.monitor, err = f.monitor.start(cmd, node, d); err != nil {
 		return err
 	}
-	return run(d)
+	if err = run(d); errors.Is(err, datapath.ErrWrongSetting) {
+		return cli.BadUsage(err)
+	}
+	return err
 }
 
 // nodeFlags describe the host that a daemon runs on.

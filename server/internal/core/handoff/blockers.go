@@ -102,12 +102,17 @@ func (n *Node) LeftBehind() map[steering.Bucket]int {
 			continue
 		}
 		for _, e := range b.entries {
-			if (e.pinned() || e.followingUp()) && (e.state == served && !e.worker.stationary || e.unlinked) && e.stays.Code != reason.Handshake {
+			if (e.pinned() || e.followingUp()) && (e.state == served && !e.worker.stationary || e.unlinked) && !e.cannotMove() {
 				left[b.id]++
 			}
 		}
 	}
 	return left
+}
+
+// cannotMove reports whether e's client has left nothing to move: it has not finished beginning, or it has ended.
+func (e *entry) cannotMove() bool {
+	return e.stays.Code == reason.Handshake || e.stays.Code == reason.Closed
 }
 
 func (e *entry) followingUp() bool {

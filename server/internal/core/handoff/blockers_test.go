@@ -47,3 +47,12 @@ func TestAConnectionIsLeftBehindEvenIfItsWorkerLosesItsLink(t *testing.T) {
 	n.Step(0, Observed{[]Observation{{Flow: theFlow, State: TimeWait}}})
 	expect(0, "once it has ended")
 }
+
+// Or any client could fail a move, by resetting a connection that its application is not reading.
+func TestAConnectionThatHasEndedIsNotLeftBehind(t *testing.T) {
+	n, b := stuck()
+	b.entry(theFlow).stays = reason.Closed.Because("the connection has ended")
+	if got := n.LeftBehind()[b.id]; got != 0 || n.Status().Stragglers != 1 {
+		t.Errorf("a move would wait for %d, and a drain for %d", got, n.Status().Stragglers)
+	}
+}

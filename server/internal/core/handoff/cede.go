@@ -90,6 +90,7 @@ func (n *Node) beginCession(owners []Owner) {
 		b.busy, parts = true, append(parts, b)
 		n.routeBucket(b, steering.Route{Kind: steering.InHandoff, Epoch: b.route.Epoch, Slot: slot, Quiet: b.route.Quiet})
 	}
+	n.nextList = 0 // a cession cannot be called off, so only a whole list will do
 	n.findUnseen(parts...)
 	n.do(Flush{n.ceding.id})
 }

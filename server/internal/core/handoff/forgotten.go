@@ -1,6 +1,7 @@
 package handoff
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tidewater/relay/server/internal/core/reason"
@@ -57,23 +58,56 @@ func (n *Node) mayHaveUnseen(b *bucket) bool { return n.listedAt < max(b.unseenU
 
 // findUnseen is for buckets that are held, so that no more can finish. A list takes
 // time that a freeze can ill spare, so soon after one, it is made only for an accept queue.
-func (n *Node) findUnseen(buckets ...*bucket) {
-	if find(buckets, n.mayHaveUnseen) != nil {
-		n.do(ListSockets{IfQueued: n.now < n.nextList})
+// It reports whether the ledger is then sure to have every connection.
+func (n *Node) findUnseen(buckets ...*bucket) (sure bool) {
+	if find(buckets, n.mayHaveUnseen) == nil {
+		return true
+	}
+	sure = n.now >= n.nextList || n.now < n.relinkBy // a worker with no link cannot be polled
+	n.do(ListSockets{IfQueued: !sure})
+	return sure
+}
+
+// pollForUnseen follows a look at the accept queues alone. What has left them is
+// known only to the workers, and each reports it before it answers.
+func (s *source) pollForUnseen() {
+	s.poll = s.newID()
+	for _, w := range s.workers {
+		s.unheard = append(s.unheard, w.id)
+		s.do(Poll{s.poll, w.id})
+	}
+}
+
+func (s *source) heard(w WorkerID) {
+	s.unheard = remove(s.unheard, w)
+	s.countVote()
+}
+
+// countVote acts on the target's vote, once no worker can have a connection that the ledger lacks.
+func (s *source) countVote() {
+	if s.state == voting && s.vote != nil && len(s.unheard) == 0 {
+		s.voted(*s.vote)
 	}
 }
 
 func (l Listed) apply(n *Node) {
-	n.listedAt, n.nextList = n.now, n.now+min(listSpacing*l.Took, maxListGap)
 	for _, s := range n.sources {
 		s.excuse(l.Took)
 	}
 	for _, f := range l.Flows {
+		if b := n.bucketOf(f); b.route.Kind == steering.InHandoff && b.entry(f) == nil && !n.isLeaving(b) {
+			n.keepForUnseen(f)
+		}
 		if b := n.bucketOf(f); b.owned() || n.isLeaving(b) {
 			if e := b.entry(f); e == nil || e.evictable() || e.state == ended && e.route.Kind != steering.InHandoff {
 				n.become(n.entryFor(f), unattended)
 			}
 		}
+	}
+	n.listedAt, n.nextList = n.now, n.now+min(listSpacing*l.Took, maxListGap)
+	for _, s := range slices.Clone(n.sources) {
+		s.unheard = nil
+		s.countVote()
 	}
 }
 

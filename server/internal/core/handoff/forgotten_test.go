@@ -176,3 +176,36 @@ func TestAListOfSocketsMakesNoHandoffLate(t *testing.T) {
 		t.Error("it was aborted for the time that the agent spent on another")
 	}
 }
+
+// Soon after a list the agent looks only at the accept queues, and finds them empty.
+func TestAWorkerThatSaysNothingLosesNoForgottenHandshakeThatItHasAccepted(t *testing.T) {
+	for name, c := range map[string]struct {
+		answers, accepted bool
+	}{"it answers": {answers: true}, "it is silent, and has nothing": {}, "it is silent, and has one": {accepted: true}} {
+		n, b := owner()
+		n.Step(0, Missed{})
+		n.Step(0, Listed{Took: time.Second})
+		actions := n.Step(0, admitAt(n, 0, b))
+		n.Step(0, Flushed{7})
+		n.Step(0, Dumped{Handoff: 7})
+		n.Step(0, from(there, 7, Vote{}))
+		for _, action := range actions {
+			if poll, ok := action.(Poll); ok && c.answers {
+				n.Step(0, Answered{Loan: Loan{Handoff: poll.ID, Worker: poll.Worker}})
+			}
+		}
+		lists := slices.Contains(n.Step(pollTimeout, Tick{}), Action(ListSockets{}))
+		if lists && c.accepted {
+			n.Step(pollTimeout, Listed{Flows: []steering.Flow{theFlow}})
+		} else if lists {
+			n.Step(pollTimeout, Listed{})
+		}
+		s := n.sourceOf(b)
+		if left := s != nil && s.state == committed; left == c.accepted || lists == c.answers {
+			t.Errorf("%s: the bucket left = %t, and the kernel was asked = %t", name, left, lists)
+		}
+		if c.accepted && b.entry(theFlow) == nil {
+			t.Errorf("%s: the next handoff would miss it too", name)
+		}
+	}
+}

@@ -132,8 +132,8 @@ func (s *source) hold() {
 			}
 		}
 	}
-	if !s.followUp {
-		s.findUnseen(s.parts...)
+	if !s.followUp && !s.findUnseen(s.parts...) {
+		s.pollForUnseen()
 	}
 	s.do(Flush{s.id})
 }

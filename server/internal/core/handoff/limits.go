@@ -10,6 +10,9 @@ const (
 	voteTimeout  = 100 * time.Millisecond
 	adoptTimeout = 60 * time.Millisecond
 
+	// pollTimeout is how long a vote waits for a worker's word on what it has accepted. Then the kernel is asked.
+	pollTimeout = 10 * time.Millisecond
+
 	// queueTimeout is how long connections wait for one another's segments to leave the
 	// host. One that moves alone, or has often been left behind, gets longQueueTimeout.
 	queueTimeout     = 10 * time.Millisecond

@@ -50,6 +50,11 @@ type source struct {
 	repeated  bool          // its commit was not acknowledged at once
 	published bool          // the store has been given the commit
 	doomed    reason.Reason // why to abort as soon as the dump is done
+
+	// For handshakes that were forgotten (forgotten.go).
+	poll    ID
+	unheard []WorkerID // those that have yet to answer it
+	vote    *Vote      // which waits for them
 }
 
 func (st Start) apply(n *Node) {
@@ -146,8 +151,9 @@ func (s *source) receive(m Message) {
 			s.redirect(s.parts[0], body)
 		}
 	case Vote:
-		if s.state == voting {
-			s.voted(body)
+		if s.state == voting && s.vote == nil {
+			s.vote, s.deadline = &body, s.now+pollTimeout
+			s.countVote()
 		}
 	case Query:
 		if s.state == committed {
@@ -170,7 +176,7 @@ func (u Unreachable) apply(n *Node) {
 // snapshots again, behind these, until the link carried nothing else.
 func (e Sending) apply(n *Node) {
 	s := n.source(e.Handoff)
-	if s == nil || s.state != voting {
+	if s == nil || s.state != voting || s.vote != nil {
 		return
 	}
 	s.deadline = max(s.deadline, s.now+sendingTimeout+s.extra+transferTime(s.size))
@@ -190,6 +196,10 @@ func (s *source) tick() {
 	case yielding:
 		s.hold()
 	case voting:
+		if s.vote != nil {
+			s.do(ListSockets{})
+			return
+		}
 		s.abort(reason.Timeout.Because("the target did not vote in time"))
 	case committed:
 		s.repeated = true

@@ -243,6 +243,8 @@ func (a Answered) apply(n *Node) {
 		t.answered(a)
 	} else if t := find(n.transfers, func(t *transfer) bool { return t.poll == a.Handoff }); t != nil {
 		t.heard(a.Worker)
+	} else if s := find(n.sources, func(s *source) bool { return s.poll != 0 && s.poll == a.Handoff }); s != nil {
+		s.heard(a.Worker)
 	} else if w := n.worker(a.Worker); w != nil && w.poll == a.Handoff {
 		w.poll = 0
 	}

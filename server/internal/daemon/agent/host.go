@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewater/relay/internal/workerlink"
 	"github.com/tidewater/relay/server/internal/control/wire"
+	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/steering"
 	"github.com/tidewater/relay/server/internal/kernel/repair"
 	"github.com/tidewater/relay/server/internal/kernel/sockdiag"
@@ -139,9 +140,12 @@ type Descriptors interface {
 	NoteListener(fd int)
 	// Owner is the user who made or accepted the socket, or was given it by Chown.
 	Owner(fd int) (uid uint32)
-	// GivenUp reports whether an agent has discarded the socket, or destroyed it while it was
-	// frozen. Its connection may then live elsewhere. It leaves the socket's error alone, and never waits.
-	GivenUp(fd int) bool
+	// GivenUp reports whether an agent has discarded the socket, destroyed it while it was frozen, or committed it
+	// in that handoff. Its connection may then live elsewhere. It leaves the socket's error alone, and never waits.
+	GivenUp(fd int, id handoff.ID) bool
+	// NoteCommitted and NoteLeftBehind are for GivenUp, in this agent or a later one.
+	NoteCommitted(handoff.ID) error
+	NoteLeftBehind(handoff.Loan) error
 	// Chown never waits.
 	Chown(fd int, uid uint32)
 	Close(fd int)

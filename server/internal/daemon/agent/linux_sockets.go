@@ -106,11 +106,6 @@ func (linuxDescriptors) ListenerAddr(fd int) (_ netip.AddrPort, dualStack bool, 
 	return netip.AddrPort{}, false, errors.New("the descriptor is not a listening TCP socket")
 }
 
-func (d linuxDescriptors) GivenUp(fd int) bool {
-	cookie, _ := d.Cookie(fd) // zero is no socket's
-	return repair.Discarded(fd) || repair.Frozen(fd) && d.gate.WasDestroyed(cookie)
-}
-
 // NoteListener may fail, since the gate learns the same from any SYN-ACK that is not a cookie.
 func (d linuxDescriptors) NoteListener(fd int) { _ = d.gate.NoteListener(fd, d.Owner(fd)) }
 

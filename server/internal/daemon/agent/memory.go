@@ -14,6 +14,7 @@ import (
 	"github.com/tidewater/relay/server/internal/control/store"
 	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/core/steering"
+	"github.com/tidewater/relay/server/internal/kernel/datapath"
 )
 
 // pinInterval is how far the pinned memo may be behind in routine changes.
@@ -59,7 +60,7 @@ func recall(ctx context.Context, c Config, machine Machine) (m memo, err error) 
 		m.Layout, err = c.Store.AwaitLayout(ctx, c.Log)
 	}
 	if was := m.Joined.Addr; err == nil && was.IsValid() && was != c.Addr {
-		err = fmt.Errorf("the gate here is that of %v, not %v: set addr back, or drain this gateway with that setting and reboot it", was, c.Addr)
+		err = fmt.Errorf("%w: the gate here is that of %v, not %v: set addr back, or drain this gateway with that setting and reboot it", datapath.ErrWrongSetting, was, c.Addr)
 	}
 	return m, cmp.Or(err, m.Members.Versions.Check())
 }

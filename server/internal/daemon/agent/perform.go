@@ -46,7 +46,7 @@ func (l *loop) perform(action handoff.Action) error {
 	case handoff.Adopt:
 		l.adopt(a)
 	case handoff.Resume:
-		l.resume(a)
+		return l.resume(a)
 	case handoff.Release:
 		l.release(a)
 	case handoff.Message:

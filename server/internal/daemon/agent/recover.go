@@ -26,6 +26,14 @@ func (l *loop) recover(leeway time.Duration) (err error) {
 			r.Records[slot] = record
 		}
 	}
+	for _, record := range r.Records {
+		if record.Phase != steering.Committed || record.Peer == l.self {
+			continue
+		}
+		if err := l.ops.fds.NoteCommitted(handoff.ID(record.ID)); err != nil {
+			return err
+		}
+	}
 	if r.Flows, err = l.gate.Flows(); err != nil {
 		return err
 	}

@@ -54,14 +54,18 @@ func settleAll[A handoff.Action](l *loop, id handoff.ID, all []settlement, settl
 	})
 }
 
-func (l *loop) resume(a handoff.Resume) {
+func (l *loop) resume(a handoff.Resume) (err error) {
 	all := make([]settlement, len(a.Verdicts))
 	for i, v := range a.Verdicts {
 		all[i] = l.take(v)
 	}
+	// A handoff that may yet commit leaves its sockets behind one at a time.
+	if len(all) == 1 && !all[0].suspended && all[0].socket != nil && all[0].socket.fenced {
+		err = l.ops.fds.NoteLeftBehind(all[0].Loan)
+	}
 	settleAll[handoff.Resume](l, a.Handoff, all, func(s settlement) {
 		switch {
-		case s.suspended && (s.socket.disconnected || l.ops.fds.GivenUp(s.socket.fd)):
+		case s.suspended && (s.socket.disconnected || l.ops.fds.GivenUp(s.socket.fd, s.Handoff)):
 			l.queued = append(l.queued, handoff.Closed{Worker: s.Worker, Socket: s.Socket})
 			l.ops.errands.do(s.socket.user, func() {
 				if l.ops.repair.Frozen(s.socket.fd) {
@@ -81,6 +85,7 @@ func (l *loop) resume(a handoff.Resume) {
 			l.ops.letGo(s.socket)
 		}
 	})
+	return err
 }
 
 func (l *loop) wakeAndResume(s settlement) {

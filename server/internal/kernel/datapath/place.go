@@ -1,6 +1,7 @@
 package datapath
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -8,6 +9,9 @@ import (
 
 	"github.com/vishvananda/netlink"
 )
+
+// ErrWrongSetting marks a refusal that trying again will not mend.
+var ErrWrongSetting = errors.New("wrong setting")
 
 // checkPlace keeps a wrong setting from replacing programs that are serving. With
 // none running there is nothing to lose, and the address may be yet to come.
@@ -30,10 +34,12 @@ func (n *node) checkPlace(c Config) error {
 		switch {
 		case err != nil:
 			return err
-		case len(links) == 0 || slices.Contains(c.Layout.VIPs, c.Addr):
+		case slices.Contains(c.Layout.VIPs, c.Addr):
+			return fmt.Errorf("%w: %v is a VIP, so the %s on %s is left as it is: correct addr", ErrWrongSetting, c.Addr, l.role, running.Name)
+		case len(links) == 0: // it may only be missing for now
 			return fmt.Errorf("%v is not this host's own address, so the %s on %s is left as it is: correct addr", c.Addr, l.role, running.Name)
 		case running.Index != int(n.settings.Link) && !slices.Contains(links, int(n.settings.Link)):
-			return fmt.Errorf("%s does not have the address %v, so the %s on %s is left as it is: correct link", c.Link, c.Addr, l.role, running.Name)
+			return fmt.Errorf("%w: %s does not have the address %v, so the %s on %s is left as it is: correct link", ErrWrongSetting, c.Link, c.Addr, l.role, running.Name)
 		}
 	}
 	return nil

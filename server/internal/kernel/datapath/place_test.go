@@ -33,6 +33,9 @@ func TestAWrongSettingLeavesTheRunningProgramsAlone(t *testing.T) {
 			if err == nil || !strings.Contains(err.Error(), remedy) {
 				t.Errorf("got %v, want to be told to %s", err, remedy)
 			}
+			if final := errors.Is(err, ErrWrongSetting); final != (c.Link == "eth1") {
+				t.Errorf("%v: final = %t, but only an address that is missing may yet come", err, final)
+			}
 		}
 	}
 	h.IP("addr add " + gateAddr.String() + "/32 dev eth1")

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tidewater/relay/internal/workerlink"
+	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/steering"
 	"github.com/tidewater/relay/server/internal/kernel/sockdiag"
 )
@@ -91,7 +92,9 @@ func (k *kernel) Close(fd int) {
 }
 
 func (k *kernel) Cookie(fd int) (uint64, error)                { return k.peek(fd).cookie, nil }
-func (k *kernel) GivenUp(fd int) bool                          { return k.peek(fd).state == destroyed }
+func (k *kernel) GivenUp(fd int, _ handoff.ID) bool            { return k.peek(fd).state == destroyed }
+func (*kernel) NoteCommitted(handoff.ID) error                 { return nil }
+func (*kernel) NoteLeftBehind(handoff.Loan) error              { return nil }
 func (*kernel) ListenerAddr(int) (netip.AddrPort, bool, error) { return Service, false, nil }
 func (*kernel) Owner(int) uint32                               { return 0 }
 func (*kernel) NoteListener(int)                               {}
