@@ -204,6 +204,9 @@ func TestAWorkerThatSaysNothingLosesNoForgottenHandshakeThatItHasAccepted(t *tes
 		if left := s != nil && s.state == committed; left == c.accepted || lists == c.answers {
 			t.Errorf("%s: the bucket left = %t, and the kernel was asked = %t", name, left, lists)
 		}
+		if has[Decided](n.Step(pollTimeout, Listed{})) {
+			t.Errorf("%s: the vote was counted again", name)
+		}
 		if c.accepted && b.entry(theFlow) == nil {
 			t.Errorf("%s: the next handoff would miss it too", name)
 		}
