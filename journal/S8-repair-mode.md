@@ -18,3 +18,6 @@ then served another service's clients. A worker could also reshape a socket duri
 
 **Still open.** Nothing unbinds a socket. So a worker that reshapes one in its freeze can keep a new listener off that port, for as long as it holds the descriptor. It reads nothing and ends no connection.
 `TestAReshapedSocketDoesNotKeepAListenerOffItsPort` is expected to fail. The cure is that a worker holds no descriptor during a freeze, and then an agent's death would cost connections.
+
+**Review.** A stranger with a plain listener on an idle port got none of its new clients. By reading, the check has a cost: with `tcp_syncookies=2`, a worker that starts
+while its agent is down gets no clients until the agent is back, since the gate cannot tell whose a cookie is.

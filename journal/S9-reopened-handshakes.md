@@ -17,3 +17,6 @@ come back from the same port. `TestEveryStateSurvivesADrain` showed it.
 **Not taken.** Fencing a tuple when a sweep finds no socket misses a client that reopens between sweeps. Destroying each new connection could reset an honest one.
 
 **Cost.** A client that reuses a straggler's tuple twice before its follow-up has to wait for that. A flow's Local route can now hold a time, which an older gate ignores.
+
+**Review.** Both reproductions were run again. A drain that waits 10 s for "unfinished handshakes" after its agent has restarted is older than this fix: a new agent takes each straggler
+that has no socket for a SYN cookie.
