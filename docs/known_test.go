@@ -1,0 +1,45 @@
+package docs
+
+import (
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+var (
+	knownRow  = regexp.MustCompile(`(?m)^\| ([A-Z]\d+[a-z]?) \|`)
+	knownTest = regexp.MustCompile(`testkit\.KnownBug\(\w+, "([^"]+)"\)`)
+)
+
+func TestEveryKnownIssueHasATestAndEverySuchTestIsListed(t *testing.T) {
+	_, section, _ := strings.Cut(prose(t, "../README.md"), "\n## Known issues\n")
+	section, _, _ = strings.Cut(section, "\n#")
+	listed, shown := map[string]bool{}, map[string]bool{}
+	for _, row := range knownRow.FindAllStringSubmatch(section, -1) {
+		listed[row[1]] = true
+	}
+	err := filepath.WalkDir("..", func(path string, _ fs.DirEntry, err error) error {
+		if path == filepath.Join("..", "bin") { // other tests are building there
+			return filepath.SkipDir
+		}
+		if err != nil || !strings.HasSuffix(path, "_test.go") {
+			return err
+		}
+		text, err := os.ReadFile(path)
+		for _, call := range knownTest.FindAllSubmatch(text, -1) {
+			shown[string(call[1])] = true
+		}
+		return err
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !maps.Equal(listed, shown) {
+		t.Errorf("the README lists %v, but tests are expected to fail for %v", slices.Sorted(maps.Keys(listed)), slices.Sorted(maps.Keys(shown)))
+	}
+}
