@@ -25,3 +25,6 @@ Syncing several at once was not built: by reading, NATS's atomic batches are del
 
 **Review.** The lab's test skipped without loop devices, and then nothing checked the sync. It now runs on a directory there, with its crashes, moves and older
 disk, and `TestTheLogSyncsEachMessage` checks the setting everywhere.
+
+On a host whose `/run` is a real disk, which other programs were filling, three of the audit's labs stalled Tidewater's clients for 2 to 5 s at the same moment. We infer that this was the sync.
+It is a real cost: give the log a disk of its own. The lab, which has always assumed memory, now makes sure of it for the backbone.

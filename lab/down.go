@@ -45,5 +45,8 @@ func (l *Lab) remove() error {
 	if err := machine.Halt(machines...); err != nil {
 		return err
 	}
+	if err := l.backbone.freeMemory(); err != nil {
+		return err
+	}
 	return os.RemoveAll(l.Dir())
 }

@@ -47,7 +47,11 @@ func (l *Lab) plugIn(n node) error {
 	if err := n.machine.Boot(); err != nil {
 		return fmt.Errorf("boot %s: %w", n.name, err)
 	}
-	err := os.MkdirAll(n.diskDir(), 0o700)
+	var err error
+	if n.name == backboneName {
+		err = n.keepInMemory()
+	}
+	err = errors.Join(err, os.MkdirAll(n.diskDir(), 0o700))
 	if n.role != Client {
 		err = errors.Join(err, n.machine.Sysctl(serverSysctls))
 	}
