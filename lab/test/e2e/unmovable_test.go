@@ -81,7 +81,15 @@ func (l lender) add(conn, lends *net.TCPConn) {
 }
 
 func (l lender) link(f fleet, port int, ln *net.TCPListener) {
-	f.intrudeOn("gw2", alice).hello(port, f.listenAs(alice, "gw2", fmt.Sprint(":", port))).say(nil, "ready {}")
+	target := f.intrudeOn("gw2", alice).hello(port, f.listenAs(alice, "gw2", fmt.Sprint(":", port)))
+	target.say(nil, "ready {}")
+	go func() { // it answers polls, or it would be taken for hung and given no bucket
+		for m, _, err := target.Receive(); err == nil; m, _, err = target.Receive() {
+			if y := m.GetYield(); y != nil {
+				target.say(nil, "declined {handoff: %d}", y.Handoff)
+			}
+		}
+	}()
 	w, byCookie := f.intrude(alice).hello(port, ln), map[uint64]*net.TCPConn{}
 	for conn, lends := range l {
 		byCookie[cookie(conn)] = lends
