@@ -42,11 +42,15 @@ install -o relay -m 600 -t /etc/relay certs/*.pem
 cp relay.yaml /etc/relay
 cp /usr/share/relay/gateway.conf /etc/sysctl.d/60-relay.conf
 systemctl restart systemd-sysctl
-# A connection moves only to the user that it had, and the lab's workers are nobody.
+systemctl enable --now relay-agent relay-echo@1 relay-echo@2
+`
+
+// asNobody is needed since a connection moves only to the user that it had, and the lab's workers are nobody.
+const asNobody = `systemctl stop relay-echo@1 relay-echo@2
 mkdir -p /etc/systemd/system/relay-echo@.service.d
 printf '[Service]\nUser=nobody\nGroup=nogroup\n' >/etc/systemd/system/relay-echo@.service.d/user.conf
 systemctl daemon-reload
-systemctl enable --now relay-agent relay-echo@1 relay-echo@2
+systemctl start relay-echo@1 relay-echo@2
 `
 
 // replaceWithGuest boots a guest in a drained gateway's place, and installs the package on it.

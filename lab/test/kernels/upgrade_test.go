@@ -3,6 +3,7 @@ package kernels
 import (
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -33,6 +34,9 @@ func TestUpgradingTheKernel(t *testing.T) {
 	u.guest = replaceWithGuest(t, u.Fleet, inGuest, before)
 	u.awaitGuest("drained")
 	u.MustRelay("undrain", inGuest)
+	u.awaitDynamicUser()
+	u.guest.run(asNobody)
+	u.awaitGuest("serving")
 	u.exercise()
 
 	t.Log("rebooting with", u.connections(), "connections")
@@ -96,6 +100,19 @@ func (u *upgrade) wantInGuest(want int) {
 	u.t.Helper()
 	if got := u.guest.run("ss -Htn state established sport = :7000 | wc -l"); got != strconv.Itoa(want) {
 		u.t.Fatalf("the guest has %s connections, want %d", got, want)
+	}
+}
+
+// awaitDynamicUser returns once the agent has admitted the package's own worker, and knows its user by the name that other gateways would.
+func (u *upgrade) awaitDynamicUser() {
+	u.t.Helper()
+	for ctx := within(u.t); ; time.Sleep(200 * time.Millisecond) {
+		r := u.Relay("drain", onHostKernel, "--dry-run")
+		if strings.Contains(r.Stdout+r.Stderr, "is run by relay-echo, not by nobody") {
+			return
+		} else if ctx.Err() != nil {
+			u.t.Fatalf("the guest's worker was never known as relay-echo: %+v", r)
+		}
 	}
 }
 
