@@ -125,14 +125,15 @@ func serve(ctx context.Context, c Config, h *Host, memo memo, metrics *metrics) 
 		name: c.Name, self: self, buckets: layout.Buckets, store: c.Store, gate: h.Gate, ready: c.Ready,
 		mail: mail, memory: memory, members: members, storing: metrics.storing, log: c.Log,
 	}
+	own := newOwnAddrs(listOwnAddrs)
 	loop := &loop{
 		self: self, layout: layout, gate: h.Gate, lease: h.Gate, table: h.Table, ops: ops, ports: h.Gate, listedPorts: c.OpenPorts,
 		member:    failover.NewMember(failover.Config{Name: c.Name, Self: self, Buckets: layout.Buckets}),
 		sender:    newSender(peers, outgoing, mail, counters),
 		admission: admission.current, publish: members.wake, rerouted: load.noteReroute,
-		mail: mail, counters: counters, metrics: metrics, log: c.Log,
+		mail: mail, counters: counters, metrics: metrics, own: own, log: c.Log,
 	}
-	workers := &workerServer{policy: c.Workers, layout: layout, table: h.Table, ops: ops, mail: mail, counters: counters, log: c.Log}
+	workers := &workerServer{policy: c.Workers, own: own, layout: layout, table: h.Table, ops: ops, mail: mail, counters: counters, log: c.Log}
 	drainer := drain.New(ctx, drainGateway{
 		gate:   h.Gate,
 		fronts: frontBarrier{store: c.Store, ping: h.Ping, counters: h.Gate.Counters},
@@ -158,7 +159,7 @@ func serve(ctx context.Context, c Config, h *Host, memo memo, metrics *metrics) 
 	group.Go(func() error { return workers.run(ctx, h.Workers) })
 	group.Go(func() error { return serveFleet(ctx, h.Fleet, c.Identity, server, balancer) })
 	for _, run := range []func(context.Context){
-		h.Keep, memory.keepPinned, load.run, balancer.run, neighbour.run, publisher.followMembers, publisher.speakForHolders,
+		h.Keep, own.follow, memory.keepPinned, load.run, balancer.run, neighbour.run, publisher.followMembers, publisher.speakForHolders,
 		func(ctx context.Context) { drainer.Lend(ctx, self) },
 		func(ctx context.Context) { admission.watch(ctx, mail, c.Log) },
 		func(ctx context.Context) { c.Monitor.Watch(ctx, server.sample) },

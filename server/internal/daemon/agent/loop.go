@@ -16,7 +16,7 @@ import (
 type loop struct {
 	self      steering.Peer
 	layout    steering.Layout
-	own       ownAddrs
+	own       *ownAddrs
 	gate      Routes
 	ports     Ports
 	lease     Lease

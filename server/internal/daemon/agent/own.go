@@ -1,39 +1,58 @@
 package agent
 
 import (
-	"net"
+	"context"
 	"net/netip"
-	"sync"
+	"sync/atomic"
 	"time"
+
+	"github.com/vishvananda/netlink"
 )
 
+const readOwnEvery = 250 * time.Millisecond
+
 // ownAddrs knows this host's addresses. A connection from one of them to a VIP never passes the gate.
+//
+// Listing them may wait for the kernel's lock on links, which anything on the machine can hold
+// for seconds. So neither the loop nor a worker's reader does it: connections may be frozen.
 type ownAddrs struct {
-	mu    sync.Mutex
-	addrs map[netip.Addr]bool
-	until time.Duration
+	list  func() ([]netlink.Addr, error)
+	addrs atomic.Pointer[map[netip.Addr]bool]
 }
 
-func (o *ownAddrs) has(addr netip.Addr) bool {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	if now() >= o.until {
-		o.until = now() + time.Second
-		o.read()
+func listOwnAddrs() ([]netlink.Addr, error) { return netlink.AddrList(nil, netlink.FAMILY_ALL) }
+
+func newOwnAddrs(list func() ([]netlink.Addr, error)) *ownAddrs {
+	o := &ownAddrs{list: list}
+	o.addrs.Store(&map[netip.Addr]bool{})
+	o.read()
+	return o
+}
+
+func (o *ownAddrs) has(addr netip.Addr) bool { return (*o.addrs.Load())[addr] }
+
+func (o *ownAddrs) follow(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(readOwnEvery):
+			o.read()
+		}
 	}
-	return o.addrs[addr]
 }
 
 // read keeps the last list if it cannot get another.
 func (o *ownAddrs) read() {
-	all, err := net.InterfaceAddrs()
+	all, err := o.list()
 	if err != nil {
 		return
 	}
-	o.addrs = map[netip.Addr]bool{}
+	addrs := map[netip.Addr]bool{}
 	for _, a := range all {
-		if prefix, err := netip.ParsePrefix(a.String()); err == nil {
-			o.addrs[prefix.Addr()] = true
+		if addr, ok := netip.AddrFromSlice(a.IP); ok {
+			addrs[addr.Unmap()] = true
 		}
 	}
+	o.addrs.Store(&addrs)
 }

@@ -17,7 +17,7 @@ import (
 // what comes, and passes that to the loop.
 type workerServer struct {
 	policy   WorkerPolicy
-	own      ownAddrs
+	own      *ownAddrs
 	layout   steering.Layout
 	table    SocketTable
 	ops      socketOps
