@@ -1,10 +1,7 @@
 package known
 
 import (
-	"errors"
 	"os/exec"
-	"slices"
-	"syscall"
 	"testing"
 	"time"
 
@@ -42,13 +39,4 @@ func (s *site) run(cmd *exec.Cmd) string {
 func (s *site) on(node, script string) string {
 	s.t.Helper()
 	return s.run(s.Command(node, "sh", "-ec", script))
-}
-
-func (s *site) onRouter(script string) string {
-	s.t.Helper()
-	return s.run(exec.Command("ip", "netns", "exec", s.MustStatus().RouterNetns, "sh", "-ec", script))
-}
-
-func anyReset(errs []error) bool {
-	return slices.ContainsFunc(errs, func(err error) bool { return errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE) })
 }

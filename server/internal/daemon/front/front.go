@@ -73,6 +73,10 @@ func Run(ctx context.Context, c Config) error {
 	f.hearing.Store(&failover.Hearing{})
 	ctx, f.fail = context.WithCancelCause(ctx)
 	f.fail(f.run(ctx))
+	if err := context.Cause(ctx); errors.Is(err, datapath.ErrDetached) {
+		// Nothing steers here now, and the next daemon may have to wait for the store.
+		return errors.Join(err, announce.Set(routing.Withdrawn, f.memo.Load().Layout.VIPs))
+	}
 	if err := context.Cause(ctx); !errors.Is(err, context.Canceled) {
 		return err
 	}

@@ -82,7 +82,6 @@ func (c Config) settings() (settings, error) {
 		Link:       uint32(link.Index),
 		Mtu:        uint32(mtu),
 	}
-	copy(s.Mac[:], link.HardwareAddr)
 	for i, vip := range c.Layout.VIPs {
 		s.Vips[i] = vip.As16()
 	}

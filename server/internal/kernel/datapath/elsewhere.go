@@ -12,7 +12,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// guardOtherLinks keeps forged packets from leaving by the host's other links: see bpf/forgery.h.
+// guardOtherLinks keeps forged packets, and those of a gate with no lease, from leaving by
+// the host's other links: see bpf/forgery.h and bpf/direct.h.
 // It uses filters on every kernel, since links come and go, and a filter leaves no pin behind.
 func (n *node) guardOtherLinks(program *ebpf.Program) (changed bool, _ error) {
 	info, err := program.Info()
@@ -25,11 +26,13 @@ func (n *node) guardOtherLinks(program *ebpf.Program) (changed bool, _ error) {
 		err = nil // the next time will do for any that it missed
 	}
 	for _, link := range links {
+		device := uint32(link.Attrs().Index)
+		filters, _ := listFilters(device, ebpf.AttachTCXEgress)
 		if !n.isWayOut(link) {
+			err = errors.Join(err, n.unguard(filters))
 			continue
 		}
-		device := uint32(link.Attrs().Index)
-		if filters, _ := listFilters(device, ebpf.AttachTCXEgress); slices.Contains(programsOf(filters), id) {
+		if slices.Contains(programsOf(filters), id) {
 			continue
 		}
 		if attached, _ := attachedPrograms(device, ebpf.AttachTCXEgress); slices.Contains(attached, id) {
@@ -67,8 +70,20 @@ func (n *node) guard(device uint32, program *ebpf.Program) error {
 	if n.role() == "front" {
 		attrs.Handle++
 	}
-	return netlink.FilterReplace(&netlink.BpfFilter{FilterAttrs: attrs, Name: "relay-" + n.role() + "-elsewhere", Fd: program.FD(), DirectAction: true})
+	return netlink.FilterReplace(&netlink.BpfFilter{FilterAttrs: attrs, Name: n.guardName(), Fd: program.FD(), DirectAction: true})
 }
+
+// unguard is for a link that is no longer a way out. Nothing would replace its filter, which would go by an old lease.
+func (n *node) unguard(filters []netlink.Filter) error {
+	for _, f := range filters {
+		if old, ok := f.(*netlink.BpfFilter); ok && old.Name == n.guardName() {
+			return netlink.FilterDel(old)
+		}
+	}
+	return nil
+}
+
+func (n *node) guardName() string { return "relay-" + n.role() + "-elsewhere" }
 
 func (n *node) guardingChore(program *ebpf.Program) chore {
 	return chore{"attached a filter to another link, so that no user can tunnel packets by it", func() (bool, error) { return n.guardOtherLinks(program) }}

@@ -46,6 +46,7 @@ func (f *Front) Attach() error {
 		return err
 	}
 	_, _ = f.guardOtherLinks(f.objects.FrontElsewhere) // Maintain tries again, and warns
+	_, _ = f.keepBackstop()                            // so too
 	if err := f.attach("loopback", f.objects.FrontLoopback, loopback, ebpf.AttachTCXIngress); err != nil {
 		return err
 	}

@@ -22,7 +22,6 @@ type frontConstants struct {
 	BucketMask  uint32
 	Addr        uint32
 	Link        uint32
-	Mac         [8]uint8
 	Mtu         uint32
 	Tap         uint32
 }
@@ -37,6 +36,7 @@ const (
 	frontMapBuckets         = "buckets"
 	frontMapCounters        = "counters"
 	frontMapRefused         = "refused"
+	frontProgFrontBackstop  = "front_backstop"
 	frontProgFrontEgress    = "front_egress"
 	frontProgFrontElsewhere = "front_elsewhere"
 	frontProgFrontIngress   = "front_ingress"
@@ -87,6 +87,7 @@ type frontSpecs struct {
 //
 // It can be passed ebpf.CollectionSpec.Assign.
 type frontProgramSpecs struct {
+	FrontBackstop  *ebpf.ProgramSpec `ebpf:"front_backstop"`
 	FrontEgress    *ebpf.ProgramSpec `ebpf:"front_egress"`
 	FrontElsewhere *ebpf.ProgramSpec `ebpf:"front_elsewhere"`
 	FrontIngress   *ebpf.ProgramSpec `ebpf:"front_ingress"`
@@ -164,6 +165,7 @@ type frontVariables struct {
 //
 // It can be passed to loadFrontObjects or ebpf.CollectionSpec.LoadAndAssign.
 type frontPrograms struct {
+	FrontBackstop  *ebpf.Program `ebpf:"front_backstop"`
 	FrontEgress    *ebpf.Program `ebpf:"front_egress"`
 	FrontElsewhere *ebpf.Program `ebpf:"front_elsewhere"`
 	FrontIngress   *ebpf.Program `ebpf:"front_ingress"`
@@ -172,6 +174,7 @@ type frontPrograms struct {
 
 func (p *frontPrograms) Close() error {
 	return _FrontClose(
+		p.FrontBackstop,
 		p.FrontEgress,
 		p.FrontElsewhere,
 		p.FrontIngress,

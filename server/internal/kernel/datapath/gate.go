@@ -23,6 +23,7 @@ type Gate struct {
 	lease      *lease
 	hold       *hold
 	handshakes *handshakeLog
+	untracking firewall.Holder
 }
 
 // OpenGate loads a gate, with the routes and records that are pinned if there
@@ -42,6 +43,7 @@ func (g *Gate) open(c Config) error {
 		return err
 	}
 	g.layout = c.Layout
+	g.onClose(g.untracking.Close)
 	tap, err := openTAP()
 	if err != nil {
 		return err
@@ -88,6 +90,7 @@ func (g *Gate) openMaps() (err error) {
 // goes up before anything can be delivered.
 func (g *Gate) Attach() error {
 	_ = firewall.Untrack(g.layout.VIPs)               // a kernel without nftables may need none; Maintain tries again, and warns
+	_, _ = g.untracking.Hold(g.layout.VIPs)           // so too
 	_, _ = g.guardOtherLinks(g.objects.GateElsewhere) // so too
 	if err := g.attach("replay", g.objects.GateReplay, g.settings.Tap, ebpf.AttachTCXIngress); err != nil {
 		return err

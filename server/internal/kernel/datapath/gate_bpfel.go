@@ -22,6 +22,7 @@ const (
 	gateMapCopiedFlows    = "copied_flows"
 	gateMapCounters       = "counters"
 	gateMapDepartures     = "departures"
+	gateMapDirect         = "direct"
 	gateMapDoubt          = "doubt"
 	gateMapFirstTries     = "first_tries"
 	gateMapFlows          = "flows"
@@ -103,6 +104,7 @@ type gateMapSpecs struct {
 	CopiedFlows   *ebpf.MapSpec `ebpf:"copied_flows"`
 	Counters      *ebpf.MapSpec `ebpf:"counters"`
 	Departures    *ebpf.MapSpec `ebpf:"departures"`
+	Direct        *ebpf.MapSpec `ebpf:"direct"`
 	Doubt         *ebpf.MapSpec `ebpf:"doubt"`
 	FirstTries    *ebpf.MapSpec `ebpf:"first_tries"`
 	Flows         *ebpf.MapSpec `ebpf:"flows"`
@@ -154,6 +156,7 @@ type gateMaps struct {
 	CopiedFlows   *ebpf.Map `ebpf:"copied_flows"`
 	Counters      *ebpf.Map `ebpf:"counters"`
 	Departures    *ebpf.Map `ebpf:"departures"`
+	Direct        *ebpf.Map `ebpf:"direct"`
 	Doubt         *ebpf.Map `ebpf:"doubt"`
 	FirstTries    *ebpf.Map `ebpf:"first_tries"`
 	Flows         *ebpf.Map `ebpf:"flows"`
@@ -179,6 +182,7 @@ func (m *gateMaps) Close() error {
 		m.CopiedFlows,
 		m.Counters,
 		m.Departures,
+		m.Direct,
 		m.Doubt,
 		m.FirstTries,
 		m.Flows,

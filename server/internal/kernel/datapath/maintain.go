@@ -39,6 +39,7 @@ type chore struct {
 // It returns nil when ctx ends, or else an [ErrDetached].
 func (f *Front) Maintain(ctx context.Context, log *slog.Logger) error {
 	return f.maintain(ctx, log, f.guardingChore(f.objects.FrontElsewhere),
+		chore{"put back the filter that keeps clients from this host's own stack", f.keepBackstop},
 		chore{"switched LRO off again", func() (bool, error) { return nic.DisableLRO(int(f.settings.Link)) }})
 }
 
@@ -46,6 +47,7 @@ func (f *Front) Maintain(ctx context.Context, log *slog.Logger) error {
 func (g *Gate) Maintain(ctx context.Context, log *slog.Logger) error {
 	return g.maintain(ctx, log, g.guardingChore(g.objects.GateElsewhere),
 		chore{"put back the firewall's table inet " + firewall.Table, func() (bool, error) { return firewall.Restore(g.layout.VIPs) }},
+		chore{"added the firewall's table inet " + firewall.HeldTable, func() (bool, error) { return g.untracking.Hold(g.layout.VIPs) }},
 		chore{"gave the link's rate limit a queue with priorities, so that a drain need not wait behind the clients",
 			func() (bool, error) { return nic.HeedPriorities(int(g.settings.Link)) }})
 }

@@ -27,6 +27,10 @@ func Untrack(vips []netip.Addr) error {
 	table := c.AddTable(&nftables.Table{Name: Table, Family: nftables.TableFamilyINet})
 	c.DelTable(table)
 	c.AddTable(table)
+	return addRules(&c, table, vips)
+}
+
+func addRules(c *nftables.Conn, table *nftables.Table, vips []netip.Addr) error {
 	chain := func(name string, hook *nftables.ChainHook) *nftables.Chain {
 		return c.AddChain(&nftables.Chain{Table: table, Name: name, Type: nftables.ChainTypeFilter, Hooknum: hook, Priority: nftables.ChainPriorityRef(beforeTracking)})
 	}

@@ -33,7 +33,6 @@ struct constants {
 	__u32 bucket_mask;
 	__u32 addr; // this node, in host order
 	__u32 link;
-	__u8 mac[8]; // the link's, and padding
 	__u32 mtu;
 	__u32 tap; // gates only
 };

@@ -3,6 +3,7 @@
 
 #include <linux/if_packet.h>
 
+#include "delivered.h"
 #include "forgery.h"
 #include "health.h"
 #include "too_big.h"
@@ -111,6 +112,13 @@ INLINE int screen_foreign(struct __sk_buff *skb)
 	return s.kind == PING ? counted(PINGS_ANSWERED, answer_ping(skb, &s, PONG)) : hear_stamp(skb, &s);
 }
 
+// take_own_signal is for what front_loopback hands on, which does not have the link's MAC address.
+INLINE bool take_own_signal(struct __sk_buff *skb)
+{
+	struct signal s = {};
+	return read_signal(skb, &s) && s.ip.saddr == s.ip.daddr && !bpf_skb_change_type(skb, PACKET_HOST);
+}
+
 SEC("tc")
 int front_ingress(struct __sk_buff *skb)
 {
@@ -119,7 +127,7 @@ int front_ingress(struct __sk_buff *skb)
 	struct probe probe = {};
 
 	// A switch may flood another front's frame. Steering it too would duplicate it.
-	if (skb->pkt_type != PACKET_HOST)
+	if (skb->pkt_type != PACKET_HOST && !take_own_signal(skb))
 		return counted(PASSED, PASS);
 	if (read_probe(skb, &probe))
 		return check_health(skb, &probe);
@@ -138,6 +146,18 @@ int front_ingress(struct __sk_buff *skb)
 	}
 }
 
+// front_backstop runs after all the link's programs. A segment for a VIP that gets this
+// far, and that no gate has delivered, shows that they have gone.
+SEC("tc")
+int front_backstop(struct __sk_buff *skb)
+{
+	struct network n = {};
+
+	if (skb->pkt_type != PACKET_HOST || was_delivered(skb) || !read_network(skb, ETH_HLEN, skb->protocol, &n))
+		return PASS;
+	return n.protocol == IPPROTO_TCP && is_vip(&n.dst) ? counted(DROP_UNSTEERED, DROP) : PASS;
+}
+
 SEC("tc")
 int front_egress(struct __sk_buff *skb)
 {
@@ -151,15 +171,12 @@ int front_loopback(struct __sk_buff *skb)
 {
 	struct tunnel t = {};
 	struct signal s = {};
-	__u8 mac[ETH_ALEN];
 
 	if (!is_tunnelled(skb, &t))
 		return PASS;
 	if (!read_signal(skb, &s))
 		return counted(DROP_FORGED, DROP);
-	for (int i = 0; i < ETH_ALEN; i++)
-		mac[i] = settings.mac[i];
-	return bpf_skb_store_bytes(skb, 0, mac, sizeof(mac), 0) ? DROP : bpf_redirect(settings.link, BPF_F_INGRESS);
+	return bpf_redirect(settings.link, BPF_F_INGRESS);
 }
 
 SEC("tc")

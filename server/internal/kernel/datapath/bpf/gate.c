@@ -3,6 +3,8 @@
 
 #include "gate_maps.h"
 #include "closing.h"
+#include "delivered.h"
+#include "direct.h"
 #include "forgery.h"
 #include "half_open.h"
 #include "handshake.h"
@@ -181,8 +183,7 @@ INLINE int deliver(struct __sk_buff *skb, struct arrival *a)
 		return counted(DROP_CLOSED_PORT, DROP);
 	if (admission == NOT_REWRITTEN || !decapsulate(skb, a->type))
 		return counted(DROP_REWRITE_FAILED, DROP);
-	// Listeners are chosen by this, so that a bucket is in one worker. The golden ratio spreads buckets evenly.
-	bpf_set_hash(skb, (a->by.bucket + 1) * 0x9e3779b9);
+	mark_delivered(skb, a->by.bucket);
 	meter(skb, a->by.bucket);
 	return counted(DELIVERED, PASS);
 }
@@ -404,7 +405,7 @@ int gate_egress(struct __sk_buff *skb)
 	struct tcp_header tcp = {};
 	bool has_data = false;
 
-	switch (parse_outbound(skb, &flow, &tcp, &has_data)) {
+	switch (parse_outbound(skb, ETH_HLEN, &flow, &tcp, &has_data)) {
 	case STEERED:
 		break;
 	case FRAGMENT:
@@ -461,8 +462,24 @@ int gate_egress(struct __sk_buff *skb)
 	return counted(SENT, is_starving(skb, &flow, &tcp, has_data) ? spare_from_starving(skb) : PASS);
 }
 
+// gate_elsewhere runs on the host's other links. One that lies beneath the gate's sees
+// each segment a second time, and agrees with gate_egress unless the lease has just lapsed.
 SEC("tc")
 int gate_elsewhere(struct __sk_buff *skb)
 {
-	return is_forged_elsewhere(skb) ? counted(DROP_FORGED, DROP) : PASS;
+	struct flow flow = {};
+	struct tcp_header tcp = {};
+	bool has_data = false;
+
+	if (is_forged_elsewhere(skb))
+		return counted(DROP_FORGED, DROP);
+	if (skb->ingress_ifindex || parse_outbound(skb, network_offset(skb), &flow, &tcp, &has_data) != STEERED)
+		return PASS;
+	__u64 hash = flow_hash(&flow);
+	if (is_direct(&flow, hash, is_syn_ack(tcp.flags)))
+		return PASS;
+	enum counter fate = check_lease(skb, hash, tcp.flags, tcp.seq);
+	if (fate == FENCED_NO_LEASE)
+		return counted(fate, stall(skb, &flow, &tcp, has_data));
+	return fate == SENT ? PASS : counted(fate, vanish());
 }

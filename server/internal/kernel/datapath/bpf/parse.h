@@ -170,11 +170,11 @@ INLINE enum parsed parse_inbound(struct __sk_buff *skb, __u32 at, __be16 type, s
 }
 
 // parse_outbound finds the flow and the header of a segment from a VIP, and whether it has data.
-INLINE enum parsed parse_outbound(struct __sk_buff *skb, struct flow *f, struct tcp_header *tcp, bool *has_data)
+INLINE enum parsed parse_outbound(struct __sk_buff *skb, __u32 at, struct flow *f, struct tcp_header *tcp, bool *has_data)
 {
 	struct network n = {};
 
-	if (!read_network(skb, ETH_HLEN, skb->protocol, &n) || !is_vip(&n.src))
+	if (!read_network(skb, at, skb->protocol, &n) || !is_vip(&n.src))
 		return FOREIGN;
 	if (n.flaw)
 		return n.flaw;

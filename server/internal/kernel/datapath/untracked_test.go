@@ -1,0 +1,34 @@
+package datapath
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/tidewater/relay/server/internal/core/steering"
+)
+
+const reloadedFirewall = `flush ruleset
+table inet filter {
+	chain input {
+		type filter hook input priority filter; policy drop
+		ct state untracked accept
+		ct state established,related accept
+		meta l4proto { icmp, icmpv6 } accept
+		meta l4proto tcp counter
+	}
+}
+`
+
+// Nothing maintains this gate, so its rules must never have gone.
+func TestAConnectionOutlivesAReloadOfTheFirewall(t *testing.T) {
+	eachFamily(t, func(t *testing.T, flow steering.Flow) {
+		f := newFleet(t)
+		f.gateway.serveEcho(flow.Service)
+		c := f.client.dial(flow)
+		f.gateway.Run("nft", reloadedFirewall)
+		echo(t, c, 1<<16, func() {})
+		if rules := f.gateway.Run("nft", "list table inet filter"); !strings.Contains(rules, "packets 0 ") {
+			t.Errorf("the firewall dropped segments:\n%s", rules)
+		}
+	})
+}

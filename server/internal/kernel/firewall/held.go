@@ -1,0 +1,78 @@
+package firewall
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"sync"
+
+	"github.com/google/nftables"
+	"github.com/google/nftables/binaryutil"
+	"github.com/mdlayher/netlink"
+	"golang.org/x/sys/unix"
+)
+
+// HeldTable repeats the rules of [Table]. It belongs to a socket, so "flush ruleset" spares it, and it ends with the process.
+const HeldTable = "relay-held"
+
+// A Holder keeps [HeldTable] installed. Its zero value holds nothing yet.
+type Holder struct {
+	mu   sync.Mutex
+	conn *nftables.Conn
+}
+
+// Hold installs the table unless h has it already, and reports whether it had to.
+func (h *Holder) Hold(vips []netip.Addr) (changed bool, _ error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.conn != nil {
+		return false, nil
+	}
+	var socket *netlink.Conn
+	c, err := nftables.New(nftables.AsLasting(), nftables.WithSockOptions(func(s *netlink.Conn) error { socket = s; return nil }))
+	if err != nil {
+		return false, fmt.Errorf("hold the table inet %s: %w", HeldTable, err)
+	}
+	if err = addOwnedTable(socket); err == nil {
+		err = addRules(c, &nftables.Table{Name: HeldTable, Family: nftables.TableFamilyINet}, vips)
+	}
+	if err != nil {
+		return false, errors.Join(fmt.Errorf("hold the table inet %s: %w", HeldTable, err), c.CloseLasting())
+	}
+	h.conn = c
+	return true, nil
+}
+
+// Close removes the table.
+func (h *Holder) Close() error {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.conn == nil {
+		return nil
+	}
+	return h.conn.CloseLasting()
+}
+
+// addOwnedTable writes its own batch, because package nftables cannot set a table's flags.
+func addOwnedTable(socket *netlink.Conn) error {
+	const owner = 2 // NFT_TABLE_F_OWNER
+	attributes, err := netlink.MarshalAttributes([]netlink.Attribute{
+		{Type: unix.NFTA_TABLE_NAME, Data: []byte(HeldTable + "\x00")},
+		{Type: unix.NFTA_TABLE_FLAGS, Data: binaryutil.BigEndian.PutUint32(owner)},
+	})
+	if err != nil {
+		return err
+	}
+	edge := func(kind netlink.HeaderType) netlink.Message {
+		return netlink.Message{Header: netlink.Header{Type: kind, Flags: netlink.Request}, Data: []byte{0, 0, 0, unix.NFNL_SUBSYS_NFTABLES}}
+	}
+	add := netlink.Message{
+		Header: netlink.Header{Type: unix.NFNL_SUBSYS_NFTABLES<<8 | unix.NFT_MSG_NEWTABLE, Flags: netlink.Request | netlink.Acknowledge | netlink.Create},
+		Data:   append([]byte{unix.NFPROTO_INET, 0, 0, 0}, attributes...),
+	}
+	if _, err := socket.SendMessages([]netlink.Message{edge(unix.NFNL_MSG_BATCH_BEGIN), add, edge(unix.NFNL_MSG_BATCH_END)}); err != nil {
+		return err
+	}
+	_, err = socket.Receive()
+	return err
+}
