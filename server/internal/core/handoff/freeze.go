@@ -167,11 +167,16 @@ func (f Flushed) apply(n *Node) {
 	for _, l := range s.loans {
 		dump.Insist = dump.Insist || l.entry.tries >= insistAfter
 	}
+	dump.Paced = dump.Insist && find(s.loans, func(l *loan) bool { return l.entry.tries <= insistAfter }) == nil
+	s.paced = dump.Paced
 	s.do(dump)
 }
 
 // Wait is how long the sockets' segments have to leave the host.
 func (d Dump) Wait() time.Duration {
+	if d.Paced {
+		return pacedQueueTimeout
+	}
 	if d.Alone || d.Insist {
 		return longQueueTimeout
 	}

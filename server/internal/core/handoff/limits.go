@@ -17,6 +17,8 @@ const (
 	// host. One that moves alone, or has often been left behind, gets longQueueTimeout.
 	queueTimeout     = 10 * time.Millisecond
 	longQueueTimeout = 2 * time.Second
+	// pacedQueueTimeout is for those that even that has failed. The qdisc fq keeps a segment for up to 10 s.
+	pacedQueueTimeout = 11 * time.Second
 
 	// sendingTimeout is how long a slow link may make no progress with a Prepare. It outlasts a lost segment.
 	sendingTimeout = time.Second

@@ -41,6 +41,7 @@ type source struct {
 	reminder  Message // the offer, which renews the target's reservation if it is repeated
 	remindAt  time.Duration
 	admitted  time.Duration
+	paced     bool // its dump may outlast the reservation
 	waited    time.Duration
 	loans     loans
 	size      int
@@ -180,6 +181,11 @@ func (e Sending) apply(n *Node) {
 		return
 	}
 	s.deadline = max(s.deadline, s.now+sendingTimeout+s.extra+transferTime(s.size))
+	s.remind()
+}
+
+// remind renews the target's reservation.
+func (s *source) remind() {
 	if s.now >= s.remindAt {
 		s.remindAt = s.now + sendingTimeout
 		s.do(s.reminder)
@@ -195,6 +201,10 @@ func (s *source) tick() {
 		s.abort(reason.Timeout.Because("the target did not answer the offer"))
 	case yielding:
 		s.hold()
+	case dumping:
+		if s.paced {
+			s.remind()
+		}
 	case voting:
 		if s.vote != nil {
 			s.do(ListSockets{})

@@ -1,0 +1,10 @@
+# H21: under fq, a slowly paced connection never moved
+
+**Cause.** A connection moves once its segments have left the host. The longest wait was 2 s, and `fq` keeps a segment for up to 10.
+
+**Fix.** A handoff waits 11 s if every one of its connections has been left behind five times, so that no other is frozen for it.
+The source repeats its offer meanwhile, or the target's reservation would lapse.
+
+**Test.** `TestASlowlyPacedConnectionMoves`, whose queue is a model. The fix has not been run against a real `fq`.
+
+**Cost.** Such a connection is frozen until its queue is empty, though the queued segments go on leaving. An `fq` with a longer `horizon` still keeps it back.
