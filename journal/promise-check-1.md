@@ -67,6 +67,7 @@ H27. In `crossfire` the store was wiped three times in 17 s, the last time while
 
 The cause was found by reading. A front's `helpRestore` calls `BeginAdoption` with no deadline. That waits for the fronts in one generation of the store, and `awaitFronts` retries
 `ErrLost` for ever. If the store is lost again while every front is in that wait, none ever helps again. The code was the same at 10ca791. The round held at aa7cc9c, since its faults interleave by chance.
+`TestTheWaitToAdoptEndsIfTheStoreIsLostAgain` shows the endless wait, and is expected to fail.
 
 ## Documents that contradicted one another
 
