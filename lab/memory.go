@@ -19,7 +19,7 @@ func (n node) keepInMemory() error {
 	var run, shm unix.Statfs_t
 	if unix.Statfs(n.machine.Dir, &run) != nil || run.Type == unix.TMPFS_MAGIC ||
 		unix.Statfs("/dev/shm", &shm) != nil || shm.Type != unix.TMPFS_MAGIC || shm.Bavail*uint64(shm.Bsize) < roomForALog {
-		return nil
+		return nil //nolint:nilerr // it stays on the disk
 	}
 	if _, err := os.Lstat(n.diskDir()); err == nil {
 		return nil
