@@ -4,7 +4,8 @@
 
 **Cause.** Half a second without a packet was taken for proof that the routers had a better route.
 
-**Fix.** A front that is leaving sends each VIP an empty datagram every 50 ms, by way of the routers. While those come back, it does not withdraw. Nor does it while keepalived leaves the VIP on its link.
+**Fix.** A front that is leaving sends each VIP an empty datagram every 50 ms, by way of the routers. While those come back, it does not withdraw. Nor does it while keepalived leaves the VIP on its link,
+unless another front says that it has it too. Without that exception, one of two masters could never be drained (`TestTwoKeepalivedMastersAreHarmless`).
 Waiting for another front's counter to rise would have failed every drain of an idle fleet.
 
 **Tests.** `TestTheOnlyFrontWithARouteIsNotDrained`, `TestTheOnlyFrontWithKeepalivedIsNotDrained`.

@@ -283,6 +283,7 @@ type FrontStatus struct {
 	Changed       int64  `protobuf:"varint,8,opt,name=changed,proto3" json:"changed,omitempty"`
 	Gates         uint32 `protobuf:"varint,9,opt,name=gates,proto3" json:"gates,omitempty"`
 	UnheardGates  uint32 `protobuf:"varint,10,opt,name=unheard_gates,json=unheardGates,proto3" json:"unheard_gates,omitempty"`
+	Master        bool   `protobuf:"varint,11,opt,name=master,proto3" json:"master,omitempty"`                  // keepalived has put a VIP on its link
 	ClockNs       int64  `protobuf:"varint,15,opt,name=clock_ns,json=clockNs,proto3" json:"clock_ns,omitempty"` // since 1970
 	Build         *Build `protobuf:"bytes,30,opt,name=build,proto3" json:"build,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -387,6 +388,13 @@ func (x *FrontStatus) GetUnheardGates() uint32 {
 		return x.UnheardGates
 	}
 	return 0
+}
+
+func (x *FrontStatus) GetMaster() bool {
+	if x != nil {
+		return x.Master
+	}
+	return false
 }
 
 func (x *FrontStatus) GetClockNs() int64 {
@@ -2856,7 +2864,7 @@ const file_relay_proto_rawDesc = "" +
 	"\n" +
 	"\x06CLOSED\x10\x13\x12\x0e\n" +
 	"\n" +
-	"LOCKED_OUT\x10\x14\"\xe7\x02\n" +
+	"LOCKED_OUT\x10\x14\"\xff\x02\n" +
 	"\vFrontStatus\x12\"\n" +
 	"\fannouncement\x18\x01 \x01(\rR\fannouncement\x12\x18\n" +
 	"\atrouble\x18\x02 \x01(\tR\atrouble\x12\x17\n" +
@@ -2870,7 +2878,8 @@ const file_relay_proto_rawDesc = "" +
 	"\achanged\x18\b \x01(\x03R\achanged\x12\x14\n" +
 	"\x05gates\x18\t \x01(\rR\x05gates\x12#\n" +
 	"\runheard_gates\x18\n" +
-	" \x01(\rR\funheardGates\x12\x19\n" +
+	" \x01(\rR\funheardGates\x12\x16\n" +
+	"\x06master\x18\v \x01(\bR\x06master\x12\x19\n" +
 	"\bclock_ns\x18\x0f \x01(\x03R\aclockNs\x12(\n" +
 	"\x05build\x18\x1e \x01(\v2\x12.relay.fleet.BuildR\x05build\"y\n" +
 	"\x05Build\x12\x12\n" +

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewater/relay/server/internal/control/store"
@@ -37,6 +38,9 @@ type announcer struct {
 	view     func() routing.View
 	complete func() bool // its table has had a claim for every bucket
 	log      *slog.Logger
+
+	master      atomic.Bool // it held a VIP when it last looked
+	otherMaster atomic.Bool // so does a front that is not leaving, while this one is
 
 	mu        sync.Mutex
 	announced routing.Announcement
@@ -80,7 +84,7 @@ func (a *announcer) review() (was, next routing.Announcement) {
 
 // askNetwork finds out whether clients' packets would still come here, though they may be sending none.
 func (a *announcer) askNetwork() {
-	if a.probe(); a.holdsVIP() {
+	if a.probe(); a.holdsVIP() && !a.otherMaster.Load() {
 		a.mu.Lock()
 		defer a.mu.Unlock()
 		a.restartIdle()

@@ -145,6 +145,7 @@ func (f *front) run(ctx context.Context) (err error) {
 	}
 	running.Go(func() { f.announcer.run(ctx) })
 	running.Go(func() { f.compare(ctx) })
+	running.Go(func() { f.watchMasters(ctx) })
 	running.Go(func() { f.pingPeers(ctx, peerPinger) })
 	running.Go(func() { f.tellWards(ctx, peerPinger) })
 	running.Go(func() {
