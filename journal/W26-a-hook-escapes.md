@@ -16,3 +16,7 @@ of its own is neither waited for nor ended: it is a container, or a lab's node t
 **Review.** A job under `setsid` still outlived a hook that had succeeded, since the guard waited only for its session. `TestAHookLastsAsLongAsJobsInOtherSessions` shows it.
 The cost of waiting: a hook that starts a daemon on the operator's own host does not finish. The guard names that process.
 Two of the lab's tests took any process with the old hook's ID for that hook, and one failed so on a busy machine. They now compare when it began, too.
+
+**Second review.** With a real `sshd`, hooks ended at once after plain `ssh`, `ControlPersist` and `ssh-agent`. Through a jump host they lasted as long as the
+master did, since its `ssh -W` stays behind. So did they for an agent's helper. Neither is waited for now: `TestAHookDoesNotWaitForTheHelpersOfSSH`.
+Any other `ProxyCommand` of a master still is.

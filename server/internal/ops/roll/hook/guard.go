@@ -39,7 +39,8 @@ func Guard(command string) int {
 type guard struct {
 	permit atomic.Int64 // a Time
 	shell  int          // its process, and so its process group
-	job    int          // the last that was found outside that group
+	job    int          // the last that was found to outlive it
+	ended  bool         // the shell has, with status
 	status syscall.WaitStatus
 }
 
@@ -104,10 +105,11 @@ func await(condition func() bool, deadline func() Time) bool {
 func (g *guard) isOver() bool {
 	g.reap()
 	self := os.Getpid()
-	if job, ok := lookUp(g.job); ok && job.parent == self && job.isOf(self) && !job.onlyListens(self) || syscall.Kill(-g.shell, 0) != syscall.ESRCH {
+	acts := func(p process) bool { return p.isOf(self) && !p.onlyListens(self) }
+	if job, ok := lookUp(g.job); !g.ended || ok && job.parent == self && acts(job) {
 		return false // with no search of every process
 	}
-	left := slices.DeleteFunc(descendants(self), func(p process) bool { return p.onlyListens(self) })
+	left := family(self, acts)
 	if len(left) == 0 {
 		return !g.reap()
 	}
@@ -132,7 +134,7 @@ func (g *guard) reap() (some bool) {
 		if pid, _ := syscall.Wait4(-1, &status, syscall.WNOHANG, nil); pid <= 0 {
 			return some
 		} else if pid == g.shell {
-			g.status = status
+			g.ended, g.status = true, status
 		}
 	}
 }

@@ -2,6 +2,7 @@ package hook
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -82,6 +83,30 @@ func TestAHookDoesNotWaitForWhatSSHLeavesBehind(t *testing.T) {
 			if pid, _ := strconv.Atoi(said[0]); pid == 0 || syscall.Kill(pid, syscall.SIGKILL) != nil {
 				t.Error("the daemon had been ended")
 			}
+		})
+	}
+}
+
+// Through a jump host, ssh's master keeps a proxy in the hook's own group. An agent may keep helpers.
+func TestAHookDoesNotWaitForTheHelpersOfSSH(t *testing.T) {
+	for name, command := range map[string]string{
+		"the proxy of a jump": `ln -s /bin/bash ssh; mkfifo never; ./ssh -c 'echo $$ > pid; read < never' -W host:22`,
+		"a helper of an agent": `ln -s /bin/bash gpg-agent; setsid ./gpg-agent -c 'sleep 600 & echo $! > pid; wait'`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+			defer cancel()
+			var pid int
+			err := Hook{
+				Command: "cd '" + t.TempDir() + "'; " + command + " >/dev/null 2>&1 & until test -s pid; do sleep 0.05; done; cat pid",
+				Permit:  func() Time { return Now() + time.Hour },
+				Say:     func(line string) { _, _ = fmt.Sscan(line, &pid) },
+			}.Run(ctx)
+			if err != nil || pid == 0 {
+				t.Fatalf("the helper was process %d: %v", pid, err)
+			}
+			_ = syscall.Kill(pid, syscall.SIGKILL)
 		})
 	}
 }

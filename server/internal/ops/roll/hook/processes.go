@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"regexp"
 	"strconv"
 	"strings"
 	"syscall"
@@ -43,13 +44,18 @@ func jobs(guard int) (found []process) {
 }
 
 // descendants returns a guard's jobs, and the daemons that they have started.
-func descendants(guard int) (found []process) {
+func descendants(guard int) []process {
+	return family(guard, func(p process) bool { return p.isOf(guard) })
+}
+
+// family leaves out a descendant that does not count, with all of its own.
+func family(guard int, counts func(process) bool) (found []process) {
 	children := map[int][]process{}
 	for _, p := range processes() {
 		children[p.parent] = append(children[p.parent], p)
 	}
 	for next := children[guard]; len(next) > 0; next = next[1:] {
-		if p := next[0]; p.isOf(guard) {
+		if p := next[0]; counts(p) {
 			found, next = append(found, p), append(next, children[p.pid]...)
 			delete(children, p.pid)
 		}
@@ -62,10 +68,18 @@ func (p process) isOf(guard int) bool {
 	return p.session == guard || network(p.pid) == network(guard)
 }
 
+var forwards = regexp.MustCompile(`\x00-W\x00[^\x00]+:\d+\x00`)
+
 // onlyListens knows the daemons that ssh leaves behind. They never end, and do nothing unasked.
 func (p process) onlyListens(guard int) bool {
-	name := p.read("comm")
-	return p.session != guard && (name == "ssh-agent" || name == "gpg-agent" || name == "ssh" && strings.Contains(p.read("cmdline"), " [mux]"))
+	switch p.read("comm") {
+	case "ssh-agent", "gpg-agent":
+		return p.session != guard
+	case "ssh": // a master, or its way through a jump host
+		args := p.read("cmdline")
+		return p.session != guard && strings.Contains(args, " [mux]") || p.parent == guard && forwards.MatchString(args)
+	}
+	return false
 }
 
 func (p process) read(file string) string {
