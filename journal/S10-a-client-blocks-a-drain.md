@@ -25,3 +25,5 @@ purpose looks the same as one on a bad link, and a drain must not cut that one o
 **Review.** The first fix closed a paused upload, a long head and a POST's stream once they had held up a drain for 15 s. That was a new bug: honest clients
 saw an end that only the drain caused. The timers are gone, and `TestADrainClosesNoRequestThatPauses` fails with them. Two cases stay open, each with an expected failure:
 a slow upload through the proxy (S10a), and a stream that middleware compresses (S10b). A stream that answers a POST stays too, since no request is served twice.
+
+**Second review.** The stream that answers a POST is now listed, as S10c. To refuse it would break honest streams that end by themselves.

@@ -18,4 +18,8 @@ A flood from a member's own address, or from over 512 addresses before a member'
 
 **Review.** The proxy's ports for metrics and publishing had no bound, and took the descriptors of its clients. They now have lobbies, of 32 and 1,024, and 16 KiB for a head.
 A connection gives up its seat with its first request that may publish. `TestStrangersTakeFewOfAProxysDescriptorsAndKeepNoPublisherOut` fails without that.
-With no key, whoever reaches the port is a publisher, so only silent callers are bounded.
+
+**Second review.** With no key, one request let any number of callers stay. Nobody gives up a seat now without the key, and there are 2,048
+(`TestPublishersWithNoKeyTakeFewOfAProxysDescriptors`). A keyless publisher with more connections than that sees its oldest closed.
+Silent callers at the log's port took every descriptor of a proxy that embeds it, and its new clients hung. The log now takes half at most.
+NATS has no way to give it a lobby, so it refuses the newest, which may be a proxy. That is open, as S3b. `TestSilentCallersAtTheLogKeepNobodyOut` shows both.

@@ -282,6 +282,20 @@ func TestACompressedStreamHoldsUpNoDrain(t *testing.T) {
 	expectText(t, events, "id: 2\n\n")
 }
 
+// No request is served twice, so only a GET's stream can be carried on elsewhere.
+func TestAStreamThatAnswersAPOSTHoldsUpNoDrain(t *testing.T) {
+	bug := testkit.KnownBug(t, "S10c")
+	s := newSite(t, false, ticker)
+	c := s.dial()
+	c.send("POST / HTTP/1.1\r\nHost: a\r\n\r\n")
+	events := c.response()
+	expectText(t, events, "id: 1\n\n")
+	if err := s.TryMove(s.workers[0], s.workers[1]); err != nil {
+		bug.Errorf("it did not move: %v", err)
+	}
+	expectText(t, events, "id: 2\n\n")
+}
+
 type compressor struct {
 	http.ResponseWriter
 	zipped *gzip.Writer

@@ -89,6 +89,7 @@ func (s *Server) start(ctx context.Context) (*instance, error) {
 		StoreDir:      s.dataDir,
 		SyncAlways:    true,
 		NoSigs:        true,
+		MaxConn:       maxCallers(),
 		// Room for the largest message that an earlier release took.
 		MaxPayload: 1<<20 + envelope,
 		// A worker that stops reading is dropped, and slows nobody else.

@@ -12,6 +12,7 @@ import (
 // How many strangers each port may have at once. They take the same descriptors as clients do.
 const (
 	publishSeats = 1024
+	keylessSeats = 2048 // for publishing, when nobody can show that it is no stranger
 	metricsSeats = 32
 )
 

@@ -14,7 +14,9 @@ import (
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
+	"github.com/nats-io/nats.go"
 
+	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/relaytest"
 )
 
@@ -63,4 +65,61 @@ func TestStrangersTakeFewOfAProxysDescriptorsAndKeepNoPublisherOut(t *testing.T)
 	post(publisher, token, http.StatusOK)
 	post(dial(publishing), token, http.StatusOK)
 	awaitMetrics(t, metrics, `publish_calls_total{code="200"} 3`)
+}
+
+// With no key, a request shows nothing about who has sent it.
+func TestPublishersWithNoKeyTakeFewOfAProxysDescriptors(t *testing.T) {
+	host := fmt.Sprintf("127.98.%d.%d", rand.N(256), 1+rand.N(254))
+	publishing := host + ":15561"
+	cmd := exec.Command(os.Args[0], "--backend", "http://app", "--listen", "127.0.0.1:0",
+		"--metrics", host+":19001", "--publish", publishing, "--log-listen", host+":14222", "--data-dir", t.TempDir())
+	cmd.Env = append(os.Environ(), asProgram+"=1", secretVariable+"=")
+	relaytest.New(t).Start(cmd)
+	call := func() net.Conn {
+		conn, err := net.Dial("tcp", publishing)
+		check(t, err)
+		t.Cleanup(func() { conn.Close() })
+		fmt.Fprint(conn, "GET / HTTP/1.1\r\nHost: a\r\n\r\n")
+		_, err = conn.Read(make([]byte, 1))
+		check(t, err)
+		return conn
+	}
+	oldest := call()
+	for range keylessSeats {
+		call()
+	}
+	check(t, oldest.SetDeadline(time.Now().Add(20*time.Second)))
+	if _, err := io.Copy(io.Discard, oldest); errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Error("every caller was let in")
+	}
+}
+
+func TestSilentCallersAtTheLogKeepNobodyOut(t *testing.T) {
+	bug := testkit.KnownBug(t, "S3b")
+	const descriptors = 400
+	host := fmt.Sprintf("127.98.%d.%d", rand.N(256), 1+rand.N(254))
+	clients, log := host+":18080", host+":14222"
+	cmd := exec.Command("sh", "-c", fmt.Sprint("ulimit -n ", descriptors, `; exec "$0" "$@"`), os.Args[0], "--backend", "http://app",
+		"--listen", clients, "--metrics", host+":19001", "--publish=", "--log-listen", log, "--data-dir", t.TempDir())
+	cmd.Env = append(os.Environ(), asProgram+"=1", secretVariable+"=") // with one, each is closed after 2 s
+	relaytest.New(t).Start(cmd)
+	call := func(address, request string) {
+		conn, err := net.Dial("tcp", address)
+		check(t, err)
+		t.Cleanup(func() { conn.Close() })
+		check(t, conn.SetDeadline(time.Now().Add(20*time.Second)))
+		fmt.Fprint(conn, request)
+		if _, err := conn.Read(make([]byte, 1)); errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Fatalf("%s does not answer", address)
+		}
+	}
+	for range descriptors {
+		call(log, "")
+	}
+	call(clients, "hello\r\n\r\n")
+	if other, err := nats.Connect(log, nats.Timeout(20*time.Second)); err != nil {
+		bug.Errorf("another proxy could not have joined: %v", err)
+	} else {
+		other.Close()
+	}
 }

@@ -69,9 +69,14 @@ func serveAPIs(o options, log *backbone.Client) (stop func(), err error) {
 	if o.nats != "" { // any of this host's proxies will do
 		shared.Control = reusePort
 	}
+	seats := publishSeats
+	if len(secret) == 0 {
+		seats = keylessSeats
+	}
+	hasKey := func(r *http.Request) bool { return len(secret) > 0 && publish.Authorize(secret, r) == nil }
 	prometheus.MustRegister(logUp(log))
 	err = errors.Join(
-		start(shared, o.publish, publishSeats, func(r *http.Request) bool { return publish.Authorize(secret, r) == nil }, publish.Handler(log, secret)),
+		start(shared, o.publish, seats, hasKey, publish.Handler(log, secret)),
 		start(net.ListenConfig{}, o.metrics, metricsSeats, func(*http.Request) bool { return false }, promhttp.Handler()))
 	return func() {
 		ctx, cancel := context.WithTimeout(context.Background(), exitTimeout)
