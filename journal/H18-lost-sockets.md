@@ -11,3 +11,5 @@ An agent looks for the workers' socket as often, and listens again.
 
 **Cost.** That restart is vetted like any other, so it waits if another member is down.
 Under the units, a `/run/relay` that is itself removed cannot be made again: the store exits, and the agent logs it until it is restarted.
+
+**Review.** The agent's socket and the store's whole directory of sockets were removed at once. Both came back, and new workers and a drain then worked.

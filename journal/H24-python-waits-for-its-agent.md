@@ -11,3 +11,5 @@
 **On the way.** The queue first duplicated descriptors, which a worker near its limit could not have done for a greeting. It now only keeps them open.
 
 **Cost.** The queue's memory, and about 30 lines of the example.
+
+**Review.** 4,500 clients came, and most went, while the agent read nothing, read 7 bytes at a time, or hung up on a full queue. No answer took over 13 ms, and no descriptor leaked.

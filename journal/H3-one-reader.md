@@ -12,3 +12,5 @@ a hole within a page, which the old one crossed.
 **Cost.** Each page costs two more round trips, to check that the log is still the same.
 
 **Review.** Both reproductions hold, and so do 20,000 runs of the randomized test of `fanout`. Nothing was found.
+
+**Second review.** 200 subscribers on three topics, at random places, of whom a quarter left at once, all got exactly their messages in about 190 fetches.

@@ -10,3 +10,5 @@ undrains only if it is absent, and looks again before it moves any bucket.
 **Test.** `TestABootSparesADrainThatAnOperatorOrderedAfterTheShutdown` fails without the fix.
 
 **Cost.** One more write to the store for each drain. The key is not restored if the store is lost in that very wait, and a command of 0.1.0 does not write it.
+
+**Review.** A detached drain, then a second shutdown and two boots, left a gateway and a front drained. After an undrain, the next boot undrained them. Nothing was found.

@@ -9,3 +9,5 @@
 **Test.** `TestAHostWithTwoNamesIsDrainedWhole` fails without the fix.
 
 **Cost.** To be rolled, such a host must be given one name.
+
+**Review.** A detached drain by one name and an undrain by the other, and shutdowns and boots by either name or by none, all acted on both roles.

@@ -10,3 +10,5 @@ joins the stream. Both ends judge the head by its bytes, so a stream that could 
 **Tests.** `TestAStreamMovesThoughItsMiddlewareHasBegunTheResponse`, and `TestMiddlewareThatSendsTheHeadAndThenRefusesAddsNothingToAStream`.
 
 **Cost.** The head of each response to a GET is looked at once. Middleware may write 1 MiB before a stream resumes.
+
+**Review.** Middleware that first sends 200 KB, a comment, an ID or `retry`, over HTTP/1.0 and 1.1, with and without TLS, through moves and aborts. Nothing was found.

@@ -7,3 +7,5 @@
 **Tests.** `TestARollKeepsHalfOfAnOddNumberOfFronts` and `TestGatewaysThatAnnounceDoNotCountTowardsThatHalf`.
 
 **Cost.** A roll of an odd number of fronts may take one wave more.
+
+**Review.** With one of five fronts drained beforehand, a roll of eight at a time that cut each host's power kept two of the other four.

@@ -10,3 +10,5 @@ its next request. That includes `ReadTimeout`, which net/http had counted from t
 **Tests.** `TestAnIdleConnectionKeepsItsIdleTimeoutThroughAMove`. `TestAMoveLiftsNoTimeout` checks that a silent client gains nothing by it.
 
 **Cost.** One byte of state, which 0.1.0 ignores. What comes from 0.1.0 counts as answered.
+
+**Review.** Aborts, a withdrawn move, twelve in a row, and a stray CRLF or one byte before the move, with and without TLS and with all four timeouts set. Nothing was found.
