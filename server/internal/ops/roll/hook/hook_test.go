@@ -90,7 +90,7 @@ func TestAHookDoesNotWaitForWhatSSHLeavesBehind(t *testing.T) {
 // Through a jump host, ssh's master keeps a proxy in the hook's own group. An agent may keep helpers.
 func TestAHookDoesNotWaitForTheHelpersOfSSH(t *testing.T) {
 	for name, command := range map[string]string{
-		"the proxy of a jump": `ln -s /bin/bash ssh; mkfifo never; ./ssh -c 'echo $$ > pid; read < never' -W host:22`,
+		"the proxy of a jump":  `ln -s /bin/bash ssh; mkfifo never; ./ssh -c 'echo $$ > pid; read < never' -W host:22`,
 		"a helper of an agent": `ln -s /bin/bash gpg-agent; setsid ./gpg-agent -c 'sleep 600 & echo $! > pid; wait'`,
 	} {
 		t.Run(name, func(t *testing.T) {
