@@ -80,6 +80,8 @@ func (s *Store) awaitFronts(ctx context.Context, set func(context.Context) (Revi
 		}
 		if err == nil {
 			return unheard, nil
+		} else if errors.Is(err, ErrLost) && s.generation != "" {
+			return nil, err // the generation that the caller is in never comes back
 		} else if errors.Is(err, ErrLost) {
 			barrier = Revision{}
 		}

@@ -6,13 +6,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/server/internal/control/store"
 )
 
 // A front waits here with no deadline, and does nothing else for a restore meanwhile.
 func TestTheWaitToAdoptEndsIfTheStoreIsLostAgain(t *testing.T) {
-	bug := testkit.KnownBug(t, "H27")
 	e, gw1, gw2 := startFleet(t)
 	e.check(e.AddFront(e.ctx, front1))
 	memory := e.memory()
@@ -30,6 +28,6 @@ func TestTheWaitToAdoptEndsIfTheStoreIsLostAgain(t *testing.T) {
 	e.wipe()
 	e.remind(memory, 5)
 	if err := <-ended; ctx.Err() != nil || !errors.Is(err, store.ErrLost) {
-		bug.Errorf("it went on waiting in a generation that was lost: %v", err)
+		t.Errorf("it went on waiting in a generation that was lost: %v", err)
 	}
 }
