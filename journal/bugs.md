@@ -1,0 +1,112 @@
+# The bugs
+
+One entry for each: how it showed, its cause, the fix, its test and what it cost. Those that are still open, wholly or in part, are among the [known issues](../README.md#known-issues).
+
+## Lost data
+
+- [L1: a move threw away a departed client's last messages](L1-unread-input.md)
+- [L2: a power loss of the log took confirmed publications](L2-log-power-loss.md)
+- [L3: a log that came back empty or older gave a silent gap](L3-log-goes-back.md)
+- [L4: a connection that ended during a recovery lost its input](L4-ending-in-a-recovery.md)
+- [L5: a departed client's last messages were only in the proxy's memory](L5-last-messages.md)
+- [L6: the backend's orders had no place in the log](L6-places-in-the-log.md)
+- [L7: Go's usual graceful stop cut downloads short](L7-graceful-stop.md)
+- [L7b and L8b: after Close, there may be no loop to return to (open)](L7b-L8b-no-loop-to-return-to.md)
+- [L8: a move that failed came back to a closed listener](L8-closed-listener.md)
+- [L8, again: a client that was reset before a closed listener had passed it on](L8-reset-before-accept.md)
+- [L9: the backlog that a move left ended the connection](L9-inherited-backlog.md)
+- [L10: the store lost writes by default](L10-waiting-for-all.md)
+- [L11: a repeated setup erased the operator's files](L11-repeated-setup.md)
+- [L12: a message was sent to a backend that had not asked for it](L12-sent-unasked.md)
+- [L13: a large message stopped its hub for ever](L13-large-message.md)
+- [L14: `UNSUBBED` followed a gap](L14-unsubbed-after-a-gap.md)
+
+## Security
+
+- [S1: a client could forge `Resumed`](S1-forged-resumed.md)
+- [S2: a health check answered itself for ever](S2-health-check-loop.md)
+- [S3: strangers used up descriptors](S3-silent-strangers.md)
+- [S4: any local user could write into a connection](S4-tunnel-from-a-socket.md)
+- [S5: any local user was handed TLS secrets](S5-another-users-port.md)
+- [S6: the log's port went round the proxy's secret](S6-log-open-to-all.md)
+- [S7: a worker's socket hung the agent](S7-lingering-close.md)
+- [S8: a worker took another user's port](S8-repair-mode.md)
+- [S9: anybody could fail every drain](S9-reopened-handshakes.md)
+- [S10: any HTTP client could block a drain](S10-a-client-blocks-a-drain.md)
+- [S11: a client could get round the proxy's filter](S11-round-the-filter.md)
+- [S12: a stranger's ACKs keep a dead gateway alive (open)](S12-a-strangers-acks.md)
+- [S13: a front's UDP services could be reached at a VIP](S13-udp-at-a-front.md)
+- [S14: a removed node's address could still tunnel](S14-removed-address.md)
+- [S15: a flood made the agent forget finished connections](S15-forgotten-handshakes.md)
+- [S16: a flood kept real connections from moving](S16-counting-a-flood.md)
+
+## Wrong answers
+
+- [W1: a move set the timestamp back](W1-timestamp-steps-back.md)
+- [W2: a shutdown gave up too soon](W2-shutdown-gives-up.md)
+- [W3: a reload of nftables reset a gateway's clients](W3-firewall-reload.md)
+- [W4: a move closed idle keep-alive connections](W4-idle-connections.md)
+- [W5: Retire never ended under long polls](W5-retire-announces.md)
+- [W6: a connection moved to another VIP's application](W6-another-vips-worker.md)
+- [W7: a window stuck after a move](W7-window-sticks.md)
+- [W8: a drained front kept a dead gateway's lease alive](W8-a-drained-fronts-lease.md)
+- [W8: a dead gateway's replies took another link](W8-another-link.md)
+- [W9: a stale memory of a drain removed the grace period](W9-stale-memory-of-a-drain.md)
+- [W10: a front that lost its programs reset everybody's clients](W10-front-without-programs.md)
+- [W11: a secure WebSocket server was opted in without asking](W11-opted-in-unasked.md)
+- [W12: a gateway's connections to its own VIP were reset](W12-a-gateways-own-clients.md)
+- [W13: a boot undid an operator's drain](W13-whose-drain.md)
+- [W14: a front's drain withdrew the only route](W14-the-only-route.md)
+- [W15: a drain took the store's majority](W15-the-stores-majority.md)
+- [W16: one host with two names](W16-two-names.md)
+- [W17: a listener that was bound to the link lost its handshakes](W17-listener-bound-to-a-device.md)
+- [W18: a move that had moved nothing reported success](W18-a-move-that-moved-nothing.md)
+- [W19: the losing half-open socket repeated its SYN-ACK](W19-repeated-syn-ack.md)
+- [W19b: a client that waits for a greeting can hang after a cut (open)](W19b-a-greeting-after-a-cut.md)
+- [W20: a move closed a subscriber that was only 1 MiB behind](W20-backlog-outlives-the-log.md)
+- [W21: a move closed a stream whose middleware had sent the head](W21-middleware-sends-the-head.md)
+- [W22: a drain charged clients with delays that were not theirs](W22-whose-delay.md)
+- [W23: a clean stop in a handoff ended connections](W23-stopping-in-a-handoff.md)
+- [W24: suspending a timeout ended the socket](W24-suspension-overflows.md)
+- [W25: an IPv6 service on a health port was not fenced](W25-ipv6-on-a-health-port.md)
+- [W26: part of a roll's hook escaped its guard](W26-a-hook-escapes.md)
+- [W27: a roll kept 2 of 5 fronts](W27-half-of-the-fronts.md)
+
+## Hangs, crashes and drains that fail
+
+- [H1: one sick gateway failed every other's drain](H1-a-sick-target.md)
+- [H2: a target that died in a drain failed it](H2-a-target-that-dies.md)
+- [H3: after a cut, subscribers heard nothing for minutes](H3-one-reader.md)
+- [H4: a gateway with no worker kept its new clients](H4-a-gateway-with-no-worker.md)
+- [H5: a front took another's name](H5-two-fronts-one-name.md)
+- [H6: a restart with a wrong setting took the gate down](H6-a-wrong-setting.md)
+- [H7: under keepalived, a host that is cut from its peers takes the VIP](H7-cut-host-takes-the-vip.md)
+- [H8: a target that failed before its vote froze a follow-up's clients](H8-a-follow-up-before-its-vote.md)
+- [H9: the store hung without a majority](H9-store-hangs.md)
+- [H10: a stale memory brought back a removed gateway](H10-stale-memory-of-a-member.md)
+- [H11: a daemon that kept restarting blocked failover](H11-daemons-that-keep-restarting.md)
+- [H12: a front without its daemon sent new clients to a dead gateway](H12-a-front-without-its-daemon.md)
+- [H13: a drain did not name the stopped worker that blocked it](H13-naming-a-stopped-worker.md)
+- [H14: a connection with over 32 MiB queued never moved](H14-a-big-ticket.md)
+- [H15: a drain failed though every download was whole](H15-finished-downloads.md)
+- [H16: the log stayed broken after its disk was full](H16-log-disk-full.md)
+- [H17: the fronts' daemons exited after 8,192 removals](H17-thousands-of-removals.md)
+- [H18: sockets that were removed](H18-lost-sockets.md)
+- [H19: systemd gave up on the proxy](H19-start-limit.md)
+- [H20: a front stayed on standby after its link's MAC address changed](H20-new-mac-address.md)
+- [H21: under fq, a slowly paced connection never moved](H21-paced-under-fq.md)
+- [H22: a move forgot the segment size that probing had found](H22-probed-segment-size.md)
+- [H23: a ping during a backlog got no pong](H23-pong-after-backlog.md)
+- [H24: the Python worker stalled its clients while the agent was paused](H24-python-waits-for-its-agent.md)
+- [H25: a data race as the agent stopped](H25-counters-at-a-stop.md)
+- [H26: a worker with no descriptor left could not be drained](H26-spare-descriptors.md)
+- [H27: a second loss of the store left its restore hanging](H27-a-second-loss.md)
+
+## Known from the record, or from reading
+
+- [K13: a move restarted a `PUB`'s retries](K13-pub-retries.md)
+- [K15: a SYN-ACK in a full queue can leave after a move (open)](K15-a-queued-syn-ack.md)
+
+## Tests that failed now and then
+
+- [T1: four of the agent's tests failed on a busy machine](T1-agent-tests-on-a-busy-machine.md)
