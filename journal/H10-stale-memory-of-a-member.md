@@ -14,3 +14,5 @@ from an incarnation that it knows to be dead for that of a missing gateway.
 The first used to forbid gw3 from the moment of the loss, and failed when the stale memory was the first to arrive. Nothing can know better then. It now demands that the store is restored, and that gw3 is not listed from then on.
 
 **Cost.** A new field and new keys. A gateway that rebooted between the stale memory and its removal still comes back, as dead, and must be removed again.
+
+**Review.** A gateway was removed while it was cut off, and healed after a loss of the store. It stayed out of the list.

@@ -12,3 +12,5 @@ An agent pins when it last saw the gateways change, and the next one waits only 
 **Cost.** A slow successor loses its share. A report and the agent's memo each have a new field.
 
 **Left.** Such a front never sees a grace period end, so the death takes `relay dead`. So it does if the daemon is stopped.
+
+**Review.** A second engineer froze a gateway, paused one successor and restarted another as they inherited, and then thawed it. Every bucket had one owner, and none of 200 connections was lost.

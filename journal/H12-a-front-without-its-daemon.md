@@ -15,3 +15,8 @@ reach an unheard gateway, that gateway's clients no longer get through by it. Th
 
 **Still open.** A gateway that goes while the store is being restored gets no successor until it is back or dead, since nobody knows which buckets are its own.
 No fix was tried. `TestAGatewayThatGoesWithTheStoresContentsGetsASuccessor` is expected to fail.
+
+**Review.** A second engineer tried it under keepalived, with the firewall, on shared hosts, with a paused front and across a loss of the store. It held, a stale front still held up a drain, and Linux 6.1 and 6.12 load it.
+But claims stopped as soon as no gateway was down, and one that has rebooted forwards nothing: 14 of 120 new clients waited. They now go on until that front has its daemon
+(`TestAFrontWithoutItsDaemonSendsNobodyToAGatewayThatHasRebooted`), which costs those packets for longer. The first test gave 120 clients 900 ms, and now sends them all through the stale front instead.
+The hash key can now steer, and the threat model says so.

@@ -10,3 +10,6 @@ After a loss of the store, a front's memory of itself outranks the others' memor
 **Tests.** `TestAFrontCannotTakeAnothersName`, `TestAFrontTakesNeitherAnothersNameNorItsAddress`. The store's tests gave all of their fronts one address, and now give each its own.
 
 **Cost.** A front whose address changes must be removed first, or take a new name.
+
+**Review.** Reboots, empty disks and losses of the store refused no honest front. But one that was removed while it was cut off, and whose name had been used again, exited and stayed announced,
+though it was no member. It now withdraws first (`TestAFrontThatReturnsToFindItsNameInUseWithdraws`).

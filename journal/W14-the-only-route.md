@@ -11,3 +11,5 @@ Waiting for another front's counter to rise would have failed every drain of an 
 **Tests.** `TestTheOnlyFrontWithARouteIsNotDrained`, `TestTheOnlyFrontWithKeepalivedIsNotDrained`.
 
 **Cost.** A few packets, which a front counts as `drop_unsteered`. They try only the routers that this front uses itself, and show nothing if a firewall drops them.
+
+**Review.** With no clients at all, every front was drained in 3 s or less behind a balancer, BGP routers and keepalived, on shared hosts, and with the firewall.

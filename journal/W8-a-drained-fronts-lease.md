@@ -9,3 +9,5 @@
 **Test.** `TestAFrontThatIsDrainedWithoutTheStoreKeepsNoLeaseAlive`.
 
 **Cost.** A front's drain takes 3 s longer while a gateway is dying.
+
+**Review.** A front that was drained without the store, lost its daemon and was undrained vouched again, and carried all traffic alone.

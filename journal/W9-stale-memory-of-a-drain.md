@@ -11,3 +11,5 @@ until every serving gateway is back or dead, since the one that handed it client
 **Tests.** `TestAStaleMemoryOfADrainCostsNoGracePeriod`, `TestAMemoryOfADrainCostsNoGracePeriodWhileItIsInDoubt`, `TestAGatewayIsNotSurelyDrainedIfAnyMemorySaysOtherwise`.
 
 **Cost.** If the stale memory is "serving", a drained gateway that is off holds the restoring up for its grace period, and two of them until `relay dead`. `relay status` says so. The record has a new field.
+
+**Review.** The store was still restored with a disputed gateway off, and with two drained gateways and a serving one off.

@@ -1,10 +1,12 @@
 package faults
 
 import (
+	"net/netip"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/lab"
 	"github.com/tidewater/relay/server/lab/test/faults/rig"
 )
@@ -49,6 +51,20 @@ func TestAFrontCannotTakeAnothersName(t *testing.T) {
 	}
 }
 
+func TestAFrontThatReturnsToFindItsNameInUseWithdraws(t *testing.T) {
+	r := rig.Start(t, lab.Options{Workers: 1, EchoOnly: true, Gateways: 1, Fronts: 2})
+	argv := r.CommandOf("front1", "front")
+	r.Do("kill-agent", "front1")
+	r.Do("cut", "front1")
+	r.MustRelay("remove", "front1")
+	r.Check(r.Store.AddFront(t.Context(), fleet.Front{Name: "front1", Addr: netip.MustParseAddr("198.18.1.99"), Mode: fleet.Drained}))
+	r.Do("heal", "front1")
+	r.Eventually("the router used front1 again", func() bool { return r.Routed("front1") })
+	r.Background("front1", argv...)
+	r.Eventually("it withdrew", func() bool { return !r.Routed("front1") })
+	r.Connect(20)
+}
+
 func TestTheOnlyFrontWithARouteIsNotDrained(t *testing.T) {
 	r := rig.Start(t, lab.Options{Workers: 1, EchoOnly: true, Gateways: 2, Fronts: 2, Routers: 1})
 	r.Signal("front2", "bird", syscall.SIGTERM)
@@ -82,7 +98,22 @@ func TestAFrontWithoutItsDaemonSendsNobodyToADeadGateway(t *testing.T) {
 	r.Do("kill", "gw1")
 	r.Eventually("relay dead took the operator's word", func() bool { return r.Relay("dead", "gw1").Code == 0 })
 	time.Sleep(15 * time.Second)
-	if n := r.Unserved(120, 900*time.Millisecond); n > 0 { // before a second SYN, which might take the other front
+	r.Do("kill", "front2") // or a second SYN might take that way
+	r.Eventually("the router stopped using front2", func() bool { return !r.Routed("front2") })
+	if n := r.Unserved(120, answerTime); n > 0 {
 		t.Errorf("%d of 120 new clients were not served", n)
 	}
+}
+
+// A gateway that has rebooted no longer knows where its old buckets went.
+func TestAFrontWithoutItsDaemonSendsNobodyToAGatewayThatHasRebooted(t *testing.T) {
+	r := rig.Start(t, lab.Options{Workers: 1, EchoOnly: true, Gateways: 2, Fronts: 2})
+	r.Do("kill-agent", "front1")
+	r.Do("cut", "front1") // so that it can be told only when nobody is down any more
+	r.MustRelay("drain", "gw1")
+	r.Do("kill", "gw1")
+	r.Do("restart", "gw1")
+	r.Do("heal", "front1")
+	r.Eventually("the router used front1 again", func() bool { return r.Routed("front1") })
+	r.Eventually("every new client was served", func() bool { return r.Unserved(120, 900*time.Millisecond) == 0 })
 }

@@ -43,8 +43,12 @@ func (all Fronts) Put(ctx context.Context, f fleet.Front) error {
 	return err
 }
 
-// ErrFrontTaken says why a front cannot register.
-var ErrFrontTaken = errors.New("another front has this name or address")
+// Reasons why a front cannot register.
+var (
+	ErrFrontTaken = errors.New("another front has this name or address")
+	// ErrFrontReplaced is an ErrFrontTaken for a host that is no front under any name.
+	ErrFrontReplaced = fmt.Errorf("%w", ErrFrontTaken)
+)
 
 // AddFront registers a front, which keeps its mode if it is known. It must do so before
 // it reads any claim, so that a barrier either waits for it or was written before it read.
@@ -56,13 +60,15 @@ func (s *Store) AddFront(ctx context.Context, f fleet.Front) error {
 		if err != nil {
 			return err
 		}
-		if stored, known := all.FrontNamed(f.Name); known && stored.Addr == f.Addr {
+		stored, known := all.FrontNamed(f.Name)
+		here := slices.IndexFunc(all.Fronts, func(o fleet.Front) bool { return o.Addr == f.Addr })
+		switch {
+		case known && stored.Addr == f.Addr:
 			return nil
-		} else if known {
-			return fmt.Errorf("%w: %s is at %v; give this one another name, or if that host is gone, run 'relay remove %[2]s'", ErrFrontTaken, f.Name, stored.Addr)
-		}
-		if i := slices.IndexFunc(all.Fronts, func(o fleet.Front) bool { return o.Addr == f.Addr }); i >= 0 {
-			return fmt.Errorf("%w: %v is %s; to rename it, start it as %[3]s and drain it, and then stop it and run 'relay remove %[3]s'", ErrFrontTaken, f.Addr, all.Fronts[i].Name)
+		case here >= 0:
+			return fmt.Errorf("%w: %v is %s; to rename it, start it as %[3]s and drain it, and then stop it and run 'relay remove %[3]s'", ErrFrontTaken, f.Addr, all.Fronts[here].Name)
+		case known:
+			return fmt.Errorf("%w: %s is at %v; give this one another name, or if that host is gone, run 'relay remove %[2]s'", ErrFrontReplaced, f.Name, stored.Addr)
 		}
 		if err := all.Put(ctx, f); !errors.Is(err, ErrConflict) {
 			return err

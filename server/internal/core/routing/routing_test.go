@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"net/netip"
 	"strings"
 	"testing"
 
@@ -90,5 +91,21 @@ func TestAFrontTellsThoseWithNoDaemonUpToTheNextThatHasTheStore(t *testing.T) {
 	wards := Wards([]fleet.Front{{Name: "a"}, {Name: "b"}, {Name: "c"}, {Name: "d"}, {Name: "e"}}, func(f fleet.Front) *View { return views[f.Name] })
 	if len(wards) != 2 || wards[0].Name != "a" || wards[1].Name != "c" {
 		t.Errorf("it tells %v", wards)
+	}
+}
+
+func TestAStaleFrontNeedsClaimsOnceAGatewayStopsForwarding(t *testing.T) {
+	up := fleet.Gateway{Name: "a", Mode: fleet.Serving, Life: fleet.Alive}
+	up.Addr, up.Incarnation = netip.MustParseAddr("192.0.2.1"), 7
+	unheard, rebooted, draining := up, up, up
+	unheard.Unheard, rebooted.Incarnation, draining.Mode = 1, 8, fleet.Draining
+	only := func(g fleet.Gateway) fleet.Members { return fleet.Members{Gateways: []fleet.Gateway{g}} }
+	for _, m := range []fleet.Members{only(unheard), only(rebooted), {Removed: []fleet.Gateway{up}}} {
+		if !NeedsClaims(only(up), m) {
+			t.Errorf("not with %+v", m)
+		}
+	}
+	if NeedsClaims(only(up), only(draining)) {
+		t.Error("but also while all forward")
 	}
 }

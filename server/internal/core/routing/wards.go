@@ -6,12 +6,13 @@ import (
 	"github.com/tidewater/relay/server/internal/core/fleet"
 )
 
-// Stale steering costs nothing while every gateway forwards. Once one is down, a front with no daemon
-// would go on sending it clients. It can neither learn better nor withdraw, so another front tells its kernel.
+// Stale steering costs nothing while every gateway forwards. Once one is down, or has rebooted and forgotten
+// where to, a front with no daemon would go on sending it clients. It can neither learn better nor withdraw, so another front tells its kernel.
 
-// NeedsClaims reports whether a front with stale steering may be losing clients.
-func NeedsClaims(m fleet.Members) bool {
-	return slices.ContainsFunc(m.Gateways, func(g fleet.Gateway) bool { return g.Down() && !g.SurelyDrained() })
+// NeedsClaims reports whether a front whose steering is older than m may be losing clients.
+// It goes on losing them after the gateway is back or removed.
+func NeedsClaims(before, m fleet.Members) bool {
+	return len(m.DeadSince(before)) > 0 || slices.ContainsFunc(m.Gateways, func(g fleet.Gateway) bool { return g.Down() && !g.SurelyDrained() })
 }
 
 // Wards returns those of the fronts that follow this one, in order, that it must tell. They end at

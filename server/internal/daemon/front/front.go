@@ -92,11 +92,12 @@ func (f *front) run(ctx context.Context) (err error) {
 	if err := f.recall(ctx); err != nil {
 		return err
 	}
-	layout := f.memo.Load().Layout
+	layout, remembered := f.memo.Load().Layout, f.members()
 	if f.path, err = datapath.OpenFront(datapath.Config{Link: f.Link, Addr: f.Addr, Layout: layout, PinDir: f.PinDir, MTU: f.MTU}); err != nil {
 		return err
 	}
 	defer f.path.Close()
+	defer f.withdrawIfReplaced(ctx)
 	pinger, err := datapath.OpenPinger(f.Addr, layout)
 	if err != nil {
 		return err
@@ -147,7 +148,7 @@ func (f *front) run(ctx context.Context) (err error) {
 	running.Go(func() { f.compare(ctx) })
 	running.Go(func() { f.watchMasters(ctx) })
 	running.Go(func() { f.pingPeers(ctx, peerPinger) })
-	running.Go(func() { f.tellWards(ctx, peerPinger) })
+	running.Go(func() { f.tellWards(ctx, peerPinger, remembered) })
 	running.Go(func() {
 		if err := f.path.Maintain(ctx, f.Log); err != nil {
 			f.fail(err)

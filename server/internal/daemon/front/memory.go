@@ -9,6 +9,8 @@ import (
 
 	"github.com/tidewater/relay/server/internal/control/store"
 	"github.com/tidewater/relay/server/internal/core/fleet"
+	"github.com/tidewater/relay/server/internal/core/routing"
+	"github.com/tidewater/relay/server/internal/kernel/announce"
 	"github.com/tidewater/relay/server/internal/kernel/datapath"
 )
 
@@ -71,6 +73,17 @@ func (f *front) join(ctx context.Context, s *store.Store) error {
 		f.fail(err)
 	}
 	return err
+}
+
+// withdrawIfReplaced is for a front that was removed while it was away, and finds its name in use.
+// It is no member, so the gates drop all that the routers send it. The announcer must have stopped.
+func (f *front) withdrawIfReplaced(ctx context.Context) {
+	if !errors.Is(context.Cause(ctx), store.ErrFrontReplaced) || f.path.Announcement() == routing.Withdrawn {
+		return
+	}
+	if err := errors.Join(announce.Set(routing.Withdrawn, f.memo.Load().Layout.VIPs), f.path.SetAnnouncement(routing.Withdrawn)); err != nil {
+		f.Log.Error("could not withdraw the VIPs", "error", err)
+	}
 }
 
 // helpRestore does the fronts' part after the store has lost its contents.

@@ -20,28 +20,31 @@ const (
 	claimBurst, claimPause = 128, 5 * time.Millisecond
 )
 
-// tellWards sends this front's claims to the fronts that have no daemon, while a gateway is down.
-// Nothing acknowledges them, so it sends them all, again and again.
-func (f *front) tellWards(ctx context.Context, pinger *datapath.Pinger) {
+// tellWards sends this front's claims to the fronts that have no daemon, from when a gateway is lost until
+// they have one. Nothing acknowledges them, so it sends them all, again and again. members are those that it last knew.
+func (f *front) tellWards(ctx context.Context, pinger *datapath.Pinger, members fleet.Members) {
 	pool := wire.NewFrontPool(f.Identity.Client, nil)
 	defer pool.Close()
-	view := func(p fleet.Front) *routing.View {
-		for _, v := range askViews(ctx, pool, []fleet.Front{p}) {
-			return &v
-		}
-		return nil
-	}
-	var missed map[fleet.Front]int
+	var missed map[fleet.Front]int // it has every ward
 	every(ctx, tellEvery, func() {
-		before := missed
-		if missed = nil; !routing.NeedsClaims(f.members()) {
+		before, was := missed, members
+		if members = f.members(); len(before) == 0 && !routing.NeedsClaims(was, members) {
 			return
 		}
 		_, off := f.progress.get()
+		wards := routing.Wards(f.peers(), func(p fleet.Front) *routing.View {
+			if !slices.Contains(off, p.Name) {
+				for _, v := range askViews(ctx, pool, []fleet.Front{p}) {
+					return &v
+				}
+			}
+			return nil
+		})
 		missed = map[fleet.Front]int{}
-		wards := routing.Wards(slices.DeleteFunc(f.peers(), func(p fleet.Front) bool { return slices.Contains(off, p.Name) }), view)
 		for _, p := range wards {
-			missed[p] = before[p] + 1
+			if missed[p] = before[p] + 1; slices.Contains(off, p.Name) {
+				missed[p] = 0 // it may come back as it was, and is told then
+			}
 		}
 		f.sendClaims(ctx, pinger, slices.DeleteFunc(wards, func(p fleet.Front) bool { return missed[p] < tellAfter }))
 	})
