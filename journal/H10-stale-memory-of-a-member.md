@@ -16,3 +16,7 @@ The first used to forbid gw3 from the moment of the loss, and failed when the st
 **Cost.** A new field and new keys. A gateway that rebooted between the stale memory and its removal still comes back, as dead, and must be removed again.
 
 **Review.** A gateway was removed while it was cut off, and healed after a loss of the store. It stayed out of the list.
+
+**Still open (H10b).** A front that boots after the loss finds no list of removals, and so echoes that gateway's stamps. If its agent cannot reach the store either, it sends to its old clients again.
+`TestARemovedGatewayGetsNoLeaseAfterTheStoreIsLost` is expected to fail. No fix was built. Listing the removal again, or refusing its address, could end a later gateway there
+that no front remembers. Fronts need to refuse an incarnation, and not an address.
