@@ -23,3 +23,16 @@ as `TestADrainWaitsForAPausedWorkerThatSeemsIdle` showed. Now a target that lack
 A dry run cannot foresee that a worker will reject the state.
 
 **Cost.** A hung target adds half a second to each round. Passing a bucket on moves the owner's own connections in it too.
+
+**Review.** A second engineer found that a healthy target could be passed over, and the drain fail with nowhere to go. Each probe polled
+some workers anew, so a gateway with busy workers, or a slow store, was always still checking, until the probe's 6 s ran out. Now a probe polls once, and
+the source waits a second at most and keeps the last answer (`TestATargetWhoseWorkersAreOnlyBusyIsNotPassedOver`).
+Still open, as H1b: a drain whose only target lacks an idle port exits 0 (`TestADrainLeavesNoPortUnserved`). The first attempt at that is under "What failed".
+
+Two lab tests had each failed once on a busy machine.
+
+- A server that closes instead of handing off lost 698 of 2,000, where about 70 is usual. Quick handoffs of empty buckets, or a late start, opened the window before any server had
+  answered. Now three handoffs at most ask until a connection has moved, and one once some have stayed (`TestADrainRisksFewClientsUntilOneHasMoved`).
+  A worker that stalls still loses what it is asked for meanwhile: one handoff's connections each 20 ms.
+- A cancelled drain had moved none, and yet 15 arrived. It had run for half a second, and its first handoff was due after nine. So the test had counted before the
+  agent had heard of every client, which it now waits for. A cancel also left out stragglers that were about to follow (`TestACancelCountsTheStragglersThatAreOnTheirWay`).

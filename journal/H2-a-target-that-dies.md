@@ -18,3 +18,7 @@ that record from the bucket's route, which it would have to give up for its stra
 **Still open: the stragglers' 7 s.** The fronts send their packets to the dead owner. It takes 3 s to be unheard, and a successor must
 then wait 3 s for its right to reset to run out. Taking the bucket back cannot beat the first 3 s, so 200 ms needs fronts that know
 where stragglers are. `TestStragglersDoNotWaitForTheirDeadOwner` shows it.
+
+**Review.** The clock began afresh whenever the peer was heard or unheard, so one that came and went kept a stuck drain going for ever. Now the 90 s
+count from the last progress (`TestAPeerThatComesAndGoesIsNoProgress`). They still break the promise that a drain stops after 35 s, so that is known issue H2b
+(`TestADrainWithAnUnheardPeerStopsAfter35Seconds`). Ending the drain once the store has the commit was not tried.

@@ -14,3 +14,6 @@ meanwhile. A new agent destroys any socket that it finds behind a forwarded flow
 So an agent that fails once it has begun to vote still stalls those clients until it restarts.
 
 **Cost.** The routes are written just before the vote, and not while the workers adopt.
+
+**Review.** A second engineer read the change for a moment with two senders, and found none: a forwarded flow is fenced, and the hold is written before the vote is sent.
+100,000 fresh schedules, from seed 731000000, held.

@@ -18,6 +18,10 @@ import (
 func TestADetachedDrainKeepsToItsTargetsUntilItIsCancelled(t *testing.T) {
 	f := start(t, 3)
 	clients := crowd.Gather(t, f.Fleet, 300)
+	eventually(t, "the agents had heard of every client", func() bool {
+		g := f.status().Gateways
+		return g[0].Connections+g[1].Connections+g[2].Connections == 300
+	})
 	gw2, gw3 := f.gateway("gw2"), f.gateway("gw3")
 	f.fails(1, words("cancel gw1"), "no drain or move is running")
 	f.fails(1, words("drain gw1 --to gw9"), `unknown gateway "gw9"`)

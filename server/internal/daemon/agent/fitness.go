@@ -18,10 +18,16 @@ func (m mailbox) fitness(services []handoff.Demand) handoff.Fitness {
 	})
 }
 
-// awaitFitness gives them time to answer.
+// knownFitness polls none. Those that have answered would only seem to be checking again.
+func (m mailbox) knownFitness(services []handoff.Demand) handoff.Fitness {
+	return call(m, func(l *loop) handoff.Fitness { return l.node.Fitness(services) })
+}
+
+// awaitFitness polls them once, and gives them time to answer.
 func (m mailbox) awaitFitness(ctx context.Context, services []handoff.Demand, patience time.Duration) handoff.Fitness {
+	m.post(handoff.CheckWorkers{})
 	for begun := time.Now(); ; time.Sleep(time.Millisecond + time.Since(begun)/4) {
-		if f := m.fitness(services); !f.Checking || ctx.Err() != nil || time.Since(begun) >= patience {
+		if f := m.knownFitness(services); !f.Checking || ctx.Err() != nil || time.Since(begun) >= patience {
 			return f
 		}
 	}

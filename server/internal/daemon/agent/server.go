@@ -84,7 +84,7 @@ func (s *server) Probe(ctx context.Context, r *wire.ProbeRequest) (*wire.Gateway
 		st.Closed = wire.EncodeReason(noStore)
 	}
 	if err == nil {
-		st.Fitness = wire.EncodeFitness(s.mail.fitness(services)) // without waiting, or the source would take it for unreachable
+		st.Fitness = wire.EncodeFitness(s.mail.knownFitness(services)) // without waiting, or the source would take it for unreachable
 	}
 	return st, err
 }

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tidewater/relay/server/internal/core/handoff"
+	"github.com/tidewater/relay/server/internal/core/placement"
 	"github.com/tidewater/relay/server/internal/core/reason"
 )
 
@@ -38,4 +40,23 @@ func (op *Operation) checkAbandoned(s State) error {
 		return fmt.Errorf("it was stopped after %d clients were cut off: %w; %s", lost, s.Abandoned.Latest, remedyForAbandoning)
 	}
 	return nil
+}
+
+// A trial keeps an operation from asking for many connections before one has moved, since the server
+// may close all that it is asked for. Neither quick handoffs of empty buckets nor lateness says otherwise.
+type trial struct {
+	asking  int  // handoffs under way that have connections
+	doubted bool // one has left them all behind
+	passed  bool
+}
+
+func (t *trial) allows() bool {
+	return t.passed || t.asking == 0 || t.asking < firstWindow && !t.doubted
+}
+
+func (t *trial) begin(b placement.Batch) { t.asking += min(b.Conns, 1) }
+
+func (t *trial) end(b placement.Batch, d handoff.Decided) {
+	t.asking -= min(b.Conns, 1)
+	t.doubted, t.passed = t.doubted || d.Stayed > 0, t.passed || d.Moved > 0
 }

@@ -169,7 +169,7 @@ func (d *Drainer) Cancel(ctx context.Context, by string) (p Progress, err error)
 	if running {
 		op.cancel(fmt.Errorf("it was cancelled by %s", by))
 		<-op.Done()
-		p = op.Progress()
+		p = op.withStragglers(ctx)
 	}
 	switch mode := d.gateway.Mode(); {
 	case mode == fleet.Drained:

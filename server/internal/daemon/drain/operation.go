@@ -33,6 +33,7 @@ type Operation struct {
 	bursting atomic.Bool
 	record   placement.Record // only its own goroutine writes this, and never during a probe
 
+	trial      trial             // only its own goroutine uses this
 	sent       []steering.Bucket // those that it has committed; only its own goroutine uses this
 	leftBehind atomic.Int64      // their connections that are still here, once all have gone
 
@@ -146,5 +147,20 @@ func (op *Operation) Progress() Progress {
 	case p.Phase != Done:
 		p.Remaining = max(op.count-p.Moved, 0)
 	}
+	return p
+}
+
+// followPatience is how long a cancelled operation's report waits for stragglers.
+const followPatience = time.Second
+
+// withStragglers is the final Progress, with the connections that are just following buckets that it moved.
+func (op *Operation) withStragglers(ctx context.Context) Progress {
+	s := op.gateway.State()
+	for begun := time.Now(); len(s.LeftBehind) > 0 && ctx.Err() == nil && time.Since(begun) < followPatience; s = op.gateway.State() {
+		sleep(ctx, 5*time.Millisecond)
+	}
+	p := op.Progress()
+	followed := s.Moved - op.before.Moved - p.Moved
+	p.Moved, p.Remaining = p.Moved+followed, max(p.Remaining-followed, 0)
 	return p
 }

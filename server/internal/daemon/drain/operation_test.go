@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tidewater/relay/server/internal/core/fleet"
+	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
 // A slowGateway passes on one straggler a second, until only the stuck one is left.
@@ -49,4 +50,32 @@ func TestADrainThatIsOutOfTimeDoesNotBlameTheStore(t *testing.T) {
 	if !errors.Is(err, late) || !strings.Contains(err.Error(), "yet to be marked as drained") {
 		t.Errorf("it ended with %v", err)
 	}
+}
+
+// A trailingGateway has 5 stragglers, which follow their bucket after 100 ms.
+type trailingGateway struct {
+	Gateway
+	begun time.Time
+}
+
+func (g trailingGateway) State() State {
+	if time.Since(g.begun) < 100*time.Millisecond {
+		return State{Moved: 10, LeftBehind: map[steering.Bucket]int{1: 5}}
+	}
+	return State{Moved: 15}
+}
+
+func (trailingGateway) Mode() fleet.Mode                          { return fleet.Draining }
+func (trailingGateway) SetMode(context.Context, fleet.Mode) error { return nil }
+
+func TestACancelCountsTheStragglersThatAreOnTheirWay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := trailingGateway{begun: time.Now()}
+		op := &Operation{gateway: g, done: make(chan struct{}), final: &Progress{Moved: 10, Remaining: 25}}
+		op.cancel = func(error) { close(op.done) }
+		d := &Drainer{gateway: g, log: slog.New(slog.DiscardHandler), current: op}
+		if p, err := d.Cancel(t.Context(), "a test"); err != nil || p.Moved != 15 || p.Remaining != 20 {
+			t.Errorf("it reported %+v, %v", p, err)
+		}
+	})
 }

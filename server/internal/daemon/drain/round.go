@@ -58,11 +58,12 @@ func (op *Operation) execute(ctx context.Context, plan *plan, pace *pace, patien
 		var stop <-chan struct{}
 		if more := ctx.Err() == nil && plan.remains(); !more && running == 0 {
 			return r
-		} else if more && running < pace.atOnce(time.Now()) {
+		} else if more && running < pace.atOnce(time.Now()) && op.trial.allows() {
 			now := time.Now()
 			b, rest, why := choose(now, plan, pace, op.bursting.Load())
 			if rest == 0 {
 				running, gaveWayAt = running+1, time.Time{}
+				op.trial.begin(b)
 				op.waitFor()
 				go func() { done <- outcome{b, op.gateway.Handoff(b.Buckets, patience)} }()
 				continue
@@ -77,6 +78,7 @@ func (op *Operation) execute(ctx context.Context, plan *plan, pace *pace, patien
 		case <-stop:
 		case o := <-done:
 			running--
+			op.trial.end(o.Batch, o.Decided)
 			committed := r.add(o.Batch, o.Decided)
 			if committed && !op.isDrain {
 				op.sent = append(op.sent, o.Buckets...)

@@ -21,6 +21,8 @@ const (
 	maxTargets = 16
 	// probePatience is how long a peer has that is busy, restarting, or between two members of the store.
 	probePatience = 6 * time.Second
+	// checkPatience outlasts the time that a peer's worker has to answer a poll.
+	checkPatience = time.Second
 	// probeGrace is how long to wait for the others once one has answered, and longGrace if that one is a poor choice.
 	probeGrace, longGrace = 100 * time.Millisecond, time.Second
 )
@@ -132,9 +134,8 @@ func (op *Operation) probe(ctx context.Context, gateways []fleet.Gateway) (targe
 	var probing sync.WaitGroup
 	for i, g := range gateways {
 		probing.Go(func() {
-			// One that has answered is given the time that its workers have.
-			for found[i], errs[i] = op.probeOne(soon, g); found[i].Checking; found[i], errs[i] = op.probeOne(ctx, g) {
-				sleep(ctx, 10*time.Millisecond)
+			if found[i], errs[i] = op.probeOne(soon, g); found[i].Checking {
+				found[i] = op.awaitWorkers(ctx, g, found[i])
 			}
 			if errs[i] == nil && op.record.Rank(found[i]) == 0 {
 				time.AfterFunc(probeGrace, enough)
@@ -152,6 +153,20 @@ func (op *Operation) probe(ctx context.Context, gateways []fleet.Gateway) (targe
 		}
 	}
 	return targets, unfit
+}
+
+// awaitWorkers gives the workers of a gateway that has answered the time to show whether they are hung.
+// Each probe polls some anew, so a busy gateway may always be checking. Its last answer stands.
+func (op *Operation) awaitWorkers(ctx context.Context, g fleet.Gateway, last placement.Target) placement.Target {
+	for begun := time.Now(); last.Checking && time.Since(begun) < checkPatience; {
+		sleep(ctx, 10*time.Millisecond)
+		t, err := op.gateway.Probe(ctx, g)
+		if err != nil {
+			break
+		}
+		last = t
+	}
+	return last
 }
 
 // probeOne asks again while the trouble is of a kind that passes.

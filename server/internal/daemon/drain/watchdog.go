@@ -18,6 +18,7 @@ type watchdog struct {
 	since time.Time
 	// unheard says that the work is waiting for a gateway that may be dead.
 	unheard bool
+	heard   time.Time // when it last ceased to
 }
 
 func newWatchdog() *watchdog { return &watchdog{since: time.Now()} }
@@ -30,14 +31,15 @@ func (w *watchdog) stalled(left ...int) bool {
 		}
 	}
 	w.left = left
-	return w.idle() > stallTimeout && !w.unheard || w.idle() > deathTimeout
+	return min(w.idle(), time.Since(w.heard)) > stallTimeout && !w.unheard || w.idle() > deathTimeout
 }
 
-// await starts the clock afresh when the wait for an unheard gateway begins or ends.
+// await notes whether the work waits for an unheard gateway. That is no progress, however often it changes.
 func (w *watchdog) await(unheard bool) {
-	if unheard != w.unheard {
-		w.unheard, w.since = unheard, time.Now()
+	if w.unheard && !unheard {
+		w.heard = time.Now()
 	}
+	w.unheard = unheard
 }
 
 func (w *watchdog) idle() time.Duration { return time.Since(w.since) }

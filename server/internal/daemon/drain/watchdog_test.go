@@ -1,6 +1,7 @@
 package drain
 
 import (
+	"context"
 	"errors"
 	"log/slog"
 	"strings"
@@ -8,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/server/internal/core/reason"
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
@@ -48,4 +50,42 @@ func TestADrainWaitsOutTheGracePeriodOfItsTargetAndNoMore(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A flickeringGateway has one handoff that never ends, with a peer that is heard only every other 20 s.
+type flickeringGateway struct{ bereavedGateway }
+
+func (g flickeringGateway) State() State {
+	s := g.bereavedGateway.State()
+	s.Unheard = int(time.Since(g.struck)/(20*time.Second)) % 2
+	return s
+}
+
+// stall returns how long a drain of g takes to give up.
+func stall(t *testing.T, g Gateway) time.Duration {
+	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Minute)
+	defer cancel()
+	op, begun := &Operation{gateway: g, isDrain: true}, time.Now()
+	op.logStart(slog.New(slog.DiscardHandler))
+	if err := op.empty(ctx, nil); !errors.Is(err, errStalled) {
+		t.Errorf("it ended with %v", err)
+	}
+	return time.Since(begun)
+}
+
+func TestAPeerThatComesAndGoesIsNoProgress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if took := stall(t, flickeringGateway{bereavedGateway{struck: time.Now(), deadAfter: time.Hour}}); took > deathTimeout+time.Second {
+			t.Errorf("it stopped after %v", took)
+		}
+	})
+}
+
+func TestADrainWithAnUnheardPeerStopsAfter35Seconds(t *testing.T) {
+	bug := testkit.KnownBug(t, "H2b")
+	synctest.Test(t, func(t *testing.T) {
+		if took := stall(t, bereavedGateway{struck: time.Now(), deadAfter: time.Hour}); took > stallTimeout+time.Second {
+			bug.Errorf("it stopped after %v", took)
+		}
+	})
 }
