@@ -12,4 +12,5 @@ Waiting for another front's counter to rise would have failed every drain of an 
 
 **Cost.** A few packets, which a front counts as `drop_unsteered`. They try only the routers that this front uses itself, and show nothing if a firewall drops them.
 
-**Review.** With no clients at all, every front was drained in 3 s or less behind a balancer, BGP routers and keepalived, on shared hosts, and with the firewall.
+**Review.** With no clients at all, every front was drained in 3 s or less behind a balancer, BGP routers and keepalived, on shared hosts, and with the firewall. But after one of two masters was drained and cut off, 40 of 120 new clients waited:
+the router still had its link address. Such a drain now outlasts the other master's next announcement, which costs 6 s (`TestOneOfTwoMastersIsNotIdleUntilTheOtherHasToldTheRouter`).

@@ -16,6 +16,8 @@ const (
 	reviewEvery = 50 * time.Millisecond
 	// repairEvery is how soon links or routes that somebody else removed are put back.
 	repairEvery = time.Second
+	// mastersRefresh outlasts vrrp_garp_master_refresh in keepalived.conf, by when every master has claimed the VIPs again.
+	mastersRefresh = 6 * time.Second
 )
 
 // announcedPath is what an announcer needs of a [datapath.Front].
@@ -50,8 +52,9 @@ type announcer struct {
 	packets   uint64
 	idleSince time.Time
 	idle      time.Duration
-	probes    int  // since idleSince
-	abstains  bool // as it last told the datapath
+	probes    int       // since idleSince
+	heldAt    time.Time // when it last asked the network, if it held a VIP then
+	abstains  bool      // as it last told the datapath
 }
 
 func (a *announcer) run(ctx context.Context) {
@@ -84,9 +87,14 @@ func (a *announcer) review() (was, next routing.Announcement) {
 
 // askNetwork finds out whether clients' packets would still come here, though they may be sending none.
 func (a *announcer) askNetwork() {
-	if a.probe(); a.holdsVIP() && !a.otherMaster.Load() {
-		a.mu.Lock()
-		defer a.mu.Unlock()
+	a.probe()
+	holds := a.holdsVIP()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.heldAt = (time.Time{}); holds {
+		a.heldAt = time.Now()
+	}
+	if holds && !a.otherMaster.Load() {
 		a.restartIdle()
 	}
 }
@@ -109,6 +117,9 @@ func (a *announcer) measureIdle() {
 	if packets := counters["steered_to_owner"] + counters["drop_unsteered"]; err != nil || packets != a.packets {
 		a.packets = packets
 		a.restartIdle()
+	}
+	if a.announced == routing.Withdrawn && time.Since(a.heldAt) < mastersRefresh {
+		a.restartIdle() // it left as one of several masters, and the routers may have heard it last
 	}
 	a.idle = time.Since(a.idleSince)
 	if a.announced == routing.Leaving { // a daemon that was short of CPU has not been probing

@@ -3,6 +3,7 @@ package front
 import (
 	"log/slog"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/tidewater/relay/server/internal/control/store"
@@ -68,5 +69,28 @@ func TestNobodyWaitsForTheKernelsLockOnLinks(t *testing.T) {
 	case <-done:
 	case <-time.After(time.Minute):
 		t.Fatal("the round of heartbeats is held up")
+	}
+}
+
+// The router may still have its link address for the VIPs, though no client is speaking.
+func TestOneOfTwoMastersIsNotIdleUntilTheOtherHasToldTheRouter(t *testing.T) {
+	for _, master := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			a := &announcer{
+				path: idlePath{}, table: newTable(routes{}, nil, func(store.Revision) {}, quietMeter()), log: slog.New(slog.DiscardHandler),
+				setLinks: func(routing.Announcement) error { return nil }, probe: func() {}, holdsVIP: func() bool { return master },
+				announced: routing.Preferred, view: func() routing.View { return routing.View{} },
+			}
+			a.otherMaster.Store(true)
+			a.leave(store.Revision{Generation: "g", Number: 2})
+			go a.run(t.Context())
+			drained := func() bool { s := a.state(); return s.Announced == routing.Withdrawn && s.Idle >= routing.Quiet }
+			if time.Sleep(5 * time.Second); drained() == master {
+				t.Errorf("master: %t, and after 5 s it is %+v", master, a.state())
+			}
+			if time.Sleep(5 * time.Second); !drained() {
+				t.Errorf("master: %t, and after 10 s it is %+v", master, a.state())
+			}
+		})
 	}
 }
