@@ -8,3 +8,6 @@ The source repeats its offer meanwhile, or the target's reservation would lapse.
 **Test.** `TestASlowlyPacedConnectionMoves`, whose queue is a model. The fix has not been run against a real `fq`.
 
 **Cost.** Such a connection is frozen until its queue is empty, though the queued segments go on leaving. An `fq` with a longer `horizon` still keeps it back.
+
+**Review.** The wait is not on the agent's loop. But a whole bucket could be held for it, with its new clients, and so could a connection that had stayed for another
+reason. It is now only for stragglers that their sockets kept back (`TestOnlyAStragglerThatItsSocketKeptBackIsFrozenForLong`). Such a wait still takes one of the eight follow-ups.

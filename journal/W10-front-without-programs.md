@@ -9,3 +9,6 @@ A rule in nftables would not do: it cannot tell what a gate on the same host has
 
 **Cost.** One more short program for each packet that reaches a front's stack, and a `clsact` qdisc on its link. If the daemon is stopped too, clients wait until it starts.
 Before Linux 6.6 there is no second line: the programs are filters themselves, and deleting the qdisc takes them all.
+
+**Review.** The fix could stop all traffic. When a front moved to a bridge on top of its link, the filter stayed beneath it and dropped every client.
+A front now removes it from its other links (`TestAFrontThatMovesUpALinkLeavesNothingInItsWay`).

@@ -6,7 +6,10 @@
 
 **Test.** `TestAConnectionOutlivesAReloadOfTheFirewall`.
 
-**Cost.** `nft -f` refuses a saved ruleset that has `inet relay-held` in it, while an agent runs.
+**Cost.** `nft -j -f` should refuse a ruleset that was saved as JSON with `inet relay-held` in it, while an agent runs.
 
 **Still open:** a flush while the agent is stopped (`TestClientsOutliveAReloadOfTheFirewallWithNoAgent`). A table loses its owner with its socket, even with `persist`,
 and eBPF cannot mark a packet as untracked. Left to try: have something that outlives the agent, such as systemd's store of descriptors, keep the socket.
+
+**Review.** The fix caused a worse bug. `nft -f` refused any ruleset saved with `nft list ruleset`, so a restart of nftables, which flushes first, left the host
+with no firewall. The table's name now ends in a space, which nft prints and does not read back (`TestASavedRulesetLoadsBesideAGate`).

@@ -12,3 +12,7 @@ A link that joins a bond or a bridge loses the filter, since nothing would repla
 
 **Cost.** A hash and two lookups for each segment on a VLAN's parent. A container's connection that is older than the filter, or than the last 16,384,
 needs the lease. A handoff's fence is still on one link alone.
+
+**Review.** Two guards could outlive their incarnation, and then stop the next one's replies. One that was attached by tcx stayed on a link that had become a member
+(`TestALinkThatBecomesAMemberLosesItsPinnedGuard`). And 0.1.0 replaces none, so a guard now stands aside once a later incarnation is pinned
+(`TestTheGuardOfAnEarlierIncarnationStopsNothing`).

@@ -79,7 +79,7 @@ type (
 		Loans   []Loan
 		Alone   bool // nobody else is frozen with it
 		Insist  bool // they have waited long enough for a better moment
-		Paced   bool // each has been left behind since then, too
+		Paced   bool // they are stragglers, which their sockets have kept back since then, too
 	}
 
 	// Restore makes dormant sockets, and is answered by Restored.

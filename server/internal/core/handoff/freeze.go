@@ -167,10 +167,13 @@ func (f Flushed) apply(n *Node) {
 	for _, l := range s.loans {
 		dump.Insist = dump.Insist || l.entry.tries >= insistAfter
 	}
-	dump.Paced = dump.Insist && find(s.loans, func(l *loan) bool { return l.entry.tries <= insistAfter }) == nil
+	// So long a wait must freeze nobody else, and a bucket's hold would take in its new clients.
+	dump.Paced = s.followUp && dump.Insist && find(s.loans, func(l *loan) bool { return !l.entry.mayBePaced() }) == nil
 	s.paced = dump.Paced
 	s.do(dump)
 }
+
+func (e *entry) mayBePaced() bool { return e.tries > insistAfter && e.stays.Code == reason.Socket }
 
 // Wait is how long the sockets' segments have to leave the host.
 func (d Dump) Wait() time.Duration {

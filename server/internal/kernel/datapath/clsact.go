@@ -92,6 +92,17 @@ func (n *node) removeOldFilters(name, filterName string, current *ebpf.Program, 
 	return err
 }
 
+// removeFilter does nothing if there is none of that name, or the link has gone.
+func removeFilter(device uint32, hook ebpf.AttachType, name string) error {
+	filters, _ := listFilters(device, hook)
+	for _, f := range filters {
+		if old, ok := f.(*netlink.BpfFilter); ok && old.Name == name {
+			return netlink.FilterDel(old)
+		}
+	}
+	return nil
+}
+
 func addClsact(device uint32) error {
 	attrs := netlink.QdiscAttrs{LinkIndex: int(device), Parent: netlink.HANDLE_CLSACT, Handle: netlink.MakeHandle(0xffff, 0)}
 	err := netlink.QdiscAdd(&netlink.Clsact{QdiscAttrs: attrs})

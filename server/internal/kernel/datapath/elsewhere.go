@@ -27,12 +27,11 @@ func (n *node) guardOtherLinks(program *ebpf.Program) (changed bool, _ error) {
 	}
 	for _, link := range links {
 		device := uint32(link.Attrs().Index)
-		filters, _ := listFilters(device, ebpf.AttachTCXEgress)
 		if !n.isWayOut(link) {
-			err = errors.Join(err, n.unguard(filters))
+			err = errors.Join(err, n.unguard(device))
 			continue
 		}
-		if slices.Contains(programsOf(filters), id) {
+		if filters, _ := listFilters(device, ebpf.AttachTCXEgress); slices.Contains(programsOf(filters), id) {
 			continue
 		}
 		if attached, _ := attachedPrograms(device, ebpf.AttachTCXEgress); slices.Contains(attached, id) {
@@ -40,7 +39,7 @@ func (n *node) guardOtherLinks(program *ebpf.Program) (changed bool, _ error) {
 		}
 		failed := n.guard(device, program)
 		if failed != nil && hasTCX() { // other software has the filter's place
-			failed = n.attachTCX(filepath.Join(n.dir, fmt.Sprint("elsewhere_", device)), program, device, ebpf.AttachTCXEgress)
+			failed = n.attachTCX(n.guardPin(device), program, device, ebpf.AttachTCXEgress)
 		}
 		if failed != nil {
 			err = errors.Join(err, fmt.Errorf("keep forged packets from leaving by %s: %w", link.Attrs().Name, failed))
@@ -74,13 +73,12 @@ func (n *node) guard(device uint32, program *ebpf.Program) error {
 }
 
 // unguard is for a link that is no longer a way out. Nothing would replace its filter, which would go by an old lease.
-func (n *node) unguard(filters []netlink.Filter) error {
-	for _, f := range filters {
-		if old, ok := f.(*netlink.BpfFilter); ok && old.Name == n.guardName() {
-			return netlink.FilterDel(old)
-		}
-	}
-	return nil
+func (n *node) unguard(device uint32) error {
+	return errors.Join(removeFilter(device, ebpf.AttachTCXEgress, n.guardName()), detachTCX(n.guardPin(device)))
+}
+
+func (n *node) guardPin(device uint32) string {
+	return filepath.Join(n.dir, fmt.Sprint("elsewhere_", device))
 }
 
 func (n *node) guardName() string { return "relay-" + n.role() + "-elsewhere" }

@@ -27,6 +27,7 @@ const (
 	gateMapFirstTries     = "first_tries"
 	gateMapFlows          = "flows"
 	gateMapHandshakes     = "handshakes"
+	gateMapIdentity       = "identity"
 	gateMapLastAcks       = "last_acks"
 	gateMapLease          = "lease"
 	gateMapListedPorts    = "listed_ports"
@@ -109,6 +110,7 @@ type gateMapSpecs struct {
 	FirstTries    *ebpf.MapSpec `ebpf:"first_tries"`
 	Flows         *ebpf.MapSpec `ebpf:"flows"`
 	Handshakes    *ebpf.MapSpec `ebpf:"handshakes"`
+	Identity      *ebpf.MapSpec `ebpf:"identity"`
 	LastAcks      *ebpf.MapSpec `ebpf:"last_acks"`
 	Lease         *ebpf.MapSpec `ebpf:"lease"`
 	ListedPorts   *ebpf.MapSpec `ebpf:"listed_ports"`
@@ -161,6 +163,7 @@ type gateMaps struct {
 	FirstTries    *ebpf.Map `ebpf:"first_tries"`
 	Flows         *ebpf.Map `ebpf:"flows"`
 	Handshakes    *ebpf.Map `ebpf:"handshakes"`
+	Identity      *ebpf.Map `ebpf:"identity"`
 	LastAcks      *ebpf.Map `ebpf:"last_acks"`
 	Lease         *ebpf.Map `ebpf:"lease"`
 	ListedPorts   *ebpf.Map `ebpf:"listed_ports"`
@@ -187,6 +190,7 @@ func (m *gateMaps) Close() error {
 		m.FirstTries,
 		m.Flows,
 		m.Handshakes,
+		m.Identity,
 		m.LastAcks,
 		m.Lease,
 		m.ListedPorts,

@@ -51,6 +51,18 @@ func (n *node) attachTCX(path string, program *ebpf.Program, device uint32, hook
 	return old.Detach()
 }
 
+// detachTCX does nothing if no link is pinned at path.
+func detachTCX(path string) error {
+	l, err := link.LoadPinnedLink(path, nil)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer l.Close()
+	return errors.Join(l.Detach(), l.Unpin())
+}
+
 func (n *node) pinNewLink(path string, program *ebpf.Program, device uint32, hook ebpf.AttachType, attached []ebpf.ProgramID) error {
 	options := link.TCXOptions{Interface: int(device), Program: program, Attach: hook, Anchor: link.Head()}
 	if leader, err := n.leader(attached); err != nil {

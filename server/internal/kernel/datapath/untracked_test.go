@@ -1,6 +1,8 @@
 package datapath
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -31,4 +33,20 @@ func TestAConnectionOutlivesAReloadOfTheFirewall(t *testing.T) {
 			t.Errorf("the firewall dropped segments:\n%s", rules)
 		}
 	})
+}
+
+// A restart of nftables flushes first, so a file that it refused would leave the host with no firewall.
+func TestASavedRulesetLoadsBesideAGate(t *testing.T) {
+	h := loneHost(t, gateAddr)
+	h.Run("nft", reloadedFirewall)
+	h.openGate()
+	saved := filepath.Join(t.TempDir(), "nftables.conf")
+	must(t, os.WriteFile(saved, []byte("flush ruleset\n"+h.Run("nft", "list ruleset")), 0o600))
+	for range 2 {
+		h.Run("nft", "flush ruleset")
+		h.Run("nft", "-f", saved)
+		if tables := h.Run("nft", "list tables"); !strings.Contains(tables, "inet filter") || strings.Count(tables, "relay-held") != 1 {
+			t.Errorf("the tables are:\n%s", tables)
+		}
+	}
 }

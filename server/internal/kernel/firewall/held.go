@@ -13,7 +13,10 @@ import (
 )
 
 // HeldTable repeats the rules of [Table]. It belongs to a socket, so "flush ruleset" spares it, and it ends with the process.
-const HeldTable = "relay-held"
+//
+// Its name ends in a space, which nft prints but does not read. So a saved ruleset names another table,
+// which ends with nft itself. If it named this one the kernel would refuse the whole file, and leave no firewall.
+const HeldTable = "relay-held "
 
 // A Holder keeps [HeldTable] installed. Its zero value holds nothing yet.
 type Holder struct {

@@ -8,6 +8,7 @@
 #include "forgery.h"
 #include "half_open.h"
 #include "handshake.h"
+#include "identity.h"
 #include "health.h"
 #include "lease.h"
 #include "listeners.h"
@@ -476,7 +477,7 @@ int gate_elsewhere(struct __sk_buff *skb)
 	if (skb->ingress_ifindex || parse_outbound(skb, network_offset(skb), &flow, &tcp, &has_data) != STEERED)
 		return PASS;
 	__u64 hash = flow_hash(&flow);
-	if (is_direct(&flow, hash, is_syn_ack(tcp.flags)))
+	if (is_superseded() || is_direct(&flow, hash, is_syn_ack(tcp.flags)))
 		return PASS;
 	enum counter fate = check_lease(skb, hash, tcp.flags, tcp.seq);
 	if (fate == FENCED_NO_LEASE)
