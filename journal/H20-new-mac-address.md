@@ -7,3 +7,5 @@
 **Tests.** `TestAHostHearsItselfAfterItsMACAddressChanges`, `TestAHostThatChangesItsMACAddressGoesOnServing`.
 
 **Cost.** None.
+
+**Review.** A second engineer changed the address of a host that had been rolled back and upgraded again. Its front went on serving.

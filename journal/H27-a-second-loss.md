@@ -10,3 +10,5 @@ generation, for ever. It did nothing else for the next restore meanwhile, and th
 **Test.** `TestTheWaitToAdoptEndsIfTheStoreIsLostAgain`, which was written first, and failed.
 
 **Cost.** None.
+
+**Review.** A second engineer wiped a lab's store three times, 4 s apart, with a front's daemon paused. Once that ran again, a drain succeeded, and no client was lost.
