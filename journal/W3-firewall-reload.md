@@ -6,7 +6,7 @@
 
 **Test.** `TestAConnectionOutlivesAReloadOfTheFirewall`.
 
-**Cost.** `nft -j -f` should refuse a ruleset that was saved as JSON with `inet relay-held` in it, while an agent runs.
+**Cost.** `nft -j -f` refuses a ruleset that was saved as JSON with `inet relay-held` in it, while an agent runs (W3b, `TestARulesetSavedAsJSONLoadsBesideAGate`).
 
 **Still open:** a flush while the agent is stopped (`TestClientsOutliveAReloadOfTheFirewallWithNoAgent`). A table loses its owner with its socket, even with `persist`,
 and eBPF cannot mark a packet as untracked. Left to try: have something that outlives the agent, such as systemd's store of descriptors, keep the socket.

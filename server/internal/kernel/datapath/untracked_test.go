@@ -2,10 +2,12 @@ package datapath
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
@@ -48,5 +50,23 @@ func TestASavedRulesetLoadsBesideAGate(t *testing.T) {
 		if tables := h.Run("nft", "list tables"); !strings.Contains(tables, "inet filter") || strings.Count(tables, "relay-held") != 1 {
 			t.Errorf("the tables are:\n%s", tables)
 		}
+	}
+}
+
+// JSON keeps the held table's name exactly.
+func TestARulesetSavedAsJSONLoadsBesideAGate(t *testing.T) {
+	h := loneHost(t, gateAddr)
+	h.openGate()
+	bug := testkit.KnownBug(t, "W3b")
+	saved := filepath.Join(t.TempDir(), "ruleset.json")
+	must(t, os.WriteFile(saved, []byte(h.Run("nft", "-j", "list ruleset")), 0o600))
+	load := exec.Command("nft", "-j", "-f", saved)
+	h.Run("nft", "flush ruleset")
+	var said []byte
+	err := h.Enter(func() (err error) { said, err = load.CombinedOutput(); return err })
+	if strings.Contains(string(said), "not permitted") {
+		bug.Errorf("nft refused it: %.100s", said)
+	} else if err != nil {
+		t.Errorf("%v: %s", err, said)
 	}
 }
