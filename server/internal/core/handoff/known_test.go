@@ -1,0 +1,88 @@
+package handoff
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidewater/relay/internal/testkit"
+	"github.com/tidewater/relay/server/internal/core/steering"
+)
+
+// A cut from the fronts loses the client's ACKs for 8 s. The SYN-ACK's next repeat is at 15 s.
+func TestADrainSparesAHandshakeThatAFaultHasDelayed(t *testing.T) {
+	bug := testkit.KnownBug(t, "K19")
+	n, _ := owner()
+	n.Step(0, Handshake{Flow: theFlow})
+	leaveAll(n)
+	for now := time.Second; now < 15*time.Second; now += time.Second {
+		recallAll(n, now)
+		if has[Destroy](step(n, now, HalfOpen, Tick{})) {
+			bug.Errorf("it is ended after %v, though its client is connected", now)
+			return
+		}
+	}
+}
+
+func TestACrashedWorkersSocketDoesNotFailADrain(t *testing.T) {
+	bug := testkit.KnownBug(t, "K20")
+	const drainGivesUp = 35 * time.Second
+	n, _ := owner()
+	n.Step(0, Observed{[]Observation{{Flow: theFlow, State: Open}}}) // it has bytes to deliver, and no worker
+	leaveAll(n)
+	for now := time.Second; now <= drainGivesUp; now += time.Second {
+		recallAll(n, now)
+		if has[Destroy](step(n, now, Open, Tick{})) {
+			t.Fatal("it was ended, with its bytes")
+		}
+	}
+	if blockers, _ := n.Blockers(); blockers[Unattended] > 0 {
+		bug.Errorf("after %v it still holds up the drain", drainGivesUp)
+	}
+}
+
+func TestASuccessorWhoseAgentRestartsLeavesTheFirstOwnerItsBucket(t *testing.T) {
+	bug := testkit.KnownBug(t, "K25")
+	n, b := successor(0)
+	n.Step(0, Superseded{By: []Owner{{steering.Claim{Bucket: b.id, Epoch: 6}, elsewhere}}})
+	n.Step(0, Flushed{n.ceding.id})
+	n, _ = Recover(Config{Self: here, Layout: n.layout}, 0, Leftovers{Buckets: map[steering.Bucket]steering.Route{b.id: b.route}})
+	if slices.ContainsFunc(n.Step(0, from(there, 0, Recall{steering.Claim{Bucket: b.id, Epoch: 7}})), func(a Action) bool {
+		m, _ := a.(Message)
+		held, _ := m.Body.(Held)
+		return held.Reclaim
+	}) {
+		bug.Errorf("it asks the gateway that it stood in for, whose connections will move")
+	}
+}
+
+func TestNoStragglerMovesOnceItsDrainIsCancelled(t *testing.T) {
+	bug := testkit.KnownBug(t, "K25b")
+	n, _ := owner()
+	n.Step(0, Opened{Worker: 1, Socket: 1, Flow: theFlow})
+	leaveAll(n)
+	n.Step(0, Admission{})
+	if slices.ContainsFunc(n.Step(time.Second, Tick{}), func(a Action) bool {
+		m, _ := a.(Message)
+		offer, _ := m.Body.(Offer)
+		return len(offer.Demand) > 0
+	}) {
+		bug.Errorf("it is still offered to its bucket's new owner")
+	}
+}
+
+func TestTheNewerSocketHasTheTupleThoughAFloodOverwroteTheOthersAge(t *testing.T) {
+	bug := testkit.KnownBug(t, "K26")
+	const now = time.Hour
+	layout := newNode(0).layout
+	n, _ := Recover(Config{Self: here, Layout: layout}, now, Leftovers{
+		Buckets: map[steering.Bucket]steering.Route{layout.Bucket(theFlow): {Kind: steering.Local, Epoch: 1}},
+		Sockets: []Observation{{Flow: theFlow, State: Open}},
+		Birth:   func(steering.Flow) time.Duration { return 0 }, // it began a minute ago, and the gate has forgotten that
+	})
+	b := n.bucketOf(theFlow)
+	b.askedAt = now
+	if n.winner(b, HeldFlow{Flow: theFlow, State: Open, Age: time.Second}, there, kernelStates{theFlow: Open}) == theOwner {
+		bug.Errorf("the older socket wins, and the client's is ended")
+	}
+}

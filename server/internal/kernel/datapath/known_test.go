@@ -1,0 +1,117 @@
+package datapath
+
+import (
+	"errors"
+	"io"
+	"net"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/gopacket/gopacket/layers"
+	"golang.org/x/sys/unix"
+
+	"github.com/tidewater/relay/internal/testkit"
+	"github.com/tidewater/relay/server/internal/core/steering"
+)
+
+// connectSilently returns both ends of a connection that has no keepalives.
+func (f *fleet) connectSilently(t *testing.T) (client, server *net.TCPConn) {
+	accepted := make(chan net.Conn, 1)
+	f.gateway.serve(flow4.Service, func(c net.Conn) { accepted <- c; <-t.Context().Done() })
+	client = f.client.dial(flow4)
+	await(t, "a connection", func() bool { return len(accepted) > 0 })
+	server = (<-accepted).(*net.TCPConn)
+	must(t, errors.Join(client.SetKeepAlive(false), server.SetKeepAlive(false)))
+	return client, server
+}
+
+// Only a successor's word keeps a gateway alive that can send nothing to the fleet.
+func TestASuccessorSeesThatTheOldOwnerServesAnIdleClient(t *testing.T) {
+	t.Parallel()
+	bug := testkit.KnownBug(t, "K14")
+	f := newFleet(t)
+	c, _ := f.connectSilently(t)
+	must(t, f.gate.SetMember(peerAddr, true))
+	f.gate.AllowResets(0)
+	routeAll(f.peer, steering.Route{Kind: steering.Local, Epoch: 2, Quiet: true, Peer: gateAddr})
+	f.steerAll(peerAddr, 2)
+
+	before := counters(t, f.gate)["sent"]
+	must(t, c.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: 100}))
+	await(t, "answers to keepalives", func() bool { return counters(t, f.gate)["sent"] >= before+5 })
+	holders, err := f.peer.ActiveHolders()
+	must(t, err)
+	if !slices.Contains(holders, gateAddr) {
+		bug.Errorf("the old owner answers its client, and the successor has not noticed")
+	}
+}
+
+func TestAPacketThatIsHeldWhileNoAgentRunsIsKeptForTheNext(t *testing.T) {
+	t.Parallel()
+	bug := testkit.KnownBug(t, "K17")
+	f := newFleet(t)
+	f.gateway.serveEcho(flow4.Service)
+	f.gate.SetRecord(slot, steering.Record{Phase: steering.Holding})
+	routeAll(f.gate, inHandoff)
+	pinned, err := f.gate.counters.Clone()
+	must(t, err)
+	defer pinned.Close()
+	orphan := &node{counters: pinned, counterNames: f.gate.counterNames}
+	must(t, f.gate.Close())
+
+	// Nobody repeats these. The second shows when the first has had its turn.
+	first, second := flow4, neighbourOf(flow4)
+	arrivals := f.client.watchSegments()
+	answered := func(flow steering.Flow) bool {
+		return slices.ContainsFunc(arrivals(), func(tcp *layers.TCP) bool { return uint16(tcp.DstPort) == flow.Client.Port() })
+	}
+	f.client.sendRaw(segment(first.Client, first.Service, layers.TCP{SYN: true}, nil))
+	await(t, "a held packet", func() bool { return counters(t, orphan)["held"] > 0 })
+	f.gateway.openGate().SetPhase(slot, steering.Aborted)
+	f.client.sendRaw(segment(second.Client, second.Service, layers.TCP{SYN: true}, nil))
+	await(t, "an answer", func() bool { return answered(second) })
+	if !answered(first) {
+		bug.Errorf("it was dropped, so its client must wait for its own next try")
+	}
+}
+
+// No daemon runs. Each probe finds the lease lapsed, and the lease that it asks for lapses before the next.
+func TestAClientThatReadsNothingOutlivesASilentGateway(t *testing.T) {
+	t.Parallel()
+	bug := testkit.KnownBug(t, "K18")
+	f := newFleet(t)
+	f.gateway.IP("route change default via 10.0.3.1 rto_min 4s") // as after a few probes
+	lapse(f.gate)
+	c, server := f.connectSilently(t)
+	await(t, "a front that it can ask", func() bool { return f.gate.lease.fronts[0] != 0 })
+	leaseForEver(f.gate)
+	must(t, c.SetReadBuffer(128<<10))
+	must(t, server.SetWriteDeadline(time.Now().Add(3*patience)))
+	ended := make(chan error, 1)
+	go func() { _, err := server.Write(make([]byte, 16<<20)); ended <- err }()
+	await(t, "a full window", func() bool { return strings.Contains(f.gateway.Run("ss", "-tonH"), "persist") })
+
+	f.gateway.Sysctl("net.ipv4.tcp_retries2", "1") // or it takes many minutes
+	lapse(f.gate)
+	if err := <-ended; errors.Is(err, unix.ETIMEDOUT) {
+		bug.Errorf("the gate kept in %d segments, and then: %v", counters(t, f.gate)["fenced_no_lease"], err)
+	}
+}
+
+func TestAProgramThatTakesFirstPlaceLetsNothingPastTheFence(t *testing.T) {
+	needTCX(t)
+	t.Parallel()
+	bug := testkit.KnownBug(t, "K27")
+	f := newFleet(t)
+	c, server := f.connectSilently(t)
+	f.gateway.addStranger()
+	f.gate.SetRecord(slot, steering.Record{Phase: steering.Frozen})
+	routeAll(f.gate, inHandoff)
+	_, err := server.Write([]byte{1})
+	must(t, err)
+	if _, err := io.ReadFull(c, make([]byte, 1)); err == nil {
+		bug.Errorf("a frozen socket's byte reached its client")
+	}
+}

@@ -1,0 +1,63 @@
+package repair
+
+import (
+	"fmt"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tidewater/relay/internal/testkit"
+)
+
+func TestABrakeDoesNotOutliveItsAgent(t *testing.T) {
+	t.Parallel()
+	bug := testkit.KnownBug(t, "K22")
+	f := newFleet(t, ipv4)
+	c := f.dial()
+	c.exchange(100)
+	z := c.dump()
+	z.snap.Path.Bandwidth = 1e6
+	z.restore()
+	z.snap.Path.Bandwidth = 0 // no timer, as when the process dies with it
+	z.activate()
+
+	c.on.Do(func() error {
+		next, err := Open()
+		if err != nil {
+			return err
+		}
+		return next.Close() // which releases every brake that it knows of
+	})
+	if limit := c.pacingLimit(); isBrake(limit) {
+		bug.Errorf("it is still paced at %d bytes a second", limit)
+	}
+}
+
+// A restored socket takes the first segment for typical, and judges its buffer by that one's overhead.
+func TestAMoveLeavesASmallBufferItsWindow(t *testing.T) {
+	t.Parallel()
+	var system unix.Utsname
+	var major, minor int
+	_ = unix.Uname(&system) // the release then fails to parse
+	if _, err := fmt.Sscanf(string(system.Release[:]), "%d.%d", &major, &minor); err != nil {
+		t.Fatal(err)
+	} else if major == 6 && minor < 12 {
+		t.Skip("this kernel may not fit a window's limit to the segments that arrive")
+	}
+	bug := testkit.KnownBug(t, "K24")
+	f := newFleet(t, ipv4)
+	f.sysctl(f.clientNode, "tcp_window_scaling", "0")
+	f.must(unix.SetsockoptInt(f.source.listener, unix.SOL_SOCKET, unix.SO_RCVBUF, 4096))
+	limit := func(between func(*conn)) int {
+		c := f.dial()
+		c.exchange(1400)
+		between(c)
+		c.exchange(117)
+		clamp, err := unix.GetsockoptInt(c.server.fd, unix.SOL_TCP, unix.TCP_WINDOW_CLAMP)
+		f.must(err)
+		return clamp
+	}
+	if stayed, moved := limit(func(*conn) {}), limit((*conn).move); moved < stayed/2 {
+		bug.Errorf("its window is limited to %d bytes, and that of a twin which stayed to %d", moved, stayed)
+	}
+}
