@@ -48,8 +48,8 @@ func TestASuccessorSeesThatTheOldOwnerServesAnIdleClient(t *testing.T) {
 	}
 }
 
+// It runs alone, since a child that another test has just forked would keep the TAP busy.
 func TestAPacketThatIsHeldWhileNoAgentRunsIsKeptForTheNext(t *testing.T) {
-	t.Parallel()
 	bug := testkit.KnownBug(t, "K17")
 	f := newFleet(t)
 	f.gateway.serveEcho(flow4.Service)
