@@ -1,0 +1,47 @@
+# What the fixes cost a drain
+
+`10ca791` is from before the fixes of [the review](bugs.md). It and a later build took turns on an otherwise idle 32-core virtual machine, a fresh one for each table.
+Every run is here. **None drew a reset or a wrong byte, or lost a message. Several missed the limit on stalls, and one the limit on time.**
+
+    make build
+    sudo bin/relay lab bench --floor=false FLAGS
+
+Stalls are p99 in ms, with the control's in brackets. "Stolen" is the seconds that the hypervisor took from the cores, in the control and in the drain.
+The backbone's log is in memory, so [the cost of syncing it](L2-log-power-loss.md) is not in these figures.
+
+## Through bursts
+
+| flags | build | drain, s | moved | unmoved | longest | aborts | µs a delivery | stolen | |
+|---|---|---:|---|---|---:|---:|---:|---|---|
+| `--seed 1` | `10ca791` | 5.2 | 127 (124) | 48 (78) | 157 | 0 | 48.7 | 4.0, 2.8 | |
+| | `f6363f2` | 5.4 | 102 (78) | 52 (44) | 128 | 0 | 48.7 | 3.4, 4.0 | |
+| | `10ca791` | 4.2 | 43 (60) | 35 (34) | 92 | 0 | 46.0 | 1.0, 0.8 | |
+| | `f6363f2` | 4.8 | 67 (97) | 66 (40) | 98 | 0 | 48.6 | 3.6, 2.9 | |
+| | `10ca791` | 4.6 | 59 (62) | 33 (41) | 83 | 0 | 48.8 | 3.7, 2.1 | |
+| | `f6363f2` | 4.7 | 67 (41) | 66 (27) | 98 | 0 | 47.2 | 0.7, 0.5 | |
+
+In the drain's window the gateways' agents took 0.79 to 0.87 cores, up from 0.66 to 0.76. The largest took 131 to 133 MB, up from 123 to 130.
+The unmoved waited longer in every run than in any of the old build's. That was not traced.
+
+| flags | build | drain, s | moved | unmoved | longest | aborts | µs a delivery | stolen | |
+|---|---|---:|---|---|---:|---:|---:|---|---|
+| `--seed 2` | `10ca791` | 17.3 | 1,064 (435) | 708 (127) | 1,637 | 1 | 53.7 | 70, 261 | **failed** |
+| | `e5075a2` | 17.5 | 1,454 (1,267) | 1,046 (860) | 2,015 | 7 | 55.4 | 226, 214 | **failed** |
+| | `10ca791` | 7.8 | 442 (293) | 116 (39) | 497 | 0 | 48.8 | 4.9, 6.9 | **failed** |
+| | `e5075a2` | 8.3 | 287 (189) | 111 (50) | 370 | 0 | 49.1 | 6.4, 10.4 | **failed** |
+| | `10ca791` | 6.9 | 174 (104) | 65 (42) | 296 | 1 | 47.8 | 3.9, 2.1 | |
+| | `e5075a2` | 7.1 | 76 (62) | 69 (36) | 117 | 0 | 47.9 | 0.4, 1.0 | |
+
+## Steady traffic
+
+| flags | build | drain, s | moved | unmoved | longest | aborts | µs a move | stolen | |
+|---|---|---:|---|---|---:|---:|---:|---|---|
+| `--seed 1 --burst=false` | `10ca791` | 7.0 | 75 (64) | 68 (49) | 158 | 0 | 519 | 13, 1.2 | |
+| | `5e6c90b` | 18.7 | 652 (79) | 641 (46) | 1,107 | 17 | 888 | 47, 183 | **failed** |
+| | `10ca791` | 16.4 | 95 (81) | 80 (47) | 160 | 0 | 651 | 118, 195 | |
+| | `5e6c90b` | **36.6** | 1,022 (668) | 238 (350) | 1,469 | 54 | 1,456 | 259, 249 | **failed** |
+| | `10ca791` | 11.8 | 140 (431) | 123 (373) | 248 | 2 | 619 | 109, 65 | |
+| | `5e6c90b` | 6.8 | 531 (70) | 526 (50) | 718 | 0 | 455 | 49, 60 | **failed** |
+
+**The new build failed all three, and the old one none.** The host was very noisy: the old build's last control stalled for 431 ms with nothing moving.
+But in the new build's first and last runs, moved and unmoved clients alike stalled for 4 to 6 s, from 10 s after the drain began. That was not traced.
