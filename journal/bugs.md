@@ -71,6 +71,7 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [W25: an IPv6 service on a health port was not fenced](W25-ipv6-on-a-health-port.md)
 - [W26: part of a roll's hook escaped its guard](W26-a-hook-escapes.md)
 - [W27: a roll kept 2 of 5 fronts](W27-half-of-the-fronts.md)
+- [W28: a dry run names a blocker that is none (open)](W28-a-dry-runs-false-blocker.md)
 
 ## Hangs, crashes and drains that fail
 
