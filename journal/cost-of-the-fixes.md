@@ -45,3 +45,17 @@ The unmoved waited longer in every run than in any of the old build's. That was 
 
 **The new build failed all three, and the old one none.** The host was very noisy: the old build's last control stalled for 431 ms with nothing moving.
 But in the new build's first and last runs, moved and unmoved clients alike stalled for 4 to 6 s, from 10 s after the drain began. That was not traced.
+
+To see whether that stall came from the code, the same builds ran again, with shorter windows to save time. This host was quiet.
+
+| flags | build | drain, s | moved | unmoved | longest | aborts | µs a move | stolen |
+|---|---|---:|---|---|---:|---:|---:|---|
+| the same, and `--round 14s --window 14s` | `10ca791` | 4.0 | 80 (76) | 76 (61) | 144 | 0 | 443 | 0.7, 0.5 |
+| | `5e6c90b` | 3.3 | 49 (25) | 28 (18) | 83 | 0 | 431 | 0.2, 0.2 |
+| | `10ca791` | 2.6 | 46 (27) | 32 (17) | 94 | 0 | 370 | 0.1, 0.1 |
+| | `5e6c90b` | 3.4 | 85 (29) | 72 (27) | 128 | 0 | 452 | 0.2, 0.4 |
+| | `10ca791` | 3.3 | 49 (37) | 34 (31) | 86 | 0 | 411 | 0.4, 1.8 |
+| | `5e6c90b` | 3.4 | 53 (26) | 38 (20) | 104 | 0 | 418 | 0.8, 0.2 |
+
+From 10 s after the drain began, nobody waited more than 35 ms on the new build. So the host is the likelier cause. These runs do not show that the new build
+bears a starved host as well as the old one did: that is open. A move costs about 5% more CPU by the medians, which is within the old build's range.
