@@ -36,3 +36,6 @@ Two lab tests had each failed once on a busy machine.
   A worker that stalls still loses what it is asked for meanwhile: one handoff's connections each 20 ms.
 - A cancelled drain had moved none, and yet 15 arrived. It had run for half a second, and its first handoff was due after nine. So the test had counted before the
   agent had heard of every client, which it now waits for. A cancel also left out stragglers that were about to follow (`TestACancelCountsTheStragglersThatAreOnTheirWay`).
+
+**Passing on is now a last resort.** In the [second check](promise-check-2.md), a target that was only overloaded refused a straggler for a second, and was made to pass its bucket on.
+A drain now asks for that only once nothing has moved for 5 s (`TestAnOwnerThatRefusesStragglersForAMomentKeepsItsBuckets`). A target that is really sick costs those 5 s.

@@ -131,3 +131,28 @@ func TestStragglersGetAnotherOwnerIfTheirsFallsSick(t *testing.T) {
 		})
 	}
 }
+
+// Passing a bucket on moves clients that the drain has no business with, so it is a last resort.
+func TestAnOwnerThatRefusesStragglersForAMomentKeepsItsBuckets(t *testing.T) {
+	f, conns := startUnhurried(t, 3)
+	gw1, gw2 := f.Gateways[0], f.Gateways[1]
+	check(t, f.Admin().Drain(t.Context(), "gw3", 0, ignore))
+	gw1.Worker().Follow(agenttest.Policy{Keeps: "a payment is under way"})
+	check(t, f.Admin().StartDrain(t.Context(), "gw1", admin.DrainOptions{}, ignore))
+	f.Eventually(func() error {
+		if bucketsOf(t, f, "gw2") < agenttest.Buckets {
+			return errors.New("gw2 has yet to get every bucket")
+		}
+		return nil
+	})
+	_, err := f.Admin().Cancel(t.Context(), "gw1")
+	check(t, errors.Join(err, f.Admin().Undrain(t.Context(), "gw3")))
+
+	gw2.Worker().Follow(agenttest.Policy{Rejects: "not just now"})
+	gw1.Worker().Follow(agenttest.Policy{})
+	if err := f.Admin().Drain(t.Context(), "gw1", 4*time.Second, ignore); err == nil {
+		t.Error("the drain went round gw2 at once")
+	}
+	gw2.Worker().Follow(agenttest.Policy{})
+	expectOn(f, gw2, conns)
+}

@@ -101,7 +101,9 @@ func (op *Operation) empty(ctx context.Context, pace *pace) error {
 		loads := op.gateway.Loads()
 		if op.review(watch, s, trouble); len(loads) == 0 {
 			op.enter(WaitingForStragglers)
-			op.reroute(ctx, detour, s.Unwelcome)
+			if watch.idle() > detourAfter {
+				op.reroute(ctx, detour, s.Unwelcome)
+			}
 			sleep(ctx, 2*time.Millisecond)
 			continue
 		}
