@@ -71,7 +71,7 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [W25: an IPv6 service on a health port was not fenced](W25-ipv6-on-a-health-port.md)
 - [W26: part of a roll's hook escaped its guard](W26-a-hook-escapes.md)
 - [W27: a roll kept 2 of 5 fronts](W27-half-of-the-fronts.md)
-- [W28: a dry run names a blocker that is none (open)](W28-a-dry-runs-false-blocker.md)
+- [W28: a dry run names a blocker that is none](W28-a-dry-runs-false-blocker.md)
 
 ## Hangs, crashes and drains that fail
 
@@ -102,23 +102,24 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [H25: a data race as the agent stopped](H25-counters-at-a-stop.md)
 - [H26: a worker with no descriptor left could not be drained](H26-spare-descriptors.md)
 - [H27: a second loss of the store left its restore hanging](H27-a-second-loss.md)
+- [H28: on Linux 6.1, a replay could drop held packets](H28-a-replay-overflows-the-backlog.md)
 
 ## Known from the record, or from reading
 
-- [K12: a lost roll is not given its own timeout (open)](K12-a-lost-rolls-timeout.md)
+- [K12: a lost roll is not given its own timeout](K12-a-lost-rolls-timeout.md)
 - [K13: a move restarted a `PUB`'s retries](K13-pub-retries.md)
-- [K14: idle clients do not show that their gateway is alive (open)](K14-idle-clients-prove-nothing.md)
+- [K14: idle clients do not show that their gateway is alive](K14-idle-clients-prove-nothing.md)
 - [K15: a SYN-ACK in a full queue can leave after a move (open)](K15-a-queued-syn-ack.md)
-- [K17: packets that are held for a dead agent are dropped (open)](K17-held-for-no-agent.md)
-- [K18: a silent gateway's window probes never leave (open)](K18-window-probes-with-no-lease.md)
-- [K19: a drain ends a handshake that a fault has delayed (open)](K19-a-delayed-handshake.md)
-- [K20: a crashed worker's socket fails a drain (open)](K20-a-crashed-workers-socket.md)
-- [K21: a reset two minutes after both FINs (open)](K21-a-reset-after-both-fins.md)
-- [K22: a pacing limit outlives its agent (open)](K22-a-brake-left-on.md)
-- [K24: a move shrinks a small buffer's window (open)](K24-a-small-buffers-window.md)
-- [K25: connections move with no command (open)](K25-moves-with-no-command.md)
-- [K26: a tuple goes to the older socket (open)](K26-a-lost-age.md)
-- [K27: another eBPF program can bypass the fence (open)](K27-another-program-first.md)
+- [K17: packets that are held for a dead agent are dropped](K17-held-for-no-agent.md)
+- [K18: a silent gateway's window probes never leave](K18-window-probes-with-no-lease.md)
+- [K19: a drain ends a handshake that a fault has delayed](K19-a-delayed-handshake.md)
+- [K20: a crashed worker's socket fails a drain](K20-a-crashed-workers-socket.md)
+- [K21: a reset two minutes after both FINs](K21-a-reset-after-both-fins.md)
+- [K22: a pacing limit outlives its agent](K22-a-brake-left-on.md)
+- [K24: a move shrinks a small buffer's window](K24-a-small-buffers-window.md)
+- [K25: connections move with no command](K25-moves-with-no-command.md)
+- [K26: a tuple goes to the older socket](K26-a-lost-age.md)
+- [K27: another eBPF program can bypass the fence](K27-another-program-first.md)
 
 ## Tests that failed now and then
 

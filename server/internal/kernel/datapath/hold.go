@@ -179,7 +179,9 @@ func (h *hold) replay(frame []byte) {
 		h.replayFailed.Add(1)
 		return
 	}
-	h.replayed.Add(1)
+	if h.replayed.Add(1)%shortBacklog == 0 { // here, since frames that come late are replayed one by one
+		awaitBacklog()
+	}
 }
 
 func (h *hold) addCounters(counters map[string]uint64) (err error) {

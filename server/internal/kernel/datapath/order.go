@@ -26,6 +26,7 @@ func inOrder(n int, send func(i int)) {
 		send(i)
 		if n > shortBurst && (i%yieldEvery == yieldEvery-1 || i == n-1) {
 			_, _, _ = unix.Syscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
+			awaitBacklog()
 		}
 	}
 }
@@ -33,14 +34,18 @@ func inOrder(n int, send func(i int)) {
 func stayOnProcessor() (leave func()) {
 	runtime.LockOSThread()
 	var allowed, only unix.CPUSet
-	var current uint32
-	_, _, errno := unix.RawSyscall(unix.SYS_GETCPU, uintptr(unsafe.Pointer(&current)), 0, 0)
+	current, ok := processor()
 	only.Set(int(current))
-	if errno != 0 || unix.SchedGetaffinity(0, &allowed) != nil || unix.SchedSetaffinity(0, &only) != nil {
+	if !ok || unix.SchedGetaffinity(0, &allowed) != nil || unix.SchedSetaffinity(0, &only) != nil {
 		return runtime.UnlockOSThread
 	}
 	return func() {
 		_ = unix.SchedSetaffinity(0, &allowed)
 		runtime.UnlockOSThread()
 	}
+}
+
+func processor() (current uint32, ok bool) {
+	_, _, errno := unix.RawSyscall(unix.SYS_GETCPU, uintptr(unsafe.Pointer(&current)), 0, 0)
+	return current, errno == 0
 }

@@ -1,0 +1,15 @@
+# H28: on Linux 6.1, a replay could drop held packets
+
+**How it showed.** `TestNoPacketIsLostOrDoubledWhilePhasesChange` timed out in a busy 6.1 guest, and then in 1 run of 32. That run lost 211 of 10,000 packets.
+The gate counted no drop, but `softnet_stat` did. A client would have had to retransmit.
+
+**Cause.** Before Linux 6.5, frames stay in the processor's backlog while `ksoftirqd` is waiting to run, and the backlog holds 1,000. A replay yielded every 256 frames,
+but the scheduler need not choose `ksoftirqd` then. Frames that reached the TAP just after their hold had ended were replayed with no yield at all.
+
+**What failed.** We first blamed the test's own sender. Holding that back to what the front had seen still lost packets in 5 rounds of 192, against 9 of 192.
+
+**Fix.** On those kernels a replay looks at its processor's backlog every 128 frames, and waits until the frames that were there have been dealt with, for 200 ms at most.
+
+**Test.** The same, unchanged. `TestAProcessorsBacklogIsRead` covers the reading.
+
+**Cost.** Before Linux 6.6, one read of a file in `/proc` for every 128 frames. Newer kernels pay nothing.
