@@ -7,9 +7,11 @@ The gate counted no drop, but `softnet_stat` did. A client would have had to ret
 but the scheduler need not choose `ksoftirqd` then. Frames that reached the TAP just after their hold had ended were replayed with no yield at all.
 
 **What failed.** We first blamed the test's own sender. Holding that back to what the front had seen still lost packets in 5 rounds of 192, against 9 of 192.
+Waiting for one pass over the backlog, or 200 ms, lost some in 2 of 384. A frame joins the backlog again at each virtual link, so one pass need not shorten it.
 
-**Fix.** On those kernels a replay looks at its processor's backlog every 128 frames, and waits until the frames that were there have been dealt with, for 200 ms at most.
+**Fix.** On those kernels a replay looks at its processor's backlog every 128 frames, and waits until it is short, or has been gone through twelve times, for a second at most.
+None of 384 rounds then lost a packet.
 
 **Test.** The same, unchanged. `TestAProcessorsBacklogIsRead` covers the reading.
 
-**Cost.** Before Linux 6.6, one read of a file in `/proc` for every 128 frames. Newer kernels pay nothing.
+**Cost.** Before Linux 6.6, one read of a file in `/proc` for every 128 frames, and that wait, which can delay other handoffs' replays too. Newer kernels pay nothing.

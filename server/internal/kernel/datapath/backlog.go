@@ -10,8 +10,11 @@ import (
 const (
 	// shortBacklog leaves room for what several threads send before they look again.
 	shortBacklog = 128
+	// maxPasses ends the wait where other traffic keeps the backlog long. One is too few: a frame, and
+	// the answer to it, join the backlog again at each virtual link.
+	maxPasses = 12
 	// backlogPatience only keeps a processor that never gets to its backlog from stopping a replay.
-	backlogPatience = 200 * time.Millisecond
+	backlogPatience = time.Second
 )
 
 // awaitBacklog waits until this processor has dealt with the frames that are in its backlog, if they are many.
@@ -22,7 +25,7 @@ func awaitBacklog() {
 		return
 	}
 	before, ahead := readBacklog(cpu)
-	for begun, done, left := time.Now(), before, ahead; left > shortBacklog && done-before < ahead && time.Since(begun) < backlogPatience; {
+	for begun, done, left := time.Now(), before, ahead; left > shortBacklog && done-before < maxPasses*ahead && time.Since(begun) < backlogPatience; {
 		time.Sleep(100 * time.Microsecond)
 		done, left = readBacklog(cpu)
 	}
