@@ -39,3 +39,5 @@ Two lab tests had each failed once on a busy machine.
 
 **Passing on is now a last resort.** In the [second check](promise-check-2.md), a target that was only overloaded refused a straggler for a second, and was made to pass its bucket on.
 A drain now asks for that only once nothing has moved for 5 s (`TestAnOwnerThatRefusesStragglersForAMomentKeepsItsBuckets`). A target that is really sick costs those 5 s.
+A review broke that: stragglers that closed now and then counted as progress, so the drain never asked. It now also asks after 5 s of refusals
+(`TestADrainGoesRoundAnOwnerThoughStragglersKeepClosing`).

@@ -9,9 +9,11 @@ but the scheduler need not choose `ksoftirqd` then. Frames that reached the TAP 
 **What failed.** We first blamed the test's own sender. Holding that back to what the front had seen still lost packets in 5 rounds of 192, against 9 of 192.
 Waiting for one pass over the backlog, or 200 ms, lost some in 2 of 384. A frame joins the backlog again at each virtual link, so one pass need not shorten it.
 
-**Fix.** On those kernels a replay looks at its processor's backlog every 128 frames, and waits until it is short, or has been gone through twelve times, for a second at most.
+**Fix.** On those kernels a replay looks at its processor's backlog every 128 frames, and waits until it is short, or has been gone through twelve times, for a second at most each time.
 None of 384 rounds then lost a packet.
 
 **Test.** The same, unchanged. `TestAProcessorsBacklogIsRead` covers the reading.
 
 **Cost.** Before Linux 6.6, one read of a file in `/proc` for every 128 frames, and that wait, which can delay other handoffs' replays too. Newer kernels pay nothing.
+
+**Review.** By reading only: where other traffic keeps the backlog long, a large replay waits again every 128 frames, and the agent's loop with it. One budget for a whole replay would bound that. It is not built.

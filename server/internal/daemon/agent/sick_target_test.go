@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater/relay/server/internal/core/steering"
 	"github.com/tidewater/relay/server/internal/ops/admin"
 	"github.com/tidewater/relay/server/internal/testkit/agenttest"
 )
@@ -132,8 +133,8 @@ func TestStragglersGetAnotherOwnerIfTheirsFallsSick(t *testing.T) {
 	}
 }
 
-// Passing a bucket on moves clients that the drain has no business with, so it is a last resort.
-func TestAnOwnerThatRefusesStragglersForAMomentKeepsItsBuckets(t *testing.T) {
+// withUnwelcomeStragglers leaves all of gw1's connections behind their buckets, at gw2, which rejects them. gw3 is sound.
+func withUnwelcomeStragglers(t *testing.T) (*agenttest.Fleet, map[steering.Flow]string) {
 	f, conns := startUnhurried(t, 3)
 	gw1, gw2 := f.Gateways[0], f.Gateways[1]
 	check(t, f.Admin().Drain(t.Context(), "gw3", 0, ignore))
@@ -147,12 +148,33 @@ func TestAnOwnerThatRefusesStragglersForAMomentKeepsItsBuckets(t *testing.T) {
 	})
 	_, err := f.Admin().Cancel(t.Context(), "gw1")
 	check(t, errors.Join(err, f.Admin().Undrain(t.Context(), "gw3")))
-
 	gw2.Worker().Follow(agenttest.Policy{Rejects: "not just now"})
 	gw1.Worker().Follow(agenttest.Policy{})
+	return f, conns
+}
+
+// Passing a bucket on moves clients that the drain has no business with, so it is a last resort.
+func TestAnOwnerThatRefusesStragglersForAMomentKeepsItsBuckets(t *testing.T) {
+	f, conns := withUnwelcomeStragglers(t)
 	if err := f.Admin().Drain(t.Context(), "gw1", 4*time.Second, ignore); err == nil {
-		t.Error("the drain went round gw2 at once")
+		t.Fatal("the drain went round gw2 at once")
 	}
-	gw2.Worker().Follow(agenttest.Policy{})
-	expectOn(f, gw2, conns)
+	f.Gateways[1].Worker().Follow(agenttest.Policy{})
+	expectOn(f, f.Gateways[1], conns)
+}
+
+func TestADrainGoesRoundAnOwnerThoughStragglersKeepClosing(t *testing.T) {
+	f, _ := withUnwelcomeStragglers(t)
+	drained := make(chan error, 1)
+	go func() { drained <- f.Admin().Drain(t.Context(), "gw1", 0, ignore) }()
+	for range 30 {
+		select {
+		case err := <-drained:
+			check(t, err)
+			return
+		case <-time.After(time.Second):
+			f.Gateways[0].Worker().CloseOne()
+		}
+	}
+	t.Errorf("after 30 s, gw1 still has %d connections", len(f.Gateways[0].Connections()))
 }

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// detourAfter is how long a drain must have been stuck. A bucket that is passed on takes the owner's own clients with it.
+	// detourAfter is how long a drain must have been stuck, or refused. A bucket that is passed on takes the owner's own clients with it.
 	detourAfter = 5 * time.Second
 	// passOnPatience is how long an owner has to pass buckets on, before another target is tried.
 	passOnPatience = 3 * time.Second

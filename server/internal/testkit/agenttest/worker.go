@@ -176,3 +176,16 @@ func (w *Worker) borrowed() int {
 	defer w.kernel.lock()()
 	return len(w.kernel.fds) - len(w.conns) - 1 // the listener
 }
+
+// CloseOne closes some connection that is being served, if there is one.
+func (w *Worker) CloseOne() {
+	defer w.lock()()
+	for cookie, c := range w.conns {
+		if c.suspended == 0 {
+			delete(w.conns, cookie)
+			w.kernel.Close(c.fd)
+			w.link.tell(&wl.Message{Body: &wl.Message_Closed{Closed: &wl.Closed{Socket: cookie}}}, wl.NoFD)
+			return
+		}
+	}
+}
