@@ -26,6 +26,7 @@ type Options struct {
 	Rest       time.Duration `json:"rest_ns"`     // how long the fleet is measured before the roll
 	Reserve    int           `json:"reserve"`     // cores that only the store and the fronts run on
 	RollFronts bool          `json:"roll_fronts"` // after the gateways
+	Control    bool          `json:"control"`     // reboot empty gateways, and move nothing
 	Keep       string        `json:"-"`           // where to copy the logs of a run that fails
 }
 
@@ -44,6 +45,8 @@ func (o Options) Validate() error {
 		return errors.New("--parallel must be from 1 to half of the gateways")
 	case o.PerGateway < 1 || o.PerGateway > 10_000:
 		return errors.New("--per-gateway must be from 1 to 10,000")
+	case o.Control && o.RollFronts:
+		return errors.New("--control reboots only gateways: leave out --roll-fronts")
 	case o.Every <= 0 || o.Rest <= 0 || o.Off < 0 || o.Within < 0:
 		return errors.New("--every and --rest must be positive, and --off and --within cannot be negative")
 	}

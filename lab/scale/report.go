@@ -44,7 +44,7 @@ func (r *Report) judge(records []history.Record, rollErr error) {
 	v.Require(r.Lost.N == 0, judge.ExactlyOnce, "%d connections were lost or got wrong bytes, as did %s", r.Lost.N, r.Lost.Example)
 	v.Require(rollErr == nil, judge.AllOrNothing, "%v", rollErr)
 	v.Require(len(r.Roll.Patched) == r.hosts(), judge.Witnessed, "only %d hosts were rebooted", len(r.Roll.Patched))
-	v.Require(len(records) == r.connections() && r.Roll.Moved >= len(records), judge.Witnessed, "%d connections made %d moves", len(records), r.Roll.Moved)
+	v.Require(len(records) == r.connections() && (r.Control || r.Roll.Moved >= len(records)), judge.Witnessed, "%d connections made %d moves", len(records), r.Roll.Moved)
 	v.Require(r.Steering.Writes > 0, judge.Witnessed, "no front logged a change in steering")
 	r.Violations, r.Passed = v, len(v) == 0
 }
@@ -57,6 +57,9 @@ func (r *Report) WriteText(w io.Writer) {
 	s, rolling, rest := r.Steering, r.Rolling, r.AtRest
 	row("fleet", "%d gateways, %d fronts, %d buckets", r.Fleet.Gateways, r.Fleet.Fronts, r.Fleet.Buckets)
 	row("roll", "%d rebooted in %.0f s, %d at once, each off for %v", len(r.Roll.Patched), r.Roll.Seconds, r.Parallel, r.Off)
+	if r.Control {
+		row("control", "only %d empty gateways were rebooted, and no connection moved", r.Parallel)
+	}
 	if r.Reserve > 0 {
 		row("cores set aside", "%d, for the store and the fronts' daemons", r.Reserve)
 	}

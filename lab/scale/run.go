@@ -27,8 +27,9 @@ type run struct {
 	fleet    fleet.Fleet
 	progress io.Writer
 
-	lab  lab.Status
-	load *load.Generator
+	lab    lab.Status
+	load   *load.Generator
+	spares []string // the control's empty gateways
 }
 
 // Run starts lab f, rolls it, and removes it however that ends. An error means
@@ -70,6 +71,11 @@ func (r *run) prepare(ctx context.Context) (err error) {
 	if r.lab, err = r.fleet.Status(ctx); err != nil {
 		return err
 	}
+	if r.Control {
+		if err := r.emptySpares(ctx); err != nil {
+			return err
+		}
+	}
 	return r.occupy(reserved)
 }
 
@@ -93,6 +99,10 @@ func (r *run) measure(ctx context.Context) (_ *Report, err error) {
 	r.say("rolling, %d at once", r.Parallel)
 	var rollErr error
 	report.Rolling, err = r.during(ctx, func() {
+		if r.Control {
+			report.Roll, rollErr = r.rebootSpares(ctx)
+			return
+		}
 		report.Roll, rollErr = r.fleet.Roll(ctx, r.hook(), r.Parallel, r.Within, r.RollFronts, r.progress)
 	})
 	if err != nil {

@@ -42,6 +42,7 @@ or the roll did not finish. The defaults need a large machine: see docs/lab/scal
 	f.IntVar(&o.Fleet.Routers, "routers", 0, "BGP routers in the lab")
 	f.BoolVar(&o.Fleet.Firewall, "firewall", false, "give gateways and fronts a stateful firewall")
 	f.BoolVar(&o.RollFronts, "roll-fronts", false, "reboot every front too, after the gateways")
+	f.BoolVar(&o.Control, "control", false, "the same clients and as many boots, but of empty gateways, so that nothing moves")
 	f.IntVar(&o.Fleet.Buckets, "buckets", 0, "a power of two (default: at least 2,048 for each gateway)")
 	f.IntVar(&o.Parallel, "parallel", o.Parallel, "gateways that are out at once")
 	f.DurationVar(&o.Within, "within", 0, "spread each drain over this long (default flat out)")
