@@ -61,6 +61,9 @@ func (l *listener) unpack(m *workerlink.Adopt, fd int) (*socket, error) {
 	s.resumed, s.closed = cargo.GetResumed(), cargo.GetClosed()
 	s.touched = !cargo.GetUntouched()
 	s.writeClosed = cargo.GetWriteClosed() || s.closed
+	if errno := cargo.GetFailure(); errno != 0 {
+		s.broken = unix.Errno(errno)
+	}
 	if len(s.unflushed) > 0 {
 		s.patience, s.ahead, s.ownLinger = max(time.Duration(cargo.GetPatience()), 0), cargo.GetAhead(), &unix.Linger{}
 		if cargo.Linger != nil {

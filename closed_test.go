@@ -13,11 +13,8 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/tidewater/relay"
 	"github.com/tidewater/relay/internal/layer/layertest"
-	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/relayhttp"
 	"github.com/tidewater/relay/relaytest"
 	"github.com/tidewater/relay/relaytls"
@@ -191,38 +188,4 @@ func TestShutdownLeavesARequestWhoseMoveFailsToAnotherWorker(t *testing.T) {
 	if check(t, err); !bytes.Contains(answers, []byte("HTTP/1.1 404")) {
 		t.Fatalf("the second request was not answered: %q", answers)
 	}
-}
-
-// A loop of the application's own ends when Accept fails, and Accept cannot wait for ever.
-func TestAnAcceptLoopTakesBackAMoveThatFailsLongAfterClose(t *testing.T) {
-	t.Parallel()
-	bug := testkit.KnownBug(t, "L8b")
-	f := relaytest.New(t)
-	ln := f.ListenWith(relay.ListenConfig{Linger: 100 * time.Millisecond})
-	client, server := pile{}.connect(t, f, ln)
-	h := f.Ask(ln)
-	check(t, errors.Join(server.Handoff(nil), ln.Close()))
-	client.say(t, "unread")
-	_, err := ln.Accept()
-	wantError(t, err, net.ErrClosed)
-	check(t, h.Abort())
-	if err := readError(client); errors.Is(err, unix.ECONNRESET) {
-		bug.Errorf("nobody read the client's input: %v", err)
-	}
-}
-
-func TestRetireAfterCloseMovesWhatAnAcceptLoopServes(t *testing.T) {
-	t.Parallel()
-	bug := testkit.KnownBug(t, "L7b")
-	s := newScene(t, relay.ListenConfig{})
-	serve(echo, s.b)
-	s.Count(s.b)
-	go echo(s.server)
-	check(t, s.a.Close())
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
-	defer cancel()
-	if err := s.a.Retire(ctx); err != nil {
-		bug.Errorf("%v", err)
-	}
-	echoes(t, s.client)
 }

@@ -25,6 +25,9 @@ func TestMain(m *testing.M) {
 	if os.Getenv("RELAY_TEST_DOWNLOADS") != "" {
 		serveParkedDownloads()
 	}
+	if os.Getenv("RELAY_TEST_EXIT") != "" {
+		exitInAMove()
+	}
 	testkit.RunWithoutLeaks(m)
 }
 

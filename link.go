@@ -94,6 +94,7 @@ func (l *listener) greet(link *workerlink.Link) {
 		return
 	}
 	l.link = link
+	l.everLinked.Store(true)
 	for _, s := range l.sockets {
 		l.sendLocked(openedMessage(s))
 	}

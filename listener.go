@@ -36,7 +36,8 @@ type listener struct {
 	stationary  atomic.Bool  // the application has not opted in, so nothing moves
 	unanswered  atomic.Int32 // closes after Moving, since the last Handoff
 	agentAway   atomic.Bool  // the last attempt to reach it failed
-	attended    atomic.Bool  // somebody takes what comes back after Accept has failed
+	everLinked  atomic.Bool  // so this host has an agent
+	attendants  atomic.Int32 // calls that wait for what comes back after Accept has failed
 	retiring    atomic.Int32 // calls of Retire in progress
 
 	start   sync.Once

@@ -3,7 +3,9 @@
 package relay
 
 import (
+	"errors"
 	"strings"
+	"syscall"
 
 	"github.com/tidewater/relay/internal/workerlink"
 )
@@ -55,6 +57,9 @@ func yieldedMessage(s *socket) *workerlink.Message {
 		State: s.state, Unread: s.unread, Unflushed: s.unflushed,
 		Resumed: s.resumed, WriteClosed: s.writeClosed, Closed: s.closed, Untouched: !s.touched,
 		Patience: int64(s.patience), Ahead: s.ahead,
+	}
+	if errno := syscall.Errno(0); errors.As(s.broken, &errno) {
+		cargo.Failure = uint32(errno)
 	}
 	if own := s.ownLinger; own != nil && own.Onoff != 0 {
 		cargo.Linger = &own.Linger

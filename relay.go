@@ -126,6 +126,7 @@ type Conn interface {
 // drain waits for them: Retire is what moves them. Close waits a moment for the host's
 // other workers to take the clients that were never accepted. Go on calling Accept until
 // it fails, since it still returns the rest, and those whose move had begun and then failed.
+// What comes back later waits for another worker, or for [Serve]. Retire says when none is left.
 type Listener interface {
 	net.Listener
 

@@ -72,9 +72,12 @@ func (l *listener) isClosed() bool {
 	return l.closed
 }
 
-// keepsServed reports whether a move that failed would leave its connection with nobody.
-func (l *listener) keepsServed() bool {
-	return l.isClosed() && (l.retiring.Load() == 0 || !l.attended.Load())
+// keepsServed reports whether Close has stopped the moves of connections that are being served. Retire starts them again.
+func (l *listener) keepsServed() bool { return l.isClosed() && l.retiring.Load() == 0 }
+
+// stranded reports whether only another worker is sure to read a socket that has no conn.
+func (s *socket) stranded() bool {
+	return !s.closed && s.listener.isClosed() && s.listener.attendants.Load() == 0
 }
 
 // keepServed calls off the moves that the application has not heard of, and notes the others.
@@ -128,7 +131,8 @@ func (l *listener) claimReturned() (c *conn, more bool) {
 // AcceptLate is for Serve, whose handler can still take a connection once Accept has failed.
 // It returns nil when the last one has gone.
 func (l *listener) AcceptLate() Conn {
-	l.attended.Store(true)
+	l.attendants.Add(1)
+	defer l.attendants.Add(-1)
 	if c := l.claimNext(true); c != nil {
 		return c
 	}
@@ -169,19 +173,25 @@ func (c *conn) Silent() (silent bool) {
 	return silent
 }
 
-// closeLater closes a socket that waits for a closed listener, unless the
-// agent finds it another worker in time. It needs no lock.
+// closeLater closes a socket that waits for a closed listener, unless it has something that
+// another worker could take up. That is kept for as long as the process lasts. It needs no lock.
 func (s *socket) closeLater() {
-	time.AfterFunc(s.listener.config.Linger, func() {
+	l := s.listener
+	time.AfterFunc(l.config.Linger, func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		if !s.waiting() || s.listener.attended.Load() {
+		if !s.waiting() || l.attendants.Load() > 0 {
 			return
 		}
-		if queued, _ := unix.IoctlGetInt(s.fd, unix.SIOCINQ); queued+len(s.unread) > 0 && s.undelivered() == 0 {
+		queued, _ := unix.IoctlGetInt(s.fd, unix.SIOCINQ)
+		unread := queued+len(s.unread) > 0
+		if (unread || s.resumed || len(s.state) > 0) && l.everLinked.Load() && !l.stationary.Load() {
+			return
+		}
+		if unread && s.undelivered() == 0 {
 			s.broken = unix.ECONNABORTED // a FIN would let the client think that its input was read
 		}
-		s.listener.dequeue(s)
+		l.dequeue(s)
 		s.close()
 	})
 }

@@ -78,9 +78,10 @@ func TestClosePassesOnAClientThatWasNeverAccepted(t *testing.T) {
 }
 
 func TestInputThatNobodyCanAcceptGetsAReset(t *testing.T) {
-	f := relaytest.New(t)
-	ln := f.ListenWith(relay.ListenConfig{Linger: 100 * time.Millisecond})
-	client := pile{}.greet(t, f.Dial(ln))
+	config := alone(t) // with an agent, it would wait for another worker
+	config.Linger = 100 * time.Millisecond
+	ln := listen(t, config, "127.0.0.1:0")
+	client := pile{}.greet(t, dial(t, ln.Addr().String()).(*net.TCPConn))
 	client.say(t, "unread")
 	check(t, ln.Close())
 	wantError(t, readError(client), unix.ECONNRESET)

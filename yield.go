@@ -87,7 +87,7 @@ func (s *socket) lend() bool {
 
 // makeLoan returns a descriptor for the agent, or why the socket cannot travel.
 func (s *socket) makeLoan() (int, error) {
-	if s.broken != nil {
+	if s.broken != nil && !s.stranded() {
 		return 0, fmt.Errorf("the connection has failed: %w", s.broken)
 	}
 	if limit := s.listener.config.MaxState; len(s.state) > limit {

@@ -14,4 +14,4 @@ resets the client if the process ends. That stays so during a move, when a worke
 **Cost.** A drain waits for a closed listener's connections to end. Three system calls each time that a backlog forms. A worker of 0.1.0 takes the zero for the application's: see the upgrading guide.
 
 **Review.** A second engineer found that `Retire` after `Close` moved nothing, as it did before this fix. It does again under `Serve` and `ServeParked`, which can take back a move that fails
-(`TestRetireAfterCloseMovesWhatServeCanTakeBack`). What is left is [L7b](L7b-L8b-no-loop-to-return-to.md).
+(`TestRetireAfterCloseMovesWhatServeCanTakeBack`). Other servers followed in [L7b](L7b-L8b-no-loop-to-return-to.md).

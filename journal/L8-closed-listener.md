@@ -24,7 +24,7 @@ another worker as a new one that has a state. `Close` waits a second for the age
 | a request that came back during `Shutdown`. This was new: `net/http` read it and dropped it | `relayhttp` leaves it to another worker |
 
 `Close` also did not wait for an agent that it was still connecting to. An unfinished handshake now delays the failure of `Accept` by up to 5 s.
-What is left is [L8b](L7b-L8b-no-loop-to-return-to.md).
+What was left is in [L8b](L7b-L8b-no-loop-to-return-to.md).
 
 **Second review.** `Shutdown` or `Close` was timed with no agent, a deaf one, one worker and two, with and without TLS. It took under 0.5 s with no clients,
 about 1 s at most under load, and 5 to 6 s beside a stalled client, as net/http does by itself. No goroutine was left.

@@ -10,4 +10,4 @@ That was not enough: in a drain, follow-ups took the socket first at every retry
 
 **Test.** `TestAClosedListenerPassesOnAClientThatWasResetUnaccepted`.
 
-**Cost.** A drain of a retiring worker finds out only at the dump that such a socket has ended. With no other worker on the host, its input is still lost after `Linger`.
+**Cost.** A drain of a retiring worker finds out only at the dump that such a socket has ended. With no other worker on the host, it waits for one.

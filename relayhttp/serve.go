@@ -27,21 +27,30 @@ func WithGoAway() Option { return Option{func(l *listener) { l.goAway = true }} 
 // To restart without dropping clients, call ln.Retire: Shutdown closes idle connections.
 func Serve(server *http.Server, ln relay.Listener, options ...Option) error {
 	prepare(server)
-	l := &listener{Listener: ln, server: server}
-	for _, option := range options {
-		option.apply(l)
-	}
 	ln.CheckState(func(state []byte) error {
 		_, _, err := parseState(state)
 		return err
 	})
+	err := serve(server, ln, options)
+	if !errors.Is(err, net.ErrClosed) {
+		return err
+	}
+	// The listener has ended, but the server has not, and a move may yet fail.
+	if _, ok := ln.(interface{ AcceptLate() relay.Conn }); ok {
+		go func() { _ = serve(server, newLateListener(ln), options) }()
+	}
+	return http.ErrServerClosed
+}
+
+func serve(server *http.Server, ln relay.Listener, options []Option) error {
+	l := &listener{Listener: ln, server: server}
+	for _, option := range options {
+		option.apply(l)
+	}
 	ctx, stop := context.WithCancel(context.Background())
 	defer stop()
 	go l.endHTTP2(ctx)
-	if err := server.Serve(l); !errors.Is(err, net.ErrClosed) {
-		return err
-	}
-	return http.ErrServerClosed
+	return server.Serve(l)
 }
 
 // Draining returns a channel that is closed when a drain is waiting for r's connection,

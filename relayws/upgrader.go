@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tidewater/relay"
+	"github.com/tidewater/relay/internal/layer"
 )
 
 // An Upgrader makes WebSockets inside the handlers of a server that relayhttp serves.
@@ -129,6 +130,17 @@ func (l *sharedListener) AcceptConn() (relay.Conn, error) {
 		c, err := l.Listener.AcceptConn()
 		if err != nil || !format.Names(c.State()) {
 			return c, err
+		}
+		go l.upgrader.resume(c)
+	}
+}
+
+// AcceptLate passes on that of package relay.
+func (l *sharedListener) AcceptLate() relay.Conn {
+	for {
+		c := layer.AcceptLate(l.Listener)
+		if c == nil || !format.Names(c.State()) {
+			return c
 		}
 		go l.upgrader.resume(c)
 	}

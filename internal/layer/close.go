@@ -69,11 +69,18 @@ func GiveBack(conn relay.Conn) bool {
 	return conn.Handoff(conn.State()) == nil
 }
 
+// AcceptLate waits for a connection that comes back after ln's Accept has failed. It returns nil if no more can.
+func AcceptLate(ln relay.Listener) relay.Conn {
+	if late, ok := ln.(interface{ AcceptLate() relay.Conn }); ok {
+		return late.AcceptLate()
+	}
+	return nil
+}
+
 // AcceptLate passes on that of package relay.
 func (l *listener) AcceptLate() (conn relay.Conn) {
-	late, ok := l.Listener.(interface{ AcceptLate() relay.Conn })
-	for ok && conn == nil {
-		switch inner := late.AcceptLate(); {
+	for conn == nil {
+		switch inner := AcceptLate(l.Listener); {
 		case inner == nil:
 			return nil
 		case hasState(inner):

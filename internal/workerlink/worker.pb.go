@@ -1330,7 +1330,8 @@ type Cargo struct {
 	// While there is unflushed, SO_LINGER may be zero, so that an exit resets the
 	// client. This is the application's own setting, in seconds, if it has one.
 	Linger        *int32 `protobuf:"varint,9,opt,name=linger,proto3,oneof" json:"linger,omitempty"`
-	Ahead         bool   `protobuf:"varint,10,opt,name=ahead,proto3" json:"ahead,omitempty"` // nobody was reading during those writes, so a later read would have waited for them
+	Ahead         bool   `protobuf:"varint,10,opt,name=ahead,proto3" json:"ahead,omitempty"`     // nobody was reading during those writes, so a later read would have waited for them
+	Failure       uint32 `protobuf:"varint,11,opt,name=failure,proto3" json:"failure,omitempty"` // the errno that has ended the connection, which the kernel reports only once
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1435,6 +1436,13 @@ func (x *Cargo) GetAhead() bool {
 	return false
 }
 
+func (x *Cargo) GetFailure() uint32 {
+	if x != nil {
+		return x.Failure
+	}
+	return 0
+}
+
 var File_worker_proto protoreflect.FileDescriptor
 
 const file_worker_proto_rawDesc = "" +
@@ -1518,7 +1526,7 @@ const file_worker_proto_rawDesc = "" +
 	"\x06socket\x18\x02 \x01(\x04R\x06socket\"\n" +
 	"\n" +
 	"\bDraining\"\b\n" +
-	"\x06Retire\"\xa0\x02\n" +
+	"\x06Retire\"\xba\x02\n" +
 	"\x05Cargo\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\fR\x05state\x12\x16\n" +
 	"\x06unread\x18\x02 \x01(\fR\x06unread\x12\x1c\n" +
@@ -1530,7 +1538,8 @@ const file_worker_proto_rawDesc = "" +
 	"\bpatience\x18\b \x01(\x03R\bpatience\x12\x1b\n" +
 	"\x06linger\x18\t \x01(\x05H\x00R\x06linger\x88\x01\x01\x12\x14\n" +
 	"\x05ahead\x18\n" +
-	" \x01(\bR\x05aheadB\t\n" +
+	" \x01(\bR\x05ahead\x12\x18\n" +
+	"\afailure\x18\v \x01(\rR\afailureB\t\n" +
 	"\a_lingerB0Z.github.com/tidewater/relay/internal/workerlinkb\x06proto3"
 
 var (
