@@ -11,9 +11,14 @@
 
 **Cost.** A request may take two timeouts. If the backend is replaced by one that ignores `Expect`, messages wait for one timeout, and then until it has answered an `OPEN`.
 
-**Still open.** A proxy's very first messages are sent after 200 ms, since that is how it learns whether the backend ever says to continue. A client that moves in
-now brings that knowledge, so this is left to a proxy that has only had new clients. `TestAProxysFirstMessageIsSentAgainIfItIsDroppedUnread` is expected to fail.
-Asking with `OPEN`, which may be lost, would close it; but `TestABackendThatDoesNotContinueIsAskedOnce` wants the one question to come with a message.
+**The first question.** A proxy learnt whether its backend ever says to continue by sending its first messages after 200 ms, and did so again after a hang. Those could still be lost.
+It now asks with `OPEN`, whose loss only refuses a client that has said nothing. A client that moves in brings what its last proxy knew. If that was of 0.1.0, the question
+is a `PONG` event, and the message waits for the answer. A proxy that is told that the backend ignores `Expect` still asks once itself, or no rolling restart would end that belief.
+Tests: `TestAProxysFirstMessageIsSentAgainIfItIsDroppedUnread`, `TestAMessageIsNotSentUnaskedToABackendThatHasHung`, `TestAProxyThatKnowsNothingAsksWithAHeartbeat`.
+`TestABackendThatDoesNotContinueIsAskedOnce` now expects its one question with `OPEN`, and also checks a move. It costs a backend that ignores `Expect` 200 ms on each proxy's first `OPEN`s.
+
+**A backend that ignores `Expect` (X26).** No fix is possible. One that is stopped with the request in its accept queue, and one that reads it, acts and dies with `SO_LINGER` at zero,
+both acknowledge every byte and then reset. To send again would repeat a message in the second case, and GRIP gives the backend no number by which to tell. So the client is closed with 1011, and knows.
 
 **Review.** A message that had been withdrawn from a stuck backend, and then moved, was sent unasked by its new proxy and lost: the move no longer said that the backend
 continues. It does now (`TestAMessageThatHasWaitedInVainIsNotSentUnaskedAfterAMove`). A 103, a 504 and half a status line cost nothing.

@@ -48,7 +48,7 @@ func (p *Proxy) callInTurn(s *socketState, events []byte) (_ answer, err error) 
 	request.Host, request.Header = s.Host, s.header()
 	request.Header.Set("Grip-Sig", p.signature())
 	began := time.Now()
-	response, err := p.send(ctx, request, events, !bytes.Equal(events, opening)) // a client that is refused has lost nothing
+	response, err := p.send(ctx, request, events)
 	if err != nil {
 		return answer{}, err
 	}

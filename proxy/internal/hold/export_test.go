@@ -9,3 +9,6 @@ func Waiting() float64 {
 	families, _ := registry.Gather()
 	return families[0].GetMetric()[0].GetGauge().GetValue()
 }
+
+func (p *Proxy) Forget()         { p.continuing.Store(mayContinue) }
+func (p *Proxy) SupposeSilence() { p.continuing.Store(silent) }

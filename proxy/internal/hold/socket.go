@@ -31,9 +31,8 @@ type socket struct {
 
 func (s *socket) serve(p *Proxy, c relay.Conn, saved state) {
 	defer s.start(p, c, grip.WebSocketFormat, saved, s.writeMessages)()
-	if p.sockets.Store(s, nil); saved.Continues {
-		p.continuing.CompareAndSwap(mayContinue, continues)
-	}
+	p.sockets.Store(s, nil)
+	p.learnFrom(saved)
 	s.obeyLocked()
 }
 
@@ -129,6 +128,10 @@ func (s *socket) awaitTurn() (release func(), err error) {
 func (s *socket) exchange() bool {
 	var a answer
 	var before sighting
+	sent, kept := s.Unsent, []byte(nil)
+	if len(sent) > 0 && s.proxy.continuing.Load() == mayContinue { // it has come from a proxy of an earlier release
+		sent, kept = heartbeat, sent
+	}
 	release, err := s.awaitTurn()
 	defer release()
 	defer s.obey() // which ends any hold
@@ -137,8 +140,14 @@ func (s *socket) exchange() bool {
 			before = s.proxy.look()
 			s.holdAfter(before.head.After, after(maxHold))
 		}
-		a, err = s.proxy.callInTurn(&s.socketState, s.Unsent)
+		a, err = s.proxy.callInTurn(&s.socketState, sent)
 		s.holdAfter(0, moment{})
+	}
+	if kept != nil && err == nil && a.status != http.StatusOK {
+		if err = errors.New(http.StatusText(a.status)); !isAway(a.status) { // it has read the question, and dislikes it
+			s.proxy.continuing.CompareAndSwap(mayContinue, saidToIgnore)
+			return true
+		}
 	}
 	switch {
 	case isPause(err):
@@ -146,13 +155,13 @@ func (s *socket) exchange() bool {
 	case err != nil && len(s.Unsent) == 0: // only the backend's keep-alive is lost
 		s.postponeCall()
 		return true
-	case errors.Is(err, errUnreachable):
+	case errors.Is(err, errUnreachable), err != nil && kept != nil:
 		if s.outageIsOver() && !s.Ended && s.closing() == nil {
 			s.fail(err) // but its messages are kept, since it saw them acknowledged
 		}
 		return false
 	}
-	s.Unsent, s.GiveUpAt = nil, moment{}
+	s.Unsent, s.GiveUpAt = kept, moment{}
 	if err != nil || a.status != http.StatusOK { // it may not have these messages, so later ones would follow a gap
 		s.Ended, s.Farewell = true, &disconnect
 	}
@@ -210,8 +219,8 @@ func (s *socket) writeMessages(messages []grip.Message) (err error) {
 
 func (s *socket) Save() ([]byte, error) {
 	saved := s.stop()
-	known := s.proxy.continuing.Load()
-	saved.Socket, saved.Plan, saved.Continues = s.socketState, s.save(), known == continues || known == silent
+	saved.Socket, saved.Plan = s.socketState, s.save()
+	s.proxy.teach(&saved)
 	s.proxy.sockets.Delete(s)
 	return saved.marshal()
 }

@@ -25,6 +25,7 @@ type state struct {
 	Chunked   bool        `json:",omitempty"` // of a stream
 	Socket    socketState `json:",omitzero"`
 	Continues bool        `json:",omitempty"` // its last proxy had learnt that of the backend; see unsent.go
+	Ignores   bool        `json:",omitempty"` // or the opposite
 	Plan      savedPlan   `json:",omitzero"`
 }
 

@@ -10,13 +10,17 @@ import (
 	"net/http/httptrace"
 	"sync/atomic"
 	"time"
+
+	"github.com/tidewater/relay/proxy/internal/grip"
 )
 
 // A backend that stops, however gracefully, drops the requests that it has not begun, and nothing tells
 // those from ones that it has acted on. So events wait for its "100 Continue", and until then can be sent again.
 // If that does not come in time they are withdrawn, never sent unasked.
+//
+// Some backends never say it. The only way to find out is to send a body unasked, so that is done with one that may be lost.
 
-// probeTimeout is how long they wait for a backend that has yet to say it once.
+// probeTimeout is how long such a body waits.
 const probeTimeout = 200 * time.Millisecond
 
 // What a proxy has learnt of its backend.
@@ -24,11 +28,33 @@ const (
 	mayContinue = iota
 	continues
 	neverContinues
-	silent // it used to, and has let a request wait in vain. It is stuck, or has been replaced by one that does not
+	silent       // it used to, and has let a request wait in vain. It is stuck, or has been replaced by one that does not
+	saidToIgnore // by another proxy. This one still asks for itself, or no restart would ever end that belief
 )
 
-// send returns errUnreachable if the backend has certainly not seen the events. With ask, it waits to be told to send them.
-func (p *Proxy) send(ctx context.Context, request *http.Request, events []byte, ask bool) (*http.Response, error) {
+// heartbeat is what a client may say at any time, and needs no answer. It is the question when there has been no OPEN.
+var heartbeat = grip.Event{Type: "PONG"}.Append(nil)
+
+func mayBeLost(events []byte) bool {
+	return bytes.Equal(events, opening) || bytes.Equal(events, heartbeat)
+}
+
+// learnFrom takes what a connection's last proxy knew, if this one knows nothing.
+func (p *Proxy) learnFrom(saved state) {
+	if saved.Continues {
+		p.continuing.CompareAndSwap(mayContinue, continues)
+	} else if saved.Ignores {
+		p.continuing.CompareAndSwap(mayContinue, saidToIgnore)
+	}
+}
+
+func (p *Proxy) teach(saved *state) {
+	known := p.continuing.Load()
+	saved.Continues, saved.Ignores = known == continues || known == silent, known == neverContinues || known == saidToIgnore
+}
+
+// send returns errUnreachable if the backend has certainly not seen the events.
+func (p *Proxy) send(ctx context.Context, request *http.Request, events []byte) (*http.Response, error) {
 	body := &withdrawable{events: bytes.NewReader(events)}
 	if len(events) > 0 {
 		request.Body, request.ContentLength = body, int64(len(events))
@@ -36,14 +62,17 @@ func (p *Proxy) send(ctx context.Context, request *http.Request, events []byte, 
 	}
 	var told atomic.Bool
 	transport, known := p.events, p.continuing.Load()
-	if ask = ask && len(events) > 0 && known != neverContinues; ask {
-		request.Header.Set("Expect", "100-continue")
-		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got100Continue: func() { told.Store(true) }})
-		if known == mayContinue {
+	probe := known == mayContinue || mayBeLost(events) && (known == silent || known == saidToIgnore)
+	wait := !mayBeLost(events) && (known == continues || known == silent)
+	ask := len(events) > 0 && (probe || wait)
+	asking := request.WithContext(ctx)
+	if ask {
+		asking = request.Clone(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got100Continue: func() { told.Store(true) }}))
+		if asking.Header.Set("Expect", "100-continue"); probe {
 			transport = p.requests // which waits only for probeTimeout
 		}
 	}
-	response, err := transport.RoundTrip(request.WithContext(ctx))
+	response, err := transport.RoundTrip(asking)
 	switch {
 	case err != nil && body.withdraw():
 		if ask && ctx.Err() != nil {
@@ -54,15 +83,15 @@ func (p *Proxy) send(ctx context.Context, request *http.Request, events []byte, 
 		return nil, classify(err)
 	case told.Load():
 		p.continuing.CompareAndSwap(known, continues)
-	case !ask && known == silent:
-		p.continuing.CompareAndSwap(silent, mayContinue) // so it is not stuck
-	case ask && isAway(response.StatusCode) && (body.withdraw() || known != mayContinue):
+	case !ask:
+	case isAway(response.StatusCode) && !mayBeLost(events) && (body.withdraw() || wait):
 		return nil, errUnreachable.because(errors.Join(errors.New(response.Status), response.Body.Close()))
-	case ask && response.StatusCode == http.StatusOK:
+	case response.StatusCode == http.StatusOK:
 		p.stopAsking()
-	case ask && response.StatusCode == http.StatusExpectationFailed:
+	case response.StatusCode == http.StatusExpectationFailed:
 		p.stopAsking()
-		return nil, errUnreachable.because(errors.Join(errors.New(response.Status), response.Body.Close()))
+		response.Body.Close()
+		return p.send(ctx, request, events)
 	}
 	return response, nil
 }

@@ -3,11 +3,11 @@ package hold_test
 import (
 	"io"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/proxy/internal/hold"
 )
 
@@ -38,13 +38,15 @@ func TestARequestThatTheBackendDropsUnreadIsSentAgain(t *testing.T) {
 }
 
 func TestABackendThatDoesNotContinueIsAskedOnce(t *testing.T) {
-	for name, answer := range map[string]func(http.ResponseWriter){
-		"it refuses": func(out http.ResponseWriter) { out.WriteHeader(http.StatusExpectationFailed) },
-		"it says nothing": func(out http.ResponseWriter) {
+	for name, answer := range map[string]func(*world, http.ResponseWriter){
+		"it refuses": func(_ *world, out http.ResponseWriter) { out.WriteHeader(http.StatusExpectationFailed) },
+		"it says nothing": func(w *world, out http.ResponseWriter) {
 			conn, in, _ := http.NewResponseController(out).Hijack()
 			defer conn.Close()
-			_, _ = io.CopyN(io.Discard, in, int64(len(event("TEXT", "first"))))
-			_, _ = io.WriteString(conn, "HTTP/1.0 200 OK\r\n\r\n"+event("TEXT", "m:first"))
+			body := make([]byte, len("OPEN\r\n"))
+			_, _ = io.ReadFull(in, body)
+			w.heard <- strings.TrimSpace(string(body)) + "  "
+			_, _ = io.WriteString(conn, "HTTP/1.0 200 OK\r\nSec-WebSocket-Extensions: grip\r\n\r\nOPEN\r\n")
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -55,7 +57,7 @@ func TestABackendThatDoesNotContinueIsAskedOnce(t *testing.T) {
 					return false
 				}
 				asked.Add(1)
-				answer(out)
+				answer(w, out)
 				return true
 			})
 			c := w.dial("")
@@ -63,7 +65,16 @@ func TestABackendThatDoesNotContinueIsAskedOnce(t *testing.T) {
 				c.send(text)
 				w.equal(c.read(), text)
 			}
+			w.move()
+			c.send("third")
+			w.equal(c.read(), "third")
 			w.equal(asked.Load(), int32(1))
+
+			for len(w.heard) > 0 {
+				<-w.heard
+			}
+			w.dial("") // the backend may have been mended since, so this proxy asks once too
+			w.equal(asked.Load(), int32(2))
 		})
 	}
 }
@@ -122,13 +133,12 @@ func TestAProxyLearnsFromAClientThatMovesInThatTheBackendContinues(t *testing.T)
 
 func TestAProxysFirstMessageIsSentAgainIfItIsDroppedUnread(t *testing.T) {
 	t.Parallel()
-	bug := testkit.KnownBug(t, "L12")
 	w := newWorld(t, hold.Config{})
 	c := w.dial("")
 	w.dropLate(10 * time.Second)
 	c.send("first")
 	if _, _, err := c.ws.Read(w.ctx); err != nil {
-		bug.Errorf("the message was sent unasked, and lost: %v", err)
+		t.Errorf("the message was sent unasked, and lost: %v", err)
 	}
 }
 
@@ -170,4 +180,27 @@ func TestAMessageThatHasWaitedInVainIsNotSentUnaskedAfterAMove(t *testing.T) {
 	w.first.Store(nil)
 	w.equal(c.read(), "second")
 	w.equal(sentUnasked.Load(), int32(0))
+}
+
+// That is the state of a proxy whose only clients have come from one of an earlier release.
+func TestAProxyThatKnowsNothingAsksWithAHeartbeat(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, hold.Config{})
+	c := w.dial("")
+	w.proxies[0].Forget()
+	w.dropLate(10 * time.Second)
+	c.send("first")
+	w.equal(c.read(), "first")
+	w.expectHeard("PONG  ada")
+	w.expectHeard("TEXT first ada")
+}
+
+func TestAMessageIsNotSentUnaskedToABackendThatHasHung(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, hold.Config{Timeout: patience})
+	w.dial("").echo("first")
+	w.proxies[0].SupposeSilence()
+	c := w.dial("")
+	w.dropLate(2 * time.Second)
+	c.echo("second")
 }

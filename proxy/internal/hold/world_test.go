@@ -36,6 +36,7 @@ type world struct {
 	fleet       *relaytest.Fleet
 	config      hold.Config
 	here, there relay.Listener
+	proxies     []*hold.Proxy
 	backend     *http.Server
 	publisher   http.Handler
 	heard       chan string                                                   // "TYPE content user" for each event
@@ -76,6 +77,7 @@ func (w *world) newLog() *backbone.Client {
 func (w *world) newProxy(log *backbone.Client) relay.Listener {
 	proxy, err := hold.New(w.ctx, log, w.config)
 	w.check(err)
+	w.proxies = append(w.proxies, proxy)
 	ln := w.fleet.Listen()
 	go func() { _ = proxy.Serve(ln) }()
 	return ln
