@@ -11,7 +11,8 @@ func (h *Hub) Latest() Position {
 	return Position{After: h.latest, Mark: h.mark}
 }
 
-// AddAt is Add, from a position in the past. No later message may have been taken, on any topic.
+// AddAt is Add, from a position in the past. If later messages of other topics have been taken, this one's
+// first come after them. None is skipped or repeated.
 func (s *Subscriber) AddAt(p Position) {
 	s.hub.mu.Lock()
 	defer s.hub.mu.Unlock()

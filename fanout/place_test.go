@@ -71,3 +71,64 @@ func TestTopicsBeginAndEndAtTheirPlaces(t *testing.T) {
 		takeAll(s.head())
 	})
 }
+
+// A topic may begin before messages of others that have been taken.
+func TestATopicThatBeginsLateSkipsAndRepeatsNothing(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var s stream
+		anyWorker := rapid.SampledFrom([]*worker{newWorker(&s, 0), newWorker(&s, 0)})
+		anyTopic := rapid.SampledFrom([]string{"a", "b", "c", "d"})
+		r, reached := anyWorker.Draw(t, "first").join(), map[string]uint64{}
+		next := func(topic string) uint64 {
+			for _, m := range s.messages[reached[topic]:] {
+				if m.Topic == topic {
+					return m.Seq
+				}
+			}
+			return 0
+		}
+		takeOne := func(*rapid.T) {
+			if _, seq := r.TakeThrough(nil, 1, unknown); seq > 0 {
+				topic := s.messages[seq-1].Topic
+				if want := next(topic); seq != want {
+					t.Fatalf("took message %d of %s, want %d", seq, topic, want)
+				}
+				reached[topic] = seq
+			}
+		}
+		t.Repeat(map[string]func(*rapid.T){
+			"publish": func(t *rapid.T) {
+				for range rapid.IntRange(1, 10).Draw(t, "count") {
+					s.publish(anyTopic.Draw(t, "topic"), rapid.SampledFrom([]int{1, 1, keptBytes / 2}).Draw(t, "size"))
+				}
+			},
+			"sync": func(t *rapid.T) { anyWorker.Draw(t, "worker").sync() },
+			"subscribe": func(t *rapid.T) {
+				topic, place := anyTopic.Draw(t, "topic"), rapid.Uint64Range(0, s.head()).Draw(t, "place")
+				r.on.sync()
+				r.AddAt(Position{Topic: topic, After: place})
+				if _, on := reached[topic]; !on {
+					reached[topic] = place
+				}
+			},
+			"take": func(t *rapid.T) {
+				for range rapid.IntRange(1, 10).Draw(t, "count") {
+					takeOne(t)
+				}
+			},
+			"restart": func(t *rapid.T) {
+				anyWorker.Draw(t, "worker").useRouter(rapid.Uint64Range(0, s.head()).Draw(t, "start"))
+			},
+			"move": func(t *rapid.T) { r = anyWorker.Draw(t, "worker").join(r.Leave()...) },
+		})
+		for r.on.sync(); r.Owed(s.head()); r.on.sync() {
+			takeOne(t)
+			runtime.Gosched() // for the archive
+		}
+		for topic := range reached {
+			if seq := next(topic); seq != 0 {
+				t.Fatalf("message %d was skipped", seq)
+			}
+		}
+	})
+}

@@ -20,5 +20,11 @@ so those are held during a request, for at most 1 s or 1 MiB.
 Unsubscribing and closing now need the log, and end in 1011 without it.
 
 **Review.** A client that changed rooms, by `unsubscribe` and then `subscribe`, silently missed the new room's first messages: the old room's last had overtaken them.
-Those channels now begin before the wait (`TestAClientThatChangesChannelsMissesNothingOfEither`). If a message of the backend's comes between the two, no order keeps
-every rule, and they are still skipped, as they are after a hold of 1 s. That is L6b (`TestAMessageBetweenLeavingAndJoiningCostsNoPublication`).
+Those channels now begin before the wait (`TestAClientThatChangesChannelsMissesNothingOfEither`).
+
+**L6b.** They were still skipped if a message of the backend's came between the two, or after a hold of 1 s: a channel began after the last message that the client had been sent,
+to keep the log's order across channels. It now begins at its request whatever has been sent. Only a channel that the same answer has ended begins where that ended, or it would repeat.
+Tests: `TestAMessageBetweenLeavingAndJoiningCostsNoPublication`, `TestASlowAnswersChannelMissesNothing`, and against repeats, `TestAChannelThatIsLeftAndJoinedAgainRepeatsNothing` and `TestATopicThatBeginsLateSkipsAndRepeatsNothing`.
+
+The cost is that in those two cases a new channel's first messages follow later ones of other channels. No order keeps every rule there. To send them before the backend's
+message would put updates before their snapshot. To hold for the whole answer would stall every channel for up to 15 s. To close the client would do so whenever a busy backend is slow.

@@ -37,6 +37,7 @@ type plan struct {
 type places struct {
 	From    fanout.Position `json:",omitzero"`  // where subscriptions begin
 	Through uint64          `json:",omitempty"` // an order that ends something follows this one
+	Left    []string        `json:",omitempty"` // channels that the answer has ended there, and may begin again
 }
 
 // A savedPlan travels with a client that is too far behind to have reached one of the orders.
@@ -154,7 +155,7 @@ func (s *socket) obeyLocked() (behind bool) {
 }
 
 // subscribeAhead begins the channels that come before the answer's next message. What the client
-// is about to be given would otherwise overtake their first messages, and those would be skipped.
+// is about to be given would otherwise overtake their first messages.
 func (s *socket) subscribeAhead() {
 	for _, o := range s.orders {
 		if o.message.Kind != 0 || s.topics.Len() >= maxChannels {
@@ -169,9 +170,16 @@ func (s *socket) carryOut(o order) {
 	var err error
 	switch c := o.control; c.Type {
 	case "subscribe":
-		err = s.subscribe(c.Channel, s.From)
+		from := s.From
+		if slices.Contains(s.Left, c.Channel) {
+			from.After = max(from.After, s.Through)
+		}
+		err = s.subscribe(c.Channel, from)
 	case "unsubscribe":
-		s.topics.Drop(grip.Topic(s.format, c.Channel))
+		if topic := grip.Topic(s.format, c.Channel); slices.Contains(s.topics.Topics(), topic) {
+			s.topics.Drop(topic)
+			s.Left = append(s.Left, c.Channel)
+		}
 	case "set-meta":
 		err = s.setMeta(c.Name, c.Value)
 	case "keep-alive":

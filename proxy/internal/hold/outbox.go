@@ -19,7 +19,7 @@ const (
 	maxChannels = 256
 
 	// While the backend has a client's request, what is published for it is held back, since the answer may add a channel
-	// whose messages come in between. After maxHold, or maxHeld bytes, it is sent, and such a channel begins after it.
+	// whose messages come in between. After maxHold, or maxHeld bytes, it is sent, and such a channel's first messages follow it.
 	maxHold   = time.Second
 	maxHeld   = fanout.MaxBacklog / 4
 	heldDelay = 10 * time.Millisecond // between looks at how much is held
@@ -100,14 +100,15 @@ func (o *outbox) deliver() {
 	}
 }
 
-// holdAfter stops deliveries at a message, until the time given or the next obey.
-func (o *outbox) holdAfter(seq uint64, until moment) {
+// holdAfter stops deliveries at a message, until the time given or the next obey. It returns the latest that the client has been sent.
+func (o *outbox) holdAfter(seq uint64, until moment) (given uint64) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.gate = (gate{through: seq, opensAt: until}); o.topics.Len() == 0 {
 		o.Given = 0 // it may be of a log that has gone
 	}
 	o.flush()
+	return o.Given
 }
 
 // limitHold opens the gate if too much is waiting at it, or has waited too long.
@@ -207,12 +208,12 @@ func (o *outbox) closing() *grip.Message {
 	return o.Closing
 }
 
-// subscribe begins a channel at from, or after the client's last message if that is later: the log's order holds across channels.
+// subscribe begins a channel at from, even if the client has been sent later messages of its others.
 func (o *outbox) subscribe(channel string, from fanout.Position) error {
 	if o.Closing != nil {
 		return nil
 	}
-	from.Topic, from.After = grip.Topic(o.format, channel), max(from.After, o.Given)
+	from.Topic = grip.Topic(o.format, channel)
 	if o.topics.AddAt(from); o.topics.Len() > maxChannels {
 		return errMalformed.because(fmt.Errorf("a connection may have %d channels", maxChannels))
 	}

@@ -11,7 +11,6 @@ import (
 
 	"github.com/tidewater/relay/fanout/backbone"
 	"github.com/tidewater/relay/fanout/backbone/backbonetest"
-	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/proxy/internal/hold"
 	"github.com/tidewater/relay/proxy/internal/publish"
 )
@@ -148,15 +147,31 @@ func TestAClientThatChangesChannelsMissesNothingOfEither(t *testing.T) {
 // The new channel's first message is older than one that the client must be given before it is told that it has left the old.
 func TestAMessageBetweenLeavingAndJoiningCostsNoPublication(t *testing.T) {
 	t.Parallel()
-	bug := testkit.KnownBug(t, "L6b")
-	c := newWorld(t, hold.Config{Timeout: patience}).
-		switchChannels(command("unsubscribe", "hall") + event("TEXT", "m:done") + command("subscribe", "lobby"))
-	for got := ""; got != "joined"; {
-		if got = c.read(); got == "next" {
-			bug.Errorf("the new channel's first message was skipped")
-			return
-		}
-	}
+	newWorld(t, hold.Config{Timeout: patience}).
+		switchChannels(command("unsubscribe", "hall")+event("TEXT", "m:done")+command("subscribe", "lobby")).
+		expect("left", "done", "joined", "next")
+}
+
+func TestAChannelThatIsLeftAndJoinedAgainRepeatsNothing(t *testing.T) {
+	t.Parallel()
+	newWorld(t, hold.Config{Timeout: patience}).
+		switchChannels(command("subscribe", "lobby")+command("unsubscribe", "lobby")+event("TEXT", "m:done")+command("subscribe", "lobby")).
+		expect("joined", "left", "done", "next")
+}
+
+// The answer comes only once the client has been sent a later message of its old channel.
+func TestASlowAnswersChannelMissesNothing(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, hold.Config{Timeout: 2 * patience})
+	c := w.dial("")
+	w.during(func() { w.publish("lobby", "joined"); w.publish("news", "goal"); <-w.gate })
+	c.send("say " + command("subscribe", "lobby"))
+	c.expect("goal")
+	close(w.gate)
+	<-w.heard
+	w.move()
+	w.publish("news", "next")
+	c.expect("joined", "next")
 }
 
 // switchChannels has the backend publish on both, and then answer. The old one begins in that answer too, so that maxHold plays no part.

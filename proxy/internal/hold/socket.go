@@ -128,6 +128,7 @@ func (s *socket) awaitTurn() (release func(), err error) {
 func (s *socket) exchange() bool {
 	var a answer
 	var before sighting
+	var given uint64
 	sent, kept := s.Unsent, []byte(nil)
 	if len(sent) > 0 && s.proxy.continuing.Load() == mayContinue { // it has come from a proxy of an earlier release
 		sent, kept = heartbeat, sent
@@ -138,7 +139,7 @@ func (s *socket) exchange() bool {
 	if err == nil {
 		if s.Controlled && s.closing() == nil {
 			before = s.proxy.look()
-			s.holdAfter(before.head.After, after(maxHold))
+			given = s.holdAfter(before.head.After, after(maxHold))
 		}
 		a, err = s.proxy.callInTurn(&s.socketState, sent)
 		s.holdAfter(0, moment{})
@@ -174,6 +175,7 @@ func (s *socket) exchange() bool {
 	}
 	if err == nil && s.closing() == nil {
 		err = s.place(s.proxy, before, s.subscribed())
+		s.From.After = max(s.From.After, given) // this hub may know less than the client's last, and a channel may be one that it had
 	}
 	if err != nil {
 		s.plan = plan{}
