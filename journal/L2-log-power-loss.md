@@ -28,3 +28,14 @@ disk, and `TestTheLogSyncsEachMessage` checks the setting everywhere.
 
 On a host whose `/run` is a real disk, which other programs were filling, three of the audit's labs stalled Tidewater's clients for 2 to 5 s at the same moment. We infer that this was the sync.
 It is a real cost: give the log a disk of its own. The lab, which has always assumed memory, now makes sure of it for the backbone.
+
+## A NATS of your own (L2b, once the exception X25)
+
+Without `sync_interval: always` it confirms first, so 200 does not mean that the message is on disk. We read NATS 2.15 for a way round that, and found none:
+
+- **To ask for a sync.** A stream's `persist_mode` can only weaken the server's setting, and no request or header of JetStream's asks for one.
+- **To see the setting, and refuse.** It is in the server's own configuration report, which needs the system account or the monitoring port. `INFO`, the account's report and the stream's do not have it.
+  To refuse every NATS that is not proved would stop all fleets that follow the guide, those that sync included.
+- **To wait out the interval.** That is two minutes by default, and is as hidden.
+
+What does hold is that the gap is not silent: `loss_test.go` cuts the tail off a stock NATS, and its subscribers are ended. `TestANATSThatDoesNotSyncIsRefused` is expected to fail.

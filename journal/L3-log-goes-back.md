@@ -9,8 +9,7 @@ second, and around each gap; if that fails, its router is replaced. A hub checks
 from one. A publisher checks its last receipt. Whoever finds a message gone changes the identity, which reaches those who never saw it. Changing it at
 each unclean start was rejected: that ends everybody for a crash that lost nothing, and cannot be done to another's NATS.
 
-Still open: a disk goes back to a snapshot, and nobody who is left saw a message that it lacks. Every process is then as it would be had nothing been
-published, so none can tell. `TestALossThatNobodyRemembersIsNoticed` shows it. And a subscriber that returns before the only witness does is ended
+The last section has what is still open. And a subscriber that returns before the only witness does is ended
 when that returns, not at the gap.
 
 **Tests.** `fanout/backbone/loss_test.go` crosses three losses with the embedded log and a stock NATS: `TestALossEndsSubscribersAndNewOnesAreServed`,
@@ -26,3 +25,20 @@ A snapshot is bit for bit the disk after a power loss at that moment: only endin
 
 A cluster's leader was cut off with nftables. After the next had confirmed two messages, it still said that they were lost, and gave the old head: a needless
 end, or an early place for an unsubscribe. An answer now counts only if its author has heard from a majority within 3 s (`TestALeaderThatHasBeenReplacedIsNotBelieved`).
+
+## A snapshot, with no witness
+
+**Second fix.** Somebody who has seen no lost message may still have seen a lost *start*. The embedded log keeps a list of its last 32, syncs it before NATS listens, and gives it
+to every caller as the server's name. A client that is shown a list without the start that it last saw changes the log's identity. `TestALossThatNobodyRemembersIsNoticed` now passes.
+The stream's metadata would not do for the list: writing it could undo a change of identity that a witness had just made. It costs two syncs at each start, and
+a snapshot from before a restart now ends the subscribers even if nothing was published since.
+
+**What is left, and why it cannot be fixed on one disk.** Take two histories, in each of which a subscriber's proxy hears nothing from the log after time T.
+
+1. The log loses power at T, and starts again later.
+2. Its disk is copied at T. It confirms a message to a publisher, which exits. The copy is put back, and the log starts again.
+
+The disk and every process that is left are the same in both, so they do the same, whatever marks, heartbeats or leases they keep. In the first we promise that nobody is closed
+(`TestPublicationsOutliveTheLogsPowerLosses`), and in the second the subscriber must be. Ending everybody at each *unclean* start would give up the first promise and still miss a log that is stopped, copied,
+started and put back while the proxy is cut off. Only a second disk tells them apart, which is what a NATS cluster with `--replicas 3` is.
+`TestALossSinceTheLogWasLastHeardIsNoticed` is expected to fail.

@@ -33,6 +33,7 @@ type Client struct {
 	ctx     context.Context
 	addr    string
 	options []nats.Option
+	started struct{ log, start uint64 } // the latest that it has seen; guarded by turn
 
 	mu           sync.Mutex
 	link         *link
@@ -191,6 +192,9 @@ func (c *Client) redial() {
 	}
 	if err == nil {
 		err = l.try(func() error { return c.testify(l) })
+	}
+	if err == nil {
+		err = l.try(func() error { return c.recognise(l) })
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -25,19 +25,25 @@ func (s *Server) isCopy() bool {
 
 // seal comes only once a copy has its new identity on disk. If it fails, the old seal stays, and says what it did.
 func (s *Server) seal() {
-	next := s.sealPath() + ".new"
+	if err := replaceFile(s.sealPath(), birth); err != nil {
+		slog.Warn("cannot seal the log", "err", err)
+	}
+}
+
+// replaceFile leaves the old file or the new, on disk. content is given the new one's temporary path.
+func replaceFile(path string, content func(path string) string) error {
+	next := path + ".new"
 	_ = os.Remove(next) // it may be left from a crash
 	f, err := os.OpenFile(next, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err == nil {
-		_, err = f.WriteString(birth(next))
+		_, err = f.WriteString(content(next))
 		err = errors.Join(err, f.Sync(), f.Close())
 	}
 	if err == nil {
-		err = os.Rename(next, s.sealPath())
+		err = os.Rename(next, path)
 	}
-	if err != nil {
-		slog.Warn("cannot seal the log", "err", err)
-	} else {
-		_ = syncFile(filepath.Dir(next)) // or a copy would be taken for a new one after a power loss
+	if err == nil {
+		_ = syncFile(filepath.Dir(path)) // not every system can
 	}
+	return err
 }

@@ -82,6 +82,7 @@ type instance struct {
 
 func (s *Server) start(ctx context.Context) (*instance, error) {
 	opts := &server.Options{
+		ServerName:    s.recordStart().String(),
 		Host:          s.addr.Addr().String(),
 		Port:          int(s.addr.Port()),
 		Authorization: s.token,

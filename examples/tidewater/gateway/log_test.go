@@ -33,21 +33,43 @@ func newWorldAround(t *testing.T, log *backbone.Server) *world {
 	return w
 }
 
-// Every process that is left is in just the state that it would be in if nothing had been published.
 // The backup stands for a snapshot of the whole disk, which does not break the log's seal.
 func TestALossThatNobodyRemembersIsNoticed(t *testing.T) {
 	t.Parallel()
+	line := goBackUnseen(t, func(log *backbone.Server, dir string, snapshot func()) *backbone.Server {
+		log.Close()
+		snapshot()
+		return startBackbone(t, log.Addr(), dir)
+	})
+	if line != "ERR messages lost" {
+		t.Errorf("got %q", line)
+	}
+}
+
+// Every process that is left is in just the state that it would be in if the log had lost power instead, and nothing had been published.
+func TestALossSinceTheLogWasLastHeardIsNoticed(t *testing.T) {
+	t.Parallel()
 	bug := testkit.KnownBug(t, "L3")
+	line := goBackUnseen(t, func(log *backbone.Server, _ string, snapshot func()) *backbone.Server {
+		snapshot()
+		return log
+	})
+	if line != "ERR messages lost" {
+		bug.Errorf("got %q", line)
+	}
+}
+
+// goBackUnseen returns the next line of a subscriber that was cut off while the log took a message, and then went back to a snapshot.
+func goBackUnseen(t *testing.T, take func(log *backbone.Server, dir string, snapshot func()) *backbone.Server) string {
 	dir, backup := t.TempDir(), filepath.Join(t.TempDir(), "log")
-	log := startBackbone(t, netip.AddrPortFrom(backbonetest.Host(), 0), dir)
-	log.Close()
-	if err := os.CopyFS(backup, os.DirFS(dir)); err != nil {
-		t.Fatal(err)
-	}
-	if err := os.Remove(filepath.Join(backup, "jetstream", "$G", "streams", "fanout", "seal")); err != nil {
-		t.Fatal(err)
-	}
-	log = startBackbone(t, log.Addr(), dir)
+	log := take(startBackbone(t, netip.AddrPortFrom(backbonetest.Host(), 0), dir), dir, func() {
+		if err := os.CopyFS(backup, os.DirFS(dir)); err != nil {
+			t.Fatal(err)
+		}
+		if err := os.Remove(filepath.Join(backup, "jetstream", "$G", "streams", "fanout", "seal")); err != nil {
+			t.Fatal(err)
+		}
+	})
 	w := newWorldAround(t, log)
 	cutOff, gone := w.start("a", bare), w.start("b", bare)
 	p := w.login(cutOff, "t")
@@ -59,9 +81,7 @@ func TestALossThatNobodyRemembersIsNoticed(t *testing.T) {
 	startBackbone(t, log.Addr(), backup)
 	cutOff.backbonePath.Break()
 	w.publish("t", "after", 1)
-	if line := p.read(); line != "ERR messages lost" {
-		bug.Errorf("got %q", line)
-	}
+	return p.read()
 }
 
 func TestClientsAreToldThatTheBackboneHasLostItsData(t *testing.T) {
