@@ -22,4 +22,8 @@ A connection gives up its seat with its first request that may publish. `TestStr
 **Second review.** With no key, one request let any number of callers stay. Nobody gives up a seat now without the key, and there are 2,048
 (`TestPublishersWithNoKeyTakeFewOfAProxysDescriptors`). A keyless publisher with more connections than that sees its oldest closed.
 Silent callers at the log's port took every descriptor of a proxy that embeds it, and its new clients hung. The log now takes half at most.
-NATS has no way to give it a lobby, so it refuses the newest, which may be a proxy. That is open, as S3b. `TestSilentCallersAtTheLogKeepNobodyOut` shows both.
+But NATS has no lobby, and refused the newest, which might be a proxy.
+
+**S3b.** So the proxies' NATS no longer listens. Package `door` does, with a lobby, and joins those whom it admits to NATS in memory. `TestSilentCallersAtTheLogKeepNobodyOut` checks that
+with a secret and without. It costs a copy of each byte. A caller that says a line to a log with no secret is a member, for all that anybody can tell (S6).
+Tidewater's backbone, an example with no secret, still lets NATS listen.

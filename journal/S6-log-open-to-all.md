@@ -4,7 +4,7 @@
 
 **Cause.** The embedded NATS had no authentication.
 
-**Fix.** A log that has `$RELAY_PROXY_SECRET` wants a token that is derived from it, which each proxy offers. One that has none refuses a public or
+**First fix.** A log that has `$RELAY_PROXY_SECRET` wants a token that is derived from it, which each proxy offers. One that has none refuses a public or
 wildcard address. A stock NATS with `no_auth_user` refuses any token, so a client that is refused tries again with none.
 
 Still open: a log on a private address that was never given the secret admits anybody, and warns. The guide of 0.1.0 set it up that way, and to refuse
@@ -20,5 +20,26 @@ do.
 **Review.** The case with no secret stays open: an honest proxy that has none looks just like a stranger, and to adopt the first token offered would lock out the rest of
 a fleet that is being given its secret host by host. With no secret, the publish port admits every local user too.
 
-New, and open as S6b: a proxy offers its token to whatever listens at the log's address (`TestAStrangerAtTheLogsAddressLearnsNoToken`). The log would have to prove
-itself, and proxies to refuse one that does not, which again stops those fleets.
+## An impostor (S6b)
+
+A proxy offered its token to whatever listened at the log's address, and believed what that said.
+
+**Fix.** The token is gone. The log and the proxy make a TLS session, and each proves the secret with an HMAC of that session (`proxy/internal/door`). The proxy goes first.
+A key pair derived from the secret would have been shorter, but would give any caller something against which to try guesses. A proxy that has seen the proof once requires it from then on,
+also after a restart, if it has a data directory, as under its unit.
+
+**Tests.** `TestAStrangerAtTheLogsAddressLearnsNoToken`, `TestAProxyThatHasMetItsLogRefusesAnImpostor`, `TestAProofCanBeNeitherReflectedNorPassedOn`.
+
+**Cost.** TLS on each link. An impostor gets one proof, against which it can try guesses, so the secret should be long. A log cannot go back to 0.1.0 under newer proxies without a step by the operator.
+
+**Still open.** A proxy that has never met its log. The guide gives it the same `--nats ADDRESS` and secret for a NATS of your own, which can prove nothing, so to refuse the impostor is to refuse those fleets.
+Whatever the server says of itself, an impostor can say too. `TestANewProxyRefusesAnImpostor` is expected to fail.
+
+## No secret
+
+**Fix, for the default address.** On loopback the kernel says whose socket is calling. The log admits its own user, root and services' users, by the same rule as an agent's workers
+(`TestALogWithNoSecretAdmitsOnlyServicesOnLoopback`). A socket that has been closed counts as nobody's, since the kernel may call it root's. The cost: a second proxy that runs as another login user needs a secret.
+The publish port still takes any local user's calls, as the guide promises to a backend with no key; it lets nobody read.
+
+**Still open, on a private address.** A proxy with no secret holds nothing that a stranger lacks, so no rule admits one and not the other. Where the proxies have a secret and the log has not, it could adopt the first that
+is proved to it. But a stranger could be first, and lock the fleet out; so would the first proxy to be given a secret, or a new one, which works today.

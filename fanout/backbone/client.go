@@ -187,9 +187,6 @@ func (c *Client) redial() {
 	}
 	time.Sleep(redialDelay)
 	l, err := dial(c.ctx, c.addr, c.options)
-	if errors.Is(err, nats.ErrAuthorization) { // a NATS that lets strangers in may refuse a token that it does not know
-		l, err = dial(c.ctx, c.addr, append(slices.Clone(c.options), nats.Token("")))
-	}
 	if err == nil {
 		err = l.try(func() error { return c.testify(l) })
 	}
@@ -206,7 +203,7 @@ func (c *Client) redial() {
 	switch {
 	case errors.Is(err, nats.ErrAuthorization) && time.Since(c.warned) > time.Minute:
 		c.warned = time.Now()
-		slog.Error("the backbone refuses this process: give both the same secret", "addr", c.addr)
+		slog.Error("the backbone refuses this process: give both the same secret", "addr", c.addr, "err", err)
 	case err != nil:
 		slog.Debug("cannot reach the backbone", "addr", c.addr, "err", err)
 	default:

@@ -34,6 +34,7 @@ const (
 type link struct {
 	ctx    context.Context // ends when the link breaks
 	cancel context.CancelFunc
+	dialer nats.CustomDialer // the caller's, if it has given one
 	nc     *nats.Conn
 	js     jetstream.JetStream
 	stream jetstream.Stream
@@ -44,7 +45,7 @@ func dial(ctx context.Context, addr string, options []nats.Option) (*link, error
 	l := new(link)
 	l.ctx, l.cancel = context.WithCancel(ctx)
 	return l, l.try(func() (err error) {
-		l.nc, err = nats.Connect(addr, slices.Concat(options, []nats.Option{nats.SetCustomDialer(l), nats.NoReconnect(),
+		l.nc, err = nats.Connect(addr, slices.Concat(options, []nats.Option{l.wrapDialer, nats.NoReconnect(),
 			nats.ClosedHandler(func(*nats.Conn) { l.cancel() }),
 			nats.ErrorHandler(func(*nats.Conn, *nats.Subscription, error) {})})...) // gaps are repaired
 		if err != nil {
@@ -60,10 +61,19 @@ func dial(ctx context.Context, addr string, options []nats.Option) (*link, error
 	})
 }
 
+func (l *link) wrapDialer(o *nats.Options) error {
+	l.dialer, o.CustomDialer = o.CustomDialer, l
+	return nil
+}
+
 // Dial ties the socket's life to the link's, which frees a writer that is
 // stuck on a silent server.
-func (l *link) Dial(network, addr string) (net.Conn, error) {
-	conn, err := new(net.Dialer).DialContext(l.ctx, network, addr)
+func (l *link) Dial(network, addr string) (conn net.Conn, err error) {
+	if l.dialer == nil {
+		conn, err = new(net.Dialer).DialContext(l.ctx, network, addr)
+	} else if err = l.ctx.Err(); err == nil {
+		conn, err = l.dialer.Dial(network, addr)
+	}
 	if err == nil {
 		context.AfterFunc(l.ctx, func() { conn.Close() })
 	}

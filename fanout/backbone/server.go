@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
+	"sync/atomic"
 	"time"
 
 	"github.com/nats-io/nats-server/v2/server"
@@ -43,6 +44,8 @@ type Server struct {
 	dataDir   string
 	retention int64
 	token     string
+	behind    net.Listener
+	running   atomic.Pointer[server.Server] // or the last that was
 
 	stop    context.CancelFunc
 	stopped chan struct{}
@@ -62,11 +65,19 @@ func Start(ctx context.Context, addr netip.AddrPort, dataDir string, retention i
 	for _, option := range options {
 		option(s)
 	}
+	if s.behind != nil {
+		s.addr = s.behind.Addr().(*net.TCPAddr).AddrPort()
+	}
 	first, err := s.start(ctx)
 	if err != nil {
+		s.stopListening()
 		return nil, fmt.Errorf("start the backbone on %s: %w", addr, err)
 	}
-	s.addr = first.addr()
+	if s.behind != nil {
+		go s.usher()
+	} else {
+		s.addr = first.addr()
+	}
 	var running context.Context
 	running, s.stop = context.WithCancel(context.Background())
 	go s.tend(running, first)
@@ -89,6 +100,7 @@ func (s *Server) start(ctx context.Context) (*instance, error) {
 		JetStream:     true,
 		StoreDir:      s.dataDir,
 		SyncAlways:    true,
+		DontListen:    s.behind != nil,
 		NoSigs:        true,
 		MaxConn:       maxCallers(),
 		// Room for the largest message that an earlier release took.
@@ -120,6 +132,7 @@ func (s *Server) start(ctx context.Context) (*instance, error) {
 		in.close()
 		return nil, err
 	}
+	s.running.Store(ns)
 	return in, nil
 }
 
@@ -144,6 +157,9 @@ func (s *Server) setUp(ctx context.Context, in *instance) (err error) {
 	s.seal()
 	var running context.Context
 	running, in.stop = context.WithCancel(context.Background())
+	if s.behind != nil {
+		return NewClient(running, s.addr.String(), nats.Token(s.token), nats.SetCustomDialer(inProcess{in.nats})).Route(ctx)
+	}
 	return NewClient(running, in.addr().String(), nats.Token(s.token)).Route(ctx)
 }
 
@@ -163,4 +179,11 @@ func (s *Server) Addr() netip.AddrPort { return s.addr }
 func (s *Server) Close() {
 	s.stop()
 	<-s.stopped
+	s.stopListening()
+}
+
+func (s *Server) stopListening() {
+	if s.behind != nil {
+		s.behind.Close()
+	}
 }

@@ -16,7 +16,6 @@ import (
 	"github.com/golang-jwt/jwt/v5"
 	"github.com/nats-io/nats.go"
 
-	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/relaytest"
 )
 
@@ -95,13 +94,17 @@ func TestPublishersWithNoKeyTakeFewOfAProxysDescriptors(t *testing.T) {
 }
 
 func TestSilentCallersAtTheLogKeepNobodyOut(t *testing.T) {
-	bug := testkit.KnownBug(t, "S3b")
+	t.Run("with no secret", func(t *testing.T) { fillTheLogsPort(t, "") })
+	t.Run("with one", func(t *testing.T) { fillTheLogsPort(t, "sesame") })
+}
+
+func fillTheLogsPort(t *testing.T, secret string) {
 	const descriptors = 400
 	host := fmt.Sprintf("127.98.%d.%d", rand.N(256), 1+rand.N(254))
 	clients, log := host+":18080", host+":14222"
 	cmd := exec.Command("sh", "-c", fmt.Sprint("ulimit -n ", descriptors, `; exec "$0" "$@"`), os.Args[0], "--backend", "http://app",
 		"--listen", clients, "--metrics", host+":19001", "--publish=", "--log-listen", log, "--data-dir", t.TempDir())
-	cmd.Env = append(os.Environ(), asProgram+"=1", secretVariable+"=") // with one, each is closed after 2 s
+	cmd.Env = append(os.Environ(), asProgram+"=1", secretVariable+"="+secret)
 	relaytest.New(t).Start(cmd)
 	call := func(address, request string) {
 		conn, err := net.Dial("tcp", address)
@@ -117,8 +120,15 @@ func TestSilentCallersAtTheLogKeepNobodyOut(t *testing.T) {
 		call(log, "")
 	}
 	call(clients, "hello\r\n\r\n")
-	if other, err := nats.Connect(log, nats.Timeout(20*time.Second)); err != nil {
-		bug.Errorf("another proxy could not have joined: %v", err)
+	join := func() (*nats.Conn, error) {
+		return nats.Connect(log, append(proving([]byte(secret), log, t.TempDir()), nats.Timeout(20*time.Second))...)
+	}
+	other, err := join()
+	for began := time.Now(); errors.Is(err, os.ErrDeadlineExceeded) && time.Since(began) < 20*time.Second; { // a proof has 2 s
+		other, err = join()
+	}
+	if err != nil {
+		t.Errorf("another proxy could not have joined: %v", err)
 	} else {
 		other.Close()
 	}

@@ -2,47 +2,35 @@ package main
 
 import (
 	"context"
-	"crypto/hmac"
 	"crypto/sha256"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"log/slog"
+	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/nats-io/nats.go"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tidewater/relay/fanout/backbone"
+	"github.com/tidewater/relay/proxy/internal/door"
 )
 
 // openLog runs the log, or joins one.
 func openLog(starting context.Context, o options) (log *backbone.Client, stop func(), err error) {
-	token := logToken(o.Secret)
 	if o.nats == "" {
-		if token == "" && !o.logListen.Addr().IsLoopback() {
-			slog.Warn("anybody who can reach the log can read and forge every message: give it and the proxies $"+secretVariable, "address", o.logListen)
-		}
-		server, err := backbone.Start(starting, o.logListen, o.dataDir, backbone.DefaultRetention, backbone.RequireToken(token))
-		if err != nil {
-			return nil, nil, fmt.Errorf("%w (to share another proxy's log, give --nats)", err)
-		}
-		return backbone.NewClient(context.Background(), server.Addr().String(), nats.Token(token)), server.Close, nil
+		return runLog(starting, o)
 	}
-	var credentials []nats.Option
+	credentials := proving(o.Secret, o.nats, o.dataDir)
 	if o.natsCredentials != "" {
-		credentials = append(credentials, nats.UserCredentials(o.natsCredentials))
-	} else if token != "" {
-		credentials = append(credentials, nats.Token(token))
+		credentials = []nats.Option{nats.UserCredentials(o.natsCredentials)}
 	}
 	log = backbone.NewClient(context.Background(), o.nats, credentials...)
 	if !o.route {
 		return log, func() {}, nil
 	}
 	nc, err := nats.Connect(o.nats, credentials...)
-	if errors.Is(err, nats.ErrAuthorization) { // as the client does
-		nc, err = nats.Connect(o.nats, append(credentials, nats.Token(""))...)
-	}
 	if err != nil {
 		return nil, nil, err
 	}
@@ -53,14 +41,29 @@ func openLog(starting context.Context, o options) (log *backbone.Client, stop fu
 	return log, func() {}, log.Route(starting)
 }
 
-// logToken opens the log to those who know the secret, and does not give that away.
-func logToken(secret []byte) string {
-	if len(secret) == 0 {
-		return ""
+func runLog(starting context.Context, o options) (log *backbone.Client, stop func(), err error) {
+	if len(o.Secret) == 0 && !o.logListen.Addr().IsLoopback() {
+		slog.Warn("anybody who can reach the log can read and forge every message: give it and the proxies $"+secretVariable, "address", o.logListen)
 	}
-	mac := hmac.New(sha256.New, secret)
-	mac.Write([]byte("relay-proxy log"))
-	return hex.EncodeToString(mac.Sum(nil))
+	ln, err := door.Listen(o.logListen, o.Secret)
+	if err != nil {
+		return nil, nil, fmt.Errorf("start the log: %w (to share another proxy's log, give --nats)", err)
+	}
+	server, err := backbone.Start(starting, o.logListen, o.dataDir, backbone.DefaultRetention, backbone.Behind(ln))
+	if err != nil {
+		return nil, nil, err
+	}
+	addr := server.Addr().String()
+	return backbone.NewClient(context.Background(), addr, proving(o.Secret, addr, o.dataDir)...), server.Close, nil
+}
+
+// proving has a proxy and its log prove the secret to each other. One that is reached by WebSocket is the operator's own.
+func proving(secret []byte, servers, dataDir string) []nats.Option {
+	if len(secret) == 0 || strings.Contains(servers, "ws://") || strings.Contains(servers, "wss://") {
+		return nil
+	}
+	name := sha256.Sum256([]byte(servers))
+	return []nats.Option{nats.SetCustomDialer(&door.Dialer{Secret: secret, Memory: filepath.Join(dataDir, fmt.Sprintf("proved-%x", name[:8]))})}
 }
 
 // logUp asks at each scrape. Without the log, clients stay connected and hear nothing, which no other metric would show.

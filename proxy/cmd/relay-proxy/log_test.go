@@ -7,6 +7,8 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -106,7 +108,6 @@ func TestAProxyNoticesThatTheStreamHasGone(t *testing.T) {
 
 // Any user may listen at the log's address while that is restarting.
 func TestAStrangerAtTheLogsAddressLearnsNoToken(t *testing.T) {
-	bug := testkit.KnownBug(t, "S6b")
 	t.Setenv(secretVariable, "sesame")
 	stranger, err := net.Listen("tcp", "127.0.0.1:0")
 	check(t, err)
@@ -121,8 +122,62 @@ func TestAStrangerAtTheLogsAddressLearnsNoToken(t *testing.T) {
 		check(t, err)
 		_, _ = io.WriteString(conn, "INFO {\"auth_required\":true}\r\n") // the proxy tries again if this is late
 		said, _ = bufio.NewReader(conn).ReadString('\n')
-		if conn.Close(); strings.Contains(said, logToken(o.Secret)) {
-			bug.Errorf("the stranger has the token")
+		if conn.Close(); strings.Contains(said, `"auth_token"`) || strings.Contains(said, `"pass"`) || strings.Contains(said, "sesame") {
+			t.Errorf("the stranger was told %s", said)
 		}
+	}
+}
+
+// standIn runs a log with no secret at addr, as any user can while the real one is stopped.
+func standIn(t *testing.T, addr netip.AddrPort) {
+	impostor, err := backbone.Start(t.Context(), addr, t.TempDir(), 1<<20)
+	check(t, err)
+	t.Cleanup(impostor.Close)
+}
+
+func TestAProxyThatHasMetItsLogRefusesAnImpostor(t *testing.T) {
+	t.Setenv(secretVariable, "sesame")
+	addr, state := netip.AddrPortFrom(backbonetest.Host(), 14222), t.TempDir()
+	o, err := parseOptions([]string{"--listen=", "--log-listen", addr.String(), "--data-dir", t.TempDir()})
+	check(t, err)
+	_, stop, err := openLog(t.Context(), o)
+	check(t, err)
+	connect := func(options []nats.Option) error {
+		for {
+			nc, err := nats.Connect(addr.String(), append(options, nats.Timeout(time.Minute))...)
+			if nc.Close(); !errors.Is(err, os.ErrDeadlineExceeded) { // a proxy tries again too
+				return err
+			}
+		}
+	}
+	diskless := proving(o.Secret, addr.String(), filepath.Join(state, "missing"))
+	check(t, connect(diskless))
+	check(t, connect(proving(o.Secret, addr.String(), state)))
+	if err := connect(proving([]byte("barley"), addr.String(), t.TempDir())); !errors.Is(err, nats.ErrAuthorization) {
+		t.Errorf("with another secret: %v", err)
+	}
+	stop()
+	standIn(t, addr)
+	for name, options := range map[string][]nats.Option{"running": diskless, "restarted": proving(o.Secret, addr.String(), state)} {
+		if err := connect(options); !errors.Is(err, nats.ErrAuthorization) {
+			t.Errorf("a %s proxy: %v", name, err)
+		}
+	}
+}
+
+// To a proxy that has never met its log, an impostor is just like a NATS of the operator's own.
+func TestANewProxyRefusesAnImpostor(t *testing.T) {
+	bug := testkit.KnownBug(t, "S6b")
+	t.Setenv(secretVariable, "sesame")
+	addr := netip.AddrPortFrom(backbonetest.Host(), 14222)
+	standIn(t, addr)
+	o, err := parseOptions([]string{"--listen=", "--nats", addr.String(), "--data-dir", t.TempDir()})
+	check(t, err)
+	log, _, err := openLog(t.Context(), o)
+	check(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if log.Ping(ctx) == nil {
+		bug.Errorf("the impostor is believed")
 	}
 }

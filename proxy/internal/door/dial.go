@@ -1,0 +1,96 @@
+package door
+
+import (
+	"bufio"
+	"bytes"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"github.com/nats-io/nats.go"
+)
+
+const (
+	dialTimeout = 2 * time.Second
+	maxGreeting = 64 << 10 // a NATS cluster's lists its members
+)
+
+// A Dialer makes the links of a proxy that has the secret. A NATS of the operator's own cannot prove
+// that it knows it, so nothing is required of a log until that has done so once. From then on, it always is.
+type Dialer struct {
+	Secret []byte
+	Memory string // a file that says so after a restart. Its directory is not made
+
+	proved atomic.Bool
+}
+
+// Dial makes a Dialer a [nats.CustomDialer].
+func (d *Dialer) Dial(network, addr string) (net.Conn, error) {
+	raw, err := net.DialTimeout(network, addr, dialTimeout)
+	if err != nil {
+		return nil, err
+	}
+	_ = raw.SetDeadline(time.Now().Add(dialTimeout))
+	conn, err := d.greet(raw)
+	if err != nil {
+		raw.Close()
+		return nil, err
+	}
+	_ = raw.SetDeadline(time.Time{})
+	return conn, nil
+}
+
+func (d *Dialer) greet(conn net.Conn) (net.Conn, error) {
+	in := bufio.NewReaderSize(conn, maxGreeting)
+	line, err := in.ReadSlice('\n')
+	switch {
+	case err != nil:
+		return nil, err
+	case string(line) == greeting:
+		return d.prove(readThrough{conn, in})
+	case d.hasProved():
+		return nil, fmt.Errorf("%w: the log used to prove that it has the secret, and what answers now does not. If you have changed that, remove %s and restart", nats.ErrAuthorization, d.Memory)
+	}
+	return readThrough{conn, io.MultiReader(bytes.NewReader(bytes.Clone(line)), in)}, nil
+}
+
+func (d *Dialer) prove(conn net.Conn) (net.Conn, error) {
+	secure := tls.Client(conn, &tls.Config{InsecureSkipVerify: true, MinVersion: tls.VersionTLS13}) // the proofs stand for certificates
+	err := secure.Handshake()
+	if err == nil {
+		err = sendProof(secure, d.Secret, byProxy)
+	}
+	if err == nil {
+		err = expectProof(secure, d.Secret, byLog)
+	}
+	if errors.Is(err, errNoProof) {
+		return nil, fmt.Errorf("%w: the log has another secret", nats.ErrAuthorization)
+	} else if err != nil {
+		return nil, err
+	}
+	if !d.proved.Swap(true) {
+		if err := os.WriteFile(d.Memory, nil, 0o600); err != nil && !errors.Is(err, os.ErrNotExist) {
+			slog.Warn("cannot remember that the log has the secret", "error", err)
+		}
+	}
+	return abrupt{secure, conn}, nil
+}
+
+func (d *Dialer) hasProved() bool {
+	_, err := os.Stat(d.Memory)
+	return d.proved.Load() || err == nil
+}
+
+// An abrupt connection closes at once. TLS would first wait to say goodbye to a peer that may have stopped reading.
+type abrupt struct {
+	net.Conn
+	under net.Conn
+}
+
+func (c abrupt) Close() error { return c.under.Close() }

@@ -1,0 +1,79 @@
+package door
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tidewater/relay/internal/lobby"
+)
+
+// seats is a quarter of what the log's callers may take in all.
+func seats() int {
+	var limit unix.Rlimit
+	if unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) != nil {
+		return lobby.Seats
+	}
+	return int(min(limit.Cur/8, lobby.Seats))
+}
+
+// checkUser refuses a caller on loopback that is a person, or nobody. The units run the log and the proxies as different dynamic users.
+func checkUser(conn net.Conn) error {
+	uid, err := owner(conn.RemoteAddr().(*net.TCPAddr).AddrPort(), conn.LocalAddr().(*net.TCPAddr).AddrPort())
+	if err != nil {
+		return fmt.Errorf("cannot tell its user, so give the log and the proxies a secret: %w", err)
+	} else if system, dynamic := uid < 1000, 61184 <= uid && uid <= 65519; !system && !dynamic && int(uid) != os.Geteuid() {
+		return fmt.Errorf("user %d needs a secret, which the log must have too", uid)
+	}
+	return nil
+}
+
+// owner asks sock_diag for the user of one of this host's sockets.
+func owner(local, remote netip.AddrPort) (uid uint32, err error) {
+	fd, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_CLOEXEC, unix.NETLINK_SOCK_DIAG)
+	if err != nil {
+		return 0, err
+	}
+	defer unix.Close(fd)
+	request := struct {
+		unix.NlMsghdr
+		Family, Protocol      uint8
+		_                     [6]byte
+		LocalPort, RemotePort [2]byte
+		Local, Remote         [16]byte
+		_                     uint32
+		Cookie                uint64
+	}{Family: unix.AF_INET6, Protocol: unix.IPPROTO_TCP, Cookie: 1<<64 - 1}
+	request.NlMsghdr = unix.NlMsghdr{Len: uint32(binary.Size(request)), Type: unix.SOCK_DIAG_BY_FAMILY, Flags: unix.NLM_F_REQUEST}
+	if local.Addr().Unmap().Is4() {
+		request.Family = unix.AF_INET
+	}
+	binary.BigEndian.PutUint16(request.LocalPort[:], local.Port())
+	binary.BigEndian.PutUint16(request.RemotePort[:], remote.Port())
+	copy(request.Local[:], local.Addr().Unmap().AsSlice())
+	copy(request.Remote[:], remote.Addr().Unmap().AsSlice())
+	message, _ := binary.Append(nil, binary.NativeEndian, request) // its size is fixed
+	if _, err := unix.Write(fd, message); err != nil {
+		return 0, err
+	}
+	var reply struct {
+		unix.NlMsghdr
+		_, State uint8
+		_        [62]byte
+		UID      uint32
+	}
+	message = make([]byte, 1024)
+	if _, _, err := unix.Recvfrom(fd, message, unix.MSG_DONTWAIT); err != nil {
+		return 0, err
+	}
+	// A socket that has been closed may be said to be root's, and with none the answer may be of a listener.
+	if _, err := binary.Decode(message, binary.NativeEndian, &reply); err != nil || reply.Type != unix.SOCK_DIAG_BY_FAMILY || reply.State != unix.BPF_TCP_ESTABLISHED {
+		return 0, errors.New("the kernel has no such open connection")
+	}
+	return reply.UID, nil
+}
