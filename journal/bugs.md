@@ -121,6 +121,10 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [K26: a tuple goes to the older socket](K26-a-lost-age.md)
 - [K27: another eBPF program can bypass the fence](K27-another-program-first.md)
 
+## Seen, and explained later
+
+- [U2: the judge took a late `PUB` for a repeat](U2-a-pub-outlives-its-connection.md)
+
 ## Tests that failed now and then
 
 - [T1: four of the agent's tests failed on a busy machine](T1-agent-tests-on-a-busy-machine.md)

@@ -27,8 +27,9 @@ type History struct {
 	replies   []*request // awaited, in order
 	lastReply string
 
-	own    subscription // the client's own topic, on which it hears its PUBs
-	echoes []*request   // PUBs whose MSG is awaited, in order
+	own     subscription // the client's own topic, on which it hears its PUBs
+	echoes  []*request   // PUBs whose MSG is awaited, in order
+	orphans [][]*request // those of each connection that was hung up
 
 	feed     subscription
 	feedFrom int // the first update that is owed; the feed is silent until Begin

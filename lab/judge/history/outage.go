@@ -2,6 +2,7 @@ package history
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -11,9 +12,22 @@ import (
 // HangUp begins an outage. The next line to send is a LOGIN.
 func (h *History) HangUp() {
 	h.Lost += len(h.replies) + len(h.echoes)
+	h.orphans = append(h.orphans, h.echoes)
 	h.replies, h.echoes = nil, nil
 	h.session, h.sentBytes, h.sentCRC, h.lastReply = "", 0, 0, ""
 	h.excused = math.MaxInt
+}
+
+// adopt reports whether a MSG is that of a PUB which an earlier connection left in flight.
+// Each may come once, and after no later one of that connection.
+func (h *History) adopt(index int) bool {
+	for c, pubs := range h.orphans {
+		if i := slices.IndexFunc(pubs, func(r *request) bool { return r.index == index }); i >= 0 {
+			h.orphans[c] = pubs[i+1:]
+			return true
+		}
+	}
+	return false
 }
 
 // Back ends an outage that was due to begin at since. Being back counts as a

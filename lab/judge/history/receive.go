@@ -63,6 +63,10 @@ func (h *History) update(line []byte, index int, seq uint64, now time.Duration) 
 }
 
 func (h *History) echo(line []byte, index int, seq uint64, now time.Duration) time.Duration {
+	if h.adopt(index) {
+		h.checkRises(&h.own, line, seq)
+		return 0
+	}
 	for len(h.echoes) > 0 && h.echoes[0].index < index {
 		h.miss(h.echoes[0].due, now, "the MSG of a PUB")
 		h.echoes = h.echoes[1:]
