@@ -1,15 +1,18 @@
 # W3: a reload of nftables reset a gateway's clients
 
-**How it showed.** `flush ruleset` took Relay's table. For up to a second open connections were tracked as new, and the firewall reset or dropped them.
+**How it showed.** `flush ruleset` took Relay's table. For up to a second open connections were tracked as new, and the firewall reset or dropped them. With the agent stopped, that lasted.
 
-**Fix.** The agent holds a second table with the flag `owner`, which a flush spares. The first stays, for when the agent is stopped.
+**Fix.** The agent puts a copy of the rules in the `raw` table of the kernel's older firewall. That is no part of nftables' ruleset, so no flush takes it, no saved ruleset names it, and it needs no process.
 
-**Test.** `TestAConnectionOutlivesAReloadOfTheFirewall`.
+**Tests.** `TestAConnectionOutlivesAReloadOfTheFirewall`, `TestClientsOutliveAReloadOfTheFirewallWithNoAgent`, `TestARulesetSavedAsJSONLoadsBesideAGate`, and `TestUpkeepUnderSystemd` on Linux 6.1.
 
-**Cost.** `nft -j -f` refuses a ruleset that was saved as JSON with `inet relay-held` in it, while an agent runs (W3b, `TestARulesetSavedAsJSONLoadsBesideAGate`).
+**Cost.** The unit loads two modules. `iptables` warns that legacy tables are present, and a tool that guesses the host's kind of iptables by counting rules may guess wrong.
 
-**Still open:** a flush while the agent is stopped (`TestClientsOutliveAReloadOfTheFirewallWithNoAgent`). A table loses its owner with its socket, even with `persist`,
-and eBPF cannot mark a packet as untracked. Left to try: have something that outlives the agent, such as systemd's store of descriptors, keep the socket.
+**The first fix** was a second table with the flag `owner`, which a flush spares. It ends with the agent. And `nft -f` refused any saved ruleset that named it, so a restart of nftables left the host
+with no firewall. The table's name now ends in a space, which nft prints and does not read back. JSON keeps the space, so such a file was still refused (W3b).
 
-**Review.** The fix caused a worse bug. `nft -f` refused any ruleset saved with `nft list ruleset`, so a restart of nftables, which flushes first, left the host
-with no firewall. The table's name now ends in a space, which nft prints and does not read back (`TestASavedRulesetLoadsBesideAGate`).
+**Still open (W3c).** A kernel may be built without the older firewall, and Relay leaves that table alone if somebody else has rules there. Such a host gets the first fix, with both its faults
+(`TestARulesetSavedAsJSONLoadsBesideTheHeldTable`).
+
+**Ruled out,** by reading. eBPF cannot mark a packet as untracked. `tc`'s `ct clear` can, but only on the way in. A flush spares only a table that has an owner, and the kernel refuses
+any file that names one, so a process that outlived the agent would mend one fault and make the other permanent.

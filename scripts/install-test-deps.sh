@@ -24,6 +24,9 @@ scripts/apt-install.sh \
 	systemd \
 	util-linux
 
+# As relay-agent.service does. They may be built in.
+modprobe -a ip_tables ip6_tables 2>/dev/null || true
+
 # Node's own packages include npm, and conflict with Debian's.
 command -v npm >/dev/null || scripts/apt-install.sh nodejs npm
 cd lab/test/interop/clients

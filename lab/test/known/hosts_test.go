@@ -26,14 +26,13 @@ const firewall = `table inet filter {
 
 func TestClientsOutliveAReloadOfTheFirewallWithNoAgent(t *testing.T) {
 	s := start(t, lab.Options{Gateways: 1, Fronts: 1})
-	bug := testkit.KnownBug(t, "W3")
 	s.run(s.Command("gw1", "nft", firewall))
 	conns := s.Connect(20)
 	s.Do("kill-agent", "gw1")
 	s.ExpectEchoes(conns)
 	s.run(s.Command("gw1", "nft", "flush ruleset\n"+firewall))
 	if errs := rig.Unanswered(conns, answerTime); len(errs) > 0 {
-		bug.Errorf("%d of %d clients had no answer: %v", len(errs), len(conns), errs[0])
+		t.Errorf("%d of %d clients had no answer: %v", len(errs), len(conns), errs[0])
 	}
 }
 

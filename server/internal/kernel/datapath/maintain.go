@@ -47,7 +47,7 @@ func (f *Front) Maintain(ctx context.Context, log *slog.Logger) error {
 func (g *Gate) Maintain(ctx context.Context, log *slog.Logger) error {
 	return g.maintain(ctx, log, g.guardingChore(g.objects.GateElsewhere),
 		chore{"put back the firewall's table inet " + firewall.Table, func() (bool, error) { return firewall.Restore(g.layout.VIPs) }},
-		chore{"added the firewall's table inet " + firewall.HeldTable, func() (bool, error) { return g.untracking.Hold(g.layout.VIPs) }},
+		chore{"added a copy of Relay's firewall rules that a flush spares", func() (bool, error) { return g.untracking.Hold(g.layout.VIPs) }},
 		chore{"gave the link's rate limit a queue with priorities, so that a drain need not wait behind the clients",
 			func() (bool, error) { return nic.HeedPriorities(int(g.settings.Link)) }})
 }

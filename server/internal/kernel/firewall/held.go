@@ -12,22 +12,33 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// HeldTable repeats the rules of [Table]. It belongs to a socket, so "flush ruleset" spares it, and it ends with the process.
+// HeldTable repeats the rules of [Table] where the legacy raw table cannot.
+// It belongs to a socket, so "flush ruleset" spares it, and it ends with the process.
 //
 // Its name ends in a space, which nft prints but does not read. So a saved ruleset names another table,
 // which ends with nft itself. If it named this one the kernel would refuse the whole file, and leave no firewall.
 const HeldTable = "relay-held "
 
-// A Holder keeps [HeldTable] installed. Its zero value holds nothing yet.
+// A Holder keeps a copy of the rules that "flush ruleset" spares. Its zero value holds nothing yet.
 type Holder struct {
 	mu   sync.Mutex
 	conn *nftables.Conn
 }
 
-// Hold installs the table unless h has it already, and reports whether it had to.
+// Hold installs the copy unless it is there, and reports whether it had to.
+// It returns an error too if that is only [HeldTable].
 func (h *Holder) Hold(vips []netip.Addr) (changed bool, _ error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	changed, err := untrackInLegacy(vips)
+	if err == nil {
+		return changed, h.release()
+	}
+	held, failure := h.holdTable(vips)
+	return held, errors.Join(fmt.Errorf("do not flush the firewall's ruleset while the agent is stopped: %w", err), failure)
+}
+
+func (h *Holder) holdTable(vips []netip.Addr) (changed bool, _ error) {
 	if h.conn != nil {
 		return false, nil
 	}
@@ -46,14 +57,19 @@ func (h *Holder) Hold(vips []netip.Addr) (changed bool, _ error) {
 	return true, nil
 }
 
-// Close removes the table.
+// Close removes [HeldTable].
 func (h *Holder) Close() error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.conn == nil {
+	return h.release()
+}
+
+func (h *Holder) release() error {
+	conn := h.conn
+	if h.conn = nil; conn == nil {
 		return nil
 	}
-	return h.conn.CloseLasting()
+	return conn.CloseLasting()
 }
 
 // addOwnedTable writes its own batch, because package nftables cannot set a table's flags.
