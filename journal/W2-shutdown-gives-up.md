@@ -13,6 +13,9 @@ fleet knows, the host is found by the addresses on its links. Removing the packa
 **Cost.** A gateway with connections and no store now takes the whole five minutes to shut down, as does the last of three hosts. One whose agent does not answer takes 30 s.
 To remove the package from the last gateway, stop `relay-drain` first.
 
-**What is left,** from reading alone. systemd does not restart an agent that dies during the shutdown.
+**An agent that crashed in the shutdown** stayed down, since systemd restarts nothing by then. `relay-revive.service` stops side by side with the drain, and until that ends it starts any daemon
+that has ended, with `--job-mode=ignore-dependencies`. It leaves alone one that was stopped before, since that host may have left the fleet. A supervisor inside the agent's unit would have died with `systemctl kill`.
+The cost is a unit that runs a script as root, with no capabilities, during a shutdown.
 
-**Review.** What is left has an expected failure, `TestAnAgentThatCrashesInAShutdownIsStartedAgain`. It reads the units, and runs no systemd.
+`TestUpkeepUnderSystemd` kills the agent twice in a real shutdown, under systemd 252, and has the real `dpkg` refuse to remove the last gateway's package.
+`TestAnAgentThatCrashesInAShutdownIsStartedAgain` runs the script against a stand-in.

@@ -8,8 +8,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-
-	"github.com/tidewater/relay/internal/testkit"
 )
 
 // unpack builds the package, and returns a directory with its files and, in DEBIAN, its scripts.
@@ -81,13 +79,35 @@ func TestOnlyAShutdownDrains(t *testing.T) {
 }
 
 // systemd restarts no unit that it is about to stop, as it is the agent's throughout a shutdown's drain.
-// So something other than Restart= would have to start the agent again.
+// So something else must. TestUpkeepUnderSystemd, in lab/test/kernels, has the real systemd.
 func TestAnAgentThatCrashesInAShutdownIsStartedAgain(t *testing.T) {
-	bug := testkit.KnownBug(t, "W2")
-	agent, drain := readUnit(t, "relay-agent"), readUnit(t, "relay-drain")
-	unsupervised := strings.HasPrefix(strings.Join(agent["ExecStart"], " "), "/usr/bin/relay agent")
-	if unsupervised && agent["OnFailure"] == nil && strings.Join(drain["ExecStop"], " ") == "/usr/bin/relay host drain" {
-		bug.Errorf("only Restart=%s would start it again", strings.Join(agent["Restart"], " "))
+	drain, revive := readUnit(t, "relay-drain"), readUnit(t, "relay-revive")
+	if !slices.Contains(drain["Wants"], "relay-revive.service") {
+		t.Fatal("only Restart= would start it again")
+	}
+	if slices.Contains(slices.Concat(drain["After"], drain["Before"]), "relay-revive.service") ||
+		slices.Contains(slices.Concat(revive["After"], revive["Before"]), "relay-drain.service") {
+		t.Error("the two units would not stop side by side")
+	}
+
+	// The agent fails once the drain is under way, and that ends once it is back. The others were not running.
+	const systemctl = `#!/bin/sh
+cd "$(dirname "$0")"
+case $* in
+is-system-running) echo stopping ;;
+"is-active relay-drain.service") if [ -e asked ]; then echo inactive; else echo deactivating; touch crashed; fi ;;
+"is-active relay-agent.service") if [ -e crashed ]; then echo failed; else echo active; fi ;;
+is-active*) echo inactive ;;
+*) echo "$*" >>asked ;;
+esac
+`
+	dir := t.TempDir()
+	check(t, os.WriteFile(dir+"/script", []byte(systemctl), 0o644))
+	run(t, "install", dir+"/script", dir+"/systemctl") // a child of this process could still have the first open for writing
+	run(t, append([]string{"timeout", "2m", "env", "PATH=" + dir + ":" + os.Getenv("PATH"), "../../../deploy/systemd/revive"}, revive["ExecStop"][1:]...)...)
+	const want = "start --no-block --job-mode=ignore-dependencies relay-agent.service\nstop --no-block relay-agent.service\n"
+	if asked := run(t, "cat", dir+"/asked"); asked != want {
+		t.Errorf("systemd was asked:\n%s", asked)
 	}
 }
 
