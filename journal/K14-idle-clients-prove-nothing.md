@@ -1,10 +1,12 @@
-# K14: idle clients do not show that their gateway is alive
+# K14: idle clients do not show that their gateway is alive (partly open)
 
-**Open.** No fix has been tried.
+**Cause.** A successor knew that the old owner was serving only from acknowledgements that advance. An idle client sends none.
 
-**Cause.** A successor knows that the old owner is serving only from acknowledgements that advance. An idle client sends none.
+**Fix.** Since [S12](S12-a-strangers-acks.md), any packet from a client draws a challenge. So a keepalive from either end is enough (`TestASuccessorSeesThatTheOldOwnerServesAnIdleClient`).
 
-**Test.** `TestASuccessorSeesThatTheOldOwnerServesAnIdleClient`, which is expected to fail.
-The old owner answers five keepalives, and the successor reports nothing. It stops there: the verdict that follows is that for any silent gateway. Nor does it cover a successor with no agent.
+**Still open.** No client of the gateway sends anything, or none that does has SACK.
 
-**The fix to try.** Have the successor send a few of those clients a keepalive, and see whether the timestamp that they echo has moved on. A client with no keepalives of its own gives no evidence at all.
+- With no packet, the successor sees just what it would see of a dead gateway, and it knows no tuple to ask. The gateway would have to go through its sockets unasked, which takes its agent, and has not been tried.
+- A client that has neither SACK nor timestamps repeats nothing that its gateway can choose, so a stranger can send all that it sends. Believing it would bring S12 back.
+
+`TestASuccessorSeesThatTheOldOwnerServesAClientWithoutSACK` is expected to fail.

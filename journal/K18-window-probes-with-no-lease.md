@@ -1,10 +1,11 @@
 # K18: a silent gateway's window probes never leave
 
-**Open.** No fix has been tried.
+**Cause.** A probe that found the lease lapsed vanished, and asked for a new one. That lasts 3 s, and the next probe came later.
 
-**Cause.** A probe that finds the lease lapsed vanishes, and asks for a new one. That lasts 3 s, and the next probe comes later.
+**Fix** (`bpf/probes.h`). The gate keeps the probe's numbers for a second, and makes the front's echo into that probe. It leaves through the fence, like any other.
 
-**Test.** `TestAClientThatReadsNothingOutlivesASilentGateway`, which is expected to fail.
-To be quick, it starts the probes 4 s apart and lets TCP give up after one. The write ends with `ETIMEDOUT`. Allowed three, it lost all three.
+**Not taken.** Refusing the first try, so that TCP repeats it in half a second. TCP counts a refused probe as unanswered, so a real cut would end the connection in half the time.
 
-**The fix to try.** Refuse the first try of a probe, as for a retransmission, so that TCP repeats it in half a second and finds the lease. Let only later tries vanish.
+**Tests.** `TestAClientThatReadsNothingOutlivesASilentGateway`, `TestAClientAnswersAProbeThatTheGateMadeOfAnEcho`.
+
+**Cost.** One probe is kept. Of two that come within one round trip to a front, the first is lost, as before. The copy has no timestamp.

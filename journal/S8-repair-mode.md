@@ -19,5 +19,6 @@ then served another service's clients. A worker could also reshape a socket duri
 **Still open.** Nothing unbinds a socket. So a worker that reshapes one in its freeze can keep a new listener off that port, for as long as it holds the descriptor. It reads nothing and ends no connection.
 `TestAReshapedSocketDoesNotKeepAListenerOffItsPort` is expected to fail. The cure is that a worker holds no descriptor during a freeze, and then an agent's death would cost connections.
 
-**Review.** A stranger with a plain listener on an idle port got none of its new clients. By reading, the check has a cost: with `tcp_syncookies=2`, a worker that starts
-while its agent is down gets no clients until the agent is back, since the gate cannot tell whose a cookie is.
+**Review.** A stranger with a plain listener on an idle port got none of its new clients. The check had a cost: with `tcp_syncookies=2`, a worker that started
+while its agent was down got no clients, since the gate could not tell whose a cookie was. It now gives a clone of the first cookie to the listener, on the way in, and reads
+the user from that (`learn_user`; the last case of `TestOnlyTheListenerOfAPortsOwnerFinishesAHandshake`). That first client waits a second.

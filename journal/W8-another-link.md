@@ -11,7 +11,10 @@ A link that joins a bond or a bridge loses the filter, since nothing would repla
 **Tests.** `TestAGateWithNoLeaseSendsByNoOtherLink`, `TestAGatewayThatWasDeclaredDeadSendsOnNoLink`, `TestAContainerReachesTheVIPOfAGateWithNoLease`.
 
 **Cost.** A hash and two lookups for each segment on a VLAN's parent. A container's connection that is older than the filter, or than the last 16,384,
-needs the lease. A handoff's fence is still on one link alone.
+needs the lease.
+
+**Later.** A handoff's fence was still on one link alone, and is now on the others too (`TestAFrozenSocketSendsByNoOtherLink`). Only routes that are in a handoff count there:
+one that forwards lasts, and would cut off a container's connection that the filter does not know for one.
 
 **Review.** Two guards could outlive their incarnation, and then stop the next one's replies. One that was attached by tcx stayed on a link that had become a member
 (`TestALinkThatBecomesAMemberLosesItsPinnedGuard`). And 0.1.0 replaces none, so a guard now stands aside once a later incarnation is pinned

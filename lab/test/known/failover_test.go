@@ -15,7 +15,6 @@ import (
 
 func TestAStrangersACKsKeepNoDeadGatewayAlive(t *testing.T) {
 	s := start(t, lab.Options{Gateways: 2, Fronts: 1, Grace: 10 * time.Second})
-	bug := testkit.KnownBug(t, "S12")
 	conns, _ := s.Split(40, "gw1")
 	status := s.MustStatus()
 	from, to := net.IP(status.Node("client1").Addrs[0].AsSlice()), net.IP(status.VIP4.AsSlice())
@@ -39,8 +38,7 @@ func TestAStrangersACKsKeepNoDeadGatewayAlive(t *testing.T) {
 	})
 	time.Sleep(35 * time.Second) // it is due to be dead after 17
 	if s.Record("gw1").Life != fleet.Dead {
-		bug.Errorf("gw1 has not been declared dead")
-		return
+		t.Fatal("gw1 has not been declared dead")
 	}
 	s.ExpectResets(conns)
 }

@@ -37,11 +37,12 @@ func (f *front) detect(ctx context.Context, pinger *datapath.Pinger) {
 		if err != nil {
 			f.fail(err)
 		}
+		digest := f.path.Digests()
 		for _, g := range h.Ping {
 			if slices.Contains(h.Silent, g) {
-				pinger.HeartbeatToSilent(g.Addr, vouches(g.Addr))
+				pinger.HeartbeatToSilent(g.Addr, vouches(g.Addr), digest(g.Addr))
 			} else {
-				pinger.Heartbeat(g.Addr, vouches(g.Addr))
+				pinger.Heartbeat(g.Addr, vouches(g.Addr), digest(g.Addr))
 			}
 		}
 		rounds++ // the first has asked nobody yet, and so has nothing to report

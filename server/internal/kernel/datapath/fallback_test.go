@@ -52,6 +52,18 @@ func TestAGateWithNoLeaseSendsByNoOtherLink(t *testing.T) {
 	}
 }
 
+func TestAFrozenSocketSendsByNoOtherLink(t *testing.T) {
+	f := newFleetOf(t, (*host).addSecondLink)
+	_, server := f.connectSilently(t)
+	f.gate.SetRecord(slot, steering.Record{Phase: steering.Frozen})
+	routeAll(f.gate, inHandoff)
+	f.gateway.IP("link set eth0 down")
+	before := counters(t, f.gate)["fenced"]
+	_, err := server.Write([]byte("goal"))
+	must(t, err)
+	await(t, "the fence", func() bool { return counters(t, f.gate)["fenced"] > before })
+}
+
 func TestAContainerReachesTheVIPOfAGateWithNoLease(t *testing.T) {
 	h, g := newGateway(t, netnstest.New(t), gateAddr, func(*host) {})
 	container := newHost(t, h.Namespace, client4, 1500)

@@ -73,3 +73,17 @@ func (f *Front) Steering(b steering.Bucket) (owner netip.Addr, e steering.Epoch)
 	route := unpackRoute(f.buckets[b].Load())
 	return route.Peer, route.Epoch
 }
+
+// Digests returns a function that sums up the claims by which this front now steers
+// to a gateway, or gives zero if there are none. A gate learns from it that it has no successor.
+func (f *Front) Digests() func(gateway netip.Addr) uint64 {
+	sums := map[uint32]uint64{} // by a route's peer
+	for b := range f.buckets {
+		route := f.buckets[b].Load()
+		mixed := (route>>32<<32 | uint64(b)) * 0x9e3779b97f4a7c15
+		sums[uint32(route)] += (mixed ^ mixed>>32) * 0x9e3779b97f4a7c15
+	}
+	return func(gateway netip.Addr) uint64 {
+		return sums[uint32(packRoute(steering.Route{Kind: steering.Forward, Peer: gateway}))]
+	}
+}

@@ -19,6 +19,7 @@ const (
 	gateMapActiveHolders  = "active_holders"
 	gateMapBirths         = "births"
 	gateMapBuckets        = "buckets"
+	gateMapChallenged     = "challenged"
 	gateMapCopiedFlows    = "copied_flows"
 	gateMapCounters       = "counters"
 	gateMapDepartures     = "departures"
@@ -28,11 +29,13 @@ const (
 	gateMapFlows          = "flows"
 	gateMapHandshakes     = "handshakes"
 	gateMapIdentity       = "identity"
+	gateMapKeptProbe      = "kept_probe"
 	gateMapLastAcks       = "last_acks"
 	gateMapLease          = "lease"
 	gateMapListedPorts    = "listed_ports"
 	gateMapListenerUsers  = "listener_users"
 	gateMapMembers        = "members"
+	gateMapNews           = "news"
 	gateMapOverflow       = "overflow"
 	gateMapPorts          = "ports"
 	gateMapRecords        = "records"
@@ -102,6 +105,7 @@ type gateMapSpecs struct {
 	ActiveHolders *ebpf.MapSpec `ebpf:"active_holders"`
 	Births        *ebpf.MapSpec `ebpf:"births"`
 	Buckets       *ebpf.MapSpec `ebpf:"buckets"`
+	Challenged    *ebpf.MapSpec `ebpf:"challenged"`
 	CopiedFlows   *ebpf.MapSpec `ebpf:"copied_flows"`
 	Counters      *ebpf.MapSpec `ebpf:"counters"`
 	Departures    *ebpf.MapSpec `ebpf:"departures"`
@@ -111,11 +115,13 @@ type gateMapSpecs struct {
 	Flows         *ebpf.MapSpec `ebpf:"flows"`
 	Handshakes    *ebpf.MapSpec `ebpf:"handshakes"`
 	Identity      *ebpf.MapSpec `ebpf:"identity"`
+	KeptProbe     *ebpf.MapSpec `ebpf:"kept_probe"`
 	LastAcks      *ebpf.MapSpec `ebpf:"last_acks"`
 	Lease         *ebpf.MapSpec `ebpf:"lease"`
 	ListedPorts   *ebpf.MapSpec `ebpf:"listed_ports"`
 	ListenerUsers *ebpf.MapSpec `ebpf:"listener_users"`
 	Members       *ebpf.MapSpec `ebpf:"members"`
+	News          *ebpf.MapSpec `ebpf:"news"`
 	Overflow      *ebpf.MapSpec `ebpf:"overflow"`
 	Ports         *ebpf.MapSpec `ebpf:"ports"`
 	Records       *ebpf.MapSpec `ebpf:"records"`
@@ -155,6 +161,7 @@ type gateMaps struct {
 	ActiveHolders *ebpf.Map `ebpf:"active_holders"`
 	Births        *ebpf.Map `ebpf:"births"`
 	Buckets       *ebpf.Map `ebpf:"buckets"`
+	Challenged    *ebpf.Map `ebpf:"challenged"`
 	CopiedFlows   *ebpf.Map `ebpf:"copied_flows"`
 	Counters      *ebpf.Map `ebpf:"counters"`
 	Departures    *ebpf.Map `ebpf:"departures"`
@@ -164,11 +171,13 @@ type gateMaps struct {
 	Flows         *ebpf.Map `ebpf:"flows"`
 	Handshakes    *ebpf.Map `ebpf:"handshakes"`
 	Identity      *ebpf.Map `ebpf:"identity"`
+	KeptProbe     *ebpf.Map `ebpf:"kept_probe"`
 	LastAcks      *ebpf.Map `ebpf:"last_acks"`
 	Lease         *ebpf.Map `ebpf:"lease"`
 	ListedPorts   *ebpf.Map `ebpf:"listed_ports"`
 	ListenerUsers *ebpf.Map `ebpf:"listener_users"`
 	Members       *ebpf.Map `ebpf:"members"`
+	News          *ebpf.Map `ebpf:"news"`
 	Overflow      *ebpf.Map `ebpf:"overflow"`
 	Ports         *ebpf.Map `ebpf:"ports"`
 	Records       *ebpf.Map `ebpf:"records"`
@@ -182,6 +191,7 @@ func (m *gateMaps) Close() error {
 		m.ActiveHolders,
 		m.Births,
 		m.Buckets,
+		m.Challenged,
 		m.CopiedFlows,
 		m.Counters,
 		m.Departures,
@@ -191,11 +201,13 @@ func (m *gateMaps) Close() error {
 		m.Flows,
 		m.Handshakes,
 		m.Identity,
+		m.KeptProbe,
 		m.LastAcks,
 		m.Lease,
 		m.ListedPorts,
 		m.ListenerUsers,
 		m.Members,
+		m.News,
 		m.Overflow,
 		m.Ports,
 		m.Records,

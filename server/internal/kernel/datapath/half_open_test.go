@@ -38,7 +38,7 @@ func TestASynAckIsRepeatedUnlessAnotherGatewayMayHaveTheConnection(t *testing.T)
 	unproven := func(f *fleet) { f.gate.AllowResets(0) }
 	unheard := func(f *fleet) func() {
 		pinger := f.frontHost.openPinger(layout)
-		return func() { pinger.HeartbeatToSilent(gateAddr, true) }
+		return func() { pinger.HeartbeatToSilent(gateAddr, true, f.front.Digests()(gateAddr)) }
 	}
 	succeed := func(f *fleet) {
 		routeAll(f.gate, steering.Route{Kind: steering.Local, Epoch: 1, Quiet: true, Peer: peerAddr})
@@ -59,6 +59,16 @@ func TestASynAckIsRepeatedUnlessAnotherGatewayMayHaveTheConnection(t *testing.T)
 			beat := f.heartbeat()
 			lapse(f.gate)
 			await(f.gateway.t.(*testing.T), "a lease", func() bool { beat(); return f.gate.Leased() })
+			return beat
+		}, false},
+		"back from a freeze, with a successor": {func(f *fleet) { unproven(f); f.awaitSteering() }, func(f *fleet) func() {
+			time.Sleep(600 * time.Millisecond)
+			beat := f.heartbeat()
+			lapse(f.gate)
+			f.front.Steer(layout.Bucket(flow4), peerAddr, 2)
+			await(f.gateway.t.(*testing.T), "a lease", func() bool { beat(); return f.gate.Leased() })
+			// By the second repeat, the same heartbeats with no successor would have ended the doubt.
+			await(f.gateway.t.(*testing.T), "the first repeat", func() bool { beat(); return counters(f.gateway.t, f.gate)["fenced_syn_ack"] > 0 })
 			return beat
 		}, false},
 		"on a successor whose client took another answer": {succeed, func(f *fleet) func() {
@@ -119,25 +129,44 @@ func TestASuccessorAsksAgainForAnACKThatItsListenerDropped(t *testing.T) {
 	})
 }
 
-func TestAClientThatAwaitsAGreetingOutlivesACutWithNoAgent(t *testing.T) {
-	t.Parallel()
-	bug := testkit.KnownBug(t, "W19b")
-	f := newFleet(t)
+// awaitSteering has the front tell the gate which buckets it has.
+func (f *fleet) awaitSteering() {
+	beat := f.heartbeat()
+	await(f.gateway.t.(*testing.T), "a heartbeat", func() bool { beat(); return counters(f.gateway.t, f.gate)["heartbeats_answered"] > 0 })
+}
+
+// cutInAHandshake loses a client's last ACK, and then the lease of a gateway that has no agent.
+func (f *fleet) cutInAHandshake(t *testing.T, meanwhile func()) (greeted *atomic.Bool, beat func()) {
 	f.gate.AllowResets(0)
-	var greeted atomic.Bool
+	f.awaitSteering()
+	greeted = new(atomic.Bool)
 	f.gateway.serve(flow4.Service, func(net.Conn) { greeted.Store(true) })
 	f.client.Run("nft", "add table inet lossy; add chain inet lossy out { type filter hook output priority 0; };"+
 		"add rule inet lossy out tcp flags & syn == 0 drop")
 	f.client.dial(flow4)
 	time.Sleep(600 * time.Millisecond) // or the SYN might have been what woke it
-	beat := f.heartbeat()
+	beat = f.heartbeat()
 	beat()
 	lapse(f.gate)
+	meanwhile()
 	await(t, "a lease", func() bool { beat(); return f.gate.Leased() })
 	f.client.Run("nft", "delete table inet lossy")
+	return greeted, beat
+}
 
+func TestAClientThatAwaitsAGreetingOutlivesACutWithNoAgent(t *testing.T) {
+	t.Parallel()
+	greeted, beat := newFleet(t).cutInAHandshake(t, func() {})
+	await(t, "the greeting", func() bool { beat(); return greeted.Load() })
+}
+
+func TestAClientThatAwaitsAGreetingOutlivesASuccessionWithNoAgent(t *testing.T) {
+	t.Parallel()
+	bug := testkit.KnownBug(t, "W19b")
+	f := newFleet(t)
+	greeted, beat := f.cutInAHandshake(t, func() { f.succeed(t) })
 	before := counters(t, f.gate)["fenced_syn_ack"]
-	await(t, "a repeat", func() bool { beat(); return greeted.Load() || counters(t, f.gate)["fenced_syn_ack"] > before })
+	await(t, "two repeats", func() bool { beat(); return greeted.Load() || counters(t, f.gate)["fenced_syn_ack"] > before+1 })
 	if !greeted.Load() {
 		bug.Errorf("the cut is over, and the gate keeps in the repeat that would wake the client")
 	}

@@ -5,12 +5,9 @@ import (
 	"io"
 	"net"
 	"slices"
-	"strings"
 	"testing"
-	"time"
 
 	"github.com/gopacket/gopacket/layers"
-	"golang.org/x/sys/unix"
 
 	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/server/internal/core/steering"
@@ -28,22 +25,19 @@ func (f *fleet) connectSilently(t *testing.T) (client, server *net.TCPConn) {
 }
 
 // Only a successor's word keeps a gateway alive that can send nothing to the fleet.
-func TestASuccessorSeesThatTheOldOwnerServesAnIdleClient(t *testing.T) {
+func TestASuccessorSeesThatTheOldOwnerServesAClientWithoutSACK(t *testing.T) {
 	t.Parallel()
 	bug := testkit.KnownBug(t, "K14")
 	f := newFleet(t)
-	c, _ := f.connectSilently(t)
-	must(t, f.gate.SetMember(peerAddr, true))
-	f.gate.AllowResets(0)
-	routeAll(f.peer, steering.Route{Kind: steering.Local, Epoch: 2, Quiet: true, Peer: gateAddr})
-	f.steerAll(peerAddr, 2)
-
-	before := counters(t, f.gate)["sent"]
-	must(t, c.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: 100}))
-	await(t, "answers to keepalives", func() bool { return counters(t, f.gate)["sent"] >= before+5 })
-	holders, err := f.peer.ActiveHolders()
-	must(t, err)
-	if !slices.Contains(holders, gateAddr) {
+	f.client.Sysctl("net.ipv4.tcp_sack", "0")
+	f.gateway.serveEcho(flow4.Service)
+	c := f.client.dial(flow4)
+	echo(t, c, 1, func() {})
+	f.succeed(t)
+	for range 10 {
+		echo(t, c, 1, func() {})
+	}
+	if !f.seenServing(t) {
 		bug.Errorf("the old owner answers its client, and the successor has not noticed")
 	}
 }
@@ -74,29 +68,6 @@ func TestAPacketThatIsHeldWhileNoAgentRunsIsKeptForTheNext(t *testing.T) {
 	await(t, "an answer", func() bool { return answered(second) })
 	if !answered(first) {
 		bug.Errorf("it was dropped, so its client must wait for its own next try")
-	}
-}
-
-// No daemon runs. Each probe finds the lease lapsed, and the lease that it asks for lapses before the next.
-func TestAClientThatReadsNothingOutlivesASilentGateway(t *testing.T) {
-	t.Parallel()
-	bug := testkit.KnownBug(t, "K18")
-	f := newFleet(t)
-	f.gateway.IP("route change default via 10.0.3.1 rto_min 4s") // as after a few probes
-	lapse(f.gate)
-	c, server := f.connectSilently(t)
-	await(t, "a front that it can ask", func() bool { return f.gate.lease.fronts[0] != 0 })
-	leaseForEver(f.gate)
-	must(t, c.SetReadBuffer(128<<10))
-	must(t, server.SetWriteDeadline(time.Now().Add(3*patience)))
-	ended := make(chan error, 1)
-	go func() { _, err := server.Write(make([]byte, 16<<20)); ended <- err }()
-	await(t, "a full window", func() bool { return strings.Contains(f.gateway.Run("ss", "-tonH"), "persist") })
-
-	f.gateway.Sysctl("net.ipv4.tcp_retries2", "1") // or it takes many minutes
-	lapse(f.gate)
-	if err := <-ended; errors.Is(err, unix.ETIMEDOUT) {
-		bug.Errorf("the gate kept in %d segments, and then: %v", counters(t, f.gate)["fenced_no_lease"], err)
 	}
 }
 

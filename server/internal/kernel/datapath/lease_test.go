@@ -35,7 +35,7 @@ func (f *fleet) heartbeat() func() {
 	return func() {
 		vouches, err := f.front.Vouching()
 		must(f.frontHost.t, err)
-		pinger.Heartbeat(gateAddr, vouches(gateAddr))
+		pinger.Heartbeat(gateAddr, vouches(gateAddr), f.front.Digests()(gateAddr))
 	}
 }
 

@@ -73,5 +73,7 @@ func TestOnlyTheListenerOfAPortsOwnerFinishesAHandshake(t *testing.T) {
 		noted, fd := listen(alice)
 		must(t, f.gate.NoteListener(fd, alice))
 		expect("the owner's that sends only cookies", noted, true)
+		unlinked, _ := listen(alice)
+		expect("the owner's that sends only cookies, and began while no agent ran", unlinked, true)
 	})
 }

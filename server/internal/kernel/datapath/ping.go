@@ -93,16 +93,19 @@ func (p *Pinger) Ping(addr netip.Addr) { sendSignal(p.fd, p.ping, addr) }
 
 // Heartbeat asks the gate at addr to answer this host's front: see [Front.Answers].
 // If the front vouches for it, that also keeps its lease alive.
-func (p *Pinger) Heartbeat(addr netip.Addr, vouches bool) { p.heartbeat(addr, vouches, 1) }
-
-// HeartbeatToSilent is a [Pinger.Heartbeat] that also tells the gate that its answers are not arriving.
-func (p *Pinger) HeartbeatToSilent(addr netip.Addr, vouches bool) {
-	const vouchedUnheard = 2
-	p.heartbeat(addr, vouches, vouchedUnheard)
+// digest is the gateway's, from [Front.Digests].
+func (p *Pinger) Heartbeat(addr netip.Addr, vouches bool, digest uint64) {
+	p.heartbeat(addr, vouches, 1, digest)
 }
 
-func (p *Pinger) heartbeat(addr netip.Addr, vouches bool, word uint64) {
-	s := signal{Kind: kindHeartbeat}
+// HeartbeatToSilent is a [Pinger.Heartbeat] that also tells the gate that its answers are not arriving.
+func (p *Pinger) HeartbeatToSilent(addr netip.Addr, vouches bool, digest uint64) {
+	const vouchedUnheard = 2
+	p.heartbeat(addr, vouches, vouchedUnheard, digest)
+}
+
+func (p *Pinger) heartbeat(addr netip.Addr, vouches bool, word, digest uint64) {
+	s := signal{Kind: kindHeartbeat, Incarnation: digest}
 	if vouches {
 		s.Time = word
 	}

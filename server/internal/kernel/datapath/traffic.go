@@ -17,8 +17,8 @@ func (g *Gate) Traffic() (map[steering.Bucket]steering.Usage, error) {
 	return used, err
 }
 
-// ActiveHolders returns the gateways that have been sent copies since the last call,
-// and whose clients' acknowledgements show that they are still sending.
+// ActiveHolders returns the gateways that have been sent copies, and that a
+// client has shown to be still sending, since the last call. See bpf/witness.h.
 func (g *Gate) ActiveHolders() (holders []netip.Addr, err error) {
 	err = inBatches(g.objects.ActiveHolders, (*ebpf.Map).BatchLookupAndDelete, func(addr [4]byte, _ uint8) {
 		holders = append(holders, netip.AddrFrom4(addr))

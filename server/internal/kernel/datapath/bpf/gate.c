@@ -15,8 +15,8 @@
 #include "pacing.h"
 #include "priority.h"
 #include "probes.h"
-#include "progress.h"
 #include "successor.h"
+#include "witness.h"
 
 // Every forward and every hold is a hop, so no packet circles for ever.
 #define MAX_HOPS 32
@@ -52,6 +52,7 @@ enum counter {
 	DROP_CLOSED_PORT,
 	DROP_FORGED,
 	DROP_OTHER_USER,
+	CHALLENGES_SENT,
 };
 
 const enum counter *counter_names; // keeps the enum in the object's type information
@@ -119,7 +120,7 @@ INLINE struct record *record_of(route_t route)
 INLINE __u32 take_mark(struct __sk_buff *skb)
 {
 	__u32 mark = skb->mark;
-	if (is_stamp(mark) || mark == MARK_COPY)
+	if (is_stamp(mark) || is_challenge(mark) || mark == MARK_COPY || mark == MARK_WHOSE)
 		skb->mark = 0;
 	return mark;
 }
@@ -158,8 +159,20 @@ INLINE int send_copy(struct __sk_buff *skb, struct arrival *a)
 {
 	if (!has_holder(a->by.route))
 		return DROP; // the route has changed since
-	note_progress(&a->flow, &a->tcp, a->by.route);
+	__u32 seq = 0;
+	if (read_duplicate(skb, a->type, &a->tcp, &seq))
+		note_duplicate(&a->flow, a->by.hash, a->by.route, seq);
+	a->tunnel.ip.id = nonce_for(a->by.route);
 	return send_on(skb, a, route_peer(a->by.route), route_epoch(a->by.route), SLOT_COPY, COPIED);
+}
+
+INLINE int send_challenge(struct __sk_buff *skb, struct arrival *a, __u32 which)
+{
+	struct segment s = {.flow = a->flow};
+	__u64 endings = challenges_of(a->by.hash, bpf_ntohl(a->tunnel.epoch), bpf_ntohs(a->tunnel.ip.id));
+	if (!make_challenge(skb, &s, a->type, &a->tcp, endings >> which * CHALLENGE_BITS))
+		return DROP;
+	return counted(CHALLENGES_SENT, send_segment(skb, &s));
 }
 
 INLINE int deliver(struct __sk_buff *skb, struct arrival *a)
@@ -172,6 +185,8 @@ INLINE int deliver(struct __sk_buff *skb, struct arrival *a)
 	__u32 state = socket_state(skb, &a->flow, a->type);
 	if (has_holder(a->by.route) && !(a->tcp.flags & TCP_SYN) && !is_connected(state))
 		spin_off(skb, MARK_COPY);
+	if (bpf_ntohs(a->tunnel.ip.id) & ASKS && is_connected(state))
+		challenge_client(skb, a->by.hash);
 	if (a->tcp.flags & TCP_SYN)
 		note_syn(a->by.hash);
 	else if (a->tcp.flags & TCP_ACK && state == BPF_TCP_NEW_SYN_RECV && has_holder(a->by.route))
@@ -232,7 +247,7 @@ INLINE int hear(struct __sk_buff *skb, struct signal *s)
 	case HEARTBEAT:
 		return counted(HEARTBEATS_ANSWERED, answer_heartbeat(skb, s, from_member));
 	case ECHO:
-		return counted(renew(s) ? LEASE_RENEWED : DROP_BAD_SIGNAL, DROP);
+		return renew(s) ? counted(LEASE_RENEWED, send_kept_probe(skb)) : counted(DROP_BAD_SIGNAL, DROP);
 	case PING:
 		return counted(PINGS_ANSWERED, answer_ping(skb, s, from_member ? PONG : WHO));
 	default:
@@ -272,6 +287,8 @@ int gate_ingress(struct __sk_buff *skb)
 	__u32 spun_off = take_mark(skb);
 	if (is_stamp(spun_off))
 		return counted(STAMPS_SENT, send_stamp(skb, spun_off));
+	if (spun_off == MARK_WHOSE)
+		return learn_user(skb);
 	if (!is_tunnelled(skb, &a.tunnel))
 		return screen_untunnelled(skb);
 	bool whole = read_tunnel(skb, &a.tunnel, &a.type);
@@ -286,6 +303,8 @@ int gate_ingress(struct __sk_buff *skb)
 	a.by = decide(&a.flow);
 	if (spun_off == MARK_COPY)
 		return send_copy(skb, &a);
+	if (is_challenge(spun_off))
+		return send_challenge(skb, &a, spun_off & (CHALLENGES - 1));
 	hear_tunnel(skb, &a.tunnel, sender);
 	// A copy only ever goes to earlier owners, so it cannot come back to its maker.
 	if (is_copy(&a) && route_epoch(a.by.route) >= bpf_ntohl(a.tunnel.epoch))
@@ -441,6 +460,8 @@ int gate_egress(struct __sk_buff *skb)
 		fate = FENCED_RESET;
 	if (fate == SENT)
 		fate = check_lease(skb, by.hash, flags, tcp.seq);
+	if (fate == FENCED_NO_LEASE && flags == TCP_ACK && !has_data && is_window_probe(&flow, &tcp))
+		keep_probe(&flow, &tcp);
 	if (fate == FENCED_NO_LEASE || fate == OVERDUE)
 		return counted(fate == OVERDUE ? FENCED : fate, stall(skb, &flow, &tcp, has_data));
 	// It may be a window probe. Anything else should stay unsent, to go out the moment the fence is lifted.
@@ -464,7 +485,7 @@ int gate_egress(struct __sk_buff *skb)
 }
 
 // gate_elsewhere runs on the host's other links. One that lies beneath the gate's sees
-// each segment a second time, and agrees with gate_egress unless the lease has just lapsed.
+// each segment a second time, and agrees with gate_egress unless the lease has just lapsed, or a fence has just gone up.
 SEC("tc")
 int gate_elsewhere(struct __sk_buff *skb)
 {
@@ -479,6 +500,11 @@ int gate_elsewhere(struct __sk_buff *skb)
 	__u64 hash = flow_hash(&flow);
 	if (is_superseded() || is_direct(&flow, hash, is_syn_ack(tcp.flags)))
 		return PASS;
+	// Other routes last, and would cut off a container's connection that is not known for one.
+	struct decision by = decide(&flow);
+	int fence = route_kind(by.route) == IN_HANDOFF ? outcome(by, tcp.flags) : SENT;
+	if (fence == FENCED || fence == OVERDUE)
+		return counted(FENCED, is_syn_ack(tcp.flags) ? vanish() : stall(skb, &flow, &tcp, has_data));
 	enum counter fate = check_lease(skb, hash, tcp.flags, tcp.seq);
 	if (fate == FENCED_NO_LEASE)
 		return counted(fate, stall(skb, &flow, &tcp, has_data));

@@ -11,6 +11,7 @@
 
 #define SYNS (1 << 16)
 #define PROMPT_MS 500 // less than TCP waits before a repeat
+#define TURNS (2 * 250 * MILLISECOND) // of failover.Round
 #define HALF_OPEN_MS (5 * 60 * 1000)
 
 // A flow's last SYN, by its hash. A later flow may take the place.
@@ -49,6 +50,15 @@ INLINE void note_answered(__u64 hash, __be32 ack)
 		s->acked = ack;
 }
 
+// kept_its_buckets is the fronts' word that they have steered nothing away from this gateway since
+// a time. It counts once all that can reach the gate have had their turn, after the last doubt.
+INLINE bool kept_its_buckets(__u64 since, __u64 now)
+{
+	struct news *n = own_news();
+	__u64 heard = last_time(HEARTBEAT_CAME);
+	return n && READ_ONCE(n->steering) && READ_ONCE(n->steering_since) + since < now && heard > last_time(DOUBTED) + TURNS && heard + TURNS > now;
+}
+
 // is_stray_repeat takes a SYN-ACK that its route lets out.
 INLINE bool is_stray_repeat(struct __sk_buff *skb, __u64 hash, __be32 seq, struct lease *l, __u64 now)
 {
@@ -70,7 +80,7 @@ INLINE bool is_stray_repeat(struct __sk_buff *skb, __u64 hash, __be32 seq, struc
 		return false;
 	if (now >= READ_ONCE(l->until))
 		return true;
-	if (may_reset(l, now) && knows_every_tuple(bucket_route(hash)))
+	if ((may_reset(l, now) || kept_its_buckets(since, now)) && knows_every_tuple(bucket_route(hash)))
 		return false;
 	// The SYN itself may have ended a silence.
 	return now > READ_ONCE(l->reached_until) || last_time(DOUBTED) + since > now + PROMPT_MS * MILLISECOND;

@@ -68,6 +68,36 @@ INLINE __u64 last_time(__u32 event)
 	return last ? READ_ONCE(*last) : 0;
 }
 
+// What the fronts have told this gate, besides its lease.
+struct news {
+	__u64 echoed; // when a stamp last came back
+	__u64 steering; // the last heartbeat's digest of the claims by which its front steers here
+	__u64 steering_since;
+};
+
+struct {
+	__uint(type, BPF_MAP_TYPE_ARRAY);
+	__uint(max_entries, 1);
+	__type(key, __u32);
+	__type(value, struct news);
+} news SEC(".maps");
+
+INLINE struct news *own_news(void)
+{
+	__u32 only = 0;
+	return bpf_map_lookup_elem(&news, &only);
+}
+
+// note_steering takes fronts that disagree, or that do not say, for a steering that keeps changing.
+INLINE void note_steering(__u64 digest, __u64 now)
+{
+	struct news *n = own_news();
+	if (!n || (digest && digest == READ_ONCE(n->steering)))
+		return;
+	n->steering_since = now;
+	n->steering = digest;
+}
+
 INLINE void note_front(struct lease *l, __be32 front)
 {
 	for (__u32 i = 0; i < KNOWN_FRONTS; i++) {
@@ -176,6 +206,7 @@ INLINE int answer_heartbeat(struct __sk_buff *skb, struct signal *s, bool from_m
 	__u64 now = bpf_ktime_get_boot_ns();
 	if (l)
 		note_front(l, s->ip.saddr);
+	note_steering(s->incarnation, now);
 	note_time(HEARTBEAT_CAME, now);
 	if (s->time == VOUCHED_UNHEARD)
 		note_time(DOUBTED, now);
@@ -197,6 +228,9 @@ INLINE bool renew(const struct signal *echo)
 	__u64 now = bpf_ktime_get_boot_ns();
 	if (now >= READ_ONCE(l->until))
 		note_time(DOUBTED, now);
+	struct news *n = own_news();
+	if (n)
+		n->echoed = now;
 	extend(l, echo->time, echo->ip.saddr);
 	return true;
 }

@@ -27,8 +27,9 @@ struct {
 	__type(value, __u32);
 } listener_users SEC(".maps");
 
-// recall_user returns NO_OWNER for a listener that has sent only cookies, and has no link.
-INLINE __u32 recall_user(struct __sk_buff *skb, const struct flow *f)
+#define MARK_WHOSE 0x524c5908
+
+INLINE struct bpf_sock *find_listener(struct __sk_buff *skb, const struct flow *f)
 {
 	struct bpf_sock_tuple tuple = {}; // with no client, it leads to a listener
 	struct bpf_sock *sk;
@@ -42,11 +43,39 @@ INLINE __u32 recall_user(struct __sk_buff *skb, const struct flow *f)
 		tuple.ipv6.dport = f->service_port;
 		sk = bpf_sk_lookup_tcp(skb, &tuple, sizeof(tuple.ipv6), BPF_F_CURRENT_NETNS, 0);
 	}
+	return sk;
+}
+
+// learn_user takes a spun-off cookie. On the way in, a packet can be given to a socket, and then says whose that is.
+// Before Linux 6.6 that fails for a listener that shares its port.
+INLINE int learn_user(struct __sk_buff *skb)
+{
+	struct flow f = {};
+	struct tcp_header tcp = {};
+	bool has_data = false;
+
+	struct bpf_sock *sk = parse_outbound(skb, ETH_HLEN, &f, &tcp, &has_data) == STEERED ? find_listener(skb, &f) : NULL;
+	if (!sk)
+		return DROP;
+	if (!bpf_sk_assign(skb, sk, 0)) {
+		__u32 user = bpf_get_socket_uid(skb);
+		bpf_sk_storage_get(&listener_users, sk, &user, BPF_SK_STORAGE_GET_F_CREATE);
+	}
+	bpf_sk_release(sk);
+	return DROP;
+}
+
+// recall_user returns NO_OWNER for the first cookie of a listener that has no link.
+INLINE __u32 recall_user(struct __sk_buff *skb, const struct flow *f)
+{
+	struct bpf_sock *sk = find_listener(skb, f);
 	if (!sk)
 		return NO_OWNER;
 	__u32 *noted = bpf_sk_storage_get(&listener_users, sk, 0, 0);
 	__u32 user = noted ? *noted : NO_OWNER;
 	bpf_sk_release(sk);
+	if (user == NO_OWNER)
+		spin_off(skb, MARK_WHOSE);
 	return user;
 }
 

@@ -9,7 +9,7 @@
 // those of the connections that move here.
 #pragma once
 
-#include "parse.h"
+#include "segment.h"
 
 struct {
 	__uint(type, BPF_MAP_TYPE_LRU_HASH);
@@ -35,6 +35,51 @@ INLINE bool is_window_probe(const struct flow *flow, const struct tcp_header *ou
 INLINE bool may_be_keepalive(const struct flow *flow, const struct tcp_header *out, bool has_data)
 {
 	return out->flags == TCP_ACK && !has_data && !is_window_probe(flow, out);
+}
+
+// A probe that finds the lease lapsed asks for one, which lapses again before the next probe.
+// So the gate keeps the probe, and sends it when the echo comes.
+struct kept_probe {
+	struct segment segment;
+	__u64 until; // since boot
+	struct bpf_spin_lock lock;
+};
+
+struct {
+	__uint(type, BPF_MAP_TYPE_ARRAY);
+	__uint(max_entries, 1);
+	__type(key, __u32);
+	__type(value, struct kept_probe);
+} kept_probe SEC(".maps");
+
+#define PROBE_KEPT_FOR 1000000000ULL
+
+INLINE void keep_probe(const struct flow *flow, const struct tcp_header *out)
+{
+	__u32 only = 0;
+	__u64 until = bpf_ktime_get_boot_ns() + PROBE_KEPT_FOR;
+	struct kept_probe *kept = bpf_map_lookup_elem(&kept_probe, &only);
+	if (!kept)
+		return;
+	bpf_spin_lock(&kept->lock);
+	kept->segment = (struct segment){*flow, out->seq, out->ack, out->window};
+	kept->until = until;
+	bpf_spin_unlock(&kept->lock);
+}
+
+// send_kept_probe uses up an echo that has renewed the lease.
+INLINE int send_kept_probe(struct __sk_buff *skb)
+{
+	__u32 only = 0;
+	struct kept_probe *kept = bpf_map_lookup_elem(&kept_probe, &only);
+	if (!kept)
+		return DROP;
+	bpf_spin_lock(&kept->lock);
+	struct segment probe = kept->segment;
+	__u64 until = kept->until;
+	kept->until = 0;
+	bpf_spin_unlock(&kept->lock);
+	return bpf_ktime_get_boot_ns() < until ? send_segment(skb, &probe) : DROP;
 }
 
 // A retransmission that is refused is tried again in half a second, for as long as a lost one would be,

@@ -1,7 +1,7 @@
 // Signals are the small datagrams by which kernels show that they are alive. They
 // go to the tunnel's own port, so no filter can part them from the clients' packets.
 //
-//	HEARTBEAT  from a front's daemon to a gate, which answers ALIVE
+//	HEARTBEAT  from a front's daemon to a gate, which answers ALIVE; its incarnation is a digest: see note_steering
 //	STAMP      from a gate to a front, which answers ECHO to renew its lease; ALIVE may ask that too
 //	PING       from any socket to a front or a gate, which answers PONG
 //	CLAIM      from a front's daemon to a front that has none; its incarnation is a route, and its time the bucket

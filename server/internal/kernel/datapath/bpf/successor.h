@@ -24,8 +24,8 @@ INLINE bool knows_every_tuple(route_t bucket)
 	return !(bucket & QUIET_HANDOFF) && (phase == ACTIVE || phase == ABORTED);
 }
 
-// socket_state returns the state of the socket that would get a flow's packets, or BPF_TCP_CLOSE.
-INLINE __u32 socket_state(struct __sk_buff *skb, const struct flow *f, __be16 type)
+// find_socket returns the socket that would get a flow's packets. The caller must release it.
+INLINE struct bpf_sock *find_socket(struct __sk_buff *skb, const struct flow *f, __be16 type)
 {
 	struct bpf_sock_tuple tuple = {};
 	struct bpf_sock *sk;
@@ -43,6 +43,13 @@ INLINE __u32 socket_state(struct __sk_buff *skb, const struct flow *f, __be16 ty
 		tuple.ipv6.dport = f->service_port;
 		sk = bpf_skc_lookup_tcp(skb, &tuple, sizeof(tuple.ipv6), BPF_F_CURRENT_NETNS, 0);
 	}
+	return sk;
+}
+
+// socket_state is BPF_TCP_CLOSE if a flow has no socket.
+INLINE __u32 socket_state(struct __sk_buff *skb, const struct flow *f, __be16 type)
+{
+	struct bpf_sock *sk = find_socket(skb, f, type);
 	if (!sk)
 		return BPF_TCP_CLOSE;
 	__u32 state = sk->state;

@@ -1,0 +1,61 @@
+package datapath
+
+import (
+	"net"
+	"strings"
+	"testing"
+
+	"github.com/tidewater/relay/server/internal/core/steering"
+)
+
+// shutWindow returns once the gateway is probing a client that reads nothing. ended has the error of its write.
+func (f *fleet) shutWindow(t *testing.T, flow steering.Flow) (ended chan error) {
+	accepted, ended := make(chan net.Conn, 1), make(chan error, 1)
+	f.gateway.serve(flow.Service, func(c net.Conn) { accepted <- c; <-t.Context().Done() })
+	c := f.client.dial(flow)
+	await(t, "a connection", func() bool { return len(accepted) > 0 })
+	server := (<-accepted).(*net.TCPConn)
+	must(t, c.SetKeepAlive(false))
+	must(t, server.SetKeepAlive(false))
+	must(t, c.SetReadBuffer(128<<10))
+	go func() { _, err := server.Write(make([]byte, 16<<20)); ended <- err }()
+	await(t, "a full window", func() bool { return strings.Contains(f.gateway.Run("ss", "-tonH"), "persist") })
+	return ended
+}
+
+// No daemon runs. Each probe finds the lease lapsed, and the lease that it asks for lapses before the next.
+func TestAClientThatReadsNothingOutlivesASilentGateway(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t)
+	f.gateway.IP("route change default via 10.0.3.1 rto_min 4s") // as after a few probes
+	f.awaitSteering()                                            // so that it knows a front to ask
+	ended := f.shutWindow(t, flow4)
+
+	f.gateway.Sysctl("net.ipv4.tcp_retries2", "1") // or it takes many minutes
+	lapse(f.gate)
+	await(t, "a second probe", func() bool { return len(ended) > 0 || counters(t, f.gate)["fenced_no_lease"] > 1 })
+	if len(ended) > 0 {
+		t.Errorf("the gate kept in %d segments, and then: %v", counters(t, f.gate)["fenced_no_lease"], <-ended)
+	}
+}
+
+// The echo of a heartbeat owes no checksum, as no frame off a real link does. So the client checks the gate's.
+func TestAClientAnswersAProbeThatTheGateMadeOfAnEcho(t *testing.T) {
+	t.Parallel()
+	eachFamily(t, func(t *testing.T, flow steering.Flow) {
+		f := newFleet(t)
+		f.client.Sysctl("net.ipv4.tcp_invalid_ratelimit", "0")
+		f.shutWindow(t, flow)
+		beat := f.heartbeat()
+		lapse(f.gate)
+		await(t, "a probe", func() bool { return counters(t, f.gate)["fenced_no_lease"] > 0 })
+		before := counters(t, f.gate)["delivered"]
+		await(t, "its answer", func() bool {
+			if f.gate.Leased() {
+				lapse(f.gate) // so that none of the socket's own gets out
+			}
+			beat()
+			return counters(t, f.gate)["delivered"] > before
+		})
+	})
+}
