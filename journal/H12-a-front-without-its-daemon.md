@@ -19,4 +19,5 @@ No fix was tried. `TestAGatewayThatGoesWithTheStoresContentsGetsASuccessor` is e
 **Review.** A second engineer tried it under keepalived, with the firewall, on shared hosts, with a paused front and across a loss of the store. It held, a stale front still held up a drain, and Linux 6.1 and 6.12 load it.
 But claims stopped as soon as no gateway was down, and one that has rebooted forwards nothing: 14 of 120 new clients waited. They now go on until that front has its daemon
 (`TestAFrontWithoutItsDaemonSendsNobodyToAGatewayThatHasRebooted`), which costs those packets for longer. The first test gave 120 clients 900 ms, and now sends them all through the stale front instead.
-The hash key can now steer, and the threat model says so.
+The hash key can now steer, and the threat model says so. That is a known issue, H12c (`TestTheHashKeyAloneSteersNoFront`). A check of the sender's address would not
+end it, since that can be forged. It takes a key that can be changed, which has not been tried.

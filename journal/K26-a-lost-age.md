@@ -1,10 +1,15 @@
-# K26: a tuple goes to the older socket
+# K26: a tuple goes to the older socket (partly open)
 
-**Open.** No fix has been tried.
+**Cause.** Later handshakes overwrote the gate's note of a socket's age, and a flood overwrote them all in seconds. With an age unknown, the successor's socket wins.
 
-**Cause.** Later handshakes overwrite the gate's note of a socket's age. With an age unknown, the successor's socket wins.
+**Fix.** The agent copies the note to a second table once a worker has the connection. No unfinished handshake writes there.
 
-**Test.** `TestTheNewerSocketHasTheTupleThoughAFloodOverwroteTheOthersAge`, which is expected to fail.
-In the core, an owner that recovers with no age beats a socket that is a second old.
+**Tests.** `TestAFloodOverwritesNoConnectionsBirth`, `TestABirthIsKeptOnceItsConnectionIsAccepted`.
 
-**The fix to try.** Keep the age in the socket's own eBPF storage, which nothing overwrites. Or, with an age unknown, prefer the socket that last accepted a segment.
+**Cost.** A pinned map of 2 MiB.
+
+**Still open.** An age is lost if a flood overflows the gate's notes while no agent runs, or if a later connection takes its word, which each does with a chance of 1 in 262,144.
+`TestTheNewerSocketHasTheTupleThoughAFloodOverwroteTheOthersAge` shows what the core then does, and is expected to fail.
+
+**Not taken.** When a socket last accepted a segment would order the two as well as their ages. But the kernel takes the socket's lock to say so, and a worker that keeps that lock
+([S7](S7-lingering-close.md)) could then stop an agent from starting. An age in the socket's own eBPF storage, which `sock_diag` can read without the lock, has not been tried.

@@ -22,3 +22,5 @@ then served another service's clients. A worker could also reshape a socket duri
 **Review.** A stranger with a plain listener on an idle port got none of its new clients. The check had a cost: with `tcp_syncookies=2`, a worker that started
 while its agent was down got no clients, since the gate could not tell whose a cookie was. It now gives a clone of the first cookie to the listener, on the way in, and reads
 the user from that (`learn_user`; the last case of `TestOnlyTheListenerOfAPortsOwnerFinishesAHandshake`). That first client waits a second.
+Before Linux 6.6 the kernel will not give a packet to a listener that shares its port, as workers' do. So there it is still open (S8c), and
+`TestAWorkerThatSharesItsPortAndSendsOnlyCookiesNeedsNoAgent` is expected to fail.

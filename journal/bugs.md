@@ -108,7 +108,7 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 
 - [K12: a lost roll is not given its own timeout](K12-a-lost-rolls-timeout.md)
 - [K13: a move restarted a `PUB`'s retries](K13-pub-retries.md)
-- [K14: idle clients do not show that their gateway is alive](K14-idle-clients-prove-nothing.md)
+- [K14: idle clients do not show that their gateway is alive (partly open)](K14-idle-clients-prove-nothing.md)
 - [K15: a SYN-ACK in a full queue can leave after a move (open)](K15-a-queued-syn-ack.md)
 - [K17: packets that are held for a dead agent are dropped](K17-held-for-no-agent.md)
 - [K18: a silent gateway's window probes never leave](K18-window-probes-with-no-lease.md)
@@ -118,7 +118,7 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [K22: a pacing limit outlives its agent](K22-a-brake-left-on.md)
 - [K24: a move shrinks a small buffer's window](K24-a-small-buffers-window.md)
 - [K25: connections move with no command](K25-moves-with-no-command.md)
-- [K26: a tuple goes to the older socket](K26-a-lost-age.md)
+- [K26: a tuple goes to the older socket (partly open)](K26-a-lost-age.md)
 - [K27: another eBPF program can bypass the fence](K27-another-program-first.md)
 
 ## Seen, and explained later

@@ -48,7 +48,8 @@ type (
 	Look struct{ Flows []steering.Flow }
 
 	// ListSockets asks the kernel for every connection, and is answered by Listed.
-	// With IfQueued there is no list, and no answer, if every accept queue is empty, or soon has been.
+	// With IfQueued there is no list, and no answer, if every accept queue is empty, or soon has been,
+	// and every worker has a link.
 	ListSockets struct{ IfQueued bool }
 
 	// Destroy ends the sockets of fenced or half-open flows, whoever holds them.

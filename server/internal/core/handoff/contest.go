@@ -139,6 +139,16 @@ func (n *Node) age(e *entry) time.Duration {
 // Born returns when c began, given when it was dumped, or zero if that is not known.
 func (c Conn) Born(dumped time.Duration) time.Duration { return bornAt(dumped, c.Age) }
 
+// Born returns when the connection that a worker serves on f began, or zero if that is not known.
+func (n *Node) Born(f steering.Flow) time.Duration {
+	if i, known := n.search(n.layout.Bucket(f)); known {
+		if e := n.met[i].entry(f); e != nil && e.state == served {
+			return e.born
+		}
+	}
+	return 0
+}
+
 func bornAt(then, age time.Duration) time.Duration {
 	if age == 0 {
 		return 0

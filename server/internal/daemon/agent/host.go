@@ -65,6 +65,7 @@ type Routes interface {
 	DeleteFlow(steering.Flow) error
 	Birth(steering.Flow) time.Duration
 	SetBirth(steering.Flow, time.Duration)
+	KeepBirth(steering.Flow, time.Duration)
 	Record(steering.Slot) steering.Record
 	SetRecord(steering.Slot, steering.Record)
 	SetPhase(steering.Slot, steering.Phase)

@@ -12,7 +12,8 @@ const acceptPatience = 4 * time.Millisecond
 
 func (l *loop) listSockets(a handoff.ListSockets) error {
 	begun := now()
-	if a.IfQueued {
+	// A worker with no link cannot be polled for what it has accepted.
+	if a.IfQueued && len(l.absentWorkers(l.node.Unlinked)) == 0 {
 		if emptied, err := l.awaitAccepts(); emptied || err != nil {
 			return err
 		}

@@ -58,6 +58,7 @@ func (l *loop) restore(a handoff.Restore) {
 				if s != nil {
 					l.borrowed[socketKey{a.Handoff, results[i].Socket}] = s
 					l.gate.SetBirth(s.flow, a.Conns[i].Born(dumped))
+					l.gate.KeepBirth(s.flow, a.Conns[i].Born(dumped))
 				}
 			}
 			l.step(handoff.Restored{Handoff: a.Handoff, Results: results})

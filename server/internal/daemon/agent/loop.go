@@ -104,9 +104,18 @@ func (l *loop) step(ev handoff.Event) {
 func (l *loop) settle() {
 	for i := 0; i < len(l.queued) && l.failure == nil; i++ {
 		l.performAll(l.node.Step(now(), l.queued[i]))
+		if o, ok := l.queued[i].(handoff.Opened); ok {
+			l.keepBirth(o.Flow)
+		}
 	}
 	clear(l.queued)
 	l.queued = l.queued[:0]
+}
+
+func (l *loop) keepBirth(f steering.Flow) {
+	if born := l.node.Born(f); born != 0 {
+		l.gate.KeepBirth(f, born)
+	}
 }
 
 func (l *loop) performAll(actions []handoff.Action) {

@@ -1,6 +1,7 @@
 package datapath
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 //
 // A flow's hash picks one word, which has the rest of the hash above a time in
 // microseconds. A later flow may take the word. The newest matter most.
+// Connections have a second table, which unfinished handshakes do not touch.
 
 const (
 	birthTimeBits = 48 // four years, before or after the boot
@@ -20,23 +22,40 @@ const (
 
 // SetBirth notes when f's connection began, on CLOCK_MONOTONIC. Zero says that this is not known.
 func (g *Gate) SetBirth(f steering.Flow, at time.Duration) {
-	word, tag := g.birthOf(f)
-	// It may be from before this host's boot, if the connection has moved here.
-	word.Store(tag | uint64(at.Microseconds())&birthTimeMask)
+	hash := g.layout.Hash(f)
+	if kept := birthWord(g.keptBirths, hash); readBirth(kept, hash) != 0 {
+		kept.Store(0) // it was of the tuple's last connection
+	}
+	writeBirth(birthWord(g.births, hash), hash, at)
 }
 
-// Birth returns what SetBirth noted, in this process or an earlier one, or else zero.
+// KeepBirth is SetBirth for a handshake that has finished. Only another such can overwrite it.
+func (g *Gate) KeepBirth(f steering.Flow, at time.Duration) {
+	hash := g.layout.Hash(f)
+	writeBirth(birthWord(g.keptBirths, hash), hash, at)
+}
+
+// Birth returns what was noted, in this process or an earlier one, or else zero.
 func (g *Gate) Birth(f steering.Flow) time.Duration {
-	word, tag := g.birthOf(f)
+	hash := g.layout.Hash(f)
+	return cmp.Or(readBirth(birthWord(g.births, hash), hash), readBirth(birthWord(g.keptBirths, hash), hash))
+}
+
+func birthWord(table []atomic.Uint64, hash uint64) *atomic.Uint64 {
+	index := hash>>32&0xffff | hash>>30&3<<16 // none of these bits is in the tag
+	return &table[index%uint64(len(table))]
+}
+
+// A time may be from before this host's boot, if the connection has moved here.
+func writeBirth(word *atomic.Uint64, hash uint64, at time.Duration) {
+	word.Store(hash&^birthTimeMask | uint64(at.Microseconds())&birthTimeMask)
+}
+
+func readBirth(word *atomic.Uint64, hash uint64) time.Duration {
 	noted := word.Load()
-	if noted&^birthTimeMask != tag {
+	if (noted^hash)&^birthTimeMask != 0 {
 		return 0
 	}
 	const tagBits = 64 - birthTimeBits
 	return time.Duration(int64(noted<<tagBits)>>tagBits) * time.Microsecond
-}
-
-func (g *Gate) birthOf(f steering.Flow) (word *atomic.Uint64, tag uint64) {
-	hash := g.layout.Hash(f)
-	return &g.births[hash>>32%uint64(len(g.births))], hash &^ birthTimeMask
 }

@@ -35,3 +35,21 @@ func TestBirthsOutliveTheAgentAndAreNeverAnotherFlows(t *testing.T) {
 		t.Errorf("%d of %d were forgotten", forgotten, len(births))
 	}
 }
+
+func TestAFloodOverwritesNoConnectionsBirth(t *testing.T) {
+	g, r := detachedGate(t), rand.New(rand.NewPCG(1, 2))
+	flood := func() {
+		for range 8 * len(g.births) {
+			g.SetBirth(randomFlow(r), time.Hour)
+		}
+	}
+	g.SetBirth(flow4, time.Minute)
+	g.KeepBirth(flow4, time.Minute)
+	if flood(); g.Birth(flow4) != time.Minute {
+		t.Errorf("it began at %v", g.Birth(flow4))
+	}
+	g.SetBirth(flow4, 2*time.Minute)
+	if flood(); g.Birth(flow4) == time.Minute {
+		t.Error("the tuple's next connection has the age of its last")
+	}
+}

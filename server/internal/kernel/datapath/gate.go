@@ -17,6 +17,7 @@ type Gate struct {
 	objects    gateObjects
 	layout     steering.Layout
 	births     []atomic.Uint64
+	keptBirths []atomic.Uint64
 	departures []atomic.Int64
 	records    []record
 	destroyed  *ebpf.Map
@@ -77,6 +78,9 @@ func (g *Gate) openMaps() (err error) {
 		return err
 	}
 	if g.births, err = share[atomic.Uint64](&g.node, g.objects.Births); err != nil {
+		return err
+	}
+	if g.keptBirths, err = share[atomic.Uint64](&g.node, g.objects.KeptBirths); err != nil {
 		return err
 	}
 	if g.departures, err = share[atomic.Int64](&g.node, g.objects.Departures); err != nil {

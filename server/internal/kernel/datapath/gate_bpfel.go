@@ -29,6 +29,7 @@ const (
 	gateMapFlows          = "flows"
 	gateMapHandshakes     = "handshakes"
 	gateMapIdentity       = "identity"
+	gateMapKeptBirths     = "kept_births"
 	gateMapKeptProbe      = "kept_probe"
 	gateMapLastAcks       = "last_acks"
 	gateMapLease          = "lease"
@@ -115,6 +116,7 @@ type gateMapSpecs struct {
 	Flows         *ebpf.MapSpec `ebpf:"flows"`
 	Handshakes    *ebpf.MapSpec `ebpf:"handshakes"`
 	Identity      *ebpf.MapSpec `ebpf:"identity"`
+	KeptBirths    *ebpf.MapSpec `ebpf:"kept_births"`
 	KeptProbe     *ebpf.MapSpec `ebpf:"kept_probe"`
 	LastAcks      *ebpf.MapSpec `ebpf:"last_acks"`
 	Lease         *ebpf.MapSpec `ebpf:"lease"`
@@ -171,6 +173,7 @@ type gateMaps struct {
 	Flows         *ebpf.Map `ebpf:"flows"`
 	Handshakes    *ebpf.Map `ebpf:"handshakes"`
 	Identity      *ebpf.Map `ebpf:"identity"`
+	KeptBirths    *ebpf.Map `ebpf:"kept_births"`
 	KeptProbe     *ebpf.Map `ebpf:"kept_probe"`
 	LastAcks      *ebpf.Map `ebpf:"last_acks"`
 	Lease         *ebpf.Map `ebpf:"lease"`
@@ -201,6 +204,7 @@ func (m *gateMaps) Close() error {
 		m.Flows,
 		m.Handshakes,
 		m.Identity,
+		m.KeptBirths,
 		m.KeptProbe,
 		m.LastAcks,
 		m.Lease,

@@ -1,13 +1,16 @@
 package datapath
 
 import (
+	"errors"
 	"net"
 	"net/netip"
 	"os"
 	"testing"
 
+	"github.com/gopacket/gopacket/layers"
 	"golang.org/x/sys/unix"
 
+	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
@@ -76,4 +79,33 @@ func TestOnlyTheListenerOfAPortsOwnerFinishesAHandshake(t *testing.T) {
 		unlinked, _ := listen(alice)
 		expect("the owner's that sends only cookies, and began while no agent ran", unlinked, true)
 	})
+}
+
+func TestAWorkerThatSharesItsPortAndSendsOnlyCookiesNeedsNoAgent(t *testing.T) {
+	t.Parallel()
+	const alice = 40001
+	fail := t.Errorf
+	if !hasTCX() { // which came with Linux 6.6 too
+		fail = testkit.KnownBug(t, "S8c").Errorf
+	}
+	f := newFleet(t)
+	f.gateway.Sysctl("net.ipv4.tcp_syncookies", "2")
+	must(t, f.gate.OpenPort(flow4.Service.Port(), alice))
+	f.gateway.Do(func() error {
+		fd, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+		if err != nil {
+			return err
+		}
+		t.Cleanup(func() { unix.Close(fd) })
+		return errors.Join(unix.Fchown(fd, alice, -1), unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEPORT, 1),
+			unix.Bind(fd, &unix.SockaddrInet4{Port: int(flow4.Service.Port())}), unix.Listen(fd, 1))
+	})
+	await(t, "an answer", func() bool {
+		f.client.sendRaw(segment(flow4.Client, flow4.Service, layers.TCP{SYN: true}, nil))
+		now := counters(t, f.gate)
+		return now["sent"] > 0 || now["drop_other_user"] > 20
+	})
+	if counters(t, f.gate)["sent"] == 0 {
+		fail("the gate takes it for another user's")
+	}
 }

@@ -64,8 +64,9 @@ func (g *gate) Record(s steering.Slot) steering.Record        { defer g.lock()()
 func (g *gate) SetRecord(s steering.Slot, r steering.Record)  { defer g.lock()(); g.records[s] = r }
 func (g *gate) SetPhase(s steering.Slot, p steering.Phase)    { defer g.lock()(); g.records[s].Phase = p }
 
-func (g *gate) Birth(f steering.Flow) time.Duration        { defer g.lock()(); return g.births[f] }
-func (g *gate) SetBirth(f steering.Flow, at time.Duration) { defer g.lock()(); g.births[f] = at }
+func (g *gate) Birth(f steering.Flow) time.Duration         { defer g.lock()(); return g.births[f] }
+func (g *gate) KeepBirth(f steering.Flow, at time.Duration) { g.SetBirth(f, at) }
+func (g *gate) SetBirth(f steering.Flow, at time.Duration)  { defer g.lock()(); g.births[f] = at }
 
 func (g *gate) NoteShutWindow(steering.Flow, uint32) error { return nil }
 func (g *gate) LastDeparture(steering.Flow) time.Time      { return time.Time{} }

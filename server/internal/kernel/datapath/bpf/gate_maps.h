@@ -74,6 +74,15 @@ struct {
 	__type(value, __u64);
 } births SEC(".maps");
 
+// The same for those that have finished their handshakes, which no flood of SYNs can overwrite.
+struct {
+	__uint(type, BPF_MAP_TYPE_ARRAY);
+	__uint(map_flags, BPF_F_MMAPABLE);
+	__uint(max_entries, 1 << 18);
+	__type(key, __u32);
+	__type(value, __u64);
+} kept_births SEC(".maps");
+
 // steering.Usage
 struct usage {
 	__u64 bytes;
