@@ -25,7 +25,7 @@ type Inventory struct {
 	ByPort     map[uint16]int        // the connections that workers would hand off
 	Stuck      map[reason.Reason]int // those of them that did not move last time, by the reason
 	Immovable  map[reason.Reason]int // the others, whose workers are asked for none
-	Unattended int                   // sockets that no worker answers for
+	Unattended int                   // sockets that no worker answers for, and that a drain would wait for
 }
 
 // Inventory goes through every connection.
@@ -46,7 +46,7 @@ func (n *Node) Inventory() Inventory {
 		}
 	}
 	for _, e := range n.watched {
-		if e.state == unattended {
+		if e.state == unattended && !e.spent && n.now >= e.passing {
 			inv.Unattended++
 		}
 	}

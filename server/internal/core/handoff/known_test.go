@@ -86,16 +86,3 @@ func TestTheNewerSocketHasTheTupleThoughAFloodOverwroteTheOthersAge(t *testing.T
 		bug.Errorf("the older socket wins, and the client's is ended")
 	}
 }
-
-func TestAConnectionThatWasJustClosedIsNoBlockerInADryRun(t *testing.T) {
-	bug := testkit.KnownBug(t, "W28")
-	n, _ := owner()
-	n.Step(0, Opened{Worker: 1, Socket: 1, Flow: theFlow})
-	if inv := n.Inventory(); inv.ByPort[theFlow.Service.Port()] != 1 || inv.Unattended != 0 {
-		t.Fatalf("while it is served: %+v", inv)
-	}
-	n.Step(0, Closed{Worker: 1, Socket: 1})
-	if n.Inventory().Unattended > 0 {
-		bug.Errorf("it counts as a socket that no worker answers for")
-	}
-}

@@ -125,6 +125,8 @@ type entry struct {
 	// While watched.
 	isWatched bool
 	unlinked  bool          // it is unattended because its worker lost its link
+	spent     bool          // it is unattended, and has nothing left to deliver
+	passing   time.Duration // till then, it is unattended only as any socket is before its accept or after its close
 	wasQuiet  bool          // until a cession pinned it, so its TIME_WAIT has no socket
 	cookie    time.Duration // until when a client may hold one, which needs no socket
 	until     time.Duration // when a half-open or spent socket has had its time, or a TIME_WAIT is over
@@ -194,7 +196,7 @@ func (n *Node) become(e *entry, state entryState) {
 		n.handshakes++
 	}
 	if e.unfinished = state == handshaking || e.unfinished && state == gone; changed {
-		e.unlinked = false
+		e.unlinked, e.spent, e.passing = false, false, 0
 	}
 	if state == unattended {
 		e.until = n.now + spentTimeout

@@ -61,6 +61,8 @@ const (
 	listSpacing, maxListGap = 20, 2 * time.Second
 	// spentTimeout is how long a straggler that has no descriptor, and nothing left to send, waits for its client to close.
 	spentTimeout = 10 * time.Second
+	// passingFor is how long a socket may wait to be accepted, or take to close, before a dry run names it.
+	passingFor = 5 * time.Second
 	// ownerSilence is how long after its last Recall an owner is taken to be cut off.
 	ownerSilence = 3 * recallInterval
 	// giveBackTimeout is how long a gateway that has returned waits for a bucket, before its connections go there instead.

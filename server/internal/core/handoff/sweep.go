@@ -66,11 +66,15 @@ func (s Observed) apply(n *Node) {
 		}
 		switch seen.State {
 		case Open:
+			was := e.state
 			if !seen.Spent || e.state != unattended {
 				n.become(e, unattended)
 				e.cookie = 0
 			} else if n.outstays(e) {
 				n.writeOff(e)
+			}
+			if e.spent = seen.Spent; was == handshaking {
+				e.passing = n.now + passingFor
 			}
 		case TimeWait:
 			if e.state != ended {

@@ -224,6 +224,7 @@ func (c Closed) apply(n *Node) {
 		n.endedHere++
 	}
 	n.become(e, unattended)
+	e.passing = n.now + passingFor
 	if e.lent {
 		for _, s := range slices.Clone(n.sources) {
 			Answered{Loan: Loan{s.id, c.Worker, c.Socket}, Declined: reason.Closed.Because("it was closed")}.apply(n)
