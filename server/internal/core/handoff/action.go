@@ -133,6 +133,7 @@ type (
 		Reason  reason.Reason
 		Moved   int
 		Stayed  int           // asked to move, and left as stragglers
+		Silent  int           // asked to move, and their workers gave no answer in time
 		Frozen  time.Duration // from the first Yield to the decision
 	}
 )

@@ -107,6 +107,7 @@ func backoff(tries int) time.Duration { return min(10*time.Millisecond<<min(trie
 
 func (s *source) hold() {
 	late := s.loans.where(func(l *loan) bool { return !l.answered })
+	s.silent = len(late)
 	for _, l := range late {
 		// Once may be bad luck. After that it gets more time, at nobody else's cost.
 		e, why := l.entry, reason.Application.Because("its application did not yield in time")

@@ -46,6 +46,7 @@ type source struct {
 	loans     loans
 	size      int
 	stayed    int
+	silent    int
 	held      bool          // the gate has a record, and routes that point to it
 	recovered bool          // after its commit, by a new agent
 	repeated  bool          // its commit was not acknowledged at once
@@ -352,7 +353,7 @@ func (s *source) finishIfDone() {
 func (s *source) report(outcome Outcome, why reason.Reason) {
 	d := Decided{ID: s.id, Request: s.request, Target: s.peer, Outcome: outcome, Reason: why}
 	if outcome != Refused {
-		d.Frozen = s.now - s.admitted
+		d.Frozen, d.Silent = s.now-s.admitted, s.silent
 	}
 	if outcome == Committed {
 		d.Moved, d.Stayed = len(s.loans), s.stayed

@@ -1,6 +1,7 @@
 package drain
 
 import (
+	"context"
 	"fmt"
 	"time"
 
@@ -48,6 +49,8 @@ type trial struct {
 	asking  int  // handoffs under way that have connections
 	doubted bool // one has left them all behind
 	passed  bool
+	silent  int // connections whose workers have not answered
+	waited  bool
 }
 
 func (t *trial) allows() bool {
@@ -57,6 +60,24 @@ func (t *trial) allows() bool {
 func (t *trial) begin(b placement.Batch) { t.asking += min(b.Conns, 1) }
 
 func (t *trial) end(b placement.Batch, d handoff.Decided) {
-	t.asking -= min(b.Conns, 1)
+	t.asking, t.silent = t.asking-min(b.Conns, 1), t.silent+d.Silent
 	t.doubted, t.passed = t.doubted || d.Stayed > 0, t.passed || d.Moved > 0
+}
+
+// silencePatience is how long a trial waits for a worker that has stalled. One that is paused must not keep its buckets for long.
+const silencePatience = 3 * time.Second
+
+// awaitAnswer waits, once, to see what a stalled server does with the connections that it has been asked for.
+// Asking for more would only add to those that it may close when it wakes.
+func (op *Operation) awaitAnswer(ctx context.Context) {
+	t := &op.trial
+	if t.passed || t.waited || t.silent < batch {
+		return
+	}
+	t.waited = true
+	for begun := time.Now(); ctx.Err() == nil && time.Since(begun) < silencePatience; sleep(ctx, 5*time.Millisecond) {
+		if s := op.gateway.State(); s.Moved > op.before.Moved || s.Abandoned.Count > op.before.Abandoned.Count {
+			return
+		}
+	}
 }

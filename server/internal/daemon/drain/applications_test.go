@@ -59,3 +59,48 @@ func TestADrainRisksFewClientsUntilOneHasMoved(t *testing.T) {
 		})
 	}
 }
+
+// A stalledGateway's server reads nothing until it wakes, and then closes all that it was asked for.
+type stalledGateway struct {
+	Gateway
+	wakes time.Time
+	asked atomic.Int64
+}
+
+func (g *stalledGateway) State() (s State) {
+	if time.Now().After(g.wakes) {
+		s.Abandoned.Count = int(g.asked.Load())
+	}
+	return s
+}
+
+func (g *stalledGateway) Handoff(buckets []steering.Bucket, _ int) handoff.Decided {
+	if time.Now().After(g.wakes) {
+		return handoff.Decided{Outcome: handoff.Refused}
+	}
+	g.asked.Add(int64(len(buckets)))
+	time.Sleep(20 * time.Millisecond)
+	return handoff.Decided{Outcome: handoff.Committed, Stayed: len(buckets), Silent: len(buckets), Frozen: 20 * time.Millisecond}
+}
+
+func TestADrainAsksAStalledServerForNoMoreUntilItWakes(t *testing.T) {
+	var loads []steering.Load
+	for b := range steering.Bucket(crowded) {
+		loads = append(loads, steering.Load{Bucket: b, Conns: 1, Worker: 1})
+	}
+	for stall, want := range map[time.Duration][2]int64{
+		150 * time.Millisecond: {1, 2 * batch},
+		2 * time.Second:        {1, 2 * batch},
+		time.Hour:              {crowded, crowded}, // its buckets leave all the same
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			g, begun := &stalledGateway{wakes: time.Now().Add(stall)}, time.Now()
+			op := &Operation{gateway: g, isDrain: true}
+			op.logStart(slog.New(slog.DiscardHandler))
+			op.execute(t.Context(), newPlan(placement.Spread(loads, targets, grain)), flatOut(begun, drainSlack, crowded), 0)
+			if asked, took := g.asked.Load(), time.Since(begun); asked < want[0] || asked > want[1] || took > min(stall, silencePatience)+time.Second {
+				t.Errorf("a server that stalled for %v was asked for %d, in %v", stall, asked, took)
+			}
+		})
+	}
+}

@@ -95,6 +95,9 @@ func (p *pace) size(now time.Time) int {
 	if p.late(now.Add(-overdueBy)) {
 		return overdueBatch
 	}
+	if p.earliest.rate > 0 { // a second's worth, or a slow drain would seem stuck for minutes between handoffs
+		return min(int(p.earliest.rate), batch)
+	}
 	return batch
 }
 

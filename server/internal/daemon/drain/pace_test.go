@@ -115,3 +115,23 @@ func TestFewerAreFrozenAtOnceWhileFreezesAreLong(t *testing.T) {
 		t.Errorf("%d ran at once, then %d, and then %d", quick, slow, again)
 	}
 }
+
+func TestASlowDrainOfFewConnectionsMovesSomeEarly(t *testing.T) {
+	const within, conns = 5 * time.Minute, 100
+	loads := make([]steering.Load, 1365)
+	for i := range loads {
+		if loads[i].Bucket = steering.Bucket(i); i < conns {
+			loads[i].Conns, loads[i].Worker = 1, 1
+		}
+	}
+	plan, pace := newPlan(placement.Spread(loads, targets[:1], grain)), spreadOver(epoch, within, workOf(conns, len(loads)))
+	var all starts
+	for at := time.Duration(0); plan.remains(); at += 10 * time.Millisecond {
+		if b, rest, _ := choose(epoch.Add(at), plan, pace, false); rest == 0 {
+			all = append(all, start{at, b})
+		}
+	}
+	if early := all.moved(0, 20*time.Second); early == 0 || early > conns/3 || all.last() < within/2 {
+		t.Errorf("%d moved in the first 20 s, and the last handoff started after %v", early, all.last())
+	}
+}

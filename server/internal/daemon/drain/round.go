@@ -87,6 +87,7 @@ func (op *Operation) execute(ctx context.Context, plan *plan, pace *pace, patien
 				plan.report(o.Batch.Target, committed)
 			}
 			pace.end(time.Now(), work(o.Batch), o.Frozen, committed)
+			op.awaitAnswer(ctx)
 		}
 	}
 }
