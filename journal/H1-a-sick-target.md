@@ -17,7 +17,7 @@ five of the new clients. The balancer fed a hung one unasked.
 and in a lab `TestADrainGoesRoundAGatewayWithNoWorker` and `TestTheBalancerGivesAHungGatewayNothing`.
 
 **What failed.** At first a target had to have every service. Then a gateway that alone ran some idle server could never be drained,
-as `TestADrainWaitsForAPausedWorkerThatSeemsIdle` showed. Now a target that lacks only some is ranked last by a drain or a move. The balancer does not ask.
+as `TestADrainWaitsForAPausedWorkerThatSeemsIdle` showed. So a target that lacked only some was only ranked last, which left [H1b](H1b-a-port-left-unserved.md).
 
 **Not done.** Dropping a sick target outright would fail a drain whose only target is restarting its workers, so it is only ranked last.
 A dry run cannot foresee that a worker will reject the state.
@@ -27,15 +27,17 @@ A dry run cannot foresee that a worker will reject the state.
 **Review.** A second engineer found that a healthy target could be passed over, and the drain fail with nowhere to go. Each probe polled
 some workers anew, so a gateway with busy workers, or a slow store, was always still checking, until the probe's 6 s ran out. Now a probe polls once, and
 the source waits a second at most and keeps the last answer (`TestATargetWhoseWorkersAreOnlyBusyIsNotPassedOver`).
-Still open, as H1b: a drain whose only target lacks an idle port exits 0 (`TestADrainLeavesNoPortUnserved`). The first attempt at that is under "What failed".
 
 Two lab tests had each failed once on a busy machine.
 
 - A server that closes instead of handing off lost 698 of 2,000, where about 70 is usual. Quick handoffs of empty buckets, or a late start, opened the window before any server had
   answered. Now three handoffs at most ask until a connection has moved, and one once some have stayed (`TestADrainRisksFewClientsUntilOneHasMoved`).
-  A worker that stalls still loses what it is asked for meanwhile: one handoff's connections each 20 ms.
+  A worker that stalled was still asked for one more handoff's connections each 20 ms, so 150 ms could lose a third. Now, once 128 are unanswered and none has moved, a drain waits
+  up to 3 s to see what becomes of them (`TestADrainAsksAStalledServerForNoMoreUntilItWakes`). A gateway whose only worker is paused keeps its buckets that much longer.
 - A cancelled drain had moved none, and yet 15 arrived. It had run for half a second, and its first handoff was due after nine. So the test had counted before the
   agent had heard of every client, which it now waits for. A cancel also left out stragglers that were about to follow (`TestACancelCountsTheStragglersThatAreOnTheirWay`).
+  That test also waited 55 s of its 60 for a first connection, because a slow drain used handoffs of full size, each after its whole share of the time.
+  A paced handoff now takes about a second's work (`TestASlowDrainOfFewConnectionsMovesSomeEarly`).
 
 **Passing on is now a last resort.** In the [second check](promise-check-2.md), a target that was only overloaded refused a straggler for a second, and was made to pass its bucket on.
 A drain now asks for that only once nothing has moved for 5 s (`TestAnOwnerThatRefusesStragglersForAMomentKeepsItsBuckets`). A target that is really sick costs those 5 s.

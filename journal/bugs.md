@@ -76,6 +76,7 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 ## Hangs, crashes and drains that fail
 
 - [H1: one sick gateway failed every other's drain](H1-a-sick-target.md)
+- [H1b: a drain left a port unserved](H1b-a-port-left-unserved.md)
 - [H2: a target that died in a drain failed it](H2-a-target-that-dies.md)
 - [H3: after a cut, subscribers heard nothing for minutes](H3-one-reader.md)
 - [H4: a gateway with no worker kept its new clients](H4-a-gateway-with-no-worker.md)

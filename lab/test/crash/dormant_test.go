@@ -64,6 +64,8 @@ func TestAWorkerThatCrashesWithADormantSocket(t *testing.T) {
 		a := newAdoption(t)
 		a.gather()
 		a.crash(sabotage.Order{At: "before-activate"})
+		a.Eventually("the agent missed the clerk", func() bool { return a.Gateway(a.target).Listeners < a.Gateway(a.source).Listeners })
+		a.hire(a.target, prompt) // or no more buckets could go there
 		a.turn()
 		a.checkClients()
 		a.Check(a.conn.SetDeadline(time.Now().Add(time.Minute)))

@@ -88,6 +88,7 @@ func TestADrainDoesNotWaitForAWorkerThatHasDied(t *testing.T) {
 // It may have accepted a client, and been paused before it could say so.
 func TestADrainWaitsForAPausedWorkerThatSeemsIdle(t *testing.T) {
 	s := newStage(t, 2)
+	s.hire(s.target, prompt) // or the drain would have nowhere to send that port's clients
 	c := s.hire(s.source, prompt)
 	c.pause()
 	s.expectDrainToWaitFor(c)

@@ -4,17 +4,23 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/tidewater/relay/server/lab"
+	"github.com/tidewater/relay/server/lab/labtest"
 	"github.com/tidewater/relay/server/lab/test/crowd"
 )
 
 func TestARefusedOfferLeavesTheSourceServing(t *testing.T) {
-	f := startOnOne(t)
+	t.Parallel()
+	// With no other service, since a target that has only some is made no offer.
+	f := fleet{labtest.Start(t, lab.Options{Gateways: 2, Fronts: 2, Workers: 2, EchoOnly: true}), t}
+	f.MustRelay("drain", "gw2")
+	f.MustRelay("undrain", "gw2")
 	clients := crowd.Gather(t, f.Fleet, 200)
 	before := f.gateway("gw2").Listeners
 	f.signalEcho("gw2", syscall.SIGKILL)
 	eventually(t, "gw2 missed its workers", func() bool { return f.gateway("gw2").Listeners == before-2 })
 
-	f.fails(1, words("drain gw1 --within 5s"), "refused", "no worker for port 7000")
+	f.fails(1, words("drain gw1 --within 5s"), "was refused", "no worker for port 7000")
 	if g := f.gateway("gw1"); g.Connections != 200 {
 		t.Fatalf("after the refusals: %+v", g)
 	}

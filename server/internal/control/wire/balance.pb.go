@@ -487,9 +487,9 @@ const file_balance_proto_rawDesc = "" +
 	"\x05Share\x12!\n" +
 	"\x02to\x18\x01 \x01(\v2\x11.relay.fleet.PeerR\x02to\x12\x18\n" +
 	"\abuckets\x18\x02 \x03(\rR\abuckets\x12%\n" +
-	"\x04load\x18\x03 \x01(\v2\x11.relay.fleet.LoadR\x04load2\xad\x02\n" +
-	"\bBalancer\x126\n" +
-	"\aCurrent\x12\x12.relay.fleet.Empty\x1a\x17.relay.fleet.LoadReport\x127\n" +
+	"\x04load\x18\x03 \x01(\v2\x11.relay.fleet.LoadR\x04load2\xb4\x02\n" +
+	"\bBalancer\x12=\n" +
+	"\aCurrent\x12\x19.relay.fleet.ProbeRequest\x1a\x17.relay.fleet.LoadReport\x127\n" +
 	"\aReserve\x12\x18.relay.fleet.Reservation\x1a\x12.relay.fleet.Grant\x12=\n" +
 	"\x06Survey\x12\x1a.relay.fleet.SurveyRequest\x1a\x17.relay.fleet.LoadReport\x129\n" +
 	"\x04Shed\x12\x18.relay.fleet.ShedRequest\x1a\x15.relay.fleet.Progress0\x01\x126\n" +
@@ -518,8 +518,9 @@ var file_balance_proto_goTypes = []any{
 	(*ShedRequest)(nil),   // 6: relay.fleet.ShedRequest
 	(*Share)(nil),         // 7: relay.fleet.Share
 	(*Peer)(nil),          // 8: relay.fleet.Peer
-	(*Empty)(nil),         // 9: relay.fleet.Empty
+	(*ProbeRequest)(nil),  // 9: relay.fleet.ProbeRequest
 	(*Progress)(nil),      // 10: relay.fleet.Progress
+	(*Empty)(nil),         // 11: relay.fleet.Empty
 }
 var file_balance_proto_depIdxs = []int32{
 	8,  // 0: relay.fleet.LoadReport.peer:type_name -> relay.fleet.Peer
@@ -531,7 +532,7 @@ var file_balance_proto_depIdxs = []int32{
 	7,  // 6: relay.fleet.ShedRequest.shares:type_name -> relay.fleet.Share
 	8,  // 7: relay.fleet.Share.to:type_name -> relay.fleet.Peer
 	0,  // 8: relay.fleet.Share.load:type_name -> relay.fleet.Load
-	9,  // 9: relay.fleet.Balancer.Current:input_type -> relay.fleet.Empty
+	9,  // 9: relay.fleet.Balancer.Current:input_type -> relay.fleet.ProbeRequest
 	4,  // 10: relay.fleet.Balancer.Reserve:input_type -> relay.fleet.Reservation
 	3,  // 11: relay.fleet.Balancer.Survey:input_type -> relay.fleet.SurveyRequest
 	6,  // 12: relay.fleet.Balancer.Shed:input_type -> relay.fleet.ShedRequest
@@ -540,7 +541,7 @@ var file_balance_proto_depIdxs = []int32{
 	5,  // 15: relay.fleet.Balancer.Reserve:output_type -> relay.fleet.Grant
 	1,  // 16: relay.fleet.Balancer.Survey:output_type -> relay.fleet.LoadReport
 	10, // 17: relay.fleet.Balancer.Shed:output_type -> relay.fleet.Progress
-	9,  // 18: relay.fleet.Balancer.PassOn:output_type -> relay.fleet.Empty
+	11, // 18: relay.fleet.Balancer.PassOn:output_type -> relay.fleet.Empty
 	14, // [14:19] is the sub-list for method output_type
 	9,  // [9:14] is the sub-list for method input_type
 	9,  // [9:9] is the sub-list for extension type_name

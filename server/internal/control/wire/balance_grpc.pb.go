@@ -32,8 +32,8 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 type BalancerClient interface {
-	// Current is for neighbours, and counts what the gateway has promised to take.
-	Current(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*LoadReport, error)
+	// Current is for neighbours, and counts what the gateway has promised to take. It is open only if it would serve the caller's services.
+	Current(ctx context.Context, in *ProbeRequest, opts ...grpc.CallOption) (*LoadReport, error)
 	// Reserve asks for such a promise.
 	Reserve(ctx context.Context, in *Reservation, opts ...grpc.CallOption) (*Grant, error)
 	// Survey is for operators, and says only what was measured.
@@ -52,7 +52,7 @@ func NewBalancerClient(cc grpc.ClientConnInterface) BalancerClient {
 	return &balancerClient{cc}
 }
 
-func (c *balancerClient) Current(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*LoadReport, error) {
+func (c *balancerClient) Current(ctx context.Context, in *ProbeRequest, opts ...grpc.CallOption) (*LoadReport, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(LoadReport)
 	err := c.cc.Invoke(ctx, Balancer_Current_FullMethodName, in, out, cOpts...)
@@ -115,8 +115,8 @@ func (c *balancerClient) PassOn(ctx context.Context, in *ShedRequest, opts ...gr
 // All implementations must embed UnimplementedBalancerServer
 // for forward compatibility.
 type BalancerServer interface {
-	// Current is for neighbours, and counts what the gateway has promised to take.
-	Current(context.Context, *Empty) (*LoadReport, error)
+	// Current is for neighbours, and counts what the gateway has promised to take. It is open only if it would serve the caller's services.
+	Current(context.Context, *ProbeRequest) (*LoadReport, error)
 	// Reserve asks for such a promise.
 	Reserve(context.Context, *Reservation) (*Grant, error)
 	// Survey is for operators, and says only what was measured.
@@ -135,7 +135,7 @@ type BalancerServer interface {
 // pointer dereference when methods are called.
 type UnimplementedBalancerServer struct{}
 
-func (UnimplementedBalancerServer) Current(context.Context, *Empty) (*LoadReport, error) {
+func (UnimplementedBalancerServer) Current(context.Context, *ProbeRequest) (*LoadReport, error) {
 	return nil, status.Error(codes.Unimplemented, "method Current not implemented")
 }
 func (UnimplementedBalancerServer) Reserve(context.Context, *Reservation) (*Grant, error) {
@@ -172,7 +172,7 @@ func RegisterBalancerServer(s grpc.ServiceRegistrar, srv BalancerServer) {
 }
 
 func _Balancer_Current_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(Empty)
+	in := new(ProbeRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -184,7 +184,7 @@ func _Balancer_Current_Handler(srv interface{}, ctx context.Context, dec func(in
 		FullMethod: Balancer_Current_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(BalancerServer).Current(ctx, req.(*Empty))
+		return srv.(BalancerServer).Current(ctx, req.(*ProbeRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }

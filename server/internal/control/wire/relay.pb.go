@@ -865,7 +865,8 @@ func (x *GatewayStatus) GetBuild() *Build {
 type DrainRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	WithinNs      int64                  `protobuf:"varint,1,opt,name=within_ns,json=withinNs,proto3" json:"within_ns,omitempty"`
-	To            []string               `protobuf:"bytes,2,rep,name=to,proto3" json:"to,omitempty"` // the only targets; none means any
+	To            []string               `protobuf:"bytes,2,rep,name=to,proto3" json:"to,omitempty"`                                 // the only targets; none means any
+	GoingDown     bool                   `protobuf:"varint,3,opt,name=going_down,json=goingDown,proto3" json:"going_down,omitempty"` // the host will go whatever comes of it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -912,6 +913,13 @@ func (x *DrainRequest) GetTo() []string {
 		return x.To
 	}
 	return nil
+}
+
+func (x *DrainRequest) GetGoingDown() bool {
+	if x != nil {
+		return x.GoingDown
+	}
+	return false
 }
 
 type DryRunReport struct {
@@ -2927,10 +2935,12 @@ const file_relay_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a7\n" +
 	"\tRoomEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\";\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"Z\n" +
 	"\fDrainRequest\x12\x1b\n" +
 	"\twithin_ns\x18\x01 \x01(\x03R\bwithinNs\x12\x0e\n" +
-	"\x02to\x18\x02 \x03(\tR\x02to\"\x96\x01\n" +
+	"\x02to\x18\x02 \x03(\tR\x02to\x12\x1d\n" +
+	"\n" +
+	"going_down\x18\x03 \x01(\bR\tgoingDown\"\x96\x01\n" +
 	"\fDryRunReport\x12 \n" +
 	"\vconnections\x18\x01 \x01(\rR\vconnections\x12\x18\n" +
 	"\abuckets\x18\x02 \x01(\rR\abuckets\x12\x18\n" +

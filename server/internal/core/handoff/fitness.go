@@ -10,7 +10,7 @@ import (
 
 // A bucket brings new clients, even if it has no connection. So a gateway refuses it if its workers
 // for one of the source's services are hung or full, or if it has none of those services. One that
-// lacks only some is a drain's last choice, but is not barred: a service may run on one gateway alone.
+// lacks only some is for the source to avoid ([Fitness.Partial]), since it may be all that a host has which is going down.
 // What the source lacks too is not asked for, so a fault that all gateways share changes nothing.
 
 // Services returns what this gateway's workers listen for, in order of port.
@@ -51,13 +51,16 @@ type Fitness struct {
 	Trouble reason.Reason
 	// Unserved counts the services whose clients it could not serve.
 	Unserved int
-	// Unfit says that it would refuse even an empty bucket.
+	// Unfit says that it would refuse even an empty bucket. One that lacks only some services never says so.
 	Unfit bool
 	// Room is for the service that has the least, of those that it serves.
 	Room int
 	// Checking says that a worker has yet to answer [CheckWorkers], and still has time.
 	Checking bool
 }
+
+// Partial reports whether it might take buckets, and then refuse some of their new clients.
+func (f Fitness) Partial() bool { return f.Unserved > 0 && !f.Unfit }
 
 // Fitness goes by the last [CheckWorkers].
 func (n *Node) Fitness(services []Demand) (f Fitness) {
@@ -77,7 +80,10 @@ func (n *Node) Fitness(services []Demand) (f Fitness) {
 			f.Room = room
 		}
 	}
-	if why := n.unfit(Offer{Services: services}); why.Given() {
+	lacked := slices.IndexFunc(services, func(d Demand) bool { return !n.has(d) })
+	if lacked >= 0 && slices.ContainsFunc(services, n.has) {
+		_, f.Trouble = n.roomFor(services[lacked], false)
+	} else if why := n.unfit(Offer{Services: services}); why.Given() {
 		f.Trouble, f.Unfit = why, true
 	}
 	return f

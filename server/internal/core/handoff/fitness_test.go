@@ -57,3 +57,13 @@ func TestAGatewayThatLacksOneServiceOfTwoIsTroubledButNotUnfit(t *testing.T) {
 		t.Errorf("with a full worker for one: %+v", f)
 	}
 }
+
+// A worker that seems hung is still offered connections, so Unfit would not keep the buckets away.
+func TestAGatewayThatLacksAServiceSaysSoThoughAnotherIsHung(t *testing.T) {
+	n := newNode(0)
+	n.Step(0, CheckWorkers{})
+	n.Step(time.Second, Tick{})
+	if f := n.Fitness([]Demand{{Port: vip.Port()}, {Port: 7001}}); !f.Partial() || f.Trouble != noWorkerFor(7001) {
+		t.Errorf("a probe would say %+v", f)
+	}
+}

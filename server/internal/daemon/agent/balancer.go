@@ -11,6 +11,7 @@ import (
 	"github.com/tidewater/relay/server/internal/control/wire"
 	"github.com/tidewater/relay/server/internal/core/balance"
 	"github.com/tidewater/relay/server/internal/core/fleet"
+	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/daemon/drain"
 )
 
@@ -52,7 +53,10 @@ func (b *balancer) run(ctx context.Context) {
 
 func (b *balancer) balanceOnce(ctx context.Context, m fleet.Members) {
 	view := balance.View{Buckets: b.load.buckets, Patching: m.Patching()}
-	view.Neighbours = askAll(ctx, balance.Neighbours(b.addr, m.Gateways), b.neighbourLoad)
+	services := wire.EncodeProbe(ask(b.load.mail, (*handoff.Node).Services))
+	view.Neighbours = askAll(ctx, balance.Neighbours(b.addr, m.Gateways), func(ctx context.Context, g fleet.Gateway) (balance.Gateway, bool) {
+		return b.neighbourLoad(ctx, g, services)
+	})
 	view.Self = b.load.promised()
 	shares := askAll(ctx, balance.Decide(view), b.reserve)
 	if len(shares) == 0 || !b.members.all().Balancing {
@@ -65,9 +69,9 @@ func (b *balancer) balanceOnce(ctx context.Context, m fleet.Members) {
 	b.counters.add(connectionsBalanced, p.Moved)
 }
 
-func (b *balancer) neighbourLoad(ctx context.Context, other fleet.Gateway) (balance.Gateway, bool) {
+func (b *balancer) neighbourLoad(ctx context.Context, other fleet.Gateway, services *wire.ProbeRequest) (balance.Gateway, bool) {
 	w, err := wire.CallBalancer(ctx, b.peers, other.Addr, func(ctx context.Context, c wire.BalancerClient) (*wire.LoadReport, error) {
-		return c.Current(ctx, &wire.Empty{})
+		return c.Current(ctx, services)
 	})
 	if err != nil {
 		return balance.Gateway{}, false

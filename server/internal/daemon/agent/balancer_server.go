@@ -14,8 +14,14 @@ import (
 
 // What neighbours and 'relay rebalance' ask of a balancer.
 
-func (b *balancer) Current(context.Context, *wire.Empty) (*wire.LoadReport, error) {
-	return wire.EncodeLoadReport(b.load.promised(), nil), nil
+func (b *balancer) Current(_ context.Context, r *wire.ProbeRequest) (*wire.LoadReport, error) {
+	services, err := wire.DecodeProbe(r)
+	if err != nil {
+		return nil, status.Error(codes.InvalidArgument, err.Error())
+	}
+	g := b.load.promised()
+	g.Open = g.Open && b.load.mail.knownFitness(services).Unserved == 0
+	return wire.EncodeLoadReport(g, nil), nil
 }
 
 func (b *balancer) Reserve(ctx context.Context, r *wire.Reservation) (*wire.Grant, error) {

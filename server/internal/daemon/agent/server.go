@@ -90,7 +90,7 @@ func (s *server) Probe(ctx context.Context, r *wire.ProbeRequest) (*wire.Gateway
 }
 
 func (s *server) Drain(r *wire.DrainRequest, stream grpc.ServerStreamingServer[wire.Progress]) error {
-	op, err := s.drainer.Drain(stream.Context(), wire.Caller(stream.Context()), time.Duration(r.WithinNs), r.To)
+	op, err := s.drainer.Drain(stream.Context(), wire.Caller(stream.Context()), time.Duration(r.WithinNs), r.To, r.GoingDown)
 	return report(op, err, stream)
 }
 

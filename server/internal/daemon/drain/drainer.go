@@ -98,10 +98,14 @@ func New(ctx context.Context, g Gateway, log *slog.Logger) *Drainer {
 
 // Drain starts emptying the gateway, or returns the drain that is under way.
 // Within paces it and is its deadline; zero means as fast as is safe. If to
-// names any gateways, they are its only targets.
-func (d *Drainer) Drain(ctx context.Context, by string, within time.Duration, to []string) (*Operation, error) {
+// names any gateways, they are its only targets. A host that is goingDown
+// whatever happens will use a target that lacks some of its ports.
+func (d *Drainer) Drain(ctx context.Context, by string, within time.Duration, to []string, goingDown bool) (*Operation, error) {
 	d.drainBegun.Store(true)
 	op, begun, err := d.begin(ctx, &Operation{by: by, isDrain: true, within: within, to: to})
+	if err == nil && goingDown {
+		op.goingDown.Store(true)
+	}
 	if err == nil && !begun {
 		op.log.Info("the drain was asked for again, and goes on as it was", "by", by)
 	}

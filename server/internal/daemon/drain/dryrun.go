@@ -86,7 +86,10 @@ func (f *DryRunReport) checkTargets(ctx context.Context, op *Operation, others [
 		}
 	}
 	slices.Sort(f.Targets)
-	if len(f.Targets) == 0 {
+	if len(f.Targets) == 0 && len(found.partial) > 0 {
+		f.block(remedyForUnserved, "%v (%s)", errUnserved, summary(append(found.partial, unfit...)))
+		return
+	} else if len(f.Targets) == 0 {
 		f.block(remedy, "%v", nowhere(append(unfit, found.notServing...)))
 		return
 	}

@@ -30,8 +30,9 @@ type Operation struct {
 	before State
 	story
 
-	bursting atomic.Bool
-	record   placement.Record // only its own goroutine writes this, and never during a probe
+	goingDown atomic.Bool // the host is, whatever comes of this drain
+	bursting  atomic.Bool
+	record    placement.Record // only its own goroutine writes this, and never during a probe
 
 	trial      trial             // only its own goroutine uses this
 	sent       []steering.Bucket // those that it has committed; only its own goroutine uses this

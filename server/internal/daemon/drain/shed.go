@@ -71,7 +71,7 @@ func (op *Operation) shed(ctx context.Context) error {
 			sleep(ctx, 2*time.Millisecond)
 			continue
 		}
-		r := op.attempt(ctx, batches, pace, patience)
+		r := op.attemptChosen(ctx, batches, pace, patience)
 		left -= r.buckets
 		if r.buckets == 0 && ctx.Err() == nil {
 			if err := op.checkChosen(ctx, batches); err != nil {
@@ -81,6 +81,19 @@ func (op *Operation) shed(ctx context.Context) error {
 		trouble, patience = cmp.Or(r.trouble, trouble), r.nextPatience(ctx, patience)
 	}
 	return op.settle(ctx)
+}
+
+// attemptChosen takes an automatic move's targets as they are, since whoever chose them has asked them.
+func (op *Operation) attemptChosen(ctx context.Context, batches []placement.Batch, pace *pace, patience int) (r result) {
+	var lacks error
+	if !op.automatic {
+		batches, lacks = op.withoutPartial(ctx, batches)
+	}
+	if len(batches) > 0 {
+		r = op.attempt(ctx, batches, pace, patience)
+	}
+	r.trouble = cmp.Or(lacks, r.trouble)
+	return r
 }
 
 // chosenBatches packs the chosen buckets that are among loads.

@@ -37,6 +37,9 @@ var (
 func (op *Operation) awaitTargets(ctx context.Context) error {
 	for begun := time.Now(); ; sleep(ctx, 100*time.Millisecond) {
 		_, err := op.targets(ctx)
+		if errors.Is(err, errUnserved) {
+			return nil
+		}
 		if !errors.Is(err, errNowhereYet) || ctx.Err() != nil || time.Since(begun) > probePatience {
 			return err
 		}
@@ -53,17 +56,19 @@ func (op *Operation) targets(ctx context.Context) ([]placement.Target, error) {
 	for _, t := range rest {
 		found.unfit = append(found.unfit, about(found.gateway(t), t.Objection()))
 	}
-	if op.passOver(found.unfit); len(best) > 0 {
+	if op.passOver(append(found.unfit, found.partial...)); len(best) > 0 {
 		return best, nil
+	} else if len(found.partial) > 0 {
+		return nil, unserved(found.partial)
 	}
 	return nil, fmt.Errorf("%w; %s", nowhere(append(found.unfit, found.notServing...)), op.remedyForNowhere())
 }
 
 // A survey is what the other gateways have said.
 type survey struct {
-	candidates        []fleet.Gateway
-	targets           []placement.Target
-	unfit, notServing []reason.Reason // why each of the rest is no target
+	candidates                 []fleet.Gateway
+	targets                    []placement.Target
+	unfit, partial, notServing []reason.Reason // why each of the rest is no target
 }
 
 func (op *Operation) survey(ctx context.Context) (s survey, err error) {
@@ -77,6 +82,7 @@ func (op *Operation) survey(ctx context.Context) (s survey, err error) {
 func (op *Operation) ask(ctx context.Context, others []fleet.Gateway) (s survey) {
 	s.candidates, s.notServing = op.candidates(others)
 	s.targets, s.unfit = op.probe(ctx, s.candidates)
+	s.partial = op.dropPartial(&s)
 	return s
 }
 

@@ -2,12 +2,12 @@ package drain
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/core/placement"
 	"github.com/tidewater/relay/server/internal/core/reason"
@@ -52,10 +52,26 @@ func (lonePeer) Probe(_ context.Context, g fleet.Gateway) (placement.Target, err
 }
 
 func TestADrainLeavesNoPortUnserved(t *testing.T) {
-	bug := testkit.KnownBug(t, "H1b")
 	op := &Operation{gateway: lonePeer{}, isDrain: true}
 	op.logStart(slog.New(slog.DiscardHandler))
 	if targets, err := op.targets(t.Context()); err == nil {
-		bug.Errorf("it would give its buckets to a gateway of which it knows that %v", targets[0].Trouble)
+		t.Errorf("it would give its buckets to a gateway of which it knows that %v", targets[0].Trouble)
+	}
+}
+
+func TestAHostThatIsGoingDownTakesATargetThatLacksAPort(t *testing.T) {
+	op := &Operation{gateway: lonePeer{}, isDrain: true}
+	op.goingDown.Store(true)
+	op.logStart(slog.New(slog.DiscardHandler))
+	if targets, err := op.targets(t.Context()); len(targets) != 1 {
+		t.Errorf("it would lose all its clients: %v", err)
+	}
+}
+
+func TestARebalanceGivesNothingToAGatewayThatLacksAPort(t *testing.T) {
+	op := &Operation{gateway: lonePeer{}}
+	r := op.attemptChosen(t.Context(), []placement.Batch{{Target: targets[0].Peer, Buckets: []steering.Bucket{1}}}, nil, 0)
+	if r.buckets > 0 || !errors.Is(r.trouble, errUnserved) {
+		t.Errorf("the round: %+v", r)
 	}
 }

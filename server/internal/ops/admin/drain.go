@@ -12,6 +12,8 @@ import (
 type DrainOptions struct {
 	Within time.Duration // its pace and its deadline; zero means as fast as is safe
 	To     []string      // its only targets; none means any
+	// GoingDown says that the host will go whatever happens, so a target that lacks some of its ports is better than none.
+	GoingDown bool
 }
 
 // Drain empties a gateway, and returns nil only if it can be powered off.
@@ -25,7 +27,7 @@ func (c *Client) DrainWith(ctx context.Context, name string, o DrainOptions, wat
 		return err
 	}
 	return c.call(ctx, name, func(ctx context.Context, agent wire.AgentClient) error {
-		stream, err := agent.Drain(ctx, &wire.DrainRequest{WithinNs: int64(o.Within), To: o.To})
+		stream, err := agent.Drain(ctx, &wire.DrainRequest{WithinNs: int64(o.Within), To: o.To, GoingDown: o.GoingDown})
 		return follow(stream, err, watch)
 	})
 }

@@ -43,8 +43,8 @@ func (c *Client) DrainForShutdown(ctx context.Context, s Shutdown) error {
 			_ = c.setDrainOrdered(ctx, roles, false) // or else it stays drained, which is better than not draining
 			s.Serving()
 		}
-		if err = c.drainRoles(ctx, roles, DrainOptions{}, s.Watch); errors.Is(err, ErrFrontStays) && roles.Gateway {
-			err = errors.Join(err, c.Drain(ctx, roles.GatewayName, 0, s.Watch))
+		if err = c.drainRoles(ctx, roles, DrainOptions{GoingDown: true}, s.Watch); errors.Is(err, ErrFrontStays) && roles.Gateway {
+			err = errors.Join(err, c.DrainWith(ctx, roles.GatewayName, DrainOptions{GoingDown: true}, s.Watch))
 		}
 		return err
 	}

@@ -1,0 +1,34 @@
+package e2e
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/tidewater/relay/server/lab/test/crowd"
+)
+
+func TestBucketsGoOnlyWhereAnIdlePortIsServed(t *testing.T) {
+	f := start(t, 3)
+	f.MustRelay("drain", "gw2")
+	f.MustRelay("drain", "gw3")
+	f.MustRelay("undrain", "gw2")
+	f.listenOn("gw1", answerLines(repeat))
+	clients := crowd.Gather(t, f.Fleet, 300)
+
+	const lack = "no worker for port 7150"
+	if r := f.Relay("drain", "gw1", "--dry-run"); r.Code != 1 || !strings.Contains(r.Stdout+r.Stderr, lack) {
+		t.Errorf("the dry run exited %d, and said: %s%s", r.Code, r.Stdout, r.Stderr)
+	}
+	f.fails(1, words("drain gw1 --within 4s"), lack, "start that server on a target")
+
+	f.listenOn("gw3", answerLines(repeat))
+	f.MustRelay("undrain", "gw1")
+	f.MustRelay("undrain", "gw3")
+	f.MustRelay("balance", "on")
+	eventually(t, "the balancer gave gw3 connections", func() bool { return f.gateway("gw3").Connections > 50 })
+	f.MustRelay("drain", "gw1")
+	if given := f.gateway("gw2").Buckets; given > 0 {
+		t.Errorf("gw2 lacks a port, and was given %d buckets", given)
+	}
+	clients.Check()
+}
