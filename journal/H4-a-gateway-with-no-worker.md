@@ -10,9 +10,11 @@ has a worker, nothing moves. `relay status` and `RelayNoWorkers` no longer need 
 
 **Tests.** `TestNewClientsAvoidAGatewayWithNoWorker`, `TestAFleetWithNoWorkersMovesNothingUntilItIsDrained`, `TestALenderActsOnlyOnWhatLasts`.
 
-**Cost.** Connections that were made meanwhile move once, unasked. The list of what was lent is only in the agent's memory, so after
-its restart the gateway stays empty until a rebalance. A gateway that has lost only some services, or whose workers hang, keeps its
+**Cost.** Connections that were made meanwhile move once, unasked. A gateway that has lost only some services, or whose workers hang, keeps its
 buckets: giving them away would move or strand its live connections.
 
 **Review.** A second engineer tried, in a lab with no clients, a restart of a worker, a reboot, and a fleet with no worker. Nothing moved. When one gateway
 got a worker it was lent every bucket. A second took back exactly its own, and a third, which was drained as its worker returned, took none, even once undrained.
+
+**A restart.** At first only the agent's memory had the list of what was lent, so after its restart the gateway stayed empty. Now the list is pinned in the memo
+before any bucket goes (`TestLentBucketsComeBackThoughTheAgentHasRestarted`). An older agent ignores it.

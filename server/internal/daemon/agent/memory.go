@@ -26,7 +26,8 @@ type memo struct {
 	store.Memory
 	Joined steering.Peer // the last incarnation that did
 	Mode   fleet.Mode
-	SeenAt time.Duration `json:",omitempty"` // by [sinceBoot], when the gateways last changed
+	SeenAt time.Duration     `json:",omitempty"` // by [sinceBoot], when the gateways last changed
+	Lent   []steering.Bucket `json:",omitempty"` // given away while it had no worker
 }
 
 // age spares an agent that keeps restarting from beginning a successor's wait again each time.
@@ -113,5 +114,17 @@ func (m *memory) keepPinned(ctx context.Context) {
 			}
 		}
 		m.mu.Unlock()
+	}
+}
+
+// Lent and SetLent make it a [drain.Notebook].
+func (m *memory) Lent() []steering.Bucket { return slices.Clone(m.read().Lent) }
+
+func (m *memory) SetLent(buckets []steering.Bucket) {
+	if slices.Equal(m.read().Lent, buckets) {
+		return
+	}
+	if err := m.change(func(m *memo) { m.Lent = slices.Clone(buckets) }); err != nil {
+		m.log.Error("could not pin which buckets are lent", "error", err)
 	}
 }

@@ -3,6 +3,7 @@ package agent_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -177,4 +178,26 @@ func TestADrainGoesRoundAnOwnerThoughStragglersKeepClosing(t *testing.T) {
 		}
 	}
 	t.Errorf("after 30 s, gw1 still has %d connections", len(f.Gateways[0].Connections()))
+}
+
+func TestLentBucketsComeBackThoughTheAgentHasRestarted(t *testing.T) {
+	t.Parallel()
+	f := agenttest.Start(t, 2)
+	gw1 := f.Gateways[0]
+	awaitBuckets := func(want int) {
+		t.Helper()
+		f.Eventually(func() error {
+			g, err := f.Admin().Gateway(t.Context(), "gw1")
+			if err == nil && (g.Buckets != want || g.Handoffs > 0) {
+				return fmt.Errorf("gw1 has %d buckets, not %d", g.Buckets, want)
+			}
+			return err
+		})
+	}
+	sicknesses["dead"].strike(f, gw1)
+	awaitBuckets(0)
+	gw1.StopAgent()
+	gw1.StartAgent() // its worker links to the new one
+	gw1.AwaitReady()
+	awaitBuckets(agenttest.Buckets / 2)
 }

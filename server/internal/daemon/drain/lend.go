@@ -13,52 +13,65 @@ import (
 
 const healthInterval = 500 * time.Millisecond
 
+// A Notebook says which buckets are lent, even to the gateway's next agent.
+type Notebook interface {
+	Lent() []steering.Bucket
+	SetLent([]steering.Bucket)
+}
+
 // Lend gives the gateway's buckets away while it has no worker, and takes them back afterwards, until ctx ends.
-func (d *Drainer) Lend(ctx context.Context, self steering.Peer) {
+func (d *Drainer) Lend(ctx context.Context, self steering.Peer, notes Notebook) {
 	var lender balance.Lender
-	var lent []steering.Bucket
 	for begun := time.Now(); ctx.Err() == nil; sleep(ctx, healthInterval) {
+		mode := d.gateway.Mode()
+		if mode == "" {
+			continue // it has yet to join
+		}
 		// After a drain, it is for the operator to fill it.
-		if serving := d.gateway.Mode() == fleet.Serving; d.drainBegun.Swap(false) || !serving {
-			lender, lent = balance.Lender{}, nil
+		if d.drainBegun.Swap(false) || mode != fleet.Serving {
+			lender = balance.Lender{}
+			notes.SetLent(nil)
 			continue
 		}
+		lent := notes.Lent()
 		health, buckets := d.gateway.Health(len(lent) > 0)
 		switch lender.Step(time.Since(begun), health, buckets > 0, len(lent) > 0) {
 		case balance.Wait:
 		case balance.Lend:
-			lent = append(lent, d.lend(ctx)...)
-			slices.Sort(lent)
-			lent = slices.Compact(lent)
+			d.lend(ctx, notes)
 		case balance.Reclaim:
-			lent = d.reclaim(ctx, self, lent)
+			if away := d.reclaim(ctx, self, lent); ctx.Err() == nil { // an agent that is stopping sees no buckets
+				notes.SetLent(away)
+			}
 		case balance.Forget:
-			lent = nil
+			notes.SetLent(nil)
 		}
 	}
 }
 
-// lend returns the buckets that it has tried to give away.
-func (d *Drainer) lend(ctx context.Context) (lent []steering.Bucket) {
+// lend notes the buckets before it tries to give them away.
+func (d *Drainer) lend(ctx context.Context, notes Notebook) {
 	others, err := d.gateway.Others(ctx)
 	if err != nil {
-		return nil
+		return
 	}
 	found := (&Operation{gateway: d.gateway}).ask(ctx, others)
 	well := slices.DeleteFunc(found.targets, func(t placement.Target) bool { return t.Trouble.Given() })
 	if len(well) == 0 {
-		return nil
+		return
 	}
 	var shares []balance.Share
+	lent := notes.Lent()
 	for _, b := range placement.Spread(d.gateway.Loads(), well, grain) {
 		shares, lent = append(shares, balance.Share{To: b.Target, Buckets: b.Buckets}), append(lent, b.Buckets...)
 	}
 	if len(shares) > 0 {
+		slices.Sort(lent)
+		notes.SetLent(slices.Compact(lent))
 		ctx, cancel := context.WithTimeout(ctx, balance.MoveTimeout)
 		defer cancel()
 		_, _ = d.ShedIfIdle(ctx, "the agent, which has no worker", shares) // it logs any failure
 	}
-	return lent
 }
 
 // reclaim returns the buckets that are still away.
