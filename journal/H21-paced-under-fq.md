@@ -10,4 +10,5 @@ The source repeats its offer meanwhile, or the target's reservation would lapse.
 **Cost.** Such a connection is frozen until its queue is empty, though the queued segments go on leaving. An `fq` with a longer `horizon` still keeps it back.
 
 **Review.** The wait is not on the agent's loop. But a whole bucket could be held for it, with its new clients, and so could a connection that had stayed for another
-reason. It is now only for stragglers that their sockets kept back (`TestOnlyAStragglerThatItsSocketKeptBackIsFrozenForLong`). Such a wait still takes one of the eight follow-ups.
+reason. It is now only for stragglers that their sockets kept back (`TestOnlyAStragglerThatItsSocketKeptBackIsFrozenForLong`). Eight such waits could still take every follow-up for 11 s,
+so they now have eight turns of their own (`TestPacedStragglersLeaveOthersTheirTurn`).

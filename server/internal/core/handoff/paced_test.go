@@ -43,3 +43,24 @@ func TestOnlyAStragglerThatItsSocketKeptBackIsFrozenForLong(t *testing.T) {
 		})
 	}
 }
+
+func TestPacedStragglersLeaveOthersTheirTurn(t *testing.T) {
+	n := ownerOfAll(1024)
+	for i := range 4 * maxFollowUps {
+		n.Step(0, Opened{Worker: 1, Socket: SocketID(i + 1), Flow: nthFlow(i)})
+	}
+	var last *entry
+	leaveAll(n)
+	for _, b := range n.split {
+		for _, e := range b.entries {
+			e.tries, e.stays, last = insistAfter+1, reason.Socket.Because("its segments are still queued"), e
+		}
+		b.recalled = false
+	}
+	last.tries, last.stays = 0, reason.Reason{}
+	n.Step(0, Tick{})
+	n.Step(time.Millisecond, Tick{})
+	if n.sourceOf(last.bucket) == nil || len(n.sources) != maxFollowUps+1 {
+		t.Errorf("%d follow-ups have begun, and the ordinary straggler's: %v", len(n.sources), n.sourceOf(last.bucket) != nil)
+	}
+}

@@ -24,12 +24,7 @@ func (n *Node) markSplit(b *bucket) {
 
 // tendStragglers brings stragglers and their buckets together again.
 func (n *Node) tendStragglers() {
-	followUps := 0
-	for _, s := range n.sources {
-		if s.followUp && s.state < committed {
-			followUps++
-		}
-	}
+	followUps := n.followUps(false)
 	for _, b := range slices.Clone(n.split) {
 		switch {
 		case b.busy || n.now < b.nextTry:
@@ -49,6 +44,16 @@ func (n *Node) tendStragglers() {
 			slices.ContainsFunc(b.entries, func(e *entry) bool { return e.pinned() || e.state == away })
 		return !b.isSplit
 	})
+}
+
+// followUps counts those that are undecided. Paced ones have turns of their own, since each can take seconds.
+func (n *Node) followUps(paced bool) (count int) {
+	for _, s := range n.sources {
+		if s.followUp && s.state < committed && s.paced == paced {
+			count++
+		}
+	}
+	return count
 }
 
 // recall keeps the holders of b's stragglers told who owns it.
@@ -112,6 +117,11 @@ func (n *Node) followUp(b *bucket) bool {
 		if s.only == nil && !news {
 			return false
 		}
+	}
+	movers := s.candidates()
+	s.paced = len(movers) > 0 && find(movers, func(e *entry) bool { return !e.mayBePaced() }) == nil
+	if s.paced && n.followUps(true) >= n.ration(maxFollowUps) {
+		return false
 	}
 	// A target that keeps missing the deadline is slow, not dead, or it would not admit.
 	s.patience = min(max(b.aborts-2, 0), 4)
