@@ -83,6 +83,7 @@ func (op *Operation) empty(ctx context.Context, pace *pace) error {
 	var announced time.Time
 	welcome := time.Now() // when no owner was last refusing stragglers
 	watch, detour := newWatchdog(), &detour{refusers: map[steering.Bucket][]netip.Addr{}}
+	op.watch = watch
 	for patience := 0; ; {
 		s := op.gateway.State()
 		if err := op.checkAbandoned(s); err != nil || s.Empty() {

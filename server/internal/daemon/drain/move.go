@@ -19,6 +19,7 @@ func (op *Operation) move(ctx context.Context) error {
 	}
 	var trouble error
 	watch := newWatchdog()
+	op.watch = watch
 	wanted, pace := op.count, toRelieve(op.begun, op.count)
 	for patience := 0; wanted > 0; {
 		s := op.gateway.State()

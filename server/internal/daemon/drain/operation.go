@@ -34,6 +34,7 @@ type Operation struct {
 	bursting  atomic.Bool
 	record    placement.Record // only its own goroutine writes this, and never during a probe
 
+	watch      *watchdog         // only its own goroutine writes this
 	trial      trial             // only its own goroutine uses this
 	sent       []steering.Bucket // those that it has committed; only its own goroutine uses this
 	leftBehind atomic.Int64      // their connections that are still here, once all have gone

@@ -144,10 +144,15 @@ func (op *Operation) intend(ctx context.Context, batches []placement.Batch) erro
 		}
 	}
 	op.gateway.Intend(moves)
-	for begun := time.Now(); !op.gateway.State().Planned; sleep(ctx, time.Millisecond) {
-		if ctx.Err() != nil || time.Since(begun) > 5*time.Second {
-			return reason.NoStore.Because("the store has not taken the plan")
+	// To give up sooner would only put another plan behind this one, and a slow store would never have the latest.
+	return op.waitWhile(slowPlan, func() error {
+		for ; !op.gateway.State().Planned; sleep(ctx, time.Millisecond) {
+			if ctx.Err() != nil || op.watch.expired() {
+				return slowPlan
+			}
 		}
-	}
-	return nil
+		return nil
+	})
 }
+
+var slowPlan = reason.NoStore.Because("the store has not taken the plan")

@@ -52,7 +52,7 @@ func newShed(by string, shares []balance.Share) *Operation {
 func (op *Operation) shed(ctx context.Context) error {
 	var trouble error
 	watch, pace := newWatchdog(), flatOut(op.begun, moveSlack, op.count)
-	if op.automatic {
+	if op.watch = watch; op.automatic {
 		pace = flatOut(op.begun, 0, op.count) // the balancer has seen already that this is no burst
 	}
 	for patience, left := 0, len(op.chosen); left > 0; {

@@ -31,6 +31,10 @@ func (w *watchdog) stalled(left ...int) bool {
 		}
 	}
 	w.left = left
+	return w.expired()
+}
+
+func (w *watchdog) expired() bool {
 	return min(w.idle(), time.Since(w.heard)) > stallTimeout && !w.unheard || w.idle() > deathTimeout
 }
 
