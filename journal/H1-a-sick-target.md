@@ -43,3 +43,10 @@ Two lab tests had each failed once on a busy machine.
 A drain now asks for that only once nothing has moved for 5 s (`TestAnOwnerThatRefusesStragglersForAMomentKeepsItsBuckets`). A target that is really sick costs those 5 s.
 A review broke that: stragglers that closed now and then counted as progress, so the drain never asked. It now also asks after 5 s of refusals
 (`TestADrainGoesRoundAnOwnerThoughStragglersKeepClosing`).
+
+**An owner that is only busy.** With those 5 s the round `overload` held, but a longer overload would have broken it again. An owner that only misses deadlines, and whose workers answer a probe,
+now gets 20 s (`TestAnOwnerThatIsOnlyBusyKeepsItsBucketsForAsLongAsTheDrainCanWait`).
+
+**Why a sick owner's own clients still move (X30).** Say that a bucket has one connection on the source and one on its owner, which is full or rejects the first. The drain must end, so the first must go to a third gateway.
+Then either the second goes too, or the bucket stays split between two gateways for as long as that client stays. A split bucket's stragglers depend on two hosts, and [wait 7 s](H2-a-target-that-dies.md)
+if the other dies. A move that the client cannot notice does less harm, so it stays.

@@ -22,3 +22,11 @@ where stragglers are. `TestStragglersDoNotWaitForTheirDeadOwner` shows it.
 **Review.** The clock began afresh whenever the peer was heard or unheard, so one that came and went kept a stuck drain going for ever. Now the 90 s
 count from the last progress (`TestAPeerThatComesAndGoesIsNoProgress`). They still break the promise that a drain stops after 35 s, so that is known issue H2b
 (`TestADrainWithAnUnheardPeerStopsAfter35Seconds`). Ending the drain once the store has the commit was not tried.
+
+**Why H2 needs a change to the fronts.** A front sends a whole bucket to one gateway. While a bucket has connections on two, one set depends on the other's host, whichever the front chooses.
+Steering to the source until its stragglers have gone would only make the moved ones wait for a dead source. Moving no bucket with stragglers would let one stuck client hold its bucket, and a stream of handshakes hold it for ever.
+And no detector can tell a dead host from a busy one in 200 ms. So the fronts would need a route for each straggler, stored with the claim. That has not been built.
+
+**Why H2b is not just a shorter timer.** At 35 s a target that will be dead at 70 s looks like one that is only cut off. To fail then brings H2 back, which was worse. To exit 0 is safe only if the target can learn every commit without its source.
+The store keeps a bucket's commit until its target has read it, but not a follow-up's, and a source whose agent restarts rebuilds its marks from routes that it would have given up. Both would have to change. That has not been built.
+The same holds if the target's agent stays dead while its host lives: the drain fails after 90 s at most and names it. Its moved clients are frozen until that agent starts, and need the source's word then.

@@ -13,3 +13,5 @@ Two more kinds were counted: one that waits a moment to be accepted, and one tha
 **Tests.** `TestAConnectionThatWasJustClosedIsNoBlockerInADryRun` and `TestADryRunNamesOnlyTheSocketsThatWouldHoldUpADrain`.
 
 **Cost.** A dry run misses a stuck socket during its first 5 s.
+
+**What a dry run cannot know.** Whether a target's server will accept a connection's state. Only a yield produces that state, and a yield interrupts the application, which a dry run promises not to do.

@@ -225,7 +225,7 @@ func (s *source) voted(v Vote) {
 		return
 	}
 	if s.followUp && len(v.Refused) > 0 {
-		s.noteRefusal()
+		s.noteRefusal(slices.ContainsFunc(v.Refused, func(r Refusal) bool { return r.Reason.Code != reason.Timeout }))
 	}
 	for _, r := range v.Refused {
 		if l := find(s.loans, func(l *loan) bool { return l.entry.flow == r.Flow }); l != nil {

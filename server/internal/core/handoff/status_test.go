@@ -1,6 +1,11 @@
 package handoff
 
-import "testing"
+import (
+	"testing"
+	"time"
+
+	"github.com/tidewater/relay/server/internal/core/reason"
+)
 
 func TestAStragglerCountsUntilItsFollowUpCommits(t *testing.T) {
 	n := newNode(0)
@@ -15,5 +20,27 @@ func TestAStragglerCountsUntilItsFollowUpCommits(t *testing.T) {
 	n.Step(0, Answered{Loan: s.loans[0].Loan})
 	if got := n.Status().Stragglers; !s.held || got != 1 {
 		t.Fatalf("%d stragglers while one is held (%t), want 1", got, s.held)
+	}
+}
+
+func TestAnOwnerThatOnlyMissesDeadlinesHasNotRefusedOutright(t *testing.T) {
+	for code, want := range map[reason.Code]bool{reason.Timeout: false, reason.Application: true} {
+		n, b := owner()
+		n.Step(0, Opened{Worker: 1, Socket: 1, Flow: theFlow})
+		leaveAll(n)
+		for _, now := range []time.Duration{0, unwelcomeAfter} {
+			n.Step(now, Tick{})
+			id := ID(1000 + now)
+			n.Step(now, from(there, n.sourceOf(b).id, Admit{Handoff: id}))
+			n.Step(now, Answered{Loan: Loan{id, 1, 1}})
+			n.Step(now, Flushed{id})
+			n.Step(now, Dumped{Handoff: id, Results: []Result{{}}})
+			n.Step(now, from(there, id, Vote{[]Refusal{{theFlow, code.Because("no")}}}))
+			n.Step(now, Settled{Handoff: id})
+			n.Step(now, from(there, id, Ack{}))
+		}
+		if u := n.Unwelcome()[there.Addr]; len(u.Loads) != 1 || u.Outright != want {
+			t.Errorf("after refusals for %v: %+v", code, u)
+		}
 	}
 }

@@ -16,20 +16,21 @@ import (
 type refusals struct {
 	by          netip.Addr
 	first, last time.Duration
+	outright    bool // some were not for want of time
 }
 
-func (s *source) noteRefusal() {
+func (s *source) noteRefusal(outright bool) {
 	r := &s.parts[0].refusals
 	if r.by != s.peer.Addr || s.now > r.last+refusalMemory {
-		r.by, r.first = s.peer.Addr, s.now
+		*r = refusals{by: s.peer.Addr, first: s.now}
 	}
-	r.last = s.now
+	r.last, r.outright = s.now, r.outright || outright
 }
 
 // followUpRefused takes note if the owner lacks the workers or the room.
 func (s *source) followUpRefused(why reason.Reason) {
 	if why.Code == reason.NoWorker || why.Code == reason.NotOptedIn || why.Code == reason.Overload {
-		s.noteRefusal()
+		s.noteRefusal(true)
 		for _, e := range s.candidates() {
 			e.stays = refusedByTarget(why)
 		}
@@ -40,14 +41,22 @@ func refusedByTarget(why reason.Reason) reason.Reason {
 	return why.Code.Because("the target refused it: " + why.Text)
 }
 
-// Unwelcome returns, by owner, the buckets whose stragglers it keeps refusing.
-func (n *Node) Unwelcome() map[netip.Addr][]steering.Load {
-	unwelcome := map[netip.Addr][]steering.Load{}
+// Unwelcome is the buckets whose stragglers one owner keeps refusing.
+type Unwelcome struct {
+	Loads []steering.Load
+	// Outright says that it has done more than miss deadlines, as one does that is only busy.
+	Outright bool
+}
+
+// Unwelcome returns those of each owner that has any.
+func (n *Node) Unwelcome() map[netip.Addr]Unwelcome {
+	unwelcome := map[netip.Addr]Unwelcome{}
 	for _, b := range n.split {
 		r := b.refusals
 		lasting := r.last >= r.first+unwelcomeAfter && n.now <= r.last+refusalMemory
 		if lasting && b.route.Kind == steering.Forward && b.route.Peer == r.by && slices.ContainsFunc(b.entries, (*entry).live) {
-			unwelcome[r.by] = append(unwelcome[r.by], steering.Load{Bucket: b.id, Conns: b.movers()})
+			u := unwelcome[r.by]
+			unwelcome[r.by] = Unwelcome{append(u.Loads, steering.Load{Bucket: b.id, Conns: b.movers()}), u.Outright || r.outright}
 		}
 	}
 	return unwelcome

@@ -106,8 +106,8 @@ func (op *Operation) empty(ctx context.Context, pace *pace) error {
 		loads := op.gateway.Loads()
 		if op.review(watch, s, trouble); len(loads) == 0 {
 			op.enter(WaitingForStragglers)
-			if max(watch.idle(), time.Since(welcome)) > detourAfter { // stragglers that close count as progress
-				op.reroute(ctx, detour, s.Unwelcome)
+			if stuck := max(watch.idle(), time.Since(welcome)); stuck > detourAfter { // stragglers that close count as progress
+				op.reroute(ctx, detour, s.Unwelcome, stuck)
 			}
 			sleep(ctx, 2*time.Millisecond)
 			continue

@@ -64,7 +64,7 @@ type State struct {
 	// LeftBehind counts, by bucket, the stragglers that are a server's connections.
 	LeftBehind map[steering.Bucket]int
 	// Unwelcome has, by owner, the buckets whose stragglers it keeps refusing.
-	Unwelcome map[netip.Addr][]steering.Load
+	Unwelcome map[netip.Addr]handoff.Unwelcome
 	// Connections moved and handoffs aborted since the agent started.
 	Moved, Aborted int
 	// Peers names the other parties of its unfinished handoffs, if those may be waiting for them.

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/tidewater/relay/server/internal/core/balance"
+	"github.com/tidewater/relay/server/internal/core/fleet"
+	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/placement"
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
@@ -14,6 +16,8 @@ import (
 const (
 	// detourAfter is how long a drain must have been stuck, or refused. A bucket that is passed on takes the owner's own clients with it.
 	detourAfter = 5 * time.Second
+	// busyDetourAfter takes its place for an owner that is only late, and whose workers answer. It leaves time for a detour or two.
+	busyDetourAfter = 20 * time.Second
 	// passOnPatience is how long an owner has to pass buckets on, before another target is tried.
 	passOnPatience = 3 * time.Second
 	// passOnPause lets the stragglers hear of their new owner.
@@ -28,25 +32,35 @@ type detour struct {
 }
 
 // reroute asks each owner that refuses stragglers to pass their buckets on.
-func (op *Operation) reroute(ctx context.Context, d *detour, unwelcome map[netip.Addr][]steering.Load) {
+func (op *Operation) reroute(ctx context.Context, d *detour, unwelcome map[netip.Addr]handoff.Unwelcome, stuck time.Duration) {
 	if len(unwelcome) == 0 || time.Now().Before(d.next) {
 		return
 	}
 	defer func() { d.next = time.Now().Add(passOnPause) }()
-	for owner, loads := range unwelcome {
+	for owner, u := range unwelcome {
+		if !u.Outright && stuck < busyDetourAfter && !op.isSick(ctx, owner) {
+			continue
+		}
 		found, _ := op.survey(ctx) // with none, the stragglers' own reason is the one to report
-		shares := d.plan(owner, loads, found.targets, op.record)
+		shares := d.plan(owner, u.Loads, found.targets, op.record)
 		if len(shares) == 0 {
 			continue
 		}
 		wait, cancel := context.WithTimeout(ctx, passOnPatience)
 		err := op.gateway.PassOn(wait, owner, shares)
 		cancel()
-		op.log.Info("asked an owner that refuses stragglers to pass their buckets on", "owner", owner, "buckets", len(loads), "error", err)
+		op.log.Info("asked an owner that refuses stragglers to pass their buckets on", "owner", owner, "buckets", len(u.Loads), "error", err)
 		for _, s := range shares {
 			op.record.Note(s.To, err != nil)
 		}
 	}
+}
+
+// isSick reports whether a gateway says that something is wrong with its workers.
+func (op *Operation) isSick(ctx context.Context, addr netip.Addr) bool {
+	others, _ := op.gateway.Others(ctx)
+	found, _ := op.probe(ctx, slices.DeleteFunc(others, func(g fleet.Gateway) bool { return g.Addr != addr }))
+	return len(found) > 0 && found[0].Trouble.Given()
 }
 
 func (d *detour) plan(owner netip.Addr, loads []steering.Load, targets []placement.Target, record placement.Record) (shares []balance.Share) {

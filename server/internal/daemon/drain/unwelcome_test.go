@@ -1,0 +1,63 @@
+package drain
+
+import (
+	"context"
+	"log/slog"
+	"net/netip"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tidewater/relay/server/internal/core/balance"
+	"github.com/tidewater/relay/server/internal/core/fleet"
+	"github.com/tidewater/relay/server/internal/core/handoff"
+	"github.com/tidewater/relay/server/internal/core/placement"
+	"github.com/tidewater/relay/server/internal/core/reason"
+	"github.com/tidewater/relay/server/internal/core/steering"
+)
+
+// A refusedGateway has one straggler, which the first of targets refuses until it is asked to pass the bucket on.
+type refusedGateway struct {
+	bereavedGateway
+	outright, hung, passedOn bool
+}
+
+func (g *refusedGateway) State() (s State) {
+	if s.Stored = true; !g.passedOn {
+		s.Stragglers, s.Blockers = 1, map[reason.Reason]int{reason.Timeout.Because("the target refused it"): 1}
+		s.Unwelcome = map[netip.Addr]handoff.Unwelcome{targets[0].Peer.Addr: {Loads: []steering.Load{{Conns: 1}}, Outright: g.outright}}
+	}
+	return s
+}
+
+func (*refusedGateway) Others(context.Context) (others []fleet.Gateway, _ error) {
+	for _, t := range targets {
+		others = append(others, fleet.Gateway{Peer: steering.Peer{Addr: t.Peer.Addr, Incarnation: 7}, Mode: fleet.Serving, Life: fleet.Alive})
+	}
+	return others, nil
+}
+
+func (g *refusedGateway) Probe(_ context.Context, other fleet.Gateway) (t placement.Target, _ error) {
+	if t.Peer = other.Peer; g.hung && other.Addr == targets[0].Peer.Addr {
+		t.Trouble, t.Unfit = reason.NoWorker.Because("its server does not answer"), true
+	}
+	return t, nil
+}
+
+func (g *refusedGateway) PassOn(context.Context, netip.Addr, []balance.Share) error {
+	g.passedOn = true
+	return nil
+}
+
+func TestAnOwnerThatIsOnlyBusyKeepsItsBucketsForAsLongAsTheDrainCanWait(t *testing.T) {
+	for g, want := range map[*refusedGateway]time.Duration{{}: 20 * time.Second, {hung: true}: 5 * time.Second, {outright: true}: 5 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			op, begun := &Operation{gateway: g, isDrain: true, record: placement.Record{}}, time.Now()
+			op.logStart(slog.New(slog.DiscardHandler))
+			err := op.empty(t.Context(), nil)
+			if took := time.Since(begun); err != nil || took < want || took > want+2*time.Second {
+				t.Errorf("outright %t, hung %t: it ended after %v, not %v: %v", g.outright, g.hung, took, want, err)
+			}
+		})
+	}
+}
