@@ -182,7 +182,8 @@ func (op *Operation) probeOne(ctx context.Context, g fleet.Gateway) (placement.T
 		target, err := op.gateway.Probe(ctx, g)
 		// The other end may notice the deadline before ctx does.
 		if deadline, _ := ctx.Deadline(); err != nil && (ctx.Err() != nil || time.Now().After(deadline)) {
-			break // this try was cut short, and says nothing
+			<-ctx.Done() // so that the caller, too, knows that this try was cut short, and says nothing
+			break
 		}
 		if code := reason.Of(err); code != reason.Starting && code != reason.Unreachable && code != reason.NoStore {
 			return target, err
