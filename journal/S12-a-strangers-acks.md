@@ -19,4 +19,5 @@ One wrong number spoils the others, so they cannot be found one by one.
 `TestAGatewayThatCanAnswerOnlyItsClientsKeepsThem` is as it was. Only Linux clients were tried.
 
 **Cost.** While a gateway is unheard and yet serving, a client that sends gets up to four tiny segments every 2 s. A client with no SACK is no witness any more ([K14](K14-idle-clients-prove-nothing.md)),
-nor is one behind a firewall that shifts sequence numbers. A gateway of 0.1.0 cannot be seen serving. A client that was challenged can repeat its answer for up to 9 s after the gateway has died.
+nor is one behind a firewall that shifts sequence numbers. A gateway of 0.1.0 cannot be seen serving, nor can one whose fronts are all of 0.1.0.
+Over a veth, where a tunnelled frame cannot grow, a bare ACK with no options is too short to be made into a challenge. A client that was challenged can repeat its answer for up to 9 s after the gateway has died.

@@ -18,3 +18,6 @@ In the lab, no connection was left after 30 s, and the empty gateway took 12 s.
 **Review.** On a busy machine the empty gateway took 19 s, and limits.md had been loosened to allow it. The promise of ten seconds is back, and the rest is a known issue, S16b:
 a flood's handshakes all fall due when the drain is 10 s old, and are then ended one by one. Ending them sooner would break the promise of 10 s to a slow client.
 `TestAFloodDelaysADrainByTenSecondsAtMost` is expected to fail.
+
+The two promises leave no room between them. A SYN that is answered as the last bucket leaves has its 10 s from the moment at which the drain would otherwise have been empty.
+Only then can the kernel be asked whether it finished, and the owner be told. So the delay is 10 s and whatever that takes: 2 s more for 74,000 handshakes, with the machine at load 50. That can be made less, but not nothing.

@@ -17,6 +17,11 @@ Four tests were themselves wrong. They are in [the list of changed tests](change
 
 The tests now run one lab for every four cores, not two.
 
+## A drain that blamed its target for its own deadline
+
+`TestEmptyBucketsStayIfTheOnlyTargetIsSick` once got "it did not answer in time" in place of the target's real trouble. A probe had seen the deadline pass before the context's
+timer ran, so the drain took that round for a real one. The probe now waits for the timer (`TestAProbeThatTheDeadlineCutsShortEndsOnceTheDrainCanTell`).
+
 ## A read that hung at an urgent byte
 
 `TestEveryStateSurvivesADrain` once waited 90 s for the bytes behind an urgent one, and then passed 42 times. Nothing in the dump could have lost them
