@@ -16,7 +16,7 @@ import (
 	"github.com/tidewater/relay/relaytls"
 )
 
-const maxIdleHeap = 6700
+const maxIdleHeap = 6640
 
 // A footprint is the memory of one connection, in bytes.
 type footprint struct{ heap, stack float64 }
@@ -91,17 +91,16 @@ func memoryInUse() footprint {
 	return footprint{float64(stats.HeapAlloc), float64(stats.StackInuse)}
 }
 
-// The queues that a move passes through keep their arrays, whose size is chance. That
-// only ever adds, so the least of a few readings is the connections' own.
+// The queues that a move passes through keep their arrays, whose size is chance. Hence the median.
 func TestAnIdleConnectionHoldsNoBuffer(t *testing.T) {
 	var readings []float64
-	for range 5 {
+	for range 9 {
 		t.Run("", func(t *testing.T) {
 			fresh, moved := measureIdle(t, 1000)
 			readings = append(readings, max(fresh.heap, moved.heap))
 		})
 	}
-	if slices.Min(readings) > maxIdleHeap {
+	if slices.Sort(readings); readings[len(readings)/2] > maxIdleHeap {
 		t.Fatalf("a connection takes %.0f bytes of heap; want at most %d", readings, maxIdleHeap)
 	}
 }

@@ -1,16 +1,23 @@
 package repair
 
 import (
+	"os"
 	"testing"
 	"time"
 )
+
+// emulated is set in a guest, whose round trips and pacing are the emulator's.
+var emulated = os.Getenv("RELAY_TEST_EMULATED") != ""
 
 func TestTenThousandMoves(t *testing.T) {
 	t.Parallel()
 	for name, tc := range map[string]struct {
 		addressing
-		microseconds bool
-	}{"milliseconds": {ipv4, false}, "microseconds": {ipv6, true}} {
+		microseconds, overdue bool
+	}{"milliseconds": {ipv4, false, false}, "microseconds": {ipv6, true, false}, "overdue": {ipv4, true, true}} {
+		if tc.overdue && emulated {
+			continue // there, flights are overdue by themselves
+		}
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f := newFleet(t, tc.addressing)
@@ -25,18 +32,19 @@ func TestTenThousandMoves(t *testing.T) {
 			}
 			c.exchange(2000)
 			c.expect("microsecond ticks", c.clock()&1, count(tc.microseconds && c.on.microseconds))
-			c.moveOften(10_000)
+			c.moveOften(10_000, tc.overdue)
 			c.finish()
 		})
 	}
 }
 
 // moveOften keeps a connection busy while it moves. A slow machine lengthens dumps and round
-// trips, and the clock gains with both. So each part of the gain is held to its own cause.
-func (c *conn) moveOften(moves int) {
+// trips, and the clock gains with both. So each part of the gain is held to its own cause,
+// and outside a guest the whole of it to a fixed bound as well.
+func (c *conn) moveOften(moves int, overdue bool) {
 	start, first := time.Now(), c.clock()
-	unit, copies, waits := tick(first), c.loseCopies(), ackWaits{}
-	var lead, pacing, rounding time.Duration
+	unit, copies, waits := tick(first), 0, ackWaits{}
+	var lead, pacing, rounding, preempted time.Duration
 	for range moves {
 		for _, e := range []*end{c.client, c.server} {
 			e.offer(100)
@@ -44,19 +52,24 @@ func (c *conn) moveOften(moves int) {
 		}
 		waits.note(c.server, c.clock())
 		z := c.dumpNow()
+		if took := time.Since(z.dumped); took >= time.Millisecond {
+			preempted += took // this test counts it in the snapshot's age, though the clock may have been read after it
+		}
+		z.snap.Send.Overdue = z.snap.Send.Overdue || overdue && z.snap.Send.Flight > 0
 		lead += span(c.clock(), z.snap.Clock)
 		pacing += pacedTime(c.server.info())
 		z.restore()
 		restored := c.clock()
 		rounding += span(z.snap.Clock, restored) - time.Since(z.dumped)
-		z.activate()
-		c.expectStampedSince(restored, copies())
+		stamps := z.activateInOrder()
+		copies += len(stamps)
+		c.expectStampedSince(restored, stamps)
 	}
 	last, each := c.clock(), time.Duration(moves)
 	drift := (time.Duration(last-first)*unit - time.Since(start)) / each
 	rtt := micros(c.server.info().Rtt)
-	c.Logf("a move: drift %v, lead %v, pacing %v, rounding %v. At the end: round trip %v, longest wait %v, %d bytes up and %d down",
-		drift, lead/each, pacing/each, rounding/each, rtt, waits.longest, c.server.read, c.client.read)
+	c.Logf("a move: drift %v, lead %v, pacing %v, rounding %v, preempted %v. At the end: %d copies, round trip %v, longest wait %v, %d bytes up and %d down",
+		drift, lead/each, pacing/each, rounding/each, preempted/each, copies, rtt, waits.longest, c.server.read, c.client.read)
 
 	c.expect("unit", tick(last), unit)
 	c.expect("traffic flowed both ways", min(c.server.read, c.client.read) > 10*moves, true)
@@ -64,6 +77,11 @@ func (c *conn) moveOften(moves int) {
 	c.expect("a restore adds at most two ticks to the snapshot's age", rounding/each <= 2*unit, true)
 	c.expect("it loses at most 2 ms a move", drift >= -2*time.Millisecond, true)
 	c.expect("the round trip is sane", rtt >= time.Millisecond && rtt < max(time.Second, waits.longest), true)
+	c.expect("overdue flights were resent", !overdue || copies > 0, true)
+	if !emulated {
+		c.expect("it gains at most 2 ms a move", drift-preempted/each <= 2*time.Millisecond, true)
+		c.expect("the round trip is under a second", rtt < time.Second, true)
+	}
 	for name, n := range map[string]*node{"client": c.clientNode, "source": c.source.node, "target": c.target.node} {
 		c.expect("PAWS drops on the "+name, n.pawsDrops(), 0)
 	}
@@ -77,22 +95,33 @@ func pacedTime(i *info) time.Duration {
 	return time.Duration(i.Bytes_sent * uint64(time.Second) / i.Pacing_rate)
 }
 
-// loseCopies keeps the resent copies of an overdue flight from the client, and returns a way to get
-// their timestamps. A copy can cross with a segment that the socket sends at the same moment. The
-// client would drop the later for its timestamp, though no clock had stepped back.
-func (c *conn) loseCopies() (take func() []uint32) {
-	var stamps []uint32
-	c.filter(func(p packet) bool {
+// activateInOrder returns the timestamps of the copies that resend an overdue flight. A copy can cross with
+// a segment that the socket sends at the same moment, and the client would drop the later for its timestamp,
+// though no clock had stepped back. So each copy takes its place among the socket's own, which keep their order.
+func (z frozen) activateInOrder() (stamps []uint32) {
+	var own, copies []packet
+	z.filter(func(p packet) bool {
 		if p.forged() {
-			stamps = append(stamps, p.clock)
+			copies, stamps = append(copies, p), append(stamps, p.clock)
+		} else if p.down {
+			own = append(own, p)
 		}
-		return p.forged()
+		return p.down || p.forged()
 	})
-	return func() (taken []uint32) {
-		c.collect(c.on.node)
-		c.with(func() { taken, stamps = stamps, nil })
-		return taken
-	}
+	z.activate()
+	z.collect(z.on.node)
+	z.with(func() {
+		z.lose = nil
+		for len(own)+len(copies) > 0 {
+			next := &own
+			if len(own) == 0 || len(copies) > 0 && int32(copies[0].clock-own[0].clock) < 0 {
+				next = &copies
+			}
+			z.admit((*next)[0])
+			*next = (*next)[1:]
+		}
+	})
+	return stamps
 }
 
 func (c *conn) expectStampedSince(earliest uint32, stamps []uint32) {
