@@ -19,6 +19,7 @@ type Segment struct {
 	Length    uint32 // of the data
 	Gateway   uint16 // an index into the capture's names
 	Flags     uint8
+	HopLimit  uint8
 }
 
 // TCP's flags.
@@ -72,6 +73,10 @@ func parsePacket(packet []byte, wireLen int) (flow Flow, s Segment, ok bool) {
 	if headerLen < tcpLen || len(tcp) < headerLen {
 		return flow, s, false
 	}
+	hopLimit := packet[8]
+	if from.Is6() {
+		hopLimit = packet[7]
+	}
 	flow.Server = netip.AddrPortFrom(from, binary.BigEndian.Uint16(tcp))
 	flow.Client = netip.AddrPortFrom(to, binary.BigEndian.Uint16(tcp[2:]))
 	return flow, Segment{
@@ -80,6 +85,7 @@ func parsePacket(packet []byte, wireLen int) (flow Flow, s Segment, ok bool) {
 		Timestamp: timestamp(tcp[tcpLen:headerLen]),
 		Length:    uint32(wireLen - offset - headerLen), // a virtual link adds no padding
 		Flags:     tcp[13],
+		HopLimit:  hopLimit,
 	}, true
 }
 

@@ -7,6 +7,8 @@ import (
 	"net/netip"
 	"slices"
 	"time"
+
+	"golang.org/x/net/bpf"
 )
 
 // A Tap records what one gateway sends from the VIPs. It sees the link after
@@ -20,6 +22,15 @@ type Tap struct {
 
 // Open starts a tap on a link of the calling thread's network namespace.
 func Open(gateway, link string, vips ...netip.Addr) (*Tap, error) {
+	return open(gateway, link, outgoing, vips)
+}
+
+// OpenAtClient is like [Open], but records what comes in from the VIPs, whether or not a firewall then drops it.
+func OpenAtClient(client, link string, vips ...netip.Addr) (*Tap, error) {
+	return open(client, link, incoming, vips)
+}
+
+func open(gateway, link string, direction bpf.JumpTest, vips []netip.Addr) (*Tap, error) {
 	// The kernel never attaches a tap whose link comes up while its ring is being made.
 	l, err := net.InterfaceByName(link)
 	if err == nil && l.Flags&net.FlagUp == 0 {
@@ -27,7 +38,7 @@ func Open(gateway, link string, vips ...netip.Addr) (*Tap, error) {
 	}
 	t := &Tap{gateway: gateway, vips: vips, flows: map[Flow][]Segment{}}
 	if err == nil {
-		t.recorder, err = record(link, outgoing, t.keep)
+		t.recorder, err = record(link, direction, t.keep)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("capture on %s of %s: %w", link, gateway, err)

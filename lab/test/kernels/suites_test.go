@@ -78,7 +78,7 @@ func work(t *testing.T, g *guest.Guest, kernel guest.Kernel, queue <-chan job) {
 		var err error
 		t.Run(j.suite+"/"+j.test, func(t *testing.T) {
 			var said string
-			said, err = g.Run(within(t), fmt.Sprintf("cd %q; %q -test.v -test.run '^%s$'", j.dir, j.binary, j.test))
+			said, err = g.Run(within(t), fmt.Sprintf("cd %q; RELAY_TEST_EMULATED=1 %q -test.v -test.run '^%s$'", j.dir, j.binary, j.test))
 			switch {
 			case err == nil && strings.Contains(said, "--- SKIP"):
 				t.Skip(withoutProgress(said))

@@ -28,6 +28,7 @@ func TestUpgradingTheKernel(t *testing.T) {
 	before, after := fetch(t, oldest), fetch(t, newer)
 	u := &upgrade{Fleet: labtest.Start(t, lab.Options{Gateways: 2, Fronts: 2, Workers: 2, EchoOnly: true}), t: t}
 	onClient(t, u.Fleet, "nft", loseCopies)
+	tap := tapClient(t, u.Fleet)
 	u.MustRelay("drain", inGuest)
 	u.connect()
 
@@ -52,6 +53,7 @@ func TestUpgradingTheKernel(t *testing.T) {
 		}
 	}
 	wantNoOldTimestamps(t, u.Fleet)
+	wantCopiesInTime(t, tap)
 }
 
 // exercise leaves both gateways serving, and every connection on the guest.
@@ -90,7 +92,9 @@ func (u *upgrade) check() {
 func (u *upgrade) drain(name string) {
 	u.t.Helper()
 	var outcome fleet.Outcome
-	withHalfClosed(u.t, u.Fleet, func() { u.RelayJSON(&outcome, "drain", name) })
+	withHalfClosed(u.t, u.Fleet, func() {
+		withOverdue(u.t, u.Fleet, func() { u.RelayJSON(&outcome, "drain", name) })
+	})
 	u.t.Logf("drain %s: %+v", name, outcome)
 	u.check()
 }
