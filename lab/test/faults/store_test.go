@@ -128,9 +128,12 @@ func wipeTheStore(t *testing.T, drainWithoutIt bool) {
 		trap.Lift()
 	}
 	r.Do("restart-wiped", "store1")
+	returned := time.Now()
 	trap.Lift()
-	if drain := <-drained; drain.Code != 0 {
-		t.Fatalf("the drain did not outlast the store: %+v", drain)
+	drain := <-drained
+	took := time.Since(returned)
+	if t.Logf("the drain ended %v after the store's return", took); drain.Code != 0 || took > 4*time.Second {
+		t.Fatalf("the drain did not end within 4 s of the store's return: %+v", drain)
 	}
 	r.Do("kill", "gw1", "gw3")
 	r.Do("restart", "front2")

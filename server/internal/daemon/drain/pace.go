@@ -34,8 +34,9 @@ const (
 	// be late by slackShare. The rest is for stragglers and fronts.
 	pacedShare = 0.55
 	slackShare = 0.2
-	// forFronts is the least that it leaves them, if it can. To be sure that one is dead takes most of a second.
-	forFronts = 1750 * time.Millisecond
+	// forFronts is the least that it leaves them, if it can. One that dies is reported
+	// by the others after 1.75 s, and this gateway then listens for it for a second more.
+	forFronts = 2750 * time.Millisecond
 	// catchUp is how much faster it goes to make up for the time that it gave way.
 	catchUp = 1.5
 )

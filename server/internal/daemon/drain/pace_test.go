@@ -102,6 +102,14 @@ func TestADeadlineBoundsTheDrainOnBothSides(t *testing.T) {
 	}
 }
 
+func TestAShortDrainLeavesTimeToFindThatAFrontIsDead(t *testing.T) {
+	for _, within := range []time.Duration{7 * time.Second, 10 * time.Second} {
+		if left := within - play(within, 6000, always).last(); left < 2750*time.Millisecond {
+			t.Errorf("within %v, the last handoff left the fronts %v", within, left)
+		}
+	}
+}
+
 func TestFewerAreFrozenAtOnceWhileFreezesAreLong(t *testing.T) {
 	p, now := flatOut(epoch, time.Hour, 1e9), epoch
 	after := func(frozen time.Duration) int {
