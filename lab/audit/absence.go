@@ -94,7 +94,7 @@ func graceEnds(r *round) {
 	r.addSilent()
 	r.expect("C18", r.relay("dead gw2").exit == 1, "dead did not refuse a gateway that is heard")
 	r.steadily(func() {
-		loss := r.loseExactly("gw2", "kill")
+		loss := r.lose("gw2", "kill")
 		time.Sleep(4 * sec)
 		r.expect("F9", r.powerOff("gw1", ""), "a drain failed beside a dead gateway")
 		time.Sleep(loss.from + r.grace() - now())
@@ -102,17 +102,19 @@ func graceEnds(r *round) {
 	})
 }
 
-// unconfirmed kills a gateway while a front has lost the store. Only the operator can then end the silence.
-func unconfirmed(r *round) {
-	r.fault("cut front3 store1")
-	r.loseExactly("gw2", "kill")
-	r.record.unproven[0].to = forever
-	time.Sleep(r.grace() + servedAgain)
-	r.expectProblem("front3")
-	r.declareDead("gw2")
-	r.awaitResets("gw2")
-	r.fault("heal front3")
-	r.patch(func() {})
+// unconfirmed kills a gateway while front3 cannot confirm that. Only the operator can then end the silence.
+func unconfirmed(fault, repair string) func(*round) {
+	return func(r *round) {
+		r.fault(fault)
+		r.lose("gw2", "kill")
+		r.record.unproven[0].to = forever
+		time.Sleep(r.grace() + servedAgain)
+		r.expectProblem("front3")
+		r.declareDead("gw2")
+		r.awaitResets("gw2")
+		r.fault(repair)
+		r.patch(func() {})
+	}
 }
 
 // manyUnheard has two gateways outstay the grace period. One returns, and then the other's timer starts afresh.
@@ -187,7 +189,7 @@ func successorsFail(r *round) {
 	r.away("gw1")
 	r.steadily(func() {
 		r.expect("F9", r.powerOff("gw2", ""), "the drain of a successor failed")
-		r.loseExactly("gw3", "kill")
+		r.lose("gw3", "kill")
 		r.fault("restart gw3, kill-agent gw4, restart-agent gw4, thaw gw1")
 		r.awaitRetries()
 	})

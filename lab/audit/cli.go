@@ -66,10 +66,14 @@ type result struct {
 
 // run runs a program that must exit within a minute.
 func (r *round) run(argv ...string) result {
-	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+	limit := time.Minute
+	if r.outwaitsADeath {
+		limit += r.grace()
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), limit)
 	defer cancel()
 	res := r.runUntil(ctx, os.Kill, argv...)
-	r.expect("C1", res.exit >= 0, "%s did not exit within a minute", strings.Join(argv, " "))
+	r.expect("C1", res.exit >= 0, "%s did not exit within %v", strings.Join(argv, " "), limit)
 	return res
 }
 

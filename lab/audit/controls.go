@@ -66,7 +66,7 @@ func removal(r *round) {
 		r.expect("C17", r.relay("remove "+n).exit == 1, "remove did not refuse %s, which serves", n)
 	}
 	r.expect("D1", r.powerOff("gw4", ""), "drain gw4 failed in a healthy fleet")
-	r.loseExactly("gw3", "kill")
+	r.lose("gw3", "kill")
 	r.fault("kill front3")
 	r.declareDead("gw3")
 	for _, n := range []string{"front3", "gw4", "gw3"} {

@@ -60,7 +60,7 @@ func (r *round) roll(flags string, h hook) rolled {
 
 // rollUntil runs relay roll, and signals it when ctx ends. It may move each gateway's connections once, before the hook.
 func (r *round) rollUntil(ctx context.Context, signal os.Signal, flags string, h hook) (o rolled) {
-	ctx, cancel := context.WithTimeout(ctx, 3*time.Minute)
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Minute)
 	defer cancel()
 	self, err := os.Executable()
 	r.check(err)
@@ -75,7 +75,10 @@ func (r *round) rollUntil(ctx context.Context, signal os.Signal, flags string, h
 			hooks.Go(func() { r.serveHook(c, h, &o.hooks) })
 		}
 	})
-	argv := []string{*relayPath, "roll", "--json", "--only", "gateways", "--exec", self + " -hook " + socket}
+	argv := []string{*relayPath, "roll", "--json", "--exec", self + " -hook " + socket}
+	if !r.rollsFronts {
+		argv = append(argv, "--only", "gateways")
+	}
 	o.result = r.runUntil(ctx, signal, append(argv, strings.Fields(flags)...)...)
 	r.check(ln.Close())
 	hooks.Wait()
@@ -119,11 +122,16 @@ func (r *round) serveHook(c net.Conn, h hook, log *[]span) {
 	}
 }
 
+// power is held by whoever is rebooting a node, or upsetting it during a roll.
+func (r *round) power(name string) *sync.Mutex {
+	power, _ := r.switches.LoadOrStore(name, new(sync.Mutex))
+	return power.(*sync.Mutex)
+}
+
 // reboot is a hook that cuts the power at once.
 func (r *round) reboot(_ context.Context, gateway string) bool {
-	power := &r.power[slices.Index(gateways, gateway)]
-	power.Lock()
-	defer power.Unlock()
+	r.power(gateway).Lock()
+	defer r.power(gateway).Unlock()
 	r.fault("kill " + gateway + ", restart " + gateway)
 	r.reopen(gateway)
 	return true

@@ -85,7 +85,7 @@ func (v *verdict) judgeProofs(r *record) {
 	}
 	for _, s := range r.unproven {
 		for _, c := range resetIn(s) {
-			elsewhere := slices.ContainsFunc(r.losses, func(l span) bool { return l.gateway != s.gateway && r.wasLeavingFor(c, l) })
+			elsewhere := slices.ContainsFunc(r.losses, func(l span) bool { return l.gateway != s.gateway && r.wasOn(c, l) })
 			v.expect("F4", elsewhere, "reset while %s might have returned: %v", s.gateway, story{r, c})
 		}
 	}

@@ -21,21 +21,19 @@ func (v *verdict) judgeCallers(r *record) {
 	for _, c := range r.conns {
 		heard := r.callers[c.local.Port()]
 		if !c.proxied() || heard == nil {
-			v.expect("X1", !c.proxied() || len(c.got.bytes) == 0, "the backend never heard of %v", story{r, c})
+			v.expect("X1", !c.proxied() || len(c.got.bytes) == 0 && !c.leaves, "the backend never heard of %v", story{r, c})
 			continue
 		}
 		v.expect("X1", heard.opens <= 1, "it was opened %d times: %v", heard.opens, story{r, c})
 		v.expect("X1", bytes.HasPrefix(c.sent.bytes, heard.lines), "the backend got %d bytes that are not what was sent: %v", len(heard.lines), story{r, c})
-		v.expect("X1", c.err != nil || heard.left == 0 || heard.left > c.flushed, "the backend was told at %v that it had left: %v", heard.left, story{r, c})
+		v.expect("X6", !c.leaves || len(heard.lines) == len(c.sent.bytes), "the backend got only %d bytes: %v", len(heard.lines), story{r, c})
+		v.expect("X1", c.err != nil || c.leaves || heard.left == 0 || heard.left > c.flushed, "the backend was told at %v that it had left: %v", heard.left, story{r, c})
 	}
 }
 
 // backendFailed reports whether c ended as the proxy's guide allows: with 502 if it came while
 // the backend was stopped, or with 1011 if the backend crashed while it had a request of c's.
 func (r *record) backendFailed(c *conn) bool {
-	overlaps := func(spans []span, s span) bool {
-		return slices.ContainsFunc(spans, func(o span) bool { return o.from <= s.to && s.from <= o.to })
-	}
 	if len(c.got.bytes) == 0 && strings.Contains(c.err.Error(), "got 502") {
 		return slices.ContainsFunc(r.stops, func(s span) bool {
 			return (s.gateway == "" || s.gateway == r.lastWord(c).gateway) && s.from <= c.ended && c.dialed <= s.to
@@ -43,5 +41,5 @@ func (r *record) backendFailed(c *conn) bool {
 	}
 	heard := r.callers[c.local.Port()]
 	return heard != nil && websocket.CloseStatus(c.err) == websocket.StatusInternalError &&
-		slices.ContainsFunc(heard.requests, func(request span) bool { return overlaps(r.crashes, request) })
+		slices.ContainsFunc(heard.requests, func(request span) bool { return slices.ContainsFunc(r.crashes, request.overlaps) })
 }

@@ -16,7 +16,7 @@ func TestJudgesBehindTheProxy(t *testing.T) {
 		c := &conn{port: proxyPort, local: s.echo.local, ended: 60 * sec, flushed: 50 * sec}
 		c.sent.add(0, []byte("SUB a\n"))
 		c.got.add(sec, []byte("SUBBED a\n"+body+flushed))
-		s.conns[0], s.callers[c.local.Port()] = c, &caller{opens: heard.opens}
+		s.calm, s.conns[0], s.callers[c.local.Port()] = nil, c, &caller{opens: heard.opens}
 	}
 	for _, tc := range []struct {
 		name, want string
@@ -26,6 +26,7 @@ func TestJudgesBehindTheProxy(t *testing.T) {
 		{"a second OPEN", "X1", func(_ *sample, c *caller) { c.opens++ }},
 		{"a line that the backend got twice", "X1", func(_ *sample, c *caller) { c.lines = append(c.lines, "PING bye\n"...) }},
 		{"a DISCONNECT for a client that stayed", "X1", func(_ *sample, c *caller) { c.left = 3 * sec }},
+		{"a last line that the backend never got", "X6", func(s *sample, c *caller) { s.subscriber.leaves, c.lines = true, c.lines[:8] }},
 		{"a call to the auth service", "T5", func(s *sample, _ *caller) { s.logins++ }},
 		{"a whole stream", "", func(s *sample, c *caller) { stream(s, c, "MSG a 1 x\nMSG a 2 y\n") }},
 		{"a stream without its last message", "T3", func(s *sample, c *caller) { stream(s, c, "MSG a 1 x\n") }},

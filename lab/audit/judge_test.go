@@ -18,10 +18,10 @@ const (
 	replies  = "WELCOME u s\nSUBBED a\nPUBBED a 1\nMSG a 1 x\nPUBBED a 2\nMSG a 2 y\nUNSUBBED a\n"
 )
 
-// A sample is a faultless record: an echo client that gw1's drain moved to gw2, and a subscriber.
+// A sample is a faultless record: an echo client that gw1's drain moved to gw2, one that stayed, and a subscriber.
 type sample struct {
 	record
-	echo, subscriber *conn
+	echo, subscriber, bystander *conn
 }
 
 func newSample() *sample {
@@ -39,6 +39,12 @@ func newSample() *sample {
 			s.echo.local:       {{at: sec, gateway: "gw1", timestamp: 10}, {at: 3 * sec, gateway: "gw2", timestamp: 20}},
 			s.subscriber.local: {{at: sec, gateway: "gw3"}},
 		},
+	}
+	s.bystander = &conn{port: echoPort, local: netip.MustParseAddrPort("198.19.1.1:3"), timed: true, ended: 60 * sec}
+	s.conns, s.segments[s.bystander.local] = append(s.conns, s.bystander), []segment{{gateway: "gw5"}}
+	for _, at := range []instant{0, 3 * sec} { // the control, and the drain
+		s.bystander.sent.add(at, []byte("a"))
+		s.bystander.got.add(at, []byte("a"))
 	}
 	s.echo.sent.add(3*sec, []byte("abc"))
 	s.echo.got.add(3*sec, []byte("abc"))
@@ -82,6 +88,11 @@ func (s *sample) waitSteadily(absences ...span) {
 	s.echo.got.add(30*sec, []byte("d"))
 }
 
+func (s *sample) waitInARoll(upset span) {
+	s.calm, s.bounded, s.upsets = nil, span{to: 40 * sec}, []span{upset}
+	s.echo.got.marks[0].at += 5 * sec
+}
+
 func (s *sample) takeBack(absentFrom instant) {
 	s.moves, s.absences = nil, []span{{"gw2", absentFrom, 2 * sec}}
 }
@@ -112,7 +123,29 @@ func TestJudges(t *testing.T) {
 		{"a long stall", "P5", func(s *sample) { s.echo.got.marks[0].at += 2 * sec }},
 		{"a stall of 200 ms", "P5", func(s *sample) { s.echo.got.marks[0].at += promisedStall }},
 		{"a stall of 199 ms", "", func(s *sample) { s.echo.got.marks[0].at += promisedStall - time.Millisecond }},
-		{"a stall of 200 ms in the control too", "", func(s *sample) { s.control = s.calm[0]; s.echo.got.marks[0].at += promisedStall }},
+		{"a stall of 200 ms in the control too", "busy", func(s *sample) {
+			s.bystander.got.marks[0].at += promisedStall
+			s.echo.got.marks[0].at += promisedStall
+		}},
+		{"no control", "P5", func(s *sample) { s.control = span{from: sec, to: sec} }},
+		{"nobody moved", "P5", func(s *sample) { s.echo.timed = false }},
+		{"nobody stayed", "P5", func(s *sample) { s.bystander.sent.marks[1].at = 5 * sec }},
+		{"a long stall before its gateway died", "P5", func(s *sample) { s.echo.got.marks[0].at += sec; s.reset(span{"gw2", 5 * sec, 6 * sec}) }},
+		{"a reset when a target died that never had it", "P4", func(s *sample) {
+			s.moves = append(s.moves, span{"gw2", 4 * sec, 9 * sec})
+			s.reset(span{"gw3", 5 * sec, 6 * sec})
+		}},
+		{"a reset though its source had kept it", "P4", func(s *sample) {
+			s.resetWithASocketOn(span{"gw3", 5 * sec, 6 * sec})
+			s.spared = map[span]sockets{s.losses[0]: {s.echo.local: elsewhere}}
+		}},
+		{"a late end", "F1", func(s *sample) { s.dueToEnd, s.echo.ended, s.echo.lossy = 60*sec, 61*sec, true }},
+		{"a late end behind the WAN, after an absence", "", func(s *sample) {
+			s.dueToEnd, s.echo.ended, s.echo.lossy, s.absences = 60*sec, 61*sec, true, []span{{"gw2", 5 * sec, 30 * sec}}
+		}},
+		{"a wait with no fault near", "R8", func(s *sample) { s.waitInARoll(span{from: 20 * sec, to: 25 * sec}) }},
+		{"a wait for a fault", "", func(s *sample) { s.waitInARoll(span{from: 2 * sec, to: 5 * sec}) }},
+		{"a wait that outlasts its fault", "R8", func(s *sample) { s.waitInARoll(span{from: 2 * sec, to: 3 * sec}) }},
 		{"a reset when another worker crashed", "P4", func(s *sample) {
 			s.reset(span{"gw2", 3 * sec, 6 * sec})
 			s.spared = map[span]sockets{s.losses[0]: {s.echo.local: 1}}
@@ -146,7 +179,7 @@ func TestJudges(t *testing.T) {
 		{"a new one that does so much later", "P2", func(s *sample) { s.takeBackLate() }},
 		{"the same, once the store is back", "", func(s *sample) { s.takeBackLate(span{"store1", sec, 20 * sec}) }},
 		{"the same, once some third gateway is", "P2", func(s *sample) { s.takeBackLate(span{"gw3", sec, 20 * sec}) }},
-		{"a blind capture", "audit", func(s *sample) { delete(s.segments, s.echo.local) }},
+		{"a blind capture", "audit", func(s *sample) { s.calm = nil; delete(s.segments, s.echo.local) }},
 		{"a missing reply", "T1", func(s *sample) { s.hear("UNSUBBED a\n", "") }},
 		{"a lost session", "T2", func(s *sample) { s.hear("gw3 s", "gw3 t") }},
 		{"a missing first message", "T3", func(s *sample) { s.hear("MSG a 1 x\n", "") }},
@@ -162,6 +195,7 @@ func TestJudges(t *testing.T) {
 			tc.spoil(s)
 			var v verdict
 			v.judge(&s.record)
+			v.expect("busy", !v.tooBusy, "")
 			if got := strings.Join(slices.Sorted(maps.Keys(v.violations)), " "); got != tc.want {
 				t.Errorf("violated %q, want %q\n%s", got, tc.want, v.list(3, 300))
 			}

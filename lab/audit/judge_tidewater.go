@@ -123,7 +123,7 @@ func (h *hearing) replay(log *conn, pending []line) (delays []delay) {
 			return delays
 		}
 	}
-	h.expect("T1", c.err != nil || len(pending) == 0, "%d requests unanswered: %v", len(pending), story{h.record, log})
+	h.expect("T1", c.err != nil || c.leaves || len(pending) == 0, "%d requests unanswered: %v", len(pending), story{h.record, log})
 	return delays
 }
 

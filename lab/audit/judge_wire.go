@@ -9,9 +9,8 @@ import (
 )
 
 const (
-	servedAgain    = 15 * time.Second
-	takenBack      = 30 * time.Second // after that, a gateway that has returned no longer asks for its buckets
-	largestHandoff = 1024
+	servedAgain = 15 * time.Second
+	takenBack   = 30 * time.Second // after that, a gateway that has returned no longer asks for its buckets
 )
 
 // A turn is a run of one gateway's segments on one connection.
@@ -108,12 +107,13 @@ func (r *record) takenBackBy(absence span, successor string) instant {
 
 // judgeEndings lets a connection break only if a loss explains it, and never lets one hang.
 func (v *verdict) judgeEndings(r *record) {
-	var onVictim, inHandoff, byBackend int
+	var onVictim, byBackend int
 	for _, c := range r.conns {
 		for _, l := range r.losses {
 			slow := c.dialed > l.to+servedAgain && c.timed && c.open-c.dialed > 2*time.Second
 			v.expect("F2", !slow, "unanswered, 15 s after the loss of %s: %v", l.gateway, story{r, c})
 		}
+		v.expect("F1", r.dueToEnd == 0 || c.ended <= r.dueToEnd || r.backsOff(c), "it ended only at %v: %v", c.ended, story{r, c})
 		switch {
 		case c.err == nil:
 		case errors.Is(c.err, os.ErrDeadlineExceeded), errors.Is(c.err, context.Canceled):
@@ -122,9 +122,6 @@ func (v *verdict) judgeEndings(r *record) {
 			onVictim++
 		case r.backendFailed(c):
 			byBackend++
-		case slices.ContainsFunc(r.losses, func(l span) bool { return r.wasLeavingFor(c, l) }):
-			inHandoff++
-			v.excused = append(v.excused, story{r, c}.String())
 		default:
 			v.expect("P4", false, "broken: %v", story{r, c})
 		}
@@ -133,9 +130,14 @@ func (v *verdict) judgeEndings(r *record) {
 		v.remark("%d refused by a stopped backend, or closed by its crash", byBackend)
 	}
 	if len(r.losses) > 0 {
-		v.expect("P3", inHandoff <= largestHandoff, "%d connections were lost in handoffs", inHandoff)
-		v.remark("%d lost with the victim, %d on their way to it", onVictim, inHandoff)
+		v.remark("%d lost with the victim", onVictim)
 	}
+}
+
+// backsOff reports whether c may still be backing off when the others must have finished: its path
+// loses packets, its gateway was away, and a retry that is lost then doubles a wait as long as that absence.
+func (r *record) backsOff(c *conn) bool {
+	return c.lossy && slices.ContainsFunc(slices.Concat(r.absences, r.losses), func(a span) bool { return r.isAway(c, a.from) })
 }
 
 // lastWord returns the last segment for c that was not a reset.
@@ -148,17 +150,9 @@ func (r *record) lastWord(c *conn) segment {
 	return segment{}
 }
 
-// wasOn reports whether the victim had c. A socket there is not enough if c lived on elsewhere.
+// wasOn reports whether the victim had c. A socket there is not enough if c lived on elsewhere, by the wire or by another gate.
 func (r *record) wasOn(c *conn, loss span) bool {
 	last := r.lastWord(c)
 	there := last.gateway == loss.gateway || r.doomed[loss][c.local] != 0 && last.at <= loss.to
 	return there && r.spared[loss][c.local] == 0 && c.ended >= loss.from && c.dialed <= loss.to
-}
-
-// wasLeavingFor reports whether c's last sender was moving connections at the loss, and sent no more for it.
-func (r *record) wasLeavingFor(c *conn, loss span) bool {
-	last := r.lastWord(c)
-	return r.spared[loss][c.local] == 0 && c.ended >= loss.from && last.at <= loss.to && slices.ContainsFunc(r.moves, func(m span) bool {
-		return m.gateway == last.gateway && m.from <= loss.to && m.to >= loss.from
-	})
 }

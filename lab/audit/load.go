@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"math/rand/v2"
 	"net"
+	"net/http"
 	"net/netip"
 	"sync"
 	"sync/atomic"
@@ -25,6 +26,8 @@ type habit struct {
 	nearby  bool          // it is never behind the WAN
 	halting bool          // it stops in the middle of each write
 	silent  bool          // it sends no keepalives
+	header  http.Header   // what it adds to a WebSocket's request to the proxy
+	behind  string        // what it sends behind a request to the proxy
 	talk    func(*client) error
 }
 
@@ -113,7 +116,7 @@ func (l *load) visit(stay context.Context, h habit, r *rand.Rand) {
 func (l *load) dial(c *client) error {
 	from := l.lab.node("client1")
 	if c.log.timed = c.nap == 0 && !c.halting; !c.nearby && c.rand.IntN(5) == 0 {
-		from, c.log.timed = l.lab.node("client2"), false
+		from, c.log.timed, c.log.lossy = l.lab.node("client2"), false, true
 	}
 	addr, vip := from.Addrs[c.rand.IntN(len(from.Addrs))], l.lab.VIP4
 	if addr.Is6() {

@@ -1,5 +1,5 @@
 // Command audit checks Relay's promises from the outside. It knows Relay only
-// by its documents, and touches it only through bin/relay and sockets.
+// by its documents, and touches it only through bin/relay and sockets. At a death it also reads the gates' maps.
 package main
 
 import (
@@ -63,7 +63,7 @@ func main() {
 	if unjudged.Load() > 0 {
 		fmt.Printf("THE 200 MS WAS NOT JUDGED in %d rounds, whose controls missed it too. Use a quieter host, or -parallel 1.\n", unjudged.Load())
 	}
-	if failed.Load() > 0 || ran.Load() == 0 {
+	if failed.Load() > 0 || unjudged.Load() > 0 || ran.Load() == 0 {
 		os.Exit(1)
 	}
 }

@@ -32,7 +32,7 @@ func staleFront(r *round) {
 // standbyFront stops the store when one front has already lost it, and has missed a gateway's death.
 func standbyFront(r *round) {
 	r.fault("cut front1 store1")
-	r.loseExactly("gw2", "kill")
+	r.lose("gw2", "kill")
 	time.Sleep(servedAgain)
 	r.join(100, habits[0])
 	r.steadily(func() {
@@ -85,7 +85,7 @@ func wholeHosts(r *round) {
 	r.away("gw1")
 	r.fault("thaw gw1")
 	r.awaitRetries()
-	r.loseExactly("gw3", "kill")
+	r.lose("gw3", "kill")
 	time.Sleep(3 * sec)
 	r.steadily(func() {
 		r.declareDead("gw3")

@@ -12,11 +12,15 @@ type plan struct {
 	still       bool // no client comes or goes, so that counts are exact
 	empty       bool // there are no clients but those that the script brings
 	long        bool // it takes about two minutes, so it starts first
+
+	rollsFronts    bool // its rolls take in the fronts too
+	outwaitsADeath bool // its drain may have to wait until a gateway is declared dead
 }
 
 const (
 	oneStore    = "--stores 1 --steering-skew 100ms"
 	threeStores = "--stores 3 --steering-skew 500ms"
+	routed      = threeStores + " --routers 4"
 	sec         = time.Second
 )
 
@@ -68,7 +72,7 @@ var plans = []plan{
 	{name: "agent-crashes", flags: oneStore, script: agentCrashes},
 	{name: "patching", flags: threeStores, script: patching},
 	{name: "commands", flags: "--stores 1", script: commands, still: true},
-	{name: "target-dies", flags: threeStores, script: targetDies},
+	{name: "target-dies", long: true, flags: threeStores, script: targetDies},
 	{name: "source-dies", flags: oneStore, script: sourceDies},
 	{name: "isolated", flags: threeStores + " --grace 3s", script: isolated},
 	{name: "quick-reboot", flags: oneStore, script: quickReboot},
@@ -112,7 +116,7 @@ var plans = []plan{
 	{name: "whole-hosts-bgp", long: true, flags: "--fronts 0 --stores 0 --routers 2", script: wholeHosts},
 	{name: "whole-hosts-vrrp", long: true, flags: "--fronts 0 --stores 0 --keepalived", script: wholeHosts},
 	{name: "grace-ends", flags: oneStore + " --grace 10s", script: graceEnds},
-	{name: "unconfirmed", flags: oneStore + " --grace 3s", script: unconfirmed},
+	{name: "unconfirmed", flags: oneStore + " --grace 3s", script: unconfirmed("cut front3 store1", "heal front3")},
 	{name: "many-unheard", flags: threeStores + " --grace 3s", script: manyUnheard},
 	{name: "return-alone", flags: oneStore, script: returnAlone},
 	{name: "return-to-empty", flags: oneStore, script: returnToEmpty},
@@ -149,6 +153,20 @@ var plans = []plan{
 	{name: "bursts", flags: oneStore, script: bursts},
 	{name: "listeners", flags: oneStore, script: listeners},
 	{name: "lost-vips", flags: oneStore, script: lostVIPs},
+	{name: "unconfirmed-no-daemon", flags: oneStore + " --grace 3s", script: unconfirmed("kill-agent front3", "restart-agent front3")},
+	{name: "target-dies-in-handoff", long: true, flags: threeStores, script: targetDiesInAHandoff, outwaitsADeath: true},
+	{name: "fleet-roll", long: true, flags: routed, script: fleetRoll, rollsFronts: true},
+	{name: "fleet-roll-power", long: true, flags: routed, script: fleetRollUnder(powerLosses), rollsFronts: true},
+	{name: "fleet-roll-cuts", long: true, flags: routed, script: fleetRollUnder(partitions), rollsFronts: true},
+	{name: "proxy-last-words", flags: oneStore + " --proxy", script: lastWords},
+	{name: "proxy-log-crashes", flags: oneStore + " --proxy", script: logCrashes},
+	{name: "proxy-tricks", flags: oneStore + " --proxy", script: proxyTricks},
+	{name: "strangers", flags: oneStore, script: strangers},
+	{name: "syn-flood", flags: oneStore, script: synFlood},
+	{name: "firewall-reloads", flags: oneStore, script: firewallReloads},
+	{name: "front-loses-programs", flags: oneStore + " --keepalived", script: frontLosesPrograms},
+	{name: "sick-target", flags: oneStore, script: sickTarget},
+	{name: "no-workers", flags: oneStore, script: noWorkers, still: true},
 }
 
 // patching reboots every gateway in turn, then drains all four at once.
@@ -192,13 +210,6 @@ func agentCrashes(r *round) {
 		}
 	})
 	r.patch(func() {})
-}
-
-func targetDies(r *round) {
-	from := now()
-	r.patch(func() { r.lose("gw2", "kill") })
-	r.record.calm = append(r.record.calm, span{from: from, to: now()})
-	r.mourn("gw2")
 }
 
 // allStores loses every store at once, last of all with their disks and while a drained gateway is off.
@@ -255,7 +266,6 @@ func (r *round) mourn(gateway string) {
 // isolated has the fleet declare dead a gateway that is still running, and then lets it speak again.
 func isolated(r *round) {
 	r.shuffle(func() { r.lose("gw2", "cut") })
-	r.record.doomed[r.record.losses[0]] = r.sockets("gw2") // nothing can come to it or leave it now
 	time.Sleep(r.record.losses[0].to + r.grace() + 12*sec - now())
 	r.fault("pause gw2, heal gw2")
 	time.Sleep(2 * sec)

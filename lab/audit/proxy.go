@@ -52,12 +52,15 @@ func (c *client) viaProxy() *http.Client {
 	if c.port == proxyTLSPort {
 		conn = tls.Client(conn, c.tls)
 	}
+	if c.behind != "" {
+		conn = trailingConn{conn, c.behind}
+	}
 	return &http.Client{Transport: &http.Transport{DialContext: func(context.Context, string, string) (net.Conn, error) { return conn, nil }}}
 }
 
 func (b *backend) socketClient(c *client) error {
 	url := fmt.Sprint("ws://proxy/ws/", c.log.local.Port())
-	ws, _, err := websocket.Dial(context.Background(), url, &websocket.DialOptions{HTTPClient: c.viaProxy()}) //nolint:bodyclose // Dial owns it
+	ws, _, err := websocket.Dial(context.Background(), url, &websocket.DialOptions{HTTPClient: c.viaProxy(), HTTPHeader: c.header}) //nolint:bodyclose // Dial owns it
 	if err != nil {
 		return err
 	}

@@ -24,7 +24,7 @@ type record struct {
 	empty    []span                       // from a drain's exit 0 until the undrain
 	losses   []span                       // faults that may cost a gateway its connections
 	spared   map[span]sockets             // what each loss may not cost, though it was near
-	doomed   map[span]sockets             // what the victim's kernel showed on it, though it may not have sent yet
+	doomed   map[span]sockets             // what the victim had, or had left in doubt, though it may not have sent yet
 	excepted sockets                      // on a paused worker, so their stall is not judged
 	hiccups  []delay                      // how late the audit's own timer was
 	control  span                         // no handoff and no fault
@@ -35,6 +35,9 @@ type record struct {
 	steady   []span                       // only clients of a gateway that is absent or lost may wait
 	unproven []span                       // a lost gateway might yet return, so its clients get no reset
 	proven   []span                       // by its end, a lost gateway's clients are being reset
+	upsets   []span                       // faults in a round where every wait is bounded, each until its repair
+	bounded  span                         // the time for which that holds
+	dueToEnd instant                      // when the clients must have finished
 	logins   int                          // as the auth service counted them
 	callers  map[uint16]*caller           // what the proxies' backend heard, by the client's port
 	stops    []span                       // that backend is not listening, or one gateway cannot reach it
@@ -51,12 +54,16 @@ type span struct {
 
 func (s span) holds(t instant) bool { return s.from <= t && t <= s.to }
 
+func (s span) overlaps(o span) bool { return o.from <= s.to && s.from <= o.to }
+
 // A conn is one client's account of one connection.
 type conn struct {
 	kind         string
 	port         uint16
 	local        netip.AddrPort
 	timed        bool // it reads at once, over a clean path
+	lossy        bool // it is behind the WAN
+	leaves       bool // it waits for no replies, but saw all that it sent acknowledged
 	dialed, open instant
 	ended        instant
 	err          error // nil if it ended as the client meant it to

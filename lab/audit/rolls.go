@@ -92,10 +92,9 @@ func rollUnder(outages ...outage) func(*round) {
 
 // sufferWhileOn keeps an outage and a reboot of the same gateway apart, since the lab cannot do both.
 func (r *round) sufferWhileOn(o outage) {
-	if i := slices.Index(gateways, strings.Fields(o.fault)[1]); i >= 0 {
-		r.power[i].Lock()
-		defer r.power[i].Unlock()
-	}
+	power := r.power(strings.Fields(o.fault)[1])
+	power.Lock()
+	defer power.Unlock()
 	r.suffer(o)
 }
 

@@ -18,6 +18,9 @@ import (
 // patience is how long clients have to finish once every fault is repaired.
 const patience = 40 * time.Second
 
+// longestBackoff is the most that Linux waits between two retries.
+const longestBackoff = 2 * time.Minute
+
 // A round is one plan, played in a lab of its own.
 type round struct {
 	plan
@@ -31,7 +34,8 @@ type round struct {
 	record   record
 	captures []*capture
 	timeline []string
-	power    [4]sync.Mutex // a gateway's, held by whoever is rebooting it or upsetting it during a roll
+	cleanups []func() // for what the script has started itself
+	switches sync.Map // see power
 }
 
 // play runs a plan, and prints the verdict. It calls unloaded when the clients have been told to leave.
@@ -46,12 +50,20 @@ func play(p plan, index uint64, unloaded func()) *verdict {
 		r.judge(&r.record)
 		r.keepLogs(dir)
 	}
+	for _, undo := range r.cleanups {
+		undo()
+	}
 	r.down()
 	r.check(os.MkdirAll(dir, 0o755))
-	for name, lines := range map[string][]string{"timeline": r.timeline, "lost-in-handoffs": r.excused, "violations": {r.list(1000, 5000)}} {
+	for name, lines := range map[string][]string{"timeline": r.timeline, "violations": {r.list(1000, 5000)}} {
 		r.check(os.WriteFile(filepath.Join(dir, name), []byte(strings.Join(lines, "\n")+"\n"), 0o644))
 	}
-	word := map[bool]string{true: "ok  ", false: "FAIL"}[len(r.violations) == 0]
+	word := "ok  "
+	if len(r.violations) > 0 {
+		word = "FAIL"
+	} else if r.tooBusy {
+		word = "BUSY"
+	}
 	fmt.Printf("%s %s (%s, %.0f s)\n     %s\n%s", word, p.name, p.flags, (now() - start).Seconds(), strings.Join(r.remarks, "; "), r.list(3, 500))
 	return &r.verdict
 }
@@ -85,9 +97,12 @@ func (r *round) observe(unloaded func()) {
 	r.awaitRetries()
 	finish()
 	r.note("%.3f the clients finish", now().Seconds())
-	time.AfterFunc(patience, giveUp)
-	// A client that has backed off for a grace period has only one more try in that time, so the path must not lose it.
-	r.must("L2", "lab wan client2 --rtt 60ms --jitter 10ms --mtu 1400")
+	r.record.dueToEnd = now() + patience
+	if len(r.record.absences)+len(r.record.losses) > 0 {
+		time.AfterFunc(patience+longestBackoff, giveUp) // see backsOff
+	} else {
+		time.AfterFunc(patience, giveUp)
+	}
 	unloaded()
 	r.load.clients.Wait()
 	r.record.conns = r.load.conns

@@ -29,19 +29,6 @@ func (r *round) fault(actions string) {
 	}
 }
 
-// lose applies a fault that is allowed to cost the gateway's connections.
-func (r *round) lose(gateway, action string) {
-	from := now()
-	r.fault(action + " " + gateway)
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.record.losses = append(r.record.losses, span{gateway, from, now()})
-	r.record.absences = slices.DeleteFunc(r.record.absences, func(a span) bool { return a.gateway == gateway && a.from >= from })
-	if action != "kill-worker" {
-		r.record.unproven = append(r.record.unproven, span{gateway, now(), from + r.grace()})
-	}
-}
-
 // persist repeats a command that faults may have upset, for the 45 s that an undrain may take after a boot.
 func (r *round) persist(id, what string, try func() bool) bool {
 	for end := now() + 45*time.Second; now() < end; time.Sleep(500 * time.Millisecond) {
@@ -97,6 +84,23 @@ func (r *round) powerOff(gateway, flags string) bool {
 		r.fault("kill " + gateway)
 	}
 	return drained
+}
+
+// mustPowerOff allows a gateway one drain, and then reboots it.
+func (r *round) mustPowerOff(id, gateway, beside string) {
+	if !r.powerOff(gateway, "") {
+		r.expect(id, false, "drain %s failed beside %s", gateway, beside)
+		return
+	}
+	r.fault("restart " + gateway)
+	r.undrain(gateway)
+}
+
+// on runs a command in a node's namespace.
+func (r *round) on(name string, argv ...string) string {
+	res := r.run(append([]string{"ip", "netns", "exec", r.lab.node(name).Netns}, argv...)...)
+	r.expect("audit", res.exit == 0, "on %s, %v: %s", name, argv, res.stderr)
+	return string(res.stdout)
 }
 
 // patch takes gw1 through a drain and a reboot, and calls upset in the middle of the drain.

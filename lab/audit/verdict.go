@@ -13,8 +13,7 @@ type verdict struct {
 	lock       sync.Mutex
 	violations map[string][]string
 	remarks    []string
-	excused    []string // the connections that were lost in handoffs
-	tooBusy    bool     // even the control missed the promised stall
+	tooBusy    bool // even the control missed the promised stall
 }
 
 func (v *verdict) expect(id string, held bool, format string, args ...any) {
@@ -58,6 +57,7 @@ func (v *verdict) judge(r *record) {
 	}
 	v.judgeStall(r, delays)
 	v.judgeSteady(r, delays, pushes)
+	v.judgeUpsets(r, delays, pushes)
 }
 
 // A story describes a connection and its senders, for a violation's text.

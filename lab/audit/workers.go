@@ -52,20 +52,11 @@ func (r *round) signal(sig syscall.Signal, pids []int) {
 	}
 }
 
-// loseExactly is lose, but asks the kernel first. It spares the connections of every process that survives.
-func (r *round) loseExactly(gateway, action string) (loss span) {
-	before := r.sockets(gateway)
-	r.lose(gateway, action)
-	loss = r.record.losses[len(r.record.losses)-1]
-	r.record.doomed[loss], r.record.spared[loss] = before, maps.Clone(before).of(r.pids(gateway))
-	return loss
-}
-
 // workerCrashes kills workers at rest, on a target and on a source. The others' connections must live.
 func workerCrashes(r *round) {
 	crash := func(gateway string) {
-		loss := r.loseExactly(gateway, "kill-worker")
-		r.expect("audit", len(r.record.spared[loss]) > 0, "no connection of %s was on a worker that survived", gateway)
+		spared := r.record.spared[r.lose(gateway, "kill-worker")]
+		r.expect("audit", slices.ContainsFunc(slices.Collect(maps.Values(spared)), func(pid int) bool { return pid > 0 }), "no connection of %s was on a worker that survived", gateway)
 	}
 	crash("gw3")
 	r.patch(func() { crash("gw2") })
@@ -75,7 +66,7 @@ func workerCrashes(r *round) {
 // listeners changes how many share a port, also while no agent can tell the kernel how to choose among them.
 func listeners(r *round) {
 	r.fault("kill-agent gw2")
-	r.loseExactly("gw2", "kill-worker")
+	r.lose("gw2", "kill-worker")
 	r.patch(func() { r.fault("restart-agent gw2") })
 	r.steadily(func() {
 		r.fault("restart-workers gw2 & restart-workers gw3")
@@ -116,7 +107,7 @@ func pausedWorker(r *round) {
 // stragglers kills the owner of gw1's stragglers, and has gw1's agent miss that death.
 func stragglers(r *round) {
 	paused, stranded := r.strand("--to gw2")
-	r.record.spared[r.loseExactly("gw2", "kill")] = stranded
+	maps.Copy(r.record.spared[r.lose("gw2", "kill")], stranded)
 	r.suffer(outage{"kill-agent gw1", "restart-agent gw1", 12 * sec})
 	r.mourn("gw2")
 	r.signal(syscall.SIGCONT, paused)
