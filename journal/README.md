@@ -126,6 +126,7 @@ Older entries say *coroner* for the failure detector, *heir* for successor, *bur
 | [Flaky tests](flaky-tests.md) | Each was traced, and most were the system's fault. |
 | [Changed tests](changed-tests.md) | Each test that was changed after it failed, and whether it is as strict. |
 | [Changed tests, the second time](changed-tests-2.md) | After the grace period and the end of the router: four tests were lost, and some excuses are too wide. |
+| [Restored tests](restored-tests.md) | The audit, and the tests outside chaos and the simulation, made as strict as they had been. |
 | [Changed tests, the third time](changed-tests-3.md) | Most are as strict. A drain lost its deadline, chaos's floor on load is easier, and its narrower rules do not fail the suite. |
 
 ## Designs that were replaced

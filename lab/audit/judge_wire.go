@@ -110,7 +110,7 @@ func (v *verdict) judgeEndings(r *record) {
 	var onVictim, byBackend int
 	for _, c := range r.conns {
 		for _, l := range r.losses {
-			slow := c.dialed > l.to+servedAgain && c.timed && c.open-c.dialed > 2*time.Second
+			slow := c.dialed > l.to+servedAgain && c.timed && c.open > r.deadline(c.dialed)
 			v.expect("F2", !slow, "unanswered, 15 s after the loss of %s: %v", l.gateway, story{r, c})
 		}
 		v.expect("F1", r.dueToEnd == 0 || c.ended <= r.dueToEnd || r.backsOff(c), "it ended only at %v: %v", c.ended, story{r, c})

@@ -27,7 +27,7 @@ func proxyTricks(r *round) {
 		for _, h := range []habit{
 			{kind: "forging-events", talk: forge("Content-Type: application/websocket-events")},
 			{kind: "forging-an-upgrade", talk: forge("Content-Type: application/websocket-events\r\nConnection: Upgrade\r\nUpgrade: h2c")},
-			{kind: "forging-metadata", talk: r.backend.socketClient, header: http.Header{"Meta-State": {"1 1"}, "Grip-Sig": {"a"}}},
+			{kind: "forging-metadata", pace: sec, talk: r.backend.socketClient, header: http.Header{"Meta-State": {"1 1"}, "Grip-Sig": {"a"}}},
 			{kind: "byte-behind-a-stream", talk: r.backend.streamClient, behind: "G"},
 			{kind: "not-http2", talk: say("PRI / HTTP/1.1\r\nHost: a\r\n\r\n")},
 			{kind: "smuggling", talk: say(smuggled)},
