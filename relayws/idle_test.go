@@ -5,7 +5,6 @@ import (
 	"errors"
 	"net"
 	"runtime"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -91,17 +90,25 @@ func memoryInUse() footprint {
 	return footprint{float64(stats.HeapAlloc), float64(stats.StackInuse)}
 }
 
-// The queues that a move passes through keep their arrays, whose size is chance. Hence the median.
+// The queues that a move passes through keep their arrays, whose size is chance. So this
+// takes the median of nine readings, which is settled once five are on one side of the limit.
 func TestAnIdleConnectionHoldsNoBuffer(t *testing.T) {
-	var readings []float64
-	for range 9 {
-		t.Run("", func(t *testing.T) {
+	var within, over []float64
+	for len(within) < 5 && len(over) < 5 {
+		measured := t.Run("", func(t *testing.T) {
 			fresh, moved := measureIdle(t, 1000)
-			readings = append(readings, max(fresh.heap, moved.heap))
+			if heap := max(fresh.heap, moved.heap); heap <= maxIdleHeap {
+				within = append(within, heap)
+			} else {
+				over = append(over, heap)
+			}
 		})
+		if !measured {
+			return
+		}
 	}
-	if slices.Sort(readings); readings[len(readings)/2] > maxIdleHeap {
-		t.Fatalf("a connection takes %.0f bytes of heap; want at most %d", readings, maxIdleHeap)
+	if t.Logf("within the limit: %.0f; over it: %.0f", within, over); len(over) == 5 {
+		t.Fatalf("a connection takes %.0f bytes of heap; want at most %d", over, maxIdleHeap)
 	}
 }
 
