@@ -90,7 +90,7 @@ func memoryInUse() footprint {
 	return footprint{float64(stats.HeapAlloc), float64(stats.StackInuse)}
 }
 
-// The queues that a move passes through keep their arrays, whose size is chance. So this
+// The links that a move passes through keep their buffers, whose size is chance. So this
 // takes the median of nine readings, which is settled once five are on one side of the limit.
 func TestAnIdleConnectionHoldsNoBuffer(t *testing.T) {
 	var within, over []float64

@@ -18,7 +18,7 @@ const (
 	maxQueuedBytes       = 256 << 20
 	maxQueuedDescriptors = 8192
 	// maxSpareBytes is the largest buffer that is kept for the next batch.
-	maxSpareBytes = 256 << 10
+	maxSpareBytes = 64 << 10
 )
 
 var errQueueFull = errors.New("workerlink: the peer is not reading, and the send queue is full")

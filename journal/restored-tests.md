@@ -1,0 +1,32 @@
+# Restored tests
+
+[Three](changed-tests.md) [earlier](changed-tests-2.md) [reviews](changed-tests-3.md) found tests that had been eased. These are the ones outside chaos and the simulation.
+
+| test | is now | what that showed |
+|---|---|---|
+| `TestAFleetRestoresAWipedStore` | Its drain ends within 4 s of the store's return. | It takes 2.7 to 3.1 s, most of it for the dead front. The pace left the fronts 1.75 s, and now leaves 2.75 where it can. |
+| `TestTenThousandMoves` | Outside a guest, the clock gains at most 2 ms a move, and the round trip stays under 1 s. Copies are delivered, in order of their timestamps. A third case marks every flight as overdue. | Nothing. A dump that was preempted for over 1 ms is taken off the gain, since the test itself adds that to the snapshot's age. |
+| `TestUpgradingTheKernel` | Each drain has overdue flights. The client's link is captured, and each copy's timestamp must lie between the socket's own. | Nothing, in 54 copies. Its guest still has two threads and a high priority. |
+| `TestAnIdleConnectionHoldsNoBuffer` | The median of nine, against 6,640 bytes, which is the old 7,400. | One reading in seven was over, since each end of a worker's link kept two buffers of up to 256 KiB. They now keep 64 KiB, and 45 readings were 6,281 to 6,490. |
+| audit: P5 | A round whose control missed 200 ms makes it exit 1. An empty group fails. A connection that is lost later is timed until then. | `stragglers` now has a group that moved. |
+| audit: losses | The gates are read at each death, as in chaos. Nothing is excused as "on its way", nor if another gate has kept it. | Nothing. |
+| audit: the WAN | It loses packets to the end. Only its own clients, and only if their gateway was away, get one more retry than 40 s allows. | Nothing. |
+| audit: `unconfirmed` | Both faults: a front that is cut from the store, and one with no daemon. | Nothing. |
+| audit: `target-dies` | One drain, the default grace, and the target left off. `target-dies-in-handoff` aims at a handoff, and allows the drain a grace period more (H2b). | Nothing. |
+| `lab/machines/roll` | The rounds `fleet-roll*` play it on one machine, with a bound on every wait. | p99 was 26 ms with no fault. With faults of 5 s, the worst wait was 7.2 s. |
+
+These had been restored already, which we confirmed by reading: the audit's slow backend and first judge for the proxy (a304e19);
+`TestADrainNamesATargetThatLostTheStore...`, which [sets its fault up once](T1-agent-tests-on-a-busy-machine.md); and, for the older fault tests,
+`TestADrainOutlivesATargetThatDiesAfterACommit`, with one drain, the default grace and the target left off. The others keep their short grace, since they are about what follows a death.
+
+**Costs.** A drain with `--within` under 11 s has less time to wait for bursts, and none at 6 s or under. No pace can leave 2.75 s of 4, since a drain must also take half of its time.
+A link allocates afresh for a batch of over 64 KiB.
+
+**Where the new rounds were wrong at first.** F2 blamed a gateway's first death for a wait that a later one had caused, so it now takes R8's deadline; that is the same 2 s in every other round.
+`target-dies` ended before TCP's first retry after the verdict. One client of `proxy-tricks` had no pace.
+
+## Documents that contradicted one another
+
+[Five were left](promise-check-1.md#documents-that-contradicted-one-another). promises.md now states each promise as the requirements do, and names what breaks it:
+a second sender (P2's breaks), a target that dies before the commit ([X13](X13-between-vote-and-commit.md)), stragglers of a dead target (H2),
+and new clients after the last worker's crash ([X4](X4-the-last-worker.md)). operating.md names the two kinds of socket that an agent ends besides handshakes. One is a break (X15), and has no test.
