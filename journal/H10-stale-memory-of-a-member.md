@@ -5,7 +5,7 @@ The store was never restored, gw9's agent exited, and no command helped.
 
 **Cause.** Removals were not put back, and a memory had the same standing as the gateway that was there.
 
-**Fix.** A remembered removal is stored under `/relay/gone/`, and undoes a memory of that incarnation, in either order. It cannot count against the address,
+**Fix.** A remembered removal is stored under `members/gone/`, and undoes a memory of that incarnation, in either order. It cannot count against the address,
 since it may be stale itself. A gateway that joins replaces a missing one that has its name or address. A front takes no answer
 from an incarnation that it knows to be dead for that of a missing gateway.
 
@@ -17,6 +17,9 @@ The first used to forbid gw3 from the moment of the loss, and failed when the st
 
 **Review.** A gateway was removed while it was cut off, and healed after a loss of the store. It stayed out of the list.
 
-**Still open (H10b).** A front that boots after the loss finds no list of removals, and so echoes that gateway's stamps. If its agent cannot reach the store either, it sends to its old clients again.
-`TestARemovedGatewayGetsNoLeaseAfterTheStoreIsLost` is expected to fail. No fix was built. Listing the removal again, or refusing its address, could end a later gateway there
-that no front remembers. Fronts need to refuse an incarnation, and not an address.
+**H10b.** A front that booted after the loss found no list of removals, and so echoed that gateway's stamps. If its agent could not reach the store either, it sent to its old clients again.
+The keys are now among the members, which every daemon follows and remembers, so they outlast a second loss too. A front refuses such an incarnation while no gateway is listed at its address.
+A later gateway there still has its stamps echoed, and the refusal is no proof that it has no clients. `TestARemovedGatewayGetsNoLeaseAfterTheStoreIsLost` fails without that.
+
+The cost: a gateway that a stale memory brings back, under an incarnation earlier than the removed one, now waits out the grace period, or `relay dead`.
+A front refuses one incarnation at an address. If stale memories name several there, it may take the wrong one.

@@ -1,10 +1,9 @@
-# K12: a lost roll is not given its own timeout
+# K12: a lost roll was not given its own timeout
 
-**Open.** No fix has been tried.
+**Cause.** The daemons put back only that a roll had not ended. So after a wipe the next roll waited 20 s for a lock of an hour, whose hook could still reboot a gateway.
 
-**Cause.** The daemons put back only that a roll had not ended, and not its timeout.
+**Fix.** Taking the lock stores its timeout among the members. The daemons put back the longest that any remembers, and a roll that is already waiting heeds one that comes late.
 
-**Test.** `TestAPausedRollThatTheStoreHasLostIsGivenItsOwnTimeout`, which is expected to fail.
-It reads the wait that `--abandon` announces: 20 s, for a lock of an hour.
+**Tests.** `TestAPausedRollThatTheStoreHasLostIsGivenItsOwnTimeout` and `TestALostRollHasTheLongestTimeoutThatIsRemembered`.
 
-**The fix to try.** Keep the timeout beside `Members.Rolling`, and put back the longest that any daemon remembers.
+**Cost.** A new key. A stale memory of an earlier roll can make the wait longer than it need be. Daemons of 0.1.0 remember no timeout.

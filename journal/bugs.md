@@ -108,7 +108,7 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 
 ## Known from the record, or from reading
 
-- [K12: a lost roll is not given its own timeout](K12-a-lost-rolls-timeout.md)
+- [K12: a lost roll was not given its own timeout](K12-a-lost-rolls-timeout.md)
 - [K13: a move restarted a `PUB`'s retries](K13-pub-retries.md)
 - [K14: idle clients do not show that their gateway is alive (partly open)](K14-idle-clients-prove-nothing.md)
 - [K15: a SYN-ACK in a full queue can leave after a move (open)](K15-a-queued-syn-ack.md)

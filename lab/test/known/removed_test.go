@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/lab"
 	"github.com/tidewater/relay/server/lab/judge/capture"
@@ -14,7 +13,6 @@ import (
 
 func TestARemovedGatewayGetsNoLeaseAfterTheStoreIsLost(t *testing.T) {
 	s := start(t, lab.Options{Gateways: 2, Fronts: 1, Grace: rig.ShortGrace})
-	bug := testkit.KnownBug(t, "H10b")
 	s.Split(60, "gw1")
 	s.Do("kill-agent", "gw1")
 	s.Do("cut", "gw1")
@@ -37,6 +35,6 @@ func TestARemovedGatewayGetsNoLeaseAfterTheStoreIsLost(t *testing.T) {
 	trace, err := capture.Close([]*capture.Tap{tap})
 	s.Check(err)
 	if len(trace.Flows) > 0 {
-		bug.Errorf("it sent to %d of its old clients", len(trace.Flows))
+		t.Errorf("it sent to %d of its old clients", len(trace.Flows))
 	}
 }

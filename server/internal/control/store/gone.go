@@ -2,7 +2,9 @@ package store
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
+	"slices"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -19,7 +21,18 @@ func goneKey(p steering.Peer) string {
 }
 
 func putGone(p steering.Peer) []clientv3.Op {
-	return []clientv3.Op{clientv3.OpPut(deadKey(p), ""), clientv3.OpPut(goneKey(p), "")}
+	return []clientv3.Op{clientv3.OpPut(deadKey(p), ""), putJSON(goneKey(p), p)}
+}
+
+// withGone adds one. None is ever deleted, or written twice but in a race.
+func withGone(gone []steering.Peer, value []byte) ([]steering.Peer, error) {
+	var p steering.Peer
+	if len(value) == 0 {
+		return gone, nil
+	} else if err := json.Unmarshal(value, &p); err != nil || slices.Contains(gone, p) {
+		return gone, err
+	}
+	return append(gone, p), nil
 }
 
 // gone is a set of keys.
@@ -40,9 +53,13 @@ func (s *Store) keepRemoved(ctx context.Context, remembered fleet.Members) (gone
 		keys[string(kv.Key)] = true
 	}
 	var ops []clientv3.Op
+	removed := remembered.StillGone()
 	for _, g := range remembered.Removed {
-		if g.Incarnation != fleet.Missing && !keys[goneKey(g.Peer)] {
-			keys[goneKey(g.Peer)], ops = true, append(ops, putGone(g.Peer)...)
+		removed = append(removed, g.Peer)
+	}
+	for _, p := range removed {
+		if p.Incarnation != fleet.Missing && !keys[goneKey(p)] {
+			keys[goneKey(p)], ops = true, append(ops, putGone(p)...)
 		}
 	}
 	if err := s.inBatches(ctx, ops); err != nil {

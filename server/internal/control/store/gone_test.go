@@ -3,6 +3,7 @@ package store_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/tidewater/relay/server/internal/control/store"
 )
@@ -73,4 +74,31 @@ func TestAGatewayOutranksAMemoryOfWhoHadItsNameOrAddress(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Fronts that boot learn from the members whom to refuse.
+func TestARemovalStaysListedThroughLossAfterLoss(t *testing.T) {
+	e, gw1, _ := startFleet(t)
+	e.remove(gw1)
+	for range 2 {
+		m := e.memory()
+		e.wipe()
+		e.remind(m, 5)
+		if gone := e.members().StillGone(); len(gone) != 1 || gone[0] != gw1.Gateway.Peer {
+			t.Fatalf("gone: %v", gone)
+		}
+	}
+}
+
+func TestALostRollHasTheLongestTimeoutThatIsRemembered(t *testing.T) {
+	e, _, _ := startFleet(t)
+	stale := e.memory()
+	stale.Members.Rolling, stale.Members.RollTimeout = true, 9*time.Second
+	fresh := stale
+	fresh.Members.RollTimeout = time.Hour
+	e.inEachOrder(stale, fresh, func() {
+		if lock, err := e.RollLock(e.ctx); err != nil || lock.LostTimeout != time.Hour {
+			t.Errorf("%+v, %v", lock, err)
+		}
+	})
 }

@@ -34,6 +34,7 @@ func withMembers(m fleet.Members, kvs []*mvccpb.KeyValue) (_ fleet.Members, err 
 		return m, err
 	}
 	m.Gateways, m.Fronts, m.Removed = slices.Clone(m.Gateways), slices.Clone(m.Fronts), slices.Clone(m.Removed)
+	m.Gone = slices.Clone(m.Gone)
 	for _, kv := range kvs {
 		if name, ok := strings.CutPrefix(string(kv.Key), gatewaysPrefix); ok {
 			m.Gateways, err = withRecord(m.Gateways, fleet.Gateway{Name: name}, kv.Value, func(g fleet.Gateway) string { return g.Name })
@@ -42,6 +43,10 @@ func withMembers(m fleet.Members, kvs []*mvccpb.KeyValue) (_ fleet.Members, err 
 		} else if text, ok := strings.CutPrefix(string(kv.Key), removedPrefix); ok {
 			addr, _ := netip.ParseAddr(text)
 			m.Removed, err = withRecord(m.Removed, fleet.Gateway{Peer: steering.Peer{Addr: addr}}, kv.Value, func(g fleet.Gateway) string { return g.Addr.String() })
+		} else if strings.HasPrefix(string(kv.Key), gonePrefix) {
+			m.Gone, err = withGone(m.Gone, kv.Value)
+		} else if string(kv.Key) == rollTimeoutKey {
+			m.RollTimeout = rollTimeoutIn(kv)
 		} else if string(kv.Key) == balancingKey {
 			m.Balancing = len(kv.Value) > 0
 		} else if string(kv.Key) == rollingKey {

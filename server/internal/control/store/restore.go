@@ -94,7 +94,7 @@ func (s *Store) recreate(ctx context.Context, m Memory) error {
 		clientv3.OpDelete(gatewaysPrefix, clientv3.WithPrefix()), deletePrefix(basesPrefix),
 	}
 	if m.Members.Rolling {
-		last = append(last, putRollLost())
+		last = append(last, putRollLost(m.Members.RollTimeout))
 	}
 	return s.found(ctx, m.Layout, fronts, last...)
 }
@@ -112,7 +112,7 @@ func (s *Store) addMissing(ctx context.Context, remembered fleet.Members, highes
 	floor := clientv3.OpPut(fmt.Sprintf("%s%010d", floorPrefix, min(highest+epochMargin, steering.MaxEpoch-1)), "")
 	ops := []clientv3.Op{clientv3.OpTxn([]clientv3.Cmp{unchanged(stageKey, 0)}, nil, []clientv3.Op{floor})}
 	if remembered.Rolling {
-		ops = append(ops, putRollLost())
+		ops = append(ops, putRollLost(remembered.RollTimeout))
 	}
 	if !stored.Versions.Reaches(remembered.Versions) {
 		ops = append(ops, putVersions(remembered.Versions))

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -23,8 +24,24 @@ var ErrLockedOut error = reason.LockedOut.Because("a roll may be running its hoo
 // whom it had locked out, so that is every drained gateway, until a Save or an End.
 const rollLost = "lost"
 
-func putRollLost() clientv3.Op {
-	return clientv3.OpTxn([]clientv3.Cmp{unchanged(rollingKey, 0)}, []clientv3.Op{clientv3.OpPut(rollingKey, rollLost)}, nil)
+// putRollLost keeps the longest timeout, since a stale memory may have that of an earlier roll.
+func putRollLost(timeout time.Duration) clientv3.Op {
+	put := putRollTimeout(timeout)
+	// A comparison with a value fails if there is none.
+	longer := clientv3.Compare(clientv3.Value(rollTimeoutKey), ">", string(put.ValueBytes()))
+	return clientv3.OpTxn(nil, []clientv3.Op{
+		clientv3.OpTxn([]clientv3.Cmp{unchanged(rollingKey, 0)}, []clientv3.Op{clientv3.OpPut(rollingKey, rollLost)}, nil),
+		clientv3.OpTxn([]clientv3.Cmp{longer}, nil, []clientv3.Op{put}),
+	}, nil)
+}
+
+func putRollTimeout(timeout time.Duration) clientv3.Op {
+	return clientv3.OpPut(rollTimeoutKey, fmt.Sprintf("%019d", timeout))
+}
+
+func rollTimeoutIn(kv *mvccpb.KeyValue) time.Duration {
+	nanoseconds, _ := strconv.ParseInt(string(kv.Value), 10, 64) // a deletion has none
+	return time.Duration(nanoseconds)
 }
 
 func rollLostIn(kvs []*mvccpb.KeyValue) bool {
@@ -46,15 +63,20 @@ type RollLock struct {
 	Holder   RollHolder // zero if there is none
 	Revision Revision
 	Lost     bool // a roll may be running that has yet to put its record back
+	// LostTimeout is that roll's, if any daemon remembers it.
+	LostTimeout time.Duration
 }
 
 // RollLock reads the lock.
 func (s *Store) RollLock(ctx context.Context) (lock RollLock, err error) {
-	resp, err := s.txn(ctx, nil, clientv3.OpGet(rollLockKey), clientv3.OpGet(rollingKey))
+	resp, err := s.txn(ctx, nil, clientv3.OpGet(rollLockKey), clientv3.OpGet(rollingKey), clientv3.OpGet(rollTimeoutKey))
 	if err != nil {
 		return lock, err
 	}
 	lock.Revision.Generation, lock.Lost = resp.generation, rollLostIn(results(resp, 1))
+	if kvs := results(resp, 2); lock.Lost && len(kvs) > 0 {
+		lock.LostTimeout = rollTimeoutIn(kvs[0])
+	}
 	for _, kv := range results(resp, 0) {
 		lock.Revision.Number, err = kv.ModRevision, json.Unmarshal(kv.Value, &lock.Holder)
 	}
@@ -72,7 +94,7 @@ type RollWriter struct {
 // holder's Timeout. So no hook is running, and the lockouts go.
 func (s *Store) TakeRollLock(ctx context.Context, seen RollLock, self RollHolder) (*RollWriter, error) {
 	w := &RollWriter{store: s.In(seen.Revision.Generation), lock: putJSON(rollLockKey, self)}
-	ops := []clientv3.Op{w.lock}
+	ops := []clientv3.Op{w.lock, putRollTimeout(self.Timeout)}
 	if seen.Holder != self { // else an earlier try did land
 		ops = append(ops, deletePrefix(lockoutPrefix))
 	}

@@ -5,14 +5,15 @@
 //	/relay/layout                              the fleet's Layout; written with the generation
 //	/relay/floors/EPOCH                        no claim that the store has ever lost was this high
 //	/relay/dead/ADDR/INCARNATION               it may never join again
-//	/relay/gone/ADDR/INCARNATION               nor may any memory bring it back, for it was removed
 //	/relay/steering/members/stage              after a loss: how far they are restored
 //	/relay/steering/members/balancing          present while automatic balancing is on
 //	/relay/steering/members/rolling            "yes" until a roll ends, and then empty; "lost" if its record was
+//	/relay/steering/members/roll-timeout       of the last roll's lock, in nanoseconds; after a loss, the longest remembered
 //	/relay/steering/members/versions/W.R       of the wire and the records; the highest of each counts
 //	/relay/steering/members/gateways/NAME      its latest incarnation
 //	/relay/steering/members/fronts/NAME
 //	/relay/steering/members/removed/ADDR       the dead gateway that was removed from there
+//	/relay/steering/members/gone/ADDR/N        incarnation N was removed before a loss: no memory may bring it back
 //	/relay/steering/holdings/ADDR/INCARNATION  their base, written by that incarnation alone
 //	/relay/changes/ADDR/INCARNATION/N          what it has changed since
 //	/relay/steering/claims/ADDR                the claims that its last change added, for the fronts
@@ -45,7 +46,6 @@ const (
 	layoutKey       = root + "layout"
 	floorPrefix     = root + "floors/"
 	deadPrefix      = root + "dead/"
-	gonePrefix      = root + "gone/"
 	steeringPrefix  = root + "steering/"
 	membersPrefix   = steeringPrefix + "members/"
 	stageKey        = membersPrefix + "stage"
@@ -55,6 +55,8 @@ const (
 	gatewaysPrefix  = membersPrefix + "gateways/"
 	frontsPrefix    = membersPrefix + "fronts/"
 	removedPrefix   = membersPrefix + "removed/"
+	gonePrefix      = membersPrefix + "gone/"
+	rollTimeoutKey  = membersPrefix + "roll-timeout"
 	newClaimsPrefix = steeringPrefix + "claims/"
 	basesPrefix     = steeringPrefix + "holdings/"
 	changesPrefix   = root + "changes/"

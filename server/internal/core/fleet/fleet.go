@@ -4,6 +4,7 @@ package fleet
 import (
 	"net/netip"
 	"slices"
+	"time"
 
 	"github.com/tidewater/relay/server/internal/core/steering"
 	"github.com/tidewater/relay/server/internal/core/version"
@@ -73,10 +74,15 @@ type Members struct {
 	// Removed are dead, and no longer members. Each is listed, in order of
 	// address, until another gateway joins at that address, or [MaxRemoved] more have been removed.
 	Removed []Gateway
+	// Gone are incarnations that were removed before the store lost its contents. A stale
+	// memory may have said so, and their addresses may be in use again.
+	Gone []steering.Peer `json:",omitempty"`
 	// Balancing says that the operator has switched automatic balancing on.
 	Balancing bool
 	// Rolling says that a roll has begun, and has neither finished nor been abandoned.
 	Rolling bool
+	// RollTimeout is that of the last roll's lock.
+	RollTimeout time.Duration `json:",omitempty"`
 	// Versions say what every daemon can be counted on to understand.
 	Versions version.Fleet
 }
@@ -112,6 +118,19 @@ func (m Members) IsDead(p steering.Peer) bool {
 // WasRemoved reports whether the last gateway at addr was.
 func (m Members) WasRemoved(addr netip.Addr) bool {
 	return slices.ContainsFunc(m.Removed, func(g Gateway) bool { return g.Addr == addr })
+}
+
+// StillGone returns those of Gone at whose addresses no gateway is listed, up to [MaxRemoved] of them.
+func (m Members) StillGone() []steering.Peer {
+	if len(m.Gone) == 0 {
+		return nil
+	}
+	listed := map[netip.Addr]bool{}
+	for _, g := range m.WithRemoved() {
+		listed[g.Addr] = true
+	}
+	gone := slices.DeleteFunc(slices.Clone(m.Gone), func(p steering.Peer) bool { return listed[p.Addr] })
+	return gone[:min(len(gone), MaxRemoved)]
 }
 
 // WithRemoved returns the gateways, and then those that were removed.
@@ -153,7 +172,7 @@ func (m Members) RoutineSince(before Members, self string) bool {
 		return is == was
 	}
 	return m.Balancing == before.Balancing && m.Rolling == before.Rolling && m.Versions == before.Versions &&
-		slices.EqualFunc(m.Fronts, before.Fronts, sameHost) &&
+		m.RollTimeout == before.RollTimeout && slices.Equal(m.Gone, before.Gone) && slices.EqualFunc(m.Fronts, before.Fronts, sameHost) &&
 		slices.Equal(m.Removed, before.Removed) && slices.EqualFunc(m.Gateways, before.Gateways, routine)
 }
 

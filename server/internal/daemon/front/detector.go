@@ -3,6 +3,7 @@ package front
 import (
 	"context"
 	"errors"
+	"net/netip"
 	"slices"
 	"sync"
 
@@ -112,7 +113,7 @@ func describe(g fleet.Gateway) string {
 // vacant reports whether this front knows that a missing gateway has no clients:
 // it was dead before the store lost that, or is drained and gets no packets from here.
 func (f *front) vacant(g fleet.Gateway) bool {
-	if _, refused := f.path.Refused(g.Addr); refused || g.Mode != fleet.Drained {
+	if refused := f.refusesLatest(g.Addr, f.members()); refused || g.Mode != fleet.Drained {
 		return refused
 	}
 	for b := range steering.Bucket(f.memo.Load().Layout.Buckets) {
@@ -132,15 +133,26 @@ func (f *front) reviewVouching(m fleet.Members) error {
 		err = f.path.Abstain(true)
 	}
 	m.Removed = m.Removed[:min(len(m.Removed), 2*fleet.MaxRemoved)] // a store from 0.1.0 may list any number
+	gone := m.StillGone()
 	if !slices.Equal(m.Removed, f.members().Removed) {
-		err = errors.Join(err, f.path.PruneRefusals(m.Addrs(func(fleet.Gateway) bool { return true })))
+		keep := m.Addrs(func(fleet.Gateway) bool { return true })
+		for _, p := range gone {
+			keep = append(keep, p.Addr)
+		}
+		err = errors.Join(err, f.path.PruneRefusals(keep))
+	}
+	// A later gateway at such an address still has its stamps echoed.
+	for _, p := range gone {
+		if _, already := f.path.Refused(p.Addr); !already {
+			err = errors.Join(err, f.path.Refuse(p))
+		}
 	}
 	known := f.members().Gateways
 	for i, g := range m.WithRemoved() {
 		switch {
 		case i < len(known) && known[i] == g: // nearly always, which spares a system call
 		case g.Life != fleet.Alive:
-			err = errors.Join(err, f.refuse(g.Peer))
+			err = errors.Join(err, f.refuse(g.Peer, m))
 		case g.Incarnation != fleet.Missing && !f.refused(g.Peer):
 			err = errors.Join(err, f.path.VouchAgain(g.Addr))
 		}
@@ -148,8 +160,14 @@ func (f *front) reviewVouching(m fleet.Members) error {
 	return err
 }
 
-func (f *front) refuse(p steering.Peer) error {
-	if _, already := f.path.Refused(p.Addr); already && p.Incarnation == fleet.Missing {
+// refusesLatest reports whether the front refuses the last gateway that it knew at addr. One that is only Gone may have had a successor.
+func (f *front) refusesLatest(addr netip.Addr, m fleet.Members) bool {
+	was, refused := f.path.Refused(addr)
+	return refused && !slices.Contains(m.Gone, was)
+}
+
+func (f *front) refuse(p steering.Peer, m fleet.Members) error {
+	if p.Incarnation == fleet.Missing && f.refusesLatest(p.Addr, m) {
 		return nil // it knows which incarnation that was
 	}
 	return f.path.Refuse(p)

@@ -37,7 +37,7 @@ func awaitLock(ctx context.Context, s *store.Store, self store.RollHolder, say f
 	if err != nil || isFree(first) || first.Holder == self {
 		return first, err
 	}
-	last := cmp.Or(first.Holder, store.RollHolder{Who: "which the store has lost", Timeout: max(self.Timeout, DefaultLockTimeout)})
+	last := cmp.Or(first.Holder, store.RollHolder{Who: "which the store has lost", Timeout: max(self.Timeout, first.LostTimeout, DefaultLockTimeout)})
 	say(fmt.Sprintf("the last roll (%s) did not end; waiting up to %v to see whether it is alive", last.Who, last.Timeout))
 	for begun := time.Now(); ; {
 		lapsed := time.Since(begun) > last.Timeout
@@ -46,6 +46,9 @@ func awaitLock(ctx context.Context, s *store.Store, self store.RollHolder, say f
 			return lock, err
 		case lock.Revision.Generation != first.Revision.Generation:
 			return lock, store.ErrLost
+		case lock.Holder == (store.RollHolder{}) && lock.LostTimeout > last.Timeout: // a fresher memory has come
+			last.Timeout = lock.LostTimeout
+			say(fmt.Sprintf("its lock's timeout was %v; waiting for all of that", last.Timeout))
 		case isFree(lock) || lock.Revision == first.Revision && lapsed:
 			return lock, nil
 		case lock.Holder != (store.RollHolder{}) && lock.Revision != first.Revision:

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/server/internal/control/store"
 	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/core/steering"
@@ -17,7 +16,6 @@ import (
 
 func TestAPausedRollThatTheStoreHasLostIsGivenItsOwnTimeout(t *testing.T) {
 	t.Parallel()
-	bug := testkit.KnownBug(t, "K12")
 	f := agenttest.Start(t, 1)
 	s, paused := f.Admin().Store(), store.RollHolder{Token: "paused", Timeout: time.Hour}
 	var memory store.Memory
@@ -59,6 +57,6 @@ func TestAPausedRollThatTheStoreHasLostIsGivenItsOwnTimeout(t *testing.T) {
 	if wait, err := time.ParseDuration(said[1]); err != nil {
 		t.Fatal(err)
 	} else if wait < paused.Timeout {
-		bug.Errorf("the lockouts go after %v, and the lost roll's timeout is %v", wait, paused.Timeout)
+		t.Errorf("the lockouts go after %v, and the lost roll's timeout is %v", wait, paused.Timeout)
 	}
 }
