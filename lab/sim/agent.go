@@ -57,7 +57,7 @@ func (h *host) startAgent() {
 func (h *host) remains() handoff.Leftovers {
 	r := handoff.Leftovers{
 		Buckets: map[steering.Bucket]steering.Route{}, Flows: map[steering.Flow]steering.Route{},
-		Records: maps.Clone(h.gate.records), SentCookies: h.kernel.sentCookies,
+		Records: maps.Clone(h.gate.records), SentCookies: h.kernel.sentCookies, StandIns: h.gate.standIns,
 		Birth: func(f steering.Flow) time.Duration { return h.gate.births[f] },
 	}
 	for b, route := range h.gate.buckets {
@@ -241,6 +241,8 @@ func (a *agent) perform(action handoff.Action) {
 		a.send(do)
 	case handoff.Publish:
 		a.member.nudge()
+	case handoff.NoteStandIns:
+		a.gate.standIns = do.StandIns
 	case handoff.Decided:
 		a.decided(do)
 	default:

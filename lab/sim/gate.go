@@ -21,6 +21,8 @@ type gate struct {
 	notes   []handoff.Handshake
 	owned   []bool // by bucket, at any time
 
+	standIns handoff.StandIns // pinned beside it
+
 	leasedUntil, resetsUntil time.Duration
 }
 

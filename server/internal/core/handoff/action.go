@@ -124,6 +124,9 @@ type (
 	// Publish asks for [Node.Holdings] to be stored, and is answered by Published.
 	Publish struct{}
 
+	// NoteStandIns replaces what the next agent is to find in [Leftovers]. The gate's routes have no room for it.
+	NoteStandIns struct{ StandIns StandIns }
+
 	// Decided reports how a handoff from this gateway came out.
 	Decided struct {
 		ID      ID     // zero if no offer was made
@@ -148,22 +151,23 @@ const (
 	Aborted   Outcome = "aborted"
 )
 
-func (Message) action()     {}
-func (SetRecord) action()   {}
-func (SetPhase) action()    {}
-func (SetBucket) action()   {}
-func (SetFlow) action()     {}
-func (Flush) action()       {}
-func (Look) action()        {}
-func (ListSockets) action() {}
-func (Destroy) action()     {}
-func (Yield) action()       {}
-func (Poll) action()        {}
-func (Survey) action()      {}
-func (Dump) action()        {}
-func (Restore) action()     {}
-func (Adopt) action()       {}
-func (Resume) action()      {}
-func (Release) action()     {}
-func (Publish) action()     {}
-func (Decided) action()     {}
+func (Message) action()      {}
+func (SetRecord) action()    {}
+func (SetPhase) action()     {}
+func (SetBucket) action()    {}
+func (SetFlow) action()      {}
+func (Flush) action()        {}
+func (Look) action()         {}
+func (ListSockets) action()  {}
+func (Destroy) action()      {}
+func (Yield) action()        {}
+func (Poll) action()         {}
+func (Survey) action()       {}
+func (Dump) action()         {}
+func (Restore) action()      {}
+func (Adopt) action()        {}
+func (Resume) action()       {}
+func (Release) action()      {}
+func (NoteStandIns) action() {}
+func (Publish) action()      {}
+func (Decided) action()      {}

@@ -87,7 +87,7 @@ func (n *Node) beginCession(owners []Owner) {
 	var parts []*bucket
 	for _, o := range owners {
 		b := n.bucket(o.Bucket)
-		b.busy, parts = true, append(parts, b)
+		b.busy, b.keptFor, parts = true, b.earlierOwners(), append(parts, b)
 		n.routeBucket(b, steering.Route{Kind: steering.InHandoff, Epoch: b.route.Epoch, Slot: slot, Quiet: b.route.Quiet})
 	}
 	n.nextList = 0 // a cession cannot be called off, so only a whole list will do
@@ -98,13 +98,17 @@ func (n *Node) beginCession(owners []Owner) {
 func (n *Node) finishCession() {
 	for _, o := range n.ceding.owners {
 		b := n.bucket(o.Bucket)
+		b.ceded, b.returnedBy = true, n.now+giveBackTimeout
+	}
+	n.noteStandIns()
+	for _, o := range n.ceding.owners {
+		b := n.bucket(o.Bucket)
 		for _, e := range b.entries {
 			if e.live() || e.state == ended {
 				e.wasQuiet = e.route.Kind == steering.Quiet
 				n.pin(e)
 			}
 		}
-		b.ceded, b.keptFor, b.returnedBy = true, b.unlisted, n.now+giveBackTimeout
 		n.markSplit(b)
 		n.forward(b, o.Peer.Addr, o.Epoch)
 		n.forget(b, func(e *entry) bool { return !e.pinned() })

@@ -1,6 +1,8 @@
 package handoff
 
 import (
+	"maps"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -21,6 +23,44 @@ const giveBackWeight = 128
 type givingBack struct {
 	buckets []*bucket
 	next    time.Duration
+}
+
+// StandIns has, for each gateway, the ceded buckets that this one had only been keeping for it.
+type StandIns map[netip.Addr][]steering.Bucket
+
+// earlierOwners returns the gateways for which b's owner is standing in. A new agent knows only the one that gets its copies.
+func (b *bucket) earlierOwners() []steering.Peer {
+	if b.holdersUnknown() && b.route.Peer.IsValid() {
+		return []steering.Peer{{Addr: b.route.Peer}}
+	}
+	return b.unlisted
+}
+
+// noteStandIns must come before the routes that say Ceded, or a restart in between would find a wish without its exception.
+func (n *Node) noteStandIns() {
+	all := StandIns{}
+	for _, b := range n.met {
+		for _, p := range b.keptFor {
+			if b.ceded {
+				all[p.Addr] = append(all[p.Addr], b.id)
+			}
+		}
+	}
+	if len(all) > 0 || n.hasStandIns {
+		n.hasStandIns = len(all) > 0
+		n.do(NoteStandIns{all})
+	}
+}
+
+func (n *Node) recallStandIns(all StandIns) {
+	n.hasStandIns = len(all) > 0
+	for _, addr := range slices.SortedFunc(maps.Keys(all), netip.Addr.Compare) {
+		for _, id := range all[addr] {
+			if b := n.bucket(id); b.ceded {
+				b.keptFor = append(b.keptFor, steering.Peer{Addr: addr})
+			}
+		}
+	}
 }
 
 // wantsBack gives way to an earlier owner. If a gateway and its successor both return, the bucket is the first one's.

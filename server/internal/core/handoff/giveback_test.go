@@ -25,3 +25,46 @@ func TestADrainedGatewayAsksForNoBucketBack(t *testing.T) {
 		}
 	}
 }
+
+func TestASuccessorWhoseAgentRestartsLeavesTheFirstOwnerItsBucket(t *testing.T) {
+	n, b := successor(0)
+	n.Step(0, Superseded{By: []Owner{{steering.Claim{Bucket: b.id, Epoch: 6}, elsewhere}}})
+	var noted NoteStandIns
+	for _, a := range n.Step(0, Flushed{n.ceding.id}) {
+		if note, ok := a.(NoteStandIns); ok {
+			noted = note
+		}
+	}
+	n, _ = Recover(Config{Self: here, Layout: n.layout}, 0, Leftovers{Buckets: map[steering.Bucket]steering.Route{b.id: b.route}, StandIns: noted.StandIns})
+	if slices.ContainsFunc(n.Step(0, from(there, 0, Recall{steering.Claim{Bucket: b.id, Epoch: 7}})), func(a Action) bool {
+		m, _ := a.(Message)
+		held, _ := m.Body.(Held)
+		return held.Reclaim
+	}) {
+		t.Errorf("it asks the gateway that it stood in for, whose connections will move")
+	}
+}
+
+func TestAnOldStandInIsForgottenWhenTheBucketIsCededAgain(t *testing.T) {
+	n, b := owner()
+	n, _ = Recover(Config{Self: here, Layout: n.layout}, 0, Leftovers{
+		Buckets: map[steering.Bucket]steering.Route{b.id: b.route}, StandIns: StandIns{there.Addr: {b.id}},
+	})
+	n.Step(0, Superseded{By: []Owner{{steering.Claim{Bucket: b.id, Epoch: 6}, there}}})
+	if !slices.ContainsFunc(n.Step(0, Flushed{n.ceding.id}), func(a Action) bool {
+		note, ok := a.(NoteStandIns)
+		return ok && len(note.StandIns) == 0
+	}) {
+		t.Error("its next agent would not ask for its own bucket back")
+	}
+}
+
+func TestASuccessorWhoseAgentRestartedBeforeItCededKnowsTheFirstOwner(t *testing.T) {
+	n, b := successor(0)
+	n, _ = Recover(Config{Self: here, Layout: n.layout}, 0, Leftovers{Buckets: map[steering.Bucket]steering.Route{b.id: b.route}})
+	n.Step(0, Superseded{By: []Owner{{steering.Claim{Bucket: b.id, Epoch: 7}, there}}})
+	n.Step(0, Flushed{n.ceding.id})
+	if n.wantsBack(n.bucket(b.id)) {
+		t.Error("it would ask the gateway that it stood in for")
+	}
+}

@@ -41,21 +41,6 @@ func TestACrashedWorkersSocketDoesNotFailADrain(t *testing.T) {
 	}
 }
 
-func TestASuccessorWhoseAgentRestartsLeavesTheFirstOwnerItsBucket(t *testing.T) {
-	bug := testkit.KnownBug(t, "K25")
-	n, b := successor(0)
-	n.Step(0, Superseded{By: []Owner{{steering.Claim{Bucket: b.id, Epoch: 6}, elsewhere}}})
-	n.Step(0, Flushed{n.ceding.id})
-	n, _ = Recover(Config{Self: here, Layout: n.layout}, 0, Leftovers{Buckets: map[steering.Bucket]steering.Route{b.id: b.route}})
-	if slices.ContainsFunc(n.Step(0, from(there, 0, Recall{steering.Claim{Bucket: b.id, Epoch: 7}})), func(a Action) bool {
-		m, _ := a.(Message)
-		held, _ := m.Body.(Held)
-		return held.Reclaim
-	}) {
-		bug.Errorf("it asks the gateway that it stood in for, whose connections will move")
-	}
-}
-
 func TestNoStragglerMovesOnceItsDrainIsCancelled(t *testing.T) {
 	bug := testkit.KnownBug(t, "K25b")
 	n, _ := owner()

@@ -60,6 +60,7 @@ type Node struct {
 	inheriting    []*bucket // those whose inherited claims are waiting for a handoff to end
 	ceding        *cession
 	giving        givingBack
+	hasStandIns   bool // in the last NoteStandIns
 	publishing    publishing
 }
 

@@ -17,6 +17,8 @@ type Leftovers struct {
 	Flows   map[steering.Flow]steering.Route
 	Records map[steering.Slot]steering.Record // those not Free
 	Sockets []Observation
+	// StandIns is from the last [NoteStandIns].
+	StandIns StandIns
 	// SentCookies says that the kernel has answered with SYN cookies at some time.
 	SentCookies bool
 	// Birth returns when the last agent knew a connection to have begun, or zero. It may be nil.
@@ -41,6 +43,7 @@ func Recover(cfg Config, now time.Duration, r Leftovers) (*Node, []Action) {
 	}
 
 	parts := n.readRoutes(r)
+	n.recallStandIns(r.StandIns)
 	Observed{r.Sockets}.apply(n)
 	n.recallBirths(r)
 	n.destroyUnvoted(r.Sockets)

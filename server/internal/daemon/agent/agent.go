@@ -131,7 +131,7 @@ func serve(ctx context.Context, c Config, h *Host, memo memo, metrics *metrics) 
 		member:    failover.NewMember(failover.Config{Name: c.Name, Self: self, Buckets: layout.Buckets}),
 		sender:    newSender(peers, outgoing, mail, counters),
 		admission: admission.current, publish: members.wake, rerouted: load.noteReroute,
-		mail: mail, counters: counters, metrics: metrics, own: own, log: c.Log,
+		mail: mail, memory: memory, counters: counters, metrics: metrics, own: own, log: c.Log,
 	}
 	workers := &workerServer{policy: c.Workers, own: own, layout: layout, table: h.Table, ops: ops, mail: mail, counters: counters, log: c.Log}
 	drainer := drain.New(ctx, drainGateway{

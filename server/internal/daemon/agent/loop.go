@@ -27,6 +27,7 @@ type loop struct {
 	publish   func() // wakes the publisher
 	rerouted  func() // tells the loadMeter that a bucket came or went
 	mail      mailbox
+	memory    *memory
 	counters  *counters
 	metrics   *metrics
 	log       *slog.Logger

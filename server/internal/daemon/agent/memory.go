@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidewater/relay/server/internal/control/store"
 	"github.com/tidewater/relay/server/internal/core/fleet"
+	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/steering"
 	"github.com/tidewater/relay/server/internal/kernel/datapath"
 )
@@ -24,10 +25,11 @@ const pinInterval = 2 * time.Second
 // is down, and put back what the store has lost.
 type memo struct {
 	store.Memory
-	Joined steering.Peer // the last incarnation that did
-	Mode   fleet.Mode
-	SeenAt time.Duration     `json:",omitempty"` // by [sinceBoot], when the gateways last changed
-	Lent   []steering.Bucket `json:",omitempty"` // given away while it had no worker
+	Joined   steering.Peer // the last incarnation that did
+	Mode     fleet.Mode
+	SeenAt   time.Duration     `json:",omitempty"` // by [sinceBoot], when the gateways last changed
+	Lent     []steering.Bucket `json:",omitempty"` // given away while it had no worker
+	StandIns handoff.StandIns  `json:",omitempty"`
 }
 
 // age spares an agent that keeps restarting from beginning a successor's wait again each time.
@@ -126,5 +128,12 @@ func (m *memory) SetLent(buckets []steering.Bucket) {
 	}
 	if err := m.change(func(m *memo) { m.Lent = slices.Clone(buckets) }); err != nil {
 		m.log.Error("could not pin which buckets are lent", "error", err)
+	}
+}
+
+// setStandIns only logs a failure. Without them, some connections may move that need not.
+func (m *memory) setStandIns(all handoff.StandIns) {
+	if err := m.change(func(m *memo) { m.StandIns = all }); err != nil {
+		m.log.Error("could not pin whose buckets it had been keeping", "error", err)
 	}
 }

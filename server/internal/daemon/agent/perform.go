@@ -53,6 +53,8 @@ func (l *loop) perform(action handoff.Action) error {
 		l.send(a)
 	case handoff.Publish:
 		l.publish()
+	case handoff.NoteStandIns:
+		l.memory.setStandIns(a.StandIns)
 	case handoff.Decided:
 		l.decided(a)
 	default:

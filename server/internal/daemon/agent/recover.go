@@ -41,7 +41,7 @@ func (l *loop) recover(leeway time.Duration) (err error) {
 	if err != nil {
 		return err
 	}
-	r.Sockets, r.Birth = l.observations(sockets), l.gate.Birth
+	r.Sockets, r.Birth, r.StandIns = l.observations(sockets), l.gate.Birth, l.memory.read().StandIns
 	if err := l.recallPorts(); err != nil {
 		return err
 	}
