@@ -21,4 +21,4 @@ and such clients would then hang whenever an agent or the store is down.
 **Review.** A second engineer found two new hangs, both of a client that waits for a greeting, and fixed them.
 A successor took any ACK that left its socket half-open for the holder's, but a listener that is full, or defers, drops a good one too. The gate now compares
 the number (`TestASuccessorAsksAgainForAnACKThatItsListenerDropped`). And with the fronts' daemons stopped, an idle gateway's lease lapses between repeats, so it kept them in.
-It now lets them out if no heartbeat has come since well before the SYN (the case "with no daemon at all"). What is left of that cost is [W19b](W19b-a-greeting-after-a-cut.md).
+It now lets them out if no heartbeat has come since well before the SYN (the case "with no daemon at all"). The rest of that cost was [W19b](W19b-a-greeting-after-a-cut.md).

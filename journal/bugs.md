@@ -62,7 +62,7 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [W17: a listener that was bound to the link lost its handshakes](W17-listener-bound-to-a-device.md)
 - [W18: a move that had moved nothing reported success](W18-a-move-that-moved-nothing.md)
 - [W19: the losing half-open socket repeated its SYN-ACK](W19-repeated-syn-ack.md)
-- [W19b: a client that waits for a greeting can hang after a cut (partly open)](W19b-a-greeting-after-a-cut.md)
+- [W19b: a client that waits for a greeting can hang after a cut](W19b-a-greeting-after-a-cut.md)
 - [W20: a move closed a subscriber that was only 1 MiB behind](W20-backlog-outlives-the-log.md)
 - [W21: a move closed a stream whose middleware had sent the head](W21-middleware-sends-the-head.md)
 - [W22: a drain charged clients with delays that were not theirs](W22-whose-delay.md)

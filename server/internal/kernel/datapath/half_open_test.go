@@ -136,14 +136,14 @@ func (f *fleet) awaitSteering() {
 }
 
 // cutInAHandshake loses a client's last ACK, and then the lease of a gateway that has no agent.
-func (f *fleet) cutInAHandshake(t *testing.T, meanwhile func()) (greeted *atomic.Bool, beat func()) {
+func (f *fleet) cutInAHandshake(t *testing.T, flow steering.Flow, meanwhile func()) (greeted *atomic.Bool, beat func()) {
 	f.gate.AllowResets(0)
 	f.awaitSteering()
 	greeted = new(atomic.Bool)
-	f.gateway.serve(flow4.Service, func(net.Conn) { greeted.Store(true) })
+	f.gateway.serve(flow.Service, func(net.Conn) { greeted.Store(true) })
 	f.client.Run("nft", "add table inet lossy; add chain inet lossy out { type filter hook output priority 0; };"+
 		"add rule inet lossy out tcp flags & syn == 0 drop")
-	f.client.dial(flow4)
+	f.client.dial(flow)
 	time.Sleep(600 * time.Millisecond) // or the SYN might have been what woke it
 	beat = f.heartbeat()
 	beat()
@@ -156,19 +156,47 @@ func (f *fleet) cutInAHandshake(t *testing.T, meanwhile func()) (greeted *atomic
 
 func TestAClientThatAwaitsAGreetingOutlivesACutWithNoAgent(t *testing.T) {
 	t.Parallel()
-	greeted, beat := newFleet(t).cutInAHandshake(t, func() {})
+	greeted, beat := newFleet(t).cutInAHandshake(t, flow4, func() {})
 	await(t, "the greeting", func() bool { beat(); return greeted.Load() })
 }
 
 func TestAClientThatAwaitsAGreetingOutlivesASuccessionWithNoAgent(t *testing.T) {
 	t.Parallel()
-	bug := testkit.KnownBug(t, "W19b")
+	eachFamily(t, func(t *testing.T, flow steering.Flow) {
+		t.Parallel()
+		f := newFleet(t)
+		greeted, beat := f.cutInAHandshake(t, flow, func() { f.succeed(t) })
+		await(t, "the greeting", func() bool { beat(); return greeted.Load() })
+	})
+}
+
+func TestAClientThatAwaitsAGreetingOutlivesAnAgentThatHadCededItsBucket(t *testing.T) {
+	t.Parallel()
 	f := newFleet(t)
-	greeted, beat := f.cutInAHandshake(t, func() { f.succeed(t) })
-	before := counters(t, f.gate)["fenced_syn_ack"]
-	await(t, "two repeats", func() bool { beat(); return greeted.Load() || counters(t, f.gate)["fenced_syn_ack"] > before+1 })
-	if !greeted.Load() {
-		bug.Errorf("the cut is over, and the gate keeps in the repeat that would wake the client")
+	greeted, beat := f.cutInAHandshake(t, flow4, func() {
+		f.succeed(t)
+		must(t, f.gate.SetFlow(flow4, steering.Route{Kind: steering.Local}))
+		routeAll(f.gate, steering.Route{Kind: steering.Forward, Epoch: 2, Peer: peerAddr, Ceded: true})
+		must(t, f.peer.SetFlow(flow4, steering.Route{Kind: steering.Forward, Peer: gateAddr}))
+	})
+	await(t, "the greeting", func() bool { beat(); return greeted.Load() })
+}
+
+func TestASuccessorPassesBackNoRepeatForAClientOfItsOwn(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t)
+	f.peerHost.serveEcho(flow4.Service)
+	f.peerHost.Sysctl("net.ipv4.tcp_syncookies", "2") // so that it has no socket to go by
+	greeted, beat := f.cutInAHandshake(t, flow4, func() {
+		f.succeed(t)
+		f.peerHost.Run("nft", "add table inet lossy; add chain inet lossy out { type filter hook output priority 0; };"+
+			"add rule inet lossy out tcp sport 7000 drop")
+		f.client.sendRaw(segment(flow4.Client, flow4.Service, layers.TCP{SYN: true}, nil))
+	})
+	await(t, "a repeat to go round", func() bool { beat(); return counters(t, f.peer)["repeats_heard"] > 0 })
+	time.Sleep(100 * time.Millisecond)
+	if greeted.Load() || counters(t, f.gate)["repeats_heard"] > 0 {
+		t.Error("it came back")
 	}
 }
 

@@ -26,6 +26,7 @@ enum counter {
 	DROP_UNSTEERED,
 	DROP_FORGED,
 	CLAIMS_HEARD,
+	REPEATS_STEERED,
 };
 
 const enum counter *counter_names; // keeps the enum in the object's type information
@@ -90,6 +91,17 @@ INLINE int hear_claim(const struct signal *s)
 	return counted(CLAIMS_HEARD, DROP);
 }
 
+// A front that still takes the asker for the owner may be stale, so it says nothing.
+INLINE int steer_repeat(struct __sk_buff *skb, struct signal *s)
+{
+	route_t route = bucket_route(s->incarnation);
+	__u32 asker = bpf_ntohl(s->ip.saddr);
+	if (route_kind(route) != FORWARD || route_peer(route) == asker)
+		return DROP;
+	s->time = (__u64)asker << 32;
+	return send_signal(skb, s, REPEAT, bpf_htonl(route_peer(route)));
+}
+
 // Under keepalived a VIP is this host's own address, and the stack would offer its services there.
 INLINE int screen_unsteered(struct __sk_buff *skb)
 {
@@ -103,10 +115,12 @@ INLINE int screen_foreign(struct __sk_buff *skb)
 {
 	struct signal s = {};
 	// The other kinds are for a gate, which may share the link.
-	if (!read_signal(skb, &s) || s.kind == HEARTBEAT || s.kind == ECHO)
+	if (!read_signal(skb, &s) || s.kind == HEARTBEAT || s.kind == ECHO || s.kind == REPEAT)
 		return counted(PASSED, PASS);
 	if (!is_authentic(&s) || s.kind == PONG || s.kind == WHO)
 		return counted(DROP_BAD_SIGNAL, DROP);
+	if (s.kind == ASK)
+		return counted(REPEATS_STEERED, steer_repeat(skb, &s));
 	if (s.kind == CLAIM)
 		return hear_claim(&s);
 	return s.kind == PING ? counted(PINGS_ANSWERED, answer_ping(skb, &s, PONG)) : hear_stamp(skb, &s);

@@ -4,6 +4,7 @@
 #include "gate_maps.h"
 #include "closing.h"
 #include "delivered.h"
+#include "detour.h"
 #include "direct.h"
 #include "forgery.h"
 #include "half_open.h"
@@ -53,6 +54,7 @@ enum counter {
 	DROP_FORGED,
 	DROP_OTHER_USER,
 	CHALLENGES_SENT,
+	REPEATS_HEARD,
 };
 
 const enum counter *counter_names; // keeps the enum in the object's type information
@@ -120,7 +122,7 @@ INLINE struct record *record_of(route_t route)
 INLINE __u32 take_mark(struct __sk_buff *skb)
 {
 	__u32 mark = skb->mark;
-	if (is_stamp(mark) || is_challenge(mark) || mark == MARK_COPY || mark == MARK_WHOSE)
+	if (is_stamp(mark) || is_challenge(mark) || mark == MARK_COPY || mark == MARK_WHOSE || mark == MARK_DETOUR)
 		skb->mark = 0;
 	return mark;
 }
@@ -248,6 +250,8 @@ INLINE int hear(struct __sk_buff *skb, struct signal *s)
 		return counted(HEARTBEATS_ANSWERED, answer_heartbeat(skb, s, from_member));
 	case ECHO:
 		return renew(s) ? counted(LEASE_RENEWED, send_kept_probe(skb)) : counted(DROP_BAD_SIGNAL, DROP);
+	case REPEAT:
+		return counted(REPEATS_HEARD, follow_detour(skb, s));
 	case PING:
 		return counted(PINGS_ANSWERED, answer_ping(skb, s, from_member ? PONG : WHO));
 	default:
@@ -287,6 +291,8 @@ int gate_ingress(struct __sk_buff *skb)
 	__u32 spun_off = take_mark(skb);
 	if (is_stamp(spun_off))
 		return counted(STAMPS_SENT, send_stamp(skb, spun_off));
+	if (spun_off == MARK_DETOUR)
+		return begin_detour(skb);
 	if (spun_off == MARK_WHOSE)
 		return learn_user(skb);
 	if (!is_tunnelled(skb, &a.tunnel))
@@ -458,8 +464,11 @@ int gate_egress(struct __sk_buff *skb)
 		fate = FENCED;
 	if (fate == SENT && flags == TCP_RST && has_just_closed(&flow))
 		fate = FENCED_RESET;
-	if (fate == SENT)
+	if (fate == SENT) {
 		fate = check_lease(skb, by.hash, flags, tcp.seq);
+		if (fate == FENCED_SYN_ACK && may_detour(by.hash))
+			spin_off(skb, MARK_DETOUR);
+	}
 	if (fate == FENCED_NO_LEASE && flags == TCP_ACK && !has_data && is_window_probe(&flow, &tcp))
 		keep_probe(&flow, &tcp);
 	if (fate == FENCED_NO_LEASE || fate == OVERDUE)

@@ -73,6 +73,7 @@ struct news {
 	__u64 echoed; // when a stamp last came back
 	__u64 steering; // the last heartbeat's digest of the claims by which its front steers here
 	__u64 steering_since;
+	__be32 front; // that sent the last heartbeat
 };
 
 struct {
@@ -89,9 +90,11 @@ INLINE struct news *own_news(void)
 }
 
 // note_steering takes fronts that disagree, or that do not say, for a steering that keeps changing.
-INLINE void note_steering(__u64 digest, __u64 now)
+INLINE void note_steering(__be32 front, __u64 digest, __u64 now)
 {
 	struct news *n = own_news();
+	if (n)
+		n->front = front;
 	if (!n || (digest && digest == READ_ONCE(n->steering)))
 		return;
 	n->steering_since = now;
@@ -206,7 +209,7 @@ INLINE int answer_heartbeat(struct __sk_buff *skb, struct signal *s, bool from_m
 	__u64 now = bpf_ktime_get_boot_ns();
 	if (l)
 		note_front(l, s->ip.saddr);
-	note_steering(s->incarnation, now);
+	note_steering(s->ip.saddr, s->incarnation, now);
 	note_time(HEARTBEAT_CAME, now);
 	if (s->time == VOUCHED_UNHEARD)
 		note_time(DOUBTED, now);

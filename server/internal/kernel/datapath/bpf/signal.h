@@ -5,6 +5,7 @@
 //	STAMP      from a gate to a front, which answers ECHO to renew its lease; ALIVE may ask that too
 //	PING       from any socket to a front or a gate, which answers PONG
 //	CLAIM      from a front's daemon to a front that has none; its incarnation is a route, and its time the bucket
+//	ASK        from a gate to a front, with a SYN-ACK behind it, which goes on from gate to gate as REPEAT: see detour.h
 //
 // A gate that would not take the sender's tunnel answers STRANGER or WHO instead.
 #pragma once
@@ -12,7 +13,7 @@
 #include "tunnel.h"
 
 // The first byte is where a tunnelled packet has its version.
-enum signal_kind { PING = 0x81, PONG, WHO, HEARTBEAT, ALIVE, STRANGER, STAMP, ECHO, CLAIM };
+enum signal_kind { PING = 0x81, PONG, WHO, HEARTBEAT, ALIVE, STRANGER, STAMP, ECHO, CLAIM, ASK, REPEAT };
 
 // All that follows the Ethernet header. It is no longer than the headers of a
 // tunnelled packet, so one can be made out of those. Whatever follows is padding.

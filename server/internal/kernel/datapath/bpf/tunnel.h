@@ -84,11 +84,11 @@ INLINE bool address_to(struct __sk_buff *skb, struct tunnel *t, __u32 peer, __u3
 // kernel's own. Segmentation writes the real lengths.
 INLINE __be16 length_field(__u32 length) { return length > 0xffff ? 0 : bpf_htons(length); }
 
-// encapsulate makes room for a tunnel header and starts one in t. The flags
+// encapsulate_in makes room for a header of the given size, and starts one in t. The flags
 // keep a batch's segment size, and tell offloads where the inner headers are.
-INLINE bool encapsulate(struct __sk_buff *skb, struct tunnel *t, __u64 hash)
+INLINE bool encapsulate_in(struct __sk_buff *skb, struct tunnel *t, __u64 hash, __u32 size)
 {
-	__u32 length = skb->len - ETH_HLEN + sizeof(*t);
+	__u32 length = skb->len - ETH_HLEN + size;
 	*t = (struct tunnel){
 		.ip = {
 			.version = 4,
@@ -105,9 +105,11 @@ INLINE bool encapsulate(struct __sk_buff *skb, struct tunnel *t, __u64 hash)
 		},
 		.version = TUNNEL_VERSION,
 	};
-	return !bpf_skb_adjust_room(skb, sizeof(*t), BPF_ADJ_ROOM_MAC,
+	return !bpf_skb_adjust_room(skb, size, BPF_ADJ_ROOM_MAC,
 				    BPF_F_ADJ_ROOM_FIXED_GSO | BPF_F_ADJ_ROOM_ENCAP_L3_IPV4 | BPF_F_ADJ_ROOM_ENCAP_L4_UDP);
 }
+
+INLINE bool encapsulate(struct __sk_buff *skb, struct tunnel *t, __u64 hash) { return encapsulate_in(skb, t, hash, sizeof(*t)); }
 
 // decapsulate leaves out BPF_F_ADJ_ROOM_NO_CSUM_RESET on purpose: what the NIC
 // verified was the outer packet, so the stack must check the inner one itself.
