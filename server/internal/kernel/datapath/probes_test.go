@@ -46,13 +46,15 @@ func TestAClientAnswersAProbeThatTheGateMadeOfAnEcho(t *testing.T) {
 		f := newFleet(t)
 		f.client.Sysctl("net.ipv4.tcp_invalid_ratelimit", "0")
 		f.shutWindow(t, flow)
+		f.client.Run("nft", "add table inet picky; add chain inet picky in { type filter hook input priority 0; };"+
+			"add rule inet picky in tcp doff > 5 drop") // the socket's own, which have timestamps
 		beat := f.heartbeat()
 		lapse(f.gate)
 		await(t, "a probe", func() bool { return counters(t, f.gate)["fenced_no_lease"] > 0 })
 		before := counters(t, f.gate)["delivered"]
 		await(t, "its answer", func() bool {
 			if f.gate.Leased() {
-				lapse(f.gate) // so that none of the socket's own gets out
+				lapse(f.gate) // for the next probe
 			}
 			beat()
 			return counters(t, f.gate)["delivered"] > before
