@@ -78,6 +78,7 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [H1: one sick gateway failed every other's drain](H1-a-sick-target.md)
 - [H1b: a drain left a port unserved](H1b-a-port-left-unserved.md)
 - [U9: a drain gave the store 5 s for its plan](U9-a-plan-and-a-slow-store.md)
+- [H1c: a worker that was full seemed to have room](H1c-full-of-local-connections.md)
 - [H2: a target that died in a drain failed it](H2-a-target-that-dies.md)
 - [H3: after a cut, subscribers heard nothing for minutes](H3-one-reader.md)
 - [H4: a gateway with no worker kept its new clients](H4-a-gateway-with-no-worker.md)

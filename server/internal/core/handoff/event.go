@@ -138,6 +138,12 @@ type (
 		Starved bool // the agent had no room for a descriptor that came over it
 	}
 
+	// Occupied says that a worker holds this many more sockets that never move, or fewer. They too take its room.
+	Occupied struct {
+		Worker WorkerID
+		By     int
+	}
+
 	// Opened reports a socket that the worker holds.
 	Opened struct {
 		Worker WorkerID

@@ -17,6 +17,7 @@ type worker struct {
 	bound    bool
 	process  *process
 	conns    int
+	others   int // sockets that never move
 	ready    bool
 	retiring bool
 
@@ -108,6 +109,13 @@ func (r Ready) apply(n *Node) {
 	}
 }
 
+func (o Occupied) apply(n *Node) {
+	if w := n.worker(o.Worker); w != nil {
+		w.others += o.By
+		w.process.room -= o.By
+	}
+}
+
 func (l Left) apply(n *Node) {
 	w := n.worker(l.Worker)
 	if w == nil {
@@ -120,6 +128,7 @@ func (l Left) apply(n *Node) {
 		n.relinkBy = n.now + relinkTimeout
 	}
 	n.workers = remove(n.workers, w)
+	w.process.room += w.others // its next link reports them again
 	n.suspended = slices.DeleteFunc(n.suspended, func(p Suspended) bool { return p.Worker == w.id })
 	for _, b := range n.met {
 		for _, e := range b.entries {

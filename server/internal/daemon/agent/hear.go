@@ -18,6 +18,9 @@ import (
 // maxHeard bounds how long one worker's messages keep the loop.
 const maxHeard = 128
 
+// maxUnmovable bounds what one worker can make its agent remember of sockets that never move.
+const maxUnmovable = 1 << 18
+
 var errAnotherSocket = errors.New("its worker lent another socket")
 
 // A reader reads one worker's link. It runs outside the loop, and takes
@@ -27,6 +30,8 @@ type reader struct {
 	ready    bool
 	retiring bool
 	heard    []task // and not yet passed to the loop
+
+	unmovable map[uint64]bool // the worker's sockets that the ledger does not have
 }
 
 // hearAll passes on the messages that came together, and so wakes the loop once for them.
@@ -60,6 +65,10 @@ func (s *reader) hear(w *worker) error {
 	case *workerlink.Message_Opened:
 		return s.hearOpened(w, body.Opened)
 	case *workerlink.Message_Closed:
+		if s.unmovable[body.Closed.Socket] {
+			delete(s.unmovable, body.Closed.Socket)
+			s.post(handoff.Occupied{Worker: w.id, By: -1})
+		}
 		s.post(handoff.Closed{Worker: w.id, Socket: socketID(w.port, body.Closed.Socket)})
 	case *workerlink.Message_Ready:
 		s.ready = true
@@ -105,6 +114,9 @@ func (s *reader) hearOpened(w *worker, o *workerlink.Opened) error {
 	// Connections to the host's own addresses, such as health checks, never move. Nor do those from this host.
 	if flow := steering.NewFlow(client, service); s.layout.Steers(flow) && !s.own.has(flow.Client.Addr()) {
 		s.post(handoff.Opened{Worker: w.id, Socket: socketID(w.port, o.Socket), Flow: flow, Epoch: steering.Epoch(o.Epoch)})
+	} else if !s.unmovable[o.Socket] && len(s.unmovable) < maxUnmovable {
+		s.unmovable[o.Socket] = true
+		s.post(handoff.Occupied{Worker: w.id, By: 1})
 	}
 	return nil
 }

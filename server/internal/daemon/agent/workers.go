@@ -69,7 +69,7 @@ func (s *workerServer) serve(ctx context.Context, w *worker) {
 			s.mail.do(func(l *loop) { l.forgetWorker(left) })
 		}()
 	}
-	for r := (reader{workerServer: s}); err == nil; {
+	for r := (reader{workerServer: s, unmovable: map[uint64]bool{}}); err == nil; {
 		err = r.hearAll(w)
 	}
 	if ctx.Err() == nil && !errors.Is(err, io.EOF) {

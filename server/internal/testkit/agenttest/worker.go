@@ -61,10 +61,12 @@ func (w *Worker) Follow(p Policy) { defer w.lock()(); w.policy = p }
 func (w *Worker) Unlink() { defer w.lock()(); _ = w.link.Close() }
 
 // listen links the worker to an agent that has just started.
+const capacity = 10_000
+
 func (w *Worker) listen() agent.Workers {
 	defer w.lock()()
 	w.link = newLink(w)
-	hello := &wl.Hello{Version: wl.Version, Port: uint32(Service.Port()), Capacity: 10_000, Listening: true}
+	hello := &wl.Hello{Version: wl.Version, Port: uint32(Service.Port()), Capacity: capacity, Listening: true}
 	w.link.tell(&wl.Message{Body: &wl.Message_Hello{Hello: hello}}, w.listener)
 	for cookie, c := range w.conns {
 		w.report(cookie, c)
@@ -84,6 +86,26 @@ func (w *Worker) accept(flow steering.Flow) {
 	c := &conn{fd: w.kernel.open(s), flow: flow, state: fmt.Append(nil, "session of ", flow.Client)}
 	w.conns[s.cookie] = c
 	w.report(s.cookie, c)
+}
+
+// FillLocally uses up the worker's room with connections to its host's own address, until they are closed.
+func (w *Worker) FillLocally() (closeAll func()) {
+	const firstCookie = 1 << 30
+	each := func(message func(cookie uint64) *wl.Message) {
+		defer w.lock()()
+		for i := range uint64(capacity) {
+			w.link.tell(message(firstCookie+i), wl.NoFD)
+		}
+	}
+	each(func(cookie uint64) *wl.Message {
+		opened := &wl.Opened{Socket: cookie, Client: fmt.Sprint("127.0.0.1:", 10_000+cookie-firstCookie), Service: fmt.Sprint("127.0.0.1:", Service.Port())}
+		return &wl.Message{Body: &wl.Message_Opened{Opened: opened}}
+	})
+	return func() {
+		each(func(cookie uint64) *wl.Message {
+			return &wl.Message{Body: &wl.Message_Closed{Closed: &wl.Closed{Socket: cookie}}}
+		})
+	}
 }
 
 func (w *Worker) report(cookie uint64, c *conn) {
