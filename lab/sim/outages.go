@@ -131,6 +131,15 @@ func feedBoth(h *host) {
 	h.strike("a stale front", makeFrontStale, h.between(d/2, d+2*time.Second), h)
 }
 
+// pastTheGrace hides a gateway for about as long as it takes to be declared dead, or longer, if no other is in trouble.
+func pastTheGrace(h *host) {
+	if h.now >= h.hiddenUntil {
+		d := h.grace + h.between(5*time.Second, 12*time.Second)
+		h.hiddenUntil = h.now + d
+		h.strike("a long absence", oneOf[outage](&h.clock, cutOff, freeze, cutFromTheFleet), d, h)
+	}
+}
+
 // dieWithStore leaves nothing stored to say what the gateway was doing.
 func dieWithStore(h *host) {
 	h.strike("the loss of the store", loseStore, h.briefly(), h)

@@ -55,6 +55,16 @@ func TestSchedules(t *testing.T) {
 	}
 }
 
+// The usual weather seldom has a running gateway declared dead. So for every four of its schedules, one more is made for that.
+func TestFalseDeaths(t *testing.T) {
+	const floor = 190 // for each thousand of TestSchedules
+	total := runMany(t, wrongfulSeeds+*firstSeed, *schedules/4)
+	t.Logf("%12d %s, in %d more schedules", total[FalseDeaths], FalseDeaths, *schedules/4)
+	if want := floor * int(*schedules) / 1000; !t.Failed() && total[FalseDeaths] < want {
+		t.Errorf("only %d %s, and %d are needed to prove anything", total[FalseDeaths], FalseDeaths, want)
+	}
+}
+
 // runMany reports each failure at once, for a million schedules take many minutes.
 func runMany(t *testing.T, first, count uint64) Activity {
 	// Almost nothing stays live, so by default the collector would never rest.

@@ -29,7 +29,10 @@ type troubles struct {
 
 type lossiness struct{ loss, repeat, late float64 }
 
-func drawWeather(c *clock) weather {
+// wrongfulSeeds is the first seed whose weather is made to have running gateways declared dead.
+const wrongfulSeeds = 1 << 62
+
+func drawWeather(c *clock, seed uint64) weather {
 	sometimes := func(p float64) float64 { return oneOf(c, 0, 0, p/4, p) }
 	rarely := func(p float64) float64 { return oneOf(c, 0, 0, 0, 0, 0, p) } // these keep connections from moving
 	lossy := func() lossiness { return lossiness{sometimes(0.15), sometimes(0.2), sometimes(0.2)} }
@@ -50,6 +53,9 @@ func drawWeather(c *clock) weather {
 	}
 	w.addFaults(c, faults, oneOf(c, 0.2, 0.4))
 	switch kind := c.dice.Float64(); {
+	case seed >= wrongfulSeeds:
+		w.lengthen(c)
+		w.outlastTheGrace(c)
 	case kind < 0.06:
 		w.chooseRow(c)
 	case kind < 0.3:
@@ -80,6 +86,17 @@ func (w *weather) lengthen(c *clock) {
 	if c.chance(0.5) {
 		oneOf(c, longThemes...)(w)
 	}
+}
+
+// outlastTheGrace keeps gateways unheard one at a time, since no grace period runs while several are.
+func (w *weather) outlastTheGrace(c *clock) {
+	w.faults = nil
+	w.addFaults(c, faults, oneOf(c, 0, 0.1, 0.2))
+	w.addFaults(c, complications, oneOf(c, 0, 0.1))
+	for range 1 + len(w.faults) {
+		w.faults = append(w.faults, pastTheGrace)
+	}
+	w.grace, w.span, w.faultGap = 4*time.Second, c.between(15*time.Second, 30*time.Second), oneOf[time.Duration](c, 2, 5)*time.Second
 }
 
 func (w *weather) chooseRow(c *clock) {

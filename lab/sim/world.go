@@ -44,6 +44,7 @@ type world struct {
 	deal        []steering.Holdings
 
 	troubleUntil time.Duration // when the last outage ends
+	hiddenUntil  time.Duration // when the last of pastTheGrace's does
 	healedAt     time.Duration
 	healed       bool
 	closing      bool // the clients are to finish
@@ -98,7 +99,7 @@ func (w *world) work() {
 }
 
 func (w *world) build() {
-	w.weather = drawWeather(&w.clock)
+	w.weather = drawWeather(&w.clock, w.Seed)
 	w.logf("weather %+v", w.weather)
 	w.layout = steering.Layout{VIPs: []netip.Addr{service.Addr()}, Buckets: oneOf[uint32](&w.clock, 2, 4, 4, 8)}
 	w.layout.HashKey[0] = byte(w.dice.Uint32())
