@@ -51,6 +51,7 @@ type argument int
 const (
 	noArgument argument = iota
 	aPeer
+	allButSome // nodes, with commas between them
 	aRole
 	someTraffic
 	anOffset
@@ -75,6 +76,7 @@ var actions = map[string]action{
 	"thaw":            {apply: (*fault).thaw, needsPower: true},
 	"cut":             {apply: (*fault).cut, argument: aPeer},
 	"heal":            {apply: (*fault).heal, argument: aPeer},
+	"heal-except":     {apply: (*fault).heal, argument: allButSome},
 	"filter":          {apply: (*fault).filter, argument: someTraffic},
 	"unfilter":        {apply: (*fault).unfilter},
 	"expire-cert":     {apply: (*fault).expireCertificate, roles: withDaemon},
@@ -154,10 +156,10 @@ func (l *Lab) newFault(nodeName string, takes argument, arg string) (*fault, err
 		f.offset, _ = time.ParseDuration(arg) // it has been checked
 	case arg == nodeName:
 		return nil, invalid("%s cannot be its own peer", arg)
-	case arg == "":
+	case arg == "" || takes == allButSome:
 		f.peers = []fabric.Port{fabric.RouterItself}
 		for _, other := range append(slices.Clone(l.nodes), l.backbone) {
-			if other.name != nodeName {
+			if other.name != nodeName && !slices.Contains(strings.Split(arg, ","), other.name) {
 				f.peers = append(f.peers, other.port)
 			}
 		}

@@ -15,7 +15,7 @@ import (
 
 // isWaiting reports whether a fault kept a flow's bucket from being settled at a gateway.
 func (e evidence) isWaiting(name string, f capture.Flow, when time.Duration) bool {
-	return e.hasJustLostItsOwner(f, when) || e.isTroubled(when) && e.wasUnsettled(f, when) && (e.lenient || e.hadCauseToWait(name, f, when))
+	return e.hasJustLostItsOwner(f, when) || e.isTroubled(when) && e.wasUnsettled(f, when) && (e.takesItsWord(when) || e.hadCauseToWait(name, f, when))
 }
 
 func (e evidence) hadCauseToWait(name string, f capture.Flow, when time.Duration) bool {

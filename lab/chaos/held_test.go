@@ -41,8 +41,12 @@ func TestOnlyALeapSinceAGatesLastProofExcusesItsSilence(t *testing.T) {
 		}
 	}
 	nothing := func(*loss) {}
-	aFirstPacket := func(l *loss) { others(l, gw(3).As4(), justBefore) }
 	anyFault := func(l *loss) { l.suffers("kill-agent", 20, 40, "front2") }
+	firstWithNoFault := func(l *loss) { others(l, gw(3).As4(), justBefore) }
+	aFirstPacket := func(l *loss) { firstWithNoFault(l); anyFault(l) }
+	slowAt := func(when time.Duration) func(*loss) {
+		return func(l *loss) { anyFault(l); l.delays = []period{{when - 200*time.Millisecond, when}} }
+	}
 	aSecondPacket := func(l *loss) { others(l, gw(3).As4(), time.Second, justBefore) }
 	bootsAt := func(seconds int) func(*loss) {
 		return func(l *loss) {
@@ -70,17 +74,20 @@ func TestOnlyALeapSinceAGatesLastProofExcusesItsSilence(t *testing.T) {
 		}
 	}
 	lossCases{
-		"just before":              {leaps(justBefore, 2, aFirstPacket), explained},
-		"on that packet":           {leaps(40001*time.Millisecond, 2, aFirstPacket), explained},
-		"before the proof":         {leaps(39400*time.Millisecond, 2, aFirstPacket), reported},
-		"later":                    {leaps(41100*time.Millisecond, 2, aFirstPacket), reported},
-		"at another gateway":       {leaps(justBefore, 3, aFirstPacket), reported},
-		"with no cause":            {leaps(justBefore, 2, nothing), reported},
-		"with some other fault":    {leaps(justBefore, 2, anyFault), judge.PromptRecovery},
-		"on a node's second":       {leaps(justBefore, 2, aSecondPacket), reported},
-		"its first since a boot":   {leaps(justBefore, 2, bootsAt(30)), explained},
-		"its first since a queue":  {leaps(justBefore, 2, func(l *loss) { aSecondPacket(l); l.suffers("queue", 0, 2, "gw3") }), explained},
-		"another node had a queue": {leaps(justBefore, 2, func(l *loss) { aSecondPacket(l); l.suffers("queue", 0, 2, "gw1") }), reported},
+		"just before":               {leaps(justBefore, 2, aFirstPacket), explained},
+		"on that packet":            {leaps(40001*time.Millisecond, 2, aFirstPacket), explained},
+		"before the proof":          {leaps(39400*time.Millisecond, 2, aFirstPacket), reported},
+		"later":                     {leaps(41100*time.Millisecond, 2, aFirstPacket), reported},
+		"at another gateway":        {leaps(justBefore, 3, aFirstPacket), reported},
+		"with no fault or boot":     {leaps(justBefore, 2, firstWithNoFault), reported},
+		"on a slow machine":         {leaps(justBefore, 2, slowAt(justBefore)), explained},
+		"that was slow long before": {leaps(justBefore, 2, slowAt(30*time.Second)), judge.PromptRecovery},
+		"with no cause":             {leaps(justBefore, 2, nothing), reported},
+		"with some other fault":     {leaps(justBefore, 2, anyFault), judge.PromptRecovery},
+		"on a node's second":        {leaps(justBefore, 2, aSecondPacket), reported},
+		"its first since a boot":    {leaps(justBefore, 2, bootsAt(30)), explained},
+		"its first since a queue":   {leaps(justBefore, 2, func(l *loss) { aSecondPacket(l); l.suffers("queue", 0, 2, "gw3") }), explained},
+		"another node had a queue":  {leaps(justBefore, 2, func(l *loss) { aSecondPacket(l); l.suffers("queue", 0, 2, "gw1") }), reported},
 	}.run(t)
 }
 
@@ -106,17 +113,23 @@ func TestOnlyAGatewayThatHadItBehindAQueueExcusesAGap(t *testing.T) {
 	for name, c := range map[string]struct {
 		fault           string
 		from, to, hadIt int
+		gap, resent     uint32
 		excused         bool
 	}{
-		"it had it":        {"queue", 19, 24, 23, true},
-		"only before":      {"queue", 19, 24, 18, false},
-		"no queue by then": {"queue", 10, 15, 23, false},
-		"it had no agent":  {"kill-agent", 19, 24, 23, false},
+		"it had it":          {"queue", 19, 24, 23, 400, 400, true},
+		"not all was resent": {"queue", 19, 24, 23, 400, 300, false},
+		"more than a batch":  {"queue", 19, 24, 23, 66_000, 66_000, false},
+		"only before":        {"queue", 19, 24, 18, 400, 400, false},
+		"no queue by then":   {"queue", 10, 15, 23, 400, 400, false},
+		"it had no agent":    {"kill-agent", 19, 24, 23, 400, 400, false},
 	} {
 		l := newLoss()
 		l.suffers(c.fault, c.from, c.to, "gw3")
 		l.tries(c.hadIt, 3)
-		l.trace.Flows[flow] = []capture.Segment{{Gateway: 0, Time: 20 * time.Second, Seq: 100}, {Gateway: 1, Time: 26 * time.Second, Seq: 500}}
+		l.trace.Flows[flow] = []capture.Segment{{Gateway: 0, Time: 20 * time.Second, Seq: 100}, {Gateway: 1, Time: 26 * time.Second, Seq: 100 + c.gap}}
+		for sent := uint32(0); sent < c.resent; sent += 100 {
+			l.trace.Flows[flow] = append(l.trace.Flows[flow], capture.Segment{Gateway: 1, Time: 27 * time.Second, Seq: 100 + sent, Length: 100})
+		}
 		summary := capture.Check(l.trace, capture.Expectations{MaxMoves: 9, Unheard: l.wasUnheard, Passed: l.passedAQueue})
 		if excused := len(summary.Breaches) == 0; excused != c.excused {
 			t.Errorf("%s: the capture found %+v", name, summary.Breaches)

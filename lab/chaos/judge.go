@@ -24,6 +24,9 @@ func (r *run) finish(ctx context.Context, stopSampling func()) (*Report, error) 
 		return nil, err
 	}
 	stopSampling()
+	if err := r.checkLogs(); err != nil {
+		return nil, err
+	}
 	trace, hops, err := r.endCapture()
 	if err != nil {
 		return nil, err
@@ -44,9 +47,12 @@ type evidence struct {
 	origin  time.Duration // of the workload's clock
 	end     time.Duration // of the traffic
 	leaps   map[string][]time.Duration
-	// lenient takes a gate's word that it may not answer, while any node has a fault.
-	lenient bool
+	steered []time.Duration
+	// lenient, if set, says when to take a gate's word that it may not answer.
+	lenient func(when time.Duration) bool
 }
+
+func (e evidence) takesItsWord(when time.Duration) bool { return e.lenient != nil && e.lenient(when) }
 
 func (e evidence) judge() *Report {
 	report := &Report{
@@ -57,7 +63,7 @@ func (e evidence) judge() *Report {
 	for _, visitor := range e.visits {
 		expect.Left[visitor] = true
 	}
-	e.leaps = e.findLeaps()
+	e.leaps, e.steered = e.findLeaps(), e.findSteered()
 	var found tally
 	var kept []history.Record
 	for _, c := range e.records {
@@ -85,12 +91,16 @@ func (e evidence) judge() *Report {
 }
 
 // account returns the fault that cost a client its connection or, if none did, the promise that
-// this breaks. A slow machine holds a gate up just as a fault does, so such cases are kept apart.
+// this breaks. A slow machine holds a gate up just as a fault does, if it was seen to be slow just then.
 func (e evidence) account(c history.Record) (cause string, promise judge.Promise, what string) {
 	if cause, promise, what = e.explain(c); cause != "" {
 		return cause, "", ""
 	}
-	e.lenient = true
+	e.lenient = e.wasSlow
+	if cause, _, _ = e.explain(c); cause != "" {
+		return cause + ", on a slow machine", "", ""
+	}
+	e.lenient = e.isTroubled
 	if cause, _, _ = e.explain(c); cause != "" {
 		return "", judge.PromptRecovery, "went unanswered by a gate that was waiting, and no fault explains the wait"
 	}
@@ -179,7 +189,9 @@ func (e evidence) measure(report *Report, kept []history.Record) {
 		}
 	}
 	full := e.Workload.MeanRate() * float64(e.Connections) * (e.end - round).Seconds()
-	v.Require(float64(report.Delivered.Bytes) >= minDelivered*full, judge.Witnessed, "%d bytes were delivered, of %.0f", report.Delivered.Bytes, full)
+	arrived := bytesOfEachClientOnce(e.records)
+	report.Share, report.Delay = float64(arrived)/full, e.machineDelay(e.origin, e.origin+e.end)
+	v.Require(report.Share >= minDelivered, judge.Witnessed, "%d bytes were delivered, of %.0f", arrived, full)
 	v.Require(report.faults() >= e.Faults, judge.Witnessed, "%d faults struck, of %d", report.faults(), e.Faults)
 	v.Require(report.Capture.Moves >= e.Handoffs, judge.Witnessed, "the capture saw %d handoffs, of at least %d", report.Capture.Moves, e.Handoffs)
 }

@@ -92,6 +92,9 @@ func (l *loss) suffers(name string, from, to int, nodes ...string) {
 		f.nodes = append(f.nodes, l.lab.Node(n))
 	}
 	l.outages = append(l.outages, f.outages(l.lab, at(from), at(to))...)
+	if name == "cut-off" || name == "blip-gateway" {
+		l.cuts = append(l.cuts, &cut{period: period{sinceEpoch(at(from)), sinceEpoch(at(to))}, node: nodes[0]})
+	}
 }
 
 // sampled has the gates show the client's bucket as settled each second, except at some, when gw2 keeps it quiet for gw3.
@@ -129,7 +132,7 @@ func (cases lossCases) run(t *testing.T) {
 	for name, test := range cases {
 		l := newLoss()
 		test.change(l)
-		l.deaths, l.leaps = append(l.deaths, l.death), l.findLeaps()
+		l.deaths, l.leaps, l.steered = append(l.deaths, l.death), l.findLeaps(), l.findSteered()
 		if cause, broken, _ := l.account(l.client); broken != test.want || (cause == "") == (test.want == explained) {
 			t.Errorf("%s: put down to %q, breaking %q; want it to break %q", name, cause, broken, test.want)
 		}

@@ -75,13 +75,13 @@ var (
 	filtered   = []string{"", "tcp/7400", "tcp/2379"}
 )
 
-var kinds = []kind{
+var kinds = ifPossible([]kind{
 	{"kill-agent", 24, aServer, alone, unmanaged, upTo(2 * time.Second), killDaemon},
 	{"pause", 20, aServer, alone, stopped, upTo(5 * time.Second), toggle("pause", "resume")},
 	{"pause-source", 2, aGateway, itsPeers, stopped, oneToThreeSeconds, pauseSource},
 	{"cut", 20, aServer, aPeer, dark, upTo(5 * time.Second), cutFromPeer},
-	{"cut-off", 6, oneOf(front, store), alone, dark, upTo(5 * time.Second), toggle("cut", "heal")},
-	{"freeze", 3, oneOf(front, store), alone, dark, upTo(5 * time.Second), toggle("freeze", "thaw")},
+	{"cut-off", 6, oneOf(front, store), alone, dark, upTo(5 * time.Second), cutOff},
+	{"freeze", 3, oneOf(front, store), alone, dark, upTo(5 * time.Second), freeze},
 	{"filter", 4, aServer, alone, unmanaged, upTo(10 * time.Second), filter},
 	{"queue", 4, aGateway, alone, dark, upTo(12 * time.Second), queue},
 	{"expire-cert", 1, oneOf(gateway, front), alone, unmanaged, upTo(10 * time.Second), expireCertificate},
@@ -93,9 +93,9 @@ var kinds = []kind{
 	{"restart-workers", 6, aGateway, alone, harmless, upTo(instant), restartWorkers},
 
 	// A gateway goes unheard, and must come back with all that it had.
-	{"blip-gateway", 5, aGateway, alone, dark, upTo(time.Second), hide("cut", "heal")},
-	{"isolate-gateway", 2, aGateway, alone, dark, withinGrace, hide("cut", "heal")},
-	{"freeze-gateway", 2, aGateway, alone, dark, withinGrace, hide("freeze", "thaw")},
+	{"blip-gateway", 5, aGateway, alone, dark, upTo(time.Second), hide(cutOff)},
+	{"isolate-gateway", 2, aGateway, alone, dark, withinGrace, hide(cutOff)},
+	{"freeze-gateway", 2, aGateway, alone, dark, withinGrace, hide(freeze)},
 	{"flap-gateway", 1, aGateway, alone, dark, upTo(7 * time.Second), flap},
 
 	// Only these may cost connections.
@@ -106,10 +106,17 @@ var kinds = []kind{
 	{"kill-target", 1, aGateway, theFleet, harmless, upTo(300 * time.Millisecond), killTarget},
 	{"kill-rack", 1, aRack, alone, dark, upTo(10 * time.Second), reboot()},
 	{"long-kill-gateway", 1, aGateway, alone, dark, pastGrace, reboot()},
-	{"long-freeze-gateway", 1, aGateway, alone, dark, pastGrace, hide("freeze", "thaw")},
+	{"long-freeze-gateway", 1, aGateway, alone, dark, pastGrace, hide(freeze)},
+	{"bury-gateway", 1, aGateway, itsPeers, dark, upTo(instant), bury},
+	{"lose-target", 1, aGateway, theFleet, harmless, upTo(instant), loseTarget},
+
+	// The emptiest gateway cannot serve. One drain must go round it, at no cost to any client.
+	{"hung-target", 1, aGateway, theFleet, harmless, upTo(instant), drainBeside(hangWorkers)},
+	{"bare-target", 1, aGateway, theFleet, harmless, upTo(instant), drainBeside(killWorkers)},
+	{"full-target", 1, aGateway, theFleet, harmless, upTo(instant), drainBeside(fillWorker)},
 
 	// Several nodes at once.
-	{"freeze-gateways", 1, several(gateway), alone, dark, withinGrace, hide("freeze", "thaw")},
+	{"freeze-gateways", 1, several(gateway), alone, dark, withinGrace, hide(freeze)},
 	{"kill-agents", 2, several(gateway, front, store), alone, unmanaged, upTo(10 * time.Second), killDaemon},
 	{"kill-all-fronts", 1, every(front), alone, dark, upTo(3 * time.Second), reboot()},
 	{"kill-all-stores", 1, every(store), alone, dark, upTo(5 * time.Second), reboot()},
@@ -118,7 +125,7 @@ var kinds = []kind{
 	// For longer than any timer.
 	{"long-kill-agents", 1, several(gateway, front, store), alone, unmanaged, pastGrace, killDaemon},
 	{"long-filter", 1, several(gateway, front, store), alone, unmanaged, pastGrace, filter},
-}
+})
 
 // Kinds returns the names of the faults.
 func Kinds() []string { return namesOf(kinds) }

@@ -13,7 +13,7 @@ func (e evidence) doubtedItsClock(name string, when time.Duration) bool {
 		return false
 	}
 	before, after := samples[0].duties[name], samples[1].duties[name]
-	return before.Asked > 0 && after.Leapt >= before.Asked && (e.lenient && e.isTroubled(when) ||
+	return before.Asked > 0 && after.Leapt >= before.Asked && (e.takesItsWord(when) && e.isTroubled(when) ||
 		slices.ContainsFunc(e.leaps[name], func(leap time.Duration) bool { return leap <= when+inTransit && leap >= when-rechecking }))
 }
 
@@ -23,7 +23,7 @@ const (
 )
 
 // findLeaps returns when each gateway got a packet that it may take for a leap of its clock:
-// the first from a node since it booted, one that waited in a fault's queue, or the next after that.
+// the first from a node since it booted or in a time of faults, one that waited in a fault's queue, or the next after that.
 func (e evidence) findLeaps() map[string][]time.Duration {
 	paths := map[[2][4]byte][]time.Duration{}
 	for _, hops := range e.hops {
@@ -42,7 +42,9 @@ func (e evidence) findLeaps() map[string][]time.Duration {
 			j, _ := slices.BinarySearch(times, to)
 			leaps[receiver] = append(leaps[receiver], times[i:min(j+1, len(times))]...)
 		}
-		firstFrom(0, 0)
+		if e.isTroubled(times[0]) { // the gate has had no boot to explain it
+			firstFrom(0, 0)
+		}
 		for _, boot := range e.boots(receiver) {
 			firstFrom(boot[0], boot[1])
 		}

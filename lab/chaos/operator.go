@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"time"
 
@@ -59,7 +60,7 @@ func (r *run) service(ctx context.Context, g lab.NodeStatus, powerCycle bool) (e
 	_, failure := r.drain(brief, g.Name)
 	if failure == nil && powerCycle && r.load.Now() > time.Duration(calm.To)*r.Workload.Round && r.broken.try(g.Name) {
 		r.say("%s is drained, so its power is cut", g.Name)
-		if err = r.powerOff(ctx, g); err == nil {
+		if err = errors.Join(r.checkRunning(ctx, []lab.NodeStatus{g}), r.powerOff(ctx, g)); err == nil {
 			err = r.powerOn(ctx, g)
 		}
 		r.note(func() { r.powerOffs++ })
@@ -89,11 +90,11 @@ func (r *run) settle(ctx context.Context) error {
 		r.require(err, judge.AllOrNothing, "a mended fleet could not be drained")
 		if err == nil && i == len(all)-1 {
 			r.note(func() { r.powerOffs++ })
-			return r.powerOff(ctx, g)
+			return errors.Join(r.checkRunning(ctx, r.lab.Nodes), r.powerOff(ctx, g))
 		}
 		r.require(r.undrain(ctx, recovery, g.Name), judge.AllOrNothing, "a gateway could not be undrained")
 	}
-	return nil
+	return r.checkRunning(ctx, r.lab.Nodes)
 }
 
 // require logs a violation if there is an error.

@@ -101,13 +101,26 @@ func (l log) votesAgain(o outage) time.Duration {
 	}
 	for end := o.to; ; {
 		i := slices.IndexFunc(l.outages, func(other outage) bool {
-			return other.node != o.node && other.isAmong(store) && !other.onePort && other.from <= end && other.to > end
+			return other.from <= end && other.keepsWaiting(o) > end
 		})
 		if i < 0 {
 			return end
 		}
-		end = l.outages[i].to
+		end = l.outages[i].keepsWaiting(o)
 	}
+}
+
+// keepsWaiting returns until when o can keep a restarted member from voting. Two
+// members that are cut from each other both answer it, and only delay an election.
+func (o outage) keepsWaiting(restart outage) time.Duration {
+	const electing = 4 * time.Second
+	switch {
+	case o.node == restart.node || o.cutFrom.Name == restart.node || !o.isAmong(store) || o.onePort:
+		return 0
+	case o.cutFrom.Name != "":
+		return min(o.to, restart.to+electing)
+	}
+	return o.to
 }
 
 // outlasting returns when something that needs that long undisturbed, from a time, must be over.

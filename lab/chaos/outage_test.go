@@ -17,17 +17,20 @@ func TestOnlyARestartBesideAnAbsentMemberKeepsTheStoreOut(t *testing.T) {
 		strikes []strike
 		out     bool
 	}{
-		"one is away":                        {[]strike{away}, false},
-		"and another was restarted":          {[]strike{away, restart}, true},
-		"or only its daemon":                 {[]strike{away, {"kill-agents", 20, 22, two}}, true},
-		"and another was only frozen":        {[]strike{away, {"freeze", 20, 22, two}}, false},
-		"and another was only cut off":       {[]strike{away, {"cut-off", 20, 22, two}}, false},
-		"and a front was restarted":          {[]strike{away, {"kill-agents", 20, 22, []string{"front1"}}}, false},
-		"the restart came first":             {[]strike{away, {"kill-store", 5, 7, two}}, false},
-		"the one that was away is back":      {[]strike{{"long-filter", 10, 30, one}, restart}, false},
-		"but the third had left by then":     {[]strike{{"long-filter", 10, 30, one}, restart, {"long-filter", 28, 60, three}}, true},
-		"and the third left later":           {[]strike{{"long-filter", 10, 30, one}, restart, {"long-filter", 33, 60, three}}, false},
-		"one is cut from a gateway, no more": {[]strike{{"cut", 10, 60, []string{"store1", "gw1"}}, restart}, false},
+		"one is away":                                                  {[]strike{away}, false},
+		"and another was restarted":                                    {[]strike{away, restart}, true},
+		"or only its daemon":                                           {[]strike{away, {"kill-agents", 20, 22, two}}, true},
+		"and another was only frozen":                                  {[]strike{away, {"freeze", 20, 22, two}}, false},
+		"and another was only cut off":                                 {[]strike{away, {"cut-off", 20, 22, two}}, false},
+		"and a front was restarted":                                    {[]strike{away, {"kill-agents", 20, 22, []string{"front1"}}}, false},
+		"the restart came first":                                       {[]strike{away, {"kill-store", 5, 7, two}}, false},
+		"the one that was away is back":                                {[]strike{{"long-filter", 10, 30, one}, restart}, false},
+		"but the third had left by then":                               {[]strike{{"long-filter", 10, 30, one}, restart, {"long-filter", 28, 60, three}}, true},
+		"and the third left later":                                     {[]strike{{"long-filter", 10, 30, one}, restart, {"long-filter", 33, 60, three}}, false},
+		"the other two were cut from each other, long before one left": {[]strike{{"cut", 21, 30, []string{"store1", "store3"}}, restart, {"long-filter", 30, 60, three}}, false},
+		"and just before":                                              {[]strike{{"cut", 21, 25, []string{"store1", "store3"}}, restart, {"long-filter", 25, 60, three}}, true},
+		"it was itself cut from one":                                   {[]strike{{"cut", 22, 25, []string{"store1", "store2"}}, restart, {"long-filter", 25, 60, three}}, false},
+		"one is cut from a gateway, no more":                           {[]strike{{"cut", 10, 60, []string{"store1", "gw1"}}, restart}, false},
 	} {
 		l := newLoss()
 		for _, s := range c.strikes {

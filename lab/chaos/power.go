@@ -10,7 +10,7 @@ import (
 )
 
 func (r *run) killGateway(ctx context.Context, f fault, g lab.NodeStatus) (*death, error) {
-	d, err := r.darken(ctx, f, g, "cut")
+	d, _, err := r.darken(ctx, f, g, cutOff)
 	if err == nil {
 		err = r.powerOff(ctx, g)
 	}
@@ -45,6 +45,7 @@ func declareDead(ctx context.Context, r *run, f fault, g lab.NodeStatus) (mend, 
 }
 
 func (r *run) powerOff(ctx context.Context, g lab.NodeStatus) error {
+	r.note(func() { r.off[g.Name] = time.Now().Add(2 * longest) })
 	err := r.fleet.Kill(ctx, g.Name)
 	r.note(func() {
 		for _, tap := range r.taps {
@@ -59,16 +60,17 @@ func (r *run) powerOff(ctx context.Context, g lab.NodeStatus) error {
 // powerOn keeps a gateway cut off until its new link is tapped, so that the
 // capture misses nothing that a client could hear.
 func (r *run) powerOn(ctx context.Context, g lab.NodeStatus, flags ...string) error {
-	if err := r.fleet.Fault(ctx, "cut", g.Name); err != nil {
+	if err := r.cut(ctx, g.Name); err != nil {
 		return err
 	}
+	defer r.note(func() { r.off[g.Name] = time.Now() })
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return r.fleet.Fault(ctx, append([]string{"restart", g.Name}, flags...)...) })
 	group.Go(func() error {
 		if err := retry(ctx, time.Minute, func(context.Context) error { return r.tap(g) }); err != nil {
 			return err
 		}
-		return r.fleet.Fault(ctx, "heal", g.Name)
+		return r.heal(ctx, g.Name)
 	})
 	return group.Wait()
 }

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tidewater/relay/server/lab/judge"
 	"github.com/tidewater/relay/server/lab/judge/capture"
@@ -25,6 +26,8 @@ type Report struct {
 	Lost       map[string]int   `json:"lost"`                                 // connections, by the fault that explains it
 	Alive      int              `json:"alive"`
 	Delivered  history.Volume   `json:"delivered"`
+	Share      float64          `json:"share_of_the_load"` // that arrived, with each client counted once
+	Delay      time.Duration    `json:"machine_delay_ns"`  // for which some core was not to be had
 	Capture    capture.Summary  `json:"capture"`
 	Control    judge.Window     `json:"control"`
 	Calm       judge.Window     `json:"handoffs_alone"`
@@ -53,9 +56,10 @@ func (r *Report) WriteText(w io.Writer) {
 	fmt.Fprintf(w, "operations  %d drains and moves in %.0f s; %d gateways were powered off once drained\n", r.Operations, r.Seconds, r.PowerOffs)
 	fmt.Fprintf(w, "caught      %d connections between their snapshot and the decision\n", r.Caught)
 	fmt.Fprintf(w, "traffic     %d deliveries, %d bytes, %d segments on %d connections\n", r.Delivered.Deliveries, r.Delivered.Bytes, r.Capture.Segments, r.Capture.Connections)
+	fmt.Fprintf(w, "load        %.0f%% arrived; the machine was late for %.1f s\n", 100*r.Share, r.Delay.Seconds())
 	fmt.Fprintf(w, "lost        %s; %d were connected at the end\n", counts(r.Lost), r.Alive)
 	fmt.Fprintf(w, "p99 stall   control %.1f ms, handoffs alone %.1f ms, with faults %.1f ms\n\n", r.Control.Moved.P99, r.Calm.Moved.P99, r.Storm.Moved.P99)
-	for _, promise := range []judge.Promise{judge.ExactlyOnce, judge.OneSender, judge.AllOrNothing, judge.NoResetOrFIN, judge.FailStatic, judge.ShortStall, judge.PromptRecovery, judge.Witnessed} {
+	for _, promise := range []judge.Promise{judge.ExactlyOnce, judge.OneSender, judge.AllOrNothing, judge.NoResetOrFIN, judge.FailStatic, judge.NoCrash, judge.ShortStall, judge.PromptRecovery, judge.Witnessed} {
 		broken := slices.DeleteFunc(slices.Clone(r.Violations), func(v judge.Violation) bool { return v.Promise != promise })
 		if len(broken) == 0 {
 			fmt.Fprintf(w, "%-16s kept\n", promise)

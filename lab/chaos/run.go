@@ -39,7 +39,10 @@ type run struct {
 	broken   claims // nodes that have a fault
 	operated claims // gateways that an operator is working on
 
+	wiring sync.Mutex // held while the router's cuts are changed
+
 	mu    sync.Mutex
+	off   map[string]time.Time // until when each gateway last had no power
 	taps  []*capture.Tap
 	trail *capture.Trail
 	log
@@ -54,6 +57,8 @@ type log struct {
 	samples    []sample
 	outages    []outage
 	silences   []silence
+	cuts       []*cut
+	delays     []period         // of the machine
 	visits     []netip.AddrPort // of the clients that checked a mended fleet
 	violations judge.Violations
 }
@@ -61,7 +66,7 @@ type log struct {
 // Run starts lab f, breaks it, and removes it however that ends. An error means
 // that there is no verdict; a failed run is a report with violations.
 func Run(ctx context.Context, f fleet.Fleet, options Options, progress io.Writer) (report *Report, err error) {
-	r := &run{Options: options.resolved(), fleet: f, progress: progress, began: time.Now(), log: log{faults: map[string]int{}}}
+	r := &run{Options: options.resolved(), fleet: f, progress: progress, began: time.Now(), off: map[string]time.Time{}, log: log{faults: map[string]int{}}}
 	defer func() {
 		if report == nil || !report.Passed {
 			err = errors.Join(err, r.lab.KeepLogs(r.Keep))

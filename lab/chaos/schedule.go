@@ -95,6 +95,9 @@ func (r *run) inflictBout(ctx context.Context, faults []fault) error {
 		group.Go(func() error {
 			defer room.Release(1)
 			defer r.broken.release(f.needs...)
+			if err := r.checkRunning(ctx, f.nodes); err != nil {
+				return err
+			}
 			r.say("fault %d: %v", f.number, f)
 			if err := r.suffer(ctx, f); err != nil {
 				return fmt.Errorf("fault %d, %v: %w", f.number, f, err)

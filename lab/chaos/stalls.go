@@ -37,6 +37,7 @@ func (e evidence) checkStalls(c history.Record, found *tally) {
 		failed := !c.Ended.IsZero() && to > sinceEpoch(c.Ended)-settling // and so its packets are judged
 		if to > from+hiccup && c.Role != history.Publisher && !failed {
 			allowed, last := mustEndBy(from, e.obstacles(e.lifeOf(c), from, to))
+			allowed += 2 * e.machineDelay(from, to) // TCP backs off through a delay as through a fault
 			found.add(to > allowed, judge.PromptRecovery, "stalled for longer than the faults that they met can explain", func() string {
 				return fmt.Sprintf("client %d (%s from %s) waited from %s to %s, and %s explains that until %s", c.Client, c.Protocol, c.Local, clockAt(from), clockAt(to), last, clockAt(allowed))
 			})

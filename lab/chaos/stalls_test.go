@@ -22,8 +22,12 @@ func TestAStallIsBoundedByTheFaultsThatItMet(t *testing.T) {
 		faults func(*loss)
 		until  int // the last second at which it may end
 	}{
-		"no fault":                {func(*loss) {}, 25},
-		"its gateway was frozen":  {func(l *loss) { l.suffers("freeze-gateway", 20, 27, "gw1") }, 42},
+		"no fault":               {func(*loss) {}, 25},
+		"its gateway was frozen": {func(l *loss) { l.suffers("freeze-gateway", 20, 27, "gw1") }, 42},
+		"the machine was late, on two cores at once": {func(l *loss) {
+			l.delays = []period{{21 * time.Second, 23 * time.Second}, {22 * time.Second, 24 * time.Second}}
+		}, 31},
+		"it was late before":      {func(l *loss) { l.delays = []period{{15 * time.Second, 19 * time.Second}} }, 25},
 		"another was":             {func(l *loss) { l.suffers("freeze-gateway", 20, 27, "gw2") }, 25},
 		"its own was, too late":   {func(l *loss) { l.suffers("freeze-gateway", 26, 33, "gw1") }, 25},
 		"again, as it backed off": {func(l *loss) { l.suffers("pause", 20, 27, "gw1"); l.suffers("pause", 34, 35, "gw1") }, 43},

@@ -31,10 +31,6 @@ func toggle(cause, cure string, args ...string) strike {
 	}
 }
 
-func cutFromPeer(ctx context.Context, r *run, f fault, n lab.NodeStatus) (mend, error) {
-	return r.later(ctx, "heal", n.Name, f.peer), r.fleet.Fault(ctx, "cut", n.Name, f.peer)
-}
-
 func reboot(flags ...string) strike {
 	return func(ctx context.Context, r *run, f fault, n lab.NodeStatus) (mend, error) {
 		if n.Role == gateway {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tidewater/relay/server/lab"
+	"github.com/tidewater/relay/server/lab/judge"
 	"github.com/tidewater/relay/server/lab/judge/capture"
 	"github.com/tidewater/relay/server/lab/judge/survey"
 )
@@ -54,22 +55,38 @@ type sample struct {
 func (r *run) startSampling(ctx context.Context) (stop func()) {
 	var sampling sync.WaitGroup
 	ctx, cancel := context.WithCancel(ctx)
+	sampling.Go(func() { r.watchCores(ctx) })
 	if r.Faults > 0 {
 		sampling.Go(func() { r.sampleGates(ctx) })
 	}
 	return func() { cancel(); sampling.Wait() }
 }
 
+// sampleGates reports a gate that it cannot read, since that would pass for one with no bucket. Only a gateway that has lost its power since it was last read has none.
 func (r *run) sampleGates(ctx context.Context) {
+	read, reported := map[string]time.Time{}, false
 	for ; ctx.Err() == nil; sleep(ctx, 500*time.Millisecond) {
-		s := sample{time: sinceEpoch(time.Now()), duties: map[string]survey.Duties{}}
+		now := time.Now()
+		s := sample{time: sinceEpoch(now), duties: map[string]survey.Duties{}}
 		for _, g := range r.lab.Role(gateway) {
-			if duties, err := survey.ReadDuties(r.pinDir(g)); err == nil {
-				s.duties[g.Name] = duties
+			duties, err := survey.ReadDuties(r.pinDir(g))
+			if err != nil { // its agent may have been changing it
+				duties, err = survey.ReadDuties(r.pinDir(g))
+			}
+			if err == nil {
+				s.duties[g.Name], read[g.Name] = duties, now
+			} else if !reported && !r.wasOffSince(g.Name, read[g.Name]) {
+				reported = true
+				r.require(err, judge.Witnessed, "the gate of "+g.Name+" could not be read at "+clock(now))
 			}
 		}
 		r.note(func() { r.samples = append(r.samples, s) })
 	}
+}
+
+func (r *run) wasOffSince(name string, since time.Time) (was bool) {
+	r.note(func() { was = r.off[name].After(since) })
+	return was
 }
 
 // heldBy returns the sockets that one process holds.

@@ -18,8 +18,8 @@ func killTarget(ctx context.Context, r *run, f fault, target lab.NodeStatus) (me
 	all := names(r.lab.Role(gateway))
 	r.operated.take(ctx, all...)
 	defer r.operated.release(all...)
-	source := without(all, target.Name)[0]
-	if !r.gatherOn(ctx, source) {
+	source := r.sourceFor(target.Name)
+	if !r.gatherOn(ctx, source) || !r.undrainAll(ctx) {
 		return mended, ctx.Err()
 	}
 	round := r.Workload.Round
@@ -41,16 +41,28 @@ func killTarget(ctx context.Context, r *run, f fault, target lab.NodeStatus) (me
 	return mended, err
 }
 
+func (r *run) sourceFor(target string) string { return without(names(r.lab.Role(gateway)), target)[0] }
+
+// gatherOn leaves every other gateway drained, unless it fails.
 func (r *run) gatherOn(ctx context.Context, source string) bool {
 	all := names(r.lab.Role("gateway"))
 	err := r.undrain(ctx, recovery, source)
 	for _, g := range without(all, source) {
 		err = errors.Join(err, retry(ctx, recovery, func(ctx context.Context) error { _, err := r.drain(ctx, g); return err }))
 	}
-	for _, g := range all {
-		err = errors.Join(err, r.undrain(ctx, recovery, g))
-	}
 	r.require(err, judge.AllOrNothing, "a mended fleet could not be drained")
+	if err != nil {
+		r.undrainAll(ctx)
+	}
+	return err == nil
+}
+
+func (r *run) undrainAll(ctx context.Context) bool {
+	var err error
+	for _, g := range r.lab.Role(gateway) {
+		err = errors.Join(err, r.undrain(ctx, recovery, g.Name))
+	}
+	r.require(err, judge.AllOrNothing, "a gateway could not be undrained")
 	return err == nil
 }
 

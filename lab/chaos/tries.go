@@ -51,15 +51,15 @@ func (e evidence) metAFault(f capture.Flow, h capture.Hop) bool {
 }
 
 // wasCut reports whether a fault stood between the two ends of a hop. The trail sees one before a cut drops it, but after a queue.
+// So of the sender's faults only a cut counts, and only while the router had it.
 func (e evidence) wasCut(h capture.Hop) bool {
 	sender, receiver := e.nodeAt(h.From), e.nodeAt(h.To)
 	senders := []string{sender.Name}
 	if sender.Name == "" { // a bare packet
 		senders = names(e.lab.Role(router))
 	}
-	return e.isSevered(h.Time, receiver.Name, append(names(e.lab.Role("client")), senders...)...) || e.anyOutage(func(o outage) bool {
-		return o.node == sender.Name && o.overlaps(h.Time, h.Time) && o.effect >= dark && o.cutFrom.Name == "" && o.cause != "queue"
-	})
+	return e.isSevered(h.Time, receiver.Name, append(names(e.lab.Role("client")), senders...)...) ||
+		e.wereParted(sender.Name, receiver.Name, h.Time) && e.isSevered(h.Time, sender.Name)
 }
 
 // heldAndLost reports whether a gateway failed just after a packet came, or while it may still have held it for another.

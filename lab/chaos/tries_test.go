@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"testing"
+	"time"
 
 	"github.com/tidewater/relay/server/lab/judge"
 	"github.com/tidewater/relay/server/lab/judge/capture"
@@ -77,6 +78,8 @@ func TestOnlyAFaultInAPacketsWayExcusesItsLoss(t *testing.T) {
 		"the holder is cut from it":      {atGateway, "cut", 30, 41, []string{"gw3", "gw2"}, true, explained},
 		"its front is cut off":           {atGateway, "cut-off", 39, 41, []string{"front1"}, false, explained},
 		"its last gateway is":            {forwarded, "blip-gateway", 39, 41, []string{"gw3"}, false, explained},
+		"that one was, until just then":  {forwarded, "blip-gateway", 37, 39, []string{"gw3"}, false, reported},
+		"that one is about to die":       {forwarded, "kill-gateway", 40, 42, []string{"gw3"}, false, reported},
 		"that one only has a queue":      {forwarded, "queue", 39, 41, []string{"gw3"}, false, reported},
 		"one store has just failed":      {atGateway, "kill-store", 39, 41, []string{"store1"}, false, explained},
 		"one store failed a while ago":   {atGateway, "kill-store", 30, 41, []string{"store1"}, false, reported},
@@ -118,7 +121,7 @@ func TestOnlyAnUnheardGatewayExcusesASecondAnswerOrAGap(t *testing.T) {
 		}
 		for _, l.trace.Flows[flow] = range [][]capture.Segment{
 			{segment(1, 20, capture.SYN, 100), segment(2, 26, capture.SYN, 500), segment(2, 27, 0, 501), segment(1, 30, capture.SYN, 100)},
-			{segment(1, 20, 0, 100), segment(2, 26, 0, 500)},
+			{segment(1, 20, 0, 100), segment(2, 26, 0, 500), {Gateway: 1, Time: sinceEpoch(at(27)), Seq: 100, Length: 400}},
 		} {
 			summary := capture.Check(l.trace, capture.Expectations{MaxMoves: 9, Unheard: l.wasUnheard})
 			if excused := len(summary.Breaches) == 0; excused != c.excused {
@@ -145,9 +148,23 @@ func TestOnlyFaultsThatTookEverySYNExcuseAClientThatNeverConnected(t *testing.T)
 		clear(l.trace.Flows)
 		l.client = history.Record{Protocol: "tcp", Began: at(30), Ended: at(30), Ending: history.Broken, NeverConnected: true, Unreachable: true}
 	}
+	inTurn := func(fault string, silent bool) func(*loss) {
+		return func(l *loss) {
+			unreachable(l)
+			l.Fleet.Routers = 2
+			l.suffers(fault, 22, 25, "front1")
+			l.suffers(fault, 29, 31, "front2")
+			for when := 28 * time.Second; when < 32*time.Second && !silent; when += 10 * time.Millisecond {
+				l.hops[flow] = append(l.hops[flow], capture.Hop{Time: when, From: frontAddr(1).As4(), To: gw(2).As4()})
+			}
+		}
+	}
 	lossCases{
-		"its gateway was frozen": {dials("freeze-gateway", "gw2", 30, 49), explained},
-		"but not for the last":   {dials("freeze-gateway", "gw2", 30, 49, 65), reported},
+		"fronts failed in turn, and fell silent": {inTurn("kill-front", true), explained},
+		"but the first was back at work":         {inTurn("kill-front", false), reported},
+		"they were paused, with no BGP":          {func(l *loss) { unreachable(l); l.suffers("pause", 29, 31, "front1", "front2") }, reported},
+		"its gateway was frozen":                 {dials("freeze-gateway", "gw2", 30, 49), explained},
+		"but not for the last":                   {dials("freeze-gateway", "gw2", 30, 49, 65), reported},
 		"the store was out, and it had the bucket": {func(l *loss) {
 			dials("kill-all-stores", "store1", 30, 49)(l)
 			l.suffers("kill-all-stores", 29, 50, "store2")

@@ -1,9 +1,11 @@
 package chaos
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/tidewater/relay/server/lab"
@@ -15,29 +17,30 @@ const unnoticed = 2 * time.Second
 
 // darken takes a gateway off the network, and notes which sockets it has then. That
 // is the only way to know of one that had been committed to it and had yet to send.
-func (r *run) darken(ctx context.Context, f fault, g lab.NodeStatus, action string) (*death, error) {
+func (r *run) darken(ctx context.Context, f fault, g lab.NodeStatus, how strike) (*death, mend, error) {
 	d := &death{cause: f.name, gateway: g.Name, addr: g.Addrs[0], wholeHost: true, from: time.Now()}
 	d.proven = d.from.Add(r.Fleet.Grace)
-	if err := r.fleet.Fault(ctx, action, g.Name); err != nil {
-		return d, err
+	undo, err := how(ctx, r, f, g)
+	if err != nil {
+		return d, undo, err
 	}
 	d.struck = time.Now()
 	found, err := r.survey(g)
 	d.had, d.owned, d.incarnation = found.Sockets, found.Owns, found.Incarnation
-	return d, err
+	return d, undo, err
 }
 
 // hide is a fault that keeps a gateway from being heard. It is a death only if
 // it outlasts the grace period, and the fleet does declare the gateway dead.
-func hide(cause, cure string) strike {
+func hide(how strike) strike {
 	return func(ctx context.Context, r *run, f fault, g lab.NodeStatus) (mend, error) {
-		d, err := r.darken(ctx, f, g, cause)
+		d, undo, err := r.darken(ctx, f, g, how)
 		if f.time > unnoticed {
 			sleep(ctx, time.Second) // by then a source has found its target gone
 			r.surveyOthers(d)
 		}
 		return func() error {
-			if err := r.fleet.Fault(ctx, cure, g.Name); err != nil || time.Since(d.from) < unnoticed {
+			if err := undo(); err != nil || time.Since(d.from) < unnoticed {
 				return err
 			}
 			return r.awaitReturn(ctx, d, g)
@@ -45,17 +48,50 @@ func hide(cause, cure string) strike {
 	}
 }
 
+// bury freezes a gateway until the fleet has declared it dead. So it wakes with connections that have been reset.
+func bury(ctx context.Context, r *run, f fault, g lab.NodeStatus) (mend, error) {
+	d, thaw, err := r.darken(ctx, f, g, freeze)
+	if err != nil {
+		return nil, err
+	}
+	sleep(ctx, time.Second) // by then a source has found its target gone
+	r.surveyOthers(d)
+	return func() error {
+		r.require(retry(ctx, longestBout, func(ctx context.Context) error { return r.isDead(ctx, g.Name) }), judge.FailStatic, "a frozen gateway was never declared dead")
+		if err := errors.Join(thaw(), r.awaitReturn(ctx, d, g)); err != nil {
+			return err
+		}
+		if d.until.IsZero() && d.incarnation != 0 {
+			r.require(errors.New(g.Name), judge.OneSender, "a gateway came back from death as if it had never died")
+		}
+		return nil
+	}, nil
+}
+
+func (r *run) isDead(ctx context.Context, name string) error {
+	sleep(ctx, 500*time.Millisecond)
+	gateways, err := r.fleet.Gateways(ctx)
+	for _, g := range gateways {
+		if g.Name == name && strings.Contains(g.Trouble, "was declared dead") {
+			return nil
+		} else if g.Name == name {
+			err = errors.Join(err, errors.New(name+": "+g.Trouble))
+		}
+	}
+	return cmp.Or(err, errors.New(name+" is not listed"))
+}
+
 // flap hides a gateway again just as it is returning.
 func flap(ctx context.Context, r *run, f fault, g lab.NodeStatus) (mend, error) {
-	if err := r.fleet.Fault(ctx, "cut", g.Name); err != nil {
+	if err := r.cut(ctx, g.Name); err != nil {
 		return nil, err
 	}
 	sleep(ctx, r.Fleet.Grace-3*unnoticed/2-f.time) // so that the two together are within the grace period
-	if err := r.fleet.Fault(ctx, "heal", g.Name); err != nil {
+	if err := r.heal(ctx, g.Name); err != nil {
 		return nil, err
 	}
 	sleep(ctx, time.Duration(f.variant)*20*time.Millisecond)
-	return hide("cut", "heal")(ctx, r, f, g)
+	return hide(cutOff)(ctx, r, f, g)
 }
 
 func (r *run) awaitReturn(ctx context.Context, d *death, g lab.NodeStatus) error {

@@ -81,7 +81,9 @@ func (f Fleet) Dead(ctx context.Context, gateway string) error {
 type Gateway struct {
 	Name        string `json:"name"`
 	State       string `json:"state"`
+	Trouble     string `json:"trouble"`
 	Connections int    `json:"connections"`
+	Buckets     int    `json:"buckets"`
 }
 
 // Gateways runs "relay status".
@@ -129,6 +131,13 @@ func (f Fleet) Drain(ctx context.Context, gateway string, within time.Duration, 
 	}
 	err = f.run(ctx, &outcome, progress, args...)
 	return outcome, err
+}
+
+// Targets returns the gateways that a dry run would drain one to.
+func (f Fleet) Targets(ctx context.Context, gateway string) ([]string, error) {
+	var report struct{ Targets []string }
+	err := f.run(ctx, &report, nil, "drain", gateway, "--dry-run", "--json")
+	return report.Targets, err
 }
 
 // Undrain lets a gateway be a target again.

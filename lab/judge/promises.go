@@ -23,6 +23,7 @@ const (
 	AllOrNothing   Promise = "all-or-nothing"  // a handoff is never half done, and a drain leaves nothing behind
 	NoResetOrFIN   Promise = "no-reset-or-fin" // the client keeps its socket and never logs in again
 	FailStatic     Promise = "fail-static"     // nobody is declared dead too soon, and a mended fleet serves again
+	NoCrash        Promise = "no-crash"        // no daemon or worker ends unless it is told to
 	ShortStall     Promise = "short-stall"     // p99 stall is under StallLimit
 	PromptRecovery Promise = "prompt-recovery" // a client waits no longer than the faults that it met, and TCP's backoff
 	TimelyDrain    Promise = "timely-drain"    // a drain ends within DrainLimit, or the time it was given
@@ -36,7 +37,7 @@ const (
 
 // Timed reports whether the promise depends on the speed of the machine.
 func (p Promise) Timed() bool {
-	return p == ShortStall || p == PromptRecovery || p == TimelyDrain || p == LoadReached
+	return p == ShortStall || p == TimelyDrain || p == LoadReached
 }
 
 // A Violation is a broken promise.

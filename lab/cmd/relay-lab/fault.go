@@ -21,6 +21,8 @@ const labFaultHelp = `Break a node, or mend it. The actions:
   restart-workers  start new workers, then SIGTERM the old ones, which hand over and exit
   pause, resume    SIGSTOP or SIGCONT the node's processes; its kernel keeps running
   cut, heal        drop, or stop dropping, all between NODE and PEER (no PEER: everyone)
+  heal-except NODE A,B
+                   heal, but leave its cuts from those nodes
   freeze, thaw     cut and pause together, as a paused virtual machine looks from outside
   filter NODE [tcp|udp|tcp/PORT|udp/PORT]
                    drop that traffic of the node's; by default, all of Relay's but the tunnel

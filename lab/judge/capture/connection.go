@@ -78,21 +78,24 @@ func (c *connection) changeSender(first, last, s Segment, rest []Segment) {
 	c.moves++
 	c.require(c.moves <= c.maxMoves, Interleaved, s)
 	c.require(s.Flags&SYN == 0 || s.Seq == first.Seq, TwoHandshakes, s)
-	c.require(!after(s.Seq, c.before.end) || c.fullQueue && resendsLostBatch(c.before.end, s.Seq, rest) ||
-		c.unheard(last.Gateway, c.leading.Time, s.Time) || c.unheard(s.Gateway, last.Time, s.Time) || c.passed(c.leading.Time, s.Time), SeqSkipped, s)
+	c.require(!after(s.Seq, c.before.end) || c.maySkip(last, s) && (c.lost || resends(c.before.end, s.Seq, rest)), SeqSkipped, s)
+}
+
+// maySkip reports whether the segments before s can have been numbered, and never have reached a link.
+//
+// A queue that has room for the start of a batch drops the rest, and tells TCP that it took it all.
+func (c *connection) maySkip(last, s Segment) bool {
+	if c.fullQueue || c.passed(c.leading.Time, s.Time) {
+		return s.Seq-c.before.end <= maxBatch
+	}
+	return c.unheard(last.Gateway, c.leading.Time, s.Time) || c.unheard(s.Gateway, last.Time, s.Time)
 }
 
 // maxBatch is the most that TCP hands to a link at once.
 const maxBatch = 64 << 10
 
-// resendsLostBatch reports whether a gap is no more than one batch, and every byte of it is sent later.
-//
-// A queue that has room for the start of a batch drops the rest, and tells TCP that it took it all.
-// So the old sender had numbered more than its link saw, and owed the client those bytes.
-func resendsLostBatch(from, to uint32, later []Segment) bool {
-	if to-from > maxBatch {
-		return false
-	}
+// resends reports whether every byte of a gap is sent later.
+func resends(from, to uint32, later []Segment) bool {
 	for after(to, from) {
 		i := slices.IndexFunc(later, func(s Segment) bool { return !after(s.Seq, from) && after(s.end(), from) })
 		if i < 0 {

@@ -71,6 +71,17 @@ func IsHandingOff(pinDir string) (bool, error) {
 	return false, err
 }
 
+// HasCommittedTo reports whether a gate has committed a handoff that its target has yet to acknowledge.
+func HasCommittedTo(pinDir string, target netip.Addr) (bool, error) {
+	gate, _, err := view(pinDir)
+	for _, record := range gate.Records {
+		if record.Phase == steering.Committed && record.Peer.Addr == target {
+			return true, err
+		}
+	}
+	return false, err
+}
+
 var errNoGate = errors.New("the gateway has booted, and has yet to reach the store")
 
 func view(pinDir string) (datapath.View, steering.Layout, error) {

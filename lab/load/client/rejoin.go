@@ -14,6 +14,9 @@ const rejoinPause = 2000
 // relieveAfter is past the third of TCP's long waits, at 26 s.
 const relieveAfter = 40 * time.Second
 
+// NextLife is added to a subscriber's number for each connection that takes its place.
+const NextLife = 1 << 32
+
 // rejoiners are the connections that took the place of lost ones.
 type rejoiners struct {
 	mu         sync.Mutex
@@ -68,7 +71,7 @@ func (p *Process) relieve() {
 func (p *Process) succeed(c *conn) {
 	for client := c.history.Client; ; {
 		// A new name, so that nothing which the lost connection published can reach this one.
-		client += 1 << 32
+		client += NextLife
 		time.Sleep(time.Duration(p.plan.Pick(client, "rejoin", rejoinPause)) * time.Millisecond)
 		if !p.mayRejoin() || p.rejoin(p.newConn(client, history.Subscriber)) {
 			return

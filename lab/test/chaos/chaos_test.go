@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/tidewater/relay/server/internal/core/failover"
 	"github.com/tidewater/relay/server/internal/testkit/sabotage"
 	"github.com/tidewater/relay/server/lab/chaos"
 	"github.com/tidewater/relay/server/lab/judge"
@@ -26,6 +27,13 @@ func TestEveryKindOfFaultOnce(t *testing.T) {
 	if len(report.Struck) != kinds || len(report.Lost) == 0 {
 		t.Errorf("want all %d kinds of fault, and some to be fatal; got %v, which cost %v", kinds, report.Struck, report.Lost)
 	}
+}
+
+// At the default grace period, the drain has over a minute to wait.
+func TestOneDrainOutlivesATargetThatStaysOff(t *testing.T) {
+	t.Parallel()
+	grace := failover.DefaultGrace.String()
+	expectKept(t, run(t, labtest.BinDir(t), "", "--connections 200 --churn 10 --round 2s --grace "+grace+" --faults 1 --only lose-target"))
 }
 
 func TestRoutersFailAndFrontsArePartitionedWithGateways(t *testing.T) {
@@ -44,7 +52,6 @@ const noFaults = "--faults 0 --connections 60 --churn 0 --rate 10000 --size 100 
 func TestPlantedBugsAreCaught(t *testing.T) {
 	t.Parallel()
 	for bug, breaks := range map[string]judge.Promise{
-		sabotage.NoFence:         judge.OneSender,
 		sabotage.NoEpochCheck:    judge.ExactlyOnce,
 		sabotage.EarlyActivation: judge.OneSender,
 		sabotage.LateResumption:  judge.OneSender,
@@ -60,12 +67,27 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	}
 }
 
+// A fence is up for a millisecond, so it takes thousands of handoffs to miss one, and agents that halt in them.
 // With packets held and the application stopped, only TCP's timers can make a source send.
 func TestASourceThatIsNotFencedIsCaught(t *testing.T) {
 	t.Parallel()
-	report := run(t, labtest.SabotagedBinDir(t), sabotage.NoFreeze, "--connections 200 --churn 0 --rate 10000 --size 100 --round 1s --gateways 3 --faults 6 --only pause-source")
-	if !slices.ContainsFunc(report.Violations, func(v judge.Violation) bool { return v.Promise == judge.OneSender }) {
-		t.Errorf("%s was not reported broken", judge.OneSender)
+	for bug, flags := range map[string]string{sabotage.NoFreeze: "", sabotage.NoFence: " --patience 8s"} {
+		t.Run(bug, func(t *testing.T) {
+			t.Parallel()
+			report := run(t, labtest.SabotagedBinDir(t), bug, "--connections 200 --churn 0 --rate 10000 --size 100 --round 1s --gateways 3 --faults 6 --only pause-source"+flags)
+			if !slices.ContainsFunc(report.Violations, func(v judge.Violation) bool { return v.Promise == judge.OneSender }) {
+				t.Errorf("%s was not reported broken", judge.OneSender)
+			}
+		})
+	}
+}
+
+// Its clients lose nothing but time, so no other promise that the suite enforces would notice.
+func TestABucketThatSticksIsCaught(t *testing.T) {
+	t.Parallel()
+	report := run(t, labtest.SabotagedBinDir(t), sabotage.StuckBucket, noFaults)
+	if !slices.ContainsFunc(report.Violations, func(v judge.Violation) bool { return v.Promise == judge.PromptRecovery && !v.Promise.Timed() }) {
+		t.Errorf("%s was not reported broken", judge.PromptRecovery)
 	}
 }
 
@@ -95,7 +117,7 @@ func TestTheShippedProgramsCannotBeSabotaged(t *testing.T) {
 			}
 		}
 	}
-	expectKept(t, run(t, labtest.BinDir(t), sabotage.NoFence, noFaults))
+	expectKept(t, run(t, labtest.BinDir(t), sabotage.StuckBucket, noFaults))
 }
 
 func expectKept(t *testing.T, report chaos.Report) {

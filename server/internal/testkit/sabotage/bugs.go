@@ -15,8 +15,7 @@ const BugVariable = "RELAY_PLANTED_BUG"
 
 // The bugs.
 const (
-	// NoFence leaves the source's gate open from the snapshot to the commit. In
-	// a lab that is a millisecond, so the snapshots take 20 ms more to arrive.
+	// NoFence leaves the source's gate open from the snapshot to the commit.
 	NoFence = "no-fence"
 	// NoFreeze only leaves the fence out. The gate goes on holding, and no handoff takes longer.
 	NoFreeze = "no-freeze"
@@ -24,12 +23,14 @@ const (
 	// seldom puts a stale one last, so each gateway's first claims keep coming again.
 	NoEpochCheck = "no-epoch-check"
 	// EarlyActivation has a target activate as it votes. That is harmless unless
-	// the source then aborts, so every other vote for connections is lost as well.
+	// the source then aborts, so one in four of its votes for connections is lost as well.
 	EarlyActivation = "early-activation"
 	// LateResumption has a source open its gate and resume its sockets after the commit.
 	LateResumption = "late-resumption"
 	// NoForwarding removes a bucket's route from the source as soon as the handoff is over.
 	NoForwarding = "no-forwarding"
+	// StuckBucket has a target wait 15 s before it activates its first connections. They lose nothing but time.
+	StuckBucket = "stuck-bucket"
 	// NoGrace has the fronts declare a gateway dead as soon as it is unheard.
 	NoGrace = "no-grace"
 )
@@ -41,6 +42,7 @@ type AgentBug struct {
 	committed steering.Slot
 	adopting  map[handoff.ID]bool
 	votes     int // for connections
+	stuck     bool
 }
 
 // Twist returns what to do in place of an action, and what to make believe has happened.
@@ -53,6 +55,9 @@ func (b *AgentBug) Twist(action handoff.Action) ([]handoff.Action, []handoff.Eve
 			action = handoff.SetPhase{Slot: a.Slot, Phase: steering.Aborted}
 		} else if a.Phase == steering.Frozen && planted == NoFreeze {
 			return nil, nil
+		} else if a.Phase == steering.Active && planted == StuckBucket && len(b.adopting) > 0 && !b.stuck {
+			b.stuck = true
+			time.Sleep(15 * time.Second)
 		}
 	case handoff.SetBucket:
 		if a.Route.Kind == steering.Forward && planted == NoForwarding {
@@ -71,9 +76,6 @@ func (b *AgentBug) Twist(action handoff.Action) ([]handoff.Action, []handoff.Eve
 		if _, voting := a.Body.(handoff.Vote); voting && planted == EarlyActivation {
 			return b.activate(a)
 		}
-		if _, preparing := a.Body.(handoff.Prepare); preparing && planted == NoFence {
-			time.Sleep(20 * time.Millisecond)
-		}
 	}
 	return []handoff.Action{action}, nil
 }
@@ -90,7 +92,7 @@ func (b *AgentBug) activate(vote handoff.Message) (actions []handoff.Action, _ [
 	if b.adopting[vote.ID] {
 		b.votes++
 	}
-	if !b.adopting[vote.ID] || b.votes%2 != 0 {
+	if !b.adopting[vote.ID] || b.votes%4 != 0 {
 		actions = append(actions, vote)
 	}
 	return actions, []handoff.Event{handoff.Message{From: vote.To, To: vote.From, ID: vote.ID, Body: handoff.Decision{Commit: true}}}
