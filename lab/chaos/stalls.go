@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tidewater/relay/server/internal/core/steering"
@@ -32,21 +33,52 @@ type obstacle struct {
 }
 
 func (e evidence) checkStalls(c history.Record, found *tally) {
-	for _, s := range c.Stalls {
+	for i, s := range c.Stalls {
 		from, to := e.origin+s.From, e.origin+s.To
 		failed := !c.Ended.IsZero() && to > sinceEpoch(c.Ended)-settling // and so its packets are judged
 		if to > from+hiccup && c.Role != history.Publisher && !failed {
-			allowed, last := mustEndBy(from, e.obstacles(e.lifeOf(c), from, to))
+			allowed, last := mustEndBy(from, firstTimeout(c.Stalls[:i], s), e.obstacles(e.lifeOf(c), from, to))
 			allowed += 2 * e.machineDelay(from, to) // TCP backs off through a delay as through a fault
 			found.add(to > allowed, judge.PromptRecovery, "stalled for longer than the faults that they met can explain", func() string {
-				return fmt.Sprintf("client %d (%s from %s) waited from %s to %s, and %s explains that until %s", c.Client, c.Protocol, c.Local, clockAt(from), clockAt(to), last, clockAt(allowed))
+				return fmt.Sprintf("client %d (%s from %s) waited from %s to %s, and %s explains that until %s\n  %s",
+					c.Client, c.Protocol, c.Local, clockAt(from), clockAt(to), last, clockAt(allowed), e.packets(e.lifeOf(c), from-hiccup, to))
 			})
 		}
 	}
 }
 
+// packets tells where a connection's first packets between two times went, and who sent it any.
+func (e evidence) packets(l life, from, to time.Duration) string {
+	const most = 60
+	var events []string
+	for _, h := range e.hops[l.flow] {
+		if h.Time >= from && h.Time <= to {
+			events = append(events, clockAt(h.Time)+" to "+e.nodeAt(h.To).Name+map[bool]string{true: " (lost to a fault)"}[e.lostToAFault(l, h)])
+		}
+	}
+	for _, s := range l.segments {
+		if s.Time >= from && s.Time <= to {
+			events = append(events, fmt.Sprintf("%s from %s (flags %#02x, %d bytes)", clockAt(s.Time), l.sender(s), s.Flags, s.Length))
+		}
+	}
+	slices.SortStableFunc(events, func(a, b string) int { return cmp.Compare(a[:len(clockAt(0))], b[:len(clockAt(0))]) })
+	return strings.Join(events[:min(most, len(events))], ", ")
+}
+
+// firstTimeout returns the most that TCP takes to repair one loss. If it has just taken a stall for the
+// round trip, as when its SYN was held, it probes after twice that, and times out after three times more.
+func firstTimeout(earlier []history.Stall, s history.Stall) time.Duration {
+	first := firstBackoff
+	for _, before := range earlier {
+		if s.From < before.To+hiccup {
+			first = max(first, 5*(before.To-before.From))
+		}
+	}
+	return first
+}
+
 // mustEndBy bounds a stall. TCP doubles its wait, so its next try after an obstacle comes within as long again as it has been trying.
-func mustEndBy(from time.Duration, met []obstacle) (allowed time.Duration, last string) {
+func mustEndBy(from, first time.Duration, met []obstacle) (allowed time.Duration, last string) {
 	slices.SortFunc(met, func(a, b obstacle) int { return cmp.Compare(a.from, b.from) })
 	allowed, last = from+hiccup, "the lack of any fault"
 	var since, end time.Duration // of obstacles that follow one another with no gap
@@ -57,7 +89,7 @@ func mustEndBy(from time.Duration, met []obstacle) (allowed time.Duration, last 
 		end = max(end, o.to)
 		trying := o.to - since
 		if o.took {
-			trying = max(o.to-min(from, since), firstBackoff)
+			trying = max(o.to-min(from, since), first)
 		}
 		backoff := min(trying, longestBackoff) * 9 / 8 // Linux's long timers may be an eighth late
 		if retry := o.to + backoff + hiccup; o.from <= allowed && retry > allowed {

@@ -65,6 +65,32 @@ func TestAStallIsBoundedByTheFaultsThatItMet(t *testing.T) {
 	}
 }
 
+// A client waits from 20 s, and a front takes its packet then.
+func TestAStallJustBeforeLengthensTheWaitForALostPacket(t *testing.T) {
+	const s = time.Second
+	for name, c := range map[string]struct {
+		before history.Stall
+		lost   bool
+		until  time.Duration
+	}{
+		"just before":         {history.Stall{From: 16 * s, To: 20*s - 1}, true, 47 * s},
+		"a while before":      {history.Stall{From: 10 * s, To: 14 * s}, true, 28 * s},
+		"and nothing is lost": {history.Stall{From: 16 * s, To: 20*s - 1}, false, 25 * s},
+	} {
+		for _, until := range []time.Duration{c.until, c.until + s} {
+			l := newLoss()
+			if l.tries(20); c.lost {
+				l.suffers("kill-front", 19, 21, "front1")
+			}
+			l.client.Ended, l.client.Stalls = time.Time{}, []history.Stall{c.before, {From: 20 * s, To: until}}
+			var found tally
+			if l.checkStalls(l.client, &found); (len(found) > 0) != (until > c.until) {
+				t.Errorf("%s, and it waited until %v: found %v", name, until, found)
+			}
+		}
+	}
+}
+
 func TestASourceIsSilentBetweenASnapshotAndItsDecision(t *testing.T) {
 	for name, c := range map[string]struct {
 		gateway uint16

@@ -19,13 +19,30 @@ import (
 	"github.com/tidewater/relay/server/lab/labtest"
 )
 
+// These need the fleet or its gateways to themselves, so they have labs of their own.
+var (
+	sickOrBuried = slices.DeleteFunc(chaos.Kinds(), func(kind string) bool {
+		return !slices.Contains([]string{"hung-target", "bare-target", "full-target", "bury-gateway"}, kind)
+	})
+	apart = append([]string{"lose-target"}, sickOrBuried...)
+)
+
 func TestEveryKindOfFaultOnce(t *testing.T) {
 	t.Parallel()
-	kinds := len(chaos.Kinds())
-	report := run(t, labtest.BinDir(t), "", "--connections 200 --churn 10 --round 2s --grace 10s --faults "+strconv.Itoa(kinds))
+	kinds := len(chaos.Kinds()) - len(apart)
+	report := run(t, labtest.BinDir(t), "", "--connections 200 --churn 10 --round 2s --grace 10s --faults "+strconv.Itoa(kinds)+" --without "+strings.Join(apart, ","))
 	expectKept(t, report)
 	if len(report.Struck) != kinds || len(report.Lost) == 0 {
 		t.Errorf("want all %d kinds of fault, and some to be fatal; got %v, which cost %v", kinds, report.Struck, report.Lost)
+	}
+}
+
+func TestDrainsGoRoundSickTargetsAndAGatewayComesBackFromDeath(t *testing.T) {
+	t.Parallel()
+	report := run(t, labtest.BinDir(t), "", "--connections 200 --churn 10 --round 2s --grace 10s --faults "+strconv.Itoa(len(sickOrBuried))+" --only "+strings.Join(sickOrBuried, ","))
+	expectKept(t, report)
+	if len(report.Struck) != len(sickOrBuried) {
+		t.Errorf("want every kind of %v; got %v", sickOrBuried, report.Struck)
 	}
 }
 
@@ -82,7 +99,7 @@ func TestASourceThatIsNotFencedIsCaught(t *testing.T) {
 	}
 }
 
-// Its clients lose nothing but time, so no other promise that the suite enforces would notice.
+// No byte is lost, and the clients wait far less than their patience.
 func TestABucketThatSticksIsCaught(t *testing.T) {
 	t.Parallel()
 	report := run(t, labtest.SabotagedBinDir(t), sabotage.StuckBucket, noFaults)

@@ -29,7 +29,7 @@ const (
 	LateResumption = "late-resumption"
 	// NoForwarding removes a bucket's route from the source as soon as the handoff is over.
 	NoForwarding = "no-forwarding"
-	// StuckBucket has a target wait 15 s before it activates its first connections. They lose nothing but time.
+	// StuckBucket has a target wait 15 s before it activates its first connections.
 	StuckBucket = "stuck-bucket"
 	// NoGrace has the fronts declare a gateway dead as soon as it is unheard.
 	NoGrace = "no-grace"
