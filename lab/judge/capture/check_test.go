@@ -16,6 +16,8 @@ func sent(gateway uint16, flags uint8, seq, length, ack, timestamp uint32) Segme
 	return Segment{Gateway: gateway, Flags: flags | ACK, Seq: base + seq, Length: length, Ack: base + ack, Timestamp: base + timestamp}
 }
 
+func unstamped(s Segment) Segment { s.Timestamp = 0; return s }
+
 func TestEachRuleCanBeBroken(t *testing.T) {
 	source := []Segment{sent(0, SYN, 0, 0, 1, 100), sent(0, 0, 1, 99, 100, 110), sent(0, 0, 100, 100, 200, 200)}
 	for name, c := range map[string]struct {
@@ -41,6 +43,9 @@ func TestEachRuleCanBeBroken(t *testing.T) {
 		"an old snapshot's bytes":     {then: []Segment{sent(1, 0, 100, 50, 200, 201)}, moved: 1, want: []Rule{SeqBehind}},
 		"acknowledged, then lost":     {then: []Segment{sent(1, 0, 200, 0, 100, 201)}, moved: 1, want: []Rule{AckBehind}},
 		"the clock steps back":        {then: []Segment{sent(1, 0, 200, 0, 200, 149)}, moved: 1, want: []Rule{ClockBehind}},
+		"a challenge":                 {then: []Segment{sent(1, 0, 200, 0, 200, 201), unstamped(sent(1, 0, 90, 1, 200, 0))}, moved: 1},
+		"new data with no timestamp":  {then: []Segment{sent(1, 0, 200, 0, 200, 201), unstamped(sent(1, 0, 200, 1, 200, 0))}, moved: 1, want: []Rule{ClockBehind}},
+		"the source's challenge":      {then: []Segment{sent(1, 0, 200, 0, 200, 201), unstamped(sent(0, 0, 90, 1, 200, 0))}, moved: 1, want: []Rule{SeqBehind, Interleaved}},
 		"a reset":                     {then: []Segment{sent(0, RST, 200, 0, 0, 0)}, want: []Rule{SentReset}},
 		"a stranger's reset":          {then: []Segment{sent(0, FIN, 200, 0, 201, 201), sent(1, RST, 201, 0, 0, 0)}, left: true, want: []Rule{SentReset}},
 		"a reset after a moved FIN":   {then: []Segment{sent(1, FIN, 200, 0, 201, 201), sent(1, RST, 201, 0, 0, 0)}, left: true, moved: 1, want: []Rule{SentReset}},

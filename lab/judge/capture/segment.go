@@ -83,10 +83,22 @@ func parsePacket(packet []byte, wireLen int) (flow Flow, s Segment, ok bool) {
 		Seq:       binary.BigEndian.Uint32(tcp[4:]),
 		Ack:       binary.BigEndian.Uint32(tcp[8:]),
 		Timestamp: timestamp(tcp[tcpLen:headerLen]),
-		Length:    uint32(wireLen - offset - headerLen), // a virtual link adds no padding
+		Length:    uint32(min(wireLen, statedLen(packet, wireLen)) - offset - headerLen),
 		Flags:     tcp[13],
 		HopLimit:  hopLimit,
 	}, true
+}
+
+// statedLen is less than a frame that a gate could not trim. A packet too big for its header to tell states nothing.
+func statedLen(ip []byte, wireLen int) int {
+	stated, before := binary.BigEndian.Uint16(ip[2:]), 0
+	if ip[0]>>4 == 6 {
+		stated, before = binary.BigEndian.Uint16(ip[4:]), ipv6Len
+	}
+	if stated == 0 {
+		return wireLen
+	}
+	return before + int(stated)
 }
 
 // parseIP returns a TCP packet's addresses and where its TCP header starts.
