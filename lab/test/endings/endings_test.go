@@ -41,10 +41,12 @@ type world struct {
 	certificates []tls.Certificate
 
 	// The faults' own.
-	random       *rand.Rand
-	workers      map[string][]*worker // by gateway
-	stopBackend  func()
-	droppedLinks int
+	source, target                  string
+	random                          *rand.Rand
+	workers                         map[string][]*worker // by gateway
+	stopBackend                     func()
+	spells                          []spell
+	droppedLinks, droppedProxyLinks int
 
 	refusing atomic.Bool
 	drained  atomic.Pointer[string] // the gateway whose drain has exited 0
@@ -71,12 +73,10 @@ func TestNoEndingLosesInputOrOutput(t *testing.T) {
 			}
 		})
 	}
-	source, target := "gw1", "gw2"
 	for range *rounds {
 		for _, i := range w.random.Perm(len(faults)) {
 			if regexp.MustCompile(*only).MatchString(faults[i].name) {
-				w.suffer(faults[i], source, target)
-				source, target = target, source
+				w.cross(faults[i])
 			}
 		}
 	}
@@ -87,10 +87,22 @@ func TestNoEndingLosesInputOrOutput(t *testing.T) {
 	w.report()
 }
 
+// cross strikes until every transport and ending has met the fault, in a drain that had yet to end.
+func (w *world) cross(f fault) {
+	for range 12 {
+		w.suffer(f, w.source, w.target)
+		if w.source, w.target = w.target, w.source; len(w.uncrossed(f.name)) == 0 {
+			return
+		}
+	}
+	w.t.Errorf("%s never met %q", f.name, w.uncrossed(f.name))
+}
+
 func newWorld(t *testing.T) *world {
 	w := &world{
 		Fleet: labtest.Start(t, lab.Options{Gateways: 2, Fronts: 1, Workers: 2, Buckets: 256, EchoOnly: true, Proxy: true}),
 		t:     t, random: rand.New(rand.NewPCG(*seed, 0)), workers: map[string][]*worker{}, gateways: map[netip.Addr]string{},
+		source: "gw1", target: "gw2",
 	}
 	issuer := httptest.NewTLSServer(nil)
 	issuer.Close()
@@ -98,18 +110,18 @@ func newWorld(t *testing.T) *world {
 	w.vips, w.proxy, w.certificates = [2]netip.Addr{status.VIP4, status.VIP6}, status.Proxy, issuer.TLS.Certificates
 	for _, n := range status.Role(lab.Gateway) {
 		w.gateways[n.Addrs[0]] = n.Name
-		w.startWorkers(n.Name)
+		w.startWorkers(n.Name, false)
 	}
 	w.stopBackend = w.startBackend()
 	t.Cleanup(func() { w.stopBackend() })
 	return w
 }
 
-func (w *world) startWorkers(gateway string) {
+func (w *world) startWorkers(gateway string, ownLoops bool) {
 	w.workers[gateway] = nil
 	for _, t := range transports {
 		if !t.viaGRIP {
-			w.workers[gateway] = append(w.workers[gateway], w.startWorker(gateway, t))
+			w.workers[gateway] = append(w.workers[gateway], w.startWorker(gateway, t, ownLoops))
 		}
 	}
 }
@@ -147,7 +159,7 @@ func (w *world) report() {
 				refused[s.name]++
 				return
 			}
-			if played[s.name+", "+string(s.ending)]++; len(s.server.places) > 1 {
+			if played[s.kind()]++; len(s.server.places) > 1 {
 				moved[s.name]++
 			}
 			if errors.Is(s.server.err, os.ErrDeadlineExceeded) {
@@ -155,8 +167,9 @@ func (w *world) report() {
 			}
 		})
 	}
-	w.t.Logf("seed %d: %d clients; moved with input: %v; refused: %v; %d writes timed out; %d links dropped", *seed, len(w.stories), moved, refused, timeouts, w.droppedLinks)
-	if len(played) < len(transports)*len(endings) || len(moved) < len(transports) || timeouts == 0 || w.droppedLinks == 0 && *only == "" {
+	w.t.Logf("seed %d: %d clients; moved with input: %v; refused: %v; %d writes timed out; %d links dropped, and %d of proxies",
+		*seed, len(w.stories), moved, refused, timeouts, w.droppedLinks, w.droppedProxyLinks)
+	if len(played) < len(transports)*len(endings) || len(moved) < len(transports) || timeouts == 0 || min(w.droppedLinks, w.droppedProxyLinks) == 0 && *only == "" {
 		w.t.Errorf("too little was tried: %v", played)
 	}
 	w.mu.Lock()

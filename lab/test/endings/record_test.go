@@ -44,7 +44,8 @@ const firstPort = 10000
 
 // A story is one connection: its plan, and what each side saw.
 type story struct {
-	id int
+	id      int
+	planned time.Time
 	transport
 	ending
 	input    []byte
@@ -82,12 +83,14 @@ type progress struct {
 func newStory(seed uint64, id int) *story {
 	random := rand.New(rand.NewPCG(seed, uint64(id)))
 	s := &story{
-		id: id, transport: transports[id%len(transports)], ending: endings[id/len(transports)%len(endings)],
+		id: id, planned: time.Now(), transport: transports[id%len(transports)], ending: endings[id/len(transports)%len(endings)],
 		download: 1 + random.IntN(400<<10), pause: time.Duration(40+random.IntN(120)) * time.Millisecond,
 	}
 	s.input = s.bytes('i', 0, 1+random.IntN(12<<10))
 	return s
 }
+
+func (s *story) kind() string { return s.name + ", " + string(s.ending) }
 
 // bytes returns part of one of the story's two streams.
 func (s *story) bytes(stream byte, from, n int) []byte {

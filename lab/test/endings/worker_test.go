@@ -35,7 +35,7 @@ func (w *world) listen(gateway string, t transport) (ln relay.Listener) {
 	return ln
 }
 
-func (w *world) startWorker(gateway string, t transport) *worker {
+func (w *world) startWorker(gateway string, t transport, ownLoop bool) *worker {
 	k := &worker{Listener: w.listen(gateway, t), gateway: gateway, place: fmt.Sprint(gateway, "/", w.started.Add(1))}
 	if t.secure {
 		k.Listener = relaytls.NewListener(k.Listener, &tls.Config{Certificates: w.certificates})
@@ -50,7 +50,11 @@ func (w *world) startWorker(gateway string, t transport) *worker {
 		return nil
 	})
 	w.t.Cleanup(func() { go k.Close() })
-	go func() { _ = relay.Serve(k, func(c relay.Conn) { w.serve(k, c) }) }()
+	accepted := k.Listener
+	if ownLoop {
+		accepted = k // which hides from Serve what it needs to take a connection back after Close
+	}
+	go func() { _ = relay.Serve(accepted, func(c relay.Conn) { w.serve(k, c) }) }()
 	return k
 }
 
