@@ -3,6 +3,7 @@
 package relay
 
 import (
+	"runtime"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -16,16 +17,37 @@ const quickSize = 64 << 10
 func recv(fd int, p []byte) (int, error) {
 	for {
 		n, err := transmit(unix.SYS_RECVFROM, fd, p)
-		if err != unix.EAGAIN || !readable(fd) { //nolint:errorlint // a bare errno, on the hot path
+		if err != unix.EAGAIN { //nolint:errorlint // a bare errno, on the hot path
+			return n, err
+		}
+		switch events := pollInput(fd); {
+		case events&unix.POLLIN != 0:
+		case events&unix.POLLPRI != 0: // less than SO_RCVLOWAT may be behind it
+			return recvUndisturbed(fd, p)
+		default:
 			return n, err
 		}
 	}
 }
 
-func readable(fd int) bool {
-	poll, now := unix.PollFd{Fd: int32(fd), Events: unix.POLLIN}, unix.Timespec{}
+func pollInput(fd int) (events int16) {
+	poll, now := unix.PollFd{Fd: int32(fd), Events: unix.POLLIN | unix.POLLPRI}, unix.Timespec{}
 	_, _, _ = unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&poll)), 1, uintptr(unsafe.Pointer(&now)), 0, 0, 0)
-	return poll.Revents&unix.POLLIN != 0
+	return poll.Revents
+}
+
+// recvUndisturbed reads with every signal blocked.
+func recvUndisturbed(fd int, p []byte) (int, error) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	var all, before unix.Sigset_t
+	for i := range all.Val {
+		all.Val[i] = ^all.Val[i]
+	}
+	if unix.PthreadSigmask(unix.SIG_SETMASK, &all, &before) == nil {
+		defer unix.PthreadSigmask(unix.SIG_SETMASK, &before, nil) //nolint:errcheck // it has just worked
+	}
+	return transmit(unix.SYS_RECVFROM, fd, p)
 }
 
 func send(fd int, p []byte) (int, error) { return transmit(unix.SYS_SENDTO, fd, p) }

@@ -3,6 +3,7 @@
 package relay
 
 import (
+	"errors"
 	"net"
 	"runtime"
 	"sync/atomic"
@@ -15,17 +16,7 @@ import (
 // would wait for ever beside its data.
 func TestASignalDoesNotHideWhatFollowsAnUrgentByte(t *testing.T) {
 	client, server := loopbackPair(t)
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	var done atomic.Bool
-	defer done.Store(true)
-	go func(thread int) {
-		for !done.Load() {
-			_ = unix.Tgkill(unix.Getpid(), thread, unix.SIGURG)
-			runtime.Gosched()
-		}
-	}(unix.Gettid())
-
+	defer signalOften()()
 	for round := range 2000 {
 		for _, flags := range []int{unix.MSG_OOB, 0} {
 			if err := unix.Send(client, []byte{'x'}, flags); err != nil {
@@ -57,4 +48,45 @@ func loopbackPair(t *testing.T) (client, server int) {
 		return fd
 	}
 	return descriptor(net.Dial("tcp", ln.Addr().String())), descriptor(ln.Accept())
+}
+
+// The whole message has reached the low-water mark, but what follows its urgent byte has not, so no poll reports that.
+func TestASignalDoesNotHideWhatIsBelowTheLowWaterMark(t *testing.T) {
+	client, server := loopbackPair(t)
+	if err := unix.SetsockoptInt(server, unix.SOL_SOCKET, unix.SO_RCVLOWAT, 4); err != nil {
+		t.Fatal(err)
+	}
+	defer signalOften()()
+	for round := range 300 {
+		if err := errors.Join(unix.Send(client, []byte("ab!"), unix.MSG_OOB), unix.Send(client, []byte("cd"), 0)); err != nil {
+			t.Fatal(err)
+		}
+		for arrived := uint64(0); arrived < uint64(5*(round+1)); runtime.Gosched() {
+			if info, err := unix.GetsockoptTCPInfo(server, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+				arrived = info.Bytes_received
+			}
+		}
+		for _, want := range []string{"ab", "cd"} {
+			p := make([]byte, 4)
+			if n, err := recv(server, p); err != nil || string(p[:n]) != want {
+				t.Fatalf("round %d: read %q, not %q: %v", round, p, want, err)
+			}
+		}
+	}
+}
+
+// signalOften keeps the caller on one thread, and sends that signals until stop is called.
+func signalOften() (stop func()) {
+	runtime.LockOSThread()
+	var done atomic.Bool
+	go func(thread int) {
+		for !done.Load() {
+			_ = unix.Tgkill(unix.Getpid(), thread, unix.SIGURG)
+			runtime.Gosched()
+		}
+	}(unix.Gettid())
+	return func() {
+		done.Store(true)
+		runtime.UnlockOSThread()
+	}
 }

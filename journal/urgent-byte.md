@@ -44,5 +44,8 @@ in every move, and we have seen it matter only where the application fixed its b
 
 ## With SO_RCVLOWAT (K23)
 
-A signal at the urgent byte can still give `EAGAIN` while less than the low-water mark has arrived. That is the wait that the option asks for.
-In 5,000 rounds under a storm of signals, every read that had reached the mark returned. Nothing was changed.
+A signal at the urgent byte still gave `EAGAIN` while less than the low-water mark lay behind it, since the poll that checks an `EAGAIN` honours that mark.
+We first took this for the wait that the option asks for. But the message as a whole may have reached the mark: a read stops at the urgent byte, and the rest was then never returned.
+
+The poll now asks for `POLLPRI` too, and if it finds only that, the read is repeated once with all signals blocked. Only a socket with an urgent byte pays for it.
+`TestASignalDoesNotHideWhatIsBelowTheLowWaterMark` failed within 30 rounds before.
