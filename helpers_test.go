@@ -28,6 +28,9 @@ func TestMain(m *testing.M) {
 	if os.Getenv("RELAY_TEST_EXIT") != "" {
 		exitInAMove()
 	}
+	if os.Getenv("RELAY_TEST_WEBSOCKETS") != "" {
+		serveWebSockets()
+	}
 	testkit.RunWithoutLeaks(m)
 }
 

@@ -116,6 +116,10 @@ func (c *conn) HeldUp() (d time.Duration) {
 	return d
 }
 
+// Excuse takes d off HeldUp, for a fault that lasted so long. TCP doubles its wait at
+// each try, so the client's next may come as long again after the fault has ended.
+func (c *conn) Excuse(d time.Duration) { _ = c.do("stay", func(*socket) { c.heldUp -= d }) }
+
 // awaitYield keeps a socket from its application until the agent has asked again.
 func (s *socket) awaitYield() {
 	var timer *time.Timer

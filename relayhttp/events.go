@@ -19,7 +19,8 @@ const lastEventID = "Last-Event-ID"
 // answer is then anything but the stream, the connection is closed.
 //
 // A stream moves only when its last event had an ID, or it has had none and the request named
-// one. So begin with an ID: "id: 41\n\n" is no event to the client. It cannot move if it is compressed.
+// one. So begin with an ID: "id: 41\n\n" is no event to the client. It cannot move if it is compressed,
+// so a GET that accepts text/event-stream, as a browser's does, reaches the middleware with "Accept-Encoding: identity".
 // Lines must end in "\n" or "\r\n".
 //
 // Only a GET is repeated on another host, so route no other method to it: that stream would stay.
@@ -33,6 +34,13 @@ func Resumable(h http.Handler) http.Handler {
 		}
 		h.ServeHTTP(w, r)
 	})
+}
+
+// keepStreamsPlain keeps middleware from compressing an event stream, which then could not move.
+func keepStreamsPlain(r *http.Request) {
+	if r.Method == http.MethodGet && r.Header.Get("Accept-Encoding") != "" && strings.Contains(r.Header.Get("Accept"), "text/event-stream") {
+		r.Header.Set("Accept-Encoding", "identity")
+	}
 }
 
 // Resumed reports whether r is an event stream that has moved here. It has passed the same

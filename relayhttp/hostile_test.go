@@ -264,6 +264,19 @@ func TestOnlyAStreamIsRefusedToAGETWithABody(t *testing.T) {
 	c.expect("y")
 }
 
+func TestABrowsersStreamMovesThoughMiddlewareWouldCompressIt(t *testing.T) {
+	s := newSite(t, false, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.Contains(r.Header.Get("Accept-Encoding"), "gzip") {
+			w.Header().Set("Content-Encoding", "gzip")
+			w = compressor{w, gzip.NewWriter(w)}
+		}
+		ticker.ServeHTTP(w, r)
+	}))
+	c := s.dial()
+	c.send("GET / HTTP/1.1\r\nHost: a\r\nAccept: text/event-stream\r\nAccept-Encoding: gzip, br\r\n\r\n")
+	s.expectTicksThroughMoves(c.response())
+}
+
 // Where middleware compresses streams, any client can ask for one.
 func TestACompressedStreamHoldsUpNoDrain(t *testing.T) {
 	bug := testkit.KnownBug(t, "S10b")

@@ -147,6 +147,7 @@ func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		}
 		if x != nil {
 			x.prepare(r)
+			keepStreamsPlain(r)
 			defer x.finish()
 		}
 	}

@@ -30,6 +30,12 @@ func MaxState(c relay.Conn) int {
 	return 1 << 20 // ListenConfig's default
 }
 
+func excuse(c relay.Conn, d time.Duration) {
+	if b, ok := baseOf(c).(interface{ Excuse(time.Duration) }); ok {
+		b.Excuse(d)
+	}
+}
+
 func isSilent(c relay.Conn) bool {
 	b, ok := baseOf(c).(interface{ Silent() bool })
 	return !ok || b.Silent()

@@ -77,15 +77,18 @@ func (l *listener) await(c relay.Conn, tab *Tab, done <-chan struct{}) error {
 	interval := min(lookInterval, l.protocol.Timeout)
 	var excused time.Duration
 	for age := interval; ; age += interval {
-		wasClosed := l.closing.Err() != nil
+		wasClosed, asleep := l.closing.Err() != nil, time.Now()
 		select {
 		case <-done:
 			return nil
 		case <-time.After(interval):
 		}
+		if slept := time.Since(asleep); slept > interval+lookInterval {
+			excuse(c, slept) // the process was paused, and perhaps its host
+		}
 		heldUp, settled := HeldUp(c), tab.settled()
 		if settled {
-			excused = heldUp
+			excused = max(heldUp, 0)
 		}
 		switch {
 		case age >= l.protocol.Timeout:
