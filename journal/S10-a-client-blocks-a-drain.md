@@ -27,3 +27,27 @@ saw an end that only the drain caused. The timers are gone, and `TestADrainClose
 a slow upload through the proxy (S10a), and a stream that middleware compresses (S10b). A stream that answers a POST stays too, since no request is served twice.
 
 **Second review.** The stream that answers a POST is now listed, as S10c. To refuse it would break honest streams that end by themselves.
+
+## The three that are left
+
+A request under way can end in three ways during a drain: it finishes here, it is cut, or it carries on elsewhere. A drain may not cut it.
+Nor can Relay choose whom to cut, since a hostile client sends the very bytes that an honest one would. So a bound below the server's own timeouts needs the request to move.
+
+| | why it cannot |
+|---|---|
+| S10a | Half of the request is in a handler's stack, or in the proxy's connection to a backend, and neither can travel. The proxy could hold an upload back until it is whole, but only up to `MaxState`, and a client would send one byte more. It could ask for the rest of a download again, but only from a backend that serves ranges |
+| S10c | The next host must run the handler, and a POST may not be served twice. Repeating it as a GET fails where the route takes only POST, and that closes an honest stream |
+| S10b | The compressor's state is in the middleware |
+
+**S10b, in part.** Behind such middleware every browser's stream stayed. A GET that accepts `text/event-stream` now reaches it with `Accept-Encoding: identity`
+(`TestABrowsersStreamMovesThoughMiddlewareWouldCompressIt`). That costs those streams their compression. Should one move to a worker of an older release, which compresses, it is closed, and the browser reconnects.
+
+A client can still leave that header out. The route is known only once the middleware has chosen to compress. We weighed these, and built none:
+
+- *Join a new gzip stream to the old.* Blocks can be joined after a flush, but the checksum must be made anew, and the client would ask for Brotli instead.
+- *Write past the middleware.* A client could then choose to skip one that redacts.
+- *Serve the request again, uncompressed.* The middleware would see a new request twice, and a token that is good only once would fail.
+- *Refuse it with 406.* Go's and Python's own clients ask for gzip unbidden, and work today.
+
+**Fuzzing.** `FuzzFramingAgreesWithNetHTTP` compares with a plain `net/http` server, and skips no input. Two runs of two minutes on two workers made 580,000 tries, and found nothing.
+Pass `-fuzzminimizetime 1x`, or most of the time goes on shrinking inputs that passed.
