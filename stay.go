@@ -25,6 +25,8 @@ const (
 	maxYieldWait = 100 * time.Millisecond
 	// lastPinned is time for a pinned connection to end where it is, once it is closed.
 	lastPinned = time.Second
+	// maxExcuse, with the 15 s that the layers allow a handshake, is within what a drain waits.
+	maxExcuse = 15 * time.Second
 	// maxStayingBacklog bounds the output that is kept so that a Stay can end though its client does not read.
 	maxStayingBacklog = 256 << 10
 )
@@ -118,7 +120,9 @@ func (c *conn) HeldUp() (d time.Duration) {
 
 // Excuse takes d off HeldUp, for a fault that lasted so long. TCP doubles its wait at
 // each try, so the client's next may come as long again after the fault has ended.
-func (c *conn) Excuse(d time.Duration) { _ = c.do("stay", func(*socket) { c.heldUp -= d }) }
+func (c *conn) Excuse(d time.Duration) {
+	_ = c.do("stay", func(*socket) { c.heldUp = max(c.heldUp-d, -maxExcuse) })
+}
 
 // awaitYield keeps a socket from its application until the agent has asked again.
 func (s *socket) awaitYield() {

@@ -59,7 +59,7 @@ type (
 	Yield struct {
 		Loan
 		Flow steering.Flow
-		// Urgent says that a drain or a worker's exit is waiting. A move can leave a straggler behind.
+		// Urgent says that a drain or a worker's exit is waiting, and not because of an outage. A move can leave a straggler behind.
 		Urgent bool
 	}
 

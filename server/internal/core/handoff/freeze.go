@@ -58,7 +58,7 @@ func (s *source) yield() {
 		e.epoch = max(e.epoch, s.floor) + 1
 		l := &loan{Loan: Loan{s.id, e.worker.id, e.socket}, entry: e}
 		s.loans = append(s.loans, l)
-		s.do(Yield{l.Loan, e.flow, s.admission.Draining})
+		s.do(Yield{l.Loan, e.flow, s.admission.Draining && !s.excused(e)})
 	}
 	if len(s.loans) == 0 {
 		s.hold()

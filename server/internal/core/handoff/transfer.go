@@ -107,7 +107,7 @@ func (n *Node) startTransfer(entries []*entry, patience int) {
 		e.lent = true
 		l := &loan{Loan: Loan{t.id, e.worker.id, e.socket}, entry: e}
 		t.from = append(t.from, l)
-		n.do(Yield{l.Loan, e.flow, true})
+		n.do(Yield{l.Loan, e.flow, !n.excused(e)})
 	}
 }
 

@@ -76,6 +76,9 @@ func (l *loop) run() error {
 				t.run(l)
 			}
 			l.readHandshakes()
+			if !l.lease.Leased() {
+				l.step(handoff.Unleased{})
+			}
 			l.step(handoff.Tick{})
 			due = 1<<63 - 1
 		}
