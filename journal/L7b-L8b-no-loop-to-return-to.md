@@ -14,6 +14,7 @@ One whose write had failed could not be lent at all, so it would have waited for
 
 **Tests.** In `stranded_test.go`. `TestInputThatNobodyCanAcceptGetsAReset` demanded the loss. It now runs with no agent, where no other worker can come,
 and `TestInputThatWasNeverAcceptedWaitsForAnotherWorker` has its old scenario.
+`lab/test/endings` now closes such loops on a real fleet, with a `Retire` after it and with no next worker for a while.
 
 **Cost.** If no worker ever comes, those clients get silence until the process exits, and a drain waits for them. Under a loop of the application's own,
 a connection that `Retire` offers after `Close`, and that every worker refuses, is no longer served meanwhile. We tried to stop after 64 of those. The count missed

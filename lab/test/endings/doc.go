@@ -5,5 +5,6 @@
 //     before a drain or a Retire says that it is done.
 //   - Output. A client that reads to the end gets all that Write accepted, and then a clean end.
 //
+// A fault is repeated until it has struck a drain in which every transport and ending was under way.
 // The seed fixes the clients and the faults, but not how they interleave. Try others with -seed.
 package endings
