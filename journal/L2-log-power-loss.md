@@ -9,7 +9,7 @@ retry would confirm, and the directories. A call sends at most 256 at once, and 
 own needs `sync_interval: always`, which a client can neither set nor see.
 
 **Tests.** `TestPublicationsOutliveTheLogsPowerLosses`, on a lab, with an ext4 that is shut down at random under load and moves. Without the sync,
-numbers were given twice at the first loss.
+numbers were given twice at the first loss. That was seen again, with a fresh seed, in a later check.
 
 **Cost.** `BenchmarkPublish`, 1,000 bytes, on a busy machine, in messages a second:
 

@@ -25,5 +25,5 @@ Silent callers at the log's port took every descriptor of a proxy that embeds it
 But NATS has no lobby, and refused the newest, which might be a proxy.
 
 **S3b.** So the proxies' NATS no longer listens. Package `door` does, with a lobby, and joins those whom it admits to NATS in memory. `TestSilentCallersAtTheLogKeepNobodyOut` checks that
-with a secret and without. It costs a copy of each byte. A caller that says a line to a log with no secret is a member, for all that anybody can tell (S6).
+with a secret and without. It costs a copy of each byte, which did not show in the rate of publishing: 36,000 to 51,000 a second on a busy machine, with the door or without. A caller that says a line to a log with no secret is a member, for all that anybody can tell (S6).
 Tidewater's backbone, an example with no secret, still lets NATS listen.

@@ -130,6 +130,7 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 ## Seen, and explained later
 
 - [U2: the judge took a late `PUB` for a repeat](U2-a-pub-outlives-its-connection.md)
+- [U8: the backbone's memory rose for an hour](U8-the-backbones-memory.md)
 
 ## Tests that failed now and then
 

@@ -87,7 +87,7 @@ We found no leak. Three things did rise:
 - `last_acks` and `copied_flows` keep old entries until they are full, at 16,384, and then evict them. Their memory is all allocated at the start.
 - The agent's RSS rose by about 0.5 MiB in ten minutes, while its live heap did not, and fell below its first figure once the gateway was empty. The store's file grew by 172 KiB.
   An hour cannot rule out a leak of that size.
-- Tidewater's backbone went from 137 to 297 MiB, ever more slowly, and had not stopped. It has the example's log and its auth service, which remembers up to 262,000 logins and had served about 171,000. We did not take it apart.
+- Tidewater's backbone went from 137 to 297 MiB, ever more slowly, and had not stopped. It has the example's log and its auth service, which remembers up to 262,000 logins and had served about 171,000. We [took it apart later](U8-the-backbones-memory.md).
 
 Of 20 million deliveries none was wrong. 19,434 connections were reset, all on the lists of eight power losses. **The judge failed this run** for nine busy clients, which gave
 up as in run 2, since it began before they had room. Each was on the list of a gateway that had lost power within the last 7 s. The proxy's clients got 1.5 million numbers with no gap. 1,049 of

@@ -73,9 +73,7 @@ func (c *Client) recognise(l *link) error {
 	list := parseStarts(l.nc.ConnectedServerName())
 	if c.started.log == l.log && list.lacks(c.started.start) && l.embedded() {
 		l.disown(l.stream.CachedInfo().Config)
-		if _, err := l.info(); err != nil {
-			return err
-		}
+		return errOtherLog // if that has failed, the next link tries again
 	}
 	c.started.log, c.started.start = l.log, list.latest()
 	return nil
