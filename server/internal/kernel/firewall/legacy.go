@@ -49,7 +49,9 @@ func (f family) untrack(vips []netip.Addr) (changed bool, _ error) {
 	if err != nil {
 		return false, err
 	}
-	lacks := func(e []byte) bool { return !slices.ContainsFunc(found, func(o []byte) bool { return bytes.Equal(e, o) }) }
+	lacks := func(e []byte) bool {
+		return !slices.ContainsFunc(found, func(o []byte) bool { return bytes.Equal(e, o) })
+	}
 	if !slices.ContainsFunc(slices.Concat(in, out), lacks) {
 		return false, nil
 	}
