@@ -28,6 +28,7 @@ The process may exit, with no `Retire`, while it holds such a connection. No app
 |---|---|
 | serve it before the verdict | it may be live elsewhere, so its input would be read twice |
 | have `Accept` or `Close` wait for ever | a dead agent would hang `Shutdown`, which waits for both whatever its context says. And nothing makes a process wait for either |
+| under `Shutdown`, serve it on a copy of the server | handlers would begin after the application had asked for none, and `Server.Close` looks the same to a listener. `net/http` drops such requests by itself too. Not built |
 | have the agent keep it | the agent may be what is missing. Where it is there, this would work, but it needs an agent that owns sockets across its own restarts. Not tried |
 
 `Retire` is that wait, with a deadline of the caller's choosing. `TestAnExitWithNoRetireLosesNoMoveThatIsUndecided` is expected to fail.
