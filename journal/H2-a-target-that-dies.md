@@ -29,4 +29,4 @@ And no detector can tell a dead host from a busy one in 200 ms. So the fronts wo
 
 **Why H2b is not just a shorter timer.** At 35 s a target that will be dead at 70 s looks like one that is only cut off. To fail then brings H2 back, which was worse. To exit 0 is safe only if the target can learn every commit without its source.
 The store keeps a bucket's commit until its target has read it, but not a follow-up's, and a source whose agent restarts rebuilds its marks from routes that it would have given up. Both would have to change. That has not been built.
-The same holds if the target's agent stays dead while its host lives: the drain fails after 90 s at most and names it. Its moved clients are frozen until that agent starts, and need the source's word then.
+The same holds if the target's agent stays dead while its host lives, which is H2c (`TestATargetWhoseAgentStaysDeadAfterACommitDoesNotFailADrain`): the drain fails and names it. Its moved clients are frozen until that agent starts, and need the source's word then.

@@ -71,3 +71,21 @@ func TestTheNewerSocketHasTheTupleThoughAFloodOverwroteTheOthersAge(t *testing.T
 		bug.Errorf("the older socket wins, and the client's is ended")
 	}
 }
+
+// Its host still answers the fronts, so it is never declared dead.
+func TestATargetWhoseAgentStaysDeadAfterACommitDoesNotFailADrain(t *testing.T) {
+	bug := testkit.KnownBug(t, "H2c")
+	n, b := owner()
+	n.Step(0, Opened{Worker: 1, Socket: 1, Flow: theFlow})
+	commitTo(n, b)
+	if n.Status().Unacknowledged != 1 {
+		t.Fatalf("after the commit: %+v", n.Status())
+	}
+	for now := time.Second; now <= 35*time.Second; now += time.Second {
+		n.Step(now, Tick{})
+		stored(n)
+	}
+	if s := n.Status(); !s.Empty() {
+		bug.Errorf("the store has the commit, and %d handoffs still hold up the drain", s.Handoffs)
+	}
+}
