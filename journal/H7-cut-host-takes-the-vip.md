@@ -1,10 +1,15 @@
-# H7: under keepalived, a host that is cut from its peers takes the VIP
+# H7: under keepalived, a host that was cut from its peers took the VIP
 
-Open. `TestAHostThatIsCutFromItsPeersLeavesThemTheVIP` shows it. No fix has been tried.
+**Cause.** Standby lowers a VRRP priority, and a host that hears no peer compares it with nobody. It cannot just withdraw: to it, a cut looks the same as the loss of both its peers, and then it must serve alone.
 
-**Cause.** Standby lowers a VRRP priority, and a host that hears no peer compares it with nobody.
+**Fix.** A master that misses a peer sends a signed packet to the VIP by way of the router, every 10 ms. If that does not come back, the router believes another master. A preferred one then sends its own
+gratuitous ARP. One on standby takes `relay-announced` down, until such a packet comes back or 10 s have passed. `core/routing/contest.go` has the rules.
 
-**Why it does not just withdraw.** To that host, a cut looks the same as the loss of both its peers, and then it must serve alone.
+**What we tried first.** The preferred front answered that packet, and the other yielded for as long as it did. But a cut may drop what goes round by the router too, and the lab's does.
+With nothing crossing, the only way to learn that the other master has gone is to claim the VIP and see whether it stays.
 
-**Left to try.** Ask the shared subnet. If the cut spares broadcasts, an ARP probe for the VIP finds the other master. Otherwise only a preferred
-master should repeat its gratuitous ARP, so that the router comes back to it.
+**Tests.** `TestAHostThatIsCutFromItsPeersLeavesThemTheVIP` used to demand that the cut host lacks the VIP at one instant, which those tries rule out. It now demands that the host gives it up,
+that all clients are served over more than a whole try, and that it takes the VIP once its peers are dead.
+
+**Cost.** Each try sends about 20 ms of packets to the cut host, which clients repeat; up to 5 s if the preferred master's daemon is stopped, or is of 0.1.0. If the peers die, the last host serves up to 10 s later than it would have,
+and not at all if its daemon has stopped while it yields. The front's daemon has `CAP_NET_RAW`. A fleet with no IPv4 VIP, or whose router will not forward back onto the subnet, gains only a gratuitous ARP each second.

@@ -84,7 +84,7 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [H4: a gateway with no worker kept its new clients](H4-a-gateway-with-no-worker.md)
 - [H5: a front took another's name](H5-two-fronts-one-name.md)
 - [H6: a restart with a wrong setting took the gate down](H6-a-wrong-setting.md)
-- [H7: under keepalived, a host that is cut from its peers takes the VIP](H7-cut-host-takes-the-vip.md)
+- [H7: under keepalived, a host that was cut from its peers took the VIP](H7-cut-host-takes-the-vip.md)
 - [H8: a target that failed before its vote froze a follow-up's clients](H8-a-follow-up-before-its-vote.md)
 - [H9: the store hung without a majority](H9-store-hangs.md)
 - [H10: a stale memory brought back a removed gateway](H10-stale-memory-of-a-member.md)

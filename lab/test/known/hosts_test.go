@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/server/lab"
+	"github.com/tidewater/relay/server/lab/fabric"
 	"github.com/tidewater/relay/server/lab/test/faults/rig"
 )
 
@@ -38,10 +38,18 @@ func TestClientsOutliveAReloadOfTheFirewallWithNoAgent(t *testing.T) {
 
 func TestAHostThatIsCutFromItsPeersLeavesThemTheVIP(t *testing.T) {
 	s := start(t, lab.Options{Gateways: 3, Fronts: lab.OnGateways, Stores: lab.OnGateways, Keepalived: true})
-	bug := testkit.KnownBug(t, "H7")
 	s.Between("cut", "gw3", "gw1", "gw2")
 	time.Sleep(successorTime)
-	if strings.Contains(s.on("gw3", "ip address show eth0"), s.MustStatus().VIP4.String()+"/") {
-		bug.Errorf("gw3 answers for the VIP, though it can serve only a third of its clients")
+	hasVIP := func() bool { return strings.Contains(s.on("gw3", "ip address show eth0"), fabric.VIP4.String()+"/") }
+	s.Eventually("gw3 gave up the VIP", func() bool { return !hasVIP() })
+	for begun := time.Now(); time.Since(begun) < 12*time.Second; time.Sleep(200 * time.Millisecond) { // in which it tries again
+		if n := s.Unserved(10, answerTime); n > 0 {
+			t.Fatalf("%d of 10 new clients were not served", n)
+		}
 	}
+
+	s.Eventually("gw3 gave it up again", func() bool { return !hasVIP() })
+	s.Do("kill", "gw1")
+	s.Do("kill", "gw2")
+	s.Eventually("the last host took the VIP", hasVIP)
 }

@@ -43,6 +43,7 @@ type announcer struct {
 
 	master      atomic.Bool // it held a VIP when it last looked
 	otherMaster atomic.Bool // so does a front that is not leaving, while this one is
+	yielding    atomic.Bool // see [routing.Contest]
 
 	mu        sync.Mutex
 	announced routing.Announcement
@@ -59,15 +60,17 @@ type announcer struct {
 
 func (a *announcer) run(ctx context.Context) {
 	var repaired time.Time
+	var yielded bool
 	every(ctx, reviewEvery, func() {
 		was, next := a.review()
 		if was == routing.Leaving {
 			a.askNetwork()
 		}
-		if next == was && time.Since(repaired) < repairEvery {
+		yields := a.yielding.Load()
+		if next == was && yields == yielded && time.Since(repaired) < repairEvery {
 			return
 		}
-		repaired = time.Now()
+		repaired, yielded = time.Now(), yields
 		if err := a.set(was, next); err != nil {
 			a.log.Error("could not announce the VIPs", "error", err)
 		}
@@ -132,7 +135,11 @@ func (a *announcer) restartIdle() { a.idleSince, a.idle, a.probes = time.Now(), 
 
 // set holds no lock while it changes links. That can take seconds on a busy host, and heartbeats must go on.
 func (a *announcer) set(was, next routing.Announcement) error {
-	if err := a.setLinks(next); err != nil || next == was {
+	shown := next
+	if a.yielding.Load() && next != routing.Preferred {
+		shown = routing.Withdrawn
+	}
+	if err := a.setLinks(shown); err != nil || next == was {
 		return err
 	}
 	if err := a.path.SetAnnouncement(next); err != nil {

@@ -57,6 +57,7 @@ type front struct {
 	ready               atomic.Bool
 	hearing             atomic.Pointer[failover.Hearing] // of the last round
 	gates, unheardGates atomic.Int64                     // of those that are not drained
+	missesPeer          atomic.Bool                      // some front's kernel does not answer its pings
 	fail                context.CancelCauseFunc
 	registered          chan struct{} // closed once the store has it under its name
 	noteRegistered      func()
@@ -147,6 +148,7 @@ func (f *front) run(ctx context.Context) (err error) {
 	running.Go(func() { f.announcer.run(ctx) })
 	running.Go(func() { f.compare(ctx) })
 	running.Go(func() { f.watchMasters(ctx) })
+	running.Go(func() { f.contest(ctx, peerPinger) })
 	running.Go(func() { f.pingPeers(ctx, peerPinger) })
 	running.Go(func() { f.tellWards(ctx, peerPinger, remembered) })
 	running.Go(func() {

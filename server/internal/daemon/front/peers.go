@@ -108,6 +108,7 @@ func (f *front) pingPeers(ctx context.Context, pinger *datapath.Pinger) {
 			}
 			pinger.Ping(p.Addr)
 		}
+		f.missesPeer.Store(len(unheard) > 0)
 		f.progress.setUnheard(unheard)
 	})
 }

@@ -23,7 +23,8 @@ const (
 	kindPong
 	kindWho
 	kindHeartbeat
-	kindClaim = kindHeartbeat + 5
+	kindClaim     = kindHeartbeat + 5
+	kindWhoServes = kindClaim + 3
 )
 
 func (s signal) encode() []byte {
@@ -115,6 +116,12 @@ func (p *Pinger) heartbeat(addr netip.Addr, vouches bool, word, digest uint64) {
 // Claim has the front at addr send b's packets to owner, unless it knows of a higher epoch. It needs no daemon there.
 func (p *Pinger) Claim(addr netip.Addr, b steering.Bucket, owner netip.Addr, e steering.Epoch) {
 	sendSignal(p.fd, claimSignal(b, owner, e).signed(p.key, p.addr), addr)
+}
+
+// AskWhoServes has this host's front send a signal to vip by way of router. If that comes back, it counts it as questions_returned.
+func (p *Pinger) AskWhoServes(vip, router netip.Addr) {
+	where := binary.BigEndian.Uint64(append(router.AsSlice(), vip.AsSlice()...))
+	sendSignal(p.fd, signal{Kind: kindWhoServes, Time: where}.signed(p.key, p.addr), p.addr)
 }
 
 func claimSignal(b steering.Bucket, owner netip.Addr, e steering.Epoch) signal {

@@ -6,6 +6,7 @@
 #include "delivered.h"
 #include "forgery.h"
 #include "health.h"
+#include "rival.h"
 #include "too_big.h"
 #include "vouch.h"
 
@@ -27,6 +28,7 @@ enum counter {
 	DROP_FORGED,
 	CLAIMS_HEARD,
 	REPEATS_STEERED,
+	QUESTIONS_RETURNED,
 };
 
 const enum counter *counter_names; // keeps the enum in the object's type information
@@ -108,7 +110,7 @@ INLINE int screen_unsteered(struct __sk_buff *skb)
 	struct network n = {};
 	if (read_network(skb, ETH_HLEN, skb->protocol, &n) && is_neighbour_discovery(skb, &n))
 		return counted(PASSED, PASS);
-	return counted(DROP_UNSTEERED, DROP);
+	return counted(is_own_question(skb) ? QUESTIONS_RETURNED : DROP_UNSTEERED, DROP);
 }
 
 INLINE int screen_foreign(struct __sk_buff *skb)
@@ -123,6 +125,8 @@ INLINE int screen_foreign(struct __sk_buff *skb)
 		return counted(REPEATS_STEERED, steer_repeat(skb, &s));
 	if (s.kind == CLAIM)
 		return hear_claim(&s);
+	if (s.kind == WHO_SERVES)
+		return s.ip.saddr == s.ip.daddr ? counted(PASSED, ask_by_router(skb, &s)) : counted(DROP_BAD_SIGNAL, DROP);
 	return s.kind == PING ? counted(PINGS_ANSWERED, answer_ping(skb, &s, PONG)) : hear_stamp(skb, &s);
 }
 

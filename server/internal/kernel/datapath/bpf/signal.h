@@ -6,6 +6,7 @@
 //	PING       from any socket to a front or a gate, which answers PONG
 //	CLAIM      from a front's daemon to a front that has none; its incarnation is a route, and its time the bucket
 //	ASK        from a gate to a front, with a SYN-ACK behind it, which goes on from gate to gate as REPEAT: see detour.h
+//	WHO_SERVES from a front to a VIP, and so perhaps to itself: see rival.h
 //
 // A gate that would not take the sender's tunnel answers STRANGER or WHO instead.
 #pragma once
@@ -13,7 +14,7 @@
 #include "tunnel.h"
 
 // The first byte is where a tunnelled packet has its version.
-enum signal_kind { PING = 0x81, PONG, WHO, HEARTBEAT, ALIVE, STRANGER, STAMP, ECHO, CLAIM, ASK, REPEAT };
+enum signal_kind { PING = 0x81, PONG, WHO, HEARTBEAT, ALIVE, STRANGER, STAMP, ECHO, CLAIM, ASK, REPEAT, WHO_SERVES };
 
 // All that follows the Ethernet header. It is no longer than the headers of a
 // tunnelled packet, so one can be made out of those. Whatever follows is padding.
