@@ -14,7 +14,10 @@ now kills the other front before it heals the stale one, which must stay stale.
 reach an unheard gateway, that gateway's clients no longer get through by it. They wait, like those behind the other fronts.
 
 **Still open.** A gateway that goes while the store is being restored gets no successor until it is back or dead, since nobody knows which buckets are its own.
-No fix was tried. `TestAGatewayThatGoesWithTheStoresContentsGetsASuccessor` is expected to fail.
+`relay dead` ends the wait. No fix was built. The one that we worked through lets successors adopt the unclaimed buckets once every missing gateway is unheard, and has three holes.
+The returning gateway raises its claims to the very epoch that they took. They cannot name its incarnation, or the buckets in which it has stragglers, so they could reset its clients. And no gateway may inherit
+until the restoring has ended, which the rest of the protocol takes to mean that nobody is missing. Each could lose connections, where the bug only delays new ones.
+`TestAGatewayThatGoesWithTheStoresContentsGetsASuccessor` is expected to fail.
 
 **Review.** A second engineer tried it under keepalived, with the firewall, on shared hosts, with a paused front and across a loss of the store. It held, a stale front still held up a drain, and Linux 6.1 and 6.12 load it.
 But claims stopped as soon as no gateway was down, and one that has rebooted forwards nothing: 14 of 120 new clients waited. They now go on until that front has its daemon

@@ -15,8 +15,10 @@ its doors are open only to those with the best log. If one that it shuns is elec
 **Cost.** Port 2381 has a second page, `/log`. A member of 0.1.0 lacks it, and is waited for as before.
 
 **What is left.** A member whose files are a copy still waits for such a cut to heal, and so do all three if they all restart during it.
-If a majority of the disks is lost and every host has rebooted too, the last disk is set aside, since it may lag, and the fleet needs `relay init`.
-`TestOneGoodDiskRestoresAFleetThatHasAllRebooted` is expected to fail for that. No fix has been tried.
+
+**Two disks lost, and every host rebooted.** The last disk was set aside, since it may lag, and the fleet needed `relay init`. But restoring already copes with stale memories. So the member now reads the layout, the members
+and the highest epoch from that data, keeps them in `salvage.json`, and offers them as a daemon would if the store stays empty for 5 s. `TestOneGoodDiskRestoresAFleetThatHasAllRebooted` now waits for the fleet,
+where it took the store's first answer for its last. The cost: a drain that the disk had missed is forgotten, and to start a new fleet you must empty every member.
 
 **Review.** If the member with the best log went down or lost its disk before the election, the newcomer shunned the only other one for good, and said nothing.
 It is now vetted again: `TestAMemberIsVettedAgainOnceTheBestLogIsGone`.

@@ -12,4 +12,6 @@ nor on the strength of its own memory. That covers gateways, fronts, and a node 
 **Cost.** A front that was removed while it still carried packets is cut off until its daemon has joined again. A gate whose agent is stopped keeps the address until that starts.
 
 **Review.** A second engineer followed a store that is lost while a front's daemon is stopped. Agents put that front back from memory before the store is whole, so it is not cut off.
-A backup that is older than such a front could do it; the runbook says to restore none.
+
+**An old backup** that lacks such a front could do it, if every daemon had restarted, so that none saw the revision go back. A daemon's memory now has its revision, and empties a store that is behind that
+(`TestAnOldBackupCutsOffNoFront`, `TestAMemoryShowsThatTheStoreIsAnOldBackup`). A backup that has been written past that revision first still passes; the runbook says to restore none.

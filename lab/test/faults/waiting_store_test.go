@@ -1,7 +1,6 @@
 package faults
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -10,8 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewater/relay/internal/testkit"
-	"github.com/tidewater/relay/server/internal/control/store"
 	"github.com/tidewater/relay/server/lab/machine"
 	"github.com/tidewater/relay/server/lab/test/crowd"
 	"github.com/tidewater/relay/server/lab/test/faults/rig"
@@ -71,26 +68,14 @@ func TestOneGoodDiskRestoresAFleetThatHasAllRebooted(t *testing.T) {
 	options := small
 	options.Gateways, options.Fronts, options.Stores = 1, 1, 3
 	r := rig.Start(t, options)
-	bug := testkit.KnownBug(t, "H9")
 	r.Do("kill", "gw1", "front1", "store1", "store2", "store3")
 	r.Do("restart", "store3")
 	r.Do("restart-wiped", "store1", "store2")
 	r.BootUnready("gw1", 2*time.Second)
 	r.BootUnready("front1", 2*time.Second)
-	var err error
-	r.Eventually("the store answered", func() bool {
-		_, err = r.Store.Members(t.Context())
-		return !errors.Is(err, store.ErrUnreachable)
+	r.Eventually("the store had the fleet again", func() bool {
+		_, err := r.Store.Members(t.Context())
+		return err == nil
 	})
-	if errors.Is(err, store.ErrNoFleet) {
-		bug.Errorf("the last disk was set aside, and nobody else remembers the fleet")
-		status := r.MustStatus()
-		stores, certs := r.Access()
-		out, err := r.Command("client1", filepath.Join(r.Options().BinDir, "relay"), "init", "--store", stores[0].String(), "--certs", certs, "--buckets", "256",
-			"--vip", status.VIP4.String(), "--vip", status.VIP6.String(), "--gateway", "gw1="+status.Node("gw1").Addrs[0].String()).CombinedOutput()
-		if err != nil {
-			t.Fatalf("init, which store.md advises: %v: %s", err, out)
-		}
-	}
 	r.AwaitService()
 }

@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"errors"
+	"net/netip"
 	"os"
 	"slices"
 	"testing"
@@ -173,5 +174,21 @@ func TestAStaleMemoryDoesNotUndrainAGateway(t *testing.T) {
 		if g := e.join(joinRequest(i+1, 8)).Gateway; g.Mode != want {
 			t.Errorf("%s booted %s, and was %s", g.Name, g.Mode, want)
 		}
+	}
+}
+
+// A daemon that started afterwards has seen no revision go back. It would shut the tunnel to a front that the backup lacks.
+func TestAMemoryShowsThatTheStoreIsAnOldBackup(t *testing.T) {
+	e, _, _ := startFleet(t)
+	memory, front := e.memory(), fleet.Front{Name: "newer", Addr: netip.MustParseAddr("10.0.1.99"), Mode: fleet.Serving}
+	now, err := e.SetBarrier(e.ctx)
+	e.check(err)
+	if memory.Revision = now.Number; e.remind(memory, 0) != memory.Generation {
+		t.Fatal("a sound store was emptied")
+	}
+	memory.Revision, memory.Members.Fronts = now.Number+1, append(memory.Members.Fronts, front)
+	e.remind(memory, 0)
+	if _, known := e.members().FrontNamed(front.Name); !known {
+		t.Fatal("the store still lacks the front")
 	}
 }

@@ -168,7 +168,7 @@ func (f *front) receive(u store.Update) {
 	if u.MembersChanged {
 		err := f.reviewVouching(u.Members)
 		if err == nil {
-			err = f.remember(func(m *memo) { m.Generation, m.Members = u.Generation, u.Members })
+			err = f.remember(func(m *memo) { m.Generation, m.Revision, m.Members = u.Generation, u.Revision, u.Members })
 		}
 		if err != nil {
 			f.table.close()

@@ -90,6 +90,9 @@ func start(t testing.TB, gateways int, leeway time.Duration) *Fleet {
 // Admin returns an operator's client.
 func (f *Fleet) Admin() *admin.Client { return f.admin }
 
+// NewAdmin returns a client that has seen nothing of the store.
+func (f *Fleet) NewAdmin() *admin.Client { return f.connect() }
+
 func (f *Fleet) connect() *admin.Client {
 	c, err := admin.Connect([]string{storetest.Endpoint}, f.identity("operator"), f.network.dialer(netip.Addr{}))
 	f.check(err)

@@ -12,7 +12,7 @@
 // that is vetted before etcd runs on it (vet.go, turn.go, shun.go).
 //
 // A member whose cluster has lost too many disks ever to have a leader again
-// gives up its own data. The fleet then restores the contents.
+// gives up its own data. The fleet then restores the contents, or else that member does (salvage.go).
 package embedded
 
 import (
@@ -125,6 +125,9 @@ func (m *member) run(ctx context.Context) error {
 			return err
 		}
 		m.Log.Warn("setting this member's data aside", "error", err)
+		if err := m.disk.salvage(); err != nil {
+			m.Log.Warn("could not read the fleet from that data", "error", err)
+		}
 		if err := m.disk.discard(); err != nil {
 			return err
 		}
@@ -157,6 +160,11 @@ func (m *member) live(ctx context.Context) error {
 		return fmt.Errorf("start etcd: %w", err)
 	}
 	defer stop(etcd)
+	ctx, cancel := context.WithCancel(ctx)
+	var offering sync.WaitGroup
+	defer offering.Wait()
+	defer cancel()
+	offering.Go(func() { m.offerSalvage(ctx) })
 	return m.tend(ctx, etcd)
 }
 
