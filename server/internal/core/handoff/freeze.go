@@ -226,7 +226,7 @@ func (s *source) prepare() Prepare {
 			case e.state == away:
 				p.Stragglers = append(p.Stragglers, Straggler{e.flow, e.epoch, e.route.Peer})
 			case e.state == ended && e.until > s.now:
-				p.Ended = append(p.Ended, Ended{e.flow, e.until - s.now, s.age(e)})
+				p.Ended = append(p.Ended, Ended{Flow: e.flow, For: e.until - s.now, Age: s.age(e)})
 			}
 		}
 	}

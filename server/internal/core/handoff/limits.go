@@ -67,8 +67,8 @@ const (
 	ownerSilence = 3 * recallInterval
 	// giveBackTimeout is how long a gateway that has returned waits for a bucket, before its connections go there instead.
 	giveBackTimeout = 30 * time.Second
-	// timeWait is twice Linux's. A TIME_WAIT that has moved acknowledges nothing, and a
-	// client that missed the last acknowledgement repeats its FIN for 102 s.
+	// timeWait is twice Linux's. A TIME_WAIT that has moved acknowledges only a FIN whose
+	// number came with it, and a client that has closed repeats any other for 102 s.
 	timeWait = 2 * time.Minute
 )
 

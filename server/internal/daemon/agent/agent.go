@@ -125,10 +125,13 @@ func serve(ctx context.Context, c Config, h *Host, memo memo, metrics *metrics) 
 		name: c.Name, self: self, buckets: layout.Buckets, store: c.Store, gate: h.Gate, ready: c.Ready,
 		mail: mail, memory: memory, members: members, storing: metrics.storing, log: c.Log,
 	}
+	destroyer := newDestroyer(h.Table, c.Log)
+	defer destroyer.finish()
 	own := newOwnAddrs(listOwnAddrs)
 	loop := &loop{
 		self: self, layout: layout, gate: h.Gate, lease: h.Gate, table: h.Table, ops: ops, ports: h.Gate, listedPorts: c.OpenPorts,
 		member:    failover.NewMember(failover.Config{Name: c.Name, Self: self, Buckets: layout.Buckets}),
+		destroyer: destroyer,
 		sender:    newSender(peers, outgoing, mail, counters),
 		admission: admission.current, publish: members.wake, rerouted: load.noteReroute,
 		mail: mail, memory: memory, counters: counters, metrics: metrics, own: own, log: c.Log,

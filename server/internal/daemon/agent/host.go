@@ -48,6 +48,7 @@ type Gate interface {
 	Ports
 	Windows
 	Maintain(context.Context, *slog.Logger) error
+	CheckFence() error
 	Members() ([]netip.Addr, error)
 	SetMember(addr netip.Addr, member bool) error
 	ActiveHolders() ([]netip.Addr, error)
@@ -91,10 +92,12 @@ type Ports interface {
 }
 
 // Windows is the part of the gate that knows what a socket cannot say or be told: what tells
-// a window probe from a keepalive, and its last timestamp. Any goroutine may use it.
+// a window probe from a keepalive, its last timestamp, and where its client's FIN was. Any goroutine may use it.
 type Windows interface {
 	NoteShutWindow(f steering.Flow, seq uint32) error
 	LastDeparture(steering.Flow) time.Time
+	AfterFIN(steering.Flow) uint32
+	SetAfterFIN(f steering.Flow, next uint32)
 }
 
 // Pins keeps a note for the next agent, until the machine boots.
@@ -106,7 +109,7 @@ type SocketTable interface {
 	Connections() ([]sockdiag.Socket, error)
 	AwaitingAccept() (inodes []uint32, err error)
 	Lookup(local, remote netip.AddrPort) (sockdiag.State, error)
-	Destroy(local, remote netip.AddrPort) error
+	Pick(local, remote netip.AddrPort) (sockdiag.Victim, error)
 	SentCookies() (bool, error)
 	Abstracts() ([]sockdiag.Abstract, error)
 	// ChooseByBucket has all of a bucket's new connections go to one of the listeners that share fd's port.

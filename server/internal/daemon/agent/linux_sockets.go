@@ -22,16 +22,13 @@ type linuxTable struct {
 	gate *datapath.Gate
 }
 
-// Destroy leaves the note that [Descriptors.GivenUp] reads.
-func (t linuxTable) Destroy(local, remote netip.AddrPort) error {
-	cookie, err := t.Held(local, remote)
-	if err == nil && cookie != 0 {
-		err = t.gate.NoteDestroyed(cookie)
+// Pick leaves the note that fences the socket, and that [Descriptors.GivenUp] reads.
+func (t linuxTable) Pick(local, remote netip.AddrPort) (sockdiag.Victim, error) {
+	v, err := t.Conn.Pick(local, remote)
+	if err == nil && v.Cookie != 0 {
+		err = t.gate.NoteDestroyed(v.Cookie)
 	}
-	if err != nil {
-		return err
-	}
-	return t.Conn.Destroy(local, remote)
+	return v, err
 }
 
 // openTable finds the sockets of a listener that is bound to the link too. No other device delivers a client's packets.
@@ -49,13 +46,14 @@ func openTable(link string) (*sockdiag.Conn, error) {
 
 func (linuxTable) SentCookies() (bool, error) { return sockdiag.SentCookies() }
 
-// choosing keeps an older count of listeners from replacing a newer one.
-var choosing sync.Mutex
+// choosing keeps an older count of listeners from replacing a newer one. Each port has
+// its own, since a worker can hold up a call on its listener.
+var choosing [1 << 16]sync.Mutex
 
 // ChooseByBucket counts in the kernel, since a listener with no link must get its share too.
 func (t linuxTable) ChooseByBucket(fd int, port uint16) error {
-	choosing.Lock()
-	defer choosing.Unlock()
+	choosing[port].Lock()
+	defer choosing[port].Unlock()
 	ports, err := t.Listeners()
 	if err != nil {
 		return err

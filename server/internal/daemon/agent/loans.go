@@ -18,28 +18,6 @@ func (l *loop) yield(a handoff.Yield) {
 	l.cork(l.workers[a.Worker]).yield(a.Loan, a.Urgent)
 }
 
-func (l *loop) dump(a handoff.Dump) {
-	fenced := now() // by the action before this one
-	sockets := make([]*socket, len(a.Loans))
-	for i, loan := range a.Loans {
-		sockets[i] = l.borrowed[keyOf(loan)]
-		sockets[i].fenced = true
-	}
-	l.background.Go(func() {
-		results := make([]handoff.Result, len(sockets))
-		queued, waited := l.ops.awaitDeparture(sockets, a.Wait())
-		sideBySide[handoff.Dump](len(sockets), func(i int) {
-			if queued[i] {
-				results[i].Failed = errQueued
-				return
-			}
-			snapshot, err := l.ops.dump(sockets[i], now()-fenced, a.Insist)
-			results[i] = handoff.Result{Snapshot: snapshot, Failed: socketTrouble(err)}
-		})
-		l.mail.post(handoff.Dumped{Handoff: a.Handoff, Results: results, Waited: waited})
-	})
-}
-
 func (l *loop) restore(a handoff.Restore) {
 	dumped := now() - a.Age
 	rootServes := map[uint16]bool{}
@@ -49,7 +27,7 @@ func (l *loop) restore(a handoff.Restore) {
 	l.background.Go(func() {
 		sockets := make([]*socket, len(a.Conns))
 		results := make([]handoff.Result, len(a.Conns))
-		sideBySide[handoff.Restore](len(sockets), func(i int) {
+		sideBySide[handoff.Restore](len(sockets), unshared, func(i int) {
 			s, id, err := l.ops.restore(a.Conns[i], now()-dumped, rootServes[a.Conns[i].Flow.Service.Port()])
 			sockets[i], results[i] = s, handoff.Result{Socket: id, Failed: socketTrouble(err)}
 		})
@@ -103,8 +81,8 @@ func (l *loop) uncork() {
 const socketsPerThread = 64
 
 // sideBySide does a job for each of n sockets.
-func sideBySide[A handoff.Action](n int, job func(i int)) {
-	inRuns(n, func(from, to int) {
+func sideBySide[A handoff.Action](n int, user func(i int) uint32, job func(i int)) {
+	inRuns(n, user, func(from, to int) {
 		for i := from; i < to; i++ {
 			job(i)
 			progress[A](i+1, n)
@@ -112,13 +90,23 @@ func sideBySide[A handoff.Action](n int, job func(i int)) {
 	})
 }
 
-// inRuns shares n sockets among threads, so that a big handoff freezes them
-// little longer than a small one.
-func inRuns(n int, run func(from, to int)) {
+// inRuns shares n sockets among threads, so that a big handoff freezes them little longer
+// than a small one. No thread has two users' sockets, since any of them can hold it up.
+func inRuns(n int, user func(i int) uint32, run func(from, to int)) {
 	var others sync.WaitGroup
-	for from := socketsPerThread; from < n; from += socketsPerThread {
-		others.Go(func() { run(from, min(from+socketsPerThread, n)) })
+	defer others.Wait()
+	for next := 0; next < n; {
+		from, to := next, next+1
+		for to < min(from+socketsPerThread, n) && user(to) == user(from) {
+			to++
+		}
+		if next = to; to == n {
+			run(from, to)
+		} else {
+			others.Go(func() { run(from, to) })
+		}
 	}
-	run(0, min(socketsPerThread, n))
-	others.Wait()
 }
+
+// unshared is the user of sockets that no worker has yet.
+func unshared(int) uint32 { return root }

@@ -2,11 +2,12 @@ package agent_test
 
 import (
 	"context"
+	"errors"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/core/steering"
 	"github.com/tidewater/relay/server/internal/ops/admin"
@@ -68,7 +69,6 @@ func TestASocketThatWasGivenOtherAddressesIsNotGivenBack(t *testing.T) {
 
 func TestAWorkerThatHoldsTheLockOfASocketWhichMustBeDestroyedDoesNotStopItsAgent(t *testing.T) {
 	t.Parallel()
-	bug := testkit.KnownBug(t, "S7")
 	f, _ := connect(agenttest.StartUnhurried(t, 2))
 	gw2 := f.Gateways[1]
 	wait, locked, _ := trap(t)
@@ -79,6 +79,44 @@ func TestAWorkerThatHoldsTheLockOfASocketWhichMustBeDestroyedDoesNotStopItsAgent
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 	defer cancel()
 	if _, err := f.Admin().Ask(ctx, fleet.Gateway{Peer: steering.Peer{Addr: gw2.Addr}}); err != nil {
-		bug.Errorf("its agent does not answer: %v", err)
+		t.Errorf("its agent does not answer: %v", err)
+	}
+}
+
+func TestAHandoffGoesOnWithoutASocketWhoseLockIsHeld(t *testing.T) {
+	f, conns := startUnhurried(t, 2)
+	gw1 := f.Gateways[0]
+	wait, locked, release := trap(t)
+	gw1.BeforeDumping(wait)
+	check(t, f.Admin().StartDrain(t.Context(), "gw1", admin.DrainOptions{}, ignore))
+	<-locked
+	awaitLog(f, gw1, `committed a handoff.* moved=0.* stayed=[1-9]`)
+	release()
+	check(t, f.Admin().Drain(t.Context(), "gw1", 0, ignore))
+	expectOn(f, f.Gateways[1], conns)
+}
+
+func TestNothingIsCommittedWhileAGateCanBeBypassed(t *testing.T) {
+	for name, bypassed := range map[string]struct{ gateway, since int }{"source": {0, 0}, "source, once frozen": {0, 1}, "target": {1, 0}} {
+		t.Run(name, func(t *testing.T) {
+			f, conns := startUnhurried(t, 2)
+			gw1 := f.Gateways[0]
+			var dumped, mended atomic.Bool
+			gw1.BeforeDumping(func() { dumped.Store(true) })
+			f.Gateways[bypassed.gateway].OnCheckingFence(func() error {
+				if mended.Load() || bypassed.since == 1 && !dumped.Load() {
+					return nil
+				}
+				return errors.New("a stranger is first")
+			})
+			check(t, f.Admin().StartDrain(t.Context(), "gw1", admin.DrainOptions{}, ignore))
+			awaitLog(f, gw1, `cannot fence: a stranger is first`)
+			if moved := len(f.Gateways[1].Connections()); moved > 0 {
+				t.Errorf("%d connections have moved", moved)
+			}
+			mended.Store(true)
+			check(t, f.Admin().Drain(t.Context(), "gw1", 0, ignore))
+			expectOn(f, f.Gateways[1], conns)
+		})
 	}
 }

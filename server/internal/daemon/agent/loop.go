@@ -21,6 +21,7 @@ type loop struct {
 	ports     Ports
 	lease     Lease
 	table     SocketTable
+	destroyer *destroyer
 	ops       socketOps
 	sender    *sender
 	admission func() handoff.Admission

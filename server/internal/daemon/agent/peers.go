@@ -53,7 +53,7 @@ func (l *loop) send(m handoff.Message) {
 			l.background.Go(func() { s.deliverShared(c) })
 		}
 	default:
-		l.background.Go(func() { s.deliverAlone(m) })
+		l.background.Go(func() { packFINs(m, l.ops.windows); s.deliverAlone(m) })
 	}
 }
 
@@ -140,6 +140,10 @@ func (s *server) receive(ctx context.Context, env *wire.Envelope) error {
 	if !wire.CallerIs(ctx, m.From.Addr) {
 		return status.Errorf(codes.PermissionDenied, "the caller's certificate is not for %v", m.From.Addr)
 	}
+	if err := s.checkFence(&m); err != nil {
+		return status.Error(codes.FailedPrecondition, err.Error())
+	}
+	unpackFINs(m, s.gate)
 	s.mail.post(m)
 	return nil
 }

@@ -78,7 +78,7 @@ func (l *loop) look(flows []steering.Flow) error {
 
 func (l *loop) destroy(flows []steering.Flow) error {
 	for _, f := range flows {
-		if err := l.table.Destroy(f.Service, f.Client); err != nil {
+		if _, err := l.destroyer.destroy(f); err != nil {
 			return fmt.Errorf("destroy %v: %w", f, err)
 		}
 	}

@@ -18,7 +18,7 @@ func reincarnate(gate Lease, table SocketTable, layout steering.Layout, log *slo
 	// Routes go first, so that no packet arrives to make another socket.
 	err := gate.Clear()
 	if err == nil {
-		err = destroySockets(table, layout)
+		err = destroySockets(newDestroyer(table, log), layout)
 	}
 	if err == nil {
 		err = gate.Reincarnate()
@@ -30,17 +30,20 @@ func reincarnate(gate Lease, table SocketTable, layout steering.Layout, log *slo
 }
 
 // destroySockets looks again until it finds none, since a listing can miss a
-// socket while others come and go.
-func destroySockets(table SocketTable, layout steering.Layout) error {
+// socket while others come and go. One that is slow to end is fenced for good, and can be left.
+func destroySockets(d *destroyer, layout steering.Layout) error {
+	defer d.finish()
+	slow := map[steering.Flow]bool{}
 	for range 10 {
-		sockets, err := table.List()
+		sockets, err := d.table.List()
 		if err != nil {
 			return err
 		}
 		found := false
 		for _, s := range sockets {
-			if layout.Steers(steering.NewFlow(s.Remote, s.Local)) {
-				found, err = true, errors.Join(err, table.Destroy(s.Local, s.Remote))
+			if f := steering.NewFlow(s.Remote, s.Local); layout.Steers(f) && !slow[f] {
+				gone, failed := d.destroy(f)
+				found, slow[f], err = true, !gone, errors.Join(err, failed)
 			}
 		}
 		if err != nil || !found {

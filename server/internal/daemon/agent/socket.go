@@ -3,6 +3,7 @@ package agent
 import (
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -30,6 +31,7 @@ type socket struct {
 	fenced  bool             // it may have missed a chance to send
 	dormant *repair.Snapshot // what it was restored from
 	ticket  []byte
+	dumping sync.Mutex // held in its dump, which may outlast its part in the handoff
 	// disconnected is for one that was reported suspended, and no longer has a peer.
 	disconnected bool
 }

@@ -15,6 +15,13 @@ type settlement struct {
 	suspended bool
 }
 
+func (s settlement) user() uint32 {
+	if s.socket == nil {
+		return root
+	}
+	return s.socket.user
+}
+
 func (l *loop) take(v handoff.Verdict) settlement {
 	s := settlement{Verdict: v, worker: l.workers[v.Worker]}
 	if s.socket, s.suspended = l.suspended[v.Loan]; s.suspended {
@@ -39,8 +46,10 @@ func settleAll[A handoff.Action](l *loop, id handoff.ID, all []settlement, settl
 		return
 	}
 	l.background.Go(func() {
-		slices.SortStableFunc(all, func(a, b settlement) int { return cmp.Compare(a.Worker, b.Worker) })
-		inRuns(len(all), func(from, to int) {
+		slices.SortStableFunc(all, func(a, b settlement) int {
+			return cmp.Or(cmp.Compare(a.user(), b.user()), cmp.Compare(a.Worker, b.Worker))
+		})
+		inRuns(len(all), func(i int) uint32 { return all[i].user() }, func(from, to int) {
 			for i := from; i < to; i++ {
 				if w := all[i].worker; w != nil && (i == from || w != all[i-1].worker) {
 					w.link.Cork()
@@ -89,6 +98,8 @@ func (l *loop) resume(a handoff.Resume) (err error) {
 }
 
 func (l *loop) wakeAndResume(s settlement) {
+	s.socket.dumping.Lock()
+	defer s.socket.dumping.Unlock()
 	if err := l.ops.wake(s.socket); err != nil {
 		// Its stream may have a hole now. A reset is the honest outcome.
 		l.counters.add(dropUnwoken, 1)

@@ -20,7 +20,7 @@ type Gate struct {
 	keptBirths []atomic.Uint64
 	departures []atomic.Int64
 	records    []record
-	destroyed  *ebpf.Map
+	trial      trial
 	lease      *lease
 	hold       *hold
 	handshakes *handshakeLog
@@ -58,7 +58,7 @@ func (g *Gate) open(c Config) error {
 	if err := g.openMaps(); err != nil {
 		return err
 	}
-	if err := g.openDestroyed(); err != nil {
+	if err := g.openTrial(c.Addr); err != nil {
 		return err
 	}
 	if err := g.openLease(); err != nil {

@@ -23,8 +23,10 @@ const (
 	gateMapCopiedFlows    = "copied_flows"
 	gateMapCounters       = "counters"
 	gateMapDepartures     = "departures"
+	gateMapDestroyed      = "destroyed"
 	gateMapDirect         = "direct"
 	gateMapDoubt          = "doubt"
+	gateMapFins           = "fins"
 	gateMapFirstTries     = "first_tries"
 	gateMapFlows          = "flows"
 	gateMapHandshakes     = "handshakes"
@@ -43,6 +45,7 @@ const (
 	gateMapShutWindows    = "shut_windows"
 	gateMapSyns           = "syns"
 	gateMapTraffic        = "traffic"
+	gateMapTrials         = "trials"
 	gateProgGateEgress    = "gate_egress"
 	gateProgGateElsewhere = "gate_elsewhere"
 	gateProgGateIngress   = "gate_ingress"
@@ -110,8 +113,10 @@ type gateMapSpecs struct {
 	CopiedFlows   *ebpf.MapSpec `ebpf:"copied_flows"`
 	Counters      *ebpf.MapSpec `ebpf:"counters"`
 	Departures    *ebpf.MapSpec `ebpf:"departures"`
+	Destroyed     *ebpf.MapSpec `ebpf:"destroyed"`
 	Direct        *ebpf.MapSpec `ebpf:"direct"`
 	Doubt         *ebpf.MapSpec `ebpf:"doubt"`
+	Fins          *ebpf.MapSpec `ebpf:"fins"`
 	FirstTries    *ebpf.MapSpec `ebpf:"first_tries"`
 	Flows         *ebpf.MapSpec `ebpf:"flows"`
 	Handshakes    *ebpf.MapSpec `ebpf:"handshakes"`
@@ -130,6 +135,7 @@ type gateMapSpecs struct {
 	ShutWindows   *ebpf.MapSpec `ebpf:"shut_windows"`
 	Syns          *ebpf.MapSpec `ebpf:"syns"`
 	Traffic       *ebpf.MapSpec `ebpf:"traffic"`
+	Trials        *ebpf.MapSpec `ebpf:"trials"`
 }
 
 // gateVariableSpecs contains global variables before they are loaded into the kernel.
@@ -167,8 +173,10 @@ type gateMaps struct {
 	CopiedFlows   *ebpf.Map `ebpf:"copied_flows"`
 	Counters      *ebpf.Map `ebpf:"counters"`
 	Departures    *ebpf.Map `ebpf:"departures"`
+	Destroyed     *ebpf.Map `ebpf:"destroyed"`
 	Direct        *ebpf.Map `ebpf:"direct"`
 	Doubt         *ebpf.Map `ebpf:"doubt"`
+	Fins          *ebpf.Map `ebpf:"fins"`
 	FirstTries    *ebpf.Map `ebpf:"first_tries"`
 	Flows         *ebpf.Map `ebpf:"flows"`
 	Handshakes    *ebpf.Map `ebpf:"handshakes"`
@@ -187,6 +195,7 @@ type gateMaps struct {
 	ShutWindows   *ebpf.Map `ebpf:"shut_windows"`
 	Syns          *ebpf.Map `ebpf:"syns"`
 	Traffic       *ebpf.Map `ebpf:"traffic"`
+	Trials        *ebpf.Map `ebpf:"trials"`
 }
 
 func (m *gateMaps) Close() error {
@@ -198,8 +207,10 @@ func (m *gateMaps) Close() error {
 		m.CopiedFlows,
 		m.Counters,
 		m.Departures,
+		m.Destroyed,
 		m.Direct,
 		m.Doubt,
+		m.Fins,
 		m.FirstTries,
 		m.Flows,
 		m.Handshakes,
@@ -218,6 +229,7 @@ func (m *gateMaps) Close() error {
 		m.ShutWindows,
 		m.Syns,
 		m.Traffic,
+		m.Trials,
 	)
 }
 

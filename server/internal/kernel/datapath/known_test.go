@@ -71,15 +71,16 @@ func TestAPacketThatIsHeldWhileNoAgentRunsIsKeptForTheNext(t *testing.T) {
 	}
 }
 
-func TestAProgramThatTakesFirstPlaceLetsNothingPastTheFence(t *testing.T) {
+func TestAProgramThatTakesFirstPlaceInAFreezeLetsNothingPastTheFence(t *testing.T) {
 	needTCX(t)
 	t.Parallel()
-	bug := testkit.KnownBug(t, "K27")
+	bug := testkit.KnownBug(t, "K27b")
 	f := newFleet(t)
 	c, server := f.connectSilently(t)
-	f.gateway.addStranger()
+	f.gateway.Do(f.gate.CheckFence)
 	f.gate.SetRecord(slot, steering.Record{Phase: steering.Frozen})
 	routeAll(f.gate, inHandoff)
+	f.gateway.addStranger()
 	_, err := server.Write([]byte{1})
 	must(t, err)
 	if _, err := io.ReadFull(c, make([]byte, 1)); err == nil {

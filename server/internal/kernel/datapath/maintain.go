@@ -53,7 +53,7 @@ func (g *Gate) Maintain(ctx context.Context, log *slog.Logger) error {
 }
 
 func (n *node) maintain(ctx context.Context, log *slog.Logger, chores ...chore) error {
-	chores = append([]chore{{"another eBPF program was attached ahead of Relay's, which now runs first again", n.keepPlaces}}, chores...)
+	chores = append([]chore{{"another eBPF program was attached ahead of Relay's, which now runs first again", n.placingChore}}, chores...)
 	said := make([]string, len(chores))
 	ticker := time.NewTicker(maintainEvery)
 	defer ticker.Stop()
@@ -76,6 +76,11 @@ func (n *node) maintain(ctx context.Context, log *slog.Logger, chores ...chore) 
 			}
 		}
 	}
+}
+
+func (n *node) placingChore() (changed bool, err error) {
+	changed, err = n.keepPlaces()
+	return n.overtaken.Swap(false) || changed, err
 }
 
 // keepPlaces puts this node's programs ahead of any that have overtaken them.

@@ -32,6 +32,7 @@ type node struct {
 	spec        *ebpf.CollectionSpec // with its settings
 	attaching   sync.Mutex
 	attachments map[string]attachment
+	overtaken   atomic.Bool // it has retaken its place, and the log has yet to say so
 }
 
 // prepare checks the configuration against the host and what is pinned for this role.

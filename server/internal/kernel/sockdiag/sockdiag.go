@@ -108,24 +108,6 @@ func (c *Conn) dump(states uint32, visit func(reply)) error {
 	return nil
 }
 
-// Destroy ends a connection's socket, if it has one. A connected socket sends a
-// reset as it goes.
-func (c *Conn) Destroy(local, remote netip.AddrPort) error {
-	found, err := c.find(c.requestFor(local, remote))
-	if err != nil || found.State == None {
-		return err
-	}
-	// If the socket ends first, the 4-tuple leads to the listener. The cookie
-	// makes the kernel spare it.
-	req := c.requestFor(local, remote)
-	req.ID.Cookie = found.cookie
-	err = c.exchange(unix.SOCK_DESTROY, unix.NLM_F_ACK, req, nil)
-	if err != nil && !errors.Is(err, unix.ENOENT) && !errors.Is(err, unix.ESTALE) {
-		return fmt.Errorf("destroying socket %v-%v: %w", local, remote, err)
-	}
-	return nil
-}
-
 // ProbeDestroy checks that the kernel would destroy a socket, by asking it for one that cannot exist.
 func (c *Conn) ProbeDestroy() error {
 	nowhere := netip.AddrPortFrom(netip.IPv4Unspecified(), 0)

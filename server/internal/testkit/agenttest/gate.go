@@ -29,6 +29,7 @@ type gate struct {
 	ports       map[uint16]uint32
 	members     map[netip.Addr]bool
 	memo        []byte
+	checkFence  func() error
 	swelling    time.Time // since when the packets that it has sent grow without end
 }
 
@@ -70,6 +71,24 @@ func (g *gate) SetBirth(f steering.Flow, at time.Duration)  { defer g.lock()(); 
 
 func (g *gate) NoteShutWindow(steering.Flow, uint32) error { return nil }
 func (g *gate) LastDeparture(steering.Flow) time.Time      { return time.Time{} }
+
+func (g *gate) AfterFIN(steering.Flow) uint32     { return 0 }
+func (g *gate) SetAfterFIN(steering.Flow, uint32) {}
+
+func (g *gate) CheckFence() error {
+	defer g.lock()()
+	if g.checkFence == nil {
+		return nil
+	}
+	return g.checkFence()
+}
+
+// OnCheckingFence has f answer whenever the agent asks whether its gate is still ahead of other programs.
+func (g *Gateway) OnCheckingFence(f func() error) {
+	gate := g.machine.Load().gate
+	defer gate.lock()()
+	gate.checkFence = f
+}
 
 func (g *gate) Flows() (map[steering.Flow]steering.Route, error) {
 	defer g.lock()()

@@ -21,6 +21,7 @@ type kernel struct {
 	mu            sync.Mutex
 	fds           map[int]*socket
 	beforeLocking func()
+	beforeDumping func()
 	serial        int // the last descriptor or cookie
 }
 
@@ -127,13 +128,15 @@ func (k *kernel) Lookup(local, remote netip.AddrPort) (sockdiag.State, error) {
 	return sockdiag.Connected, nil
 }
 
-func (k *kernel) Destroy(local, remote netip.AddrPort) error {
-	k.awaitSocketLock()
+func (k *kernel) Pick(local, remote netip.AddrPort) (sockdiag.Victim, error) {
 	defer k.lock()()
-	if s := k.find(steering.NewFlow(remote, local)); s != nil {
+	s := cmp.Or(k.find(steering.NewFlow(remote, local)), &socket{})
+	return sockdiag.Victim{Cookie: s.cookie, Destroy: func() error {
+		k.awaitSocketLock()
+		defer k.lock()()
 		s.state = destroyed
-	}
-	return nil
+		return nil
+	}}, nil
 }
 
 // find needs the lock.

@@ -35,6 +35,11 @@ func (k *kernel) Dump(fd int, _ repair.DumpOptions) (*repair.Snapshot, error) {
 	if k.machine.gate.canSend(s.flow) {
 		k.fail("%v is dumped before it is fenced", s.flow)
 	}
+	unlock := k.lock()
+	before := k.beforeDumping
+	if unlock(); before != nil {
+		before()
+	}
 	end := func(a netip.AddrPort) *repair.Endpoint {
 		return &repair.Endpoint{Addr: a.Addr().AsSlice(), Port: uint32(a.Port())}
 	}
@@ -85,6 +90,13 @@ func (g *Gateway) BeforeLocking(f func()) {
 	k := g.machine.Load().kernel
 	defer k.lock()()
 	k.beforeLocking = f
+}
+
+// BeforeDumping is BeforeLocking for each dump.
+func (g *Gateway) BeforeDumping(f func()) {
+	k := g.machine.Load().kernel
+	defer k.lock()()
+	k.beforeDumping = f
 }
 
 // Frozen counts the descriptors of frozen sockets, and those among them whose timeouts are running.

@@ -6,6 +6,7 @@
 #include "delivered.h"
 #include "detour.h"
 #include "direct.h"
+#include "fence.h"
 #include "forgery.h"
 #include "half_open.h"
 #include "handshake.h"
@@ -17,6 +18,7 @@
 #include "priority.h"
 #include "probes.h"
 #include "successor.h"
+#include "time_wait.h"
 #include "witness.h"
 
 // Every forward and every hold is a hop, so no packet circles for ever.
@@ -195,6 +197,10 @@ INLINE int deliver(struct __sk_buff *skb, struct arrival *a)
 		note_answered(a->by.hash, a->tcp.ack);
 	if (state == BPF_TCP_LAST_ACK)
 		note_last_ack(&a->flow);
+	if (a->tcp.flags & TCP_SYN)
+		forget_fin(&a->flow);
+	else if (a->tcp.flags & TCP_FIN)
+		note_fin(skb, a->type, &a->flow, &a->tcp, state);
 	note_window(&a->flow, &a->tcp);
 	enum admission admission = admit(skb, a->type);
 	if (admission == PORT_CLOSED)
@@ -431,6 +437,8 @@ int gate_egress(struct __sk_buff *skb)
 	struct tcp_header tcp = {};
 	bool has_data = false;
 
+	if (skb->mark == MARK_TRIAL)
+		return take_trial();
 	switch (parse_outbound(skb, ETH_HLEN, &flow, &tcp, &has_data)) {
 	case STEERED:
 		break;
@@ -451,12 +459,16 @@ int gate_egress(struct __sk_buff *skb)
 		skb->mark = 0;
 		return PASS; // it has been through once
 	}
+	if (is_from_destroyed(skb))
+		return counted(FENCED, DROP);
 	if (is_syn_ack(flags) && is_from_stranger(skb, &flow))
 		return counted(DROP_OTHER_USER, DROP);
 	if (is_syn_ack(flags))
 		note_handshake(skb, &flow);
 	note_departure(skb, &flow);
 	struct decision by = decide(&flow);
+	if (by.quiet && flags == TCP_RST && acknowledge_fin(skb, &flow, &tcp))
+		flags = tcp.flags = TCP_ACK;
 	int fate = outcome(by, flags);
 	if (fate == UNDECIDED)
 		fate = outcome(decide(&flow), flags);

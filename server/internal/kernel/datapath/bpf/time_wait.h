@@ -1,0 +1,56 @@
+// A TIME_WAIT moves as a QUIET route, and has no socket on its new gateway. A client that missed the
+// last acknowledgement repeats its FIN until it has one. So the gate keeps the number that follows each
+// FIN, agents pass that on, and the reset that the same FIN draws is made into its acknowledgement.
+#pragma once
+
+#include "handshake.h"
+#include "successor.h"
+
+struct fin {
+	__u32 next; // in host order
+	__u32 repeated; // and not yet answered
+};
+
+struct {
+	__uint(type, BPF_MAP_TYPE_LRU_HASH);
+	__uint(max_entries, 1 << 16);
+	__type(key, struct flow);
+	__type(value, struct fin);
+} fins SEC(".maps");
+
+// note_fin takes a tunnelled FIN, and the state of the socket that will get it.
+INLINE void note_fin(struct __sk_buff *skb, __be16 type, const struct flow *flow, const struct tcp_header *tcp, __u32 state)
+{
+	struct network n = {};
+	if (!read_network(skb, INNER_OFFSET, type, &n))
+		return;
+	struct fin fin = {.next = bpf_ntohl(tcp->seq) + skb->len - n.payload - (tcp->offset >> 4) * 4 + 1};
+	struct fin *known = bpf_map_lookup_elem(&fins, flow);
+	// A socket with no descriptor that waits for this FIN looks like a TIME_WAIT too.
+	if (is_connected(state) || (state == BPF_TCP_TIME_WAIT && !known))
+		bpf_map_update_elem(&fins, flow, &fin, BPF_ANY);
+	else if (known && state != BPF_TCP_TIME_WAIT)
+		known->repeated = known->next == fin.next;
+}
+
+// forget_fin is for a tuple on which another connection may be beginning.
+INLINE void forget_fin(const struct flow *flow)
+{
+	if (bpf_map_lookup_elem(&fins, flow))
+		bpf_map_delete_elem(&fins, flow);
+}
+
+// acknowledge_fin takes a bare reset on a QUIET route, and reports whether it is now an acknowledgement.
+// Its sequence number is right already, for the kernel took that from the FIN.
+INLINE bool acknowledge_fin(struct __sk_buff *skb, const struct flow *flow, const struct tcp_header *reset)
+{
+	struct network n = {};
+	struct fin *fin = bpf_map_lookup_elem(&fins, flow);
+	if (!fin || !fin->repeated || reset->ack || !read_network(skb, ETH_HLEN, skb->protocol, &n))
+		return false;
+	fin->repeated = 0;
+	__u32 next = fin->next, at = __builtin_offsetof(struct tcp_header, ack);
+	__u16 offset = reset->offset << 8;
+	return rewrite_tcp(skb, n.payload, at, 0, bpf_htons(next >> 16)) && rewrite_tcp(skb, n.payload, at + 2, 0, bpf_htons((__u16)next)) &&
+	       rewrite_tcp(skb, n.payload, TCP_FLAGS_OFFSET, bpf_htons(offset | TCP_RST), bpf_htons(offset | TCP_ACK));
+}
