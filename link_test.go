@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"os"
 	"path/filepath"
@@ -16,6 +17,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewater/relay"
+	"github.com/tidewater/relay/internal/brake"
 	wl "github.com/tidewater/relay/internal/workerlink"
 )
 
@@ -128,6 +130,25 @@ func TestLosingTheAgentWithdrawsAYield(t *testing.T) {
 	s.expectOpened(id, client, 0)
 	s.expect("ready{}")
 	converse(t, client, server)
+}
+
+func TestABrakeDoesNotOutliveItsAgent(t *testing.T) {
+	for limit, want := range map[uint64]uint64{brake.Near(1e6): math.MaxUint64, 1e6: 1e6} {
+		s := newScript(t)
+		_, server, id := s.open()
+		s.send("resume{socket:%d epoch:1}", id) // as after a move
+		s.catchUp()
+		control(t, server, func(fd int) error { return unix.SetsockoptUint64(fd, unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, limit) })
+		s.relink()
+		control(t, server, func(fd int) error {
+			got, err := unix.GetsockoptUint64(fd, unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE)
+			if got != want {
+				t.Errorf("a limit of %d bytes a second is now %d, want %d", limit, got, want)
+			}
+			return err
+		})
+		check(t, server.Close())
+	}
 }
 
 func TestASuspendedSocketWaitsForItsOwnVerdict(t *testing.T) {

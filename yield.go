@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/tidewater/relay/internal/brake"
 	"github.com/tidewater/relay/internal/workerlink"
 )
 
@@ -134,7 +135,9 @@ func (s *socket) release(handoff uint64) {
 // answered. A suspended socket stays so: it may be live elsewhere. It takes mu.
 func (s *socket) agentLost() {
 	s.dropIf(func() bool {
-		s.asked = false
+		if s.asked = false; s.epoch > 0 {
+			brake.Release(s.fd) // it may have just moved, and only that agent would have
+		}
 		return s.checking
 	}, nil)
 }

@@ -74,9 +74,12 @@ func repeatedFIN(a *actor) {
 	a.drain()
 
 	hear()
-	before := a.gateway("gw2").Counters["fenced_reset"]
-	eventually(a, "gw2 kept a reset to itself", func() bool { return a.gateway("gw2").Counters["fenced_reset"] > before })
-	if state := p.state(p.from); state != "LAST-ACK" {
-		a.Fatalf("the client is in %q, so something answered it", state)
-	}
+	p.reaches(p.from, "")
+	p.control(p.client, func(fd int) error {
+		failure, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_ERROR)
+		if failure != 0 {
+			a.Fatalf("the client's FIN was not acknowledged: %v", unix.Errno(failure))
+		}
+		return err
+	})
 }

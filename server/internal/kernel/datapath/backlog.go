@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"sync"
 	"time"
 )
 
@@ -13,22 +14,46 @@ const (
 	// maxPasses ends the wait where other traffic keeps the backlog long. One is too few: a frame, and
 	// the answer to it, join the backlog again at each virtual link.
 	maxPasses = 12
-	// backlogPatience only keeps a processor that never gets to its backlog from stopping a replay.
-	backlogPatience = time.Second
+	// Replays may wait in vain for backlogPatience in each backlogPeriod, all of them together. The agent's loop waits with them.
+	backlogPatience, backlogPeriod = time.Second, 10 * time.Second
 )
 
-// awaitBacklog waits until this processor has dealt with the frames that are in its backlog, if they are many.
-// Yielding is not enough, since the scheduler need not choose ksoftirqd. See order.go.
-func awaitBacklog() {
-	cpu, ok := processor()
-	if !ok || hasTCX() { // which came just after the kernel stopped leaving frames to ksoftirqd
-		return
+// A backlogWaiter keeps replays from overflowing a processor's backlog. Yielding
+// is not enough, since the scheduler need not choose ksoftirqd. See order.go.
+type backlogWaiter struct {
+	mu     sync.Mutex
+	since  time.Time
+	wasted time.Duration
+}
+
+// await waits until this processor has dealt with the frames that are in its backlog, if they are many.
+func (w *backlogWaiter) await() {
+	if cpu, ok := processor(); ok && !hasTCX() { // which came just after the kernel stopped leaving frames to ksoftirqd
+		w.watch(func() (done, left uint32) { return readBacklog(cpu) })
 	}
-	before, ahead := readBacklog(cpu)
-	for begun, done, left := time.Now(), before, ahead; left > shortBacklog && done-before < maxPasses*ahead && time.Since(begun) < backlogPatience; {
+}
+
+func (w *backlogWaiter) watch(read func() (done, left uint32)) {
+	before, ahead := read()
+	begun, done, left, patience := time.Now(), before, ahead, w.patience()
+	for left > shortBacklog && done-before < maxPasses*ahead && time.Since(begun) < patience {
 		time.Sleep(100 * time.Microsecond)
-		done, left = readBacklog(cpu)
+		done, left = read()
 	}
+	if left > shortBacklog {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.wasted += time.Since(begun)
+	}
+}
+
+func (w *backlogWaiter) patience() time.Duration {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if time.Since(w.since) > backlogPeriod {
+		w.since, w.wasted = time.Now(), 0
+	}
+	return backlogPatience - w.wasted
 }
 
 func readBacklog(cpu uint32) (done, left uint32) {

@@ -1,6 +1,9 @@
 package datapath
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 func TestAProcessorsBacklogIsRead(t *testing.T) {
 	// Processor 1 is offline.
@@ -11,5 +14,18 @@ func TestAProcessorsBacklogIsRead(t *testing.T) {
 		if done, left := parseBacklog(text, uint32(cpu)); [2]uint32{done, left} != want {
 			t.Errorf("processor %d has done %d, and has %d left; want %v", cpu, done, left, want)
 		}
+	}
+}
+
+func TestAReplayDoesNotWaitAgainAndAgainForABacklogThatStaysLong(t *testing.T) {
+	t.Parallel()
+	var w backlogWaiter
+	looks := 0
+	long := func() (done, left uint32) { looks++; return 0, 900 }
+	w.watch(long)
+	w.since = time.Now().Add(time.Hour) // however slowly the test runs, it is the same period
+	looks = 0
+	if w.watch(long); looks != 1 {
+		t.Errorf("it waited again, for %d looks", looks)
 	}
 }

@@ -37,6 +37,7 @@ type hold struct {
 	tap     *tap
 	records []record
 	stopped chan struct{}
+	backlog backlogWaiter
 
 	// turns order the changes to each slot's phase. They are taken before mu.
 	turns [steering.Slots]sync.Mutex
@@ -170,7 +171,7 @@ func (h *hold) replayQueue(slot steering.Slot) int {
 	h.bytes -= q.bytes
 	h.mu.Unlock()
 
-	inOrder(len(q.frames), func(i int) { h.replay(q.frames[i]) })
+	inOrder(len(q.frames), &h.backlog, func(i int) { h.replay(q.frames[i]) })
 	return len(q.frames)
 }
 
@@ -180,7 +181,7 @@ func (h *hold) replay(frame []byte) {
 		return
 	}
 	if h.replayed.Add(1)%shortBacklog == 0 { // here, since frames that come late are replayed one by one
-		awaitBacklog()
+		h.backlog.await()
 	}
 }
 

@@ -80,7 +80,7 @@ func TestHeldPacketsAreReplayedInOrder(t *testing.T) {
 	f := newFleet(t)
 	send := f.sendRaw(t)
 	next := f.gateway.listenRaw()
-	inOrder(packets, func(n int) { send(numbered(n, 100)) }) // veth has the same backlog
+	inOrder(packets, new(backlogWaiter), func(n int) { send(numbered(n, 100)) }) // veth has the same backlog
 	f.awaitHeld(t, packets)
 	f.gate.SetPhase(slot, steering.Dormant)
 	if c := counters(t, f.gate); c["replayed"] != 0 {
@@ -130,7 +130,7 @@ func TestNoPacketIsLostOrDoubledWhilePhasesChange(t *testing.T) {
 			}
 		})
 	}
-	inOrder(packets, func(n int) { send(numbered(n, 100)) }) // or veth's backlog could overflow
+	inOrder(packets, new(backlogWaiter), func(n int) { send(numbered(n, 100)) }) // or veth's backlog could overflow
 	close(sent)
 	changers.Wait()
 

@@ -18,7 +18,7 @@ const (
 
 // inOrder calls send for 0 to n-1, so that the kernel receives the packets in that order.
 // Only time is lost if the kernel refuses to help, so that is no error.
-func inOrder(n int, send func(i int)) {
+func inOrder(n int, backlog *backlogWaiter, send func(i int)) {
 	if n > shortBurst {
 		defer stayOnProcessor()()
 	}
@@ -26,7 +26,7 @@ func inOrder(n int, send func(i int)) {
 		send(i)
 		if n > shortBurst && (i%yieldEvery == yieldEvery-1 || i == n-1) {
 			_, _, _ = unix.Syscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
-			awaitBacklog()
+			backlog.await()
 		}
 	}
 }

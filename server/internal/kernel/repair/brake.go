@@ -2,12 +2,12 @@ package repair
 
 import (
 	"encoding/binary"
-	"math"
 	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/tidewater/relay/internal/brake"
 	"github.com/tidewater/relay/internal/nolinger"
 )
 
@@ -16,22 +16,18 @@ import (
 // fills its path, that means heavy loss. So a brake, a pacing limit at the
 // source's estimate, stays on for the few round trips that startup takes.
 //
-// If this process dies meanwhile, the brake stays on until the next move. Its
+// If this process dies meanwhile, the socket's worker releases the brake. Its
 // low bits tell a dump that it is not the application's.
 
 const (
-	brakeMask, brakeMark = 0x3ff, 0x2b5
-
 	brakeRoundTrips = 8
 	minBrakeTime    = 20 * time.Millisecond
 	maxBrakeTime    = 4 * time.Second
 	maxBrakes       = 1024 // each takes a descriptor
 )
 
-func isBrake(rate uint64) bool { return rate&brakeMask == brakeMark }
-
 func (o *Option) isBrake() bool {
-	return socketOptions[o.index()].sockopt == soMaxPacingRate && isBrake(binary.NativeEndian.Uint64(o.Value))
+	return socketOptions[o.index()].sockopt == soMaxPacingRate && brake.Is(binary.NativeEndian.Uint64(o.Value))
 }
 
 func brakeTime(p *Path) time.Duration {
@@ -40,16 +36,7 @@ func brakeTime(p *Path) time.Duration {
 
 func (s *socket) applyBrake(bandwidth uint64) {
 	if bandwidth > 0 {
-		rate := bandwidth&^brakeMask | brakeMark
-		s.write(soMaxPacingRate, bytesOf(&rate))
-	}
-}
-
-func releaseBrake(fd int) {
-	s := &socket{fd: fd}
-	var rate uint64
-	if s.read(soMaxPacingRate, bytesOf(&rate)); isBrake(rate) {
-		rate = math.MaxUint64
+		rate := brake.Near(bandwidth)
 		s.write(soMaxPacingRate, bytesOf(&rate))
 	}
 }
@@ -64,7 +51,7 @@ type brakes struct {
 // releaseLater releases the brake at once if it cannot keep the socket.
 func (b *brakes) releaseLater(fd int, after time.Duration) {
 	if !b.keep(fd, after) {
-		releaseBrake(fd)
+		brake.Release(fd)
 	}
 }
 
@@ -83,7 +70,7 @@ func (b *brakes) keep(fd int, after time.Duration) bool {
 	}
 	var timer *time.Timer
 	timer = time.AfterFunc(after, func() {
-		releaseBrake(kept)
+		brake.Release(kept)
 		nolinger.Close(kept)
 		b.mu.Lock()
 		defer b.mu.Unlock()

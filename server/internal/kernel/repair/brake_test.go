@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/tidewater/relay/internal/brake"
 )
 
 func (c *conn) pacingLimit() uint64 { return c.server.info().Max_pacing_rate }
@@ -26,7 +28,7 @@ func TestBulkBBRFlowIsBrakedForAWhile(t *testing.T) {
 	z := c.dump()
 	c.expect("a bandwidth", z.snap.Path.Bandwidth > 0, true)
 	z.restore()
-	c.expect("the brake", c.pacingLimit()|brakeMask, z.snap.Path.Bandwidth|brakeMask)
+	c.expect("the brake", c.pacingLimit()|brake.Mask, z.snap.Path.Bandwidth|brake.Mask)
 
 	// As if the agent had died with the brake on.
 	again := c.dump()
@@ -45,7 +47,7 @@ func TestBrakeRelease(t *testing.T) {
 	braked := func() *conn {
 		c := f.dial()
 		c.server.socket().applyBrake(1e6)
-		c.expect("braked", isBrake(c.pacingLimit()), true)
+		c.expect("braked", brake.Is(c.pacingLimit()), true)
 		return c
 	}
 	kept, overridden, excess := braked(), braked(), braked()
@@ -58,7 +60,7 @@ func TestBrakeRelease(t *testing.T) {
 	}
 	b.releaseLater(excess.server.fd, time.Hour)
 	f.expect("beyond the bound", excess.pacingLimit(), uint64(math.MaxUint64))
-	f.expect("before its time", isBrake(kept.pacingLimit()), true)
+	f.expect("before its time", brake.Is(kept.pacingLimit()), true)
 
 	b.releaseAll()
 	f.expect("after closing", kept.pacingLimit(), uint64(math.MaxUint64))

@@ -4,6 +4,8 @@ import (
 	"math"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/tidewater/relay/internal/brake"
 )
 
 // noThreshold is the slow start threshold until a sender has found the path's limit.
@@ -31,7 +33,7 @@ func (s *socket) dumpPath(i *info) *Path {
 }
 
 func (s *socket) dumpBBR(p *Path, i *info) {
-	if isBrake(i.Max_pacing_rate) {
+	if brake.Is(i.Max_pacing_rate) {
 		p.Bandwidth = i.Max_pacing_rate // it has not settled since its last move
 	}
 	if i.Snd_ssthresh == noThreshold {

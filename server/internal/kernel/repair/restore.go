@@ -60,6 +60,9 @@ func (r *restorer) connect() {
 	r.set(tcpQueueSeq, r.receiveStart())
 	r.set(tcpRepairQueue, sendQueue)
 	r.set(tcpQueueSeq, r.snap.Send.Seq-r.primer.size-r.primer.hystart)
+	// Connecting guesses the peer's segment size from this window. With none it would guess 88 bytes, take
+	// a tiny segment for typical, and judge from its overhead that the buffer holds little.
+	r.setWindows(windows{sendSeq: r.receiveStart(), receive: math.MaxUint16, receiveStart: r.receiveStart()})
 	if r.err == nil {
 		r.check("binding", unix.Bind(r.fd, toSockaddr(r.local)))
 	}

@@ -5,35 +5,9 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/tidewater/relay/internal/testkit"
 )
 
-func TestABrakeDoesNotOutliveItsAgent(t *testing.T) {
-	t.Parallel()
-	bug := testkit.KnownBug(t, "K22")
-	f := newFleet(t, ipv4)
-	c := f.dial()
-	c.exchange(100)
-	z := c.dump()
-	z.snap.Path.Bandwidth = 1e6
-	z.restore()
-	z.snap.Path.Bandwidth = 0 // no timer, as when the process dies with it
-	z.activate()
-
-	c.on.Do(func() error {
-		next, err := Open()
-		if err != nil {
-			return err
-		}
-		return next.Close() // which releases every brake that it knows of
-	})
-	if limit := c.pacingLimit(); isBrake(limit) {
-		bug.Errorf("it is still paced at %d bytes a second", limit)
-	}
-}
-
-// A restored socket takes the first segment for typical, and judges its buffer by that one's overhead.
+// A socket judges its buffer by the overhead of any segment that is as large as it expects.
 func TestAMoveLeavesASmallBufferItsWindow(t *testing.T) {
 	t.Parallel()
 	var system unix.Utsname
@@ -44,7 +18,6 @@ func TestAMoveLeavesASmallBufferItsWindow(t *testing.T) {
 	} else if major == 6 && minor < 12 {
 		t.Skip("this kernel may not fit a window's limit to the segments that arrive")
 	}
-	bug := testkit.KnownBug(t, "K24")
 	f := newFleet(t, ipv4)
 	f.sysctl(f.clientNode, "tcp_window_scaling", "0")
 	f.must(unix.SetsockoptInt(f.source.listener, unix.SOL_SOCKET, unix.SO_RCVBUF, 4096))
@@ -58,6 +31,6 @@ func TestAMoveLeavesASmallBufferItsWindow(t *testing.T) {
 		return clamp
 	}
 	if stayed, moved := limit(func(*conn) {}), limit((*conn).move); moved < stayed/2 {
-		bug.Errorf("its window is limited to %d bytes, and that of a twin which stayed to %d", moved, stayed)
+		t.Errorf("its window is limited to %d bytes, and that of a twin which stayed to %d", moved, stayed)
 	}
 }
