@@ -16,4 +16,5 @@ None of 384 rounds then lost a packet.
 
 **Cost.** Before Linux 6.6, one read of a file in `/proc` for every 128 frames, and that wait, which can delay other handoffs' replays too. Newer kernels pay nothing.
 
-**Review.** By reading only: where other traffic keeps the backlog long, a large replay waits again every 128 frames, and the agent's loop with it. One budget for a whole replay would bound that. It is not built.
+**Review.** Where other traffic kept the backlog long, a large replay waited again every 128 frames, and the agent's loop with it. Waits that leave the backlog long now share
+one second in every ten (`TestAReplayDoesNotWaitAgainAndAgainForABacklogThatStaysLong`, with a backlog that is made up). Past that, frames may be dropped, as that traffic's are.

@@ -1,10 +1,11 @@
-# K22: a pacing limit outlives its agent
+# K22: a pacing limit outlived its agent
 
-**Open.** No fix has been tried.
+**How it showed.** If an agent died within eight round trips of a move, a BBR connection stayed limited to the rate that it had then.
 
-**Cause.** Only a timer in the agent lifts the limit.
+**Cause.** Only a timer in the agent lifted the limit, and the next agent has no descriptor for the socket.
 
-**Test.** `TestABrakeDoesNotOutliveItsAgent`, which is expected to fail.
-It activates a braked socket with no timer, and opens and closes another `repair.Host`. No agent runs in it.
+**Fix.** A worker that loses its link lifts the limit from each of its sockets that has been in a handoff, if it bears the mark (`internal/brake`). It does not wait for the next agent.
 
-**The fix to try.** Have a worker lift a marked limit from its sockets whenever it links to a new agent. The test must then move to the library.
+**Test.** `TestABrakeDoesNotOutliveItsAgent`, which has moved to the library.
+
+**Cost.** One call for each such socket when a link is lost. A worker needs the new library. One in 1,024 of the limits that an application could set looks like the mark, and is lifted too, as a move already did.

@@ -1,10 +1,12 @@
-# K24: a move shrinks a small buffer's window
+# K24: a move shrank a small buffer's window
 
-**Open.** No fix has been tried.
+**How it showed.** With a receive buffer of 4 KiB, one segment of 117 bytes after a move cut the window's limit to a quarter. See [urgent-byte.md](urgent-byte.md).
 
-**Cause.** A restored socket takes the first segment for typical, and judges from its overhead how much the buffer holds. See [urgent-byte.md](urgent-byte.md).
+**Cause.** Linux judges how much a buffer holds from the overhead of any segment that is as large as it expects. `connect` takes that guess from the receive window, which is zero
+in a new socket, and so guessed 88 bytes. An accepted socket starts with 536.
 
-**Test.** `TestAMoveLeavesASmallBufferItsWindow`, which is expected to fail.
-After one segment of 117 bytes the window's limit is under half of an unmoved twin's. A full segment mends that. `TestTwins -seed 15636 -seeds 1` shows the case that lasts, and takes 13 s.
+**Fix.** A restore sets a window before it connects. The guess is then that of any new connection, and no segment has to be forged.
 
-**The fix to try.** For a socket whose buffer is fixed and small, forge one segment of the source's usual size while priming, and read it.
+**Test.** `TestAMoveLeavesASmallBufferItsWindow`. `TestTwins -seed 15636 -seeds 1` took 13 s, and takes 0.04.
+
+**Cost.** One more call for each socket.

@@ -1,10 +1,19 @@
-# K27: another eBPF program can bypass the fence
+# K27: another eBPF program could bypass the fence
 
-**Open.** No fix has been tried.
+**How it showed.** A program that put itself first on the link, and passed packets straight on, let a frozen socket's byte reach its client.
 
-**Cause.** The order of the programs is checked on a timer, and not when a fence goes up.
+**Cause.** The order of the programs was checked on a timer, and not when a fence went up.
 
-**Test.** `TestAProgramThatTakesFirstPlaceLetsNothingPastTheFence`, which is expected to fail.
-A frozen socket's byte reaches its client. It needs tcx. Deleting `clsact` on an older kernel, which silences a node until its daemon restarts, is not tested here.
+**Fix.** An agent tries its fence before it freezes, before it restores and before it commits (`Gate.CheckFence`). It sends one packet down the link, which the gate counts and swallows.
+If that does not arrive, the agent retakes first place there and then. If it cannot, the handoff aborts and says why. That also covers a deleted `clsact` qdisc.
 
-**The fix to try.** Check the link's tcx revision before each freeze and again before the commit, and abort if it has changed.
+**What would not do.** Asking the kernel for the order each time. It answers under RTNL, which a busy host holds for seconds, with clients frozen.
+
+**Tests.** `TestAProgramThatTakesFirstPlaceLetsNothingPastTheFence`, `TestAGateThatIsOffItsLinkCannotFence` and `TestNothingIsCommittedWhileAGateCanBeBypassed`.
+
+**Cost.** Three packets for each handoff, none of which leaves the host unless the gate is bypassed. Each is a TCP reset from the VIP to 224.0.0.254.
+A firewall that drops it on its way out makes the agent ask the kernel, and so a handoff can wait for RTNL.
+
+**Still open (K27b).** A program that arrives after a check decides what leaves until the next check, or the daemon's next look. So does one that passes on some TCP and not the trial.
+The kernel lets any program that has the privilege go first, and tells nobody, so no check can close that gap. `TestAProgramThatTakesFirstPlaceInAFreezeLetsNothingPastTheFence` is expected to fail.
+The cure left to try is a second fence in netfilter, which runs before any of the link's programs. It needs Linux 6.4 to read the gate's maps.

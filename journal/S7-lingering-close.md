@@ -19,6 +19,20 @@ waited, and other services' connections stayed frozen.
 
 **The cost.** A timer for each close, and two more calls for each dump.
 
-**Still open.** A worker that keeps its socket's lock, which takes something like a FUSE mount, holds up the handoff that has the socket. It holds up the
-loop too if that must destroy the socket by its addresses, which has to be done before the next step. We have shown this only on the kernel's twin:
-`TestAWorkerThatHoldsTheLockOfASocketWhichMustBeDestroyedDoesNotStopItsAgent` is expected to fail.
+## A worker that keeps its socket's lock
+
+That takes something like a FUSE mount. It held up the loop, if that had to destroy the socket, and every connection of a handoff that had it.
+
+- A socket that some process holds is destroyed outside the loop, on a netlink socket of its own. The loop waits for one user's at most 100 ms in 10 s.
+  It is noted first, and the gate lets nothing out of a noted socket, whatever its route. So it is safe to carry on while it lasts.
+- No thread dumps, wakes or discards two users' sockets. After a second a handoff goes on without those that are not dumped, and a drain names them.
+- A listener's lock holds up only the workers of its own port.
+
+**Tests.** `TestASocketWhoseLockIsHeldHoldsUpOnlyItsOwnDestruction` holds a real lock, with `userfaultfd`. `TestASocketThatIsBeingDestroyedIsFencedWhateverItsRoute`,
+`TestAWorkerThatHoldsTheLockOfASocketWhichMustBeDestroyedDoesNotStopItsAgent`, `TestAHandoffGoesOnWithoutASocketWhoseLockIsHeld` and `TestOneUsersSocketHoldsUpNoOthers` cover the rest.
+
+**The cost.** A lookup for each segment that a gateway sends. Such a worker can still freeze a handoff's other connections for a second.
+
+**Still open (S7b).** Before Linux 6.9 one mutex covers all of `sock_diag`, so a call that waits for a socket's lock holds up every lookup on the host, and the loop with it.
+The first test shows that on 6.1. Nothing that the agent does can prevent it, since the worker's own `ss -i` takes the same mutex and the same lock, and the agent has no other way to see a handshake.
+On every kernel, the buckets of that handoff are served but cannot move again until the lock is released. Nor can the agent exit, since that wait cannot be interrupted. Ending the worker ends all three.
