@@ -17,5 +17,9 @@ We chose against a rule on the socket's user, which a reload of the firewall rem
 Without tcx, other software's egress filters on a host that is both must now have priority 3 or more, as its ingress filters already had to.
 
 **Review.** A second engineer forged a packet by a link that had the older `ingress` qdisc, where the daemon only warned. With tcx, a link that refuses the filter now gets a pinned
-program instead (`TestALinkThatCanTakeNoFilterIsGuardedToo`). Before Linux 6.6 the warning is still all. Reading found no way round by fragments, IP options, or a container's NAT.
+program instead (`TestALinkThatCanTakeNoFilterIsGuardedToo`). Reading found no way round by fragments, IP options, or a container's NAT.
 The filters outlast the package, until a reboot.
+
+Before Linux 6.6 such a link gets a rule in nftables instead, and the warning stays (`TestWithoutTCXALinkThatCanTakeNoFilterGetsARule`, in a 6.1 guest).
+
+**Still open (S4b).** `flush ruleset` removes that rule, until a running daemon puts it back a second later. The end of that test shows it. Those kernels have no other place for a program on such a link.

@@ -19,6 +19,10 @@ then served another service's clients. A worker could also reshape a socket duri
 **Still open.** Nothing unbinds a socket. So a worker that reshapes one in its freeze can keep a new listener off that port, for as long as it holds the descriptor. It reads nothing and ends no connection.
 `TestAReshapedSocketDoesNotKeepAListenerOffItsPort` is expected to fail. The cure is that a worker holds no descriptor during a freeze, and then an agent's death would cost connections.
 
+**What failed.** It is the kernel's `SK_FORCE_REUSE`, set on entering repair mode, that lets the bind through, and `SO_REUSEADDR` clears it while repair mode lasts. So we set that in the very next call.
+A bind afterwards is refused, which would satisfy the test. But a thread that kept calling `bind` got in between the two calls in 119 of 500 tries, and a drain gives a worker thousands. We left it out.
+What is left to try is a `post_bind` program, which runs under the socket's lock. It would have to be attached to the host's root cgroup, and so see every bind on the host.
+
 **Review.** A stranger with a plain listener on an idle port got none of its new clients. The check had a cost: with `tcp_syncookies=2`, a worker that started
 while its agent was down got no clients, since the gate could not tell whose a cookie was. It now gives a clone of the first cookie to the listener, on the way in, and reads
 the user from that (`learn_user`; the last case of `TestOnlyTheListenerOfAPortsOwnerFinishesAHandshake`). That first client waits a second.

@@ -10,7 +10,12 @@ import (
 	"github.com/cilium/ebpf"
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
+
+	"github.com/tidewater/relay/server/internal/kernel/firewall"
 )
+
+// leastTunnelled is two headers, IP and TCP. No datagram that tunnels a packet is so short, and every signal is shorter.
+const leastTunnelled = 40
 
 // guardOtherLinks keeps forged packets, and those of a gate with no lease, from leaving by
 // the host's other links: see bpf/forgery.h and bpf/direct.h.
@@ -40,6 +45,8 @@ func (n *node) guardOtherLinks(program *ebpf.Program) (changed bool, _ error) {
 		failed := n.guard(device, program)
 		if failed != nil && hasTCX() { // other software has the filter's place
 			failed = n.attachTCX(n.guardPin(device), program, device, ebpf.AttachTCXEgress)
+		} else if failed != nil { // the error stands, for the rule is no fence, and goes with a reload of the firewall
+			failed = errors.Join(failed, firewall.DropDatagrams(device, unpackAddr(n.settings.Addr), TunnelPort, leastTunnelled))
 		}
 		if failed != nil {
 			err = errors.Join(err, fmt.Errorf("keep forged packets from leaving by %s: %w", link.Attrs().Name, failed))

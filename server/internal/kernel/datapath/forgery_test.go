@@ -10,6 +10,7 @@ import (
 	"github.com/gopacket/gopacket/layers"
 	"golang.org/x/sys/unix"
 
+	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/server/internal/core/steering"
 	"github.com/tidewater/relay/server/internal/testkit/netnstest"
 )
@@ -68,7 +69,7 @@ func TestALinkThatIsAddedLaterIsGuardedOnce(t *testing.T) {
 
 func TestALinkThatCanTakeNoFilterIsGuardedToo(t *testing.T) {
 	if !hasTCX() {
-		t.Skip("without tcx the daemon can only warn")
+		t.Skip("the next test is for kernels without tcx")
 	}
 	f := newFleetOf(t, func(h *host) { h.addSecondLink(); h.Run("tc", "qdisc", "add", "dev", "eth1", "ingress") })
 	routeAll(f.gate, steering.Route{Kind: steering.Local, Epoch: 2})
@@ -85,6 +86,28 @@ func TestALinkThatCanTakeNoFilterIsGuardedToo(t *testing.T) {
 	if counters(t, f.gate)["delivered"] > 0 {
 		t.Error("the gate delivered it")
 	}
+}
+
+func TestWithoutTCXALinkThatCanTakeNoFilterGetsARule(t *testing.T) {
+	if hasTCX() {
+		t.Skip("this kernel has tcx")
+	}
+	bug := testkit.KnownBug(t, "S4b")
+	f := newFleetOf(t, func(h *host) { h.addSecondLink(); h.Run("tc", "qdisc", "add", "dev", "eth1", "ingress") })
+	routeAll(f.gate, steering.Route{Kind: steering.Local, Epoch: 2})
+	delivered := func() bool { return counters(t, f.gate)["delivered"] > 0 }
+	f.frontHost.forge(forgeries["by another link"], gateAddr)
+	await(t, "its fate", func() bool {
+		return delivered() || strings.Contains(f.frontHost.Run("nft", "list", "ruleset"), "counter packets 1 ")
+	})
+	if delivered() {
+		t.Fatal("the gate delivered it")
+	}
+
+	f.frontHost.Run("nft", "flush ruleset")
+	f.frontHost.forge(forgeries["by another link"], gateAddr)
+	await(t, "its delivery", delivered)
+	bug.Errorf("after a reload of the firewall, the gate delivered it")
 }
 
 func TestNoSocketOnAMemberCanTunnel(t *testing.T) {
