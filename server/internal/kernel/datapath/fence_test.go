@@ -24,13 +24,26 @@ func TestAProgramThatTakesFirstPlaceLetsNothingPastTheFence(t *testing.T) {
 }
 
 // Otherwise every handoff would wait for RTNL.
-func TestATrialReachesAGateThatIsFirst(t *testing.T) {
+func TestATrialReachesAGateThatIsFirstAndGoesNoFurther(t *testing.T) {
 	t.Parallel()
 	h := loneHost(t, gateAddr)
 	g := h.openGate()
-	if !g.trial.arrives() {
-		t.Error("it did not")
-	}
+	h.Do(func() error {
+		const everything = unix.ETH_P_ALL << 8 // in network order
+		capture, err := unix.Socket(unix.AF_PACKET, unix.SOCK_DGRAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, everything)
+		must(t, err)
+		defer unix.Close(capture)
+		if !g.trial.arrives() {
+			t.Error("it did not arrive")
+		}
+		for packet := make([]byte, 20); ; {
+			if _, err := unix.Read(capture, packet); err != nil {
+				return nil //nolint:nilerr // that was all
+			} else if [4]byte(packet[16:]) == trialGroup {
+				t.Error("it left the host")
+			}
+		}
+	})
 	h.Run("nft", "add table inet strict; add chain inet strict out { type filter hook output priority 0; policy drop; }")
 	h.Do(g.CheckFence)
 }

@@ -35,5 +35,5 @@ INLINE int take_trial(void)
 	__u64 *seen = bpf_map_lookup_elem(&trials, &only);
 	if (seen)
 		__sync_fetch_and_add(seen, 1);
-	return TC_ACT_STOLEN;
+	return DROP;
 }
