@@ -8,6 +8,7 @@
 If that does not arrive, the agent retakes first place there and then. If it cannot, the handoff aborts and says why. That also covers a deleted `clsact` qdisc.
 
 **What would not do.** Asking the kernel for the order each time. It answers under RTNL, which a busy host holds for seconds, with clients frozen.
+Nor would `TC_ACT_STOLEN` for the trial: tcx passes such a packet on, as a chaos run showed.
 
 **Tests.** `TestAProgramThatTakesFirstPlaceLetsNothingPastTheFence`, `TestAGateThatIsOffItsLinkCannotFence` and `TestNothingIsCommittedWhileAGateCanBeBypassed`.
 
