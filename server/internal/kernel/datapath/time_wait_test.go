@@ -21,8 +21,8 @@ func tcpState(t *testing.T, c *net.TCPConn) (state uint8) {
 	return state
 }
 
-// missLastAck leaves a client repeating its FIN, which comes with data, to a gate that has only a quiet route for it.
-func (f *fleet) missLastAck(t *testing.T, flow steering.Flow) (c *net.TCPConn, afterFIN uint32) {
+// missLastAck leaves a client repeating size bytes and its FIN, to a gate that has only a quiet route for it.
+func (f *fleet) missLastAck(t *testing.T, flow steering.Flow, size int) (c *net.TCPConn, afterFIN uint32) {
 	read := make(chan struct{})
 	f.gateway.serve(flow.Service, func(c net.Conn) {
 		defer close(read)
@@ -35,7 +35,7 @@ func (f *fleet) missLastAck(t *testing.T, flow steering.Flow) (c *net.TCPConn, a
 	routeAll(f.peer, steering.Route{Kind: steering.Local, Epoch: 2})
 	must(t, f.peer.SetFlow(flow, steering.Route{Kind: steering.Quiet}))
 	f.gateway.Run("nft", "add table inet lossy; add chain inet lossy out { type filter hook output priority 0; }; add rule inet lossy out tcp sport 7000 drop")
-	_, err = c.Write([]byte("goodbye"))
+	_, err = c.Write(make([]byte, size))
 	must(t, err)
 	must(t, c.CloseWrite())
 	<-read
@@ -44,13 +44,23 @@ func (f *fleet) missLastAck(t *testing.T, flow steering.Flow) (c *net.TCPConn, a
 
 func TestATimeWaitThatHasMovedAcknowledgesItsClientsFIN(t *testing.T) {
 	t.Parallel()
+	acknowledgeAfterAMove(t, 0)
+}
+
+// The client then repeats its first segment, which has no FIN.
+func TestATimeWaitThatHasMovedAcknowledgesTheDataBeforeTheFIN(t *testing.T) {
+	t.Parallel()
+	acknowledgeAfterAMove(t, 4000)
+}
+
+func acknowledgeAfterAMove(t *testing.T, size int) {
 	eachFamily(t, func(t *testing.T, flow steering.Flow) {
 		f := newFleet(t)
 		f.client.Run("ethtool", "-K", "eth0", "rx", "off") // so that it reads checksums
 		f.peerHost.cutBatches()
-		c, afterFIN := f.missLastAck(t, flow)
+		c, afterFIN := f.missLastAck(t, flow, size)
 
-		f.peer.SetAfterFIN(flow, afterFIN+1) // another connection's
+		f.peer.SetAfterFIN(flow, afterFIN-1<<16) // an earlier connection's
 		f.steerAll(peerAddr, 2)
 		await(t, "a reset to be fenced", func() bool { return counters(t, f.peer)["fenced_reset"] > 0 })
 		if sent := counters(t, f.peer)["sent"]; sent > 0 {

@@ -199,7 +199,7 @@ INLINE int deliver(struct __sk_buff *skb, struct arrival *a)
 		note_last_ack(&a->flow);
 	if (a->tcp.flags & TCP_SYN)
 		forget_fin(&a->flow);
-	else if (a->tcp.flags & TCP_FIN)
+	else if (a->tcp.flags & TCP_FIN || a->by.quiet)
 		note_fin(skb, a->type, &a->flow, &a->tcp, state);
 	note_window(&a->flow, &a->tcp);
 	enum admission admission = admit(skb, a->type);

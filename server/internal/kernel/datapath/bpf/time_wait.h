@@ -18,19 +18,25 @@ struct {
 	__type(value, struct fin);
 } fins SEC(".maps");
 
-// note_fin takes a tunnelled FIN, and the state of the socket that will get it.
+// A client that also missed the acknowledgements of its last data repeats that first. A later
+// connection on the tuple begins beyond the FIN, so it cannot be taken for such a repeat.
+#define LAST_FLIGHT (1 << 18)
+
+// note_fin takes a tunnelled segment that is a FIN or has a QUIET route, and the state of the socket that will get it.
 INLINE void note_fin(struct __sk_buff *skb, __be16 type, const struct flow *flow, const struct tcp_header *tcp, __u32 state)
 {
 	struct network n = {};
-	if (!read_network(skb, INNER_OFFSET, type, &n))
+	if (!read_network(skb, INNER_OFFSET, type, &n) || n.protocol != IPPROTO_TCP)
 		return;
-	struct fin fin = {.next = bpf_ntohl(tcp->seq) + skb->len - n.payload - (tcp->offset >> 4) * 4 + 1};
+	__u32 is_fin = tcp->flags & TCP_FIN ? 1 : 0, length = skb->len - n.payload - (tcp->offset >> 4) * 4 + is_fin;
+	struct fin fin = {.next = bpf_ntohl(tcp->seq) + length};
 	struct fin *known = bpf_map_lookup_elem(&fins, flow);
-	// A socket with no descriptor that waits for this FIN looks like a TIME_WAIT too.
-	if (is_connected(state) || (state == BPF_TCP_TIME_WAIT && !known))
+	if (!is_connected(state) && state != BPF_TCP_TIME_WAIT) {
+		if (known)
+			known->repeated = is_fin ? known->next == fin.next : length && known->next - fin.next - 1 < LAST_FLIGHT;
+	} else if (is_fin && (state != BPF_TCP_TIME_WAIT || !known)) { // a closed socket that waits for the FIN is in that state too
 		bpf_map_update_elem(&fins, flow, &fin, BPF_ANY);
-	else if (known && state != BPF_TCP_TIME_WAIT)
-		known->repeated = known->next == fin.next;
+	}
 }
 
 // forget_fin is for a tuple on which another connection may be beginning.
