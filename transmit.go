@@ -20,9 +20,9 @@ func recv(fd int, p []byte) (int, error) {
 		if err != unix.EAGAIN { //nolint:errorlint // a bare errno, on the hot path
 			return n, err
 		}
-		switch events := pollInput(fd); {
-		case events&unix.POLLIN != 0:
-		case events&unix.POLLPRI != 0: // less than SO_RCVLOWAT may be behind it
+		switch {
+		case readable(fd):
+		case atUrgentByte(fd): // less than SO_RCVLOWAT may be behind it
 			return recvUndisturbed(fd, p)
 		default:
 			return n, err
@@ -30,10 +30,17 @@ func recv(fd int, p []byte) (int, error) {
 	}
 }
 
-func pollInput(fd int) (events int16) {
-	poll, now := unix.PollFd{Fd: int32(fd), Events: unix.POLLIN | unix.POLLPRI}, unix.Timespec{}
+func readable(fd int) bool {
+	poll, now := unix.PollFd{Fd: int32(fd), Events: unix.POLLIN}, unix.Timespec{}
 	_, _, _ = unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&poll)), 1, uintptr(unsafe.Pointer(&now)), 0, 0, 0)
-	return poll.Revents
+	return poll.Revents&unix.POLLIN != 0
+}
+
+// atUrgentByte, unlike POLLPRI, also holds once the application has taken that byte.
+func atUrgentByte(fd int) bool {
+	var at int32
+	_, _, _ = unix.RawSyscall(unix.SYS_IOCTL, uintptr(fd), unix.SIOCATMARK, uintptr(unsafe.Pointer(&at)))
+	return at != 0
 }
 
 // recvUndisturbed reads with every signal blocked.

@@ -58,19 +58,45 @@ func TestASignalDoesNotHideWhatIsBelowTheLowWaterMark(t *testing.T) {
 	}
 	defer signalOften()()
 	for round := range 300 {
-		if err := errors.Join(unix.Send(client, []byte("ab!"), unix.MSG_OOB), unix.Send(client, []byte("cd"), 0)); err != nil {
+		sendAroundAnUrgentByte(t, client, server, round)
+		readAroundAnUrgentByte(t, server, round)
+	}
+}
+
+// Once the application has taken the urgent byte, no poll reports that either.
+func TestASignalDoesNotHideWhatFollowsAnUrgentByteThatWasTaken(t *testing.T) {
+	client, server := loopbackPair(t)
+	if err := unix.SetsockoptInt(server, unix.SOL_SOCKET, unix.SO_RCVLOWAT, 4); err != nil {
+		t.Fatal(err)
+	}
+	defer signalOften()()
+	for round := range 300 {
+		sendAroundAnUrgentByte(t, client, server, round)
+		if _, _, err := unix.Recvfrom(server, make([]byte, 1), unix.MSG_OOB); err != nil {
 			t.Fatal(err)
 		}
-		for arrived := uint64(0); arrived < uint64(5*(round+1)); runtime.Gosched() {
-			if info, err := unix.GetsockoptTCPInfo(server, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-				arrived = info.Bytes_received
-			}
+		readAroundAnUrgentByte(t, server, round)
+	}
+}
+
+func sendAroundAnUrgentByte(t *testing.T, client, server, round int) {
+	t.Helper()
+	if err := errors.Join(unix.Send(client, []byte("ab!"), unix.MSG_OOB), unix.Send(client, []byte("cd"), 0)); err != nil {
+		t.Fatal(err)
+	}
+	for arrived := uint64(0); arrived < uint64(5*(round+1)); runtime.Gosched() {
+		if info, err := unix.GetsockoptTCPInfo(server, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			arrived = info.Bytes_received
 		}
-		for _, want := range []string{"ab", "cd"} {
-			p := make([]byte, 4)
-			if n, err := recv(server, p); err != nil || string(p[:n]) != want {
-				t.Fatalf("round %d: read %q, not %q: %v", round, p, want, err)
-			}
+	}
+}
+
+func readAroundAnUrgentByte(t *testing.T, server, round int) {
+	t.Helper()
+	for _, want := range []string{"ab", "cd"} {
+		p := make([]byte, 4)
+		if n, err := recv(server, p); err != nil || string(p[:n]) != want {
+			t.Fatalf("round %d: read %q, not %q: %v", round, p, want, err)
 		}
 	}
 }

@@ -49,3 +49,6 @@ We first took this for the wait that the option asks for. But the message as a w
 
 The poll now asks for `POLLPRI` too, and if it finds only that, the read is repeated once with all signals blocked. Only a socket with an urgent byte pays for it.
 `TestASignalDoesNotHideWhatIsBelowTheLowWaterMark` failed within 30 rounds before.
+
+**Review.** `POLLPRI` ends once the application has taken the urgent byte with `MSG_OOB`, but the kernel still stops there, so the bug came back in the first round
+(`TestASignalDoesNotHideWhatFollowsAnUrgentByteThatWasTaken`). The read now asks `SIOCATMARK` instead, which is the kernel's own condition. That costs one more system call for each read that finds nothing.
