@@ -74,9 +74,11 @@ func TestNoEndingLosesInputOrOutput(t *testing.T) {
 		})
 	}
 	for range *rounds {
-		for _, i := range w.random.Perm(len(faults)) {
-			if regexp.MustCompile(*only).MatchString(faults[i].name) {
-				w.cross(faults[i])
+		for _, list := range [][]fault{faults, laterFaults} {
+			for _, i := range w.random.Perm(len(list)) {
+				if regexp.MustCompile(*only).MatchString(list[i].name) {
+					w.cross(list[i])
+				}
 			}
 		}
 	}

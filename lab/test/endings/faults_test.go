@@ -32,6 +32,24 @@ var faults = []fault{
 	{name: "a cancelled drain", mayFailDrain: true, strike: func(w *world, gateway, _ string) { w.Relay("cancel", gateway) }},
 	{name: "Retire", mayFailDrain: true, strike: func(w *world, gateway, _ string) { w.replaceWorkers(gateway, w.retire) }},
 	{name: "Listener.Close", mayFailDrain: true, ownLoops: true, strike: (*world).closeWorkers},
+	{name: "restarted proxies", mayFailDrain: true, strike: func(w *world, gateway, _ string) { w.check(w.RestartProxies(w.t.Context(), gateway)) }},
+	{name: "a restarted backend", strike: func(w *world, _, _ string) {
+		w.stopBackend()
+		w.wait(time.Second)
+		w.stopBackend = w.startBackend()
+	}},
+	{name: "dropped links", mayFailDrain: true, strike: func(w *world, gateway, other string) {
+		for range 4 {
+			w.dropLinks([]string{gateway, other}[w.random.IntN(2)])
+			w.wait(100 * time.Millisecond)
+		}
+	}},
+	{name: "a killed source", mayFailDrain: true, strike: func(w *world, gateway, _ string) { w.killAgent(gateway) }},
+	{name: "a killed target", mayFailDrain: true, strike: func(w *world, _, other string) { w.killAgent(other) }},
+}
+
+// laterFaults have a list of their own, so that a seed still gives the others the order that it always did.
+var laterFaults = []fault{
 	{name: "Listener.Close under Serve", mayFailDrain: true, strike: (*world).closeWorkers},
 	{name: "Listener.Close, and then Retire", mayFailDrain: true, ownLoops: true, strike: func(w *world, gateway, _ string) {
 		w.refusing.Store(true)
@@ -49,20 +67,6 @@ var faults = []fault{
 		w.refusing.Store(false)
 		w.startWorkers(gateway, false)
 	}},
-	{name: "restarted proxies", mayFailDrain: true, strike: func(w *world, gateway, _ string) { w.check(w.RestartProxies(w.t.Context(), gateway)) }},
-	{name: "a restarted backend", strike: func(w *world, _, _ string) {
-		w.stopBackend()
-		w.wait(time.Second)
-		w.stopBackend = w.startBackend()
-	}},
-	{name: "dropped links", mayFailDrain: true, strike: func(w *world, gateway, other string) {
-		for range 4 {
-			w.dropLinks([]string{gateway, other}[w.random.IntN(2)])
-			w.wait(100 * time.Millisecond)
-		}
-	}},
-	{name: "a killed source", mayFailDrain: true, strike: func(w *world, gateway, _ string) { w.killAgent(gateway) }},
-	{name: "a killed target", mayFailDrain: true, strike: func(w *world, _, other string) { w.killAgent(other) }},
 }
 
 // A spell is the time for which a fault and the drain that it struck lasted.
