@@ -22,3 +22,7 @@ In chaos seed 5007 that was 24 s, after a freeze of 30 s. A worker's exit also c
 | the gate had no lease | the core, whose `Yield` is then unhurried for connections that are old enough (`outage.go`) | `TestNobodyIsHurriedForWhatAnOutageHasDelayed` |
 
 **Cost.** After such a fault, a handshake that never ends holds up a drain for 30 s, not 15. Any more and the drain would fail, so a fault of over 30 s can still cost one. An agent that restarts forgets the outage.
+
+**Review.** On a lab, five clients sent their ClientHello into a cut of 29 s, and a drain began 2 s after it. With `Unleased` all five finished, at TCP's next try after 54 s, and the drain exited 0 in 29 s,
+though a sixth client never spoke. Without it all five were closed. `TestADrainHurriesNoClientWhileItsGateHasNoLease` now follows the event from the gate to the worker. The simulation and its mutations pass.
+The two allowances add up, so a cut and then a pause can let a dead handshake fail one drain, which names it.

@@ -108,6 +108,24 @@ func TestAHandoffWhoseConnectionsAreAllRejectedIsAborted(t *testing.T) {
 	expectOn(f, f.Gateways[0], conns)
 }
 
+func TestADrainHurriesNoClientWhileItsGateHasNoLease(t *testing.T) {
+	f, conns := start(t, 2)
+	gw1 := f.Gateways[0]
+	gw1.Worker().Follow(agenttest.Policy{Keeps: "a handshake is under way"})
+	check(t, f.Admin().StartDrain(t.Context(), "gw1", admin.DrainOptions{}, ignore))
+	for _, leased := range []bool{false, true} {
+		gw1.SetLeased(leased)
+		f.Eventually(func() error {
+			if gw1.Worker().Unhurried() == leased {
+				return fmt.Errorf("leased is %v, and so is unhurried", leased)
+			}
+			return nil
+		})
+	}
+	gw1.Worker().Follow(agenttest.Policy{})
+	expectOn(f, f.Gateways[1], conns)
+}
+
 func TestAConnectionThatItsApplicationKeepsFollowsLater(t *testing.T) {
 	f, conns := start(t, 2)
 	gw1, gw2 := f.Gateways[0], f.Gateways[1]

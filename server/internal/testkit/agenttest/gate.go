@@ -22,6 +22,7 @@ type gate struct {
 	mu          sync.Mutex
 	incarnation uint64
 	retired     bool
+	unleased    bool
 	buckets     map[steering.Bucket]steering.Route
 	flows       map[steering.Flow]steering.Route
 	births      map[steering.Flow]time.Duration
@@ -125,7 +126,7 @@ func (g *gate) HighestEpoch() (highest steering.Epoch) {
 }
 
 func (g *gate) Incarnation() uint64 { defer g.lock()(); return g.incarnation }
-func (g *gate) Leased() bool        { return !g.Retired() }
+func (g *gate) Leased() bool        { defer g.lock()(); return !g.retired && !g.unleased }
 func (g *gate) Retire()             { defer g.lock()(); g.retired = true }
 func (g *gate) Retired() bool       { defer g.lock()(); return g.retired }
 

@@ -150,6 +150,13 @@ func (g *Gateway) Worker() *Worker { return g.machine.Load().worker }
 // Borrowed is how many descriptors of connections the agent holds.
 func (g *Gateway) Borrowed() int { return g.Worker().borrowed() }
 
+// SetLeased takes the gate's lease away, or gives it back.
+func (g *Gateway) SetLeased(leased bool) {
+	gate := g.machine.Load().gate
+	defer gate.lock()()
+	gate.unleased = !leased
+}
+
 // CutFromStore drops all between the gateway and the store, until heal is called.
 func (g *Gateway) CutFromStore() (heal func()) { return g.fleet.network.cut(g.Addr, storeAddr) }
 

@@ -16,10 +16,11 @@ type Worker struct {
 	kernel   *kernel
 	listener int
 
-	mu     sync.Mutex
-	link   *link
-	conns  map[uint64]*conn // by cookie
-	policy Policy
+	mu        sync.Mutex
+	link      *link
+	conns     map[uint64]*conn // by cookie
+	policy    Policy
+	unhurried bool // the last Yield was
 }
 
 // A Policy says how a Worker misbehaves. The zero Policy does all that is asked.
@@ -56,6 +57,9 @@ func (w *Worker) lock() (unlock func()) {
 
 // Follow replaces the worker's policy.
 func (w *Worker) Follow(p Policy) { defer w.lock()(); w.policy = p }
+
+// Unhurried reports whether the agent's last request for a socket said that its client is not to be hurried.
+func (w *Worker) Unhurried() bool { defer w.lock()(); return w.unhurried }
 
 // Unlink ends the worker's link, as its crash would.
 func (w *Worker) Unlink() { defer w.lock()(); _ = w.link.Close() }
@@ -149,6 +153,9 @@ func (w *Worker) yield(y *wl.Yield) {
 		return
 	}
 	c := w.conns[y.Socket]
+	if c != nil {
+		w.unhurried = y.Unhurried
+	}
 	if c == nil || w.policy.Keeps != "" {
 		w.decline(y.Handoff, y.Socket, cmp.Or(w.policy.Keeps, "no such socket"))
 		return
