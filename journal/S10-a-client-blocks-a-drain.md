@@ -20,7 +20,7 @@ Looking for more of the kind found two.
 **Cost.** Those two refusals. Each connection that does not read may take 256 KiB more memory in a drain.
 
 **What is left to the server.** An upload that keeps coming, or a large download, is bounded only by `ReadTimeout` and `WriteTimeout`. A client that is slow on
-purpose looks the same as one on a bad link, and a drain must not cut that one off. The proxy allows a request 5 minutes, which is longer than a drain waits.
+purpose looks the same as one on a bad link, and a drain must not cut that one off. The proxy allows an upload 5 minutes, which is longer than a drain waits, and a download as long as it keeps moving.
 
 **Review.** The first fix closed a paused upload, a long head and a POST's stream once they had held up a drain for 15 s. That was a new bug: honest clients
 saw an end that only the drain caused. The timers are gone, and `TestADrainClosesNoRequestThatPauses` fails with them. Two cases stay open, each with an expected failure:
@@ -40,7 +40,7 @@ Nor can Relay choose whom to cut, since a hostile client sends the very bytes th
 | S10b | The compressor's state is in the middleware |
 
 **S10b, in part.** Behind such middleware every browser's stream stayed. A GET that accepts `text/event-stream` now reaches it with `Accept-Encoding: identity`
-(`TestABrowsersStreamMovesThoughMiddlewareWouldCompressIt`). That costs those streams their compression. Should one move to a worker of an older release, which compresses, it is closed, and the browser reconnects.
+(`TestABrowsersStreamMovesThoughMiddlewareWouldCompressIt`). That costs those streams their compression. The saved request says the same, so a worker of an older release does not compress the rest.
 
 A client can still leave that header out. The route is known only once the middleware has chosen to compress. We weighed these, and built none:
 
@@ -48,6 +48,12 @@ A client can still leave that header out. The route is known only once the middl
 - *Write past the middleware.* A client could then choose to skip one that redacts.
 - *Serve the request again, uncompressed.* The middleware would see a new request twice, and a token that is good only once would fail.
 - *Refuse it with 406.* Go's and Python's own clients ask for gzip unbidden, and work today.
+
+**Third review.** At first only the live request was changed. An older worker would have compressed a stream that moved to it, and so closed it, where before it had merely stayed
+(`TestABrowsersStreamIsSavedAsOneThatTakesNoCompression`).
+
+The argument for the three holds, and shows less than a bound for everything. An upload has a stated one, `ReadTimeout`. A download through the proxy, and the streams of S10b and S10c, have none
+unless the server sets it: the drain gives up after 35 s and names them. Any bound of ours would cut an honest client, which P4 and P36 forbid. So two promises conflict here, and we keep the one that clients would notice.
 
 **Fuzzing.** `FuzzFramingAgreesWithNetHTTP` compares with a plain `net/http` server, and skips no input. Two runs of two minutes on two workers made 580,000 tries, and found nothing.
 Pass `-fuzzminimizetime 1x`, or most of the time goes on shrinking inputs that passed.

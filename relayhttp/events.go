@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"net"
 	"net/http"
+	"regexp"
+	"slices"
 	"strings"
 	"sync"
 )
@@ -36,10 +38,16 @@ func Resumable(h http.Handler) http.Handler {
 	})
 }
 
+// acceptEncoding matches that field in a head, with the lines that continue it.
+var acceptEncoding = regexp.MustCompile(`(?im)^Accept-Encoding:.*\n([ \t].*\n)*`)
+
 // keepStreamsPlain keeps middleware from compressing an event stream, which then could not move.
-func keepStreamsPlain(r *http.Request) {
+// The saved head says so too, for an older worker that would compress the rest.
+func (x *exchange) keepStreamsPlain(r *http.Request) {
 	if r.Method == http.MethodGet && r.Header.Get("Accept-Encoding") != "" && strings.Contains(r.Header.Get("Accept"), "text/event-stream") {
 		r.Header.Set("Accept-Encoding", "identity")
+		first := lineLength(x.head)
+		x.head = slices.Concat(x.head[:first], []byte("Accept-Encoding: identity\r\n"), acceptEncoding.ReplaceAll(x.head[first:], nil))
 	}
 }
 

@@ -277,6 +277,22 @@ func TestABrowsersStreamMovesThoughMiddlewareWouldCompressIt(t *testing.T) {
 	s.expectTicksThroughMoves(c.response())
 }
 
+// Relay 0.1.0 shows its middleware the request as it was saved, and closes the stream if that compresses.
+func TestABrowsersStreamIsSavedAsOneThatTakesNoCompression(t *testing.T) {
+	s := newSite(t, false, ticker)
+	c := s.dial()
+	c.send("GET / HTTP/1.1\r\nHost: a\r\naccept-encoding: gzip,\r\n br\r\nAccept: text/event-stream\r\nAccept-Encoding:zstd\n\r\n")
+	expectText(t, c.response(), "id: 1\n\n")
+	next := s.Listen()
+	s.Move(s.workers[0], next)
+	moved, err := next.AcceptConn()
+	must(t, err)
+	defer moved.Close()
+	if want := "GET / HTTP/1.1\r\nAccept-Encoding: identity\r\nHost: a\r\nAccept: text/event-stream\r\n\r\n"; !strings.Contains(string(moved.State()), want) {
+		t.Fatalf("the state is %q", moved.State())
+	}
+}
+
 // Where middleware compresses streams, any client can ask for one.
 func TestACompressedStreamHoldsUpNoDrain(t *testing.T) {
 	bug := testkit.KnownBug(t, "S10b")

@@ -20,7 +20,7 @@ type Option struct{ apply func(*listener) }
 func WithGoAway() Option { return Option{func(l *listener) { l.goAway = true }} }
 
 // Serve is server.Serve for connections that can move. It wraps the server's Handler,
-// ConnContext and ConnState, so set those first, and it takes over ln's CheckState.
+// BaseContext, ConnContext and ConnState, so set those first, and it takes over ln's CheckState.
 // If ln is from relaytls, Request.TLS is set.
 //
 // It returns [http.ErrServerClosed] once ln has retired, or the server has been shut down.
@@ -31,26 +31,27 @@ func Serve(server *http.Server, ln relay.Listener, options ...Option) error {
 		_, _, err := parseState(state)
 		return err
 	})
-	err := serve(server, ln, options)
+	first := &listener{Listener: ln, server: server}
+	err := first.serve(options)
 	if !errors.Is(err, net.ErrClosed) {
 		return err
 	}
 	// The listener has ended, but the server has not, and a move may yet fail.
 	if _, ok := ln.(interface{ AcceptLate() relay.Conn }); ok {
-		go func() { _ = serve(server, newLateListener(ln), options) }()
+		late := &listener{Listener: newLateListener(ln), server: server, base: first.base}
+		go func() { _ = late.serve(options) }()
 	}
 	return http.ErrServerClosed
 }
 
-func serve(server *http.Server, ln relay.Listener, options []Option) error {
-	l := &listener{Listener: ln, server: server}
+func (l *listener) serve(options []Option) error {
 	for _, option := range options {
 		option.apply(l)
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	defer stop()
 	go l.endHTTP2(ctx)
-	return server.Serve(l)
+	return l.server.Serve(l)
 }
 
 // Draining returns a channel that is closed when a drain is waiting for r's connection,
@@ -65,6 +66,7 @@ func Draining(r *http.Request) <-chan struct{} {
 type listener struct {
 	relay.Listener
 	server *http.Server
+	base   context.Context // from the server's BaseContext, which is asked once for each call of Serve
 	goAway bool
 	shut   atomic.Bool // net/http has closed it, and would drop any further request unanswered
 
@@ -108,6 +110,17 @@ func prepare(server *http.Server) {
 		return
 	}
 	server.Handler = handler{server.Handler}
+	if baseContext := server.BaseContext; baseContext != nil {
+		server.BaseContext = func(ln net.Listener) context.Context {
+			l, ours := ln.(*listener)
+			if !ours {
+				return baseContext(ln)
+			} else if l.base == nil {
+				l.base = baseContext(ln)
+			}
+			return l.base
+		}
+	}
 	connContext, connState := server.ConnContext, server.ConnState
 	server.ConnContext = func(ctx context.Context, nc net.Conn) context.Context {
 		if c, ours := nc.(*conn); ours {
@@ -147,7 +160,7 @@ func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		}
 		if x != nil {
 			x.prepare(r)
-			keepStreamsPlain(r)
+			x.keepStreamsPlain(r)
 			defer x.finish()
 		}
 	}
