@@ -24,3 +24,6 @@ func Suspended(ln Listener) (n int) {
 	}
 	return n
 }
+
+// Attended reports whether somebody waits for what comes back to ln after its Close.
+func Attended(ln Listener) bool { return ln.(*listener).attendants.Load() > 0 }

@@ -36,7 +36,8 @@ type ListenConfig struct {
 	Gather time.Duration
 
 	// MaxState is the size of the largest state that may travel. A connection
-	// with more stays where it is. The default is 1 MiB.
+	// with more stays where it is, unless its listener is closed and nobody would
+	// serve it there. The default is 1 MiB.
 	MaxState int
 
 	// Linger is how long a closed connection may wait for a client that answers,

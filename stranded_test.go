@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -95,6 +96,19 @@ func TestAClosedListenerPassesOnAConnectionWhoseWriteHasFailed(t *testing.T) {
 func TestRetireAfterCloseMovesWhatAnAcceptLoopServes(t *testing.T) {
 	t.Parallel()
 	s := newScene(t, relay.ListenConfig{})
+	serve(echo, s.b)
+	s.Count(s.b)
+	go echo(s.server)
+	check(t, s.a.Close())
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	check(t, s.a.Retire(ctx))
+	echoes(t, s.client)
+}
+
+func TestRetireAfterCloseOffersAgainWhatWasRefused(t *testing.T) {
+	t.Parallel()
+	s := newScene(t, relay.ListenConfig{})
 	refuse := make(chan error, 1)
 	refuse <- errors.New("not this time")
 	close(refuse)
@@ -105,6 +119,69 @@ func TestRetireAfterCloseMovesWhatAnAcceptLoopServes(t *testing.T) {
 	check(t, s.a.Close())
 	retire(t, s.a)
 	echoes(t, s.client)
+}
+
+// MaxState keeps a connection where it is served, and here it never would be again.
+func TestAClosedListenerPassesOnAStateThatIsOverTheLimit(t *testing.T) {
+	t.Parallel()
+	s := newScene(t, relay.ListenConfig{MaxState: 4})
+	pile{}.greet(t, s.client).say(t, "unread")
+	s.Count(s.b)
+	check(t, s.a.Close())
+	retired := background(func() error { return s.a.Retire(t.Context()) })
+	<-s.server.Moving()
+	check(t, s.server.Handoff([]byte("too big")))
+	retire(t, s.a)
+	check(t, <-retired)
+	moved := accept(t, s.b)
+	if expect(t, moved, []byte("unread")); string(moved.State()) != "too big" {
+		t.Fatalf("the state is %q", moved.State())
+	}
+}
+
+// Before Close it would come out of Accept again.
+func TestWhatRetireCannotMoveAfterCloseIsStillServed(t *testing.T) {
+	t.Parallel()
+	bug := testkit.KnownBug(t, "L7c")
+	s := newScene(t, relay.ListenConfig{})
+	ctx, giveUp := context.WithCancel(t.Context())
+	defer giveUp()
+	s.b.CheckState(func([]byte) error {
+		giveUp()
+		return errors.New("never")
+	})
+	s.Count(s.b)
+	go echo(s.server)
+	check(t, s.a.Close())
+	wantError(t, s.a.Retire(ctx), context.Canceled)
+	check(t, errors.Join(write(s.client, []byte("x")), s.client.SetReadDeadline(time.Now().Add(time.Second))))
+	if err := readError(s.client); err != nil {
+		bug.Errorf("the client got no answer: %v", err)
+		serve(echo, s.a) // the way out that the README gives
+		check(t, errors.Join(s.b.Close(), s.client.SetReadDeadline(inAMinute())))
+		expect(t, s.client, []byte("x"))
+	}
+}
+
+// A server may take the call for its start, and close a channel.
+func TestNetHTTPAsksForOneBaseContext(t *testing.T) {
+	t.Parallel()
+	f := relaytest.New(t)
+	ln := f.Listen()
+	var calls atomic.Int32
+	server := &http.Server{Handler: http.NotFoundHandler(), BaseContext: func(net.Listener) context.Context {
+		calls.Add(1)
+		return t.Context()
+	}}
+	defer server.Close()
+	served := background(func() error { return relayhttp.Serve(server, ln) })
+	client := f.Dial(ln)
+	check(t, ln.Close())
+	wantError(t, <-served, http.ErrServerClosed)
+	eventually(t, "the server to wait for what comes back", func() bool { return relay.Attended(ln) })
+	if check(t, client.Close()); calls.Load() != 1 {
+		t.Fatalf("%d calls", calls.Load())
+	}
 }
 
 func TestNetHTTPServesWhatComesBackAfterItsListenerIsClosed(t *testing.T) {

@@ -91,7 +91,7 @@ func (s *socket) makeLoan() (int, error) {
 	if s.broken != nil && !s.stranded() {
 		return 0, fmt.Errorf("the connection has failed: %w", s.broken)
 	}
-	if limit := s.listener.config.MaxState; len(s.state) > limit {
+	if limit := s.listener.config.MaxState; len(s.state) > limit && !s.stranded() {
 		return 0, fmt.Errorf("the state has %d bytes, and the limit is %d", len(s.state), limit)
 	}
 	if size := len(s.state) + len(s.unread) + len(s.unflushed); size > maxCargo {

@@ -8,3 +8,5 @@
 A follow-up's peer is blamed only if it has gone silent, or has not acknowledged a commit.
 
 **Test.** `TestAStuckStragglerIsNamedAndItsOwnerIsBlamedOnlyIfSilent`. **Cost.** None.
+
+**Review.** On a lab, a drain named the client, port and process of a stopped worker, of one with too much unsent, and of a closed listener that held a reset socket. It blamed no agent.

@@ -10,3 +10,5 @@ Past 1 MiB it goes without them. A cargo that would leave no room for a ticket s
 **Tests.** `TestATicketFitsInAMessageHoweverMuchIsQueued` and `TestABriefSnapshotActivatesASocket`.
 
 **The cost.** If an agent dies between its commit and the activation of such a socket, that may wait for one retransmission timeout.
+
+**Review.** On a lab, five connections with up to 64 MiB in the kernel, a backlog of up to 7 MiB and 1 MiB of state moved there and back, and every byte arrived. Those with a larger backlog stayed, whole, and were named.

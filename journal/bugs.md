@@ -11,7 +11,7 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [L5: a departed client's last messages were only in the proxy's memory](L5-last-messages.md)
 - [L6: the backend's orders had no place in the log](L6-places-in-the-log.md)
 - [L7: Go's usual graceful stop cut downloads short](L7-graceful-stop.md)
-- [L7b and L8b: after Close, there may be no loop to return to (L8c is open)](L7b-L8b-no-loop-to-return-to.md)
+- [L7b and L8b: after Close, there may be no loop to return to (L7c and L8c are open)](L7b-L8b-no-loop-to-return-to.md)
 - [L8: a move that failed came back to a closed listener](L8-closed-listener.md)
 - [L8, again: a client that was reset before a closed listener had passed it on](L8-reset-before-accept.md)
 - [L9: the backlog that a move left ended the connection](L9-inherited-backlog.md)
