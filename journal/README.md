@@ -122,6 +122,7 @@ Older entries say *coroner* for the failure detector, *heir* for successor, *bur
 | [Half-open connections](half-open-connections.md) | They now outlast a freeze and a hold; two clients that hung were the audit's own doing. |
 | [Chaos](chaos.md) | Every lost connection must be put down to one fault. |
 | [Chaos's excuses](chaos-excuses.md) | A reset after both sides had closed; each excuse tied to its fault; how a missing fence shows. |
+| [Chaos, made strict again](stricter-chaos.md) | Stalls fail the suite; sick, full and lost targets; crashes; narrower excuses; every run. |
 | [Testing that it fails static](testing-fail-static.md) | Idle clients, long and correlated faults, and a judge that excuses no cut. |
 | [Flaky tests](flaky-tests.md) | Each was traced, and most were the system's fault. |
 | [Changed tests](changed-tests.md) | Each test that was changed after it failed, and whether it is as strict. |
