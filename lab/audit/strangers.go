@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -24,7 +25,15 @@ func strangers(r *round) {
 			callers.Go(func() { r.check(inNamespace(r.lab.node("client1").Netns, func() error { return crowd(ctx, to) })) })
 		}
 	}
-	time.Sleep(4 * sec)
+	time.Sleep(6 * sec)
+	// Too few call to use up a daemon's descriptors, so it must be seen to bound them.
+	for name, most := range map[string]int{"gw1": 750, "store1": 1500} {
+		for _, pid := range r.pids(name, "agent", "store") {
+			held, err := os.ReadDir(fmt.Sprintf("/proc/%d/fd", pid))
+			r.expect("Q2", err == nil && len(held) < most, "the daemon of %s holds %d descriptors: %v", name, len(held), err)
+			r.remark("the daemon of %s holds %d descriptors", name, len(held))
+		}
+	}
 	r.steadily(func() {
 		r.mustPowerOff("Q2", "gw3", "silent strangers")
 		r.fault("restart-agent gw2 & restart-agent store1") // so that members must call again
