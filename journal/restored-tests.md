@@ -30,3 +30,14 @@ A link allocates afresh for a batch of over 64 KiB.
 [Five were left](promise-check-1.md#documents-that-contradicted-one-another). promises.md now states each promise as the requirements do, and names what breaks it:
 a second sender (P2's breaks), a target that dies before the commit ([X13](X13-between-vote-and-commit.md)), stragglers of a dead target (H2),
 and new clients after the last worker's crash ([X4](X4-the-last-worker.md)). operating.md names the two kinds of socket that an agent ends besides handshakes. One is a break (X15), and has no test.
+
+## Can the new rounds fail?
+
+Against 10ca791 these fail: `target-dies-in-handoff`, `unconfirmed-no-daemon`, `proxy-last-words`, `proxy-tricks`, `strangers`, `firewall-reloads`, `front-loses-programs`,
+`sick-target` and `no-workers`. `proxy-log-crashes` fails too, but for skipped messages that need no crash (L6, probably). `syn-flood` passes there, so it does not show S15 or S16.
+
+## `TestUpgradingTheKernel` can still fail
+
+On two cores of a busy host, the guest's 6.12 kernel panicked 2 s into its boot, before any of Relay ran: `Oops: int3` in `sched_clock_cpu`, whose code no longer had that instruction.
+So one processor probably ran a stale translation while the other patched the kernel. Only this test gives QEMU a thread for each (`thread=multi`, in `lab/guest/qemu.go`).
+That may be the failure seen once before at a high load. Nothing has been changed. To try: `-smp 1` for that guest, or `thread=single` as in the others.

@@ -69,7 +69,7 @@ func crowd(ctx context.Context, to netip.AddrPort) error {
 // No client of the record has these ports.
 const firstFloodPort, floodPorts = 40000, 20000
 
-// synFlood drains in a flood of 10,000 SYNs a second that are never followed up. Some come from port 0.
+// synFlood drains in a flood of up to 40,000 SYNs a second that are never followed up. Some come from port 0.
 func synFlood(r *round) {
 	r.on("client1", "nft", fmt.Sprintf("add table ip flood; add chain ip flood input { type filter hook input priority 0; }; "+
 		"add rule ip flood input tcp sport %d tcp dport { 0, %d-%d } drop", echoPort, firstFloodPort, firstFloodPort+floodPorts))
@@ -90,8 +90,8 @@ func (r *round) sendSYNs(ctx context.Context) error {
 	}
 	defer unix.Close(raw)
 	sources := slices.DeleteFunc(slices.Clone(r.lab.node("client1").Addrs), netip.Addr.Is6)
-	packet := gopacket.NewSerializeBuffer()
-	for sent := 0; err == nil && (sent%100 > 0 || sleep(ctx, 10*time.Millisecond)); sent++ {
+	packet, start := gopacket.NewSerializeBuffer(), now()
+	for sent := 0; err == nil && (sent%400 > 0 || sleep(ctx, start+time.Duration(sent)*sec/40_000-now())); sent++ {
 		ip := &layers.IPv4{Version: 4, TTL: 64, Protocol: layers.IPProtocolTCP, SrcIP: sources[sent%len(sources)].AsSlice(), DstIP: r.lab.VIP4.AsSlice()}
 		syn := &layers.TCP{SrcPort: layers.TCPPort(firstFloodPort + sent/len(sources)%floodPorts), DstPort: echoPort, SYN: true, Seq: 1, Window: 65535}
 		if sent%1001 == 0 {
