@@ -34,7 +34,7 @@ two minutes, and the client gives up unanswered. A handoff lists up to twice as 
 so after 15 s it had "held up a move", though nobody was waiting. A `Yield` now says whether a drain or a worker's exit waits for it (`e1c8747`).
 
 Seed 5007 then met the case that remains: a gateway was frozen for 30 s, its workers were restarted as it thawed, and one client's next try came 24 s later. The old worker gave it
-the promised 15 s. Waiting longer would let anybody hold up a deployment for two minutes, so **that is left, and chaos still reports it.**
+the promised 15 s. Waiting longer would let anybody hold up a deployment for two minutes, so we left it at first. A pause or a cut now earns a handshake up to 15 s more ([K19](K19-a-delayed-handshake.md)); chaos still reports what that does not cover.
 
 **A live connection ended behind a queue** (seed 4002). A refused segment's second try [goes first](testing-fail-static.md), but that line was full too, and Linux gave up after 7.5 s.
 We inferred that from the times. `TestClientsOutliveAQueueThatRefusesNearlyEverything` then reset clients in the same way. The gate now tells TCP that a second try left, as it does for a SYN-ACK.
