@@ -53,6 +53,8 @@ Unless it says otherwise, each is `--connections 200 --churn 10 --round 2s --gra
 | 7, `--connections 60 --churn 0` | 3, and SIGABRT to a store by hand | `no-crash` broke, as it should |
 | 810101, `--connections 300 --routers 2 --firewall`, default rounds and grace | 50 | passed |
 | 810102 | 39 kinds | passed; 65% of the load arrived, the least of any run |
+| the suite, again | | passed |
+| 810103, `--connections 300`, default rounds and grace | 50 | passed |
 
 By hand, `no-fence` was caught three times of three under `pause-source`, `early-activation` three of three, and `stuck-bucket` once of once.
 
