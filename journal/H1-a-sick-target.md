@@ -50,3 +50,6 @@ now gets 20 s (`TestAnOwnerThatIsOnlyBusyKeepsItsBucketsForAsLongAsTheDrainCanWa
 **Why a sick owner's own clients still move (X30).** Say that a bucket has one connection on the source and one on its owner, which is full or rejects the first. The drain must end, so the first must go to a third gateway.
 Then either the second goes too, or the bucket stays split between two gateways for as long as that client stays. A split bucket's stragglers depend on two hosts, and [wait 7 s](H2-a-target-that-dies.md)
 if the other dies. A move that the client cannot notice does less harm, so it stays.
+
+**Review of that.** A drain's clock of refusals ran on through a round, when it looks at none. So after a round of 20 s, as for 60,000 connections, an owner that had been late for one second lost its buckets at once.
+The time is now each owner's own, from its first refusal (`TestALongRoundDoesNotCountAgainstAnOwnerThatRefusesAtItsEnd`).

@@ -46,6 +46,8 @@ type Unwelcome struct {
 	Loads []steering.Load
 	// Outright says that it has done more than miss deadlines, as one does that is only busy.
 	Outright bool
+	// For is the longest that it has been refusing those of any one bucket.
+	For time.Duration
 }
 
 // Unwelcome returns those of each owner that has any.
@@ -56,7 +58,7 @@ func (n *Node) Unwelcome() map[netip.Addr]Unwelcome {
 		lasting := r.last >= r.first+unwelcomeAfter && n.now <= r.last+refusalMemory
 		if lasting && b.route.Kind == steering.Forward && b.route.Peer == r.by && slices.ContainsFunc(b.entries, (*entry).live) {
 			u := unwelcome[r.by]
-			unwelcome[r.by] = Unwelcome{append(u.Loads, steering.Load{Bucket: b.id, Conns: b.movers()}), u.Outright || r.outright}
+			unwelcome[r.by] = Unwelcome{append(u.Loads, steering.Load{Bucket: b.id, Conns: b.movers()}), u.Outright || r.outright, max(u.For, n.now-r.first)}
 		}
 	}
 	return unwelcome

@@ -81,7 +81,6 @@ func (op *Operation) drain(ctx context.Context) error {
 func (op *Operation) empty(ctx context.Context, pace *pace) error {
 	var trouble error
 	var announced time.Time
-	welcome := time.Now() // when no owner was last refusing stragglers
 	watch, detour := newWatchdog(), &detour{refusers: map[steering.Bucket][]netip.Addr{}}
 	op.watch = watch
 	for patience := 0; ; {
@@ -100,15 +99,10 @@ func (op *Operation) empty(ctx context.Context, pace *pace) error {
 		if s.onlyStationary() && watch.idle() > stationaryGrace {
 			return fmt.Errorf("%w; %s", explain(s, nil), remedyForNotOptedIn)
 		}
-		if len(s.Unwelcome) == 0 {
-			welcome = time.Now()
-		}
 		loads := op.gateway.Loads()
 		if op.review(watch, s, trouble); len(loads) == 0 {
 			op.enter(WaitingForStragglers)
-			if stuck := max(watch.idle(), time.Since(welcome)); stuck > detourAfter { // stragglers that close count as progress
-				op.reroute(ctx, detour, s.Unwelcome, stuck)
-			}
+			op.reroute(ctx, detour, s.Unwelcome, watch.idle())
 			sleep(ctx, 2*time.Millisecond)
 			continue
 		}

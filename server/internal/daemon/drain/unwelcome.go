@@ -2,6 +2,7 @@ package drain
 
 import (
 	"context"
+	"maps"
 	"net/netip"
 	"slices"
 	"time"
@@ -32,13 +33,17 @@ type detour struct {
 }
 
 // reroute asks each owner that refuses stragglers to pass their buckets on.
-func (op *Operation) reroute(ctx context.Context, d *detour, unwelcome map[netip.Addr]handoff.Unwelcome, stuck time.Duration) {
-	if len(unwelcome) == 0 || time.Now().Before(d.next) {
+func (op *Operation) reroute(ctx context.Context, d *detour, unwelcome map[netip.Addr]handoff.Unwelcome, idle time.Duration) {
+	// Idleness is not enough to go by, since stragglers that close count as progress.
+	stuck := func(u handoff.Unwelcome) time.Duration { return max(idle, min(u.For, time.Since(op.begun))) }
+	due := maps.Clone(unwelcome)
+	maps.DeleteFunc(due, func(_ netip.Addr, u handoff.Unwelcome) bool { return stuck(u) <= detourAfter })
+	if len(due) == 0 || time.Now().Before(d.next) {
 		return
 	}
 	defer func() { d.next = time.Now().Add(passOnPause) }()
-	for owner, u := range unwelcome {
-		if !u.Outright && stuck < busyDetourAfter && !op.isSick(ctx, owner) {
+	for owner, u := range due {
+		if !u.Outright && stuck(u) < busyDetourAfter && !op.isSick(ctx, owner) {
 			continue
 		}
 		found, _ := op.survey(ctx) // with none, the stragglers' own reason is the one to report

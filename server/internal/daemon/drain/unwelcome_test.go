@@ -1,6 +1,7 @@
 package drain
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"net/netip"
@@ -20,12 +21,13 @@ import (
 type refusedGateway struct {
 	bereavedGateway
 	outright, hung, passedOn bool
+	since                    time.Time // when the refusals began, if the drain is to know
 }
 
 func (g *refusedGateway) State() (s State) {
 	if s.Stored = true; !g.passedOn {
 		s.Stragglers, s.Blockers = 1, map[reason.Reason]int{reason.Timeout.Because("the target refused it"): 1}
-		s.Unwelcome = map[netip.Addr]handoff.Unwelcome{targets[0].Peer.Addr: {Loads: []steering.Load{{Conns: 1}}, Outright: g.outright}}
+		s.Unwelcome = map[netip.Addr]handoff.Unwelcome{targets[0].Peer.Addr: {Loads: []steering.Load{{Conns: 1}}, Outright: g.outright, For: time.Since(cmp.Or(g.since, time.Now()))}}
 	}
 	return s
 }
@@ -57,6 +59,48 @@ func TestAnOwnerThatIsOnlyBusyKeepsItsBucketsForAsLongAsTheDrainCanWait(t *testi
 			err := op.empty(t.Context(), nil)
 			if took := time.Since(begun); err != nil || took < want || took > want+2*time.Second {
 				t.Errorf("outright %t, hung %t: it ended after %v, not %v: %v", g.outright, g.hung, took, want, err)
+			}
+		})
+	}
+}
+
+// A lateRefusal takes 25 s over its one round, and only then is its straggler refused.
+type lateRefusal struct {
+	refusedGateway
+	emptied bool
+}
+
+func (g *lateRefusal) State() State {
+	if !g.emptied {
+		return State{Status: handoff.Status{Buckets: 1}}
+	}
+	return g.refusedGateway.State()
+}
+
+func (g *lateRefusal) Loads() []steering.Load {
+	if !g.emptied {
+		return []steering.Load{{}}
+	}
+	return nil
+}
+
+func (g *lateRefusal) Others(ctx context.Context) ([]fleet.Gateway, error) {
+	if !g.emptied {
+		time.Sleep(25 * time.Second)
+		g.emptied, g.since = true, time.Now()
+		return nil, context.DeadlineExceeded
+	}
+	return g.refusedGateway.Others(ctx)
+}
+
+func TestALongRoundDoesNotCountAgainstAnOwnerThatRefusesAtItsEnd(t *testing.T) {
+	for outright, want := range map[bool]time.Duration{false: 20 * time.Second, true: 5 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			g := &lateRefusal{refusedGateway: refusedGateway{outright: outright}}
+			op := &Operation{gateway: g, isDrain: true, record: placement.Record{}}
+			op.logStart(slog.New(slog.DiscardHandler))
+			if err := op.empty(t.Context(), nil); err != nil || time.Since(g.since) < want {
+				t.Errorf("outright %t: its buckets were passed on after %v, not %v: %v", outright, time.Since(g.since), want, err)
 			}
 		})
 	}
