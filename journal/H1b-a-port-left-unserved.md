@@ -18,3 +18,10 @@ And a gateway that returns, or has a worker again, takes its own buckets back.
 
 **Cost.** A gateway that alone runs some server cannot be drained or relieved until that server runs elsewhere, or stops. A target is asked once a round, so one that loses a port during a round gets the rest of its share.
 Two requests have a new field, which an older agent ignores.
+
+**Review.** A second engineer ran labs with a server on one gateway of four, and on two. Drains and moves went to the gateway that had it, and the balancer filled an empty gateway from the others.
+Drains succeeded while every worker was restarting, and so did a roll whose hook started a new server. The three changed tests are as strict as before.
+
+One thing broke. A roll of *other* gateways failed at its end, because the one with the extra server had taken their buckets and could give none back. A refill now leaves out a gateway that
+runs a server which most do not (`TestARollEndsThoughAnotherGatewayAloneRunsAServer`), so that gateway stays fuller. If half or more run it, the refill still fails and names the port.
+So do `relay rebalance`, `move --to` a gateway that lacks the server, and a roll that includes its only gateway, each after 35 s or more. Those stay: to succeed, they would turn away clients that are served now.

@@ -25,7 +25,17 @@ count from the last progress (`TestAPeerThatComesAndGoesIsNoProgress`). They sti
 
 **Why H2 needs a change to the fronts.** A front sends a whole bucket to one gateway. While a bucket has connections on two, one set depends on the other's host, whichever the front chooses.
 Steering to the source until its stragglers have gone would only make the moved ones wait for a dead source. Moving no bucket with stragglers would let one stuck client hold its bucket, and a stream of handshakes hold it for ever.
-And no detector can tell a dead host from a busy one in 200 ms. So the fronts would need a route for each straggler, stored with the claim. That has not been built.
+And no detector can tell a dead host from a busy one in 200 ms. So the fronts would need a route for each straggler.
+
+**What failed: routes for stragglers, sent as signals.** We built it. Every 50 ms the source sent each front one signed signal for each straggler, with its flow's hash. The front kept that in a map for a second,
+and tunnelled the flow to the source. A drain waited 1.1 s after its last signal. `TestStragglersDoNotWaitForTheirDeadOwner` then passed, and P20 held in the round `target-dies`. It was taken out again:
+
+- It moves the bug to clients that have none now. A route outlives its straggler's move. With the source cut off just after 30 stragglers had moved, they waited 0.84 s; without the routes, not at all.
+  A shorter life lapses when the agent is busy, and a signal that withdraws a route can be lost.
+- The drain's wait proves nothing. A front that gets a signal late, or an agent that has restarted, leaves a route to a host that was said to be safe to power off.
+- One paused worker's 7,500 stragglers and 40 fronts would make six million signals a second.
+
+So the routes must be stored with the claim, carry the connection's epoch, and be covered by the wait for the fronts. That changes the store's format, the fronts' digests and the simulation, and has not been built.
 
 **Why H2b is not just a shorter timer.** At 35 s a target that will be dead at 70 s looks like one that is only cut off. To fail then brings H2 back, which was worse. To exit 0 is safe only if the target can learn every commit without its source.
 The store keeps a bucket's commit until its target has read it, but not a follow-up's, and a source whose agent restarts rebuilds its marks from routes that it would have given up. Both would have to change. That has not been built.

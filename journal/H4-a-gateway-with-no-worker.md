@@ -18,3 +18,6 @@ got a worker it was lent every bucket. A second took back exactly its own, and a
 
 **A restart.** At first only the agent's memory had the list of what was lent, so after its restart the gateway stayed empty. Now the list is pinned in the memo
 before any bucket goes (`TestLentBucketsComeBackThoughTheAgentHasRestarted`). An older agent ignores it.
+
+**Review of that.** In a lab the agent was killed twice while its buckets were lent, and its worker returned while it was down. They came back, and a later move was not undone by another restart.
+Those whose borrower was drained meanwhile did not: the lender asked only the gateway that its routes named. A rebalance evens that out.

@@ -11,6 +11,8 @@
 
 **Cost.** One write of the memo, while the ceded buckets' packets are held, and only on a gateway that was standing in. An agent that dies in those moments still forgets, unless the next one reads the holders from the store first.
 
+**Review.** By reading only. Nothing holds the memo's lock while it waits for the store or the loop, so the write cannot hang a cession.
+
 ## K25b: stragglers follow after a cancel
 
 **Open.** `TestNoStragglerMovesOnceItsDrainIsCancelled` shows it. Neither fix was built, since each does more harm.

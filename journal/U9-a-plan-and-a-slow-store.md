@@ -11,3 +11,5 @@
 **Not changed.** Each request to the store still has 2 s, so a store that cannot do one write in that time takes no plan.
 
 **Cost.** A plan that waited long may name a target that has gone meanwhile. Its handoffs are refused, and the next round chooses again.
+
+**Review.** By reading, and by running its test ten times on two cores: the wait ends with the deadline, a cancel, or the 35 s.

@@ -15,3 +15,6 @@ Two more kinds were counted: one that waits a moment to be accepted, and one tha
 **Cost.** A dry run misses a stuck socket during its first 5 s.
 
 **What a dry run cannot know.** Whether a target's server will accept a connection's state. Only a yield produces that state, and a yield interrupts the application, which a dry run promises not to do.
+
+**Review.** A second engineer made 60 dry runs while clients opened, closed and reset connections, and left TLS handshakes to fail. None named a blocker.
+With a paused worker, a dry run passed at once and failed 8 s later, by the sockets that waited to be accepted. It never asks the source's workers, so with no new clients it would not see one that is paused.

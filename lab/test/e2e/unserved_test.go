@@ -32,3 +32,16 @@ func TestBucketsGoOnlyWhereAnIdlePortIsServed(t *testing.T) {
 	}
 	clients.Check()
 }
+
+func TestARollEndsThoughAnotherGatewayAloneRunsAServer(t *testing.T) {
+	f := start(t, 3)
+	f.listenOn("gw1", answerLines(repeat))
+	clients := crowd.Gather(t, f.Fleet, 100)
+	f.MustRelay("drain", "gw2", "--to", "gw1") // so it is the fullest
+	f.MustRelay("undrain", "gw2")
+	f.MustRelay("roll", "gw2", "--exec", "true")
+	if f.gateway("gw2").Buckets == 0 {
+		t.Error("gw2 was left empty")
+	}
+	clients.Check()
+}

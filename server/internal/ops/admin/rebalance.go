@@ -41,6 +41,7 @@ func (c *Client) Refill(ctx context.Context, names []string, watch func(Progress
 		if err != nil {
 			return err
 		}
+		s = c.withoutCanaries(ctx, s, names)
 		plan := balance.Refill(s.loads, s.buckets, func(i int) bool { return slices.Contains(names, s.gateways[i].Name) })
 		if len(slices.Concat(plan...)) == 0 {
 			break
