@@ -28,7 +28,7 @@ Steering to the source until its stragglers have gone would only make the moved 
 And no detector can tell a dead host from a busy one in 200 ms. So the fronts would need a route for each straggler.
 
 **What failed: routes for stragglers, sent as signals.** We built it. Every 50 ms the source sent each front one signed signal for each straggler, with its flow's hash. The front kept that in a map for a second,
-and tunnelled the flow to the source. A drain waited 1.1 s after its last signal. `TestStragglersDoNotWaitForTheirDeadOwner` then passed, and P20 held in the round `target-dies`. It was taken out again:
+and tunnelled the flow to the source. A drain waited 1.1 s after its last signal. `TestStragglersDoNotWaitForTheirDeadOwner` then passed. P20 held in the round `target-dies`, though on that seed it also held without. It was taken out again:
 
 - It moves the bug to clients that have none now. A route outlives its straggler's move. With the source cut off just after 30 stragglers had moved, they waited 0.84 s; without the routes, not at all.
   A shorter life lapses when the agent is busy, and a signal that withdraws a route can be lost.
