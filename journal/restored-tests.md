@@ -36,8 +36,9 @@ and new clients after the last worker's crash ([X4](X4-the-last-worker.md)). ope
 Against 10ca791 these fail: `target-dies-in-handoff`, `unconfirmed-no-daemon`, `proxy-last-words`, `proxy-tricks`, `strangers`, `firewall-reloads`, `front-loses-programs`,
 `sick-target` and `no-workers`. `proxy-log-crashes` fails too, but for skipped messages that need no crash (L6, probably). `syn-flood` passes there, so it does not show S15 or S16.
 
-## `TestUpgradingTheKernel` can still fail
+## A guest that panics in its boot
 
 On two cores of a busy host, the guest's 6.12 kernel panicked 2 s into its boot, before any of Relay ran: `Oops: int3` in `sched_clock_cpu`, whose code no longer had that instruction.
 So one processor probably ran a stale translation while the other patched the kernel. Only this test gives QEMU a thread for each (`thread=multi`, in `lab/guest/qemu.go`).
-That may be the failure seen once before at a high load. Nothing has been changed. To try: `-smp 1` for that guest, or `thread=single` as in the others.
+That may be the failure seen once before at a high load. One processor passed twice, but with drains of up to 53 s and hundreds of aborts, so it would fail more often.
+Instead a guest that powers off with that panic, before it can run a script, is booted once more. No assertion is repeated. The panic has not recurred, so that path has never run.

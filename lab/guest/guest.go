@@ -44,6 +44,15 @@ func (g *Guest) Boot(ctx context.Context, k Kernel) error {
 	if err := errors.Join(g.makeDisk(ctx), k.writeInitrd(ctx, g.initrd())); err != nil {
 		return err
 	}
+	earlier := g.staleBreakpoints()
+	err := g.powerOn(ctx, k)
+	if errors.Is(err, ErrOff) && g.staleBreakpoints() > earlier {
+		return g.powerOn(ctx, k)
+	}
+	return err
+}
+
+func (g *Guest) powerOn(ctx context.Context, k Kernel) error {
 	if err := g.start(g.command(k)); err != nil {
 		return err
 	}
@@ -52,6 +61,13 @@ func (g *Guest) Boot(ctx context.Context, k Kernel) error {
 		return fmt.Errorf("boot Linux %s: %w\n%s", k.Release, err, g.Console())
 	}
 	return nil
+}
+
+// staleBreakpoints counts the panics that are the emulator's fault. A booting kernel patches its own
+// code by way of int3, and with a thread for each processor QEMU can run one that is gone.
+func (g *Guest) staleBreakpoints() int {
+	text, _ := os.ReadFile(g.console()) // there is none before the first boot
+	return strings.Count(string(text), "int3: ")
 }
 
 func (g *Guest) makeDisk(ctx context.Context) error {
