@@ -32,6 +32,19 @@ The unmoved waited longer in every run than in any of the old build's. That was 
 | | `10ca791` | 6.9 | 174 (104) | 65 (42) | 296 | 1 | 47.8 | 3.9, 2.1 | |
 | | `e5075a2` | 7.1 | 76 (62) | 69 (36) | 117 | 0 | 47.9 | 0.4, 1.0 | |
 
+This build also has the later fixes, among them the trial packet (K27), destroys outside the loop (S7) and smaller buffers for workers' links.
+
+| flags | build | drain, s | moved | unmoved | longest | µs a delivery | stolen, whole run | |
+|---|---|---:|---|---|---:|---:|---:|---|
+| `--seed 3` | `10ca791` | 6.0 | 197 (515) | 71 (367) | 221 | 49.6 | 87 | |
+| | `3ffd0f3` | 6.1 | 154 (109) | 109 (47) | 176 | 48.0 | 2.6 | |
+| | `10ca791` | 5.8 | 362 (115) | 106 (62) | 435 | 50.8 | 20 | **failed** |
+| | `3ffd0f3` | 5.3 | 138 (91) | 110 (33) | 172 | 49.1 | 1.6 | |
+| | `10ca791` | 4.2 | 50 (50) | 45 (32) | 80 | 45.0 | 0.8 | |
+| | `3ffd0f3` | 4.8 | 78 (53) | 60 (30) | 131 | 48.6 | 0.9 | |
+
+Only the last pair met an equally quiet host. There the fixes cost 0.6 s, and 28 ms at p99. The largest agent took 137 to 139 MB.
+
 ## Steady traffic
 
 | flags | build | drain, s | moved | unmoved | longest | aborts | µs a move | stolen | |
