@@ -11,6 +11,10 @@ the gate makes the reset into its acknowledgement. It does the same for the last
 
 **Tests.** `TestATimeWaitThatHasMovedAcknowledgesItsClientsFIN` and `TestATimeWaitThatHasMovedAcknowledgesTheDataBeforeTheFIN`, in `datapath`, and "a repeated FIN" in `TestEveryStateSurvivesADrain`, which used to expect silence.
 
-**Cost.** A map of 65,536 FINs, about 7 MB, a lookup for each SYN, and a field in the wire protocol that older builds ignore. The acknowledgement has no timestamp.
+**Cost.** A map of 65,536 FINs, about 7 MB, a lookup for each SYN and for each segment that a gateway sends, and two fields in the wire protocol that older builds ignore.
 
 **Limit.** A FIN whose number is missing is fenced as before: if the gateway has had 65,536 later ones, if its source has an older build, or if the connection moved between that FIN and its TIME_WAIT.
+
+**Review.** The acknowledgement had no timestamp. A peer may discard such a segment (RFC 7323), and a capture shows it as a clock that fell (P9): 20 of 20 did, after two drains.
+Now the gate notes the last timestamp that it let a closing connection send, the Prepare carries that too, and the acknowledgement repeats it. None of 20 then fell, and both tests above check it.
+A TIME_WAIT that comes with no number now also removes any that the gate had from an earlier visit of the tuple. Only a tuple that was seen in TIME_WAIT is answered, and only with the lease, so we found no false acknowledgement.

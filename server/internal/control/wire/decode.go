@@ -99,7 +99,7 @@ func (d *decoder) prepare(p *Prepare) handoff.Prepare {
 			return handoff.Quiet{Bucket: d.bucket(q.GetBucket()), Holders: each(q.GetHolders(), d.peer)}
 		}),
 		Ended: each(p.GetEnded(), func(e *Ended) handoff.Ended {
-			return handoff.Ended{Flow: d.flow(e.GetFlow()), For: d.duration(e.GetForNs()), Age: d.age(e.GetAgeNs()), AfterFIN: e.GetAfterFin()}
+			return handoff.Ended{Flow: d.flow(e.GetFlow()), For: d.duration(e.GetForNs()), Age: d.age(e.GetAgeNs()), AfterFIN: e.GetAfterFin(), Clock: e.GetClock()}
 		}),
 	}
 }

@@ -65,7 +65,7 @@ func encodePrepare(p handoff.Prepare) *Prepare {
 			return &Quiet{Bucket: uint32(q.Bucket), Holders: each(q.Holders, EncodePeer)}
 		}),
 		Ended: each(p.Ended, func(e handoff.Ended) *Ended {
-			return &Ended{Flow: encodeFlow(e.Flow), ForNs: int64(e.For), AgeNs: int64(e.Age), AfterFin: e.AfterFIN}
+			return &Ended{Flow: encodeFlow(e.Flow), ForNs: int64(e.For), AgeNs: int64(e.Age), AfterFin: e.AfterFIN, Clock: e.Clock}
 		}),
 	}
 }

@@ -2371,6 +2371,7 @@ type Ended struct {
 	ForNs         int64                  `protobuf:"varint,2,opt,name=for_ns,json=forNs,proto3" json:"for_ns,omitempty"`
 	AgeNs         int64                  `protobuf:"varint,3,opt,name=age_ns,json=ageNs,proto3" json:"age_ns,omitempty"`
 	AfterFin      uint32                 `protobuf:"varint,4,opt,name=after_fin,json=afterFin,proto3" json:"after_fin,omitempty"`
+	Clock         uint32                 `protobuf:"varint,5,opt,name=clock,proto3" json:"clock,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2429,6 +2430,13 @@ func (x *Ended) GetAgeNs() int64 {
 func (x *Ended) GetAfterFin() uint32 {
 	if x != nil {
 		return x.AfterFin
+	}
+	return 0
+}
+
+func (x *Ended) GetClock() uint32 {
+	if x != nil {
+		return x.Clock
 	}
 	return 0
 }
@@ -3067,12 +3075,13 @@ const file_relay_proto_rawDesc = "" +
 	"\bHeldFlow\x12\x12\n" +
 	"\x04flow\x18\x01 \x01(\fR\x04flow\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\rR\x05state\x12\x15\n" +
-	"\x06age_ns\x18\x03 \x01(\x03R\x05ageNs\"f\n" +
+	"\x06age_ns\x18\x03 \x01(\x03R\x05ageNs\"|\n" +
 	"\x05Ended\x12\x12\n" +
 	"\x04flow\x18\x01 \x01(\fR\x04flow\x12\x15\n" +
 	"\x06for_ns\x18\x02 \x01(\x03R\x05forNs\x12\x15\n" +
 	"\x06age_ns\x18\x03 \x01(\x03R\x05ageNs\x12\x1b\n" +
-	"\tafter_fin\x18\x04 \x01(\rR\bafterFin\"6\n" +
+	"\tafter_fin\x18\x04 \x01(\rR\bafterFin\x12\x14\n" +
+	"\x05clock\x18\x05 \x01(\rR\x05clock\"6\n" +
 	"\x04Vote\x12.\n" +
 	"\arefused\x18\x01 \x03(\v2\x14.relay.fleet.RefusalR\arefused\"J\n" +
 	"\aRefusal\x12\x12\n" +

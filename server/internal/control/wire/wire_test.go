@@ -33,7 +33,7 @@ var (
 		handoff.Prepare{
 			Conns:      []handoff.Conn{{Flow: flow4, Epoch: 2, Age: time.Second, Snapshot: []byte("frozen")}},
 			Stragglers: []handoff.Straggler{{Flow: flow6, Epoch: 4, Holder: alice.Addr}},
-			Ended:      []handoff.Ended{{Flow: flow6, For: time.Minute, AfterFIN: 7}},
+			Ended:      []handoff.Ended{{Flow: flow6, For: time.Minute, AfterFIN: 7, Clock: 8}},
 			Quiet:      []handoff.Quiet{{Bucket: 1, Holders: []steering.Peer{alice, bob}}},
 			Waited:     time.Millisecond,
 		},

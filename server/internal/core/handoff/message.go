@@ -90,8 +90,9 @@ type Ended struct {
 	Flow steering.Flow
 	For  time.Duration
 	Age  time.Duration // since its handshake; zero if that is not known
-	// AfterFIN follows the client's FIN, or is zero. Agents carry it from gate to gate, and the Node leaves it alone.
-	AfterFIN uint32
+	// AfterFIN follows the client's FIN, and Clock is the last timestamp that the client was sent. Either
+	// may be zero. Agents carry them from gate to gate, and the Node leaves them alone.
+	AfterFIN, Clock uint32
 }
 
 // Quiet is a bucket whose Holders have yet to list its stragglers.

@@ -96,8 +96,8 @@ type Ports interface {
 type Windows interface {
 	NoteShutWindow(f steering.Flow, seq uint32) error
 	LastDeparture(steering.Flow) time.Time
-	AfterFIN(steering.Flow) uint32
-	SetAfterFIN(f steering.Flow, next uint32)
+	AfterFIN(steering.Flow) (next, clock uint32)
+	SetAfterFIN(f steering.Flow, next, clock uint32)
 }
 
 // Pins keeps a note for the next agent, until the machine boots.

@@ -73,8 +73,8 @@ func (g *gate) SetBirth(f steering.Flow, at time.Duration)  { defer g.lock()(); 
 func (g *gate) NoteShutWindow(steering.Flow, uint32) error { return nil }
 func (g *gate) LastDeparture(steering.Flow) time.Time      { return time.Time{} }
 
-func (g *gate) AfterFIN(steering.Flow) uint32     { return 0 }
-func (g *gate) SetAfterFIN(steering.Flow, uint32) {}
+func (g *gate) AfterFIN(steering.Flow) (next, clock uint32) { return 0, 0 }
+func (g *gate) SetAfterFIN(steering.Flow, uint32, uint32)   {}
 
 func (g *gate) CheckFence() error {
 	defer g.lock()()

@@ -466,6 +466,7 @@ int gate_egress(struct __sk_buff *skb)
 	if (is_syn_ack(flags))
 		note_handshake(skb, &flow);
 	note_departure(skb, &flow);
+	note_clock(skb, &flow, &tcp);
 	struct decision by = decide(&flow);
 	if (by.quiet && flags == TCP_RST && acknowledge_fin(skb, &flow, &tcp))
 		flags = tcp.flags = TCP_ACK;

@@ -9,6 +9,8 @@
 struct fin {
 	__u32 next; // in host order
 	__u32 repeated; // and not yet answered
+	__u32 clock; // the latest timestamp that the client may have seen, or zero
+	__u32 echo; // the repeat's timestamp
 };
 
 struct {
@@ -17,6 +19,22 @@ struct {
 	__type(key, struct flow);
 	__type(value, struct fin);
 } fins SEC(".maps");
+
+// Timestamps lie first among the options, after two NOPs, as RFC 7323 suggests.
+#define STAMPS_BEGIN bpf_htonl(0x0101080a)
+
+struct stamps {
+	__be32 begin, value, echo;
+};
+
+// read_stamps takes the TCP header that begins at an offset. It returns zeros if that has none.
+INLINE struct stamps read_stamps(struct __sk_buff *skb, __u32 at, const struct tcp_header *tcp)
+{
+	struct stamps s = {};
+	if ((tcp->offset >> 4) * 4 < sizeof(*tcp) + sizeof(s) || bpf_skb_load_bytes(skb, at + sizeof(*tcp), &s, sizeof(s)) || s.begin != STAMPS_BEGIN)
+		return (struct stamps){};
+	return s;
+}
 
 // A client that also missed the acknowledgements of its last data repeats that first. A later
 // connection on the tuple begins beyond the FIN, so it cannot be taken for such a repeat.
@@ -29,14 +47,47 @@ INLINE void note_fin(struct __sk_buff *skb, __be16 type, const struct flow *flow
 	if (!read_network(skb, INNER_OFFSET, type, &n) || n.protocol != IPPROTO_TCP)
 		return;
 	__u32 is_fin = tcp->flags & TCP_FIN ? 1 : 0, length = skb->len - n.payload - (tcp->offset >> 4) * 4 + is_fin;
-	struct fin fin = {.next = bpf_ntohl(tcp->seq) + length};
+	struct stamps stamps = read_stamps(skb, n.payload, tcp);
+	struct fin fin = {.next = bpf_ntohl(tcp->seq) + length, .clock = bpf_ntohl(stamps.echo)};
 	struct fin *known = bpf_map_lookup_elem(&fins, flow);
 	if (!is_connected(state) && state != BPF_TCP_TIME_WAIT) {
-		if (known)
-			known->repeated = is_fin ? known->next == fin.next : length && known->next - fin.next - 1 < LAST_FLIGHT;
-	} else if (is_fin && (state != BPF_TCP_TIME_WAIT || !known)) { // a closed socket that waits for the FIN is in that state too
+		if (!known)
+			return;
+		known->echo = bpf_ntohl(stamps.value);
+		known->repeated = is_fin ? known->next == fin.next : length && known->next - fin.next - 1 < LAST_FLIGHT;
+	} else if (is_fin && (!known || (state != BPF_TCP_TIME_WAIT && known->next != fin.next))) { // a closed socket that waits for the FIN is in that state too
 		bpf_map_update_elem(&fins, flow, &fin, BPF_ANY);
 	}
+}
+
+// note_clock takes an outgoing segment, so that an acknowledgement after a move is stamped no earlier.
+INLINE void note_clock(struct __sk_buff *skb, const struct flow *flow, const struct tcp_header *tcp)
+{
+	struct network n = {};
+	struct fin *fin = bpf_map_lookup_elem(&fins, flow);
+	if (!fin || !read_network(skb, ETH_HLEN, skb->protocol, &n))
+		return;
+	__u32 clock = bpf_ntohl(read_stamps(skb, n.payload, tcp).value);
+	if (clock && (!fin->clock || (__s32)(clock - fin->clock) > 0))
+		fin->clock = clock;
+}
+
+// add_stamps appends the option to a segment that is a bare header. The caller corrects that header's length.
+INLINE bool add_stamps(struct __sk_buff *skb, __u32 tcp, __u32 clock, __u32 echo)
+{
+	struct stamps s = {STAMPS_BEGIN, bpf_htonl(clock), bpf_htonl(echo)};
+	const __u32 bare = sizeof(struct tcp_header), checksum = tcp + __builtin_offsetof(struct tcp_header, checksum);
+	bool is_v4 = skb->protocol == ETH_IPV4;
+	__u32 at = ETH_HLEN + (is_v4 ? __builtin_offsetof(struct iphdr, tot_len) : __builtin_offsetof(struct ipv6hdr, payload_len));
+	__be16 was = 0;
+	if (bpf_skb_load_bytes(skb, at, &was, sizeof(was)))
+		return false;
+	__be16 now = bpf_htons(bpf_ntohs(was) + sizeof(s));
+	return !bpf_skb_change_tail(skb, tcp + bare + sizeof(s), 0) && !bpf_skb_store_bytes(skb, tcp + bare, &s, sizeof(s), 0) &&
+	       !bpf_skb_store_bytes(skb, at, &now, sizeof(now), 0) &&
+	       !(is_v4 && bpf_l3_csum_replace(skb, ETH_HLEN + __builtin_offsetof(struct iphdr, check), was, now, sizeof(now))) &&
+	       !bpf_l4_csum_replace(skb, checksum, bpf_htons(bare), bpf_htons(bare + sizeof(s)), BPF_F_PSEUDO_HDR | sizeof(now)) &&
+	       !bpf_l4_csum_replace(skb, checksum, 0, bpf_csum_diff(NULL, 0, (__be32 *)&s, sizeof(s), 0), 0);
 }
 
 // forget_fin is for a tuple on which another connection may be beginning.
@@ -56,7 +107,12 @@ INLINE bool acknowledge_fin(struct __sk_buff *skb, const struct flow *flow, cons
 		return false;
 	fin->repeated = 0;
 	__u32 next = fin->next, at = __builtin_offsetof(struct tcp_header, ack);
-	__u16 offset = reset->offset << 8;
+	__u16 offset = reset->offset << 8, longer = offset;
+	if (fin->clock && reset->offset >> 4 == sizeof(*reset) / 4) {
+		if (!add_stamps(skb, n.payload, fin->clock, fin->echo))
+			return false;
+		longer += sizeof(struct stamps) / 4 << 12;
+	}
 	return rewrite_tcp(skb, n.payload, at, 0, bpf_htons(next >> 16)) && rewrite_tcp(skb, n.payload, at + 2, 0, bpf_htons((__u16)next)) &&
-	       rewrite_tcp(skb, n.payload, TCP_FLAGS_OFFSET, bpf_htons(offset | TCP_RST), bpf_htons(offset | TCP_ACK));
+	       rewrite_tcp(skb, n.payload, TCP_FLAGS_OFFSET, bpf_htons(offset | TCP_RST), bpf_htons(longer | TCP_ACK));
 }
