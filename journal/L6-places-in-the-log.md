@@ -26,5 +26,12 @@ Those channels now begin before the wait (`TestAClientThatChangesChannelsMissesN
 to keep the log's order across channels. It now begins at its request whatever has been sent. Only a channel that the same answer has ended begins where that ended, or it would repeat.
 Tests: `TestAMessageBetweenLeavingAndJoiningCostsNoPublication`, `TestASlowAnswersChannelMissesNothing`, and against repeats, `TestAChannelThatIsLeftAndJoinedAgainRepeatsNothing` and `TestATopicThatBeginsLateSkipsAndRepeatsNothing`.
 
-The cost is that in those two cases a new channel's first messages follow later ones of other channels. No order keeps every rule there. To send them before the backend's
-message would put updates before their snapshot. To hold for the whole answer would stall every channel for up to 15 s. To close the client would do so whenever a busy backend is slow.
+**Second review.** That fix broke P89: those first messages came after later ones of other channels. Random answers, under one publisher and moves, showed it within 40 rounds.
+And a client that left its only channel, moved to a proxy far from the log, and joined again, got its last message twice (`TestAChannelThatIsJoinedAgainAfterAMoveRepeatsNothing`).
+Both are repaired, and 2,800 such rounds then had no repeat, no disorder and no close. See `overtake.go`.
+
+- The proxy looks in the log for a message between leaving and joining. Only if the channels overlap does it send that after both, as if the answer had subscribed first. To send it before both would deliver after an unsubscribe, which is L6.
+- No message is ever sent after a later one: the client is closed with 1011 instead (`TestASlowAnswersChannelIsNeitherSkippedNorOutOfOrder`). To hold for every whole answer would stall all channels for up to 15 s.
+
+**Cost.** That close, when an answer that subscribes takes over 1 s or 1 MiB, and both old and new channels were busy meanwhile. The proxy then holds for twice that answer's time, so that a slow backend does not close the same clients for ever.
+An answer that leaves, speaks and joins waits for one or two more round trips to the router.

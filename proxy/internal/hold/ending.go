@@ -51,7 +51,7 @@ func (s *socket) keepHere() {
 func (s *socket) answerClose() {
 	s.plan = plan{orders: []order{{event: grip.Event{Type: "CLOSE", Content: statusOnly(s.Farewell.Content)}}}}
 	s.orders[0].message = grip.Message{Kind: grip.Close, Content: s.orders[0].event.Content}
-	if s.subscribed() {
+	if len(s.channels()) > 0 {
 		s.Through = s.proxy.look().head.After // it is leaving, so it need not wait for a log that is away
 	}
 }

@@ -1,6 +1,10 @@
 package hold
 
-import "github.com/prometheus/client_golang/prometheus"
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
 
 // Waiting is how many calls, of all proxies, are waiting for a turn.
 func Waiting() float64 {
@@ -12,3 +16,5 @@ func Waiting() float64 {
 
 func (p *Proxy) Forget()         { p.continuing.Store(mayContinue) }
 func (p *Proxy) SupposeSilence() { p.continuing.Store(silent) }
+
+func (p *Proxy) HoldTime() time.Duration { return p.holdTime() }

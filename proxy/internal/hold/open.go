@@ -51,7 +51,7 @@ func (p *Proxy) openSocket(w http.ResponseWriter, r *http.Request) {
 
 	s := &socket{socketState: saved.Socket}
 	if s.plan, err = s.prepare(a.header, events[1:]); err == nil {
-		err = s.place(p, before, false)
+		err = s.place(p, before, nil)
 	}
 	if err != nil {
 		refuse(w, r, err)

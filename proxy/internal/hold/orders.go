@@ -62,14 +62,16 @@ func (s *socketState) restore(saved savedPlan) (plan, error) {
 	return plan{orders, saved.places}, err
 }
 
-// place finds the places that the orders need. before is from before their request.
-func (p *plan) place(proxy *Proxy, before sighting, subscribed bool) (err error) {
+// place finds the places that the orders need. before is from before their request, and topics are those that the client has.
+func (p *plan) place(proxy *Proxy, before sighting, topics []string) (err error) {
 	has := func(f func(order) bool) bool { return slices.ContainsFunc(p.orders, f) }
-	if has(order.ends) && (subscribed || has(order.subscribes)) {
+	if has(order.ends) && (len(topics) > 0 || has(order.subscribes)) {
 		p.Through, err = proxy.placeNow(has(order.unsubscribes))
 	}
 	if err == nil && has(order.subscribes) {
-		p.From, err = proxy.placeOf(before)
+		if p.From, err = proxy.placeOf(before); err == nil {
+			p.untangle(proxy, topics)
+		}
 	}
 	return err
 }

@@ -19,8 +19,8 @@ const (
 	maxChannels = 256
 
 	// While the backend has a client's request, what is published for it is held back, since the answer may add a channel
-	// whose messages come in between. After maxHold, or maxHeld bytes, it is sent, and such a channel's first messages follow it.
-	maxHold   = time.Second
+	// whose messages come in between. After holdTime, or maxHeld bytes, it is sent; see overtake.go.
+	firstHold = time.Second
 	maxHeld   = fanout.MaxBacklog / 4
 	heldDelay = 10 * time.Millisecond // between looks at how much is held
 )
@@ -46,7 +46,8 @@ type outbox struct {
 	mu      sync.Mutex
 	topics  *fanout.Subscriber // nil once the outbox has stopped
 	gate    gate
-	looking bool // deliver is about to be called for what is held
+	looking bool          // deliver is about to be called for what is held
+	took    time.Duration // by the last request whose answer subscribed
 	outboxState
 }
 
@@ -104,11 +105,20 @@ func (o *outbox) deliver() {
 func (o *outbox) holdAfter(seq uint64, until moment) (given uint64) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.gate = (gate{through: seq, opensAt: until}); o.topics.Len() == 0 {
-		o.Given = 0 // it may be of a log that has gone
-	}
+	o.gate = gate{through: seq, opensAt: until}
 	o.flush()
 	return o.Given
+}
+
+// begin readies the outbox for an answer that subscribes, and returns where its channels begin. given is from before the request.
+func (o *outbox) begin(from, given uint64, took time.Duration) uint64 {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.took = took; o.topics.Len() > 0 {
+		return max(from, given) // this hub may know less than the client's last
+	}
+	o.Given = 0 // it may be of a log that has gone
+	return from
 }
 
 // limitHold opens the gate if too much is waiting at it, or has waited too long.
@@ -142,9 +152,16 @@ func (o *outbox) fill(backlog int) {
 		o.limitHold()
 	}
 	for more := true; more && o.Closing == nil && o.conn.Backlog() <= backlog; more = len(b.records) >= writeSize {
-		var last uint64
-		b.records, last = o.topics.TakeThrough(b.records[:0], writeSize, o.gate.through)
-		b.messages, o.Given = b.messages[:0], max(o.Given, last)
+		var first, last uint64
+		if b.records, first = o.topics.TakeThrough(b.records[:0], 1, o.gate.through); first == 0 {
+			return
+		} else if first <= o.Given {
+			o.proxy.holdLonger(o.took)
+			o.end(grip.Closing(uint16(relayws.StatusInternalError), string(report(errOvertaken, o.conn.RemoteAddr().String()))))
+			return
+		}
+		b.records, last = o.topics.TakeThrough(b.records, writeSize, o.gate.through)
+		b.messages, o.Given = b.messages[:0], max(first, last)
 		for m, rest, ok := grip.CutRecord(b.records); ok; m, rest, ok = grip.CutRecord(rest) {
 			b.messages = append(b.messages, m)
 		}
@@ -195,10 +212,10 @@ func (o *outbox) abandon(m grip.Message) {
 	}
 }
 
-func (o *outbox) subscribed() bool {
+func (o *outbox) channels() (topics []string) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return o.topics.Len() > 0
+	return o.topics.Topics()
 }
 
 // closing returns the message that has ended the connection, if any has.
@@ -208,7 +225,7 @@ func (o *outbox) closing() *grip.Message {
 	return o.Closing
 }
 
-// subscribe begins a channel at from, even if the client has been sent later messages of its others.
+// subscribe begins a channel at from.
 func (o *outbox) subscribe(channel string, from fanout.Position) error {
 	if o.Closing != nil {
 		return nil

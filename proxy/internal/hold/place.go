@@ -25,7 +25,8 @@ const (
 type sighting struct {
 	at    time.Time
 	head  fanout.Position
-	stale bool // the log may have had more
+	stale bool   // the log may have had more
+	given uint64 // the last that the client had been sent, perhaps by another proxy, and of a log that has gone
 }
 
 // look does not wait for a log that has yet to answer an earlier question.
@@ -41,7 +42,7 @@ func (p *Proxy) look() sighting {
 			p.overdue.Store(&synced)
 		}
 	}
-	return sighting{time.Now(), p.hub.Latest(), stale}
+	return sighting{at: time.Now(), head: p.hub.Latest(), stale: stale}
 }
 
 func isClosed(c <-chan struct{}) bool {
@@ -64,7 +65,9 @@ func (p *Proxy) placeOf(s sighting) (fanout.Position, error) {
 	if err == nil && head.Mark.Log != s.head.Mark.Log {
 		return s.head, nil // the log has lost messages since, which its subscriber will be told
 	} else if err == nil {
-		head.After, _, err = p.archive.HeadAt(ctx, s.at, s.head.After, head.After)
+		var least, most uint64
+		least, most, err = p.archive.HeadAt(ctx, s.at, s.head.After, head.After)
+		head.After = min(max(least, s.given), most) // or a channel that the client has just left would repeat
 	}
 	if err != nil {
 		return head, errNoLog

@@ -144,12 +144,21 @@ func TestAClientThatChangesChannelsMissesNothingOfEither(t *testing.T) {
 		expect("joined", "left", "done", "next")
 }
 
-// The new channel's first message is older than one that the client must be given before it is told that it has left the old.
+// The new channel's first message is older than the old one's last, so what the backend says cannot come between them.
 func TestAMessageBetweenLeavingAndJoiningCostsNoPublication(t *testing.T) {
 	t.Parallel()
 	newWorld(t, hold.Config{Timeout: patience}).
 		switchChannels(command("unsubscribe", "hall")+event("TEXT", "m:done")+command("subscribe", "lobby")).
-		expect("left", "done", "joined", "next")
+		expect("joined", "left", "done", "next")
+}
+
+func TestAMessageBetweenLeavingAndJoiningComesThereIfItCan(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, hold.Config{Timeout: patience})
+	c := w.dial("")
+	w.during(func() { w.publish("hall", "left"); w.publish("lobby", "joined") })
+	c.send("say " + command("subscribe", "hall") + command("unsubscribe", "hall") + event("TEXT", "m:done") + command("subscribe", "lobby"))
+	c.expect("left", "done", "joined")
 }
 
 func TestAChannelThatIsLeftAndJoinedAgainRepeatsNothing(t *testing.T) {
@@ -159,12 +168,27 @@ func TestAChannelThatIsLeftAndJoinedAgainRepeatsNothing(t *testing.T) {
 		expect("joined", "left", "done", "next")
 }
 
-// The answer comes only once the client has been sent a later message of its old channel.
-func TestASlowAnswersChannelMissesNothing(t *testing.T) {
+// The answer comes only once the client has been sent a later message of its old channel. All that is left is to tell it.
+func TestASlowAnswersChannelIsNeitherSkippedNorOutOfOrder(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, hold.Config{Timeout: 2 * patience})
 	c := w.dial("")
 	w.during(func() { w.publish("lobby", "joined"); w.publish("news", "goal"); <-w.gate })
+	c.send("say " + command("subscribe", "lobby"))
+	c.expect("goal")
+	close(w.gate)
+	c.expectClose(websocket.StatusInternalError, "the backend subscribed too late to keep messages in order")
+	if held := w.proxies[0].HoldTime(); held < 2*time.Second {
+		t.Errorf("the client would meet the same end next time: publications are held for %v", held)
+	}
+}
+
+// Nothing of the new channel has been overtaken, so the client stays.
+func TestASlowAnswersChannelMissesNothing(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, hold.Config{Timeout: 2 * patience})
+	c := w.dial("")
+	w.during(func() { w.publish("news", "goal"); w.publish("lobby", "joined"); <-w.gate })
 	c.send("say " + command("subscribe", "lobby"))
 	c.expect("goal")
 	close(w.gate)
@@ -174,7 +198,7 @@ func TestASlowAnswersChannelMissesNothing(t *testing.T) {
 	c.expect("joined", "next")
 }
 
-// switchChannels has the backend publish on both, and then answer. The old one begins in that answer too, so that maxHold plays no part.
+// switchChannels has the backend publish on both, and then answer. The old one begins in that answer too, so that the hold plays no part.
 func (w *world) switchChannels(answer string) client {
 	c := w.dial("")
 	w.during(func() { w.publish("lobby", "joined"); w.publish("hall", "left") })

@@ -57,6 +57,7 @@ type Proxy struct {
 	requests   *http.Transport // apart, so that long downloads cannot hold up events
 	turns      chan struct{}   // one for each call in progress
 	continuing atomic.Int32    // see unsent.go
+	hold       atomic.Int64    // see holdTime
 	signed     atomic.Pointer[signature]
 	farewells  sync.WaitGroup
 	sockets    sync.Map // of *socket, for Stop

@@ -3,6 +3,7 @@ package hold
 import (
 	"errors"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/tidewater/relay"
@@ -128,7 +129,7 @@ func (s *socket) awaitTurn() (release func(), err error) {
 func (s *socket) exchange() bool {
 	var a answer
 	var before sighting
-	var given uint64
+	var took time.Duration
 	sent, kept := s.Unsent, []byte(nil)
 	if len(sent) > 0 && s.proxy.continuing.Load() == mayContinue { // it has come from a proxy of an earlier release
 		sent, kept = heartbeat, sent
@@ -139,10 +140,11 @@ func (s *socket) exchange() bool {
 	if err == nil {
 		if s.Controlled && s.closing() == nil {
 			before = s.proxy.look()
-			given = s.holdAfter(before.head.After, after(maxHold))
+			before.given = s.holdAfter(before.head.After, after(s.proxy.holdTime()))
 		}
 		a, err = s.proxy.callInTurn(&s.socketState, sent)
 		s.holdAfter(0, moment{})
+		took = time.Since(before.at)
 	}
 	if kept != nil && err == nil && a.status != http.StatusOK {
 		if err = errors.New(http.StatusText(a.status)); !isAway(a.status) { // it has read the question, and dislikes it
@@ -174,8 +176,10 @@ func (s *socket) exchange() bool {
 		s.plan, err = s.prepare(a.header, events)
 	}
 	if err == nil && s.closing() == nil {
-		err = s.place(s.proxy, before, s.subscribed())
-		s.From.After = max(s.From.After, given) // this hub may know less than the client's last, and a channel may be one that it had
+		err = s.place(s.proxy, before, s.channels())
+	}
+	if err == nil && slices.ContainsFunc(s.orders, order.subscribes) && s.closing() == nil {
+		s.From.After = s.begin(s.From.After, before.given, took)
 	}
 	if err != nil {
 		s.plan = plan{}

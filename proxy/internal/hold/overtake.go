@@ -1,0 +1,77 @@
+package hold
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidewater/relay/fanout"
+	"github.com/tidewater/relay/proxy/internal/grip"
+)
+
+// A channel begins at its request, and a client's channels share one order. So nothing that is published after
+// a new channel's first message may be sent before it. If something has been, the client is ended; see fill.
+
+// holdTime is how long publications wait for their client's request.
+func (p *Proxy) holdTime() time.Duration { return max(firstHold, time.Duration(p.hold.Load())) }
+
+// holdLonger spares a client that comes back the same end, from a backend that is always that slow.
+func (p *Proxy) holdLonger(took time.Duration) {
+	for old := p.hold.Load(); old < int64(2*took) && !p.hold.CompareAndSwap(old, int64(2*took)); {
+		old = p.hold.Load()
+	}
+}
+
+// untangle is for an answer that unsubscribes, says something, and then subscribes. What it says should follow
+// the old channels' last messages, and precede the new ones' first. If the log has those the other way round, it follows both.
+func (p *plan) untangle(proxy *Proxy, old []string) {
+	leaves := slices.IndexFunc(p.orders, order.unsubscribes)
+	if leaves < 0 || p.Through <= p.From.After {
+		return
+	}
+	var late []string
+	said, last := false, 0
+	for i, o := range p.orders {
+		topic := grip.Topic(grip.WebSocketFormat, o.control.Channel)
+		if o.message.Kind == grip.Close {
+			break
+		} else if !o.subscribes() || slices.Contains(old, topic) {
+			said = said || i > leaves && o.message.Kind != 0
+		} else if said {
+			late, last = append(late, topic), i
+		} else {
+			old = append(old, topic)
+		}
+	}
+	first := proxy.firstOf(late, p.From.After, p.Through)
+	if first == 0 || proxy.firstOf(old, first, p.Through) == 0 {
+		return
+	}
+	slices.SortStableFunc(p.orders[leaves:last+1], func(a, b order) int { return a.rank() - b.rank() })
+}
+
+// rank puts controls before messages.
+func (o order) rank() int {
+	if o.message.Kind != 0 {
+		return 1
+	}
+	return 0
+}
+
+// firstOf returns the first message of topics in (after, through], or 0 if it finds none.
+func (p *Proxy) firstOf(topics []string, after, through uint64) uint64 {
+	if len(topics) == 0 {
+		return 0
+	}
+	var positions []fanout.Position
+	for _, topic := range topics {
+		positions = append(positions, fanout.Position{Topic: topic, After: after})
+	}
+	scout := p.hub.NewSubscriber(positions, func() {})
+	defer scout.Leave()
+	for deadline := time.Now().Add(p.Timeout); scout.Owed(through) && !scout.Slow() && time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+		if _, seq := scout.TakeThrough(nil, 1, through); seq > 0 {
+			return seq
+		}
+	}
+	return 0
+}
