@@ -8,3 +8,5 @@ their `MSG`. The judge counted each as a repeat. That needs a `PUB` to be slower
 **What is proved.** The judge was wrong: `TestAPubThatOutlivesItsConnectionMayComeOnce` gives it such a history, and it failed. That these three were of that kind is inferred, since the run's lines were not kept.
 
 **Fix.** Such a `MSG` may come once, in its connection's order, with a number that rises. Twice, or out of order, is still a repeat, and the test checks both. Only the reconnect comparisons hang up, so every other run is judged as before.
+
+**Review.** That also excused the `MSG` of a `PUB` whose `PUBBED` had come before the hang-up, which is older than the new `SUB`. It is a repeat again (`TestAPubThatWasConfirmedDoesNotOutliveItsConnection`).

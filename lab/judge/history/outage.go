@@ -12,7 +12,8 @@ import (
 // HangUp begins an outage. The next line to send is a LOGIN.
 func (h *History) HangUp() {
 	h.Lost += len(h.replies) + len(h.echoes)
-	h.orphans = append(h.orphans, h.echoes)
+	// One that has had its PUBBED is older than any later SUB.
+	h.orphans = append(h.orphans, slices.DeleteFunc(h.echoes, func(r *request) bool { return r.seq != 0 }))
 	h.replies, h.echoes = nil, nil
 	h.session, h.sentBytes, h.sentCRC, h.lastReply = "", 0, 0, ""
 	h.excused = math.MaxInt

@@ -47,3 +47,21 @@ func TestAPubThatOutlivesItsConnectionMayComeOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestAPubThatWasConfirmedDoesNotOutliveItsConnection(t *testing.T) {
+	h, s := subscriber()
+	i := 0
+	for h.Requests().At(i).Size == 0 {
+		i++
+	}
+	answers := s.answer(h.Event(h.Requests(), i, 0))
+	h.Receive([]byte(answers[0]), 0)
+	h.HangUp()
+	*s = server{gateway: "gw2"}
+	for _, line := range [][]byte{h.Login(Untimed), h.SubscribeOwn(Untimed)} {
+		h.Receive([]byte(s.answer(line)[0]), 0)
+	}
+	if h.Receive([]byte(answers[1]), 0); h.Repeated != 1 || h.Wrong != 0 {
+		t.Errorf("got %+v", h.Record)
+	}
+}
