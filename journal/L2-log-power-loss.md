@@ -39,3 +39,5 @@ Without `sync_interval: always` it confirms first, so 200 does not mean that the
 - **To wait out the interval.** That is two minutes by default, and is as hidden.
 
 What does hold is that the gap is not silent: `loss_test.go` cuts the tail off a stock NATS, and its subscribers are ended. `TestANATSThatDoesNotSyncIsRefused` is expected to fail.
+
+**Review of the power test.** It passed without loop devices, having dropped nothing. It now ends as skipped there. With them, it writes a file just before each loss, and fails unless a loss has taken that file.

@@ -93,7 +93,7 @@ func TestPublicationsOutliveTheLogsPowerLosses(t *testing.T) {
 	t.Logf("%d confirmed messages reached each subscriber once, in order, in %v", len(record.lines), time.Since(began).Round(time.Second))
 
 	log.losePower()
-	log.disk = older
+	log.disk, log.last = older, ""
 	move()
 	log.boot()
 	publisher := dial(0)
@@ -102,6 +102,11 @@ func TestPublicationsOutliveTheLogsPowerLosses(t *testing.T) {
 	}
 	for _, c := range subscribers {
 		c.exchange("", "ERR messages lost\n")
+	}
+	if log.how != "loop" {
+		t.Skip("all else held, but no unsynced write was dropped, since a loop device cannot be mounted")
+	} else if log.dropped == 0 {
+		t.Error("every unsynced write outlived the power")
 	}
 }
 
@@ -154,15 +159,17 @@ func (r *confirmations) awaitMore(more int) {
 }
 
 // A logHost runs the lab's backbone on an ext4 disk, which is mounted where only it can see.
-// With no loop devices the disk is a directory, which keeps unsynced writes. TestTheLogSyncsEachMessage stands in for that part.
+// With no loop devices the disk is a directory, which keeps unsynced writes, and the test ends as skipped. TestTheLogSyncsEachMessage stands in for that part.
 type logHost struct {
 	t           *testing.T
 	fleet       *labtest.Fleet
 	disk, mount string
 	how         string    // mount's option
 	shell       *exec.Cmd // restarts the backbone whenever that ends
+	last        string    // was written, and not synced, just before the power went
 	pids        *bufio.Reader
 	pid         int
+	dropped     int // power losses that are known to have taken an unsynced write
 }
 
 func takeOverLog(t *testing.T, fleet *labtest.Fleet, status lab.Status) *logHost {
@@ -190,6 +197,15 @@ func (h *logHost) boot() {
 	check(h.t, h.shell.Start())
 	h.pids = bufio.NewReader(out)
 	h.started()
+	if text, _ := os.ReadFile(h.inside("unsynced")); h.last != "" && string(text) != h.last {
+		h.dropped++
+	}
+	h.last = ""
+}
+
+// inside returns a path on the disk that is mounted.
+func (h *logHost) inside(name string) string {
+	return fmt.Sprintf("/proc/%d/root%s/%s", h.shell.Process.Pid, h.mount, name)
 }
 
 // started waits for the auth service, which listens last.
@@ -241,7 +257,7 @@ func (h *logHost) losePower() {
 		return
 	}
 	const shutDown, flushNothing = 0x8004587D, 2 // EXT4_IOC_SHUTDOWN
-	root, err := os.Open(fmt.Sprintf("/proc/%d/root%s", h.shell.Process.Pid, h.mount))
+	root, err := os.Open(h.inside(""))
 	check(h.t, err)
 	// A host without power says nothing more, whatever its last write returns.
 	check(h.t, syscall.Kill(h.pid, syscall.SIGSTOP))
@@ -249,6 +265,9 @@ func (h *logHost) losePower() {
 		stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", h.pid))
 		return strings.Contains(string(stat), ") T ")
 	})
+	h.last = time.Now().String()
+	_ = os.Remove(h.inside("unsynced")) // ext4 flushes a file that is overwritten
+	check(h.t, os.WriteFile(h.inside("unsynced"), []byte(h.last), 0o600))
 	check(h.t, unix.IoctlSetPointerInt(int(root.Fd()), shutDown, flushNothing))
 	root.Close()
 	h.powerOff()
