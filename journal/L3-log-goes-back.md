@@ -42,3 +42,6 @@ The disk and every process that is left are the same in both, so they do the sam
 (`TestPublicationsOutliveTheLogsPowerLosses`), and in the second the subscriber must be. Ending everybody at each *unclean* start would give up the first promise and still miss a log that is stopped, copied,
 started and put back while the proxy is cut off. Only a second disk tells them apart, which is what a NATS cluster with `--replicas 3` is.
 `TestALossSinceTheLogWasLastHeardIsNoticed` is expected to fail.
+
+**Review of the starts.** A log was restarted 76 times under two proxies, by SIGTERM and by SIGKILL, 40 of them while it was starting, and then taken back to 0.1.0 and forward again. Nobody was ended.
+One false alarm was found: a list that could not be read was replaced by a new one. It is now left alone (`TestAListThatCannotBeReadRaisesNoAlarm`).

@@ -1,6 +1,7 @@
 package backbone
 
 import (
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -54,11 +55,14 @@ func (s starts) lacks(start uint64) bool {
 // recordStart returns the list as it is on disk. On one that is full, that is without this start.
 func (s *Server) recordStart() starts {
 	path := filepath.Join(s.dataDir, "starts")
-	text, _ := os.ReadFile(path) // a new log has none
+	text, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, os.ErrNotExist) { // to begin a new list would end every subscriber
+		slog.Warn("cannot read the log's starts", "err", err)
+		return nil
+	}
 	old := parseStarts(string(text))
 	list := append(old[max(0, len(old)+1-keptStarts):], (old.latest()>>32+1)<<32|uint64(rand.Uint32()))
-	err := os.MkdirAll(s.dataDir, 0o750)
-	if err == nil {
+	if err = os.MkdirAll(s.dataDir, 0o750); err == nil {
 		err = replaceFile(path, func(string) string { return list.String() })
 	}
 	if err != nil {

@@ -1,6 +1,10 @@
 package backbone
 
-import "testing"
+import (
+	"os"
+	"path/filepath"
+	"testing"
+)
 
 func TestOnlyAForgottenStartIsLacking(t *testing.T) {
 	t.Parallel()
@@ -18,5 +22,17 @@ func TestOnlyAForgottenStartIsLacking(t *testing.T) {
 		if !list.lacks(list.latest()^1) || list.lacks(0) || len(list) > keptStarts {
 			t.Errorf("start %d has %v", i, list)
 		}
+	}
+}
+
+func TestAListThatCannotBeReadRaisesNoAlarm(t *testing.T) {
+	t.Parallel()
+	s := &Server{dataDir: t.TempDir()}
+	seen, path := s.recordStart().latest(), filepath.Join(s.dataDir, "starts")
+	if os.Remove(path) != nil || os.Symlink(path, path) != nil {
+		t.Skip("a loop of links cannot be made")
+	}
+	if s.recordStart().lacks(seen) {
+		t.Error("the log is taken for an older one")
 	}
 }
