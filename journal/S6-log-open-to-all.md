@@ -43,3 +43,14 @@ The publish port still takes any local user's calls, as the guide promises to a 
 
 **Still open, on a private address.** A proxy with no secret holds nothing that a stranger lacks, so no rule admits one and not the other. Where the proxies have a secret and the log has not, it could adopt the first that
 is proved to it. But a stranger could be first, and lock the fleet out; so would the first proxy to be given a secret, or a new one, which works today.
+
+## Second review
+
+A log and two proxies, under two users of the units' dynamic range and with a state directory each, were taken from 0.1.0 to this build one process at a time and back, with a secret and without. Streams missed nothing. systemd itself was not run.
+
+- **Going back had no order without an outage.** Old proxies cannot join the new log, and new ones refused the old log until they were restarted, though the file had been removed. After that they never wrote it again.
+  The file alone now decides, and each proof writes it (`TestAProofIsRequiredForAsLongAsItsFileIsThere`).
+- **A kernel without `sock_diag` stopped a lone proxy,** whose log refused even itself. Such a log now warns and admits anybody, as before (`TestALogServesOnAKernelThatDoesNotSayWhoCalls`).
+- **First contact is fixed on loopback.** A proxy that has the secret asks the kernel who has answered without proof, and refuses another login user (`TestANewProxyRefusesAStrangerOnLoopback`). The cost: a NATS of your own there must run as the proxy's user, root or a service's.
+- **The fleet's certificates are no safe default,** by reading. The log's host need not be a member. A node's key opens every control port, so it must not go to a process that faces the internet. And an impostor would claim to be a NATS of your own, which has no such certificate.
+- A lobby would not help the examples' logs: with no secret, a stranger leaves it by saying one line.

@@ -22,12 +22,12 @@ const (
 )
 
 // A Dialer makes the links of a proxy that has the secret. A NATS of the operator's own cannot prove
-// that it knows it, so nothing is required of a log until that has done so once. From then on, it always is.
+// that it knows it, so no proof is required of a log until that has given one. From then on, it always is.
 type Dialer struct {
 	Secret []byte
-	Memory string // a file that says so after a restart. Its directory is not made
+	Memory string // a file that says so, until the operator removes it. Its directory is not made
 
-	proved atomic.Bool
+	unwritten atomic.Bool // the log has proved itself, and the file could not be made
 }
 
 // Dial makes a Dialer a [nats.CustomDialer].
@@ -55,7 +55,10 @@ func (d *Dialer) greet(conn net.Conn) (net.Conn, error) {
 	case string(line) == greeting:
 		return d.prove(readThrough{conn, in})
 	case d.hasProved():
-		return nil, fmt.Errorf("%w: the log used to prove that it has the secret, and what answers now does not. If you have changed that, remove %s and restart", nats.ErrAuthorization, d.Memory)
+		return nil, fmt.Errorf("%w: the log used to prove that it has the secret, and what answers now does not. If you have changed that, remove %s, or restart this if there is none", nats.ErrAuthorization, d.Memory)
+	}
+	if err := checkListener(conn); err != nil {
+		return nil, fmt.Errorf("%w: %w", nats.ErrAuthorization, err)
 	}
 	return readThrough{conn, io.MultiReader(bytes.NewReader(bytes.Clone(line)), in)}, nil
 }
@@ -74,17 +77,20 @@ func (d *Dialer) prove(conn net.Conn) (net.Conn, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	if !d.proved.Swap(true) {
-		if err := os.WriteFile(d.Memory, nil, 0o600); err != nil && !errors.Is(err, os.ErrNotExist) {
-			slog.Warn("cannot remember that the log has the secret", "error", err)
-		}
-	}
+	d.remember()
 	return abrupt{secure, conn}, nil
+}
+
+func (d *Dialer) remember() {
+	err := os.WriteFile(d.Memory, nil, 0o600)
+	if warned := d.unwritten.Swap(err != nil); !warned && err != nil && !errors.Is(err, os.ErrNotExist) {
+		slog.Warn("cannot remember that the log has the secret", "error", err)
+	}
 }
 
 func (d *Dialer) hasProved() bool {
 	_, err := os.Stat(d.Memory)
-	return d.proved.Load() || err == nil
+	return d.unwritten.Load() || err == nil
 }
 
 // An abrupt connection closes at once. TLS would first wait to say goodbye to a peer that may have stopped reading.

@@ -59,7 +59,12 @@ func Listen(addr netip.AddrPort, secret []byte) (net.Listener, error) {
 	}
 	l := &listener{callers: lobby.New(seats()), secret: secret, tls: config, admitted: make(chan net.Conn), closed: make(chan struct{})}
 	l.Listener, l.warning.Interval = l.callers.Listen(ln), time.Minute
-	go l.run(addr.Addr().IsLoopback())
+	local := addr.Addr().IsLoopback()
+	if local && len(secret) == 0 && !knowsUsers(ln.Addr()) { // to refuse everybody would stop this process's own clients too
+		local = false
+		slog.Warn("this kernel does not say who calls, so any user can read and forge the log's messages: give it and the proxies a secret")
+	}
+	go l.run(local)
 	return l, nil
 }
 

@@ -8,7 +8,9 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"path/filepath"
 	"runtime"
+	"syscall"
 	"testing"
 
 	"github.com/nats-io/nats.go"
@@ -51,12 +53,83 @@ func TestALogWithNoSecretAdmitsOnlyServicesOnLoopback(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("only root can stand for other users")
 	}
-	addr := welcome(t, "127.0.0.1:0", "")
-	for uid, admitted := range map[int]bool{0: true, 998: true, 62000: true, 1000: false, 65534: false} {
-		line, err := bufio.NewReader(dialAs(t, uid, addr)).ReadString('\n')
-		if check(t, err); admitted != (line == "welcome\n") {
-			t.Errorf("user %d was told %q", uid, line)
+	addrs := []string{welcome(t, "127.0.0.1:0", "")}
+	if ln, err := net.Listen("tcp", "[::1]:0"); err == nil {
+		ln.Close()
+		addrs = append(addrs, welcome(t, "[::1]:0", ""))
+	}
+	for _, addr := range addrs {
+		for uid, admitted := range map[int]bool{0: true, 998: true, 62000: true, 1000: false, 65534: false} {
+			line, err := bufio.NewReader(dialAs(t, uid, addr)).ReadString('\n')
+			if check(t, err); admitted != (line == "welcome\n") {
+				t.Errorf("user %d was told %q at %s", uid, line, addr)
+			}
 		}
+	}
+}
+
+func TestALogServesOnAKernelThatDoesNotSayWhoCalls(t *testing.T) {
+	defer func(real int) { diagProtocol = real }(diagProtocol)
+	diagProtocol = 1000
+	conn, err := net.Dial("tcp", welcome(t, "127.0.0.1:0", ""))
+	check(t, err)
+	defer conn.Close()
+	if line, err := bufio.NewReader(conn).ReadString('\n'); line != "welcome\n" {
+		t.Errorf("its own user was told %q: %v", line, err)
+	}
+}
+
+// meet has d call a listener of that user, which greets as a stock NATS does.
+func meet(t *testing.T, d *Dialer, uid int, device string) error {
+	config := net.ListenConfig{Control: func(_, _ string, c syscall.RawConn) error {
+		return c.Control(func(fd uintptr) { _ = unix.BindToDevice(int(fd), device) })
+	}}
+	ln, err := config.Listen(t.Context(), "tcp", "127.0.0.1:0")
+	check(t, err)
+	defer ln.Close()
+	near, err := net.Dial("tcp", ln.Addr().String())
+	check(t, err)
+	defer near.Close()
+	far, err := ln.Accept()
+	check(t, err)
+	defer far.Close()
+	raw, err := far.(*net.TCPConn).SyscallConn()
+	check(t, err)
+	check(t, raw.Control(func(fd uintptr) { check(t, unix.Fchown(int(fd), uid, -1)) }))
+	_, err = io.WriteString(far, "INFO {}\r\n")
+	check(t, err)
+	_, err = d.greet(near)
+	return err
+}
+
+func TestANewProxyRefusesAStrangerOnLoopback(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("only root can stand for other users")
+	}
+	for uid, believed := range map[int]bool{0: true, 998: true, 62000: true, 1000: false, 65534: false} {
+		for _, device := range []string{"", "lo"} {
+			if err := meet(t, &Dialer{Secret: []byte("sesame")}, uid, device); believed != (err == nil) {
+				t.Errorf("user %d, bound to %q: %v", uid, device, err)
+			}
+		}
+	}
+}
+
+// So the log can go back to an earlier release under proxies that are running.
+func TestAProofIsRequiredForAsLongAsItsFileIsThere(t *testing.T) {
+	log := welcome(t, "127.0.0.1:0", "sesame")
+	d := &Dialer{Secret: []byte("sesame"), Memory: filepath.Join(t.TempDir(), "proved")}
+	for range 2 {
+		conn, err := net.Dial("tcp", log)
+		check(t, err)
+		defer conn.Close()
+		_, err = d.greet(conn)
+		check(t, err)
+		if err := meet(t, d, os.Geteuid(), ""); !errors.Is(err, nats.ErrAuthorization) {
+			t.Fatalf("with the file: %v", err)
+		}
+		check(t, os.Remove(d.Memory))
+		check(t, meet(t, d, os.Geteuid(), ""))
 	}
 }
 

@@ -10,4 +10,8 @@ import (
 
 func seats() int { return lobby.Seats }
 
+func knowsUsers(net.Addr) bool { return false }
+
 func checkUser(net.Conn) error { return nil }
+
+func checkListener(net.Conn) error { return nil }
