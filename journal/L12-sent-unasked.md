@@ -22,3 +22,6 @@ both acknowledge every byte and then reset. To send again would repeat a message
 
 **Review.** A message that had been withdrawn from a stuck backend, and then moved, was sent unasked by its new proxy and lost: the move no longer said that the backend
 continues. It does now (`TestAMessageThatHasWaitedInVainIsNotSentUnaskedAfterAMove`). A 103, a 504 and half a status line cost nothing.
+
+**Second review.** Asking with `OPEN` let any client end the asking. It had only to be a proxy's first, at a path where the backend answers 200 with a page and reads no body. Messages were then sent unasked until that proxy was restarted.
+Only an answer that opens a WebSocket counts now (`TestAPageDoesNotTeachAProxyThatTheBackendNeverContinues`).

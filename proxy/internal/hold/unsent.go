@@ -1,6 +1,7 @@
 package hold
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"errors"
@@ -86,7 +87,7 @@ func (p *Proxy) send(ctx context.Context, request *http.Request, events []byte) 
 	case !ask:
 	case isAway(response.StatusCode) && !mayBeLost(events) && (body.withdraw() || wait):
 		return nil, errUnreachable.because(errors.Join(errors.New(response.Status), response.Body.Close()))
-	case response.StatusCode == http.StatusOK:
+	case response.StatusCode == http.StatusOK && (!bytes.Equal(events, opening) || opens(response)):
 		p.stopAsking()
 	case response.StatusCode == http.StatusExpectationFailed:
 		p.stopAsking()
@@ -94,6 +95,17 @@ func (p *Proxy) send(ctx context.Context, request *http.Request, events []byte) 
 		return p.send(ctx, request, events)
 	}
 	return response, nil
+}
+
+// opens reports whether an answer begins with OPEN. Any other may be a page, which had no need of the request's body.
+func opens(response *http.Response) bool {
+	in := bufio.NewReader(response.Body)
+	response.Body = struct {
+		io.Reader
+		io.Closer
+	}{in, response.Body}
+	first, _ := in.Peek(len("OPEN"))
+	return string(first) == "OPEN"
 }
 
 // isAway reports whether a status is how a server says that it is starting or stopping.

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/coder/websocket"
+
 	"github.com/tidewater/relay/proxy/internal/hold"
 )
 
@@ -203,4 +205,21 @@ func TestAMessageIsNotSentUnaskedToABackendThatHasHung(t *testing.T) {
 	c := w.dial("")
 	w.dropLate(2 * time.Second)
 	c.echo("second")
+}
+
+// Anybody can ask for a WebSocket at a path where the backend serves a page, and reads no body.
+func TestAPageDoesNotTeachAProxyThatTheBackendNeverContinues(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, hold.Config{Timeout: patience})
+	w.intercept(func(out http.ResponseWriter, _ *http.Request) bool {
+		w.first.Store(nil)
+		_, _ = io.WriteString(out, "<html>")
+		return true
+	})
+	if _, _, err := websocket.Dial(w.ctx, "ws://"+w.here.Addr().String(), nil); err == nil { //nolint:bodyclose // Dial owns it
+		t.Fatal("a page has opened a WebSocket")
+	}
+	c := w.dial("")
+	w.dropLate(time.Second)
+	c.echo("first")
 }
