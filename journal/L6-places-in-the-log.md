@@ -11,7 +11,7 @@ by the log's own timestamps (`HeadAt`). See `proxy/internal/hold/place.go`.
 
 **What would not do.** The hub's own head is a few milliseconds old, so a client would get what was published before it asked. Waiting for the log would stop every request
 when it is away. `End` stops at the hub's head, which after a slow answer is too late. And a channel that begins in the past would come out of order with the client's others,
-so those are held during a request, for at most 1 s or 1 MiB.
+so those are held during a request, for a bounded time, or 1 MiB.
 
 **Tests.** `TestASubscriptionBeginsWhereItsRequestDid`, `TestACloseFollowsWhatWasPublished`, `TestPlacesAreFoundThoughTheLogIsSlowToAnswer`,
 `TestAnAnswerWaitsItsTurnBehindASlowClientAndMovesMeanwhile`, and in `fanout`, `TestTopicsBeginAndEndAtTheirPlaces`.
@@ -24,14 +24,17 @@ Those channels now begin before the wait (`TestAClientThatChangesChannelsMissesN
 
 **L6b.** They were still skipped if a message of the backend's came between the two, or after a hold of 1 s: a channel began after the last message that the client had been sent,
 to keep the log's order across channels. It now begins at its request whatever has been sent. Only a channel that the same answer has ended begins where that ended, or it would repeat.
-Tests: `TestAMessageBetweenLeavingAndJoiningCostsNoPublication`, `TestASlowAnswersChannelMissesNothing`, and against repeats, `TestAChannelThatIsLeftAndJoinedAgainRepeatsNothing` and `TestATopicThatBeginsLateSkipsAndRepeatsNothing`.
+Tests: `TestAMessageBetweenLeavingAndJoiningCostsTheNewChannelNothing`, `TestASlowAnswersChannelMissesNothing`, and against repeats, `TestAChannelThatIsLeftAndJoinedAgainRepeatsNothing` and `TestATopicThatBeginsLateSkipsAndRepeatsNothing`.
 
 **Second review.** That fix broke P89: those first messages came after later ones of other channels. Random answers, under one publisher and moves, showed it within 40 rounds.
 And a client that left its only channel, moved to a proxy far from the log, and joined again, got its last message twice (`TestAChannelThatIsJoinedAgainAfterAMoveRepeatsNothing`).
-Both are repaired, and 2,800 such rounds then had no repeat, no disorder and no close. See `overtake.go`.
+Both are repaired, and thousands of such rounds then had no repeat, no disorder and no close. See `overtake.go`.
 
-- The proxy looks in the log for a message between leaving and joining. Only if the channels overlap does it send that after both, as if the answer had subscribed first. To send it before both would deliver after an unsubscribe, which is L6.
-- No message is ever sent after a later one: the client is closed with 1011 instead (`TestASlowAnswersChannelIsNeitherSkippedNorOutOfOrder`). To hold for every whole answer would stall all channels for up to 15 s.
+- If a message comes between leaving and joining, the proxy looks in the log for the new channel's first, and the old one ends there. That place is still between the request and the answer.
+  When the channels overlap, nothing can give all of both in order: the old one would be heard after its `unsubscribe` (L6), or the new one before its `subscribe`. We tried the second, and the audit's `proxy-backend` caught it.
+- No message is ever sent after a later one: the client is closed with 1011 instead (`TestASlowAnswersChannelIsNeitherSkippedNorOutOfOrder`). With a hold of 1 s, that round closed 20 clients as its backend caught up, so the hold is 5 s.
+  To hold for every whole answer would stall all of a client's channels behind a backend that has hung.
 
-**Cost.** That close, when an answer that subscribes takes over 1 s or 1 MiB, and both old and new channels were busy meanwhile. The proxy then holds for twice that answer's time, so that a slow backend does not close the same clients for ever.
-An answer that leaves, speaks and joins waits for one or two more round trips to the router.
+**Cost.** Publications wait up to 5 s for their client's own request. That close remains, when an answer that subscribes takes longer, or 1 MiB is waiting, and both old and new channels were busy meanwhile.
+The proxy then holds for twice that answer's time, so that a slow backend does not close the same clients for ever. An answer that leaves, speaks and joins waits for one more round trip to the router,
+and its client may not get the old channel's last messages from during that request, as 0.1.0's guide allowed.

@@ -37,6 +37,7 @@ type plan struct {
 type places struct {
 	From    fanout.Position `json:",omitzero"`  // where subscriptions begin
 	Through uint64          `json:",omitempty"` // an order that ends something follows this one
+	Joins   uint64          `json:",omitempty"` // the first message of a channel that begins after such an order; see untangle
 	Left    []string        `json:",omitempty"` // channels that the answer has ended there, and may begin again
 }
 
@@ -142,11 +143,12 @@ func (s *socket) obey() (behind bool) {
 }
 
 func (s *socket) obeyLocked() (behind bool) {
-	for s.gate = (gate{through: s.Through, awaited: true}); len(s.orders) > 0; s.orders = s.orders[1:] {
-		if s.orders[0].unsubscribes() && s.topics.Len() > 0 && s.topics.Owed(s.Through) {
+	for ; len(s.orders) > 0; s.orders = s.orders[1:] {
+		s.gate = gate{through: s.endsAt(), awaited: true}
+		if s.orders[0].unsubscribes() && s.topics.Len() > 0 && s.topics.Owed(s.gate.through) {
 			s.subscribeAhead()
 		}
-		if s.orders[0].ends() && s.owes(s.Through) {
+		if s.orders[0].ends() && s.owes(s.gate.through) {
 			return true
 		}
 		s.carryOut(s.orders[0])
@@ -174,7 +176,7 @@ func (s *socket) carryOut(o order) {
 	case "subscribe":
 		from := s.From
 		if slices.Contains(s.Left, c.Channel) {
-			from.After = max(from.After, s.Through)
+			from.After = max(from.After, s.gate.through)
 		}
 		err = s.subscribe(c.Channel, from)
 	case "unsubscribe":

@@ -20,7 +20,7 @@ const (
 
 	// While the backend has a client's request, what is published for it is held back, since the answer may add a channel
 	// whose messages come in between. After holdTime, or maxHeld bytes, it is sent; see overtake.go.
-	firstHold = time.Second
+	firstHold = 5 * time.Second
 	maxHeld   = fanout.MaxBacklog / 4
 	heldDelay = 10 * time.Millisecond // between looks at how much is held
 )

@@ -21,40 +21,34 @@ func (p *Proxy) holdLonger(took time.Duration) {
 	}
 }
 
-// untangle is for an answer that unsubscribes, says something, and then subscribes. What it says should follow
-// the old channels' last messages, and precede the new ones' first. If the log has those the other way round, it follows both.
+// untangle is for an answer that unsubscribes, says something, and then subscribes. What it says must follow the old
+// channels' last messages, and precede the new ones' first. So the old ones end there, if that is before the answer.
 func (p *plan) untangle(proxy *Proxy, old []string) {
 	leaves := slices.IndexFunc(p.orders, order.unsubscribes)
 	if leaves < 0 || p.Through <= p.From.After {
 		return
 	}
 	var late []string
-	said, last := false, 0
+	said := false
 	for i, o := range p.orders {
 		topic := grip.Topic(grip.WebSocketFormat, o.control.Channel)
-		if o.message.Kind == grip.Close {
-			break
-		} else if !o.subscribes() || slices.Contains(old, topic) {
+		if !o.subscribes() || slices.Contains(old, topic) {
 			said = said || i > leaves && o.message.Kind != 0
 		} else if said {
-			late, last = append(late, topic), i
+			late = append(late, topic)
 		} else {
 			old = append(old, topic)
 		}
 	}
-	first := proxy.firstOf(late, p.From.After, p.Through)
-	if first == 0 || proxy.firstOf(old, first, p.Through) == 0 {
-		return
-	}
-	slices.SortStableFunc(p.orders[leaves:last+1], func(a, b order) int { return a.rank() - b.rank() })
+	p.Joins = proxy.firstOf(late, p.From.After, p.Through)
 }
 
-// rank puts controls before messages.
-func (o order) rank() int {
-	if o.message.Kind != 0 {
-		return 1
+// endsAt returns the message that the next order follows, if that ends something or begins it again.
+func (p *plan) endsAt() uint64 {
+	if p.Joins > 0 && p.orders[0].message.Kind != grip.Close && slices.ContainsFunc(p.orders, order.subscribes) {
+		return p.Joins - 1
 	}
-	return 0
+	return p.Through
 }
 
 // firstOf returns the first message of topics in (after, through], or 0 if it finds none.

@@ -144,12 +144,12 @@ func TestAClientThatChangesChannelsMissesNothingOfEither(t *testing.T) {
 		expect("joined", "left", "done", "next")
 }
 
-// The new channel's first message is older than the old one's last, so what the backend says cannot come between them.
-func TestAMessageBetweenLeavingAndJoiningCostsNoPublication(t *testing.T) {
+// The new channel's first message is older than the old one's last, so the client leaves the old one there.
+func TestAMessageBetweenLeavingAndJoiningCostsTheNewChannelNothing(t *testing.T) {
 	t.Parallel()
 	newWorld(t, hold.Config{Timeout: patience}).
 		switchChannels(command("unsubscribe", "hall")+event("TEXT", "m:done")+command("subscribe", "lobby")).
-		expect("joined", "left", "done", "next")
+		expect("done", "joined", "next")
 }
 
 func TestAMessageBetweenLeavingAndJoiningComesThereIfItCan(t *testing.T) {
@@ -178,7 +178,7 @@ func TestASlowAnswersChannelIsNeitherSkippedNorOutOfOrder(t *testing.T) {
 	c.expect("goal")
 	close(w.gate)
 	c.expectClose(websocket.StatusInternalError, "the backend subscribed too late to keep messages in order")
-	if held := w.proxies[0].HoldTime(); held < 2*time.Second {
+	if held := w.proxies[0].HoldTime(); held < 10*time.Second {
 		t.Errorf("the client would meet the same end next time: publications are held for %v", held)
 	}
 }
