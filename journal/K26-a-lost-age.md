@@ -13,3 +13,5 @@
 
 **Not taken.** When a socket last accepted a segment would order the two as well as their ages. But the kernel takes the socket's lock to say so, and a worker that keeps that lock
 ([S7](S7-lingering-close.md)) could then stop an agent from starting. An age in the socket's own eBPF storage, which `sock_diag` can read without the lock, has not been tried.
+
+**Review.** Both tests fail without the second table.

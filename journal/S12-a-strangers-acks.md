@@ -18,6 +18,18 @@ One wrong number spoils the others, so they cannot be found one by one.
 **Tests.** `TestAStrangersACKsKeepNoDeadGatewayAlive` in the lab; `TestNoClientCanSpeakForAGatewayThatSendsNothing` and its neighbours in `datapath`.
 `TestAGatewayThatCanAnswerOnlyItsClientsKeepsThem` is as it was. Only Linux clients were tried.
 
-**Cost.** While a gateway is unheard and yet serving, a client that sends gets up to four tiny segments every 2 s. A client with no SACK is no witness any more ([K14](K14-idle-clients-prove-nothing.md)),
-nor is one behind a firewall that shifts sequence numbers. A gateway of 0.1.0 cannot be seen serving, nor can one whose fronts are all of 0.1.0.
-Over a veth, where a tunnelled frame cannot grow, a bare ACK with no options is too short to be made into a challenge. A client that was challenged can repeat its answer for up to 9 s after the gateway has died.
+**Cost.** While a gateway is unheard and yet serving, a client that sends gets up to four tiny segments every 2 s, and one more ACK. Their byte is a zero, and may lie before the stream's start,
+so a monitor that compares repeats may complain. A client with no SACK is no witness while others have it ([K14](K14-idle-clients-prove-nothing.md)), nor is one behind a firewall that shifts sequence numbers.
+A client that was challenged can repeat its answer for up to 9 s after the gateway has died. Each gateway has one more key in the store.
+
+**Review.** The first fix did two new harms, and both are repaired.
+
+- *False deaths.* A one-way cut reset the live clients of a gateway of 0.1.0, of one whose fronts were, and of one whose clients had no SACK. Now the old sign counts unless the gateway has
+  said that it can have a witness (`TestAGatewayThatCanAnswerOnlyClientsWithoutSACKKeepsThem`), and a heartbeat of 0.1.0 draws challenges.
+- *Odd segments.* A challenge had no timestamp, which RFC 7323 forbids, and an invented window. A check of the wire took that for a clock that fell, 42 times in three one-way cuts. It was also sent after
+  a plain freeze, if the fronts had no daemons. It is now a clone of the socket's own next segment (`TestAChallengeHasTheHeaderOfItsConnection`), and the lab's judge makes no exception for it.
+
+No way was found for its byte to enter a stream. It lies before what that very socket has had acknowledged, as read when it leaves, and a client's ACK must first have fitted that socket.
+
+**Still open (S12b).** The old sign can be forged, as before. No fix is possible for a gateway that sends no challenge, or whose clients cannot report one: all that they send, a stranger can.
+`TestAStrangerCannotSpeakForAGatewayWithNoWitness` is expected to fail.

@@ -17,3 +17,6 @@ back unless it has a socket, a route or a SYN for that tuple. The repeat itself 
 
 **Cost.** Two new signals. A front's daemon reads its steering four times a second. The client still waits for the next repeat after the cut, which may be two minutes after a long one.
 A gateway that only a stale front can reach takes that front's word, and may repeat a SYN-ACK that it should not.
+
+**Review.** The test had come to accept any later repeat. It now wants the first one after the fronts' turns, and fails without the digest. Checks of the wire with stale fronts and one-way cuts
+found no second sender. Reading 2^20 buckets takes a front 12 ms, or 5% of a core.

@@ -57,9 +57,6 @@ func (c *connection) replay(segments []Segment) {
 			reset = &s
 			continue
 		}
-		if c.isChallenge(s) {
-			s.Timestamp = c.own.timestamp
-		}
 		c.require(reset == nil || reset.Gateway == s.Gateway, Undead, s)
 		if s.Gateway != last.Gateway {
 			c.changeSender(segments[0], last, s, segments[i:])
@@ -69,12 +66,6 @@ func (c *connection) replay(segments []Segment) {
 	}
 	// Data is retransmitted from further back, so only the finish can be compared.
 	c.require(c.moves == 0 || c.ended || c.lost || !after(c.before.end, c.own.end), SeqBehind, last)
-}
-
-// isChallenge reports whether s is the one old byte that an unheard gate sends to prove that it lives.
-// It has no timestamp, so it says nothing of the clock. Every other rule holds for it.
-func (c *connection) isChallenge(s Segment) bool {
-	return s.Timestamp == 0 && s.Flags == ACK && s.Length == 1 && after(c.leading.end(), s.Seq)
 }
 
 func (c *connection) lostBy(s Segment) bool { return c.lost && s.Time >= c.lostSince }

@@ -64,6 +64,7 @@ const (
 	progressPrefix  = root + "fronts/progress/"
 	reportsPrefix   = root + "fronts/reports/"
 	presentPrefix   = root + "present/"
+	witnessedPrefix = root + "witnessed/"
 	successionKey   = root + "succession"
 	orderedPrefix   = root + "ordered/"
 	rollKey         = root + "roll/record"

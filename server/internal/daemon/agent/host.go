@@ -52,6 +52,7 @@ type Gate interface {
 	Members() ([]netip.Addr, error)
 	SetMember(addr netip.Addr, member bool) error
 	ActiveHolders() ([]netip.Addr, error)
+	ProvenHolders() ([]netip.Addr, error)
 	HighestEpoch() steering.Epoch
 	Counters() (map[string]uint64, error)
 	Traffic() (map[steering.Bucket]steering.Usage, error)
@@ -67,6 +68,7 @@ type Routes interface {
 	Birth(steering.Flow) time.Duration
 	SetBirth(steering.Flow, time.Duration)
 	KeepBirth(steering.Flow, time.Duration)
+	LacksSACK(steering.Flow) bool
 	Record(steering.Slot) steering.Record
 	SetRecord(steering.Slot, steering.Record)
 	SetPhase(steering.Slot, steering.Phase)

@@ -48,6 +48,8 @@ type keptBirths struct {
 
 func (k keptBirths) KeepBirth(f steering.Flow, at time.Duration) { k.kept[f] = at }
 
+func (keptBirths) LacksSACK(steering.Flow) bool { return false }
+
 func TestABirthIsKeptOnceItsConnectionIsAccepted(t *testing.T) {
 	flow := steering.NewFlow(netip.MustParseAddrPort("198.51.100.1:40000"), netip.MustParseAddrPort("192.0.2.1:7000"))
 	gate := keptBirths{kept: map[steering.Flow]time.Duration{}}

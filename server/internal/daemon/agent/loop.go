@@ -46,6 +46,7 @@ type loop struct {
 	corked      []*worker
 	borrowed    map[socketKey]*socket
 	suspended   map[handoff.Loan]*socket
+	witnesses   witnesses
 
 	waiting     map[uint64]chan<- handoff.Decided // by request
 	requests    uint64
@@ -111,6 +112,7 @@ func (l *loop) settle() {
 		l.performAll(l.node.Step(now(), l.queued[i]))
 		if o, ok := l.queued[i].(handoff.Opened); ok {
 			l.keepBirth(o.Flow)
+			l.witnesses.note(o.Flow, !l.gate.LacksSACK(o.Flow))
 		}
 	}
 	clear(l.queued)

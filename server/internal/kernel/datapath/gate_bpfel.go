@@ -32,7 +32,7 @@ const (
 	gateMapHandshakes     = "handshakes"
 	gateMapIdentity       = "identity"
 	gateMapKeptBirths     = "kept_births"
-	gateMapKeptProbe      = "kept_probe"
+	gateMapKeptProbes     = "kept_probes"
 	gateMapLastAcks       = "last_acks"
 	gateMapLease          = "lease"
 	gateMapListedPorts    = "listed_ports"
@@ -41,11 +41,14 @@ const (
 	gateMapNews           = "news"
 	gateMapOverflow       = "overflow"
 	gateMapPorts          = "ports"
+	gateMapProvenHolders  = "proven_holders"
 	gateMapRecords        = "records"
+	gateMapSackless       = "sackless"
 	gateMapShutWindows    = "shut_windows"
 	gateMapSyns           = "syns"
 	gateMapTraffic        = "traffic"
 	gateMapTrials         = "trials"
+	gateMapWitnesses      = "witnesses"
 	gateProgGateEgress    = "gate_egress"
 	gateProgGateElsewhere = "gate_elsewhere"
 	gateProgGateIngress   = "gate_ingress"
@@ -122,7 +125,7 @@ type gateMapSpecs struct {
 	Handshakes    *ebpf.MapSpec `ebpf:"handshakes"`
 	Identity      *ebpf.MapSpec `ebpf:"identity"`
 	KeptBirths    *ebpf.MapSpec `ebpf:"kept_births"`
-	KeptProbe     *ebpf.MapSpec `ebpf:"kept_probe"`
+	KeptProbes    *ebpf.MapSpec `ebpf:"kept_probes"`
 	LastAcks      *ebpf.MapSpec `ebpf:"last_acks"`
 	Lease         *ebpf.MapSpec `ebpf:"lease"`
 	ListedPorts   *ebpf.MapSpec `ebpf:"listed_ports"`
@@ -131,11 +134,14 @@ type gateMapSpecs struct {
 	News          *ebpf.MapSpec `ebpf:"news"`
 	Overflow      *ebpf.MapSpec `ebpf:"overflow"`
 	Ports         *ebpf.MapSpec `ebpf:"ports"`
+	ProvenHolders *ebpf.MapSpec `ebpf:"proven_holders"`
 	Records       *ebpf.MapSpec `ebpf:"records"`
+	Sackless      *ebpf.MapSpec `ebpf:"sackless"`
 	ShutWindows   *ebpf.MapSpec `ebpf:"shut_windows"`
 	Syns          *ebpf.MapSpec `ebpf:"syns"`
 	Traffic       *ebpf.MapSpec `ebpf:"traffic"`
 	Trials        *ebpf.MapSpec `ebpf:"trials"`
+	Witnesses     *ebpf.MapSpec `ebpf:"witnesses"`
 }
 
 // gateVariableSpecs contains global variables before they are loaded into the kernel.
@@ -182,7 +188,7 @@ type gateMaps struct {
 	Handshakes    *ebpf.Map `ebpf:"handshakes"`
 	Identity      *ebpf.Map `ebpf:"identity"`
 	KeptBirths    *ebpf.Map `ebpf:"kept_births"`
-	KeptProbe     *ebpf.Map `ebpf:"kept_probe"`
+	KeptProbes    *ebpf.Map `ebpf:"kept_probes"`
 	LastAcks      *ebpf.Map `ebpf:"last_acks"`
 	Lease         *ebpf.Map `ebpf:"lease"`
 	ListedPorts   *ebpf.Map `ebpf:"listed_ports"`
@@ -191,11 +197,14 @@ type gateMaps struct {
 	News          *ebpf.Map `ebpf:"news"`
 	Overflow      *ebpf.Map `ebpf:"overflow"`
 	Ports         *ebpf.Map `ebpf:"ports"`
+	ProvenHolders *ebpf.Map `ebpf:"proven_holders"`
 	Records       *ebpf.Map `ebpf:"records"`
+	Sackless      *ebpf.Map `ebpf:"sackless"`
 	ShutWindows   *ebpf.Map `ebpf:"shut_windows"`
 	Syns          *ebpf.Map `ebpf:"syns"`
 	Traffic       *ebpf.Map `ebpf:"traffic"`
 	Trials        *ebpf.Map `ebpf:"trials"`
+	Witnesses     *ebpf.Map `ebpf:"witnesses"`
 }
 
 func (m *gateMaps) Close() error {
@@ -216,7 +225,7 @@ func (m *gateMaps) Close() error {
 		m.Handshakes,
 		m.Identity,
 		m.KeptBirths,
-		m.KeptProbe,
+		m.KeptProbes,
 		m.LastAcks,
 		m.Lease,
 		m.ListedPorts,
@@ -225,11 +234,14 @@ func (m *gateMaps) Close() error {
 		m.News,
 		m.Overflow,
 		m.Ports,
+		m.ProvenHolders,
 		m.Records,
+		m.Sackless,
 		m.ShutWindows,
 		m.Syns,
 		m.Traffic,
 		m.Trials,
+		m.Witnesses,
 	)
 }
 

@@ -156,8 +156,17 @@ func (f *fleet) cutInAHandshake(t *testing.T, flow steering.Flow, meanwhile func
 
 func TestAClientThatAwaitsAGreetingOutlivesACutWithNoAgent(t *testing.T) {
 	t.Parallel()
-	greeted, beat := newFleet(t).cutInAHandshake(t, flow4, func() {})
-	await(t, "the greeting", func() bool { beat(); return greeted.Load() })
+	f := newFleet(t)
+	greeted, beat := f.cutInAHandshake(t, flow4, func() {})
+	const turns = 500 * time.Millisecond // in which every front has its say
+	began, last, gap := time.Now(), time.Now(), time.Duration(0)
+	steady := func() { beat(); gap, last = max(gap, time.Since(last)), time.Now() }
+	await(t, "the fronts' turns", func() bool { steady(); return time.Since(began) > 2*turns })
+	before := counters(t, f.gate)["fenced_syn_ack"]
+	await(t, "the greeting", func() bool { steady(); return greeted.Load() })
+	if counters(t, f.gate)["fenced_syn_ack"] > before && gap < turns/2 { // longer would be a new silence
+		t.Error("the cut is over, and the gate kept in a repeat that would have woken the client")
+	}
 }
 
 func TestAClientThatAwaitsAGreetingOutlivesASuccessionWithNoAgent(t *testing.T) {

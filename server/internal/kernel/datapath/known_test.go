@@ -25,16 +25,20 @@ func (f *fleet) connectSilently(t *testing.T) (client, server *net.TCPConn) {
 }
 
 // Only a successor's word keeps a gateway alive that can send nothing to the fleet.
-func TestASuccessorSeesThatTheOldOwnerServesAClientWithoutSACK(t *testing.T) {
+func TestASuccessorSeesThatTheOldOwnerServesAClientWithoutSACKBesideASilentOne(t *testing.T) {
 	t.Parallel()
 	bug := testkit.KnownBug(t, "K14")
 	f := newFleet(t)
-	f.client.Sysctl("net.ipv4.tcp_sack", "0")
 	f.gateway.serveEcho(flow4.Service)
+	f.client.Sysctl("net.ipv4.tcp_sack", "0")
 	c := f.client.dial(flow4)
 	echo(t, c, 1, func() {})
+	f.client.Sysctl("net.ipv4.tcp_sack", "1")
+	must(t, f.client.dial(neighbourOf(flow4)).SetKeepAlive(false)) // it has SACK, so only a proof will do
 	f.succeed(t)
+	beat := f.unansweredHeartbeat()
 	for range 10 {
+		beat()
 		echo(t, c, 1, func() {})
 	}
 	if !f.seenServing(t) {

@@ -96,7 +96,8 @@ func (p *Pinger) Ping(addr netip.Addr) { sendSignal(p.fd, p.ping, addr) }
 // If the front vouches for it, that also keeps its lease alive.
 // digest is the gateway's, from [Front.Digests].
 func (p *Pinger) Heartbeat(addr netip.Addr, vouches bool, digest uint64) {
-	p.heartbeat(addr, vouches, 1, digest)
+	const vouchedHeard = 3
+	p.heartbeat(addr, vouches, vouchedHeard, digest)
 }
 
 // HeartbeatToSilent is a [Pinger.Heartbeat] that also tells the gate that its answers are not arriving.

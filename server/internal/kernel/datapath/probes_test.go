@@ -2,8 +2,11 @@ package datapath
 
 import (
 	"net"
+	"net/netip"
 	"strings"
 	"testing"
+
+	"github.com/gopacket/gopacket/layers"
 
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
@@ -45,9 +48,11 @@ func TestAClientAnswersAProbeThatTheGateMadeOfAnEcho(t *testing.T) {
 	eachFamily(t, func(t *testing.T, flow steering.Flow) {
 		f := newFleet(t)
 		f.client.Sysctl("net.ipv4.tcp_invalid_ratelimit", "0")
+		f.gateway.Sysctl("net.ipv4.ip_default_ttl", "20")
+		f.gateway.Sysctl("net.ipv6.conf.eth0.hop_limit", "20")
 		f.shutWindow(t, flow)
 		f.client.Run("nft", "add table inet picky; add chain inet picky in { type filter hook input priority 0; };"+
-			"add rule inet picky in tcp doff > 5 drop") // the socket's own, which have timestamps
+			"add rule inet picky in ip ttl < 30 drop; add rule inet picky in ip6 hoplimit < 30 drop") // the socket's own
 		beat := f.heartbeat()
 		lapse(f.gate)
 		await(t, "a probe", func() bool { return counters(t, f.gate)["fenced_no_lease"] > 0 })
@@ -58,6 +63,40 @@ func TestAClientAnswersAProbeThatTheGateMadeOfAnEcho(t *testing.T) {
 			}
 			beat()
 			return counters(t, f.gate)["delivered"] > before
+		})
+	})
+}
+
+// Their timers fire together, so all find the lease lapsed, and one echo must do for all.
+func TestEveryProbeThatWaitedForALeaseIsSent(t *testing.T) {
+	t.Parallel()
+	eachFamily(t, func(t *testing.T, flow steering.Flow) {
+		f := newFleet(t)
+		const clients = 8
+		heard := f.client.watchSegments()
+		stamp := layers.TCPOption{OptionType: layers.TCPOptionKindTimestamps, OptionData: []byte{0, 0, 0, 7, 0, 0, 0, 1}}
+		nop := layers.TCPOption{OptionType: layers.TCPOptionKindNop}
+		probe := func(i uint16) {
+			each := flow
+			each.Client = netip.AddrPortFrom(flow.Client.Addr(), flow.Client.Port()+i)
+			must(t, f.gate.NoteShutWindow(each, 100))
+			_, _, err := run(f.gate.objects.GateEgress, leaving(reply(each, layers.TCP{ACK: true, Seq: 99, Options: []layers.TCPOption{nop, nop, stamp}})))
+			must(t, err)
+		}
+		beat := f.heartbeat()
+		ports := map[layers.TCPPort]bool{}
+		await(t, "every probe, with its timestamp", func() bool {
+			lapse(f.gate)
+			for i := range uint16(clients) {
+				probe(i)
+			}
+			await(t, "a lease", func() bool { beat(); return f.gate.Leased() })
+			for _, s := range heard() {
+				if lastStamp([]*layers.TCP{s}) == 7 {
+					ports[s.DstPort] = true
+				}
+			}
+			return len(ports) == clients
 		})
 	})
 }

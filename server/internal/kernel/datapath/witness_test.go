@@ -3,6 +3,7 @@ package datapath
 import (
 	"encoding/binary"
 	"net"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -20,8 +21,13 @@ func (f *fleet) succeed(t *testing.T) {
 	f.steerAll(peerAddr, 2)
 }
 
+func (f *fleet) unansweredHeartbeat() func() {
+	pinger := f.frontHost.openPinger(layout)
+	return func() { pinger.HeartbeatToSilent(gateAddr, true, 0) }
+}
+
 func (f *fleet) seenServing(t *testing.T) bool {
-	holders, err := f.peer.ActiveHolders()
+	holders, err := f.peer.ProvenHolders()
 	must(t, err)
 	return slices.Contains(holders, gateAddr)
 }
@@ -31,10 +37,10 @@ func TestASuccessorSeesThatTheOldOwnerServesAnIdleClient(t *testing.T) {
 	f := newFleet(t)
 	c, _ := f.connectSilently(t)
 	f.succeed(t)
-	before := counters(t, f.gate)["sent"]
+	before, beat := counters(t, f.gate)["sent"], f.unansweredHeartbeat()
 	must(t, c.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: 100}))
-	await(t, "answers to keepalives", func() bool { return counters(t, f.gate)["sent"] >= before+5 })
-	await(t, "the successor to notice", func() bool { return f.seenServing(t) })
+	await(t, "answers to keepalives", func() bool { beat(); return counters(t, f.gate)["sent"] >= before+5 })
+	await(t, "the successor to notice", func() bool { beat(); return f.seenServing(t) })
 }
 
 func TestAClientIsAWitnessAgainAndAgainAndLosesNothingByIt(t *testing.T) {
@@ -45,15 +51,85 @@ func TestAClientIsAWitnessAgainAndAgainAndLosesNothingByIt(t *testing.T) {
 		c := f.client.dial(flow)
 		echo(t, c, 1, func() {})
 		f.succeed(t)
-		pinger := f.frontHost.openPinger(layout)
+		beat := f.unansweredHeartbeat()
 		for range 2 {
 			await(t, "the successor to notice", func() bool {
-				pinger.HeartbeatToSilent(gateAddr, true, 0)
+				beat()
 				echo(t, c, 100_000, func() {})
 				return f.seenServing(t)
 			})
 		}
 	})
+}
+
+// Some stacks drop a segment with no timestamp, and a capture would take a wrong one for a clock or a window that fell.
+func TestAChallengeHasTheHeaderOfItsConnection(t *testing.T) {
+	t.Parallel()
+	for _, timestamps := range []string{"1", "0"} {
+		eachFamily(t, func(t *testing.T, flow steering.Flow) {
+			t.Parallel()
+			f := newFleet(t)
+			f.client.Sysctl("net.ipv4.tcp_timestamps", timestamps)
+			client, server := f.connect(t, flow)
+			heard := f.client.watchSegments()
+			transfer(t, server, client, 1)
+			f.succeed(t)
+			beat := f.unansweredHeartbeat()
+			await(t, "the successor to notice", func() bool {
+				beat()
+				transfer(t, server, client, 2) // so the client sends only bare ACKs
+				heard()
+				return f.seenServing(t)
+			})
+			segments, challenges := heard(), 0
+			for i, s := range segments[1 : len(segments)-1] {
+				if len(s.Payload) != 1 {
+					continue
+				}
+				challenges++
+				next := segments[i+2]
+				if s.Ack != next.Ack || s.Window != next.Window || !reflect.DeepEqual(s.Options, next.Options) {
+					t.Errorf("a challenge %+v came before %+v", s, next)
+				}
+			}
+			if challenges == 0 {
+				t.Error("saw no challenge")
+			}
+		})
+	}
+}
+
+func TestAnAnswerToTheServersKeepaliveDrawsAChallenge(t *testing.T) {
+	t.Parallel()
+	eachFamily(t, func(t *testing.T, flow steering.Flow) {
+		t.Parallel()
+		f := newFleet(t)
+		client, server := f.connect(t, flow)
+		must(t, client.(*net.TCPConn).SetKeepAlive(false))
+		transfer(t, server, client, 1)
+		awaitACK(t, server)
+		f.succeed(t)
+		beat := f.unansweredHeartbeat()
+		// By the next one, the nonce would be too old.
+		must(t, server.(*net.TCPConn).SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: 9 * time.Second, Interval: 9 * time.Second}))
+		await(t, "the successor to notice", func() bool { beat(); return f.seenServing(t) })
+	})
+}
+
+// As after a freeze, while the fronts have no daemons.
+func TestAGatewayThatNoFrontCanDeclareDeadChallengesNobody(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t)
+	f.gateway.serveEcho(flow4.Service)
+	c := f.client.dial(flow4)
+	echo(t, c, 1, func() {})
+	f.succeed(t)
+	for range 10 {
+		echo(t, c, 1, func() {})
+	}
+	if n := counters(t, f.gate)["challenges_sent"]; n > 0 {
+		t.Errorf("it sent %d challenges", n)
+	}
 }
 
 func TestAGatewayThatIsHeardChallengesNobody(t *testing.T) {
@@ -88,4 +164,22 @@ func TestNoClientCanSpeakForAGatewayThatSendsNothing(t *testing.T) {
 	if f.seenServing(t) {
 		t.Error("the successor believed it")
 	}
+}
+
+func TestTheGateNotesWhichHandshakesAgreedOnNoSACK(t *testing.T) {
+	t.Parallel()
+	eachFamily(t, func(t *testing.T, flow steering.Flow) {
+		f := newFleet(t)
+		f.gateway.serveEcho(flow.Service)
+		for _, timestamps := range []string{"0", "1"} {
+			for _, sack := range []string{"0", "1"} {
+				f.client.Sysctl("net.ipv4.tcp_timestamps", timestamps)
+				f.client.Sysctl("net.ipv4.tcp_sack", sack)
+				flow = neighbourOf(flow)
+				if f.client.dial(flow); f.gate.LacksSACK(flow) != (sack == "0") {
+					t.Errorf("it is wrong with tcp_timestamps=%s and tcp_sack=%s", timestamps, sack)
+				}
+			}
+		}
+	})
 }

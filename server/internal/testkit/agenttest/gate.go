@@ -174,6 +174,8 @@ func (g *gate) SetMember(addr netip.Addr, member bool) error {
 
 func (*gate) Maintain(context.Context, *slog.Logger) error                    { return nil }
 func (*gate) AllowResets(time.Duration)                                       {}
+func (*gate) LacksSACK(steering.Flow) bool                                    { return false }
+func (*gate) ProvenHolders() ([]netip.Addr, error)                            { return nil, nil }
 func (*gate) ActiveHolders() ([]netip.Addr, error)                            { return nil, nil }
 func (*gate) Handshakes(func(steering.Flow, bool, time.Duration)) (lost bool) { return false }
 func (*gate) Traffic() (map[steering.Bucket]steering.Usage, error)            { return nil, nil }

@@ -17,6 +17,8 @@
 #include "pacing.h"
 #include "priority.h"
 #include "probes.h"
+#include "progress.h"
+#include "sack.h"
 #include "successor.h"
 #include "time_wait.h"
 #include "witness.h"
@@ -124,7 +126,7 @@ INLINE struct record *record_of(route_t route)
 INLINE __u32 take_mark(struct __sk_buff *skb)
 {
 	__u32 mark = skb->mark;
-	if (is_stamp(mark) || is_challenge(mark) || mark == MARK_COPY || mark == MARK_WHOSE || mark == MARK_DETOUR)
+	if (is_stamp(mark) || mark == MARK_PROMPT || mark == MARK_PROBE || mark == MARK_COPY || mark == MARK_WHOSE || mark == MARK_DETOUR)
 		skb->mark = 0;
 	return mark;
 }
@@ -163,20 +165,12 @@ INLINE int send_copy(struct __sk_buff *skb, struct arrival *a)
 {
 	if (!has_holder(a->by.route))
 		return DROP; // the route has changed since
+	note_progress(&a->flow, &a->tcp, a->by.route);
 	__u32 seq = 0;
 	if (read_duplicate(skb, a->type, &a->tcp, &seq))
 		note_duplicate(&a->flow, a->by.hash, a->by.route, seq);
 	a->tunnel.ip.id = nonce_for(a->by.route);
 	return send_on(skb, a, route_peer(a->by.route), route_epoch(a->by.route), SLOT_COPY, COPIED);
-}
-
-INLINE int send_challenge(struct __sk_buff *skb, struct arrival *a, __u32 which)
-{
-	struct segment s = {.flow = a->flow};
-	__u64 endings = challenges_of(a->by.hash, bpf_ntohl(a->tunnel.epoch), bpf_ntohs(a->tunnel.ip.id));
-	if (!make_challenge(skb, &s, a->type, &a->tcp, endings >> which * CHALLENGE_BITS))
-		return DROP;
-	return counted(CHALLENGES_SENT, send_segment(skb, &s));
 }
 
 INLINE int deliver(struct __sk_buff *skb, struct arrival *a)
@@ -190,7 +184,7 @@ INLINE int deliver(struct __sk_buff *skb, struct arrival *a)
 	if (has_holder(a->by.route) && !(a->tcp.flags & TCP_SYN) && !is_connected(state))
 		spin_off(skb, MARK_COPY);
 	if (bpf_ntohs(a->tunnel.ip.id) & ASKS && is_connected(state))
-		challenge_client(skb, a->by.hash);
+		plan_challenge(skb, &a->tunnel, &a->flow, a->type, a->by.hash, a->tcp.ack);
 	if (a->tcp.flags & TCP_SYN)
 		note_syn(a->by.hash);
 	else if (a->tcp.flags & TCP_ACK && state == BPF_TCP_NEW_SYN_RECV && has_holder(a->by.route))
@@ -299,6 +293,8 @@ int gate_ingress(struct __sk_buff *skb)
 		return counted(STAMPS_SENT, send_stamp(skb, spun_off));
 	if (spun_off == MARK_DETOUR)
 		return begin_detour(skb);
+	if (spun_off == MARK_PROBE)
+		return send_kept_probe(skb);
 	if (spun_off == MARK_WHOSE)
 		return learn_user(skb);
 	if (!is_tunnelled(skb, &a.tunnel))
@@ -315,8 +311,8 @@ int gate_ingress(struct __sk_buff *skb)
 	a.by = decide(&a.flow);
 	if (spun_off == MARK_COPY)
 		return send_copy(skb, &a);
-	if (is_challenge(spun_off))
-		return send_challenge(skb, &a, spun_off & (CHALLENGES - 1));
+	if (spun_off == MARK_PROMPT)
+		return route_kind(a.by.route) == LOCAL ? prompt_socket(skb, a.type, &a.tcp, a.by.bucket) : DROP;
 	hear_tunnel(skb, &a.tunnel, sender);
 	// A copy only ever goes to earlier owners, so it cannot come back to its maker.
 	if (is_copy(&a) && route_epoch(a.by.route) >= bpf_ntohl(a.tunnel.epoch))
@@ -483,7 +479,7 @@ int gate_egress(struct __sk_buff *skb)
 			spin_off(skb, MARK_DETOUR);
 	}
 	if (fate == FENCED_NO_LEASE && flags == TCP_ACK && !has_data && is_window_probe(&flow, &tcp))
-		keep_probe(&flow, &tcp);
+		keep_probe(skb, &flow);
 	if (fate == FENCED_NO_LEASE || fate == OVERDUE)
 		return counted(fate == OVERDUE ? FENCED : fate, stall(skb, &flow, &tcp, has_data));
 	// It may be a window probe. Anything else should stay unsent, to go out the moment the fence is lifted.
@@ -494,10 +490,16 @@ int gate_egress(struct __sk_buff *skb)
 		return counted(fate, vanish());
 	if (fate != SENT)
 		return counted(fate, DROP);
+	if (is_challenge(skb->mark))
+		return make_challenge(skb, &flow) ? counted(CHALLENGES_SENT, PASS) : DROP;
+	if (!(flags & (TCP_SYN | TCP_RST)))
+		send_challenges(skb, by.hash);
 	if (is_syn_ack(flags) && !clamp_mss(skb))
 		return counted(DROP_REWRITE_FAILED, DROP);
-	if (is_syn_ack(flags))
+	if (is_syn_ack(flags)) {
 		prioritise_syn_ack(skb);
+		note_sack(skb, by.hash);
+	}
 	if (skb->mark != MARK_UNCOUNTED && !has_data && may_be_cut_off() && may_be_keepalive(&flow, &tcp, has_data))
 		return send_uncounted(skb);
 	meter(skb, by.bucket);

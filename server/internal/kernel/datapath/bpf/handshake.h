@@ -2,7 +2,7 @@
 // carry and move: it is for an open port, fits the tunnel, and has no ECN.
 #pragma once
 
-#include "tunnel.h"
+#include "segment.h"
 
 // The ports on which a connection may begin. The value is the owner's user ID.
 struct {
@@ -15,7 +15,6 @@ struct {
 
 #define TCP_FLAGS_OFFSET 12
 #define TCP_ECN_FLAGS 0x01c0 // AE, CWR and ECE
-#define TCP_OPTION_NOP 1
 #define TCP_OPTION_MSS 2
 
 // rewrite_tcp changes an aligned word in the TCP header that begins at tcp.

@@ -3,6 +3,7 @@
 // Only a round trip revives one, since a machine that was paused wakes to old packets.
 #pragma once
 
+#include "segment.h"
 #include "signal.h"
 
 #define MILLISECOND 1000000ULL
@@ -71,6 +72,7 @@ INLINE __u64 last_time(__u32 event)
 // What the fronts have told this gate, besides its lease.
 struct news {
 	__u64 echoed; // when a stamp last came back
+	__u64 unanswered; // when a heartbeat last came from a front that may not hear this gate
 	__u64 steering; // the last heartbeat's digest of the claims by which its front steers here
 	__u64 steering_since;
 	__be32 front; // that sent the last heartbeat
@@ -191,8 +193,8 @@ INLINE int send_stamp(struct __sk_buff *skb, __u32 mark)
 	__be32 front = READ_ONCE(l->fronts[mark & (KNOWN_FRONTS - 1)]);
 
 	if (!is_tunnelled(skb, &t)) {
-		// It was on its way out, and may be too long to take the tunnel's headers.
-		const __u32 headers = ETH_HLEN + sizeof(struct ipv6hdr) + sizeof(struct tcp_header);
+		// It was on its way out, and may be too long to take the tunnel's headers. Its echo must have room for a probe.
+		const __u32 headers = ETH_HLEN + sizeof(struct ipv6hdr) + sizeof(struct header);
 		if (bpf_skb_change_tail(skb, headers, 0) || !encapsulate(skb, &t, 0) || !address_to(skb, &t, 0, 0, 0))
 			return DROP;
 	} else if (skb->gso_size || bpf_skb_load_bytes(skb, ETH_HLEN, &t, sizeof(t))) {
@@ -211,6 +213,9 @@ INLINE int answer_heartbeat(struct __sk_buff *skb, struct signal *s, bool from_m
 		note_front(l, s->ip.saddr);
 	note_steering(s->ip.saddr, s->incarnation, now);
 	note_time(HEARTBEAT_CAME, now);
+	struct news *n = own_news();
+	if (n && s->time && s->time != VOUCHED_HEARD)
+		n->unanswered = now;
 	if (s->time == VOUCHED_UNHEARD)
 		note_time(DOUBTED, now);
 	if (l && s->time)

@@ -38,48 +38,37 @@ INLINE bool may_be_keepalive(const struct flow *flow, const struct tcp_header *o
 }
 
 // A probe that finds the lease lapsed asks for one, which lapses again before the next probe.
-// So the gate keeps the probe, and sends it when the echo comes.
+// So the gate keeps the probes, and sends them when the echo comes. There may be many, since their timers fire together.
 struct kept_probe {
-	struct segment segment;
+	struct flow flow;
+	struct header header;
 	__u64 until; // since boot
-	struct bpf_spin_lock lock;
 };
 
 struct {
-	__uint(type, BPF_MAP_TYPE_ARRAY);
-	__uint(max_entries, 1);
-	__type(key, __u32);
+	__uint(type, BPF_MAP_TYPE_QUEUE);
+	__uint(max_entries, 1 << 13);
 	__type(value, struct kept_probe);
-} kept_probe SEC(".maps");
+} kept_probes SEC(".maps");
 
 #define PROBE_KEPT_FOR 1000000000ULL
+#define MARK_PROBE 0x524c590a
 
-INLINE void keep_probe(const struct flow *flow, const struct tcp_header *out)
+INLINE void keep_probe(struct __sk_buff *skb, const struct flow *flow)
 {
-	__u32 only = 0;
-	__u64 until = bpf_ktime_get_boot_ns() + PROBE_KEPT_FOR;
-	struct kept_probe *kept = bpf_map_lookup_elem(&kept_probe, &only);
-	if (!kept)
-		return;
-	bpf_spin_lock(&kept->lock);
-	kept->segment = (struct segment){*flow, out->seq, out->ack, out->window};
-	kept->until = until;
-	bpf_spin_unlock(&kept->lock);
+	struct kept_probe kept = {.flow = *flow, .until = bpf_ktime_get_boot_ns() + PROBE_KEPT_FOR};
+	if (read_header(skb, &kept.header))
+		bpf_map_push_elem(&kept_probes, &kept, BPF_EXIST);
 }
 
-// send_kept_probe uses up an echo that has renewed the lease.
+// send_kept_probe uses up an echo that has renewed the lease. A clone of it comes back for the next probe.
 INLINE int send_kept_probe(struct __sk_buff *skb)
 {
-	__u32 only = 0;
-	struct kept_probe *kept = bpf_map_lookup_elem(&kept_probe, &only);
-	if (!kept)
+	struct kept_probe kept = {};
+	if (bpf_map_pop_elem(&kept_probes, &kept))
 		return DROP;
-	bpf_spin_lock(&kept->lock);
-	struct segment probe = kept->segment;
-	__u64 until = kept->until;
-	kept->until = 0;
-	bpf_spin_unlock(&kept->lock);
-	return bpf_ktime_get_boot_ns() < until ? send_segment(skb, &probe) : DROP;
+	spin_off(skb, MARK_PROBE);
+	return bpf_ktime_get_boot_ns() < kept.until ? send_segment(skb, &kept.flow, &kept.header) : DROP;
 }
 
 // A retransmission that is refused is tried again in half a second, for as long as a lost one would be,

@@ -30,6 +30,7 @@ struct signal {
 };
 
 #define VOUCHED_UNHEARD 2 // a heartbeat's time, from a front that has long had no answer
+#define VOUCHED_HEARD 3 // and from any other. One of 0.1.0 says 1 either way.
 
 // read_signal reports whether the frame has the shape of a signal for this node.
 INLINE bool read_signal(struct __sk_buff *skb, struct signal *s)

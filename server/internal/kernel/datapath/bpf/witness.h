@@ -3,12 +3,13 @@
 // believes only numbers that take the fleet's key to make, and that the holder must have told the client:
 //
 //	1. The successor puts a nonce, which is the time, in the IP ID of its copies.
-//	2. The holder sends that client four bytes which it has already acknowledged. Their
-//	   sequence numbers end in a keyed hash of the flow, the epoch and the nonce.
+//	2. Ahead of its next segment, and with that one's header, the holder sends four bytes which the client has
+//	   already acknowledged. Their sequence numbers end in a keyed hash of the flow, the epoch and the nonce.
 //	3. The client drops each, and reports it as a duplicate (RFC 2883).
 //	4. The successor finds all four in those reports. One wrong number spoils the rest.
 #pragma once
 
+#include "delivered.h"
 #include "handshake.h"
 #include "lease.h"
 #include "segment.h"
@@ -17,23 +18,29 @@
 #define CHALLENGES 4
 #define CHALLENGE_BITS 12 // so far back is within any window that a firewall tracks
 #define CHALLENGE_MASK ((1 << CHALLENGE_BITS) - 1)
-#define MARK_CHALLENGE 0x524c5b00 // and which one
+#define MARK_CHALLENGE 0x524c6000 // and its ending
+#define MARK_PROMPT 0x524c590b
 
 #define ASKS 0x8000 // in a nonce
 #define CHALLENGED (1 << 14)
 
-// On a holder, by a hash of the flow: the last turn, of 2 s, in which it was challenged.
+struct challenge {
+	__u32 tag; // of the flow's hash
+	__u32 turn; // of 2 s, in which it was asked for
+	__u64 endings; // zero once it has been sent
+};
+
+// On a holder, by a hash of the flow.
 struct {
 	__uint(type, BPF_MAP_TYPE_ARRAY);
 	__uint(max_entries, CHALLENGED);
 	__type(key, __u32);
-	__type(value, __u32);
+	__type(value, struct challenge);
 } challenged SEC(".maps");
 
-struct progress {
-	__u32 epoch;	// of the route, so that an earlier absence does not count
-	__u32 ack;	// unused, but the map is pinned
-	__u32 advances; // a bit for each challenge
+struct answers {
+	__u32 epoch; // of the route, so that an earlier absence does not count
+	__u32 bits; // one for each challenge
 };
 
 // On a successor: the flows that have answered some of their challenges.
@@ -41,17 +48,17 @@ struct {
 	__uint(type, BPF_MAP_TYPE_LRU_HASH);
 	__uint(max_entries, 1 << 14);
 	__type(key, struct flow);
-	__type(value, struct progress);
-} copied_flows SEC(".maps");
+	__type(value, struct answers);
+} witnesses SEC(".maps");
 
-// The holders that have been seen to send, since the agent emptied this.
+// The holders whose challenges have been answered, since the agent emptied this.
 struct {
 	__uint(type, BPF_MAP_TYPE_HASH);
 	__uint(map_flags, BPF_F_NO_PREALLOC);
 	__uint(max_entries, 1 << 13);
 	__type(key, __be32);
 	__type(value, __u8);
-} active_holders SEC(".maps");
+} proven_holders SEC(".maps");
 
 // nonce_of changes every 4.3 s.
 INLINE __u16 nonce_of(__u64 time) { return time >> 32 | ASKS; }
@@ -67,48 +74,106 @@ INLINE __u64 challenges_of(__u64 hash, __u32 epoch, __u16 nonce)
 
 // The holder
 
-// needs_witness keeps the clients of a gateway that has simply returned from being troubled.
-INLINE bool needs_witness(__u64 now)
+// needs_witness spares the clients of a gateway that has simply returned, or that no front can declare dead.
+INLINE bool needs_witness(void)
 {
 	struct news *n = own_news();
-	return n && now > READ_ONCE(n->echoed) + LEASE && last_time(HEARTBEAT_CAME) <= last_time(DOUBTED) + LEASE;
-}
-
-// challenge_client is for a copy that is about to reach a connection.
-INLINE void challenge_client(struct __sk_buff *skb, __u64 hash)
-{
+	if (!n || !READ_ONCE(n->unanswered))
+		return false;
 	__u64 now = bpf_ktime_get_boot_ns();
-	__u32 index = hash >> 32 & (CHALLENGED - 1), turn = now >> 31;
-	__u32 *last = bpf_map_lookup_elem(&challenged, &index);
-	struct lease *l = own_lease();
-
-	if (skb->gso_size || !last || READ_ONCE(*last) == turn || !l || now >= READ_ONCE(l->until) || !needs_witness(now))
-		return;
-	*last = turn;
-	for (__u32 i = 0; i < CHALLENGES; i++)
-		spin_off(skb, MARK_CHALLENGE + i);
+	return now < READ_ONCE(n->unanswered) + LEASE / 2 && now > READ_ONCE(n->echoed) + LEASE;
 }
 
-INLINE bool is_challenge(__u32 mark) { return (mark & ~(CHALLENGES - 1)) == MARK_CHALLENGE; }
-
-// make_challenge fills in s, which has the flow of a spun-off copy. The byte lies before all that
-// is unacknowledged, and the copy shows that the client is this socket's, so it cannot be taken for data.
-INLINE bool make_challenge(struct __sk_buff *skb, struct segment *s, __be16 type, const struct tcp_header *in, __u32 ending)
+INLINE struct challenge *challenge_place(__u64 hash)
 {
-	struct bpf_sock *sk = find_socket(skb, &s->flow, type);
+	__u32 index = hash >> 32 & (CHALLENGED - 1);
+	return bpf_map_lookup_elem(&challenged, &index);
+}
+
+INLINE __u32 this_turn(void) { return bpf_ktime_get_boot_ns() >> 31; }
+
+// read_unacknowledged finds the numbers of the first byte that a flow's connection has had no ACK for, and of the next to be sent.
+INLINE bool read_unacknowledged(struct __sk_buff *skb, const struct flow *flow, __be16 type, __u32 *first, __u32 *next)
+{
+	struct bpf_sock *sk = find_socket(skb, flow, type);
 	if (!sk)
 		return false;
 	struct bpf_tcp_sock *tcp = bpf_tcp_sock(sk);
-	bool is_ours = tcp && is_connected(sk->state) && bpf_ntohl(in->ack) - tcp->snd_una <= tcp->snd_nxt - tcp->snd_una;
-	if (is_ours) {
-		__u32 latest = tcp->snd_una - 2;
-		s->seq = bpf_htonl(latest - ((latest - ending) & CHALLENGE_MASK));
-		s->ack = bpf_htonl(tcp->rcv_nxt);
-		s->window = bpf_htons(128); // few stacks heed a duplicate's, and the next segment corrects it
-		s->has_byte = true;
+	bool found = tcp && is_connected(sk->state);
+	if (found) {
+		*first = tcp->snd_una;
+		*next = tcp->snd_nxt;
 	}
 	bpf_sk_release(sk);
-	return is_ours;
+	return found;
+}
+
+// plan_challenge is for a copy that is about to reach a connection. Its ACK must show that the client is this socket's.
+INLINE void plan_challenge(struct __sk_buff *skb, const struct tunnel *t, const struct flow *flow, __be16 type, __u64 hash, __be32 ack)
+{
+	struct challenge *c = challenge_place(hash);
+	__u32 turn = this_turn(), first = 0, next = 0;
+
+	if (!c || READ_ONCE(c->turn) == turn || !needs_witness() || !read_unacknowledged(skb, flow, type, &first, &next) ||
+	    bpf_ntohl(ack) - first > next - first)
+		return;
+	*c = (struct challenge){hash, turn, challenges_of(hash, bpf_ntohl(t->epoch), bpf_ntohs(t->ip.id))};
+	spin_off(skb, MARK_PROMPT);
+}
+
+// prompt_socket makes a keepalive of a spun-off bare ACK, since the socket may have nothing else to send before the nonce is old.
+INLINE int prompt_socket(struct __sk_buff *skb, __be16 type, const struct tcp_header *in, __u32 bucket)
+{
+	struct network n = {};
+	__be32 seq = bpf_htonl(bpf_ntohl(in->seq) - 1);
+	__be16 length = 0;
+
+	if (in->flags != TCP_ACK || !read_network(skb, INNER_OFFSET, type, &n) ||
+	    bpf_skb_load_bytes(skb, INNER_OFFSET + (type == ETH_IPV4 ? 2 : 4), &length, sizeof(length)))
+		return DROP;
+	// With data, it would put each byte in the wrong place. The frame's own length may include padding.
+	if (bpf_ntohs(length) != (type == ETH_IPV4 ? n.payload - INNER_OFFSET : 0) + (in->offset >> 4) * 4 ||
+	    bpf_skb_store_bytes(skb, n.payload + __builtin_offsetof(struct tcp_header, seq), &seq, sizeof(seq), 0) ||
+	    bpf_l4_csum_replace(skb, n.payload + __builtin_offsetof(struct tcp_header, checksum), in->seq, seq, sizeof(seq)) ||
+	    !decapsulate(skb, type))
+		return DROP;
+	mark_delivered(skb, bucket);
+	return PASS;
+}
+
+INLINE bool is_challenge(__u32 mark) { return (mark & ~CHALLENGE_MASK) == MARK_CHALLENGE; }
+
+// send_challenges is for a segment that is about to leave. Its clones meet every fence again.
+INLINE void send_challenges(struct __sk_buff *skb, __u64 hash)
+{
+	struct challenge *c = needs_witness() ? challenge_place(hash) : NULL;
+	if (!c || READ_ONCE(c->tag) != (__u32)hash || this_turn() - READ_ONCE(c->turn) > 1 || !READ_ONCE(c->endings))
+		return;
+	__u64 endings = READ_ONCE(c->endings);
+	__u32 was = skb->mark;
+	c->endings = 0;
+	for (__u32 i = 0; i < CHALLENGES; i++) {
+		skb->mark = MARK_CHALLENGE | (endings >> i * CHALLENGE_BITS & CHALLENGE_MASK);
+		bpf_clone_redirect(skb, settings.link, 0);
+	}
+	skb->mark = was;
+}
+
+// make_challenge rewrites such a clone. Its byte lies before all that is unacknowledged, so it cannot be taken for data.
+INLINE bool make_challenge(struct __sk_buff *skb, const struct flow *flow)
+{
+	struct header h = {};
+	bool is_v4 = skb->protocol == ETH_IPV4;
+	__u32 ending = skb->mark, at = ETH_HLEN + network_length(is_v4), first = 0, next = 0;
+	__u8 zero = 0;
+
+	skb->mark = 0;
+	if (!read_header(skb, &h) || !read_unacknowledged(skb, flow, skb->protocol, &first, &next))
+		return false;
+	__u32 latest = first - 2, length = header_length(&h) + 1;
+	h.tcp.seq = bpf_htonl(latest - ((latest - ending) & CHALLENGE_MASK));
+	return !bpf_skb_change_tail(skb, at + length, 0) && write_network(skb, ETH_HLEN, flow, is_v4, length) &&
+	       write_header(skb, at, flow, &h, length) && !bpf_skb_store_bytes(skb, at + length - 1, &zero, 1, 0);
 }
 
 // The successor
@@ -153,24 +218,24 @@ INLINE void note_duplicate(const struct flow *flow, __u64 hash, route_t route, _
 	__be32 holder = bpf_htonl(route_peer(route));
 	__u64 now = bpf_ktime_get_boot_ns();
 	__u8 present = 1;
-	struct progress p = {.epoch = route_epoch(route)};
+	struct answers p = {.epoch = route_epoch(route)};
 
 #pragma nounroll
 	for (__u64 age = 0; age < 2; age++)
-		p.advances |= answered_by(seq, challenges_of(hash, p.epoch, nonce_of(now - (age << 32))));
-	struct progress *earlier = bpf_map_lookup_elem(&copied_flows, flow);
-	if (p.advances && earlier && earlier->epoch == p.epoch)
-		p.advances |= earlier->advances;
-	if (p.advances == (1 << CHALLENGES) - 1)
-		bpf_map_update_elem(&active_holders, &holder, &present, BPF_NOEXIST);
-	else if (p.advances && !bpf_map_update_elem(&copied_flows, flow, &p, BPF_ANY))
+		p.bits |= answered_by(seq, challenges_of(hash, p.epoch, nonce_of(now - (age << 32))));
+	struct answers *earlier = bpf_map_lookup_elem(&witnesses, flow);
+	if (p.bits && earlier && earlier->epoch == p.epoch)
+		p.bits |= earlier->bits;
+	if (p.bits == (1 << CHALLENGES) - 1)
+		bpf_map_update_elem(&proven_holders, &holder, &present, BPF_NOEXIST);
+	else if (p.bits && !bpf_map_update_elem(&witnesses, flow, &p, BPF_ANY))
 		return;
-	bpf_map_delete_elem(&copied_flows, flow);
+	bpf_map_delete_elem(&witnesses, flow);
 }
 
 // nonce_for is zero for a holder that has just been seen.
 INLINE __be16 nonce_for(route_t route)
 {
 	__be32 holder = bpf_htonl(route_peer(route));
-	return bpf_map_lookup_elem(&active_holders, &holder) ? 0 : bpf_htons(nonce_of(bpf_ktime_get_boot_ns()));
+	return bpf_map_lookup_elem(&proven_holders, &holder) ? 0 : bpf_htons(nonce_of(bpf_ktime_get_boot_ns()));
 }

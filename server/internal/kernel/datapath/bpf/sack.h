@@ -1,0 +1,28 @@
+// A client without SACK is no witness (witness.h). The agent has no cheap way to ask a socket, so the gate notes it.
+#pragma once
+
+#include "segment.h"
+
+#define TCP_OPTION_SACK_PERMITTED 4
+#define SACKLESS (1 << 16)
+
+// By a hash of the flow: that hash, if its SYN-ACK allowed no SACK. A later flow may take the place.
+struct {
+	__uint(type, BPF_MAP_TYPE_ARRAY);
+	__uint(map_flags, BPF_F_MMAPABLE);
+	__uint(max_entries, SACKLESS);
+	__type(key, __u32);
+	__type(value, __u64);
+} sackless SEC(".maps");
+
+// note_sack takes a SYN-ACK. Linux puts the option after the MSS: first, or after two bytes of padding.
+INLINE void note_sack(struct __sk_buff *skb, __u64 hash)
+{
+	__u32 index = hash >> 32 & (SACKLESS - 1);
+	__u64 *noted = bpf_map_lookup_elem(&sackless, &index);
+	__u8 options[8] = {};
+
+	bpf_skb_load_bytes(skb, ETH_HLEN + network_length(skb->protocol == ETH_IPV4) + sizeof(struct tcp_header), options, sizeof(options));
+	if (noted)
+		*noted = options[4] == TCP_OPTION_SACK_PERMITTED || (options[4] == TCP_OPTION_NOP && options[6] == TCP_OPTION_SACK_PERMITTED) ? 0 : hash;
+}
