@@ -4,8 +4,10 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"maps"
 	"os"
+	"runtime/debug"
 	"slices"
 	"time"
 
@@ -52,7 +54,14 @@ func (d disk) salvage() error {
 }
 
 // keys returns the last value of each, in order.
-func (d disk) keys() (kvs []*mvccpb.KeyValue, _ error) {
+func (d disk) keys() (kvs []*mvccpb.KeyValue, err error) {
+	// The file may be a torn copy, and then bbolt panics, or reads past its end.
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("the database is damaged: %v", cause)
+		}
+	}()
 	db, err := bbolt.Open(d.path("member/snap/db"), 0o600, &bbolt.Options{ReadOnly: true, Timeout: time.Second})
 	if err != nil {
 		return nil, err
