@@ -39,6 +39,27 @@ func TestTheLegacyTableIsWrittenOnlyWhenTheVIPsChange(t *testing.T) {
 	}
 }
 
+// The comment alone is no proof: a mail relay's rule may have it too.
+func TestAnOperatorsRuleWithRelaysCommentStays(t *testing.T) {
+	netnstest.New(t).Do(func() error {
+		fd, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
+		if err != nil {
+			return err
+		}
+		defer unix.Close(fd)
+		empty, err := ipv4.read(fd)
+		if err != nil {
+			return err
+		} else if err := ipv4.replace(fd, len(empty), [][]byte{ipv4.entry(signature, ipv4.accept()[ipv4.entrySize:])}, nil); err != nil {
+			return err
+		}
+		if _, err := untrackInLegacy(vips); !errors.Is(err, errRawInUse) {
+			t.Errorf("it replaced the table: %v", err)
+		}
+		return nil
+	})
+}
+
 // besideLegacyRules returns a host whose own firewall uses the legacy raw table, so that it has [HeldTable].
 func besideLegacyRules(t *testing.T) *netnstest.Namespace {
 	ns, h := netnstest.New(t), new(Holder)

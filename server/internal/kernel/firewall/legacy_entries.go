@@ -26,7 +26,11 @@ var (
 // signature marks a rule as Relay's, for Relay and for whoever lists it.
 var signature = extension("comment", []byte("relay"), 256)
 
-func (f family) isOurs(entry []byte) bool { return bytes.HasPrefix(entry[f.entrySize:], signature) }
+// isOurs takes the target CT too, which is what iptables restores a saved NOTRACK as.
+func (f family) isOurs(entry []byte) bool {
+	target, signed := bytes.CutPrefix(entry[f.entrySize:], signature)
+	return signed && (bytes.HasPrefix(target[2:], []byte("NOTRACK\x00")) || bytes.HasPrefix(target[2:], []byte("CT\x00")))
+}
 
 func (f family) notrack(which int, vip netip.Addr) []byte {
 	e := f.entry(signature, extension("NOTRACK", nil, 0))
