@@ -75,6 +75,11 @@ func (a *announcer) run(ctx context.Context) {
 			a.log.Error("could not announce the VIPs", "error", err)
 		}
 	})
+	if yielded || a.yielding.Load() { // nobody would end that, and the other master may go
+		if err := a.setLinks(a.state().Announced); err != nil {
+			a.log.Error("could not announce the VIPs", "error", err)
+		}
+	}
 }
 
 func (a *announcer) review() (was, next routing.Announcement) {
