@@ -22,4 +22,6 @@ The keys are now among the members, which every daemon follows and remembers, so
 A later gateway there still has its stamps echoed, and the refusal is no proof that it has no clients. `TestARemovedGatewayGetsNoLeaseAfterTheStoreIsLost` fails without that.
 
 The cost: a gateway that a stale memory brings back, under an incarnation earlier than the removed one, now waits out the grace period, or `relay dead`.
-A front refuses one incarnation at an address. If stale memories name several there, it may take the wrong one.
+
+**Still open (H10c).** A front refuses one incarnation at an address. If stale memories name several there, one that boots may take the wrong one: `TestNorIfAnEarlierOneWasRemovedFromItsAddress` is expected to fail.
+Incarnations are random, so nothing says which was the last. No fix was built; the front's map of refusals needs the incarnation in its key.

@@ -12,4 +12,10 @@ With nothing crossing, the only way to learn that the other master has gone is t
 that all clients are served over more than a whole try, and that it takes the VIP once its peers are dead.
 
 **Cost.** Each try sends about 20 ms of packets to the cut host, which clients repeat; up to 5 s if the preferred master's daemon is stopped, or is of 0.1.0. If the peers die, the last host serves up to 10 s later than it would have,
-and not at all if its daemon has stopped while it yields. The front's daemon has `CAP_NET_RAW`. A fleet with no IPv4 VIP, or whose router will not forward back onto the subnet, gains only a gratuitous ARP each second.
+and not at all if its daemon was killed while it yielded (H7b). The front's daemon has `CAP_NET_RAW`. A fleet with no IPv4 VIP, or whose router will not forward back onto the subnet, gains only a gratuitous ARP each second.
+
+**Review.** A daemon that was stopped while it yielded left its link down for good. It now raises that as it ends (`TestADaemonThatStopsWhileItYieldsAnnouncesAgain`), and systemd starts one that crashes.
+Two preferred masters served every client for 15 s. A last host on standby kept the VIP, and had it after a second without its link.
+
+**Still open (H7b).** A daemon that is killed and stays dead cannot, and no link comes up by itself: `TestTheLastHostServesThoughItsDaemonWasKilledWhileItYielded` is expected to fail. That takes three faults, where H7 took one.
+Left to try: never yield, and leave it all to the preferred master's claims; or have the datapath drop this host's ARP for the VIP until a deadline.

@@ -22,3 +22,6 @@ where it took the store's first answer for its last. The cost: a drain that the 
 
 **Review.** If the member with the best log went down or lost its disk before the election, the newcomer shunned the only other one for good, and said nothing.
 It is now vetted again: `TestAMemberIsVettedAgainOnceTheBestLogIsGone`.
+
+**Review of the last disk.** A member that read a torn copy of its database panicked before it had set that aside, and so at every start. That is now only a warning: `TestADamagedDatabaseIsOnlyAnError`.
+A disk that had missed two drains and a removal restored the store while every daemon was stopped. The daemons put all three back, and no client was lost. Restarts of every daemon and member then emptied nothing.

@@ -19,3 +19,5 @@ The cost is a unit that runs a script as root, with no capabilities, during a sh
 
 `TestUpkeepUnderSystemd` kills the agent twice in a real shutdown, under systemd 252, and has the real `dpkg` refuse to remove the last gateway's package.
 `TestAnAgentThatCrashesInAShutdownIsStartedAgain` runs the script against a stand-in.
+
+**Review,** by reading. The script runs only root's files, ends with the drain, and at worst delays a shutdown by its unit's six minutes.

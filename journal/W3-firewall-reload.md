@@ -16,3 +16,6 @@ with no firewall. The table's name now ends in a space, which nft prints and doe
 
 **Ruled out,** by reading. eBPF cannot mark a packet as untracked. `tc`'s `ct clear` can, but only on the way in. A flush spares only a table that has an owner, and the kernel refuses
 any file that names one, so a process that outlived the agent would mend one fault and make the other permanent.
+
+**Review.** Tried beside the real `iptables-legacy`: a save and restore, a flush, and an operator's rule added before and after. The rules came back, or the held table stood in, and the operator's stayed.
+But any rule whose first match was the comment `relay` was taken for Relay's, and could be deleted. It must now untrack too: `TestAnOperatorsRuleWithRelaysCommentStays`.

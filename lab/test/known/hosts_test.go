@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/server/lab"
 	"github.com/tidewater/relay/server/lab/fabric"
 	"github.com/tidewater/relay/server/lab/test/faults/rig"
@@ -52,4 +53,25 @@ func TestAHostThatIsCutFromItsPeersLeavesThemTheVIP(t *testing.T) {
 	s.Do("kill", "gw1")
 	s.Do("kill", "gw2")
 	s.Eventually("the last host took the VIP", hasVIP)
+}
+
+func TestTheLastHostServesThoughItsDaemonWasKilledWhileItYielded(t *testing.T) {
+	s := start(t, lab.Options{Gateways: 3, Fronts: lab.OnGateways, Stores: lab.OnGateways, Keepalived: true})
+	bug := testkit.KnownBug(t, "H7b")
+	s.Between("cut", "gw3", "gw1", "gw2")
+	yields := func() bool { return !strings.Contains(s.on("gw3", "ip link show up"), "relay-announced") }
+	s.Eventually("gw3's daemon was killed while it yielded", func() bool {
+		if !yields() {
+			return false
+		} else if s.DoWith("kill-agent", "front", "gw3"); yields() {
+			return true
+		}
+		s.DoWith("restart-agent", "front", "gw3")
+		return false
+	})
+	hasVIP := func() bool { return strings.Contains(s.on("gw3", "ip address show eth0"), fabric.VIP4.String()+"/") }
+	s.Do("kill", "gw1", "gw2")
+	if time.Sleep(12 * time.Second); !hasVIP() { // longer than it yields
+		bug.Errorf("nobody has the VIP")
+	}
 }

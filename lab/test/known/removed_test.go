@@ -5,14 +5,32 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater/relay/internal/testkit"
+	"github.com/tidewater/relay/server/internal/control/store"
 	"github.com/tidewater/relay/server/internal/core/fleet"
+	"github.com/tidewater/relay/server/internal/core/steering"
 	"github.com/tidewater/relay/server/lab"
 	"github.com/tidewater/relay/server/lab/judge/capture"
 	"github.com/tidewater/relay/server/lab/test/faults/rig"
 )
 
 func TestARemovedGatewayGetsNoLeaseAfterTheStoreIsLost(t *testing.T) {
+	if n := sentToAfterRemoval(t, false); n > 0 {
+		t.Errorf("it sent to %d of its old clients", n)
+	}
+}
+
+func TestNorIfAnEarlierOneWasRemovedFromItsAddress(t *testing.T) {
+	bug := testkit.KnownBug(t, "H10c")
+	if n := sentToAfterRemoval(t, true); n > 0 {
+		bug.Errorf("it sent to %d of its old clients", n)
+	}
+}
+
+func sentToAfterRemoval(t *testing.T, staleMemory bool) (clients int) {
 	s := start(t, lab.Options{Gateways: 2, Fronts: 1, Grace: rig.ShortGrace})
+	earlier := s.Record("gw1")
+	earlier.Incarnation, earlier.Life = 10, fleet.Dead // its key is the first
 	s.Split(60, "gw1")
 	s.Do("kill-agent", "gw1")
 	s.Do("cut", "gw1")
@@ -26,6 +44,13 @@ func TestARemovedGatewayGetsNoLeaseAfterTheStoreIsLost(t *testing.T) {
 		stage, err := s.Store.Stage(t.Context())
 		return err == nil && stage == fleet.Whole && s.Record("gw2").Current()
 	})
+	if staleMemory {
+		layout, err := s.Store.Layout(t.Context())
+		s.Check(err)
+		memory := store.Memory{Generation: "earlier", Layout: layout, Members: fleet.Members{Removed: []fleet.Gateway{earlier}}}
+		_, err = s.Store.Remind(t.Context(), memory, func() steering.Epoch { return 0 })
+		s.Check(err)
+	}
 	s.Do("kill", "front1")
 	s.Do("restart", "front1")
 	s.Do("heal", "gw1")
@@ -34,7 +59,5 @@ func TestARemovedGatewayGetsNoLeaseAfterTheStoreIsLost(t *testing.T) {
 	time.Sleep(10 * time.Second)
 	trace, err := capture.Close([]*capture.Tap{tap})
 	s.Check(err)
-	if len(trace.Flows) > 0 {
-		t.Errorf("it sent to %d of its old clients", len(trace.Flows))
-	}
+	return len(trace.Flows)
 }
