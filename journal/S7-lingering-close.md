@@ -36,3 +36,7 @@ That takes something like a FUSE mount. It held up the loop, if that had to dest
 **Still open (S7b).** Before Linux 6.9 one mutex covers all of `sock_diag`, so a call that waits for a socket's lock holds up every lookup on the host, and the loop with it.
 The first test shows that on 6.1. Nothing that the agent does can prevent it, since the worker's own `ss -i` takes the same mutex and the same lock, and the agent has no other way to see a handshake.
 On every kernel, the buckets of that handoff are served but cannot move again until the lock is released. Nor can the agent exit, since that wait cannot be interrupted. Ending the worker ends all three.
+
+**Review.** The simulator destroys at once, so we made a build that put off every destroy of a held socket by up to 1.5 s, and gave up on dumps after 50 ms while one in 40 took about that long.
+It lost nothing when its agent died at each step of each kind of handoff (`lab/test/crash`), nor in a chaos run of 40 faults and 133 drains and moves, with one sender throughout.
+A drain may end before such a destroy does. The socket is fenced by then, so no client can tell. A drain of 10,000 connections took 1.22 and 1.29 s, against 1.18 and 1.32 s before the fix, with like stalls.

@@ -7,3 +7,19 @@
 **The fix.** Only a verdict does that now. It costs nothing.
 
 **The test.** `TestAnAgentThatStopsLeavesFrozenSocketsPatient`, in `server/internal/daemon/agent`.
+
+## A timer that beat the client's answer (W23b)
+
+**How it showed.** One run in about ten of the same case still lost three of four connections, as the next agent thawed them. With 200 connections, a round trip of 400 ms
+and an agent that was killed in a drain for 11 s, four runs lost 2, 50, 62 and 128.
+
+**The cause.** A user timeout counts from the first retransmission, so a long freeze uses it up. A verdict let it run again at once. A fenced socket's timer
+goes off every half second, and if it did so in the round trip before the client's answer, the kernel ended the connection.
+One that had been fenced and not yet dumped was not even prompted to ask for an answer. A first fix left those out, and lost as many.
+
+**The fix.** After a freeze of over half a second, a socket that has a user timeout and is retransmitting stays suspended until its client has acknowledged something, for 3 s at most.
+Six such runs then lost none.
+
+**The tests.** `TestTimeoutsStaySuspendedAfterALongFreezeUntilTheClientAnswers`, `TestTimeoutsStaySuspendedThoughTheSocketWasNeverDumped` and `TestAThawedSocketIsEndangeredUntilItsClientAnswers`.
+
+**The cost.** The application of such a socket gets it back a round trip later. A client that does not answer within those 3 s is timed out, though it may have had less than its full time.

@@ -25,7 +25,7 @@ func (l *loop) dump(a handoff.Dump) {
 	sockets := make([]*socket, len(a.Loans))
 	for i, loan := range a.Loans {
 		sockets[i] = l.borrowed[keyOf(loan)]
-		sockets[i].fenced = true
+		sockets[i].fenced, sockets[i].since = true, fenced
 	}
 	l.background.Go(func() {
 		queued, waited := l.ops.awaitDeparture(sockets, a.Wait())

@@ -40,6 +40,14 @@ func (e *errands) do(user uint32, errand func()) {
 	}
 }
 
+// later is do after a while.
+func (e *errands) later(after time.Duration, user uint32, errand func()) {
+	e.running.Go(func() {
+		time.Sleep(after)
+		e.do(user, errand)
+	})
+}
+
 func (e *errands) next(user uint32) (errand func()) {
 	e.mu.Lock()
 	defer e.mu.Unlock()

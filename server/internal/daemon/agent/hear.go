@@ -231,6 +231,7 @@ func (s *workerServer) examineSuspended(sock *socket, port uint16, p *workerlink
 	}
 	if len(ticket.Socket) == 0 {
 		sock.fenced = s.ops.repair.Frozen(sock.fd) // which only an agent can have done
+		sock.endangered = s.ops.repair.Endangered(sock.fd)
 		return ticket.Adopted, nil
 	}
 

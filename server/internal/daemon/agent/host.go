@@ -123,6 +123,7 @@ type Repair interface {
 	Inspect(fd int) (repair.Identity, error)
 	Suspend(fd int) error
 	Unsuspend(fd int)
+	Endangered(fd int) bool
 	Queued(fd int) bool
 	ReadInherited(listener int) *repair.Inherited
 	Dump(fd int, o repair.DumpOptions) (*repair.Snapshot, error)

@@ -67,6 +67,7 @@ type linuxRepair struct{ *repair.Host }
 func (linuxRepair) Inspect(fd int) (repair.Identity, error) { return repair.Inspect(fd) }
 func (linuxRepair) Suspend(fd int) error                    { return repair.Suspend(fd) }
 func (linuxRepair) Unsuspend(fd int)                        { repair.Unsuspend(fd) }
+func (linuxRepair) Endangered(fd int) bool                  { return repair.Endangered(fd) }
 func (linuxRepair) Frozen(fd int) bool                      { return repair.Frozen(fd) }
 func (linuxRepair) Discard(fd int) error                    { return repair.Discard(fd) }
 

@@ -41,6 +41,47 @@ func TestAnAgentThatStopsLeavesFrozenSocketsPatient(t *testing.T) {
 	expectOn(f, gw2, conns)
 }
 
+func TestTimeoutsStaySuspendedAfterALongFreezeUntilTheClientAnswers(t *testing.T) {
+	t.Parallel()
+	f, conns := connect(agenttest.StartUnhurried(t, 2))
+	gw1, gw2 := f.Gateways[0], f.Gateways[1]
+	wait, adopting, release := trap(t)
+	gw2.Worker().Follow(agenttest.Policy{BeforeAdopting: wait})
+	check(t, f.Admin().StartDrain(t.Context(), "gw1", admin.DrainOptions{}, ignore))
+	<-adopting
+	gw1.StopAgent()
+	release()
+
+	var asked atomic.Int32
+	gw1.OnEndangered(func() bool { return asked.Add(1) <= int32(len(conns))+1 }) // each report asks once
+	gw1.StartAgent()
+	gw1.AwaitReady()
+	check(t, f.Admin().Drain(t.Context(), "gw1", 0, ignore))
+	expectOn(f, gw2, conns)
+	if asked.Load() == 0 {
+		t.Error("it never asked whether the client had answered")
+	}
+}
+
+func TestTimeoutsStaySuspendedThoughTheSocketWasNeverDumped(t *testing.T) {
+	t.Parallel()
+	f, conns := connect(agenttest.StartUnhurried(t, 2))
+	gw1 := f.Gateways[0]
+	wait, lent, release := trap(t)
+	gw1.BeforeLocking(wait)
+	check(t, f.Admin().StartDrain(t.Context(), "gw1", admin.DrainOptions{}, ignore))
+	<-lent
+	time.AfterFunc(100*time.Millisecond, release) // or the agent would be slow to stop
+	gw1.StopAgent()
+
+	var asked atomic.Int32
+	gw1.OnEndangered(func() bool { return asked.Add(1) <= int32(len(conns)) })
+	gw1.StartAgent()
+	gw1.AwaitReady()
+	check(t, f.Admin().Drain(t.Context(), "gw1", 0, ignore))
+	expectOn(f, f.Gateways[1], conns)
+}
+
 func TestAWorkerThatHoldsItsSocketsLockDoesNotStopItsAgent(t *testing.T) {
 	f, conns := start(t, 2)
 	gw1 := f.Gateways[0]

@@ -30,10 +30,13 @@ type socket struct {
 
 	fenced  bool             // it may have missed a chance to send
 	dormant *repair.Snapshot // what it was restored from
+	since   time.Duration    // when it stopped; zero if that was under an earlier agent
 	ticket  []byte
 	dumping sync.Mutex // held in its dump, which may outlast its part in the handoff
 	// disconnected is for one that was reported suspended, and no longer has a peer.
 	disconnected bool
+	// endangered is for one that was reported suspended, and may have been fenced for long though it was never dumped.
+	endangered bool
 }
 
 type socketKey struct {
@@ -111,7 +114,7 @@ func (o socketOps) dump(s *socket, fenced time.Duration, insist bool) ([]byte, e
 
 // restore looks the socket's owner up only if a worker of root's may adopt it.
 func (o socketOps) restore(c handoff.Conn, age time.Duration, forRoot bool) (*socket, handoff.SocketID, error) {
-	s := &socket{flow: c.Flow, cargo: &workerlink.Cargo{}, dormant: &repair.Snapshot{}}
+	s := &socket{flow: c.Flow, cargo: &workerlink.Cargo{}, dormant: &repair.Snapshot{}, since: now() - age}
 	var frozen wire.Frozen
 	err := proto.Unmarshal(c.Snapshot, &frozen)
 	if err == nil {

@@ -3,7 +3,9 @@ package agent
 import (
 	"cmp"
 	"slices"
+	"time"
 
+	"github.com/tidewater/relay/internal/workerlink"
 	"github.com/tidewater/relay/server/internal/core/handoff"
 )
 
@@ -83,12 +85,11 @@ func (l *loop) resume(a handoff.Resume) (err error) {
 				l.ops.close(s.socket)
 			})
 			s.worker.release(s.Loan)
-		case s.suspended && s.socket.stopped():
+		case s.suspended && (s.socket.stopped() || s.socket.endangered):
 			// Until then its worker declines to yield it.
-			l.ops.errands.do(s.socket.user, func() { l.wakeAndResume(s); l.ops.close(s.socket) })
+			l.ops.errands.do(s.socket.user, func() { l.wakeAndResume(s) })
 		case s.socket.stopped(): // so this is not the loop
 			l.wakeAndResume(s)
-			l.ops.closeLater(s.socket)
 		default:
 			s.worker.resume(s.Verdict)
 			l.ops.letGo(s.socket)
@@ -106,8 +107,25 @@ func (l *loop) wakeAndResume(s settlement) {
 		l.log.Error("could not wake a socket, so ending it", "handoff", logID(s.Handoff), "flow", s.socket.flow, "error", err)
 		l.discard(s)
 	}
+	var until time.Duration
+	if s.socket.since == 0 || now()-s.socket.since > longFreeze {
+		until = now() + answerPatience
+	}
+	l.resumeOnceAnswered(s, until)
+}
+
+// After a longFreeze a socket's user timeout may be used up, and its next timer may come sooner than its client's
+// answer. So its timeouts stay suspended till then. Its verdict waits too, or another loan could begin meanwhile.
+const longFreeze, answerPatience, answerCheckEvery = 500 * time.Millisecond, 3 * time.Second, 20 * time.Millisecond
+
+func (l *loop) resumeOnceAnswered(s settlement, until time.Duration) {
+	if until != 0 && s.socket.fd != workerlink.NoFD && l.ops.repair.Endangered(s.socket.fd) && now() < until {
+		l.ops.errands.later(answerCheckEvery, s.socket.user, func() { l.resumeOnceAnswered(s, until) })
+		return
+	}
 	l.ops.unsuspend(s.socket)
 	s.worker.resume(s.Verdict)
+	l.ops.closeLater(s.socket)
 }
 
 func (l *loop) release(a handoff.Release) {

@@ -45,6 +45,17 @@ func Unsuspend(fd int) {
 	}
 }
 
+// Endangered reports whether a socket's next timer might end it, were it not suspended.
+// A user timeout counts from the first retransmission, until some of that is acknowledged.
+func Endangered(fd int) bool {
+	s := &socket{fd: fd}
+	if unsuspended(s.get(tcpUserTimeout)) == 0 {
+		return false
+	}
+	i := s.info()
+	return s.err == nil && i.Retransmits > 0 && i.state().movable()
+}
+
 // ownOptions takes out of options what this package has set.
 func ownOptions(options []*Option) (own []*Option) {
 	for _, o := range options {

@@ -59,6 +59,25 @@ func TestALongFreezeOutlastsTheSocketsTimeouts(t *testing.T) {
 	}
 }
 
+// Its timer may go off before the answer to its thaw has come.
+func TestAThawedSocketIsEndangeredUntilItsClientAnswers(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, ipv4)
+	f.sysctl(f.source.node, "tcp_retries2", "15")
+	c := f.dial()
+	c.exchange(1000)
+	c.must(Suspend(c.server.fd))
+	c.filter(loseDownward)
+	c.server.write(1000)
+	c.eventually("a timeout", func() bool { return c.server.info().Retransmits > 0 })
+	c.expect("danger with no user timeout", Endangered(c.server.fd), false)
+	c.server.socket().set(tcpUserTimeout, suspended(1, c.on.microseconds))
+	c.expect("danger", Endangered(c.server.fd), true)
+	c.filter(nil)
+	c.eventually("its answer", func() bool { return !Endangered(c.server.fd) })
+	c.expect("its state", c.server.info().state(), State_ESTABLISHED)
+}
+
 // Linux 6.12 ends the socket at its second retransmission if the timeout's microseconds have
 // overflowed. Later kernels do not, so this does their arithmetic for them.
 func TestASuspendedTimeoutIsLongInMicrosecondsToo(t *testing.T) {

@@ -22,7 +22,9 @@ type kernel struct {
 	fds           map[int]*socket
 	beforeLocking func()
 	beforeDumping func()
-	serial        int // the last descriptor or cookie
+	endangered    func() bool
+	unanswered    map[int]bool // what Endangered last said of each descriptor
+	serial        int          // the last descriptor or cookie
 }
 
 type socket struct {

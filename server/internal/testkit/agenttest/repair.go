@@ -71,6 +71,21 @@ func (k *kernel) Queued(fd int) bool   { return time.Now().Before(k.peek(fd).dep
 func (k *kernel) Suspend(fd int) error { k.setPatient(fd, true); return nil }
 func (k *kernel) Unsuspend(fd int)     { k.setPatient(fd, false) }
 
+func (k *kernel) Endangered(fd int) bool {
+	defer k.lock()()
+	if k.endangered != nil {
+		k.unanswered[fd] = k.endangered()
+	}
+	return k.unanswered[fd]
+}
+
+// OnEndangered has f answer whenever the agent asks whether a socket's user timeout is about to end it.
+func (g *Gateway) OnEndangered(f func() bool) {
+	k := g.machine.Load().kernel
+	defer k.lock()()
+	k.endangered, k.unanswered = f, map[int]bool{}
+}
+
 func (k *kernel) awaitSocketLock() {
 	unlock := k.lock()
 	before := k.beforeLocking
@@ -82,6 +97,9 @@ func (k *kernel) awaitSocketLock() {
 func (k *kernel) setPatient(fd int, patient bool) {
 	k.awaitSocketLock()
 	defer k.lock()()
+	if !patient && k.unanswered[fd] {
+		k.fail("the timeouts of descriptor %d run before its client has answered", fd)
+	}
 	k.at(fd).patient = patient
 }
 
