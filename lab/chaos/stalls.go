@@ -66,12 +66,12 @@ func (e evidence) packets(l life, from, to time.Duration) string {
 }
 
 // firstTimeout returns the most that TCP takes to repair one loss. If it has just taken a stall for the
-// round trip, as when its SYN was held, it probes after twice that, and times out after three times more.
+// round trip, as when its SYN was held, its timeout is three times that. A lost probe is another loss.
 func firstTimeout(earlier []history.Stall, s history.Stall) time.Duration {
 	first := firstBackoff
 	for _, before := range earlier {
 		if s.From < before.To+hiccup {
-			first = max(first, 5*(before.To-before.From))
+			first = max(first, 3*(before.To-before.From))
 		}
 	}
 	return first

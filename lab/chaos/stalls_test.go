@@ -73,7 +73,7 @@ func TestAStallJustBeforeLengthensTheWaitForALostPacket(t *testing.T) {
 		lost   bool
 		until  time.Duration
 	}{
-		"just before":         {history.Stall{From: 16 * s, To: 20*s - 1}, true, 47 * s},
+		"just before":         {history.Stall{From: 16 * s, To: 20*s - 1}, true, 38 * s},
 		"a while before":      {history.Stall{From: 10 * s, To: 14 * s}, true, 28 * s},
 		"and nothing is lost": {history.Stall{From: 16 * s, To: 20*s - 1}, false, 25 * s},
 	} {
