@@ -143,6 +143,9 @@ func TestJudges(t *testing.T) {
 		{"a late end behind the WAN, after an absence", "", func(s *sample) {
 			s.dueToEnd, s.echo.ended, s.echo.lossy, s.absences = 60*sec, 61*sec, true, []span{{"gw2", 5 * sec, 30 * sec}}
 		}},
+		{"a late end behind the WAN, long after a short absence", "F1", func(s *sample) {
+			s.dueToEnd, s.echo.ended, s.echo.lossy, s.absences = 60*sec, 61*sec, true, []span{{"gw2", 5 * sec, 7 * sec}}
+		}},
 		{"a wait with no fault near", "R8", func(s *sample) { s.waitInARoll(span{from: 20 * sec, to: 25 * sec}) }},
 		{"a wait for a fault", "", func(s *sample) { s.waitInARoll(span{from: 2 * sec, to: 5 * sec}) }},
 		{"a wait that outlasts its fault", "R8", func(s *sample) { s.waitInARoll(span{from: 2 * sec, to: 3 * sec}) }},

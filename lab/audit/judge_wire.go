@@ -134,10 +134,13 @@ func (v *verdict) judgeEndings(r *record) {
 	}
 }
 
-// backsOff reports whether c may still be backing off when the others must have finished: its path
-// loses packets, its gateway was away, and a retry that is lost then doubles a wait as long as that absence.
+// backsOff reports whether c ended late only because its path loses packets and its gateway was away. Its next
+// retry came within as long again as that absence, and if it was lost, the one after within twice as long again.
 func (r *record) backsOff(c *conn) bool {
-	return c.lossy && slices.ContainsFunc(slices.Concat(r.absences, r.losses), func(a span) bool { return r.isAway(c, a.from) })
+	absent := func(a span) bool {
+		return r.isAway(c, a.from) && c.ended-patience-3*min(a.to-a.from, longestBackoff) <= a.to
+	}
+	return c.lossy && (slices.ContainsFunc(r.absences, absent) || slices.ContainsFunc(r.losses, func(l span) bool { return r.isAway(c, l.from) }))
 }
 
 // lastWord returns the last segment for c that was not a reset.
