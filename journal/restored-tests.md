@@ -42,3 +42,45 @@ On two cores of a busy host, the guest's 6.12 kernel panicked 2 s into its boot,
 So one processor probably ran a stale translation while the other patched the kernel. Only this test gives QEMU a thread for each (`thread=multi`, in `lab/guest/qemu.go`).
 That may be the failure seen once before at a high load. One processor passed twice, but with drains of up to 53 s and hundreds of aborts, so it would fail more often.
 Instead a guest that powers off with that panic, before it can run a script, is booted once more. No assertion is repeated. The panic has not recurred, so that path has never run.
+
+## Review
+
+Somebody who wrote none of this, nor [of chaos's](stricter-chaos.md), checked each of the 21 eased tests against what would be as strict as before. "Read" means that the diff was read, and nothing run. The load was 60 to 190.
+
+| test | as strict? | how we know, and what is left |
+|---|---|---|
+| chaos: stalls | **was eased again; now yes** | See below. 34 kinds, 38 kinds, and 12 with routers passed afterwards |
+| chaos: half the load | yes | Those runs |
+| the older fault tests | yes, by new ones | Read. Three have one drain, the default grace and a target that stays off. The old ones keep 1 s |
+| `TestAFleetRestoresAWipedStore` | yes | 2.7 to 3.1 s of 4. Nearly all of it is timers, but a stall of a second would fail it |
+| `TestUpgradingTheKernel` | **partly** | Read. Stamps are compared, but no wrong one was planted, and the guest keeps its easier machine |
+| `TestTenThousandMoves` | nearly | Twice with `-race` on one core: 1.6 ms of 2, nearly all rounding. The 0.05 ms that it takes off for preemption is measured, but has no cap |
+| audit: the proxy's backend | yes | Read. It is slow as it was, by publishing one item at a time |
+| audit: `unconfirmed` | yes | Read. Both faults |
+| audit: `proxy-*` | yes | The first judge. It caught the disorder below |
+| audit: P5 | yes | Read. Only `moved` may be empty, and only if nothing moved |
+| audit: losses | **was too wide; narrowed** | Any absence gave a WAN client 2 more minutes. It now gives three times its length; a death still gives 2 minutes. `cuts` and `long-freeze` passed |
+| chaos: a gap behind a `queue` | yes | Read. A connection that was lost need not resend |
+| chaos: a leap of a clock | yes | Read |
+| chaos: no route, a sender cut off | nearly | Read. With BGP, faults in turn still count if the trail shows the fronts silent |
+| chaos: a gate that could not be read | yes | Read. It is tried twice |
+| planted `no-fence`, `early-activation` | one in four, yes; `no-fence` **differs** | Read. The bug is no longer helped, but its run is longer and has pauses |
+| the simulation's floor | yes | Read. The 190 come from extra schedules |
+| `TestADrainNamesATargetThatLostTheStore...` | yes | Read. One cut, at adoption |
+| separate machines | **partly** | Read. `fleet-roll*` bound every wait, with four routers, on one machine and at far less load than run 2 |
+| giving way | nothing is asked | |
+| `TestAnIdleConnectionHoldsNoBuffer` | yes | Five times on two cores, and with `-race`. The readings that we saw were 6,199 to 6,404 of 6,640 |
+
+**Changes after a first failure.**
+- **Five times a stall, for one loss: eased, and now three.** We held a real SYN for a time R, and dropped what followed. TCP resent at 2.25, 5.3 and 11.5 R. So the waits of 5 and 11 R
+  were two and three losses, and each must have its own fault. One costs at most the timeout, 3 R. That first failure is therefore **not explained**. It did not recur.
+- **The challenge's exemption** went when the challenge got a timestamp. The three runs above had neither it nor the old challenge.
+- **F2's deadline, and `target-dies`' wait: the test was wrong.** The first differs only while a later fault is in force, and R8 bounds that. Nobody can reset a client before it sends.
+- **The pace in `proxy-tricks`: the test was wrong, but had found a bug.** With none, 24 clients send megabytes more than the audit's backend can answer. We ran that again.
+  Before [L6b](L6-places-in-the-log.md)'s last fixes it gave 475 messages out of order. After them it gave none, and 8 clients were closed with 1011, as the guide says of so slow a backend.
+
+**Changes to Relay.**
+- **2.75 s for the fronts** is sound, and was not tuned to the test, whose drain has no `--within`. Deadlines of 1 to 10 s took from half to all of their time. Giving way is promised of no deadline.
+  But a short one is still missed beside a dead front.
+- **Smaller buffers** change no limit. A batch of 130 KB now takes about 1 ms and 700 KB of garbage to encode, where it took 0.06 ms and none.
+- **H1c,** and the repairs of K23, S10b and L7b, were only read. We found no fault.

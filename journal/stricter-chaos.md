@@ -30,6 +30,7 @@ The five new faults have labs of their own in the suite, so `TestEveryKindOfFaul
 - **The bound on stalls was wrong, and was widened once.** Four visitors waited 15 to 33 s. The three that were reported had dialled during a hold of 3.4 s, and then lost their first
   data with every front. Each wait was 5 or 11 times its own connect. That fits a TCP that takes the hold for the round trip: a probe after twice that, and timeouts of three and six times.
   So one loss may now cost five times a stall that has just ended. This is inferred from the times; three runs that were aimed at it did not bring it back. A stall's report now lists its packets.
+  [A review](restored-tests.md#review) measured TCP, and cut that to three times.
 - **The capture misread a gate's [challenge](S12-a-strangers-acks.md).** That has no timestamp, which counted as 0, and a frame longer than its packet. One old byte with no timestamp is now exempt from that one rule.
 - **[K19](K19-a-delayed-handshake.md),** once, with four times the suite's visitors. Chaos still reports it, and the suite could meet it.
 
