@@ -38,3 +38,8 @@ Both are repaired, and thousands of such rounds then had no repeat, no disorder 
 **Cost.** Publications wait up to 5 s for their client's own request. That close remains, when an answer that subscribes takes longer, or 1 MiB is waiting, and both old and new channels were busy meanwhile.
 The proxy then holds for twice that answer's time, so that a slow backend does not close the same clients for ever. An answer that leaves, speaks and joins waits for one more round trip to the router,
 and its client may not get the old channel's last messages from during that request, as 0.1.0's guide allowed.
+
+**Third review.** That close broke P90. A backend that restarts behind a socket that stays open leaves requests unread for more than 5 s, and a client that was joining a channel just then was ended.
+The hold now begins again at `100 Continue`, and the new channel after what the client has been sent by then: the backend knew nothing of the request before that (`TestARequestThatWaitsForARestartingBackendClosesNobody`).
+10,000 random answers under moves lost nothing but what is said above. The two `TestASlowAnswersChannel` tests now read the request before they stall, since a slow answer is what they mean.
+So publications can wait for two holds in one request, and a new channel may lack what was published while its request lay unread. The close remains for a backend that is slow once it has asked, and, by reading, for a client that swaps one of 256 busy channels for another.

@@ -28,18 +28,18 @@ func (p *Proxy) call(s *socketState, events []byte) (answer, error) {
 	if err := p.awaitTurn(nil); err != nil {
 		return answer{}, err
 	}
-	return p.callInTurn(s, events)
+	return p.callInTurn(s, events, func() {})
 }
 
-// callInTurn is call after awaitTurn.
-func (p *Proxy) callInTurn(s *socketState, events []byte) (_ answer, err error) {
+// callInTurn is call after awaitTurn. If the backend asks for the events, asked is called before they leave.
+func (p *Proxy) callInTurn(s *socketState, events []byte, asked func()) (_ answer, err error) {
 	defer func() { p.endTurn(err) }()
 	ctx, cancel := context.WithCancelCause(context.Background())
 	defer cancel(nil)
 	late := time.AfterFunc(p.Timeout, func() { cancel(errLate) })
 	defer late.Stop()
 	// The backend has its whole time once it has asked for the events, however long they waited.
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got100Continue: func() { late.Reset(p.Timeout) }})
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got100Continue: func() { late.Reset(p.Timeout); asked() }})
 	target := strings.TrimSuffix(p.Backend.String(), "/") + string(s.Target)
 	request, err := http.NewRequest(http.MethodPost, target, nil)
 	if err != nil {

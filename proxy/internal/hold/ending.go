@@ -94,7 +94,7 @@ func (s *socket) tell() bool {
 	release, err := s.awaitTurn()
 	defer release()
 	if err == nil {
-		_, err = s.proxy.callInTurn(&s.socketState, s.Farewell.Append(nil))
+		_, err = s.proxy.callInTurn(&s.socketState, s.Farewell.Append(nil), func() {})
 	}
 	s.Told = !isPause(err) && (!errors.Is(err, errUnreachable) || s.outageIsOver() || s.proxy.stopped.Load())
 	return s.Told

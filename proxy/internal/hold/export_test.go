@@ -18,3 +18,5 @@ func (p *Proxy) Forget()         { p.continuing.Store(mayContinue) }
 func (p *Proxy) SupposeSilence() { p.continuing.Store(silent) }
 
 func (p *Proxy) HoldTime() time.Duration { return p.holdTime() }
+
+func (p *Proxy) SetHoldTime(d time.Duration) { p.hold.Store(int64(d)) }

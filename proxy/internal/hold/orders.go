@@ -71,6 +71,9 @@ func (p *plan) place(proxy *Proxy, before sighting, topics []string) (err error)
 	}
 	if err == nil && has(order.subscribes) {
 		if p.From, err = proxy.placeOf(before); err == nil {
+			if len(topics) > 0 {
+				p.From.After = max(p.From.After, before.given) // as begin will have it
+			}
 			p.untangle(proxy, topics)
 		}
 	}

@@ -101,16 +101,7 @@ func (o *outbox) deliver() {
 	}
 }
 
-// holdAfter stops deliveries at a message, until the time given or the next obey. It returns the latest that the client has been sent.
-func (o *outbox) holdAfter(seq uint64, until moment) (given uint64) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	o.gate = gate{through: seq, opensAt: until}
-	o.flush()
-	return o.Given
-}
-
-// begin readies the outbox for an answer that subscribes, and returns where its channels begin. given is from before the request.
+// begin readies the outbox for an answer that subscribes, and returns where its channels begin. given is from before the backend had the request.
 func (o *outbox) begin(from, given uint64, took time.Duration) uint64 {
 	o.mu.Lock()
 	defer o.mu.Unlock()

@@ -11,6 +11,40 @@ import (
 // A channel begins at its request, and a client's channels share one order. So nothing that is published after
 // a new channel's first message may be sent before it. If something has been, the client is ended; see fill.
 
+// A hold keeps publications back during one request. The outbox's lock guards it.
+type hold struct {
+	active bool
+	after  uint64 // the log's head at the request
+	given  uint64 // the last that the client was sent before the backend had its events
+}
+
+func (o *outbox) beginHold(h *hold, head uint64) {
+	o.mu.Lock()
+	h.active, h.after = true, head
+	o.mu.Unlock()
+	o.renewHold(h)
+}
+
+// renewHold is also for when the backend asks for the events. One that is restarting may leave them waiting
+// for longer than any hold, and no channel of its answer need begin before it could know of them.
+func (o *outbox) renewHold(h *hold) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if h.active { // or the request has just been given up
+		o.gate = gate{through: h.after, opensAt: after(o.proxy.holdTime())}
+		o.flush()
+		h.given = o.Given
+	}
+}
+
+// answered stops all deliveries until the next obey.
+func (o *outbox) answered(h *hold) (given uint64) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	h.active, o.gate = false, gate{}
+	return h.given
+}
+
 // holdTime is how long publications wait for their client's request.
 func (p *Proxy) holdTime() time.Duration { return max(firstHold, time.Duration(p.hold.Load())) }
 

@@ -1,7 +1,9 @@
 package hold_test
 
 import (
+	"bytes"
 	"fmt"
+	"io"
 	"net/http"
 	"strings"
 	"testing"
@@ -23,6 +25,17 @@ func command(verb, channel string) string {
 func (w *world) during(f func()) {
 	w.intercept(func(http.ResponseWriter, *http.Request) bool {
 		w.first.Store(nil)
+		f()
+		return false
+	})
+}
+
+// onceRead is during, for a backend that has the request's events.
+func (w *world) onceRead(f func()) {
+	w.intercept(func(_ http.ResponseWriter, r *http.Request) bool {
+		w.first.Store(nil)
+		events, _ := io.ReadAll(r.Body)
+		r.Body = io.NopCloser(bytes.NewReader(events))
 		f()
 		return false
 	})
@@ -173,7 +186,7 @@ func TestASlowAnswersChannelIsNeitherSkippedNorOutOfOrder(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, hold.Config{Timeout: 2 * patience})
 	c := w.dial("")
-	w.during(func() { w.publish("lobby", "joined"); w.publish("news", "goal"); <-w.gate })
+	w.onceRead(func() { w.publish("lobby", "joined"); w.publish("news", "goal"); <-w.gate })
 	c.send("say " + command("subscribe", "lobby"))
 	c.expect("goal")
 	close(w.gate)
@@ -188,7 +201,7 @@ func TestASlowAnswersChannelMissesNothing(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, hold.Config{Timeout: 2 * patience})
 	c := w.dial("")
-	w.during(func() { w.publish("news", "goal"); w.publish("lobby", "joined"); <-w.gate })
+	w.onceRead(func() { w.publish("news", "goal"); w.publish("lobby", "joined"); <-w.gate })
 	c.send("say " + command("subscribe", "lobby"))
 	c.expect("goal")
 	close(w.gate)

@@ -138,12 +138,13 @@ func (s *socket) exchange() bool {
 	defer release()
 	defer s.obey() // which ends any hold
 	if err == nil {
+		var h hold
 		if s.Controlled && s.closing() == nil {
 			before = s.proxy.look()
-			before.given = s.holdAfter(before.head.After, after(s.proxy.holdTime()))
+			s.beginHold(&h, before.head.After)
 		}
-		a, err = s.proxy.callInTurn(&s.socketState, sent)
-		s.holdAfter(0, moment{})
+		a, err = s.proxy.callInTurn(&s.socketState, sent, func() { s.renewHold(&h) })
+		before.given = s.answered(&h)
 		took = time.Since(before.at)
 	}
 	if kept != nil && err == nil && a.status != http.StatusOK {
