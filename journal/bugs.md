@@ -126,6 +126,7 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [K27: another eBPF program could bypass the fence](K27-another-program-first.md)
 - [X4: new clients are refused when the last worker crashes (open)](X4-the-last-worker.md)
 - [X13: a target dies between its vote and the commit (open)](X13-between-vote-and-commit.md)
+- [X31: a short deadline beside a dead front (open)](X31-a-deadline-beside-a-dead-front.md)
 
 ## Seen, and explained later
 

@@ -49,7 +49,7 @@ Somebody who wrote none of this, nor [of chaos's](stricter-chaos.md), checked ea
 
 | test | as strict? | how we know, and what is left |
 |---|---|---|
-| chaos: stalls | **was eased again; now yes** | See below. 34 kinds, 38 kinds, and 12 with routers passed afterwards |
+| chaos: stalls | **was eased again; now yes** | See below. Afterwards 34 kinds and 12 with routers passed twice each, and 38 kinds once |
 | chaos: half the load | yes | Those runs |
 | the older fault tests | yes, by new ones | Read. Three have one drain, the default grace and a target that stays off. The old ones keep 1 s |
 | `TestAFleetRestoresAWipedStore` | yes | 2.7 to 3.1 s of 4. Nearly all of it is timers, but a stall of a second would fail it |
@@ -74,13 +74,13 @@ Somebody who wrote none of this, nor [of chaos's](stricter-chaos.md), checked ea
 **Changes after a first failure.**
 - **Five times a stall, for one loss: eased, and now three.** We held a real SYN for a time R, and dropped what followed. TCP resent at 2.25, 5.3 and 11.5 R. So the waits of 5 and 11 R
   were two and three losses, and each must have its own fault. One costs at most the timeout, 3 R. That first failure is therefore **not explained**. It did not recur.
-- **The challenge's exemption** went when the challenge got a timestamp. The three runs above had neither it nor the old challenge.
+- **The challenge's exemption** went when the challenge got a timestamp. The five runs above had neither it nor the old challenge.
 - **F2's deadline, and `target-dies`' wait: the test was wrong.** The first differs only while a later fault is in force, and R8 bounds that. Nobody can reset a client before it sends.
 - **The pace in `proxy-tricks`: the test was wrong, but had found a bug.** With none, 24 clients send megabytes more than the audit's backend can answer. We ran that again.
   Before [L6b](L6-places-in-the-log.md)'s last fixes it gave 475 messages out of order. After them it gave none, and 8 clients were closed with 1011, as the guide says of so slow a backend.
 
 **Changes to Relay.**
 - **2.75 s for the fronts** is sound, and was not tuned to the test, whose drain has no `--within`. Deadlines of 1 to 10 s took from half to all of their time. Giving way is promised of no deadline.
-  But a short one is still missed beside a dead front.
+  But a short one is [still missed](X31-a-deadline-beside-a-dead-front.md) beside a dead front.
 - **Smaller buffers** change no limit. A batch of 130 KB now takes about 1 ms and 700 KB of garbage to encode, where it took 0.06 ms and none.
 - **H1c,** and the repairs of K23, S10b and L7b, were only read. We found no fault.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/lab"
 	"github.com/tidewater/relay/server/lab/test/faults/rig"
@@ -116,4 +117,15 @@ func TestAFrontWithoutItsDaemonSendsNobodyToAGatewayThatHasRebooted(t *testing.T
 	r.Do("heal", "front1")
 	r.Eventually("the router used front1 again", func() bool { return r.Routed("front1") })
 	r.Eventually("every new client was served", func() bool { return r.Unserved(120, 900*time.Millisecond) == 0 })
+}
+
+// To listen for a dead front takes all of this drain's second, however long ago it died.
+func TestADrainKeepsItsDeadlineBesideADeadFront(t *testing.T) {
+	bug := testkit.KnownBug(t, "X31")
+	r := rig.Start(t, small)
+	r.Do("kill", "front2")
+	began := time.Now()
+	if drain := r.Relay("drain", "gw1", "--within", "1s"); drain.Code != 0 || time.Since(began) > time.Second {
+		bug.Errorf("it exited %d after %v", drain.Code, time.Since(began))
+	}
 }
