@@ -18,3 +18,4 @@ the gate makes the reset into its acknowledgement. It does the same for the last
 **Review.** The acknowledgement had no timestamp. A peer may discard such a segment (RFC 7323), and a capture shows it as a clock that fell (P9): 20 of 20 did, after two drains.
 Now the gate notes the last timestamp that it let a closing connection send, the Prepare carries that too, and the acknowledgement repeats it. None of 20 then fell, and both tests above check it.
 A TIME_WAIT that comes with no number now also removes any that the gate had from an earlier visit of the tuple. Only a tuple that was seen in TIME_WAIT is answered, and only with the lease, so we found no false acknowledgement.
+A second reader checked that change and its tests, by reading, and found nothing.

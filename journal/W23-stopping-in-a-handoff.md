@@ -23,3 +23,8 @@ Six such runs then lost none.
 **The tests.** `TestTimeoutsStaySuspendedAfterALongFreezeUntilTheClientAnswers`, `TestTimeoutsStaySuspendedThoughTheSocketWasNeverDumped` and `TestAThawedSocketIsEndangeredUntilItsClientAnswers`.
 
 **The cost.** The application of such a socket gets it back a round trip later. A client that does not answer within those 3 s is timed out, though it may have had less than its full time.
+
+**Review.** The fix covered only the source. A dormant socket retransmits too, and activation gave it its user timeout unsuspended, so the target's agent waited while the next timer ended the connection.
+Now a socket that is retransmitting is activated with that timeout suspended. `TestAnActivatedSocketOutlivesATimerThatBeatsItsClientsAnswer` failed every time before that.
+The late verdict held when, during the wait, the agent restarted, the link dropped, or a drain asked for the socket again: the worker declines, or reports it on its next link.
+Every build of the library declines so, but the worker protocol did not ask for it, and now does. We did not try a socket that was probing a shut window, which is not waited for.

@@ -10,14 +10,14 @@ import (
 
 // Activate puts a dormant socket to work, once the gate is open. It may be
 // repeated, by any process. A connection that has ended meanwhile is no error:
-// its application will find out.
+// its application will find out. If it is [Endangered], it is left suspended.
 func (h *Host) Activate(fd int, snap *Snapshot) error {
 	if err := snap.validate(); err != nil {
 		return err
 	}
 	s := &socket{fd: fd}
 	s.leaveRepair()
-	s.applyOptions(snap.Options, true)
+	s.applyOptions(s.survivable(snap.Options), true)
 	if snap.Path.Bandwidth > 0 {
 		h.brakes.releaseLater(fd, brakeTime(snap.Path))
 	}

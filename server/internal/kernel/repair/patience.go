@@ -1,6 +1,9 @@
 package repair
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"slices"
+)
 
 // A held socket hears nothing, so its keepalive or its user timeout would end
 // it if the freeze were long. A user timeout overrides the count of keepalives,
@@ -54,6 +57,21 @@ func Endangered(fd int) bool {
 	}
 	i := s.info()
 	return s.err == nil && i.Retransmits > 0 && i.state().movable()
+}
+
+// survivable returns options, with the user timeout suspended if a dormant socket's retransmissions may have used it up.
+func (s *socket) survivable(options []*Option) []*Option {
+	at := slices.IndexFunc(options, func(o *Option) bool { return socketOptions[o.index()].sockopt == tcpUserTimeout })
+	if at < 0 {
+		return options
+	}
+	if i := s.info(); i.Retransmits > 0 {
+		own := options[at]
+		timeout := suspended(binary.NativeEndian.Uint32(own.Value), i.Options&hasMicroseconds != 0)
+		options = slices.Clone(options)
+		options[at] = &Option{Level: own.Level, Name: own.Name, Value: bytesOf(&timeout)}
+	}
+	return options
 }
 
 // ownOptions takes out of options what this package has set.

@@ -78,6 +78,32 @@ func TestAThawedSocketIsEndangeredUntilItsClientAnswers(t *testing.T) {
 	c.expect("its state", c.server.info().state(), State_ESTABLISHED)
 }
 
+// A dormant socket retransmits too, so its user timeout may be used up before it is set.
+func TestAnActivatedSocketOutlivesATimerThatBeatsItsClientsAnswer(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, ipv4)
+	c := f.dial()
+	c.exchange(1000)
+	c.server.socket().set(tcpUserTimeout, suspended(1, c.on.microseconds))
+	f.sysctl(c.on.node, "tcp_retries2", "15")
+	c.filter(loseDownward)
+	c.server.write(1000)
+	z := c.dump()
+	z.restore()
+	f.sysctl(c.on.node, "tcp_retries2", "15")
+	c.unfence(c.on)
+	c.eventually("a timeout", func() bool { return c.server.info().Retransmits > 0 })
+	z.activate()
+	before := c.server.info().Retransmits
+	c.eventually("the next", func() bool { return c.server.info().Retransmits > before || !Endangered(c.server.fd) })
+	c.expect("its state", c.server.info().state(), State_ESTABLISHED)
+	c.filter(nil)
+	c.eventually("its answer", func() bool { return !Endangered(c.server.fd) })
+	c.expect("its state", c.server.info().state(), State_ESTABLISHED)
+	Unsuspend(c.server.fd)
+	c.expect("the user timeout", c.server.socket().get(tcpUserTimeout), uint32(1))
+}
+
 // Linux 6.12 ends the socket at its second retransmission if the timeout's microseconds have
 // overflowed. Later kernels do not, so this does their arithmetic for them.
 func TestASuspendedTimeoutIsLongInMicrosecondsToo(t *testing.T) {
