@@ -106,6 +106,7 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [H26: a worker with no descriptor left could not be drained](H26-spare-descriptors.md)
 - [H27: a second loss of the store left its restore hanging](H27-a-second-loss.md)
 - [H28: on Linux 6.1, a replay could drop held packets](H28-a-replay-overflows-the-backlog.md)
+- [H29: an agent with few descriptors refused every handoff](H29-the-agents-own-descriptors.md)
 
 ## Known from the record, or from reading
 
@@ -136,3 +137,4 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 ## Tests that failed now and then
 
 - [T1: four of the agent's tests failed on a busy machine](T1-agent-tests-on-a-busy-machine.md)
+- [T2: a server was told of a drain as that drain failed](T2-told-of-a-failed-drain.md)

@@ -53,10 +53,15 @@ func (l *loop) recover(leeway time.Duration) (err error) {
 	var actions []handoff.Action
 	l.node, actions = handoff.Recover(handoff.Config{
 		Self: l.self, Layout: l.layout, FirstID: handoff.ID(rand.Uint64()), Leeway: leeway,
-		// A socket on its way to a worker takes two, and a quarter is for everything else.
-		MaxLoans: workerlink.DescriptorLimit() * 3 / 8,
+		MaxLoans: loansWithin(workerlink.DescriptorLimit()),
 	}, now(), r)
 	l.performAll(actions)
 	l.step(l.admission())
 	return l.failure
 }
+
+// ownDescriptors is ample for what an idle agent holds: about 70, half of them the gate's maps.
+const ownDescriptors = 128
+
+// loansWithin is how many sockets fit in limit descriptors. One on its way to a worker takes two.
+func loansWithin(limit int) int { return max((limit-max(limit/4, ownDescriptors))/2, 1) }

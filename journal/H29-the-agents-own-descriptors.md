@@ -1,0 +1,10 @@
+# H29: an agent with few descriptors refused every handoff
+
+**How it showed.** `TestAgentsWithFewDescriptorsTakeTurns` failed in CI. The target ran out of descriptors on each try, and the drain failed after 35 s.
+
+**Cause.** An agent kept a quarter of its limit for itself: 64 of that test's 256. The fixes had added maps to the gate, and an idle agent now holds 71.
+So it admitted more sockets than it had room for, when enough arrived at once.
+
+**Fix.** It keeps at least 128. The test is unchanged.
+
+**Cost.** Under a limit of 512, handoffs are smaller. The package's limit is 65,536.
