@@ -19,3 +19,10 @@ the gate makes the reset into its acknowledgement. It does the same for the last
 Now the gate notes the last timestamp that it let a closing connection send, the Prepare carries that too, and the acknowledgement repeats it. None of 20 then fell, and both tests above check it.
 A TIME_WAIT that comes with no number now also removes any that the gate had from an earlier visit of the tuple. Only a tuple that was seen in TIME_WAIT is answered, and only with the lease, so we found no false acknowledgement.
 A second reader checked that change and its tests, by reading, and found nothing.
+
+## K21b: that acknowledgement has no window
+
+**Open.** [The third check](promise-check-3.md) saw the window's edge fall by 70,655 bytes. The acknowledgement is made from a reset, and keeps its window of 0, which breaks P9.
+It acknowledges the client's FIN, so it holds up no data. `TestATimeWaitThatHasMovedKeepsItsWindow` shows it.
+
+No fix has been tried. The gate could note the last window beside the last timestamp, and the Prepare carry it too.

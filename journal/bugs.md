@@ -118,7 +118,7 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [K18: a silent gateway's window probes never leave](K18-window-probes-with-no-lease.md)
 - [K19: a drain ends a handshake that a fault has delayed](K19-a-delayed-handshake.md)
 - [K20: a crashed worker's socket fails a drain](K20-a-crashed-workers-socket.md)
-- [K21: a reset two minutes after both FINs](K21-a-reset-after-both-fins.md)
+- [K21: a reset two minutes after both FINs](K21-a-reset-after-both-fins.md), and K21b
 - [K22: a pacing limit outlived its agent](K22-a-brake-left-on.md)
 - [K23: a signal at an urgent byte, with SO_RCVLOWAT](urgent-byte.md#with-so_rcvlowat-k23)
 - [K24: a move shrank a small buffer's window](K24-a-small-buffers-window.md)
