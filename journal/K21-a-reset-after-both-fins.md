@@ -22,7 +22,7 @@ A second reader checked that change and its tests, by reading, and found nothing
 
 ## K21b: that acknowledgement has no window
 
-**Open.** [The third check](promise-check-3.md) saw the window's edge fall by 70,655 bytes. The acknowledgement is made from a reset, and keeps its window of 0, which breaks P9.
+[The third check](promise-check-3.md) saw the window's edge fall by 70,655 bytes. The acknowledgement is made from a reset, and keeps its window of 0, which breaks P9.
 It acknowledges the client's FIN, so it holds up no data. `TestATimeWaitThatHasMovedKeepsItsWindow` shows it.
 
-No fix has been tried. The gate could note the last window beside the last timestamp, and the Prepare carry it too.
+**Fix.** It has the largest window instead. The edge may leap ahead, but it cannot fall, and no data can follow a FIN. So nothing more need be carried.

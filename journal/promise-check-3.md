@@ -23,7 +23,7 @@ Only the proxy's rounds ran on the changes for L6b and W23b that followed 3dc138
 | `target-dies`, in all three runs | P20 | 6, 1 and 6 clients waited about 7 s. One of them waited 13 s, which fits one more doubling of its timeout | [H2](H2-a-target-that-dies.md), open |
 | `paced`, `one-way`, `unheard-drain`, `wiped-store`, `half-open` and `random`, at c02188e | P9 | 43 timestamps seemed to fall. In all 14 whose segments were kept, the fall was from zero, which is how the judge reads a segment with no timestamp | The gate's own segments, from the fixes of [S12](S12-a-strangers-acks.md) and [K18](K18-window-probes-with-no-lease.md). Fixed in ca7fa40, and not seen since |
 | seven of the nine `proxy-*`, at 69c213b | P89 (the audit's T3) | 177 messages came after later ones | By all signs the first fix of [L6b](L6-places-in-the-log.md), whose review found the same and repaired it before ca7fa40. All nine passed on two later commits |
-| `full-link`, at 3dc138b | P9 | A moved TIME_WAIT acknowledged a repeated FIN with a window of 0, where there had been 70,656 bytes. The client had nothing left to send | [K21b](K21-a-reset-after-both-fins.md#k21b-that-acknowledgement-has-no-window), new and open |
+| `full-link`, at 3dc138b | P9 | A moved TIME_WAIT acknowledged a repeated FIN with a window of 0, where there had been 70,656 bytes. The client had nothing left to send | [K21b](K21-a-reset-after-both-fins.md#k21b-that-acknowledgement-has-no-window), new, and since fixed |
 | `fleet-roll` | P4 (the audit's P5) | p99 was 363 ms for the moved and 184 for the rest, against a control of 8 | X16. **Probably the host; not proved.** The load average rose from about 115 to 195 in that minute, and the audit's own timer was 94 ms late |
 | `deaf`, at ca7fa40 | P39 | Two connections went from one successor to the other. Neither lost a byte | **Probably the judge:** [a silent hop](promise-check-1.md#a-silent-hop) |
 

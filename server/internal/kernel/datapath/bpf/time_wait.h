@@ -113,6 +113,9 @@ INLINE bool acknowledge_fin(struct __sk_buff *skb, const struct flow *flow, cons
 			return false;
 		longer += sizeof(struct stamps) / 4 << 12;
 	}
+	// The old window is not known, and its edge must not fall. No data can follow a FIN, so the largest is safe.
+	if (!rewrite_tcp(skb, n.payload, __builtin_offsetof(struct tcp_header, window), reset->window, 0xffff))
+		return false;
 	return rewrite_tcp(skb, n.payload, at, 0, bpf_htons(next >> 16)) && rewrite_tcp(skb, n.payload, at + 2, 0, bpf_htons((__u16)next)) &&
 	       rewrite_tcp(skb, n.payload, TCP_FLAGS_OFFSET, bpf_htons(offset | TCP_RST), bpf_htons(longer | TCP_ACK));
 }

@@ -6,13 +6,10 @@ import (
 	"github.com/gopacket/gopacket"
 	"github.com/gopacket/gopacket/layers"
 	"golang.org/x/sys/unix"
-
-	"github.com/tidewater/relay/internal/testkit"
 )
 
 func TestATimeWaitThatHasMovedKeepsItsWindow(t *testing.T) {
 	t.Parallel()
-	bug := testkit.KnownBug(t, "K21b")
 	f := newFleet(t)
 	f.peerHost.cutBatches()
 	c, afterFIN, clock := f.missLastAck(t, flow4, 0)
@@ -38,7 +35,7 @@ func TestATimeWaitThatHasMovedKeepsItsWindow(t *testing.T) {
 		}
 		tcp, ok := gopacket.NewPacket(frame[:n], layers.LayerTypeEthernet, gopacket.Default).TransportLayer().(*layers.TCP)
 		if ok && !tcp.RST && tcp.Ack == afterFIN && tcp.Window == 0 {
-			bug.Errorf("the acknowledgement of the FIN shut the window")
+			t.Errorf("the acknowledgement of the FIN shut the window")
 			return
 		}
 	}
