@@ -59,6 +59,23 @@ Unless it says otherwise, each is `--connections 200 --churn 10 --round 2s --gra
 
 By hand, `no-fence` was caught three times of three under `pause-source`, `early-activation` three of three, and `stuck-bucket` once of once.
 
+## Ten seeds at once
+
+At 39ca8ec, each with `--faults 100 --connections 300 --churn 10 --routers 2 --firewall`, at a load of about 140. Seven passed and three failed. None was run again.
+
+| seed | handoffs | result |
+|---|---|---|
+| 360601 | 25,991 | passed |
+| 360602 | 23,641 | passed |
+| 360603 | 27,206 | passed |
+| 360604 | 24,996 | passed |
+| 360605 | 26,739 | **failed:** `prompt-recovery` |
+| 360606 | 44,252 | **failed:** `fail-static` and `all-or-nothing`, [U11](U11-a-drained-gateway-is-buried.md) |
+| 360607 | 19,373 | passed |
+| 360608 | 23,395 | passed |
+| 360609 | 23,878 | **failed:** `all-or-nothing`, [U10](U10-a-syn-just-before-its-bucket.md) |
+| 360610 | 27,595 | passed |
+
 ## Not done
 
 - The measured delay was 0.0 s in every report that we read, since the scheduler favours a thread that sleeps. So only table cases have used the allowance.
