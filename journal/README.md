@@ -123,6 +123,7 @@ Older entries say *coroner* for the failure detector, *heir* for successor, *bur
 | [Chaos](chaos.md) | Every lost connection must be put down to one fault. |
 | [Chaos's excuses](chaos-excuses.md) | A reset after both sides had closed; each excuse tied to its fault; how a missing fence shows. |
 | [Chaos, made strict again](stricter-chaos.md) | Stalls fail the suite; sick, full and lost targets; crashes; narrower excuses; every run. |
+| [A client that is cut from its front](cut-from-a-front.md) | The trail cannot see what that cut drops, so the judge blamed Relay for a stall. |
 | [Testing that it fails static](testing-fail-static.md) | Idle clients, long and correlated faults, and a judge that excuses no cut. |
 | [Flaky tests](flaky-tests.md) | Each was traced, and most were the system's fault. |
 | [Changed tests](changed-tests.md) | Each test that was changed after it failed, and whether it is as strict. |

@@ -149,6 +149,9 @@ func (r *run) openNewsroom() error {
 // storm runs the traffic, then the operators too, then the faults as well.
 func (r *run) storm(ctx context.Context) error {
 	round := r.Workload.Round
+	if err := r.follow(); err != nil {
+		return err
+	}
 	if err := r.load.Start(ctx, round-time.Second); err != nil {
 		return err
 	}
@@ -166,9 +169,6 @@ func (r *run) storm(ctx context.Context) error {
 		if err := r.load.SleepUntil(ctx, time.Duration(calm.To)*round); err != nil {
 			return err
 		}
-		if err := r.follow(); err != nil {
-			return err
-		}
 		return r.inflict(ctx)
 	})
 	return group.Wait()
@@ -184,7 +184,7 @@ func (r *run) tap(g lab.NodeStatus) error {
 	})
 }
 
-// follow starts the trail, which is needed only once there are faults.
+// follow starts the trail, which is needed only if there will be faults. It must know each client's front before the first.
 func (r *run) follow() error {
 	if r.Faults == 0 {
 		return nil

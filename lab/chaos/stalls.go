@@ -108,6 +108,12 @@ func (e evidence) obstacles(l life, from, to time.Duration) (met []obstacle) {
 		if slices.Contains(hosts, o.node) && (o.effect >= stopped || yielded) && (o.cutFrom.Name == "" || o.cutFrom.Role == "client") {
 			met = append(met, obstacle{o.from, o.to, o.cause + " of " + o.node, false})
 		}
+		// The router drops these packets before the trail can see them.
+		if o.role == front && o.cutFrom.Role == "client" && o.overlaps(from, to) {
+			if until, used := e.usedFront(l.flow, o.node, max(from, o.from), o.to); used {
+				met = append(met, obstacle{o.from, until, "a cut between it and " + o.node, false})
+			}
+		}
 	}
 	for _, d := range e.deaths {
 		if !d.wholeHost && slices.Contains(hosts, d.gateway) { // new connections queue for it while its sockets are listed
@@ -137,6 +143,22 @@ func (e evidence) obstacles(l life, from, to time.Duration) (met []obstacle) {
 		}
 	}
 	return met
+}
+
+// usedFront reports whether a front was the last to get a flow's packets before a time or, for a new flow, the first after it.
+// If so, until is when another first got one, or to if that is sooner.
+func (e evidence) usedFront(f capture.Flow, name string, from, to time.Duration) (until time.Duration, used bool) {
+	isNew := true
+	for _, h := range e.hops[f] {
+		switch n := e.nodeAt(h.To); {
+		case n.Role != front:
+		case h.Time <= from || isNew:
+			used, isNew = n.Name == name, false
+		case n.Name != name:
+			return min(h.Time, to), used
+		}
+	}
+	return to, used
 }
 
 // lostToAFault is for a connection that lives. A gate that has it must deliver, whatever else is wrong.

@@ -18,6 +18,9 @@ func TestAStallIsBoundedByTheFaultsThatItMet(t *testing.T) {
 			s.duties["gw1"] = survey.Duties{Layout: steering.Layout{Buckets: 1}, Buckets: []survey.Duty{{Kind: steering.InHandoff, Peer: gw(2).As4()}}}
 		}
 	}
+	triesFront2 := func(l *loss, seconds int) {
+		l.hops[flow] = append(l.hops[flow], capture.Hop{Time: sinceEpoch(at(seconds)), To: frontAddr(2).As4()})
+	}
 	for name, c := range map[string]struct {
 		faults func(*loss)
 		until  int // the last second at which it may end
@@ -51,6 +54,16 @@ func TestAStallIsBoundedByTheFaultsThatItMet(t *testing.T) {
 		"it had sent that one none": {func(l *loss) { l.suffers("kill-front", 20, 30, "front1") }, 25},
 		"a sound front took them":   {func(l *loss) { l.tries(24); l.tries(28) }, 25},
 		"every front was off":       {func(l *loss) { l.sampled(); l.suffers("kill-all-fronts", 20, 26, "front1", "front2") }, 42},
+
+		"it was cut from its front":   {func(l *loss) { l.tries(19, 1); l.suffers("cut", 20, 27, "front1", "client1") }, 42},
+		"it began in that cut":        {func(l *loss) { l.tries(28, 1); l.suffers("cut", 20, 27, "front1", "client1") }, 42},
+		"and went to another":         {func(l *loss) { triesFront2(l, 22); l.suffers("cut", 20, 27, "front1", "client1") }, 25},
+		"it was cut from another":     {func(l *loss) { l.tries(19, 1); l.suffers("cut", 20, 27, "front2", "client1") }, 25},
+		"the store was cut from it":   {func(l *loss) { l.tries(19, 1); l.suffers("cut", 20, 27, "front1", "store1") }, 25},
+		"that cut was over":           {func(l *loss) { l.tries(9, 1); l.suffers("cut", 10, 18, "front1", "client1") }, 25},
+		"that cut came too late":      {func(l *loss) { l.tries(19, 1); l.suffers("cut", 26, 33, "front1", "client1") }, 25},
+		"it had left that front":      {func(l *loss) { l.tries(18, 1); triesFront2(l, 19); l.suffers("cut", 20, 27, "front1", "client1") }, 25},
+		"it left that front, in time": {func(l *loss) { l.tries(19, 1); triesFront2(l, 22); l.suffers("cut", 20, 27, "front1", "client1") }, 29},
 	} {
 		for _, until := range []int{c.until, c.until + 1} {
 			l := newLoss()

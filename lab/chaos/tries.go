@@ -50,7 +50,7 @@ func (e evidence) metAFault(f capture.Flow, h capture.Hop) bool {
 			e.isWaiting(receiver.Name, f, h.Time) || e.doubtedItsClock(receiver.Name, h.Time) || e.heldAndLost(receiver.Name, h.Time))
 }
 
-// wasCut reports whether a fault stood between the two ends of a hop. The trail sees one before a cut drops it, but after a queue.
+// wasCut reports whether a fault stood between the two ends of a hop. The trail sees a tunnelled one before a cut drops it, but after a queue.
 // So of the sender's faults only a cut counts, and only while the router had it.
 func (e evidence) wasCut(h capture.Hop) bool {
 	sender, receiver := e.nodeAt(h.From), e.nodeAt(h.To)
