@@ -8,4 +8,5 @@ and the operator's five minutes for the undrain ran out meanwhile. Thawed, it st
 
 It needs only that the freeze meets a gateway between a drain and its undrain, so `TestDrainsGoRoundSickTargetsAndAGatewayComesBackFromDeath` can meet it too.
 
-**Chaos** is unchanged, and may report this again.
+**Fix.** If `relay status` shows the gateway down with no trouble, chaos takes a front's log instead, which must name the death of its latest incarnation
+(`TestOnlyItsLatestIncarnationsDeathBuriesADrainedGateway`). The five minutes stay, and it must still come back as a new incarnation.

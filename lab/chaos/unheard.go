@@ -1,10 +1,15 @@
 package chaos
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -72,7 +77,7 @@ func (r *run) isDead(ctx context.Context, name string) error {
 	sleep(ctx, 500*time.Millisecond)
 	gateways, err := r.fleet.Gateways(ctx)
 	for _, g := range gateways {
-		if g.Name == name && strings.Contains(g.Trouble, "was declared dead") {
+		if g.Name == name && (strings.Contains(g.Trouble, "was declared dead") || g.State == "down" && g.Trouble == "" && r.frontsSayDead(name)) {
 			return nil
 		} else if g.Name == name {
 			err = errors.Join(err, errors.New(name+": "+g.Trouble))
@@ -80,6 +85,23 @@ func (r *run) isDead(ctx context.Context, name string) error {
 	}
 	return cmp.Or(err, errors.New(name+" is not listed"))
 }
+
+// frontsSayDead reports whether a front has logged the death of a gateway's latest incarnation.
+// It is for a drained one, of whose death "relay status" says nothing.
+func (r *run) frontsSayDead(name string) bool {
+	logOf := func(node, daemon string) []byte {
+		text, _ := os.ReadFile(filepath.Join(r.lab.Dir, "nodes", node, "log", daemon+".log")) // none shows no death
+		return text
+	}
+	starts := started.FindAllSubmatch(logOf(name, "agent"), -1)
+	if len(starts) == 0 {
+		return false
+	}
+	line := fmt.Appendf(nil, "a gateway is dead, so its clients will be reset\" gateway=%s incarnation=%s\n", name, starts[len(starts)-1][1])
+	return slices.ContainsFunc(r.lab.Role(front), func(f lab.NodeStatus) bool { return bytes.Contains(logOf(f.Name, "front"), line) })
+}
+
+var started = regexp.MustCompile(`msg=starting incarnation=(\d+)`)
 
 // flap hides a gateway again just as it is returning.
 func flap(ctx context.Context, r *run, f fault, g lab.NodeStatus) (mend, error) {
