@@ -25,4 +25,5 @@ and the judge takes it for the state before them. **This is inferred,** by elimi
 Of the 2,005 SYNs for those buckets from then on, it answered all but 6, in the first 22 ms. It counted 9 as `drop_closed_port`: a port opens when a worker links to the new agent, and a worker
 tries every 200 ms. So a booted gateway can drop SYNs for that long, and a client's next is answered. That was not the cause here.
 
-**The judge** is unchanged, and may report this again.
+**Fix.** A sample now says when each gate was read, and a SYN is judged by its own gate's readings just before and just after it. That moves the window, and widens it only if the SYN came during a reading.
+Of four new cases in `TestOnlyFaultsThatTookEverySYNExcuseAClientThatNeverConnected`, the old judge reported two wrongly and excused one wrongly. The other rules that use samples still go by the stamp.

@@ -76,9 +76,12 @@ func (l log) around(when time.Duration) []sample {
 	return l.samples[max(next-1, 0):min(next+1, len(l.samples))]
 }
 
-// lackedBucket reports whether a gateway was seen not to have a flow's bucket for its own.
+// lackedBucket reports whether a gateway was seen not to have a flow's bucket for its own,
+// from the last reading of its gate that ended before a time to the first that began after.
 func (l log) lackedBucket(name string, f capture.Flow, when time.Duration) bool {
-	return slices.ContainsFunc(l.around(when), func(s sample) bool { return !s.duties[name].Serves(f) })
+	unfinished := sort.Search(len(l.samples), func(i int) bool { return l.samples[i].reading(name).to > when })
+	next := sort.Search(len(l.samples), func(i int) bool { return l.samples[i].reading(name).from > when })
+	return slices.ContainsFunc(l.samples[max(unfinished-1, 0):min(next+1, len(l.samples))], func(s sample) bool { return !s.duties[name].Serves(f) })
 }
 
 // isTroubled reports whether some node had a fault, or had only just been mended.

@@ -105,7 +105,7 @@ func (l *loss) sampled(except ...int) {
 			duty.Quiet, duty.Peer = true, gw(3).As4()
 		}
 		duties := survey.Duties{Layout: steering.Layout{Buckets: 1}, Buckets: []survey.Duty{duty}, MayReset: true}
-		l.samples = append(l.samples, sample{sinceEpoch(at(seconds)), map[string]survey.Duties{"gw2": duties}})
+		l.samples = append(l.samples, sample{time: sinceEpoch(at(seconds)), duties: map[string]survey.Duties{"gw2": duties}})
 	}
 }
 

@@ -49,6 +49,15 @@ func (r *run) surveyOthers(d *death) {
 type sample struct {
 	time   time.Duration
 	duties map[string]survey.Duties
+	read   map[string]period // the gates are read in turn, after time
+}
+
+// reading returns when a gateway's gate was read.
+func (s sample) reading(name string) period {
+	if p, found := s.read[name]; found {
+		return p
+	}
+	return period{s.time, s.time}
 }
 
 // startSampling reads the gates until stop. A lost client goes on trying after the last fault, and is judged by them.
@@ -67,12 +76,14 @@ func (r *run) sampleGates(ctx context.Context) {
 	read, reported := map[string]time.Time{}, false
 	for ; ctx.Err() == nil; sleep(ctx, 500*time.Millisecond) {
 		now := time.Now()
-		s := sample{time: sinceEpoch(now), duties: map[string]survey.Duties{}}
+		s := sample{time: sinceEpoch(now), duties: map[string]survey.Duties{}, read: map[string]period{}}
 		for _, g := range r.lab.Role(gateway) {
+			began := time.Now()
 			duties, err := survey.ReadDuties(r.pinDir(g))
 			if err != nil { // its agent may have been changing it
 				duties, err = survey.ReadDuties(r.pinDir(g))
 			}
+			s.read[g.Name] = period{sinceEpoch(began), sinceEpoch(time.Now())}
 			if err == nil {
 				s.duties[g.Name], read[g.Name] = duties, now
 			} else if !reported && !r.wasOffSince(g.Name, read[g.Name]) {

@@ -144,6 +144,30 @@ func TestOnlyFaultsThatTookEverySYNExcuseAClientThatNeverConnected(t *testing.T)
 			}
 		}
 	}
+	// A sample that is stamped just before the SYN is the first or the last to show gw2 with the bucket. Its gate is read some milliseconds from the SYN.
+	readLate := func(gains bool, from, to int) func(*loss) {
+		return func(l *loss) {
+			dials("kill-all-stores", "store1", 49)(l)
+			l.suffers("kill-all-stores", 29, 50, "store2")
+			l.sampled()
+			lacking := l.samples[50:]
+			if gains {
+				lacking = l.samples[:49]
+			}
+			for _, s := range lacking {
+				clear(s.duties)
+			}
+			s := &l.samples[49]
+			s.read = map[string]period{"gw2": {s.time + time.Duration(from)*time.Millisecond, s.time + time.Duration(to)*time.Millisecond}}
+			s.time -= 50 * time.Millisecond
+		}
+	}
+	lossCases{
+		"it had the bucket when read, just after": {readLate(true, 20, 30), explained},
+		"it had it when read, just then":          {readLate(true, -20, 30), explained},
+		"it had it when read, just before":        {readLate(true, -30, -20), reported},
+		"it had it just after, and lost it later": {readLate(false, 20, 30), reported},
+	}.run(t)
 	unreachable := func(l *loss) {
 		clear(l.trace.Flows)
 		l.client = history.Record{Protocol: "tcp", Began: at(30), Ended: at(30), Ending: history.Broken, NeverConnected: true, Unreachable: true}
