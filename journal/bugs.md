@@ -133,8 +133,8 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 
 - [U2: the judge took a late `PUB` for a repeat](U2-a-pub-outlives-its-connection.md)
 - [U8: the backbone's memory rose for an hour](U8-the-backbones-memory.md)
-- [U10: three clients timed out, and their last SYN came just before its bucket](U10-a-syn-just-before-its-bucket.md)
-- [U11: chaos waited five minutes for a death that had been declared](U11-a-drained-gateway-is-buried.md)
+- [T3: three clients timed out, and their last SYN came just before its bucket](T3-a-syn-just-before-its-bucket.md)
+- [T4: chaos waited five minutes for a death that had been declared](T4-a-drained-gateway-is-buried.md)
 
 ## Tests that failed now and then
 

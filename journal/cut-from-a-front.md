@@ -23,3 +23,5 @@ The backoff is as long as the cut, and not as the whole stall. The trail now sta
 and a short cut that takes one try of a long backoff. To judge those, the trail would have to record what the cut drops.
 
 **The suite** cannot meet it. Its seed is fixed, and its one `cut` is between store2 and front2. A new kind of fault would change that draw.
+
+**Review.** Someone who did not write this change read it, and found that it admits only the case above. The seed has not been run again.

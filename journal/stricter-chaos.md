@@ -69,11 +69,11 @@ At 39ca8ec, each with `--faults 100 --connections 300 --churn 10 --routers 2 --f
 | 360602 | 23,641 | passed |
 | 360603 | 27,206 | passed |
 | 360604 | 24,996 | passed |
-| 360605 | 26,739 | **failed:** `prompt-recovery` |
-| 360606 | 44,252 | **failed:** `fail-static` and `all-or-nothing`, [U11](U11-a-drained-gateway-is-buried.md) |
+| 360605 | 26,739 | **failed:** `prompt-recovery`, [a cut that the judge could not see](cut-from-a-front.md) |
+| 360606 | 44,252 | **failed:** `fail-static` and `all-or-nothing`, [T4](T4-a-drained-gateway-is-buried.md) |
 | 360607 | 19,373 | passed |
 | 360608 | 23,395 | passed |
-| 360609 | 23,878 | **failed:** `all-or-nothing`, [U10](U10-a-syn-just-before-its-bucket.md) |
+| 360609 | 23,878 | **failed:** `all-or-nothing`, [T3](T3-a-syn-just-before-its-bucket.md) |
 | 360610 | 27,595 | passed |
 
 ## Not done

@@ -1,4 +1,4 @@
-# U11: chaos waited five minutes for a death that had been declared
+# T4: chaos waited five minutes for a death that had been declared
 
 **How it showed.** Chaos seed 360606 ([the campaign](stricter-chaos.md#ten-seeds-at-once)) reported that the frozen gw2 was never declared dead, and that it could not be undrained.
 
@@ -10,3 +10,5 @@ It needs only that the freeze meets a gateway between a drain and its undrain, s
 
 **Fix.** If `relay status` shows the gateway down with no trouble, chaos takes a front's log instead, which must name the death of its latest incarnation
 (`TestOnlyItsLatestIncarnationsDeathBuriesADrainedGateway`). The five minutes stay, and it must still come back as a new incarnation.
+
+**Review.** Someone who did not write this change read it, and found that it admits only the case above. The seed has not been run again.

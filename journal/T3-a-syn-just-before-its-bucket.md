@@ -1,4 +1,4 @@
-# U10: three clients timed out, and their last SYN came just before its bucket
+# T3: three clients timed out, and their last SYN came just before its bucket
 
 **How it showed.** Chaos seed 360609 ([the campaign](stricter-chaos.md#ten-seeds-at-once)) broke `all-or-nothing`. Three new clients sent every SYN to gw3, for 70 s, and gave up after 135.
 
@@ -27,3 +27,5 @@ tries every 200 ms. So a booted gateway can drop SYNs for that long, and a clien
 
 **Fix.** A sample now says when each gate was read, and a SYN is judged by its own gate's readings just before and just after it. That moves the window, and widens it only if the SYN came during a reading.
 Of four new cases in `TestOnlyFaultsThatTookEverySYNExcuseAClientThatNeverConnected`, the old judge reported two wrongly and excused one wrongly. The other rules that use samples still go by the stamp.
+
+**Review.** Someone who did not write this change read it, and found that it admits only the case above. The seed has not been run again.
