@@ -72,3 +72,14 @@ To see whether that stall came from the code, the same builds ran again, with sh
 
 From 10 s after the drain began, nobody waited more than 35 ms on the new build. So the host is the likelier cause. These runs do not show that the new build
 bears a starved host as well as the old one did: that is open. A move costs about 5% more CPU by the medians, which is within the old build's range.
+
+With all the fixes, on a fairly quiet host, a steady drain takes about 1.2 s longer. Which fix costs that was not traced.
+
+| flags | build | drain, s | moved | unmoved | longest | stolen, whole run |
+|---|---|---:|---|---|---:|---:|
+| `--seed 4 --burst=false` | `10ca791` | 4.1 | 139 (73) | 134 (58) | 208 | 5.3 |
+| | `5b59466` | 5.5 | 65 (30) | 46 (19) | 111 | 5.3 |
+| | `10ca791` | 2.9 | 51 (29) | 37 (20) | 83 | 2.6 |
+| | `5b59466` | 3.7 | 56 (40) | 51 (30) | 109 | 1.7 |
+| | `10ca791` | 2.3 | 48 (26) | 35 (21) | 83 | 0.3 |
+| | `5b59466` | 3.5 | 53 (28) | 40 (21) | 105 | 0.5 |

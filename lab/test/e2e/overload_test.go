@@ -42,8 +42,8 @@ func (f fleet) starveAgent(gateway string) {
 }
 
 // useSmallWorker replaces a gateway's echo workers with one that may have 256
-// descriptors, and has spent some of them on other things. It returns how many are left.
-func (f fleet) useSmallWorker(gateway string, spent int) int {
+// descriptors, and has spent some of them on other things. left counts the rest.
+func (f fleet) useSmallWorker(gateway string, spent int) (left func() int) {
 	before := f.gateway(gateway).Listeners
 	f.signalEcho(gateway, syscall.SIGKILL)
 	eventually(f.t, "the agent missed its workers", func() bool { return f.gateway(gateway).Listeners == before-2 })
@@ -54,7 +54,7 @@ func (f fleet) useSmallWorker(gateway string, spent int) int {
 	check(f.t, small.Start())
 	f.t.Cleanup(func() { _, _ = small.Process.Kill(), small.Wait() })
 	eventually(f.t, "the small worker linked", func() bool { return f.gateway(gateway).Listeners == before-1 })
-	return 256 - descriptorsOf(small.Process.Pid)
+	return func() int { return 256 - descriptorsOf(small.Process.Pid) }
 }
 
 // holdsAll waits until the gateways' workers hold exactly n connections between them.
@@ -82,9 +82,11 @@ func TestRunningOutOfDescriptorsUnawaresLosesNothing(t *testing.T) {
 			f, n := startWithBuckets(t, 16), 100
 			f.MustRelay("drain", "gw2")
 			f.MustRelay("undrain", "gw2")
+			var left func() int
 			switch who {
 			case "gw1 worker":
-				n = f.useSmallWorker("gw1", 140)
+				left = f.useSmallWorker("gw1", 140)
+				n = left()
 			case "gw2 worker":
 				f.useSmallWorker("gw2", 200)
 			}
@@ -93,8 +95,12 @@ func TestRunningOutOfDescriptorsUnawaresLosesNothing(t *testing.T) {
 				f.starveAgent(gateway)
 			}
 
-			f.Relay("drain", "gw1", "--within", "3s") // it may or may not get through
-			if c := f.gateway("gw1").Counters; c["connections_stayed"]+c["handoffs_aborted"] == 0 {
+			// A full source lends with its spares. If each is sent on before the last is taken, nothing need stay.
+			wasFull := left != nil && left() == 0
+			drain := f.Relay("drain", "gw1", "--within", "3s") // it may or may not get through
+			c := f.gateway("gw1").Counters
+			gotThrough := wasFull && drain.Code == 0 && int(c["connections_moved"]) == n
+			if c["connections_stayed"]+c["handoffs_aborted"] == 0 && !gotThrough {
 				t.Errorf("nothing ran out, or nothing was counted: %v", c)
 			}
 			clients.Check()

@@ -1,0 +1,10 @@
+# T5: a test demanded that a full worker fail to lend
+
+**How it showed.** `TestRunningOutOfDescriptorsUnawaresLosesNothing/gw1_worker` failed once in CI: "nothing ran out". All 90 connections had moved, and no client was harmed.
+In 16 further runs, 24 to 40 stayed at first.
+
+**Cause,** by reading. A worker at its limit lends with a few spare descriptors, and each is free again once it has been sent. If the sending keeps up, nothing stays.
+The test took a stay for its proof that the worker was full. Smaller handoffs in a paced drain have probably made that rarer.
+
+**Change.** The test is otherwise the same. It accepts a run with no stay only if it saw all 256 of that worker's descriptors in use, the drain exited 0, and every connection moved.
+Its other three cases still need a stay or an abort to be counted.
