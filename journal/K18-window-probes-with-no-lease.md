@@ -12,3 +12,6 @@
 
 **Review.** Only one probe was kept. But long timers fire together, so of several such clients all but one could still be timed out. And the copy had no timestamp, for which some stacks drop it.
 `TestEveryProbeThatWaitedForALeaseIsSent` shows both. Of six real clients watched for 90 s, two had been timed out, and now none is.
+
+**A race in its test.** `TestAClientAnswersAProbeThatTheGateMadeOfAnEcho` failed once in a 6.1 guest. By reading, it had one real chance: if the first answer came before it began to count,
+or the kept probe expired, its heartbeats kept the lease for all later probes. Now it counts from the start, and renews the lease only once a probe has met it. Its limit is unchanged.

@@ -4,7 +4,9 @@
 In 16 further runs, 24 to 40 stayed at first.
 
 **Cause,** by reading. A worker at its limit lends with a few spare descriptors, and each is free again once it has been sent. If the sending keeps up, nothing stays.
-The test took a stay for its proof that the worker was full. Smaller handoffs in a paced drain have probably made that rarer.
+The test took a stay for its proof that the worker was full.
 
 **Change.** The test is otherwise the same. It accepts a run with no stay only if it saw all 256 of that worker's descriptors in use, the drain exited 0, and every connection moved.
 Its other three cases still need a stay or an abort to be counted.
+
+**Review.** A second reader agreed that the test was wrong. That case no longer catches a stay that went uncounted, or shows that a loan was ever declined.

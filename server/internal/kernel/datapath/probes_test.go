@@ -55,14 +55,18 @@ func TestAClientAnswersAProbeThatTheGateMadeOfAnEcho(t *testing.T) {
 			"add rule inet picky in ip ttl < 30 drop; add rule inet picky in ip6 hoplimit < 30 drop") // the socket's own
 		beat := f.heartbeat()
 		lapse(f.gate)
-		await(t, "a probe", func() bool { return counters(t, f.gate)["fenced_no_lease"] > 0 })
-		before := counters(t, f.gate)["delivered"]
-		await(t, "its answer", func() bool {
-			if f.gate.Leased() {
-				lapse(f.gate) // for the next probe
+		before := counters(t, f.gate)
+		fenced := before["fenced_no_lease"]
+		// The lease stays lapsed until a probe has met it, since probes are few and back off.
+		await(t, "a probe, and its answer", func() bool {
+			now := counters(t, f.gate)
+			if now["fenced_no_lease"] > fenced {
+				fenced = now["fenced_no_lease"]
+				await(t, "a lease", func() bool { beat(); return f.gate.Leased() })
+			} else {
+				lapse(f.gate)
 			}
-			beat()
-			return counters(t, f.gate)["delivered"] > before
+			return fenced > before["fenced_no_lease"] && now["delivered"] > before["delivered"]
 		})
 	})
 }
