@@ -27,6 +27,7 @@ type Counted struct {
 	intended   []steering.Intent // for this gateway
 	inherits   []steering.Claim
 	orphans    bool // some buckets need a successor
+	inheriting bool // some claims of this gateway's are only inherited so far
 	holders    map[steering.Bucket][]steering.Peer
 	absent     []fleet.Gateway
 	settled    []steering.Peer
@@ -45,6 +46,7 @@ func (r ReadCensus) Answer(c placement.Census, revision int64) Counted {
 		inheritance = c.Leftovers
 	}
 	counted.inherits, counted.orphans = inheritance(ownerships, silenced, self)
+	counted.inheriting = slices.ContainsFunc(ownerships, func(t placement.Ownership) bool { return t.Pending && t.Owner == self })
 	quiet := slices.Clone(r.unlisted)
 	for _, claim := range counted.inherits {
 		quiet = append(quiet, claim.Bucket)

@@ -68,6 +68,11 @@ func (m *member) answer(request failover.Request) failover.Input {
 		return r.Answer(m.store, 1)
 	case failover.ReadFailed:
 		return failover.Looked{Census: m.store}
+	case failover.Forget:
+		if r.Owner == gw(1) {
+			m.store.Holdings[0] = steering.Holdings{Owner: gw(1)}
+		}
+		return failover.Done{}
 	}
 	if *record != m.seen {
 		return failover.Failed{}
@@ -214,4 +219,20 @@ func TestARestartedSuccessorWaitsOnlyForTheRest(t *testing.T) {
 	m.expect(steering.Route{})
 	m.run(time.Second)
 	m.expect(steering.Route{Kind: steering.Local, Epoch: 2, Quiet: true, Peer: gw(1).Addr})
+}
+
+// A front that missed the dead owner's claim still steers to the owner before it. It
+// would pass that gateway's barrier, if it found no claim at all when it caught up.
+func TestADeadOwnersClaimStaysUntilFrontsCanSteerByItsSuccessors(t *testing.T) {
+	m := newMember(t, 1)
+	m.store.Members.Gateways[0].Life = fleet.Dead
+	m.watch()
+	for end := m.now + 10*time.Second; m.now < end; m.now += 250 * time.Millisecond { // a slow store
+		if m.step(failover.Tick{}); len(m.store.Holdings[0].Claims)+len(m.store.Holdings[1].Claims) == 0 {
+			t.Fatalf("no front can steer by %+v", m.store.Holdings)
+		}
+	}
+	if len(m.store.Holdings[0].Claims) > 0 {
+		t.Errorf("the dead owner is never forgotten: %+v", m.store.Holdings)
+	}
 }

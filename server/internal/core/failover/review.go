@@ -104,6 +104,9 @@ func (m *Member) inherit() (w Write, needed bool) {
 	if r.orphans && m.record.Mode != fleet.Drained {
 		m.censusAt = m.now + m.pause // whoever is chosen may fail too
 	}
+	if r.inheriting {
+		m.censusAt = m.now + m.pause // the dead can be forgotten only once those are claims
+	}
 	if m.record.Returning {
 		ahead := m.ahead()
 		r.claims = without(r.inherits, ahead)

@@ -33,8 +33,6 @@ func (n *Node) winner(b *bucket, h HeldFlow, holder steering.Peer, seen kernelSt
 		return theHolder
 	case h.State == NoSocket:
 		return theOwner
-	case e.state == away && h.State == TimeWait:
-		return theOwner
 	case e.state == away && !n.isListing(e): // a follow-up will bring it here, or say that it has ended
 		return nobodyYet
 	}

@@ -230,3 +230,19 @@ func TestATupleIsTakenBackIfItsSYNWasAnsweredAsItWasGivenAway(t *testing.T) {
 		t.Errorf("its route is %+v, and its bucket's %+v", e.route, b.route)
 	}
 }
+
+// A forged SYN left a half-open socket on an earlier successor, and the real client still repeats its last FIN.
+func TestAStragglerThatMayBeHalfOpenDoesNotEndAHoldersTimeWait(t *testing.T) {
+	n, b := successor(time.Second)
+	n.sendAway(b.add(theFlow), elsewhere.Addr)
+	list := func() []Action {
+		return n.Step(time.Second, from(there, b.listID, Held{Claim: b.claim(), Flows: []HeldFlow{{Flow: theFlow, State: TimeWait, Age: time.Minute}}}))
+	}
+	if actions := list(); has[Message](actions) || !b.route.Quiet {
+		t.Fatalf("nothing would keep that FIN from drawing a reset: %+v", actions)
+	}
+	n.forget(b, func(*entry) bool { return true }) // as a follow-up does, once the half-open socket has ended
+	if list(); b.route.Quiet || !b.entry(theFlow).heldBy(there.Addr) {
+		t.Errorf("its route is %+v, and its bucket's %+v", b.entry(theFlow).route, b.route)
+	}
+}

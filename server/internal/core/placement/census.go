@@ -127,10 +127,15 @@ func (c Census) IntendedFor(self steering.Peer) (intents []steering.Intent) {
 
 // Settled returns the dead whose holdings can be deleted: others have claimed all
 // their buckets, and no gateway that was away has yet to read their intents.
+//
+// A claim that is only inherited will not do. A front that has missed the dead owner's would find
+// none to steer by, and so pass the barrier of an earlier owner while it still sends packets there.
 func (c Census) Settled(ownerships []Ownership) []steering.Peer {
 	var settled []steering.Peer
 	for _, h := range c.Holdings {
-		holds := func(claim steering.Claim) bool { return ownerships[claim.Bucket].Owner == h.Owner }
+		holds := func(claim steering.Claim) bool {
+			return ownerships[claim.Bucket].Owner == h.Owner || ownerships[claim.Bucket].Pending
+		}
 		unread := func(intent steering.Intent) bool {
 			target, _ := c.Members.At(intent.Target.Addr)
 			return !target.Current() && !c.Members.IsDead(intent.Target)

@@ -240,3 +240,12 @@ func TestABypassedTargetKeepsItsPlaceWhileItMayStillReset(t *testing.T) {
 		t.Errorf("%s would inherit", got)
 	}
 }
+
+func TestHoldingsAreNotSettledByAClaimThatIsOnlyInherited(t *testing.T) {
+	c := newCensus(3)
+	c.kill(1)
+	c.Holdings = append(c.Holdings, steering.Holdings{Owner: gw(2), Inherited: []steering.Claim{{Epoch: 7}}})
+	if got := c.Settled(c.Ownerships(1)); len(got) > 0 {
+		t.Errorf("settled %v, whose claim is the only one that a front can steer by", got)
+	}
+}
