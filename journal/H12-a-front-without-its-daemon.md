@@ -22,5 +22,11 @@ until the restoring has ended, which the rest of the protocol takes to mean that
 **Review.** A second engineer tried it under keepalived, with the firewall, on shared hosts, with a paused front and across a loss of the store. It held, a stale front still held up a drain, and Linux 6.1 and 6.12 load it.
 But claims stopped as soon as no gateway was down, and one that has rebooted forwards nothing: 14 of 120 new clients waited. They now go on until that front has its daemon
 (`TestAFrontWithoutItsDaemonSendsNobodyToAGatewayThatHasRebooted`), which costs those packets for longer. The first test gave 120 clients 900 ms, and now sends them all through the stale front instead.
-The hash key can now steer, and the threat model says so. That is a known issue, H12c (`TestTheHashKeyAloneSteersNoFront`). A check of the sender's address would not
-end it, since that can be forged. It takes a key that can be changed, which has not been tried.
+
+**H12c.** That fix signed claims with the hash key, which never changes. So any past holder of a certificate could steer a front. A check of the sender's address would not end that, since it can be forged.
+Now each front has a key of its own (`bpf/claim.h`). Its daemon makes one when it starts, and every hour, and puts it in the front's record, so the others remember it across a loss of the store.
+The kernel takes the old key too until the store has the new one, so the daemon may die at any point. `TestTheHashKeyAloneSteersNoFront` failed before; see also
+`TestAFrontsOldKeyEndsOnlyOnceTheStoreHasTheNew` and `TestAFrontsDaemonReplacesItsKeyForClaims`.
+
+The cost: a new field, a new map, and a write for each front each hour. A key that was read stays good for up to an hour after the authority is changed, or while that front's daemon is stopped.
+If the store is lost while that daemon is stopped, and a stale memory is the first to put its record back, it takes no claims until the daemon starts.

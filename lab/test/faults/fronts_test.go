@@ -129,3 +129,25 @@ func TestADrainKeepsItsDeadlineBesideADeadFront(t *testing.T) {
 		bug.Errorf("it exited %d after %v", drain.Code, time.Since(began))
 	}
 }
+
+// Whoever could once read the store must not be able to steer for ever.
+func TestAFrontsDaemonReplacesItsKeyForClaims(t *testing.T) {
+	r := rig.Start(t, lab.Options{Workers: 1, EchoOnly: true, Gateways: 2, Fronts: 2})
+	key := func() [16]byte {
+		m, _ := r.Store.Members(t.Context())
+		front, _ := m.FrontNamed("front1")
+		return front.ClaimKey
+	}
+	first := key()
+	r.Do("kill-agent", "front1")
+	r.Do("restart-agent", "front1")
+	var second [16]byte
+	r.Eventually("it stored another key", func() bool { second = key(); return second != first && second != [16]byte{} })
+
+	// The others remember it, so claims get through though the store is lost meanwhile.
+	r.MustRelay("drain", "gw1") // by which time every daemon has read it
+	r.Do("kill-agent", "front1")
+	r.Do("kill", "store1")
+	r.Do("restart-wiped", "store1")
+	r.Eventually("the key was put back", func() bool { return key() == second })
+}

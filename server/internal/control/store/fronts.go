@@ -76,6 +76,22 @@ func (s *Store) AddFront(ctx context.Context, f fleet.Front) error {
 	}
 }
 
+// SetClaimKey stores f's key, and nothing else of f. It returns ErrConflict if f is not a member, or the fronts have just changed.
+func (s *Store) SetClaimKey(ctx context.Context, f fleet.Front) error {
+	all, err := s.Fronts(ctx)
+	stored, _ := all.FrontNamed(f.Name)
+	switch {
+	case err != nil:
+		return err
+	case stored.Addr != f.Addr:
+		return ErrConflict
+	case stored.ClaimKey == f.ClaimKey:
+		return nil
+	}
+	stored.ClaimKey = f.ClaimKey
+	return all.Put(ctx, stored)
+}
+
 // RestoreFront puts back a front's own memory of itself, after the store has lost that.
 // It outranks the others' memories of who had its name or its address.
 func (s *Store) RestoreFront(ctx context.Context, f fleet.Front) error {

@@ -13,6 +13,8 @@ type Front struct {
 	Name string
 	Addr netip.Addr
 	Mode Mode
+	// ClaimKey signs the claims that other fronts send its kernel while it has no daemon. One of 0.1.0 has none.
+	ClaimKey [16]byte `json:",omitzero"`
 }
 
 func sameHost(a, b Front) bool { return a.Name == b.Name && a.Addr == b.Addr }

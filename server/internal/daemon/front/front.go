@@ -61,6 +61,7 @@ type front struct {
 	fail                context.CancelCauseFunc
 	registered          chan struct{} // closed once the store has it under its name
 	noteRegistered      func()
+	keys                keyring
 
 	remembering sync.Mutex
 	memo        atomic.Pointer[memo]

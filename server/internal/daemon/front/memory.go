@@ -62,6 +62,7 @@ func (f *front) register(ctx context.Context) (store.Generation, error) {
 	}
 	if err == nil {
 		f.noteRegistered()
+		f.tendKey(ctx, f.Store.In(generation), fleet.Front{Name: f.Name, Addr: f.Addr}) // before it can be announced
 	}
 	return generation, err
 }
@@ -109,6 +110,9 @@ func (f *front) helpRestore(ctx context.Context) {
 			_ = f.join(ctx, s) // it was removed while it was away
 		} else if at.Number > 0 && slices.ContainsFunc(f.members().Fronts, func(o fleet.Front) bool { return o.Addr == f.Addr && o != self }) {
 			_ = s.ForgetOtherNames(ctx, self)
+		}
+		if self, _ := f.members().FrontNamed(f.Name); at.Number > 0 && self.Addr == f.Addr {
+			f.tendKey(ctx, s, self)
 		}
 		if at.stage == fleet.Restoring && len(f.members().Missing()) == 0 {
 			_ = s.BeginAdoption(ctx)

@@ -46,7 +46,7 @@ func (f *front) tellWards(ctx context.Context, pinger *datapath.Pinger, members 
 				missed[p] = 0 // it may come back as it was, and is told then
 			}
 		}
-		f.sendClaims(ctx, pinger, slices.DeleteFunc(wards, func(p fleet.Front) bool { return missed[p] < tellAfter }))
+		f.sendClaims(ctx, pinger, slices.DeleteFunc(wards, func(p fleet.Front) bool { return missed[p] < tellAfter || p.ClaimKey == [16]byte{} }))
 	})
 }
 
@@ -57,7 +57,7 @@ func (f *front) sendClaims(ctx context.Context, pinger *datapath.Pinger, to []fl
 		}
 		if owner, epoch := f.path.Steering(b); owner.IsValid() {
 			for _, p := range to {
-				pinger.Claim(p.Addr, b, owner, epoch)
+				pinger.Claim(p.Addr, p.ClaimKey, b, owner, epoch)
 			}
 		}
 		if b%claimBurst == 0 {

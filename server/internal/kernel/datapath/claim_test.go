@@ -1,6 +1,7 @@
 package datapath
 
 import (
+	"errors"
 	"net/netip"
 	"testing"
 
@@ -12,6 +13,8 @@ import (
 func TestAFrontTakesOnlyASignedClaimWithAHigherEpoch(t *testing.T) {
 	front := detachedFront(t, layout.Buckets)
 	front.Steer(1, gateAddr, 5)
+	key := [16]byte{0: 1, 15: 2}
+	must(t, front.OfferClaimKey(key))
 	for _, c := range []struct {
 		bucket  steering.Bucket
 		epoch   steering.Epoch
@@ -20,10 +23,11 @@ func TestAFrontTakesOnlyASignedClaimWithAHigherEpoch(t *testing.T) {
 		want    netip.Addr
 	}{
 		{1, 6, [16]byte{}, "drop_bad_signal", gateAddr},
-		{steering.Bucket(layout.Buckets + 1), 6, layout.HashKey, "drop_bad_signal", gateAddr},
-		{1, 4, layout.HashKey, "claims_heard", gateAddr},
-		{1, 5, layout.HashKey, "claims_heard", gateAddr},
-		{1, 6, layout.HashKey, "claims_heard", peerAddr},
+		{1, 6, layout.HashKey, "drop_bad_signal", gateAddr},
+		{steering.Bucket(layout.Buckets + 1), 6, key, "drop_bad_signal", gateAddr},
+		{1, 4, key, "claims_heard", gateAddr},
+		{1, 5, key, "claims_heard", gateAddr},
+		{1, 6, key, "claims_heard", peerAddr},
 	} {
 		header := []byte{0xc0, 0, TunnelPort >> 8, TunnelPort & 0xff, 0, 36, 0, 0}
 		claim := claimSignal(c.bucket, peerAddr, c.epoch).signed(c.key, gateAddr)
@@ -32,5 +36,35 @@ func TestAFrontTakesOnlyASignedClaimWithAHigherEpoch(t *testing.T) {
 		if owner, _ := front.Steering(1); owner != c.want {
 			t.Errorf("after %+v the owner is %v", c, owner)
 		}
+	}
+}
+
+func TestAFrontsOldKeyEndsOnlyOnceTheStoreHasTheNew(t *testing.T) {
+	front := detachedFront(t, layout.Buckets)
+	expect := func(key [16]byte, counter string) {
+		t.Helper()
+		frame := signalFrame(claimSignal(1, peerAddr, 1), key, gateAddr, frontAddr)
+		fate{verdict: drop, counter: counter}.check(t, front, front.objects.FrontIngress, frame)
+	}
+	old, next := [16]byte{0: 1, 15: 2}, [16]byte{0: 3, 15: 4}
+	must(t, errors.Join(front.OfferClaimKey(old), front.SettleClaimKey(), front.OfferClaimKey(next)))
+	expect(old, "claims_heard")
+	expect(next, "claims_heard")
+	must(t, front.SettleClaimKey())
+	expect(old, "drop_bad_signal")
+	expect(next, "claims_heard")
+}
+
+func TestTheHashKeyAloneSteersNoFront(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t)
+	outsider := f.client.openPinger(layout)
+	await(t, "the claim to arrive", func() bool {
+		outsider.Claim(frontAddr, layout.HashKey, 0, client4, 2)
+		now := counters(t, f.front)
+		return now["claims_heard"]+now["drop_bad_signal"] > 0
+	})
+	if owner, _ := f.front.Steering(0); owner != gateAddr {
+		t.Errorf("a host outside the fleet has steered a bucket to %v", owner)
 	}
 }

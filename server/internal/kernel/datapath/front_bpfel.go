@@ -34,6 +34,7 @@ const (
 	frontMapAnnouncement    = "announcement"
 	frontMapAnswers         = "answers"
 	frontMapBuckets         = "buckets"
+	frontMapClaimKeys       = "claim_keys"
 	frontMapCounters        = "counters"
 	frontMapRefused         = "refused"
 	frontProgFrontBackstop  = "front_backstop"
@@ -102,6 +103,7 @@ type frontMapSpecs struct {
 	Announcement *ebpf.MapSpec `ebpf:"announcement"`
 	Answers      *ebpf.MapSpec `ebpf:"answers"`
 	Buckets      *ebpf.MapSpec `ebpf:"buckets"`
+	ClaimKeys    *ebpf.MapSpec `ebpf:"claim_keys"`
 	Counters     *ebpf.MapSpec `ebpf:"counters"`
 	Refused      *ebpf.MapSpec `ebpf:"refused"`
 }
@@ -138,6 +140,7 @@ type frontMaps struct {
 	Announcement *ebpf.Map `ebpf:"announcement"`
 	Answers      *ebpf.Map `ebpf:"answers"`
 	Buckets      *ebpf.Map `ebpf:"buckets"`
+	ClaimKeys    *ebpf.Map `ebpf:"claim_keys"`
 	Counters     *ebpf.Map `ebpf:"counters"`
 	Refused      *ebpf.Map `ebpf:"refused"`
 }
@@ -148,6 +151,7 @@ func (m *frontMaps) Close() error {
 		m.Announcement,
 		m.Answers,
 		m.Buckets,
+		m.ClaimKeys,
 		m.Counters,
 		m.Refused,
 	)

@@ -114,9 +114,9 @@ func (p *Pinger) heartbeat(addr netip.Addr, vouches bool, word, digest uint64) {
 	sendSignal(p.fd, s.signed(p.key, p.addr), addr)
 }
 
-// Claim has the front at addr send b's packets to owner, unless it knows of a higher epoch. It needs no daemon there.
-func (p *Pinger) Claim(addr netip.Addr, b steering.Bucket, owner netip.Addr, e steering.Epoch) {
-	sendSignal(p.fd, claimSignal(b, owner, e).signed(p.key, p.addr), addr)
+// Claim has the front at addr, whose key it takes, send b's packets to owner, unless it knows of a higher epoch. It needs no daemon there.
+func (p *Pinger) Claim(addr netip.Addr, key [16]byte, b steering.Bucket, owner netip.Addr, e steering.Epoch) {
+	sendSignal(p.fd, claimSignal(b, owner, e).signed(key, p.addr), addr)
 }
 
 // AskWhoServes has this host's front send a signal to vip by way of router. If that comes back, it counts it as questions_returned.

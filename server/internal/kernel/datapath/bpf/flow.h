@@ -36,14 +36,15 @@ INLINE void sip_absorb(__u64 v[4], __u64 word)
 	v[0] ^= word;
 }
 
-INLINE void sip_start(__u64 v[4])
+INLINE void sip_start_with(__u64 v[4], __u64 k0, __u64 k1)
 {
-	__u64 k0 = settings.hash_key[0], k1 = settings.hash_key[1];
 	v[0] = k0 ^ 0x736f6d6570736575;
 	v[1] = k1 ^ 0x646f72616e646f6d;
 	v[2] = k0 ^ 0x6c7967656e657261;
 	v[3] = k1 ^ 0x7465646279746573;
 }
+
+INLINE void sip_start(__u64 v[4]) { sip_start_with(v, settings.hash_key[0], settings.hash_key[1]); }
 
 INLINE __u64 sip_finish(__u64 v[4], __u64 length)
 {

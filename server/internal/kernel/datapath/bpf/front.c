@@ -3,6 +3,7 @@
 
 #include <linux/if_packet.h>
 
+#include "claim.h"
 #include "delivered.h"
 #include "forgery.h"
 #include "health.h"
@@ -80,19 +81,6 @@ INLINE int hear_stamp(struct __sk_buff *skb, struct signal *s)
 	return counted(STAMPS_ECHOED, send_signal(skb, s, ECHO, s->ip.saddr));
 }
 
-// The highest epoch wins, as when the daemon merges claims. So one that is late or replayed changes nothing.
-INLINE int hear_claim(const struct signal *s)
-{
-	__u32 bucket = s->time;
-	route_t *route = bpf_map_lookup_elem(&buckets, &bucket), claimed = s->incarnation;
-	if (!route || route_kind(claimed) != FORWARD)
-		return counted(DROP_BAD_SIGNAL, DROP);
-	route_t was = READ_ONCE(*route);
-	if (route_epoch(claimed) > route_epoch(was))
-		__sync_val_compare_and_swap(route, was, claimed); // a daemon may just have stored a higher one
-	return counted(CLAIMS_HEARD, DROP);
-}
-
 // A front that still takes the asker for the owner may be stale, so it says nothing.
 INLINE int steer_repeat(struct __sk_buff *skb, struct signal *s)
 {
@@ -119,12 +107,12 @@ INLINE int screen_foreign(struct __sk_buff *skb)
 	// The other kinds are for a gate, which may share the link.
 	if (!read_signal(skb, &s) || s.kind == HEARTBEAT || s.kind == ECHO || s.kind == REPEAT)
 		return counted(PASSED, PASS);
+	if (s.kind == CLAIM)
+		return counted(take_claim(&s) ? CLAIMS_HEARD : DROP_BAD_SIGNAL, DROP);
 	if (!is_authentic(&s) || s.kind == PONG || s.kind == WHO)
 		return counted(DROP_BAD_SIGNAL, DROP);
 	if (s.kind == ASK)
 		return counted(REPEATS_STEERED, steer_repeat(skb, &s));
-	if (s.kind == CLAIM)
-		return hear_claim(&s);
 	if (s.kind == WHO_SERVES)
 		return s.ip.saddr == s.ip.daddr ? counted(PASSED, ask_by_router(skb, &s)) : counted(DROP_BAD_SIGNAL, DROP);
 	return s.kind == PING ? counted(PINGS_ANSWERED, answer_ping(skb, &s, PONG)) : hear_stamp(skb, &s);

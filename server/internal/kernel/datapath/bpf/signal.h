@@ -4,7 +4,7 @@
 //	HEARTBEAT  from a front's daemon to a gate, which answers ALIVE; its incarnation is a digest: see note_steering
 //	STAMP      from a gate to a front, which answers ECHO to renew its lease; ALIVE may ask that too
 //	PING       from any socket to a front or a gate, which answers PONG
-//	CLAIM      from a front's daemon to a front that has none; its incarnation is a route, and its time the bucket
+//	CLAIM      from a front's daemon to a front that has none; its incarnation is a route, and its time the bucket: see claim.h
 //	ASK        from a gate to a front, with a SYN-ACK behind it, which goes on from gate to gate as REPEAT: see detour.h
 //	WHO_SERVES from a front to a VIP, and so perhaps to itself: see rival.h
 //
@@ -40,17 +40,19 @@ INLINE bool read_signal(struct __sk_buff *skb, struct signal *s)
 	       s->udp.dest == bpf_htons(TUNNEL_PORT) && s->ip.daddr == bpf_htonl(settings.addr) && s->kind & 0x80;
 }
 
-// signal_tag proves that a signal's maker knows the fleet's key. It covers the
-// source address, so no answer can be aimed at a third party.
-INLINE __u64 signal_tag(const struct signal *s)
+// keyed_tag covers the source address, so no answer can be aimed at a third party.
+INLINE __u64 keyed_tag(const struct signal *s, __u64 k0, __u64 k1)
 {
 	__u64 v[4];
-	sip_start(v);
+	sip_start_with(v, k0, k1);
 	sip_absorb(v, s->ip.saddr | (__u64)s->kind << 32);
 	sip_absorb(v, s->incarnation);
 	sip_absorb(v, s->time);
 	return sip_finish(v, 3 * sizeof(__u64));
 }
+
+// signal_tag proves that a signal's maker knows the fleet's key.
+INLINE __u64 signal_tag(const struct signal *s) { return keyed_tag(s, settings.hash_key[0], settings.hash_key[1]); }
 
 INLINE bool is_authentic(const struct signal *s) { return s->tag == signal_tag(s); }
 
