@@ -54,7 +54,7 @@ test-kernels:
 
 # Checks the promises from outside, in about ten minutes. See lab/audit/README.md.
 audit: build
-	$(GO) build -o bin/ ./lab/audit
+	$(GO) build -o bin/ ./lab/audit/...
 	$(AS_ROOT) bin/audit $(AUDIT)
 
 # A short run measures coverage, because counting would slow the long one.

@@ -24,7 +24,11 @@ const (
 
 // echo sends random bytes and a FIN, and reads to the end of the stream.
 func (c *client) echo() error {
-	return c.converse(c.socket, func() bool { return false }, func(send sender) {
+	var stream io.ReadWriter = c.socket
+	if isGuests(c.port) {
+		stream = &uncounted{ReadWriter: c.socket}
+	}
+	return c.converse(stream, func() bool { return false }, func(send sender) {
 		if c.nap > 0 {
 			send(now(), c.noise(20_000+c.rand.IntN(150_000)))
 		}
@@ -160,7 +164,7 @@ func (c *client) converse(stream io.ReadWriter, finished func() bool, script fun
 	err := c.listen(stay, stream, finished, naps)
 	hangUp()
 	close(c.hungUp)
-	if err == nil && c.port == echoPort && c.pace > 0 && stay.Err() == nil {
+	if err == nil && echoes(c.port) && c.pace > 0 && stay.Err() == nil {
 		err = errors.New("the server's FIN came before the client's")
 	}
 	_ = c.socket.SetWriteDeadline(time.Now().Add(time.Second))

@@ -66,7 +66,7 @@ func (v *verdict) judgeTidewater(r *record) (delays, pushes map[*conn][]delay) {
 	h := &hearing{verdict: v, record: r, messages: map[string]*message{}}
 	requests := map[*conn][]line{}
 	for _, c := range r.conns {
-		if c.port == echoPort {
+		if echoes(c.port) {
 			continue
 		}
 		requests[c] = c.sent.lines()

@@ -167,6 +167,23 @@ var plans = []plan{
 	{name: "front-loses-programs", flags: oneStore + " --keepalived", script: frontLosesPrograms},
 	{name: "sick-target", flags: oneStore, script: sickTarget},
 	{name: "no-workers", flags: oneStore, script: noWorkers, still: true},
+	{name: "forged-checks", flags: oneStore, script: forgedChecks},
+	{name: "forged-acks", flags: oneStore + " --grace 10s", script: forgedACKs},
+	{name: "forged-tunnels", flags: oneStore, script: forgedTunnels},
+	{name: "closed-ports", flags: oneStore + " --keepalived", script: closedPorts},
+	{name: "flood-forgets", flags: oneStore, script: floodForgets, still: true},
+	{name: "flood-holds-back", flags: oneStore, script: floodHoldsBack, still: true},
+	{name: "user-takes-a-port", flags: oneStore, script: userTakesAPort, still: true},
+	{name: "user-lingers", flags: oneStore, script: hostileUser("lingerer")},
+	{name: "user-squats", flags: oneStore, script: hostileUser("squatter")},
+	{name: "user-reshapes", flags: oneStore, script: hostileUser("reshaper")},
+	{name: "library", flags: oneStore, script: library},
+	{name: "library-stubborn", flags: oneStore, script: stubborn, still: true},
+	{name: "library-careless", flags: oneStore, script: careless},
+	{name: "crashed-writers", flags: oneStore, script: crashedWriters},
+	{name: "library-rejected", flags: oneStore, script: rejected, still: true},
+	{name: "prying", flags: oneStore, script: prying},
+	{name: "options", flags: oneStore, script: options, still: true},
 }
 
 // patching reboots every gateway in turn, then drains all four at once.

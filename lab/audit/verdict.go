@@ -51,7 +51,7 @@ func (v *verdict) judge(r *record) {
 	v.judgeCallers(r)
 	delays, pushes := v.judgeTidewater(r)
 	for _, c := range r.conns {
-		if c.port == echoPort {
+		if echoes(c.port) {
 			delays[c] = v.judgeEcho(r, c)
 		}
 	}
