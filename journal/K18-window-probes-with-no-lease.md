@@ -13,5 +13,6 @@
 **Review.** Only one probe was kept. But long timers fire together, so of several such clients all but one could still be timed out. And the copy had no timestamp, for which some stacks drop it.
 `TestEveryProbeThatWaitedForALeaseIsSent` shows both. Of six real clients watched for 90 s, two had been timed out, and now none is.
 
-**A race in its test.** `TestAClientAnswersAProbeThatTheGateMadeOfAnEcho` failed once in a 6.1 guest. By reading, it had one real chance: if the first answer came before it began to count,
-or the kept probe expired, its heartbeats kept the lease for all later probes. Now it counts from the start, and renews the lease only once a probe has met it. Its limit is unchanged.
+**A race in its test.** `TestAClientAnswersAProbeThatTheGateMadeOfAnEcho` failed once in a 6.1 guest. By reading, it had one real chance, since its heartbeats kept the lease for all later probes.
+The likelier way to miss it is that the kept probe expired, after its 1 s, before a slow guest had the echo. The other is that the first answer came before the test began to count.
+Now it renews the lease only once a probe has met it, and counts only what arrives after the last look that saw nothing fenced, so that a stray ACK cannot pass it. Its limit is unchanged.

@@ -56,7 +56,7 @@ func TestAClientAnswersAProbeThatTheGateMadeOfAnEcho(t *testing.T) {
 		beat := f.heartbeat()
 		lapse(f.gate)
 		before := counters(t, f.gate)
-		fenced := before["fenced_no_lease"]
+		fenced, delivered := before["fenced_no_lease"], before["delivered"]
 		// The lease stays lapsed until a probe has met it, since probes are few and back off.
 		await(t, "a probe, and its answer", func() bool {
 			now := counters(t, f.gate)
@@ -66,7 +66,10 @@ func TestAClientAnswersAProbeThatTheGateMadeOfAnEcho(t *testing.T) {
 			} else {
 				lapse(f.gate)
 			}
-			return fenced > before["fenced_no_lease"] && now["delivered"] > before["delivered"]
+			if fenced == before["fenced_no_lease"] {
+				delivered = now["delivered"] // whatever came before the first probe is no answer
+			}
+			return now["delivered"] > delivered
 		})
 	})
 }
