@@ -16,15 +16,25 @@ then served another service's clients. A worker could also reshape a socket duri
 
 **The cost.** Three more calls for each socket that moves, two maps, and a few lookups for each SYN-ACK. If a service changes its user, the new one gets no clients on a gateway until the old one's connections have gone.
 
-**Still open.** Nothing unbinds a socket. So a worker that reshapes one in its freeze can keep a new listener off that port, for as long as it holds the descriptor. It reads nothing and ends no connection.
-`TestAReshapedSocketDoesNotKeepAListenerOffItsPort` is expected to fail. The cure is that a worker holds no descriptor during a freeze, and then an agent's death would cost connections.
+## A socket that is bound again in its freeze
+
+Nothing unbinds a socket. So a worker that rebound one could keep a new listener off that port, for as long as it held the descriptor.
+
+**The fix** (`bpf/binds.c`). The agent marks each socket as a worker hands it over, before it can be in repair mode. Programs on the host's root cgroup refuse to bind a marked socket.
+One runs after the bind and under the socket's lock, so there is no race to win. They are pinned, since sockets stay frozen when an agent dies.
+
+**Tests.** `TestALentSocketCannotKeepAListenerOffItsPort` has a thread calling `bind` throughout. The agent's twin fails any dump of an unmarked socket, and `TestUpkeepUnderSystemd` sees the programs attach from within the unit's sandbox.
+
+**The cost.** One more call for each socket that moves, and two short programs on every `bind` on the host. A flag, `--cgroup`, which the package passes: the lab's agents must not all attach to their one machine's root, which takes 64.
+
+**Still open** without that flag, or without cgroup v2. `TestAReshapedSocketDoesNotKeepAListenerOffItsPort` is expected to fail.
 
 **What failed.** It is the kernel's `SK_FORCE_REUSE`, set on entering repair mode, that lets the bind through, and `SO_REUSEADDR` clears it while repair mode lasts. So we set that in the very next call.
 A bind afterwards is refused, which would satisfy the test. But a thread that kept calling `bind` got in between the two calls in 119 of 500 tries, and a drain gives a worker thousands. We left it out.
-What is left to try is a `post_bind` program, which runs under the socket's lock. It would have to be attached to the host's root cgroup, and so see every bind on the host.
 
 **Review.** A stranger with a plain listener on an idle port got none of its new clients. The check had a cost: with `tcp_syncookies=2`, a worker that started
 while its agent was down got no clients, since the gate could not tell whose a cookie was. It now gives a clone of the first cookie to the listener, on the way in, and reads
 the user from that (`learn_user`; the last case of `TestOnlyTheListenerOfAPortsOwnerFinishesAHandshake`). That first client waits a second.
-Before Linux 6.6 the kernel will not give a packet to a listener that shares its port, as workers' do. So there it is still open (S8c), and
-`TestAWorkerThatSharesItsPortAndSendsOnlyCookiesNeedsNoAgent` is expected to fail.
+Before Linux 6.6 the kernel will not give a packet to a listener that shares its port, as workers' do. So there it stayed open (S8c).
+Now the program that runs after a bind notes its user, if the port is open (`TestABindTellsTheGateWhoseCookiesAListenerSends`). Without `--cgroup`,
+`TestAWorkerThatSharesItsPortAndSendsOnlyCookiesNeedsNoAgent` is still expected to fail on those kernels. Reading the user from the kernel's own structure would need no cgroup, but only a program under the GPL may.

@@ -52,6 +52,9 @@ func TestUpkeepUnderSystemd(t *testing.T) {
 	u.connect()
 	u.wantInGuest(u.connections())
 
+	t.Log("seeing that the unit's sandbox lets the agent guard binds")
+	u.guest.run("cd /sys/fs/bpf/relay/gate; ls before_bind4 before_bind6 after_bind4 after_bind6")
+
 	t.Log("removing the package from the last gateway")
 	if said := u.guest.run("! dpkg --no-triggers --remove relay"); !strings.Contains(said, "relay: not removed") {
 		t.Fatal(said)

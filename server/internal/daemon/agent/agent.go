@@ -49,6 +49,7 @@ type Config struct {
 	Addr      netip.Addr
 	Link      string
 	PinDir    string
+	Cgroup    string   // where cgroup v2 is mounted, or empty to leave it alone
 	Socket    string   // for workers
 	OpenPorts []uint16 // at the VIPs, besides the workers'
 	Workers   WorkerPolicy

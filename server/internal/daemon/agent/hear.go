@@ -125,7 +125,7 @@ func (s *reader) hearYielded(w *worker, y *workerlink.Yielded, fd int) {
 	lent := &socket{fd: fd, user: w.uid}
 	answer := handoff.Answered{Loan: w.loan(y.Handoff, y.Socket)}
 	identity, err := s.identify(fd)
-	err = cmp.Or(s.ops.fds.CheckNamespace(fd), err)
+	err = cmp.Or(s.ops.fds.CheckNamespace(fd), err, s.ops.fds.ForbidBind(fd))
 	if err == nil && identity.Cookie != y.Socket {
 		err = errAnotherSocket
 	}
@@ -210,7 +210,7 @@ func (s *reader) hearSuspended(w *worker, p *workerlink.Suspended, fd int) error
 
 // examineSuspended finds out what it would take to wake it, and whether its worker adopted it.
 func (s *workerServer) examineSuspended(sock *socket, port uint16, p *workerlink.Suspended) (adopted bool, err error) {
-	if err := s.ops.fds.CheckNamespace(sock.fd); err != nil {
+	if err := cmp.Or(s.ops.fds.CheckNamespace(sock.fd), s.ops.fds.ForbidBind(sock.fd)); err != nil {
 		return false, err
 	}
 	if cookie, err := s.ops.fds.Cookie(sock.fd); err != nil || cookie != p.Socket {

@@ -141,6 +141,8 @@ type Descriptors interface {
 	// CheckNamespace fails unless the socket is of the agent's network namespace.
 	// Anybody can make another, and in it a socket with any address.
 	CheckNamespace(fd int) error
+	// ForbidBind must come before a worker's socket is in repair mode, where it could be bound to anybody's port. It never waits.
+	ForbidBind(fd int) error
 	// ListenerAddr fails unless the socket listens for TCP. One at "::" may take IPv4 too.
 	ListenerAddr(fd int) (addr netip.AddrPort, dualStack bool, err error)
 	// NoteListener tells the gate whose a listening socket is.

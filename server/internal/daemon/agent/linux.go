@@ -67,6 +67,9 @@ func (m linux) Open(layout steering.Layout) (_ *Host, err error) {
 	if err := gate.Attach(); err != nil {
 		return nil, err
 	}
+	if err := gate.GuardBinds(m.Cgroup); err != nil {
+		m.Log.Warn("a worker could keep listeners off another user's port; mount cgroup v2, and restart the agent", "error", err)
+	}
 	if err := announce.MakeLocal(layout.VIPs); err != nil {
 		return nil, err
 	}

@@ -89,6 +89,8 @@ func (d linuxDescriptors) CheckNamespace(fd int) error {
 	return nil
 }
 
+func (d linuxDescriptors) ForbidBind(fd int) error { return d.gate.ForbidBind(fd) }
+
 func (linuxDescriptors) ListenerAddr(fd int) (_ netip.AddrPort, dualStack bool, _ error) {
 	listening, _ := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_ACCEPTCONN)
 	protocol, _ := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_PROTOCOL)

@@ -26,6 +26,7 @@ type Gate struct {
 	hold       *hold
 	handshakes *handshakeLog
 	untracking firewall.Holder
+	lent       *ebpf.Map // nil unless it guards binds
 }
 
 // OpenGate loads a gate, with the routes and records that are pinned if there

@@ -86,7 +86,7 @@ func TestAWorkerThatSharesItsPortAndSendsOnlyCookiesNeedsNoAgent(t *testing.T) {
 	const alice = 40001
 	fail := t.Errorf
 	if !hasTCX() { // which came with Linux 6.6 too
-		fail = testkit.KnownBug(t, "S8c").Errorf
+		fail = testkit.KnownBug(t, "S8").Errorf // nothing guards this gate's binds
 	}
 	f := newFleet(t)
 	f.gateway.Sysctl("net.ipv4.tcp_syncookies", "2")

@@ -75,11 +75,5 @@ func (n *node) pinNewLink(path string, program *ebpf.Program, device uint32, hoo
 		return err
 	}
 	defer l.Close()
-	if err := os.RemoveAll(path + draftSuffix); err != nil {
-		return err
-	}
-	if err := l.Pin(path + draftSuffix); err != nil {
-		return err
-	}
-	return os.Rename(path+draftSuffix, path)
+	return pinOver(l, path)
 }

@@ -79,6 +79,7 @@ func TestEndsOutliveAConnection(t *testing.T) {
 	})
 }
 
+// Nothing guards binds here. See TestALentSocketCannotKeepAListenerOffItsPort, in datapath.
 func TestAReshapedSocketDoesNotKeepAListenerOffItsPort(t *testing.T) {
 	t.Parallel()
 	bug := testkit.KnownBug(t, "S8")

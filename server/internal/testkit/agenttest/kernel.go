@@ -28,12 +28,13 @@ type kernel struct {
 }
 
 type socket struct {
-	cookie  uint64
-	flow    steering.Flow // zero if it listens
-	unsent  []byte
-	state   socketState
-	departs time.Time // when its last segment leaves the link's queue
-	patient bool      // its timeouts are suspended
+	cookie     uint64
+	flow       steering.Flow // zero if it listens
+	unsent     []byte
+	state      socketState
+	departs    time.Time // when its last segment leaves the link's queue
+	patient    bool      // its timeouts are suspended
+	unbindable bool
 }
 
 type socketState uint8
@@ -92,6 +93,12 @@ func (k *kernel) Close(fd int) {
 	defer k.lock()()
 	k.at(fd)
 	delete(k.fds, fd)
+}
+
+func (k *kernel) ForbidBind(fd int) error {
+	defer k.lock()()
+	k.at(fd).unbindable = true
+	return nil
 }
 
 func (k *kernel) Cookie(fd int) (uint64, error)                { return k.peek(fd).cookie, nil }

@@ -35,6 +35,9 @@ func (k *kernel) Dump(fd int, _ repair.DumpOptions) (*repair.Snapshot, error) {
 	if k.machine.gate.canSend(s.flow) {
 		k.fail("%v is dumped before it is fenced", s.flow)
 	}
+	if !s.unbindable {
+		k.fail("%v is dumped while its worker could bind it", s.flow)
+	}
 	unlock := k.lock()
 	before := k.beforeDumping
 	if unlock(); before != nil {

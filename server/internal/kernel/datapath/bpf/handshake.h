@@ -2,16 +2,8 @@
 // carry and move: it is for an open port, fits the tunnel, and has no ECN.
 #pragma once
 
+#include "ports.h"
 #include "segment.h"
-
-// The ports on which a connection may begin. The value is the owner's user ID.
-struct {
-	__uint(type, BPF_MAP_TYPE_HASH);
-	__uint(map_flags, BPF_F_NO_PREALLOC);
-	__uint(max_entries, 1 << 16);
-	__type(key, __be16);
-	__type(value, __u32);
-} ports SEC(".maps");
 
 #define TCP_FLAGS_OFFSET 12
 #define TCP_ECN_FLAGS 0x01c0 // AE, CWR and ECE

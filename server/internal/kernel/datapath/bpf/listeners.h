@@ -20,13 +20,6 @@ struct {
 	__type(value, __u8);
 } listed_ports SEC(".maps");
 
-struct {
-	__uint(type, BPF_MAP_TYPE_SK_STORAGE);
-	__uint(map_flags, BPF_F_NO_PREALLOC);
-	__type(key, int);
-	__type(value, __u32);
-} listener_users SEC(".maps");
-
 #define MARK_WHOSE 0x524c5908
 
 INLINE struct bpf_sock *find_listener(struct __sk_buff *skb, const struct flow *f)
@@ -47,7 +40,7 @@ INLINE struct bpf_sock *find_listener(struct __sk_buff *skb, const struct flow *
 }
 
 // learn_user takes a spun-off cookie. On the way in, a packet can be given to a socket, and then says whose that is.
-// Before Linux 6.6 that fails for a listener that shares its port.
+// Before Linux 6.6 that fails for a listener that shares its port, which binds.c notes instead.
 INLINE int learn_user(struct __sk_buff *skb)
 {
 	struct flow f = {};

@@ -1,0 +1,48 @@
+// A socket in repair mode may be bound to any port, even one that another user listens on,
+// and nothing unbinds it. So no socket that a worker has lent may be bound again.
+//
+// These programs see every bind in their cgroup, and allow all the others.
+
+#include "ports.h"
+
+#include <bpf/bpf_endian.h>
+
+#define REFUSE 0
+#define ALLOW 1
+#define TCP 6
+
+struct {
+	__uint(type, BPF_MAP_TYPE_SK_STORAGE);
+	__uint(map_flags, BPF_F_NO_PREALLOC);
+	__type(key, int);
+	__type(value, __u8);
+} lent SEC(".maps");
+
+static __always_inline int judge(struct bpf_sock *sk) { return bpf_sk_storage_get(&lent, sk, 0, 0) ? REFUSE : ALLOW; }
+
+// after_bind runs under the socket's lock, so it catches a bind that began before the socket was lent.
+// It also tells the gate whose a new listener is, in case no agent runs: see listeners.h.
+static __always_inline int after_bind(struct bpf_sock *sk)
+{
+	__be16 port = bpf_htons(sk->src_port);
+	__u32 user = bpf_get_current_uid_gid();
+
+	if (judge(sk) == REFUSE)
+		return REFUSE;
+	if (sk->protocol == TCP && bpf_map_lookup_elem(&ports, &port))
+		bpf_sk_storage_get(&listener_users, sk, &user, BPF_SK_STORAGE_GET_F_CREATE);
+	return ALLOW;
+}
+
+SEC("cgroup/post_bind4")
+int after_bind4(struct bpf_sock *sk) { return after_bind(sk); }
+
+SEC("cgroup/post_bind6")
+int after_bind6(struct bpf_sock *sk) { return after_bind(sk); }
+
+// A bind that is refused afterwards has the port for a moment, and could be repeated.
+SEC("cgroup/bind4")
+int before_bind4(struct bpf_sock_addr *call) { return judge(call->sk); }
+
+SEC("cgroup/bind6")
+int before_bind6(struct bpf_sock_addr *call) { return judge(call->sk); }
