@@ -33,15 +33,34 @@ to every caller as the server's name. A client that is shown a list without the 
 The stream's metadata would not do for the list: writing it could undo a change of identity that a witness had just made. It costs two syncs at each start, and
 a snapshot from before a restart now ends the subscribers even if nothing was published since.
 
-**What is left, and why it cannot be fixed on one disk.** Take two histories, in each of which a subscriber's proxy hears nothing from the log after time T.
-
-1. The log loses power at T, and starts again later.
-2. Its disk is copied at T. It confirms a message to a publisher, which exits. The copy is put back, and the log starts again.
-
-The disk and every process that is left are the same in both, so they do the same, whatever marks, heartbeats or leases they keep. In the first we promise that nobody is closed
-(`TestPublicationsOutliveTheLogsPowerLosses`), and in the second the subscriber must be. Ending everybody at each *unclean* start would give up the first promise and still miss a log that is stopped, copied,
-started and put back while the proxy is cut off. Only a second disk tells them apart, which is what a NATS cluster with `--replicas 3` is.
-`TestALossSinceTheLogWasLastHeardIsNoticed` is expected to fail.
-
 **Review of the starts.** A log was restarted 76 times under two proxies, by SIGTERM and by SIGKILL, 40 of them while it was starting, and then taken back to 0.1.0 and forward again. Nobody was ended.
 One false alarm was found: a list that could not be read was replaced by a new one. It is now left alone (`TestAListThatCannotBeReadRaisesNoAlarm`).
+
+## The host as a witness
+
+A snapshot of a running log is bit for bit its disk after a crash. If the subscriber's proxy was cut off and the publisher has gone, no process knows better. We had called that impossible on one disk. It is not, for two reasons.
+
+**Third fix.** The host's memory does not go back with the disk, so the log keeps the mark of its latest message there (`memory.go`), and checks it at each start.
+And where it cannot know, it can end its subscribers: it does so if it was not stopped, and the memory is gone.
+
+**Tests.** `TestALossSinceTheLogWasLastHeardIsNoticed`, which was expected to fail, and `TestASnapshotIsNoticedWithNoWitnessButTheHost`. The control is `TestNeitherACrashNorAnOrderlyRebootEndsAnybody`.
+The older tests now wipe the memory at each restart, so that they still need their own witnesses.
+
+**Cost.** A true power loss of the log's host ends every subscriber once, though nothing was lost. So does a crash in a container that gets a new `/dev/shm`.
+The lab's power test shuts down the disk and not the host, so it still ends nobody. Each message is copied once more, and costs a write of 32 bytes to memory. Each start and stop has two more syncs.
+
+**What would not do.**
+
+- More in the subscriber's cursor. It has the identity, and the number and time of a message. Whatever else it held would be from before the cut, and the snapshot has all of that.
+- A heartbeat on the disk, in place of ending everybody. It would spare a power loss, and miss a snapshot that was taken as the cut began.
+- The publisher's receipt on its own disk. That is a sync on a second host for each message, and a publisher need never come back.
+
+**What is left.** Take two histories, in each of which a subscriber's proxy hears nothing from the log after time T.
+
+1. The log is stopped at T. Its host reboots, and it starts.
+2. It is stopped at T, and its disk is copied. It starts, confirms a message to a publisher that then exits, and stops. The copy is put back, the host reboots, and it starts.
+
+The disk, the host's memory and every process that is left are the same in both. So any rule does the same in both: it ends the subscriber in the first, or leaves a gap in the second.
+To end them would make each kernel patch of the log's host a reconnection of every client, which is what Relay is there to prevent. `TestALossInARunThatNobodyRemembersIsNoticedAfterAReboot` is expected to fail.
+The same argument holds for a snapshot that includes the host's memory, against a machine that was only paused; for a NATS of your own, against its restart;
+and for a log that is killed between confirming a message and noting it, and then goes back by just that message. Only another host tells them apart, which is what `--replicas 3` gives.

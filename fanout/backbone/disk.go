@@ -28,8 +28,10 @@ func (s *Server) tend(ctx context.Context, in *instance) {
 		case <-ticks:
 		case <-ctx.Done():
 			if in != nil {
+				_ = in.memory.refresh(context.Background(), in.local) // it may be a message behind
 				in.close()
 				s.seal()
+				s.recordState(stateStopped, in.memory)
 			}
 			return
 		}

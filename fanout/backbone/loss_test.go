@@ -85,6 +85,7 @@ func (s *site) start() {
 
 func (s *site) restart(meanwhile func()) {
 	s.stop()
+	backbonetest.Reboot(s.t, s.dir) // so that it takes another witness to find a loss
 	meanwhile()
 	s.start()
 }

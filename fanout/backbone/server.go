@@ -86,9 +86,10 @@ func Start(ctx context.Context, addr netip.AddrPort, dataDir string, retention i
 
 // An instance is one run of NATS, with its router.
 type instance struct {
-	nats  *server.Server
-	local *nats.Conn
-	stop  context.CancelFunc // the router
+	nats   *server.Server
+	local  *nats.Conn
+	stop   context.CancelFunc // the router
+	memory *memory
 }
 
 func (s *Server) start(ctx context.Context) (*instance, error) {
@@ -144,8 +145,11 @@ func (s *Server) setUp(ctx context.Context, in *instance) (err error) {
 		return err
 	}
 	metadata := map[string]string{embeddedKey: "true"}
-	if s.isCopy() {
-		slog.Error("the log is a copy, and may lack messages, so every subscriber will be ended", "dir", s.dataDir)
+	var doubt string
+	if in.memory, doubt, err = s.recall(ctx, in.local); err != nil {
+		return err
+	} else if doubt != "" {
+		slog.Error("the log "+doubt+". It may lack messages, so every subscriber will be ended", "dir", s.dataDir)
 		metadata[identityKey] = newIdentity()
 	}
 	if err := createStream(ctx, in.local, s.retention, 1, metadata); err != nil {
@@ -155,6 +159,13 @@ func (s *Server) setUp(ctx context.Context, in *instance) (err error) {
 		return err
 	}
 	s.seal()
+	if in.memory == nil {
+		in.memory = newMemory()
+	}
+	if err := in.memory.follow(ctx, in.local); err != nil {
+		return err
+	}
+	s.recordState(stateRunning, in.memory)
 	var running context.Context
 	running, in.stop = context.WithCancel(context.Background())
 	if s.behind != nil {
@@ -170,6 +181,7 @@ func (in *instance) close() {
 	in.local.Close()
 	in.nats.Shutdown()
 	in.nats.WaitForShutdown()
+	in.memory.close()
 }
 
 // Addr returns the address that the server listens on.

@@ -39,6 +39,7 @@ func TestALossThatNobodyRemembersIsNoticed(t *testing.T) {
 	line := goBackUnseen(t, func(log *backbone.Server, dir string, snapshot func()) *backbone.Server {
 		log.Close()
 		snapshot()
+		backbonetest.Reboot(t, dir)
 		return startBackbone(t, log.Addr(), dir)
 	})
 	if line != "ERR messages lost" {
@@ -46,16 +47,52 @@ func TestALossThatNobodyRemembersIsNoticed(t *testing.T) {
 	}
 }
 
-// Every process that is left is in just the state that it would be in if the log had lost power instead, and nothing had been published.
+// Every process that is left is in just the state that it would be in if the log had crashed instead, and nothing had been published.
 func TestALossSinceTheLogWasLastHeardIsNoticed(t *testing.T) {
 	t.Parallel()
-	bug := testkit.KnownBug(t, "L3")
 	line := goBackUnseen(t, func(log *backbone.Server, _ string, snapshot func()) *backbone.Server {
 		snapshot()
 		return log
 	})
 	if line != "ERR messages lost" {
+		t.Errorf("got %q", line)
+	}
+}
+
+// The disk, its host and the gateway are then just as they would be after an orderly reboot, which ends nobody.
+func TestALossInARunThatNobodyRemembersIsNoticedAfterAReboot(t *testing.T) {
+	t.Parallel()
+	bug := testkit.KnownBug(t, "L3")
+	dir, backup := t.TempDir(), filepath.Join(t.TempDir(), "log")
+	log := startBackbone(t, netip.AddrPortFrom(backbonetest.Host(), 0), dir)
+	w := newWorldAround(t, log)
+	cutOff := w.start("a", bare)
+	p := w.login(cutOff, "t")
+	cutOff.backbonePath.Hold()
+	log.Close()
+	snapshot(t, dir, backup)
+
+	unseen := startBackbone(t, netip.AddrPortFrom(backbonetest.Host(), 0), dir)
+	if _, err := backbone.NewClient(t.Context(), unseen.Addr().String()).Publish(t.Context(), backbone.Publication{ID: "forgotten", Topic: "t"}); err != nil {
+		t.Fatal(err)
+	}
+	unseen.Close()
+	backbonetest.Reboot(t, dir)
+
+	startBackbone(t, log.Addr(), backup)
+	cutOff.backbonePath.Break()
+	w.publish("t", "after", 1)
+	if line := p.read(); line != "ERR messages lost" {
 		bug.Errorf("got %q", line)
+	}
+}
+
+func snapshot(t *testing.T, dir, backup string) {
+	if err := os.CopyFS(backup, os.DirFS(dir)); err != nil {
+		t.Fatal(err)
+	}
+	if err := os.Remove(filepath.Join(backup, "jetstream", "$G", "streams", "fanout", "seal")); err != nil {
+		t.Fatal(err)
 	}
 }
 
@@ -63,12 +100,7 @@ func TestALossSinceTheLogWasLastHeardIsNoticed(t *testing.T) {
 func goBackUnseen(t *testing.T, take func(log *backbone.Server, dir string, snapshot func()) *backbone.Server) string {
 	dir, backup := t.TempDir(), filepath.Join(t.TempDir(), "log")
 	log := take(startBackbone(t, netip.AddrPortFrom(backbonetest.Host(), 0), dir), dir, func() {
-		if err := os.CopyFS(backup, os.DirFS(dir)); err != nil {
-			t.Fatal(err)
-		}
-		if err := os.Remove(filepath.Join(backup, "jetstream", "$G", "streams", "fanout", "seal")); err != nil {
-			t.Fatal(err)
-		}
+		snapshot(t, dir, backup)
 	})
 	w := newWorldAround(t, log)
 	cutOff, gone := w.start("a", bare), w.start("b", bare)

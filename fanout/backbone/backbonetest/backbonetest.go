@@ -6,6 +6,9 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"os"
+	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 
@@ -21,6 +24,17 @@ func Start(t testing.TB, retention int64) string {
 	}
 	t.Cleanup(server.Close)
 	return server.Addr().String()
+}
+
+// Reboot makes the host forget the stopped log whose data is in dir.
+func Reboot(t testing.TB, dir string) {
+	t.Helper()
+	state, _ := os.ReadFile(filepath.Join(dir, "state")) // only an embedded log on Linux has one
+	if _, memory, ok := strings.Cut(string(state), " "); ok {
+		if err := os.RemoveAll(memory); err != nil {
+			t.Fatal(err)
+		}
+	}
 }
 
 // Host returns a loopback address that nobody else has, so a server can stop there and get its port back.
