@@ -31,13 +31,21 @@ It is a real cost: give the log a disk of its own. The lab, which has always ass
 
 ## A NATS of your own (L2b, once the exception X25)
 
-Without `sync_interval: always` it confirms first, so 200 does not mean that the message is on disk. We read NATS 2.15 for a way round that, and found none:
+Without `sync_interval: always` it confirms first, so 200 does not mean that the message is on disk. We read NATS 2.15 for a way round that:
 
 - **To ask for a sync.** A stream's `persist_mode` can only weaken the server's setting, and no request or header of JetStream's asks for one.
 - **To see the setting, and refuse.** It is in the server's own configuration report, which needs the system account or the monitoring port. `INFO`, the account's report and the stream's do not have it.
-  To refuse every NATS that is not proved would stop all fleets that follow the guide, those that sync included.
 - **To wait out the interval.** That is two minutes by default, and is as hidden.
 
-What does hold is that the gap is not silent: `loss_test.go` cuts the tail off a stock NATS, and its subscribers are ended. `TestANATSThatDoesNotSyncIsRefused` is expected to fail.
+**Fix.** Refuse what is not known to sync. No such fleet runs without a router, so a router that starts asks each server at its monitoring port, and checks that the report is that server's.
+It exits if one does not sync. It also exits if one cannot be asked, unless the operator gives `--nats-syncs`. A server that is down is passed over, or a cluster could not start without it.
+
+**Tests.** `TestANATSThatDoesNotSyncIsRefused` now runs the whole program, where the check is. Also `TestEachServerIsAskedWhetherItSyncs`.
+
+**Cost.** A fleet with its own NATS must open that port, or add the flag, before it upgrades its routers.
+
+**What is left** is a word that is wrong, or a setting that changes later. On the clients' port, two servers that differ only in this setting give the same answers to the same requests: it is read only where files are opened and synced, and by the reports above.
+They differ in time, but a disk with a battery syncs as fast as memory does. So no client can refuse one and serve the other, and `backbone.CreateStream`, which has only that port, cannot check. `TestAWrongWordThatANATSSyncsIsFoundOut` is expected to fail.
+Even then the gap is not silent: `loss_test.go` cuts the tail off a stock NATS, and its subscribers are ended.
 
 **Review of the power test.** It passed without loop devices, having dropped nothing. It now ends as skipped there. With them, it writes a file just before each loss, and fails unless a loss has taken that file.

@@ -7,8 +7,8 @@
 **First fix.** A log that has `$RELAY_PROXY_SECRET` wants a token that is derived from it, which each proxy offers. One that has none refuses a public or
 wildcard address. A stock NATS with `no_auth_user` refuses any token, so a client that is refused tries again with none.
 
-Still open: a log on a private address that was never given the secret admits anybody, and warns. The guide of 0.1.0 set it up that way, and to refuse
-would stop those fleets. `TestALogWithoutTheSecretIsClosedByProxiesThatHaveIt` shows it. Tidewater's backbone has no token, as its protocol has no
+Left open then: a log on a private address that was never given the secret admits anybody, and warns. The guide of 0.1.0 set it up that way, and to refuse
+would stop those fleets. See the last section. Tidewater's backbone has no token, as its protocol has no
 private topics.
 
 **Tests.** `TestOnlyProxiesWithTheSecretReachTheLog`, `TestALogThatTheInternetMayReachNeedsAKey`, `TestALogWithATokenRefusesOthers`,
@@ -32,8 +32,8 @@ also after a restart, if it has a data directory, as under its unit.
 
 **Cost.** TLS on each link. An impostor gets one proof, against which it can try guesses, so the secret should be long. A log cannot go back to 0.1.0 under newer proxies without a step by the operator.
 
-**Still open.** A proxy that has never met its log. The guide gives it the same `--nats ADDRESS` and secret for a NATS of your own, which can prove nothing, so to refuse the impostor is to refuse those fleets.
-Whatever the server says of itself, an impostor can say too. `TestANewProxyRefusesAnImpostor` is expected to fail.
+**Left open then.** A proxy that has never met its log. The guide gives it the same `--nats ADDRESS` and secret for a NATS of your own, which can prove nothing, so to refuse the impostor is to refuse those fleets.
+Whatever the server says of itself, an impostor can say too.
 
 ## No secret
 
@@ -41,7 +41,7 @@ Whatever the server says of itself, an impostor can say too. `TestANewProxyRefus
 (`TestALogWithNoSecretAdmitsOnlyServicesOnLoopback`). A socket that has been closed counts as nobody's, since the kernel may call it root's. The cost: a second proxy that runs as another login user needs a secret.
 The publish port still takes any local user's calls, as the guide promises to a backend with no key; it lets nobody read.
 
-**Still open, on a private address.** A proxy with no secret holds nothing that a stranger lacks, so no rule admits one and not the other. Where the proxies have a secret and the log has not, it could adopt the first that
+**Left open then, on a private address.** A proxy with no secret holds nothing that a stranger lacks, so no rule admits one and not the other. Where the proxies have a secret and the log has not, it could adopt the first that
 is proved to it. But a stranger could be first, and lock the fleet out; so would the first proxy to be given a secret, or a new one, which works today.
 
 ## Second review
@@ -54,3 +54,21 @@ A log and two proxies, under two users of the units' dynamic range and with a st
 - **First contact is fixed on loopback.** A proxy that has the secret asks the kernel who has answered without proof, and refuses another login user (`TestANewProxyRefusesAStrangerOnLoopback`). The cost: a NATS of your own there must run as the proxy's user, root or a service's.
 - **The fleet's certificates are no safe default,** by reading. The log's host need not be a member. A node's key opens every control port, so it must not go to a process that faces the internet. And an impostor would claim to be a NATS of your own, which has no such certificate.
 - A lobby would not help the examples' logs: with no secret, a stranger leaves it by saying one line.
+
+## Refusing what is unsafe
+
+No rule can admit a proxy that has no secret and keep out a stranger. So those configurations are no longer the default.
+
+**Fix.**
+
+- A log on a private address does not start without the secret (`TestALogThatAnotherHostMayReachNeedsAKey`).
+- A proxy that has the secret requires the proof from its first link (`TestANewProxyRefusesAnImpostor`). What its own flags say decides that, never what the server says: the guide's `--nats A,B,C` cannot be the embedded log, so such fleets need no step.
+- A proxy with no secret also refuses another login user's listener on loopback (`TestANewProxyRefusesAStrangerOnLoopback`).
+- `RELAY_PROXY_OPEN_LOG=yes` undoes the first two (`TestAProxyWithTheSecretUsesAnOpenLogOnlyIfItIsToldTo`, which replaces the test that wanted proxies to close their log). The lab sets it, since it shares Tidewater's log.
+- A log with no door, as the examples' are, keeps a quarter of its connections free. Every 50 ms it hangs up on the newest from any address with over 64 (`TestAStrangerCannotFillTheLogWithConnections`).
+  A flood that refills that quarter sooner delays a new worker, which keeps trying, and one from some 150 addresses can still keep it out. A lobby in front would be exact, and would copy every byte.
+
+**Cost.** An upgrade from 0.1.0 has a step before it, and a fleet that skips it gets an error from the first process that it restarts. A NATS of your own on loopback must run as the proxy's user, root or a service's, now also with no secret.
+
+**What is left.** The examples' logs have no key, and `lab/machines` starts their workers with none, so these hold nothing that a stranger lacks, nor the log anything that an impostor does.
+`TestALogWithNoKeyRefusesStrangers` and `TestAProxyWithNoSecretRefusesAnImpostor` are expected to fail.

@@ -31,7 +31,7 @@ type service struct {
 
 func (l *Lab) services(n node) []service {
 	worker := func(name string, args ...string) machine.Program {
-		env := []string{maxProcs(4), "RELAY_AGENT=" + n.socketPath()}
+		env := []string{maxProcs(4), "RELAY_AGENT=" + n.socketPath(), openLog}
 		return machine.Program{Role: name, Path: l.bin(name), Args: args, Env: env, Unprivileged: true}
 	}
 	services := []service{{worker("echo"), []uint16{echoPort}}}

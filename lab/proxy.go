@@ -18,6 +18,9 @@ const (
 	// These are on the backbone's machine. The proxies share its log with Tidewater.
 	backendPort = 8081
 	publishPort = 5561
+
+	// openLog is for a lab that is given a secret, which Tidewater's log cannot prove.
+	openLog = "RELAY_PROXY_OPEN_LOG=yes"
 )
 
 // ProxyStatus says where to start the proxies' backend, and where that publishes.
@@ -50,7 +53,7 @@ func (l *Lab) startPublishing(ctx context.Context) error {
 		return nil
 	}
 	args := []string{"--listen", "", "--nats", l.onBackbone(natsPort), "--publish", l.onBackbone(publishPort), "--publish-without-key"}
-	child, err := l.backbone.machine.Start(machine.Program{Role: proxyName, Path: l.bin(proxyName), Args: args, Env: []string{maxProcs(4)}, Unprivileged: true})
+	child, err := l.backbone.machine.Start(machine.Program{Role: proxyName, Path: l.bin(proxyName), Args: args, Env: []string{maxProcs(4), openLog}, Unprivileged: true})
 	if err != nil {
 		return err
 	}

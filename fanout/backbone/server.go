@@ -6,6 +6,7 @@
 package backbone
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -40,12 +41,13 @@ const (
 
 // A Server is a running backbone.
 type Server struct {
-	addr      netip.AddrPort
-	dataDir   string
-	retention int64
-	token     string
-	behind    net.Listener
-	running   atomic.Pointer[server.Server] // or the last that was
+	addr        netip.AddrPort
+	dataDir     string
+	retention   int64
+	token       string
+	behind      net.Listener
+	mostCallers int
+	running     atomic.Pointer[server.Server] // or the last that was
 
 	stop    context.CancelFunc
 	stopped chan struct{}
@@ -61,7 +63,7 @@ func RequireToken(token string) Option { return func(s *Server) { s.token = toke
 // Start runs a backbone that keeps the latest retention bytes of messages in
 // dataDir, and syncs each before it is confirmed or delivered. Port 0 picks a free port.
 func Start(ctx context.Context, addr netip.AddrPort, dataDir string, retention int64, options ...Option) (*Server, error) {
-	s := &Server{addr: addr, dataDir: dataDir, retention: retention, stopped: make(chan struct{})}
+	s := &Server{addr: addr, dataDir: dataDir, retention: retention, mostCallers: cmp.Or(maxCallers(), server.DEFAULT_MAX_CONNECTIONS), stopped: make(chan struct{})}
 	for _, option := range options {
 		option(s)
 	}
@@ -103,7 +105,7 @@ func (s *Server) start(ctx context.Context) (*instance, error) {
 		SyncAlways:    true,
 		DontListen:    s.behind != nil,
 		NoSigs:        true,
-		MaxConn:       maxCallers(),
+		MaxConn:       s.mostCallers,
 		// Room for the largest message that an earlier release took.
 		MaxPayload: 1<<20 + envelope,
 		// A worker that stops reading is dropped, and slows nobody else.
@@ -171,6 +173,7 @@ func (s *Server) setUp(ctx context.Context, in *instance) (err error) {
 	if s.behind != nil {
 		return NewClient(running, s.addr.String(), nats.Token(s.token), nats.SetCustomDialer(inProcess{in.nats})).Route(ctx)
 	}
+	go makeRoom(running, in.nats, s.mostCallers)
 	return NewClient(running, in.addr().String(), nats.Token(s.token)).Route(ctx)
 }
 

@@ -121,7 +121,7 @@ func fillTheLogsPort(t *testing.T, secret string) {
 	}
 	call(clients, "hello\r\n\r\n")
 	join := func() (*nats.Conn, error) {
-		return nats.Connect(log, append(proving([]byte(secret), log, t.TempDir()), nats.Timeout(20*time.Second))...)
+		return nats.Connect(log, append(proving([]byte(secret), log, t.TempDir(), true), nats.Timeout(20*time.Second))...)
 	}
 	other, err := join()
 	for began := time.Now(); errors.Is(err, os.ErrDeadlineExceeded) && time.Since(began) < 20*time.Second; { // a proof has 2 s

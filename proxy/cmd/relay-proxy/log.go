@@ -22,10 +22,7 @@ func openLog(starting context.Context, o options) (log *backbone.Client, stop fu
 	if o.nats == "" {
 		return runLog(starting, o)
 	}
-	credentials := proving(o.Secret, o.nats, o.dataDir)
-	if o.natsCredentials != "" {
-		credentials = []nats.Option{nats.UserCredentials(o.natsCredentials)}
-	}
+	credentials := o.credentials()
 	log = backbone.NewClient(context.Background(), o.nats, credentials...)
 	if !o.route {
 		return log, func() {}, nil
@@ -54,16 +51,29 @@ func runLog(starting context.Context, o options) (log *backbone.Client, stop fun
 		return nil, nil, err
 	}
 	addr := server.Addr().String()
-	return backbone.NewClient(context.Background(), addr, proving(o.Secret, addr, o.dataDir)...), server.Close, nil
+	return backbone.NewClient(context.Background(), addr, proving(o.Secret, addr, o.dataDir, true)...), server.Close, nil
+}
+
+// credentials are for the log that --nats names.
+func (o options) credentials() []nats.Option {
+	if o.natsCredentials != "" {
+		return []nats.Option{nats.UserCredentials(o.natsCredentials)}
+	}
+	// The embedded log is one server, with no users, certificate or need of a router. Any other can prove nothing.
+	own := o.route || strings.ContainsAny(o.nats, ",@") || strings.Contains(o.nats, "tls://")
+	return proving(o.Secret, o.nats, o.dataDir, !own && !o.openLog)
 }
 
 // proving has a proxy and its log prove the secret to each other. One that is reached by WebSocket is the operator's own.
-func proving(secret []byte, servers, dataDir string) []nats.Option {
-	if len(secret) == 0 || strings.Contains(servers, "ws://") || strings.Contains(servers, "wss://") {
+func proving(secret []byte, servers, dataDir string, strict bool) []nats.Option {
+	switch {
+	case strings.Contains(servers, "ws://") || strings.Contains(servers, "wss://"), len(secret) == 0 && strings.Contains(servers, "tls://"):
 		return nil
+	case len(secret) == 0:
+		return []nats.Option{nats.SetCustomDialer(new(door.Dialer))}
 	}
 	name := sha256.Sum256([]byte(servers))
-	return []nats.Option{nats.SetCustomDialer(&door.Dialer{Secret: secret, Memory: filepath.Join(dataDir, fmt.Sprintf("proved-%x", name[:8]))})}
+	return []nats.Option{nats.SetCustomDialer(&door.Dialer{Secret: secret, Strict: strict, Memory: filepath.Join(dataDir, fmt.Sprintf("proved-%x", name[:8]))})}
 }
 
 // logUp asks at each scrape. Without the log, clients stay connected and hear nothing, which no other metric would show.

@@ -62,24 +62,49 @@ func TestTheSecretDoesNotKeepAProxyOutOfYourOwnNATS(t *testing.T) {
 	check(t, err)
 }
 
-// A fleet of 0.1.0 may have given the secret only to its proxies, and must go on working.
-func TestALogWithoutTheSecretIsClosedByProxiesThatHaveIt(t *testing.T) {
-	bug := testkit.KnownBug(t, "S6")
+// A fleet of 0.1.0 may have given the secret only to its proxies.
+func TestAProxyWithTheSecretUsesAnOpenLogOnlyIfItIsToldTo(t *testing.T) {
 	t.Setenv(secretVariable, "sesame")
 	addr := backbonetest.Start(t, 1<<20)
-	o, err := parseOptions([]string{"--listen=", "--nats", addr})
-	check(t, err)
-	log, _, err := openLog(t.Context(), o)
-	check(t, err)
-	check(t, log.Ping(t.Context()))
-	if nc, err := nats.Connect(addr, nats.Timeout(time.Minute)); err == nil {
+	for _, c := range []struct {
+		servers, open string
+		allowed       bool
+	}{{addr, "", false}, {addr, "yes", true}, {addr + "," + addr, "", true}} {
+		t.Setenv(openVariable, c.open)
+		o, err := parseOptions([]string{"--listen=", "--nats", c.servers})
+		check(t, err)
+		for err = os.ErrDeadlineExceeded; errors.Is(err, os.ErrDeadlineExceeded); { // a proxy tries again too
+			var nc *nats.Conn
+			nc, err = nats.Connect(o.nats, append(o.credentials(), nats.Timeout(time.Minute))...)
+			nc.Close()
+		}
+		if c.allowed && err != nil || !c.allowed && !errors.Is(err, nats.ErrAuthorization) {
+			t.Errorf("%+v: %v", c, err)
+		}
+	}
+}
+
+func TestALogMayBeLeftOpenOnlyOnAPrivateAddress(t *testing.T) {
+	t.Setenv(secretVariable, "")
+	t.Setenv(openVariable, "yes")
+	for address, allowed := range map[string]bool{"10.0.0.9:1": true, "0.0.0.0:1": false, "203.0.113.1:1": false} {
+		if _, err := parseOptions([]string{"--listen=", "--log-listen", address}); allowed != (err == nil) {
+			t.Errorf("%s: %v", address, err)
+		}
+	}
+}
+
+// The examples start their logs in this way, and the lab's workers have no key to show them.
+func TestALogWithNoKeyRefusesStrangers(t *testing.T) {
+	bug := testkit.KnownBug(t, "S6")
+	if nc, err := nats.Connect(backbonetest.Start(t, 1<<20), nats.Timeout(time.Minute)); err == nil {
 		nc.Close()
 		bug.Errorf("a stranger has reached the log")
 	}
 }
 
-func TestALogThatTheInternetMayReachNeedsAKey(t *testing.T) {
-	for address, allowed := range map[string]bool{"127.0.0.1:1": true, "10.0.0.9:1": true, "0.0.0.0:1": false, "[::]:1": false, "203.0.113.1:1": false} {
+func TestALogThatAnotherHostMayReachNeedsAKey(t *testing.T) {
+	for address, allowed := range map[string]bool{"127.0.0.1:1": true, "10.0.0.9:1": false, "0.0.0.0:1": false, "[::]:1": false, "203.0.113.1:1": false} {
 		for _, secret := range []string{"", "sesame"} {
 			t.Setenv(secretVariable, secret)
 			if _, err := parseOptions([]string{"--listen=", "--log-listen", address}); (allowed || secret != "") != (err == nil) {
@@ -109,6 +134,7 @@ func TestAProxyNoticesThatTheStreamHasGone(t *testing.T) {
 // Any user may listen at the log's address while that is restarting.
 func TestAStrangerAtTheLogsAddressLearnsNoToken(t *testing.T) {
 	t.Setenv(secretVariable, "sesame")
+	t.Setenv(openVariable, "yes") // or it would say nothing at all
 	stranger, err := net.Listen("tcp", "127.0.0.1:0")
 	check(t, err)
 	defer stranger.Close()
@@ -150,28 +176,46 @@ func TestAProxyThatHasMetItsLogRefusesAnImpostor(t *testing.T) {
 			}
 		}
 	}
-	diskless := proving(o.Secret, addr.String(), filepath.Join(state, "missing"))
+	diskless := proving(o.Secret, addr.String(), filepath.Join(state, "missing"), false)
 	check(t, connect(diskless))
-	check(t, connect(proving(o.Secret, addr.String(), state)))
-	if err := connect(proving([]byte("barley"), addr.String(), t.TempDir())); !errors.Is(err, nats.ErrAuthorization) {
+	check(t, connect(proving(o.Secret, addr.String(), state, false)))
+	if err := connect(proving([]byte("barley"), addr.String(), t.TempDir(), false)); !errors.Is(err, nats.ErrAuthorization) {
 		t.Errorf("with another secret: %v", err)
 	}
 	stop()
 	standIn(t, addr)
-	for name, options := range map[string][]nats.Option{"running": diskless, "restarted": proving(o.Secret, addr.String(), state)} {
+	for name, options := range map[string][]nats.Option{"running": diskless, "restarted": proving(o.Secret, addr.String(), state, false)} {
 		if err := connect(options); !errors.Is(err, nats.ErrAuthorization) {
 			t.Errorf("a %s proxy: %v", name, err)
 		}
 	}
 }
 
-// To a proxy that has never met its log, an impostor is just like a NATS of the operator's own.
 func TestANewProxyRefusesAnImpostor(t *testing.T) {
-	bug := testkit.KnownBug(t, "S6b")
 	t.Setenv(secretVariable, "sesame")
 	addr := netip.AddrPortFrom(backbonetest.Host(), 14222)
 	standIn(t, addr)
 	o, err := parseOptions([]string{"--listen=", "--nats", addr.String(), "--data-dir", t.TempDir()})
+	check(t, err)
+	log, _, err := openLog(t.Context(), o)
+	check(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second) // to believe it takes a tenth of that
+	defer cancel()
+	if log.Ping(ctx) == nil {
+		t.Errorf("the impostor is believed")
+	}
+	if _, err := nats.Connect(o.nats, o.credentials()...); err == nil {
+		t.Errorf("the impostor is believed")
+	}
+}
+
+// With no secret, the real log has nothing to show that an impostor lacks. This one is on loopback, but is not told apart by its user.
+func TestAProxyWithNoSecretRefusesAnImpostor(t *testing.T) {
+	bug := testkit.KnownBug(t, "S6b")
+	t.Setenv(secretVariable, "")
+	addr := netip.AddrPortFrom(backbonetest.Host(), 14222)
+	standIn(t, addr)
+	o, err := parseOptions([]string{"--listen=", "--nats", addr.String()})
 	check(t, err)
 	log, _, err := openLog(t.Context(), o)
 	check(t, err)

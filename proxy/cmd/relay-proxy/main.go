@@ -47,6 +47,11 @@ func run(o options) error {
 	go relay.SaveWakeups(stopped)
 	starting, cancel := context.WithTimeout(stopped, startTimeout)
 	defer cancel()
+	if o.route && o.nats != "" {
+		if err := checkSync(starting, o); err != nil {
+			return err
+		}
+	}
 	log, closeLog, err := openLog(starting, o)
 	if err != nil {
 		return err

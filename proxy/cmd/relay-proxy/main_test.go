@@ -15,8 +15,6 @@ import (
 
 	"github.com/nats-io/nats-server/v2/server"
 
-	"github.com/tidewater/relay/fanout/backbone"
-	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/proxy/internal/hold"
 )
 
@@ -88,26 +86,5 @@ func TestTheCertificateFollowsItsFiles(t *testing.T) {
 		expect(serial)
 		check(t, os.WriteFile(file, text[:100], 0o600))
 		expect(serial)
-	}
-}
-
-// By default NATS confirms a message up to two minutes before that is on disk.
-func TestANATSThatDoesNotSyncIsRefused(t *testing.T) {
-	bug := testkit.KnownBug(t, "L2b")
-	own, err := server.NewServer(&server.Options{Host: "127.0.0.1", Port: server.RANDOM_PORT, JetStream: true, JetStreamMaxStore: 1 << 31, JetStreamMaxMemory: 1 << 20, StoreDir: t.TempDir(), NoSigs: true})
-	check(t, err)
-	own.Start()
-	defer own.Shutdown()
-	if !own.ReadyForConnections(time.Minute) {
-		t.Fatal("NATS has not started")
-	}
-	o, err := parseOptions([]string{"--listen=", "--nats", own.ClientURL(), "--route"})
-	check(t, err)
-	log, _, err := openLog(t.Context(), o)
-	if err == nil {
-		_, err = log.Publish(t.Context(), backbone.Publication{ID: "1", Topic: "news"})
-	}
-	if err == nil && !own.JetStreamConfig().SyncAlways {
-		bug.Errorf("a message was confirmed that a power loss would take")
 	}
 }

@@ -13,7 +13,11 @@ import (
 	"github.com/tidewater/relay/proxy/internal/hold"
 )
 
-const secretVariable = "RELAY_PROXY_SECRET"
+const (
+	secretVariable = "RELAY_PROXY_SECRET"
+	// openVariable is no flag, so that it can be set before an upgrade.
+	openVariable = "RELAY_PROXY_OPEN_LOG"
+)
 
 type options struct {
 	hold.Config
@@ -23,7 +27,7 @@ type options struct {
 
 	nats, natsCredentials, dataDir string
 	logListen                      netip.AddrPort
-	route                          bool
+	route, natsSyncs, openLog      bool
 	replicas                       int
 }
 
@@ -32,7 +36,7 @@ func (o options) servesClients() bool { return o.listen != "" || o.listenTLS != 
 func parseOptions(args []string) (o options, err error) {
 	flags := flag.NewFlagSet("relay-proxy", flag.ExitOnError)
 	flags.Usage = func() {
-		fmt.Fprintf(flags.Output(), "Usage: relay-proxy --backend URL [flags]\n\n$%s signs requests to the backend, and is needed to publish and to use the log.\nAn empty address turns its listener off.\n\n", secretVariable)
+		fmt.Fprintf(flags.Output(), "Usage: relay-proxy --backend URL [flags]\n\n$%s signs requests to the backend, and is needed to publish and to use the log.\n$%s=yes allows a log on a private address that has no secret.\nAn empty address turns its listener off.\n\n", secretVariable, openVariable)
 		flags.PrintDefaults()
 	}
 	backend := flags.String("backend", "", "the `URL` that gets every request")
@@ -50,11 +54,12 @@ func parseOptions(args []string) (o options, err error) {
 	flags.StringVar(&o.nats, "nats", "", "the log's NATS `servers`, with commas between; by default, this process runs the log")
 	flags.StringVar(&o.natsCredentials, "nats-credentials", "", "a NATS credentials `file`")
 	flags.BoolVar(&o.route, "route", false, "create the log's stream in a NATS of your own, and feed other proxies from it")
+	flags.BoolVar(&o.natsSyncs, "nats-syncs", false, "with --route: every server has sync_interval: always, though it cannot be asked at port "+monitorPort)
 	flags.IntVar(&o.replicas, "replicas", 1, "of the stream that --route creates")
 	flags.TextVar(&o.logListen, "log-listen", netip.MustParseAddrPort("127.0.0.1:4222"), "the `address` at which other proxies reach this one's log, if they have the same secret")
 	flags.StringVar(&o.dataDir, "data-dir", cmp.Or(os.Getenv("STATE_DIRECTORY"), "relay-proxy-data"), "the `directory` for this one's log")
 	_ = flags.Parse(args) // it exits
-	o.Secret = []byte(os.Getenv(secretVariable))
+	o.Secret, o.openLog = []byte(os.Getenv(secretVariable)), os.Getenv(openVariable) == "yes"
 	o.Backend, err = url.Parse(*backend)
 	switch {
 	case flags.NArg() > 0:
@@ -69,6 +74,8 @@ func parseOptions(args []string) (o options, err error) {
 		return o, fmt.Errorf("publishing on %s needs a key: set $%s", o.publish, secretVariable)
 	case o.nats == "" && len(o.Secret) == 0 && !isPrivate(o.logListen.Addr()):
 		return o, fmt.Errorf("a log on %s needs a key: set $%s, here and for every proxy", o.logListen, secretVariable)
+	case o.nats == "" && len(o.Secret) == 0 && !o.logListen.Addr().IsLoopback() && !o.openLog:
+		return o, fmt.Errorf("a log on %s needs a key: set $%s, here and for every proxy. Or set $%s=yes, and whoever can reach it may read and forge every message", o.logListen, secretVariable, openVariable)
 	}
 	return o, nil
 }

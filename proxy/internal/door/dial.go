@@ -21,11 +21,12 @@ const (
 	maxGreeting = 64 << 10 // a NATS cluster's lists its members
 )
 
-// A Dialer makes the links of a proxy that has the secret. A NATS of the operator's own cannot prove
-// that it knows it, so no proof is required of a log until that has given one. From then on, it always is.
+// A Dialer makes a proxy's links. A NATS of the operator's own cannot prove that it knows the secret, so unless the Dialer
+// is Strict, no proof is required of a log until that has given one. From then on, it always is. The zero Dialer only refuses strangers on loopback.
 type Dialer struct {
 	Secret []byte
-	Memory string // a file that says so, until the operator removes it. Its directory is not made
+	Strict bool
+	Memory string // a file that says that it has, until the operator removes it. Its directory is not made
 
 	unwritten atomic.Bool // the log has proved itself, and the file could not be made
 }
@@ -54,6 +55,8 @@ func (d *Dialer) greet(conn net.Conn) (net.Conn, error) {
 		return nil, err
 	case string(line) == greeting:
 		return d.prove(readThrough{conn, in})
+	case d.Strict:
+		return nil, fmt.Errorf("%w: what answers does not prove that it has the secret. If it is a NATS of your own, or a log of 0.1.0, set $RELAY_PROXY_OPEN_LOG=yes", nats.ErrAuthorization)
 	case d.hasProved():
 		return nil, fmt.Errorf("%w: the log used to prove that it has the secret, and what answers now does not. If you have changed that, remove %s, or restart this if there is none", nats.ErrAuthorization, d.Memory)
 	}

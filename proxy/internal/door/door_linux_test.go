@@ -111,6 +111,9 @@ func TestANewProxyRefusesAStrangerOnLoopback(t *testing.T) {
 			if err := meet(t, &Dialer{Secret: []byte("sesame")}, uid, device); believed != (err == nil) {
 				t.Errorf("user %d, bound to %q: %v", uid, device, err)
 			}
+			if err := meet(t, new(Dialer), uid, device); believed != (err == nil) {
+				t.Errorf("with no secret, user %d, bound to %q: %v", uid, device, err)
+			}
 		}
 	}
 }
