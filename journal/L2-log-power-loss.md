@@ -34,6 +34,8 @@ It is a real cost: give the log a disk of its own. The lab, which has always ass
 Without `sync_interval: always` it confirms first, so 200 does not mean that the message is on disk. We read NATS 2.15 for a way round that:
 
 - **To ask for a sync.** A stream's `persist_mode` can only weaken the server's setting, and no request or header of JetStream's asks for one.
+  One has it as a side effect: to erase a message securely rewrites its block, and syncs the new file. We tried a filler after each message, erased at once. A message of 1 KB then wrote 4 MB, and took 7.6 ms.
+  And `strace` showed no sync of the directory, so a power loss may still bring back the old file. Subscribers would also have had the message before that.
 - **To see the setting, and refuse.** It is in the server's own configuration report, which needs the system account or the monitoring port. `INFO`, the account's report and the stream's do not have it.
 - **To wait out the interval.** That is two minutes by default, and is as hidden.
 
@@ -45,7 +47,7 @@ It exits if one does not sync. It also exits if one cannot be asked, unless the 
 **Cost.** A fleet with its own NATS must open that port, or add the flag, before it upgrades its routers.
 
 **What is left** is a word that is wrong, or a setting that changes later. On the clients' port, two servers that differ only in this setting give the same answers to the same requests: it is read only where files are opened and synced, and by the reports above.
-They differ in time, but a disk with a battery syncs as fast as memory does. So no client can refuse one and serve the other, and `backbone.CreateStream`, which has only that port, cannot check. `TestAWrongWordThatANATSSyncsIsFoundOut` is expected to fail.
+They differ in time, but a disk with a battery syncs as fast as memory does. So no client can safely refuse one and serve the other, and `backbone.CreateStream`, which has only that port, cannot check. `TestAWrongWordThatANATSSyncsIsFoundOut` is expected to fail.
 Even then the gap is not silent: `loss_test.go` cuts the tail off a stock NATS, and its subscribers are ended.
 
 **Review of the power test.** It passed without loop devices, having dropped nothing. It now ends as skipped there. With them, it writes a file just before each loss, and fails unless a loss has taken that file.

@@ -43,3 +43,12 @@ and its client may not get the old channel's last messages from during that requ
 The hold now begins again at `100 Continue`, and the new channel after what the client has been sent by then: the backend knew nothing of the request before that (`TestARequestThatWaitsForARestartingBackendClosesNobody`).
 10,000 random answers under moves lost nothing but what is said above. The two `TestASlowAnswersChannel` tests now read the request before they stall, since a slow answer is what they mean.
 So publications can wait for two holds in one request, and a new channel may lack what was published while its request lay unread. The close remains for a backend that is slow once it has asked, and, by reading, for a client that swaps one of 256 busy channels for another.
+
+**Fourth review, of the tests.** Two had been loosened, and are as they were.
+
+- `TestASlowAnswersChannelMissesNothing` again stalls with the request unread, and also with it read. Both pass.
+- `TestAMessageBetweenLeavingAndJoiningCostsNoPublication` is back, and is expected to fail (L6c). The log has `joined` on the new channel, then `left` on the old, and the answer says `done` between leaving and joining.
+  The log's order puts `joined` before `left`, the unsubscribe `left` before `done`, and the subscribe `done` before `joined`. That is a circle, so no proxy can deliver all three.
+  It can break an order, and a snapshot in `done` would then overwrite newer changes; or close every client that changes between busy channels; or drop the tail of a channel that the client is leaving, as it does.
+
+`TestASlowAnswersChannelIsNeitherSkippedNorOutOfOrder` cannot go back: with the request unread, it would demand the close that P90 forbids.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidewater/relay/fanout/backbone"
 	"github.com/tidewater/relay/fanout/backbone/backbonetest"
+	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/proxy/internal/hold"
 	"github.com/tidewater/relay/proxy/internal/publish"
 )
@@ -165,6 +166,20 @@ func TestAMessageBetweenLeavingAndJoiningCostsTheNewChannelNothing(t *testing.T)
 		expect("done", "joined", "next")
 }
 
+// But the old one's last was confirmed before the answer.
+func TestAMessageBetweenLeavingAndJoiningCostsNoPublication(t *testing.T) {
+	t.Parallel()
+	bug := testkit.KnownBug(t, "L6c")
+	c := newWorld(t, hold.Config{Timeout: patience}).
+		switchChannels(command("unsubscribe", "hall") + event("TEXT", "m:done") + command("subscribe", "lobby"))
+	for _, want := range []string{"joined", "left", "done", "next"} {
+		if got := c.read(); got != want {
+			bug.Errorf("got %q, want %q", got, want)
+			return
+		}
+	}
+}
+
 func TestAMessageBetweenLeavingAndJoiningComesThereIfItCan(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, hold.Config{Timeout: patience})
@@ -199,16 +214,21 @@ func TestASlowAnswersChannelIsNeitherSkippedNorOutOfOrder(t *testing.T) {
 // Nothing of the new channel has been overtaken, so the client stays.
 func TestASlowAnswersChannelMissesNothing(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, hold.Config{Timeout: 2 * patience})
-	c := w.dial("")
-	w.onceRead(func() { w.publish("news", "goal"); w.publish("lobby", "joined"); <-w.gate })
-	c.send("say " + command("subscribe", "lobby"))
-	c.expect("goal")
-	close(w.gate)
-	<-w.heard
-	w.move()
-	w.publish("news", "next")
-	c.expect("joined", "next")
+	for name, stall := range map[string]func(*world, func()){"unread": (*world).during, "read": (*world).onceRead} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, hold.Config{Timeout: 2 * patience})
+			c := w.dial("")
+			stall(w, func() { w.publish("news", "goal"); w.publish("lobby", "joined"); <-w.gate })
+			c.send("say " + command("subscribe", "lobby"))
+			c.expect("goal")
+			close(w.gate)
+			<-w.heard
+			w.move()
+			w.publish("news", "next")
+			c.expect("joined", "next")
+		})
+	}
 }
 
 // switchChannels has the backend publish on both, and then answer. The old one begins in that answer too, so that the hold plays no part.
