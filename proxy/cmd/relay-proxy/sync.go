@@ -37,7 +37,7 @@ func checkSync(ctx context.Context, o options) error {
 		case err == nil && !syncs:
 			return fmt.Errorf("the NATS at %s does not sync, so %w", addr, errNoSync)
 		case err != nil && !o.natsSyncs:
-			return fmt.Errorf("cannot ask the NATS at %s whether it syncs (%v). If not, %w. Then give it http_port: %s, or give this --nats-syncs", addr, err, errNoSync, monitorPort)
+			return fmt.Errorf("cannot ask the NATS at %s whether it syncs (%w). If not, %w. Then give it http_port: %s, or give this --nats-syncs", addr, err, errNoSync, monitorPort)
 		}
 	}
 	if reached {
