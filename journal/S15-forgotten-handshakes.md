@@ -29,6 +29,4 @@ for their answers; after 10 ms it lists the sockets instead. The library answers
 **A worker with no link** cannot be polled, and after its first second that was overlooked. Now the sockets are listed for as long as any beacon has no linked worker
 (`TestEmptyAcceptQueuesSpareNoListWhileAWorkerHasNoLink`). Each handoff in a flood then pays for a list, and otherwise for a look at the beacons.
 
-**Still open (S15b).** A forgotten handshake that finishes after its bucket has left is reset. None of its bytes was acknowledged. Holding the bucket until such handshakes are 10 s old would let a flood
-stop a drain for ever. Refusing its SYNs for those 10 s would keep every new client waiting instead. Remembering more only moves the rate at which it begins, and the bucket's owner cannot check this kernel's cookies. What is left is for the owner to pass unknown ACKs back, which is
-a change to the gate and the protocol, and has not been tried. `TestAFloodCutsNoHandshakeShort` is expected to fail.
+**A forgotten handshake that finishes after its bucket has left** is [S15b](S15b-latecomers.md).

@@ -14,6 +14,7 @@ const (
 	Stragglers         Happening = "stragglers left"
 	CleanConnections   Happening = "connections checked to their end"
 	CookieHandshakes   Happening = "handshakes by cookie"
+	Latecomers         Happening = "handshakes finished after their buckets had left"
 	ExcusedResets      Happening = "resets that a death excused"
 	HeldPackets        Happening = "packets held"
 	ForwardedPackets   Happening = "packets forwarded"

@@ -210,6 +210,8 @@ func (a *agent) perform(action handoff.Action) {
 			a.activity[Relistings]++
 		}
 		a.gate.flows[a.tupleOf(do.Flow).index] = do.Route
+	case handoff.AwaitLatecomers:
+		a.gate.awaited[do.Bucket] = do
 	case handoff.Flush:
 		a.readHandshakes()
 		a.step(handoff.Flushed(do))

@@ -66,6 +66,15 @@ func (h *host) noteGreeting(c *conn) {
 	})
 }
 
+// noteSentIfForgotten excuses a forgotten handshake until a gateway has served it. Nobody waits
+// for one after a cession, a second move or a restart of its agent.
+func (c *conn) noteSentIfForgotten(s segment) {
+	if c.forgotten && s.rst {
+		c.excuse("its handshake was forgotten")
+	}
+	c.forgotten = c.forgotten && (s.syn || s.rst)
+}
+
 // giveUp runs when a kernel or an agent ends s.
 func (s *socket) giveUp() {
 	if s.conn.slow && s.conn.home == nil {

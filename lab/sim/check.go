@@ -48,13 +48,14 @@ func (w *world) fail(p Promise, format string, args ...any) {
 
 // A record is the truth about a connection, which no party to it can see.
 type record struct {
-	sockets  []*socket // every one that it has had
-	home     *socket   // the one that counts: the first, or that of the last commit
-	greeters []*host   // those that answered its SYN
-	consumed int
-	promised endpoint // the most that any gateway has sent or acknowledged
-	slow     bool     // its handshake has had the time that it is promised
-	excused  bool
+	sockets   []*socket // every one that it has had
+	home      *socket   // the one that counts: the first, or that of the last commit
+	greeters  []*host   // those that answered its SYN
+	consumed  int
+	promised  endpoint // the most that any gateway has sent or acknowledged
+	slow      bool     // its handshake has had the time that it is promised
+	excused   bool
+	forgotten bool // by an agent, and no gateway has acknowledged or sent it a byte since
 }
 
 // checkSenders runs after every change to a gate or to a socket in a handoff.

@@ -19,6 +19,7 @@ type gate struct {
 	held    map[steering.Slot][]packet      // in the agent's memory
 	births  map[steering.Flow]time.Duration // as the agents have noted them
 	notes   []handoff.Handshake
+	awaited map[steering.Bucket]handoff.AwaitLatecomers
 	owned   []bool // by bucket, at any time
 
 	standIns handoff.StandIns // pinned beside it
@@ -30,6 +31,7 @@ func (h *host) openGate() {
 	h.gate = gate{
 		host: h, buckets: make([]steering.Route, h.layout.Buckets), owned: make([]bool, h.layout.Buckets),
 		flows:   make([]steering.Route, len(h.tuples)),
+		awaited: map[steering.Bucket]handoff.AwaitLatecomers{},
 		records: map[steering.Slot]steering.Record{}, held: map[steering.Slot][]packet{}, births: map[steering.Flow]time.Duration{},
 	}
 }
@@ -49,6 +51,11 @@ func (g *gate) decide(t *tuple) (route steering.Route, r steering.Record, byFlow
 func (g *gate) ingress(p packet) {
 	route, r, byFlow := g.decide(p.conn.tuple)
 	switch p.copy = p.copy && !byFlow; {
+	case p.copy && g.mayBeLatecomer(p, route):
+		if g.deliver(p, route); g.host.kernel.sight(p.conn.tuple).State == handoff.Open {
+			g.host.activity[Latecomers]++
+			g.notes = append(g.notes, handoff.Handshake{Flow: p.conn.flow, Cookie: true, At: g.host.now})
+		}
 	case p.copy && (route.Kind == steering.Unknown || route.Epoch >= p.epoch):
 	case route.Kind == steering.Unknown:
 		g.host.checkForwarding(p)
@@ -72,10 +79,17 @@ func (g *gate) deliver(p packet, route steering.Route) {
 	k := &g.host.kernel
 	if route.Quiet && route.Peer.IsValid() && !p.syn && k.sight(p.conn.tuple).State != handoff.Open {
 		g.host.activity[Copies]++
-		p.copy, p.epoch = true, route.Epoch
+		if p.copy, p.epoch = true, route.Epoch; !p.rst && k.refuses(p.segment) {
+			p.refusedBy = g.host.self.Addr
+		}
 		g.forward(p, route.Peer, route.Epoch)
 	}
 	k.receive(p.segment)
+}
+
+func (g *gate) mayBeLatecomer(p packet, route steering.Route) bool {
+	w := g.awaited[p.conn.bucket]
+	return route.Kind == steering.Forward && p.refusedBy == route.Peer && p.epoch == route.Epoch && w.Epoch == route.Epoch && g.host.now < w.Until
 }
 
 func (g *gate) forward(p packet, to netip.Addr, epoch steering.Epoch) {
@@ -123,6 +137,7 @@ func (g *gate) egress(s segment) {
 		h.logf("%v   sends %v (fenced=%t)", h, s, !lets)
 	}
 	if lets {
+		s.conn.noteSentIfForgotten(s)
 		h.checkSent(s)
 		h.toClient(s)
 	}

@@ -85,6 +85,14 @@ func (k *kernel) receive(seg segment) {
 	}
 }
 
+// refuses reports whether receive would answer an acknowledgement with a reset.
+func (k *kernel) refuses(seg segment) bool {
+	if s := k.sockets[seg.conn.index]; s != nil {
+		return s.state == handoff.HalfOpen && (s.conn != seg.conn || s.isn != seg.isn)
+	}
+	return seg.isn != k.secret || seg.conn.home != nil
+}
+
 // greet answers a SYN, for whose tuple the kernel has s.
 func (k *kernel) greet(c *conn, s *socket) {
 	switch {

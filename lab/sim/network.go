@@ -10,9 +10,10 @@ import (
 // A packet is a client's segment in the tunnel.
 type packet struct {
 	segment
-	epoch steering.Epoch
-	hops  int
-	copy  bool // from a successor that has no connection for it
+	epoch     steering.Epoch
+	hops      int
+	copy      bool       // from a successor that has no connection for it
+	refusedBy netip.Addr // that one, if its kernel answered with a reset
 }
 
 // carry delivers something after a delay, perhaps twice, or never. It reports which.

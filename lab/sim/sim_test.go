@@ -67,6 +67,10 @@ func TestFalseDeaths(t *testing.T) {
 
 // runMany reports each failure at once, for a million schedules take many minutes.
 func runMany(t *testing.T, first, count uint64) Activity {
+	return runManyWith(t, plant{}, first, count)
+}
+
+func runManyWith(t *testing.T, p plant, first, count uint64) Activity {
 	// Almost nothing stays live, so by default the collector would never rest.
 	defer debug.SetGCPercent(debug.SetGCPercent(4000))
 	var (
@@ -79,7 +83,7 @@ func runMany(t *testing.T, first, count uint64) Activity {
 	for range runtime.GOMAXPROCS(0) {
 		running.Go(func() {
 			for n := taken.Add(1); n <= count; n = taken.Add(1) {
-				activity, violation := Run(Options{Seed: first + n - 1})
+				activity, violation := Run(Options{Seed: first + n - 1, plant: p})
 				mu.Lock()
 				for what, times := range activity {
 					total[what] += times

@@ -3,8 +3,10 @@ package e2e
 import (
 	"io"
 	"net"
+	"os"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/tidewater/relay/server/lab/test/crowd"
 )
@@ -38,5 +40,37 @@ func TestADrainKeepsConnectionsWhoseHandshakesWereForgotten(t *testing.T) {
 		_, err := io.ReadFull(c, make([]byte, 1))
 		check(t, err)
 		check(t, crowd.Echo(c, crowd.Random(uint64(i)), 100))
+	}
+}
+
+func TestAHandshakeThatAFloodPushedOutFinishesAfterItsBucketHasLeft(t *testing.T) {
+	for name, cookies := range map[string]string{"request sockets": "0", "SYN cookies": "2"} {
+		t.Run(name, func(t *testing.T) {
+			const clients, room = 12, 2 * 4096
+			f := startWithBuckets(t, 2)
+			f.MustRelay("drain", "gw2")
+			f.MustRelay("undrain", "gw2")
+			// Namespaces share one secret, so gw2 could take gw1's cookies, as no other host can.
+			check(t, f.Enter("gw2", func() error { return os.WriteFile("/proc/sys/net/ipv4/tcp_syncookies", []byte("0"), 0) }))
+			f.setCookies(cookies)
+			sendSYN := f.rawSource()
+			finish := f.stallHandshakes(clients)
+
+			f.setCookies("2")
+			for port := uint16(1024); port < 1024+room+2000; port++ {
+				if sendSYN(port); port%100 == 0 {
+					time.Sleep(time.Millisecond)
+				}
+			}
+			eventually(t, "the ledger was full", func() bool { return f.gateway("gw1").Counters["drop_handshake_notes"] > 1000 })
+			drain := f.RelayCommand("drain", "gw1")
+			check(t, drain.Start())
+			eventually(t, "the buckets left", func() bool { g := f.gateway("gw1"); return g.Buckets+g.Handoffs == 0 })
+			finish()
+			check(t, drain.Wait())
+			if got := f.sockets("gw2", "established"); got != clients {
+				t.Errorf("%d of %d reached gw2", got, clients)
+			}
+		})
 	}
 }

@@ -38,6 +38,14 @@ type (
 		Route steering.Route
 	}
 
+	// AwaitLatecomers lets a bucket's forgotten handshakes finish here, once it has left at Epoch.
+	// Each that does is reported as the Handshake of a cookie.
+	AwaitLatecomers struct {
+		Bucket steering.Bucket
+		Epoch  steering.Epoch
+		Until  time.Duration
+	}
+
 	// Flush delivers a Handshake for every SYN-ACK noted so far, then Flushed.
 	Flush struct{ Handoff ID }
 )
@@ -151,23 +159,24 @@ const (
 	Aborted   Outcome = "aborted"
 )
 
-func (Message) action()      {}
-func (SetRecord) action()    {}
-func (SetPhase) action()     {}
-func (SetBucket) action()    {}
-func (SetFlow) action()      {}
-func (Flush) action()        {}
-func (Look) action()         {}
-func (ListSockets) action()  {}
-func (Destroy) action()      {}
-func (Yield) action()        {}
-func (Poll) action()         {}
-func (Survey) action()       {}
-func (Dump) action()         {}
-func (Restore) action()      {}
-func (Adopt) action()        {}
-func (Resume) action()       {}
-func (Release) action()      {}
-func (NoteStandIns) action() {}
-func (Publish) action()      {}
-func (Decided) action()      {}
+func (Message) action()         {}
+func (SetRecord) action()       {}
+func (SetPhase) action()        {}
+func (SetBucket) action()       {}
+func (SetFlow) action()         {}
+func (AwaitLatecomers) action() {}
+func (Flush) action()           {}
+func (Look) action()            {}
+func (ListSockets) action()     {}
+func (Destroy) action()         {}
+func (Yield) action()           {}
+func (Poll) action()            {}
+func (Survey) action()          {}
+func (Dump) action()            {}
+func (Restore) action()         {}
+func (Adopt) action()           {}
+func (Resume) action()          {}
+func (Release) action()         {}
+func (NoteStandIns) action()    {}
+func (Publish) action()         {}
+func (Decided) action()         {}

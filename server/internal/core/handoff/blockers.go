@@ -15,6 +15,7 @@ var Unfinished = reason.Handshake.Because("its handshake is not finished")
 
 var (
 	notTaken = reason.Busy.Because("its bucket's owner has not taken it yet")
+	mayCome  = reason.Handshake.Because("a SYN flood has hidden its handshake, which may yet finish")
 	notRead  = reason.Closed.Because("it has ended, but its application may not have read it all")
 )
 
@@ -50,6 +51,9 @@ func (n *Node) Blockers() (map[reason.Reason]int, map[reason.Reason]Example) {
 		if b.owned() {
 			continue
 		}
+		if b.awaiting {
+			counts[mayCome]++
+		}
 		t := b.tally
 		add(Unfinished, t.unfinished, func() Example { return n.example(b.firstPinned(handshaking)) })
 		add(notTaken, t.over, func() Example { return n.example(b.firstPinned(gone)) })
@@ -76,7 +80,9 @@ func (n *Node) stragglers() (count int) {
 		if b.owned() {
 			continue
 		}
-		count += b.tally.pinned
+		if count += b.tally.pinned; b.awaiting {
+			count++
+		}
 		if b.tally.held == 0 {
 			continue
 		}

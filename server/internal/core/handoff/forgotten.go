@@ -28,9 +28,11 @@ func (n *Node) makeRoom(b *bucket) bool {
 	n.dropped.Handshakes++
 	if oldest == nil {
 		n.mayFinishUnseen(b)
+		b.lateUntil = n.now + handshakeTimeout
 		return false
 	}
 	n.mayFinishUnseen(oldest.bucket)
+	oldest.bucket.lateUntil = max(oldest.bucket.lateUntil, oldest.born+handshakeTimeout)
 	n.forget(oldest.bucket, func(e *entry) bool { return e == oldest })
 	return true
 }
@@ -51,7 +53,9 @@ func (n *Node) oldestHandshake() *entry {
 
 func (n *Node) mayFinishUnseen(b *bucket) { b.unseenUntil = n.now + handshakeLife }
 
-func (Missed) apply(n *Node) { n.missedUntil = n.now + handshakeLife }
+func (Missed) apply(n *Node) {
+	n.missedUntil, n.missedLateUntil = n.now+handshakeLife, n.now+handshakeTimeout
+}
 
 // mayHaveUnseen stays true until the kernel is asked at a time when no forgotten handshake can finish any more.
 func (n *Node) mayHaveUnseen(b *bucket) bool { return n.listedAt < max(b.unseenUntil, n.missedUntil) }
@@ -95,11 +99,11 @@ func (l Listed) apply(n *Node) {
 		s.excuse(l.Took)
 	}
 	for _, f := range l.Flows {
-		if b := n.bucketOf(f); b.route.Kind == steering.InHandoff && b.entry(f) == nil && !n.isLeaving(b) {
+		if b := n.bucketOf(f); b.route.Kind == steering.InHandoff && b.wouldMiss(f) && !n.isLeaving(b) {
 			n.keepForUnseen(f)
 		}
 		if b := n.bucketOf(f); b.owned() || n.isLeaving(b) {
-			if e := b.entry(f); e == nil || e.evictable() || e.state == ended && e.route.Kind != steering.InHandoff {
+			if e := b.entry(f); b.wouldMiss(f) || e.evictable() {
 				n.become(n.entryFor(f), unattended)
 			}
 		}
@@ -109,6 +113,12 @@ func (l Listed) apply(n *Node) {
 		s.unheard = nil
 		s.countVote()
 	}
+}
+
+// wouldMiss reports whether b has nothing for f, or only the remains of an earlier connection.
+func (b *bucket) wouldMiss(f steering.Flow) bool {
+	e := b.entry(f)
+	return e == nil || e.state == ended && e.route.Kind != steering.InHandoff || e.state == gone && e.route.Kind == steering.Unknown && !e.lent
 }
 
 // excuse keeps a list, in which the agent does nothing else, from making a handoff late.
@@ -132,7 +142,7 @@ func (n *Node) isLeaving(b *bucket) bool {
 // accepted a forgotten handshake. Its report was on the way when the queues were seen to be empty.
 func (n *Node) keepForUnseen(f steering.Flow) {
 	b := n.bucketOf(f)
-	if s := n.sourceOf(b); s != nil && !s.followUp && b.entry(f) == nil && n.mayHaveUnseen(b) {
+	if s := n.sourceOf(b); s != nil && !s.followUp && b.wouldMiss(f) && n.mayHaveUnseen(b) {
 		s.abort(reason.Handshake.Because("a connection was accepted as its bucket was leaving"))
 	}
 }

@@ -160,6 +160,9 @@ func (f Flushed) apply(n *Node) {
 				s.pin(e)
 			}
 		}
+		if !s.followUp {
+			s.awaitLatecomers(b)
+		}
 	}
 	s.do(SetPhase{s.slot, steering.Frozen})
 	s.state, s.waited = dumping, s.now-s.admitted
@@ -216,7 +219,9 @@ func (s *source) prepare() Prepare {
 		p.Conns[i] = Conn{Flow: l.entry.flow, Epoch: l.entry.epoch, Age: s.age(l.entry), Snapshot: l.snapshot}
 	}
 	for _, b := range s.parts {
-		if b.route.Quiet {
+		if b.awaiting {
+			p.Quiet = append(p.Quiet, Quiet{b.id, appendNew(slices.Clone(b.unlisted), s.self)})
+		} else if b.route.Quiet {
 			p.Quiet = append(p.Quiet, Quiet{b.id, slices.Clone(b.unlisted)})
 		}
 		for _, e := range b.entries {

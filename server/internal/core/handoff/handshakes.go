@@ -13,6 +13,10 @@ import (
 
 func (h Handshake) apply(n *Node) {
 	b := n.bucketOf(h.Flow)
+	if h.Cookie && b.takesLatecomers() && b.entry(h.Flow) == nil {
+		n.addLatecomer(h.Flow)
+		return
+	}
 	if b.entry(h.Flow) == nil && b.mayBeHere() && !n.makeRoom(b) {
 		return
 	}
@@ -74,8 +78,9 @@ func (n *Node) waitedForUntil(e *entry) time.Duration {
 
 // seal keeps a tuple that has begun again in a drain from doing so once more, which could go on for ever. The next
 // connection waits for the follow-up. That takes both agents, so the seal lapses unless they keep renewing it.
+// While latecomers are awaited there is no follow-up to wait for.
 func (n *Node) seal(e *entry) {
-	if until := e.bucket.heardUntil - recallInterval; n.holdsUpDrain(e) && e.route.Kind == steering.Local && n.now < until {
+	if until := e.bucket.heardUntil - recallInterval; n.holdsUpDrain(e) && e.route.Kind == steering.Local && n.now < until && !e.bucket.awaiting {
 		n.routeFlow(e, steering.Sealed(until))
 	}
 }

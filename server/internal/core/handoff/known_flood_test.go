@@ -1,23 +1,18 @@
 package handoff
 
 import (
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/tidewater/relay/internal/testkit"
 )
 
-func TestAFloodCutsNoHandshakeShort(t *testing.T) {
+func TestAForgottenHandshakeIsAwaitedThoughItsBucketMovesAgain(t *testing.T) {
 	t.Parallel()
 	bug := testkit.KnownBug(t, "S15b")
-	n := ownerOfAll(4096)
-	n.Step(0, Handshake{Flow: theFlow, Cookie: true})
-	sendFlood(n, maxHandshakes)
-	n.Step(3*time.Second, admitAt(n, 3*time.Second, n.bucketOf(theFlow)))
-	n.Step(3*time.Second, Listed{}) // its last ACK has yet to come
-	if !slices.Contains(n.Step(3*time.Second, Flushed{7}), keptHere) {
-		bug.Errorf("its bucket leaves after 3 s without it, so its last ACK will draw a reset")
+	n, b, _ := leaveForgetting(t)
+	if has[Message](askList(n, 4*time.Second, elsewhere, b.id, 7)) {
+		bug.Errorf("after 4 s its bucket's next owner is told that nothing is left, so its last ACK will draw a reset")
 	}
 }
 

@@ -30,9 +30,10 @@ type ledger struct {
 	hurried    bool          // the last sweep left handshakes that were due
 	blindUntil time.Duration // till then, clients may hold cookies that only the last agent knew of
 
-	missedUntil time.Duration // as a bucket's unseenUntil, for them all
-	listedAt    time.Duration // when the kernel last listed its sockets
-	nextList    time.Duration // till then, it is asked again only for an accept queue
+	missedUntil     time.Duration // as a bucket's unseenUntil, for them all
+	missedLateUntil time.Duration // and as its lateUntil
+	listedAt        time.Duration // when the kernel last listed its sockets
+	nextList        time.Duration // till then, it is asked again only for an accept queue
 }
 
 type bucket struct {
@@ -43,6 +44,8 @@ type bucket struct {
 	busy    bool // in a handoff, as source or target
 
 	unseenUntil time.Duration // till then, a handshake that it has forgotten may finish
+	lateUntil   time.Duration // till then, one is worth waiting for
+	awaiting    bool          // it has left, or is leaving, and its latecomers are waited for
 
 	inherited steering.Epoch  // of an Inherit that the route has yet to reach, or zero
 	intent    steering.Intent // zero if none
@@ -191,6 +194,9 @@ func (n *Node) become(e *entry, state entryState) {
 	if e.state == handshaking {
 		n.handshakes--
 	}
+	if !e.live() && !e.lent && (state == served || state == unattended) && n.now < n.missedUntil {
+		n.recallBirth(e) // its note may have been lost, and then it has the age of the tuple's last connection
+	}
 	changed := state != e.state
 	if n.set(e, state, e.route); state == handshaking {
 		n.handshakes++
@@ -281,6 +287,9 @@ func (n *Node) routeFlow(e *entry, r steering.Route) {
 }
 
 func (n *Node) routeBucket(b *bucket, r steering.Route) {
+	if b.endsWait(r) {
+		n.stopAwaiting(b)
+	}
 	n.noteRoute(b, r)
 	n.do(SetBucket{b.id, r})
 }

@@ -81,9 +81,10 @@ func (n *Node) askForLists(b *bucket) {
 // certain what stays. From then on no flow can be added to those.
 func (n *Node) list(owner steering.Peer, id ID, l List) {
 	b := n.learnOwner(owner.Addr, l.Claim)
-	if b == nil {
+	if b == nil || b.awaiting && n.now < b.lateUntil {
 		return
 	}
+	n.stopAwaiting(b)
 	n.abandon(b, func(e *entry) bool { return slices.Contains(l.Superseded, e.flow) })
 	b.returnedBy = n.now + giveBackTimeout
 	var flows []steering.Flow

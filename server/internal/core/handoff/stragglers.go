@@ -12,7 +12,7 @@ func (e *entry) heldBy(holder netip.Addr) bool { return e.state == away && e.rou
 
 // holdsStragglers reports whether b is another gateway's, and has stragglers here.
 func (b *bucket) holdsStragglers() bool {
-	return !b.owned() && slices.ContainsFunc(b.entries, func(e *entry) bool { return e.pinned() || e.route.Kind == steering.InHandoff })
+	return b.awaiting || !b.owned() && slices.ContainsFunc(b.entries, func(e *entry) bool { return e.pinned() || e.route.Kind == steering.InHandoff })
 }
 
 func (n *Node) markSplit(b *bucket) {
@@ -31,6 +31,10 @@ func (n *Node) tendStragglers() {
 		case b.owned():
 			n.recall(b)
 			n.askForLists(b)
+		case b.awaiting: // its owner takes no follow-up before the list
+			if n.now >= b.lateUntil+ownerSilence {
+				n.stopAwaiting(b)
+			}
 		case n.isDown(b.route.Peer):
 			// Wait for the successor to make itself known.
 		case n.awaitsReturn(b):
@@ -40,7 +44,7 @@ func (n *Node) tendStragglers() {
 		}
 	}
 	n.split = slices.DeleteFunc(n.split, func(b *bucket) bool {
-		b.isSplit = b.busy || b.recalled || !b.owned() && n.awaitsReturn(b) || b.route.Quiet ||
+		b.isSplit = b.busy || b.awaiting || b.recalled || !b.owned() && n.awaitsReturn(b) || b.route.Quiet ||
 			slices.ContainsFunc(b.entries, func(e *entry) bool { return e.pinned() || e.state == away })
 		return !b.isSplit
 	})

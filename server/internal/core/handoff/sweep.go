@@ -60,6 +60,9 @@ func (s Observed) apply(n *Node) {
 	// If the agent was paused since it looked, a handshake may have finished meanwhile.
 	stale := n.lookedAt != 0 && n.now > n.lookedAt+staleLook
 	for _, seen := range s.Observations {
+		if seen.State == Open {
+			n.addLatecomer(seen.Flow) // its note was lost
+		}
 		e := n.entryFor(seen.Flow)
 		if e == nil || e.state == served || e.lent {
 			continue

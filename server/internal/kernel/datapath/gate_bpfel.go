@@ -17,6 +17,7 @@ import (
 // Used for safe lookups in a Collection or CollectionSpec.
 const (
 	gateMapActiveHolders  = "active_holders"
+	gateMapAwaited        = "awaited"
 	gateMapBirths         = "births"
 	gateMapBuckets        = "buckets"
 	gateMapChallenged     = "challenged"
@@ -43,6 +44,7 @@ const (
 	gateMapPorts          = "ports"
 	gateMapProvenHolders  = "proven_holders"
 	gateMapRecords        = "records"
+	gateMapRefusals       = "refusals"
 	gateMapSackless       = "sackless"
 	gateMapShutWindows    = "shut_windows"
 	gateMapSyns           = "syns"
@@ -110,6 +112,7 @@ type gateProgramSpecs struct {
 // It can be passed ebpf.CollectionSpec.Assign.
 type gateMapSpecs struct {
 	ActiveHolders *ebpf.MapSpec `ebpf:"active_holders"`
+	Awaited       *ebpf.MapSpec `ebpf:"awaited"`
 	Births        *ebpf.MapSpec `ebpf:"births"`
 	Buckets       *ebpf.MapSpec `ebpf:"buckets"`
 	Challenged    *ebpf.MapSpec `ebpf:"challenged"`
@@ -136,6 +139,7 @@ type gateMapSpecs struct {
 	Ports         *ebpf.MapSpec `ebpf:"ports"`
 	ProvenHolders *ebpf.MapSpec `ebpf:"proven_holders"`
 	Records       *ebpf.MapSpec `ebpf:"records"`
+	Refusals      *ebpf.MapSpec `ebpf:"refusals"`
 	Sackless      *ebpf.MapSpec `ebpf:"sackless"`
 	ShutWindows   *ebpf.MapSpec `ebpf:"shut_windows"`
 	Syns          *ebpf.MapSpec `ebpf:"syns"`
@@ -173,6 +177,7 @@ func (o *gateObjects) Close() error {
 // It can be passed to loadGateObjects or ebpf.CollectionSpec.LoadAndAssign.
 type gateMaps struct {
 	ActiveHolders *ebpf.Map `ebpf:"active_holders"`
+	Awaited       *ebpf.Map `ebpf:"awaited"`
 	Births        *ebpf.Map `ebpf:"births"`
 	Buckets       *ebpf.Map `ebpf:"buckets"`
 	Challenged    *ebpf.Map `ebpf:"challenged"`
@@ -199,6 +204,7 @@ type gateMaps struct {
 	Ports         *ebpf.Map `ebpf:"ports"`
 	ProvenHolders *ebpf.Map `ebpf:"proven_holders"`
 	Records       *ebpf.Map `ebpf:"records"`
+	Refusals      *ebpf.Map `ebpf:"refusals"`
 	Sackless      *ebpf.Map `ebpf:"sackless"`
 	ShutWindows   *ebpf.Map `ebpf:"shut_windows"`
 	Syns          *ebpf.Map `ebpf:"syns"`
@@ -210,6 +216,7 @@ type gateMaps struct {
 func (m *gateMaps) Close() error {
 	return _GateClose(
 		m.ActiveHolders,
+		m.Awaited,
 		m.Births,
 		m.Buckets,
 		m.Challenged,
@@ -236,6 +243,7 @@ func (m *gateMaps) Close() error {
 		m.Ports,
 		m.ProvenHolders,
 		m.Records,
+		m.Refusals,
 		m.Sackless,
 		m.ShutWindows,
 		m.Syns,

@@ -3,6 +3,7 @@ package datapath
 import (
 	"errors"
 	"io"
+	"math"
 	"net"
 	"net/netip"
 	"slices"
@@ -128,4 +129,42 @@ func TestASuccessorSeesWhetherTheOldOwnerStillSends(t *testing.T) {
 	if !activeAfter(old) {
 		t.Error("it did not notice")
 	}
+}
+
+// Here both gateways have one kernel, so either could take the other's cookie.
+func TestOnlyACookieThatTheOwnerRefusesIsALatecomer(t *testing.T) {
+	eachFamily(t, func(t *testing.T, flow steering.Flow) {
+		f := newFleet(t)
+		f.gateway.Sysctl("net.ipv4.tcp_syncookies", "2")
+		f.gateway.serveEcho(flow.Service)
+		f.peerHost.serveEcho(flow.Service)
+		f.client.Run("nft", "table inet stall { chain out { type filter hook output priority 0; tcp flags & syn == 0 drop; }; }")
+		late := f.client.dial(flow)
+
+		must(t, f.gate.SetMember(peerAddr, true))
+		routeAll(f.gate, steering.Route{Kind: steering.Forward, Epoch: 2, Peer: peerAddr})
+		routeAll(f.peer, steering.Route{Kind: steering.Local, Epoch: 2, Quiet: true, Peer: gateAddr})
+		f.steerAll(peerAddr, 2)
+		for b := range steering.Bucket(layout.Buckets) {
+			must(t, f.gate.AwaitLatecomers(b, 2, math.MaxInt64))
+		}
+		noted := func() (flows []steering.Flow) {
+			f.gate.Handshakes(func(f steering.Flow, _ bool, _ time.Duration) { flows = append(flows, f) })
+			return flows
+		}
+		noted()
+		f.client.Run("nft", "delete", "table", "inet", "stall")
+		echo(t, late, 1, func() {
+			await(t, "the latecomer to be noted", func() bool { return slices.Contains(noted(), flow) })
+			must(t, f.gate.SetFlow(flow, steering.Route{Kind: steering.Local}))
+		})
+
+		f.peerHost.Sysctl("net.ipv4.tcp_syncookies", "2")
+		dropped := counters(t, f.gate)["drop_copy"]
+		echo(t, f.client.dial(neighbourOf(flow)), 1, func() {})
+		await(t, "the copy of the owner's own handshake to be dropped", func() bool { return counters(t, f.gate)["drop_copy"] > dropped })
+		if slices.Contains(noted(), neighbourOf(flow)) {
+			t.Error("both gateways have the owner's new client")
+		}
+	})
 }

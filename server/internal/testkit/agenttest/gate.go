@@ -172,13 +172,14 @@ func (g *gate) SetMember(addr netip.Addr, member bool) error {
 
 // The rest concern only packets.
 
-func (*gate) Maintain(context.Context, *slog.Logger) error                    { return nil }
-func (*gate) AllowResets(time.Duration)                                       {}
-func (*gate) LacksSACK(steering.Flow) bool                                    { return false }
-func (*gate) ProvenHolders() ([]netip.Addr, error)                            { return nil, nil }
-func (*gate) ActiveHolders() ([]netip.Addr, error)                            { return nil, nil }
-func (*gate) Handshakes(func(steering.Flow, bool, time.Duration)) (lost bool) { return false }
-func (*gate) Traffic() (map[steering.Bucket]steering.Usage, error)            { return nil, nil }
+func (*gate) Maintain(context.Context, *slog.Logger) error                         { return nil }
+func (*gate) AwaitLatecomers(steering.Bucket, steering.Epoch, time.Duration) error { return nil }
+func (*gate) AllowResets(time.Duration)                                            {}
+func (*gate) LacksSACK(steering.Flow) bool                                         { return false }
+func (*gate) ProvenHolders() ([]netip.Addr, error)                                 { return nil, nil }
+func (*gate) ActiveHolders() ([]netip.Addr, error)                                 { return nil, nil }
+func (*gate) Handshakes(func(steering.Flow, bool, time.Duration)) (lost bool)      { return false }
+func (*gate) Traffic() (map[steering.Bucket]steering.Usage, error)                 { return nil, nil }
 
 func (g *gate) Counters() (map[string]uint64, error) {
 	defer g.lock()()

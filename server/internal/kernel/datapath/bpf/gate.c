@@ -12,6 +12,7 @@
 #include "handshake.h"
 #include "identity.h"
 #include "health.h"
+#include "latecomers.h"
 #include "lease.h"
 #include "listeners.h"
 #include "pacing.h"
@@ -119,6 +120,24 @@ INLINE struct record *record_of(route_t route)
 	return bpf_map_lookup_elem(&records, &slot);
 }
 
+// note_handshake ends in an atomic exchange either way, so the note is visible
+// before the route is read. Thus an agent that begins a hold and then reads
+// the notes finds every SYN-ACK that got out.
+INLINE void note_handshake(const struct flow *flow, bool cookie)
+{
+	struct handshake note = {*flow, (bpf_ktime_get_ns() & ~1ULL) | cookie};
+	__u32 only = 0;
+
+	if (!bpf_ringbuf_output(&handshakes, &note, sizeof(note), BPF_RB_NO_WAKEUP)) {
+		count(HANDSHAKES_NOTED);
+		return;
+	}
+	__u64 *lost = bpf_map_lookup_elem(&overflow, &only);
+	if (lost)
+		__sync_lock_test_and_set(lost, 1);
+	count(HANDSHAKES_LOST);
+}
+
 // Ingress
 
 // take_mark clears the mark of a spun-off clone. It would still be there if the packet,
@@ -126,7 +145,8 @@ INLINE struct record *record_of(route_t route)
 INLINE __u32 take_mark(struct __sk_buff *skb)
 {
 	__u32 mark = skb->mark;
-	if (is_stamp(mark) || mark == MARK_PROMPT || mark == MARK_PROBE || mark == MARK_COPY || mark == MARK_WHOSE || mark == MARK_DETOUR)
+	if (is_stamp(mark) || mark == MARK_PROMPT || mark == MARK_PROBE || mark == MARK_COPY || mark == MARK_WHOSE || mark == MARK_DETOUR ||
+	    mark == MARK_LATECOMER)
 		skb->mark = 0;
 	return mark;
 }
@@ -170,6 +190,7 @@ INLINE int send_copy(struct __sk_buff *skb, struct arrival *a)
 	if (read_duplicate(skb, a->type, &a->tcp, &seq))
 		note_duplicate(&a->flow, a->by.hash, a->by.route, seq);
 	a->tunnel.ip.id = nonce_for(a->by.route);
+	mark_if_refused(&a->tunnel, a->by.hash, a->tcp.ack);
 	return send_on(skb, a, route_peer(a->by.route), route_epoch(a->by.route), SLOT_COPY, COPIED);
 }
 
@@ -204,6 +225,14 @@ INLINE int deliver(struct __sk_buff *skb, struct arrival *a)
 	mark_delivered(skb, a->by.bucket);
 	meter(skb, a->by.bucket);
 	return counted(DELIVERED, PASS);
+}
+
+// note_latecomer takes a clone of a copy that the stack has just been given.
+INLINE int note_latecomer(struct __sk_buff *skb, struct arrival *a)
+{
+	if (!a->by.by_flow && is_connected(socket_state(skb, &a->flow, a->type)))
+		note_handshake(&a->flow, true);
+	return DROP;
 }
 
 INLINE __be16 held_mark(route_t route) { return bpf_htons(SLOT_HELD | route_slot(route)); }
@@ -313,7 +342,13 @@ int gate_ingress(struct __sk_buff *skb)
 		return send_copy(skb, &a);
 	if (spun_off == MARK_PROMPT)
 		return route_kind(a.by.route) == LOCAL ? prompt_socket(skb, a.type, &a.tcp, a.by.bucket) : DROP;
+	if (spun_off == MARK_LATECOMER)
+		return note_latecomer(skb, &a);
 	hear_tunnel(skb, &a.tunnel, sender);
+	if (is_copy(&a) && may_be_latecomer(&a.tunnel, &a.tcp, a.by.bucket, a.by.route)) {
+		spin_off(skb, MARK_LATECOMER);
+		return deliver(skb, &a);
+	}
 	// A copy only ever goes to earlier owners, so it cannot come back to its maker.
 	if (is_copy(&a) && route_epoch(a.by.route) >= bpf_ntohl(a.tunnel.epoch))
 		return counted(DROP_COPY, DROP);
@@ -338,24 +373,6 @@ int gate_replay(struct __sk_buff *skb)
 }
 
 // Egress
-
-// note_handshake ends in an atomic exchange either way, so the note is visible
-// before the route is read. Thus an agent that begins a hold and then reads
-// the notes finds every SYN-ACK that got out.
-INLINE void note_handshake(struct __sk_buff *skb, const struct flow *flow)
-{
-	struct handshake note = {*flow, (bpf_ktime_get_ns() & ~1ULL) | is_cookie(skb)};
-	__u32 only = 0;
-
-	if (!bpf_ringbuf_output(&handshakes, &note, sizeof(note), BPF_RB_NO_WAKEUP)) {
-		count(HANDSHAKES_NOTED);
-		return;
-	}
-	__u64 *lost = bpf_map_lookup_elem(&overflow, &only);
-	if (lost)
-		__sync_lock_test_and_set(lost, 1);
-	count(HANDSHAKES_LOST);
-}
 
 INLINE bool is_syn_ack(__u8 flags) { return (flags & (TCP_SYN | TCP_ACK)) == (TCP_SYN | TCP_ACK); }
 
@@ -460,7 +477,7 @@ int gate_egress(struct __sk_buff *skb)
 	if (is_syn_ack(flags) && is_from_stranger(skb, &flow))
 		return counted(DROP_OTHER_USER, DROP);
 	if (is_syn_ack(flags))
-		note_handshake(skb, &flow);
+		note_handshake(&flow, is_cookie(skb));
 	note_departure(skb, &flow);
 	note_clock(skb, &flow, &tcp);
 	struct decision by = decide(&flow);
@@ -471,12 +488,16 @@ int gate_egress(struct __sk_buff *skb)
 		fate = outcome(decide(&flow), flags);
 	if (fate == UNDECIDED)
 		fate = FENCED;
+	if (fate == FENCED && is_syn_ack(flags) && awaits_latecomers(by.bucket, by.route))
+		fate = FENCED_SYN_ACK;
 	if (fate == SENT && flags == TCP_RST && has_just_closed(&flow))
 		fate = FENCED_RESET;
 	if (fate == SENT) {
 		fate = check_lease(skb, by.hash, flags, tcp.seq);
 		if (fate == FENCED_SYN_ACK && may_detour(by.hash))
 			spin_off(skb, MARK_DETOUR);
+		if (fate == FENCED_UNPROVEN_RESET)
+			note_refusal(by.hash, tcp.seq);
 	}
 	if (fate == FENCED_NO_LEASE && flags == TCP_ACK && !has_data && is_window_probe(&flow, &tcp))
 		keep_probe(skb, &flow);

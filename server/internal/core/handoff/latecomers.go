@@ -1,0 +1,54 @@
+package handoff
+
+import (
+	"slices"
+
+	"github.com/tidewater/relay/server/internal/core/steering"
+)
+
+// A handshake that the ledger has forgotten may finish after its bucket has left, and only this
+// kernel can finish it. So the source names itself as a holder that has yet to list its stragglers.
+// The owner then keeps the bucket quiet (quiet.go), and sends it what it would have reset.
+// Each latecomer that the kernel accepts becomes a straggler. The source answers the owner's
+// List once the last forgotten handshake has had its time.
+//
+// A new agent knows nothing of this. It answers at once, which only ends the wait.
+
+// awaitLatecomers is for a bucket that is held.
+func (n *Node) awaitLatecomers(b *bucket) {
+	b.lateUntil = max(b.lateUntil, n.missedLateUntil)
+	// Copies go to one holder. One that is unheard may be serving whole connections by them.
+	needed := slices.ContainsFunc(b.unlisted, func(p steering.Peer) bool { return n.isDown(p.Addr) })
+	if n.now < b.lateUntil && !needed && !b.holdersUnknown() {
+		b.awaiting = true
+		n.markSplit(b)
+		n.do(AwaitLatecomers{b.id, b.route.Epoch, b.lateUntil})
+	}
+}
+
+// takesLatecomers is false until the handoff is over, since a socket that it gave up must get no route.
+func (b *bucket) takesLatecomers() bool { return b.awaiting && b.route.Kind == steering.Forward }
+
+// addLatecomer is for a flow that has a connection here, by the kernel's word.
+func (n *Node) addLatecomer(f steering.Flow) {
+	if b := n.bucketOf(f); b.takesLatecomers() && b.entry(f) == nil {
+		e := b.add(f)
+		e.born = n.now
+		n.recallBirth(e)
+		n.become(e, unattended)
+		e.passing = n.now + passingFor
+		n.pin(e)
+	}
+}
+
+// endsWait reports whether r is more than the rest of the handoff that began the wait.
+func (b *bucket) endsWait(r steering.Route) bool {
+	return r.Kind != steering.Forward || r.Epoch != b.route.Epoch || b.route.Kind == steering.Forward && r.Peer != b.route.Peer
+}
+
+func (n *Node) stopAwaiting(b *bucket) {
+	if b.awaiting {
+		b.awaiting = false
+		n.publishing.change()
+	}
+}
