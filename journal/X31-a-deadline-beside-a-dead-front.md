@@ -1,9 +1,15 @@
 # X31: a short deadline beside a dead front
 
-**Open.** A front was killed 2 s into `drain --within 4s`. Of five such drains, three exited 0 after about 5 s, and two exited 1 after about 4.9. With `--within 7s`, two were in time.
+**How it showed.** A front was killed 2 s into `drain --within 4s`. Of five such drains, three exited 0 after about 5 s, and two exited 1 after about 4.9.
 
-**Cause.** The others report a dead front after 1.75 s, and the gateway then pings it for 1 s (`confirmSilence`). The deadline does not stop that second, nor always the write that follows it.
+**Cause.** The others report a dead front after 1.75 s, and the gateway then pings it for 1 s (`confirmSilence`). The deadline did not stop that second.
 
-**Test.** `TestADrainKeepsItsDeadlineBesideADeadFront`, which is expected to fail.
+**Fix.** It does now, and so it does the barrier's pauses. The drain exits 1 at its deadline, names the front, and says to run it again. A write of its mark that has already been sent is still waited for.
 
-**The fix to try.** None has been. Stopping the pings at the deadline would only turn late successes into failures. Pinging while the handoffs go on would save that second.
+**Cost.** Drains that would have succeeded up to a second late now fail on time.
+
+**Why they cannot all succeed.** A front that died a moment ago looks like one that is stale and will send a packet next. To tell them apart takes some time T, and a front can always die
+less than T before the deadline. Exit 0 would then be a guess. Listening during the handoffs would not do either: the sign of a stale front is that packets are still forwarded, and until the end all fronts cause that.
+
+**Test.** `TestADrainKeepsItsDeadlineBesideADeadFront` used to demand exit 0 within 1 s of the front's death, which the rule for a safe drain forbids. It now gives an empty gateway 0.9 s,
+and fails if the drain listens for its whole second. Without the fix that exited 0 after 1.04 s.

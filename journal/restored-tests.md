@@ -81,6 +81,6 @@ Somebody who wrote none of this, nor [of chaos's](stricter-chaos.md), checked ea
 
 **Changes to Relay.**
 - **2.75 s for the fronts** is sound, and was not tuned to the test, whose drain has no `--within`. Deadlines of 1 to 10 s took from half to all of their time. Giving way is promised of no deadline.
-  But a short one is [still missed](X31-a-deadline-beside-a-dead-front.md) beside a dead front.
+  A short one was [still missed](X31-a-deadline-beside-a-dead-front.md) beside a dead front.
 - **Smaller buffers** change no limit. A batch of 130 KB now takes about 1 ms and 700 KB of garbage to encode, where it took 0.06 ms and none.
 - **H1c,** and the repairs of K23, S10b and L7b, were only read. We found no fault.

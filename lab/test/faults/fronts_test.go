@@ -2,11 +2,11 @@ package faults
 
 import (
 	"net/netip"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
-	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/lab"
 	"github.com/tidewater/relay/server/lab/test/faults/rig"
@@ -119,14 +119,18 @@ func TestAFrontWithoutItsDaemonSendsNobodyToAGatewayThatHasRebooted(t *testing.T
 	r.Eventually("every new client was served", func() bool { return r.Unserved(120, 900*time.Millisecond) == 0 })
 }
 
-// To listen for a dead front takes all of this drain's second, however long ago it died.
+// To listen for a dead front takes a second, however long ago it died. With less than that left, a drain stops and says so.
 func TestADrainKeepsItsDeadlineBesideADeadFront(t *testing.T) {
-	bug := testkit.KnownBug(t, "X31")
 	r := rig.Start(t, small)
 	r.Do("kill", "front2")
-	began := time.Now()
-	if drain := r.Relay("drain", "gw1", "--within", "1s"); drain.Code != 0 || time.Since(began) > time.Second {
-		bug.Errorf("it exited %d after %v", drain.Code, time.Since(began))
+	if drain := r.Relay("drain", "gw1"); drain.Code != 0 {
+		t.Fatalf("with no deadline: %+v", drain)
+	}
+	// It is empty now, and front1 has found front2 silent. To succeed, or to come to the mark, it must listen past its deadline.
+	if drain := r.Relay("drain", "gw1", "--within", "900ms"); drain.Code != 1 || strings.Contains(drain.Stderr, "yet to be marked") {
+		t.Errorf("it did not stop at its deadline: %+v", drain)
+	} else {
+		t.Log(drain.Stderr)
 	}
 }
 

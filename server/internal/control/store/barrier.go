@@ -74,7 +74,10 @@ func (s *Store) awaitFronts(ctx context.Context, set func(context.Context) (Revi
 		if barrier == (Revision{}) {
 			barrier, err = set(ctx)
 		}
-		time.Sleep(pause)
+		select {
+		case <-time.After(pause):
+		case <-ctx.Done():
+		}
 		if err == nil {
 			unheard, err = s.checkFronts(ctx, barrier)
 		}

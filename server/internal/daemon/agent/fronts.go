@@ -13,7 +13,7 @@ import (
 // A frontBarrier finds out when no front will send this gateway another client's packet.
 type frontBarrier struct {
 	store    *store.Store
-	ping     func([]netip.Addr) ([]netip.Addr, error)
+	ping     func(context.Context, []netip.Addr) ([]netip.Addr, error)
 	counters func() (map[string]uint64, error)
 }
 
@@ -28,14 +28,22 @@ func (b frontBarrier) await(ctx context.Context) error {
 		} else if err != nil || len(unheard) == 0 {
 			return err
 		}
-		if trouble = b.confirmSilence(unheard); trouble == nil || ctx.Err() != nil {
+		err = b.confirmSilence(ctx, unheard)
+		switch {
+		case err == nil:
+			return nil
+		case ctx.Err() == nil:
+			trouble = err
+		case trouble != nil:
 			return trouble
+		default:
+			return fmt.Errorf("%w: %s seems to be off, but it takes a second to be sure; run the drain again", context.Cause(ctx), unheard[0].Name)
 		}
 	}
 }
 
 // confirmSilence checks from here what the other fronts say, for they may be the ones that are cut off from it.
-func (b frontBarrier) confirmSilence(fronts []fleet.Front) error {
+func (b frontBarrier) confirmSilence(ctx context.Context, fronts []fleet.Front) error {
 	before, err := b.counters()
 	if err != nil {
 		return err
@@ -44,7 +52,7 @@ func (b frontBarrier) confirmSilence(fronts []fleet.Front) error {
 	for _, f := range fronts {
 		addrs = append(addrs, f.Addr)
 	}
-	if addrs, err = b.ping(addrs); err != nil {
+	if addrs, err = b.ping(ctx, addrs); err != nil {
 		return err
 	}
 	heard := slices.DeleteFunc(slices.Clone(fronts), func(f fleet.Front) bool { return !slices.Contains(addrs, f.Addr) })

@@ -33,8 +33,8 @@ type Host struct {
 	Workers     Workers
 	Fleet       net.Listener // for peers and operators
 	Dial        wire.Dialer
-	// Ping pings fronts for about a second, and returns those whose datapaths answered.
-	Ping func(fronts []netip.Addr) ([]netip.Addr, error)
+	// Ping pings fronts for about a second, and returns those whose datapaths answered. It fails if ctx ends first.
+	Ping func(ctx context.Context, fronts []netip.Addr) ([]netip.Addr, error)
 	// Keep mends the host's own settings, until ctx ends.
 	Keep  func(ctx context.Context)
 	Close func()

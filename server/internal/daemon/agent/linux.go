@@ -87,7 +87,9 @@ func (m linux) Open(layout steering.Layout) (_ *Host, err error) {
 		Boot: boot, Gate: gate, Table: linuxTable{table, gate}, Repair: linuxRepair{repairer}, Descriptors: linuxDescriptors{namespace, gate},
 		Workers: linuxWorkers{workers}, Fleet: fleet, Close: closeAll,
 		Keep: func(ctx context.Context) { announce.KeepLocal(ctx, layout.VIPs, m.Log) },
-		Ping: func(fronts []netip.Addr) ([]netip.Addr, error) { return pingFronts(m.Addr, layout, fronts) },
+		Ping: func(ctx context.Context, fronts []netip.Addr) ([]netip.Addr, error) {
+			return pingFronts(ctx, m.Addr, layout, fronts)
+		},
 	}, nil
 }
 
@@ -107,7 +109,7 @@ func openGate(c datapath.Config) (*datapath.Gate, error) {
 	}
 }
 
-func pingFronts(from netip.Addr, layout steering.Layout, fronts []netip.Addr) (heard []netip.Addr, _ error) {
+func pingFronts(ctx context.Context, from netip.Addr, layout steering.Layout, fronts []netip.Addr) (heard []netip.Addr, _ error) {
 	pinger, err := datapath.OpenPinger(from, layout)
 	if err != nil {
 		return nil, err
@@ -117,7 +119,11 @@ func pingFronts(from netip.Addr, layout steering.Layout, fronts []netip.Addr) (h
 		for _, addr := range fronts {
 			pinger.Ping(addr)
 		}
-		time.Sleep(100 * time.Millisecond)
+		select {
+		case <-time.After(100 * time.Millisecond):
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		}
 	}
 	for _, answer := range pinger.Answers() {
 		heard = append(heard, answer.Addr)
