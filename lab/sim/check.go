@@ -178,9 +178,11 @@ func (h *host) checkDrained() {
 		if s := c.home; s != nil && s.host == h && s.state == handoff.Open && !c.excused && !c.done {
 			h.fail(SafeDrain, "%v still has %v", h, c)
 		}
+	}
+	for b, owned := range h.gate.owned {
 		// A front may also point here for an earlier incarnation, until that has a successor.
-		if h.gate.owned[c.bucket] && h.steeredTo(int(c.bucket)) && !c.excused && !c.done && c.home != nil {
-			h.fail(SafeDrain, "a front still sends %v to %v", c, h)
+		if owned && h.steeredTo(b) {
+			h.fail(SafeDrain, "a front still sends bucket%d to %v", b, h)
 		}
 	}
 }

@@ -50,23 +50,48 @@ func (w *world) observeSilences() {
 // noteVerdict runs before a front's verdict is stored.
 func (m *machine) noteVerdict(v failover.Verdict) {
 	h := m.current
-	if h != nil && v.From.Peer != h.self && (v.From.Incarnation != fleet.Missing || !h.joined) {
+	if h != nil && v.From.Peer != h.self && v.From.Incarnation != fleet.Missing {
 		h = nil // it is about an earlier life
 	}
 	switch {
-	case v.To.Life == fleet.Dying && h != nil:
-		vacant := v.From.Incarnation == fleet.Missing && (v.From.Mode == fleet.Drained || h.doomed)
-		if !vacant && (m.overdueAt == 0 || m.now > m.overdueAt+lateVerdict) {
-			m.fail(Grace, "%v is declared dying; a front could last hear it at %v, and its grace began at %v", h, m.heardAt, m.graceFrom)
-		}
-		m.activity[FalseDeaths]++
-		h.blame()
-	case v.To.Life == fleet.Dead && h != nil:
-		h.blame()
-		h.buriedIn = m.store.generation
+	case v.To.Life != fleet.Alive && h != nil && v.From.Peer != h.self && !h.joined:
+		h.unclaimed = append(h.unclaimed, h.judge(v))
+	case v.To.Life != fleet.Alive && h != nil:
+		h.judge(v).apply()
 	case v.To.Returning:
 		m.activity[Returns]++
 	case v.From.Unheard == 0:
 		m.activity[Unhearings]++
 	}
+}
+
+// A sentence is a verdict of death, as it was judged when it was stored.
+type sentence struct {
+	generation int
+	apply      func()
+}
+
+func (h *host) judge(v failover.Verdict) sentence {
+	generation, heardAt, graceFrom := h.store.generation, h.heardAt, h.graceFrom
+	vacant := v.From.Incarnation == fleet.Missing && (v.From.Mode == fleet.Drained || h.doomed)
+	early := !vacant && (h.overdueAt == 0 || h.now > h.overdueAt+lateVerdict)
+	return sentence{generation, func() {
+		if v.To.Life == fleet.Dead {
+			h.buriedIn = generation
+		} else if h.activity[FalseDeaths]++; early {
+			h.fail(Grace, "%v is declared dying; a front could last hear it at %v, and its grace began at %v", h, heardAt, graceFrom)
+		}
+		h.blame()
+	}}
+}
+
+// noteJoined runs when h hears that a store has registered it. If that store has been lost since,
+// then the verdicts on the gateway that went missing were about h, and not about an earlier life.
+func (h *host) noteJoined(generation int) {
+	for _, s := range h.unclaimed {
+		if generation < s.generation && s.generation == h.store.generation {
+			s.apply()
+		}
+	}
+	h.joined, h.unclaimed = true, nil
 }

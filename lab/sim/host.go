@@ -33,6 +33,8 @@ type host struct {
 	off      bool
 	doomed   bool // off, or declared dying
 	buriedIn int  // the generation of the store that says that it is dead
+
+	unclaimed []sentence // on its name, while it has yet to hear that it has joined
 }
 
 // firstIncarnation is the one after fleet.NeverBooted.

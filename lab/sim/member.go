@@ -91,7 +91,10 @@ func (m *member) request(r failover.Request) {
 		case err != nil:
 			m.tell(failover.Failed{})
 		default:
-			m.do(func() { m.registration, m.joined = after, true })
+			m.do(func() {
+				m.registration = after
+				m.noteJoined(after.generation)
+			})
 			m.tell(answer)
 		}
 	})
