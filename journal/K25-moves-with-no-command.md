@@ -9,13 +9,19 @@
 **Tests.** `TestASuccessorWhoseAgentRestartsLeavesTheFirstOwnerItsBucket`, which now hands the new agent that note as well as the route,
 `TestASuccessorWhoseAgentRestartedBeforeItCededKnowsTheFirstOwner` and `TestAnOldStandInIsForgottenWhenTheBucketIsCededAgain`. All are in the core.
 
-**Cost.** One write of the memo, while the ceded buckets' packets are held, and only on a gateway that was standing in. An agent that dies in those moments still forgets, unless the next one reads the holders from the store first.
+**An agent that died in mid-cession** still forgot, since the note was written at the end, and the hold's route names nobody. It is now written first, and read back for any quiet bucket.
+`TestASuccessorWhoseAgentDiesWhileItCedesKnowsTheFirstOwner` fails without that. Two tests above now look for the note one step sooner.
+
+**Cost.** One write of the memo, before any packet is held, and only on a gateway that was standing in.
+
+**Limit.** An ordinary handoff's route names nobody either. So a successor whose agent dies in one, and which must cede before its next census, asks for that bucket back like any gateway that returns.
 
 **Review.** By reading only. Nothing holds the memo's lock while it waits for the store or the loop, so the write cannot hang a cession.
 
 ## K25b: stragglers follow after a cancel
 
-**Open.** `TestNoStragglerMovesOnceItsDrainIsCancelled` shows it. Neither fix was built, since each does more harm.
+**Not a bug.** P39 says that nothing moves unless a command asks, and the drain asked for these. P22 says that a straggler follows later. The test that was expected to fail
+demanded the opposite of P22. `TestAStragglerFollowsItsBucketThoughTheDrainIsCancelled` has the same steps, and the operating guide now says where a cancel stops.
 
-A bucket that has gone has connections on two gateways. If the stragglers stay, they depend on both hosts for as long as they last, and [wait 7 s](H2-a-target-that-dies.md) if the owner dies.
-If the cancel asks for the bucket back, every connection that had moved with it moves again.
+Either other behaviour would break a promise. If the stragglers stayed, they would depend on two hosts for as long as they last (P22).
+If the cancel asked for the bucket back, every connection that had gone with it would move again, though `undrain` must move none.

@@ -74,6 +74,7 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [W27: a roll kept 2 of 5 fronts](W27-half-of-the-fronts.md)
 - [W28: a dry run names a blocker that is none](W28-a-dry-runs-false-blocker.md)
 - [W29 and W30: two schedules in a fresh million](W29-W30-two-schedules.md)
+- [W29b, W29c, W30b and W30c: more fresh schedules](W29b-more-schedules.md)
 
 ## Hangs, crashes and drains that fail
 
@@ -129,7 +130,7 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [K27: another eBPF program could bypass the fence](K27-another-program-first.md)
 - [X4: new clients are refused when the last worker crashes (open)](X4-the-last-worker.md)
 - [X13: a target dies between its vote and the commit (open)](X13-between-vote-and-commit.md)
-- [X31: a short deadline beside a dead front (open)](X31-a-deadline-beside-a-dead-front.md)
+- [X31: a short deadline beside a dead front](X31-a-deadline-beside-a-dead-front.md)
 
 ## Seen, and explained later
 

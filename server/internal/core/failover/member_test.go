@@ -236,3 +236,23 @@ func TestADeadOwnersClaimStaysUntilFrontsCanSteerByItsSuccessors(t *testing.T) {
 		t.Errorf("the dead owner is never forgotten: %+v", m.store.Holdings)
 	}
 }
+
+func TestASourceKeepsItsClaimUntilFrontsCanSteerByItsDeadTargetsSuccessor(t *testing.T) {
+	m := newMember(t, 2)
+	m.node, _ = handoff.Recover(handoff.Config{Self: gw(2), Layout: steering.Layout{Buckets: 1}}, m.now, handoff.Leftovers{
+		Buckets: map[steering.Bucket]steering.Route{0: {Kind: steering.InHandoff, Epoch: 2, Slot: 1}},
+		Records: map[steering.Slot]steering.Record{1: {Phase: steering.Committed, ID: 7, Peer: gw(3)}},
+	})
+	m.store.Members = gateways(3)
+	m.store.Members.Gateways[2].Life = fleet.Dead
+	successor := &m.store.Holdings[0]
+	successor.Inherited = []steering.Claim{{Epoch: 3}}
+	m.watch()
+	if m.run(10 * time.Second); m.node.Status().Empty() || len(m.store.Holdings[1].Claims) == 0 {
+		t.Fatal("it could be drained, though every front still steers to it")
+	}
+	successor.Claims, successor.Inherited = successor.Inherited, nil
+	if m.run(10 * time.Second); !m.node.Status().Empty() {
+		t.Errorf("its status is still %+v", m.node.Status())
+	}
+}

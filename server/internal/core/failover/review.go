@@ -80,7 +80,7 @@ func (m *Member) goOnReviewing() Request {
 	if r.phase == reportingDeaths {
 		r.phase = forgetting
 		m.tell(handoff.Holders{Of: r.holders})
-		m.tell(handoff.Died{Peers: slices.DeleteFunc(m.partners, func(p steering.Peer) bool { return !r.members.IsDead(p) })})
+		m.tell(handoff.Died{Peers: m.deadPartners()})
 		return nil
 	}
 	if len(r.absent) > 0 {
@@ -97,6 +97,23 @@ func (m *Member) goOnReviewing() Request {
 		return EndAdoption{}
 	}
 	return m.next()
+}
+
+// deadPartners leaves out a target while its buckets are only pending on another gateway. The news would end the
+// handoff and withdraw this gateway's claims, by which the fronts still steer, and so let its drain finish.
+func (m *Member) deadPartners() []steering.Peer {
+	r := m.review
+	dead := slices.DeleteFunc(m.partners, func(p steering.Peer) bool { return !r.members.IsDead(p) })
+	if len(dead) == 0 {
+		return dead
+	}
+	own, _ := m.node.Holdings()
+	for _, intent := range own.Intents {
+		if t := r.ownerships[intent.Bucket]; intent.Committed && t.Pending && t.Owner != m.Self {
+			dead = slices.DeleteFunc(dead, func(p steering.Peer) bool { return p == intent.Target })
+		}
+	}
+	return dead
 }
 
 func (m *Member) inherit() (w Write, needed bool) {

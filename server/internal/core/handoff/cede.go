@@ -88,6 +88,9 @@ func (n *Node) beginCession(owners []Owner) {
 	for _, o := range owners {
 		b := n.bucket(o.Bucket)
 		b.busy, b.keptFor, parts = true, b.earlierOwners(), append(parts, b)
+	}
+	n.noteStandIns()
+	for _, b := range parts {
 		n.routeBucket(b, steering.Route{Kind: steering.InHandoff, Epoch: b.route.Epoch, Slot: slot, Quiet: b.route.Quiet})
 	}
 	n.nextList = 0 // a cession cannot be called off, so only a whole list will do
@@ -99,10 +102,6 @@ func (n *Node) finishCession() {
 	for _, o := range n.ceding.owners {
 		b := n.bucket(o.Bucket)
 		b.ceded, b.returnedBy = true, n.now+giveBackTimeout
-	}
-	n.noteStandIns()
-	for _, o := range n.ceding.owners {
-		b := n.bucket(o.Bucket)
 		for _, e := range b.entries {
 			if e.live() || e.state == ended {
 				e.wasQuiet = e.route.Kind == steering.Quiet

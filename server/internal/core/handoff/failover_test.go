@@ -95,7 +95,8 @@ func TestASupersededSocketEndsInSilence(t *testing.T) {
 	n.Step(0, Opened{Worker: 1, Socket: 1, Flow: theFlow})
 	n.pin(b.entry(theFlow))
 	n.forward(b, there.Addr, 6)
-	actions := n.Step(0, from(there, 1, List{Claim: b.claim(), Superseded: []steering.Flow{theFlow}}))
+	step(n, 0, Open, from(there, 1, List{Claim: b.claim()}))
+	actions := n.Step(0, from(there, 2, List{Claim: b.claim(), Superseded: []steering.Flow{theFlow}}))
 	fenced := slices.Index(actions, Action(SetFlow{theFlow, steering.Route{Kind: steering.Forward, Peer: there.Addr}}))
 	if fenced < 0 || !has[Destroy](actions[fenced:]) {
 		t.Errorf("it was not fenced, and then destroyed: %+v", actions)
@@ -244,5 +245,23 @@ func TestAStragglerThatMayBeHalfOpenDoesNotEndAHoldersTimeWait(t *testing.T) {
 	n.forget(b, func(*entry) bool { return true }) // as a follow-up does, once the half-open socket has ended
 	if list(); b.route.Quiet || !b.entry(theFlow).heldBy(there.Addr) {
 		t.Errorf("its route is %+v, and its bucket's %+v", b.entry(theFlow).route, b.route)
+	}
+}
+
+func TestAVerdictOnATuplesLastConnectionDoesNotEndItsNext(t *testing.T) {
+	n, b := owner()
+	n.Step(0, Observed{[]Observation{{Flow: theFlow, State: TimeWait}}})
+	n.pin(b.entry(theFlow))
+	n.forward(b, there.Addr, 6)
+	step(n, 0, TimeWait, from(there, 1, List{Claim: b.claim()}))
+	n.Step(time.Millisecond, Handshake{Flow: theFlow})
+	verdict := List{Claim: b.claim(), Superseded: []steering.Flow{theFlow}}
+	for _, id := range []ID{3, 3, 2} { // twice, and out of order
+		if has[Destroy](step(n, time.Millisecond, HalfOpen, from(there, id, verdict))) {
+			t.Fatal("the owner has yet to hear of this handshake, whose client may be connected")
+		}
+	}
+	if !has[Destroy](step(n, time.Millisecond, HalfOpen, from(there, 4, verdict))) {
+		t.Error("it outlived a verdict on itself")
 	}
 }

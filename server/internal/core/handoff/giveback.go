@@ -28,20 +28,24 @@ type givingBack struct {
 // StandIns has, for each gateway, the ceded buckets that this one had only been keeping for it.
 type StandIns map[netip.Addr][]steering.Bucket
 
-// earlierOwners returns the gateways for which b's owner is standing in. A new agent knows only the one that gets its copies.
+// earlierOwners returns the gateways for which b's owner is standing in. A new agent
+// knows only the one that gets its copies, or else those that the last agent noted as it began to cede.
 func (b *bucket) earlierOwners() []steering.Peer {
-	if b.holdersUnknown() && b.route.Peer.IsValid() {
+	switch {
+	case !b.holdersUnknown():
+		return b.unlisted
+	case b.route.Peer.IsValid():
 		return []steering.Peer{{Addr: b.route.Peer}}
 	}
-	return b.unlisted
+	return b.keptFor
 }
 
-// noteStandIns must come before the routes that say Ceded, or a restart in between would find a wish without its exception.
+// noteStandIns must come before a cession's routes, which name no earlier owner. A restart would find a wish without its exception.
 func (n *Node) noteStandIns() {
 	all := StandIns{}
 	for _, b := range n.met {
 		for _, p := range b.keptFor {
-			if b.ceded {
+			if b.ceded || b.route.Quiet {
 				all[p.Addr] = append(all[p.Addr], b.id)
 			}
 		}
@@ -56,7 +60,7 @@ func (n *Node) recallStandIns(all StandIns) {
 	n.hasStandIns = len(all) > 0
 	for _, addr := range slices.SortedFunc(maps.Keys(all), netip.Addr.Compare) {
 		for _, id := range all[addr] {
-			if b := n.bucket(id); b.ceded {
+			if b := n.bucket(id); b.ceded || b.route.Quiet {
 				b.keptFor = append(b.keptFor, steering.Peer{Addr: addr})
 			}
 		}

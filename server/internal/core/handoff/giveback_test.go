@@ -3,6 +3,7 @@ package handoff
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/tidewater/relay/server/internal/core/reason"
 	"github.com/tidewater/relay/server/internal/core/steering"
@@ -28,13 +29,13 @@ func TestADrainedGatewayAsksForNoBucketBack(t *testing.T) {
 
 func TestASuccessorWhoseAgentRestartsLeavesTheFirstOwnerItsBucket(t *testing.T) {
 	n, b := successor(0)
-	n.Step(0, Superseded{By: []Owner{{steering.Claim{Bucket: b.id, Epoch: 6}, elsewhere}}})
 	var noted NoteStandIns
-	for _, a := range n.Step(0, Flushed{n.ceding.id}) {
+	for _, a := range n.Step(0, Superseded{By: []Owner{{steering.Claim{Bucket: b.id, Epoch: 6}, elsewhere}}}) {
 		if note, ok := a.(NoteStandIns); ok {
 			noted = note
 		}
 	}
+	n.Step(0, Flushed{n.ceding.id})
 	n, _ = Recover(Config{Self: here, Layout: n.layout}, 0, Leftovers{Buckets: map[steering.Bucket]steering.Route{b.id: b.route}, StandIns: noted.StandIns})
 	if slices.ContainsFunc(n.Step(0, from(there, 0, Recall{steering.Claim{Bucket: b.id, Epoch: 7}})), func(a Action) bool {
 		m, _ := a.(Message)
@@ -50,8 +51,7 @@ func TestAnOldStandInIsForgottenWhenTheBucketIsCededAgain(t *testing.T) {
 	n, _ = Recover(Config{Self: here, Layout: n.layout}, 0, Leftovers{
 		Buckets: map[steering.Bucket]steering.Route{b.id: b.route}, StandIns: StandIns{there.Addr: {b.id}},
 	})
-	n.Step(0, Superseded{By: []Owner{{steering.Claim{Bucket: b.id, Epoch: 6}, there}}})
-	if !slices.ContainsFunc(n.Step(0, Flushed{n.ceding.id}), func(a Action) bool {
+	if !slices.ContainsFunc(n.Step(0, Superseded{By: []Owner{{steering.Claim{Bucket: b.id, Epoch: 6}, there}}}), func(a Action) bool {
 		note, ok := a.(NoteStandIns)
 		return ok && len(note.StandIns) == 0
 	}) {
@@ -66,5 +66,41 @@ func TestASuccessorWhoseAgentRestartedBeforeItCededKnowsTheFirstOwner(t *testing
 	n.Step(0, Flushed{n.ceding.id})
 	if n.wantsBack(n.bucket(b.id)) {
 		t.Error("it would ask the gateway that it stood in for")
+	}
+}
+
+func TestASuccessorWhoseAgentDiesWhileItCedesKnowsTheFirstOwner(t *testing.T) {
+	n, b := successor(0)
+	left := Leftovers{Buckets: map[steering.Bucket]steering.Route{}, Records: map[steering.Slot]steering.Record{}}
+	for _, action := range n.Step(0, Superseded{By: []Owner{{steering.Claim{Bucket: b.id, Epoch: 6}, elsewhere}}}) {
+		switch a := action.(type) {
+		case SetRecord:
+			left.Records[a.Slot] = a.Record
+		case SetBucket:
+			left.Buckets[a.Bucket] = a.Route
+		case NoteStandIns:
+			left.StandIns = a.StandIns
+		}
+	}
+	n, _ = Recover(Config{Self: here, Layout: n.layout}, 0, left)
+	n.Step(0, Superseded{By: []Owner{{steering.Claim{Bucket: b.id, Epoch: 7}, there}}})
+	n.Step(0, Flushed{n.ceding.id})
+	if n.wantsBack(n.bucket(b.id)) {
+		t.Error("it would ask the gateway that it stood in for")
+	}
+}
+
+// A cancel stops between buckets. One that has gone is finished, or its stragglers would depend on two hosts for good.
+func TestAStragglerFollowsItsBucketThoughTheDrainIsCancelled(t *testing.T) {
+	n, _ := owner()
+	n.Step(0, Opened{Worker: 1, Socket: 1, Flow: theFlow})
+	leaveAll(n)
+	n.Step(0, Admission{})
+	if !slices.ContainsFunc(n.Step(time.Second, Tick{}), func(a Action) bool {
+		m, _ := a.(Message)
+		offer, _ := m.Body.(Offer)
+		return offer.FollowUp && len(offer.Demand) > 0
+	}) {
+		t.Error("it is not offered to its bucket's new owner")
 	}
 }

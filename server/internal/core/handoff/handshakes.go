@@ -25,6 +25,7 @@ func (h Handshake) apply(n *Node) {
 	if e == nil || e.route.Kind == steering.Forward {
 		return
 	}
+	e.named = question{}
 	if e.born = cmp.Or(h.At, n.now); e.state == handshaking && !n.renews(e, h) {
 		return
 	}

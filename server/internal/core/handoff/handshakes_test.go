@@ -133,3 +133,17 @@ func TestADrainSealsAStragglersTupleOnlyWhileItsOwnerIsHeard(t *testing.T) {
 	recallAll(n, time.Hour)
 	sealed(time.Hour, false, "after an undrain")
 }
+
+func TestACookieThatComesBackBeforeItsOwnerIsToldOfItsEndKeepsItsConnection(t *testing.T) {
+	n, b := owner()
+	n.Step(0, Handshake{Flow: theFlow, Cookie: true})
+	leaveAll(n)
+	n.Step(0, Admission{})
+	step(n, 2*handshakeTimeout, NoSocket, Tick{})
+	if e := b.entry(theFlow); e.state != gone || e.route.Kind != steering.Local {
+		t.Fatalf("its state is %d, and its route %+v", e.state, e.route)
+	}
+	if n.Step(2*handshakeTimeout, Opened{Worker: 1, Socket: 1, Flow: theFlow}); b.entry(theFlow).state != served {
+		t.Error("a follow-up would say that it has ended, and its client would be reset")
+	}
+}

@@ -1,7 +1,6 @@
 package handoff
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -38,21 +37,6 @@ func TestACrashedWorkersSocketDoesNotFailADrain(t *testing.T) {
 	}
 	if blockers, _ := n.Blockers(); blockers[Unattended] > 0 {
 		bug.Errorf("after %v it still holds up the drain", drainGivesUp)
-	}
-}
-
-func TestNoStragglerMovesOnceItsDrainIsCancelled(t *testing.T) {
-	bug := testkit.KnownBug(t, "K25b")
-	n, _ := owner()
-	n.Step(0, Opened{Worker: 1, Socket: 1, Flow: theFlow})
-	leaveAll(n)
-	n.Step(0, Admission{})
-	if slices.ContainsFunc(n.Step(time.Second, Tick{}), func(a Action) bool {
-		m, _ := a.(Message)
-		offer, _ := m.Body.(Offer)
-		return len(offer.Demand) > 0
-	}) {
-		bug.Errorf("it is still offered to its bucket's new owner")
 	}
 }
 

@@ -109,6 +109,7 @@ type entry struct {
 
 	unfinished bool          // no handshake has been seen to finish since the last began
 	reopened   bool          // a connection has begun on it while it held up a drain
+	named      question      // the first to which its latest handshake was listed
 	inLine     *list.Element // its place in the ledger's line
 
 	// While served.

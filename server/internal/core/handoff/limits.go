@@ -48,6 +48,8 @@ const (
 
 	// staleLook is the age past which nothing is ended on the kernel's word.
 	staleLook = time.Second
+	// staleVote is how long past its deadline a vote still leads to a commit.
+	staleVote = time.Second
 	// relinkTimeout is several of a worker's longest waits between tries for a link.
 	relinkTimeout = time.Second
 	// starvedFor is how long an agent that ran out of descriptors borrows one socket at a time.

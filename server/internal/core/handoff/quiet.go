@@ -77,6 +77,18 @@ func (n *Node) askForLists(b *bucket) {
 	}
 }
 
+// A question is a List. Those of one epoch come from one gateway.
+type question struct {
+	epoch steering.Epoch
+	id    ID
+}
+
+// follows allows for a new agent, whose IDs rise from a random start.
+func (q question) follows(p question) bool {
+	const overtakenBy = 1 << 24 // more IDs than an agent uses while a message is on its way
+	return q.epoch == p.epoch && p.id-q.id > overtakenBy
+}
+
 // list answers once any handoff of the bucket is over, for only then is it
 // certain what stays. From then on no flow can be added to those.
 func (n *Node) list(owner steering.Peer, id ID, l List) {
@@ -85,7 +97,9 @@ func (n *Node) list(owner steering.Peer, id ID, l List) {
 		return
 	}
 	n.stopAwaiting(b)
-	n.abandon(b, func(e *entry) bool { return slices.Contains(l.Superseded, e.flow) })
+	// A handshake that the owner cannot have heard of is listed, to be judged in its turn.
+	q := question{l.Claim.Epoch, id}
+	n.abandon(b, func(e *entry) bool { return q.follows(e.named) && slices.Contains(l.Superseded, e.flow) })
 	b.returnedBy = n.now + giveBackTimeout
 	var flows []steering.Flow
 	for _, e := range b.entries {
@@ -94,6 +108,9 @@ func (n *Node) list(owner steering.Peer, id ID, l List) {
 	n.look(flows, func(seen kernelStates) {
 		held := Held{Claim: l.Claim, Reclaim: n.wantsBack(b)}
 		for _, e := range b.entries {
+			if e.named.epoch != q.epoch {
+				e.named = q
+			}
 			held.Flows = append(held.Flows, HeldFlow{e.flow, n.stateOf(e, seen), n.age(e)})
 		}
 		n.send(owner, id, held)

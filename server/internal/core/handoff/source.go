@@ -154,7 +154,7 @@ func (s *source) receive(m Message) {
 		}
 	case Vote:
 		if s.state == voting && s.vote == nil {
-			s.vote, s.deadline = &body, s.now+pollTimeout
+			s.vote, s.deadline = &body, min(s.now, s.deadline)+pollTimeout
 			s.countVote()
 		}
 	case Query:
@@ -220,6 +220,11 @@ func (s *source) tick() {
 }
 
 func (s *source) voted(v Vote) {
+	// A vote that has waited out a pause of this agent no longer shows that the target is alive.
+	if s.now > s.deadline+staleVote {
+		s.abort(reason.Timeout.Because("the agent was too slow to count the vote"))
+		return
+	}
 	if !s.followUp && len(v.Refused) > 0 && len(v.Refused) == len(s.loans) {
 		s.abort(reason.ConnectionsRefused.Because("the target refused every connection: " + v.Refused[0].Reason.Text))
 		return

@@ -177,6 +177,8 @@ func (n *Node) place(w *worker, o Opened) bool {
 		return false
 	case e.route.Kind == steering.Quiet:
 		return false // it has ended, and its client may still be owed silence
+	case e.state == gone && e.route.Kind == steering.Local:
+		// A late SYN cookie has opened it, and its bucket's owner still forwards it here.
 	case !e.live() && (!b.owned() || e.route.Kind == steering.InHandoff):
 		return false // a handoff is saying that it has ended
 	}

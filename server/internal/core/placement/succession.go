@@ -152,13 +152,14 @@ func (c Census) following(addr netip.Addr, except steering.Peer) []steering.Peer
 
 // Adopted reports whether no bucket is left that a lost claim could still cover.
 // A source drops a committed claim when it hears, whoever has had the bucket since.
+// One that is only inherited replaces nothing in a front's table.
 func (c Census) Adopted(ownerships []Ownership) bool {
 	dead := map[steering.Peer]bool{}
 	for _, h := range c.Holdings {
 		dead[h.Owner] = c.Members.IsDead(h.Owner)
 	}
 	return !slices.ContainsFunc(ownerships, func(t Ownership) bool {
-		return t.Epoch == 0 || dead[t.Owner] || t.Intent.Committed || t.Intent.Epoch != 0 && c.Members.IsDead(t.Intent.Target)
+		return t.Epoch == 0 || t.Pending || dead[t.Owner] || t.Intent.Committed || t.Intent.Epoch != 0 && c.Members.IsDead(t.Intent.Target)
 	})
 }
 

@@ -249,3 +249,13 @@ func TestHoldingsAreNotSettledByAClaimThatIsOnlyInherited(t *testing.T) {
 		t.Errorf("settled %v, whose claim is the only one that a front can steer by", got)
 	}
 }
+
+// A drain's barrier waits for the adoption to end, and then trusts that every front has a claim to steer by.
+func TestAdoptionOutlastsAClaimThatIsOnlyInherited(t *testing.T) {
+	c := newCensus(2)
+	c.Floor, c.Adopting = 100, true
+	c.Holdings = []steering.Holdings{{Owner: gw(2), Inherited: []steering.Claim{{Epoch: 101}}}}
+	if c.Adopted(c.Ownerships(1)) {
+		t.Error("the adoption ended, though a front may still steer by a claim that was lost")
+	}
+}
