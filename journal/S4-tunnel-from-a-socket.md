@@ -22,4 +22,8 @@ The filters outlast the package, until a reboot.
 
 Before Linux 6.6 such a link gets a rule in nftables instead, and the warning stays (`TestWithoutTCXALinkThatCanTakeNoFilterGetsARule`, in a 6.1 guest).
 
-**Still open (S4b).** `flush ruleset` removes that rule, until a running daemon puts it back a second later. The end of that test shows it. Those kernels have no other place for a program on such a link.
+**S4b.** `flush ruleset` removed that rule, until a running daemon put it back. Those kernels have no other place for a program on such a link, so the rule now has a copy in
+the legacy `raw` table, as [W3's](W3-firewall-reload.md) have. Nor was the table ever removed; now both go when the link takes a filter, or goes itself.
+That test shows both, and so does `TestDatagramsStayInWhileEitherFirewallIsFlushed` on any kernel. The front's unit loads `ip_tables` for it. Flushing both firewalls with no daemon still removes it.
+
+A routing rule would not do: a socket that is bound to a link sends by it even when every route is refused.

@@ -11,11 +11,16 @@
 **The first fix** was a second table with the flag `owner`, which a flush spares. It ends with the agent. And `nft -f` refused any saved ruleset that named it, so a restart of nftables left the host
 with no firewall. The table's name now ends in a space, which nft prints and does not read back. JSON keeps the space, so such a file was still refused (W3b).
 
-**Still open (W3c).** A kernel may be built without the older firewall, and Relay leaves that table alone if somebody else has rules there. Such a host gets the first fix, with both its faults
-(`TestARulesetSavedAsJSONLoadsBesideTheHeldTable`).
+**W3c.** Relay used to leave that table alone if somebody else had rules there, and such a host got the first fix, with both its faults. Now it splices its rules in, as `iptables` would,
+and keeps the others' jumps and counters (`TestAnOperatorsLegacyRulesStayAsTheyWere`, `TestARulesetSavedAsJSONLoadsBesideAnOperatorsLegacyRules`).
+The cost: the agent may not take `iptables`' lock. The kernel refuses a write if the number of rules has changed since it was read, but a change that keeps
+that number, in the instant between the two calls, would be undone. It writes only when its own rules are missing or wrong.
+
+**Still open (W3c),** on a kernel that was built without the older firewall (`TestARulesetSavedAsJSONLoadsBesideTheHeldTable`). The firewall that `relay setup` writes now has the rules too,
+so a host that includes it needs no agent for a reload (`TestAReloadOfSetupsFirewallLeavesTheVIPsUntracked`). The held table stays, since without it any other reload would reset clients, which is worse than a file that `nft` refuses.
 
 **Ruled out,** by reading. eBPF cannot mark a packet as untracked. `tc`'s `ct clear` can, but only on the way in. A flush spares only a table that has an owner, and the kernel refuses
 any file that names one, so a process that outlived the agent would mend one fault and make the other permanent.
 
 **Review.** Tried beside the real `iptables-legacy`: a save and restore, a flush, and an operator's rule added before and after. The rules came back, or the held table stood in, and the operator's stayed.
-But any rule whose first match was the comment `relay` was taken for Relay's, and could be deleted. It must now untrack too: `TestAnOperatorsRuleWithRelaysCommentStays`.
+But any rule whose first match was the comment `relay` was taken for Relay's, and could be deleted. It must now untrack too, and by addresses alone: `TestAnOperatorsLegacyRulesStayAsTheyWere`.

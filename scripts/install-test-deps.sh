@@ -13,6 +13,7 @@ scripts/apt-install.sh \
 	frr \
 	gnutls-bin \
 	iproute2 \
+	iptables \
 	keepalived \
 	libbpf-dev \
 	nftables \

@@ -27,9 +27,11 @@ func (n *node) guardOtherLinks(program *ebpf.Program) (changed bool, _ error) {
 	}
 	id, _ := info.ID()
 	links, err := netlink.LinkList()
+	whole := err == nil
 	if errors.Is(err, netlink.ErrDumpInterrupted) {
 		err = nil // the next time will do for any that it missed
 	}
+	var bare []net.Interface
 	for _, link := range links {
 		device := uint32(link.Attrs().Index)
 		if !n.isWayOut(link) {
@@ -45,14 +47,17 @@ func (n *node) guardOtherLinks(program *ebpf.Program) (changed bool, _ error) {
 		failed := n.guard(device, program)
 		if failed != nil && hasTCX() { // other software has the filter's place
 			failed = n.attachTCX(n.guardPin(device), program, device, ebpf.AttachTCXEgress)
-		} else if failed != nil { // the error stands, for the rule is no fence, and goes with a reload of the firewall
-			failed = errors.Join(failed, firewall.DropDatagrams(device, unpackAddr(n.settings.Addr), TunnelPort, leastTunnelled))
+		} else if failed != nil { // the error stands, for a firewall's rule is no fence
+			bare = append(bare, net.Interface{Index: int(device), Name: link.Attrs().Name})
 		}
 		if failed != nil {
 			err = errors.Join(err, fmt.Errorf("keep forged packets from leaving by %s: %w", link.Attrs().Name, failed))
 		} else {
 			changed = true
 		}
+	}
+	if whole && !hasTCX() {
+		err = errors.Join(err, firewall.Datagrams{From: unpackAddr(n.settings.Addr), Port: TunnelPort, Size: leastTunnelled}.Drop(bare))
 	}
 	return changed, err
 }

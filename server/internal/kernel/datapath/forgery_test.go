@@ -2,6 +2,7 @@ package datapath
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"net/netip"
 	"strings"
@@ -10,7 +11,6 @@ import (
 	"github.com/gopacket/gopacket/layers"
 	"golang.org/x/sys/unix"
 
-	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/server/internal/core/steering"
 	"github.com/tidewater/relay/server/internal/testkit/netnstest"
 )
@@ -26,8 +26,8 @@ var forgeries = map[string]forgery{
 	},
 }
 
-// forge sends a gate a SYN from a client.
-func (h *host) forge(how forgery, to netip.Addr) {
+// forge sends a gate a SYN from a client, and reports whether the host's firewall dropped it.
+func (h *host) forge(how forgery, to netip.Addr) (dropped bool) {
 	const outerHeaders = 20 + 8
 	syn := segment(flow4.Client, flow4.Service, layers.TCP{SYN: true}, nil)
 	h.Do(func() error {
@@ -38,9 +38,10 @@ func (h *host) forge(how forgery, to netip.Addr) {
 		defer unix.Close(fd)
 		must(h.t, unix.Bind(fd, &unix.SockaddrInet4{Addr: h.config.Addr.As4()}))
 		datagram, err := how(fd, fromFront.around(syn)[outerHeaders:])
-		_ = unix.Sendto(fd, datagram, 0, &unix.SockaddrInet4{Addr: to.As4(), Port: TunnelPort}) // it may be refused
+		dropped = errors.Is(unix.Sendto(fd, datagram, 0, &unix.SockaddrInet4{Addr: to.As4(), Port: TunnelPort}), unix.EPERM)
 		return err
 	})
+	return dropped
 }
 
 // addSecondLink joins the host to its router once more.
@@ -92,22 +93,25 @@ func TestWithoutTCXALinkThatCanTakeNoFilterGetsARule(t *testing.T) {
 	if hasTCX() {
 		t.Skip("this kernel has tcx")
 	}
-	bug := testkit.KnownBug(t, "S4b")
+	loadLegacyTables()
 	f := newFleetOf(t, func(h *host) { h.addSecondLink(); h.Run("tc", "qdisc", "add", "dev", "eth1", "ingress") })
 	routeAll(f.gate, steering.Route{Kind: steering.Local, Epoch: 2})
-	delivered := func() bool { return counters(t, f.gate)["delivered"] > 0 }
-	f.frontHost.forge(forgeries["by another link"], gateAddr)
-	await(t, "its fate", func() bool {
-		return delivered() || strings.Contains(f.frontHost.Run("nft", "list", "ruleset"), "counter packets 1 ")
-	})
-	if delivered() {
-		t.Fatal("the gate delivered it")
+	for _, when := range []string{"before", "after"} {
+		if !f.frontHost.forge(forgeries["by another link"], gateAddr) || counters(t, f.gate)["delivered"] > 0 {
+			t.Errorf("%s a reload of the firewall, it left the host", when)
+		}
+		f.frontHost.Run("nft", "flush ruleset")
 	}
 
-	f.frontHost.Run("nft", "flush ruleset")
-	f.frontHost.forge(forgeries["by another link"], gateAddr)
-	await(t, "its delivery", delivered)
-	bug.Errorf("after a reload of the firewall, the gate delivered it")
+	look := func() {
+		_ = f.frontHost.Enter(func() error { _, err := f.front.guardOtherLinks(f.front.objects.FrontElsewhere); return err })
+	}
+	tables := func() int { look(); return strings.Count(f.frontHost.Run("nft", "list tables"), "relay-link") }
+	before := tables()
+	f.frontHost.Run("tc", "qdisc", "del", "dev", "eth1", "ingress")
+	if after := tables(); before != 1 || after != 0 {
+		t.Errorf("%d tables while the link took no filter, and %d once it did", before, after)
+	}
 }
 
 func TestNoSocketOnAMemberCanTunnel(t *testing.T) {

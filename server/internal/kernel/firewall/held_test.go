@@ -1,15 +1,12 @@
 package firewall
 
 import (
-	"errors"
 	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/server/internal/testkit/netnstest"
@@ -39,55 +36,18 @@ func TestTheLegacyTableIsWrittenOnlyWhenTheVIPsChange(t *testing.T) {
 	}
 }
 
-// The comment alone is no proof: a mail relay's rule may have it too.
-func TestAnOperatorsRuleWithRelaysCommentStays(t *testing.T) {
-	netnstest.New(t).Do(func() error {
-		fd, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
-		if err != nil {
-			return err
-		}
-		defer unix.Close(fd)
-		empty, err := ipv4.read(fd)
-		if err != nil {
-			return err
-		} else if err := ipv4.replace(fd, len(empty), [][]byte{ipv4.entry(signature, ipv4.accept()[ipv4.entrySize:])}, nil); err != nil {
-			return err
-		}
-		if _, err := untrackInLegacy(vips); !errors.Is(err, errRawInUse) {
-			t.Errorf("it replaced the table: %v", err)
-		}
-		return nil
-	})
-}
-
-// besideLegacyRules returns a host whose own firewall uses the legacy raw table, so that it has [HeldTable].
-func besideLegacyRules(t *testing.T) *netnstest.Namespace {
+// withHeldTable returns a host as it would be if its kernel had no legacy raw table.
+func withHeldTable(t *testing.T) *netnstest.Namespace {
 	ns, h := netnstest.New(t), new(Holder)
 	t.Cleanup(func() { _ = h.Close() })
-	ns.Do(func() error {
-		fd, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
-		if err != nil {
-			return err
-		}
-		defer unix.Close(fd)
-		empty, err := ipv4.read(fd)
-		if err != nil {
-			return err
-		} else if err := ipv4.replace(fd, len(empty), [][]byte{ipv4.entry(nil, extension("NOTRACK", nil, 0))}, nil); err != nil {
-			return err
-		}
-		if _, err := h.Hold(vips); !errors.Is(err, errRawInUse) {
-			t.Errorf("Hold: %v", err)
-		}
-		return nil
-	})
+	ns.Do(func() error { _, err := h.holdTable(vips); return err })
 	ns.Run("nft", "add table inet filter")
 	return ns
 }
 
 // A restart of nftables flushes first, so a file that it refused would leave the host with no firewall.
 func TestASavedRulesetLoadsBesideTheHeldTable(t *testing.T) {
-	ns, saved := besideLegacyRules(t), filepath.Join(t.TempDir(), "nftables.conf")
+	ns, saved := withHeldTable(t), filepath.Join(t.TempDir(), "nftables.conf")
 	if err := os.WriteFile(saved, []byte("flush ruleset\n"+ns.Run("nft", "list ruleset")), 0o600); err != nil {
 		t.Fatal(err)
 	}
@@ -102,7 +62,7 @@ func TestASavedRulesetLoadsBesideTheHeldTable(t *testing.T) {
 
 // That table ends with the agent, and JSON keeps its name exactly.
 func TestARulesetSavedAsJSONLoadsBesideTheHeldTable(t *testing.T) {
-	ns, saved := besideLegacyRules(t), filepath.Join(t.TempDir(), "ruleset.json")
+	ns, saved := withHeldTable(t), filepath.Join(t.TempDir(), "ruleset.json")
 	bug := testkit.KnownBug(t, "W3c")
 	if err := os.WriteFile(saved, []byte(ns.Run("nft", "-j", "list ruleset")), 0o600); err != nil {
 		t.Fatal(err)

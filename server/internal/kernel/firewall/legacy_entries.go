@@ -26,10 +26,14 @@ var (
 // signature marks a rule as Relay's, for Relay and for whoever lists it.
 var signature = extension("comment", []byte("relay"), 256)
 
-// isOurs takes the target CT too, which is what iptables restores a saved NOTRACK as.
-func (f family) isOurs(entry []byte) bool {
+// isNotrack is true of a signed rule that untracks by addresses alone. iptables restores a saved NOTRACK as CT, with a flag.
+func (f family) isNotrack(entry []byte) bool {
 	target, signed := bytes.CutPrefix(entry[f.entrySize:], signature)
-	return signed && (bytes.HasPrefix(target[2:], []byte("NOTRACK\x00")) || bytes.HasPrefix(target[2:], []byte("CT\x00")))
+	if !signed || slices.Max(entry[4*f.addrSize:f.offsetsAt-4]) != 0 {
+		return false
+	}
+	return bytes.HasPrefix(target[2:], []byte("NOTRACK\x00")) ||
+		bytes.HasPrefix(target[2:], []byte("CT\x00")) && binary.NativeEndian.Uint16(target[extensionHeader:])&1 != 0
 }
 
 func (f family) notrack(which int, vip netip.Addr) []byte {
@@ -39,14 +43,14 @@ func (f family) notrack(which int, vip netip.Addr) []byte {
 	return e
 }
 
-// accept is the policy that ends a chain.
-func (f family) accept() []byte {
-	const verdict = 1<<32 - 2 // -NF_ACCEPT - 1
-	return f.entry(nil, extension("", binary.NativeEndian.AppendUint32(nil, verdict), 8))
+// jump returns the part of an entry that holds the offset of another, or nil. A rule with no target jumps to the next.
+func (f family) jump(entry []byte) []byte {
+	target := entry[binary.NativeEndian.Uint16(entry[f.offsetsAt:]):]
+	if isStandard := target[2] == 0; !isStandard || int32(binary.NativeEndian.Uint32(target[extensionHeader:])) < 0 {
+		return nil
+	}
+	return target[extensionHeader:]
 }
-
-// end is the last entry of every table.
-func (f family) end() []byte { return f.entry(nil, extension("ERROR", []byte("ERROR"), 32)) }
 
 func (f family) entry(match, target []byte) []byte {
 	e := slices.Concat(make([]byte, f.entrySize), match, target)
@@ -55,12 +59,13 @@ func (f family) entry(match, target []byte) []byte {
 	return e
 }
 
+const extensionHeader = 32
+
 // extension returns a match or a target, with size bytes for its data.
 func extension(name string, data []byte, size int) []byte {
-	const header = 32
-	b := make([]byte, header+size)
+	b := make([]byte, extensionHeader+size)
 	binary.NativeEndian.PutUint16(b, uint16(len(b)))
 	copy(b[2:], name)
-	copy(b[header:], data)
+	copy(b[extensionHeader:], data)
 	return b
 }
