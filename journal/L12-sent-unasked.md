@@ -19,6 +19,8 @@ Tests: `TestAProxysFirstMessageIsSentAgainIfItIsDroppedUnread`, `TestAMessageIsN
 
 **A backend that ignores `Expect` (X26).** No fix is possible. One that is stopped with the request in its accept queue, and one that reads it, acts and dies with `SO_LINGER` at zero,
 both acknowledge every byte and then reset. To send again would repeat a message in the second case, and GRIP gives the backend no number by which to tell. So the client is closed with 1011, and knows.
+We tried to tell them apart on real sockets. The error, the bytes acknowledged, the count of segments and the window in `TCP_INFO` were the same for a request that was queued, one that was accepted and unread, and one that was read.
+To send again after every reset would be right for most backends, since one that has read everything usually ends with a FIN. For the rest it would repeat a message silently, which is worse than the close.
 
 **Review.** A message that had been withdrawn from a stuck backend, and then moved, was sent unasked by its new proxy and lost: the move no longer said that the backend
 continues. It does now (`TestAMessageThatHasWaitedInVainIsNotSentUnaskedAfterAMove`). A 103, a 504 and half a status line cost nothing.

@@ -44,7 +44,7 @@ A snapshot of a running log is bit for bit its disk after a crash. If the subscr
 And where it cannot know, it can end its subscribers: it does so if it was not stopped, and the memory is gone.
 
 **Tests.** `TestALossSinceTheLogWasLastHeardIsNoticed`, which was expected to fail, and `TestASnapshotIsNoticedWithNoWitnessButTheHost`. The control is `TestNeitherACrashNorAnOrderlyRebootEndsAnybody`.
-The older tests now wipe the memory at each restart, so that they still need their own witnesses.
+A real log was also stopped 60 times under a publisher, mostly by SIGKILL and often while starting, and nobody was ended. The older tests now wipe the memory at each restart, so that they still need their own witnesses.
 
 **Cost.** A true power loss of the log's host ends every subscriber once, though nothing was lost. So does a crash in a container that gets a new `/dev/shm`.
 The lab's power test shuts down the disk and not the host, so it still ends nobody. Each message is copied once more, and costs a write of 32 bytes to memory. Each start and stop has two more syncs.

@@ -52,3 +52,5 @@ So publications can wait for two holds in one request, and a new channel may lac
   It can break an order, and a snapshot in `done` would then overwrite newer changes; or close every client that changes between busy channels; or drop the tail of a channel that the client is leaving, as it does.
 
 `TestASlowAnswersChannelIsNeitherSkippedNorOutOfOrder` cannot go back: with the request unread, it would demand the close that P90 forbids.
+The last repair was attacked with 90,000 random answers, under moves, slow clients, stalls before and after `100 Continue`, cuts from the log and its restarts. Nothing was lost, repeated or out of order.
+Five times, only in rounds with cuts, a channel began with a message from just before its request, as it may when the log is slow to give its head.

@@ -27,8 +27,12 @@ func makeRoom(ctx context.Context, ns *server.Server, most int) {
 		if err != nil {
 			continue
 		}
-		for _, id := range surplus(report.Conns, most/2, fairShare) {
+		ids := surplus(report.Conns, most/2, fairShare)
+		for _, id := range ids {
 			_ = ns.DisconnectClientByID(id) // it may have left
+		}
+		if len(ids) == 0 { // it is only a large fleet, and the report is not cheap
+			time.Sleep(time.Second)
 		}
 	}
 }
