@@ -106,6 +106,7 @@ func (l *listener) acceptOne(listening int) error {
 	l.addLocked(s)
 	l.sendLocked(openedMessage(s))
 	l.mu.Unlock()
+	s.updateCopy()
 	l.enqueue(s)
 	return nil
 }

@@ -112,6 +112,7 @@ func (s *socket) vote() (voted bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if voted, s.checking = s.checking, false; voted {
+		s.updateCopy()
 		s.listener.send(adoptedMessage(s))
 	}
 	return voted

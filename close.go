@@ -52,6 +52,7 @@ func (s *socket) close() {
 	s.dismiss()
 	s.state, s.unread = nil, nil
 	s.closed, s.writeClosed = true, true
+	s.updateCopy()
 	s.interrupt()
 	s.unpinLater()
 	// With SO_LINGER at zero, the application has asked for a reset.

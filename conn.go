@@ -90,12 +90,14 @@ func (c *conn) tell() {
 
 func (c *conn) Handoff(state []byte) error {
 	state = bytes.Clone(state)
+	defer c.socket.listener.awaitCopies() // the process may exit once its handlers have returned
 	return c.do("handoff", func(s *socket) {
 		c.handedOff, s.state = true, state
 		s.dismiss()
 		if !s.writeClosed {
 			c.takeOverWrite()
 		}
+		s.updateCopy()
 		s.listener.unanswered.Store(0)
 		s.interrupt()
 		switch {

@@ -28,6 +28,9 @@ func TestMain(m *testing.M) {
 	if os.Getenv("RELAY_TEST_EXIT") != "" {
 		exitInAMove()
 	}
+	if how := os.Getenv("RELAY_TEST_LEAVE"); how != "" {
+		leave(how)
+	}
 	if os.Getenv("RELAY_TEST_WEBSOCKETS") != "" {
 		serveWebSockets()
 	}

@@ -62,6 +62,7 @@ func (l *listener) runLink() error {
 	link := workerlink.New(c)
 	l.greet(link)
 	defer l.unlink(link)
+	l.startCopying()
 	for {
 		m, fd, err := link.Receive()
 		if err != nil {

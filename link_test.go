@@ -25,6 +25,7 @@ import (
 type script struct {
 	t      *testing.T
 	socket *net.UnixListener
+	dialed chan *net.UnixConn
 	link   *wl.Link
 	ln     relay.Listener
 }
@@ -37,8 +38,34 @@ func newScript(t *testing.T) *script {
 	s := &script{t: t, ln: listen(t, config, "127.0.0.1:0")}
 	s.socket, err = net.ListenUnix("unix", &net.UnixAddr{Name: config.Agent})
 	check(t, err)
-	t.Cleanup(func() { _ = errors.Join(s.socket.Close(), s.link.Close(), os.RemoveAll(dir)) })
+	s.dialed = make(chan *net.UnixConn, 16)
+	go s.acceptLinks()
+	t.Cleanup(func() {
+		_ = errors.Join(s.socket.Close(), s.link.Close(), os.RemoveAll(dir))
+		for c := range s.dialed {
+			_ = c.Close()
+		}
+	})
 	return s
+}
+
+// acceptLinks closes those for copies, as an older agent does. It reads nothing of the others.
+func (s *script) acceptLinks() {
+	defer close(s.dialed)
+	const keepTag = 12<<3 | 2
+	for c, err := s.socket.AcceptUnix(); err == nil; c, err = s.socket.AcceptUnix() {
+		start := make([]byte, 5)
+		raw, _ := c.SyscallConn()
+		_ = raw.Read(func(fd uintptr) bool {
+			_, _, err := unix.Recvfrom(int(fd), start, unix.MSG_PEEK)
+			return !errors.Is(err, unix.EAGAIN)
+		})
+		if start[4] == keepTag {
+			_ = c.Close()
+		} else {
+			s.dialed <- c
+		}
+	}
 }
 
 // relink drops the link, if any, and reads the next one's Hello.
@@ -46,9 +73,7 @@ func (s *script) relink() *wl.Hello {
 	if s.link != nil {
 		check(s.t, s.link.Close())
 	}
-	c, err := s.socket.AcceptUnix()
-	check(s.t, err)
-	s.link = wl.New(c)
+	s.link = wl.New(<-s.dialed)
 	hello := s.next().GetHello()
 	if hello.GetVersion() != wl.Version || hello.GetCapacity() == 0 ||
 		int(hello.GetPort()) != s.ln.Addr().(*net.TCPAddr).Port {

@@ -25,6 +25,7 @@ type listener struct {
 	poller *poller
 	pool   pool // runs checks of state, and wakes parked conns
 	spares spares
+	copies atomic.Pointer[copies] // nil unless it is closed, and has had an agent
 
 	closeTurn sync.Mutex // held throughout Close, and taken before any other
 	closedAt  time.Time

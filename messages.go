@@ -52,20 +52,32 @@ func suspendedMessage(s *socket) *workerlink.Message {
 	}}}
 }
 
-func yieldedMessage(s *socket) *workerlink.Message {
+func copyMessage(s *socket, row uint32) *workerlink.Message {
+	return &workerlink.Message{Body: &workerlink.Message_Copy{Copy: &workerlink.Copy{
+		Row: row, Opened: openedMessage(s).GetOpened(), Cargo: cargoOf(s), Handoff: s.handoff, Ticket: s.ticket,
+	}}}
+}
+
+func cargoOf(s *socket) *workerlink.Cargo {
 	cargo := &workerlink.Cargo{
 		State: s.state, Unread: s.unread, Unflushed: s.unflushed,
 		Resumed: s.resumed, WriteClosed: s.writeClosed, Closed: s.closed, Untouched: !s.touched,
-		Patience: int64(s.patience), Ahead: s.ahead,
-	}
-	if errno := syscall.Errno(0); errors.As(s.broken, &errno) {
-		cargo.Failure = uint32(errno)
+		Patience: int64(s.patience), Ahead: s.ahead, Failure: uint32(s.errno()),
 	}
 	if own := s.ownLinger; own != nil && own.Onoff != 0 {
 		cargo.Linger = &own.Linger
 	}
+	return cargo
+}
+
+func (s *socket) errno() (errno syscall.Errno) {
+	errors.As(s.broken, &errno)
+	return errno
+}
+
+func yieldedMessage(s *socket) *workerlink.Message {
 	return &workerlink.Message{Body: &workerlink.Message_Yielded{Yielded: &workerlink.Yielded{
-		Handoff: s.handoff, Socket: s.cookie, Cargo: cargo,
+		Handoff: s.handoff, Socket: s.cookie, Cargo: cargoOf(s),
 	}}}
 }
 

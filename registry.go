@@ -51,6 +51,7 @@ func (l *listener) descriptorClosed() {
 	l.mu.Unlock()
 	if last {
 		l.poller.close()
+		l.copies.Load().withdraw()
 	}
 	if last && link != nil {
 		_ = link.Close()

@@ -136,6 +136,7 @@ func (s *socket) claim() *conn {
 	}
 	s.conn = &conn{socket: s, state: s.state, resumed: s.resumed}
 	s.state, s.resumed = nil, true
+	s.updateCopy()
 	return s.conn
 }
 
@@ -162,6 +163,7 @@ func (s *socket) interrupt() {
 func (s *socket) drop() {
 	s.dismiss()
 	s.gone, s.asked, s.checking = true, false, false
+	s.updateCopy()
 	s.interrupt()
 	s.listener.remove(s)
 }

@@ -56,10 +56,12 @@ func (l *listener) Close() error {
 	}
 	l.mu.Unlock()
 
+	defer l.awaitCopies()
 	if again {
 		l.awaitPassing((*socket).unattended) // a layer may have given some back
 		return l.closedError("close")
 	}
+	l.startCopying()
 	l.stopAccepting()
 	l.keepServed()
 	l.awaitPassing((*socket).unserved)
@@ -105,6 +107,7 @@ func (l *listener) takeBack() *conn {
 	if !l.isClosed() {
 		return nil
 	}
+	defer l.awaitCopies()
 	for ; ; time.Sleep(lookAgain) {
 		if c, more := l.claimReturned(); c != nil || !more {
 			return c
@@ -173,6 +176,19 @@ func (c *conn) Silent() (silent bool) {
 	return silent
 }
 
+// Passable is for the layers. It reports whether an agent could find c another worker, and whether input is waiting.
+func (c *conn) Passable() (passable, hasInput bool) {
+	_ = c.do("read", func(s *socket) {
+		passable, hasInput = s.listener.everLinked.Load() && !s.listener.stationary.Load(), s.hasUnread()
+	})
+	return passable, hasInput
+}
+
+func (s *socket) hasUnread() bool {
+	queued, _ := unix.IoctlGetInt(s.fd, unix.SIOCINQ)
+	return queued+len(s.unread) > 0
+}
+
 // closeLater closes a socket that waits for a closed listener, unless it has something that
 // another worker could take up. That is kept for as long as the process lasts. It needs no lock.
 func (s *socket) closeLater() {
@@ -183,8 +199,7 @@ func (s *socket) closeLater() {
 		if !s.waiting() || l.attendants.Load() > 0 {
 			return
 		}
-		queued, _ := unix.IoctlGetInt(s.fd, unix.SIOCINQ)
-		unread := queued+len(s.unread) > 0
+		unread := s.hasUnread()
 		if (unread || s.resumed || len(s.state) > 0) && l.everLinked.Load() && !l.stationary.Load() {
 			return
 		}

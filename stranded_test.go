@@ -237,7 +237,6 @@ func exitInAMove() {
 
 func TestAnExitWithNoRetireLosesNoMoveThatIsUndecided(t *testing.T) {
 	t.Parallel()
-	bug := testkit.KnownBug(t, "L8c")
 	f := relaytest.New(t)
 	cmd := exec.Command(os.Args[0])
 	cmd.Env = append(cmd.Environ(), "RELAY_TEST_EXIT=1")
@@ -248,7 +247,9 @@ func TestAnExitWithNoRetireLosesNoMoveThatIsUndecided(t *testing.T) {
 	h := f.Ask(worker)
 	check(t, worker.Wait())
 	h.Withdraw()
+	check(t, client.SetReadDeadline(time.Now().Add(shortLinger)))
 	if err := readError(client); errors.Is(err, unix.ECONNRESET) {
-		bug.Errorf("nobody read the client's input: %v", err)
+		t.Fatalf("nobody read the client's input: %v", err)
 	}
+	expect(t, accept(t, f.Listen()), []byte("unread"))
 }

@@ -121,6 +121,10 @@ func (s *socket) flush() bool {
 	if !s.owesOutput() {
 		return true
 	}
+	if s.conn == nil {
+		s.describeCopy(unix.ECONNABORTED) // after an exit just now, nobody would know how much was sent
+		defer s.updateCopy()
+	}
 	owed := len(s.unflushed)
 	if s.unflushed = s.writeSome(s.unflushed); s.patience > 0 && len(s.unflushed) < owed {
 		s.flushedAt = time.Since(epoch)

@@ -79,6 +79,7 @@ func (s *socket) lend() bool {
 		return false
 	}
 	s.asked, s.suspended = false, true
+	s.updateCopy()
 	s.interrupt()
 	s.stopAwaiting()
 	s.listener.dequeue(s)
@@ -118,6 +119,7 @@ func (s *socket) resume(handoff uint64, latest uint32) {
 	s.epoch, s.asked = max(s.epoch, latest), false
 	if s.suspended {
 		s.suspended, s.ticket, s.flushedAt = false, nil, time.Since(epoch)
+		s.updateCopy()
 		s.listener.spares.refill() // its loan may have taken one
 		if s.ownLinger != nil {
 			s.setLingerOption(&unix.Linger{Onoff: 1}) // a socket that was rebuilt may have only its listener's options

@@ -1,4 +1,4 @@
-# L7b and L8b: after Close, there may be no loop to return to (L7c and L8c are open)
+# L7b and L8b: after Close, there may be no loop to return to (L7c is open)
 
 **How they showed.** A server had an accept loop of its own, or that of `net/http`, and closed its listener. `Retire` then moved nothing that was being served (L7b).
 And if a move that had begun failed over 5 s later, and no other worker took the connection within `Linger`, it was reset with its input unread (L8b).
@@ -45,24 +45,9 @@ every state, that is all of them. `TestWhatRetireCannotMoveAfterCloseIsStillServ
 We keep the fix, because the old bugs were worse. Without it `Retire` after `Close` lost every connection at the exit, even beside a healthy worker, and a reset threw away acknowledged input.
 Nor can `Retire` stop at the first refusal: one bad state would then cost all the others.
 
-## What is left: L8c
+**No fix is possible.** To be answered, the connection needs code that will read it. The library can reach an application's code only by returning from a call: `Accept`, or a call on the connection.
+Its handler called `Handoff` and returned, and the loop has ended, so no call is pending or will be made. That leaves another worker, and the case is that all of them refuse, or there is none.
+So the only cure is never to ask for a `Handoff` that will be refused. But `CheckState` judges the state, and the state does not exist before `Handoff`. To ask for none after `Close` is L7b,
+to overrule `CheckState` breaks P68, and to end the connection loses its input. Waiting is the one choice that loses nothing, and since [L8c](L8c-the-agent-keeps-copies.md) the wait outlasts the process.
 
-The process may exit, with no `Retire`, while it holds such a connection. No application is left on the host to read the input.
-
-| way out | why not |
-|---|---|
-| serve it before the verdict | it may be live elsewhere, so its input would be read twice |
-| have `Accept` or `Close` wait for ever | a dead agent would hang `Shutdown`, which waits for both whatever its context says. And nothing makes a process wait for either |
-| under `Shutdown`, serve it on a copy of the server | handlers would begin after the application had asked for none, and `Server.Close` looks the same to a listener. `net/http` drops such requests by itself too. Not built |
-| have the agent keep it | the agent may be what is missing. Where it is there, this would work, but it needs an agent that owns sockets across its own restarts. Not tried |
-
-`Retire` is that wait, with a deadline of the caller's choosing. `TestAnExitWithNoRetireLosesNoMoveThatIsUndecided` is expected to fail.
-
-**Is it promised?** The brief is for healthy servers, and lets a source that dies before commit reset its connections. A worker that exits is such a source, and a plain `net.Listener` loses
-its queue in the same way. Only the first promise at its full strength covers it, as it covers a crash (X9).
-
-A second engineer weighed the agent that keeps sockets, and found no small form of it that is sound:
-
-- A live agent decides a move well within 5 s. So the undecided move is one whose agent is dead or stopped, and can keep nothing.
-- A client that no other worker took has no reader on this host. The agent could only hold it, in silence, for a worker that may never come, where today the client reconnects at once.
-- The agent would hold the only copy, so its own restart would lose connections, which today it never does (P21).
+The exit of a process that still held such a connection lost its input. That was [L8c](L8c-the-agent-keeps-copies.md).

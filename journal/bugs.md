@@ -11,7 +11,8 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [L5: a departed client's last messages were only in the proxy's memory](L5-last-messages.md)
 - [L6: the backend's orders had no place in the log](L6-places-in-the-log.md)
 - [L7: Go's usual graceful stop cut downloads short](L7-graceful-stop.md)
-- [L7b and L8b: after Close, there may be no loop to return to (L7c and L8c are open)](L7b-L8b-no-loop-to-return-to.md)
+- [L7b and L8b: after Close, there may be no loop to return to (L7c is open)](L7b-L8b-no-loop-to-return-to.md)
+- [L8c: a worker's exit lost what its closed listener held (L8d is open)](L8c-the-agent-keeps-copies.md)
 - [L8: a move that failed came back to a closed listener](L8-closed-listener.md)
 - [L8, again: a client that was reset before a closed listener had passed it on](L8-reset-before-accept.md)
 - [L9: the backlog that a move left ended the connection](L9-inherited-backlog.md)
@@ -20,6 +21,7 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [L12: a message was sent to a backend that had not asked for it](L12-sent-unasked.md)
 - [L13: a large message stopped its hub for ever](L13-large-message.md)
 - [L14: `UNSUBBED` followed a gap](L14-unsubbed-after-a-gap.md)
+- [L15: a request that met `Shutdown` was dropped](L15-a-request-meets-shutdown.md)
 
 ## Security
 

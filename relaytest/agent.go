@@ -3,6 +3,8 @@ package relaytest
 import (
 	"context"
 	"errors"
+	"log/slog"
+	"net"
 	"slices"
 	"time"
 
@@ -16,6 +18,7 @@ type worker struct {
 	port                  int
 	ready, retiring, gone bool
 	stationary            bool
+	exited                bool // a keeper speaks for it
 	sockets               map[uint64]*socket
 	clients               map[string]bool // accepted, and not yet noticed by Dial
 	caughtUp              uint64          // the latest probe that it has answered
@@ -34,15 +37,19 @@ func (f *Fleet) acceptWorkers() {
 		if err != nil {
 			return
 		}
-		w := &worker{link: workerlink.New(c), sockets: map[uint64]*socket{}, clients: map[string]bool{}}
-		f.mu.Lock()
-		f.workers = append(f.workers, w)
-		if f.ended {
-			_ = w.link.Close()
-		}
-		f.mu.Unlock()
-		f.spawn(func() { f.listenTo(w) })
+		f.admit(c, false)
 	}
+}
+
+func (f *Fleet) admit(c *net.UnixConn, exited bool) {
+	w := &worker{link: workerlink.New(c), exited: exited, sockets: map[uint64]*socket{}, clients: map[string]bool{}}
+	f.mu.Lock()
+	f.workers = append(f.workers, w)
+	if f.ended {
+		_ = w.link.Close()
+	}
+	f.mu.Unlock()
+	f.spawn(func() { f.listenTo(w) })
 }
 
 func (f *Fleet) listenTo(w *worker) {
@@ -51,6 +58,10 @@ func (f *Fleet) listenTo(w *worker) {
 		m, fd, err := w.link.Receive()
 		if errors.Is(err, workerlink.ErrMalformed) {
 			f.t.Errorf("relaytest: %v", err)
+		}
+		if m.GetKeep() != nil {
+			_ = f.keeper.Keep(f.t.Context(), w.link, m.GetKeep(), fd, slog.New(slog.DiscardHandler), func(c *net.UnixConn) { f.admit(c, true) })
+			return
 		}
 		gone = err != nil
 		f.mu.Lock()
@@ -91,6 +102,11 @@ func (f *Fleet) note(w *worker, m *workerlink.Message, fd int) bool {
 			p.fd, p.cargo = fd, body.Yielded.GetCargo()
 			return true
 		}
+	case *workerlink.Message_Suspended:
+		if s := w.sockets[body.Suspended.GetSocket()]; s != nil {
+			s.handoff = body.Suspended.GetHandoff()
+			f.findVerdict(w, s)
+		}
 	case *workerlink.Message_Adopted:
 		if p := f.passenger(body.Adopted.GetHandoff(), body.Adopted.GetSocket()); p != nil {
 			p.adopted = true
@@ -103,6 +119,22 @@ func (f *Fleet) note(w *worker, m *workerlink.Message, fd int) bool {
 		}
 	}
 	return false
+}
+
+// findVerdict is for a socket that was suspended when its worker exited.
+func (f *Fleet) findVerdict(w *worker, s *socket) {
+	f.spawn(func() {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		for f.handoffs[s.handoff] != nil && !f.ending {
+			f.pause()
+		}
+		if slices.ContainsFunc(f.workers, func(other *worker) bool { return other.port != w.port && other.sockets[s.cookie] != nil }) {
+			w.release(s.handoff, s)
+		} else {
+			w.resume(s.handoff, s)
+		}
+	})
 }
 
 // worker returns an endpoint's worker, waiting for its link if need be.

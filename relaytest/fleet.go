@@ -27,6 +27,7 @@ import (
 	"time"
 
 	"github.com/tidewater/relay"
+	"github.com/tidewater/relay/internal/keeper"
 	"github.com/tidewater/relay/internal/workerlink"
 )
 
@@ -43,6 +44,7 @@ type Fleet struct {
 	t       testing.TB
 	dir     string
 	agent   *net.UnixListener
+	keeper  *keeper.Keeper
 	running sync.WaitGroup
 
 	mu          sync.Mutex
@@ -68,7 +70,7 @@ func New(t testing.TB) *Fleet {
 	if err != nil {
 		t.Fatal(err)
 	}
-	f := &Fleet{t: t, dir: dir, listeners: map[int]relay.Listener{}, handoffs: map[uint64]*Handoff{}}
+	f := &Fleet{t: t, dir: dir, keeper: keeper.New(workerlink.DescriptorLimit()), listeners: map[int]relay.Listener{}, handoffs: map[uint64]*Handoff{}}
 	f.changed.L = &f.mu
 	f.agent, err = net.ListenUnix("unix", &net.UnixAddr{Net: "unix", Name: f.Socket()})
 	f.must(err)
@@ -135,7 +137,7 @@ func (f *Fleet) Start(cmd *exec.Cmd) *Process {
 	seen := len(f.workers)
 	f.must(f.await("the program to greet the agent", func() bool {
 		for _, w := range f.workers[seen:] {
-			if w.ready && f.listeners[w.port] == nil {
+			if w.ready && !w.exited && f.listeners[w.port] == nil {
 				p.port = w.port
 			}
 		}

@@ -30,6 +30,14 @@ func MaxState(c relay.Conn) int {
 	return 1 << 20 // ListenConfig's default
 }
 
+// Passable reports whether an agent could find c another worker, and whether input is waiting beneath every layer.
+func Passable(c relay.Conn) (passable, hasInput bool) {
+	if b, ok := baseOf(c).(interface{ Passable() (bool, bool) }); ok {
+		return b.Passable()
+	}
+	return false, false
+}
+
 func excuse(c relay.Conn, d time.Duration) {
 	if b, ok := baseOf(c).(interface{ Excuse(time.Duration) }); ok {
 		b.Excuse(d)

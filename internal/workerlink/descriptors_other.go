@@ -8,6 +8,7 @@ import "errors"
 
 const rightsSpace = 0
 
+func DescriptorLimit() int                           { return 0 }
 func Duplicate(int) (int, error)                     { return NoFD, errors.ErrUnsupported }
 func CloseDescriptor(int)                            {}
 func encodeRights([]int) []byte                      { return nil }

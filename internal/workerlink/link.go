@@ -101,7 +101,7 @@ func (l *Link) wakeWriter() {
 // carriesDescriptor reports whether m is marked "+fd" in the protocol.
 func carriesDescriptor(m *Message) bool {
 	switch m.GetBody().(type) {
-	case *Message_Suspended, *Message_Yielded, *Message_Adopt:
+	case *Message_Suspended, *Message_Yielded, *Message_Adopt, *Message_Keep, *Message_Lit, *Message_Copy:
 		return true
 	}
 	return m.GetHello().GetListening()

@@ -41,6 +41,9 @@ type Message struct {
 	//	*Message_Retire
 	//	*Message_Available
 	//	*Message_Abandoned
+	//	*Message_Keep
+	//	*Message_Lit
+	//	*Message_Copy
 	//	*Message_Rejected
 	//	*Message_Yield
 	//	*Message_Adopt
@@ -188,6 +191,33 @@ func (x *Message) GetAbandoned() *Abandoned {
 	return nil
 }
 
+func (x *Message) GetKeep() *Keep {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Keep); ok {
+			return x.Keep
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetLit() *Lit {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Lit); ok {
+			return x.Lit
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetCopy() *Copy {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Copy); ok {
+			return x.Copy
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetRejected() *Rejected {
 	if x != nil {
 		if x, ok := x.Body.(*Message_Rejected); ok {
@@ -291,6 +321,19 @@ type Message_Abandoned struct {
 	Abandoned *Abandoned `protobuf:"bytes,11,opt,name=abandoned,proto3,oneof"`
 }
 
+type Message_Keep struct {
+	// From the worker, on a link for copies. So is Closed.
+	Keep *Keep `protobuf:"bytes,12,opt,name=keep,proto3,oneof"` // +fd
+}
+
+type Message_Lit struct {
+	Lit *Lit `protobuf:"bytes,13,opt,name=lit,proto3,oneof"` // +fd
+}
+
+type Message_Copy struct {
+	Copy *Copy `protobuf:"bytes,14,opt,name=copy,proto3,oneof"` // +fd
+}
+
 type Message_Rejected struct {
 	// From the agent.
 	Rejected *Rejected `protobuf:"bytes,16,opt,name=rejected,proto3,oneof"`
@@ -337,6 +380,12 @@ func (*Message_Retire) isMessage_Body() {}
 func (*Message_Available) isMessage_Body() {}
 
 func (*Message_Abandoned) isMessage_Body() {}
+
+func (*Message_Keep) isMessage_Body() {}
+
+func (*Message_Lit) isMessage_Body() {}
+
+func (*Message_Copy) isMessage_Body() {}
 
 func (*Message_Rejected) isMessage_Body() {}
 
@@ -1313,6 +1362,167 @@ func (*Retire) Descriptor() ([]byte, []int) {
 	return file_worker_proto_rawDescGZIP(), []int{17}
 }
 
+// Keep opens a link for copies, in place of Hello. When the worker's exit ends
+// that link, the agent speaks for the sockets that it held. The descriptor is a
+// memfd with a table, which says what has become of each since its Copy.
+type Keep struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Hello         *Hello                 `protobuf:"bytes,1,opt,name=hello,proto3" json:"hello,omitempty"` // not listening
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Keep) Reset() {
+	*x = Keep{}
+	mi := &file_worker_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Keep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Keep) ProtoMessage() {}
+
+func (x *Keep) ProtoReflect() protoreflect.Message {
+	mi := &file_worker_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Keep.ProtoReflect.Descriptor instead.
+func (*Keep) Descriptor() ([]byte, []int) {
+	return file_worker_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Keep) GetHello() *Hello {
+	if x != nil {
+		return x.Hello
+	}
+	return nil
+}
+
+// Lit comes with the worker's beacon, which the agent keeps lit.
+type Lit struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lit) Reset() {
+	*x = Lit{}
+	mi := &file_worker_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lit) ProtoMessage() {}
+
+func (x *Lit) ProtoReflect() protoreflect.Message {
+	mi := &file_worker_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lit.ProtoReflect.Descriptor instead.
+func (*Lit) Descriptor() ([]byte, []int) {
+	return file_worker_proto_rawDescGZIP(), []int{19}
+}
+
+// Copy comes with a socket that no application is serving. Closed withdraws it.
+type Copy struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Row           uint32                 `protobuf:"varint,1,opt,name=row,proto3" json:"row,omitempty"` // of the table
+	Opened        *Opened                `protobuf:"bytes,2,opt,name=opened,proto3" json:"opened,omitempty"`
+	Cargo         *Cargo                 `protobuf:"bytes,3,opt,name=cargo,proto3" json:"cargo,omitempty"`
+	Handoff       uint64                 `protobuf:"varint,4,opt,name=handoff,proto3" json:"handoff,omitempty"` // that the ticket is for
+	Ticket        []byte                 `protobuf:"bytes,5,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Copy) Reset() {
+	*x = Copy{}
+	mi := &file_worker_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Copy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Copy) ProtoMessage() {}
+
+func (x *Copy) ProtoReflect() protoreflect.Message {
+	mi := &file_worker_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Copy.ProtoReflect.Descriptor instead.
+func (*Copy) Descriptor() ([]byte, []int) {
+	return file_worker_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Copy) GetRow() uint32 {
+	if x != nil {
+		return x.Row
+	}
+	return 0
+}
+
+func (x *Copy) GetOpened() *Opened {
+	if x != nil {
+		return x.Opened
+	}
+	return nil
+}
+
+func (x *Copy) GetCargo() *Cargo {
+	if x != nil {
+		return x.Cargo
+	}
+	return nil
+}
+
+func (x *Copy) GetHandoff() uint64 {
+	if x != nil {
+		return x.Handoff
+	}
+	return 0
+}
+
+func (x *Copy) GetTicket() []byte {
+	if x != nil {
+		return x.Ticket
+	}
+	return nil
+}
+
 // Cargo is what travels with a connection besides the kernel's state. Only
 // workers read it.
 type Cargo struct {
@@ -1338,7 +1548,7 @@ type Cargo struct {
 
 func (x *Cargo) Reset() {
 	*x = Cargo{}
-	mi := &file_worker_proto_msgTypes[18]
+	mi := &file_worker_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1350,7 +1560,7 @@ func (x *Cargo) String() string {
 func (*Cargo) ProtoMessage() {}
 
 func (x *Cargo) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[18]
+	mi := &file_worker_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1363,7 +1573,7 @@ func (x *Cargo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cargo.ProtoReflect.Descriptor instead.
 func (*Cargo) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{18}
+	return file_worker_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Cargo) GetState() []byte {
@@ -1447,7 +1657,7 @@ var File_worker_proto protoreflect.FileDescriptor
 
 const file_worker_proto_rawDesc = "" +
 	"\n" +
-	"\fworker.proto\x12\frelay.worker\"\xeb\x06\n" +
+	"\fworker.proto\x12\frelay.worker\"\xe6\a\n" +
 	"\aMessage\x12+\n" +
 	"\x05hello\x18\x01 \x01(\v2\x13.relay.worker.HelloH\x00R\x05hello\x12.\n" +
 	"\x06opened\x18\x02 \x01(\v2\x14.relay.worker.OpenedH\x00R\x06opened\x12.\n" +
@@ -1460,7 +1670,10 @@ const file_worker_proto_rawDesc = "" +
 	"\x06retire\x18\t \x01(\v2\x14.relay.worker.RetireH\x00R\x06retire\x127\n" +
 	"\tavailable\x18\n" +
 	" \x01(\v2\x17.relay.worker.AvailableH\x00R\tavailable\x127\n" +
-	"\tabandoned\x18\v \x01(\v2\x17.relay.worker.AbandonedH\x00R\tabandoned\x124\n" +
+	"\tabandoned\x18\v \x01(\v2\x17.relay.worker.AbandonedH\x00R\tabandoned\x12(\n" +
+	"\x04keep\x18\f \x01(\v2\x12.relay.worker.KeepH\x00R\x04keep\x12%\n" +
+	"\x03lit\x18\r \x01(\v2\x11.relay.worker.LitH\x00R\x03lit\x12(\n" +
+	"\x04copy\x18\x0e \x01(\v2\x12.relay.worker.CopyH\x00R\x04copy\x124\n" +
 	"\brejected\x18\x10 \x01(\v2\x16.relay.worker.RejectedH\x00R\brejected\x12+\n" +
 	"\x05yield\x18\x11 \x01(\v2\x13.relay.worker.YieldH\x00R\x05yield\x12+\n" +
 	"\x05adopt\x18\x12 \x01(\v2\x13.relay.worker.AdoptH\x00R\x05adopt\x12.\n" +
@@ -1526,7 +1739,16 @@ const file_worker_proto_rawDesc = "" +
 	"\x06socket\x18\x02 \x01(\x04R\x06socket\"\n" +
 	"\n" +
 	"\bDraining\"\b\n" +
-	"\x06Retire\"\xba\x02\n" +
+	"\x06Retire\"1\n" +
+	"\x04Keep\x12)\n" +
+	"\x05hello\x18\x01 \x01(\v2\x13.relay.worker.HelloR\x05hello\"\x05\n" +
+	"\x03Lit\"\xa3\x01\n" +
+	"\x04Copy\x12\x10\n" +
+	"\x03row\x18\x01 \x01(\rR\x03row\x12,\n" +
+	"\x06opened\x18\x02 \x01(\v2\x14.relay.worker.OpenedR\x06opened\x12)\n" +
+	"\x05cargo\x18\x03 \x01(\v2\x13.relay.worker.CargoR\x05cargo\x12\x18\n" +
+	"\ahandoff\x18\x04 \x01(\x04R\ahandoff\x12\x16\n" +
+	"\x06ticket\x18\x05 \x01(\fR\x06ticket\"\xba\x02\n" +
 	"\x05Cargo\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\fR\x05state\x12\x16\n" +
 	"\x06unread\x18\x02 \x01(\fR\x06unread\x12\x1c\n" +
@@ -1554,7 +1776,7 @@ func file_worker_proto_rawDescGZIP() []byte {
 	return file_worker_proto_rawDescData
 }
 
-var file_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_worker_proto_goTypes = []any{
 	(*Message)(nil),   // 0: relay.worker.Message
 	(*Hello)(nil),     // 1: relay.worker.Hello
@@ -1574,7 +1796,10 @@ var file_worker_proto_goTypes = []any{
 	(*Release)(nil),   // 15: relay.worker.Release
 	(*Draining)(nil),  // 16: relay.worker.Draining
 	(*Retire)(nil),    // 17: relay.worker.Retire
-	(*Cargo)(nil),     // 18: relay.worker.Cargo
+	(*Keep)(nil),      // 18: relay.worker.Keep
+	(*Lit)(nil),       // 19: relay.worker.Lit
+	(*Copy)(nil),      // 20: relay.worker.Copy
+	(*Cargo)(nil),     // 21: relay.worker.Cargo
 }
 var file_worker_proto_depIdxs = []int32{
 	1,  // 0: relay.worker.Message.hello:type_name -> relay.worker.Hello
@@ -1588,19 +1813,25 @@ var file_worker_proto_depIdxs = []int32{
 	17, // 8: relay.worker.Message.retire:type_name -> relay.worker.Retire
 	11, // 9: relay.worker.Message.available:type_name -> relay.worker.Available
 	12, // 10: relay.worker.Message.abandoned:type_name -> relay.worker.Abandoned
-	3,  // 11: relay.worker.Message.rejected:type_name -> relay.worker.Rejected
-	6,  // 12: relay.worker.Message.yield:type_name -> relay.worker.Yield
-	8,  // 13: relay.worker.Message.adopt:type_name -> relay.worker.Adopt
-	14, // 14: relay.worker.Message.resume:type_name -> relay.worker.Resume
-	15, // 15: relay.worker.Message.release:type_name -> relay.worker.Release
-	16, // 16: relay.worker.Message.draining:type_name -> relay.worker.Draining
-	18, // 17: relay.worker.Yielded.cargo:type_name -> relay.worker.Cargo
-	18, // 18: relay.worker.Adopt.cargo:type_name -> relay.worker.Cargo
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	18, // 11: relay.worker.Message.keep:type_name -> relay.worker.Keep
+	19, // 12: relay.worker.Message.lit:type_name -> relay.worker.Lit
+	20, // 13: relay.worker.Message.copy:type_name -> relay.worker.Copy
+	3,  // 14: relay.worker.Message.rejected:type_name -> relay.worker.Rejected
+	6,  // 15: relay.worker.Message.yield:type_name -> relay.worker.Yield
+	8,  // 16: relay.worker.Message.adopt:type_name -> relay.worker.Adopt
+	14, // 17: relay.worker.Message.resume:type_name -> relay.worker.Resume
+	15, // 18: relay.worker.Message.release:type_name -> relay.worker.Release
+	16, // 19: relay.worker.Message.draining:type_name -> relay.worker.Draining
+	21, // 20: relay.worker.Yielded.cargo:type_name -> relay.worker.Cargo
+	21, // 21: relay.worker.Adopt.cargo:type_name -> relay.worker.Cargo
+	1,  // 22: relay.worker.Keep.hello:type_name -> relay.worker.Hello
+	4,  // 23: relay.worker.Copy.opened:type_name -> relay.worker.Opened
+	21, // 24: relay.worker.Copy.cargo:type_name -> relay.worker.Cargo
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_worker_proto_init() }
@@ -1620,6 +1851,9 @@ func file_worker_proto_init() {
 		(*Message_Retire)(nil),
 		(*Message_Available)(nil),
 		(*Message_Abandoned)(nil),
+		(*Message_Keep)(nil),
+		(*Message_Lit)(nil),
+		(*Message_Copy)(nil),
 		(*Message_Rejected)(nil),
 		(*Message_Yield)(nil),
 		(*Message_Adopt)(nil),
@@ -1627,14 +1861,14 @@ func file_worker_proto_init() {
 		(*Message_Release)(nil),
 		(*Message_Draining)(nil),
 	}
-	file_worker_proto_msgTypes[18].OneofWrappers = []any{}
+	file_worker_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_worker_proto_rawDesc), len(file_worker_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -33,6 +33,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tidewater/relay/internal/keeper"
 	"github.com/tidewater/relay/internal/workerlink"
 	"github.com/tidewater/relay/server/internal/control/pki"
 	"github.com/tidewater/relay/server/internal/control/store"
@@ -138,6 +139,7 @@ func serve(ctx context.Context, c Config, h *Host, memo memo, metrics *metrics) 
 		mail: mail, memory: memory, counters: counters, metrics: metrics, own: own, log: c.Log,
 	}
 	workers := &workerServer{policy: c.Workers, own: own, layout: layout, table: h.Table, ops: ops, mail: mail, counters: counters, log: c.Log}
+	workers.keeper = keeper.New(copiesWithin(workerlink.DescriptorLimit()))
 	drainer := drain.New(ctx, drainGateway{
 		gate:   h.Gate,
 		fronts: frontBarrier{store: c.Store, ping: h.Ping, counters: h.Gate.Counters},

@@ -16,18 +16,17 @@ import (
 // helloTimeout is how long a link may keep its place without a word.
 const helloTimeout = 5 * time.Second
 
-// greet reads a worker's Hello, and checks its proof.
-func (s *workerServer) greet(w *worker) (handoff.Joined, error) {
-	_ = w.link.SetReadDeadline(time.Now().Add(helloTimeout))
-	m, fd, err := w.link.Receive()
-	if err != nil {
-		return handoff.Joined{}, err
-	}
-	_ = w.link.SetReadDeadline(time.Time{})
+func firstMessage(link Link) (m *workerlink.Message, fd int, err error) {
+	_ = link.SetReadDeadline(time.Now().Add(helloTimeout))
+	defer link.SetReadDeadline(time.Time{}) //nolint:errcheck // the next Receive would fail too
+	return link.Receive()
+}
+
+// greet checks a worker's Hello, and its proof.
+func (s *workerServer) greet(w *worker, hello *workerlink.Hello, fd int) (_ handoff.Joined, err error) {
 	// Kept any longer, it would go on taking clients after its worker's death.
 	defer s.ops.close(&socket{fd: fd})
 
-	hello := m.GetHello()
 	if hello == nil {
 		return handoff.Joined{}, errors.New("the first message must be Hello")
 	}

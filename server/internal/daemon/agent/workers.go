@@ -6,9 +6,11 @@ import (
 	"io"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
+	"github.com/tidewater/relay/internal/keeper"
 	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
@@ -24,6 +26,8 @@ type workerServer struct {
 	mail     mailbox
 	counters *counters
 	log      *slog.Logger
+	keeper   *keeper.Keeper
+	lastID   atomic.Uint64
 }
 
 func (s *workerServer) run(ctx context.Context, ln Workers) error {
@@ -31,7 +35,7 @@ func (s *workerServer) run(ctx context.Context, ln Workers) error {
 	var links sync.WaitGroup
 	var quota linkQuota
 	defer waitBriefly(&links)
-	for id := handoff.WorkerID(1); ; id++ {
+	for {
 		link, pid, uid, err := ln.Accept()
 		if err != nil && ctx.Err() != nil {
 			return ctx.Err()
@@ -48,9 +52,13 @@ func (s *workerServer) run(ctx context.Context, ln Workers) error {
 		}
 		links.Go(func() {
 			defer quota.giveBack(uid)
-			s.serve(ctx, &worker{id: id, link: link, pid: pid, uid: uid})
+			s.serve(ctx, s.newWorker(link, pid, uid))
 		})
 	}
+}
+
+func (s *workerServer) newWorker(link Link, pid int, uid uint32) *worker {
+	return &worker{id: handoff.WorkerID(s.lastID.Add(1)), link: link, pid: pid, uid: uid}
 }
 
 func (s *workerServer) serve(ctx context.Context, w *worker) {
@@ -58,7 +66,15 @@ func (s *workerServer) serve(ctx context.Context, w *worker) {
 	defer context.AfterFunc(ctx, func() { w.link.Close() })()
 
 	loss := refusedLinks
-	joined, err := s.greet(w)
+	var joined handoff.Joined
+	m, fd, err := firstMessage(w.link)
+	if m.GetKeep() != nil {
+		s.keepCopies(ctx, w, m.GetKeep(), fd)
+		return
+	}
+	if err == nil {
+		joined, err = s.greet(w, m.GetHello(), fd)
+	}
 	if err == nil {
 		err = call(s.mail, func(l *loop) error { return l.join(w, joined) })
 	}

@@ -1,0 +1,189 @@
+//go:build linux
+
+package relay
+
+import (
+	"cmp"
+	"net"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/tidewater/relay/internal/keeper"
+	"github.com/tidewater/relay/internal/workerlink"
+)
+
+// maxCopyWait is how long anything waits for an agent that takes no copy.
+const maxCopyWait = time.Second
+
+// A process may exit at any time once its listener is closed. So the agent gets a copy of
+// each socket that no application is serving: see package keeper. The copies go out in the
+// background, and the table, which never blocks, is written before a socket changes.
+type copies struct {
+	listener *listener
+
+	mu         sync.Mutex // taken after a socket's, and before no other
+	table      *keeper.Table
+	conn       *net.UnixConn // the agent takes its end for our exit
+	withdrawn  bool
+	rows       map[*socket]uint32
+	lastRow    uint32
+	queue      []func() (*workerlink.Message, int)
+	sent       int
+	progressed time.Time
+}
+
+// startCopying is called by Close, and again for each new agent.
+func (l *listener) startCopying() {
+	if !l.isClosed() || !l.everLinked.Load() || l.stationary.Load() {
+		return
+	}
+	old := l.copies.Load()
+	if old.withdraw(); !l.copies.CompareAndSwap(old, &copies{listener: l, rows: map[*socket]uint32{}}) {
+		return // another call has done it
+	}
+	for _, s := range l.held() {
+		s.mu.Lock()
+		s.updateCopy()
+		s.mu.Unlock()
+	}
+}
+
+// updateCopy must be called when a socket has changed, before it is touched or the agent is told.
+func (s *socket) updateCopy() { s.describeCopy(0) }
+
+func (s *socket) describeCopy(failure syscall.Errno) {
+	c := s.listener.copies.Load()
+	if c == nil {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	row, wanted := c.rows[s], s.conn == nil && !s.closed && !s.gone && !s.checking
+	switch {
+	case c.withdrawn || row == 0 && !wanted:
+		return
+	case !wanted:
+		delete(c.rows, s)
+		c.failLocked(c.table.Write(row, keeper.Row{}))
+		c.sendLocked(func() (*workerlink.Message, int) { return closedMessage(s), workerlink.NoFD })
+		return
+	case row == 0:
+		if c.lastRow++; c.lastRow == 1 {
+			c.failLocked(c.open())
+		}
+		row, c.rows[s] = c.lastRow, c.lastRow
+		c.sendLocked(func() (*workerlink.Message, int) { return c.copyOf(s, row) })
+	}
+	if !c.withdrawn {
+		c.failLocked(c.table.Write(row, keeper.Row{
+			Held: true, Suspended: s.suspended, Handoff: s.handoff, Epoch: s.epoch,
+			Unflushed: uint32(len(s.unflushed)), Failure: uint32(cmp.Or(s.errno(), failure)),
+		}))
+	}
+}
+
+// copyOf returns nil if that copy is no longer wanted, or cannot be made.
+func (c *copies) copyOf(s *socket, row uint32) (*workerlink.Message, int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	c.mu.Lock()
+	wanted := c.rows[s] == row
+	c.mu.Unlock()
+	if !wanted || len(s.state)+len(s.unread)+len(s.unflushed) > maxCargo {
+		return nil, workerlink.NoFD
+	}
+	fd, err := s.listener.spares.duplicate(s.fd)
+	if err != nil {
+		return nil, workerlink.NoFD
+	}
+	return copyMessage(s, row), fd
+}
+
+// open cannot block: a Unix socket connects or fails at once, and a new one has room for two messages.
+func (c *copies) open() (err error) {
+	l := c.listener
+	if c.table, err = keeper.NewTable(); err != nil {
+		return err
+	}
+	if c.conn, err = net.DialUnix("unix", nil, &net.UnixAddr{Net: "unix", Name: l.config.Agent}); err != nil {
+		return err
+	}
+	keep := &workerlink.Keep{Hello: helloMessage(l, false).GetHello()}
+	if err := workerlink.SendFirst(c.conn, &workerlink.Message{Body: &workerlink.Message_Keep{Keep: keep}}, c.table.FD()); err != nil {
+		return err
+	}
+	beacon, err := l.beacon.Duplicate()
+	if err != nil {
+		return err
+	}
+	defer workerlink.CloseDescriptor(beacon)
+	return workerlink.SendFirst(c.conn, &workerlink.Message{Body: &workerlink.Message_Lit{Lit: &workerlink.Lit{}}}, beacon)
+}
+
+func (c *copies) sendLocked(next func() (*workerlink.Message, int)) {
+	if c.withdrawn {
+		return
+	}
+	if c.queue = append(c.queue, next); len(c.queue) == 1 {
+		c.progressed = time.Now()
+		go c.sendQueued()
+	}
+}
+
+func (c *copies) sendQueued() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for len(c.queue) > 0 && !c.withdrawn {
+		next := c.queue[0]
+		c.mu.Unlock()
+		var err error
+		if m, fd := next(); m != nil {
+			if err = workerlink.SendFirst(c.conn, m, fd); fd != workerlink.NoFD {
+				workerlink.CloseDescriptor(fd)
+				c.listener.spares.refill() // it may have been one of them
+			}
+		}
+		c.mu.Lock()
+		c.queue, c.sent, c.progressed = c.queue[1:], c.sent+1, time.Now()
+		c.failLocked(err)
+	}
+}
+
+// awaitCopies returns when the kernel has the copies that were due. It keeps them for an agent that is paused.
+func (l *listener) awaitCopies() {
+	c := l.copies.Load()
+	if c == nil {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for due := c.sent + len(c.queue); c.sent < due && !c.withdrawn && time.Since(c.progressed) < maxCopyWait; c.mu.Lock() {
+		c.mu.Unlock()
+		time.Sleep(lookAgain / 10)
+	}
+}
+
+func (c *copies) failLocked(err error) {
+	if err != nil && !c.withdrawn {
+		c.withdrawLocked()
+		go c.listener.config.Logger.Warn("relay: the agent cannot keep this listener's connections, so call Retire before you exit", "error", err)
+	}
+}
+
+func (c *copies) withdraw() {
+	if c != nil {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.withdrawLocked()
+	}
+}
+
+func (c *copies) withdrawLocked() {
+	if c.table != nil && !c.withdrawn {
+		c.table.Erase() // first, so that the agent finds nothing to speak for
+	}
+	if c.withdrawn = true; c.conn != nil {
+		_ = c.conn.Close()
+	}
+}

@@ -1,0 +1,145 @@
+//go:build linux
+
+package relay_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tidewater/relay"
+	"github.com/tidewater/relay/internal/testkit"
+	wl "github.com/tidewater/relay/internal/workerlink"
+	"github.com/tidewater/relay/relaytest"
+)
+
+func download() []byte {
+	p := make([]byte, 7<<20)
+	for i := range p {
+		p[i] = byte(i % 251)
+	}
+	return p
+}
+
+// leave is a worker with one client. It takes each step when its input says so, and then exits.
+func leave(how string) {
+	must := func(err error) {
+		if err != nil {
+			log.Fatal(err)
+		}
+	}
+	ln, err := relay.Listen("tcp", "127.0.0.1:0")
+	must(err)
+	c, err := ln.AcceptConn()
+	must(err)
+	must(readError(os.Stdin))
+	switch how {
+	case "state":
+		p := make([]byte, 2)
+		_, err := io.ReadFull(c, p)
+		c.Unread(p[1:])
+		must(errors.Join(err, ln.Close(), c.Handoff(p[:1])))
+	case "backlog":
+		c.Park(func() {})
+		must(errors.Join(write(c, download()), ln.Close(), c.Handoff(nil), readError(os.Stdin)))
+	case "served again":
+		must(errors.Join(ln.Close(), c.Handoff([]byte("stale"))))
+		must(readError(ln.(interface{ AcceptLate() relay.Conn }).AcceptLate()))
+	}
+	os.Exit(0)
+}
+
+func startLeaver(t *testing.T, how string) (f *relaytest.Fleet, worker *relaytest.Process, client peer, step func()) {
+	t.Parallel()
+	f = relaytest.New(t)
+	cmd := exec.Command(os.Args[0])
+	cmd.Env = append(cmd.Environ(), "RELAY_TEST_LEAVE="+how)
+	steps, err := cmd.StdinPipe()
+	check(t, err)
+	worker = f.Start(cmd)
+	client = pile{}.greet(t, f.Dial(worker))
+	client.say(t, "abc")
+	return f, worker, client, func() { check(t, write(steps, []byte{0})) }
+}
+
+// acceptFromKeeper fails where Accept would wait for ever.
+func acceptFromKeeper(t *testing.T, f *relaytest.Fleet) relay.Conn {
+	next := f.Listen()
+	defer time.AfterFunc(20*time.Second, func() { _ = next.Close() }).Stop()
+	return accept(t, next)
+}
+
+func TestWhatAWorkerLeavesAtItsExitGoesToTheNext(t *testing.T) {
+	f, worker, client, step := startLeaver(t, "state")
+	step()
+	check(t, worker.Wait())
+	server := acceptFromKeeper(t, f)
+	if expect(t, server, []byte("bc")); string(server.State()) != "a" || !server.Resumed() {
+		t.Fatalf("the state is %q", server.State())
+	}
+	converse(t, client, server)
+}
+
+// The worker goes on sending it after the agent has had its copy.
+func TestABacklogThatAWorkerLeavesIsSentOnce(t *testing.T) {
+	f, worker, client, step := startLeaver(t, "backlog")
+	step()
+	want := download()
+	time.Sleep(200 * time.Millisecond) // if that is too little, the copy is merely fresher
+	expect(t, client, want[:2<<20])
+	step()
+	check(t, worker.Wait())
+	server := acceptFromKeeper(t, f)
+	expect(t, server, []byte("abc"))
+	check(t, server.Close())
+	rest, err := io.ReadAll(client)
+	// An exit in the very middle of a send may cost a reset, but never a wrong byte or a clean end.
+	if !bytes.HasPrefix(want[2<<20:], rest) || err == nil && len(rest) != len(want)-2<<20 {
+		t.Fatalf("the rest has %d bytes, and ends with %v", len(rest), err)
+	}
+}
+
+func TestACopyIsVoidOnceItsWorkerHasServedTheConnection(t *testing.T) {
+	_, worker, client, step := startLeaver(t, "served again")
+	step()
+	check(t, worker.Wait())
+	if err := readError(client); err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Fatalf("its state is lost, so it should have ended: %v", err)
+	}
+}
+
+// Both of the processes that could hold the socket have gone.
+func TestAnExitWithNoAgentLosesNoMoveThatIsUndecided(t *testing.T) {
+	t.Parallel()
+	bug := testkit.KnownBug(t, "L8d")
+	dir, err := os.MkdirTemp("", "relay")
+	check(t, err)
+	defer os.RemoveAll(dir)
+	agent, err := net.ListenUnix("unix", &net.UnixAddr{Name: filepath.Join(dir, "agent")})
+	check(t, err)
+	worker := exec.Command(os.Args[0])
+	worker.Env = append(worker.Environ(), "RELAY_TEST_EXIT=1", "RELAY_AGENT="+agent.Addr().String())
+	check(t, worker.Start())
+	c, err := agent.AcceptUnix()
+	check(t, errors.Join(err, agent.Close()))
+	s := &script{t: t, link: wl.New(c)}
+	client := pile{}.greet(t, dial(t, fmt.Sprint("127.0.0.1:", s.next().GetHello().GetPort())).(*net.TCPConn))
+	expect(t, client, []byte("hello"))
+	client.say(t, "unread")
+	s.send("yield{handoff:1 socket:%d}", max(s.next().GetOpened().GetSocket(), s.next().GetOpened().GetSocket()))
+	s.next()
+	check(t, errors.Join(s.link.Close(), worker.Wait(), client.SetReadDeadline(time.Now().Add(time.Second))))
+	if err := readError(client); errors.Is(err, unix.ECONNRESET) {
+		bug.Errorf("nobody read the client's input: %v", err)
+	}
+}

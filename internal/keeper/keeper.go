@@ -1,0 +1,182 @@
+//go:build linux
+
+package keeper
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/proto"
+
+	wl "github.com/tidewater/relay/internal/workerlink"
+)
+
+const (
+	maxBytes = 256 << 20
+	// maxIdle is how long a client with nothing unread waits for a worker. It is then better off reconnecting.
+	maxIdle = time.Minute
+)
+
+// A Keeper keeps the copies of all of a host's workers, within one bound.
+type Keeper struct {
+	maxIdle time.Duration
+
+	mu             sync.Mutex
+	sockets, bytes int // the room that is left
+}
+
+// New returns a keeper with room for so many sockets.
+func New(sockets int) *Keeper { return &Keeper{maxIdle: maxIdle, sockets: sockets, bytes: maxBytes} }
+
+// take gives room back if its arguments are negative.
+func (k *Keeper) take(sockets, bytes int) bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if sockets > k.sockets || bytes > k.bytes {
+		return false
+	}
+	k.sockets, k.bytes = k.sockets-sockets, k.bytes-bytes
+	return true
+}
+
+// A listener is what is kept of one worker's. It belongs to the goroutine in Keep.
+type listener struct {
+	*Keeper
+	log     *slog.Logger
+	hello   *wl.Hello
+	beacon  int
+	sockets map[uint64]*socket
+	full    bool // it has said that there is no room
+}
+
+type socket struct {
+	*wl.Copy
+	fd, size  int
+	suspended bool
+}
+
+// Keep takes over table, and serves a link whose first message was keep. It returns when it has no socket left, or
+// ctx has ended. It calls join, which must not wait, with the agent's end of each link that it makes in the worker's name.
+func (k *Keeper) Keep(ctx context.Context, link interface {
+	Receive() (*wl.Message, int, error)
+}, keep *wl.Keep, table int, log *slog.Logger, join func(*net.UnixConn),
+) error {
+	l := &listener{Keeper: k, log: log, hello: keep.GetHello(), beacon: wl.NoFD, sockets: map[uint64]*socket{}}
+	defer l.close()
+	if err := l.collect(link.Receive, &Table{table}); err != nil || len(l.sockets) == 0 {
+		return err
+	}
+	log.Warn("a worker has exited without Retire, so the agent keeps its connections: start another before you stop the agent", "connections", len(l.sockets))
+	if l.speak(ctx, join); len(l.sockets) > 0 {
+		log.Error("closing connections that no worker has taken", "connections", len(l.sockets))
+	}
+	return nil
+}
+
+// collect returns nil when the worker has gone, and leaves only the copies that are good.
+func (l *listener) collect(receive func() (*wl.Message, int, error), table *Table) error {
+	defer wl.CloseDescriptor(table.fd)
+	if l.hello == nil || l.hello.GetListening() || !table.inMemory() {
+		return errors.New("malformed Keep")
+	}
+	for {
+		m, fd, err := receive()
+		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+			break
+		} else if err != nil {
+			return err
+		}
+		if err := l.note(m, fd); err != nil {
+			if fd != wl.NoFD {
+				wl.CloseDescriptor(fd)
+			}
+			return err
+		}
+	}
+	for cookie, s := range l.sockets {
+		if !s.update(table.read(s.GetRow())) {
+			l.drop(cookie)
+		}
+	}
+	return nil
+}
+
+// note keeps fd, unless it fails.
+func (l *listener) note(m *wl.Message, fd int) error {
+	switch c := m.GetCopy(); {
+	case m.GetClosed() != nil:
+		l.drop(m.GetClosed().GetSocket())
+	case m.GetLit() != nil && l.beacon == wl.NoFD && isLoneUnixSocket(fd):
+		l.beacon = fd
+	case c.GetCargo() != nil && isConnection(fd, c.GetOpened().GetSocket()):
+		l.drop(c.GetOpened().GetSocket())
+		if size := proto.Size(c); l.take(1, size) {
+			l.sockets[c.GetOpened().GetSocket()] = &socket{Copy: c, fd: fd, size: size}
+			break
+		}
+		if wl.CloseDescriptor(fd); !l.full {
+			l.full = true
+			l.log.Warn("no room to keep all of a worker's connections, so it must not exit without Retire")
+		}
+	default:
+		return fmt.Errorf("a bad %T among copies", m.GetBody())
+	}
+	return nil
+}
+
+func isConnection(fd int, cookie uint64) bool {
+	own, err := unix.GetsockoptUint64(fd, unix.SOL_SOCKET, unix.SO_COOKIE)
+	return err == nil && own == cookie && option(fd, unix.SO_PROTOCOL) == unix.IPPROTO_TCP && option(fd, unix.SO_ACCEPTCONN) == 0
+}
+
+// isLoneUnixSocket is false of the link itself, which would then never end.
+func isLoneUnixSocket(fd int) bool {
+	_, err := unix.Getpeername(fd)
+	return errors.Is(err, unix.ENOTCONN) && option(fd, unix.SO_DOMAIN) == unix.AF_UNIX && option(fd, unix.SO_ACCEPTCONN) == 0
+}
+
+func option(fd, name int) int {
+	value, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, name)
+	if err != nil {
+		return -1
+	}
+	return value
+}
+
+// update reports whether the copy is good.
+func (s *socket) update(r Row) bool {
+	sent := len(s.Cargo.GetUnflushed()) - int(r.Unflushed)
+	if !r.Held || sent < 0 {
+		return false
+	}
+	if !r.Suspended || r.Handoff != s.Handoff {
+		s.Ticket = nil
+	}
+	s.suspended, s.Handoff, s.Opened.Epoch = r.Suspended, r.Handoff, r.Epoch
+	s.Cargo.Unflushed, s.Cargo.Failure = s.Cargo.Unflushed[sent:], r.Failure
+	return true
+}
+
+func (l *listener) drop(cookie uint64) {
+	if s := l.sockets[cookie]; s != nil {
+		delete(l.sockets, cookie)
+		wl.CloseDescriptor(s.fd)
+		l.take(-1, -s.size)
+	}
+}
+
+func (l *listener) close() {
+	for cookie := range l.sockets {
+		l.drop(cookie)
+	}
+	if l.beacon != wl.NoFD {
+		wl.CloseDescriptor(l.beacon)
+	}
+}

@@ -1,0 +1,23 @@
+//go:build !linux
+
+package keeper
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+
+	"github.com/tidewater/relay/internal/workerlink"
+)
+
+// A Keeper lets relaytest compile on systems that have no agent.
+type Keeper struct{}
+
+// New returns one.
+func New(int) *Keeper { return nil }
+
+// Keep fails.
+func (*Keeper) Keep(context.Context, *workerlink.Link, *workerlink.Keep, int, *slog.Logger, func(*net.UnixConn)) error {
+	return errors.ErrUnsupported
+}
