@@ -30,6 +30,9 @@ type conn struct {
 	room     int // for the client's bytes in the saved state
 
 	hijacked atomic.Bool // and not yet used
+	writing  atomic.Bool
+	passing  sync.Once
+	reading  sync.Mutex // held by a Read of a request, and taken before mu
 
 	mu       sync.Mutex
 	framing  framing
@@ -39,6 +42,8 @@ type conn struct {
 	raw      bool         // it is hijacked or speaks HTTP/2, and has no more exchanges
 	begun    bool         // net/http has had a request on it
 	used     bool         // a server has answered one, here or elsewhere
+	spoilt   bool         // its next request cannot begin again elsewhere
+	leaving  bool         // net/http has closed it between requests
 	deadline time.Time    // for reading
 	idle     idleness
 }
@@ -91,8 +96,12 @@ func (c *conn) Read(p []byte) (int, error) {
 		c.mu.Lock()
 		c.beginIdling()
 		raw, part, x := c.raw, c.framing.part, c.current
+		c.spoilt = c.spoilt || x != nil
+		leaving := c.leaving
 		c.mu.Unlock()
 		switch {
+		case leaving:
+			return 0, net.ErrClosed
 		case raw || len(p) == 0:
 			return c.inner.Read(p)
 		case part == lost:
@@ -100,17 +109,28 @@ func (c *conn) Read(p []byte) (int, error) {
 		case part == atEnd:
 			return 0, x.watch()
 		}
-		switch n, err := c.inner.Read(p); {
-		case n > 0:
-			if n = c.admit(p[:n]); n > 0 {
-				return n, nil
-			}
-		case !errors.Is(err, relay.ErrMoving):
-			return 0, err
-		case c.move():
-			return 0, io.EOF
+		if n, err := c.readRequest(p); n > 0 || err != nil {
+			return n, err
 		}
 	}
+}
+
+// readRequest may return neither bytes nor an error.
+func (c *conn) readRequest(p []byte) (int, error) {
+	c.reading.Lock()
+	defer c.reading.Unlock()
+	switch n, err := c.inner.Read(p); {
+	case n > 0:
+		return c.admit(p[:n]), nil
+	case !errors.Is(err, relay.ErrMoving):
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.spoilt = true
+		return 0, err
+	case c.move():
+		return 0, io.EOF
+	}
+	return 0, nil
 }
 
 // admit returns how much of p net/http may have, and puts the rest back.
@@ -163,7 +183,7 @@ func (c *conn) enter(state http.ConnState) {
 	case c.framing.part == atEnd:
 		c.current.over = true
 		c.current.stir()
-		c.framing, c.current, c.used = framing{}, nil, true
+		c.framing, c.current, c.used, c.spoilt = framing{}, nil, true, false
 		c.free()
 	default: // net/http would take the rest of this request for the next
 		c.stay()
@@ -190,6 +210,7 @@ func (c *conn) Movable() (inner relay.Conn, release func()) {
 func (c *conn) CloseWrite() error { return c.inner.CloseWrite() }
 
 func (c *conn) Close() error {
+	c.passing.Do(c.passOn)
 	err := c.inner.Close()
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -201,7 +222,11 @@ func (c *conn) Write(p []byte) (int, error) {
 	c.pinIfHijacked()
 	c.mu.Lock()
 	pass, err := p, error(nil)
-	if c.saved != nil {
+	c.spoilt = true
+	if c.leaving {
+		c.mu.Unlock()
+		return 0, net.ErrClosed
+	} else if c.saved != nil {
 		err = errNotResumed // net/http has refused its head
 	} else if c.current != nil {
 		pass, err = c.current.filter(p)
@@ -212,6 +237,8 @@ func (c *conn) Write(p []byte) (int, error) {
 	} else if len(pass) == 0 {
 		return len(p), nil
 	}
+	c.writing.Store(true)
+	defer c.writing.Store(false)
 	n, err := c.inner.Write(pass)
 	return max(0, n+len(p)-len(pass)), err
 }

@@ -51,12 +51,12 @@ func (c *conn) claim(r *http.Request) (x *exchange, ok bool) {
 	if x = c.current; c.raw {
 		return nil, true
 	}
-	if x == nil || x.claimed || x.request == nil ||
+	if x == nil || c.leaving || x.claimed || x.request == nil ||
 		x.request.Method != r.Method || x.request.RequestURI != r.RequestURI || x.request.Host != r.Host {
 		return nil, false
 	}
 	x.repeatable = r.Method == http.MethodGet && r.ContentLength == 0 && maps.EqualFunc(x.request.Header, r.Header, slices.Equal)
-	x.claimed, x.request = true, nil
+	x.claimed, x.request, c.spoilt = true, nil, true
 	return x, x.repeatable || x.resumed == nil
 }
 

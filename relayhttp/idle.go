@@ -2,6 +2,7 @@ package relayhttp
 
 import (
 	"cmp"
+	"net"
 	"time"
 )
 
@@ -32,6 +33,9 @@ func (c *conn) endIdling(complete bool) {
 }
 
 func (c *conn) allow(timeout time.Duration) {
+	if c.leaving {
+		return
+	}
 	if c.deadline = (time.Time{}); timeout > 0 {
 		c.deadline = time.Now().Add(timeout)
 	}
@@ -41,6 +45,9 @@ func (c *conn) allow(timeout time.Duration) {
 func (c *conn) SetReadDeadline(t time.Time) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.leaving {
+		return net.ErrClosed
+	}
 	if !t.IsZero() {
 		t = t.Add(c.idle.lasted) // the first after a head is for the whole request
 	}

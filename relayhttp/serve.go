@@ -24,21 +24,22 @@ func WithGoAway() Option { return Option{func(l *listener) { l.goAway = true }} 
 // If ln is from relaytls, Request.TLS is set.
 //
 // It returns [http.ErrServerClosed] once ln has retired, or the server has been shut down.
-// To restart without dropping clients, call ln.Retire: Shutdown closes idle connections.
+// To restart without dropping clients, call ln.Retire: Shutdown closes idle connections,
+// and leaves those whose request it would drop to the host's other workers.
 func Serve(server *http.Server, ln relay.Listener, options ...Option) error {
-	prepare(server)
+	stopping := prepare(server)
 	ln.CheckState(func(state []byte) error {
 		_, _, err := parseState(state)
 		return err
 	})
-	first := &listener{Listener: ln, server: server}
+	first := &listener{Listener: ln, server: server, stopping: stopping}
 	err := first.serve(options)
 	if !errors.Is(err, net.ErrClosed) {
 		return err
 	}
 	// The listener has ended, but the server has not, and a move may yet fail.
 	if _, ok := ln.(interface{ AcceptLate() relay.Conn }); ok {
-		late := &listener{Listener: newLateListener(ln), server: server, base: first.base}
+		late := &listener{Listener: newLateListener(ln), server: server, stopping: stopping, base: first.base}
 		go func() { _ = late.serve(options) }()
 	}
 	return http.ErrServerClosed
@@ -68,14 +69,19 @@ type listener struct {
 	server *http.Server
 	base   context.Context // from the server's BaseContext, which is asked once for each call of Serve
 	goAway bool
-	shut   atomic.Bool // net/http has closed it, and would drop any further request unanswered
+
+	stopping *stopping
+	failed   atomic.Bool // Accept has, so net/http closes it though the server goes on
+	shut     atomic.Bool // net/http has closed it, and would drop any further request unanswered
 
 	mu    sync.Mutex
 	http2 *http2Server // for the connections since the last drain
 }
 
 func (l *listener) Close() error {
-	l.shut.Store(true)
+	if l.shut.Store(true); !l.failed.Load() {
+		l.stopping.begin()
+	}
 	return l.Listener.Close()
 }
 
@@ -83,7 +89,7 @@ func (l *listener) Accept() (net.Conn, error) {
 	for gaveBack := false; ; {
 		inner, err := l.AcceptConn()
 		if err != nil {
-			if gaveBack {
+			if l.failed.Store(true); gaveBack {
 				_ = l.Listener.Close() // which waits for them to be passed on
 			}
 			return nil, err
@@ -103,13 +109,14 @@ func (l *listener) Accept() (net.Conn, error) {
 var preparing sync.Mutex
 
 // prepare hooks into a server, once, however many listeners it has.
-func prepare(server *http.Server) {
+func prepare(server *http.Server) *stopping {
 	preparing.Lock()
 	defer preparing.Unlock()
-	if _, done := server.Handler.(handler); done {
-		return
+	if h, done := server.Handler.(handler); done {
+		return h.stopping
 	}
-	server.Handler = handler{server.Handler}
+	stopping := newStopping()
+	server.Handler = handler{server.Handler, stopping}
 	if baseContext := server.BaseContext; baseContext != nil {
 		server.BaseContext = func(ln net.Listener) context.Context {
 			l, ours := ln.(*listener)
@@ -139,6 +146,7 @@ func prepare(server *http.Server) {
 			connState(nc, state)
 		}
 	}
+	return stopping
 }
 
 type connKey struct{}
@@ -149,7 +157,10 @@ func connOf(ctx context.Context) *conn {
 }
 
 // A handler gives each request what net/http could not know.
-type handler struct{ next http.Handler }
+type handler struct {
+	next     http.Handler
+	stopping *stopping
+}
 
 func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if c := connOf(r.Context()); c != nil {

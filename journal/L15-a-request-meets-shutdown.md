@@ -1,0 +1,18 @@
+# L15: a request that met Shutdown was dropped
+
+**How it showed.** Of 960 requests sent around an aborted move and a `Shutdown`, 12 were read and never served. A stream that moved in just then was closed.
+
+**Cause.** After `Shutdown`, `net/http` closes a connection when it has read a request, or is idle, whatever has arrived. A plain server does the same, but a move makes it likelier:
+requests pile up while the connection is frozen, and the stream would have been safe where it was.
+
+**Fix.** If `net/http` closes a connection after `Shutdown`, and no handler has seen its next request, `relayhttp` puts that request back and hands the connection off (`shutdown.go`).
+Another worker serves it, and the agent [keeps it](L8c-the-agent-keeps-copies.md) if the process exits first. An idle connection with no input is closed as before, and so is any on a host with no agent.
+
+**Tests.** `relayhttp/shutdown_test.go`: a request that was read, pipelined or half sent, a stream, and 32 clients at once. Each fails without the fix.
+
+**On the way.** The last of those failed twice in 30 runs. `Shutdown` can find a connection idle before `ConnState` has said so, and `Close` now waits for that.
+
+**Cost.** With no other worker such a client waits for one (L7c), after `Server.Close` too. During `Shutdown`, the FIN behind a last response comes half a second later.
+If a `ConnState` hook closes a connection whose request has been read, that takes 100 ms.
+
+A request that arrives after the close meets a FIN, as on any server, and one that was pipelined behind `Connection: close` is dropped. HTTP has the client send both again.
