@@ -10,3 +10,6 @@ The test took a stay for its proof that the worker was full.
 Its other three cases still need a stay or an abort to be counted.
 
 **Review.** A second reader agreed that the test was wrong. That case no longer catches a stay that went uncounted, or shows that a loan was ever declined.
+
+**Made strict again.** The worker's own log now says whether it declined a loan for want of a descriptor. If it did, the agent must have counted a stay or an abort, as at first.
+If it did not, the drain must have moved everything, and the worker is filled and drained again. Eight rounds with no decline fail the test. Every round has the old limits, load and checks.

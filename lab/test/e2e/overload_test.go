@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -42,8 +43,9 @@ func (f fleet) starveAgent(gateway string) {
 }
 
 // useSmallWorker replaces a gateway's echo workers with one that may have 256
-// descriptors, and has spent some of them on other things. left counts the rest.
-func (f fleet) useSmallWorker(gateway string, spent int) (left func() int) {
+// descriptors, and has spent some of them on other things. left counts the rest,
+// and declined the loans for which it has logged that it had none.
+func (f fleet) useSmallWorker(gateway string, spent int) (left, declined func() int) {
 	before := f.gateway(gateway).Listeners
 	f.signalEcho(gateway, syscall.SIGKILL)
 	eventually(f.t, "the agent missed its workers", func() bool { return f.gateway(gateway).Listeners == before-2 })
@@ -51,11 +53,17 @@ func (f fleet) useSmallWorker(gateway string, spent int) (left func() int) {
 	null := must(os.Open(os.DevNull))
 	defer null.Close()
 	small.ExtraFiles = slices.Repeat([]*os.File{null}, spent)
+	log := must(os.Create(filepath.Join(f.t.TempDir(), "log")))
+	defer log.Close()
+	small.Stderr = log
 	check(f.t, small.Start())
 	f.t.Cleanup(func() { _, _ = small.Process.Kill(), small.Wait() })
 	eventually(f.t, "the small worker linked", func() bool { return f.gateway(gateway).Listeners == before-1 })
-	return func() int { return 256 - descriptorsOf(small.Process.Pid) }
+	return func() int { return 256 - descriptorsOf(small.Process.Pid) },
+		func() int { return len(noDescriptorToLend.FindAll(must(os.ReadFile(log.Name())), -1)) }
 }
+
+var noDescriptorToLend = regexp.MustCompile(`a connection cannot move.*too many open files`)
 
 // holdsAll waits until the gateways' workers hold exactly n connections between them.
 func (f fleet) holdsAll(n int) {
@@ -82,11 +90,10 @@ func TestRunningOutOfDescriptorsUnawaresLosesNothing(t *testing.T) {
 			f, n := startWithBuckets(t, 16), 100
 			f.MustRelay("drain", "gw2")
 			f.MustRelay("undrain", "gw2")
-			var left func() int
 			switch who {
 			case "gw1 worker":
-				left = f.useSmallWorker("gw1", 140)
-				n = left()
+				f.drainAFullWorker()
+				return
 			case "gw2 worker":
 				f.useSmallWorker("gw2", 200)
 			}
@@ -95,17 +102,45 @@ func TestRunningOutOfDescriptorsUnawaresLosesNothing(t *testing.T) {
 				f.starveAgent(gateway)
 			}
 
-			// A full source lends with its spares. If each is sent on before the last is taken, nothing need stay.
-			wasFull := left != nil && left() == 0
-			drain := f.Relay("drain", "gw1", "--within", "3s") // it may or may not get through
-			c := f.gateway("gw1").Counters
-			gotThrough := wasFull && drain.Code == 0 && int(c["connections_moved"]) == n
-			if c["connections_stayed"]+c["handoffs_aborted"] == 0 && !gotThrough {
+			f.Relay("drain", "gw1", "--within", "3s") // it may or may not get through
+			if c := f.gateway("gw1").Counters; c["connections_stayed"]+c["handoffs_aborted"] == 0 {
 				t.Errorf("nothing ran out, or nothing was counted: %v", c)
 			}
 			clients.Check()
 			f.holdsAll(n)
 		})
+	}
+}
+
+// A full source lends with its spares, and if each is sent on before the last is taken, nothing runs out.
+// Such a drain must be flawless, and proves nothing about a decline, so the worker is filled again.
+func (f fleet) drainAFullWorker() {
+	left, declined := f.useSmallWorker("gw1", 140)
+	room := left()
+	for round := 1; !f.t.Failed(); round++ {
+		f.t.Run(fmt.Sprint("round ", round), func(t *testing.T) {
+			f := fleet{f.Fleet, t}
+			clients, before := crowd.Gather(t, f.Fleet, room), f.gateway("gw1").Counters
+			drain := f.Relay("drain", "gw1", "--within", "3s") // it may or may not get through
+			after := f.gateway("gw1").Counters
+			added := func(name string) int { return int(after[name] - before[name]) }
+			if declined() > 0 && added("connections_stayed")+added("handoffs_aborted") == 0 {
+				t.Errorf("%d loans were declined, and nothing was counted: %v", declined(), after)
+			} else if declined() == 0 && (drain.Code != 0 || added("connections_moved") != room) {
+				t.Errorf("no loan was declined, and yet not all moved: %v", after)
+			}
+			clients.Check()
+			f.holdsAll(room)
+		})
+		if declined() > 0 {
+			return
+		} else if round == 8 {
+			f.t.Fatal("nothing ran out")
+		}
+		f.holdsAll(0)
+		f.MustRelay("undrain", "gw1")
+		f.MustRelay("drain", "gw2")
+		f.MustRelay("undrain", "gw2")
 	}
 }
 
