@@ -55,5 +55,23 @@ A client can still leave that header out. The route is known only once the middl
 The argument for the three holds, and shows less than a bound for everything. An upload has a stated one, `ReadTimeout`. A download through the proxy, and the streams of S10b and S10c, have none
 unless the server sets it: the drain gives up after 35 s and names them. Any bound of ours would cut an honest client, which P4 and P36 forbid. So two promises conflict here, and we keep the one that clients would notice.
 
+**S10b, further.** Middleware that decides when it sees the response leaves one alone that names a coding. So a stream that could move now names `identity`, and that field is taken out on the
+way to the client (`TestAnyClientsStreamMovesBehindMiddlewareThatDecidesLate`). It works for any coding and any client, and costs those streams their compression. What is left is middleware that decides before the handler runs.
+
+**Why the rest cannot be fixed.** In each case two servers, or two clients, look the same to Relay until it acts, and each thing that it could do is wrong for one of them.
+
+| | what Relay could do | for whom that is wrong |
+|---|---|---|
+| all | wait | any drain. This is the bug, and it harms no client |
+| all | cut it, or refuse it from the start | an honest client that sends the same bytes (P4, P36) |
+| all | end the response cleanly, and move the idle connection | a client that does not ask again takes a part for the whole |
+| S10a | carry it on elsewhere | nobody can: its state is a handler's stack |
+| S10b | repeat the request uncompressed, before the client has a byte | a server whose token is good once. It would fail with no drain at all (P78) |
+| S10b | carry on the compressed stream | nobody can in general: the coding is the middleware's, and so is the state that its next byte and its checksum depend on |
+| S10c | repeat the POST | a handler whose POST starts a job and whose GET resumes its stream, as is usual. The job would run twice (P78) |
+| S10c | repeat it as a GET | a route that takes only POST, which would close it, and a handler that reads its subject from the body, which would send another stream |
+
+Only the server knows which it is, so no default is safe. It can already say: route only GET to a `Resumable` handler, keep that clear of such middleware, and set `ReadTimeout` and `WriteTimeout`.
+
 **Fuzzing.** `FuzzFramingAgreesWithNetHTTP` compares with a plain `net/http` server, and skips no input. Two runs of two minutes on two workers made 580,000 tries, and found nothing.
 Pass `-fuzzminimizetime 1x`, or most of the time goes on shrinking inputs that passed.

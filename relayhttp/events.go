@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"net"
 	"net/http"
-	"regexp"
-	"slices"
 	"strings"
 	"sync"
 )
@@ -23,6 +21,7 @@ const lastEventID = "Last-Event-ID"
 // A stream moves only when its last event had an ID, or it has had none and the request named
 // one. So begin with an ID: "id: 41\n\n" is no event to the client. It cannot move if it is compressed,
 // so a GET that accepts text/event-stream, as a browser's does, reaches the middleware with "Accept-Encoding: identity".
+// To any other, middleware sees the stream answered with "Content-Encoding: identity".
 // Lines must end in "\n" or "\r\n".
 //
 // Only a GET is repeated on another host, so route no other method to it: that stream would stay.
@@ -38,19 +37,6 @@ func Resumable(h http.Handler) http.Handler {
 	})
 }
 
-// acceptEncoding matches that field in a head, with the lines that continue it.
-var acceptEncoding = regexp.MustCompile(`(?im)^Accept-Encoding:.*\n([ \t].*\n)*`)
-
-// keepStreamsPlain keeps middleware from compressing an event stream, which then could not move.
-// The saved head says so too, for an older worker that would compress the rest.
-func (x *exchange) keepStreamsPlain(r *http.Request) {
-	if r.Method == http.MethodGet && r.Header.Get("Accept-Encoding") != "" && strings.Contains(r.Header.Get("Accept"), "text/event-stream") {
-		r.Header.Set("Accept-Encoding", "identity")
-		first := lineLength(x.head)
-		x.head = slices.Concat(x.head[:first], []byte("Accept-Encoding: identity\r\n"), acceptEncoding.ReplaceAll(x.head[first:], nil))
-	}
-}
-
 // Resumed reports whether r is an event stream that has moved here. It has passed the same
 // middleware before, on another host, so a costly check such as a login need not be repeated.
 func Resumed(r *http.Request) bool {
@@ -61,9 +47,10 @@ func Resumed(r *http.Request) bool {
 // An eventStream passes on whole events only, so that it can be cut after any write.
 type eventStream struct {
 	http.ResponseWriter
-	x        *exchange
-	portable bool // another host could be given its request
-	instead  int  // if not zero, the status that ends the response if it would be a stream
+	x          *exchange
+	portable   bool // another host could be given its request
+	mayBeCoded bool // its client accepts compression
+	instead    int  // if not zero, the status that ends the response if it would be a stream
 
 	mu      sync.Mutex
 	saved   savedStream
@@ -87,6 +74,7 @@ func (x *exchange) beginStream(w http.ResponseWriter, r *http.Request) *eventStr
 	lastID := r.Header.Get(lastEventID)
 	s := &eventStream{ResponseWriter: w, x: x, saved: savedStream{x.head, lastID}, placed: lastID != ""}
 	s.portable = x.resumed != nil || x.repeatable && len(x.head)+len(lastID) <= x.conn.room
+	s.mayBeCoded = x.resumed == nil && !isPlain(r.Header.Get("Accept-Encoding"))
 	switch {
 	case s.portable:
 	case r.Method == http.MethodHead:
@@ -166,11 +154,15 @@ func (s *eventStream) start(status int) {
 		status, s.over = s.instead, true
 		s.x.cancel()
 	}
+	movable := stream && s.portable && h.Get("Content-Length")+h.Get("Transfer-Encoding") == ""
 	if s.started = true; !s.x.hasBegunResponse() {
+		if movable {
+			s.forbidCoding()
+		}
 		s.ResponseWriter.WriteHeader(status)
 	}
-	if stream && s.portable && h.Get("Content-Length")+h.Get("Transfer-Encoding") == "" {
-		s.events = s.flush() == nil && h.Get("Content-Encoding") == "" // a compressor may decide only now
+	if movable && h.Get("Content-Length")+h.Get("Transfer-Encoding") == "" {
+		s.events = s.flush() == nil && isPlain(h.Get("Content-Encoding")) // a compressor may decide only now
 	}
 	s.review()
 }

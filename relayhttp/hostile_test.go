@@ -293,6 +293,40 @@ func TestABrowsersStreamIsSavedAsOneThatTakesNoCompression(t *testing.T) {
 	}
 }
 
+// A lateCompressor decides when it sees the head, and leaves alone a response that names a coding.
+type lateCompressor struct {
+	http.ResponseWriter
+	accepted string
+}
+
+func (c *lateCompressor) WriteHeader(status int) {
+	if w := c.ResponseWriter; c.accepted == "gzip" && w.Header().Get("Content-Encoding") == "" {
+		w.Header().Set("Content-Encoding", "gzip")
+		c.ResponseWriter = compressor{w, gzip.NewWriter(w)}
+	}
+	c.ResponseWriter.WriteHeader(status)
+}
+
+func (c *lateCompressor) Unwrap() http.ResponseWriter { return c.ResponseWriter }
+
+func TestAnyClientsStreamMovesBehindMiddlewareThatDecidesLate(t *testing.T) {
+	for name, padding := range map[string]int{"a short head": 0, "a long head": 5000} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t, false, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				w.Header().Set("Age", strings.Repeat("0", padding))
+				ticker.ServeHTTP(&lateCompressor{w, r.Header.Get("Accept-Encoding")}, r)
+			}))
+			c := s.dial()
+			c.send("GET / HTTP/1.1\r\nHost: a\r\nAccept-Encoding: gzip\r\n\r\n")
+			response, err := http.ReadResponse(c.r, nil) //nolint:bodyclose // the connection ends with the test
+			if must(t, err); padding == 0 && response.Header["Content-Encoding"] != nil {
+				t.Fatalf("the coding is %q", response.Header["Content-Encoding"])
+			}
+			s.expectTicksThroughMoves(response.Body)
+		})
+	}
+}
+
 // Where middleware compresses streams, any client can ask for one.
 func TestACompressedStreamHoldsUpNoDrain(t *testing.T) {
 	bug := testkit.KnownBug(t, "S10b")

@@ -3,6 +3,7 @@ package relayhttp
 import (
 	"bytes"
 	"errors"
+	"slices"
 )
 
 // maxWithheld bounds what middleware may write again before a stream that has moved carries on.
@@ -16,6 +17,7 @@ type response struct {
 	start    []byte // until the head is complete; of a resumed stream, until it is accepted too
 	begun    bool   // the head is complete
 	fit      bool   // and is one that a stream can be carried on behind
+	uncoded  bool   // its head has a field that was meant only for middleware
 	accepted bool   // a Resumable handler has taken up the resumed stream
 }
 
@@ -25,6 +27,9 @@ func (x *exchange) filter(p []byte) ([]byte, error) {
 	r := &x.response
 	switch {
 	case x.resumed == nil:
+		if r.uncoded && !r.begun && len(r.start) == 0 {
+			p = withoutIdentity(p)
+		}
 		if x.repeatable && !r.begun {
 			r.readHead(p)
 		}
@@ -41,6 +46,17 @@ func (x *exchange) filter(p []byte) ([]byte, error) {
 		return nil, errNotResumed
 	}
 	return p, nil
+}
+
+var identity = []byte("\r\nContent-Encoding: identity")
+
+// withoutIdentity takes that field out of the start of a response. Far into a long head it stays, and means nothing.
+func withoutIdentity(p []byte) []byte {
+	head, _, _ := bytes.Cut(p, []byte("\r\n\r\n"))
+	if at := bytes.Index(head, identity); at >= 0 && bytes.HasPrefix(p[at+len(identity):], []byte("\r\n")) {
+		return slices.Concat(p[:at], p[at+len(identity):])
+	}
+	return p
 }
 
 // accept drops what has been written of a resumed stream's response, and reports whether it can go on.
@@ -70,6 +86,7 @@ func (r *response) readHead(p []byte) (body []byte) {
 		if p = rest; bytes.HasPrefix(status, []byte("1")) && !bytes.HasPrefix(status, []byte("101")) {
 			continue
 		}
+		head = withoutIdentity(slices.Concat(head, []byte("\r\n")))
 		has := func(field string) bool { return bytes.Contains(head, []byte("\r\n"+field)) }
 		r.start, r.begun = nil, true
 		r.fit = bytes.HasPrefix(status, []byte("200")) && !has("Content-Encoding:") && !has("Content-Length:") &&
