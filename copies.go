@@ -4,6 +4,7 @@ package relay
 
 import (
 	"cmp"
+	"errors"
 	"net"
 	"sync"
 	"syscall"
@@ -88,7 +89,7 @@ func (c *copies) copyOf(s *socket, row uint32) (*workerlink.Message, int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	c.mu.Lock()
-	wanted := c.rows[s] == row
+	wanted := c.rows[s] == row && !c.withdrawn
 	c.mu.Unlock()
 	if !wanted || len(s.state)+len(s.unread)+len(s.unflushed) > maxCargo {
 		return nil, workerlink.NoFD
@@ -100,7 +101,7 @@ func (c *copies) copyOf(s *socket, row uint32) (*workerlink.Message, int) {
 	return copyMessage(s, row), fd
 }
 
-// open cannot block: a Unix socket connects or fails at once, and a new one has room for two messages.
+// open cannot block: a Unix socket connects or fails at once.
 func (c *copies) open() (err error) {
 	l := c.listener
 	if c.table, err = keeper.NewTable(); err != nil {
@@ -109,16 +110,11 @@ func (c *copies) open() (err error) {
 	if c.conn, err = net.DialUnix("unix", nil, &net.UnixAddr{Net: "unix", Name: l.config.Agent}); err != nil {
 		return err
 	}
-	keep := &workerlink.Keep{Hello: helloMessage(l, false).GetHello()}
-	if err := workerlink.SendFirst(c.conn, &workerlink.Message{Body: &workerlink.Message_Keep{Keep: keep}}, c.table.FD()); err != nil {
-		return err
-	}
-	beacon, err := l.beacon.Duplicate()
-	if err != nil {
-		return err
-	}
-	defer workerlink.CloseDescriptor(beacon)
-	return workerlink.SendFirst(c.conn, &workerlink.Message{Body: &workerlink.Message_Lit{Lit: &workerlink.Lit{}}}, beacon)
+	table, noTable := workerlink.Duplicate(c.table.FD())
+	beacon, noBeacon := l.beacon.Duplicate()
+	c.sendLocked(func() (*workerlink.Message, int) { return keepMessage(l), table })
+	c.sendLocked(func() (*workerlink.Message, int) { return litMessage(), beacon })
+	return errors.Join(noTable, noBeacon)
 }
 
 func (c *copies) sendLocked(next func() (*workerlink.Message, int)) {
@@ -134,7 +130,7 @@ func (c *copies) sendLocked(next func() (*workerlink.Message, int)) {
 func (c *copies) sendQueued() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for len(c.queue) > 0 && !c.withdrawn {
+	for len(c.queue) > 0 { // even if it is withdrawn, so that each descriptor is closed
 		next := c.queue[0]
 		c.mu.Unlock()
 		var err error

@@ -52,6 +52,14 @@ func suspendedMessage(s *socket) *workerlink.Message {
 	}}}
 }
 
+func keepMessage(l *listener) *workerlink.Message {
+	return &workerlink.Message{Body: &workerlink.Message_Keep{Keep: &workerlink.Keep{Hello: helloMessage(l, false).GetHello()}}}
+}
+
+func litMessage() *workerlink.Message {
+	return &workerlink.Message{Body: &workerlink.Message_Lit{Lit: &workerlink.Lit{}}}
+}
+
 func copyMessage(s *socket, row uint32) *workerlink.Message {
 	return &workerlink.Message{Body: &workerlink.Message_Copy{Copy: &workerlink.Copy{
 		Row: row, Opened: openedMessage(s).GetOpened(), Cargo: cargoOf(s), Handoff: s.handoff, Ticket: s.ticket,

@@ -29,5 +29,6 @@ The agent spends up to 256 MiB and an eighth of its descriptors. An exit in the 
 A socket lasts only while some process has a descriptor for it. If the worker exits while there is no agent, or the agent then stops too, both of Relay's processes on that host have gone.
 Only a third could help. A child of the worker is killed with its unit or container, and the worker cannot wait without letting Relay's failure hold up a restart. The agent could leave the sockets with systemd
 across its own restart. That was not built: it covers neither an agent that is dead at the exit nor another supervisor. Any holder must also have a bound, and so can be full.
+A paused agent has only its socket's buffer, which holds a few hundred copies.
 
 The agent logs that it holds such connections, that it has no room, and that it is closing them. `TestAnExitWithNoAgentLosesNoMoveThatIsUndecided` is expected to fail.
