@@ -20,6 +20,8 @@ The danger is a stale copy, which would have input read twice. So what can chang
 **Tests.** `TestAnExitWithNoRetireLosesNoMoveThatIsUndecided` has lost its mark, and now also demands that the next worker read the input. `copies_test.go` has state, a backlog, and a copy that must be void.
 `TestAWorkerThatClosesItsListenerAndExitsLosesNoInput` does it on a fleet: before a restart, before a drain, and in a move whose agent is paused. The scripted agent of `link_test.go` closes links for copies, as an older one does.
 
+A worker with 1,000 such clients was also killed in the middle of their transfer, and of a drain, eight times each. Every client was accepted once, and answered.
+
 **Cost.** Such a client now waits for the next worker, where it was reset and could reconnect at once: for a minute if it has sent nothing, and otherwise without limit. A drain moves it, or waits
 for a worker here if the client has reset it. The protocol has three more messages. After `Close`, `Close`, `Accept` and `Handoff` wait for the copies to be sent, up to a second if the agent takes none.
 The agent spends up to 256 MiB and an eighth of its descriptors. An exit in the very middle of sending a backlog keeps the input, and ends the output with a reset.

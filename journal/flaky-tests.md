@@ -30,3 +30,6 @@ poller reports each arrival only once. So that read waits until the client sends
 
 The library now checks each `EAGAIN` with `poll`. That is one more system call for each wait, and came after the measurements in [targets.md](targets.md).
 `TestASignalDoesNotHideWhatFollowsAnUrgentByte` failed within 100 rounds without it. That the one failure was this is inferred: it left no trace.
+
+**`TestHTTP2WorksIsNamedAndMayBeAskedToLeave`** counted three connections in 4 runs of 3,830, on a busy machine. Go's client can put its first connection in the HTTP/1 pool late, hand it to the second
+request when it is dead, and dial again. The test's client now has no such pool, and its checks are the same: no failure in 3,660 runs.

@@ -113,6 +113,8 @@ func TestHTTP2WorksIsNamedAndMayBeAskedToLeave(t *testing.T) {
 			transport := &http.Transport{TLSClientConfig: s.tls, ForceAttemptHTTP2: true, DialContext: func(context.Context, string, string) (net.Conn, error) {
 				return s.Dial(s.workers[min(dialled.Add(1)-1, 1)]), nil
 			}}
+			// HTTP/2 has its own pool. In the other, the first connection can turn up late, and cost the second request a dial.
+			transport.MaxIdleConnsPerHost = -1
 			defer transport.CloseIdleConnections()
 			fetch := func() io.ReadCloser {
 				response, err := (&http.Client{Transport: transport}).Get("https://scores.test/") //nolint:bodyclose // it is read to its end
