@@ -48,21 +48,12 @@ func (s *Store) Remind(ctx context.Context, m Memory, highest func() steering.Ep
 	case layout.HashKey != m.Layout.HashKey:
 		return "", ErrOtherFleet
 	case g == m.Generation:
-		if err := s.In(g).discardIfBefore(ctx, m.Revision); err != nil {
+		if err := s.In(g).discardIfBackup(ctx, m); err != nil {
 			return g, err
 		}
 		return g, s.In(g).repeatVerdicts(ctx, m.Members)
 	}
 	return g, s.In(g).addMissing(ctx, m.Members, highest())
-}
-
-// discardIfBefore notices a backup that was restored while the daemon was stopped.
-func (s *Store) discardIfBefore(ctx context.Context, revision int64) error {
-	resp, err := s.txn(ctx, nil)
-	if err == nil && resp.Header.Revision < revision {
-		return errors.Join(ErrLost, s.discard(ctx, s.generation))
-	}
-	return err
 }
 
 // repeatVerdicts marks as dying again whoever a backup has brought back to life. If
