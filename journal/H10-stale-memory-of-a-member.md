@@ -23,5 +23,6 @@ A later gateway there still has its stamps echoed, and the refusal is no proof t
 
 The cost: a gateway that a stale memory brings back, under an incarnation earlier than the removed one, now waits out the grace period, or `relay dead`.
 
-**Still open (H10c).** A front refuses one incarnation at an address. If stale memories name several there, one that boots may take the wrong one: `TestNorIfAnEarlierOneWasRemovedFromItsAddress` is expected to fail.
-Incarnations are random, so nothing says which was the last. No fix was built; the front's map of refusals needs the incarnation in its key.
+**H10c.** A front refused one incarnation at an address. If stale memories named several there, one that booted could take the wrong one, and echo the other's stamps.
+Incarnations are random, so nothing says which was the last. A front now refuses them all, in a map of their own, and does so even if a stale memory has listed a gateway at that address.
+`TestNorIfAnEarlierOneWasRemovedFromItsAddress` failed before. The cost is that map, and one more lookup for each stamp.

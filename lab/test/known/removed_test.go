@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/server/internal/control/store"
 	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/core/steering"
@@ -21,9 +20,8 @@ func TestARemovedGatewayGetsNoLeaseAfterTheStoreIsLost(t *testing.T) {
 }
 
 func TestNorIfAnEarlierOneWasRemovedFromItsAddress(t *testing.T) {
-	bug := testkit.KnownBug(t, "H10c")
 	if n := sentToAfterRemoval(t, true); n > 0 {
-		bug.Errorf("it sent to %d of its old clients", n)
+		t.Errorf("it sent to %d of its old clients", n)
 	}
 }
 

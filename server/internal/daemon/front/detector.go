@@ -67,7 +67,7 @@ func (f *front) answers() (answers []failover.Answer) {
 	restoring := len(f.members().Missing()) > 0
 	for _, a := range heard {
 		// The gate of a dead gateway may still answer. Taken for a missing one, it would be awaited for ever.
-		if !restoring || !f.refused(a.Peer) {
+		if !restoring || !f.refused(a.Peer) && !slices.Contains(f.members().Gone, a.Peer) {
 			answers = append(answers, failover.Answer(a))
 		}
 	}
@@ -140,6 +140,9 @@ func (f *front) reviewVouching(m fleet.Members) error {
 			keep = append(keep, p.Addr)
 		}
 		err = errors.Join(err, f.path.PruneRefusals(keep))
+	}
+	if !slices.Equal(m.Gone, f.members().Gone) || f.table.position().Number == 0 { // the last daemon may have been of 0.1.0
+		err = errors.Join(err, f.path.RefuseGone(slices.Concat(gone, m.Gone)))
 	}
 	// A later gateway at such an address still has its stamps echoed.
 	for _, p := range gone {

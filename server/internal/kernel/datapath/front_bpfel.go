@@ -36,6 +36,7 @@ const (
 	frontMapBuckets         = "buckets"
 	frontMapClaimKeys       = "claim_keys"
 	frontMapCounters        = "counters"
+	frontMapGone            = "gone"
 	frontMapRefused         = "refused"
 	frontProgFrontBackstop  = "front_backstop"
 	frontProgFrontEgress    = "front_egress"
@@ -105,6 +106,7 @@ type frontMapSpecs struct {
 	Buckets      *ebpf.MapSpec `ebpf:"buckets"`
 	ClaimKeys    *ebpf.MapSpec `ebpf:"claim_keys"`
 	Counters     *ebpf.MapSpec `ebpf:"counters"`
+	Gone         *ebpf.MapSpec `ebpf:"gone"`
 	Refused      *ebpf.MapSpec `ebpf:"refused"`
 }
 
@@ -142,6 +144,7 @@ type frontMaps struct {
 	Buckets      *ebpf.Map `ebpf:"buckets"`
 	ClaimKeys    *ebpf.Map `ebpf:"claim_keys"`
 	Counters     *ebpf.Map `ebpf:"counters"`
+	Gone         *ebpf.Map `ebpf:"gone"`
 	Refused      *ebpf.Map `ebpf:"refused"`
 }
 
@@ -153,6 +156,7 @@ func (m *frontMaps) Close() error {
 		m.Buckets,
 		m.ClaimKeys,
 		m.Counters,
+		m.Gone,
 		m.Refused,
 	)
 }

@@ -84,6 +84,20 @@ func TestAFrontVouchesForAllButThoseThatItRefuses(t *testing.T) {
 	await(t, "a lease for a later incarnation", func() bool { beat(); return f.gate.Leased() })
 }
 
+func TestAFrontRefusesEveryIncarnationThatIsGone(t *testing.T) {
+	f := newFleet(t)
+	lapse(f.gate)
+	for round := range uint64(4) { // more than there is room for
+		gone := []steering.Peer{f.self()}
+		for i := range uint64(3000) {
+			gone = append(gone, steering.Peer{Addr: gateAddr, Incarnation: round<<32 | i + 2})
+		}
+		must(t, f.front.RefuseGone(gone))
+	}
+	must(t, f.front.Refuse(steering.Peer{Addr: gateAddr, Incarnation: 2}))
+	f.expectRefusal(t)
+}
+
 func TestPingsAndHeartbeatsAreAnswered(t *testing.T) {
 	f := newFleet(t)
 	pinger := f.peerHost.openPinger(layout)

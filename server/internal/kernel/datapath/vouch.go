@@ -3,6 +3,7 @@ package datapath
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"net/netip"
 
 	"github.com/cilium/ebpf"
@@ -46,6 +47,30 @@ func (f *Front) PruneRefusals(keep []netip.Addr) error {
 	}
 	for addr := range refused {
 		err = errors.Join(err, deleteIfPresent(f.objects.Refused, addr))
+	}
+	return err
+}
+
+// RefuseGone stops the front from echoing the stamps of these incarnations, whoever else has had their addresses.
+// It keeps those of earlier calls until they have taken half of the room, and takes no more than would fill the rest.
+func (f *Front) RefuseGone(gone []steering.Peer) error {
+	half := int(f.objects.Gone.MaxEntries() / 2)
+	others := map[uint64]bool{}
+	err := forEach(f.objects.Gone, func(incarnation uint64, _ uint8) { others[incarnation] = true })
+	added, had := map[uint64]bool{}, maps.Clone(others)
+	for _, p := range gone[:min(len(gone), half)] {
+		if !had[p.Incarnation] {
+			added[p.Incarnation] = true
+		}
+		delete(others, p.Incarnation)
+	}
+	if len(others) >= half {
+		for incarnation := range others {
+			err = errors.Join(err, deleteIfPresent(f.objects.Gone, incarnation))
+		}
+	}
+	for incarnation := range added {
+		err = errors.Join(err, f.objects.Gone.Put(incarnation, uint8(1)))
 	}
 	return err
 }

@@ -13,6 +13,16 @@ struct {
 	__type(value, __u64);
 } refused SEC(".maps");
 
+// Incarnations that were removed before the store was lost. One address may have had several,
+// and nothing says which was the last. They are random, so they need no address.
+struct {
+	__uint(type, BPF_MAP_TYPE_HASH);
+	__uint(map_flags, BPF_F_NO_PREALLOC);
+	__uint(max_entries, 1 << 13);
+	__type(key, __u64);
+	__type(value, __u8);
+} gone SEC(".maps");
+
 // One word. A front that is drained has no say in a death, so it must vouch for nobody.
 struct {
 	__uint(type, BPF_MAP_TYPE_ARRAY);
@@ -38,6 +48,8 @@ struct {
 // vouches takes zero for an incarnation that is not known.
 INLINE bool vouches(__be32 gateway, __u64 incarnation)
 {
+	if (incarnation && bpf_map_lookup_elem(&gone, &incarnation))
+		return false;
 	__u32 only = 0, *abstains = bpf_map_lookup_elem(&abstaining, &only);
 	__u64 *dying = bpf_map_lookup_elem(&refused, &gateway);
 	return abstains && !*abstains && (!dying || (*dying && incarnation && *dying != incarnation));
