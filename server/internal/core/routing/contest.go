@@ -17,7 +17,7 @@ const (
 // A Contest is one front's part in that. Its zero value has asked nothing.
 type Contest struct{ missed, yieldLeft int }
 
-// Yields reports whether the front must not be a master.
+// Yields reports whether the front must keep quiet about the VIPs, though it is a master.
 func (c Contest) Yields() bool { return c.yieldLeft > 0 }
 
 // Asks reports whether a front that cannot hear some of its peers needs to ask.

@@ -60,26 +60,19 @@ type announcer struct {
 
 func (a *announcer) run(ctx context.Context) {
 	var repaired time.Time
-	var yielded bool
 	every(ctx, reviewEvery, func() {
 		was, next := a.review()
 		if was == routing.Leaving {
 			a.askNetwork()
 		}
-		yields := a.yielding.Load()
-		if next == was && yields == yielded && time.Since(repaired) < repairEvery {
+		if next == was && time.Since(repaired) < repairEvery {
 			return
 		}
-		repaired, yielded = time.Now(), yields
+		repaired = time.Now()
 		if err := a.set(was, next); err != nil {
 			a.log.Error("could not announce the VIPs", "error", err)
 		}
 	})
-	if yielded || a.yielding.Load() { // nobody would end that, and the other master may go
-		if err := a.setLinks(a.state().Announced); err != nil {
-			a.log.Error("could not announce the VIPs", "error", err)
-		}
-	}
 }
 
 func (a *announcer) review() (was, next routing.Announcement) {
@@ -102,7 +95,7 @@ func (a *announcer) askNetwork() {
 	if a.heldAt = (time.Time{}); holds {
 		a.heldAt = time.Now()
 	}
-	if holds && !a.otherMaster.Load() {
+	if holds && !a.otherMaster.Load() && !a.yielding.Load() {
 		a.restartIdle()
 	}
 }
@@ -140,11 +133,7 @@ func (a *announcer) restartIdle() { a.idleSince, a.idle, a.probes = time.Now(), 
 
 // set holds no lock while it changes links. That can take seconds on a busy host, and heartbeats must go on.
 func (a *announcer) set(was, next routing.Announcement) error {
-	shown := next
-	if a.yielding.Load() && next != routing.Preferred {
-		shown = routing.Withdrawn
-	}
-	if err := a.setLinks(shown); err != nil || next == was {
+	if err := a.setLinks(next); err != nil || next == was {
 		return err
 	}
 	if err := a.path.SetAnnouncement(next); err != nil {

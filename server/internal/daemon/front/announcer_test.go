@@ -1,7 +1,6 @@
 package front
 
 import (
-	"context"
 	"log/slog"
 	"testing"
 	"testing/synctest"
@@ -97,24 +96,3 @@ func TestOneOfTwoMastersIsNotIdleUntilTheOtherHasToldTheRouter(t *testing.T) {
 }
 
 // Nobody else would end the yielding, and the other master may go.
-func TestADaemonThatStopsWhileItYieldsAnnouncesAgain(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		shown := routing.Standby
-		a := &announcer{
-			name: "front1", path: idlePath{}, table: newTable(routes{}, nil, func(store.Revision) {}, quietMeter()), log: slog.New(slog.DiscardHandler),
-			setLinks: func(a routing.Announcement) error { shown = a; return nil }, view: func() routing.View { return routing.View{} },
-			announced: routing.Standby, worse: "it is cut off",
-		}
-		ctx, stop := context.WithCancel(t.Context())
-		a.setYielding(true)
-		go a.run(ctx)
-		time.Sleep(2 * reviewEvery)
-		if synctest.Wait(); shown != routing.Withdrawn {
-			t.Errorf("it yields, but shows %v", shown)
-		}
-		stop()
-		if synctest.Wait(); shown != routing.Standby {
-			t.Errorf("it has stopped, and shows %v", shown)
-		}
-	})
-}

@@ -2,6 +2,7 @@ package front
 
 import (
 	"context"
+	"errors"
 	"net/netip"
 	"slices"
 	"time"
@@ -12,6 +13,9 @@ import (
 	"github.com/tidewater/relay/server/internal/kernel/announce"
 	"github.com/tidewater/relay/server/internal/kernel/datapath"
 )
+
+// yieldAhead is how long a front goes on yielding if its daemon stops.
+const yieldAhead = 2 * time.Second
 
 // contest carries out a [routing.Contest] whenever this front is a master that cannot hear a peer.
 func (f *front) contest(ctx context.Context, pinger *datapath.Pinger) {
@@ -27,6 +31,24 @@ func (f *front) contest(ctx context.Context, pinger *datapath.Pinger) {
 	claims, failures := rate.NewLimiter(1, 4), rate.Sometimes{Interval: time.Minute} // the rival may be preferred too
 	var c routing.Contest
 	asks := func() bool { return f.missesPeer.Load() && c.Asks(f.path.Announcement(), a.master.Load()) }
+	// follow claims the VIPs when it ceases to yield, since the router has heard nothing from here meanwhile.
+	follow := func(next routing.Contest, claim bool) (claimed bool) {
+		var err error
+		if next.Yields() {
+			err = f.path.Yield(yieldAhead)
+		} else if c.Yields() {
+			err, claim = f.path.Yield(0), true
+		}
+		c = next
+		a.setYielding(c.Yields())
+		if claimed = claim && claims.Allow(); claimed {
+			err = errors.Join(err, announce.Claim(f.Link, vips))
+		}
+		if err != nil {
+			failures.Do(func() { f.Log.Warn("could not settle with another master who has the VIPs", "error", err) })
+		}
+		return claimed
+	}
 	every(ctx, compareEvery, func() {
 		if !asks() {
 			return
@@ -37,19 +59,13 @@ func (f *front) contest(ctx context.Context, pinger *datapath.Pinger) {
 			if time.Sleep(routing.AskEvery); ctx.Err() != nil {
 				return
 			}
-			now, claim := returned(), false
-			c, claim = c.After(f.path.Announcement(), now > before, now > 0)
-			before = now
-			a.setYielding(c.Yields())
-			if claim && claims.Allow() {
-				if err := announce.Claim(f.Link, vips); err != nil {
-					failures.Do(func() { f.Log.Warn("could not claim the VIPs back from another master", "error", err) })
-				}
+			now := returned()
+			if follow(c.After(f.path.Announcement(), now > before, now > 0)) {
 				router, known = announce.Router(f.Link, vips[i]) // or that may have changed
 			}
+			before = now
 		}
-		c = routing.Contest{}
-		a.setYielding(false)
+		follow(routing.Contest{}, false)
 	})
 }
 

@@ -38,6 +38,7 @@ const (
 	frontMapCounters        = "counters"
 	frontMapGone            = "gone"
 	frontMapRefused         = "refused"
+	frontMapYielding        = "yielding"
 	frontProgFrontBackstop  = "front_backstop"
 	frontProgFrontEgress    = "front_egress"
 	frontProgFrontElsewhere = "front_elsewhere"
@@ -108,6 +109,7 @@ type frontMapSpecs struct {
 	Counters     *ebpf.MapSpec `ebpf:"counters"`
 	Gone         *ebpf.MapSpec `ebpf:"gone"`
 	Refused      *ebpf.MapSpec `ebpf:"refused"`
+	Yielding     *ebpf.MapSpec `ebpf:"yielding"`
 }
 
 // frontVariableSpecs contains global variables before they are loaded into the kernel.
@@ -146,6 +148,7 @@ type frontMaps struct {
 	Counters     *ebpf.Map `ebpf:"counters"`
 	Gone         *ebpf.Map `ebpf:"gone"`
 	Refused      *ebpf.Map `ebpf:"refused"`
+	Yielding     *ebpf.Map `ebpf:"yielding"`
 }
 
 func (m *frontMaps) Close() error {
@@ -158,6 +161,7 @@ func (m *frontMaps) Close() error {
 		m.Counters,
 		m.Gone,
 		m.Refused,
+		m.Yielding,
 	)
 }
 

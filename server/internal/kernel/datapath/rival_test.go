@@ -2,7 +2,9 @@ package datapath
 
 import (
 	"net/netip"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/gopacket/gopacket/layers"
 )
@@ -22,4 +24,31 @@ func TestAFrontCountsOnlyItsOwnQuestionAsReturned(t *testing.T) {
 		frame := signalFrame(signal{Kind: kindWhoServes}, c.key, c.from, flow4.Service.Addr())
 		fate{verdict: drop, counter: c.counter}.check(t, front, front.objects.FrontIngress, frame)
 	}
+}
+
+func TestAFrontThatYieldsClaimsNoVIPUntilItsTimeIsUp(t *testing.T) {
+	front := detachedFront(t, layout.Buckets)
+	arp := func(from netip.Addr) []byte {
+		return slices.Concat(make([]byte, 12), []byte{8, 6, 0, 1, 8, 0, 6, 4, 0, 1}, make([]byte, 6), from.AsSlice(), make([]byte, 10))
+	}
+	advertisement := func(target netip.Addr) []byte {
+		return leaving(ipPacket(client6, netip.IPv6LinkLocalAllNodes(), layers.IPProtocolICMPv6, append([]byte{136, 7: 0}, target.AsSlice()...)))
+	}
+	kept := func(frames ...[]byte) (n int) {
+		for _, frame := range frames {
+			v, _, err := front.objects.FrontEgress.Test(frame)
+			if must(t, err); verdict(v) != pass {
+				n++
+			}
+		}
+		return n
+	}
+	solicitation := leaving(ipPacket(flow6.Service.Addr(), client6, layers.IPProtocolICMPv6, []byte{135, 23: 0}))
+	claims := [][]byte{arp(flow4.Service.Addr()), advertisement(flow6.Service.Addr()), solicitation}
+	must(t, front.Yield(time.Hour))
+	if claimed, others := kept(claims...), kept(arp(frontAddr), advertisement(client6)); claimed != 3 || others != 0 {
+		t.Errorf("it kept in %d of 3 frames for VIPs, and %d for other addresses", claimed, others)
+	}
+	must(t, front.Yield(time.Millisecond))
+	await(t, "its time to be up", func() bool { return kept(claims...) == 0 })
 }

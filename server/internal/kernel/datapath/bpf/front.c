@@ -30,6 +30,7 @@ enum counter {
 	CLAIMS_HEARD,
 	REPEATS_STEERED,
 	QUESTIONS_RETURNED,
+	DROP_YIELDED,
 };
 
 const enum counter *counter_names; // keeps the enum in the object's type information
@@ -167,6 +168,8 @@ int front_backstop(struct __sk_buff *skb)
 SEC("tc")
 int front_egress(struct __sk_buff *skb)
 {
+	if (yields() && claims_vip(skb))
+		return counted(DROP_YIELDED, bpf_redirect(0, 0)); // a drop that keepalived does not log
 	return is_forged_tunnel(skb) ? counted(DROP_FORGED, DROP) : PASS;
 }
 
