@@ -99,7 +99,10 @@ func TestAFrontWithoutItsDaemonSendsNobodyToADeadGateway(t *testing.T) {
 	r.Do("kill", "gw1")
 	r.Eventually("relay dead took the operator's word", func() bool { return r.Relay("dead", "gw1").Code == 0 })
 	time.Sleep(15 * time.Second)
-	r.Do("kill", "front2") // or a second SYN might take that way
+	if n := r.Unserved(120, 900*time.Millisecond); n > 0 { // before a second SYN, which might take the other front
+		t.Errorf("%d of 120 new clients were not served", n)
+	}
+	r.Do("kill", "front2") // so that all go by the stale one
 	r.Eventually("the router stopped using front2", func() bool { return !r.Routed("front2") })
 	if n := r.Unserved(120, answerTime); n > 0 {
 		t.Errorf("%d of 120 new clients were not served", n)
