@@ -12,6 +12,10 @@ from an incarnation that it knows to be dead for that of a missing gateway.
 **Tests.** `TestAStaleMemoryBringsBackNoRemovedGateway`, and those of `control/store/gone_test.go`.
 
 The first used to forbid gw3 from the moment of the loss, and failed when the stale memory was the first to arrive. Nothing can know better then. It now demands that the store is restored, and that gw3 is not listed from then on.
+`TestAStaleMemoryThatComesSecondNeverListsARemovedGateway` keeps the first demand for the other order.
+
+Two memories that came *at once* could still bring it back for good: one looked for removals, the other stored one and looked for the record, and then the first wrote that.
+The write is now conditional. `TestNorDoTwoMemoriesThatComeAtOnce` failed 5 times of 5 without that.
 
 **Cost.** A new field and new keys. A gateway that rebooted between the stale memory and its removal still comes back, as dead, and must be removed again.
 

@@ -42,7 +42,30 @@ func TestAStaleMemoryOfADrainCostsNoGracePeriod(t *testing.T) {
 	}
 }
 
+// Until another daemon speaks, the stale memory is all that the store has, and nothing can know better.
 func TestAStaleMemoryBringsBackNoRemovedGateway(t *testing.T) {
+	expectRemovalToLast(t, func(r *rig.Rig) {
+		r.Do("restart-agent", "gw2")
+		awaitRestored(t, r)
+	})
+}
+
+func TestAStaleMemoryThatComesSecondNeverListsARemovedGateway(t *testing.T) {
+	expectRemovalToLast(t, func(r *rig.Rig) {
+		r.Eventually("gw9 was back", func() bool {
+			m, _ := r.Store.Members(t.Context())
+			if _, listed := m.Named("gw3"); listed {
+				t.Fatal("gw3 is back")
+			}
+			g, _ := m.Named("gw9")
+			return g.Incarnation != fleet.Missing
+		})
+		r.Do("restart-agent", "gw2")
+	})
+}
+
+// expectRemovalToLast loses the store, and then has remind start the agent that still remembers gw3.
+func expectRemovalToLast(t *testing.T, remind func(*rig.Rig)) {
 	r := rig.Start(t, lab.Options{Workers: 1, EchoOnly: true, Gateways: 3, Fronts: 2})
 	renamed := r.CommandOf("gw3", "agent")
 	for i, arg := range renamed {
@@ -60,8 +83,7 @@ func TestAStaleMemoryBringsBackNoRemovedGateway(t *testing.T) {
 
 	r.Do("kill", "store1")
 	r.Do("restart-wiped", "store1")
-	r.Do("restart-agent", "gw2")
-	awaitRestored(t, r) // until then, that memory may be all that the store has
+	remind(r)
 	for range 20 {
 		if status := r.Relay("status").Stdout; strings.Contains(status, "\ngw3 ") {
 			t.Errorf("gw3 is back:\n%s", status)

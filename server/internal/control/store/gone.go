@@ -24,6 +24,12 @@ func putGone(p steering.Peer) []clientv3.Op {
 	return []clientv3.Op{clientv3.OpPut(deadKey(p), ""), putJSON(goneKey(p), p)}
 }
 
+// putMissing gives way to a memory of the removal, which may have come since the caller looked.
+func putMissing(g fleet.Gateway) clientv3.Op {
+	key, removal := gatewaysPrefix+g.Name, goneKey(steering.Peer{Addr: g.Addr, Incarnation: g.Was})
+	return clientv3.OpTxn([]clientv3.Cmp{unchanged(key, 0), unchanged(removal, 0)}, []clientv3.Op{putJSON(key, g)}, nil)
+}
+
 // withGone adds one. None is ever deleted, or written twice but in a race.
 func withGone(gone []steering.Peer, value []byte) ([]steering.Peer, error) {
 	var p steering.Peer

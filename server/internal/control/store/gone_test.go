@@ -5,7 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tidewater/relay/server/internal/control/store"
+	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
 func (e *etcd) remove(g *store.Registration) {
@@ -101,4 +104,25 @@ func TestALostRollHasTheLongestTimeoutThatIsRemembered(t *testing.T) {
 			t.Errorf("%+v, %v", lock, err)
 		}
 	})
+}
+
+func TestNorDoTwoMemoriesThatComeAtOnce(t *testing.T) {
+	e, gw1, _ := startFleet(t)
+	stale := e.memory()
+	e.remove(gw1)
+	fresh := e.memory()
+	for i := range 60 {
+		e.wipe()
+		e.remind(store.Memory{Generation: stale.Generation, Layout: stale.Layout}, 5)
+		var reminding errgroup.Group
+		for late, m := range []store.Memory{fresh, stale} {
+			reminding.Go(func() error {
+				time.Sleep(time.Duration((1-late)*i) * 20 * time.Microsecond)
+				_, err := e.Remind(e.ctx, m, func() steering.Epoch { return 5 })
+				return err
+			})
+		}
+		e.check(reminding.Wait())
+		e.expectMissing("gw2")
+	}
 }

@@ -121,9 +121,6 @@ func (s *Store) addMissing(ctx context.Context, remembered fleet.Members, highes
 	if !stored.Versions.Reaches(remembered.Versions) {
 		ops = append(ops, putVersions(remembered.Versions))
 	}
-	add := func(key string, record any) {
-		ops = append(ops, clientv3.OpTxn([]clientv3.Cmp{unchanged(key, 0)}, []clientv3.Op{putJSON(key, record)}, nil))
-	}
 	for _, f := range remembered.Fronts {
 		if !slices.ContainsFunc(stored.Fronts, func(o fleet.Front) bool { return o.Name == f.Name || o.Addr == f.Addr }) {
 			ops = append(ops, putRememberedFront(f))
@@ -131,7 +128,7 @@ func (s *Store) addMissing(ctx context.Context, remembered fleet.Members, highes
 	}
 	for _, g := range remembered.Gateways {
 		if _, known := stored.Named(g.Name); !known && !stored.WasRemoved(g.Addr) && !stored.JoinedAt(g) {
-			add(gatewaysPrefix+g.Name, g.AsMissing())
+			ops = append(ops, putMissing(g.AsMissing()))
 		}
 	}
 	if err := s.inBatches(ctx, ops); err != nil {
