@@ -14,6 +14,11 @@ func TestAGatewayThatCanAnswerOnlyItsClientsKeepsThem(t *testing.T) {
 	newScene(t, lab.Options{Gateways: 3, Fronts: 2, Grace: 10 * time.Second}).withTalkers().withIdlers().outliveOneWayCut()
 }
 
+// Their keepalives come too seldom, so its gate must wake them.
+func TestAGatewayThatCanAnswerOnlyIdleClientsKeepsThem(t *testing.T) {
+	newScene(t, lab.Options{Gateways: 3, Fronts: 2, Grace: 10 * time.Second}).withIdlers().outliveOneWayCut()
+}
+
 // They cannot answer a challenge.
 func TestAGatewayThatCanAnswerOnlyClientsWithoutSACKKeepsThem(t *testing.T) {
 	s := newScene(t, lab.Options{Gateways: 3, Fronts: 2, Grace: 10 * time.Second})

@@ -70,6 +70,8 @@ type Routes interface {
 	SetBirth(steering.Flow, time.Duration)
 	KeepBirth(steering.Flow, time.Duration)
 	LacksSACK(steering.Flow) bool
+	NoteSACK(steering.Flow)
+	Nominate([]steering.Flow) error
 	Record(steering.Slot) steering.Record
 	SetRecord(steering.Slot, steering.Record)
 	SetPhase(steering.Slot, steering.Phase)

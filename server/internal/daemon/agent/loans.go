@@ -37,7 +37,7 @@ func (l *loop) restore(a handoff.Restore) {
 					l.borrowed[socketKey{a.Handoff, results[i].Socket}] = s
 					l.gate.SetBirth(s.flow, a.Conns[i].Born(dumped))
 					l.gate.KeepBirth(s.flow, a.Conns[i].Born(dumped))
-					l.witnesses.note(s.flow, s.dormant.GetNegotiated().GetSack())
+					l.noteArrival(s.flow, s.dormant.GetNegotiated().GetSack())
 				}
 			}
 			l.step(handoff.Restored{Handoff: a.Handoff, Results: results})

@@ -29,6 +29,15 @@ func (w *witnesses) any(isHere func(steering.Flow) bool) bool {
 	return len(w.flows) > 0 || !w.others
 }
 
+// noteArrival tells the gate too, for the sake of the next agent.
+func (l *loop) noteArrival(f steering.Flow, hasSACK bool) {
+	if l.witnesses.note(f, hasSACK); hasSACK {
+		l.gate.NoteSACK(f)
+	}
+}
+
+// hasWitness also tells the gate which they are.
 func (l *loop) hasWitness() bool {
-	return l.witnesses.any(func(f steering.Flow) bool { return l.node.Where(f).Process != 0 })
+	has := l.witnesses.any(func(f steering.Flow) bool { return l.node.Where(f).Process != 0 })
+	return l.gate.Nominate(l.witnesses.flows) == nil && has
 }

@@ -40,6 +40,8 @@ const (
 	gateMapListenerUsers  = "listener_users"
 	gateMapMembers        = "members"
 	gateMapNews           = "news"
+	gateMapNominees       = "nominees"
+	gateMapNudging        = "nudging"
 	gateMapOverflow       = "overflow"
 	gateMapPorts          = "ports"
 	gateMapProvenHolders  = "proven_holders"
@@ -135,6 +137,8 @@ type gateMapSpecs struct {
 	ListenerUsers *ebpf.MapSpec `ebpf:"listener_users"`
 	Members       *ebpf.MapSpec `ebpf:"members"`
 	News          *ebpf.MapSpec `ebpf:"news"`
+	Nominees      *ebpf.MapSpec `ebpf:"nominees"`
+	Nudging       *ebpf.MapSpec `ebpf:"nudging"`
 	Overflow      *ebpf.MapSpec `ebpf:"overflow"`
 	Ports         *ebpf.MapSpec `ebpf:"ports"`
 	ProvenHolders *ebpf.MapSpec `ebpf:"proven_holders"`
@@ -200,6 +204,8 @@ type gateMaps struct {
 	ListenerUsers *ebpf.Map `ebpf:"listener_users"`
 	Members       *ebpf.Map `ebpf:"members"`
 	News          *ebpf.Map `ebpf:"news"`
+	Nominees      *ebpf.Map `ebpf:"nominees"`
+	Nudging       *ebpf.Map `ebpf:"nudging"`
 	Overflow      *ebpf.Map `ebpf:"overflow"`
 	Ports         *ebpf.Map `ebpf:"ports"`
 	ProvenHolders *ebpf.Map `ebpf:"proven_holders"`
@@ -239,6 +245,8 @@ func (m *gateMaps) Close() error {
 		m.ListenerUsers,
 		m.Members,
 		m.News,
+		m.Nominees,
+		m.Nudging,
 		m.Overflow,
 		m.Ports,
 		m.ProvenHolders,

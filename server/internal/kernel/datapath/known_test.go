@@ -6,6 +6,7 @@ import (
 	"net"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/gopacket/gopacket/layers"
 
@@ -25,23 +26,18 @@ func (f *fleet) connectSilently(t *testing.T) (client, server *net.TCPConn) {
 }
 
 // Only a successor's word keeps a gateway alive that can send nothing to the fleet.
-func TestASuccessorSeesThatTheOldOwnerServesAClientWithoutSACKBesideASilentOne(t *testing.T) {
+func TestASuccessorSeesThatTheOldOwnerServesAnIdleClientWithoutSACK(t *testing.T) {
 	t.Parallel()
 	bug := testkit.KnownBug(t, "K14")
 	f := newFleet(t)
-	f.gateway.serveEcho(flow4.Service)
 	f.client.Sysctl("net.ipv4.tcp_sack", "0")
-	c := f.client.dial(flow4)
-	echo(t, c, 1, func() {})
-	f.client.Sysctl("net.ipv4.tcp_sack", "1")
-	must(t, f.client.dial(neighbourOf(flow4)).SetKeepAlive(false)) // it has SACK, so only a proof will do
+	c, _ := f.connectSilently(t)
 	f.succeed(t)
-	beat := f.unansweredHeartbeat()
-	for range 10 {
-		beat()
-		echo(t, c, 1, func() {})
-	}
-	if !f.seenServing(t) {
+	before, beat := counters(t, f.gate)["sent"], f.unansweredHeartbeat()
+	must(t, c.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: 100}))
+	await(t, "answers to keepalives", func() bool { beat(); return counters(t, f.gate)["sent"] >= before+5 })
+	active, err := f.peer.ActiveHolders()
+	if must(t, err); len(active) == 0 && !f.seenServing(t) {
 		bug.Errorf("the old owner answers its client, and the successor has not noticed")
 	}
 }

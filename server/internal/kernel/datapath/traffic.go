@@ -24,12 +24,6 @@ func (g *Gate) ActiveHolders() ([]netip.Addr, error) { return takeHolders(g.obje
 // ProvenHolders returns those that a client has proved to be sending. See bpf/witness.h.
 func (g *Gate) ProvenHolders() ([]netip.Addr, error) { return takeHolders(g.objects.ProvenHolders) }
 
-// LacksSACK reports whether f's handshake was here, and agreed on no SACK. The gate forgets that in time.
-func (g *Gate) LacksSACK(f steering.Flow) bool {
-	hash := g.layout.Hash(f)
-	return g.sackless[hash>>32%uint64(len(g.sackless))].Load() == hash
-}
-
 func takeHolders(m *ebpf.Map) (holders []netip.Addr, err error) {
 	err = inBatches(m, (*ebpf.Map).BatchLookupAndDelete, func(addr [4]byte, _ uint8) {
 		holders = append(holders, netip.AddrFrom4(addr))

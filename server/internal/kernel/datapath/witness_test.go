@@ -2,6 +2,7 @@ package datapath
 
 import (
 	"encoding/binary"
+	"errors"
 	"net"
 	"reflect"
 	"slices"
@@ -40,7 +41,77 @@ func TestASuccessorSeesThatTheOldOwnerServesAnIdleClient(t *testing.T) {
 	before, beat := counters(t, f.gate)["sent"], f.unansweredHeartbeat()
 	must(t, c.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: 100}))
 	await(t, "answers to keepalives", func() bool { beat(); return counters(t, f.gate)["sent"] >= before+5 })
-	await(t, "the successor to notice", func() bool { beat(); return f.seenServing(t) })
+	if !f.seenServing(t) {
+		t.Error("the old owner answers its client, and the successor has not noticed")
+	}
+}
+
+func TestASuccessorSeesThatTheOldOwnerServesAClientWithoutSACKBesideASilentOne(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t)
+	f.gateway.serveEcho(flow4.Service)
+	f.client.Sysctl("net.ipv4.tcp_sack", "0")
+	c := f.client.dial(flow4)
+	echo(t, c, 1, func() {})
+	f.client.Sysctl("net.ipv4.tcp_sack", "1")
+	must(t, f.client.dial(neighbourOf(flow4)).SetKeepAlive(false)) // it has SACK, so only a proof will do
+	must(t, f.gate.Nominate([]steering.Flow{neighbourOf(flow4)}))
+	f.succeed(t)
+	beat := f.unansweredHeartbeat()
+	for range 10 { // within the 10 s for which a successor's word lasts
+		beat()
+		echo(t, c, 1, func() { time.Sleep(250 * time.Millisecond) })
+	}
+	if !f.seenServing(t) {
+		t.Error("the old owner answers its client, and the successor has not noticed")
+	}
+}
+
+func TestAGateThatNoFrontHearsWakesASilentClient(t *testing.T) {
+	t.Parallel()
+	eachFamily(t, func(t *testing.T, flow steering.Flow) {
+		t.Parallel()
+		f := newFleet(t)
+		client, server := f.connect(t, flow)
+		must(t, errors.Join(client.(*net.TCPConn).SetKeepAlive(false), server.(*net.TCPConn).SetKeepAlive(false)))
+		transfer(t, server, client, 1)
+		awaitACK(t, server)
+		must(t, f.gate.Nominate([]steering.Flow{neighbourOf(flow), flow})) // the first has gone
+		f.succeed(t)
+		beat := f.unansweredHeartbeat()
+		for range 2 {
+			await(t, "the successor to notice", func() bool { beat(); return f.seenServing(t) })
+		}
+		transfer(t, server, client, 100_000)
+		transfer(t, client, server, 100_000)
+	})
+}
+
+func TestAGateThatSomeFrontHearsWakesNobody(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t)
+	f.connectSilently(t)
+	must(t, f.gate.Nominate([]steering.Flow{flow4}))
+	pinger := f.frontHost.openPinger(layout)
+	await(t, "the heartbeats", func() bool {
+		pinger.Heartbeat(gateAddr, true, 0)
+		pinger.HeartbeatToSilent(gateAddr, true, 0)
+		return counters(t, f.gate)["heartbeats_answered"] >= 100
+	})
+	if n := counters(t, f.gate)["challenges_sent"]; n > 0 {
+		t.Errorf("it sent %d challenges", n)
+	}
+}
+
+// Its handshake was on another gateway, or a later flow has taken its place in the gate's notes.
+func TestAConnectionOfWhichTheGateKnowsNothingIsNoWitness(t *testing.T) {
+	g := detachedGate(t)
+	if !g.LacksSACK(flow4) {
+		t.Error("it took a stranger for a witness")
+	}
+	if g.NoteSACK(flow4); g.LacksSACK(flow4) {
+		t.Error("it forgot a witness")
+	}
 }
 
 func TestAClientIsAWitnessAgainAndAgainAndLosesNothingByIt(t *testing.T) {

@@ -180,6 +180,8 @@ func (*gate) ProvenHolders() ([]netip.Addr, error)                              
 func (*gate) ActiveHolders() ([]netip.Addr, error)                                 { return nil, nil }
 func (*gate) Handshakes(func(steering.Flow, bool, time.Duration)) (lost bool)      { return false }
 func (*gate) Traffic() (map[steering.Bucket]steering.Usage, error)                 { return nil, nil }
+func (*gate) NoteSACK(steering.Flow)                                               {}
+func (*gate) Nominate([]steering.Flow) error                                       { return nil }
 
 func (g *gate) Counters() (map[string]uint64, error) {
 	defer g.lock()()

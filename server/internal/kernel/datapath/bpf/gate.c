@@ -15,6 +15,7 @@
 #include "latecomers.h"
 #include "lease.h"
 #include "listeners.h"
+#include "nudge.h"
 #include "pacing.h"
 #include "priority.h"
 #include "probes.h"
@@ -146,7 +147,7 @@ INLINE __u32 take_mark(struct __sk_buff *skb)
 {
 	__u32 mark = skb->mark;
 	if (is_stamp(mark) || mark == MARK_PROMPT || mark == MARK_PROBE || mark == MARK_COPY || mark == MARK_WHOSE || mark == MARK_DETOUR ||
-	    mark == MARK_LATECOMER)
+	    mark == MARK_LATECOMER || mark == MARK_NUDGE)
 		skb->mark = 0;
 	return mark;
 }
@@ -276,6 +277,7 @@ INLINE int hear(struct __sk_buff *skb, struct signal *s)
 	bool from_member = bpf_map_lookup_elem(&members, &s->ip.saddr);
 	switch (s->kind) {
 	case HEARTBEAT:
+		plan_nudge(skb, s);
 		return counted(HEARTBEATS_ANSWERED, answer_heartbeat(skb, s, from_member));
 	case ECHO:
 		return renew(s) ? counted(LEASE_RENEWED, send_kept_probe(skb)) : counted(DROP_BAD_SIGNAL, DROP);
@@ -302,6 +304,14 @@ INLINE void hear_tunnel(struct __sk_buff *skb, const struct tunnel *t, __u32 *se
 		tend_lease(skb, l, now);
 }
 
+INLINE int nudge_nominee(struct __sk_buff *skb, struct arrival *a)
+{
+	if (!next_nominee(&a->flow))
+		return DROP;
+	a->by = decide(&a->flow);
+	return route_kind(a->by.route) == LOCAL ? nudge(skb, &a->flow, a->by.hash, a->by.bucket) : DROP;
+}
+
 INLINE int screen_untunnelled(struct __sk_buff *skb)
 {
 	struct network n = {};
@@ -326,6 +336,8 @@ int gate_ingress(struct __sk_buff *skb)
 		return send_kept_probe(skb);
 	if (spun_off == MARK_WHOSE)
 		return learn_user(skb);
+	if (spun_off == MARK_NUDGE)
+		return nudge_nominee(skb, &a);
 	if (!is_tunnelled(skb, &a.tunnel))
 		return screen_untunnelled(skb);
 	bool whole = read_tunnel(skb, &a.tunnel, &a.type);

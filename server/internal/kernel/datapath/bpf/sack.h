@@ -6,7 +6,7 @@
 #define TCP_OPTION_SACK_PERMITTED 4
 #define SACKLESS (1 << 16)
 
-// By a hash of the flow: that hash, if its SYN-ACK allowed no SACK. A later flow may take the place.
+// By a hash of the flow: that hash if its SYN-ACK allowed no SACK, or else its complement. A later flow may take the place.
 struct {
 	__uint(type, BPF_MAP_TYPE_ARRAY);
 	__uint(map_flags, BPF_F_MMAPABLE);
@@ -24,5 +24,5 @@ INLINE void note_sack(struct __sk_buff *skb, __u64 hash)
 
 	bpf_skb_load_bytes(skb, ETH_HLEN + network_length(skb->protocol == ETH_IPV4) + sizeof(struct tcp_header), options, sizeof(options));
 	if (noted)
-		*noted = options[4] == TCP_OPTION_SACK_PERMITTED || (options[4] == TCP_OPTION_NOP && options[6] == TCP_OPTION_SACK_PERMITTED) ? 0 : hash;
+		*noted = options[4] == TCP_OPTION_SACK_PERMITTED || (options[4] == TCP_OPTION_NOP && options[6] == TCP_OPTION_SACK_PERMITTED) ? ~hash : hash;
 }

@@ -65,17 +65,20 @@ INLINE bool write_network(struct __sk_buff *skb, __u32 at, const struct flow *f,
 
 INLINE __u32 network_length(bool is_v4) { return is_v4 ? sizeof(struct iphdr) : sizeof(struct ipv6hdr); }
 
-// send_segment turns a frame that came to the tunnel's port into a bare h. That is written where
+// make_segment turns a frame that came to the tunnel's port into a bare h. That is written where
 // a client's would lie, since a frame off a virtual link still owes a checksum there.
-INLINE int send_segment(struct __sk_buff *skb, const struct flow *f, struct header *h)
+INLINE bool make_segment(struct __sk_buff *skb, const struct flow *f, struct header *h)
 {
 	bool is_v4 = is_mapped(&f->service);
 	__u32 at = INNER_OFFSET + network_length(is_v4), length = header_length(h);
 
 	// Such a frame may also refuse to be cut. Then the rest of it is padding.
 	bpf_skb_change_tail(skb, at + length, 0);
-	if (skb->gso_size || !write_network(skb, INNER_OFFSET, f, is_v4, length) || !write_header(skb, at, f, h, length) ||
-	    !decapsulate(skb, is_v4 ? ETH_IPV4 : ETH_IPV6))
-		return DROP;
-	return bpf_redirect_neigh(settings.link, NULL, 0, 0);
+	return !skb->gso_size && write_network(skb, INNER_OFFSET, f, is_v4, length) && write_header(skb, at, f, h, length) &&
+	       decapsulate(skb, is_v4 ? ETH_IPV4 : ETH_IPV6);
+}
+
+INLINE int send_segment(struct __sk_buff *skb, const struct flow *f, struct header *h)
+{
+	return make_segment(skb, f, h) ? bpf_redirect_neigh(settings.link, NULL, 0, 0) : DROP;
 }
