@@ -25,3 +25,6 @@ Drains succeeded while every worker was restarting, and so did a roll whose hook
 One thing broke. A roll of *other* gateways failed at its end, because the one with the extra server had taken their buckets and could give none back. A refill now leaves out a gateway that
 runs a server which most do not (`TestARollEndsThoughAnotherGatewayAloneRunsAServer`), so that gateway stays fuller. If half or more run it, the refill still fails and names the port.
 So do `relay rebalance`, `move --to` a gateway that lacks the server, and a roll that includes its only gateway, each after 35 s or more. Those stay: to succeed, they would turn away clients that are served now.
+
+That rule also left out a gateway whose rare server the empty one runs too, though only such a gateway can have taken its buckets. It stayed twice as full, and if all the others ran rare servers, the rolled one stayed empty.
+It now gives (`TestARefillTakesFromAGatewayWhoseRareServerTheEmptyOneRunsToo`).

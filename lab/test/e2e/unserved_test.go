@@ -45,3 +45,15 @@ func TestARollEndsThoughAnotherGatewayAloneRunsAServer(t *testing.T) {
 	}
 	clients.Check()
 }
+
+// If every other gateway ran some such server, gw2 would be left empty.
+func TestARefillTakesFromAGatewayWhoseRareServerTheEmptyOneRunsToo(t *testing.T) {
+	f := start(t, 5)
+	f.listenOn("gw1", answerLines(repeat))
+	f.listenOn("gw2", answerLines(repeat))
+	had := f.gateway("gw1").Buckets
+	f.MustRelay("roll", "gw2", "--exec", "true")
+	if has := f.gateway("gw1").Buckets; has > had*3/2 {
+		t.Errorf("gw1 had %d buckets, and was left with %d", had, has)
+	}
+}
