@@ -31,5 +31,11 @@ A client that was challenged can repeat its answer for up to 9 s after the gatew
 
 No way was found for its byte to enter a stream. It lies before what that very socket has had acknowledged, as read when it leaves, and a client's ACK must first have fitted that socket.
 
-**Still open (S12b).** The old sign can be forged, as before. No fix is possible for a gateway that sends no challenge, or whose clients cannot report one: all that they send, a stranger can.
-`TestAStrangerCannotSpeakForAGatewayWithNoWitness` is expected to fail.
+A later review found a false witness, and a keepalive that came too seldom: see [K14](K14-idle-clients-prove-nothing.md).
+
+**Still open (S12b).** The old sign can be forged, as before, and `relay dead` heeds it too. `TestAStrangerCannotSpeakForAGatewayWithNoWitness` is expected to fail.
+
+- *A gateway of 0.1.0* has no fix. Take one run in which it serves a client through a one-way cut, and another in which it is off, and that client sends the very same packets anyway.
+  Nothing that it sends a client depends on a secret that a successor has, so the client can make them up. Every other node sees the same in both runs. To bury it in the second is to reset live clients in the first.
+- *Clients without SACK* could perhaps be challenged in other ways, which K14 names. None has been built.
+- *A stopped agent's* gate still challenges. The agent takes its word back only because the next may be of 0.1.0, which writes nothing that would show it. That can go once no fleet can return to 0.1.0.
