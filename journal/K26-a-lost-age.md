@@ -1,17 +1,19 @@
-# K26: a tuple goes to the older socket (partly open)
+# K26: a tuple went to the older socket
 
-**Cause.** Later handshakes overwrote the gate's note of a socket's age, and a flood overwrote them all in seconds. With an age unknown, the successor's socket wins.
+**Cause.** A socket's age was kept in tables, by its hash. Later handshakes overwrote it, a flood did so in seconds, and only an agent wrote there. With an age unknown, the successor's socket wins.
 
-**Fix.** The agent copies the note to a second table once a worker has the connection. No unfinished handshake writes there.
+**First fix.** The agent copies the note to a second table once a worker has the connection. That left a flood while no agent ran, and a clash of hashes.
 
-**Tests.** `TestAFloodOverwritesNoConnectionsBirth`, `TestABirthIsKeptOnceItsConnectionIsAccepted`.
+**Fix** (`bpf/births.h`). The gate leaves the time in the socket's own eBPF storage as its handshake finishes, and an agent does so for a socket that it restores. A program that the agent runs reads it back
+by the flow, with no descriptor and no lock. The tables remain for handshakes, TIME_WAITs, and sockets from before the upgrade.
 
-**Cost.** A pinned map of 2 MiB.
+**Tests.** `TestASocketKnowsItsBirthWhateverTheTablesSay` fails without it. It replaces `TestTheNewerSocketHasTheTupleThoughAFloodOverwroteTheOthersAge`, which gave the core no age
+and asked for the right answer all the same. For the tables: `TestAFloodOverwritesNoConnectionsBirth`, `TestABirthIsKeptOnceItsConnectionIsAccepted`.
 
-**Still open.** An age is lost if a flood overflows the gate's notes while no agent runs, or if a later connection takes its word, which each does with a chance of 1 in 262,144.
-`TestTheNewerSocketHasTheTupleThoughAFloodOverwroteTheOthersAge` shows what the core then does, and is expected to fail.
+**Cost.** One clone of each handshake's last ACK, which a capture on the link shows, and of each ACK that has no connection. A small allocation for each socket.
+An agent that starts takes 4 µs longer for each socket, which is a quarter of a second for 60,000. The second table is 2 MiB.
+
+**What is left.** The socket gets no time if the kernel drops that clone or has no memory, or with Fast Open. It then depends on the tables, as before.
 
 **Not taken.** When a socket last accepted a segment would order the two as well as their ages. But the kernel takes the socket's lock to say so, and a worker that keeps that lock
-([S7](S7-lingering-close.md)) could then stop an agent from starting. An age in the socket's own eBPF storage, which `sock_diag` can read without the lock, has not been tried.
-
-**Review.** Both tests fail without the second table.
+([S7](S7-lingering-close.md)) could then stop an agent from starting. Noting the time at a socket's first packet would need no clone, but a silent socket's first may be its successor's client's.

@@ -128,7 +128,7 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [K23: a signal at an urgent byte, with SO_RCVLOWAT](urgent-byte.md#with-so_rcvlowat-k23)
 - [K24: a move shrank a small buffer's window](K24-a-small-buffers-window.md)
 - [K25: connections move with no command](K25-moves-with-no-command.md)
-- [K26: a tuple goes to the older socket (partly open)](K26-a-lost-age.md)
+- [K26: a tuple went to the older socket](K26-a-lost-age.md)
 - [K27: another eBPF program could bypass the fence](K27-another-program-first.md)
 - [X4: new clients are refused when the last worker crashes (open)](X4-the-last-worker.md)
 - [X13: a target dies between its vote and the commit (open)](X13-between-vote-and-commit.md)

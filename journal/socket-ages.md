@@ -12,3 +12,5 @@ only in memory. After a restart it gave the tuple to the bucket's owner, and the
 
 The array has 65,536 words, and a later connection may take an earlier one's. So an age can still be lost, after thousands of newer handshakes or in a SYN flood, and then
 the owner wins as before. That takes a reused port, a stale front, a restart and the flood, all between one gateway's going unheard and its return.
+
+A connection's socket now [holds its own age](K26-a-lost-age.md).

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/tidewater/relay/internal/testkit"
-	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
 // A cut from the fronts loses the client's ACKs for 8 s. The SYN-ACK's next repeat is at 15 s.
@@ -37,22 +36,6 @@ func TestACrashedWorkersSocketDoesNotFailADrain(t *testing.T) {
 	}
 	if blockers, _ := n.Blockers(); blockers[Unattended] > 0 {
 		bug.Errorf("after %v it still holds up the drain", drainGivesUp)
-	}
-}
-
-func TestTheNewerSocketHasTheTupleThoughAFloodOverwroteTheOthersAge(t *testing.T) {
-	bug := testkit.KnownBug(t, "K26")
-	const now = time.Hour
-	layout := newNode(0).layout
-	n, _ := Recover(Config{Self: here, Layout: layout}, now, Leftovers{
-		Buckets: map[steering.Bucket]steering.Route{layout.Bucket(theFlow): {Kind: steering.Local, Epoch: 1}},
-		Sockets: []Observation{{Flow: theFlow, State: Open}},
-		Birth:   func(steering.Flow) time.Duration { return 0 }, // it began a minute ago, and the gate has forgotten that
-	})
-	b := n.bucketOf(theFlow)
-	b.askedAt = now
-	if n.winner(b, HeldFlow{Flow: theFlow, State: Open, Age: time.Second}, there, kernelStates{theFlow: Open}) == theOwner {
-		bug.Errorf("the older socket wins, and the client's is ended")
 	}
 }
 

@@ -69,6 +69,7 @@ type Routes interface {
 	Birth(steering.Flow) time.Duration
 	SetBirth(steering.Flow, time.Duration)
 	KeepBirth(steering.Flow, time.Duration)
+	SetSocketBirth(fd int, at time.Duration)
 	LacksSACK(steering.Flow) bool
 	NoteSACK(steering.Flow)
 	Nominate([]steering.Flow) error

@@ -37,6 +37,7 @@ func (l *loop) restore(a handoff.Restore) {
 					l.borrowed[socketKey{a.Handoff, results[i].Socket}] = s
 					l.gate.SetBirth(s.flow, a.Conns[i].Born(dumped))
 					l.gate.KeepBirth(s.flow, a.Conns[i].Born(dumped))
+					l.gate.SetSocketBirth(s.fd, a.Conns[i].Born(dumped))
 					l.noteArrival(s.flow, s.dormant.GetNegotiated().GetSack())
 				}
 			}

@@ -2,15 +2,20 @@ package datapath
 
 import (
 	"cmp"
+	"encoding/binary"
 	"sync/atomic"
 	"time"
+
+	"github.com/cilium/ebpf"
 
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
 // When two gateways have a socket for one tuple, the newer is the client's. The
-// kernel does not say how old a socket is, so each agent leaves that for the next.
+// kernel does not say how old a socket is, so the gate leaves that in the socket (bpf/births.h).
 //
+// A handshake or a TIME_WAIT has no room for it, nor has a socket from before an upgrade been given it.
+// So each agent also leaves what it knows for the next.
 // A flow's hash picks one word, which has the rest of the hash above a time in
 // microseconds. A later flow may take the word. The newest matter most.
 // Connections have a second table, which unfinished handshakes do not touch.
@@ -35,10 +40,27 @@ func (g *Gate) KeepBirth(f steering.Flow, at time.Duration) {
 	writeBirth(birthWord(g.keptBirths, hash), hash, at)
 }
 
+// SetSocketBirth is for a socket that has moved here. If it fails, the other notes remain.
+func (g *Gate) SetSocketBirth(fd int, at time.Duration) { _ = g.objects.SocketBirths.Put(int32(fd), at) }
+
+// socketBirth returns zero if f has no connection, or the caller is not in the gate's network namespace.
+func (g *Gate) socketBirth(f steering.Flow) time.Duration {
+	const ethernet = 14
+	var frame [ethernet + flowKeySize + 8]byte
+	key := f.Key()
+	copy(frame[ethernet:], key[:])
+	// The start of a struct __sk_buff. The link finds a socket that is bound to it, too.
+	context := [11]uint32{10: g.settings.Link}
+	if _, err := g.objects.GateBirth.Run(&ebpf.RunOptions{Data: frame[:], DataOut: frame[:], Context: context}); err != nil {
+		return 0
+	}
+	return time.Duration(binary.NativeEndian.Uint64(frame[ethernet+flowKeySize:]))
+}
+
 // Birth returns what was noted, in this process or an earlier one, or else zero.
 func (g *Gate) Birth(f steering.Flow) time.Duration {
 	hash := g.layout.Hash(f)
-	return cmp.Or(readBirth(birthWord(g.births, hash), hash), readBirth(birthWord(g.keptBirths, hash), hash))
+	return cmp.Or(g.socketBirth(f), readBirth(birthWord(g.births, hash), hash), readBirth(birthWord(g.keptBirths, hash), hash))
 }
 
 func birthWord(table []atomic.Uint64, hash uint64) *atomic.Uint64 {

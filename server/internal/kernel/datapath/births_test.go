@@ -2,8 +2,12 @@ package datapath
 
 import (
 	"math/rand/v2"
+	"net"
+	"syscall"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
@@ -51,5 +55,50 @@ func TestAFloodOverwritesNoConnectionsBirth(t *testing.T) {
 	g.SetBirth(flow4, 2*time.Minute)
 	if flood(); g.Birth(flow4) == time.Minute {
 		t.Error("the tuple's next connection has the age of its last")
+	}
+}
+
+// No agent reads the gate's notes here, and the tables have the time of the tuple's last connection.
+func TestASocketKnowsItsBirthWhateverTheTablesSay(t *testing.T) {
+	for name, cookies := range map[string]string{"request sockets": "0", "cookies": "2"} {
+		t.Run(name, func(t *testing.T) {
+			eachFamily(t, func(t *testing.T, flow steering.Flow) {
+				f := newFleet(t)
+				f.gateway.Sysctl("net.ipv4.tcp_syncookies", cookies)
+				f.gate.KeepBirth(flow, time.Microsecond)
+				bound := net.ListenConfig{Control: func(_, _ string, c syscall.RawConn) error {
+					return c.Control(func(fd uintptr) { must(t, unix.BindToDevice(int(fd), "eth0")) })
+				}}
+				var ln net.Listener
+				f.gateway.Do(func() (err error) { ln, err = bound.Listen(t.Context(), "tcp", flow.Service.String()); return err })
+				defer ln.Close()
+				birth := func() (at time.Duration) {
+					f.gateway.Do(func() error { at = f.gate.Birth(flow); return nil })
+					return at
+				}
+				now := func() time.Duration {
+					var ts unix.Timespec
+					must(t, unix.ClockGettime(unix.CLOCK_MONOTONIC, &ts))
+					return time.Duration(ts.Nano())
+				}
+
+				before := now()
+				f.client.dial(flow) // it says nothing, and is not accepted
+				await(t, "its birth to be noted", func() bool { return birth() != time.Microsecond })
+				if got := birth(); got < before-time.Second || got > now() {
+					t.Errorf("it began at %v, and not %v", before, got)
+				}
+
+				c, err := ln.Accept()
+				must(t, err)
+				defer c.Close()
+				raw, err := c.(*net.TCPConn).SyscallConn()
+				must(t, err)
+				must(t, raw.Control(func(fd uintptr) { f.gate.SetSocketBirth(int(fd), -time.Hour) }))
+				if got := birth(); got != -time.Hour {
+					t.Errorf("one that moved here, and is older than the boot, began at %v", got)
+				}
+			})
+		})
 	}
 }

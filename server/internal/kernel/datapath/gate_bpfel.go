@@ -49,10 +49,12 @@ const (
 	gateMapRefusals       = "refusals"
 	gateMapSackless       = "sackless"
 	gateMapShutWindows    = "shut_windows"
+	gateMapSocketBirths   = "socket_births"
 	gateMapSyns           = "syns"
 	gateMapTraffic        = "traffic"
 	gateMapTrials         = "trials"
 	gateMapWitnesses      = "witnesses"
+	gateProgGateBirth     = "gate_birth"
 	gateProgGateEgress    = "gate_egress"
 	gateProgGateElsewhere = "gate_elsewhere"
 	gateProgGateIngress   = "gate_ingress"
@@ -103,6 +105,7 @@ type gateSpecs struct {
 //
 // It can be passed ebpf.CollectionSpec.Assign.
 type gateProgramSpecs struct {
+	GateBirth     *ebpf.ProgramSpec `ebpf:"gate_birth"`
 	GateEgress    *ebpf.ProgramSpec `ebpf:"gate_egress"`
 	GateElsewhere *ebpf.ProgramSpec `ebpf:"gate_elsewhere"`
 	GateIngress   *ebpf.ProgramSpec `ebpf:"gate_ingress"`
@@ -146,6 +149,7 @@ type gateMapSpecs struct {
 	Refusals      *ebpf.MapSpec `ebpf:"refusals"`
 	Sackless      *ebpf.MapSpec `ebpf:"sackless"`
 	ShutWindows   *ebpf.MapSpec `ebpf:"shut_windows"`
+	SocketBirths  *ebpf.MapSpec `ebpf:"socket_births"`
 	Syns          *ebpf.MapSpec `ebpf:"syns"`
 	Traffic       *ebpf.MapSpec `ebpf:"traffic"`
 	Trials        *ebpf.MapSpec `ebpf:"trials"`
@@ -213,6 +217,7 @@ type gateMaps struct {
 	Refusals      *ebpf.Map `ebpf:"refusals"`
 	Sackless      *ebpf.Map `ebpf:"sackless"`
 	ShutWindows   *ebpf.Map `ebpf:"shut_windows"`
+	SocketBirths  *ebpf.Map `ebpf:"socket_births"`
 	Syns          *ebpf.Map `ebpf:"syns"`
 	Traffic       *ebpf.Map `ebpf:"traffic"`
 	Trials        *ebpf.Map `ebpf:"trials"`
@@ -254,6 +259,7 @@ func (m *gateMaps) Close() error {
 		m.Refusals,
 		m.Sackless,
 		m.ShutWindows,
+		m.SocketBirths,
 		m.Syns,
 		m.Traffic,
 		m.Trials,
@@ -273,6 +279,7 @@ type gateVariables struct {
 //
 // It can be passed to loadGateObjects or ebpf.CollectionSpec.LoadAndAssign.
 type gatePrograms struct {
+	GateBirth     *ebpf.Program `ebpf:"gate_birth"`
 	GateEgress    *ebpf.Program `ebpf:"gate_egress"`
 	GateElsewhere *ebpf.Program `ebpf:"gate_elsewhere"`
 	GateIngress   *ebpf.Program `ebpf:"gate_ingress"`
@@ -281,6 +288,7 @@ type gatePrograms struct {
 
 func (p *gatePrograms) Close() error {
 	return _GateClose(
+		p.GateBirth,
 		p.GateEgress,
 		p.GateElsewhere,
 		p.GateIngress,

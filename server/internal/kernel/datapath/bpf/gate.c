@@ -2,6 +2,7 @@
 // fences what the gateway's sockets must not send.
 
 #include "gate_maps.h"
+#include "births.h"
 #include "closing.h"
 #include "delivered.h"
 #include "detour.h"
@@ -147,7 +148,7 @@ INLINE __u32 take_mark(struct __sk_buff *skb)
 {
 	__u32 mark = skb->mark;
 	if (is_stamp(mark) || mark == MARK_PROMPT || mark == MARK_PROBE || mark == MARK_COPY || mark == MARK_WHOSE || mark == MARK_DETOUR ||
-	    mark == MARK_LATECOMER || mark == MARK_NUDGE)
+	    mark == MARK_FINISHED || mark == MARK_NUDGE)
 		skb->mark = 0;
 	return mark;
 }
@@ -205,6 +206,8 @@ INLINE int deliver(struct __sk_buff *skb, struct arrival *a)
 	__u32 state = socket_state(skb, &a->flow, a->type);
 	if (has_holder(a->by.route) && !(a->tcp.flags & TCP_SYN) && !is_connected(state))
 		spin_off(skb, MARK_COPY);
+	if (may_finish_handshake(&a->tcp, state))
+		spin_off(skb, MARK_FINISHED);
 	if (bpf_ntohs(a->tunnel.ip.id) & ASKS && is_connected(state))
 		plan_challenge(skb, &a->tunnel, &a->flow, a->type, a->by.hash, a->tcp.ack);
 	if (a->tcp.flags & TCP_SYN)
@@ -228,11 +231,11 @@ INLINE int deliver(struct __sk_buff *skb, struct arrival *a)
 	return counted(DELIVERED, PASS);
 }
 
-// note_latecomer takes a clone of a copy that the stack has just been given.
-INLINE int note_latecomer(struct __sk_buff *skb, struct arrival *a)
+// note_finished takes a clone of a segment that may just have finished a handshake.
+INLINE int note_finished(struct __sk_buff *skb, struct arrival *a)
 {
-	if (!a->by.by_flow && is_connected(socket_state(skb, &a->flow, a->type)))
-		note_handshake(&a->flow, true);
+	if (note_birth(skb, &a->flow, a->type, a->by.hash) && is_copy(a) && route_kind(a->by.route) == FORWARD)
+		note_handshake(&a->flow, true); // a latecomer
 	return DROP;
 }
 
@@ -354,13 +357,11 @@ int gate_ingress(struct __sk_buff *skb)
 		return send_copy(skb, &a);
 	if (spun_off == MARK_PROMPT)
 		return route_kind(a.by.route) == LOCAL ? prompt_socket(skb, a.type, &a.tcp, a.by.bucket) : DROP;
-	if (spun_off == MARK_LATECOMER)
-		return note_latecomer(skb, &a);
+	if (spun_off == MARK_FINISHED)
+		return note_finished(skb, &a);
 	hear_tunnel(skb, &a.tunnel, sender);
-	if (is_copy(&a) && may_be_latecomer(&a.tunnel, &a.tcp, a.by.bucket, a.by.route)) {
-		spin_off(skb, MARK_LATECOMER);
+	if (is_copy(&a) && may_be_latecomer(&a.tunnel, &a.tcp, a.by.bucket, a.by.route))
 		return deliver(skb, &a);
-	}
 	// A copy only ever goes to earlier owners, so it cannot come back to its maker.
 	if (is_copy(&a) && route_epoch(a.by.route) >= bpf_ntohl(a.tunnel.epoch))
 		return counted(DROP_COPY, DROP);

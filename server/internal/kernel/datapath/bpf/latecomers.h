@@ -8,7 +8,6 @@
 #include "gate_maps.h"
 #include "tunnel.h"
 
-#define MARK_LATECOMER 0x524c5920
 #define REFUSALS (1 << 12)
 #define NOT_REFUSED bpf_htons(0x4000) // in the tunnel's source port
 
