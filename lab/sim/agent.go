@@ -223,6 +223,10 @@ func (a *agent) perform(action handoff.Action) {
 		for _, f := range do.Flows {
 			a.kernel.destroy(a.tupleOf(f))
 		}
+	case handoff.RepeatSynAck:
+		if s := a.kernel.sockets[a.tupleOf(do.Flow).index]; s != nil && s.state == handoff.HalfOpen {
+			s.send(true)
+		}
 	case handoff.Yield:
 		a.yield(do)
 	case handoff.Poll:

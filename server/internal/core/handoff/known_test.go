@@ -7,7 +7,7 @@ import (
 	"github.com/tidewater/relay/internal/testkit"
 )
 
-// A cut from the fronts loses the client's ACKs for 8 s. The SYN-ACK's next repeat is at 15 s.
+// A cut beyond the fronts loses the client's ACKs for 14 s, and no gateway or front can see it.
 func TestADrainSparesAHandshakeThatAFaultHasDelayed(t *testing.T) {
 	bug := testkit.KnownBug(t, "K19")
 	n, _ := owner()

@@ -69,6 +69,7 @@ type bucket struct {
 
 	// Till when its owner counts as reachable, and when that was last news.
 	heardUntil, healedAt time.Duration
+	cutUntil             time.Duration // till then, some front counts as cut from its owner or from here
 }
 
 func (b *bucket) owned() bool { return b.route.Kind == steering.Local }
@@ -132,6 +133,7 @@ type entry struct {
 	spent     bool          // it is unattended, and has nothing left to deliver
 	passing   time.Duration // till then, it is unattended only as any socket is before its accept or after its close
 	wasQuiet  bool          // until a cession pinned it, so its TIME_WAIT has no socket
+	askedAt   time.Duration // when a drain last had its SYN-ACK repeated
 	cookie    time.Duration // until when a client may hold one, which needs no socket
 	until     time.Duration // when a half-open or spent socket has had its time, or a TIME_WAIT is over
 }

@@ -109,6 +109,8 @@ const (
 	minHandshakes = maxHandshakes / 8
 	// floodedAbove is how many unfinished handshakes a bucket's stragglers may have and still be reported one by one.
 	floodedAbove = 8
+	// maxAskedAgain is how many they may have and still get a SYN-ACK every second of a drain.
+	maxAskedAgain = 16
 	// maxFlowRoutes keeps well inside the gate's map of flows.
 	maxFlowRoutes = 400_000
 )

@@ -90,6 +90,8 @@ func (s Observed) apply(n *Node) {
 			} else if !stale && n.overdue(e) {
 				n.dropped.SlowHandshakes++
 				n.writeOff(e)
+			} else if !stale {
+				n.askAgain(e)
 			}
 		case NoSocket:
 			if !stale && n.now >= e.cookie && e.route.Kind != steering.Quiet && !e.wasQuiet {

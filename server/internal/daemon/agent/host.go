@@ -70,6 +70,7 @@ type Routes interface {
 	SetBirth(steering.Flow, time.Duration)
 	KeepBirth(steering.Flow, time.Duration)
 	SetSocketBirth(fd int, at time.Duration)
+	FirstSeq(steering.Flow) (seq uint32, known bool)
 	LacksSACK(steering.Flow) bool
 	NoteSACK(steering.Flow)
 	Nominate([]steering.Flow) error
@@ -137,6 +138,7 @@ type Repair interface {
 	Restore(s *repair.Snapshot, age time.Duration) (fd int, err error)
 	Activate(fd int, s *repair.Snapshot) error
 	Discard(fd int) error
+	RepeatSYN(local, remote netip.AddrPort, seq uint32) error
 }
 
 // Descriptors are the plain system calls on a socket.

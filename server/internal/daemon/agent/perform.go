@@ -35,6 +35,10 @@ func (l *loop) perform(action handoff.Action) error {
 		return l.listSockets(a)
 	case handoff.Destroy:
 		return l.destroy(a.Flows)
+	case handoff.RepeatSynAck:
+		if seq, known := l.gate.FirstSeq(a.Flow); known {
+			_ = l.ops.repair.RepeatSYN(a.Flow.Service, a.Flow.Client, seq) // the kernel's own repeats remain
+		}
 	case handoff.Yield:
 		l.yield(a)
 	case handoff.Poll:

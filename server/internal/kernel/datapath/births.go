@@ -41,7 +41,9 @@ func (g *Gate) KeepBirth(f steering.Flow, at time.Duration) {
 }
 
 // SetSocketBirth is for a socket that has moved here. If it fails, the other notes remain.
-func (g *Gate) SetSocketBirth(fd int, at time.Duration) { _ = g.objects.SocketBirths.Put(int32(fd), at) }
+func (g *Gate) SetSocketBirth(fd int, at time.Duration) {
+	_ = g.objects.SocketBirths.Put(int32(fd), at)
+}
 
 // socketBirth returns zero if f has no connection, or the caller is not in the gate's network namespace.
 func (g *Gate) socketBirth(f steering.Flow) time.Duration {

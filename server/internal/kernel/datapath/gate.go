@@ -18,6 +18,7 @@ type Gate struct {
 	layout     steering.Layout
 	births     []atomic.Uint64
 	keptBirths []atomic.Uint64
+	firstSeqs  []atomic.Uint64
 	sackless   []atomic.Uint64
 	departures []atomic.Int64
 	records    []record
@@ -83,6 +84,9 @@ func (g *Gate) openMaps() (err error) {
 		return err
 	}
 	if g.keptBirths, err = share[atomic.Uint64](&g.node, g.objects.KeptBirths); err != nil {
+		return err
+	}
+	if g.firstSeqs, err = share[atomic.Uint64](&g.node, g.objects.FirstSeqs); err != nil {
 		return err
 	}
 	if g.sackless, err = share[atomic.Uint64](&g.node, g.objects.Sackless); err != nil {

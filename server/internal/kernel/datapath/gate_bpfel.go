@@ -28,6 +28,7 @@ const (
 	gateMapDirect         = "direct"
 	gateMapDoubt          = "doubt"
 	gateMapFins           = "fins"
+	gateMapFirstSeqs      = "first_seqs"
 	gateMapFirstTries     = "first_tries"
 	gateMapFlows          = "flows"
 	gateMapHandshakes     = "handshakes"
@@ -128,6 +129,7 @@ type gateMapSpecs struct {
 	Direct        *ebpf.MapSpec `ebpf:"direct"`
 	Doubt         *ebpf.MapSpec `ebpf:"doubt"`
 	Fins          *ebpf.MapSpec `ebpf:"fins"`
+	FirstSeqs     *ebpf.MapSpec `ebpf:"first_seqs"`
 	FirstTries    *ebpf.MapSpec `ebpf:"first_tries"`
 	Flows         *ebpf.MapSpec `ebpf:"flows"`
 	Handshakes    *ebpf.MapSpec `ebpf:"handshakes"`
@@ -196,6 +198,7 @@ type gateMaps struct {
 	Direct        *ebpf.Map `ebpf:"direct"`
 	Doubt         *ebpf.Map `ebpf:"doubt"`
 	Fins          *ebpf.Map `ebpf:"fins"`
+	FirstSeqs     *ebpf.Map `ebpf:"first_seqs"`
 	FirstTries    *ebpf.Map `ebpf:"first_tries"`
 	Flows         *ebpf.Map `ebpf:"flows"`
 	Handshakes    *ebpf.Map `ebpf:"handshakes"`
@@ -238,6 +241,7 @@ func (m *gateMaps) Close() error {
 		m.Direct,
 		m.Doubt,
 		m.Fins,
+		m.FirstSeqs,
 		m.FirstTries,
 		m.Flows,
 		m.Handshakes,

@@ -63,3 +63,10 @@ func (g *Gate) Handshakes(visit func(f steering.Flow, cookie bool, at time.Durat
 	}
 	return l.overflow.Swap(0) != 0
 }
+
+// FirstSeq returns the number of the last SYN that was answered for f, unless a later flow has taken its place.
+func (g *Gate) FirstSeq(f steering.Flow) (seq uint32, known bool) {
+	hash := g.layout.Hash(f)
+	noted := g.firstSeqs[hash>>32%uint64(len(g.firstSeqs))].Load()
+	return uint32(noted), uint32(noted>>32) == uint32(hash)
+}

@@ -43,3 +43,9 @@ func (r *restorer) await(what string, done func() bool) {
 		waited += pause
 	}
 }
+
+// RepeatSYN gives a half-open socket its SYN again, which makes the kernel repeat the SYN-ACK at once.
+// Only the first sequence number will do. Another may end the socket.
+func (h *Host) RepeatSYN(local, remote netip.AddrPort, seq uint32) error {
+	return h.sendSegment(segment{from: remote, to: local, seq: seq, flags: flagSYN})
+}

@@ -175,6 +175,7 @@ func (g *gate) SetMember(addr netip.Addr, member bool) error {
 func (*gate) Maintain(context.Context, *slog.Logger) error                         { return nil }
 func (*gate) AwaitLatecomers(steering.Bucket, steering.Epoch, time.Duration) error { return nil }
 func (*gate) SetSocketBirth(int, time.Duration)                                    {}
+func (*gate) FirstSeq(steering.Flow) (uint32, bool)                                { return 0, false }
 func (*gate) AllowResets(time.Duration)                                            {}
 func (*gate) LacksSACK(steering.Flow) bool                                         { return false }
 func (*gate) ProvenHolders() ([]netip.Addr, error)                                 { return nil, nil }

@@ -74,6 +74,8 @@ func (k *kernel) Queued(fd int) bool   { return time.Now().Before(k.peek(fd).dep
 func (k *kernel) Suspend(fd int) error { k.setPatient(fd, true); return nil }
 func (k *kernel) Unsuspend(fd int)     { k.setPatient(fd, false) }
 
+func (*kernel) RepeatSYN(_, _ netip.AddrPort, _ uint32) error { return nil }
+
 func (k *kernel) Endangered(fd int) bool {
 	defer k.lock()()
 	if k.endangered != nil {

@@ -8,6 +8,7 @@
 #include "detour.h"
 #include "direct.h"
 #include "fence.h"
+#include "first_seqs.h"
 #include "forgery.h"
 #include "half_open.h"
 #include "handshake.h"
@@ -494,6 +495,8 @@ int gate_egress(struct __sk_buff *skb)
 	note_departure(skb, &flow);
 	note_clock(skb, &flow, &tcp);
 	struct decision by = decide(&flow);
+	if (is_syn_ack(flags))
+		note_first_seq(by.hash, &tcp);
 	if (by.quiet && flags == TCP_RST && acknowledge_fin(skb, &flow, &tcp))
 		flags = tcp.flags = TCP_ACK;
 	int fate = outcome(by, flags);
