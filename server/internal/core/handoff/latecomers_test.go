@@ -89,3 +89,24 @@ func TestAForgottenHandshakeIsNotTakenForItsTuplesLastConnection(t *testing.T) {
 		t.Error("it is left in its accept queue, to be reset")
 	}
 }
+
+func TestAFloodsBucketsAreRecalledInTurn(t *testing.T) {
+	const buckets = 4096
+	n := ownerOfAll(buckets)
+	for i, b := range n.met {
+		n.sendAway(b.add(nthFlow(1000+i)), there.Addr)
+	}
+	recalled := map[steering.Bucket]bool{}
+	for tick := range time.Duration(16) { // of an agent so slow that all are due at each
+		recalls := bodies[Recall](n.Step(tick*recallInterval, Tick{}))
+		if len(recalls) > minRecalls {
+			t.Fatalf("%d at once", len(recalls))
+		}
+		for _, r := range recalls {
+			recalled[r.Claim.Bucket] = true
+		}
+	}
+	if len(recalled) != buckets {
+		t.Errorf("only %d had a turn", len(recalled))
+	}
+}

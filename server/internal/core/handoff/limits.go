@@ -82,6 +82,7 @@ const (
 	maxFollowUps       = 8
 	maxUnplaced        = 1 << 16
 	maxWorkerConns     = 1 << 18
+	minRecalls         = 256 // per tick, of the buckets that are due
 	maxLooks           = 512 // per sweep
 
 	// maxSharedSize is the most queued data that a connection may bring into a

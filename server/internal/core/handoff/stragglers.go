@@ -1,6 +1,7 @@
 package handoff
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 
@@ -25,10 +26,15 @@ func (n *Node) markSplit(b *bucket) {
 // tendStragglers brings stragglers and their buckets together again.
 func (n *Node) tendStragglers() {
 	followUps := n.followUps(false)
-	for _, b := range slices.Clone(n.split) {
+	// All at once they would overflow the agent's queue, and the same buckets' would be lost every time.
+	recalls, waiting := max(minRecalls, len(n.split)/16), 0
+	for i, b := range slices.Clone(n.split) {
 		switch {
 		case b.busy || n.now < b.nextTry:
+		case b.owned() && recalls == 0:
+			waiting = cmp.Or(waiting, i)
 		case b.owned():
+			recalls--
 			n.recall(b)
 			n.askForLists(b)
 		case b.awaiting: // its owner takes no follow-up before the list
@@ -42,6 +48,9 @@ func (n *Node) tendStragglers() {
 		case followUps < n.ration(maxFollowUps) && n.followUp(b):
 			followUps++
 		}
+	}
+	if waiting > 0 {
+		n.split = slices.Concat(n.split[waiting:], n.split[:waiting]) // they go first next time
 	}
 	n.split = slices.DeleteFunc(n.split, func(b *bucket) bool {
 		b.isSplit = b.busy || b.awaiting || b.recalled || !b.owned() && n.awaitsReturn(b) || b.route.Quiet ||
