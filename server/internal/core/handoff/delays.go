@@ -43,7 +43,7 @@ func (n *Node) isCutFromAFront(b *bucket, due time.Duration) bool {
 // one of a ceded bucket, whose client may have connected to the successor.
 func (n *Node) askAgain(e *entry) {
 	b := e.bucket
-	if n.holdsUpDrain(e) && n.now <= b.heardUntil && !b.ceded && b.tally.unfinished <= maxAskedAgain && n.now >= max(e.born, e.askedAt)+time.Second {
+	if n.holdsUpDrain(e) && n.now <= b.heardUntil && !b.ceded && n.handshakes <= maxAskedAgain && n.now >= max(e.born, e.askedAt)+time.Second {
 		e.askedAt = n.now
 		n.do(RepeatSynAck{e.flow})
 	}

@@ -161,7 +161,7 @@ func (f Flushed) apply(n *Node) {
 			}
 		}
 		if !s.followUp {
-			s.awaitLatecomers(b)
+			s.awaitLatecomers(b, s.peer)
 		}
 	}
 	s.do(SetPhase{s.slot, steering.Frozen})

@@ -15,12 +15,12 @@ import (
 // A new agent knows nothing of this. It answers at once, which only ends the wait.
 
 // awaitLatecomers is for a bucket that is held.
-func (n *Node) awaitLatecomers(b *bucket) {
+func (n *Node) awaitLatecomers(b *bucket, target steering.Peer) {
 	b.lateUntil = max(b.lateUntil, n.missedLateUntil)
 	// Copies go to one holder. One that is unheard may be serving whole connections by them.
 	needed := slices.ContainsFunc(b.unlisted, func(p steering.Peer) bool { return n.isDown(p.Addr) })
 	if n.now < b.lateUntil && !needed && !b.holdersUnknown() {
-		b.awaiting = true
+		b.awaiting, b.leftTo = true, target
 		n.markSplit(b)
 		n.do(AwaitLatecomers{b.id, b.route.Epoch, b.lateUntil})
 	}
@@ -33,12 +33,20 @@ func (b *bucket) takesLatecomers() bool { return b.awaiting && b.route.Kind == s
 func (n *Node) addLatecomer(f steering.Flow) {
 	if b := n.bucketOf(f); b.takesLatecomers() && b.entry(f) == nil {
 		e := b.add(f)
-		e.born = n.now
+		e.born, e.latecomer = n.now, true
 		n.recallBirth(e)
 		n.become(e, unattended)
 		e.passing = n.now + passingFor
 		n.pin(e)
 	}
+}
+
+// toList leaves out what the owner had in the Prepare. A flood's are so many that the answers would come too late to count.
+func (b *bucket) toList(owner steering.Peer) []*entry {
+	if owner != b.leftTo {
+		return b.entries
+	}
+	return slices.DeleteFunc(slices.Clone(b.entries), func(e *entry) bool { return !e.latecomer })
 }
 
 // endsWait reports whether r is more than the rest of the handoff that began the wait.

@@ -62,6 +62,7 @@ func TestAHandshakeThatAFloodPushedOutIsAwaited(t *testing.T) {
 	if !slices.Contains(n.Step(last, Handshake{Flow: theFlow, Cookie: true}), keptHere) {
 		t.Error("it finished in time, and is not kept")
 	}
+	n.pin(b.add(nthFlow(1000))) // as one that the Prepare named
 	if held := bodies[Held](askList(n, handshakeTimeout, there, b.id, 6)); len(held) != 1 || len(held[0].Flows) != 1 {
 		t.Errorf("the owner is told %+v", held)
 	}

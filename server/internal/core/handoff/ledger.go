@@ -46,6 +46,7 @@ type bucket struct {
 	unseenUntil time.Duration // till then, a handshake that it has forgotten may finish
 	lateUntil   time.Duration // till then, one is worth waiting for
 	awaiting    bool          // it has left, or is leaving, and its latecomers are waited for
+	leftTo      steering.Peer // the target of that handoff, while it is the owner
 
 	inherited steering.Epoch  // of an Inherit that the route has yet to reach, or zero
 	intent    steering.Intent // zero if none
@@ -109,6 +110,7 @@ type entry struct {
 	born   time.Duration // when a SYN for it was last answered; zero if that is not known
 
 	unfinished bool          // no handshake has been seen to finish since the last began
+	latecomer  bool          // it became a straggler after its bucket had left
 	reopened   bool          // a connection has begun on it while it held up a drain
 	named      question      // the first to which its latest handshake was listed
 	inLine     *list.Element // its place in the ledger's line
@@ -292,6 +294,7 @@ func (n *Node) routeFlow(e *entry, r steering.Route) {
 func (n *Node) routeBucket(b *bucket, r steering.Route) {
 	if b.endsWait(r) {
 		n.stopAwaiting(b)
+		b.leftTo = steering.Peer{}
 	}
 	n.noteRoute(b, r)
 	n.do(SetBucket{b.id, r})

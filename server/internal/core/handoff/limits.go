@@ -110,8 +110,8 @@ const (
 	minHandshakes = maxHandshakes / 8
 	// floodedAbove is how many unfinished handshakes a bucket's stragglers may have and still be reported one by one.
 	floodedAbove = 8
-	// maxAskedAgain is how many they may have and still get a SYN-ACK every second of a drain.
-	maxAskedAgain = 16
+	// maxAskedAgain is how many unfinished handshakes a gateway may have, and still repeat their SYN-ACKs every second of a drain.
+	maxAskedAgain = 1000
 	// maxFlowRoutes keeps well inside the gate's map of flows.
 	maxFlowRoutes = 400_000
 )

@@ -102,12 +102,12 @@ func (n *Node) list(owner steering.Peer, id ID, l List) {
 	n.abandon(b, func(e *entry) bool { return q.follows(e.named) && slices.Contains(l.Superseded, e.flow) })
 	b.returnedBy = n.now + giveBackTimeout
 	var flows []steering.Flow
-	for _, e := range b.entries {
+	for _, e := range b.toList(owner) {
 		flows = append(flows, e.flow)
 	}
 	n.look(flows, func(seen kernelStates) {
 		held := Held{Claim: l.Claim, Reclaim: n.wantsBack(b)}
-		for _, e := range b.entries {
+		for _, e := range b.toList(owner) {
 			if e.named.epoch != q.epoch {
 				e.named = q
 			}

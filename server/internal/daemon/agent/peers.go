@@ -47,14 +47,24 @@ func (l *loop) send(m handoff.Message) {
 		l.queued = append(l.queued, handoff.Unreachable{ID: m.ID, Error: "too many messages are under way"})
 		return
 	}
-	switch m.Body.(type) {
-	case handoff.Offer, handoff.Admit, handoff.Vote, handoff.Decision, handoff.Ack:
-		if c, isNew := s.calls.add(m); isNew {
-			l.background.Go(func() { s.deliverShared(c) })
-		}
-	default:
+	if !isSmall(m.Body) {
 		l.background.Go(func() { packFINs(m, l.ops.windows); s.deliverAlone(m) })
+	} else if c, isNew := s.calls.add(m); isNew {
+		l.background.Go(func() { s.deliverShared(c) })
 	}
+}
+
+// isSmall includes what a flood has sent for each of thousands of buckets every second.
+func isSmall(body handoff.Body) bool {
+	switch b := body.(type) {
+	case handoff.Offer, handoff.Admit, handoff.Vote, handoff.Decision, handoff.Ack, handoff.Recall:
+		return true
+	case handoff.List:
+		return len(b.Superseded) == 0
+	case handoff.Held:
+		return len(b.Flows) == 0
+	}
+	return false
 }
 
 func weight(m handoff.Message) int64 {
