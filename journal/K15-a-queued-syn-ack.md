@@ -8,4 +8,6 @@ starve everybody. Nor does that work under `fq`, `fq_codel` or `cake`, or with s
 **No fix has been built.** The gate is the last place where a program sees a packet, so a SYN-ACK cannot be stopped once it is queued. Giving cookies priority up to some rate would satisfy the test,
 but cookies are sent in floods, which exceed any such rate. What is left to try is a marker, sent after the fence at the cookies' priority, for which the handoff waits. That holds only for a single queue in order.
 
+That marker would also make each handoff wait behind the clients' traffic, which is what its priority is there to prevent.
+
 **Test.** `TestNoSynAckLeavesAFullLinkAfterAHandoffsMessage`, in `datapath`, is expected to fail. It shows the cookie.

@@ -1,17 +1,22 @@
 # K19: a drain ends a handshake that a fault has delayed
 
-**Open,** but for the faults that a gateway can see.
+**Open,** but for short faults, and those that the fleet can see.
 
 **Cause.** The agent cannot tell a slow client from a slow path, and a stranger must not be able to hold up a drain.
 
-**Test.** `TestADrainSparesAHandshakeThatAFaultHasDelayed`, which is expected to fail.
-It shows the TCP half in the core, which is told nothing of the fault: the socket is ended before the SYN-ACK's repeat at 15 s.
+**The TCP half** (`core/handoff/delays.go`). Both ends double their waits, so after 7 s of loss neither spoke again before the 10 s were over. There are two fixes.
 
-**The fix to try.** Tell the core when the gate has heard no front, or the link has refused a SYN-ACK, and do not count that time. The test must then say so too. A cut beyond the fronts would remain.
+| fault | fix | test, in the lab |
+|---|---|---|
+| any that heals within the drain's 10 s, seen or not | The agent has the SYN-ACK repeated every second, by giving the kernel the SYN again over loopback. The gate notes its number | `TestADrainAsksAgainBeforeItGivesUpAHandshake` |
+| a longer cut between a front and either gateway | The agent reads the fronts' reports each second. The handshake has until 3 s after the last that names either, and 15 s more at most | `TestACutFromOneFrontInADrainCostsNoHandshake` |
 
-**The TCP half, on a second reading.** That fix would buy little, and was not built. A cut from all the fronts that outlasts the repeat at 7 s makes the gateway unheard. Its
-buckets' owners then stop their Recalls, and the 10 s begin afresh when it heals. What is left is a cut from one front, or beyond the fronts, or a client that has backed off by more than 10 s.
-There the gateway sees a SYN and then nothing, which is just what a flood shows it. It cannot wait longer for the one without letting the other hold up a drain for over 10 s (P97).
+In a drain a stranger's SYN draws up to 10 more SYN-ACKs, or 25 in such a cut, which also delays the drain by that long. A pinned map of 512 KiB.
+Nothing is repeated for a cookie, a ceded bucket, a listener that is bound to a device, or while the gateway has over 1,000 unfinished handshakes.
+
+**What is left** is a longer cut beyond the fronts. There the gateway sees a SYN and then nothing, which is just what a flood shows it, and the kernel that sent the SYN-ACK is the only one that can take its answer.
+So it cannot wait longer for the one without letting the other hold up a drain for over 10 s (P97). `TestADrainSparesAHandshakeThatAFaultHasDelayed` is expected to fail.
+Only moving the handshake would cure it: see [S15b](S15b-latecomers.md) for what that would take.
 
 **The TLS half.** A pause or a cut was mostly not counted, but nothing allowed for what follows one: TCP has doubled its wait meanwhile, so the client's next try may come as long again afterwards.
 In chaos seed 5007 that was 24 s, after a freeze of 30 s. A worker's exit also counted the cut itself. Now a fault that no client can cause earns a handshake its own length, up to 15 s more.

@@ -21,3 +21,11 @@ a flood's handshakes all fall due when the drain is 10 s old, and are then ended
 
 The two promises leave no room between them. A SYN that is answered as the last bucket leaves has its 10 s from the moment at which the drain would otherwise have been empty.
 Only then can the kernel be asked whether it finished, and the owner be told. So the delay is 10 s and whatever that takes: 2 s more for 74,000 handshakes, with the machine at load 50. That can be made less, but not nothing.
+
+**A second attempt at S16b.** With 100,000 handshakes in 4,096 buckets, the time goes to two lookups and a destroy for each, and then to a follow-up for each bucket.
+
+- *Give a flood's handshakes no routes, and await them as [latecomers](S15b-latecomers.md).* Nothing would be left to end. Not built: every real client in mid-handshake would then depend on that wait, which has gaps,
+  and would be reset by a target of an earlier build. Keeping routes for the newest leaves some in every bucket, and so every follow-up.
+- *Send less.* Each bucket's `Recall` and `List` had a call of its own, all in one tick. They overflowed the agent's queue, and the same buckets lost theirs each time, which their holder took for a cut.
+  Answers that named every handshake came after the next question, and did not count. With S15b's lists added, drains took 29 s, or had not ended after 40.
+  Now buckets take turns (`TestAFloodsBucketsAreRecalledInTurn`), those messages share calls, and a source lists only its latecomers. The same drain took 17 s and dropped no message, with the machine at load 250.
