@@ -33,9 +33,14 @@ That takes something like a FUSE mount. It held up the loop, if that had to dest
 
 **The cost.** A lookup for each segment that a gateway sends. Such a worker can still freeze a handoff's other connections for a second.
 
+**The handoff's buckets** stayed busy until every socket had had its verdict, and so until the lock was released. Now a handoff ends after 2 s without such sockets (`overdue.go`).
+None of them is borrowed again, or woken twice, until its first verdict is through. One that has moved is noted as given up, so it is fenced whatever its route.
+The tests are `TestALockedSocketKeepsNoOtherConnectionFromMoving` and `TestAHandoffEndsThoughASocketThatHasMovedCannotBeDiscarded`. It costs a goroutine for each batch of verdicts.
+
 **Still open (S7b).** Before Linux 6.9 one mutex covers all of `sock_diag`, so a call that waits for a socket's lock holds up every lookup on the host, and the loop with it.
-The first test shows that on 6.1. Nothing that the agent does can prevent it, since the worker's own `ss -i` takes the same mutex and the same lock, and the agent has no other way to see a handshake.
-On every kernel, the buckets of that handoff are served but cannot move again until the lock is released. Nor can the agent exit, since that wait cannot be interrupted. Ending the worker ends all three.
+The first test shows that on 6.1. The agent cannot keep that mutex free, since the worker's own `ss -i` takes the same mutex and the same lock.
+Nor can the agent finish exiting, on any kernel: a thread that waits for a socket's lock cannot be interrupted, even by SIGKILL. Ending the worker ends both.
+Neither is shown to be impossible. The exit would take a process for each user, to make every call on that user's sockets. The lookups would take eBPF and `/proc/net/tcp` in place of `sock_diag`. Neither has been built.
 
 **Review.** The simulator destroys at once, so we made a build that put off every destroy of a held socket by up to 1.5 s, and gave up on dumps after 50 ms while one in 40 took about that long.
 It lost nothing when its agent died at each step of each kind of handoff (`lab/test/crash`), nor in a chaos run of 40 faults and 133 drains and moves, with one sender throughout.

@@ -40,23 +40,25 @@ func (l *loop) dump(a handoff.Dump) {
 				return handoff.Result{Snapshot: snapshot, Failed: socketTrouble(err)}
 			})
 		})
-		awaitDumps(done, a.Alone)
+		patience := dumpPatience
+		if a.Alone {
+			patience = loneDumpPatience
+		}
+		awaitSockets(done, patience)
 		l.mail.post(handoff.Dumped{Handoff: a.Handoff, Results: d.end(), Waited: waited})
 	})
 }
 
-func awaitDumps(done <-chan struct{}, alone bool) {
-	patience := dumpPatience
-	if alone {
-		patience = loneDumpPatience
-	}
+// awaitSockets reports whether work on workers' sockets was done in time.
+func awaitSockets(done <-chan struct{}, patience time.Duration) bool {
 	for range patience / patienceStep {
 		select {
 		case <-done:
-			return
+			return true
 		case <-time.After(patienceStep):
 		}
 	}
+	return false
 }
 
 // A dumping collects the results of one Dump.

@@ -158,7 +158,8 @@ type Descriptors interface {
 	// GivenUp reports whether an agent has discarded the socket, destroyed it while it was frozen, or committed it
 	// in that handoff. Its connection may then live elsewhere. It leaves the socket's error alone, and never waits.
 	GivenUp(fd int, id handoff.ID) bool
-	// NoteCommitted and NoteLeftBehind are for GivenUp, in this agent or a later one.
+	// These notes are for GivenUp, in this agent or a later one. NoteGivenUp also fences the socket for good.
+	NoteGivenUp(handoff.SocketID) error
 	NoteCommitted(handoff.ID) error
 	NoteLeftBehind(handoff.Loan) error
 	// Chown never waits.

@@ -17,6 +17,10 @@ func noteKey(id handoff.ID, cookie uint64) uint64 {
 	return uint64(id) + cookie*scatter | 1<<63
 }
 
+func (d linuxDescriptors) NoteGivenUp(id handoff.SocketID) error {
+	return d.gate.NoteDestroyed(cookieOf(id))
+}
+
 func (d linuxDescriptors) NoteCommitted(id handoff.ID) error {
 	return d.gate.NoteDestroyed(noteKey(id, 0))
 }

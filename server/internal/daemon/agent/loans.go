@@ -15,6 +15,10 @@ import (
 
 func (l *loop) yield(a handoff.Yield) {
 	l.borrowed[keyOf(a.Loan)] = &socket{flow: a.Flow, lender: a.Worker, fd: workerlink.NoFD}
+	if l.overdue.has(a.Socket) {
+		l.queued = append(l.queued, handoff.Answered{Loan: a.Loan, Declined: errOverdue})
+		return
+	}
 	l.cork(l.workers[a.Worker]).yield(a.Loan, a.Urgent)
 }
 

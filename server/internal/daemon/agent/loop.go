@@ -45,6 +45,7 @@ type loop struct {
 	listedPorts []uint16                 // the operator's
 	corked      []*worker
 	borrowed    map[socketKey]*socket
+	overdue     overdue
 	suspended   map[handoff.Loan]*socket
 	witnesses   witnesses
 

@@ -3,6 +3,7 @@ package agent
 import (
 	"cmp"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewater/relay/internal/workerlink"
@@ -15,6 +16,8 @@ type settlement struct {
 	socket    *socket // nil if it was never lent, or has been settled with another worker
 	worker    *worker // nil if it has left
 	suspended bool
+	discard   bool
+	earlier   *atomic.Bool // see [overdue]
 }
 
 func (s settlement) user() uint32 {
@@ -25,7 +28,7 @@ func (s settlement) user() uint32 {
 }
 
 func (l *loop) take(v handoff.Verdict) settlement {
-	s := settlement{Verdict: v, worker: l.workers[v.Worker]}
+	s := settlement{Verdict: v, worker: l.workers[v.Worker], earlier: l.overdue[v.Socket]}
 	if s.socket, s.suspended = l.suspended[v.Loan]; s.suspended {
 		delete(l.suspended, v.Loan)
 	} else {
@@ -51,16 +54,24 @@ func settleAll[A handoff.Action](l *loop, id handoff.ID, all []settlement, settl
 		slices.SortStableFunc(all, func(a, b settlement) int {
 			return cmp.Or(cmp.Compare(a.user(), b.user()), cmp.Compare(a.Worker, b.Worker))
 		})
-		inRuns(len(all), func(i int) uint32 { return all[i].user() }, func(from, to int) {
-			for i := from; i < to; i++ {
-				if w := all[i].worker; w != nil && (i == from || w != all[i-1].worker) {
-					w.link.Cork()
-					defer w.link.Uncork()
+		settled, done := make([]atomic.Bool, len(all)), make(chan struct{})
+		l.background.Go(func() {
+			defer close(done)
+			inRuns(len(all), func(i int) uint32 { return all[i].user() }, func(from, to int) {
+				for i := from; i < to; i++ {
+					if w := all[i].worker; w != nil && (i == from || w != all[i-1].worker) {
+						w.link.Cork()
+						defer w.link.Uncork()
+					}
+					settle(all[i])
+					settled[i].Store(true)
+					corkedProgress[A](all[from:i+1], i+1, len(all))
 				}
-				settle(all[i])
-				corkedProgress[A](all[from:i+1], i+1, len(all))
-			}
+			})
 		})
+		if !awaitSockets(done, settlePatience) && !l.leaveOverdue(id, all, settled) {
+			<-done
+		}
 		l.mail.post(handoff.Settled{Handoff: id})
 	})
 }
@@ -85,9 +96,9 @@ func (l *loop) resume(a handoff.Resume) (err error) {
 				l.ops.close(s.socket)
 			})
 			s.worker.release(s.Loan)
-		case s.suspended && (s.socket.stopped() || s.socket.endangered):
+		case s.suspended && (s.socket.stopped() || s.socket.endangered || s.earlier != nil):
 			// Until then its worker declines to yield it.
-			l.ops.errands.do(s.socket.user, func() { l.wakeAndResume(s) })
+			l.ops.errands.do(s.socket.user, func() { s.awaitEarlier(); l.wakeAndResume(s) })
 		case s.socket.stopped(): // so this is not the loop
 			l.wakeAndResume(s)
 		default:
@@ -132,9 +143,10 @@ func (l *loop) release(a handoff.Release) {
 	all := make([]settlement, len(a.Loans))
 	for i, loan := range a.Loans {
 		all[i] = l.take(handoff.Verdict{Loan: loan})
+		all[i].discard = a.Discard && all[i].socket != nil
 	}
 	settleAll[handoff.Release](l, a.Handoff, all, func(s settlement) {
-		if a.Discard && s.socket != nil { // which was frozen, so this is not the loop
+		if s.discard { // which was frozen, so this is not the loop
 			l.discard(s)
 			l.ops.closeLater(s.socket)
 		} else {

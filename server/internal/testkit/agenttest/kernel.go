@@ -18,13 +18,14 @@ import (
 type kernel struct {
 	machine *machine
 
-	mu            sync.Mutex
-	fds           map[int]*socket
-	beforeLocking func()
-	beforeDumping func()
-	endangered    func() bool
-	unanswered    map[int]bool // what Endangered last said of each descriptor
-	serial        int          // the last descriptor or cookie
+	mu               sync.Mutex
+	fds              map[int]*socket
+	beforeLocking    func()
+	beforeDumping    func()
+	beforeDiscarding func()
+	endangered       func() bool
+	unanswered       map[int]bool // what Endangered last said of each descriptor
+	serial           int          // the last descriptor or cookie
 }
 
 type socket struct {
@@ -35,6 +36,7 @@ type socket struct {
 	departs    time.Time // when its last segment leaves the link's queue
 	patient    bool      // its timeouts are suspended
 	unbindable bool
+	noted      bool // as given up
 }
 
 type socketState uint8

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tidewater/relay/internal/workerlink"
+	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/steering"
 	"github.com/tidewater/relay/server/internal/kernel/repair"
 	"github.com/tidewater/relay/server/internal/kernel/sockdiag"
@@ -68,7 +69,6 @@ func (k *kernel) Activate(fd int, _ *repair.Snapshot) error {
 }
 
 func (k *kernel) Thaw(fd int) error    { return k.become(fd, running) }
-func (k *kernel) Discard(fd int) error { return k.become(fd, destroyed) }
 func (k *kernel) Frozen(fd int) bool   { return k.peek(fd).state == frozen }
 func (k *kernel) Queued(fd int) bool   { return time.Now().Before(k.peek(fd).departs) }
 func (k *kernel) Suspend(fd int) error { k.setPatient(fd, true); return nil }
@@ -120,6 +120,42 @@ func (g *Gateway) BeforeDumping(f func()) {
 	k := g.machine.Load().kernel
 	defer k.lock()()
 	k.beforeDumping = f
+}
+
+func (k *kernel) Discard(fd int) error {
+	unlock := k.lock()
+	before := k.beforeDiscarding
+	if unlock(); before != nil {
+		before()
+	}
+	return k.become(fd, destroyed)
+}
+
+// BeforeDiscarding is BeforeLocking for each discard.
+func (g *Gateway) BeforeDiscarding(f func()) {
+	k := g.machine.Load().kernel
+	defer k.lock()()
+	k.beforeDiscarding = f
+}
+
+func (k *kernel) NoteGivenUp(id handoff.SocketID) error {
+	defer k.lock()()
+	for _, s := range k.fds {
+		s.noted = s.noted || uint32(s.cookie) == uint32(id)
+	}
+	return nil
+}
+
+// Unfenced counts the frozen sockets that only their routes keep from sending.
+func (g *Gateway) Unfenced() (n int) {
+	k := g.machine.Load().kernel
+	defer k.lock()()
+	for _, s := range k.fds {
+		if s.state == frozen && !s.noted {
+			n++
+		}
+	}
+	return n
 }
 
 // Frozen counts the descriptors of frozen sockets, and those among them whose timeouts are running.
