@@ -17,7 +17,9 @@ A firewall that drops it on its way out makes the agent ask the kernel, and so a
 
 **Still open (K27b).** A program that arrives after a check decides what leaves until the next check, or the daemon's next look. So does one that passes on some TCP and not the trial.
 The kernel lets any program that has the privilege go first, and tells nobody, so no check can close that gap. `TestAProgramThatTakesFirstPlaceInAFreezeLetsNothingPastTheFence` is expected to fail.
-The cure left to try is a second fence in netfilter, which runs before any of the link's programs. It needs Linux 6.4 to read the gate's maps.
+A second fence in netfilter would run before any of the link's programs. We tried to load one, and the kernel refused: such a program sees the packet only
+as a kernel structure, which it may read only under the GPL. Legacy iptables' `bpf` match needs no such licence, and has not been built. It would run on every segment, and since it cannot know whether
+the gate will be bypassed, it would have to drop first. By reading, TCP takes a firewall's drop for a loss and backs off, where it takes the gate's for a full queue and soon tries again. So every freeze would pay for this rare one.
 
 **Review.** Drains passed behind the lab's firewall, and on gateways that are fronts too. With a rule that dropped every trial, a drain of 10,000 connections took 1.40 s instead of 1.25,
 and its stalls stayed under its control's. The trial arrives on a host with no route at all, and past a queue that sends nothing. We did not try a dropped trial while RTNL was held.
