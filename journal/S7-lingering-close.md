@@ -37,6 +37,9 @@ That takes something like a FUSE mount. It held up the loop, if that had to dest
 None of them is borrowed again, or woken twice, until its first verdict is through. One that has moved is noted as given up, so it is fenced whatever its route.
 The tests are `TestALockedSocketKeepsNoOtherConnectionFromMoving` and `TestAHandoffEndsThoughASocketThatHasMovedCannotBeDiscarded`. It costs a goroutine for each batch of verdicts.
 
+**MPTCP (S7c).** The loop asks whether a suspended socket is in repair mode. TCP answers without the lock, but MPTCP takes it, and a worker may report any socket of its port.
+So such a worker could stop the loop on every kernel. The protocol is now asked first, which costs a call: `TestFrozenAndDiscardedNeverWaitForASocketsLock`.
+
 **Still open (S7b).** Before Linux 6.9 one mutex covers all of `sock_diag`, so a call that waits for a socket's lock holds up every lookup on the host, and the loop with it.
 The first test shows that on 6.1. The agent cannot keep that mutex free, since the worker's own `ss -i` takes the same mutex and the same lock.
 Nor can the agent finish exiting, on any kernel: a thread that waits for a socket's lock cannot be interrupted, even by SIGKILL. Ending the worker ends both.

@@ -52,8 +52,11 @@ func (h *Host) Thaw(fd int) error {
 	return unlessClosed(s.err)
 }
 
-// Frozen reports whether a socket is in repair mode.
-func Frozen(fd int) bool { return (&socket{fd: fd}).get(tcpRepair) != 0 }
+// Frozen reports whether a socket is in repair mode. It never waits for the socket's lock, as MPTCP would to answer.
+func Frozen(fd int) bool {
+	s := &socket{fd: fd}
+	return s.get(soProtocol) == unix.IPPROTO_TCP && s.get(tcpRepair) != 0
+}
 
 func unlessClosed(err error) error {
 	if errors.Is(err, ErrClosed) {

@@ -2,42 +2,15 @@ package sockdiag_test
 
 import (
 	"fmt"
-	"net"
-	"sync"
 	"testing"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/server/internal/kernel/sockdiag"
+	"github.com/tidewater/relay/server/internal/testkit/socklock"
 )
-
-// holdLock keeps a socket's lock, by sending from a page that nobody supplies.
-func (h *host) holdLock(c net.Conn) (release func()) {
-	const api, register, missing = 0xc018aa3f, 0xc020aa00, 1 // of linux/userfaultfd.h
-	faults, _, errno := unix.Syscall(unix.SYS_USERFAULTFD, unix.O_CLOEXEC, 0, 0)
-	if errno != 0 {
-		h.Skip("no userfaultfd: ", errno)
-	}
-	page, err := unix.Mmap(-1, 0, unix.Getpagesize(), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
-	h.must(err)
-	ioctl := func(request uintptr, arg [4]uint64) {
-		if _, _, errno := unix.Syscall(unix.SYS_IOCTL, faults, request, uintptr(unsafe.Pointer(&arg))); errno != 0 {
-			h.Fatal(errno)
-		}
-	}
-	ioctl(api, [4]uint64{0xaa})
-	ioctl(register, [4]uint64{uint64(uintptr(unsafe.Pointer(&page[0]))), uint64(len(page)), missing})
-	var writer sync.WaitGroup
-	writer.Go(func() { _, _ = c.Write(page); _ = unix.Munmap(page) })
-	for err = unix.EINTR; err == unix.EINTR; { //nolint:errorlint // it is a bare errno
-		_, err = unix.Read(int(faults), make([]byte, 32))
-	}
-	h.must(err)
-	return sync.OnceFunc(func() { unix.Close(int(faults)); writer.Wait() })
-}
 
 // Until Linux 6.9, one mutex covers every request of sock_diag on the host, whoever makes it.
 func diagTakesTurns() bool {
@@ -51,7 +24,7 @@ func diagTakesTurns() bool {
 func TestASocketWhoseLockIsHeldHoldsUpOnlyItsOwnDestruction(t *testing.T) {
 	inEachFamily(t, func(h *host) {
 		client, addr := h.dial()
-		release := h.holdLock(client)
+		release := socklock.Hold(h.T, func(page []byte) { _, _ = client.Write(page) })
 		defer release()
 		victim, err := h.diag.Pick(addr, h.service)
 		h.must(err)
