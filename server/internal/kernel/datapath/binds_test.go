@@ -14,6 +14,8 @@ import (
 	"testing"
 	"unsafe"
 
+	"github.com/cilium/ebpf"
+	"github.com/cilium/ebpf/link"
 	"github.com/gopacket/gopacket/layers"
 	"golang.org/x/sys/unix"
 
@@ -167,6 +169,14 @@ func TestALentSocketCannotKeepAListenerOffItsPort(t *testing.T) {
 		refused("with no agent")
 		must(t, h.openGate().GuardBinds(cgroup))
 		refused("under the next agent")
+		dir, err := os.Open(cgroup)
+		must(t, err)
+		defer dir.Close()
+		await(t, "earlier agents' programs to go, since a cgroup takes only 64", func() bool {
+			attached, err := link.QueryPrograms(link.QueryOptions{Target: int(dir.Fd()), Attach: ebpf.AttachCGroupInet4PostBind})
+			must(t, err)
+			return len(attached.Programs) == 1
+		})
 	})
 }
 
