@@ -1,4 +1,4 @@
-# W29b, W29c, W30b and W30c: more fresh schedules
+# W29b to W29d, W30b and W30c: more fresh schedules
 
 After [W29 and W30](W29-W30-two-schedules.md) the judge of a drain became stricter. It had complained of a front that steers to a drained gateway only if the bucket had a live connection. Now any bucket counts.
 A seed of `TestFalseDeaths` is given here as `F+n`, where F is 2^62. Every seed below passes with its fix, and each test fails without it.
@@ -7,6 +7,7 @@ A seed of `TestFalseDeaths` is given here as `F+n`, where F is 2^62. Every seed 
 |---|---|---|---|---|
 | W29b | 50087913 | An owner judged a holder's TIME_WAIT superseded. While that was on its way, the holder answered a new SYN on the tuple, and then destroyed it. The client was reset. | A verdict ends only what was listed in answer to an earlier question. | `TestAVerdictOnATuplesLastConnectionDoesNotEndItsNext` |
 | W29c | F+51158419 | A straggler's cookie ran out just after its drain was cancelled, so it was not fenced. It came back before a follow-up had told the owner. The worker's report was ignored, and the connection destroyed. | That report revives the entry, unless a follow-up is holding it. | `TestACookieThatComesBackBeforeItsOwnerIsToldOfItsEndKeepsItsConnection` |
+| W29d | 51579783 | A bucket became quiet a second time, and a repeat of a holder's answer from the first was taken for news. It named a connection that had since moved to the owner, which destroyed it. | A new quiet forgets the last question. | `TestAListFromAnEarlierQuietEndsNoConnection` |
 | W30b | 59394 | A source heard that its target was dead and withdrew its claim, though the successor's was only inherited. It was drained while every front steered to it. | It is not told of that death until the successor's claim is a real one. | `TestASourceKeepsItsClaimUntilFrontsCanSteerByItsDeadTargetsSuccessor` |
 | W30c | 51438068, F+51158091 | After a wipe, the adoption ended while its claims were only inherited. Barriers then passed fronts that steered by lost claims. | It ends once they are real ones. | `TestAdoptionOutlastsAClaimThatIsOnlyInherited` |
 
@@ -18,7 +19,7 @@ A seed of `TestFalseDeaths` is given here as `F+n`, where F is 2^62. Every seed 
 
 ## A fault of the judge
 
-F+51104130, F+51212030 and F+51307074 said that a gateway ended its connections "though nobody declared it dead". Each had joined a store that was then lost, and was frozen before the answer came.
+F+51104130, F+51212030, F+51307074 and F+51460975 said that a gateway ended its connections "though nobody declared it dead". We traced the first and the third. Each had joined a store that was then lost, and was frozen before the answer came.
 Its name was declared dead after the whole grace period. The judge took that for a verdict on an earlier life, since the agent had not yet heard that it had joined.
 It now keeps such verdicts, with whether they were due, and applies them if that answer comes. One that was early still fails the run.
 
@@ -28,3 +29,9 @@ It now keeps such verdicts, with whether they were due, and applies them if that
 |---|---|---|
 | 1 to 100,000 | W29, W30 and the stricter judge | 59394 |
 | from 50,000,001, stopped short of 400,000 | and W30b | 50087913 |
+| 51,000,001 to 51,500,000, and 125,000 of F | and W29b | 51438068, and the six of F above |
+| 51,500,001 to 51,600,000, and 25,000 of F | and W29c, W30c and the judge's fix | 51579783 |
+| F+60,000,001 to F+60,050,000 | the same | none before it was stopped for time |
+| F+60,050,001 to F+60,100,000 | the same | none |
+
+So the rate has not reached zero. Expect a fresh million to find another.

@@ -265,3 +265,17 @@ func TestAVerdictOnATuplesLastConnectionDoesNotEndItsNext(t *testing.T) {
 		t.Error("it outlived a verdict on itself")
 	}
 }
+
+func TestAListFromAnEarlierQuietEndsNoConnection(t *testing.T) {
+	n, b := successor(time.Second)
+	held := from(there, b.listID, Held{Claim: b.claim(), Flows: []HeldFlow{{Flow: theFlow, State: Open}}})
+	n.Step(time.Second, held)
+	n.forget(b, func(*entry) bool { return true }) // a follow-up brings the connection here
+	n.Step(time.Second, Opened{Worker: 1, Socket: 1, Flow: theFlow})
+
+	n.Step(time.Second, Inherit{Claims: []steering.Claim{{Bucket: b.id, Epoch: 7}}})
+	n.Step(time.Second, Holders{Of: map[steering.Bucket][]steering.Peer{b.id: {there}}})
+	if actions := step(n, time.Second, Open, held); has[Destroy](actions) || has[Message](actions) || !b.route.Quiet {
+		t.Errorf("it took a repeat of the old answer: %+v", actions)
+	}
+}

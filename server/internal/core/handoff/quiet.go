@@ -33,11 +33,15 @@ func (h Holders) apply(n *Node) {
 	for _, id := range n.Unlisted() {
 		if holders, known := h.Of[id]; known {
 			b := n.bucket(id)
-			b.unlisted, b.nextTry = appendNew(slices.Clone(holders), n.self), 0
+			b.awaitLists(appendNew(slices.Clone(holders), n.self))
+			b.nextTry = 0
 			n.strikeOff(b, n.self)
 		}
 	}
 }
+
+// awaitLists forgets the last question. An answer to that could name a connection that has moved since.
+func (b *bucket) awaitLists(holders []steering.Peer) { b.unlisted, b.listID = holders, 0 }
 
 // strikeOff stops waiting for some of b's holders, and ends its quiet if they were the last.
 func (n *Node) strikeOff(b *bucket, holders ...steering.Peer) {

@@ -114,7 +114,7 @@ func (t *target) expectBuckets(p Prepare) {
 	for i, b := range t.parts {
 		quiet := slices.IndexFunc(p.Quiet, func(q Quiet) bool { return q.Bucket == b.id })
 		if quiet >= 0 {
-			b.unlisted = slices.Clone(p.Quiet[quiet].Holders)
+			b.awaitLists(slices.Clone(p.Quiet[quiet].Holders))
 		}
 		t.routeBucket(b, steering.Route{Kind: steering.InHandoff, Epoch: t.claims[i].Epoch, Slot: t.slot, Quiet: quiet >= 0})
 	}
