@@ -30,6 +30,7 @@ const (
 	FalseDeaths        Happening = "running gateways declared dead"
 	DeathsBeforeCommit Happening = "targets that died dormant"
 	Confirmations      Happening = "commits found in the store"
+	CommitsLeft        Happening = "connections whose commit a drain left in the store"
 	Inheritances       Happening = "inheritances"
 	Wipes              Happening = "stores wiped"
 	Relistings         Happening = "stragglers that a successor listed again"

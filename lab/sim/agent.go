@@ -57,7 +57,7 @@ func (h *host) startAgent() {
 func (h *host) remains() handoff.Leftovers {
 	r := handoff.Leftovers{
 		Buckets: map[steering.Bucket]steering.Route{}, Flows: map[steering.Flow]steering.Route{},
-		Records: maps.Clone(h.gate.records), SentCookies: h.kernel.sentCookies, StandIns: h.gate.standIns,
+		Records: maps.Clone(h.gate.records), SentCookies: h.kernel.sentCookies, StandIns: h.gate.standIns, Owed: h.gate.owed,
 		Birth: func(f steering.Flow) time.Duration { return h.gate.births[f] },
 	}
 	for b, route := range h.gate.buckets {
@@ -249,6 +249,8 @@ func (a *agent) perform(action handoff.Action) {
 		a.member.nudge()
 	case handoff.NoteStandIns:
 		a.gate.standIns = do.StandIns
+	case handoff.NoteOwed:
+		a.gate.owed = do.Owed
 	case handoff.Decided:
 		a.decided(do)
 	default:

@@ -24,7 +24,7 @@ import (
 // This is worked out from the gates and kernels, and never from what a Node believes.
 
 // An attempt is how far a handoff has come.
-type attempt struct{ committed, activated bool }
+type attempt struct{ committed, activated, onlyStored bool }
 
 func (w *world) attempt(id uint64) *attempt {
 	if w.attempts[handoff.ID(id)] == nil {
@@ -139,6 +139,7 @@ func (h *host) noteDecision(slot steering.Slot, r steering.Record) {
 	}
 	h.attempt(r.ID).committed = true
 	target := h.machineAt(r.Peer.Addr).current
+	h.mayBeDesertedBy(target)
 	follows := func(route steering.Route) bool { return route.Kind == steering.InHandoff && route.Slot == slot }
 	for _, c := range h.conns {
 		if route, _, _ := h.gate.decide(c.tuple); !follows(route) {
@@ -157,6 +158,32 @@ func (c *conn) moveHome(id handoff.ID) {
 			if c.home = s; s.bereaved {
 				c.excuse("the worker that adopted it died")
 			}
+		}
+	}
+}
+
+// leaveCommits runs when a drained host is powered off. Its targets that have not heard now depend on the store.
+func (h *host) leaveCommits() {
+	for _, c := range h.conns {
+		if c.home == nil || !h.owesDecision(c) {
+			continue
+		}
+		h.activity[CommitsLeft]++
+		h.attempt(uint64(c.home.restoredBy)).onlyStored = true
+		if h.doomed || h.store.holdingsRevision[h.self] == 0 {
+			c.excuse("its source was dead, or the store lost, as its drain ended")
+		}
+	}
+}
+
+// blame runs when the store is wiped. It excuses known issue H2d.
+func (s *store) blame() {
+	for _, c := range s.conns {
+		if c.home == nil {
+			continue
+		}
+		if a := s.attempt(uint64(c.home.restoredBy)); a.onlyStored && !a.activated {
+			c.excuse("the store lost the commit that its drained source had left")
 		}
 	}
 }

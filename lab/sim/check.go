@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidewater/relay/server/internal/core/handoff"
+	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
 // A Promise is something that must hold in every run.
@@ -146,7 +147,12 @@ func (h *host) steeredTo(bucket int) bool {
 
 // checkEmpty runs when a Node says that nothing but stale fronts depends on it.
 func (h *host) checkEmpty() {
-	if stored := h.store.holdingsOf(h.self); len(stored.Intents)+len(stored.WithStragglers) > 0 && !h.doomed {
+	stored := h.store.holdingsOf(h.self)
+	// A commit's intent, with no claim, names only its target as a holder.
+	open := func(i steering.Intent) bool {
+		return !i.Committed || len(stored.Claims) > 0 || len(stored.Commits) == 0
+	}
+	if (slices.ContainsFunc(stored.Intents, open) || len(stored.WithStragglers) > 0) && !h.doomed {
 		h.fail(SafeDrain, "others would wait for %v, of which the store says %v", h, stored)
 	}
 	for _, w := range h.workers {

@@ -23,6 +23,7 @@ type gate struct {
 	owned   []bool // by bucket, at any time
 
 	standIns handoff.StandIns // pinned beside it
+	owed     handoff.Owed     // likewise
 
 	leasedUntil, resetsUntil time.Duration
 }

@@ -135,7 +135,7 @@ func (o *operator) drain() {
 	o.drainingSince = o.now
 	o.setMode(fleet.Draining)
 	for !o.empty() {
-		if loads := o.loads(); len(loads) > 0 && !o.round(loads) || !o.healed && o.row == nil && o.chance(0.02) {
+		if loads := o.loads(); len(loads) > 0 && !o.round(loads) || !o.healed && o.row == nil && o.desertions == 0 && o.chance(0.02) {
 			return
 		}
 		o.sleep(o.between(ms, 20*ms) + min((o.now-o.drainingSince)/8, 500*ms))
@@ -153,6 +153,7 @@ func (o *operator) drain() {
 	}
 	o.activity[Drains]++
 	o.checkDrained()
+	o.leaveCommits()
 	o.powerOff()
 	o.after(o.between(0, 300*ms), o.boot)
 	o.suspend()

@@ -146,6 +146,20 @@ func dieWithStore(h *host) {
 	h.strike("a power loss", die, h.briefly(), h)
 }
 
+// mayBeDesertedBy runs at each commit. One target at a time goes away.
+func (h *host) mayBeDesertedBy(target *host) {
+	if h.desertions == 0 || h.healed || target == nil || h.now < h.hiddenUntil || !h.chance(h.desertions) {
+		return
+	}
+	d := h.between(6*time.Second, 28*time.Second)
+	h.hiddenUntil = h.now + d
+	h.after(0, func() {
+		if !target.off && !h.healed {
+			h.strike("an absence after a commit", oneOf[outage](&h.clock, stopAgent, stopAgent, pauseAgent, filter, cutOff, freeze, die), d, target)
+		}
+	})
+}
+
 // strike begins an outage on each of hosts.
 func (w *world) strike(name string, o outage, d time.Duration, hosts ...*host) {
 	for _, h := range slices.Clone(hosts) {

@@ -79,6 +79,11 @@ func (s *store) serve(h *host, request failover.Request, t registration) (failov
 		return failover.Looked{Census: c}, nil
 	case failover.Forget:
 		s.forget(r.Owner)
+	case failover.Acknowledge:
+		if dead := s.holdingsOf(r.Owner); len(dead.Commits) > 0 {
+			dead.Commits = slices.DeleteFunc(slices.Clone(dead.Commits), func(c steering.Commit) bool { return c.Target == h.self })
+			s.putHoldings(dead)
+		}
 	case failover.Bypass:
 		if s.gateway(s.machineAt(r.From.Addr)) != r.From {
 			return nil, errConflict

@@ -12,6 +12,7 @@ const epochMargin = 1024
 // wipe loses every record. The daemons at once remind it of the gateways' names and modes.
 func (s *store) wipe() {
 	s.activity[Wipes]++
+	s.blame()
 	s.generation++
 	s.stage, s.holdings, s.floor = fleet.Restoring, nil, s.highestEpoch()+epochMargin
 	clear(s.holdingsRevision)

@@ -18,7 +18,7 @@ type weather struct {
 	row          func(*host) // the only fault, in a run that checks a row of table.go
 	still        bool        // the operators do nothing
 
-	drains, churn, cookies, ghosts, bigQueues, pacing, noBeacons float64
+	drains, churn, cookies, ghosts, bigQueues, pacing, noBeacons, desertions float64
 }
 
 // Troubles are chances, and end when the world is healed.
@@ -31,6 +31,9 @@ type lossiness struct{ loss, repeat, late float64 }
 
 // wrongfulSeeds is the first seed whose weather is made to have running gateways declared dead.
 const wrongfulSeeds = 1 << 62
+
+// desertedSeeds is the first seed whose targets go away for long, just as a drain commits to them.
+const desertedSeeds = 1 << 61
 
 func drawWeather(c *clock, seed uint64) weather {
 	sometimes := func(p float64) float64 { return oneOf(c, 0, 0, p/4, p) }
@@ -56,6 +59,9 @@ func drawWeather(c *clock, seed uint64) weather {
 	case seed >= wrongfulSeeds:
 		w.lengthen(c)
 		w.outlastTheGrace(c)
+	case seed >= desertedSeeds:
+		w.lengthen(c)
+		w.desert(c)
 	case kind < 0.06:
 		w.chooseRow(c)
 	case kind < 0.3:
@@ -97,6 +103,15 @@ func (w *weather) outlastTheGrace(c *clock) {
 		w.faults = append(w.faults, pastTheGrace)
 	}
 	w.grace, w.span, w.faultGap = 4*time.Second, c.between(15*time.Second, 30*time.Second), oneOf[time.Duration](c, 2, 5)*time.Second
+}
+
+// desert leaves few other faults, so that a drain has time to go round its target.
+func (w *weather) desert(c *clock) {
+	w.faults = []func(*host){killAgent}
+	w.addFaults(c, faults, oneOf(c, 0, 0.1, 0.2))
+	w.addFaults(c, complications, oneOf(c, 0, 0, 0.1))
+	w.desertions, w.drains, w.declines = oneOf(c, 0.2, 0.6), 0.9, oneOf(c, 0, 0.2, 0.5)
+	w.grace, w.span, w.faultGap, w.restlessness = 30*time.Second, c.between(20*time.Second, 35*time.Second), oneOf[time.Duration](c, 4, 12)*time.Second, 2*time.Second
 }
 
 func (w *weather) chooseRow(c *clock) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"net/netip"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -141,5 +142,23 @@ func (s *Store) Holdings(ctx context.Context, owner steering.Peer, buckets uint3
 // Forget deletes the holdings of a dead owner whose every claim has been beaten.
 func (s *Store) Forget(ctx context.Context, owner steering.Peer) error {
 	_, err := s.txn(ctx, nil, deleteHoldings(owner)...)
+	return err
+}
+
+// Acknowledge takes the commits that are for target out of a dead owner's holdings.
+func (s *Store) Acknowledge(ctx context.Context, owner, target steering.Peer, buckets uint32) error {
+	resp, err := s.txn(ctx, nil, getHoldings(owner)...)
+	if err != nil {
+		return err
+	}
+	bases := results(resp, 0)
+	stored, err := holdingsIn(bases, results(resp, 1), buckets)
+	if len(stored) == 0 || err != nil {
+		return err
+	}
+	h := stored[0]
+	h.CommittedAt = 0 // the fronts see the new base, and must not take it for a late handoff
+	h.Commits = slices.DeleteFunc(h.Commits, func(c steering.Commit) bool { return c.Target == target })
+	_, err = s.txn(ctx, []clientv3.Cmp{unchanged(baseKey(owner), bases[0].ModRevision)}, putBase(h), deletePrefix(changesOf(owner)))
 	return err
 }

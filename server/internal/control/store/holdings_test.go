@@ -51,3 +51,16 @@ func TestAWriteThatChangesNothingStillStopsALateOne(t *testing.T) {
 		stale = current
 	}
 }
+
+func TestATargetAcknowledgesOnlyItsOwnCommits(t *testing.T) {
+	e, gw1, _ := startFleet(t)
+	h := gw1.Holdings
+	h.KnowsCommits, h.Commits = true, []steering.Commit{{Target: peer(2, 7), ID: 1 << 63}, {Target: peer(3, 7), ID: 5}}
+	e.check(e.publish(gw1, h))
+	e.check(e.Acknowledge(e.ctx, h.Owner, peer(3, 7), buckets))
+	got, err := e.Holdings(e.ctx, h.Owner, buckets)
+	e.check(err)
+	if !slices.Equal(got.Commits, h.Commits[:1]) || !got.KnowsCommits || len(got.Claims) != len(h.Claims) {
+		t.Errorf("read %+v", got)
+	}
+}

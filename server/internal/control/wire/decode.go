@@ -74,6 +74,10 @@ func DecodeHoldings(in *Holdings, buckets uint32) (steering.Holdings, error) {
 	d := &decoder{buckets: buckets}
 	h := steering.Holdings{Owner: d.peer(in.GetOwner()), Claims: d.claims(in.GetClaims()), Expected: d.claims(in.GetExpected())}
 	h.Inherited, h.CommittedAt = d.claims(in.GetInherited()), in.GetCommittedAt()
+	h.KnowsCommits = in.GetKnowsCommits()
+	h.Commits = each(in.GetCommits(), func(c *StoredCommit) steering.Commit {
+		return steering.Commit{Target: d.peer(c.GetTarget()), ID: c.GetId()}
+	})
 	for _, group := range in.GetIntents() {
 		target := d.peer(group.GetTarget())
 		for _, c := range d.claims(group.GetClaims()) {

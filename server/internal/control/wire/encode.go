@@ -73,7 +73,8 @@ func encodePrepare(p handoff.Prepare) *Prepare {
 // EncodeHoldings is the inverse of [DecodeHoldings], but for the order of intents.
 func EncodeHoldings(h steering.Holdings) *Holdings {
 	out := &Holdings{Owner: EncodePeer(h.Owner), Claims: encodeClaims(h.Claims), Expected: encodeClaims(h.Expected), CommittedAt: h.CommittedAt}
-	out.Inherited = encodeClaims(h.Inherited)
+	out.Inherited, out.KnowsCommits = encodeClaims(h.Inherited), h.KnowsCommits
+	out.Commits = each(h.Commits, func(c steering.Commit) *StoredCommit { return &StoredCommit{Target: EncodePeer(c.Target), Id: c.ID} })
 	for _, b := range h.WithStragglers {
 		out.WithStragglers = append(out.WithStragglers, uint32(b))
 	}

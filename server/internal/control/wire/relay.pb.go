@@ -2659,6 +2659,8 @@ type Holdings struct {
 	Expected       *Claims                `protobuf:"bytes,5,opt,name=expected,proto3" json:"expected,omitempty"`
 	CommittedAt    int64                  `protobuf:"varint,6,opt,name=committed_at,json=committedAt,proto3" json:"committed_at,omitempty"`
 	Inherited      *Claims                `protobuf:"bytes,7,opt,name=inherited,proto3" json:"inherited,omitempty"`
+	Commits        []*StoredCommit        `protobuf:"bytes,8,rep,name=commits,proto3" json:"commits,omitempty"`
+	KnowsCommits   bool                   `protobuf:"varint,9,opt,name=knows_commits,json=knowsCommits,proto3" json:"knows_commits,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -2742,6 +2744,72 @@ func (x *Holdings) GetInherited() *Claims {
 	return nil
 }
 
+func (x *Holdings) GetCommits() []*StoredCommit {
+	if x != nil {
+		return x.Commits
+	}
+	return nil
+}
+
+func (x *Holdings) GetKnowsCommits() bool {
+	if x != nil {
+		return x.KnowsCommits
+	}
+	return false
+}
+
+type StoredCommit struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Target        *Peer                  `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
+	Id            uint64                 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredCommit) Reset() {
+	*x = StoredCommit{}
+	mi := &file_relay_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredCommit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredCommit) ProtoMessage() {}
+
+func (x *StoredCommit) ProtoReflect() protoreflect.Message {
+	mi := &file_relay_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredCommit.ProtoReflect.Descriptor instead.
+func (*StoredCommit) Descriptor() ([]byte, []int) {
+	return file_relay_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *StoredCommit) GetTarget() *Peer {
+	if x != nil {
+		return x.Target
+	}
+	return nil
+}
+
+func (x *StoredCommit) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
 type Change struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Removed       *Holdings              `protobuf:"bytes,1,opt,name=removed,proto3" json:"removed,omitempty"`
@@ -2752,7 +2820,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_relay_proto_msgTypes[35]
+	mi := &file_relay_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2764,7 +2832,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[35]
+	mi := &file_relay_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2777,7 +2845,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{35}
+	return file_relay_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Change) GetRemoved() *Holdings {
@@ -2805,7 +2873,7 @@ type Intents struct {
 
 func (x *Intents) Reset() {
 	*x = Intents{}
-	mi := &file_relay_proto_msgTypes[36]
+	mi := &file_relay_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2817,7 +2885,7 @@ func (x *Intents) String() string {
 func (*Intents) ProtoMessage() {}
 
 func (x *Intents) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[36]
+	mi := &file_relay_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2830,7 +2898,7 @@ func (x *Intents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intents.ProtoReflect.Descriptor instead.
 func (*Intents) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{36}
+	return file_relay_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Intents) GetTarget() *Peer {
@@ -3093,7 +3161,7 @@ const file_relay_proto_rawDesc = "" +
 	"\x04user\x18\x03 \x01(\tR\x04user\":\n" +
 	"\x06Ticket\x12\x18\n" +
 	"\aadopted\x18\x01 \x01(\bR\aadopted\x12\x16\n" +
-	"\x06socket\x18\x02 \x01(\fR\x06socket\"\xc0\x02\n" +
+	"\x06socket\x18\x02 \x01(\fR\x06socket\"\x9a\x03\n" +
 	"\bHoldings\x12'\n" +
 	"\x05owner\x18\x01 \x01(\v2\x11.relay.fleet.PeerR\x05owner\x12+\n" +
 	"\x06claims\x18\x02 \x01(\v2\x13.relay.fleet.ClaimsR\x06claims\x12.\n" +
@@ -3101,7 +3169,12 @@ const file_relay_proto_rawDesc = "" +
 	"\x0fwith_stragglers\x18\x04 \x03(\rR\x0ewithStragglers\x12/\n" +
 	"\bexpected\x18\x05 \x01(\v2\x13.relay.fleet.ClaimsR\bexpected\x12!\n" +
 	"\fcommitted_at\x18\x06 \x01(\x03R\vcommittedAt\x121\n" +
-	"\tinherited\x18\a \x01(\v2\x13.relay.fleet.ClaimsR\tinherited\"f\n" +
+	"\tinherited\x18\a \x01(\v2\x13.relay.fleet.ClaimsR\tinherited\x123\n" +
+	"\acommits\x18\b \x03(\v2\x19.relay.fleet.StoredCommitR\acommits\x12#\n" +
+	"\rknows_commits\x18\t \x01(\bR\fknowsCommits\"I\n" +
+	"\fStoredCommit\x12)\n" +
+	"\x06target\x18\x01 \x01(\v2\x11.relay.fleet.PeerR\x06target\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\"f\n" +
 	"\x06Change\x12/\n" +
 	"\aremoved\x18\x01 \x01(\v2\x15.relay.fleet.HoldingsR\aremoved\x12+\n" +
 	"\x05added\x18\x02 \x01(\v2\x15.relay.fleet.HoldingsR\x05added\"\x7f\n" +
@@ -3136,7 +3209,7 @@ func file_relay_proto_rawDescGZIP() []byte {
 }
 
 var file_relay_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_relay_proto_goTypes = []any{
 	(Reason_Code)(0),      // 0: relay.fleet.Reason.Code
 	(Progress_Phase)(0),   // 1: relay.fleet.Progress.Phase
@@ -3175,10 +3248,11 @@ var file_relay_proto_goTypes = []any{
 	(*Frozen)(nil),        // 34: relay.fleet.Frozen
 	(*Ticket)(nil),        // 35: relay.fleet.Ticket
 	(*Holdings)(nil),      // 36: relay.fleet.Holdings
-	(*Change)(nil),        // 37: relay.fleet.Change
-	(*Intents)(nil),       // 38: relay.fleet.Intents
-	nil,                   // 39: relay.fleet.GatewayStatus.CountersEntry
-	nil,                   // 40: relay.fleet.GatewayStatus.RoomEntry
+	(*StoredCommit)(nil),  // 37: relay.fleet.StoredCommit
+	(*Change)(nil),        // 38: relay.fleet.Change
+	(*Intents)(nil),       // 39: relay.fleet.Intents
+	nil,                   // 40: relay.fleet.GatewayStatus.CountersEntry
+	nil,                   // 41: relay.fleet.GatewayStatus.RoomEntry
 }
 var file_relay_proto_depIdxs = []int32{
 	0,  // 0: relay.fleet.Reason.code:type_name -> relay.fleet.Reason.Code
@@ -3189,8 +3263,8 @@ var file_relay_proto_depIdxs = []int32{
 	3,  // 5: relay.fleet.Fitness.trouble:type_name -> relay.fleet.Reason
 	19, // 6: relay.fleet.GatewayStatus.peer:type_name -> relay.fleet.Peer
 	3,  // 7: relay.fleet.GatewayStatus.closed:type_name -> relay.fleet.Reason
-	39, // 8: relay.fleet.GatewayStatus.counters:type_name -> relay.fleet.GatewayStatus.CountersEntry
-	40, // 9: relay.fleet.GatewayStatus.room:type_name -> relay.fleet.GatewayStatus.RoomEntry
+	40, // 8: relay.fleet.GatewayStatus.counters:type_name -> relay.fleet.GatewayStatus.CountersEntry
+	41, // 9: relay.fleet.GatewayStatus.room:type_name -> relay.fleet.GatewayStatus.RoomEntry
 	9,  // 10: relay.fleet.GatewayStatus.fitness:type_name -> relay.fleet.Fitness
 	5,  // 11: relay.fleet.GatewayStatus.build:type_name -> relay.fleet.Build
 	13, // 12: relay.fleet.DryRunReport.blockers:type_name -> relay.fleet.Blocker
@@ -3225,40 +3299,42 @@ var file_relay_proto_depIdxs = []int32{
 	3,  // 41: relay.fleet.Refusal.reason:type_name -> relay.fleet.Reason
 	19, // 42: relay.fleet.Holdings.owner:type_name -> relay.fleet.Peer
 	20, // 43: relay.fleet.Holdings.claims:type_name -> relay.fleet.Claims
-	38, // 44: relay.fleet.Holdings.intents:type_name -> relay.fleet.Intents
+	39, // 44: relay.fleet.Holdings.intents:type_name -> relay.fleet.Intents
 	20, // 45: relay.fleet.Holdings.expected:type_name -> relay.fleet.Claims
 	20, // 46: relay.fleet.Holdings.inherited:type_name -> relay.fleet.Claims
-	36, // 47: relay.fleet.Change.removed:type_name -> relay.fleet.Holdings
-	36, // 48: relay.fleet.Change.added:type_name -> relay.fleet.Holdings
-	19, // 49: relay.fleet.Intents.target:type_name -> relay.fleet.Peer
-	20, // 50: relay.fleet.Intents.claims:type_name -> relay.fleet.Claims
-	18, // 51: relay.fleet.Agent.Deliver:input_type -> relay.fleet.Envelope
-	2,  // 52: relay.fleet.Agent.Status:input_type -> relay.fleet.Empty
-	8,  // 53: relay.fleet.Agent.Probe:input_type -> relay.fleet.ProbeRequest
-	11, // 54: relay.fleet.Agent.Drain:input_type -> relay.fleet.DrainRequest
-	16, // 55: relay.fleet.Agent.Move:input_type -> relay.fleet.MoveRequest
-	2,  // 56: relay.fleet.Agent.Undrain:input_type -> relay.fleet.Empty
-	2,  // 57: relay.fleet.Agent.Cancel:input_type -> relay.fleet.Empty
-	11, // 58: relay.fleet.Agent.DryRun:input_type -> relay.fleet.DrainRequest
-	14, // 59: relay.fleet.Agent.Where:input_type -> relay.fleet.WhereRequest
-	2,  // 60: relay.fleet.Front.Status:input_type -> relay.fleet.Empty
-	7,  // 61: relay.fleet.Front.Leave:input_type -> relay.fleet.LeaveRequest
-	2,  // 62: relay.fleet.Agent.Deliver:output_type -> relay.fleet.Empty
-	10, // 63: relay.fleet.Agent.Status:output_type -> relay.fleet.GatewayStatus
-	10, // 64: relay.fleet.Agent.Probe:output_type -> relay.fleet.GatewayStatus
-	17, // 65: relay.fleet.Agent.Drain:output_type -> relay.fleet.Progress
-	17, // 66: relay.fleet.Agent.Move:output_type -> relay.fleet.Progress
-	2,  // 67: relay.fleet.Agent.Undrain:output_type -> relay.fleet.Empty
-	17, // 68: relay.fleet.Agent.Cancel:output_type -> relay.fleet.Progress
-	12, // 69: relay.fleet.Agent.DryRun:output_type -> relay.fleet.DryRunReport
-	15, // 70: relay.fleet.Agent.Where:output_type -> relay.fleet.FlowState
-	4,  // 71: relay.fleet.Front.Status:output_type -> relay.fleet.FrontStatus
-	4,  // 72: relay.fleet.Front.Leave:output_type -> relay.fleet.FrontStatus
-	62, // [62:73] is the sub-list for method output_type
-	51, // [51:62] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	37, // 47: relay.fleet.Holdings.commits:type_name -> relay.fleet.StoredCommit
+	19, // 48: relay.fleet.StoredCommit.target:type_name -> relay.fleet.Peer
+	36, // 49: relay.fleet.Change.removed:type_name -> relay.fleet.Holdings
+	36, // 50: relay.fleet.Change.added:type_name -> relay.fleet.Holdings
+	19, // 51: relay.fleet.Intents.target:type_name -> relay.fleet.Peer
+	20, // 52: relay.fleet.Intents.claims:type_name -> relay.fleet.Claims
+	18, // 53: relay.fleet.Agent.Deliver:input_type -> relay.fleet.Envelope
+	2,  // 54: relay.fleet.Agent.Status:input_type -> relay.fleet.Empty
+	8,  // 55: relay.fleet.Agent.Probe:input_type -> relay.fleet.ProbeRequest
+	11, // 56: relay.fleet.Agent.Drain:input_type -> relay.fleet.DrainRequest
+	16, // 57: relay.fleet.Agent.Move:input_type -> relay.fleet.MoveRequest
+	2,  // 58: relay.fleet.Agent.Undrain:input_type -> relay.fleet.Empty
+	2,  // 59: relay.fleet.Agent.Cancel:input_type -> relay.fleet.Empty
+	11, // 60: relay.fleet.Agent.DryRun:input_type -> relay.fleet.DrainRequest
+	14, // 61: relay.fleet.Agent.Where:input_type -> relay.fleet.WhereRequest
+	2,  // 62: relay.fleet.Front.Status:input_type -> relay.fleet.Empty
+	7,  // 63: relay.fleet.Front.Leave:input_type -> relay.fleet.LeaveRequest
+	2,  // 64: relay.fleet.Agent.Deliver:output_type -> relay.fleet.Empty
+	10, // 65: relay.fleet.Agent.Status:output_type -> relay.fleet.GatewayStatus
+	10, // 66: relay.fleet.Agent.Probe:output_type -> relay.fleet.GatewayStatus
+	17, // 67: relay.fleet.Agent.Drain:output_type -> relay.fleet.Progress
+	17, // 68: relay.fleet.Agent.Move:output_type -> relay.fleet.Progress
+	2,  // 69: relay.fleet.Agent.Undrain:output_type -> relay.fleet.Empty
+	17, // 70: relay.fleet.Agent.Cancel:output_type -> relay.fleet.Progress
+	12, // 71: relay.fleet.Agent.DryRun:output_type -> relay.fleet.DryRunReport
+	15, // 72: relay.fleet.Agent.Where:output_type -> relay.fleet.FlowState
+	4,  // 73: relay.fleet.Front.Status:output_type -> relay.fleet.FrontStatus
+	4,  // 74: relay.fleet.Front.Leave:output_type -> relay.fleet.FrontStatus
+	64, // [64:75] is the sub-list for method output_type
+	53, // [53:64] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_relay_proto_init() }
@@ -3285,7 +3361,7 @@ func file_relay_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_relay_proto_rawDesc), len(file_relay_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   39,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tidewater/relay/server/internal/core/fleet"
+	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/placement"
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
@@ -15,23 +16,27 @@ type ReadCensus struct {
 	config   Config
 	silenced []mark
 	unlisted []steering.Bucket
+	stranded []steering.Bucket
 	late     bool // buckets have been without a successor for too long
 }
 
 // Counted is what a census means for one gateway.
 type Counted struct {
-	revision   int64
-	members    fleet.Members
-	floor      steering.Epoch
-	ownerships []placement.Ownership
-	intended   []steering.Intent // for this gateway
-	inherits   []steering.Claim
-	orphans    bool // some buckets need a successor
-	inheriting bool // some claims of this gateway's are only inherited so far
-	holders    map[steering.Bucket][]steering.Peer
-	absent     []fleet.Gateway
-	settled    []steering.Peer
-	adopted    bool
+	revision      int64
+	members       fleet.Members
+	floor         steering.Epoch
+	ownerships    []placement.Ownership
+	intended      []steering.Intent // for this gateway
+	commits       []handoff.ID      // likewise
+	toAcknowledge []steering.Peer   // the dead among their sources
+	relieved      handoff.Relieved
+	inherits      []steering.Claim
+	orphans       bool // some buckets need a successor
+	inheriting    bool // some claims of this gateway's are only inherited so far
+	holders       map[steering.Bucket][]steering.Peer
+	absent        []fleet.Gateway
+	settled       []steering.Peer
+	adopted       bool
 }
 
 // Answer may be called on any goroutine.
@@ -47,12 +52,52 @@ func (r ReadCensus) Answer(c placement.Census, revision int64) Counted {
 	}
 	counted.inherits, counted.orphans = inheritance(ownerships, silenced, self)
 	counted.inheriting = slices.ContainsFunc(ownerships, func(t placement.Ownership) bool { return t.Pending && t.Owner == self })
+	counted.findCommits(c, self)
+	if c.KeepsCommits() {
+		r.relieve(&counted, c, silenced)
+	}
 	quiet := slices.Clone(r.unlisted)
 	for _, claim := range counted.inherits {
 		quiet = append(quiet, claim.Bucket)
 	}
 	counted.holders = c.Holders(quiet)
 	return counted
+}
+
+func (counted *Counted) findCommits(c placement.Census, self steering.Peer) {
+	for _, h := range c.Holdings {
+		before := len(counted.commits)
+		for _, commit := range h.Commits {
+			if commit.Target == self {
+				counted.commits = append(counted.commits, handoff.ID(commit.ID))
+			}
+		}
+		if len(counted.commits) > before && c.Members.IsDead(h.Owner) {
+			counted.toAcknowledge = append(counted.toAcknowledge, h.Owner)
+		}
+	}
+}
+
+// relieve finds what lets this gateway stop waiting for others that do not answer.
+func (r ReadCensus) relieve(counted *Counted, c placement.Census, silenced []steering.Peer) {
+	self := r.config.Self
+	for _, h := range c.Holdings {
+		for _, commit := range h.Commits {
+			if h.Owner == self {
+				counted.relieved.Handoffs = append(counted.relieved.Handoffs, handoff.ID(commit.ID))
+			}
+		}
+	}
+	for _, b := range r.stranded {
+		if t := counted.ownerships[b]; t.Epoch != 0 && !t.Pending && t.Owner.Addr != self.Addr {
+			counted.relieved.By = append(counted.relieved.By, handoff.Owner{Claim: steering.Claim{Bucket: b, Epoch: t.Epoch}, Peer: t.Owner})
+		}
+	}
+	claims, absent := c.Rescue(counted.ownerships, silenced, self, r.stranded)
+	counted.inherits = append(counted.inherits, claims...)
+	if len(counted.absent) == 0 { // else the same gateway could be named twice
+		counted.absent = absent
+	}
 }
 
 // stillSilenced returns the unheard and bypassed gateways of a census that can no longer reset anybody.
@@ -66,7 +111,7 @@ func (r ReadCensus) stillSilenced(members fleet.Members) (peers []steering.Peer)
 }
 
 func (m *Member) readCensus() ReadCensus {
-	r := ReadCensus{config: m.Config, unlisted: m.node.Unlisted()}
+	r := ReadCensus{config: m.Config, unlisted: m.node.Unlisted(), stranded: m.node.Stranded()}
 	r.late = m.orphans && m.now >= max(m.orphanedAt, m.failedAt)+successorsTime
 	for _, k := range m.marks {
 		if m.now >= k.silenced {

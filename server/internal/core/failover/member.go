@@ -98,6 +98,7 @@ func (m *Member) next() Request {
 
 func (m *Member) holdings() (h steering.Holdings) {
 	h, m.version = m.node.Holdings()
+	h.KnowsCommits = true
 	return h
 }
 
@@ -158,6 +159,8 @@ func (Done) apply(m *Member) {
 		m.wrote(r)
 	case Check:
 		m.proven()
+	case Acknowledge:
+		m.look() // those holdings may now be deleted
 	}
 }
 

@@ -63,6 +63,9 @@ type (
 	// Forget deletes the holdings of a dead gateway. It is answered by Done.
 	Forget struct{ Owner steering.Peer }
 
+	// Acknowledge takes the commits that are for this gateway out of a dead one's holdings. It is answered by Done.
+	Acknowledge struct{ Owner steering.Peer }
+
 	// Bypass changes another gateway's record, provided that it is still From. It is answered by Done.
 	Bypass Verdict
 
@@ -105,5 +108,6 @@ func (Check) request()       {}
 func (ReadFailed) request()  {}
 func (ReadCensus) request()  {}
 func (Forget) request()      {}
+func (Acknowledge) request() {}
 func (Bypass) request()      {}
 func (EndAdoption) request() {}

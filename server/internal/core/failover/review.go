@@ -38,7 +38,10 @@ func (m *Member) beginReview(c Counted) {
 			confirmed = append(confirmed, intent.Claim)
 		}
 	}
-	m.tell(handoff.Confirmed{Claims: confirmed})
+	m.tell(handoff.Confirmed{Claims: confirmed, Handoffs: c.commits})
+	if len(c.relieved.Handoffs) > 0 {
+		m.tell(c.relieved)
+	}
 	if m.record.Returning {
 		m.tell(handoff.Superseded{By: slices.DeleteFunc(m.ahead(), r.pending)})
 	}
@@ -87,6 +90,11 @@ func (m *Member) goOnReviewing() Request {
 		b := Bypass{From: r.absent[0], To: r.absent[0]}
 		b.To.Returning, b.To.Bypassed, r.absent = true, r.revision, r.absent[1:]
 		return b
+	}
+	if len(r.toAcknowledge) > 0 {
+		owner := r.toAcknowledge[0]
+		r.toAcknowledge = r.toAcknowledge[1:]
+		return Acknowledge{owner}
 	}
 	if len(r.settled) > 0 {
 		owner := r.settled[0]

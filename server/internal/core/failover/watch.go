@@ -117,7 +117,7 @@ func (m *Member) involved() bool {
 			return true
 		}
 	}
-	return len(m.node.Unlisted()) > 0 || m.node.InDoubt() || slices.ContainsFunc(m.node.Partners(), m.view.Members.IsDead)
+	return len(m.node.Unlisted())+len(m.node.Stranded()) > 0 || m.node.InDoubt() || slices.ContainsFunc(m.node.Partners(), m.view.Members.IsDead)
 }
 
 func (c Looked) apply(m *Member) {
@@ -127,7 +127,7 @@ func (c Looked) apply(m *Member) {
 	for _, h := range c.Census.Holdings {
 		g, _ := c.Census.Members.At(h.Owner.Addr)
 		switch dead := c.Census.Members.IsDead(h.Owner); {
-		case len(h.Claims)+len(h.Inherited) > 0 || g.Mode != fleet.Drained:
+		case len(h.Claims)+len(h.Inherited)+len(h.Intents)+len(h.Commits) > 0 || g.Mode != fleet.Drained:
 			// Even one with no claims may be the target of a commit.
 			turn = min(turn, m.turn(h))
 		case dead:

@@ -135,6 +135,9 @@ type (
 	// NoteStandIns replaces what the next agent is to find in [Leftovers]. The gate's routes have no room for it.
 	NoteStandIns struct{ StandIns StandIns }
 
+	// NoteOwed does likewise for the commits that have let go of their buckets.
+	NoteOwed struct{ Owed Owed }
+
 	// Decided reports how a handoff from this gateway came out.
 	Decided struct {
 		ID      ID     // zero if no offer was made
@@ -178,5 +181,6 @@ func (Adopt) action()           {}
 func (Resume) action()          {}
 func (Release) action()         {}
 func (NoteStandIns) action()    {}
+func (NoteOwed) action()        {}
 func (Publish) action()         {}
 func (Decided) action()         {}

@@ -20,7 +20,8 @@
 // Only the source decides. Before the commit it may abort alone, and after it
 // never. A target that has voted never guesses: it sends Query until it hears,
 // and a source that has no record of a handoff did not commit it. A commit that
-// is not acknowledged is also stored, where a target that is cut off finds it.
+// is not acknowledged is also stored, where a target that is cut off finds it,
+// even once the source has been drained and is gone (owed.go).
 //
 // Connections that cannot move with their bucket are stragglers. They stay
 // live on the source, which is then their holder, and the bucket's owner

@@ -8,17 +8,15 @@ import (
 )
 
 // A commit that a cut keeps from its target goes round by the store. The source
-// marks its intents, and a target in doubt looks for the marks.
-//
-// A follow-up's does not. Its connections depended on the holder, and on the way
-// to it, before it began: the same cut would stall them, and the same death end them.
+// stores its ID, and a target in doubt looks for that. The source also marks its
+// intents, for the sake of successors, and of targets that are too old to look for IDs.
 
 // doubtAfter is how long after its vote a target begins to look.
 const doubtAfter = 500 * time.Millisecond
 
 // publishCommit is for a source whose Ack is overdue.
 func (s *source) publishCommit() {
-	if !s.followUp && !s.published {
+	if !s.published {
 		s.published = true
 		s.publishing.change()
 	}
@@ -34,18 +32,17 @@ func (n *Node) intentOf(b *bucket) steering.Intent {
 	return intent
 }
 
-// InDoubt reports whether the store may know a decision that this gateway is waiting for.
+// InDoubt reports whether the store may know how a handoff that this gateway is waiting for has ended.
 func (n *Node) InDoubt() bool {
-	return slices.ContainsFunc(n.targets, func(t *target) bool {
-		return t.state == voted && !t.followUp && n.now >= t.votedAt+doubtAfter
-	})
+	return slices.ContainsFunc(n.targets, func(t *target) bool { return t.state == voted && n.now >= t.votedAt+doubtAfter }) ||
+		slices.ContainsFunc(n.sources, (*source).overdue)
 }
 
 // An attempt that came to a vote used up its epochs, so a claim names one handoff.
 func (c Confirmed) apply(n *Node) {
 	for _, t := range slices.Clone(n.targets) {
 		decides := func(claim steering.Claim) bool { return slices.Contains(c.Claims, claim) }
-		if t.state == voted && !t.followUp && slices.ContainsFunc(t.claims, decides) {
+		if t.state == voted && (slices.Contains(c.Handoffs, t.id) || !t.followUp && slices.ContainsFunc(t.claims, decides)) {
 			t.activate()
 		}
 	}

@@ -62,8 +62,18 @@ type (
 	// up what they beat, as soon as it can; repeat it until nothing is [Node.Behind].
 	Superseded struct{ By []Owner }
 
-	// Confirmed brings claims that the store says were committed to this gateway.
-	Confirmed struct{ Claims []steering.Claim }
+	// Confirmed brings the claims and the handoffs that the store says were committed to this gateway.
+	Confirmed struct {
+		Claims   []steering.Claim
+		Handoffs []ID
+	}
+
+	// Relieved brings this gateway's commits that the store will keep for their targets,
+	// and the claims that the fronts now follow for its [Node.Stranded] buckets.
+	Relieved struct {
+		Handoffs []ID
+		By       []Owner
+	}
 
 	// Liveness says which gateways are not as they should be.
 	Liveness struct {

@@ -56,6 +56,7 @@ func (n *Node) Holdings() (steering.Holdings, uint64) {
 			h.WithStragglers = append(h.WithStragglers, b.id)
 		}
 	}
+	n.addOwed(&h)
 	for _, b := range n.inheriting {
 		h.Inherited = append(h.Inherited, steering.Claim{Bucket: b.id, Epoch: b.inherited})
 	}

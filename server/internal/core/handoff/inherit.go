@@ -51,7 +51,10 @@ func (n *Node) makeWay(b *bucket) bool {
 	if s := n.sourceOf(b); s != nil {
 		s.abort(reason.Stale.Because("the bucket has been inherited"))
 		// The sockets that it gave up must be gone before the fence is.
-		return !b.busy || b.owned() || s.state == committed && n.unsettled[s.id] == 0
+		if s.state == committed && n.unsettled[s.id] == 0 {
+			s.letGo(b)
+		}
+		return !b.busy || b.owned()
 	}
 	t := n.targetOf(b)
 	switch {
@@ -75,9 +78,7 @@ func (t *target) holdOneByOne(b *bucket) {
 }
 
 func (n *Node) inherit(b *bucket) {
-	if s := n.sourceOf(b); s == nil || s.state != committed {
-		n.withdrawIntent(b) // else it still says who may have b's connections
-	}
+	n.withdrawIntent(b)
 	// Even one that is here already: a successor that died with the store may have left stragglers.
 	b.unlisted = nil
 	n.ownAs(b, b.inherited, b.inherited > 1) // one that was only just dealt needs no list

@@ -94,6 +94,9 @@ func (n *Node) Where(f steering.Flow) FlowState {
 // to an owner that is answering: they come and go for as long as a straggler is stuck, through no fault of that owner's.
 func (n *Node) Unfinished() (peers []netip.Addr) {
 	for _, s := range n.sources {
+		if s.relieved {
+			continue
+		}
 		if !s.followUp || s.state == committed && s.repeated || s.state != closing && n.now > s.parts[0].heardUntil {
 			peers = append(peers, s.peer.Addr)
 		}

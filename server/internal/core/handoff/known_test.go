@@ -39,20 +39,12 @@ func TestACrashedWorkersSocketDoesNotFailADrain(t *testing.T) {
 	}
 }
 
-// Its host still answers the fronts, so it is never declared dead.
-func TestATargetWhoseAgentStaysDeadAfterACommitDoesNotFailADrain(t *testing.T) {
-	bug := testkit.KnownBug(t, "H2c")
-	n, b := owner()
-	n.Step(0, Opened{Worker: 1, Socket: 1, Flow: theFlow})
-	commitTo(n, b)
-	if n.Status().Unacknowledged != 1 {
-		t.Fatalf("after the commit: %+v", n.Status())
-	}
-	for now := time.Second; now <= 35*time.Second; now += time.Second {
-		n.Step(now, Tick{})
-		stored(n)
-	}
-	if s := n.Status(); !s.Empty() {
-		bug.Errorf("the store has the commit, and %d handoffs still hold up the drain", s.Handoffs)
+// The source has been drained and has rebooted, so its commit was only in the store.
+func TestACommitOutlivesItsDrainedSourceAndTheStore(t *testing.T) {
+	bug := testkit.KnownBug(t, "H2d")
+	n, _ := dormant()
+	n.Step(time.Minute, Confirmed{}) // the census of a store that has lost it
+	if has[Destroy](n.Step(time.Minute, Died{[]steering.Peer{there}})) {
+		bug.Errorf("the target ends a connection that was committed to it")
 	}
 }

@@ -19,6 +19,8 @@ type Leftovers struct {
 	Sockets []Observation
 	// StandIns is from the last [NoteStandIns].
 	StandIns StandIns
+	// Owed is from the last [NoteOwed].
+	Owed Owed
 	// SentCookies says that the kernel has answered with SYN cookies at some time.
 	SentCookies bool
 	// Birth returns when the last agent knew a connection to have begun, or zero. It may be nil.
@@ -49,7 +51,7 @@ func Recover(cfg Config, now time.Duration, r Leftovers) (*Node, []Action) {
 	n.destroyUnvoted(r.Sockets)
 	for _, slot := range slices.Sorted(maps.Keys(r.Records)) {
 		n.slotInUse[slot] = true
-		n.resumeHandoff(slot, r.Records[slot], parts[slot])
+		n.resumeHandoff(slot, r.Records[slot], parts[slot], r.Owed)
 	}
 	for _, b := range n.met {
 		if !b.busy {
@@ -112,7 +114,7 @@ func (n *Node) destroyUnvoted(sockets []Observation) {
 	}
 }
 
-func (n *Node) resumeHandoff(slot steering.Slot, r steering.Record, parts []*bucket) {
+func (n *Node) resumeHandoff(slot steering.Slot, r steering.Record, parts []*bucket, owed Owed) {
 	if r.Peer == n.self {
 		n.resumeTransfer(slot, r)
 		return
@@ -149,7 +151,9 @@ func (n *Node) resumeHandoff(slot steering.Slot, r steering.Record, parts []*buc
 		s.abort(reason.Restart.Because("the agent restarted"))
 		return
 	}
-	s.state, s.recovered = committed, !followUp
+	s.state, s.recovered, s.committedAt = committed, !followUp, n.now
+	s.given, s.noted = owed[s.id]
+	s.given, s.published = slices.Clone(s.given), s.noted
 	s.announce()
 	s.endTimeWaits()
 	for _, b := range parts {

@@ -53,6 +53,12 @@ type source struct {
 	published bool          // the store has been given the commit
 	doomed    reason.Reason // why to abort as soon as the dump is done
 
+	// For a commit that is not acknowledged (owed.go).
+	committedAt time.Duration
+	given       []steering.Claim // of the buckets that it has let go
+	noted       bool             // the next agent will know of those
+	relieved    bool             // it has no buckets left, and the store keeps it for its target
+
 	// For handshakes that were forgotten (forgotten.go).
 	poll    ID
 	unheard []WorkerID // those that have yet to answer it
@@ -80,9 +86,9 @@ func (n *Node) ready(b *bucket) bool {
 }
 
 // mayHaveTaken reports whether s's target may have connections of b that the store knows
-// nothing of. A source that has inherited its own buckets, and restarted, no longer knows which they were.
+// nothing of. An older agent may have inherited its own buckets, and left no note of which they were.
 func (s *source) mayHaveTaken(b *bucket) bool {
-	return s.recovered && s.state == committed && b.owned() && b.route.Quiet
+	return s.recovered && !s.noted && s.state == committed && b.owned() && b.route.Quiet
 }
 
 func (s *source) offer() {
@@ -243,7 +249,7 @@ func (s *source) voted(v Vote) {
 func (s *source) commit() {
 	// From this write on the connections are the target's, whatever happens here.
 	s.do(SetPhase{s.slot, steering.Committed})
-	s.state = committed
+	s.state, s.committedAt = committed, s.now
 	s.departures++
 	s.announce()
 	s.report(Committed, reason.Reason{})
@@ -336,23 +342,30 @@ func (s *source) finishIfDone() {
 		return
 	}
 	for _, b := range s.parts {
-		b.busy = false
-		if b.route.Kind == steering.InHandoff {
-			s.forward(b, s.peer.Addr, b.route.Epoch)
-		}
-		s.withdrawIntent(b)
-		s.forget(b, func(e *entry) bool {
-			return e.route.Kind == steering.InHandoff || !e.pinned() && (!b.owned() || e.state == gone)
-		})
-		if s.followUp && s.held && !b.holdsStragglers() {
-			s.publishing.change() // or a successor would wait to hear from this gateway
-		}
+		s.leave(b)
 	}
-	if s.recovered {
+	if s.recovered || s.published {
 		s.publishing.change()
 	}
 	s.freeSlot(s.slot)
-	s.sources = remove(s.sources, s)
+	if s.sources = remove(s.sources, s); s.noted {
+		s.noteOwed()
+	}
+}
+
+// leave points b's routes past the handoff's record.
+func (s *source) leave(b *bucket) {
+	b.busy = false
+	if b.route.Kind == steering.InHandoff {
+		s.forward(b, s.peer.Addr, b.route.Epoch)
+	}
+	s.withdrawIntent(b)
+	s.forget(b, func(e *entry) bool {
+		return e.route.Kind == steering.InHandoff || !e.pinned() && (!b.owned() || e.state == gone)
+	})
+	if s.followUp && s.held && !b.holdsStragglers() {
+		s.publishing.change() // or a successor would wait to hear from this gateway
+	}
 }
 
 func (s *source) report(outcome Outcome, why reason.Reason) {

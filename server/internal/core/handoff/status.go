@@ -70,6 +70,10 @@ func (n *Node) Status() Status {
 		Dropped:     n.dropped,
 	}
 	for _, source := range n.sources {
+		if source.relieved {
+			s.Handoffs--
+			continue
+		}
 		if source.state >= committed {
 			s.Unacknowledged++
 		}

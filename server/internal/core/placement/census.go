@@ -126,7 +126,7 @@ func (c Census) IntendedFor(self steering.Peer) (intents []steering.Intent) {
 }
 
 // Settled returns the dead whose holdings can be deleted: others have claimed all
-// their buckets, and no gateway that was away has yet to read their intents.
+// their buckets, and no gateway that was away has yet to read their intents or commits.
 //
 // A claim that is only inherited will not do. A front that has missed the dead owner's would find
 // none to steer by, and so pass the barrier of an earlier owner while it still sends packets there.
@@ -140,7 +140,8 @@ func (c Census) Settled(ownerships []Ownership) []steering.Peer {
 			target, _ := c.Members.At(intent.Target.Addr)
 			return !target.Current() && !c.Members.IsDead(intent.Target)
 		}
-		if c.Members.IsDead(h.Owner) && !slices.ContainsFunc(slices.Concat(h.Claims, h.Inherited), holds) && !slices.ContainsFunc(h.Intents, unread) {
+		owed := slices.ContainsFunc(h.Commits, func(commit steering.Commit) bool { return !c.Members.IsDead(commit.Target) })
+		if c.Members.IsDead(h.Owner) && !owed && !slices.ContainsFunc(slices.Concat(h.Claims, h.Inherited), holds) && !slices.ContainsFunc(h.Intents, unread) {
 			settled = append(settled, h.Owner)
 		}
 	}

@@ -78,7 +78,7 @@ func (s succession) decide(h handover) []steering.Peer {
 		if h.target != none && s.Members.IsDead(h.target) {
 			return []steering.Peer{h.owner}
 		} else if h.committed && s.failed(h.target) {
-			// The source comes last, since it cannot pass the bucket on until the target has answered.
+			// The source comes last, since it is trying to be rid of the bucket.
 			if others := s.following(h.target.Addr, h.owner); len(others) > 0 {
 				return others
 			}
@@ -166,7 +166,8 @@ func (c Census) Adopted(ownerships []Ownership) bool {
 // Turn returns how far down the line self is to inherit what a failed gateway
 // holds, judging without a census. It is zero for the likely successors.
 func Turn(m fleet.Members, failed steering.Holdings, self steering.Peer) int {
-	if slices.ContainsFunc(failed.Intents, func(i steering.Intent) bool { return i.Target == self }) {
+	if slices.ContainsFunc(failed.Intents, func(i steering.Intent) bool { return i.Target == self }) ||
+		slices.ContainsFunc(failed.Commits, func(c steering.Commit) bool { return c.Target == self }) {
 		return 0
 	}
 	start := max(0, slices.IndexFunc(m.Gateways, func(g fleet.Gateway) bool { return g.Addr == failed.Owner.Addr })) // it may have been removed

@@ -8,9 +8,9 @@ import (
 // A Change is the difference between two versions of a gateway's holdings.
 type Change struct{ Removed, Added Holdings }
 
-// Len returns how many claims, intents and buckets h lists.
+// Len returns how many claims, intents, buckets and commits h lists.
 func (h Holdings) Len() int {
-	return len(h.Claims) + len(h.Intents) + len(h.Inherited) + len(h.WithStragglers) + len(h.Expected)
+	return len(h.Claims) + len(h.Intents) + len(h.Inherited) + len(h.WithStragglers) + len(h.Expected) + len(h.Commits)
 }
 
 // Since returns what turns before into h.
@@ -21,6 +21,8 @@ func (h Holdings) Since(before Holdings) Change {
 	c.Removed.Inherited, c.Added.Inherited = difference(before.Inherited, h.Inherited, Claim.bucket)
 	c.Removed.WithStragglers, c.Added.WithStragglers = difference(before.WithStragglers, h.WithStragglers, func(b Bucket) Bucket { return b })
 	c.Removed.Expected, c.Added.Expected = difference(before.Expected, h.Expected, Claim.bucket)
+	c.Removed.Commits, c.Added.Commits = difference(before.Commits, h.Commits, func(Commit) Bucket { return 0 })
+	c.Added.KnowsCommits = h.KnowsCommits
 	return c
 }
 
@@ -34,6 +36,8 @@ func (h Holdings) After(changes []Change) Holdings {
 	h.Inherited = replay(h, changes, func(h Holdings) []Claim { return h.Inherited })
 	h.WithStragglers = replay(h, changes, func(h Holdings) []Bucket { return h.WithStragglers })
 	h.Expected = replay(h, changes, func(h Holdings) []Claim { return h.Expected })
+	h.Commits = replay(h, changes, func(h Holdings) []Commit { return h.Commits })
+	h.KnowsCommits = changes[len(changes)-1].Added.KnowsCommits
 	return h
 }
 

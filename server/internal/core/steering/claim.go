@@ -25,6 +25,12 @@ type Intent struct {
 	Committed bool
 }
 
+// A Commit names a handoff whose Target has not acknowledged it.
+type Commit struct {
+	Target Peer
+	ID     uint64
+}
+
 // Holdings are all that one gateway publishes about its buckets.
 type Holdings struct {
 	Owner   Peer
@@ -39,6 +45,10 @@ type Holdings struct {
 	// Expected are the claims that handoffs under way may bring here. They stand
 	// in for the source's intents if those are lost with the store.
 	Expected []Claim
+	// Commits stay in the store when Owner is dead, until each target has read its own.
+	Commits []Commit
+	// KnowsCommits is false if Owner's agent is too old to read those, or to keep them.
+	KnowsCommits bool
 	// CommittedAt is when the oldest of the handoffs that are new in these holdings
 	// committed, in nanoseconds since 1970, or zero. It is only for measuring.
 	CommittedAt int64

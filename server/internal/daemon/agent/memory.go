@@ -30,6 +30,7 @@ type memo struct {
 	SeenAt   time.Duration     `json:",omitempty"` // by [sinceBoot], when the gateways last changed
 	Lent     []steering.Bucket `json:",omitempty"` // given away while it had no worker
 	StandIns handoff.StandIns  `json:",omitempty"`
+	Owed     handoff.Owed      `json:",omitempty"`
 }
 
 // age spares an agent that keeps restarting from beginning a successor's wait again each time.
@@ -135,5 +136,12 @@ func (m *memory) SetLent(buckets []steering.Bucket) {
 func (m *memory) setStandIns(all handoff.StandIns) {
 	if err := m.change(func(m *memo) { m.StandIns = all }); err != nil {
 		m.log.Error("could not pin whose buckets it had been keeping", "error", err)
+	}
+}
+
+// setOwed only logs a failure. Without it, the next agent moves no quiet bucket until those targets have answered.
+func (m *memory) setOwed(owed handoff.Owed) {
+	if err := m.change(func(m *memo) { m.Owed = owed }); err != nil {
+		m.log.Error("could not pin which buckets went with unacknowledged commits", "error", err)
 	}
 }

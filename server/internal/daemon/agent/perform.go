@@ -61,6 +61,8 @@ func (l *loop) perform(action handoff.Action) error {
 		l.publish()
 	case handoff.NoteStandIns:
 		l.memory.setStandIns(a.StandIns)
+	case handoff.NoteOwed:
+		l.memory.setOwed(a.Owed)
 	case handoff.Decided:
 		l.decided(a)
 	default:

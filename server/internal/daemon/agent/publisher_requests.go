@@ -27,6 +27,8 @@ func (p *publisher) perform(ctx context.Context, request failover.Request) (answ
 		answer, err = p.readCensus(ctx, r)
 	case failover.Forget:
 		err = p.registration.Store().Forget(ctx, r.Owner)
+	case failover.Acknowledge:
+		err = p.registration.Store().Acknowledge(ctx, r.Owner, p.self, p.buckets)
 	case failover.Bypass:
 		err = p.registration.Store().Bypass(ctx, r)
 	case failover.EndAdoption:
@@ -84,7 +86,7 @@ func (p *publisher) write(ctx context.Context, w failover.Write) error {
 	}
 	p.noteStored()
 	if w.Census != 0 {
-		p.log.Warn("took over buckets from a gateway that is unheard or dead", "buckets", len(w.Holdings.Inherited))
+		p.log.Warn("took over buckets from a gateway that is unheard or dead, or has no agent", "buckets", len(w.Holdings.Inherited))
 	}
 	if w.Gateway == nil {
 		return nil

@@ -42,6 +42,7 @@ func (l *loop) recover(leeway time.Duration) (err error) {
 		return err
 	}
 	r.Sockets, r.Birth, r.StandIns = l.observations(sockets), l.gate.Birth, l.memory.read().StandIns
+	r.Owed = l.memory.read().Owed
 	if err := l.recallPorts(); err != nil {
 		return err
 	}

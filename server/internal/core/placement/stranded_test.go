@@ -1,0 +1,74 @@
+package placement_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/tidewater/relay/server/internal/core/fleet"
+	"github.com/tidewater/relay/server/internal/core/steering"
+)
+
+func (c *census) stopAgent(n int) {
+	c.Present = slices.DeleteFunc(c.Present, func(name string) bool { return name == c.gateway(n).Name })
+}
+
+func TestASourceTakesBackOnlyWhatABypassedGatewayHasStranded(t *testing.T) {
+	committed := func(c *census) { c.commit(2); c.stopAgent(2) }
+	moved := func(c *census) { c.claim(2, 6); c.stopAgent(2) }
+	for name, test := range map[string]struct {
+		arrange func(*census)
+		want    string
+	}{
+		"its target has an agent":        {func(c *census) { c.commit(2) }, "[] []"},
+		"its target has none":            {committed, "[] [gw2]"},
+		"and is bypassed":                {func(c *census) { committed(c); c.bypass(2) }, "[{0 7}] []"},
+		"but may still reset":            {func(c *census) { committed(c); c.bypass(2); c.silenced = nil }, "[] []"},
+		"nobody else could take it":      {func(c *census) { committed(c); c.gateway(3).Mode = fleet.Drained }, "[] []"},
+		"the store is being restored":    {func(c *census) { committed(c); c.Adopting = true }, "[] []"},
+		"its target will be succeeded":   {func(c *census) { committed(c); c.silence(2) }, "[] []"},
+		"the commit is not stored":       {func(c *census) { c.intend(2); c.stopAgent(2) }, "[] []"},
+		"its stragglers' owner has none": {moved, "[] [gw2]"},
+		"and that one is bypassed":       {func(c *census) { moved(c); c.bypass(2) }, "[{0 7}] []"},
+		"but was moving the bucket on": {func(c *census) {
+			moved(c)
+			c.bypass(2)
+			c.Holdings[1].Intents = []steering.Intent{{Claim: steering.Claim{Epoch: 7}, Target: gw(3)}}
+		}, "[] []"},
+	} {
+		c := newCensus(3)
+		test.arrange(c)
+		claims, absent := c.Rescue(c.Ownerships(1), c.silenced, gw(1), []steering.Bucket{0})
+		var names []string
+		for _, g := range absent {
+			names = append(names, g.Name)
+		}
+		if got := fmt.Sprint(claims, names); got != test.want {
+			t.Errorf("%s: got %s, want %s", name, got, test.want)
+		}
+	}
+}
+
+func TestADeadSourcesCommitIsKeptWhileItsTargetLives(t *testing.T) {
+	c := newCensus(3)
+	c.Holdings[0].Commits = []steering.Commit{{Target: gw(2), ID: 7}}
+	c.kill(1)
+	c.claim(3, 7)
+	if got := c.Settled(c.Ownerships(1)); len(got) > 0 {
+		t.Errorf("settled %v", got)
+	}
+	if c.kill(2); len(c.Settled(c.Ownerships(1))) != 1 {
+		t.Error("it is kept for the dead")
+	}
+}
+
+func TestOneOlderAgentKeepsADrainFromLeavingACommit(t *testing.T) {
+	c := newCensus(2)
+	c.claim(2, 6)
+	if c.Holdings[0].KnowsCommits = true; c.KeepsCommits() {
+		t.Error("gw2 could delete a commit, or overlook its own")
+	}
+	if c.kill(2); !c.KeepsCommits() {
+		t.Error("the dead count")
+	}
+}
