@@ -18,13 +18,13 @@ func TestADrainGoesRoundATargetThatStaysAway(t *testing.T) {
 	}{
 		"no agent after a commit":     {sabotage.Order{}, sabotage.Order{At: "before-activate"}, false},
 		"no agent after a follow-up":  {leaveStragglers, sabotage.Order{Begin: "ack", At: "before-activate"}, false},
-		"no agent for its stragglers": {leaveStragglers, sabotage.Order{Begin: "ack", At: "before-admit"}, false},
+		"no agent for its stragglers": {sabotage.Order{Lose: "yield"}, sabotage.Order{At: "after-recall"}, false},
 		"unheard after a commit":      {sabotage.Order{}, sabotage.Order{At: "before-activate"}, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newStageWithGrace(t, 3, 10*time.Minute)
 			conns := s.Connect(24)
-			defer s.set(s.source, c.toSource).Lift()
+			atSource := s.set(s.source, c.toSource)
 			c.toTarget.Hang = true
 			trap := s.set(s.target, c.toTarget)
 			var err error
@@ -34,6 +34,7 @@ func TestADrainGoesRoundATargetThatStaysAway(t *testing.T) {
 			}
 			s.undrain("gw3")
 			s.Do("kill-agent", s.target)
+			atSource.Lift()
 			if c.cut {
 				s.Do("cut", s.target)
 			}

@@ -34,10 +34,9 @@ func TestADrainOutlivesATargetThatDiesAfterACommit(t *testing.T) {
 	s.ExpectEchoes(conns)
 }
 
-// Their packets go to the dead owner until it has a successor, which takes over 6 s.
+// It would have a successor only after 6 s.
 func TestStragglersDoNotWaitForTheirDeadOwner(t *testing.T) {
 	s := newStage(t, 2)
-	bug := testkit.KnownBug(t, "H2")
 	conns := s.Connect(24)
 	defer s.set(s.source, sabotage.Order{Lose: "yield"}).Lift()
 	s.inBackground(s.startDrain)
@@ -46,8 +45,32 @@ func TestStragglersDoNotWaitForTheirDeadOwner(t *testing.T) {
 	s.ExpectEchoes(conns)
 	s.Do("kill", s.target)
 	if errs := rig.Unanswered(conns, time.Second); len(errs) > 0 {
-		bug.Errorf("%d of %d clients of the healthy source had no answer for a second", len(errs), len(conns))
+		t.Errorf("%d of %d clients of the healthy source had no answer for a second", len(errs), len(conns))
 	}
+}
+
+// A front learns of the death only by a heartbeat, and each client must send again what was lost before that.
+func TestStragglersLoseNoPacketWithTheirOwner(t *testing.T) {
+	s := newStage(t, 2)
+	bug := testkit.KnownBug(t, "H2")
+	conns := s.Connect(24)
+	defer s.set(s.source, sabotage.Order{Lose: "yield"}).Lift()
+	s.inBackground(s.startDrain)
+	s.Eventually("the buckets left", func() bool { return s.Gateway(s.source).Buckets == 0 && s.Gateway(s.target).Buckets == buckets })
+	time.Sleep(2 * time.Second) // for the fronts to learn of it
+	killed := s.inBackground(func(context.Context) error { s.Do("kill", s.target); return nil })
+	for ended := false; !ended; {
+		select {
+		case <-killed:
+			ended = true
+		default:
+		}
+		if errs := rig.Unanswered(conns, 200*time.Millisecond); len(errs) > 0 {
+			bug.Errorf("%d of %d clients of the healthy source had no answer for 200 ms", len(errs), len(conns))
+			break
+		}
+	}
+	<-killed
 }
 
 func TestATargetThatFailsBeforeItsVoteFreezesNoStraggler(t *testing.T) {

@@ -155,6 +155,9 @@ func (f Flushed) apply(n *Node) {
 		return
 	}
 	for _, b := range s.parts {
+		if !s.followUp && n.wouldHide(b) {
+			s.doomed = reason.Handshake.Because("a handshake has begun in a bucket that is shared with a gateway that has no agent")
+		}
 		for _, e := range b.entries {
 			if e.live() && !s.carries(e) {
 				s.pin(e)

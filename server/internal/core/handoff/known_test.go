@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidewater/relay/internal/testkit"
+	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
 // A cut beyond the fronts loses the client's ACKs for 14 s, and no gateway or front can see it.

@@ -1,6 +1,7 @@
 package handoff
 
 import (
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -92,5 +93,22 @@ func TestOnlyADrainsStragglersAreStrandedAndOnlyByALongSilence(t *testing.T) {
 	}
 	if n.Step(strandedAfter, Admission{}); len(n.Stranded()) > 0 {
 		t.Error("a bucket would move with no drain")
+	}
+}
+
+func TestAHandshakeKeepsABucketWhoseHolderServesWithNoAgent(t *testing.T) {
+	n, b := owner()
+	n.ownAs(b, 5, true)
+	b.unlisted = []steering.Peer{elsewhere}
+	n.Step(0, Liveness{Returning: []netip.Addr{elsewhere.Addr}})
+	answer(n, offered(n, b), Admit{Handoff: 7})
+	n.Step(0, Handshake{Flow: theFlow})
+	n.Step(0, Flushed{7})
+	n.Step(0, Dumped{Handoff: 7})
+	n.Step(0, Intend{Moves: []Move{{b.id, there}}})
+	stored(n)
+	n.Step(0, Start{Request: 2, Buckets: []steering.Bucket{b.id}})
+	if len(n.sources) > 0 {
+		t.Errorf("a handoff goes on, and would take the tuple's packets from the holder")
 	}
 }

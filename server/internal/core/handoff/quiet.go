@@ -69,6 +69,13 @@ func (n *Node) copiesGoTo(b *bucket) netip.Addr {
 	return netip.Addr{}
 }
 
+// wouldHide reports whether b must not move just now. A handshake would stay as a straggler, and no
+// copy is made of a straggler's packets. Its SYN may be forged, for a tuple that a holder is serving.
+func (n *Node) wouldHide(b *bucket) bool {
+	serving := func(p steering.Peer) bool { return slices.Contains(n.liveness.Returning, p.Addr) && !n.isDown(p.Addr) }
+	return slices.ContainsFunc(b.unlisted, serving) && slices.ContainsFunc(b.entries, func(e *entry) bool { return e.state == handshaking })
+}
+
 // askForLists spares the holders that cannot answer. There may be thousands of their buckets.
 func (n *Node) askForLists(b *bucket) {
 	if len(b.unlisted) > 0 {

@@ -56,7 +56,7 @@ func (f *front) detect(ctx context.Context, pinger *datapath.Pinger) {
 		}
 	}
 	round()
-	every(ctx, failover.Round, round)
+	every(ctx, failover.Round, func() { round(); f.fallBack() })
 }
 
 func (f *front) answers() (answers []failover.Answer) {

@@ -50,6 +50,7 @@ type front struct {
 	Config
 	path                *datapath.Front
 	table               *table
+	history             *history
 	progress            *progress
 	announcer           *announcer
 	seen                atomic.Pointer[store.Revision]
@@ -115,7 +116,8 @@ func (f *front) run(ctx context.Context) (err error) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	defer cancel()
-	f.table = newTable(f.path, f.Delay, f.progress.setReached, newLagMeter(f.Monitor, f.Log))
+	f.history = newHistory(f.path)
+	f.table = newTable(f.history, f.Delay, f.progress.setReached, newLagMeter(f.Monitor, f.Log))
 	defer f.table.close()
 	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // without it, a roll goes by the datapath's incarnation
 	f.announcer = &announcer{

@@ -36,6 +36,7 @@ const (
 	frontMapBuckets         = "buckets"
 	frontMapClaimKeys       = "claim_keys"
 	frontMapCounters        = "counters"
+	frontMapFallbacks       = "fallbacks"
 	frontMapGone            = "gone"
 	frontMapRefused         = "refused"
 	frontMapYielding        = "yielding"
@@ -107,6 +108,7 @@ type frontMapSpecs struct {
 	Buckets      *ebpf.MapSpec `ebpf:"buckets"`
 	ClaimKeys    *ebpf.MapSpec `ebpf:"claim_keys"`
 	Counters     *ebpf.MapSpec `ebpf:"counters"`
+	Fallbacks    *ebpf.MapSpec `ebpf:"fallbacks"`
 	Gone         *ebpf.MapSpec `ebpf:"gone"`
 	Refused      *ebpf.MapSpec `ebpf:"refused"`
 	Yielding     *ebpf.MapSpec `ebpf:"yielding"`
@@ -146,6 +148,7 @@ type frontMaps struct {
 	Buckets      *ebpf.Map `ebpf:"buckets"`
 	ClaimKeys    *ebpf.Map `ebpf:"claim_keys"`
 	Counters     *ebpf.Map `ebpf:"counters"`
+	Fallbacks    *ebpf.Map `ebpf:"fallbacks"`
 	Gone         *ebpf.Map `ebpf:"gone"`
 	Refused      *ebpf.Map `ebpf:"refused"`
 	Yielding     *ebpf.Map `ebpf:"yielding"`
@@ -159,6 +162,7 @@ func (m *frontMaps) Close() error {
 		m.Buckets,
 		m.ClaimKeys,
 		m.Counters,
+		m.Fallbacks,
 		m.Gone,
 		m.Refused,
 		m.Yielding,

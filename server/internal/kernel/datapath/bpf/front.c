@@ -5,6 +5,7 @@
 
 #include "claim.h"
 #include "delivered.h"
+#include "fallback.h"
 #include "forgery.h"
 #include "health.h"
 #include "rival.h"
@@ -31,6 +32,7 @@ enum counter {
 	REPEATS_STEERED,
 	QUESTIONS_RETURNED,
 	DROP_YIELDED,
+	COPIED_TO_LAST_OWNER,
 };
 
 const enum counter *counter_names; // keeps the enum in the object's type information
@@ -61,6 +63,8 @@ INLINE int steer(struct __sk_buff *skb, const struct flow *flow)
 		return counted(DROP_NO_OWNER, DROP);
 	if (!fits_tunnel(skb))
 		return counted(DROP_OVER_MTU, answer_too_big(skb));
+	if (fallback_of(hash))
+		spin_off(skb, MARK_FALLBACK);
 	if (!encapsulate(skb, &t, hash))
 		return counted(DROP_REWRITE_FAILED, DROP);
 	t.hops = !vouches(bpf_htonl(route_peer(route)), 0); // only a packet with none keeps a lease alive
@@ -133,6 +137,8 @@ int front_ingress(struct __sk_buff *skb)
 	struct tcp_header tcp = {};
 	struct probe probe = {};
 
+	if (skb->mark == MARK_FALLBACK)
+		return counted(COPIED_TO_LAST_OWNER, send_fallback(skb));
 	// A switch may flood another front's frame. Steering it too would duplicate it.
 	if (skb->pkt_type != PACKET_HOST && !take_own_signal(skb))
 		return counted(PASSED, PASS);

@@ -1,0 +1,51 @@
+// A bucket's last owner may still have stragglers, whose packets go by way of the new one. While
+// that is late with a heartbeat, the front also sends the last owner a copy. Its gate drops
+// every copy that is not for a straggler, so a wrong guess costs only a packet.
+#pragma once
+
+#include "tunnel.h"
+
+#define MARK_FALLBACK 0x524c5920
+
+struct fallback {
+	__u64 until; // it lapses, since the daemon may stop
+	__u64 holder;
+};
+
+// By bucket.
+struct {
+	__uint(type, BPF_MAP_TYPE_HASH);
+	__uint(map_flags, BPF_F_NO_PREALLOC);
+	__uint(max_entries, 1 << 14);
+	__type(key, __u32);
+	__type(value, struct fallback);
+} fallbacks SEC(".maps");
+
+// fallback_of returns who gets copies of a flow's packets, or zero.
+INLINE __u32 fallback_of(__u64 hash)
+{
+	__u32 bucket = hash & settings.bucket_mask;
+	struct fallback *f = bpf_map_lookup_elem(&fallbacks, &bucket);
+	__u32 holder = f && bpf_ktime_get_boot_ns() < f->until ? f->holder : 0;
+	return holder == route_peer(bucket_route(hash)) ? 0 : holder;
+}
+
+// send_fallback takes a spun-off packet. With epoch zero, only a flow's own route lets it in.
+INLINE int send_fallback(struct __sk_buff *skb)
+{
+	struct flow flow = {};
+	struct tcp_header tcp = {};
+	struct tunnel t;
+
+	skb->mark = 0;
+	if (parse_inbound(skb, ETH_HLEN, skb->protocol, &flow, &tcp) != STEERED)
+		return DROP;
+	__u64 hash = flow_hash(&flow);
+	__u32 holder = fallback_of(hash);
+	if (!holder || !encapsulate(skb, &t, hash))
+		return DROP;
+	t.hops = 1; // it keeps no lease alive
+	if (!address_to(skb, &t, holder, 0, SLOT_COPY))
+		return DROP;
+	return holder == settings.addr ? PASS : send_out(t.ip.daddr);
+}
