@@ -1,5 +1,7 @@
 # H2: a target that died in a drain failed it
 
+The first fix, below, has since given way to [one that does not wait](H2c-a-target-that-stays-away.md). What became of the stragglers is at the end.
+
 **How it showed.** A target lost power between a commit and its acknowledgement, and stayed off. The drain exited 1 after 35 s,
 with a healthy gateway serving. The source's stragglers in those buckets waited 7 s.
 
@@ -15,7 +17,7 @@ that record from the bucket's route, which it would have to give up for its stra
 
 **Cost.** Such a drain takes the grace period and about 10 s more. With a grace period over about 80 s, or while no death can be declared, it still fails.
 
-**Still open: the stragglers' 7 s.** The fronts send their packets to the dead owner. It takes 3 s to be unheard, and a successor must
+**The stragglers' 7 s.** The fronts send their packets to the dead owner. It takes 3 s to be unheard, and a successor must
 then wait 3 s for its right to reset to run out. Taking the bucket back cannot beat the first 3 s, so 200 ms needs fronts that know
 where stragglers are. `TestStragglersDoNotWaitForTheirDeadOwner` shows it.
 
@@ -37,6 +39,12 @@ and tunnelled the flow to the source. A drain waited 1.1 s after its last signal
 
 So the routes must be stored with the claim, carry the connection's epoch, and be covered by the wait for the fronts. That changes the store's format, the fronts' digests and the simulation, and has not been built.
 
-**Why H2b is not just a shorter timer.** At 35 s a target that will be dead at 70 s looks like one that is only cut off. To fail then brings H2 back, which was worse. To exit 0 is safe only if the target can learn every commit without its source.
-The store keeps a bucket's commit until its target has read it, but not a follow-up's, and a source whose agent restarts rebuilds its marks from routes that it would have given up. Both would have to change. That has not been built.
-The same holds if the target's agent stays dead while its host lives, which is H2c (`TestATargetWhoseAgentStaysDeadAfterACommitDoesNotFailADrain`): the drain fails and names it. Its moved clients are frozen until that agent starts, and need the source's word then.
+**What worked in part: copies to the last owner.** A front's daemon remembers each bucket's last owner. While the owner is 50 ms late with a heartbeat, and the last owner is not, the front sends that one a copy of each packet.
+A copy has epoch zero, so a gate of any release drops it unless the flow has a route of its own. The original still goes to the owner. So nobody depends on a copy, a wrong guess harms nobody, and a drain has nothing more to wait for.
+
+**Tests.** `TestStragglersDoNotWaitForTheirDeadOwner`, `TestALastOwnerTakesCopiesOnlyForItsStragglers`, `TestCopiesGoOnlyFromALateOwnerToALastOwnerThatAnswers`.
+
+**Cost.** One lookup in a map, nearly always empty, for each packet at a front. While a gateway is late, its packets in up to 16,384 buckets are sent twice.
+
+**Still open.** A front notices within 300 ms, and what a client sent before that is lost. TCP sends it again after 200 ms at the soonest, so no detector can keep the promise of 200 ms
+(`TestAStragglerLosesNoPacketWithItsOwner`). That would take copies at all times, or the stored routes above. A front knows of one earlier owner, and forgets it when its daemon restarts. Other stragglers still wait 7 s.

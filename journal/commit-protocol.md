@@ -51,8 +51,8 @@ The target believes a mark only on the bucket's highest claim, so it never activ
 
 ## Left out
 
-An abort does not go by the store, since the target's waiting then stalls nobody. Nor does the commit of a follow-up, which
-has no intent: stragglers need the link between their holder and their owner anyway.
+An abort does not go by the store, since the target's waiting then stalls nobody. At first the commit of a follow-up
+did not either, since it has no intent. Now [every late commit is stored by its ID](H2c-a-target-that-stays-away.md).
 
 ## Considered and dropped
 

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/server/internal/testkit/sabotage"
 	"github.com/tidewater/relay/server/lab/test/faults/rig"
 )
@@ -47,30 +46,6 @@ func TestStragglersDoNotWaitForTheirDeadOwner(t *testing.T) {
 	if errs := rig.Unanswered(conns, time.Second); len(errs) > 0 {
 		t.Errorf("%d of %d clients of the healthy source had no answer for a second", len(errs), len(conns))
 	}
-}
-
-// A front learns of the death only by a heartbeat, and each client must send again what was lost before that.
-func TestStragglersLoseNoPacketWithTheirOwner(t *testing.T) {
-	s := newStage(t, 2)
-	bug := testkit.KnownBug(t, "H2")
-	conns := s.Connect(24)
-	defer s.set(s.source, sabotage.Order{Lose: "yield"}).Lift()
-	s.inBackground(s.startDrain)
-	s.Eventually("the buckets left", func() bool { return s.Gateway(s.source).Buckets == 0 && s.Gateway(s.target).Buckets == buckets })
-	time.Sleep(2 * time.Second) // for the fronts to learn of it
-	killed := s.inBackground(func(context.Context) error { s.Do("kill", s.target); return nil })
-	for ended := false; !ended; {
-		select {
-		case <-killed:
-			ended = true
-		default:
-		}
-		if errs := rig.Unanswered(conns, 200*time.Millisecond); len(errs) > 0 {
-			bug.Errorf("%d of %d clients of the healthy source had no answer for 200 ms", len(errs), len(conns))
-			break
-		}
-	}
-	<-killed
 }
 
 func TestATargetThatFailsBeforeItsVoteFreezesNoStraggler(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
@@ -30,11 +31,6 @@ func TestASourceTakesBackOnlyWhatABypassedGatewayHasStranded(t *testing.T) {
 		"the commit is not stored":       {func(c *census) { c.intend(2); c.stopAgent(2) }, "[] []"},
 		"its stragglers' owner has none": {moved, "[] [gw2]"},
 		"and that one is bypassed":       {func(c *census) { moved(c); c.bypass(2) }, "[{0 7}] []"},
-		"but was moving the bucket on": {func(c *census) {
-			moved(c)
-			c.bypass(2)
-			c.Holdings[1].Intents = []steering.Intent{{Claim: steering.Claim{Epoch: 7}, Target: gw(3)}}
-		}, "[] []"},
 	} {
 		c := newCensus(3)
 		test.arrange(c)
@@ -70,5 +66,20 @@ func TestOneOlderAgentKeepsADrainFromLeavingACommit(t *testing.T) {
 	}
 	if c.kill(2); !c.KeepsCommits() {
 		t.Error("the dead count")
+	}
+}
+
+func TestASourceTakesBackABucketThatItsOwnerWasMovingOn(t *testing.T) {
+	bug := testkit.KnownBug(t, "H2c")
+	c := newCensus(3)
+	c.claim(2, 6)
+	c.Holdings[1].Intents = []steering.Intent{{Claim: steering.Claim{Epoch: 7}, Target: gw(3)}}
+	c.stopAgent(2)
+	c.bypass(2)
+	claims, absent := c.Rescue(c.Ownerships(1), c.silenced, gw(1), []steering.Bucket{0})
+	if len(claims) > 0 {
+		t.Errorf("it took %v, though gw3 may have the bucket, and may reset its clients", claims)
+	} else if len(absent) == 0 {
+		bug.Errorf("it does nothing, so its stragglers stay")
 	}
 }

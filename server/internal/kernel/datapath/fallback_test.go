@@ -1,9 +1,12 @@
 package datapath
 
 import (
+	"io"
 	"net/netip"
 	"testing"
+	"time"
 
+	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
@@ -14,7 +17,6 @@ func TestALastOwnerTakesCopiesOnlyForItsStragglers(t *testing.T) {
 		f.gateway.serveEcho(flow.Service)
 		straggler, moved := f.client.dial(flow), f.client.dial(neighbourOf(flow))
 		echo(t, straggler, 1, func() {})
-		echo(t, moved, 1, func() {})
 		must(t, f.gate.SetFlow(flow, steering.Route{Kind: steering.Local}))
 		routeAll(f.gate, steering.Route{Kind: steering.Forward, Epoch: 2, Peer: peerAddr})
 		f.steerAll(peerAddr, 2)
@@ -30,4 +32,21 @@ func TestALastOwnerTakesCopiesOnlyForItsStragglers(t *testing.T) {
 			t.Errorf("%d copies went on to the owner", n)
 		}
 	})
+}
+
+// The owner has just died, and no heartbeat has been missed yet.
+func TestAStragglerLosesNoPacketWithItsOwner(t *testing.T) {
+	t.Parallel()
+	bug := testkit.KnownBug(t, "H2")
+	f := newFleet(t)
+	c, server := f.connectSilently(t)
+	must(t, f.gate.SetFlow(flow4, steering.Route{Kind: steering.Local}))
+	routeAll(f.gate, steering.Route{Kind: steering.Forward, Epoch: 2, Peer: peerAddr})
+	f.steerAll(peerAddr, 2)
+	_, err := c.Write([]byte{1})
+	must(t, err)
+	must(t, server.SetReadDeadline(time.Now().Add(200*time.Millisecond)))
+	if _, err := io.ReadFull(server, make([]byte, 1)); err != nil {
+		bug.Errorf("its byte went only to the dead owner")
+	}
 }

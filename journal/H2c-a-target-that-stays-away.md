@@ -1,0 +1,30 @@
+# H2b, H2c: a target that stays away
+
+**How it showed.** A target's agent died just after a commit, and its host lived on. The drain failed after 35 s beside a healthy gateway, and the new clients of those buckets got no answer.
+It also failed if that target merely owned the bucket of a straggler. If the target was unheard, the drain waited out the grace period, or failed after 90 s.
+
+**Causes.** Only the source knew of a follow-up's commit. A bucket stayed in its handoff until the Ack, so its stragglers could not follow a successor. And a gateway with no agent never got one.
+
+**Fix.** [liveness.md](../docs/design/liveness.md#a-target-that-stays-away) has the steps. The code is `core/handoff/owed.go` and `core/placement/stranded.go`.
+
+- A late commit is stored by its ID. Only its target takes it out of a dead source's records, so nobody can delete one that is unread.
+- The source lets go of a bucket once the store has a later claim that the fronts follow. It pins which buckets those were, and goes on storing their intents, so that a successor still asks the target.
+- It bypasses a gateway that has no agent, as a successor already could, and inherits the buckets itself. From there they are ordinary quiet buckets.
+
+**Tests.** `TestADrainGoesRoundATargetThatStaysAway` has four cases in a lab, with a grace period of ten minutes, and reboots the source before the target returns. Also `owed_test.go`, `stranded_test.go`,
+and the simulation's `TestDesertedDrains`, in which a drained host's power-off excuses nothing.
+
+**A bug that the fix exposed.** Four schedules of 200,000 stalled a client. A forged SYN had made a half-open socket in a quiet bucket. When the bucket moved, that stayed as a straggler, and took the packets of the
+holder's live connection, since no copy is made of a straggler's. Now such a bucket does not move while it has a handshake, if a holder is heard and has yet to return
+(`TestAHandshakeKeepsABucketWhoseHolderServesWithNoAgent`). So a SYN flood can still fail a drain whose target has lost its agent.
+
+**Cost.** Two more fields in the store, which count only once no living gateway is of 0.1.0. A follow-up whose Ack is 200 ms late costs two writes. A source reads a census every 2 s while it waits.
+The clients that an agentless gateway has in those buckets depend on another gateway's copies until its agent is back.
+
+**Still open.**
+
+- H2b. A target that has voted cannot know whether it has the connections. To power it off could lose them, and to wake them could make two senders, so no drain of it can succeed until its source
+  speaks or is dead. It waits 90 s, since to stop at the promised 35 s would fail a drain that can succeed (`TestADrainWithAnUnheardPeerStopsAfter35Seconds`).
+- H2c. If the agentless owner had itself planned to move the bucket, a third gateway may have it, and would have to be bypassed too. That was not tried (`TestASourceTakesBackABucketThatItsOwnerWasMovingOn`).
+- H2d. Once the source is off, only the store has the commit. If that is lost too, the target discards the connections, which are reset and never corrupted. Before, the drain would have failed, and the source would have stayed
+  (`TestACommitOutlivesItsDrainedSourceAndTheStore`). The simulation excuses exactly this.
