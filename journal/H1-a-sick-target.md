@@ -20,7 +20,7 @@ and in a lab `TestADrainGoesRoundAGatewayWithNoWorker` and `TestTheBalancerGives
 as `TestADrainWaitsForAPausedWorkerThatSeemsIdle` showed. So a target that lacked only some was only ranked last, which left [H1b](H1b-a-port-left-unserved.md).
 
 **Not done.** Dropping a sick target outright would fail a drain whose only target is restarting its workers, so it is only ranked last.
-A dry run cannot foresee that a worker will reject the state.
+A dry run cannot foresee that a worker will reject the state (X32, `TestADryRunForeseesThatEveryTargetRejectsTheState`). Only a real state would show it, and to get one a worker must pause a client.
 
 **Cost.** A hung target adds half a second to each round. Passing a bucket on moves the owner's own connections in it too.
 
@@ -48,8 +48,8 @@ A review broke that: stragglers that closed now and then counted as progress, so
 now gets 20 s (`TestAnOwnerThatIsOnlyBusyKeepsItsBucketsForAsLongAsTheDrainCanWait`).
 
 **Why a sick owner's own clients still move (X30).** Say that a bucket has one connection on the source and one on its owner, which is full or rejects the first. The drain must end, so the first must go to a third gateway.
-Then either the second goes too, or the bucket stays split between two gateways for as long as that client stays. A split bucket's stragglers depend on two hosts, and [wait 7 s](H2-a-target-that-dies.md)
-if the other dies. A move that the client cannot notice does less harm, so it stays.
+Then either the second goes too, or the bucket stays split between two gateways for as long as that client stays. A split bucket's stragglers depend on two hosts, and [must wait](H2-a-target-that-dies.md)
+if the other dies. A move that the client cannot notice does less harm, so it stays (`TestADrainMovesNoClientOfAnOwnerThatRejectsItsStragglers`).
 
 **Review of that.** A drain's clock of refusals ran on through a round, when it looks at none. So after a round of 20 s, as for 60,000 connections, an owner that had been late for one second lost its buckets at once.
 The time is now each owner's own, from its first refusal (`TestALongRoundDoesNotCountAgainstAnOwnerThatRefusesAtItsEnd`).

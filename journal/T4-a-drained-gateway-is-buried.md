@@ -11,4 +11,6 @@ It needs only that the freeze meets a gateway between a drain and its undrain, s
 **Fix.** If `relay status` shows the gateway down with no trouble, chaos takes a front's log instead, which must name the death of its latest incarnation
 (`TestOnlyItsLatestIncarnationsDeathBuriesADrainedGateway`). The five minutes stay, and it must still come back as a new incarnation.
 
+Since then `relay status` says that a drained gateway was declared dead, though not as a trouble (`TestStatusSaysThatADrainedGatewayIsDead`).
+
 **Review.** Someone who did not write this change read it, and found that it admits only the case above. The seed has not been run again.

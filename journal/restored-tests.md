@@ -29,7 +29,7 @@ A link allocates afresh for a batch of over 64 KiB.
 
 [Five were left](promise-check-1.md#documents-that-contradicted-one-another). promises.md now states each promise as the requirements do, and names what breaks it:
 a second sender (P2's breaks), a target that dies before the commit ([X13](X13-between-vote-and-commit.md)), stragglers of a dead target (H2),
-and new clients after the last worker's crash ([X4](X4-the-last-worker.md)). operating.md names the two kinds of socket that an agent ends besides handshakes. One is a break (X15), and has no test.
+and new clients after the last worker's crash ([X4](X4-the-last-worker.md)). operating.md names the two kinds of socket that an agent ends besides handshakes. One is a break (X15).
 
 ## Can the new rounds fail?
 

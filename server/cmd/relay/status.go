@@ -52,6 +52,8 @@ func printStatus(out io.Writer, status admin.Overview) error {
 	for _, g := range status.Gateways {
 		if g.Trouble != "" {
 			fmt.Fprintf(w, "%s: %s\n", g.Name, g.Trouble)
+		} else if g.Dead {
+			fmt.Fprintf(w, "%s: it is drained, and has been off for long enough to count as dead; it rejoins when its host is back\n", g.Name)
 		}
 	}
 	fmt.Fprintln(w, "\nFRONT\tSTATE")

@@ -22,7 +22,8 @@ type Status struct {
 type GatewayStatus struct {
 	Name        string            `json:"name"`
 	Addr        netip.Addr        `json:"addr"`
-	State       string            `json:"state"` // a fleet.Mode, or "down" if no front hears it or its agent does not answer
+	State       string            `json:"state"`          // a fleet.Mode, or "down" if no front hears it or its agent does not answer
+	Dead        bool              `json:"dead,omitempty"` // it was declared so, which is no trouble if it was drained
 	Trouble     string            `json:"trouble,omitempty"`
 	Connections int               `json:"connections"`
 	Buckets     int               `json:"buckets"`
@@ -58,7 +59,7 @@ func (c *Client) Gateway(ctx context.Context, name string) (GatewayStatus, error
 func (c *Client) gatewayStatus(ctx context.Context, g fleet.Gateway) GatewayStatus {
 	out := GatewayStatus{Name: g.Name, Addr: g.Addr, State: "down"}
 	if g.Down() {
-		out.Trouble = whyDown(g)
+		out.Dead, out.Trouble = g.Life == fleet.Dead, whyDown(g)
 		return out
 	}
 	asked := time.Now()

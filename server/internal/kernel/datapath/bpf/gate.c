@@ -508,6 +508,8 @@ int gate_egress(struct __sk_buff *skb)
 		fate = FENCED_SYN_ACK;
 	if (fate == SENT && flags == TCP_RST && has_just_closed(&flow))
 		fate = FENCED_RESET;
+	if (fate == SENT && flags == (TCP_RST | TCP_ACK) && !tcp.seq && !is_from_connection(skb) && awaits_worker(&flow))
+		fate = FENCED_RESET; // the kernel's refusal of a SYN
 	if (fate == SENT) {
 		fate = check_lease(skb, by.hash, flags, tcp.seq);
 		if (fate == FENCED_SYN_ACK && may_detour(by.hash))

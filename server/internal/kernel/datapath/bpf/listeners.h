@@ -90,3 +90,11 @@ INLINE bool is_from_stranger(struct __sk_buff *skb, const struct flow *f)
 	__u32 *owner = bpf_map_lookup_elem(&ports, &f->service_port);
 	return owner && *owner != NO_OWNER && user != *owner && user != ROOT && !bpf_map_lookup_elem(&listed_ports, &f->service_port);
 }
+
+// awaits_worker is for a SYN that found no listener. If the port has lately had a worker, the client's
+// next try may find its successor, or another gateway.
+INLINE bool awaits_worker(const struct flow *f)
+{
+	__u32 *owner = bpf_map_lookup_elem(&ports, &f->service_port);
+	return owner && *owner != NO_OWNER;
+}

@@ -1,0 +1,39 @@
+package datapath
+
+import (
+	"errors"
+	"net"
+	"syscall"
+	"testing"
+
+	"github.com/tidewater/relay/server/internal/core/steering"
+)
+
+func TestANewClientWaitsForAPortThatHasLostItsWorker(t *testing.T) {
+	eachFamily(t, func(t *testing.T, flow steering.Flow) {
+		f := newFleet(t)
+		dial := func() (err error) {
+			f.client.Do(func() error {
+				var c net.Conn
+				if c, err = net.DialTimeout("tcp", flow.Service.String(), patience); err == nil {
+					c.Close()
+				}
+				return nil
+			})
+			return err
+		}
+		must(t, f.gate.OpenPort(flow.Service.Port(), NoOwner))
+		if err := dial(); !errors.Is(err, syscall.ECONNREFUSED) {
+			t.Errorf("on a port that is no worker's: %v", err)
+		}
+
+		must(t, f.gate.OpenPort(flow.Service.Port(), 0))
+		dialled := make(chan error, 1)
+		go func() { dialled <- dial() }()
+		await(t, "the kernel's refusal", func() bool { return len(dialled) > 0 || counters(t, f.gate)["fenced_reset"] > 0 })
+		f.gateway.serveEcho(flow.Service)
+		if err := <-dialled; err != nil {
+			t.Errorf("while its worker restarted: %v", err)
+		}
+	})
+}
