@@ -10,13 +10,13 @@ import (
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
-func (c *census) stopAgent(n int) {
-	c.Present = slices.DeleteFunc(c.Present, func(name string) bool { return name == c.gateway(n).Name })
+func (c *census) stopSecondAgent() {
+	c.Present = slices.DeleteFunc(c.Present, func(name string) bool { return name == "gw2" })
 }
 
 func TestASourceTakesBackOnlyWhatABypassedGatewayHasStranded(t *testing.T) {
-	committed := func(c *census) { c.commit(2); c.stopAgent(2) }
-	moved := func(c *census) { c.claim(2, 6); c.stopAgent(2) }
+	committed := func(c *census) { c.commit(2); c.stopSecondAgent() }
+	moved := func(c *census) { c.claim(2, 6); c.stopSecondAgent() }
 	for name, test := range map[string]struct {
 		arrange func(*census)
 		want    string
@@ -28,7 +28,7 @@ func TestASourceTakesBackOnlyWhatABypassedGatewayHasStranded(t *testing.T) {
 		"nobody else could take it":      {func(c *census) { committed(c); c.gateway(3).Mode = fleet.Drained }, "[] []"},
 		"the store is being restored":    {func(c *census) { committed(c); c.Adopting = true }, "[] []"},
 		"its target will be succeeded":   {func(c *census) { committed(c); c.silence(2) }, "[] []"},
-		"the commit is not stored":       {func(c *census) { c.intend(2); c.stopAgent(2) }, "[] []"},
+		"the commit is not stored":       {func(c *census) { c.intend(2); c.stopSecondAgent() }, "[] []"},
 		"its stragglers' owner has none": {moved, "[] [gw2]"},
 		"and that one is bypassed":       {func(c *census) { moved(c); c.bypass(2) }, "[{0 7}] []"},
 	} {
@@ -74,7 +74,7 @@ func TestASourceTakesBackABucketThatItsOwnerWasMovingOn(t *testing.T) {
 	c := newCensus(3)
 	c.claim(2, 6)
 	c.Holdings[1].Intents = []steering.Intent{{Claim: steering.Claim{Epoch: 7}, Target: gw(3)}}
-	c.stopAgent(2)
+	c.stopSecondAgent()
 	c.bypass(2)
 	claims, absent := c.Rescue(c.Ownerships(1), c.silenced, gw(1), []steering.Bucket{0})
 	if len(claims) > 0 {
