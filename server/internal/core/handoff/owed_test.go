@@ -112,3 +112,16 @@ func TestAHandshakeKeepsABucketWhoseHolderServesWithNoAgent(t *testing.T) {
 		t.Errorf("a handoff goes on, and would take the tuple's packets from the holder")
 	}
 }
+
+// An agent of 0.1.0 inherited the bucket that it had committed, and left no note of that.
+func TestTheStoreNamesTheTargetOfACommitThatLeftNoNote(t *testing.T) {
+	layout := newNode(0).layout
+	n, _ := Recover(Config{Self: here, Layout: layout}, 0, Leftovers{
+		Buckets: map[steering.Bucket]steering.Route{layout.Bucket(theFlow): {Kind: steering.Local, Epoch: 7, Quiet: true}},
+		Records: map[steering.Slot]steering.Record{1: {Phase: steering.Committed, ID: 7, Peer: there}},
+	})
+	h, _ := n.Holdings()
+	if !slices.ContainsFunc(h.Intents, func(i steering.Intent) bool { return i.Target == there }) {
+		t.Errorf("a successor would not ask the target: %+v", h)
+	}
+}
