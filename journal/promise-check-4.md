@@ -9,10 +9,11 @@ The seeds were drawn at random, and no judge was loosened. Other work shared the
 | the list's checker | bd8092c | 6168847 | 30 of 31 | 66,813 | 14,615 | P20 (H2) |
 | the audit's first 88 | bd8092c | 7801083 | 78 of 88 | 388,534 | 413,589 | the 200 ms in six, and not judged in two; P15; P89 |
 | its 17 new ones | eb3fd9f | 28532 | 15 of 17 | | | P39, P97 |
+| seven of those, and `firewall-reloads` | 8c713a3 | 11715 | 8 of 8 | | | |
 
 No run saw a wrong or lost byte, a reset that no death explains, a second sender, or a wrong "can be powered off".
-To fit the time, the last 22 of the 88 ran in a second process with the same seed, three at a time like the rest. `port-reuse` ran in both, passed in both, and is in the totals twice.
-**Only the new rounds ran on any fix after bd8092c.** Only `flood-holds-back` ran on one after eb3fd9f.
+To fit the time, 25 of the 88 ran in a second process with the same seed, three at a time like the rest. `port-reuse` ran in both, passed in both, and is in the totals twice.
+**The checker and all but one of the first 88 ran on no fix after bd8092c.** The last row is `forged-tunnels`, `flood-forgets`, `user-squats`, `user-reshapes`, `library`, `library-stubborn` and `crashed-writers`.
 
 ## Each break
 
