@@ -1,20 +1,19 @@
 # K19: a drain ends a handshake that a fault has delayed
 
-**Open,** but for short faults, and those that the fleet can see.
+**Open,** but for short faults, and those that a gateway can see.
 
 **Cause.** The agent cannot tell a slow client from a slow path, and a stranger must not be able to hold up a drain.
 
-**The TCP half** (`core/handoff/delays.go`). Both ends double their waits, so after 7 s of loss neither spoke again before the 10 s were over. There are two fixes.
+**The TCP half** (`core/handoff/delays.go`). Both ends double their waits, so after 7 s of loss neither spoke again before the 10 s were over.
+The agent now has the SYN-ACK repeated every second, by giving the kernel the SYN again over loopback. The gate notes that SYN's number. So a fault that heals within 9 s costs nothing, whether or not anybody sees it.
+`TestADrainAsksAgainBeforeItGivesUpAHandshake`, in the lab, fails without it.
 
-| fault | fix | test, in the lab |
-|---|---|---|
-| any that heals within the drain's 10 s, seen or not | The agent has the SYN-ACK repeated every second, by giving the kernel the SYN again over loopback. The gate notes its number | `TestADrainAsksAgainBeforeItGivesUpAHandshake` |
-| a longer cut between a front and either gateway | The agent reads the fronts' reports each second. The handshake has until 3 s after the last that names either, and 15 s more at most | `TestACutFromOneFrontInADrainCostsNoHandshake` |
+**Built and removed:** reading the fronts' reports, and waiting up to 15 s longer while one could not hear either gateway. Its test passed without it, since such a front stands down within 4 s.
 
-In a drain a stranger's SYN draws up to 10 more SYN-ACKs, or 25 in such a cut, which also delays the drain by that long. A pinned map of 512 KiB.
+**Cost.** In a drain a stranger's SYN draws up to 10 more SYN-ACKs. A pinned map of 512 KiB.
 Nothing is repeated for a cookie, a ceded bucket, a listener that is bound to a device, or while the gateway has over 1,000 unfinished handshakes.
 
-**What is left** is a longer cut beyond the fronts. There the gateway sees a SYN and then nothing, which is just what a flood shows it, and the kernel that sent the SYN-ACK is the only one that can take its answer.
+**What is left** is a longer cut beyond the fronts, or from a front that cannot stand down. There the gateway sees a SYN and then nothing, which is just what a flood shows it, and the kernel that sent the SYN-ACK is the only one that can take its answer.
 So it cannot wait longer for the one without letting the other hold up a drain for over 10 s (P97). `TestADrainSparesAHandshakeThatAFaultHasDelayed` is expected to fail.
 Only moving the handshake would cure it: see [S15b](S15b-latecomers.md) for what that would take.
 

@@ -70,8 +70,7 @@ func (b *bucket) hearFromOwner(now time.Duration) {
 // overdue reports whether a drain has waited long enough for a half-open
 // socket. A cut from its bucket's owner is not its client's fault.
 func (n *Node) overdue(e *entry) bool {
-	due := n.waitedForUntil(e)
-	return n.holdsUpDrain(e) && n.now <= e.bucket.heardUntil && n.now >= due && !n.isCutFromAFront(e.bucket, due)
+	return n.holdsUpDrain(e) && n.now <= e.bucket.heardUntil && n.now >= n.waitedForUntil(e)
 }
 
 func (n *Node) waitedForUntil(e *entry) time.Duration {

@@ -70,7 +70,6 @@ type bucket struct {
 
 	// Till when its owner counts as reachable, and when that was last news.
 	heardUntil, healedAt time.Duration
-	cutUntil             time.Duration // till then, some front counts as cut from its owner or from here
 }
 
 func (b *bucket) owned() bool { return b.route.Kind == steering.Local }

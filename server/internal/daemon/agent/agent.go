@@ -168,7 +168,6 @@ func serve(ctx context.Context, c Config, h *Host, memo memo, metrics *metrics) 
 		h.Keep, own.follow, memory.keepPinned, load.run, balancer.run, neighbour.run, publisher.followMembers, publisher.speakForHolders, publisher.offerWitnesses,
 		func(ctx context.Context) { drainer.Lend(ctx, self, memory) },
 		func(ctx context.Context) { admission.watch(ctx, mail, c.Log) },
-		func(ctx context.Context) { watchCuts(ctx, c.Store, mail) },
 		func(ctx context.Context) { c.Monitor.Watch(ctx, server.sample) },
 		func(ctx context.Context) { c.Store.StayPresent(ctx, c.Name) },
 	} {
