@@ -17,11 +17,14 @@ A seed of `TestFalseDeaths` is given here as `F+n`, where F is 2^62. Every seed 
 
 `TestASupersededSocketEndsInSilence` now sends a List before the verdict, as an owner always does.
 
-## A fault of the judge
+## Two faults of the judge
 
 F+51104130, F+51212030, F+51307074 and F+51460975 said that a gateway ended its connections "though nobody declared it dead". We traced the first and the third. Each had joined a store that was then lost, and was frozen before the answer came.
 Its name was declared dead after the whole grace period. The judge took that for a verdict on an earlier life, since the agent had not yet heard that it had joined.
 It now keeps such verdicts, with whether they were due, and applies them if that answer comes. One that was early still fails the run.
+
+F+62108792 never settled, though its fleet was at rest. A gateway was declared dying before it had ever joined, and the store lost that. The judge forgot a lost verdict only for one that had joined before.
+Now it does for both, which excuses less.
 
 ## The runs
 
@@ -33,5 +36,8 @@ It now keeps such verdicts, with whether they were due, and applies them if that
 | 51,500,001 to 51,600,000, and 25,000 of F | and W29c, W30c and the judge's fix | 51579783 |
 | F+60,000,001 to F+60,050,000 | the same | none before it was stopped for time |
 | F+60,050,001 to F+60,100,000 | the same | none |
+| 61,000,001 to 61,100,000 | and W29d | none |
+| 62,000,001 to 62,150,000, and 37,500 of F | the same | F+62108792 |
+| 63,000,001 to 63,100,000, and 25,000 of F | and the judge's second fix | none |
 
 So the rate has not reached zero. Expect a fresh million to find another.

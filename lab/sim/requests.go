@@ -112,6 +112,7 @@ func (s *store) join(h *host, j failover.Join) (failover.Input, error) {
 		s.putGateway(fresh)
 		s.putHoldings(j.Holdings)
 	default:
+		h.doomed = false // likewise, if that was said before it had ever joined
 		s.putGateway(fresh)
 	}
 	return failover.Joined{Gateway: s.gateway(h.machine), Holdings: s.holdingsOf(h.self)}, nil
