@@ -30,3 +30,6 @@ The cost: a gateway that a stale memory brings back, under an incarnation earlie
 **H10c.** A front refused one incarnation at an address. If stale memories named several there, one that booted could take the wrong one, and echo the other's stamps.
 Incarnations are random, so nothing says which was the last. A front now refuses them all, in a map of their own, and does so even if a stale memory has listed a gateway at that address.
 `TestNorIfAnEarlierOneWasRemovedFromItsAddress` failed before. The cost is that map, and one more lookup for each stamp.
+
+That test then failed once in 18 runs, with one flow. A tap took frames in *both* directions for the moment before its filter was set, and the clone from which a gate makes a stamp comes in on the link, with the VIP for its source.
+A tap now begins once it has its filter (`TestATapSeesNothingThatComesInAsItOpens`). That this was the frame is inferred: it was not kept, but a lease would have let all 30 clients' FINs out.

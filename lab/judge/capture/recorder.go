@@ -31,6 +31,7 @@ type frameSink func(frame []byte, wireLen int, when time.Duration) bool
 type recorder struct {
 	ring      *afpacket.TPacket
 	direction bpf.JumpTest
+	since     time.Time // before this, the ring had no filter, and took both directions
 	closing   atomic.Bool
 	done      chan error
 	close     func() (dropped int, err error)
@@ -51,7 +52,7 @@ func record(link string, direction bpf.JumpTest, keep frameSink) (*recorder, err
 		ring.Close()
 		return nil, err
 	}
-	r.close = sync.OnceValues(r.finish)
+	r.since, r.close = time.Now(), sync.OnceValues(r.finish)
 	go func() { r.done <- r.run(keep) }()
 	return r, nil
 }
@@ -78,7 +79,7 @@ func (r *recorder) run(keep frameSink) error {
 		case err == nil:
 			if r.read++; r.kept == maxKept {
 				r.overflow++
-			} else if keep(frame, info.Length, time.Duration(info.Timestamp.UnixNano())) {
+			} else if !info.Timestamp.Before(r.since) && keep(frame, info.Length, time.Duration(info.Timestamp.UnixNano())) {
 				r.kept++
 			}
 		case !errors.Is(err, afpacket.ErrTimeout) && !errors.Is(err, afpacket.ErrPoll):

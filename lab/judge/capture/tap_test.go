@@ -1,6 +1,7 @@
 package capture
 
 import (
+	"errors"
 	"io"
 	"net"
 	"net/netip"
@@ -59,5 +60,30 @@ func TestATapSeesWhatItsGatewaySent(t *testing.T) {
 	}
 	if s := Check(trace, Expectations{}); len(s.Breaches) != 1 || s.Breaches[0].Rule != EarlyFIN || s.Breaches[0].Connections != 2 {
 		t.Errorf("got %+v, want the two early FINs", s.Breaches)
+	}
+}
+
+// A gate's clone of a fenced segment comes in on the link, with the VIP for its source.
+func TestATapSeesNothingThatComesInAsItOpens(t *testing.T) {
+	gateway, other := netnstest.New(t), netnstest.New(t)
+	netnstest.Veth(gateway, "eth0", other, "eth0")
+	gateway.IP("addr add 192.0.2.2/24 dev eth0")
+	other.IP("addr add 192.0.2.1/24 dev eth0")
+	var raw net.Conn
+	other.Do(func() (err error) { raw, err = net.Dial("ip4:tcp", "192.0.2.2"); return err })
+	defer raw.Close()
+	go func() {
+		for range 5_000_000 {
+			if _, err := raw.Write([]byte{12: 5 << 4, 13: RST, 19: 0}); errors.Is(err, net.ErrClosed) {
+				return
+			}
+		}
+	}()
+	for range 3 {
+		var tap *Tap
+		gateway.Do(func() (err error) { tap, err = Open("gw1", "eth0", netip.MustParseAddr("192.0.2.1")); return err })
+		if trace, err := Close([]*Tap{tap}); err != nil || len(trace.Flows) > 0 {
+			t.Fatalf("it saw %d flows; error %v", len(trace.Flows), err)
+		}
 	}
 }
