@@ -38,29 +38,34 @@ One false alarm was found: a list that could not be read was replaced by a new o
 
 ## The host as a witness
 
-A snapshot of a running log is bit for bit its disk after a crash. If the subscriber's proxy was cut off and the publisher has gone, no process knows better. We had called that impossible on one disk. It is not, for two reasons.
+A snapshot of a running log is bit for bit its disk after a crash. If the subscriber's proxy was cut off and the publisher has gone, no process knows better. But the host may.
 
 **Third fix.** The host's memory does not go back with the disk, so the log keeps the mark of its latest message there (`memory.go`), and checks it at each start.
-And where it cannot know, it can end its subscribers: it does so if it was not stopped, and the memory is gone.
 
-**Tests.** `TestALossSinceTheLogWasLastHeardIsNoticed`, which was expected to fail, and `TestASnapshotIsNoticedWithNoWitnessButTheHost`. The control is `TestNeitherACrashNorAnOrderlyRebootEndsAnybody`.
-A real log was also stopped 60 times under a publisher, mostly by SIGKILL and often while starting, and nobody was ended. The older tests now wipe the memory at each restart, so that they still need their own witnesses.
+**Tests.** `TestALossSinceTheLogWasLastHeardIsNoticed`, which was expected to fail, and `TestASnapshotIsNoticedWithNoWitnessButTheHost`. The control is `TestNoCrashRebootOrPowerLossEndsAnybody`.
+The older tests now wipe the memory at each restart, so that they still need their own witnesses.
 
-**Cost.** A true power loss of the log's host ends every subscriber once, though nothing was lost. So does a crash in a container that gets a new `/dev/shm`.
-The lab's power test shuts down the disk and not the host, so it still ends nobody. Each message is copied once more, and costs a write of 32 bytes to memory. Each start and stop has two more syncs.
+**Cost.** Each message is copied once more, and costs a write of 32 bytes to memory. The first start after a boot has two more syncs.
+
+**Tried, and undone.** That fix also ended every subscriber if the log had not been stopped, and the memory was gone. So it noticed a running log's snapshot even after a reboot.
+But it did the same at each power loss of the log's host, and each crash in a container, when nothing had been lost. That broke P87 and the guides' promise that nobody is closed,
+on a common fault, to cover three rare ones at once: a snapshot, a proxy that is cut off, and no other witness.
 
 **What would not do.**
 
 - More in the subscriber's cursor. It has the identity, and the number and time of a message. Whatever else it held would be from before the cut, and the snapshot has all of that.
-- A heartbeat on the disk, in place of ending everybody. It would spare a power loss, and miss a snapshot that was taken as the cut began.
+- A heartbeat on the disk. It would spare a power loss, and miss a snapshot that was taken as the cut began.
 - The publisher's receipt on its own disk. That is a sync on a second host for each message, and a publisher need never come back.
 
 **What is left.** Take two histories, in each of which a subscriber's proxy hears nothing from the log after time T.
 
-1. The log is stopped at T. Its host reboots, and it starts.
-2. It is stopped at T, and its disk is copied. It starts, confirms a message to a publisher that then exits, and stops. The copy is put back, the host reboots, and it starts.
+1. The log loses power at T, or is stopped. Its host reboots, and it starts.
+2. Its disk is copied at T. It confirms a message to a publisher that then exits. The copy is put back, the host reboots, and it starts.
 
 The disk, the host's memory and every process that is left are the same in both. So any rule does the same in both: it ends the subscriber in the first, or leaves a gap in the second.
-To end them would make each kernel patch of the log's host a reconnection of every client, which is what Relay is there to prevent. `TestALossInARunThatNobodyRemembersIsNoticedAfterAReboot` is expected to fail.
+`TestASnapshotOfARunningLogIsNoticedAfterAReboot` and `TestALossInARunThatNobodyRemembersIsNoticedAfterAReboot` are expected to fail.
 The same argument holds for a snapshot that includes the host's memory, against a machine that was only paused; for a NATS of your own, against its restart;
 and for a log that is killed between confirming a message and noting it, and then goes back by just that message. Only another host tells them apart, which is what `--replicas 3` gives.
+
+**Review.** The control had no power loss, and failed when it was given one: see above. A note that is another user's, a link or a pipe is not believed (`TestAStrangersNoteIsNotBelieved`).
+By reading, a user who fills `/dev/shm` can leave the log without a note, which now ends nobody; the units' directory is the log's alone. Tests and labs left their notes in `/dev/shm`, and no longer do.

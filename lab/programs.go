@@ -69,7 +69,7 @@ func (l *Lab) daemon(n node, role Role) machine.Program {
 		return l.relay("store", 8, append(args, l.memberArgs("--member", Store)...))
 	}
 	args := []string{"backbone", "--addr", n.addr(), "--data-dir", n.diskDir()}
-	return machine.Program{Role: backboneName, Path: l.bin("tidewater"), Args: args, Env: []string{maxProcs(8)}}
+	return machine.Program{Role: backboneName, Path: l.bin("tidewater"), Args: args, Env: []string{maxProcs(8), "RUNTIME_DIRECTORY=" + n.machine.RunDir()}}
 }
 
 // frontProgram is the daemon as shipped, unless it is to be late on purpose. Only a build for the lab can be that.

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewater/relay/fanout/backbone"
+	"github.com/tidewater/relay/fanout/backbone/backbonetest"
 	"github.com/tidewater/relay/relaytest"
 )
 
@@ -29,8 +30,7 @@ func TestNoBroadcastIsLostInAMove(t *testing.T) {
 	const members, moves = 10, 50
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
-	log, err := backbone.Start(ctx, netip.MustParseAddrPort("127.0.0.1:0"), t.TempDir(), backbone.DefaultRetention)
-	check(t, err)
+	log := backbonetest.StartAt(t, netip.MustParseAddrPort("127.0.0.1:0"), t.TempDir(), backbone.DefaultRetention)
 	defer log.Close()
 	f := relaytest.New(t)
 	here, there := f.Listen(), f.Listen()
@@ -39,6 +39,7 @@ func TestNoBroadcastIsLostInAMove(t *testing.T) {
 
 	var sockets [members]*websocket.Conn
 	for i := range sockets {
+		var err error
 		sockets[i], _, err = websocket.Dial(ctx, "ws://"+here.Addr().String()+"/ws", nil) //nolint:bodyclose // Dial owns it
 		check(t, err)
 		defer func() { _ = sockets[i].CloseNow() }()

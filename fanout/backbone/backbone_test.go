@@ -147,12 +147,7 @@ func TestFetchSkipsToTheOldestMessageKept(t *testing.T) {
 func TestClientOutlastsARestart(t *testing.T) {
 	dir := t.TempDir()
 	start := func(addr netip.AddrPort) *backbone.Server {
-		server, err := backbone.Start(t.Context(), addr, dir, backbone.DefaultRetention)
-		if err != nil {
-			t.Fatal(err)
-		}
-		t.Cleanup(server.Close)
-		return server
+		return backbonetest.StartAt(t, addr, dir, backbone.DefaultRetention)
 	}
 	first := start(netip.MustParseAddrPort("127.0.0.1:0"))
 	addr := first.Addr()

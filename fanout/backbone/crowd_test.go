@@ -9,13 +9,13 @@ import (
 	"time"
 
 	"github.com/tidewater/relay/fanout/backbone"
+	"github.com/tidewater/relay/fanout/backbone/backbonetest"
 )
 
 func TestAStrangerCannotFillTheLogWithConnections(t *testing.T) {
 	t.Parallel()
 	const most = 100
-	log, err := backbone.Start(t.Context(), netip.MustParseAddrPort("127.0.0.1:0"), t.TempDir(), 1<<20, backbone.MostCallers(most))
-	check(t, err)
+	log := backbonetest.StartAt(t, netip.MustParseAddrPort("127.0.0.1:0"), t.TempDir(), 1<<20, backbone.MostCallers(most))
 	defer log.Close()
 	stays := join(newHub(t, backbone.NewClient(t.Context(), log.Addr().String())))
 	for range 2 * most {
@@ -27,7 +27,7 @@ func TestAStrangerCannotFillTheLogWithConnections(t *testing.T) {
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 	defer cancel()
-	_, err = backbone.NewClient(ctx, log.Addr().String()).Publish(ctx, numbered(1, 1)...)
+	_, err := backbone.NewClient(ctx, log.Addr().String()).Publish(ctx, numbered(1, 1)...)
 	check(t, err)
 	wantMessages(t, stays, 1, 1)
 }

@@ -31,7 +31,6 @@ func (s *Server) tend(ctx context.Context, in *instance) {
 				_ = in.memory.refresh(context.Background(), in.local) // it may be a message behind
 				in.close()
 				s.seal()
-				s.recordState(stateStopped, in.memory)
 			}
 			return
 		}

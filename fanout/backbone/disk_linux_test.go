@@ -20,8 +20,7 @@ func TestTheLogResumesOnceItsDiskHasRoom(t *testing.T) {
 		t.Skip("a small disk needs root:", err)
 	}
 	defer syscall.Unmount(dir, syscall.MNT_DETACH) //nolint:errcheck // the directory's removal would fail
-	log, err := backbone.Start(t.Context(), netip.AddrPortFrom(backbonetest.Host(), 0), filepath.Join(dir, "log"), 1<<24)
-	check(t, err)
+	log := backbonetest.StartAt(t, netip.AddrPortFrom(backbonetest.Host(), 0), filepath.Join(dir, "log"), 1<<24)
 	defer log.Close()
 	client := backbone.NewClient(t.Context(), log.Addr().String())
 	subscriber := join(newHub(t, client))

@@ -62,8 +62,7 @@ func onEachSite(t *testing.T, test func(*testing.T, *site)) {
 
 func (s *site) start() {
 	if !s.own {
-		embedded, err := backbone.Start(s.t.Context(), s.addr, s.dir, 1<<24)
-		check(s.t, err)
+		embedded := backbonetest.StartAt(s.t, s.addr, s.dir, 1<<24)
 		s.addr, s.stop = embedded.Addr(), embedded.Close
 		return
 	}
@@ -289,8 +288,7 @@ func TestTheLargestPublicationIsDeliveredAndALargerOneRefused(t *testing.T) {
 
 func TestALogWithATokenRefusesOthers(t *testing.T) {
 	t.Parallel()
-	log, err := backbone.Start(t.Context(), netip.MustParseAddrPort("127.0.0.1:0"), t.TempDir(), 1<<24, backbone.RequireToken("sesame"))
-	check(t, err)
+	log := backbonetest.StartAt(t, netip.MustParseAddrPort("127.0.0.1:0"), t.TempDir(), 1<<24, backbone.RequireToken("sesame"))
 	defer log.Close()
 	for _, token := range []string{"", "barley"} {
 		if _, err := nats.Connect(log.Addr().String(), nats.Token(token), nats.Timeout(time.Minute)); !errors.Is(err, nats.ErrAuthorization) {

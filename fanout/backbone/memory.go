@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync"
 	"time"
 
@@ -18,17 +17,11 @@ import (
 
 // A snapshot of a running log is just like its disk after a crash, and whoever saw what followed may be gone.
 // So the log also keeps the mark of its latest message in its host's memory, which does not go back with the disk.
-//
-//	at a start, the memory    the disk says "stopped"    "running"
-//	has a message that it has     carries on             carries on
-//	has one that it lacks         new identity           new identity
-//	is gone, as by a reboot       carries on             new identity: a power loss, or a snapshot
+// If that is gone, the disk is believed: a power loss, or a new container, must end nobody.
 
 const (
-	// stateFile has one of these words, and the path of the memory.
-	stateFile    = "state"
-	stateRunning = "running"
-	stateStopped = "stopped"
+	// memoryFile, on the disk, has the path of the memory.
+	memoryFile = "memory"
 
 	refreshTimeout = 10 * time.Second
 )
@@ -45,11 +38,8 @@ func (s *Server) recall(ctx context.Context, nc *nats.Conn) (m *memory, doubt st
 	if s.isCopy() {
 		return nil, "is a copy", nil
 	}
-	text, _ := os.ReadFile(filepath.Join(s.dataDir, stateFile)) // a new log has none, nor has one of an earlier release
-	state, path, _ := strings.Cut(string(text), " ")
-	if m = openMemory(path); m == nil && state == stateRunning {
-		return nil, "was not stopped, and its host does not remember how far it had got", nil
-	} else if m == nil {
+	path, _ := os.ReadFile(filepath.Join(s.dataDir, memoryFile)) // a new log has none, nor has one of an earlier release
+	if m = openMemory(string(path)); m == nil {
 		return nil, "", nil
 	}
 	held, err := holdsLocally(ctx, nc, m.mark)
@@ -137,14 +127,18 @@ func (m *memory) close() {
 	}
 }
 
-// recordState leaves the old word if the disk is full. The memory still speaks for the log until a reboot.
-func (s *Server) recordState(state string, m *memory) {
-	if !hasMemory {
-		return
-	} else if m != nil {
-		state += " " + m.file.Name()
+// startMemory returns a new memory, which the disk names, or nil.
+func (s *Server) startMemory() *memory {
+	m, err := newMemory()
+	if m != nil {
+		if err = replaceFile(filepath.Join(s.dataDir, memoryFile), func(string) string { return m.file.Name() }); err == nil {
+			return m
+		}
+		m.close()
+		_ = os.Remove(m.file.Name())
 	}
-	if err := replaceFile(filepath.Join(s.dataDir, stateFile), func(string) string { return state }); err != nil {
-		slog.Warn("cannot record the log's state", "err", err)
+	if err != nil {
+		slog.Warn("the log cannot keep a note in $RUNTIME_DIRECTORY or /dev/shm, so a snapshot of its disk may go unnoticed", "err", err)
 	}
+	return nil
 }

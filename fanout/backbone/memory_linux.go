@@ -3,27 +3,22 @@ package backbone
 import (
 	"cmp"
 	"io"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
 	"syscall"
 )
 
-const (
-	hasMemory    = true
-	memoryPrefix = "fanout-log-"
-)
+const memoryPrefix = "fanout-log-"
 
 // newMemory prefers the directory that systemd gives a unit, which empties /dev/shm of a dynamic user's files.
-func newMemory() *memory {
+func newMemory() (*memory, error) {
 	unit, _, _ := strings.Cut(os.Getenv("RUNTIME_DIRECTORY"), ":")
 	file, err := os.CreateTemp(cmp.Or(unit, "/dev/shm"), memoryPrefix)
 	if err != nil {
-		slog.Warn("the log cannot use its host's memory, so a crash will end every subscriber: set $RUNTIME_DIRECTORY", "err", err)
-		return nil
+		return nil, err
 	}
-	return &memory{file: file}
+	return &memory{file: file}, nil
 }
 
 // openMemory takes only a file of this user's. After a reboot, anybody may make one of that name.
@@ -37,7 +32,7 @@ func openMemory(path string) *memory {
 	}
 	m := &memory{file: file}
 	var stat syscall.Stat_t
-	if syscall.Fstat(int(file.Fd()), &stat) == nil && int(stat.Uid) == os.Geteuid() && stat.Nlink == 1 {
+	if syscall.Fstat(int(file.Fd()), &stat) == nil && int(stat.Uid) == os.Geteuid() && stat.Nlink == 1 && stat.Mode&syscall.S_IFMT == syscall.S_IFREG {
 		if b, err := io.ReadAll(io.LimitReader(file, 64)); err == nil && len(b) > 0 && m.mark.UnmarshalBinary(b) == nil {
 			return m
 		}

@@ -1,15 +1,17 @@
 package backbone_test
 
 import (
+	"errors"
 	"net/netip"
 	"os"
 	"path/filepath"
-	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/tidewater/relay/fanout"
 	"github.com/tidewater/relay/fanout/backbone"
 	"github.com/tidewater/relay/fanout/backbone/backbonetest"
+	"github.com/tidewater/relay/internal/testkit"
 )
 
 // snapshot copies the log's disk, and leaves no broken seal. One of a running log is also its disk after a crash.
@@ -67,9 +69,8 @@ func (h history) play(t *testing.T) *fanout.Subscriber {
 func TestASnapshotIsNoticedWithNoWitnessButTheHost(t *testing.T) {
 	t.Parallel()
 	for name, h := range map[string]history{
-		"running":              {lost: true},
-		"stopped":              {lost: true, stopped: true},
-		"running, and reboots": {lost: true, rebooted: true},
+		"running": {lost: true},
+		"stopped": {lost: true, stopped: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -78,12 +79,58 @@ func TestASnapshotIsNoticedWithNoWitnessButTheHost(t *testing.T) {
 	}
 }
 
-func TestNeitherACrashNorAnOrderlyRebootEndsAnybody(t *testing.T) {
+func TestNoCrashRebootOrPowerLossEndsAnybody(t *testing.T) {
 	t.Parallel()
-	for name, h := range map[string]history{"crash": {}, "reboot": {stopped: true, rebooted: true}} {
+	for name, h := range map[string]history{"crash": {}, "reboot": {stopped: true, rebooted: true}, "power loss": {rebooted: true}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			wantMessages(t, h.play(t), 9, 10)
+		})
+	}
+}
+
+// The disk and its host are then just as they are after the power loss above.
+func TestASnapshotOfARunningLogIsNoticedAfterAReboot(t *testing.T) {
+	t.Parallel()
+	bug := testkit.KnownBug(t, "L3")
+	sub := history{lost: true, rebooted: true}.play(t)
+	await(t, "a message or the end", func() bool { return sub.Lost() || sub.Queued() > 0 })
+	if !sub.Lost() {
+		bug.Errorf("the subscriber goes on past a gap")
+	}
+}
+
+// After a reboot anybody may make a file of the note's name, and say in it that the log had more.
+func TestAStrangersNoteIsNotBelieved(t *testing.T) {
+	t.Parallel()
+	if os.Geteuid() != 0 {
+		t.Skip("needs root")
+	}
+	forged, _ := fanout.Mark{Log: 1, Seq: 1000, Stamp: 1}.AppendBinary(nil)
+	for name, c := range map[string]struct {
+		plant    func(file, note string) error
+		believed bool
+	}{
+		"the log's own":   {os.Rename, true},
+		"another user's":  {func(file, note string) error { return errors.Join(os.Chown(file, 65534, 65534), os.Rename(file, note)) }, false},
+		"a symbolic link": {os.Symlink, false},
+		"a hard link":     {os.Link, false},
+		"a pipe":          {func(_, note string) error { return syscall.Mkfifo(note, 0o600) }, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := &site{t: t, addr: netip.AddrPortFrom(backbonetest.Host(), 0), dir: t.TempDir()}
+			s.start()
+			sub, note := join(newHub(t, s.client())), backbonetest.Note(s.dir)
+			defer os.Remove(note + ".forged")
+			s.restart(func() {
+				check(t, errors.Join(os.WriteFile(note+".forged", forged, 0o600), c.plant(note+".forged", note)))
+			})
+			if publish(t, s.client(), numbered(1, 1)...); c.believed {
+				wantEnded(t, sub)
+			} else {
+				wantMessages(t, sub, 1, 1)
+			}
 		})
 	}
 }
@@ -95,11 +142,9 @@ func TestTheHostRemembersEachMessageAsItComes(t *testing.T) {
 	s.start()
 	defer s.stop()
 	publish(t, s.client(), numbered(1, 3)...)
-	state, err := os.ReadFile(filepath.Join(s.dir, "state"))
-	check(t, err)
 	await(t, "the mark", func() bool {
 		var mark fanout.Mark
-		b, err := os.ReadFile(strings.TrimPrefix(string(state), "running "))
+		b, err := os.ReadFile(backbonetest.Note(s.dir))
 		return err == nil && mark.UnmarshalBinary(b) == nil && mark.Seq == 3
 	})
 }

@@ -2,8 +2,6 @@
 
 package backbone
 
-const hasMemory = false
-
-func newMemory() *memory { return nil }
+func newMemory() (*memory, error) { return nil, nil }
 
 func openMemory(string) *memory { return nil }

@@ -162,12 +162,11 @@ func (s *Server) setUp(ctx context.Context, in *instance) (err error) {
 	}
 	s.seal()
 	if in.memory == nil {
-		in.memory = newMemory()
+		in.memory = s.startMemory()
 	}
 	if err := in.memory.follow(ctx, in.local); err != nil {
 		return err
 	}
-	s.recordState(stateRunning, in.memory)
 	var running context.Context
 	running, in.stop = context.WithCancel(context.Background())
 	if s.behind != nil {

@@ -19,12 +19,7 @@ import (
 )
 
 func startBackbone(t *testing.T, addr netip.AddrPort, dir string) *backbone.Server {
-	server, err := backbone.Start(t.Context(), addr, dir, backbone.DefaultRetention)
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(server.Close)
-	return server
+	return backbonetest.StartAt(t, addr, dir, backbone.DefaultRetention)
 }
 
 func newWorldAround(t *testing.T, log *backbone.Server) *world {

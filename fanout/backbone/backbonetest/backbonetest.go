@@ -8,7 +8,6 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync"
 	"testing"
 
@@ -18,22 +17,35 @@ import (
 // Start runs a backbone on loopback until the test ends, and returns its address.
 func Start(t testing.TB, retention int64) string {
 	t.Helper()
-	server, err := backbone.Start(t.Context(), netip.MustParseAddrPort("127.0.0.1:0"), t.TempDir(), retention)
+	return StartAt(t, netip.MustParseAddrPort("127.0.0.1:0"), t.TempDir(), retention).Addr().String()
+}
+
+// StartAt is [backbone.Start]. When the test ends, the log is stopped, and its note in the host's memory is removed.
+func StartAt(t testing.TB, addr netip.AddrPort, dir string, retention int64, options ...backbone.Option) *backbone.Server {
+	t.Helper()
+	server, err := backbone.Start(t.Context(), addr, dir, retention, options...)
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(server.Close)
-	return server.Addr().String()
+	note := Note(dir)
+	t.Cleanup(func() {
+		server.Close()
+		_ = os.Remove(note) // it may have gone
+	})
+	return server
+}
+
+// Note returns the file in which the host remembers the log whose data is in dir. Only an embedded log on Linux has one.
+func Note(dir string) string {
+	path, _ := os.ReadFile(filepath.Join(dir, "memory"))
+	return string(path)
 }
 
 // Reboot makes the host forget the stopped log whose data is in dir.
 func Reboot(t testing.TB, dir string) {
 	t.Helper()
-	state, _ := os.ReadFile(filepath.Join(dir, "state")) // only an embedded log on Linux has one
-	if _, memory, ok := strings.Cut(string(state), " "); ok {
-		if err := os.RemoveAll(memory); err != nil {
-			t.Fatal(err)
-		}
+	if err := os.RemoveAll(Note(dir)); err != nil {
+		t.Fatal(err)
 	}
 }
 

@@ -156,9 +156,7 @@ func TestAStrangerAtTheLogsAddressLearnsNoToken(t *testing.T) {
 
 // standIn runs a log with no secret at addr, as any user can while the real one is stopped.
 func standIn(t *testing.T, addr netip.AddrPort) {
-	impostor, err := backbone.Start(t.Context(), addr, t.TempDir(), 1<<20)
-	check(t, err)
-	t.Cleanup(impostor.Close)
+	backbonetest.StartAt(t, addr, t.TempDir(), 1<<20)
 }
 
 func TestAProxyThatHasMetItsLogRefusesAnImpostor(t *testing.T) {

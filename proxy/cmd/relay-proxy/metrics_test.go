@@ -25,7 +25,10 @@ func TestMain(m *testing.M) {
 		main()
 		return
 	}
-	os.Exit(m.Run())
+	notes, _ := os.MkdirTemp("", "notes") // or each log would leave one in /dev/shm
+	defer os.RemoveAll(notes)
+	_ = os.Setenv("RUNTIME_DIRECTORY", notes)
+	m.Run()
 }
 
 // Two whole programs: the first runs the log, and the second joins it.

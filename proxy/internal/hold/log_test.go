@@ -22,10 +22,7 @@ func TestAClientIsToldThatTheLogHasLostMessages(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, hold.Config{Timeout: patience})
 	start := func(addr netip.AddrPort) *backbone.Server {
-		server, err := backbone.Start(w.ctx, addr, t.TempDir(), 1<<24)
-		w.check(err)
-		t.Cleanup(server.Close)
-		return server
+		return backbonetest.StartAt(t, addr, t.TempDir(), 1<<24)
 	}
 	first := start(netip.AddrPortFrom(backbonetest.Host(), 0))
 	w.useLog(first.Addr().String())

@@ -19,6 +19,7 @@ import (
 
 	"github.com/tidewater/relay"
 	"github.com/tidewater/relay/fanout/backbone"
+	"github.com/tidewater/relay/fanout/backbone/backbonetest"
 	"github.com/tidewater/relay/proxy/internal/grip"
 	"github.com/tidewater/relay/proxy/internal/hold"
 	"github.com/tidewater/relay/proxy/internal/publish"
@@ -68,9 +69,7 @@ func (w *world) equal(got, want any) {
 }
 
 func (w *world) newLog() *backbone.Client {
-	server, err := backbone.Start(w.ctx, netip.MustParseAddrPort("127.0.0.1:0"), w.TempDir(), 1<<28)
-	w.check(err)
-	w.Cleanup(server.Close)
+	server := backbonetest.StartAt(w.T, netip.MustParseAddrPort("127.0.0.1:0"), w.TempDir(), 1<<28)
 	return backbone.NewClient(w.ctx, server.Addr().String())
 }
 
