@@ -67,5 +67,5 @@ The disk, the host's memory and every process that is left are the same in both.
 The same argument holds for a snapshot that includes the host's memory, against a machine that was only paused; for a NATS of your own, against its restart;
 and for a log that is killed between confirming a message and noting it, and then goes back by just that message. Only another host tells them apart, which is what `--replicas 3` gives.
 
-**Review.** The control had no power loss, and failed when it was given one: see above. A note that is another user's, a link or a pipe is not believed (`TestAStrangersNoteIsNotBelieved`).
+**Review.** The control had no power loss, and failed when it was given one: see above. The lab's power test kept the note through each loss, and now drops it. A note that is another user's, a link or a pipe is not believed (`TestAStrangersNoteIsNotBelieved`).
 By reading, a user who fills `/dev/shm` can leave the log without a note, which now ends nobody; the units' directory is the log's alone. Tests and labs left their notes in `/dev/shm`, and no longer do.

@@ -189,8 +189,9 @@ func takeOverLog(t *testing.T, fleet *labtest.Fleet, status lab.Status) *logHost
 }
 
 func (h *logHost) boot() {
-	const script = `mount -o "$4" "$1" "$2" || exit; while :; do RUNTIME_DIRECTORY="$2/.." "$3" backbone --addr 198.18.3.1 --data-dir "$2/log" 2>/dev/null >&2 & echo $!; wait; done`
+	const script = `mount -o "$4" "$1" "$2" && mount -t tmpfs memory "$RUNTIME_DIRECTORY" || exit; while :; do "$3" backbone --addr 198.18.3.1 --data-dir "$2/log" 2>/dev/null >&2 & echo $!; wait; done`
 	h.shell = h.fleet.Command("backbone", "unshare", "--mount", "sh", "-c", script, "sh", h.disk, h.mount, filepath.Join(labtest.BinDir(h.t), "tidewater"), h.how)
+	h.shell.Env = append(h.shell.Environ(), "RUNTIME_DIRECTORY="+h.t.TempDir()) // a power loss takes the log's note too
 	h.shell.Stderr = os.Stderr
 	out, err := h.shell.StdoutPipe()
 	check(h.t, err)
