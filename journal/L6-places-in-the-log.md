@@ -47,10 +47,19 @@ So publications can wait for two holds in one request, and a new channel may lac
 **Fourth review, of the tests.** Two had been loosened, and are as they were.
 
 - `TestASlowAnswersChannelMissesNothing` again stalls with the request unread, and also with it read. Both pass.
-- `TestAMessageBetweenLeavingAndJoiningCostsNoPublication` is back, and is expected to fail (L6c). The log has `joined` on the new channel, then `left` on the old, and the answer says `done` between leaving and joining.
+- `TestAMessageBetweenLeavingAndJoiningCostsNoPublication` was put back, and failed (L6c, below). The log has `joined` on the new channel, then `left` on the old, and the answer says `done` between leaving and joining.
   The log's order puts `joined` before `left`, the unsubscribe `left` before `done`, and the subscribe `done` before `joined`. That is a circle, so no proxy can deliver all three.
   It can break an order, and a snapshot in `done` would then overwrite newer changes; or close every client that changes between busy channels; or drop the tail of a channel that the client is leaving, as it does.
 
 `TestASlowAnswersChannelIsNeitherSkippedNorOutOfOrder` cannot go back: with the request unread, it would demand the close that P90 forbids.
 The last repair was attacked with 90,000 random answers, under moves, slow clients, stalls before and after `100 Continue`, cuts from the log and its restarts. Nothing was lost, repeated or out of order.
 Five times, only in rounds with cuts, a channel began with a message from just before its request, as it may when the log is slow to give its head.
+
+**Fifth review.** L6c's test was wrong. It wanted `joined`, `left`, `done`, so a channel's message before the `done` that precedes its `subscribe`, and the test beside it wants the opposite of the same input.
+The answer unsubscribes before it subscribes, so the old channel's end is at or before the new one's beginning. To hold both `joined` and the later `left` it would have to be after. A close would deliver no more.
+So the client has a gap in neither channel: it has changed at one place in the log, between the request and the answer, and 0.1.0's guide promised no more.
+`TestAMessageBetweenLeavingAndJoiningCostsNoPublicationThatHasAPlace` replaces it. For every order of four publications, it demands all that any such place allows.
+
+The early channels were a wrong answer. `HeadAt` read the log's clock once, and if a cut held that answer up, the range was as wide as the delay, up to 2 s. So a message could follow a snapshot that already had it,
+or follow an `unsubscribe`. It now asks again for as long as that gets quicker (`TestOneSlowAnswerDoesNotBlurTheLogsClock`), at the cost of a round trip or two, after a cut or on a slow link.
+One ordinary round trip remains. The two hosts' clocks cannot be compared more closely, so a message just before the request looks like one just after it, and early is better than a gap.

@@ -2,16 +2,30 @@ package backbone
 
 import (
 	"context"
+	"math"
 	"sort"
 	"time"
 )
 
+// quickTrip is a round trip that is not worth repeating.
+const quickTrip = 2 * time.Millisecond
+
 // HeadAt returns what the number of the latest message was at t, given that it was between low and high.
 // The answer is a range, as wide as a round trip. It goes by the log's own clock, which need not agree with this host's.
 func (c *Client) HeadAt(ctx context.Context, t time.Time, low, high uint64) (least, most uint64, err error) {
-	if low >= high {
-		return high, high, nil
+	// One answer that is held up, as by a cut, leaves a wide range. So it asks again for as long as that gets quicker.
+	for before := time.Duration(math.MaxInt64); low < high; {
+		var trip time.Duration
+		if low, high, trip, err = c.narrow(ctx, t, low, high); err != nil || trip < quickTrip || trip > before/2 {
+			break
+		}
+		before = trip
 	}
+	return min(low, high), high, err
+}
+
+// narrow reads the log's clock once, which takes trip.
+func (c *Client) narrow(ctx context.Context, t time.Time, low, high uint64) (least, most uint64, trip time.Duration, err error) {
 	err = c.call(ctx, func(l *link) error {
 		sent := time.Since(t)
 		stream, err := l.js.Stream(l.ctx, streamName)
@@ -30,8 +44,8 @@ func (c *Client) HeadAt(ctx context.Context, t time.Time, low, high uint64) (lea
 				return err != nil || m.Time.After(info.TimeStamp.Add(-ago))
 			}))
 		}
-		least, most = search(answered), search(sent)
+		least, most, trip = search(answered), search(sent), answered-sent
 		return err
 	})
-	return least, most, err
+	return least, most, trip, err
 }

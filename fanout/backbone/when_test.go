@@ -32,3 +32,19 @@ func TestTheLogSaysWhatItsHeadWasAtAnEarlierTime(t *testing.T) {
 		t.Errorf("an hour before it was %d", most)
 	}
 }
+
+// The log's answer is held up, as by a cut. Its clock would then seem to be that much behind.
+func TestOneSlowAnswerDoesNotBlurTheLogsClock(t *testing.T) {
+	t.Parallel()
+	const gap = time.Second
+	path := backbonetest.NewPath(t, backbonetest.Start(t, 1<<26))
+	log := backbone.NewClient(t.Context(), path.Addr())
+	publish(t, log, numbered(1, 3)...)
+	time.Sleep(gap)
+	at := time.Now()
+	path.Hold()
+	time.AfterFunc(gap*3/2, path.Release)
+	if least, most, err := log.HeadAt(t.Context(), at, 0, 3); err != nil || least != 3 || most != 3 {
+		t.Errorf("the head was 3, not from %d to %d: %v", least, most, err)
+	}
+}

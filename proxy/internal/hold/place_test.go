@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -13,7 +14,6 @@ import (
 
 	"github.com/tidewater/relay/fanout/backbone"
 	"github.com/tidewater/relay/fanout/backbone/backbonetest"
-	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/proxy/internal/hold"
 	"github.com/tidewater/relay/proxy/internal/publish"
 )
@@ -166,17 +166,33 @@ func TestAMessageBetweenLeavingAndJoiningCostsTheNewChannelNothing(t *testing.T)
 		expect("done", "joined", "next")
 }
 
-// But the old one's last was confirmed before the answer.
-func TestAMessageBetweenLeavingAndJoiningCostsNoPublication(t *testing.T) {
+// For every order of four publications. The client gets all of the new channel, and all of the old that could precede both "done" and that.
+// One more would come before its subscription, after its unsubscription, or out of the log's order.
+func TestAMessageBetweenLeavingAndJoiningCostsNoPublicationThatHasAPlace(t *testing.T) {
 	t.Parallel()
-	bug := testkit.KnownBug(t, "L6c")
-	c := newWorld(t, hold.Config{Timeout: patience}).
-		switchChannels(command("unsubscribe", "hall") + event("TEXT", "m:done") + command("subscribe", "lobby"))
-	for _, want := range []string{"joined", "left", "done", "next"} {
-		if got := c.read(); got != want {
-			bug.Errorf("got %q, want %q", got, want)
-			return
+	w := newWorld(t, hold.Config{Timeout: patience})
+	for order := range 1 << 4 {
+		hall, lobby := fmt.Sprint("hall", order), fmt.Sprint("lobby", order)
+		var channels, before, after []string
+		for i := range 4 {
+			if order>>i&1 == 1 {
+				channels, after = append(channels, lobby), append(after, fmt.Sprint(lobby, ":", i))
+			} else if channels = append(channels, hall); len(after) == 0 {
+				before = append(before, fmt.Sprint(hall, ":", i))
+			}
 		}
+		c := w.dial("")
+		w.during(func() {
+			for i, channel := range channels {
+				w.publish(channel, fmt.Sprint(channel, ":", i))
+			}
+		})
+		c.send("say " + command("subscribe", hall) + command("unsubscribe", hall) + event("TEXT", "m:done") + command("subscribe", lobby))
+		<-w.heard
+		w.move() // which waits for the answer
+		w.publish(hall, "too late")
+		w.publish(lobby, "next")
+		c.expect(slices.Concat(before, []string{"done"}, after, []string{"next"})...)
 	}
 }
 
