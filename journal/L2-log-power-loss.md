@@ -40,14 +40,18 @@ Without `sync_interval: always` it confirms first, so 200 does not mean that the
 - **To wait out the interval.** That is two minutes by default, and is as hidden.
 
 **Fix.** Refuse what is not known to sync. No such fleet runs without a router, so a router that starts asks each server at its monitoring port, and checks that the report is that server's.
-It exits if one does not sync. It also exits if one cannot be asked, unless the operator gives `--nats-syncs`. A server that is down is passed over, or a cluster could not start without it.
+It exits if one does not sync. If one cannot be asked, it makes no new log, unless the operator gives `--nats-syncs`. A server that is down is passed over, or a cluster could not start without it.
 
 **Tests.** `TestANATSThatDoesNotSyncIsRefused` now runs the whole program, where the check is. Also `TestEachServerIsAskedWhetherItSyncs`.
 
-**Cost.** A fleet with its own NATS must open that port, or add the flag, before it upgrades its routers.
+**Cost.** A new fleet with its own NATS must open that port, or add the flag. So must an old one, before its log can be made afresh.
 
-**What is left** is a word that is wrong, or a setting that changes later. On the clients' port, two servers that differ only in this setting give the same answers to the same requests: it is read only where files are opened and synced, and by the reports above.
+**What is left** is a word that is wrong, an existing log whose servers cannot be asked, or a setting that changes later. On the clients' port, two servers that differ only in this setting give the same answers to the same requests: it is read only where files are opened and synced, and by the reports above.
 They differ in time, but a disk with a battery syncs as fast as memory does. So no client can safely refuse one and serve the other, and `backbone.CreateStream`, which has only that port, cannot check. `TestAWrongWordThatANATSSyncsIsFoundOut` is expected to fail.
 Even then the gap is not silent: `loss_test.go` cuts the tail off a stock NATS, and its subscribers are ended.
 
 **Review of the power test.** It passed without loop devices, having dropped nothing. It now ends as skipped there. With them, it writes a file just before each loss, and fails unless a loss has taken that file.
+
+**Review of the refusal.** A router exited whenever one server's monitoring port gave no answer. So a filter, or an upgrade of a fleet that had never opened that port, stopped each router as it restarted, and then all delivery.
+That now stops only the making of a log (`TestARouterRestartsThoughItsNATSCannotBeAsked`). A server that says that it does not sync is still refused: that is no passing fault.
+By reading, a router that starts while all of NATS is down exits as it always did, for its unit to start it again.

@@ -6,44 +6,63 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net"
 	"net/http"
 	"strings"
 	"time"
 
 	"github.com/nats-io/nats.go"
+	"github.com/nats-io/nats.go/jetstream"
 )
 
-const monitorTimeout = 2 * time.Second
+const (
+	monitorTimeout = 2 * time.Second
+	streamName     = "fanout" // as package backbone has it
+)
 
 // monitorPort is where NATS usually reports its settings. Its clients' port does not.
 var monitorPort = "8222"
 
 var errNoSync = errors.New("a power loss would take messages that it has confirmed: set jetstream { sync_interval: always } on every server")
 
-// checkSync refuses a NATS of the operator's own, unless each server that is up is known to sync a message before it confirms it.
+// checkSync refuses a NATS of the operator's own if a server that is up does not sync a message before it confirms it.
+// One that cannot be asked is refused only for a new log: a monitoring port must not keep a fleet's routers from restarting.
 func checkSync(ctx context.Context, o options) error {
-	unreachable, reached := error(nil), false
+	var unreachable, unasked error
+	var reached *nats.Conn
 	for server := range strings.SplitSeq(o.nats, ",") {
 		nc, err := nats.Connect(server, o.credentials()...)
 		if err != nil { // a cluster must be able to start with a member down
 			unreachable = err
 			continue
 		}
-		reached = true
+		defer nc.Close()
+		reached = nc
 		addr, id := nc.ConnectedAddr(), nc.ConnectedServerId()
-		nc.Close()
 		switch syncs, err := askMonitor(ctx, addr, id); {
 		case err == nil && !syncs:
 			return fmt.Errorf("the NATS at %s does not sync, so %w", addr, errNoSync)
 		case err != nil && !o.natsSyncs:
-			return fmt.Errorf("cannot ask the NATS at %s whether it syncs (%w). If not, %w. Then give it http_port: %s, or give this --nats-syncs", addr, err, errNoSync, monitorPort)
+			unasked = fmt.Errorf("cannot ask the NATS at %s whether it syncs (%w). If not, %w. Then give it http_port: %s, or give this --nats-syncs", addr, err, errNoSync, monitorPort)
 		}
 	}
-	if reached {
+	if reached == nil {
+		return unreachable
+	} else if unasked == nil {
 		return nil
 	}
-	return unreachable
+	js, err := jetstream.New(reached)
+	if err == nil {
+		_, err = js.Stream(ctx, streamName)
+	}
+	if errors.Is(err, jetstream.ErrStreamNotFound) {
+		return unasked
+	} else if err != nil {
+		return fmt.Errorf("look for the log's stream: %w", err)
+	}
+	slog.Warn("the log exists, so this goes on", "error", unasked)
+	return nil
 }
 
 // askMonitor asks the server that has that ID, and serves clients at addr.

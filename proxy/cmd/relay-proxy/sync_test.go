@@ -76,6 +76,19 @@ func TestEachServerIsAskedWhetherItSyncs(t *testing.T) {
 	}
 }
 
+// Its monitoring port may be down, or filtered, or may never have been opened, in a fleet of an earlier release.
+func TestARouterRestartsThoughItsNATSCannotBeAsked(t *testing.T) {
+	silent, bad := ownNATS(t, true, false).ClientURL(), ownNATS(t, false, true).ClientURL()
+	nc, err := nats.Connect(silent, nats.Timeout(time.Minute))
+	check(t, err)
+	defer nc.Close()
+	check(t, backbone.CreateStream(t.Context(), nc, 1<<20, 1))
+	check(t, checkSync(t.Context(), options{nats: silent + ",127.0.0.1:1", route: true}))
+	if err := checkSync(t.Context(), options{nats: silent + "," + bad, route: true}); !errors.Is(err, errNoSync) {
+		t.Errorf("with a server that says that it does not sync: %v", err)
+	}
+}
+
 // The library takes its caller's word, as the proxy takes --nats-syncs.
 func TestAWrongWordThatANATSSyncsIsFoundOut(t *testing.T) {
 	bug := testkit.KnownBug(t, "L2b")
