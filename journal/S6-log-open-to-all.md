@@ -68,7 +68,15 @@ No rule can admit a proxy that has no secret and keep out a stranger. So those c
 - A log with no door, as the examples' are, keeps a quarter of its connections free. Every 50 ms it hangs up on the newest from any address with over 64 (`TestAStrangerCannotFillTheLogWithConnections`).
   A flood that refills that quarter sooner delays a new worker, which keeps trying, and one from some 150 addresses can still keep it out. A lobby in front would be exact, and would copy every byte.
 
-**Cost.** An upgrade from 0.1.0 has a step before it, and a fleet that skips it gets an error from the first process that it restarts. A NATS of your own on loopback must run as the proxy's user, root or a service's, now also with no secret.
+**Cost.** An upgrade from 0.1.0 has a step before it, unless the package makes it (see below). A NATS of your own on loopback must run as the proxy's user, root or a service's, now also with no secret.
 
 **What is left.** The examples' logs have no key, and `lab/machines` starts their workers with none, so these hold nothing that a stranger lacks, nor the log anything that an impostor does.
 `TestALogWithNoKeyRefusesStrangers` and `TestAProxyWithNoSecretRefusesAnImpostor` are expected to fail.
+
+**Review of the refusals.** Real fleets of two earlier builds, with the secret nowhere, on the proxies or everywhere, were upgraded a process at a time, in both orders. Publishing stopped in 10 of the 12.
+A refusal comes only after the old process has gone, and under the units a crash or a reboot is enough to bring it on. So it must fall on new fleets alone:
+
+- A log that finds an earlier release's data stays open, until it has once run in another way (`TestAnOpenLogOfAnEarlierReleaseGoesOnUntilItHasHadAKey`).
+- A proxy of 0.1.0 leaves nothing on disk, so its successor cannot tell an old log from an impostor. The package knows, and sets the variable (`TestOnlyAnUpgradeLetsProxiesUseAnOpenLog`). Such a proxy still requires the proof once it has seen it.
+
+Two things still stop. A proxy with the secret that is upgraded by hand, without the variable, exits and says why; its siblings have its clients. And a log that has the secret refuses proxies of 0.1.0, which is the fix itself, so those go first.

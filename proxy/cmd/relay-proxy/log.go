@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"strings"
 	"time"
@@ -38,8 +39,24 @@ func openLog(starting context.Context, o options) (log *backbone.Client, stop fu
 	return log, func() {}, log.Route(starting)
 }
 
+// needsKeyFile is in the directory of every log but one that an earlier release made, and that has been open ever since.
+const needsKeyFile = "needs-key"
+
+// predatesKeys is true of such a log. To refuse it would stop a fleet that was set up by the guide, at its log's next restart.
+func predatesKeys(dataDir string) bool {
+	_, data := os.Stat(filepath.Join(dataDir, "jetstream"))
+	_, mark := os.Stat(filepath.Join(dataDir, needsKeyFile))
+	return data == nil && errors.Is(mark, os.ErrNotExist)
+}
+
 func runLog(starting context.Context, o options) (log *backbone.Client, stop func(), err error) {
-	if len(o.Secret) == 0 && !o.logListen.Addr().IsLoopback() {
+	open := len(o.Secret) == 0 && !o.logListen.Addr().IsLoopback()
+	if !open || o.openLog {
+		if err := errors.Join(os.MkdirAll(o.dataDir, 0o750), os.WriteFile(filepath.Join(o.dataDir, needsKeyFile), nil, 0o600)); err != nil {
+			slog.Warn("cannot record that the log needs a key", "error", err)
+		}
+	}
+	if open {
 		slog.Warn("anybody who can reach the log can read and forge every message: give it and the proxies $"+secretVariable, "address", o.logListen)
 	}
 	ln, err := door.Listen(o.logListen, o.Secret)

@@ -20,6 +20,7 @@ import (
 	"github.com/tidewater/relay/fanout/backbone"
 	"github.com/tidewater/relay/fanout/backbone/backbonetest"
 	"github.com/tidewater/relay/internal/testkit"
+	"github.com/tidewater/relay/proxy/internal/hold"
 )
 
 func TestOnlyProxiesWithTheSecretReachTheLog(t *testing.T) {
@@ -90,6 +91,33 @@ func TestALogMayBeLeftOpenOnlyOnAPrivateAddress(t *testing.T) {
 	for address, allowed := range map[string]bool{"10.0.0.9:1": true, "0.0.0.0:1": false, "203.0.113.1:1": false} {
 		if _, err := parseOptions([]string{"--listen=", "--log-listen", address}); allowed != (err == nil) {
 			t.Errorf("%s: %v", address, err)
+		}
+	}
+}
+
+// The guide of 0.1.0 gave the log no secret.
+func TestAnOpenLogOfAnEarlierReleaseGoesOnUntilItHasHadAKey(t *testing.T) {
+	old, fresh := t.TempDir(), t.TempDir()
+	backbonetest.StartAt(t, netip.MustParseAddrPort("127.0.0.1:0"), old, 1<<20).Close()
+	mayBeOpen := func(dir string) bool {
+		t.Setenv(secretVariable, "")
+		o, err := parseOptions([]string{"--listen=", "--log-listen", "10.0.0.9:1", "--data-dir", dir})
+		if err == nil {
+			o.logListen = netip.MustParseAddrPort("192.0.2.1:1") // it goes as far as listening
+			_, _, _ = runLog(t.Context(), o)
+		}
+		return err == nil
+	}
+	for start := range 2 {
+		if !mayBeOpen(old) || mayBeOpen(fresh) {
+			t.Errorf("start %d: only the old log should be open", start)
+		}
+	}
+	for dir, secret := range map[string]string{old: "sesame", fresh: ""} {
+		_, stop, err := runLog(t.Context(), options{Config: hold.Config{Secret: []byte(secret)}, logListen: netip.MustParseAddrPort("127.0.0.1:0"), dataDir: dir})
+		check(t, err)
+		if stop(); mayBeOpen(dir) {
+			t.Errorf("a log that has run with the secret %q may be opened", secret)
 		}
 	}
 }

@@ -74,7 +74,7 @@ func parseOptions(args []string) (o options, err error) {
 		return o, fmt.Errorf("publishing on %s needs a key: set $%s", o.publish, secretVariable)
 	case o.nats == "" && len(o.Secret) == 0 && !isPrivate(o.logListen.Addr()):
 		return o, fmt.Errorf("a log on %s needs a key: set $%s, here and for every proxy", o.logListen, secretVariable)
-	case o.nats == "" && len(o.Secret) == 0 && !o.logListen.Addr().IsLoopback() && !o.openLog:
+	case o.nats == "" && len(o.Secret) == 0 && !o.logListen.Addr().IsLoopback() && !o.openLog && !predatesKeys(o.dataDir):
 		return o, fmt.Errorf("a log on %s needs a key: set $%s, here and for every proxy. Or set $%s=yes, and whoever can reach it may read and forge every message", o.logListen, secretVariable, openVariable)
 	}
 	return o, nil
