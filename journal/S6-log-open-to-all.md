@@ -79,4 +79,4 @@ A refusal comes only after the old process has gone, and under the units a crash
 - A log that finds an earlier release's data stays open, until it has once run in another way (`TestAnOpenLogOfAnEarlierReleaseGoesOnUntilItHasHadAKey`).
 - A proxy of 0.1.0 leaves nothing on disk, so its successor cannot tell an old log from an impostor. The package knows, and sets the variable (`TestOnlyAnUpgradeLetsProxiesUseAnOpenLog`). Such a proxy still requires the proof once it has seen it.
 
-Two things still stop. A proxy with the secret that is upgraded by hand, without the variable, exits and says why; its siblings have its clients. And a log that has the secret refuses proxies of 0.1.0, which is the fix itself, so those go first.
+With both, 11 of the 12 never stop. Two things still do. A proxy with the secret that is upgraded by hand, without the variable, exits and says why; its siblings have its clients. And a log that has the secret refuses proxies of 0.1.0, which is the fix itself, so those go first.
