@@ -1,4 +1,4 @@
-# W29b to W29d, W30b and W30c: more fresh schedules
+# W29b to W29e, W30b and W30c: more fresh schedules
 
 After [W29 and W30](W29-W30-two-schedules.md) the judge of a drain became stricter. It had complained of a front that steers to a drained gateway only if the bucket had a live connection. Now any bucket counts.
 A seed of `TestFalseDeaths` is given here as `F+n`, where F is 2^62. Every seed below passes with its fix, and each test fails without it.
@@ -8,6 +8,7 @@ A seed of `TestFalseDeaths` is given here as `F+n`, where F is 2^62. Every seed 
 | W29b | 50087913 | An owner judged a holder's TIME_WAIT superseded. While that was on its way, the holder answered a new SYN on the tuple, and then destroyed it. The client was reset. | A verdict ends only what was listed in answer to an earlier question. | `TestAVerdictOnATuplesLastConnectionDoesNotEndItsNext` |
 | W29c | F+51158419 | A straggler's cookie ran out just after its drain was cancelled, so it was not fenced. It came back before a follow-up had told the owner. The worker's report was ignored, and the connection destroyed. | That report revives the entry, unless a follow-up is holding it. | `TestACookieThatComesBackBeforeItsOwnerIsToldOfItsEndKeepsItsConnection` |
 | W29d | 51579783 | A bucket became quiet a second time, and a repeat of a holder's answer from the first was taken for news. It named a connection that had since moved to the owner, which destroyed it. | A new quiet forgets the last question. | `TestAListFromAnEarlierQuietEndsNoConnection` |
+| W29e | 64051974 | An agent was paused in a drain. It read a straggler's handshakes before the reports that the earlier ones had finished, so the last cookie got only what was left of the first one's 10 s. | Such a report gives the latest cookie its whole time. | `TestADrainGivesACookieItsTimeIfAnEarlierOneOnItsTupleCameBack` |
 | W30b | 59394 | A source heard that its target was dead and withdrew its claim, though the successor's was only inherited. It was drained while every front steered to it. | It is not told of that death until the successor's claim is a real one. | `TestASourceKeepsItsClaimUntilFrontsCanSteerByItsDeadTargetsSuccessor` |
 | W30c | 51438068, F+51158091 | After a wipe, the adoption ended while its claims were only inherited. Barriers then passed fronts that steered by lost claims. | It ends once they are real ones. | `TestAdoptionOutlastsAClaimThatIsOnlyInherited` |
 
@@ -39,5 +40,7 @@ Now it does for both, which excuses less.
 | 61,000,001 to 61,100,000 | and W29d | none |
 | 62,000,001 to 62,150,000, and 37,500 of F | the same | F+62108792 |
 | 63,000,001 to 63,100,000, and 25,000 of F | and the judge's second fix | none |
+| 64,000,001 to 64,200,000, and 50,000 of F | the same | 64051974 |
+| 1 to 80,000, and 20,000 of F | and W29e | none |
 
 So the rate has not reached zero. Expect a fresh million to find another.

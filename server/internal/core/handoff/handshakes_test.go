@@ -147,3 +147,16 @@ func TestACookieThatComesBackBeforeItsOwnerIsToldOfItsEndKeepsItsConnection(t *t
 		t.Error("a follow-up would say that it has ended, and its client would be reset")
 	}
 }
+
+// A paused agent reads all its handshakes first, and only then that the earlier one was finished.
+func TestADrainGivesACookieItsTimeIfAnEarlierOneOnItsTupleCameBack(t *testing.T) {
+	n, b := owner()
+	n.Step(0, Handshake{Flow: theFlow, Cookie: true})
+	leaveAll(n)
+	n.Step(9*time.Second, Handshake{Flow: theFlow, Cookie: true, At: 8 * time.Second})
+	n.Step(9*time.Second, Opened{Worker: 1, Socket: 1, Flow: theFlow})
+	n.Step(9*time.Second, Closed{Worker: 1, Socket: 1})
+	if step(n, 11*time.Second, NoSocket, Tick{}); !b.entry(theFlow).live() {
+		t.Error("it gave up on a cookie that is 3 s old")
+	}
+}

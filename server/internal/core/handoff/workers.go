@@ -185,6 +185,9 @@ func (n *Node) place(w *worker, o Opened) bool {
 	if e.born == 0 {
 		n.recallBirth(e) // the last agent may have seen its SYN cookie
 	}
+	if e.cookie != 0 { // a drain may have cut it short, not knowing that an earlier handshake had finished
+		e.cookie = max(e.cookie, e.born+handshakeTimeout)
+	}
 	n.serve(e, w, o.Socket)
 	e.epoch = max(e.epoch, o.Epoch)
 	return true
