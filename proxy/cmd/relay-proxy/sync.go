@@ -30,16 +30,16 @@ var errNoSync = errors.New("a power loss would take messages that it has confirm
 // One that cannot be asked is refused only for a new log: a monitoring port must not keep a fleet's routers from restarting.
 func checkSync(ctx context.Context, o options) error {
 	var unreachable, unasked error
-	var reached *nats.Conn
+	reached := false
 	for server := range strings.SplitSeq(o.nats, ",") {
 		nc, err := nats.Connect(server, o.credentials()...)
 		if err != nil { // a cluster must be able to start with a member down
 			unreachable = err
 			continue
 		}
-		defer nc.Close()
-		reached = nc
+		reached = true
 		addr, id := nc.ConnectedAddr(), nc.ConnectedServerId()
+		nc.Close()
 		switch syncs, err := askMonitor(ctx, addr, id); {
 		case err == nil && !syncs:
 			return fmt.Errorf("the NATS at %s does not sync, so %w", addr, errNoSync)
@@ -47,12 +47,17 @@ func checkSync(ctx context.Context, o options) error {
 			unasked = fmt.Errorf("cannot ask the NATS at %s whether it syncs (%w). If not, %w. Then give it http_port: %s, or give this --nats-syncs", addr, err, errNoSync, monitorPort)
 		}
 	}
-	if reached == nil {
+	if !reached {
 		return unreachable
 	} else if unasked == nil {
 		return nil
 	}
-	js, err := jetstream.New(reached)
+	nc, err := nats.Connect(o.nats, o.credentials()...) // at random, so that one that is cut off does not fail every start
+	if err != nil {
+		return err
+	}
+	defer nc.Close()
+	js, err := jetstream.New(nc)
 	if err == nil {
 		_, err = js.Stream(ctx, streamName)
 	}
