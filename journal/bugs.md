@@ -147,3 +147,4 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [T1: four of the agent's tests failed on a busy machine](T1-agent-tests-on-a-busy-machine.md)
 - [T2: a server was told of a drain as that drain failed](T2-told-of-a-failed-drain.md)
 - [T5: a test demanded that a full worker fail to lend](T5-a-full-worker-that-keeps-up.md)
+- [T6: relaytest counted a connection late](T6-a-late-count.md)

@@ -165,8 +165,14 @@ func (f *Fleet) Dial(to Endpoint) *net.TCPConn {
 
 // Accepted returns how many connections clients have made, to all workers.
 func (f *Fleet) Accepted() int {
+	f.t.Helper()
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	for _, w := range f.workers {
+		if w.ready { // it may serve a client before its report of that has arrived
+			f.must(f.catchUp(w))
+		}
+	}
 	return f.accepted
 }
 

@@ -108,3 +108,20 @@ func TestCleanupEndsUnfinishedWork(t *testing.T) {
 	f.Dial(lent)
 	f.Ask(lent)
 }
+
+func TestAcceptedCountsAClientAsSoonAsItIsServed(t *testing.T) {
+	f := relaytest.New(t)
+	ln := serve(f, "a")
+	f.Dial(ln)
+	for want := 2; want <= 200; want++ {
+		c, err := net.Dial("tcp", ln.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		exchange(t, c, "x", "a x")
+		got := f.Accepted()
+		if _ = c.Close(); got != want {
+			t.Fatalf("%d clients were served, and %d counted", want, got)
+		}
+	}
+}
