@@ -33,3 +33,7 @@ A forgotten request socket repeats no SYN-ACK, since its client may have connect
 **Still open.** The wait ends early if the bucket gets a later epoch, or the source's agent restarts, and there is none in a cession, for an owner of an earlier build, or while a holder is unheard.
 The source cannot tell the bucket's next owner from a successor. A successor also passes on the segments of connections that live on the unheard owner, and a cookie in one of those must not be accepted twice.
 `TestAForgottenHandshakeIsAwaitedThoughItsBucketMovesAgain` is expected to fail.
+
+**S15c, open.** A successor sends its copies to one holder, and the others' clients wait for their lists. If neither holder has an agent, that may be the wrong one for long. That was so for any holder of stragglers,
+and a source that awaits latecomers is now one too. `TestFloods` met it in 2 of 50,000 schedules, so `make sim` may report it. Leaving such a source out of the store's list would let an owner whose agent restarts reset its latecomers.
+Copies for every holder, or for each in turn, have not been tried. `TestAHolderWithNoAgentDoesNotKeepTheCopiesFromAnother` is expected to fail.
