@@ -44,6 +44,9 @@ A copy has epoch zero, so a gate of any release drops it unless the flow has a r
 
 **Tests.** `TestStragglersDoNotWaitForTheirDeadOwner`, `TestALastOwnerTakesCopiesOnlyForItsStragglers`, `TestCopiesGoOnlyFromALateOwnerToALastOwnerThatAnswers`.
 
+**A bug in that fix.** At first SYNs were copied too, and a holder answered one on the tuple of a straggler that had ended (`TestAConnectionOnAnEndedStragglersTupleOutlivesTheHoldersList`).
+Now none is, and the copies stop the moment that the bucket has a new owner.
+
 **Cost.** One lookup in a map, nearly always empty, for each packet at a front. While a gateway is late, its packets in up to 16,384 buckets are sent twice.
 
 **Still open.** A front notices within 300 ms, and what a client sent before that is lost. TCP sends it again after 200 ms at the soonest, so no detector can keep the promise of 200 ms

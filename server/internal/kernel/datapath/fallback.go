@@ -16,9 +16,12 @@ import (
 const fallbackLife = time.Second
 
 // A fallback is struct fallback in bpf/fallback.h.
-type fallback struct{ Until, Holder uint64 }
+type fallback struct {
+	Until         uint64
+	Holder, Owner uint32
+}
 
-// SetFallbacks has the front copy some buckets' packets to a second gateway, for a second or until the next call.
+// SetFallbacks has the front copy some buckets' packets to a second gateway, for a second, or until the next call or a new owner.
 // Those that it has no room for are left out.
 func (f *Front) SetFallbacks(holders map[steering.Bucket]netip.Addr) error {
 	m := f.objects.Fallbacks
@@ -33,7 +36,8 @@ func (f *Front) SetFallbacks(holders map[steering.Bucket]netip.Addr) error {
 	}
 	until := uint64(readClock(unix.CLOCK_BOOTTIME) + int64(fallbackLife))
 	for b, holder := range holders {
-		if failed := m.Put(uint32(b), fallback{until, uint64(binary.BigEndian.Uint32(holder.AsSlice()))}); failed != nil && !errors.Is(failed, unix.E2BIG) {
+		entry := fallback{until, binary.BigEndian.Uint32(holder.AsSlice()), uint32(f.buckets[b].Load())}
+		if failed := m.Put(uint32(b), entry); failed != nil && !errors.Is(failed, unix.E2BIG) {
 			return errors.Join(err, failed)
 		}
 	}

@@ -9,7 +9,8 @@
 
 struct fallback {
 	__u64 until; // it lapses, since the daemon may stop
-	__u64 holder;
+	__u32 holder;
+	__u32 owner; // the late one. Its successor may have a new connection on a straggler's tuple
 };
 
 // By bucket.
@@ -26,8 +27,7 @@ INLINE __u32 fallback_of(__u64 hash)
 {
 	__u32 bucket = hash & settings.bucket_mask;
 	struct fallback *f = bpf_map_lookup_elem(&fallbacks, &bucket);
-	__u32 holder = f && bpf_ktime_get_boot_ns() < f->until ? f->holder : 0;
-	return holder == route_peer(bucket_route(hash)) ? 0 : holder;
+	return f && bpf_ktime_get_boot_ns() < f->until && f->owner == route_peer(bucket_route(hash)) ? f->holder : 0;
 }
 
 // send_fallback takes a spun-off packet. With epoch zero, only a flow's own route lets it in.
@@ -38,7 +38,8 @@ INLINE int send_fallback(struct __sk_buff *skb)
 	struct tunnel t;
 
 	skb->mark = 0;
-	if (parse_inbound(skb, ETH_HLEN, skb->protocol, &flow, &tcp) != STEERED)
+	// Only the owner knows who is to answer a SYN.
+	if (parse_inbound(skb, ETH_HLEN, skb->protocol, &flow, &tcp) != STEERED || tcp.flags & TCP_SYN)
 		return DROP;
 	__u64 hash = flow_hash(&flow);
 	__u32 holder = fallback_of(hash);
