@@ -20,4 +20,11 @@ nor on the strength of its own memory. That covers gateways, fronts, and a node 
 So a record that the store made before that revision, and that the memory lacks, shows a backup too (`TestABackupThatHasBeenWrittenToLetsNoRemovedAddressTunnel`, which failed before).
 It costs each daemon one more reading of the members when it reaches the store.
 
-The reverse cannot be told from a later removal, and the store keeps its history for only a minute. So if such a backup lacks a front whose daemon is stopped, that front is cut off until the daemon starts. The runbook says to restore none.
+**One that lacks a front** looked like a later removal, so that front was cut off while its daemon was stopped. Now a front's record comes with an enrolment, which no removal deletes.
+A remembered front with none shows a backup (`TestAMemoryShowsABackupThatLacksAFrontThoughItHasBeenWrittenTo`, which failed before). It costs one small key for each front that there has been.
+It misses a front of 0.1.0, and one whose name and address the backup had known before. The runbook says to restore none.
+
+**Second review.** No true memory was taken for proof of a backup, through removals, returns under the same name and reminders at the same moment (`TestNoTrueMemoryEmptiesTheStore`).
+A member that lags cannot answer these reads; that was only read. But the discarding itself did harm. A daemon that was already following the backup saw every member leave, in a store that seemed whole.
+An agent would shut its gate to every front, and forget what it was to put back. A follower now checks the generation before it believes that a member has left
+(`TestAFollowerKeepsItsMembersWhenAnotherDiscardsABackup`, which failed before).

@@ -129,7 +129,7 @@ func (f *follower) watch(ctx context.Context) error {
 				return cmp.Or(context.Cause(ctx), resp.Err(), errors.New("it ended the watch"))
 			}
 			silence.Reset(time.Second + requestTimeout)
-			if err := f.deliverEvents(resp.Events); err != nil {
+			if err := f.deliverEvents(ctx, resp.Events); err != nil {
 				return err
 			}
 		}
@@ -150,15 +150,25 @@ func (s *Store) awaitFailure(ctx context.Context) error {
 	}
 }
 
-func (f *follower) deliverEvents(events []*clientv3.Event) error {
+func (f *follower) deliverEvents(ctx context.Context, events []*clientv3.Event) error {
 	if len(events) == 0 {
 		return nil
+	}
+	// A store that is being discarded looks as if every member had left. Only its generation tells.
+	if slices.ContainsFunc(events, deletesMember) {
+		if _, err := f.txn(ctx, nil); err != nil {
+			return err
+		}
 	}
 	kvs := make([]*mvccpb.KeyValue, len(events))
 	for i, e := range events {
 		kvs[i] = e.Kv
 	}
 	return f.deliver(kvs[len(kvs)-1].ModRevision, kvs)
+}
+
+func deletesMember(e *clientv3.Event) bool {
+	return e.Type == mvccpb.DELETE && strings.HasPrefix(string(e.Kv.Key), membersPrefix)
 }
 
 func (f *follower) deliver(revision int64, kvs []*mvccpb.KeyValue, changes ...*mvccpb.KeyValue) (err error) {

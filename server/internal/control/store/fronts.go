@@ -39,7 +39,7 @@ func (all Fronts) Put(ctx context.Context, f fleet.Front) error {
 		}
 		conditions = append(conditions, free)
 	}
-	_, err := all.store.txn(ctx, conditions, putJSON(frontsPrefix+f.Name, f))
+	_, err := all.store.txn(ctx, conditions, putFront(f)...)
 	return err
 }
 
@@ -95,7 +95,7 @@ func (s *Store) SetClaimKey(ctx context.Context, f fleet.Front) error {
 // RestoreFront puts back a front's own memory of itself, after the store has lost that.
 // It outranks the others' memories of who had its name or its address.
 func (s *Store) RestoreFront(ctx context.Context, f fleet.Front) error {
-	if _, err := s.txn(ctx, nil, putJSON(frontsPrefix+f.Name, f)); err != nil {
+	if _, err := s.txn(ctx, nil, putFront(f)...); err != nil {
 		return err
 	}
 	return s.ForgetOtherNames(ctx, f)
@@ -118,8 +118,7 @@ func putRememberedFront(f fleet.Front) clientv3.Op {
 	if f.Mode == fleet.Drained {
 		f.Mode = fleet.Draining
 	}
-	key := frontsPrefix + f.Name
-	return clientv3.OpTxn([]clientv3.Cmp{unchanged(key, 0)}, []clientv3.Op{putJSON(key, f)}, nil)
+	return clientv3.OpTxn([]clientv3.Cmp{unchanged(frontsPrefix+f.Name, 0)}, putFront(f), nil)
 }
 
 // Remove forgets a front, or returns ErrConflict. No barrier waits for it until it registers again.

@@ -18,9 +18,10 @@
 //	/relay/changes/ADDR/INCARNATION/N          what it has changed since
 //	/relay/steering/claims/ADDR                the claims that its last change added, for the fronts
 //	/relay/steering/barrier                    fronts answer a write to it in progress/
+//	/relay/fronts/enrolled/NAME/ADDR           it has had a record in this generation; never deleted
 //	/relay/fronts/progress/NAME                the last barrier that it applied, and the fronts that it cannot hear
 //	/relay/fronts/reports/NAME                 leased: the gates that it finds silent, and for how long
-//	/relay/present/NAME                        leased: the gateway's agent is in touch
+//	/relay/present/NAME                        leased: the gateway's agent is in touch, or a successor speaks for it
 //	/relay/succession                          written with every inheritance
 //	/relay/ordered/ADDR                        an operator has asked for a drain since that host last shut down
 //	/relay/roll/record                         the hook and the gateways of a roll that has not ended
@@ -61,6 +62,7 @@ const (
 	basesPrefix     = steeringPrefix + "holdings/"
 	changesPrefix   = root + "changes/"
 	barrierKey      = steeringPrefix + "barrier"
+	enrolledPrefix  = root + "fronts/enrolled/"
 	progressPrefix  = root + "fronts/progress/"
 	reportsPrefix   = root + "fronts/reports/"
 	presentPrefix   = root + "present/"

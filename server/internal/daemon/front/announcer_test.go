@@ -94,5 +94,3 @@ func TestOneOfTwoMastersIsNotIdleUntilTheOtherHasToldTheRouter(t *testing.T) {
 		})
 	}
 }
-
-// Nobody else would end the yielding, and the other master may go.
