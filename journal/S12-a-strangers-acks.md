@@ -33,7 +33,10 @@ No way was found for its byte to enter a stream. It lies before what that very s
 
 A later review found a false witness, and a keepalive that came too seldom: see [K14](K14-idle-clients-prove-nothing.md).
 
-**Still open (S12b).** The old sign can be forged, as before, and `relay dead` heeds it too. `TestAStrangerCannotSpeakForAGatewayWithNoWitness` is expected to fail.
+**The operator's word** now outranks the old sign (`store/hearsay.go`, `TestAStrangersACKsDoNotOutrankTheOperator`, `TestTheOperatorsWordOutranksOnlyASignThatAnybodyCanForge`). The cost: `relay dead` no longer
+saves an operator who names a gateway that is on, cut off one way, and without a witness. A `relay` of 0.1.0 still refuses.
+
+**Still open (S12b).** The old sign can be forged, as before, and holds off the timer. `TestAStrangerCannotSpeakForAGatewayWithNoWitness` is expected to fail.
 
 - *A gateway of 0.1.0* has no fix. Take one run in which it serves a client through a one-way cut, and another in which it is off, and that client sends the very same packets anyway.
   Nothing that it sends a client depends on a secret that a successor has, so the client can make them up. Every other node sees the same in both runs. To bury it in the second is to reset live clients in the first.

@@ -16,6 +16,32 @@ import (
 func TestAStrangersACKsKeepNoDeadGatewayAlive(t *testing.T) {
 	s := start(t, lab.Options{Gateways: 2, Fronts: 1, Grace: 10 * time.Second})
 	conns, _ := s.Split(40, "gw1")
+	s.Do("kill", "gw1")
+	s.forgeACKs(t)
+	time.Sleep(35 * time.Second) // it is due to be dead after 17
+	if s.Record("gw1").Life != fleet.Dead {
+		t.Fatal("gw1 has not been declared dead")
+	}
+	s.ExpectResets(conns)
+}
+
+func TestAStrangersACKsDoNotOutrankTheOperator(t *testing.T) {
+	s := start(t, lab.Options{Gateways: 2, Fronts: 1, Grace: 5 * time.Minute})
+	conns, _ := s.Split(40, "gw1")
+	s.Do("kill", "gw1")
+	s.Check(s.Store.SetWitnessed(t.Context(), s.Record("gw1"), false)) // as an agent does when it stops
+	s.forgeACKs(t)
+	s.Eventually("its successor believed them", func() bool {
+		on, err := s.Store.SurelyOn(t.Context(), "gw1")
+		e, _ := s.Store.Evidence(t.Context(), s.Record("gw1"))
+		return len(e.Present) > 0 && !on && err == nil
+	})
+	s.MustRelay("dead", "gw1")
+	s.ExpectResets(conns)
+}
+
+// forgeACKs sends some that move on, every second until the test ends.
+func (s *site) forgeACKs(t *testing.T) {
 	status := s.MustStatus()
 	from, to := net.IP(status.Node("client1").Addrs[0].AsSlice()), net.IP(status.VIP4.AsSlice())
 	var raw net.Conn
@@ -23,9 +49,7 @@ func TestAStrangersACKsKeepNoDeadGatewayAlive(t *testing.T) {
 		raw, err = net.DialIP("ip:tcp", &net.IPAddr{IP: from}, &net.IPAddr{IP: to})
 		return err
 	}))
-	defer raw.Close()
-
-	s.Do("kill", "gw1")
+	t.Cleanup(func() { raw.Close() })
 	var ack uint32
 	s.Every(time.Second, func() {
 		ack++
@@ -36,11 +60,6 @@ func TestAStrangersACKsKeepNoDeadGatewayAlive(t *testing.T) {
 			_, _ = raw.Write(segment.Bytes())
 		}
 	})
-	time.Sleep(35 * time.Second) // it is due to be dead after 17
-	if s.Record("gw1").Life != fleet.Dead {
-		t.Fatal("gw1 has not been declared dead")
-	}
-	s.ExpectResets(conns)
 }
 
 func TestAGatewayThatGoesWithTheStoresContentsGetsASuccessor(t *testing.T) {

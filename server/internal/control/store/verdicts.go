@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -83,9 +84,13 @@ func (s *Store) Bypass(ctx context.Context, b failover.Bypass) error {
 }
 
 // DeclareDead is the operator's word that g's host is off. It returns ErrConflict
-// if g's record has changed, or its agent is in touch.
+// if g's record has changed, or it is [Store.SurelyOn].
 func (s *Store) DeclareDead(ctx context.Context, g fleet.Gateway) error {
-	return s.replace(ctx, g, inLife(g, fleet.Dead), unchanged(presentPrefix+g.Name, 0))
+	on, revision, err := s.surelyOn(ctx, g.Name)
+	if err != nil || on {
+		return cmp.Or(err, ErrConflict)
+	}
+	return s.replace(ctx, g, inLife(g, fleet.Dead), unchanged(presentPrefix+g.Name, revision))
 }
 
 // MarkDyingAgain marks as dying a gateway that was dying or dead in a record that the

@@ -38,5 +38,5 @@ func (s *Store) SeemsToServe(ctx context.Context, g fleet.Gateway) error {
 	if witnessed, err := s.Witnessed(ctx, g); witnessed || err != nil {
 		return err
 	}
-	return s.SeenServing(ctx, g.Name)
+	return s.putHearsay(ctx, g.Name)
 }

@@ -1,10 +1,13 @@
 package store_test
 
 import (
+	"context"
 	"slices"
 	"testing"
 
 	"github.com/tidewater/relay/internal/testkit"
+	"github.com/tidewater/relay/server/internal/control/store"
+	"github.com/tidewater/relay/server/internal/core/failover"
 )
 
 func TestASignThatAnybodyCanForgeCountsOnlyForAGatewayWithNoWitness(t *testing.T) {
@@ -42,4 +45,30 @@ func TestAStrangerCannotSpeakForAGatewayWithNoWitness(t *testing.T) {
 	if e.check(err); len(evidence.Present) > 0 {
 		bug.Errorf("acknowledgements that anybody can send keep it from being declared dead")
 	}
+}
+
+func TestTheOperatorsWordOutranksOnlyASignThatAnybodyCanForge(t *testing.T) {
+	e, gw1, gw2 := startFleet(t)
+	e.check(e.SeemsToServe(e.ctx, gw1.Gateway))
+	e.check(e.DeclareDead(e.ctx, gw1.Gateway))
+
+	agent, stop := context.WithCancel(e.ctx)
+	defer stop()
+	go e.StayPresent(agent, gw2.Gateway.Name)
+	e.awaitEvidence(gw2.Gateway, func(now failover.Evidence) bool { return len(now.Present) > 0 })
+	for range 2 {
+		e.check(e.SeemsToServe(e.ctx, gw2.Gateway))
+		e.expect(e.DeclareDead(e.ctx, gw2.Gateway), store.ErrConflict)
+	}
+
+	// When the better sign runs out, the timer must find no gap.
+	stop()
+	e.eventually(func() error {
+		now, err := e.Evidence(e.ctx, gw2.Gateway)
+		if e.check(err); len(now.Present) == 0 {
+			t.Fatal("nothing speaks for it")
+		}
+		e.check(e.SeemsToServe(e.ctx, gw2.Gateway))
+		return e.DeclareDead(e.ctx, gw2.Gateway)
+	})
 }

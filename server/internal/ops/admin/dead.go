@@ -38,7 +38,10 @@ func (c *Client) tryDead(ctx context.Context, name string) error {
 	e, err := c.store.Evidence(ctx, g)
 	if err != nil {
 		return err
-	} else if slices.Contains(e.Present, name) {
+	}
+	if on, err := c.store.SurelyOn(ctx, name); err != nil {
+		return err
+	} else if on {
 		return errors.New("its agent is in touch with the store, or its clients are being served, so its host is not off")
 	}
 	// The fronts are slow to report a drained gateway, which has no clients to lose.
@@ -83,7 +86,11 @@ func (c *Client) problems(ctx context.Context, m fleet.Members) (problems []stri
 	}
 	for _, g := range down {
 		if g.Life == fleet.Alive && slices.Contains(e.Present, g.Name) {
-			problems = append(problems, fmt.Sprintf("%s reaches the store or its clients, but no front. Let UDP 7401 through between them, both ways.", g.Name))
+			problem := fmt.Sprintf("%s reaches the store or its clients, but no front. Let UDP 7401 through between them, both ways.", g.Name)
+			if on, err := c.store.SurelyOn(ctx, g.Name); err == nil && !on {
+				problem += " Anybody can forge the only sign of that, so if its host is off, run 'relay dead'."
+			}
+			problems = append(problems, problem)
 		}
 	}
 	return problems, nil
