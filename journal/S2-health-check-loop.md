@@ -11,3 +11,4 @@
 **Cost.** A balancer that happens to check from port 7403 or 7404 can connect, but gets no text.
 
 **Review.** A second engineer followed each kind of answer into another front and into a stack, and found none that is answered twice.
+A third gave the program 221,184 probes, with every set of flags, three header lengths, and VIPs and fronts as their senders, and gave each of the 43,776 answers back to it. None was answered.

@@ -11,3 +11,6 @@
 **Cost.** None.
 
 **Review.** A second engineer looked for another exemption by port in the fence, and found none.
+
+**Second review, by running.** The front did not take every packet for those ports. A SYN with an IP option is no probe, and was steered. So a stranger could reach whatever listened
+on a gateway's port 7403, of any user, with no fence. A front now drops all that is left for those ports over IPv4 (`TestNothingIsSteeredToAHealthPortOverIPv4`).

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -79,6 +80,22 @@ func TestTheFenceCoversTheHealthPortsOverIPv6(t *testing.T) {
 		flow := steering.NewFlow(flow6.Client, netip.AddrPortFrom(vip6, port))
 		handoffIn(steering.Frozen).apply(t, g, flow)
 		fate{verdict: drop, counter: "fenced"}.check(t, g, g.objects.GateEgress, leaving(segment(flow.Service, flow.Client, ack, []byte("x"))))
+	}
+}
+
+// The gate does not fence those ports over IPv4, so nothing may reach them, even if it is no probe.
+func TestNothingIsSteeredToAHealthPortOverIPv4(t *testing.T) {
+	f := detachedFront(t, layout.Buckets)
+	for _, port := range []uint16{HealthPort, PreferredHealthPort} {
+		service := netip.AddrPortFrom(vip4, port)
+		syn := segment(flow4.Client, service, layers.TCP{SYN: true}, nil)
+		withOptions := slices.Insert(syn, 20, 1, 1, 1, 1)
+		withOptions[0], withOptions[3] = withOptions[0]+1, withOptions[3]+4 // the header's length, and the packet's
+		for _, packet := range [][]byte{withOptions, tooBig(vip4, segment(service, flow4.Client, ack, nil))} {
+			fate{verdict: drop, counter: "drop_unsteered"}.check(t, f, f.objects.FrontIngress, arriving(packet))
+		}
+		flow := steering.NewFlow(flow6.Client, netip.AddrPortFrom(vip6, port))
+		steered(layout, flow, request(flow)).check(t, f, f.objects.FrontIngress, arriving(request(flow)))
 	}
 }
 

@@ -147,6 +147,9 @@ int front_ingress(struct __sk_buff *skb)
 
 	switch (parse_inbound(skb, ETH_HLEN, skb->protocol, &flow, &tcp)) {
 	case STEERED:
+		// It is no probe, as with IP options, and a gate would not fence its connection.
+		if (skb->protocol == ETH_IPV4 && is_health_port(flow.service_port))
+			return counted(DROP_UNSTEERED, DROP);
 		return steer(skb, &flow);
 	case FRAGMENT:
 		return counted(DROP_FRAGMENT, DROP);
