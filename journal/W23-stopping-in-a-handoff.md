@@ -28,3 +28,7 @@ Six such runs then lost none.
 Now a socket that is retransmitting is activated with that timeout suspended. `TestAnActivatedSocketOutlivesATimerThatBeatsItsClientsAnswer` failed every time before that.
 The late verdict held when, during the wait, the agent restarted, the link dropped, or a drain asked for the socket again: the worker declines, or reports it on its next link.
 Every build of the library declines so, but the worker protocol did not ask for it, and now does. We did not try a socket that was probing a shut window, which is not waited for.
+
+**Second review.** That socket was lost. A user timeout counts the time for which a window is shut, and a frozen socket does not hear it open. So its next probe's timer ended it, on the source and on the target alike.
+An unanswered probe now counts as a retransmission does: `TestASocketThatWasProbingOutlivesATimerThatBeatsItsClientsAnswer` failed both ways before that. It costs such a socket the same round trip.
+A link that drops during the wait was only read. The second activation suspends the timeout again if it must, and has a wait of its own.

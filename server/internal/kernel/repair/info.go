@@ -19,6 +19,9 @@ func (s *socket) info() (i info) {
 
 func (i *info) state() State { return State(i.State) }
 
+// unanswered reports whether a timer has sent something, and the peer has yet to answer it.
+func (i *info) unanswered() bool { return i.Retransmits > 0 || i.Probes > 0 }
+
 // scales reads two bit fields that unix.TCPInfo takes for padding.
 func (i *info) scales() (send, receive uint32) {
 	both := uint32(bytesOf(i)[6])

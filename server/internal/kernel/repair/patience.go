@@ -49,23 +49,24 @@ func Unsuspend(fd int) {
 }
 
 // Endangered reports whether a socket's next timer might end it, were it not suspended.
-// A user timeout counts from the first retransmission, until some of that is acknowledged.
+// A user timeout counts from the first retransmission, until some of that is acknowledged,
+// and from the first probe of a shut window, until that is seen to be open.
 func Endangered(fd int) bool {
 	s := &socket{fd: fd}
 	if unsuspended(s.get(tcpUserTimeout)) == 0 {
 		return false
 	}
 	i := s.info()
-	return s.err == nil && i.Retransmits > 0 && i.state().movable()
+	return s.err == nil && i.unanswered() && i.state().movable()
 }
 
-// survivable returns options, with the user timeout suspended if a dormant socket's retransmissions may have used it up.
+// survivable returns options, with the user timeout suspended if a dormant socket's retransmissions or probes may have used it up.
 func (s *socket) survivable(options []*Option) []*Option {
 	at := slices.IndexFunc(options, func(o *Option) bool { return socketOptions[o.index()].sockopt == tcpUserTimeout })
 	if at < 0 {
 		return options
 	}
-	if i := s.info(); i.Retransmits > 0 {
+	if i := s.info(); i.unanswered() {
 		own := options[at]
 		timeout := suspended(binary.NativeEndian.Uint32(own.Value), i.Options&hasMicroseconds != 0)
 		options = slices.Clone(options)
@@ -93,7 +94,7 @@ func ownOptions(options []*Option) (own []*Option) {
 // revive draws an ACK from the peer of a socket whose timers have been going
 // off. Otherwise the next might end it, and is as far away as the freeze was long.
 func (h *Host) revive(s *socket, before *info) (sent bool) {
-	if before.Retransmits == 0 && before.Probes == 0 || !before.state().movable() {
+	if !before.unanswered() || !before.state().movable() {
 		return false
 	}
 	if s.get(soKeepAlive) != 0 { // gives the answer time to arrive

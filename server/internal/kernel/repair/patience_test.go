@@ -104,6 +104,46 @@ func TestAnActivatedSocketOutlivesATimerThatBeatsItsClientsAnswer(t *testing.T) 
 	c.expect("the user timeout", c.server.socket().get(tcpUserTimeout), uint32(1))
 }
 
+// A user timeout counts the time for which a window is shut too, and a frozen socket does not hear it open.
+func TestASocketThatWasProbingOutlivesATimerThatBeatsItsClientsAnswer(t *testing.T) {
+	t.Parallel()
+	for _, outcome := range []string{"abort", "commit"} {
+		t.Run(outcome, func(t *testing.T) {
+			t.Parallel()
+			f := newFleet(t, ipv4)
+			f.sysctl(f.source.node, "tcp_retries2", "15")
+			f.sysctl(f.target.node, "tcp_retries2", "15")
+			c := f.dial()
+			c.server.socket().set(tcpUserTimeout, suspended(1, c.on.microseconds))
+			c.stuff(c.server)
+			c.filter(loseAll)
+			z := c.dump()
+			if outcome == "commit" {
+				z.restore()
+			}
+			c.client.drain()
+			c.unfence(c.on)
+			c.eventually("a probe", func() bool { return c.server.info().Probes > 0 })
+			if outcome == "commit" {
+				z.activate()
+			} else {
+				c.abort()
+			}
+			if !Endangered(c.server.fd) { // as an agent does
+				Unsuspend(c.server.fd)
+			}
+			before := c.server.info().Probes
+			c.eventually("the next", func() bool { i := c.server.info(); return i.Probes != before || i.state() != State_ESTABLISHED })
+			if state := c.server.info().state(); state != State_ESTABLISHED {
+				t.Fatalf("its state is %v", state)
+			}
+			c.filter(nil)
+			c.eventually("its answer", func() bool { return !Endangered(c.server.fd) })
+			c.finish()
+		})
+	}
+}
+
 // Linux 6.12 ends the socket at its second retransmission if the timeout's microseconds have
 // overflowed. Later kernels do not, so this does their arithmetic for them.
 func TestASuspendedTimeoutIsLongInMicrosecondsToo(t *testing.T) {
