@@ -13,8 +13,8 @@ with no firewall. The table's name now ends in a space, which nft prints and doe
 
 **W3c.** Relay used to leave that table alone if somebody else had rules there, and such a host got the first fix, with both its faults. Now it splices its rules in, as `iptables` would,
 and keeps the others' jumps and counters (`TestAnOperatorsLegacyRulesStayAsTheyWere`, `TestARulesetSavedAsJSONLoadsBesideAnOperatorsLegacyRules`).
-The cost: the agent may not take `iptables`' lock. The kernel refuses a write if the number of rules has changed since it was read, but a change that keeps
-that number, in the instant between the two calls, would be undone. It writes only when its own rules are missing or wrong.
+It writes only when its own rules are missing or wrong, and only with `iptables`' lock.
+The cost: the package lets the group `relay` read `/run/xtables.lock`. A daemon that cannot have the lock within 2 s holds the table of the first fix, and tries again.
 
 **Still open (W3c),** on a kernel that was built without the older firewall (`TestARulesetSavedAsJSONLoadsBesideTheHeldTable`). The firewall that `relay setup` writes now has the rules too,
 so a host that includes it needs no agent for a reload (`TestAReloadOfSetupsFirewallLeavesTheVIPsUntracked`). The held table stays, since without it any other reload would reset clients, which is worse than a file that `nft` refuses.
@@ -24,3 +24,7 @@ any file that names one, so a process that outlived the agent would mend one fau
 
 **Review.** Tried beside the real `iptables-legacy`: a save and restore, a flush, and an operator's rule added before and after. The rules came back, or the held table stood in, and the operator's stayed.
 But any rule whose first match was the comment `relay` was taken for Relay's, and could be deleted. It must now untrack too, and by addresses alone: `TestAnOperatorsLegacyRulesStayAsTheyWere`.
+
+**Review of W3c.** The splice lost an operator's rules in two ways. It took no lock, and the kernel notices only a change in the number of rules, so a race undid the seventh `iptables --replace`
+(`TestAnOperatorsEditIsNotUndoneThoughItKeepsTheNumberOfRules`, `TestWithoutTheLockTheHeldTableStandsIn`). And a rule of theirs that untracked an address, with the comment `relay`, was still deleted.
+The comment is now one that nobody would choose. The arithmetic of the offsets was only read.

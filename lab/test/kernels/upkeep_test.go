@@ -55,6 +55,9 @@ func TestUpkeepUnderSystemd(t *testing.T) {
 	t.Log("seeing that the unit's sandbox lets the agent guard binds")
 	u.guest.run("cd /sys/fs/bpf/relay/gate; ls before_bind4 before_bind6 after_bind4 after_bind6")
 
+	t.Log("and take iptables' lock, without which it would hold a table instead")
+	u.guest.run("test $(stat -c %G /run/xtables.lock) = relay && ! nft list tables | grep relay-held")
+
 	t.Log("removing the package from the last gateway")
 	if said := u.guest.run("! dpkg --no-triggers --remove relay"); !strings.Contains(said, "relay: not removed") {
 		t.Fatal(said)

@@ -14,7 +14,10 @@ for word; do
 	case $flag in
 	--certs | --data-dir) chown -R $user "$word" ;;
 	--run-dir) chown $user "$word" ;;
-	--socket) chown $user "${word%/*}" ;;
+	--socket)
+		chown $user "${word%/*}"
+		export XTABLES_LOCKFILE="${word%/*}/xtables.lock"
+		;;
 	--pin-dir)
 		# Only root can follow the lab's link to it.
 		exec 4<"$word"

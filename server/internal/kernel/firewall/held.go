@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// HeldTable repeats the rules of [Table] on a kernel that has no legacy raw table.
+// HeldTable repeats the rules of [Table] where the legacy raw table is missing, or cannot be locked.
 // It belongs to a socket, so "flush ruleset" spares it, and it ends with the process.
 //
 // Its name ends in a space, which nft prints but does not read. So a saved ruleset names another table,

@@ -3,6 +3,7 @@ package firewall
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -50,12 +51,19 @@ func (f family) keep(ours func(entry []byte) bool, want chains) (changed bool, e
 	}
 	defer unix.Close(fd)
 	old, err := f.read(fd)
+	found := slices.DeleteFunc(old.entries, func(e []byte) bool { return !ours(e) })
+	if err == nil && slices.EqualFunc(found, slices.Concat(want[:]...), bytes.Equal) {
+		return false, nil
+	} else if err != nil && !errors.Is(err, unix.EAGAIN) { // which means that somebody is writing
+		return false, err
+	}
+	lock, err := lockTables()
 	if err != nil {
 		return false, err
 	}
-	found := slices.DeleteFunc(slices.Clone(old.entries), func(e []byte) bool { return !ours(e) })
-	if slices.EqualFunc(found, slices.Concat(want[:]...), bytes.Equal) {
-		return false, nil
+	defer lock.Close()
+	if old, err = f.read(fd); err != nil {
+		return false, err
 	}
 	fresh, origins := f.splice(old, ours, want)
 	counters, err := f.replace(fd, len(old.entries), fresh)

@@ -23,8 +23,8 @@ var (
 	ipv6 = family{"ip6_tables", unix.AF_INET6, unix.SOL_IPV6, 16, 140, 168}
 )
 
-// signature marks a rule as Relay's, for Relay and for whoever lists it.
-var signature = extension("comment", []byte("relay"), 256)
+// signature marks a rule as Relay's, for Relay and for whoever lists it. No operator would choose it.
+var signature = extension("comment", []byte("kept by relay-agent"), 256)
 
 // isNotrack is true of a signed rule that untracks by addresses alone. iptables restores a saved NOTRACK as CT, with a flag.
 func (f family) isNotrack(entry []byte) bool {

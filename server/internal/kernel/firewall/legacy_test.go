@@ -2,13 +2,17 @@ package firewall
 
 import (
 	"errors"
+	"fmt"
 	"net"
 	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -23,6 +27,7 @@ const operatorsRules = `*raw
 :outer - [0:0]
 [1:2] -A PREROUTING -i eth7 -j outer
 [3:4] -A PREROUTING -i eth8
+[0:0] -A PREROUTING -m comment --comment relay -j CT --notrack
 [0:0] -A OUTPUT -p udp -m udp --dport 53 -j CT --notrack
 [9:9] -A inner -p tcp -m tcp --dport 25 -m comment --comment relay -j ACCEPT
 [0:0] -A inner -m comment --comment relay -j ACCEPT
@@ -50,7 +55,7 @@ func besideLegacyRules(t *testing.T) *netnstest.Namespace {
 // legacyRules returns how many lines of the raw table are Relay's untracking, and the others.
 func legacyRules(ns *netnstest.Namespace, tool string) (ours int, others string) {
 	for line := range strings.Lines(ns.Run(tool+"-legacy-save", "--counters", "--table", "raw")) {
-		if strings.Contains(line, "relay -j NOTRACK") {
+		if strings.Contains(line, `"kept by relay-agent" -j NOTRACK`) {
 			ours++
 		} else if line[0] != '#' {
 			others += line
@@ -72,6 +77,59 @@ func TestAnOperatorsLegacyRulesStayAsTheyWere(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The kernel notices only an edit that changes the number of rules.
+func TestAnOperatorsEditIsNotUndoneThoughItKeepsTheNumberOfRules(t *testing.T) {
+	t.Setenv("XTABLES_LOCKFILE", filepath.Join(t.TempDir(), "lock"))
+	ns := besideLegacyRules(t)
+	var stop atomic.Bool
+	var agent sync.WaitGroup
+	defer agent.Wait()
+	defer stop.Store(true)
+	agent.Go(func() {
+		_ = ns.Enter(func() error {
+			for vip := vips[0]; !stop.Load(); vip = vip.Next() {
+				_, _ = untrackInLegacy([]netip.Addr{vip})
+				time.Sleep(200 * time.Microsecond) // so that iptables gets the lock too
+			}
+			return nil
+		})
+	})
+	for i := range 100 {
+		rule := fmt.Sprint("-i edit", i)
+		ns.Run("sh", "-c", "iptables-legacy --wait --table raw --replace outer 1 "+rule)
+		if _, others := legacyRules(ns, "iptables"); !strings.Contains(others, rule) {
+			t.Fatalf("edit %d was undone:\n%s", i, others)
+		}
+	}
+}
+
+func TestWithoutTheLockTheHeldTableStandsIn(t *testing.T) {
+	t.Setenv("XTABLES_LOCKFILE", filepath.Join(t.TempDir(), "lock"))
+	ns, h := besideLegacyRules(t), new(Holder)
+	defer h.Close()
+	expect := func(when string, rules int, fails, held bool) {
+		t.Helper()
+		err := ns.Enter(func() error { _, err := h.Hold(vips); return err })
+		tables := ns.Run("nft", "list tables")
+		if ours, _ := legacyRules(ns, "iptables"); ours != rules || (err != nil) != fails || strings.Contains(tables, "relay-held") != held {
+			t.Errorf("%s: %d legacy rules, the tables %q, and the error %v", when, ours, tables, err)
+		}
+	}
+	lock := func() *os.File {
+		file, err := lockTables()
+		if err != nil {
+			t.Fatal(err)
+		}
+		return file
+	}
+	operator := lock()
+	expect("while somebody has the lock", 0, true, true)
+	operator.Close()
+	expect("once it is free", 3, false, false)
+	defer lock().Close()
+	expect("with nothing to write", 3, false, false)
 }
 
 func TestARulesetSavedAsJSONLoadsBesideAnOperatorsLegacyRules(t *testing.T) {
