@@ -38,6 +38,9 @@ None of them is borrowed again, or woken twice, until its first verdict is throu
 The tests are `TestALockedSocketKeepsNoOtherConnectionFromMoving` and `TestAHandoffEndsThoughASocketThatHasMovedCannotBeDiscarded`. It costs a goroutine for each batch of verdicts.
 A build with no patience at all, in which nearly every handoff ends that way, kept every promise in a chaos run of 20 faults and 9,668 handoffs.
 
+A review ran a worker that links again while its socket is overdue. It held, and now has `TestALockedSocketIsNotWokenEarlyForAWorkerThatLinksAgain`.
+By reading, a host that is only slow loses nothing by the limit: every verdict is still carried out, and only a socket that was to be discarded is noted as given up.
+
 **MPTCP (S7c).** The loop asks whether a suspended socket is in repair mode. TCP answers without the lock, but MPTCP takes it, and a worker may report any socket of its port.
 So such a worker could stop the loop on every kernel. The protocol is now asked first, which costs a call: `TestFrozenAndDiscardedNeverWaitForASocketsLock`.
 

@@ -27,6 +27,9 @@ One runs after the bind and under the socket's lock, so there is no race to win.
 
 **The cost.** One more call for each socket that moves, and two short programs on every `bind` on the host. A flag, `--cgroup`, which the package passes: the lab's agents must not all attach to their one machine's root, which takes 64.
 
+**Review of these programs.** An agent whose `--cgroup` is no cgroup warns and serves (`TestTheFirstPageOfTheGuide`), and one to which it is read-only attaches (`TestUpkeepUnderSystemd`).
+By reading, no innocent bind is refused: the mark is kept in the socket itself, so it ends with it, and an accepted socket does not inherit it. A restored socket needs none, since it was bound by name and keeps that port.
+
 **Still open** without that flag, or without cgroup v2. `TestAReshapedSocketDoesNotKeepAListenerOffItsPort` is expected to fail.
 
 **What failed.** It is the kernel's `SK_FORCE_REUSE`, set on entering repair mode, that lets the bind through, and `SO_REUSEADDR` clears it while repair mode lasts. So we set that in the very next call.

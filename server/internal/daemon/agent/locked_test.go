@@ -2,8 +2,10 @@ package agent_test
 
 import (
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/tidewater/relay/server/internal/ops/admin"
 )
@@ -41,6 +43,24 @@ func TestALockedSocketKeepsNoOtherConnectionFromMoving(t *testing.T) {
 	release()
 	check(t, f.Admin().Drain(t.Context(), "gw1", 0, ignore))
 	expectOn(f, gw2, conns)
+}
+
+func TestALockedSocketIsNotWokenEarlyForAWorkerThatLinksAgain(t *testing.T) {
+	f, conns := startUnhurried(t, 2)
+	gw1 := f.Gateways[0]
+	wait, _, release := trap(t)
+	gw1.BeforeDumping(wait)
+	check(t, f.Admin().StartDrain(t.Context(), "gw1", admin.DrainOptions{}, ignore))
+	awaitLog(f, gw1, `a handoff ends before some of its sockets`)
+	reported := make(chan struct{})
+	report := sync.OnceFunc(func() { close(reported) })
+	gw1.OnEndangered(func() bool { report(); return false })
+	gw1.Worker().Relink()
+	<-reported
+	time.Sleep(300 * time.Millisecond) // the twin fails a verdict that comes meanwhile
+	release()
+	check(t, f.Admin().Drain(t.Context(), "gw1", 0, ignore))
+	expectOn(f, f.Gateways[1], conns)
 }
 
 func TestAHandoffEndsThoughASocketThatHasMovedCannotBeDiscarded(t *testing.T) {

@@ -36,6 +36,7 @@ type socket struct {
 	departs    time.Time // when its last segment leaves the link's queue
 	patient    bool      // its timeouts are suspended
 	unbindable bool
+	dumping    bool
 	noted      bool // as given up
 }
 

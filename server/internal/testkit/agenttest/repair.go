@@ -40,7 +40,9 @@ func (k *kernel) Dump(fd int, _ repair.DumpOptions) (*repair.Snapshot, error) {
 		k.fail("%v is dumped while its worker could bind it", s.flow)
 	}
 	unlock := k.lock()
-	before := k.beforeDumping
+	before, own := k.beforeDumping, k.at(fd)
+	own.dumping = true
+	defer func() { defer k.lock()(); own.dumping = false }()
 	if unlock(); before != nil {
 		before()
 	}

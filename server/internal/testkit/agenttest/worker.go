@@ -17,6 +17,7 @@ type Worker struct {
 	listener int
 
 	mu        sync.Mutex
+	agent     listener
 	link      *link
 	conns     map[uint64]*conn // by cookie
 	policy    Policy
@@ -64,11 +65,23 @@ func (w *Worker) Unhurried() bool { defer w.lock()(); return w.unhurried }
 // Unlink ends the worker's link, as its crash would.
 func (w *Worker) Unlink() { defer w.lock()(); _ = w.link.Close() }
 
-// listen links the worker to an agent that has just started.
+// Relink ends the worker's link, and makes another to the same agent.
+func (w *Worker) Relink() {
+	defer w.lock()()
+	_ = w.link.Close()
+	w.agent.links <- w.newLink()
+}
+
 const capacity = 10_000
 
+// listen links the worker to an agent that has just started.
 func (w *Worker) listen() agent.Workers {
 	defer w.lock()()
+	w.agent = newListener(w.newLink())
+	return w.agent
+}
+
+func (w *Worker) newLink() *link {
 	w.link = newLink(w)
 	hello := &wl.Hello{Version: wl.Version, Port: uint32(Service.Port()), Capacity: capacity, Listening: true}
 	w.link.tell(&wl.Message{Body: &wl.Message_Hello{Hello: hello}}, w.listener)
@@ -81,7 +94,7 @@ func (w *Worker) listen() agent.Workers {
 		}
 	}
 	w.link.tell(&wl.Message{Body: &wl.Message_Ready{Ready: &wl.Ready{}}}, wl.NoFD)
-	return newListener(w.link)
+	return w.link
 }
 
 func (w *Worker) accept(flow steering.Flow) {
@@ -137,6 +150,9 @@ func (w *Worker) hear(m *wl.Message, fd int) {
 		w.adopt(body.Adopt, fd)
 	case *wl.Message_Resume:
 		if c := w.conns[body.Resume.Socket]; c != nil && c.suspended == body.Resume.Handoff {
+			if w.kernel.peek(c.fd).dumping {
+				w.kernel.fail("%v is given back in the middle of its dump", c.flow)
+			}
 			c.suspended, c.reported, c.ticket, c.epoch = 0, false, nil, body.Resume.Epoch
 		}
 	case *wl.Message_Release:
