@@ -53,7 +53,7 @@ func (m *membership) setMode(ctx context.Context, mode fleet.Mode) error {
 		r := modeRequest{ctx, mode, make(chan error, 1)}
 		select {
 		case m.requests <- r:
-			err := <-r.done
+			err := r.await()
 			if errors.Is(err, store.ErrLockedOut) {
 				giveUp()
 			}
@@ -62,4 +62,17 @@ func (m *membership) setMode(ctx context.Context, mode fleet.Mode) error {
 			return fmt.Errorf("the store did not answer: %w", ctx.Err())
 		}
 	})
+}
+
+// await gives up at a deadline, and the write may then still happen. A cancel waits, since what it does next depends on the mode.
+func (r modeRequest) await() error {
+	select {
+	case err := <-r.done:
+		return err
+	case <-r.ctx.Done():
+	}
+	if errors.Is(r.ctx.Err(), context.DeadlineExceeded) {
+		return fmt.Errorf("the store did not answer: %w", r.ctx.Err())
+	}
+	return <-r.done
 }
