@@ -14,7 +14,8 @@
 
 **Cost.** One write of the memo, before any packet is held, and only on a gateway that was standing in.
 
-**Limit.** An ordinary handoff's route names nobody either. So a successor whose agent dies in one, and which must cede before its next census, asks for that bucket back like any gateway that returns.
+**K25c, open.** An ordinary handoff's route names nobody either. So a successor whose agent dies in one, and which must cede before its next census, asks for that bucket back like any gateway that returns.
+`TestASuccessorWhoseAgentDiesInAHandoffKnowsTheFirstOwner` is expected to fail. No fix was built. Both parties would have to write the memo in each handoff of a quiet bucket, and in a flood all are quiet.
 
 **Review.** By reading only. Nothing holds the memo's lock while it waits for the store or the loop, so the write cannot hang a cession.
 
@@ -25,3 +26,5 @@ demanded the opposite of P22. `TestAStragglerFollowsItsBucketThoughTheDrainIsCan
 
 Either other behaviour would break a promise. If the stragglers stayed, they would depend on two hosts for as long as they last (P22).
 If the cancel asked for the bucket back, every connection that had gone with it would move again, though `undrain` must move none.
+
+**Review.** By reading: agreed. No promise says that a cancel stops in mid-bucket, and the new test has the old one's steps and pins P22.

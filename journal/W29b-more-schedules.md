@@ -1,4 +1,4 @@
-# W29b to W29e, W30b and W30c: more fresh schedules
+# W29b to W29f, and W30b to W30d: more fresh schedules
 
 After [W29 and W30](W29-W30-two-schedules.md) the judge of a drain became stricter. It had complained of a front that steers to a drained gateway only if the bucket had a live connection. Now any bucket counts.
 A seed of `TestFalseDeaths` is given here as `F+n`, where F is 2^62. Every seed below passes with its fix, and each test fails without it.
@@ -14,18 +14,28 @@ A seed of `TestFalseDeaths` is given here as `F+n`, where F is 2^62. Every seed 
 
 **Costs.** W29b: at worst one more List. W30b and W30c: if a successor's agent stops between its two writes, that source's drain, or after a wipe every drain, waits until it is back or its host is unheard.
 
-**Limit.** W29b and W29c can still happen within the moment between the agent's decision and its write to the gate.
+**W29f, open.** W29b and W29c can still happen within the moment between the agent's decision and its write to the gate. Two tests are expected to fail.
+No fix has been tried. The one to try is to fence first, read the gate's notes and the kernel, and only then decide; a restart must then tell such a fence from a verdict.
 
 `TestASupersededSocketEndsInSilence` now sends a List before the verdict, as an owner always does.
 
 ## Two faults of the judge
 
-F+51104130, F+51212030, F+51307074 and F+51460975 said that a gateway ended its connections "though nobody declared it dead". We traced the first and the third. Each had joined a store that was then lost, and was frozen before the answer came.
+F+51104130, F+51212030, F+51307074 and F+51460975 said that a gateway ended its connections "though nobody declared it dead". All four were traced. Each had joined a store that was then lost, and was frozen before the answer came.
 Its name was declared dead after the whole grace period. The judge took that for a verdict on an earlier life, since the agent had not yet heard that it had joined.
 It now keeps such verdicts, with whether they were due, and applies them if that answer comes. One that was early still fails the run.
 
 F+62108792 never settled, though its fleet was at rest. A gateway was declared dying before it had ever joined, and the store lost that. The judge forgot a lost verdict only for one that had joined before.
 Now it does for both, which excuses less.
+
+## Review
+
+- **W30d.** A returning gateway ceded to a successor that had died with its claim only inherited. It withdrew the claim by which every front still steered, and so could be drained.
+  It now waits for that one's heir, if anybody is fit to be. `TestAReturningGatewayKeepsItsClaimUntilFrontsCanSteerByItsDeadSuccessorsHeir` fails without that. **Cost:** it serves, but resets nobody and cannot be drained, until the heir has written twice.
+- **W30b's fix held back too much.** The source was not told of the death at all. So while one successor's agent was stopped, the source's other buckets stayed quiet, and the dead target's clients in them got no reset.
+  Now only the commit waits (`TestASourceThatKeepsItsClaimStillResetsItsDeadTargetsOtherClients`).
+- **No drain waits for ever,** by reading. After W30b it stops after 35 s without progress, and after W30c after 20 s. W29's quiet can fail the holder's drain, and delay that one bucket's resets, for the rest of a TIME_WAIT.
+- **The changed tests** are as strict as before. The judge's new excuse needs a Join in an earlier store, and a verdict that was due.
 
 ## The runs
 
@@ -42,5 +52,7 @@ Now it does for both, which excuses less.
 | 63,000,001 to 63,100,000, and 25,000 of F | and the judge's second fix | none |
 | 64,000,001 to 64,200,000, and 50,000 of F | the same | 64051974 |
 | 1 to 80,000, and 20,000 of F | and W29e | none |
+| 73,000,001 to 73,300,000 | the same | none; stopped in the next 50,000, to run W30d |
+| 74,000,001 to 74,200,000, 50,000 of F, and 20,000 deserted drains | and W30d | none; stopped as the next began, to save time |
 
 So the rate has not reached zero. Expect a fresh million to find another.

@@ -31,3 +31,6 @@ A source whose agent was paused found the vote ahead of its next tick, and commi
 What is left is the vote's journey and the source's next step. **Cost:** such a handoff is tried again.
 
 **Tests.** `TestASourceThatWasPausedDoesNotCommitOnAnOldVote`; and `TestASourceKeepsWhatItsTargetDiedWithBeforeTheCommit`, which is expected to fail. The connections are reset, never corrupted.
+
+**Review.** The proof holds. It needs only that a read can have effects that nobody else sees, and that a dead host may never return.
+To look for a livelock we stopped a draining agent for 1.3 s at a time, with 30 ms in between. 34 votes were too old, and the drain of 1,000 connections still ended, in 63 s. A round that only aborts doubles the next one's deadlines.

@@ -36,6 +36,7 @@ type Counted struct {
 	holders       map[steering.Bucket][]steering.Peer
 	absent        []fleet.Gateway
 	settled       []steering.Peer
+	heirless      []steering.Peer
 	adopted       bool
 }
 
@@ -46,6 +47,7 @@ func (r ReadCensus) Answer(c placement.Census, revision int64) Counted {
 		revision: revision, members: c.Members, floor: c.Floor, ownerships: ownerships, intended: c.IntendedFor(self),
 		absent: c.Absentees(ownerships, silenced), settled: c.Settled(ownerships), adopted: c.Adopting && c.Adopted(ownerships),
 	}
+	counted.heirless = c.Heirless()
 	inheritance := c.Inheritance
 	if r.late {
 		inheritance = c.Leftovers

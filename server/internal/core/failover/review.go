@@ -47,10 +47,10 @@ func (m *Member) beginReview(c Counted) {
 	}
 }
 
-// pending reports whether o's maker may yet publish it. Until then the fronts still send
-// the bucket's packets to its last owner, which must go on serving them, and cannot be drained.
+// pending reports whether o's maker may yet publish it, or its successor a higher claim. Until then the fronts
+// still send the bucket's packets to its last owner, which must go on serving them, and cannot be drained.
 func (r *review) pending(o handoff.Owner) bool {
-	return r.ownerships[o.Bucket].Pending && !r.members.IsDead(o.Peer)
+	return r.ownerships[o.Bucket].Pending && !slices.Contains(r.heirless, o.Peer)
 }
 
 // ahead returns the claims of others that this gateway has yet to give way to.
@@ -83,7 +83,7 @@ func (m *Member) goOnReviewing() Request {
 	if r.phase == reportingDeaths {
 		r.phase = forgetting
 		m.tell(handoff.Holders{Of: r.holders})
-		m.tell(handoff.Died{Peers: m.deadPartners()})
+		m.tell(m.deaths())
 		return nil
 	}
 	if len(r.absent) > 0 {
@@ -107,21 +107,20 @@ func (m *Member) goOnReviewing() Request {
 	return m.next()
 }
 
-// deadPartners leaves out a target while its buckets are only pending on another gateway. The news would end the
-// handoff and withdraw this gateway's claims, by which the fronts still steer, and so let its drain finish.
-func (m *Member) deadPartners() []steering.Peer {
+// deaths names the dead among the Node's partners, and the buckets committed to them that are only pending on another gateway.
+func (m *Member) deaths() handoff.Died {
 	r := m.review
-	dead := slices.DeleteFunc(m.partners, func(p steering.Peer) bool { return !r.members.IsDead(p) })
-	if len(dead) == 0 {
-		return dead
+	died := handoff.Died{Peers: slices.DeleteFunc(m.partners, func(p steering.Peer) bool { return !r.members.IsDead(p) })}
+	if len(died.Peers) == 0 {
+		return died
 	}
 	own, _ := m.node.Holdings()
 	for _, intent := range own.Intents {
 		if t := r.ownerships[intent.Bucket]; intent.Committed && t.Pending && t.Owner != m.Self {
-			dead = slices.DeleteFunc(dead, func(p steering.Peer) bool { return p == intent.Target })
+			died.Pending = append(died.Pending, intent.Bucket)
 		}
 	}
-	return dead
+	return died
 }
 
 func (m *Member) inherit() (w Write, needed bool) {

@@ -88,7 +88,12 @@ type (
 
 	// Died says that these peers can never send again, and that whatever
 	// this gateway is to inherit from them has been delivered.
-	Died struct{ Peers []steering.Peer }
+	Died struct {
+		Peers []steering.Peer
+		// Pending are buckets whose successors no front can steer to yet. A commit of
+		// one does not end, for that would withdraw its claim and let a drain finish.
+		Pending []steering.Bucket
+	}
 
 	// Holders names every living gateway that may have stragglers of the
 	// buckets that are [Node.Unlisted].

@@ -69,10 +69,10 @@ func TestASuccessorWhoseAgentRestartedBeforeItCededKnowsTheFirstOwner(t *testing
 	}
 }
 
-func TestASuccessorWhoseAgentDiesWhileItCedesKnowsTheFirstOwner(t *testing.T) {
-	n, b := successor(0)
+// leftBy returns what an agent leaves if it dies after these actions.
+func leftBy(actions []Action) Leftovers {
 	left := Leftovers{Buckets: map[steering.Bucket]steering.Route{}, Records: map[steering.Slot]steering.Record{}}
-	for _, action := range n.Step(0, Superseded{By: []Owner{{steering.Claim{Bucket: b.id, Epoch: 6}, elsewhere}}}) {
+	for _, action := range actions {
 		switch a := action.(type) {
 		case SetRecord:
 			left.Records[a.Slot] = a.Record
@@ -82,6 +82,12 @@ func TestASuccessorWhoseAgentDiesWhileItCedesKnowsTheFirstOwner(t *testing.T) {
 			left.StandIns = a.StandIns
 		}
 	}
+	return left
+}
+
+func TestASuccessorWhoseAgentDiesWhileItCedesKnowsTheFirstOwner(t *testing.T) {
+	n, b := successor(0)
+	left := leftBy(n.Step(0, Superseded{By: []Owner{{steering.Claim{Bucket: b.id, Epoch: 6}, elsewhere}}}))
 	n, _ = Recover(Config{Self: here, Layout: n.layout}, 0, left)
 	n.Step(0, Superseded{By: []Owner{{steering.Claim{Bucket: b.id, Epoch: 7}, there}}})
 	n.Step(0, Flushed{n.ceding.id})

@@ -35,11 +35,12 @@ func (n *Node) isDown(gateway netip.Addr) bool { return slices.Contains(n.livene
 // Only a death ends a handoff whose outcome the other party has not heard.
 // One that is unheard may come back and ask.
 func (e Died) apply(n *Node) {
+	pending := func(b *bucket) bool { return slices.Contains(e.Pending, b.id) }
 	for _, s := range slices.Clone(n.sources) {
 		if !slices.Contains(e.Peers, s.peer) {
 			continue
 		}
-		if s.abort(targetDown); s.state == committed {
+		if s.abort(targetDown); s.state == committed && !slices.ContainsFunc(s.parts, pending) {
 			s.close()
 		}
 	}

@@ -150,6 +150,16 @@ func (c Census) following(addr netip.Addr, except steering.Peer) []steering.Peer
 	return successors
 }
 
+// Heirless returns the dead whose inherited claims nobody is fit to take over just now.
+func (c Census) Heirless() (dead []steering.Peer) {
+	for _, h := range c.Holdings {
+		if len(h.Inherited) > 0 && c.Members.IsDead(h.Owner) && len(c.following(h.Owner.Addr, steering.Peer{})) == 0 {
+			dead = append(dead, h.Owner)
+		}
+	}
+	return dead
+}
+
 // Adopted reports whether no bucket is left that a lost claim could still cover.
 // A source drops a committed claim when it hears, whoever has had the bucket since.
 // One that is only inherited replaces nothing in a front's table.
