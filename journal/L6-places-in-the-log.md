@@ -64,3 +64,12 @@ The early channels were a wrong answer. `HeadAt` read the log's clock once, and 
 or follow an `unsubscribe`. It now asks again for as long as that gets quicker (`TestOneSlowAnswerDoesNotBlurTheLogsClock`), at the cost of a round trip or two, after a cut or on a slow link.
 With more cuts, 94,000 random answers began 171 channels early, by up to 103 messages. With the fix, 92,000 began one, by one.
 The quickest of those round trips remains. The two hosts' clocks cannot be compared more closely, so a message just before the request looks like one just after it, and early is better than a gap.
+
+**L6d: the close, in the audit.** On a busy host, `proxy-outages` met that close with one client, as its backend worked off a backlog. The log cannot serve such a late channel: the client already has a later
+message of another, so the old ones would come out of order. Only holding prevents that. The hold is now 20 s from when the events leave, or from a request that has none. That outlasts the default timeout of 15 s,
+so lateness alone closes nobody whom the timeout would not. It is still 5 s for a request that lies unread. Tests: `TestASlowAnswerThatSubscribesClosesNobody`, `TestPublicationsAreHeldUntilARequestTimesOutByDefault`.
+
+**Cost.** A client's publications wait up to 15 s, not 5, behind its own slow request, or its backend's keep-alive. So they do while a backend that ignores `Expect` restarts behind an open socket.
+
+**Left.** The close remains at 1 MiB, and past 20 s under a longer timeout (`TestAnAnswerThatSubscribesAfterMuchWasPublishedClosesNobody`). Until the answer, the proxy cannot tell whether it will subscribe.
+With no limit in bytes, a client of a busy channel would be closed as slow at 4 MiB, even by an answer that adds nothing. We tried no limit in time, and `TestWhatIsPublishedIsNotHeldForASlowAnswer` forbids that.

@@ -31,15 +31,15 @@ func (p *Proxy) call(s *socketState, events []byte) (answer, error) {
 	return p.callInTurn(s, events, func() {})
 }
 
-// callInTurn is call after awaitTurn. If the backend asks for the events, asked is called before they leave.
-func (p *Proxy) callInTurn(s *socketState, events []byte, asked func()) (_ answer, err error) {
+// callInTurn is call after awaitTurn. It calls leaving before any of the events do.
+func (p *Proxy) callInTurn(s *socketState, events []byte, leaving func()) (_ answer, err error) {
 	defer func() { p.endTurn(err) }()
 	ctx, cancel := context.WithCancelCause(context.Background())
 	defer cancel(nil)
 	late := time.AfterFunc(p.Timeout, func() { cancel(errLate) })
 	defer late.Stop()
 	// The backend has its whole time once it has asked for the events, however long they waited.
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got100Continue: func() { late.Reset(p.Timeout); asked() }})
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got100Continue: func() { late.Reset(p.Timeout) }})
 	target := strings.TrimSuffix(p.Backend.String(), "/") + string(s.Target)
 	request, err := http.NewRequest(http.MethodPost, target, nil)
 	if err != nil {
@@ -48,7 +48,7 @@ func (p *Proxy) callInTurn(s *socketState, events []byte, asked func()) (_ answe
 	request.Host, request.Header = s.Host, s.header()
 	request.Header.Set("Grip-Sig", p.signature())
 	began := time.Now()
-	response, err := p.send(ctx, request, events)
+	response, err := p.send(ctx, request, events, leaving)
 	if err != nil {
 		return answer{}, err
 	}

@@ -20,3 +20,5 @@ func (p *Proxy) SupposeSilence() { p.continuing.Store(silent) }
 func (p *Proxy) HoldTime() time.Duration { return p.holdTime() }
 
 func (p *Proxy) SetHoldTime(d time.Duration) { p.hold.Store(int64(d)) }
+
+func (p *Proxy) SupposeIgnorance() { p.continuing.Store(neverContinues) }

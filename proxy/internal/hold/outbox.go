@@ -20,9 +20,10 @@ const (
 
 	// While the backend has a client's request, what is published for it is held back, since the answer may add a channel
 	// whose messages come in between. After holdTime, or maxHeld bytes, it is sent; see overtake.go.
-	firstHold = 5 * time.Second
-	maxHeld   = fanout.MaxBacklog / 4
-	heldDelay = 10 * time.Millisecond // between looks at how much is held
+	firstHold  = 20 * time.Second // outlasts the default Timeout
+	unreadHold = 5 * time.Second  // while the backend has yet to ask for the events
+	maxHeld    = fanout.MaxBacklog / 4
+	heldDelay  = 10 * time.Millisecond // between looks at how much is held
 )
 
 // A gate says how far in the log an outbox may deliver.

@@ -18,20 +18,24 @@ type hold struct {
 	given  uint64 // the last that the client was sent before the backend had its events
 }
 
-func (o *outbox) beginHold(h *hold, head uint64) {
+func (o *outbox) beginHold(h *hold, head uint64, hasEvents bool) {
 	o.mu.Lock()
 	h.active, h.after = true, head
 	o.mu.Unlock()
-	o.renewHold(h)
+	if hasEvents {
+		o.renewHold(h, unreadHold)
+	} else {
+		o.renewHold(h, o.proxy.holdTime())
+	}
 }
 
-// renewHold is also for when the backend asks for the events. One that is restarting may leave them waiting
+// renewHold is also for when the events leave. A backend that is restarting may leave them waiting
 // for longer than any hold, and no channel of its answer need begin before it could know of them.
-func (o *outbox) renewHold(h *hold) {
+func (o *outbox) renewHold(h *hold, lasts time.Duration) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if h.active { // or the request has just been given up
-		o.gate = gate{through: h.after, opensAt: after(o.proxy.holdTime())}
+		o.gate = gate{through: h.after, opensAt: after(lasts)}
 		o.flush()
 		h.given = o.Given
 	}
@@ -45,7 +49,7 @@ func (o *outbox) answered(h *hold) (given uint64) {
 	return h.given
 }
 
-// holdTime is how long publications wait for their client's request.
+// holdTime is how long publications wait for a request that the backend may be acting on.
 func (p *Proxy) holdTime() time.Duration { return max(firstHold, time.Duration(p.hold.Load())) }
 
 // holdLonger spares a client that comes back the same end, from a backend that is always that slow.

@@ -222,7 +222,7 @@ func TestASlowAnswersChannelIsNeitherSkippedNorOutOfOrder(t *testing.T) {
 	c.expect("goal")
 	close(w.gate)
 	c.expectClose(websocket.StatusInternalError, "the backend subscribed too late to keep messages in order")
-	if held := w.proxies[0].HoldTime(); held < 10*time.Second {
+	if held := w.proxies[0].HoldTime(); held < 40*time.Second {
 		t.Errorf("the client would meet the same end next time: publications are held for %v", held)
 	}
 }

@@ -141,9 +141,9 @@ func (s *socket) exchange() bool {
 		var h hold
 		if s.Controlled && s.closing() == nil {
 			before = s.proxy.look()
-			s.beginHold(&h, before.head.After)
+			s.beginHold(&h, before.head.After, len(sent) > 0)
 		}
-		a, err = s.proxy.callInTurn(&s.socketState, sent, func() { s.renewHold(&h) })
+		a, err = s.proxy.callInTurn(&s.socketState, sent, func() { s.renewHold(&h, s.proxy.holdTime()) })
 		before.given = s.answered(&h)
 		took = time.Since(before.at)
 	}

@@ -55,8 +55,8 @@ func (p *Proxy) teach(saved *state) {
 }
 
 // send returns errUnreachable if the backend has certainly not seen the events.
-func (p *Proxy) send(ctx context.Context, request *http.Request, events []byte) (*http.Response, error) {
-	body := &withdrawable{events: bytes.NewReader(events)}
+func (p *Proxy) send(ctx context.Context, request *http.Request, events []byte, leaving func()) (*http.Response, error) {
+	body := &withdrawable{events: bytes.NewReader(events), leaving: leaving}
 	if len(events) > 0 {
 		request.Body, request.ContentLength = body, int64(len(events))
 		request.GetBody = func() (io.ReadCloser, error) { return body, nil } // for a connection on which nothing was written
@@ -92,7 +92,7 @@ func (p *Proxy) send(ctx context.Context, request *http.Request, events []byte) 
 	case response.StatusCode == http.StatusExpectationFailed:
 		p.stopAsking()
 		response.Body.Close()
-		return p.send(ctx, request, events)
+		return p.send(ctx, request, events, leaving)
 	}
 	return response, nil
 }
@@ -121,8 +121,9 @@ func (p *Proxy) stopAsking() {
 
 // A withdrawable is a request's body. It is either read or withdrawn, never both.
 type withdrawable struct {
-	events *bytes.Reader
-	state  atomic.Int32
+	events  *bytes.Reader
+	leaving func()
+	state   atomic.Int32
 }
 
 const (
@@ -132,7 +133,9 @@ const (
 )
 
 func (w *withdrawable) Read(p []byte) (int, error) {
-	if w.state.CompareAndSwap(untouched, begun); w.state.Load() == withdrawn {
+	if w.state.CompareAndSwap(untouched, begun) {
+		w.leaving()
+	} else if w.state.Load() == withdrawn {
 		return 0, errUnreachable
 	}
 	return w.events.Read(p)
