@@ -113,6 +113,7 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [H27: a second loss of the store left its restore hanging](H27-a-second-loss.md)
 - [H28: on Linux 6.1, a replay could drop held packets](H28-a-replay-overflows-the-backlog.md)
 - [H29: an agent with few descriptors refused every handoff](H29-the-agents-own-descriptors.md)
+- [H30: a dead gateway's client lost its tries to a roll](H30-a-lost-try.md)
 
 ## Known from the record, or from reading
 

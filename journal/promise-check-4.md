@@ -20,7 +20,7 @@ To fit the time, 25 of the 88 ran in a second process with the same seed, three 
 | round | promise | what happened | cause |
 |---|---|---|---|
 | `proxy-outages` | P89 | The proxy closed one client with 1011, "the backend subscribed too late to keep messages in order". Its gateway had been paused for 4 s until 7 s before, and the backend was slow. Load 255 | **The system.** It is the close that [L6b's fix](L6-places-in-the-log.md) left, for an answer that takes over 5 s. That this one did is inferred. It is not among the known issues |
-| `roll-death` | P15 | 2 of a dead gateway's 127 clients were reset only 109 s after its death, and 86 s after its reboot. Load about 160 | **Not explained.** By TCP's backoff each had two earlier tries since the reboot, at about 28 and 55 s, during a roll. No gateway sent a reset for those. Both clients had the same IPv6 address, one of 32. The audit does not capture what clients send |
+| `roll-death` | P15 | 2 of a dead gateway's 127 clients were reset only 109 s after its death, and 86 s after its reboot. Load about 160 | **The system:** later traced to [H30](H30-a-lost-try.md). By TCP's backoff each had two earlier tries since the reboot, at about 28 and 55 s, during a roll. No gateway sent a reset for those. Both clients had the same IPv6 address, one of 32. The audit does not capture what clients send |
 | `flood-holds-back` | P97 | A drain in a flood had not ended after 60 s. Load 120 to 200 | **The system:** [S16b](S16-counting-a-flood.md), and see below |
 | `library-rejected` | P39 | When every target rejects a state, the drain sends those buckets round all the other gateways. Their other clients move twice more for nothing | **The system:** X30. It fails so in every run, and passes at 10ca791 |
 | the checker's `target-dies` | P20 | Two clients waited 6.6 and 6.8 s | [H2](H2-a-target-that-dies.md), open. That round also met H2b, with a drain of 67 s |

@@ -35,6 +35,7 @@ const (
 	gateMapIdentity       = "identity"
 	gateMapKeptBirths     = "kept_births"
 	gateMapKeptProbes     = "kept_probes"
+	gateMapKeptResets     = "kept_resets"
 	gateMapLastAcks       = "last_acks"
 	gateMapLease          = "lease"
 	gateMapListedPorts    = "listed_ports"
@@ -136,6 +137,7 @@ type gateMapSpecs struct {
 	Identity      *ebpf.MapSpec `ebpf:"identity"`
 	KeptBirths    *ebpf.MapSpec `ebpf:"kept_births"`
 	KeptProbes    *ebpf.MapSpec `ebpf:"kept_probes"`
+	KeptResets    *ebpf.MapSpec `ebpf:"kept_resets"`
 	LastAcks      *ebpf.MapSpec `ebpf:"last_acks"`
 	Lease         *ebpf.MapSpec `ebpf:"lease"`
 	ListedPorts   *ebpf.MapSpec `ebpf:"listed_ports"`
@@ -205,6 +207,7 @@ type gateMaps struct {
 	Identity      *ebpf.Map `ebpf:"identity"`
 	KeptBirths    *ebpf.Map `ebpf:"kept_births"`
 	KeptProbes    *ebpf.Map `ebpf:"kept_probes"`
+	KeptResets    *ebpf.Map `ebpf:"kept_resets"`
 	LastAcks      *ebpf.Map `ebpf:"last_acks"`
 	Lease         *ebpf.Map `ebpf:"lease"`
 	ListedPorts   *ebpf.Map `ebpf:"listed_ports"`
@@ -248,6 +251,7 @@ func (m *gateMaps) Close() error {
 		m.Identity,
 		m.KeptBirths,
 		m.KeptProbes,
+		m.KeptResets,
 		m.LastAcks,
 		m.Lease,
 		m.ListedPorts,

@@ -22,6 +22,7 @@
 #include "priority.h"
 #include "probes.h"
 #include "progress.h"
+#include "resets.h"
 #include "sack.h"
 #include "successor.h"
 #include "time_wait.h"
@@ -149,7 +150,7 @@ INLINE __u32 take_mark(struct __sk_buff *skb)
 {
 	__u32 mark = skb->mark;
 	if (is_stamp(mark) || mark == MARK_PROMPT || mark == MARK_PROBE || mark == MARK_COPY || mark == MARK_WHOSE || mark == MARK_DETOUR ||
-	    mark == MARK_FINISHED || mark == MARK_NUDGE)
+	    mark == MARK_FINISHED || mark == MARK_NUDGE || mark == MARK_RESET)
 		skb->mark = 0;
 	return mark;
 }
@@ -282,6 +283,7 @@ INLINE int hear(struct __sk_buff *skb, struct signal *s)
 	switch (s->kind) {
 	case HEARTBEAT:
 		plan_nudge(skb, s);
+		plan_reset(skb);
 		return counted(HEARTBEATS_ANSWERED, answer_heartbeat(skb, s, from_member));
 	case ECHO:
 		return renew(s) ? counted(LEASE_RENEWED, send_kept_probe(skb)) : counted(DROP_BAD_SIGNAL, DROP);
@@ -338,6 +340,8 @@ int gate_ingress(struct __sk_buff *skb)
 		return begin_detour(skb);
 	if (spun_off == MARK_PROBE)
 		return send_kept_probe(skb);
+	if (spun_off == MARK_RESET)
+		return send_kept_reset(skb);
 	if (spun_off == MARK_WHOSE)
 		return learn_user(skb);
 	if (spun_off == MARK_NUDGE)
@@ -516,6 +520,8 @@ int gate_egress(struct __sk_buff *skb)
 			spin_off(skb, MARK_DETOUR);
 		if (fate == FENCED_UNPROVEN_RESET)
 			note_refusal(by.hash, tcp.seq);
+		if (fate == FENCED_UNPROVEN_RESET && flags == TCP_RST)
+			keep_reset(&flow, &tcp, bucket_route(by.hash));
 	}
 	if (fate == FENCED_NO_LEASE && flags == TCP_ACK && !has_data && is_window_probe(&flow, &tcp))
 		keep_probe(skb, &flow);

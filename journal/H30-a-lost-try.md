@@ -1,0 +1,18 @@
+# H30: a dead gateway's client lost its tries to a roll
+
+**How it showed.** In the audit's `roll-death`, 2 of a dead gateway's 127 clients were reset only 86 s after its reboot. The judge was right.
+
+**Cause.** A gate that cannot rule out a hidden pause [resets nobody](../docs/design/liveness.md#proof-before-a-reset) until its agent has read the store again, which takes up to a second.
+The first packet from each node is such a case. So it happened whenever a gateway first forwarded to another, as at every step of a roll. The reset was dropped, and a client that had backed off waited twice as long again.
+
+The audit does not capture what clients send. Working back along the kernel's timers from the reset at 1160.0 s gives tries at about 1078 and 1106.8 s. gw2 first forwarded at 1077.2, and gw4, just rebooted, was refilled at 1106.3.
+That is an inference. But with 200 stray ACKs a second through two drains and a reboot, 240 of 4,607 drew no reset, all within about a second of a first packet.
+
+**Fix.** The gate keeps a reset that only such a leap has stopped, for 2 s. After the next proof a heartbeat sends it, if its tuple still has no socket. It passes every fence again,
+so it is as if the client's packet had been slow. See `bpf/resets.h`. The same stray ACKs then all drew a reset, 3,637 of 3,637.
+
+**Tests.** `TestADeadGatewaysClientLosesNoTryToALeap`, `TestAKeptResetIsNotSentOnceItCouldBeWrong`.
+
+**Cost.** One more pinned map, of 640 KiB.
+
+**Left.** The try is still lost if its bucket moves within that second, no front's daemon is running, the store takes over 2 s, or 8,192 later resets push it out.
