@@ -114,6 +114,7 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [H28: on Linux 6.1, a replay could drop held packets](H28-a-replay-overflows-the-backlog.md)
 - [H29: an agent with few descriptors refused every handoff](H29-the-agents-own-descriptors.md)
 - [H30: a dead gateway's client lost its tries to a roll](H30-a-lost-try.md)
+- [H31: a successor went on giving buckets back to a dead gateway](H31-owed-to-the-dead.md)
 
 ## Known from the record, or from reading
 

@@ -127,8 +127,10 @@ func (n *Node) giveBack() {
 	}
 }
 
+func (n *Node) owes(b *bucket) bool { return b.owned() && n.now < b.returnedBy }
+
 func (n *Node) noLongerOwed(b *bucket) bool {
-	if b.busy || b.owned() && n.now < b.returnedBy && !n.isDown(b.owedTo.Addr) {
+	if b.busy || n.owes(b) && !n.isDown(b.owedTo.Addr) {
 		return false
 	}
 	if b.intent.Target == b.owedTo {

@@ -110,3 +110,24 @@ func TestAStragglerFollowsItsBucketThoughTheDrainIsCancelled(t *testing.T) {
 		t.Error("it is not offered to its bucket's new owner")
 	}
 }
+
+// One that is drained as it returns, and rebooted, is never seen to be down.
+func TestNoBucketIsOwedToTheDead(t *testing.T) {
+	n, b := owner()
+	n.Step(0, from(there, 0, Held{Claim: b.claim(), Reclaim: true}))
+	intends := func(now time.Duration) bool {
+		n.Step(now, Tick{})
+		h, _ := n.Holdings()
+		return len(h.Intents) > 0
+	}
+	if n.Step(0, Died{Peers: []steering.Peer{elsewhere}}); !intends(time.Second) {
+		t.Fatal("it does not mean to give the bucket back")
+	}
+	n.Step(time.Second, Died{Peers: n.Partners()})
+	if intends(2 * time.Second) {
+		t.Error("it still means to, so each census has it inherit its own bucket again")
+	}
+	if left := n.Partners(); len(left) > 0 {
+		t.Errorf("it still waits for %v", left)
+	}
+}

@@ -49,6 +49,11 @@ func (e Died) apply(n *Node) {
 			t.discard()
 		}
 	}
+	for _, b := range n.giving.buckets {
+		if n.owes(b) && slices.Contains(e.Peers, b.owedTo) {
+			b.returnedBy = 0 // or each new intent would have this gateway inherit b again
+		}
+	}
 	for _, b := range n.split {
 		n.strikeOff(b, e.Peers...)
 		if !b.busy {
@@ -71,9 +76,14 @@ func (n *Node) Parties() (peers []steering.Peer) {
 }
 
 // Partners returns the peers that this gateway is waiting on: the other
-// parties to its handoffs, and the holders of its stragglers.
+// parties to its handoffs, the holders of its stragglers, and those to which it owes buckets.
 func (n *Node) Partners() []steering.Peer {
 	peers := n.Parties()
+	for _, b := range n.giving.buckets {
+		if n.owes(b) {
+			peers = appendNew(peers, b.owedTo)
+		}
+	}
 	for _, b := range n.split {
 		for _, p := range b.unlisted {
 			peers = appendNew(peers, p)
