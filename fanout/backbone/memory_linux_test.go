@@ -11,7 +11,6 @@ import (
 	"github.com/tidewater/relay/fanout"
 	"github.com/tidewater/relay/fanout/backbone"
 	"github.com/tidewater/relay/fanout/backbone/backbonetest"
-	"github.com/tidewater/relay/internal/testkit"
 )
 
 // snapshot copies the log's disk, and leaves no broken seal. One of a running log is also its disk after a crash.
@@ -86,17 +85,6 @@ func TestNoCrashRebootOrPowerLossEndsAnybody(t *testing.T) {
 			t.Parallel()
 			wantMessages(t, h.play(t), 9, 10)
 		})
-	}
-}
-
-// The disk and its host are then just as they are after the power loss above.
-func TestASnapshotOfARunningLogIsNoticedAfterAReboot(t *testing.T) {
-	t.Parallel()
-	bug := testkit.KnownBug(t, "L3")
-	sub := history{lost: true, rebooted: true}.play(t)
-	await(t, "a message or the end", func() bool { return sub.Lost() || sub.Queued() > 0 })
-	if !sub.Lost() {
-		bug.Errorf("the subscriber goes on past a gap")
 	}
 }
 

@@ -54,6 +54,20 @@ func TestALossSinceTheLogWasLastHeardIsNoticed(t *testing.T) {
 	}
 }
 
+// The disk and its host are then just as they would be after a power loss, which ends nobody.
+func TestASnapshotOfARunningLogIsNoticedAfterAReboot(t *testing.T) {
+	t.Parallel()
+	bug := testkit.KnownBug(t, "L3")
+	line := goBackUnseen(t, func(log *backbone.Server, dir string, snapshot func()) *backbone.Server {
+		snapshot()
+		backbonetest.Reboot(t, dir) // the log goes on writing to a note that nobody will find
+		return log
+	})
+	if line != "ERR messages lost" {
+		bug.Errorf("got %q", line)
+	}
+}
+
 // The disk, its host and the gateway are then just as they would be after an orderly reboot, which ends nobody.
 func TestALossInARunThatNobodyRemembersIsNoticedAfterAReboot(t *testing.T) {
 	t.Parallel()

@@ -80,7 +80,8 @@ func (n *Node) stragglers() (count int) {
 		if b.owned() {
 			continue
 		}
-		if count += b.tally.pinned; b.awaiting {
+		count += b.tally.pinned
+		if b.awaiting {
 			count++
 		}
 		if b.tally.held == 0 {
