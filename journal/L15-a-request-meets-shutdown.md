@@ -12,7 +12,11 @@ Another worker serves it, and the agent [keeps it](L8c-the-agent-keeps-copies.md
 
 **On the way.** The last of those failed twice in 30 runs. `Shutdown` can find a connection idle before `ConnState` has said so, and `Close` now waits for that.
 
-**Cost.** With no other worker such a client waits for one (L7c), after `Server.Close` too. During `Shutdown`, the FIN behind a last response comes half a second later.
+**Cost.** With no other worker such a client waits for one (L7c), after `Server.Close` too. During `Shutdown`, a connection whose last response failed is closed half a second later.
 If a `ConnState` hook closes a connection whose request has been read, that takes 100 ms.
 
 A request that arrives after the close meets a FIN, as on any server, and one that was pipelined behind `Connection: close` is dropped. HTTP has the client send both again.
+
+**Review.** The wait for `ConnState` made every `Shutdown` with a request under way half a second longer, even with no agent, and an HTTP/1.0 client waited as long for the end of its response.
+It is now skipped with no agent, and behind a response that ends its connection (`TestShutdownDoesNotDelayTheEndOfALastResponse`).
+A request that came to the host's own address, as a health check does, can go to no other worker. It waits until the process exits, and is then closed: see [L8c](L8c-the-agent-keeps-copies.md).

@@ -229,6 +229,7 @@ func (c *conn) Write(p []byte) (int, error) {
 	} else if c.saved != nil {
 		err = errNotResumed // net/http has refused its head
 	} else if c.current != nil {
+		c.current.noteLast(p)
 		pass, err = c.current.filter(p)
 	}
 	c.mu.Unlock()

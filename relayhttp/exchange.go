@@ -32,6 +32,7 @@ type exchange struct {
 	// Guarded by conn.mu.
 	claimed  bool
 	over     bool         // the handler has returned, or net/http has answered by itself
+	last     bool         // the server is stopping, and the response says that the connection ends
 	stream   *eventStream // while a Resumable handler runs
 	response response
 }

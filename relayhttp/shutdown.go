@@ -1,6 +1,7 @@
 package relayhttp
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"sync"
@@ -40,9 +41,6 @@ func (c *conn) meetsShutdown() bool {
 	}
 	select {
 	case <-c.listener.stopping.begun:
-		for began := time.Now(); c.mayBeIdle() && time.Since(began) < hookLag; {
-			time.Sleep(time.Millisecond)
-		}
 		return true
 	default:
 		return c.listener.shut.Load()
@@ -53,7 +51,19 @@ func (c *conn) meetsShutdown() bool {
 func (c *conn) mayBeIdle() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return !c.raw && c.current != nil && c.current.over && c.framing.part == atEnd && !c.writing.Load()
+	return !c.raw && c.current != nil && c.current.over && !c.current.last && c.framing.part == atEnd && !c.writing.Load()
+}
+
+// noteLast spares the wait for ConnState, which net/http does not call behind a response that ends its connection.
+func (x *exchange) noteLast(p []byte) {
+	select {
+	case <-x.conn.listener.stopping.begun:
+		head, _, whole := bytes.Cut(p, []byte("\r\n\r\n"))
+		has := func(text string) bool { return bytes.Contains(head, []byte(text)) }
+		x.last = x.last || bytes.HasPrefix(head, []byte("HTTP/1.1 ")) && has("\r\nConnection: close") ||
+			whole && bytes.HasPrefix(head, []byte("HTTP/1.0 ")) && !has("\r\nConnection: keep-alive")
+	default:
+	}
 }
 
 // passOn is called when net/http closes the connection. After Shutdown it does so though a request
@@ -61,7 +71,13 @@ func (c *conn) mayBeIdle() bool {
 func (c *conn) passOn() {
 	if !c.meetsShutdown() {
 		return
-	} else if passable, _ := layer.Passable(c.inner); !passable || !c.leave() {
+	} else if passable, _ := layer.Passable(c.inner); !passable {
+		return
+	}
+	for began := time.Now(); c.mayBeIdle() && time.Since(began) < hookLag; {
+		time.Sleep(time.Millisecond)
+	}
+	if !c.leave() {
 		return
 	}
 	c.reading.Lock()
