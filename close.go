@@ -143,6 +143,7 @@ func (s *socket) undelivered() int {
 func (s *socket) giveUp(undelivered int) {
 	if undelivered > 0 || s.broken != nil {
 		s.setLingerOption(&unix.Linger{Onoff: 1})
+		s.resetDespiteCopies()
 	} else {
 		_ = unix.SetsockoptInt(s.fd, unix.IPPROTO_TCP, unix.TCP_LINGER2, 1)
 	}

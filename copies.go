@@ -9,6 +9,9 @@ import (
 	"sync"
 	"syscall"
 	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/tidewater/relay/internal/keeper"
 	"github.com/tidewater/relay/internal/workerlink"
@@ -34,7 +37,7 @@ type copies struct {
 	progressed time.Time
 }
 
-// startCopying is called by Close, and again for each new agent.
+// startCopying is called by Close, and again whenever an agent comes or goes.
 func (l *listener) startCopying() {
 	if !l.isClosed() || !l.everLinked.Load() || l.stationary.Load() {
 		return
@@ -84,6 +87,14 @@ func (s *socket) describeCopy(failure syscall.Errno) {
 	}
 }
 
+// resetDespiteCopies sends the reset now. A close would leave it until a paused agent had closed its copy.
+func (s *socket) resetDespiteCopies() {
+	if s.listener.copies.Load() != nil {
+		nowhere := unix.RawSockaddr{Family: unix.AF_UNSPEC}
+		_, _, _ = unix.Syscall(unix.SYS_CONNECT, uintptr(s.fd), uintptr(unsafe.Pointer(&nowhere)), unsafe.Sizeof(nowhere))
+	}
+}
+
 // copyOf returns nil if that copy is no longer wanted, or cannot be made.
 func (c *copies) copyOf(s *socket, row uint32) (*workerlink.Message, int) {
 	s.mu.Lock()
@@ -107,13 +118,27 @@ func (c *copies) open() (err error) {
 	if c.table, err = keeper.NewTable(); err != nil {
 		return err
 	}
-	if c.conn, err = net.DialUnix("unix", nil, &net.UnixAddr{Net: "unix", Name: l.config.Agent}); err != nil {
+	// The first, if there is one, takes copies while the agent is being restarted too.
+	for _, path := range []string{l.config.Agent + keeper.SocketSuffix, l.config.Agent} {
+		if c.conn, err = net.DialUnix("unix", nil, &net.UnixAddr{Net: "unix", Name: path}); err == nil {
+			break
+		}
+	}
+	if err != nil {
 		return err
 	}
+	_ = c.conn.SetWriteBuffer(1 << 30) // as much as the host allows, for an agent that is not reading
 	table, noTable := workerlink.Duplicate(c.table.FD())
 	beacon, noBeacon := l.beacon.Duplicate()
 	c.sendLocked(func() (*workerlink.Message, int) { return keepMessage(l), table })
-	c.sendLocked(func() (*workerlink.Message, int) { return litMessage(), beacon })
+	c.sendLocked(func() (*workerlink.Message, int) {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if !c.withdrawn {
+			c.failLocked(c.table.Lock()) // only now, since closing the duplicate would have undone it
+		}
+		return litMessage(), beacon
+	})
 	return errors.Join(noTable, noBeacon)
 }
 

@@ -12,12 +12,14 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/tidewater/relay"
+	"github.com/tidewater/relay/internal/layer"
 	"github.com/tidewater/relay/internal/testkit"
 	wl "github.com/tidewater/relay/internal/workerlink"
 	"github.com/tidewater/relay/relaytest"
@@ -142,4 +144,30 @@ func TestAnExitWithNoAgentLosesNoMoveThatIsUndecided(t *testing.T) {
 	if err := readError(client); errors.Is(err, unix.ECONNRESET) {
 		bug.Errorf("nobody read the client's input: %v", err)
 	}
+}
+
+// The copy is still in a link that nobody reads, so closing our descriptor does not end the socket.
+func TestAPausedAgentsCopyDoesNotHoldBackAReset(t *testing.T) {
+	t.Parallel()
+	dir, err := os.MkdirTemp("", "relay")
+	check(t, err)
+	defer os.RemoveAll(dir)
+	agent, err := net.Listen("unix", filepath.Join(dir, "agent"))
+	check(t, err)
+	defer agent.Close()
+	ln, err := relay.ListenConfig{Agent: agent.Addr().String()}.Listen("tcp", "127.0.0.1:0")
+	check(t, err)
+	client := pile{}.greet(t, dial(t, ln.Addr().String()).(*net.TCPConn))
+	server := accept(t, ln)
+	eventually(t, "a link", func() bool { passable, _ := layer.Passable(server); return passable })
+	check(t, errors.Join(ln.Close(), server.Handoff(nil)))
+
+	server = ln.(interface{ AcceptLate() relay.Conn }).AcceptLate()
+	raw, err := server.(syscall.Conn).SyscallConn()
+	check(t, err)
+	check(t, raw.Control(func(fd uintptr) {
+		check(t, unix.SetsockoptLinger(int(fd), unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1}))
+	}))
+	check(t, errors.Join(server.Close(), client.SetReadDeadline(time.Now().Add(20*time.Second))))
+	wantError(t, readError(client), unix.ECONNRESET)
 }

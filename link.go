@@ -20,8 +20,11 @@ const minRedial, maxRedial = 5 * time.Millisecond, 200 * time.Millisecond
 func (l *listener) keepLinked() {
 	pause, lastProblem := minRedial, ""
 	for {
-		began := time.Now()
+		began, wasAway := time.Now(), l.agentAway.Load()
 		err := l.runLink()
+		if !wasAway && l.agentAway.Load() {
+			l.startCopying() // the last ones went with it
+		}
 		if time.Since(began) > maxRedial {
 			pause, lastProblem = minRedial, ""
 		}

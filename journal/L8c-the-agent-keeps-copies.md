@@ -26,11 +26,39 @@ A worker with 1,000 such clients was also killed in the middle of their transfer
 for a worker here if the client has reset it. The protocol has three more messages. After `Close`, `Close`, `Accept` and `Handoff` wait for the copies to be sent, up to a second if the agent takes none.
 The agent spends up to 256 MiB and an eighth of its descriptors. An exit in the very middle of sending a backlog keeps the input, and ends the output with a reset.
 
-## What is left: L8d
+**Review.** Three faults were found by running it. `TestWhatTheAgentKeeps` covers the first two.
+- The agent took the end of a link for an exit. With the link broken and the worker alive, both answered for one socket. The worker now holds a lock on the table, which only its exit releases.
+- The agent kept connections that can never move, such as a health check, for as long as it ran. It now keeps none.
+- A copy that a paused agent had not read held back the application's reset. The library now disconnects the socket (`TestAPausedAgentsCopyDoesNotHoldBackAReset`). The end that a worker's crash sends still waits for that agent.
 
-A socket lasts only while some process has a descriptor for it. If the worker exits while there is no agent, or the agent then stops too, both of Relay's processes on that host have gone.
-Only a third could help. A child of the worker is killed with its unit or container, and the worker cannot wait without letting Relay's failure hold up a restart. The agent could leave the sockets with systemd
-across its own restart. That was not built: it covers neither an agent that is dead at the exit nor another supervisor. Any holder must also have a bound, and so can be full.
-A paused agent has only its socket's buffer, which holds a few hundred copies.
+These held when run, with workers that were not root: another user's worker got none of 500 kept connections; workers of 0.1.0 and of the build before this one took them all; against agents of those builds `Close` was no slower, and
+passed everything to a second worker; 2,000 outlasted a paused agent; a drain moved them, and failed while no gateway had a worker or their clients had reset them.
+A forged user and a bad `Hello` were refused, and a flood of 6,000 copies, some of them lingering, left nothing behind. The Python worker was not run against a keeper. While connections are kept, their port stays their user's. If a host's last worker stops for good, they wait until a drain, though other gateways have workers.
 
-The agent logs that it holds such connections, that it has no room, and that it is closing them. `TestAnExitWithNoAgentLosesNoMoveThatIsUndecided` is expected to fail.
+## L8d: an agent that restarts
+
+**Fix.** The kernel holds a descriptor that has been sent on a link, even one that nobody has accepted, for as long as the listening socket lasts. So the agent has a second socket, for copies alone,
+which it leaves in systemd's descriptor store (`linux_copies.go`). A worker that finds the agent gone sends its copies there. An agent that stops does the same with what it keeps (`bequeath.go`).
+The next agent accepts those links, finds that they have ended, and carries on as for any exit. The workers' own socket could not be used: a `Hello` that waited in it would keep a dead worker's listener taking clients.
+
+**Tests.** `TestWhatTheAgentKeeps` has two restarts in a row, an exit while the agent is dead, and an agent that dies between `Close` and the exit. It stands in for systemd.
+`TestUpkeepUnderSystemd` shows that the real one hands the socket on, after a restart and after a kill. An agent with 1,000 kept clients was also restarted in the middle of their transfer, and of a drain. Each was served once.
+
+**Cost.** A socket, two lines in the unit, and two fields in `Keep`. A restart of the agent no longer gets rid of kept connections. A stop and a start does.
+
+## What is left of L8d
+
+A socket lasts only while some process has a descriptor for it, or for a socket in which it is queued. A pinned map does not count, and the kernel collects sockets that hold only each other.
+`TestAnExitWithNoAgentLosesNoMoveThatIsUndecided` is expected to fail.
+
+| case | why |
+|---|---|
+| the agent is down or stops, and nothing holds its socket: no systemd, or its unit was stopped | once the worker has exited, no process of Relay's is left. A child of either ends with its unit or container. To keep one from exiting would let Relay's failure hold up a restart (P10), and nothing can outwait `SIGKILL` |
+| the agent is of 0.1.0 | it is the only other process, and cannot be changed |
+| there is no room, or the worker has no descriptor for the link | every holder has a bound. The agent's is above. While it is not reading, the bound is the link's buffer, which `net.core.wmem_max` limits |
+| the agent crashes while it keeps them, or the worker exits in the milliseconds before it has copied again | the only holder has crashed, as in X9 |
+
+The last is not proved impossible. The agent could keep a second set queued in the lasting socket all the time, with a table that it kept up as a worker does. That was not built: a queued descriptor cannot be withdrawn singly,
+so every connection that had been passed on would stay open behind its new worker's back, and its reset would never be sent. It would take one stored descriptor for each connection.
+
+The agent logs that it holds such connections, that it has no room, and that it is leaving or closing them.

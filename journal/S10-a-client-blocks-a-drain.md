@@ -57,6 +57,7 @@ unless the server sets it: the drain gives up after 35 s and names them. Any bou
 
 **S10b, further.** Middleware that decides when it sees the response leaves one alone that names a coding. So a stream that could move now names `identity`, and that field is taken out on the
 way to the client (`TestAnyClientsStreamMovesBehindMiddlewareThatDecidesLate`). It works for any coding and any client, and costs those streams their compression. What is left is middleware that decides before the handler runs.
+A reviewer read this change, and saw its test fail without it.
 
 **Why the rest cannot be fixed.** In each case two servers, or two clients, look the same to Relay until it acts, and each thing that it could do is wrong for one of them.
 

@@ -13,3 +13,5 @@ Its other three cases still need a stay or an abort to be counted.
 
 **Made strict again.** The worker's own log now says whether it declined a loan for want of a descriptor. If it did, the agent must have counted a stay or an abort, as at first.
 If it did not, the drain must have moved everything, and the worker is filled and drained again. Eight rounds with no decline fail the test. Every round has the old limits, load and checks.
+
+**Review of that.** It failed in its first round with an agent that counted no stay, and with a library that closed a connection which it could not lend.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tidewater/relay"
+	"github.com/tidewater/relay/internal/keeper"
 	"github.com/tidewater/relay/internal/workerlink"
 )
 
@@ -60,7 +61,9 @@ func (f *Fleet) listenTo(w *worker) {
 			f.t.Errorf("relaytest: %v", err)
 		}
 		if m.GetKeep() != nil {
-			_ = f.keeper.Keep(f.t.Context(), w.link, m.GetKeep(), fd, slog.New(slog.DiscardHandler), func(c *net.UnixConn) { f.admit(c, true) })
+			_ = f.keeper.Keep(f.t.Context(), w.link, m.GetKeep(), fd, keeper.Agent{
+				Log: slog.New(slog.DiscardHandler), Moves: func(*workerlink.Opened) bool { return true }, Join: func(c *net.UnixConn) { f.admit(c, true) },
+			})
 			return
 		}
 		gone = err != nil

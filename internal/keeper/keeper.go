@@ -7,8 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
-	"net"
 	"sync"
 	"time"
 
@@ -20,6 +18,7 @@ import (
 
 const (
 	maxBytes = 256 << 20
+	maxKeep  = 4 << 10
 	// maxIdle is how long a client with nothing unread waits for a worker. It is then better off reconnecting.
 	maxIdle = time.Minute
 )
@@ -49,8 +48,8 @@ func (k *Keeper) take(sockets, bytes int) bool {
 // A listener is what is kept of one worker's. It belongs to the goroutine in Keep.
 type listener struct {
 	*Keeper
-	log     *slog.Logger
-	hello   *wl.Hello
+	Agent
+	keep    *wl.Keep
 	beacon  int
 	sockets map[uint64]*socket
 	full    bool // it has said that there is no room
@@ -63,19 +62,24 @@ type socket struct {
 }
 
 // Keep takes over table, and serves a link whose first message was keep. It returns when it has no socket left, or
-// ctx has ended. It calls join, which must not wait, with the agent's end of each link that it makes in the worker's name.
+// ctx has ended.
 func (k *Keeper) Keep(ctx context.Context, link interface {
 	Receive() (*wl.Message, int, error)
-}, keep *wl.Keep, table int, log *slog.Logger, join func(*net.UnixConn),
+}, keep *wl.Keep, table int, agent Agent,
 ) error {
-	l := &listener{Keeper: k, log: log, hello: keep.GetHello(), beacon: wl.NoFD, sockets: map[uint64]*socket{}}
+	l := &listener{Keeper: k, Agent: agent, keep: keep, beacon: wl.NoFD, sockets: map[uint64]*socket{}}
 	defer l.close()
 	if err := l.collect(link.Receive, &Table{table}); err != nil || len(l.sockets) == 0 {
 		return err
 	}
-	log.Warn("a worker has exited without Retire, so the agent keeps its connections: start another before you stop the agent", "connections", len(l.sockets))
-	if l.speak(ctx, join); len(l.sockets) > 0 {
-		log.Error("closing connections that no worker has taken", "connections", len(l.sockets))
+	l.Log.Warn("a worker has exited without Retire, so the agent keeps its connections: start another before you stop the agent", "connections", len(l.sockets))
+	l.speak(ctx)
+	if left := len(l.sockets); left == 0 {
+		return nil
+	} else if err := l.bequeath(); err != nil {
+		l.Log.Error("closing connections that no worker has taken", "connections", len(l.sockets), "error", err)
+	} else {
+		l.Log.Warn("leaving connections that no worker has taken: they are closed unless systemd is restarting the agent", "connections", left)
 	}
 	return nil
 }
@@ -83,7 +87,7 @@ func (k *Keeper) Keep(ctx context.Context, link interface {
 // collect returns nil when the worker has gone, and leaves only the copies that are good.
 func (l *listener) collect(receive func() (*wl.Message, int, error), table *Table) error {
 	defer wl.CloseDescriptor(table.fd)
-	if l.hello == nil || l.hello.GetListening() || !table.inMemory() {
+	if hello := l.keep.GetHello(); hello == nil || hello.GetListening() || proto.Size(l.keep) > maxKeep || !table.inMemory() {
 		return errors.New("malformed Keep")
 	}
 	for {
@@ -99,6 +103,9 @@ func (l *listener) collect(receive func() (*wl.Message, int, error), table *Tabl
 			}
 			return err
 		}
+	}
+	if table.isLocked() {
+		return errors.New("the link has ended, and its worker has not")
 	}
 	for cookie, s := range l.sockets {
 		if !s.update(table.read(s.GetRow())) {
@@ -117,13 +124,17 @@ func (l *listener) note(m *wl.Message, fd int) error {
 		l.beacon = fd
 	case c.GetCargo() != nil && isConnection(fd, c.GetOpened().GetSocket()):
 		l.drop(c.GetOpened().GetSocket())
+		if !l.Moves(c.GetOpened()) { // it would wait for ever
+			wl.CloseDescriptor(fd)
+			break
+		}
 		if size := proto.Size(c); l.take(1, size) {
 			l.sockets[c.GetOpened().GetSocket()] = &socket{Copy: c, fd: fd, size: size}
 			break
 		}
 		if wl.CloseDescriptor(fd); !l.full {
 			l.full = true
-			l.log.Warn("no room to keep all of a worker's connections, so it must not exit without Retire")
+			l.Log.Warn("no room to keep all of a worker's connections, so it must not exit without Retire")
 		}
 	default:
 		return fmt.Errorf("a bad %T among copies", m.GetBody())

@@ -5,8 +5,6 @@ package keeper
 import (
 	"context"
 	"errors"
-	"log/slog"
-	"net"
 
 	"github.com/tidewater/relay/internal/workerlink"
 )
@@ -18,6 +16,6 @@ type Keeper struct{}
 func New(int) *Keeper { return nil }
 
 // Keep fails.
-func (*Keeper) Keep(context.Context, *workerlink.Link, *workerlink.Keep, int, *slog.Logger, func(*net.UnixConn)) error {
+func (*Keeper) Keep(context.Context, *workerlink.Link, *workerlink.Keep, int, Agent) error {
 	return errors.ErrUnsupported
 }

@@ -39,7 +39,9 @@ func newScene(t *testing.T, k *Keeper) scene {
 	link, table := wl.New(theirs), must(wl.Duplicate(s.table.FD()))
 	go func() {
 		defer link.Close()
-		s.done <- k.Keep(t.Context(), link, &wl.Keep{Hello: &wl.Hello{}}, table, slog.New(slog.DiscardHandler), func(c *net.UnixConn) { s.joined <- wl.New(c) })
+		s.done <- k.Keep(t.Context(), link, &wl.Keep{Hello: &wl.Hello{}}, table, Agent{
+			Log: slog.New(slog.DiscardHandler), Moves: func(*wl.Opened) bool { return true }, Join: func(c *net.UnixConn) { s.joined <- wl.New(c) },
+		})
 	}()
 	t.Cleanup(func() { _ = s.worker.Close(); s.table.Erase() })
 	return s

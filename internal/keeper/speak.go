@@ -18,7 +18,7 @@ import (
 const relinkPause = time.Second
 
 // speak is a retiring worker that serves nobody. It keeps the rules of docs/reference/worker-protocol.md.
-func (l *listener) speak(ctx context.Context, join func(*net.UnixConn)) {
+func (l *listener) speak(ctx context.Context) {
 	var turn sync.Mutex
 	var link *wl.Link // under turn, as l is from here on
 	ctx, stop := context.WithCancel(ctx)
@@ -42,7 +42,7 @@ func (l *listener) speak(ctx context.Context, join func(*net.UnixConn)) {
 		if err != nil {
 			continue
 		}
-		join(theirs)
+		l.Join(theirs)
 		next := wl.New(ours)
 		keepOpen := context.AfterFunc(ctx, func() { _ = next.Close() })
 		turn.Lock()
@@ -94,7 +94,7 @@ func socketPair() (a, b *net.UnixConn, err error) {
 
 // A failure to send ends the link, and the next greeting makes up for it.
 func (l *listener) greet(link *wl.Link) {
-	_ = link.Send(&wl.Message{Body: &wl.Message_Hello{Hello: l.hello}}, wl.NoFD)
+	_ = link.Send(&wl.Message{Body: &wl.Message_Hello{Hello: l.keep.GetHello()}}, wl.NoFD)
 	for _, s := range l.sockets {
 		_ = link.Send(&wl.Message{Body: &wl.Message_Opened{Opened: s.Opened}}, wl.NoFD)
 	}

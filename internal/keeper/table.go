@@ -49,6 +49,17 @@ func (t *Table) Write(row uint32, r Row) error {
 	return nil
 }
 
+// Lock shows that the worker lives, until it closes any descriptor for the table. The kernel
+// releases it at an exit, before the link ends.
+func (t *Table) Lock() error {
+	return os.NewSyscallError("fcntl", unix.FcntlFlock(uintptr(t.fd), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK}))
+}
+
+func (t *Table) isLocked() bool {
+	lock := unix.Flock_t{Type: unix.F_WRLCK}
+	return unix.FcntlFlock(uintptr(t.fd), unix.F_OFD_GETLK, &lock) == nil && lock.Type != unix.F_UNLCK
+}
+
 // Erase withdraws every copy, and closes the table.
 func (t *Table) Erase() {
 	_ = unix.Ftruncate(t.fd, 0) // needs no memory, so it cannot fail

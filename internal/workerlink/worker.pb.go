@@ -1366,8 +1366,11 @@ func (*Retire) Descriptor() ([]byte, []int) {
 // that link, the agent speaks for the sockets that it held. The descriptor is a
 // memfd with a table, which says what has become of each since its Copy.
 type Keep struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Hello         *Hello                 `protobuf:"bytes,1,opt,name=hello,proto3" json:"hello,omitempty"` // not listening
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Hello *Hello                 `protobuf:"bytes,1,opt,name=hello,proto3" json:"hello,omitempty"` // not listening
+	// Whose they were. Only an agent sets these, for the next agent.
+	Process       uint32 `protobuf:"varint,2,opt,name=process,proto3" json:"process,omitempty"`
+	User          uint32 `protobuf:"varint,3,opt,name=user,proto3" json:"user,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1407,6 +1410,20 @@ func (x *Keep) GetHello() *Hello {
 		return x.Hello
 	}
 	return nil
+}
+
+func (x *Keep) GetProcess() uint32 {
+	if x != nil {
+		return x.Process
+	}
+	return 0
+}
+
+func (x *Keep) GetUser() uint32 {
+	if x != nil {
+		return x.User
+	}
+	return 0
 }
 
 // Lit comes with the worker's beacon, which the agent keeps lit.
@@ -1739,9 +1756,11 @@ const file_worker_proto_rawDesc = "" +
 	"\x06socket\x18\x02 \x01(\x04R\x06socket\"\n" +
 	"\n" +
 	"\bDraining\"\b\n" +
-	"\x06Retire\"1\n" +
+	"\x06Retire\"_\n" +
 	"\x04Keep\x12)\n" +
-	"\x05hello\x18\x01 \x01(\v2\x13.relay.worker.HelloR\x05hello\"\x05\n" +
+	"\x05hello\x18\x01 \x01(\v2\x13.relay.worker.HelloR\x05hello\x12\x18\n" +
+	"\aprocess\x18\x02 \x01(\rR\aprocess\x12\x12\n" +
+	"\x04user\x18\x03 \x01(\rR\x04user\"\x05\n" +
 	"\x03Lit\"\xa3\x01\n" +
 	"\x04Copy\x12\x10\n" +
 	"\x03row\x18\x01 \x01(\rR\x03row\x12,\n" +

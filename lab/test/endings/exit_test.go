@@ -1,7 +1,6 @@
 package endings
 
 import (
-	"bufio"
 	"fmt"
 	"io"
 	"net/netip"
@@ -17,16 +16,24 @@ import (
 )
 
 // closeAndExit is a worker that serves one client, leaves the rest in its queue, and never calls Retire.
-func closeAndExit(t *testing.T, inAMove bool) {
+func closeAndExit(t *testing.T, when string) {
 	w := &world{t: t}
 	ln, err := relay.Listen("tcp", fmt.Sprint(":", transports[0].port))
 	w.check(err)
 	fmt.Println("listening")
 	c, err := ln.AcceptConn()
 	w.check(err)
-	if inAMove {
+	switch when {
+	case "in a move":
 		<-c.Moving()
 		fmt.Println("moving")
+	case "after Close":
+		w.check(ln.Close())
+		w.check(c.Handoff([]byte("state, ")))
+		fmt.Println("closed")
+		_, _ = io.ReadAll(os.Stdin)
+		_ = ln.Close() // which waits for copies that are on their way
+		os.Exit(0)
 	}
 	_, _ = io.ReadAll(os.Stdin)
 	w.check(ln.Close())
@@ -36,7 +43,7 @@ func closeAndExit(t *testing.T, inAMove bool) {
 
 func TestAWorkerThatClosesItsListenerAndExitsLosesNoInput(t *testing.T) {
 	if when := os.Getenv("RELAY_TEST_EXIT"); when != "" {
-		closeAndExit(t, when == "in a move")
+		closeAndExit(t, when)
 	}
 	t.Parallel()
 	w := &world{Fleet: labtest.Start(t, lab.Options{Gateways: 2, Fronts: 1, Workers: 1, Buckets: 16, EchoOnly: true}), t: t}
@@ -52,19 +59,7 @@ func TestAWorkerThatClosesItsListenerAndExitsLosesNoInput(t *testing.T) {
 func (w *world) exitAndCheck(when string) {
 	const clients = 40
 	status, plain := w.MustStatus(), transports[0]
-	socket, err := w.AgentSocket("gw1")
-	w.check(err)
-	self, err := os.Executable()
-	w.check(err)
-	old := w.Command("gw1", "env", "RELAY_AGENT="+socket, "RELAY_TEST_EXIT="+when, self, "-test.run=^"+w.t.Name()+"$")
-	leave, err := old.StdinPipe()
-	w.check(err)
-	out, err := old.StdoutPipe()
-	w.check(err)
-	w.check(old.Start())
-	defer old.Process.Kill() //nolint:errcheck // it has exited, unless the test has failed
-	says := bufio.NewScanner(out)
-	says.Scan()
+	old := w.startLeaver(when)
 
 	want := map[string]bool{}
 	for i := range clients {
@@ -93,10 +88,7 @@ func (w *world) exitAndCheck(when string) {
 		})
 		return ln
 	}
-	exit := func() {
-		w.check(leave.Close())
-		w.check(old.Wait())
-	}
+	exit := func() { w.check(old.exit()) }
 	switch when {
 	case "before a restart":
 		exit()
@@ -109,7 +101,7 @@ func (w *world) exitAndCheck(when string) {
 		defer serve("gw2").Close()
 		drain := w.RelayCommand("drain", "gw1")
 		w.check(drain.Start())
-		says.Scan()
+		old.says.Scan()
 		for _, p := range status.Node("gw1").Processes {
 			if p.Role == "agent" {
 				w.check(syscall.Kill(p.PID, syscall.SIGSTOP))
@@ -119,6 +111,10 @@ func (w *world) exitAndCheck(when string) {
 		}
 		w.check(drain.Wait())
 	}
+	w.hearOnce(when, heard, want)
+}
+
+func (w *world) hearOnce(when string, heard <-chan string, want map[string]bool) {
 	for len(want) > 0 {
 		select {
 		case got := <-heard:

@@ -38,6 +38,18 @@ table inet filter {
 END
 `
 
+// An agent that is not given the socket makes another, with a new inode.
+const copiesOutlastTheAgent = `lasting() { ss -Hxl src /run/relay/agent.sock.copies | awk '{print $6}'; }
+first=$(lasting)
+[ -n "$first" ] || exit 1
+for stop in restart 'kill --signal KILL'; do
+	was=$(stat -c %y /run/relay/agent.sock)
+	systemctl $stop relay-agent
+	while now=$(stat -c %y /run/relay/agent.sock || :); [ "${now:-$was}" = "$was" ]; do sleep 0.2; done
+	[ "$(lasting)" = "$first" ] || exit 1
+done
+`
+
 // TestUpkeepUnderSystemd has every connection on a guest, while its operator does their worst.
 func TestUpkeepUnderSystemd(t *testing.T) {
 	t.Parallel()
@@ -57,6 +69,10 @@ func TestUpkeepUnderSystemd(t *testing.T) {
 
 	t.Log("and take iptables' lock, without which it would hold a table instead")
 	u.guest.run("test $(stat -c %G /run/xtables.lock) = relay && ! nft list tables | grep relay-held")
+
+	t.Log("seeing that systemd holds the socket for copies from one agent to the next")
+	u.guest.run(copiesOutlastTheAgent)
+	u.awaitGuest("serving")
 
 	t.Log("removing the package from the last gateway")
 	if said := u.guest.run("! dpkg --no-triggers --remove relay"); !strings.Contains(said, "relay: not removed") {

@@ -20,7 +20,8 @@
 // All I/O on the machine goes through the interfaces in host.go. Package
 // agenttest has their twins in memory.
 //
-// Nothing that matters lives only here, so an agent may be killed at any time.
+// Nothing that matters lives only here, so an agent may be killed at any time. The one
+// exception is what a worker has left at its exit (copies.go).
 package agent
 
 import (
@@ -34,6 +35,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewater/relay/internal/keeper"
+	"github.com/tidewater/relay/internal/nolinger"
 	"github.com/tidewater/relay/internal/workerlink"
 	"github.com/tidewater/relay/server/internal/control/pki"
 	"github.com/tidewater/relay/server/internal/control/store"
@@ -69,7 +71,12 @@ func Run(ctx context.Context, c Config) error {
 	if err := c.begin(); err != nil {
 		return err
 	}
-	return RunOn(ctx, c, linux{c})
+	lasting, err := lastingSocket(c.Socket + keeper.SocketSuffix)
+	if err != nil {
+		c.Log.Warn("connections that a worker leaves at its exit will not outlast this agent", "error", err)
+	}
+	defer nolinger.Run(func() { _ = lasting.Close() })
+	return RunOn(ctx, c, linux{c, lasting})
 }
 
 // RunOn is Run on any Machine.
@@ -140,6 +147,9 @@ func serve(ctx context.Context, c Config, h *Host, memo memo, metrics *metrics) 
 	}
 	workers := &workerServer{policy: c.Workers, own: own, layout: layout, table: h.Table, ops: ops, mail: mail, counters: counters, log: c.Log}
 	workers.keeper = keeper.New(copiesWithin(workerlink.DescriptorLimit()))
+	if h.Copies != nil {
+		workers.next = c.Socket + keeper.SocketSuffix
+	}
 	drainer := drain.New(ctx, drainGateway{
 		gate:   h.Gate,
 		fronts: frontBarrier{store: c.Store, ping: h.Ping, counters: h.Gate.Counters},
@@ -162,7 +172,7 @@ func serve(ctx context.Context, c Config, h *Host, memo memo, metrics *metrics) 
 	publisher.see(failover.View{Generation: string(memo.Generation), Members: memo.Members, Age: memo.age()})
 	group.Go(func() error { return publisher.run(ctx) })
 	group.Go(func() error { return h.Gate.Maintain(ctx, c.Log) })
-	group.Go(func() error { return workers.run(ctx, h.Workers) })
+	group.Go(func() error { return workers.run(ctx, h.Copies, h.Workers) })
 	group.Go(func() error { return serveFleet(ctx, h.Fleet, c.Identity, server, balancer) })
 	for _, run := range []func(context.Context){
 		h.Keep, own.follow, memory.keepPinned, load.run, balancer.run, neighbour.run, publisher.followMembers, publisher.speakForHolders, publisher.offerWitnesses,

@@ -4,8 +4,12 @@ import (
 	"context"
 	"errors"
 	"net"
+	"net/netip"
+	"os"
 
+	"github.com/tidewater/relay/internal/keeper"
 	"github.com/tidewater/relay/internal/workerlink"
+	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
 // copiesWithin takes half of what loans and the agent's own descriptors leave.
@@ -14,19 +18,37 @@ func copiesWithin(limit int) int { return max(limit/4-ownDescriptors, 0) / 2 }
 // keepCopies serves a link for copies. After the worker's exit the keeper comes back as that worker,
 // with its user and no more rights. To the Node it is a link that was lost and made again.
 func (s *workerServer) keepCopies(ctx context.Context, w *worker, keep *workerlink.Keep, table int) {
-	port := keep.GetHello().GetPort()
-	log := s.log.With("pid", w.pid, "uid", w.uid, "port", port)
-	var err error
-	if call(s.mail, func(l *loop) bool { return l.mayServe(beacon{port: uint16(port), uid: w.uid}) }) {
-		err = s.keeper.Keep(ctx, w.link, keep, table, log, func(c *net.UnixConn) {
-			go s.serve(ctx, s.newWorker(linuxLink{workerlink.New(c), c}, w.pid, w.uid))
-		})
-	} else {
-		s.ops.close(&socket{fd: table})
+	if keep.GetProcess() != 0 && w.uid == uint32(os.Geteuid()) { // it is from the last agent
+		w.pid, w.uid = int(keep.GetProcess()), keep.GetUser()
+	}
+	keep.Process, keep.User = uint32(max(w.pid, 1)), w.uid // a process in another namespace has no ID here
+	log := s.log.With("pid", w.pid, "uid", w.uid, "port", keep.GetHello().GetPort())
+
+	_, err := s.greet(w, keep.GetHello(), workerlink.NoFD) // or the keeper would be rejected for ever
+	// If this agent is stopping there is no answer, and the next one asks.
+	if err == nil && call(s.mail, func(l *loop) bool { return !l.mayServe(beacon{port: w.port, uid: w.uid}) }) {
 		err = errors.New("the port is not this user's")
 	}
-	if err != nil && ctx.Err() == nil {
+	if err == nil {
+		err = s.keeper.Keep(ctx, w.link, keep, table, keeper.Agent{Log: log, Moves: s.moves, Next: s.next, Join: func(c *net.UnixConn) {
+			go s.serve(ctx, s.newWorker(linuxLink{workerlink.New(c), c}, w.pid, w.uid))
+		}})
+	} else {
+		s.ops.close(&socket{fd: table})
+	}
+	if err != nil && s.mail.ctx.Err() == nil {
 		s.counters.add(refusedLinks, 1)
 		log.Warn("cannot keep a worker's connections if it exits", "error", err)
 	}
+}
+
+func (s *workerServer) moves(o *workerlink.Opened) bool {
+	client, clientErr := netip.ParseAddrPort(o.GetClient())
+	service, serviceErr := netip.ParseAddrPort(o.GetService())
+	return clientErr == nil && serviceErr == nil && s.movable(steering.NewFlow(client, service))
+}
+
+// Connections to the host's own addresses, such as health checks, never move. Nor do those from this host.
+func (s *workerServer) movable(f steering.Flow) bool {
+	return s.layout.Steers(f) && !s.own.has(f.Client.Addr())
 }

@@ -111,8 +111,7 @@ func (s *reader) hearOpened(w *worker, o *workerlink.Opened) error {
 	if err := errors.Join(clientErr, serviceErr); err != nil {
 		return fmt.Errorf("malformed Opened: %w", err)
 	}
-	// Connections to the host's own addresses, such as health checks, never move. Nor do those from this host.
-	if flow := steering.NewFlow(client, service); s.layout.Steers(flow) && !s.own.has(flow.Client.Addr()) {
+	if flow := steering.NewFlow(client, service); s.movable(flow) {
 		s.post(handoff.Opened{Worker: w.id, Socket: socketID(w.port, o.Socket), Flow: flow, Epoch: steering.Epoch(o.Epoch)})
 	} else if !s.unmovable[o.Socket] && len(s.unmovable) < maxUnmovable {
 		s.unmovable[o.Socket] = true

@@ -31,6 +31,7 @@ type Host struct {
 	Repair      Repair
 	Descriptors Descriptors
 	Workers     Workers
+	Copies      Workers      // a second place for their copies, which outlasts the agent; or nil
 	Fleet       net.Listener // for peers and operators
 	Dial        wire.Dialer
 	// Ping pings fronts for about a second, and returns those whose datapaths answered. It fails if ctx ends first.

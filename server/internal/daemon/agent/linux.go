@@ -21,7 +21,10 @@ import (
 )
 
 // linux is the real Machine.
-type linux struct{ Config }
+type linux struct {
+	Config
+	lasting *os.File // see lastingSocket
+}
 
 func (m linux) ReadMemo(v any) error { return datapath.ReadGateMemo(m.PinDir, v) }
 
@@ -83,9 +86,17 @@ func (m linux) Open(layout steering.Layout) (_ *Host, err error) {
 		return nil, fmt.Errorf("listen for workers: %w", err)
 	}
 	opened = append(opened, workers)
+	var copies Workers
+	if m.lasting != nil {
+		ln, err := net.FileListener(m.lasting)
+		if err != nil {
+			return nil, fmt.Errorf("listen for copies: %w", err)
+		}
+		opened, copies = append(opened, ln), lastingWorkers{ln.(*net.UnixListener)}
+	}
 	return &Host{
 		Boot: boot, Gate: gate, Table: linuxTable{table, gate}, Repair: linuxRepair{repairer}, Descriptors: linuxDescriptors{namespace, gate},
-		Workers: linuxWorkers{workers}, Fleet: fleet, Close: closeAll,
+		Workers: linuxWorkers{workers}, Copies: copies, Fleet: fleet, Close: closeAll,
 		Keep: func(ctx context.Context) { announce.KeepLocal(ctx, layout.VIPs, m.Log) },
 		Ping: func(ctx context.Context, fronts []netip.Addr) ([]netip.Addr, error) {
 			return pingFronts(ctx, m.Addr, layout, fronts)

@@ -32,7 +32,10 @@ func listenForWorkers(path string) (*net.UnixListener, error) {
 type linuxWorkers struct{ *keptSocket }
 
 func (w linuxWorkers) Accept() (_ Link, pid int, uid uint32, _ error) {
-	conn, err := w.AcceptUnix()
+	return newLink(w.AcceptUnix())
+}
+
+func newLink(conn *net.UnixConn, err error) (_ Link, pid int, uid uint32, _ error) {
 	if err != nil {
 		return nil, 0, 0, err
 	}

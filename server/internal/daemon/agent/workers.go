@@ -27,18 +27,35 @@ type workerServer struct {
 	counters *counters
 	log      *slog.Logger
 	keeper   *keeper.Keeper
+	next     string // as in [keeper.Agent]
 	lastID   atomic.Uint64
 }
 
-func (s *workerServer) run(ctx context.Context, ln Workers) error {
-	defer context.AfterFunc(ctx, func() { ln.Close() })()
+// run ends the links only when it has stopped accepting copies, so that what is sent from then on is left for the next agent.
+func (s *workerServer) run(ctx context.Context, copies, workers Workers) error {
+	serving, stop := context.WithCancel(context.WithoutCancel(ctx))
 	var links sync.WaitGroup
 	var quota linkQuota
 	defer waitBriefly(&links)
+	context.AfterFunc(ctx, func() {
+		if copies != nil {
+			copies.Close()
+		}
+		stop()
+		workers.Close()
+	})
+	if copies != nil {
+		links.Go(func() { s.accept(ctx, serving, copies, &links, &quota) })
+	}
+	s.accept(ctx, serving, workers, &links, &quota)
+	return ctx.Err()
+}
+
+func (s *workerServer) accept(ctx, serving context.Context, ln Workers, links *sync.WaitGroup, quota *linkQuota) {
 	for {
 		link, pid, uid, err := ln.Accept()
 		if err != nil && ctx.Err() != nil {
-			return ctx.Err()
+			return
 		} else if err != nil {
 			s.counters.add(refusedLinks, 1)
 			s.log.Warn("could not accept a worker", "error", err)
@@ -52,7 +69,7 @@ func (s *workerServer) run(ctx context.Context, ln Workers) error {
 		}
 		links.Go(func() {
 			defer quota.giveBack(uid)
-			s.serve(ctx, s.newWorker(link, pid, uid))
+			s.serve(serving, s.newWorker(link, pid, uid))
 		})
 	}
 }
@@ -63,7 +80,7 @@ func (s *workerServer) newWorker(link Link, pid int, uid uint32) *worker {
 
 func (s *workerServer) serve(ctx context.Context, w *worker) {
 	defer w.link.Close()
-	defer context.AfterFunc(ctx, func() { w.link.Close() })()
+	defer context.AfterFunc(ctx, func() { endInput(w.link) })()
 
 	loss := refusedLinks
 	var joined handoff.Joined
@@ -72,6 +89,7 @@ func (s *workerServer) serve(ctx context.Context, w *worker) {
 		s.keepCopies(ctx, w, m.GetKeep(), fd)
 		return
 	}
+	defer context.AfterFunc(ctx, func() { w.link.Close() })()
 	if err == nil {
 		joined, err = s.greet(w, m.GetHello(), fd)
 	}
@@ -88,10 +106,17 @@ func (s *workerServer) serve(ctx context.Context, w *worker) {
 	for r := (reader{workerServer: s, unmovable: map[uint64]bool{}}); err == nil; {
 		err = r.hearAll(w)
 	}
-	if ctx.Err() == nil && !errors.Is(err, io.EOF) {
+	if s.mail.ctx.Err() == nil && !errors.Is(err, io.EOF) {
 		s.counters.add(loss, 1)
 		s.log.Warn("dropped a worker's link", "pid", w.pid, "uid", w.uid, "port", w.port, "error", err)
 		w.reject(err)
+	}
+}
+
+// endInput lets what has arrived be read, since it may be the copies of a worker that has exited.
+func endInput(link Link) {
+	if real, ok := link.(linuxLink); !ok || real.conn.CloseRead() != nil {
+		link.Close()
 	}
 }
 

@@ -1,0 +1,22 @@
+package keeper
+
+import (
+	"log/slog"
+	"net"
+
+	wl "github.com/tidewater/relay/internal/workerlink"
+)
+
+// SocketSuffix, after the path of the agent's socket, names one for copies that may outlast the agent.
+const SocketSuffix = ".copies"
+
+// An Agent is what a keeper needs of one, for one worker.
+type Agent struct {
+	Log *slog.Logger
+	// Moves reports whether a connection could ever go to another worker.
+	Moves func(*wl.Opened) bool
+	// Join must not wait. It gets the agent's end of each link that the keeper makes in the worker's name.
+	Join func(*net.UnixConn)
+	// Next is the path of a socket on which only the next agent will accept, by the time that this one stops. It may be empty.
+	Next string
+}
