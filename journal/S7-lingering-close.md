@@ -39,7 +39,8 @@ The tests are `TestALockedSocketKeepsNoOtherConnectionFromMoving` and `TestAHand
 A build with no patience at all, in which nearly every handoff ends that way, kept every promise in a chaos run of 20 faults and 9,668 handoffs.
 
 A review ran a worker that links again while its socket is overdue. It held, and now has `TestALockedSocketIsNotWokenEarlyForAWorkerThatLinksAgain`.
-By reading, a host that is only slow loses nothing by the limit: every verdict is still carried out, and only a socket that was to be discarded is noted as given up.
+A host that is only slow loses nothing by the limit. We made a build in which every handoff ended at once, and its verdicts came up to 400 ms later. It passed `TestAnAgentThatDiesAnywhereLosesNoConnection`,
+and in chaos (20 faults, 37,438 handoffs) it broke only `short-stall`, by that delay.
 
 **MPTCP (S7c).** The loop asks whether a suspended socket is in repair mode. TCP answers without the lock, but MPTCP takes it, and a worker may report any socket of its port.
 So such a worker could stop the loop on every kernel. The protocol is now asked first, which costs a call: `TestFrozenAndDiscardedNeverWaitForASocketsLock`.
