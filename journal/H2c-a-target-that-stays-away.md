@@ -26,5 +26,18 @@ The clients that an agentless gateway has in those buckets depend on another gat
 - H2b. A target that has voted cannot know whether it has the connections. To power it off could lose them, and to wake them could make two senders, so no drain of it can succeed until its source
   speaks or is dead. It waits 90 s, since to stop at the promised 35 s would fail a drain that can succeed (`TestADrainWithAnUnheardPeerStopsAfter35Seconds`).
 - H2c. If the agentless owner had itself planned to move the bucket, a third gateway may have it, and would have to be bypassed too. That was not tried (`TestASourceTakesBackABucketThatItsOwnerWasMovingOn`).
-- H2d. Once the source is off, only the store has the commit. If that is lost too, the target discards the connections, which are reset and never corrupted. Before, the drain would have failed, and the source would have stayed
-  (`TestACommitOutlivesItsDrainedSourceAndTheStore`). The simulation excuses exactly this.
+
+## H2d: the fix lost connections with the store
+
+**How it showed.** Once the drained source was off, only the store had the commit. If that was then lost too, the target discarded the connections, with input that had been acknowledged.
+The simulation had been given an excuse for it.
+
+**Fix.** A drain writes its late commits among the members, just before the barrier that it sets for the fronts. Every daemon pins the members, a front does so before it passes a barrier, and all
+give them back to an empty store before any census can be read. So exit 0 means that every front in use has the commit. A census deletes those that are for its reader, or for the dead.
+
+**Tests.** Two more cases of `TestADrainGoesRoundATargetThatStaysAway`, in which clients are reset without the fix, and `TestACommitThatADrainLeftOutlivesTheStore`. They replace a test that gave a lone target no word of
+the commit at all, which no safe target could pass. The simulation's excuses are gone, and half of `TestDesertedDrains` now loses the store.
+
+**Cost.** One more kind of key, which 0.1.0 ignores, and two more requests in a drain that leaves a commit. A key stays until some census has no more use for it.
+
+**Review** of H2b and H2c, by somebody who did not write them. Besides H2d, the four lab cases were run with a grace period of 10 s and an agent that came back 40 s later.

@@ -24,7 +24,7 @@ import (
 // This is worked out from the gates and kernels, and never from what a Node believes.
 
 // An attempt is how far a handoff has come.
-type attempt struct{ committed, activated, onlyStored bool }
+type attempt struct{ committed, activated bool }
 
 func (w *world) attempt(id uint64) *attempt {
 	if w.attempts[handoff.ID(id)] == nil {
@@ -162,28 +162,11 @@ func (c *conn) moveHome(id handoff.ID) {
 	}
 }
 
-// leaveCommits runs when a drained host is powered off. Its targets that have not heard now depend on the store.
-func (h *host) leaveCommits() {
+// countCommitsLeft runs when a drained host is powered off, which excuses nothing.
+func (h *host) countCommitsLeft() {
 	for _, c := range h.conns {
-		if c.home == nil || !h.owesDecision(c) {
-			continue
-		}
-		h.activity[CommitsLeft]++
-		h.attempt(uint64(c.home.restoredBy)).onlyStored = true
-		if h.doomed || h.store.holdingsRevision[h.self] == 0 {
-			c.excuse("its source was dead, or the store lost, as its drain ended")
-		}
-	}
-}
-
-// blame runs when the store is wiped. It excuses known issue H2d.
-func (s *store) blame() {
-	for _, c := range s.conns {
-		if c.home == nil {
-			continue
-		}
-		if a := s.attempt(uint64(c.home.restoredBy)); a.onlyStored && !a.activated {
-			c.excuse("the store lost the commit that its drained source had left")
+		if c.home != nil && h.owesDecision(c) {
+			h.activity[CommitsLeft]++
 		}
 	}
 }

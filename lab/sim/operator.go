@@ -144,6 +144,7 @@ func (o *operator) drain() {
 	for generation := 0; generation != o.store.generation; {
 		o.await(func() bool { return o.store.stage == fleet.Whole })
 		generation = o.store.generation
+		o.store.addCommits(o.node.Commits())
 		barrier := o.store.revision
 		o.await(func() bool { return o.frontsHaveReached(barrier) })
 	}
@@ -153,7 +154,7 @@ func (o *operator) drain() {
 	}
 	o.activity[Drains]++
 	o.checkDrained()
-	o.leaveCommits()
+	o.countCommitsLeft()
 	o.powerOff()
 	o.after(o.between(0, 300*ms), o.boot)
 	o.suspend()

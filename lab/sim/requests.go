@@ -84,6 +84,8 @@ func (s *store) serve(h *host, request failover.Request, t registration) (failov
 			dead.Commits = slices.DeleteFunc(slices.Clone(dead.Commits), func(c steering.Commit) bool { return c.Target == h.self })
 			s.putHoldings(dead)
 		}
+	case failover.DropCommits:
+		s.putCommits(slices.DeleteFunc(slices.Clone(s.members.Commits), func(c steering.Commit) bool { return slices.Contains(r.Commits, c) }))
 	case failover.Bypass:
 		if s.gateway(s.machineAt(r.From.Addr)) != r.From {
 			return nil, errConflict

@@ -9,14 +9,17 @@ import (
 
 const epochMargin = 1024
 
-// wipe loses every record. The daemons at once remind it of the gateways' names and modes.
+// wipe loses every record. The daemons at once remind it of the gateways' names and modes, and the fronts of the commits that drains have left.
 func (s *store) wipe() {
 	s.activity[Wipes]++
-	s.blame()
 	s.generation++
 	s.stage, s.holdings, s.floor = fleet.Restoring, nil, s.highestEpoch()+epochMargin
 	clear(s.holdingsRevision)
 	clear(s.reports)
+	s.members.Commits = nil
+	for _, f := range s.fronts {
+		s.addCommits(f.members.Commits)
+	}
 	for _, g := range s.members.Gateways {
 		s.putGateway(fleet.Gateway{Name: g.Name, Peer: steering.Peer{Addr: g.Addr, Incarnation: fleet.Missing}, Mode: g.Mode, Life: fleet.Alive})
 	}

@@ -70,6 +70,24 @@ func (s *store) putGateway(g fleet.Gateway) {
 	s.notifyMembers()
 }
 
+func (s *store) putCommits(all []steering.Commit) {
+	s.logf("store: drains have left %v", all)
+	s.revision++
+	s.members.Commits = all
+	for _, f := range s.fronts {
+		f.notify(steering.Holdings{}, s.revision)
+	}
+}
+
+// addCommits is for a drain that leaves some, and for a front that remembers some.
+func (s *store) addCommits(commits []steering.Commit) {
+	for _, c := range commits {
+		if !slices.Contains(s.members.Commits, c) {
+			s.putCommits(append(slices.Clip(s.members.Commits), c))
+		}
+	}
+}
+
 func (s *store) notifyMembers() {
 	for _, h := range s.running() {
 		h.agent.member.watch()

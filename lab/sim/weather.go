@@ -110,6 +110,7 @@ func (w *weather) desert(c *clock) {
 	w.faults = []func(*host){killAgent}
 	w.addFaults(c, faults, oneOf(c, 0, 0.1, 0.2))
 	w.addFaults(c, complications, oneOf(c, 0, 0, 0.1))
+	w.addFaults(c, []func(*host){brief("the loss of the store", loseStore)}, oneOf(c, 0, 1.0))
 	w.desertions, w.drains, w.declines = oneOf(c, 0.2, 0.6), 0.9, oneOf(c, 0, 0.2, 0.5)
 	w.grace, w.span, w.faultGap, w.restlessness = 30*time.Second, c.between(20*time.Second, 35*time.Second), oneOf[time.Duration](c, 4, 12)*time.Second, 2*time.Second
 }

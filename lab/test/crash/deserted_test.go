@@ -13,28 +13,42 @@ import (
 func TestADrainGoesRoundATargetThatStaysAway(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
-		toSource, toTarget sabotage.Order
-		cut                bool
+		at                    sabotage.Point
+		stragglers, cut, wipe bool
 	}{
-		"no agent after a commit":     {sabotage.Order{}, sabotage.Order{At: "before-activate"}, false},
-		"no agent after a follow-up":  {leaveStragglers, sabotage.Order{Begin: "ack", At: "before-activate"}, false},
-		"no agent for its stragglers": {sabotage.Order{Lose: "yield"}, sabotage.Order{At: "after-recall"}, false},
-		"unheard after a commit":      {sabotage.Order{}, sabotage.Order{At: "before-activate"}, true},
+		"no agent after a commit":         {at: "before-activate"},
+		"no agent after a follow-up":      {at: "before-activate", stragglers: true},
+		"no agent for its stragglers":     {at: "after-recall", stragglers: true},
+		"unheard after a commit":          {at: "before-activate", cut: true},
+		"no agent, and the store is lost": {at: "before-activate", stragglers: true, wipe: true},
+		"unheard, and the store is lost":  {at: "before-activate", cut: true, wipe: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newStageWithGrace(t, 3, 10*time.Minute)
 			conns := s.Connect(24)
-			atSource := s.set(s.source, c.toSource)
-			c.toTarget.Hang = true
-			trap := s.set(s.target, c.toTarget)
 			var err error
-			done := s.inBackground(func(ctx context.Context) error { err = s.startDrain(ctx); return nil })
+			var done <-chan struct{}
+			begin := func() { done = s.inBackground(func(ctx context.Context) error { err = s.startDrain(ctx); return nil }) }
+			lift := func() {}
+			if c.stragglers { // every bucket goes first, or the trap could spring on a handoff that carries nobody
+				atSource := s.set(s.source, sabotage.Order{Lose: "yield"})
+				lift = func() { atSource.Lift() }
+				begin()
+				s.Eventually("the buckets left", func() bool { return s.Gateway(s.source).Buckets == 0 && s.Gateway(s.target).Buckets == buckets })
+			}
+			trap := s.set(s.target, sabotage.Order{At: c.at, Hang: true})
+			if !c.stragglers {
+				begin()
+			} else if c.at == "before-activate" {
+				lift()
+				lift = func() {}
+			}
 			if !sprung(trap, done) {
 				t.Fatal("the point was never reached")
 			}
 			s.undrain("gw3")
 			s.Do("kill-agent", s.target)
-			atSource.Lift()
+			lift()
 			if c.cut {
 				s.Do("cut", s.target)
 			}
@@ -44,6 +58,10 @@ func TestADrainGoesRoundATargetThatStaysAway(t *testing.T) {
 			s.Do("kill", s.source)
 			if n := s.Unserved(40, 15*time.Second); n > 0 {
 				t.Errorf("%d of 40 new clients were not served", n)
+			}
+			if c.wipe {
+				s.Do("kill", "store1")
+				s.Do("restart-wiped", "store1")
 			}
 			s.Do("restart", s.source)
 			if c.cut {

@@ -13,6 +13,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/tidewater/relay/server/internal/core/fleet"
+	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
 // A report is a front's answer to a barrier.
@@ -49,9 +50,15 @@ func (s *Store) AwaitFronts(ctx context.Context) (unheard []fleet.Front, err err
 }
 
 // AwaitSteering is AwaitFronts for claims. If the store loses them, it waits
-// until they are all back.
-func (s *Store) AwaitSteering(ctx context.Context) (unheard []fleet.Front, err error) {
-	return s.awaitFronts(ctx, func(ctx context.Context) (Revision, error) { return s.setBarrier(ctx, unchanged(stageKey, 0)) })
+// until they are all back. The fronts then also remember the commits that the caller leaves.
+func (s *Store) AwaitSteering(ctx context.Context, leaves ...steering.Commit) (unheard []fleet.Front, err error) {
+	return s.awaitFronts(ctx, func(ctx context.Context) (Revision, error) {
+		sameGeneration, err := s.leaveCommits(ctx, leaves)
+		if err != nil {
+			return Revision{}, err
+		}
+		return sameGeneration.setBarrier(ctx, unchanged(stageKey, 0))
+	})
 }
 
 // StaleFronts is the error that names those which hold a barrier up.

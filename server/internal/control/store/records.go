@@ -34,7 +34,7 @@ func withMembers(m fleet.Members, kvs []*mvccpb.KeyValue) (_ fleet.Members, err 
 		return m, err
 	}
 	m.Gateways, m.Fronts, m.Removed = slices.Clone(m.Gateways), slices.Clone(m.Fronts), slices.Clone(m.Removed)
-	m.Gone = slices.Clone(m.Gone)
+	m.Gone, m.Commits = slices.Clone(m.Gone), slices.Clone(m.Commits)
 	for _, kv := range kvs {
 		if name, ok := strings.CutPrefix(string(kv.Key), gatewaysPrefix); ok {
 			m.Gateways, err = withRecord(m.Gateways, fleet.Gateway{Name: name}, kv.Value, func(g fleet.Gateway) string { return g.Name })
@@ -45,6 +45,8 @@ func withMembers(m fleet.Members, kvs []*mvccpb.KeyValue) (_ fleet.Members, err 
 			m.Removed, err = withRecord(m.Removed, fleet.Gateway{Peer: steering.Peer{Addr: addr}}, kv.Value, func(g fleet.Gateway) string { return g.Addr.String() })
 		} else if strings.HasPrefix(string(kv.Key), gonePrefix) {
 			m.Gone, err = withGone(m.Gone, kv.Value)
+		} else if strings.HasPrefix(string(kv.Key), commitsPrefix) {
+			m.Commits, err = withCommit(m.Commits, kv)
 		} else if string(kv.Key) == rollTimeoutKey {
 			m.RollTimeout = rollTimeoutIn(kv)
 		} else if string(kv.Key) == balancingKey {

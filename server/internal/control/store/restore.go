@@ -115,6 +115,7 @@ func (s *Store) addMissing(ctx context.Context, remembered fleet.Members, highes
 	remembered.Gateways = slices.DeleteFunc(slices.Clone(remembered.Gateways), func(g fleet.Gateway) bool { return removed.has(g.AsMissing()) })
 	floor := clientv3.OpPut(fmt.Sprintf("%s%010d", floorPrefix, min(highest+epochMargin, steering.MaxEpoch-1)), "")
 	ops := []clientv3.Op{clientv3.OpTxn([]clientv3.Cmp{unchanged(stageKey, 0)}, nil, []clientv3.Op{floor})}
+	ops = append(ops, putCommits(remembered.Commits)...)
 	if remembered.Rolling {
 		ops = append(ops, putRollLost(remembered.RollTimeout))
 	}

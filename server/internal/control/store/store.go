@@ -57,6 +57,7 @@ const (
 	frontsPrefix    = membersPrefix + "fronts/"
 	removedPrefix   = membersPrefix + "removed/"
 	gonePrefix      = membersPrefix + "gone/"
+	commitsPrefix   = membersPrefix + "commits/"
 	rollTimeoutKey  = membersPrefix + "roll-timeout"
 	newClaimsPrefix = steeringPrefix + "claims/"
 	basesPrefix     = steeringPrefix + "holdings/"

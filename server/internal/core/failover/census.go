@@ -29,6 +29,7 @@ type Counted struct {
 	intended      []steering.Intent // for this gateway
 	commits       []handoff.ID      // likewise
 	toAcknowledge []steering.Peer   // the dead among their sources
+	spent         []steering.Commit // those among the members that nobody will need after this review
 	relieved      handoff.Relieved
 	inherits      []steering.Claim
 	orphans       bool // some buckets need a successor
@@ -67,6 +68,14 @@ func (r ReadCensus) Answer(c placement.Census, revision int64) Counted {
 }
 
 func (counted *Counted) findCommits(c placement.Census, self steering.Peer) {
+	for _, commit := range c.Members.Commits {
+		if commit.Target == self {
+			counted.commits = append(counted.commits, handoff.ID(commit.ID))
+		}
+		if commit.Target == self || c.Members.IsDead(commit.Target) {
+			counted.spent = append(counted.spent, commit)
+		}
+	}
 	for _, h := range c.Holdings {
 		before := len(counted.commits)
 		for _, commit := range h.Commits {

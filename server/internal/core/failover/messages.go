@@ -66,6 +66,9 @@ type (
 	// Acknowledge takes the commits that are for this gateway out of a dead one's holdings. It is answered by Done.
 	Acknowledge struct{ Owner steering.Peer }
 
+	// DropCommits deletes some of the commits that drains have left among the members. It is answered by Done.
+	DropCommits struct{ Commits []steering.Commit }
+
 	// Bypass changes another gateway's record, provided that it is still From. It is answered by Done.
 	Bypass Verdict
 
@@ -109,5 +112,6 @@ func (ReadFailed) request()  {}
 func (ReadCensus) request()  {}
 func (Forget) request()      {}
 func (Acknowledge) request() {}
+func (DropCommits) request() {}
 func (Bypass) request()      {}
 func (EndAdoption) request() {}

@@ -96,6 +96,10 @@ func (m *Member) goOnReviewing() Request {
 		r.toAcknowledge = r.toAcknowledge[1:]
 		return Acknowledge{owner}
 	}
+	if spent := r.spent; len(spent) > 0 {
+		r.spent = nil
+		return DropCommits{spent}
+	}
 	if len(r.settled) > 0 {
 		owner := r.settled[0]
 		r.settled = r.settled[1:]

@@ -77,6 +77,9 @@ type Members struct {
 	// Gone are incarnations that were removed before the store lost its contents. A stale
 	// memory may have said so, and their addresses may be in use again.
 	Gone []steering.Peer `json:",omitempty"`
+	// Commits were left by drains for targets that were away. They are here since
+	// every daemon remembers the members, and gives them back to a store that has lost them.
+	Commits []steering.Commit `json:",omitempty"`
 	// Balancing says that the operator has switched automatic balancing on.
 	Balancing bool
 	// Rolling says that a roll has begun, and has neither finished nor been abandoned.
@@ -173,7 +176,7 @@ func (m Members) RoutineSince(before Members, self string) bool {
 	}
 	return m.Balancing == before.Balancing && m.Rolling == before.Rolling && m.Versions == before.Versions &&
 		m.RollTimeout == before.RollTimeout && slices.Equal(m.Gone, before.Gone) && slices.EqualFunc(m.Fronts, before.Fronts, sameHost) &&
-		slices.Equal(m.Removed, before.Removed) && slices.EqualFunc(m.Gateways, before.Gateways, routine)
+		slices.Equal(m.Commits, before.Commits) && slices.Equal(m.Removed, before.Removed) && slices.EqualFunc(m.Gateways, before.Gateways, routine)
 }
 
 // Patching reports whether a roll or a drain is under way.

@@ -40,16 +40,6 @@ func TestACrashedWorkersSocketDoesNotFailADrain(t *testing.T) {
 	}
 }
 
-// The source has been drained and has rebooted, so its commit was only in the store.
-func TestACommitOutlivesItsDrainedSourceAndTheStore(t *testing.T) {
-	bug := testkit.KnownBug(t, "H2d")
-	n, _ := dormant()
-	n.Step(time.Minute, Confirmed{}) // the census of a store that has lost it
-	if has[Destroy](n.Step(time.Minute, Died{Peers: []steering.Peer{there}})) {
-		bug.Errorf("the target ends a connection that was committed to it")
-	}
-}
-
 // The gate answers a SYN after the agent last read its notes, and before the agent has fenced the tuple.
 func TestAVerdictSparesAHandshakeThatBeginsAsItIsCarriedOut(t *testing.T) {
 	bug := testkit.KnownBug(t, "W29f")

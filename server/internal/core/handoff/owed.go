@@ -87,12 +87,20 @@ func (n *Node) noteOwed() {
 	n.do(NoteOwed{owed})
 }
 
-// addOwed adds to h what the targets of late commits, and their successors, need to know.
-func (n *Node) addOwed(h *steering.Holdings) {
+// Commits returns those whose Ack is late. A drain must leave them in the fronts' memory, or they would be lost with the store.
+func (n *Node) Commits() (late []steering.Commit) {
 	for _, s := range n.sources {
 		if s.published {
-			h.Commits = append(h.Commits, steering.Commit{Target: s.peer, ID: uint64(s.id)})
+			late = append(late, steering.Commit{Target: s.peer, ID: uint64(s.id)})
 		}
+	}
+	return late
+}
+
+// addOwed adds to h what the targets of late commits, and their successors, need to know.
+func (n *Node) addOwed(h *steering.Holdings) {
+	h.Commits = n.Commits()
+	for _, s := range n.sources {
 		for _, c := range s.given {
 			h.Intents = appendNew(h.Intents, steering.Intent{Claim: c, Target: s.peer, Committed: true})
 		}

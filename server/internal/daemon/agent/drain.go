@@ -91,7 +91,9 @@ func (g drainGateway) SetMode(ctx context.Context, mode fleet.Mode) error {
 	return g.members.setMode(ctx, mode)
 }
 
-func (g drainGateway) AwaitFronts(ctx context.Context) error { return g.fronts.await(ctx) }
+func (g drainGateway) AwaitFronts(ctx context.Context) error {
+	return g.fronts.await(ctx, ask(g.mail, (*handoff.Node).Commits)...)
+}
 
 // storePatience outlasts the loss of one of the store's members, and an election.
 const storePatience = 10 * time.Second

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater/relay/server/internal/control/store"
 	"github.com/tidewater/relay/server/internal/core/fleet"
+	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
 // A frontBarrier finds out when no front will send this gateway another client's packet.
@@ -19,10 +20,10 @@ type frontBarrier struct {
 
 // await returns once each front has applied all that is stored, is drained, or is heard
 // by nobody. One that returns with an old table then costs retransmissions, never a reset.
-func (b frontBarrier) await(ctx context.Context) error {
+func (b frontBarrier) await(ctx context.Context, leaves ...steering.Commit) error {
 	var trouble error
 	for {
-		unheard, err := b.store.AwaitSteering(ctx)
+		unheard, err := b.store.AwaitSteering(ctx, leaves...)
 		if err != nil && trouble != nil {
 			return trouble
 		} else if err != nil || len(unheard) == 0 {

@@ -29,6 +29,8 @@ func (p *publisher) perform(ctx context.Context, request failover.Request) (answ
 		err = p.registration.Store().Forget(ctx, r.Owner)
 	case failover.Acknowledge:
 		err = p.registration.Store().Acknowledge(ctx, r.Owner, p.self, p.buckets)
+	case failover.DropCommits:
+		err = p.registration.Store().DropCommits(ctx, r.Commits)
 	case failover.Bypass:
 		err = p.registration.Store().Bypass(ctx, r)
 	case failover.EndAdoption:
