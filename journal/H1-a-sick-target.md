@@ -53,3 +53,7 @@ if the other dies. A move that the client cannot notice does less harm, so it st
 
 **Review of that.** A drain's clock of refusals ran on through a round, when it looks at none. So after a round of 20 s, as for 60,000 connections, an owner that had been late for one second lost its buckets at once.
 The time is now each owner's own, from its first refusal (`TestALongRoundDoesNotCountAgainstAnOwnerThatRefusesAtItsEnd`).
+
+**When every target rejects the state.** Each bucket then went round all the gateways, with their other clients, and the drain failed all the same ([the fourth check](promise-check-4.md)).
+Now none goes to a gateway that is refusing stragglers outright, or that was well and yet had to pass some on (`TestNoBucketIsPassedOnIfEveryTargetRejectsTheState`, and the audit's `library-rejected`).
+A gateway that has been offered no straggler still gets one try, since nothing else can show whether it would take them. The cost: two targets that each reject only what the other has no longer swap.

@@ -29,7 +29,9 @@ const (
 type detour struct {
 	// refusers never get that bucket again, or one that nobody can take would go round and round.
 	refusers map[steering.Bucket][]netip.Addr
-	next     time.Time
+	// rejecters were well, and yet refused outright until their buckets were passed on. They get no others.
+	rejecters []netip.Addr
+	next      time.Time
 }
 
 // reroute asks each owner that refuses stragglers to pass their buckets on.
@@ -47,9 +49,17 @@ func (op *Operation) reroute(ctx context.Context, d *detour, unwelcome map[netip
 			continue
 		}
 		found, _ := op.survey(ctx) // with none, the stragglers' own reason is the one to report
-		shares := d.plan(owner, u.Loads, found.targets, op.record)
+		well := slices.ContainsFunc(found.targets, func(t placement.Target) bool { return t.Peer.Addr == owner && !t.Trouble.Given() })
+		// If every target rejects the state, none is left, and nobody's clients move for nothing.
+		targets := slices.DeleteFunc(found.targets, func(t placement.Target) bool {
+			return unwelcome[t.Peer.Addr].Outright || slices.Contains(d.rejecters, t.Peer.Addr)
+		})
+		shares := d.plan(owner, u.Loads, targets, op.record)
 		if len(shares) == 0 {
 			continue
+		}
+		if well && u.Outright {
+			d.rejecters = append(d.rejecters, owner)
 		}
 		wait, cancel := context.WithTimeout(ctx, passOnPatience)
 		err := op.gateway.PassOn(wait, owner, shares)

@@ -105,3 +105,25 @@ func TestALongRoundDoesNotCountAgainstAnOwnerThatRefusesAtItsEnd(t *testing.T) {
 		})
 	}
 }
+
+// A rejectedGateway has a straggler with each target, and all of them reject it.
+type rejectedGateway struct{ refusedGateway }
+
+func (*rejectedGateway) State() (s State) {
+	s.Stragglers, s.Unwelcome = len(targets), map[netip.Addr]handoff.Unwelcome{}
+	for i, t := range targets {
+		s.Unwelcome[t.Peer.Addr] = handoff.Unwelcome{Loads: []steering.Load{{Bucket: steering.Bucket(i), Conns: 1}}, Outright: true}
+	}
+	return s
+}
+
+func TestNoBucketIsPassedOnIfEveryTargetRejectsTheState(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := &rejectedGateway{}
+		op := &Operation{gateway: g, isDrain: true, record: placement.Record{}}
+		op.logStart(slog.New(slog.DiscardHandler))
+		if err := op.empty(t.Context(), nil); err == nil || g.passedOn {
+			t.Errorf("the drain returned %v, and passed buckets on: %t", err, g.passedOn)
+		}
+	})
+}
