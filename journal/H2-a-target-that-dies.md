@@ -51,3 +51,6 @@ Now none is, and the copies stop the moment that the bucket has a new owner.
 
 **Still open.** A front notices within 300 ms, and what a client sent before that is lost. TCP sends it again after 200 ms at the soonest, so no detector can keep the promise of 200 ms
 (`TestAStragglerLosesNoPacketWithItsOwner`). That would take copies at all times, or the stored routes above. A front knows of one earlier owner, and forgets it when its daemon restarts. Other stragglers still wait 7 s.
+
+**Review of the copies.** No fault was found. A copy for the tuple of a straggler that has ended draws a reset, which the gate keeps in (`TestACopyForAnEndedStragglersTupleDrawsNoReset`).
+The stragglers' lab test was also run with every gateway its own front. That older gates drop a copy of epoch zero was only read, in their source. The simulation has no such copies.

@@ -40,4 +40,5 @@ the commit at all, which no safe target could pass. The simulation's excuses are
 
 **Cost.** One more kind of key, which 0.1.0 ignores, and two more requests in a drain that leaves a commit. A key stays until some census has no more use for it.
 
-**Review** of H2b and H2c, by somebody who did not write them. Besides H2d, the four lab cases were run with a grace period of 10 s and an agent that came back 40 s later.
+**Review** of H2b and H2c, by somebody who did not write them. Besides H2d, it found that the lab case of a follow-up could spring on a handoff that carried nobody, and mended that.
+The cases with no agent also passed with a grace period of 10 s, and an agent that came back 40 s after the power-off. `checkEmpty` now wants a commit for the target of each intent that is left.

@@ -150,7 +150,7 @@ func (h *host) checkEmpty() {
 	stored := h.store.holdingsOf(h.self)
 	// A commit's intent, with no claim, names only its target as a holder.
 	open := func(i steering.Intent) bool {
-		return !i.Committed || len(stored.Claims) > 0 || len(stored.Commits) == 0
+		return !i.Committed || len(stored.Claims) > 0 || !slices.ContainsFunc(stored.Commits, func(c steering.Commit) bool { return c.Target == i.Target })
 	}
 	if (slices.ContainsFunc(stored.Intents, open) || len(stored.WithStragglers) > 0) && !h.doomed {
 		h.fail(SafeDrain, "others would wait for %v, of which the store says %v", h, stored)

@@ -50,3 +50,25 @@ func TestAStragglerLosesNoPacketWithItsOwner(t *testing.T) {
 		bug.Errorf("its byte went only to the dead owner")
 	}
 }
+
+// The straggler has ended, and its client has a new connection on that tuple, with the owner.
+func TestACopyForAnEndedStragglersTupleDrawsNoReset(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t)
+	c, server := f.connectSilently(t)
+	routeAll(f.gate, steering.Route{Kind: steering.Forward, Epoch: 2, Peer: peerAddr})
+	f.steerAll(peerAddr, 2)
+	must(t, server.SetLinger(0))
+	must(t, server.Close()) // its reset is fenced
+	must(t, f.gate.SetFlow(flow4, steering.Route{Kind: steering.Local}))
+	_, err := c.Write([]byte{1})
+	must(t, err)
+	await(t, "a reset that is kept in", func() bool {
+		must(t, f.front.SetFallbacks(map[steering.Bucket]netip.Addr{layout.Bucket(flow4): gateAddr}))
+		n := counters(t, &f.gate.node)
+		return n["fenced_unproven_reset"]+n["fenced_reset"] > 0
+	})
+	if _, err := c.Write([]byte{1}); err != nil {
+		t.Error(err)
+	}
+}
