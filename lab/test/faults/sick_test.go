@@ -1,12 +1,14 @@
 package faults
 
 import (
+	"context"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/server/lab"
+	"github.com/tidewater/relay/server/lab/test/crowd"
 	"github.com/tidewater/relay/server/lab/test/faults/rig"
 )
 
@@ -53,6 +55,22 @@ func TestNoNewClientIsRefusedWhenAGatewaysLastWorkerCrashes(t *testing.T) {
 	r.Eventually("gw1 had no worker", func() bool { return r.Gateway("gw1").Listeners == 0 })
 	if n := r.Unserved(100, 5*time.Second); n > 0 {
 		bug.Errorf("%d of 100 new clients were not served", n)
+	}
+}
+
+func TestAServiceThatIsDownEverywhereRefusesItsClients(t *testing.T) {
+	r := rig.Start(t, echoFleet(2))
+	r.AwaitService()
+	for _, g := range []string{"gw1", "gw2"} {
+		r.Signal(g, "echo", syscall.SIGKILL)
+	}
+	// Well before the ports close. The first to lose its worker may have counted on the other for a while.
+	ctx, cancel := context.WithTimeout(t.Context(), 40*time.Second)
+	defer cancel()
+	for range 20 {
+		if _, err := r.DialFrom(ctx, "client1", crowd.EchoAddrs(r.Fleet)[0].String()); ctx.Err() != nil {
+			t.Fatal(err)
+		}
 	}
 }
 

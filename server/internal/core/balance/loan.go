@@ -6,6 +6,8 @@ const (
 	// lendAfter is how long a gateway must have had no worker. It outlasts an ordinary restart,
 	// and still has new clients served within the 15 s that they would wait for a dead gateway.
 	lendAfter = 8 * time.Second
+	// LentWithin is by when its buckets have gone, if anybody can take them.
+	LentWithin = lendAfter + 3*time.Second
 	// reclaimAfter is how long its workers must then have been well, so that one which crashes at once moves nothing.
 	reclaimAfter = 3 * time.Second
 	// reclaimFor is how long it goes on asking. What it lacks after that has moved on, or is not to be had.

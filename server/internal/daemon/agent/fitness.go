@@ -46,6 +46,8 @@ func (g drainGateway) Health(check bool) (balance.Health, int) {
 	return balance.Ailing, s.Buckets
 }
 
+func (g drainGateway) DelayRefusals(d time.Duration) error { return g.gate.DelayRefusals(d) }
+
 func (g drainGateway) Away(buckets []steering.Bucket) map[netip.Addr][]steering.Bucket {
 	return call(g.mail, func(l *loop) map[netip.Addr][]steering.Bucket { return l.node.Away(buckets) })
 }

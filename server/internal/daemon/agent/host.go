@@ -56,6 +56,7 @@ type Gate interface {
 	ProvenHolders() ([]netip.Addr, error)
 	HighestEpoch() steering.Epoch
 	Counters() (map[string]uint64, error)
+	DelayRefusals(time.Duration) error
 	Traffic() (map[steering.Bucket]steering.Usage, error)
 }
 

@@ -52,6 +52,8 @@ type Gateway interface {
 
 	// Health says how its own workers are, and how many buckets it has. They are Well only if it is told to check.
 	Health(check bool) (_ balance.Health, buckets int)
+	// DelayRefusals has new clients that find no worker wait for up to so long, and not be refused.
+	DelayRefusals(time.Duration) error
 	// Away sorts those of the buckets that are elsewhere by their last known owner.
 	Away([]steering.Bucket) map[netip.Addr][]steering.Bucket
 }

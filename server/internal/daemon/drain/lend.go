@@ -22,6 +22,7 @@ type Notebook interface {
 // Lend gives the gateway's buckets away while it has no worker, and takes them back afterwards, until ctx ends.
 func (d *Drainer) Lend(ctx context.Context, self steering.Peer, notes Notebook) {
 	var lender balance.Lender
+	hadWorker := true
 	for begun := time.Now(); ctx.Err() == nil; sleep(ctx, healthInterval) {
 		mode := d.gateway.Mode()
 		if mode == "" {
@@ -35,7 +36,12 @@ func (d *Drainer) Lend(ctx context.Context, self steering.Peer, notes Notebook) 
 		}
 		lent := notes.Lent()
 		health, buckets := d.gateway.Health(len(lent) > 0)
-		switch lender.Step(time.Since(begun), health, buckets > 0, len(lent) > 0) {
+		step := lender.Step(time.Since(begun), health, buckets > 0, len(lent) > 0)
+		if health == balance.NoWorker && hadWorker && buckets > 0 {
+			d.delayRefusals(ctx)
+		}
+		hadWorker = health != balance.NoWorker
+		switch step {
 		case balance.Wait:
 		case balance.Lend:
 			d.lend(ctx, notes)
@@ -49,14 +55,30 @@ func (d *Drainer) Lend(ctx context.Context, self steering.Peer, notes Notebook) 
 	}
 }
 
-// lend notes the buckets before it tries to give them away.
-func (d *Drainer) lend(ctx context.Context, notes Notebook) {
-	others, err := d.gateway.Others(ctx)
-	if err != nil {
+// delayRefusals keeps new clients waiting only if they have something to wait for. A service that is down everywhere refuses them.
+func (d *Drainer) delayRefusals(ctx context.Context) {
+	until := time.Now().Add(balance.LentWithin)
+	if len(d.borrowers(ctx)) == 0 {
 		return
 	}
+	if err := d.gateway.DelayRefusals(time.Until(until)); err != nil {
+		d.log.Warn("new clients will be refused until another gateway has the buckets", "error", err)
+	}
+}
+
+// borrowers returns the other gateways that are well.
+func (d *Drainer) borrowers(ctx context.Context) []placement.Target {
+	others, err := d.gateway.Others(ctx)
+	if err != nil {
+		return nil
+	}
 	found := (&Operation{gateway: d.gateway}).ask(ctx, others)
-	well := slices.DeleteFunc(found.targets, func(t placement.Target) bool { return t.Trouble.Given() })
+	return slices.DeleteFunc(found.targets, func(t placement.Target) bool { return t.Trouble.Given() })
+}
+
+// lend notes the buckets before it tries to give them away.
+func (d *Drainer) lend(ctx context.Context, notes Notebook) {
+	well := d.borrowers(ctx)
 	if len(well) == 0 {
 		return
 	}

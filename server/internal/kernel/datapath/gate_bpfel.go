@@ -49,6 +49,7 @@ const (
 	gateMapProvenHolders  = "proven_holders"
 	gateMapRecords        = "records"
 	gateMapRefusals       = "refusals"
+	gateMapRelief         = "relief"
 	gateMapSackless       = "sackless"
 	gateMapShutWindows    = "shut_windows"
 	gateMapSocketBirths   = "socket_births"
@@ -151,6 +152,7 @@ type gateMapSpecs struct {
 	ProvenHolders *ebpf.MapSpec `ebpf:"proven_holders"`
 	Records       *ebpf.MapSpec `ebpf:"records"`
 	Refusals      *ebpf.MapSpec `ebpf:"refusals"`
+	Relief        *ebpf.MapSpec `ebpf:"relief"`
 	Sackless      *ebpf.MapSpec `ebpf:"sackless"`
 	ShutWindows   *ebpf.MapSpec `ebpf:"shut_windows"`
 	SocketBirths  *ebpf.MapSpec `ebpf:"socket_births"`
@@ -221,6 +223,7 @@ type gateMaps struct {
 	ProvenHolders *ebpf.Map `ebpf:"proven_holders"`
 	Records       *ebpf.Map `ebpf:"records"`
 	Refusals      *ebpf.Map `ebpf:"refusals"`
+	Relief        *ebpf.Map `ebpf:"relief"`
 	Sackless      *ebpf.Map `ebpf:"sackless"`
 	ShutWindows   *ebpf.Map `ebpf:"shut_windows"`
 	SocketBirths  *ebpf.Map `ebpf:"socket_births"`
@@ -265,6 +268,7 @@ func (m *gateMaps) Close() error {
 		m.ProvenHolders,
 		m.Records,
 		m.Refusals,
+		m.Relief,
 		m.Sackless,
 		m.ShutWindows,
 		m.SocketBirths,

@@ -5,6 +5,7 @@ import (
 	"net"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
@@ -22,6 +23,13 @@ func TestANewClientWaitsForAPortThatHasLostItsWorker(t *testing.T) {
 			})
 			return err
 		}
+		must(t, f.gate.OpenPort(flow.Service.Port(), 0))
+		must(t, f.gate.DelayRefusals(0))
+		if err := dial(); !errors.Is(err, syscall.ECONNREFUSED) {
+			t.Errorf("with nothing to wait for: %v", err)
+		}
+
+		must(t, f.gate.DelayRefusals(time.Hour))
 		must(t, f.gate.OpenPort(flow.Service.Port(), NoOwner))
 		if err := dial(); !errors.Is(err, syscall.ECONNREFUSED) {
 			t.Errorf("on a port that is no worker's: %v", err)

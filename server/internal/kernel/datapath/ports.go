@@ -6,6 +6,9 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // NoOwner is the owner of a port that is open, and is no user's.
@@ -17,6 +20,11 @@ func (g *Gate) OpenPort(port uint16, owner uint32) error {
 		return fmt.Errorf("open port %d: %w", port, err)
 	}
 	return nil
+}
+
+// DelayRefusals has new clients of the workers' ports wait, for up to d, where they would be refused.
+func (g *Gate) DelayRefusals(d time.Duration) error {
+	return g.objects.Relief.Put(uint32(0), uint64(readClock(unix.CLOCK_BOOTTIME)+int64(d)))
 }
 
 // ClosePort drops port's SYNs. The connections that it has go on.

@@ -111,6 +111,8 @@ func (g *gate) DeleteFlow(f steering.Flow) error {
 func (g *gate) Ports() (map[uint16]uint32, error) { defer g.lock()(); return maps.Clone(g.ports), nil }
 func (g *gate) ClosePort(port uint16) error       { defer g.lock()(); delete(g.ports, port); return nil }
 
+func (*gate) DelayRefusals(time.Duration) error { return nil }
+
 func (g *gate) OpenPort(port uint16, owner uint32) error {
 	defer g.lock()()
 	g.ports[port] = owner

@@ -91,10 +91,18 @@ INLINE bool is_from_stranger(struct __sk_buff *skb, const struct flow *f)
 	return owner && *owner != NO_OWNER && user != *owner && user != ROOT && !bpf_map_lookup_elem(&listed_ports, &f->service_port);
 }
 
-// awaits_worker is for a SYN that found no listener. If the port has lately had a worker, the client's
-// next try may find its successor, or another gateway.
+// One word: until when the agent expects another gateway to take its buckets.
+struct {
+	__uint(type, BPF_MAP_TYPE_ARRAY);
+	__uint(max_entries, 1);
+	__type(key, __u32);
+	__type(value, __u64);
+} relief SEC(".maps");
+
+// awaits_worker is for a SYN that found no listener. It says whether the client's next try may find one.
 INLINE bool awaits_worker(const struct flow *f)
 {
-	__u32 *owner = bpf_map_lookup_elem(&ports, &f->service_port);
-	return owner && *owner != NO_OWNER;
+	__u32 only = 0, *owner = bpf_map_lookup_elem(&ports, &f->service_port);
+	__u64 *until = bpf_map_lookup_elem(&relief, &only);
+	return owner && *owner != NO_OWNER && until && bpf_ktime_get_boot_ns() < *until;
 }

@@ -1,0 +1,52 @@
+package drain
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tidewater/relay/server/internal/core/balance"
+	"github.com/tidewater/relay/server/internal/core/fleet"
+	"github.com/tidewater/relay/server/internal/core/placement"
+	"github.com/tidewater/relay/server/internal/core/reason"
+	"github.com/tidewater/relay/server/internal/core/steering"
+)
+
+// A workerlessGateway has buckets. The others have workers only if it is alone in this.
+type workerlessGateway struct {
+	refusedGateway
+	alone   bool
+	delayed time.Duration
+}
+
+func (*workerlessGateway) Mode() fleet.Mode                  { return fleet.Serving }
+func (*workerlessGateway) Health(bool) (balance.Health, int) { return balance.NoWorker, 1 }
+func (*workerlessGateway) Lent() []steering.Bucket           { return nil }
+func (*workerlessGateway) SetLent([]steering.Bucket)         {}
+func (*workerlessGateway) Loads() []steering.Load            { return nil }
+
+func (g *workerlessGateway) DelayRefusals(d time.Duration) error {
+	g.delayed += d
+	return nil
+}
+
+func (g *workerlessGateway) Probe(_ context.Context, other fleet.Gateway) (t placement.Target, _ error) {
+	if t.Peer = other.Peer; !g.alone {
+		t.Trouble = reason.NoWorker.Because("it has no worker")
+	}
+	return t, nil
+}
+
+func TestNewClientsWaitOnlyWhileAnotherGatewayMayTakeThem(t *testing.T) {
+	for alone, want := range map[bool]time.Duration{true: balance.LentWithin, false: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			g := &workerlessGateway{alone: alone}
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			if (&Drainer{gateway: g}).Lend(ctx, steering.Peer{}, g); g.delayed != want {
+				t.Errorf("alone %t: they wait for %v, not %v", alone, g.delayed, want)
+			}
+		})
+	}
+}
