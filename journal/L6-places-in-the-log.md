@@ -73,3 +73,14 @@ so lateness alone closes nobody whom the timeout would not. It is still 5 s for 
 
 **Left.** The close remains at 1 MiB, and past 20 s under a longer timeout (`TestAnAnswerThatSubscribesAfterMuchWasPublishedClosesNobody`). Until the answer, the proxy cannot tell whether it will subscribe.
 With no limit in bytes, a client of a busy channel would be closed as slow at 4 MiB, even by an answer that adds nothing. We tried no limit in time, and `TestWhatIsPublishedIsNotHeldForASlowAnswer` forbids that.
+
+## L6e: that round trip is a known issue
+
+The guide promises a new channel "nothing older" than its request, so a sentence that allows a round trip is a weaker promise. `TestASlowLogGivesANewChannelNothingOlderThanItsRequest` is expected to fail.
+
+**Why it stays.** Take a link whose trips last d. In one run the questions are slow, and a message is published d/2 after the request. In another the answers are slow, the log's clock is d ahead, and it is published d/2 before.
+The proxy gets the same bytes at the same times in both, so it gives the message in both, or leaves a gap in the first. It could instead hold every request until the log answers, so that the log's failure stops all traffic,
+or close the client, which breaks P89.
+
+**Found on the way.** All of `HeadAt`'s search had the 2 s of one question. With trips of 150 ms and 256 messages it never ended, broke the proxy's link at each try, and the client was closed with 1011.
+Each question now has its own 2 s (`TestTheLogsClockIsFoundOverASlowLink`). That costs nothing.

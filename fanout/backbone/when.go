@@ -5,6 +5,8 @@ import (
 	"math"
 	"sort"
 	"time"
+
+	"github.com/nats-io/nats.go/jetstream"
 )
 
 // quickTrip is a round trip that is not worth repeating.
@@ -26,9 +28,14 @@ func (c *Client) HeadAt(ctx context.Context, t time.Time, low, high uint64) (lea
 
 // narrow reads the log's clock once, which takes trip.
 func (c *Client) narrow(ctx context.Context, t time.Time, low, high uint64) (least, most uint64, trip time.Duration, err error) {
-	err = c.call(ctx, func(l *link) error {
+	// Each question has its own time limit. On a slow link the whole search would never fit in one.
+	err = c.retry(ctx, func(l *link) error {
+		var stream jetstream.Stream
 		sent := time.Since(t)
-		stream, err := l.js.Stream(l.ctx, streamName)
+		err := l.try(func() (err error) {
+			stream, err = l.js.Stream(l.ctx, streamName)
+			return err
+		})
 		if err != nil {
 			return err
 		}
@@ -39,8 +46,11 @@ func (c *Client) narrow(ctx context.Context, t time.Time, low, high uint64) (lea
 				if err != nil || seq < info.State.FirstSeq || seq > info.State.LastSeq {
 					return seq >= info.State.FirstSeq
 				}
-				m, failed := stream.GetMsg(l.ctx, seq)
-				err = failed
+				var m *jetstream.RawStreamMsg
+				err = l.try(func() (err error) {
+					m, err = stream.GetMsg(l.ctx, seq)
+					return err
+				})
 				return err != nil || m.Time.After(info.TimeStamp.Add(-ago))
 			}))
 		}

@@ -1,6 +1,7 @@
 package backbone_test
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -46,5 +47,20 @@ func TestOneSlowAnswerDoesNotBlurTheLogsClock(t *testing.T) {
 	time.AfterFunc(gap*3/2, path.Release)
 	if least, most, err := log.HeadAt(t.Context(), at, 0, 3); err != nil || least != 3 || most != 3 {
 		t.Errorf("the head was 3, not from %d to %d: %v", least, most, err)
+	}
+}
+
+// The search then takes longer than any one question may.
+func TestTheLogsClockIsFoundOverASlowLink(t *testing.T) {
+	t.Parallel()
+	const messages = 256
+	path := backbonetest.NewPath(t, backbonetest.Start(t, 1<<26))
+	log := backbone.NewClient(t.Context(), path.Addr())
+	publish(t, log, numbered(1, messages)...)
+	path.Delay(150 * time.Millisecond)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if _, most, err := log.HeadAt(ctx, time.Now(), 0, messages); err != nil || most != messages {
+		t.Errorf("the head was %d, not %d: %v", messages, most, err)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/tidewater/relay/fanout/backbone"
 )
@@ -61,6 +62,7 @@ type Path struct {
 	mu    sync.Mutex
 	open  chan struct{} // closed unless holding
 	conns []net.Conn
+	delay time.Duration
 	era   int // connections of earlier eras are silent
 }
 
@@ -86,6 +88,13 @@ func (p *Path) Hold() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.open = make(chan struct{})
+}
+
+// Delay makes all that the server sends take d longer.
+func (p *Path) Delay(d time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.delay = d
 }
 
 // Release delivers what was held.
@@ -156,11 +165,12 @@ type heldConn struct {
 
 func (c heldConn) Write(b []byte) (int, error) {
 	c.path.mu.Lock()
-	open, silent := c.path.open, c.era < c.path.era
+	open, silent, delay := c.path.open, c.era < c.path.era, c.path.delay
 	c.path.mu.Unlock()
 	if silent {
 		return len(b), nil
 	}
 	<-open
+	time.Sleep(delay)
 	return c.Conn.Write(b)
 }
