@@ -6,3 +6,6 @@
 A slow server heard it after the command had returned, and sent its clients away for nothing.
 
 **Fix.** The drain sees first whether to give up. The test is unchanged.
+
+**Review.** That helped only while both clocks began together. If a connection closed 50 ms in, servers were told 46 ms before the end.
+Now they are not told in the last half second (`TestNoServerIsToldOfADrainThatIsAboutToFail`, which failed before).

@@ -91,12 +91,12 @@ func (op *Operation) empty(ctx context.Context, pace *pace) error {
 		if watch.await(s.Unheard > 0); watch.stalled(s.Buckets, s.Stragglers, s.Blockers[handoff.Unfinished], -s.Ended) || ctx.Err() != nil {
 			return fmt.Errorf("%w: %w", cmp.Or(context.Cause(ctx), errStalled), op.explain(s, trouble))
 		}
-		// First, so that no server is told of a drain that has just failed.
 		if s.onlyStationary() && watch.idle() > stationaryGrace {
 			return fmt.Errorf("%w; %s", explain(s, nil), remedyForNotOptedIn)
 		}
-		// No sooner, or a client that is asked to reconnect could come back here.
-		if s.Buckets == 0 && s.Stragglers > 0 && time.Since(announced) > time.Second {
+		// No sooner, or a client that is asked to reconnect could come back here. No later, or a server could hear of a drain that has failed.
+		failing := s.onlyStationary() && watch.idle() > stationaryGrace-time.Second/2
+		if s.Buckets == 0 && s.Stragglers > 0 && !failing && time.Since(announced) > time.Second {
 			announced = time.Now()
 			op.gateway.Announce()
 		}
