@@ -84,3 +84,12 @@ Somebody who wrote none of this, nor [of chaos's](stricter-chaos.md), checked ea
   A short one was [still missed](X31-a-deadline-beside-a-dead-front.md) beside a dead front.
 - **Smaller buffers** change no limit. A batch of 130 KB now takes about 1 ms and 700 KB of garbage to encode, where it took 0.06 ms and none.
 - **H1c,** and the repairs of K23, S10b and L7b, were only read. We found no fault.
+
+## What that review left
+
+| test | is now | what was run |
+|---|---|---|
+| `TestTenThousandMoves` | At most 0.5 ms a move is taken off for preemption. | At a load of 150, that was 0.28 to 0.37 ms, and the gain was under 2 ms with none taken off. |
+| `TestUpgradingTheKernel` | Unchanged, and so is its guest. | With every copy stamped 20,000 ticks early, it reported 65 of 68, and nothing else failed. Its bounds are seconds apart, so it would miss a small error. |
+| chaos: no route | Faults in turn excuse nothing once a front has steered again after its own, unless a router has failed too. | A case on each side, and the suite's run with routers. |
+| planted `no-fence` | The short run with no faults is back, as it was in 0.1.0, under the name `slow-no-fence`. The longer run stays, with the bug that is not helped. | Caught four times of four, on 21 to 55 connections. It adds a lab for 40 s. |

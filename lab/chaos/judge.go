@@ -40,14 +40,15 @@ func (r *run) finish(ctx context.Context, stopSampling func()) (*Report, error) 
 type evidence struct {
 	Options
 	log
-	lab     lab.Status
-	records []history.Record
-	trace   capture.Trace
-	hops    map[capture.Flow][]capture.Hop
-	origin  time.Duration // of the workload's clock
-	end     time.Duration // of the traffic
-	leaps   map[string][]time.Duration
-	steered []time.Duration
+	lab       lab.Status
+	records   []history.Record
+	trace     capture.Trace
+	hops      map[capture.Flow][]capture.Hop
+	origin    time.Duration // of the workload's clock
+	end       time.Duration // of the traffic
+	leaps     map[string][]time.Duration
+	steered   []time.Duration
+	steeredBy map[string][]time.Duration
 	// lenient, if set, says when to take a gate's word that it may not answer.
 	lenient func(when time.Duration) bool
 }
@@ -63,7 +64,8 @@ func (e evidence) judge() *Report {
 	for _, visitor := range e.visits {
 		expect.Left[visitor] = true
 	}
-	e.leaps, e.steered = e.findLeaps(), e.findSteered()
+	e.leaps = e.findLeaps()
+	e.steered, e.steeredBy = e.findSteered()
 	var found tally
 	var kept []history.Record
 	for _, c := range e.records {

@@ -132,7 +132,8 @@ func (cases lossCases) run(t *testing.T) {
 	for name, test := range cases {
 		l := newLoss()
 		test.change(l)
-		l.deaths, l.leaps, l.steered = append(l.deaths, l.death), l.findLeaps(), l.findSteered()
+		l.deaths, l.leaps = append(l.deaths, l.death), l.findLeaps()
+		l.steered, l.steeredBy = l.findSteered()
 		if cause, broken, _ := l.account(l.client); broken != test.want || (cause == "") == (test.want == explained) {
 			t.Errorf("%s: put down to %q, breaking %q; want it to break %q", name, cause, broken, test.want)
 		}

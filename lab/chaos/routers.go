@@ -47,7 +47,21 @@ func (e evidence) hadNoRoute(when time.Duration) bool {
 		last := max(o.from, since) // to be struck
 		return o.overlaps(since, when) && e.lostEveryRoute(dark, last, last)
 	})
-	return atOnce || e.Fleet.Routers > 0 && e.lostEveryRoute(stopped, since, when) && e.frontsFellSilent(when-settling, when+settling)
+	return atOnce || e.Fleet.Routers > 0 && e.lostEveryRoute(stopped, since, when) && e.frontsFellSilent(when-settling, when+settling) &&
+		!e.aFrontWasBack(since, when)
+}
+
+// aFrontWasBack reports whether a front had steered since its last fault, with every router sound. Then BGP had returned, and explains no later silence.
+func (e evidence) aFrontWasBack(since, when time.Duration) bool {
+	if e.anyOutage(func(o outage) bool { return o.role == router && o.overlaps(since, when) }) {
+		return false
+	}
+	return slices.ContainsFunc(e.lab.Role(front), func(f lab.NodeStatus) bool {
+		times := e.steeredBy[f.Name]
+		before, _ := slices.BinarySearch(times, when-settling)
+		return before > 0 && times[before-1] > since &&
+			!e.anyOutage(func(o outage) bool { return o.node == f.Name && o.overlaps(times[before-1], when) })
+	})
 }
 
 func (e evidence) lostEveryRoute(least effect, from, to time.Duration) bool {
@@ -73,9 +87,11 @@ func (e evidence) frontsFellSilent(from, to time.Duration) bool {
 	return to-from > noticeable
 }
 
-// findSteered returns when the fronts passed packets on, in order.
-func (e evidence) findSteered() (times []time.Duration) {
+// findSteered returns when the fronts passed packets on, in order: all together, and each by itself.
+func (e evidence) findSteered() (all []time.Duration, by map[string][]time.Duration) {
+	by = map[string][]time.Duration{}
 	for _, f := range e.lab.Role(front) {
+		var times []time.Duration
 		for _, hops := range e.hops {
 			for _, h := range hops {
 				if h.From == f.Addrs[0].As4() {
@@ -83,7 +99,9 @@ func (e evidence) findSteered() (times []time.Duration) {
 				}
 			}
 		}
+		slices.Sort(times)
+		all, by[f.Name] = append(all, times...), times
 	}
-	slices.Sort(times)
-	return times
+	slices.Sort(all)
+	return all, by
 }

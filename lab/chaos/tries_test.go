@@ -183,12 +183,20 @@ func TestOnlyFaultsThatTookEverySYNExcuseAClientThatNeverConnected(t *testing.T)
 			}
 		}
 	}
+	lastSteered := func(when time.Duration) func(*loss) {
+		return func(l *loss) {
+			inTurn("kill-front", true)(l)
+			l.hops[flow] = append(l.hops[flow], capture.Hop{Time: when, From: frontAddr(1).As4(), To: gw(2).As4()})
+		}
+	}
 	lossCases{
-		"fronts failed in turn, and fell silent": {inTurn("kill-front", true), explained},
-		"but the first was back at work":         {inTurn("kill-front", false), reported},
-		"they were paused, with no BGP":          {func(l *loss) { unreachable(l); l.suffers("pause", 29, 31, "front1", "front2") }, reported},
-		"its gateway was frozen":                 {dials("freeze-gateway", "gw2", 30, 49), explained},
-		"but not for the last":                   {dials("freeze-gateway", "gw2", 30, 49, 65), reported},
+		"the first came back, and fell silent too": {lastSteered(28 * time.Second), reported},
+		"it last steered before it was mended":     {lastSteered(24500 * time.Millisecond), explained},
+		"fronts failed in turn, and fell silent":   {inTurn("kill-front", true), explained},
+		"but the first was back at work":           {inTurn("kill-front", false), reported},
+		"they were paused, with no BGP":            {func(l *loss) { unreachable(l); l.suffers("pause", 29, 31, "front1", "front2") }, reported},
+		"its gateway was frozen":                   {dials("freeze-gateway", "gw2", 30, 49), explained},
+		"but not for the last":                     {dials("freeze-gateway", "gw2", 30, 49, 65), reported},
 		"the store was out, and it had the bucket": {func(l *loss) {
 			dials("kill-all-stores", "store1", 30, 49)(l)
 			l.suffers("kill-all-stores", 29, 50, "store2")

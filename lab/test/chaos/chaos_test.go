@@ -69,6 +69,7 @@ const noFaults = "--faults 0 --connections 60 --churn 0 --rate 10000 --size 100 
 func TestPlantedBugsAreCaught(t *testing.T) {
 	t.Parallel()
 	for bug, breaks := range map[string]judge.Promise{
+		sabotage.SlowNoFence:     judge.OneSender,
 		sabotage.NoEpochCheck:    judge.ExactlyOnce,
 		sabotage.EarlyActivation: judge.OneSender,
 		sabotage.LateResumption:  judge.OneSender,

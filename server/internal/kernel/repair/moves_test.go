@@ -9,6 +9,9 @@ import (
 // emulated is set in a guest, whose round trips and pacing are the emulator's.
 var emulated = os.Getenv("RELAY_TEST_EMULATED") != ""
 
+// maxPreempted is the most that is taken off a move's gain for slow dumps. Beyond it, the dump itself has become slow.
+const maxPreempted = 500 * time.Microsecond
+
 func TestTenThousandMoves(t *testing.T) {
 	t.Parallel()
 	for name, tc := range map[string]struct {
@@ -79,7 +82,7 @@ func (c *conn) moveOften(moves int, overdue bool) {
 	c.expect("the round trip is sane", rtt >= time.Millisecond && rtt < max(time.Second, waits.longest), true)
 	c.expect("overdue flights were resent", !overdue || copies > 0, true)
 	if !emulated {
-		c.expect("it gains at most 2 ms a move", drift-preempted/each <= 2*time.Millisecond, true)
+		c.expect("it gains at most 2 ms a move", drift-min(preempted/each, maxPreempted) <= 2*time.Millisecond, true)
 		c.expect("the round trip is under a second", rtt < time.Second, true)
 	}
 	for name, n := range map[string]*node{"client": c.clientNode, "source": c.source.node, "target": c.target.node} {

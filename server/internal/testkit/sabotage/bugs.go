@@ -17,6 +17,8 @@ const BugVariable = "RELAY_PLANTED_BUG"
 const (
 	// NoFence leaves the source's gate open from the snapshot to the commit.
 	NoFence = "no-fence"
+	// SlowNoFence is that, with snapshots that take 20 ms more to arrive. It shows with no fault.
+	SlowNoFence = "slow-no-fence"
 	// NoFreeze only leaves the fence out. The gate goes on holding, and no handoff takes longer.
 	NoFreeze = "no-freeze"
 	// NoEpochCheck has a front believe whichever claim it applied last. Skew
@@ -51,7 +53,7 @@ func (b *AgentBug) Twist(action handoff.Action) ([]handoff.Action, []handoff.Eve
 	case handoff.SetPhase:
 		if a.Phase == steering.Committed {
 			b.committed = a.Slot
-		} else if a.Phase == steering.Frozen && planted == NoFence {
+		} else if a.Phase == steering.Frozen && (planted == NoFence || planted == SlowNoFence) {
 			action = handoff.SetPhase{Slot: a.Slot, Phase: steering.Aborted}
 		} else if a.Phase == steering.Frozen && planted == NoFreeze {
 			return nil, nil
@@ -75,6 +77,8 @@ func (b *AgentBug) Twist(action handoff.Action) ([]handoff.Action, []handoff.Eve
 	case handoff.Message:
 		if _, voting := a.Body.(handoff.Vote); voting && planted == EarlyActivation {
 			return b.activate(a)
+		} else if _, preparing := a.Body.(handoff.Prepare); preparing && planted == SlowNoFence {
+			time.Sleep(20 * time.Millisecond)
 		}
 	}
 	return []handoff.Action{action}, nil
