@@ -80,3 +80,6 @@ A refusal comes only after the old process has gone, and under the units a crash
 - A proxy of 0.1.0 leaves nothing on disk, so its successor cannot tell an old log from an impostor. The package knows, and sets the variable (`TestOnlyAnUpgradeLetsProxiesUseAnOpenLog`). Such a proxy still requires the proof once it has seen it.
 
 With both, 11 of the 12 never stop. Two things still do. A proxy with the secret that is upgraded by hand, without the variable, exits and says why; its siblings have its clients. And a log that has the secret refuses proxies of 0.1.0, which is the fix itself, so those go first.
+
+**Review of the package,** with real dpkg and both releases' scripts, in twelve histories. If the operator deleted `proxy-defaults.env`, the next upgrade wrote it again with the setting, even in a fleet that was new.
+A separate mark now says that it has been written (`TestAnUpgradeDoesNotOpenWhatTheOperatorHasClosed`). After a way back to 0.1.0 the package does not set it again, so keep the setting that the way back needs.

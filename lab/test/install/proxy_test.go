@@ -26,11 +26,30 @@ func TestOnlyAnUpgradeLetsProxiesUseAnOpenLog(t *testing.T) {
 		if c.used {
 			check(t, os.WriteFile(root+"/etc/relay/proxy.env", nil, 0o600))
 		}
-		for _, version := range c.replaced { // with no PATH, it stops at the first command that would change this host
-			run(t, "sh", "-c", `PATH=/nowhere DPKG_ROOT=$0 /bin/sh ../../../deploy/debian/postinst configure "$1"; [ $? = 127 ]`, root, version)
+		for _, version := range c.replaced {
+			configure(t, root, version)
 		}
 		if text := run(t, "cat", root+defaults); strings.Contains(text, "\nRELAY_PROXY_OPEN_LOG=yes\n") != c.open {
 			t.Errorf("%s:\n%s", name, text)
 		}
 	}
+}
+
+// To delete that file is one way to take the setting out.
+func TestAnUpgradeDoesNotOpenWhatTheOperatorHasClosed(t *testing.T) {
+	root := t.TempDir()
+	defaults := root + "/etc/relay/proxy-defaults.env"
+	check(t, os.MkdirAll(root+"/etc/relay", 0o755))
+	check(t, os.WriteFile(root+"/etc/relay/proxy.env", nil, 0o600))
+	configure(t, root, "0.1.0")
+	check(t, os.Remove(defaults))
+	configure(t, root, "1.0")
+	if text, err := os.ReadFile(defaults); err == nil {
+		t.Errorf("it is back:\n%s", text)
+	}
+}
+
+// configure has no PATH, so the script stops at the first command that would change this host.
+func configure(t *testing.T, root, replaced string) {
+	run(t, "sh", "-c", `PATH=/nowhere DPKG_ROOT=$0 /bin/sh ../../../deploy/debian/postinst configure "$1"; [ $? = 127 ]`, root, replaced)
 }
