@@ -279,3 +279,19 @@ func TestAListFromAnEarlierQuietEndsNoConnection(t *testing.T) {
 		t.Errorf("it took a repeat of the old answer: %+v", actions)
 	}
 }
+
+// A TIME_WAIT that is arriving has no socket here, so the kernel's word must not end it.
+func TestARepeatedListEndsNoTimeWaitThatAFollowUpIsBringing(t *testing.T) {
+	n, b := successor(0)
+	list := from(there, b.listID, Held{Claim: b.claim(), Flows: []HeldFlow{{Flow: theFlow, State: Open}}})
+	n.Step(0, list)
+	n.Step(0, from(there, 1, Offer{FollowUp: true, Claims: []steering.Claim{{Bucket: b.id}}}))
+	id := n.targets[0].id
+	n.Step(0, from(there, id, Prepare{Ended: []Ended{{Flow: theFlow, For: time.Minute}}}))
+	n.Step(0, Restored{Handoff: id})
+	step(n, 0, NoSocket, list)
+	n.Step(0, from(there, id, Decision{Commit: true}))
+	if e := b.entry(theFlow); e == nil || e.route.Kind != steering.Quiet {
+		t.Error("its client's last FIN would draw a reset")
+	}
+}

@@ -135,11 +135,12 @@ type listing struct {
 	id     ID
 }
 
-// heard takes a list once the kernel has said what it has for the same tuples.
+// heard takes a list once the kernel has said what it has for the same tuples. It takes none in a
+// handoff, and must not ask then: a TIME_WAIT that is arriving has no socket, and would be thought over.
 func (n *Node) heard(l listing) {
 	var contested []steering.Flow
 	for _, h := range l.Flows {
-		if e := n.bucketOf(h.Flow).entry(h.Flow); e != nil && e.state != away {
+		if e := n.bucketOf(h.Flow).entry(h.Flow); e != nil && e.state != away && !e.bucket.busy {
 			contested = append(contested, h.Flow)
 		}
 	}
