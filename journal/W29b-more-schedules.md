@@ -1,4 +1,4 @@
-# W29b to W29f, and W30b to W30d: more fresh schedules
+# W29b to W29g, W30b to W30d, and H2e: more fresh schedules
 
 After [W29 and W30](W29-W30-two-schedules.md) the judge of a drain became stricter. It had complained of a front that steers to a drained gateway only if the bucket had a live connection. Now any bucket counts.
 A seed of `TestFalseDeaths` is given here as `F+n`, where F is 2^62. Every seed below passes with its fix, and each test fails without it.
@@ -9,6 +9,8 @@ A seed of `TestFalseDeaths` is given here as `F+n`, where F is 2^62. Every seed 
 | W29c | F+51158419 | A straggler's cookie ran out just after its drain was cancelled, so it was not fenced. It came back before a follow-up had told the owner. The worker's report was ignored, and the connection destroyed. | That report revives the entry, unless a follow-up is holding it. | `TestACookieThatComesBackBeforeItsOwnerIsToldOfItsEndKeepsItsConnection` |
 | W29d | 51579783 | A bucket became quiet a second time, and a repeat of a holder's answer from the first was taken for news. It named a connection that had since moved to the owner, which destroyed it. | A new quiet forgets the last question. | `TestAListFromAnEarlierQuietEndsNoConnection` |
 | W29e | 64051974 | An agent was paused in a drain. It read a straggler's handshakes before the reports that the earlier ones had finished, so the last cookie got only what was left of the first one's 10 s. | Such a report gives the latest cookie its whole time. | `TestADrainGivesACookieItsTimeIfAnEarlierOneOnItsTupleCameBack` |
+| W29g | 75268585 | A holder's list came again while a follow-up was bringing its TIME_WAIT. The owner asked its kernel, which had no such socket, and forgot it. The client's last FIN drew a reset. | It does not ask about a bucket that is in a handoff. | `TestARepeatedListEndsNoTimeWaitThatAFollowUpIsBringing` |
+| H2e | 75302288 | A source took a bucket back from a target that had heard its commit and was then filtered, as was an earlier holder. Copies went to that holder, so the target's clients waited. | The target of a commit counts as an owner, and so comes first. | `TestTheTargetOfACommitGetsCopiesBeforeAnEarlierHolder` |
 | W30b | 59394 | A source heard that its target was dead and withdrew its claim, though the successor's was only inherited. It was drained while every front steered to it. | It is not told of that death until the successor's claim is a real one. | `TestASourceKeepsItsClaimUntilFrontsCanSteerByItsDeadTargetsSuccessor` |
 | W30c | 51438068, F+51158091 | After a wipe, the adoption ended while its claims were only inherited. Barriers then passed fronts that steered by lost claims. | It ends once they are real ones. | `TestAdoptionOutlastsAClaimThatIsOnlyInherited` |
 
@@ -54,5 +56,7 @@ Now it does for both, which excuses less.
 | 1 to 80,000, and 20,000 of F | and W29e | none |
 | 73,000,001 to 73,300,000 | the same | none; stopped in the next 50,000, to run W30d |
 | 74,000,001 to 74,200,000, 50,000 of F, and 20,000 deserted drains | and W30d | none; stopped as the next began, to save time |
+| 75,000,001 to 75,350,000 | the same | 75268585, 75302288 |
+| from 76,000,001 | and W29g | stopped within a minute, to run H2e |
 
 So the rate has not reached zero. Expect a fresh million to find another.

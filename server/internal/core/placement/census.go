@@ -87,7 +87,10 @@ func (c Census) Holders(buckets []steering.Bucket) map[steering.Bucket][]steerin
 		}
 		for _, intent := range h.Intents {
 			if _, wanted := found[intent.Bucket]; wanted && !c.drained(intent.Target) {
-				add(steering.Claim{Bucket: intent.Bucket}, intent.Target)
+				if !intent.Committed {
+					intent.Epoch = 0 // its target may never have had the bucket
+				}
+				add(intent.Claim, intent.Target)
 			}
 		}
 	}

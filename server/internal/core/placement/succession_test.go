@@ -259,3 +259,15 @@ func TestAdoptionOutlastsAClaimThatIsOnlyInherited(t *testing.T) {
 		t.Error("the adoption ended, though a front may still steer by a claim that was lost")
 	}
 }
+
+// Its gate passes copies on to the earlier holder, whose own would not pass them forward.
+func TestTheTargetOfACommitGetsCopiesBeforeAnEarlierHolder(t *testing.T) {
+	c := newCensus(3)
+	c.Holdings = []steering.Holdings{
+		{Owner: gw(1), WithStragglers: []steering.Bucket{0}},
+		{Owner: gw(2), Claims: []steering.Claim{{Epoch: 2}}, Intents: []steering.Intent{{Claim: steering.Claim{Epoch: 3}, Target: gw(3), Committed: true}}},
+	}
+	if got := c.Holders([]steering.Bucket{0})[0]; !slices.Equal(got, []steering.Peer{gw(3), gw(2), gw(1)}) {
+		t.Errorf("the holders are %v", got)
+	}
+}
