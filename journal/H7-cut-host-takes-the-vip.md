@@ -22,3 +22,6 @@ If it has stopped, keepalived's next refresh does, within 7 s. Not taken: never 
 
 The cost: `ip address` shows the VIP on a host that yields. So the first test now asks the health check at the VIP, which shows where the router really sends clients.
 `TestTheLastHostServesThoughItsDaemonWasKilledWhileItYielded` failed before, and now demands that too. The test that a stopping daemon raises its link went with that code.
+
+**Review of H7b.** Clients of both families were served while the router's neighbours were flushed again and again, and the last host took the IPv6 VIP too. With three hosts cut apart, and a router that
+stopped returning their questions, all three yielded for 22 s and the VIP still answered, from the router's cache. By reading, a router that lost that cache just then would wait up to 10 s.

@@ -19,3 +19,6 @@ A gateway whose clients all lacked SACK was then declared dead in a one-way cut.
 **Still open.** No nominee answers, and no other client with SACK sends. If the gateway has no such client, one without must be receiving data.
 The only answer that an idle client without SACK or timestamps gives is the same ACK again, which a stranger can send too. Two ways are left to try: a secret in the timestamps that it echoes,
 which [steps its clock back](S12-a-strangers-acks.md), and one in the timing of its ACKs, which loss would spoil. `TestASuccessorSeesThatTheOldOwnerServesAnIdleClientWithoutSACK` is expected to fail.
+
+**Review.** The wire's judge passed one-way cuts, half-open connections and a stale front, with nudges on. By reading: a nudge's answer and its challenges meet the lease and every fence, so a gate with no lease sends none.
+One more false death was run: an agent is killed while it counts on witnesses, clients without SACK come afterwards, and then the cut. That is in the README, and has no test of its own.

@@ -41,4 +41,5 @@ saves an operator who names a gateway that is on, cut off one way, and without a
 - *A gateway of 0.1.0* has no fix. Take one run in which it serves a client through a one-way cut, and another in which it is off, and that client sends the very same packets anyway.
   Nothing that it sends a client depends on a secret that a successor has, so the client can make them up. Every other node sees the same in both runs. To bury it in the second is to reset live clients in the first.
 - *Clients without SACK* could perhaps be challenged in other ways, which K14 names. None has been built.
-- *A stopped agent's* gate still challenges. The agent takes its word back only because the next may be of 0.1.0, which writes nothing that would show it. That can go once no fleet can return to 0.1.0.
+- *A stopped agent's* gate still challenges, so we tried leaving its word in the store, by killing the agent. Clients without SACK then came, and a one-way cut had the gateway declared dead and all of them reset.
+  With the word taken back, as SIGTERM does, all lived. A gate cannot change the word itself, so that would trade a late reset for lost connections. It could tell the fronts in its heartbeats' answers, which has not been built.
