@@ -14,10 +14,16 @@ now kills the other front before it heals the stale one, which must stay stale.
 reach an unheard gateway, that gateway's clients no longer get through by it. They wait, like those behind the other fronts.
 
 **Still open.** A gateway that goes while the store is being restored gets no successor until it is back or dead, since nobody knows which buckets are its own.
-`relay dead` ends the wait. No fix was built. The one that we worked through lets successors adopt the unclaimed buckets once every missing gateway is unheard, and has three holes.
-The returning gateway raises its claims to the very epoch that they took. They cannot name its incarnation, or the buckets in which it has stragglers, so they could reset its clients. And no gateway may inherit
-until the restoring has ended, which the rest of the protocol takes to mean that nobody is missing. Each could lose connections, where the bug only delays new ones.
-`TestAGatewayThatGoesWithTheStoresContentsGetsASuccessor` is expected to fail.
+`relay dead` ends the wait. `TestAGatewayThatGoesWithTheStoresContentsGetsASuccessor` is expected to fail.
+
+**A fix that failed.** The restoring ended once the missing gateway was unheard, and the others adopted the unclaimed buckets when it could reset nobody. It counted as a holder of every inherited bucket, by its address alone.
+Since an agent of 0.1.0 would reset its clients, that was done only for one missing gateway, among later builds. The test passed, and so did chaos. The simulation did not:
+
+1. Buckets stayed quiet for ever, awaiting an incarnation that nobody had. Asking the store again when that gateway returns ended nearly all of that.
+2. Then 17 schedules of 50,000 lost a connection. In the one that we followed, the new owner did not know the returning gateway for the holder that it awaited, and disowned its stragglers. Matching by address ended those.
+3. Then 4 of 270,000 still failed: one lost a connection, one let a gateway be powered off too soon, and two left a bucket quiet. Those seeds pass without the change, but then take another course, so the faults may be older.
+
+It was not kept, since the bug only delays new clients. Those four are what is left to explain.
 
 **Review.** A second engineer tried it under keepalived, with the firewall, on shared hosts, with a paused front and across a loss of the store. It held, a stale front still held up a drain, and Linux 6.1 and 6.12 load it.
 But claims stopped as soon as no gateway was down, and one that has rebooted forwards nothing: 14 of 120 new clients waited. They now go on until that front has its daemon
