@@ -10,3 +10,5 @@ A front forgets the unlisted once its map is half full, and takes no more of an 
 **Test.** `TestAFleetOutlivesThousandsOfRemovals`.
 
 **Cost.** A host that stays frozen through thousands of later removals could get a lease again, until its agent reaches the store.
+
+**Review, by running.** After 8,200 removals, the front's daemon was restarted and the store wiped, twice. The front served, and a drain moved its connections.

@@ -14,3 +14,5 @@ local clients, and strangers who connect to the host's own address took room tha
 
 **Not done.** An application's other descriptors, such as a proxy's connections to its backend, are counted by neither the worker nor its agent.
 A gateway that fills up keeps the buckets that it has, as [one whose workers hang](H4-a-gateway-with-no-worker.md) does.
+
+**Review, by running.** Sockets that were reported twice or closed twice, and a restart of the agent, left the room right. A drain then went round the full gateway.

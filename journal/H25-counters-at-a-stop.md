@@ -5,3 +5,5 @@
 **The fix.** `Gate.Counters` and `Close` share a lock, and the first fails after the second. It costs nothing that can be measured.
 
 **The test.** `TestCountersMayBeReadWhileAGateCloses`.
+
+**Review, by running.** Six readers at once, through five closes and after them, with `-race`: no race, and each read after the close failed.

@@ -18,3 +18,5 @@ None of 384 rounds then lost a packet.
 
 **Review.** Where other traffic kept the backlog long, a large replay waited again every 128 frames, and the agent's loop with it. Waits that leave the backlog long now share
 one second in every ten (`TestAReplayDoesNotWaitAgainAndAgainForABacklogThatStaysLong`, with a backlog that is made up). Past that, frames may be dropped, as that traffic's are.
+
+**Second review, by running.** In a 6.1 guest, on a host with a load of 150 to 200, its test and the one for order passed 12 times each.

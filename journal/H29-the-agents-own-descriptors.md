@@ -8,3 +8,6 @@ So it admitted more sockets than it had room for, when enough arrived at once.
 **Fix.** It keeps at least 128. The test is unchanged.
 
 **Cost.** Under a limit of 512, handoffs are smaller. The package's limit is 65,536.
+
+**Review.** Its test also passed with limits of 160 and 400. By reading, the count leaves out up to 1,024 descriptors that BBR connections keep for 4 s at most after a move.
+So under a limit of about 4,500, many of those could make a handoff abort until they have gone. That was not run.

@@ -7,3 +7,5 @@
 **Tests.** `TestAPausedRollThatTheStoreHasLostIsGivenItsOwnTimeout` and `TestALostRollHasTheLongestTimeoutThatIsRemembered`.
 
 **Cost.** A new key. A stale memory of an earlier roll can make the wait longer than it need be. Daemons of 0.1.0 remember no timeout.
+
+**Review, by running.** Four pairs of memories, with timeouts from negative to the largest, came in each order, and the store was then lost again. The longer one was always kept.

@@ -26,3 +26,5 @@ A second reader checked that change and its tests, by reading, and found nothing
 It acknowledges the client's FIN, so it holds up no data. `TestATimeWaitThatHasMovedKeepsItsWindow` shows it.
 
 **Fix.** It has the largest window instead. The edge may leap ahead, but it cannot fall, and no data can follow a FIN. So nothing more need be carried.
+
+**Review of K21b, by running.** Over IPv4 and IPv6, with and without data before the FIN, the window was the largest, and the client closed.

@@ -9,3 +9,6 @@
 **Test.** `TestABrakeDoesNotOutliveItsAgent`, which has moved to the library.
 
 **Cost.** One call for each such socket when a link is lost. A worker needs the new library. One in 1,024 of the limits that an application could set looks like the mark, and is lifted too, as a move already did.
+
+**Review.** Against a scripted agent, the smallest brake and one beyond 32 bits were lifted, also at a second loss of the link. No real agent was killed.
+By reading, a socket whose agent dies before its first verdict is activated again by the next, which lifts the brake.

@@ -10,3 +10,6 @@ in a new socket, and so guessed 88 bytes. An accepted socket starts with 536.
 **Test.** `TestAMoveLeavesASmallBufferItsWindow`. `TestTwins -seed 15636 -seeds 1` took 13 s, and takes 0.04.
 
 **Cost.** One more call for each socket.
+
+**Review, by running.** With buffers of 2 to 16 KiB, both families, with and without scaling, and after one move or three, segments of 1 and 117 bytes did no such harm.
+Segments of 600 bytes do cut the limit to 43% of a twin's that has seen larger ones, since Linux never guesses more than 536. One of 1,400 bytes restored it.

@@ -55,3 +55,5 @@ Even then the gap is not silent: `loss_test.go` cuts the tail off a stock NATS, 
 **Review of the refusal.** A router exited whenever one server's monitoring port gave no answer. So a filter, or an upgrade of a fleet that had never opened that port, stopped each router as it restarted, and then all delivery.
 That now stops only the making of a log (`TestARouterRestartsThoughItsNATSCannotBeAsked`). A server that says that it does not sync is still refused: that is no passing fault.
 By reading, a router that starts while all of NATS is down exits as it always did, for its unit to start it again.
+
+A later review gave it monitoring ports that hang, fail, speak for another server, or send 4 MiB. Each stopped a new log, and none a router of one that existed.

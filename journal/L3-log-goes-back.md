@@ -69,3 +69,5 @@ and for a log that is killed between confirming a message and noting it, and the
 
 **Review.** The control had no power loss, and failed when it was given one: see above. The lab's power test kept the note through each loss, and now drops it. A note that is another user's, a link or a pipe is not believed (`TestAStrangersNoteIsNotBelieved`).
 By reading, a user who fills `/dev/shm` can leave the log without a note, which now ends nobody; the units' directory is the log's alone. Tests and labs left their notes in `/dev/shm`, and no longer do.
+
+**Review of the note, by running.** A real log was killed 25 times under load, five of them with its note removed. It kept its identity each time.

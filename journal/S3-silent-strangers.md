@@ -27,3 +27,5 @@ But NATS has no lobby, and refused the newest, which might be a proxy.
 **S3b.** So the proxies' NATS no longer listens. Package `door` does, with a lobby, and joins those whom it admits to NATS in memory. `TestSilentCallersAtTheLogKeepNobodyOut` checks that
 with a secret and without. It costs a copy of each byte, which did not show in the rate of publishing: 36,000 to 51,000 a second on a busy machine, with the door or without. A caller that says a line to a log with no secret is a member, for all that anybody can tell (S6).
 Tidewater's backbone, an example with no secret, still lets NATS listen.
+
+**Review of S3b, by running.** 2,000 callers, from one address or from 2,000, stayed silent or stopped inside a TLS hello. The log kept 512, and each of 20 members got in meanwhile, with a secret or, against silence, with none.

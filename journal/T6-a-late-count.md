@@ -10,3 +10,5 @@ The count after them could be short too, and so hide a client that had connected
 **Fix.** `Accepted` catches up with every worker first, as `Count` does. Then 721 runs of 721 passed. The website's test is unchanged.
 
 **Test.** `TestAcceptedCountsAClientAsSoonAsItIsServed`. **Cost.** None.
+
+**Review.** Without the fix its test failed ten times of ten. With it, `Accepted` was right during moves and after listeners had closed, 20 times with `-race`. It now fails a test whose worker never answers, as `Count` does.

@@ -13,3 +13,5 @@
 **Cost.** A plan that waited long may name a target that has gone meanwhile. Its handoffs are refused, and the next round chooses again.
 
 **Review.** By reading, and by running its test ten times on two cores: the wait ends with the deadline, a cancel, or the 35 s.
+
+A second review ran drains against stores that take 6 s, 34 s, 36 s and an hour, with deadlines of 1 s, 20 s and two hours. Each ended when it should, and each failure named the plan.

@@ -12,3 +12,6 @@ The kernel's arithmetic holds no more than 35 minutes.
 **Cost.** One system call for each loan. If an agent is rolled back in the middle of a handoff, such a socket is left with a user timeout of 6 days.
 
 **Review.** A second engineer checked the arithmetic at its edges, and that a socket which is suspended twice comes back to its own timeout.
+
+**Second review, by running.** On 6.12 and on a later kernel, over IPv6, sockets with six timeouts from none to 33 minutes outlived three retransmissions, and got their own timeouts back.
+By reading, one of over 17 minutes is not lengthened on 6.12.
