@@ -17,3 +17,6 @@ An agent that starts takes 4 µs longer for each socket, which is a quarter of a
 
 **Not taken.** When a socket last accepted a segment would order the two as well as their ages. But the kernel takes the socket's lock to say so, and a worker that keeps that lock
 ([S7](S7-lingering-close.md)) could then stop an agent from starting. Noting the time at a socket's first packet would need no clone, but a silent socket's first may be its successor's client's.
+
+**A clash of marks.** The gate's clone had the same mark as a front's [copy to a last owner](H2-a-target-that-dies.md). So on a host that was both, the front dropped it: no socket got its time,
+and the agent was not told of a late handshake (S15b). The front's has changed. Tests: `TestASocketKnowsItsBirthOnAHostThatIsAFrontToo`, `TestNoTwoMarksAreTheSame`.

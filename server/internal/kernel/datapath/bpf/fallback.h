@@ -5,7 +5,7 @@
 
 #include "tunnel.h"
 
-#define MARK_FALLBACK 0x524c5920
+#define MARK_FALLBACK 0x524c5921
 
 struct fallback {
 	__u64 until; // it lapses, since the daemon may stop
