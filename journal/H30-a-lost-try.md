@@ -15,4 +15,12 @@ so it is as if the client's packet had been slow. See `bpf/resets.h`. The same s
 
 **Cost.** One more pinned map, of 640 KiB.
 
-**Left.** The try is still lost if its bucket moves within that second, no front's daemon is running, the store takes over 2 s, or 8,192 later resets push it out.
+**Left: H30b.** The try is still lost if its bucket moves within that second, no front's daemon is running, the store takes over 2 s, or 8,192 later resets push it out, as a stranger's ACKs can.
+`TestADeadGatewaysClientLosesNoTryThoughItsBucketMoves` shows the first. Only a bucket's owner can know that a tuple has no socket, so a cure would have to pass the client's packet on to it. We have not tried that.
+
+**Review.** A kept reset was not quite a slow packet: only the fences looked at its route, and they come after any wait for a neighbour's address. After a hidden pause, the gate may keep the reset of a successor's
+live connection. It then found no socket while the bucket was away, and if the bucket came back during that wait, the reset left. Now the route is read before the socket, as for a client's packet.
+`TestAKeptResetDoesNotWaitForItsBucketToReturn` failed before that.
+
+The rest was by reading. A reset leaves only under a proof that is newer than the leap, and with a lease. Routes and sockets are read afresh, so an agent's restart changes nothing.
+A later connection on the tuple has other numbers, and a client that is still connecting ignores a bare reset. A stranger gets one reset for each packet, as from the kernel.

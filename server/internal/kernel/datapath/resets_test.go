@@ -12,6 +12,7 @@ import (
 	"github.com/gopacket/gopacket/layers"
 	"golang.org/x/sys/unix"
 
+	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/server/internal/core/failover"
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
@@ -88,4 +89,49 @@ func TestAKeptResetIsNotSentOnceItCouldBeWrong(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The fences come after the wait for a neighbour, in which a handoff may bring the bucket back, and the connection with it.
+func TestAKeptResetDoesNotWaitForItsBucketToReturn(t *testing.T) {
+	t.Parallel()
+	const nextHop = "10.0.3.9"
+	f, last := newFleet(t), neighbourOf(flow4)
+	f.gateway.Sysctl("net.ipv4.neigh.eth0.mcast_solicit", "100")
+	f.gateway.IP("route add " + client4.String() + " via " + nextHop)
+	heard, beat := f.client.watchSegments(), f.heartbeat()
+	sendLast := func() { f.keepReset(last); endLeap(f.gate); beat() }
+
+	f.keepReset(flow4)
+	f.gate.SetBucket(layout.Bucket(flow4), forward)
+	await(t, "a reset to wait for its neighbour", func() bool { sendLast(); return f.gateway.Run("ip", "neigh", "show", nextHop) != "" })
+	f.gate.SetBucket(layout.Bucket(flow4), local)
+	f.router.IP("addr add " + nextHop + "/24 dev port3")
+	await(t, "the reset that was kept after it", func() bool { return wasReset(heard(), last) })
+	if wasReset(heard(), flow4) {
+		t.Error("it was sent, though its tuple was looked up while another gateway had the bucket")
+	}
+}
+
+func TestADeadGatewaysClientLosesNoTryThoughItsBucketMoves(t *testing.T) {
+	t.Parallel()
+	bug := testkit.KnownBug(t, "H30b")
+	f, last := newFleet(t), neighbourOf(flow4)
+	heard, beat := f.client.watchSegments(), f.heartbeat()
+	routeAll(f.peer, steering.Route{Kind: steering.Local, Epoch: 2})
+	f.keepReset(flow4)
+	f.gate.SetBucket(layout.Bucket(flow4), steering.Route{Kind: steering.Forward, Epoch: 2, Peer: peerAddr})
+	await(t, "the reset that was kept after it", func() bool { f.keepReset(last); endLeap(f.gate); beat(); return wasReset(heard(), last) })
+	if !wasReset(heard(), flow4) {
+		bug.Errorf("neither gateway reset the client")
+	}
+}
+
+func (f *fleet) keepReset(flow steering.Flow) {
+	leap(f.gate)
+	_, _, err := run(f.gate.objects.GateEgress, leaving(reply(flow, reset)))
+	must(f.gateway.t, err)
+}
+
+func wasReset(heard []*layers.TCP, flow steering.Flow) bool {
+	return slices.ContainsFunc(heard, func(s *layers.TCP) bool { return s.RST && uint16(s.DstPort) == flow.Client.Port() })
 }

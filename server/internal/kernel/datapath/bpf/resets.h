@@ -48,6 +48,9 @@ INLINE int send_kept_reset(struct __sk_buff *skb)
 	plan_reset(skb);
 	if (bpf_ktime_get_boot_ns() >= kept.until)
 		return DROP;
+	// The route comes before the socket, as for a client's packet. The fences may be much later, after a wait for a neighbour.
+	if (!knows_every_tuple(bucket_route(flow_hash(&kept.flow))) || bpf_map_lookup_elem(&flows, &kept.flow))
+		return DROP;
 	__u32 state = socket_state(skb, &kept.flow, is_mapped(&kept.flow.service) ? ETH_IPV4 : ETH_IPV6);
 	return state == BPF_TCP_CLOSE || state == BPF_TCP_LISTEN ? send_segment(skb, &kept.flow, &kept.header) : DROP;
 }
