@@ -53,4 +53,5 @@ Now none is, and the copies stop the moment that the bucket has a new owner.
 (`TestAStragglerLosesNoPacketWithItsOwner`). That would take copies at all times, or the stored routes above. A front knows of one earlier owner, and forgets it when its daemon restarts. Other stragglers still wait 7 s.
 
 **Review of the copies.** No fault was found. A copy for the tuple of a straggler that has ended draws a reset, which the gate keeps in (`TestACopyForAnEndedStragglersTupleDrawsNoReset`).
-The stragglers' lab test was also run with every gateway its own front. That older gates drop a copy of epoch zero was only read, in their source. The simulation has no such copies.
+By hand, stragglers waited 0.2 to 0.4 s for an owner that was cut off: with every gateway its own front, and over IPv4 and IPv6 with gateways of two earlier builds.
+That those drop the other copies was only read, in their source. The simulation has no such copies.
