@@ -20,6 +20,11 @@ func TestAFrontWithoutItsProgramsResetsNobody(t *testing.T) {
 		await(t, "the programs to go", func() bool { return len(f.frontHost.ingressPrograms()) == 0 })
 		echo(t, c, 1, func() {
 			await(t, "a segment to be kept from the stack", func() bool { return counters(t, f.front)["drop_unsteered"] > 0 })
+			// The kernel takes them off one by one, and no front starts while an earlier one has any left.
+			await(t, "those of the other hooks to go", func() (gone bool) {
+				f.frontHost.Do(func() error { gone = checkSolePins(f.frontHost.config.PinDir+"/front") == nil; return nil })
+				return gone
+			})
 			front := f.frontHost.openFront()
 			front.Steer(layout.Bucket(flow), gateAddr, 1)
 		})
