@@ -131,29 +131,35 @@ func TestASuccessorSeesWhetherTheOldOwnerStillSends(t *testing.T) {
 	}
 }
 
+// awaitLatecomer has a client's last ACK come after its bucket has left the gateway for the peer.
+func awaitLatecomer(t *testing.T, flow steering.Flow) (f *fleet, late net.Conn, noted func() []steering.Flow) {
+	f = newFleet(t)
+	f.gateway.Sysctl("net.ipv4.tcp_syncookies", "2")
+	f.gateway.serveEcho(flow.Service)
+	f.peerHost.serveEcho(flow.Service)
+	f.client.Run("nft", "table inet stall { chain out { type filter hook output priority 0; tcp flags & syn == 0 drop; }; }")
+	late = f.client.dial(flow)
+
+	must(t, f.gate.SetMember(peerAddr, true))
+	routeAll(f.gate, steering.Route{Kind: steering.Forward, Epoch: 2, Peer: peerAddr})
+	routeAll(f.peer, steering.Route{Kind: steering.Local, Epoch: 2, Quiet: true, Peer: gateAddr})
+	f.steerAll(peerAddr, 2)
+	for b := range steering.Bucket(layout.Buckets) {
+		must(t, f.gate.AwaitLatecomers(b, 2, math.MaxInt64))
+	}
+	noted = func() (flows []steering.Flow) {
+		f.gate.Handshakes(func(f steering.Flow, _ bool, _ time.Duration) { flows = append(flows, f) })
+		return flows
+	}
+	noted()
+	f.client.Run("nft", "delete", "table", "inet", "stall")
+	return f, late, noted
+}
+
 // Here both gateways have one kernel, so either could take the other's cookie.
 func TestOnlyACookieThatTheOwnerRefusesIsALatecomer(t *testing.T) {
 	eachFamily(t, func(t *testing.T, flow steering.Flow) {
-		f := newFleet(t)
-		f.gateway.Sysctl("net.ipv4.tcp_syncookies", "2")
-		f.gateway.serveEcho(flow.Service)
-		f.peerHost.serveEcho(flow.Service)
-		f.client.Run("nft", "table inet stall { chain out { type filter hook output priority 0; tcp flags & syn == 0 drop; }; }")
-		late := f.client.dial(flow)
-
-		must(t, f.gate.SetMember(peerAddr, true))
-		routeAll(f.gate, steering.Route{Kind: steering.Forward, Epoch: 2, Peer: peerAddr})
-		routeAll(f.peer, steering.Route{Kind: steering.Local, Epoch: 2, Quiet: true, Peer: gateAddr})
-		f.steerAll(peerAddr, 2)
-		for b := range steering.Bucket(layout.Buckets) {
-			must(t, f.gate.AwaitLatecomers(b, 2, math.MaxInt64))
-		}
-		noted := func() (flows []steering.Flow) {
-			f.gate.Handshakes(func(f steering.Flow, _ bool, _ time.Duration) { flows = append(flows, f) })
-			return flows
-		}
-		noted()
-		f.client.Run("nft", "delete", "table", "inet", "stall")
+		f, late, noted := awaitLatecomer(t, flow)
 		echo(t, late, 1, func() {
 			await(t, "the latecomer to be noted", func() bool { return slices.Contains(noted(), flow) })
 			must(t, f.gate.SetFlow(flow, steering.Route{Kind: steering.Local}))
@@ -166,5 +172,25 @@ func TestOnlyACookieThatTheOwnerRefusesIsALatecomer(t *testing.T) {
 		if slices.Contains(noted(), neighbourOf(flow)) {
 			t.Error("both gateways have the owner's new client")
 		}
+	})
+}
+
+// The flood follows the bucket, and then the owner's kernel looks at cookies too.
+func TestAnOwnerNeverTakesASegmentThatItHasRefused(t *testing.T) {
+	eachFamily(t, func(t *testing.T, flow steering.Flow) {
+		f, late, noted := awaitLatecomer(t, flow)
+		echo(t, late, 1, func() {
+			await(t, "the latecomer to be noted", func() bool { return slices.Contains(noted(), flow) })
+			f.peerHost.Sysctl("net.ipv4.tcp_syncookies", "2")
+			echo(t, f.client.dial(neighbourOf(flow)), 1, func() {})
+			delivered := counters(t, f.gate)["delivered"]
+			await(t, "its first segment to be repeated", func() bool {
+				return counters(t, f.gate)["delivered"] > delivered || f.peerHost.statistic("TcpExtSyncookiesRecv") > 1
+			})
+			if f.peerHost.statistic("TcpExtSyncookiesRecv") > 1 {
+				t.Fatal("both gateways have the latecomer, and its first bytes")
+			}
+			must(t, f.gate.SetFlow(flow, steering.Route{Kind: steering.Local}))
+		})
 	})
 }

@@ -194,7 +194,7 @@ INLINE int send_copy(struct __sk_buff *skb, struct arrival *a)
 	if (read_duplicate(skb, a->type, &a->tcp, &seq))
 		note_duplicate(&a->flow, a->by.hash, a->by.route, seq);
 	a->tunnel.ip.id = nonce_for(a->by.route);
-	mark_if_refused(&a->tunnel, a->by.hash, a->tcp.ack);
+	mark_if_refused(&a->tunnel, a->by.hash, &a->tcp);
 	return send_on(skb, a, route_peer(a->by.route), route_epoch(a->by.route), SLOT_COPY, COPIED);
 }
 
@@ -206,8 +206,12 @@ INLINE int deliver(struct __sk_buff *skb, struct arrival *a)
 	if (is_unwanted_syn(&a->tcp, a->by.route, a->by.by_flow))
 		return counted(DROP_CLOSED_PORT, DROP);
 	__u32 state = socket_state(skb, &a->flow, a->type);
-	if (has_holder(a->by.route) && !(a->tcp.flags & TCP_SYN) && !is_connected(state))
+	if (has_holder(a->by.route) && !(a->tcp.flags & TCP_SYN) && !is_connected(state)) {
+		bool refused = state == BPF_TCP_LISTEN && was_passed_on(a->by.hash, &a->tcp);
 		spin_off(skb, MARK_COPY);
+		if (refused)
+			return DROP;
+	}
 	if (may_finish_handshake(&a->tcp, state))
 		spin_off(skb, MARK_FINISHED);
 	if (bpf_ntohs(a->tunnel.ip.id) & ASKS && is_connected(state))

@@ -6,6 +6,7 @@
 #pragma once
 
 #include "gate_maps.h"
+#include "parse.h"
 #include "tunnel.h"
 
 #define REFUSALS (1 << 12)
@@ -32,13 +33,23 @@ INLINE void note_refusal(__u64 hash, __be32 seq)
 		*noted = hash ^ seq;
 }
 
+// passed_on replaces that note once the source has been told. Other segments may have the same acknowledgement, and be good.
+INLINE __u64 passed_on(__u64 hash, const struct tcp_header *tcp) { return ~(hash ^ tcp->ack ^ (__u64)tcp->seq << 32); }
+
+// was_passed_on keeps a repeat from the owner's kernel, which would take the cookie once the flood had reached it too.
+INLINE bool was_passed_on(__u64 hash, const struct tcp_header *tcp)
+{
+	__u64 *noted = refusal_place(hash);
+	return noted && READ_ONCE(*noted) == passed_on(hash, tcp);
+}
+
 // mark_if_refused takes a copy. That was queued behind its original, which the stack has dealt with by now.
-INLINE void mark_if_refused(struct tunnel *t, __u64 hash, __be32 ack)
+INLINE void mark_if_refused(struct tunnel *t, __u64 hash, const struct tcp_header *tcp)
 {
 	__u64 *noted = refusal_place(hash);
 	t->udp.source |= NOT_REFUSED;
-	if (noted && READ_ONCE(*noted) == (hash ^ ack)) {
-		*noted = 0;
+	if (noted && (READ_ONCE(*noted) == (hash ^ tcp->ack) || READ_ONCE(*noted) == passed_on(hash, tcp))) {
+		*noted = passed_on(hash, tcp);
 		t->udp.source &= ~NOT_REFUSED;
 	}
 }
