@@ -30,3 +30,6 @@ In chaos seed 5007 that was 24 s, after a freeze of 30 s. A worker's exit also c
 **Review.** On a lab, five clients sent their ClientHello into a cut of 29 s, and a drain began 2 s after it. With `Unleased` all five finished, at TCP's next try after 54 s, and the drain exited 0 in 29 s,
 though a sixth client never spoke. Without it all five were closed. `TestADrainHurriesNoClientWhileItsGateHasNoLease` now follows the event from the gate to the worker. The simulation and its mutations pass.
 The two allowances add up, so a cut and then a pause can let a dead handshake fail one drain, which names it.
+
+**Review of the repeats.** An outside judge of what gateways send found no second sender in its rounds of half-open connections and of a full link. By reading: a repeat is the kernel's own, and meets every fence.
+Reflection is at most 1,000 SYN-ACKs a second from a draining gateway, and 10 more for each SYN.

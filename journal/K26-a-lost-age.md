@@ -20,3 +20,6 @@ An agent that starts takes 4 µs longer for each socket, which is a quarter of a
 
 **A clash of marks.** The gate's clone had the same mark as a front's [copy to a last owner](H2-a-target-that-dies.md). So on a host that was both, the front dropped it: no socket got its time,
 and the agent was not told of a late handshake (S15b). The front's has changed. Tests: `TestASocketKnowsItsBirthOnAHostThatIsAFrontToo`, `TestNoTwoMarksAreTheSame`.
+
+**Review.** The gate's suite passes on Linux 6.1. With 200 clients, agents were upgraded from the build before this one, rolled back and upgraded again on the same pins, with drains both ways between the builds.
+By reading: only a connected socket gets storage, so a SYN flood allocates none. The old test's case, a socket with no age, still goes to the owner; it now takes one of the cases above to get there.

@@ -19,7 +19,7 @@ That replaces `TestAFloodCutsNoHandshakeShort`, which asked for a route at the m
 - A connection whose note was lost had the age of its tuple's last one, and could lose the tuple to a stale socket.
 - A sealed tuple kept its client waiting for the whole 10 s. Nothing is sealed during the wait now.
 
-**Cost.** Only for a bucket that leaves within 10 s of forgetting a handshake. For up to 10 s its unknown tuples get no reset, its other stragglers are served but do not follow it, and it cannot move back.
+**Cost.** Only for a bucket that leaves within 10 s of forgetting a handshake. For up to 10 s its unknown tuples get no reset, its other stragglers are served but do not follow it, and it cannot move again.
 A forgotten request socket repeats no SYN-ACK, since its client may have connected to the owner. Two pinned maps, of 3 MiB.
 
 **Not taken.**
@@ -30,10 +30,31 @@ A forgotten request socket repeats no SYN-ACK, since its client may have connect
 | one cookie for the whole fleet | the same call. And after a failover a repeated first segment would be accepted, and executed, a second time |
 | hold the bucket for 10 s, and refuse its SYNs | every new client would wait, to spare the few that are slow |
 
-**Still open.** The wait ends early if the bucket gets a later epoch, or the source's agent restarts, and there is none in a cession, for an owner of an earlier build, or while a holder is unheard.
+**Still open.** The wait ends early if the bucket fails over, or is moved on by an owner whose agent has restarted, or if the source's agent restarts, and there is none in a cession, for an owner of an earlier build, or while a holder is unheard.
 The source cannot tell the bucket's next owner from a successor. A successor also passes on the segments of connections that live on the unheard owner, and a cookie in one of those must not be accepted twice.
-`TestAForgottenHandshakeIsAwaitedThoughItsBucketMovesAgain` is expected to fail.
+`TestAForgottenHandshakeIsAwaitedThoughItsBucketFailsOver` is expected to fail.
 
-**S15c, open.** A successor sends its copies to one holder, and the others' clients wait for their lists. If neither holder has an agent, that may be the wrong one for long. That was so for any holder of stragglers,
-and a source that awaits latecomers is now one too. `TestFloods` met it in 2 of 50,000 schedules, so `make sim` may report it. Leaving such a source out of the store's list would let an owner whose agent restarts reset its latecomers.
-Copies for every holder, or for each in turn, have not been tried. `TestAHolderWithNoAgentDoesNotKeepTheCopiesFromAnother` is expected to fail.
+**S15c, partly open.** A successor sends its copies to one holder, and the others' clients wait for their lists. If two holders have no agent, that may be the wrong one for long.
+`TestFloods` met it in 2 of 50,000 schedules. Both times the bucket's last owner had stored nothing, and was ranked behind a source that only awaited latecomers. The target of a commit now comes first (H2e, `TestTheTargetOfACommitGetsCopiesBeforeAnEarlierHolder`).
+What is left is older than this fix, which makes it likelier: two holders of stragglers, of which neither's gate forwards to the other. No schedule has shown it.
+Leaving an awaiting source out of the store's list would let a successor reset latecomers that were acknowledged. Copies for each holder in turn would stall the clients that are served now.
+Copies for every holder at once should cure it, and have not been tried. `TestAHolderWithNoAgentDoesNotKeepTheCopiesFromAnother` is expected to fail.
+
+## Review
+
+The first three were caused by the fix. Each is repaired, and its test fails without the repair. `go test ./lab/sim -run TestFloods -seed N` now replays a flood's schedule.
+
+| found | by | repair | test |
+|---|---|---|---|
+| On a shared kernel, both gateways accepted a latecomer and its first bytes, if it repeated them once the flood had reached the owner | real kernels | a segment that was refused and passed on is kept from the owner's kernel. The table has 4,096 places, so a flood of ACKs can still clear the note | `TestAnOwnerNeverTakesASegmentThatItHasRefused` |
+| Repeated SYNs for a latecomer's tuple kept the owner from taking the list, and so held up the source's drain without end | reading, then the core | such a handshake has 10 s from the first list, and no more | `TestSYNsForALatecomersTupleCannotHoldUpItsGatewaysDrain` |
+| A second move stalled a latecomer: it ended the wait, or left a repeat of its SYN as a straggler | seeds 97017, 110669, 118348 | the bucket stays until its source has answered, or for 13 s. After that it stays while it has a handshake, as for [a holder that is returning](H2c-a-target-that-stays-away.md) | `TestABucketStaysWhileItsSourceAwaitsLatecomers`, `TestAHandshakeKeepsABucketWhoseSourceNeverAnswers` |
+| A holder listed a tuple as empty, a forgotten cookie then opened it, and the owner's verdict destroyed that acknowledged connection | seed 56464 | it is listed again, and a repeated question does not count as that | `TestAVerdictOnAnEmptyTupleDoesNotEndAConnectionThatAFloodHid` |
+| A late list made the owner forget a TIME_WAIT that a follow-up was bringing, so a last FIN drew a reset (W29g) | seed 146611 | the kernel is not asked about a busy bucket | `TestARepeatedListEndsNoTimeWaitThatAFollowUpIsBringing` |
+
+The third costs a drain up to 13 s, if it begins just after a flooded gateway has given it buckets. One that follows the end of that gateway's drain waits for nothing.
+And while any holder is heard but has no agent, a flood keeps its buckets where they are.
+
+By reading only: there is no wait unless a handshake was forgotten or a note was lost, and a drain does not end before the gate's wait does. If its agent has restarted it may, but whatever the kernel then accepts is fenced, and never acknowledged.
+A first segment that is repeated after its connection has closed with no TIME_WAIT is accepted again, as by any Linux that uses cookies.
+The simulation excuses the reset of any forgotten handshake that was never served, so only its count of latecomers, and the lab's test, show that the wait works.

@@ -17,6 +17,7 @@ A seed of `TestFalseDeaths` is given here as `F+n`, where F is 2^62. Every seed 
 **Costs.** W29b: at worst one more List. W30b and W30c: if a successor's agent stops between its two writes, that source's drain, or after a wipe every drain, waits until it is back or its host is unheard.
 
 **W29f, open.** W29b and W29c can still happen within the moment between the agent's decision and its write to the gate. Two tests are expected to fail.
+A holder now asks its kernel before it carries out a verdict on a tuple that had no connection, which shortens the first moment but does not end it.
 No fix has been tried. The one to try is to fence first, read the gate's notes and the kernel, and only then decide; a restart must then tell such a fence from a verdict.
 
 `TestASupersededSocketEndsInSilence` now sends a List before the verdict, as an owner always does.

@@ -67,7 +67,7 @@ func (h *host) noteGreeting(c *conn) {
 }
 
 // noteSentIfForgotten excuses a forgotten handshake until a gateway has served it. Nobody waits
-// for one after a cession, a second move or a restart of its agent.
+// for one after a cession, a failover or a restart of an agent.
 func (c *conn) noteSentIfForgotten(s segment) {
 	if c.forgotten && s.rst {
 		c.excuse("its handshake was forgotten")

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"os"
 	"testing"
 
 	"github.com/tidewater/relay/server/internal/core/handoff"
@@ -9,6 +10,12 @@ import (
 
 // No schedule has clients enough to fill a ledger. So here the agents forget every cookie, as in a flood.
 func TestFloods(t *testing.T) {
+	if *replay != 0 {
+		if _, v := Run(Options{Seed: *replay, Trace: os.Stdout, plant: plant{event: forgetCookies}}); v != nil {
+			t.Fatal(v)
+		}
+		return
+	}
 	total := runManyWith(t, plant{event: forgetCookies}, *firstSeed, *schedules/4)
 	t.Logf("%12d %s, in %d more schedules", total[Latecomers], Latecomers, *schedules/4)
 	if want := int(*schedules) / 500; !t.Failed() && total[Latecomers] < want {

@@ -37,7 +37,7 @@ func (n *Node) winner(b *bucket, h HeldFlow, holder steering.Peer, seen kernelSt
 		return nobodyYet
 	}
 	switch own := n.stateOf(e, seen); {
-	case own == HalfOpen && n.now < max(e.until, e.born+handshakeTimeout):
+	case own == HalfOpen && n.now < max(e.until, e.born+handshakeTimeout) && !b.awaiter.isDue(holder.Addr, n.now):
 		return nobodyYet
 	case own == HalfOpen || own == NoSocket:
 		return theHolder
@@ -94,6 +94,9 @@ func (n *Node) yieldTuple(b *bucket, h HeldFlow, holder steering.Peer) {
 func (n *Node) contestAgain(b *bucket, h Handshake) {
 	e := b.entry(h.Flow)
 	if e == nil || e.state != away || e.listedAt == 0 || (h.At-e.listedAt).Abs() > staleLook || !b.owned() || b.busy {
+		return
+	}
+	if b.awaiter.isDue(e.route.Peer, n.now) {
 		return
 	}
 	b.unlisted = nil

@@ -80,6 +80,6 @@ func (t *target) holdOneByOne(b *bucket) {
 func (n *Node) inherit(b *bucket) {
 	n.withdrawIntent(b)
 	// Even one that is here already: a successor that died with the store may have left stragglers.
-	b.unlisted = nil
+	b.unlisted, b.awaiter = nil, awaiter{}
 	n.ownAs(b, b.inherited, b.inherited > 1) // one that was only just dealt needs no list
 }

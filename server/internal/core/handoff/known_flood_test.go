@@ -8,7 +8,7 @@ import (
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
-func TestAForgottenHandshakeIsAwaitedThoughItsBucketMovesAgain(t *testing.T) {
+func TestAForgottenHandshakeIsAwaitedThoughItsBucketFailsOver(t *testing.T) {
 	t.Parallel()
 	bug := testkit.KnownBug(t, "S15b")
 	n, b, _ := leaveForgetting(t)
@@ -32,7 +32,7 @@ func TestAFloodDelaysADrainByTenSecondsAtMost(t *testing.T) {
 	}
 }
 
-// elsewhere awaited latecomers, and its agent has stopped. there has the connections, and its agent has stopped too.
+// Both have stragglers, or await latecomers, and the agents of both have stopped.
 func TestAHolderWithNoAgentDoesNotKeepTheCopiesFromAnother(t *testing.T) {
 	bug := testkit.KnownBug(t, "S15c")
 	n := newNode(0)

@@ -49,7 +49,7 @@ func TestAVerdictSparesAHandshakeThatBeginsAsItIsCarriedOut(t *testing.T) {
 	n.forward(b, there.Addr, 6)
 	step(n, 0, TimeWait, from(there, 1, List{Claim: b.claim()}))
 	verdict := from(there, 2, List{Claim: b.claim(), Superseded: []steering.Flow{theFlow}})
-	step(n, time.Millisecond, HalfOpen, verdict)
+	step(n, time.Millisecond, TimeWait, verdict) // the kernel is asked just before the SYN
 	step(n, 2*time.Millisecond, HalfOpen, Handshake{Flow: theFlow, At: time.Millisecond})
 	if e := b.entry(theFlow); e == nil || !e.pinned() {
 		bug.Errorf("the verdict on a TIME_WAIT has cut off a handshake, whose client may be connected")

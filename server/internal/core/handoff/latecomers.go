@@ -1,7 +1,9 @@
 package handoff
 
 import (
+	"net/netip"
 	"slices"
+	"time"
 
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
@@ -59,4 +61,29 @@ func (n *Node) stopAwaiting(b *bucket) {
 		b.awaiting = false
 		n.publishing.change()
 	}
+}
+
+// An awaiter is, to a bucket's owner, the source that named itself as a holder. Its latecomers are
+// served by copies until it has listed them, so a SYN for one's tuple is answered here. Anybody
+// can send that, again and again, and it must not keep the source's drain from ending.
+type awaiter struct {
+	holder steering.Peer
+	heard  bool
+	until  time.Duration // when its list is due, and then when the handshakes that contest that have had their time
+}
+
+func (a *awaiter) hear(holder steering.Peer, now time.Duration) {
+	if holder == a.holder && !a.heard {
+		a.heard, a.until = true, now+handshakeTimeout
+	}
+}
+
+func (a *awaiter) isDue(holder netip.Addr, now time.Duration) bool {
+	return holder == a.holder.Addr && a.heard && now >= a.until
+}
+
+// isAwaited reports whether b must not move on yet, which would end its source's wait.
+func (n *Node) isAwaited(b *bucket) bool {
+	a := b.awaiter
+	return n.now < a.until+ownerSilence && slices.Contains(b.unlisted, a.holder) && !n.isDown(a.holder.Addr)
 }

@@ -111,3 +111,75 @@ func TestAFloodsBucketsAreRecalledInTurn(t *testing.T) {
 		t.Errorf("only %d had a turn", len(recalled))
 	}
 }
+
+// arriveAwaited returns a Node that has just got theFlow's bucket from there, which awaits latecomers.
+func arriveAwaited(t *testing.T) (*Node, *bucket) {
+	n := newNode(0)
+	b := n.bucketOf(theFlow)
+	arriving(n, Prepare{Quiet: []Quiet{{b.id, []steering.Peer{there}}}})
+	n.Step(0, from(there, n.targets[0].id, Decision{Commit: true}))
+	stored(n)
+	n.Step(0, Tick{})
+	if !b.free() || !b.route.Quiet {
+		t.Fatalf("its route is %+v", b.route)
+	}
+	return n, b
+}
+
+func TestABucketStaysWhileItsSourceAwaitsLatecomers(t *testing.T) {
+	n, b := arriveAwaited(t)
+	n.Step(0, Intend{Moves: []Move{{b.id, elsewhere}}})
+	stored(n)
+	if n.Step(handshakeTimeout, Start{Request: 1, Buckets: []steering.Bucket{b.id}}); len(n.sources) > 0 {
+		t.Fatal("it moves on, which ends the wait")
+	}
+	if n.Step(handshakeTimeout+ownerSilence, Start{Request: 2, Buckets: []steering.Bucket{b.id}}); len(n.sources) == 0 {
+		t.Error("it waits for ever for a source that does not answer")
+	}
+}
+
+func TestAHandshakeKeepsABucketWhoseSourceNeverAnswers(t *testing.T) {
+	n, b := arriveAwaited(t)
+	n.Step(time.Minute, Handshake{Flow: theFlow})
+	n.Step(time.Minute, Intend{Moves: []Move{{b.id, elsewhere}}})
+	stored(n)
+	if n.Step(time.Minute, Start{Request: 1, Buckets: []steering.Bucket{b.id}}); len(n.sources) > 0 {
+		t.Error("it moves on, and would take the tuple's packets from a latecomer")
+	}
+}
+
+func TestSYNsForALatecomersTupleCannotHoldUpItsGatewaysDrain(t *testing.T) {
+	n, b := arriveAwaited(t)
+	for now := handshakeTimeout; now <= 2*handshakeTimeout; now += time.Second {
+		if !b.route.Quiet {
+			t.Fatalf("at %v the handshake has not had its time", now)
+		}
+		n.Step(now, Handshake{Flow: theFlow, At: now})
+		step(n, now, HalfOpen, from(there, b.listID, Held{Claim: b.claim(), Flows: []HeldFlow{{theFlow, Open, now}}}))
+		n.Step(now, Handshake{Flow: theFlow, At: now})
+	}
+	if b.route.Quiet || !b.entry(theFlow).heldBy(there.Addr) {
+		t.Errorf("the list is not taken, so every follow-up is refused: %+v", b.route)
+	}
+}
+
+func TestAVerdictOnAnEmptyTupleDoesNotEndAConnectionThatAFloodHid(t *testing.T) {
+	for _, repeats := range []int{0, 1} {
+		n, b := owner()
+		n.Step(0, Observed{[]Observation{{Flow: theFlow, State: TimeWait}}})
+		n.pin(b.entry(theFlow))
+		n.forward(b, there.Addr, 6)
+		first, verdict := from(there, 1, List{Claim: b.claim()}), List{Claim: b.claim(), Superseded: []steering.Flow{theFlow}}
+		step(n, 0, NoSocket, first)
+		n.Step(0, Opened{Worker: 1, Socket: 1, Flow: theFlow})
+		for range repeats {
+			step(n, 0, Open, first)
+		}
+		if has[Destroy](step(n, 0, Open, from(there, 2, verdict))) {
+			t.Fatalf("with %d repeats of the first question, a client that was acknowledged is ended", repeats)
+		}
+		if !has[Destroy](step(n, 0, Open, from(there, 3, verdict))) {
+			t.Error("it outlived a verdict on itself")
+		}
+	}
+}

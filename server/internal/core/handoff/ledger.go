@@ -61,6 +61,8 @@ type bucket struct {
 	unlisted []steering.Peer // while it is quiet, the holders that have yet to answer
 	listID   ID              // of the latest List
 	askedAt  time.Duration   // when that was sent
+	answered question        // the latest that it has answered, as a holder
+	awaiter  awaiter
 
 	// After a gateway's return (giveback.go).
 	ceded      bool            // this gateway was its owner, and wants it back
@@ -112,6 +114,7 @@ type entry struct {
 	latecomer  bool          // it became a straggler after its bucket had left
 	reopened   bool          // a connection has begun on it while it held up a drain
 	named      question      // the first to which its latest handshake was listed
+	namedOpen  bool          // it had a connection then
 	inLine     *list.Element // its place in the ledger's line
 
 	// While served.
@@ -335,6 +338,6 @@ func (n *Node) ownAs(b *bucket, epoch steering.Epoch, quiet bool) {
 }
 
 func (n *Node) forward(b *bucket, owner netip.Addr, epoch steering.Epoch) {
-	b.unlisted = nil
+	b.unlisted, b.awaiter = nil, awaiter{}
 	n.routeBucket(b, steering.Route{Kind: steering.Forward, Epoch: epoch, Peer: owner, Ceded: b.ceded})
 }

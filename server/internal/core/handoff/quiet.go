@@ -72,7 +72,7 @@ func (n *Node) copiesGoTo(b *bucket) netip.Addr {
 // wouldHide reports whether b must not move just now. A handshake would stay as a straggler, and no
 // copy is made of a straggler's packets. Its SYN may be forged, for a tuple that a holder is serving.
 func (n *Node) wouldHide(b *bucket) bool {
-	serving := func(p steering.Peer) bool { return slices.Contains(n.liveness.Returning, p.Addr) && !n.isDown(p.Addr) }
+	serving := func(p steering.Peer) bool { return !n.isDown(p.Addr) }
 	return slices.ContainsFunc(b.unlisted, serving) && slices.ContainsFunc(b.entries, func(e *entry) bool { return e.state == handshaking })
 }
 
@@ -110,17 +110,25 @@ func (n *Node) list(owner steering.Peer, id ID, l List) {
 	n.stopAwaiting(b)
 	// A handshake that the owner cannot have heard of is listed, to be judged in its turn.
 	q := question{l.Claim.Epoch, id}
-	n.abandon(b, func(e *entry) bool { return q.follows(e.named) && slices.Contains(l.Superseded, e.flow) })
+	judged := func(e *entry) bool { return q.follows(e.named) && slices.Contains(l.Superseded, e.flow) }
+	n.abandon(b, func(e *entry) bool { return judged(e) && e.namedOpen })
+	fresh := q.epoch != b.answered.epoch || q.follows(b.answered) // else the owner may go by an earlier answer
+	if fresh {
+		b.answered = q
+	}
 	b.returnedBy = n.now + giveBackTimeout
 	var flows []steering.Flow
 	for _, e := range b.toList(owner) {
 		flows = append(flows, e.flow)
 	}
 	n.look(flows, func(seen kernelStates) {
+		// So is a connection that has opened since, for a flood may have hidden its handshake.
+		n.abandon(b, func(e *entry) bool { return judged(e) && seen[e.flow] != Open })
 		held := Held{Claim: l.Claim, Reclaim: n.wantsBack(b)}
 		for _, e := range b.toList(owner) {
-			if e.named.epoch != q.epoch {
-				e.named = q
+			open := seen[e.flow] == Open
+			if fresh && (e.named.epoch != q.epoch || open && !e.namedOpen) {
+				e.named, e.namedOpen = q, open
 			}
 			held.Flows = append(held.Flows, HeldFlow{e.flow, n.stateOf(e, seen), n.age(e)})
 		}
@@ -157,6 +165,7 @@ func (n *Node) takeList(l listing, seen kernelStates) {
 	if b.busy || l.id != b.listID || !slices.Contains(b.unlisted, holder) {
 		return
 	}
+	b.awaiter.hear(holder, n.now)
 	var superseded []steering.Flow
 	complete := true
 	for _, h := range l.Flows {

@@ -82,7 +82,7 @@ func (st Start) apply(n *Node) {
 // yet to list what it holds of b could have two connections for one tuple.
 func (n *Node) ready(b *bucket) bool {
 	return b.free() && b.intent.Epoch > b.route.Epoch && b.storedAt <= n.publishing.stored &&
-		!n.wouldHide(b) && !slices.Contains(b.unlisted, b.intent.Target) && !slices.ContainsFunc(n.sources, func(s *source) bool { return s.mayHaveTaken(b) })
+		!n.wouldHide(b) && !n.isAwaited(b) && !slices.Contains(b.unlisted, b.intent.Target) && !slices.ContainsFunc(n.sources, func(s *source) bool { return s.mayHaveTaken(b) })
 }
 
 // mayHaveTaken reports whether s's target may have connections of b that the store knows

@@ -115,6 +115,7 @@ func (t *target) expectBuckets(p Prepare) {
 		quiet := slices.IndexFunc(p.Quiet, func(q Quiet) bool { return q.Bucket == b.id })
 		if quiet >= 0 {
 			b.awaitLists(slices.Clone(p.Quiet[quiet].Holders))
+			b.awaiter = awaiter{holder: t.peer, until: t.now + handshakeTimeout}
 		}
 		t.routeBucket(b, steering.Route{Kind: steering.InHandoff, Epoch: t.claims[i].Epoch, Slot: t.slot, Quiet: quiet >= 0})
 	}
