@@ -24,6 +24,7 @@ type Example struct {
 	Flow    steering.Flow
 	Process int   // zero if none is known to have it
 	Servers []int // if so, the processes that listen on its port
+	Exited  bool  // the agent keeps it for Process, which the Node cannot know
 }
 
 func (x Example) String() string {
@@ -32,6 +33,9 @@ func (x Example) String() string {
 		text += fmt.Sprintf(", in process %d", x.Process)
 	} else if len(x.Servers) > 0 {
 		text += fmt.Sprintf(", where processes %v listen", x.Servers)
+	}
+	if x.Exited {
+		text += ", which has exited: start a worker for that port here, or stop the agent and start it to close what it keeps"
 	}
 	return text
 }

@@ -9,6 +9,8 @@ import (
 
 	"github.com/tidewater/relay/internal/keeper"
 	"github.com/tidewater/relay/internal/workerlink"
+	"github.com/tidewater/relay/server/internal/core/handoff"
+	"github.com/tidewater/relay/server/internal/core/reason"
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
@@ -31,7 +33,9 @@ func (s *workerServer) keepCopies(ctx context.Context, w *worker, keep *workerli
 	}
 	if err == nil {
 		err = s.keeper.Keep(ctx, w.link, keep, table, keeper.Agent{Log: log, Moves: s.moves, Next: s.next, Join: func(c *net.UnixConn) {
-			go s.serve(ctx, s.newWorker(linuxLink{workerlink.New(c), c}, w.pid, w.uid))
+			kept := s.newWorker(linuxLink{workerlink.New(c), c}, w.pid, w.uid)
+			kept.exited = true
+			go s.serve(ctx, kept)
 		}})
 	} else {
 		s.ops.close(&socket{fd: table})
@@ -39,6 +43,27 @@ func (s *workerServer) keepCopies(ctx context.Context, w *worker, keep *workerli
 	if err != nil && s.mail.ctx.Err() == nil {
 		s.counters.add(refusedLinks, 1)
 		log.Warn("cannot keep a worker's connections if it exits", "error", err)
+	}
+}
+
+// status does not count a keeper as a listener, or it would hide that the gateway has no worker.
+func (l *loop) status() handoff.Status {
+	s := l.node.Status()
+	for _, w := range l.workers {
+		if w.exited {
+			s.Listeners--
+		}
+	}
+	return s
+}
+
+// noteExits keeps an operator from looking for a process that has gone.
+func (l *loop) noteExits(examples map[reason.Reason]handoff.Example) {
+	for why, x := range examples {
+		for _, w := range l.workers {
+			x.Exited = x.Exited || w.exited && x.Process != 0 && w.pid == x.Process
+		}
+		examples[why] = x
 	}
 }
 

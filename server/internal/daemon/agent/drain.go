@@ -41,6 +41,7 @@ func (g drainGateway) State() drain.State {
 			Moved: int(g.counters[connectionsMoved].Load()), Aborted: int(g.counters[handoffsAborted].Load()),
 		}
 		s.Blockers, s.Examples = n.Blockers()
+		l.noteExits(s.Examples)
 		for _, addr := range n.Unfinished() {
 			peer, _ := g.members.all().At(addr)
 			s.Peers = append(s.Peers, cmp.Or(peer.Name, addr.String()))

@@ -34,7 +34,7 @@ func (m mailbox) awaitFitness(ctx context.Context, services []handoff.Demand, pa
 }
 
 func (g drainGateway) Health(check bool) (balance.Health, int) {
-	s := ask(g.mail, (*handoff.Node).Status)
+	s := call(g.mail, (*loop).status)
 	if s.Listeners == 0 {
 		// One that has only lost its link goes on serving.
 		if len(call(g.mail, func(l *loop) []string { return l.absentWorkers(l.node.Unlinked) })) == 0 {

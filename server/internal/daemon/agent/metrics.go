@@ -58,7 +58,7 @@ var (
 )
 
 func (s *server) sample(out *monitor.Sample) {
-	st, mode, leased := ask(s.mail, (*handoff.Node).Status), s.members.mode(), s.gate.Leased()
+	st, mode, leased := call(s.mail, (*loop).status), s.members.mode(), s.gate.Leased()
 	out.Gauge(connectionsMetric, float64(st.Connections))
 	out.Gauge(bucketsMetric, float64(st.Buckets))
 	out.Gauge(stragglersMetric, float64(st.Stragglers))

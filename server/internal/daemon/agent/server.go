@@ -52,7 +52,7 @@ func (s *server) Status(context.Context, *wire.Empty) (*wire.GatewayStatus, erro
 	if err != nil {
 		return nil, err
 	}
-	st := ask(s.mail, (*handoff.Node).Status)
+	st := call(s.mail, (*loop).status)
 	s.counters.report(counters, st.Dropped)
 	return &wire.GatewayStatus{
 		Mode: string(s.members.mode()), Peer: wire.EncodePeer(s.self), Closed: wire.EncodeReason(st.Closed),

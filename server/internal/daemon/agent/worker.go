@@ -19,6 +19,7 @@ type worker struct {
 	forRoot bool   // the operator lets it take root's connections
 	port    uint16
 	proven  bool // it listens on port, for a VIP
+	exited  bool // the link is a keeper's
 
 	inherited *repair.Inherited // its listener's options, or nil
 }
