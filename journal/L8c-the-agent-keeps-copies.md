@@ -33,18 +33,37 @@ The agent spends up to 256 MiB and an eighth of its descriptors. An exit in the 
 
 These held when run, with workers that were not root: another user's worker got none of 500 kept connections; workers of 0.1.0 and of the build before this one took them all; against agents of those builds `Close` was no slower, and
 passed everything to a second worker; 2,000 outlasted a paused agent; a drain moved them, and failed while no gateway had a worker or their clients had reset them.
-A forged user and a bad `Hello` were refused, and a flood of 6,000 copies, some of them lingering, left nothing behind. The Python worker was not run against a keeper. While connections are kept, their port stays their user's. If a host's last worker stops for good, they wait until a drain, though other gateways have workers.
+A forged user and a bad `Hello` were refused, and a flood of 6,000 copies, some of them lingering, left nothing behind. The Python worker was not run against a keeper. While connections are kept, their port stays their user's.
+
+**Second review.** `TestWhatAGatewaysLastWorkerLeavesGoesWithItsBuckets` covers both of these.
+- The keeper counted as a listener. So one kept connection switched off [H4](H4-a-gateway-with-no-worker.md): a gateway whose last worker had exited refused its new clients for good, and neither `relay status` nor
+  `RelayNoWorkers` said so. It no longer counts, and what it keeps goes with the buckets.
+- A drain that kept connections blocked named a process that no longer existed, and gave no remedy. It now says so, and gives two. Each is tested: a worker on that host, or a stop and a start of the agent.
+
+A health check that meets `Shutdown` still waits for the exit. The library does not know the VIPs, so it cannot tell that nobody will take it. That is in L7c, and now has a test of its own.
 
 ## L8d: an agent that restarts
 
 **Fix.** The kernel holds a descriptor that has been sent on a link, even one that nobody has accepted, for as long as the listening socket lasts. So the agent has a second socket, for copies alone,
-which it leaves in systemd's descriptor store (`linux_copies.go`). A worker that finds the agent gone sends its copies there. An agent that stops does the same with what it keeps (`bequeath.go`).
+which it leaves in systemd's descriptor store (`linux_copies.go`). A worker that finds the agent gone sends its copies there.
 The next agent accepts those links, finds that they have ended, and carries on as for any exit. The workers' own socket could not be used: a `Hello` that waited in it would keep a dead worker's listener taking clients.
 
 **Tests.** `TestWhatTheAgentKeeps` has two restarts in a row, an exit while the agent is dead, and an agent that dies between `Close` and the exit. It stands in for systemd.
 `TestUpkeepUnderSystemd` shows that the real one hands the socket on, after a restart and after a kill. An agent with 1,000 kept clients was also restarted in the middle of their transfer, and of a drain. Each was served once.
 
 **Cost.** A socket, two lines in the unit, and two fields in `Keep`. A restart of the agent no longer gets rid of kept connections. A stop and a start does.
+
+## L8d: an agent that crashes
+
+**Fix.** The keeper no longer waits for a stop. As soon as it has the sockets it writes a link of copies, with a table that it keeps up as a worker does, and puts the unread end in systemd's store (`shelf.go`, `linux_shelves.go`).
+A stop and a crash are now the same thing. A descriptor cannot be taken out of a link, so when sockets have gone the keeper stores a new link and empties the old one. The table has voided them meanwhile.
+
+One stored descriptor for each connection would not do. Its cargo would need another, and systemd passes every name in one variable of at most 128 KiB: with too many the agent could not be started at all.
+
+**Tests.** `TestWhatTheAgentKeepsOutlastsItsCrash` kills the agent while 300 clients wait, in their transfer, and in a drain. `TestUpkeepUnderSystemd` has a client's input outlast a restart and a kill under the real systemd.
+
+**Cost.** The kernel holds a second copy of the cargo, and a third for a moment. If a socket's new worker crashes at once, its client may hear of it 100 ms late, or later if much is still kept, or only when a dead agent is back.
+The store needs room for 4,097 descriptors, and systemd 246. With less, a restart loses what is kept.
 
 ## What is left of L8d
 
@@ -56,9 +75,8 @@ A socket lasts only while some process has a descriptor for it, or for a socket 
 | the agent is down or stops, and nothing holds its socket: no systemd, or its unit was stopped | once the worker has exited, no process of Relay's is left. A child of either ends with its unit or container. To keep one from exiting would let Relay's failure hold up a restart (P10), and nothing can outwait `SIGKILL` |
 | the agent is of 0.1.0 | it is the only other process, and cannot be changed |
 | there is no room, or the worker has no descriptor for the link | every holder has a bound. The agent's is above. While it is not reading, the bound is the link's buffer, which `net.core.wmem_max` limits |
-| the agent crashes while it keeps them, or the worker exits in the milliseconds before it has copied again | the only holder has crashed, as in X9 |
+| the agent crashes between a worker's exit, or its own start, and storing its link; or the worker exits in the milliseconds before it has copied again for the next agent | the only holder has crashed, as in X9 |
 
-The last is not proved impossible. The agent could keep a second set queued in the lasting socket all the time, with a table that it kept up as a worker does. That was not built: a queued descriptor cannot be withdrawn singly,
-so every connection that had been passed on would stay open behind its new worker's back, and its reset would never be sent. It would take one stored descriptor for each connection.
+That moment could be made shorter, but not removed. To accept a link takes it out of the lasting socket, so until it has stored one the agent is the only holder, and nothing can make a worker's exit wait for that.
 
 The agent logs that it holds such connections, that it has no room, and that it is leaving or closing them.

@@ -17,6 +17,7 @@ type Agent struct {
 	Moves func(*wl.Opened) bool
 	// Join must not wait. It gets the agent's end of each link that the keeper makes in the worker's name.
 	Join func(*net.UnixConn)
-	// Next is the path of a socket on which only the next agent will accept, by the time that this one stops. It may be empty.
-	Next string
+	// Shelf takes over a link that is for the next agent to read, in place of the last one. A nil link means
+	// that nothing is left. Shelf may be nil.
+	Shelf func(link *net.UnixConn) error
 }

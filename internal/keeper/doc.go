@@ -4,5 +4,5 @@
 // their own. The copies mean nothing while it lives. When that link ends, a [Table] that the two share says
 // which are still good. The keeper then links to the agent as the worker itself would
 // have, and retires: it answers for those sockets until other workers have them all.
-// If the agent stops first, it leaves them for the next in the same way.
+// Meanwhile it leaves copies for the next agent in the same way, in case this one stops or crashes.
 package keeper

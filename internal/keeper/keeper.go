@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -45,7 +46,7 @@ func (k *Keeper) take(sockets, bytes int) bool {
 	return true
 }
 
-// A listener is what is kept of one worker's. It belongs to the goroutine in Keep.
+// A listener is what is kept of one worker's. It belongs to the goroutine in Keep, except in speak.
 type listener struct {
 	*Keeper
 	Agent
@@ -53,6 +54,11 @@ type listener struct {
 	beacon  int
 	sockets map[uint64]*socket
 	full    bool // it has said that there is no room
+
+	turn      sync.Mutex  // guards sockets in speak
+	table     *Table      // for the next agent, or nil
+	stale     atomic.Bool // the shelf has sockets that have gone
+	unshelved error       // why the next agent would get nothing
 }
 
 type socket struct {
@@ -73,12 +79,18 @@ func (k *Keeper) Keep(ctx context.Context, link interface {
 		return err
 	}
 	l.Log.Warn("a worker has exited without Retire, so the agent keeps its connections: start another before you stop the agent", "connections", len(l.sockets))
+	l.stale.Store(false)
+	l.unshelved = l.openShelf()
 	l.speak(ctx)
-	if left := len(l.sockets); left == 0 {
-		return nil
-	} else if err := l.bequeath(); err != nil {
-		l.Log.Error("closing connections that no worker has taken", "connections", len(l.sockets), "error", err)
-	} else {
+	left := len(l.sockets)
+	if l.table != nil && left == 0 {
+		_ = l.Shelf(nil)
+	} else if l.table != nil && (l.stale.Load() || l.unshelved != nil) {
+		l.unshelved = l.shelve()
+	}
+	if left > 0 && l.unshelved != nil {
+		l.Log.Error("closing connections that no worker has taken", "connections", left, "error", l.unshelved)
+	} else if left > 0 {
 		l.Log.Warn("leaving connections that no worker has taken: they are closed unless systemd is restarting the agent", "connections", left)
 	}
 	return nil
@@ -177,6 +189,8 @@ func (s *socket) update(r Row) bool {
 
 func (l *listener) drop(cookie uint64) {
 	if s := l.sockets[cookie]; s != nil {
+		l.record(s, Row{})
+		l.stale.Store(true)
 		delete(l.sockets, cookie)
 		wl.CloseDescriptor(s.fd)
 		l.take(-1, -s.size)
@@ -184,6 +198,7 @@ func (l *listener) drop(cookie uint64) {
 }
 
 func (l *listener) close() {
+	l.closeTable() // first, for the rest are the next agent's
 	for cookie := range l.sockets {
 		l.drop(cookie)
 	}

@@ -30,7 +30,9 @@ type scene struct {
 	done   chan error
 }
 
-func newScene(t *testing.T, k *Keeper) scene {
+func newScene(t *testing.T, k *Keeper) scene { return newSceneWith(t, k, nil) }
+
+func newSceneWith(t *testing.T, k *Keeper, shelf func(*net.UnixConn) error) scene {
 	ours, theirs, err := socketPair()
 	if err != nil {
 		t.Fatal(err)
@@ -41,6 +43,7 @@ func newScene(t *testing.T, k *Keeper) scene {
 		defer link.Close()
 		s.done <- k.Keep(t.Context(), link, &wl.Keep{Hello: &wl.Hello{}}, table, Agent{
 			Log: slog.New(slog.DiscardHandler), Moves: func(*wl.Opened) bool { return true }, Join: func(c *net.UnixConn) { s.joined <- wl.New(c) },
+			Shelf: shelf,
 		})
 	}()
 	t.Cleanup(func() { _ = s.worker.Close(); s.table.Erase() })

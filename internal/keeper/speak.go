@@ -19,12 +19,16 @@ const relinkPause = time.Second
 
 // speak is a retiring worker that serves nobody. It keeps the rules of docs/reference/worker-protocol.md.
 func (l *listener) speak(ctx context.Context) {
-	var turn sync.Mutex
+	turn := &l.turn
 	var link *wl.Link // under turn, as l is from here on
 	ctx, stop := context.WithCancel(ctx)
 	var sweeping sync.WaitGroup
 	defer sweeping.Wait()
 	defer stop()
+	if l.table != nil {
+		sweeping.Add(1)
+		go func() { defer sweeping.Done(); l.tendShelf(ctx) }()
+	}
 	sweeping.Add(1)
 	go func() {
 		defer sweeping.Done()
@@ -116,6 +120,7 @@ func (l *listener) answer(link *wl.Link, m *wl.Message, fd int) {
 		handoff, cookie := body.Yield.GetHandoff(), body.Yield.GetSocket()
 		if s := l.sockets[cookie]; s != nil && !s.suspended {
 			s.Handoff, s.suspended = handoff, true
+			l.record(s, s.row())
 			_ = link.Send(&wl.Message{Body: &wl.Message_Yielded{Yielded: &wl.Yielded{Handoff: handoff, Socket: cookie, Cargo: s.Cargo}}}, s.fd)
 		} else {
 			declined := &wl.Declined{Handoff: handoff, Socket: cookie, Reason: "its worker has exited, and the agent has lent it or does not keep it"}
@@ -124,6 +129,7 @@ func (l *listener) answer(link *wl.Link, m *wl.Message, fd int) {
 	case *wl.Message_Resume:
 		if s := l.sockets[body.Resume.GetSocket()]; s != nil && s.Handoff == body.Resume.GetHandoff() {
 			s.suspended, s.Ticket, s.Opened.Epoch = false, nil, max(s.Opened.Epoch, body.Resume.GetEpoch())
+			l.record(s, s.row())
 			s.resetIfCutShort() // a socket that was rebuilt may have only its listener's options
 		}
 	case *wl.Message_Release:

@@ -58,8 +58,10 @@ func TestWhatTheAgentKeeps(t *testing.T) {
 }
 
 // order returns when the input of a new client has been acknowledged.
-func (w *world) order(input string) {
-	c := client{tcp: crowd.Dial(w.t, w.Fleet, netip.AddrPortFrom(w.MustStatus().VIP4, transports[0].port))}
+func (w *world) order(input string) { w.orderAt(w.MustStatus().VIP4, input) }
+
+func (w *world) orderAt(vip netip.Addr, input string) {
+	c := client{tcp: crowd.Dial(w.t, w.Fleet, netip.AddrPortFrom(vip, transports[0].port))}
 	w.t.Cleanup(func() { _ = c.tcp.Close() })
 	_, err := io.WriteString(c.tcp, input)
 	w.check(errors.Join(err, c.awaitAcknowledgement(), c.tcp.CloseWrite()))

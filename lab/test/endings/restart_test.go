@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -18,18 +19,21 @@ import (
 	"github.com/tidewater/relay"
 )
 
-// A supervisor runs gw1's agent as systemd does for FileDescriptorStoreMax=1. TestUpkeepUnderSystemd has the real one.
+// A supervisor runs gw1's agent as systemd does for FileDescriptorStoreMax. TestUpkeepUnderSystemd has the real one.
 type supervisor struct {
 	*world
-	argv     []string
-	notify   *net.UnixConn
-	stored   *os.File
-	storedFD int
-	agent    *exec.Cmd
+	argv   []string
+	notify *net.UnixConn
+	agent  *exec.Cmd
+	told   chan string
+
+	mu       sync.Mutex
+	stored   map[string]*os.File
+	storedFD int // of the socket for copies
 }
 
 func (w *world) supervise() *supervisor {
-	s, addr := &supervisor{world: w}, &net.UnixAddr{Name: "@notify-" + rand.Text()}
+	s, addr := &supervisor{world: w, told: make(chan string, 16), stored: map[string]*os.File{}}, &net.UnixAddr{Name: "@notify-" + rand.Text()}
 	w.check(w.Enter("gw1", func() (err error) { s.notify, err = net.ListenUnixgram("unixgram", addr); return err }))
 	for _, p := range w.MustStatus().Node("gw1").Processes {
 		read := func(name string) []string {
@@ -43,38 +47,93 @@ func (w *world) supervise() *supervisor {
 		}
 	}
 	w.check(w.Fault(w.t.Context(), "kill-agent", "gw1", ""))
-	w.t.Cleanup(func() { s.stop(syscall.SIGKILL); s.notify.Close(); s.stored.Close() })
+	go s.hear()
+	w.t.Cleanup(func() { s.stop(syscall.SIGKILL); s.notify.Close(); s.emptyStore() })
 	s.start()
 	return s
 }
 
 func (s *supervisor) start() {
-	if s.stored == nil {
-		s.agent = s.Command("gw1", s.argv...)
-	} else {
-		s.agent = s.Command("gw1", slices.Insert(slices.Clone(s.argv), 2, "LISTEN_FDS=1", "LISTEN_FDNAMES=copies")...)
-		s.agent.ExtraFiles = []*os.File{s.stored}
+	s.mu.Lock()
+	names, files := []string{}, []*os.File{}
+	for name, file := range s.stored {
+		names, files = append(names, name), append(files, file)
 	}
-	s.agent.Stderr = s.t.Output()
-	s.check(s.agent.Start())
-	s.check(s.notify.SetReadDeadline(time.Now().Add(patience)))
+	s.agent = s.Command("gw1", slices.Insert(slices.Clone(s.argv), 2, fmt.Sprint("LISTEN_FDS=", len(files)), "LISTEN_FDNAMES="+strings.Join(names, ":"))...)
+	s.agent.ExtraFiles, s.agent.Stderr = files, s.t.Output()
+	err := s.agent.Start()
+	s.mu.Unlock()
+	s.check(err)
+	s.awaitWord("READY=1")
+}
+
+func (s *supervisor) hear() {
 	for text, rights := make([]byte, 4096), make([]byte, 4096); ; {
 		n, size, _, _, err := s.notify.ReadMsgUnix(text, rights)
-		s.check(err)
-		if messages, _ := unix.ParseSocketControlMessage(rights[:size]); len(messages) > 0 {
-			fds, err := unix.ParseUnixRights(&messages[0])
-			s.check(err)
-			s.stored, s.storedFD = os.NewFile(uintptr(fds[0]), "copies"), fds[0]
-		}
-		if string(text[:n]) == "READY=1" {
+		if err != nil {
 			return
 		}
+		_, name, named := strings.Cut(string(text[:n]), "FDNAME=")
+		if !named {
+			s.told <- string(text[:n])
+			continue
+		}
+		s.mu.Lock()
+		s.stored[name].Close()
+		delete(s.stored, name)
+		if messages, _ := unix.ParseSocketControlMessage(rights[:size]); len(messages) > 0 {
+			fds, _ := unix.ParseUnixRights(&messages[0])
+			if s.stored[name] = os.NewFile(uintptr(fds[0]), name); name == "copies" {
+				s.storedFD = fds[0]
+			}
+		}
+		s.mu.Unlock()
 	}
 }
 
+func (s *supervisor) awaitWord(word string) {
+	select {
+	case got := <-s.told:
+		if got != word {
+			s.t.Fatalf("got %q, want %q", got, word)
+		}
+	case <-time.After(patience):
+		s.t.Fatal("nobody said", word)
+	}
+}
+
+// stop returns when all that the agent said has been heard.
 func (s *supervisor) stop(signal syscall.Signal) {
 	_ = s.agent.Process.Signal(signal)
 	_ = s.agent.Wait()
+	s.check(s.Enter("gw1", func() error {
+		c, err := net.Dial("unixgram", s.notify.LocalAddr().String())
+		if err == nil {
+			_, err = io.WriteString(c, "stopped")
+			_ = c.Close()
+		}
+		return err
+	}))
+	s.awaitWord("stopped")
+}
+
+// emptyStore is what systemd does when the unit is stopped.
+func (s *supervisor) emptyStore() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, file := range s.stored {
+		file.Close()
+	}
+	clear(s.stored)
+}
+
+// awaitShelves waits until the store has so many links, besides the socket for copies.
+func (s *supervisor) awaitShelves(n int) {
+	s.await(fmt.Sprint(n, " links in the store"), func() bool {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		return len(s.stored) == n+1
+	})
 }
 
 func (s *supervisor) awaitConnections(n int) {

@@ -47,7 +47,7 @@ for stop in restart 'kill --signal KILL'; do
 	systemctl $stop relay-agent
 	while now=$(stat -c %y /run/relay/agent.sock || :); [ "${now:-$was}" = "$was" ]; do sleep 0.2; done
 	[ "$(lasting)" = "$first" ] || exit 1
-done
+	` + awaitShelf + `done
 `
 
 // TestUpkeepUnderSystemd has every connection on a guest, while its operator does their worst.
@@ -71,7 +71,7 @@ func TestUpkeepUnderSystemd(t *testing.T) {
 	u.guest.run("test $(stat -c %G /run/xtables.lock) = relay && ! nft list tables | grep relay-held")
 
 	t.Log("seeing that systemd holds the socket for copies from one agent to the next")
-	u.guest.run(copiesOutlastTheAgent)
+	u.keptInputOutlasts(copiesOutlastTheAgent)
 	u.awaitGuest("serving")
 
 	t.Log("removing the package from the last gateway")

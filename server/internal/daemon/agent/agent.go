@@ -21,7 +21,7 @@
 // agenttest has their twins in memory.
 //
 // Nothing that matters lives only here, so an agent may be killed at any time. The one
-// exception is what a worker has left at its exit (copies.go).
+// exception is what a worker has left at its exit (copies.go), which needs systemd for that.
 package agent
 
 import (
@@ -71,12 +71,12 @@ func Run(ctx context.Context, c Config) error {
 	if err := c.begin(); err != nil {
 		return err
 	}
-	lasting, err := lastingSocket(c.Socket + keeper.SocketSuffix)
+	lasting, shelves, err := lastingSocket(c.Socket + keeper.SocketSuffix)
 	if err != nil {
 		c.Log.Warn("connections that a worker leaves at its exit will not outlast this agent", "error", err)
 	}
 	defer nolinger.Run(func() { _ = lasting.Close() })
-	return RunOn(ctx, c, linux{c, lasting})
+	return RunOn(ctx, c, linux{c, lasting, shelves})
 }
 
 // RunOn is Run on any Machine.
@@ -147,9 +147,7 @@ func serve(ctx context.Context, c Config, h *Host, memo memo, metrics *metrics) 
 	}
 	workers := &workerServer{policy: c.Workers, own: own, layout: layout, table: h.Table, ops: ops, mail: mail, counters: counters, log: c.Log}
 	workers.keeper = keeper.New(copiesWithin(workerlink.DescriptorLimit()))
-	if h.Copies != nil {
-		workers.next = c.Socket + keeper.SocketSuffix
-	}
+	workers.newShelf = h.NewShelf
 	drainer := drain.New(ctx, drainGateway{
 		gate:   h.Gate,
 		fronts: frontBarrier{store: c.Store, ping: h.Ping, counters: h.Gate.Counters},

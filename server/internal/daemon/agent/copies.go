@@ -32,7 +32,11 @@ func (s *workerServer) keepCopies(ctx context.Context, w *worker, keep *workerli
 		err = errors.New("the port is not this user's")
 	}
 	if err == nil {
-		err = s.keeper.Keep(ctx, w.link, keep, table, keeper.Agent{Log: log, Moves: s.moves, Next: s.next, Join: func(c *net.UnixConn) {
+		var shelf func(*net.UnixConn) error
+		if s.newShelf != nil {
+			shelf = s.newShelf()
+		}
+		err = s.keeper.Keep(ctx, w.link, keep, table, keeper.Agent{Log: log, Moves: s.moves, Shelf: shelf, Join: func(c *net.UnixConn) {
 			kept := s.newWorker(linuxLink{workerlink.New(c), c}, w.pid, w.uid)
 			kept.exited = true
 			go s.serve(ctx, kept)

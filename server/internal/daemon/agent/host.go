@@ -36,6 +36,8 @@ type Host struct {
 	Dial        wire.Dialer
 	// Ping pings fronts for about a second, and returns those whose datapaths answered. It fails if ctx ends first.
 	Ping func(ctx context.Context, fronts []netip.Addr) ([]netip.Addr, error)
+	// NewShelf, which may be nil, returns a Shelf for a [keeper.Agent]. The next agent gets its link from Copies.
+	NewShelf func() func(*net.UnixConn) error
 	// Keep mends the host's own settings, until ctx ends.
 	Keep  func(ctx context.Context)
 	Close func()

@@ -24,6 +24,7 @@ import (
 type linux struct {
 	Config
 	lasting *os.File // see lastingSocket
+	shelves *shelves
 }
 
 func (m linux) ReadMemo(v any) error { return datapath.ReadGateMemo(m.PinDir, v) }
@@ -87,16 +88,19 @@ func (m linux) Open(layout steering.Layout) (_ *Host, err error) {
 	}
 	opened = append(opened, workers)
 	var copies Workers
+	var newShelf func() func(*net.UnixConn) error
 	if m.lasting != nil {
 		ln, err := net.FileListener(m.lasting)
 		if err != nil {
 			return nil, fmt.Errorf("listen for copies: %w", err)
 		}
-		opened, copies = append(opened, ln), lastingWorkers{ln.(*net.UnixListener)}
+		opened, copies = append(opened, ln), lastingWorkers{ln.(*net.UnixListener), m.shelves}
+		m.shelves.reopen()
+		newShelf = m.shelves.newShelf
 	}
 	return &Host{
 		Boot: boot, Gate: gate, Table: linuxTable{table, gate}, Repair: linuxRepair{repairer}, Descriptors: linuxDescriptors{namespace, gate},
-		Workers: linuxWorkers{workers}, Copies: copies, Fleet: fleet, Close: closeAll,
+		Workers: linuxWorkers{workers}, Copies: copies, NewShelf: newShelf, Fleet: fleet, Close: closeAll,
 		Keep: func(ctx context.Context) { announce.KeepLocal(ctx, layout.VIPs, m.Log) },
 		Ping: func(ctx context.Context, fronts []netip.Addr) ([]netip.Addr, error) {
 			return pingFronts(ctx, m.Addr, layout, fronts)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net"
 	"os"
+	"syscall"
 
 	"github.com/coreos/go-systemd/v22/activation"
 	"golang.org/x/sys/unix"
@@ -11,54 +12,70 @@ import (
 
 // lastingSocket returns a listening socket that systemd keeps open between one agent and the next, or nil
 // with no systemd. Links wait in it meanwhile, and the kernel holds the descriptors that were sent on them.
-func lastingSocket(path string) (*os.File, error) {
-	if files := activation.Files(true); len(files) == 1 && files[0].Name() == "copies" {
-		if _, err := os.Lstat(path); err == nil {
-			return files[0], nil
-		}
-	}
+func lastingSocket(path string) (lasting *os.File, _ *shelves, _ error) {
 	supervisor := os.Getenv("NOTIFY_SOCKET")
-	if supervisor == "" {
-		return nil, nil //nolint:nilnil // nothing is wrong
+	s := &shelves{supervisor: supervisor, left: map[string]shelved{}, used: map[string]shelved{}}
+	for _, file := range activation.Files(true) {
+		if _, err := os.Lstat(path); file.Name() == "copies" && err == nil {
+			lasting = file
+		}
+		s.inherit(file)
+	}
+	if lasting != nil || supervisor == "" {
+		return lasting, s, nil
 	}
 	ln, err := listenForWorkers(path)
 	if err != nil {
-		return nil, err
+		return nil, s, err
 	}
 	ln.SetUnlinkOnClose(false)
 	defer ln.Close()
-	file, err := ln.File()
-	if err != nil {
-		return nil, err
+	// The store may have one whose path was deleted.
+	if err := errors.Join(unstore(supervisor, "copies"), storeWith(supervisor, "copies", ln)); err != nil {
+		return nil, s, err
 	}
-	if err := storeWith(supervisor, ln); err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	return file, nil
+	lasting, err = ln.File()
+	return lasting, s, err
 }
 
-func storeWith(supervisor string, ln *net.UnixListener) error {
+// storeWith says FDPOLL=0, or systemd would close a link that has ended.
+func storeWith(supervisor, name string, c syscall.Conn) (err error) {
+	raw, _ := c.SyscallConn() // fails only for nil
+	closed := raw.Control(func(fd uintptr) {
+		err = notify(supervisor, "FDSTORE=1\nFDPOLL=0\nFDNAME="+name, unix.UnixRights(int(fd)))
+	})
+	return errors.Join(closed, err)
+}
+
+func unstore(supervisor, name string) error {
+	return notify(supervisor, "FDSTOREREMOVE=1\nFDNAME="+name, nil)
+}
+
+// notify waits a second at most for room.
+func notify(supervisor, text string, rights []byte) error {
 	fd, err := unix.Socket(unix.AF_UNIX, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return os.NewSyscallError("socket", err)
 	}
 	defer unix.Close(fd)
-	to := &unix.SockaddrUnix{Name: supervisor}
-	raw, _ := ln.SyscallConn() // fails only for a nil listener
-	_ = raw.Control(func(listening uintptr) {
-		err = errors.Join(
-			unix.Sendmsg(fd, []byte("FDSTOREREMOVE=1\nFDNAME=copies"), nil, to, unix.MSG_DONTWAIT), // one whose path was deleted
-			unix.Sendmsg(fd, []byte("FDSTORE=1\nFDNAME=copies"), unix.UnixRights(int(listening)), to, unix.MSG_DONTWAIT),
-		)
-	})
+	_ = unix.SetsockoptTimeval(fd, unix.SOL_SOCKET, unix.SO_SNDTIMEO, &unix.Timeval{Sec: 1})
+	for err = unix.EINTR; errors.Is(err, unix.EINTR); {
+		err = unix.Sendmsg(fd, []byte(text), rights, &unix.SockaddrUnix{Name: supervisor}, 0)
+	}
 	return os.NewSyscallError("sendmsg", err)
 }
 
-// lastingWorkers is one life's descriptor for the lasting socket.
-type lastingWorkers struct{ ln *net.UnixListener }
+// lastingWorkers is one life's descriptor for the lasting socket. What the last agent left comes first.
+type lastingWorkers struct {
+	ln      *net.UnixListener
+	shelves *shelves
+}
 
 func (w lastingWorkers) Close() error { return w.ln.Close() }
 
 func (w lastingWorkers) Accept() (_ Link, pid int, uid uint32, _ error) {
+	if left := w.shelves.take(); left != nil {
+		return newLink(left, nil)
+	}
 	return newLink(w.ln.AcceptUnix())
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"net"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -27,7 +28,7 @@ type workerServer struct {
 	counters *counters
 	log      *slog.Logger
 	keeper   *keeper.Keeper
-	next     string // as in [keeper.Agent]
+	newShelf func() func(*net.UnixConn) error // as in [Host]
 	lastID   atomic.Uint64
 }
 

@@ -1,0 +1,101 @@
+package agent
+
+import (
+	"crypto/rand"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"sync"
+
+	"github.com/tidewater/relay/internal/nolinger"
+)
+
+// shelves are the keepers' links for the next agent, which systemd holds: see [keeper.Agent].
+// They outlast an incarnation.
+type shelves struct {
+	supervisor string
+
+	mu   sync.Mutex
+	left map[string]shelved // by shelf: those that no keeper of this incarnation has
+	used map[string]shelved
+}
+
+// A shelved link's name has a version, because a crash can leave two of one shelf.
+type shelved struct {
+	shelf   string
+	version int
+	link    *net.UnixConn
+}
+
+const shelvedName = "kept %s %d"
+
+func (s shelved) name() string { return fmt.Sprintf(shelvedName, s.shelf, s.version) }
+
+// inherit takes over a descriptor that systemd has passed, if it is a shelf's.
+func (s *shelves) inherit(file *os.File) {
+	var found shelved
+	if _, err := fmt.Sscanf(file.Name(), shelvedName, &found.shelf, &found.version); err != nil {
+		return
+	}
+	defer nolinger.Run(func() { _ = file.Close() })
+	c, _ := net.FileConn(file)
+	if found.link, _ = c.(*net.UnixConn); found.link == nil {
+		return
+	}
+	other := s.left[found.shelf]
+	if other.version > found.version {
+		found, other = other, found
+	}
+	s.left[found.shelf] = found
+	s.discard(other)
+}
+
+// newShelf returns a Shelf for a [keeper.Agent].
+func (s *shelves) newShelf() func(*net.UnixConn) error {
+	shelf := rand.Text()[:12] // systemd passes every name in one variable, which must stay under 128 KiB
+	return func(link *net.UnixConn) (err error) {
+		s.mu.Lock()
+		old := s.used[shelf]
+		next := shelved{shelf, old.version + 1, link}
+		if s.used[shelf] = next; link == nil {
+			delete(s.used, shelf)
+		}
+		s.mu.Unlock()
+		if link != nil {
+			err = storeWith(s.supervisor, next.name(), link)
+		}
+		s.discard(old)
+		return err
+	}
+}
+
+// discard empties the link, so that its sockets are closed whatever systemd does, and whenever.
+func (s *shelves) discard(old shelved) {
+	if old.link != nil {
+		_ = unstore(s.supervisor, old.name())
+		nolinger.Run(func() { _, _ = io.Copy(io.Discard, old.link); _ = old.link.Close() })
+	}
+}
+
+// reopen begins an incarnation.
+func (s *shelves) reopen() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for shelf, last := range s.used {
+		s.left[shelf] = last
+	}
+	clear(s.used)
+}
+
+// take returns a link that was left for this incarnation, or nil.
+func (s *shelves) take() *net.UnixConn {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for shelf, left := range s.left {
+		delete(s.left, shelf)
+		_ = unstore(s.supervisor, left.name())
+		return left.link
+	}
+	return nil
+}
