@@ -59,5 +59,7 @@ Now it does for both, which excuses less.
 | 74,000,001 to 74,200,000, 50,000 of F, and 20,000 deserted drains | and W30d | none; stopped as the next began, to save time |
 | 75,000,001 to 75,350,000 | the same | 75268585, 75302288 |
 | from 76,000,001 | and W29g | stopped within a minute, to run H2e |
+| 77,000,001 to 78,000,000 | and H2e (ac652fe) | none |
+| from 78,000,001: 50,000 of F, and 20,000 deserted drains | the same | none |
 
-So the rate has not reached zero. Expect a fresh million to find another.
+The last million was clean, but the 850,000 before it had two failures. So expect a fresh million to find another now and then.
