@@ -12,3 +12,5 @@ A bucket under an intent to the dead is inherited by its owner, at a new epoch a
 In this one, two clients moved that no command named (X30): the drain began before their gateway's workers had found its restarted agent, and so had it pass their buckets on.
 
 Seven rounds on the etcd of Debian 12 (3.4.23), set up as the install guide says, all held. Two of them were faults during a roll.
+
+**Review.** No fault was found. The test fails without the fix, and the simulation passes. By reading: a new incarnation that asks while the old one is still owed is ignored only until the next retry, and asks again.

@@ -74,6 +74,9 @@ so lateness alone closes nobody whom the timeout would not. It is still 5 s for 
 **Left.** The close remains at 1 MiB, and past 20 s under a longer timeout (`TestAnAnswerThatSubscribesAfterMuchWasPublishedClosesNobody`). Until the answer, the proxy cannot tell whether it will subscribe.
 With no limit in bytes, a client of a busy channel would be closed as slow at 4 MiB, even by an answer that adds nothing. We tried no limit in time, and `TestWhatIsPublishedIsNotHeldForASlowAnswer` forbids that.
 
+**Review of the longer hold.** No fault was found. Its tests fail at 5 s, and pass under the race detector. By reading: a client still has at most 1 MiB held, and delays only its own publications.
+A drain waits for the request, as it did, and not for the hold, which ends with that request.
+
 ## L6e: that round trip is a known issue
 
 The guide promises a new channel "nothing older" than its request, so a sentence that allows a round trip is a weaker promise. `TestASlowLogGivesANewChannelNothingOlderThanItsRequest` is expected to fail.

@@ -32,3 +32,6 @@ Every build of the library declines so, but the worker protocol did not ask for 
 **Second review.** That socket was lost. A user timeout counts the time for which a window is shut, and a frozen socket does not hear it open. So its next probe's timer ended it, on the source and on the target alike.
 An unanswered probe now counts as a retransmission does: `TestASocketThatWasProbingOutlivesATimerThatBeatsItsClientsAnswer` failed both ways before that. It costs such a socket the same round trip.
 A link that drops during the wait was only read. The second activation suspends the timeout again if it must, and has a wait of its own.
+
+**What the wait costs others.** On a lab, 20 clients with shut windows and user timeouts moved beside 20 that echoed. Drains took as long as with no timeouts, up to about a second, even if those clients answered no probe.
+The others waited 21 ms at most. With a build in which every such verdict waited its full 3 s, a drain took 3.3 s, and the others still waited 18 ms at most.
