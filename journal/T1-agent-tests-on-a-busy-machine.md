@@ -16,3 +16,8 @@ that real agents notice the burst, say so and finish, within 30 s.
 
 **Review.** The three assert what they did, and the one that had three tries is stricter. The fourth's deadline is now checked only on the fake clock,
 where a drain that goes on giving way when it is late fails it.
+
+**Later, the store timed out.** With `-race` at a load of 200, 5 runs of 10 failed, in any test: "the store did not answer", or a target was "unreachable".
+Go ran one test for each processor, so 32 fleets shared one process that got only a few. Each message waited its turn behind all of them, and a request of several hops outlasted its 2 s.
+The disk was idle, and the agents did right. `agenttest` now runs six fleets at a time, and no test or timeout has changed. On two busy cores, seven tests had failed and four had hung; then all passed.
+Its agents also listed the real host's addresses, and so waited for a kernel lock that labs hold. The twin has none now.

@@ -136,7 +136,7 @@ func serve(ctx context.Context, c Config, h *Host, memo memo, metrics *metrics) 
 	}
 	destroyer := newDestroyer(h.Table, c.Log)
 	defer destroyer.finish()
-	own := newOwnAddrs(listOwnAddrs)
+	own := newOwnAddrs(h.Addrs)
 	loop := &loop{
 		self: self, layout: layout, gate: h.Gate, lease: h.Gate, table: h.Table, ops: ops, ports: h.Gate, listedPorts: c.OpenPorts,
 		member:    failover.NewMember(failover.Config{Name: c.Name, Self: self, Buckets: layout.Buckets}),

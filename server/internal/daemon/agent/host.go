@@ -7,6 +7,8 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/vishvananda/netlink"
+
 	"github.com/tidewater/relay/internal/workerlink"
 	"github.com/tidewater/relay/server/internal/control/wire"
 	"github.com/tidewater/relay/server/internal/core/handoff"
@@ -34,6 +36,8 @@ type Host struct {
 	Copies      Workers      // a second place for their copies, which outlasts the agent; or nil
 	Fleet       net.Listener // for peers and operators
 	Dial        wire.Dialer
+	// Addrs lists the host's own addresses. It may take seconds.
+	Addrs func() ([]netlink.Addr, error)
 	// Ping pings fronts for about a second, and returns those whose datapaths answered. It fails if ctx ends first.
 	Ping func(ctx context.Context, fronts []netip.Addr) ([]netip.Addr, error)
 	// NewShelf, which may be nil, returns a Shelf for a [keeper.Agent]. The next agent gets its link from Copies.

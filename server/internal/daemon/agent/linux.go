@@ -100,7 +100,7 @@ func (m linux) Open(layout steering.Layout) (_ *Host, err error) {
 	}
 	return &Host{
 		Boot: boot, Gate: gate, Table: linuxTable{table, gate}, Repair: linuxRepair{repairer}, Descriptors: linuxDescriptors{namespace, gate},
-		Workers: linuxWorkers{workers}, Copies: copies, NewShelf: newShelf, Fleet: fleet, Close: closeAll,
+		Workers: linuxWorkers{workers}, Copies: copies, NewShelf: newShelf, Fleet: fleet, Addrs: listOwnAddrs, Close: closeAll,
 		Keep: func(ctx context.Context) { announce.KeepLocal(ctx, layout.VIPs, m.Log) },
 		Ping: func(ctx context.Context, fronts []netip.Addr) ([]netip.Addr, error) {
 			return pingFronts(ctx, m.Addr, layout, fronts)

@@ -31,6 +31,10 @@ const (
 	patience = time.Minute
 )
 
+// places bounds the fleets that run at once. Each is several daemons and an etcd, with a real fleet's timeouts.
+// With one for each processor, on a busy machine, every message waits its turn behind all of them, and those run out.
+var places = make(chan struct{}, 6)
+
 // A Fleet is gateways named gw1, gw2 and so on, and a store.
 type Fleet struct {
 	Gateways []*Gateway
@@ -45,7 +49,7 @@ type Fleet struct {
 	clients   uint16 // so far
 }
 
-// Start returns once every gateway is serving.
+// Start returns once every gateway is serving. A parallel test must have said so by then.
 func Start(t testing.TB, gateways int) *Fleet {
 	t.Helper()
 	return start(t, gateways, 0)
@@ -59,6 +63,8 @@ func StartUnhurried(t testing.TB, gateways int) *Fleet {
 
 func start(t testing.TB, gateways int, leeway time.Duration) *Fleet {
 	t.Helper()
+	places <- struct{}{}
+	t.Cleanup(func() { <-places })
 	f := &Fleet{t: t, leeway: leeway, layout: steering.Layout{VIPs: []netip.Addr{Service.Addr()}, Buckets: Buckets, HashKey: [16]byte{1}}}
 	var err error
 	f.authority, err = pki.NewAuthority()

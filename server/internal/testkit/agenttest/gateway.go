@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/vishvananda/netlink"
+
 	"github.com/tidewater/relay/server/internal/control/store"
 	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/core/steering"
@@ -44,7 +46,7 @@ func (m *machine) Open(steering.Layout) (*agent.Host, error) {
 	network, addr := m.gateway.fleet.network, m.gateway.Addr
 	peers, workers := network.listen(addr), m.worker.listen()
 	return &agent.Host{
-		Keep: func(context.Context) {},
+		Keep: func(context.Context) {}, Addrs: func() ([]netlink.Addr, error) { return nil, nil },
 		Boot: fmt.Sprint(m.gate.Incarnation()), Gate: m.gate, Table: m.kernel, Repair: m.kernel, Descriptors: m.kernel,
 		Workers: workers, Fleet: peers, Dial: network.dialer(addr), Close: func() { _, _ = peers.Close(), workers.Close() },
 	}, nil
