@@ -35,4 +35,7 @@ The kernel takes the old key too until the store has the new one, so the daemon 
 `TestAFrontsOldKeyEndsOnlyOnceTheStoreHasTheNew` and `TestAFrontsDaemonReplacesItsKeyForClaims`.
 
 The cost: a new field, a new map, and a write for each front each hour. A key that was read stays good for up to an hour after the authority is changed, or while that front's daemon is stopped.
-If the store is lost while that daemon is stopped, and a stale memory is the first to put its record back, it takes no claims until the daemon starts.
+
+**Review of H12c.** If the store was lost while that daemon was stopped, and a stale memory or an earlier build put its record back first, it took no claims. Each key now has a serial number,
+and a memory with a higher one replaces it (`TestAStaleMemoryDoesNotBringBackAFrontsOldKey`, which failed before). That costs a field, and one read for each daemon after a loss.
+Some other daemon must remember the last key; if none does, the front takes no claims until its own starts.

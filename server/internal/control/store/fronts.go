@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -88,8 +89,31 @@ func (s *Store) SetClaimKey(ctx context.Context, f fleet.Front) error {
 	case stored.ClaimKey == f.ClaimKey:
 		return nil
 	}
-	stored.ClaimKey = f.ClaimKey
+	// The time keeps it rising though the record has been lost, or put back from a stale memory.
+	stored.ClaimKey, stored.KeySerial = f.ClaimKey, max(stored.KeySerial+1, time.Now().Unix())
 	return all.Put(ctx, stored)
+}
+
+// keepNewerKeys mends what a staler memory has put back. A front's own daemon would, but the key is for when that is stopped.
+func (s *Store) keepNewerKeys(ctx context.Context, remembered []fleet.Front) error {
+	for {
+		all, err := s.Fronts(ctx)
+		if err != nil {
+			return err
+		}
+		i := slices.IndexFunc(remembered, func(f fleet.Front) bool {
+			stored, _ := all.FrontNamed(f.Name)
+			return stored.Addr == f.Addr && stored.KeySerial < f.KeySerial
+		})
+		if i < 0 {
+			return nil
+		}
+		stored, _ := all.FrontNamed(remembered[i].Name)
+		stored.ClaimKey, stored.KeySerial = remembered[i].ClaimKey, remembered[i].KeySerial
+		if err := all.Put(ctx, stored); err != nil && !errors.Is(err, ErrConflict) {
+			return err
+		}
+	}
 }
 
 // RestoreFront puts back a front's own memory of itself, after the store has lost that.

@@ -95,3 +95,24 @@ func TestAFrontTakesNeitherAnothersNameNorItsAddress(t *testing.T) {
 		}
 	})
 }
+
+// Its daemon is stopped, so only the others remember the key that its kernel has.
+func TestAStaleMemoryDoesNotBringBackAFrontsOldKey(t *testing.T) {
+	e, _, _ := startFleet(t)
+	front := e.addFronts("front1").Fronts[0]
+	memories := []store.Memory{e.memory()} // with no key, as an earlier build has
+	for range 2 {
+		front.ClaimKey[0]++
+		e.check(e.SetClaimKey(e.ctx, front))
+		memories = append(memories, e.memory())
+	}
+	for _, order := range [][]int{{0, 1, 2}, {1, 2, 0}, {2, 1, 0}} {
+		e.wipe()
+		for _, i := range order {
+			e.remind(memories[i], 5)
+		}
+		if got, _ := e.members().FrontNamed(front.Name); got.ClaimKey != front.ClaimKey {
+			t.Errorf("after the memories %v, the store has key %d of 2", order, got.ClaimKey[0])
+		}
+	}
+}

@@ -135,7 +135,7 @@ func (s *Store) addMissing(ctx context.Context, remembered fleet.Members, highes
 	if err := s.inBatches(ctx, ops); err != nil {
 		return err
 	}
-	return errors.Join(s.keepDead(ctx, remembered), s.keepDrained(ctx, remembered))
+	return errors.Join(s.keepDead(ctx, remembered), s.keepDrained(ctx, remembered), s.keepNewerKeys(ctx, remembered.Fronts))
 }
 
 // BeginAdoption begins the adoption, once every gateway is back or dead, and

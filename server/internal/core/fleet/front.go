@@ -15,6 +15,8 @@ type Front struct {
 	Mode Mode
 	// ClaimKey signs the claims that other fronts send its kernel while it has no daemon. One of 0.1.0 has none.
 	ClaimKey [16]byte `json:",omitzero"`
+	// KeySerial is higher for a later key, so that a stale memory cannot keep an earlier one in the store.
+	KeySerial int64 `json:",omitzero"`
 }
 
 func sameHost(a, b Front) bool { return a.Name == b.Name && a.Addr == b.Addr }
