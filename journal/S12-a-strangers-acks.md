@@ -35,6 +35,7 @@ A later review found a false witness, and a keepalive that came too seldom: see 
 
 **The operator's word** now outranks the old sign (`store/hearsay.go`, `TestAStrangersACKsDoNotOutrankTheOperator`, `TestTheOperatorsWordOutranksOnlyASignThatAnybodyCanForge`). The cost: `relay dead` no longer
 saves an operator who names a gateway that is on, cut off one way, and without a witness. A `relay` of 0.1.0 still refuses.
+A review ran it on a live gateway, 12 s into a one-way cut. With clients that had SACK it was refused, with or without the agent, and all lived. Without SACK it was obeyed, and they were reset.
 
 **Still open (S12b).** The old sign can be forged, as before, and holds off the timer. `TestAStrangerCannotSpeakForAGatewayWithNoWitness` is expected to fail.
 
