@@ -20,3 +20,5 @@ A request that arrives after the close meets a FIN, as on any server, and one th
 **Review.** The wait for `ConnState` made every `Shutdown` with a request under way half a second longer, even with no agent, and an HTTP/1.0 client waited as long for the end of its response.
 It is now skipped with no agent, and behind a response that ends its connection (`TestShutdownDoesNotDelayTheEndOfALastResponse`).
 A request that came to the host's own address, as a health check does, can go to no other worker. It waits until the process exits, and is then closed (`TestAHealthCheckThatMeetsShutdownIsAnsweredOrClosed`, under L7c): see [L8c](L8c-the-agent-keeps-copies.md).
+
+**On Go 1.24** `net/http` still serves a request that it has read, and says `Connection: close`. The test failed there, by demanding another worker; it now demands that answer.
