@@ -28,3 +28,7 @@ It misses a front of 0.1.0, and one whose name and address the backup had known 
 A member that lags cannot answer these reads; that was only read. But the discarding itself did harm. A daemon that was already following the backup saw every member leave, in a store that seemed whole.
 An agent would shut its gate to every front, and forget what it was to put back. A follower now checks the generation before it believes that a member has left
 (`TestAFollowerKeepsItsMembersWhenAnotherDiscardsABackup`, which failed before).
+
+**Third review.** That test could pass without its fix, if the watch began late. It now waits for the watch. The enrolment was run against real builds of 0.1.0 and of one between:
+upgrades, rollbacks, the older `relay` draining and removing a front, that front's return, and wipes that either build repaired. The store was never emptied.
+Unreleased builds that have claim keys and no enrolments would have it emptied once on an upgrade; that was only read.

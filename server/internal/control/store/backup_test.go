@@ -27,14 +27,19 @@ func TestAFollowerKeepsItsMembersWhenAnotherDiscardsABackup(t *testing.T) {
 	e, _, _ := startFleet(t)
 	e.addFronts("front1")
 	newer, next := e.memory(), e.follow()
-	first := next(func(store.Update) bool { return true })
+	next(func(store.Update) bool { return true })
+	barrier, err := e.SetBarrier(e.ctx) // a watch that has yet to catch up would get the loss and its repair as one
+	e.check(err)
+	first := next(func(u store.Update) bool { return u.Revision >= barrier.Number })
 	newer.Revision = first.Revision + 1000
-	_, err := e.Remind(e.ctx, newer, noEpoch)
+	_, err = e.Remind(e.ctx, newer, noEpoch)
 	e.expect(err, store.ErrLost)
 	e.remind(newer, 5)
 	next(func(u store.Update) bool {
 		if len(u.Members.Fronts) == 0 {
 			t.Fatalf("it was told that the fleet has no fronts, and %d gateways", len(u.Members.Gateways))
+		} else if u.Generation == first.Generation && u.MembersChanged {
+			t.Fatalf("it took revision %d for part of the generation that was discarded", u.Revision)
 		}
 		return u.Generation != first.Generation
 	})
