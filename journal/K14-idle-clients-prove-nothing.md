@@ -21,4 +21,5 @@ The only answer that an idle client without SACK or timestamps gives is the same
 which [steps its clock back](S12-a-strangers-acks.md), and one in the timing of its ACKs, which loss would spoil. `TestASuccessorSeesThatTheOldOwnerServesAnIdleClientWithoutSACK` is expected to fail.
 
 **Review.** The wire's judge passed one-way cuts, half-open connections and a stale front, with nudges on. By reading: a nudge's answer and its challenges meet the lease and every fence, so a gate with no lease sends none.
-One more false death was run: an agent is killed while it counts on witnesses, clients without SACK come afterwards, and then the cut. That is in the README, and has no test of its own.
+One more false death was run: an agent is killed while it counts on witnesses, clients without SACK come afterwards, and then the cut. `TestAGatewayWhoseAgentWasKilledKeepsClientsWithoutSACKThroughAOneWayCut` is expected to fail.
+It lasts until the next agent starts. A way to try: whoever sees that a gateway is heard, and has had no agent for some seconds, takes its word back. That would widen S12b to it.

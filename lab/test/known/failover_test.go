@@ -11,6 +11,7 @@ import (
 	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/lab"
+	"github.com/tidewater/relay/server/lab/test/faults/rig"
 )
 
 func TestAStrangersACKsKeepNoDeadGatewayAlive(t *testing.T) {
@@ -71,5 +72,26 @@ func TestAGatewayThatGoesWithTheStoresContentsGetsASuccessor(t *testing.T) {
 	time.Sleep(successorTime)
 	if n := s.Unserved(60, 3*time.Second); n > 0 {
 		bug.Errorf("%d of 60 new clients were not served", n)
+	}
+}
+
+// The agent leaves its word that its clients can answer a challenge, and then some come that cannot.
+func TestAGatewayWhoseAgentWasKilledKeepsClientsWithoutSACKThroughAOneWayCut(t *testing.T) {
+	bug := testkit.KnownBug(t, "K14")
+	s := start(t, lab.Options{Gateways: 2, Fronts: 1, Grace: 10 * time.Second})
+	s.Eventually("gw1 said that it can have a witness", func() bool {
+		witnessed, err := s.Store.Witnessed(t.Context(), s.Record("gw1"))
+		return err == nil && witnessed
+	})
+	s.Do("kill-agent", "gw1")
+	s.on("client1", "sysctl -w net.ipv4.tcp_sack=0")
+	conns, _ := s.Split(40, "gw1")
+	s.Every(200*time.Millisecond, func() { rig.Unanswered(conns, answerTime) })
+	s.on("gw1", "ip rule add priority 20 from "+s.Record("gw1").Addr.String()+" blackhole")
+	for end := time.Now().Add(time.Minute); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+		if s.Record("gw1").Life != fleet.Alive {
+			bug.Errorf("it was given up while it served %d clients", len(conns))
+			return
+		}
 	}
 }
