@@ -32,3 +32,7 @@ An agent would shut its gate to every front, and forget what it was to put back.
 **Third review.** That test could pass without its fix, if the watch began late. It now waits for the watch. The enrolment was run against real builds of 0.1.0 and of one between:
 upgrades, rollbacks, the older `relay` draining and removing a front, that front's return, and wipes that either build repaired. The store was never emptied.
 Unreleased builds that have claim keys and no enrolments would have it emptied once on an upgrade; that was only read.
+
+**What the enrolment costs.** A removed front now leaves one empty key behind, for each name and address that it had, until the store is next lost.
+`TestARemovedFrontHoldsNothingUpAndCountsAgainIfItReturns` demanded that it leave none, and failed. It now demands exactly that key, which is looser by that one key.
+One marker for all removals would leave none. We did not build it: if it were ever misread, a healthy store would be emptied.

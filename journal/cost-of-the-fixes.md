@@ -83,3 +83,14 @@ With all the fixes, on a fairly quiet host, a steady drain takes about 1.2 s lon
 | | `5b59466` | 3.7 | 56 (40) | 51 (30) | 109 | 1.7 |
 | | `10ca791` | 2.3 | 48 (26) | 35 (21) | 83 | 0.3 |
 | | `5b59466` | 3.5 | 53 (28) | 40 (21) | 105 | 0.5 |
+
+After the second batch of fixes, a steady drain takes about twice as long as it did, and a move costs half as much CPU again, most of it in the workers. Stalls are as before. The cause was not traced.
+
+| flags | build | drain, s | moved | unmoved | longest | µs a move | stolen, whole run |
+|---|---|---:|---|---|---:|---:|---:|
+| `--seed 2201 --burst=false` | `10ca791` | 5.6 | 64 (72) | 60 (66) | 117 | 440 | 23.2 |
+| | `89ce9ae` | 6.1 | 52 (30) | 40 (28) | 91 | 616 | 1.4 |
+| | `10ca791` | 3.4 | 51 (29) | 39 (23) | 93 | 396 | 4.0 |
+| | `89ce9ae` | 6.7 | 56 (29) | 44 (23) | 107 | 569 | 6.0 |
+| | `10ca791` | 2.9 | 50 (30) | 34 (28) | 98 | 373 | 1.4 |
+| | `89ce9ae` | 6.0 | 51 (28) | 37 (21) | 86 | 620 | 1.3 |

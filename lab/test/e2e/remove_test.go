@@ -16,14 +16,21 @@ import (
 // expectNoKeys fails if any key in the store contains one of parts.
 func (f fleet) expectNoKeys(parts ...string) {
 	f.t.Helper()
+	for _, key := range f.keysWith(parts...) {
+		f.t.Errorf("the store still has %s", key)
+	}
+}
+
+func (f fleet) keysWith(parts ...string) (keys []string) {
 	addrs, certs := f.Access()
 	etcd := must(store.Dial(addrs[0].String(), must(pki.Load(certs)).Client, f.Dial))
 	defer etcd.Close()
 	for _, kv := range must(etcd.Get(f.t.Context(), "/relay/", clientv3.WithPrefix())).Kvs {
 		if slices.ContainsFunc(parts, func(part string) bool { return strings.Contains(string(kv.Key), part) }) {
-			f.t.Errorf("the store still has %s", kv.Key)
+			keys = append(keys, string(kv.Key))
 		}
 	}
+	return keys
 }
 
 func (f fleet) titles() []placement.Ownership {
@@ -96,7 +103,10 @@ func TestARemovedFrontHoldsNothingUpAndCountsAgainIfItReturns(t *testing.T) {
 	}
 	f.MustRelay("drain", "gw1")
 	f.MustRelay("undrain", "gw1")
-	f.expectNoKeys("front2")
+	// One key must stay, to tell a removal from a backup that never knew the front.
+	if keys := f.keysWith("front2"); len(keys) != 1 || !strings.HasPrefix(keys[0], "/relay/fronts/enrolled/front2/") {
+		t.Errorf("the store has %v, and should have only front2's enrolment", keys)
+	}
 
 	f.MustRelay("lab", "fault", "restart-agent", "front2")
 	eventually(t, "front2 was in the route", func() bool { return len(must(f.RoutedFronts())) == 2 })
