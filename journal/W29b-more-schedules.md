@@ -16,11 +16,23 @@ A seed of `TestFalseDeaths` is given here as `F+n`, where F is 2^62. Every seed 
 
 **Costs.** W29b: at worst one more List. W30b and W30c: if a successor's agent stops between its two writes, that source's drain, or after a wipe every drain, waits until it is back or its host is unheard.
 
-**W29f, open.** W29b and W29c can still happen within the moment between the agent's decision and its write to the gate. Two tests are expected to fail.
-A holder now asks its kernel before it carries out a verdict on a tuple that had no connection, which shortens the first moment but does not end it.
-No fix has been tried. The one to try is to fence first, read the gate's notes and the kernel, and only then decide; a restart must then tell such a fence from a verdict.
-
 `TestASupersededSocketEndsInSilence` now sends a List before the verdict, as an owner always does.
+
+## W29f: between a decision and its write
+
+W29b and W29c could still happen within the moment between the agent's decision and its write to the gate. It was found by reading. Both now shut the gate first, and decide afterwards.
+
+- **A verdict** first only seals its tuple, as a drain does, and lists it again. The owner, of any build, repeats the verdict at once. By then the notes of every earlier SYN have been read.
+  A seal is a local route that lapses by itself, so a restart cannot mistake it for a verdict. `TestAVerdictSparesAHandshakeThatBeginsAsItIsCarriedOut`, `TestAVerdictIsCarriedOutOnlyUnderASeal`.
+- **A follow-up** asks the kernel, once it has frozen them, about the cookies that it had given up, and keeps any that has opened.
+  `TestALateCookieThatComesBackAsAFollowUpBeginsKeepsItsConnection`, `TestAFollowUpAsksTheKernelAboutACookieThatItHasGivenUp`.
+
+**Cost.** One more round trip before such a bucket's quiet ends. If the owner changes its mind, the holder takes no SYN on that one tuple for up to 2 s. One lookup for each such cookie in a follow-up.
+
+**What it rests on.** The write must follow the decision within half a second, or the seal may have lapsed. A seal stops no cookie that is already out, so one that was forgotten or given up can still come too late, as in S15b and K19.
+
+**Changed tests.** No assertion has changed. `TestASupersededSocketEndsInSilence` and two transcripts have the added round trip.
+`TestAVerdictOnATuplesLastConnectionDoesNotEndItsNext` and `TestAVerdictOnAnEmptyTupleDoesNotEndAConnectionThatAFloodHid` now begin under a seal. Else the seal alone would pass them, as `make mutate` showed.
 
 ## Two faults of the judge
 

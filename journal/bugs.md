@@ -76,7 +76,7 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [W27: a roll kept 2 of 5 fronts](W27-half-of-the-fronts.md)
 - [W28: a dry run names a blocker that is none](W28-a-dry-runs-false-blocker.md)
 - [W29 and W30: two schedules in a fresh million](W29-W30-two-schedules.md)
-- [W29b to W29g, W30b to W30d, and H2e: more fresh schedules (W29f is open)](W29b-more-schedules.md)
+- [W29b to W29g, W30b to W30d, and H2e: more fresh schedules](W29b-more-schedules.md)
 
 ## Hangs, crashes and drains that fail
 

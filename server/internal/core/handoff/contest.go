@@ -104,6 +104,19 @@ func (n *Node) contestAgain(b *bucket, h Handshake) {
 	n.forget(b, func(other *entry) bool { return other == e })
 }
 
+// sealForVerdict keeps a holder from answering a SYN between its decision and its write to the gate. The owner
+// repeats its verdict at once, and by then every handshake from before the seal is known. If it does not, the seal lapses.
+func (n *Node) sealForVerdict(e *entry) {
+	if e.route.Kind == steering.Local {
+		n.routeFlow(e, steering.Sealed(n.now+2*recallInterval))
+	}
+}
+
+// takesNoSyn leaves time for that write.
+func (n *Node) takesNoSyn(e *entry) bool {
+	return e.route.Kind != steering.Local || e.route.IsSealed(n.now+recallInterval/2)
+}
+
 type kernelStates map[steering.Flow]KernelState
 
 // look has then called with what the kernel has for flows, before any other event.

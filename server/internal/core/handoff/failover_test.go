@@ -96,7 +96,9 @@ func TestASupersededSocketEndsInSilence(t *testing.T) {
 	n.pin(b.entry(theFlow))
 	n.forward(b, there.Addr, 6)
 	step(n, 0, Open, from(there, 1, List{Claim: b.claim()}))
-	actions := n.Step(0, from(there, 2, List{Claim: b.claim(), Superseded: []steering.Flow{theFlow}}))
+	verdict := List{Claim: b.claim(), Superseded: []steering.Flow{theFlow}}
+	step(n, 0, Open, from(there, 2, verdict)) // which only seals it
+	actions := n.Step(0, from(there, 3, verdict))
 	fenced := slices.Index(actions, Action(SetFlow{theFlow, steering.Route{Kind: steering.Forward, Peer: there.Addr}}))
 	if fenced < 0 || !has[Destroy](actions[fenced:]) {
 		t.Errorf("it was not fenced, and then destroyed: %+v", actions)
@@ -253,10 +255,10 @@ func TestAVerdictOnATuplesLastConnectionDoesNotEndItsNext(t *testing.T) {
 	n.Step(0, Observed{[]Observation{{Flow: theFlow, State: TimeWait}}})
 	n.pin(b.entry(theFlow))
 	n.forward(b, there.Addr, 6)
-	step(n, 0, TimeWait, from(there, 1, List{Claim: b.claim()}))
-	n.Step(time.Millisecond, Handshake{Flow: theFlow})
 	verdict := List{Claim: b.claim(), Superseded: []steering.Flow{theFlow}}
-	for _, id := range []ID{3, 3, 2} { // twice, and out of order
+	step(n, 0, TimeWait, from(there, 1, verdict))
+	n.Step(time.Millisecond, Handshake{Flow: theFlow}) // from just before the seal
+	for _, id := range []ID{3, 3, 2} {                 // twice, and out of order
 		if has[Destroy](step(n, time.Millisecond, HalfOpen, from(there, id, verdict))) {
 			t.Fatal("the owner has yet to hear of this handshake, whose client may be connected")
 		}

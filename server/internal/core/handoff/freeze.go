@@ -128,6 +128,9 @@ func (s *source) hold() {
 			continue
 		}
 		for _, e := range b.entries {
+			if e.state == gone && e.cookie != 0 && e.route.Kind == steering.Local {
+				s.expired = append(s.expired, e.flow)
+			}
 			if !e.live() || s.carries(e) {
 				s.routeFlow(e, steering.Route{Kind: steering.InHandoff, Slot: s.slot})
 			}
@@ -169,6 +172,9 @@ func (f Flushed) apply(n *Node) {
 	}
 	s.do(SetPhase{s.slot, steering.Frozen})
 	s.state, s.waited = dumping, s.now-s.admitted
+	if len(s.expired) > 0 {
+		s.askKernel(s.expired...) // a cookie leaves no note when it comes back
+	}
 
 	dump := Dump{Handoff: s.id, Loans: s.loans.names(), Alone: s.only != nil}
 	for _, l := range s.loans {
@@ -199,6 +205,11 @@ func (d Dumped) apply(n *Node) {
 		return
 	}
 	s.waited += d.Waited
+	for _, f := range s.expired {
+		if e := s.parts[0].entry(f); e != nil && e.live() {
+			s.pin(e)
+		}
+	}
 	size := 0
 	for i, l := range append(loans(nil), s.loans...) {
 		if result := d.Results[i]; result.Failed.Given() {

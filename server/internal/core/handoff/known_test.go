@@ -40,41 +40,6 @@ func TestACrashedWorkersSocketDoesNotFailADrain(t *testing.T) {
 	}
 }
 
-// The gate answers a SYN after the agent last read its notes, and before the agent has fenced the tuple.
-func TestAVerdictSparesAHandshakeThatBeginsAsItIsCarriedOut(t *testing.T) {
-	bug := testkit.KnownBug(t, "W29f")
-	n, b := owner()
-	n.Step(0, Observed{[]Observation{{Flow: theFlow, State: TimeWait}}})
-	n.pin(b.entry(theFlow))
-	n.forward(b, there.Addr, 6)
-	step(n, 0, TimeWait, from(there, 1, List{Claim: b.claim()}))
-	verdict := from(there, 2, List{Claim: b.claim(), Superseded: []steering.Flow{theFlow}})
-	step(n, time.Millisecond, TimeWait, verdict) // the kernel is asked just before the SYN
-	step(n, 2*time.Millisecond, HalfOpen, Handshake{Flow: theFlow, At: time.Millisecond})
-	if e := b.entry(theFlow); e == nil || !e.pinned() {
-		bug.Errorf("the verdict on a TIME_WAIT has cut off a handshake, whose client may be connected")
-	}
-}
-
-// The follow-up has frozen the tuple as one that has ended, before the worker's report is read.
-func TestALateCookieThatComesBackAsAFollowUpBeginsKeepsItsConnection(t *testing.T) {
-	bug := testkit.KnownBug(t, "W29f")
-	n, b := owner()
-	n.Step(0, Handshake{Flow: theFlow, Cookie: true})
-	leaveAll(n)
-	n.Step(0, Admission{})
-	const now = 2 * handshakeTimeout
-	step(n, now, NoSocket, Tick{})
-	n.Step(now, Tick{})
-	n.Step(now, from(there, n.sources[0].id, Admit{Handoff: 7}))
-	if e := b.entry(theFlow); e.route.Kind != steering.InHandoff {
-		t.Fatalf("its route is %+v", e.route)
-	}
-	if n.Step(now, Opened{Worker: 1, Socket: 1, Flow: theFlow}); b.entry(theFlow).state != served {
-		bug.Errorf("the follow-up says that it has ended, and its client is reset")
-	}
-}
-
 func TestASuccessorWhoseAgentDiesInAHandoffKnowsTheFirstOwner(t *testing.T) {
 	bug := testkit.KnownBug(t, "K25c")
 	n, b := successor(0)

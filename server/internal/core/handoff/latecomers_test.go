@@ -169,7 +169,8 @@ func TestAVerdictOnAnEmptyTupleDoesNotEndAConnectionThatAFloodHid(t *testing.T) 
 		n.Step(0, Observed{[]Observation{{Flow: theFlow, State: TimeWait}}})
 		n.pin(b.entry(theFlow))
 		n.forward(b, there.Addr, 6)
-		first, verdict := from(there, 1, List{Claim: b.claim()}), List{Claim: b.claim(), Superseded: []steering.Flow{theFlow}}
+		verdict := List{Claim: b.claim(), Superseded: []steering.Flow{theFlow}}
+		first := from(there, 1, verdict) // so that it is sealed, which stops no cookie
 		step(n, 0, NoSocket, first)
 		n.Step(0, Opened{Worker: 1, Socket: 1, Flow: theFlow})
 		for range repeats {

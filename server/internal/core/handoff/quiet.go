@@ -110,7 +110,8 @@ func (n *Node) list(owner steering.Peer, id ID, l List) {
 	n.stopAwaiting(b)
 	// A handshake that the owner cannot have heard of is listed, to be judged in its turn.
 	q := question{l.Claim.Epoch, id}
-	judged := func(e *entry) bool { return q.follows(e.named) && slices.Contains(l.Superseded, e.flow) }
+	superseded := func(e *entry) bool { return slices.Contains(l.Superseded, e.flow) }
+	judged := func(e *entry) bool { return superseded(e) && q.follows(e.named) && n.takesNoSyn(e) }
 	n.abandon(b, func(e *entry) bool { return judged(e) && e.namedOpen })
 	fresh := q.epoch != b.answered.epoch || q.follows(b.answered) // else the owner may go by an earlier answer
 	if fresh {
@@ -126,6 +127,9 @@ func (n *Node) list(owner steering.Peer, id ID, l List) {
 		n.abandon(b, func(e *entry) bool { return judged(e) && seen[e.flow] != Open })
 		held := Held{Claim: l.Claim, Reclaim: n.wantsBack(b)}
 		for _, e := range b.toList(owner) {
+			if superseded(e) {
+				n.sealForVerdict(e)
+			}
 			open := seen[e.flow] == Open
 			if fresh && (e.named.epoch != q.epoch || open && !e.namedOpen) {
 				e.named, e.namedOpen = q, open

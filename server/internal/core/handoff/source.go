@@ -63,6 +63,8 @@ type source struct {
 	poll    ID
 	unheard []WorkerID // those that have yet to answer it
 	vote    *Vote      // which waits for them
+
+	expired []steering.Flow // a follow-up's cookies that were given up, and could come back until its hold
 }
 
 func (st Start) apply(n *Node) {

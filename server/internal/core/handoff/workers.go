@@ -179,6 +179,8 @@ func (n *Node) place(w *worker, o Opened) bool {
 		return false // it has ended, and its client may still be owed silence
 	case e.state == gone && e.route.Kind == steering.Local:
 		// A late SYN cookie has opened it, and its bucket's owner still forwards it here.
+	case e.state == gone && e.cookie != 0 && n.isFlushing(b):
+		// Likewise, and the follow-up has yet to say that it has ended.
 	case !e.live() && (!b.owned() || e.route.Kind == steering.InHandoff):
 		return false // a handoff is saying that it has ended
 	}
@@ -191,6 +193,11 @@ func (n *Node) place(w *worker, o Opened) bool {
 	n.serve(e, w, o.Socket)
 	e.epoch = max(e.epoch, o.Epoch)
 	return true
+}
+
+func (n *Node) isFlushing(b *bucket) bool {
+	s := n.sourceOf(b)
+	return s != nil && s.followUp && s.state == flushing
 }
 
 type unplacedReport struct {
