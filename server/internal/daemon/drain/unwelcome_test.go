@@ -111,6 +111,7 @@ type rejectedGateway struct{ refusedGateway }
 
 func (*rejectedGateway) State() (s State) {
 	s.Stragglers, s.Unwelcome = len(targets), map[netip.Addr]handoff.Unwelcome{}
+	s.Blockers = map[reason.Reason]int{reason.Timeout.Because("the target refused it"): len(targets)}
 	for i, t := range targets {
 		s.Unwelcome[t.Peer.Addr] = handoff.Unwelcome{Loads: []steering.Load{{Bucket: steering.Bucket(i), Conns: 1}}, Outright: true}
 	}
