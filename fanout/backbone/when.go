@@ -1,6 +1,7 @@
 package backbone
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"sort"
@@ -29,6 +30,7 @@ func (c *Client) HeadAt(ctx context.Context, t time.Time, low, high uint64) (lea
 // narrow reads the log's clock once, which takes trip.
 func (c *Client) narrow(ctx context.Context, t time.Time, low, high uint64) (least, most uint64, trip time.Duration, err error) {
 	// Each question has its own time limit. On a slow link the whole search would never fit in one.
+	var gaveUp error // which is no fault of the link
 	err = c.retry(ctx, func(l *link) error {
 		var stream jetstream.Stream
 		sent := time.Since(t)
@@ -46,6 +48,9 @@ func (c *Client) narrow(ctx context.Context, t time.Time, low, high uint64) (lea
 				if err != nil || seq < info.State.FirstSeq || seq > info.State.LastSeq {
 					return seq >= info.State.FirstSeq
 				}
+				if gaveUp = ctx.Err(); gaveUp != nil {
+					return true
+				}
 				var m *jetstream.RawStreamMsg
 				err = l.try(func() (err error) {
 					m, err = stream.GetMsg(l.ctx, seq)
@@ -57,5 +62,5 @@ func (c *Client) narrow(ctx context.Context, t time.Time, low, high uint64) (lea
 		least, most, trip = search(answered), search(sent), answered-sent
 		return err
 	})
-	return least, most, trip, err
+	return least, most, trip, cmp.Or(err, gaveUp)
 }

@@ -2,6 +2,7 @@ package backbone_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -62,5 +63,21 @@ func TestTheLogsClockIsFoundOverASlowLink(t *testing.T) {
 	defer cancel()
 	if _, most, err := log.HeadAt(ctx, time.Now(), 0, messages); err != nil || most != messages {
 		t.Errorf("the head was %d, not %d: %v", messages, most, err)
+	}
+}
+
+func TestASearchOfTheLogsClockEndsWithItsContext(t *testing.T) {
+	t.Parallel()
+	const messages = 256
+	path := backbonetest.NewPath(t, backbonetest.Start(t, 1<<26))
+	log := backbone.NewClient(t.Context(), path.Addr())
+	publish(t, log, numbered(1, messages)...)
+	path.Delay(400 * time.Millisecond)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	began := time.Now()
+	_, _, err := log.HeadAt(ctx, began, 0, messages)
+	if took := time.Since(began); !errors.Is(err, context.DeadlineExceeded) || took > 5*time.Second { // the whole search takes 7 s
+		t.Errorf("got %v after %v", err, took)
 	}
 }
