@@ -65,6 +65,9 @@ One stored descriptor for each connection would not do. Its cargo would need ano
 **Cost.** The kernel holds a second copy of the cargo, and a third for a moment. If a socket's new worker crashes at once, its client may hear of it 100 ms late, or later if much is still kept, or only when a dead agent is back.
 The store needs room for 4,097 descriptors, and systemd 246. With less, a restart loses what is kept.
 
+**Review,** by reading and with the keeper alone. If systemd does not take a link within a second, the old one is emptied all the same, and nothing is logged. The keeper does not try again until a socket has gone
+or the agent stops, so a crash meanwhile loses them all. And the next agent counts every stored link as its own user's, so it closes those past 512. No committed test shows either.
+
 ## What is left of L8d
 
 A socket lasts only while some process has a descriptor for it, or for a socket in which it is queued. A pinned map does not count, and the kernel collects sockets that hold only each other.

@@ -55,6 +55,9 @@ The first three were caused by the fix. Each is repaired, and its test fails wit
 The third costs a drain up to 13 s, if it begins just after a flooded gateway has given it buckets. One that follows the end of that gateway's drain waits for nothing.
 And while any holder is heard but has no agent, a flood keeps its buckets where they are.
 
+**The first repair is incomplete.** It remembers one segment, and the client's second replaces it. On real kernels, with two or three segments sent and the source still fenced, the owner accepted the repeat of the first
+in four runs of four. With one segment it did not. So no flood of ACKs is needed, only a shared kernel. No committed test shows this yet.
+
 By reading only: there is no wait unless a handshake was forgotten or a note was lost, and a drain does not end before the gate's wait does. If its agent has restarted it may, but whatever the kernel then accepts is fenced, and never acknowledged.
 A first segment that is repeated after its connection has closed with no TIME_WAIT is accepted again, as by any Linux that uses cookies.
 The simulation excuses the reset of any forgotten handshake that was never served, so only its count of latecomers, and the lab's test, show that the wait works.
