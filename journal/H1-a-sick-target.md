@@ -57,3 +57,5 @@ The time is now each owner's own, from its first refusal (`TestALongRoundDoesNot
 **When every target rejects the state.** Each bucket then went round all the gateways, with their other clients, and the drain failed all the same ([the fourth check](promise-check-4.md)).
 Now none goes to a gateway that is refusing stragglers outright, or that was well and yet had to pass some on (`TestNoBucketIsPassedOnIfEveryTargetRejectsTheState`, and the audit's `library-rejected`).
 A gateway that has been offered no straggler still gets one try, since nothing else can show whether it would take them. The cost: two targets that each reject only what the other has no longer swap.
+
+**Second review.** `TestNoBucketIsPassedOnIfEveryTargetRejectsTheState` passed with its fix undone: its drain named no blocker, and so gave up after 3 s, before any detour was due. It now names one, and fails without the fix.

@@ -40,6 +40,13 @@ What is left is older than this fix, which makes it likelier: two holders of str
 Leaving an awaiting source out of the store's list would let a successor reset latecomers that were acknowledged. Copies for each holder in turn would stall the clients that are served now.
 Copies for every holder at once should cure it, and have not been tried. `TestAHolderWithNoAgentDoesNotKeepTheCopiesFromAnother` is expected to fail.
 
+**S15d, open.** `TestFloods` fails at seeds 82066973 and 82075760, which were 2 of 150,000 fresh ones, so `make sim` may fail there too. In both, a forgotten handshake's connection began and ended with no report:
+one worker had no link, and the other's reports were 200 ms late. The list of sockets leaves out TIME_WAITs, so the bucket left without it. The last ACK was lost, and once the quiet ended the client's FIN drew a reset.
+`TestATimeWaitThatAFloodHidIsListedToItsBucketsOwner` is expected to fail.
+
+Listing TIME_WAITs too, for a minute after a worker has lost its link, was tried. It cured the first seed and passed 200,000 ordinary schedules, but the second seed still failed, so it was not kept.
+The next to try is to put them in every list, and to take a late report as a latecomer's. That lengthens a freeze in a flood, and has not been measured.
+
 ## Review
 
 The first three were caused by the fix. Each is repaired, and its test fails without the repair. `go test ./lab/sim -run TestFloods -seed N` now replays a flood's schedule.

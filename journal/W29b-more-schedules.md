@@ -75,3 +75,30 @@ Now it does for both, which excuses less.
 | from 78,000,001: 50,000 of F, and 20,000 deserted drains | the same | none |
 
 The last million was clean, but the 850,000 before it had two failures. So expect a fresh million to find another now and then.
+
+## Second review
+
+The tests of W29g, W30d, H2e, X31 and S15b's wait each failed with that fix undone. H2d was only read, and run in deserted drains.
+H2e with a dormant target, by reading: that gate already has a route for each straggler that the Prepare named or the vote refused, and a flow's route comes before its bucket's. So those clients are still served.
+
+| seeds | code | failed |
+|---|---|---|
+| from 81,000,001: 150,000, 50,000 floods, 50,000 of F, 20,000 deserted drains | 125605f | none |
+| from 82,000,001: 200,000, 30,000 floods, 30,000 of F, 12,000 deserted drains | and W29f | no promise; the floor of deserted drains, 1,197 of 1,200 |
+| from 82,000,001: 70,000 floods, 70,000 of F, 56,000 deserted drains | the same | flood 82066973 ([S15d](S15b-latecomers.md), which 125605f has too) |
+| 83,000,001 to 83,350,000 | the same | none |
+| 84,000,001 to 84,200,000, and 100,000 floods from 82,000,001 | and a try at S15d, not kept | flood 82075760 (S15d) |
+
+**That floor had become the mean.** H2d's loss of the store took a deserted drain from 0.12 commits left to 0.10, and the floor asked for 0.10. So `make sim` would fail every other time with no promise broken.
+The floor is unchanged, and twice as many schedules are run, the old ones among them.
+
+Chaos ran with 40 faults, 300 connections and a churn of 10. A mixed run had its programs replaced as it went.
+
+| seed | code | handoffs | violations |
+|---|---|---|---|
+| 8101 | 125605f | 14,335 | 0 |
+| 8111 | 125605f | 14,575 | 0 |
+| 8102 | mixed: that and W29f | 13,512 | 0 |
+| 8112 | the same | 14,744 | 0 |
+| 8103 | mixed: W29f and the try at S15d | 12,701 | 0 |
+| 8113 | the same | 17,500 | 0 |
