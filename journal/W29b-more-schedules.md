@@ -102,3 +102,5 @@ Chaos ran with 40 faults, 300 connections and a churn of 10. A mixed run had its
 | 8112 | the same | 14,744 | 0 |
 | 8103 | mixed: W29f and the try at S15d | 12,701 | 0 |
 | 8113 | the same | 17,500 | 0 |
+| 8114 | the try at S15d | 17,769 | 0 |
+| 8104 | the same | 17,802 | 0 |
