@@ -62,8 +62,12 @@ The first three were caused by the fix. Each is repaired, and its test fails wit
 The third costs a drain up to 13 s, if it begins just after a flooded gateway has given it buckets. One that follows the end of that gateway's drain waits for nothing.
 And while any holder is heard but has no agent, a flood keeps its buckets where they are.
 
-**The first repair is incomplete.** It remembers one segment, and the client's second replaces it. On real kernels, with two or three segments sent and the source still fenced, the owner accepted the repeat of the first
-in four runs of four. With one segment it did not. So no flood of ACKs is needed, only a shared kernel. No committed test shows this yet.
+**The first repair was incomplete.** It remembered one segment, and the client's second replaced it. On real kernels, with two or three segments sent and the source still fenced, the owner accepted the repeat of the first
+in four runs of four. With one segment it did not. After a first segment of one byte the owner took the second too: Linux accepts a cookie whose sequence number is out by up to 3.
+
+Now a table of its own, `passed_on`, holds the earliest refused segment for a flow and acknowledgement, and the owner's kernel sees nothing within 3 of it.
+`TestAnOwnerTakesNoneOfALatecomersSegments` fails without that, in both of its cases. It is for IPv4 alone: over IPv6 it passed with the old gate too, and why is not known. The guard does not look at the family.
+It costs one more pinned map, of 32 KiB. Another flow's refusal can still take the place. By reading, so can the same flow's with a later acknowledgement, once the source has answered it. No test shows either.
 
 By reading only: there is no wait unless a handshake was forgotten or a note was lost, and a drain does not end before the gate's wait does. If its agent has restarted it may, but whatever the kernel then accepts is fenced, and never acknowledged.
 A first segment that is repeated after its connection has closed with no TIME_WAIT is accepted again, as by any Linux that uses cookies.

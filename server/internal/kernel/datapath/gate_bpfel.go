@@ -45,6 +45,7 @@ const (
 	gateMapNominees       = "nominees"
 	gateMapNudging        = "nudging"
 	gateMapOverflow       = "overflow"
+	gateMapPassedOn       = "passed_on"
 	gateMapPorts          = "ports"
 	gateMapProvenHolders  = "proven_holders"
 	gateMapRecords        = "records"
@@ -148,6 +149,7 @@ type gateMapSpecs struct {
 	Nominees      *ebpf.MapSpec `ebpf:"nominees"`
 	Nudging       *ebpf.MapSpec `ebpf:"nudging"`
 	Overflow      *ebpf.MapSpec `ebpf:"overflow"`
+	PassedOn      *ebpf.MapSpec `ebpf:"passed_on"`
 	Ports         *ebpf.MapSpec `ebpf:"ports"`
 	ProvenHolders *ebpf.MapSpec `ebpf:"proven_holders"`
 	Records       *ebpf.MapSpec `ebpf:"records"`
@@ -219,6 +221,7 @@ type gateMaps struct {
 	Nominees      *ebpf.Map `ebpf:"nominees"`
 	Nudging       *ebpf.Map `ebpf:"nudging"`
 	Overflow      *ebpf.Map `ebpf:"overflow"`
+	PassedOn      *ebpf.Map `ebpf:"passed_on"`
 	Ports         *ebpf.Map `ebpf:"ports"`
 	ProvenHolders *ebpf.Map `ebpf:"proven_holders"`
 	Records       *ebpf.Map `ebpf:"records"`
@@ -264,6 +267,7 @@ func (m *gateMaps) Close() error {
 		m.Nominees,
 		m.Nudging,
 		m.Overflow,
+		m.PassedOn,
 		m.Ports,
 		m.ProvenHolders,
 		m.Records,

@@ -1,6 +1,7 @@
 package datapath
 
 import (
+	"crypto/rand"
 	"errors"
 	"io"
 	"math"
@@ -193,4 +194,39 @@ func TestAnOwnerNeverTakesASegmentThatItHasRefused(t *testing.T) {
 			must(t, f.gate.SetFlow(flow, steering.Route{Kind: steering.Local}))
 		})
 	})
+}
+
+// A second segment must not clear the way for a repeat of the first. After a first of one byte, it passes for a cookie itself.
+func TestAnOwnerTakesNoneOfALatecomersSegments(t *testing.T) {
+	for name, first := range map[string]int{"short": 1, "long": 100} {
+		t.Run(name, func(t *testing.T) {
+			flow := flow4
+			f, late, noted := awaitLatecomer(t, flow)
+			f.client.Sysctl("net.ipv4.tcp_early_retrans", "0") // so that only the first is repeated
+			sent := make([]byte, first+1)
+			rand.Read(sent)
+			_, err := late.Write(sent[:first])
+			must(t, err)
+			await(t, "the latecomer to be noted", func() bool { return slices.Contains(noted(), flow) })
+			f.peerHost.Sysctl("net.ipv4.tcp_syncookies", "2")
+			echo(t, f.client.dial(neighbourOf(flow)), 1, func() {})
+
+			delivered := counters(t, f.gate)["delivered"]
+			_, err = late.Write(sent[first:])
+			must(t, err)
+			taken := func() bool { return f.peerHost.statistic("TcpExtSyncookiesRecv") > 1 }
+			await(t, "a second segment, and a repeat", func() bool { return counters(t, f.gate)["delivered"] >= delivered+2 || taken() })
+			if taken() {
+				t.Fatal("both gateways have the latecomer")
+			}
+
+			must(t, f.gate.SetFlow(flow, steering.Route{Kind: steering.Local}))
+			got := make([]byte, len(sent))
+			_, err = io.ReadFull(late, got)
+			must(t, err)
+			if !slices.Equal(got, sent) {
+				t.Fatal("other bytes came back than were sent")
+			}
+		})
+	}
 }

@@ -33,14 +33,44 @@ INLINE void note_refusal(__u64 hash, __be32 seq)
 		*noted = hash ^ seq;
 }
 
-// passed_on replaces that note once the source has been told. Other segments may have the same acknowledgement, and be good.
-INLINE __u64 passed_on(__u64 hash, const struct tcp_header *tcp) { return ~(hash ^ tcp->ack ^ (__u64)tcp->seq << 32); }
+// On the owner: by a flow's hash, the earliest refused segment that went to the source, which is the one with the cookie.
+// A tag for the flow and acknowledgement is above its sequence number. An earlier one may yet come, and be good.
+struct {
+	__uint(type, BPF_MAP_TYPE_ARRAY);
+	__uint(max_entries, REFUSALS);
+	__type(key, __u32);
+	__type(value, __u64);
+} passed_on SEC(".maps");
+
+// Linux takes a cookie whose sequence number is out by this much, for one with another MSS.
+#define COOKIE_SLACK 3
+
+INLINE __u64 *passed_place(__u64 hash)
+{
+	__u32 index = hash >> 32 & (REFUSALS - 1);
+	return bpf_map_lookup_elem(&passed_on, &index);
+}
+
+INLINE __u64 passed_note(__u64 hash, const struct tcp_header *tcp) { return (hash ^ tcp->ack) << 32 | bpf_ntohl(tcp->seq); }
 
 // was_passed_on keeps a repeat from the owner's kernel, which would take the cookie once the flood had reached it too.
 INLINE bool was_passed_on(__u64 hash, const struct tcp_header *tcp)
 {
-	__u64 *noted = refusal_place(hash);
-	return noted && READ_ONCE(*noted) == passed_on(hash, tcp);
+	__u64 *place = passed_place(hash);
+	if (!place)
+		return false;
+	__u64 old = READ_ONCE(*place), note = passed_note(hash, tcp);
+	return old >> 32 == note >> 32 && (__u32)(note - old + COOKIE_SLACK) <= 2 * COOKIE_SLACK;
+}
+
+INLINE void note_passed_on(__u64 hash, const struct tcp_header *tcp)
+{
+	__u64 *place = passed_place(hash);
+	if (!place)
+		return;
+	__u64 old = READ_ONCE(*place), note = passed_note(hash, tcp);
+	if (old >> 32 != note >> 32 || (__s32)(note - old) < 0)
+		*place = note;
 }
 
 // mark_if_refused takes a copy. That was queued behind its original, which the stack has dealt with by now.
@@ -48,10 +78,13 @@ INLINE void mark_if_refused(struct tunnel *t, __u64 hash, const struct tcp_heade
 {
 	__u64 *noted = refusal_place(hash);
 	t->udp.source |= NOT_REFUSED;
-	if (noted && (READ_ONCE(*noted) == (hash ^ tcp->ack) || READ_ONCE(*noted) == passed_on(hash, tcp))) {
-		*noted = passed_on(hash, tcp);
-		t->udp.source &= ~NOT_REFUSED;
+	if (noted && READ_ONCE(*noted) == (hash ^ tcp->ack)) {
+		*noted = 0;
+		note_passed_on(hash, tcp);
+	} else if (!was_passed_on(hash, tcp)) {
+		return;
 	}
+	t->udp.source &= ~NOT_REFUSED;
 }
 
 struct wait {
