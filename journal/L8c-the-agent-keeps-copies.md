@@ -65,8 +65,13 @@ One stored descriptor for each connection would not do. Its cargo would need ano
 **Cost.** The kernel holds a second copy of the cargo, and a third for a moment. If a socket's new worker crashes at once, its client may hear of it 100 ms late, or later if much is still kept, or only when a dead agent is back.
 The store needs room for 4,097 descriptors, and systemd 246. With less, a restart loses what is kept.
 
-**Review,** by reading and with the keeper alone. If systemd does not take a link within a second, the old one is emptied all the same, and nothing is logged. The keeper does not try again until a socket has gone
-or the agent stops, so a crash meanwhile loses them all. And the next agent counts every stored link as its own user's, so it closes those past 512. No committed test shows either.
+**Review,** by reading and with the keeper alone. It found two faults, both now fixed.
+
+- If systemd did not take a link within a second, the old one was emptied all the same, with no log line and no second try, so a crash lost everything. Now the link that systemd has stays until it has taken another.
+  The keeper logs the failure once, and tries again within a second (`TestAStoredLinkStaysUntilSystemdHasTheNext`, `TestALinkThatWasNotStoredIsLoggedAndSentAgain`).
+  The cost: until then, sockets that have gone stay open in the old link, and the kernel holds one more copy of the cargo. A crash before systemd has taken the first link still loses them.
+- The next agent counted every stored link as its own user's, and closed those past 512. Now none is refused (`TestInheritedShelvesAreNotRefusedForTheAgentsQuota`).
+  Each counts against its worker's user once it has been read, which no test checks. Links that come before that can take a user past 512.
 
 ## What is left of L8d
 

@@ -18,6 +18,6 @@ type Agent struct {
 	// Join must not wait. It gets the agent's end of each link that the keeper makes in the worker's name.
 	Join func(*net.UnixConn)
 	// Shelf takes over a link that is for the next agent to read, in place of the last one. A nil link means
-	// that nothing is left. Shelf may be nil.
+	// that nothing is left. After an error the last link is still good, and the keeper tries again. Shelf may be nil.
 	Shelf func(link *net.UnixConn) error
 }

@@ -70,18 +70,33 @@ func (l *listener) tendShelf(ctx context.Context) {
 		if began := time.Now(); l.stale.Swap(false) {
 			l.unshelved = l.shelve()
 			pause = max(reshelvePause, 10*time.Since(began))
+			if l.unshelved != nil {
+				pause = min(pause, relinkPause) // that time went in waiting, not in work
+			}
 		}
 	}
 }
 
+// shelve leaves the shelf stale if it fails, so that it is tried again.
 func (l *listener) shelve() error {
-	ours, theirs, err := socketPair()
+	err := l.replaceLink()
 	if err != nil {
 		l.stale.Store(true)
+	}
+	if err != nil && l.unshelved == nil {
+		l.Log.Warn("could not store kept connections, so a crash of the agent may lose them: trying again", "error", err)
+	} else if err == nil && l.unshelved != nil {
+		l.Log.Info("stored the kept connections")
+	}
+	return err
+}
+
+func (l *listener) replaceLink() error {
+	ours, theirs, err := socketPair()
+	if err != nil {
 		return err
 	}
 	if err := errors.Join(l.sendCopies(ours), ours.Close()); err != nil {
-		l.stale.Store(true)
 		return errors.Join(err, theirs.Close())
 	}
 	return l.Shelf(theirs)

@@ -3,8 +3,14 @@
 package keeper
 
 import (
+	"bytes"
+	"context"
+	"errors"
+	"log/slog"
 	"net"
+	"strings"
 	"testing"
+	"time"
 
 	wl "github.com/tidewater/relay/internal/workerlink"
 )
@@ -43,5 +49,29 @@ func TestTheShelfSaysWhatHasBecomeOfEachSocket(t *testing.T) {
 			t.Errorf("the next agent would have %v: %v", got, err)
 		}
 		next.close()
+	}
+}
+
+func TestALinkThatWasNotStoredIsLoggedAndSentAgain(t *testing.T) {
+	var log bytes.Buffer
+	tries, stored := 0, make(chan struct{})
+	l := &listener{Keeper: New(1), keep: &wl.Keep{}, beacon: wl.NoFD}
+	defer l.close()
+	l.Log = slog.New(slog.NewTextHandler(&log, nil))
+	l.Shelf = func(c *net.UnixConn) error {
+		_ = c.Close()
+		if tries++; tries < 3 {
+			return errors.New("too busy")
+		}
+		close(stored)
+		return nil
+	}
+	l.unshelved = l.openShelf()
+	ctx, stop := context.WithTimeout(t.Context(), 10*time.Second)
+	defer stop()
+	go func() { <-stored; stop() }()
+	l.tendShelf(ctx)
+	if tries != 3 || l.unshelved != nil || strings.Count(log.String(), "too busy") != 1 {
+		t.Fatalf("%d tries, ending in %v; it logged %q", tries, l.unshelved, &log)
 	}
 }

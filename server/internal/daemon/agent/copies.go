@@ -22,6 +22,8 @@ func copiesWithin(limit int) int { return max(limit/4-ownDescriptors, 0) / 2 }
 func (s *workerServer) keepCopies(ctx context.Context, w *worker, keep *workerlink.Keep, table int) {
 	if keep.GetProcess() != 0 && w.uid == uint32(os.Geteuid()) { // it is from the last agent
 		w.pid, w.uid = int(keep.GetProcess()), keep.GetUser()
+		s.quota.charge(w.uid)
+		defer s.quota.giveBack(w.uid)
 	}
 	keep.Process, keep.User = uint32(max(w.pid, 1)), w.uid // a process in another namespace has no ID here
 	log := s.log.With("pid", w.pid, "uid", w.uid, "port", keep.GetHello().GetPort())

@@ -75,7 +75,8 @@ func (w lastingWorkers) Close() error { return w.ln.Close() }
 
 func (w lastingWorkers) Accept() (_ Link, pid int, uid uint32, _ error) {
 	if left := w.shelves.take(); left != nil {
-		return newLink(left, nil)
+		link, pid, uid, err := newLink(left, nil)
+		return inheritedLink{link}, pid, uid, err
 	}
 	return newLink(w.ln.AcceptUnix())
 }

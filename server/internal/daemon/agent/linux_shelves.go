@@ -26,6 +26,7 @@ type shelved struct {
 	shelf   string
 	version int
 	link    *net.UnixConn
+	stored  *shelved // if systemd did not take link, the last that it did take, which may be empty
 }
 
 const shelvedName = "kept %s %d"
@@ -57,7 +58,7 @@ func (s *shelves) newShelf() func(*net.UnixConn) error {
 	return func(link *net.UnixConn) (err error) {
 		s.mu.Lock()
 		old := s.used[shelf]
-		next := shelved{shelf, old.version + 1, link}
+		next := shelved{shelf: shelf, version: old.version + 1, link: link}
 		if s.used[shelf] = next; link == nil {
 			delete(s.used, shelf)
 		}
@@ -65,13 +66,34 @@ func (s *shelves) newShelf() func(*net.UnixConn) error {
 		if link != nil {
 			err = storeWith(s.supervisor, next.name(), link)
 		}
+		if err != nil {
+			old = s.keepStored(next, old)
+		}
 		s.discard(old)
 		return err
 	}
 }
 
+// keepStored spares the link that systemd has, which is all that a crash would leave. It returns what can go.
+func (s *shelves) keepStored(next, old shelved) (spare shelved) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.used[next.shelf].link != next.link { // the next incarnation has it
+		return old
+	}
+	if next.stored = &old; old.stored != nil {
+		next.stored, spare = old.stored, old
+		spare.stored = nil
+	}
+	s.used[next.shelf] = next
+	return spare
+}
+
 // discard empties the link, so that its sockets are closed whatever systemd does, and whenever.
 func (s *shelves) discard(old shelved) {
+	if old.stored != nil {
+		s.discard(*old.stored)
+	}
 	if old.link != nil {
 		_ = unstore(s.supervisor, old.name())
 		nolinger.Run(func() { _, _ = io.Copy(io.Discard, old.link); _ = old.link.Close() })
@@ -95,6 +117,9 @@ func (s *shelves) take() *net.UnixConn {
 	for shelf, left := range s.left {
 		delete(s.left, shelf)
 		_ = unstore(s.supervisor, left.name())
+		if left.stored != nil {
+			s.discard(*left.stored)
+		}
 		return left.link
 	}
 	return nil

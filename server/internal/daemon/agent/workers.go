@@ -29,6 +29,7 @@ type workerServer struct {
 	log      *slog.Logger
 	keeper   *keeper.Keeper
 	newShelf func() func(*net.UnixConn) error // as in [Host]
+	quota    linkQuota
 	lastID   atomic.Uint64
 }
 
@@ -36,7 +37,6 @@ type workerServer struct {
 func (s *workerServer) run(ctx context.Context, copies, workers Workers) error {
 	serving, stop := context.WithCancel(context.WithoutCancel(ctx))
 	var links sync.WaitGroup
-	var quota linkQuota
 	defer waitBriefly(&links)
 	context.AfterFunc(ctx, func() {
 		if copies != nil {
@@ -46,13 +46,13 @@ func (s *workerServer) run(ctx context.Context, copies, workers Workers) error {
 		workers.Close()
 	})
 	if copies != nil {
-		links.Go(func() { s.accept(ctx, serving, copies, &links, &quota) })
+		links.Go(func() { s.accept(ctx, serving, copies, &links) })
 	}
-	s.accept(ctx, serving, workers, &links, &quota)
+	s.accept(ctx, serving, workers, &links)
 	return ctx.Err()
 }
 
-func (s *workerServer) accept(ctx, serving context.Context, ln Workers, links *sync.WaitGroup, quota *linkQuota) {
+func (s *workerServer) accept(ctx, serving context.Context, ln Workers, links *sync.WaitGroup) {
 	for {
 		link, pid, uid, err := ln.Accept()
 		if err != nil && ctx.Err() != nil {
@@ -63,13 +63,17 @@ func (s *workerServer) accept(ctx, serving context.Context, ln Workers, links *s
 			time.Sleep(100 * time.Millisecond)
 			continue
 		}
-		if !quota.take(uid) {
+		if left, ok := link.(inheritedLink); ok {
+			links.Go(func() { s.serve(serving, s.newWorker(left.Link, pid, uid)) })
+			continue
+		}
+		if !s.quota.take(uid) {
 			s.counters.add(refusedLinks, 1)
 			link.Close()
 			continue
 		}
 		links.Go(func() {
-			defer quota.giveBack(uid)
+			defer s.quota.giveBack(uid)
 			s.serve(serving, s.newWorker(link, pid, uid))
 		})
 	}
