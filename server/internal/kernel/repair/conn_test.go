@@ -3,6 +3,7 @@ package repair
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"time"
 
@@ -173,11 +174,24 @@ func (c *conn) dumpWith(o DumpOptions) frozen {
 	c.freeze()
 	z := frozen{conn: c, snap: &Snapshot{}, dumped: time.Now()}
 	snap, err := c.tryDump(o)
-	c.must(err)
+	if err != nil {
+		c.Fatalf("%v\n%s", err, c.fate())
+	}
 	wire, err := proto.Marshal(snap)
 	c.must(err)
 	c.must(proto.Unmarshal(wire, z.snap))
 	return z
+}
+
+// fate says what may have ended the server's socket: a timer, or a reset.
+func (c *conn) fate() (said string) {
+	s := c.server.socket()
+	i, errno := s.info(), unix.Errno(s.get(sockopt{unix.SOL_SOCKET, unix.SO_ERROR, "SO_ERROR"}))
+	c.with(func() {
+		said = fmt.Sprintf("the server's socket: state %v, SO_ERROR %q, %d timeouts in a row, %d probes, last ACK %v ago; %d resets on the network",
+			i.state(), errno, i.Retransmits, i.Probes, millis(i.Last_ack_recv), c.resets)
+	})
+	return said
 }
 
 // restore makes the dormant socket the server's, and discards the source's.
