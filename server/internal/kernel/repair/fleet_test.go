@@ -185,7 +185,9 @@ func (f *fleet) listenOn(n *node, protocol int, port uint16) int {
 func (f *fleet) attachFence(g *gateway) {
 	// TCP ends a socket that is refused 15 times. The gate stops refusing after a second, as package
 	// datapath tests. This fence goes on, so that what is in flight does not depend on a test's speed.
-	g.Sysctl("net.ipv4.tcp_retries2", "255")
+	// Linux 6.12 turns the count into a time, which wraps in 32 bits if the socket counts microseconds.
+	// Of 239 that leaves 34 minutes. Of 255 it leaves less than nothing, and the second timeout is the last.
+	g.Sysctl("net.ipv4.tcp_retries2", "239")
 	var err error
 	g.verdict, err = ebpf.NewMap(&ebpf.MapSpec{Type: ebpf.Array, KeySize: 4, ValueSize: 4, MaxEntries: 1})
 	f.must(err)

@@ -177,3 +177,21 @@ func TestASuspendedTimeoutIsLongInMicrosecondsToo(t *testing.T) {
 	c.must(s.err)
 	c.finish()
 }
+
+// A starved guest can stall a move for two timeouts. The fleet's own settings must allow for that.
+func TestASocketThatCountsMicrosecondsOutlivesAStall(t *testing.T) {
+	t.Parallel()
+	c := newFleet(t, ipv6).dial()
+	s := c.server.socket()
+	s.enterRepair()
+	s.set(tcpTimestamp, (s.get(tcpTimestamp)+2)|1)
+	s.leaveRepair()
+	c.must(s.err)
+	c.exchange(1000)
+
+	c.filter(loseDownward)
+	c.server.write(1000)
+	c.eventually("two timeouts, or the end", func() bool { i := s.info(); return i.Retransmits >= 2 || i.state() != State_ESTABLISHED })
+	c.move()
+	c.finish()
+}
