@@ -88,6 +88,7 @@ or close the client, which breaks P89.
 **Found on the way.** All of `HeadAt`'s search had the 2 s of one question. With trips of 150 ms and 256 messages it never ended, broke the proxy's link at each try, and the client was closed with 1011.
 Each question now has its own 2 s (`TestTheLogsClockIsFoundOverASlowLink`). That costs nothing.
 That repair let a search outlast its caller's deadline, so it now looks at the context before each question (`TestASearchOfTheLogsClockEndsWithItsContext`).
+A review read that and ran its test, and found no fault: a search that is cut short returns an error, and leaves the link alone.
 
 **Second reading of L6c's test.** The old one was wrong: it and its neighbour wanted opposite things of one input, and no order of the three messages keeps both the log's order and the backend's.
 The new one is exact. It failed when the old channel was made to end at the answer, at the request, or one publication early.

@@ -73,6 +73,9 @@ The store needs room for 4,097 descriptors, and systemd 246. With less, a restar
 - The next agent counted every stored link as its own user's, and closed those past 512. Now none is refused (`TestInheritedShelvesAreNotRefusedForTheAgentsQuota`).
   Each counts against its worker's user once it has been read, which no test checks. Links that come before that can take a user past 512.
 
+**Review of those two repairs,** by reading, and by running their tests with `-race`. No fault was found. Without systemd there is no shelf, and so nothing to try again.
+While systemd keeps refusing, each keeper builds its whole link again at least once a second. Neither repair has met a real systemd that was busy.
+
 ## What is left of L8d
 
 A socket lasts only while some process has a descriptor for it, or for a socket in which it is queued. A pinned map does not count, and the kernel collects sockets that hold only each other.

@@ -69,6 +69,10 @@ Now a table of its own, `passed_on`, holds the earliest refused segment for a fl
 `TestAnOwnerTakesNoneOfALatecomersSegments` fails without that, in both of its cases. It is for IPv4 alone: over IPv6 it passed with the old gate too, and why is not known. The guard does not look at the family.
 It costs one more pinned map, of 32 KiB. Another flow's refusal can still take the place. By reading, so can the same flow's with a later acknowledgement, once the source has answered it. No test shows either.
 
+**Review of that table.** A cookie is checked by the acknowledgement less the sequence number. So any later segment passes for it, if the client has then received as many bytes as it has sent, as with an echo.
+On 6.1 and 6.12 the owner accepted one while the source served the connection, and on 6.1 the client was then seen to hang. On 7.3 the owner's kernel tried it and turned it down. It needs a shared kernel, and cookies on both gateways.
+`TestAnOwnersKernelSeesNoLaterSegmentThatPassesForTheCookie` is expected to fail. By reading, the same holds for any connection of a quiet bucket that began with a cookie in the last two minutes.
+
 By reading only: there is no wait unless a handshake was forgotten or a note was lost, and a drain does not end before the gate's wait does. If its agent has restarted it may, but whatever the kernel then accepts is fenced, and never acknowledged.
 A first segment that is repeated after its connection has closed with no TIME_WAIT is accepted again, as by any Linux that uses cookies.
 The simulation excuses the reset of any forgotten handshake that was never served, so only its count of latecomers, and the lab's test, show that the wait works.

@@ -34,6 +34,15 @@ W29b and W29c could still happen within the moment between the agent's decision 
 **Changed tests.** No assertion has changed. `TestASupersededSocketEndsInSilence` and two transcripts have the added round trip.
 `TestAVerdictOnATuplesLastConnectionDoesNotEndItsNext` and `TestAVerdictOnAnEmptyTupleDoesNotEndAConnectionThatAFloodHid` now begin under a seal. Else the seal alone would pass them, as `make mutate` showed.
 
+**Review.** No new fault. These ran in the core, and none in a lab:
+
+- A seal lapses in a pause, and a SYN is answered. The next verdict only seals again, and the handshake is listed.
+- The agent restarts between the two steps. The seal is taken for a straggler's route, and the second verdict after that ends it.
+- A stranger sends a SYN whenever the tuple is not sealed. The second verdict ends it all the same, and no SYN renews a seal.
+- Verdicts that are 1.5 s or more apart each find too little of the seal left, so none is carried out and the bucket stays quiet. By reading, that takes a round trip of over 0.6 s to an owner that is also late in asking.
+
+By reading: an owner of an earlier build repeats its verdict too, and a holder of one still has W29f. So has an agent that is paused for over half a second between the second decision and its write, as said above. No test shows that.
+
 ## Two faults of the judge
 
 F+51104130, F+51212030, F+51307074 and F+51460975 said that a gateway ended its connections "though nobody declared it dead". All four were traced. Each had joined a store that was then lost, and was frozen before the answer came.

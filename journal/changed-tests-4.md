@@ -29,3 +29,16 @@ The verdicts come from reading the diffs, unless a row says that it was run. No 
 | `TestWhatTheAgentKeeps` (dac16c3) | Its stand-in for systemd holds descriptors by name. Two functions were split. | As strict. The stand-in is never full or slow, so neither is tried. |
 | `TestUpkeepUnderSystemd` (dac16c3) | A client's input must outlast the restart and the kill. | Stricter. |
 | `TestNoBucketIsPassedOnIfEveryTargetRejectsTheState` (9fe62fe) | Its gateway names a blocker, so that the drain lasts until a detour is due. | Stricter, with the same assertion. |
+
+## A second reading of 50b3cdd, 9fe62fe and a33b20b
+
+This too is by someone who made none of them. "Undone" means that the condition was taken out, and the test was seen to fail.
+
+| test | verdict |
+|---|---|
+| `TestASupersededSocketEndsInSilence`, and two transcripts | As strict. They have one more round trip, and the same ending. They fail if the first verdict acts. |
+| `TestAVerdictOnATuplesLastConnectionDoesNotEndItsNext` | As strict. It begins under a seal. Undone: the order of questions. |
+| `TestAVerdictOnAnEmptyTupleDoesNotEndAConnectionThatAFloodHid` | As strict, likewise. Undone: each of the two checks for an open socket. |
+| W29f's two tests | Moved, with the same steps and assertions. Undone: the seal, and the late report. |
+| `TestNoBucketIsPassedOnIfEveryTargetRejectsTheState` | Stricter, by reading. |
+| `TestDesertedDrains` | Its judge is as strict, and sees more schedules. Its floor is as strict by count, and half as strict by rate. The floor proves coverage and is no promise, so that can stand. |
