@@ -76,3 +76,7 @@ On 6.1 and 6.12 the owner accepted one while the source served the connection, a
 By reading only: there is no wait unless a handshake was forgotten or a note was lost, and a drain does not end before the gate's wait does. If its agent has restarted it may, but whatever the kernel then accepts is fenced, and never acknowledged.
 A first segment that is repeated after its connection has closed with no TIME_WAIT is accepted again, as by any Linux that uses cookies.
 The simulation excuses the reset of any forgotten handshake that was never served, so only its count of latecomers, and the lab's test, show that the wait works.
+
+**Why the fix stays.** What it still gets wrong needs two gateways that share a kernel, and so a cookie's secret. The old bug reset clients of real fleets.
+A repair for the later segments passed the datapath's tests, but has had no review and no run on a fleet, and is not in. A note covered the next MiB that the client acknowledges,
+by comparing the acknowledgement less the sequence number. The SYN of the tuple's next connection cleared it.

@@ -17,3 +17,5 @@ We also starved the first case, by stopping QEMU six times in a row for 600 ms, 
 
 **Outside the tests.** Relay never sets `tcp_retries2`, and the default of 15 fits, as does all up to 25. By the arithmetic, on 6.12 a host with 26 to 43 (or some higher values) and
 a route with `tcp_usec_ts` loses sockets at their second timeout, whether they move or not.
+
+**Second reading,** by someone who did not make the change. The arithmetic holds: 255 retries are 29,724.6 s, which wraps to -340 s, and 239 wrap to 2,035 s. No assertion changed.

@@ -94,3 +94,14 @@ After the second batch of fixes, a steady drain takes about twice as long as it 
 | | `89ce9ae` | 6.7 | 56 (29) | 44 (23) | 107 | 569 | 6.0 |
 | | `10ca791` | 2.9 | 50 (30) | 34 (28) | 98 | 373 | 1.4 |
 | | `89ce9ae` | 6.0 | 51 (28) | 37 (21) | 86 | 620 | 1.3 |
+
+Through bursts, on a noisy host, each build missed 200 ms once, and its control did too.
+
+| flags | build | drain, s | moved | unmoved | longest | stolen, whole run | |
+|---|---|---:|---|---:|---:|---:|---|
+| `--seed 2202` | `10ca791` | 5.3 | 73 (109) | 54 | 121 | 1.9 | |
+| | `5b902e0` | 11.1 | 227 (229) | 135 | 247 | 29.0 | **failed** |
+| | `10ca791` | 9.6 | 213 (284) | 159 | 238 | 76.7 | **failed** |
+| | `5b902e0` | 11.1 | 184 (241) | 158 | 283 | 17.5 | |
+| | `10ca791` | 5.5 | 98 (131) | 79 | 147 | 19.0 | |
+| | `5b902e0` | 6.7 | 93 (143) | 68 | 113 | 6.5 | |

@@ -35,3 +35,7 @@ The audit's four were `roll-death`, `proxy-outages`, `library-rejected` and `flo
 We read 9d4f49d and 3274ac7, ran their tests, and found no fault.
 23649df has a small one. `HeadAt` looks at its context only between searches, and a search may now last 2 s for each question. With answers delayed by 1 s, it returned after 4 s, though its deadline was 2 s.
 So over a very slow link the proxy gives up later than `--backend-timeout`. The answer is not wrong. It has since been fixed.
+
+## On the last product code
+
+At 5b902e0, with seed 2278913, all 31 rounds held in one run. Whoever merged the fixes started it, while the tests ran beside it.
