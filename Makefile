@@ -6,7 +6,7 @@ PROGRAMS := $(sort $(dir $(wildcard ./*/cmd/*/main.go ./examples/*/main.go)))
 # The lab makes network namespaces, so the demo and the tests need root.
 AS_ROOT := $(if $(filter 0,$(shell id -u)),,sudo --preserve-env env "PATH=$(PATH)")
 
-.PHONY: build deb rivals compare demo test test-all test-race test-fleets test-kernels audit sim mutate lint generate check-generated
+.PHONY: build deb rivals compare demo test test-all test-race race-datapath race-rest test-fleets test-kernels audit sim mutate lint generate check-generated
 
 build:
 	CGO_ENABLED=0 $(GO) build -o bin/ $(PROGRAMS)
@@ -34,13 +34,19 @@ LONG := /lab(/test/.*|/bench)?$$
 # Everything that needs no fleet, and then one fleet that is drained and rebooted. A few minutes.
 test: build
 	$(AS_ROOT) scripts/install-test-deps.sh
-	$(AS_ROOT) $(GO) test $$($(GO) list work | grep -vE '$(LONG)')
+	$(AS_ROOT) $(GO) test -timeout 30m $$($(GO) list work | grep -vE '$(LONG)')
 	$(AS_ROOT) $(GO) test ./lab/test/e2e -run EveryGatewayInTurn
 
 test-all: test mutate test-race test-fleets
 
-test-race:
-	$(AS_ROOT) $(GO) test -race -timeout 30m ./... ./fanout/... ./proxy/... ./server/... ./examples/...
+test-race: race-datapath race-rest
+
+# Apart, since it takes minutes and leaves the host idle: CI runs it beside other work.
+race-datapath:
+	$(AS_ROOT) $(GO) test -race -timeout 30m ./server/internal/kernel/datapath
+
+race-rest:
+	$(AS_ROOT) $(GO) test -race -timeout 30m $$($(GO) list ./... ./fanout/... ./proxy/... ./server/... ./examples/... | grep -v /kernel/datapath$$)
 
 # A package's time includes its wait for a lab, and every four cores run one at a time.
 test-fleets: build
