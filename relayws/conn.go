@@ -14,10 +14,11 @@ type inner = relay.Conn
 // TCP, TLS and WebSocket. Its methods may be called concurrently.
 type Conn struct {
 	inner
-	config *Config
-	facts  facts
-	upper  []byte // the application's state, if resumed
-	guard  layer.Guard
+	config  *Config
+	facts   facts
+	resumed bool
+	upper   []byte // the application's state, if resumed
+	guard   layer.Guard
 
 	// Guarded by guard.Reading.
 	input    layer.Input // frames not yet parsed
@@ -49,6 +50,10 @@ func (c *Conn) User() string { return c.facts.user }
 // NetConn returns the connection underneath, for instance to ask a
 // relaytls.Conn about its handshake. Do not read, write or hand it off.
 func (c *Conn) NetConn() relay.Conn { return c.inner }
+
+// Resumed reports whether an application has served this WebSocket before.
+// It is false after an upgrade, even if the connection had moved as one of HTTP.
+func (c *Conn) Resumed() bool { return c.resumed }
 
 // State returns what was passed to Handoff, or nil for a new connection.
 func (c *Conn) State() []byte { return c.upper }

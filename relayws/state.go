@@ -38,7 +38,7 @@ func (c *Config) restore(inner relay.Conn, own, upper []byte) (relay.Conn, error
 	// These two end up with the application, which may write to them.
 	s.incoming.partial, s.incoming.ready = bytes.Clone(s.incoming.partial), bytes.Clone(s.incoming.ready)
 	return &Conn{
-		inner: inner, config: c, facts: s.facts, upper: upper,
+		inner: inner, config: c, facts: s.facts, resumed: inner.Resumed(), upper: upper,
 		incoming: s.incoming, closeSent: s.closeSent,
 		readErr: s.failures.Read, writeErr: s.failures.Write,
 		control: control{lastPong: s.lastPong, closed: s.closed},
