@@ -77,7 +77,7 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [W28: a dry run names a blocker that is none](W28-a-dry-runs-false-blocker.md)
 - [W29 and W30: two schedules in a fresh million](W29-W30-two-schedules.md)
 - [W29b to W29g, W30b to W30d, and H2e: more fresh schedules](W29b-more-schedules.md)
-- [W31: an old connection won its tuple (open)](W31-an-old-connection-wins.md)
+- [W31: an old connection won its tuple](W31-an-old-connection-wins.md)
 - [W40: a new WebSocket said that it was resumed](W40-a-new-websocket-said-resumed.md)
 
 ## Hangs, crashes and drains that fail

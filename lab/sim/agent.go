@@ -58,7 +58,7 @@ func (h *host) remains() handoff.Leftovers {
 	r := handoff.Leftovers{
 		Buckets: map[steering.Bucket]steering.Route{}, Flows: map[steering.Flow]steering.Route{},
 		Records: maps.Clone(h.gate.records), SentCookies: h.kernel.sentCookies, StandIns: h.gate.standIns, Owed: h.gate.owed,
-		Birth: func(f steering.Flow) time.Duration { return h.gate.births[f] },
+		Birth: h.gate.birth,
 	}
 	for b, route := range h.gate.buckets {
 		if route.Kind != steering.Unknown {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"net/netip"
 	"time"
 
@@ -18,6 +19,7 @@ type gate struct {
 	records map[steering.Slot]steering.Record
 	held    map[steering.Slot][]packet      // in the agent's memory
 	births  map[steering.Flow]time.Duration // as the agents have noted them
+	greeted map[greeting]time.Duration      // when each was first sent
 	notes   []handoff.Handshake
 	awaited map[steering.Bucket]handoff.AwaitLatecomers
 	owned   []bool // by bucket, at any time
@@ -28,11 +30,17 @@ type gate struct {
 	leasedUntil, resetsUntil time.Duration
 }
 
+// A greeting is a SYN-ACK.
+type greeting struct {
+	conn *conn
+	isn  uint64
+}
+
 func (h *host) openGate() {
 	h.gate = gate{
 		host: h, buckets: make([]steering.Route, h.layout.Buckets), owned: make([]bool, h.layout.Buckets),
 		flows:   make([]steering.Route, len(h.tuples)),
-		awaited: map[steering.Bucket]handoff.AwaitLatecomers{},
+		awaited: map[steering.Bucket]handoff.AwaitLatecomers{}, greeted: map[greeting]time.Duration{},
 		records: map[steering.Slot]steering.Record{}, held: map[steering.Slot][]packet{}, births: map[steering.Flow]time.Duration{},
 	}
 }
@@ -129,6 +137,7 @@ func (g *gate) egress(s segment) {
 	h := g.host
 	if s.syn {
 		g.notes = append(g.notes, handoff.Handshake{Flow: s.conn.flow, Cookie: s.conn.cookie, At: h.now})
+		g.greeted[greeting{s.conn, s.isn}] = cmp.Or(g.greeted[greeting{s.conn, s.isn}], h.now)
 	}
 	if g.routes(s) {
 		g.askForLease(h.fronts[int(h.now)%len(h.fronts)])
@@ -142,6 +151,14 @@ func (g *gate) egress(s segment) {
 		h.checkSent(s)
 		h.toClient(s)
 	}
+}
+
+// birth asks the socket first, and then what the agents have noted.
+func (g *gate) birth(f steering.Flow) time.Duration {
+	if s := g.host.kernel.sockets[g.host.tupleOf(f).index]; s != nil && s.state == handoff.Open && s.born != 0 {
+		return s.born
+	}
+	return g.births[f]
 }
 
 func (g *gate) setBucket(b steering.Bucket, r steering.Route) {

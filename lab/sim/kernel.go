@@ -35,6 +35,7 @@ type socket struct {
 	unsent writing // what the application has written, and TCP has yet to send
 	state  handoff.KernelState
 	since  time.Duration
+	born   time.Duration // as the gate has left it there
 
 	closedFirst bool
 	repair      bool
@@ -167,6 +168,7 @@ func (s *socket) receive(seg segment) {
 	k := &s.host.kernel
 	if s.state == handoff.HalfOpen {
 		s.state, s.conn.home, k.greetedAt[s.conn.index] = handoff.Open, s, 0
+		s.born = s.host.gate.greeted[greeting{s.conn, s.isn}]
 		k.backlog = append(k.backlog, s)
 		k.offerBacklog()
 	}

@@ -163,7 +163,8 @@ func (a *agent) restore(r handoff.Restore) {
 		s := a.kernel.open(old.conn, old.isn, handoff.Open)
 		s.endpoint, s.read, s.unsent, s.closedFirst = old.endpoint, old.read, old.unsent, old.closedFirst
 		s.repair, s.restoredBy = true, r.Handoff
-		a.gate.births[r.Conns[i].Flow] = r.Conns[i].Born(dumped)
+		s.born = r.Conns[i].Born(dumped)
+		a.gate.births[r.Conns[i].Flow] = s.born
 		a.dup(s)
 		a.borrowed[socketKey{r.Handoff, s.id}] = &borrowed{fd: s, cargo: snap.cargo, frozen: true}
 		results[i].Socket = s.id

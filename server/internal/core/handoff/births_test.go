@@ -43,3 +43,26 @@ func TestASYNCookieThatOutlivesItsAgentKeepsItsAge(t *testing.T) {
 		t.Errorf("its age is %v", age)
 	}
 }
+
+// A machine that was paused wakes to a later SYN, and then to the ACK of a client that has long given up.
+func TestASocketIsDatedByTheHandshakeThatOpenedItAndNotByTheLatest(t *testing.T) {
+	const first, live, woke = time.Second, 10 * time.Second, 16 * time.Second
+	for name, opens := range map[string]Event{
+		"accepted":           Opened{Worker: 1, Socket: 1, Flow: theFlow},
+		"in an accept queue": Observed{[]Observation{{Flow: theFlow, State: Open}}},
+	} {
+		holder, b := owner()
+		holder.birth = func(steering.Flow) time.Duration { return first }
+		holder.Step(first, Handshake{Flow: theFlow, Cookie: true, At: first})
+		holder.Step(woke, Handshake{Flow: theFlow, Cookie: true, At: woke})
+		holder.Step(woke, opens)
+		held := HeldFlow{Flow: theFlow, State: Open, Age: holder.age(b.entry(theFlow))}
+
+		n, b := owner()
+		n.Step(live, Handshake{Flow: theFlow, At: live})
+		n.Step(woke, Opened{Worker: 1, Socket: 1, Flow: theFlow})
+		if b.askedAt = woke; n.winner(b, held, there, kernelStates{theFlow: Open}) != theOwner {
+			t.Errorf("%s, the old socket says that it is %v old, and the live one is ended", name, held.Age)
+		}
+	}
+}

@@ -15,8 +15,11 @@ import (
 // A half-open socket proves nothing either way. Its SYN may be forged, or its
 // client may already think itself connected. So it is given time to finish.
 //
-// Both sides ask their kernels, for the ledger may still have a connection that has
-// ended. No SYN is answered while a socket is open, so the last answer dates that socket.
+// Both sides ask their kernels, for the ledger may still have a connection that has ended.
+//
+// A connection is dated by the first SYN-ACK that bore the number which its client acknowledged. Its SYN
+// came before that and its ACK after, so it was the client's connection just then, however late either was.
+// Only the gate sees those numbers. The tuple's latest SYN-ACK will not do, since an old ACK may follow it.
 
 type winner uint8
 
@@ -179,6 +182,7 @@ func (n *Node) recallBirths(r Leftovers) {
 	}
 }
 
+// recallBirth asks the gate, which also knows of handshakes that the ledger has missed or forgotten.
 func (n *Node) recallBirth(e *entry) {
 	if n.birth != nil {
 		e.born = cmp.Or(n.birth(e.flow), e.born)

@@ -36,7 +36,6 @@ func (n *Node) addLatecomer(f steering.Flow) {
 	if b := n.bucketOf(f); b.takesLatecomers() && b.entry(f) == nil {
 		e := b.add(f)
 		e.born, e.latecomer = n.now, true
-		n.recallBirth(e)
 		n.become(e, unattended)
 		e.passing = n.now + passingFor
 		n.pin(e)

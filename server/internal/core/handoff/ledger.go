@@ -108,7 +108,7 @@ type entry struct {
 	route  steering.Route // its own in the gate; zero if it follows its bucket
 	epoch  steering.Epoch
 	state  entryState
-	born   time.Duration // when a SYN for it was last answered; zero if that is not known
+	born   time.Duration // when its connection began (contest.go), or till then its last SYN-ACK; zero if that is not known
 
 	unfinished bool          // no handshake has been seen to finish since the last began
 	latecomer  bool          // it became a straggler after its bucket had left
@@ -201,8 +201,8 @@ func (n *Node) become(e *entry, state entryState) {
 	if e.state == handshaking {
 		n.handshakes--
 	}
-	if !e.live() && !e.lent && (state == served || state == unattended) && n.now < n.missedUntil {
-		n.recallBirth(e) // its note may have been lost, and then it has the age of the tuple's last connection
+	if opened := state == served || state == unattended && (e.state == handshaking || !e.live()); opened && !e.lent {
+		n.recallBirth(e)
 	}
 	changed := state != e.state
 	if n.set(e, state, e.route); state == handshaking {

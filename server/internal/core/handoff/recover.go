@@ -23,7 +23,7 @@ type Leftovers struct {
 	Owed Owed
 	// SentCookies says that the kernel has answered with SYN cookies at some time.
 	SentCookies bool
-	// Birth returns when the last agent knew a connection to have begun, or zero. It may be nil.
+	// Birth returns when the gate knows a connection to have begun, or zero. It may be nil.
 	Birth func(steering.Flow) time.Duration
 }
 

@@ -184,9 +184,6 @@ func (n *Node) place(w *worker, o Opened) bool {
 	case !e.live() && (!b.owned() || e.route.Kind == steering.InHandoff):
 		return false // a handoff is saying that it has ended
 	}
-	if e.born == 0 {
-		n.recallBirth(e) // the last agent may have seen its SYN cookie
-	}
 	if e.cookie != 0 { // a drain may have cut it short, not knowing that an earlier handshake had finished
 		e.cookie = max(e.cookie, e.born+handshakeTimeout)
 	}

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gopacket/gopacket/layers"
 	"golang.org/x/sys/unix"
 
 	"github.com/tidewater/relay/server/internal/core/steering"
@@ -76,16 +77,11 @@ func TestASocketKnowsItsBirthWhateverTheTablesSay(t *testing.T) {
 					f.gateway.Do(func() error { at = f.gate.Birth(flow); return nil })
 					return at
 				}
-				now := func() time.Duration {
-					var ts unix.Timespec
-					must(t, unix.ClockGettime(unix.CLOCK_MONOTONIC, &ts))
-					return time.Duration(ts.Nano())
-				}
 
-				before := now()
+				before := sinceBoot(t)
 				f.client.dial(flow) // it says nothing, and is not accepted
 				await(t, "its birth to be noted", func() bool { return birth() != time.Microsecond })
-				if got := birth(); got < before-time.Second || got > now() {
+				if got := birth(); got < before-time.Second || got > sinceBoot(t) {
 					t.Errorf("it began at %v, and not %v", before, got)
 				}
 
@@ -100,5 +96,39 @@ func TestASocketKnowsItsBirthWhateverTheTablesSay(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+func sinceBoot(t *testing.T) time.Duration {
+	var ts unix.Timespec
+	must(t, unix.ClockGettime(unix.CLOCK_MONOTONIC, &ts))
+	return time.Duration(ts.Nano())
+}
+
+// Its ACK is overtaken by another SYN for the same tuple.
+func TestASocketIsDatedByTheCookieThatOpenedIt(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t)
+	f.gateway.Sysctl("net.ipv4.tcp_syncookies", "2")
+	f.gateway.serveEcho(flow4.Service)
+	f.client.Run("nft", "add table inet lossy; add chain inet lossy out { type filter hook output priority 0; };"+
+		"add rule inet lossy out tcp flags & syn == 0 drop")
+	c := f.client.dial(flow4)
+	time.Sleep(100 * time.Millisecond) // more than reading two clocks can be out by
+	between := sinceBoot(t)
+	time.Sleep(100 * time.Millisecond)
+	answered := counters(t, f.gate)["handshakes_noted"]
+	f.client.sendRaw(segment(flow4.Client, flow4.Service, layers.TCP{SYN: true, Seq: 7}, nil))
+	await(t, "the second cookie", func() bool { return counters(t, f.gate)["handshakes_noted"] > answered })
+	f.client.Run("nft", "delete table inet lossy")
+	echo(t, c, 100, func() {})
+
+	var born time.Duration
+	await(t, "its birth to be noted", func() bool {
+		f.gateway.Do(func() error { born = f.gate.Birth(flow4); return nil })
+		return born != 0
+	})
+	if born > between {
+		t.Errorf("it began before %v, and is dated %v", between, born)
 	}
 }

@@ -31,6 +31,7 @@ const (
 	gateMapFirstSeqs      = "first_seqs"
 	gateMapFirstTries     = "first_tries"
 	gateMapFlows          = "flows"
+	gateMapGreetings      = "greetings"
 	gateMapHandshakes     = "handshakes"
 	gateMapIdentity       = "identity"
 	gateMapKeptBirths     = "kept_births"
@@ -135,6 +136,7 @@ type gateMapSpecs struct {
 	FirstSeqs     *ebpf.MapSpec `ebpf:"first_seqs"`
 	FirstTries    *ebpf.MapSpec `ebpf:"first_tries"`
 	Flows         *ebpf.MapSpec `ebpf:"flows"`
+	Greetings     *ebpf.MapSpec `ebpf:"greetings"`
 	Handshakes    *ebpf.MapSpec `ebpf:"handshakes"`
 	Identity      *ebpf.MapSpec `ebpf:"identity"`
 	KeptBirths    *ebpf.MapSpec `ebpf:"kept_births"`
@@ -207,6 +209,7 @@ type gateMaps struct {
 	FirstSeqs     *ebpf.Map `ebpf:"first_seqs"`
 	FirstTries    *ebpf.Map `ebpf:"first_tries"`
 	Flows         *ebpf.Map `ebpf:"flows"`
+	Greetings     *ebpf.Map `ebpf:"greetings"`
 	Handshakes    *ebpf.Map `ebpf:"handshakes"`
 	Identity      *ebpf.Map `ebpf:"identity"`
 	KeptBirths    *ebpf.Map `ebpf:"kept_births"`
@@ -253,6 +256,7 @@ func (m *gateMaps) Close() error {
 		m.FirstSeqs,
 		m.FirstTries,
 		m.Flows,
+		m.Greetings,
 		m.Handshakes,
 		m.Identity,
 		m.KeptBirths,

@@ -240,7 +240,7 @@ INLINE int deliver(struct __sk_buff *skb, struct arrival *a)
 // note_finished takes a clone of a segment that may just have finished a handshake.
 INLINE int note_finished(struct __sk_buff *skb, struct arrival *a)
 {
-	if (note_birth(skb, &a->flow, a->type, a->by.hash) && is_copy(a) && route_kind(a->by.route) == FORWARD)
+	if (note_birth(skb, &a->flow, a->type, a->by.hash, &a->tcp) && is_copy(a) && route_kind(a->by.route) == FORWARD)
 		note_handshake(&a->flow, true); // a latecomer
 	return DROP;
 }
@@ -503,8 +503,10 @@ int gate_egress(struct __sk_buff *skb)
 	note_departure(skb, &flow);
 	note_clock(skb, &flow, &tcp);
 	struct decision by = decide(&flow);
-	if (is_syn_ack(flags))
+	if (is_syn_ack(flags)) {
 		note_first_seq(by.hash, &tcp);
+		note_greeting(by.hash, &tcp);
+	}
 	if (by.quiet && flags == TCP_RST && acknowledge_fin(skb, &flow, &tcp))
 		flags = tcp.flags = TCP_ACK;
 	int fate = outcome(by, flags);
