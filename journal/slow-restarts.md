@@ -26,4 +26,4 @@ So no try went unanswered by an agent that was running, which clears recovery, t
 
 **Nothing was changed.** A separate program for the store would save the first row. But opening a TAP and swapping a program take RTNL too, so no
 start can be bounded while others hold it. The cure is for the TAP to outlive the agent, as in systemd's descriptor store. Then it would keep the
-clients' tries, and they would wait for the agent and no longer.
+clients' tries, and they would wait for the agent and no longer. That has [since been built](K17-held-for-no-agent.md).

@@ -127,12 +127,16 @@ func (s *supervisor) emptyStore() {
 	clear(s.stored)
 }
 
-// awaitShelves waits until the store has so many links, besides the socket for copies.
+// awaitShelves waits until the store has so many links, besides the socket for copies and the hold.
 func (s *supervisor) awaitShelves(n int) {
 	s.await(fmt.Sprint(n, " links in the store"), func() bool {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		return len(s.stored) == n+1
+		links := len(s.stored) - 1
+		if s.stored["hold"] != nil {
+			links--
+		}
+		return links == n
 	})
 }
 

@@ -21,6 +21,10 @@ const leave = `until journalctl -u leaver | grep -q ': closed'; do sleep 0.2; do
 touch /run/leave
 `
 
+// awaitNoShelf is for a store that has only the socket for copies. For a while after a handoff it has the hold too.
+const awaitNoShelf = `until [ "$(systemctl show --value --property NFileDescriptorStore relay-agent)" = 1 ]; do sleep 0.2; done
+`
+
 // awaitShelf is for a store that has the socket for copies, and one link.
 const awaitShelf = `until [ "$(systemctl show --value --property NFileDescriptorStore relay-agent)" = 2 ] &&
 	journalctl _SYSTEMD_INVOCATION_ID="$(systemctl show --value --property InvocationID relay-agent)" | grep -q 'the agent keeps its connections'; do sleep 0.2; done
@@ -29,7 +33,7 @@ const awaitShelf = `until [ "$(systemctl show --value --property NFileDescriptor
 // keptInputOutlasts runs a script that ends agents, while one of them has the only descriptor of a connection.
 func (u *upgrade) keptInputOutlasts(script string) {
 	onHost(u.t, "go", "test", "-c", "-o", filepath.Join(u.guest.Shared(), "leaver"), "../endings")
-	u.guest.run(startLeaver)
+	u.guest.run(awaitNoShelf + startLeaver)
 	c := crowd.Dial(u.t, u.Fleet, netip.AddrPortFrom(u.MustStatus().VIP4, 7150))
 	defer c.Close()
 	_, err := io.WriteString(c, "buy")
@@ -40,6 +44,5 @@ func (u *upgrade) keptInputOutlasts(script string) {
 	if echo, err := io.ReadAll(c); string(echo) != "buy" {
 		u.t.Fatalf("the next worker echoed %q: %v", echo, err)
 	}
-	u.guest.run(`systemctl stop heir
-until [ "$(systemctl show --value --property NFileDescriptorStore relay-agent)" = 1 ]; do sleep 0.2; done`)
+	u.guest.run("systemctl stop heir\n" + awaitNoShelf)
 }

@@ -34,6 +34,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/coreos/go-systemd/v22/activation"
+
 	"github.com/tidewater/relay/internal/keeper"
 	"github.com/tidewater/relay/internal/nolinger"
 	"github.com/tidewater/relay/internal/workerlink"
@@ -71,12 +73,14 @@ func Run(ctx context.Context, c Config) error {
 	if err := c.begin(); err != nil {
 		return err
 	}
-	lasting, shelves, err := lastingSocket(c.Socket + keeper.SocketSuffix)
+	inherited := activation.Files(true)
+	keptHold := takeKeptHold(inherited)
+	lasting, shelves, err := lastingSocket(c.Socket+keeper.SocketSuffix, inherited)
 	if err != nil {
 		c.Log.Warn("connections that a worker leaves at its exit will not outlast this agent", "error", err)
 	}
 	defer nolinger.Run(func() { _ = lasting.Close() })
-	return RunOn(ctx, c, linux{c, lasting, shelves})
+	return RunOn(ctx, c, linux{c, lasting, shelves, keptHold})
 }
 
 // RunOn is Run on any Machine.

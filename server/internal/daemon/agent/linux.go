@@ -23,8 +23,9 @@ import (
 // linux is the real Machine.
 type linux struct {
 	Config
-	lasting *os.File // see lastingSocket
-	shelves *shelves
+	lasting  *os.File // see lastingSocket
+	shelves  *shelves
+	keptHold *os.File // see takeKeptHold; only the first Open uses it
 }
 
 func (m linux) ReadMemo(v any) error { return datapath.ReadGateMemo(m.PinDir, v) }
@@ -60,11 +61,13 @@ func (m linux) Open(layout steering.Layout) (_ *Host, err error) {
 		return nil, err
 	}
 	opened = append(opened, table)
-	gate, err := openGate(datapath.Config{Link: m.Link, Addr: m.Addr, Layout: layout, PinDir: m.PinDir, MTU: m.MTU})
+	gate, err := openGate(datapath.Config{Link: m.Link, Addr: m.Addr, Layout: layout, PinDir: m.PinDir, MTU: m.MTU, KeptHold: m.keptHold})
+	_ = m.keptHold.Close()
 	if err != nil {
 		return nil, err
 	}
-	opened = append(opened, gate)
+	hold := keepHold(m.shelves.supervisor, gate.HoldDevice())
+	opened = append(opened, gate, hold)
 	if err := gate.ListPorts(m.OpenPorts); err != nil {
 		return nil, fmt.Errorf("list the open ports: %w", err)
 	}
@@ -99,7 +102,7 @@ func (m linux) Open(layout steering.Layout) (_ *Host, err error) {
 		newShelf = m.shelves.newShelf
 	}
 	return &Host{
-		Boot: boot, Gate: gate, Table: linuxTable{table, gate}, Repair: linuxRepair{repairer}, Descriptors: linuxDescriptors{namespace, gate},
+		Boot: boot, Gate: linuxGate{gate, hold}, Table: linuxTable{table, gate}, Repair: linuxRepair{repairer}, Descriptors: linuxDescriptors{namespace, gate},
 		Workers: linuxWorkers{workers}, Copies: copies, NewShelf: newShelf, Fleet: fleet, Addrs: listOwnAddrs, Close: closeAll,
 		Keep: func(ctx context.Context) { announce.KeepLocal(ctx, layout.VIPs, m.Log) },
 		Ping: func(ctx context.Context, fronts []netip.Addr) ([]netip.Addr, error) {

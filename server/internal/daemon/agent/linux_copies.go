@@ -6,16 +6,15 @@ import (
 	"os"
 	"syscall"
 
-	"github.com/coreos/go-systemd/v22/activation"
 	"golang.org/x/sys/unix"
 )
 
 // lastingSocket returns a listening socket that systemd keeps open between one agent and the next, or nil
 // with no systemd. Links wait in it meanwhile, and the kernel holds the descriptors that were sent on them.
-func lastingSocket(path string) (lasting *os.File, _ *shelves, _ error) {
+func lastingSocket(path string, inherited []*os.File) (lasting *os.File, _ *shelves, _ error) {
 	supervisor := os.Getenv("NOTIFY_SOCKET")
 	s := &shelves{supervisor: supervisor, left: map[string]shelved{}, used: map[string]shelved{}}
-	for _, file := range activation.Files(true) {
+	for _, file := range inherited {
 		if _, err := os.Lstat(path); file.Name() == "copies" && err == nil {
 			lasting = file
 		}

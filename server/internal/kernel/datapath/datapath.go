@@ -20,6 +20,7 @@ import (
 	"math/bits"
 	"net"
 	"net/netip"
+	"os"
 
 	"github.com/tidewater/relay/server/internal/core/steering"
 	"github.com/tidewater/relay/server/internal/kernel/nic"
@@ -43,6 +44,8 @@ type Config struct {
 	Layout steering.Layout
 	PinDir string // on bpffs; made if missing
 	MTU    int    // between the fleet's nodes. The link's own applies if that is less, or this is zero.
+
+	KeptHold *os.File // the last gate's [Gate.HoldDevice], or nil. It stays the caller's to close.
 }
 
 func (c Config) validate() error {

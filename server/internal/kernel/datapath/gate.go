@@ -48,7 +48,7 @@ func (g *Gate) open(c Config) error {
 	}
 	g.layout = c.Layout
 	g.onClose(g.untracking.Close)
-	tap, err := openTAP()
+	tap, err := openTAP(c.KeptHold)
 	if err != nil {
 		return err
 	}

@@ -8,8 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gopacket/gopacket/layers"
-
 	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
@@ -42,31 +40,9 @@ func TestASuccessorSeesThatTheOldOwnerServesAnIdleClientWithoutSACK(t *testing.T
 	}
 }
 
-// It runs alone, since a child that another test has just forked would keep the TAP busy.
-func TestAPacketThatIsHeldWhileNoAgentRunsIsKeptForTheNext(t *testing.T) {
+func TestAPacketThatIsHeldIsKeptThoughNobodyKeepsTheHold(t *testing.T) {
 	bug := testkit.KnownBug(t, "K17")
-	f := newFleet(t)
-	f.gateway.serveEcho(flow4.Service)
-	f.gate.SetRecord(slot, steering.Record{Phase: steering.Holding})
-	routeAll(f.gate, inHandoff)
-	pinned, err := f.gate.counters.Clone()
-	must(t, err)
-	defer pinned.Close()
-	orphan := &node{counters: pinned, counterNames: f.gate.counterNames}
-	must(t, f.gate.Close())
-
-	// Nobody repeats these. The second shows when the first has had its turn.
-	first, second := flow4, neighbourOf(flow4)
-	arrivals := f.client.watchSegments()
-	answered := func(flow steering.Flow) bool {
-		return slices.ContainsFunc(arrivals(), func(tcp *layers.TCP) bool { return uint16(tcp.DstPort) == flow.Client.Port() })
-	}
-	f.client.sendRaw(segment(first.Client, first.Service, layers.TCP{SYN: true}, nil))
-	await(t, "a held packet", func() bool { return counters(t, orphan)["held"] > 0 })
-	f.gateway.openGate().SetPhase(slot, steering.Aborted)
-	f.client.sendRaw(segment(second.Client, second.Service, layers.TCP{SYN: true}, nil))
-	await(t, "an answer", func() bool { return answered(second) })
-	if !answered(first) {
+	if !outlastsItsAgent(t, false) {
 		bug.Errorf("it was dropped, so its client must wait for its own next try")
 	}
 }

@@ -35,7 +35,11 @@ type tap struct {
 	devices *os.File // the counters of the devices in its namespace
 }
 
-func openTAP() (*tap, error) {
+// openTAP goes on with the last agent's descriptor, and so with its queue, if that was kept and is still good.
+func openTAP(kept *os.File) (*tap, error) {
+	if fd, ok := duplicateTAP(kept); ok {
+		return newTAP(fd)
+	}
 	fd, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return nil, fmt.Errorf("TUN is unavailable (run `modprobe tun`, and allow /dev/net/tun): %w", err)
@@ -44,6 +48,26 @@ func openTAP() (*tap, error) {
 		unix.Close(fd)
 		return nil, fmt.Errorf("make %s: %w", tapName, err)
 	}
+	return newTAP(fd)
+}
+
+// duplicateTAP fails if the device has been deleted or renamed.
+func duplicateTAP(kept *os.File) (fd int, ok bool) {
+	raw, err := kept.SyscallConn()
+	if err != nil {
+		return 0, false
+	}
+	_ = raw.Control(func(old uintptr) {
+		var device unix.Ifreq
+		if unix.IoctlIfreq(int(old), unix.TUNGETIFF, &device) == nil && device.Name() == tapName && unix.SetNonblock(int(old), true) == nil {
+			fd, err = unix.FcntlInt(old, unix.F_DUPFD_CLOEXEC, 0)
+			ok = err == nil
+		}
+	})
+	return fd, ok
+}
+
+func newTAP(fd int) (*tap, error) {
 	t := &tap{fd: fd, file: os.NewFile(uintptr(fd), tapName)}
 	if err := t.configure(); err != nil {
 		t.close()
@@ -99,6 +123,10 @@ func disableIPv6(device string) error {
 	}
 	return err
 }
+
+// HoldDevice is for whoever can keep a descriptor while there is no agent, and give it back as [Config.KeptHold].
+// Held frames wait in the kernel meanwhile. No gate can be opened without it.
+func (g *Gate) HoldDevice() syscall.Conn { return g.hold.tap.file }
 
 // read returns the next frame, in buf, without waiting for one.
 func (t *tap) read(buf []byte) (frame []byte, ok bool) {

@@ -1,0 +1,89 @@
+package agent
+
+import (
+	"os"
+	"syscall"
+	"time"
+
+	"github.com/tidewater/relay/server/internal/core/steering"
+	"github.com/tidewater/relay/server/internal/kernel/datapath"
+)
+
+// Held packets wait in a device whose queue ends with its last descriptor. If an agent died in a handoff,
+// its clients' tries would be lost, and they would back off. So systemd has a descriptor too. It has one only
+// around handoffs, and never after an orderly stop, since an agent of an earlier build cannot start while it does.
+
+const (
+	holdName = "hold"
+	// holdKeptFor outlasts the longest freeze.
+	holdKeptFor = 15 * time.Second
+)
+
+// takeKeptHold returns the descriptor that systemd has kept, or nil. It is then this process's alone.
+func takeKeptHold(inherited []*os.File) *os.File {
+	for _, file := range inherited {
+		if file.Name() == holdName {
+			_ = unstore(os.Getenv("NOTIFY_SOCKET"), holdName)
+			return file
+		}
+	}
+	return nil
+}
+
+// A linuxGate tells its holdKeeper when a hold begins.
+type linuxGate struct {
+	*datapath.Gate
+	hold holdKeeper
+}
+
+func (g linuxGate) SetRecord(slot steering.Slot, r steering.Record) {
+	if r.Phase == steering.Holding || r.Phase == steering.Dormant {
+		g.hold.begin()
+	}
+	g.Gate.SetRecord(slot, r)
+}
+
+// A holdKeeper talks to systemd, which a freeze must not wait for.
+type holdKeeper struct{ begun, stop, stopped chan struct{} }
+
+func keepHold(supervisor string, device syscall.Conn) holdKeeper {
+	k := holdKeeper{make(chan struct{}, 1), make(chan struct{}), make(chan struct{})}
+	go k.run(supervisor, device)
+	return k
+}
+
+func (k holdKeeper) begin() {
+	select {
+	case k.begun <- struct{}{}:
+	default:
+	}
+}
+
+func (k holdKeeper) run(supervisor string, device syscall.Conn) {
+	defer close(k.stopped)
+	var stored bool
+	var idle <-chan time.Time
+	for {
+		select {
+		case <-k.begun:
+			stored = stored || supervisor != "" && storeWith(supervisor, holdName, device) == nil
+			idle = time.After(holdKeptFor)
+		case <-idle:
+			stored = stored && unstore(supervisor, holdName) != nil
+			if stored {
+				idle = time.After(time.Second)
+			}
+		case <-k.stop:
+			if stored {
+				_ = unstore(supervisor, holdName)
+			}
+			return
+		}
+	}
+}
+
+func (k holdKeeper) Close() error {
+	close(k.stop)
+	<-k.stopped
+	return nil
+}
