@@ -1,10 +1,18 @@
 # K20: a crashed worker's socket fails a drain
 
-**Open.** No fix has been tried.
+**Fixed** while its client takes the bytes. Open for a client that takes none.
 
-**Cause.** The socket has no descriptor, so it cannot be dumped, and ending it would lose what the worker wrote.
+**Cause.** The socket has no descriptor, so it cannot be dumped, and ending it would lose what the worker wrote. A drain saw no progress, however much the client was taking.
 
-**Test.** `TestACrashedWorkersSocketDoesNotFailADrain`, which is expected to fail.
-In the core, it is still a blocker after 35 s. The reset for what its client sends later is not tested; any Linux server sends that.
+**Fix.** Each 16 KiB that such a socket delivers is a drain's progress (`noteDelivery`). Nobody can write to it any more, so that ends. In a lab, a client took a killed worker's last 457 KB in 61 s,
+and the drain exited 0 just after it.
 
-**The fix to try.** Have the agent keep a descriptor of each socket, so that it can move one that has no worker. That doubles the descriptors. Failing that, count bytes that the client takes as a drain's progress.
+**Tests.** `TestADrainWaitsForACrashedWorkersClientWhileThatTakesItsBytes`, `TestACrashedWorkersClientMakesProgressOnlyByTakingBytes`, `TestOnlyASocketWithNoDescriptorHasUndeliveredBytes`.
+
+**Cost.** A drain with no deadline may take as long as that client does: at worst 35 s for each 16 KiB. One more question to the kernel for each open socket that has no worker.
+
+**Left:** a client that takes nothing (`TestACrashedWorkersSocketDoesNotFailADrain`, expected to fail). The bytes are only in that socket, and Linux gives no descriptor for one that has been closed, so nothing can read them out.
+A drain can then exit 0 and lose them, or wait, or stop. It promises not to lose them, and to stop after 35 s without progress. So once the last descriptor has gone, no fix is possible.
+
+The agent could keep a second descriptor of every socket beforehand. But a connection ends only with its last descriptor. A crashed worker's clients would then get no FIN or reset while the agent was paused,
+nor would those of any worker that only calls `close`, and [a paused agent must cost clients nothing](../docs/reference/promises.md). That was not built.

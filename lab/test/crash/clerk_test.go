@@ -65,9 +65,6 @@ func takeOrder(c relay.Conn, manner string) {
 		_ = c.CloseWrite()
 	} else if !c.Resumed() {
 		_, _ = c.Write([]byte{'?'})
-		if manner == "big" {
-			c.Write(make([]byte, 900000))
-		}
 	}
 	switch order, err := io.ReadAll(c); {
 	case errors.Is(err, relay.ErrMoving):

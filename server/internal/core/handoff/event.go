@@ -263,6 +263,8 @@ type Observation struct {
 	State KernelState
 	// Spent says that an Open socket has no descriptor, and that its client has acknowledged its FIN.
 	Spent bool
+	// Undelivered is how many bytes an Open socket that has no descriptor has yet to deliver.
+	Undelivered uint32
 }
 
 // KernelState is as much of a socket's state as the protocol cares about.

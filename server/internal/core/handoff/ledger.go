@@ -25,6 +25,7 @@ type ledger struct {
 	handshakes int       // entries in that state
 	line       list.List // those of them that have no route of their own, oldest first
 	dropped    Dropped
+	deliveries int           // see Status
 	lookedAt   time.Duration // when the kernel was last asked
 	nextSweep  time.Duration
 	hurried    bool          // the last sweep left handshakes that were due
@@ -132,14 +133,15 @@ type entry struct {
 	listedAt time.Duration
 
 	// While watched.
-	isWatched bool
-	unlinked  bool          // it is unattended because its worker lost its link
-	spent     bool          // it is unattended, and has nothing left to deliver
-	passing   time.Duration // till then, it is unattended only as any socket is before its accept or after its close
-	wasQuiet  bool          // until a cession pinned it, so its TIME_WAIT has no socket
-	askedAt   time.Duration // when a drain last had its SYN-ACK repeated
-	cookie    time.Duration // until when a client may hold one, which needs no socket
-	until     time.Duration // when a half-open or spent socket has had its time, or a TIME_WAIT is over
+	isWatched   bool
+	unlinked    bool          // it is unattended because its worker lost its link
+	spent       bool          // it is unattended, and has nothing left to deliver
+	undelivered uint32        // as last observed
+	passing     time.Duration // till then, it is unattended only as any socket is before its accept or after its close
+	wasQuiet    bool          // until a cession pinned it, so its TIME_WAIT has no socket
+	askedAt     time.Duration // when a drain last had its SYN-ACK repeated
+	cookie      time.Duration // until when a client may hold one, which needs no socket
+	until       time.Duration // when a half-open or spent socket has had its time, or a TIME_WAIT is over
 }
 
 // live reports whether powering this host off could hurt e's client.

@@ -94,6 +94,9 @@ const (
 	maxOutgoingBytes = 128 << 20
 	maxIncomingBytes = 256 << 20
 
+	// deliveryStep is how many bytes the client of a crashed worker must take, for that to be a drain's progress.
+	deliveryStep = 16 << 10
+
 	// adoptRun is how many of a handoff's sockets go to one worker together.
 	adoptRun = 256
 

@@ -24,10 +24,11 @@ type Status struct {
 	// Awaiting says that a worker may be about to link again. It could report a
 	// socket that the kernel has finished with, and its application has not.
 	// One that has a beacon is waited for beyond that: see [Node.Unaccounted].
-	Awaiting  bool
-	Ended     int          // stragglers that have ended here instead of moving, since the agent started
-	Abandoned Abandonments // since the agent started
-	Dropped   Dropped
+	Awaiting   bool
+	Ended      int          // stragglers that have ended here instead of moving, since the agent started
+	Deliveries int          // rises as the clients of stragglers that have no descriptor take their bytes
+	Abandoned  Abandonments // since the agent started
+	Dropped    Dropped
 
 	gained uint64
 }
@@ -66,6 +67,7 @@ func (n *Node) Status() Status {
 		Stored:      n.Stored(),
 		Awaiting:    n.now < n.relinkBy,
 		Ended:       n.endedHere,
+		Deliveries:  n.deliveries,
 		Abandoned:   n.abandoned,
 		Dropped:     n.dropped,
 	}

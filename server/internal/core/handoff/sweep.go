@@ -76,6 +76,7 @@ func (s Observed) apply(n *Node) {
 			} else if n.outstays(e) {
 				n.writeOff(e)
 			}
+			n.noteDelivery(e, seen.Undelivered)
 			if e.spent = seen.Spent; was == handshaking {
 				e.passing = n.now + passingFor
 			}
@@ -108,6 +109,14 @@ func (s Observed) apply(n *Node) {
 			then(seen)
 		}
 	}
+}
+
+// noteDelivery is for a crashed worker's socket. That cannot move, but is on its way out while its client takes its bytes.
+func (n *Node) noteDelivery(e *entry, undelivered uint32) {
+	if undelivered/deliveryStep < e.undelivered/deliveryStep && e.pinned() {
+		n.deliveries++
+	}
+	e.undelivered = undelivered
 }
 
 // outstays reports whether a spent straggler has had its time. Its client has every byte and the FIN,

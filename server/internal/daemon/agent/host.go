@@ -124,6 +124,7 @@ type SocketTable interface {
 	Connections() ([]sockdiag.Socket, error)
 	AwaitingAccept() (inodes []uint32, err error)
 	Lookup(local, remote netip.AddrPort) (sockdiag.State, error)
+	Undelivered(local, remote netip.AddrPort) (uint32, error)
 	Pick(local, remote netip.AddrPort) (sockdiag.Victim, error)
 	SentCookies() (bool, error)
 	Abstracts() ([]sockdiag.Abstract, error)

@@ -79,6 +79,9 @@ func (l *loop) look(flows []steering.Flow) error {
 			return fmt.Errorf("look for %v: %w", f, err)
 		}
 		seen[i] = handoff.Observation{Flow: f, State: kernelStates[state], Spent: state == sockdiag.Spent}
+		if state == sockdiag.Connected {
+			seen[i].Undelivered, _ = l.table.Undelivered(f.Service, f.Client) // it only keeps a drain waiting
+		}
 	}
 	l.queued = append(l.queued, handoff.Observed{Observations: seen})
 	return nil

@@ -88,7 +88,7 @@ func (op *Operation) empty(ctx context.Context, pace *pace) error {
 		if err := op.checkAbandoned(s); err != nil || s.Empty() {
 			return err
 		}
-		if watch.await(s.Unheard > 0); watch.stalled(s.Buckets, s.Stragglers, s.Blockers[handoff.Unfinished], -s.Ended) || ctx.Err() != nil {
+		if watch.await(s.Unheard > 0); watch.stalled(s.Buckets, s.Stragglers, s.Blockers[handoff.Unfinished], -s.Ended, -s.Deliveries) || ctx.Err() != nil {
 			return fmt.Errorf("%w: %w", cmp.Or(context.Cause(ctx), errStalled), op.explain(s, trouble))
 		}
 		if s.onlyStationary() && watch.idle() > stationaryGrace {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tidewater/relay/internal/testkit"
+	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/reason"
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
@@ -86,6 +87,33 @@ func TestADrainWithAnUnheardPeerStopsAfter35Seconds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		if took := stall(t, bereavedGateway{struck: time.Now(), deadAfter: time.Hour}); took > stallTimeout+time.Second {
 			bug.Errorf("it stopped after %v", took)
+		}
+	})
+}
+
+// A deliveringGateway has a crashed worker's socket, whose client takes bytes for a time. It has them all after 3 minutes.
+type deliveringGateway struct {
+	bereavedGateway
+	takesFor time.Duration
+}
+
+func (g deliveringGateway) State() (s State) {
+	taken := min(time.Since(g.struck), g.takesFor)
+	if s.Stored, s.Deliveries = true, int(taken/(10*time.Second)); taken < 3*time.Minute {
+		s.Stragglers, s.Blockers = 1, map[reason.Reason]int{handoff.Unattended: 1}
+	}
+	return s
+}
+
+func TestADrainWaitsForACrashedWorkersClientWhileThatTakesItsBytes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		op := &Operation{gateway: deliveringGateway{bereavedGateway{struck: time.Now()}, time.Hour}, isDrain: true}
+		op.logStart(slog.New(slog.DiscardHandler))
+		if err := op.empty(t.Context(), nil); err != nil {
+			t.Error(err)
+		}
+		if took := stall(t, deliveringGateway{bereavedGateway{struck: time.Now()}, time.Minute}); took > time.Minute+stallTimeout+time.Second {
+			t.Errorf("its client stopped after a minute, and the drain after %v", took)
 		}
 	})
 }

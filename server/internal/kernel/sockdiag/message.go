@@ -40,7 +40,7 @@ type request struct {
 type description struct {
 	Family, State, _, _ uint8
 	ID                  socketID
-	_, Unread, _        uint32
+	_, Unread, Unacked  uint32
 	UID, Inode          uint32
 }
 
@@ -51,12 +51,20 @@ func (d description) owner() uint32 {
 	return d.UID
 }
 
+func (d description) undelivered() uint32 {
+	if d.Inode != 0 || d.state() != Connected {
+		return 0
+	}
+	return d.Unacked
+}
+
 type reply struct {
 	Socket
-	cookie [2]uint32
-	inode  uint32
-	unread uint32
-	md5    bool
+	cookie      [2]uint32
+	inode       uint32
+	unread      uint32
+	undelivered uint32
+	md5         bool
 }
 
 func newRequest(family uint8) request {
@@ -95,10 +103,11 @@ func parseReply(data []byte) (reply, error) {
 			State:  d.state(),
 			UID:    d.owner(),
 		},
-		inode:  d.Inode,
-		unread: d.Unread,
-		cookie: d.ID.Cookie,
-		md5:    hasAttribute(data[size:], md5Attribute),
+		inode:       d.Inode,
+		unread:      d.Unread,
+		undelivered: d.undelivered(),
+		cookie:      d.ID.Cookie,
+		md5:         hasAttribute(data[size:], md5Attribute),
 	}, nil
 }
 

@@ -41,6 +41,13 @@ func (c *Conn) Lookup(local, remote netip.AddrPort) (State, error) {
 	return found.State, err
 }
 
+// Undelivered returns how much a connection that has been closed has yet to deliver. That can only fall.
+// It is zero if some process has a descriptor, or nobody has accepted it.
+func (c *Conn) Undelivered(local, remote netip.AddrPort) (uint32, error) {
+	found, err := c.find(c.requestFor(local, remote))
+	return found.undelivered, err
+}
+
 // SignedWithMD5 reports whether a connection's socket has a TCP MD5 key. The
 // kernel tells only callers with CAP_NET_ADMIN.
 func (c *Conn) SignedWithMD5(local, remote netip.AddrPort) (bool, error) {

@@ -218,3 +218,21 @@ func TestTheSocketsOfAListenerThatIsBoundToADeviceAreFound(t *testing.T) {
 		h.await(addr, sockdiag.None)
 	})
 }
+
+func TestOnlyASocketWithNoDescriptorHasUndeliveredBytes(t *testing.T) {
+	inEachFamily(t, func(h *host) {
+		client, addr := h.dial()
+		server := h.accept(client)
+		for n := 1; n > 0; { // until the client's window and the socket are full
+			h.must(server.SetWriteDeadline(time.Now().Add(200 * time.Millisecond)))
+			n, _ = server.Write(make([]byte, 1<<20))
+		}
+		if n, err := h.diag.Undelivered(h.service, addr); n != 0 || err != nil {
+			h.Errorf("while it could write more: %d, %v", n, err)
+		}
+		h.must(server.Close())
+		if n, err := h.diag.Undelivered(h.service, addr); n == 0 || err != nil {
+			h.Errorf("once it was closed: %d, %v", n, err)
+		}
+	})
+}

@@ -140,6 +140,8 @@ func (k *kernel) Lookup(local, remote netip.AddrPort) (sockdiag.State, error) {
 	return sockdiag.Connected, nil
 }
 
+func (*kernel) Undelivered(_, _ netip.AddrPort) (uint32, error) { return 0, nil }
+
 func (k *kernel) Pick(local, remote netip.AddrPort) (sockdiag.Victim, error) {
 	defer k.lock()()
 	s := cmp.Or(k.find(steering.NewFlow(remote, local)), &socket{})
