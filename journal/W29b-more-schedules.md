@@ -29,7 +29,13 @@ W29b and W29c could still happen within the moment between the agent's decision 
 
 **Cost.** One more round trip before such a bucket's quiet ends. If the owner changes its mind, the holder takes no SYN on that one tuple for up to 2 s. One lookup for each such cookie in a follow-up.
 
-**What it rests on.** The write must follow the decision within half a second, or the seal may have lapsed. A seal stops no cookie that is already out, so one that was forgotten or given up can still come too late, as in S15b and K19.
+**A pause.** At first the write had to follow the decision within half a second, or the seal might have lapsed. Now the second verdict extends the seal by a day, asks the kernel,
+and only then reads the clock. If the first seal was still in force there was no gap, and the rest may take as long as it likes. If not, the tuple is listed again.
+`TestAVerdictSparesAHandshakeHoweverLongItsAgentIsPaused` stops the agent at each action in turn, and fails without that. It costs one write to the gate and one lookup.
+An agent that stops just then leaves that tuple sealed until it, or the next, answers a List or sends a follow-up. The owner does not forward the tuple before that answer.
+`TestASupersededSocketEndsInSilence` now answers that lookup, and one transcript shows the new order. Their assertions are the same.
+
+**What it rests on.** A seal stops no cookie that is already out, so one that was forgotten or given up can still come too late, as in S15b and K19.
 
 **Changed tests.** No assertion has changed. `TestASupersededSocketEndsInSilence` and two transcripts have the added round trip.
 `TestAVerdictOnATuplesLastConnectionDoesNotEndItsNext` and `TestAVerdictOnAnEmptyTupleDoesNotEndAConnectionThatAFloodHid` now begin under a seal. Else the seal alone would pass them, as `make mutate` showed.
@@ -41,7 +47,7 @@ W29b and W29c could still happen within the moment between the agent's decision 
 - A stranger sends a SYN whenever the tuple is not sealed. The second verdict ends it all the same, and no SYN renews a seal.
 - Verdicts that are 1.5 s or more apart each find too little of the seal left, so none is carried out and the bucket stays quiet. By reading, that takes a round trip of over 0.6 s to an owner that is also late in asking.
 
-By reading: an owner of an earlier build repeats its verdict too, and a holder of one still has W29f. So has an agent that is paused for over half a second between the second decision and its write, as said above. No test shows that.
+By reading: an owner of an earlier build repeats its verdict too, and a holder of one still has W29f. So had an agent that was paused between the second decision and its write, which is fixed now.
 
 ## Two faults of the judge
 

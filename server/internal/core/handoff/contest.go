@@ -107,17 +107,24 @@ func (n *Node) contestAgain(b *bucket, h Handshake) {
 	n.forget(b, func(other *entry) bool { return other == e })
 }
 
-// sealForVerdict keeps a holder from answering a SYN between its decision and its write to the gate. The owner
-// repeats its verdict at once, and by then every handshake from before the seal is known. If it does not, the seal lapses.
-func (n *Node) sealForVerdict(e *entry) {
+// A holder must answer no SYN between its decision and its write to the gate, so it decides under a seal.
+//
+// The first verdict only seals the tuple. The owner repeats it at once, and by then every handshake from before
+// the seal is known. If it does not, the seal lapses. The second verdict extends the seal past any pause of the
+// agent, and is carried out only if the clock then shows that there was no gap between the two.
+const (
+	verdictSeal = 2 * recallInterval
+	heldSeal    = 24 * time.Hour
+)
+
+func (n *Node) sealForVerdict(e *entry, lasting time.Duration) {
 	if e.route.Kind == steering.Local {
-		n.routeFlow(e, steering.Sealed(n.now+2*recallInterval))
+		n.routeFlow(e, steering.Sealed(n.now+lasting))
 	}
 }
 
-// takesNoSyn leaves time for that write.
-func (n *Node) takesNoSyn(e *entry) bool {
-	return e.route.Kind != steering.Local || e.route.IsSealed(n.now+recallInterval/2)
+func (n *Node) takesNoSyn(r steering.Route) bool {
+	return r.Kind != steering.Local || r.IsSealed(n.now)
 }
 
 type kernelStates map[steering.Flow]KernelState

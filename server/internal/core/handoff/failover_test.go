@@ -98,7 +98,7 @@ func TestASupersededSocketEndsInSilence(t *testing.T) {
 	step(n, 0, Open, from(there, 1, List{Claim: b.claim()}))
 	verdict := List{Claim: b.claim(), Superseded: []steering.Flow{theFlow}}
 	step(n, 0, Open, from(there, 2, verdict)) // which only seals it
-	actions := n.Step(0, from(there, 3, verdict))
+	actions := step(n, 0, Open, from(there, 3, verdict))
 	fenced := slices.Index(actions, Action(SetFlow{theFlow, steering.Route{Kind: steering.Forward, Peer: there.Addr}}))
 	if fenced < 0 || !has[Destroy](actions[fenced:]) {
 		t.Errorf("it was not fenced, and then destroyed: %+v", actions)

@@ -79,3 +79,41 @@ func TestAVerdictIsCarriedOutOnlyUnderASeal(t *testing.T) {
 		t.Error("it outlived a verdict under a seal")
 	}
 }
+
+// The agent stops at each point of a verdict in turn. A SYN comes just before it goes on, if the gate then takes one.
+func TestAVerdictSparesAHandshakeHoweverLongItsAgentIsPaused(t *testing.T) {
+	for _, pause := range []time.Duration{0, 900 * time.Millisecond, time.Minute} {
+		for pausedAt := range 6 {
+			n, b := owner()
+			n.Step(0, Observed{[]Observation{{Flow: theFlow, State: TimeWait}}})
+			n.pin(b.entry(theFlow))
+			n.forward(b, there.Addr, 6)
+			step(n, 0, TimeWait, from(there, 1, List{Claim: b.claim()}))
+			verdict := List{Claim: b.claim(), Superseded: []steering.Flow{theFlow}}
+			step(n, 0, TimeWait, from(there, 2, verdict))
+
+			now, gate, fenced, answered := 1200*time.Millisecond, b.entry(theFlow).route, false, false
+			actions := n.Step(now, from(there, 3, verdict))
+			for i := 0; i < len(actions); i++ {
+				if i == pausedAt {
+					now += pause
+					answered = gate.Kind == steering.Local && !gate.IsSealed(now)
+				}
+				switch a := actions[i].(type) {
+				case SetFlow:
+					gate, fenced = a.Route, fenced || a.Route.Kind == steering.Forward
+				case Look: // a cookie has no socket
+					actions = append(actions, n.Step(now, Observed{[]Observation{{Flow: theFlow}}})...)
+				}
+			}
+			if answered && fenced || pause == 0 && !fenced {
+				t.Errorf("paused for %v at action %d: a SYN was answered = %t, and the tuple given up = %t", pause, pausedAt, answered, fenced)
+			}
+			// The owner has changed its mind.
+			step(n, now, TimeWait, from(there, 4, List{Claim: b.claim()}))
+			if e := b.entry(theFlow); e != nil && e.route.IsSealed(now+2*time.Second) {
+				t.Errorf("paused for %v at action %d: the tuple stays sealed", pause, pausedAt)
+			}
+		}
+	}
+}

@@ -111,24 +111,33 @@ func (n *Node) list(owner steering.Peer, id ID, l List) {
 	// A handshake that the owner cannot have heard of is listed, to be judged in its turn.
 	q := question{l.Claim.Epoch, id}
 	superseded := func(e *entry) bool { return slices.Contains(l.Superseded, e.flow) }
-	judged := func(e *entry) bool { return superseded(e) && q.follows(e.named) && n.takesNoSyn(e) }
-	n.abandon(b, func(e *entry) bool { return judged(e) && e.namedOpen })
+	var flows []steering.Flow
+	for _, e := range b.toList(owner) {
+		flows = append(flows, e.flow)
+	}
+	judged := func(e *entry) bool { return superseded(e) && q.follows(e.named) }
+	sealed := map[*entry]steering.Route{} // with the route that each had
+	for _, e := range b.entries {
+		if judged(e) && n.takesNoSyn(e.route) {
+			sealed[e], flows = e.route, appendNew(flows, e.flow)
+			n.sealForVerdict(e, heldSeal)
+		}
+	}
 	fresh := q.epoch != b.answered.epoch || q.follows(b.answered) // else the owner may go by an earlier answer
 	if fresh {
 		b.answered = q
 	}
 	b.returnedBy = n.now + giveBackTimeout
-	var flows []steering.Flow
-	for _, e := range b.toList(owner) {
-		flows = append(flows, e.flow)
-	}
 	n.look(flows, func(seen kernelStates) {
-		// So is a connection that has opened since, for a flood may have hidden its handshake.
-		n.abandon(b, func(e *entry) bool { return judged(e) && seen[e.flow] != Open })
+		n.abandon(b, func(e *entry) bool {
+			route, ok := sealed[e]
+			// A connection that has opened since it was listed is listed again, for a flood may have hidden its handshake.
+			return ok && judged(e) && n.takesNoSyn(route) && (e.namedOpen || seen[e.flow] != Open)
+		})
 		held := Held{Claim: l.Claim, Reclaim: n.wantsBack(b)}
 		for _, e := range b.toList(owner) {
-			if superseded(e) {
-				n.sealForVerdict(e)
+			if superseded(e) || e.route.IsSealed(n.now+ownerSilence) { // a pause or a crash may have left one held
+				n.sealForVerdict(e, verdictSeal)
 			}
 			open := seen[e.flow] == Open
 			if fresh && (e.named.epoch != q.epoch || open && !e.namedOpen) {
