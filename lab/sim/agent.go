@@ -272,8 +272,11 @@ func (a *agent) listSockets(do handoff.ListSockets) {
 	}
 	listed := handoff.Listed{Took: ms}
 	for _, t := range a.tuples {
-		if a.kernel.sight(t).State == handoff.Open {
+		switch a.kernel.sight(t).State {
+		case handoff.Open:
 			listed.Flows = append(listed.Flows, t.flow)
+		case handoff.TimeWait:
+			listed.Ended = append(listed.Ended, t.flow)
 		}
 	}
 	a.step(listed)

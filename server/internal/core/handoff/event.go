@@ -218,9 +218,10 @@ type (
 	// Missed says that some SYN-ACKs were not noted.
 	Missed struct{}
 
-	// Listed answers ListSockets with the flows that are established, or have yet to finish closing.
+	// Listed answers ListSockets.
 	Listed struct {
-		Flows []steering.Flow
+		Flows []steering.Flow // those that are established, or have yet to finish closing
+		Ended []steering.Flow // those in TIME_WAIT
 		Took  time.Duration
 	}
 

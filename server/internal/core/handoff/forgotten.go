@@ -98,6 +98,7 @@ func (l Listed) apply(n *Node) {
 	for _, s := range n.sources {
 		s.excuse(l.Took)
 	}
+	n.nextList = n.now + min(listSpacing*l.Took, maxListGap)
 	for _, f := range l.Flows {
 		if b := n.bucketOf(f); b.route.Kind == steering.InHandoff && b.wouldMiss(f) && !n.isLeaving(b) {
 			n.keepForUnseen(f)
@@ -108,12 +109,35 @@ func (l Listed) apply(n *Node) {
 			}
 		}
 	}
-	n.listedAt, n.nextList = n.now, n.now+min(listSpacing*l.Took, maxListGap)
+	for _, f := range l.Ended {
+		n.keepUnseenTimeWait(f)
+	}
+	n.listedAt = n.now
 	for _, s := range slices.Clone(n.sources) {
 		s.unheard = nil
 		s.countVote()
 	}
 }
+
+// keepUnseenTimeWait is for a connection that may have begun and ended with no report. Its client may yet repeat its FIN.
+func (n *Node) keepUnseenTimeWait(f steering.Flow) {
+	b := n.bucketOf(f)
+	if e := b.entry(f); !n.mayHaveUnseen(b) || !b.wouldMiss(f) || e != nil && e.state == ended {
+		return
+	}
+	if b.route.Kind == steering.InHandoff && !n.isLeaving(b) {
+		n.keepForUnseen(f)
+	}
+	if b.owned() || n.isLeaving(b) {
+		e := n.entryFor(f)
+		n.become(e, ended)
+		e.cookie, e.until = 0, n.now+timeWait
+		n.recallBirth(e)
+	}
+}
+
+// distrustPolls has the next handoff list the sockets. A connection may have been closed that no worker will report again.
+func (n *Node) distrustPolls() { n.nextList = 0 }
 
 // wouldMiss reports whether b has nothing for f, or only the remains of an earlier connection.
 func (b *bucket) wouldMiss(f steering.Flow) bool {
@@ -144,5 +168,6 @@ func (n *Node) keepForUnseen(f steering.Flow) {
 	b := n.bucketOf(f)
 	if s := n.sourceOf(b); s != nil && !s.followUp && b.wouldMiss(f) && n.mayHaveUnseen(b) {
 		s.abort(reason.Handshake.Because("a connection was accepted as its bucket was leaving"))
+		n.distrustPolls()
 	}
 }

@@ -46,19 +46,3 @@ func TestAHolderWithNoAgentDoesNotKeepTheCopiesFromAnother(t *testing.T) {
 	}
 	bug.Errorf("after %v the copies still go only to %v", ownerSilence, b.route.Peer)
 }
-
-// The connection began and ended unreported, so the list of sockets missed it. Its last ACK may have been lost.
-func TestATimeWaitThatAFloodHidIsListedToItsBucketsOwner(t *testing.T) {
-	t.Parallel()
-	bug := testkit.KnownBug(t, "S15d")
-	n, b, _ := leaveForgetting(t)
-	n.Step(4*time.Second, Opened{Worker: 1, Socket: 1, Flow: theFlow})
-	n.Step(4*time.Second, Closed{Worker: 1, Socket: 1})
-	for _, action := range step(n, handshakeTimeout+time.Second, TimeWait, from(there, 99, List{Claim: b.claim()})) {
-		if m, sent := action.(Message); sent {
-			if held, lists := m.Body.(Held); lists && len(held.Flows) == 0 {
-				bug.Errorf("the owner is told that nothing is left, so a repeat of the client's last FIN will draw a reset")
-			}
-		}
-	}
-}

@@ -101,6 +101,7 @@ func (j Joined) apply(n *Node) {
 		w.process = sibling.process
 	}
 	n.workers = append(n.workers, w)
+	n.distrustPolls()
 }
 
 func (r Ready) apply(n *Node) {
@@ -128,6 +129,7 @@ func (l Left) apply(n *Node) {
 		n.relinkBy = n.now + relinkTimeout
 	}
 	n.workers = remove(n.workers, w)
+	n.distrustPolls()
 	w.process.room += w.others // its next link reports them again
 	n.suspended = slices.DeleteFunc(n.suspended, func(p Suspended) bool { return p.Worker == w.id })
 	for _, b := range n.met {

@@ -21,7 +21,11 @@ func (l *loop) listSockets(a handoff.ListSockets) error {
 	sockets, err := l.table.Connections()
 	var listed handoff.Listed
 	for _, seen := range l.observations(sockets) {
-		listed.Flows = append(listed.Flows, seen.Flow)
+		if seen.State == handoff.TimeWait {
+			listed.Ended = append(listed.Ended, seen.Flow)
+		} else {
+			listed.Flows = append(listed.Flows, seen.Flow)
+		}
 	}
 	listed.Took = now() - begun
 	l.queued = append(l.queued, listed)

@@ -80,9 +80,9 @@ func (c *Conn) List() ([]Socket, error) {
 	return sockets, nil
 }
 
-// Connections is List without the handshakes and TIME_WAITs, of which a flood leaves many.
+// Connections is List without the handshakes, of which a flood leaves many.
 func (c *Conn) Connections() ([]Socket, error) {
-	const states = connected &^ (1<<unix.BPF_TCP_SYN_RECV | 1<<unix.BPF_TCP_NEW_SYN_RECV | 1<<unix.BPF_TCP_TIME_WAIT)
+	const states = connected &^ (1<<unix.BPF_TCP_SYN_RECV | 1<<unix.BPF_TCP_NEW_SYN_RECV)
 	var sockets []Socket
 	err := c.dump(states, func(r reply) { sockets = append(sockets, r.Socket) })
 	return sockets, err

@@ -130,6 +130,11 @@ func TestLifeOfAConnection(t *testing.T) {
 		h.await(addr, sockdiag.Spent)
 		h.must(client.Close())
 		h.await(addr, sockdiag.TimeWait)
+		all, err := h.diag.Connections()
+		h.must(err)
+		if !slices.Contains(all, sockdiag.Socket{Local: h.service, Remote: addr, State: sockdiag.TimeWait}) {
+			h.Errorf("its TIME_WAIT is not among %v", all)
+		}
 
 		h.must(h.diag.Destroy(h.service, addr))
 		h.await(addr, sockdiag.None)
