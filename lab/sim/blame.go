@@ -66,13 +66,14 @@ func (h *host) noteGreeting(c *conn) {
 	})
 }
 
-// noteSentIfForgotten excuses a forgotten handshake until a gateway has served it. Nobody waits
-// for one after a cession, a failover or a restart of an agent.
-func (c *conn) noteSentIfForgotten(s segment) {
-	if c.forgotten && s.rst {
+// noteSent excuses a forgotten handshake that no gateway has served, if its wait may have been cut short (S15b).
+// Nobody waits for one after a cession, a failover or a restart of an agent.
+func (c *conn) noteSent(s segment) {
+	upsets := c.activity[AgentKills] + c.activity[Unhearings] + c.activity[Inheritances]
+	if s.rst && c.forgotten && !c.served && upsets > 0 {
 		c.excuse("its handshake was forgotten")
 	}
-	c.forgotten = c.forgotten && (s.syn || s.rst)
+	c.served = c.served || !s.syn && !s.rst
 }
 
 // giveUp runs when a kernel or an agent ends s.
@@ -139,7 +140,9 @@ func (h *host) noteDecision(slot steering.Slot, r steering.Record) {
 	}
 	h.attempt(r.ID).committed = true
 	target := h.machineAt(r.Peer.Addr).current
-	h.mayBeDesertedBy(target)
+	h.mayBeDesertedBy(target, slices.ContainsFunc(h.conns, func(c *conn) bool {
+		return slices.ContainsFunc(c.sockets, func(s *socket) bool { return s.restoredBy == handoff.ID(r.ID) })
+	}))
 	follows := func(route steering.Route) bool { return route.Kind == steering.InHandoff && route.Slot == slot }
 	for _, c := range h.conns {
 		if route, _, _ := h.gate.decide(c.tuple); !follows(route) {

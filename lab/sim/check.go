@@ -56,7 +56,8 @@ type record struct {
 	promised  endpoint // the most that any gateway has sent or acknowledged
 	slow      bool     // its handshake has had the time that it is promised
 	excused   bool
-	forgotten bool // by an agent, and no gateway has acknowledged or sent it a byte since
+	forgotten bool // its handshake, by an agent
+	served    bool // a gateway has acknowledged or sent it a byte
 }
 
 // checkSenders runs after every change to a gate or to a socket in a handoff.

@@ -147,7 +147,7 @@ func (g *gate) egress(s segment) {
 		h.logf("%v   sends %v (fenced=%t)", h, s, !lets)
 	}
 	if lets {
-		s.conn.noteSentIfForgotten(s)
+		s.conn.noteSent(s)
 		h.checkSent(s)
 		h.toClient(s)
 	}

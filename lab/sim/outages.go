@@ -146,9 +146,13 @@ func dieWithStore(h *host) {
 	h.strike("a power loss", die, h.briefly(), h)
 }
 
-// mayBeDesertedBy runs at each commit. One target at a time goes away.
-func (h *host) mayBeDesertedBy(target *host) {
-	if h.desertions == 0 || h.healed || target == nil || h.now < h.hiddenUntil || !h.chance(h.desertions) {
+// mayBeDesertedBy runs at each commit. One target at a time goes away, and most often from one that carries connections.
+func (h *host) mayBeDesertedBy(target *host, carries bool) {
+	odds := h.desertions / 4
+	if carries {
+		odds = 1
+	}
+	if h.desertions == 0 || h.healed || target == nil || h.now < h.hiddenUntil || !h.chance(odds) {
 		return
 	}
 	d := h.between(6*time.Second, 28*time.Second)

@@ -68,8 +68,8 @@ func TestFalseDeaths(t *testing.T) {
 // Nor does it often keep a target away for as long as a drain takes to go round it.
 func TestDesertedDrains(t *testing.T) {
 	const floor = 10 // for each thousand of TestSchedules
-	total := runMany(t, desertedSeeds+*firstSeed, *schedules/5)
-	t.Logf("%12d %s, in %d more schedules", total[CommitsLeft], CommitsLeft, *schedules/5)
+	total := runMany(t, desertedSeeds+*firstSeed, *schedules/10)
+	t.Logf("%12d %s, in %d more schedules", total[CommitsLeft], CommitsLeft, *schedules/10)
 	if want := floor * int(*schedules) / 1000; !t.Failed() && total[CommitsLeft] < want {
 		t.Errorf("only %d %s, and %d are needed to prove anything", total[CommitsLeft], CommitsLeft, want)
 	}
