@@ -40,12 +40,7 @@ What is left is older than this fix, which makes it likelier: two holders of str
 Leaving an awaiting source out of the store's list would let a successor reset latecomers that were acknowledged. Copies for each holder in turn would stall the clients that are served now.
 Copies for every holder at once should cure it, and have not been tried. `TestAHolderWithNoAgentDoesNotKeepTheCopiesFromAnother` is expected to fail.
 
-**S15d, open.** `TestFloods` fails at seeds 82066973 and 82075760, which were 2 of 150,000 fresh ones, so `make sim` may fail there too. In both, a forgotten handshake's connection began and ended with no report:
-one worker had no link, and the other's reports were 200 ms late. The list of sockets leaves out TIME_WAITs, so the bucket left without it. The last ACK was lost, and once the quiet ended the client's FIN drew a reset.
-`TestATimeWaitThatAFloodHidIsListedToItsBucketsOwner` is expected to fail.
-
-Listing TIME_WAITs too, for a minute after a worker has lost its link, was tried. It cured the first seed and passed 200,000 ordinary schedules, but the second seed still failed, so it was not kept.
-The next to try is to put them in every list, and to take a late report as a latecomer's. That lengthens a freeze in a flood, and has not been measured.
+**S15d** is [fixed](S15d-a-hidden-time-wait.md).
 
 ## Review
 
@@ -75,7 +70,7 @@ On 6.1 and 6.12 the owner accepted one while the source served the connection, a
 
 By reading only: there is no wait unless a handshake was forgotten or a note was lost, and a drain does not end before the gate's wait does. If its agent has restarted it may, but whatever the kernel then accepts is fenced, and never acknowledged.
 A first segment that is repeated after its connection has closed with no TIME_WAIT is accepted again, as by any Linux that uses cookies.
-The simulation excuses the reset of any forgotten handshake that was never served, so only its count of latecomers, and the lab's test, show that the wait works.
+The simulation excuses the reset of a forgotten handshake that was never served, but only once an agent has been killed or a bucket may have failed over.
 
 **Why the fix stays.** What it still gets wrong needs two gateways that share a kernel, and so a cookie's secret. The old bug reset clients of real fleets.
 A repair for the later segments passed the datapath's tests, but has had no review and no run on a fleet, and is not in. A note covered the next MiB that the client acknowledges,

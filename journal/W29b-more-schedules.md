@@ -105,7 +105,14 @@ H2e with a dormant target, by reading: that gate already has a route for each st
 | 84,000,001 to 84,200,000, and 100,000 floods from 82,000,001 | and a try at S15d, not kept | flood 82075760 (S15d) |
 
 **That floor had become the mean.** H2d's loss of the store took a deserted drain from 0.12 commits left to 0.10, and the floor asked for 0.10. So `make sim` would fail every other time with no promise broken.
-The floor is unchanged, and twice as many schedules are run, the old ones among them.
+For a while twice as many schedules were run, which halved the rate that passed. The count is now what it was, and so is the floor. Instead a target always deserts a commit that carries a connection,
+and other commits a quarter as often as before, since only one target is away at a time. That leaves 0.23 commits in a schedule. A deserted drain's seed so gives another schedule than it did.
+
+**The two excuses, read again.**
+
+- *A death that was due, before a Join's answer.* It stands. It needs a Join in an earlier store and a verdict in the present one, and a verdict that came early still fails the run. It excuses what any such death does.
+- *A forgotten cookie.* It excused too much. A connection that was served before the agent read its note was marked afterwards, and excused if it then lay idle. And it held in a run with no fault at all.
+  Now it needs a client that no gateway has ever acknowledged, and a run in which an agent has been killed, a gateway unheard or a bucket inherited. That is still wider than S15b's row, since that may have been any gateway.
 
 Chaos ran with 40 faults, 300 connections and a churn of 10. A mixed run had its programs replaced as it went.
 
