@@ -21,12 +21,16 @@ var (
 	hold      = flag.Duration("hold", 70*time.Second, "how long the rounds that stop or filter everything keep it so; the promise is for 5m and more")
 	only      = flag.String("run", "", "run only the rounds that match this regular expression")
 	hookPath  = flag.String("hook", "", "be a roll's hook, for the audit that listens at this socket")
+	roundName = flag.String("round", "", "be this round's process, for the audit that started it")
 )
 
 func main() {
 	flag.Parse()
 	if *hookPath != "" {
 		os.Exit(beHook(*hookPath))
+	}
+	if *roundName != "" {
+		os.Exit(beRound(*roundName))
 	}
 	wanted, err := regexp.Compile(*only)
 	if err != nil {
@@ -49,11 +53,13 @@ func main() {
 		rounds.Go(func() {
 			defer unloaded()
 			ran.Add(1)
-			v := play(p, uint64(i), unloaded)
-			if len(v.violations) > 0 {
+			switch exit, err := playApart(p, unloaded); {
+			case err != nil:
+				fmt.Printf("FAIL %s: %v\n", p.name, err)
 				failed.Add(1)
-			}
-			if v.tooBusy {
+			case exit == broke:
+				failed.Add(1)
+			case exit == notTimed:
 				unjudged.Add(1)
 			}
 		})

@@ -43,6 +43,7 @@ func play(p plan, index uint64, unloaded func()) *verdict {
 	r := &round{plan: p, labName: fmt.Sprintf("audit%d-%d", os.Getpid(), index), rand: rand.New(rand.NewPCG(*seed, index))}
 	r.record.spared, r.record.doomed = map[span]sockets{}, map[span]sockets{}
 	dir, start := filepath.Join(*outDir, p.name), now()
+	r.note("times are seconds since %s", began.Format(time.RFC3339Nano))
 	r.check(os.RemoveAll(dir))
 	if r.must("L1", "lab up --gateways 4 --fronts 3 --clients 2 --workers 2 "+p.flags).exit == 0 {
 		r.lab = r.labStatus()
