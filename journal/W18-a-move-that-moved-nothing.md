@@ -14,3 +14,6 @@ That alone would have let anybody fail a move, or the end of a roll, with an unf
 **Review.** A connection that its client had reset, and that its application still held, counted as left behind, so any client could make a move wait 35 s and fail.
 It no longer counts, though a drain still waits for it: `TestAConnectionThatHasEndedIsNotLeftBehind`.
 Among clients that came and went, reset, read nothing or left their handshakes unfinished, six moves and three rebalances all exited 0, in 2 to 6 s.
+
+**Still open: W18b.** A handshake that was not counted follows its bucket once it has finished, after the command has said `remaining: 0`.
+[The audit saw that twice](promise-check-6.md), 0.1 and 3.3 s late, and `TestNothingFollowsAMoveThatLeftNoneRemaining` shows it. No fix has been tried.

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/server/lab/test/crowd"
 )
 
@@ -39,6 +40,21 @@ func TestAMoveWaitsForItsConnectionsButNotForHandshakes(t *testing.T) {
 		t.Fatalf("%v: %s\n%+v", err, &stderr, f.gateway("gw1"))
 	}
 	echo()
+}
+
+func TestNothingFollowsAMoveThatLeftNoneRemaining(t *testing.T) {
+	bug := testkit.KnownBug(t, "W18b")
+	f := startOnOne(t)
+	_, secure := f.vips(7002)
+	slow := tls.Client(crowd.Dial(t, f.Fleet, secure), &tls.Config{InsecureSkipVerify: true})
+	eventually(t, "it was reported", func() bool { return f.gateway("gw1").Connections == 1 })
+
+	move := f.operate("move", "--from", "gw1", "--count", "100")
+	check(t, slow.Handshake())
+	eventually(t, "it followed its bucket", func() bool { return f.gateway("gw2").Connections == 1 })
+	if move.Moved+move.Remaining == 0 {
+		bug.Errorf("a connection moved after %+v", move)
+	}
 }
 
 func TestAGatewaysConnectionsToItsOwnVIPAreLeftAlone(t *testing.T) {
