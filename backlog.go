@@ -41,9 +41,9 @@ func (c *conn) takeOverWrite() {
 	if s.patience == 0 {
 		s.flushedAt = time.Since(epoch)
 	}
-	s.patience, s.ahead = max(s.patience, c.allowed), s.ahead || !c.readMoving && s.in.idle()
+	s.patience, s.ahead = max(s.patience, c.allowed), s.ahead || c.answering || !c.readMoving && s.in.idle()
 	s.keep(s.writing)
-	s.writing = nil
+	s.writing, c.tookOver = nil, true
 }
 
 // awaitBacklog is one wait of a Write for the backlog that a move has left, after which
@@ -54,6 +54,9 @@ func (c *conn) awaitBacklog() error {
 	err := s.out.poll(&c.writeDeadline, func(s *socket) bool { return s.flush() || s.send() })
 	if c.allowed <= 0 || c.allowed == forever || c.writeError() != nil {
 		return err
+	}
+	if c.answering && c.keptWaiting() && !c.renewed {
+		return err // one deadline for a whole response is what bounds a drain
 	}
 	if stalled := time.Since(epoch) - s.flushedAt; stalled >= max(c.allowed, s.patience) {
 		return err

@@ -31,10 +31,13 @@ type conn struct {
 	waker      *waker        // nil unless it is parked
 	stays      int
 	greeting   bool          // one of those is a layer's handshake
+	answering  bool          // or an HTTP request: see StayForRequest
 	heldUp     time.Duration // how long staying has kept a drain waiting
 	askedAt    time.Time     // when it last did
 
-	keptForStay int // output that has joined the backlog so that a Stay could end
+	keptForStay int  // output that has joined the backlog so that a Stay could end
+	tookOver    bool // a Write has joined it, since the last StayForRequest
+	renewed     bool // and the write deadline has been set since
 
 	readDeadline, writeDeadline time.Time
 	allowed                     time.Duration // how long the deadline gives the current Write
@@ -113,6 +116,7 @@ func (c *conn) Handoff(state []byte) error {
 func (c *conn) SetDeadline(t time.Time) error {
 	return c.do("set", func(s *socket) {
 		c.readDeadline, c.writeDeadline, c.allowed = t, t, timeLeft(t)
+		c.renewed = c.tookOver
 		c.waker.wakeAt(t)
 		s.in.arm()
 		s.out.arm()
@@ -129,7 +133,7 @@ func (c *conn) SetReadDeadline(t time.Time) error {
 
 func (c *conn) SetWriteDeadline(t time.Time) error {
 	return c.do("set", func(s *socket) {
-		c.writeDeadline, c.allowed = t, timeLeft(t)
+		c.writeDeadline, c.allowed, c.renewed = t, timeLeft(t), c.tookOver
 		s.out.arm()
 	})
 }

@@ -46,7 +46,7 @@ func (c *conn) Read(p []byte) (int, error) {
 		}
 		s.reading = readCall{p: p}
 		var err error
-		if s.ahead {
+		if s.ahead && !c.answering {
 			err = c.readBehindBacklog()
 		} else {
 			err = s.in.poll(&c.readDeadline, (*socket).receive)

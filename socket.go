@@ -48,7 +48,7 @@ type socket struct {
 	writeClosed bool
 	touched     bool // an application has had its descriptor
 	closed      bool
-	ahead       bool // nobody was reading when a move took over a Write (backlog.go)
+	ahead       bool // the next Read would have waited for a Write that a move took over (backlog.go)
 	state       []byte
 	unread      []byte
 	unflushed   []byte

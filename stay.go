@@ -57,6 +57,17 @@ func (c *conn) StayForHandshake() (release func()) {
 	}
 }
 
+// StayForRequest is Stay for relayhttp. A Read that runs beside a Write only watches for the client's end, so
+// the next would have waited for that Write. No backlog puts off the request's own deadline, which bounds a drain.
+func (c *conn) StayForRequest() (release func()) {
+	_ = c.do("stay", func(*socket) { c.answering, c.tookOver = true, false })
+	stay := c.Stay()
+	return func() {
+		_ = c.do("stay", func(*socket) { c.answering = false })
+		stay()
+	}
+}
+
 func (c *conn) Pin(reason string) {
 	_ = c.do("pin", func(s *socket) {
 		c.stays++

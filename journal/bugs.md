@@ -35,6 +35,7 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [S8: a worker took another user's port](S8-repair-mode.md)
 - [S9: anybody could fail every drain](S9-reopened-handshakes.md)
 - [S10: any HTTP client could block a drain](S10-a-client-blocks-a-drain.md)
+- [S20 and W41: a backlog moved net/http's timeouts](S20-W41-a-backlog-and-http-timeouts.md)
 - [S11: a client could get round the proxy's filter](S11-round-the-filter.md)
 - [S12: a stranger's ACKs keep a dead gateway alive](S12-a-strangers-acks.md)
 - [S13: a front's UDP services could be reached at a VIP](S13-udp-at-a-front.md)

@@ -79,7 +79,7 @@ func tlsState(c relay.Conn) *tls.ConnectionState {
 // stay is called with mu held, and so is free.
 func (c *conn) stay() {
 	if c.release == nil {
-		c.release = c.inner.Stay()
+		c.release = layer.StayForRequest(c.inner)
 	}
 }
 

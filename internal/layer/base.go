@@ -49,6 +49,14 @@ func isSilent(c relay.Conn) bool {
 	return !ok || b.Silent()
 }
 
+// StayForRequest is Stay for the time that an HTTP request is being served.
+func StayForRequest(c relay.Conn) (release func()) {
+	if b, ok := baseOf(c).(interface{ StayForRequest() func() }); ok {
+		return b.StayForRequest()
+	}
+	return c.Stay()
+}
+
 func stayForHandshake(c relay.Conn) (release func()) {
 	if b, ok := baseOf(c).(interface{ StayForHandshake() func() }); ok {
 		return b.StayForHandshake()
