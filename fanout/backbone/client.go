@@ -34,6 +34,7 @@ type Client struct {
 	addr    string
 	options []nats.Option
 	started struct{ log, start uint64 } // the latest that it has seen; guarded by turn
+	servers monitors
 
 	mu           sync.Mutex
 	link         *link
@@ -46,19 +47,28 @@ type Client struct {
 
 // NewClient returns a client that lives until ctx ends. addr may list several NATS servers, with commas between.
 func NewClient(ctx context.Context, addr string, options ...nats.Option) *Client {
-	return &Client{ctx: ctx, addr: addr, options: options, turn: make(chan struct{}, 1)}
+	c := &Client{ctx: ctx, addr: addr, options: options, turn: make(chan struct{}, 1)}
+	context.AfterFunc(ctx, c.servers.transport.CloseIdleConnections)
+	return c
 }
 
 // Publish sequences pubs in order, and returns their numbers once they are on disk. After an error,
-// the first few may have been sequenced all the same.
+// the first few may have been sequenced all the same. It fails with [ErrNoSync] while a server of your own says that it does not sync.
 func (c *Client) Publish(ctx context.Context, pubs ...Publication) (seqs []uint64, err error) {
 	ctx, cancel := context.WithTimeout(ctx, PublishTimeout)
 	defer cancel()
 	var log uint64
+	var checked *link
 	for len(seqs) < len(pubs) {
 		l, err := c.connect(ctx)
 		if err != nil {
 			return nil, err
+		}
+		if l != checked && !l.embedded() {
+			if err := c.servers.check(ctx, l.nc); err != nil {
+				return nil, err
+			}
+			checked = l
 		}
 		limit := min(MaxPublication, int(l.nc.MaxPayload())-envelope)
 		if log != l.log { // the first link, or the first to a log that has lost what this call has sent

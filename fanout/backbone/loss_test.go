@@ -79,7 +79,7 @@ func (s *site) start() {
 	nc, err := nats.Connect(s.addr.String(), nats.Timeout(time.Minute))
 	check(s.t, err)
 	defer nc.Close()
-	check(s.t, backbone.CreateStream(s.t.Context(), nc, 1<<24, 1))
+	check(s.t, backbone.CreateStream(s.t.Context(), nc, 1<<24, 1, backbone.AssumeSync))
 }
 
 func (s *site) restart(meanwhile func()) {
@@ -265,7 +265,7 @@ func TestAStreamThatIsMadeAgainUnderLiveLinksEndsSubscribers(t *testing.T) {
 	defer nc.Close()
 	_, err = nc.Request("$JS.API.STREAM.DELETE.fanout", nil, time.Minute)
 	check(t, err)
-	check(t, backbone.CreateStream(t.Context(), nc, 1<<24, 1))
+	check(t, backbone.CreateStream(t.Context(), nc, 1<<24, 1, backbone.AssumeSync))
 	publish(t, s.client(), numbered(4, 20)...)
 	wantEnded(t, subscriber)
 }

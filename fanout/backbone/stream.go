@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 
 	"github.com/nats-io/nats.go"
@@ -15,13 +16,46 @@ import (
 // leastPayload is what a router's full batch needs.
 const leastPayload = 128<<10 + envelope
 
+// A StreamOption changes what [CreateStream] demands.
+type StreamOption int
+
+// AssumeSync is your word that the servers sync, for those that cannot be asked.
+const AssumeSync StreamOption = 1
+
 // CreateStream prepares a NATS cluster of your own to be the backbone. It then needs at least one [Client.Route].
-// Every server must have sync_interval: always, or a power loss takes messages that were confirmed.
-func CreateStream(ctx context.Context, nc *nats.Conn, retention int64, replicas int) error {
+// Every server must have sync_interval: always, or a power loss takes messages that were confirmed. So it fails with [ErrNoSync]
+// if one says otherwise at its [MonitorPort], or if the log is new and the one that nc is connected to cannot be asked.
+func CreateStream(ctx context.Context, nc *nats.Conn, retention int64, replicas int, options ...StreamOption) error {
 	if nc.MaxPayload() < leastPayload {
 		return fmt.Errorf("NATS has a max_payload of %d, and the backbone needs %d", nc.MaxPayload(), leastPayload)
 	}
+	var servers monitors
+	defer servers.transport.CloseIdleConnections()
+	if err := servers.check(ctx, nc); err != nil {
+		return err
+	}
+	if !slices.Contains(options, AssumeSync) {
+		if err := refuseUnasked(ctx, nc); err != nil {
+			return err
+		}
+	}
 	return createStream(ctx, nc, retention, replicas, map[string]string{})
+}
+
+// refuseUnasked spares a log that exists: a monitoring port must not keep its routers from restarting.
+func refuseUnasked(ctx context.Context, nc *nats.Conn) error {
+	_, unasked := Syncs(ctx, nc)
+	if unasked == nil {
+		return nil
+	}
+	js, err := jetstream.New(nc)
+	if err == nil {
+		_, err = js.Stream(ctx, streamName)
+	}
+	if errors.Is(err, jetstream.ErrStreamNotFound) {
+		return fmt.Errorf("cannot ask NATS whether it syncs (%w). If not, %w. Then give it http_port: %d, or pass AssumeSync", unasked, ErrNoSync, MonitorPort)
+	}
+	return err
 }
 
 func newIdentity() string { return strconv.FormatUint(rand.Uint64()|1, 10) }

@@ -59,7 +59,9 @@ func StartCluster(t testing.TB, size, buffered int) *Cluster {
 		c.members[host] = cmd
 		t.Cleanup(func() { c.kill(host) })
 	}
-	c.await(func(ctx context.Context, nc *nats.Conn) error { return backbone.CreateStream(ctx, nc, 1<<28, size) })
+	c.await(func(ctx context.Context, nc *nats.Conn) error {
+		return backbone.CreateStream(ctx, nc, 1<<28, size, backbone.AssumeSync)
+	})
 	return c
 }
 

@@ -33,7 +33,7 @@ func openLog(starting context.Context, o options) (log *backbone.Client, stop fu
 		return nil, nil, err
 	}
 	defer nc.Close()
-	if err := backbone.CreateStream(starting, nc, backbone.DefaultRetention, o.replicas); err != nil {
+	if err := backbone.CreateStream(starting, nc, backbone.DefaultRetention, o.replicas, backbone.AssumeSync); err != nil { // checkSync has judged the rest
 		return nil, nil, fmt.Errorf("create the log's stream: %w", err)
 	}
 	return log, func() {}, log.Route(starting)

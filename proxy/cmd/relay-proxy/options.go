@@ -54,7 +54,7 @@ func parseOptions(args []string) (o options, err error) {
 	flags.StringVar(&o.nats, "nats", "", "the log's NATS `servers`, with commas between; by default, this process runs the log")
 	flags.StringVar(&o.natsCredentials, "nats-credentials", "", "a NATS credentials `file`")
 	flags.BoolVar(&o.route, "route", false, "create the log's stream in a NATS of your own, and feed other proxies from it")
-	flags.BoolVar(&o.natsSyncs, "nats-syncs", false, "with --route: every server has sync_interval: always, though it cannot be asked at port "+monitorPort)
+	flags.BoolVar(&o.natsSyncs, "nats-syncs", false, "with --route: every server has sync_interval: always, though it cannot be asked at port 8222")
 	flags.IntVar(&o.replicas, "replicas", 1, "of the stream that --route creates")
 	flags.TextVar(&o.logListen, "log-listen", netip.MustParseAddrPort("127.0.0.1:4222"), "the `address` at which other proxies reach this one's log, if they have the same secret")
 	flags.StringVar(&o.dataDir, "data-dir", cmp.Or(os.Getenv("STATE_DIRECTORY"), "relay-proxy-data"), "the `directory` for this one's log")

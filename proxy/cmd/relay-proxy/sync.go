@@ -2,29 +2,20 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
-	"net"
-	"net/http"
 	"strings"
-	"time"
 
 	"github.com/nats-io/nats.go"
 	"github.com/nats-io/nats.go/jetstream"
+
+	"github.com/tidewater/relay/fanout/backbone"
 )
 
-const (
-	monitorTimeout = 2 * time.Second
-	streamName     = "fanout" // as package backbone has it
-)
+const streamName = "fanout" // as package backbone has it
 
-// monitorPort is where NATS usually reports its settings. Its clients' port does not.
-var monitorPort = "8222"
-
-var errNoSync = errors.New("a power loss would take messages that it has confirmed: set jetstream { sync_interval: always } on every server")
+var errNoSync = backbone.ErrNoSync
 
 // checkSync refuses a NATS of the operator's own if a server that is up does not sync a message before it confirms it.
 // One that cannot be asked is refused only for a new log: a monitoring port must not keep a fleet's routers from restarting.
@@ -38,13 +29,13 @@ func checkSync(ctx context.Context, o options) error {
 			continue
 		}
 		reached = true
-		addr, id := nc.ConnectedAddr(), nc.ConnectedServerId()
-		nc.Close()
-		switch syncs, err := askMonitor(ctx, addr, id); {
+		addr := nc.ConnectedAddr()
+		syncs, err := backbone.Syncs(ctx, nc)
+		switch nc.Close(); {
 		case err == nil && !syncs:
 			return fmt.Errorf("the NATS at %s does not sync, so %w", addr, errNoSync)
 		case err != nil && !o.natsSyncs:
-			unasked = fmt.Errorf("cannot ask the NATS at %s whether it syncs (%w). If not, %w. Then give it http_port: %s, or give this --nats-syncs", addr, err, errNoSync, monitorPort)
+			unasked = fmt.Errorf("cannot ask the NATS at %s whether it syncs (%w). If not, %w. Then give it http_port: %d, or give this --nats-syncs", addr, err, errNoSync, backbone.MonitorPort)
 		}
 	}
 	if !reached {
@@ -68,33 +59,4 @@ func checkSync(ctx context.Context, o options) error {
 	}
 	slog.Warn("the log exists, so this goes on", "error", unasked)
 	return nil
-}
-
-// askMonitor asks the server that has that ID, and serves clients at addr.
-func askMonitor(ctx context.Context, addr, id string) (syncs bool, err error) {
-	ctx, cancel := context.WithTimeout(ctx, monitorTimeout)
-	defer cancel()
-	host, _, _ := net.SplitHostPort(addr)
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+net.JoinHostPort(host, monitorPort)+"/jsz", nil)
-	if err != nil {
-		return false, err
-	}
-	response, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(request)
-	if err != nil {
-		return false, err
-	}
-	defer response.Body.Close()
-	var report struct {
-		ID       string `json:"server_id"`
-		Disabled bool
-		Config   struct {
-			SyncAlways bool `json:"sync_always"`
-		}
-	}
-	if err := json.NewDecoder(io.LimitReader(response.Body, 1<<20)).Decode(&report); err != nil {
-		return false, err
-	} else if report.ID != id || report.Disabled {
-		return false, errors.New("the server that answers is another, or is not the one that stores messages")
-	}
-	return report.Config.SyncAlways, nil
 }

@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"errors"
-	"strconv"
 	"testing"
 	"time"
 
@@ -15,16 +14,13 @@ import (
 	"github.com/tidewater/relay/internal/testkit"
 )
 
-// ownNATS starts a stock server, whose monitoring port is 18222 or none.
+// ownNATS starts a stock server, which may have a monitoring port.
 func ownNATS(t *testing.T, syncs, monitored bool) *server.Server {
-	usual := monitorPort
-	t.Cleanup(func() { monitorPort = usual })
-	monitorPort = "18222"
 	host := backbonetest.Host().String()
 	options := &server.Options{Host: host, Port: server.RANDOM_PORT, JetStream: true, SyncAlways: syncs, JetStreamMaxStore: 1 << 31, JetStreamMaxMemory: 1 << 20, StoreDir: t.TempDir(), NoSigs: true}
 	if monitored {
 		options.HTTPHost = host
-		options.HTTPPort, _ = strconv.Atoi(monitorPort)
+		options.HTTPPort = backbone.MonitorPort
 	}
 	own, err := server.NewServer(options)
 	check(t, err)
@@ -82,21 +78,21 @@ func TestARouterRestartsThoughItsNATSCannotBeAsked(t *testing.T) {
 	nc, err := nats.Connect(silent, nats.Timeout(time.Minute))
 	check(t, err)
 	defer nc.Close()
-	check(t, backbone.CreateStream(t.Context(), nc, 1<<20, 1))
+	check(t, backbone.CreateStream(t.Context(), nc, 1<<20, 1, backbone.AssumeSync))
 	check(t, checkSync(t.Context(), options{nats: silent + ",127.0.0.1:1", route: true}))
 	if err := checkSync(t.Context(), options{nats: silent + "," + bad, route: true}); !errors.Is(err, errNoSync) {
 		t.Errorf("with a server that says that it does not sync: %v", err)
 	}
 }
 
-// The library takes its caller's word, as the proxy takes --nats-syncs.
+// Its monitoring port is closed, so the library takes AssumeSync on trust, as the proxy takes --nats-syncs.
 func TestAWrongWordThatANATSSyncsIsFoundOut(t *testing.T) {
 	bug := testkit.KnownBug(t, "L2b")
 	own := ownNATS(t, false, false)
 	nc, err := nats.Connect(own.ClientURL(), nats.Timeout(time.Minute))
 	check(t, err)
 	defer nc.Close()
-	if checkSync(t.Context(), options{nats: own.ClientURL(), route: true, natsSyncs: true}) == nil && backbone.CreateStream(t.Context(), nc, 1<<20, 1) == nil {
+	if checkSync(t.Context(), options{nats: own.ClientURL(), route: true, natsSyncs: true}) == nil && backbone.CreateStream(t.Context(), nc, 1<<20, 1, backbone.AssumeSync) == nil {
 		bug.Errorf("it will confirm messages that a power loss would take")
 	}
 }

@@ -1,0 +1,124 @@
+package backbone_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/nats-io/nats-server/v2/server"
+	"github.com/nats-io/nats.go"
+
+	"github.com/tidewater/relay/fanout/backbone"
+	"github.com/tidewater/relay/fanout/backbone/backbonetest"
+)
+
+// stock returns the settings of a server with a monitoring port.
+func stock(t *testing.T, syncs bool) *server.Options {
+	host := backbonetest.Host().String()
+	return &server.Options{
+		ServerName: host, Host: host, Port: 14222, HTTPHost: host, HTTPPort: backbone.MonitorPort, NoSigs: true,
+		JetStream: true, SyncAlways: syncs, JetStreamMaxStore: 1 << 25, JetStreamMaxMemory: 1 << 20, StoreDir: t.TempDir(),
+	}
+}
+
+func runStock(t *testing.T, options *server.Options) (url string, stop func()) {
+	own, err := server.NewServer(options.Clone())
+	check(t, err)
+	own.Start()
+	stop = func() { own.Shutdown(); own.WaitForShutdown() }
+	if t.Cleanup(stop); !own.ReadyForConnections(time.Minute) {
+		t.Fatal("NATS has not started")
+	}
+	return own.ClientURL(), stop
+}
+
+func create(t *testing.T, url string, options ...backbone.StreamOption) error {
+	nc, err := nats.Connect(url, nats.Timeout(time.Minute))
+	check(t, err)
+	defer nc.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	return backbone.CreateStream(ctx, nc, 1<<20, 1, options...)
+}
+
+func publishOne(t *testing.T, client *backbone.Client) error {
+	_, err := client.Publish(t.Context(), backbone.Publication{ID: nats.NewInbox(), Topic: "t"})
+	return err
+}
+
+func TestCreateStreamRefusesWhatIsNotKnownToSync(t *testing.T) {
+	t.Parallel()
+	unmonitored := stock(t, true)
+	unmonitored.HTTPPort = 0
+	good, _ := runStock(t, stock(t, true))
+	bad, _ := runStock(t, stock(t, false))
+	unknown, _ := runStock(t, unmonitored)
+	for _, err := range []error{create(t, bad), create(t, bad, backbone.AssumeSync), create(t, unknown)} {
+		if !errors.Is(err, backbone.ErrNoSync) {
+			t.Errorf("got %v", err)
+		}
+	}
+	check(t, errors.Join(create(t, good), create(t, unknown, backbone.AssumeSync)))
+	check(t, create(t, unknown)) // it exists, and a monitoring port must not keep a router from restarting
+}
+
+func TestNothingIsConfirmedWhileAServerSaysThatItDoesNotSync(t *testing.T) {
+	t.Parallel()
+	options := stock(t, true)
+	url, stop := runStock(t, options)
+	check(t, create(t, url))
+	client := backbone.NewClient(t.Context(), url)
+	for _, syncs := range []bool{true, false, true} {
+		stop()
+		options.SyncAlways = syncs
+		_, stop = runStock(t, options)
+		if err := publishOne(t, client); syncs && err != nil || !syncs && !errors.Is(err, backbone.ErrNoSync) {
+			t.Fatalf("with sync %t: %v", syncs, err)
+		}
+	}
+}
+
+func TestAMemberThatWasDownAndUnlistedIsAskedToo(t *testing.T) {
+	t.Parallel()
+	all := []*server.Options{stock(t, true), stock(t, true), stock(t, false)}
+	for _, o := range all {
+		o.Cluster = server.ClusterOpts{Name: "test", Host: o.Host, Port: 16222}
+		o.Routes = server.RoutesFromStr(fmt.Sprintf("nats://%s:16222,nats://%s:16222", all[0].Host, all[1].Host))
+	}
+	url, _ := runStock(t, all[0])
+	runStock(t, all[1])
+	eventually := func(what string, is func() bool) {
+		for deadline := time.Now().Add(time.Minute); !is(); time.Sleep(50 * time.Millisecond) {
+			if time.Now().After(deadline) {
+				t.Fatal("gave up waiting for", what)
+			}
+		}
+	}
+	eventually("the cluster", func() bool { return create(t, url) == nil })
+	client := backbone.NewClient(t.Context(), url)
+	check(t, publishOne(t, client))
+	runStock(t, all[2])
+	eventually("a refusal", func() bool { return errors.Is(publishOne(t, client), backbone.ErrNoSync) })
+}
+
+func TestAMonitoringPortThatHangsIsWaitedForOnce(t *testing.T) {
+	t.Parallel()
+	options := stock(t, true)
+	options.HTTPPort = 0
+	url, _ := runStock(t, options)
+	check(t, create(t, url, backbone.AssumeSync))
+	hung, err := net.Listen("tcp", netip.AddrPortFrom(netip.MustParseAddr(options.Host), backbone.MonitorPort).String())
+	check(t, err)
+	defer hung.Close()
+	client := backbone.NewClient(t.Context(), url)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute) // half of what a wait for each would take
+	defer cancel()
+	for i := range 60 {
+		_, err := client.Publish(ctx, backbone.Publication{ID: fmt.Sprint(i), Topic: "t"})
+		check(t, err)
+	}
+}
