@@ -20,4 +20,6 @@ type Agent struct {
 	// Shelf takes over a link that is for the next agent to read, in place of the last one. A nil link means
 	// that nothing is left. After an error the last link is still good, and the keeper tries again. Shelf may be nil.
 	Shelf func(link *net.UnixConn) error
+	// Shelved says that the link which the keeper reads is on that shelf. If it is Inherited, another keeper made it.
+	Shelved, Inherited bool
 }

@@ -75,12 +75,21 @@ func (k *Keeper) Keep(ctx context.Context, link interface {
 ) error {
 	l := &listener{Keeper: k, Agent: agent, keep: keep, beacon: wl.NoFD, sockets: map[uint64]*socket{}}
 	defer l.close()
-	if err := l.collect(link.Receive, &Table{table}); err != nil || len(l.sockets) == 0 {
+	last := &Table{table}
+	err := l.collect(link.Receive, last)
+	if l.Inherited { // so the link that systemd has stays true. A worker's table is not written: that could be made to wait
+		l.table = last
+	} else {
+		wl.CloseDescriptor(table)
+	}
+	if err != nil || len(l.sockets) == 0 {
 		return err
 	}
 	l.Log.Warn("a worker has exited without Retire, so the agent keeps its connections: start another before you stop the agent", "connections", len(l.sockets))
 	l.stale.Store(false)
-	l.unshelved = l.openShelf()
+	if l.unshelved = l.openShelf(); l.unshelved != nil && l.Shelved && !l.Inherited {
+		_ = l.Shelf(nil) // the worker's link would not say which sockets have gone
+	}
 	l.speak(ctx)
 	left := len(l.sockets)
 	if l.table != nil && left == 0 {
@@ -98,7 +107,6 @@ func (k *Keeper) Keep(ctx context.Context, link interface {
 
 // collect returns nil when the worker has gone, and leaves only the copies that are good.
 func (l *listener) collect(receive func() (*wl.Message, int, error), table *Table) error {
-	defer wl.CloseDescriptor(table.fd)
 	if hello := l.keep.GetHello(); hello == nil || hello.GetListening() || proto.Size(l.keep) > maxKeep || !table.inMemory() {
 		return errors.New("malformed Keep")
 	}

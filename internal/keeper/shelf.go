@@ -27,6 +27,8 @@ const (
 func (l *listener) openShelf() (err error) {
 	if l.Shelf == nil {
 		return errors.New("nothing holds them for the next agent")
+	} else if l.table != nil {
+		return l.shelve()
 	}
 	if l.table, err = NewTable(); err != nil {
 		return err

@@ -44,6 +44,7 @@ func TestTheShelfSaysWhatHasBecomeOfEachSocket(t *testing.T) {
 		next := &listener{Keeper: New(4), keep: m.GetKeep(), beacon: wl.NoFD, sockets: map[uint64]*socket{}}
 		next.Moves = func(*wl.Opened) bool { return true }
 		err = next.collect(link.Receive, &Table{table})
+		wl.CloseDescriptor(table)
 		if got := next.sockets; err != nil || len(got) != 3 || got[released] != nil || got[idle].suspended ||
 			!got[lent].suspended || got[lent].Handoff != 7 || got[resumed].suspended || got[resumed].Opened.GetEpoch() != 9 {
 			t.Errorf("the next agent would have %v: %v", got, err)

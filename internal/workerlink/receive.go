@@ -107,11 +107,16 @@ func (r *rightsReader) Read(p []byte) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	if r.fds, err = appendRights(r.fds, r.control[:controlSize], flags); err != nil {
+	if err := r.add(controlSize, flags); err != nil {
 		return 0, err
 	}
-	if len(r.fds) > maxEarlyDescriptors {
-		return 0, fmt.Errorf("%w: %d descriptors without messages", ErrMalformed, len(r.fds))
-	}
 	return n, nil
+}
+
+// add sets aside the descriptors that are in control.
+func (r *rightsReader) add(controlSize, flags int) (err error) {
+	if r.fds, err = appendRights(r.fds, r.control[:controlSize], flags); err == nil && len(r.fds) > maxEarlyDescriptors {
+		err = fmt.Errorf("%w: %d descriptors without messages", ErrMalformed, len(r.fds))
+	}
+	return err
 }

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -26,6 +27,9 @@ type supervisor struct {
 	notify *net.UnixConn
 	agent  *exec.Cmd
 	told   chan string
+
+	busy      sync.Mutex // held while it hears nothing
+	takeovers atomic.Int32
 
 	mu       sync.Mutex
 	stored   map[string]*os.File
@@ -54,17 +58,22 @@ func (w *world) supervise() *supervisor {
 }
 
 func (s *supervisor) start() {
+	s.launch()
+	s.awaitWord("READY=1")
+}
+
+func (s *supervisor) launch() {
+	s.takeovers.Store(0)
 	s.mu.Lock()
 	names, files := []string{}, []*os.File{}
 	for name, file := range s.stored {
 		names, files = append(names, name), append(files, file)
 	}
 	s.agent = s.Command("gw1", slices.Insert(slices.Clone(s.argv), 2, fmt.Sprint("LISTEN_FDS=", len(files)), "LISTEN_FDNAMES="+strings.Join(names, ":"))...)
-	s.agent.ExtraFiles, s.agent.Stderr = files, s.t.Output()
+	s.agent.ExtraFiles, s.agent.Stderr = files, s
 	err := s.agent.Start()
 	s.mu.Unlock()
 	s.check(err)
-	s.awaitWord("READY=1")
 }
 
 func (s *supervisor) hear() {
@@ -73,6 +82,8 @@ func (s *supervisor) hear() {
 		if err != nil {
 			return
 		}
+		s.busy.Lock()
+		s.busy.Unlock() //nolint:staticcheck // it only waits
 		_, name, named := strings.Cut(string(text[:n]), "FDNAME=")
 		if !named {
 			s.told <- string(text[:n])

@@ -20,7 +20,8 @@ func copiesWithin(limit int) int { return max(limit/4-ownDescriptors, 0) / 2 }
 // keepCopies serves a link for copies. After the worker's exit the keeper comes back as that worker,
 // with its user and no more rights. To the Node it is a link that was lost and made again.
 func (s *workerServer) keepCopies(ctx context.Context, w *worker, keep *workerlink.Keep, table int) {
-	if keep.GetProcess() != 0 && w.uid == uint32(os.Geteuid()) { // it is from the last agent
+	inherited := keep.GetProcess() != 0 && w.uid == uint32(os.Geteuid()) // it is from the last agent
+	if inherited {
 		w.pid, w.uid = int(keep.GetProcess()), keep.GetUser()
 		s.quota.charge(w.uid)
 		defer s.quota.giveBack(w.uid)
@@ -29,20 +30,25 @@ func (s *workerServer) keepCopies(ctx context.Context, w *worker, keep *workerli
 	log := s.log.With("pid", w.pid, "uid", w.uid, "port", keep.GetHello().GetPort())
 
 	_, err := s.greet(w, keep.GetHello(), workerlink.NoFD) // or the keeper would be rejected for ever
+	intact, shelved := w.link.(intactLink)
+	if err == nil && shelved && !w.barred {
+		intact.store()
+	}
 	// If this agent is stopping there is no answer, and the next one asks.
 	if err == nil && call(s.mail, func(l *loop) bool { return !l.mayServe(beacon{port: w.port, uid: w.uid}) }) {
 		err = errors.New("the port is not this user's")
 	}
 	if err == nil {
-		var shelf func(*net.UnixConn) error
-		if s.newShelf != nil {
-			shelf = s.newShelf()
+		agent := keeper.Agent{Log: log, Moves: s.moves, Shelf: intact.shelf, Shelved: shelved, Inherited: inherited && shelved}
+		if !shelved && s.newShelf != nil {
+			agent.Shelf = s.newShelf()
 		}
-		err = s.keeper.Keep(ctx, w.link, keep, table, keeper.Agent{Log: log, Moves: s.moves, Shelf: shelf, Join: func(c *net.UnixConn) {
+		agent.Join = func(c *net.UnixConn) {
 			kept := s.newWorker(linuxLink{workerlink.New(c), c}, w.pid, w.uid)
 			kept.exited = true
 			go s.serve(ctx, kept)
-		}})
+		}
+		err = s.keeper.Keep(ctx, w.link, keep, table, agent)
 	} else {
 		s.ops.close(&socket{fd: table})
 	}

@@ -74,8 +74,16 @@ func (w lastingWorkers) Close() error { return w.ln.Close() }
 
 func (w lastingWorkers) Accept() (_ Link, pid int, uid uint32, _ error) {
 	if left := w.shelves.take(); left != nil {
-		link, pid, uid, err := newLink(left, nil)
+		conn, err := duplicate(left)
+		if err != nil { // it stays on its shelf, for the next incarnation
+			return nil, 0, 0, err
+		}
+		link, pid, uid, err := newIntactLink(conn, w.shelves.shelfOf(left), true)
 		return inheritedLink{link}, pid, uid, err
 	}
-	return newLink(w.ln.AcceptUnix())
+	conn, err := w.ln.AcceptUnix()
+	if err == nil && hasHungUp(conn) {
+		return newIntactLink(conn, w.shelves.newShelf(), false)
+	}
+	return newLink(conn, err)
 }

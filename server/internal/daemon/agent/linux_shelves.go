@@ -2,6 +2,7 @@ package agent
 
 import (
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -19,6 +20,7 @@ type shelves struct {
 	mu   sync.Mutex
 	left map[string]shelved // by shelf: those that no keeper of this incarnation has
 	used map[string]shelved
+	life int // counts the incarnations
 }
 
 // A shelved link's name has a version, because a crash can leave two of one shelf.
@@ -54,11 +56,37 @@ func (s *shelves) inherit(file *os.File) {
 
 // newShelf returns a Shelf for a [keeper.Agent].
 func (s *shelves) newShelf() func(*net.UnixConn) error {
-	shelf := rand.Text()[:12] // systemd passes every name in one variable, which must stay under 128 KiB
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.open(rand.Text()[:12], 0) // systemd passes every name in one variable, which must stay under 128 KiB
+}
+
+// shelfOf returns the Shelf of a link that take has returned.
+func (s *shelves) shelfOf(link *net.UnixConn) func(*net.UnixConn) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for shelf, taken := range s.used {
+		if taken.link == link {
+			return s.open(shelf, taken.version)
+		}
+	}
+	return func(*net.UnixConn) error { return errShelfGone }
+}
+
+var errShelfGone = errors.New("the agent has started again")
+
+// open is called with mu held.
+func (s *shelves) open(shelf string, version int) func(*net.UnixConn) error {
+	life := s.life
 	return func(link *net.UnixConn) (err error) {
-		s.mu.Lock()
-		old := s.used[shelf]
-		next := shelved{shelf: shelf, version: old.version + 1, link: link}
+		if s.mu.Lock(); s.life != life { // another keeper may be reading it
+			if s.mu.Unlock(); link != nil {
+				nolinger.Run(func() { _ = link.Close() })
+			}
+			return errShelfGone
+		}
+		version++
+		old, next := s.used[shelf], shelved{shelf: shelf, version: version, link: link}
 		if s.used[shelf] = next; link == nil {
 			delete(s.used, shelf)
 		}
@@ -108,18 +136,16 @@ func (s *shelves) reopen() {
 		s.left[shelf] = last
 	}
 	clear(s.used)
+	s.life++
 }
 
-// take returns a link that was left for this incarnation, or nil.
+// take returns a link that was left for this incarnation, or nil. It stays on its shelf.
 func (s *shelves) take() *net.UnixConn {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for shelf, left := range s.left {
 		delete(s.left, shelf)
-		_ = unstore(s.supervisor, left.name())
-		if left.stored != nil {
-			s.discard(*left.stored)
-		}
+		s.used[shelf] = left
 		return left.link
 	}
 	return nil

@@ -87,13 +87,18 @@ func TestAStoredLinkStaysUntilSystemdHasTheNext(t *testing.T) {
 	step(up+"-down", 0, 2)
 	step(up, 3)
 	step(up+"-down", 3, 4)
-	if s.reopen(); s.take() != links[4] || s.take() != nil || links[3].SetDeadline(time.Time{}) == nil {
-		t.Error("the next incarnation must get the newest link, and the other must be closed")
+	if s.reopen(); s.take() != links[4] || s.take() != nil || links[3].SetDeadline(time.Time{}) != nil {
+		t.Error("the next incarnation must get the newest link, and systemd's must stay")
 	}
+	if shelf(endedLink(t, "late")) == nil || links[4].SetDeadline(time.Time{}) != nil {
+		t.Error("the last incarnation's keeper has replaced a link that is being read")
+	}
+	shelf = s.shelfOf(links[4])
+	step(up, 5)
 }
 
 func TestInheritedShelvesAreNotRefusedForTheAgentsQuota(t *testing.T) {
-	s := &shelves{left: map[string]shelved{"A": {shelf: "A", link: endedLink(t, "")}}}
+	s := &shelves{left: map[string]shelved{"A": {shelf: "A", link: endedLink(t, "")}}, used: map[string]shelved{}}
 	ln, err := listenForWorkers(filepath.Join(t.TempDir(), "s"))
 	if err != nil {
 		t.Fatal(err)

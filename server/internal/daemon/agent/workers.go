@@ -85,7 +85,15 @@ func (s *workerServer) newWorker(link Link, pid int, uid uint32) *worker {
 
 func (s *workerServer) serve(ctx context.Context, w *worker) {
 	defer w.link.Close()
-	defer context.AfterFunc(ctx, func() { endInput(w.link) })()
+	if intact, ok := w.link.(intactLink); ok {
+		defer func() {
+			if ctx.Err() == nil { // or else it is for the next agent
+				_ = intact.shelf(nil)
+			}
+		}()
+	} else {
+		defer context.AfterFunc(ctx, func() { endInput(w.link) })()
+	}
 
 	loss := refusedLinks
 	var joined handoff.Joined

@@ -1,0 +1,129 @@
+package endings
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/netip"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/tidewater/relay"
+	"github.com/tidewater/relay/internal/testkit"
+	"github.com/tidewater/relay/server/lab"
+	"github.com/tidewater/relay/server/lab/labtest"
+	"github.com/tidewater/relay/server/lab/test/crowd"
+)
+
+// A systemd that is busy draws out the moment in which an agent takes connections over.
+func TestAnAgentThatCrashesAsItTakesConnectionsOver(t *testing.T) {
+	t.Parallel()
+	fleet := labtest.Start(t, lab.Options{Gateways: 1, Fronts: 1, Workers: 1, Buckets: 16, EchoOnly: true})
+	s := (&world{Fleet: fleet, t: t}).supervise()
+	vip := s.MustStatus().VIP4
+	for _, when := range []string{"from the last agent, at once", "from the last agent, in their transfer"} {
+		t.Log(when)
+		old, want := s.startLeaver("at once"), map[string]bool{"state, buy 0": true}
+		for i := range 100 {
+			if s.orderAt(vip, fmt.Sprint("buy ", i)); i > 0 {
+				want[fmt.Sprint("buy ", i)] = true
+			}
+		}
+		s.check(old.exit())
+		s.awaitShelves(1)
+		s.stop(syscall.SIGKILL)
+		catchUp := s.beBusy()
+		s.launch()
+		s.awaitTakeover()
+
+		agent, heard := s.agent.Process, make(chan string, 2*len(want))
+		if when == "from the last agent, at once" {
+			s.check(agent.Kill())
+		}
+		next := s.listen("gw1", transports[0])
+		go relay.Serve(next, func(c relay.Conn) { //nolint:errcheck // it ends with its listener
+			_ = agent.Kill()
+			input, _ := io.ReadAll(c)
+			heard <- string(c.State()) + string(input)
+		})
+		s.restartAfter(catchUp)
+		s.hearOnce(when, heard, want)
+		s.awaitShelves(0)
+		if s.check(next.Retire(t.Context())); len(heard) > 0 {
+			t.Fatalf("%s: %q was served twice", when, <-heard)
+		}
+	}
+
+	t.Log("from a worker that exited while no agent ran")
+	old := s.startLeaver("at once")
+	s.awaitConnections(0)
+	s.order("buy")
+	s.awaitConnections(1)
+	s.stop(syscall.SIGKILL)
+	s.check(old.exit())
+	s.start()
+	s.awaitTakeover()
+	s.stop(syscall.SIGKILL)
+	s.start()
+	s.serveOnce("after an exit with no agent", map[string]bool{"state, buy": true})
+
+	t.Run("from a worker, before the first link is stored", func(t *testing.T) {
+		bug := testkit.KnownBug(t, "L8d")
+		old := s.startLeaver("after Close")
+		c := client{tcp: crowd.Dial(t, s.Fleet, netip.AddrPortFrom(vip, transports[0].port))}
+		defer c.tcp.Close()
+		_, err := io.WriteString(c.tcp, "buy")
+		s.check(errors.Join(err, c.awaitAcknowledgement(), c.tcp.CloseWrite()))
+		old.says.Scan()
+		catchUp := s.beBusy()
+		s.takeovers.Store(0)
+		s.check(old.exit())
+		s.awaitTakeover()
+		s.check(s.agent.Process.Kill())
+		s.restartAfter(catchUp)
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if len(s.stored) == 1 {
+			bug.Errorf("nothing held the connection, and nobody read its input")
+		}
+	})
+}
+
+// beBusy fills the supervisor's socket, and reads no more of it until catchUp.
+func (s *supervisor) beBusy() (catchUp func()) {
+	s.busy.Lock()
+	s.check(s.Enter("gw1", func() error {
+		for taken := true; taken; {
+			c, err := net.Dial("unixgram", s.notify.LocalAddr().String())
+			if err != nil {
+				return err
+			}
+			_ = c.SetWriteDeadline(time.Now().Add(time.Second))
+			_, err = io.WriteString(c, "FDNAME=filler")
+			taken, _ = err == nil, c.Close()
+		}
+		return nil
+	}))
+	return s.busy.Unlock
+}
+
+// restartAfter waits for the agent to die.
+func (s *supervisor) restartAfter(catchUp func()) {
+	_ = s.agent.Wait()
+	catchUp()
+	s.stop(0)
+	s.start()
+}
+
+// Write is the agent's log.
+func (s *supervisor) Write(p []byte) (int, error) {
+	s.takeovers.Add(int32(bytes.Count(p, []byte("has exited without Retire"))))
+	return s.t.Output().Write(p)
+}
+
+func (s *supervisor) awaitTakeover() {
+	s.await("the agent to keep connections", func() bool { return s.takeovers.Swap(0) > 0 })
+}
