@@ -57,3 +57,17 @@ That now stops only the making of a log (`TestARouterRestartsThoughItsNATSCannot
 By reading, a router that starts while all of NATS is down exits as it always did, for its unit to start it again.
 
 A later review gave it monitoring ports that hang, fail, speak for another server, or send 4 MiB. Each stopped a new log, and none a router of one that existed.
+
+## Asking again
+
+A router asked only as it started, and only the servers that were listed and up. `backbone.CreateStream` did not ask at all. We said above that it had only the clients' port, but it knows the host, as the proxy does.
+
+**Fix.** The question moved into `backbone` (`monitor.go`). `CreateStream` asks, and so does each call of `Publish` before it sends anything: every server that was listed, or that the cluster has named.
+Asking on each new link would not do, since a member can restart with another setting while no link is to it. Asking on a timer would leave that interval open.
+
+**Tests.** `TestCreateStreamRefusesWhatIsNotKnownToSync`, `TestNothingIsConfirmedWhileAServerSaysThatItDoesNotSync`, `TestAMemberThatWasDownAndUnlistedIsAskedToo`, and the control, `TestAMonitoringPortThatHangsIsWaitedForOnce`.
+Tests that use a stock NATS with no monitoring port now pass `AssumeSync`.
+
+**Cost.** On a NATS of your own, each call has one more round trip, which concurrent calls share. A server that goes silent delays publishing once, by 2 s. One server that does not sync stops all publishing, though it may hold no replica.
+
+**What is left** is a server that cannot be asked, or that its cluster does not name (`no_advertise`) and nobody has listed. See [the verdicts](L-verdicts.md).

@@ -76,6 +76,18 @@ The store needs room for 4,097 descriptors, and systemd 246. With less, a restar
 **Review of those two repairs,** by reading, and by running their tests with `-race`. No fault was found. Without systemd there is no shelf, and so nothing to try again.
 While systemd keeps refusing, each keeper builds its whole link again at least once a second. Neither repair has met a real systemd that was busy.
 
+## L8d: an agent that crashes as it starts
+
+**How it showed.** Those repairs were run against a supervisor whose socket was full. The next agent took each link out of the store and emptied it, and only then stored another. Killed in between, it lost all 100 clients' input.
+So would an agent that crashes each time that it starts. And a busy systemd mattered at every start, not only the first.
+
+**Fix.** A link that has ended is read with `MSG_PEEK`, which copies descriptors too, and stays stored until there is another (`linux_intact.go`). The keeper carries on the last keeper's table, so the old link stays true while sockets leave.
+A link that a worker left while no agent ran is stored once its first message is read. Its table is not carried on, since a worker could make a write to that wait.
+
+**Tests.** `TestAnAgentThatCrashesAsItTakesConnectionsOver`, `TestAPeekedLinkCanBeReadAgain`. `TestAStoredLinkStaysUntilSystemdHasTheNext` demanded that the next incarnation empty the link that systemd had, which was this bug. It now demands the opposite.
+
+**Cost.** The kernel walks a link from its start at each peek, so the time grows with the square of one worker's connections.
+
 ## What is left of L8d
 
 A socket lasts only while some process has a descriptor for it, or for a socket in which it is queued. A pinned map does not count, and the kernel collects sockets that hold only each other.
@@ -86,7 +98,7 @@ A socket lasts only while some process has a descriptor for it, or for a socket 
 | the agent is down or stops, and nothing holds its socket: no systemd, or its unit was stopped | once the worker has exited, no process of Relay's is left. A child of either ends with its unit or container. To keep one from exiting would let Relay's failure hold up a restart (P10), and nothing can outwait `SIGKILL` |
 | the agent is of 0.1.0 | it is the only other process, and cannot be changed |
 | there is no room, or the worker has no descriptor for the link | every holder has a bound. The agent's is above. While it is not reading, the bound is the link's buffer, which `net.core.wmem_max` limits |
-| the agent crashes between a worker's exit, or its own start, and storing its link; or the worker exits in the milliseconds before it has copied again for the next agent | the only holder has crashed, as in X9 |
+| the agent crashes between a worker's exit, or accepting its link, and storing one; or the worker exits in the milliseconds before it has copied again for the next agent | the only holder has crashed, as in X9 |
 
 That moment could be made shorter, but not removed. To accept a link takes it out of the lasting socket, so until it has stored one the agent is the only holder, and nothing can make a worker's exit wait for that.
 

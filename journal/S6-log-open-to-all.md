@@ -83,3 +83,19 @@ With both, 11 of the 12 never stop. Two things still do. A proxy with the secret
 
 **Review of the package,** with real dpkg and both releases' scripts, in twelve histories. If the operator deleted `proxy-defaults.env`, the next upgrade wrote it again with the setting, even in a fleet that was new.
 A separate mark now says that it has been written (`TestAnUpgradeDoesNotOpenWhatTheOperatorHasClosed`). After a way back to 0.1.0 the package does not set it again, so keep the setting that the way back needs.
+
+## A program's own log
+
+**Fix.** `backbone.Start` now has the proxy's rules (`admit.go`; the kernel is asked by package `loopback`, which the door shares). On loopback it admits its own user, root and services.
+Any other address is refused without `RequireToken`, `Behind` or `AdmitAnybody`. A client refuses another login user's listener on loopback, before it has sent its token. Both examples take a token from the environment.
+
+**Found on the way.** An impostor that shut its own half after its greeting was not found among the established sockets, and so was believed, by proxies too. It could still read.
+
+**Tests.** `TestALogWithNoKeyRefusesStrangers` has moved to `backbone` and lost its mark. Its stranger was the log's own user, who can read the log's files, and is now another.
+Also `TestALogThatOtherHostsMayReachNeedsAToken`, `TestAClientSaysNothingToAStrangerOnLoopback` and `TestABackboneWithATokenRefusesStrangers`.
+
+**Cost.** A program with an open log on a private address no longer starts until it chooses. One whose workers run as another login user needs a token on loopback too.
+
+**What is left.** `lab/machines` starts Tidewater's backbone with no key, and its workers and proxies on other hosts with none. Any default that admits those admits a stranger, so Tidewater passes `AdmitAnybody` there, and warns.
+`TestABackboneWithNoTokenRefusesStrangers` is expected to fail. To close it, those scripts must hand out a token, and the proxies must be able to send one.
+A token does not prove the log to a client on another host (S6b). The proxy's door does. Moving that into `fanout` would cure it, and would make that module depend on the library's: that has not been tried.

@@ -1,5 +1,6 @@
 // Chat is one room, in which every message goes to everybody, over WebSockets that
-// can move. With -data it also runs the log that the other servers share:
+// can move. With -data it also runs the log that the other servers share. Unless that is on loopback,
+// each needs the same $CHAT_LOG_TOKEN:
 //
 //	chat -listen :8080 -data /var/lib/chat -log 10.0.0.9:4222
 //	chat -listen :8080 -log 10.0.0.9:4222
@@ -12,6 +13,7 @@ import (
 	"log"
 	"net/http"
 	"net/netip"
+	"os"
 	"time"
 
 	"github.com/tidewater/relay"
@@ -22,6 +24,8 @@ import (
 //go:embed page.html
 var page []byte
 
+var logToken = os.Getenv("CHAT_LOG_TOKEN")
+
 func main() {
 	address := flag.String("listen", ":8080", "address to listen on")
 	data := flag.String("data", "", "run the log too, and keep it in this directory")
@@ -31,7 +35,7 @@ func main() {
 
 	ctx := context.Background()
 	if *data != "" {
-		if _, err := backbone.Start(ctx, logAddr, *data, backbone.DefaultRetention); err != nil {
+		if _, err := backbone.Start(ctx, logAddr, *data, backbone.DefaultRetention, backbone.RequireToken(logToken)); err != nil {
 			log.Fatal(err)
 		}
 	}

@@ -9,6 +9,8 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/nats-io/nats.go"
+
 	"github.com/tidewater/relay"
 	"github.com/tidewater/relay/fanout"
 	"github.com/tidewater/relay/fanout/backbone"
@@ -26,7 +28,7 @@ type room struct {
 }
 
 func newRoom(ctx context.Context, logAddr string) (r *room, err error) {
-	r = &room{log: backbone.NewClient(ctx, logAddr)}
+	r = &room{log: backbone.NewClient(ctx, logAddr, nats.Token(logToken))}
 	r.upgrader.MaxMessageSize = 512
 	r.upgrader.MovedIn = r.movedIn
 	r.upgrader.CheckState = func(state []byte) error { return json.Unmarshal(state, new([]fanout.Position)) }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/nats-io/nats.go"
@@ -35,6 +36,7 @@ type link struct {
 	ctx    context.Context // ends when the link breaks
 	cancel context.CancelFunc
 	dialer nats.CustomDialer // the caller's, if it has given one
+	secure bool              // TLS will say who answers
 	nc     *nats.Conn
 	js     jetstream.JetStream
 	stream jetstream.Stream
@@ -42,7 +44,7 @@ type link struct {
 }
 
 func dial(ctx context.Context, addr string, options []nats.Option) (*link, error) {
-	l := new(link)
+	l := &link{secure: strings.Contains(addr, "tls://") || strings.Contains(addr, "wss://")}
 	l.ctx, l.cancel = context.WithCancel(ctx)
 	return l, l.try(func() (err error) {
 		l.nc, err = nats.Connect(addr, slices.Concat(options, []nats.Option{l.wrapDialer, nats.NoReconnect(),
@@ -62,7 +64,7 @@ func dial(ctx context.Context, addr string, options []nats.Option) (*link, error
 }
 
 func (l *link) wrapDialer(o *nats.Options) error {
-	l.dialer, o.CustomDialer = o.CustomDialer, l
+	l.dialer, o.CustomDialer, l.secure = o.CustomDialer, l, l.secure || o.Secure
 	return nil
 }
 
@@ -70,7 +72,9 @@ func (l *link) wrapDialer(o *nats.Options) error {
 // stuck on a silent server.
 func (l *link) Dial(network, addr string) (conn net.Conn, err error) {
 	if l.dialer == nil {
-		conn, err = new(net.Dialer).DialContext(l.ctx, network, addr)
+		if conn, err = new(net.Dialer).DialContext(l.ctx, network, addr); err == nil && !l.secure {
+			conn = &vetted{Conn: conn}
+		}
 	} else if err = l.ctx.Err(); err == nil {
 		conn, err = l.dialer.Dial(network, addr)
 	}

@@ -45,6 +45,7 @@ type Server struct {
 	dataDir     string
 	retention   int64
 	token       string
+	open        bool
 	behind      net.Listener
 	mostCallers int
 	running     atomic.Pointer[server.Server] // or the last that was
@@ -56,12 +57,11 @@ type Server struct {
 // An Option changes how [Start] runs a backbone.
 type Option func(*Server)
 
-// RequireToken refuses every client that was not made with nats.Token(token). Without it,
-// whoever can reach the port reads and writes every topic.
-func RequireToken(token string) Option { return func(s *Server) { s.token = token } }
-
 // Start runs a backbone that keeps the latest retention bytes of messages in
 // dataDir, and syncs each before it is confirmed or delivered. Port 0 picks a free port.
+//
+// On loopback it admits only this user, root and the users of services. Any other address needs
+// [RequireToken], [Behind] or [AdmitAnybody].
 func Start(ctx context.Context, addr netip.AddrPort, dataDir string, retention int64, options ...Option) (*Server, error) {
 	s := &Server{addr: addr, dataDir: dataDir, retention: retention, mostCallers: cmp.Or(maxCallers(), server.DEFAULT_MAX_CONNECTIONS), stopped: make(chan struct{})}
 	for _, option := range options {
@@ -69,6 +69,9 @@ func Start(ctx context.Context, addr netip.AddrPort, dataDir string, retention i
 	}
 	if s.behind != nil {
 		s.addr = s.behind.Addr().(*net.TCPAddr).AddrPort()
+	}
+	if s.unguarded() && !addr.Addr().IsLoopback() {
+		return nil, fmt.Errorf("start the backbone on %s: %w", addr, ErrNoToken)
 	}
 	first, err := s.start(ctx)
 	if err != nil {
@@ -121,6 +124,10 @@ func (s *Server) start(ctx context.Context) (*instance, error) {
 	if opts.Port == 0 {
 		opts.Port = server.RANDOM_PORT
 	}
+	users := new(localUsers)
+	if s.unguarded() && s.knowsUsers() {
+		opts.CustomClientAuthentication = users
+	}
 	// A process that was killed may have written a message and not synced it, which a retry would now confirm.
 	if err := syncTree(s.dataDir); err != nil {
 		return nil, err
@@ -129,6 +136,7 @@ func (s *Server) start(ctx context.Context) (*instance, error) {
 	if err != nil {
 		return nil, err
 	}
+	users.nats = ns
 	in := &instance{nats: ns, stop: func() {}}
 	ns.Start()
 	if err := s.setUp(ctx, in); err != nil {

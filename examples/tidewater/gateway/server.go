@@ -13,6 +13,8 @@ import (
 	"context"
 	"strconv"
 
+	"github.com/nats-io/nats.go"
+
 	"github.com/tidewater/relay"
 	"github.com/tidewater/relay/examples/tidewater/auth"
 	"github.com/tidewater/relay/fanout"
@@ -29,12 +31,12 @@ type Server struct {
 }
 
 // New waits for the backbone, and returns a server that follows it until ctx ends.
-func New(ctx context.Context, name, backboneAddr, authAddr string) (*Server, error) {
+func New(ctx context.Context, name, backboneAddr, authAddr string, options ...nats.Option) (*Server, error) {
 	s := &Server{
 		name:     name,
 		auth:     auth.NewClient(authAddr),
 		logins:   make(chan struct{}, auth.MaxCalls),
-		backbone: backbone.NewClient(ctx, backboneAddr),
+		backbone: backbone.NewClient(ctx, backboneAddr, options...),
 	}
 	var err error
 	s.hub, err = s.backbone.NewHub(ctx, messageLine)

@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"github.com/nats-io/nats.go"
+
+	"github.com/tidewater/relay/fanout/loopback"
 )
 
 const (
@@ -60,7 +62,7 @@ func (d *Dialer) greet(conn net.Conn) (net.Conn, error) {
 	case d.hasProved():
 		return nil, fmt.Errorf("%w: the log used to prove that it has the secret, and what answers now does not. If you have changed that, remove %s, or restart this if there is none", nats.ErrAuthorization, d.Memory)
 	}
-	if err := checkListener(conn); err != nil {
+	if err := loopback.CheckListener(conn); err != nil {
 		return nil, fmt.Errorf("%w: %w", nats.ErrAuthorization, err)
 	}
 	return readThrough{conn, io.MultiReader(bytes.NewReader(bytes.Clone(line)), in)}, nil

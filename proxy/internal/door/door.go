@@ -23,6 +23,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/tidewater/relay/fanout/loopback"
 	"github.com/tidewater/relay/internal/lobby"
 )
 
@@ -35,6 +36,12 @@ const (
 )
 
 var errNoProof = errors.New("it does not know the secret")
+
+// A test takes these away.
+var (
+	knowsUsers = loopback.KnowsUsers
+	checkUser  = func(conn net.Conn) error { return loopback.CheckCaller(conn.LocalAddr(), conn.RemoteAddr()) }
+)
 
 type listener struct {
 	net.Listener

@@ -69,8 +69,9 @@ func TestALogWithNoSecretAdmitsOnlyServicesOnLoopback(t *testing.T) {
 }
 
 func TestALogServesOnAKernelThatDoesNotSayWhoCalls(t *testing.T) {
-	defer func(real int) { diagProtocol = real }(diagProtocol)
-	diagProtocol = 1000
+	knows, checks := knowsUsers, checkUser
+	defer func() { knowsUsers, checkUser = knows, checks }()
+	knowsUsers, checkUser = func(net.Addr) bool { return false }, func(net.Conn) error { return errors.ErrUnsupported }
 	conn, err := net.Dial("tcp", welcome(t, "127.0.0.1:0", ""))
 	check(t, err)
 	defer conn.Close()
