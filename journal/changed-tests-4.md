@@ -8,7 +8,7 @@ The verdicts come from reading the diffs, unless a row says that it was run. No 
 | test | was the old one wrong? | what is lost |
 |---|---|---|
 | `TestARemovedFrontHoldsNothingUpAndCountsAgainIfItReturns` (a070fb8) | Yes, since [S14's fix](S14-removed-address.md) needs a removed front's enrolment. | One key may stay, and must. Any other still fails. So the store keeps a key for each name and address that a front has had, until it is emptied. |
-| `TestARequestThatMeetsShutdownGoesToAnotherWorker` (89ce9ae) | On Go 1.24, whose `net/http` serves the request that it has read. | On 1.24 alone, one case of three no longer sees the pipelined request reach another worker. It demands the first answer, whole, with `Connection: close`. Later versions are judged as before. |
+| `TestARequestThatMeetsShutdownGoesToAnotherWorker` (89ce9ae) | On Go 1.24, whose `net/http` serves the request that it has read. | On 1.24 alone, one case of three no longer sees the pipelined request reach another worker. It demands the first answer, whole, with `Connection: close`. Later versions are judged as before. **Since undone:** the test is as it was, and [the system was fixed](L15-a-request-meets-shutdown.md). |
 | `TestDesertedDrains` (a33b20b) | Its floor on commits that are left had become their mean. | **The workload was doubled and the floor was not,** so half the rate now passes. Every earlier seed still runs under the same judge, and as many commits must be seen. |
 
 ## As strict, or stricter

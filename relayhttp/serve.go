@@ -139,11 +139,15 @@ func prepare(server *http.Server) *stopping {
 		return ctx
 	}
 	server.ConnState = func(nc net.Conn, state http.ConnState) {
-		if c, ours := nc.(*conn); ours {
+		c, ours := nc.(*conn)
+		if ours {
 			c.enter(state)
 		}
 		if connState != nil {
 			connState(nc, state)
+		}
+		if ours && state == http.StateActive {
+			c.passOnIfStopping()
 		}
 	}
 	return stopping

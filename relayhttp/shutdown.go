@@ -98,6 +98,20 @@ func (c *conn) passOn() {
 	}
 }
 
+// passOnIfStopping is called when net/http has read a request. Go 1.24 would serve it after Shutdown, and drop any behind it.
+func (c *conn) passOnIfStopping() {
+	select {
+	case <-c.listener.stopping.begun:
+		c.mu.Lock()
+		untouched := c.current != nil && !c.raw && !c.spoilt
+		c.mu.Unlock()
+		if passable, _ := layer.Passable(c.inner); untouched && passable {
+			_ = c.Close()
+		}
+	default:
+	}
+}
+
 // leave reports whether the next request is untouched. If so it ends net/http's Read, and lets it do no more.
 func (c *conn) leave() bool {
 	c.mu.Lock()

@@ -7,7 +7,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -57,25 +56,11 @@ func says(name string) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { fmt.Fprint(w, name, r.URL.Path) })
 }
 
-// expectLast is for a response that tells the client that nothing behind it was served.
-func (c client) expectLast(want string) {
-	c.t.Helper()
-	response, err := http.ReadResponse(c.r, nil) //nolint:bodyclose // the connection ends with the test
-	must(c.t, err)
-	if got, err := io.ReadAll(response.Body); string(got) != want || err != nil || !response.Close {
-		c.t.Fatalf("got %q, %v, and the last is %t; want %q", got, err, response.Close, want)
-	}
-}
-
 func TestARequestThatMeetsShutdownGoesToAnotherWorker(t *testing.T) {
 	eachStack(t, func(t *testing.T, secure bool) {
 		t.Run("read", func(t *testing.T) {
 			c := newSiteOfTwo(t, secure, stoppedAt(http.StateActive, says("old")), &http.Server{Handler: says("new")}).dial()
 			c.send(get("/1") + get("/2"))
-			if strings.HasPrefix(runtime.Version(), "go1.24") { // which still serves what it has read
-				c.expectLast("old/1")
-				return
-			}
 			c.expect("new/1")
 			c.expect("new/2")
 		})
