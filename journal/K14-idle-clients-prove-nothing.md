@@ -16,10 +16,33 @@ On a heartbeat, the gate hands one of those sockets an ACK from far outside its 
 **A false witness.** The gate noted only the handshakes *without* SACK. So an agent that restarted took for a witness any connection that had moved in, or whose note a later one had replaced.
 A gateway whose clients all lacked SACK was then declared dead in a one-way cut. Now a connection is a witness only if it is known to have SACK (`TestAConnectionOfWhichTheGateKnowsNothingIsNoWitness`).
 
-**Still open.** No nominee answers, and no other client with SACK sends. If the gateway has no such client, one without must be receiving data.
-The only answer that an idle client without SACK or timestamps gives is the same ACK again, which a stranger can send too. Two ways are left to try: a secret in the timestamps that it echoes,
-which [steps its clock back](S12-a-strangers-acks.md), and one in the timing of its ACKs, which loss would spoil. `TestASuccessorSeesThatTheOldOwnerServesAnIdleClientWithoutSACK` is expected to fail.
-
 **Review.** The wire's judge passed one-way cuts, half-open connections and a stale front, with nudges on. By reading: a nudge's answer and its challenges meet the lease and every fence, so a gate with no lease sends none.
-One more false death was run: an agent is killed while it counts on witnesses, clients without SACK come afterwards, and then the cut. `TestAGatewayWhoseAgentWasKilledKeepsClientsWithoutSACKThroughAOneWayCut` is expected to fail.
-It lasts until the next agent starts. A way to try: whoever sees that a gateway is heard, and has had no agent for some seconds, takes its word back. That would widen S12b to it.
+
+## Clients without SACK
+
+**How it showed.** An idle client without SACK proved nothing. And a busy one's forgeable sign was ignored if the gateway counted on witnesses: its agent had been killed, or those had vanished.
+
+**Third fix** (`bpf/tally.h`). Such a client's only answer is the same ACK again, so the secret is how often. A successor picks one of eight numbers, the gateway sends that many old bytes,
+and the successor counts the ACKs. Ten more right counts than wrong ones are a proof. It needs no agent on the gateway, no timestamps and nothing in the store, and it can only keep a gateway alive.
+A gate also keeps eight clients of its own choosing to wake, and a quarter of the agent's nominees may lack SACK.
+
+**Tests.** `TestASuccessorSeesThatTheOldOwnerServesAnIdleClientWithoutSACK` and `TestAGatewayWhoseAgentWasKilledKeepsClientsWithoutSACKThroughAOneWayCut` were expected to fail, and pass as they were.
+The others are in `tally_test.go`, of which `TestNoClientCanGuessTheTalliesOfAGatewayThatSendsNothing` plays the stranger.
+
+**Cost.** Two maps, and one more socket lookup for each handshake. While no front hears a gateway, up to eight clients get about 25 tiny segments a second. A stranger's chance is about 1 in 300 million for each try of 2 s, on each tuple.
+
+**Still open.** Loss spoils a count. This is the longest that a successor went without a sign, in three runs of 40 s, with one client that was sent a byte every 100 ms. A sign lasts 10 s.
+
+| loss each way | a tally's proof, s | acknowledgements that move on, s |
+|---|---|---|
+| 0 | 4.7 to 4.8 | 0.3 |
+| 1% | 5.5 to 5.6 | 0.3 |
+| 3% | 5.6 to 10.2 | 0.3 to 0.5 |
+| 5% | 10.4 to 13.0 | 0.5 to 0.7 |
+| 10% | none came | 0.7 to 0.9 |
+| 20% | none came | 1.7 to 8.4 |
+
+One good path among the eight is enough. A stranger who knew of the cut could hold all eight places with connections of his own. `TestAClientWithoutSACKIsAWitnessThoughHalfOfItsACKsAreLost` is expected to fail.
+
+More rounds would bear more loss, but no rule is right for every path. If a path passes on nothing that depends on what the gateway sent, a successor sees the same whether the gateway is on or off.
+It must then bury a live one, or keep a dead one for ever.

@@ -19,7 +19,7 @@ One wrong number spoils the others, so they cannot be found one by one.
 `TestAGatewayThatCanAnswerOnlyItsClientsKeepsThem` is as it was. Only Linux clients were tried.
 
 **Cost.** While a gateway is unheard and yet serving, a client that sends gets up to four tiny segments every 2 s, and one more ACK. Their byte is a zero, and may lie before the stream's start,
-so a monitor that compares repeats may complain. A client with no SACK is no witness while others have it ([K14](K14-idle-clients-prove-nothing.md)), nor is one behind a firewall that shifts sequence numbers.
+so a monitor that compares repeats may complain. A client with no SACK is a slow witness ([K14](K14-idle-clients-prove-nothing.md)), and one behind a firewall that shifts sequence numbers is none.
 A client that was challenged can repeat its answer for up to 9 s after the gateway has died. Each gateway has one more key in the store.
 
 **Review.** The first fix did two new harms, and both are repaired.
@@ -41,6 +41,9 @@ A review ran it on a live gateway, 12 s into a one-way cut. With clients that ha
 
 - *A gateway of 0.1.0* has no fix. Take one run in which it serves a client through a one-way cut, and another in which it is off, and that client sends the very same packets anyway.
   Nothing that it sends a client depends on a secret that a successor has, so the client can make them up. Every other node sees the same in both runs. To bury it in the second is to reset live clients in the first.
-- *Clients without SACK* could perhaps be challenged in other ways, which K14 names. None has been built.
-- *A stopped agent's* gate still challenges, so we tried leaving its word in the store, by killing the agent. Clients without SACK then came, and a one-way cut had the gateway declared dead and all of them reset.
-  With the word taken back, as SIGTERM does, all lived. A gate cannot change the word itself, so that would trade a late reset for lost connections. It could tell the fronts in its heartbeats' answers, which has not been built.
+- *Clients without SACK* can now be [tallied](K14-idle-clients-prove-nothing.md#clients-without-sack), which no stranger can forge. We measured whether that could replace the old sign, and it cannot.
+  At 5% loss a proof came too late in three runs of three, and at 10% none came, while the old sign was never a second late. That would trade a late reset for lost connections, so the old sign stays for a gateway with no other clients.
+
+**A stopped agent** used to take its word back, since clients without SACK might come later, and the next agent might be of 0.1.0. The tally covers the first. For the second, the word now lasts until the gateway's
+holdings are next written, which every agent does when it starts (`TestAnAgentThatStopsLeavesItsWordThatClientsCanBeChallenged`, `TestTheWordOfAStoppedAgentLastsUntilTheNextHasStarted`).
+The cost: K14's remainder now applies to a stopped agent as to a killed one. And an agent of 0.1.0 that is started in the middle of a one-way cut inherits a word that its gate cannot keep.

@@ -2,6 +2,7 @@ package known
 
 import (
 	"net"
+	"syscall"
 	"testing"
 	"time"
 
@@ -26,11 +27,30 @@ func TestAStrangersACKsKeepNoDeadGatewayAlive(t *testing.T) {
 	s.ExpectResets(conns)
 }
 
+func TestAnAgentThatStopsLeavesItsWordThatClientsCanBeChallenged(t *testing.T) {
+	s := start(t, lab.Options{Gateways: 2, Fronts: 1})
+	witnessed := func() bool {
+		is, err := s.Store.Witnessed(t.Context(), s.Record("gw1"))
+		return err == nil && is
+	}
+	s.Eventually("gw1 said that it can have a witness", witnessed)
+	s.Signal("gw1", "agent", syscall.SIGTERM)
+	s.Eventually("its agent stopped", func() bool {
+		for _, p := range s.MustStatus().Node("gw1").Processes {
+			if p.Role == "agent" {
+				return false
+			}
+		}
+		return true
+	})
+	s.Eventually("its word stands, so that no stranger's ACKs count", witnessed)
+}
+
 func TestAStrangersACKsDoNotOutrankTheOperator(t *testing.T) {
 	s := start(t, lab.Options{Gateways: 2, Fronts: 1, Grace: 5 * time.Minute})
 	conns, _ := s.Split(40, "gw1")
 	s.Do("kill", "gw1")
-	s.Check(s.Store.SetWitnessed(t.Context(), s.Record("gw1"), false)) // as an agent does when it stops
+	s.Check(s.Store.SetWitnessed(t.Context(), s.Record("gw1"), false)) // as if none of its clients had SACK
 	s.forgeACKs(t)
 	s.Eventually("its successor believed them", func() bool {
 		on, err := s.Store.SurelyOn(t.Context(), "gw1")
@@ -77,7 +97,6 @@ func TestAGatewayThatGoesWithTheStoresContentsGetsASuccessor(t *testing.T) {
 
 // The agent leaves its word that its clients can answer a challenge, and then some come that cannot.
 func TestAGatewayWhoseAgentWasKilledKeepsClientsWithoutSACKThroughAOneWayCut(t *testing.T) {
-	bug := testkit.KnownBug(t, "K14")
 	s := start(t, lab.Options{Gateways: 2, Fronts: 1, Grace: 10 * time.Second})
 	s.Eventually("gw1 said that it can have a witness", func() bool {
 		witnessed, err := s.Store.Witnessed(t.Context(), s.Record("gw1"))
@@ -90,7 +109,7 @@ func TestAGatewayWhoseAgentWasKilledKeepsClientsWithoutSACKThroughAOneWayCut(t *
 	s.on("gw1", "ip rule add priority 20 from "+s.Record("gw1").Addr.String()+" blackhole")
 	for end := time.Now().Add(time.Minute); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
 		if s.Record("gw1").Life != fleet.Alive {
-			bug.Errorf("it was given up while it served %d clients", len(conns))
+			t.Errorf("it was given up while it served %d clients", len(conns))
 			return
 		}
 	}

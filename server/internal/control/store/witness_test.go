@@ -37,6 +37,29 @@ func TestASignThatAnybodyCanForgeCountsOnlyForAGatewayWithNoWitness(t *testing.T
 	}
 }
 
+func TestTheWordOfAStoppedAgentLastsUntilTheNextHasStarted(t *testing.T) {
+	e, gw1, gw2 := startFleet(t)
+	expect := func(r *store.Registration, when string, want bool) {
+		t.Helper()
+		got, err := e.Witnessed(e.ctx, r.Gateway)
+		if e.check(err); got != want {
+			t.Errorf("%s, %s has a witness: %v", when, r.Gateway.Name, got)
+		}
+	}
+	e.check(e.SetWitnessed(e.ctx, gw1.Gateway, true))
+	e.check(e.LeaveWitnessed(e.ctx, gw1.Gateway))
+	e.check(e.LeaveWitnessed(e.ctx, gw2.Gateway))
+	e.check(e.publish(gw2, gw2.Holdings))
+	expect(gw1, "with its agent stopped", true)
+	expect(gw2, "though it never had", false)
+	next := e.join(joinRequest(1, 7))
+	e.check(e.publish(next, next.Holdings))
+	expect(gw1, "under an agent that says nothing", false)
+	e.check(e.SetWitnessed(e.ctx, gw1.Gateway, true))
+	e.check(e.publish(next, next.Holdings))
+	expect(gw1, "under one that says so", true)
+}
+
 func TestAStrangerCannotSpeakForAGatewayWithNoWitness(t *testing.T) {
 	e, gw1, _ := startFleet(t)
 	bug := testkit.KnownBug(t, "S12b")

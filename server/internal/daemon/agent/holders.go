@@ -57,8 +57,7 @@ func (p *publisher) offerWitnesses(ctx context.Context) {
 		case <-time.After(time.Second):
 		}
 	}
-	// The next agent may be of 0.1.0, whose gate challenges nobody.
 	last, cancel := context.WithTimeout(context.WithoutCancel(ctx), 200*time.Millisecond)
 	defer cancel()
-	_ = p.store.SetWitnessed(last, self, false)
+	_ = p.store.LeaveWitnessed(last, self)
 }

@@ -17,7 +17,7 @@ func (g *Gate) GuardBinds(cgroup string) error {
 	if cgroup == "" {
 		return nil
 	}
-	cgroup, err := findCgroup2(cgroup)
+	cgroup, err := FindCgroup2(cgroup)
 	if err != nil {
 		return err
 	}
@@ -47,8 +47,8 @@ func (g *Gate) GuardBinds(cgroup string) error {
 	return nil
 }
 
-// findCgroup2 also looks where systemd mounts it on a host that still uses version 1.
-func findCgroup2(dir string) (string, error) {
+// FindCgroup2 also looks where systemd mounts it on a host that still uses version 1.
+func FindCgroup2(dir string) (string, error) {
 	for _, path := range []string{dir, filepath.Join(dir, "unified")} {
 		var fs unix.Statfs_t
 		if unix.Statfs(path, &fs) == nil && fs.Type == unix.CGROUP2_SUPER_MAGIC {

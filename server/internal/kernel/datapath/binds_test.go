@@ -29,7 +29,7 @@ func inOwnCgroup(t *testing.T) string {
 	if dir := os.Getenv(variable); dir != "" {
 		return dir
 	}
-	root, err := findCgroup2("/sys/fs/cgroup")
+	root, err := FindCgroup2("/sys/fs/cgroup")
 	if err != nil { // only then, for a second mount would reset the options of the first
 		root = t.TempDir()
 		must(t, unix.Mount("cgroup2", root, "cgroup2", 0, ""))

@@ -53,9 +53,11 @@ const (
 	gateMapRefusals       = "refusals"
 	gateMapRelief         = "relief"
 	gateMapSackless       = "sackless"
+	gateMapScores         = "scores"
 	gateMapShutWindows    = "shut_windows"
 	gateMapSocketBirths   = "socket_births"
 	gateMapSyns           = "syns"
+	gateMapTallied        = "tallied"
 	gateMapTraffic        = "traffic"
 	gateMapTrials         = "trials"
 	gateMapWitnesses      = "witnesses"
@@ -158,9 +160,11 @@ type gateMapSpecs struct {
 	Refusals      *ebpf.MapSpec `ebpf:"refusals"`
 	Relief        *ebpf.MapSpec `ebpf:"relief"`
 	Sackless      *ebpf.MapSpec `ebpf:"sackless"`
+	Scores        *ebpf.MapSpec `ebpf:"scores"`
 	ShutWindows   *ebpf.MapSpec `ebpf:"shut_windows"`
 	SocketBirths  *ebpf.MapSpec `ebpf:"socket_births"`
 	Syns          *ebpf.MapSpec `ebpf:"syns"`
+	Tallied       *ebpf.MapSpec `ebpf:"tallied"`
 	Traffic       *ebpf.MapSpec `ebpf:"traffic"`
 	Trials        *ebpf.MapSpec `ebpf:"trials"`
 	Witnesses     *ebpf.MapSpec `ebpf:"witnesses"`
@@ -231,9 +235,11 @@ type gateMaps struct {
 	Refusals      *ebpf.Map `ebpf:"refusals"`
 	Relief        *ebpf.Map `ebpf:"relief"`
 	Sackless      *ebpf.Map `ebpf:"sackless"`
+	Scores        *ebpf.Map `ebpf:"scores"`
 	ShutWindows   *ebpf.Map `ebpf:"shut_windows"`
 	SocketBirths  *ebpf.Map `ebpf:"socket_births"`
 	Syns          *ebpf.Map `ebpf:"syns"`
+	Tallied       *ebpf.Map `ebpf:"tallied"`
 	Traffic       *ebpf.Map `ebpf:"traffic"`
 	Trials        *ebpf.Map `ebpf:"trials"`
 	Witnesses     *ebpf.Map `ebpf:"witnesses"`
@@ -278,9 +284,11 @@ func (m *gateMaps) Close() error {
 		m.Refusals,
 		m.Relief,
 		m.Sackless,
+		m.Scores,
 		m.ShutWindows,
 		m.SocketBirths,
 		m.Syns,
+		m.Tallied,
 		m.Traffic,
 		m.Trials,
 		m.Witnesses,

@@ -6,7 +6,6 @@ import (
 	"net"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/server/internal/core/steering"
@@ -21,23 +20,6 @@ func (f *fleet) connectSilently(t *testing.T) (client, server *net.TCPConn) {
 	server = (<-accepted).(*net.TCPConn)
 	must(t, errors.Join(client.SetKeepAlive(false), server.SetKeepAlive(false)))
 	return client, server
-}
-
-// Only a successor's word keeps a gateway alive that can send nothing to the fleet.
-func TestASuccessorSeesThatTheOldOwnerServesAnIdleClientWithoutSACK(t *testing.T) {
-	t.Parallel()
-	bug := testkit.KnownBug(t, "K14")
-	f := newFleet(t)
-	f.client.Sysctl("net.ipv4.tcp_sack", "0")
-	c, _ := f.connectSilently(t)
-	f.succeed(t)
-	before, beat := counters(t, f.gate)["sent"], f.unansweredHeartbeat()
-	must(t, c.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: 100}))
-	await(t, "answers to keepalives", func() bool { beat(); return counters(t, f.gate)["sent"] >= before+5 })
-	active, err := f.peer.ActiveHolders()
-	if must(t, err); len(active) == 0 && !f.seenServing(t) {
-		bug.Errorf("the old owner answers its client, and the successor has not noticed")
-	}
 }
 
 func TestAPacketThatIsHeldIsKeptThoughNobodyKeepsTheHold(t *testing.T) {

@@ -20,7 +20,7 @@ func (g *Gate) NoteSACK(f steering.Flow) {
 	g.sackless[hash>>32%uint64(len(g.sackless))].Store(^hash)
 }
 
-// Nominate tells the gate which connections to wake if no front hears it. They must have SACK. See bpf/nudge.h.
+// Nominate tells the gate which connections to wake if no front hears it. See bpf/nudge.h.
 func (g *Gate) Nominate(flows []steering.Flow) error {
 	var all struct {
 		count uint64

@@ -25,6 +25,7 @@
 #include "resets.h"
 #include "sack.h"
 #include "successor.h"
+#include "tally.h"
 #include "time_wait.h"
 #include "witness.h"
 
@@ -150,7 +151,7 @@ INLINE __u32 take_mark(struct __sk_buff *skb)
 {
 	__u32 mark = skb->mark;
 	if (is_stamp(mark) || mark == MARK_PROMPT || mark == MARK_PROBE || mark == MARK_COPY || mark == MARK_WHOSE || mark == MARK_DETOUR ||
-	    mark == MARK_FINISHED || mark == MARK_NUDGE || mark == MARK_RESET)
+	    mark == MARK_FINISHED || is_nudge(mark) || mark == MARK_RESET)
 		skb->mark = 0;
 	return mark;
 }
@@ -189,11 +190,15 @@ INLINE int send_copy(struct __sk_buff *skb, struct arrival *a)
 {
 	if (!has_holder(a->by.route))
 		return DROP; // the route has changed since
-	note_progress(&a->flow, &a->tcp, a->by.route);
+	bool repeats = note_progress(&a->flow, &a->tcp, a->by.route);
+	struct network n = {};
 	__u32 seq = 0;
+	__be16 tally = 0;
 	if (read_duplicate(skb, a->type, &a->tcp, &seq))
 		note_duplicate(&a->flow, a->by.hash, a->by.route, seq);
-	a->tunnel.ip.id = nonce_for(a->by.route);
+	else if (repeats && is_bare_ack(skb, a->type, &a->tcp, &n))
+		tally = note_repeat(&a->flow, a->by.route);
+	a->tunnel.ip.id = tally ? tally : nonce_for(a->by.route);
 	mark_if_refused(&a->tunnel, a->by.hash, &a->tcp);
 	return send_on(skb, a, route_peer(a->by.route), route_epoch(a->by.route), SLOT_COPY, COPIED);
 }
@@ -216,6 +221,8 @@ INLINE int deliver(struct __sk_buff *skb, struct arrival *a)
 		spin_off(skb, MARK_FINISHED);
 	if (bpf_ntohs(a->tunnel.ip.id) & ASKS && is_connected(state))
 		plan_challenge(skb, &a->tunnel, &a->flow, a->type, a->by.hash, a->tcp.ack);
+	else if (bpf_ntohs(a->tunnel.ip.id) & ASKS_TALLY && is_connected(state))
+		plan_tally(&a->flow, a->by.hash, bpf_ntohs(a->tunnel.ip.id));
 	if (a->tcp.flags & TCP_SYN)
 		note_syn(a->by.hash);
 	else if (a->tcp.flags & TCP_ACK && state == BPF_TCP_NEW_SYN_RECV && has_holder(a->by.route))
@@ -240,7 +247,10 @@ INLINE int deliver(struct __sk_buff *skb, struct arrival *a)
 // note_finished takes a clone of a segment that may just have finished a handshake.
 INLINE int note_finished(struct __sk_buff *skb, struct arrival *a)
 {
-	if (note_birth(skb, &a->flow, a->type, a->by.hash, &a->tcp) && is_copy(a) && route_kind(a->by.route) == FORWARD)
+	if (!note_birth(skb, &a->flow, a->type, a->by.hash, &a->tcp))
+		return DROP;
+	volunteer(skb, &a->flow, a->by.hash);
+	if (is_copy(a) && route_kind(a->by.route) == FORWARD)
 		note_handshake(&a->flow, true); // a latecomer
 	return DROP;
 }
@@ -314,9 +324,9 @@ INLINE void hear_tunnel(struct __sk_buff *skb, const struct tunnel *t, __u32 *se
 		tend_lease(skb, l, now);
 }
 
-INLINE int nudge_nominee(struct __sk_buff *skb, struct arrival *a)
+INLINE int nudge_nominee(struct __sk_buff *skb, struct arrival *a, __u32 mark)
 {
-	if (!next_nominee(&a->flow))
+	if (!(mark == MARK_NUDGE ? next_nominee(&a->flow) : tallied_flow(mark, &a->flow)))
 		return DROP;
 	a->by = decide(&a->flow);
 	return route_kind(a->by.route) == LOCAL ? nudge(skb, &a->flow, a->by.hash, a->by.bucket) : DROP;
@@ -348,8 +358,8 @@ int gate_ingress(struct __sk_buff *skb)
 		return send_kept_reset(skb);
 	if (spun_off == MARK_WHOSE)
 		return learn_user(skb);
-	if (spun_off == MARK_NUDGE)
-		return nudge_nominee(skb, &a);
+	if (is_nudge(spun_off))
+		return nudge_nominee(skb, &a, spun_off);
 	if (!is_tunnelled(skb, &a.tunnel))
 		return screen_untunnelled(skb);
 	bool whole = read_tunnel(skb, &a.tunnel, &a.type);
@@ -543,7 +553,7 @@ int gate_egress(struct __sk_buff *skb)
 		return counted(fate, DROP);
 	if (is_challenge(skb->mark))
 		return make_challenge(skb, &flow) ? counted(CHALLENGES_SENT, PASS) : DROP;
-	if (!(flags & (TCP_SYN | TCP_RST)))
+	if (!(flags & (TCP_SYN | TCP_RST)) && needs_witness() && !send_tally(skb, by.hash))
 		send_challenges(skb, by.hash);
 	if (is_syn_ack(flags) && !clamp_mss(skb))
 		return counted(DROP_REWRITE_FAILED, DROP);

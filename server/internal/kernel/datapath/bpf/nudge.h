@@ -3,14 +3,15 @@
 // The client reports that to the successor, and the copy of its report has a nonce.
 #pragma once
 
-#include "witness.h"
+#include "tally.h"
 
 #define MARK_NUDGE 0x524c5911
+#define MARK_NUDGE_TALLIED 0x524c5b00 // and its place
 #define NOMINEES 64 // agent.maxWitnesses
 #define NUDGED_AT_ONCE 4 // since some clients may have vanished
 #define NUDGE_EVERY (200 * MILLISECOND)
 
-// Some connections that have SACK. The agent writes it. A torn flow has no socket.
+// Some connections, most of which have SACK. The agent writes it. A torn flow has no socket.
 struct nominees {
 	__u64 count;
 	struct flow flows[NOMINEES];
@@ -48,6 +49,20 @@ INLINE void plan_nudge(struct __sk_buff *skb, const struct signal *s)
 	n->next = now + NUDGE_EVERY;
 	n->nudges++;
 	spin_off(skb, MARK_NUDGE);
+#pragma nounroll
+	for (__u32 i = 0; i < TALLIED; i++)
+		spin_off(skb, MARK_NUDGE_TALLIED + i);
+}
+
+INLINE bool is_nudge(__u32 mark) { return mark == MARK_NUDGE || (mark & ~(TALLIED - 1)) == MARK_NUDGE_TALLIED; }
+
+INLINE bool tallied_flow(__u32 mark, struct flow *flow)
+{
+	struct tallied *t = tallied_at(mark);
+	if (!t || !READ_ONCE(t->hash) || is_resting(t))
+		return false;
+	*flow = t->flow;
+	return true;
 }
 
 // next_nominee stays with the same few for 4 s, since it takes two nudges to get a proof.

@@ -31,20 +31,24 @@ struct {
 	__type(value, __u8);
 } active_holders SEC(".maps");
 
-INLINE void note_progress(const struct flow *flow, const struct tcp_header *in, route_t route)
+// note_progress reports whether the segment acknowledges just what an earlier one did.
+INLINE bool note_progress(const struct flow *flow, const struct tcp_header *in, route_t route)
 {
 	struct progress now = {route_epoch(route), bpf_ntohl(in->ack), 0};
 	__be32 holder = bpf_htonl(route_peer(route));
 	__u8 present = 1;
 
 	if ((in->flags & (TCP_ACK | TCP_RST)) != TCP_ACK)
-		return;
+		return false;
 	struct progress *last = bpf_map_lookup_elem(&copied_flows, flow);
 	if (!last || last->epoch != now.epoch) {
 		bpf_map_update_elem(&copied_flows, flow, &now, BPF_ANY);
+	} else if (now.ack == last->ack) {
+		return true;
 	} else if ((__s32)(now.ack - last->ack) > 0) {
 		last->ack = now.ack;
 		if (++last->advances >= ENOUGH_ADVANCES)
 			bpf_map_update_elem(&active_holders, &holder, &present, BPF_NOEXIST);
 	}
+	return false;
 }

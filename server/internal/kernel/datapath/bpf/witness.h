@@ -121,18 +121,23 @@ INLINE void plan_challenge(struct __sk_buff *skb, const struct tunnel *t, const 
 	spin_off(skb, MARK_PROMPT);
 }
 
+// is_bare_ack takes a tunnelled segment. The frame's own length may include padding.
+INLINE bool is_bare_ack(struct __sk_buff *skb, __be16 type, const struct tcp_header *in, struct network *n)
+{
+	__be16 length = 0;
+	return in->flags == TCP_ACK && read_network(skb, INNER_OFFSET, type, n) &&
+	       !bpf_skb_load_bytes(skb, INNER_OFFSET + (type == ETH_IPV4 ? 2 : 4), &length, sizeof(length)) &&
+	       bpf_ntohs(length) == (type == ETH_IPV4 ? n->payload - INNER_OFFSET : 0) + (in->offset >> 4) * 4;
+}
+
 // prompt_socket makes a keepalive of a spun-off bare ACK, since the socket may have nothing else to send before the nonce is old.
 INLINE int prompt_socket(struct __sk_buff *skb, __be16 type, const struct tcp_header *in, __u32 bucket)
 {
 	struct network n = {};
 	__be32 seq = bpf_htonl(bpf_ntohl(in->seq) - 1);
-	__be16 length = 0;
 
-	if (in->flags != TCP_ACK || !read_network(skb, INNER_OFFSET, type, &n) ||
-	    bpf_skb_load_bytes(skb, INNER_OFFSET + (type == ETH_IPV4 ? 2 : 4), &length, sizeof(length)))
-		return DROP;
-	// With data, it would put each byte in the wrong place. The frame's own length may include padding.
-	if (bpf_ntohs(length) != (type == ETH_IPV4 ? n.payload - INNER_OFFSET : 0) + (in->offset >> 4) * 4 ||
+	// With data, it would put each byte in the wrong place.
+	if (!is_bare_ack(skb, type, in, &n) ||
 	    bpf_skb_store_bytes(skb, n.payload + __builtin_offsetof(struct tcp_header, seq), &seq, sizeof(seq), 0) ||
 	    bpf_l4_csum_replace(skb, n.payload + __builtin_offsetof(struct tcp_header, checksum), in->seq, seq, sizeof(seq)) ||
 	    !decapsulate(skb, type))
@@ -146,7 +151,7 @@ INLINE bool is_challenge(__u32 mark) { return (mark & ~CHALLENGE_MASK) == MARK_C
 // send_challenges is for a segment that is about to leave. Its clones meet every fence again.
 INLINE void send_challenges(struct __sk_buff *skb, __u64 hash)
 {
-	struct challenge *c = needs_witness() ? challenge_place(hash) : NULL;
+	struct challenge *c = challenge_place(hash);
 	if (!c || READ_ONCE(c->tag) != (__u32)hash || this_turn() - READ_ONCE(c->turn) > 1 || !READ_ONCE(c->endings))
 		return;
 	__u64 endings = READ_ONCE(c->endings);

@@ -1,0 +1,119 @@
+package datapath
+
+import (
+	"errors"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/gopacket/gopacket/layers"
+
+	"github.com/tidewater/relay/internal/testkit"
+	"github.com/tidewater/relay/server/internal/core/steering"
+)
+
+// Only a successor's word keeps a gateway alive that can send nothing to the fleet.
+func TestASuccessorSeesThatTheOldOwnerServesAnIdleClientWithoutSACK(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t)
+	f.client.Sysctl("net.ipv4.tcp_sack", "0")
+	c, _ := f.connectSilently(t)
+	f.succeed(t)
+	before, beat := counters(t, f.gate)["sent"], f.unansweredHeartbeat()
+	must(t, c.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: 100}))
+	await(t, "answers to keepalives", func() bool { beat(); return counters(t, f.gate)["sent"] >= before+5 })
+	active, err := f.peer.ActiveHolders()
+	if must(t, err); len(active) == 0 && !f.seenServing(t) {
+		t.Errorf("the old owner answers its client, and the successor has not noticed")
+	}
+}
+
+// No agent has nominated it, and it has nothing but its ACKs to answer with.
+func TestASilentClientWithoutSACKOrTimestampsIsAWitness(t *testing.T) {
+	t.Parallel()
+	eachFamily(t, func(t *testing.T, flow steering.Flow) {
+		t.Parallel()
+		f := newFleet(t)
+		f.client.Sysctl("net.ipv4.tcp_sack", "0")
+		f.client.Sysctl("net.ipv4.tcp_timestamps", "0")
+		client, server := f.connect(t, flow)
+		must(t, errors.Join(client.(*net.TCPConn).SetKeepAlive(false), server.(*net.TCPConn).SetKeepAlive(false)))
+		f.succeed(t)
+		beat := f.unansweredHeartbeat()
+		for range 2 {
+			f.awaitProof(t, func() { beat(); time.Sleep(10 * time.Millisecond) })
+		}
+		must(t, errors.Join(client.SetDeadline(time.Now().Add(time.Minute)), server.SetDeadline(time.Now().Add(time.Minute))))
+		transfer(t, server, client, 100_000)
+		transfer(t, client, server, 100_000)
+	})
+}
+
+func TestABusyClientWithoutSACKIsAWitnessAndLosesNothingByIt(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t)
+	f.client.Sysctl("net.ipv4.tcp_sack", "0")
+	f.gateway.serveEcho(flow4.Service)
+	c := f.client.dial(flow4)
+	echo(t, c, 1, func() {})
+	f.succeed(t)
+	beat := f.unansweredHeartbeat()
+	f.awaitProof(t, func() {
+		must(t, c.SetDeadline(time.Now().Add(time.Minute)))
+		beat()
+		echo(t, c, 10_000, func() { time.Sleep(20 * time.Millisecond) })
+	})
+}
+
+// awaitProof is patient, since a tally takes ten rounds, and a busy machine spoils some.
+func (f *fleet) awaitProof(t *testing.T, meanwhile func()) {
+	t.Helper()
+	for end := time.Now().Add(time.Minute); !f.seenServing(t); meanwhile() {
+		if time.Now().After(end) {
+			t.Fatal("the successor has no proof")
+		}
+	}
+}
+
+// Each of its tuples keeps to one guess, for more rounds than a proof takes.
+func TestNoClientCanGuessTheTalliesOfAGatewayThatSendsNothing(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t)
+	f.connectSilently(t)
+	f.succeed(t)
+	f.gate.Retire()
+	for range 16 {
+		flow := flow4
+		for guess := 4; guess <= 25; guess, flow = guess+3, neighbourOf(flow) {
+			for range guess {
+				f.client.sendRaw(segment(flow.Client, flow.Service, layers.TCP{ACK: true, Ack: 1}, nil))
+			}
+		}
+		time.Sleep(250 * time.Millisecond)
+	}
+	if n := counters(t, f.peer)["copied"]; n < 1000 {
+		t.Errorf("the successor saw only %d of them", n)
+	}
+	if f.seenServing(t) {
+		t.Error("the successor believed it")
+	}
+}
+
+// A modem may thin repeated ACKs, and a bad path loses some.
+func TestAClientWithoutSACKIsAWitnessThoughHalfOfItsACKsAreLost(t *testing.T) {
+	t.Parallel()
+	bug := testkit.KnownBug(t, "K14")
+	f := newFleet(t)
+	f.client.Sysctl("net.ipv4.tcp_sack", "0")
+	f.connectSilently(t)
+	f.client.Run("nft", "add table inet lossy; add chain inet lossy out { type filter hook postrouting priority 0; };"+
+		"add rule inet lossy out tcp dport 7000 numgen inc mod 2 0 drop")
+	f.succeed(t)
+	beat := f.unansweredHeartbeat()
+	for end := time.Now().Add(10 * time.Second); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
+		beat()
+	}
+	if !f.seenServing(t) {
+		bug.Errorf("the old owner answers its client, and the successor has no proof")
+	}
+}
