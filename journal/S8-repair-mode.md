@@ -25,12 +25,15 @@ One runs after the bind and under the socket's lock, so there is no race to win.
 
 **Tests.** `TestALentSocketCannotKeepAListenerOffItsPort` has a thread calling `bind` throughout. The agent's twin fails any dump of an unmarked socket, and `TestUpkeepUnderSystemd` sees the programs attach from within the unit's sandbox.
 
-**The cost.** One more call for each socket that moves, and two short programs on every `bind` on the host. A flag, `--cgroup`, which the package passes: the lab's agents must not all attach to their one machine's root, which takes 64.
+**The cost.** One more call for each socket that moves, and two short programs on every `bind` on the host. A flag, `--cgroup`: the lab's agents must not all attach to their one machine's root, which takes 64.
+
+**By default.** At first only the package passed that flag, so a plain `relay agent` and the lab were open. It now defaults to the root, and the lab gives each gateway a cgroup of its own
+(`TestAnAgentGuardsBindsUnasked`, `TestALabsWorkerCannotBindASocketThatItHasLent`). The cost: `relay lab exec` on a gateway joins it, and a lab that is never taken down leaves empty cgroups.
 
 **Review of these programs.** An agent whose `--cgroup` is no cgroup warns and serves (`TestTheFirstPageOfTheGuide`), and one to which it is read-only attaches (`TestUpkeepUnderSystemd`).
 By reading, no innocent bind is refused: the mark is kept in the socket itself, so it ends with it, and an accepted socket does not inherit it. A restored socket needs none, since it was bound by name and keeps that port.
 
-**Still open** without that flag, or without cgroup v2. `TestAReshapedSocketDoesNotKeepAListenerOffItsPort` is expected to fail.
+**Still open** without cgroup v2, and for a worker outside the cgroup that the flag names, such as one that `ip netns exec` starts on a lab. `TestAReshapedSocketDoesNotKeepAListenerOffItsPort` is expected to fail.
 
 **What failed.** It is the kernel's `SK_FORCE_REUSE`, set on entering repair mode, that lets the bind through, and `SO_REUSEADDR` clears it while repair mode lasts. So we set that in the very next call.
 A bind afterwards is refused, which would satisfy the test. But a thread that kept calling `bind` got in between the two calls in 119 of 500 tries, and a drain gives a worker thousands. We left it out.
@@ -39,5 +42,5 @@ A bind afterwards is refused, which would satisfy the test. But a thread that ke
 while its agent was down got no clients, since the gate could not tell whose a cookie was. It now gives a clone of the first cookie to the listener, on the way in, and reads
 the user from that (`learn_user`; the last case of `TestOnlyTheListenerOfAPortsOwnerFinishesAHandshake`). That first client waits a second.
 Before Linux 6.6 the kernel will not give a packet to a listener that shares its port, as workers' do. So there it stayed open (S8c).
-Now the program that runs after a bind notes its user, if the port is open (`TestABindTellsTheGateWhoseCookiesAListenerSends`). Without `--cgroup`,
+Now the program that runs after a bind notes its user, if the port is open (`TestABindTellsTheGateWhoseCookiesAListenerSends`). Without those programs,
 `TestAWorkerThatSharesItsPortAndSendsOnlyCookiesNeedsNoAgent` is still expected to fail on those kernels. Reading the user from the kernel's own structure would need no cgroup, but only a program under the GPL may.

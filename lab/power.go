@@ -57,6 +57,7 @@ func (l *Lab) plugIn(n node) error {
 	}
 	if n.role == Gateway {
 		err = errors.Join(err, n.machine.Sysctl(gatewaySysctls))
+		_ = n.machine.AddCgroup() // without one, its agent warns and serves
 	}
 	if n.role == Router {
 		err = errors.Join(err, n.machine.Sysctl(fabric.RouterSysctls))

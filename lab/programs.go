@@ -56,7 +56,7 @@ func (l *Lab) daemon(n node, role Role) machine.Program {
 		}
 		agent := l.relay("agent", 8, args)
 		// The lab's workers take over from one that is started by hand. An older build ignores the variable, as it would not a flag.
-		agent.Env = append(agent.Env, "RELAY_FOR_ROOT=65534")
+		agent.Env = append(agent.Env, "RELAY_FOR_ROOT=65534", "RELAY_CGROUP="+n.machine.Cgroup())
 		return agent
 	case Front:
 		return l.frontProgram(n)

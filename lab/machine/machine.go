@@ -143,6 +143,7 @@ func Halt(machines ...Machine) error {
 	}
 	var errs []error
 	for _, m := range machines {
+		m.removeCgroup()
 		errs = append(errs, m.removeAlias(), os.RemoveAll(m.RunDir()))
 	}
 	return errors.Join(errs...)

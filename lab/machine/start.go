@@ -94,7 +94,7 @@ func (m Machine) spawn(p Program, path string, files ...*os.File) (*Child, error
 	if p.Unprivileged {
 		attr.Sys.Credential = &syscall.Credential{Uid: Nobody, Gid: Nobody}
 	}
-	pid, err := syscall.ForkExec(path, append([]string{p.Path}, p.Args...), attr)
+	pid, err := m.forkExec(path, append([]string{p.Path}, p.Args...), attr)
 	if err != nil {
 		return nil, fmt.Errorf("start %s: %w", p.Path, err)
 	}
@@ -124,6 +124,7 @@ func (m Machine) Exec(argv []string, env ...string) error {
 	if err != nil {
 		return err
 	}
+	m.joinCgroup()
 	return m.Enter(func() error {
 		if err := mountSysfs(); err != nil {
 			return fmt.Errorf("mount /sys: %w", err)

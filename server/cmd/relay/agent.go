@@ -42,7 +42,7 @@ func newAgentCommand() *cobra.Command {
 	}
 	flags.register(cmd, monitor.AgentPort)
 	cmd.Flags().StringVar(&socket, "socket", workerlink.DefaultSocket, "where workers find the agent")
-	cmd.Flags().StringVar(&cgroup, "cgroup", "", "the cgroup v2 `directory` that has every worker, where the agent keeps a frozen socket from being bound to another port")
+	cmd.Flags().StringVar(&cgroup, "cgroup", "/sys/fs/cgroup", "the cgroup v2 `directory` that has every worker, where the agent keeps a frozen socket from being bound to another port")
 	cmd.Flags().BoolVar(&workers.ServiceUsersOnly, "only-service-users", false, "let only system users, systemd's dynamic users and each --worker-user run workers")
 	cmd.Flags().StringSliceVar(&workers.Also, "worker-user", nil, "another `user` who may run workers, in spite of --only-service-users")
 	cmd.Flags().StringSliceVar(&workers.ForRoot, "for-root", nil, "a `user` whose workers may be given the connections that root's have accepted")

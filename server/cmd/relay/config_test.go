@@ -128,3 +128,7 @@ func TestTheExampleLoadsWithAndWithoutItsCommentedLines(t *testing.T) {
 	}
 	expectFlags(t, full, "agent", map[string]string{"name": "gw1", "store": "[10.0.2.1,10.0.2.2,10.0.2.3]"})
 }
+
+func TestAnAgentGuardsBindsUnasked(t *testing.T) {
+	expectFlags(t, "addr: 10.0.0.1\nstore: a", "agent", map[string]string{"cgroup": "/sys/fs/cgroup"})
+}
