@@ -10,4 +10,7 @@ So it admitted more sockets than it had room for, when enough arrived at once.
 **Cost.** Under a limit of 512, handoffs are smaller. The package's limit is 65,536.
 
 **Review.** Its test also passed with limits of 160 and 400. By reading, the count leaves out up to 1,024 descriptors that BBR connections keep for 4 s at most after a move.
-So under a limit of about 4,500, many of those could make a handoff abort until they have gone. That was not run.
+So under a limit of about 4,500, many of those could make a handoff abort until they have gone.
+
+**Second fix.** Those now take at most a sixteenth of the limit. With a limit of 1,024 they took every descriptor that was left, and now take 64 (`TestBrakesLeaveAnAgentWithFewDescriptorsRoomForItsHandoffs`).
+The cost: under a limit of 16,384, fewer BBR connections are spared the losses of a second startup.

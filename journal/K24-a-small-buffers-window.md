@@ -13,3 +13,6 @@ in a new socket, and so guessed 88 bytes. An accepted socket starts with 536.
 
 **Review, by running.** With buffers of 2 to 16 KiB, both families, with and without scaling, and after one move or three, segments of 1 and 117 bytes did no such harm.
 Segments of 600 bytes do cut the limit to 43% of a twin's that has seen larger ones, since Linux never guesses more than 536. One of 1,400 bytes restored it.
+
+**Still open (K24b).** `TestAMoveLeavesASmallBufferItsWindowAfterASegmentOfMiddlingSize` is expected to fail. No fix was built. Only data that arrives in order teaches a socket a larger size,
+so a restore would have to forge a full segment and read it out again, in every freeze, and a snapshot would have to carry that size.

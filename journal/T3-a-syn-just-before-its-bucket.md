@@ -29,3 +29,6 @@ tries every 200 ms. So a booted gateway can drop SYNs for that long, and a clien
 Of four new cases in `TestOnlyFaultsThatTookEverySYNExcuseAClientThatNeverConnected`, the old judge reported two wrongly and excused one wrongly. The other rules that use samples still go by the stamp.
 
 **Review.** Someone who did not write this change read it, and found that it admits only the case above. The seed has not been run again.
+
+**Still open (T3b).** Those dropped SYNs: `TestAGatewayThatHasJustBootedAnswersForAWorkerThatStartedFirst` is expected to fail. No fix was built. A gate must not open a port merely because something listens there,
+and holding SYNs for closed ports would let any scan fill the hold. An agent could wait 200 ms before it takes its buckets, but on a wiped or first boot nobody else answers them either.

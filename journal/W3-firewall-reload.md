@@ -22,6 +22,9 @@ so a host that includes it needs no agent for a reload (`TestAReloadOfSetupsFire
 **Ruled out,** by reading. eBPF cannot mark a packet as untracked. `tc`'s `ct clear` can, but only on the way in. A flush spares only a table that has an owner, and the kernel refuses
 any file that names one, so a process that outlived the agent would mend one fault and make the other permanent.
 
+**Tried and failed.** A name that JSON cannot hold would keep the table out of a saved file. We ended it in a comment and a byte that is not UTF-8. A ruleset saved as text still loaded,
+but `nft -j list`, of anything, then aborted on an assertion (nftables 1.0.6). That would break every tool that reads the firewall, so it was undone.
+
 **Review.** Tried beside the real `iptables-legacy`: a save and restore, a flush, and an operator's rule added before and after. The rules came back, or the held table stood in, and the operator's stayed.
 But any rule whose first match was the comment `relay` was taken for Relay's, and could be deleted. It must now untrack too, and by addresses alone: `TestAnOperatorsLegacyRulesStayAsTheyWere`.
 

@@ -68,3 +68,17 @@ func TestAnOwnersKernelSeesNoLaterSegmentThatPassesForTheCookie(t *testing.T) {
 		bug.Errorf("the owner's kernel may take a connection that the source is serving")
 	}
 }
+
+// Its agent has its buckets, and the worker's next try for a link is up to 200 ms away.
+func TestAGatewayThatHasJustBootedAnswersForAWorkerThatStartedFirst(t *testing.T) {
+	t.Parallel()
+	bug := testkit.KnownBug(t, "T3b")
+	f := newFleet(t)
+	must(t, f.gate.ClosePort(flow4.Service.Port()))
+	f.gateway.serveEcho(flow4.Service)
+	f.client.sendRaw(segment(flow4.Client, flow4.Service, layers.TCP{SYN: true}, nil))
+	dropped := func() bool { return counters(t, f.gate)["drop_closed_port"] > 0 }
+	if await(t, "its fate", func() bool { return dropped() || counters(t, f.gate)["sent"] > 0 }); dropped() {
+		bug.Errorf("the SYN was dropped, so its client waits a second")
+	}
+}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewater/relay/internal/brake"
 	"github.com/tidewater/relay/internal/nolinger"
+	"github.com/tidewater/relay/internal/workerlink"
 )
 
 // BBR cannot be primed past its startup, in which it sends at nearly three
@@ -23,8 +24,10 @@ const (
 	brakeRoundTrips = 8
 	minBrakeTime    = 20 * time.Millisecond
 	maxBrakeTime    = 4 * time.Second
-	maxBrakes       = 1024 // each takes a descriptor
 )
+
+// maxBrakes is small beside the quarter of its descriptors that an agent keeps from handoffs, since each brake takes one.
+func maxBrakes() int { return min(1024, workerlink.DescriptorLimit()/16) }
 
 func (o *Option) isBrake() bool {
 	return socketOptions[o.index()].sockopt == soMaxPacingRate && brake.Is(binary.NativeEndian.Uint64(o.Value))
@@ -58,7 +61,7 @@ func (b *brakes) releaseLater(fd int, after time.Duration) {
 func (b *brakes) keep(fd int, after time.Duration) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if len(b.timers) == maxBrakes {
+	if len(b.timers) >= maxBrakes() {
 		return false
 	}
 	kept, err := unix.FcntlInt(uintptr(fd), unix.F_DUPFD_CLOEXEC, 0)

@@ -55,7 +55,7 @@ func TestBrakeRelease(t *testing.T) {
 
 	var b brakes
 	b.releaseLater(overridden.server.fd, time.Hour)
-	for range maxBrakes - 1 {
+	for range maxBrakes() - 1 {
 		b.releaseLater(kept.server.fd, time.Hour)
 	}
 	b.releaseLater(excess.server.fd, time.Hour)

@@ -5,10 +5,27 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/tidewater/relay/internal/testkit"
 )
 
 // A socket judges its buffer by the overhead of any segment that is as large as it expects.
 func TestAMoveLeavesASmallBufferItsWindow(t *testing.T) {
+	if stayed, moved := windowLimits(t, 117); moved < stayed/2 {
+		t.Errorf("its window is limited to %d bytes, and that of a twin which stayed to %d", moved, stayed)
+	}
+}
+
+// A new socket never expects more than 536 bytes.
+func TestAMoveLeavesASmallBufferItsWindowAfterASegmentOfMiddlingSize(t *testing.T) {
+	stayed, moved := windowLimits(t, 600)
+	if bug := testkit.KnownBug(t, "K24b"); moved < stayed*3/4 {
+		bug.Errorf("its window is limited to %d bytes, and that of a twin which stayed to %d", moved, stayed)
+	}
+}
+
+// windowLimits returns those of two sockets that get a full segment, and then one of size bytes.
+func windowLimits(t *testing.T, size int) (stayed, moved int) {
 	t.Parallel()
 	var system unix.Utsname
 	var major, minor int
@@ -25,12 +42,10 @@ func TestAMoveLeavesASmallBufferItsWindow(t *testing.T) {
 		c := f.dial()
 		c.exchange(1400)
 		between(c)
-		c.exchange(117)
+		c.exchange(size)
 		clamp, err := unix.GetsockoptInt(c.server.fd, unix.SOL_TCP, unix.TCP_WINDOW_CLAMP)
 		f.must(err)
 		return clamp
 	}
-	if stayed, moved := limit(func(*conn) {}), limit((*conn).move); moved < stayed/2 {
-		t.Errorf("its window is limited to %d bytes, and that of a twin which stayed to %d", moved, stayed)
-	}
+	return limit(func(*conn) {}), limit((*conn).move)
 }
