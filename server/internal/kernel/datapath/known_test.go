@@ -7,6 +7,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/gopacket/gopacket/layers"
+
 	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
