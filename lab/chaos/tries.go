@@ -28,15 +28,20 @@ func (e evidence) swallowed(c history.Record, l life, d death) bool {
 	return slices.ContainsFunc(e.tries(c, l, d.struck), func(h capture.Hop) bool {
 		due := h.Time + servedAgain
 		answered := slices.ContainsFunc(l.segments, func(s capture.Segment) bool { return isReset(s) && s.Time >= h.Time && s.Time <= due })
-		return !answered && !e.passedOn(l.flow, h, due) && !e.metAFault(l.flow, h)
+		return !answered && !e.isFrontsSpare(h) && !e.passedOn(l.flow, h, due) && !e.metAFault(l.flow, h)
 	})
 }
+
+// isFrontsSpare reports whether a hop is a front's copy for a bucket's last owner, which must not answer for a dead host.
+func (e evidence) isFrontsSpare(h capture.Hop) bool { return h.Spare && e.nodeAt(h.From).Role == front }
 
 func (e evidence) passedOn(f capture.Flow, h capture.Hop, due time.Duration) bool {
 	if e.nodeAt(h.To).Role == front { // which holds nothing back
 		due = h.Time + settling
 	}
-	return slices.ContainsFunc(e.hops[f], func(next capture.Hop) bool { return next.Time >= h.Time && next.Time <= due && next.From == h.To })
+	return slices.ContainsFunc(e.hops[f], func(next capture.Hop) bool {
+		return next.Time >= h.Time && next.Time <= due && next.From == h.To && !e.isFrontsSpare(next)
+	})
 }
 
 // metAFault reports whether a fault kept a packet from the node that it was sent to, or that node from answering.
@@ -113,7 +118,9 @@ func (e evidence) whereTheyWent(c history.Record, l life) string {
 	for _, h := range e.hops[l.flow] {
 		if h.Time > max(last.Time, sinceEpoch(c.Began)) && (c.Ending == history.Open || h.Time <= sinceEpoch(c.Ended)) {
 			stop := fmt.Sprintf("%s to %s", clockAt(h.Time), e.nodeAt(h.To).Name)
-			if !e.passedOn(l.flow, h, h.Time+servedAgain) && !e.metAFault(l.flow, h) {
+			if e.isFrontsSpare(h) {
+				stop += " (a copy)"
+			} else if !e.passedOn(l.flow, h, h.Time+servedAgain) && !e.metAFault(l.flow, h) {
 				stop += " (no fault)"
 			}
 			stops = append(stops, stop)

@@ -38,6 +38,27 @@ func TestADeadHostsClientIsOwedAResetForWhateverItSends(t *testing.T) {
 	}.run(t)
 }
 
+func TestAFrontsCopyIsOwedNoResetAndExcusesNothing(t *testing.T) {
+	const reported = judge.AllOrNothing
+	copyToGw3 := func(from [4]byte, spare, frozen bool, path ...int) func(*loss) {
+		return func(l *loss) {
+			l.tries(40, path...)
+			l.hops[flow] = append(l.hops[flow], capture.Hop{Time: sinceEpoch(at(40)) + 2, From: from, To: gw(3).As4(), Spare: spare})
+			if frozen {
+				l.suffers("freeze-gateway", 39, 41, "gw2")
+			}
+		}
+	}
+	front1 := frontAddr(1).As4()
+	lossCases{
+		"the owner was frozen":         {copyToGw3(front1, true, true, 2), explained},
+		"it was sound":                 {copyToGw3(front1, true, false, 2), reported},
+		"the front sent only the copy": {copyToGw3(front1, true, true), reported},
+		"it was not a copy":            {copyToGw3(front1, false, true, 2), reported},
+		"it was not a front's":         {copyToGw3(gw(2).As4(), true, true, 2), reported},
+	}.run(t)
+}
+
 // Each client's one try is at 40 s, through front1. The verdict is the same whether it was reset later, or timed out.
 func TestOnlyAFaultInAPacketsWayExcusesItsLoss(t *testing.T) {
 	const reported = judge.AllOrNothing

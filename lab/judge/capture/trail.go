@@ -19,6 +19,7 @@ import (
 type Hop struct {
 	Time     time.Duration // as a Segment's
 	From, To [4]byte       // nodes' addresses; From is zero for the client
+	Spare    bool          // a copy that only a straggler accepts. The packet itself has a hop of its own. See bpf/fallback.h
 }
 
 // A Trail records where the clients' packets go. It sees a bare packet as it leaves the
@@ -72,7 +73,9 @@ func readTunnelled(frame []byte) (Hop, []byte) {
 	if ip[0] != 0x45 || ip[9] != protocolUDP || binary.BigEndian.Uint16(ip[ipv4Len+2:]) != datapath.TunnelPort {
 		return Hop{}, nil
 	}
-	return Hop{From: [4]byte(ip[12:]), To: [4]byte(ip[16:])}, ip[tunnelLen:]
+	const slotCopy = 0x4000
+	slot, epoch := binary.BigEndian.Uint16(ip[tunnelLen-6:]), binary.BigEndian.Uint32(ip[tunnelLen-4:])
+	return Hop{From: [4]byte(ip[12:]), To: [4]byte(ip[16:]), Spare: slot&slotCopy != 0 && epoch == 0}, ip[tunnelLen:]
 }
 
 // Close returns each flow's hops in order, and how many packets were missed.

@@ -1,6 +1,7 @@
 package capture
 
 import (
+	"encoding/binary"
 	"net"
 	"net/netip"
 	"os"
@@ -57,5 +58,22 @@ func TestATrailSeesAPacketBareAndTunnelled(t *testing.T) {
 	want := []Hop{{To: [4]byte{10, 0, 1, 1}}, {From: flow.Client.Addr().As4(), To: gateway.As4()}}
 	if err != nil || dropped != 0 || len(all) != 1 || !slices.Equal(slices.Compact(hops), want) {
 		t.Errorf("got %v, with %d drops and error %v; want %v", all, dropped, err, want)
+	}
+}
+
+func TestOnlyACopyWithNoEpochIsSpare(t *testing.T) {
+	for header, want := range map[[8]byte]bool{
+		{1, 1, 0x41, 2, 0, 0, 0, 0}: true,
+		{1, 1, 0x41, 2, 0, 0, 0, 7}: false, // a successor's copy
+		{1, 0, 0x01, 2, 0, 0, 0, 0}: false,
+	} {
+		frame := make([]byte, ethernetLen+tunnelLen)
+		ip := frame[ethernetLen:]
+		ip[0], ip[9] = 0x45, protocolUDP
+		binary.BigEndian.PutUint16(ip[ipv4Len+2:], datapath.TunnelPort)
+		copy(ip[ipv4Len+8:], header[:])
+		if hop, _ := readTunnelled(frame); hop.Spare != want {
+			t.Errorf("%x: got %+v", header, hop)
+		}
 	}
 }
