@@ -9,7 +9,7 @@ The control lasts 2 s and the timed spans many times that, so the control often 
 Measured at e33ec54, with eight rounds at once and a load average of 175 to 238:
 
 - For each second that the audit's threads ran, they waited 14 for a processor (`schedstat`, over a minute).
-- Rounds in different labs were late in the same half second, also in spans with no handoff.
+- Rounds in different labs were late together, also in spans with no handoff: mostly in the one second of ten when all clients burst.
 - A plain echo on loopback, outside any lab, was at most 159 ms late. So "the host" was not the whole answer.
 - One more lab ran meanwhile, with the same 1,500 clients in a process and a session of their own. It went through drain, power off, boot and rebalance twelve times.
 
@@ -25,7 +25,7 @@ In those same minutes, the shared process reported **2,389 ms** for the moved in
 So on that host a handoff cost a moved client 35 to 55 ms at p99, and the seconds were the audit's.
 
 **Fix.** Each round has a process and a session of its own ([apart.go](../lab/audit/apart.go)). No judge, limit, load or seed changed. A round whose process dies fails.
-Times in a timeline now count from that round's start, which its first line gives.
+The rounds still share one clock, so that they burst together. The first version forgot that, which made the load easier.
 
 **What this does not show.** The older misses cannot be replayed, so that they had this cause is inferred. The lab above is one run.
 A host that is busy enough starves a single round too, and Relay's daemons with it: see [the sixth check](promise-check-6.md). X16 stands.

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"syscall"
+	"time"
 )
 
 // How a round's process exits. Any other status, such as a panic's 2, fails the round too.
@@ -24,7 +25,7 @@ func playApart(p plan, unloaded func()) (exit int, err error) {
 	if err != nil {
 		return broke, err
 	}
-	cmd := exec.CommandContext(context.Background(), self, append([]string{"-round", p.name}, os.Args[1:]...)...)
+	cmd := exec.CommandContext(context.Background(), self, append([]string{"-round", p.name, "-began", fmt.Sprint(began.UnixNano())}, os.Args[1:]...)...)
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL}
 	cmd.Stdout, cmd.Stderr = os.Stdout, os.Stderr
 	ours, theirs, err := os.Pipe()
@@ -48,7 +49,8 @@ func playApart(p plan, unloaded func()) (exit int, err error) {
 // beRound is the other end of playApart.
 func beRound(name string) int {
 	const pipe = 3
-	syscall.CloseOnExec(pipe) // or the lab's daemons would hold it open
+	syscall.CloseOnExec(pipe)      // or the lab's daemons would hold it open
+	began = time.Unix(0, *beganAt) // so all rounds burst together, and their times can be compared
 	for i, p := range plans {
 		if p.name == name {
 			return play(p, uint64(i), func() { _ = syscall.Close(pipe) }).exit()

@@ -22,6 +22,7 @@ var (
 	only      = flag.String("run", "", "run only the rounds that match this regular expression")
 	hookPath  = flag.String("hook", "", "be a roll's hook, for the audit that listens at this socket")
 	roundName = flag.String("round", "", "be this round's process, for the audit that started it")
+	beganAt   = flag.Int64("began", 0, "with -round, when that audit began, in Unix nanoseconds")
 )
 
 func main() {
