@@ -30,7 +30,7 @@ A forgotten request socket repeats no SYN-ACK, since its client may have connect
 | one cookie for the whole fleet | the same call. And after a failover a repeated first segment would be accepted, and executed, a second time |
 | hold the bucket for 10 s, and refuse its SYNs | every new client would wait, to spare the few that are slow |
 
-**Still open.** The wait ends early if the bucket fails over, or is moved on by an owner whose agent has restarted, or if the source's agent restarts, and there is none in a cession, for an owner of an earlier build, or while a holder is unheard.
+**Still open.** The wait ends early if the store is lost, or the bucket fails over, or is moved on by an owner whose agent has restarted, or if the source's agent restarts, and there is none in a cession, for an owner of an earlier build, or while a holder is unheard.
 The source cannot tell the bucket's next owner from a successor. A successor also passes on the segments of connections that live on the unheard owner, and a cookie in one of those must not be accepted twice.
 `TestAForgottenHandshakeIsAwaitedThoughItsBucketFailsOver` is expected to fail.
 
@@ -70,7 +70,7 @@ On 6.1 and 6.12 the owner accepted one while the source served the connection, a
 
 By reading only: there is no wait unless a handshake was forgotten or a note was lost, and a drain does not end before the gate's wait does. If its agent has restarted it may, but whatever the kernel then accepts is fenced, and never acknowledged.
 A first segment that is repeated after its connection has closed with no TIME_WAIT is accepted again, as by any Linux that uses cookies.
-The simulation excuses the reset of a forgotten handshake that was never served, but only once an agent has been killed or a bucket may have failed over.
+The simulation excuses the reset of a forgotten handshake that was never served, but only once an agent has been killed, the store lost, or a bucket may have failed over.
 
 **Why the fix stays.** What it still gets wrong needs two gateways that share a kernel, and so a cookie's secret. The old bug reset clients of real fleets.
 A repair for the later segments passed the datapath's tests, but has had no review and no run on a fleet, and is not in. A note covered the next MiB that the client acknowledges,

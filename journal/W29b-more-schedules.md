@@ -112,7 +112,9 @@ and other commits a quarter as often as before, since only one target is away at
 
 - *A death that was due, before a Join's answer.* It stands. It needs a Join in an earlier store and a verdict in the present one, and a verdict that came early still fails the run. It excuses what any such death does.
 - *A forgotten cookie.* It excused too much. A connection that was served before the agent read its note was marked afterwards, and excused if it then lay idle. And it held in a run with no fault at all.
-  Now it needs a client that no gateway has ever acknowledged, and a run in which an agent has been killed, a gateway unheard or a bucket inherited. That is still wider than S15b's row, since that may have been any gateway.
+  Now it needs a client that no gateway has ever acknowledged, and a run in which an agent has been killed, a gateway unheard, a bucket inherited or the store lost. That is still wider than S15b's row, since it may have been any gateway.
+  Without the last of those, 7 floods of 12,500 failed (120001309, 120501129 and others), and each had lost its store during the wait. The old excuse had hidden that part of S15b, which is now in its row and has a test.
+  The owner claims the bucket again at a higher epoch, and the source cannot tell that from a bucket that has been elsewhere and come back. Waiting on could then accept one cookie twice, so it was not tried.
 
 Chaos ran with 40 faults, 300 connections and a churn of 10. A mixed run had its programs replaced as it went.
 

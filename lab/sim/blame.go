@@ -67,9 +67,9 @@ func (h *host) noteGreeting(c *conn) {
 }
 
 // noteSent excuses a forgotten handshake that no gateway has served, if its wait may have been cut short (S15b).
-// Nobody waits for one after a cession, a failover or a restart of an agent.
+// Nobody waits for one after a cession, a failover, a restart of an agent or the loss of the store.
 func (c *conn) noteSent(s segment) {
-	upsets := c.activity[AgentKills] + c.activity[Unhearings] + c.activity[Inheritances]
+	upsets := c.activity[AgentKills] + c.activity[Unhearings] + c.activity[Inheritances] + c.activity[Wipes]
 	if s.rst && c.forgotten && !c.served && upsets > 0 {
 		c.excuse("its handshake was forgotten")
 	}
