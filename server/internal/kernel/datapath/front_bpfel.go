@@ -14,16 +14,17 @@ import (
 )
 
 type frontConstants struct {
-	_           structs.HostLayout
-	HashKey     [2]uint64
-	Incarnation uint64
-	Vips        [16][16]uint8
-	VipCount    uint32
-	BucketMask  uint32
-	Addr        uint32
-	Link        uint32
-	Mtu         uint32
-	Tap         uint32
+	_            structs.HostLayout
+	HashKey      [2]uint64
+	Incarnation  uint64
+	Vips         [16][16]uint8
+	VipCount     uint32
+	BucketMask   uint32
+	Addr         uint32
+	Link         uint32
+	Mtu          uint32
+	Tap          uint32
+	SharesKernel uint64
 }
 
 // Names of all BPF objects in the ELF.

@@ -54,6 +54,9 @@ func (g *Gate) open(c Config) error {
 	}
 	g.onClose(tap.close)
 	g.settings.Tap = uint32(tap.index)
+	if mayShareKernel() {
+		g.settings.SharesKernel = 1
+	}
 
 	if err := g.load(loadGate, &g.objects); err != nil {
 		return err
@@ -70,6 +73,12 @@ func (g *Gate) open(c Config) error {
 	g.hold = startHold(tap, g.records)
 	g.onClose(g.hold.stop)
 	return nil
+}
+
+// mayShareKernel is true in any network namespace but the host's first, which alone has this setting.
+func mayShareKernel() bool {
+	_, err := os.Stat("/proc/sys/net/core/netdev_max_backlog")
+	return err != nil
 }
 
 func (g *Gate) openMaps() (err error) {

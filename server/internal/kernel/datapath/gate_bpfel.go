@@ -27,6 +27,7 @@ const (
 	gateMapDestroyed      = "destroyed"
 	gateMapDirect         = "direct"
 	gateMapDoubt          = "doubt"
+	gateMapDueAnswers     = "due_answers"
 	gateMapFins           = "fins"
 	gateMapFirstSeqs      = "first_seqs"
 	gateMapFirstTries     = "first_tries"
@@ -46,7 +47,6 @@ const (
 	gateMapNominees       = "nominees"
 	gateMapNudging        = "nudging"
 	gateMapOverflow       = "overflow"
-	gateMapPassedOn       = "passed_on"
 	gateMapPorts          = "ports"
 	gateMapProvenHolders  = "proven_holders"
 	gateMapRecords        = "records"
@@ -134,6 +134,7 @@ type gateMapSpecs struct {
 	Destroyed     *ebpf.MapSpec `ebpf:"destroyed"`
 	Direct        *ebpf.MapSpec `ebpf:"direct"`
 	Doubt         *ebpf.MapSpec `ebpf:"doubt"`
+	DueAnswers    *ebpf.MapSpec `ebpf:"due_answers"`
 	Fins          *ebpf.MapSpec `ebpf:"fins"`
 	FirstSeqs     *ebpf.MapSpec `ebpf:"first_seqs"`
 	FirstTries    *ebpf.MapSpec `ebpf:"first_tries"`
@@ -153,7 +154,6 @@ type gateMapSpecs struct {
 	Nominees      *ebpf.MapSpec `ebpf:"nominees"`
 	Nudging       *ebpf.MapSpec `ebpf:"nudging"`
 	Overflow      *ebpf.MapSpec `ebpf:"overflow"`
-	PassedOn      *ebpf.MapSpec `ebpf:"passed_on"`
 	Ports         *ebpf.MapSpec `ebpf:"ports"`
 	ProvenHolders *ebpf.MapSpec `ebpf:"proven_holders"`
 	Records       *ebpf.MapSpec `ebpf:"records"`
@@ -209,6 +209,7 @@ type gateMaps struct {
 	Destroyed     *ebpf.Map `ebpf:"destroyed"`
 	Direct        *ebpf.Map `ebpf:"direct"`
 	Doubt         *ebpf.Map `ebpf:"doubt"`
+	DueAnswers    *ebpf.Map `ebpf:"due_answers"`
 	Fins          *ebpf.Map `ebpf:"fins"`
 	FirstSeqs     *ebpf.Map `ebpf:"first_seqs"`
 	FirstTries    *ebpf.Map `ebpf:"first_tries"`
@@ -228,7 +229,6 @@ type gateMaps struct {
 	Nominees      *ebpf.Map `ebpf:"nominees"`
 	Nudging       *ebpf.Map `ebpf:"nudging"`
 	Overflow      *ebpf.Map `ebpf:"overflow"`
-	PassedOn      *ebpf.Map `ebpf:"passed_on"`
 	Ports         *ebpf.Map `ebpf:"ports"`
 	ProvenHolders *ebpf.Map `ebpf:"proven_holders"`
 	Records       *ebpf.Map `ebpf:"records"`
@@ -258,6 +258,7 @@ func (m *gateMaps) Close() error {
 		m.Destroyed,
 		m.Direct,
 		m.Doubt,
+		m.DueAnswers,
 		m.Fins,
 		m.FirstSeqs,
 		m.FirstTries,
@@ -277,7 +278,6 @@ func (m *gateMaps) Close() error {
 		m.Nominees,
 		m.Nudging,
 		m.Overflow,
-		m.PassedOn,
 		m.Ports,
 		m.ProvenHolders,
 		m.Records,

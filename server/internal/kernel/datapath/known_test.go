@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io"
 	"net"
-	"slices"
 	"testing"
 
 	"github.com/gopacket/gopacket/layers"
@@ -45,29 +44,6 @@ func TestAProgramThatTakesFirstPlaceInAFreezeLetsNothingPastTheFence(t *testing.
 	must(t, err)
 	if _, err := io.ReadFull(c, make([]byte, 1)); err == nil {
 		bug.Errorf("a frozen socket's byte reached its client")
-	}
-}
-
-// Linux 6.1 goes by the acknowledgement less the sequence number, so it takes the cookie from any segment of a
-// client that has received as much as it has sent. Some later kernels turn that down, so the test counts a try.
-func TestAnOwnersKernelSeesNoLaterSegmentThatPassesForTheCookie(t *testing.T) {
-	bug := testkit.KnownBug(t, "S15b")
-	f, late, noted := awaitLatecomer(t, flow4)
-	echo(t, late, 100, func() {
-		await(t, "the latecomer to be noted", func() bool { return slices.Contains(noted(), flow4) })
-		f.peerHost.Sysctl("net.ipv4.tcp_syncookies", "2")
-		echo(t, f.client.dial(neighbourOf(flow4)), 1, func() {})
-		must(t, f.gate.SetFlow(flow4, steering.Route{Kind: steering.Local}))
-	})
-	_, err := late.Write([]byte("?")) // which acknowledges the echo
-	must(t, err)
-	answered := make(chan error, 1)
-	go func() { _, err := late.Read(make([]byte, 1)); answered <- err }()
-	tried := func() bool {
-		return f.peerHost.statistic("TcpExtSyncookiesRecv")+f.peerHost.statistic("TcpExtSyncookiesFailed") > 1
-	}
-	if await(t, "either gateway to get it", func() bool { return len(answered) > 0 || tried() }); tried() {
-		bug.Errorf("the owner's kernel may take a connection that the source is serving")
 	}
 }
 

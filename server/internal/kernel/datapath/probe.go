@@ -37,7 +37,7 @@ func probePrograms(read func() (*ebpf.CollectionSpec, error)) error {
 		return err
 	}
 	// The verifier skips what is dead, and with no VIP nearly everything is.
-	if err := spec.Variables["settings"].Set(settings{VipCount: uint32(maxVIPs), Mtu: 1500}); err != nil {
+	if err := spec.Variables["settings"].Set(settings{VipCount: uint32(maxVIPs), Mtu: 1500, SharesKernel: 1}); err != nil {
 		return err
 	}
 	loaded, err := ebpf.NewCollection(spec)

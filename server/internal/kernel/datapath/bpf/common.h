@@ -35,6 +35,7 @@ struct constants {
 	__u32 link;
 	__u32 mtu;
 	__u32 tap; // gates only
+	__u64 shares_kernel; // or may: see cookies.h
 };
 
 const volatile struct constants settings;

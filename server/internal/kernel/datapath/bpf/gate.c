@@ -4,6 +4,7 @@
 #include "gate_maps.h"
 #include "births.h"
 #include "closing.h"
+#include "cookies.h"
 #include "delivered.h"
 #include "detour.h"
 #include "direct.h"
@@ -174,10 +175,9 @@ INLINE int send_on(struct __sk_buff *skb, struct arrival *a, __u32 peer, __u32 e
 	return counted(counter, send_out(a->tunnel.ip.daddr));
 }
 
-INLINE bool is_copy(const struct arrival *a)
-{
-	return (bpf_ntohs(a->tunnel.slot) & ~SLOT_CLOCK) == SLOT_COPY && !a->by.by_flow;
-}
+INLINE bool came_as_copy(const struct arrival *a) { return (bpf_ntohs(a->tunnel.slot) & ~SLOT_CLOCK) == SLOT_COPY; }
+
+INLINE bool is_copy(const struct arrival *a) { return came_as_copy(a) && !a->by.by_flow; }
 
 INLINE int forward(struct __sk_buff *skb, struct arrival *a, __u32 peer)
 {
@@ -203,6 +203,17 @@ INLINE int send_copy(struct __sk_buff *skb, struct arrival *a)
 	return send_on(skb, a, route_peer(a->by.route), route_epoch(a->by.route), SLOT_COPY, COPIED);
 }
 
+// may_be_others_cookie reports whether the kernel must not look for a cookie in a segment.
+// It does so even with a half-open socket, if the segment does not fit that.
+INLINE bool may_be_others_cookie(const struct arrival *a, __u32 state)
+{
+	if (!settings.shares_kernel || !may_finish_handshake(&a->tcp, state))
+		return false;
+	if (state == BPF_TCP_LISTEN && came_as_copy(a) && a->tunnel.udp.source & NOT_REFUSED)
+		return true; // the owner may have answered the same SYN
+	return (state == BPF_TCP_LISTEN || came_as_copy(a) || has_holder(a->by.route)) && !is_due_answer(a->by.hash, &a->tcp);
+}
+
 INLINE int deliver(struct __sk_buff *skb, struct arrival *a)
 {
 	// The sender knows of a later owner, so this host has no right to answer, unless that owner asks it to.
@@ -211,13 +222,13 @@ INLINE int deliver(struct __sk_buff *skb, struct arrival *a)
 	if (is_unwanted_syn(&a->tcp, a->by.route, a->by.by_flow))
 		return counted(DROP_CLOSED_PORT, DROP);
 	__u32 state = socket_state(skb, &a->flow, a->type);
-	if (has_holder(a->by.route) && !(a->tcp.flags & TCP_SYN) && !is_connected(state)) {
-		bool refused = state == BPF_TCP_LISTEN && was_passed_on(a->by.hash, &a->tcp);
+	bool others = may_be_others_cookie(a, state);
+	bool refused = others && has_holder(a->by.route) && !a->by.quiet; // the kernel's answer would only be fenced
+	if (refused)
+		note_refusal(a->by.hash, a->tcp.ack);
+	if (has_holder(a->by.route) && !(a->tcp.flags & TCP_SYN) && !is_connected(state))
 		spin_off(skb, MARK_COPY);
-		if (refused)
-			return DROP;
-	}
-	if (may_finish_handshake(&a->tcp, state))
+	if (may_finish_handshake(&a->tcp, state) && !others)
 		spin_off(skb, MARK_FINISHED);
 	if (bpf_ntohs(a->tunnel.ip.id) & ASKS && is_connected(state))
 		plan_challenge(skb, &a->tunnel, &a->flow, a->type, a->by.hash, a->tcp.ack);
@@ -234,6 +245,10 @@ INLINE int deliver(struct __sk_buff *skb, struct arrival *a)
 	else if (a->tcp.flags & TCP_FIN || a->by.quiet)
 		note_fin(skb, a->type, &a->flow, &a->tcp, state);
 	note_window(&a->flow, &a->tcp);
+	if (refused)
+		return counted(FENCED_UNPROVEN_RESET, DROP);
+	if (others && !spoil_cookie(skb, a->type, &a->tcp))
+		return counted(DROP_REWRITE_FAILED, DROP);
 	enum admission admission = admit(skb, a->type);
 	if (admission == PORT_CLOSED)
 		return counted(DROP_CLOSED_PORT, DROP);
@@ -516,6 +531,7 @@ int gate_egress(struct __sk_buff *skb)
 	if (is_syn_ack(flags)) {
 		note_first_seq(by.hash, &tcp);
 		note_greeting(by.hash, &tcp);
+		expect_answer(by.hash, &tcp);
 	}
 	if (by.quiet && flags == TCP_RST && acknowledge_fin(skb, &flow, &tcp))
 		flags = tcp.flags = TCP_ACK;
@@ -583,6 +599,8 @@ int gate_elsewhere(struct __sk_buff *skb)
 	if (skb->ingress_ifindex || parse_outbound(skb, network_offset(skb), &flow, &tcp, &has_data) != STEERED)
 		return PASS;
 	__u64 hash = flow_hash(&flow);
+	if (is_syn_ack(tcp.flags))
+		expect_answer(hash, &tcp);
 	if (is_superseded() || is_direct(&flow, hash, is_syn_ack(tcp.flags)))
 		return PASS;
 	// Other routes last, and would cut off a container's connection that is not known for one.

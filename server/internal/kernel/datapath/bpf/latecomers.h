@@ -2,9 +2,10 @@
 // kernel can finish them. So for a while the new owner keeps the bucket quiet (successor.h), and this
 // gate delivers the copies that the owner's kernel has refused. See core/handoff/latecomers.go.
 //
-// Only those, since hosts that share a kernel share its secret, and both would take one cookie.
+// Only those, since gateways that share a kernel answer one SYN with the same cookie: see cookies.h.
 #pragma once
 
+#include "cookies.h"
 #include "gate_maps.h"
 #include "parse.h"
 #include "tunnel.h"
@@ -33,57 +34,15 @@ INLINE void note_refusal(__u64 hash, __be32 seq)
 		*noted = hash ^ seq;
 }
 
-// On the owner: by a flow's hash, the earliest refused segment that went to the source, which is the one with the cookie.
-// A tag for the flow and acknowledgement is above its sequence number. An earlier one may yet come, and be good.
-struct {
-	__uint(type, BPF_MAP_TYPE_ARRAY);
-	__uint(max_entries, REFUSALS);
-	__type(key, __u32);
-	__type(value, __u64);
-} passed_on SEC(".maps");
-
-// Linux takes a cookie whose sequence number is out by this much, for one with another MSS.
-#define COOKIE_SLACK 3
-
-INLINE __u64 *passed_place(__u64 hash)
-{
-	__u32 index = hash >> 32 & (REFUSALS - 1);
-	return bpf_map_lookup_elem(&passed_on, &index);
-}
-
-INLINE __u64 passed_note(__u64 hash, const struct tcp_header *tcp) { return (hash ^ tcp->ack) << 32 | bpf_ntohl(tcp->seq); }
-
-// was_passed_on keeps a repeat from the owner's kernel, which would take the cookie once the flood had reached it too.
-INLINE bool was_passed_on(__u64 hash, const struct tcp_header *tcp)
-{
-	__u64 *place = passed_place(hash);
-	if (!place)
-		return false;
-	__u64 old = READ_ONCE(*place), note = passed_note(hash, tcp);
-	return old >> 32 == note >> 32 && (__u32)(note - old + COOKIE_SLACK) <= 2 * COOKIE_SLACK;
-}
-
-INLINE void note_passed_on(__u64 hash, const struct tcp_header *tcp)
-{
-	__u64 *place = passed_place(hash);
-	if (!place)
-		return;
-	__u64 old = READ_ONCE(*place), note = passed_note(hash, tcp);
-	if (old >> 32 != note >> 32 || (__s32)(note - old) < 0)
-		*place = note;
-}
-
 // mark_if_refused takes a copy. That was queued behind its original, which the stack has dealt with by now.
 INLINE void mark_if_refused(struct tunnel *t, __u64 hash, const struct tcp_header *tcp)
 {
 	__u64 *noted = refusal_place(hash);
 	t->udp.source |= NOT_REFUSED;
-	if (noted && READ_ONCE(*noted) == (hash ^ tcp->ack)) {
-		*noted = 0;
-		note_passed_on(hash, tcp);
-	} else if (!was_passed_on(hash, tcp)) {
+	if (!noted || READ_ONCE(*noted) != (hash ^ tcp->ack))
 		return;
-	}
+	*noted = 0;
+	give_up_answer(hash, tcp);
 	t->udp.source &= ~NOT_REFUSED;
 }
 
