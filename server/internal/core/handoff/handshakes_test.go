@@ -160,3 +160,22 @@ func TestADrainGivesACookieItsTimeIfAnEarlierOneOnItsTupleCameBack(t *testing.T)
 		t.Error("it gave up on a cookie that is 3 s old")
 	}
 }
+
+func TestAFloodsFollowUpsDoNotTakeTheTurnsOfConnections(t *testing.T) {
+	t.Parallel()
+	n := ownerOfAll(1024)
+	sendFlood(n, maxHandshakes/4)
+	n.Step(0, Opened{Worker: 1, Socket: 1, Flow: theFlow})
+	leaveAll(n)
+	for _, b := range n.met {
+		for _, e := range b.entries {
+			if e.state == handshaking {
+				n.writeOff(e)
+			}
+		}
+	}
+	n.Step(0, Tick{})
+	if begun := n.sourceOf(n.bucketOf(theFlow)) != nil; !begun || len(n.sources) != maxBareFollowUps+1 {
+		t.Errorf("%d follow-ups have begun, and the connection's: %v", len(n.sources), begun)
+	}
+}

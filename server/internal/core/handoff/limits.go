@@ -80,6 +80,7 @@ const (
 	maxLoans           = 8192 // over all handoffs, in both directions
 	maxIncoming        = 1024 // handoffs, most of them only waiting for the store
 	maxFollowUps       = 8
+	maxBareFollowUps   = 64
 	maxUnplaced        = 1 << 16
 	maxWorkerConns     = 1 << 18
 	minRecalls         = 256 // per tick, of the buckets that are due

@@ -31,6 +31,7 @@ type source struct {
 	parts   []*bucket
 	// followUp says that the stragglers of parts[0] move, and not the bucket.
 	followUp bool
+	bare     bool   // it is a follow-up that began with no connection to move
 	only     *entry // in a follow-up, a straggler that moves alone
 	patience int
 	floor    steering.Epoch // from the Admit

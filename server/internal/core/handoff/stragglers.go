@@ -25,7 +25,7 @@ func (n *Node) markSplit(b *bucket) {
 
 // tendStragglers brings stragglers and their buckets together again.
 func (n *Node) tendStragglers() {
-	followUps := n.followUps(false)
+	followUps, bare := n.followUps(false), n.bareFollowUps()
 	// All at once they would overflow the agent's queue, and the same buckets' would be lost every time.
 	recalls, waiting := max(minRecalls, len(n.split)/16), 0
 	for i, b := range slices.Clone(n.split) {
@@ -45,6 +45,10 @@ func (n *Node) tendStragglers() {
 			// Wait for the successor to make itself known.
 		case n.awaitsReturn(b):
 			n.askBack(b)
+		case b.tally.onlyOfAFlood():
+			if bare < n.ration(maxBareFollowUps) && n.followUp(b) {
+				bare++
+			}
 		case followUps < n.ration(maxFollowUps) && n.followUp(b):
 			followUps++
 		}
@@ -62,7 +66,17 @@ func (n *Node) tendStragglers() {
 // followUps counts those that are undecided. Paced ones have turns of their own, since each can take seconds.
 func (n *Node) followUps(paced bool) (count int) {
 	for _, s := range n.sources {
-		if s.followUp && s.state < committed && s.paced == paced {
+		if s.followUp && s.state < committed && s.paced == paced && !s.bare {
+			count++
+		}
+	}
+	return count
+}
+
+// bareFollowUps have turns of their own too, and many more. They freeze nobody, and a flood needs one for every bucket.
+func (n *Node) bareFollowUps() (count int) {
+	for _, s := range n.sources {
+		if s.bare && s.state < committed {
 			count++
 		}
 	}
@@ -124,7 +138,7 @@ func (n *Node) followUp(b *bucket) bool {
 	if !news && b.tally.unfinished+b.tally.over == len(b.entries) {
 		return false
 	}
-	s := &source{Node: n, followUp: true, parts: []*bucket{b}, peer: steering.Peer{Addr: b.route.Peer}}
+	s := &source{Node: n, followUp: true, bare: b.tally.onlyOfAFlood(), parts: []*bucket{b}, peer: steering.Peer{Addr: b.route.Peer}}
 	if len(s.candidates()) == 0 {
 		s.only = find(b.entries, n.mayLeave)
 		if s.only == nil && !news {
@@ -138,6 +152,9 @@ func (n *Node) followUp(b *bucket) bool {
 	}
 	// A target that keeps missing the deadline is slow, not dead, or it would not admit.
 	s.patience = min(max(b.aborts-2, 0), 4)
+	if s.bare && b.tally.pinned > floodedAbove {
+		s.patience = max(s.patience, 2) // both agents are busy with the flood, and nobody is frozen
+	}
 	b.recalled = false
 	s.offer()
 	return true
