@@ -58,7 +58,7 @@ func (h *host) remains() handoff.Leftovers {
 	r := handoff.Leftovers{
 		Buckets: map[steering.Bucket]steering.Route{}, Flows: map[steering.Flow]steering.Route{},
 		Records: maps.Clone(h.gate.records), SentCookies: h.kernel.sentCookies, StandIns: h.gate.standIns, Owed: h.gate.owed,
-		Birth: h.gate.birth,
+		Awaited: h.gate.awaited, Birth: h.gate.birth,
 	}
 	for b, route := range h.gate.buckets {
 		if route.Kind != steering.Unknown {

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater/relay/server/lab"
+	"github.com/tidewater/relay/server/lab/labtest"
 	"github.com/tidewater/relay/server/lab/test/crowd"
 )
 
@@ -70,6 +72,47 @@ func TestAHandshakeThatAFloodPushedOutFinishesAfterItsBucketHasLeft(t *testing.T
 			check(t, drain.Wait())
 			if got := f.sockets("gw2", "established"); got != clients {
 				t.Errorf("%d of %d reached gw2", got, clients)
+			}
+		})
+	}
+}
+
+// The flood follows the buckets, so gw2's kernel looks for cookies too, and it has gw1's secret.
+func TestALatecomerHasOneGatewayThoughBothSendCookies(t *testing.T) {
+	for name, c := range map[string]struct {
+		fronts  int
+		restart bool
+	}{"with no fronts": {0, false}, "and its source's agent restarts": {2, true}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const clients, room = 12, 2 * 4096
+			f := fleet{labtest.Start(t, lab.Options{Gateways: 2, Fronts: c.fronts, Workers: 1, Buckets: 2, EchoOnly: true}), t}
+			f.MustRelay("drain", "gw2")
+			f.MustRelay("undrain", "gw2")
+			check(t, f.Enter("gw2", func() error { return os.WriteFile("/proc/sys/net/ipv4/tcp_syncookies", []byte("2"), 0) }))
+			f.setCookies("2")
+			sendSYN := f.rawSource()
+			finish := f.stallHandshakes(clients)
+			for port := uint16(1024); port < 1024+room+2000; port++ {
+				if sendSYN(port); port%100 == 0 {
+					time.Sleep(time.Millisecond)
+				}
+			}
+			eventually(t, "the ledger was full", func() bool { return f.gateway("gw1").Counters["drop_handshake_notes"] > 1000 })
+			f.MustRelay("drain", "gw1", "--detach")
+			eventually(t, "the buckets left", func() bool { g := f.gateway("gw1"); return g.Buckets+g.Handoffs == 0 })
+			if c.restart {
+				f.MustRelay("lab", "fault", "kill-agent", "gw1")
+				f.MustRelay("lab", "fault", "restart-agent", "gw1")
+				time.Sleep(1500 * time.Millisecond) // for its owner to ask for the list
+			}
+			for port := uint16(20000); port < 20100; port++ {
+				sendSYN(port)
+			}
+			eventually(t, "gw2 sent cookies", func() bool { return f.gateway("gw2").Counters["handshakes_noted"] > 0 })
+			finish()
+			if got := f.sockets("gw1", "established"); got != clients {
+				t.Errorf("%d of %d are on the gateway that answered them", got, clients)
 			}
 		})
 	}

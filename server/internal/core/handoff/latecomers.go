@@ -14,7 +14,7 @@ import (
 // Each latecomer that the kernel accepts becomes a straggler. The source answers the owner's
 // List once the last forgotten handshake has had its time.
 //
-// A new agent knows nothing of this. It answers at once, which only ends the wait.
+// The gate remembers the wait, so a new agent goes on with it.
 
 // awaitLatecomers is for a bucket that is held.
 func (n *Node) awaitLatecomers(b *bucket, target steering.Peer) {
@@ -25,6 +25,17 @@ func (n *Node) awaitLatecomers(b *bucket, target steering.Peer) {
 		b.awaiting, b.leftTo = true, target
 		n.markSplit(b)
 		n.do(AwaitLatecomers{b.id, b.route.Epoch, b.lateUntil})
+	}
+}
+
+// resumeAwaiting takes only waits that are not over, for then no list has been sent. A handoff that is rolled back ends its own.
+func (n *Node) resumeAwaiting(awaited map[steering.Bucket]AwaitLatecomers) {
+	for _, b := range n.met {
+		left := b.route.Kind == steering.InHandoff || b.route.Kind == steering.Forward && !b.busy
+		if w := awaited[b.id]; left && w.Epoch == b.route.Epoch && n.now < w.Until {
+			b.awaiting, b.lateUntil = true, w.Until
+			n.markSplit(b)
+		}
 	}
 }
 

@@ -184,3 +184,29 @@ func TestAVerdictOnAnEmptyTupleDoesNotEndAConnectionThatAFloodHid(t *testing.T) 
 		}
 	}
 }
+
+func TestANewAgentGoesOnAwaitingLatecomers(t *testing.T) {
+	const now = 4 * time.Second
+	old, b, _ := leaveForgetting(t)
+	for name, c := range map[string]struct {
+		wait    AwaitLatecomers
+		resumed bool
+	}{
+		"in time":               {AwaitLatecomers{b.id, 6, handshakeTimeout}, true},
+		"too late":              {AwaitLatecomers{b.id, 6, now}, false},
+		"of an earlier handoff": {AwaitLatecomers{b.id, 4, handshakeTimeout}, false},
+	} {
+		n, actions := Recover(Config{Self: here, Layout: old.layout}, now, Leftovers{
+			Buckets: map[steering.Bucket]steering.Route{b.id: b.route},
+			Awaited: map[steering.Bucket]AwaitLatecomers{b.id: c.wait},
+			Sockets: []Observation{{Flow: theFlow, State: Open}}, // it finished while there was no agent
+		})
+		kept := slices.Contains(actions, keptHere)
+		if listed := has[Message](askList(n, now, there, b.id, 6)); kept != c.resumed || listed == c.resumed {
+			t.Errorf("with a wait that is %s, the latecomer is kept: %v, and the owner is answered: %v", name, kept, listed)
+		}
+		if held := bodies[Held](askList(n, handshakeTimeout, there, b.id, 6)); c.resumed && (len(held) != 1 || len(held[0].Flows) != 1) {
+			t.Errorf("the owner is told %+v", held)
+		}
+	}
+}

@@ -21,6 +21,8 @@ type Leftovers struct {
 	StandIns StandIns
 	// Owed is from the last [NoteOwed].
 	Owed Owed
+	// Awaited has the last [AwaitLatecomers] of each bucket.
+	Awaited map[steering.Bucket]AwaitLatecomers
 	// SentCookies says that the kernel has answered with SYN cookies at some time.
 	SentCookies bool
 	// Birth returns when the gate knows a connection to have begun, or zero. It may be nil.
@@ -46,6 +48,7 @@ func Recover(cfg Config, now time.Duration, r Leftovers) (*Node, []Action) {
 
 	parts := n.readRoutes(r)
 	n.recallStandIns(r.StandIns)
+	n.resumeAwaiting(r.Awaited)
 	Observed{r.Sockets}.apply(n)
 	n.recallBirths(r)
 	n.destroyUnvoted(r.Sockets)

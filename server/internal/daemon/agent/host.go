@@ -74,6 +74,7 @@ type Routes interface {
 	SetFlow(steering.Flow, steering.Route) error
 	DeleteFlow(steering.Flow) error
 	AwaitLatecomers(b steering.Bucket, epoch steering.Epoch, until time.Duration) error
+	Awaited(visit func(b steering.Bucket, epoch steering.Epoch, until time.Duration)) error
 	Birth(steering.Flow) time.Duration
 	SetBirth(steering.Flow, time.Duration)
 	KeepBirth(steering.Flow, time.Duration)

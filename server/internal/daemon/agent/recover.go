@@ -37,6 +37,12 @@ func (l *loop) recover(leeway time.Duration) (err error) {
 	if r.Flows, err = l.gate.Flows(); err != nil {
 		return err
 	}
+	r.Awaited = map[steering.Bucket]handoff.AwaitLatecomers{}
+	if err := l.gate.Awaited(func(b steering.Bucket, epoch steering.Epoch, until time.Duration) {
+		r.Awaited[b] = handoff.AwaitLatecomers{Bucket: b, Epoch: epoch, Until: until}
+	}); err != nil {
+		return err
+	}
 	sockets, err := l.table.List()
 	if err != nil {
 		return err

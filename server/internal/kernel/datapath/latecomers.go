@@ -15,3 +15,17 @@ func (g *Gate) AwaitLatecomers(b steering.Bucket, epoch steering.Epoch, until ti
 	}
 	return nil
 }
+
+// Awaited calls visit for each bucket's last [Gate.AwaitLatecomers], by this process or an earlier one.
+func (g *Gate) Awaited(visit func(b steering.Bucket, epoch steering.Epoch, until time.Duration)) error {
+	var b uint32
+	var wait [2]uint64
+	all := g.objects.Awaited.Iterate()
+	for all.Next(&b, &wait) {
+		visit(steering.Bucket(b), steering.Epoch(wait[0]), time.Duration(wait[1]))
+	}
+	if err := all.Err(); err != nil {
+		return fmt.Errorf("read the buckets that await latecomers: %w", err)
+	}
+	return nil
+}

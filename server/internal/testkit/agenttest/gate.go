@@ -174,7 +174,9 @@ func (g *gate) SetMember(addr netip.Addr, member bool) error {
 
 // The rest concern only packets.
 
-func (*gate) Maintain(context.Context, *slog.Logger) error                         { return nil }
+func (*gate) Maintain(context.Context, *slog.Logger) error                       { return nil }
+func (*gate) Awaited(func(steering.Bucket, steering.Epoch, time.Duration)) error { return nil }
+
 func (*gate) AwaitLatecomers(steering.Bucket, steering.Epoch, time.Duration) error { return nil }
 func (*gate) SetSocketBirth(int, time.Duration)                                    {}
 func (*gate) FirstSeq(steering.Flow) (uint32, bool)                                { return 0, false }
