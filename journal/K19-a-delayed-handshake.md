@@ -13,6 +13,9 @@ The agent now has the SYN-ACK repeated every second, by giving the kernel the SY
 **Cost.** In a drain a stranger's SYN draws up to 10 more SYN-ACKs. A pinned map of 512 KiB.
 Nothing is repeated for a cookie, a ceded bucket, a listener that is bound to a device, or while the gateway has over 1,000 unfinished handshakes.
 
+A cookie could be repeated in the same way, but by reading that does harm. A client that has sent bytes answers with its next sequence number, which fails the cookie's check, and so draws a reset.
+Left alone it repeats its first segment, which passes.
+
 **What is left** is a longer cut beyond the fronts, or from a front that cannot stand down. There the gateway sees a SYN and then nothing, which is just what a flood shows it, and the kernel that sent the SYN-ACK is the only one that can take its answer.
 So it cannot wait longer for the one without letting the other hold up a drain for over 10 s (P97). `TestADrainSparesAHandshakeThatAFaultHasDelayed` is expected to fail.
 Only moving the handshake would cure it: see [S15b](S15b-latecomers.md) for what that would take.

@@ -30,9 +30,15 @@ A forgotten request socket repeats no SYN-ACK, since its client may have connect
 | one cookie for the whole fleet | the same call. And after a failover a repeated first segment would be accepted, and executed, a second time |
 | hold the bucket for 10 s, and refuse its SYNs | every new client would wait, to spare the few that are slow |
 
-**Still open.** The wait ends early if the store is lost, or the bucket fails over, or is moved on by an owner whose agent has restarted, or if the source's agent restarts, and there is none in a cession, for an owner of an earlier build, or while a holder is unheard.
+**Still open.** The wait ends early if the store is lost, or the bucket fails over, or is moved on by an owner whose agent has restarted, and there is none in a cession, for an owner of an earlier build, or while a holder is unheard.
 The source cannot tell the bucket's next owner from a successor. A successor also passes on the segments of connections that live on the unheard owner, and a cookie in one of those must not be accepted twice.
-`TestAForgottenHandshakeIsAwaitedThoughItsBucketFailsOver` is expected to fail.
+`TestAForgottenHandshakeIsAwaitedThoughItsBucketFailsOver` is expected to fail. To wait through a failover, every gate would have to know which of its cookies were never used, and the successor
+would have to keep the dead owner's clients from their resets for those 10 s. That has not been built.
+
+**A restart of the source's agent** used to end the wait too. The gate remembers it, so the new agent now reads it, and keeps what the kernel has accepted meanwhile
+(`TestANewAgentGoesOnAwaitingLatecomers`). One that starts after the 10 s does not.
+
+**On a shared kernel** three tables of refused segments each had a way round: see the reviews below. [What replaced them](S15e-whose-cookie.md).
 
 **S15c, partly open.** A successor sends its copies to one holder, and the others' clients wait for their lists. If two holders have no agent, that may be the wrong one for long.
 `TestFloods` met it in 2 of 50,000 schedules. Both times the bucket's last owner had stored nothing, and was ranked behind a source that only awaited latecomers. The target of a commit now comes first (H2e, `TestTheTargetOfACommitGetsCopiesBeforeAnEarlierHolder`).
@@ -61,17 +67,15 @@ And while any holder is heard but has no agent, a flood keeps its buckets where 
 in four runs of four. With one segment it did not. After a first segment of one byte the owner took the second too: Linux accepts a cookie whose sequence number is out by up to 3.
 
 Now a table of its own, `passed_on`, holds the earliest refused segment for a flow and acknowledgement, and the owner's kernel sees nothing within 3 of it.
-`TestAnOwnerTakesNoneOfALatecomersSegments` fails without that, in both of its cases. It is for IPv4 alone: over IPv6 it passed with the old gate too, and why is not known. The guard does not look at the family.
+`TestAnOwnerTakesNoneOfALatecomersSegments` fails without that, in both of its cases. It is for IPv4 alone: over IPv6 it passed with the old gate too, because the client had timed out before its second write, and with a window of one segment never sent it. The guard does not look at the family.
 It costs one more pinned map, of 32 KiB. Another flow's refusal can still take the place. By reading, so can the same flow's with a later acknowledgement, once the source has answered it. No test shows either.
 
 **Review of that table.** A cookie is checked by the acknowledgement less the sequence number. So any later segment passes for it, if the client has then received as many bytes as it has sent, as with an echo.
 On 6.1 and 6.12 the owner accepted one while the source served the connection, and on 6.1 the client was then seen to hang. On 7.3 the owner's kernel tried it and turned it down. It needs a shared kernel, and cookies on both gateways.
-`TestAnOwnersKernelSeesNoLaterSegmentThatPassesForTheCookie` is expected to fail. By reading, the same holds for any connection of a quiet bucket that began with a cookie in the last two minutes.
+`TestAnOwnersKernelSeesNoLaterSegmentThatPassesForTheCookie` showed it. By reading, the same holds for any connection of a quiet bucket that began with a cookie in the last two minutes.
 
 By reading only: there is no wait unless a handshake was forgotten or a note was lost, and a drain does not end before the gate's wait does. If its agent has restarted it may, but whatever the kernel then accepts is fenced, and never acknowledged.
 A first segment that is repeated after its connection has closed with no TIME_WAIT is accepted again, as by any Linux that uses cookies.
 The simulation excuses the reset of a forgotten handshake that was never served, but only once an agent has been killed, the store lost, or a bucket may have failed over.
 
-**Why the fix stays.** What it still gets wrong needs two gateways that share a kernel, and so a cookie's secret. The old bug reset clients of real fleets.
-A repair for the later segments passed the datapath's tests, but has had no review and no run on a fleet, and is not in. A note covered the next MiB that the client acknowledges,
-by comparing the acknowledgement less the sequence number. The SYN of the tuple's next connection cleared it.
+`passed_on` is gone now, and that test passes: see [whose cookie it is](S15e-whose-cookie.md).

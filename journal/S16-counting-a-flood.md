@@ -29,3 +29,10 @@ Only then can the kernel be asked whether it finished, and the owner be told. So
 - *Send less.* Each bucket's `Recall` and `List` had a call of its own, all in one tick. They overflowed the agent's queue, and the same buckets lost theirs each time, which their holder took for a cut.
   Answers that named every handshake came after the next question, and did not count. With S15b's lists added, drains took 29 s, or had not ended after 40.
   Now buckets take turns (`TestAFloodsBucketsAreRecalledInTurn`), those messages share calls, and a source lists only its latecomers. The same drain took 17 s and dropped no message, with the machine at load 250.
+
+**A third attempt.** A drain in a flood has three parts: the moves, 10 s for the last SYN that was answered, and a tail. In the tail each bucket needs a follow-up. Only 8 began at each tick,
+and a tick that ends 2,048 handshakes is long, so about 300 buckets a second were done. Those that move no connection now have 64 turns of their own, and in a flooded bucket a longer deadline
+(`TestAFloodsFollowUpsDoNotTakeTheTurnsOfConnections`).
+
+On two labs side by side, at load 550, the drain ended 12.2 s after its last bucket had left, and 10.4 s with the 64 turns. With 100,000 handshakes the kernel's part remains, about 50 µs for each on such a machine.
+The moves can be slow too. With too little CPU their votes come late, and while they are tried again the flood gives them more routes to write: one drain took 30 s over that. Nothing was done about it.

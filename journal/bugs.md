@@ -43,6 +43,7 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [S14: a removed node's address could still tunnel](S14-removed-address.md)
 - [S15: a flood made the agent forget finished connections](S15-forgotten-handshakes.md)
 - [S15b: a forgotten handshake was reset if it finished after a move (partly open)](S15b-latecomers.md)
+- [S15e: gateways that share a kernel took each other's cookies](S15e-whose-cookie.md)
 - [S15d: a flood hid a TIME_WAIT](S15d-a-hidden-time-wait.md)
 - [S16: a flood kept real connections from moving](S16-counting-a-flood.md)
 

@@ -1,0 +1,37 @@
+# S15e: gateways that share a kernel took each other's cookies
+
+This was the second half of [S15b](S15b-latecomers.md). Linux has one secret for SYN cookies, whatever the namespace, so on a lab any gateway whose listener has lately sent one takes any other's.
+
+**How it showed,** on real kernels:
+
+| the second gateway | took |
+|---|---|
+| a new owner | a latecomer that its source had, after one more refused segment, or if it had a half-open socket for the tuple |
+| a new owner | a later segment of that stream, once the client had received as much as it had sent |
+| an unheard owner | its successor's new client, from the copy of its last ACK |
+| the heir of a dead gateway | a first segment that the dead one may have acted on. The client got no reset |
+
+**Cause.** The gate noted what its kernel must not see. Any note that was missing let a cookie through.
+
+**Fix** (`bpf/cookies.h`). It notes what the kernel may see: the flow and both numbers of the exact answer to each SYN-ACK that it sends. Any other segment that could be checked for a cookie is
+spoilt, so that the kernel refuses it as another host's would. In a quiet bucket it is only passed on. So a note that is lost can cost a client, but cannot give it to two gateways.
+
+Two gateways that answer one SYN send the same cookie. So a holder takes one from a copy only if the owner has refused it, and the owner then marks it as given up, in case the SYN comes again.
+That mark is the one note whose loss is not safe. It takes a million more notes, and then a repeat of the SYN, before the source has acknowledged the first segment.
+
+A gate in its host's first namespace does none of this, so a real fleet still takes a cookie at any rate of SYNs.
+
+**Tests.** Those of `datapath/cookies_test.go` fail without it, but for the repeated SYN, which guards the mark. `TestALatecomerHasOneGatewayThoughBothSendCookies` is on a lab, over both families.
+
+**Cost.** A pinned map of 8 MiB on every gateway. Outside the first namespace, a cookie lasts for one or two million later SYN-ACKs, or copies of a quiet bucket's segments, and no longer for two minutes.
+A lab's client that is later than its 10 s is now reset, as on real hosts, where its bucket's new owner used to take it by luck.
+
+**Not taken.**
+
+| option | why not |
+|---|---|
+| a secret for each gateway | the kernel has no way to set it |
+| an offset on the sequence numbers | every segment of the connection would need it undone, wherever it moved |
+| a mark in the SYN-ACK's timestamp | some clients have none, and a later segment echoes any value |
+| ask the old owner first | new clients would depend on a gateway that is leaving, or dead |
+| a Bloom filter | a big enough flood fills it, and then it lets everything through |
