@@ -21,5 +21,13 @@ A second fence in netfilter would run before any of the link's programs. We trie
 as a kernel structure, which it may read only under the GPL. Legacy iptables' `bpf` match needs no such licence, and has not been built. It would run on every segment, and since it cannot know whether
 the gate will be bypassed, it would have to drop first. By reading, TCP takes a firewall's drop for a loss and backs off, where it takes the gate's for a full queue and soon tries again. So every freeze would pay for this rare one.
 
+**Tried, and not kept: a second fence on the cgroup.** A `cgroup_skb/egress` program of 20 lines read the same routes, and dropped a frozen connection's segments before they reached the link. It can tell TCP either
+that the queue was full or that the segment was lost, so it has not the fault of a firewall's drop. With another program first on the link, a frozen socket's byte stayed in, and two fleet tests of drains and moves passed. But:
+
+- It sees every network namespace in its cgroup, and we found no way for it to tell them apart on Linux 6.1. With two gateways on one kernel, one that had committed a handoff silenced the other, which was the rightful owner, for as long as that record stood.
+- It left SYN-ACKs to the gate, which must note each. Two of them got past in 4 s.
+
+What is left to try is to limit it to sockets that this agent has marked. A worker's are marked when they are lent, but a restored one would have to be before it connects. It would still be a second copy of the fence, in every freeze.
+
 **Review.** Drains passed behind the lab's firewall, and on gateways that are fronts too. With a rule that dropped every trial, a drain of 10,000 connections took 1.40 s instead of 1.25,
 and its stalls stayed under its control's. The trial arrives on a host with no route at all, and past a queue that sends nothing. We did not try a dropped trial while RTNL was held.

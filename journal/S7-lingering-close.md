@@ -47,7 +47,7 @@ So such a worker could stop the loop on every kernel. The protocol is now asked 
 
 **Still open (S7b).** Before Linux 6.9 one mutex covers all of `sock_diag`, so a call that waits for a socket's lock holds up every lookup on the host, and the loop with it.
 The first test shows that on 6.1. The agent cannot keep that mutex free, since the worker's own `ss -i` takes the same mutex and the same lock.
-Nor can the agent finish exiting, on any kernel: a thread that waits for a socket's lock cannot be interrupted, even by SIGKILL. Ending the worker ends both.
+Nor can the agent finish exiting, on any kernel: a thread that waits for a socket's lock cannot be interrupted, even by SIGKILL (`TestAProcessCanBeEndedWhileItWaitsForASocketsLock` is expected to fail). Ending the worker ends both.
 Neither is shown to be impossible. The exit would take a process for each user, to make every call on that user's sockets. The lookups would take eBPF and `/proc/net/tcp` in place of `sock_diag`. Neither has been built.
 
 **Review.** The simulator destroys at once, so we made a build that put off every destroy of a held socket by up to 1.5 s, and gave up on dumps after 50 ms while one in 40 took about that long.
