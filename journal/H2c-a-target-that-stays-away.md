@@ -25,7 +25,22 @@ The clients that an agentless gateway has in those buckets depend on another gat
 
 - H2b. A target that has voted cannot know whether it has the connections. To power it off could lose them, and to wake them could make two senders, so no drain of it can succeed until its source
   speaks or is dead. It waits 90 s, since to stop at the promised 35 s would fail a drain that can succeed (`TestADrainWithAnUnheardPeerStopsAfter35Seconds`).
-- H2c. If the agentless owner had itself planned to move the bucket, a third gateway may have it, and would have to be bypassed too. That was not tried (`TestASourceTakesBackABucketThatItsOwnerWasMovingOn`).
+- H2c, if the third gateway has voted: see below.
+
+## H2c: an owner that was moving the bucket on
+
+**Cause.** If the agentless owner had planned to move the bucket, a third gateway may have it, so the source took nothing, and its drain failed.
+
+**Fix** (`placement/stranded.go`). The source bypasses the owner all the same. The third gateway then inherits those of the planned buckets that have stragglers elsewhere, as it would if the owner had failed.
+If it has no agent either it is bypassed too, and the source takes them. So it does if that one is drained or has failed.
+
+**Tests.** `TestADrainGoesRoundAnOwnerThatLostItsAgentInAMove` in the lab. `TestABucketThatItsOwnerWasMovingOnIsTakenByOneGateway` replaces a known-bug test that wanted the source itself to act. It still forbids the source to take what the third may have.
+The simulation seldom gets there: 8 such claims in 5,000 deserted drains. So it was also run with an agent stopped whenever its gateway began a move while another was being drained of stragglers. That made over 1,300 in 15,000 schedules, and broke no promise.
+
+**Cost.** A bypass now makes up to four more gateways read a census. The owner's own clients in those buckets depend on the third gateway's copies until its agent is back.
+
+**Left.** If the third gateway has voted and not heard the decision, it inherits the bucket but takes no follow-up, since a bucket can be in one handoff only. That failed in the lab, with the agent killed just before its commit
+(`TestATargetInDoubtTakesOtherStragglersOfItsBucket`, expected to fail). A target finds its dormant sockets by their bucket, after a restart too, so a second handoff would wake the first one's.
 
 ## H2d: the fix lost connections with the store
 

@@ -74,7 +74,7 @@ func (s *store) serve(h *host, request failover.Request, t registration) (failov
 		c := s.census()
 		c.Holdings = slices.DeleteFunc(slices.Clone(c.Holdings), func(h steering.Holdings) bool {
 			g, _ := c.Members.At(h.Owner.Addr)
-			return g.Unheard == 0 && !c.Members.IsDead(h.Owner)
+			return g.Unheard == 0 && g.Bypassed == 0 && !c.Members.IsDead(h.Owner)
 		})
 		return failover.Looked{Census: c}, nil
 	case failover.Forget:

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater/relay/server/internal/ops/admin"
 	"github.com/tidewater/relay/server/internal/testkit/sabotage"
 )
 
@@ -67,6 +68,36 @@ func TestADrainGoesRoundATargetThatStaysAway(t *testing.T) {
 			if c.cut {
 				s.Do("heal", s.target)
 			}
+			s.Do("restart-agent", s.target)
+			s.ExpectEchoes(conns)
+		})
+	}
+}
+
+// The owner of the source's stragglers is itself being drained when it loses its agent.
+func TestADrainGoesRoundAnOwnerThatLostItsAgentInAMove(t *testing.T) {
+	t.Parallel()
+	for _, at := range []sabotage.Point{"after-fence", "after-commit"} {
+		t.Run(string(at), func(t *testing.T) {
+			s := newStageWithGrace(t, 3, 10*time.Minute)
+			conns := s.Connect(24)
+			var err error
+			atSource := s.set(s.source, sabotage.Order{Lose: "yield"})
+			done := s.inBackground(func(ctx context.Context) error { err = s.startDrain(ctx); return nil })
+			s.Eventually("the buckets left", func() bool { return s.Gateway(s.source).Buckets == 0 && s.Gateway(s.target).Buckets == buckets })
+			conns = append(conns, s.Connect(24)...)
+			s.undrain("gw3")
+			trap := s.set(s.target, sabotage.Order{At: at, Hang: true})
+			if !sprung(trap, s.inBackground(func(ctx context.Context) error { return s.admin.Drain(ctx, s.target, 0, func(admin.Progress) {}) })) {
+				t.Fatal("the point was never reached")
+			}
+			s.Do("kill-agent", s.target)
+			atSource.Lift()
+			<-done
+			s.Check(err)
+
+			s.Do("kill", s.source)
+			s.ExpectEchoes(conns[:24])
 			s.Do("restart-agent", s.target)
 			s.ExpectEchoes(conns)
 		})

@@ -41,7 +41,7 @@ func (s *Store) Census(ctx context.Context, buckets uint32) (c placement.Census,
 	return c, resp.Header.Revision, err
 }
 
-// Failed returns a census that has only the members, and the holdings of the unheard and the dead.
+// Failed returns a census that has only the members, and the holdings of the unheard, the bypassed and the dead.
 func (s *Store) Failed(ctx context.Context, buckets uint32) (c placement.Census, err error) {
 	resp, err := s.txn(ctx, nil, getPrefix(gatewaysPrefix), getPrefix(removedPrefix), getPrefix(basesPrefix, clientv3.WithKeysOnly()))
 	if err != nil {
@@ -52,7 +52,7 @@ func (s *Store) Failed(ctx context.Context, buckets uint32) (c placement.Census,
 	}
 	for _, kv := range results(resp, 2) {
 		owner, err := baseOwner(kv.Key)
-		if g, _ := c.Members.At(owner.Addr); err == nil && (g.Unheard != 0 || c.Members.IsDead(owner)) {
+		if g, _ := c.Members.At(owner.Addr); err == nil && (g.Unheard != 0 || g.Bypassed != 0 || c.Members.IsDead(owner)) {
 			var h steering.Holdings
 			h, err = s.Holdings(ctx, owner, buckets)
 			c.Holdings = append(c.Holdings, h)

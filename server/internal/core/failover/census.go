@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tidewater/relay/server/internal/core/fleet"
@@ -105,7 +106,12 @@ func (r ReadCensus) relieve(counted *Counted, c placement.Census, silenced []ste
 		}
 	}
 	claims, absent := c.Rescue(counted.ownerships, silenced, self, r.stranded)
-	counted.inherits = append(counted.inherits, claims...)
+	claims = append(claims, c.Intercept(counted.ownerships, silenced, self)...)
+	if len(claims) > 0 { // a bucket may be named twice
+		counted.inherits = append(counted.inherits, claims...)
+		slices.SortFunc(counted.inherits, func(a, b steering.Claim) int { return cmp.Compare(a.Bucket, b.Bucket) })
+		counted.inherits = slices.Compact(counted.inherits)
+	}
 	if len(counted.absent) == 0 { // else the same gateway could be named twice
 		counted.absent = absent
 	}

@@ -57,7 +57,7 @@ type (
 	// Check is a linearizable read that changes nothing. It is answered by Done.
 	Check struct{}
 
-	// ReadFailed is answered by Looked, with the holdings of the unheard and the dead only.
+	// ReadFailed is answered by Looked, with the holdings of the unheard, the bypassed and the dead only.
 	ReadFailed struct{}
 
 	// Forget deletes the holdings of a dead gateway. It is answered by Done.

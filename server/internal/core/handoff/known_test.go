@@ -40,6 +40,21 @@ func TestACrashedWorkersSocketDoesNotFailADrain(t *testing.T) {
 	}
 }
 
+// The bucket's owner lost its agent after this gateway's vote. A third gateway is being drained of a straggler.
+func TestATargetInDoubtTakesOtherStragglersOfItsBucket(t *testing.T) {
+	bug := testkit.KnownBug(t, "H2c")
+	n, b := dormant()
+	n.sendAway(b.add(nthFlow(1)), elsewhere.Addr)
+	n.Step(time.Minute, Inherit{Claims: []steering.Claim{{Bucket: b.id, Epoch: 7}}})
+	b.awaitLists([]steering.Peer{there})
+	if refuse := checkFollowUp(b, elsewhere); refuse.Reason.Given() {
+		t.Fatal(refuse.Reason)
+	}
+	if refuse := n.checkOffer(elsewhere, Offer{FollowUp: true, Claims: []steering.Claim{b.claim()}}); refuse.Reason.Given() {
+		bug.Errorf("it refuses: %v", refuse.Reason)
+	}
+}
+
 func TestASuccessorWhoseAgentDiesInAHandoffKnowsTheFirstOwner(t *testing.T) {
 	bug := testkit.KnownBug(t, "K25c")
 	n, b := successor(0)

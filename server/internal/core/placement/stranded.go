@@ -25,21 +25,54 @@ func (c Census) Rescue(ownerships []Ownership, silenced []steering.Peer, self st
 		return nil, nil
 	}
 	s := succession{Census: c, silenced: silenced}
+	// outOfTheWay reports whether p is bypassed, and has it marked if it has no agent.
+	outOfTheWay := func(p steering.Peer) bool {
+		g, _ := c.Members.At(p.Addr)
+		if p == self || g.Peer != p || g.Down() || slices.Contains(c.Present, g.Name) {
+			return false
+		}
+		if g.Bypassed == 0 && !slices.Contains(absent, g) {
+			absent = append(absent, g)
+		}
+		return s.bypassed(g)
+	}
 	for _, b := range stranded {
 		t := ownerships[b]
-		awaited := t.Owner
-		if t.Owner == self && t.Intent.Committed {
-			awaited = t.Intent.Target
-		} else if t.Intent.Epoch != 0 {
-			continue // a third gateway may have the bucket, and would not learn that it must cede
+		var free bool
+		if third := t.Intent.Target; t.Owner == self && t.Intent.Committed {
+			free = outOfTheWay(third)
+		} else {
+			// A third gateway may have the bucket, and would not learn that it must cede. If it can, it takes the bucket itself.
+			free = outOfTheWay(t.Owner) && (t.Intent.Epoch == 0 || third == self || s.failed(third) || c.drained(third) || outOfTheWay(third))
 		}
-		switch g, _ := c.Members.At(awaited.Addr); {
-		case awaited == self || g.Peer != awaited || g.Down() || slices.Contains(c.Present, g.Name):
-		case s.bypassed(g):
-			claims = append(claims, steering.Claim{Bucket: b, Epoch: max(t.Epoch, t.Intent.Epoch, c.Floor) + 1})
-		case g.Bypassed == 0 && !slices.Contains(absent, g):
-			absent = append(absent, g)
+		if free {
+			claims = append(claims, c.claimAbove(b, t))
 		}
 	}
 	return claims, absent
+}
+
+// Intercept returns the claims with which self ends the moves that a bypassed gateway had planned
+// to it, for the buckets whose stragglers are waiting on others. Those can then follow.
+func (c Census) Intercept(ownerships []Ownership, silenced []steering.Peer, self steering.Peer) (claims []steering.Claim) {
+	if c.Adopting || c.drained(self) {
+		return nil
+	}
+	s := succession{Census: c, silenced: silenced}
+	for _, h := range c.Holdings {
+		for _, b := range h.WithStragglers {
+			t := ownerships[b]
+			if t.Intent.Target != self || h.Owner == t.Owner || c.Members.IsDead(h.Owner) {
+				continue
+			}
+			if g, _ := c.Members.At(t.Owner.Addr); g.Peer == t.Owner && !g.Down() && s.bypassed(g) {
+				claims = append(claims, c.claimAbove(b, t))
+			}
+		}
+	}
+	return claims
+}
+
+func (c Census) claimAbove(b steering.Bucket, t Ownership) steering.Claim {
+	return steering.Claim{Bucket: b, Epoch: max(t.Epoch, t.Intent.Epoch, c.Floor) + 1}
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
@@ -69,17 +68,43 @@ func TestOneOlderAgentKeepsADrainFromLeavingACommit(t *testing.T) {
 	}
 }
 
-func TestASourceTakesBackABucketThatItsOwnerWasMovingOn(t *testing.T) {
-	bug := testkit.KnownBug(t, "H2c")
-	c := newCensus(3)
-	c.claim(2, 6)
-	c.Holdings[1].Intents = []steering.Intent{{Claim: steering.Claim{Epoch: 7}, Target: gw(3)}}
-	c.stopSecondAgent()
-	c.bypass(2)
-	claims, absent := c.Rescue(c.Ownerships(1), c.silenced, gw(1), []steering.Bucket{0})
-	if len(claims) > 0 {
-		t.Errorf("it took %v, though gw3 may have the bucket, and may reset its clients", claims)
-	} else if len(absent) == 0 {
-		bug.Errorf("it does nothing, so its stragglers stay")
+func TestABucketThatItsOwnerWasMovingOnIsTakenByOneGateway(t *testing.T) {
+	bypassed := func(c *census) { c.bypass(2) }
+	stopThirdAgent := func(c *census) { c.bypass(2); c.Present = []string{"gw1", "gw4"} }
+	for name, test := range map[string]struct {
+		arrange func(*census)
+		want    string // the source's claims, whom it bypasses, and the third gateway's claims
+	}{
+		"its owner must be bypassed first": {func(*census) {}, "[] [gw2] []"},
+		"and may still reset":              {func(c *census) { c.bypass(2); c.silenced = nil }, "[] [] []"},
+		"the third gateway may have it":    {bypassed, "[] [] [{0 8}]"},
+		"no straggler waits for it":        {func(c *census) { c.bypass(2); c.Holdings[2].WithStragglers = nil }, "[] [] []"},
+		"the store is being restored":      {func(c *census) { c.bypass(2); c.Adopting = true }, "[] [] []"},
+		"the third is drained":             {func(c *census) { c.bypass(2); c.gateway(3).Mode = fleet.Drained }, "[{0 8}] [] []"},
+		"the third is dead":                {func(c *census) { stopThirdAgent(c); c.kill(3) }, "[{0 8}] [] []"},
+		"the third has no agent":           {stopThirdAgent, "[] [gw3] []"},
+		"and is bypassed too":              {func(c *census) { stopThirdAgent(c); c.bypass(3) }, "[{0 8}] [] []"},
+	} {
+		c := newCensus(4)
+		c.claim(2, 6)
+		c.Holdings[1].Intents = []steering.Intent{{Claim: steering.Claim{Epoch: 7}, Target: gw(3)}}
+		c.holdStragglers(1)
+		c.stopSecondAgent()
+		test.arrange(c)
+		claims, absent := c.Rescue(c.Ownerships(1), c.silenced, gw(1), []steering.Bucket{0})
+		var names []string
+		for _, g := range absent {
+			names = append(names, g.Name)
+		}
+		var thirds []steering.Claim
+		if slices.Contains(c.Present, "gw3") {
+			thirds = c.Intercept(c.Ownerships(1), c.silenced, gw(3))
+		}
+		if got := fmt.Sprint(claims, names, thirds); got != test.want {
+			t.Errorf("%s: got %s, want %s", name, got, test.want)
+		}
+		if others := c.Intercept(c.Ownerships(1), c.silenced, gw(4)); len(others) > 0 {
+			t.Errorf("%s: a bystander took %v", name, others)
+		}
 	}
 }
