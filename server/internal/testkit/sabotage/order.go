@@ -2,6 +2,7 @@ package sabotage
 
 import (
 	"encoding/json"
+	"io"
 	"net"
 )
 
@@ -39,10 +40,12 @@ func Set(agentSocket string, o Order) (*Trap, error) {
 	}
 	t := &Trap{conn, make(chan struct{}), make(chan struct{})}
 	go func() {
-		defer close(t.ended)
 		if _, err := conn.Read(make([]byte, 1)); err == nil {
 			close(t.sprung)
 		}
+		close(t.ended)
+		// Or the collector would close the link of a trap that is never lifted, and its agent would go on.
+		_, _ = io.Copy(io.Discard, conn)
 	}()
 	return t, nil
 }
