@@ -22,6 +22,10 @@ as `TestADrainWaitsForAPausedWorkerThatSeemsIdle` showed. So a target that lacke
 **Not done.** Dropping a sick target outright would fail a drain whose only target is restarting its workers, so it is only ranked last.
 A dry run cannot foresee that a worker will reject the state (X32, `TestADryRunForeseesThatEveryTargetRejectsTheState`). Only a real state would show it, and to get one a worker must pause a client.
 
+**Why no dry run can (X32).** Take two fleets that differ only in one connection's state, which the targets reject in one and accept in the other. The state is in the application's memory, and leaves it only by `Handoff`, after `ErrMoving`.
+So a dry run that gives the drain's answer in both must interrupt that connection, and since it cannot know which, every one. Now let the application be one that closes a connection at `ErrMoving`.
+Until it is asked it looks like any other, so that dry run cuts a client off. No dry run can both give the drain's answer and disturb nobody. `relay move --count` is the trial that takes the risk.
+
 **Cost.** A hung target adds half a second to each round. Passing a bucket on moves the owner's own connections in it too.
 
 **Review.** A second engineer found that a healthy target could be passed over, and the drain fail with nowhere to go. Each probe polled
@@ -50,6 +54,7 @@ now gets 20 s (`TestAnOwnerThatIsOnlyBusyKeepsItsBucketsForAsLongAsTheDrainCanWa
 **Why a sick owner's own clients still move (X30).** Say that a bucket has one connection on the source and one on its owner, which is full or rejects the first. The drain must end, so the first must go to a third gateway.
 Then either the second goes too, or the bucket stays split between two gateways for as long as that client stays. A split bucket's stragglers depend on two hosts, and [must wait](H2-a-target-that-dies.md)
 if the other dies. A move that the client cannot notice does less harm, so it stays (`TestADrainMovesNoClientOfAnOwnerThatRejectsItsStragglers`).
+The split was then built and run: a bucket that was passed on left its owner's clients behind. That test passed, and 37 of the owner's 100 clients were stragglers for good. A `relay move` of 80 then moved only the other 63, and reported success. It was not kept.
 
 **Review of that.** A drain's clock of refusals ran on through a round, when it looks at none. So after a round of 20 s, as for 60,000 connections, an owner that had been late for one second lost its buckets at once.
 The time is now each owner's own, from its first refusal (`TestALongRoundDoesNotCountAgainstAnOwnerThatRefusesAtItsEnd`).

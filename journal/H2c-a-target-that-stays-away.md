@@ -25,6 +25,8 @@ The clients that an agentless gateway has in those buckets depend on another gat
 
 - H2b. A target that has voted cannot know whether it has the connections. To power it off could lose them, and to wake them could make two senders, so no drain of it can succeed until its source
   speaks or is dead. It waits 90 s, since to stop at the promised 35 s would fail a drain that can succeed (`TestADrainWithAnUnheardPeerStopsAfter35Seconds`).
+  That was tried: with 35 s, `TestADrainWaitsOutTheGracePeriodOfItsTargetAndNoMore` fails. For their first 35 s the two tests show a drain the same things, and one wants it to stop where the other wants it to go on.
+  So no drain can keep both promises, unless a target could pass on connections that it is in doubt about, which this protocol has no way to do.
 - H2c, if the third gateway has voted: see below.
 
 ## H2c: an owner that was moving the bucket on
@@ -39,7 +41,7 @@ The simulation seldom gets there: 8 such claims in 5,000 deserted drains. So it 
 
 **Cost.** A bypass now makes up to four more gateways read a census. The owner's own clients in those buckets depend on the third gateway's copies until its agent is back.
 
-**Left.** If the third gateway has voted and not heard the decision, it inherits the bucket but takes no follow-up, since a bucket can be in one handoff only. That failed in the lab, with the agent killed just before its commit
+**Left.** If the third gateway has voted and not heard the decision, it inherits the bucket but takes no follow-up, since a bucket can be in one handoff only. That failed in the lab, with the agent killed just before its commit, and just after
 (`TestATargetInDoubtTakesOtherStragglersOfItsBucket`, expected to fail). A target finds its dormant sockets by their bucket, after a restart too, so a second handoff would wake the first one's.
 
 ## H2d: the fix lost connections with the store
@@ -57,3 +59,9 @@ the commit at all, which no safe target could pass. The simulation's excuses are
 
 **Review** of H2b and H2c, by somebody who did not write them. Besides H2d, it found that the lab case of a follow-up could spring on a handoff that carried nobody, and mended that.
 The cases with no agent also passed with a grace period of 10 s, and an agent that came back 40 s after the power-off. `checkEmpty` now wants a commit for the target of each intent that is left.
+
+**Review of H2d,** by somebody who did not write it, in a lab. The target's 24 connections were dormant, its agent dead and the drained source off, and then the store was lost. All 24 lived in each case:
+a second loss 5 s later; the third gateway rebooted and both fronts' daemons restarted, so that only their pins had the commit; and those daemons started 20 s after the target's agent, which stayed in doubt until then.
+
+It found a fault in the tests. A trap that nobody lifted was closed by the garbage collector, and its agent then went on. One of those runs so activated before it was killed, and passed for nothing;
+it was run again. `TestADrainGoesRoundATargetThatStaysAway` could do the same. A trap now holds until it is lifted, and that test's six cases still pass.

@@ -24,3 +24,6 @@ live connection. It then found no socket while the bucket was away, and if the b
 
 The rest was by reading. A reset leaves only under a proof that is newer than the leap, and with a lease. Routes and sockets are read afresh, so an agent's restart changes nothing.
 A later connection on the tuple has other numbers, and a client that is still connecting ignores a bare reset. A stranger gets one reset for each packet, as from the kernel.
+
+**Review of that repair,** by somebody who did not write it, on real kernels. A kept reset was made to wait for a neighbour while its tuple was away, and the tuple came home during the wait. "Away" was a bucket that was forwarded, quiet,
+unknown, dormant or committed, a straggler's route, and a follow-up's. None of the 21 runs sent the reset, and all 3 in which the tuple stayed at home did. IPv6 was not run.

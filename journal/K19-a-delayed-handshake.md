@@ -36,3 +36,16 @@ The two allowances add up, so a cut and then a pause can let a dead handshake fa
 
 **Review of the repeats.** An outside judge of what gateways send found no second sender in its rounds of half-open connections and of a full link. By reading: a repeat is the kernel's own, and meets every fence.
 Reflection is at most 1,000 SYN-ACKs a second from a draining gateway, and 10 more for each SYN.
+
+## Moving the handshake: two attempts
+
+A drain must end within 10 s of a forged SYN (P97), and until the cut heals that looks just like a real client. So no wait can cure this, and the handshake itself must leave the host.
+Two ways were run on real kernels, with a Linux client whose packets were dropped until afterwards. Both failed there, so neither was built into the agent.
+
+| attempt | result |
+|---|---|
+| The source forges the last ACK over loopback. The connection is then accepted, and moves like any other | It works if the client's ACK was lost. If the SYN-ACK was lost, the client cannot connect, where today its next SYN succeeds. And the application is given a connection for every forged SYN |
+| The target makes the same request socket. A SYN that meets a TIME_WAIT is answered with that one's next number plus 65,537, so a TIME_WAIT that is made in repair mode chooses the number | The numbers match, but nothing sets a request socket's timestamp, whose offset is a secret of each host. 4 of 5 clients hung: all those for which the target's was behind |
+| The same, with timestamps left out of the SYN | 5 of 5 were served. But the client had agreed on timestamps, and RFC 7323 tells it to drop every segment that has none. Linux does not; others would hang where they are now reset |
+
+Not tried: the owner keeps the handshake's numbers and no socket, and makes one in repair mode when the client's ACK comes. That needs new state in the gate and in the Prepare, and would cure neither cookies nor TLS.

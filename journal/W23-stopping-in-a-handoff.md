@@ -35,3 +35,7 @@ A link that drops during the wait was only read. The second activation suspends 
 
 **What the wait costs others.** On a lab, 20 clients with shut windows and user timeouts moved beside 20 that echoed. Drains took as long as with no timeouts, up to about a second, even if those clients answered no probe.
 The others waited 21 ms at most. With a build in which every such verdict waited its full 3 s, a drain took 3.3 s, and the others still waited 18 ms at most.
+
+**Why a drain straight back takes a second.** A client with a shut window has big queues, so it moves alone, in a follow-up. Its new owner sends a Recall for it, and sets the bucket's `nextTry` a second ahead.
+If that gateway is drained within the second, the same timer holds back its own follow-ups. With four such clients on a busy host, the median drain took 1.0 s if it followed the last at once, and 0.6 s after a pause.
+With `nextTry` cleared at the commit, both took 0.3 s. The clients are served meanwhile, so nothing was changed.

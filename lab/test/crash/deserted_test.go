@@ -77,7 +77,7 @@ func TestADrainGoesRoundATargetThatStaysAway(t *testing.T) {
 // The owner of the source's stragglers is itself being drained when it loses its agent.
 func TestADrainGoesRoundAnOwnerThatLostItsAgentInAMove(t *testing.T) {
 	t.Parallel()
-	for _, at := range []sabotage.Point{"after-fence", "after-commit"} {
+	for _, at := range []sabotage.Point{"before-offer", "after-fence"} {
 		t.Run(string(at), func(t *testing.T) {
 			s := newStageWithGrace(t, 3, 10*time.Minute)
 			conns := s.Connect(24)
