@@ -146,6 +146,8 @@ func (l *listener) handle(m *workerlink.Message, fd int) error {
 		if s := l.lookup(body.Release.GetSocket()); s != nil {
 			s.release(body.Release.GetHandoff())
 		}
+	case *workerlink.Message_Vips:
+		l.vips.Store(&body.Vips.Addresses)
 	case *workerlink.Message_Draining:
 		l.announceDrain()
 	case *workerlink.Message_Rejected:

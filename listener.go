@@ -34,12 +34,15 @@ type listener struct {
 	acceptTurn sync.Mutex // held from a client's accept until its report, and taken before a socket's mu
 
 	firstAccept sync.Once
-	stationary  atomic.Bool  // the application has not opted in, so nothing moves
-	unanswered  atomic.Int32 // closes after Moving, since the last Handoff
-	agentAway   atomic.Bool  // the last attempt to reach it failed
-	everLinked  atomic.Bool  // so this host has an agent
-	attendants  atomic.Int32 // calls that wait for what comes back after Accept has failed
-	retiring    atomic.Int32 // calls of Retire in progress
+	stationary  atomic.Bool // the application has not opted in, so nothing moves
+
+	vips atomic.Pointer[[]string] // nil until an agent has said
+
+	unanswered atomic.Int32 // closes after Moving, since the last Handoff
+	agentAway  atomic.Bool  // the last attempt to reach it failed
+	everLinked atomic.Bool  // so this host has an agent
+	attendants atomic.Int32 // calls that wait for what comes back after Accept has failed
+	retiring   atomic.Int32 // calls of Retire in progress
 
 	start   sync.Once
 	deaf    chan struct{} // closed with the listening socket

@@ -16,7 +16,7 @@ const maxReason = 512
 func helloMessage(l *listener, listening bool) *workerlink.Message {
 	return &workerlink.Message{Body: &workerlink.Message_Hello{Hello: &workerlink.Hello{
 		Version: workerlink.Version, Port: uint32(l.addr.Port), Capacity: uint32(capacity()), Listening: listening, Beacon: l.beacon.Name,
-		Stationary: l.stationary.Load(),
+		Stationary: l.stationary.Load(), WantsVips: listening,
 	}}}
 }
 

@@ -179,9 +179,15 @@ func (c *conn) Silent() (silent bool) {
 // Passable is for the layers. It reports whether an agent could find c another worker, and whether input is waiting.
 func (c *conn) Passable() (passable, hasInput bool) {
 	_ = c.do("read", func(s *socket) {
-		passable, hasInput = s.listener.everLinked.Load() && !s.listener.stationary.Load(), s.hasUnread()
+		passable, hasInput = s.listener.everLinked.Load() && !s.listener.stationary.Load() && s.isAtVIP(), s.hasUnread()
 	})
 	return passable, hasInput
+}
+
+// isAtVIP is false of a health check, which no other worker could be given. An older agent does not say.
+func (s *socket) isAtVIP() bool {
+	vips := s.listener.vips.Load()
+	return vips == nil || slices.Contains(*vips, s.service.Addr().Unmap().String())
 }
 
 func (s *socket) hasUnread() bool {

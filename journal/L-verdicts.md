@@ -15,12 +15,22 @@ Somebody who had written none of these fixes went through each clause of the REA
 | | it is stopped for good, or is down or goes with no unit | proved: no process of Relay's is left |
 | | it has no room; `wmem_max` | proved: every holder has a bound. The worker does keep its own descriptors until it exits, and nothing can make an exit wait |
 | | it crashes as it starts, or while systemd is busy with a later link | fixed |
-| | it goes within milliseconds of the exit, or crashes before a busy systemd has first taken them | not fixed, and now has a test |
+| | it goes within milliseconds of the exit, or crashes before a busy systemd has first taken them | **open, with a fix left to try** (below). The second now has a test |
 | [L6e](L6-places-in-the-log.md) | a channel begins early or ends late | proved: a slow question looks like a slow answer. Nothing is lost |
 | [L6d](L6-places-in-the-log.md) | an answer that takes over 20 s | tried: with no limit, a hung backend stops all of a client's channels. The client gets a clear error, and no gap |
 | | 1 MiB is published meanwhile | proved for some bound: past any, the proxy must send or close before it knows the answer. The same error |
 | [L7c](L7b-L8b-no-loop-to-return-to.md) | a connection waits for another worker | proved: the application makes no call that could return it. Nothing is lost |
-| | a health check that met `Shutdown` | proved unanswerable: `net/http` serves no more, and it cannot move. It is closed at the exit, where a plain server closes it at once |
+| | a health check that met `Shutdown` | fixed: it is closed at once, as on a plain server. One that the host has made to its own VIP still waits for the exit, and can be neither served nor moved |
+
+**L8d's moment.** The agent empties a living worker's link as it reads, so from that worker's exit until a link is stored it is the only holder. We said that nothing could remove that moment, but a peek can.
+It would take all of these, and none has been built:
+
+1. The lasting socket takes datagrams, each with a link's descriptor, so that the agent can store a link before taking it out. `accept` cannot.
+2. The agent empties a link only once a stored one has the same copies, and points to the rest. To peek and never empty would cut the room to `wmem_max`, and hold closed sockets open.
+3. A worker does not withdraw its copies when an agent goes, since the next has them.
+4. The store is a socket of our own, which systemd is given once. Then it does not matter that systemd is busy.
+
+That is a new protocol for copies, against a loss that needs an exit without `Retire`, no other worker, and an agent that goes at that moment.
 
 **L3 could be made rarer.** A heartbeat in the log would give a proxy something to remember when nothing is being published. A snapshot from the start of the cut would still pass, so the row would stay.
 

@@ -23,3 +23,6 @@ A request that came to the host's own address, as a health check does, can go to
 
 **On Go 1.24** `net/http` still serves a request that it has read, and says `Connection: close`. So a request that was pipelined behind that one was dropped, and the test had been loosened to allow it.
 `relayhttp` now passes the connection on at the point where later versions close it, and the test is as it was on every version. It fails on 1.24 without that.
+
+**The health check** no longer waits. The agent tells a worker that asks which addresses are VIPs, and `relayhttp` leaves any other connection to `net/http`. Its test has lost its mark.
+That costs a field in `Hello`, and one message on each link. Under an agent of 0.1.0 it waits as before.

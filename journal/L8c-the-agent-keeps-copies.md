@@ -40,7 +40,7 @@ A forged user and a bad `Hello` were refused, and a flood of 6,000 copies, some 
   `RelayNoWorkers` said so. It no longer counts, and what it keeps goes with the buckets.
 - A drain that kept connections blocked named a process that no longer existed, and gave no remedy. It now says so, and gives two. Each is tested: a worker on that host, or a stop and a start of the agent.
 
-A health check that meets `Shutdown` still waits for the exit. The library does not know the VIPs, so it cannot tell that nobody will take it. That is in L7c, and now has a test of its own.
+A health check that meets `Shutdown` still waits for the exit. The library does not know the VIPs, so it cannot tell that nobody will take it. That has [since been fixed](L15-a-request-meets-shutdown.md).
 
 ## L8d: an agent that restarts
 

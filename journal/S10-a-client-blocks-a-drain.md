@@ -76,3 +76,10 @@ Only the server knows which it is, so no default is safe. It can already say: ro
 
 **Fuzzing.** `FuzzFramingAgreesWithNetHTTP` compares with a plain `net/http` server, and skips no input. Two runs of two minutes on two workers made 580,000 tries, and found nothing.
 Pass `-fuzzminimizetime 1x`, or most of the time goes on shrinking inputs that passed.
+
+**A fresh reading of the three** found no gap in that argument, and two more ideas that only make a client work harder.
+
+- The proxy's handler is ours, so its stack is no obstacle. But what a client has uploaded is either in the cargo, which is bounded, or in a connection to the backend from the host's own address, which ends with the host. A download is the same in reverse.
+- `relayhttp` could remember the paths whose streams were compressed, and ask for none there next time. The first such stream would still stay, and a route with a wildcard has no end of firsts.
+
+So the only bound that can be stated is the drain's own: it fails after 35 s, and names the client.

@@ -50,6 +50,7 @@ type Message struct {
 	//	*Message_Resume
 	//	*Message_Release
 	//	*Message_Draining
+	//	*Message_Vips
 	Body          isMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -272,6 +273,15 @@ func (x *Message) GetDraining() *Draining {
 	return nil
 }
 
+func (x *Message) GetVips() *Vips {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Vips); ok {
+			return x.Vips
+		}
+	}
+	return nil
+}
+
 type isMessage_Body interface {
 	isMessage_Body()
 }
@@ -359,6 +369,10 @@ type Message_Draining struct {
 	Draining *Draining `protobuf:"bytes,21,opt,name=draining,proto3,oneof"`
 }
 
+type Message_Vips struct {
+	Vips *Vips `protobuf:"bytes,22,opt,name=vips,proto3,oneof"`
+}
+
 func (*Message_Hello) isMessage_Body() {}
 
 func (*Message_Opened) isMessage_Body() {}
@@ -399,6 +413,8 @@ func (*Message_Release) isMessage_Body() {}
 
 func (*Message_Draining) isMessage_Body() {}
 
+func (*Message_Vips) isMessage_Body() {}
+
 // Hello opens a link, which serves one listener. An Opened follows for every
 // socket that the worker holds, then a Suspended for those that await a verdict,
 // then Ready.
@@ -416,7 +432,9 @@ type Hello struct {
 	Beacon string `protobuf:"bytes,5,opt,name=beacon,proto3" json:"beacon,omitempty"`
 	// The application has not opted in to moves. The agent asks for none of its
 	// sockets and offers it none, and a drain names it.
-	Stationary    bool `protobuf:"varint,6,opt,name=stationary,proto3" json:"stationary,omitempty"`
+	Stationary bool `protobuf:"varint,6,opt,name=stationary,proto3" json:"stationary,omitempty"`
+	// The worker understands Vips.
+	WantsVips     bool `protobuf:"varint,7,opt,name=wants_vips,json=wantsVips,proto3" json:"wants_vips,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -493,6 +511,58 @@ func (x *Hello) GetStationary() bool {
 	return false
 }
 
+func (x *Hello) GetWantsVips() bool {
+	if x != nil {
+		return x.WantsVips
+	}
+	return false
+}
+
+// Vips answers a Hello that wants it. A connection to any other address never moves.
+type Vips struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Addresses     []string               `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Vips) Reset() {
+	*x = Vips{}
+	mi := &file_worker_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Vips) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Vips) ProtoMessage() {}
+
+func (x *Vips) ProtoReflect() protoreflect.Message {
+	mi := &file_worker_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Vips.ProtoReflect.Descriptor instead.
+func (*Vips) Descriptor() ([]byte, []int) {
+	return file_worker_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Vips) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
 // Ready says that the agent knows every socket, and may send more.
 type Ready struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -502,7 +572,7 @@ type Ready struct {
 
 func (x *Ready) Reset() {
 	*x = Ready{}
-	mi := &file_worker_proto_msgTypes[2]
+	mi := &file_worker_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -514,7 +584,7 @@ func (x *Ready) String() string {
 func (*Ready) ProtoMessage() {}
 
 func (x *Ready) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[2]
+	mi := &file_worker_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -527,7 +597,7 @@ func (x *Ready) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ready.ProtoReflect.Descriptor instead.
 func (*Ready) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{2}
+	return file_worker_proto_rawDescGZIP(), []int{3}
 }
 
 // Rejected says why the agent is about to close the link.
@@ -540,7 +610,7 @@ type Rejected struct {
 
 func (x *Rejected) Reset() {
 	*x = Rejected{}
-	mi := &file_worker_proto_msgTypes[3]
+	mi := &file_worker_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -552,7 +622,7 @@ func (x *Rejected) String() string {
 func (*Rejected) ProtoMessage() {}
 
 func (x *Rejected) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[3]
+	mi := &file_worker_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -565,7 +635,7 @@ func (x *Rejected) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rejected.ProtoReflect.Descriptor instead.
 func (*Rejected) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{3}
+	return file_worker_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Rejected) GetReason() string {
@@ -588,7 +658,7 @@ type Opened struct {
 
 func (x *Opened) Reset() {
 	*x = Opened{}
-	mi := &file_worker_proto_msgTypes[4]
+	mi := &file_worker_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -600,7 +670,7 @@ func (x *Opened) String() string {
 func (*Opened) ProtoMessage() {}
 
 func (x *Opened) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[4]
+	mi := &file_worker_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -613,7 +683,7 @@ func (x *Opened) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Opened.ProtoReflect.Descriptor instead.
 func (*Opened) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{4}
+	return file_worker_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Opened) GetSocket() uint64 {
@@ -654,7 +724,7 @@ type Closed struct {
 
 func (x *Closed) Reset() {
 	*x = Closed{}
-	mi := &file_worker_proto_msgTypes[5]
+	mi := &file_worker_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -666,7 +736,7 @@ func (x *Closed) String() string {
 func (*Closed) ProtoMessage() {}
 
 func (x *Closed) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[5]
+	mi := &file_worker_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -679,7 +749,7 @@ func (x *Closed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Closed.ProtoReflect.Descriptor instead.
 func (*Closed) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{5}
+	return file_worker_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Closed) GetSocket() uint64 {
@@ -704,7 +774,7 @@ type Yield struct {
 
 func (x *Yield) Reset() {
 	*x = Yield{}
-	mi := &file_worker_proto_msgTypes[6]
+	mi := &file_worker_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -716,7 +786,7 @@ func (x *Yield) String() string {
 func (*Yield) ProtoMessage() {}
 
 func (x *Yield) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[6]
+	mi := &file_worker_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -729,7 +799,7 @@ func (x *Yield) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Yield.ProtoReflect.Descriptor instead.
 func (*Yield) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{6}
+	return file_worker_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Yield) GetHandoff() uint64 {
@@ -766,7 +836,7 @@ type Yielded struct {
 
 func (x *Yielded) Reset() {
 	*x = Yielded{}
-	mi := &file_worker_proto_msgTypes[7]
+	mi := &file_worker_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -778,7 +848,7 @@ func (x *Yielded) String() string {
 func (*Yielded) ProtoMessage() {}
 
 func (x *Yielded) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[7]
+	mi := &file_worker_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -791,7 +861,7 @@ func (x *Yielded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Yielded.ProtoReflect.Descriptor instead.
 func (*Yielded) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{7}
+	return file_worker_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Yielded) GetHandoff() uint64 {
@@ -834,7 +904,7 @@ type Adopt struct {
 
 func (x *Adopt) Reset() {
 	*x = Adopt{}
-	mi := &file_worker_proto_msgTypes[8]
+	mi := &file_worker_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -846,7 +916,7 @@ func (x *Adopt) String() string {
 func (*Adopt) ProtoMessage() {}
 
 func (x *Adopt) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[8]
+	mi := &file_worker_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -859,7 +929,7 @@ func (x *Adopt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Adopt.ProtoReflect.Descriptor instead.
 func (*Adopt) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{8}
+	return file_worker_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Adopt) GetHandoff() uint64 {
@@ -914,7 +984,7 @@ type Adopted struct {
 
 func (x *Adopted) Reset() {
 	*x = Adopted{}
-	mi := &file_worker_proto_msgTypes[9]
+	mi := &file_worker_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -926,7 +996,7 @@ func (x *Adopted) String() string {
 func (*Adopted) ProtoMessage() {}
 
 func (x *Adopted) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[9]
+	mi := &file_worker_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -939,7 +1009,7 @@ func (x *Adopted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Adopted.ProtoReflect.Descriptor instead.
 func (*Adopted) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{9}
+	return file_worker_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Adopted) GetHandoff() uint64 {
@@ -967,7 +1037,7 @@ type Declined struct {
 
 func (x *Declined) Reset() {
 	*x = Declined{}
-	mi := &file_worker_proto_msgTypes[10]
+	mi := &file_worker_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -979,7 +1049,7 @@ func (x *Declined) String() string {
 func (*Declined) ProtoMessage() {}
 
 func (x *Declined) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[10]
+	mi := &file_worker_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -992,7 +1062,7 @@ func (x *Declined) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Declined.ProtoReflect.Descriptor instead.
 func (*Declined) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{10}
+	return file_worker_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Declined) GetHandoff() uint64 {
@@ -1027,7 +1097,7 @@ type Available struct {
 
 func (x *Available) Reset() {
 	*x = Available{}
-	mi := &file_worker_proto_msgTypes[11]
+	mi := &file_worker_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1039,7 +1109,7 @@ func (x *Available) String() string {
 func (*Available) ProtoMessage() {}
 
 func (x *Available) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[11]
+	mi := &file_worker_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1052,7 +1122,7 @@ func (x *Available) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Available.ProtoReflect.Descriptor instead.
 func (*Available) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{11}
+	return file_worker_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Available) GetSocket() uint64 {
@@ -1073,7 +1143,7 @@ type Abandoned struct {
 
 func (x *Abandoned) Reset() {
 	*x = Abandoned{}
-	mi := &file_worker_proto_msgTypes[12]
+	mi := &file_worker_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1085,7 +1155,7 @@ func (x *Abandoned) String() string {
 func (*Abandoned) ProtoMessage() {}
 
 func (x *Abandoned) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[12]
+	mi := &file_worker_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1098,7 +1168,7 @@ func (x *Abandoned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abandoned.ProtoReflect.Descriptor instead.
 func (*Abandoned) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{12}
+	return file_worker_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Abandoned) GetSocket() uint64 {
@@ -1120,7 +1190,7 @@ type Suspended struct {
 
 func (x *Suspended) Reset() {
 	*x = Suspended{}
-	mi := &file_worker_proto_msgTypes[13]
+	mi := &file_worker_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1132,7 +1202,7 @@ func (x *Suspended) String() string {
 func (*Suspended) ProtoMessage() {}
 
 func (x *Suspended) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[13]
+	mi := &file_worker_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1145,7 +1215,7 @@ func (x *Suspended) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Suspended.ProtoReflect.Descriptor instead.
 func (*Suspended) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{13}
+	return file_worker_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Suspended) GetHandoff() uint64 {
@@ -1183,7 +1253,7 @@ type Resume struct {
 
 func (x *Resume) Reset() {
 	*x = Resume{}
-	mi := &file_worker_proto_msgTypes[14]
+	mi := &file_worker_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1195,7 +1265,7 @@ func (x *Resume) String() string {
 func (*Resume) ProtoMessage() {}
 
 func (x *Resume) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[14]
+	mi := &file_worker_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1208,7 +1278,7 @@ func (x *Resume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resume.ProtoReflect.Descriptor instead.
 func (*Resume) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{14}
+	return file_worker_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Resume) GetHandoff() uint64 {
@@ -1244,7 +1314,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_worker_proto_msgTypes[15]
+	mi := &file_worker_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1256,7 +1326,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[15]
+	mi := &file_worker_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1269,7 +1339,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{15}
+	return file_worker_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Release) GetHandoff() uint64 {
@@ -1296,7 +1366,7 @@ type Draining struct {
 
 func (x *Draining) Reset() {
 	*x = Draining{}
-	mi := &file_worker_proto_msgTypes[16]
+	mi := &file_worker_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1308,7 +1378,7 @@ func (x *Draining) String() string {
 func (*Draining) ProtoMessage() {}
 
 func (x *Draining) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[16]
+	mi := &file_worker_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1321,7 +1391,7 @@ func (x *Draining) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Draining.ProtoReflect.Descriptor instead.
 func (*Draining) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{16}
+	return file_worker_proto_rawDescGZIP(), []int{17}
 }
 
 // Retire asks the agent to hand this link's sockets to other workers on this
@@ -1334,7 +1404,7 @@ type Retire struct {
 
 func (x *Retire) Reset() {
 	*x = Retire{}
-	mi := &file_worker_proto_msgTypes[17]
+	mi := &file_worker_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1346,7 +1416,7 @@ func (x *Retire) String() string {
 func (*Retire) ProtoMessage() {}
 
 func (x *Retire) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[17]
+	mi := &file_worker_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1359,7 +1429,7 @@ func (x *Retire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retire.ProtoReflect.Descriptor instead.
 func (*Retire) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{17}
+	return file_worker_proto_rawDescGZIP(), []int{18}
 }
 
 // Keep opens a link for copies, in place of Hello. When the worker's exit ends
@@ -1377,7 +1447,7 @@ type Keep struct {
 
 func (x *Keep) Reset() {
 	*x = Keep{}
-	mi := &file_worker_proto_msgTypes[18]
+	mi := &file_worker_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1389,7 +1459,7 @@ func (x *Keep) String() string {
 func (*Keep) ProtoMessage() {}
 
 func (x *Keep) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[18]
+	mi := &file_worker_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1402,7 +1472,7 @@ func (x *Keep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keep.ProtoReflect.Descriptor instead.
 func (*Keep) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{18}
+	return file_worker_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Keep) GetHello() *Hello {
@@ -1435,7 +1505,7 @@ type Lit struct {
 
 func (x *Lit) Reset() {
 	*x = Lit{}
-	mi := &file_worker_proto_msgTypes[19]
+	mi := &file_worker_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1447,7 +1517,7 @@ func (x *Lit) String() string {
 func (*Lit) ProtoMessage() {}
 
 func (x *Lit) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[19]
+	mi := &file_worker_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1460,7 +1530,7 @@ func (x *Lit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lit.ProtoReflect.Descriptor instead.
 func (*Lit) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{19}
+	return file_worker_proto_rawDescGZIP(), []int{20}
 }
 
 // Copy comes with a socket that no application is serving. Closed withdraws it.
@@ -1477,7 +1547,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_worker_proto_msgTypes[20]
+	mi := &file_worker_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1489,7 +1559,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[20]
+	mi := &file_worker_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1502,7 +1572,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{20}
+	return file_worker_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Copy) GetRow() uint32 {
@@ -1565,7 +1635,7 @@ type Cargo struct {
 
 func (x *Cargo) Reset() {
 	*x = Cargo{}
-	mi := &file_worker_proto_msgTypes[21]
+	mi := &file_worker_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1577,7 +1647,7 @@ func (x *Cargo) String() string {
 func (*Cargo) ProtoMessage() {}
 
 func (x *Cargo) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[21]
+	mi := &file_worker_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1590,7 +1660,7 @@ func (x *Cargo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cargo.ProtoReflect.Descriptor instead.
 func (*Cargo) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{21}
+	return file_worker_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Cargo) GetState() []byte {
@@ -1674,7 +1744,7 @@ var File_worker_proto protoreflect.FileDescriptor
 
 const file_worker_proto_rawDesc = "" +
 	"\n" +
-	"\fworker.proto\x12\frelay.worker\"\xe6\a\n" +
+	"\fworker.proto\x12\frelay.worker\"\x90\b\n" +
 	"\aMessage\x12+\n" +
 	"\x05hello\x18\x01 \x01(\v2\x13.relay.worker.HelloH\x00R\x05hello\x12.\n" +
 	"\x06opened\x18\x02 \x01(\v2\x14.relay.worker.OpenedH\x00R\x06opened\x12.\n" +
@@ -1696,8 +1766,9 @@ const file_worker_proto_rawDesc = "" +
 	"\x05adopt\x18\x12 \x01(\v2\x13.relay.worker.AdoptH\x00R\x05adopt\x12.\n" +
 	"\x06resume\x18\x13 \x01(\v2\x14.relay.worker.ResumeH\x00R\x06resume\x121\n" +
 	"\arelease\x18\x14 \x01(\v2\x15.relay.worker.ReleaseH\x00R\arelease\x124\n" +
-	"\bdraining\x18\x15 \x01(\v2\x16.relay.worker.DrainingH\x00R\bdrainingB\x06\n" +
-	"\x04body\"\xa7\x01\n" +
+	"\bdraining\x18\x15 \x01(\v2\x16.relay.worker.DrainingH\x00R\bdraining\x12(\n" +
+	"\x04vips\x18\x16 \x01(\v2\x12.relay.worker.VipsH\x00R\x04vipsB\x06\n" +
+	"\x04body\"\xc6\x01\n" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04port\x18\x02 \x01(\rR\x04port\x12\x1a\n" +
@@ -1706,7 +1777,11 @@ const file_worker_proto_rawDesc = "" +
 	"\x06beacon\x18\x05 \x01(\tR\x06beacon\x12\x1e\n" +
 	"\n" +
 	"stationary\x18\x06 \x01(\bR\n" +
-	"stationary\"\a\n" +
+	"stationary\x12\x1d\n" +
+	"\n" +
+	"wants_vips\x18\a \x01(\bR\twantsVips\"$\n" +
+	"\x04Vips\x12\x1c\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\"\a\n" +
 	"\x05Ready\"\"\n" +
 	"\bRejected\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\"h\n" +
@@ -1795,62 +1870,64 @@ func file_worker_proto_rawDescGZIP() []byte {
 	return file_worker_proto_rawDescData
 }
 
-var file_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_worker_proto_goTypes = []any{
 	(*Message)(nil),   // 0: relay.worker.Message
 	(*Hello)(nil),     // 1: relay.worker.Hello
-	(*Ready)(nil),     // 2: relay.worker.Ready
-	(*Rejected)(nil),  // 3: relay.worker.Rejected
-	(*Opened)(nil),    // 4: relay.worker.Opened
-	(*Closed)(nil),    // 5: relay.worker.Closed
-	(*Yield)(nil),     // 6: relay.worker.Yield
-	(*Yielded)(nil),   // 7: relay.worker.Yielded
-	(*Adopt)(nil),     // 8: relay.worker.Adopt
-	(*Adopted)(nil),   // 9: relay.worker.Adopted
-	(*Declined)(nil),  // 10: relay.worker.Declined
-	(*Available)(nil), // 11: relay.worker.Available
-	(*Abandoned)(nil), // 12: relay.worker.Abandoned
-	(*Suspended)(nil), // 13: relay.worker.Suspended
-	(*Resume)(nil),    // 14: relay.worker.Resume
-	(*Release)(nil),   // 15: relay.worker.Release
-	(*Draining)(nil),  // 16: relay.worker.Draining
-	(*Retire)(nil),    // 17: relay.worker.Retire
-	(*Keep)(nil),      // 18: relay.worker.Keep
-	(*Lit)(nil),       // 19: relay.worker.Lit
-	(*Copy)(nil),      // 20: relay.worker.Copy
-	(*Cargo)(nil),     // 21: relay.worker.Cargo
+	(*Vips)(nil),      // 2: relay.worker.Vips
+	(*Ready)(nil),     // 3: relay.worker.Ready
+	(*Rejected)(nil),  // 4: relay.worker.Rejected
+	(*Opened)(nil),    // 5: relay.worker.Opened
+	(*Closed)(nil),    // 6: relay.worker.Closed
+	(*Yield)(nil),     // 7: relay.worker.Yield
+	(*Yielded)(nil),   // 8: relay.worker.Yielded
+	(*Adopt)(nil),     // 9: relay.worker.Adopt
+	(*Adopted)(nil),   // 10: relay.worker.Adopted
+	(*Declined)(nil),  // 11: relay.worker.Declined
+	(*Available)(nil), // 12: relay.worker.Available
+	(*Abandoned)(nil), // 13: relay.worker.Abandoned
+	(*Suspended)(nil), // 14: relay.worker.Suspended
+	(*Resume)(nil),    // 15: relay.worker.Resume
+	(*Release)(nil),   // 16: relay.worker.Release
+	(*Draining)(nil),  // 17: relay.worker.Draining
+	(*Retire)(nil),    // 18: relay.worker.Retire
+	(*Keep)(nil),      // 19: relay.worker.Keep
+	(*Lit)(nil),       // 20: relay.worker.Lit
+	(*Copy)(nil),      // 21: relay.worker.Copy
+	(*Cargo)(nil),     // 22: relay.worker.Cargo
 }
 var file_worker_proto_depIdxs = []int32{
 	1,  // 0: relay.worker.Message.hello:type_name -> relay.worker.Hello
-	4,  // 1: relay.worker.Message.opened:type_name -> relay.worker.Opened
-	5,  // 2: relay.worker.Message.closed:type_name -> relay.worker.Closed
-	13, // 3: relay.worker.Message.suspended:type_name -> relay.worker.Suspended
-	2,  // 4: relay.worker.Message.ready:type_name -> relay.worker.Ready
-	7,  // 5: relay.worker.Message.yielded:type_name -> relay.worker.Yielded
-	9,  // 6: relay.worker.Message.adopted:type_name -> relay.worker.Adopted
-	10, // 7: relay.worker.Message.declined:type_name -> relay.worker.Declined
-	17, // 8: relay.worker.Message.retire:type_name -> relay.worker.Retire
-	11, // 9: relay.worker.Message.available:type_name -> relay.worker.Available
-	12, // 10: relay.worker.Message.abandoned:type_name -> relay.worker.Abandoned
-	18, // 11: relay.worker.Message.keep:type_name -> relay.worker.Keep
-	19, // 12: relay.worker.Message.lit:type_name -> relay.worker.Lit
-	20, // 13: relay.worker.Message.copy:type_name -> relay.worker.Copy
-	3,  // 14: relay.worker.Message.rejected:type_name -> relay.worker.Rejected
-	6,  // 15: relay.worker.Message.yield:type_name -> relay.worker.Yield
-	8,  // 16: relay.worker.Message.adopt:type_name -> relay.worker.Adopt
-	14, // 17: relay.worker.Message.resume:type_name -> relay.worker.Resume
-	15, // 18: relay.worker.Message.release:type_name -> relay.worker.Release
-	16, // 19: relay.worker.Message.draining:type_name -> relay.worker.Draining
-	21, // 20: relay.worker.Yielded.cargo:type_name -> relay.worker.Cargo
-	21, // 21: relay.worker.Adopt.cargo:type_name -> relay.worker.Cargo
-	1,  // 22: relay.worker.Keep.hello:type_name -> relay.worker.Hello
-	4,  // 23: relay.worker.Copy.opened:type_name -> relay.worker.Opened
-	21, // 24: relay.worker.Copy.cargo:type_name -> relay.worker.Cargo
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	5,  // 1: relay.worker.Message.opened:type_name -> relay.worker.Opened
+	6,  // 2: relay.worker.Message.closed:type_name -> relay.worker.Closed
+	14, // 3: relay.worker.Message.suspended:type_name -> relay.worker.Suspended
+	3,  // 4: relay.worker.Message.ready:type_name -> relay.worker.Ready
+	8,  // 5: relay.worker.Message.yielded:type_name -> relay.worker.Yielded
+	10, // 6: relay.worker.Message.adopted:type_name -> relay.worker.Adopted
+	11, // 7: relay.worker.Message.declined:type_name -> relay.worker.Declined
+	18, // 8: relay.worker.Message.retire:type_name -> relay.worker.Retire
+	12, // 9: relay.worker.Message.available:type_name -> relay.worker.Available
+	13, // 10: relay.worker.Message.abandoned:type_name -> relay.worker.Abandoned
+	19, // 11: relay.worker.Message.keep:type_name -> relay.worker.Keep
+	20, // 12: relay.worker.Message.lit:type_name -> relay.worker.Lit
+	21, // 13: relay.worker.Message.copy:type_name -> relay.worker.Copy
+	4,  // 14: relay.worker.Message.rejected:type_name -> relay.worker.Rejected
+	7,  // 15: relay.worker.Message.yield:type_name -> relay.worker.Yield
+	9,  // 16: relay.worker.Message.adopt:type_name -> relay.worker.Adopt
+	15, // 17: relay.worker.Message.resume:type_name -> relay.worker.Resume
+	16, // 18: relay.worker.Message.release:type_name -> relay.worker.Release
+	17, // 19: relay.worker.Message.draining:type_name -> relay.worker.Draining
+	2,  // 20: relay.worker.Message.vips:type_name -> relay.worker.Vips
+	22, // 21: relay.worker.Yielded.cargo:type_name -> relay.worker.Cargo
+	22, // 22: relay.worker.Adopt.cargo:type_name -> relay.worker.Cargo
+	1,  // 23: relay.worker.Keep.hello:type_name -> relay.worker.Hello
+	5,  // 24: relay.worker.Copy.opened:type_name -> relay.worker.Opened
+	22, // 25: relay.worker.Copy.cargo:type_name -> relay.worker.Cargo
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_worker_proto_init() }
@@ -1879,15 +1956,16 @@ func file_worker_proto_init() {
 		(*Message_Resume)(nil),
 		(*Message_Release)(nil),
 		(*Message_Draining)(nil),
+		(*Message_Vips)(nil),
 	}
-	file_worker_proto_msgTypes[21].OneofWrappers = []any{}
+	file_worker_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_worker_proto_rawDesc), len(file_worker_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

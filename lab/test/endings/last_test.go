@@ -17,7 +17,6 @@ import (
 	"time"
 
 	"github.com/tidewater/relay"
-	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/relayhttp"
 	"github.com/tidewater/relay/server/lab"
 	"github.com/tidewater/relay/server/lab/labtest"
@@ -80,10 +79,9 @@ func (w *world) serveOrders(gateway string, heard chan<- string) relay.Listener 
 	return ln
 }
 
-// The library does not know the VIPs, so it hands this one off too.
+// It can go to no other worker, so it must not be handed off.
 func TestAHealthCheckThatMeetsShutdownIsAnsweredOrClosed(t *testing.T) {
 	t.Parallel()
-	bug := testkit.KnownBug(t, "L7c")
 	w := &world{Fleet: labtest.Start(t, lab.Options{Gateways: 1, Fronts: 1, Workers: 1, Buckets: 16, EchoOnly: true}), t: t}
 	ln, server, closed := w.listen("gw1", transports[0]), &http.Server{}, make(chan struct{})
 	server.RegisterOnShutdown(func() { close(closed) })
@@ -105,7 +103,7 @@ func TestAHealthCheckThatMeetsShutdownIsAnsweredOrClosed(t *testing.T) {
 	_, err := io.WriteString(check, "GET /health HTTP/1.1\r\nHost: a\r\n\r\n")
 	w.check(errors.Join(err, check.SetReadDeadline(time.Now().Add(2*time.Second))))
 	if _, err := check.Read(make([]byte, 1)); errors.Is(err, os.ErrDeadlineExceeded) {
-		bug.Errorf("it is still waiting")
+		t.Errorf("it is still waiting")
 	}
 	_ = relay.Serve(ln, func(relay.Conn) {}) // which takes it back
 }

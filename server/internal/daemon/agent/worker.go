@@ -4,6 +4,7 @@ import (
 	wl "github.com/tidewater/relay/internal/workerlink"
 	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/kernel/repair"
+	"net/netip"
 )
 
 // A worker is the link to one listener. Sending never blocks. A message to a
@@ -60,6 +61,14 @@ func (w *worker) resume(v handoff.Verdict) {
 
 func (w *worker) release(l handoff.Loan) {
 	w.send(&wl.Message{Body: &wl.Message_Release{Release: &wl.Release{Handoff: uint64(l.Handoff), Socket: cookieOf(l.Socket)}}}, wl.NoFD)
+}
+
+func (w *worker) tellVIPs(vips []netip.Addr) {
+	told := new(wl.Vips)
+	for _, vip := range vips {
+		told.Addresses = append(told.Addresses, vip.Unmap().String())
+	}
+	w.send(&wl.Message{Body: &wl.Message_Vips{Vips: told}}, wl.NoFD)
 }
 
 func (w *worker) announceDrain() {

@@ -106,6 +106,9 @@ func (s *workerServer) serve(ctx context.Context, w *worker) {
 	if err == nil {
 		joined, err = s.greet(w, m.GetHello(), fd)
 	}
+	if err == nil && m.GetHello().GetWantsVips() {
+		w.tellVIPs(s.layout.VIPs)
+	}
 	if err == nil {
 		err = call(s.mail, func(l *loop) error { return l.join(w, joined) })
 	}
