@@ -82,11 +82,12 @@ func (s *supervisor) hear() {
 		if err != nil {
 			return
 		}
-		s.busy.Lock()
-		s.busy.Unlock() //nolint:staticcheck // it only waits
 		_, name, named := strings.Cut(string(text[:n]), "FDNAME=")
 		if !named {
-			s.told <- string(text[:n])
+			if s.told <- string(text[:n]); string(text[:n]) == "busy" {
+				s.busy.Lock()
+				s.busy.Unlock() //nolint:staticcheck // it only waits
+			}
 			continue
 		}
 		s.mu.Lock()

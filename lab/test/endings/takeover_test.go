@@ -5,11 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/netip"
 	"syscall"
 	"testing"
-	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/tidewater/relay"
 	"github.com/tidewater/relay/internal/testkit"
@@ -94,19 +94,22 @@ func TestAnAgentThatCrashesAsItTakesConnectionsOver(t *testing.T) {
 
 // beBusy fills the supervisor's socket, and reads no more of it until catchUp.
 func (s *supervisor) beBusy() (catchUp func()) {
-	s.busy.Lock()
-	s.check(s.Enter("gw1", func() error {
-		for taken := true; taken; {
-			c, err := net.Dial("unixgram", s.notify.LocalAddr().String())
-			if err != nil {
-				return err
+	say := func(text string) (err error) {
+		s.check(s.Enter("gw1", func() error {
+			fd, failure := unix.Socket(unix.AF_UNIX, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
+			if failure == nil {
+				err = unix.Sendto(fd, []byte(text), unix.MSG_DONTWAIT, &unix.SockaddrUnix{Name: s.notify.LocalAddr().String()})
+				failure = unix.Close(fd)
 			}
-			_ = c.SetWriteDeadline(time.Now().Add(time.Second))
-			_, err = io.WriteString(c, "FDNAME=filler")
-			taken, _ = err == nil, c.Close()
-		}
-		return nil
-	}))
+			return failure
+		}))
+		return err
+	}
+	s.busy.Lock()
+	s.await("room in the socket", func() bool { return say("busy") == nil })
+	s.awaitWord("busy")
+	for say("FDNAME=filler") == nil {
+	}
 	return s.busy.Unlock
 }
 
