@@ -86,6 +86,8 @@ A link that a worker left while no agent ran is stored once its first message is
 
 **Tests.** `TestAnAgentThatCrashesAsItTakesConnectionsOver`, `TestAPeekedLinkCanBeReadAgain`. `TestAStoredLinkStaysUntilSystemdHasTheNext` demanded that the next incarnation empty the link that systemd had, which was this bug. It now demands the opposite.
 
+An agent with 1,000 kept clients was also killed or stopped 96 times, half of them within 20 ms of taking them over. Each client was served once.
+
 **Cost.** The kernel walks a link from its start at each peek, so the time grows with the square of one worker's connections.
 
 ## What is left of L8d
