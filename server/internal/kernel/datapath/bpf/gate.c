@@ -151,7 +151,7 @@ INLINE void note_handshake(const struct flow *flow, bool cookie)
 INLINE __u32 take_mark(struct __sk_buff *skb)
 {
 	__u32 mark = skb->mark;
-	if (is_stamp(mark) || mark == MARK_PROMPT || mark == MARK_PROBE || mark == MARK_COPY || mark == MARK_WHOSE || mark == MARK_DETOUR ||
+	if (is_stamp(mark) || mark == MARK_PROMPT || mark == MARK_PROBE || mark == MARK_COPY || mark == MARK_REFUSED || mark == MARK_WHOSE || mark == MARK_DETOUR ||
 	    mark == MARK_FINISHED || is_nudge(mark) || mark == MARK_RESET)
 		skb->mark = 0;
 	return mark;
@@ -186,7 +186,7 @@ INLINE int forward(struct __sk_buff *skb, struct arrival *a, __u32 peer)
 	return send_on(skb, a, peer, route_epoch(a->by.route), 0, FORWARDED);
 }
 
-INLINE int send_copy(struct __sk_buff *skb, struct arrival *a)
+INLINE int send_copy(struct __sk_buff *skb, struct arrival *a, bool refused)
 {
 	if (!has_holder(a->by.route))
 		return DROP; // the route has changed since
@@ -199,9 +199,11 @@ INLINE int send_copy(struct __sk_buff *skb, struct arrival *a)
 	else if (repeats && is_bare_ack(skb, a->type, &a->tcp, &n))
 		tally = note_repeat(&a->flow, a->by.route);
 	a->tunnel.ip.id = tally ? tally : nonce_for(a->by.route);
-	mark_if_refused(&a->tunnel, a->by.hash, &a->tcp);
+	mark_if_refused(&a->tunnel, a->by.hash, &a->tcp, refused);
 	return send_on(skb, a, route_peer(a->by.route), route_epoch(a->by.route), SLOT_COPY, COPIED);
 }
+
+INLINE bool is_unrefused_copy(const struct arrival *a) { return came_as_copy(a) && a->tunnel.udp.source & NOT_REFUSED; }
 
 // may_be_others_cookie reports whether the kernel must not look for a cookie in a segment.
 // It does so even with a half-open socket, if the segment does not fit that.
@@ -209,7 +211,7 @@ INLINE bool may_be_others_cookie(const struct arrival *a, __u32 state)
 {
 	if (!settings.shares_kernel || !may_finish_handshake(&a->tcp, state))
 		return false;
-	if (state == BPF_TCP_LISTEN && came_as_copy(a) && a->tunnel.udp.source & NOT_REFUSED)
+	if (state == BPF_TCP_LISTEN && is_unrefused_copy(a))
 		return true; // the owner may have answered the same SYN
 	return (state == BPF_TCP_LISTEN || came_as_copy(a) || has_holder(a->by.route)) && !is_due_answer(a->by.hash, &a->tcp);
 }
@@ -224,10 +226,8 @@ INLINE int deliver(struct __sk_buff *skb, struct arrival *a)
 	__u32 state = socket_state(skb, &a->flow, a->type);
 	bool others = may_be_others_cookie(a, state);
 	bool refused = others && has_holder(a->by.route) && !a->by.quiet; // the kernel's answer would only be fenced
-	if (refused)
-		note_refusal(a->by.hash, a->tcp.ack);
 	if (has_holder(a->by.route) && !(a->tcp.flags & TCP_SYN) && !is_connected(state))
-		spin_off(skb, MARK_COPY);
+		spin_off(skb, refused && !is_unrefused_copy(a) ? MARK_REFUSED : MARK_COPY);
 	if (may_finish_handshake(&a->tcp, state) && !others)
 		spin_off(skb, MARK_FINISHED);
 	if (bpf_ntohs(a->tunnel.ip.id) & ASKS && is_connected(state))
@@ -387,8 +387,8 @@ int gate_ingress(struct __sk_buff *skb)
 		return counted(DROP_MALFORMED, DROP);
 
 	a.by = decide(&a.flow);
-	if (spun_off == MARK_COPY)
-		return send_copy(skb, &a);
+	if (spun_off == MARK_COPY || spun_off == MARK_REFUSED)
+		return send_copy(skb, &a, spun_off == MARK_REFUSED);
 	if (spun_off == MARK_PROMPT)
 		return route_kind(a.by.route) == LOCAL ? prompt_socket(skb, a.type, &a.tcp, a.by.bucket) : DROP;
 	if (spun_off == MARK_FINISHED)

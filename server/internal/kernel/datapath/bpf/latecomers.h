@@ -12,6 +12,7 @@
 
 #define REFUSALS (1 << 12)
 #define NOT_REFUSED bpf_htons(0x4000) // in the tunnel's source port
+#define MARK_REFUSED 0x524c592c // as MARK_COPY, for a segment that the gate has kept from its kernel
 
 // On the owner: by a flow's hash, the last acknowledgement that its kernel answered with a reset.
 struct {
@@ -35,13 +36,14 @@ INLINE void note_refusal(__u64 hash, __be32 seq)
 }
 
 // mark_if_refused takes a copy. That was queued behind its original, which the stack has dealt with by now.
-INLINE void mark_if_refused(struct tunnel *t, __u64 hash, const struct tcp_header *tcp)
+INLINE void mark_if_refused(struct tunnel *t, __u64 hash, const struct tcp_header *tcp, bool by_gate)
 {
 	__u64 *noted = refusal_place(hash);
 	t->udp.source |= NOT_REFUSED;
-	if (!noted || READ_ONCE(*noted) != (hash ^ tcp->ack))
+	if (noted && READ_ONCE(*noted) == (hash ^ tcp->ack))
+		*noted = 0;
+	else if (!by_gate)
 		return;
-	*noted = 0;
 	give_up_answer(hash, tcp);
 	t->udp.source &= ~NOT_REFUSED;
 }
