@@ -21,7 +21,12 @@ That mark is the one note whose loss is not safe. It takes a million more notes,
 
 A gate in its host's first namespace does none of this, so a real fleet still takes a cookie at any rate of SYNs.
 
-**Tests.** Those of `datapath/cookies_test.go` fail without it, but for the repeated SYN, which guards the mark. `TestALatecomerHasOneGatewayThoughBothSendCookies` is on a lab, over both families.
+**Tests.** Those of `datapath/cookies_test.go` fail without it, but for the repeated SYN, which fails without the mark. `TestALatecomerHasOneGatewayThoughBothSendCookies` is on a lab, over both families.
+
+On labs with a front and with none, 40 clients of both families finished their handshakes after their buckets had left, while a flood drew cookies from both gateways. The source took each, and every byte came back.
+
+**Found by reading.** The gate's refusal was first noted by the acknowledgement alone, as the kernel's is. The copy of an earlier segment could then take that note, and a good answer was given up.
+Now the refused segment's own copy carries the news. No test shows that race.
 
 **Cost.** A pinned map of 8 MiB on every gateway. Outside the first namespace, a cookie lasts for one or two million later SYN-ACKs, or copies of a quiet bucket's segments, and no longer for two minutes.
 A lab's client that is later than its 10 s is now reset, as on real hosts, where its bucket's new owner used to take it by luck.

@@ -34,5 +34,5 @@ Only then can the kernel be asked whether it finished, and the owner be told. So
 and a tick that ends 2,048 handshakes is long, so about 300 buckets a second were done. Those that move no connection now have 64 turns of their own, and in a flooded bucket a longer deadline
 (`TestAFloodsFollowUpsDoNotTakeTheTurnsOfConnections`).
 
-On two labs side by side, at load 550, the drain ended 12.2 s after its last bucket had left, and 10.4 s with the 64 turns. With 100,000 handshakes the kernel's part remains, about 50 µs for each on such a machine.
+On two labs side by side, at load 550, the drain ended 12.2 s after its last bucket had left, and 10.4 s with the 64 turns. At load 340 it was 12.6 s and 11.9 s. With 100,000 handshakes the kernel's part remains, about 50 µs for each on such a machine.
 The moves can be slow too. With too little CPU their votes come late, and while they are tried again the flood gives them more routes to write: one drain took 30 s over that. Nothing was done about it.
