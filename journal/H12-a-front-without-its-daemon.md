@@ -13,17 +13,7 @@ now kills the other front before it heals the stale one, which must stay stale.
 **Cost.** A new signal, which a front of 0.1.0 does not heed. Up to 25,000 small packets a second, while a daemon and a gateway are both down. If only the front with no daemon can
 reach an unheard gateway, that gateway's clients no longer get through by it. They wait, like those behind the other fronts.
 
-**Still open.** A gateway that goes while the store is being restored gets no successor until it is back or dead, since nobody knows which buckets are its own.
-`relay dead` ends the wait. `TestAGatewayThatGoesWithTheStoresContentsGetsASuccessor` is expected to fail.
-
-**A fix that failed.** The restoring ended once the missing gateway was unheard, and the others adopted the unclaimed buckets when it could reset nobody. It counted as a holder of every inherited bucket, by its address alone.
-Since an agent of 0.1.0 would reset its clients, that was done only for one missing gateway, among later builds. The test passed, and so did chaos. The simulation did not:
-
-1. Buckets stayed quiet for ever, awaiting an incarnation that nobody had. Asking the store again when that gateway returns ended nearly all of that.
-2. Then 17 schedules of 50,000 lost a connection. In the one that we followed, the new owner did not know the returning gateway for the holder that it awaited, and disowned its stragglers. Matching by address ended those.
-3. Then 4 of 270,000 still failed: one lost a connection, one let a gateway be powered off too soon, and two left a bucket quiet. Those seeds pass without the change, but then take another course, so the faults may be older.
-
-It was not kept, since the bug only delays new clients. Those four are what is left to explain.
+[A gateway that goes with the store](H12-a-gateway-that-goes-with-the-store.md) was first filed here too.
 
 **Review.** A second engineer tried it under keepalived, with the firewall, on shared hosts, with a paused front and across a loss of the store. It held, a stale front still held up a drain, and Linux 6.1 and 6.12 load it.
 But claims stopped as soon as no gateway was down, and one that has rebooted forwards nothing: 14 of 120 new clients waited. They now go on until that front has its daemon
@@ -38,4 +28,7 @@ The cost: a new field, a new map, and a write for each front each hour. A key th
 
 **Review of H12c.** If the store was lost while that daemon was stopped, and a stale memory or an earlier build put its record back first, it took no claims. Each key now has a serial number,
 and a memory with a higher one replaces it (`TestAStaleMemoryDoesNotBringBackAFrontsOldKey`, which failed before). That costs a field, and one read for each daemon after a loss.
-Some other daemon must remember the last key; if none does, the front takes no claims until its own starts.
+
+**H12d.** If no other daemon had read the last key, the front took no claims. Its kernel now keeps the old key until another front has pinned the new one, which a barrier shows
+(`TestAFrontWhoseLastKeyNobodyRemembersTakesClaims`). That costs a barrier for each new key. If no other front answers, the old key ends after an hour all the same, or a leaked one would never end.
+A front can then be left with a key that nobody has. No scheme avoids that: the other front's memory is no more than a past reader of the store has, so whatever shuts out the one shuts out the other.

@@ -50,7 +50,11 @@ Now none is, and the copies stop the moment that the bucket has a new owner.
 **Cost.** One lookup in a map, nearly always empty, for each packet at a front. While a gateway is late, its packets in up to 16,384 buckets are sent twice.
 
 **Still open.** A front notices within 300 ms, and what a client sent before that is lost. TCP sends it again after 200 ms at the soonest, so no detector can keep the promise of 200 ms
-(`TestAStragglerLosesNoPacketWithItsOwner`). That would take copies at all times, or the stored routes above. A front knows of one earlier owner, and forgets it when its daemon restarts. Other stragglers still wait 7 s.
+(`TestAStragglerLosesNoPacketWithItsOwner`). That would take copies at all times, or the stored routes above.
+
+**Earlier owners, and restarts.** A front knew of one earlier owner, and forgot it when its daemon restarted. It now keeps three, and at its start takes the holders that the store names
+(`TestCopiesGoToEarlierOwnersToo`, `TestAnOwnerBeforeTheLastGetsCopiesToo`, `TestStragglersDoNotWaitForTheirDeadOwnerThoughTheFrontsHaveRestarted`). So a late gateway's packets may be sent four times.
+A front whose daemon is stopped sends no heartbeats, and so cannot know that an owner is late. Its stragglers still wait 7 s. Copies at all times would cure that, and were not built.
 
 **Review of the copies.** No fault was found. A copy for the tuple of a straggler that has ended draws a reset, which the gate keeps in (`TestACopyForAnEndedStragglersTupleDrawsNoReset`).
 By hand, stragglers waited 0.2 to 0.4 s for an owner that was cut off: with every gateway its own front, and over IPv4 and IPv6 with gateways of two earlier builds.

@@ -15,8 +15,12 @@ so it is as if the client's packet had been slow. See `bpf/resets.h`. The same s
 
 **Cost.** One more pinned map, of 640 KiB.
 
-**Left: H30b.** The try is still lost if its bucket moves within that second, no front's daemon is running, the store takes over 2 s, or 8,192 later resets push it out, as a stranger's ACKs can.
-`TestADeadGatewaysClientLosesNoTryThoughItsBucketMoves` shows the first. Only a bucket's owner can know that a tuple has no socket, so a cure would have to pass the client's packet on to it. We have not tried that.
+**H30b: a bucket that moves.** The try was still lost if its bucket moved within that second. Only the owner can know that a tuple has no socket, so the gate now keeps the reset through the handoff,
+and passes it on through the tunnel. The owner treats it as one that it had kept itself. `TestADeadGatewaysClientLosesNoTryThoughItsBucketMoves` now waits for the second gateway's reset,
+and `TestAResetThatIsPassedOnSparesTheNewOwnersConnection` shows its limit. It costs a new kind of frame, which an older gate drops.
+
+**Left.** The try is lost if the bucket is quiet by then, the tuple has a route, no front's daemon is running, the store takes over 2 s, or 8,192 later resets push it out, as a stranger's ACKs can
+(`TestADeadGatewaysClientLosesNoTryThoughManyFollowIt`). No queue can cure that last: a gate that may not reset cannot tell a stranger's ACK from the client's, and a stranger can send more than any queue holds.
 
 **Review.** A kept reset was not quite a slow packet: only the fences looked at its route, and they come after any wait for a neighbour's address. After a hidden pause, the gate may keep the reset of a successor's
 live connection. It then found no socket while the bucket was away, and if the bucket came back during that wait, the reset left. Now the route is read before the socket, as for a client's packet.

@@ -14,8 +14,8 @@
 
 **Cost.** One write of the memo, before any packet is held, and only on a gateway that was standing in.
 
-**K25c, open.** An ordinary handoff's route names nobody either. So a successor whose agent dies in one, and which must cede before its next census, asks for that bucket back like any gateway that returns.
-`TestASuccessorWhoseAgentDiesInAHandoffKnowsTheFirstOwner` is expected to fail. No fix was built. Both parties would have to write the memo in each handoff of a quiet bucket, and in a flood all are quiet.
+**K25c.** An ordinary handoff's route names nobody either. So a successor whose agent dies in one, and which must cede before its next census, asked for that bucket back like any gateway that returns.
+Both parties now write the memo in a handoff of a quiet bucket (`TestASuccessorWhoseAgentDiesInAHandoffKnowsTheFirstOwner`). In a flood all are quiet, so the source that has just handed one over is left out, and nothing is written then.
 
 **Review.** By reading only. Nothing holds the memo's lock while it waits for the store or the loop, so the write cannot hang a cession.
 

@@ -40,10 +40,14 @@ would have to keep the dead owner's clients from their resets for those 10 s. Th
 
 **On a shared kernel** three tables of refused segments each had a way round: see the reviews below. [What replaced them](S15e-whose-cookie.md).
 
-**S15c, partly open.** A successor sends its copies to one holder, and the others' clients wait for their lists. If two holders have no agent, that may be the wrong one for long.
+**S15c.** A successor sent its copies to one holder, and the others' clients waited for their lists. If two holders had no agent, that could be the wrong one for long.
 `TestFloods` met it in 2 of 50,000 schedules. Both times the bucket's last owner had stored nothing, and was ranked behind a source that only awaited latecomers. The target of a commit now comes first (H2e, `TestTheTargetOfACommitGetsCopiesBeforeAnEarlierHolder`).
 What is left is older than this fix, which makes it likelier: two holders of stragglers, of which neither's gate forwards to the other. No schedule has shown it.
 Leaving an awaiting source out of the store's list would let a successor reset latecomers that were acknowledged. Copies for each holder in turn would stall the clients that are served now.
+
+So once a question has gone unanswered, each of up to 16 holders gets a copy (`bpf/side_copies.h`). It goes no further, so copies cannot multiply, and only a connected socket takes it, so no second gateway can accept a cookie by it.
+`TestAHolderWithNoAgentDoesNotKeepTheCopiesFromAnother` asked for the route to name the second holder, and now asks that both get copies. `TestASecondHolderGetsCopiesForItsConnectionsOnly` has the gate's part.
+It costs a map of about 4 MiB. A straggler to which the first holder also forwards gets each packet twice, until an agent is back.
 Copies for every holder at once should cure it, and have not been tried. `TestAHolderWithNoAgentDoesNotKeepTheCopiesFromAnother` is expected to fail.
 
 **S15d** is [fixed](S15d-a-hidden-time-wait.md).

@@ -9,7 +9,12 @@
 **Cost.** One more map, and a probe of the others when a gateway loses its last worker. If a service is stopped on one gateway after another, the first ones keep new clients waiting for up to 11 s.
 
 **Review.** At first the gate kept every such refusal in. So a service that was down everywhere, or on one port of a gateway that would never lend its buckets, timed out where it had refused. The agent now decides
-(`TestNewClientsWaitOnlyWhileAnotherGatewayMayTakeThem`, `TestAServiceThatIsDownEverywhereRefusesItsClients`). It looks every half second, and clients are refused until it has.
+(`TestNewClientsWaitOnlyWhileAnotherGatewayMayTakeThem`, `TestAServiceThatIsDownEverywhereRefusesItsClients`). It looks every half second, and clients were refused until it had.
 
-**Still open: the wait.** It lasts until the first try after the buckets have gone, 10 to 15 s. `TestNoNewClientIsRefusedWhenAGatewaysLastWorkerCrashes` allows 5 s, and is expected to fail.
-To lend the buckets after a second would pass it, but every ordinary restart of a lone worker would then move them there and back. That was not tried.
+**That half second.** The gate now keeps in a claimed port's refusals for their first 0.9 s, whatever the agent has said (`TestAPortThatHasJustLostItsWorkerRefusesNobody`).
+It costs a map. A service that is down refuses a client a second late, if it has refused nobody for 10 s.
+
+**The wait** was 10 to 15 s. A gateway that has lost its last worker, and keeps no connection, now lends its buckets after 1.5 s (`TestNoNewClientIsRefusedWhenAGatewaysLastWorkerCrashes`).
+So a lone worker that takes longer to restart costs a move of empty buckets, and a move back with the connections made meanwhile. One that is only starting still has 8 s.
+
+**Still open.** New clients wait 2 to 4 s (`TestANewClientDoesNotWaitForAGatewayThatHasLostItsWorker`). Some wait must remain: a SYN that is on its way at the crash finds no listener, and one that is already accepted ends with the worker.

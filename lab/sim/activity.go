@@ -33,6 +33,8 @@ const (
 	CommitsLeft        Happening = "connections whose commit a drain left in the store"
 	Inheritances       Happening = "inheritances"
 	Wipes              Happening = "stores wiped"
+	Skips              Happening = "missing gateways skipped"
+	SideCopies         Happening = "packets copied to a second holder"
 	Relistings         Happening = "stragglers that a successor listed again"
 	Unhearings         Happening = "gateways marked as unheard"
 	Returns            Happening = "gateways heard again"

@@ -210,6 +210,8 @@ func (a *agent) perform(action handoff.Action) {
 			a.activity[Relistings]++
 		}
 		a.gate.flows[a.tupleOf(do.Flow).index] = do.Route
+	case handoff.CopyTo:
+		a.gate.holders[do.Bucket] = do
 	case handoff.AwaitLatecomers:
 		a.gate.awaited[do.Bucket] = do
 	case handoff.Flush:

@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/tidewater/relay/server/internal/core/handoff"
@@ -22,6 +23,7 @@ type gate struct {
 	greeted map[greeting]time.Duration      // when each was first sent
 	notes   []handoff.Handshake
 	awaited map[steering.Bucket]handoff.AwaitLatecomers
+	holders map[steering.Bucket]handoff.CopyTo
 	owned   []bool // by bucket, at any time
 
 	standIns handoff.StandIns // pinned beside it
@@ -41,6 +43,7 @@ func (h *host) openGate() {
 		host: h, buckets: make([]steering.Route, h.layout.Buckets), owned: make([]bool, h.layout.Buckets),
 		flows:   make([]steering.Route, len(h.tuples)),
 		awaited: map[steering.Bucket]handoff.AwaitLatecomers{}, greeted: map[greeting]time.Duration{},
+		holders: map[steering.Bucket]handoff.CopyTo{},
 		records: map[steering.Slot]steering.Record{}, held: map[steering.Slot][]packet{}, births: map[steering.Flow]time.Duration{},
 	}
 }
@@ -59,7 +62,9 @@ func (g *gate) decide(t *tuple) (route steering.Route, r steering.Record, byFlow
 
 func (g *gate) ingress(p packet) {
 	route, r, byFlow := g.decide(p.conn.tuple)
+	side := p.copy && p.hops == maxHops
 	switch p.copy = p.copy && !byFlow; {
+	case side && g.host.kernel.sight(p.conn.tuple).State != handoff.Open:
 	case p.copy && g.mayBeLatecomer(p, route):
 		if g.deliver(p, route); g.host.kernel.sight(p.conn.tuple).State == handoff.Open {
 			g.host.activity[Latecomers]++
@@ -88,12 +93,23 @@ func (g *gate) deliver(p packet, route steering.Route) {
 	k := &g.host.kernel
 	if route.Quiet && route.Peer.IsValid() && !p.syn && k.sight(p.conn.tuple).State != handoff.Open {
 		g.host.activity[Copies]++
+		g.sendSideCopies(p, route)
 		if p.copy, p.epoch = true, route.Epoch; !p.rst && k.refuses(p.segment) {
 			p.refusedBy = g.host.self.Addr
 		}
 		g.forward(p, route.Peer, route.Epoch)
 	}
 	k.receive(p.segment)
+}
+
+func (g *gate) sendSideCopies(p packet, route steering.Route) {
+	p.copy, p.epoch, p.hops = true, route.Epoch, maxHops-1
+	if all := g.holders[p.conn.bucket]; all.Epoch == route.Epoch {
+		for _, holder := range without(slices.Clone(all.Holders), route.Peer) {
+			g.host.activity[SideCopies]++
+			g.forward(p, holder, route.Epoch)
+		}
+	}
 }
 
 func (g *gate) mayBeLatecomer(p packet, route steering.Route) bool {

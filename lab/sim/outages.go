@@ -51,6 +51,11 @@ func cutOneWay(h *host, until time.Duration) {
 	}
 }
 
+func cutOneWayAndFromStore(h *host, until time.Duration) {
+	cutOneWay(h, until)
+	cutFromStore(h, until)
+}
+
 func cutFromOneFront(h *host, until time.Duration) {
 	i := h.dice.IntN(len(h.fronts))
 	extend(until, &h.fromFront[i], &h.backToFront[i])
@@ -144,6 +149,17 @@ func pastTheGrace(h *host) {
 func dieWithStore(h *host) {
 	h.strike("the loss of the store", loseStore, h.briefly(), h)
 	h.strike("a power loss", die, h.briefly(), h)
+}
+
+// hideWithStore keeps a gateway, or a few, from putting their claims back.
+func hideWithStore(h *host) {
+	if h.now >= h.hiddenUntil || h.chance(0.1) {
+		d := h.between(5*time.Second, 18*time.Second)
+		h.hiddenUntil = h.now + d
+		h.strike("the loss of the store", loseStore, h.briefly(), h)
+		gone := slices.DeleteFunc(h.running(), func(other *host) bool { return other != h && h.chance(0.85) })
+		h.strike("an absence", oneOf[outage](&h.clock, cutOff, freeze, cutFromTheFleet, cutOneWayAndFromStore, die), d, gone...)
+	}
 }
 
 // mayBeDesertedBy runs at each commit. One target at a time goes away, and most often from one that carries connections.

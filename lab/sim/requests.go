@@ -66,7 +66,7 @@ func (s *store) serve(h *host, request failover.Request, t registration) (failov
 	case failover.Write:
 		return failover.Done{}, s.write(h, r, t)
 	case failover.ReadCensus:
-		if s.stage == fleet.Restoring {
+		if s.stage == fleet.Restoring && len(s.members.Skipped()) == 0 {
 			return nil, errRestoring
 		}
 		return r.Answer(s.census(), s.revision), nil

@@ -40,6 +40,9 @@ func (w *world) highestEpoch() (highest steering.Epoch) {
 
 // endRestoring begins the adoption once every gateway is back or dead, and the fronts have caught up.
 func (s *store) endRestoring(generation int) {
+	if s.generation == generation && s.now >= s.downUntil && s.frontsHaveReached(s.revision) {
+		s.skip()
+	}
 	switch {
 	case s.generation != generation:
 	case s.now < s.downUntil || len(s.members.Missing()) > 0 || !s.frontsHaveReached(s.revision):
@@ -48,6 +51,17 @@ func (s *store) endRestoring(generation int) {
 		s.logf("store: the adoption begins")
 		s.stage, s.floor = fleet.Adopting, max(s.floor, s.highestEpoch()+epochMargin)
 		s.notifyMembers()
+	}
+}
+
+func (s *store) skip() {
+	for _, g := range s.members.Skippable() {
+		if !g.Skipped {
+			g.Skipped = true
+			s.floor = max(s.floor, s.highestEpoch()+epochMargin) // the fronts have said what they had
+			s.activity[Skips]++
+			s.putGateway(g)
+		}
 	}
 }
 

@@ -75,6 +75,16 @@ func TestDesertedDrains(t *testing.T) {
 	}
 }
 
+// Nor does it often keep a gateway from a wiped store for so long that the others go on without it.
+func TestSkippedGateways(t *testing.T) {
+	const floor = 50 // for each thousand of TestSchedules
+	total := runMany(t, skippedSeeds+*firstSeed, *schedules/10)
+	t.Logf("%12d %s, in %d more schedules", total[Skips], Skips, *schedules/10)
+	if want := floor * int(*schedules) / 1000; !t.Failed() && total[Skips] < want {
+		t.Errorf("only %d %s, and %d are needed to prove anything", total[Skips], Skips, want)
+	}
+}
+
 // runMany reports each failure at once, for a million schedules take many minutes.
 func runMany(t *testing.T, first, count uint64) Activity {
 	return runManyWith(t, plant{}, first, count)

@@ -119,7 +119,7 @@ func (s *store) forget(owner steering.Peer) {
 }
 
 func (s *store) census() placement.Census {
-	return placement.Census{Members: s.members, Present: s.present(), Holdings: s.holdings, Floor: s.floor, Adopting: s.stage == fleet.Adopting}
+	return placement.Census{Members: s.members, Present: s.present(), Holdings: s.holdings, Floor: s.floor, Adopting: s.stage != fleet.Whole}
 }
 
 func (s *store) present() (names []string) {

@@ -1,6 +1,9 @@
 package sim
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // The weather is drawn for each run. Most troubles are off in any one, so that
 // those which are on get deep into the protocol before another stops it.
@@ -35,6 +38,9 @@ const wrongfulSeeds = 1 << 62
 // desertedSeeds is the first seed whose targets go away for long, just as a drain commits to them.
 const desertedSeeds = 1 << 61
 
+// skippedSeeds is the first seed whose gateways go, for long, just as the store loses its contents.
+const skippedSeeds = 1 << 60
+
 func drawWeather(c *clock, seed uint64) weather {
 	sometimes := func(p float64) float64 { return oneOf(c, 0, 0, p/4, p) }
 	rarely := func(p float64) float64 { return oneOf(c, 0, 0, 0, 0, 0, p) } // these keep connections from moving
@@ -62,6 +68,9 @@ func drawWeather(c *clock, seed uint64) weather {
 	case seed >= desertedSeeds:
 		w.lengthen(c)
 		w.desert(c)
+	case seed >= skippedSeeds:
+		w.lengthen(c)
+		w.goWithTheStore(c)
 	case kind < 0.06:
 		w.chooseRow(c)
 	case kind < 0.3:
@@ -113,6 +122,17 @@ func (w *weather) desert(c *clock) {
 	w.addFaults(c, []func(*host){brief("the loss of the store", loseStore)}, oneOf(c, 0, 1.0))
 	w.desertions, w.drains, w.declines = oneOf(c, 0.2, 0.6), 0.9, oneOf(c, 0, 0.2, 0.5)
 	w.grace, w.span, w.faultGap, w.restlessness = 30*time.Second, c.between(20*time.Second, 35*time.Second), oneOf[time.Duration](c, 4, 12)*time.Second, 2*time.Second
+}
+
+// goWithTheStore leaves a grace period that is long enough for the others to go on without the missing gateway.
+func (w *weather) goWithTheStore(c *clock) {
+	w.faults = nil
+	w.addFaults(c, faults, oneOf(c, 0, 0.1, 0.2))
+	w.addFaults(c, slices.Concat(complications, unhearings), oneOf(c, 0, 0.1))
+	for range 1 + len(w.faults)/2 {
+		w.faults = append(w.faults, hideWithStore)
+	}
+	w.grace, w.span, w.faultGap = c.between(6*time.Second, 20*time.Second), c.between(10*time.Second, 30*time.Second), oneOf[time.Duration](c, 2, 5, 12)*time.Second
 }
 
 func (w *weather) chooseRow(c *clock) {

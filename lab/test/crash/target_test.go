@@ -48,6 +48,28 @@ func TestStragglersDoNotWaitForTheirDeadOwner(t *testing.T) {
 	}
 }
 
+func TestStragglersDoNotWaitForTheirDeadOwnerThoughTheFrontsHaveRestarted(t *testing.T) {
+	s := newStage(t, 2)
+	conns := s.Connect(24)
+	defer s.set(s.source, sabotage.Order{Lose: "yield"}).Lift()
+	s.inBackground(s.startDrain)
+	s.Eventually("the buckets left", func() bool { return s.Gateway(s.source).Buckets == 0 && s.Gateway(s.target).Buckets == buckets })
+	time.Sleep(2 * time.Second) // for the store to learn of it
+	members, err := s.Store.Members(t.Context())
+	s.Check(err)
+	for _, f := range members.Fronts {
+		s.Do("kill-agent", f.Name)
+		s.Do("restart-agent", f.Name)
+	}
+	_, err = s.Store.AwaitFronts(t.Context())
+	s.Check(err)
+	s.ExpectEchoes(conns)
+	s.Do("kill", s.target)
+	if errs := rig.Unanswered(conns, 4*time.Second); len(errs) > 0 { // a successor takes over 6 s
+		t.Errorf("%d of %d clients of the healthy source had no answer", len(errs), len(conns))
+	}
+}
+
 func TestATargetThatFailsBeforeItsVoteFreezesNoStraggler(t *testing.T) {
 	s := newStage(t, 2)
 	conns := s.Connect(24)

@@ -138,6 +138,45 @@ func TestADrainKeepsItsDeadlineBesideADeadFront(t *testing.T) {
 }
 
 // Whoever could once read the store must not be able to steer for ever.
+// Nobody else hears of front1's new key before its daemon stops and the store is lost.
+func TestAFrontWhoseLastKeyNobodyRemembersTakesClaims(t *testing.T) {
+	r := rig.Start(t, lab.Options{Workers: 1, EchoOnly: true, Gateways: 2, Fronts: 2})
+	key := func() [16]byte {
+		m, _ := r.Store.Members(t.Context())
+		front, _ := m.FrontNamed("front1")
+		return front.ClaimKey
+	}
+	r.AwaitService()
+	_, err := r.Store.AwaitFronts(t.Context())
+	r.Check(err)
+	old := key()
+	others := []string{"front2", "gw1", "gw2"}
+	r.Do("kill-agent", "front1")
+	time.Sleep(time.Second) // for the agents to pin that key
+	for _, node := range others {
+		r.Do("kill-agent", node)
+	}
+	r.Do("restart-agent", "front1")
+	r.Eventually("it stored another key", func() bool { k := key(); return k != old && k != [16]byte{} })
+	time.Sleep(time.Second) // for it to give up the old one, if it is going to
+	r.Do("kill-agent", "front1")
+	r.Do("cut", "front1") // or the store would wait for its daemon
+	r.Do("kill", "store1")
+	r.Do("restart-wiped", "store1")
+	for _, node := range others {
+		r.Do("restart-agent", node)
+	}
+	r.Eventually("the store was whole, with the old key", func() bool {
+		restored := key() == old
+		stage, err := r.Store.Stage(t.Context())
+		return restored && err == nil && stage == fleet.Whole
+	})
+	r.Do("heal", "front1")
+	r.Eventually("the router used front1 again", func() bool { return r.Routed("front1") })
+	r.Do("kill", "gw1")
+	r.Eventually("its new clients were served, whichever front they came by", func() bool { return r.Unserved(60, 3*time.Second) == 0 })
+}
+
 func TestAFrontsDaemonReplacesItsKeyForClaims(t *testing.T) {
 	r := rig.Start(t, lab.Options{Workers: 1, EchoOnly: true, Gateways: 2, Fronts: 2})
 	key := func() [16]byte {

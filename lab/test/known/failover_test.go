@@ -9,7 +9,6 @@ import (
 	"github.com/gopacket/gopacket"
 	"github.com/gopacket/gopacket/layers"
 
-	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/lab"
 	"github.com/tidewater/relay/server/lab/test/faults/rig"
@@ -85,13 +84,12 @@ func (s *site) forgeACKs(t *testing.T) {
 
 func TestAGatewayThatGoesWithTheStoresContentsGetsASuccessor(t *testing.T) {
 	s := start(t, lab.Options{Gateways: 2, Fronts: 1, Grace: 5 * time.Minute})
-	bug := testkit.KnownBug(t, "H12")
 	s.Do("kill", "store1")
 	s.Do("freeze", "gw1")
 	s.Do("restart-wiped", "store1")
 	time.Sleep(successorTime)
 	if n := s.Unserved(60, 3*time.Second); n > 0 {
-		bug.Errorf("%d of 60 new clients were not served", n)
+		t.Errorf("%d of 60 new clients were not served", n)
 	}
 }
 

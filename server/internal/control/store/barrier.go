@@ -133,6 +133,20 @@ func (s *Store) checkFronts(ctx context.Context, barrier Revision) (unheard []fl
 	return unheard, nil
 }
 
+// AnotherHasPassed reports whether a front other than self has applied all up to a barrier, or there is no other.
+func (s *Store) AnotherHasPassed(ctx context.Context, self string, barrier Revision) (bool, error) {
+	resp, err := s.In(barrier.Generation).txn(ctx, nil, getPrefix(frontsPrefix), getPrefix(progressPrefix))
+	if err != nil {
+		return false, err
+	}
+	for _, kv := range results(resp, 1) {
+		if r := (report{}); string(kv.Key) != progressPrefix+self && json.Unmarshal(kv.Value, &r) == nil && r.Reached >= barrier.Number {
+			return true, nil
+		}
+	}
+	return len(results(resp, 0)) < 2, nil
+}
+
 func heardByNone(f fleet.Front, reports map[string]report) bool {
 	for _, r := range reports {
 		if !slices.Contains(r.Unheard, f.Name) {

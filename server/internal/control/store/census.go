@@ -15,24 +15,30 @@ import (
 
 // Census reads the whole fleet at one revision, and returns that too. In a
 // large fleet it is megabytes, so ask Failed first. While gateways are missing it
-// returns ErrRestoring.
+// returns ErrRestoring, unless they are skipped.
 func (s *Store) Census(ctx context.Context, buckets uint32) (c placement.Census, revision int64, err error) {
-	if stage, err := s.Stage(ctx); err != nil || stage == fleet.Restoring {
-		return c, 0, cmp.Or(err, ErrRestoring) // spare the store the rest
+	if stage, err := s.Stage(ctx); err != nil {
+		return c, 0, err
+	} else if stage == fleet.Restoring {
+		members, err := s.Members(ctx)
+		if err != nil || len(members.Skipped()) == 0 {
+			return c, 0, cmp.Or(err, ErrRestoring) // spare the store the rest
+		}
 	}
 	resp, err := s.txn(ctx, nil, getPrefix(membersPrefix), getPrefix(basesPrefix), getPrefix(presentPrefix), getPrefix(floorPrefix), getPrefix(changesPrefix))
 	if err != nil {
 		return c, 0, err
 	}
-	if stageIn(results(resp, 0)) == fleet.Restoring {
-		return c, 0, ErrRestoring
-	}
-	c.Adopting = stageIn(results(resp, 0)) == fleet.Adopting
+	stage := stageIn(results(resp, 0))
+	c.Adopting = stage != fleet.Whole
 	if c.Floor, err = floorIn(results(resp, 3)); err != nil {
 		return c, 0, err
 	}
 	if c.Members, err = withMembers(fleet.Members{}, results(resp, 0)); err != nil {
 		return c, 0, err
+	}
+	if stage == fleet.Restoring && len(c.Members.Skipped()) == 0 {
+		return placement.Census{}, 0, ErrRestoring
 	}
 	for _, kv := range results(resp, 2) {
 		c.Present = append(c.Present, strings.TrimPrefix(string(kv.Key), presentPrefix))

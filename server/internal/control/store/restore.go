@@ -162,6 +162,32 @@ func (s *Store) BeginAdoption(ctx context.Context) error {
 	return err
 }
 
+// Skip lets others adopt the buckets of the missing gateways, if those are unheard. Like [Store.BeginAdoption],
+// it waits until every front has said whom it remembers, and the caller must have reminded this generation.
+func (s *Store) Skip(ctx context.Context) error {
+	resp, err := s.txn(ctx, nil, getPrefix(membersPrefix))
+	if err != nil {
+		return err
+	}
+	members, err := withMembers(fleet.Members{}, results(resp, 0))
+	if err != nil || len(members.Skippable()) == len(members.Skipped()) {
+		return err
+	}
+	s = s.In(resp.generation)
+	if _, err := s.AwaitFronts(ctx); err != nil {
+		return err
+	}
+	conditions := []clientv3.Cmp{atStage(fleet.Restoring), unchangedSince(membersPrefix, resp.Header.Revision)}
+	var ops []clientv3.Op
+	for _, g := range members.Skippable() {
+		g.Skipped = true
+		conditions = append(conditions, clientv3.Compare(clientv3.ModRevision(gatewaysPrefix+g.Name), ">", 0)) // it may have been forgotten
+		ops = append(ops, putJSON(gatewaysPrefix+g.Name, g))
+	}
+	_, err = s.txn(ctx, conditions, ops...)
+	return err
+}
+
 // EndAdoption says that every bucket has a living owner again.
 func (s *Store) EndAdoption(ctx context.Context) error {
 	_, err := s.txn(ctx, []clientv3.Cmp{atStage(fleet.Adopting)}, clientv3.OpDelete(stageKey))

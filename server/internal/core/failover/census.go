@@ -2,6 +2,7 @@ package failover
 
 import (
 	"cmp"
+	"net/netip"
 	"slices"
 
 	"github.com/tidewater/relay/server/internal/core/fleet"
@@ -10,7 +11,7 @@ import (
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
-// ReadCensus asks for the whole fleet at one revision, and fails while gateways are missing.
+// ReadCensus asks for the whole fleet at one revision, and fails while gateways are missing, unless they are skipped.
 // In a large fleet that is megabytes, and a quarter of a second to go through. A Node must not
 // wait so long, so whoever reads the census also calls [ReadCensus.Answer], outside Step.
 type ReadCensus struct {
@@ -35,7 +36,8 @@ type Counted struct {
 	inherits      []steering.Claim
 	orphans       bool // some buckets need a successor
 	inheriting    bool // some claims of this gateway's are only inherited so far
-	holders       map[steering.Bucket][]steering.Peer
+	holders       handoff.Holders
+	rivals        []handoff.Owner // for the buckets whose holders it asked for
 	absent        []fleet.Gateway
 	settled       []steering.Peer
 	heirless      []steering.Peer
@@ -57,15 +59,49 @@ func (r ReadCensus) Answer(c placement.Census, revision int64) Counted {
 	counted.inherits, counted.orphans = inheritance(ownerships, silenced, self)
 	counted.inheriting = slices.ContainsFunc(ownerships, func(t placement.Ownership) bool { return t.Pending && t.Owner == self })
 	counted.findCommits(c, self)
-	if c.KeepsCommits() {
+	skipped := c.Members.Skipped()
+	if c.KeepsCommits() && len(skipped) == 0 {
 		r.relieve(&counted, c, silenced)
 	}
 	quiet := slices.Clone(r.unlisted)
 	for _, claim := range counted.inherits {
 		quiet = append(quiet, claim.Bucket)
 	}
-	counted.holders = c.Holders(quiet)
+	holders := c.Holders(quiet)
+	if len(skipped) > 0 {
+		counted.holders.Likely, counted.adopted = likelyHolders(holders, c.Members, self), false
+		return counted
+	}
+	// A gateway that was skipped may return with a claim above the floor that was known without it.
+	for _, b := range r.unlisted {
+		if t := ownerships[b]; t.Epoch != 0 && t.Owner.Addr != self.Addr {
+			counted.rivals = append(counted.rivals, handoff.Owner{Claim: steering.Claim{Bucket: b, Epoch: t.Epoch}, Peer: t.Owner})
+		}
+	}
+	counted.holders.Of = holders
 	return counted
+}
+
+// likelyHolders returns who should get each bucket's copies. An owner that has failed since the store did comes first.
+func likelyHolders(known map[steering.Bucket][]steering.Peer, m fleet.Members, self steering.Peer) map[steering.Bucket][]netip.Addr {
+	likely, down, skipped := make(map[steering.Bucket][]netip.Addr, len(known)), m.Addrs(fleet.Gateway.Down), m.Skipped()
+	for b, holders := range known {
+		var first, last []netip.Addr
+		for _, p := range holders {
+			if slices.Contains(down, p.Addr) {
+				first = append(first, p.Addr)
+			} else {
+				last = append(last, p.Addr)
+			}
+		}
+		for _, g := range skipped {
+			if !slices.Contains(first, g.Addr) {
+				first = append(first, g.Addr)
+			}
+		}
+		likely[b] = slices.DeleteFunc(append(first, last...), func(a netip.Addr) bool { return a == self.Addr })
+	}
+	return likely
 }
 
 func (counted *Counted) findCommits(c placement.Census, self steering.Peer) {

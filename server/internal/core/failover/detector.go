@@ -150,7 +150,7 @@ func (h *Hearing) note(g fleet.Gateway, state gate, overdue bool) {
 	if overdue {
 		h.Overdue = append(h.Overdue, p)
 	}
-	// Nobody succeeds a gateway that is drained, or missing from a wiped store.
+	// Nobody succeeds a gateway that is drained, and nobody need succeed one that is missing from a wiped store.
 	if overdue && state.marked < rounds(LeastUnheard) && g.Mode != fleet.Drained && g.Incarnation != fleet.Missing {
 		h.Recent = append(h.Recent, p)
 	}

@@ -44,6 +44,21 @@ func (m *Member) beginReview(c Counted) {
 	}
 	if m.record.Returning {
 		m.tell(handoff.Superseded{By: slices.DeleteFunc(m.ahead(), r.pending)})
+	} else {
+		m.giveWayToRivals()
+	}
+}
+
+// giveWayToRivals is for a bucket that was adopted from a skipped gateway, which has come back with a higher claim.
+// Its holders stay unknown, so it stays quiet and is looked at again, until it is ceded.
+func (m *Member) giveWayToRivals() {
+	r := m.review
+	beaten := slices.DeleteFunc(r.rivals, func(o handoff.Owner) bool { return !m.node.Behind(o) })
+	for _, o := range beaten {
+		delete(r.holders.Of, o.Bucket)
+	}
+	if beaten = slices.DeleteFunc(beaten, r.pending); len(beaten) > 0 {
+		m.tell(handoff.Superseded{By: beaten})
 	}
 }
 
@@ -82,7 +97,7 @@ func (m *Member) goOnReviewing() Request {
 	}
 	if r.phase == reportingDeaths {
 		r.phase = forgetting
-		m.tell(handoff.Holders{Of: r.holders})
+		m.tell(r.holders)
 		m.tell(m.deaths())
 		return nil
 	}

@@ -82,7 +82,7 @@ func (m *Member) turn(failed steering.Holdings) time.Duration {
 // dueRead returns the read that is due, if any. An unheard gateway makes none: it
 // may take nothing, and cannot know what else will be taken from it.
 func (m *Member) dueRead() Request {
-	if m.view.Stage == fleet.Restoring || m.record.Down() {
+	if m.view.Stage == fleet.Restoring && !m.standsInForSkipped() || m.record.Down() {
 		return nil
 	}
 	for i := range m.marks {
@@ -109,9 +109,17 @@ func (m *Member) dueRead() Request {
 	return nil
 }
 
+// standsInForSkipped reports whether this gateway reads the store though some are missing, which can no longer reset anybody.
+// That may last, so only those do who are likely to inherit.
+func (m *Member) standsInForSkipped() bool {
+	// Any mark will do, for their proofs are all older than this generation of the store.
+	return slices.ContainsFunc(m.marks, func(k mark) bool { return m.now >= k.silenced }) && len(m.view.Members.Skipped()) > 0 &&
+		(m.turn(steering.Holdings{}) == 0 || len(m.node.Parties()) > 0)
+}
+
 // involved reports whether the store may know something that this gateway is waiting for.
 func (m *Member) involved() bool {
-	if m.record.Returning || m.view.Stage == fleet.Adopting {
+	if m.record.Returning || m.view.Stage != fleet.Whole {
 		// After a wipe that is everybody. Those whose drains are waiting go first.
 		if m.record.Mode == fleet.Draining || m.now >= m.restoredAt+m.turn(steering.Holdings{}) {
 			return true

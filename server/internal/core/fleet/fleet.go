@@ -56,6 +56,8 @@ type Gateway struct {
 	Disputed bool `json:",omitempty"`
 	// Was is the incarnation of a missing gateway, if every memory has the same.
 	Was uint64 `json:",omitempty"`
+	// Skipped says of a missing gateway that every front has said whom it remembers, so no other will turn up. See [Members.Skipped].
+	Skipped bool `json:",omitempty"`
 }
 
 // Down reports whether g is unheard, dying or dead.

@@ -13,7 +13,7 @@ func (g Gateway) AsMissing() Gateway {
 	if g.Incarnation != Missing {
 		g.Was = g.Incarnation
 	}
-	g.Incarnation, g.Life = Missing, Alive
+	g.Incarnation, g.Life, g.Skipped = Missing, Alive, false
 	return g
 }
 

@@ -1,6 +1,7 @@
 package handoff
 
 import (
+	"net/netip"
 	"time"
 
 	"github.com/tidewater/relay/server/internal/core/reason"
@@ -44,6 +45,14 @@ type (
 		Bucket steering.Bucket
 		Epoch  steering.Epoch
 		Until  time.Duration
+	}
+
+	// CopyTo has each of Holders get a quiet bucket's copies, beside the one that its route names, while it is at Epoch.
+	// Those go no further, and reach only a socket that is connected.
+	CopyTo struct {
+		Bucket  steering.Bucket
+		Epoch   steering.Epoch
+		Holders []netip.Addr
 	}
 
 	// Flush delivers a Handshake for every SYN-ACK noted so far, then Flushed.
@@ -168,6 +177,7 @@ func (SetPhase) action()        {}
 func (SetBucket) action()       {}
 func (SetFlow) action()         {}
 func (AwaitLatecomers) action() {}
+func (CopyTo) action()          {}
 func (Flush) action()           {}
 func (Look) action()            {}
 func (ListSockets) action()     {}

@@ -70,6 +70,9 @@ func (n *Node) checkOffer(from steering.Peer, o Offer) Refuse {
 		return Refuse{Reason: n.admission.Closed}
 	case !o.FollowUp && slices.Contains(n.liveness.Missing, from.Addr):
 		return Refuse{Reason: reason.NoStore.Because("the store has lost the source's intents")}
+	case !o.FollowUp && slices.Contains(n.liveness.Returning, from.Addr):
+		// If it was skipped, whoever adopted the bucket knew nothing of this offer.
+		return Refuse{Reason: reason.NoStore.Because("the source has yet to learn which buckets it has lost")}
 	case len(n.targets) >= maxIncoming || !o.FollowUp && n.flowRoutes > maxFlowRoutes:
 		return Refuse{Reason: reason.Overload.Because("it has too many handoffs under way")}
 	}

@@ -99,6 +99,8 @@ type (
 	// buckets that are [Node.Unlisted].
 	Holders struct {
 		Of map[steering.Bucket][]steering.Peer
+		// Likely says who is to get the copies meanwhile, if the store cannot name them all yet.
+		Likely map[steering.Bucket][]netip.Addr
 	}
 
 	// Sending says that this handoff's Prepare is still on its way, and that it is the link that is slow.

@@ -121,6 +121,9 @@ func (s *source) hold() {
 	}
 
 	s.state, s.held = flushing, true
+	if !s.followUp {
+		s.noteStandInsOf(s.parts)
+	}
 	s.do(SetRecord{s.slot, steering.Record{Phase: steering.Holding, ID: uint64(s.id), Peer: s.peer}})
 	for _, b := range s.parts {
 		if !s.followUp {

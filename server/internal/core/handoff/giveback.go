@@ -56,6 +56,24 @@ func (n *Node) noteStandIns() {
 	}
 }
 
+// noteStandInsOf is for a handoff, whose routes name no earlier owner either. It leaves out a source
+// that awaits latecomers, or a flood would cost every handoff a write.
+func (n *Node) noteStandInsOf(parts []*bucket) {
+	changed := false
+	for _, b := range parts {
+		if !b.route.Quiet || b.ceded {
+			continue
+		}
+		owners := slices.DeleteFunc(slices.Clone(b.unlisted), func(p steering.Peer) bool { return p == b.awaiter.holder })
+		if !slices.Equal(owners, b.keptFor) {
+			b.keptFor, changed = owners, true
+		}
+	}
+	if changed {
+		n.noteStandIns()
+	}
+}
+
 func (n *Node) recallStandIns(all StandIns) {
 	n.hasStandIns = len(all) > 0
 	for _, addr := range slices.SortedFunc(maps.Keys(all), netip.Addr.Compare) {

@@ -131,3 +131,17 @@ func TestNoBucketIsOwedToTheDead(t *testing.T) {
 		t.Errorf("it still waits for %v", left)
 	}
 }
+
+func TestASuccessorWhoseAgentDiesInAHandoffKnowsTheFirstOwner(t *testing.T) {
+	n, b := successor(0)
+	n.Step(0, Intend{Moves: []Move{{b.id, elsewhere}}})
+	stored(n)
+	actions := n.Step(0, Start{Request: 1, Buckets: []steering.Bucket{b.id}})
+	actions = append(actions, n.Step(0, from(elsewhere, n.sources[0].id, Admit{Handoff: 7}))...)
+	n, _ = Recover(Config{Self: here, Layout: n.layout}, 0, leftBy(actions))
+	n.Step(0, Superseded{By: []Owner{{steering.Claim{Bucket: b.id, Epoch: 7}, there}}})
+	n.Step(0, Flushed{n.ceding.id})
+	if n.wantsBack(n.bucket(b.id)) {
+		t.Errorf("it asks the gateway that it stood in for")
+	}
+}

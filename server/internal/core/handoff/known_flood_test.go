@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/tidewater/relay/internal/testkit"
-	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
 func TestAForgottenHandshakeIsAwaitedThoughItsBucketFailsOver(t *testing.T) {
@@ -40,19 +39,4 @@ func TestAFloodDelaysADrainByTenSecondsAtMost(t *testing.T) {
 	if n.handshakes > 0 {
 		bug.Errorf("after %v, %d handshakes have yet to be ended", handshakeTimeout, n.handshakes)
 	}
-}
-
-// Both have stragglers, or await latecomers, and the agents of both have stopped.
-func TestAHolderWithNoAgentDoesNotKeepTheCopiesFromAnother(t *testing.T) {
-	bug := testkit.KnownBug(t, "S15c")
-	n := newNode(0)
-	b := n.bucketOf(theFlow)
-	n.Step(0, Inherit{Claims: []steering.Claim{{Bucket: b.id, Epoch: 5}}})
-	n.Step(0, Holders{Of: map[steering.Bucket][]steering.Peer{b.id: {elsewhere, there}}})
-	for now := time.Duration(0); now <= ownerSilence; now += time.Second {
-		if n.Step(now, Tick{}); b.route.Peer == there.Addr {
-			return
-		}
-	}
-	bug.Errorf("after %v the copies still go only to %v", ownerSilence, b.route.Peer)
 }

@@ -54,18 +54,3 @@ func TestATargetInDoubtTakesOtherStragglersOfItsBucket(t *testing.T) {
 		bug.Errorf("it refuses: %v", refuse.Reason)
 	}
 }
-
-func TestASuccessorWhoseAgentDiesInAHandoffKnowsTheFirstOwner(t *testing.T) {
-	bug := testkit.KnownBug(t, "K25c")
-	n, b := successor(0)
-	n.Step(0, Intend{Moves: []Move{{b.id, elsewhere}}})
-	stored(n)
-	actions := n.Step(0, Start{Request: 1, Buckets: []steering.Bucket{b.id}})
-	actions = append(actions, n.Step(0, from(elsewhere, n.sources[0].id, Admit{Handoff: 7}))...)
-	n, _ = Recover(Config{Self: here, Layout: n.layout}, 0, leftBy(actions))
-	n.Step(0, Superseded{By: []Owner{{steering.Claim{Bucket: b.id, Epoch: 7}, there}}})
-	n.Step(0, Flushed{n.ceding.id})
-	if n.wantsBack(n.bucket(b.id)) {
-		bug.Errorf("it asks the gateway that it stood in for")
-	}
-}

@@ -62,6 +62,7 @@ type bucket struct {
 	unlisted []steering.Peer // while it is quiet, the holders that have yet to answer
 	listID   ID              // of the latest List
 	askedAt  time.Duration   // when that was sent
+	copiedAt steering.Epoch  // at which its copies go to them all
 	answered question        // the latest that it has answered, as a holder
 	awaiter  awaiter
 

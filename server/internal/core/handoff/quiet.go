@@ -9,8 +9,8 @@ import (
 
 // A successor does not know which of a bucket's tuples are alive elsewhere: on an
 // owner that is only unheard, or on a holder of its stragglers. So it keeps the
-// bucket quiet. It serves new clients, resets nobody, and its gate sends one
-// holder a copy of every packet that it has no connection for.
+// bucket quiet. It serves new clients, resets nobody, and its gate sends the
+// holders a copy of every packet that it has no connection for.
 //
 // The store names every gateway that may be a holder. The successor asks each for
 // its list, and the quiet ends when each has answered or is dead, however long that
@@ -36,12 +36,25 @@ func (h Holders) apply(n *Node) {
 			b.awaitLists(appendNew(slices.Clone(holders), n.self))
 			b.nextTry = 0
 			n.strikeOff(b, n.self)
+		} else if likely := h.Likely[id]; len(likely) > 0 {
+			n.copyToLikely(n.bucket(id), likely)
 		}
 	}
 }
 
+func (n *Node) copyToLikely(b *bucket, holders []netip.Addr) {
+	if len(holders) > 1 {
+		n.do(CopyTo{b.id, b.route.Epoch, holders})
+	}
+	if holders[0] != b.route.Peer {
+		n.routeBucket(b, steering.Route{Kind: steering.Local, Epoch: b.route.Epoch, Quiet: true, Peer: holders[0]})
+	}
+}
+
 // awaitLists forgets the last question. An answer to that could name a connection that has moved since.
-func (b *bucket) awaitLists(holders []steering.Peer) { b.unlisted, b.listID = holders, 0 }
+func (b *bucket) awaitLists(holders []steering.Peer) {
+	b.unlisted, b.listID, b.copiedAt = holders, 0, 0
+}
 
 // strikeOff stops waiting for some of b's holders, and ends its quiet if they were the last.
 func (n *Node) strikeOff(b *bucket, holders ...steering.Peer) {
@@ -52,13 +65,15 @@ func (n *Node) strikeOff(b *bucket, holders ...steering.Peer) {
 	route := steering.Route{Kind: steering.Local, Epoch: b.route.Epoch}
 	if route.Quiet = len(b.unlisted) > 0; route.Quiet {
 		route.Peer = n.copiesGoTo(b)
+	} else {
+		b.keptFor = nil
 	}
 	if route != b.route {
 		n.routeBucket(b, route)
 	}
 }
 
-// copiesGoTo prefers a holder that can be heard. The clients of any others wait for their lists.
+// copiesGoTo prefers a holder that can be heard. The clients of any others wait for their lists, or for copyToAll.
 func (n *Node) copiesGoTo(b *bucket) netip.Addr {
 	switch heard := slices.IndexFunc(b.unlisted, func(p steering.Peer) bool { return !n.isDown(p.Addr) }); {
 	case len(b.unlisted) > 0:
@@ -76,9 +91,22 @@ func (n *Node) wouldHide(b *bucket) bool {
 	return slices.ContainsFunc(b.unlisted, serving) && slices.ContainsFunc(b.entries, func(e *entry) bool { return e.state == handshaking })
 }
 
+// copyToAll is for holders that have let a question go unanswered. Most answer at once.
+func (n *Node) copyToAll(b *bucket) {
+	if len(b.unlisted) < 2 || b.listID == 0 || b.copiedAt == b.route.Epoch {
+		return
+	}
+	b.copiedAt = b.route.Epoch
+	var holders []netip.Addr
+	for _, p := range b.unlisted {
+		holders = append(holders, p.Addr)
+	}
+	n.do(CopyTo{b.id, b.route.Epoch, holders})
+}
+
 // askForLists spares the holders that cannot answer. There may be thousands of their buckets.
 func (n *Node) askForLists(b *bucket) {
-	if len(b.unlisted) > 0 {
+	if n.copyToAll(b); len(b.unlisted) > 0 {
 		b.listID, b.askedAt = n.newID(), n.now
 	}
 	for _, holder := range b.unlisted {

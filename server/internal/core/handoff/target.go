@@ -119,6 +119,7 @@ func (t *target) expectBuckets(p Prepare) {
 		}
 		t.routeBucket(b, steering.Route{Kind: steering.InHandoff, Epoch: t.claims[i].Epoch, Slot: t.slot, Quiet: quiet >= 0})
 	}
+	t.noteStandInsOf(t.parts)
 	for _, s := range p.Stragglers {
 		if s.Holder != t.self.Addr {
 			e := t.afresh(s.Flow)

@@ -92,13 +92,13 @@ func (s succession) decide(h handover) []steering.Peer {
 }
 
 func (s succession) failed(p steering.Peer) bool {
-	if s.Members.IsDead(p) {
+	g, _ := s.Members.At(p.Addr)
+	if s.Members.IsDead(p) || g.Skipped {
 		return true
 	}
 	if !slices.Contains(s.silenced, p) {
 		return false
 	}
-	g, _ := s.Members.At(p.Addr)
 	return g.Unheard != 0 || g.Bypassed == 0 // one that is only bypassed keeps its own buckets
 }
 

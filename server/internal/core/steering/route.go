@@ -28,6 +28,9 @@ type Route struct {
 	Ceded bool
 }
 
+// MaxCopies is how many holders can get the copies of one quiet bucket.
+const MaxCopies = 16
+
 // sealTick is the unit of a seal's time, about a quarter of a second. bpf/handshake.h has it too.
 const sealTick = 1 << 28 * time.Nanosecond
 

@@ -73,6 +73,7 @@ type Routes interface {
 	Flows() (map[steering.Flow]steering.Route, error)
 	SetFlow(steering.Flow, steering.Route) error
 	DeleteFlow(steering.Flow) error
+	CopyTo(b steering.Bucket, epoch steering.Epoch, holders []netip.Addr) error
 	AwaitLatecomers(b steering.Bucket, epoch steering.Epoch, until time.Duration) error
 	Awaited(visit func(b steering.Bucket, epoch steering.Epoch, until time.Duration)) error
 	Birth(steering.Flow) time.Duration

@@ -23,6 +23,8 @@ func (l *loop) perform(action handoff.Action) error {
 			return l.gate.DeleteFlow(a.Flow)
 		}
 		return l.gate.SetFlow(a.Flow, a.Route)
+	case handoff.CopyTo:
+		return l.gate.CopyTo(a.Bucket, a.Epoch, a.Holders)
 	case handoff.AwaitLatecomers:
 		return l.gate.AwaitLatecomers(a.Bucket, a.Epoch, a.Until)
 	case handoff.Flush:

@@ -179,6 +179,7 @@ func (f *front) receive(u store.Update) {
 		}
 	}
 	f.table.receive(u)
+	f.history.noteStragglers(u.Holdings)
 }
 
 func (f *front) heard(h failover.Hearing) {

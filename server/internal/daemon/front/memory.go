@@ -116,6 +116,8 @@ func (f *front) helpRestore(ctx context.Context) {
 		}
 		if at.stage == fleet.Restoring && len(f.members().Missing()) == 0 {
 			_ = s.BeginAdoption(ctx)
+		} else if m := f.members(); at.stage == fleet.Restoring && len(m.Skippable()) > len(m.Skipped()) {
+			_ = s.Skip(ctx)
 		}
 	}
 }

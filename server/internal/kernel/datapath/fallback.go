@@ -21,24 +21,32 @@ type fallback struct {
 	Holder, Owner uint32
 }
 
-// SetFallbacks has the front copy some buckets' packets to a second gateway, for a second, or until the next call or a new owner.
-// Those that it has no room for are left out.
-func (f *Front) SetFallbacks(holders map[steering.Bucket]netip.Addr) error {
+// MaxFallbacks is how many gateways can get copies of one bucket's packets. bpf/fallback.h has it too.
+const MaxFallbacks = 3
+
+// placeShift is where a key has the place of its holder, above the bucket.
+const placeShift = 30
+
+// SetFallbacks has the front copy some buckets' packets to other gateways, for a second, or until the next call or a new owner.
+// A bucket must be in each map before the last that has it. Those that it has no room for are left out.
+func (f *Front) SetFallbacks(holders ...map[steering.Bucket]netip.Addr) error {
 	m := f.objects.Fallbacks
 	var ended []uint32
-	err := inBatches(m, (*ebpf.Map).BatchLookup, func(b uint32, _ fallback) {
-		if !holders[steering.Bucket(b)].IsValid() {
-			ended = append(ended, b)
+	err := inBatches(m, (*ebpf.Map).BatchLookup, func(key uint32, _ fallback) {
+		if place := int(key >> placeShift); place >= len(holders) || !holders[place][steering.Bucket(key%(1<<placeShift))].IsValid() {
+			ended = append(ended, key)
 		}
 	})
-	for _, b := range ended {
-		err = errors.Join(err, deleteIfPresent(m, b))
+	for _, key := range ended {
+		err = errors.Join(err, deleteIfPresent(m, key))
 	}
 	until := uint64(readClock(unix.CLOCK_BOOTTIME) + int64(fallbackLife))
-	for b, holder := range holders {
-		entry := fallback{until, binary.BigEndian.Uint32(holder.AsSlice()), uint32(f.buckets[b].Load())}
-		if failed := m.Put(uint32(b), entry); failed != nil && !errors.Is(failed, unix.E2BIG) {
-			return errors.Join(err, failed)
+	for place := range holders {
+		for b, holder := range holders[place] {
+			entry := fallback{until, binary.BigEndian.Uint32(holder.AsSlice()), uint32(f.buckets[b].Load())}
+			if failed := m.Put(uint32(place)<<placeShift|uint32(b), entry); failed != nil && !errors.Is(failed, unix.E2BIG) {
+				return errors.Join(err, failed)
+			}
 		}
 	}
 	return err

@@ -34,6 +34,21 @@ func TestALastOwnerTakesCopiesOnlyForItsStragglers(t *testing.T) {
 	})
 }
 
+func TestAnOwnerBeforeTheLastGetsCopiesToo(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t)
+	f.gateway.serveEcho(flow4.Service)
+	straggler, b := f.client.dial(flow4), layout.Bucket(flow4)
+	echo(t, straggler, 1, func() {})
+	must(t, f.gate.SetFlow(flow4, steering.Route{Kind: steering.Local}))
+	routeAll(f.gate, steering.Route{Kind: steering.Forward, Epoch: 2, Peer: otherPeer})
+	f.steerAll(peerAddr, 4)
+	other := map[steering.Bucket]netip.Addr{b: otherPeer}
+	renew := func() { must(t, f.front.SetFallbacks(other, other, map[steering.Bucket]netip.Addr{b: gateAddr})) }
+	renew()
+	echo(t, straggler, 1<<16, renew)
+}
+
 // The owner has just died, and no heartbeat has been missed yet.
 func TestAStragglerLosesNoPacketWithItsOwner(t *testing.T) {
 	t.Parallel()

@@ -34,6 +34,7 @@ const (
 	gateMapFlows          = "flows"
 	gateMapGreetings      = "greetings"
 	gateMapHandshakes     = "handshakes"
+	gateMapHolders        = "holders"
 	gateMapIdentity       = "identity"
 	gateMapKeptBirths     = "kept_births"
 	gateMapKeptProbes     = "kept_probes"
@@ -51,6 +52,7 @@ const (
 	gateMapProvenHolders  = "proven_holders"
 	gateMapRecords        = "records"
 	gateMapRefusals       = "refusals"
+	gateMapRefusing       = "refusing"
 	gateMapRelief         = "relief"
 	gateMapSackless       = "sackless"
 	gateMapScores         = "scores"
@@ -141,6 +143,7 @@ type gateMapSpecs struct {
 	Flows         *ebpf.MapSpec `ebpf:"flows"`
 	Greetings     *ebpf.MapSpec `ebpf:"greetings"`
 	Handshakes    *ebpf.MapSpec `ebpf:"handshakes"`
+	Holders       *ebpf.MapSpec `ebpf:"holders"`
 	Identity      *ebpf.MapSpec `ebpf:"identity"`
 	KeptBirths    *ebpf.MapSpec `ebpf:"kept_births"`
 	KeptProbes    *ebpf.MapSpec `ebpf:"kept_probes"`
@@ -158,6 +161,7 @@ type gateMapSpecs struct {
 	ProvenHolders *ebpf.MapSpec `ebpf:"proven_holders"`
 	Records       *ebpf.MapSpec `ebpf:"records"`
 	Refusals      *ebpf.MapSpec `ebpf:"refusals"`
+	Refusing      *ebpf.MapSpec `ebpf:"refusing"`
 	Relief        *ebpf.MapSpec `ebpf:"relief"`
 	Sackless      *ebpf.MapSpec `ebpf:"sackless"`
 	Scores        *ebpf.MapSpec `ebpf:"scores"`
@@ -216,6 +220,7 @@ type gateMaps struct {
 	Flows         *ebpf.Map `ebpf:"flows"`
 	Greetings     *ebpf.Map `ebpf:"greetings"`
 	Handshakes    *ebpf.Map `ebpf:"handshakes"`
+	Holders       *ebpf.Map `ebpf:"holders"`
 	Identity      *ebpf.Map `ebpf:"identity"`
 	KeptBirths    *ebpf.Map `ebpf:"kept_births"`
 	KeptProbes    *ebpf.Map `ebpf:"kept_probes"`
@@ -233,6 +238,7 @@ type gateMaps struct {
 	ProvenHolders *ebpf.Map `ebpf:"proven_holders"`
 	Records       *ebpf.Map `ebpf:"records"`
 	Refusals      *ebpf.Map `ebpf:"refusals"`
+	Refusing      *ebpf.Map `ebpf:"refusing"`
 	Relief        *ebpf.Map `ebpf:"relief"`
 	Sackless      *ebpf.Map `ebpf:"sackless"`
 	Scores        *ebpf.Map `ebpf:"scores"`
@@ -265,6 +271,7 @@ func (m *gateMaps) Close() error {
 		m.Flows,
 		m.Greetings,
 		m.Handshakes,
+		m.Holders,
 		m.Identity,
 		m.KeptBirths,
 		m.KeptProbes,
@@ -282,6 +289,7 @@ func (m *gateMaps) Close() error {
 		m.ProvenHolders,
 		m.Records,
 		m.Refusals,
+		m.Refusing,
 		m.Relief,
 		m.Sackless,
 		m.Scores,

@@ -10,6 +10,22 @@ import (
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
+// The agent has yet to notice.
+func TestAPortThatHasJustLostItsWorkerRefusesNobody(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t)
+	must(t, f.gate.OpenPort(flow4.Service.Port(), 0))
+	f.client.Do(func() error {
+		if _, err := net.DialTimeout("tcp", flow4.Service.String(), patience); !errors.Is(err, syscall.ECONNREFUSED) {
+			t.Errorf("a port that stays down did not refuse its client: %v", err)
+		}
+		return nil
+	})
+	if counters(t, f.gate)["fenced_reset"] == 0 {
+		t.Error("its first SYN was refused")
+	}
+}
+
 func TestANewClientWaitsForAPortThatHasLostItsWorker(t *testing.T) {
 	eachFamily(t, func(t *testing.T, flow steering.Flow) {
 		f := newFleet(t)

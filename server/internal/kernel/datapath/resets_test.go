@@ -114,15 +114,57 @@ func TestAKeptResetDoesNotWaitForItsBucketToReturn(t *testing.T) {
 
 func TestADeadGatewaysClientLosesNoTryThoughItsBucketMoves(t *testing.T) {
 	t.Parallel()
+	f := newFleet(t)
+	heard, beat := f.client.watchSegments(), f.heartbeat()
+	routeAll(f.peer, steering.Route{Kind: steering.Local, Epoch: 2})
+	await(t, "either gateway to reset the client", func() bool { // a busy machine may outwait what is kept
+		leap(f.gate)
+		f.gate.SetBucket(layout.Bucket(flow4), local)
+		f.keepReset(flow4)
+		f.gate.SetBucket(layout.Bucket(flow4), steering.Route{Kind: steering.Forward, Epoch: 2, Peer: peerAddr})
+		endLeap(f.gate)
+		beat()
+		time.Sleep(50 * time.Millisecond) // for the heartbeat to find it so
+		return wasReset(heard(), flow4)
+	})
+}
+
+func TestAResetThatIsPassedOnSparesTheNewOwnersConnection(t *testing.T) {
+	t.Parallel()
+	f, last := newFleet(t), neighbourOf(flow4)
+	heard, beat := f.client.watchSegments(), f.heartbeat()
+	f.peerHost.serveEcho(flow4.Service)
+	routeAll(f.peer, steering.Route{Kind: steering.Local, Epoch: 2})
+	f.steerAll(peerAddr, 2)
+	echo(t, f.client.dial(flow4), 1, func() {})
+	await(t, "the reset that was passed on after it", func() bool {
+		leap(f.gate)
+		routeAll(f.gate, local)
+		f.keepReset(flow4)
+		f.keepReset(last)
+		routeAll(f.gate, steering.Route{Kind: steering.Forward, Epoch: 2, Peer: peerAddr})
+		endLeap(f.gate)
+		beat()
+		time.Sleep(50 * time.Millisecond) // for the heartbeat to find it so
+		return wasReset(heard(), last)
+	})
+	if wasReset(heard(), flow4) {
+		t.Error("the new owner reset a connection that it has")
+	}
+}
+
+func TestADeadGatewaysClientLosesNoTryThoughManyFollowIt(t *testing.T) {
+	t.Parallel()
 	bug := testkit.KnownBug(t, "H30b")
 	f, last := newFleet(t), neighbourOf(flow4)
 	heard, beat := f.client.watchSegments(), f.heartbeat()
-	routeAll(f.peer, steering.Route{Kind: steering.Local, Epoch: 2})
 	f.keepReset(flow4)
-	f.gate.SetBucket(layout.Bucket(flow4), steering.Route{Kind: steering.Forward, Epoch: 2, Peer: peerAddr})
-	await(t, "the reset that was kept after it", func() bool { f.keepReset(last); endLeap(f.gate); beat(); return wasReset(heard(), last) })
+	for range 1 << 13 {
+		f.keepReset(last)
+	}
+	await(t, "a reset that was kept after it", func() bool { f.keepReset(last); endLeap(f.gate); beat(); return wasReset(heard(), last) })
 	if !wasReset(heard(), flow4) {
-		bug.Errorf("neither gateway reset the client")
+		bug.Errorf("the client was not reset")
 	}
 }
 

@@ -98,6 +98,8 @@ func (c *Client) locateAll(ctx context.Context, layout steering.Layout, flows []
 	census, _, errs := c.store.Census(ctx, layout.Buckets)
 	if errs != nil {
 		return errs
+	} else if len(census.Members.Missing()) > 0 {
+		return store.ErrRestoring
 	}
 	for _, f := range flows {
 		if _, done := located[f]; done {

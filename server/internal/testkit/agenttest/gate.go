@@ -176,6 +176,7 @@ func (g *gate) SetMember(addr netip.Addr, member bool) error {
 
 func (*gate) Maintain(context.Context, *slog.Logger) error                       { return nil }
 func (*gate) Awaited(func(steering.Bucket, steering.Epoch, time.Duration)) error { return nil }
+func (*gate) CopyTo(steering.Bucket, steering.Epoch, []netip.Addr) error         { return nil }
 
 func (*gate) AwaitLatecomers(steering.Bucket, steering.Epoch, time.Duration) error { return nil }
 func (*gate) SetSocketBirth(int, time.Duration)                                    {}

@@ -63,7 +63,7 @@ INLINE int steer(struct __sk_buff *skb, const struct flow *flow)
 		return counted(DROP_NO_OWNER, DROP);
 	if (!fits_tunnel(skb))
 		return counted(DROP_OVER_MTU, answer_too_big(skb));
-	if (fallback_of(hash))
+	if (fallback_of(hash, 0))
 		spin_off(skb, MARK_FALLBACK);
 	if (!encapsulate(skb, &t, hash))
 		return counted(DROP_REWRITE_FAILED, DROP);
@@ -137,7 +137,7 @@ int front_ingress(struct __sk_buff *skb)
 	struct tcp_header tcp = {};
 	struct probe probe = {};
 
-	if (skb->mark == MARK_FALLBACK)
+	if (is_fallback(skb->mark))
 		return counted(COPIED_TO_LAST_OWNER, send_fallback(skb));
 	// A switch may flood another front's frame. Steering it too would duplicate it.
 	if (skb->pkt_type != PACKET_HOST && !take_own_signal(skb))

@@ -25,6 +25,7 @@
 #include "progress.h"
 #include "resets.h"
 #include "sack.h"
+#include "side_copies.h"
 #include "successor.h"
 #include "tally.h"
 #include "time_wait.h"
@@ -151,7 +152,7 @@ INLINE void note_handshake(const struct flow *flow, bool cookie)
 INLINE __u32 take_mark(struct __sk_buff *skb)
 {
 	__u32 mark = skb->mark;
-	if (is_stamp(mark) || mark == MARK_PROMPT || mark == MARK_PROBE || mark == MARK_COPY || mark == MARK_REFUSED || mark == MARK_WHOSE || mark == MARK_DETOUR ||
+	if (is_stamp(mark) || is_side_mark(mark) || mark == MARK_PROMPT || mark == MARK_PROBE || mark == MARK_COPY || mark == MARK_REFUSED || mark == MARK_WHOSE || mark == MARK_DETOUR ||
 	    mark == MARK_FINISHED || is_nudge(mark) || mark == MARK_RESET)
 		skb->mark = 0;
 	return mark;
@@ -190,6 +191,7 @@ INLINE int send_copy(struct __sk_buff *skb, struct arrival *a, bool refused)
 {
 	if (!has_holder(a->by.route))
 		return DROP; // the route has changed since
+	plan_side_copy(skb, a->by.bucket, a->by.route, 0);
 	bool repeats = note_progress(&a->flow, &a->tcp, a->by.route);
 	struct network n = {};
 	__u32 seq = 0;
@@ -201,6 +203,22 @@ INLINE int send_copy(struct __sk_buff *skb, struct arrival *a, bool refused)
 	a->tunnel.ip.id = tally ? tally : nonce_for(a->by.route);
 	mark_if_refused(&a->tunnel, a->by.hash, &a->tcp, refused);
 	return send_on(skb, a, route_peer(a->by.route), route_epoch(a->by.route), SLOT_COPY, COPIED);
+}
+
+INLINE int send_side_copy(struct __sk_buff *skb, struct arrival *a, __u32 place)
+{
+	__u32 holder = holder_at(a->by.bucket, a->by.route, place);
+	plan_side_copy(skb, a->by.bucket, a->by.route, place + 1);
+	if (!holder || holder == route_peer(a->by.route))
+		return DROP;
+	a->tunnel.hops = MAX_HOPS - 1;
+	a->tunnel.ip.id = 0;
+	return send_on(skb, a, holder, route_epoch(a->by.route), SLOT_COPY, COPIED);
+}
+
+INLINE bool is_side_copy(const struct arrival *a)
+{
+	return a->tunnel.hops == MAX_HOPS && (bpf_ntohs(a->tunnel.slot) & ~SLOT_CLOCK) == SLOT_COPY;
 }
 
 INLINE bool is_unrefused_copy(const struct arrival *a) { return came_as_copy(a) && a->tunnel.udp.source & NOT_REFUSED; }
@@ -384,16 +402,20 @@ int gate_ingress(struct __sk_buff *skb)
 	if (!sender)
 		return counted(DROP_NOT_MEMBER, DROP);
 	if (!whole || parse_inbound(skb, INNER_OFFSET, a.type, &a.flow, &a.tcp) != STEERED)
-		return counted(DROP_MALFORMED, DROP);
+		return whole && take_reset(skb) ? DROP : counted(DROP_MALFORMED, DROP);
 
 	a.by = decide(&a.flow);
 	if (spun_off == MARK_COPY || spun_off == MARK_REFUSED)
 		return send_copy(skb, &a, spun_off == MARK_REFUSED);
+	if (is_side_mark(spun_off))
+		return send_side_copy(skb, &a, spun_off & (MAX_COPIES - 1));
 	if (spun_off == MARK_PROMPT)
 		return route_kind(a.by.route) == LOCAL ? prompt_socket(skb, a.type, &a.tcp, a.by.bucket) : DROP;
 	if (spun_off == MARK_FINISHED)
 		return note_finished(skb, &a);
 	hear_tunnel(skb, &a.tunnel, sender);
+	if (is_side_copy(&a) && !is_connected(socket_state(skb, &a.flow, a.type)))
+		return counted(DROP_COPY, DROP);
 	if (is_copy(&a) && may_be_latecomer(&a.tunnel, &a.tcp, a.by.bucket, a.by.route))
 		return deliver(skb, &a);
 	// A copy only ever goes to earlier owners, so it cannot come back to its maker.

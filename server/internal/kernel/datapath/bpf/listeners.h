@@ -99,10 +99,36 @@ struct {
 	__type(value, __u64);
 } relief SEC(".maps");
 
+// The agent takes half a second to notice. A client tries again after one.
+#define NOTICED_WITHIN 900000000ULL
+#define REFUSALS_END_AFTER 10000000000ULL
+
+struct refusing {
+	__u64 since, last;
+};
+
+// By port.
+struct {
+	__uint(type, BPF_MAP_TYPE_LRU_HASH);
+	__uint(max_entries, 1 << 10);
+	__type(key, __be16);
+	__type(value, struct refusing);
+} refusing SEC(".maps");
+
+INLINE bool has_just_begun_to_refuse(__be16 port, __u64 now)
+{
+	struct refusing first = {now, now}, *r = bpf_map_lookup_elem(&refusing, &port);
+	if (!r || (__s64)(now - r->last) > (__s64)REFUSALS_END_AFTER)
+		return !bpf_map_update_elem(&refusing, &port, &first, BPF_ANY);
+	r->last = now;
+	return (__s64)(now - r->since) < (__s64)NOTICED_WITHIN;
+}
+
 // awaits_worker is for a SYN that found no listener. It says whether the client's next try may find one.
 INLINE bool awaits_worker(const struct flow *f)
 {
 	__u32 only = 0, *owner = bpf_map_lookup_elem(&ports, &f->service_port);
 	__u64 *until = bpf_map_lookup_elem(&relief, &only);
-	return owner && *owner != NO_OWNER && until && bpf_ktime_get_boot_ns() < *until;
+	__u64 now = bpf_ktime_get_boot_ns();
+	return owner && *owner != NO_OWNER && ((until && now < *until) || has_just_begun_to_refuse(f->service_port, now));
 }

@@ -1,0 +1,37 @@
+# H12: a gateway that went with the store's contents got no successor
+
+**How it showed.** A gateway was frozen just as the store came back empty. Its new clients waited until it was back or dead.
+
+**Cause.** Nobody could inherit until every gateway had put its claims back, since a missing one may have connections in any bucket.
+
+**A fix that failed.** The restoring ended once the missing gateway was unheard, and the others adopted the unclaimed buckets when it could reset nobody. It counted as a holder of every inherited bucket, by its address alone.
+Since an agent of 0.1.0 would reset its clients, that was done only for one missing gateway, among later builds. The test passed, and so did chaos. The simulation did not:
+
+1. Buckets stayed quiet for ever, awaiting an incarnation that nobody had. Asking the store again when that gateway returns ended nearly all of that.
+2. Then 17 schedules of 50,000 lost a connection. In the one that we followed, the new owner did not know the returning gateway for the holder that it awaited, and disowned its stragglers. Matching by address ended those.
+3. Then 4 of 270,000 still failed: one lost a connection, one let a gateway be powered off too soon, and two left a bucket quiet. Those seeds pass without the change, but then take another course, so the faults may be older.
+
+That code is gone, so its four schedules cannot be replayed. What follows is an inference. It ended the restoring, on which a drain's last wait depends: hence the power-off.
+It took a list of holders for complete when it was not. And it lacked the refusal below, without which the new fix also left two buckets quiet.
+
+**Fix.** The restoring does not end. Once no front hears any missing gateway, and every front has said whom it remembers, a front marks them as skipped. When their right to reset has run out,
+the first four gateways read a census, raise their claims and adopt what nobody claims. That census names no holders, so those buckets stay quiet, do not move, and send the skipped their copies.
+The first whole census names the holders as usual, by their true incarnations. No drain ends meanwhile. An older agent sees only that the store is being restored, and does nothing.
+
+**Two bugs in that fix.**
+
+1. A skipped gateway could return, and finish an offer from before the loss, for a bucket that had been adopted. That left two owners, and a quiet bucket, in 2 of 20,000 schedules of `TestSkippedGateways`.
+   No bucket is now taken from a gateway that is returning (`TestAReturningGatewayGivesNoBucketAway`).
+2. By reading: after two losses in a row, it may return with a claim above the floor that the others knew. Its successor now cedes (`TestASkippedGatewayThatReturnsWithAHigherClaimKeepsItsBucket`).
+   The simulation cannot show that, since its floor is taken from every running gate.
+
+**A bug in its model.** Seed 162148 left a front on a lost claim of the same epoch as the new one. The simulated store raised its floor by what the fronts had only when the adoption began, and not at a skip.
+The real one has each front's floor before either barrier passes.
+
+**Tests.** `TestAGatewayThatGoesWithTheStoresContentsGetsASuccessor`, `TestASkippedGatewaysBucketIsAdoptedOnceItCanResetNobody`, `TestSkippedGateways`.
+
+**Cost.** One field in a gateway's record. Four agents read a census every 2 s for as long as it lasts. Each packet that they have no connection for is copied to every skipped gateway.
+
+**Still open.** That copying is why at most 12 are skipped (`TestARackThatGoesWithTheStoresContentsGetsSuccessors`). Nor is any while the fronts hear one that is missing, which is serving by its own routes,
+and whose buckets cannot be told from the others'. Only the fronts' tables could say whose each bucket was.
+Nor while a front runs without its daemon, since it may remember a gateway or an epoch that nobody else does.

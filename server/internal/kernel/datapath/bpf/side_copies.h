@@ -1,0 +1,39 @@
+// A quiet bucket's route names one holder (successor.h). If others do not answer either, each gets a side copy.
+// That has used up its hops, so it goes no further, and it reaches only a socket that is connected.
+#pragma once
+
+#include "successor.h"
+
+// steering.MaxCopies
+#define MAX_COPIES 16
+#define MARK_SIDE_COPY 0x524c5d00 // and the place of a holder
+
+struct holders {
+	__u32 epoch;
+	__u32 addr[MAX_COPIES]; // in host order, up to a zero
+};
+
+// By bucket.
+struct {
+	__uint(type, BPF_MAP_TYPE_LRU_HASH);
+	__uint(max_entries, 1 << 15);
+	__type(key, __u32);
+	__type(value, struct holders);
+} holders SEC(".maps");
+
+INLINE bool is_side_mark(__u32 mark) { return (mark & ~(MAX_COPIES - 1)) == MARK_SIDE_COPY; }
+
+// holder_at returns zero if there is none in that place.
+INLINE __u32 holder_at(__u32 bucket, route_t route, __u32 place)
+{
+	struct holders *h = bpf_map_lookup_elem(&holders, &bucket);
+	if (!h || !has_holder(route) || h->epoch != route_epoch(route) || place >= MAX_COPIES)
+		return 0;
+	return h->addr[place & (MAX_COPIES - 1)];
+}
+
+INLINE void plan_side_copy(struct __sk_buff *skb, __u32 bucket, route_t route, __u32 place)
+{
+	if (holder_at(bucket, route, place))
+		spin_off(skb, MARK_SIDE_COPY | place);
+}
