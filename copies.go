@@ -43,6 +43,9 @@ func (l *listener) startCopying() {
 		return
 	}
 	old := l.copies.Load()
+	if good, _ := old.condition(); good { // to send them again would leave a moment in which an exit loses them
+		return
+	}
 	if old.withdraw(); !l.copies.CompareAndSwap(old, &copies{listener: l, rows: map[*socket]uint32{}}) {
 		return // another call has done it
 	}
@@ -51,6 +54,25 @@ func (l *listener) startCopying() {
 		s.updateCopy()
 		s.mu.Unlock()
 	}
+}
+
+// condition reports whether an agent has the copies or will get them, and if not, whether their link has ended.
+func (c *copies) condition() (good, ended bool) {
+	if c == nil {
+		return false, false
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.conn == nil || c.withdrawn {
+		return !c.withdrawn, c.conn != nil
+	}
+	raw, _ := c.conn.SyscallConn() // fails only for nil
+	_ = raw.Control(func(fd uintptr) {
+		state := []unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}
+		_, err := unix.Poll(state, 0)
+		ended = err == nil && state[0].Revents != 0 // it is interrupted only if nothing has happened
+	})
+	return !ended, ended
 }
 
 // updateCopy must be called when a socket has changed, before it is touched or the agent is told.

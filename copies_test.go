@@ -171,3 +171,40 @@ func TestAPausedAgentsCopyDoesNotHoldBackAReset(t *testing.T) {
 	check(t, errors.Join(server.Close(), client.SetReadDeadline(time.Now().Add(20*time.Second))))
 	wantError(t, readError(client), unix.ECONNRESET)
 }
+
+// To withdraw them and send them again would leave a moment in which an exit loses them.
+func TestCopiesThatWaitForTheNextAgentAreNotWithdrawn(t *testing.T) {
+	t.Parallel()
+	dir, err := os.MkdirTemp("", "relay")
+	check(t, err)
+	defer os.RemoveAll(dir)
+	listen := func(name string) *net.UnixListener {
+		ln, err := net.ListenUnix("unix", &net.UnixAddr{Name: filepath.Join(dir, name)})
+		check(t, errors.Join(err, ln.SetDeadline(inAMinute())))
+		t.Cleanup(func() { _ = ln.Close() })
+		return ln
+	}
+	next := func(ln *net.UnixListener) net.Conn {
+		c, err := ln.Accept()
+		check(t, err)
+		t.Cleanup(func() { _ = c.Close() })
+		return c
+	}
+	agent, lasting := listen("agent"), listen("agent.copies")
+	ln, err := relay.ListenConfig{Agent: agent.Addr().String()}.Listen("tcp", "127.0.0.1:0")
+	check(t, err)
+	dial(t, ln.Addr().String())
+	server, link := accept(t, ln), next(agent)
+	eventually(t, "a link", func() bool { passable, _ := layer.Passable(server); return passable })
+	check(t, errors.Join(ln.Close(), server.Handoff([]byte("state")), agent.Close(), link.Close()))
+
+	copies := next(lasting)
+	check(t, copies.SetReadDeadline(time.Now().Add(time.Second)))
+	_, err = io.ReadAll(copies)
+	wantError(t, err, os.ErrDeadlineExceeded)
+
+	// An agent that had read them has gone, though later than its other links.
+	check(t, copies.Close())
+	next(lasting)
+	check(t, ln.(interface{ AcceptLate() relay.Conn }).AcceptLate().Close())
+}

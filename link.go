@@ -22,8 +22,8 @@ func (l *listener) keepLinked() {
 	for {
 		began, wasAway := time.Now(), l.agentAway.Load()
 		err := l.runLink()
-		if !wasAway && l.agentAway.Load() {
-			l.startCopying() // the last ones went with it
+		if _, ended := l.copies.Load().condition(); l.agentAway.Load() && (!wasAway || ended) {
+			l.startCopying() // the last ones may have gone with it
 		}
 		if time.Since(began) > maxRedial {
 			pause, lastProblem = minRedial, ""

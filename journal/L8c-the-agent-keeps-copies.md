@@ -90,6 +90,9 @@ An agent with 1,000 kept clients was also killed or stopped 96 times, half of th
 
 **Cost.** The kernel walks a link from its start at each peek, so the time grows with the square of one worker's connections.
 
+**Found by that test,** once in eight runs, on a very busy machine. A worker left while its agent was dead, and the next agent found nothing. By reading, the worker withdrew its copies whenever it noticed an agent come or go,
+even those that were safe in the lasting socket, and an exit before it had sent them again lost them. It now does so only if their link has ended, and looks at each try for an agent (`TestCopiesThatWaitForTheNextAgentAreNotWithdrawn`).
+
 ## What is left of L8d
 
 A socket lasts only while some process has a descriptor for it, or for a socket in which it is queued. A pinned map does not count, and the kernel collects sockets that hold only each other.
