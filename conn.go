@@ -14,30 +14,31 @@ import (
 // A conn is a socket as one call of Accept handed it to the application. Its
 // methods take the socket's lock, which guards the fields from handedOff on.
 type conn struct {
-	socket  *socket
-	state   []byte
-	resumed bool
-
 	// One Read and one Write at a time. These are the conn's, not the socket's,
 	// so that a call on a spent conn never waits behind its successor.
 	readTurn, writeTurn sync.Mutex
 
-	handedOff  bool
-	told       bool          // the application knows of a move, which cannot be taken back
-	readMoving bool          // and it was Read that said so
-	unblocked  bool          // the move has completed a Write, and Moving has not been called since
-	hurried    bool          // a layer is closing it
-	moving     chan struct{} // made when first asked for
-	waker      *waker        // nil unless it is parked
-	stays      int
-	greeting   bool          // one of those is a layer's handshake
-	answering  bool          // or an HTTP request: see StayForRequest
-	heldUp     time.Duration // how long staying has kept a drain waiting
-	askedAt    time.Time     // when it last did
+	socket  *socket
+	state   []byte
+	resumed bool
 
-	keptForStay int  // output that has joined the backlog so that a Stay could end
-	tookOver    bool // a Write has joined it, since the last StayForRequest
-	renewed     bool // and the write deadline has been set since
+	// The small fields are together, since an idle connection has under 1 KiB.
+	handedOff  bool
+	told       bool // the application knows of a move, which cannot be taken back
+	readMoving bool // and it was Read that said so
+	unblocked  bool // the move has completed a Write, and Moving has not been called since
+	hurried    bool // a layer is closing it
+	tookOver   bool // a Write has joined the backlog, since the last StayForRequest
+	renewed    bool // and the write deadline has been set since
+	greeting   bool // one of its stays is a layer's handshake
+	answering  bool // or an HTTP request: see StayForRequest
+	stays      int32
+
+	moving      chan struct{} // made when first asked for
+	waker       *waker        // nil unless it is parked
+	heldUp      time.Duration // how long staying has kept a drain waiting
+	askedAt     time.Time     // when it last did
+	keptForStay int           // output that has joined the backlog so that a Stay could end
 
 	readDeadline, writeDeadline time.Time
 	allowed                     time.Duration // how long the deadline gives the current Write
