@@ -17,7 +17,3 @@ Among clients that came and went, reset, read nothing or left their handshakes u
 
 **Still open: W18b.** A handshake that was not counted follows its bucket once it has finished, after the command has said `remaining: 0`.
 [The audit saw that twice](promise-check-6.md), 0.1 and 3.3 s late, and `TestNothingFollowsAMoveThatLeftNoneRemaining` shows it. No fix has been tried.
-
-**Still open: W18c.** A stopping agent answers every question with zero, which an operation takes for an empty gateway. Chaos's logs had `moved=-846`.
-With the workers paused and SIGTERM after 3 s, a move that had 40 left logged `the move finished`, and a drain that had 37 went on to wait for the fronts, where it failed.
-Both commands exited 1, having lost the connection to the agent. `TestAMoveFailsIfItsAgentStops` shows it. No fix has been tried.

@@ -68,6 +68,7 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [W16: one host with two names](W16-two-names.md)
 - [W17: a listener that was bound to the link lost its handshakes](W17-listener-bound-to-a-device.md)
 - [W18: a move that had moved nothing reported success](W18-a-move-that-moved-nothing.md)
+- [W18c: an agent that was stopping took itself for empty](W18c-a-stopping-agent-is-empty.md)
 - [W19: the losing half-open socket repeated its SYN-ACK](W19-repeated-syn-ack.md)
 - [W19b: a client that waits for a greeting can hang after a cut](W19b-a-greeting-after-a-cut.md)
 - [W20: a move closed a subscriber that was only 1 MiB behind](W20-backlog-outlives-the-log.md)

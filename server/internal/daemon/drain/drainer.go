@@ -93,7 +93,7 @@ type Drainer struct {
 
 // New returns a Drainer whose operations last no longer than ctx.
 func New(ctx context.Context, g Gateway, log *slog.Logger) *Drainer {
-	d := &Drainer{ctx: ctx, gateway: g, log: log}
+	d := &Drainer{ctx: ctx, gateway: &stoppable{Gateway: g, agent: ctx}, log: log}
 	go d.usual.follow(ctx, g)
 	return d
 }

@@ -83,6 +83,9 @@ func (op *Operation) start(d *Drainer) {
 	go func() {
 		defer cancel(nil)
 		err := op.run(ctx)
+		if err == nil {
+			err = context.Cause(d.ctx) // what a stopping agent says proves nothing
+		}
 		op.gateway.Intend(nil)
 		if err == nil {
 			op.enter(Done)

@@ -7,7 +7,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
@@ -26,7 +25,6 @@ func (g stoppingGateway) State() (s State) {
 }
 
 func TestAMoveFailsIfItsAgentStops(t *testing.T) {
-	bug := testkit.KnownBug(t, "W18c")
 	synctest.Test(t, func(t *testing.T) {
 		agent, stop := context.WithCancel(t.Context())
 		defer stop()
@@ -41,7 +39,7 @@ func TestAMoveFailsIfItsAgentStops(t *testing.T) {
 		}
 		stop()
 		if err, p := op.Err(), op.Progress(); err == nil || p.Moved != 0 {
-			bug.Errorf("it ended with %v, at %+v", err, p)
+			t.Errorf("it ended with %v, at %+v", err, p)
 		}
 	})
 }
