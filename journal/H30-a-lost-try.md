@@ -19,6 +19,9 @@ so it is as if the client's packet had been slow. See `bpf/resets.h`. The same s
 and passes it on through the tunnel. The owner treats it as one that it had kept itself. `TestADeadGatewaysClientLosesNoTryThoughItsBucketMoves` now waits for the second gateway's reset,
 and `TestAResetThatIsPassedOnSparesTheNewOwnersConnection` shows its limit. It costs a new kind of frame, which an older gate drops.
 
+**A bug in that fix.** Each reset that waited for a handoff used up a heartbeat, so those behind it expired (`TestResetsThatWaitForAHandoffHoldUpNoOther`).
+It was found by reading, after a chaos run (seed 7, 40 faults, on an overloaded machine) in which 14 of a dead gateway's clients lost a try as three gateways were being frozen. That it caused those is not shown.
+
 **Left.** The try is lost if the bucket is quiet by then, the tuple has a route, no front's daemon is running, the store takes over 2 s, or 8,192 later resets push it out, as a stranger's ACKs can
 (`TestADeadGatewaysClientLosesNoTryThoughManyFollowIt`). No queue can cure that last: a gate that may not reset cannot tell a stranger's ACK from the client's, and a stranger can send more than any queue holds.
 

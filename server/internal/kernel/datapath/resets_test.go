@@ -129,6 +129,28 @@ func TestADeadGatewaysClientLosesNoTryThoughItsBucketMoves(t *testing.T) {
 	})
 }
 
+func TestResetsThatWaitForAHandoffHoldUpNoOther(t *testing.T) {
+	t.Parallel()
+	f, last := newFleet(t), neighbourOf(flow4)
+	for layout.Bucket(last) == layout.Bucket(flow4) {
+		last = neighbourOf(last)
+	}
+	heard, beat := f.client.watchSegments(), f.heartbeat()
+	await(t, "the reset that was kept after them", func() bool {
+		leap(f.gate)
+		f.gate.SetBucket(layout.Bucket(flow4), local)
+		for range 200 {
+			f.keepReset(flow4)
+		}
+		f.keepReset(last)
+		f.gate.SetBucket(layout.Bucket(flow4), steering.Route{Kind: steering.InHandoff, Epoch: 2, Slot: slot})
+		endLeap(f.gate)
+		beat()
+		time.Sleep(50 * time.Millisecond) // for the heartbeat to find it so
+		return wasReset(heard(), last)
+	})
+}
+
 func TestAResetThatIsPassedOnSparesTheNewOwnersConnection(t *testing.T) {
 	t.Parallel()
 	f, last := newFleet(t), neighbourOf(flow4)

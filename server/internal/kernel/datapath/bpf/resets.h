@@ -9,6 +9,7 @@
 
 #define RESET_KEPT_FOR (2000 * MILLISECOND)
 #define HOP_COSTS_MS 60 // so that none is passed round for long
+#define LAST_TURN 1 // a word of its header that a reset does not use
 #define MARK_RESET 0x524c590c
 
 struct {
@@ -90,9 +91,15 @@ INLINE int send_kept_reset(struct __sk_buff *skb)
 	__s64 left = kept.until - bpf_ktime_get_boot_ns();
 	route_t bucket = bucket_route(flow_hash(&kept.flow));
 	if (left > 0 && route_kind(bucket) == IN_HANDOFF && !knows_every_tuple(bucket)) {
+		// It goes to the back. Once the whole queue has come round, the next heartbeat goes on.
+		__u32 turn = (bpf_ktime_get_boot_ns() >> 27) + 1, last_turn = kept.header.timestamps[LAST_TURN];
+		kept.header.timestamps[LAST_TURN] = turn;
 		bpf_map_push_elem(&kept_resets, &kept, BPF_EXIST);
-		return DROP; // the next heartbeat goes on, or these clones would go round and round
+		if (turn != last_turn)
+			plan_reset(skb);
+		return DROP;
 	}
+	kept.header.timestamps[LAST_TURN] = 0;
 	plan_reset(skb);
 	if (left < (__s64)MILLISECOND)
 		return DROP;
