@@ -10,7 +10,7 @@ fleet knows, the host is found by the addresses on its links. Removing the packa
 
 **Tests.** `TestAShutdownOutwaitsTheStoreAndFindsARenamedHost` and `TestRemovingThePackageStopsNothingIfTheDrainFails` fail without the fix.
 
-**Cost.** A gateway with connections and no store now takes the whole five minutes to shut down, as does the last of three hosts. One whose agent does not answer takes 30 s.
+**Cost.** A gateway with connections and no store now takes the whole five minutes to shut down, as does the last of three hosts. One with no clients, whose agent does not answer, takes 30 s.
 To remove the package from the last gateway, stop `relay-drain` first.
 
 **An agent that crashed in the shutdown** stayed down, since systemd restarts nothing by then. `relay-revive.service` stops side by side with the drain, and until that ends it starts any daemon
@@ -21,3 +21,17 @@ The cost is a unit that runs a script as root, with no capabilities, during a sh
 `TestAnAgentThatCrashesInAShutdownIsStartedAgain` runs the script against a stand-in.
 
 **Review,** by reading. The script runs only root's files, ends with the drain, and at worst delays a shutdown by its unit's six minutes.
+
+## It still gave up, when the agent could not speak for its clients
+
+**How it showed.** On an overloaded machine `TestUpkeepUnderSystemd` lost its clients at the reboot. The agent took 46 s to start again, and the drain waited 30 s for it.
+
+**Cause.** Only the agent was asked whether clients were left. So the drain gave up after 30 s with no agent, after one try if the store was away too,
+and at once if a try failed and a new agent, whose workers had yet to link to it, then counted none.
+
+**Fix.** The kernel is asked too, for connections at a VIP. That takes no privilege.
+
+**Test.** `TestAShutdownWaitsForClientsOfWhichTheAgentSaysNothing` has those three cases, and each fails without the fix.
+
+**Cost.** A gateway with clients, whose agent never comes, takes five minutes to shut down. Until the store has named the VIPs, any address that was added to the loopback link counts as one.
+So with no store, a front that has a BGP session from such an address takes that long too.

@@ -2,12 +2,15 @@ package install
 
 import (
 	"bufio"
+	"cmp"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/tidewater/relay/server/lab/labtest"
 	"github.com/tidewater/relay/server/lab/test/crowd"
@@ -35,6 +38,45 @@ func TestAShutdownOutwaitsTheStoreAndFindsARenamedHost(t *testing.T) {
 	}
 	f.do("lab fault kill gw1")
 	echoes.Check()
+}
+
+// An agent may be slow to start, and counts no connections until its workers have linked to it again.
+func TestAShutdownWaitsForClientsOfWhichTheAgentSaysNothing(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		faults []string
+		lasts  time.Duration
+	}{
+		"no agent":           {[]string{"lab fault kill-agent gw1"}, 32 * time.Second},
+		"no agent, no store": {[]string{"lab fault kill-agent gw1", "lab fault pause store1"}, 0},
+		"a new agent":        {[]string{"lab fault pause gw1", "lab fault restart-agent gw1", "lab fault pause store1"}, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := start(t)
+			echoes := crowd.Gather(t, f.Fleet, 100)
+			f.do(c.faults...)
+			drain := f.host("drain", filepath.Join(t.TempDir(), "note"))
+			stderr, err := drain.StderrPipe()
+			check(t, err)
+			check(t, drain.Start())
+			var said []string
+			var firstFailure time.Time
+			mend := sync.OnceFunc(func() { f.do("lab fault resume store1", "lab fault resume gw1", "lab fault restart-agent gw1") })
+			for lines := bufio.NewScanner(stderr); lines.Scan(); {
+				if said = append(said, lines.Text()); !strings.HasSuffix(lines.Text(), "trying again") {
+					continue
+				}
+				if firstFailure = cmp.Or(firstFailure, time.Now()); time.Since(firstFailure) >= c.lasts {
+					mend()
+				}
+			}
+			if err := drain.Wait(); err != nil {
+				t.Fatalf("the drain: %v\n%s", err, strings.Join(said, "\n"))
+			}
+			f.do("lab fault kill gw1")
+			echoes.Check()
+		})
+	}
 }
 
 func TestABootSparesADrainThatAnOperatorOrderedAfterTheShutdown(t *testing.T) {

@@ -15,6 +15,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidewater/relay/server/internal/core/fleet"
+	"github.com/tidewater/relay/server/internal/core/steering"
+	"github.com/tidewater/relay/server/internal/kernel/sockdiag"
 	"github.com/tidewater/relay/server/internal/ops/admin"
 )
 
@@ -54,7 +56,7 @@ func (h *host) drain(ctx context.Context) error {
 	return h.operate(func(c *admin.Client, watch func(admin.Progress)) error {
 		var noting error // without the note it stays drained, which is better than not draining
 		err := c.DrainForShutdown(ctx, admin.Shutdown{
-			Addrs: localAddrs(), Name: h.nameIn, Watch: watch,
+			Addrs: localAddrs(), Name: h.nameIn, HasClients: hasClients, Watch: watch,
 			Serving: func() { noting = os.WriteFile(h.note, nil, 0o644) },
 			Again:   func(err error) { fmt.Fprintf(os.Stderr, "%v; trying again\n", err) },
 		})
@@ -72,17 +74,37 @@ func (h *host) nameIn(m fleet.Members) string {
 }
 
 // localAddrs returns those that a daemon here could have. The VIPs are on the loopback link.
-func localAddrs() (all []netip.Addr) {
+func localAddrs() []netip.Addr {
+	return slices.DeleteFunc(linkAddrs(false), netip.Addr.Is6)
+}
+
+func linkAddrs(loopback bool) (all []netip.Addr) {
 	links, _ := net.Interfaces()
 	for _, link := range links {
 		addrs, _ := link.Addrs()
 		for _, a := range addrs {
-			if prefix, err := netip.ParsePrefix(a.String()); err == nil && prefix.Addr().Is4() && link.Flags&net.FlagLoopback == 0 {
+			if prefix, err := netip.ParsePrefix(a.String()); err == nil && (link.Flags&net.FlagLoopback != 0) == loopback {
 				all = append(all, prefix.Addr())
 			}
 		}
 	}
 	return all
+}
+
+// hasClients reports whether the kernel has a client of one of vips, or if those are unknown, of any address that could be one.
+func hasClients(vips []netip.Addr) bool {
+	if vips == nil {
+		vips = slices.DeleteFunc(linkAddrs(true), netip.Addr.IsLoopback)
+	}
+	table, err := sockdiag.Open()
+	if err != nil {
+		return false
+	}
+	defer table.Close()
+	sockets, _ := table.Connections()
+	return slices.ContainsFunc(sockets, func(s sockdiag.Socket) bool {
+		return s.State == sockdiag.Connected && steering.Layout{VIPs: vips}.Steers(steering.NewFlow(s.Remote, s.Local))
+	})
 }
 
 // undrain runs after every boot, since a gateway that lost power comes back empty too.

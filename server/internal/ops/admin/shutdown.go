@@ -13,7 +13,7 @@ import (
 const (
 	// shutdownPatience is as long as relay-drain.service holds up a shutdown.
 	shutdownPatience = 5 * time.Minute
-	// absencePatience is how long it is held up for an agent that has never said what it has.
+	// absencePatience is how long it is held up for an agent that has never said what it has, on a host that seems to have no clients.
 	absencePatience = 30 * time.Second
 )
 
@@ -22,14 +22,17 @@ type Shutdown struct {
 	Addrs   []netip.Addr               // at which its agent may be, for when the store cannot say
 	Name    func(fleet.Members) string // finds the host
 	Serving func()                     // is called if the drain is the shutdown's own
-	Watch   func(Progress)
-	Again   func(error) // is told why a try failed
+	// HasClients asks the host's kernel. It is given the VIPs, or nil if the store has not said what they are.
+	HasClients func(vips []netip.Addr) bool
+	Watch      func(Progress)
+	Again      func(error) // is told why a try failed
 }
 
-// DrainForShutdown keeps trying until the agent says that it has no connections, or no gateway could take them.
+// DrainForShutdown keeps trying until neither the agent nor the kernel has a client, or no gateway could take them.
 func (c *Client) DrainForShutdown(ctx context.Context, s Shutdown) error {
 	var roles Roles
 	var alone bool
+	var vips []netip.Addr
 	try := func() error {
 		m, err := c.Members(ctx)
 		if err != nil {
@@ -54,7 +57,11 @@ func (c *Client) DrainForShutdown(ctx context.Context, s Shutdown) error {
 		if err == nil {
 			return nil
 		}
-		if connections, answered := c.connectionsAt(ctx, s.Addrs); connections > 0 {
+		if vips == nil && roles.Addr.IsValid() {
+			vips = c.vips(ctx)
+		}
+		// An agent may be slow to start, and then counts no connections until its workers have linked to it.
+		if connections, answered := c.connectionsAt(ctx, s.Addrs); connections > 0 || s.HasClients(vips) {
 			patience = shutdownPatience
 		} else if answered {
 			return err
@@ -66,6 +73,13 @@ func (c *Client) DrainForShutdown(ctx context.Context, s Shutdown) error {
 		}
 		s.Again(err)
 	}
+}
+
+func (c *Client) vips(ctx context.Context) []netip.Addr {
+	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
+	defer cancel()
+	layout, _ := c.store.Layout(ctx)
+	return layout.VIPs
 }
 
 // connectionsAt asks the agent that is at any of addrs.
