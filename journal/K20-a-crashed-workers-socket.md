@@ -9,10 +9,13 @@ and the drain exited 0 just after it.
 
 **Tests.** `TestADrainWaitsForACrashedWorkersClientWhileThatTakesItsBytes`, `TestACrashedWorkersClientMakesProgressOnlyByTakingBytes`, `TestOnlyASocketWithNoDescriptorHasUndeliveredBytes`.
 
-**Cost.** A drain with no deadline may take as long as that client does: at worst 35 s for each 16 KiB. One more question to the kernel for each open socket that has no worker.
+**Cost.** A drain that such a client fails may take up to five minutes to say so, not 35 s. One more question to the kernel for each open socket that has no worker.
 
 **Left:** a client that takes nothing (`TestACrashedWorkersSocketDoesNotFailADrain`, expected to fail). The bytes are only in that socket, and Linux gives no descriptor for one that has been closed, so nothing can read them out.
 A drain can then exit 0 and lose them, or wait, or stop. It promises not to lose them, and to stop after 35 s without progress. So once the last descriptor has gone, no fix is possible.
 
 The agent could keep a second descriptor of every socket beforehand. But a connection ends only with its last descriptor. A crashed worker's clients would then get no FIN or reset while the agent was paused,
 nor would those of any worker that only calls `close`, and [a paused agent must cost clients nothing](../docs/reference/promises.md). That was not built.
+
+**Review.** The first fix let clients choose how long a drain took. At 16 KiB every 30 s, one socket of 4 MiB lasts two hours, and several can take turns. Meanwhile the drain reported no other blocker as a failure either.
+Deliveries are now progress for 210 s from the first that a drain sees (`TestACrashedWorkersClientHoldsUpADrainForFiveMinutesAtMost`, which fails without that). An honest client that needs longer fails the drain, and loses nothing.

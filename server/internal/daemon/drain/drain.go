@@ -23,6 +23,9 @@ const (
 	// deathTimeout takes its place while a handoff's other party is unheard. That one may come back and
 	// need this gateway's word, until it is declared dead. This outlasts the default grace period, and the verdicts.
 	deathTimeout = failover.DefaultGrace + 30*time.Second
+	// deliveryTimeout is for how long it is progress that crashed workers' clients take their bytes.
+	// They choose how slowly. With a stallTimeout before and after, it comes to under five minutes.
+	deliveryTimeout = 210 * time.Second
 	// storeTimeout is how long it waits for the store, or for the fronts.
 	storeTimeout = 20 * time.Second
 	// lastPackets is time for what the fronts sent before they caught up.
@@ -88,7 +91,8 @@ func (op *Operation) empty(ctx context.Context, pace *pace) error {
 		if err := op.checkAbandoned(s); err != nil || s.Empty() {
 			return err
 		}
-		if watch.await(s.Unheard > 0); watch.stalled(s.Buckets, s.Stragglers, s.Blockers[handoff.Unfinished], -s.Ended, -s.Deliveries) || ctx.Err() != nil {
+		watch.delivered(s.Deliveries)
+		if watch.await(s.Unheard > 0); watch.stalled(s.Buckets, s.Stragglers, s.Blockers[handoff.Unfinished], -s.Ended) || ctx.Err() != nil {
 			return fmt.Errorf("%w: %w", cmp.Or(context.Cause(ctx), errStalled), op.explain(s, trouble))
 		}
 		if s.onlyStationary() && watch.idle() > stationaryGrace {

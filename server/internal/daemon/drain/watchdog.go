@@ -19,6 +19,9 @@ type watchdog struct {
 	// unheard says that the work is waiting for a gateway that may be dead.
 	unheard bool
 	heard   time.Time // when it last ceased to
+
+	deliveries    int
+	firstDelivery time.Time
 }
 
 func newWatchdog() *watchdog { return &watchdog{since: time.Now()} }
@@ -32,6 +35,16 @@ func (w *watchdog) stalled(left ...int) bool {
 	}
 	w.left = left
 	return w.expired()
+}
+
+// delivered takes the gateway's count of deliveries. Call it before stalled.
+func (w *watchdog) delivered(count int) {
+	if w.left != nil && count > w.deliveries {
+		if w.firstDelivery = cmp.Or(w.firstDelivery, time.Now()); time.Since(w.firstDelivery) < deliveryTimeout {
+			w.since = time.Now()
+		}
+	}
+	w.deliveries = count
 }
 
 func (w *watchdog) expired() bool {

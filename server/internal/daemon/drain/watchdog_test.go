@@ -117,3 +117,22 @@ func TestADrainWaitsForACrashedWorkersClientWhileThatTakesItsBytes(t *testing.T)
 		}
 	})
 }
+
+// A drippingGateway has crashed workers' sockets whose clients take just enough, for ten minutes.
+type drippingGateway struct{ bereavedGateway }
+
+func (g drippingGateway) State() (s State) {
+	s.Stored, s.Deliveries = true, int(min(time.Since(g.struck), 10*time.Minute)/(30*time.Second))
+	s.Stragglers, s.Blockers = 1, map[reason.Reason]int{handoff.Unattended: 1}
+	return s
+}
+
+func TestACrashedWorkersClientHoldsUpADrainForFiveMinutesAtMost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		op, begun := &Operation{gateway: drippingGateway{bereavedGateway{struck: time.Now()}}, isDrain: true}, time.Now()
+		op.logStart(slog.New(slog.DiscardHandler))
+		if err := op.empty(t.Context(), nil); !errors.Is(err, errStalled) || time.Since(begun) > 5*time.Minute {
+			t.Errorf("it ended after %v: %v", time.Since(begun), err)
+		}
+	})
+}
