@@ -26,6 +26,9 @@ A dry run cannot foresee that a worker will reject the state (X32, `TestADryRunF
 So a dry run that gives the drain's answer in both must interrupt that connection, and since it cannot know which, every one. Now let the application be one that closes a connection at `ErrMoving`.
 Until it is asked it looks like any other, so that dry run cuts a client off. No dry run can both give the drain's answer and disturb nobody. `relay move --count` is the trial that takes the risk.
 
+It did miss what a drain had already found, if the target had rejected a whole handoff, since only stragglers kept their reason. Those connections now keep it too, until they move
+(`TestADryRunRecallsThatATargetRejectedAWholeHandoff`). So a dry run goes on naming them after the target has been mended, as it does stragglers.
+
 **Cost.** A hung target adds half a second to each round. Passing a bucket on moves the owner's own connections in it too.
 
 **Review.** A second engineer found that a healthy target could be passed over, and the drain fail with nowhere to go. Each probe polled

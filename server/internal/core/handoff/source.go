@@ -235,6 +235,7 @@ func (s *source) voted(v Vote) {
 		return
 	}
 	if !s.followUp && len(v.Refused) > 0 && len(v.Refused) == len(s.loans) {
+		s.noteRejected(v.Refused)
 		s.abort(reason.ConnectionsRefused.Because("the target refused every connection: " + v.Refused[0].Reason.Text))
 		return
 	}

@@ -37,6 +37,19 @@ func (s *source) followUpRefused(why reason.Reason) {
 	}
 }
 
+// noteRejected is for a dry run, after a handoff of which the target refused everything. Want of time foretells nothing.
+func (s *source) noteRejected(refused []Refusal) {
+	why := make(map[steering.Flow]reason.Reason, len(refused))
+	for _, r := range refused {
+		why[r.Flow] = r.Reason
+	}
+	for _, l := range s.loans {
+		if r := why[l.entry.flow]; r.Given() && r.Code != reason.Timeout {
+			l.entry.stays = reason.ConnectionsRefused.Because(refusedByTarget(r).Text) // another code could change how it is lent
+		}
+	}
+}
+
 func refusedByTarget(why reason.Reason) reason.Reason {
 	return why.Code.Because("the target refused it: " + why.Text)
 }

@@ -106,6 +106,32 @@ func TestADrainTurnsFromTheLightestTargetIfThatRejectsTheState(t *testing.T) {
 	expectOn(f, f.Gateways[2], conns)
 }
 
+func TestADryRunRecallsThatATargetRejectedAWholeHandoff(t *testing.T) {
+	f, conns := start(t, 2)
+	blockers := func() string {
+		report, err := f.Admin().DryRun(t.Context(), "gw1", nil)
+		check(t, err)
+		return fmt.Sprint(report.Blockers)
+	}
+	f.Gateways[1].Worker().Follow(agenttest.Policy{Rejects: "the state is too new"})
+	f.Eventually(func() error {
+		if err := f.Admin().Drain(t.Context(), "gw1", 2*time.Second, ignore); err == nil || !strings.Contains(err.Error(), "the state is too new") {
+			return fmt.Errorf("the drain: %w", err)
+		}
+		return nil
+	})
+	if got := blockers(); !strings.Contains(got, "the state is too new") {
+		t.Errorf("after a drain that failed, its blockers are %s", got)
+	}
+
+	f.Gateways[1].Worker().Follow(agenttest.Policy{})
+	check(t, f.Admin().Drain(t.Context(), "gw1", 0, ignore))
+	expectOn(f, f.Gateways[1], conns)
+	if got := blockers(); got != "[]" {
+		t.Errorf("once they had moved, its blockers are %s", got)
+	}
+}
+
 func TestStragglersGetAnotherOwnerIfTheirsFallsSick(t *testing.T) {
 	rejects := sickness{strike: func(_ *agenttest.Fleet, g *agenttest.Gateway) {
 		g.Worker().Follow(agenttest.Policy{Rejects: "the state is too new"})
