@@ -29,7 +29,7 @@ A gate also keeps eight clients of its own choosing to wake, and a quarter of th
 **Tests.** `TestASuccessorSeesThatTheOldOwnerServesAnIdleClientWithoutSACK` and `TestAGatewayWhoseAgentWasKilledKeepsClientsWithoutSACKThroughAOneWayCut` were expected to fail, and pass as they were.
 The others are in `tally_test.go`, of which `TestNoClientCanGuessTheTalliesOfAGatewayThatSendsNothing` plays the stranger.
 
-**Cost.** Two maps, and one more socket lookup for each handshake. While no front hears a gateway, up to eight clients get about 25 tiny segments a second. A stranger's chance is about 1 in 300 million for each try of 2 s, on each tuple.
+**Cost.** Two maps, and one more socket lookup for each handshake. While no front hears a gateway, up to eight clients get about 25 tiny segments a second. A stranger's chance is about 1 in 300 million for each guess, and he has five a second on each tuple.
 
 **Still open.** Loss spoils a count. This is the longest that a successor went without a sign, in three runs of 40 s, with one client that was sent a byte every 100 ms. A sign lasts 10 s.
 
@@ -46,3 +46,13 @@ One good path among the eight is enough. A stranger who knew of the cut could ho
 
 More rounds would bear more loss, but no rule is right for every path. If a path passes on nothing that depends on what the gateway sent, a successor sees the same whether the gateway is on or off.
 It must then bury a live one, or keep a dead one for ever.
+
+**Review of the tally.** It did two new harms. Both were run, and are repaired.
+
+- *It silenced better witnesses.* A client with SACK repeats its ACKs too, after a loss or to open its window. It was then tallied, got no other challenge, and its answers were not counted.
+  With one such client, no proof came in a minute. Now a segment with a SACK block asks for no tally, and a flow that is known to have SACK is given none
+  (`TestAClientWithSACKIsAWitnessOnAPathThatLosesPackets`, `TestAClientWithSACKIsAWitnessThoughItKeepsRepeatingItsACKs`).
+  By reading, a slow reader whose handshake the gate has forgotten can still be, for as long as it keeps one of the eight places.
+- *An answer never grew old.* A keepalive 6 s after the gateway's end was taken for a proof, and each client could have kept one for as long as it liked. A score is now forgotten 4 s after its last pick (`TestAnOldTallyIsNoProof`).
+
+By reading, a stranger who guesses on all 16,384 scores, with 300,000 packets a second, wins 10 s about once an hour.

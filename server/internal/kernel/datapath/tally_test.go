@@ -2,6 +2,7 @@ package datapath
 
 import (
 	"errors"
+	"io"
 	"net"
 	"testing"
 	"time"
@@ -63,6 +64,76 @@ func TestABusyClientWithoutSACKIsAWitnessAndLosesNothingByIt(t *testing.T) {
 		beat()
 		echo(t, c, 10_000, func() { time.Sleep(20 * time.Millisecond) })
 	})
+}
+
+// Loss makes it repeat its ACKs, as the answers to a tally do. Yet it must be given challenges, which loss does not spoil.
+func TestAClientWithSACKIsAWitnessOnAPathThatLosesPackets(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t)
+	client, server := f.connect(t, flow4)
+	for i := range f.gate.sackless {
+		f.gate.sackless[i].Store(0) // as later handshakes do
+	}
+	f.client.Run("nft", "add table inet lossy; add chain inet lossy in { type filter hook prerouting priority 0; };"+
+		"add rule inet lossy in tcp sport 7000 meta length > 200 numgen inc mod 10 0 drop")
+	f.succeed(t)
+	beat := f.unansweredHeartbeat()
+	for range 3 {
+		f.awaitProof(t, func() {
+			must(t, errors.Join(client.SetDeadline(time.Now().Add(time.Minute)), server.SetDeadline(time.Now().Add(time.Minute))))
+			beat()
+			for range 20 {
+				_, err := server.Write(make([]byte, 500))
+				must(t, err)
+			}
+			_, err := io.CopyN(io.Discard, client, 20*500)
+			must(t, err)
+			time.Sleep(20 * time.Millisecond)
+		})
+	}
+}
+
+// As a slow reader does, to open its window.
+func TestAClientWithSACKIsAWitnessThoughItKeepsRepeatingItsACKs(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t)
+	client, server := f.connect(t, flow4)
+	heard := f.client.watchSegments()
+	transfer(t, server, client, 1)
+	await(t, "that byte", func() bool { return len(heard()) > 0 })
+	last := heard()[len(heard())-1]
+	again := layers.TCP{ACK: true, Seq: last.Ack, Ack: last.Seq + uint32(len(last.Payload)), Window: 1000}
+	f.succeed(t)
+	beat := f.unansweredHeartbeat()
+	for range 2 {
+		f.awaitProof(t, func() {
+			for range 3 {
+				f.client.sendRaw(segment(flow4.Client, flow4.Service, again, nil))
+			}
+			beat()
+			time.Sleep(20 * time.Millisecond)
+		})
+	}
+}
+
+// A burst is judged when the next begins. Otherwise each client could keep one, and spend it long after its gateway had died.
+func TestAnOldTallyIsNoProof(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t)
+	f.client.Sysctl("net.ipv4.tcp_sack", "0")
+	c, _ := f.connectSilently(t)
+	f.succeed(t)
+	beat := f.unansweredHeartbeat()
+	f.awaitProof(t, func() { beat(); time.Sleep(10 * time.Millisecond) })
+	f.gate.Retire()
+	time.Sleep(6 * time.Second)
+	f.seenServing(t) // which forgets any earlier proof
+	before := counters(t, f.peer)["copied"]
+	must(t, c.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: 100}))
+	await(t, "a keepalive", func() bool { return counters(t, f.peer)["copied"] > before })
+	if f.seenServing(t) {
+		t.Error("the successor believed it")
+	}
 }
 
 // awaitProof is patient, since a tally takes ten rounds, and a busy machine spoils some.

@@ -198,7 +198,7 @@ INLINE int send_copy(struct __sk_buff *skb, struct arrival *a, bool refused)
 	__be16 tally = 0;
 	if (read_duplicate(skb, a->type, &a->tcp, &seq))
 		note_duplicate(&a->flow, a->by.hash, a->by.route, seq);
-	else if (repeats && is_bare_ack(skb, a->type, &a->tcp, &n))
+	else if (repeats && !seq && is_bare_ack(skb, a->type, &a->tcp, &n)) // any SACK block sets seq
 		tally = note_repeat(&a->flow, a->by.route);
 	a->tunnel.ip.id = tally ? tally : nonce_for(a->by.route);
 	mark_if_refused(&a->tunnel, a->by.hash, &a->tcp, refused);

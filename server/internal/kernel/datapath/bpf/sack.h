@@ -1,4 +1,4 @@
-// A client without SACK is no witness (witness.h). The agent has no cheap way to ask a socket, so the gate notes it.
+// A client without SACK is a slow witness (tally.h). The agent has no cheap way to ask a socket, so the gate notes it.
 #pragma once
 
 #include "segment.h"
@@ -15,11 +15,22 @@ struct {
 	__type(value, __u64);
 } sackless SEC(".maps");
 
+INLINE __u64 *sack_place(__u64 hash)
+{
+	__u32 index = hash >> 32 & (SACKLESS - 1);
+	return bpf_map_lookup_elem(&sackless, &index);
+}
+
+INLINE bool is_known_to_sack(__u64 hash)
+{
+	__u64 *noted = sack_place(hash);
+	return noted && READ_ONCE(*noted) == ~hash;
+}
+
 // note_sack takes a SYN-ACK. Linux puts the option after the MSS: first, or after two bytes of padding.
 INLINE void note_sack(struct __sk_buff *skb, __u64 hash)
 {
-	__u32 index = hash >> 32 & (SACKLESS - 1);
-	__u64 *noted = bpf_map_lookup_elem(&sackless, &index);
+	__u64 *noted = sack_place(hash);
 	__u8 options[8] = {};
 
 	bpf_skb_load_bytes(skb, ETH_HLEN + network_length(skb->protocol == ETH_IPV4) + sizeof(struct tcp_header), options, sizeof(options));

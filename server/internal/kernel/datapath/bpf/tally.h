@@ -5,10 +5,11 @@
 //	2. When those have stopped, the holder sends that many challenges at once.
 //	3. The successor counts the next burst, and picks again. A right count scores a point, and a wrong one loses one.
 //
-// A guess is right one time in eight, so a stranger reaches ten points about once in 300 million tries.
+// A guess is right one time in eight, so a stranger reaches ten points about once in 300 million guesses.
 #pragma once
 
 #include "progress.h"
+#include "sack.h"
 #include "witness.h"
 
 #define ASKS_TALLY 0x4000 // in an IP ID that has no nonce
@@ -61,10 +62,11 @@ INLINE void volunteer(struct __sk_buff *skb, const struct flow *flow, __u64 hash
 }
 
 // plan_tally is for a copy that is about to reach a connection. A flow keeps its place while it goes on answering.
+// One with SACK is given none, since it would get no other challenge, and its answers are not counted.
 INLINE void plan_tally(const struct flow *flow, __u64 hash, __u16 id)
 {
 	struct tallied *t = tallied_place(hash);
-	if (!t || !needs_witness() || (READ_ONCE(t->hash) != hash && since_asked(t) < TALLIED_FOR))
+	if (!t || !needs_witness() || is_known_to_sack(hash) || (READ_ONCE(t->hash) != hash && since_asked(t) < TALLIED_FOR))
 		return;
 	t->flow = *flow;
 	t->hash = hash;
@@ -101,7 +103,7 @@ struct score {
 	__u32 count; // in this burst
 	__u32 wanted; // in this burst
 	__u32 pick; // for the next
-	__u32 picked;
+	__u32 picked; // when, by seconds_of; zero if it has not
 	__u32 points;
 };
 
@@ -111,6 +113,11 @@ struct {
 	__type(key, struct flow);
 	__type(value, struct score);
 } scores SEC(".maps");
+
+INLINE __u32 seconds_of(__u64 time) { return (time >> 30) + 1; } // nearly
+
+// is_stale is true once a pick is 3 to 4 s old. Otherwise a client could keep an answer until its gateway had died.
+INLINE bool is_stale(const struct score *s, __u64 now) { return s->picked && (__s32)(seconds_of(now) - s->picked) > 3; }
 
 // judge_burst takes one right count for the sign that anybody can forge (progress.h), which comes sooner.
 INLINE void judge_burst(struct score *s, route_t route)
@@ -138,7 +145,7 @@ INLINE __be16 note_repeat(const struct flow *flow, route_t route)
 	__u64 now = bpf_ktime_get_boot_ns();
 	struct score *s = bpf_map_lookup_elem(&scores, flow);
 
-	if (!s || s->epoch != route_epoch(route)) {
+	if (!s || s->epoch != route_epoch(route) || is_stale(s, now)) {
 		struct score first = {.last = now, .epoch = route_epoch(route), .count = 1};
 		bpf_map_update_elem(&scores, flow, &first, BPF_ANY);
 		return 0;
@@ -150,7 +157,7 @@ INLINE __be16 note_repeat(const struct flow *flow, route_t route)
 	if (count == 2) { // one alone is a keepalive
 		s->wanted = s->picked ? tally_of(s->pick) : 0;
 		s->pick = bpf_get_prandom_u32() & (TALLIES - 1);
-		s->picked = true;
+		s->picked = seconds_of(now);
 	}
 	return count < 2 ? 0 : bpf_htons(ASKS_TALLY | s->pick);
 }
