@@ -271,3 +271,16 @@ func TestTheTargetOfACommitGetsCopiesBeforeAnEarlierHolder(t *testing.T) {
 		t.Errorf("the holders are %v", got)
 	}
 }
+
+// The bucket had moved on, to a gateway that died with the store.
+func TestAdoptionOutlastsAClaimFromBeforeTheWipe(t *testing.T) {
+	c := newCensus(2)
+	c.Floor, c.Adopting, c.Members.Gateways[1].Returning = 100, true, true
+	c.Holdings = []steering.Holdings{{Owner: c.Members.Gateways[1].Peer, Claims: []steering.Claim{{Epoch: 5}}}}
+	if c.Adopted(c.Ownerships(1)) {
+		t.Error("the adoption ended, though a front may still steer by a later claim that was lost")
+	}
+	if c.Holdings[0].Claims[0].Epoch = 101; !c.Adopted(c.Ownerships(1)) {
+		t.Error("it goes on, though the claim is above any that was lost")
+	}
+}

@@ -1,0 +1,36 @@
+# W30e and S15f: the next fresh schedules
+
+## W30e: an adoption ended on claims from before the wipe
+
+**How it showed.** Seed 2^62 + 124128061 powered off a drained gateway while a front still steered to it. The bucket's last owner had died with the store, and an earlier owner had put its old claim back.
+
+**Cause.** A gateway that had rebooted read a census before the returning ones had raised their claims. Every bucket had some claim, so it ended the adoption, and the drain's barrier passed.
+
+**Fix.** The adoption lasts while a returning gateway has a claim below the floor. The seed passes with that, on the code that it failed on. `TestAdoptionOutlastsAClaimFromBeforeTheWipe` fails without it.
+
+**Cost.** As for [W30c](W29b-more-schedules.md): if such a gateway's agent stops just then, drains wait until it is back or its buckets have a successor.
+
+## S15f: a latecomer behind an owner that is cut off (open)
+
+**How it showed.** Flood 124600410, which fails on earlier code too. A latecomer was served by copies from its bucket's owner. That owner and a front were then filtered from the store, so the list never arrived.
+A drain of the source took the bucket back and moved the connection on. The stale front still sent to the old owner, whose copies the source's gate now dropped, as from an earlier epoch. The client waited.
+
+**No fix has been tried.** The one to try is to leave a route for each such flow on the source, until the old owner is heard or dead. A gate passes on any copy that has one.
+`TestALatecomerIsReachedThroughAnOwnerThatADrainWentRound` is expected to fail. `make sim` may stop at such a flood: this was the only one of 250,000.
+
+## The runs
+
+Each count is of `TestSchedules`. A quarter as many false deaths and floods ran with them, and a tenth as many deserted drains.
+
+| seeds | code | failed |
+|---|---|---|
+| from 100,000,001, `TestSchedules` alone; stopped after about 400,000 | e33ec54 | none |
+| 25,000 each from 120,000,001, 120,500,001, 121,000,001, 121,500,001 and 122,000,001 | W31, W29f, S15d, and the narrower excuse | 10 floods, which had all lost the store ([S15b](W29b-more-schedules.md)) |
+| 50,000 each from 123,000,001 and 123,500,001 | and that in the excuse | none |
+| 175,000 each from 124,000,001, 124,500,001 and 125,000,001 | and H2c, S15b's restart and S16b | the two above |
+| 25,000 each from 126,000,001 and 126,500,001 | and H12 and S15c | none |
+| 100,000 each from 127,000,001, 127,500,001 and 128,000,001 | and W30e | none |
+
+No one build ran a whole million.
+
+Chaos ran once, with W31, W29f and S15d: seed 8201, 25 faults, 300 connections and 13,179 handoffs. It broke `short-stall` and nothing else, on a machine so busy that the p99 was 528 ms with no handoff or fault.
