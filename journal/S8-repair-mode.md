@@ -30,6 +30,10 @@ One runs after the bind and under the socket's lock, so there is no race to win.
 **By default.** At first only the package passed that flag, so a plain `relay agent` and the lab were open. It now defaults to the root, and the lab gives each gateway a cgroup of its own
 (`TestAnAgentGuardsBindsUnasked`, `TestALabsWorkerCannotBindASocketThatItHasLent`). The cost: `relay lab exec` on a gateway joins it, and a lab that is never taken down leaves empty cgroups.
 
+**Review of the lab's cgroups.** A lab came up, drained, lost and rebooted a gateway, and went down, with cgroups absent, read-only and limited to none, with the attach refused, and in a namespace of pids. Where it could not be guarded, the agent warned.
+Nothing was attached to the root, a restarted agent left one set of programs, and a killed lab left none. Two faults were repaired. A command that was run on a node saw no cgroups, so its `kill` left one behind, and its `restart-agent` was unguarded
+(`TestAGatewaysCgroupIsKeptAndRemovedFromInside`). And in a cgroup namespace that had not mounted its own, a lab's gateways left their caller's cgroup. They now do without, as does one that is booted from a node.
+
 **Review of these programs.** An agent whose `--cgroup` is no cgroup warns and serves (`TestTheFirstPageOfTheGuide`), and one to which it is read-only attaches (`TestUpkeepUnderSystemd`).
 By reading, no innocent bind is refused: the mark is kept in the socket itself, so it ends with it, and an accepted socket does not inherit it. A restored socket needs none, since it was bound by name and keeps that port.
 

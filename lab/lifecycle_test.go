@@ -2,6 +2,7 @@ package lab_test
 
 import (
 	"fmt"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -21,6 +22,12 @@ func traces(name string) []string {
 			found = append(found, path+" -> "+stdout)
 		}
 	}
+	_ = filepath.WalkDir("/sys/fs/cgroup", func(path string, d fs.DirEntry, _ error) error {
+		if d != nil && strings.HasPrefix(d.Name(), name+"-") {
+			found = append(found, path)
+		}
+		return nil
+	})
 	if strings.Contains(string(must(os.ReadFile("/proc/mounts"))), name) {
 		found = append(found, "a mount")
 	}
@@ -127,6 +134,29 @@ func TestLabsSideBySide(t *testing.T) {
 	if r := doomed.Relay("lab", "status"); r.Code != 1 || !strings.Contains(r.Stderr, "not up") {
 		t.Errorf("status after down: %+v", r)
 	}
+}
+
+// A command that is run on a node has a /sys of its own, with no cgroups in it.
+func TestAGatewaysCgroupIsKeptAndRemovedFromInside(t *testing.T) {
+	t.Parallel()
+	f := labtest.Start(t, small)
+	inside := func(fault string) {
+		if r := labtest.Run(t, f.Command("client1", f.RelayCommand().Path, "lab", "fault", fault, "gw1")); r.Code != 0 {
+			t.Fatalf("%s: %+v", fault, r)
+		}
+	}
+	inside("kill-agent")
+	inside("restart-agent")
+	cgroups := map[string]bool{}
+	for _, p := range f.MustStatus().Node("gw1").Processes {
+		cgroups[string(must(os.ReadFile(fmt.Sprintf("/proc/%d/cgroup", p.PID))))] = true
+	}
+	if len(cgroups) != 1 {
+		t.Errorf("its processes are in %v", cgroups)
+	}
+	inside("kill")
+	f.MustRelay("lab", "down")
+	expectNoTrace(t, f.Options().Name)
 }
 
 // startIn returns the pid of cmd once it has become sleep.

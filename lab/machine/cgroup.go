@@ -5,8 +5,12 @@ import (
 	"hash/fnv"
 	"os"
 	"path/filepath"
+	"slices"
+	"strconv"
 	"strings"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/tidewater/relay/server/internal/kernel/datapath"
 )
@@ -17,30 +21,61 @@ func (m Machine) Cgroup() string { return filepath.Join(m.RunDir(), "cgroup") }
 // AddCgroup makes a cgroup, beneath the caller's, for the processes that the machine starts from now on.
 // An agent attaches programs there, which on the host's own would see the binds of every lab.
 func (m Machine) AddCgroup() error {
-	root, err := datapath.FindCgroup2("/sys/fs/cgroup")
+	own, err := ownCgroup()
 	if err != nil {
 		return err
+	}
+	netns, err := os.Readlink(m.NetnsPath())
+	if err != nil {
+		return err
+	}
+	place := fnv.New32a() // labs in two containers may have one name
+	place.Write([]byte(m.Dir))
+	dir := filepath.Join(own, fmt.Sprintf("%s-%x", m.Name, place.Sum32()))
+	// The link goes by the holder's root, since a command on a node has no cgroups in its /sys.
+	if err := os.Symlink(filepath.Join(netns, "../../root", dir), m.Cgroup()); err != nil {
+		return err
+	}
+	return os.MkdirAll(dir, 0o755)
+}
+
+// ownCgroup fails if what is mounted does not begin where the caller's cgroup namespace does.
+// A cgroup that was made there would escape the caller's limits.
+func ownCgroup() (string, error) {
+	root, err := datapath.FindCgroup2("/sys/fs/cgroup")
+	if err != nil {
+		return "", err
 	}
 	all, err := os.ReadFile("/proc/self/cgroup")
 	if err != nil {
-		return err
+		return "", err
 	}
 	_, own, _ := strings.Cut("\n"+string(all), "\n0::")
 	own, _, _ = strings.Cut(own, "\n")
-	place := fnv.New32a() // labs in two containers may have one name
-	place.Write([]byte(m.Dir))
-	dir := filepath.Join(root, own, fmt.Sprintf("%s-%x", m.Name, place.Sum32()))
-	if err := os.MkdirAll(dir, 0o755); err != nil {
-		return err
+	dir := filepath.Join(root, own)
+	members, _ := os.ReadFile(filepath.Join(dir, "cgroup.procs"))
+	if !slices.Contains(strings.Fields(string(members)), strconv.Itoa(os.Getpid())) {
+		return "", fmt.Errorf("%s is not the cgroup of this process", dir)
 	}
-	return os.Symlink(dir, m.Cgroup())
+	return dir, nil
 }
 
-// removeCgroup does its best, since an empty cgroup harms nobody.
-func (m Machine) removeCgroup() {
-	if dir, err := os.Readlink(m.Cgroup()); err == nil {
-		_ = os.Remove(dir)
+// cgroupRemover must be called before the holder is killed. It does its best, since an empty cgroup harms nobody.
+func (m Machine) cgroupRemover() (remove func()) {
+	dir, err := os.Readlink(m.Cgroup())
+	if err != nil {
+		return func() {}
 	}
+	_, direct, _ := strings.Cut(dir, "/root") // for a holder that has died
+	for _, dir := range []string{dir, direct} {
+		if parent, err := os.Open(filepath.Dir(dir)); err == nil {
+			return func() {
+				_ = unix.Unlinkat(int(parent.Fd()), filepath.Base(dir), unix.AT_REMOVEDIR)
+				parent.Close()
+			}
+		}
+	}
+	return func() {}
 }
 
 // forkExec starts a process in the machine's cgroup, if it has one and the kernel allows.

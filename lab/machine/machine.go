@@ -131,6 +131,7 @@ func Halt(machines ...Machine) error {
 		// The sockets of dead processes would keep the namespace alive for
 		// minutes, trying to say goodbye. Failing to hurry them does no other harm.
 		_ = m.Sysctl(map[string]string{"net/ipv4/tcp_orphan_retries": "1", "net/ipv4/tcp_fin_timeout": "1"})
+		defer m.cgroupRemover()()
 	}
 	var killed []Process
 	defer func() { AwaitReaped(killed...) }()
@@ -143,7 +144,6 @@ func Halt(machines ...Machine) error {
 	}
 	var errs []error
 	for _, m := range machines {
-		m.removeCgroup()
 		errs = append(errs, m.removeAlias(), os.RemoveAll(m.RunDir()))
 	}
 	return errors.Join(errs...)
