@@ -71,3 +71,21 @@ Tests that use a stock NATS with no monitoring port now pass `AssumeSync`.
 **Cost.** On a NATS of your own, each call has one more round trip, which concurrent calls share. A server that goes silent delays publishing once, by 2 s. One server that does not sync stops all publishing, though it may hold no replica.
 
 **What is left** is a server that cannot be asked, or that its cluster does not name (`no_advertise`) and nobody has listed. See [the verdicts](L-verdicts.md).
+
+**Review of asking again.** The monitoring port set the pace. Calls in a row, in 3 s, on a busy machine:
+
+| the port | before | after |
+|---|---|---|
+| is NATS's own | 6,631 | 32,357 |
+| is closed | 12,919 | 32,674 |
+| answers in 100 ms | 30 | 33,949 |
+| fails in 400 ms | 8 | 31,693 |
+| answers in 1.5 s | 2 | 28,105 |
+
+The machine was quieter for the second column. Now only the first answer of a server, or of a new run of the one that the link is to, is waited for to its end. An answer stands for 100 ms.
+A call waits 20 ms for the next, and not at all if the last was slow. So a member that loses power no longer holds up each publisher for 2 s either.
+The price: another member that restarts without syncing is used until its next answer. A call that was under way always had that gap.
+`TestASlowMonitoringPortDoesNotSetThePaceAndIsStillHeard` and `TestAPublisherAsksAServerAtMostTenTimesASecond` failed before.
+
+A stand-in at port 8222 that said "does not sync" stopped publishing. Any user of a NATS host can be that, if NATS has left the port free. Nothing that NATS says there can be authenticated, and to
+disbelieve it is to lose messages. So it is listed with the other impostors (S6b). The tests that now pass `AssumeSync`, or use port 8222, were read: their assertions are as they were.

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -17,12 +18,18 @@ import (
 )
 
 // A NATS of your own says whether it syncs only at its monitoring port. A server can restart with another
-// setting while no link is to it, so a publisher asks them all before each call.
+// setting while no link is to it, so a publisher keeps asking them all. The port must not set its pace.
 
 // MonitorPort is where each server of a NATS of your own is asked whether it syncs.
 const MonitorPort = 8222
 
-const monitorTimeout = 2 * time.Second
+const (
+	monitorTimeout = 2 * time.Second
+	// monitorRest is how long an answer stands.
+	monitorRest = 100 * time.Millisecond
+	// monitorPatience is how long a call waits for a server that has been asked before.
+	monitorPatience = 20 * time.Millisecond
+)
 
 // ErrNoSync is wrapped by the error for a NATS of your own that is not known to sync each message before it confirms it.
 var ErrNoSync = errors.New("a power loss would take messages that it has confirmed: set jetstream { sync_interval: always } on every server")
@@ -75,37 +82,53 @@ type monitors struct {
 }
 
 type monitor struct {
-	asking chan struct{} // closed by the answer, which callers share
-	silent bool          // nobody waits for it until it has answered again
-	unsafe bool
+	id       string        // of the server, if a link has been to it. A restart changes that
+	asking   chan struct{} // closed by the answer, which callers share
+	answered time.Time     // or failed to
+	slow     bool          // nobody waits for it until it has been quick again
+	unsafe   bool
 }
 
 // check fails if a server that nc knows of says that it does not sync. One that cannot be asked does not stop publishing.
+// Only a server's first answer is waited for to its end. A later one that is slow counts from when it comes.
 func (ms *monitors) check(ctx context.Context, nc *nats.Conn) error {
 	servers := members(nc)
-	var answers []chan struct{}
+	var first, later []chan struct{}
 	ms.mu.Lock()
 	for addr, id := range servers {
-		if m := ms.ask(addr, id); !m.silent {
-			answers = append(answers, m.asking)
+		switch m := ms.ask(addr, id); {
+		case m.answered.IsZero():
+			first = append(first, m.asking)
+		case m.asking != nil && !m.slow:
+			later = append(later, m.asking)
 		}
 	}
 	ms.mu.Unlock()
-	for _, answer := range answers {
-		select {
-		case <-answer:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
+	brief, cancel := context.WithTimeout(ctx, monitorPatience)
+	defer cancel()
+	awaitAll(ctx, first)
+	if awaitAll(brief, later); ctx.Err() != nil {
+		return ctx.Err()
 	}
 	ms.mu.Lock()
 	defer ms.mu.Unlock()
 	for addr := range servers {
-		if ms.of[addr].unsafe {
+		m := ms.of[addr]
+		if m.unsafe {
 			return fmt.Errorf("the NATS at %s does not sync, so %w", addr, ErrNoSync)
 		}
+		m.slow = m.slow || slices.Contains(later, m.asking)
 	}
 	return nil
+}
+
+func awaitAll(ctx context.Context, answers []chan struct{}) {
+	for _, answer := range answers {
+		select {
+		case <-answer:
+		case <-ctx.Done():
+		}
+	}
 }
 
 // ask is called with mu held.
@@ -113,11 +136,12 @@ func (ms *monitors) ask(addr, id string) *monitor {
 	if ms.of == nil {
 		ms.of = map[string]*monitor{}
 	}
-	if ms.of[addr] == nil {
-		ms.of[addr] = new(monitor)
-	}
 	m := ms.of[addr]
-	if m.asking == nil {
+	if m == nil || id != "" && id != m.id {
+		m = &monitor{id: id}
+		ms.of[addr] = m
+	}
+	if m.asking == nil && time.Since(m.answered) > monitorRest {
 		m.asking = make(chan struct{})
 		go func() {
 			began := time.Now()
@@ -125,7 +149,7 @@ func (ms *monitors) ask(addr, id string) *monitor {
 			ms.mu.Lock()
 			defer ms.mu.Unlock()
 			close(m.asking)
-			*m = monitor{silent: err != nil && time.Since(began) > monitorTimeout/4, unsafe: err == nil && !syncs}
+			*m = monitor{id: m.id, answered: time.Now(), slow: time.Since(began) > monitorPatience, unsafe: err == nil && !syncs}
 		}()
 	}
 	return m

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/http"
 	"net/netip"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -120,5 +122,53 @@ func TestAMonitoringPortThatHangsIsWaitedForOnce(t *testing.T) {
 	for i := range 60 {
 		_, err := client.Publish(ctx, backbone.Publication{ID: fmt.Sprint(i), Topic: "t"})
 		check(t, err)
+	}
+}
+
+// monitoredBy returns a client of a server whose monitoring port says what syncs does.
+func monitoredBy(t *testing.T, syncs func() bool) *backbone.Client {
+	options := stock(t, true)
+	options.HTTPPort = 0
+	url, _ := runStock(t, options)
+	check(t, create(t, url, backbone.AssumeSync))
+	nc, err := nats.Connect(url, nats.Timeout(time.Minute))
+	check(t, err)
+	defer nc.Close()
+	id := nc.ConnectedServerId()
+	ln, err := net.Listen("tcp", net.JoinHostPort(options.Host, fmt.Sprint(backbone.MonitorPort)))
+	check(t, err)
+	port := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprintf(w, `{"server_id":%q,"jetstream":{"config":{"sync_always":%t}}}`, id, syncs())
+	})}
+	go port.Serve(ln) //nolint:errcheck // it is closed
+	t.Cleanup(func() { port.Close() })
+	return backbone.NewClient(t.Context(), url)
+}
+
+func TestASlowMonitoringPortDoesNotSetThePaceAndIsStillHeard(t *testing.T) {
+	t.Parallel()
+	var asked atomic.Int64
+	var unsafe atomic.Bool
+	client := monitoredBy(t, func() bool { asked.Add(1); time.Sleep(time.Second); return !unsafe.Load() })
+	const calls = 20
+	for range calls {
+		check(t, publishOne(t, client))
+	}
+	if asked.Load() >= calls {
+		t.Fatal("each call has waited for an answer of its own")
+	}
+	unsafe.Store(true)
+	await(t, "a refusal", func() bool { return errors.Is(publishOne(t, client), backbone.ErrNoSync) })
+}
+
+func TestAPublisherAsksAServerAtMostTenTimesASecond(t *testing.T) {
+	t.Parallel()
+	var asked atomic.Int64
+	client, began := monitoredBy(t, func() bool { asked.Add(1); return true }), time.Now()
+	for range 100 {
+		check(t, publishOne(t, client))
+	}
+	if n, took := asked.Load(), time.Since(began); n > 1+int64(took/(100*time.Millisecond)) {
+		t.Errorf("it asked %d times in %v", n, took)
 	}
 }
