@@ -6,12 +6,8 @@ require (
 	github.com/nats-io/nats-server/v2 v2.15.3
 	github.com/nats-io/nats.go v1.56.0
 	golang.org/x/sys v0.51.0
+	golang.org/x/time v0.16.0
 	pgregory.net/rapid v1.3.0
-)
-
-require (
-	golang.org/x/crypto v0.62.0 // indirect
-	golang.org/x/time v0.16.0 // indirect
 )
 
 require (
@@ -22,4 +18,5 @@ require (
 	github.com/nats-io/jwt/v2 v2.8.3 // indirect
 	github.com/nats-io/nkeys v0.4.17 // indirect
 	github.com/nats-io/nuid v1.0.1 // indirect
+	golang.org/x/crypto v0.62.0 // indirect
 )

@@ -1,6 +1,6 @@
 // Chat is one room, in which every message goes to everybody, over WebSockets that
 // can move. With -data it also runs the log that the other servers share. Unless that is on loopback,
-// each needs the same $CHAT_LOG_TOKEN:
+// each needs the same $CHAT_LOG_SECRET:
 //
 //	chat -listen :8080 -data /var/lib/chat -log 10.0.0.9:4222
 //	chat -listen :8080 -log 10.0.0.9:4222
@@ -24,7 +24,7 @@ import (
 //go:embed page.html
 var page []byte
 
-var logToken = os.Getenv("CHAT_LOG_TOKEN")
+var logSecret = os.Getenv("CHAT_LOG_SECRET")
 
 func main() {
 	address := flag.String("listen", ":8080", "address to listen on")
@@ -35,7 +35,7 @@ func main() {
 
 	ctx := context.Background()
 	if *data != "" {
-		if _, err := backbone.Start(ctx, logAddr, *data, backbone.DefaultRetention, backbone.RequireToken(logToken)); err != nil {
+		if _, err := backbone.Start(ctx, logAddr, *data, backbone.DefaultRetention, backbone.RequireSecret(logSecret)); err != nil {
 			log.Fatal(err)
 		}
 	}

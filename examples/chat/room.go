@@ -9,8 +9,6 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/nats-io/nats.go"
-
 	"github.com/tidewater/relay"
 	"github.com/tidewater/relay/fanout"
 	"github.com/tidewater/relay/fanout/backbone"
@@ -28,7 +26,7 @@ type room struct {
 }
 
 func newRoom(ctx context.Context, logAddr string) (r *room, err error) {
-	r = &room{log: backbone.NewClient(ctx, logAddr, nats.Token(logToken))}
+	r = &room{log: backbone.NewClient(ctx, logAddr, backbone.Secret(logSecret))}
 	r.upgrader.MaxMessageSize = 512
 	r.upgrader.MovedIn = r.movedIn
 	r.upgrader.CheckState = func(state []byte) error { return json.Unmarshal(state, new([]fanout.Position)) }

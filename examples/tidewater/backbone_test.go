@@ -1,36 +1,18 @@
 package main
 
 import (
-	"net"
-	"net/netip"
-	"strconv"
+	"context"
+	"errors"
 	"testing"
 	"time"
 
-	"github.com/nats-io/nats.go"
-
-	"github.com/tidewater/relay/fanout/backbone/backbonetest"
-	"github.com/tidewater/relay/internal/testkit"
+	"github.com/tidewater/relay/fanout/backbone"
 )
 
-// reachable starts a log as for an address that other hosts can reach, and reports whether a caller with no token gets in.
-func reachable(t *testing.T, token string) bool {
-	t.Setenv(tokenVariable, token)
-	log := backbonetest.StartAt(t, netip.MustParseAddrPort("0.0.0.0:0"), t.TempDir(), 1<<20, admission(netip.IPv4Unspecified())...)
-	nc, err := nats.Connect(net.JoinHostPort("127.0.0.1", strconv.Itoa(int(log.Addr().Port()))), nats.Timeout(time.Minute))
-	nc.Close()
-	return err == nil
-}
-
-func TestABackboneWithATokenRefusesStrangers(t *testing.T) {
-	if reachable(t, "sesame") {
-		t.Error("a stranger has reached the log")
-	}
-}
-
-// The labs start it in this way, and their workers have no token to show it.
-func TestABackboneWithNoTokenRefusesStrangers(t *testing.T) {
-	if bug := testkit.KnownBug(t, "S6"); reachable(t, "") {
-		bug.Errorf("a stranger has reached the log")
+func TestABackboneThatOtherHostsMayReachNeedsASecret(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if err := runBackbone(ctx, []string{"--addr", "10.0.0.9", "--data-dir", t.TempDir()}); !errors.Is(err, backbone.ErrNoSecret) {
+		t.Errorf("got %v", err)
 	}
 }

@@ -29,7 +29,7 @@ func runGateway(stopping context.Context, args []string) error {
 	running, quit := context.WithCancel(context.Background())
 	defer quit()
 	started := context.AfterFunc(stopping, quit)
-	server, err := gateway.New(running, *name, hostPort(*host, backbone.Port), hostPort(*host, auth.Port), token())
+	server, err := gateway.New(running, *name, hostPort(*host, backbone.Port), hostPort(*host, auth.Port), backbone.Secret(logSecret))
 	if !started() {
 		return nil
 	} else if err != nil {

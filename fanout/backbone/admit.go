@@ -5,24 +5,76 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/netip"
+	"os"
+	"path/filepath"
 
 	"github.com/nats-io/nats-server/v2/server"
 	"github.com/nats-io/nats.go"
 
+	"github.com/tidewater/relay/fanout/door"
 	"github.com/tidewater/relay/fanout/loopback"
 )
 
-// RequireToken refuses every client that was not made with nats.Token(token). An empty one is none.
-func RequireToken(token string) Option { return func(s *Server) { s.token = token } }
+// RequireSecret admits only clients that were made with the same [Secret]. An empty one is none.
+func RequireSecret(secret string) Option { return func(s *Server) { s.secret = secret } }
 
-// AdmitAnybody lets whoever can reach the port read and write every topic, unless there is a token.
+// Secret has a client and its log prove the secret to each other, without sending it, and encrypts their traffic.
+// The client believes no other log. An empty one is none.
+func Secret(secret string) nats.Option {
+	if secret == "" {
+		return func(*nats.Options) error { return nil }
+	}
+	return nats.SetCustomDialer(&door.Dialer{Secret: []byte(secret), Strict: true})
+}
+
+// AdmitAnybody lets whoever can reach the port read and write every topic, unless there is a secret.
 func AdmitAnybody() Option { return func(s *Server) { s.open = true } }
 
-// ErrNoToken is wrapped by the error for a log that other hosts could reach, and that could not tell them from strangers.
-var ErrNoToken = errors.New("other hosts can reach that address, so it needs a token")
+// ErrNoSecret is wrapped by the error for a log that other hosts could reach, and that could not tell them from strangers.
+var ErrNoSecret = errors.New("other hosts can reach that address, so the log and its clients need a secret")
+
+// labs is set aside for tests of networks, and has no route from the internet. The labs' workers have no secret.
+var labs = netip.MustParsePrefix("198.18.0.0/15")
+
+// guardedFile is in the directory of every log but one that an earlier release made, and that has been open ever since.
+const guardedFile = "guarded"
+
+// predatesSecrets is true of such a log. To refuse it would stop a working fleet, at its log's next restart.
+func (s *Server) predatesSecrets() bool {
+	_, data := os.Stat(filepath.Join(s.dataDir, server.JetStreamStoreDir))
+	_, mark := os.Stat(filepath.Join(s.dataDir, guardedFile))
+	return data == nil && errors.Is(mark, os.ErrNotExist)
+}
+
+// guard decides whom to admit.
+func (s *Server) guard() (err error) {
+	addr := s.addr.Addr().Unmap()
+	switch {
+	case s.secret != "" && s.behind != nil:
+		return errors.New("a log that is behind a listener of yours cannot ask for a secret; use door.Listen")
+	case s.secret != "":
+		if s.behind, err = door.Listen(s.addr, []byte(s.secret)); err != nil {
+			return err
+		}
+	case !s.unguarded() || addr.IsLoopback():
+	case labs.Contains(addr) || s.predatesSecrets():
+		s.open = true
+		slog.Warn("anybody who can reach the log can read and forge every message: give it and its clients a secret", "addr", s.addr)
+		if s.predatesSecrets() {
+			return nil
+		}
+	default:
+		return ErrNoSecret
+	}
+	if err := errors.Join(os.MkdirAll(s.dataDir, 0o750), os.WriteFile(filepath.Join(s.dataDir, guardedFile), nil, 0o600)); err != nil {
+		slog.Warn("cannot record that the log needs a secret", "err", err)
+	}
+	return nil
+}
 
 // unguarded is true if nobody has said whom to admit.
-func (s *Server) unguarded() bool { return s.token == "" && s.behind == nil && !s.open }
+func (s *Server) unguarded() bool { return s.behind == nil && !s.open }
 
 // localUsers admits this process's user, root and the users of services.
 type localUsers struct{ nats *server.Server }
@@ -51,7 +103,7 @@ func (s *Server) knowsUsers() bool {
 	}
 	defer ln.Close()
 	if !loopback.KnowsUsers(ln.Addr()) {
-		slog.Warn("this kernel does not say who calls, so any user can read and forge the log's messages: give it a token")
+		slog.Warn("this kernel does not say who calls, so any user can read and forge the log's messages: give it a secret")
 		return false
 	}
 	return true

@@ -56,11 +56,11 @@ func TestALogWithNoKeyRefusesStrangers(t *testing.T) {
 	}
 }
 
-func TestALogThatOtherHostsMayReachNeedsAToken(t *testing.T) {
+func TestALogThatOtherHostsMayReachNeedsASecret(t *testing.T) {
 	t.Parallel()
 	for _, addr := range []string{"0.0.0.0:0", "[::]:0", "10.0.0.9:0"} {
-		for _, options := range [][]backbone.Option{nil, {backbone.RequireToken("")}} {
-			if _, err := backbone.Start(t.Context(), netip.MustParseAddrPort(addr), t.TempDir(), 1<<20, options...); !errors.Is(err, backbone.ErrNoToken) {
+		for _, options := range [][]backbone.Option{nil, {backbone.RequireSecret("")}} {
+			if _, err := backbone.Start(t.Context(), netip.MustParseAddrPort(addr), t.TempDir(), 1<<20, options...); !errors.Is(err, backbone.ErrNoSecret) {
 				t.Errorf("at %s: %v", addr, err)
 			}
 		}
@@ -87,4 +87,22 @@ func TestAClientSaysNothingToAStrangerOnLoopback(t *testing.T) {
 			t.Fatalf("the stranger was told %s", said)
 		}
 	}
+}
+
+// The log's own user needs no secret. Any other is known by it, at either end.
+func TestWithASecretALogOnLoopbackMayBeAnotherUsers(t *testing.T) {
+	needRoot(t)
+	log := backbonetest.StartAt(t, anyPort, t.TempDir(), 1<<20, backbone.RequireSecret("sesame"))
+	ln, err := net.Listen("tcp", "127.0.0.1:0")
+	check(t, err)
+	defer ln.Close()
+	go func() {
+		for near, err := ln.Accept(); err == nil; near, err = ln.Accept() {
+			if far, err := user(1001).Dial("tcp", log.Addr().String()); err == nil && user(1000).take(near) == nil {
+				go func() { _, _ = io.Copy(far, near); far.Close() }()
+				go func() { _, _ = io.Copy(near, far); near.Close() }()
+			}
+		}
+	}()
+	check(t, ping(t, time.Minute, ln.Addr().String(), backbone.Secret("sesame")))
 }

@@ -286,18 +286,6 @@ func TestTheLargestPublicationIsDeliveredAndALargerOneRefused(t *testing.T) {
 	})
 }
 
-func TestALogWithATokenRefusesOthers(t *testing.T) {
-	t.Parallel()
-	log := backbonetest.StartAt(t, netip.MustParseAddrPort("127.0.0.1:0"), t.TempDir(), 1<<24, backbone.RequireToken("sesame"))
-	defer log.Close()
-	for _, token := range []string{"", "barley"} {
-		if _, err := nats.Connect(log.Addr().String(), nats.Token(token), nats.Timeout(time.Minute)); !errors.Is(err, nats.ErrAuthorization) {
-			t.Errorf("with %q: %v", token, err)
-		}
-	}
-	publish(t, backbone.NewClient(t.Context(), log.Addr().String(), nats.Token("sesame")), numbered(1, 1)...)
-}
-
 // BenchmarkPublish shows what the sync costs on the disk of $TMPDIR.
 func BenchmarkPublish(b *testing.B) {
 	for _, batch := range []int{1, 128} {

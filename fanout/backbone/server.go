@@ -44,7 +44,7 @@ type Server struct {
 	addr        netip.AddrPort
 	dataDir     string
 	retention   int64
-	token       string
+	secret      string
 	open        bool
 	behind      net.Listener
 	mostCallers int
@@ -61,17 +61,19 @@ type Option func(*Server)
 // dataDir, and syncs each before it is confirmed or delivered. Port 0 picks a free port.
 //
 // On loopback it admits only this user, root and the users of services. Any other address needs
-// [RequireToken], [Behind] or [AdmitAnybody].
+// [RequireSecret], [Behind] or [AdmitAnybody]. Without them, a log that an earlier release left open,
+// or one in the labs' 198.18.0.0/15, admits anybody, and warns.
 func Start(ctx context.Context, addr netip.AddrPort, dataDir string, retention int64, options ...Option) (*Server, error) {
 	s := &Server{addr: addr, dataDir: dataDir, retention: retention, mostCallers: cmp.Or(maxCallers(), server.DEFAULT_MAX_CONNECTIONS), stopped: make(chan struct{})}
 	for _, option := range options {
 		option(s)
 	}
+	if err := s.guard(); err != nil {
+		s.stopListening()
+		return nil, fmt.Errorf("start the backbone on %s: %w", addr, err)
+	}
 	if s.behind != nil {
 		s.addr = s.behind.Addr().(*net.TCPAddr).AddrPort()
-	}
-	if s.unguarded() && !addr.Addr().IsLoopback() {
-		return nil, fmt.Errorf("start the backbone on %s: %w", addr, ErrNoToken)
 	}
 	first, err := s.start(ctx)
 	if err != nil {
@@ -99,16 +101,15 @@ type instance struct {
 
 func (s *Server) start(ctx context.Context) (*instance, error) {
 	opts := &server.Options{
-		ServerName:    s.recordStart().String(),
-		Host:          s.addr.Addr().String(),
-		Port:          int(s.addr.Port()),
-		Authorization: s.token,
-		JetStream:     true,
-		StoreDir:      s.dataDir,
-		SyncAlways:    true,
-		DontListen:    s.behind != nil,
-		NoSigs:        true,
-		MaxConn:       s.mostCallers,
+		ServerName: s.recordStart().String(),
+		Host:       s.addr.Addr().String(),
+		Port:       int(s.addr.Port()),
+		JetStream:  true,
+		StoreDir:   s.dataDir,
+		SyncAlways: true,
+		DontListen: s.behind != nil,
+		NoSigs:     true,
+		MaxConn:    s.mostCallers,
 		// Room for the largest message that an earlier release took.
 		MaxPayload: 1<<20 + envelope,
 		// A worker that stops reading is dropped, and slows nobody else.
@@ -151,7 +152,7 @@ func (s *Server) setUp(ctx context.Context, in *instance) (err error) {
 	if !in.nats.ReadyForConnections(10 * time.Second) {
 		return errors.New("NATS is not listening; is the address free, and the data directory writable?")
 	}
-	if in.local, err = nats.Connect("", nats.InProcessServer(in.nats), nats.Token(s.token)); err != nil {
+	if in.local, err = nats.Connect("", nats.InProcessServer(in.nats)); err != nil {
 		return err
 	}
 	metadata := map[string]string{embeddedKey: "true"}
@@ -178,10 +179,10 @@ func (s *Server) setUp(ctx context.Context, in *instance) (err error) {
 	var running context.Context
 	running, in.stop = context.WithCancel(context.Background())
 	if s.behind != nil {
-		return NewClient(running, s.addr.String(), nats.Token(s.token), nats.SetCustomDialer(inProcess{in.nats})).Route(ctx)
+		return NewClient(running, s.addr.String(), nats.SetCustomDialer(inProcess{in.nats})).Route(ctx)
 	}
 	go makeRoom(running, in.nats, s.mostCallers)
-	return NewClient(running, in.addr().String(), nats.Token(s.token)).Route(ctx)
+	return NewClient(running, in.addr().String()).Route(ctx)
 }
 
 func (in *instance) addr() netip.AddrPort { return in.nats.Addr().(*net.TCPAddr).AddrPort() }

@@ -15,7 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tidewater/relay/fanout/backbone"
-	"github.com/tidewater/relay/proxy/internal/door"
+	"github.com/tidewater/relay/fanout/door"
 )
 
 // openLog runs the log, or joins one.

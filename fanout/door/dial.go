@@ -23,7 +23,7 @@ const (
 	maxGreeting = 64 << 10 // a NATS cluster's lists its members
 )
 
-// A Dialer makes a proxy's links. A NATS of the operator's own cannot prove that it knows the secret, so unless the Dialer
+// A Dialer makes a client's links. A NATS of the operator's own cannot prove that it knows the secret, so unless the Dialer
 // is Strict, no proof is required of a log until that has given one. From then on, it always is. The zero Dialer only refuses strangers on loopback.
 type Dialer struct {
 	Secret []byte
@@ -58,7 +58,7 @@ func (d *Dialer) greet(conn net.Conn) (net.Conn, error) {
 	case string(line) == greeting:
 		return d.prove(readThrough{conn, in})
 	case d.Strict:
-		return nil, fmt.Errorf("%w: what answers does not prove that it has the secret. If it is a NATS of your own, or a log of 0.1.0, set $RELAY_PROXY_OPEN_LOG=yes", nats.ErrAuthorization)
+		return nil, fmt.Errorf("%w: what answers does not prove that it has the secret. If it is a NATS of your own, or a log of 0.1.0, give relay-proxy $RELAY_PROXY_OPEN_LOG=yes, or another program no secret", nats.ErrAuthorization)
 	case d.hasProved():
 		return nil, fmt.Errorf("%w: the log used to prove that it has the secret, and what answers now does not. If you have changed that, remove %s, or restart this if there is none", nats.ErrAuthorization, d.Memory)
 	}

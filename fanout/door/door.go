@@ -1,10 +1,10 @@
 // Package door stands between the embedded log and the network. NATS cannot bound strangers without refusing
 // members too, and cannot prove itself to its callers. With a secret, a link begins:
 //
-//	log    a greeting, which a stock NATS client takes for a demand for credentials
-//	both   TLS, with a certificate that means nothing
-//	proxy  its proof
-//	log    its proof, and then NATS
+//	log     a greeting, which a stock NATS client takes for a demand for credentials
+//	both    TLS, with a certificate that means nothing
+//	client  its proof
+//	log     its proof, and then NATS
 //
 // With none, it is plain NATS.
 package door
@@ -23,8 +23,8 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/tidewater/relay/fanout/internal/lobby"
 	"github.com/tidewater/relay/fanout/loopback"
-	"github.com/tidewater/relay/internal/lobby"
 )
 
 const (
@@ -69,7 +69,7 @@ func Listen(addr netip.AddrPort, secret []byte) (net.Listener, error) {
 	local := addr.Addr().IsLoopback()
 	if local && len(secret) == 0 && !knowsUsers(ln.Addr()) { // to refuse everybody would stop this process's own clients too
 		local = false
-		slog.Warn("this kernel does not say who calls, so any user can read and forge the log's messages: give it and the proxies a secret")
+		slog.Warn("this kernel does not say who calls, so any user can read and forge the log's messages: give it and its clients a secret")
 	}
 	go l.run(local)
 	return l, nil

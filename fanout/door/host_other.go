@@ -2,6 +2,6 @@
 
 package door
 
-import "github.com/tidewater/relay/internal/lobby"
+import "github.com/tidewater/relay/fanout/internal/lobby"
 
 func seats() int { return lobby.Seats }
