@@ -24,7 +24,7 @@ a fleet that is being given its secret host by host. With no secret, the publish
 
 A proxy offered its token to whatever listened at the log's address, and believed what that said.
 
-**Fix.** The token is gone. The log and the proxy make a TLS session, and each proves the secret with an HMAC of that session (`proxy/internal/door`). The proxy goes first.
+**Fix.** The token is gone. The log and the proxy make a TLS session, and each proves the secret with an HMAC of that session (now `fanout/door`). The proxy goes first.
 A key pair derived from the secret would have been shorter, but would give any caller something against which to try guesses. A proxy that has seen the proof once requires it from then on,
 also after a restart, if it has a data directory, as under its unit.
 
@@ -99,3 +99,23 @@ Also `TestALogThatOtherHostsMayReachNeedsAToken`, `TestAClientSaysNothingToAStra
 **What is left.** `lab/machines` starts Tidewater's backbone with no key, and its workers and proxies on other hosts with none. Any default that admits those admits a stranger, so Tidewater passes `AdmitAnybody` there, and warns.
 `TestABackboneWithNoTokenRefusesStrangers` is expected to fail. To close it, those scripts must hand out a token, and the proxies must be able to send one.
 A token does not prove the log to a client on another host (S6b). The proxy's door does. Moving that into `fanout` would cure it, and would make that module depend on the library's: that has not been tried.
+
+## Review, and the door for every log
+
+Each part of the last fix was undone, and its test failed. The changed tests were read, and are as strict: a stranger that is the log's own user can read its files anyway. `localUsers.Check` was attacked only by reading. Two faults:
+
+- **A program of 0.1.0 with a log on a private address no longer started,** though the proxy's was spared. Now a log that finds an earlier release's data stays open, and warns, until it has once run in another way (`TestAnOpenLogOfAnEarlierReleaseGoesOnUntilItHasBeenGuarded`).
+- **A token did not let two login users share a log on loopback,** as we had said: the client refused the listener all the same. A secret does (`TestWithASecretALogOnLoopbackMayBeAnotherUsers`).
+
+**Fix (S6b).** The door has moved to `fanout/door`, and `RequireSecret` and `Secret` replace the token, which no release had (`TestAClientWithASecretBelievesNoImpostor`, and `TestALogWithASecretRefusesOthers` for the token's test).
+`fanout` has a copy of the lobby, which a test compares, so that it needs no other module of ours.
+
+**Fix (S6).** Tidewater no longer asks for an open log (`TestABackboneThatOtherHostsMayReachNeedsASecret`). The exception is now the labs' addresses, 198.18.0.0/15, for any program. So `lab/machines` is as it was, and so is what people run on a lab.
+
+**Run with real processes.** The chat of 0.1.0, then its source with this library, then a secret, then none (refused), then 0.1.0 again. That source with a new log at a lab's address, and at another (refused). Tidewater's worker of 0.1.0 on a lab.
+With a secret, a worker and a proxy joined during 24,000 silent calls from 2,000 addresses, for which the log held 526 descriptors. The worker refused a log of 0.1.0 at that address, and went on when its own was back. `lab/machines` itself was not run.
+
+**Cost.** TLS and one more copy of each byte, with a secret. A fleet that takes one must restart its log and its workers together. A new log of an older program, on a real network or on all addresses, needs one more option.
+
+**What is left has no fix.** A client with no secret sends the same bytes as a stranger on its host, from the same address, and a log with none says the same as an impostor. So to refuse the one is to refuse the other, and a lab's workers
+and an upgraded fleet's must go on working. `lab/machines` does give its programs the node's certificate, but `relay lab` does not, and a worker of 0.1.0 would not show it. `TestALabsLogRefusesStrangers`, which replaces Tidewater's known test, is expected to fail.
