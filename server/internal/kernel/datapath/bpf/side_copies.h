@@ -29,6 +29,7 @@ INLINE __u32 holder_at(__u32 bucket, route_t route, __u32 place)
 	struct holders *h = bpf_map_lookup_elem(&holders, &bucket);
 	if (!h || !has_holder(route) || h->epoch != route_epoch(route) || place >= MAX_COPIES)
 		return 0;
+	asm volatile("" : "+r"(place)); // or the compiler drops a mask that Linux 6.1's verifier needs
 	return h->addr[place & (MAX_COPIES - 1)];
 }
 
