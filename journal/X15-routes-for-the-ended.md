@@ -1,16 +1,17 @@
-# X15: a full target forgot connections that had just ended
+# X15: a full target forgets connections that have just ended (open)
 
 **How it showed.** A target that had 200,000 routes for single flows took a bucket without those of its connections in TIME_WAIT. A repeated FIN then drew a reset.
 
-**Cause.** It kept the other half of its 400,000 routes for stragglers. So it did half of a handoff, where it should have refused.
+**Cause.** It keeps the other half of its 400,000 routes for stragglers.
 
-**Fix.** Those routes count like any other. A target that lacks room for them all refuses the handoff, and the source keeps the bucket.
+**Tried, and undone.** We counted those routes like any other, so that a target without room for them all refused the handoff. Its test passed.
 
-**Tests.** `TestAnEndedConnectionDrawsNoResetFromATargetWithManyRoutes` was expected to fail. `TestATargetWithNoRoomForEndedConnectionsRefusesTheirBucket` is new.
+**Review.** That let any client fail a drain. One with no login had three gateways close 670,000 connections in 50 s, by sending five bytes to the TLS port. The first drain passed.
+The second moved nothing, and failed after 46 s and 144 aborts, the last of which had frozen their buckets for over 200 ms. The routes do not expire by degrees: each lasts a minute from when its source first saw the TIME_WAIT, which is in the drain.
+That is worse than a reset for a client that has every byte and has closed, so the refusal is gone (`TestConnectionsThatHaveEndedKeepNoBucketFromMoving`).
 
-**Cost.** An agent may hold twice as many of them. A gateway that is handed over 400,000 within a minute takes no more buckets, and gives none, until some have expired, which none outlasts a minute.
-If they all ended at once, a drain with no other target can stop after its 35 s, and must be repeated. That was not run.
+`TestAnEndedConnectionDrawsNoResetFromATargetWithManyRoutes` is expected to fail. What is left to try is a whole bucket that sends no reset for a minute, which would also put off those that a dead gateway's clients are owed.
 
-**Still open.** A drain ends a socket that has no descriptor 10 s after its client has acknowledged the FIN (`TestADrainSparesAClosedSocketWhoseClientIsSlowToClose`). A later FIN from that client draws a reset.
+**Also open.** A drain ends a socket that has no descriptor 10 s after its client has acknowledged the FIN (`TestADrainSparesAClosedSocketWhoseClientIsSlowToClose`). A later FIN from that client draws a reset.
 No fix was built. By reading: waiting the kernel's minute would let any client fail a drain. A quiet route would only put the reset off, since nobody would acknowledge the FIN,
 and would also keep it from a client that sends data and is owed one. What is left is to pass on the number that the socket expects next, so that the new owner's gate can acknowledge that FIN.

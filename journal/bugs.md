@@ -130,7 +130,7 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [K12: a lost roll was not given its own timeout](K12-a-lost-rolls-timeout.md)
 - [K13: a move restarted a `PUB`'s retries](K13-pub-retries.md)
 - [K14: idle clients do not show that their gateway is alive (partly open)](K14-idle-clients-prove-nothing.md)
-- [X15: a full target forgot connections that had just ended](X15-routes-for-the-ended.md)
+- [X15: a full target forgets connections that have just ended (open)](X15-routes-for-the-ended.md)
 - [K15: a SYN-ACK in a full queue can leave after a move (open)](K15-a-queued-syn-ack.md)
 - [K17: packets that are held for a dead agent are dropped](K17-held-for-no-agent.md)
 - [K18: a silent gateway's window probes never leave](K18-window-probes-with-no-lease.md)

@@ -71,8 +71,6 @@ func (t *target) excess(p Prepare) reason.Reason {
 		return reason.Overload.Because("it has no memory for more snapshots")
 	case !t.followUp && t.flowRoutes+len(p.Stragglers) > maxFlowRoutes:
 		return reason.Overload.Because("it has no room for more stragglers")
-	case !t.followUp && t.flowRoutes+len(p.Stragglers)+len(p.Ended) > maxFlowRoutes:
-		return reason.Overload.Because("it has no room for more connections that have just ended")
 	}
 	return reason.Reason{}
 }

@@ -39,6 +39,7 @@ type Dropped struct {
 	SlowHandshakes uint64 // half-open sockets that a drain has ended
 	Cookies        uint64 // not answered in time: the client is reset if it answers after its bucket has moved
 	Reports        uint64 // the socket cannot move
+	TimeWaits      uint64 // a late segment may draw a reset
 }
 
 // Empty reports whether nothing depends on the gateway but stale fronts.

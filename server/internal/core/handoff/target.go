@@ -128,6 +128,10 @@ func (t *target) expectBuckets(p Prepare) {
 		}
 	}
 	for _, end := range p.Ended {
+		if t.flowRoutes >= maxFlowRoutes/2 {
+			t.dropped.TimeWaits++
+			continue
+		}
 		e := t.afresh(end.Flow)
 		t.become(e, ended)
 		e.until, e.born = t.now+min(end.For, timeWait), bornAt(t.admitted+p.Waited, end.Age)

@@ -71,4 +71,5 @@ func (c *counters) report(all map[string]uint64, dropped handoff.Dropped) {
 	all["drop_slow_handshakes"] = dropped.SlowHandshakes
 	all["drop_cookies"] = dropped.Cookies
 	all["drop_reports"] = dropped.Reports
+	all["drop_time_waits"] = dropped.TimeWaits
 }
