@@ -107,13 +107,19 @@ func (f *follower) watch(ctx context.Context) error {
 	defer watcher.Close()
 	ctx, cancel := context.WithCancelCause(clientv3.WithRequireLeader(ctx))
 	defer cancel(nil)
-	pinned := f.Store
-	go func() { cancel(pinned.awaitFailure(ctx)) }()
 	silence := time.AfterFunc(time.Second+requestTimeout, func() {
 		f.trusted.CompareAndSwap(member, nil)
 		cancel(errors.New("it has gone silent"))
 	})
 	defer silence.Stop()
+	pinned, loaded := f.Store, f.revision
+	go func() {
+		cancel(pinned.awaitFailure(ctx, func(revision int64) {
+			if revision == loaded && silence.Stop() { // etcd gives no sign of life until it has reached the watch's first revision
+				silence.Reset(time.Second + requestTimeout)
+			}
+		}))
+	}()
 
 	changes := watcher.Watch(ctx, f.prefix, clientv3.WithPrefix(), clientv3.WithRev(f.revision+1))
 	ask := time.NewTicker(time.Second)
@@ -136,16 +142,18 @@ func (f *follower) watch(ctx context.Context) error {
 	}
 }
 
-// awaitFailure returns the first error of a read that it makes every second.
-func (s *Store) awaitFailure(ctx context.Context) error {
+// awaitFailure returns the first error of a read that it makes every second. It gives saw the revision of each.
+func (s *Store) awaitFailure(ctx context.Context, saw func(int64)) error {
 	for {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-time.After(time.Second):
-			if _, err := s.txn(ctx, nil); err != nil {
+			resp, err := s.txn(ctx, nil)
+			if err != nil {
 				return err
 			}
+			saw(resp.Header.Revision)
 		}
 	}
 }
