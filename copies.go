@@ -42,13 +42,14 @@ func (l *listener) startCopying() {
 	if !l.isClosed() || !l.everLinked.Load() || l.stationary.Load() {
 		return
 	}
+	l.copyTurn.Lock()
+	defer l.copyTurn.Unlock()
 	old := l.copies.Load()
 	if good, _ := old.condition(); good { // to send them again would leave a moment in which an exit loses them
 		return
 	}
-	if old.withdraw(); !l.copies.CompareAndSwap(old, &copies{listener: l, rows: map[*socket]uint32{}}) {
-		return // another call has done it
-	}
+	old.withdraw()
+	l.copies.Store(&copies{listener: l, rows: map[*socket]uint32{}})
 	for _, s := range l.held() {
 		s.mu.Lock()
 		s.updateCopy()
@@ -195,10 +196,17 @@ func (c *copies) sendQueued() {
 
 // awaitCopies returns when the kernel has the copies that were due. It keeps them for an agent that is paused.
 func (l *listener) awaitCopies() {
-	c := l.copies.Load()
-	if c == nil {
-		return
+	for awaited := (*copies)(nil); l.copies.Load() != nil; awaited.await() {
+		l.copyTurn.Lock()
+		latest := l.copies.Load()
+		if l.copyTurn.Unlock(); latest == awaited {
+			return
+		}
+		awaited = latest
 	}
+}
+
+func (c *copies) await() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for due := c.sent + len(c.queue); c.sent < due && !c.withdrawn && time.Since(c.progressed) < maxCopyWait; c.mu.Lock() {

@@ -208,3 +208,33 @@ func TestCopiesThatWaitForTheNextAgentAreNotWithdrawn(t *testing.T) {
 	next(lasting)
 	check(t, ln.(interface{ AcceptLate() relay.Conn }).AcceptLate().Close())
 }
+
+// The process may exit as soon as Handoff has returned, and the old copies have been withdrawn.
+func TestHandoffWaitsForCopiesThatAreBeingMadeAgain(t *testing.T) {
+	t.Parallel()
+	dir, err := os.MkdirTemp("", "relay")
+	check(t, err)
+	defer os.RemoveAll(dir)
+	path := filepath.Join(dir, "agent")
+	agent, err := net.Listen("unix", path)
+	check(t, err)
+	defer agent.Close()
+	ln, err := relay.ListenConfig{Agent: path}.Listen("tcp", "127.0.0.1:0")
+	check(t, err)
+	dial(t, ln.Addr().String())
+	dial(t, ln.Addr().String())
+	slow, server := accept(t, ln), accept(t, ln)
+	eventually(t, "a link", func() bool { passable, _ := layer.Passable(server); return passable })
+	check(t, ln.Close())
+
+	finish, done := relay.CopyAgainSlowly(slow), make(chan error, 1)
+	go func() { done <- server.Handoff(nil) }()
+	select {
+	case <-done:
+		finish()
+		t.Fatal("it did not wait")
+	case <-time.After(200 * time.Millisecond):
+	}
+	finish()
+	check(t, errors.Join(<-done, slow.Close(), ln.(interface{ AcceptLate() relay.Conn }).AcceptLate().Close()))
+}

@@ -1,5 +1,7 @@
 package relay
 
+import "runtime"
+
 // IsWriting reports whether a Write is waiting.
 func IsWriting(c Conn) bool {
 	return c.(*conn).socket.is(func(s *socket) bool { return len(s.writing) > 0 })
@@ -27,3 +29,16 @@ func Suspended(ln Listener) (n int) {
 
 // Attended reports whether somebody waits for what comes back to ln after its Close.
 func Attended(ln Listener) bool { return ln.(*listener).attendants.Load() > 0 }
+
+// CopyAgainSlowly has c's listener begin its copies again, as if their link had ended. It cannot get past c until finish.
+func CopyAgainSlowly(c Conn) (finish func()) {
+	s := c.(*conn).socket
+	old := s.listener.copies.Load()
+	s.mu.Lock()
+	old.withdraw()
+	go s.listener.startCopying()
+	for s.listener.copies.Load() == old {
+		runtime.Gosched()
+	}
+	return s.mu.Unlock
+}

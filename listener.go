@@ -28,6 +28,7 @@ type listener struct {
 	copies atomic.Pointer[copies] // nil unless it is closed, and has had an agent
 
 	closeTurn sync.Mutex // held throughout Close, and taken before any other
+	copyTurn  sync.Mutex // held while the copies are begun, and taken before a socket's
 	closedAt  time.Time
 	underway  []*socket // those that Accept had then yet to return, or to return again
 
