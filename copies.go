@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"errors"
 	"net"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -25,6 +26,7 @@ const maxCopyWait = time.Second
 // background, and the table, which never blocks, is written before a socket changes.
 type copies struct {
 	listener *listener
+	redone   time.Time // when they replaced others, if they did
 
 	mu         sync.Mutex // taken after a socket's, and before no other
 	table      *keeper.Table
@@ -37,7 +39,7 @@ type copies struct {
 	progressed time.Time
 }
 
-// startCopying is called by Close, and again whenever an agent comes or goes.
+// startCopying is called by Close, and again whenever an agent may have come or gone.
 func (l *listener) startCopying() {
 	if !l.isClosed() || !l.everLinked.Load() || l.stationary.Load() {
 		return
@@ -48,8 +50,11 @@ func (l *listener) startCopying() {
 	if good, _ := old.condition(); good { // to send them again would leave a moment in which an exit loses them
 		return
 	}
-	old.withdraw()
-	l.copies.Store(&copies{listener: l, rows: map[*socket]uint32{}})
+	next := &copies{listener: l, rows: map[*socket]uint32{}}
+	if old.withdraw(); old != nil {
+		next.redone = time.Now()
+	}
+	l.copies.Store(next)
 	for _, s := range l.held() {
 		s.mu.Lock()
 		s.updateCopy()
@@ -196,23 +201,29 @@ func (c *copies) sendQueued() {
 
 // awaitCopies returns when the kernel has the copies that were due. It keeps them for an agent that is paused.
 func (l *listener) awaitCopies() {
-	for awaited := (*copies)(nil); l.copies.Load() != nil; awaited.await() {
-		l.copyTurn.Lock()
-		latest := l.copies.Load()
-		if l.copyTurn.Unlock(); latest == awaited {
-			return
-		}
-		awaited = latest
+	if l.copies.Load() != nil && l.awaitLatestCopies().wentWithAgent() {
+		l.startCopying() // keepLinked would too, but the process may exit first
+		l.awaitLatestCopies()
 	}
 }
 
-func (c *copies) await() {
+// wentWithAgent is false of copies that were made again just now, or an agent that refuses them would be sent all at each call.
+func (c *copies) wentWithAgent() bool {
+	_, ended := c.condition()
+	return ended && strings.HasSuffix(c.conn.RemoteAddr().String(), keeper.SocketSuffix) && time.Since(c.redone) > maxCopyWait
+}
+
+func (l *listener) awaitLatestCopies() *copies {
+	l.copyTurn.Lock()
+	c := l.copies.Load()
+	l.copyTurn.Unlock()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for due := c.sent + len(c.queue); c.sent < due && !c.withdrawn && time.Since(c.progressed) < maxCopyWait; c.mu.Lock() {
 		c.mu.Unlock()
 		time.Sleep(lookAgain / 10)
 	}
+	return c
 }
 
 func (c *copies) failLocked(err error) {

@@ -175,52 +175,27 @@ func TestAPausedAgentsCopyDoesNotHoldBackAReset(t *testing.T) {
 // To withdraw them and send them again would leave a moment in which an exit loses them.
 func TestCopiesThatWaitForTheNextAgentAreNotWithdrawn(t *testing.T) {
 	t.Parallel()
-	dir, err := os.MkdirTemp("", "relay")
-	check(t, err)
-	defer os.RemoveAll(dir)
-	listen := func(name string) *net.UnixListener {
-		ln, err := net.ListenUnix("unix", &net.UnixAddr{Name: filepath.Join(dir, name)})
-		check(t, errors.Join(err, ln.SetDeadline(inAMinute())))
-		t.Cleanup(func() { _ = ln.Close() })
-		return ln
-	}
-	next := func(ln *net.UnixListener) net.Conn {
-		c, err := ln.Accept()
-		check(t, err)
-		t.Cleanup(func() { _ = c.Close() })
-		return c
-	}
-	agent, lasting := listen("agent"), listen("agent.copies")
-	ln, err := relay.ListenConfig{Agent: agent.Addr().String()}.Listen("tcp", "127.0.0.1:0")
-	check(t, err)
+	agent, lasting, ln := listenWithLastingSocket(t)
 	dial(t, ln.Addr().String())
-	server, link := accept(t, ln), next(agent)
+	server, link := accept(t, ln), nextLink(t, agent)
 	eventually(t, "a link", func() bool { passable, _ := layer.Passable(server); return passable })
 	check(t, errors.Join(ln.Close(), server.Handoff([]byte("state")), agent.Close(), link.Close()))
 
-	copies := next(lasting)
+	copies := nextLink(t, lasting)
 	check(t, copies.SetReadDeadline(time.Now().Add(time.Second)))
-	_, err = io.ReadAll(copies)
+	_, err := io.ReadAll(copies)
 	wantError(t, err, os.ErrDeadlineExceeded)
 
 	// An agent that had read them has gone, though later than its other links.
 	check(t, copies.Close())
-	next(lasting)
+	nextLink(t, lasting)
 	check(t, ln.(interface{ AcceptLate() relay.Conn }).AcceptLate().Close())
 }
 
 // The process may exit as soon as Handoff has returned, and the old copies have been withdrawn.
 func TestHandoffWaitsForCopiesThatAreBeingMadeAgain(t *testing.T) {
 	t.Parallel()
-	dir, err := os.MkdirTemp("", "relay")
-	check(t, err)
-	defer os.RemoveAll(dir)
-	path := filepath.Join(dir, "agent")
-	agent, err := net.Listen("unix", path)
-	check(t, err)
-	defer agent.Close()
-	ln, err := relay.ListenConfig{Agent: path}.Listen("tcp", "127.0.0.1:0")
-	check(t, err)
+	_, _, ln := listenWithLastingSocket(t)
 	dial(t, ln.Addr().String())
 	dial(t, ln.Addr().String())
 	slow, server := accept(t, ln), accept(t, ln)
@@ -237,4 +212,53 @@ func TestHandoffWaitsForCopiesThatAreBeingMadeAgain(t *testing.T) {
 	}
 	finish()
 	check(t, errors.Join(<-done, slow.Close(), ln.(interface{ AcceptLate() relay.Conn }).AcceptLate().Close()))
+}
+
+// Handoff used to return at once when the agent had died, so the worker's exit came before it had noticed.
+func TestHandoffMakesCopiesAgainIfTheirAgentHasGone(t *testing.T) {
+	t.Parallel()
+	_, lasting, ln := listenWithLastingSocket(t)
+	dial(t, ln.Addr().String())
+	dial(t, ln.Addr().String())
+	first, second := accept(t, ln), accept(t, ln)
+	eventually(t, "a link", func() bool { passable, _ := layer.Passable(first); return passable })
+	check(t, errors.Join(ln.Close(), first.Handoff(nil), nextLink(t, lasting).Close(), second.Handoff(nil)))
+
+	check(t, lasting.SetDeadline(time.Now().Add(5*time.Second)))
+	link := wl.New(nextLink(t, lasting))
+	defer link.Close()
+	for copies := 0; copies < 2; {
+		m, fd, err := link.Receive()
+		if check(t, err); m.GetCopy() != nil {
+			copies++
+		}
+		check(t, unix.Close(fd))
+	}
+	for range 2 {
+		check(t, ln.(interface{ AcceptLate() relay.Conn }).AcceptLate().Close())
+	}
+}
+
+// listenWithLastingSocket returns an agent's two sockets, which nobody serves, and a worker of that agent.
+func listenWithLastingSocket(t *testing.T) (agent, lasting *net.UnixListener, _ relay.Listener) {
+	dir, err := os.MkdirTemp("", "relay")
+	check(t, err)
+	t.Cleanup(func() { _ = os.RemoveAll(dir) })
+	listen := func(name string) *net.UnixListener {
+		ln, err := net.ListenUnix("unix", &net.UnixAddr{Name: filepath.Join(dir, name)})
+		check(t, errors.Join(err, ln.SetDeadline(inAMinute())))
+		t.Cleanup(func() { _ = ln.Close() })
+		return ln
+	}
+	agent, lasting = listen("agent"), listen("agent.copies")
+	ln, err := relay.ListenConfig{Agent: agent.Addr().String()}.Listen("tcp", "127.0.0.1:0")
+	check(t, err)
+	return agent, lasting, ln
+}
+
+func nextLink(t *testing.T, ln *net.UnixListener) *net.UnixConn {
+	c, err := ln.AcceptUnix()
+	check(t, err)
+	t.Cleanup(func() { _ = c.Close() })
+	return c
 }
