@@ -15,7 +15,8 @@ Somebody who had written none of these fixes went through each clause of the REA
 | | it is stopped for good, or is down or goes with no unit | proved: no process of Relay's is left |
 | | it has no room; `wmem_max` | proved: every holder has a bound. The worker does keep its own descriptors until it exits, and nothing can make an exit wait |
 | | it crashes as it starts, or while systemd is busy with a later link | fixed |
-| | it goes within milliseconds of the exit, or crashes before a busy systemd has first taken them | **open, with a fix left to try** (below). The second now has a test |
+| | it goes while the worker is handing off | fixed |
+| | it goes within milliseconds of the exit, or is paused then and is killed, or crashes before a busy systemd has first taken them | **open, with a fix left to try** (below). Two small ones [were tried, and failed](L8c-the-agent-keeps-copies.md#l8d-two-attempts-at-the-last-moment). The last two have tests |
 | [L6e](L6-places-in-the-log.md) | a channel begins early or ends late | proved: a slow question looks like a slow answer. Nothing is lost |
 | [L6d](L6-places-in-the-log.md) | an answer that takes over 20 s | tried: with no limit, a hung backend stops all of a client's channels. The client gets a clear error, and no gap |
 | | 1 MiB is published meanwhile | proved for some bound: past any, the proxy must send or close before it knows the answer. The same error |
@@ -23,11 +24,11 @@ Somebody who had written none of these fixes went through each clause of the REA
 | | a health check that met `Shutdown` | fixed: it is closed at once, as on a plain server. One that the host has made to its own VIP still waits for the exit, and can be neither served nor moved |
 
 **L8d's moment.** The agent empties a living worker's link as it reads, so from that worker's exit until a link is stored it is the only holder. We said that nothing could remove that moment, but a peek can.
-It would take all of these, and none has been built:
+It would take all of these. The third has been built. The two attempts show that the peek works, and that it does harm without the second and fourth:
 
 1. The lasting socket takes datagrams, each with a link's descriptor, so that the agent can store a link before taking it out. `accept` cannot.
-2. The agent empties a link only once a stored one has the same copies, and points to the rest. To peek and never empty would cut the room to `wmem_max`, and hold closed sockets open.
-3. A worker does not withdraw its copies when an agent goes, since the next has them.
+2. The agent empties a link only once a stored one has the same copies, and points to the rest. To peek and never empty would cut the room to `wmem_max`, and hold closed sockets open. A crash must not leave half a message at the link's head, so each should be one packet.
+3. A worker does not withdraw copies that wait for the next agent.
 4. The store is a socket of our own, which systemd is given once. Then it does not matter that systemd is busy.
 
 That is a new protocol for copies, against a loss that needs an exit without `Retire`, no other worker, and an agent that goes at that moment.

@@ -26,3 +26,6 @@ A request that came to the host's own address, as a health check does, can go to
 
 **The health check** no longer waits. The agent tells a worker that asks which addresses are VIPs, and `relayhttp` leaves any other connection to `net/http`. Its test has lost its mark.
 That costs a field in `Hello`, and one message on each link. Under an agent of 0.1.0 it waits as before.
+
+**Review.** On Go 1.24 the test fails without its fix. net/http there still calls the handler after the connection has been passed on, and `claim` refuses that, so no request is served twice.
+By reading, only a worker that asks is sent `Vips`, and an older agent ignores the question.

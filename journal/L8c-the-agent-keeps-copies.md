@@ -93,6 +93,35 @@ An agent with 1,000 kept clients was also killed or stopped 96 times, half of th
 **Found by that test,** once in eight runs, on a very busy machine. A worker left while its agent was dead, and the next agent found nothing. By reading, the worker withdrew its copies whenever it noticed an agent come or go,
 even those that were safe in the lasting socket, and an exit before it had sent them again lost them. It now does so only if their link has ended, and looks at each try for an agent (`TestCopiesThatWaitForTheNextAgentAreNotWithdrawn`).
 
+**Review.** That cause was confirmed by running. A worker that exited within 6 ms of its agent lost its copies in 2 tries of 554 before the fix, and in none of 568 after it. Two more faults were found, and fixed.
+The log's `lost track of the store` was [another bug](H40-a-store-at-rest.md).
+
+- If the agent died while a worker was handing off, every later `Handoff` returned at once, so the worker exited before it had copied again. All of 1,000 clients were lost.
+  `Close`, `Accept` and `Handoff` now copy again themselves, at most once a second, and what fits in the link is kept (`TestHandoffMakesCopiesAgainIfTheirAgentHasGone`).
+- They did not wait for copies that another goroutine was still making (`TestHandoffWaitsForCopiesThatAreBeingMadeAgain`).
+
+The README was too kind: the moment lasts for as long as the agent is paused, if it is then killed. That now has a test, which is expected to fail.
+
+## L8d: two attempts at the last moment
+
+Both changed only the agent, and neither was kept. They were run on a lab, with the link's buffer at what Linux's default `wmem_max` allows.
+
+1. The agent stores a living worker's link as soon as it accepts it, and only ever peeks.
+2. The same, until a socket has gone or the link has 128 messages or 64 KiB. Then it takes the link out of the store, and empties it as before.
+
+| clients served | as it is | 1 | 2 |
+|---|---|---|---|
+| the agent is paused, the worker exits, and the agent is killed | 0 of 1 | 1 | 1 |
+| the agent is killed, and the worker goes before it can copy again | 0 of 1 | 1 | 1 |
+| systemd is busy from after `Close`, and the agent is killed after the exit | 0 of 1 | 1 | 1 |
+| the same, but it is busy from before `Close` | 0 of 1 | 0 | 0 |
+| nothing fails | 1,000 of 1,000 | **553** | 1,000 |
+| systemd is busy from after `Close`, and nothing crashes | 1,000 of 1,000 | **553** | **553** |
+| how long the next worker's reset takes, while the old one lives | under 1 ms | **over 10 s** | under 1 ms |
+
+Each loses input that is safe today, with no crash at all. The second cannot simply empty a link that systemd still has: after a crash the worker would take that link for good, and not copy again.
+[What is left to try](L-verdicts.md) is much larger.
+
 ## What is left of L8d
 
 A socket lasts only while some process has a descriptor for it, or for a socket in which it is queued. A pinned map does not count, and the kernel collects sockets that hold only each other.
@@ -105,6 +134,6 @@ A socket lasts only while some process has a descriptor for it, or for a socket 
 | there is no room, or the worker has no descriptor for the link | every holder has a bound. The agent's is above. While it is not reading, the bound is the link's buffer, which `net.core.wmem_max` limits |
 | the agent crashes between a worker's exit, or accepting its link, and storing one; or the worker exits in the milliseconds before it has copied again for the next agent | the only holder has crashed, as in X9 |
 
-That moment could be made shorter, but not removed. To accept a link takes it out of the lasting socket, so until it has stored one the agent is the only holder, and nothing can make a worker's exit wait for that.
+With this protocol that moment can be made shorter, but not removed. To accept a link takes it out of the lasting socket, so until it has stored one the agent is the only holder, and nothing can make a worker's exit wait for that.
 
 The agent logs that it holds such connections, that it has no room, and that it is leaving or closing them.

@@ -20,3 +20,5 @@ While a request holds up a drain, its write deadline is put off only if the hand
 **Tests.** `relayhttp/behind_linux_test.go` has one for each row, which fails without the fix. A fourth fails if a handler that renews its deadline is charged with the backlog.
 
 **Cost.** A client that pipelines a request behind a backlog has the plain `ReadTimeout` for its body. If a drain is waiting, it has the plain `WriteTimeout` too. Other servers are as before, and no format changes.
+
+**Review.** With the fix undone, each row's test fails. All four also pass over TLS, and with `-race`. By reading, neither net/http nor a layer renews the write deadline within a request, so no client can. No fault was found.

@@ -10,3 +10,5 @@ were resumed, with no state. A handler that greets or logs in only new clients w
 **Test.** `TestAWebSocketIsNewThoughItsConnectionMovedBeforeTheUpgrade`, in `relayhttp`. It fails without the fix.
 
 **Cost.** None.
+
+**Review.** With the fix undone its test fails, over TCP and TLS. Every other use of `Resumed` in the layers was read. No fault was found.

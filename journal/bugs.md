@@ -124,6 +124,7 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [H29: an agent with few descriptors refused every handoff](H29-the-agents-own-descriptors.md)
 - [H30: a dead gateway's client lost its tries to a roll](H30-a-lost-try.md)
 - [H31: a successor went on giving buckets back to a dead gateway](H31-owed-to-the-dead.md)
+- [H40: a store at rest seemed to have gone silent](H40-a-store-at-rest.md)
 
 ## Known from the record, or from reading
 

@@ -139,17 +139,19 @@ func (s *supervisor) emptyStore() {
 	clear(s.stored)
 }
 
-// awaitShelves waits until the store has so many links, besides the socket for copies and the hold.
+// shelves counts the links in the store, which also has the socket for copies and may have the hold.
+func (s *supervisor) shelves() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	links := len(s.stored) - 1
+	if s.stored["hold"] != nil {
+		links--
+	}
+	return links
+}
+
 func (s *supervisor) awaitShelves(n int) {
-	s.await(fmt.Sprint(n, " links in the store"), func() bool {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		links := len(s.stored) - 1
-		if s.stored["hold"] != nil {
-			links--
-		}
-		return links == n
-	})
+	s.await(fmt.Sprint(n, " links in the store"), func() bool { return s.shelves() == n })
 }
 
 func (s *supervisor) awaitConnections(n int) {

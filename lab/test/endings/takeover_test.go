@@ -15,7 +15,6 @@ import (
 	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/server/lab"
 	"github.com/tidewater/relay/server/lab/labtest"
-	"github.com/tidewater/relay/server/lab/test/crowd"
 )
 
 // A systemd that is busy draws out the moment in which an agent takes connections over.
@@ -71,25 +70,51 @@ func TestAnAgentThatCrashesAsItTakesConnectionsOver(t *testing.T) {
 	s.serveOnce("after an exit with no agent", map[string]bool{"state, buy": true})
 
 	t.Run("from a worker, before the first link is stored", func(t *testing.T) {
-		bug := testkit.KnownBug(t, "L8d")
-		old := s.startLeaver("after Close")
-		c := client{tcp: crowd.Dial(t, s.Fleet, netip.AddrPortFrom(vip, transports[0].port))}
-		defer c.tcp.Close()
-		_, err := io.WriteString(c.tcp, "buy")
-		s.check(errors.Join(err, c.awaitAcknowledgement(), c.tcp.CloseWrite()))
-		old.says.Scan()
+		old := s.startCopier(vip)
 		catchUp := s.beBusy()
 		s.takeovers.Store(0)
 		s.check(old.exit())
 		s.awaitTakeover()
 		s.check(s.agent.Process.Kill())
-		s.restartAfter(catchUp)
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		if len(s.stored) == 1 {
-			bug.Errorf("nothing held the connection, and nobody read its input")
-		}
+		s.showLoss(t, catchUp)
 	})
+	t.Run("from a worker that exited while it was paused", func(t *testing.T) {
+		old := s.startCopier(vip)
+		s.check(s.agent.Process.Signal(syscall.SIGSTOP))
+		s.await("the agent to pause", func() bool {
+			return unix.Waitid(unix.P_PID, s.agent.Process.Pid, new(unix.Siginfo), unix.WSTOPPED|unix.WNOWAIT, nil) == nil
+		})
+		s.check(errors.Join(old.exit(), s.agent.Process.Kill()))
+		s.showLoss(t, func() {})
+	})
+}
+
+// startCopier returns a worker with one copy, whose link the agent has accepted.
+func (s *supervisor) startCopier(vip netip.Addr) leaver {
+	s.awaitShelves(0)
+	old := s.startLeaver("after Close")
+	s.awaitConnections(0)
+	s.orderAt(vip, "buy")
+	old.says.Scan()
+	s.await("the agent to accept the link", func() bool { return !s.hasWaitingLink() })
+	return old
+}
+
+func (s *supervisor) hasWaitingLink() bool {
+	waiting, _ := unix.Poll([]unix.PollFd{{Fd: int32(s.storedFD), Events: unix.POLLIN}}, 0)
+	return waiting != 0
+}
+
+// showLoss looks at what an agent that has been killed leaves for the next.
+func (s *supervisor) showLoss(t *testing.T, catchUp func()) {
+	bug := testkit.KnownBug(t, "L8d")
+	_ = s.agent.Wait()
+	catchUp()
+	s.stop(0)
+	if s.shelves() == 0 && !s.hasWaitingLink() {
+		bug.Errorf("nothing held the connection, and nobody read its input")
+	}
+	s.start()
 }
 
 // beBusy fills the supervisor's socket, and reads no more of it until catchUp.

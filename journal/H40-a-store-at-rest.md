@@ -1,0 +1,12 @@
+# H40: a store at rest seemed to have gone silent
+
+**How it showed.** An agent that had been restarted on an idle lab logged `lost track of the store: it has gone silent` every 3 s, for two minutes. The store was well.
+
+**Cause.** A follower reads everything, watches from the next revision, and asks for a sign of life each second. etcd gives none until it has reached the watch's first revision.
+So until somebody wrote, the follower gave up, distrusted that member, and read everything again.
+
+**Fix.** The follower already reads each second. A read that finds the store still at the revision that it loaded now counts as a sign of life, since there is nothing to hear.
+
+**Test.** `TestAFollowerDoesNotLoseTrackOfAStoreAtRest`, which fails without the fix.
+
+**Cost.** None. After the first write, the watch has the same 3 s as before.
