@@ -205,9 +205,9 @@ func TestHandoffWaitsForCopiesThatAreBeingMadeAgain(t *testing.T) {
 	finish, done := relay.CopyAgainSlowly(slow), make(chan error, 1)
 	go func() { done <- server.Handoff(nil) }()
 	select {
-	case <-done:
+	case err := <-done:
 		finish()
-		t.Fatal("it did not wait")
+		t.Fatal("it did not wait, and returned", err)
 	case <-time.After(200 * time.Millisecond):
 	}
 	finish()
