@@ -163,12 +163,12 @@ func (c Census) Heirless() (dead []steering.Peer) {
 // Adopted reports whether no bucket is left that a lost claim could still cover.
 // A source drops a committed claim when it hears, whoever has had the bucket since.
 // One that is only inherited replaces nothing in a front's table.
-// Nor may one that a returning gateway has put back, until it has raised that above the floor.
+// Nor may one that a returning gateway has put back, until it has raised that above the floor, or gone unheard and a successor has.
 func (c Census) Adopted(ownerships []Ownership) bool {
 	dead, returning := map[steering.Peer]bool{}, map[steering.Peer]bool{}
 	for _, h := range c.Holdings {
 		g, _ := c.Members.At(h.Owner.Addr)
-		dead[h.Owner], returning[h.Owner] = c.Members.IsDead(h.Owner), g.Returning
+		dead[h.Owner], returning[h.Owner] = c.Members.IsDead(h.Owner), !g.Current()
 	}
 	return !slices.ContainsFunc(ownerships, func(t Ownership) bool {
 		if returning[t.Owner] && t.Epoch < c.Floor {

@@ -284,3 +284,13 @@ func TestAdoptionOutlastsAClaimFromBeforeTheWipe(t *testing.T) {
 		t.Error("it goes on, though the claim is above any that was lost")
 	}
 }
+
+// Going unheard clears its mark, and its successor must first wait for its lease.
+func TestAdoptionOutlastsAnOldClaimWhoseOwnerIsUnheard(t *testing.T) {
+	c := newCensus(2)
+	c.Floor, c.Adopting, c.Members.Gateways[1].Unheard = 100, true, 9
+	c.Holdings = []steering.Holdings{{Owner: c.Members.Gateways[1].Peer, Claims: []steering.Claim{{Epoch: 5}}}}
+	if c.Adopted(c.Ownerships(1)) {
+		t.Error("the adoption ended, though a front may still steer by a later claim that was lost")
+	}
+}
