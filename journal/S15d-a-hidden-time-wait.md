@@ -19,3 +19,7 @@ In both seeds that wait had been cut short, by a restart and by the loss of the 
 A server that closes 1,000 connections a second has 60,000, and would pay 0.1 s. Lists are still spaced by what the last one took.
 
 **What failed.** Listing TIME_WAITs only for a minute after a worker had lost its link cured the first seed, and not the second.
+
+**Review.** Undone, its test fails. The fix had defeated the spacing of lists. A committed handoff's sockets stay in the kernel for a moment after the ledger has dropped them, and a list that saw one called for another list.
+So with handoffs side by side, every freeze in a flood could have had one. Now only a handoff that can still be aborted does that: `TestWhatACommitLeavesInTheKernelCallsForNoMoreLists`.
+That was found by reading and shown in the core. The cost for each TIME_WAIT was not measured again. The replaced test asked for less than its successor does.

@@ -166,7 +166,7 @@ func (n *Node) isLeaving(b *bucket) bool {
 // accepted a forgotten handshake. Its report was on the way when the queues were seen to be empty.
 func (n *Node) keepForUnseen(f steering.Flow) {
 	b := n.bucketOf(f)
-	if s := n.sourceOf(b); s != nil && !s.followUp && b.wouldMiss(f) && n.mayHaveUnseen(b) {
+	if s := n.sourceOf(b); s != nil && !s.followUp && s.state < committed && b.wouldMiss(f) && n.mayHaveUnseen(b) {
 		s.abort(reason.Handshake.Because("a connection was accepted as its bucket was leaving"))
 		n.distrustPolls()
 	}

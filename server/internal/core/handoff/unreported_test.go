@@ -52,3 +52,19 @@ func TestATimeWaitThatAFloodHidMovesWithItsBucket(t *testing.T) {
 		}
 	}
 }
+
+// The kernel keeps a committed handoff's sockets for a moment, and the ledger does not. Each list would call for the next.
+func TestWhatACommitLeavesInTheKernelCallsForNoMoreLists(t *testing.T) {
+	n, b := owner()
+	n.Step(0, Missed{})
+	tryToLeave(n, b)
+	if n.Step(0, from(there, 7, Vote{})); n.sourceOf(b).state != committed {
+		t.Fatal("it has not committed")
+	}
+	for _, left := range []Listed{{Flows: []steering.Flow{theFlow}}, {Ended: []steering.Flow{theFlow}}} {
+		left.Took = time.Second
+		if n.Step(0, left); n.nextList == 0 {
+			t.Errorf("after %+v the next handoff's freeze has a list too", left)
+		}
+	}
+}
