@@ -10,3 +10,5 @@ and a drain that had 37 went on to wait for the fronts. Both commands exited 1, 
 **Test.** `TestAMoveFailsIfItsAgentStops`, which was an expected failure, with its assertion unchanged.
 
 **Cost.** An operation that finishes just as its agent stops says that it failed.
+
+**Review.** Undone, its test fails. By reading, the agent answers with zero only once the very context that operations watch has ended, so no zero can be kept. Nothing was found.

@@ -35,6 +35,8 @@ and only then reads the clock. If the first seal was still in force there was no
 An agent that stops just then leaves that tuple sealed until it, or the next, answers a List or sends a follow-up. The owner does not forward the tuple before that answer.
 `TestASupersededSocketEndsInSilence` now answers that lookup, and one transcript shows the new order. Their assertions are the same.
 
+A review undid it and saw that test fail, and added `TestASealThatACrashLeftHeldEndsWithTheNextList`. By reading, a seal that is left held stops only SYNs for that one tuple, and only those that a stale front sends to the holder.
+
 **What it rests on.** A seal stops no cookie that is already out, so one that was forgotten or given up can still come too late, as in S15b and K19.
 
 **Changed tests.** No assertion has changed. `TestASupersededSocketEndsInSilence` and two transcripts have the added round trip.

@@ -10,13 +10,24 @@
 
 **Cost.** As for [W30c](W29b-more-schedules.md): if such a gateway's agent stops just then, drains wait until it is back or its buckets have a successor.
 
-## S15f: a latecomer behind an owner that is cut off (open)
+**Review.** Undone, its test fails. It had a gap, found by reading: going unheard clears a gateway's mark, so its old claim could end the adoption before a successor had claimed the bucket.
+Now any owner that is not current counts, and `TestAdoptionOutlastsAnOldClaimWhoseOwnerIsUnheard` fails without that. No adoption ends while a gateway is skipped, with or without this fix. The simulation ran those.
+
+## S15f: a latecomer behind an owner that is cut off
 
 **How it showed.** Flood 124600410, which fails on earlier code too. A latecomer was served by copies from its bucket's owner. That owner and a front were then filtered from the store, so the list never arrived.
 A drain of the source took the bucket back and moved the connection on. The stale front still sent to the old owner, whose copies the source's gate now dropped, as from an earlier epoch. The client waited.
 
-**No fix has been tried.** The one to try is to leave a route for each such flow on the source, until the old owner is heard or dead. A gate passes on any copy that has one.
-`TestALatecomerIsReachedThroughAnOwnerThatADrainWentRound` is expected to fail. `make sim` may stop at such a flood: this was the only one of 250,000.
+**Cause.** A gate dropped every copy that was not from a later owner than it knew of. That needs no flood: any holder that takes its bucket back from a quiet owner cut this path.
+
+**Fix** (`may_catch_up` in `bpf/gate.c`). A copy from an *earlier* owner follows the bucket, and only a connected socket takes it. So it draws no reset, opens nothing, and is not copied again.
+It loses its maker's nonce on the way. Copies of the same epoch, and a front's, are dropped as before. It needs no agent. A gate of an earlier build still drops them.
+
+**Tests.** The seed passes, with the same schedule up to that copy. `TestACopyFromAnOwnerThatWasGoneRoundReachesItsConnection` fails on a real kernel without the fix.
+It replaces an expected failure in the core, which asked for a route for each flow. That would have needed a rule for when to remove them, and an agent to apply it.
+In the table of copies, "one that has ceded" now has the copy's own epoch, as it would. It had the highest, which is now a case of its own.
+
+**Cost.** Such copies cross the network once or twice more, while a front is stale.
 
 ## The runs
 

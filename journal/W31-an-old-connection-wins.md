@@ -25,3 +25,7 @@ They replace a test that replayed the seed, which passes now. The simulation's g
 |---|---|
 | date it by the tuple's first unfinished handshake | a lost cookie would then make the tuple's next connection too old, which takes no reordering at all |
 | let the owner's socket win if it has heard from its client lately | an idle client proves nothing, and a late segment proves the wrong thing |
+
+**Review.** With either half undone, its test fails. `TestASocketIsDatedByItsFirstSYNACKAcrossARestart` adds a request socket, a repeated SYN-ACK, IPv6, and a gate that is opened again in between.
+By reading: a place that is overwritten, or a handshake from before an upgrade, gets the date that it would have had before the fix, or that of a repeated SYN-ACK.
+The rule assumes that a tuple's connections have different numbers. A client that reuses its port *and* its first sequence number within a minute gets the same cookie, and so the earlier date.

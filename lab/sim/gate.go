@@ -70,7 +70,7 @@ func (g *gate) ingress(p packet) {
 			g.host.activity[Latecomers]++
 			g.notes = append(g.notes, handoff.Handshake{Flow: p.conn.flow, Cookie: true, At: g.host.now})
 		}
-	case p.copy && (route.Kind == steering.Unknown || route.Epoch >= p.epoch):
+	case p.copy && (route.Kind == steering.Unknown || route.Epoch >= p.epoch && !g.mayCatchUp(p, route, r)):
 	case route.Kind == steering.Unknown:
 		g.host.checkForwarding(p)
 	case route.Kind == steering.Forward:
@@ -110,6 +110,11 @@ func (g *gate) sendSideCopies(p packet, route steering.Route) {
 			g.forward(p, holder, route.Epoch)
 		}
 	}
+}
+
+func (g *gate) mayCatchUp(p packet, route steering.Route, r steering.Record) bool {
+	passesOn := route.Kind == steering.Forward || r.Phase == steering.Committed
+	return p.epoch != 0 && p.epoch < route.Epoch && (passesOn || g.host.kernel.sight(p.conn.tuple).State == handoff.Open)
 }
 
 func (g *gate) mayBeLatecomer(p packet, route steering.Route) bool {

@@ -117,3 +117,17 @@ func TestAVerdictSparesAHandshakeHoweverLongItsAgentIsPaused(t *testing.T) {
 		}
 	}
 }
+
+func TestASealThatACrashLeftHeldEndsWithTheNextList(t *testing.T) {
+	old, b := owner()
+	old.forward(b, there.Addr, 6)
+	n, _ := Recover(Config{Self: old.self, Layout: old.layout}, time.Minute, Leftovers{
+		Buckets: map[steering.Bucket]steering.Route{b.id: b.route},
+		Flows:   map[steering.Flow]steering.Route{theFlow: steering.Sealed(heldSeal)},
+		Sockets: []Observation{{Flow: theFlow, State: Open}},
+	})
+	step(n, time.Minute, Open, from(there, 1, List{Claim: b.claim()}))
+	if r := n.bucket(b.id).entry(theFlow).route; r.Kind != steering.Local || r.IsSealed(time.Minute+verdictSeal) {
+		t.Errorf("its route is %+v", r)
+	}
+}

@@ -132,3 +132,35 @@ func TestASocketIsDatedByTheCookieThatOpenedIt(t *testing.T) {
 		t.Errorf("it began before %v, and is dated %v", between, born)
 	}
 }
+
+// The client's ACK is late, so the kernel repeats its SYN-ACK, and meanwhile the gate's programs are replaced.
+func TestASocketIsDatedByItsFirstSYNACKAcrossARestart(t *testing.T) {
+	t.Parallel()
+	eachFamily(t, func(t *testing.T, flow steering.Flow) {
+		f := newFleet(t)
+		f.gateway.serveEcho(flow.Service)
+		f.client.Run("nft", "add table inet lossy; add chain inet lossy out { type filter hook output priority 0; };"+
+			"add rule inet lossy out tcp flags & syn == 0 drop")
+		before := sinceBoot(t)
+		c := f.client.dial(flow)
+		time.Sleep(100 * time.Millisecond) // more than reading two clocks can be out by
+		between, answered := sinceBoot(t), counters(t, f.gate)["handshakes_noted"]
+		if flow == flow4 { // or the time of its last SYN would do
+			f.client.sendRaw(segment(flow.Client, flow.Service, layers.TCP{SYN: true, Seq: 7}, nil))
+		}
+		await(t, "the repeat", func() bool { return counters(t, f.gate)["handshakes_noted"] > answered })
+		must(t, f.gate.Close())
+		f.gate = f.gateway.openGate()
+		f.client.Run("nft", "delete table inet lossy")
+		echo(t, c, 100, func() {})
+
+		var born time.Duration
+		await(t, "its birth to be noted", func() bool {
+			f.gateway.Do(func() error { born = f.gate.Birth(flow); return nil })
+			return born != 0
+		})
+		if born < before-100*time.Millisecond || born > between {
+			t.Errorf("it began between %v and %v, and is dated %v", before, between, born)
+		}
+	})
+}

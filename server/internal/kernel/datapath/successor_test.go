@@ -21,13 +21,15 @@ func TestACopyGoesOnlyToEarlierOwners(t *testing.T) {
 	packet := request(flow4)
 	earlier := steering.Route{Kind: steering.Forward, Epoch: 2, Peer: otherPeer}
 	delivered, dropped := fate{pass, "delivered", arriving(packet)}, fate{verdict: drop, counter: "drop_copy"}
+	passedOn := fate{redirect, "forwarded", arriving(tunnel{gateAddr, otherPeer, 50000, 2, copied, 3}.around(packet))}
 	for name, c := range map[string]struct {
 		setting
 		want fate
 	}{
 		"an owner that does not know":     {setting{bucket: local}, delivered},
-		"one that had moved it on":        {setting{bucket: earlier}, fate{redirect, "forwarded", arriving(tunnel{gateAddr, otherPeer, 50000, 2, copied, 3}.around(packet))}},
-		"one that has ceded":              {setting{bucket: forward}, dropped},
+		"one that had moved it on":        {setting{bucket: earlier}, passedOn},
+		"one that has ceded":              {setting{bucket: steering.Route{Kind: steering.Forward, Epoch: 3, Peer: otherPeer}}, dropped},
+		"one that knows a later owner":    {setting{bucket: forward}, passedOn},
 		"one that has ceded, and has it":  {setting{bucket: forward, flow: &local}, delivered},
 		"one that has been given it back": {setting{bucket: steering.Route{Kind: steering.Local, Epoch: 4}}, dropped},
 	} {

@@ -322,6 +322,18 @@ INLINE int follow_handoff(struct __sk_buff *skb, struct arrival *a)
 	}
 }
 
+// may_catch_up is for a copy whose maker has not heard that the bucket has gone on. A stale front may have no other
+// way to the connection. So the copy follows the bucket, but only a connection takes it. A front's copies have no epoch.
+INLINE bool may_catch_up(struct __sk_buff *skb, struct arrival *a)
+{
+	if (!a->tunnel.epoch || bpf_ntohl(a->tunnel.epoch) == route_epoch(a->by.route))
+		return false;
+	if (route_kind(a->by.route) == FORWARD || route_kind(a->by.route) == CEDED)
+		return true;
+	struct record *record = route_kind(a->by.route) == IN_HANDOFF ? record_of(a->by.route) : NULL;
+	return (record && READ_ONCE(record->phase) == COMMITTED) || is_connected(socket_state(skb, &a->flow, a->type));
+}
+
 INLINE int hear(struct __sk_buff *skb, struct signal *s)
 {
 	if (!is_authentic(s))
@@ -418,9 +430,12 @@ int gate_ingress(struct __sk_buff *skb)
 		return counted(DROP_COPY, DROP);
 	if (is_copy(&a) && may_be_latecomer(&a.tunnel, &a.tcp, a.by.bucket, a.by.route))
 		return deliver(skb, &a);
-	// A copy only ever goes to earlier owners, so it cannot come back to its maker.
-	if (is_copy(&a) && route_epoch(a.by.route) >= bpf_ntohl(a.tunnel.epoch))
-		return counted(DROP_COPY, DROP);
+	// A copy is for earlier owners, so it cannot come back to its maker.
+	if (is_copy(&a) && route_epoch(a.by.route) >= bpf_ntohl(a.tunnel.epoch)) {
+		if (!may_catch_up(skb, &a))
+			return counted(DROP_COPY, DROP);
+		a.tunnel.ip.id = 0; // its maker's question was not for a later owner
+	}
 	switch (route_kind(a.by.route)) {
 	case LOCAL:
 		return deliver(skb, &a);
