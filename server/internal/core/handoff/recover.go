@@ -83,6 +83,12 @@ func (n *Node) readRoutes(r Leftovers) map[steering.Slot][]*bucket {
 			n.markSplit(b)
 		}
 	}
+	halfOpen := map[steering.Flow]bool{}
+	for _, o := range r.Sockets {
+		if o.State == HalfOpen {
+			halfOpen[o.Flow] = true
+		}
+	}
 	for _, f := range slices.SortedFunc(maps.Keys(r.Flows), steering.Flow.Compare) {
 		e := n.bucketOf(f).add(f)
 		n.set(e, gone, r.Flows[f])
@@ -99,6 +105,7 @@ func (n *Node) readRoutes(r Leftovers) map[steering.Slot][]*bucket {
 			// It may be a SYN cookie, of which the kernel knows nothing.
 			n.become(e, handshaking)
 			e.cookie, e.until = n.now+handshakeTimeout, n.now+handshakeTimeout
+			e.unfinished = halfOpen[f] // a guess must not use up the next client's time
 		}
 	}
 	return parts

@@ -1,0 +1,37 @@
+package handoff
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidewater/relay/server/internal/core/steering"
+)
+
+// A new agent finds a straggler with no socket, and must suppose that a client has its cookie. In a drain, a tuple's handshakes share one allowance.
+func TestAHandshakeThatARestartOnlySupposesTakesNoTimeFromTheNext(t *testing.T) {
+	const restart, syn = time.Minute, time.Minute + 9*time.Second
+	for _, cookie := range []bool{true, false} {
+		for found, want := range map[KernelState]time.Duration{NoSocket: syn + handshakeTimeout, HalfOpen: restart + handshakeTimeout} {
+			old, b := owner()
+			old.forward(b, there.Addr, 6)
+			left := Leftovers{
+				Buckets: map[steering.Bucket]steering.Route{b.id: b.route},
+				Flows:   map[steering.Flow]steering.Route{theFlow: {Kind: steering.Local}},
+			}
+			if found != NoSocket {
+				left.Sockets = []Observation{{Flow: theFlow, State: found}}
+			}
+			n, _ := Recover(Config{Self: old.self, Layout: old.layout}, restart, left)
+			n.Step(restart, Admission{Draining: true})
+			for now := restart; now <= syn+5*time.Second; now += time.Second {
+				n.Step(now, from(there, 0, Recall{b.claim()}))
+				if now >= syn { // repeats buy nothing
+					n.Step(now, Handshake{Flow: theFlow, Cookie: cookie, At: now})
+				}
+			}
+			if e := n.bucket(b.id).entry(theFlow); e.until != want {
+				t.Errorf("cookie = %t, found %v: it is waited for until %v, and not %v", cookie, found, e.until, want)
+			}
+		}
+	}
+}
