@@ -92,7 +92,7 @@ Any other address is refused without `RequireToken`, `Behind` or `AdmitAnybody`.
 **Found on the way.** An impostor that shut its own half after its greeting was not found among the established sockets, and so was believed, by proxies too. It could still read.
 
 **Tests.** `TestALogWithNoKeyRefusesStrangers` has moved to `backbone` and lost its mark. Its stranger was the log's own user, who can read the log's files, and is now another.
-Also `TestALogThatOtherHostsMayReachNeedsAToken`, `TestAClientSaysNothingToAStrangerOnLoopback` and `TestABackboneWithATokenRefusesStrangers`.
+Also `TestALogThatOtherHostsMayReachNeedsASecret` and `TestAClientSaysNothingToAStrangerOnLoopback`.
 
 **Cost.** A program with an open log on a private address no longer starts until it chooses. One whose workers run as another login user needs a token on loopback too.
 
@@ -110,12 +110,12 @@ Each part of the last fix was undone, and its test failed. The changed tests wer
 **Fix (S6b).** The door has moved to `fanout/door`, and `RequireSecret` and `Secret` replace the token, which no release had (`TestAClientWithASecretBelievesNoImpostor`, and `TestALogWithASecretRefusesOthers` for the token's test).
 `fanout` has a copy of the lobby, which a test compares, so that it needs no other module of ours.
 
-**Fix (S6).** Tidewater no longer asks for an open log (`TestABackboneThatOtherHostsMayReachNeedsASecret`). The exception is now the labs' addresses, 198.18.0.0/15, for any program. So `lab/machines` is as it was, and so is what people run on a lab.
+**Fix (S6).** Tidewater no longer asks for an open log (`TestABackboneThatOtherHostsMayReachNeedsASecret`). The exception is now the labs' addresses, which are set aside for tests, for any program (`TestOnlyALabsAddressesNeedNoSecret`). So `lab/machines` is as it was, and so is what people run on a lab.
 
 **Run with real processes.** The chat of 0.1.0, then its source with this library, then a secret, then none (refused), then 0.1.0 again. That source with a new log at a lab's address, and at another (refused). Tidewater's worker of 0.1.0 on a lab.
 With a secret, a worker and a proxy joined during 24,000 silent calls from 2,000 addresses, for which the log held 526 descriptors. The worker refused a log of 0.1.0 at that address, and went on when its own was back. `lab/machines` itself was not run.
 
-**Cost.** TLS and one more copy of each byte, with a secret. A fleet that takes one must restart its log and its workers together. A new log of an older program, on a real network or on all addresses, needs one more option.
+**Cost.** TLS and one more copy of each byte, with a secret. A fleet that takes one must restart its log and its workers together. A new log of an older program, on a real network, needs one more option.
 
 **What is left has no fix.** A client with no secret sends the same bytes as a stranger on its host, from the same address, and a log with none says the same as an impostor. So to refuse the one is to refuse the other, and a lab's workers
 and an upgraded fleet's must go on working. `lab/machines` does give its programs the node's certificate, but `relay lab` does not, and a worker of 0.1.0 would not show it. `TestALabsLogRefusesStrangers`, which replaces Tidewater's known test, is expected to fail.

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"net/netip"
 	"os"
 	"path/filepath"
 
@@ -34,9 +33,6 @@ func AdmitAnybody() Option { return func(s *Server) { s.open = true } }
 // ErrNoSecret is wrapped by the error for a log that other hosts could reach, and that could not tell them from strangers.
 var ErrNoSecret = errors.New("other hosts can reach that address, so the log and its clients need a secret")
 
-// labs is set aside for tests of networks, and has no route from the internet. The labs' workers have no secret.
-var labs = netip.MustParsePrefix("198.18.0.0/15")
-
 // guardedFile is in the directory of every log but one that an earlier release made, and that has been open ever since.
 const guardedFile = "guarded"
 
@@ -58,7 +54,7 @@ func (s *Server) guard() (err error) {
 			return err
 		}
 	case !s.unguarded() || addr.IsLoopback():
-	case labs.Contains(addr) || s.predatesSecrets():
+	case inLab(addr, hostAddrs()) || s.predatesSecrets():
 		s.open = true
 		slog.Warn("anybody who can reach the log can read and forge every message: give it and its clients a secret", "addr", s.addr)
 		if s.predatesSecrets() {

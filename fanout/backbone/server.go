@@ -62,7 +62,7 @@ type Option func(*Server)
 //
 // On loopback it admits only this user, root and the users of services. Any other address needs
 // [RequireSecret], [Behind] or [AdmitAnybody]. Without them, a log that an earlier release left open,
-// or one in the labs' 198.18.0.0/15, admits anybody, and warns.
+// or one that has only a lab's addresses, admits anybody, and warns.
 func Start(ctx context.Context, addr netip.AddrPort, dataDir string, retention int64, options ...Option) (*Server, error) {
 	s := &Server{addr: addr, dataDir: dataDir, retention: retention, mostCallers: cmp.Or(maxCallers(), server.DEFAULT_MAX_CONNECTIONS), stopped: make(chan struct{})}
 	for _, option := range options {
