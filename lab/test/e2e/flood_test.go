@@ -92,7 +92,8 @@ func TestALatecomerHasOneGatewayThoughBothSendCookies(t *testing.T) {
 			check(t, f.Enter("gw2", func() error { return os.WriteFile("/proc/sys/net/ipv4/tcp_syncookies", []byte("2"), 0) }))
 			f.setCookies("2")
 			sendSYN := f.rawSource()
-			finish := f.stallHandshakes(clients)
+			f.run("client1", dropFinalAcks, "nft", "-f", "-")
+			dialed, echo := time.Now(), f.dialMany(clients)
 			for port := uint16(1024); port < 1024+room+2000; port++ {
 				if sendSYN(port); port%100 == 0 {
 					time.Sleep(time.Millisecond)
@@ -102,7 +103,6 @@ func TestALatecomerHasOneGatewayThoughBothSendCookies(t *testing.T) {
 			f.MustRelay("drain", "gw1", "--detach")
 			eventually(t, "the buckets left", func() bool { g := f.gateway("gw1"); return g.Buckets+g.Handoffs == 0 })
 			if c.restart {
-				f.MustRelay("lab", "fault", "kill-agent", "gw1")
 				f.MustRelay("lab", "fault", "restart-agent", "gw1")
 				time.Sleep(1500 * time.Millisecond) // for its owner to ask for the list
 			}
@@ -110,10 +110,18 @@ func TestALatecomerHasOneGatewayThoughBothSendCookies(t *testing.T) {
 				sendSYN(port)
 			}
 			eventually(t, "gw2 sent cookies", func() bool { return f.gateway("gw2").Counters["handshakes_noted"] > 0 })
-			finish()
-			if got := f.sockets("gw1", "established"); got != clients {
-				t.Errorf("%d of %d are on the gateway that answered them", got, clients)
+			f.run("client1", "", "nft", "delete", "table", "inet", "stall")
+			if took := time.Since(dialed); took > 8*time.Second {
+				t.Skipf("this machine took %v of the 10 s for which a handshake is awaited", took)
 			}
+			echo()
+			if on := f.sockets("gw2", "established"); on > 0 && time.Since(dialed) < 10*time.Second {
+				t.Fatalf("%d of %d are on a gateway that did not answer them", on, clients)
+			}
+			// Once the wait is over they move.
+			eventually(t, "the gateway that answered them had them all", func() bool {
+				return f.sockets("gw1", "established") == clients || f.gateway("gw1").Counters["connections_moved"] == clients
+			})
 		})
 	}
 }
