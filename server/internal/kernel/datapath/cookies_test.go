@@ -3,6 +3,7 @@ package datapath
 import (
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"slices"
 	"syscall"
@@ -126,4 +127,38 @@ func TestADeadGatewaysClientIsResetThoughItsSegmentPassesForACookie(t *testing.T
 			t.Errorf("got %v, want a reset", err)
 		}
 	})
+}
+
+// On real hosts it is the owner's kernel that refuses the cookie, and not its gate. This one's has sent none, so it does too.
+func TestALatecomerReachesItsSourceBetweenHostsWithKernelsOfTheirOwn(t *testing.T) {
+	t.Parallel()
+	eachFamily(t, func(t *testing.T, flow steering.Flow) {
+		f, late, noted := awaitLatecomerOf(t, flow, func(h *host) { h.config.ownKernel = true })
+		echo(t, late, 100, func() {
+			await(t, "the latecomer to be noted", func() bool { return slices.Contains(noted(), flow) })
+			must(t, f.gate.SetFlow(flow, steering.Route{Kind: steering.Local}))
+		})
+		if f.peerHost.statistic("TcpOutRsts") == 0 {
+			t.Error("the owner's kernel was not asked")
+		}
+	})
+}
+
+// Its gate keeps the second segment from the half-open socket, and must not give up the first with it.
+func TestASuccessorsClientMayLoseItsLastACKAndItsFirstSegment(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t)
+	f.succeed(t)
+	f.peerHost.serveEcho(flow4.Service)
+	f.router.Run("nft", "table inet loss { chain through { type filter hook forward priority 0; "+
+		fmt.Sprint("tcp sport ", flow4.Client.Port())+" tcp flags & syn == 0 numgen inc mod 1000 0-1 drop; }; }")
+	c := f.client.dial(flow4)
+	for _, b := range []string{"a", "b"} {
+		_, err := c.Write([]byte(b))
+		must(t, err)
+	}
+	got := make([]byte, 2)
+	if _, err := io.ReadFull(c, got); err != nil || string(got) != "ab" {
+		t.Errorf("%q came back, and %v", got, err)
+	}
 }

@@ -46,6 +46,8 @@ type Config struct {
 	MTU    int    // between the fleet's nodes. The link's own applies if that is less, or this is zero.
 
 	KeptHold *os.File // the last gate's [Gate.HoldDevice], or nil. It stays the caller's to close.
+
+	ownKernel bool // for tests, whose hosts are all namespaces
 }
 
 func (c Config) validate() error {

@@ -54,7 +54,7 @@ func (g *Gate) open(c Config) error {
 	}
 	g.onClose(tap.close)
 	g.settings.Tap = uint32(tap.index)
-	if mayShareKernel() {
+	if !c.ownKernel && mayShareKernel() {
 		g.settings.SharesKernel = 1
 	}
 

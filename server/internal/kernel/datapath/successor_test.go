@@ -136,7 +136,11 @@ func TestASuccessorSeesWhetherTheOldOwnerStillSends(t *testing.T) {
 
 // awaitLatecomer has a client's last ACK come after its bucket has left the gateway for the peer.
 func awaitLatecomer(t *testing.T, flow steering.Flow) (f *fleet, late net.Conn, noted func() []steering.Flow) {
-	f = newFleet(t)
+	return awaitLatecomerOf(t, flow, func(*host) {})
+}
+
+func awaitLatecomerOf(t *testing.T, flow steering.Flow, prepare func(*host)) (f *fleet, late net.Conn, noted func() []steering.Flow) {
+	f = newFleetOf(t, prepare)
 	f.gateway.Sysctl("net.ipv4.tcp_syncookies", "2")
 	f.gateway.serveEcho(flow.Service)
 	f.peerHost.serveEcho(flow.Service)
