@@ -83,3 +83,6 @@ A first segment that is repeated after its connection has closed with no TIME_WA
 The simulation excuses the reset of a forgotten handshake that was never served, but only once an agent has been killed, the store lost, or a bucket may have failed over.
 
 `passed_on` is gone now, and that test passes: see [whose cookie it is](S15e-whose-cookie.md).
+
+**Review of the wait that outlasts an agent.** Without it, its test fails, and the lab's latecomers are reset. With it, 200 of 200 were served when the source's agent was restarted 0.1 s and 0.6 s into a flooded drain. Those drains took 21 s,
+since a new agent gives the flood's handshakes their 10 s again. A handoff that is rolled back was only read: it ends the wait with its route.

@@ -40,3 +40,22 @@ A lab's client that is later than its 10 s is now reset, as on real hosts, where
 | a mark in the SYN-ACK's timestamp | some clients have none, and a later segment echoes any value |
 | ask the old owner first | new clients would depend on a gateway that is leaving, or dead |
 | a Bloom filter | a big enough flood fills it, and then it lets everything through |
+
+## Review
+
+No fault was found in the fix. These were run:
+
+- **Ordinary clients, before and after it,** with cookies and without, in a plain bucket and a quiet one, over both families: a lost SYN or SYN-ACK, every packet twice (IPv4), a lost last ACK followed by data, a FIN or nothing,
+  a second segment ahead of the first, Fast Open, `TCP_DEFER_ACCEPT`, and a full accept queue. None that was served before fails now. The few that fail are Linux's own losses with cookies.
+- **One more cost.** In a quiet bucket only the exact answer ends a handshake. A client that has lost both its last ACK and its first segment now waits for its own repeat, 0.2 s
+  (`TestASuccessorsClientMayLoseItsLastACKAndItsFirstSegment`).
+- **An upgrade from e33ec54 and back,** with the pinned maps and `tcp_syncookies=2`, and drains between the two builds: 22,500 new clients, none lost.
+- **40,000 SYNs a second,** with either agent restarted in the drain's first second: 300 of 300 clients that took 7.5 s over their handshakes were served, and so were 5,100 quick ones.
+- **With the guard off,** its tests fail, and so does the lab's on the build before it.
+
+Two tests needed work:
+
+- Every test's gate is in a namespace, so none ran as a real host's does, where it is the kernel that refuses a latecomer. `TestALatecomerReachesItsSourceBetweenHostsWithKernelsOfTheirOwn` does.
+- The lab's test would have failed a machine that was too slow for the 10 s, or whose latecomers had moved before they were counted. It needs 3 s. It now skips itself after 8, allows for the move, and also checks that the new owner has none.
+
+Only read: the loss of a mark, and the race above. Where a link hands over packets in batches, the gate may look at a cookie's second segment before the kernel has had the first, and spoil it. The client then repeats it.

@@ -36,3 +36,16 @@ and a tick that ends 2,048 handshakes is long, so about 300 buckets a second wer
 
 On two labs side by side, at load 550, the drain ended 12.2 s after its last bucket had left, and 10.4 s with the 64 turns. At load 340 it was 12.6 s and 11.9 s. With 100,000 handshakes the kernel's part remains, about 50 µs for each on such a machine.
 The moves can be slow too. With too little CPU their votes come late, and while they are tried again the flood gives them more routes to write: one drain took 30 s over that. Nothing was done about it.
+
+**Review of the third attempt.** Three gateways, 200 clients, and a drain 6 s into the flood:
+
+| SYNs a second | load | the last bucket left | the drain ended |
+|---|---|---|---|
+| none | 50 | 0.1 s | 0.1 s |
+| 300 | 230 | | 10.2 s |
+| 40,000 | 55 | 0.8 s | 12.1 s |
+| about 30,000 | 140, 250 | 3.6 s, 2.1 s | 13.5 s, 13.5 s |
+| about 30,000, on e33ec54 | 160 | 5.1 s | 15.4 s |
+
+So the time is the moves, 10 s for the last SYN, and a tail of 0 to 1.5 s. No small change brings that inside the promise, and none was made. Even 300 SYNs a second miss it, by the 0.1 s that it takes to look and to tell the owner.
+Answering no SYN once the drain has begun would save only the moves' share, and would keep real clients waiting. What is left is to give a slow client less than its 10 s, which breaks another promise.
