@@ -56,6 +56,6 @@ No fault was found in the fix. These were run:
 Two tests needed work:
 
 - Every test's gate is in a namespace, so none ran as a real host's does, where it is the kernel that refuses a latecomer. `TestALatecomerReachesItsSourceBetweenHostsWithKernelsOfTheirOwn` does.
-- The lab's test would have failed a machine that was too slow for the 10 s, or whose latecomers had moved before they were counted. It needs 3 s. It now skips itself after 8, allows for the move, and also checks that the new owner has none.
+- The lab's test would have failed a machine that was too slow for the 10 s, or whose latecomers had moved before they were counted. It needs 3 s. It now fails, and says so, if that takes over 8. It allows for the move, and also checks that the new owner has none.
 
 Only read: the loss of a mark, and the race above. Where a link hands over packets in batches, the gate may look at a cookie's second segment before the kernel has had the first, and spoil it. The client then repeats it.

@@ -112,7 +112,7 @@ func TestALatecomerHasOneGatewayThoughBothSendCookies(t *testing.T) {
 			eventually(t, "gw2 sent cookies", func() bool { return f.gateway("gw2").Counters["handshakes_noted"] > 0 })
 			f.run("client1", "", "nft", "delete", "table", "inet", "stall")
 			if took := time.Since(dialed); took > 8*time.Second {
-				t.Skipf("this machine took %v of the 10 s for which a handshake is awaited", took)
+				t.Fatalf("this machine took %v of the 10 s for which a handshake is awaited", took)
 			}
 			echo()
 			if on := f.sockets("gw2", "established"); on > 0 && time.Since(dialed) < 10*time.Second {
