@@ -14,7 +14,7 @@
 **That half second.** The gate now keeps in a claimed port's refusals for their first 0.9 s, whatever the agent has said (`TestAPortThatHasJustLostItsWorkerRefusesNobody`).
 It costs a map. A service that is down refuses a client a second late, if it has refused nobody for 10 s.
 
-**The wait** was 10 to 15 s. A gateway that has lost its last worker, and keeps no connection, now lends its buckets after 1.5 s (`TestNoNewClientIsRefusedWhenAGatewaysLastWorkerCrashes`).
-So a lone worker that takes longer to restart costs a move of empty buckets, and a move back with the connections made meanwhile. One that is only starting still has 8 s.
+**Tried and undone: lending sooner.** A gateway that had lost its last worker, and kept no connection, lent its buckets after 1.5 s. New clients then waited 2 to 4 s.
+But any worker that took longer to restart moved buckets away and back, and `TestADrainGivesASickGatewayNothing` failed on a busy machine. The wait is 8 s again.
 
-**Still open.** New clients wait 2 to 4 s (`TestANewClientDoesNotWaitForAGatewayThatHasLostItsWorker`). Some wait must remain: a SYN that is on its way at the crash finds no listener, and one that is already accepted ends with the worker.
+**Still open.** New clients wait 10 to 15 s (`TestNoNewClientIsRefusedWhenAGatewaysLastWorkerCrashes`). Some wait must remain: a SYN that is on its way at the crash finds no listener, and one that is already accepted ends with the worker.

@@ -3,11 +3,9 @@ package balance
 import "time"
 
 const (
-	// lendAfter is how long a gateway must have had no worker. It outlasts an ordinary start,
+	// lendAfter is how long a gateway must have had no worker. It outlasts an ordinary restart,
 	// and still has new clients served within the 15 s that they would wait for a dead gateway.
 	lendAfter = 8 * time.Second
-	// lendIdleAfter is how long if it has lost its worker, and has no connection that would move. It outlasts a prompt restart.
-	lendIdleAfter = 1500 * time.Millisecond
 	// LentWithin is by when its buckets have gone, if anybody can take them.
 	LentWithin = lendAfter + 3*time.Second
 	// reclaimAfter is how long its workers must then have been well, so that one which crashes at once moves nothing.
@@ -26,7 +24,6 @@ const (
 	Ailing   Health = iota // it has some, which are hung, full, unlinked or unchecked
 	NoWorker               // none is alive
 	Well
-	Bereft // none is alive, and its agent keeps no connection
 )
 
 // A Step is what a [Lender] says to do.
@@ -55,9 +52,6 @@ func (l *Lender) Step(now time.Duration, health Health, has, lent bool) Step {
 	case now < l.next:
 	case health == NoWorker && has && lasted >= lendAfter:
 		l.next = now + min((lasted-lendAfter)/4, longestPause)
-		return Lend
-	case health == Bereft && has && lasted >= lendIdleAfter:
-		l.next = now + min((lasted-lendIdleAfter)/4, longestPause)
 		return Lend
 	case health == Well && lent && lasted > reclaimAfter+reclaimFor:
 		return Forget

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/server/internal/core/balance"
 )
 
@@ -29,20 +28,9 @@ func TestALenderActsOnlyOnWhatLasts(t *testing.T) {
 		{134, balance.Well, false, true, balance.Reclaim},
 		{140, balance.Well, true, false, balance.Wait},
 		{200, balance.Well, true, true, balance.Forget},
-		{300, balance.Bereft, true, false, balance.Wait},
-		{301, balance.Bereft, true, false, balance.Wait},
-		{302, balance.Bereft, true, false, balance.Lend},
 	} {
 		if got := l.Step(c.second*time.Second, c.health, c.has, c.lent); got != c.want {
 			t.Errorf("at %+v it said %d", c, got)
 		}
-	}
-}
-
-func TestANewClientDoesNotWaitForAGatewayThatHasLostItsWorker(t *testing.T) {
-	bug := testkit.KnownBug(t, "X4")
-	var l balance.Lender
-	if l.Step(0, balance.Bereft, true, false); l.Step(time.Second, balance.Bereft, true, false) != balance.Lend {
-		bug.Errorf("it still has its buckets when a client tries again")
 	}
 }

@@ -38,9 +38,6 @@ func (g drainGateway) Health(check bool) (balance.Health, int) {
 	if s.Listeners == 0 {
 		// One that has only lost its link goes on serving.
 		if len(call(g.mail, func(l *loop) []string { return l.absentWorkers(l.node.Unlinked) })) == 0 {
-			if s.Connections == 0 {
-				return balance.Bereft, s.Buckets
-			}
 			return balance.NoWorker, s.Buckets
 		}
 	} else if check && !g.mail.fitness(ask(g.mail, (*handoff.Node).Services)).Trouble.Given() {

@@ -22,7 +22,7 @@ type Notebook interface {
 // Lend gives the gateway's buckets away while it has no worker, and takes them back afterwards, until ctx ends.
 func (d *Drainer) Lend(ctx context.Context, self steering.Peer, notes Notebook) {
 	var lender balance.Lender
-	hadWorker, everHadWorker := true, false
+	hadWorker := true
 	for begun := time.Now(); ctx.Err() == nil; sleep(ctx, healthInterval) {
 		mode := d.gateway.Mode()
 		if mode == "" {
@@ -36,14 +36,12 @@ func (d *Drainer) Lend(ctx context.Context, self steering.Peer, notes Notebook) 
 		}
 		lent := notes.Lent()
 		health, buckets := d.gateway.Health(len(lent) > 0)
-		hasWorker := health != balance.NoWorker && health != balance.Bereft
-		if !hasWorker && hadWorker && buckets > 0 {
+		step := lender.Step(time.Since(begun), health, buckets > 0, len(lent) > 0)
+		if health == balance.NoWorker && hadWorker && buckets > 0 {
 			d.delayRefusals(ctx)
 		}
-		if hadWorker, everHadWorker = hasWorker, everHadWorker || hasWorker; !everHadWorker {
-			health = balance.NoWorker // its first may be starting
-		}
-		switch lender.Step(time.Since(begun), health, buckets > 0, len(lent) > 0) {
+		hadWorker = health != balance.NoWorker
+		switch step {
 		case balance.Wait:
 		case balance.Lend:
 			d.lend(ctx, notes)
