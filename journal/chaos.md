@@ -211,3 +211,10 @@ That is 1,041 faults and 3,414,393 handoffs. Each of the four had all 17 kinds o
   which is the likely reason.
 - Seeds 11, 13 and 21 had each failed before. A seed does not replay a failure, so these passes add to the evidence and do not undo those runs. Seed 13's stall is
   again the worst of the four.
+
+## A straggler in doubt
+
+Seed 7 with 40 faults failed twice, and both times the judge was wrong.
+First it wanted a reset for a front's copy to an earlier owner, while the real owner was frozen. Each of the six clients that it showed had such a hop, and no other unexplained one. The trail now tells copies apart.
+Then an owner held three clients' packets for 26 s, and forwarded them when their holder was declared dead. That is what a target in doubt of a follow-up must do, but the judge looked only at the bucket's route.
+It now also reads the flow's own (`TestAStragglerMayBeHeldOnlyForAFaultyPeersDecision`). That cause is inferred from the trail, since the gates' samples were not kept.

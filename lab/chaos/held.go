@@ -5,6 +5,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/tidewater/relay/server/internal/core/steering"
 	"github.com/tidewater/relay/server/lab"
 	"github.com/tidewater/relay/server/lab/judge/capture"
 	"github.com/tidewater/relay/server/lab/judge/survey"
@@ -15,12 +16,21 @@ import (
 
 // isWaiting reports whether a fault kept a flow's bucket from being settled at a gateway.
 func (e evidence) isWaiting(name string, f capture.Flow, when time.Duration) bool {
-	return e.hasJustLostItsOwner(f, when) || e.isTroubled(when) && e.wasUnsettled(f, when) && (e.takesItsWord(when) || e.hadCauseToWait(name, f, when))
+	return e.hasJustLostItsOwner(f, when) || e.isInDoubtOfAStraggler(name, f, when) ||
+		e.isTroubled(when) && e.wasUnsettled(f, when) && (e.takesItsWord(when) || e.hadCauseToWait(name, f, when))
 }
 
 func (e evidence) hadCauseToWait(name string, f capture.Flow, when time.Duration) bool {
 	return e.isRestoring(when) || e.awaitsASuccessor(name, f, when) || e.isReturning(name, when) ||
 		slices.ContainsFunc(e.around(when), func(s sample) bool { return e.awaitsAFaultyPeer(name, s.duties[name].OfBucket(f), when) })
+}
+
+// isInDoubtOfAStraggler reports whether a gateway held a flow for a faulty peer's decision, though its bucket may be settled.
+func (e evidence) isInDoubtOfAStraggler(name string, f capture.Flow, when time.Duration) bool {
+	return slices.ContainsFunc(e.around(when), func(s sample) bool {
+		duty := s.duties[name].Of(f)
+		return s.duties[name].Serves(f) && duty.Kind == steering.InHandoff && e.awaitsAFaultyPeer(name, duty, when)
+	})
 }
 
 // hasJustLostItsOwner needs no sample, since the gates change too fast for those just then.

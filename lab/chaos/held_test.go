@@ -4,8 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater/relay/server/internal/core/steering"
 	"github.com/tidewater/relay/server/lab/judge"
 	"github.com/tidewater/relay/server/lab/judge/capture"
+	"github.com/tidewater/relay/server/lab/judge/survey"
 )
 
 // The client tries gw2 at 60 s, when its bucket is quiet and front2 has no daemon.
@@ -28,6 +30,28 @@ func TestAWaitLastsOnlyWhileItsCauseIsProlonged(t *testing.T) {
 		"no store for a while, much later":     {waits(func(l *loss) { l.suffers("long-filter", 40, 52, "store1", "store2") }), judge.PromptRecovery},
 		"it has just returned":                 {waits(func(l *loss) { l.suffers("isolate-gateway", 40, 52, "gw2") }), explained},
 		"it returned long ago":                 {waits(func(l *loss) { l.suffers("isolate-gateway", 30, 42, "gw2") }), judge.PromptRecovery},
+	}.run(t)
+}
+
+// The client tries gw2 at 60 s. Its bucket is settled there, but it has a route of its own, which names gw3.
+func TestAStragglerMayBeHeldOnlyForAFaultyPeersDecision(t *testing.T) {
+	routed := func(kind steering.RouteKind, faulty string, until int) func(*loss) {
+		return func(l *loss) {
+			l.sampled()
+			for _, s := range l.samples[50:70] {
+				duties := s.duties["gw2"]
+				duties.Flows = map[steering.Flow]survey.Duty{steering.NewFlow(flow.Client, flow.Server): {Kind: kind, Peer: gw(3).As4()}}
+				s.duties["gw2"] = duties
+			}
+			l.tries(60, 2)
+			l.suffers("freeze-gateway", 50, until, faulty)
+		}
+	}
+	lossCases{
+		"gw3 is frozen":       {routed(steering.InHandoff, "gw3", 70), explained},
+		"it has long thawed":  {routed(steering.InHandoff, "gw3", 52), judge.AllOrNothing},
+		"another is frozen":   {routed(steering.InHandoff, "gw1", 70), judge.AllOrNothing},
+		"it is in no handoff": {routed(steering.Forward, "gw3", 70), judge.AllOrNothing},
 	}.run(t)
 }
 
