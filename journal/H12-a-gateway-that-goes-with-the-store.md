@@ -23,7 +23,6 @@ The first whole census names the holders as usual, by their true incarnations. N
 1. A skipped gateway could return, and finish an offer from before the loss, for a bucket that had been adopted. That left two owners, and a quiet bucket, in 2 of 20,000 schedules of `TestSkippedGateways`.
    No bucket is now taken from a gateway that is returning (`TestAReturningGatewayGivesNoBucketAway`).
 2. By reading: after two losses in a row, it may return with a claim above the floor that the others knew. Its successor now cedes (`TestASkippedGatewayThatReturnsWithAHigherClaimKeepsItsBucket`).
-   The simulation cannot show that, since its floor is taken from every running gate.
 
 **A bug in its model.** Seed 162148 left a front on a lost claim of the same epoch as the new one. The simulated store raised its floor by what the fronts had only when the adoption began, and not at a skip.
 The real one has each front's floor before either barrier passes.
@@ -35,3 +34,17 @@ The real one has each front's floor before either barrier passes.
 **Still open.** That copying is why at most 12 are skipped (`TestARackThatGoesWithTheStoresContentsGetsSuccessors`). Nor is any while the fronts hear one that is missing, which is serving by its own routes,
 and whose buckets cannot be told from the others'. Only the fronts' tables could say whose each bucket was.
 Nor while a front runs without its daemon, since it may remember a gateway or an epoch that nobody else does.
+
+**Review.** The change for seed 162148 was right, but the model still took its floor from gateways that were away, which no real store can. It now takes the fronts' floor, and each gateway's as that joins.
+`TestSkippedGateways` also loses the store again just as a gateway raises its claims. That showed four bugs, all after two losses in a row:
+
+| What broke | Cause | Fix | Test |
+|---|---|---|---|
+| A bucket had two owners for ever. Or a front went on steering to a gateway that was drained | The successor chose the very epoch that the skipped gateway had. Each front kept the claim that came first | A tie goes to the gateway that is not current, whose claim will be raised or inherited | `TestATieGoesToTheClaimThatWillBeRaised` |
+| The successor's connections were destroyed | It ceded to a higher claim at once. The returning gateway expected no stragglers yet, and disowned them | It cedes only once that gateway is current, and so has made the bucket quiet | `TestASkippedGatewayThatReturnsWithAHigherClaimKeepsItsBucket` |
+| The same, if the successor was returning too | That cedes by another path | A gateway that is not current disowns nobody. The holder tries again | `TestAReturningGatewayDisownsNoStraggler` |
+| **H12e, open.** A repeated last FIN drew a reset | A holder's TIME_WAIT loses to the owner's open socket, even if it is the newer | Not made: to judge by age would let a wrong date on a TIME_WAIT end a live connection | `TestANewerTimeWaitBeatsTheOwnersAbandonedConnection` |
+
+H12e fails about 1 in 50,000 of those schedules, such as seeds 1152921504606878630 and 1152921504606906047. The model does not excuse it.
+
+By reading only: a skip declares nobody dead, and a gateway that joins gets a record without the mark. An agent of 0.1.0 lacks both refusals, so the bugs that they cure remain while it runs.

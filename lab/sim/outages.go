@@ -162,6 +162,20 @@ func hideWithStore(h *host) {
 	}
 }
 
+// mayLoseTheStoreAgain runs as a gateway raises its claims after a loss, so that perhaps nobody else sees them.
+func (h *host) mayLoseTheStoreAgain() {
+	if h.relapses == 0 || h.healed || !h.chance(h.relapses) {
+		return
+	}
+	h.relapses = 0
+	h.after(h.between(0, 4*h.latency), func() {
+		if !h.off && !h.healed {
+			h.hiddenUntil = 0
+			hideWithStore(h)
+		}
+	})
+}
+
 // mayBeDesertedBy runs at each commit. One target at a time goes away, and most often from one that carries connections.
 func (h *host) mayBeDesertedBy(target *host, carries bool) {
 	odds := h.desertions / 4

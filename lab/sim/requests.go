@@ -111,6 +111,7 @@ func (s *store) join(h *host, j failover.Join) (failover.Input, error) {
 	case g.Peer == h.self:
 	case h.joined:
 		fresh.Returning, h.doomed = true, false // whatever the store said of it is lost
+		s.remind(h)
 		s.putGateway(fresh)
 		s.putHoldings(j.Holdings)
 	default:
@@ -123,6 +124,9 @@ func (s *store) join(h *host, j failover.Join) (failover.Input, error) {
 func (s *store) write(h *host, w failover.Write, t registration) error {
 	if t != s.registrationOf(h) || w.Census != 0 && s.successionRevision > w.Census {
 		return errConflict
+	}
+	if w.Gateway != nil && t.gateway.Returning && !w.Gateway.Returning && s.stage != fleet.Whole {
+		h.mayLoseTheStoreAgain()
 	}
 	if w.Gateway != nil {
 		s.putGateway(*w.Gateway)

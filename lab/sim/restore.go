@@ -13,7 +13,7 @@ const epochMargin = 1024
 func (s *store) wipe() {
 	s.activity[Wipes]++
 	s.generation++
-	s.stage, s.holdings, s.floor = fleet.Restoring, nil, s.highestEpoch()+epochMargin
+	s.stage, s.holdings, s.floor = fleet.Restoring, nil, s.frontsFloor()
 	clear(s.holdingsRevision)
 	clear(s.reports)
 	s.members.Commits = nil
@@ -26,16 +26,20 @@ func (s *store) wipe() {
 	s.endRestoring(s.generation)
 }
 
-func (w *world) highestEpoch() (highest steering.Epoch) {
-	for b := range w.layout.Buckets {
-		for _, f := range w.fronts {
-			highest = max(highest, f.table[b].epoch)
-		}
-		for _, h := range w.running() {
-			highest = max(highest, h.gate.buckets[b].Epoch)
+// frontsFloor is what the fronts remind the store of. It knows nothing of a gateway's epochs until that is back.
+func (w *world) frontsFloor() (floor steering.Epoch) {
+	for _, f := range w.fronts {
+		for b := range w.layout.Buckets {
+			floor = max(floor, f.table[b].epoch+epochMargin)
 		}
 	}
-	return highest
+	return floor
+}
+
+func (s *store) remind(h *host) {
+	for _, route := range h.gate.buckets {
+		s.floor = max(s.floor, route.Epoch+epochMargin)
+	}
 }
 
 // endRestoring begins the adoption once every gateway is back or dead, and the fronts have caught up.
@@ -49,7 +53,7 @@ func (s *store) endRestoring(generation int) {
 		s.after(s.between(10*ms, 100*ms)*s.sloth, func() { s.endRestoring(generation) })
 	default:
 		s.logf("store: the adoption begins")
-		s.stage, s.floor = fleet.Adopting, max(s.floor, s.highestEpoch()+epochMargin)
+		s.stage, s.floor = fleet.Adopting, max(s.floor, s.frontsFloor())
 		s.notifyMembers()
 	}
 }
@@ -58,7 +62,7 @@ func (s *store) skip() {
 	for _, g := range s.members.Skippable() {
 		if !g.Skipped {
 			g.Skipped = true
-			s.floor = max(s.floor, s.highestEpoch()+epochMargin) // the fronts have said what they had
+			s.floor = max(s.floor, s.frontsFloor()) // the fronts have said what they had
 			s.activity[Skips]++
 			s.putGateway(g)
 		}

@@ -21,7 +21,7 @@ type weather struct {
 	row          func(*host) // the only fault, in a run that checks a row of table.go
 	still        bool        // the operators do nothing
 
-	drains, churn, cookies, ghosts, bigQueues, pacing, noBeacons, desertions float64
+	drains, churn, cookies, ghosts, bigQueues, pacing, noBeacons, desertions, relapses float64
 }
 
 // Troubles are chances, and end when the world is healed.
@@ -126,7 +126,7 @@ func (w *weather) desert(c *clock) {
 
 // goWithTheStore leaves a grace period that is long enough for the others to go on without the missing gateway.
 func (w *weather) goWithTheStore(c *clock) {
-	w.faults = nil
+	w.faults, w.relapses = nil, oneOf(c, 0, 0.7)
 	w.addFaults(c, faults, oneOf(c, 0, 0.1, 0.2))
 	w.addFaults(c, slices.Concat(complications, unhearings), oneOf(c, 0, 0.1))
 	for range 1 + len(w.faults)/2 {

@@ -51,13 +51,15 @@ func (m *Member) beginReview(c Counted) {
 
 // giveWayToRivals is for a bucket that was adopted from a skipped gateway, which has come back with a higher claim.
 // Its holders stay unknown, so it stays quiet and is looked at again, until it is ceded.
+// That waits until the rival has raised its claim. Before then it expects no stragglers, and would disown them.
 func (m *Member) giveWayToRivals() {
 	r := m.review
 	beaten := slices.DeleteFunc(r.rivals, func(o handoff.Owner) bool { return !m.node.Behind(o) })
 	for _, o := range beaten {
 		delete(r.holders.Of, o.Bucket)
 	}
-	if beaten = slices.DeleteFunc(beaten, r.pending); len(beaten) > 0 {
+	unready := func(o handoff.Owner) bool { return r.pending(o) || !r.members.IsCurrent(o.Peer) }
+	if beaten = slices.DeleteFunc(beaten, unready); len(beaten) > 0 {
 		m.tell(handoff.Superseded{By: beaten})
 	}
 }

@@ -44,5 +44,14 @@ func TestASkippedGatewayThatReturnsWithAHigherClaimKeepsItsBucket(t *testing.T) 
 	m.store.Holdings[0] = steering.Holdings{Owner: gw(1), Claims: []steering.Claim{{Epoch: 2 * floor}}}
 	m.watchAt(fleet.Adopting)
 	m.run(5 * time.Second)
-	m.expect(steering.Route{Kind: steering.Forward, Epoch: 2 * floor, Peer: gw(1).Addr, Ceded: true})
+	m.expect(steering.Route{Kind: steering.Local, Epoch: floor + 1, Quiet: true, Peer: gw(1).Addr}) // it would disown the stragglers
+	m.finishReturning(3 * floor)
+	m.expect(steering.Route{Kind: steering.Forward, Epoch: 3 * floor, Peer: gw(1).Addr, Ceded: true})
+}
+
+func (m *member) finishReturning(raisedTo steering.Epoch) {
+	m.store.Members.Gateways[0].Returning = false
+	m.store.Holdings[0].Claims = []steering.Claim{{Epoch: raisedTo}}
+	m.watchAt(fleet.Adopting)
+	m.run(5 * time.Second)
 }

@@ -66,6 +66,12 @@ func (g Gateway) Down() bool { return g.Life != Alive || g.Unheard != 0 }
 // Current reports whether g is up, and knows that nobody has taken its buckets.
 func (g Gateway) Current() bool { return !g.Down() && !g.Returning && g.Incarnation != Missing }
 
+// IsCurrent reports whether p is the incarnation of a gateway that is [Gateway.Current].
+func (m Members) IsCurrent(p steering.Peer) bool {
+	g, _ := m.At(p.Addr)
+	return g.Peer == p && g.Current()
+}
+
 // MaxRemoved is how many removed gateways stay listed.
 const MaxRemoved = 2048
 

@@ -85,7 +85,10 @@ func (n *Node) checkOffer(from steering.Peer, o Offer) Refuse {
 		case b.busy:
 			return Refuse{Reason: reason.Busy.Because("a bucket is still in another handoff")}
 		case o.FollowUp:
-			if refuse := checkFollowUp(b, from); refuse.Reason.Given() {
+			if refuse := checkFollowUp(b, from); refuse.Disowned && n.liveness.Unsure {
+				// If it was skipped, others may have served the bucket meanwhile.
+				return Refuse{Reason: reason.Busy.Because("it has yet to learn what happened while it was away")}
+			} else if refuse.Reason.Given() {
 				return refuse
 			}
 		case b.owned() || c.Epoch <= b.route.Epoch || c.Epoch > steering.MaxEpoch:

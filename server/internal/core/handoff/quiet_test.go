@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
@@ -49,5 +50,28 @@ func TestAReturningGatewayGivesNoBucketAway(t *testing.T) {
 	n.Step(0, Liveness{Returning: []netip.Addr{there.Addr}})
 	if !n.checkOffer(there, Offer{Claims: []steering.Claim{{Bucket: 1, Epoch: 2}}}).Reason.Given() {
 		t.Error("its offer was admitted, though another may have adopted the bucket")
+	}
+}
+
+// It was skipped, and is back with a claim above its successor's, which has ceded.
+func TestAReturningGatewayDisownsNoStraggler(t *testing.T) {
+	n, b := quietOwner()
+	n.Step(0, Holders{Of: map[steering.Bucket][]steering.Peer{b.id: {here}}})
+	for _, unsure := range []bool{true, false} {
+		n.Step(0, Liveness{Unsure: unsure})
+		if r := n.checkOffer(there, Offer{Claims: []steering.Claim{{Bucket: b.id}}, FollowUp: true}); !r.Reason.Given() || r.Disowned == unsure {
+			t.Errorf("with unsure=%v it said %+v", unsure, r)
+		}
+	}
+}
+
+func TestANewerTimeWaitBeatsTheOwnersAbandonedConnection(t *testing.T) {
+	bug := testkit.KnownBug(t, "H12e")
+	n, b := quietOwner()
+	n.Step(time.Minute, Tick{})
+	e := b.add(theFlow)
+	e.state, e.born, b.askedAt = served, time.Second, time.Minute
+	if n.winner(b, HeldFlow{theFlow, TimeWait, time.Second}, there, kernelStates{theFlow: Open}) != theHolder {
+		bug.Errorf("nothing is left to acknowledge the client's last FIN again")
 	}
 }

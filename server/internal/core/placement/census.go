@@ -34,7 +34,7 @@ func (c Census) Ownerships(buckets uint32) []Ownership {
 	ownerships := make([]Ownership, buckets)
 	for _, h := range c.Holdings {
 		for i, claim := range slices.Concat(h.Claims, h.Inherited) {
-			if t := &ownerships[claim.Bucket]; claim.Epoch > t.Epoch {
+			if t := &ownerships[claim.Bucket]; claim.Epoch > t.Epoch || claim.Epoch == t.Epoch && c.winsTie(h.Owner, t.Owner) {
 				*t = Ownership{Owner: h.Owner, Epoch: claim.Epoch, Pending: i >= len(h.Claims)}
 			}
 		}
@@ -48,6 +48,15 @@ func (c Census) Ownerships(buckets uint32) []Ownership {
 		c.noteExpected(ownerships, h)
 	}
 	return ownerships
+}
+
+// winsTie is for a skipped gateway whose claim nobody had seen, so that its successor chose the same epoch.
+// Each front keeps the one that came first. So the winner must be a claim that will be raised, or inherited.
+func (c Census) winsTie(p, rival steering.Peer) bool {
+	if m := c.Members; m.IsCurrent(p) != m.IsCurrent(rival) {
+		return m.IsCurrent(rival)
+	}
+	return p.Addr.Less(rival.Addr)
 }
 
 // noteExpected finds the handoffs that no stored intent announced. Their sources
