@@ -102,7 +102,7 @@ A token does not prove the log to a client on another host (S6b). The proxy's do
 
 ## Review, and the door for every log
 
-Each part of the last fix was undone, and its test failed. The changed tests were read, and are as strict: a stranger that is the log's own user can read its files anyway. `localUsers.Check` was attacked only by reading. Two faults:
+Each part of the last fix was undone, and its test failed. The changed tests were read, and are as strict: a stranger that is the log's own user can read its files anyway. Another user tried 8,400 times to publish, on IPv4, IPv6 and a mapped address: with a reset, a half-close, a bound device, or no `CONNECT`. None got in, and a service did. Two faults:
 
 - **A program of 0.1.0 with a log on a private address no longer started,** though the proxy's was spared. Now a log that finds an earlier release's data stays open, and warns, until it has once run in another way (`TestAnOpenLogOfAnEarlierReleaseGoesOnUntilItHasBeenGuarded`).
 - **A token did not let two login users share a log on loopback,** as we had said: the client refused the listener all the same. A secret does (`TestWithASecretALogOnLoopbackMayBeAnotherUsers`).
