@@ -27,7 +27,9 @@ that the queue was full or that the segment was lost, so it has not the fault of
 - It sees every network namespace in its cgroup, and we found no way for it to tell them apart on Linux 6.1. With two gateways on one kernel, one that had committed a handoff silenced the other, which was the rightful owner, for as long as that record stood.
 - It left SYN-ACKs to the gate, which must note each. Two of them got past in 4 s.
 
-What is left to try is to limit it to sockets that this agent has marked. A worker's are marked when they are lent, but a restored one would have to be before it connects. It would still be a second copy of the fence, in every freeze.
+**Tried, and not kept: the same, for marked sockets only.** A prototype fenced only a socket that its own agent had lent, by its handoff's record. That spares any other gateway's, which have no such mark.
+In three runs of three, with another program first on the link, the marked socket's byte stayed in, and left at the thaw. But a repeated SYN-ACK got past, and so did an unmarked socket's byte.
+Nobody can mark a half-open socket, so two gateways could still send for one tuple. It would narrow the bug, at the price of a second fence in every freeze. It was not tried on restored sockets, or in a fleet.
 
 **Review.** Drains passed behind the lab's firewall, and on gateways that are fronts too. With a rule that dropped every trial, a drain of 10,000 connections took 1.40 s instead of 1.25,
 and its stalls stayed under its control's. The trial arrives on a host with no route at all, and past a queue that sends nothing. We did not try a dropped trial while RTNL was held.

@@ -47,3 +47,6 @@ A review ran it on a live gateway, 12 s into a one-way cut. With clients that ha
 **A stopped agent** used to take its word back, since clients without SACK might come later, and the next agent might be of 0.1.0. The tally covers the first. For the second, the word now lasts until the gateway's
 holdings are next written, which every agent does when it starts (`TestAnAgentThatStopsLeavesItsWordThatClientsCanBeChallenged`, `TestTheWordOfAStoppedAgentLastsUntilTheNextHasStarted`).
 The cost: K14's remainder now applies to a stopped agent as to a killed one. And an agent of 0.1.0 that is started in the middle of a one-way cut inherits a word that its gate cannot keep.
+
+**Review of that.** Both tests fail without it. The one-way cuts, and the stranger's ACKs to a dead gateway, were run again and pass. By reading, holdings that are on their way to the store as the agent stops end its word early, which is as it was before.
+The tally had two faults, which [K14](K14-idle-clients-prove-nothing.md) has. No agent of 0.1.0 was run.

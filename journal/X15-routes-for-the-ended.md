@@ -9,9 +9,10 @@
 **Review.** That let any client fail a drain. One with no login had three gateways close 670,000 connections in 50 s, by sending five bytes to the TLS port. The first drain passed.
 The second moved nothing, and failed after 46 s and 144 aborts, the last of which had frozen their buckets for over 200 ms. The routes do not expire by degrees: each lasts a minute from when its source first saw the TIME_WAIT, which is in the drain.
 That is worse than a reset for a client that has every byte and has closed, so the refusal is gone (`TestConnectionsThatHaveEndedKeepNoBucketFromMoving`).
+Without it, a drain of 410,000 into one target passed in 12 s. That too had 95 aborts, on a busy host, since a target's time to vote takes no account of them.
 
 `TestAnEndedConnectionDrawsNoResetFromATargetWithManyRoutes` is expected to fail. What is left to try is a whole bucket that sends no reset for a minute, which would also put off those that a dead gateway's clients are owed.
 
 **Also open.** A drain ends a socket that has no descriptor 10 s after its client has acknowledged the FIN (`TestADrainSparesAClosedSocketWhoseClientIsSlowToClose`). A later FIN from that client draws a reset.
-No fix was built. By reading: waiting the kernel's minute would let any client fail a drain. A quiet route would only put the reset off, since nobody would acknowledge the FIN,
+We tried waiting the kernel's minute. Nine clients of a crashed worker, which did not close, then failed a drain after 35 s that otherwise takes 9 s. By reading, a quiet route would only put the reset off, since nobody would acknowledge the FIN,
 and would also keep it from a client that sends data and is owed one. What is left is to pass on the number that the socket expects next, so that the new owner's gate can acknowledge that FIN.
