@@ -44,6 +44,10 @@ The simulation seldom gets there: 8 such claims in 5,000 deserted drains. So it 
 **Left.** If the third gateway has voted and not heard the decision, it inherits the bucket but takes no follow-up, since a bucket can be in one handoff only. That failed in the lab, with the agent killed just before its commit, and just after
 (`TestATargetInDoubtTakesOtherStragglersOfItsBucket`, expected to fail). A target finds its dormant sockets by their bucket, after a restart too, so a second handoff would wake the first one's.
 
+**Review.** Without `Intercept` the lab's test failed in two cases of three; in the third it passed all the same, which was not traced. With it, the drain also ended when the owner's agent was killed before its Prepare,
+came back 12 s later, or the third gateway's agent restarted. With the owner's killed just after its commit, one drain of the two in which it stayed away failed, which fits a decision that had not left yet.
+That drain gave its stragglers' first reason for staying, and did not name the gateway with no agent.
+
 ## H2d: the fix lost connections with the store
 
 **How it showed.** Once the drained source was off, only the store had the commit. If that was then lost too, the target discarded the connections, with input that had been acknowledged.

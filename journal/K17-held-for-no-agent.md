@@ -16,3 +16,9 @@ An agent of an earlier build cannot open the TAP while systemd has it. So it is 
 
 **Left.** With no supervisor nothing outlives the agent that could hold a descriptor, as in the lab: `TestAPacketThatIsHeldIsKeptThoughNobodyKeepsTheHold` is expected to fail.
 A worker must not have it, since it could read and forge every service's packets. An orderly stop in a handoff drops packets too, so that going back to an older package works.
+
+**Review.** Run on labs, in both IP families, with a stand-in for systemd: a source and a target killed at five points, an absence of 20 s, 60 KB from each client, a second kill during the start, and a gateway that was declared dead meanwhile.
+No start was wedged, and every client had its echo. An older agent started after an orderly stop. After a crash it did not, as the cost says, and a new one then did. `TestUpkeepUnderSystemd` passes.
+A second kill dropped 16 packets, since the next agent takes the descriptor back and does not store it again. That is left so: an agent that crashes again and again is the one that gets rolled back.
+By reading, a target that is in doubt for over 15 s is not covered either, and an old frame meets the gate afresh, as it does after a pause.
+The lab's test still passes if the next agent opens a new queue instead of the kept one. Only the datapath's test shows that the queue is read.

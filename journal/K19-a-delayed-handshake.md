@@ -48,4 +48,6 @@ Two ways were run on real kernels, with a Linux client whose packets were droppe
 | The target makes the same request socket. A SYN that meets a TIME_WAIT is answered with that one's next number plus 65,537, so a TIME_WAIT that is made in repair mode chooses the number | The numbers match, but nothing sets a request socket's timestamp, whose offset is a secret of each host. 4 of 5 clients hung: all those for which the target's was behind |
 | The same, with timestamps left out of the SYN | 5 of 5 were served. But the client had agreed on timestamps, and RFC 7323 tells it to drop every segment that has none. Linux does not; others would hang where they are now reset |
 
-Not tried: the owner keeps the handshake's numbers and no socket, and makes one in repair mode when the client's ACK comes. That needs new state in the gate and in the Prepare, and would cure neither cookies nor TLS.
+A third way does work in the kernel: the owner keeps the handshake's numbers and no socket, and makes one in repair mode when the client's next segment comes. A Linux client that had sent bytes into a cut
+was served in three runs of three, with timestamps from across their range. One that waited for a greeting sent nothing, so the owner would also have to repeat the SYN-ACK, for every forged SYN too.
+It was not built into the agent. It needs new state in the gate and in the Prepare, which a flood could fill, and a way to give a worker a connection that no listener has accepted. It would cure neither cookies nor TLS.

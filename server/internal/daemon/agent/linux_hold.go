@@ -15,7 +15,7 @@ import (
 
 const (
 	holdName = "hold"
-	// holdKeptFor outlasts the longest freeze.
+	// holdKeptFor outlasts a freeze, unless the other party has gone silent.
 	holdKeptFor = 15 * time.Second
 )
 
