@@ -38,7 +38,7 @@ The trail now reads that from the tunnel's header. A front's copy is owed no res
 The packet itself is judged as before: `TestAFrontsCopyIsOwedNoResetAndExcusesNothing`. In a short run, each of 1,161 copies had its original.
 Seeds 2796827, 5349082, 5759255, 7371882, 8176702 and 9563212 passed. With handoffs alone, p99 stall was 62 to 141 ms in all ten, beside controls of 17 to 26.
 The first three failing seeds then passed with the new judge, on a later build. A seed does not fix how faults interleave, so that proves little, and the fourth was not run again.
-In those runs 17 of 16,984 copies had no original within 50 ms. Why was not traced; a `queue` fault would do that.
+In those runs 17 of 16,984 copies had no original within 50 ms. Why was not traced.
 
 **Two moves can look like one.** In `return-alone` (7 connections, then 1) and the checker's `half-open` (4), a connection went from one successor to another gateway, and no command named the first.
 Each time its gateway had just returned, was taking its buckets back, and was then drained. Both moves are allowed, and the judges see a gateway only if it sends. That is inferred, and they were not changed.
@@ -64,3 +64,7 @@ To test those causes, 18 of these rounds ran once more, three at a time, at a lo
 
 - `proxy-patching` had a p99 of 409 ms for the moved and 476 for the rest, beside a control of 37. All were due in two bursts, and the control had none.
 - In `poor-successors`, one client behind the WAN got all its bytes, but only 122 s after its gateway's freeze of 23 s had ended. It is allowed 110.
+
+## Review
+
+Someone else then read [the judges again](promise-check-6-review.md), and traced what the kept logs allowed.

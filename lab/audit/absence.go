@@ -1,10 +1,14 @@
 package main
 
 import (
+	"net/netip"
 	"slices"
 	"strings"
 	"sync"
 	"time"
+
+	wire "github.com/tidewater/relay/server/lab/judge/capture"
+	"github.com/tidewater/relay/server/lab/judge/survey"
 )
 
 // track notes what a fault that is about to be applied means for the judges.
@@ -23,12 +27,29 @@ func (r *round) track(action, name string, peer ...string) {
 	}
 	switch action {
 	case "cut", "freeze":
-		r.add(&r.record.absences, span{name, now(), forever})
+		r.leave(name)
 	case "heal", "thaw":
 		r.end(&r.record.absences, name, now())
 	case "restart":
 		r.end(&r.record.unproven, name, now())
 	}
+}
+
+// leave begins an absence. If the gate cannot be read, it has lent nothing, and that explains no move.
+func (r *round) leave(gateway string) {
+	duties, _ := survey.ReadDuties(r.pinDir(gateway))
+	has := func(c *conn) bool {
+		vip := r.lab.VIP6
+		if c.local.Addr().Is4() {
+			vip = r.lab.VIP4
+		}
+		return duties.Serves(wire.Flow{Server: netip.AddrPortFrom(vip, c.port), Client: c.local})
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	from := now()
+	r.record.absences = append(r.record.absences, span{gateway, from, forever})
+	r.record.lent = append(r.record.lent, loan{gateway, from, has})
 }
 
 func (r *round) grace() time.Duration {

@@ -104,6 +104,12 @@ func (s *sample) takeBackLate(impaired ...span) {
 	s.segments[s.echo.local][0].at, s.segments[s.echo.local][1].at = 40*sec, 41*sec
 }
 
+// backAndOn has the client's bucket go from gw1 back to gw3, which is drained to gw2 and never sends for it.
+func (s *sample) backAndOn() {
+	s.empty, s.moves, s.absences = nil, []span{{"gw3", 2 * sec, 4 * sec}}, []span{{"gw3", 0, 2 * sec}}
+	s.lent = []loan{{"gw3", 0, func(c *conn) bool { return c == s.echo }}}
+}
+
 func TestJudges(t *testing.T) {
 	for _, tc := range []struct {
 		name, want string
@@ -182,6 +188,19 @@ func TestJudges(t *testing.T) {
 		{"a new one that does so much later", "P2", func(s *sample) { s.takeBackLate() }},
 		{"the same, once the store is back", "", func(s *sample) { s.takeBackLate(span{"store1", sec, 20 * sec}) }},
 		{"the same, once some third gateway is", "P2", func(s *sample) { s.takeBackLate(span{"gw3", sec, 20 * sec}) }},
+		{"one that follows its bucket back and on", "", (*sample).backAndOn},
+		{"the same, in a bucket that was not lent", "P2", func(s *sample) { s.backAndOn(); s.lent[0].has = func(*conn) bool { return false } }},
+		{"the same, but older than the absence", "P2", func(s *sample) { s.backAndOn(); s.absences[0].from, s.lent[0].from = sec, sec }},
+		{"the same, before the return", "P2", func(s *sample) { s.backAndOn(); s.absences[0].to = 4 * sec }},
+		{"the same, before the command", "P2", func(s *sample) { s.backAndOn(); s.moves[0].from = 3*sec + 1 }},
+		{"the same, by a command that ended before the return", "P2", func(s *sample) { s.backAndOn(); s.moves[0] = span{"gw3", 0, sec} }},
+		{"the same, by another gateway's command", "P2", func(s *sample) { s.backAndOn(); s.moves[0].gateway = "gw4" }},
+		{"the same, and then the old sender again", "P2", func(s *sample) { s.backAndOn(); s.send(segment{at: 3*sec + 1, gateway: "gw1", timestamp: 20}) }},
+		{"the same, much later", "P2", func(s *sample) {
+			s.backAndOn()
+			s.calm, s.moves[0].to = nil, 50*sec
+			s.segments[s.echo.local][0].at, s.segments[s.echo.local][1].at = 40*sec, 41*sec
+		}},
 		{"a blind capture", "audit", func(s *sample) { s.calm = nil; delete(s.segments, s.echo.local) }},
 		{"a missing reply", "T1", func(s *sample) { s.hear("UNSUBBED a\n", "") }},
 		{"a lost session", "T2", func(s *sample) { s.hear("gw3 s", "gw3 t") }},

@@ -76,20 +76,39 @@ func (v *verdict) judgeTurns(r *record, c *conn, all []turn) (changes int) {
 		}
 		cause := slices.IndexFunc(r.moves, func(m span) bool { return fits(m) && !used[m] })
 		again := broughtBack && slices.ContainsFunc(r.moves, func(m span) bool { return fits(m) && m.gateway != "" })
-		back := slices.IndexFunc(unheard, func(a span) bool {
-			return !used[a] && a.gateway == next.gateway && a.from <= c.open && a.to <= next.at && max(c.open, old.at) <= r.takenBackBy(a, old.gateway)
-		})
+		mayTakeBack := func(a span) bool {
+			return !used[a] && a.from <= c.open && a.to <= next.at && max(c.open, old.at) <= r.takenBackBy(a, old.gateway)
+		}
+		back := slices.IndexFunc(unheard, func(a span) bool { return a.gateway == next.gateway && mayTakeBack(a) })
 		if broughtBack = cause >= 0 || back >= 0; back >= 0 {
 			used[unheard[back]] = true // it was made meanwhile, in a bucket that has been taken back
 		} else if cause >= 0 {
 			used[r.moves[cause]] = true
 		} else if !again {
-			v.expect("P2", false, "no command explains the last change in%s: %v", describe(all[max(0, i-5):i+1]), story{r, c})
+			v.expect("P2", r.wentBackAndOn(c, old, next, mayTakeBack, used), "no command explains the last change in%s: %v", describe(all[max(0, i-5):i+1]), story{r, c})
 		}
 		v.expect("P2", old.ack == 0 || int32(next.ack-old.ack) >= 0, "a stale sender in%s: %v", describe(all[i-1:i+1]), story{r, c})
 		v.expect("P6", old.timestamp == 0 || int32(next.timestamp-old.timestamp) >= 0, "the timestamp fell from %d to %d at %v: %v", old.timestamp, next.timestamp, next.at, story{r, c})
 	}
 	return changes
+}
+
+// wentBackAndOn explains one change of sender by two moves of its bucket, and uses both up: a gateway that returned took
+// it back, and a command then moved it on. That gateway never sends for a connection that is quiet, or that straggles.
+func (r *record) wentBackAndOn(c *conn, old, next segment, mayTakeBack func(span) bool, used map[span]bool) bool {
+	for _, a := range r.absences {
+		wasLent := func(l loan) bool { return l.gateway == a.gateway && l.from == a.from && l.has(c) }
+		if a.gateway == old.gateway || !mayTakeBack(a) || !slices.ContainsFunc(r.lent, wasLent) {
+			continue
+		}
+		for _, m := range r.moves {
+			if !used[m] && m.gateway == a.gateway && m.from <= next.at && m.to >= max(a.to, c.dialed) {
+				used[a], used[m] = true, true
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // takenBackBy returns when a gateway must have had its buckets back from a successor. A fault
@@ -113,7 +132,7 @@ func (v *verdict) judgeEndings(r *record) {
 			slow := c.dialed > l.to+servedAgain && c.timed && c.open > r.deadline(c.dialed)
 			v.expect("F2", !slow, "unanswered, 15 s after the loss of %s: %v", l.gateway, story{r, c})
 		}
-		v.expect("F1", r.dueToEnd == 0 || c.ended <= r.dueToEnd || r.backsOff(c), "it ended only at %v: %v", c.ended, story{r, c})
+		v.expect("F1", r.dueToEnd == 0 || c.ended <= r.dueToEnd || r.backsOff(c), "it ended only at %v: %v", c.ended, autopsy{r, c})
 		switch {
 		case c.err == nil:
 		case errors.Is(c.err, os.ErrDeadlineExceeded), errors.Is(c.err, context.Canceled):
@@ -123,7 +142,7 @@ func (v *verdict) judgeEndings(r *record) {
 		case r.backendFailed(c):
 			byBackend++
 		default:
-			v.expect("P4", false, "broken: %v", story{r, c})
+			v.expect("P4", false, "broken: %v", autopsy{r, c})
 		}
 	}
 	if len(r.stops) > 0 {

@@ -30,6 +30,7 @@ type record struct {
 	control  span                         // no handoff and no fault
 	calm     []span                       // handoffs, and no fault that may cost time
 	absences []span                       // a gateway is cut off or frozen, and will return with its connections
+	lent     []loan                       // the buckets that each had as it went
 	impaired []span                       // a node, of any role, has a fault
 	returns  []span                       // a gateway is unheard, though its clients reach it
 	steady   []span                       // only clients of a gateway that is absent or lost may wait
@@ -46,6 +47,13 @@ type record struct {
 
 // sockets maps clients' ends to the processes that hold their connections.
 type sockets map[netip.AddrPort]int
+
+// A loan is the buckets that a gateway had when an absence began.
+type loan struct {
+	gateway string
+	from    instant
+	has     func(*conn) bool
+}
 
 type span struct {
 	gateway  string

@@ -73,6 +73,35 @@ func (s story) String() string {
 	return text + describe(all[max(0, len(all)-6):])
 }
 
+// An autopsy is a story that also says who was waited for: the client's bytes, or the proxy's backend.
+type autopsy story
+
+func (a autopsy) String() string {
+	var longest span
+	last := segment{at: a.dialed}
+	for _, s := range a.during(a.conn) {
+		if s.ack != last.ack {
+			longest, last = longer(longest, span{from: last.at, to: s.at}), s
+		}
+	}
+	text := fmt.Sprintf("%v; nothing new was acknowledged from %.3f to %.3f", story(a), longest.from.Seconds(), longest.to.Seconds())
+	if heard := a.callers[a.local.Port()]; heard != nil {
+		var slowest span
+		for _, request := range heard.requests {
+			slowest = longer(slowest, request)
+		}
+		text += fmt.Sprintf("; the backend's slowest answer took from %.3f to %.3f", slowest.from.Seconds(), slowest.to.Seconds())
+	}
+	return text
+}
+
+func longer(a, b span) span {
+	if b.to-b.from > a.to-a.from {
+		return b
+	}
+	return a
+}
+
 func describe(turns []turn) (text string) {
 	for _, t := range turns {
 		text += fmt.Sprintf(" %s %.3f-%.3f ack %d+%d", t.first.gateway, t.first.at.Seconds(), t.last.at.Seconds(), t.first.ack, t.last.ack-t.first.ack)

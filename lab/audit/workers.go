@@ -5,29 +5,12 @@ import (
 	"fmt"
 	"maps"
 	"net/netip"
-	"os/exec"
 	"regexp"
 	"slices"
 	"strconv"
 	"syscall"
 	"time"
 )
-
-var socketLine = regexp.MustCompile(`(\S+) +users:.*\("(?:echo|tidewater|relay-proxy)",pid=(\d+)`)
-
-// sockets asks a gateway's kernel which worker holds each client's connection.
-func (r *round) sockets(gateway string) sockets {
-	out, err := exec.Command("ip", "netns", "exec", r.lab.node(gateway).Netns, "ss", "-Htnp", "sport >= :7000 and sport <= :7443").Output()
-	r.check(err)
-	held := sockets{}
-	for _, m := range socketLine.FindAllStringSubmatch(string(out), -1) {
-		client, err := netip.ParseAddrPort(m[1])
-		r.check(err)
-		held[netip.AddrPortFrom(client.Addr().Unmap(), client.Port())], _ = strconv.Atoi(m[2])
-	}
-	r.expect("audit", len(held) > 0, "ss shows no connection on %s", gateway)
-	return held
-}
 
 // of keeps the connections that one of the processes holds.
 func (s sockets) of(pids []int) sockets {
