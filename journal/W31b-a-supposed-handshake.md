@@ -1,4 +1,6 @@
-# W31b: a handshake that a restart only supposed used up a real one's time
+# W31b and W31c: an earlier handshake used up a new one's time
+
+## W31b: one that a restart only supposed
 
 **How it showed.** Flood 210210073, which fails on earlier code too. A drain gave up a SYN cookie 0.7 s after its client's first SYN-ACK, and that client was reset.
 
@@ -10,3 +12,15 @@ so the next client on that port got only what was left. It needs no flood.
 **Test.** `TestAHandshakeThatARestartOnlySupposesTakesNoTimeFromTheNext` fails without it. The seed passes, with the same schedule up to that moment.
 
 **Cost.** A SYN for such a tuple, within 10 s of an agent's restart, can hold a drain up for 10 s more, once.
+
+## W31c: so did an old half-open socket
+
+**How it showed.** Deserted drain 2^61 + 220400423, on earlier code too. A client's SYN replaced a socket that had been half-open for 12 s. Its bucket left half a second later, and the drain gave it up at once.
+
+**Cause.** The agent cannot tell that SYN-ACK from a repeat, which bought no time.
+
+**Fix.** Until its bucket has left in a drain, every SYN-ACK starts the 10 s afresh, as every cookie already did. After that, repeats buy nothing, as before.
+
+**Test.** `TestAHandshakeOnAHalfOpenTupleHasItsTimeIfItsBucketHadNotLeft` fails without it. The seed passes, with the same schedule up to that moment.
+
+**Cost.** An old half-open socket can hold a drain up until 10 s after its bucket has left, as a new one could.

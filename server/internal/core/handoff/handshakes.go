@@ -27,6 +27,9 @@ func (h Handshake) apply(n *Node) {
 	}
 	e.named = question{}
 	if e.born = cmp.Or(h.At, n.now); e.state == handshaking && !n.renews(e, h) {
+		if !n.holdsUpDrain(e) {
+			e.until = n.now + handshakeTimeout // it may be a new client's, whose SYN has replaced the socket
+		}
 		return
 	}
 	if e.until = n.handshakeDeadline(e); h.Cookie {
@@ -42,7 +45,7 @@ func (h Handshake) apply(n *Node) {
 	}
 }
 
-// renews reports whether h is more than a repeated SYN-ACK, which buys no more time.
+// renews reports whether h is more than a repeated SYN-ACK, which buys no more time from a drain.
 func (n *Node) renews(e *entry, h Handshake) bool {
 	return !e.unfinished || h.Cookie && (e.cookie < e.until || !n.holdsUpDrain(e))
 }

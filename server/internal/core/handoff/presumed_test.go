@@ -35,3 +35,22 @@ func TestAHandshakeThatARestartOnlySupposesTakesNoTimeFromTheNext(t *testing.T) 
 		}
 	}
 }
+
+// A new client's SYN can replace a half-open socket between two looks, and its answer is noted like a repeat.
+func TestAHandshakeOnAHalfOpenTupleHasItsTimeIfItsBucketHadNotLeft(t *testing.T) {
+	const syn = 15 * time.Second
+	n, b := owner()
+	n.Step(0, Admission{Draining: true})
+	n.Step(0, Handshake{Flow: theFlow})
+	n.Step(syn, Handshake{Flow: theFlow, At: syn})
+	e := b.entry(theFlow)
+	n.pin(e)
+	n.forward(b, there.Addr, 6)
+	b.heardUntil = time.Hour
+	for now := syn; now <= syn+handshakeTimeout; now += time.Second {
+		n.Step(now, Handshake{Flow: theFlow, At: now}) // these buy nothing
+		if due := now == syn+handshakeTimeout; n.overdue(e) != due {
+			t.Fatalf("%v after its SYN, overdue = %t", now-syn, !due)
+		}
+	}
+}
