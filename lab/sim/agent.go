@@ -269,7 +269,7 @@ func (a *agent) look(flows []steering.Flow) {
 }
 
 func (a *agent) listSockets(do handoff.ListSockets) {
-	if do.IfQueued && len(a.kernel.backlog) == 0 {
+	if do.IfQueued && len(a.kernel.backlog) == 0 && len(a.node.Unlinked(a.beacons())) == 0 {
 		return
 	}
 	listed := handoff.Listed{Took: ms}
