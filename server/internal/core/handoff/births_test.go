@@ -66,3 +66,20 @@ func TestASocketIsDatedByTheHandshakeThatOpenedItAndNotByTheLatest(t *testing.T)
 		}
 	}
 }
+
+// The owner has come back with a socket that its client gave up. The port's next connection has ended on the holder, and may repeat its FIN.
+func TestATimeWaitHasItsTupleOnlyIfItIsKnownToBeTheNewer(t *testing.T) {
+	const born, now = 6 * time.Second, 18 * time.Second
+	for age, want := range map[time.Duration]winner{3 * time.Second: theHolder, now - born: theOwner, 15 * time.Second: theOwner, 0: theOwner} {
+		n, b := owner()
+		n.Step(born, Handshake{Flow: theFlow, At: born})
+		n.Step(now, Opened{Worker: 1, Socket: 1, Flow: theFlow})
+		held := HeldFlow{Flow: theFlow, State: TimeWait, Age: age}
+		if b.askedAt = now; n.winner(b, held, there, kernelStates{theFlow: Open}) != want {
+			t.Errorf("at the age of %v, the wrong one has it", age)
+		}
+		if b.entry(theFlow).born = 0; n.winner(b, held, there, kernelStates{theFlow: Open}) != theOwner {
+			t.Errorf("at the age of %v, it ends a connection whose age is not known", age)
+		}
+	}
+}

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
@@ -66,12 +65,11 @@ func TestAReturningGatewayDisownsNoStraggler(t *testing.T) {
 }
 
 func TestANewerTimeWaitBeatsTheOwnersAbandonedConnection(t *testing.T) {
-	bug := testkit.KnownBug(t, "H12e")
 	n, b := quietOwner()
 	n.Step(time.Minute, Tick{})
 	e := b.add(theFlow)
 	e.state, e.born, b.askedAt = served, time.Second, time.Minute
 	if n.winner(b, HeldFlow{theFlow, TimeWait, time.Second}, there, kernelStates{theFlow: Open}) != theHolder {
-		bug.Errorf("nothing is left to acknowledge the client's last FIN again")
+		t.Errorf("nothing is left to acknowledge the client's last FIN again")
 	}
 }
