@@ -89,3 +89,14 @@ The price: another member that restarts without syncing is used until its next a
 
 A stand-in at port 8222 that said "does not sync" stopped publishing. Any user of a NATS host can be that, if NATS has left the port free. Nothing that NATS says there can be authenticated, and to
 disbelieve it is to lose messages. So it is listed with the other impostors (S6b). The tests that now pass `AssumeSync`, or use port 8222, were read: their assertions are as they were.
+
+**A stranger at port 8222.** That was a new bug, and it was not true that nothing there can be authenticated. A stranger who said "syncs" could also have a log made on a server that did not.
+Now the asker calls that server's port for clients under a random name, and the monitoring port must list that name at `/connz` (`verifyMonitor`). Otherwise it counts as one that cannot be asked.
+A publisher does so only for a "no", and a router or `CreateStream` for any answer. `TestAStrangerAtAFreeMonitoringPortIsNotBelieved` fails without it.
+`TestAServerThatWantsAPasswordIsBelieved` is the control. The stand-in of the two tests of pace now serves the real server's `/connz`; their assertions are as they were.
+Run by hand, with TLS and a token: a third member that did not sync, listed or only named by its cluster, was refused in each of 108,000 calls.
+
+It costs a short connection for each "no": up to ten a second from a publisher while it is refused, and one in 2 s for a stranger's. A server that has no room for that connection cannot be asked.
+
+What is left (S6b) is a NATS that shows its pages elsewhere, to a user who can also take its 8222. That user can copy each true answer and change one word, so no question tells the two apart.
+`TestAStrangerWhoCanReadTheMonitoringPagesCannotStopPublishing` is expected to fail. To stop asking would cure it, and lose confirmed messages, which is worse.

@@ -2,15 +2,11 @@ package backbone
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
-	"net"
 	"net/http"
 	"net/url"
 	"slices"
-	"strconv"
 	"sync"
 	"time"
 
@@ -34,45 +30,6 @@ const (
 // ErrNoSync is wrapped by the error for a NATS of your own that is not known to sync each message before it confirms it.
 var ErrNoSync = errors.New("a power loss would take messages that it has confirmed: set jetstream { sync_interval: always } on every server")
 
-// Syncs asks the server that nc is connected to. An error means that it could not be asked.
-func Syncs(ctx context.Context, nc *nats.Conn) (bool, error) {
-	return askMonitor(ctx, &http.Transport{DisableKeepAlives: true}, nc.ConnectedAddr(), nc.ConnectedServerId())
-}
-
-// askMonitor asks the server that serves clients at addr. With no ID, that one is known by its port.
-func askMonitor(ctx context.Context, transport *http.Transport, addr, id string) (syncs bool, err error) {
-	ctx, cancel := context.WithTimeout(ctx, monitorTimeout)
-	defer cancel()
-	host, port, _ := net.SplitHostPort(addr)
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+net.JoinHostPort(host, strconv.Itoa(MonitorPort))+"/varz", nil)
-	if err != nil {
-		return false, err
-	}
-	response, err := transport.RoundTrip(request)
-	if err != nil {
-		return false, err
-	}
-	defer response.Body.Close()
-	var report struct {
-		ID        string `json:"server_id"`
-		Port      int
-		JetStream struct {
-			Config *struct {
-				SyncAlways bool `json:"sync_always"`
-			}
-		}
-	}
-	text, err := io.ReadAll(io.LimitReader(response.Body, 1<<20))
-	if err != nil {
-		return false, err
-	} else if err := json.Unmarshal(text, &report); err != nil {
-		return false, err
-	} else if id != "" && report.ID != id || id == "" && strconv.Itoa(report.Port) != port || report.JetStream.Config == nil {
-		return false, errors.New("the server that answers is another, or is not one that stores messages")
-	}
-	return report.JetStream.Config.SyncAlways, nil
-}
-
 // monitors is what the servers have last said.
 type monitors struct {
 	transport http.Transport
@@ -85,6 +42,7 @@ type monitor struct {
 	id       string        // of the server, if a link has been to it. A restart changes that
 	asking   chan struct{} // closed by the answer, which callers share
 	answered time.Time     // or failed to
+	rest     time.Duration // from then until it is asked again
 	slow     bool          // nobody waits for it until it has been quick again
 	unsafe   bool
 }
@@ -96,7 +54,7 @@ func (ms *monitors) check(ctx context.Context, nc *nats.Conn) error {
 	var first, later []chan struct{}
 	ms.mu.Lock()
 	for addr, id := range servers {
-		switch m := ms.ask(addr, id); {
+		switch m := ms.ask(nc, addr, id); {
 		case m.answered.IsZero():
 			first = append(first, m.asking)
 		case m.asking != nil && !m.slow:
@@ -132,7 +90,7 @@ func awaitAll(ctx context.Context, answers []chan struct{}) {
 }
 
 // ask is called with mu held.
-func (ms *monitors) ask(addr, id string) *monitor {
+func (ms *monitors) ask(nc *nats.Conn, addr, id string) *monitor {
 	if ms.of == nil {
 		ms.of = map[string]*monitor{}
 	}
@@ -141,15 +99,22 @@ func (ms *monitors) ask(addr, id string) *monitor {
 		m = &monitor{id: id}
 		ms.of[addr] = m
 	}
-	if m.asking == nil && time.Since(m.answered) > monitorRest {
+	if m.asking == nil && time.Since(m.answered) > m.rest {
 		m.asking = make(chan struct{})
 		go func() {
-			began := time.Now()
-			syncs, err := askMonitor(context.Background(), &ms.transport, addr, id)
+			ctx, cancel := context.WithTimeout(context.Background(), monitorTimeout)
+			defer cancel()
+			began, rest := time.Now(), monitorRest
+			syncs, err := askMonitor(ctx, &ms.transport, addr, id)
+			if err == nil && !syncs {
+				if err = verifyMonitor(ctx, &ms.transport, nc, addr); err != nil {
+					rest = monitorTimeout // an impostor must not have us call NATS all the time
+				}
+			}
 			ms.mu.Lock()
 			defer ms.mu.Unlock()
 			close(m.asking)
-			*m = monitor{id: m.id, answered: time.Now(), slow: time.Since(began) > monitorPatience, unsafe: err == nil && !syncs}
+			*m = monitor{id: m.id, answered: time.Now(), rest: rest, slow: time.Since(began) > monitorPatience, unsafe: err == nil && !syncs}
 		}()
 	}
 	return m

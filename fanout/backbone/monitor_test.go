@@ -27,15 +27,19 @@ func stock(t *testing.T, syncs bool) *server.Options {
 	}
 }
 
-func runStock(t *testing.T, options *server.Options) (url string, stop func()) {
+func runServer(t *testing.T, options *server.Options) *server.Server {
 	own, err := server.NewServer(options.Clone())
 	check(t, err)
 	own.Start()
-	stop = func() { own.Shutdown(); own.WaitForShutdown() }
-	if t.Cleanup(stop); !own.ReadyForConnections(time.Minute) {
+	if t.Cleanup(func() { own.Shutdown(); own.WaitForShutdown() }); !own.ReadyForConnections(time.Minute) {
 		t.Fatal("NATS has not started")
 	}
-	return own.ClientURL(), stop
+	return own
+}
+
+func runStock(t *testing.T, options *server.Options) (url string, stop func()) {
+	own := runServer(t, options)
+	return own.ClientURL(), func() { own.Shutdown(); own.WaitForShutdown() }
 }
 
 func create(t *testing.T, url string, options ...backbone.StreamOption) error {
@@ -125,24 +129,67 @@ func TestAMonitoringPortThatHangsIsWaitedForOnce(t *testing.T) {
 	}
 }
 
-// monitoredBy returns a client of a server whose monitoring port says what syncs does.
-func monitoredBy(t *testing.T, syncs func() bool) *backbone.Client {
-	options := stock(t, true)
-	options.HTTPPort = 0
-	url, _ := runStock(t, options)
-	check(t, create(t, url, backbone.AssumeSync))
+// standIn holds a server's monitoring port. It says what syncs does, and lists the callers that connz does.
+func standIn(t *testing.T, url string, syncs func() bool, connz http.HandlerFunc) {
 	nc, err := nats.Connect(url, nats.Timeout(time.Minute))
 	check(t, err)
 	defer nc.Close()
 	id := nc.ConnectedServerId()
-	ln, err := net.Listen("tcp", net.JoinHostPort(options.Host, fmt.Sprint(backbone.MonitorPort)))
+	host, _, _ := net.SplitHostPort(nc.ConnectedAddr())
+	ln, err := net.Listen("tcp", net.JoinHostPort(host, fmt.Sprint(backbone.MonitorPort)))
 	check(t, err)
-	port := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		fmt.Fprintf(w, `{"server_id":%q,"jetstream":{"config":{"sync_always":%t}}}`, id, syncs())
-	})}
+	mux := http.NewServeMux()
+	mux.HandleFunc("/connz", connz)
+	mux.HandleFunc("/varz", func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprintf(w, `{"server_id":%q,"port":14222,"jetstream":{"config":{"sync_always":%t}}}`, id, syncs())
+	})
+	port := &http.Server{Handler: mux}
 	go port.Serve(ln) //nolint:errcheck // it is closed
 	t.Cleanup(func() { port.Close() })
-	return backbone.NewClient(t.Context(), url)
+}
+
+// monitoredBy returns a client of a server whose own monitoring port says what syncs does.
+func monitoredBy(t *testing.T, syncs func() bool) *backbone.Client {
+	options := stock(t, true)
+	options.HTTPPort = 0
+	own := runServer(t, options)
+	check(t, create(t, own.ClientURL(), backbone.AssumeSync))
+	standIn(t, own.ClientURL(), syncs, own.HandleConnz)
+	return backbone.NewClient(t.Context(), own.ClientURL())
+}
+
+func TestAStrangerAtAFreeMonitoringPortIsNotBelieved(t *testing.T) {
+	t.Parallel()
+	options := stock(t, true)
+	options.HTTPPort = 0
+	url, _ := runStock(t, options)
+	var syncs atomic.Bool
+	standIn(t, url, syncs.Load, func(w http.ResponseWriter, r *http.Request) {
+		fmt.Fprintf(w, `{"connections":[{"cid":%s,"name":""},{"name":%q}]}`, r.FormValue("cid"), r.URL.RawQuery)
+	})
+	syncs.Store(true)
+	if err := create(t, url); !errors.Is(err, backbone.ErrNoSync) {
+		t.Errorf("a log was made on a stranger's word: %v", err)
+	}
+	syncs.Store(false)
+	check(t, create(t, url, backbone.AssumeSync))
+	check(t, create(t, url)) // as a router restarts
+	check(t, publishOne(t, backbone.NewClient(t.Context(), url)))
+}
+
+func TestAServerThatWantsAPasswordIsBelieved(t *testing.T) {
+	t.Parallel()
+	options := stock(t, true)
+	options.Username, options.Password = "ali", "sesame"
+	url := fmt.Sprintf("nats://ali:sesame@%s:%d", options.Host, options.Port)
+	_, stop := runStock(t, options)
+	check(t, create(t, url))
+	stop()
+	options.SyncAlways = false
+	runStock(t, options)
+	if err := publishOne(t, backbone.NewClient(t.Context(), url)); !errors.Is(err, backbone.ErrNoSync) {
+		t.Errorf("got %v", err)
+	}
 }
 
 func TestASlowMonitoringPortDoesNotSetThePaceAndIsStillHeard(t *testing.T) {

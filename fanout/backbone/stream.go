@@ -44,9 +44,11 @@ func CreateStream(ctx context.Context, nc *nats.Conn, retention int64, replicas 
 
 // refuseUnasked spares a log that exists: a monitoring port must not keep its routers from restarting.
 func refuseUnasked(ctx context.Context, nc *nats.Conn) error {
-	_, unasked := Syncs(ctx, nc)
-	if unasked == nil {
+	syncs, unasked := Syncs(ctx, nc)
+	if syncs {
 		return nil
+	} else if unasked == nil {
+		return fmt.Errorf("the NATS at %s does not sync, so %w", nc.ConnectedAddr(), ErrNoSync)
 	}
 	js, err := jetstream.New(nc)
 	if err == nil {

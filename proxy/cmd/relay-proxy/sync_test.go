@@ -3,6 +3,9 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
+	"net"
+	"net/http"
 	"testing"
 	"time"
 
@@ -94,5 +97,31 @@ func TestAWrongWordThatANATSSyncsIsFoundOut(t *testing.T) {
 	defer nc.Close()
 	if checkSync(t.Context(), options{nats: own.ClientURL(), route: true, natsSyncs: true}) == nil && backbone.CreateStream(t.Context(), nc, 1<<20, 1, backbone.AssumeSync) == nil {
 		bug.Errorf("it will confirm messages that a power loss would take")
+	}
+}
+
+// This stranger copies from a monitoring port that NATS has elsewhere, and lies in one word.
+func TestAStrangerWhoCanReadTheMonitoringPagesCannotStopPublishing(t *testing.T) {
+	bug := testkit.KnownBug(t, "S6b")
+	own := ownNATS(t, true, false)
+	nc, err := nats.Connect(own.ClientURL(), nats.Timeout(time.Minute))
+	check(t, err)
+	defer nc.Close()
+	check(t, backbone.CreateStream(t.Context(), nc, 1<<20, 1, backbone.AssumeSync))
+	ln, err := net.ListenTCP("tcp", &net.TCPAddr{IP: own.Addr().(*net.TCPAddr).IP, Port: backbone.MonitorPort})
+	check(t, err)
+	pages := http.NewServeMux()
+	pages.HandleFunc("/connz", own.HandleConnz)
+	pages.HandleFunc("/varz", func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprintf(w, `{"server_id":%q,"jetstream":{"config":{}}}`, own.ID())
+	})
+	stranger := &http.Server{Handler: pages}
+	go stranger.Serve(ln) //nolint:errcheck // it is closed
+	defer stranger.Close()
+	for range 5 { // a late answer does not count
+		if _, err := backbone.NewClient(t.Context(), own.ClientURL()).Publish(t.Context(), backbone.Publication{ID: "1", Topic: "news"}); errors.Is(err, errNoSync) {
+			bug.Errorf("%v", err)
+			return
+		}
 	}
 }
