@@ -110,7 +110,7 @@ Each part of the last fix was undone, and its test failed. The changed tests wer
 **Fix (S6b).** The door has moved to `fanout/door`, and `RequireSecret` and `Secret` replace the token, which no release had (`TestAClientWithASecretBelievesNoImpostor`, and `TestALogWithASecretRefusesOthers` for the token's test).
 `fanout` has a copy of the lobby, which a test compares, so that it needs no other module of ours.
 
-**Fix (S6).** Tidewater no longer asks for an open log (`TestABackboneThatOtherHostsMayReachNeedsASecret`). The exception is now the labs' addresses, which are set aside for tests, for any program (`TestOnlyALabsAddressesNeedNoSecret`). So `lab/machines` is as it was, and so is what people run on a lab.
+**Fix (S6).** Tidewater no longer asks for an open log (`TestABackboneThatOtherHostsMayReachNeedsASecret`). The exception is now the labs' addresses, which are set aside for tests, for any program (the next review undid that). So `lab/machines` is as it was, and so is what people run on a lab.
 
 **Run with real processes.** The chat of 0.1.0, then its source with this library, then a secret, then none (refused), then 0.1.0 again. That source with a new log at a lab's address, and at another (refused). Tidewater's worker of 0.1.0 on a lab.
 With a secret, a worker and a proxy joined during 24,000 silent calls from 2,000 addresses, for which the log held 526 descriptors. The worker refused a log of 0.1.0 at that address, and went on when its own was back. `lab/machines` itself was not run.
@@ -119,3 +119,18 @@ With a secret, a worker and a proxy joined during 24,000 silent calls from 2,000
 
 **What is left has no fix.** A client with no secret sends the same bytes as a stranger on its host, from the same address, and a log with none says the same as an impostor. So to refuse the one is to refuse the other, and a lab's workers
 and an upgraded fleet's must go on working. `lab/machines` does give its programs the node's certificate, but `relay lab` does not, and a worker of 0.1.0 would not show it. `TestALabsLogRefusesStrangers`, which replaces Tidewater's known test, is expected to fail.
+
+## Review: an address does not make a lab
+
+Real networks use 198.18.0.0/15, and people copy the addresses of examples. A new log there was open, though nobody had asked for that. So was one on all addresses, if the host's other links came up later.
+
+**Fix.** The library knows no addresses. `relay lab` gives each node's `lo` the alias `relay-open-log`, which only root can do, and `backbone.Start` takes that for `AdmitAnybody`. A variable would not reach a program that came by `ip netns exec`.
+The scripts of `lab/machines` set no alias, so Tidewater knows them itself, by `$FLEET/machines` and their subnet. `TestALogThatOtherHostsMayReachNeedsASecret`, with three more addresses, and `TestOnlyTheScriptsOfLabMachinesGetAnOpenLog` failed before. No lab starts without the alias.
+
+**Cost.** Another program's new log on `lab/machines`, or on a lab that an older build has made, needs that alias or an option.
+
+**Run.** The chat of 0.1.0, built with this library, on a node by `ip netns exec`, at its address and at all. The backbone's machine of `lab/machines`, alone, which took a publish call.
+Tidewater's log on a private address, from 0.1.0 and from a later build, to this one, back and forward again: each time it served workers and proxies of all three builds.
+With a secret, Tidewater's log and the proxy's served this build's proxies and that later build's. Tidewater's refused a proxy of 0.1.0, as it must.
+
+**The copy of the lobby stays.** With an import instead, a program that uses `fanout` alone, from a checkout, no longer built: it could not find the library's module. The other way round, every daemon's module would require NATS's.

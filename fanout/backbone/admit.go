@@ -33,6 +33,10 @@ func AdmitAnybody() Option { return func(s *Server) { s.open = true } }
 // ErrNoSecret is wrapped by the error for a log that other hosts could reach, and that could not tell them from strangers.
 var ErrNoSecret = errors.New("other hosts can reach that address, so the log and its clients need a secret")
 
+// openAlias, on the loopback link, is root's word for AdmitAnybody, for every program in that network namespace.
+// No address can stand for it: real networks use those that are set aside for tests, too.
+const openAlias = "relay-open-log"
+
 // guardedFile is in the directory of every log but one that an earlier release made, and that has been open ever since.
 const guardedFile = "guarded"
 
@@ -54,7 +58,7 @@ func (s *Server) guard() (err error) {
 			return err
 		}
 	case !s.unguarded() || addr.IsLoopback():
-	case inLab(addr, hostAddrs()) || s.predatesSecrets():
+	case loopback.Alias() == openAlias || s.predatesSecrets():
 		s.open = true
 		slog.Warn("anybody who can reach the log can read and forge every message: give it and its clients a secret", "addr", s.addr)
 		if s.predatesSecrets() {

@@ -58,7 +58,7 @@ func TestALogWithNoKeyRefusesStrangers(t *testing.T) {
 
 func TestALogThatOtherHostsMayReachNeedsASecret(t *testing.T) {
 	t.Parallel()
-	for _, addr := range []string{"0.0.0.0:0", "[::]:0", "10.0.0.9:0"} {
+	for _, addr := range []string{"0.0.0.0:0", "[::]:0", "10.0.0.9:0", "198.18.3.1:0", "192.0.2.9:0", "[2001:db8::9]:0"} {
 		for _, options := range [][]backbone.Option{nil, {backbone.RequireSecret("")}} {
 			if _, err := backbone.Start(t.Context(), netip.MustParseAddrPort(addr), t.TempDir(), 1<<20, options...); !errors.Is(err, backbone.ErrNoSecret) {
 				t.Errorf("at %s: %v", addr, err)

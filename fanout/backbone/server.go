@@ -61,8 +61,8 @@ type Option func(*Server)
 // dataDir, and syncs each before it is confirmed or delivered. Port 0 picks a free port.
 //
 // On loopback it admits only this user, root and the users of services. Any other address needs
-// [RequireSecret], [Behind] or [AdmitAnybody]. Without them, a log that an earlier release left open,
-// or one that has only a lab's addresses, admits anybody, and warns.
+// [RequireSecret], [Behind] or [AdmitAnybody]. Without them, a log that an earlier release left open admits anybody,
+// and warns. So does one in a network namespace whose loopback link has the alias "relay-open-log".
 func Start(ctx context.Context, addr netip.AddrPort, dataDir string, retention int64, options ...Option) (*Server, error) {
 	s := &Server{addr: addr, dataDir: dataDir, retention: retention, mostCallers: cmp.Or(maxCallers(), server.DEFAULT_MAX_CONNECTIONS), stopped: make(chan struct{})}
 	for _, option := range options {
