@@ -134,3 +134,5 @@ Tidewater's log on a private address, from 0.1.0 and from a later build, to this
 With a secret, Tidewater's log and the proxy's served this build's proxies and that later build's. Tidewater's refused a proxy of 0.1.0, as it must.
 
 **The copy of the lobby stays.** With an import instead, a program that uses `fanout` alone, from a checkout, no longer built: it could not find the library's module. The other way round, every daemon's module would require NATS's.
+
+The changed tests were read. One had gone with no heir: that Tidewater hands its secret to its log. `TestABackboneWithASecretRefusesStrangers` has it again.

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/nats-io/nats.go"
+
 	"github.com/tidewater/relay/fanout/backbone"
 	"github.com/tidewater/relay/fanout/backbone/backbonetest"
 )
@@ -36,4 +38,14 @@ func TestOnlyTheScriptsOfLabMachinesGetAnOpenLog(t *testing.T) {
 	}
 	t.Setenv("FLEET", fleet)
 	backbonetest.StartAt(t, netip.MustParseAddrPort("0.0.0.0:0"), t.TempDir(), 1<<20, admission(netip.MustParseAddr("198.18.0.9"))...)
+}
+
+func TestABackboneWithASecretRefusesStrangers(t *testing.T) {
+	defer func(old string) { logSecret = old }(logSecret)
+	logSecret = "sesame"
+	log := backbonetest.StartAt(t, netip.MustParseAddrPort("127.0.0.1:0"), t.TempDir(), 1<<20, admission(netip.IPv4Unspecified())...)
+	nc, err := nats.Connect(log.Addr().String(), nats.Timeout(time.Minute))
+	if nc.Close(); !errors.Is(err, nats.ErrAuthorization) {
+		t.Errorf("a stranger got %v", err)
+	}
 }
