@@ -69,12 +69,15 @@ func (f fleet) pins(node string) pins {
 	for _, path := range paths {
 		switch name := filepath.Base(path); {
 		case strings.HasPrefix(name, "memo"): // each write makes a new one
-		case name == "ingress" || name == "egress" || name == "replay" || name == "loopback":
+		case name == "ingress" || name == "egress" || name == "replay" || name == "loopback" || strings.Contains(name, "_bind"):
 			l, err := link.LoadPinnedLink(path, nil)
 			check(f.t, err)
 			info, err := l.Info()
 			check(f.t, err)
-			p.links[name], p.programs[name] = info.ID, info.Program
+			p.programs[name] = info.Program
+			if !strings.Contains(name, "_bind") { // a cgroup gets its new link before it loses the old
+				p.links[name] = info.ID
+			}
 			l.Close()
 		default:
 			m, err := ebpf.LoadPinnedMap(path, nil)

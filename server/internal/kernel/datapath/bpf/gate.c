@@ -263,8 +263,8 @@ INLINE int deliver(struct __sk_buff *skb, struct arrival *a)
 	else if (a->tcp.flags & TCP_FIN || a->by.quiet)
 		note_fin(skb, a->type, &a->flow, &a->tcp, state);
 	note_window(&a->flow, &a->tcp);
-	if (refused)
-		return counted(FENCED_UNPROVEN_RESET, DROP);
+	if (refused) // counted as on a host whose kernel would take it, and answer in vain
+		return counted(DELIVERED, counted(FENCED_UNPROVEN_RESET, DROP));
 	if (others && !spoil_cookie(skb, a->type, &a->tcp))
 		return counted(DROP_REWRITE_FAILED, DROP);
 	enum admission admission = admit(skb, a->type);
