@@ -32,3 +32,5 @@ and a memory with a higher one replaces it (`TestAStaleMemoryDoesNotBringBackAFr
 **H12d.** If no other daemon had read the last key, the front took no claims. Its kernel now keeps the old key until another front has pinned the new one, which a barrier shows
 (`TestAFrontWhoseLastKeyNobodyRemembersTakesClaims`). That costs a barrier for each new key. If no other front answers, the old key ends after an hour all the same, or a leaked one would never end.
 A front can then be left with a key that nobody has. No scheme avoids that: the other front's memory is no more than a past reader of the store has, so whatever shuts out the one shuts out the other.
+
+**Review of H12d.** Its lab test passed four times of four on a busy machine, and the code was read for a crash or a loss of the store at each step. Nothing was found.

@@ -59,3 +59,5 @@ A front whose daemon is stopped sends no heartbeats, and so cannot know that an 
 **Review of the copies.** No fault was found. A copy for the tuple of a straggler that has ended draws a reset, which the gate keeps in (`TestACopyForAnEndedStragglersTupleDrawsNoReset`).
 By hand, stragglers waited 0.2 to 0.4 s for an owner that was cut off: with every gateway its own front, and over IPv4 and IPv6 with gateways of two earlier builds.
 That those drop the other copies was only read, in their source. The simulation has no such copies.
+
+**Review of earlier owners.** By reading: these copies have epoch zero, like the first, and no SYN is copied. An earlier owner cannot reset anybody in a bucket that it forwards. The lab test passed four times of four on a busy machine.

@@ -34,3 +34,6 @@ A later connection on the tuple has other numbers, and a client that is still co
 
 **Review of that repair,** by somebody who did not write it, on real kernels. A kept reset was made to wait for a neighbour while its tuple was away, and the tuple came home during the wait. "Away" was a bucket that was forwarded, quiet,
 unknown, dormant or committed, a straggler's route, and a follow-up's. None of the 21 runs sent the reset, and all 3 in which the tuple stayed at home did. IPv6 was not run.
+
+**Review of H30b.** By reading: a reset that is passed on meets the new owner's own checks of route, socket and lease, as the client's packet would. Only a member can pass one, and a client's packet cannot look like one.
+Each hop costs it 60 ms, so none circles. Its tests pass under the race detector. Nothing was found.

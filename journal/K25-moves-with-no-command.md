@@ -28,3 +28,5 @@ Either other behaviour would break a promise. If the stragglers stayed, they wou
 If the cancel asked for the bucket back, every connection that had gone with it would move again, though `undrain` must move none.
 
 **Review.** By reading: agreed. No promise says that a cancel stops in mid-bucket, and the new test has the old one's steps and pins P22.
+
+**Review of K25c.** Only read. Its test has the same assertion as before, and `quiet_moves.txt` gains only the new write.

@@ -86,3 +86,6 @@ The simulation excuses the reset of a forgotten handshake that was never served,
 
 **Review of the wait that outlasts an agent.** Without it, its test fails, and the lab's latecomers are reset. With it, 200 of 200 were served when the source's agent was restarted 0.1 s and 0.6 s into a flooded drain. Those drains took 21 s,
 since a new agent gives the flood's handshakes their 10 s again. A handoff that is rolled back was only read: it ends the wait with its route.
+
+**Review of S15c.** By reading: a side copy reaches only a connected socket, so it can neither finish a handshake nor draw a stranger's reset. The simulation models that.
+One that meets a hold has no hop left, so it is lost, and counted as `drop_hop_limit`. The client sends again. The runbook called every such drop a bug, and no longer does.
