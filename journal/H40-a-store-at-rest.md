@@ -10,3 +10,6 @@ So until somebody wrote, the follower gave up, distrusted that member, and read 
 **Test.** `TestAFollowerDoesNotLoseTrackOfAStoreAtRest`, which fails without the fix.
 
 **Cost.** None. After the first write, the watch has the same 3 s as before.
+
+**Review.** The fix had a fault of its own. Reads go to whichever member is trusted now, and any request that fails can change that. So one member's answers vouched for a watch on another, which might be dead.
+The follower then heard of the next write, perhaps a failover's, 2.9 s late. Only the watched member's answers count now (`TestAFollowerLeavesASilentMemberThoughAnotherAnswersItsReads`).

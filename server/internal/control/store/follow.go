@@ -115,7 +115,8 @@ func (f *follower) watch(ctx context.Context) error {
 	pinned, loaded := f.Store, f.revision
 	go func() {
 		cancel(pinned.awaitFailure(ctx, func(revision int64) {
-			if revision == loaded && silence.Stop() { // etcd gives no sign of life until it has reached the watch's first revision
+			// etcd gives no sign of life until it has reached the watch's first revision. Another member's answer is none.
+			if revision == loaded && f.trusted.Load() == member && silence.Stop() {
 				silence.Reset(time.Second + requestTimeout)
 			}
 		}))
