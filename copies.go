@@ -18,15 +18,18 @@ import (
 	"github.com/tidewater/relay/internal/workerlink"
 )
 
-// maxCopyWait is how long anything waits for an agent that takes no copy.
-const maxCopyWait = time.Second
+const (
+	// maxCopyWait is how long anything waits for an agent that takes no copy.
+	maxCopyWait = time.Second
+	// recopyPause keeps an agent that refuses copies from being sent all at each call. A restart takes longer.
+	recopyPause = 100 * time.Millisecond
+)
 
 // A process may exit at any time once its listener is closed. So the agent gets a copy of
 // each socket that no application is serving: see package keeper. The copies go out in the
 // background, and the table, which never blocks, is written before a socket changes.
 type copies struct {
 	listener *listener
-	redone   time.Time // when they replaced others, if they did
 
 	mu         sync.Mutex // taken after a socket's, and before no other
 	table      *keeper.Table
@@ -50,11 +53,8 @@ func (l *listener) startCopying() {
 	if good, _ := old.condition(); good { // to send them again would leave a moment in which an exit loses them
 		return
 	}
-	next := &copies{listener: l, rows: map[*socket]uint32{}}
-	if old.withdraw(); old != nil {
-		next.redone = time.Now()
-	}
-	l.copies.Store(next)
+	old.withdraw()
+	l.copies.Store(&copies{listener: l, rows: map[*socket]uint32{}})
 	for _, s := range l.held() {
 		s.mu.Lock()
 		s.updateCopy()
@@ -201,16 +201,20 @@ func (c *copies) sendQueued() {
 
 // awaitCopies returns when the kernel has the copies that were due. It keeps them for an agent that is paused.
 func (l *listener) awaitCopies() {
-	if l.copies.Load() != nil && l.awaitLatestCopies().wentWithAgent() {
+	if l.copies.Load() == nil || !l.awaitLatestCopies().wentWithAgent() {
+		return
+	}
+	if last := l.recopied.Load(); last == nil || time.Since(*last) > recopyPause {
 		l.startCopying() // keepLinked would too, but the process may exit first
 		l.awaitLatestCopies()
+		now := time.Now()
+		l.recopied.Store(&now)
 	}
 }
 
-// wentWithAgent is false of copies that were made again just now, or an agent that refuses them would be sent all at each call.
 func (c *copies) wentWithAgent() bool {
 	_, ended := c.condition()
-	return ended && strings.HasSuffix(c.conn.RemoteAddr().String(), keeper.SocketSuffix) && time.Since(c.redone) > maxCopyWait
+	return ended && strings.HasSuffix(c.conn.RemoteAddr().String(), keeper.SocketSuffix)
 }
 
 func (l *listener) awaitLatestCopies() *copies {

@@ -239,6 +239,51 @@ func TestHandoffMakesCopiesAgainIfTheirAgentHasGone(t *testing.T) {
 	}
 }
 
+// The package's unit restarts an agent after 250 ms, and the next may crash too.
+func TestHandoffMakesCopiesAgainForEachAgentThatGoes(t *testing.T) {
+	t.Parallel()
+	lasting, ln, servers := closedWithClients(t, 3)
+	check(t, servers[0].Handoff(nil))
+	for _, server := range servers[1:] {
+		check(t, errors.Join(lasting.SetDeadline(time.Now().Add(5*time.Second)), nextLink(t, lasting).Close(), server.Handoff(nil)))
+		time.Sleep(250 * time.Millisecond)
+	}
+	nextLink(t, lasting)
+	for range servers {
+		check(t, ln.(interface{ AcceptLate() relay.Conn }).AcceptLate().Close())
+	}
+}
+
+func TestAnAgentThatRefusesCopiesIsNotSentAllAtEachHandoff(t *testing.T) {
+	t.Parallel()
+	lasting, ln, servers := closedWithClients(t, 50)
+	began, links := time.Now(), 0
+	for _, server := range servers {
+		check(t, errors.Join(server.Handoff(nil), lasting.SetDeadline(time.Now().Add(time.Millisecond))))
+		if link, err := lasting.Accept(); err == nil {
+			links++
+			check(t, link.Close())
+		}
+	}
+	if took := time.Since(began); links > 2+int(took/(100*time.Millisecond)) {
+		t.Errorf("%d links in %v", links, took)
+	}
+	for range servers {
+		check(t, ln.(interface{ AcceptLate() relay.Conn }).AcceptLate().Close())
+	}
+}
+
+func closedWithClients(t *testing.T, n int) (lasting *net.UnixListener, ln relay.Listener, servers []relay.Conn) {
+	_, lasting, ln = listenWithLastingSocket(t)
+	for range n {
+		dial(t, ln.Addr().String())
+		servers = append(servers, accept(t, ln))
+	}
+	eventually(t, "a link", func() bool { passable, _ := layer.Passable(servers[0]); return passable })
+	check(t, ln.Close())
+	return lasting, ln, servers
+}
+
 // listenWithLastingSocket returns an agent's two sockets, which nobody serves, and a worker of that agent.
 func listenWithLastingSocket(t *testing.T) (agent, lasting *net.UnixListener, _ relay.Listener) {
 	dir, err := os.MkdirTemp("", "relay")

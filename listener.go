@@ -22,10 +22,11 @@ type listener struct {
 	addr   *net.TCPAddr
 	beacon *workerlink.Beacon // lit from Start until it is emptied
 
-	poller *poller
-	pool   pool // runs checks of state, and wakes parked conns
-	spares spares
-	copies atomic.Pointer[copies] // nil unless it is closed, and has had an agent
+	poller   *poller
+	pool     pool // runs checks of state, and wakes parked conns
+	spares   spares
+	copies   atomic.Pointer[copies]    // nil unless it is closed, and has had an agent
+	recopied atomic.Pointer[time.Time] // when awaitCopies last finished making them again
 
 	closeTurn sync.Mutex // held throughout Close, and taken before any other
 	copyTurn  sync.Mutex // held while the copies are begun, and taken before a socket's

@@ -97,10 +97,18 @@ even those that were safe in the lasting socket, and an exit before it had sent 
 The log's `lost track of the store` was [another bug](H40-a-store-at-rest.md).
 
 - If the agent died while a worker was handing off, every later `Handoff` returned at once, so the worker exited before it had copied again. All of 1,000 clients were lost.
-  `Close`, `Accept` and `Handoff` now copy again themselves, at most once a second, and what fits in the link is kept (`TestHandoffMakesCopiesAgainIfTheirAgentHasGone`).
+  `Close`, `Accept` and `Handoff` now copy again themselves, and what fits in the link is kept (`TestHandoffMakesCopiesAgainIfTheirAgentHasGone`).
 - They did not wait for copies that another goroutine was still making (`TestHandoffWaitsForCopiesThatAreBeingMadeAgain`).
 
 The README was too kind: the moment lasts for as long as the agent is paused, if it is then killed. That now has a test, which is expected to fail.
+
+**Review of those two.** On a lab, a worker handed off 60 clients while its agent was killed once or twice, at random moments, and then exited. No input was ever read twice.
+But `Handoff` copied again at most once a second, and the unit restarts an agent after 250 ms. With two quick crashes, 6 tries of 10 lost up to 57 clients.
+The pause is now 100 ms, from the end of the last time (`TestHandoffMakesCopiesAgainForEachAgentThatGoes`). None of 56 tries lost any, 28 of them with two crashes 250 ms apart.
+The cost is that an agent which refuses copies is sent them up to ten times a second, while the worker is handing off.
+
+Nothing hung with 1,500 clients and an agent that was paused, refused at once or slowly, or kept dropping its links. The longest `Handoff` took 1 s, and `Retire` kept its deadline.
+While nobody takes the connections, each further `Close` waits its own second, in turn, as it did before.
 
 ## L8d: two attempts at the last moment
 
