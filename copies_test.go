@@ -265,7 +265,7 @@ func TestAnAgentThatRefusesCopiesIsNotSentAllAtEachHandoff(t *testing.T) {
 			check(t, link.Close())
 		}
 	}
-	if took := time.Since(began); links > 2+int(took/(100*time.Millisecond)) {
+	if took := time.Since(began); links > 3+int(took/(100*time.Millisecond)) { // the first, the second, and perhaps one of keepLinked's
 		t.Errorf("%d links in %v", links, took)
 	}
 	for range servers {

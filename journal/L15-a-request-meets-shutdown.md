@@ -28,4 +28,5 @@ A request that came to the host's own address, as a health check does, can go to
 That costs a field in `Hello`, and one message on each link. Under an agent of 0.1.0 it waits as before.
 
 **Review.** On Go 1.24 the test fails without its fix. net/http there still calls the handler after the connection has been passed on, and `claim` refuses that, so no request is served twice.
-By reading, only a worker that asks is sent `Vips`, and an older agent ignores the question.
+Workers of three builds, with and without `Vips` and back to 0.1.0, ran under agents of the same three. HTTP clients on IPv4 and IPv6 outlasted each `Retire`, drain and restart of an agent.
+A client that met `Shutdown` was answered by the next worker. A health check was closed, and under an older agent it waited.
