@@ -1,4 +1,4 @@
-# W31b and W31c: an earlier handshake used up a new one's time
+# W31b to W31d: an earlier handshake used up a new one's time
 
 ## W31b: one that a restart only supposed
 
@@ -24,3 +24,13 @@ so the next client on that port got only what was left. It needs no flood.
 **Test.** `TestAHandshakeOnAHalfOpenTupleHasItsTimeIfItsBucketHadNotLeft` fails without it. The seed passes, with the same schedule up to that moment.
 
 **Cost.** An old half-open socket can hold a drain up until 10 s after its bucket has left, as a new one could.
+
+## W31d: and a cookie from before a pause
+
+**How it showed.** Seed 222411584, on earlier code too. A draining agent was paused for 14 s. Its first news was a cookie for a tuple that had had an unfinished one before, and it gave that up at once.
+
+**Cause.** A cut starts a handshake's 10 s afresh, but a new cookie was taken for a repeat before that rule was reached.
+
+**Fix.** While the bucket's owner has not been heard, a cookie starts them afresh. `TestACookieThatFollowsACutInADrainHasItsTime` fails without that, and the seed passes.
+
+**Cost.** Repeated SYNs keep such a tuple until 10 s after the owner is heard again, as they would a request socket.

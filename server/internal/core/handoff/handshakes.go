@@ -47,7 +47,7 @@ func (h Handshake) apply(n *Node) {
 
 // renews reports whether h is more than a repeated SYN-ACK, which buys no more time from a drain.
 func (n *Node) renews(e *entry, h Handshake) bool {
-	return !e.unfinished || h.Cookie && (e.cookie < e.until || !n.holdsUpDrain(e))
+	return !e.unfinished || h.Cookie && (e.cookie < e.until || !n.holdsUpDrain(e) || n.now > e.bucket.heardUntil)
 }
 
 // handshakeDeadline counts, in a drain, from the first of the tuple's handshakes that is unfinished.

@@ -54,3 +54,17 @@ func TestAHandshakeOnAHalfOpenTupleHasItsTimeIfItsBucketHadNotLeft(t *testing.T)
 		}
 	}
 }
+
+// The SYN is the first thing to arrive when a cut heals.
+func TestACookieThatFollowsACutInADrainHasItsTime(t *testing.T) {
+	const healed = 14 * time.Second
+	n, b := owner()
+	n.Step(0, Admission{Draining: true})
+	n.Step(0, Handshake{Flow: theFlow, Cookie: true})
+	e := b.entry(theFlow)
+	n.pin(e)
+	n.forward(b, there.Addr, 6)
+	if n.Step(healed, Handshake{Flow: theFlow, Cookie: true, At: healed}); e.cookie != healed+handshakeTimeout {
+		t.Errorf("it is waited for until %v", e.cookie)
+	}
+}
