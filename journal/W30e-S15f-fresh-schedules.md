@@ -44,4 +44,25 @@ Each count is of `TestSchedules`. A quarter as many false deaths and floods ran 
 
 No one build ran a whole million.
 
+The review's runs were of all five tests. The last adds a tenth as many skipped gateways.
+
+| seeds | code | failed |
+|---|---|---|
+| 150,000 from 200,000,001 | 4c2bfce | none |
+| 250,000 from 210,000,001 | and S15f, with the repairs of S15d and W30e | [W31b](W31b-a-supposed-handshake.md) |
+| 500,000 from 220,000,001 | and W31b | W31c |
+| 150,000 from 221,000,001 | and W31c, and H12's second loss of the store | [H12e](H12-a-gateway-that-goes-with-the-store.md), and flood 221107543 |
+| 450,000 from 222,000,001 | and H12e, and the model's repair | W31d, and 1152921504828997781 |
+| 300,000 from 223,000,001 | and W31d | 223222004 and 2305843009436897604 |
+
+**Flood 221107543** was the model's fault. The agent lists its sockets if a worker with a beacon has no link, and the model's did not. Now it does. By reading, a worker with no beacon could fail such a schedule still (X22).
+
+**Seed 1152921504828997781** of `TestSchedules` is unsettled, and can fail `make sim`. A gateway that had been declared dying rebooted while a front was cut off, no front heard it, and the store was lost again.
+The missing gateway then got no grace period, by reading because that front still refused its last life. It had no bucket and no client. The judge asks for the grace period all the same, and has not been changed.
+
+**Seeds 223222004 and 2305843009436897604** are open, and can fail `make sim`. Both fail on 4c2bfce too. Each resets a client none of whose bytes was acknowledged.
+The second is of W31b's kind: a drain gave up a cookie a second after its SYN-ACK. The first has not been traced.
+
+**The excuse for a forgotten cookie** was tried narrower still, counting only upsets after the client's first SYN-ACK. One flood of 20,000 then failed, 230012804, in a cession, which is S15b. So it hides little else, and stands.
+
 Chaos ran once, with W31, W29f and S15d: seed 8201, 25 faults, 300 connections and 13,179 handoffs. It broke `short-stall` and nothing else, on a machine so busy that the p99 was 528 ms with no handoff or fault.

@@ -68,3 +68,15 @@ func TestACookieThatFollowsACutInADrainHasItsTime(t *testing.T) {
 		t.Errorf("it is waited for until %v", e.cookie)
 	}
 }
+
+func TestEveryCookieOfAStragglerHasItsTimeIfNoDrainIsWaiting(t *testing.T) {
+	n, b := owner()
+	n.Step(0, Handshake{Flow: theFlow, Cookie: true})
+	e := b.entry(theFlow)
+	n.pin(e)
+	n.forward(b, there.Addr, 6)
+	b.heardUntil = time.Hour
+	if n.Step(time.Second, Handshake{Flow: theFlow, Cookie: true}); e.cookie != time.Second+handshakeTimeout {
+		t.Errorf("it is waited for until %v", e.cookie)
+	}
+}
