@@ -61,7 +61,8 @@ The review's runs were of all five tests. The last adds a tenth as many skipped 
 The missing gateway then got no grace period, by reading because that front still refused its last life. It had no bucket and no client. The judge asks for the grace period all the same, and has not been changed.
 
 **Seeds 223222004 and 2305843009436897604** are open, and can fail `make sim`. Both fail on 4c2bfce too. Each resets a client none of whose bytes was acknowledged.
-The second is of W31b's kind: a drain gave up a cookie a second after its SYN-ACK. The first has not been traced.
+The second is of W31b's kind: a drain gave up a cookie a second after its SYN-ACK. The first is known issue W31e: an owner answered a SYN between its look and its write to the gate, and destroyed that request socket.
+Taking the tuple back (W29e) saves only a cookie. No fix has been tried. The one to try is a look after the fence. `TestAnOwnerSparesARequestSocketThatBeginsAsItYieldsItsTuple` is expected to fail.
 
 **The excuse for a forgotten cookie** was tried narrower still, counting only upsets after the client's first SYN-ACK. One flood of 20,000 then failed, 230012804, in a cession, which is S15b. So it hides little else, and stands.
 
