@@ -74,7 +74,9 @@ func TestACopyForAnEndedStragglersTupleDrawsNoReset(t *testing.T) {
 	routeAll(f.gate, steering.Route{Kind: steering.Forward, Epoch: 2, Peer: peerAddr})
 	f.steerAll(peerAddr, 2)
 	must(t, server.SetLinger(0))
-	must(t, server.Close()) // its reset is fenced
+	must(t, server.Close())
+	// Another test's child may have the socket until it execs.
+	await(t, "its reset to be fenced", func() bool { return counters(t, &f.gate.node)["fenced"] > 0 })
 	must(t, f.gate.SetFlow(flow4, steering.Route{Kind: steering.Local}))
 	_, err := c.Write([]byte{1})
 	must(t, err)
