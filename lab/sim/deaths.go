@@ -73,7 +73,7 @@ type sentence struct {
 
 func (h *host) judge(v failover.Verdict) sentence {
 	generation, heardAt, graceFrom := h.store.generation, h.heardAt, h.graceFrom
-	vacant := v.From.Incarnation == fleet.Missing && (v.From.Mode == fleet.Drained || h.doomed)
+	vacant := v.From.Incarnation == fleet.Missing && (v.From.Mode == fleet.Drained || h.doomed || h.neverServed())
 	early := !vacant && (h.overdueAt == 0 || h.now > h.overdueAt+lateVerdict)
 	return sentence{generation, func() {
 		if v.To.Life == fleet.Dead {
@@ -83,6 +83,13 @@ func (h *host) judge(v failover.Verdict) sentence {
 		}
 		h.blame()
 	}}
+}
+
+// neverServed reports whether h has booted unseen by the fronts, which all still refuse its last life. They cannot tell it from that one.
+func (h *host) neverServed() bool {
+	return h.gate.leasedUntil == 0 &&
+		!slices.ContainsFunc(h.fronts, func(f *front) bool { return f.vouches(h.machine) }) &&
+		!slices.ContainsFunc(h.conns, func(c *conn) bool { return c.home != nil && c.home.host == h || slices.Contains(c.greeters, h) })
 }
 
 // noteJoined runs when h hears that a store has registered it. If that store has been lost since,
