@@ -57,13 +57,17 @@ The review's runs were of all five tests. The last adds a tenth as many skipped 
 
 **Flood 221107543** was the model's fault. The agent lists its sockets if a worker with a beacon has no link, and the model's did not. Now it does. By reading, a worker with no beacon could fail such a schedule still (X22).
 
-**Seed 1152921504828997781** of `TestSchedules` is unsettled, and can fail `make sim`. A gateway that had been declared dying rebooted while a front was cut off, no front heard it, and the store was lost again.
-The missing gateway then got no grace period, by reading because that front still refused its last life. It had no bucket and no client. The judge asks for the grace period all the same, and has not been changed.
+**Seed 1152921504828997781** of `TestSchedules` was the judge's fault. A gateway that had been declared dying rebooted while a front was cut off, no front heard it, and the store was lost again.
+The fronts still refused its last life, and so gave the missing gateway no grace period. They cannot tell the two apart, and need not: one that no front has vouched for has no lease, and without that an agent admits no handoff.
+The judge now allows this, if that life has never had a lease, every front refuses it, and it has no connection and has answered no SYN.
 
 **Seeds 223222004 and 2305843009436897604** are open, and can fail `make sim`. Both fail on 4c2bfce too. Each resets a client none of whose bytes was acknowledged.
-The second is of W31b's kind: a drain gave up a cookie a second after its SYN-ACK. The first is known issue W31e: an owner answered a SYN between its look and its write to the gate, and destroyed that request socket.
+The second is known issue [W31f](W31b-a-supposed-handshake.md). The first is known issue W31e: an owner answered a SYN between its look and its write to the gate, and destroyed that request socket.
 Taking the tuple back (W29e) saves only a cookie. No fix has been tried. The one to try is a look after the fence. `TestAnOwnerSparesARequestSocketThatBeginsAsItYieldsItsTuple` is expected to fail.
 
 **The excuse for a forgotten cookie** was tried narrower still, counting only upsets after the client's first SYN-ACK. One flood of 20,000 then failed, 230012804, in a cession, which is S15b. So it hides little else, and stands.
 
 Chaos ran once, with W31, W29f and S15d: seed 8201, 25 faults, 300 connections and 13,179 handoffs. It broke `short-stall` and nothing else, on a machine so busy that the p99 was 528 ms with no handoff or fault.
+
+**Review of S15f.** Its tests on the host's kernel were run. The rest was read: a copy that is passed on keeps its maker's epoch and counts its hops, so a loop ends at the hop limit.
+A later owner takes it only for a connected socket, so it opens no connection, and makes no copy of it.

@@ -34,3 +34,17 @@ so the next client on that port got only what was left. It needs no flood.
 **Fix.** While the bucket's owner has not been heard, a cookie starts them afresh. `TestACookieThatFollowsACutInADrainHasItsTime` fails without that, and the seed passes.
 
 **Cost.** Repeated SYNs keep such a tuple until 10 s after the owner is heard again, as they would a request socket.
+
+## Review
+
+Each of the three tests fails with its fix undone. `TestNoRunOfUnfinishedHandshakesHoldsADrainForLong` tries 1,000 runs of cookies and request sockets on one tuple. While the owner is heard, none is waited for
+over 10 s, or 20 s after a restart. In a lab, a client that resets and reopens its handshake did not hold a drain up, nor did two floods.
+
+## W31f (open): and so does one that its client gave up
+
+**How it showed.** Deserted drain 2305843009436897604, on earlier code too. A client had a cookie from a draining gateway, and gave up. The port's next client had its own 9 s later, and the drain gave that up after one second.
+
+**Cause.** In a drain a tuple's unfinished handshakes share one allowance, or anybody could hold the drain for ever. Only a handshake that finishes earns the next its own 10 s.
+
+No fix has been tried. The one to try gives a second handshake its whole time, and seals the tuple against a third. That would let any client hold a drain for 20 s.
+`TestAClientThatFollowsAnAbandonedHandshakeHasItsTimeInADrain` is expected to fail.

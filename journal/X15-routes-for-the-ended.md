@@ -16,3 +16,7 @@ Without it, a drain of 410,000 into one target passed in 12 s. That too had 95 a
 **Also open.** A drain ends a socket that has no descriptor 10 s after its client has acknowledged the FIN (`TestADrainSparesAClosedSocketWhoseClientIsSlowToClose`). A later FIN from that client draws a reset.
 We tried waiting the kernel's minute. Nine clients of a crashed worker, which did not close, then failed a drain after 35 s that otherwise takes 9 s. By reading, a quiet route would only put the reset off, since nobody would acknowledge the FIN,
 and would also keep it from a client that sends data and is owed one. What is left is to pass on the number that the socket expects next, so that the new owner's gate can acknowledge that FIN.
+
+**X16b, also open.** Those aborts break the promise of a short stall. With 150,000 TIME_WAITs or more, drains on a busy host had 30 to 95, and froze clients for up to 400 ms.
+By reading, the target writes a route for each ended connection while the live ones are frozen, and neither side's deadline counts them. No fix has been tried. A longer deadline would end the aborts, but not the freeze:
+for that the routes must be written before it or after. `TestConnectionsThatHaveEndedDoNotLengthenAFreeze` is expected to fail. It counts those writes, and does not time them.

@@ -83,7 +83,7 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [W29 and W30: two schedules in a fresh million](W29-W30-two-schedules.md)
 - [W29b to W29g, W30b to W30d, and H2e: more fresh schedules](W29b-more-schedules.md)
 - [W31: an old connection won its tuple](W31-an-old-connection-wins.md)
-- [W31b to W31d: an earlier handshake used up a new one's time](W31b-a-supposed-handshake.md)
+- [W31b to W31d, and W31f (open): an earlier handshake used up a new one's time](W31b-a-supposed-handshake.md)
 - [W30e, S15f, and W31e (open): the next fresh schedules](W30e-S15f-fresh-schedules.md)
 - [W40: a new WebSocket said that it was resumed](W40-a-new-websocket-said-resumed.md)
 
@@ -132,7 +132,7 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [K12: a lost roll was not given its own timeout](K12-a-lost-rolls-timeout.md)
 - [K13: a move restarted a `PUB`'s retries](K13-pub-retries.md)
 - [K14: idle clients do not show that their gateway is alive (partly open)](K14-idle-clients-prove-nothing.md)
-- [X15: a full target forgets connections that have just ended (open)](X15-routes-for-the-ended.md)
+- [X15 and X16b: a full target forgets connections that have just ended, and many slow a handoff (open)](X15-routes-for-the-ended.md)
 - [K15: a SYN-ACK in a full queue can leave after a move (open)](K15-a-queued-syn-ack.md)
 - [K17: packets that are held for a dead agent are dropped](K17-held-for-no-agent.md)
 - [K18: a silent gateway's window probes never leave](K18-window-probes-with-no-lease.md)
