@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
@@ -81,5 +82,31 @@ func TestATimeWaitHasItsTupleOnlyIfItIsKnownToBeTheNewer(t *testing.T) {
 		if b.entry(theFlow).born = 0; n.winner(b, held, there, kernelStates{theFlow: Open}) != theOwner {
 			t.Errorf("at the age of %v, it ends a connection whose age is not known", age)
 		}
+	}
+}
+
+// successorOfAPausedGateway has a connection that began 8 s into a pause of 20 s, which the last owner's clock has missed.
+// So what that gateway says is 2 s old is really 22 s old.
+func successorOfAPausedGateway(held KernelState) winner {
+	const paused, woke = time.Minute, time.Minute + 20*time.Second
+	n := newNode(0)
+	b := n.bucketOf(theFlow)
+	n.Step(paused+5*time.Second, Inherit{Claims: []steering.Claim{{Bucket: b.id, Epoch: 5}}})
+	n.Step(paused+8*time.Second, Handshake{Flow: theFlow})
+	n.Step(woke, Observed{[]Observation{{Flow: theFlow, State: Open}}})
+	b.askedAt = woke
+	return n.winner(b, HeldFlow{theFlow, held, 2 * time.Second}, there, kernelStates{theFlow: Open})
+}
+
+func TestAPausedGatewaysTimeWaitDoesNotEndItsSuccessorsConnection(t *testing.T) {
+	if successorOfAPausedGateway(TimeWait) != theOwner {
+		t.Error("a live connection is ended for one that was over before it began")
+	}
+}
+
+func TestAPausedGatewaysAbandonedSocketDoesNotEndItsSuccessorsConnection(t *testing.T) {
+	bug := testkit.KnownBug(t, "X12b")
+	if successorOfAPausedGateway(Open) != theOwner {
+		bug.Errorf("a live connection is ended for one that its client had given up")
 	}
 }

@@ -81,5 +81,8 @@ func (n *Node) inherit(b *bucket) {
 	n.withdrawIntent(b)
 	// Even one that is here already: a successor that died with the store may have left stragglers.
 	b.unlisted, b.awaiter = nil, awaiter{}
+	if !b.owned() {
+		b.succeededAt = b.inherited
+	}
 	n.ownAs(b, b.inherited, b.inherited > 1) // one that was only just dealt needs no list
 }

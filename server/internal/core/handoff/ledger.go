@@ -66,6 +66,8 @@ type bucket struct {
 	answered question        // the latest that it has answered, as a holder
 	awaiter  awaiter
 
+	succeededAt steering.Epoch // at which this agent last inherited it from another gateway
+
 	// After a gateway's return (giveback.go).
 	ceded      bool            // this gateway was its owner, and wants it back
 	keptFor    []steering.Peer // but not from these, for which it was only standing in

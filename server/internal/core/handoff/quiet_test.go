@@ -66,7 +66,7 @@ func TestAReturningGatewayDisownsNoStraggler(t *testing.T) {
 
 func TestANewerTimeWaitBeatsTheOwnersAbandonedConnection(t *testing.T) {
 	n, b := quietOwner()
-	n.Step(time.Minute, Tick{})
+	n.Step(time.Minute, Inherit{Claims: []steering.Claim{{Bucket: b.id, Epoch: 1029}}}) // it is back, and raises its claim
 	e := b.add(theFlow)
 	e.state, e.born, b.askedAt = served, time.Second, time.Minute
 	if n.winner(b, HeldFlow{theFlow, TimeWait, time.Second}, there, kernelStates{theFlow: Open}) != theHolder {
