@@ -43,10 +43,17 @@ Nor while a front runs without its daemon, since it may remember a gateway or an
 | A bucket had two owners for ever. Or a front went on steering to a gateway that was drained | The successor chose the very epoch that the skipped gateway had. Each front kept the claim that came first | A tie goes to the gateway that is not current, whose claim will be raised or inherited | `TestATieGoesToTheClaimThatWillBeRaised` |
 | The successor's connections were destroyed | It ceded to a higher claim at once. The returning gateway expected no stragglers yet, and disowned them | It cedes only once that gateway is current, and so has made the bucket quiet | `TestASkippedGatewayThatReturnsWithAHigherClaimKeepsItsBucket` |
 | The same, if the successor was returning too | That cedes by another path | A gateway that is not current disowns nobody. The holder tries again | `TestAReturningGatewayDisownsNoStraggler` |
-| **H12e.** A repeated last FIN drew a reset | A holder's TIME_WAIT loses to the owner's open socket, even if it is the newer | It wins if both dates are known, and its own is surely the later | `TestANewerTimeWaitBeatsTheOwnersAbandonedConnection` |
+| **H12e.** A repeated last FIN drew a reset | A holder's TIME_WAIT loses to the owner's open socket, even if it is the newer | It wins if both dates are known, and its own is surely the later, unless the owner is a successor | `TestANewerTimeWaitBeatsTheOwnersAbandonedConnection` |
 
 H12e failed about 1 in 50,000 of those schedules, such as seeds 1152921504606878630, 1152921504606906047 and 1152921504827849919. Its test lost its mark, and `TestATimeWaitHasItsTupleOnlyIfItIsKnownToBeTheNewer` has the other cases.
 The risk is that a TIME_WAIT which is dated too late would now end a live connection. By reading, no SYN can do that, forged or late: one that is answered ends the TIME_WAIT first.
 What is left is a date from the agents' tables that belongs to another flow, which takes the same place and the same 16-bit tag.
+
+**Second review.** That missed [a pause that a gateway's clock does not show](X12b-a-pause-makes-a-socket-look-new.md). Its TIME_WAITs then looked newer than its successor's live connections, and ended them.
+So an owner that inherited the bucket from another keeps the old rule, until its epoch changes (`TestAPausedGatewaysTimeWaitDoesNotEndItsSuccessorsConnection`).
+The owner in H12e has always raised its claim. The owner in H12e's test now does so too, and its assertion is the same.
+Only the third seed still fails without H12e's fix, since the model has changed. It passes with the narrower rule.
+
+`TestASkippedGatewayThatReturnsWithAHigherClaimKeepsItsBucket` is as strict as it was: it still demands the cession, and now also that it does not come early.
 
 By reading only: a skip declares nobody dead, and a gateway that joins gets a record without the mark. An agent of 0.1.0 lacks both refusals, so the bugs that they cure remain while it runs.

@@ -218,3 +218,7 @@ Seed 7 with 40 faults failed twice, and both times the judge was wrong.
 First it wanted a reset for a front's copy to an earlier owner, while the real owner was frozen. Each of the six clients that it showed had such a hop, and no other unexplained one. The trail now tells copies apart.
 Then an owner held three clients' packets for 26 s, and forwarded them when their holder was declared dead. That is what a target in doubt of a follow-up must do, but the judge looked only at the bucket's route.
 It now also reads the flow's own (`TestAStragglerMayBeHeldOnlyForAFaultyPeersDecision`). That cause is inferred from the trail, since the gates' samples were not kept.
+
+**Review.** The new excuse needs a sample of the flow's own route, and a fault of the very peer that the route names. So a hold with no faulty peer is still reported.
+But it lasted as long as that fault, so an owner that went on holding after the peer's death would have passed, which it did not before. It now ends 10 s after the proof, unless another fault may have put that off.
+The test's case for that failed before the change. The judge still cannot see a handoff's phase, so a hold before the vote is excused too. Seed 7 was not run again.

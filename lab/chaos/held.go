@@ -29,7 +29,16 @@ func (e evidence) hadCauseToWait(name string, f capture.Flow, when time.Duration
 func (e evidence) isInDoubtOfAStraggler(name string, f capture.Flow, when time.Duration) bool {
 	return slices.ContainsFunc(e.around(when), func(s sample) bool {
 		duty := s.duties[name].Of(f)
-		return s.duties[name].Serves(f) && duty.Kind == steering.InHandoff && e.awaitsAFaultyPeer(name, duty, when)
+		return s.duties[name].Serves(f) && duty.Kind == steering.InHandoff && e.awaitsAFaultyPeer(name, duty, when) &&
+			(!e.isLongDead(e.nodeAt(duty.Peer).Name, when) || e.takesItsWord(when))
+	})
+}
+
+// isLongDead reports whether everybody must know of a gateway's death, which ends the doubt. Any other fault may start its grace period again.
+func (l log) isLongDead(name string, when time.Duration) bool {
+	return slices.ContainsFunc(l.deaths, func(d death) bool {
+		return d.wholeHost && d.gateway == name && when < sinceEpoch(d.mended) &&
+			when > l.outlasting(sinceEpoch(d.from), d.proven.Sub(d.from)+declaring, func(o outage) bool { return o.node != name })
 	})
 }
 

@@ -47,7 +47,24 @@ func TestAStragglerMayBeHeldOnlyForAFaultyPeersDecision(t *testing.T) {
 			l.suffers("freeze-gateway", 50, until, faulty)
 		}
 	}
+	dead := func(proven int, faults ...func(*loss)) func(*loss) {
+		return func(l *loss) {
+			routed(steering.InHandoff, "gw3", 70)(l)
+			l.suffers("long-freeze-gateway", 30, 70, "gw3")
+			l.deaths = append(l.deaths, death{
+				gateway: "gw3", wholeHost: true, from: at(30), struck: at(30), proven: at(proven), until: at(72), mended: at(72),
+				owned: func(capture.Flow) bool { return false },
+			})
+			for _, fault := range faults {
+				fault(l)
+			}
+		}
+	}
 	lossCases{
+		"it has only just been proved dead": {dead(55), explained},
+		"it was proved dead long ago":       {dead(45), judge.PromptRecovery},
+		"but another fault put that off":    {dead(45, func(l *loss) { l.suffers("kill-agent", 40, 50, "front2") }), explained},
+
 		"gw3 is frozen":       {routed(steering.InHandoff, "gw3", 70), explained},
 		"it has long thawed":  {routed(steering.InHandoff, "gw3", 52), judge.AllOrNothing},
 		"another is frozen":   {routed(steering.InHandoff, "gw1", 70), judge.AllOrNothing},
