@@ -52,7 +52,7 @@ What is left is a date from the agents' tables that belongs to another flow, whi
 **Second review.** That missed [a pause that a gateway's clock does not show](X12b-a-pause-makes-a-socket-look-new.md). Its TIME_WAITs then looked newer than its successor's live connections, and ended them.
 So an owner that inherited the bucket from another keeps the old rule, until its epoch changes (`TestAPausedGatewaysTimeWaitDoesNotEndItsSuccessorsConnection`).
 The owner in H12e has always raised its claim. The owner in H12e's test now does so too, and its assertion is the same.
-Only the third seed still fails without H12e's fix, since the model has changed. It passes with the narrower rule.
+Only the third seed still fails without H12e's fix, since the model has changed. It passes with the narrower rule, as did `-schedules 100000` and 100,000 schedules of `TestSkippedGateways` itself.
 
 `TestASkippedGatewayThatReturnsWithAHigherClaimKeepsItsBucket` is as strict as it was: it still demands the cession, and now also that it does not come early.
 
