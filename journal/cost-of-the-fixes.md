@@ -105,3 +105,21 @@ Through bursts, on a noisy host, each build missed 200 ms once, and its control 
 | | `5b902e0` | 11.1 | 184 (241) | 158 | 283 | 17.5 | |
 | | `10ca791` | 5.5 | 98 (131) | 79 | 147 | 19.0 | |
 | | `5b902e0` | 6.7 | 93 (143) | 68 | 113 | 6.5 | |
+
+After the third batch, on two hosts. The first was noisy, and a drain slows down when its freezes get longer: one took 21.8 s. On the second, the batch itself cost up to 3 s.
+`unguarded` is without the programs that watch binds (S8). There are too few runs to say what those cost. Bursts were not measured again.
+
+| flags | build | drain, s | moved | unmoved | longest | µs a move | waited for a CPU, s | |
+|---|---|---:|---|---:|---:|---:|---:|---|
+| `--seed 30105 --burst=false` | `10ca791` | 95.6 | 9,483 (6,317) | 8,972 | 12,469 | 5,087 | 1,212 | **failed** |
+| | `d09110b` | 11.4 | 79 (63) | 46 | 139 | 592 | 100 | |
+| | `10ca791` | 5.6 | 89 (34) | 88 | 177 | 507 | 42 | |
+| | `d09110b` | 12.8 | 69 (48) | 44 | 171 | 942 | 17 | |
+| | `10ca791` | 3.7 | 51 (30) | 42 | 88 | 412 | 6 | |
+| | `d09110b` | 21.8 | 80 (43) | 64 | 167 | 961 | 215 | |
+| the same, on another host | `e33ec54` | 7.6 | 61 (89) | 52 | 111 | 693 | 2 | |
+| | `4e726c6`, unguarded | 8.4 | 73 (29) | 60 | 117 | 794 | 12 | |
+| | `e33ec54` | 6.4 | 61 (29) | 56 | 144 | 580 | 3 | |
+| | `4e726c6` | 9.6 | 60 (45) | 40 | 109 | 574 | 25 | |
+| | `e33ec54` | 6.6 | 51 (30) | 32 | 105 | 619 | 1 | |
+| | `4e726c6`, unguarded | 7.3 | 55 (33) | 47 | 153 | 566 | 11 | |
