@@ -1,0 +1,81 @@
+package datapath
+
+import (
+	"errors"
+	"net"
+	"os"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tidewater/relay/internal/testkit"
+	"github.com/tidewater/relay/server/internal/core/steering"
+)
+
+// dialIntoHold dials while the gate is a target that has voted, and has not heard the decision.
+// It calls meanwhile once that many SYNs are held.
+func (f *fleet) dialIntoHold(t *testing.T, syns uint64, meanwhile func()) *net.TCPConn {
+	f.gate.SetRecord(slot, steering.Record{Phase: steering.Dormant})
+	routeAll(f.gate, inHandoff)
+	var fd int
+	f.client.Do(func() (err error) {
+		fd, err = unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
+		return err
+	})
+	file := os.NewFile(uintptr(fd), "client")
+	defer file.Close()
+	must(t, unix.Bind(fd, &unix.SockaddrInet4{Addr: client4.As4(), Port: int(flow4.Client.Port())}))
+	if err := unix.Connect(fd, &unix.SockaddrInet4{Addr: vip4.As4(), Port: int(flow4.Service.Port())}); !errors.Is(err, unix.EINPROGRESS) {
+		t.Fatalf("connect: %v", err)
+	}
+	await(t, "held SYNs", func() bool { return counters(t, f.gate)["held"] >= syns })
+	meanwhile()
+	await(t, "a connection", func() bool { _, err := unix.Getpeername(fd); return err == nil })
+	c, err := net.FileConn(file)
+	must(t, err)
+	t.Cleanup(func() { c.Close() })
+	must(t, c.SetDeadline(time.Now().Add(patience)))
+	return c.(*net.TCPConn)
+}
+
+func TestAHeldSYNIsNotAnsweredOnceItsClientHasConnectedToASuccessor(t *testing.T) {
+	t.Parallel()
+	bug := testkit.KnownBug(t, "K15b")
+	f := newFleet(t)
+	f.gateway.serveEcho(flow4.Service)
+	f.peerHost.serveEcho(flow4.Service)
+	c := f.dialIntoHold(t, 1, func() {
+		routeAll(f.peer, steering.Route{Kind: steering.Local, Epoch: inHandoff.Epoch + 1})
+		f.front.Steer(layout.Bucket(flow4), peerAddr, inHandoff.Epoch+1)
+	})
+	echo(t, c, 100, func() {})
+
+	f.gate.SetPhase(slot, steering.Active)
+	for deadline := time.Now().Add(patience / 2); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+		if counters(t, f.gate)["sent"] > 0 {
+			bug.Errorf("a second gateway sent a SYN-ACK for the connection")
+			break
+		}
+	}
+	echo(t, c, 100, func() {})
+}
+
+// The client repeats its SYN after a second, so the first has been held for that long.
+func TestAClientDoesNotTakeAHoldForItsRoundTrip(t *testing.T) {
+	t.Parallel()
+	bug := testkit.KnownBug(t, "K19b")
+	f := newFleet(t)
+	f.gateway.serveEcho(flow4.Service)
+	c := f.dialIntoHold(t, 2, func() { f.gate.SetPhase(slot, steering.Active) })
+
+	raw, err := c.SyscallConn()
+	must(t, err)
+	must(t, raw.Control(func(fd uintptr) {
+		info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
+		must(t, err)
+		if rtt := time.Duration(info.Rtt) * time.Microsecond; rtt > 900*time.Millisecond {
+			bug.Errorf("its round trip is %v, so a lost segment would cost it %v", rtt, time.Duration(info.Rto)*time.Microsecond)
+		}
+	}))
+}
