@@ -135,7 +135,7 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [K14: idle clients do not show that their gateway is alive (partly open)](K14-idle-clients-prove-nothing.md)
 - [X15 and X16b: a full target forgets connections that have just ended, and many slow a handoff (open)](X15-routes-for-the-ended.md)
 - [K15: a SYN-ACK in a full queue can leave after a move (open)](K15-a-queued-syn-ack.md)
-- [K15b and K19b: SYNs that were held for ten seconds, in chaos seed 9309600 (open)](chaos-9309600.md)
+- [K15b and K19b: SYNs that were held for ten seconds, in chaos seed 9309600](chaos-9309600.md)
 - [K17: packets that are held for a dead agent are dropped](K17-held-for-no-agent.md)
 - [K18: a silent gateway's window probes never leave](K18-window-probes-with-no-lease.md)
 - [K19: a drain ends a handshake that a fault has delayed](K19-a-delayed-handshake.md)

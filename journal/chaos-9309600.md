@@ -1,8 +1,7 @@
 # Chaos seed 9309600: SYNs that were held for ten seconds (K15b, K19b)
 
-**Both open.** Chaos ran 1,000 faults on 4e726c6, with seeds 9309600 to 9309609, at a load of 60 to 226. Nine runs passed. 9309600 broke `one-sender` on 3 connections,
-and `no-reset-or-fin` on one. Both are the system's, and have one cause: the hold replays a SYN however old it is. Both are old: their tests show them on e33ec54 too.
-The seed has not been run again.
+**Both fixed.** Chaos ran 1,000 faults on 4e726c6, with seeds 9309600 to 9309609, at a load of 60 to 226. Nine runs passed. 9309600 broke `one-sender` on 3 connections,
+and `no-reset-or-fin` on one. Both are the system's, and have one cause: the hold replayed a SYN however old it was. Both are old: their tests show them on e33ec54 too.
 
 | time | from the logs and the capture |
 |---|---|
@@ -26,7 +25,7 @@ The report shows one of the three connections, and we take the others to be alik
 The judge is right. It excuses two answers only while a gateway is unheard, as the documents do, and the fronts heard gw3 throughout.
 No client noticed. In the test the connection is still open, and carries on.
 
-`TestAHeldSYNIsNotAnsweredOnceItsClientHasConnectedToASuccessor`, in `datapath`, is expected to fail.
+`TestAHeldSYNIsNotAnsweredOnceItsClientHasConnectedToASuccessor`, in `datapath`, shows it.
 
 ## K19b: a client takes the hold for its round trip
 
@@ -42,10 +41,24 @@ We infer that 4338's ClientHello was, perhaps with front1. We held a SYN for 9.6
 Five drains had waited for it by then, and their times add up to the 15 s that a TLS handshake gets. So the worker did as documented, but the delay was Relay's own.
 The client saw a minute's wait, then EOF. [An earlier campaign](stricter-chaos.md#what-it-found) met such waits, and allowed for them.
 
-`TestAClientDoesNotTakeAHoldForItsRoundTrip`, in `datapath`, is expected to fail. It shows the round trip, and not the close.
+`TestAClientDoesNotTakeAHoldForItsRoundTrip`, in `datapath`, shows the round trip, and not the close.
 
-## The fix to try
+## The fix
 
-Have `hold.replayQueue` drop a SYN that has been held for a second, since its client has sent another by then. That should end K15b, and bound the false round trip to a second.
-An ordinary handoff is far shorter, so it would not change. After a long hold a client would wait for its own next SYN, which may be as long again; chaos's bound on stalls must be checked against that.
-Frames that outlive an agent need their age too. Replaying only a tuple's newest SYN costs no wait, but leaves K15b. Neither was built.
+The gate notes the time in a SYN that it holds, and drops one that comes back after 0.75 s (`drop_old_syn`, `bpf/held_syns.h`). Linux repeats a SYN after a second at the soonest,
+so a SYN that is answered is its client's latest. An ordinary handoff is far shorter, and has not changed.
+
+- **Why the gate, and not the agent.** An agent learns of a frame only when it reads it. After a pause, or a restart with the hold kept, every SYN would have looked new.
+- **Why not a second.** The repeat would then race with the replay.
+- **Why not each tuple's newest SYN.** That costs no wait, but it may be many seconds old, so both bugs would remain.
+- **Mixed builds.** The time never leaves the host. A frame that an earlier build held has none, and is replayed. An earlier build ignores it.
+
+**Tests.** The two above lost their marks. The first now stops watching once every held SYN has been dropped. `TestASYNAgesWhileTheAgentIsStopped` also failed without the fix, and
+`TestASYNOutlivesAShortHold` guards the other side.
+
+**Cost.** After a long hold, a client whose latest SYN is too old waits for its next, as after any loss. Linux 6.5 and later send them at 1, 2, 3, 4, 5, 7, 11, 19, 35 and 67 s, and earlier ones at
+1, 3, 7, 15, 31 and 63 s. So client 4338 would have connected at 11 s, not 9.6. A client whose own deadline comes first fails to connect, though the hold had ended. Chaos's bound on stalls already allows a handoff
+that is stuck to take a packet, and was not changed.
+
+**What is left.** Each gate counts for itself, so a SYN that a source holds and then its target may be 1.5 s old. The clock wraps every 550 s, so one in 700 of the SYNs that are held for longer is still replayed.
+A client that repeats its SYN sooner than 0.75 s can still get two answers, if its bucket fails over in that time.

@@ -15,6 +15,7 @@
 #include "handshake.h"
 #include "identity.h"
 #include "health.h"
+#include "held_syns.h"
 #include "latecomers.h"
 #include "lease.h"
 #include "listeners.h"
@@ -67,6 +68,7 @@ enum counter {
 	DROP_OTHER_USER,
 	CHALLENGES_SENT,
 	REPEATS_HEARD,
+	DROP_OLD_SYN,
 };
 
 const enum counter *counter_names; // keeps the enum in the object's type information
@@ -294,6 +296,7 @@ INLINE int hold(struct __sk_buff *skb, struct arrival *a)
 {
 	if (a->tunnel.hops++ >= MAX_HOPS)
 		return counted(DROP_HOP_LIMIT, DROP);
+	time_syn(&a->tunnel, &a->tcp);
 	a->tunnel.slot = held_mark(a->by.route);
 	if (!write_tunnel(skb, &a->tunnel))
 		return counted(DROP_REWRITE_FAILED, DROP);
@@ -426,6 +429,8 @@ int gate_ingress(struct __sk_buff *skb)
 	if (spun_off == MARK_FINISHED)
 		return note_finished(skb, &a);
 	hear_tunnel(skb, &a.tunnel, sender);
+	if (is_old_syn(&a.tunnel, &a.tcp))
+		return counted(DROP_OLD_SYN, DROP);
 	if (is_side_copy(&a) && !is_connected(socket_state(skb, &a.flow, a.type)))
 		return counted(DROP_COPY, DROP);
 	if (is_copy(&a) && may_be_latecomer(&a.tunnel, &a.tcp, a.by.bucket, a.by.route))

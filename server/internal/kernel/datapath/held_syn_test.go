@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gopacket/gopacket/layers"
 	"golang.org/x/sys/unix"
 
-	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
@@ -41,7 +41,6 @@ func (f *fleet) dialIntoHold(t *testing.T, syns uint64, meanwhile func()) *net.T
 
 func TestAHeldSYNIsNotAnsweredOnceItsClientHasConnectedToASuccessor(t *testing.T) {
 	t.Parallel()
-	bug := testkit.KnownBug(t, "K15b")
 	f := newFleet(t)
 	f.gateway.serveEcho(flow4.Service)
 	f.peerHost.serveEcho(flow4.Service)
@@ -54,8 +53,11 @@ func TestAHeldSYNIsNotAnsweredOnceItsClientHasConnectedToASuccessor(t *testing.T
 	f.gate.SetPhase(slot, steering.Active)
 	for deadline := time.Now().Add(patience / 2); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
 		if counters(t, f.gate)["sent"] > 0 {
-			bug.Errorf("a second gateway sent a SYN-ACK for the connection")
+			t.Errorf("a second gateway sent a SYN-ACK for the connection")
 			break
+		}
+		if c := counters(t, f.gate); c["drop_old_syn"] == c["held"] {
+			break // none is left to answer
 		}
 	}
 	echo(t, c, 100, func() {})
@@ -64,7 +66,6 @@ func TestAHeldSYNIsNotAnsweredOnceItsClientHasConnectedToASuccessor(t *testing.T
 // The client repeats its SYN after a second, so the first has been held for that long.
 func TestAClientDoesNotTakeAHoldForItsRoundTrip(t *testing.T) {
 	t.Parallel()
-	bug := testkit.KnownBug(t, "K19b")
 	f := newFleet(t)
 	f.gateway.serveEcho(flow4.Service)
 	c := f.dialIntoHold(t, 2, func() { f.gate.SetPhase(slot, steering.Active) })
@@ -75,7 +76,44 @@ func TestAClientDoesNotTakeAHoldForItsRoundTrip(t *testing.T) {
 		info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
 		must(t, err)
 		if rtt := time.Duration(info.Rtt) * time.Microsecond; rtt > 900*time.Millisecond {
-			bug.Errorf("its round trip is %v, so a lost segment would cost it %v", rtt, time.Duration(info.Rto)*time.Microsecond)
+			t.Errorf("its round trip is %v, so a lost segment would cost it %v", rtt, time.Duration(info.Rto)*time.Microsecond)
 		}
 	}))
+}
+
+// holdSYN returns once the gate has diverted a SYN that no client will repeat, and then a numbered segment.
+func (f *fleet) holdSYN(t *testing.T) {
+	send := f.sendRaw(t)
+	send(segment(flow4.Client, flow4.Service, layers.TCP{SYN: true}, nil))
+	send(numbered(1, 4))
+	f.awaitHeld(t, 2)
+}
+
+func TestASYNAgesWhileTheAgentIsStopped(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t)
+	func() {
+		f.gate.hold.mu.Lock() // so that nothing is collected
+		defer f.gate.hold.mu.Unlock()
+		f.holdSYN(t)
+		time.Sleep(time.Second)
+	}()
+	f.gate.SetPhase(slot, steering.Aborted)
+	await(t, "the other segment", func() bool { return counters(t, f.gate)["delivered"] >= 2 })
+	if c := counters(t, f.gate); c["drop_old_syn"] != 1 || c["delivered"] != 2 {
+		t.Errorf("counters %v", c)
+	}
+}
+
+func TestASYNOutlivesAShortHold(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t)
+	began := time.Now()
+	f.holdSYN(t)
+	time.Sleep(200 * time.Millisecond)
+	f.gate.SetPhase(slot, steering.Aborted)
+	await(t, "both", func() bool { c := counters(t, f.gate); return c["delivered"]+c["drop_old_syn"] == 3 })
+	if c, took := counters(t, f.gate), time.Since(began); c["drop_old_syn"] != 0 && took < 700*time.Millisecond {
+		t.Errorf("after %v: %v", took, c)
+	}
 }
