@@ -61,9 +61,8 @@ The review's runs were of all five tests. The last adds a tenth as many skipped 
 The fronts still refused its last life, and so gave the missing gateway no grace period. They cannot tell the two apart, and need not: one that no front has vouched for has no lease, and without that an agent admits no handoff.
 The judge now allows this, if that life has never had a lease, every front refuses it, and it has no connection and has answered no SYN.
 
-**Seeds 223222004 and 2305843009436897604** are open, and can fail `make sim`. Both fail on 4c2bfce too. Each resets a client none of whose bytes was acknowledged.
-The second is known issue [W31f](W31b-a-supposed-handshake.md). The first is known issue W31e: an owner answered a SYN between its look and its write to the gate, and destroyed that request socket.
-Taking the tuple back (W29e) saves only a cookie. No fix has been tried. The one to try is a look after the fence. `TestAnOwnerSparesARequestSocketThatBeginsAsItYieldsItsTuple` is expected to fail.
+**Seeds 223222004 and 2305843009436897604** both fail on 4c2bfce too. Each resets a client none of whose bytes was acknowledged.
+The first is [W31e](W31e-a-syn-as-a-tuple-is-yielded.md), and the second [W31f](W31b-a-supposed-handshake.md).
 
 **The excuse for a forgotten cookie** was tried narrower still, counting only upsets after the client's first SYN-ACK. One flood of 20,000 then failed, 230012804, in a cession, which is S15b. So it hides little else, and stands.
 

@@ -55,7 +55,7 @@ type (
 		Holders []netip.Addr
 	}
 
-	// Flush delivers a Handshake for every SYN-ACK noted so far, then Flushed.
+	// Flush delivers a Handshake for every SYN-ACK noted so far, then Flushed. One that is for no handoff has no ID.
 	Flush struct{ Handoff ID }
 )
 

@@ -82,7 +82,7 @@ func (n *Node) newer(e *entry, own KernelState, h HeldFlow) winner {
 	return theOwner // an age has been lost; a successor's connections are nearly always the newer
 }
 
-// yieldTuple forwards a flow to its holder, and ends whatever had the tuple here.
+// yieldTuple forwards a flow to its holder. Whatever had the tuple here ends after a flush.
 func (n *Node) yieldTuple(b *bucket, h HeldFlow, holder steering.Peer) {
 	e := b.entry(h.Flow)
 	switch {
@@ -92,18 +92,30 @@ func (n *Node) yieldTuple(b *bucket, h HeldFlow, holder steering.Peer) {
 	case !e.heldBy(holder.Addr):
 		n.keepUnplaced(e)
 		n.sendAway(e, holder.Addr) // which fences it
-		n.do(Destroy{[]steering.Flow{h.Flow}})
+		n.yielded = append(n.yielded, e)
 	}
 	e.listedAs, e.listedAt, e.born, e.until = h.State, n.now, bornAt(n.now, h.Age), 0
+}
+
+// destroyYielded follows the flush, which has taken back each tuple whose SYN was answered between the look and the fence.
+func (n *Node) destroyYielded() {
+	for _, e := range n.yielded {
+		if e.state == away {
+			n.do(Destroy{[]steering.Flow{e.flow}})
+		}
+	}
+	n.yielded = nil
 }
 
 // contestAgain takes a tuple back if its SYN was answered here just as it was given to a holder.
 func (n *Node) contestAgain(b *bucket, h Handshake) {
 	e := b.entry(h.Flow)
-	if e == nil || e.state != away || e.listedAt == 0 || (h.At-e.listedAt).Abs() > staleLook || !b.owned() || b.busy {
+	if e == nil || e.state != away || e.listedAt == 0 || !b.owned() || b.busy {
 		return
 	}
-	if b.awaiter.isDue(e.route.Peer, n.now) {
+	// A pause may come before the fence, and last any time. The notes of that time are read before the next Tick.
+	justThen := (h.At-e.listedAt).Abs() <= staleLook || n.tickedAt <= e.listedAt
+	if !justThen || b.awaiter.isDue(e.route.Peer, n.now) {
 		return
 	}
 	b.unlisted = nil

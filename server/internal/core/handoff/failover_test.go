@@ -25,6 +25,9 @@ func step(n *Node, now time.Duration, kernel KernelState, ev Event) []Action {
 	if has[Look](actions) {
 		actions = append(actions, n.Step(now, Observed{[]Observation{{Flow: theFlow, State: kernel}}})...)
 	}
+	if slices.Contains(actions, Action(Flush{})) {
+		actions = append(actions, n.Step(now, Flushed{})...)
+	}
 	return actions
 }
 

@@ -153,6 +153,10 @@ func (s *source) carries(e *entry) bool {
 // during a hold. So after the flush the ledger has every flow that a client
 // could believe in.
 func (f Flushed) apply(n *Node) {
+	if f.Handoff == 0 {
+		n.destroyYielded()
+		return
+	}
 	if n.ceding != nil && n.ceding.id == f.Handoff {
 		n.finishCession()
 	}

@@ -32,8 +32,9 @@ type Node struct {
 	// starvedUntil is when to believe maxLoans again, once descriptors have run out below it.
 	starvedUntil time.Duration
 
-	now time.Duration
-	out []Action
+	now      time.Duration
+	tickedAt time.Duration
+	out      []Action
 
 	ledger
 	workers    []*worker
@@ -47,6 +48,7 @@ type Node struct {
 	departures uint64                            // commits from here
 	birth      func(steering.Flow) time.Duration // from the Leftovers
 	afterLook  func(kernelStates)                // for the next Observed
+	yielded    []*entry                          // for the next Flushed that has no ID
 
 	sources       []*source
 	targets       []*target
@@ -85,6 +87,7 @@ func (n *Node) TickInterval() time.Duration {
 }
 
 func (Tick) apply(n *Node) {
+	n.tickedAt = n.now
 	for _, s := range slices.Clone(n.sources) {
 		s.tick()
 	}

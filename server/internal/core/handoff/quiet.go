@@ -222,6 +222,9 @@ func (n *Node) takeList(l listing, seen kernelStates) {
 			complete = false
 		}
 	}
+	if len(n.yielded) > 0 {
+		n.do(Flush{})
+	}
 	if len(superseded) > 0 {
 		b.listID, b.askedAt = n.newID(), n.now
 		n.send(holder, b.listID, List{Claim: b.claim(), Superseded: superseded})
