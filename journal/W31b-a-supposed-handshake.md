@@ -40,11 +40,24 @@ so the next client on that port got only what was left. It needs no flood.
 Each of the three tests fails with its fix undone. `TestNoRunOfUnfinishedHandshakesHoldsADrainForLong` tries 1,000 runs of cookies and request sockets on one tuple. While the owner is heard, none is waited for
 over 10 s, or 20 s after a restart. In a lab, a client that resets and reopens its handshake did not hold a drain up, nor did two floods.
 
-## W31f (open): and so does one that its client gave up
+## W31f: and so does one that its client gave up
 
 **How it showed.** Deserted drain 2305843009436897604, on earlier code too. A client had a cookie from a draining gateway, and gave up. The port's next client had its own 9 s later, and the drain gave that up after one second.
 
 **Cause.** In a drain a tuple's unfinished handshakes share one allowance, or anybody could hold the drain for ever. Only a handshake that finishes earns the next its own 10 s.
 
-No fix has been tried. The one to try gives a second handshake its whole time, and seals the tuple against a third. That would let any client hold a drain for 20 s.
-`TestAClientThatFollowsAnAbandonedHandshakeHasItsTimeInADrain` is expected to fail.
+**Fix.** A drain that waits no more than 10 s cannot give a later handshake 10 s. So it answers none. While a straggler's handshake is unfinished, its route is sealed to others:
+the gate takes only a SYN with the number that it last answered, so that a lost cookie is still sent again. The next client's SYN is dropped, and a later try reaches the bucket's owner.
+The seal is the write that pins the straggler, and lasts 16 s, so a flood's routes are not written twice. It is renewed while the owner is heard, and lifted when the handshake finishes.
+
+**Options that lost.** Giving the second handshake its whole time lets any flood hold a drain for 20 s, which P97 and two tests forbid.
+A plain seal needs no change to the gate, but every client whose cookie was lost would wait 10 s.
+
+**Tests.** `TestAClientThatFollowsAnAbandonedHandshakeHasItsTimeInADrain` used to deliver the second SYN-ACK whatever the route. No fix could pass both that and `TestNoRunOfUnfinishedHandshakesHoldsADrainForLong`.
+Now it asks the route first, and tries every second. It fails without the fix. `TestATupleThatIsSealedToOthersTakesOnlyARepeatOfItsLastSYN` runs the real gate.
+The seed passes. With the new writes drawing no dice it has the same schedule up to that SYN, and the client is served by the owner.
+
+**The judge is stricter.** In a drain it had counted a client's 10 s from its *tuple's* first SYN-ACK, which excused most of this bug. Now it counts from the client's own.
+
+**Cost.** Such a client connects up to 10 s later, and then at its next try, where it used to be served at once unless it was slow. So does one whose cookie was lost just as its bucket left, if a flood has overwritten the note of its SYN.
+A straggler whose handshake finishes costs one more write. A flow's Local route may now have the quiet bit. An earlier gate takes that for a plain seal, which lapses.

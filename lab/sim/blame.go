@@ -43,23 +43,15 @@ func (c *conn) excuse(why string) {
 // slowHandshake is how long a handshake is sure to be waited for.
 const slowHandshake = 10 * time.Second
 
-// noteGreeting follows a SYN-ACK. A drain counts from a tuple's first, or repeated SYNs could hold it up for ever.
+// noteGreeting follows a SYN-ACK. A client's time counts from its own first.
 func (h *host) noteGreeting(c *conn) {
-	first := &h.kernel.greetedAt[c.index]
-	if *first == 0 {
-		*first = h.now
-	}
 	if h.doomed && c.home == nil {
 		c.excuse("a stale front sent its SYN to a gateway that is declared dead")
 	}
 	if c.greeters = append(c.greeters, h); len(c.greeters) > 1 || c.ghost {
 		return
 	}
-	wait := slowHandshake
-	if h.agent.drainingSince != 0 {
-		wait = max(*first+slowHandshake-h.now, 0)
-	}
-	h.after(wait, func() {
+	h.after(slowHandshake, func() {
 		if c.slow = c.home == nil; c.slow && c.cookie {
 			c.excuse("its SYN cookie came back too late")
 		}

@@ -26,6 +26,8 @@ type gate struct {
 	holders map[steering.Bucket]handoff.CopyTo
 	owned   []bool // by bucket, at any time
 
+	answered []*conn // by tuple: whose SYN was, last
+
 	standIns handoff.StandIns // pinned beside it
 	owed     handoff.Owed     // likewise
 
@@ -41,7 +43,7 @@ type greeting struct {
 func (h *host) openGate() {
 	h.gate = gate{
 		host: h, buckets: make([]steering.Route, h.layout.Buckets), owned: make([]bool, h.layout.Buckets),
-		flows:   make([]steering.Route, len(h.tuples)),
+		flows: make([]steering.Route, len(h.tuples)), answered: make([]*conn, len(h.tuples)),
 		awaited: map[steering.Bucket]handoff.AwaitLatecomers{}, greeted: map[greeting]time.Duration{},
 		holders: map[steering.Bucket]handoff.CopyTo{},
 		records: map[steering.Slot]steering.Record{}, held: map[steering.Slot][]packet{}, births: map[steering.Flow]time.Duration{},
@@ -78,6 +80,7 @@ func (g *gate) ingress(p packet) {
 	case r.Phase == steering.Committed:
 		g.forward(p, r.Peer.Addr, route.Epoch)
 	case byFlow && p.syn && route.IsSealed(g.host.now):
+	case byFlow && p.syn && route.IsSealedToOthers(g.host.now) && g.answered[p.conn.index] != p.conn:
 	case route.Kind == steering.Local || r.Phase == steering.Aborted || r.Phase == steering.Active:
 		if byFlow || p.copy || p.epoch <= route.Epoch {
 			g.deliver(p, route)
@@ -157,6 +160,7 @@ func (g *gate) lets(s segment) bool { return g.routes(s) && (s.syn || g.leased()
 func (g *gate) egress(s segment) {
 	h := g.host
 	if s.syn {
+		g.answered[s.conn.index] = s.conn
 		g.notes = append(g.notes, handoff.Handshake{Flow: s.conn.flow, Cookie: s.conn.cookie, At: h.now})
 		g.greeted[greeting{s.conn, s.isn}] = cmp.Or(g.greeted[greeting{s.conn, s.isn}], h.now)
 	}

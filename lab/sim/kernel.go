@@ -15,11 +15,10 @@ const (
 
 // A kernel is a host's TCP, with one listener that all workers share.
 type kernel struct {
-	host      *host
-	sockets   []*socket // by tuple
-	backlog   []*socket
-	greetedAt []time.Duration // by tuple: its first SYN-ACK since a handshake was last finished here
-	secret    uint64          // its SYN cookie
+	host    *host
+	sockets []*socket // by tuple
+	backlog []*socket
+	secret  uint64 // its SYN cookie
 
 	sentCookies bool
 }
@@ -48,7 +47,7 @@ type socket struct {
 }
 
 func (h *host) startKernel() {
-	h.kernel = kernel{host: h, sockets: make([]*socket, len(h.tuples)), greetedAt: make([]time.Duration, len(h.tuples)), secret: h.name()}
+	h.kernel = kernel{host: h, sockets: make([]*socket, len(h.tuples)), secret: h.name()}
 	h.after(h.between(0, 200*ms), h.kernel.tick)
 }
 
@@ -167,7 +166,7 @@ func (k *kernel) destroy(t *tuple) {
 func (s *socket) receive(seg segment) {
 	k := &s.host.kernel
 	if s.state == handoff.HalfOpen {
-		s.state, s.conn.home, k.greetedAt[s.conn.index] = handoff.Open, s, 0
+		s.state, s.conn.home = handoff.Open, s
 		s.born = s.host.gate.greeted[greeting{s.conn, s.isn}]
 		k.backlog = append(k.backlog, s)
 		k.offerBacklog()

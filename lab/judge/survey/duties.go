@@ -40,6 +40,7 @@ func ReadDuties(pinDir string) (Duties, error) {
 	}
 	for f, route := range gate.Flows {
 		if route.Kind != steering.Quiet {
+			route.Quiet = false // on a flow it is only a kind of seal
 			d.Flows[f] = dutyOf(gate, route)
 		}
 	}

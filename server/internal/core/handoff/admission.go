@@ -10,10 +10,13 @@ import (
 )
 
 func (e Admission) apply(n *Node) {
-	if e.Draining && !n.admission.Draining {
+	begins := e.Draining && !n.admission.Draining
+	if n.admission = e; begins {
 		n.drainingSince = n.now
+		for _, b := range n.split {
+			n.renewSeals(b)
+		}
 	}
-	n.admission = e
 }
 
 // offered reserves room for a handoff to this gateway, or refuses it.

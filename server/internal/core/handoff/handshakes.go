@@ -43,6 +43,7 @@ func (h Handshake) apply(n *Node) {
 	if e.state != served {
 		n.become(e, handshaking)
 	}
+	n.sealToOthers(e)
 }
 
 // renews reports whether h is more than a repeated SYN-ACK, which buys no more time from a drain.
@@ -89,11 +90,20 @@ func (n *Node) seal(e *entry) {
 	}
 }
 
+// sealToOthers keeps a new client from following an unfinished handshake in a drain, where it would get only the
+// rest of that one's time. Its next try reaches the bucket's owner. One write mostly outlasts the wait, for a flood has many.
+func (n *Node) sealToOthers(e *entry) {
+	if n.admission.Draining && e.unfinished && e.route.Kind == steering.Local && !e.route.IsSealed(n.now) && !e.route.IsSealedToOthers(n.now+ownerSilence) {
+		n.routeFlow(e, steering.SealedToOthers(n.now+othersSeal))
+	}
+}
+
 func (n *Node) renewSeals(b *bucket) {
 	for _, e := range b.entries {
 		if e.reopened {
 			n.seal(e)
 		}
+		n.sealToOthers(e)
 	}
 }
 

@@ -8,27 +8,6 @@ import (
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
-// The port's first client has given up. The ledger cannot tell the next one's SYN-ACK from a repeat.
-func TestAClientThatFollowsAnAbandonedHandshakeHasItsTimeInADrain(t *testing.T) {
-	bug := testkit.KnownBug(t, "W31f")
-	const syn = 9 * time.Second
-	n, b := owner()
-	n.Step(0, Handshake{Flow: theFlow, Cookie: true})
-	leaveAll(n)
-	for now := time.Second; now < syn+handshakeTimeout; now += time.Second {
-		if recallAll(n, now); now == syn {
-			n.Step(now, Handshake{Flow: theFlow, Cookie: true, At: now})
-		}
-		if has[Destroy](n.Step(now, Observed{[]Observation{{Flow: theFlow}}})) {
-			if now <= syn {
-				t.Fatalf("even the first is given up after %v: %+v", now, b.entry(theFlow))
-			}
-			bug.Errorf("it is given up %v after its SYN-ACK", now-syn)
-			return
-		}
-	}
-}
-
 // The bucket's live connections are frozen meanwhile, and the time to vote does not grow either.
 func TestConnectionsThatHaveEndedDoNotLengthenAFreeze(t *testing.T) {
 	bug := testkit.KnownBug(t, "X16b")

@@ -216,6 +216,9 @@ func (n *Node) become(e *entry, state entryState) {
 	if e.unfinished = state == handshaking || e.unfinished && state == gone; changed {
 		e.unlinked, e.spent, e.passing = false, false, 0
 	}
+	if !e.unfinished && e.route.Kind == steering.Local && e.route.Quiet {
+		n.routeFlow(e, steering.Route{Kind: steering.Local}) // the next client would have its whole time
+	}
 	if state == unattended {
 		e.until = n.now + spentTimeout
 	}
@@ -249,7 +252,9 @@ func (e *entry) endOfTimeWait() steering.Epoch { return steering.Epoch(e.until/t
 
 // pin keeps e here, wherever its bucket goes.
 func (n *Node) pin(e *entry) {
-	if e.route.Kind != steering.Local { // else it may be sealed
+	if e.route.Kind != steering.Local && n.admission.Draining && e.unfinished {
+		n.routeFlow(e, steering.SealedToOthers(n.now+othersSeal))
+	} else if e.route.Kind != steering.Local { // else it may be sealed
 		n.routeFlow(e, steering.Route{Kind: steering.Local})
 	}
 	n.markSplit(e.bucket)

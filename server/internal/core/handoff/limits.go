@@ -57,6 +57,8 @@ const (
 	// handshakeTimeout is how long a half-open connection can hold up a drain,
 	// and how long a SYN cookie is remembered.
 	handshakeTimeout = 10 * time.Second
+	// othersSeal is how long a drain keeps new clients off the tuple of an unfinished handshake, unless it renews that.
+	othersSeal = handshakeTimeout + 2*ownerSilence
 	// handshakeLife outlasts a half-open socket's 247 s, and a SYN cookie's two minutes.
 	handshakeLife = 5 * time.Minute
 	// listSpacing times what a list of sockets took is the wait for the next, up to maxListGap.

@@ -39,3 +39,62 @@ func TestNoRunOfUnfinishedHandshakesHoldsADrainForLong(t *testing.T) {
 		}
 	}
 }
+
+// The port's first client has given up. The next sends a SYN every second, and the gate answers it if the tuple's route allows.
+func TestAClientThatFollowsAnAbandonedHandshakeHasItsTimeInADrain(t *testing.T) {
+	for name, leave := range map[string]func(*Node, *bucket){
+		"the drain moves its bucket": func(n *Node, b *bucket) {
+			n.Step(0, Admission{Draining: true})
+			n.pin(b.entry(theFlow))
+			n.forward(b, there.Addr, 6)
+		},
+		"its bucket had left before": func(n *Node, b *bucket) {
+			n.pin(b.entry(theFlow))
+			n.forward(b, there.Addr, 6)
+			n.Step(0, Admission{Draining: true})
+		},
+	} {
+		for syn := time.Duration(0); syn < handshakeTimeout; syn += time.Second {
+			n, b := owner()
+			n.Step(0, Handshake{Flow: theFlow, Cookie: true})
+			leave(n, b)
+			e, answered := b.entry(theFlow), time.Duration(-1)
+			if syn == 0 && !e.route.IsSealedToOthers(0) {
+				t.Errorf("%s, and until a Recall its route is %+v", name, e.route)
+			}
+			for now := time.Duration(0); e.state == handshaking; now += time.Second {
+				if recallAll(n, now); answered < 0 && now >= syn && !e.route.IsSealedToOthers(now) {
+					answered = now
+					n.Step(now, Handshake{Flow: theFlow, Cookie: true, At: now})
+				}
+				if has[Destroy](n.Step(now, Observed{[]Observation{{Flow: theFlow}}})) && answered >= 0 && now < answered+handshakeTimeout {
+					t.Errorf("%s: it is given up %v after its SYN-ACK", name, now-answered)
+				}
+			}
+		}
+	}
+}
+
+func TestATupleIsSealedToOthersOnlyWhileADrainWaitsForItsHandshake(t *testing.T) {
+	n, b := owner()
+	n.Step(0, Handshake{Flow: theFlow})
+	e := b.entry(theFlow)
+	sealed := func(now time.Duration, want bool, when string) {
+		t.Helper()
+		if e.route.IsSealedToOthers(now) != want || e.route.IsSealed(now) {
+			t.Errorf("%s, its route is %+v", when, e.route)
+		}
+	}
+	n.pin(e)
+	sealed(0, false, "with no drain")
+	leaveAll(n)
+	sealed(handshakeTimeout, true, "in a drain")
+	if has[SetFlow](n.Step(handshakeTimeout, from(there, 0, Recall{b.claim()}))) {
+		t.Error("each of a flood's routes would be written again")
+	}
+	sealed(time.Minute, false, "with no word from its owner")
+	recallAll(n, time.Minute)
+	sealed(time.Minute, true, "once that is heard again")
+	n.Step(time.Minute, Opened{Worker: 1, Socket: 1, Flow: theFlow})
+	sealed(time.Minute, false, "once it has finished")
+}

@@ -22,7 +22,7 @@ type Route struct {
 	Slot  Slot       // for InHandoff
 	// Quiet says that another gateway may have connections of this bucket which its owner
 	// has yet to hear of. No unknown tuple is reset, and a Local route sends Peer a copy
-	// of each packet that is not for a connection here.
+	// of each packet that is not for a connection here. For a flow, see [SealedToOthers].
 	Quiet bool
 	// Ceded, on a bucket's Forward route, tells the next agent that this gateway wants it back.
 	Ceded bool
@@ -39,6 +39,18 @@ func Sealed(until time.Duration) Route { return Route{Kind: Local, Epoch: Epoch(
 
 // IsSealed reports whether a flow's route takes no SYN just now.
 func (r Route) IsSealed(now time.Duration) bool {
+	return r.IsSealedToOthers(now) && !r.Quiet
+}
+
+// SealedToOthers is like [Sealed], but still takes a repeat of the SYN that was last answered.
+func SealedToOthers(until time.Duration) Route {
+	r := Sealed(until)
+	r.Quiet = true
+	return r
+}
+
+// IsSealedToOthers reports whether a flow's route takes no new client's SYN just now.
+func (r Route) IsSealedToOthers(now time.Duration) bool {
 	return r.Kind == Local && Epoch(now/sealTick) < r.Epoch
 }
 

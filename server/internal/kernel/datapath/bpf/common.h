@@ -52,7 +52,7 @@ INLINE bool is_vip(const union address *a)
 
 // A route is one word, so that it changes atomically: 3 bits of kind, 29 of
 // epoch, and 32 of peer (in host order) or slot. A LOCAL route has a peer only
-// while it is quiet: the holder that gets copies, or NOBODY.
+// while it is quiet: the holder that gets copies, or NOBODY. On a flow's, see is_unwanted_syn.
 typedef __u64 route_t;
 
 #define NOBODY 1

@@ -21,3 +21,10 @@ INLINE void note_first_seq(__u64 hash, const struct tcp_header *syn_ack)
 	if (noted)
 		*noted = hash << 32 | (__u32)(bpf_ntohl(syn_ack->ack) - 1);
 }
+
+INLINE bool repeats_last_syn(__u64 hash, const struct tcp_header *syn)
+{
+	__u32 index = hash >> 32 & (FIRST_SEQS - 1);
+	__u64 *noted = bpf_map_lookup_elem(&first_seqs, &index);
+	return noted && *noted == (hash << 32 | bpf_ntohl(syn->seq));
+}

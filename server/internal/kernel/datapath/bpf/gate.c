@@ -241,7 +241,7 @@ INLINE int deliver(struct __sk_buff *skb, struct arrival *a)
 	// The sender knows of a later owner, so this host has no right to answer, unless that owner asks it to.
 	if (!a->by.by_flow && !is_copy(a) && bpf_ntohl(a->tunnel.epoch) > route_epoch(a->by.route))
 		return counted(DROP_FUTURE_EPOCH, DROP);
-	if (is_unwanted_syn(&a->tcp, a->by.route, a->by.by_flow))
+	if (is_unwanted_syn(&a->tcp, a->by.route, a->by.by_flow, a->by.hash))
 		return counted(DROP_CLOSED_PORT, DROP);
 	__u32 state = socket_state(skb, &a->flow, a->type);
 	bool others = may_be_others_cookie(a, state);

@@ -2,6 +2,7 @@
 // carry and move: it is for an open port, fits the tunnel, and has no ECN.
 #pragma once
 
+#include "first_seqs.h"
 #include "ports.h"
 #include "segment.h"
 
@@ -36,12 +37,16 @@ INLINE enum admission admit(struct __sk_buff *skb, __be16 type)
 }
 
 // is_unwanted_syn is true of one from port 0, which accept() refuses, so that it leaves a socket
-// that nobody can move; and of one on a tuple that a drain has sealed, as in steering.Sealed.
-INLINE bool is_unwanted_syn(const struct tcp_header *tcp, route_t route, bool by_flow)
+// that nobody can move; and of one on a tuple that a drain has sealed, as in steering.Sealed and SealedToOthers.
+INLINE bool is_unwanted_syn(const struct tcp_header *tcp, route_t route, bool by_flow, __u64 hash)
 {
 	if (!(tcp->flags & TCP_SYN))
 		return false;
-	return !tcp->src || (by_flow && route_kind(route) == LOCAL && bpf_ktime_get_ns() >> 28 < route_epoch(route));
+	if (!tcp->src)
+		return true;
+	if (!by_flow || route_kind(route) != LOCAL || bpf_ktime_get_ns() >> 28 >= route_epoch(route))
+		return false;
+	return route_peer(route) != NOBODY || !repeats_last_syn(hash, tcp);
 }
 
 // clamp_mss makes a SYN-ACK ask for segments that leave room for the tunnel.
