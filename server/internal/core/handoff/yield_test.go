@@ -29,7 +29,7 @@ func TestAHandshakeFromJustBeforeTheFenceKeepsItsTuple(t *testing.T) {
 			}
 			actions := n.Step(now, from(there, b.listID, Held{Claim: b.claim(), Flows: []HeldFlow{{theFlow, Open, now}}}))
 			if has[Look](actions) {
-				actions = n.Step(now, Observed{[]Observation{{Flow: theFlow}}})
+				actions = n.Step(now, Observed{[]Observation{{Flow: theFlow, State: TimeWait}}})
 			}
 			if !b.entry(theFlow).heldBy(there.Addr) {
 				t.Fatalf("it has not yielded: %+v", actions)
