@@ -70,8 +70,9 @@ sim:
 	$(GO) test ./lab/sim -count 1 -timeout 0 -v -schedules $(SCHEDULES)
 
 # Removes each safety condition of the core in turn. See docs/lab/simulation.md.
+# It has no deadlines, so it takes only the time that nothing else wants.
 mutate:
-	$(GO) run ./lab/sim/mutate $(MUTATE)
+	$(if $(shell command -v chrt),chrt --idle 0) $(GO) run ./lab/sim/mutate $(MUTATE)
 
 lint:
 	$(GO) run $(LINT) run $(MODULES:=/...)

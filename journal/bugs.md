@@ -156,6 +156,7 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 ## Seen, and explained later
 
 - [U2: the judge took a late `PUB` for a repeat](U2-a-pub-outlives-its-connection.md)
+- [U3: clients wait for seconds in the roll of 500 (a full machine is enough)](U3-the-roll-of-500.md)
 - [U8: the backbone's memory rose for an hour](U8-the-backbones-memory.md)
 - [T3: three clients timed out, and their last SYN came just before its bucket](T3-a-syn-just-before-its-bucket.md)
 - [T4: chaos waited five minutes for a death that had been declared](T4-a-drained-gateway-is-buried.md)
