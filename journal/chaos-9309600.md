@@ -56,6 +56,8 @@ so a SYN that is answered is its client's latest. An ordinary handoff is far sho
 **Tests.** The two above lost their marks. The first now stops watching once every held SYN has been dropped. `TestASYNAgesWhileTheAgentIsStopped` also failed without the fix, and
 `TestASYNOutlivesAShortHold` guards the other side.
 
+The seed was run once more, with the fix, at a load of about 140. It passed, with 21,385 handoffs. A seed repeats the faults and not their timing, so that says less than the tests do.
+
 **Cost.** After a long hold, a client whose latest SYN is too old waits for its next, as after any loss. Linux 6.5 and later send them at 1, 2, 3, 4, 5, 7, 11, 19, 35 and 67 s, and earlier ones at
 1, 3, 7, 15, 31 and 63 s. So client 4338 would have connected at 11 s, not 9.6. A client whose own deadline comes first fails to connect, though the hold had ended. Chaos's bound on stalls already allows a handoff
 that is stuck to take a packet, and was not changed.
