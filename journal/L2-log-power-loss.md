@@ -100,3 +100,9 @@ It costs a short connection for each "no": up to ten a second from a publisher w
 
 What is left (S6b) is a NATS that shows its pages elsewhere, to a user who can also take its 8222. That user can copy each true answer and change one word, so no question tells the two apart.
 `TestAStrangerWhoCanReadTheMonitoringPagesCannotStopPublishing` is expected to fail. To stop asking would cure it, and lose confirmed messages, which is worse.
+
+**Review of that check.** Its two pages shared the 2 s that one used to have. So the "no" of a port that takes a second for each never counted, and messages were confirmed that a power loss would take.
+The test of a slow port missed this, since its stand-in served `/connz` at once. That is now as slow as `/varz`, and `TestASlowMonitoringPortDoesNotSetThePaceAndIsStillHeard` then failed.
+Each page has its own 2 s now. The cost is that a first "no", or a stranger's first answer, may hold a publisher for 4 s.
+
+By reading, a "no" also goes unheard if the call fails: the server is full, or has a certificate for none of the names that the publisher was given. That is L2b's server that cannot be asked.

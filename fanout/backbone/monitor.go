@@ -102,9 +102,7 @@ func (ms *monitors) ask(nc *nats.Conn, addr, id string) *monitor {
 	if m.asking == nil && time.Since(m.answered) > m.rest {
 		m.asking = make(chan struct{})
 		go func() {
-			ctx, cancel := context.WithTimeout(context.Background(), monitorTimeout)
-			defer cancel()
-			began, rest := time.Now(), monitorRest
+			ctx, began, rest := context.Background(), time.Now(), monitorRest
 			syncs, err := askMonitor(ctx, &ms.transport, addr, id)
 			if err == nil && !syncs {
 				if err = verifyMonitor(ctx, &ms.transport, nc, addr); err != nil {

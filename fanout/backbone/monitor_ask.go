@@ -16,8 +16,6 @@ import (
 
 // Syncs asks the server that nc is connected to. An error means that it could not be asked.
 func Syncs(ctx context.Context, nc *nats.Conn) (bool, error) {
-	ctx, cancel := context.WithTimeout(ctx, monitorTimeout)
-	defer cancel()
 	transport, addr := &http.Transport{DisableKeepAlives: true}, nc.ConnectedAddr()
 	syncs, err := askMonitor(ctx, transport, addr, nc.ConnectedServerId())
 	if err == nil {
@@ -28,6 +26,8 @@ func Syncs(ctx context.Context, nc *nats.Conn) (bool, error) {
 
 // askMonitor asks the server that serves clients at addr. With no ID, that one is known by its port.
 func askMonitor(ctx context.Context, transport *http.Transport, addr, id string) (syncs bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, monitorTimeout)
+	defer cancel()
 	var report struct {
 		ID        string `json:"server_id"`
 		Port      int
@@ -49,7 +49,7 @@ func askMonitor(ctx context.Context, transport *http.Transport, addr, id string)
 // verifyMonitor fails unless NATS itself holds the monitoring port, which any user of its host may if NATS does not.
 // It calls the server under a random name, with nc's credentials, and the port must know that name.
 func verifyMonitor(ctx context.Context, transport *http.Transport, nc *nats.Conn, addr string) error {
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithTimeout(ctx, monitorTimeout) // its own, or a slow port's "no" would never count
 	defer cancel()
 	from := &nc.Opts
 	via := &link{ctx: ctx, dialer: from.CustomDialer, secure: from.Secure}

@@ -148,13 +148,16 @@ func standIn(t *testing.T, url string, syncs func() bool, connz http.HandlerFunc
 	t.Cleanup(func() { port.Close() })
 }
 
-// monitoredBy returns a client of a server whose own monitoring port says what syncs does.
-func monitoredBy(t *testing.T, syncs func() bool) *backbone.Client {
+// monitoredBy returns a client of a server whose own monitoring port says what syncs does, and takes lag over each page.
+func monitoredBy(t *testing.T, lag time.Duration, syncs func() bool) *backbone.Client {
 	options := stock(t, true)
 	options.HTTPPort = 0
 	own := runServer(t, options)
 	check(t, create(t, own.ClientURL(), backbone.AssumeSync))
-	standIn(t, own.ClientURL(), syncs, own.HandleConnz)
+	standIn(t, own.ClientURL(), func() bool { time.Sleep(lag); return syncs() }, func(w http.ResponseWriter, r *http.Request) {
+		time.Sleep(lag)
+		own.HandleConnz(w, r)
+	})
 	return backbone.NewClient(t.Context(), own.ClientURL())
 }
 
@@ -196,7 +199,7 @@ func TestASlowMonitoringPortDoesNotSetThePaceAndIsStillHeard(t *testing.T) {
 	t.Parallel()
 	var asked atomic.Int64
 	var unsafe atomic.Bool
-	client := monitoredBy(t, func() bool { asked.Add(1); time.Sleep(time.Second); return !unsafe.Load() })
+	client := monitoredBy(t, time.Second, func() bool { asked.Add(1); return !unsafe.Load() })
 	const calls = 20
 	for range calls {
 		check(t, publishOne(t, client))
@@ -211,7 +214,7 @@ func TestASlowMonitoringPortDoesNotSetThePaceAndIsStillHeard(t *testing.T) {
 func TestAPublisherAsksAServerAtMostTenTimesASecond(t *testing.T) {
 	t.Parallel()
 	var asked atomic.Int64
-	client, began := monitoredBy(t, func() bool { asked.Add(1); return true }), time.Now()
+	client, began := monitoredBy(t, 0, func() bool { asked.Add(1); return true }), time.Now()
 	for range 100 {
 		check(t, publishOne(t, client))
 	}
