@@ -205,8 +205,13 @@ func (l *listener) awaitCopies() {
 		return
 	}
 	if last := l.recopied.Load(); last == nil || time.Since(*last) > recopyPause {
-		l.startCopying() // keepLinked would too, but the process may exit first
-		l.awaitLatestCopies()
+		for range 2 { // the next agent may come, and go, while this waits
+			began := time.Now()
+			l.startCopying() // keepLinked would too, but the process may exit first
+			if !l.awaitLatestCopies().wentWithAgent() || time.Since(began) < recopyPause {
+				break
+			}
+		}
 		now := time.Now()
 		l.recopied.Store(&now)
 	}

@@ -254,6 +254,32 @@ func TestHandoffMakesCopiesAgainForEachAgentThatGoes(t *testing.T) {
 	}
 }
 
+// They do not all fit in the link, so Handoff is still waiting when the next agent comes, and crashes.
+func TestHandoffMakesCopiesAgainIfTheirAgentGoesWhileItWaits(t *testing.T) {
+	t.Parallel()
+	lasting, ln, servers := closedWithClients(t, 200)
+	for _, server := range servers[1:] {
+		check(t, server.Handoff(make([]byte, 60_000)))
+	}
+	check(t, nextLink(t, lasting).Close())
+	began, done := time.Now(), make(chan error, 1)
+	go func() { done <- servers[0].Handoff(nil) }()
+	second := nextLink(t, lasting)
+	time.Sleep(250 * time.Millisecond)
+	waiting := len(done) == 0
+	check(t, second.Close())
+	waiting = waiting && time.Since(began) < time.Second
+	if check(t, <-done); waiting {
+		check(t, lasting.SetDeadline(time.Now().Add(5*time.Second)))
+		nextLink(t, lasting)
+	} else {
+		t.Log("it was no longer waiting: this host is busy, or has a big net.core.wmem_max")
+	}
+	for range servers {
+		check(t, ln.(interface{ AcceptLate() relay.Conn }).AcceptLate().Close())
+	}
+}
+
 func TestAnAgentThatRefusesCopiesIsNotSentAllAtEachHandoff(t *testing.T) {
 	t.Parallel()
 	lasting, ln, servers := closedWithClients(t, 50)

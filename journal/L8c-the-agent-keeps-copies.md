@@ -110,6 +110,10 @@ The cost is that an agent which refuses copies is sent them up to ten times a se
 Nothing hung with 1,500 clients and an agent that was paused, refused at once or slowly, or kept dropping its links. The longest `Handoff` took 1 s, and `Retire` kept its deadline.
 While nobody takes the connections, each further `Close` waits its own second, in turn, as it did before.
 
+**Review of that pause.** Those 60 copies fitted in the link. With more, `Handoff` is still waiting when the next agent comes. If that one crashed too, `Handoff` returned with no copy anywhere,
+and so did every other for 100 ms, which is time enough to exit. It now copies once more (`TestHandoffMakesCopiesAgainIfTheirAgentGoesWhileItWaits`, which fails without that).
+An agent that is slow to refuse copies may so be waited for twice. A third crash in the same wait is L8d's agent that goes just before the exit.
+
 ## L8d: two attempts at the last moment
 
 Both changed only the agent, and neither was kept. They were run on a lab, with the link's buffer at what Linux's default `wmem_max` allows.
