@@ -56,3 +56,14 @@ It must then bury a live one, or keep a dead one for ever.
 - *An answer never grew old.* A keepalive 6 s after the gateway's end was taken for a proof, and each client could have kept one for as long as it liked. A score is now forgotten 4 s after its last pick (`TestAnOldTallyIsNoProof`).
 
 By reading, a stranger who guesses on all 16,384 scores, with 300,000 packets a second, wins 10 s about once an hour.
+
+**Review of those repairs.** The first has a cost. A client may agree on SACK and report no duplicates, as Linux does with `tcp_dsack=0`. It can answer no challenge, and is now given no tally either.
+It proved nothing before there were tallies, and proves nothing again (`TestAClientWithSACKThatReportsNoDuplicatesIsAWitness`, expected to fail). Each row is one run, of at most 25 s.
+
+| a flow with SACK is given | time to a proof from such a client: busy | idle | a slow reader that does report them |
+|---|---|---|---|
+| challenges, as now | none | none | is a witness |
+| a tally, when one is asked for | 4.7 s | 7.0 s | is silenced, as above |
+| both | 7.5 s | none | is a witness |
+
+Neither was kept. The second loses the commoner client. In the third, the answers to challenges presumably spoil the count. Not tried: a holder could note which flows have reported a duplicate, and tally the rest.

@@ -188,3 +188,20 @@ func TestAClientWithoutSACKIsAWitnessThoughHalfOfItsACKsAreLost(t *testing.T) {
 		bug.Errorf("the old owner answers its client, and the successor has no proof")
 	}
 }
+
+// It answers a challenge with a plain ACK, and is given no tally, since its handshake agreed on SACK.
+func TestAClientWithSACKThatReportsNoDuplicatesIsAWitness(t *testing.T) {
+	t.Parallel()
+	bug := testkit.KnownBug(t, "K14")
+	f := newFleet(t)
+	f.client.Sysctl("net.ipv4.tcp_dsack", "0")
+	f.connect(t, flow4)
+	f.succeed(t)
+	beat := f.unansweredHeartbeat()
+	for end := time.Now().Add(10 * time.Second); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
+		beat()
+	}
+	if !f.seenServing(t) {
+		bug.Errorf("the old owner answers its client, and the successor has no proof")
+	}
+}
