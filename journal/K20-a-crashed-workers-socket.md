@@ -19,3 +19,7 @@ nor would those of any worker that only calls `close`, and [a paused agent must 
 
 **Review.** The first fix let clients choose how long a drain took. At 16 KiB every 30 s, one socket of 4 MiB lasts two hours, and several can take turns. Meanwhile the drain reported no other blocker as a failure either.
 Deliveries are now progress for 210 s from the first that a drain sees (`TestACrashedWorkersClientHoldsUpADrainForFiveMinutesAtMost`, which fails without that). An honest client that needs longer fails the drain, and loses nothing.
+
+**Review of that bound.** Several could still take turns, since each that *ends* is progress too. Against a stand-in for the gateway, twenty that ended 30 s apart held a drain for ten minutes.
+It now stops once such sockets have been all that is left for 280 s, which is what one alone could take (`TestACrashedWorkersClientsCannotTakeTurnsToHoldUpADrain`, which fails without that).
+Time in which it waits for any other straggler, or has a bucket, does not count.

@@ -25,7 +25,8 @@ const (
 	deathTimeout = failover.DefaultGrace + 30*time.Second
 	// deliveryTimeout is for how long it is progress that crashed workers' clients take their bytes.
 	// They choose how slowly. With a stallTimeout before and after, it comes to under five minutes.
-	deliveryTimeout = 210 * time.Second
+	deliveryTimeout   = 210 * time.Second
+	unattendedTimeout = deliveryTimeout + 2*stallTimeout
 	// storeTimeout is how long it waits for the store, or for the fronts.
 	storeTimeout = 20 * time.Second
 	// lastPackets is time for what the fronts sent before they caught up.
@@ -94,6 +95,9 @@ func (op *Operation) empty(ctx context.Context, pace *pace) error {
 		watch.delivered(s.Deliveries)
 		if watch.await(s.Unheard > 0); watch.stalled(s.Buckets, s.Stragglers, s.Blockers[handoff.Unfinished], -s.Ended) || ctx.Err() != nil {
 			return fmt.Errorf("%w: %w", cmp.Or(context.Cause(ctx), errStalled), op.explain(s, trouble))
+		}
+		if watch.outstayed(s) {
+			return fmt.Errorf("it has waited %v for sockets that have no worker: %w", unattendedTimeout, explain(s, nil))
 		}
 		if s.onlyStationary() && watch.idle() > stationaryGrace {
 			return fmt.Errorf("%w; %s", explain(s, nil), remedyForNotOptedIn)

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/reason"
 )
 
@@ -22,6 +23,9 @@ type watchdog struct {
 
 	deliveries    int
 	firstDelivery time.Time
+
+	unattendedAt  time.Time     // of the last look, if that found only sockets with no worker
+	unattendedFor time.Duration // in all
 }
 
 func newWatchdog() *watchdog { return &watchdog{since: time.Now()} }
@@ -45,6 +49,19 @@ func (w *watchdog) delivered(count int) {
 		}
 	}
 	w.deliveries = count
+}
+
+// outstayed reports whether sockets with no worker have been all that is left for too long.
+// Each that ends is progress, so their clients could take turns.
+func (w *watchdog) outstayed(s State) bool {
+	last := w.unattendedAt
+	if w.unattendedAt = (time.Time{}); s.Buckets > 0 || s.Stragglers == 0 || s.Stragglers != s.Blockers[handoff.Unattended] {
+		return false
+	}
+	if w.unattendedAt = time.Now(); !last.IsZero() {
+		w.unattendedFor += w.unattendedAt.Sub(last)
+	}
+	return w.unattendedFor > unattendedTimeout
 }
 
 func (w *watchdog) expired() bool {

@@ -136,3 +136,35 @@ func TestACrashedWorkersClientHoldsUpADrainForFiveMinutesAtMost(t *testing.T) {
 		}
 	})
 }
+
+// A dwindlingGateway has 20 sockets with no worker, of which one ends every 30 s. Until servedFor, a worker has another.
+type dwindlingGateway struct {
+	bereavedGateway
+	servedFor time.Duration
+}
+
+func (g dwindlingGateway) State() (s State) {
+	s.Stored, s.Ended = true, int(time.Since(g.struck)/(30*time.Second))
+	s.Stragglers = max(20-s.Ended, 0)
+	if s.Blockers = map[reason.Reason]int{handoff.Unattended: s.Stragglers}; time.Since(g.struck) < g.servedFor {
+		s.Stragglers++
+	}
+	return s
+}
+
+func TestACrashedWorkersClientsCannotTakeTurnsToHoldUpADrain(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		drain := func(servedFor time.Duration) error {
+			op := &Operation{gateway: dwindlingGateway{bereavedGateway{struck: time.Now()}, servedFor}, isDrain: true}
+			op.logStart(slog.New(slog.DiscardHandler))
+			return op.empty(t.Context(), nil)
+		}
+		if begun, err := time.Now(), drain(0); err == nil || time.Since(begun) > 5*time.Minute {
+			t.Errorf("it ended after %v: %v", time.Since(begun), err)
+		}
+		if err := drain(9 * time.Minute); err != nil {
+			t.Errorf("while it was waiting for a worker too: %v", err)
+		}
+	})
+}
