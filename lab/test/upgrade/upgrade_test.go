@@ -41,8 +41,8 @@ func TestAFleetIsUpgradedAndRolledBackWhileConnectionsMove(t *testing.T) {
 				t.Errorf("%s did not keep its maps and links: %v, then %v", node, before, after)
 			}
 			for name, id := range before.programs {
-				if after.programs[name] == id {
-					t.Errorf("%s still runs its old %s program", node, name)
+				if now := after.programs[name]; now == id || now == 0 {
+					t.Errorf("%s runs no new %s program", node, name)
 				}
 			}
 			if counts := after.added > swapped.added; counts != (relay == next) {

@@ -116,7 +116,7 @@ func (f *follower) watch(ctx context.Context) error {
 	go func() {
 		cancel(pinned.awaitFailure(ctx, func(revision int64) {
 			// etcd gives no sign of life until it has reached the watch's first revision. Another member's answer is none.
-			if revision == loaded && f.trusted.Load() == member && silence.Stop() {
+			if revision == loaded && pinned.trusted.Load() == member && silence.Stop() {
 				silence.Reset(time.Second + requestTimeout)
 			}
 		}))
