@@ -28,6 +28,7 @@ Until it is asked it looks like any other, so that dry run cuts a client off. No
 
 It did miss what a drain had already found, if the target had rejected a whole handoff, since only stragglers kept their reason. Those connections now keep it too, until they move
 (`TestADryRunRecallsThatATargetRejectedAWholeHandoff`). So a dry run goes on naming them after the target has been mended, as it does stragglers.
+A review ran that, and saw the names go once the connections had left and come back. By reading, the note changes no decision of a handoff or a transfer.
 
 **Cost.** A hung target adds half a second to each round. Passing a bucket on moves the owner's own connections in it too.
 

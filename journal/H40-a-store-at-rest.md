@@ -13,3 +13,6 @@ So until somebody wrote, the follower gave up, distrusted that member, and read 
 
 **Review.** The fix had a fault of its own. Reads go to whichever member is trusted now, and any request that fails can change that. So one member's answers vouched for a watch on another, which might be dead.
 The follower then heard of the next write, perhaps a failover's, 2.9 s late. Only the watched member's answers count now (`TestAFollowerLeavesASilentMemberThoughAnotherAnswersItsReads`).
+
+A second review saw that test fail without its repair, and a lab with three stores rest for 12 s with no follower losing track. By reading, a change of the trusted member costs a follower at rest one reload.
+The check also read a field that the next load writes. That did no harm, and the race detector did not catch it in four runs; it now reads the watch's own copy.

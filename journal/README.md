@@ -131,6 +131,7 @@ Older entries say *coroner* for the failure detector, *heir* for successor, *bur
 | [Restored tests](restored-tests.md) | The audit, and the tests outside chaos and the simulation, made as strict as they had been. |
 | [Changed tests, the third time](changed-tests-3.md) | Most are as strict. A drain lost its deadline, chaos's floor on load is easier, and its narrower rules do not fail the suite. |
 | [Changed tests, the fourth time](changed-tests-4.md) | None is wrong. Three are looser, each for a stated reason. |
+| [Changed tests, the fifth time](changed-tests-5.md) | Two were looser, and one of those hid a bug. Both are mended. |
 
 ## Designs that were replaced
 

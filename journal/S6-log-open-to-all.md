@@ -136,3 +136,5 @@ With a secret, Tidewater's log and the proxy's served this build's proxies and t
 **The copy of the lobby stays.** With an import instead, a program that uses `fanout` alone, from a checkout, no longer built: it could not find the library's module. The other way round, every daemon's module would require NATS's.
 
 The changed tests were read. One had gone with no heir: that Tidewater hands its secret to its log. `TestABackboneWithASecretRefusesStrangers` has it again.
+
+**Review of the alias.** Nothing was found. Both tests that demand a secret fail if the log is left open, and labs with a backbone start. The rest was read: the alias takes `CAP_NET_ADMIN` in that very namespace, and a failure to read it refuses the log.

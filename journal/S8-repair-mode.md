@@ -33,6 +33,7 @@ One runs after the bind and under the socket's lock, so there is no race to win.
 **Review of the lab's cgroups.** A lab came up, drained, lost and rebooted a gateway, and went down, with cgroups absent, read-only and limited to none, with the attach refused, and in a namespace of pids. Where it could not be guarded, the agent warned.
 Nothing was attached to the root, a restarted agent left one set of programs, and a killed lab left none. Two faults were repaired. A command that was run on a node saw no cgroups, so its `kill` left one behind, and its `restart-agent` was unguarded
 (`TestAGatewaysCgroupIsKeptAndRemovedFromInside`). And in a cgroup namespace that had not mounted its own, a lab's gateways left their caller's cgroup. They now do without, as does one that is booted from a node.
+A second review read those repairs and ran that test. A lab whose gateway had been killed left no cgroup.
 
 **Review of these programs.** An agent whose `--cgroup` is no cgroup warns and serves (`TestTheFirstPageOfTheGuide`), and one to which it is read-only attaches (`TestUpkeepUnderSystemd`).
 By reading, no innocent bind is refused: the mark is kept in the socket itself, so it ends with it, and an accepted socket does not inherit it. A restored socket needs none, since it was bound by name and keeps that port.

@@ -35,3 +35,6 @@ and at once if a try failed and a new agent, whose workers had yet to link to it
 
 **Cost.** A gateway with clients, whose agent never comes, takes five minutes to shut down. Until the store has named the VIPs, any address that was added to the loopback link counts as one.
 So with no store, a front that has a BGP session from such an address takes that long too.
+
+**Review.** Nothing was found. The two cases with no store were seen to fail without the fix. On a lab the command ran as a user with no capabilities.
+With only IPv6 clients, no agent for 40 s and no majority of the store for 20, it waited, drained, and lost none. With only the gateway's own connections to its VIP, and no agent, it gave up after 32 s.
