@@ -66,7 +66,10 @@ func (o *outgoing) watch(ctx context.Context, to netip.Addr, slow func()) {
 }
 
 // linkIsSlow compares two looks at a socket. What is sent to a dead peer leaves the
-// host and is not acknowledged. So is what is sent to a paused one, once its buffer is full.
+// host and is not acknowledged. A stopped one's kernel acknowledges until its buffer
+// is full, but its window shrinks by about as much, since nothing is read.
 func linkIsSlow(before, after repair.Backlog) bool {
-	return before.Queued && after.Queued || before.Unsent && after.Acknowledged > before.Acknowledged
+	arrived := int64(after.Acknowledged) - int64(before.Acknowledged)
+	unread := int64(before.Window) - int64(after.Window)
+	return before.Queued && after.Queued || before.Unsent && arrived > 0 && unread < arrived/2
 }

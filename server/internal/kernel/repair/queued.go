@@ -22,6 +22,7 @@ func (h *Host) Queued(fd int) bool {
 // A Backlog is how far a TCP socket has got with what was written to it.
 type Backlog struct {
 	Acknowledged uint64 // bytes, since it connected
+	Window       uint32 // how many more the peer has room for
 	Unsent       bool
 	Queued       bool // some segments are in a qdisc or a device
 }
@@ -30,5 +31,5 @@ type Backlog struct {
 func BacklogOf(fd int) Backlog {
 	s := &socket{fd: fd}
 	i := s.info()
-	return Backlog{Acknowledged: i.Bytes_acked, Unsent: i.Notsent_bytes > 0, Queued: s.memory().sending > 0}
+	return Backlog{Acknowledged: i.Bytes_acked, Window: i.Snd_wnd, Unsent: i.Notsent_bytes > 0, Queued: s.memory().sending > 0}
 }
