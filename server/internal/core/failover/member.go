@@ -38,6 +38,7 @@ type Member struct {
 	wanted     fleet.Mode
 	retryAt    time.Duration
 	checkAt    time.Duration
+	soleAt     time.Duration // when it last had proof that it has no successor
 
 	request Request // under way
 	sentAt  time.Duration
@@ -137,7 +138,7 @@ func (j Joined) apply(m *Member) {
 	m.request = nil
 	m.setRecord(j.Gateway)
 	m.tell(handoff.Inherit{Claims: j.Holdings.Claims})
-	m.tell(handoff.Inherit{Claims: j.Holdings.Inherited})
+	m.tell(handoff.Inherit{Claims: j.Holdings.Inherited, SoleAt: m.soleAt})
 }
 
 func (m *Member) setRecord(g fleet.Gateway) {
@@ -167,7 +168,7 @@ func (Done) apply(m *Member) {
 func (m *Member) wrote(w Write) {
 	// Before Published, which could start a handoff at the epoch that was just inherited.
 	if m.review != nil {
-		m.tell(handoff.Inherit{Claims: m.review.claims})
+		m.tell(handoff.Inherit{Claims: m.review.claims, SoleAt: m.soleAt})
 	}
 	if w.Gateway != nil {
 		if m.setRecord(*w.Gateway); m.wanted == m.record.Mode {
@@ -183,8 +184,16 @@ func (m *Member) wrote(w Write) {
 // A successor needs a mark in it, and then waits for longer than this lasts.
 func (m *Member) proven() {
 	if m.checkAt = m.sentAt + checkEvery; m.record.Current() {
-		m.out.ResetsUntil = m.sentAt + ResetProof
+		m.soleAt, m.out.ResetsUntil = m.sentAt, m.sentAt+ResetProof
 	}
+}
+
+// pausedAfter is for a gateway that finds a successor. If its proof has yet to run out, its clock has missed a pause.
+func (m *Member) pausedAfter() time.Duration {
+	if m.now < m.soleAt+ResetProof {
+		return m.soleAt
+	}
+	return 0
 }
 
 func (Failed) apply(m *Member) {

@@ -43,7 +43,7 @@ func (m *Member) beginReview(c Counted) {
 		m.tell(c.relieved)
 	}
 	if m.record.Returning {
-		m.tell(handoff.Superseded{By: slices.DeleteFunc(m.ahead(), r.pending)})
+		m.tell(handoff.Superseded{By: slices.DeleteFunc(m.ahead(), r.pending), PausedAfter: m.pausedAfter()})
 	} else {
 		m.giveWayToRivals()
 	}

@@ -75,6 +75,7 @@ func TestATimeWaitHasItsTupleOnlyIfItIsKnownToBeTheNewer(t *testing.T) {
 		n, b := owner()
 		n.Step(born, Handshake{Flow: theFlow, At: born})
 		n.Step(now, Opened{Worker: 1, Socket: 1, Flow: theFlow})
+		n.Step(now, Inherit{Claims: []steering.Claim{{Bucket: b.id, Epoch: 1029}}, SoleAt: born + time.Second})
 		held := HeldFlow{Flow: theFlow, State: TimeWait, Age: age}
 		if b.askedAt = now; n.winner(b, held, there, kernelStates{theFlow: Open}) != want {
 			t.Errorf("at the age of %v, the wrong one has it", age)

@@ -49,7 +49,9 @@ func (e Superseded) apply(n *Node) {
 			continue
 		}
 		b := n.bucket(o.Bucket)
-		n.dropPlans(b)
+		if n.dropPlans(b); b.alone() {
+			b.pausedAfter = max(b.pausedAfter, e.PausedAfter)
+		}
 		switch {
 		case b.busy:
 		case b.owned():

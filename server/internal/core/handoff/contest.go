@@ -44,9 +44,7 @@ func (n *Node) winner(b *bucket, h HeldFlow, holder steering.Peer, seen kernelSt
 		return nobodyYet
 	case own == HalfOpen || own == NoSocket:
 		return theHolder
-	case h.State == TimeWait && b.succeededAt == b.route.Epoch:
-		return theOwner // the holder's clock may have missed its absence, which would make it look the newer
-	case h.State == TimeWait && e.born != 0 && h.Age != 0 && b.askedAt-h.Age > e.born:
+	case h.State == TimeWait && e.bornBefore(b.soleAt) && h.Age != 0 && b.askedAt-h.Age > e.born:
 		return theHolder // the client has used the port again since
 	case h.State == TimeWait:
 		return theOwner

@@ -56,11 +56,17 @@ type (
 	Published struct{ Version uint64 }
 
 	// Inherit brings claims that the store holds for this gateway.
-	Inherit struct{ Claims []steering.Claim }
+	Inherit struct {
+		Claims []steering.Claim
+		SoleAt time.Duration // when the store last showed that this gateway had no successor, or zero
+	}
 
 	// Superseded brings the highest claims that others have made. This gateway gives
 	// up what they beat, as soon as it can; repeat it until nothing is [Node.Behind].
-	Superseded struct{ By []Owner }
+	Superseded struct {
+		By          []Owner
+		PausedAfter time.Duration // if not zero, it had no successor then, and its clock has since missed a pause
+	}
 
 	// Confirmed brings the claims and the handoffs that the store says were committed to this gateway.
 	Confirmed struct {

@@ -20,6 +20,9 @@ func (in Inherit) apply(n *Node) {
 		if b.inherited == 0 {
 			n.inheriting = append(n.inheriting, b)
 		}
+		if b.alone() {
+			b.soleAt = in.SoleAt
+		}
 		b.inherited = c.Epoch
 		n.publishing.change()
 	}
@@ -81,8 +84,5 @@ func (n *Node) inherit(b *bucket) {
 	n.withdrawIntent(b)
 	// Even one that is here already: a successor that died with the store may have left stragglers.
 	b.unlisted, b.awaiter = nil, awaiter{}
-	if !b.owned() {
-		b.succeededAt = b.inherited
-	}
 	n.ownAs(b, b.inherited, b.inherited > 1) // one that was only just dealt needs no list
 }

@@ -66,7 +66,8 @@ type bucket struct {
 	answered question        // the latest that it has answered, as a holder
 	awaiter  awaiter
 
-	succeededAt steering.Epoch // at which this agent last inherited it from another gateway
+	// What began here before these times is older than any socket that this gateway has not heard of (pause.go).
+	soleAt, pausedAfter time.Duration
 
 	// After a gateway's return (giveback.go).
 	ceded      bool            // this gateway was its owner, and wants it back
@@ -82,6 +83,9 @@ func (b *bucket) owned() bool { return b.route.Kind == steering.Local }
 
 // mayBeHere reports whether a packet of b can have reached a socket here with no route of its own.
 func (b *bucket) mayBeHere() bool { return b.owned() || b.route.Kind == steering.InHandoff }
+
+// alone reports whether b is owned, with no holder that has yet to say what it has.
+func (b *bucket) alone() bool { return b.owned() && !b.route.Quiet }
 
 // free reports whether b could be given to another gateway.
 func (b *bucket) free() bool { return b.owned() && !b.busy && !b.holdersUnknown() }

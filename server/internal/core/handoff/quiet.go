@@ -171,7 +171,7 @@ func (n *Node) list(owner steering.Peer, id ID, l List) {
 			if fresh && (e.named.epoch != q.epoch || open && !e.namedOpen) {
 				e.named, e.namedOpen = q, open
 			}
-			held.Flows = append(held.Flows, HeldFlow{e.flow, n.stateOf(e, seen), n.age(e)})
+			held.Flows = append(held.Flows, HeldFlow{e.flow, n.stateOf(e, seen), n.listedAge(e)})
 		}
 		n.send(owner, id, held)
 	})

@@ -65,8 +65,8 @@ func TestAReturningGatewayDisownsNoStraggler(t *testing.T) {
 }
 
 func TestANewerTimeWaitBeatsTheOwnersAbandonedConnection(t *testing.T) {
-	n, b := quietOwner()
-	n.Step(time.Minute, Inherit{Claims: []steering.Claim{{Bucket: b.id, Epoch: 1029}}}) // it is back, and raises its claim
+	n, b := owner()
+	n.Step(time.Minute, Inherit{Claims: []steering.Claim{{Bucket: b.id, Epoch: 1029}}, SoleAt: 2 * time.Second}) // it is back, and raises its claim
 	e := b.add(theFlow)
 	e.state, e.born, b.askedAt = served, time.Second, time.Minute
 	if n.winner(b, HeldFlow{theFlow, TimeWait, time.Second}, there, kernelStates{theFlow: Open}) != theHolder {
