@@ -54,6 +54,10 @@ So an owner that inherited the bucket from another keeps the old rule, until its
 The owner in H12e has always raised its claim. The owner in H12e's test now does so too, and its assertion is the same.
 Only the third seed still fails without H12e's fix, since the model has changed. It passes with the narrower rule, as did `-schedules 100000` and 100,000 schedules of `TestSkippedGateways` itself.
 
+**H12e is open again, in part.** That rule still ended a live connection after a restart, a handoff or a raised claim, which is worse than a reset for one that has ended.
+[The rule that replaced it](X12b-a-pause-makes-a-socket-look-new.md) covers only an owner's socket that began before its last proof of having no successor. In the third seed it began while the store was out, so that seed fails again
+(`TestANewerTimeWaitBeatsAConnectionThatBeganWithoutTheStore`).
+
 `TestASkippedGatewayThatReturnsWithAHigherClaimKeepsItsBucket` is as strict as it was: it still demands the cession, and now also that it does not come early.
 
 By reading only: a skip declares nobody dead, and a gateway that joins gets a record without the mark. An agent of 0.1.0 lacks both refusals, so the bugs that they cure remain while it runs.

@@ -149,7 +149,7 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [K26: a tuple went to the older socket](K26-a-lost-age.md)
 - [K27: another eBPF program could bypass the fence](K27-another-program-first.md)
 - [X4: new clients are refused when the last worker crashes (they now wait)](X4-the-last-worker.md)
-- [X12b: a hidden pause makes an old socket look new (open)](X12b-a-pause-makes-a-socket-look-new.md)
+- [X12b: a hidden pause makes an old socket look new (narrowed, and open)](X12b-a-pause-makes-a-socket-look-new.md)
 - [X13: a target dies between its vote and the commit (open)](X13-between-vote-and-commit.md)
 - [X31: a short deadline beside a dead front](X31-a-deadline-beside-a-dead-front.md)
 
