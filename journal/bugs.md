@@ -96,7 +96,7 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [H1c: a worker that was full seemed to have room](H1c-full-of-local-connections.md)
 - [H2: a target that died in a drain failed it](H2-a-target-that-dies.md)
 - [H2b, H2c, H2d: a target that stays away](H2c-a-target-that-stays-away.md)
-- [H2f: a stopped target is taken for a slow link](promise-check-7.md)
+- [H2f: a stopped target was taken for a slow link](slow-links.md#a-stopped-target-h2f)
 - [H3: after a cut, subscribers heard nothing for minutes](H3-one-reader.md)
 - [H4: a gateway with no worker kept its new clients](H4-a-gateway-with-no-worker.md)
 - [H5: a front took another's name](H5-two-fronts-one-name.md)

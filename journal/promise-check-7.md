@@ -23,7 +23,7 @@ The source should give up after 130 ms. Its log says `frozen=1.212s`, and the mo
 
 A source waits a second more each time that `linkIsSlow` sees bytes acknowledged while others are unsent. A stopped target's kernel does that once, as its buffer fills.
 On a plain socket whose peer read nothing, that happened after 40 to 60 ms in 15 tries of 15 with 150 KiB or more to send, and in none of 10 with 100 KiB or less.
-That this round met it is inferred: nothing else lengthens a first attempt's deadline so, but the snapshots' size was not logged. The code is older than the list. No fix has been tried.
+That this round met it is inferred: nothing else lengthens a first attempt's deadline so, but the snapshots' size was not logged. The code is older than the list. It has [since been fixed](slow-links.md#a-stopped-target-h2f).
 
 **S16b** (P97). The drain in `flood-holds-back` took 18.6 s. The round allows 30, so it counts as held above, but the promise is broken.
 

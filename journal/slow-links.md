@@ -35,6 +35,17 @@ We did not build these:
 **Left.** The drain still costs the clients time. In one run each, p99 stall was 17 s for those that moved, and 1.5 s over all clients with no drain.
 A third of the first gateway's connections move to the other full link, since a drain does not know how full a target's is.
 
+## A stopped target (H2f)
+
+[The seventh check](promise-check-7.md) showed that a stopped target does give such a sign: its kernel acknowledges until its buffer is full. That froze a handoff's clients for 1.2 s.
+
+An acknowledgement now counts only if the peer's window has shrunk by less than half of what it acknowledged, which shows that somebody is reading.
+Asking only that the window be open would not do: on plain sockets, a stopped peer's took up to six steps and 360 ms to close.
+
+**Tests.** `TestAPeerThatReadsNothingIsNoSlowLink` lost its mark. `TestAPeerThatReadsWhatTricklesInIsASlowLink` is new, and guards the other side.
+
+**Cost.** A target that pauses for over 130 ms in a large handoff now costs an abort and a second attempt, as in a small one. One that stops behind a link that really is slow still costs the second.
+
 ## The resets
 
 A few connections got a reset from their new gateway in the millisecond in which they ended. They had received everything, and ignored it.
