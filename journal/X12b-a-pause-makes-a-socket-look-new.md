@@ -16,7 +16,7 @@ The rule is now the other way round. A TIME_WAIT ends only a socket that began b
 
 **Tests.** `TestAPausedGatewaysTimeWaitEndsNoConnectionWhateverBecomesOfTheBucket` failed before, in all three cases. H12e's two tests now give their owner such a proof; their assertions are the same.
 
-**Cost.** H12e is back for an owner's socket that began after that proof, or in a quiet bucket, or if its agent has restarted. Seed 1152921504827849919 fails again, and so `make sim` can.
+**Cost.** H12e is back for an owner's socket that began after that proof, or in a quiet bucket, or if its agent has restarted. Seed 1152921504827849919 failed again, as did 1 of 100,000 fresh schedules of `TestSkippedGateways` (1152921504847925979). So `make sim` can fail.
 Counting up to the moment when the owner raises its claim would cover that seed. But a stale front can bring the owner a new client in a lost successor's pause, and the owner sees the same in both cases.
 One of them must lose, and a reset for a connection that has ended is the lesser harm.
 
@@ -25,7 +25,7 @@ One of them must lose, and a reset for a connection that has ended is the lesser
 A successor waits until the proof has run out. So a gateway that finds one within 3 s of its own proof knows that its clock has missed a pause. It then lists what began before that proof as a day older than it seems.
 Nothing changes without such a pause, and no message changes, so a successor of any build heeds it.
 
-**Tests.** `TestAGatewayWhoseClockMissedItsAbsenceDoesNotListItsSocketsAsYoung` failed before. See also `TestAPausedGatewayAgesOnlyWhatIsSurelyOlderThanItsSuccessors`. No real hypervisor was tried.
+**Tests.** `TestAGatewayWhoseClockMissedItsAbsenceDoesNotListItsSocketsAsYoung` failed before. See also `TestAPausedGatewayAgesOnlyWhatIsSurelyOlderThanItsSuccessors`. In over 140,000 schedules, no gateway believed in a pause that had not happened. No real hypervisor was tried.
 
 **What is left.** The socket began after the last proof, which is normally under a second before the pause. Or its bucket was quiet. Or the agent restarts, or needs over 2 s to read the store when it wakes.
 
@@ -33,6 +33,6 @@ Nothing changes without such a pause, and no message changes, so a successor of 
 
 | option | why |
 |---|---|
-| A successor's open socket always wins | TRIED |
+| A successor's open socket always wins | It passed the test of X12b. But the simulation then reset a client, with no pause hidden, in 1 of 30,000 ordinary schedules and 4 of 3,000 with skipped gateways |
 | Age the sockets of that last second too (not built) | They cannot be told from those that a stale front brings just after the pause, which are live, and would lose |
 | Know no ages from before a [leap of the gate's clock](../docs/design/liveness.md#proof-before-a-reset) (not built) | A slow packet counts as a leap too, so live connections would be lost with no pause at all |
