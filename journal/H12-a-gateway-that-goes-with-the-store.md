@@ -61,3 +61,7 @@ Only the third seed still fails without H12e's fix, since the model has changed.
 `TestASkippedGatewayThatReturnsWithAHigherClaimKeepsItsBucket` is as strict as it was: it still demands the cession, and now also that it does not come early.
 
 By reading only: a skip declares nobody dead, and a gateway that joins gets a record without the mark. An agent of 0.1.0 lacks both refusals, so the bugs that they cure remain while it runs.
+
+**H12f, open.** One of 100,000 fresh schedules of `TestSkippedGateways` never settled (seed 1152921504847869753, with and without the changes for X12b). A gateway raised a claim to 1038 just as the store was lost again.
+No front saw that, but it told a holder, which had already joined the new store. Then it died. The holder adopted the bucket at 1037. Its own route is higher, so it never takes that claim, and the adoption never ends
+(`TestABucketIsAdoptedThoughItsLostOwnerToldOfAClaimAboveTheFloor`). No fix has been tried.
