@@ -64,12 +64,11 @@ func (t linuxTable) ChooseByBucket(fd int, port uint16) error {
 
 type linuxRepair struct{ *repair.Host }
 
-func (linuxRepair) Inspect(fd int) (repair.Identity, error) { return repair.Inspect(fd) }
-func (linuxRepair) Suspend(fd int) error                    { return repair.Suspend(fd) }
-func (linuxRepair) Unsuspend(fd int)                        { repair.Unsuspend(fd) }
-func (linuxRepair) Endangered(fd int) bool                  { return repair.Endangered(fd) }
-func (linuxRepair) Frozen(fd int) bool                      { return repair.Frozen(fd) }
-func (linuxRepair) Discard(fd int) error                    { return repair.Discard(fd) }
+func (linuxRepair) Suspend(fd int) error   { return repair.Suspend(fd) }
+func (linuxRepair) Unsuspend(fd int)       { repair.Unsuspend(fd) }
+func (linuxRepair) Endangered(fd int) bool { return repair.Endangered(fd) }
+func (linuxRepair) Frozen(fd int) bool     { return repair.Frozen(fd) }
+func (linuxRepair) Discard(fd int) error   { return repair.Discard(fd) }
 
 func (linuxRepair) Ends(fd int) (local, remote netip.AddrPort, err error) { return repair.Ends(fd) }
 

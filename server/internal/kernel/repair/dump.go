@@ -38,7 +38,7 @@ type DumpOptions struct {
 	LastDeparture time.Time
 }
 
-// Dump reads the state of a socket that [Inspect] accepted and that is fenced
+// Dump reads the state of a socket that [Host.Inspect] accepted and that is fenced
 // and held. It leaves the socket in repair mode, where closing it sends nothing.
 // After an error the socket is out of repair mode, and still needs [Host.Thaw].
 //

@@ -15,6 +15,7 @@ import (
 type Host struct {
 	ipv4, ipv6 family
 	diag       *sockdiag.Conn
+	inspectors inspectors
 	brakes     brakes
 	// microseconds says that a socket's timestamp clock can count them, as from Linux 6.7.
 	microseconds bool
@@ -36,12 +37,12 @@ func Open() (*Host, error) {
 	if err != nil {
 		return nil, err
 	}
-	h := &Host{diag: diag, microseconds: probeMicroseconds()}
+	h := &Host{diag: diag, inspectors: make(inspectors, keptInspectors), microseconds: probeMicroseconds()}
 	err4, err6 := h.ipv4.open(unix.AF_INET), h.ipv6.open(unix.AF_INET6)
 	if errors.Is(err6, unix.EAFNOSUPPORT) {
 		err6 = nil
 	}
-	if err := errors.Join(err4, err6); err != nil {
+	if err := errors.Join(err4, err6, h.inspectors.open()); err != nil {
 		h.Close()
 		return nil, err
 	}
@@ -51,7 +52,7 @@ func Open() (*Host, error) {
 // Close releases the Host's own sockets. No other call may be under way.
 func (h *Host) Close() error {
 	h.brakes.releaseAll()
-	return errors.Join(h.diag.Close(), h.ipv4.close(), h.ipv6.close())
+	return errors.Join(h.diag.Close(), h.inspectors.close(), h.ipv4.close(), h.ipv6.close())
 }
 
 // Limits says what this kernel cannot do that a newer one can.

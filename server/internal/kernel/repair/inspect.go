@@ -26,7 +26,7 @@ type Identity struct {
 }
 
 // Inspect identifies a socket and checks that it can move, without disturbing it.
-func Inspect(fd int) (Identity, error) {
+func (h *Host) Inspect(fd int) (Identity, error) {
 	s := &socket{fd: fd}
 	s.refuseProtocol()
 	var id Identity
@@ -36,10 +36,10 @@ func Inspect(fd int) (Identity, error) {
 	if mem.received+mem.unacknowledged > 0 {
 		id.Queued = int(s.ioctl(unix.SIOCINQ)) + int(s.ioctl(unix.SIOCOUTQ))
 	}
-	// Keys are charged to the socket's option memory, which is nearly always
-	// empty. That spares most sockets a dearer question.
+	// Keys are charged to the socket's option memory. But so is the gate's note of
+	// its birth, so in a drain this is asked of every socket, and must be cheap.
 	if mem.options > 0 {
-		s.refuseSigned(id)
+		h.refuseSigned(s, id)
 	}
 	if s.err != nil {
 		return Identity{}, s.err
@@ -77,19 +77,58 @@ func (s *socket) refuseUpperLayer(name string) {
 // tcpAOInfo is TCP_AO_INFO, which can be read only if the socket has such keys.
 var tcpAOInfo = sockopt{unix.SOL_TCP, 40, "TCP_AO_INFO"}
 
-func (s *socket) refuseSigned(id Identity) {
+func (h *Host) refuseSigned(s *socket, id Identity) {
 	trial := socket{fd: s.fd}
 	if trial.read(tcpAOInfo, make([]byte, 48)); trial.err == nil {
 		s.refuse("it uses TCP-AO")
 	}
-	diag, err := sockdiag.Open()
+	diag, done, err := h.inspectors.borrow()
 	if s.check("looking for MD5 keys", err); err != nil {
 		return
 	}
-	defer diag.Close()
+	defer done()
 	diag.SetDevice(s.get(soBoundDevice))
 	signed, err := diag.SignedWithMD5(id.Local, id.Remote)
 	if s.check("looking for MD5 keys", err); signed {
 		s.refuse("it uses TCP MD5 signatures")
+	}
+}
+
+// keptInspectors is enough for most of the links that lend sockets at the same moment.
+const keptInspectors = 4
+
+// inspectors are the idle connections for asking about keys. The kernel takes a socket's lock
+// to answer, and a worker can keep that. So nobody waits for one that is in use.
+type inspectors chan *sockdiag.Conn
+
+func (idle inspectors) open() error {
+	for range cap(idle) {
+		diag, err := sockdiag.Open()
+		if err != nil {
+			return err
+		}
+		idle <- diag
+	}
+	return nil
+}
+
+func (idle inspectors) borrow() (_ *sockdiag.Conn, done func(), _ error) {
+	select {
+	case diag := <-idle:
+		return diag, func() { idle <- diag }, nil
+	default:
+		diag, err := sockdiag.Open()
+		return diag, func() { _ = diag.Close() }, err
+	}
+}
+
+func (idle inspectors) close() (err error) {
+	for {
+		select {
+		case diag := <-idle:
+			err = errors.Join(err, diag.Close())
+		default:
+			return err
+		}
 	}
 }

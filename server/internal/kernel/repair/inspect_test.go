@@ -14,7 +14,7 @@ import (
 
 func (g *gateway) inspect(fd int) (id Identity, err error) {
 	err = g.Enter(func() error {
-		id, err = Inspect(fd)
+		id, err = g.Inspect(fd)
 		return err
 	})
 	return id, err
@@ -33,9 +33,7 @@ func TestInspect(t *testing.T) {
 		c.leaveUnread(300)
 		c.filter(loseDownward)
 		c.server.write(20)
-		// A filter takes option memory, as a key would.
-		acceptAll := unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: 1 << 20}
-		c.must(unix.SetsockoptSockFprog(c.server.fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: 1, Filter: &acceptAll}))
+		c.takeOptionMemory()
 
 		cookie, err := unix.GetsockoptUint64(c.server.fd, unix.SOL_SOCKET, unix.SO_COOKIE)
 		c.must(err)
@@ -80,6 +78,14 @@ func TestMD5IsRefused(t *testing.T) {
 		c := f.dial(func(e *end) { sign(e.fd, f.vip, domainOf(f.vip)) })
 		_, err := f.source.inspect(c.server.fd)
 		f.expectRefusal(err, "MD5")
+
+		for range keptInspectors { // as if sockets' locks held them all up
+			_, done, err := f.source.inspectors.borrow()
+			f.must(err)
+			defer done()
+		}
+		_, err = f.source.inspect(c.server.fd)
+		f.expectRefusal(err, "MD5")
 		c.finish()
 	})
 }
@@ -96,7 +102,7 @@ func TestOtherProtocolsAreRefused(t *testing.T) {
 	fd, err := unix.Socket(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	f.must(err)
 	defer unix.Close(fd)
-	_, err = Inspect(fd)
+	_, err = new(Host).Inspect(fd)
 	f.expectRefusal(err, "not TCP")
 }
 
@@ -110,7 +116,7 @@ func TestSocketsWithNoConnection(t *testing.T) {
 			"closed": closed.server.fd, "reset": reset.server.fd, "listening": f.source.listener,
 			"new": f.openSocket(f.source.node, domainOf(f.vip), 0),
 		} {
-			_, err := Inspect(fd)
+			_, err := f.source.Inspect(fd)
 			f.expect("Inspect of "+name, errors.Is(err, ErrClosed), true)
 			_, err = f.source.Dump(fd, DumpOptions{})
 			f.expect("Dump of "+name, errors.Is(err, ErrClosed), true)
@@ -143,4 +149,27 @@ func openWithout(capability int) error {
 	}
 	_, err := Open()
 	return err
+}
+
+// takeOptionMemory attaches a filter, which is charged as a key is, and as the gate's note of a birth.
+func (c *conn) takeOptionMemory() {
+	acceptAll := unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: 1 << 20}
+	c.must(unix.SetsockoptSockFprog(c.server.fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: 1, Filter: &acceptAll}))
+}
+
+// It runs alone, since it counts what the whole process allocates.
+func TestLookingForKeysOpensNothing(t *testing.T) {
+	const rounds, most = 1000, 8 << 10 // a connection to sock_diag takes 32 KiB
+	c := newFleet(t, ipv4).dial()
+	c.takeOptionMemory()
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	for range rounds {
+		_, err := c.on.inspect(c.server.fd)
+		c.must(err)
+	}
+	runtime.ReadMemStats(&after)
+	if each := (after.TotalAlloc - before.TotalAlloc) / rounds; each > most {
+		t.Errorf("each socket took %d bytes", each)
+	}
 }

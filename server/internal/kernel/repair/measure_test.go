@@ -171,7 +171,7 @@ func timeCalls(b *testing.B, c *conn, o DumpOptions) {
 	}
 	for fd := &c.server.fd; b.Loop(); {
 		var snap *Snapshot
-		timed("inspect", func() (err error) { _, err = Inspect(*fd); return err })
+		timed("inspect", func() (err error) { _, err = c.on.Inspect(*fd); return err })
 		timed("dump", func() (err error) { snap, err = c.on.Dump(*fd, o); return err })
 		timed("discard", func() error { return errors.Join(Discard(*fd), unix.Close(*fd)) })
 		timed("restore", func() (err error) { *fd, err = c.on.Restore(snap, 0); return err })

@@ -31,7 +31,7 @@ func Open() (*Conn, error) {
 }
 
 // SetDevice has it find, by their addresses, the sockets that are bound to one
-// device as well as those that are bound to none. Call it before any other method.
+// device as well as those that are bound to none. No other call may be under way.
 func (c *Conn) SetDevice(index uint32) { c.device = index }
 
 // Close releases the connection.
