@@ -12,6 +12,7 @@ and asked for the right answer all the same. For the tables: `TestAFloodOverwrit
 
 **Cost.** One clone of each handshake's last ACK, which a capture on the link shows, and of each ACK that has no connection. A small allocation for each socket.
 An agent that starts takes 4 µs longer for each socket, which is a quarter of a second for 60,000. The second table is 2 MiB.
+The storage makes every socket look as if it might have MD5 keys, which [slows a drain](cost-of-the-fixes.md#k26-made-every-socket-look-as-if-it-had-keys).
 
 **What is left.** The socket gets no time if the kernel drops that clone or has no memory, or with Fast Open. It then depends on the tables, as before.
 

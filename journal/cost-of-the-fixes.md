@@ -84,7 +84,7 @@ With all the fixes, on a fairly quiet host, a steady drain takes about 1.2 s lon
 | | `10ca791` | 2.3 | 48 (26) | 35 (21) | 83 | 0.3 |
 | | `5b59466` | 3.5 | 53 (28) | 40 (21) | 105 | 0.5 |
 
-After the second batch of fixes, a steady drain takes about twice as long as it did, and a move costs half as much CPU again, most of it in the workers. Stalls are as before. The cause was not traced.
+After the second batch of fixes, a steady drain takes about twice as long as it did, and a move costs half as much CPU again, most of it in the workers. Stalls are as before. What was traced is [below](#which-fix-costs-what).
 
 | flags | build | drain, s | moved | unmoved | longest | µs a move | stolen, whole run |
 |---|---|---:|---|---|---:|---:|---:|
@@ -107,7 +107,7 @@ Through bursts, on a noisy host, each build missed 200 ms once, and its control 
 | | `5b902e0` | 6.7 | 93 (143) | 68 | 113 | 6.5 | |
 
 After the third batch, on two hosts. The first was noisy, and a drain slows down when its freezes get longer: one took 21.8 s. On the second, the batch itself cost up to 3 s.
-`unguarded` is without the programs that watch binds (S8). There are too few runs to say what those cost. Bursts were not measured again.
+`unguarded` is without the programs that watch binds (S8). There are too few runs to say what those cost. Bursts were measured later, as follows this table.
 
 | flags | build | drain, s | moved | unmoved | longest | µs a move | waited for a CPU, s | |
 |---|---|---:|---|---:|---:|---:|---:|---|
@@ -123,3 +123,71 @@ After the third batch, on two hosts. The first was noisy, and a drain slows down
 | | `4e726c6` | 9.6 | 60 (45) | 40 | 109 | 574 | 25 | |
 | | `e33ec54` | 6.6 | 51 (30) | 32 | 105 | 619 | 1 | |
 | | `4e726c6`, unguarded | 7.3 | 55 (33) | 47 | 153 | 566 | 11 | |
+
+Through bursts, with all three batches, on an idle host. The last column is the control's p99.
+
+| flags | build | drain, s | moved, p50 | moved, p99 | control | |
+|---|---|---:|---:|---:|---:|---|
+| `--seed 41` | `10ca791` | 7.6 | 66 | 162 | 156 | |
+| | `466cba0` | 11.2 | 245 | 513 | 144 | **failed**, though the unmoved waited only 63 |
+| | `10ca791` | 6.6 | 36 | 90 | 205 | |
+| | `466cba0` | 8.6 | 58 | 129 | 92 | |
+| | `10ca791` | 6.4 | 30 | 75 | 64 | |
+| | `466cba0` | 8.4 | 47 | 106 | 63 | |
+
+## Which fix costs what
+
+**A little more work in a freeze makes a drain much longer.** A drain runs fewer handoffs at once whenever a freeze takes over 30 ms, and on a busy host 0.1.0's were already close to that.
+In one pair of runs the mean freeze went from 29 to 36 ms, the handoffs allowed at once from 6.2 to 2.8, and the drain from 3.4 to 12.1 s. The later build, which had the fix below, also met a noisier host.
+
+These are from `perf` profiles and counts of system calls, of steady drains by `10ca791` and `466cba0`. The machine was shared, so the times are rough. All but the last row is inside the freeze.
+
+| fix | work for each connection | where | µs | |
+|---|---|---|---:|---|
+| [K26](K26-a-lost-age.md) | opens a netlink socket with a buffer of 32 KiB, and collects that garbage | source's agent | 30 | **removed** |
+| K26 | asks the kernel whether it has MD5 or AO keys | source's agent | 10 | |
+| S8 | marks it as lent | source's agent | 4 | |
+| W23, W24 | suspends its timeouts again for the dump, and reads `TCP_INFO` both times | source's agent | 4 | |
+| L3 | saves a mark for each topic, and parses it twice: a snapshot grows from 400 to about 470 bytes | Tidewater's workers | 6 | |
+| K26 | gives the new socket its time of birth | target's loop | 4 | |
+| S8 | runs the programs that watch binds, which make a note on each restored socket | target's agent | 3 | |
+| W7 | forges one more ACK | target's agent | 2 | |
+| S8 | reads the addresses back after waking it | target's agent | 2 | |
+
+A source's agent made 52 system calls for each connection, up from 36, and a target's 52, up from 42. A worker makes two more, to close without lingering (S7).
+Of a freeze's steps, the yield grew, from 10 ms to 15, and the target's loop from 0.2 to 0.8. The others stayed within the noise.
+
+These suspects did not show in the profiles: the copies of L8c, which only a closed listener makes; the kept hold (K17); side copies; and the trial packet (K27).
+These drains had few connections that opened or closed, so they say nothing of W31's work on each handshake, or of S15d's lists.
+The workers' profiles grew mostly in ordinary sends, with the length of the drain. The bench's figure for them rose as much in 0.1.0's slow drains.
+
+### K26 made every socket look as if it had keys
+
+**Cause.** Keys are charged to a socket's option memory, so the agent asked about them only if that was in use, and opened a netlink socket to do so. That memory was nearly always empty.
+K26 keeps a time of birth in each socket's eBPF storage, which is charged there too. [W1](W1-timestamp-steps-back.md) had avoided such storage for that reason. With the question itself, this was two thirds of the CPU that the fixes had added to the source's agent.
+
+**Fix** (`repair/inspect.go`). The agent keeps four of those netlink sockets. If all are in use it opens another, as before, so a worker that holds a socket's lock still holds up nobody else (S7).
+The question is still asked, since the amount of memory cannot prove that there is no key.
+
+**Tests.** `TestLookingForKeysOpensNothing`: without the fix each socket takes 41 KB. `TestMD5IsRefused` now also asks while all four are in use.
+
+**Cost.** Four descriptors and 160 KiB in each agent.
+
+**What it gained.** These are the runs of 60,000, with `--shared-cores --burst=false --round 10s --window 10s --rate 500 --seed 41`, and all but the first three with a trace of each handoff.
+Other work loaded the machine, so only the agent's CPU can be compared. None drew a reset or a wrong byte. **Bursts on an idle host were not measured again, and the stall of 513 ms above is not explained.**
+
+| load average | build | drain, s | source's agent, µs a move | yield, ms | moved, p99 | |
+|---|---|---:|---:|---:|---|---|
+| 60 to 80 | `466cba0` | 10.5 | 180 | | 39 (35) | |
+| | fixed | 7.2 | 110 | | 42 (34) | |
+| | `10ca791` | 4.8 | 82 | | 37 (37) | |
+| | fixed | 12.1 | 127 | 10.0 | 49 (53) | **failed**: busy clients, 249 (122) |
+| | `10ca791` | 3.4 | 72 | 7.2 | 32 (37) | |
+| 120 to 160 | not fixed | 23.8 | 235 | 15.8 | 107 (69) | **failed**: busy clients, 1,061 (175) |
+| | fixed | 23.7 | 169 | 14.2 | 213 (57) | **failed** |
+| | `10ca791` | 20.6 | 115 | 10.3 | 170 (79) | **failed**: busy clients, 436 (503) |
+| | not fixed | 23.2 | 210 | 14.6 | 128 (67) | **failed**: busy clients, 244 (150) |
+| | fixed | 17.3 | 137 | 10.5 | 112 (92) | **failed**: busy clients, 600 (365) |
+| | `10ca791` | 23.3 | 122 | 10.4 | 355 (79) | **failed** |
+
+One more of `10ca791` took 3.7 s, and its report was lost. Of six runs of 20,000 under `perf`, one failed: `466cba0`, at 273 ms, while every system call was being recorded.
