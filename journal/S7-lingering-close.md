@@ -50,6 +50,14 @@ The first test shows that on 6.1. The agent cannot keep that mutex free, since t
 Nor can the agent finish exiting, on any kernel: a thread that waits for a socket's lock cannot be interrupted, even by SIGKILL (`TestAProcessCanBeEndedWhileItWaitsForASocketsLock` is expected to fail). Ending the worker ends both.
 Neither is shown to be impossible. The exit would take a process for each user, to make every call on that user's sockets. The lookups would take eBPF and `/proc/net/tcp` in place of `sock_diag`. Neither has been built.
 
+**Tried and failed (S7b): a shorter stop in the unit.** Under systemd 252 on Linux 6.12, a program held the lock of a worker's socket until a thread of the agent waited for it. The unit had `TimeoutStopSec=15`.
+
+- `systemctl restart` took 63 s, since systemd waits out that limit four times. With the default of 90 s that would be six minutes. The new agent ran beside what was left of the old.
+- After SIGKILL, systemd saw no exit, and had started nothing 30 s later. A restart by hand did not help: the thread that was left kept all of the agent's descriptors, and the new agent found its port in use.
+- Once the lock was released, systemd started an agent that worked.
+
+So the limit only shortens one case, and does nothing for a crash. One short enough to matter could kill an honest agent while it gives systemd the connections that it keeps (L8c). The unit is unchanged.
+
 **Review.** The simulator destroys at once, so we made a build that put off every destroy of a held socket by up to 1.5 s, and gave up on dumps after 50 ms while one in 40 took about that long.
 It lost nothing when its agent died at each step of each kind of handoff (`lab/test/crash`), nor in a chaos run of 40 faults and 133 drains and moves, with one sender throughout.
 A drain may end before such a destroy does. The socket is fenced by then, so no client can tell. A drain of 10,000 connections took 1.22 and 1.29 s, against 1.18 and 1.32 s before the fix, with like stalls.

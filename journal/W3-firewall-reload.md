@@ -16,11 +16,20 @@ and keeps the others' jumps and counters (`TestAnOperatorsLegacyRulesStayAsTheyW
 It writes only when its own rules are missing or wrong, and only with `iptables`' lock.
 The cost: the package lets the group `relay` read `/run/xtables.lock`. A daemon that cannot have the lock within 2 s holds the table of the first fix, and tries again.
 
-**Still open (W3c),** on a kernel that was built without the older firewall (`TestARulesetSavedAsJSONLoadsBesideTheHeldTable`). The firewall that `relay setup` writes now has the rules too,
+**W3c with no agent.** On a kernel that was built without the older firewall, the held table ended with the agent, and a reload then hung or reset clients.
+A table belongs to a socket, not to a process. So systemd now opens that socket (`relay-agent.socket`), lends it to each agent, and keeps it in between.
+The unit starts only where `ip_tables` is missing, and an agent that is given no socket does as before. Each agent replaces the last one's rules in one batch.
+The tests are `TestClientsOutliveAReloadWithNoAgentAndNoLegacyTable` and those of `firewall/lasting_test.go`. They keep the socket themselves.
+By hand, under systemd 252 on Linux 6.1 with the module barred, clients outlived a flush with the agent stopped. The table outlived a restart, a SIGKILL and `daemon-reexec`, and a reboot with an agent that crashed lost nobody.
+The cost, on those hosts only: a file of JSON that names the table is refused while the agent is stopped too, and `systemctl stop relay-agent` warns that the socket could start it. Nothing is ever sent there.
+The agent's own store of descriptors would not do: systemd empties it at a stop, and keeping it would keep clients' sockets as well.
+
+**Still open (W3c),** on such a kernel: the file of JSON (`TestARulesetSavedAsJSONLoadsBesideTheHeldTable`), and an agent for which nobody keeps a socket (`TestTheHeldTableOutlivesAnAgentThatWasGivenNoSocket`).
+In nftables the second has no fix: a flush takes every table that has no owner, and a table loses its owner when the socket closes. The firewall that `relay setup` writes now has the rules too,
 so a host that includes it needs no agent for a reload (`TestAReloadOfSetupsFirewallLeavesTheVIPsUntracked`). The held table stays, since without it any other reload would reset clients, which is worse than a file that `nft` refuses.
 
 **Ruled out,** by reading. eBPF cannot mark a packet as untracked. `tc`'s `ct clear` can, but only on the way in. A flush spares only a table that has an owner, and the kernel refuses
-any file that names one, so a process that outlived the agent would mend one fault and make the other permanent.
+any file that names one, so whatever outlives the agent mends one fault and prolongs the other. A refused file is the lesser.
 
 **Tried and failed.** A name that JSON cannot hold would keep the table out of a saved file. We ended it in a comment and a byte that is not UTF-8. A ruleset saved as text still loaded,
 but `nft -j list`, of anything, then aborted on an assertion (nftables 1.0.6). That would break every tool that reads the firewall, so it was undone.

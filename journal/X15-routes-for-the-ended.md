@@ -18,5 +18,9 @@ We tried waiting the kernel's minute. Nine clients of a crashed worker, which di
 and would also keep it from a client that sends data and is owed one. What is left is to pass on the number that the socket expects next, so that the new owner's gate can acknowledge that FIN.
 
 **X16b, also open.** Those aborts break the promise of a short stall. With 150,000 TIME_WAITs or more, drains on a busy host had 30 to 95, and froze clients for up to 400 ms.
-By reading, the target writes a route for each ended connection while the live ones are frozen, and neither side's deadline counts them. No fix has been tried. A longer deadline would end the aborts, but not the freeze:
+By reading, the target writes a route for each ended connection while the live ones are frozen, and neither side's deadline counts them. A longer deadline would end the aborts, but not the freeze:
 for that the routes must be written before it or after. `TestConnectionsThatHaveEndedDoNotLengthenAFreeze` is expected to fail. It counts those writes, and does not time them.
+
+**Tried, and not enough.** On a busy host, 150,000 routes took 690 and 930 ms one by one, and 260 and 340 ms in one batch. So a batch would shorten the freeze, but it would still grow with their number.
+There is a second cause. The target looks for each ended connection in its bucket's list, from the start: one step took 4 ms with 1,000 in a bucket, and 225 ms with 10,000.
+The routes cannot simply wait until after the freeze, since a held FIN would be replayed to no socket, and draw a reset. Before it, they would need a new message. Neither was built.

@@ -32,6 +32,7 @@ for unit in deploy/systemd/*.service; do
 	put usr/lib/systemd/system "$unit"
 	put "usr/lib/systemd/system/${unit##*/}.d" deploy/systemd/sandbox.conf
 done
+put usr/lib/systemd/system deploy/systemd/relay-agent.socket
 put usr/share/relay deploy/relay.yaml deploy/sysctl/* deploy/bird/* deploy/frr/* deploy/keepalived/* deploy/prometheus/* deploy/grafana/*
 for pages in docs docs/guides docs/reference docs/design; do
 	put "usr/share/doc/relay${pages#docs}" "$pages"/*.md

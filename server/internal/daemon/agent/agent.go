@@ -80,7 +80,7 @@ func Run(ctx context.Context, c Config) error {
 		c.Log.Warn("connections that a worker leaves at its exit will not outlast this agent", "error", err)
 	}
 	defer nolinger.Run(func() { _ = lasting.Close() })
-	return RunOn(ctx, c, linux{c, lasting, shelves, keptHold})
+	return RunOn(ctx, c, linux{c, lasting, shelves, keptHold, firewallSocket(inherited)})
 }
 
 // RunOn is Run on any Machine.

@@ -26,6 +26,17 @@ type linux struct {
 	lasting  *os.File // see lastingSocket
 	shelves  *shelves
 	keptHold *os.File // see takeKeptHold; only the first Open uses it
+	firewall *os.File // see firewallSocket
+}
+
+// firewallSocket returns the socket of relay-agent.socket, or nil. Only a kernel with no legacy iptables has one.
+func firewallSocket(inherited []*os.File) *os.File {
+	for _, file := range inherited {
+		if file.Name() == "firewall" {
+			return file
+		}
+	}
+	return nil
 }
 
 func (m linux) ReadMemo(v any) error { return datapath.ReadGateMemo(m.PinDir, v) }
@@ -61,7 +72,7 @@ func (m linux) Open(layout steering.Layout) (_ *Host, err error) {
 		return nil, err
 	}
 	opened = append(opened, table)
-	gate, err := openGate(datapath.Config{Link: m.Link, Addr: m.Addr, Layout: layout, PinDir: m.PinDir, MTU: m.MTU, KeptHold: m.keptHold})
+	gate, err := openGate(datapath.Config{Link: m.Link, Addr: m.Addr, Layout: layout, PinDir: m.PinDir, MTU: m.MTU, KeptHold: m.keptHold, Firewall: m.firewall})
 	_ = m.keptHold.Close()
 	if err != nil {
 		return nil, err

@@ -46,6 +46,7 @@ type Config struct {
 	MTU    int    // between the fleet's nodes. The link's own applies if that is less, or this is zero.
 
 	KeptHold *os.File // the last gate's [Gate.HoldDevice], or nil. It stays the caller's to close.
+	Firewall *os.File // a gate's [firewall.Holder.Lasting]
 
 	ownKernel bool // for tests, whose hosts are all namespaces
 }

@@ -47,6 +47,7 @@ func (g *Gate) open(c Config) error {
 		return err
 	}
 	g.layout = c.Layout
+	g.untracking.Lasting = c.Firewall
 	g.onClose(g.untracking.Close)
 	tap, err := openTAP(c.KeptHold)
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"os"
 	"sync"
 
 	"github.com/google/nftables"
@@ -13,7 +14,7 @@ import (
 )
 
 // HeldTable repeats the rules of [Table] where the legacy raw table is missing, or cannot be locked.
-// It belongs to a socket, so "flush ruleset" spares it, and it ends with the process.
+// It belongs to a socket, so "flush ruleset" spares it, and it ends with that socket.
 //
 // Its name ends in a space, which nft prints but does not read. So a saved ruleset names another table,
 // which ends with nft itself. If it named this one the kernel would refuse the whole file, and leave no firewall.
@@ -21,8 +22,12 @@ const HeldTable = "relay-held "
 
 // A Holder keeps a copy of the rules that "flush ruleset" spares. Its zero value holds nothing yet.
 type Holder struct {
+	// Lasting is a netfilter socket that outlives this process, or nil. It then owns [HeldTable], and stays the caller's to close.
+	Lasting *os.File
+
 	mu   sync.Mutex
 	conn *nftables.Conn
+	free bool // Lasting is known to own no table
 }
 
 // Hold installs the copy unless it is there, and reports whether it had to.
@@ -32,23 +37,29 @@ func (h *Holder) Hold(vips []netip.Addr) (changed bool, _ error) {
 	defer h.mu.Unlock()
 	changed, err := untrackInLegacy(vips)
 	if err == nil {
-		return changed, h.release()
+		return changed, errors.Join(h.release(), h.freeLasting())
+	}
+	advice := "do not flush the firewall's ruleset while the agent is stopped"
+	if h.Lasting != nil {
+		advice = "leave the table relay-held out of a ruleset that you save as JSON"
 	}
 	held, failure := h.holdTable(vips)
-	return held, errors.Join(fmt.Errorf("do not flush the firewall's ruleset while the agent is stopped: %w", err), failure)
+	return held, errors.Join(fmt.Errorf("%s: %w", advice, err), failure)
 }
 
 func (h *Holder) holdTable(vips []netip.Addr) (changed bool, _ error) {
 	if h.conn != nil {
 		return false, nil
 	}
-	var socket *netlink.Conn
-	c, err := nftables.New(nftables.AsLasting(), nftables.WithSockOptions(func(s *netlink.Conn) error { socket = s; return nil }))
+	h.free = false
+	c, socket, err := h.dial()
 	if err != nil {
 		return false, fmt.Errorf("hold the table inet %s: %w", HeldTable, err)
 	}
 	if err = addOwnedTable(socket); err == nil {
-		err = addRules(c, &nftables.Table{Name: HeldTable, Family: nftables.TableFamilyINet}, vips)
+		table := &nftables.Table{Name: HeldTable, Family: nftables.TableFamilyINet}
+		c.FlushTable(table) // of the last agent's rules, in the same batch as the new ones
+		err = addRules(c, table, vips)
 	}
 	if err != nil {
 		return false, errors.Join(fmt.Errorf("hold the table inet %s: %w", HeldTable, err), c.CloseLasting())
@@ -57,7 +68,7 @@ func (h *Holder) holdTable(vips []netip.Addr) (changed bool, _ error) {
 	return true, nil
 }
 
-// Close removes [HeldTable].
+// Close removes [HeldTable], unless Lasting owns it.
 func (h *Holder) Close() error {
 	h.mu.Lock()
 	defer h.mu.Unlock()

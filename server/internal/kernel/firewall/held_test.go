@@ -60,7 +60,7 @@ func TestASavedRulesetLoadsBesideTheHeldTable(t *testing.T) {
 	}
 }
 
-// That table ends with the agent, and JSON keeps its name exactly.
+// JSON keeps the name exactly, and the kernel refuses a file that names a table which another socket owns.
 func TestARulesetSavedAsJSONLoadsBesideTheHeldTable(t *testing.T) {
 	ns, saved := withHeldTable(t), filepath.Join(t.TempDir(), "ruleset.json")
 	bug := testkit.KnownBug(t, "W3c")
