@@ -30,5 +30,11 @@ Of four new cases in `TestOnlyFaultsThatTookEverySYNExcuseAClientThatNeverConnec
 
 **Review.** Someone who did not write this change read it, and found that it admits only the case above. The seed has not been run again.
 
-**Still open (T3b).** Those dropped SYNs: `TestAGatewayThatHasJustBootedAnswersForAWorkerThatStartedFirst` is expected to fail. No fix was built. A gate must not open a port merely because something listens there,
-and holding SYNs for closed ports would let any scan fill the hold. An agent could wait 200 ms before it takes its buckets, but on a wiped or first boot nobody else answers them either.
+**Still open (T3b).** Those dropped SYNs: `TestAGatewayThatHasJustBootedAnswersForAWorkerThatStartedFirst` is expected to fail.
+
+**Tried and failed.**
+
+- The gate let a SYN in wherever something listened. That test passed, but `TestOnlyWorkersAndListedPortsCanBeReached` then reached port 22 at both VIPs. Until a worker links, the gate cannot tell its listener from sshd's.
+- A worker tried every 10 ms. Eight workers then linked within 14 ms of the agent's socket, against 164 ms. But an idle one with no agent used 35 ms of CPU a second, against 4, and a gap remains.
+
+By reading, holding SYNs for closed ports would let any scan fill the hold. An agent could wait 200 ms before it takes its buckets, but on a wiped or first boot nobody else answers them, so the same SYNs would be lost.
