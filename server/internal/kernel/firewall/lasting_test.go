@@ -78,8 +78,8 @@ func TestAnEarlierAgentsHeldTableGoesOnceTheLegacyOneServes(t *testing.T) {
 }
 
 // Nobody keeps a socket for an agent that runs outside the package's units.
+// It is not parallel, since another test's child could keep this one open.
 func TestTheHeldTableOutlivesAnAgentThatWasGivenNoSocket(t *testing.T) {
-	t.Parallel()
 	ns, bug := netnstest.New(t), testkit.KnownBug(t, "W3c")
 	holdAndStop(ns, nil, vips)
 	if ns.Run("nft", "flush ruleset"); !strings.Contains(ns.Run("nft", "list ruleset"), "notrack") {
