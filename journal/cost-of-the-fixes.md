@@ -174,7 +174,7 @@ The question is still asked, since the amount of memory cannot prove that there 
 **Cost.** Four descriptors and 160 KiB in each agent.
 
 **What it gained.** These are the runs of 60,000, with `--shared-cores --burst=false --round 10s --window 10s --rate 500 --seed 41`, and all but the first three with a trace of each handoff.
-Other work loaded the machine, so only the agent's CPU can be compared. None drew a reset or a wrong byte. **Bursts on an idle host were not measured again, and the stall of 513 ms above is not explained.**
+Other work loaded the machine, so only the agent's CPU can be compared. None drew a reset or a wrong byte. **The stall of 513 ms above is not explained.**
 
 | load average | build | drain, s | source's agent, µs a move | yield, ms | moved, p99 | |
 |---|---|---:|---:|---:|---|---|
@@ -191,3 +191,19 @@ Other work loaded the machine, so only the agent's CPU can be compared. None dre
 | | `10ca791` | 23.3 | 122 | 10.4 | 355 (79) | **failed** |
 
 One more of `10ca791` took 3.7 s, and its report was lost. Of six runs of 20,000 under `perf`, one failed: `466cba0`, at 273 ms, while every system call was being recorded.
+
+### Bursts, after that fix
+
+The same flags, on another idle host, in turn. **One run of three still missed the 200 ms, and 0.1.0 missed none.**
+
+| build | drain, s | moved, p50 | moved, p99 | control | waited for a CPU, s | |
+|---|---:|---:|---:|---:|---:|---|
+| `10ca791` | 7.2 | 82 | 179 | 180 | 14.5 | |
+| `be68242` | 8.5 | 56 | 143 | 101 | 5.7 | |
+| `10ca791` | 6.3 | 29 | 62 | 51 | 2.4 | |
+| `be68242` | 7.4 | 44 | 110 | 73 | 3.2 | |
+| `10ca791` | 6.6 | 34 | 63 | 64 | 3.6 | |
+| `be68242` | 7.9 | 63 | 209 | 91 | 7.0 | **failed** |
+
+Three more ran on a shared machine, the last two under `perf`. The new build had 66 ms (control 164) and 116 (290), and `10ca791` failed with 635 (877).
+In those profiles the workers took the same CPU to serve, within 1%. A burst fills this machine, so a little more work, or a little noise, makes a long stall. We did not find more to remove.
