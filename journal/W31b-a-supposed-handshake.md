@@ -62,3 +62,18 @@ Under that judge 15,000 deserted drains were run with 60% of packets lost, 80% c
 
 **Cost.** Such a client connects up to 10 s later, and then at its next try, where it used to be served at once unless it was slow. So does one whose cookie was lost just as its bucket left, if a flood has overwritten the note of its SYN.
 A straggler whose handshake finishes costs one more write. A flow's Local route may now have the quiet bit. An earlier gate takes that for a plain seal, which lapses.
+
+**Review.** The fix stands. Each part of it was undone in turn. One, the seal on a handshake that a new agent sees, failed no test of the core's, and now has one.
+The rewritten test had stopped checking that the *first* client gets its 10 s, and does so again. The simulation's judge excuses less than it did, and the survey sees what it saw before.
+These ran in a lab, with two clients of each family:
+
+| case | request sockets | SYN cookies |
+|---|---|---|
+| its SYN-ACK is lost, with or without a restart of the agent | connects within 1 s | within 1 s |
+| it follows an abandoned handshake | 1.6 s | 11.4 s |
+| and the drain is cancelled | 1.4 s | 11.2 s |
+| and the agent is killed | 18.9 s | 19.4 s |
+
+None was reset. A drain in a flood took 10.2 and 10.3 s. The gate of the build before was run with the new route, and took it for a plain seal.
+Only read: the other users of the quiet bit, which all look at a bucket's route or at a real holder; a verdict's seal, which this one never replaces; and an earlier agent's recovery.
+The threat model now says that a forged SYN can cause that wait.

@@ -14,6 +14,9 @@ The core's test helper `step` now answers that flush, and one transcript shows t
 
 **Cost.** One more read of the notes, for a list that wins a tuple which the owner had too.
 
+**Review.** Nothing was found. Tests fail with either half undone, and without the flush. The real agent was traced through `TestAForgedSYNHarmsNoLiveConnection`:
+it destroyed each losing request socket straight after the flush. Only read: a crash between the two, which leaves what one just after the fence always left.
+
 ## W31g (open): unless the note is never read by that agent
 
 Found by reading. If the agent dies between the fence and the note, the next one does not know that the tuple was only just yielded. Nor is there a note if a flood has overflowed the ring.

@@ -64,3 +64,11 @@ that is stuck to take a packet, and was not changed.
 
 **What is left.** Each gate counts for itself, so a SYN that a source holds and then its target may be 1.5 s old. The clock wraps every 550 s, so one in 700 of the SYNs that are held for longer is still replayed.
 A client that repeats its SYN sooner than 0.75 s can still get two answers, if its bucket fails over in that time.
+
+**Review.** The fix stands. The three tests fail with the old gate, the changed one too: it stops watching only when no held SYN is left to answer. They passed eight times with `-race` on a busy machine.
+All 16,384 ages were tried, and only the first 23 ticks pass. A second hold keeps the first one's time, and a checksum on a frame that was never held is ignored.
+`TestAHeldSYNsTimeDoesNotLeaveTheHost` is new, and forwards one; the other ways out were only read, and each clears the field. Holds that follow one another with no gap were not run:
+if each lasts `h` seconds, a SYN gets through `0.75/h` of the time.
+
+The run above had a p99 stall under faults of 108 s, against 57 s before the fix. Another with the fix passed with 55 s, and 28,582 handoffs. Those are stalls of established connections, which send no SYN.
+Its longest began with a chain of faults that lasted 33 s, and ended at TCP's next try, at about 55 s. The try after that is at 108 s. The run that took so long was not traced.

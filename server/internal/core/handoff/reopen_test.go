@@ -67,8 +67,9 @@ func TestAClientThatFollowsAnAbandonedHandshakeHasItsTimeInADrain(t *testing.T) 
 					answered = now
 					n.Step(now, Handshake{Flow: theFlow, Cookie: true, At: now})
 				}
-				if has[Destroy](n.Step(now, Observed{[]Observation{{Flow: theFlow}}})) && answered >= 0 && now < answered+handshakeTimeout {
-					t.Errorf("%s: it is given up %v after its SYN-ACK", name, now-answered)
+				last := max(answered, 0) // or the first client's
+				if has[Destroy](n.Step(now, Observed{[]Observation{{Flow: theFlow}}})) && now < last+handshakeTimeout {
+					t.Errorf("%s: it is given up %v after its SYN-ACK", name, now-last)
 				}
 			}
 		}
@@ -97,4 +98,18 @@ func TestATupleIsSealedToOthersOnlyWhileADrainWaitsForItsHandshake(t *testing.T)
 	sealed(time.Minute, true, "once that is heard again")
 	n.Step(time.Minute, Opened{Worker: 1, Socket: 1, Flow: theFlow})
 	sealed(time.Minute, false, "once it has finished")
+}
+
+// A new agent only supposes that the tuple has a handshake. The first that it sees must not wait for a Recall to be sealed.
+func TestTheFirstHandshakeThatANewAgentSeesSealsItsTupleToOthers(t *testing.T) {
+	old, b := owner()
+	n, _ := Recover(Config{Self: old.self, Layout: old.layout}, 0, Leftovers{
+		Buckets: map[steering.Bucket]steering.Route{b.id: {Kind: steering.Forward, Epoch: 6, Peer: there.Addr}},
+		Flows:   map[steering.Flow]steering.Route{theFlow: {Kind: steering.Local}},
+	})
+	n.Step(0, Admission{Draining: true})
+	n.Step(time.Second, Handshake{Flow: theFlow, Cookie: true, At: time.Second})
+	if route := n.bucket(b.id).entry(theFlow).route; !route.IsSealedToOthers(handshakeTimeout) || route.IsSealed(time.Second) {
+		t.Errorf("its route is %+v", route)
+	}
 }

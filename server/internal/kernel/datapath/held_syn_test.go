@@ -1,6 +1,7 @@
 package datapath
 
 import (
+	"encoding/binary"
 	"errors"
 	"net"
 	"os"
@@ -116,4 +117,26 @@ func TestASYNOutlivesAShortHold(t *testing.T) {
 	if c, took := counters(t, f.gate), time.Since(began); c["drop_old_syn"] != 0 && took < 700*time.Millisecond {
 		t.Errorf("after %v: %v", took, c)
 	}
+}
+
+// A firewall between two gateways would drop it for its bad checksum.
+func TestAHeldSYNsTimeDoesNotLeaveTheHost(t *testing.T) {
+	const checksum = ethernetSize + 20 + 6
+	g := detachedGate(t)
+	routeAll(g, inHandoff)
+	eachFamily(t, func(t *testing.T, flow steering.Flow) {
+		syn := arriving(fromFront.around(segment(flow.Client, flow.Service, layers.TCP{SYN: true}, nil)))
+		await(t, "a hold that the SYN outlives", func() bool {
+			g.SetRecord(slot, steering.Record{Phase: steering.Frozen, Peer: steering.Peer{Addr: otherPeer}})
+			_, held, err := run(g.objects.GateIngress, syn)
+			must(t, err)
+			g.SetPhase(slot, steering.Committed)
+			got, out, err := run(g.objects.GateIngress, held)
+			must(t, err)
+			if got == redirect && (binary.BigEndian.Uint16(held[checksum:]) == 0 || binary.BigEndian.Uint16(out[checksum:]) != 0) {
+				t.Errorf("it was held as %x, and forwarded as %x", held, out)
+			}
+			return got == redirect
+		})
+	})
 }
