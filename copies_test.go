@@ -272,11 +272,12 @@ func TestHandoffMakesCopiesAgainIfTheirAgentGoesWhileItWaits(t *testing.T) {
 	if check(t, <-done); waiting {
 		check(t, lasting.SetDeadline(time.Now().Add(5*time.Second)))
 		nextLink(t, lasting)
-	} else {
-		t.Log("it was no longer waiting: this host is busy, or has a big net.core.wmem_max")
 	}
 	for range servers {
 		check(t, ln.(interface{ AcceptLate() relay.Conn }).AcceptLate().Close())
+	}
+	if !waiting {
+		t.Skip("it was no longer waiting: this host is busy, or has a big net.core.wmem_max")
 	}
 }
 

@@ -113,6 +113,7 @@ While nobody takes the connections, each further `Close` waits its own second, i
 **Review of that pause.** Those 60 copies fitted in the link. With more, `Handoff` is still waiting when the next agent comes. If that one crashed too, `Handoff` returned with no copy anywhere,
 and so did every other for 100 ms, which is time enough to exit. It now copies once more (`TestHandoffMakesCopiesAgainIfTheirAgentGoesWhileItWaits`, which fails without that).
 An agent that is slow to refuse copies may so be waited for twice. A third crash in the same wait is L8d's agent that goes just before the exit.
+A second reader saw that test fail without the loop, and reach its check in 15 runs of 15 on a busy host. Where it cannot, it now says that it was skipped.
 
 ## L8d: two attempts at the last moment
 
