@@ -23,3 +23,6 @@ Deliveries are now progress for 210 s from the first that a drain sees (`TestACr
 **Review of that bound.** Several could still take turns, since each that *ends* is progress too. Against a stand-in for the gateway, twenty that ended 30 s apart held a drain for ten minutes.
 It now stops once such sockets have been all that is left for 280 s, which is what one alone could take (`TestACrashedWorkersClientsCannotTakeTurnsToHoldUpADrain`, which fails without that).
 Time in which it waits for any other straggler, or has a bucket, does not count.
+
+**Review of those 280 s.** They also cut short a drain with `--within 1h` whose sockets were ending steadily, and which used to succeed. A deadline already bounds what clients can take, so such a drain is now exempt
+(`TestADrainWithADeadlineWaitsWhileSocketsWithNoWorkerKeepEnding`, which fails without that). Both tests were run against a stand-in for the gateway, and neither on a lab.

@@ -96,7 +96,7 @@ func (op *Operation) empty(ctx context.Context, pace *pace) error {
 		if watch.await(s.Unheard > 0); watch.stalled(s.Buckets, s.Stragglers, s.Blockers[handoff.Unfinished], -s.Ended) || ctx.Err() != nil {
 			return fmt.Errorf("%w: %w", cmp.Or(context.Cause(ctx), errStalled), op.explain(s, trouble))
 		}
-		if watch.outstayed(s) {
+		if op.within == 0 && watch.outstayed(s) { // a deadline is the operator's own bound
 			return fmt.Errorf("it has waited %v for sockets that have no worker: %w", unattendedTimeout, explain(s, nil))
 		}
 		if s.onlyStationary() && watch.idle() > stationaryGrace {

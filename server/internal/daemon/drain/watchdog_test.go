@@ -168,3 +168,14 @@ func TestACrashedWorkersClientsCannotTakeTurnsToHoldUpADrain(t *testing.T) {
 		}
 	})
 }
+
+func TestADrainWithADeadlineWaitsWhileSocketsWithNoWorkerKeepEnding(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		op := &Operation{gateway: dwindlingGateway{bereavedGateway: bereavedGateway{struck: time.Now()}}, isDrain: true, within: time.Hour}
+		op.logStart(slog.New(slog.DiscardHandler))
+		if err := op.empty(t.Context(), nil); err != nil {
+			t.Error(err)
+		}
+	})
+}
