@@ -24,6 +24,12 @@ By hand, under systemd 252 on Linux 6.1 with the module barred, clients outlived
 The cost, on those hosts only: a file of JSON that names the table is refused while the agent is stopped too, and `systemctl stop relay-agent` warns that the socket could start it. Nothing is ever sent there.
 The agent's own store of descriptors would not do: systemd empties it at a stop, and keeping it would keep clients' sockets as well.
 
+**Review of that socket,** by hand on the same guest, with real packages and clients. A rollback to a package without the unit left it active with no socket, so the next upgrade did not start it,
+and a flush with no agent hung the clients as before. A rollback now stops it (`TestOnlyARollbackStopsTheAgentsSocketAndNothingElse`, which fails without that), and the same steps then lost nobody.
+These held: an upgrade from the package before, a reinstall, a refused removal, a purge, the socket stopped under a running agent, and six agents killed as they started, none of which the socket started again.
+On a host with `ip_tables` the unit stayed inactive. By reading, the `dup3` is sound, since the kernel answers within the send and nobody else reads the socket while the agent is active.
+One exception was read and not run: if a shutdown begins between systemd's fork and exec of an agent, systemd may discard that agent's answers, and it would hang.
+
 **Still open (W3c),** on such a kernel: the file of JSON (`TestARulesetSavedAsJSONLoadsBesideTheHeldTable`), and an agent for which nobody keeps a socket (`TestTheHeldTableOutlivesAnAgentThatWasGivenNoSocket`).
 In nftables the second has no fix: a flush takes every table that has no owner, and a table loses its owner when the socket closes. The firewall that `relay setup` writes now has the rules too,
 so a host that includes it needs no agent for a reload (`TestAReloadOfSetupsFirewallLeavesTheVIPsUntracked`). The held table stays, since without it any other reload would reset clients, which is worse than a file that `nft` refuses.

@@ -113,3 +113,15 @@ func TestRemovingThePackageStopsNothingIfTheDrainFails(t *testing.T) {
 		}
 	}
 }
+
+// systemd closes the socket of a unit whose file has gone, but leaves it active. No later upgrade would start it.
+func TestOnlyARollbackStopsTheAgentsSocketAndNothingElse(t *testing.T) {
+	t.Parallel()
+	const standIns = `systemctl() { echo "$@"; false; }; installed() { echo 1.2; }` + "\n"
+	prerm := strings.NewReplacer("/run/systemd/system", "/", "dpkg-query", "installed").Replace(run(t, "cat", "../../../deploy/debian/prerm"))
+	for version, want := range map[string]string{"1.1": "stop relay-agent.socket\n", "1.2": "", "1.10": ""} {
+		if asked := run(t, "sh", "-c", standIns+prerm, "prerm", "upgrade", version); asked != want {
+			t.Errorf("from 1.2 to %s, systemd was asked %q", version, asked)
+		}
+	}
+}
