@@ -56,7 +56,7 @@ Only the third seed still fails without H12e's fix, since the model has changed.
 
 **H12e is open again, in part.** That rule still ended a live connection after a restart, a handoff or a raised claim, which is worse than a reset for one that has ended.
 [The rule that replaced it](X12b-a-pause-makes-a-socket-look-new.md) covers only an owner's socket that began before its last proof of having no successor. In the third seed it began while the store was out, so that seed failed again
-(`TestANewerTimeWaitBeatsAConnectionThatBeganWithoutTheStore`).
+(`TestANewerTimeWaitBeatsAConnectionThatNoProofShowsToBeTheOlder`).
 
 `TestASkippedGatewayThatReturnsWithAHigherClaimKeepsItsBucket` is as strict as it was: it still demands the cession, and now also that it does not come early.
 

@@ -55,14 +55,26 @@ func TestAPausedGatewayAgesOnlyWhatIsSurelyOlderThanItsSuccessors(t *testing.T) 
 	}
 }
 
-// The owner's socket began while the store was out, so nothing but the holder's clock says which is the newer.
-func TestANewerTimeWaitBeatsAConnectionThatBeganWithoutTheStore(t *testing.T) {
-	bug := testkit.KnownBug(t, "H12e")
-	n, b := owner()
-	n.Step(time.Minute, Inherit{Claims: []steering.Claim{{Bucket: b.id, Epoch: 1029}}, SoleAt: time.Second})
-	e := b.add(theFlow)
-	e.state, e.born, b.askedAt = served, 6*time.Second, time.Minute
-	if n.winner(b, HeldFlow{theFlow, TimeWait, time.Second}, there, kernelStates{theFlow: Open}) != theHolder {
-		bug.Errorf("nothing is left to acknowledge the client's last FIN again")
+// In each case nothing but the holder's clock says which is the newer.
+func TestANewerTimeWaitBeatsAConnectionThatNoProofShowsToBeTheOlder(t *testing.T) {
+	const born = 6 * time.Second
+	for name, c := range map[string]struct {
+		owner  func() (*Node, *bucket)
+		soleAt time.Duration
+	}{
+		"it began while the store was out": {owner, time.Second},
+		"its bucket was quiet":             {quietOwner, born + time.Second},
+		"its agent has restarted":          {owner, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bug := testkit.KnownBug(t, "H12e")
+			n, b := c.owner()
+			n.Step(time.Minute, Inherit{Claims: []steering.Claim{{Bucket: b.id, Epoch: 1029}}, SoleAt: c.soleAt})
+			e := b.add(theFlow)
+			e.state, e.born, b.askedAt = served, born, time.Minute
+			if n.winner(b, HeldFlow{theFlow, TimeWait, time.Second}, there, kernelStates{theFlow: Open}) != theHolder {
+				bug.Errorf("nothing is left to acknowledge the client's last FIN again")
+			}
+		})
 	}
 }
