@@ -46,6 +46,14 @@ Asking only that the window be open would not do: on plain sockets, a stopped pe
 
 **Cost.** A target that pauses for over 130 ms in a large handoff now costs an abort and a second attempt, as in a small one. One that stops behind a link that really is slow still costs the second.
 
+**Review: narrowed, and open.** The test's connection is new. On one that has carried a few hundred KiB, a stopped peer's kernel may still widen its window as data comes.
+On plain sockets with real segment sizes, 4 of 300 stopped peers were taken for a slow link, and 21 of 150 with loopback's. The old rule took all 450. `TestAStoppedPeerWhoseWindowGrowsIsNoSlowLink` is expected to fail.
+
+None of those gave a second sign, so we tried waiting for one. Behind a far bottleneck with a short queue, that missed the deadline in one transfer of six, where the present rule had missed none. A slow link is the more common, so it is not used.
+
+We found no drain that the fix could make fail. A probe with both rules sent through a router's bottleneck of 1 to 50 Mbit/s, with up to 5% loss, to prompt and late readers. In about 100 transfers neither missed a first attempt's deadline.
+At 300 kbit/s the new rule missed it in 4 of 8, and the old in none, though it gave nine tenths as many signs. No agents ran in that. By reading, each abort doubles the deadline, and a segment that waits in the source's own queue counts as before.
+
 ## The resets
 
 A few connections got a reset from their new gateway in the millisecond in which they ended. They had received everything, and ignored it.
