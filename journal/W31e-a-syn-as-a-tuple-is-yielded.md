@@ -17,10 +17,18 @@ The core's test helper `step` now answers that flush, and one transcript shows t
 **Review.** Nothing was found. Tests fail with either half undone, and without the flush. The real agent was traced through `TestAForgedSYNHarmsNoLiveConnection`:
 it destroyed each losing request socket straight after the flush. Only read: a crash between the two, which leaves what one just after the fence always left.
 
-## W31g (open): unless the note is never read by that agent
+## W31g (narrowed, and open): unless that agent never acts on the note
 
-Found by reading. If the agent dies between the fence and the note, the next one does not know that the tuple was only just yielded. Nor is there a note if a flood has overflowed the ring.
-`TestANewAgentTakesBackATupleWhoseSYNWasAnsweredAsItWasGivenAway` is expected to fail. No schedule has shown it: it takes a SYN and a crash within the same few milliseconds.
+Found by reading. If the agent died between the fence and the note, the next one did not know that the tuple was only just yielded. No ordinary schedule has shown it: it takes a SYN and a crash within the same few milliseconds.
+So we rigged the simulation to wait up to 1.5 s before 4 in 10 such fences, and to kill the agent straight after. That reset a client in 90 of 110,000 schedules.
 
-Two fixes were weighed, and neither built. A new agent could take back any forwarded tuple for which it finds a note, but it cannot tell those from the stragglers of a handoff, whose clients are alive.
-Or the owner could seal every listed tuple before it decides, as a holder does (W29f). That doubles the writes of each failover, and an owner has no other use for a seal, so every path would have to remove one.
+**Fix.** A new agent takes back a forwarded tuple for which the last one left a note. No SYN is answered behind the fence, so a straggler of a handoff has none.
+That alone left 86 failures, since a new agent first destroyed any open socket on a forwarded tuple. In a quiet bucket it now reads the notes before that, which left one.
+
+**Tests.** `TestANewAgentTakesBackATupleWhoseSYNWasAnsweredAsItWasGivenAway` lost its mark. `TestANewAgentEndsAForwardedTuplesSocketUnlessItHasJustAnsweredItsSYN` fails without the second half.
+
+**Cost.** The losing request socket may repeat its SYN-ACK while no agent runs, and that is noted too. The tuple is then contested again, as if it had never been yielded. The fix has had no review.
+
+**What is left.** The note may be lost: a flood overflows the ring, or an agent reads it and dies before it has lifted the fence. `TestAnOwnerTakesBackATupleThoughItHasMissedTheNoteOfItsSYN` is expected to fail.
+A socket alone proves nothing, since it may be the one that lost. The owner could seal every listed tuple before it decides, as a holder does (W29f), which was not built.
+That doubles the writes of each failover, and an owner has no other use for a seal, so every path would have to remove one.

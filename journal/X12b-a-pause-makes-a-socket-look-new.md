@@ -29,6 +29,16 @@ Nothing changes without such a pause, and no message changes, so a successor of 
 
 **What is left.** The socket began after the last proof, which is normally under a second before the pause. Or its bucket was quiet. Or the agent restarts, or needs over 2 s to read the store when it wakes.
 
+## Review
+
+The trade stands: undoing it would lose a live connection to spare one that has ended. Its seven mutations are caught. The second seed still fails, and its trace is H12e.
+
+Two gaps in the tests were closed. None saw the proof's time reach the Node, so H12e's fix could have been switched off unnoticed (`TestATimeWaitEndsOnlyWhatBeganBeforeTheOwnersLastProof`).
+And H12e's expected failure had one of its three cases, not the quiet bucket that its first test used to have.
+
+Only read: a bucket that arrives after the proof is not quiet, so its holders have answered, and a handoff keeps ages. A gateway that returns within 3 s with no pause, as after a loss of the store,
+finds no successor, and so ages nothing. The decoder takes an age of any size.
+
 ## What lost
 
 | option | why |

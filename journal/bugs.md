@@ -85,7 +85,7 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [W31: an old connection won its tuple](W31-an-old-connection-wins.md)
 - [W31b to W31d, and W31f: an earlier handshake used up a new one's time](W31b-a-supposed-handshake.md)
 - [W30e and S15f: the next fresh schedules](W30e-S15f-fresh-schedules.md)
-- [W31e, and W31g (open): a SYN was answered as its tuple was yielded](W31e-a-syn-as-a-tuple-is-yielded.md)
+- [W31e, and W31g (narrowed, and open): a SYN was answered as its tuple was yielded](W31e-a-syn-as-a-tuple-is-yielded.md)
 - [W40: a new WebSocket said that it was resumed](W40-a-new-websocket-said-resumed.md)
 
 ## Hangs, crashes and drains that fail
@@ -96,7 +96,7 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [H1c: a worker that was full seemed to have room](H1c-full-of-local-connections.md)
 - [H2: a target that died in a drain failed it](H2-a-target-that-dies.md)
 - [H2b, H2c, H2d: a target that stays away](H2c-a-target-that-stays-away.md)
-- [H2f: a stopped target was taken for a slow link](slow-links.md#a-stopped-target-h2f)
+- [H2f: a stopped target is taken for a slow link (narrowed, and open)](slow-links.md#a-stopped-target-h2f)
 - [H3: after a cut, subscribers heard nothing for minutes](H3-one-reader.md)
 - [H4: a gateway with no worker kept its new clients](H4-a-gateway-with-no-worker.md)
 - [H5: a front took another's name](H5-two-fronts-one-name.md)

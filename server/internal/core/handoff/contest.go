@@ -108,7 +108,8 @@ func (n *Node) destroyYielded() {
 // contestAgain takes a tuple back if its SYN was answered here just as it was given to a holder.
 func (n *Node) contestAgain(b *bucket, h Handshake) {
 	e := b.entry(h.Flow)
-	if e == nil || e.state != away || e.listedAt == 0 || !b.owned() || b.busy {
+	// Until its first Tick, an agent reads the notes that the last one left, and cannot know what that had just given away.
+	if e == nil || e.state != away || e.listedAt == 0 && n.tickedAt != 0 || !b.owned() || b.busy {
 		return
 	}
 	// A pause may come before the fence, and last any time. The notes of that time are read before the next Tick.

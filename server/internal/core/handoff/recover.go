@@ -112,12 +112,20 @@ func (n *Node) readRoutes(r Leftovers) map[steering.Slot][]*bucket {
 }
 
 // destroyUnvoted ends the sockets that a follow-up had restored, and not yet voted for. Their flows are still forwarded.
+// In a quiet bucket such a socket may be a new client's, whose tuple was only just yielded. So there the notes come first.
 func (n *Node) destroyUnvoted(sockets []Observation) {
 	var flows []steering.Flow
 	for _, o := range sockets {
-		if e := n.bucketOf(o.Flow).entry(o.Flow); e != nil && e.state == away && o.State == Open {
+		switch e := n.bucketOf(o.Flow).entry(o.Flow); {
+		case e == nil || e.state != away || o.State != Open:
+		case e.bucket.owned() && e.bucket.route.Quiet:
+			n.yielded = append(n.yielded, e)
+		default:
 			flows = append(flows, o.Flow)
 		}
+	}
+	if len(n.yielded) > 0 {
+		n.do(Flush{})
 	}
 	if len(flows) > 0 {
 		n.do(Destroy{flows})

@@ -52,3 +52,48 @@ func TestASynAckFromLongAfterTheFenceTakesNoTupleBack(t *testing.T) {
 		t.Error("one that no client can have had has taken the tuple from its holder")
 	}
 }
+
+// The last agent had fenced the tuple, and died before it read the note of a SYN-ACK from just before that.
+func TestANewAgentTakesBackATupleWhoseSYNWasAnsweredAsItWasGivenAway(t *testing.T) {
+	old, b := successor(time.Second)
+	old.Step(time.Second, from(there, b.listID, Held{Claim: b.claim(), Flows: []HeldFlow{{Flow: theFlow, State: Open}}}))
+	n, _ := Recover(Config{Self: old.self, Layout: old.layout}, time.Second, Leftovers{
+		Buckets: map[steering.Bucket]steering.Route{b.id: b.route},
+		Flows:   map[steering.Flow]steering.Route{theFlow: b.entry(theFlow).route},
+		Sockets: []Observation{{Flow: theFlow, State: HalfOpen}},
+	})
+	if n.Step(time.Second, Handshake{Flow: theFlow, At: time.Second}); n.bucket(b.id).entry(theFlow).heldBy(there.Addr) {
+		t.Errorf("the new client's packets go to the holder, which has another connection")
+	}
+}
+
+func TestANewAgentEndsAForwardedTuplesSocketUnlessItHasJustAnsweredItsSYN(t *testing.T) {
+	for _, noted := range []bool{false, true} {
+		old, b := successor(time.Second)
+		n, actions := Recover(Config{Self: old.self, Layout: old.layout}, time.Second, Leftovers{
+			Buckets: map[steering.Bucket]steering.Route{b.id: b.route},
+			Flows:   map[steering.Flow]steering.Route{theFlow: {Kind: steering.Forward, Peer: there.Addr}},
+			Sockets: []Observation{{Flow: theFlow, State: Open}},
+		})
+		flushes := has[Flush](actions)
+		if noted {
+			actions = append(actions, n.Step(time.Second, Handshake{Flow: theFlow, At: time.Second})...)
+		}
+		if flushes {
+			actions = append(actions, n.Step(time.Second, Flushed{})...)
+		}
+		if has[Destroy](actions) == noted {
+			t.Errorf("with noted = %t: %+v", noted, actions)
+		}
+	}
+}
+
+func TestOnlyTheNotesThatTheLastAgentLeftTakeAStragglersTuple(t *testing.T) {
+	n, b := owner()
+	e := b.add(theFlow)
+	n.sendAway(e, there.Addr)
+	n.Step(time.Second/2, Tick{})
+	if n.Step(time.Second/2, Handshake{Flow: theFlow, At: time.Second / 2}); !b.entry(theFlow).heldBy(there.Addr) {
+		t.Error("a fenced SYN-ACK has taken the tuple from its holder")
+	}
+}
