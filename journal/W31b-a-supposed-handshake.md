@@ -77,3 +77,13 @@ These ran in a lab, with two clients of each family:
 None was reset. A drain in a flood took 10.2 and 10.3 s. The gate of the build before was run with the new route, and took it for a plain seal.
 Only read: the other users of the quiet bit, which all look at a bucket's route or at a real holder; a verdict's seal, which this one never replaces; and an earlier agent's recovery.
 The threat model now says that a forged SYN can cause that wait.
+
+## W31h: a follow-up that aborts lets a SYN in
+
+**How it showed.** Seed 4611686019157398728. A drain had given up a tuple's handshake. The follow-up that was to say so held a new client's SYN, and aborted. The SYN was answered, and its socket was destroyed 50 ms later.
+
+**Cause.** An abort delivers what was held before any seal is back. The tuple still counted as unfinished, so the new handshake got only what was left of the old one's time, which was nothing.
+
+**Fix.** A handshake that has been given up no longer counts against the next. `TestASYNThatAnAbortedFollowUpLetsInGetsItsTime` and the seed failed before. The fix has had no review.
+
+**Cost.** After such an abort, a SYN for that same tuple may hold the drain up for 10 s more, and again after each further abort. Without an abort, the tuple is forwarded and nothing changes.

@@ -83,7 +83,7 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [W29 and W30: two schedules in a fresh million](W29-W30-two-schedules.md)
 - [W29b to W29g, W30b to W30d, and H2e: more fresh schedules](W29b-more-schedules.md)
 - [W31: an old connection won its tuple](W31-an-old-connection-wins.md)
-- [W31b to W31d, and W31f: an earlier handshake used up a new one's time](W31b-a-supposed-handshake.md)
+- [W31b to W31d, W31f and W31h: an earlier handshake used up a new one's time](W31b-a-supposed-handshake.md)
 - [W30e and S15f: the next fresh schedules](W30e-S15f-fresh-schedules.md)
 - [W31e, and W31g (narrowed, and open): a SYN was answered as its tuple was yielded](W31e-a-syn-as-a-tuple-is-yielded.md)
 - [W40: a new WebSocket said that it was resumed](W40-a-new-websocket-said-resumed.md)

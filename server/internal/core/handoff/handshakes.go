@@ -113,4 +113,5 @@ func (n *Node) writeOff(e *entry) {
 	n.routeFlow(e, steering.Route{Kind: steering.Forward, Peer: e.bucket.route.Peer})
 	n.do(Destroy{[]steering.Flow{e.flow}})
 	n.become(e, gone)
+	e.unfinished = false // a follow-up that aborts lets in the SYNs that it held, and their clients need their time
 }

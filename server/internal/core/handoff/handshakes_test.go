@@ -179,3 +179,23 @@ func TestAFloodsFollowUpsDoNotTakeTheTurnsOfConnections(t *testing.T) {
 		t.Errorf("%d follow-ups have begun, and the connection's: %v", len(n.sources), begun)
 	}
 }
+
+// The drain had given up a tuple's handshake. A new client's SYN was held by the follow-up that was to say so, which aborted.
+func TestASYNThatAnAbortedFollowUpLetsInGetsItsTime(t *testing.T) {
+	const now = handshakeTimeout + time.Second
+	n, b := owner()
+	n.Step(0, Handshake{Flow: theFlow})
+	leaveAll(n)
+	for at := time.Duration(0); at <= now; at += recallInterval {
+		recallAll(n, at)
+	}
+	halfOpen := Observed{[]Observation{{Flow: theFlow, State: HalfOpen}}}
+	if !has[Destroy](n.Step(now, halfOpen)) {
+		t.Fatal("the first handshake was not given up")
+	}
+	(&source{Node: n, followUp: true, parts: []*bucket{b}}).reclaim()
+	n.Step(now, Handshake{Flow: theFlow, At: now})
+	if has[Destroy](n.Step(now+sweepInterval, halfOpen)) {
+		t.Errorf("a client that has just had its SYN-ACK loses its socket, and will be reset")
+	}
+}
