@@ -90,7 +90,7 @@ func (d *Detector) Round(m fleet.Members, answers []Answer, vacant func(fleet.Ga
 			}
 			d.gates[g.Peer] = state
 			h.note(g, state, state.graced > d.grace && !unsure || spent(g))
-		case state.refused > rounds(Lease+slack):
+		case state.refused > rounds(LeaseOver):
 			h.Fenced = append(h.Fenced, g.Peer)
 		}
 	}

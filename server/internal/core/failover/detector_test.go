@@ -97,6 +97,7 @@ func TestAGatewayDiesOnlyAfterItsGracePeriodAndItsLease(t *testing.T) {
 	s.after(failover.Round, "dying")
 	s.off = nil // too late
 	s.after(failover.Lease+failover.Round, "dying")
+	s.after(failover.Lease, "dying") // it may have woken to an old packet, just before its lease would have lapsed
 	s.after(time.Second, "dead")
 }
 

@@ -32,8 +32,9 @@ const (
 
 	// Lease is how long a gate may send after it last heard from a front that vouches for it.
 	Lease = 3 * time.Second
-	// LeaseOver is by when it has surely stopped.
-	LeaseOver = Lease + slack
+	// LeaseOver is by when it has surely stopped, after the front last vouched. That packet may have
+	// waited for a paused machine until its lease was nearly over, and then given it another.
+	LeaseOver = 2*Lease + slack
 	// ResetProof is how long a gateway may reset unknown tuples, after it asked the store
 	// whether it has a successor. So a successor waits that long before it takes over.
 	ResetProof = 3 * time.Second

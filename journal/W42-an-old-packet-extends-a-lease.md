@@ -1,0 +1,16 @@
+# W42: an old packet outlasted the wait for a lease
+
+**How it showed.** In one of a million fresh schedules (seed 721539112 at 0fafa32), a gateway acknowledged bytes 0.4 s after it was declared dead. That breaks P16.
+
+**Cause.** Its packets to the fronts were being lost, so it was unheard, and kept its lease by those that came the other way. It was then paused for 2.7 s, and the fronts stopped vouching for it meanwhile.
+It woke with its lease still alive, to a packet that had been vouched for before. That gave it 3 s more. The fronts had waited only 3.3 s, as if no packet could be later than 0.3 s. The real gate does the same (`keep_alive`).
+
+**Fix.** They wait for two leases (`LeaseOver`). An old packet counts only while the lease is alive, so it is at most one lease late. A drained front waits as long, if a gateway is dying.
+
+**Tests.** `TestAGatewayDiesOnlyAfterItsGracePeriodAndItsLease` demands the longer wait, and fails without it. It is the one test whose timing changed, since it pins that wait. The seed passes.
+
+**Cost.** A silent gateway's clients are reset 3 s later: 10 s after the grace period, not 7. A drain that waits for such a death does so too. A reboot or `relay dead` is as prompt as before. Fronts of an older build wait the shorter time, but a death needs every front's word.
+
+**What lost.** The gate could give less to a packet that follows a gap. That costs no time, but a gateway that cannot reach the fronts would then lose its lease to a few lost heartbeats. It was not built.
+
+**Not covered.** By reading, a second pause that begins before the first one's packets have all been taken in could extend the lease once more.
