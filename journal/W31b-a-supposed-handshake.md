@@ -84,6 +84,9 @@ The threat model now says that a forged SYN can cause that wait.
 
 **Cause.** An abort delivers what was held before any seal is back. The tuple still counted as unfinished, so the new handshake got only what was left of the old one's time, which was nothing.
 
-**Fix.** A handshake that has been given up no longer counts against the next. `TestASYNThatAnAbortedFollowUpLetsInGetsItsTime` and the seed failed before. The fix has had no review.
+**Fix.** A handshake that has been given up no longer counts against the next. `TestASYNThatAnAbortedFollowUpLetsInGetsItsTime` and the seed failed before.
 
 **Cost.** After such an abort, a SYN for that same tuple may hold the drain up for 10 s more, and again after each further abort. Without an abort, the tuple is forwarded and nothing changes.
+
+**Review.** The test fails without the fix. After an abort the tuple is no longer sealed, so any SYN gets those 10 s, not only one that was held. By reading, a flood has no way to abort a follow-up but to make an agent late, and one that commits ends it.
+But while they all abort, each handshake that is given up counts as progress, so the drain may go on until its deadline instead of failing. It could not have succeeded. That is now part of S16b (`TestAbortedFollowUpsBuyAForgedSYNNoMoreTime`).

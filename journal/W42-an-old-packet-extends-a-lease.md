@@ -5,7 +5,7 @@
 **Cause.** Its packets to the fronts were being lost, so it was unheard, and kept its lease by those that came the other way. It was then paused for 2.7 s, and the fronts stopped vouching for it meanwhile.
 It woke with its lease still alive, to a packet that had been vouched for before. That gave it 3 s more. The fronts had waited only 3.3 s, as if no packet could be later than 0.3 s. The real gate does the same (`keep_alive`).
 
-**Fix.** They wait for two leases (`LeaseOver`). An old packet counts only while the lease is alive, so it is at most one lease late. A drained front waits as long, if a gateway is dying.
+**Fix.** They wait for two leases (`LeaseOver`). An old packet counts only while the lease is alive, so after one pause it is at most one lease late. A drained front waits as long, if a gateway is dying.
 
 **Tests.** `TestAGatewayDiesOnlyAfterItsGracePeriodAndItsLease` demands the longer wait, and fails without it. It is the one test whose timing changed, since it pins that wait. The seed passes.
 
@@ -13,4 +13,13 @@ It woke with its lease still alive, to a packet that had been vouched for before
 
 **What lost.** The gate could give less to a packet that follows a gap. That costs no time, but a gateway that cannot reach the fronts would then lose its lease to a few lost heartbeats. It was not built.
 
-**Not covered.** By reading, a second pause that begins before the first one's packets have all been taken in could extend the lease once more.
+**Review.** The bound is right for one pause. The detector's test fails with one lease and with three, so it is as strict. A chaos run with four long outages of gateways kept every promise.
+Three waits in the checks were built on the 7 s, and now allow the same 3 s more: the chaos judge's for a death by the timer, and two of the audit's scripts. One of those would have healed its gateway before it was dead. The audit was not run.
+Only read: `RelayGatewayOverdue` waits 15 s, and a gateway is now dying for 7; a drain's 90 s still outlast a death at 70.
+
+## W42b (open): old packets can follow one another
+
+Each old packet that comes while the lease is alive extends it, however old it is. So no wait is long enough for a machine that keeps pausing before it has taken in its queue, or for a link whose queue grows past 3.3 s.
+`TestOldPacketsCannotKeepALeaseUntilItsGatewayIsDead` shows that on the real gate, and is expected to fail. No simulation or lab has shown it.
+
+No fix has been tried. The tunnel carries its sender's clock, so the gate could ignore a packet that is much later than that sender's others. Heartbeats would need one too, and a mistake there would cost healthy gateways their leases.

@@ -86,7 +86,7 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [W31b to W31d, W31f and W31h: an earlier handshake used up a new one's time](W31b-a-supposed-handshake.md)
 - [W30e and S15f: the next fresh schedules](W30e-S15f-fresh-schedules.md)
 - [W31e, and W31g (narrowed, and open): a SYN was answered as its tuple was yielded](W31e-a-syn-as-a-tuple-is-yielded.md)
-- [W42: an old packet outlasted the wait for a lease](W42-an-old-packet-extends-a-lease.md)
+- [W42, and W42b (open): an old packet outlasted the wait for a lease](W42-an-old-packet-extends-a-lease.md)
 - [W40: a new WebSocket said that it was resumed](W40-a-new-websocket-said-resumed.md)
 
 ## Hangs, crashes and drains that fail

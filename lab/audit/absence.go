@@ -88,7 +88,7 @@ func (r *round) declareDead(gateway string) {
 	})
 }
 
-// awaitResets gives a gateway's death the 7 s that it takes to be declared, and its clients time to send.
+// awaitResets gives a gateway's death the 10 s that it takes to be declared, and its clients time to send.
 func (r *round) awaitResets(gateway string) {
 	r.add(&r.record.proven, span{gateway, now(), now() + servedAgain})
 	time.Sleep(servedAgain)

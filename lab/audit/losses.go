@@ -127,6 +127,6 @@ func (r *round) outliveTarget(flags string, wait func()) {
 	r.add(&r.record.calm, span{from: from, to: now()})
 	time.Sleep(loss.from + r.grace() - now())
 	r.awaitResets("gw2")
-	// A client that tried just before the verdict, which follows the grace period, is reset only at its next try.
-	time.Sleep(retriedBy(span{from: loss.from, to: loss.from + r.grace() + 7*sec}) - patience - now())
+	// A client that tried just before the verdict, 10 s after the grace period, is reset only at its next try.
+	time.Sleep(retriedBy(span{from: loss.from, to: loss.from + r.grace() + 10*sec}) - patience - now())
 }

@@ -283,7 +283,7 @@ func (r *round) mourn(gateway string) {
 // isolated has the fleet declare dead a gateway that is still running, and then lets it speak again.
 func isolated(r *round) {
 	r.shuffle(func() { r.lose("gw2", "cut") })
-	time.Sleep(r.record.losses[0].to + r.grace() + 12*sec - now())
+	time.Sleep(r.record.losses[0].to + r.grace() + 15*sec - now())
 	r.fault("pause gw2, heal gw2")
 	time.Sleep(2 * sec)
 	r.fault("resume gw2")

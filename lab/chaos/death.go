@@ -23,11 +23,19 @@ type death struct {
 	from, struck, until, mended time.Time
 	// No reset is allowed before proven: its reboot, an operator's word, or the end of the grace period.
 	proven time.Time
+	early  bool // it was proven before that end
 
 	had       survey.Sockets          // by the dead
 	owned     func(capture.Flow) bool // the buckets of a dead host
 	elsewhere []survey.Sockets        // by each other gateway that was running, between the death and its proof
 	surveyed  time.Time
+}
+
+func (d death) declaring() time.Duration {
+	if d.early {
+		return declaring
+	}
+	return timingOut
 }
 
 func (r *run) recordDeath(d *death) {

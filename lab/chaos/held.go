@@ -38,14 +38,14 @@ func (e evidence) isInDoubtOfAStraggler(name string, f capture.Flow, when time.D
 func (l log) isLongDead(name string, when time.Duration) bool {
 	return slices.ContainsFunc(l.deaths, func(d death) bool {
 		return d.wholeHost && d.gateway == name && when < sinceEpoch(d.mended) &&
-			when > l.outlasting(sinceEpoch(d.from), d.proven.Sub(d.from)+declaring, func(o outage) bool { return o.node != name })
+			when > l.outlasting(sinceEpoch(d.from), d.proven.Sub(d.from)+d.declaring(), func(o outage) bool { return o.node != name })
 	})
 }
 
 // hasJustLostItsOwner needs no sample, since the gates change too fast for those just then.
 func (l log) hasJustLostItsOwner(f capture.Flow, when time.Duration) bool {
 	return slices.ContainsFunc(l.deaths, func(d death) bool {
-		return d.wholeHost && when >= sinceEpoch(d.from) && when <= max(sinceEpoch(d.from)+servedAgain, sinceEpoch(d.proven)+declaring) && d.owned(f)
+		return d.wholeHost && when >= sinceEpoch(d.from) && when <= max(sinceEpoch(d.from)+servedAgain, sinceEpoch(d.proven)+d.declaring()) && d.owned(f)
 	}) || l.anyOutage(func(o outage) bool { return o.effect == amnesiac && o.overlaps(when-servedAgain, when) })
 }
 
@@ -78,7 +78,7 @@ func (l log) lacksClaims(n lab.NodeStatus, when time.Duration) bool {
 // awaitsASuccessor reports whether a flow's bucket lost its owner, and the store has been kept from a gateway ever since.
 func (l log) awaitsASuccessor(name string, f capture.Flow, when time.Duration) bool {
 	return slices.ContainsFunc(l.deaths, func(d death) bool {
-		return d.wholeHost && when >= sinceEpoch(d.from) && d.owned(f) && when <= l.outlasting(sinceEpoch(d.proven), declaring, func(o outage) bool {
+		return d.wholeHost && when >= sinceEpoch(d.from) && d.owned(f) && when <= l.outlasting(sinceEpoch(d.proven), d.declaring(), func(o outage) bool {
 			return o.node == name && o.hidesTheStore() || o.isAmong(store)
 		})
 	})

@@ -11,8 +11,10 @@ import (
 const (
 	// settling is time for a node that has been mended to renew its lease or catch up.
 	settling = time.Second
-	// declaring is time to act on the proof of a death. The end of a grace period takes the longest, about 7 s.
+	// declaring is time to act on the proof of a death.
 	declaring = 10 * time.Second
+	// timingOut is for the end of a grace period, from which a death takes about 10 s.
+	timingOut = 13 * time.Second
 	// reconnecting is time for the daemons to find a store that answers, after one member has failed or come back.
 	reconnecting = 4 * time.Second
 )

@@ -31,7 +31,7 @@ func (r *run) bootGateway(ctx context.Context, d *death, g lab.NodeStatus, flags
 func (r *run) prove(d *death) {
 	if time.Now().Before(d.proven) {
 		r.surveyOthers(d)
-		d.proven = time.Now()
+		d.proven, d.early = time.Now(), true
 	}
 }
 

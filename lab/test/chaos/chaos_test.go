@@ -110,7 +110,7 @@ func TestABucketThatSticksIsCaught(t *testing.T) {
 }
 
 // A cut is no excuse for a death, nor for the resets that follow. With no operator to
-// drain it, the gateway has clients. Even with no grace a death takes 10 s, and this cut lasts 24.
+// drain it, the gateway has clients. Even with no grace a death takes 13 s, and this cut lasts 24.
 func TestADeathWithinTheGracePeriodIsCaught(t *testing.T) {
 	t.Parallel()
 	report := run(t, labtest.SabotagedBinDir(t), sabotage.NoGrace, "--connections 200 --churn 0 --round 1s --operators 0 --grace 90s --faults 1 --only isolate-gateway")

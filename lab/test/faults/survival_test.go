@@ -16,7 +16,7 @@ import (
 // putOff is how much later than its short grace period a gateway can first be dying.
 const putOff = failover.LeastUnheard - rig.ShortGrace
 
-// pastAVerdict is longer than it takes to declare a gateway dead.
+// pastAVerdict is longer than it takes to mark a gateway as dying, which cannot be undone.
 const pastAVerdict = failover.UnheardAfter + rig.ShortGrace + putOff + failover.Lease + time.Second
 
 // expectSameLives allows a gateway to have been unheard, which can be undone.

@@ -22,7 +22,7 @@ import (
 // patience is only there to end a test that has failed.
 const patience = time.Minute
 
-// ShortGrace has a gateway declared dead about 13 s after it falls silent. It is for the
+// ShortGrace has a gateway declared dead about 16 s after it falls silent. It is for the
 // tests of what follows a death, and of what must not be taken for one.
 const ShortGrace = time.Second
 

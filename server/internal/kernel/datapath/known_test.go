@@ -5,10 +5,13 @@ import (
 	"io"
 	"net"
 	"testing"
+	"time"
 
 	"github.com/gopacket/gopacket/layers"
+	"golang.org/x/sys/unix"
 
 	"github.com/tidewater/relay/internal/testkit"
+	"github.com/tidewater/relay/server/internal/core/failover"
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
@@ -58,5 +61,24 @@ func TestAGatewayThatHasJustBootedAnswersForAWorkerThatStartedFirst(t *testing.T
 	dropped := func() bool { return counters(t, f.gate)["drop_closed_port"] > 0 }
 	if await(t, "its fate", func() bool { return dropped() || counters(t, f.gate)["sent"] > 0 }); dropped() {
 		bug.Errorf("the SYN was dropped, so its client waits a second")
+	}
+}
+
+// A front's last packets queue up for a machine that keeps pausing, and takes in one each time that it wakes.
+func TestOldPacketsCannotKeepALeaseUntilItsGatewayIsDead(t *testing.T) {
+	t.Parallel()
+	bug := testkit.KnownBug(t, "W42b")
+	g := detachedGate(t)
+	setting{bucket: local}.apply(t, g, flow4)
+	leaseFor(g, failover.Lease)
+	for age := time.Duration(0); age < failover.LeaseOver; age += time.Second {
+		woke := readClock(unix.CLOCK_BOOTTIME)
+		_, _, err := run(g.objects.GateIngress, arriving(tunnel{frontAddr, gateAddr, 50000, 0, clockReading(-age), 1}.around(request(flow4))))
+		must(t, err)
+		if left := time.Duration(g.lease.until.Load() - woke); left > 0 && age+left > failover.LeaseOver {
+			bug.Errorf("it may send for %v after the front last vouched, and is dead after %v", age+left, failover.LeaseOver)
+			return
+		}
+		g.lease.until.Add(-int64(time.Second)) // a pause
 	}
 }
