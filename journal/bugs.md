@@ -170,3 +170,4 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [T6: relaytest counted a connection late](T6-a-late-count.md)
 - [T7: the tests' own retry limit ended a socket](T7-retries-that-wrapped.md)
 - [T8: a test's close waited for another test's child](T8-a-close-that-a-child-delayed.md)
+- [T9: sixty dials did not fit in 40 s, on a full host](T9-sixty-dials-on-a-full-host.md)

@@ -207,3 +207,16 @@ The same flags, on another idle host, in turn. **One run of three still missed t
 
 Three more ran on a shared machine, the last two under `perf`. The new build had 66 ms (control 164) and 116 (290), and `10ca791` failed with 635 (877).
 In those profiles the workers took the same CPU to serve, within 1%. A burst fills this machine, so a little more work, or a little noise, makes a long stall. We did not find more to remove.
+
+## The last build
+
+Steady traffic, in turn, on an idle host: `--burst=false --seed 42`. All passed.
+
+| build | drain, s | moved | unmoved | longest | µs a move | waited for a CPU, s |
+|---|---:|---|---:|---:|---:|---:|
+| `10ca791` | 10.7 | 94 (67) | 74 | 171 | 664 | 39.1 |
+| `cd2a13e` | 10.1 | 62 (36) | 47 | 115 | 665 | 17.4 |
+| `10ca791` | 4.3 | 54 (36) | 38 | 101 | 410 | 6.8 |
+| `cd2a13e` | 5.5 | 54 (39) | 37 | 97 | 509 | 1.2 |
+| `10ca791` | 2.9 | 50 (30) | 33 | 93 | 389 | 0.8 |
+| `cd2a13e` | 6.7 | 55 (41) | 46 | 105 | 591 | 13.9 |
