@@ -10,3 +10,10 @@ A follow-up's peer is blamed only if it has gone silent, or has not acknowledged
 **Test.** `TestAStuckStragglerIsNamedAndItsOwnerIsBlamedOnlyIfSilent`. **Cost.** None.
 
 **Review.** On a lab, a drain named the client, port and process of a stopped worker, of one with too much unsent, and of a closed listener that held a reset socket. It blamed no agent.
+
+## H13b, open: not while a handoff is open
+
+[The ninth check](promise-check-9.md) stopped a worker, restarted its agent, and ran `drain --within 5s`. The drain's error named only the healthy process, though `waiting_for` and the log named the stopped one.
+`drainGateway.State` looks for such workers only while no handoff is open, and the error is made from the last look alone. Another straggler was being asked for again and again; that its follow-up was open at the deadline is inferred.
+
+`TestAStoppedWorkerIsNamedThoughAHandoffIsOpen` shows it. No fix has been tried. The drain could keep the last names that it saw.

@@ -109,7 +109,7 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [H11: a daemon that kept restarting blocked failover](H11-daemons-that-keep-restarting.md)
 - [H12: a gateway that went with the store's contents got no successor](H12-a-gateway-that-goes-with-the-store.md)
 - [H12: a front without its daemon sent new clients to a dead gateway](H12-a-front-without-its-daemon.md)
-- [H13: a drain did not name the stopped worker that blocked it](H13-naming-a-stopped-worker.md)
+- [H13, H13b: a drain did not name the stopped worker that blocked it](H13-naming-a-stopped-worker.md)
 - [H14: a connection with over 32 MiB queued never moved](H14-a-big-ticket.md)
 - [H15: a drain failed though every download was whole](H15-finished-downloads.md)
 - [H16: the log stayed broken after its disk was full](H16-log-disk-full.md)

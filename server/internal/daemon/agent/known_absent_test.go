@@ -1,0 +1,42 @@
+package agent
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+
+	"github.com/tidewater/relay/internal/testkit"
+	"github.com/tidewater/relay/server/internal/core/fleet"
+	"github.com/tidewater/relay/server/internal/core/handoff"
+	"github.com/tidewater/relay/server/internal/core/steering"
+)
+
+func TestAStoppedWorkerIsNamedThoughAHandoffIsOpen(t *testing.T) {
+	bug := testkit.KnownBug(t, "H13b")
+	flow := steering.NewFlow(netip.MustParseAddrPort("198.51.100.1:40000"), netip.MustParseAddrPort("192.0.2.1:7000"))
+	owner := steering.Peer{Addr: netip.MustParseAddr("10.0.0.2"), Incarnation: 1}
+	// A new agent has one straggler, and no link to the worker that holds it.
+	named := func(open map[steering.Slot]steering.Record) bool {
+		l := &loop{table: oneWorker{}}
+		l.node, _ = handoff.Recover(handoff.Config{Layout: steering.Layout{Buckets: 1}}, 0, handoff.Leftovers{
+			Buckets: map[steering.Bucket]steering.Route{0: {Kind: steering.Forward, Epoch: 2, Peer: owner.Addr}},
+			Flows:   map[steering.Flow]steering.Route{flow: {Kind: steering.Local}},
+			Sockets: []handoff.Observation{{Flow: flow, State: handoff.Open}},
+			Records: open,
+		})
+		g := drainGateway{mail: newMailbox(t.Context()), members: &membership{}, counters: &counters{}}
+		g.members.latest.Store(&fleet.Members{})
+		go func() { (<-g.mail.inbox).run(l) }()
+		s := g.State()
+		if s.Handoffs != len(open) || s.Blockers[handoff.Unattended] != 1 {
+			t.Fatalf("it has %d handoffs, and the blockers %v", s.Handoffs, s.Blockers)
+		}
+		return slices.Contains(s.Absent, itsBeacon)
+	}
+	if !named(nil) {
+		t.Fatal("it is not named even with no handoff open")
+	}
+	if !named(map[steering.Slot]steering.Record{1: {Phase: steering.Committed, ID: 1, Peer: owner}}) {
+		bug.Errorf("a drain that failed now would not name the worker")
+	}
+}
