@@ -41,3 +41,23 @@ All seven of the audit's misses were of the 200 ms, at a load of about 400. They
 In six, nearly every late delivery was due in a burst, and the audit's own timer was 79 to 375 ms late.
 **`front-drains-vrrp` was not traced.** Its late deliveries were due outside a burst, about a second after a drained front's drain had ended and while it was being powered off. They waited 518 ms at most.
 Keepalived logged no election then, and the round's other such power cuts in that span show next to none. The record cannot rule out that packets still went to that front.
+
+
+## Afterwards, on a quiet host
+
+These were run by somebody who had written a fix, on the same product code. They do not replace the runs above.
+
+The audit's seven rounds ran once more with the same seed, at a load of 15, to tell the host's share from Relay's. All held, with a p99 of 8 to 36 ms; `front-drains-vrrp` had 20. So did the three reproductions of S8.
+
+## Simulation and chaos
+
+| run | commit | outcome |
+|---|---|---|
+| a million fresh schedules, and 700,000 of the four special kinds | 0fafa32 | one failed, which is [W42](W42-an-old-packet-extends-a-lease.md) |
+| as many again, also fresh | cd2a13e | all passed |
+| 1,000 faults, seeds 3207654 to 3207663, at a load of about 400 | cd2a13e | five of ten runs broke `short-stall`, with 200 to 349 ms. Every other promise was kept in all, by the judge that allowed a death only 10 s |
+| 1,000 more, seeds 2774997 to 2775006, with little beside them | the same product code | eight of ten passed. One had a p99 of 211 ms, and one [reset a client in its handshake](chaos-2774997.md) |
+
+The 211 ms (seed 2774999) came in the first seconds, as ten labs began at once, with no abort. It was not traced. 24 short runs with no faults, from that seed on, had 26 to 60 ms.
+
+H12e and H12f can each still fail a simulation. Each did so once in 100,000 schedules of `TestSkippedGateways`.

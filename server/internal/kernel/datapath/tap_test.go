@@ -43,15 +43,16 @@ func outlastsItsAgent(t *testing.T, kept bool) bool {
 	must(t, f.gate.Close())
 
 	// Nobody repeats these. The second shows when the first has had its turn.
+	// Each draws a reset. A SYN would be dropped for its age, if the next gate were slow to load.
 	first, second := flow4, neighbourOf(flow4)
 	arrivals := f.client.watchSegments()
 	answered := func(flow steering.Flow) bool {
 		return slices.ContainsFunc(arrivals(), func(tcp *layers.TCP) bool { return uint16(tcp.DstPort) == flow.Client.Port() })
 	}
-	f.client.sendRaw(segment(first.Client, first.Service, layers.TCP{SYN: true}, nil))
+	f.client.sendRaw(segment(first.Client, first.Service, layers.TCP{ACK: true, Seq: 1, Ack: 1}, nil))
 	await(t, "a held packet", func() bool { return counters(t, orphan)["held"] > 0 })
 	f.gateway.openGate().SetPhase(slot, steering.Aborted)
-	f.client.sendRaw(segment(second.Client, second.Service, layers.TCP{SYN: true}, nil))
+	f.client.sendRaw(segment(second.Client, second.Service, layers.TCP{ACK: true, Seq: 1, Ack: 1}, nil))
 	await(t, "an answer", func() bool { return answered(second) })
 	return answered(first)
 }
