@@ -14,6 +14,7 @@ It woke with its lease still alive, to a packet that had been vouched for before
 **What lost.** The gate could give less to a packet that follows a gap. That costs no time, but a gateway that cannot reach the fronts would then lose its lease to a few lost heartbeats. It was not built.
 
 **Review.** The bound is right for one pause. The detector's test fails with one lease and with three, so it is as strict. A chaos run with four long outages of gateways kept every promise.
+A second reader found chaos's judge eased for clients that do not wait for the verdict, and those have their 10 s again. A reboot just after the grace period still gets up to 3 s too many.
 Three waits in the checks were built on the 7 s, and now allow the same 3 s more: the chaos judge's for a death by the timer, and two of the audit's scripts. One of those would have healed its gateway before it was dead. That round passes, as does `grace-ends`. In a lab the first reset came 10.4 s after the grace period.
 Only read: `RelayGatewayOverdue` waits 15 s, and a gateway is now dying for 7; a drain's 90 s still outlast a death at 70.
 

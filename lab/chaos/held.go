@@ -45,7 +45,11 @@ func (l log) isLongDead(name string, when time.Duration) bool {
 // hasJustLostItsOwner needs no sample, since the gates change too fast for those just then.
 func (l log) hasJustLostItsOwner(f capture.Flow, when time.Duration) bool {
 	return slices.ContainsFunc(l.deaths, func(d death) bool {
-		return d.wholeHost && when >= sinceEpoch(d.from) && when <= max(sinceEpoch(d.from)+servedAgain, sinceEpoch(d.proven)+d.declaring()) && d.owned(f)
+		wait := declaring
+		if _, its := d.had[f]; its { // only the dead gateway's own clients wait for the verdict
+			wait = d.declaring()
+		}
+		return d.wholeHost && when >= sinceEpoch(d.from) && when <= max(sinceEpoch(d.from)+servedAgain, sinceEpoch(d.proven)+wait) && d.owned(f)
 	}) || l.anyOutage(func(o outage) bool { return o.effect == amnesiac && o.overlaps(when-servedAgain, when) })
 }
 
@@ -78,7 +82,7 @@ func (l log) lacksClaims(n lab.NodeStatus, when time.Duration) bool {
 // awaitsASuccessor reports whether a flow's bucket lost its owner, and the store has been kept from a gateway ever since.
 func (l log) awaitsASuccessor(name string, f capture.Flow, when time.Duration) bool {
 	return slices.ContainsFunc(l.deaths, func(d death) bool {
-		return d.wholeHost && when >= sinceEpoch(d.from) && d.owned(f) && when <= l.outlasting(sinceEpoch(d.proven), d.declaring(), func(o outage) bool {
+		return d.wholeHost && when >= sinceEpoch(d.from) && d.owned(f) && when <= l.outlasting(sinceEpoch(d.proven), declaring, func(o outage) bool {
 			return o.node == name && o.hidesTheStore() || o.isAmong(store)
 		})
 	})
