@@ -33,6 +33,9 @@ type ListenConfig struct {
 	// Gather is how long input for parked connections may wait for more, once some has just
 	// come. A few milliseconds save a busy server a good part of its CPU, which would go on
 	// waking threads. By default input waits only behind a crowd, and for 1 ms.
+	//
+	// It is off since every request may wait that much longer. Set it where CPU is short. Its gain was not measured alone: with three other
+	// changes, a delivery's CPU fell from 65-69 to 45-50 µs. See journal/wake-ups.md.
 	Gather time.Duration
 
 	// MaxState is the size of the largest state that may travel. A connection

@@ -122,4 +122,8 @@ func (p *parkedConn) endIfPanicking() {
 // Go wakes an idle thread whenever a goroutine becomes ready, and in a virtual machine that
 // costs more than serving a message. So this keeps GOMAXPROCS no higher than the load
 // needs. Unless the program uses cgo, it also lets every timer be 2 ms late, for good.
+//
+// It is off unless called, since it affects the whole process, and a timer may then be 2 ms late. Call it in a process that does little but
+// serve many connections. Its control of GOMAXPROCS cut a delivery's CPU from 65-66 to 60-62 µs. The gain of its timers was not measured
+// alone. See journal/wake-ups.md.
 func SaveWakeups(ctx context.Context) { saveWakeups(ctx) }

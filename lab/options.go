@@ -52,14 +52,21 @@ type Options struct {
 	OpenPorts    []int         `json:"open_ports,omitempty"` // as in "relay agent --open-port"
 	BinDir       string        `json:"bin_dir"`              // by default, that of this program
 
+	// These make a lab more like a real site, so that it can show that site's faults. They are off since the plain lab needs no BIRD,
+	// keepalived or nftables, and real hosts have no fixed ARP. Turn on those that a test is about. No gain was measured. See
+	// journal/no-router.md, and journal/ordinary-hosts.md for the firewall. FixedARP, which chaos needs, has no entry.
 	Routers    int  `json:"routers,omitempty"`    // that run BGP between the clients and the fronts
 	Keepalived bool `json:"keepalived,omitempty"` // the fronts share the VIPs by VRRP
 	FixedARP   bool `json:"fixed_arp,omitempty"`  // on a flat subnet, packets for a gateway that is off still reach the wire
 	Firewall   bool `json:"firewall,omitempty"`   // gateways and fronts track connections, and drop by default
 
+	// EchoOnly fits more gateways on a machine, and is off since the contract's lab has Tidewater. Turn it on for hundreds. Its gain was
+	// reasoned, not measured: see journal/scale.md. Proxy is off since it needs a backend that you start. Turn it on to try one. It has no
+	// gain to measure: see journal/proxy.md.
 	EchoOnly bool `json:"echo_only,omitempty"` // the gateways run no Tidewater, whose every worker follows the whole feed
 	Proxy    bool `json:"proxy,omitempty"`     // the gateways run relay-proxy too
 	// Each gives "relay store" a value for --wait-for-all: true, or false. With neither it has its default.
+	// Set one only to test that setting, which has no gain to measure here. See journal/L10-waiting-for-all.md.
 	StoresWaitForAll bool `json:"stores_wait_for_all,omitempty"`
 	StoresGoOn       bool `json:"stores_go_on,omitempty"`
 }

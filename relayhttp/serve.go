@@ -17,6 +17,9 @@ type Option struct{ apply func(*listener) }
 
 // WithGoAway has a drain send GOAWAY on each HTTP/2 connection. Its requests finish,
 // and its client then connects again, to another gateway.
+//
+// Without it a drain waits until those clients leave, since HTTP/2 cannot move. It is off because they must then reconnect. Use it whenever
+// the server offers HTTP/2. The gain was not measured. See journal/net-http.md.
 func WithGoAway() Option { return Option{func(l *listener) { l.goAway = true }} }
 
 // Serve is server.Serve for connections that can move. It wraps the server's Handler,

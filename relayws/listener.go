@@ -42,6 +42,9 @@ type Config struct {
 
 	// Compress agrees to permessage-deflate with clients that offer it. Each message
 	// is compressed alone, and MaxMessageSize limits it both before and after.
+	//
+	// It saves bandwidth, and is off since each message then costs CPU, again for each client that it goes to. Turn it on for large messages
+	// of text on slow links. Neither the gain nor the cost was measured, and the journal has no entry for it.
 	Compress bool
 
 	// OnPong, if set, is called by the read that comes across a pong. It may set

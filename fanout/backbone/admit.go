@@ -28,6 +28,9 @@ func Secret(secret string) nats.Option {
 }
 
 // AdmitAnybody lets whoever can reach the port read and write every topic, unless there is a secret.
+//
+// That spares giving every client a secret, and the cost of TLS, which was not measured. It is off since a stranger could forge any message.
+// Use it only in a lab, or until an older fleet has its secret. See journal/S6-log-open-to-all.md.
 func AdmitAnybody() Option { return func(s *Server) { s.open = true } }
 
 // ErrNoSecret is wrapped by the error for a log that other hosts could reach, and that could not tell them from strangers.

@@ -20,6 +20,9 @@ const leastPayload = 128<<10 + envelope
 type StreamOption int
 
 // AssumeSync is your word that the servers sync, for those that cannot be asked.
+//
+// It lets you use a NATS whose monitoring port is closed, and gains no speed. It is off since a power loss takes confirmed messages if you are
+// wrong. Give it only when you have seen sync_interval: always on every server. See journal/L2-log-power-loss.md.
 const AssumeSync StreamOption = 1
 
 // CreateStream prepares a NATS cluster of your own to be the backbone. It then needs at least one [Client.Route].

@@ -27,6 +27,8 @@ const (
 // is Strict, no proof is required of a log until that has given one. From then on, it always is. The zero Dialer only refuses strangers on loopback.
 type Dialer struct {
 	Secret []byte
+	// Strict refuses an impostor from the first link on. It is off since it also refuses a NATS of the operator's own. Set it when the log is
+	// known to be ours and to have the secret. There is no gain to measure. See journal/S6-log-open-to-all.md.
 	Strict bool
 	Memory string // a file that says that it has, until the operator removes it. Its directory is not made
 

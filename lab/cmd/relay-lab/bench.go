@@ -47,6 +47,8 @@ fails if any promise was broken. See docs/lab/bench.md.`,
 	}
 	f := cmd.Flags()
 	f.BoolVar(&out.json, "json", false, "print the report as JSON")
+	// --compare and --overhead put Relay beside its alternatives. They are off since each takes several runs. Use them to renew the published
+	// figures. They have no gain to measure. See journal/comparisons.md and journal/targets.md.
 	f.BoolVar(&compare, "compare", false, "run relay, drop, reconnect and reconnect-paced in turn, and measure the floor")
 	f.StringVar(&out.reportDir, "report", "", "write the comparison to this directory, as Markdown with plots")
 	f.BoolVar(&out.summary, "summary", false, "end with the comparison as one line, from which benchplot draws the report")
@@ -67,8 +69,12 @@ func addBenchFlags(cmd *cobra.Command, o *bench.Options) {
 	f.IntVar(&o.Move, "move", 0, "shed this many connections instead of draining, and leave the power on")
 	f.IntVar(&o.Moves, "moves", o.Moves, "repeat --move this many times, back to back")
 	f.IntVar(&o.Drains, "drains", o.Drains, "drain this many gateways at once")
+	// This shows what a target's death costs the source's clients: at most 134 ms with 60,000, and 6.9 s in one small run. It is off since the
+	// target's own are lost. Use it after a change to aborts. See journal/targets-3.md.
 	f.BoolVar(&o.KillTarget, "kill-target", false, "kill one of the drain's targets as a burst strikes")
 	f.IntVar(&o.Busy, "busy", o.Busy, "more clients, which exchange a message every 10 ms")
+	// This gains nothing, and so is off: one seed's p99 was 174 ms with it, and 61 without. Use it to compare with a smaller machine. See
+	// journal/targets-3.md.
 	f.BoolVar(&o.Shared, "shared-cores", false, "give no node cores of its own, as on a machine with fewer than 32")
 	f.IntVar(&o.Connections, "connections", o.Connections, "connections on the gateway that is drained")
 	f.IntVar(&o.Bystanders, "bystanders", 0, "connections on the other gateways (default a tenth as many)")
@@ -90,6 +96,8 @@ func addBenchFlags(cmd *cobra.Command, o *bench.Options) {
 	f.DurationVar(&o.Path.RTT, "rtt", 0, "add this to the clients' round trip")
 	f.DurationVar(&o.Path.Jitter, "jitter", 0, "and up to this much more")
 	f.Var(suffixed{&o.Path.LossPercent, "%"}, "loss", "packets lost each way, as in 1%")
+	// This catches a second sender. It is off since it takes CPU from what is being timed; how much was not measured. Use it after a change to
+	// the fence. See journal/bench-workload.md.
 	f.BoolVar(&o.Capture, "capture", false, "capture on the gateways' links and check for one sender at a time")
 }
 

@@ -70,6 +70,8 @@ func addChaosFlags(cmd *cobra.Command, o *chaos.Options) {
 	f.IntVar(&o.Operators, "operators", o.Operators, "drains and moves under way at once")
 	f.IntVar(&o.Fleet.Gateways, "gateways", o.Fleet.Gateways, "gateways in the lab")
 	f.IntVar(&o.Fleet.Routers, "routers", 0, "BGP routers in the lab; they add the faults "+strings.Join(chaos.RouterKinds(), ", "))
+	// This finds faults that only connection tracking shows. It is off since it needs nftables. Use it in some runs of every campaign. No gain
+	// was measured. See journal/stricter-chaos.md.
 	f.BoolVar(&o.Fleet.Firewall, "firewall", false, "give gateways and fronts a stateful firewall")
 	f.DurationVar(&o.Fleet.SteeringSkew, "steering-skew", o.Fleet.SteeringSkew, "make each front apply each update up to this late")
 	f.DurationVar(&o.Fleet.Grace, "grace", o.Fleet.Grace, "the fleet's grace period, which the long faults outlast")

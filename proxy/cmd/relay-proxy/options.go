@@ -16,6 +16,8 @@ import (
 const (
 	secretVariable = "RELAY_PROXY_SECRET"
 	// openVariable is no flag, so that it can be set before an upgrade.
+	// It keeps a fleet whose log has no secret running, and is off since whoever can reach that log may forge messages. Set it only in a lab,
+	// or until the log has its secret. There is no gain to measure. See journal/S6-log-open-to-all.md.
 	openVariable = "RELAY_PROXY_OPEN_LOG"
 )
 
@@ -41,11 +43,17 @@ func parseOptions(args []string) (o options, err error) {
 	}
 	backend := flags.String("backend", "", "the `URL` that gets every request")
 	flags.StringVar(&o.listen, "listen", ":7080", "the `address` for clients")
+	// TLS needs a certificate, so it is off. Turn it on whenever clients cross the internet. There is no gain to measure. See
+	// journal/proxy.md.
 	flags.StringVar(&o.listenTLS, "listen-tls", "", "the `address` for clients over TLS")
 	flags.StringVar(&o.cert, "cert", "", "the certificate chain's PEM `file`, which is read again when it changes")
 	flags.StringVar(&o.key, "key", "", "the PEM `file` of its private key")
 	flags.StringVar(&o.publish, "publish", "127.0.0.1:5561", "the `address` for publish calls")
+	// This lets a backend on another host publish with no key. It is off since anybody who can reach the address could too. Turn it on only
+	// where the network admits the backend alone. There is no gain to measure. See journal/S6-log-open-to-all.md.
 	flags.BoolVar(&o.publishWithoutKey, "publish-without-key", false, "let anyone who can reach that address publish")
+	// Metrics are off since each proxy on a host needs a port of its own for them. Give one wherever proxies are monitored. There is no gain
+	// to measure, and no entry in the journal.
 	flags.StringVar(&o.metrics, "metrics", "", "the `address` for /metrics")
 	flags.StringVar(&o.Issuer, "issuer", "relay-proxy", "the `name` in Grip-Sig")
 	flags.DurationVar(&o.Timeout, "backend-timeout", hold.DefaultTimeout, "how long the backend may take to answer")
@@ -53,7 +61,12 @@ func parseOptions(args []string) (o options, err error) {
 	flags.IntVar(&o.Calls, "backend-calls", hold.DefaultCalls, "the most requests with WebSocket events that the backend has at once")
 	flags.StringVar(&o.nats, "nats", "", "the log's NATS `servers`, with commas between; by default, this process runs the log")
 	flags.StringVar(&o.natsCredentials, "nats-credentials", "", "a NATS credentials `file`")
+	// With a NATS cluster, the log outlives a host: killing the leader of three lost nothing. This is off since the proxy's own log needs no
+	// router, and with a cluster most proxies are fed by one. Turn it on in the few that are to feed the rest. No gain in speed was measured.
+	// See journal/proxy-at-scale.md.
 	flags.BoolVar(&o.route, "route", false, "create the log's stream in a NATS of your own, and feed other proxies from it")
+	// This lets you use a NATS whose monitoring port is closed, and gains no speed. It is off since a power loss takes confirmed messages if
+	// you are wrong. Turn it on only when you have seen that setting on every server. See journal/L2-log-power-loss.md.
 	flags.BoolVar(&o.natsSyncs, "nats-syncs", false, "with --route: every server has sync_interval: always, though it cannot be asked at port 8222")
 	flags.IntVar(&o.replicas, "replicas", 1, "of the stream that --route creates")
 	flags.TextVar(&o.logListen, "log-listen", netip.MustParseAddrPort("127.0.0.1:4222"), "the `address` at which other proxies reach this one's log, if they have the same secret")

@@ -43,9 +43,17 @@ func newAgentCommand() *cobra.Command {
 	flags.register(cmd, monitor.AgentPort)
 	cmd.Flags().StringVar(&socket, "socket", workerlink.DefaultSocket, "where workers find the agent")
 	cmd.Flags().StringVar(&cgroup, "cgroup", "/sys/fs/cgroup", "the cgroup v2 `directory` that has every worker, where the agent keeps a frozen socket from being bound to another port")
+	// This keeps whoever can merely log in from being a worker. It is off so that a developer can run one by hand. Turn it on for any host
+	// that others log in to, as the package's unit does. There is no gain to measure, here or for the next three. See
+	// journal/S5-another-users-port.md.
 	cmd.Flags().BoolVar(&workers.ServiceUsersOnly, "only-service-users", false, "let only system users, systemd's dynamic users and each --worker-user run workers")
+	// Nobody is excepted by default, since each is trusted with a port. Name a login user who runs your service. See the same entry.
 	cmd.Flags().StringSliceVar(&workers.Also, "worker-user", nil, "another `user` who may run workers, in spite of --only-service-users")
+	// This lets root's connections move to a service that has stopped running as root. It is off since their TLS secrets go with them. Set it
+	// for that change. See the same entry.
 	cmd.Flags().StringSliceVar(&workers.ForRoot, "for-root", nil, "a `user` whose workers may be given the connections that root's have accepted")
+	// This lets clients reach a server that does not use Relay. No port is open by default, or the VIPs would expose all that the host listens
+	// on, and such connections cannot move. Open one only for a service that is meant to be public. See journal/ordinary-hosts.md.
 	cmd.Flags().Func("open-port", "a `port` that clients may reach at the VIPs though no worker has it; repeat it for each", func(list string) error {
 		for text := range strings.SplitSeq(list, ",") {
 			port, err := strconv.ParseUint(text, 10, 16)

@@ -52,6 +52,9 @@ A host without which the store has no majority is drained all the same, but the 
 		},
 	}
 	flags.register(cmd)
+	// A pace spreads a drain's work. There is none by default, since it makes the drain slower, and fails it at the deadline. Give one on a
+	// busy fleet, or when time is limited. With 30s, one seed's drain took 16.6 s, and the p99 stall was 69 ms, against 61 flat out. So no
+	// gain in stall was shown. See journal/targets-3.md.
 	cmd.Flags().DurationVar(&flags.Within, "within", 0, "spread the drain over this time, and stop if it takes longer")
 	cmd.Flags().StringSliceVar(&flags.To, "to", nil, "the only `gateways` to move connections to; by default any that serve")
 	cmd.Flags().BoolVar(&flags.detach, "detach", false, "return once the drain has begun")

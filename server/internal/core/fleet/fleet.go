@@ -89,6 +89,9 @@ type Members struct {
 	// every daemon remembers the members, and gives them back to a store that has lost them.
 	Commits []steering.Commit `json:",omitempty"`
 	// Balancing says that the operator has switched automatic balancing on.
+	// That cools a hot gateway with no command: in 2.0 to 3.0 s on average, on labs of up to 18,000 clients (docs/guides/balancing.md). It is
+	// off in a new fleet, so that nothing moves unasked. Turn it on if some gateways' clients can become much busier than the rest. It was not
+	// timed with 60,000 on a gateway. See journal/balancing.md.
 	Balancing bool
 	// Rolling says that a roll has begun, and has neither finished nor been abandoned.
 	Rolling bool
