@@ -18,7 +18,7 @@ No run saw a wrong or lost byte, a second sender, a connection that broke with n
 
 ## Relay's faults
 
-- **New, [H13b](H13-naming-a-stopped-worker.md#h13b-open-not-while-a-handoff-is-open)** (P25, P95). In one `paused-worker` of four, a failed drain's error named only the healthy process. Its progress named the stopped one.
+- **New, [H13b](H13-naming-a-stopped-worker.md#h13b-not-while-a-handoff-is-open)** (P25, P95). In one `paused-worker` of four, a failed drain's error named only the healthy process. Its progress named the stopped one.
 - **W18b** (P37), in `agents`. A connection moved 9.4 s after `rebalance` had exited 0. The agent's log names that client's unfinished TLS handshake.
 - **S16b** (P97). The drain in `flood-holds-back` took 18.5 s. That in `flood-forgets` took 38.6 s, aborted 243 handoffs and passed over two healthy targets; that this is S16b and X16b is inferred. Both rounds count as held.
 

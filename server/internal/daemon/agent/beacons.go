@@ -2,6 +2,7 @@ package agent
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tidewater/relay/internal/workerlink"
 	"github.com/tidewater/relay/server/internal/core/handoff"
@@ -69,4 +70,13 @@ func (l *loop) absentWorkers(among func(beacons []string) []string) []string {
 		return []string{"(unknown: " + err.Error() + ")"}
 	}
 	return among(beacons)
+}
+
+// unlinkedWorkers names the workers that are alive and have no link. Looking
+// lengthens a freeze, so during handoffs the answer may be a second old.
+func (l *loop) unlinkedWorkers(inHandoff bool) []string {
+	if !inHandoff || time.Since(l.unlinkedAt) > time.Second {
+		l.unlinked, l.unlinkedAt = l.absentWorkers(l.node.Unlinked), time.Now()
+	}
+	return l.unlinked
 }

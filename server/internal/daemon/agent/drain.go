@@ -50,8 +50,8 @@ func (g drainGateway) State() drain.State {
 		if s.Empty() {
 			l.step(handoff.PollWorkers{})
 			s.Absent = l.absentWorkers(n.Unaccounted)
-		} else if s.Buckets+s.Handoffs == 0 && s.Blockers[handoff.Unattended] > 0 {
-			s.Absent = l.absentWorkers(n.Unlinked)
+		} else if s.Buckets == 0 && s.Blockers[handoff.Unattended] > 0 {
+			s.Absent = l.unlinkedWorkers(s.Handoffs > 0)
 		}
 		return s
 	})

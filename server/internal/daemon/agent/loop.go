@@ -48,6 +48,8 @@ type loop struct {
 	overdue     overdue
 	suspended   map[handoff.Loan]*socket
 	witnesses   witnesses
+	unlinked    []string // the workers that a drain last found with no link
+	unlinkedAt  time.Time
 
 	waiting     map[uint64]chan<- handoff.Decided // by request
 	requests    uint64

@@ -5,14 +5,12 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
 func TestAStoppedWorkerIsNamedThoughAHandoffIsOpen(t *testing.T) {
-	bug := testkit.KnownBug(t, "H13b")
 	flow := steering.NewFlow(netip.MustParseAddrPort("198.51.100.1:40000"), netip.MustParseAddrPort("192.0.2.1:7000"))
 	owner := steering.Peer{Addr: netip.MustParseAddr("10.0.0.2"), Incarnation: 1}
 	// A new agent has one straggler, and no link to the worker that holds it.
@@ -37,6 +35,6 @@ func TestAStoppedWorkerIsNamedThoughAHandoffIsOpen(t *testing.T) {
 		t.Fatal("it is not named even with no handoff open")
 	}
 	if !named(map[steering.Slot]steering.Record{1: {Phase: steering.Committed, ID: 1, Peer: owner}}) {
-		bug.Errorf("a drain that failed now would not name the worker")
+		t.Error("a drain that failed now would not name the worker")
 	}
 }
