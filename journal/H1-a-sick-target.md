@@ -1,5 +1,7 @@
 # H1: one sick gateway failed every other's drain
 
+**Found by:** the review of 10ca791, which reproduced a known issue.
+
 **How it showed.** A gateway whose application was dead, hung, full or rejected the state was the lightest, so every round of a drain
 offered it everything. The drain failed after 35 s beside a healthy target, and left the sick one the empty buckets, and so two in
 five of the new clients. The balancer fed a hung one unasked.

@@ -1,5 +1,7 @@
 # H10: a stale memory brought back a removed gateway
 
+**Found by:** H10: the review of 10ca791. H10b and H10c: not recorded.
+
 **How it showed.** gw3 was removed, and its host joined as gw9. The store returned empty, and an agent that had been stopped put gw3 back at that address.
 The store was never restored, gw9's agent exited, and no command helped.
 

@@ -1,5 +1,7 @@
 # H11: a daemon that kept restarting blocked failover
 
+**Found by:** the review of 10ca791.
+
 **How it showed.** A gateway lost power while one front's daemon, or one successor's agent, restarted every 2 s. New clients waited for as long as that went on.
 
 **Cause.** A new daemon's empty report counted as hearing everybody. A new agent began its wait of 3 s again, and its share of the buckets was kept for it.

@@ -1,5 +1,7 @@
 # H12: a front without its daemon sent new clients to a dead gateway
 
+**Found by:** H12: the review of 10ca791, which reproduced a known issue. H12c: a reviewer of the fix. H12d: not recorded.
+
 **How it showed.** With one front's daemon stopped, that front's share of a dead gateway's new clients waited, even after `relay dead`.
 
 **Cause.** Only the daemon changed a front's steering.

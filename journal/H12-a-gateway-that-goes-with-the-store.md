@@ -1,5 +1,7 @@
 # H12: a gateway that went with the store's contents got no successor
 
+**Found by:** H12: the review of 10ca791. H12e: the simulation, in a review of the fix. H12f: the simulation.
+
 **How it showed.** A gateway was frozen just as the store came back empty. Its new clients waited until it was back or dead.
 
 **Cause.** Nobody could inherit until every gateway had put its claims back, since a missing one may have connections in any bucket.

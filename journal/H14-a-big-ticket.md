@@ -1,5 +1,7 @@
 # H14: a connection with over 32 MiB queued never moved
 
+**Found by:** the review of 10ca791.
+
 **How it showed.** With large TCP buffers, one client that was not reading failed every drain, and each try broke the link of the target's worker.
 
 **The cause.** The ticket in `Adopt` held the whole snapshot, and a message holds 32 MiB.

@@ -1,5 +1,7 @@
 # H15: a drain failed though every download was whole
 
+**Found by:** the review of 10ca791.
+
 **How it showed.** A server checked `Moving` between its writes. The drain completed each last `Write`, the server closed, and the drain said that it had cut those clients off.
 
 **Cause.** Three closes in a row after `Moving` count as a server that closes instead of handing off.

@@ -1,5 +1,7 @@
 # H16: the log stayed broken after its disk was full
 
+**Found by:** the review of 10ca791.
+
 **How it showed.** Publishing got 503 long after there was room, and `log_up` was 1.
 
 **Cause.** NATS takes no message after a failed write, until it is restarted.

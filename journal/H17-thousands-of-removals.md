@@ -1,5 +1,7 @@
 # H17: the fronts' daemons exited after 8,192 removals
 
+**Found by:** the review of 10ca791.
+
 **How it showed.** Each exited at every start, since its map of refused leases was full.
 
 **Cause.** Every removed address stayed in the store's list, and in that map.

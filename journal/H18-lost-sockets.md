@@ -1,5 +1,7 @@
 # H18: sockets that were removed
 
+**Found by:** the review of 10ca791.
+
 **How it showed.** A second `relay store` failed on its port, but had first deleted the running one's sockets. That one stayed up, and answered nobody new.
 
 **Cause.** The directory was emptied unchecked, and nothing ever looked at the sockets again.

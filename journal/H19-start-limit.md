@@ -1,5 +1,7 @@
 # H19: systemd gave up on the proxy
 
+**Found by:** the review of 10ca791.
+
 **How it showed.** Before the network was up, `relay-proxy --route` exited at once, five times in a second, and its unit stayed down.
 
 **Cause and fix.** The two units lacked `StartLimitIntervalSec=0`, which the daemons' have. They now have it, and wait a second between starts.

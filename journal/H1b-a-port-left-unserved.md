@@ -1,5 +1,7 @@
 # H1b: a drain left a port unserved
 
+**Found by:** not recorded.
+
 **How it showed.** One gateway alone served some port, which had no connection just then. Its drain exited 0, and the port's new clients were refused.
 The balancer and `relay rebalance` also gave buckets to a gateway that lacked a port.
 

@@ -1,5 +1,7 @@
 # H1c: a worker that was full seemed to have room
 
+**Found by:** chaos.
+
 **How it showed.** Chaos's new `full-target` fills a gateway's only echo worker from its own host. A drain then gave that gateway 1,374 buckets,
 whose new echo clients nobody would have accepted. The dry run named it as a target.
 

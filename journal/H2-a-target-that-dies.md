@@ -1,5 +1,7 @@
 # H2: a target that died in a drain failed it
 
+**Found by:** H2: the review of 10ca791, which reproduced a known issue. H2b: a reviewer of the fix.
+
 The first fix, below, has since given way to [one that does not wait](H2c-a-target-that-stays-away.md). What became of the stragglers is at the end.
 
 **How it showed.** A target lost power between a commit and its acknowledgement, and stayed off. The drain exited 1 after 35 s,

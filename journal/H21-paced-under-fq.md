@@ -1,5 +1,7 @@
 # H21: under fq, a slowly paced connection never moved
 
+**Found by:** the review of 10ca791.
+
 **Cause.** A connection moves once its segments have left the host. The longest wait was 2 s, and `fq` keeps a segment for up to 10.
 
 **Fix.** A handoff waits 11 s if every one of its connections has been left behind five times, so that no other is frozen for it.

@@ -1,5 +1,7 @@
 # H22: a move forgot the segment size that probing had found
 
+**Found by:** the review of 10ca791.
+
 **How it showed.** On a path that drops big packets and sends no ICMP, the first full segment after a move was lost, and the client waited 3 s while the target searched again.
 
 **Cause.** The snapshot had the path's MTU and the peer's limit. `tcp_mtu_probing` changes neither, and no option sets its state.

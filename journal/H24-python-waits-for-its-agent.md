@@ -1,5 +1,7 @@
 # H24: the Python worker stalled its clients while the agent was paused
 
+**Found by:** the review of 10ca791.
+
 **How it showed.** With 500 clients and an agent that read nothing, a client spent most of its time in waits of a second.
 
 **Cause.** The worker has one thread, and a send on the link waited up to a second. It then dropped the link, made a new one, and filled that too.

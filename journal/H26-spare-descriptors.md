@@ -1,5 +1,7 @@
 # H26: a worker with no descriptor left could not be drained
 
+**Found by:** the review of 10ca791.
+
 **How it showed.** A worker had spent most of its descriptors on other things, and clients had taken the rest. Not one connection moved.
 
 **Cause.** Lending a socket duplicates its descriptor, and accepting took each one that came free.

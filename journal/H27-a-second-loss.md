@@ -1,5 +1,7 @@
 # H27: a second loss of the store left its restore hanging
 
+**Found by:** the first check of the promises.
+
 **How it showed.** The [check of the promises](promise-check-1.md) wiped the store three times in 17 s, once while a front was paused. Minutes later, every drain still failed.
 
 **Cause.** To end a restore, a front waits for the others, in one generation of the store. When that generation was lost, it set its barrier again, in the same

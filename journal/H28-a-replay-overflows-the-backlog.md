@@ -1,5 +1,7 @@
 # H28: on Linux 6.1, a replay could drop held packets
 
+**Found by:** a run of the tests in a guest; whose is not recorded.
+
 **How it showed.** `TestNoPacketIsLostOrDoubledWhilePhasesChange` timed out in a busy 6.1 guest, and then in 1 run of 32. That run lost 211 of 10,000 packets.
 The gate counted no drop, but `softnet_stat` did. A client would have had to retransmit.
 

@@ -1,5 +1,7 @@
 # H29: an agent with few descriptors refused every handoff
 
+**Found by:** CI.
+
 **How it showed.** `TestAgentsWithFewDescriptorsTakeTurns` failed in CI. The target ran out of descriptors on each try, and the drain failed after 35 s.
 
 **Cause.** An agent kept a quarter of its limit for itself: 64 of that test's 256. The fixes had added maps to the gate, and an idle agent now holds 71.

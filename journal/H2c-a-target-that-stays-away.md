@@ -1,5 +1,7 @@
 # H2b, H2c: a target that stays away
 
+**Found by:** H2b: a reviewer of H2's first fix. H2c: not recorded. H2d: a reviewer of the fix for those two.
+
 **How it showed.** A target's agent died just after a commit, and its host lived on. The drain failed after 35 s beside a healthy gateway, and the new clients of those buckets got no answer.
 It also failed if that target merely owned the bucket of a straggler. If the target was unheard, the drain waited out the grace period, or failed after 90 s.
 

@@ -1,5 +1,7 @@
 # H3: after a cut, subscribers heard nothing for minutes
 
+**Found by:** the review of 10ca791.
+
 **How it showed.** After 40 s, 1,900 of 2,000 still lacked a later message.
 
 **Cause.** Each read the whole log by itself, two at a time.

@@ -1,5 +1,7 @@
 # H30: a dead gateway's client lost its tries to a roll
 
+**Found by:** H30: the fourth check of the promises. H30b: first listed by the fix's author.
+
 **How it showed.** In the audit's `roll-death`, 2 of a dead gateway's 127 clients were reset only 86 s after its reboot. The judge was right.
 
 **Cause.** A gate that cannot rule out a hidden pause [resets nobody](../docs/design/liveness.md#proof-before-a-reset) until its agent has read the store again, which takes up to a second.

@@ -1,5 +1,7 @@
 # H31: a successor went on giving buckets back to a dead gateway
 
+**Found by:** the audit, on a fleet of mixed builds.
+
 **How it showed.** In the audit's `return-alone`, on a fleet of mixed builds, a gateway returned, was drained at once, and rebooted. Two others then logged `took over buckets` seven and six times in 6 s, until the round ended,
 though nothing had failed. No client was harmed. Three more runs of that round did not show it.
 

@@ -1,5 +1,7 @@
 # H4: a gateway with no worker kept its new clients
 
+**Found by:** the review of 10ca791, which reproduced a known issue.
+
 **How it showed.** A gateway's only worker was killed. Its share of new clients was refused for as long as anybody watched.
 
 **Cause.** Nothing acted on it.

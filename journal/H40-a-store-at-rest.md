@@ -1,5 +1,7 @@
 # H40: a store at rest seemed to have gone silent
 
+**Found by:** a reviewer of L8d's fix.
+
 **How it showed.** An agent that had been restarted on an idle lab logged `lost track of the store: it has gone silent` every 3 s, for two minutes. The store was well.
 
 **Cause.** A follower reads everything, watches from the next revision, and asks for a sign of life each second. etcd gives none until it has reached the watch's first revision.

@@ -1,5 +1,7 @@
 # H5: a front took another's name
 
+**Found by:** the review of 10ca791.
+
 **How it showed.** A cloned host replaced the record of a serving front. That one stayed announced but was no member, and 26 of 200 clients hung.
 
 **Cause.** Registering overwrote the address.

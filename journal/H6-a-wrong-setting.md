@@ -1,5 +1,7 @@
 # H6: a restart with a wrong setting took the gate down
 
+**Found by:** the review of 10ca791.
+
 **How it showed.** An agent was started once with another host's `addr`, or another `link`, and every client of its gateway hung.
 
 **The cause.** It replaced the running programs before anything had checked either. A front did the same.

@@ -1,5 +1,7 @@
 # H7: under keepalived, a host that was cut from its peers took the VIP
 
+**Found by:** H7: the review of 10ca791. H7b: a reviewer of the fix.
+
 **Cause.** Standby lowers a VRRP priority, and a host that hears no peer compares it with nobody. It cannot just withdraw: to it, a cut looks the same as the loss of both its peers, and then it must serve alone.
 
 **Fix.** A master that misses a peer sends a signed packet to the VIP by way of the router, every 10 ms. If that does not come back, the router believes another master. A preferred one then sends its own

@@ -1,5 +1,7 @@
 # H8: a target that failed before its vote froze a follow-up's clients
 
+**Found by:** the review of 10ca791.
+
 **How it showed.** A bucket's owner lost its agent while it restored stragglers. Their holder aborted, and yet 24 of 24 clients
 had no answer until that agent was back.
 

@@ -1,5 +1,7 @@
 # H9: the store hung without a majority
 
+**Found by:** the review of 10ca791.
+
 **How it showed.** With two disks of three wiped and all three restarted, the store never came back. SIGTERM did not end a member that had
 never had a majority. A member that restarted between two that could not hear each other waited for ever for them to elect a leader.
 

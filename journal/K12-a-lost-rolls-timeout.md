@@ -1,5 +1,7 @@
 # K12: a lost roll was not given its own timeout
 
+**Found by:** not recorded; the review of 10ca791 listed it from the record.
+
 **Cause.** The daemons put back only that a roll had not ended. So after a wipe the next roll waited 20 s for a lock of an hour, whose hook could still reboot a gateway.
 
 **Fix.** Taking the lock stores its timeout among the members. The daemons put back the longest that any remembers, and a roll that is already waiting heeds one that comes late.

@@ -1,5 +1,7 @@
 # K13: a move restarted a `PUB`'s retries
 
+**Found by:** not recorded; the review of 10ca791 listed it from the record.
+
 **How it showed.** By reading: an answer is lost, the backbone is away for over five minutes, and a move begins the four minutes again. The backbone
 has forgotten the ID by then.
 

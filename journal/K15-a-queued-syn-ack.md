@@ -1,5 +1,7 @@
 # K15: a SYN-ACK in a full queue can leave after a move (open)
 
+**Found by:** the audit (findings 24 and 29); the review of 10ca791 listed it from the record.
+
 **How it shows.** A SYN-ACK passes the gate and waits in the link's queue. A handoff's messages overtake it, and it leaves when the bucket is another gateway's.
 
 **Cause.** No socket is charged for a SYN-ACK, so no handoff can wait for one. It is put in the same line as the handoff's messages. A cookie is not, or a flood would

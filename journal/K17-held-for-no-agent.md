@@ -1,5 +1,7 @@
 # K17: packets that are held for a dead agent are dropped
 
+**Found by:** not recorded; the review of 10ca791 listed it from the record.
+
 **Fixed** where systemd keeps descriptors, as the package's unit has it do. Open elsewhere.
 
 **Cause.** Held packets go to a TAP, whose queue ends with the agent's descriptor. Clients' tries were lost, so they [backed off](slow-restarts.md).

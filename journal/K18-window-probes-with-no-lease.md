@@ -1,5 +1,7 @@
 # K18: a silent gateway's window probes never leave
 
+**Found by:** not recorded; the review of 10ca791 listed it from the record.
+
 **Cause.** A probe that found the lease lapsed vanished, and asked for a new one. That lasts 3 s, and the next probe came later.
 
 **Fix** (`bpf/probes.h`). The gate keeps each probe's header for a second, and makes the front's echo, or a clone of it, into that probe. It leaves through the fence, like any other.

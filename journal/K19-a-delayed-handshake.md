@@ -1,5 +1,7 @@
 # K19: a drain ends a handshake that a fault has delayed
 
+**Found by:** the TLS half: chaos (seed 5007). The TCP half: not recorded. The review of 10ca791 listed both from the record.
+
 **Open,** but for short faults, and those that a gateway can see.
 
 **Cause.** The agent cannot tell a slow client from a slow path, and a stranger must not be able to hold up a drain.

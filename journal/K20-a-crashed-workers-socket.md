@@ -1,5 +1,7 @@
 # K20: a crashed worker's socket fails a drain
 
+**Found by:** chaos (seed 6003); the review of 10ca791 listed it from the record.
+
 **Fixed** while its client takes the bytes. Open for a client that takes none.
 
 **Cause.** The socket has no descriptor, so it cannot be dumped, and ending it would lose what the worker wrote. A drain saw no progress, however much the client was taking.

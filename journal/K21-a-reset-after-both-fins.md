@@ -1,5 +1,7 @@
 # K21: a reset two minutes after both FINs
 
+**Found by:** K21: [chaos](chaos-excuses.md); the review of 10ca791 listed it from the record. K21b: the third check of the promises.
+
 **How it showed.** A client missed the last ACK of a closed connection, and kept its socket open. Its bucket moved. It repeated its FIN, which Linux does for 15 minutes, and was reset after two.
 
 **Cause.** A TIME_WAIT moved only as a fence on resets. Nothing acknowledged the FIN.

@@ -1,5 +1,7 @@
 # K22: a pacing limit outlived its agent
 
+**Found by:** not recorded; the review of 10ca791 listed it from the record.
+
 **How it showed.** If an agent died within eight round trips of a move, a BBR connection stayed limited to the rate that it had then.
 
 **Cause.** Only a timer in the agent lifted the limit, and the next agent has no descriptor for the socket.

@@ -1,5 +1,7 @@
 # K24: a move shrank a small buffer's window
 
+**Found by:** K24: `TestTwins` (seed 15636); the review of 10ca791 listed it from the record. K24b: a reviewer of the fix.
+
 **How it showed.** With a receive buffer of 4 KiB, one segment of 117 bytes after a move cut the window's limit to a quarter. See [urgent-byte.md](urgent-byte.md).
 
 **Cause.** Linux judges how much a buffer holds from the overhead of any segment that is as large as it expects. `connect` takes that guess from the receive window, which is zero

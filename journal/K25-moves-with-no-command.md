@@ -1,5 +1,7 @@
 # K25: connections move with no command
 
+**Found by:** K25: not recorded; the review of 10ca791 listed it from the record. K25b: that review. K25c: not recorded.
+
 **How it showed,** by reading. A gateway and its successor both return from a cut, and the successor's agent restarts. It then asks the first gateway for the bucket, whose connections move.
 
 **Cause.** Whom a successor stood in for (`keptFor`) was only in its agent's memory.

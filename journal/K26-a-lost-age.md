@@ -1,5 +1,7 @@
 # K26: a tuple went to the older socket
 
+**Found by:** not recorded; the review of 10ca791 listed it from the record.
+
 **Cause.** A socket's age was kept in tables, by its hash. Later handshakes overwrote it, a flood did so in seconds, and only an agent wrote there. With an age unknown, the successor's socket wins.
 
 **First fix.** The agent copies the note to a second table once a worker has the connection. That left a flood while no agent ran, and a clash of hashes.

@@ -1,5 +1,7 @@
 # K27: another eBPF program could bypass the fence
 
+**Found by:** K27: not recorded; the review of 10ca791 listed it from the record. K27b: not recorded.
+
 **How it showed.** A program that put itself first on the link, and passed packets straight on, let a frozen socket's byte reach its client.
 
 **Cause.** The order of the programs was checked on a timer, and not when a fence went up.

@@ -1,5 +1,7 @@
 # What is left of the lost data, clause by clause
 
+**Found by:** see each bug's own entry, linked below.
+
 Somebody who had written none of these fixes went through each clause of the README's rows. *Proved* means that two runs which need different acts look the same to Relay, or that no process of Relay's is left to act.
 
 | row | clause | verdict |

@@ -1,5 +1,7 @@
 # L1: a move threw away a departed client's last messages
 
+**Found by:** the review of 10ca791.
+
 **How it showed.** TLS and WebSocket clients sent 8,000 orders, saw them acknowledged, and left. A drain or `Retire` followed, the
 application read 600, and the drain exited 0. Over plain TCP it read them all.
 

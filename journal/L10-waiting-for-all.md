@@ -1,5 +1,7 @@
 # L10: the store lost writes by default
 
+**Found by:** the review of 10ca791, which reproduced a known issue.
+
 **How it showed.** A member acknowledged a write, and was rolled back in place while the leader was down. It elected the third, which
 had never had that write, and they answered without it.
 

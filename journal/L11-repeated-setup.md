@@ -1,5 +1,7 @@
 # L11: a repeated setup erased the operator's files
 
+**Found by:** the review of 10ca791.
+
 **How it showed.** The yearly renewal wrote over `relay.yaml` and `bird.conf`, a BGP password included. Run without `relay-fleet/`, it
 made a new authority and installed it on a live host. Both exited 0.
 

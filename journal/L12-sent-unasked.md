@@ -1,5 +1,7 @@
 # L12: a message was sent to a backend that had not asked for it
 
+**Found by:** the review of 10ca791.
+
 **How it showed.** A backend that held a request for 7 s and then dropped it unread cost the client its message, and its connection.
 
 **Cause.** After a third of the timeout with no `100 Continue`, net/http sent the body anyway. From then on the backend might have acted, so it could not be sent again.

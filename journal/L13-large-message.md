@@ -1,5 +1,7 @@
 # L13: a large message stopped its hub for ever
 
+**Found by:** the review of 10ca791.
+
 **How it showed.** A confirmed message of 1,000,000 bytes never came, nor did later ones.
 
 **Cause.** It joined a batch that was partly full, and NATS refused the sum. The hub asked again, with the same result.

@@ -1,5 +1,7 @@
 # L14: `UNSUBBED` followed a gap
 
+**Found by:** the review of 10ca791.
+
 **How it showed.** A client that grew slow while its `UNSUB` waited got `UNSUBBED` without its last messages.
 
 **Cause.** A slow subscriber's queue is dropped, and `Owed` then said that nothing was.

@@ -1,5 +1,7 @@
 # L15: a request that met Shutdown was dropped
 
+**Found by:** a reviewer of the fix for L7b and L8b.
+
 **How it showed.** Of 960 requests sent around an aborted move and a `Shutdown`, 12 were read and never served. A stream that moved in just then was closed.
 
 **Cause.** After `Shutdown`, `net/http` closes a connection when it has read a request, or is idle, whatever has arrived. A plain server does the same, but a move makes it likelier:

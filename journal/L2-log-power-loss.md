@@ -1,5 +1,7 @@
 # L2: a power loss of the log took confirmed publications
 
+**Found by:** L2: the review of 10ca791, which reproduced a known issue. L2b: not recorded; the documents already admitted it.
+
 **How it showed.** 20 of 20 publications that had got 200 were gone after the log's disk was stopped unflushed.
 
 **Cause.** NATS confirms a message once it is written, and syncs every two minutes.

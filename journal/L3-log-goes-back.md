@@ -1,5 +1,7 @@
 # L3: a log that came back empty or older gave a silent gap
 
+**Found by:** the review of 10ca791, which reproduced a known issue.
+
 **How it showed.** 5 of 15 confirmed messages arrived, and the connection stayed open.
 
 **Cause.** The log used its numbers again, and a position was only a number. The proxy polled for two signs that a regrown or older log does not give.

@@ -1,5 +1,7 @@
 # L4: a connection that ended during a recovery lost its input
 
+**Found by:** the review of 10ca791.
+
 **How it showed.** A socket was suspended when its agent restarted, or when only its worker's link dropped. If the client then sent
 bytes, saw them acknowledged, and closed or reset, no application read them.
 

@@ -1,5 +1,7 @@
 # L5: a departed client's last messages were only in the proxy's memory
 
+**Found by:** the review of 10ca791.
+
 **How it showed.** While the backend restarted, a client sent a message and closed cleanly. A drain exited 0, the host was powered off, and the backend never heard it.
 
 **Cause.** The proxy closed the socket first, and retried in the background, where no drain could see it. Its relatives: whatever was still in the socket was dropped

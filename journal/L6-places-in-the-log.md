@@ -1,5 +1,7 @@
 # L6: the backend's orders had no place in the log
 
+**Found by:** L6: the review of 10ca791. L6b, L6c and L6e: reviewers of the fixes. L6d: the fourth check of the promises.
+
 **How it showed.** The backend published, got 200, and answered `CLOSE`: 49 of 50 clients closed cleanly without the message. With a slow link to the log, a new stream
 missed what was published after its answer, and a client got what was published after it was unsubscribed.
 

@@ -1,5 +1,7 @@
 # L7: Go's usual graceful stop cut downloads short
 
+**Found by:** the review of 10ca791.
+
 **How it showed.** A worker closed its listener, waited for its handlers, and exited. `Write` and `Close` had returned nil, but ten clients of ten got part of a file and a clean FIN.
 
 **Cause.** Closing the listener retired it, so the agent asked for every connection. That completes a blocked `Write` by keeping its bytes in the process, which then exited.

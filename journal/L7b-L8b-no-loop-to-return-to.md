@@ -1,5 +1,7 @@
 # L7b and L8b: after Close, there may be no loop to return to (L7c is open)
 
+**Found by:** L7b: a reviewer of L7's fix. L8b: a reviewer of L8's. L7c: a reviewer of the fix for both.
+
 **How they showed.** A server had an accept loop of its own, or that of `net/http`, and closed its listener. `Retire` then moved nothing that was being served (L7b).
 And if a move that had begun failed over 5 s later, and no other worker took the connection within `Linger`, it was reset with its input unread (L8b).
 After `Shutdown` that went for any that came back, or was never accepted.

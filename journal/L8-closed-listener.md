@@ -1,5 +1,7 @@
 # L8: a move that failed came back to a closed listener
 
+**Found by:** the review of 10ca791.
+
 **How it showed.** After `Listener.Close`, connections that the other worker refused hung until `Linger` closed them, with their input unread.
 
 **Cause.** They were queued for an `Accept` that had already failed. The layers also closed clients whose handshake had finished, and who had sent more, if the application had not yet accepted them.

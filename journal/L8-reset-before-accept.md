@@ -1,5 +1,7 @@
 # L8, again: a client that was reset before a closed listener had passed it on
 
+**Found by:** a run of `lab/test/endings`; whose is not recorded.
+
 **How it showed.** In `lab/test/endings`, on two cores. Three clients sent their input, saw it acknowledged, and were reset, just as their listener was closed in a drain.
 No application ever read it, and the drain failed after 35 s: "socket is not connected".
 

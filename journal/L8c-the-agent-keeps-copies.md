@@ -1,5 +1,7 @@
 # L8c: a worker's exit lost what its closed listener held (L8d is open)
 
+**Found by:** L8c: first listed by the author of the fix for L7b and L8b. L8d: first listed by the author of L8c's fix.
+
 **How it showed.** A worker closed its listener and exited, with no `Retire`. It still held a move that was undecided, or clients that no other worker had taken, as in any restart
 of a host's only worker. Their input had been acknowledged, and nobody read it.
 

@@ -1,5 +1,7 @@
 # L9: the backlog that a move left ended the connection
 
+**Found by:** the review of 10ca791.
+
 **How it showed.** A client that paused was reset after 229 KB of 4 MB. One that read steadily saw a later write time out, or got no close frame. None of that happened without a move.
 
 **Cause.** A move completes a blocked `Write` by keeping its bytes. The wait for them then fell on whatever came next: `Linger`, the next write's deadline, or the second that a layer allows for its last words.

@@ -1,5 +1,7 @@
 # S1: a client could forge `Resumed`
 
+**Found by:** the review of 10ca791.
+
 **How it showed.** A client ended a chunked request's trailer with `\n\n`, and asked for a public stream behind it. After a move, its next request
 counted as resumed, and read a private stream with no login. The same trailer got one request another's answer, or made `Upgrade` panic and leak its socket.
 

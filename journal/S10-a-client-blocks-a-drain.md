@@ -1,5 +1,7 @@
 # S10: any HTTP client could block a drain
 
+**Found by:** S10: the review of 10ca791. S10a to S10c: first listed by reviewers of the fix.
+
 | how it showed | cause | fix |
 |---|---|---|
 | one byte behind a stream's request | a move was heard only by net/http's background read, which ends at the first byte | that read gets no bytes, and goes on listening. So does a goroutine, after a FIN |

@@ -1,5 +1,7 @@
 # S11: a client could get round the proxy's filter
 
+**Found by:** the review of 10ca791.
+
 **How it showed.** Some libraries take a request for WebSocket events by its `Accept`, which was not checked. `Upgrade: h2c` gave a tunnel in which nothing was dropped.
 And a page that reflected its request gave away a `Grip-Sig`, which could publish for an hour.
 

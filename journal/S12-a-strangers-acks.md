@@ -1,5 +1,7 @@
 # S12: a stranger's ACKs keep a dead gateway alive
 
+**Found by:** S12: the review of 10ca791. S12b: not recorded.
+
 **How it showed.** Twelve bare ACKs a second kept a gateway that had lost power from being declared dead. Its clients got silence, and no reset. `relay dead` was refused too.
 
 **Cause.** A successor took acknowledgements that move on for a sign that the old owner still serves. Anybody can send those.

@@ -1,5 +1,7 @@
 # S13: a front's UDP services could be reached at a VIP
 
+**Found by:** the review of 10ca791.
+
 **How it showed.** Under keepalived, a client got answers from a front's port 161 at both VIPs.
 
 **Cause.** The VIP is then an address of the front's link, and the front passed to its stack whatever it did not steer. Only a gate dropped that.

@@ -1,5 +1,7 @@
 # S14: a removed node's address could still tunnel
 
+**Found by:** the review of 10ca791.
+
 **How it showed.** After `relay remove gw3`, forged SYNs from its address were still answered by every gateway.
 
 **Cause.** An agent only ever added to its gate's members, so that a store that had lost a record could not cut a front off.

@@ -1,5 +1,7 @@
 # S15: a flood made the agent forget finished connections
 
+**Found by:** the review of 10ca791.
+
 **How it showed.** 300 clients waited in a full worker's accept queue, each with a line acknowledged. A SYN flood came and went. A later drain
 exited 0, and reset 246 of them.
 

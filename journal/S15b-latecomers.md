@@ -1,5 +1,7 @@
 # S15b: a forgotten handshake was reset if it finished after a move (partly open)
 
+**Found by:** S15b: first listed by a reviewer of S15's fix. S15c, S15d and W29g: the simulation.
+
 **How it showed.** Ten clients' last ACKs were held back, a flood pushed their handshakes out of the ledger, and the gateway was drained. Their ACKs then reached the new owner, which reset them.
 
 **Fix** (`core/handoff/latecomers.go`, `bpf/latecomers.h`). If a bucket has forgotten a handshake that is not yet 10 s old, its source names itself as a holder that has yet to

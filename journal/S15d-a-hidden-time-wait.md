@@ -1,5 +1,7 @@
 # S15d: a flood hid a TIME_WAIT
 
+**Found by:** the simulation.
+
 **How it showed.** `TestFloods` failed at seeds 82066973 and 82075760, which were 2 of 150,000 fresh ones. In both, a forgotten handshake's connection began and ended with no report:
 one worker had no link, and the other's reports were 200 ms late. The bucket left without its TIME_WAIT. The last ACK was lost, and the client's repeated FIN drew a reset.
 

@@ -1,5 +1,7 @@
 # S15e: gateways that share a kernel took each other's cookies
 
+**Found by:** reviewers of S15b's fix.
+
 This was the second half of [S15b](S15b-latecomers.md). Linux has one secret for SYN cookies, whatever the namespace, so on a lab any gateway whose listener has lately sent one takes any other's.
 
 **How it showed,** on real kernels:

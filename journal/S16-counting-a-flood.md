@@ -1,5 +1,7 @@
 # S16: a flood kept real connections from moving
 
+**Found by:** S16: the review of 10ca791. S16b: a reviewer of the fix.
+
 **How it showed.** In a flood of 40,000 SYNs a second, 364 of 497 connections were still on the gateway 30 s into its drain. An empty gateway took 48 s.
 
 **Cause.** Each look at the gateway's state went through 100,000 stragglers twice, on the agent's loop, and each tick did so three times more.

@@ -1,5 +1,7 @@
 # S2: a health check answered itself for ever
 
+**Found by:** the review of 10ca791.
+
 **How it showed.** One SYN from VIP:7403 to VIP:7403 went round between the router and the fronts, even through restarts of their daemons.
 
 **Cause.** The check keeps no state, and took anything with a SYN flag for a probe, its own SYN-ACK too. Two fronts could be set on each other in the same way, with a SYN or a FIN.

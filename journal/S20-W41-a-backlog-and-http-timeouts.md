@@ -1,5 +1,7 @@
 # S20 and W41: a backlog moved net/http's timeouts
 
+**Found by:** not recorded.
+
 [L9](L9-inherited-backlog.md) made the backlog that a move leaves count against no later deadline. [S10](S10-a-client-blocks-a-drain.md) let a drain put the last 256 KiB of a response there,
 and relies on the server's timeouts for the rest. The two met in three ways.
 

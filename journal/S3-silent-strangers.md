@@ -1,5 +1,7 @@
 # S3: strangers used up descriptors
 
+**Found by:** S3: the review of 10ca791. S3b: a reviewer of the fix.
+
 **How it showed.** 9,000 silent connections made a store exit, or left an agent unable to drain. 2,000 half-sent hellos cost an agent 260 MB.
 
 **Cause.** Nothing bounded unfinished TLS handshakes, and gRPC gave each two minutes. The store took a failure to check its seal for fatal.

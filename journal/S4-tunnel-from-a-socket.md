@@ -1,5 +1,7 @@
 # S4: any local user could write into a connection
 
+**Found by:** S4: the review of 10ca791, which reproduced a known issue. S4b: first listed by the fix's author.
+
 **How it showed.** A user with no privilege sent UDP to port 7401 of its own host, found a connection's sequence numbers from `/proc/net`, and wrote a line into it, in 4 s.
 
 **Cause.** A gate believes whatever is tunnelled from a member's address, and every user of a member sends from that address.

@@ -1,5 +1,7 @@
 # S5: any local user was handed TLS secrets
 
+**Found by:** the review of 10ca791, which reproduced a known issue.
+
 **How it showed.** With a service down on one gateway, another user listened on its port, and a drain gave that user its connections and their state.
 Any user could also open any port at the VIPs, by acting as a worker.
 

@@ -1,5 +1,7 @@
 # S6: the log's port went round the proxy's secret
 
+**Found by:** S6: the review of 10ca791. S6b: a reviewer of the fix.
+
 **How it showed.** Any local user read a private channel, forged a message and closed a connection.
 
 **Cause.** The embedded NATS had no authentication.

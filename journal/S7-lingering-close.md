@@ -1,5 +1,7 @@
 # S7: a worker's socket hung the agent
 
+**Found by:** S7: the review of 10ca791. S7b and S7c: not recorded.
+
 **How it showed.** A local user lent the agent a socket with `SO_LINGER` and unsent data. The agent's loop closed the last descriptor and
 waited, and other services' connections stayed frozen.
 

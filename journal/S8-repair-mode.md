@@ -1,5 +1,7 @@
 # S8: a worker took another user's port
 
+**Found by:** S8: the review of 10ca791, which reproduced a known issue. S8c: a reviewer of the fix.
+
 **How it showed.** A socket in repair mode binds to any port, with no capability. The agent left discarded sockets in that mode, and on 6.1.170 and 6.12.100 one
 then served another service's clients. A worker could also reshape a socket during its freeze, and so keep other connections from moving in.
 

@@ -1,5 +1,7 @@
 # S9: anybody could fail every drain
 
+**Found by:** the review of 10ca791, which reproduced a known issue.
+
 **How it showed.** Twenty handshakes that were reset and opened again, over and over, held a drain up until it failed. So did one from port 0.
 
 **Cause.** A straggler's tuple is routed to its holder until a follow-up says that it has ended, so it could begin again there, with a new 10 s each time.

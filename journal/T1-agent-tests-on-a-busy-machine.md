@@ -1,5 +1,7 @@
 # T1: four of the agent's tests failed on a busy machine
 
+**Found by:** the review of 10ca791.
+
 **How it showed.** With `-race` on three busy cores, they failed in 1 to 5 runs of 44. There was no data race.
 
 **The cause.** Three assumed that the worker yields within the 20 ms that a handoff allows. When it did not, the first handoff committed its buckets

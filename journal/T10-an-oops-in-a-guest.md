@@ -1,5 +1,7 @@
 # T10: a guest's kernel stopped in its own multicast code
 
+**Found by:** a run of the tests; whose is not recorded.
+
 Once, on a very busy host, a 6.12 guest hit `BUG at include/linux/skbuff.h:2888` in `mld_newpack`, while `TestAFrontTellsAClientWhatIsTooBig` was starting. That test then hung for its ten minutes.
 
 That function was filling a buffer that it had just made, before any of Relay's programs could see the packet. The report has `EFLAGS: 90083606`, with bits that no processor sets.

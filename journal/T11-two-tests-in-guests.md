@@ -1,5 +1,7 @@
 # T11: two tests in guests
 
+**Found by:** a run of the tests; whose is not recorded.
+
 **`TestAPacketThatIsHeldWhileNoAgentRunsIsKeptForTheNext`** failed on both kernels. The packet that it held was a SYN, and an emulated gate takes seconds to load. Since [K15b's fix](chaos-9309600.md), a SYN that old is dropped on purpose.
 So the test was wrong. It now holds a stray ACK, and demands the reset that this draws. Its twin, in which nobody keeps the hold, shares that code and still shows K17.
 

@@ -1,5 +1,7 @@
 # T3: three clients timed out, and their last SYN came just before its bucket
 
+**Found by:** T3: chaos. T3b: whoever traced T3, by hand.
+
 **How it showed.** Chaos seed 360609 ([the campaign](stricter-chaos.md#ten-seeds-at-once)) broke `all-or-nothing`. Three new clients sent every SYN to gw3, for 70 s, and gave up after 135.
 
 | time | what happened |

@@ -1,5 +1,7 @@
 # T4: chaos waited five minutes for a death that had been declared
 
+**Found by:** chaos.
+
 **How it showed.** Chaos seed 360606 ([the campaign](stricter-chaos.md#ten-seeds-at-once)) reported that the frozen gw2 was never declared dead, and that it could not be undrained.
 
 **Cause.** `bury-gateway` struck at 42:58.3, when gw2 was drained: it had rebooted, and the store had been out since. A front's log shows it declared dead at 43:05.8.

@@ -1,5 +1,7 @@
 # T5: a test demanded that a full worker fail to lend
 
+**Found by:** CI.
+
 **How it showed.** `TestRunningOutOfDescriptorsUnawaresLosesNothing/gw1_worker` failed once in CI: "nothing ran out". All 90 connections had moved, and no client was harmed.
 In 16 further runs, 24 to 40 stayed at first.
 

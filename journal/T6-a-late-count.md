@@ -1,5 +1,7 @@
 # T6: relaytest counted a connection late
 
+**Found by:** a run of the tests; whose is not recorded.
+
 **How it showed.** On a busy machine `TestTheWebsitesClientsSurviveAHundredMoves` said that one connection was made during the moves. Repeated at a low priority, it did so in 17 runs of 1,111.
 
 **What it was not.** We first blamed Go's client, for dropping a connection whose write was slow. A spy on its sockets saw no close and no failed read in any of the 17.

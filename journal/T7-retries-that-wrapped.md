@@ -1,5 +1,7 @@
 # T7: the tests' own retry limit ended a socket
 
+**Found by:** a run of the tests; whose is not recorded.
+
 **How it showed.** Once, in a 6.12 guest on a host with a load of about 200, `TestTenThousandMoves/microseconds` failed after 6 s. `Dump` said "socket is not connected".
 
 **Cause.** The tests of `repair` set `tcp_retries2` to 255, since their fence refuses for as long as a test takes. The kernel turns that count into a time, 29,724.6 s.

@@ -1,5 +1,7 @@
 # T9: sixty dials did not fit in 40 s, on a full host
 
+**Found by:** a run of the tests; whose is not recorded.
+
 `TestNewClientsAreServedThoughAnUnheardSourcesTargetHasNoAgent` failed once, while ten chaos runs and both checks of the promises shared its machine, at a load of 300 or more.
 The successor had the buckets after 10 s, as usual. The test dials 60 times, one after another, within 40 s.
 

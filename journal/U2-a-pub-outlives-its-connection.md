@@ -1,5 +1,7 @@
 # U2: the judge took a late `PUB` for a repeat
 
+**Found by:** a run of the reconnect comparison; the review of 10ca791 listed it from the record.
+
 **How it showed.** A run of the paced reconnect, on a starved host, had 3 deliveries "repeated or out of order" ([targets-3.md](targets-3.md)). No connection moves in that run.
 
 **Cause.** A client that hung up forgot its `PUB`s in flight. The old gateway still sequences those, perhaps after the new one has answered `SUB`, and the protocol then owes the new connection

@@ -1,5 +1,7 @@
 # U3: clients wait for seconds in the roll of 500
 
+**Found by:** a run of `relay lab scale`; the review of 10ca791 listed it from the record.
+
 **How it showed.** `relay lab scale` lost nothing, but its clients' p99 wait was 1.5 to 2.9 s, where an earlier build had 349 ms. It had no control, so nobody could say whether handoffs were the cause.
 
 **What we did.** It has `--control` now. We ran it again at full size, with no cores set aside.

@@ -1,5 +1,7 @@
 # U8: the backbone's memory rose for an hour
 
+**Found by:** an hour's run on separate machines; the review of 10ca791 listed it from the record.
+
 **How it showed.** Tidewater's backbone went from 137 to 297 MiB in [an hour](separate-machines-2.md#an-hour), ever more slowly.
 
 **Measured.** A log and its router took 1,000 messages of 200 bytes a second, on topics that never repeat, with 256 MiB of retention. The heap is after a collection.

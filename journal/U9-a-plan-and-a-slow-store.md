@@ -1,5 +1,7 @@
 # U9: a drain gave the store 5 s for its plan
 
+**Found by:** drains on [three clean hosts](three-clean-hosts.md); the review of 10ca791 listed it from the record.
+
 **How it showed.** On [three slow guests](three-clean-hosts.md) with 65,536 buckets, four drains of five failed: "the store has not taken the plan".
 
 **Cause.** After 5 s a drain made a new plan, which went to the store behind the last. A store that needed longer for each never had the latest.

@@ -1,5 +1,7 @@
 # W1: a move set the timestamp back
 
+**Found by:** the review of 10ca791, which reproduced a known issue.
+
 **How it showed.** After a freeze, 4 to 7% of moved connections had their timestamp set back, by up to 4.5 s, and the client discarded all segments meanwhile.
 It also failed `TestAGatewayWithAFullLinkIsDrainedWithOneSender` in 2 runs of 10.
 

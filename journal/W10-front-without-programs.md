@@ -1,5 +1,7 @@
 # W10: a front that lost its programs reset everybody's clients
 
+**Found by:** the review of 10ca791.
+
 **How it showed.** The pins were removed on keepalived's master. The VIP is an address there, so its stack answered each client with a reset.
 
 **Fix.** A tc filter, which outlives the pins and runs after tcx, drops TCP to a VIP that no gate has delivered. A daemon that finds its programs gone withdraws before it exits.

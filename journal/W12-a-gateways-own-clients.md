@@ -1,5 +1,7 @@
 # W12: a gateway's connections to its own VIP were reset
 
+**Found by:** the review of 10ca791.
+
 **How it showed.** A program on a gateway dialled the VIP. It was reset when its bucket moved, or at once if that bucket had left earlier.
 
 **Cause.** The agent took every connection to a VIP for one that the fronts steer. These go over `lo`, and never pass the gate.

@@ -1,5 +1,7 @@
 # W13: a boot undid an operator's drain
 
+**Found by:** the review of 10ca791.
+
 **How it showed.** After a reboot, an operator drained a gateway whose workers had yet to start, and was told that it could be powered off. The boot's undrain then filled it.
 
 **Cause.** Only a file on the host said whose the drain was, and an operator's drain of a drained host changed nothing.

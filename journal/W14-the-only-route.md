@@ -1,5 +1,7 @@
 # W14: a front's drain withdrew the only route
 
+**Found by:** the review of 10ca791.
+
 **How it showed.** The other front's BGP daemon was dead, and clients spoke every 2 s. The drain exited 0, and nobody was served.
 
 **Cause.** Half a second without a packet was taken for proof that the routers had a better route.

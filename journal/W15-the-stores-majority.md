@@ -1,5 +1,7 @@
 # W15: a drain took the store's majority
 
+**Found by:** the review of 10ca791.
+
 **How it showed.** With one member's host off, the drain of a second said "can be powered off". That ended all drains and failover. A resumed roll did the same if the host's agent was stopped.
 
 **Cause.** `relay drain` never asked, and a roll skipped the question along with the drain.

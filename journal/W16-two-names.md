@@ -1,5 +1,7 @@
 # W16: one host with two names
 
+**Found by:** the review of 10ca791.
+
 **How it showed.** A host's front and gateway had different names. The drain of the front said "can be powered off", with every connection still there.
 
 **Cause.** Roles were looked up by name alone.

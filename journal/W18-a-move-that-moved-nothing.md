@@ -1,5 +1,7 @@
 # W18: a move that had moved nothing reported success
 
+**Found by:** W18: the review of 10ca791, which reproduced a known issue. W18b: the sixth check of the promises.
+
 **How it showed.** With the worker paused, `move` and `rebalance` exited 0 with `remaining: 0`, having moved 0 of 100.
 
 **Cause.** A move counted a bucket's connections as moved when the bucket went, and waited only 2 s for stragglers.

@@ -1,5 +1,7 @@
 # W18c: an agent that was stopping took itself for empty
 
+**Found by:** the sixth check of the promises, in chaos's logs.
+
 **How it showed.** Chaos's logs had `moved=-846`. With the workers paused and SIGTERM after 3 s, a move that had 40 left logged `the move finished`,
 and a drain that had 37 went on to wait for the fronts. Both commands exited 1, but only because they lost their connection to the agent first.
 

@@ -1,5 +1,7 @@
 # W19: the losing half-open socket repeated its SYN-ACK
 
+**Found by:** the review of 10ca791, which reproduced a partly known issue.
+
 **How it showed.** A gateway's SYN-ACKs were lost as it became unheard, so its clients connected to the successor. It went on sending SYN-ACKs for those connections,
 through a one-way cut or after a freeze. A client that took such a repeat left the successor as the loser, which did the same.
 

@@ -1,5 +1,7 @@
 # W19b: a client that waits for a greeting can hang after a cut
 
+**Found by:** the author of W19's fix, who gave it as a cost.
+
 **How it showed.** A gateway is cut off for 3 s or more, just as a client's last ACK of the handshake is on its way. Its agent or the store is down, and stays down for as long as
 the half-open socket lives. The client, if it waits for the server to speak, was never woken. One that speaks first is not affected.
 

@@ -1,5 +1,7 @@
 # W2: a shutdown gave up too soon
 
+**Found by:** the review of 10ca791.
+
 **How it showed.** A reboot dropped every connection if the store was away for over 10 s, or if the host's name had changed since its agent started.
 
 **Cause.** `relay host drain` read the store once, outside its loop, and took "the agent never reported progress" for "nothing remains".

@@ -1,5 +1,7 @@
 # W20: a move closed a subscriber that was only 1 MiB behind
 
+**Found by:** the review of 10ca791.
+
 **How it showed.** The log had turned over on other topics since it stopped reading. A move, even an aborted one, ended it as slow.
 
 **Cause.** `Leave` drops the queue, which held the only copy.

@@ -1,5 +1,7 @@
 # W21: a move closed a stream whose middleware had sent the head
 
+**Found by:** the review of 10ca791.
+
 **How it showed.** Middleware called `Flush` or `WriteHeader` before a `Resumable` handler. The stream moved, and was closed on its target.
 
 **Cause.** The target knew the stream's response by a header that `Resumable` added, which was then too late.

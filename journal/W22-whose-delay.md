@@ -1,5 +1,7 @@
 # W22: a drain charged clients with delays that were not theirs
 
+**Found by:** the review of 10ca791, which reproduced a partly known issue.
+
 **How it showed.** A drain cut off a response of `relayws.Config.Handler` after 15 s. Behind a full link it closed TLS handshakes.
 
 **Cause.** All the time for which a handshake held up a drain counted against its client.

@@ -1,5 +1,7 @@
 # W23: a clean stop in a handoff ended connections
 
+**Found by:** W23: the review of 10ca791. W23b: a rerun of W23's case; whose is not recorded.
+
 **How it showed.** An agent that got SIGTERM in a handoff cost the connections that had `TCP_USER_TIMEOUT`. One that got SIGKILL cost none.
 
 **The cause.** Closing a borrowed descriptor let the socket's timeouts run again, though it was still frozen.

@@ -1,5 +1,7 @@
 # W24: suspending a timeout ended the socket
 
+**Found by:** the review of 10ca791.
+
 **How it showed.** On Linux 6.12, a socket with microsecond timestamps that was lent with data in flight ended at its second retransmission.
 
 **Cause.** `Suspend` adds 2^30 ms to the user timeout. For such a socket that kernel multiplies the timeout by 1,000 in 32 bits, where 2^30 x 1,000 is zero.

@@ -1,5 +1,7 @@
 # W25: an IPv6 service on a health port was not fenced
 
+**Found by:** the review of 10ca791.
+
 **How it showed.** A frozen socket on port 7403 of an IPv6 VIP went on sending.
 
 **Cause.** The gate lets out the health check's answers, for a front that shares its host, and knew them by port alone. The check is IPv4 only, so over IPv6 those ports can have a service.

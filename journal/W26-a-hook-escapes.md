@@ -1,5 +1,7 @@
 # W26: part of a roll's hook escaped its guard
 
+**Found by:** the review of 10ca791.
+
 **How it showed.** A command under `timeout` went on after its hook had been ended, and could reboot a host that served again. As a background job it was not waited for.
 
 **Cause.** The guard knew only the shell's process group, and `timeout` makes its own.

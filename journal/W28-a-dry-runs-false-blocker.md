@@ -1,5 +1,7 @@
 # W28: a dry run names a blocker that is none
 
+**Found by:** the second check of the promises.
+
 **How it showed.** In [the second check of the promises](promise-check-2.md), with no fault and with clients coming and going, `relay drain gw2 --dry-run` exited 1: "no worker answers for 1 sockets".
 The drain itself, three seconds later, took 0.2 s.
 

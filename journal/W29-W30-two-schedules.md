@@ -1,5 +1,7 @@
 # W29 and W30: two schedules in a fresh million
 
+**Found by:** the simulation.
+
 Seeds 41,000,001 to 42,000,000 ran once, at 1fc1a96, and two failed. Both were faults of the core, and both seeds pass with the fixes.
 
 ## W29: a forged SYN ends a TIME_WAIT

@@ -1,5 +1,7 @@
 # W29b to W29g, W30b to W30d, and H2e: more fresh schedules
 
+**Found by:** W29b to W29e, W29g, W30b, W30c and H2e: the simulation. W30d: a reviewer of the fixes. W29f: by reading; whose is not recorded.
+
 After [W29 and W30](W29-W30-two-schedules.md) the judge of a drain became stricter. It had complained of a front that steers to a drained gateway only if the bucket had a live connection. Now any bucket counts.
 A seed of `TestFalseDeaths` is given here as `F+n`, where F is 2^62. Every seed below passes with its fix, and each test fails without it.
 

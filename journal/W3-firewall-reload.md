@@ -1,5 +1,7 @@
 # W3: a reload of nftables reset a gateway's clients
 
+**Found by:** W3: the review of 10ca791. W3b: not recorded. W3c: first listed by the fix's author.
+
 **How it showed.** `flush ruleset` took Relay's table. For up to a second open connections were tracked as new, and the firewall reset or dropped them. With the agent stopped, that lasted.
 
 **Fix.** The agent puts a copy of the rules in the `raw` table of the kernel's older firewall. That is no part of nftables' ruleset, so no flush takes it, no saved ruleset names it, and it needs no process.

@@ -1,5 +1,7 @@
 # W30e and S15f: the next fresh schedules
 
+**Found by:** the simulation.
+
 ## W30e: an adoption ended on claims from before the wipe
 
 **How it showed.** Seed 2^62 + 124128061 powered off a drained gateway while a front still steered to it. The bucket's last owner had died with the store, and an earlier owner had put its old claim back.

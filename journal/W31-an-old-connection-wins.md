@@ -1,5 +1,7 @@
 # W31: an old connection won its tuple
 
+**Found by:** the simulation.
+
 **How it showed.** A run of a million fresh schedules, from seed 91300001 at 5b902e0, stopped at seed 92018199: "only a death costs a connection".
 
 gw1 answered a SYN with a cookie, and was frozen. The client gave up, and connected again from the same port, to the successor. gw1 woke to a stale SYN of that second

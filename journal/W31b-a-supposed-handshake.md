@@ -1,5 +1,7 @@
 # W31b to W31d: an earlier handshake used up a new one's time
 
+**Found by:** the simulation.
+
 ## W31b: one that a restart only supposed
 
 **How it showed.** Flood 210210073, which fails on earlier code too. A drain gave up a SYN cookie 0.7 s after its client's first SYN-ACK, and that client was reset.

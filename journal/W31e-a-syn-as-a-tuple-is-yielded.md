@@ -1,5 +1,7 @@
 # W31e: a SYN was answered as its tuple was yielded
 
+**Found by:** W31e: the simulation. W31g: first listed by the fix's author, from reading.
+
 **How it showed.** Seed 223222004. After a failover an owner asked its kernel about a tuple, saw nothing, and gave the tuple to a holder. A new client's SYN was answered in between.
 The owner destroyed that request socket, read the note of its SYN-ACK, and took the tuple back. The client was reset.
 

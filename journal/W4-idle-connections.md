@@ -1,5 +1,7 @@
 # W4: a move closed idle keep-alive connections
 
+**Found by:** the review of 10ca791.
+
 **How it showed.** A drain of the guide's example exited 0, and a minute later all 200 idle clients got a FIN.
 
 **Cause.** net/http takes a connection that has moved for a new one, and gives it `ReadHeaderTimeout` to send a request.

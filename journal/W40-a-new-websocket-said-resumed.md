@@ -1,5 +1,7 @@
 # W40: a new WebSocket said that it was resumed
 
+**Found by:** not recorded.
+
 **How it showed.** A server used one handler for `Upgrade` and `MovedIn`, and restored its session `if c.Resumed()`, as the adoption guide says. In drains, some new WebSockets
 were resumed, with no state. A handler that greets or logs in only new clients would have skipped them. Any client can arrange that, by connecting early and upgrading after a drain.
 

@@ -1,5 +1,7 @@
 # W6: a connection moved to another VIP's application
 
+**Found by:** the review of 10ca791.
+
 **How it showed.** Two services shared a port, each at its own VIP. After a drain, clients of one were answered by the other, which had their state too.
 
 **The cause.** Workers were chosen by port alone.

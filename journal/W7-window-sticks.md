@@ -1,5 +1,7 @@
 # W7: a window stuck after a move
 
+**Found by:** the review of 10ca791.
+
 **How it showed.** Subscribers fell behind and caught up, and were moved before the source had heard that. Half of them then waited 5 s for each message.
 
 **Cause.** Linux's header prediction remembers the last window that an ACK announced, and does not look at the window of an ACK that repeats it. The primer

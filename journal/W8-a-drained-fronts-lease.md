@@ -1,5 +1,7 @@
 # W8: a drained front kept a dead gateway's lease alive
 
+**Found by:** the review of 10ca791.
+
 **How it showed.** A gateway and a front lost the rest of the fleet, and the operator drained that front. The timer declared the gateway dead, and it went on sending.
 
 **Cause.** A front stopped vouching only when it read from the store that it was drained. A death waits for no drained front.

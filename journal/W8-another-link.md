@@ -1,5 +1,7 @@
 # W8: a dead gateway's replies took another link
 
+**Found by:** the review of 10ca791.
+
 **How it showed.** A gateway's link went down, and its replies fell back to the management link. They went on after it was declared dead.
 
 **Cause.** The lease was checked on one link.

@@ -1,5 +1,7 @@
 # X12b: a hidden pause makes an old socket look new
 
+**Found by:** a reviewer of H12e's fix, by reading.
+
 **Narrowed, and open.** It was found by reading, and is shown only in the core (`TestAPausedGatewaysAbandonedSocketDoesNotEndItsSuccessorsConnection`).
 The simulation cannot find it, since its clocks show every pause.
 

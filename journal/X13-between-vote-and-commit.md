@@ -1,5 +1,7 @@
 # X13: a target dies between its vote and the commit
 
+**Found by:** not recorded; the documents already admitted it.
+
 **Open, and no fix is possible.** The requirements say that the source keeps a connection if its target fails before the commit. One that dies just after its vote takes it along.
 
 ## The proof

@@ -1,5 +1,7 @@
 # X15: a full target forgets connections that have just ended (open)
 
+**Found by:** X15: not recorded; the documents already admitted it. X16b: a reviewer of the attempt at X15.
+
 **How it showed.** A target that had 200,000 routes for single flows took a bucket without those of its connections in TIME_WAIT. A repeated FIN then drew a reset.
 
 **Cause.** It keeps the other half of its 400,000 routes for stragglers.

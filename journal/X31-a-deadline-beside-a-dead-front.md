@@ -1,5 +1,7 @@
 # X31: a short deadline beside a dead front
 
+**Found by:** a reviewer of [the restored tests](restored-tests.md).
+
 **How it showed.** A front was killed 2 s into `drain --within 4s`. Of five such drains, three exited 0 after about 5 s, and two exited 1 after about 4.9.
 
 **Cause.** The others report a dead front after 1.75 s, and the gateway then pings it for 1 s (`confirmSilence`). The deadline did not stop that second.

@@ -1,5 +1,7 @@
 # X4: new clients are refused when the last worker crashes
 
+**Found by:** not recorded; the documents already admitted it, and the check of the promises at 10ca791 reproduced it.
+
 **How it showed.** "Others see nothing" was untrue of new clients, for the 10 s until [the gateway had given its buckets away](H4-a-gateway-with-no-worker.md). The kernel refused their SYNs.
 
 **Fix.** The gate keeps that refusal in, on a port that a worker has claimed, for 11 s after its agent has found that it has no worker and that another gateway is well. The client tries again, and finds the next worker or the bucket's next owner.

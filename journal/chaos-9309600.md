@@ -1,5 +1,7 @@
 # Chaos seed 9309600: SYNs that were held for ten seconds (K15b, K19b)
 
+**Found by:** chaos.
+
 **Both fixed.** Chaos ran 1,000 faults on 4e726c6, with seeds 9309600 to 9309609, at a load of 60 to 226. Nine runs passed. 9309600 broke `one-sender` on 3 connections,
 and `no-reset-or-fin` on one. Both are the system's, and have one cause: the hold replayed a SYN however old it was. Both are old: their tests show them on e33ec54 too.
 

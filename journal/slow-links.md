@@ -1,5 +1,7 @@
 # Slow links
 
+**Found by:** H2f, below: the seventh check of the promises.
+
 **The problem.** The audit's `overloaded-link` drains two gateways that have 4 Mbit/s each. Drains ran for over a minute, with hundreds of aborts, and clients hung.
 [Two](full-link.md) [entries](late-syn-acks.md) had left those aborts unexplained, and we had put the rest down to the overload.
 

@@ -1,5 +1,7 @@
 # The urgent byte, and testing repair against a twin
 
+**Found by:** K23, below: the audit; the review of 10ca791 listed it from the record.
+
 ## The problem
 
 An audit saw a move insert a byte. Linux offers an urgent byte out of band as soon as any segment brings it, in order or not. The dump
