@@ -125,3 +125,18 @@ func TestOnlyARollbackStopsTheAgentsSocketAndNothingElse(t *testing.T) {
 		}
 	}
 }
+
+func TestAShutdownDoesNotKeepToAnEarlierDrainsPace(t *testing.T) {
+	f := start(t)
+	echoes := crowd.Gather(t, f.Fleet, 100)
+	f.do("drain gw1 --within 1h --detach")
+	drain := f.host("drain", filepath.Join(t.TempDir(), "note"))
+	check(t, drain.Start())
+	// As systemd does, though sooner.
+	defer time.AfterFunc(time.Minute, func() { _ = drain.Process.Kill() }).Stop()
+	if err := drain.Wait(); err != nil {
+		t.Fatalf("the shutdown's drain: %v", err)
+	}
+	f.do("lab fault kill gw1")
+	echoes.Check()
+}

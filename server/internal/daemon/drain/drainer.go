@@ -101,10 +101,13 @@ func New(ctx context.Context, g Gateway, log *slog.Logger) *Drainer {
 // Drain starts emptying the gateway, or returns the drain that is under way.
 // Within paces it and is its deadline; zero means as fast as is safe. If to
 // names any gateways, they are its only targets. A host that is goingDown
-// whatever happens will use a target that lacks some of its ports.
+// whatever happens will use a target that lacks some of its ports, and
+// cannot keep to the pace or the targets of an earlier drain.
 func (d *Drainer) Drain(ctx context.Context, by string, within time.Duration, to []string, goingDown bool) (*Operation, error) {
 	d.drainBegun.Store(true)
-	op, begun, err := d.begin(ctx, &Operation{by: by, isDrain: true, within: within, to: to})
+	op := &Operation{by: by, isDrain: true, within: within, to: to}
+	op.goingDown.Store(goingDown)
+	op, begun, err := d.begin(ctx, op)
 	if err == nil && goingDown {
 		op.goingDown.Store(true)
 	}
@@ -127,7 +130,9 @@ func (d *Drainer) beginMove(ctx context.Context, op *Operation) (*Operation, err
 	return op, err
 }
 
-// begin waits out a move, which is short, but returns a drain in place of op.
+var errShutdown = errors.New("its host is shutting down, so a drain with no pace and to any gateway has taken its place; run 'relay drain' again to follow that")
+
+// begin waits out a move, which is short, but returns a drain in place of op, unless that would hold up a shutdown.
 func (d *Drainer) begin(ctx context.Context, op *Operation) (_ *Operation, begun bool, _ error) {
 	for {
 		d.mu.Lock()
@@ -139,10 +144,12 @@ func (d *Drainer) begin(ctx context.Context, op *Operation) (_ *Operation, begun
 			return op, true, nil
 		}
 		d.mu.Unlock()
-		if other.isDrain {
+		switch {
+		case other.isDrain && op.goingDown.Load() && (other.within > 0 || len(other.to) > 0):
+			other.cancel(errShutdown)
+		case other.isDrain:
 			return other, false, nil
-		}
-		if other.automatic {
+		case other.automatic:
 			other.cancel(errGaveWay)
 		}
 		select {

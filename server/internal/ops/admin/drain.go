@@ -8,7 +8,7 @@ import (
 	"github.com/tidewater/relay/server/internal/control/wire"
 )
 
-// DrainOptions are what an operator may ask of a drain. One that is already running keeps its own.
+// DrainOptions are what an operator may ask of a drain. One that is already running keeps its own, unless the host is going down.
 type DrainOptions struct {
 	Within time.Duration // its pace and its deadline; zero means as fast as is safe
 	To     []string      // its only targets; none means any
