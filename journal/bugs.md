@@ -52,6 +52,7 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [W1: a move set the timestamp back](W1-timestamp-steps-back.md)
 - [W2: a shutdown gave up too soon](W2-shutdown-gives-up.md)
 - [W60: a shutdown kept to an earlier drain's pace](W60-a-shutdown-in-a-slow-drain.md)
+- [W61: a resumed roll took one reboot for another](W61-one-reboot-for-another.md)
 - [W3: a reload of nftables reset a gateway's clients](W3-firewall-reload.md)
 - [W4: a move closed idle keep-alive connections](W4-idle-connections.md)
 - [W5: Retire never ended under long polls](W5-retire-announces.md)

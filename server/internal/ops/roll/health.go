@@ -1,6 +1,7 @@
 package roll
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +16,8 @@ const (
 	healthInterval = 200 * time.Millisecond
 	// askTimeout is generous, because a gateway that misses it is passed over.
 	askTimeout = 5 * time.Second
+	// shutdownTime is how long a host may look healthy after it was told to reboot. systemd gives a unit 90 s to stop.
+	shutdownTime = 2 * time.Minute
 )
 
 // A report is what a gateway's agent said of it.
@@ -39,6 +42,7 @@ func (r *roll) ask(ctx context.Context, name string) (report, error) {
 type life struct {
 	incarnation uint64
 	listeners   uint32
+	boot        string
 	frontBoot   string
 }
 
@@ -48,7 +52,7 @@ func (t *turn) examine(ctx context.Context) (l life, err error) {
 		if err == nil {
 			err = t.checkHealth(r)
 		}
-		if l.incarnation, l.listeners = r.GetPeer().GetIncarnation(), r.GetListeners(); err != nil {
+		if l.incarnation, l.listeners, l.boot = r.GetPeer().GetIncarnation(), r.GetListeners(), r.GetBoot(); err != nil {
 			return l, err
 		}
 	}
@@ -63,13 +67,17 @@ func (t *turn) examine(ctx context.Context) (l life, err error) {
 func (t *turn) awaitHealth(ctx context.Context) error {
 	var last life
 	var since time.Time
+	var first string // of the boots that have answered, the only one that the hook can have reached
 	for begun := time.Now(); ; {
 		now, err := t.examine(ctx)
+		boot := cmp.Or(now.boot, now.frontBoot)
+		first = cmp.Or(first, boot)
 		switch {
 		case err != nil:
 			last = life{}
 		case now != last:
 			last, since, err = now, time.Now(), errors.New("its workers keep changing")
+		case t.MayReboot && boot == first && time.Since(begun) < shutdownTime:
 		case time.Since(since) >= t.HealthyFor:
 			return nil
 		}

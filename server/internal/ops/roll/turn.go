@@ -32,7 +32,9 @@ func (t *turn) take(ctx context.Context) error {
 			return err
 		}
 	}
-	t.say("waiting for it to be healthy")
+	if t.say("waiting for it to be healthy"); t.MayReboot {
+		t.say("its hook ran twice, so it is given up to %v to reboot once more", shutdownTime)
+	}
 	if err := t.awaitHealth(ctx); err != nil {
 		return err
 	}
@@ -143,6 +145,7 @@ func (t *turn) giveBack(ctx context.Context, why error) error {
 }
 
 func (t *turn) patch(ctx context.Context) error {
+	repeated := t.Step == fleet.Patching
 	t.Step, t.Targets = fleet.Patching, nil
 	g, err := t.record.lockOut(ctx, t.name, t.Turn)
 	if err != nil {
@@ -152,6 +155,11 @@ func (t *turn) patch(ctx context.Context) error {
 	t.say("running the hook")
 	if err := t.runHook(ctx); err != nil {
 		return fmt.Errorf("its hook failed, and it stays drained: %w", err)
+	}
+	if repeated && t.Reboots {
+		// The earlier hook's reboot may have come first, and this one have reached the new boot.
+		boot, _, _ := t.identify(ctx)
+		t.MayReboot = boot == "" || boot != t.Boot
 	}
 	t.Step = fleet.Returning
 	return t.record.setTurn(ctx, t.name, t.Turn)

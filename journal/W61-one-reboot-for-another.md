@@ -1,0 +1,18 @@
+# W61: a resumed roll took one reboot for another
+
+**Found by:** a tester of the operator's tools.
+
+**How it showed.** `roll --reboots` was stopped while a host rebooted, and was run again at once. Its hook waited for that host, asked for a second reboot, and returned.
+The roll filled the host and exited 0. The host then went down, and 103 clients were reset. That breaks P55 and P57.
+
+**Cause.** The roll compared the host's boot with the one from before the first hook. So the first reboot counted for the second hook.
+
+**Fix.** After a repeated hook, the roll asks for the boot again. If that is unchanged, the hook ran in it, and any new one will do, as before. Otherwise the first boot that answers may be about to end.
+It counts only two minutes after the hook, and a later one at once. The roll's record keeps that doubt, for a roll that is stopped again.
+
+**What lost.** To run the hook a third time, from a known boot. That one too may meet the reboot that the second asked for, and a hook that waits out its own reboot would be run for ever.
+
+**Test.** `TestARepeatedHooksRebootIsNotTakenForTheFirstOnes` fails without the fix.
+
+**Cost.** Up to two minutes for each host whose hook is repeated, and a new field in the roll's record, which older builds ignore.
+It is a bound and no proof. A reboot that begins later than that is drained by the package's unit, but a shutdown that keeps its workers up for over two minutes is not.

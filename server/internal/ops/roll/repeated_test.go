@@ -1,0 +1,29 @@
+package roll_test
+
+import (
+	"testing"
+	"time"
+)
+
+func TestARepeatedHooksRebootIsNotTakenForTheFirstOnes(t *testing.T) {
+	r := start(t, `case $(wc -l < hooks) in 1) exit 255;; 2) `+waitForFile+`;; *) exit 1;; esac`)
+	r.Reboots = true
+	if _, err := r.run(); err == nil {
+		t.Fatal("the first hook did not stop the roll")
+	}
+	done := make(chan []string, 1)
+	go func() { result, _ := r.run(); done <- result.Patched }()
+	g := r.awaitHook(1)
+	g.Boot() // as the first hook asked; the second then gets in, and asks again
+	r.touch(g.Name)
+	for range 30 {
+		if time.Sleep(100 * time.Millisecond); r.state(g.Name) == "serving" {
+			t.Fatalf("%s was undrained before its second reboot", g.Name)
+		}
+	}
+	g.Boot()
+	if patched := <-done; len(patched) != 1 || r.state(g.Name) != "serving" {
+		t.Errorf("after that reboot it is %s, and the roll has patched %q", r.state(g.Name), patched)
+	}
+	r.expectEveryConnection()
+}
