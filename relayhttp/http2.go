@@ -20,10 +20,11 @@ type http2Server struct {
 	conns  chan net.Conn
 	closed chan struct{}
 	close  func()
+	ended  chan struct{} // it has been shut down, and has no connection left
 }
 
 func newHTTP2Server(s *http.Server, addr net.Addr) *http2Server {
-	h := &http2Server{addr: addr, conns: make(chan net.Conn), closed: make(chan struct{})}
+	h := &http2Server{addr: addr, conns: make(chan net.Conn), closed: make(chan struct{}), ended: make(chan struct{})}
 	h.close = sync.OnceFunc(func() { close(h.closed) })
 	h.server = &http.Server{
 		Handler: s.Handler, ConnContext: s.ConnContext, ConnState: s.ConnState, BaseContext: s.BaseContext, ErrorLog: s.ErrorLog,
@@ -53,20 +54,23 @@ func (l *listener) speaksHTTP2(head []byte) bool {
 	return p != nil && p.UnencryptedHTTP2() && string(head) == "PRI * HTTP/2.0\r\n\r\n"
 }
 
-func (l *listener) serveHTTP2(c *conn) {
+// serveHTTP2 returns a standIn, if c needed a new server.
+func (l *listener) serveHTTP2(c *conn) (s *standIn) {
 	c.raw = true
 	c.inner.Pin(pinnedForHTTP2)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.http2 == nil {
 		l.http2 = newHTTP2Server(l.server, l.Addr())
+		s = newStandIn(l)
 	}
 	l.http2.conns <- c
+	return s
 }
 
 // endHTTP2 sends GOAWAY at each drain, if that is wanted, and when ctx ends.
 func (l *listener) endHTTP2(ctx context.Context) {
-	for ctx.Err() == nil {
+	for over := false; !over; {
 		var draining <-chan struct{}
 		if l.goAway {
 			draining = l.Draining()
@@ -74,6 +78,7 @@ func (l *listener) endHTTP2(ctx context.Context) {
 		select {
 		case <-draining:
 		case <-ctx.Done():
+			over = true
 		}
 		l.mu.Lock()
 		if h := l.http2; h != nil {
@@ -86,6 +91,7 @@ func (l *listener) endHTTP2(ctx context.Context) {
 
 // shutDown repeats itself, for a connection that had yet to send its preface the last time.
 func (h *http2Server) shutDown() {
+	defer close(h.ended)
 	for {
 		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 		err := h.server.Shutdown(ctx)

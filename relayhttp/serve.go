@@ -28,7 +28,7 @@ func WithGoAway() Option { return Option{func(l *listener) { l.goAway = true }} 
 //
 // It returns [http.ErrServerClosed] once ln has retired, or the server has been shut down.
 // To restart without dropping clients, call ln.Retire: Shutdown closes idle connections,
-// and leaves those whose request it would drop to the host's other workers.
+// and leaves those whose request it would drop to the host's other workers. It waits for HTTP/2's requests too.
 func Serve(server *http.Server, ln relay.Listener, options ...Option) error {
 	stopping := prepare(server)
 	ln.CheckState(func(state []byte) error {
@@ -105,7 +105,9 @@ func (l *listener) Accept() (net.Conn, error) {
 		if c.tls == nil || c.tls.NegotiatedProtocol != "h2" {
 			return c, nil
 		}
-		l.serveHTTP2(c)
+		if s := l.serveHTTP2(c); s != nil {
+			return s, nil
+		}
 	}
 }
 
@@ -119,6 +121,7 @@ func prepare(server *http.Server) *stopping {
 		return h.stopping
 	}
 	stopping := newStopping()
+	admitStandIns(server)
 	server.Handler = handler{server.Handler, stopping}
 	if baseContext := server.BaseContext; baseContext != nil {
 		server.BaseContext = func(ln net.Listener) context.Context {
@@ -133,7 +136,10 @@ func prepare(server *http.Server) *stopping {
 	}
 	connContext, connState := server.ConnContext, server.ConnState
 	server.ConnContext = func(ctx context.Context, nc net.Conn) context.Context {
-		if c, ours := nc.(*conn); ours {
+		switch c := nc.(type) {
+		case *standIn:
+			return context.WithValue(ctx, standInKey{}, c)
+		case *conn:
 			ctx = context.WithValue(ctx, connKey{}, c)
 		}
 		if connContext != nil {
@@ -142,6 +148,10 @@ func prepare(server *http.Server) *stopping {
 		return ctx
 	}
 	server.ConnState = func(nc net.Conn, state http.ConnState) {
+		if s, ok := nc.(*standIn); ok {
+			s.enter(state)
+			return
+		}
 		c, ours := nc.(*conn)
 		if ours {
 			c.enter(state)
@@ -181,6 +191,8 @@ func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			x.keepStreamsPlain(r)
 			defer x.finish()
 		}
+	} else if r.Context().Value(standInKey{}) != nil {
+		panic(http.ErrAbortHandler)
 	}
 	if h.next == nil {
 		http.DefaultServeMux.ServeHTTP(w, r)
