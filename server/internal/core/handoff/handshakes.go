@@ -98,6 +98,13 @@ func (n *Node) sealToOthers(e *entry) {
 	}
 }
 
+// unsealIfFinished undoes sealToOthers, once the next client would have its whole time.
+func (n *Node) unsealIfFinished(e *entry) {
+	if !e.unfinished && e.route.Kind == steering.Local && e.route.Quiet {
+		n.routeFlow(e, steering.Route{Kind: steering.Local})
+	}
+}
+
 func (n *Node) renewSeals(b *bucket) {
 	for _, e := range b.entries {
 		if e.reopened {

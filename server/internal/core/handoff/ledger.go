@@ -220,9 +220,7 @@ func (n *Node) become(e *entry, state entryState) {
 	if e.unfinished = state == handshaking || e.unfinished && state == gone; changed {
 		e.unlinked, e.spent, e.passing = false, false, 0
 	}
-	if !e.unfinished && e.route.Kind == steering.Local && e.route.Quiet {
-		n.routeFlow(e, steering.Route{Kind: steering.Local}) // the next client would have its whole time
-	}
+	n.unsealIfFinished(e)
 	if state == unattended {
 		e.until = n.now + spentTimeout
 	}

@@ -106,6 +106,7 @@ func (n *Node) readRoutes(r Leftovers) map[steering.Slot][]*bucket {
 			n.become(e, handshaking)
 			e.cookie, e.until = n.now+handshakeTimeout, n.now+handshakeTimeout
 			e.unfinished = halfOpen[f] // a guess must not use up the next client's time
+			n.unsealIfFinished(e)
 		}
 	}
 	return parts

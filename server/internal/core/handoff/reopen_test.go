@@ -113,3 +113,18 @@ func TestTheFirstHandshakeThatANewAgentSeesSealsItsTupleToOthers(t *testing.T) {
 		t.Errorf("its route is %+v", route)
 	}
 }
+
+// The handshake may have finished, and its connection closed, while no agent ran.
+func TestANewAgentLiftsTheSealOfAHandshakeThatItOnlySupposes(t *testing.T) {
+	for _, sockets := range [][]Observation{nil, {{Flow: theFlow, State: HalfOpen}}} {
+		old, b := owner()
+		n, _ := Recover(Config{Self: old.self, Layout: old.layout}, 0, Leftovers{
+			Buckets: map[steering.Bucket]steering.Route{b.id: {Kind: steering.Forward, Epoch: 6, Peer: there.Addr}},
+			Flows:   map[steering.Flow]steering.Route{theFlow: steering.SealedToOthers(othersSeal)},
+			Sockets: sockets,
+		})
+		if route := n.bucket(b.id).entry(theFlow).route; route.Kind != steering.Local || route.IsSealedToOthers(0) != (sockets != nil) {
+			t.Errorf("with the sockets %v, its route is %+v", sockets, route)
+		}
+	}
+}
