@@ -81,7 +81,11 @@ func (c *Conn) CloseWrite() error {
 // Close sends close_notify, if that can be done within a second, and closes
 // the connection. After Handoff it does nothing.
 func (c *Conn) Close() error {
-	return c.guard.Close(c.inner, func() { _ = c.sendCloseNotify() })
+	return c.guard.Close(c.inner, func() bool {
+		broken := c.writeErr != nil
+		_ = c.sendCloseNotify()
+		return broken
+	})
 }
 
 // Format keeps the keys out of anything that prints a Conn, with any verb.

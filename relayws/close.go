@@ -112,7 +112,11 @@ func (c *Conn) CloseWithStatus(status Status, reason string) error {
 	if !validClose(status, reason) {
 		return errors.Join(errInvalidClose, c.CloseWithStatus(StatusInternalError, ""))
 	}
-	return c.guard.Close(c.inner, func() { _ = c.sendClose(status, reason) })
+	return c.guard.Close(c.inner, func() bool {
+		broken := c.writeErr != nil || c.closeSent
+		_ = c.sendClose(status, reason)
+		return broken
+	})
 }
 
 // CloseWrite sends a close frame. Reads go on until the client's arrives.

@@ -65,15 +65,18 @@ func (g *Guard) interruptReader(inner relay.Conn) {
 }
 
 // Close closes inner, unless it has been handed off. First it runs farewell
-// with Writing held, under a deadline.
-func (g *Guard) Close(inner relay.Conn, farewell func()) error {
+// with Writing held, under a deadline. That reports whether writes had failed already.
+func (g *Guard) Close(inner relay.Conn, farewell func() (broken bool)) error {
 	if !g.life.CompareAndSwap(open, closed) {
 		if g.life.Load() == handedOff {
 			return nil
 		}
 		return net.ErrClosed
 	}
-	g.LastWords(inner, farewell)
+	var broken bool
+	if g.LastWords(inner, func() { broken = farewell() }); broken {
+		defer inner.Stay()() // a client can bring that about, and must not stop a drain by it
+	}
 	return inner.Close()
 }
 

@@ -1,0 +1,13 @@
+# S30: a client that broke its own TLS stopped drains
+
+**Found by:** a tester of the library.
+
+**How it showed.** Clients with no login left Tidewater's replies unread, and then sent a record that does not decrypt. Five drains in a row failed at once, and each said that the server should call `Handoff`. That breaks P95.
+
+**Cause.** A server flushes before `Handoff`, and closes the connection if that fails. A close after `ErrMoving` stops the drain, unless the socket is broken. Here the socket was well, and only the layer on it was broken.
+
+**Fix.** `relaytls` and `relayws` excuse the close of a connection whose writes had failed already, as they did a `Handoff` of one.
+
+**Test.** `TestClosingALayerThatItsClientBrokeStopsNoDrain` fails without it. It also shows that closing a sound one is still reported.
+
+**Cost.** A server that never calls `Handoff` is not caught by such a connection, nor by a WebSocket to which it has sent its close frame. The next sound one catches it.
