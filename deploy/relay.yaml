@@ -13,7 +13,7 @@ store: [10.0.2.1, 10.0.2.2, 10.0.2.3]
 # This node's IPv4 address, for which its certificate is valid. Every daemon needs it.
 addr: 10.0.10.1
 
-# This node's name in the fleet. The default is the host's name.
+# This node's name in the fleet. The default is the host's name. Set it before you rename the host.
 #name: gw1
 
 # The link that carries the service's traffic, on a gateway or a front.

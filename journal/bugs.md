@@ -54,6 +54,8 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [W2: a shutdown gave up too soon](W2-shutdown-gives-up.md)
 - [W60: a shutdown kept to an earlier drain's pace](W60-a-shutdown-in-a-slow-drain.md)
 - [W61: a resumed roll took one reboot for another](W61-one-reboot-for-another.md)
+- [W62: a renamed host's daemons could not restart](W62-a-renamed-host.md)
+- [W63: a move met a new agent, and moved nothing](W63-a-move-at-a-new-agent.md)
 - [W3: a reload of nftables reset a gateway's clients](W3-firewall-reload.md)
 - [W4: a move closed idle keep-alive connections](W4-idle-connections.md)
 - [W5: Retire never ended under long polls](W5-retire-announces.md)

@@ -28,6 +28,7 @@ func newAgentCommand() *cobra.Command {
 
 		Annotations: inSection("agent"),
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			flags.keepName(cmd, agent.NameInService)
 			return flags.run(cmd, flags.node.name, func(d daemon) error {
 				if os.Getenv("GOGC") == "" {
 					defer runtime.KeepAlive(spaceCollections())

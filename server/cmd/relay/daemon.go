@@ -76,3 +76,16 @@ func (f *datapathFlags) register(cmd *cobra.Command, monitorPort uint16) {
 	f.node.register(cmd)
 	registerDatapath(cmd, &f.link, &f.pinDir, &f.mtu)
 }
+
+// keepName undoes a change of the host's name under a node that is in service. The
+// store would refuse its daemon for good, and it could then not be drained.
+func (f *datapathFlags) keepName(cmd *cobra.Command, inService func(pinDir string, addr netip.Addr) string) {
+	if cmd.Flags().Changed("name") {
+		return
+	}
+	if name := inService(f.pinDir, f.node.addr); name != "" && name != f.node.name {
+		f.log.Logger(cmd.Name(), name).Warn("the host has been renamed, and this node keeps its name while it serves; "+
+			"set 'name' to that in the configuration, or it will be refused after a drain or a reboot", "hostname", f.node.name)
+		f.node.name = name
+	}
+}

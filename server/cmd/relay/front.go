@@ -22,6 +22,7 @@ func newFrontCommand() *cobra.Command {
 
 		Annotations: inSection("front"),
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			flags.keepName(cmd, front.NameInService)
 			return flags.run(cmd, flags.node.name, func(d daemon) error {
 				return front.Run(cmd.Context(), front.Config{
 					Name: flags.node.name, Addr: flags.node.addr, Link: flags.link, PinDir: flags.pinDir, MTU: flags.mtu,

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -67,6 +68,19 @@ func recall(ctx context.Context, c Config, machine Machine) (m memo, err error) 
 		err = fmt.Errorf("%w: the gate here is that of %v, not %v: set addr back, or drain this gateway with that setting and reboot it", datapath.ErrWrongSetting, was, c.Addr)
 	}
 	return m, cmp.Or(err, m.Members.Versions.Check())
+}
+
+// NameInService returns the name of the gateway whose gate is pinned here, unless there is none or it is drained.
+func NameInService(pinDir string, addr netip.Addr) string {
+	var m memo
+	if datapath.ReadGateMemo(pinDir, &m) != nil || m.Mode == fleet.Drained {
+		return ""
+	}
+	g, _ := m.Members.At(addr)
+	if g.Peer != m.Joined {
+		return ""
+	}
+	return g.Name
 }
 
 func (m *memory) read() memo {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -32,6 +33,20 @@ func (f *front) recall(ctx context.Context) (err error) {
 	}
 	f.memo.Store(&m)
 	return cmp.Or(err, m.Members.Versions.Check())
+}
+
+// NameInService returns the name of the front whose table is pinned here, unless there is none or it is drained.
+func NameInService(pinDir string, addr netip.Addr) string {
+	var m memo
+	if datapath.ReadFrontMemo(pinDir, &m) != nil {
+		return ""
+	}
+	for _, f := range m.Members.Fronts {
+		if f.Addr == addr && f.Mode != fleet.Drained {
+			return f.Name
+		}
+	}
+	return ""
 }
 
 func (f *front) remember(change func(*memo)) error {
