@@ -86,3 +86,30 @@ func TestAGatewaysConnectionsToItsOwnVIPAreLeftAlone(t *testing.T) {
 	f.MustRelay("drain", "gw1")
 	dialAndEcho()
 }
+
+// A new agent knows nothing of a worker's connections until that has linked to it.
+func TestAMoveWaitsForTheWorkersOfANewAgent(t *testing.T) {
+	f := startOnOne(t)
+	echo := f.dialMany(20)
+	echo()
+	f.MustRelay("lab", "fault", "kill-agent", "gw1")
+	f.signalEcho("gw1", syscall.SIGSTOP)
+	f.MustRelay("lab", "fault", "restart-agent", "gw1")
+	var stderr strings.Builder
+	move := f.RelayCommand("move", "--from", "gw1", "--count", "100")
+	move.Stderr = &stderr
+	check(t, move.Start())
+	done := make(chan error, 1)
+	go func() { done <- move.Wait() }()
+	select {
+	case err := <-done:
+		t.Fatalf("it ended with nothing moved: %v: %s", err, &stderr)
+	case <-time.After(8 * time.Second):
+	}
+	f.signalEcho("gw1", syscall.SIGCONT)
+	if err := <-done; err != nil {
+		t.Fatalf("%v: %s", err, &stderr)
+	}
+	eventually(t, "all had moved", func() bool { return f.gateway("gw2").Connections == 20 })
+	echo()
+}

@@ -59,6 +59,10 @@ func (g drainGateway) State() drain.State {
 
 func (g drainGateway) Loads() []steering.Load { return ask(g.mail, (*handoff.Node).Loads) }
 
+func (g drainGateway) Unlinked() []string {
+	return call(g.mail, func(l *loop) []string { return l.absentWorkers(l.node.Unlinked) })
+}
+
 func (g drainGateway) Announce() {
 	g.mail.do(func(l *loop) {
 		for _, w := range l.workers {

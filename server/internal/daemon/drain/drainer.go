@@ -26,6 +26,8 @@ import (
 type Gateway interface {
 	State() State
 	Loads() []steering.Load
+	// Unlinked names the workers that are alive and have no link. Loads lacks their connections.
+	Unlinked() []string
 	// Retry has it ask again the servers that closed connections instead of handing them off.
 	Retry()
 	// Announce tells the servers that a drain is waiting for the connections that they keep.

@@ -16,6 +16,8 @@ type stoppingGateway struct {
 	stopping func() error
 }
 
+func (stoppingGateway) Unlinked() []string { return nil }
+
 func (g stoppingGateway) State() (s State) {
 	if g.stopping() == nil {
 		s = g.swellingGateway.State()
