@@ -56,6 +56,7 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [W61: a resumed roll took one reboot for another](W61-one-reboot-for-another.md)
 - [W62: a renamed host's daemons could not restart](W62-a-renamed-host.md)
 - [W63: a move met a new agent, and moved nothing](W63-a-move-at-a-new-agent.md)
+- [W64: a roll undid an operator's drain](W64-a-roll-undoes-a-drain.md)
 - [W3: a reload of nftables reset a gateway's clients](W3-firewall-reload.md)
 - [W4: a move closed idle keep-alive connections](W4-idle-connections.md)
 - [W5: Retire never ended under long polls](W5-retire-announces.md)

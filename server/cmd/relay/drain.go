@@ -65,6 +65,7 @@ A host without which the store has no majority is drained all the same, but the 
 
 func (f *drainFlags) drain(ctx context.Context, name string) error {
 	var caveat string
+	f.ByHook = os.Getenv("RELAY_HOST") == name
 	err := f.operate(func(c *admin.Client, watch func(admin.Progress)) (err error) {
 		caveat, err = c.DrainToPowerOff(ctx, name, f.DrainOptions, watch)
 		return err

@@ -14,6 +14,8 @@ type DrainOptions struct {
 	To     []string      // its only targets; none means any
 	// GoingDown says that the host will go whatever happens, so a target that lacks some of its ports is better than none.
 	GoingDown bool
+	// ByHook says that a roll's hook asks, for its own host. So that roll will not undrain it meanwhile.
+	ByHook bool
 }
 
 // Drain empties a gateway, and returns nil only if it can be powered off.

@@ -16,7 +16,7 @@ const majorityPatience = 15 * time.Second
 
 const withoutAMajority = "Connections would be served, but nothing could be drained or undrained, and no gateway that died replaced, until all its members are back"
 
-// DrainToPowerOff is DrainHost, but also fails if the store would lose its majority with the host.
+// DrainToPowerOff is DrainHost, but also fails if the store would lose its majority with the host, or a roll will undrain it.
 // The host stays drained then. If it only may lose that, the caveat says so.
 func (c *Client) DrainToPowerOff(ctx context.Context, name string, o DrainOptions, watch func(Progress)) (caveat string, err error) {
 	roles, err := c.OrderDrain(ctx, name)
@@ -24,10 +24,17 @@ func (c *Client) DrainToPowerOff(ctx context.Context, name string, o DrainOption
 		return "", err
 	}
 	hasVoter := c.hasVoter(ctx, roles) // now, since a drain can finish without the store
-	if err := c.drainRoles(ctx, roles, o, watch); err != nil || !hasVoter {
+	rolling, _ := c.rollAt(ctx, roles)
+	if err := c.drainRoles(ctx, roles, o, watch); err != nil {
 		return "", err
 	}
-	if caveat, err = c.checkStoreCanSpare(ctx, roles, majorityPatience); err != nil {
+	if hasVoter {
+		caveat, err = c.checkStoreCanSpare(ctx, roles, majorityPatience)
+	}
+	if err == nil && rolling && !o.ByHook {
+		err = c.checkNotRolled(ctx, name, roles)
+	}
+	if err != nil {
 		return "", fmt.Errorf("%s is drained, but is not safe to power off: %w", name, err)
 	}
 	return caveat, nil
