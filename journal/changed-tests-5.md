@@ -20,3 +20,8 @@ Each test was run. "Planted" means that a fault was put in, and the test was see
 | `TestAnAgentThatCrashesAsItTakesConnectionsOver` (181e371) | L8d's case first waits for an empty store, and looks at what the dead agent left. It has a second case. | As strict. Nothing is excused outside those cases. Run as a control: if the link is stored before the kill, the bug does not show. |
 | `TestALogThatOtherHostsMayReachNeedsASecret` (02f98ff, 4b8e3ff) | Its name and its error, as the token became a secret. It has three more addresses. | Stricter. Planted: such a log is left open. |
 | `TestABackboneThatOtherHostsMayReachNeedsASecret` (02f98ff) | It replaced two of Tidewater's. | As strict, since one is back (d00c569), and S6's moved to the lab. The same fault fails it. |
+
+## Chaos, after W42
+
+A tester who wrote none of it read the judge's last change (87f34c32), and found it at least as strict as the one before. It could fail a good run only by about a second, in cases for which the tester found no ordinary example.
+But a death now comes 3 s later, and the long faults had not grown. So 38% of them outlasted the verdict, where 68% used to. As that tester proposed, they now last 8 to 18 s past the grace period, not 5 to 15.

@@ -61,7 +61,7 @@ func withinGrace(grace time.Duration) (least, most time.Duration) {
 
 // pastGrace leaves time for a gateway to be declared dead, rightly or wrongly.
 func pastGrace(grace time.Duration) (least, most time.Duration) {
-	return grace + 5*time.Second, grace + 15*time.Second
+	return grace + 8*time.Second, grace + 18*time.Second
 }
 
 const gateway, front, store = "gateway", "front", "store"
