@@ -13,7 +13,7 @@ The agent now has the SYN-ACK repeated every second, by giving the kernel the SY
 **Built and removed:** reading the fronts' reports, and waiting up to 15 s longer while one could not hear either gateway. Its test passed without it, since such a front stands down within 4 s.
 
 **Cost.** In a drain a stranger's SYN draws up to 10 more SYN-ACKs. A pinned map of 512 KiB.
-Nothing is repeated for a cookie, a ceded bucket, a listener that is bound to a device, or while the gateway has over 1,000 unfinished handshakes.
+Nothing is repeated for a cookie, a listener that is bound to a device, or while the gateway has over 1,000 unfinished handshakes. For a ceded bucket, see [K19c](chaos-2774997.md).
 
 A cookie could be repeated in the same way, but by reading that does harm. A client that has sent bytes answers with its next sequence number, which fails the cookie's check, and so draws a reset.
 Left alone it repeats its first segment, which passes.

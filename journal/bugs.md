@@ -148,7 +148,7 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [K15b and K19b: SYNs that were held for ten seconds, in chaos seed 9309600](chaos-9309600.md)
 - [K17: packets that are held for a dead agent are dropped](K17-held-for-no-agent.md)
 - [K18: a silent gateway's window probes never leave](K18-window-probes-with-no-lease.md)
-- [K19c: a drain does not ask again after a cut (open)](chaos-2774997.md)
+- [K19c: a drain did not ask again after a cut](chaos-2774997.md)
 - [K19: a drain ends a handshake that a fault has delayed](K19-a-delayed-handshake.md)
 - [K20: a crashed worker's socket fails a drain](K20-a-crashed-workers-socket.md)
 - [K21: a reset two minutes after both FINs](K21-a-reset-after-both-fins.md), and K21b

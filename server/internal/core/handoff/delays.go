@@ -15,11 +15,11 @@ type RepeatSynAck struct{ Flow steering.Flow }
 
 func (RepeatSynAck) action() {}
 
-// askAgain is for a half-open socket. A flood's are left alone, or it would be amplified. So is
-// one of a ceded bucket, whose client may have connected to the successor.
+// askAgain is for a half-open socket. A flood's are left alone, or it would be amplified.
+// A ceded bucket's client may have connected to the successor, so the gate asks that one first.
 func (n *Node) askAgain(e *entry) {
 	b := e.bucket
-	if n.holdsUpDrain(e) && n.now <= b.heardUntil && !b.ceded && n.handshakes <= maxAskedAgain && n.now >= max(e.born, e.askedAt)+time.Second {
+	if n.holdsUpDrain(e) && n.now <= b.heardUntil && n.handshakes <= maxAskedAgain && n.now >= max(e.born, e.askedAt)+time.Second {
 		e.askedAt = n.now
 		n.do(RepeatSynAck{e.flow})
 	}

@@ -1,6 +1,7 @@
 // A gateway that has a successor, and no agent, cannot tell whether a half-open socket's client has since
 // connected there. So a repeat that it keeps in goes round, behind a signal: a front sends it to the
 // bucket's owner, which passes it back to its holder unless it has heard of that tuple. Only then does it leave.
+// A straggler's goes the same way after a doubt, and the owner passes it back if it forwards that tuple to the asker.
 //
 // The signal's incarnation is the flow's hash. From the front on, its time is the asker's address, above a count of hops.
 #pragma once
@@ -20,7 +21,11 @@ INLINE bool may_detour(__u64 hash)
 	struct syn *s = syn_place(hash);
 	if (s && s->tag == (__u32)hash && READ_ONCE(s->acked))
 		return false; // its client has spoken
-	return l && now < READ_ONCE(l->until) && !may_reset(l, now) && last_time(HEARTBEAT_CAME) > last_time(DOUBTED) + DETOUR_AFTER;
+	// The agent's proof settles nothing about a bucket that has left.
+	route_t bucket = bucket_route(hash);
+	if (!l || (may_reset(l, now) && route_kind(bucket) != FORWARD && route_kind(bucket) != CEDED))
+		return false;
+	return now < READ_ONCE(l->until) && last_time(HEARTBEAT_CAME) > last_time(DOUBTED) + DETOUR_AFTER;
 }
 
 // begin_detour takes a spun-off repeat.

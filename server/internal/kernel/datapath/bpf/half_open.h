@@ -75,6 +75,8 @@ INLINE bool is_stray_repeat(struct __sk_buff *skb, __u64 hash, __be32 seq, struc
 		if (acked && acked != bpf_ntohl(seq) + 1)
 			return true;
 	}
+	if (route_kind(bucket_route(hash)) == CEDED)
+		return true; // it has a successor, whether or not the gate saw why
 	// The SYN came from a front with no daemon, and none has spoken since. Then silence means nothing.
 	if (last_time(HEARTBEAT_CAME) + LEASE + since < now)
 		return false;
