@@ -23,4 +23,23 @@ Only read: `RelayGatewayOverdue` waits 15 s, and a gateway is now dying for 7; a
 Each old packet that comes while the lease is alive extends it, however old it is. So no wait is long enough for a machine that keeps pausing before it has taken in its queue, or for a link whose queue grows past 3.3 s.
 `TestOldPacketsCannotKeepALeaseUntilItsGatewayIsDead` shows that on the real gate, and is expected to fail. No simulation or lab has shown it.
 
-No fix has been tried. The tunnel carries its sender's clock, so the gate could ignore a packet that is much later than that sender's others. Heartbeats would need one too, and a mistake there would cost healthy gateways their leases.
+### Two attempts
+
+Both were built, run on the real gate, and undone. Neither was run in a lab. Each got tunnelled packets, and then heartbeats, from one front, and had no echo.
+
+1. **Ignore a packet whose clock has leapt** (`compare_clocks`). Two lines.
+2. **Run the lease from when the packet was sent.** A new map keeps each front's least delay so far, and a packet gives less by as much as it is later than that, beyond 200 ms. A prompt echo starts that afresh.
+   A heartbeat carries the front's clock behind its signature. About 35 lines.
+
+| packets | as it is | 1 | 2 |
+|---|---|---|---|
+| each 1 s later than the last | sends after its death | stops in time, but not with heartbeats | stops in time |
+| each 0.1 s later | sends after its death | sends after its death | stops in time |
+| prompt | keeps its lease | keeps it | keeps it |
+| prompt, but the front's clock has fallen 4 s or a minute behind | keeps its lease | keeps it | **loses it in 3 s** |
+
+The first passed the test as it then stood, and cures nothing: the gate takes each leap for the new normal. So the test now has the slow queue too.
+
+The second cures W42b, and passed the other tests of the lease. But a front's clock falls behind when it reboots, or a hypervisor hides its pause, and to the gate that is just what a queue looks like.
+Only a round trip tells them apart. A gateway that can reach a front makes one. One that cannot, but serves its clients, gets nothing more from that front until the cut heals, and falls silent if it has no other.
+That trades a fault that no lab has shown for one that stops traffic. An incarnation in each packet would cover the reboot, but not the pause. The attempt also made no allowance for drift, and a front of an older build has no clock in its heartbeats.

@@ -70,15 +70,17 @@ func TestOldPacketsCannotKeepALeaseUntilItsGatewayIsDead(t *testing.T) {
 	bug := testkit.KnownBug(t, "W42b")
 	g := detachedGate(t)
 	setting{bucket: local}.apply(t, g, flow4)
-	leaseFor(g, failover.Lease)
-	for age := time.Duration(0); age < failover.LeaseOver; age += time.Second {
-		woke := readClock(unix.CLOCK_BOOTTIME)
-		_, _, err := run(g.objects.GateIngress, arriving(tunnel{frontAddr, gateAddr, 50000, 0, clockReading(-age), 1}.around(request(flow4))))
-		must(t, err)
-		if left := time.Duration(g.lease.until.Load() - woke); left > 0 && age+left > failover.LeaseOver {
-			bug.Errorf("it may send for %v after the front last vouched, and is dead after %v", age+left, failover.LeaseOver)
-			return
+	for _, pause := range []time.Duration{time.Second, 100 * time.Millisecond} { // the second is too short to be a leap
+		leaseFor(g, failover.Lease)
+		for age := time.Duration(0); age < failover.LeaseOver; age += pause {
+			woke := readClock(unix.CLOCK_BOOTTIME)
+			_, _, err := run(g.objects.GateIngress, arriving(tunnel{frontAddr, gateAddr, 50000, 0, clockReading(-age), 1}.around(request(flow4))))
+			must(t, err)
+			if left := time.Duration(g.lease.until.Load() - woke); left > 0 && age+left > failover.LeaseOver {
+				bug.Errorf("it may send for %v after the front last vouched, and is dead after %v", age+left, failover.LeaseOver)
+				return
+			}
+			g.lease.until.Add(-int64(pause))
 		}
-		g.lease.until.Add(-int64(time.Second)) // a pause
 	}
 }
