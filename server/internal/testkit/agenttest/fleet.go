@@ -117,13 +117,13 @@ func (f *Fleet) identity(name string, addrs ...netip.Addr) *pki.Identity {
 // Connections returns the state of every connection that is being served. It
 // fails the test if two gateways serve the same one.
 func (f *Fleet) Connections() map[steering.Flow]string {
-	all := map[steering.Flow]string{}
+	all, on := map[steering.Flow]string{}, map[steering.Flow]*Gateway{}
 	for _, g := range f.Gateways {
 		for flow, state := range g.Connections() {
-			if _, twice := all[flow]; twice {
+			if first := on[flow]; first != nil && first.Connections()[flow] != "" { // or it has moved since that was read
 				f.t.Errorf("%v is served by %s, and by another", flow, g.Name)
 			}
-			all[flow] = state
+			all[flow], on[flow] = state, g
 		}
 	}
 	return all
