@@ -120,8 +120,10 @@ func (f *Fleet) Connections() map[steering.Flow]string {
 	all, on := map[steering.Flow]string{}, map[steering.Flow]*Gateway{}
 	for _, g := range f.Gateways {
 		for flow, state := range g.Connections() {
-			if first := on[flow]; first != nil && first.Connections()[flow] != "" { // or it has moved since that was read
-				f.t.Errorf("%v is served by %s, and by another", flow, g.Name)
+			if first := on[flow]; first != nil {
+				if _, still := first.Connections()[flow]; still { // or it has moved since that was read
+					f.t.Errorf("%v is served by %s, and by another", flow, g.Name)
+				}
 			}
 			all[flow], on[flow] = state, g
 		}
