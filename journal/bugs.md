@@ -24,6 +24,7 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [What is left of the lost data, clause by clause](L-verdicts.md)
 - [L15: a request that met `Shutdown` was dropped](L15-a-request-meets-shutdown.md)
 - [L16: `Shutdown` did not wait for HTTP/2](L16-shutdown-and-http2.md)
+- [L17: the Python worker reset a client that was still receiving](L17-python-resets-a-slow-client.md)
 
 ## Security
 

@@ -1,8 +1,10 @@
 """One client's socket, and the cargo that travels with it."""
 
+import fcntl
 import selectors
 import socket
 import struct
+import termios
 import time
 
 LINGER = 60  # seconds for which a closing connection waits for a client that takes nothing
@@ -17,6 +19,7 @@ class Connection:
         self.unread = self.unflushed = b""
         self.at_eof = self.failed = False
         self.progressed = time.monotonic()
+        self.queued = None  # what the client had yet to acknowledge, at the last look
         self.handoff, self.epoch, self.ticket, self.suspended = 0, 0, b"", False
 
     def cargo(self):
@@ -29,6 +32,10 @@ class Connection:
             write_closed=closed,
             closed=closed,
         )
+
+    def resume(self, epoch):
+        self.epoch, self.suspended = epoch, False
+        self.progressed = time.monotonic()  # the wait was not the client's doing
 
     def events(self):
         """Returns what to wait for. A client that takes no replies is not read."""
@@ -77,8 +84,10 @@ class Connection:
         if self.suspended or self.session and not self.failed:
             return False
         state, _, retransmits, probes = self.sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 4)
-        if retransmits or probes:  # it may be this host that is cut off, and TCP has its own timeout
-            self.progressed = time.monotonic()
+        (queued,) = struct.unpack("i", fcntl.ioctl(self.sock, termios.TIOCOUTQ, bytes(4)))
+        silent = retransmits or probes  # it may be this host that is cut off, and TCP has its own timeout
+        if silent or queued != self.queued:
+            self.queued, self.progressed = queued, time.monotonic()
         return self.failed or state == TCP_CLOSE or time.monotonic() - self.progressed > LINGER
 
     def end(self):

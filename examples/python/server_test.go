@@ -207,3 +207,11 @@ func TestAnAgentThatDoesNotReadHoldsUpNoClient(t *testing.T) {
 		}
 	}
 }
+
+func TestAClosingConnectionLastsWhileItsClientTakesBytes(t *testing.T) {
+	cmd := exec.Command("python3", "-m", "unittest", "connection_test")
+	cmd.Dir = filepath.Dir(script(t))
+	if output, err := cmd.CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, output)
+	}
+}

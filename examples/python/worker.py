@@ -189,7 +189,7 @@ class Worker:
 
     def on_resume(self, m):
         if (c := self.connections.get(m.socket)) and c.handoff == m.handoff:
-            c.epoch, c.suspended = m.epoch, False
+            c.resume(m.epoch)
             self.advance(c)
 
     def on_release(self, m):
