@@ -143,6 +143,7 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [K13: a move restarted a `PUB`'s retries](K13-pub-retries.md)
 - [H60: a seal outlived its handshake](H60-a-seal-outlived-its-handshake.md)
 - [S30: a client that broke its own TLS stopped drains](S30-a-broken-layer-stops-a-drain.md)
+- [S31: a long URI kept a WebSocket from moving](S31-a-long-uri.md)
 - [K14: idle clients do not show that their gateway is alive (partly open)](K14-idle-clients-prove-nothing.md)
 - [X15 and X16b: a full target forgets connections that have just ended, and many slow a handoff (open)](X15-routes-for-the-ended.md)
 - [K15: a SYN-ACK in a full queue can leave after a move (open)](K15-a-queued-syn-ack.md)

@@ -38,7 +38,8 @@ type facts struct {
 	deflate                       bool
 }
 
-// RequestURI returns the path and query that the client asked for.
+// RequestURI returns the path and query that the client asked for. They travel with the
+// connection, so an upgrade gets 414 if they are over a quarter of the limit on state.
 func (c *Conn) RequestURI() string { return c.facts.requestURI }
 
 // Subprotocol returns the one of [Config.Subprotocols] that was agreed, if any.

@@ -8,6 +8,9 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+
+	"github.com/tidewater/relay"
+	"github.com/tidewater/relay/internal/layer"
 )
 
 // keyGUID is mixed into the client's key (RFC 6455, section 1.3).
@@ -28,12 +31,16 @@ func (u *handshaker) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 func (u *handshaker) upgrade(w http.ResponseWriter, r *http.Request) {
+	e := r.Context().Value(exchangeKey{}).(*exchange)
+	if uriTooLong(r, e.Conn) {
+		refuse(w, http.StatusRequestURITooLong)
+		return
+	}
 	facts, status := u.config.negotiate(r)
 	if status != http.StatusSwitchingProtocols {
 		refuse(w, status)
 		return
 	}
-	e := r.Context().Value(exchangeKey{}).(*exchange)
 	_, buffered, err := http.NewResponseController(w).Hijack()
 	if err == nil {
 		early, _ := buffered.Peek(buffered.Reader.Buffered())
@@ -46,6 +53,9 @@ func (u *handshaker) upgrade(w http.ResponseWriter, r *http.Request) {
 	}
 	e.finish(&Conn{inner: e.Conn, config: u.config, facts: facts})
 }
+
+// uriTooLong reports whether r's URI, which travels in every state, would leave too little room for the rest.
+func uriTooLong(r *http.Request, c relay.Conn) bool { return len(r.RequestURI) > layer.MaxState(c)/4 }
 
 // negotiate vets an upgrade (RFC 6455, section 4.2.1), and returns the status to answer with.
 func (c *Config) negotiate(r *http.Request) (facts, int) {

@@ -76,6 +76,10 @@ func (u *Upgrader) Upgrade(w http.ResponseWriter, r *http.Request) (*Conn, error
 	}
 	inner, release := served.Movable()
 	defer release()
+	if uriTooLong(r, inner) { // only the connection knows the limit, so w can no longer answer
+		_, err := io.WriteString(inner, "HTTP/1.1 414 URI Too Long\r\nConnection: close\r\nContent-Length: 0\r\n\r\n")
+		return nil, errors.Join(errors.New("relayws: the upgrade was refused: its URI is too long to travel"), err, inner.Close())
+	}
 	if u.MovedIn == nil || !u.listening.Load() {
 		inner.Pin("its relayws.Upgrader has no MovedIn, or no Listener")
 	}

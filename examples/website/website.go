@@ -15,6 +15,9 @@ func Page(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(page) }
 
 type userKey struct{}
 
+// maxName bounds what a client can put in a WebSocket's state, since one that is too large cannot move.
+const maxName = 256
+
 // RequireLogin stands in for real authentication. It believes "?user=NAME", and then its own cookie.
 func RequireLogin(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -24,6 +27,11 @@ func RequireLogin(next http.Handler) http.Handler {
 			http.SetCookie(w, cookie)
 		} else if err != nil {
 			http.Error(w, "log in first", http.StatusUnauthorized)
+			return
+		}
+		if len(cookie.Value) > maxName {
+			w.Header().Del("Set-Cookie")
+			http.Error(w, "that name is too long", http.StatusBadRequest)
 			return
 		}
 		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), userKey{}, cookie.Value)))
