@@ -137,6 +137,7 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [H30: a dead gateway's client lost its tries to a roll](H30-a-lost-try.md)
 - [H31: a successor went on giving buckets back to a dead gateway](H31-owed-to-the-dead.md)
 - [H40: a store at rest seemed to have gone silent](H40-a-store-at-rest.md)
+- [H51: unencrypted HTTP/2 got no GOAWAY](H51-no-goaway-without-tls.md)
 
 ## Known from the record, or from reading
 

@@ -36,6 +36,7 @@ type conn struct {
 
 	mu       sync.Mutex
 	framing  framing
+	rawInput io.Reader    // inner, or a goAwayReader of it
 	release  func()       // of its Stay
 	current  *exchange    // nil between requests
 	saved    *savedStream // that has moved here, until its head has been read
@@ -49,7 +50,7 @@ type conn struct {
 }
 
 func newConn(l *listener, inner relay.Conn) *conn {
-	c := &conn{Conn: inner, inner: inner, listener: l, tls: tlsState(inner), room: layer.MaxState(inner) / 4 * 3}
+	c := &conn{Conn: inner, inner: inner, rawInput: inner, listener: l, tls: tlsState(inner), room: layer.MaxState(inner) / 4 * 3}
 	if inner.Resumed() {
 		c.saved, c.used, _ = parseState(inner.State()) // CheckState has vetted it
 	}
@@ -95,15 +96,17 @@ func (c *conn) Read(p []byte) (int, error) {
 	for {
 		c.mu.Lock()
 		c.beginIdling()
-		raw, part, x := c.raw, c.framing.part, c.current
+		raw, input, part, x := c.raw, c.rawInput, c.framing.part, c.current
 		c.spoilt = c.spoilt || x != nil
 		leaving := c.leaving
 		c.mu.Unlock()
 		switch {
 		case leaving:
 			return 0, net.ErrClosed
-		case raw || len(p) == 0:
+		case len(p) == 0:
 			return c.inner.Read(p)
+		case raw:
+			return input.Read(p)
 		case part == lost:
 			return 0, errMalformed
 		case part == atEnd:
@@ -152,6 +155,9 @@ func (c *conn) admit(p []byte) int {
 	case !c.begun && c.listener.speaksHTTP2(c.framing.head):
 		c.raw = true
 		c.inner.Pin(pinnedForHTTP2)
+		if c.listener.goAway {
+			c.rawInput = newGoAwayReader(c.inner, c.listener.Draining())
+		}
 	default:
 		c.current = &exchange{conn: c, head: c.framing.head, request: c.framing.request, resumed: c.saved, stirred: make(chan struct{}, 1)}
 		c.saved, c.begun = nil, true
