@@ -97,23 +97,26 @@ func (c *conn) tell() {
 func (c *conn) Handoff(state []byte) error {
 	state = bytes.Clone(state)
 	defer c.socket.listener.awaitCopies() // the process may exit once its handlers have returned
-	return c.do("handoff", func(s *socket) {
-		c.handedOff, s.state = true, state
-		s.dismiss()
-		if !s.writeClosed {
-			c.takeOverWrite()
-		}
-		s.updateCopy()
-		s.listener.unanswered.Store(0)
-		s.interrupt()
-		switch {
-		case s.lend():
-		case c.keptWaiting() || s.listener.isClosed(): // another worker is the better place
-			s.awaitYield()
-		default:
-			s.serve()
-		}
-	})
+	return c.do("handoff", func(*socket) { c.handOff(state) })
+}
+
+func (c *conn) handOff(state []byte) {
+	s := c.socket
+	c.handedOff, s.state = true, state
+	s.dismiss()
+	if !s.writeClosed {
+		c.takeOverWrite()
+	}
+	s.updateCopy()
+	s.listener.unanswered.Store(0)
+	s.interrupt()
+	switch {
+	case s.lend():
+	case c.keptWaiting() || s.listener.isClosed(): // another worker is the better place
+		s.awaitYield()
+	default:
+		s.serve()
+	}
 }
 
 func (c *conn) SetDeadline(t time.Time) error {

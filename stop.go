@@ -176,6 +176,19 @@ func (c *conn) Silent() (silent bool) {
 	return silent
 }
 
+// GiveBackIfSilent is for a layer whose listener is closed. It reports whether c is spent, and its socket new again.
+// That is one step with the look, so that the layer cannot read a byte in between.
+func (c *conn) GiveBackIfSilent() (given bool) {
+	defer c.socket.listener.awaitCopies()
+	_ = c.do("handoff", func(s *socket) {
+		if given = s.tcpInfo().Bytes_received == 0; given {
+			s.resumed = false
+			c.handOff(nil)
+		}
+	})
+	return given
+}
+
 // Passable is for the layers. It reports whether an agent could find c another worker, and whether input is waiting.
 func (c *conn) Passable() (passable, hasInput bool) {
 	_ = c.do("read", func(s *socket) {

@@ -69,6 +69,17 @@ func GiveBack(conn relay.Conn) bool {
 	return conn.Handoff(conn.State()) == nil
 }
 
+// endSilence lets the agent find another worker for a client that has yet to begin its handshake.
+// It returns false if the client has just begun, so that the handshake must go on here.
+func (l *listener) endSilence(c relay.Conn) bool {
+	b, ok := baseOf(c).(interface{ GiveBackIfSilent() bool })
+	if passable, _ := Passable(c); !ok || !passable {
+		return true
+	}
+	l.gaveBack.Store(true) // first, since the handshake may end at once
+	return b.GiveBackIfSilent()
+}
+
 // AcceptLate waits for a connection that comes back after ln's Accept has failed. It returns nil if no more can.
 func AcceptLate(ln relay.Listener) relay.Conn {
 	if late, ok := ln.(interface{ AcceptLate() relay.Conn }); ok {
@@ -86,7 +97,7 @@ func (l *listener) AcceptLate() (conn relay.Conn) {
 		case hasState(inner):
 			conn = l.resume(inner)
 		default:
-			l.admit(inner) // which gives it back, with a state
+			l.admit(inner, true) // which gives it back, with a state
 		}
 	}
 	return conn

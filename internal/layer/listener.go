@@ -126,6 +126,9 @@ func (l *listener) pump(accept func() (relay.Conn, error)) {
 		case errors.Is(err, net.ErrClosed):
 			l.close()
 			l.awaitHandshakes(lastHandshake)
+			if l.gaveBack.Load() {
+				_ = l.Listener.Close() // which waits for them to be passed on
+			}
 			l.stop(err)
 		case err != nil:
 			select {
@@ -138,7 +141,7 @@ func (l *listener) pump(accept func() (relay.Conn, error)) {
 				l.deliver(conn)
 			}
 		default:
-			l.admit(inner)
+			l.admit(inner, false)
 		}
 	}
 }
@@ -168,7 +171,8 @@ func (l *listener) restore(inner relay.Conn) (relay.Conn, error) {
 	return l.protocol.Restore(inner, own, upper)
 }
 
-func (l *listener) admit(inner relay.Conn) {
+// admit begins a handshake. One is late if no other worker has taken it from a closed listener, so it is not offered again.
+func (l *listener) admit(inner relay.Conn, late bool) {
 	if l.handshakes.Load() >= maxHandshakes {
 		l.protocol.Logger.Warn("too many handshakes at once; closing a new connection", "client", inner.RemoteAddr())
 		_ = inner.Close()
@@ -178,7 +182,7 @@ func (l *listener) admit(inner relay.Conn) {
 	release := stayForHandshake(inner)
 	go func() {
 		defer l.handshakes.Add(-1)
-		conn := l.handshake(inner)
+		conn := l.handshake(inner, late)
 		if conn == nil {
 			_ = inner.Close()
 		}
@@ -190,12 +194,12 @@ func (l *listener) admit(inner relay.Conn) {
 }
 
 // handshake returns nil if there is no connection for the application.
-func (l *listener) handshake(inner relay.Conn) relay.Conn {
+func (l *listener) handshake(inner relay.Conn, late bool) relay.Conn {
 	ctx, cancel := context.WithCancelCause(context.Background())
 	defer cancel(nil)
 	tab := new(Tab)
 	ctx = context.WithValue(ctx, tabKey{}, tab)
-	go func() { cancel(l.await(inner, tab, ctx.Done())) }()
+	go func() { cancel(l.await(inner, tab, late, ctx.Done())) }()
 	// Closing, unlike a deadline, also frees a drain from a hook that is stuck.
 	closed := make(chan struct{})
 	keep := context.AfterFunc(ctx, func() {

@@ -73,7 +73,7 @@ func (t *Tab) settled() bool {
 }
 
 // await returns nil once done is closed, or else why to give up on c's handshake.
-func (l *listener) await(c relay.Conn, tab *Tab, done <-chan struct{}) error {
+func (l *listener) await(c relay.Conn, tab *Tab, late bool, done <-chan struct{}) error {
 	interval := min(lookInterval, l.protocol.Timeout)
 	var excused time.Duration
 	for age := interval; ; age += interval {
@@ -94,7 +94,9 @@ func (l *listener) await(c relay.Conn, tab *Tab, done <-chan struct{}) error {
 		case age >= l.protocol.Timeout:
 			return errTimeout
 		case wasClosed && isSilent(c): // any other may have had its first message acknowledged
-			return net.ErrClosed
+			if late || l.endSilence(c) {
+				return net.ErrClosed
+			}
 		case heldUp-excused >= grace:
 			return errInTheWay
 		case age >= grace && l.handshakes.Load() > maxHandshakes/2:
