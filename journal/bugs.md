@@ -21,6 +21,7 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [L12: a message was sent to a backend that had not asked for it](L12-sent-unasked.md)
 - [L13: a large message stopped its hub for ever](L13-large-message.md)
 - [L14: `UNSUBBED` followed a gap](L14-unsubbed-after-a-gap.md)
+- [L30: the backend was never told of a client that left in a long outage](L30-an-end-untold.md)
 - [What is left of the lost data, clause by clause](L-verdicts.md)
 - [L15: a request that met `Shutdown` was dropped](L15-a-request-meets-shutdown.md)
 - [L16: `Shutdown` did not wait for HTTP/2](L16-shutdown-and-http2.md)

@@ -96,7 +96,7 @@ func (s *socket) tell() bool {
 	if err == nil {
 		_, err = s.proxy.callInTurn(&s.socketState, s.Farewell.Append(nil), func() {})
 	}
-	s.Told = !isPause(err) && (!errors.Is(err, errUnreachable) || s.outageIsOver() || s.proxy.stopped.Load())
+	s.Told = !isPause(err) && !errors.Is(err, errUnreachable)
 	return s.Told
 }
 
@@ -115,9 +115,9 @@ func (p *Proxy) sayFarewell(s socketState, last grip.Event) {
 		return
 	}
 	p.farewells.Go(func() {
-		events, giveUp := last.Append(s.Unsent), after(p.Outage)
+		events := last.Append(s.Unsent)
 		for pause := retryDelay; ; pause = min(2*pause, 10*retryDelay) {
-			if _, err := p.call(&s, events); !errors.Is(err, errUnreachable) || giveUp.passed() {
+			if _, err := p.call(&s, events); !errors.Is(err, errUnreachable) {
 				return
 			}
 			time.Sleep(pause)
@@ -125,7 +125,7 @@ func (p *Proxy) sayFarewell(s socketState, last grip.Event) {
 	})
 }
 
-// Stop closes the WebSockets that no other proxy has taken, and returns once the backend has all their messages.
+// Stop closes the WebSockets that no other proxy has taken, and returns once the backend has all their messages and ends.
 func (p *Proxy) Stop() {
 	p.stopped.Store(true)
 	for idle := 0; idle < 2; time.Sleep(retryDelay) { // twice, for one that is on its way back from a handoff

@@ -49,11 +49,19 @@ func newWorld(t *testing.T, config hold.Config) *world {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*patience)
 	t.Cleanup(cancel)
 	w := &world{T: t, ctx: ctx, fleet: relaytest.New(t), config: config, heard: make(chan string, 10000), gate: make(chan struct{})}
-	w.config.Secret, w.config.Backend = secret, &url.URL{Scheme: "http", Host: "127.0.7.80:0"}
+	w.config.Secret, w.config.Backend = secret, &url.URL{Scheme: "http", Host: newBackendAddress()}
 	w.startBackend()
 	log := w.newLog()
 	w.here, w.there, w.publisher = w.newProxy(log), w.newProxy(log), publish.Handler(log, secret)
 	return w
+}
+
+var worlds atomic.Int32
+
+// newBackendAddress is one that no other world has had. Their proxies never stop trying to tell their backends of their clients' ends.
+func newBackendAddress() string {
+	n := worlds.Add(1)
+	return fmt.Sprintf("127.7.%d.%d:0", n/250%250, n%250+1)
 }
 
 func (w *world) check(err error) {

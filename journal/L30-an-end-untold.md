@@ -1,0 +1,19 @@
+# L30: the backend was never told of a client that left in a long outage
+
+**Found by:** a tester of the proxy and the log.
+
+**How it showed.** Ten clients closed their WebSockets while the backend was away for longer than `--backend-outage`. It was told of none, so it took them to be connected for good. Nothing was logged or counted.
+
+**Cause.** [L5](L5-last-messages.md) made messages outlast an outage, but left a limit on the `CLOSE` or `DISCONNECT` that follows them. A proxy that was stopping tried only once.
+The `DISCONNECT` of a WebSocket that had failed to open had the limit too.
+
+**Fix.** All three limits are gone (`proxy/internal/hold/ending.go`). An end waits as a message does, and moves with its connection.
+
+**Tests.** `farewell_test.go` has one for each, and they fail without the fix. The tester's script is told of 10 ends of 10.
+Each test's backend now has an address of its own, or it could be given the port of an earlier one, and hear of that one's clients.
+
+**What lost.** Keeping the limit, and counting what it drops. The backend would still be wrong, and the guide promises that it is told.
+
+**Cost.** While the backend is away, each client that has left keeps its descriptor, and no new ones come. One that was reset fails a drain, even if it had sent nothing.
+A proxy that has had to close its clients does not exit until the backend is back, a second signal comes, or its unit kills it after 90 s. So stop the proxies before the backend.
+A WebSocket that failed to open has no connection to move, so an exit still waits only 5 s for its `DISCONNECT`.

@@ -1,0 +1,76 @@
+package hold_test
+
+import (
+	"io"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tidewater/relay/proxy/internal/hold"
+)
+
+// outlast waits until the proxy has tried a backend that is away several times more.
+func (w *world) outlast(dropped *atomic.Int32) {
+	w.Helper()
+	before := dropped.Load()
+	w.eventually(func() bool { return dropped.Load() >= before+4 })
+}
+
+func TestTheBackendIsToldOfAnEndHoweverLongItWasAway(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		end      func(*net.TCPConn)
+		farewell string
+	}{
+		"a close frame": {func(c *net.TCPConn) { _, _ = io.WriteString(c, closeFrame); _ = c.CloseWrite() }, "CLOSE \x03\xe8 ada"},
+		"a FIN":         {func(c *net.TCPConn) { _ = c.CloseWrite() }, "DISCONNECT  ada"},
+		"a reset":       {func(c *net.TCPConn) { _, _ = c.SetLinger(0), c.Close() }, "DISCONNECT  ada"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, hold.Config{Outage: time.Millisecond})
+			_, conn := w.dialRaw()
+			dropped := w.takeBackendAway()
+			test.end(conn)
+			w.outlast(dropped)
+			w.equal(w.fleet.Count(w.here), 1) // so a drain moves it, or waits
+			w.first.Store(nil)
+			w.expectHeard(test.farewell)
+			w.eventually(func() bool { return w.fleet.Count(w.here) == 0 })
+		})
+	}
+}
+
+func TestAProxyThatStopsWaitsUntilTheBackendIsToldOfEveryEnd(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, hold.Config{Outage: time.Millisecond})
+	c, _ := w.dialRaw()
+	dropped := w.takeBackendAway()
+	stopped := make(chan struct{})
+	go func() { w.proxies[0].Stop(); close(stopped) }()
+	c.expectClose(1001, "")
+	w.outlast(dropped)
+	w.first.Store(nil)
+	<-stopped
+	w.equal(len(w.heard), 1)
+	w.expectHeard("CLOSE \x03\xe9 ada")
+}
+
+func TestTheBackendIsToldOfAWebSocketThatFailedToOpenHoweverLongItWasAway(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, hold.Config{Outage: time.Millisecond})
+	w.dial("")
+	away := make(chan *atomic.Int32, 1)
+	w.intercept(func(out http.ResponseWriter, r *http.Request) bool {
+		_, _ = io.Copy(io.Discard, r.Body)
+		away <- w.takeBackendAway()
+		_, _ = io.WriteString(out, "OPEN\r\n")
+		return true
+	})
+	_, _ = io.WriteString(w.fleet.Dial(w.here), "GET / HTTP/1.1\r\nHost: x\r\nUpgrade: websocket\r\nSec-WebSocket-Key: x\r\n\r\n") // which lacks a version
+	w.outlast(<-away)
+	w.first.Store(nil)
+	w.expectHeard("DISCONNECT  ")
+}
