@@ -50,6 +50,7 @@ type Server struct {
 	mostCallers int
 	running     atomic.Pointer[server.Server] // or the last that was
 
+	unlock  func() // dataDir
 	stop    context.CancelFunc
 	stopped chan struct{}
 }
@@ -59,6 +60,7 @@ type Option func(*Server)
 
 // Start runs a backbone that keeps the latest retention bytes of messages in
 // dataDir, and syncs each before it is confirmed or delivered. Port 0 picks a free port.
+// On Linux it fails if another is running in dataDir.
 //
 // On loopback it admits only this user, root and the users of services. Any other address needs
 // [RequireSecret], [Behind] or [AdmitAnybody]. Without them, a log that an earlier release left open admits anybody,
@@ -68,8 +70,12 @@ func Start(ctx context.Context, addr netip.AddrPort, dataDir string, retention i
 	for _, option := range options {
 		option(s)
 	}
-	if err := s.guard(); err != nil {
-		s.stopListening()
+	var err error
+	if s.unlock, err = lockDir(dataDir); err == nil {
+		err = s.guard()
+	}
+	if err != nil {
+		s.release()
 		return nil, fmt.Errorf("start the backbone on %s: %w", addr, err)
 	}
 	if s.behind != nil {
@@ -77,7 +83,7 @@ func Start(ctx context.Context, addr netip.AddrPort, dataDir string, retention i
 	}
 	first, err := s.start(ctx)
 	if err != nil {
-		s.stopListening()
+		s.release()
 		return nil, fmt.Errorf("start the backbone on %s: %w", addr, err)
 	}
 	if s.behind != nil {
@@ -202,10 +208,14 @@ func (s *Server) Addr() netip.AddrPort { return s.addr }
 func (s *Server) Close() {
 	s.stop()
 	<-s.stopped
-	s.stopListening()
+	s.release()
 }
 
-func (s *Server) stopListening() {
+// release gives up the directory and the address.
+func (s *Server) release() {
+	if s.unlock != nil {
+		s.unlock()
+	}
 	if s.behind != nil {
 		s.behind.Close()
 	}

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package backbone
+
+func lockDir(string) (unlock func(), err error) { return func() {}, nil }
