@@ -166,7 +166,7 @@ func (s *socket) exchange() bool {
 		return false
 	}
 	s.Unsent, s.GiveUpAt = kept, moment{}
-	if err != nil || a.status != http.StatusOK { // it may not have these messages, so later ones would follow a gap
+	if len(sent) > 0 && (err != nil || a.status != http.StatusOK) { // it may not have these messages, so later ones would follow a gap
 		s.Ended, s.Farewell = true, &disconnect
 	}
 	var events []grip.Event

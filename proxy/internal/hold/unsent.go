@@ -84,9 +84,9 @@ func (p *Proxy) send(ctx context.Context, request *http.Request, events []byte, 
 		return nil, classify(err)
 	case told.Load():
 		p.continuing.CompareAndSwap(known, continues)
-	case !ask:
-	case isAway(response.StatusCode) && !mayBeLost(events) && (body.withdraw() || wait):
+	case isAway(response.StatusCode) && (len(events) == 0 || ask && !mayBeLost(events) && (body.withdraw() || wait)):
 		return nil, errUnreachable.because(errors.Join(errors.New(response.Status), response.Body.Close()))
+	case !ask:
 	case response.StatusCode == http.StatusOK && (!bytes.Equal(events, opening) || opens(response)):
 		p.stopAsking()
 	case response.StatusCode == http.StatusExpectationFailed:
