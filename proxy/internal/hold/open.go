@@ -28,8 +28,12 @@ func (p *Proxy) openSocket(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	saved := state{Socket: p.describe(r)}
-	before := p.look()
-	a, err := p.call(&saved.Socket, opening)
+	if err := p.awaitTurn(nil); err != nil {
+		refuse(w, r, err)
+		return
+	}
+	before := p.look() // only now, since a turn may take seconds to come
+	a, err := p.callInTurn(&saved.Socket, opening, func() {})
 	if err != nil {
 		refuse(w, r, err)
 		return
