@@ -63,6 +63,7 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [W50: a closed listener gave up clients that had yet to begin TLS](W50-silent-at-a-closed-listener.md)
 - [W70: a backend's restart closed the idle WebSockets that it had asked to hear from](W70-a-keep-alive-meets-a-restart.md)
 - [W71: an `OPEN` that waited for its turn was given older messages](W71-an-open-that-waited.md)
+- [W72: a snapshot came after its channel's later messages (W72b is open)](W72-a-snapshot-after-its-updates.md)
 - [W3: a reload of nftables reset a gateway's clients](W3-firewall-reload.md)
 - [W4: a move closed idle keep-alive connections](W4-idle-connections.md)
 - [W5: Retire never ended under long polls](W5-retire-announces.md)

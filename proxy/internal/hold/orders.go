@@ -37,7 +37,7 @@ type plan struct {
 type places struct {
 	From    fanout.Position `json:",omitzero"`  // where subscriptions begin
 	Through uint64          `json:",omitempty"` // an order that ends something follows this one
-	Joins   uint64          `json:",omitempty"` // the first message of a channel that begins after such an order; see untangle
+	Joins   uint64          `json:",omitempty"` // it precedes this one instead, if a channel begins after it; see untangle and hastenSnapshot
 	Left    []string        `json:",omitempty"` // channels that the answer has ended there, and may begin again
 }
 
@@ -75,6 +75,7 @@ func (p *plan) place(proxy *Proxy, before sighting, topics []string) (err error)
 				p.From.After = max(p.From.After, before.given) // as begin will have it
 			}
 			p.untangle(proxy, topics)
+			p.hastenSnapshot(proxy, topics)
 		}
 	}
 	return err

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tidewater/relay/fanout"
 	"github.com/tidewater/relay/proxy/internal/grip"
 )
 
@@ -94,11 +93,7 @@ func (p *Proxy) firstOf(topics []string, after, through uint64) uint64 {
 	if len(topics) == 0 {
 		return 0
 	}
-	var positions []fanout.Position
-	for _, topic := range topics {
-		positions = append(positions, fanout.Position{Topic: topic, After: after})
-	}
-	scout := p.hub.NewSubscriber(positions, func() {})
+	scout := p.scout(topics, after)
 	defer scout.Leave()
 	for deadline := time.Now().Add(p.Timeout); scout.Owed(through) && !scout.Slow() && time.Now().Before(deadline); time.Sleep(time.Millisecond) {
 		if _, seq := scout.TakeThrough(nil, 1, through); seq > 0 {
