@@ -15,6 +15,7 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [L8c: a worker's exit lost what its closed listener held (L8d is open)](L8c-the-agent-keeps-copies.md)
 - [L8: a move that failed came back to a closed listener](L8-closed-listener.md)
 - [L8, again: a client that was reset before a closed listener had passed it on](L8-reset-before-accept.md)
+- [L32: an answer that changed two channels cut the old ones short](L32-two-switches-in-one-answer.md)
 - [L9: the backlog that a move left ended the connection](L9-inherited-backlog.md)
 - [L10: the store lost writes by default](L10-waiting-for-all.md)
 - [L11: a repeated setup erased the operator's files](L11-repeated-setup.md)

@@ -38,6 +38,7 @@ type places struct {
 	From    fanout.Position `json:",omitzero"`  // where subscriptions begin
 	Through uint64          `json:",omitempty"` // an order that ends something follows this one
 	Joins   uint64          `json:",omitempty"` // it precedes this one instead, if a channel begins after it; see untangle and hastenSnapshot
+	Cuts    bool            `json:",omitempty"` // and the old channels may have later messages, which are given up
 	Left    []string        `json:",omitempty"` // channels that the answer has ended there, and may begin again
 }
 
@@ -148,6 +149,7 @@ func (s *socket) obey() (behind bool) {
 
 func (s *socket) obeyLocked() (behind bool) {
 	for ; len(s.orders) > 0; s.orders = s.orders[1:] {
+		s.stopCutting()
 		s.gate = gate{through: s.endsAt(), awaited: true}
 		if s.orders[0].unsubscribes() && s.topics.Len() > 0 && s.topics.Owed(s.gate.through) {
 			s.subscribeAhead()
@@ -162,11 +164,11 @@ func (s *socket) obeyLocked() (behind bool) {
 	return false
 }
 
-// subscribeAhead begins the channels that come before the answer's next message. What the client
-// is about to be given would otherwise overtake their first messages.
+// subscribeAhead begins the answer's channels, except those before which the old ones are cut. What the
+// client is about to be given would otherwise overtake their first messages.
 func (s *socket) subscribeAhead() {
 	for _, o := range s.orders {
-		if o.message.Kind != 0 || s.topics.Len() >= maxChannels {
+		if o.message.Kind != 0 && s.Cuts || o.message.Kind == grip.Close || s.topics.Len() >= maxChannels {
 			return
 		} else if o.subscribes() {
 			s.carryOut(o) // in its turn, it will change nothing

@@ -62,7 +62,7 @@ func (p *Proxy) holdLonger(took time.Duration) {
 // channels' last messages, and precede the new ones' first. So the old ones end there, if that is before the answer.
 func (p *plan) untangle(proxy *Proxy, old []string) {
 	leaves := slices.IndexFunc(p.orders, order.unsubscribes)
-	if leaves < 0 || p.Through <= p.From.After {
+	if !tangled(p.orders) || p.Through <= p.From.After {
 		return
 	}
 	var late []string
@@ -78,6 +78,31 @@ func (p *plan) untangle(proxy *Proxy, old []string) {
 		}
 	}
 	p.Joins = proxy.firstOf(late, p.From.After, p.Through)
+	p.Cuts = p.Joins > 0
+}
+
+// tangled reports whether a message comes between some unsubscribe and the next subscribe.
+func tangled(orders []order) bool {
+	var left, said bool
+	for _, o := range orders {
+		switch {
+		case o.subscribes() && said:
+			return true
+		case o.subscribes():
+			left = false
+		default:
+			left, said = left || o.unsubscribes(), said || left && o.message.Kind != 0
+		}
+	}
+	return false
+}
+
+// stopCutting spares the rest of an answer, once it is past its tangle. Not if a channel that was cut begins again, as it does at the cut.
+func (p *plan) stopCutting() {
+	rejoins := func(o order) bool { return o.subscribes() && slices.Contains(p.Left, o.control.Channel) }
+	if p.Cuts && p.orders[0].unsubscribes() && !tangled(p.orders) && !slices.ContainsFunc(p.orders, rejoins) {
+		p.Joins, p.Cuts = 0, false
+	}
 }
 
 // endsAt returns the message that the next order follows, if that ends something or begins it again.

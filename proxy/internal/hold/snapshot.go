@@ -25,7 +25,7 @@ func (p *plan) hastenSnapshot(proxy *Proxy, old []string) {
 		}
 	}
 	if last := proxy.lastOf(old, p.From.After, p.Through); p.Joins == 0 || last < p.Joins {
-		p.Joins = last + 1
+		p.Joins, p.Cuts = last+1, false
 	}
 }
 

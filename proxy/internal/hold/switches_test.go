@@ -1,0 +1,66 @@
+package hold_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tidewater/relay/proxy/internal/hold"
+)
+
+// The client has a and x. Each channel gets two messages while the backend has the request.
+func TestAnUnsubscribeNextToASubscribeLeavesItsChannelWhole(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, hold.Config{Timeout: patience})
+	for n, test := range []struct{ answer, whole string }{
+		{"-a +b one -x +y two", "axby"},
+		{"-a -x +b one +y two", "axby"},
+		{"-a +b one +y", "axby"},
+		{"-a +b one -x +y two +a", "axby"},
+		{"-a one +b -x +y", "xby"},
+		{"-a one +b -x +y two", "xby"},
+		{"-a one +b -x +a", "ab"},
+	} {
+		for i, order := range []string{"axbyaxby", "ybxaybxa", "aaxxbbyy", "bbyyaaxx"} {
+			channel := func(name string) string { return fmt.Sprint(name, n, "-", i) }
+			var answer string
+			var said, published []string
+			for word := range strings.FieldsSeq(test.answer) {
+				if verb := map[byte]string{'-': "unsubscribe", '+': "subscribe"}[word[0]]; verb != "" {
+					answer += command(verb, channel(word[1:]))
+				} else {
+					answer, said = answer+event("TEXT", "m:"+word), append(said, word)
+				}
+			}
+			for j, name := range order {
+				published = append(published, fmt.Sprintf("%c%d", name, j))
+			}
+			c := w.dial("")
+			c.control(fmt.Sprintf(`{"type":"subscribe","channel":%q}`, channel("a")))
+			c.control(fmt.Sprintf(`{"type":"subscribe","channel":%q}`, channel("x")))
+			w.onceRead(func() {
+				for _, m := range published {
+					w.publish(channel(m[:1]), m)
+				}
+			})
+			c.send("say " + answer)
+			<-w.heard
+			w.move() // which waits for the answer
+			w.publish(channel("b"), "end")
+			var got []string
+			for m := c.read(); m != "end"; m = c.read() {
+				got = append(got, m)
+			}
+			others := func(m string) bool { return len(m) != 2 || !strings.Contains(test.whole, m[:1]) }
+			if !slices.Equal(without(got, others), without(published, others)) ||
+				!slices.Equal(without(got, func(m string) bool { return len(m) == 2 }), said) {
+				t.Errorf("%q after %q: it got %q", test.answer, published, got)
+			}
+		}
+	}
+}
+
+func without(all []string, drop func(string) bool) []string {
+	return slices.DeleteFunc(slices.Clone(all), drop)
+}
