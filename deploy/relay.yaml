@@ -60,5 +60,5 @@ store-member:
   # lost if this disk was rolled back to a snapshot. See store.md.
   #wait-for-all: true
 
-  # All of the members, this one too. The default is this one alone.
+  # All of the members, this one too. The default is this one alone, unless 'store' lists several.
   #member: [store1=10.0.2.1, store2=10.0.2.2, store3=10.0.2.3]

@@ -3,6 +3,8 @@ package main
 import (
 	"encoding/json"
 	"fmt"
+	"os"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
@@ -13,6 +15,7 @@ import (
 func newStoreCommand() *cobra.Command {
 	var node nodeFlags
 	var member config.StoreMember
+	var stores []string
 	cmd := &cobra.Command{
 		Use:   "store",
 		Short: "Run a member of the store, for fleets with no etcd of their own",
@@ -22,6 +25,11 @@ func newStoreCommand() *cobra.Command {
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			member.Name, member.Addr = node.name, node.addr
 			if len(member.Members) == 0 {
+				// The daemons would believe whichever of two stores answered first.
+				if _, err := os.Stat(filepath.Join(member.DataDir, "member")); err != nil && len(stores) > 1 {
+					return cli.BadUsage(fmt.Errorf("'store' lists %d members, but this one would found a store of its own; "+
+						"list them all, as NAME=ADDRESS, in 'member' under 'store-member'", len(stores)))
+				}
 				member.Members[node.name] = node.addr
 			}
 			if member.Members[node.name] != node.addr {
@@ -42,6 +50,7 @@ func newStoreCommand() *cobra.Command {
 	cmd.Flags().StringVar(&member.RunDir, "run-dir", "/run/relay", "where the member makes a private directory for its sockets")
 	cmd.Flags().BoolVar(&member.WaitForAll, "wait-for-all", true,
 		"with no leader, start only once every member answers; with false, writes are lost if this disk was rolled back to a snapshot")
+	cmd.Flags().StringSliceVar(&stores, "store", nil, "the stores that the fleet uses; if there are several, a new member needs --member")
 	member.Members = namedAddrs(cmd, "member", "a member of the store")
 	return cmd
 }
