@@ -11,3 +11,17 @@
 **Test.** `TestAMoveWaitsForTheWorkersOfANewAgent` fails without it.
 
 **Cost.** Each round of a move lists the host's Unix sockets once. While a stopped worker has no link, a move begins 5 s late, and takes more connections than it counts.
+
+## W63b: so did a rebalance
+
+**Found by:** the tester of that fix, which otherwise held.
+
+**How it showed.** With an agent away for a second, `rebalance` exited 0 at once and left 600, 0 and 0 connections. With a new agent whose workers were stopped, it gave full buckets away as empty, or made an even fleet uneven.
+
+**Cause.** It passed over a gateway that did not answer, and believed the counts of one whose workers had no link.
+
+**Fix.** Such an agent does not list its buckets. A rebalance waits up to 10 s for every serving gateway, evens out those that it has, and exits 1 if it left one out. The refill after a roll or a boot waits too, and does not fail.
+
+**Test.** `TestARebalanceNamesAGatewayThatItCouldNotCount` fails without it.
+
+**Cost.** Those 10 s, while any agent is down. The automatic balancer is unchanged, and was not tried with such a gateway.

@@ -113,3 +113,21 @@ func TestAMoveWaitsForTheWorkersOfANewAgent(t *testing.T) {
 	eventually(t, "all had moved", func() bool { return f.gateway("gw2").Connections == 20 })
 	echo()
 }
+
+func TestARebalanceNamesAGatewayThatItCouldNotCount(t *testing.T) {
+	f := startOnOne(t)
+	echo := f.dialMany(40)
+	echo()
+	f.MustRelay("lab", "fault", "kill-agent", "gw1")
+	f.signalEcho("gw1", syscall.SIGSTOP)
+	for _, state := range []string{"no agent", "a worker with no link"} {
+		if r := f.Relay("rebalance"); r.Code != 1 || !strings.Contains(r.Stderr, "left out gw1") {
+			t.Errorf("with %s, it exited %d: %s", state, r.Code, r.Stderr)
+		}
+		f.MustRelay("lab", "fault", "restart-agent", "gw1")
+	}
+	f.signalEcho("gw1", syscall.SIGCONT)
+	f.MustRelay("rebalance")
+	eventually(t, "gw2 had some", func() bool { return f.gateway("gw2").Connections > 10 })
+	echo()
+}

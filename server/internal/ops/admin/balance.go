@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -62,6 +63,7 @@ type survey struct {
 	gateways []fleet.Gateway
 	loads    []balance.Gateway
 	buckets  [][]balance.Bucket
+	missing  error // why each of the others did not
 }
 
 func (c *Client) survey(ctx context.Context, withBuckets bool) (s survey, err error) {
@@ -80,7 +82,9 @@ func (c *Client) survey(ctx context.Context, withBuckets bool) (s survey, err er
 		if status.Code(failures[i]) == codes.Unimplemented {
 			return s, fmt.Errorf("the agent of %s is too old to measure traffic; upgrade it", g.Name)
 		}
-		if load, buckets, err := wire.DecodeLoadReport(reports[i]); err == nil {
+		if failures[i] != nil {
+			s.missing = errors.Join(s.missing, fmt.Errorf("it left out %s: %s", g.Name, status.Convert(failures[i]).Message()))
+		} else if load, buckets, err := wire.DecodeLoadReport(reports[i]); err == nil {
 			load.Open = true // an operator would sooner hear why it refuses, than have it passed over
 			s.gateways, s.loads, s.buckets = append(s.gateways, g), append(s.loads, load), append(s.buckets, buckets)
 		}

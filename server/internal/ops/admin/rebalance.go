@@ -18,6 +18,8 @@ const (
 	maxShedding = 4
 	// settlingTime is how long to wait for traffic to be measured after buckets have moved.
 	settlingTime = 2 * balance.Window
+	// restartTime is how long to wait for a serving gateway that cannot be counted, as when its agent restarts.
+	restartTime = 10 * time.Second
 )
 
 // Rebalance cools the serving gateways that are hot, and evens out their connections.
@@ -28,7 +30,7 @@ func (c *Client) Rebalance(ctx context.Context, watch func(Progress)) error {
 	if err != nil {
 		return err
 	}
-	return c.carryOut(ctx, s, balance.Plan(s.loads, s.buckets), &total)
+	return errors.Join(c.carryOut(ctx, s, balance.Plan(s.loads, s.buckets), &total), s.missing)
 }
 
 // Refill gives gateways that have returned empty their share of the buckets, and moves nothing to any other.
@@ -37,7 +39,7 @@ func (c *Client) Refill(ctx context.Context, names []string, watch func(Progress
 	total.show(Planning)
 	// A second look finds what another command, run at the same time, took first.
 	for range 3 {
-		s, err := c.survey(ctx, true)
+		s, err := c.fullSurvey(ctx, total.begun)
 		if err != nil {
 			return err
 		}
@@ -93,11 +95,20 @@ func (c *Client) settledSurvey(ctx context.Context) (survey, error) {
 			break
 		}
 	}
-	s, err := c.survey(ctx, true)
+	s, err := c.fullSurvey(ctx, time.Now())
 	if !s.settled() {
 		s.forgetTraffic()
 	}
 	return s, err
+}
+
+// fullSurvey has the buckets too, and waits a while for every serving gateway.
+func (c *Client) fullSurvey(ctx context.Context, begun time.Time) (survey, error) {
+	for ; ; time.Sleep(time.Second / 2) {
+		if s, err := c.survey(ctx, true); err != nil || s.missing == nil || time.Since(begun) > restartTime {
+			return s, err
+		}
+	}
 }
 
 func (c *Client) shed(ctx context.Context, name string, shares []balance.Share, watch func(Progress)) error {
