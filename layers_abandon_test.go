@@ -5,6 +5,7 @@ package relay_test
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidewater/relay"
 	"github.com/tidewater/relay/relaytest"
@@ -31,6 +32,26 @@ func TestClosingALayerThatItsClientBrokeStopsNoDrain(t *testing.T) {
 			err := h.Abort()
 			if blamed := err != nil && strings.Contains(err.Error(), "would stop a drain"); blamed == broken {
 				t.Errorf("%+v, broken: %v: the handoff ended with: %v", p, broken, err)
+			}
+		}
+	}
+}
+
+func TestAServerThatBreaksItsOwnLayerAtAMoveStopsTheDrain(t *testing.T) {
+	for name, spoil := range map[string]func(relay.Conn){
+		"CloseWrite": func(c relay.Conn) { _ = c.CloseWrite() },
+		"a deadline": func(c relay.Conn) { _ = c.SetDeadline(time.Unix(1, 0)); _ = write(c, []byte("late")) },
+	} {
+		for _, p := range []pile{{tls: true}, {ws: true}, {true, true}} {
+			f := relaytest.New(t)
+			raw := f.Listen()
+			_, server := p.connect(t, f, p.over(raw))
+			h := f.Ask(raw)
+			wantError(t, readError(server), relay.ErrMoving)
+			spoil(server)
+			check(t, server.Close())
+			if err := h.Abort(); err == nil || !strings.Contains(err.Error(), "would stop a drain") {
+				t.Errorf("%+v, after %s: the handoff ended with: %v", p, name, err)
 			}
 		}
 	}

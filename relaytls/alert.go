@@ -45,7 +45,7 @@ func (c *Conn) receiveAlert(content []byte) error {
 		return nil
 	}
 	err := &net.OpError{Op: "remote error", Err: alert}
-	c.guard.LastWords(c.inner, func() { c.writeErr = err })
+	c.guard.LastWords(c.inner, func() { c.writeErr, c.brokenByPeer = err, true })
 	return err
 }
 
@@ -54,7 +54,7 @@ func (c *Conn) abort(alert tls.AlertError) error {
 	err := &net.OpError{Op: "local error", Err: alert}
 	c.guard.LastWords(c.inner, func() {
 		_ = c.sendControl(typeAlert, alertMessage(alert))
-		c.writeErr = err
+		c.writeErr, c.brokenByPeer = err, true
 	})
 	return err
 }

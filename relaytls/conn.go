@@ -29,9 +29,10 @@ type Conn struct {
 	readErr    error
 
 	// Guarded by guard.Writing.
-	out         *direction
-	writeClosed bool // close_notify has been sent
-	writeErr    error
+	out          *direction
+	writeClosed  bool // close_notify has been sent
+	writeErr     error
+	brokenByPeer bool // its input has set writeErr
 
 	// These let the two sides tell each other something without waiting.
 	updateOwed  atomic.Bool  // the peer has asked for a KeyUpdate
@@ -82,9 +83,8 @@ func (c *Conn) CloseWrite() error {
 // the connection. After Handoff it does nothing.
 func (c *Conn) Close() error {
 	return c.guard.Close(c.inner, func() bool {
-		broken := c.writeErr != nil
 		_ = c.sendCloseNotify()
-		return broken
+		return c.brokenByPeer
 	})
 }
 

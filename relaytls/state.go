@@ -50,6 +50,7 @@ func restore(inner relay.Conn, own, upper []byte) (relay.Conn, error) {
 		plaintext: s.plaintext, keyUpdate: s.keyUpdate,
 		peerClosed: s.peerClosed, writeClosed: s.writeClosed,
 		readErr: s.failures.Read, writeErr: s.failures.Write,
+		brokenByPeer: s.failures.Read != nil && s.failures.Write != nil,
 	}
 	c.updateOwed.Store(s.updateOwed)
 	return c, c.setKeys(s.in, s.out)

@@ -113,9 +113,8 @@ func (c *Conn) CloseWithStatus(status Status, reason string) error {
 		return errors.Join(errInvalidClose, c.CloseWithStatus(StatusInternalError, ""))
 	}
 	return c.guard.Close(c.inner, func() bool {
-		broken := c.writeErr != nil || c.closeSent
 		_ = c.sendClose(status, reason)
-		return broken
+		return c.violated
 	})
 }
 

@@ -27,6 +27,7 @@ type Conn struct {
 
 	// Guarded by guard.Writing.
 	closeSent bool
+	violated  bool // it was sent since the client broke the protocol
 	writeErr  error
 
 	control control

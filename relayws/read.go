@@ -106,7 +106,7 @@ func (c *Conn) readFailed(err error) error {
 	}
 	if violation := closeErrorOf(err); violation != nil {
 		c.readErr = violation
-		c.guard.LastWords(c.inner, func() { _ = c.sendClose(violation.Status, violation.Reason) })
+		c.guard.LastWords(c.inner, func() { c.violated, _ = true, c.sendClose(violation.Status, violation.Reason) })
 		return violation
 	}
 	switch {

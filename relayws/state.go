@@ -39,7 +39,7 @@ func (c *Config) restore(inner relay.Conn, own, upper []byte) (relay.Conn, error
 	s.incoming.partial, s.incoming.ready = bytes.Clone(s.incoming.partial), bytes.Clone(s.incoming.ready)
 	return &Conn{
 		inner: inner, config: c, facts: s.facts, resumed: inner.Resumed(), upper: upper,
-		incoming: s.incoming, closeSent: s.closeSent,
+		incoming: s.incoming, closeSent: s.closeSent, violated: s.closeSent && s.failures.Read != nil,
 		readErr: s.failures.Read, writeErr: s.failures.Write,
 		control: control{lastPong: s.lastPong, closed: s.closed},
 	}, nil

@@ -65,7 +65,7 @@ func (g *Guard) interruptReader(inner relay.Conn) {
 }
 
 // Close closes inner, unless it has been handed off. First it runs farewell
-// with Writing held, under a deadline. That reports whether writes had failed already.
+// with Writing held, under a deadline. That reports whether the client's input had ended all writes.
 func (g *Guard) Close(inner relay.Conn, farewell func() (broken bool)) error {
 	if !g.life.CompareAndSwap(open, closed) {
 		if g.life.Load() == handedOff {
