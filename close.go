@@ -36,8 +36,7 @@ const suspiciousCloses = 3
 
 // abandons reports whether it is a move that makes the application close c.
 // After ErrMoving that is certain. One that only watches Moving may have
-// finished with c just then. That is taken to be so if the move has completed its
-// last Write, or if it has gone on writing and has not looked at Moving again.
+// finished with c just then, above all if the move has completed its last Write.
 func (c *conn) abandons() bool {
 	s := c.socket
 	switch {
@@ -46,7 +45,7 @@ func (c *conn) abandons() bool {
 	case c.readMoving:
 		return true
 	}
-	return !c.finishing && !c.keptWaiting() && s.tcpInfo().State == unix.BPF_TCP_ESTABLISHED && s.listener.unanswered.Add(1) >= suspiciousCloses
+	return !c.unblocked && !c.keptWaiting() && s.tcpInfo().State == unix.BPF_TCP_ESTABLISHED && s.listener.unanswered.Add(1) >= suspiciousCloses
 }
 
 func (s *socket) close() {

@@ -26,8 +26,7 @@ type conn struct {
 	handedOff  bool
 	told       bool // the application knows of a move, which cannot be taken back
 	readMoving bool // and it was Read that said so
-	looked     bool // or Moving has been called since
-	finishing  bool // a Write has shown that it may be ending of its own accord: see abandons
+	unblocked  bool // the move has completed a Write, and Moving has not been called since
 	hurried    bool // a layer is closing it
 	tookOver   bool // a Write has joined the backlog, since the last StayForRequest
 	renewed    bool // and the write deadline has been set since
@@ -73,7 +72,7 @@ func (c *conn) do(op string, f func(s *socket)) error {
 func (c *conn) Moving() <-chan struct{} {
 	c.socket.mu.Lock()
 	defer c.socket.mu.Unlock()
-	c.finishing = false
+	c.unblocked = false
 	if c.moving == nil {
 		c.moving = make(chan struct{})
 		if c.told {
@@ -82,7 +81,6 @@ func (c *conn) Moving() <-chan struct{} {
 			c.tell()
 		}
 	}
-	c.looked = c.told
 	return c.moving
 }
 

@@ -42,3 +42,10 @@ func CopyAgainSlowly(c Conn) (finish func()) {
 	}
 	return s.mu.Unlock
 }
+
+// Told reports whether a move has closed c's Moving, without a call that the application could make.
+func Told(c Conn) (told bool) {
+	own := c.(*conn)
+	_ = own.do("read", func(*socket) { told = own.told })
+	return told
+}

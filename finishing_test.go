@@ -3,7 +3,6 @@
 package relay_test
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 
@@ -34,30 +33,32 @@ func blamed(t *testing.T, p pile, last func(relay.Conn)) bool {
 	return err != nil && strings.Contains(err.Error(), "would stop a drain")
 }
 
-func TestADownloadThatEndsBeforeItLooksAgainIsNotAbandoned(t *testing.T) {
-	for _, p := range []pile{{}, {tls: true}, {ws: true}, {true, true}} {
-		t.Run(fmt.Sprintf("%+v", p), func(t *testing.T) {
-			piece := func(c relay.Conn) { check(t, write(c, []byte("piece"))) }
-			look := func(c relay.Conn) { <-c.Moving() }
-			if blamed(t, p, piece) {
-				t.Error("it is blamed for writing its last piece and closing")
-			}
-			if !blamed(t, p, func(c relay.Conn) { piece(c); look(c) }) {
-				t.Error("it is not blamed for closing when it has seen Moving")
-			}
-			if !blamed(t, p, func(c relay.Conn) { look(c); piece(c) }) {
-				t.Error("it is not blamed for saying goodbye when it has seen Moving")
-			}
-			if !blamed(t, p, func(relay.Conn) {}) {
-				t.Error("it is not blamed for closing when Moving wakes it")
-			}
-		})
-	}
+func TestAHandlerThatMovingWakesIsBlamedThoughItSaysGoodbye(t *testing.T) {
+	eachPile(t, func(t *testing.T, p pile) {
+		if !blamed(t, p, func(c relay.Conn) { check(t, write(c, []byte("bye"))) }) || !blamed(t, p, func(relay.Conn) {}) {
+			t.Error("a drain would cut off all its clients")
+		}
+	})
 }
 
-func TestADownloadThatEndsWithAWaitIsNotAbandoned(t *testing.T) {
-	bug := testkit.KnownBug(t, "H50b")
-	if blamed(t, pile{}, func(relay.Conn) { /* its source says that there is no more */ }) {
-		bug.Errorf("it is taken for one that Moving woke")
+// Its handler makes the same calls as that one, but never receives from Moving.
+func TestADownloadThatEndsBeforeItLooksAgainIsNotAbandoned(t *testing.T) {
+	bug := testkit.KnownBug(t, "H50")
+	f := relaytest.New(t)
+	ln := f.Listen()
+	var servers []relay.Conn
+	for range 4 {
+		_, server := pile{}.connect(t, f, ln)
+		server.Moving()
+		servers = append(servers, server)
+	}
+	h := f.Ask(ln)
+	for _, server := range servers {
+		eventually(t, "the move to ask", func() bool { return relay.Told(server) })
+		check(t, write(server, []byte("the last piece")))
+		check(t, server.Close())
+	}
+	if err := h.Abort(); err != nil && strings.Contains(err.Error(), "would stop a drain") {
+		bug.Errorf("it is blamed for writing its last piece and closing")
 	}
 }

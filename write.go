@@ -16,9 +16,6 @@ func (c *conn) Write(p []byte) (int, error) {
 	defer c.writeTurn.Unlock()
 	c.socket.mu.Lock()
 	defer c.socket.mu.Unlock()
-	if c.told && !c.looked && !c.hurried {
-		c.finishing = true
-	}
 	if c.waker != nil {
 		if err := c.writeNow(p); err != nil {
 			return 0, c.opError("write", err)
@@ -90,7 +87,7 @@ func (s *socket) send() bool {
 		s.writing = nil
 	case s.asked || c.told:
 		// Even if the Yield has been withdrawn: the application is on its way to Handoff.
-		c.finishing = true
+		c.unblocked = true
 		c.takeOverWrite()
 	case c.holdsUpAMove():
 		c.keptForStay += len(s.writing)

@@ -1,4 +1,4 @@
-# H50: a drain failed because downloads were in their last piece
+# H50: a drain failed because downloads were in their last piece (open)
 
 **Found by:** a tester of the library.
 
@@ -6,18 +6,16 @@
 
 **Cause.** Three closes in a row after `Moving` has closed count as a server that closes instead of handing off. Only a `Write` that the move had unblocked excused one.
 
-**Fix.** So does any `Write` that the application begins after the move has asked, if it does not call `Moving` again before it closes. A layer's last words are no such `Write`.
+**Tried, and undone.** Any `Write` that began after the move had asked excused a close, unless `Moving` was called again. That cured it.
+But the tester of that fix ran a server that waits in a `select` on `Moving`, says goodbye and closes. The drain cut off all of its 1,003 clients and exited 0, where it used to stop after 137. That is worse than a drain that fails and loses nothing.
 
-**Test.** `TestADownloadThatEndsBeforeItLooksAgainIsNotAbandoned` fails without it, over all four stacks. It also shows three faulty handlers that are still reported.
-
-**Cost.** A faulty handler is no longer reported if it learns of the move from a channel that it already had, and then writes before it closes. A close after `ErrMoving` always counts, which is what P70 promises.
-
-**Still open (H50b).** A handler whose last step is a wait that ignores `Moving`, with no write behind it, makes the very same calls as one that `Moving` woke and that closed. These ways to tell them apart lost:
+The two handlers make the very same calls. These other ways to tell them apart lost too:
 
 | way | why not |
 |---|---|
 | count a close only if `Moving` was called after the move asked | it misses `case <-c.Moving(): return`, the likeliest mistake. A drain would cut off all of that server's clients, and exit 0 |
 | send on the channel before closing it, to see whether anybody waits | a correct handler could wake and find the channel still open |
 | count only a close that follows at once | it misses a handler that cleans up first, or is on a busy host |
+| count excused closes too, but only 64 in a row | a faulty server with fewer clients loses them all, and the drain exits 0 |
 
-`TestADownloadThatEndsWithAWaitIsNotAbandoned` shows it.
+**Tests.** `TestADownloadThatEndsBeforeItLooksAgainIsNotAbandoned` is expected to fail. `TestAHandlerThatMovingWakesIsBlamedThoughItSaysGoodbye` fails with the fix that was undone.

@@ -128,7 +128,7 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [H13, H13b: a drain did not name the stopped worker that blocked it](H13-naming-a-stopped-worker.md)
 - [H14: a connection with over 32 MiB queued never moved](H14-a-big-ticket.md)
 - [H15: a drain failed though every download was whole](H15-finished-downloads.md)
-- [H50: so did one whose downloads were in their last piece (partly open)](H50-the-last-piece.md)
+- [H50: a drain fails because downloads are in their last piece (open)](H50-the-last-piece.md)
 - [H16: the log stayed broken after its disk was full](H16-log-disk-full.md)
 - [H17: the fronts' daemons exited after 8,192 removals](H17-thousands-of-removals.md)
 - [H18: sockets that were removed](H18-lost-sockets.md)
