@@ -17,3 +17,9 @@ The host stays drained, so one host can still serve alone. A dry run lists it as
 
 **Review.** With members on three of four gateways, all three were drained in turn, and each drain exited 0. So did one straight after a member's host came back, with its disk or without.
 With one member's host off, the next drain exited 1, as it should.
+
+## W15b: while a member rejoins
+
+**Found by:** a tester of the operator's tools. A member that comes back empty has its old self removed first. For those seconds a store of three passed for one of two, which can never spare a member. So a drain only warned and exited 0, and powering that host off took the majority.
+
+**Fix.** The store's size is at least the number of endpoints in `store`. `TestAStoreOfThreeIsNotTakenForOneOfTwoWhileAMemberRejoins` fails without that. **Cost.** A small store that is named by three addresses makes its hosts' drains exit 1.

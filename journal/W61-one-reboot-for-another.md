@@ -16,3 +16,6 @@ It counts only two minutes after the hook, and a later one at once. The roll's r
 
 **Cost.** Up to two minutes for each host whose hook is repeated, and a new field in the roll's record, which older builds ignore.
 It is a bound and no proof. A reboot that begins later than that is drained by the package's unit, but a shutdown that keeps its workers up for over two minutes is not.
+
+**The tester of that fix** found it with no repeat. Something else rebooted the host during a paced drain, and the hook reached its next boot; 103 clients were reset. A turn whose first drain failed is now doubted in the same way
+(`TestAShutdownInARollsDrainIsNotTakenForTheHooksReboot`). A reboot in the moment between a drain's end and the hook's start is still taken for the hook's. To doubt every hook would cost two minutes for each that waits out its own reboot.

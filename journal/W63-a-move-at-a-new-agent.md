@@ -25,3 +25,10 @@
 **Test.** `TestARebalanceNamesAGatewayThatItCouldNotCount` fails without it.
 
 **Cost.** Those 10 s, while any agent is down. The automatic balancer is unchanged, and was not tried with such a gateway.
+
+## W63c: a stopped worker's connections followed afterwards
+
+**Found by:** the same tester. With one of two workers stopped and unlinked, a move of 400 exited 0 with `remaining: 0`, and 85 more followed when that worker resumed.
+
+**Fix.** While a worker has no link, stragglers that no worker answers for count as remaining, so the move waits for them or fails. `TestAMoveWaitsForAnUnlinkedWorkersConnectionsInItsBuckets` fails without that.
+It still moves more than it was asked to, but now says so in `moved`.

@@ -131,3 +131,32 @@ func TestARebalanceNamesAGatewayThatItCouldNotCount(t *testing.T) {
 	eventually(t, "gw2 had some", func() bool { return f.gateway("gw2").Connections > 10 })
 	echo()
 }
+
+func TestAMoveWaitsForAnUnlinkedWorkersConnectionsInItsBuckets(t *testing.T) {
+	f := startOnOne(t)
+	echo := f.dialMany(40)
+	echo()
+	f.MustRelay("lab", "fault", "kill-agent", "gw1")
+	f.signalEcho("gw1", syscall.SIGSTOP)
+	f.MustRelay("lab", "fault", "restart-agent", "gw1")
+	lines, _ := f.vips(7001)
+	for range 1000 { // so that some share a bucket with those
+		crowd.Dial(t, f.Fleet, lines)
+	}
+	eventually(t, "all were reported", func() bool { return f.gateway("gw1").Connections == 1000 })
+	move := f.RelayCommand("move", "--from", "gw1", "--count", "1000")
+	check(t, move.Start())
+	done := make(chan error, 1)
+	go func() { done <- move.Wait() }()
+	eventually(t, "the others moved", func() bool { return f.gateway("gw2").Connections == 1000 })
+	if f.gateway("gw1").Stragglers > 0 {
+		select {
+		case err := <-done:
+			t.Fatalf("it ended, with %v, and left %+v", err, f.gateway("gw1"))
+		case <-time.After(4 * time.Second):
+		}
+	}
+	f.signalEcho("gw1", syscall.SIGCONT)
+	check(t, <-done)
+	echo()
+}

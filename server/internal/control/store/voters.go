@@ -25,6 +25,9 @@ func (c *connection) Voters(ctx context.Context) (Voters, error) {
 	return c.voters(ctx, c.healthyMembers)
 }
 
+// Endpoints returns how many members it was told of.
+func (c *connection) Endpoints() int { return len(c.members) }
+
 // ListVoters is Voters without their health, so it waits for no member that is down.
 func (c *connection) ListVoters(ctx context.Context) (Voters, error) {
 	return c.voters(ctx, func(context.Context) []uint64 { return nil })

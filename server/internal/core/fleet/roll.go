@@ -16,7 +16,7 @@ type Turn struct {
 	Ports       []uint16 `json:",omitempty"` // that it served before, and so must serve after
 	Incarnation uint64   `json:",omitempty"` // when its hook began
 	Boot        string   `json:",omitempty"` // the last that its daemon reported before that
-	MayReboot   bool     `json:",omitempty"` // its hook ran twice, so a new boot may yet be followed by another
+	MayReboot   bool     `json:",omitempty"` // its hook may have come after a reboot, so a new boot may yet be followed by another
 }
 
 // A Step is a part of a Turn.

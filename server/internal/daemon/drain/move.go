@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/placement"
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
@@ -69,6 +70,13 @@ func (op *Operation) settle(ctx context.Context) error {
 	for ; ; sleep(ctx, 2*time.Millisecond) {
 		s := op.gateway.State()
 		left := op.countLeftBehind(s)
+		if uncounted := s.Blockers[handoff.Unattended]; uncounted > 0 && !op.automatic && time.Since(lastMoved) > stragglerGrace/2 {
+			if s.Absent = op.gateway.Unlinked(); len(s.Absent) > 0 { // they may be theirs
+				left += uncounted
+				op.leftBehind.Store(int64(left))
+				sleep(ctx, 20*time.Millisecond)
+			}
+		}
 		op.enter(WaitingForStragglers)
 		if err := op.checkAbandoned(s); err != nil {
 			return err

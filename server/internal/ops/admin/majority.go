@@ -31,8 +31,8 @@ func (c *Client) DrainToPowerOff(ctx context.Context, name string, o DrainOption
 	if hasVoter {
 		caveat, err = c.checkStoreCanSpare(ctx, roles, majorityPatience)
 	}
-	if err == nil && rolling && !o.ByHook {
-		err = c.checkNotRolled(ctx, name, roles)
+	if err == nil && !o.ByHook {
+		err = c.checkNotRolled(ctx, name, roles, rolling)
 	}
 	if err != nil {
 		return "", fmt.Errorf("%s is drained, but is not safe to power off: %w", name, err)
@@ -52,7 +52,8 @@ func (c *Client) checkStoreCanSpare(ctx context.Context, roles Roles, patience t
 	var voters store.Voters
 	err = insist(ctx, patience, func(ctx context.Context) (err error) {
 		// A store of one or two can never spare a member, and whoever made it so must still patch its hosts.
-		if voters, err = c.store.Voters(ctx); err == nil && len(voters) > 2 && !voters.CanSpare(roles.Addr) {
+		// But a larger one has fewer voters while a member rejoins.
+		if voters, err = c.store.Voters(ctx); err == nil && max(len(voters), c.store.Endpoints()) > 2 && !voters.CanSpare(roles.Addr) {
 			err = errors.New("without its member, too few of those that --store names are up for a majority. " + withoutAMajority +
 				". Start the others first, unless you accept that")
 		}

@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/tidewater/relay/server/internal/core/fleet"
 )
@@ -24,10 +25,17 @@ func (c *Client) rollAt(ctx context.Context, roles Roles) (running, out bool) {
 	return running, out
 }
 
-// checkNotRolled is for a host that was drained beside a roll.
-func (c *Client) checkNotRolled(ctx context.Context, name string, roles Roles) error {
-	if _, out := c.rollAt(ctx, roles); out {
+// checkNotRolled is for a host that has just been drained. before says whether a roll was running when that began.
+func (c *Client) checkNotRolled(ctx context.Context, name string, roles Roles, before bool) error {
+	if !before { // then a store that has since failed must not hold the drain up
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, time.Second)
+		defer cancel()
+	}
+	if running, out := c.rollAt(ctx, roles); out {
 		return errRolled
+	} else if !running && !before {
+		return nil
 	}
 	// Its turn may have ended just now.
 	if now, err := c.Roles(ctx, name); err == nil && now.Mode == fleet.Serving {

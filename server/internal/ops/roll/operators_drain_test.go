@@ -2,6 +2,7 @@ package roll_test
 
 import (
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/tidewater/relay/server/internal/ops/admin"
@@ -25,4 +26,23 @@ func TestADrainDoesNotCallAHostSafeThatARollWillPutBack(t *testing.T) {
 	r.touch("gw1")
 	r.check(<-done)
 	r.check(drain("gw1", admin.DrainOptions{}))
+}
+
+func TestNorIfTheRollBeginsDuringThatDrain(t *testing.T) {
+	r := start(t, waitForFile)
+	r.Names = []string{"gw1"}
+	done := make(chan error, 1)
+	// The drain has begun by its first report. The roll's turn is then had by undoing it, as a front's withdrawal gives time for.
+	begin := sync.OnceFunc(func() {
+		r.Eventually(func() error { return r.Admin().Drain(t.Context(), "gw1", 0, func(admin.Progress) {}) })
+		r.check(r.Admin().Undrain(t.Context(), "gw1"))
+		go func() { _, err := r.run(); done <- err }()
+		r.awaitHook(0)
+	})
+	_, err := r.Admin().DrainToPowerOff(t.Context(), "gw1", admin.DrainOptions{}, func(admin.Progress) { begin() })
+	if err == nil || !strings.Contains(err.Error(), "a roll") {
+		t.Errorf("it ended with: %v", err)
+	}
+	r.touch("gw1")
+	r.check(<-done)
 }

@@ -1,8 +1,11 @@
 package roll_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
+
+	"github.com/tidewater/relay/server/internal/ops/admin"
 )
 
 func TestARepeatedHooksRebootIsNotTakenForTheFirstOnes(t *testing.T) {
@@ -25,5 +28,30 @@ func TestARepeatedHooksRebootIsNotTakenForTheFirstOnes(t *testing.T) {
 	if patched := <-done; len(patched) != 1 || r.state(g.Name) != "serving" {
 		t.Errorf("after that reboot it is %s, and the roll has patched %q", r.state(g.Name), patched)
 	}
+	r.expectEveryConnection()
+}
+
+func TestAShutdownInARollsDrainIsNotTakenForTheHooksReboot(t *testing.T) {
+	r := start(t, waitForFile)
+	r.Reboots, r.Within, r.Names = true, time.Hour, []string{"gw1"}
+	done := make(chan error, 1)
+	go func() { _, err := r.run(); done <- err }()
+	r.Eventually(func() error {
+		if state := r.state("gw1"); state != "draining" {
+			return fmt.Errorf("gw1 is %s", state)
+		}
+		return nil
+	})
+	r.check(r.Admin().DrainWith(t.Context(), "gw1", admin.DrainOptions{GoingDown: true}, func(admin.Progress) {}))
+	g := r.awaitHook(0)
+	g.Boot() // as the shutdown asked; the hook then gets in, and asks again
+	r.touch(g.Name)
+	for range 30 {
+		if time.Sleep(100 * time.Millisecond); r.state(g.Name) == "serving" {
+			t.Fatal("it was undrained before the hook's reboot")
+		}
+	}
+	g.Boot()
+	r.check(<-done)
 	r.expectEveryConnection()
 }

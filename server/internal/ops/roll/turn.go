@@ -18,6 +18,7 @@ type turn struct {
 	*roll
 	name string
 	fleet.Turn
+	upset bool // something else may have told the host to reboot: an earlier hook, or whatever ended a drain
 }
 
 // errStopped is what becomes of a turn whose hook had not begun when the roll stopped.
@@ -33,7 +34,7 @@ func (t *turn) take(ctx context.Context) error {
 		}
 	}
 	if t.say("waiting for it to be healthy"); t.MayReboot {
-		t.say("its hook ran twice, so it is given up to %v to reboot once more", shutdownTime)
+		t.say("its hook may have come after a reboot, so it is given up to %v to reboot once more", shutdownTime)
 	}
 	if err := t.awaitHealth(ctx); err != nil {
 		return err
@@ -111,6 +112,7 @@ func (t *turn) drain(ctx context.Context) error {
 	if err == nil || ctx.Err() != nil || t.OnlyFront || t.Within > 0 && left == 0 {
 		return err
 	}
+	t.upset = true
 	t.say("trying any target, since the drain failed: %v", err)
 	return t.drainTo(ctx, admin.DrainOptions{Within: left})
 }
@@ -145,7 +147,7 @@ func (t *turn) giveBack(ctx context.Context, why error) error {
 }
 
 func (t *turn) patch(ctx context.Context) error {
-	repeated := t.Step == fleet.Patching
+	t.upset = t.upset || t.Step == fleet.Patching
 	t.Step, t.Targets = fleet.Patching, nil
 	g, err := t.record.lockOut(ctx, t.name, t.Turn)
 	if err != nil {
@@ -156,8 +158,8 @@ func (t *turn) patch(ctx context.Context) error {
 	if err := t.runHook(ctx); err != nil {
 		return fmt.Errorf("its hook failed, and it stays drained: %w", err)
 	}
-	if repeated && t.Reboots {
-		// The earlier hook's reboot may have come first, and this one have reached the new boot.
+	if t.upset && t.Reboots {
+		// That reboot may have come first, and the hook have reached the new boot.
 		boot, _, _ := t.identify(ctx)
 		t.MayReboot = boot == "" || boot != t.Boot
 	}
