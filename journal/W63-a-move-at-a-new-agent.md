@@ -6,11 +6,11 @@
 
 **Cause.** A new agent takes commands before its workers have linked to it, and until then it counts none of their connections. So the move found that there were no more.
 
-**Fix.** A move first waits up to 5 s for workers that are alive and have no link. After that it moves what it can count. If that is too few it goes on waiting, and then fails and names those workers.
+**Fix.** A move waits for every worker that is alive and has no link. After 35 s it fails, and names them.
 
 **Test.** `TestAMoveWaitsForTheWorkersOfANewAgent` fails without it.
 
-**Cost.** Each round of a move lists the host's Unix sockets once. While a stopped worker has no link, a move begins 5 s late, and takes more connections than it counts.
+**Cost.** Each round of a move lists the host's Unix sockets once. While a stopped worker has no link, no move from its gateway succeeds. A drain still moves the rest.
 
 ## W63b: so did a rebalance
 
@@ -30,5 +30,4 @@
 
 **Found by:** the same tester. With one of two workers stopped and unlinked, a move of 400 exited 0 with `remaining: 0`, and 85 more followed when that worker resumed.
 
-**Fix.** While a worker has no link, stragglers that no worker answers for count as remaining, so the move waits for them or fails. `TestAMoveWaitsForAnUnlinkedWorkersConnectionsInItsBuckets` fails without that.
-It still moves more than it was asked to, but now says so in `moved`.
+The first fix had waited only 5 s, and then moved what it could count. To have it wait for the rest afterwards made `remaining` true, but it still moved 483. So now it does not begin (`TestAMoveTakesNoConnectionsThatItCannotCount`).

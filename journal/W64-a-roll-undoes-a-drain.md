@@ -13,6 +13,7 @@
 **Test.** `TestADrainDoesNotCallAHostSafeThatARollWillPutBack` fails without it.
 
 **Cost.** One more read of the store for each drain. A hook that runs `relay drain` for its own host fails, unless `$RELAY_HOST` reaches it.
-A roll that was killed keeps its lock, so that host's drain exits 1 until the roll is resumed or abandoned. To resume a roll that has stopped still undrains its hosts, as an operator who does so has asked.
+If a roll has stopped in a host's turn, that host's drain exits 1 until the roll is resumed or abandoned.
 
 **The tester of that fix** began the roll just after the drain, while the host's front was being withdrawn, and 101 clients were reset. Every drain now looks when it has finished, for a second at most if it saw no roll before (`TestNorIfTheRollBeginsDuringThatDrain`).
+That tester also drained a host whose hook had failed, and the resumed roll filled it. So a roll that has stopped counts too (`TestNorIfAStoppedRollHasItOut`).

@@ -132,7 +132,7 @@ func TestARebalanceNamesAGatewayThatItCouldNotCount(t *testing.T) {
 	echo()
 }
 
-func TestAMoveWaitsForAnUnlinkedWorkersConnectionsInItsBuckets(t *testing.T) {
+func TestAMoveTakesNoConnectionsThatItCannotCount(t *testing.T) {
 	f := startOnOne(t)
 	echo := f.dialMany(40)
 	echo()
@@ -140,23 +140,17 @@ func TestAMoveWaitsForAnUnlinkedWorkersConnectionsInItsBuckets(t *testing.T) {
 	f.signalEcho("gw1", syscall.SIGSTOP)
 	f.MustRelay("lab", "fault", "restart-agent", "gw1")
 	lines, _ := f.vips(7001)
-	for range 1000 { // so that some share a bucket with those
+	for range 40 {
 		crowd.Dial(t, f.Fleet, lines)
 	}
-	eventually(t, "all were reported", func() bool { return f.gateway("gw1").Connections == 1000 })
-	move := f.RelayCommand("move", "--from", "gw1", "--count", "1000")
+	eventually(t, "those were reported", func() bool { return f.gateway("gw1").Connections == 40 })
+	move := f.RelayCommand("move", "--from", "gw1", "--count", "20")
 	check(t, move.Start())
-	done := make(chan error, 1)
-	go func() { done <- move.Wait() }()
-	eventually(t, "the others moved", func() bool { return f.gateway("gw2").Connections == 1000 })
-	if f.gateway("gw1").Stragglers > 0 {
-		select {
-		case err := <-done:
-			t.Fatalf("it ended, with %v, and left %+v", err, f.gateway("gw1"))
-		case <-time.After(4 * time.Second):
-		}
+	time.Sleep(8 * time.Second)
+	if n := f.gateway("gw2").Buckets; n > 0 {
+		t.Errorf("it moved %d buckets, not knowing what they had", n)
 	}
 	f.signalEcho("gw1", syscall.SIGCONT)
-	check(t, <-done)
+	check(t, move.Wait())
 	echo()
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/placement"
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
@@ -14,18 +13,11 @@ import (
 // stragglerGrace is how long a move waits for the next of the stragglers that it was not asked to move, such as handshakes.
 const stragglerGrace = 2 * time.Second
 
-// relinkGrace is how long a move waits for a new agent's workers, before it does what it can without them.
-const relinkGrace = 5 * time.Second
-
 func (op *Operation) move(ctx context.Context) error {
 	if err := op.awaitTargets(ctx); err != nil {
 		return err
 	}
-	for begun := time.Now(); len(op.gateway.Unlinked()) > 0 && time.Since(begun) < relinkGrace && ctx.Err() == nil; {
-		sleep(ctx, 20*time.Millisecond)
-	}
 	var trouble error
-	var unlinked []string
 	watch := newWatchdog()
 	op.watch = watch
 	wanted, pace := op.count, toRelieve(op.begun, op.count)
@@ -34,24 +26,23 @@ func (op *Operation) move(ctx context.Context) error {
 		if err := op.checkAbandoned(s); err != nil {
 			return err
 		}
-		if s.Absent = unlinked; watch.stalled(wanted) || ctx.Err() != nil {
+		if s.Absent = op.gateway.Unlinked(); watch.stalled(wanted) || ctx.Err() != nil {
 			return fmt.Errorf("%w: %w", cmp.Or(context.Cause(ctx), errStalled), op.explain(s, trouble))
 		}
-		unlinked = op.gateway.Unlinked() // first, or one could link in between and count in neither
 		loads := op.gateway.Loads()
-		op.review(watch, s, trouble)
+		if op.review(watch, s, trouble); len(s.Absent) > 0 { // it would move their connections uncounted
+			sleep(ctx, 20*time.Millisecond)
+			continue
+		}
 		picked := placement.Pick(loads, wanted)
 		if conns(picked) < wanted && len(loads) < s.Buckets && watch.idle() < stragglerGrace {
 			sleep(ctx, 2*time.Millisecond) // some buckets have only just arrived
 			continue
 		}
-		// Too few are free to move, yet the busy buckets or the unlinked workers may have more.
-		short := (len(loads) < s.Buckets || len(unlinked) > 0) && wanted-conns(loads) > op.count/10
+		// Too few are free to move, yet the busy buckets may have more.
+		short := len(loads) < s.Buckets && wanted-conns(loads) > op.count/10
 		if len(picked) == 0 && !short {
 			break // it has no more
-		} else if len(picked) == 0 && len(unlinked) > 0 {
-			sleep(ctx, 20*time.Millisecond)
-			continue
 		}
 		r := op.round(ctx, picked, pace, patience)
 		if r.conns == conns(picked) && !short {
@@ -70,13 +61,6 @@ func (op *Operation) settle(ctx context.Context) error {
 	for ; ; sleep(ctx, 2*time.Millisecond) {
 		s := op.gateway.State()
 		left := op.countLeftBehind(s)
-		if uncounted := s.Blockers[handoff.Unattended]; uncounted > 0 && !op.automatic && time.Since(lastMoved) > stragglerGrace/2 {
-			if s.Absent = op.gateway.Unlinked(); len(s.Absent) > 0 { // they may be theirs
-				left += uncounted
-				op.leftBehind.Store(int64(left))
-				sleep(ctx, 20*time.Millisecond)
-			}
-		}
 		op.enter(WaitingForStragglers)
 		if err := op.checkAbandoned(s); err != nil {
 			return err

@@ -24,7 +24,7 @@ func (c *Client) DrainToPowerOff(ctx context.Context, name string, o DrainOption
 		return "", err
 	}
 	hasVoter := c.hasVoter(ctx, roles) // now, since a drain can finish without the store
-	rolling, _ := c.rollAt(ctx, roles)
+	roll := c.readRoll(ctx, reachTimeout)
 	if err := c.drainRoles(ctx, roles, o, watch); err != nil {
 		return "", err
 	}
@@ -32,7 +32,7 @@ func (c *Client) DrainToPowerOff(ctx context.Context, name string, o DrainOption
 		caveat, err = c.checkStoreCanSpare(ctx, roles, majorityPatience)
 	}
 	if err == nil && !o.ByHook {
-		err = c.checkNotRolled(ctx, name, roles, rolling)
+		err = c.checkNotRolled(ctx, name, roles, roll)
 	}
 	if err != nil {
 		return "", fmt.Errorf("%s is drained, but is not safe to power off: %w", name, err)

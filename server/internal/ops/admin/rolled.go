@@ -8,33 +8,27 @@ import (
 	"github.com/tidewater/relay/server/internal/core/fleet"
 )
 
-var errRolled = errors.New("a roll has it out, and will put it back in service. Drain it again after its turn, " +
-	"or once that roll has stopped; if it was killed, run 'relay roll --abandon'")
+var errRolled = errors.New("a roll has it out, and will put it back in service. Drain it again after its turn; " +
+	"or, if that roll has stopped, forget it with 'relay roll --abandon'")
 
-// rollAt reports whether a roll is running, and whether it is the host's turn. Without the store, no roll can undrain.
-func (c *Client) rollAt(ctx context.Context, roles Roles) (running, out bool) {
-	_ = insist(ctx, reachTimeout, func(ctx context.Context) error {
-		lock, err := c.store.RollLock(ctx)
-		if running = lock.Holder.Token != "" || lock.Lost; err != nil || !running {
-			return err
-		}
-		roll, err := c.store.Roll(ctx)
-		out = roll.Out()[roles.GatewayName] != "" || roll.Out()[roles.FrontName] != ""
-		return err
-	})
-	return running, out
+// readRoll returns no roll if the store does not answer. None can undrain then.
+func (c *Client) readRoll(ctx context.Context, patience time.Duration) (roll fleet.Roll) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	_ = insist(ctx, patience, func(ctx context.Context) (err error) { roll, err = c.store.Roll(ctx); return err })
+	return roll
 }
 
-// checkNotRolled is for a host that has just been drained. before says whether a roll was running when that began.
-func (c *Client) checkNotRolled(ctx context.Context, name string, roles Roles, before bool) error {
-	if !before { // then a store that has since failed must not hold the drain up
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, time.Second)
-		defer cancel()
+// checkNotRolled is for a host that has just been drained. before is the roll that there was when that began.
+func (c *Client) checkNotRolled(ctx context.Context, name string, roles Roles, before fleet.Roll) error {
+	patience := reachTimeout
+	if len(before.Gateways) == 0 {
+		patience = time.Second // a store that has since failed must not hold up an ordinary drain
 	}
-	if running, out := c.rollAt(ctx, roles); out {
+	roll := c.readRoll(ctx, patience)
+	if out := roll.Out(); out[roles.GatewayName] != "" || out[roles.FrontName] != "" {
 		return errRolled
-	} else if !running && !before {
+	} else if len(roll.Gateways)+len(before.Gateways) == 0 {
 		return nil
 	}
 	// Its turn may have ended just now.

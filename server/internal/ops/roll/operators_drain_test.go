@@ -46,3 +46,15 @@ func TestNorIfTheRollBeginsDuringThatDrain(t *testing.T) {
 	r.touch("gw1")
 	r.check(<-done)
 }
+
+func TestNorIfAStoppedRollHasItOut(t *testing.T) {
+	r := start(t, "false")
+	r.Names = []string{"gw1"}
+	if _, err := r.run(); err == nil {
+		t.Fatal("its hook did not stop the roll")
+	}
+	_, err := r.Admin().DrainToPowerOff(t.Context(), "gw1", admin.DrainOptions{}, func(admin.Progress) {})
+	if err == nil || !strings.Contains(err.Error(), "--abandon") {
+		t.Errorf("it ended with: %v", err)
+	}
+}
