@@ -11,3 +11,10 @@
 **Test.** `TestANewAgentLiftsTheSealOfAHandshakeThatItOnlySupposes` fails without it. In four runs of the tester's script, the longest of 38,000 connects took 3.2 s, which includes the agent's absence.
 
 **Cost.** One more write to the gate for each such tuple, when an agent starts.
+
+## H60b (open): with SYN cookies
+
+**Found by:** the tester of that fix. With cookies forced, 1 to 5 of 300 such clients still waited 11 s, in six runs of eight. None was reset, and it was the same before the fix.
+
+By reading, the new agent takes up the gate's notes of cookies from while it was away, and seals their tuples again. It cannot see that those connections have come and gone. `TestAnOldNoteOfACookieSealsNoTuple` is expected to fail.
+No fix has been tried. Such a note could count as a guess, but a mistake there would bring back W31f, which resets a client.

@@ -152,7 +152,7 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 
 - [K12: a lost roll was not given its own timeout](K12-a-lost-rolls-timeout.md)
 - [K13: a move restarted a `PUB`'s retries](K13-pub-retries.md)
-- [H60: a seal outlived its handshake](H60-a-seal-outlived-its-handshake.md)
+- [H60, and H60b (open): a seal outlived its handshake](H60-a-seal-outlived-its-handshake.md)
 - [S30: a client that broke its own TLS stopped drains](S30-a-broken-layer-stops-a-drain.md)
 - [S31: a long URI kept a WebSocket from moving](S31-a-long-uri.md)
 - [K14: idle clients do not show that their gateway is alive (partly open)](K14-idle-clients-prove-nothing.md)

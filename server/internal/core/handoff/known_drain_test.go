@@ -32,3 +32,18 @@ func TestConnectionsThatHaveEndedDoNotLengthenAFreeze(t *testing.T) {
 		bug.Errorf("the target writes %d routes, one by one, before it restores a socket", writes)
 	}
 }
+
+// The gate's note is of a cookie from while no agent ran. That connection has come and gone.
+func TestAnOldNoteOfACookieSealsNoTuple(t *testing.T) {
+	bug := testkit.KnownBug(t, "H60b")
+	old, b := owner()
+	n, _ := Recover(Config{Self: old.self, Layout: old.layout}, 5*time.Second, Leftovers{
+		Buckets: map[steering.Bucket]steering.Route{b.id: {Kind: steering.Forward, Epoch: 6, Peer: there.Addr}},
+		Flows:   map[steering.Flow]steering.Route{theFlow: {Kind: steering.Local}},
+	})
+	n.Step(5*time.Second, Admission{Draining: true})
+	n.Step(5*time.Second, Handshake{Flow: theFlow, Cookie: true, At: time.Second})
+	if n.bucket(b.id).entry(theFlow).route.IsSealedToOthers(6 * time.Second) {
+		bug.Errorf("its next client waits for a handshake that is over")
+	}
+}
