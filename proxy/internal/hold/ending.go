@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"log/slog"
 	"time"
 
 	"github.com/tidewater/relay/proxy/internal/grip"
@@ -18,6 +19,8 @@ const (
 	hangUpTimeout = 5 * time.Second
 	// maxLate is the most that it may send meanwhile, which is more than a socket can have acknowledged.
 	maxLate = 8 << 20
+	// endsTimeout is how long Stop waits when only ends are owed. One route that never comes back must not keep a proxy from restarting.
+	endsTimeout = 30 * time.Second
 )
 
 var disconnect = grip.Event{Type: "DISCONNECT"}
@@ -91,6 +94,7 @@ func (s *socket) hangUp() {
 
 // tell gives the backend the farewell. It returns false if it should be tried again later.
 func (s *socket) tell() bool {
+	s.telling.Store(true)
 	release, err := s.awaitTurn()
 	defer release()
 	if err == nil {
@@ -126,13 +130,37 @@ func (p *Proxy) sayFarewell(s socketState, last grip.Event) {
 }
 
 // Stop closes the WebSockets that no other proxy has taken, and returns once the backend has all their messages and ends.
-func (p *Proxy) Stop() {
+// When only ends have been owed for endsTimeout it gives them up, and the caller should exit.
+func (p *Proxy) Stop() { p.stopWithin(endsTimeout) }
+
+func (p *Proxy) stopWithin(patience time.Duration) (untold int) {
 	p.stopped.Store(true)
+	giveUp := after(patience)
 	for idle := 0; idle < 2; time.Sleep(retryDelay) { // twice, for one that is on its way back from a handoff
-		idle++
-		for s := range p.sockets.Range {
-			idle = 0
-			s.(*socket).abandon(grip.Closing(uint16(relayws.StatusGoingAway), ""))
+		left, ends := p.closeAll()
+		switch idle++; {
+		case left == 0:
+			continue
+		case left > ends:
+			giveUp = after(patience)
+		case giveUp.passed():
+			failures.WithLabelValues(string(errUntold)).Add(float64(ends))
+			slog.Error("giving up on telling the backend that these WebSockets have ended; it has all their messages", "count", ends, "waited", patience)
+			return ends
+		}
+		idle = 0
+	}
+	return 0
+}
+
+// closeAll returns how many WebSockets are left, and how many of them owe the backend nothing but their end.
+func (p *Proxy) closeAll() (left, ends int) {
+	for key := range p.sockets.Range {
+		s := key.(*socket)
+		s.abandon(grip.Closing(uint16(relayws.StatusGoingAway), ""))
+		if left++; s.telling.Load() {
+			ends++
 		}
 	}
+	return left, ends
 }

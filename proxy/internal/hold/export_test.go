@@ -22,3 +22,5 @@ func (p *Proxy) HoldTime() time.Duration { return p.holdTime() }
 func (p *Proxy) SetHoldTime(d time.Duration) { p.hold.Store(int64(d)) }
 
 func (p *Proxy) SupposeIgnorance() { p.continuing.Store(neverContinues) }
+
+func (p *Proxy) StopWithin(patience time.Duration) (untold int) { return p.stopWithin(patience) }

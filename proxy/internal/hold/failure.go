@@ -25,6 +25,7 @@ const (
 	errLost        cause = "the message log has lost messages"
 	errOvertaken   cause = "the backend subscribed too late to keep messages in order"
 	errSlow        cause = "the client is too far behind"
+	errUntold      cause = "the backend was not told of an end"
 )
 
 func (c cause) because(err error) error { return fmt.Errorf("%w: %w", c, err) }

@@ -74,3 +74,39 @@ func TestTheBackendIsToldOfAWebSocketThatFailedToOpenHoweverLongItWasAway(t *tes
 	w.first.Store(nil)
 	w.expectHeard("DISCONNECT  ")
 }
+
+// stopWithin stops the first proxy in the background, and gives the number of ends that it gave up.
+func (w *world) stopWithin(patience time.Duration) <-chan int {
+	untold := make(chan int, 1)
+	go func() { untold <- w.proxies[0].StopWithin(patience) }()
+	return untold
+}
+
+func TestAProxyStopsThoughAnEndCanNeverBeTold(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, hold.Config{})
+	c, _ := w.dialRaw()
+	w.takeBackendAway()
+	untold := w.stopWithin(time.Millisecond)
+	c.expectClose(1001, "")
+	w.eventually(func() bool { return len(untold) > 0 })
+	w.equal(<-untold, 1)
+}
+
+func TestAProxyThatStopsGivesUpNothingWhileAMessageIsOwed(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, hold.Config{})
+	idle, _ := w.dialRaw()
+	c, _ := w.dialRaw()
+	dropped := w.takeBackendAway()
+	c.send("buy 100")
+	w.outlast(dropped)
+	untold := w.stopWithin(time.Millisecond)
+	idle.expectClose(1001, "")
+	c.expectClose(1001, "")
+	w.outlast(dropped)
+	w.outlast(dropped)
+	w.equal(len(untold), 0)
+	w.first.Store(nil)
+	w.eventually(func() bool { return len(untold) > 0 })
+}

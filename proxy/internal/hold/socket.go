@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewater/relay"
@@ -28,6 +29,8 @@ type socket struct {
 	plan   // what is left of the backend's last answer
 	ws     *relayws.Conn
 	broken bool
+
+	telling atomic.Bool // the backend has had all its messages; for Stop
 }
 
 func (s *socket) serve(p *Proxy, c relay.Conn, saved state) {
