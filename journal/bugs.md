@@ -24,6 +24,7 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [L14: `UNSUBBED` followed a gap](L14-unsubbed-after-a-gap.md)
 - [L30: the backend was never told of a client that left in a long outage](L30-an-end-untold.md)
 - [L30b: one end that could not be told kept a proxy from exiting](L30b-a-proxy-that-never-exits.md)
+- [L30c: the ends for a route that stayed away took every turn at the backend](L30c-ends-that-crowd.md)
 - [L31: a second log in one directory overwrote the first's messages](L31-two-logs-in-one-directory.md)
 - [What is left of the lost data, clause by clause](L-verdicts.md)
 - [L15: a request that met `Shutdown` was dropped](L15-a-request-meets-shutdown.md)

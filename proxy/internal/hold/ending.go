@@ -95,6 +95,11 @@ func (s *socket) hangUp() {
 // tell gives the backend the farewell. It returns false if it should be tried again later.
 func (s *socket) tell() bool {
 	s.telling.Store(true)
+	leave, err := s.awaitShare()
+	if err != nil {
+		return false
+	}
+	defer leave()
 	release, err := s.awaitTurn()
 	defer release()
 	if err == nil {
@@ -134,7 +139,9 @@ func (p *Proxy) sayFarewell(s socketState, last grip.Event) {
 func (p *Proxy) Stop() { p.stopWithin(endsTimeout) }
 
 func (p *Proxy) stopWithin(patience time.Duration) (untold int) {
-	p.stopped.Store(true)
+	if !p.stopped.Swap(true) {
+		close(p.stopping)
+	}
 	giveUp := after(patience)
 	for idle := 0; idle < 2; time.Sleep(retryDelay) { // twice, for one that is on its way back from a handoff
 		left, ends := p.closeAll()

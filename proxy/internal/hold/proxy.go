@@ -56,12 +56,14 @@ type Proxy struct {
 	events     *http.Transport
 	requests   *http.Transport // apart, so that long downloads cannot hold up events
 	turns      chan struct{}   // one for each call in progress
+	share      chan struct{}   // one for each of them that tells an overdue end
 	continuing atomic.Int32    // see unsent.go
 	hold       atomic.Int64    // see holdTime
 	signed     atomic.Pointer[signature]
 	farewells  sync.WaitGroup
 	sockets    sync.Map // of *socket, for Stop
 	stopped    atomic.Bool
+	stopping   chan struct{} // closed when that is set
 }
 
 // New returns a proxy once it has reached the log.
@@ -77,6 +79,7 @@ func New(ctx context.Context, log *backbone.Client, config Config) (*Proxy, erro
 	}
 	p := &Proxy{Config: config, archive: log, log: created.UnixNano()}
 	p.requests, p.events, p.turns = newTransport(config), newTransport(config), make(chan struct{}, config.Calls)
+	p.share, p.stopping = make(chan struct{}, max(1, config.Calls/overdueShare)), make(chan struct{})
 	p.events.MaxConnsPerHost, p.events.ExpectContinueTimeout = config.Calls, math.MaxInt64 // see send
 	p.upgrader.CheckOrigin = func(*http.Request) bool { return true }                      // the backend has
 	p.upgrader.MovedIn, p.upgrader.Parked, p.upgrader.CheckState = p.resumeSocket, true, p.checkState

@@ -29,6 +29,7 @@ type socket struct {
 	plan   // what is left of the backend's last answer
 	ws     *relayws.Conn
 	broken bool
+	warned bool // that its end is overdue
 
 	telling atomic.Bool // the backend has had all its messages; for Stop
 }
@@ -116,13 +117,16 @@ func (s *socket) gather() {
 	}
 }
 
+func (s *socket) moving() <-chan struct{} {
+	if s.broken {
+		return nil
+	}
+	return s.ws.Moving()
+}
+
 // awaitTurn keeps the connection here from the start of its turn until release.
 func (s *socket) awaitTurn() (release func(), err error) {
-	moving := s.ws.Moving()
-	if s.broken {
-		moving = nil
-	}
-	if err := s.proxy.awaitTurn(moving); err != nil {
+	if err := s.proxy.awaitTurn(s.moving()); err != nil {
 		return func() {}, err
 	}
 	return s.ws.Stay(), nil
