@@ -69,6 +69,7 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [W71: an `OPEN` that waited for its turn was given older messages](W71-an-open-that-waited.md)
 - [W72: a snapshot came after its channel's later messages (W72b is open)](W72-a-snapshot-after-its-updates.md)
 - [W73: a restart of a busy log forgets the IDs of what it has discarded (open)](W73-a-forgotten-id.md)
+- [W74: one slow `OPEN` made a proxy stop sending `Expect` for good (W74b is open)](W74-one-slow-open.md)
 - [W3: a reload of nftables reset a gateway's clients](W3-firewall-reload.md)
 - [W4: a move closed idle keep-alive connections](W4-idle-connections.md)
 - [W5: Retire never ended under long polls](W5-retire-announces.md)

@@ -58,6 +58,7 @@ type Proxy struct {
 	turns      chan struct{}   // one for each call in progress
 	share      chan struct{}   // one for each of them that tells an overdue end
 	continuing atomic.Int32    // see unsent.go
+	doubt      doubt           // of neverContinues
 	hold       atomic.Int64    // see holdTime
 	signed     atomic.Pointer[signature]
 	farewells  sync.WaitGroup

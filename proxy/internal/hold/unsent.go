@@ -63,7 +63,8 @@ func (p *Proxy) send(ctx context.Context, request *http.Request, events []byte, 
 	}
 	var told atomic.Bool
 	transport, known := p.events, p.continuing.Load()
-	probe := known == mayContinue || mayBeLost(events) && (known == silent || known == saidToIgnore)
+	probe := known == mayContinue || mayBeLost(events) && (known == silent || known == saidToIgnore) ||
+		known == neverContinues && bytes.Equal(events, opening) && p.doubt.due()
 	wait := !mayBeLost(events) && (known == continues || known == silent)
 	ask := len(events) > 0 && (probe || wait)
 	asking := request.WithContext(ctx)
@@ -90,6 +91,7 @@ func (p *Proxy) send(ctx context.Context, request *http.Request, events []byte, 
 	case response.StatusCode == http.StatusOK && (!bytes.Equal(events, opening) || opens(response)):
 		p.stopAsking()
 	case response.StatusCode == http.StatusExpectationFailed:
+		p.doubt.end()
 		p.stopAsking()
 		response.Body.Close()
 		return p.send(ctx, request, events, leaving)
