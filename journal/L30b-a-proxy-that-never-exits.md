@@ -9,6 +9,7 @@ After SIGTERM it never exited either, nor if the backend had been replaced by on
 
 **Fix.** `Stop` returns once nothing but ends has been owed for 30 s (`proxy/internal/hold/ending.go`). It logs how many, and adds them to `failures_total`.
 It still waits for messages without limit, and the ends go on trying for as long as it does.
+The ends of WebSockets that failed to open, which an exit gave up in silence after 5 s, are logged and counted too.
 
 **Tests.** `TestAProxyStopsThoughAnEndCanNeverBeTold` fails without the limit. `TestAProxyThatStopsGivesUpNothingWhileAMessageIsOwed` keeps the limit off messages.
 

@@ -66,6 +66,7 @@ func run(o options) error {
 	replaced := func() {
 		if proxy := serving.Load(); proxy != nil {
 			proxy.Stop()
+			proxy.Wait(exitTimeout)
 		}
 		exit(1, errLogReplaced)
 	}
@@ -117,11 +118,6 @@ func serve(stopped context.Context, proxy *hold.Proxy, listeners []relay.Listene
 		})
 	}
 	err := group.Wait()
-	told := make(chan struct{})
-	go func() { proxy.Wait(); close(told) }()
-	select {
-	case <-told:
-	case <-time.After(exitTimeout):
-	}
+	proxy.Wait(exitTimeout)
 	return err
 }

@@ -123,7 +123,9 @@ func (p *Proxy) sayFarewell(s socketState, last grip.Event) {
 	if s.Detached {
 		return
 	}
-	p.farewells.Go(func() {
+	p.farewells.Add(1)
+	go func() {
+		defer p.farewells.Add(-1)
 		events := last.Append(s.Unsent)
 		for pause := retryDelay; ; pause = min(2*pause, 10*retryDelay) {
 			if _, err := p.call(&s, events); !errors.Is(err, errUnreachable) {
@@ -131,7 +133,22 @@ func (p *Proxy) sayFarewell(s socketState, last grip.Event) {
 			}
 			time.Sleep(pause)
 		}
-	})
+	}()
+}
+
+// Wait gives the backend some time to be told of the WebSockets that failed to open. The caller should then exit.
+func (p *Proxy) Wait(patience time.Duration) {
+	for giveUp := after(patience); p.farewells.Load() > 0; time.Sleep(owedDelay) {
+		if giveUp.passed() {
+			reportUntold(int(p.farewells.Load()), patience)
+			return
+		}
+	}
+}
+
+func reportUntold(count int, waited time.Duration) {
+	failures.WithLabelValues(string(errUntold)).Add(float64(count))
+	slog.Error("giving up on telling the backend that these WebSockets have ended", "count", count, "waited", waited)
 }
 
 // Stop closes the WebSockets that no other proxy has taken, and returns once the backend has all their messages and ends.
@@ -151,8 +168,7 @@ func (p *Proxy) stopWithin(patience time.Duration) (untold int) {
 		case left > ends:
 			giveUp = after(patience)
 		case giveUp.passed():
-			failures.WithLabelValues(string(errUntold)).Add(float64(ends))
-			slog.Error("giving up on telling the backend that these WebSockets have ended; it has all their messages", "count", ends, "waited", patience)
+			p.gaveUp.Do(func() { reportUntold(ends, patience) })
 			return ends
 		}
 		idle = 0

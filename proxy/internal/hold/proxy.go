@@ -61,8 +61,9 @@ type Proxy struct {
 	doubt      doubt           // of neverContinues
 	hold       atomic.Int64    // see holdTime
 	signed     atomic.Pointer[signature]
-	farewells  sync.WaitGroup
-	sockets    sync.Map // of *socket, for Stop
+	farewells  atomic.Int32 // that sayFarewell has yet to give
+	gaveUp     sync.Once    // each listener may call Stop
+	sockets    sync.Map     // of *socket, for Stop
 	stopped    atomic.Bool
 	stopping   chan struct{} // closed when that is set
 }
@@ -104,9 +105,6 @@ func (p *Proxy) Serve(ln relay.Listener) error {
 	}
 	return relayhttp.Serve(server, streamListener{p.upgrader.Listener(ln), p})
 }
-
-// Wait returns when the backend has been told of the WebSockets that failed to open, or could not be.
-func (p *Proxy) Wait() { p.farewells.Wait() }
 
 func (p *Proxy) route(w http.ResponseWriter, r *http.Request) {
 	if err := filter(r); err != nil {
