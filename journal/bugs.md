@@ -166,6 +166,7 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [K17: packets that are held for a dead agent are dropped](K17-held-for-no-agent.md)
 - [K18: a silent gateway's window probes never leave](K18-window-probes-with-no-lease.md)
 - [K19c: a drain did not ask again after a cut](chaos-2774997.md)
+- [K19d: a repeated SYN-ACK after two failovers (open)](K19d-a-repeat-after-two-failovers.md)
 - [K19: a drain ends a handshake that a fault has delayed](K19-a-delayed-handshake.md)
 - [K20: a crashed worker's socket fails a drain](K20-a-crashed-workers-socket.md)
 - [K21: a reset two minutes after both FINs](K21-a-reset-after-both-fins.md), and K21b

@@ -10,7 +10,8 @@ A lab showed a second way. A drain that begins before the gateway has its bucket
 **Fix.** Such a repeat [goes round](W19b-a-greeting-after-a-cut.md), by a front and the bucket's owner. It did that only while the agent had no proof, though a proof says nothing of a bucket that has left.
 The agent now asks for a ceded bucket too, and the gate lets no repeat of one out directly, even if it has seen no reason for doubt.
 
-**Why no second gateway sends.** Each repeat that is new leaves on the owner's word that the tuple is not its own, and a stale front passes none on. A gate whose agent is down already took that word. The lease is not touched.
+**Why no second gateway sends after one fault.** Each repeat that is new leaves on the owner's word that the tuple is not its own, and a stale front passes none on. A gate whose agent is down already took that word. The lease is not touched.
+After two overlapping faults the owner can be wrong, which is [K19d](K19d-a-repeat-after-two-failovers.md).
 
 **What lost.** The gate could remember that it has had its proof since the doubt. That would not cover a ceded bucket, nor a cut in the middle of a drain, and it was not built.
 

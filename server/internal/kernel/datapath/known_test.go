@@ -84,3 +84,20 @@ func TestOldPacketsCannotKeepALeaseUntilItsGatewayIsDead(t *testing.T) {
 		}
 	}
 }
+
+// The owner has given the tuple to the first holder that listed it. It still awaits another, on which the client may have connected since.
+func TestNoRepeatLeavesWhileAnotherHolderMayHaveItsClient(t *testing.T) {
+	t.Parallel()
+	bug := testkit.KnownBug(t, "K19d")
+	f := newFleet(t)
+	_, beat := f.loseBucketAfterACut(t, flow4, true)
+	routeAll(f.peer, steering.Route{Kind: steering.Local, Epoch: 3, Quiet: true, Peer: peerAddr.Next()})
+	must(t, f.peer.SetFlow(flow4, steering.Route{Kind: steering.Forward, Peer: gateAddr}))
+	f.steerAll(peerAddr, 3)
+	cameBack := func() bool { return counters(t, f.gate)["repeats_heard"] > 0 }
+	next := counters(t, f.front)["repeats_steered"] + 1 // its fate is known once another has followed it
+	await(t, "a repeat's fate", func() bool { beat(); return counters(t, f.front)["repeats_steered"] > next || cameBack() })
+	if cameBack() {
+		bug.Errorf("the owner passed it back, so a client of that holder gets a second gateway's SYN-ACK")
+	}
+}
