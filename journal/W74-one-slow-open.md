@@ -13,6 +13,9 @@
 **What lost.** Asking with a `PONG` too: every backend that ignores `Expect` would get events that no client sent, and a client's message would wait behind each.
 A fixed gap: behind one address, servers of both kinds would keep changing the proxy's mind, and each change can hold messages for `--backend-timeout`.
 
-**Cost.** At a backend that ignores `Expect`, about 19 more `OPEN`s wait 200 ms in a proxy's first day, and a few more ever after. A mixed pool can change its mind as often.
+**Cost.** At a backend that ignores `Expect`, about 19 more `OPEN`s wait 200 ms in a proxy's first day, and a few more ever after.
 
-**What is left (W74b).** The mistake lasts until another client connects to that proxy. A restart of the backend before then can still close those who are speaking.
+**What failed.** The tester of that fix put two routes behind one backend, of which one ignores `Expect`. An `OPEN` on the other changed the proxy's mind, and the first one's clients were closed after 45 s.
+So it asks again only on the path that was ignored, and a second such verdict is final (`TestABackendOfBothKindsChangesAProxysMindOnlyOnce`). Servers of both kinds on one path can still stall clients once, as they always could.
+
+**What is left (W74b).** The mistake lasts until another client connects to that proxy on the same path, and a second mistake until the proxy restarts. A restart of the backend before then can still close those who are speaking.

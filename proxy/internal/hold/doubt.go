@@ -10,16 +10,25 @@ import (
 // The gaps double, since each question delays an OPEN at a backend that really ignores it.
 type doubt struct {
 	mu    sync.Mutex
+	path  string // that was ignored. Another may lead to another server
 	next  time.Time
 	gap   time.Duration
+	begun bool
 	ended bool
 }
 
-// due reports whether to ask now, and takes it that the caller will.
-func (d *doubt) due() bool {
+// begin notes an answer without it. A second time is final: the backend may have servers of both kinds.
+func (d *doubt) begin(path string) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.ended || time.Now().Before(d.next) {
+	d.path, d.begun, d.ended = path, true, d.ended || d.begun
+}
+
+// due reports whether to ask now, and takes it that the caller will.
+func (d *doubt) due(path string) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.ended || path != d.path || time.Now().Before(d.next) {
 		return false
 	}
 	d.gap = max(2*d.gap, probeTimeout)

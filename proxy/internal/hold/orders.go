@@ -38,7 +38,7 @@ type places struct {
 	From    fanout.Position `json:",omitzero"`  // where subscriptions begin
 	Through uint64          `json:",omitempty"` // an order that ends something follows this one
 	Joins   uint64          `json:",omitempty"` // it precedes this one instead, if a channel begins after it; see untangle and hastenSnapshot
-	Cuts    bool            `json:",omitempty"` // and the old channels may have later messages, which are given up
+	Uncut   uint64          `json:",omitempty"` // if Joins cuts an old channel short, what it would be to cut none
 	Left    []string        `json:",omitempty"` // channels that the answer has ended there, and may begin again
 }
 
@@ -168,7 +168,7 @@ func (s *socket) obeyLocked() (behind bool) {
 // client is about to be given would otherwise overtake their first messages.
 func (s *socket) subscribeAhead() {
 	for _, o := range s.orders {
-		if o.message.Kind != 0 && s.Cuts || o.message.Kind == grip.Close || s.topics.Len() >= maxChannels {
+		if o.message.Kind != 0 && s.Uncut > 0 || o.message.Kind == grip.Close || s.topics.Len() >= maxChannels {
 			return
 		} else if o.subscribes() {
 			s.carryOut(o) // in its turn, it will change nothing

@@ -66,6 +66,7 @@ func (p *plan) untangle(proxy *Proxy, old []string) {
 		return
 	}
 	var late []string
+	had := slices.Clone(old)
 	said := false
 	for i, o := range p.orders {
 		topic := grip.Topic(grip.WebSocketFormat, o.control.Channel)
@@ -77,8 +78,11 @@ func (p *plan) untangle(proxy *Proxy, old []string) {
 			old = append(old, topic)
 		}
 	}
-	p.Joins = proxy.firstOf(late, p.From.After, p.Through)
-	p.Cuts = p.Joins > 0
+	if p.Joins = proxy.firstOf(late, p.From.After, p.Through); p.Joins > 0 {
+		if last := p.lastOfOld(proxy, had, leaves); last >= p.Joins {
+			p.Uncut = last + 1
+		}
+	}
 }
 
 // tangled reports whether a message comes between some unsubscribe and the next subscribe.
@@ -100,8 +104,8 @@ func tangled(orders []order) bool {
 // stopCutting spares the rest of an answer, once it is past its tangle. Not if a channel that was cut begins again, as it does at the cut.
 func (p *plan) stopCutting() {
 	rejoins := func(o order) bool { return o.subscribes() && slices.Contains(p.Left, o.control.Channel) }
-	if p.Cuts && p.orders[0].unsubscribes() && !tangled(p.orders) && !slices.ContainsFunc(p.orders, rejoins) {
-		p.Joins, p.Cuts = 0, false
+	if p.Uncut > 0 && p.orders[0].unsubscribes() && !tangled(p.orders) && !slices.ContainsFunc(p.orders, rejoins) {
+		p.Joins, p.Uncut = p.Uncut, 0
 	}
 }
 

@@ -19,14 +19,19 @@ func (p *plan) hastenSnapshot(proxy *Proxy, old []string) {
 	if says < 0 || !slices.ContainsFunc(p.orders[leaves:leaves+says], order.subscribes) {
 		return
 	}
+	if last := p.lastOfOld(proxy, old, leaves); p.Joins == 0 || last < p.Joins {
+		p.Joins = last + 1
+	}
+}
+
+// lastOfOld returns the last message before the answer of the channels that the client has by its order at leaves, or is to leave.
+func (p *plan) lastOfOld(proxy *Proxy, old []string, leaves int) uint64 {
 	for i, o := range p.orders {
 		if o.unsubscribes() || o.subscribes() && i < leaves {
 			old = append(old, grip.Topic(grip.WebSocketFormat, o.control.Channel))
 		}
 	}
-	if last := proxy.lastOf(old, p.From.After, p.Through); p.Joins == 0 || last < p.Joins {
-		p.Joins, p.Cuts = last+1, false
-	}
+	return proxy.lastOf(old, p.From.After, p.Through)
 }
 
 // lastOf returns the last message of topics in (after, through], or after if there is none. If it cannot tell, it returns through.

@@ -64,3 +64,14 @@ func TestAnUnsubscribeNextToASubscribeLeavesItsChannelWhole(t *testing.T) {
 func without(all []string, drop func(string) bool) []string {
 	return slices.DeleteFunc(slices.Clone(all), drop)
 }
+
+func TestASnapshotAfterATangleWaitsOnlyForTheOldChannels(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, hold.Config{Timeout: patience})
+	c := w.dial("")
+	c.control(`{"type":"subscribe","channel":"x"}`)
+	w.onceRead(func() { w.publish("news", "news"); w.publish("b", "b"); w.publish("x", "x"); w.publish("y", "y") })
+	c.send("say " + command("unsubscribe", "news") + event("TEXT", "m:left") + command("subscribe", "b") +
+		command("unsubscribe", "x") + command("subscribe", "y") + event("TEXT", "m:snapshot"))
+	c.expect("news", "left", "b", "x", "snapshot", "y")
+}

@@ -64,7 +64,7 @@ func (p *Proxy) send(ctx context.Context, request *http.Request, events []byte, 
 	var told atomic.Bool
 	transport, known := p.events, p.continuing.Load()
 	probe := known == mayContinue || mayBeLost(events) && (known == silent || known == saidToIgnore) ||
-		known == neverContinues && bytes.Equal(events, opening) && p.doubt.due()
+		known == neverContinues && bytes.Equal(events, opening) && p.doubt.due(request.URL.Path)
 	wait := !mayBeLost(events) && (known == continues || known == silent)
 	ask := len(events) > 0 && (probe || wait)
 	asking := request.WithContext(ctx)
@@ -89,10 +89,10 @@ func (p *Proxy) send(ctx context.Context, request *http.Request, events []byte, 
 		return nil, errUnreachable.because(errors.Join(errors.New(response.Status), response.Body.Close()))
 	case !ask:
 	case response.StatusCode == http.StatusOK && (!bytes.Equal(events, opening) || opens(response)):
-		p.stopAsking()
+		p.stopAsking(request.URL.Path)
 	case response.StatusCode == http.StatusExpectationFailed:
 		p.doubt.end()
-		p.stopAsking()
+		p.stopAsking(request.URL.Path)
 		response.Body.Close()
 		return p.send(ctx, request, events, leaving)
 	}
@@ -115,8 +115,9 @@ func isAway(status int) bool {
 	return status == http.StatusBadGateway || status == http.StatusServiceUnavailable || status == http.StatusGatewayTimeout
 }
 
-func (p *Proxy) stopAsking() {
+func (p *Proxy) stopAsking(path string) {
 	if p.continuing.Swap(neverContinues) != neverContinues {
+		p.doubt.begin(path)
 		slog.Warn("the backend does not answer Expect: 100-continue, so restarting it may end the WebSockets that are speaking just then")
 	}
 }
