@@ -17,3 +17,5 @@ Each test's backend now has an address of its own, or it could be given the port
 **Cost.** While the backend is away, each client that has left keeps its descriptor, and no new ones come. One that was reset fails a drain, even if it had sent nothing.
 A proxy that has had to close its clients does not exit until the backend is back, a second signal comes, or its unit kills it after 90 s. So stop the proxies before the backend. [L30b](L30b-a-proxy-that-never-exits.md) has since bounded that wait.
 A WebSocket that failed to open has no connection to move, so an exit still waits only 5 s for its `DISCONNECT`.
+
+**The tester of that limit** stopped a proxy whose healthy backend took 80 ends a second, and 1,131 of 3,500 were given up. Each end that is taken now renews the 30 s (`TestAProxyThatStopsWaitsWhileTheBackendKeepsTakingEnds`).

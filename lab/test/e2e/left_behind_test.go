@@ -120,11 +120,12 @@ func TestARebalanceNamesAGatewayThatItCouldNotCount(t *testing.T) {
 	echo()
 	f.MustRelay("lab", "fault", "kill-agent", "gw1")
 	f.signalEcho("gw1", syscall.SIGSTOP)
-	for _, state := range []string{"no agent", "a worker with no link"} {
-		if r := f.Relay("rebalance"); r.Code != 1 || !strings.Contains(r.Stderr, "left out gw1") {
-			t.Errorf("with %s, it exited %d: %s", state, r.Code, r.Stderr)
-		}
-		f.MustRelay("lab", "fault", "restart-agent", "gw1")
+	if r := f.Relay("rebalance"); r.Code != 0 || !strings.Contains(r.Stderr, "gw1: its agent does not answer") {
+		t.Errorf("beside a gateway that is down, it exited %d: %s", r.Code, r.Stderr)
+	}
+	f.MustRelay("lab", "fault", "restart-agent", "gw1")
+	if r := f.Relay("rebalance"); r.Code != 1 || !strings.Contains(r.Stderr, "left out gw1") {
+		t.Errorf("beside a worker with no link, it exited %d: %s", r.Code, r.Stderr)
 	}
 	f.signalEcho("gw1", syscall.SIGCONT)
 	f.MustRelay("rebalance")
@@ -153,4 +154,14 @@ func TestAMoveTakesNoConnectionsThatItCannotCount(t *testing.T) {
 	f.signalEcho("gw1", syscall.SIGCONT)
 	check(t, move.Wait())
 	echo()
+}
+
+func TestAWorkerWithNoLinkAndNoConnectionHoldsUpNoRebalance(t *testing.T) {
+	f := startOnOne(t)
+	f.MustRelay("lab", "fault", "kill-agent", "gw1")
+	f.signalEcho("gw1", syscall.SIGSTOP)
+	f.MustRelay("lab", "fault", "restart-agent", "gw1")
+	f.MustRelay("rebalance")
+	f.MustRelay("move", "--from", "gw1", "--count", "1")
+	f.signalEcho("gw1", syscall.SIGCONT)
 }

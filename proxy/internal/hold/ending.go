@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"math"
 	"time"
 
 	"github.com/tidewater/relay/proxy/internal/grip"
@@ -152,21 +153,21 @@ func reportUntold(count int, waited time.Duration) {
 }
 
 // Stop closes the WebSockets that no other proxy has taken, and returns once the backend has all their messages and ends.
-// When only ends have been owed for endsTimeout it gives them up, and the caller should exit.
+// When only ends are owed, and none has been taken for endsTimeout, it gives them up, and the caller should exit.
 func (p *Proxy) Stop() { p.stopWithin(endsTimeout) }
 
 func (p *Proxy) stopWithin(patience time.Duration) (untold int) {
 	if !p.stopped.Swap(true) {
 		close(p.stopping)
 	}
-	giveUp := after(patience)
+	giveUp, fewest := after(patience), math.MaxInt
 	for idle := 0; idle < 2; time.Sleep(retryDelay) { // twice, for one that is on its way back from a handoff
 		left, ends := p.closeAll()
 		switch idle++; {
 		case left == 0:
 			continue
-		case left > ends:
-			giveUp = after(patience)
+		case left > ends || left < fewest:
+			giveUp, fewest = after(patience), min(fewest, left)
 		case giveUp.passed():
 			p.gaveUp.Do(func() { reportUntold(ends, patience) })
 			return ends

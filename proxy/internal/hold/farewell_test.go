@@ -4,6 +4,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -109,4 +110,27 @@ func TestAProxyThatStopsGivesUpNothingWhileAMessageIsOwed(t *testing.T) {
 	w.equal(len(untold), 0)
 	w.first.Store(nil)
 	w.eventually(func() bool { return len(untold) > 0 })
+}
+
+func TestAProxyThatStopsWaitsWhileTheBackendKeepsTakingEnds(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, hold.Config{Timeout: patience})
+	var clients []client
+	for range 20 {
+		c, _ := w.dialRaw()
+		clients = append(clients, c)
+	}
+	var one sync.Mutex
+	w.intercept(func(_ http.ResponseWriter, r *http.Request) bool {
+		one.Lock()
+		defer one.Unlock()
+		time.Sleep(time.Second / 2)
+		_, _ = io.Copy(io.Discard, r.Body)
+		return true
+	})
+	untold := w.stopWithin(4 * time.Second)
+	for _, c := range clients {
+		c.expectClose(1001, "")
+	}
+	w.equal(<-untold, 0)
 }

@@ -130,3 +130,8 @@ func (b *bucket) firstWorker() (first WorkerID) {
 	}
 	return first
 }
+
+// HasUnattended reports whether there is a socket that no worker answers for, which Loads does not count.
+func (n *Node) HasUnattended() bool {
+	return slices.ContainsFunc(n.watched, func(e *entry) bool { return e.state == unattended })
+}

@@ -60,7 +60,12 @@ func (g drainGateway) State() drain.State {
 func (g drainGateway) Loads() []steering.Load { return ask(g.mail, (*handoff.Node).Loads) }
 
 func (g drainGateway) Unlinked() []string {
-	return call(g.mail, func(l *loop) []string { return l.absentWorkers(l.node.Unlinked) })
+	return call(g.mail, func(l *loop) []string {
+		if !l.node.HasUnattended() {
+			return nil
+		}
+		return l.absentWorkers(l.node.Unlinked)
+	})
 }
 
 func (g drainGateway) Announce() {

@@ -26,7 +26,7 @@ import (
 type Gateway interface {
 	State() State
 	Loads() []steering.Load
-	// Unlinked names the workers that are alive and have no link. Loads lacks their connections.
+	// Unlinked names the workers that are alive and have no link, if Loads may lack their connections.
 	Unlinked() []string
 	// Retry has it ask again the servers that closed connections instead of handing them off.
 	Retry()

@@ -63,7 +63,9 @@ type survey struct {
 	gateways []fleet.Gateway
 	loads    []balance.Gateway
 	buckets  [][]balance.Bucket
-	missing  error // why each of the others did not
+	// Why each of the others did not: its agent is unreachable, so it is down, or it could not count.
+	unreached []string
+	uncounted error
 }
 
 func (c *Client) survey(ctx context.Context, withBuckets bool) (s survey, err error) {
@@ -82,8 +84,10 @@ func (c *Client) survey(ctx context.Context, withBuckets bool) (s survey, err er
 		if status.Code(failures[i]) == codes.Unimplemented {
 			return s, fmt.Errorf("the agent of %s is too old to measure traffic; upgrade it", g.Name)
 		}
-		if failures[i] != nil {
-			s.missing = errors.Join(s.missing, fmt.Errorf("it left out %s: %s", g.Name, status.Convert(failures[i]).Message()))
+		if failure := status.Convert(failures[i]); failure.Code() == codes.FailedPrecondition {
+			s.uncounted = errors.Join(s.uncounted, fmt.Errorf("it left out %s: %s", g.Name, failure.Message()))
+		} else if failures[i] != nil {
+			s.unreached = append(s.unreached, g.Name+": its agent does not answer")
 		} else if load, buckets, err := wire.DecodeLoadReport(reports[i]); err == nil {
 			load.Open = true // an operator would sooner hear why it refuses, than have it passed over
 			s.gateways, s.loads, s.buckets = append(s.gateways, g), append(s.loads, load), append(s.buckets, buckets)

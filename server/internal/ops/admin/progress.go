@@ -73,8 +73,9 @@ func follow(stream grpc.ServerStreamingClient[wire.Progress], err error, watch f
 
 // A tally adds up the progress of several gateways.
 type tally struct {
-	begun time.Time
-	watch func(Progress)
+	begun      time.Time
+	watch      func(Progress)
+	passedOver []string
 
 	mu    sync.Mutex
 	parts []Progress
@@ -88,7 +89,7 @@ func (t *tally) update(i int, p Progress) {
 }
 
 func (t *tally) show(phase Phase) {
-	sum := Progress{Phase: phase, Seconds: time.Since(t.begun).Seconds()}
+	sum := Progress{Phase: phase, Seconds: time.Since(t.begun).Seconds(), PassedOver: t.passedOver}
 	for _, p := range t.parts {
 		sum.Ended += p.Ended
 		sum.Moved, sum.Remaining, sum.Aborted = sum.Moved+p.Moved, sum.Remaining+p.Remaining, sum.Aborted+p.Aborted

@@ -30,7 +30,8 @@ func (c *Client) Rebalance(ctx context.Context, watch func(Progress)) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(c.carryOut(ctx, s, balance.Plan(s.loads, s.buckets), &total), s.missing)
+	total.passedOver = s.unreached
+	return errors.Join(c.carryOut(ctx, s, balance.Plan(s.loads, s.buckets), &total), s.uncounted)
 }
 
 // Refill gives gateways that have returned empty their share of the buckets, and moves nothing to any other.
@@ -42,6 +43,10 @@ func (c *Client) Refill(ctx context.Context, names []string, watch func(Progress
 		s, err := c.fullSurvey(ctx, total.begun)
 		if err != nil {
 			return err
+		}
+		total.passedOver = s.unreached
+		if s.uncounted != nil {
+			total.passedOver = append(total.passedOver, s.uncounted.Error())
 		}
 		s = c.withoutCanaries(ctx, s, names)
 		plan := balance.Refill(s.loads, s.buckets, func(i int) bool { return slices.Contains(names, s.gateways[i].Name) })
@@ -105,7 +110,7 @@ func (c *Client) settledSurvey(ctx context.Context) (survey, error) {
 // fullSurvey has the buckets too, and waits a while for every serving gateway.
 func (c *Client) fullSurvey(ctx context.Context, begun time.Time) (survey, error) {
 	for ; ; time.Sleep(time.Second / 2) {
-		if s, err := c.survey(ctx, true); err != nil || s.missing == nil || time.Since(begun) > restartTime {
+		if s, err := c.survey(ctx, true); err != nil || s.uncounted == nil && s.unreached == nil || time.Since(begun) > restartTime {
 			return s, err
 		}
 	}
