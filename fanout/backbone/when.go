@@ -10,8 +10,12 @@ import (
 	"github.com/nats-io/nats.go/jetstream"
 )
 
-// quickTrip is a round trip that is not worth repeating.
-const quickTrip = 2 * time.Millisecond
+const (
+	// quickTrip is a round trip that is not worth repeating.
+	quickTrip = 2 * time.Millisecond
+	// maxDoubts is how many times a cluster is asked for an answer that knows of the latest message.
+	maxDoubts = 4
+)
 
 // HeadAt returns what the number of the latest message was at t, given that it was between low and high.
 // The answer is a range, as wide as a round trip. It goes by the log's own clock, which need not agree with this host's.
@@ -31,21 +35,29 @@ func (c *Client) HeadAt(ctx context.Context, t time.Time, low, high uint64) (lea
 func (c *Client) narrow(ctx context.Context, t time.Time, low, high uint64) (least, most uint64, trip time.Duration, err error) {
 	// Each question has its own time limit. On a slow link the whole search would never fit in one.
 	var gaveUp error // which is no fault of the link
+	doubts := 0
 	err = c.retry(ctx, func(l *link) error {
-		var stream jetstream.Stream
+		var info *jetstream.StreamInfo
 		sent := time.Since(t)
 		err := l.try(func() (err error) {
-			stream, err = l.js.Stream(l.ctx, streamName)
+			info, err = l.info()
 			return err
 		})
 		if err != nil {
 			return err
 		}
-		answered, info := time.Since(t), stream.CachedInfo()
+		answered := time.Since(t)
+		if info.State.LastSeq < high { // an old leader, or a log that has lost messages, and would say so for ever
+			if doubts++; info.Config.Replicas > 1 && doubts < maxDoubts {
+				return errOldLeader
+			}
+			least, most, trip = low, high, 0
+			return nil
+		}
 		search := func(ago time.Duration) uint64 {
 			return low + uint64(sort.Search(int(high-low), func(i int) bool {
 				seq := low + uint64(i) + 1
-				if err != nil || seq < info.State.FirstSeq || seq > info.State.LastSeq {
+				if err != nil || seq < info.State.FirstSeq {
 					return seq >= info.State.FirstSeq
 				}
 				if gaveUp = ctx.Err(); gaveUp != nil {
@@ -53,7 +65,7 @@ func (c *Client) narrow(ctx context.Context, t time.Time, low, high uint64) (lea
 				}
 				var m *jetstream.RawStreamMsg
 				err = l.try(func() (err error) {
-					m, err = stream.GetMsg(l.ctx, seq)
+					m, err = l.stream.GetMsg(l.ctx, seq)
 					return err
 				})
 				return err != nil || m.Time.After(info.TimeStamp.Add(-ago))
