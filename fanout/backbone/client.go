@@ -35,6 +35,7 @@ type Client struct {
 	options []nats.Option
 	started struct{ log, start uint64 } // the latest that it has seen; guarded by turn
 	servers monitors
+	clock   clock
 
 	mu           sync.Mutex
 	link         *link
@@ -196,7 +197,7 @@ func (c *Client) redial() {
 		return
 	}
 	time.Sleep(redialDelay)
-	l, err := dial(c.ctx, c.addr, c.options)
+	l, err := dial(c.ctx, c.addr, c.options, &c.clock)
 	if err == nil {
 		err = l.try(func() error { return c.testify(l) })
 	}

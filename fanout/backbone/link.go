@@ -37,14 +37,15 @@ type link struct {
 	cancel context.CancelFunc
 	dialer nats.CustomDialer // the caller's, if it has given one
 	secure bool              // TLS will say who answers
+	clock  *clock            // the client's
 	nc     *nats.Conn
 	js     jetstream.JetStream
 	stream jetstream.Stream
 	log    uint64 // the stream's identity when the link was made
 }
 
-func dial(ctx context.Context, addr string, options []nats.Option) (*link, error) {
-	l := &link{secure: strings.Contains(addr, "tls://") || strings.Contains(addr, "wss://")}
+func dial(ctx context.Context, addr string, options []nats.Option, clock *clock) (*link, error) {
+	l := &link{clock: clock, secure: strings.Contains(addr, "tls://") || strings.Contains(addr, "wss://")}
 	l.ctx, l.cancel = context.WithCancel(ctx)
 	return l, l.try(func() (err error) {
 		l.nc, err = nats.Connect(addr, slices.Concat(options, []nats.Option{l.wrapDialer, nats.NoReconnect(),
@@ -56,8 +57,10 @@ func dial(ctx context.Context, addr string, options []nats.Option) (*link, error
 		if l.js, err = jetstream.New(l.nc, jetstream.WithPublishAsyncMaxPending(1<<16)); err != nil {
 			return err
 		}
+		sent := time.Now()
 		if l.stream, err = l.js.Stream(l.ctx, streamName); err == nil {
 			l.log = identity(l.stream.CachedInfo())
+			clock.read(l.stream.CachedInfo(), sent)
 		}
 		return err
 	})

@@ -18,7 +18,7 @@ const (
 )
 
 // HeadAt returns what the number of the latest message was at t, given that it was between low and high.
-// The answer is a range, as wide as a round trip. It goes by the log's own clock, which need not agree with this host's.
+// The answer is a range, as wide as a round trip and any step of the clock. It goes by the log's own clock, which need not agree with this host's.
 func (c *Client) HeadAt(ctx context.Context, t time.Time, low, high uint64) (least, most uint64, err error) {
 	// One answer that is held up, as by a cut, leaves a wide range. So it asks again for as long as that gets quicker.
 	for before := time.Duration(math.MaxInt64); low < high; {
@@ -38,7 +38,7 @@ func (c *Client) narrow(ctx context.Context, t time.Time, low, high uint64) (lea
 	doubts := 0
 	err = c.retry(ctx, func(l *link) error {
 		var info *jetstream.StreamInfo
-		sent := time.Since(t)
+		sent := time.Now()
 		err := l.try(func() (err error) {
 			info, err = l.info()
 			return err
@@ -46,7 +46,7 @@ func (c *Client) narrow(ctx context.Context, t time.Time, low, high uint64) (lea
 		if err != nil {
 			return err
 		}
-		answered := time.Since(t)
+		r := reading{info.TimeStamp, sent, time.Now()}
 		if info.State.LastSeq < high { // an old leader, or a log that has lost messages, and would say so for ever
 			if doubts++; info.Config.Replicas > 1 && doubts < maxDoubts {
 				return errOldLeader
@@ -54,7 +54,7 @@ func (c *Client) narrow(ctx context.Context, t time.Time, low, high uint64) (lea
 			least, most, trip = low, high, 0
 			return nil
 		}
-		search := func(ago time.Duration) uint64 {
+		search := func(then time.Time) uint64 {
 			return low + uint64(sort.Search(int(high-low), func(i int) bool {
 				seq := low + uint64(i) + 1
 				if err != nil || seq < info.State.FirstSeq {
@@ -68,10 +68,11 @@ func (c *Client) narrow(ctx context.Context, t time.Time, low, high uint64) (lea
 					m, err = l.stream.GetMsg(l.ctx, seq)
 					return err
 				})
-				return err != nil || m.Time.After(info.TimeStamp.Add(-ago))
+				return err != nil || m.Time.After(then)
 			}))
 		}
-		least, most, trip = search(answered), search(sent), answered-sent
+		early, late := c.clock.at(t, r, low)
+		least, most, trip = search(early), search(late), r.trip()
 		return err
 	})
 	return least, most, trip, cmp.Or(err, gaveUp)

@@ -78,3 +78,30 @@ func TestAnOldLeaderDoesNotSayWhatTheHeadWas(t *testing.T) {
 		})
 	}
 }
+
+// The first message came long before the time in question, the second just before, and the third just after.
+func TestAStepOfTheLogsClockHidesNoMessage(t *testing.T) {
+	t.Parallel()
+	for _, step := range []time.Duration{time.Hour, -time.Hour} {
+		t.Run(step.String(), func(t *testing.T) {
+			t.Parallel()
+			at := time.Now()
+			var now atomic.Pointer[view]
+			now.Store(&view{heard: time.Millisecond})
+			stamps := []time.Time{at.Add(-2 * time.Hour), at.Add(-time.Minute), at.Add(time.Minute), at.Add(step + 2*time.Minute), at.Add(step + 4*time.Minute)}
+			ctx, log := playLog(t, stamps, func() view { return *now.Load() })
+			_, err := log.Created(ctx)
+			check(t, err)
+			now.Store(&view{last: 3, heard: time.Millisecond, ahead: step})
+			for range 2 { // the second caller does not see the step happen
+				if least, most, err := log.HeadAt(ctx, at, 0, 3); least < 1 || least > 2 || most < 2 || err != nil {
+					t.Errorf("the head was 2, not from %d to %d: %v", least, most, err)
+				}
+			}
+			now.Store(&view{last: 5, heard: time.Millisecond, ahead: step})
+			if least, most, err := log.HeadAt(ctx, at.Add(3*time.Minute), 3, 5); least != 4 || most != 4 || err != nil {
+				t.Errorf("after the step the head was 4, not from %d to %d: %v", least, most, err)
+			}
+		})
+	}
+}

@@ -40,6 +40,7 @@ func identity(info *jetstream.StreamInfo) uint64 {
 
 // info fails if the log's identity has changed since the link was made.
 func (l *link) info() (*jetstream.StreamInfo, error) {
+	sent := time.Now()
 	stream, err := l.js.Stream(l.ctx, streamName)
 	if err != nil {
 		return nil, err
@@ -48,6 +49,7 @@ func (l *link) info() (*jetstream.StreamInfo, error) {
 	} else if !leads(stream.CachedInfo()) {
 		return nil, errOldLeader
 	}
+	l.clock.read(stream.CachedInfo(), sent)
 	return stream.CachedInfo(), nil
 }
 
