@@ -135,11 +135,13 @@ func (s *eventStream) Unwrap() http.ResponseWriter { return s.ResponseWriter }
 func (s *eventStream) WriteHeader(status int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.x.resumed != nil && status != http.StatusOK && !s.over {
+	switch resumed := s.x.resumed != nil; {
+	case resumed && status/100 == 1 && status != http.StatusSwitchingProtocols: // its client is past such hints
+	case resumed && status != http.StatusOK && !s.over:
 		s.abort()
-	} else if status < http.StatusOK {
+	case status < http.StatusOK:
 		s.ResponseWriter.WriteHeader(status)
-	} else {
+	default:
 		s.start(status)
 	}
 }

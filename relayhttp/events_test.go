@@ -192,3 +192,20 @@ func TestMiddlewareThatSendsTheHeadAndThenRefusesAddsNothingToAStream(t *testing
 		t.Fatalf("the client got %q, %v", rest, err)
 	}
 }
+
+func TestAStreamMovesThoughItsHandlerSendsEarlyHints(t *testing.T) {
+	s := newSite(t, false, relayhttp.Resumable(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.WriteHeader(http.StatusEarlyHints)
+		w.Header().Set("Content-Type", "text/event-stream")
+		fmt.Fprintf(w, "id: %s1\n\n", r.Header.Get("Last-Event-ID"))
+		w.(http.Flusher).Flush()
+		<-r.Context().Done()
+	})))
+	c := s.dial()
+	c.send(get("/"))
+	c.response() // the hints
+	body := c.response()
+	expectText(t, body, "id: 1\n\n")
+	s.move()
+	expectText(t, body, "id: 11\n\n")
+}
