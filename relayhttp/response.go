@@ -30,7 +30,7 @@ func (x *exchange) filter(p []byte) ([]byte, error) {
 		if r.uncoded && !r.begun && len(r.start) == 0 {
 			p = withoutIdentity(p)
 		}
-		if x.repeatable && !r.begun {
+		if x.repeatable && !r.begun && !x.conn.raw { // a hijacker may never end a head
 			r.readHead(p)
 		}
 		return p, nil
