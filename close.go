@@ -137,6 +137,18 @@ func (s *socket) undelivered() int {
 	return queued + len(s.unflushed)
 }
 
+// Undelivered is for a process that must exit though Retire has failed: see layer.Undelivered.
+func (l *listener) Undelivered() (n int) {
+	for _, s := range l.held() {
+		s.mu.Lock()
+		if s.closed && s.usable() {
+			n += s.undelivered()
+		}
+		s.mu.Unlock()
+	}
+	return n
+}
+
 // giveUp prepares a socket to be closed without leaving an orphan for long. A
 // client that lacks some of its bytes gets a reset, so that it cannot mistake
 // the rest for the whole. One that has them all gets nothing more.

@@ -102,3 +102,14 @@ func (l *listener) AcceptLate() (conn relay.Conn) {
 	}
 	return conn
 }
+
+// Undelivered counts the bytes of ln's closed connections that their clients have not acknowledged.
+func Undelivered(ln relay.Listener) int {
+	if counter, ok := ln.(interface{ Undelivered() int }); ok {
+		return counter.Undelivered()
+	}
+	return 0
+}
+
+// Undelivered passes on that of package relay.
+func (l *listener) Undelivered() int { return Undelivered(l.Listener) }

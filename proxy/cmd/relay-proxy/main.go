@@ -17,14 +17,17 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewater/relay"
+	"github.com/tidewater/relay/internal/layer"
 	"github.com/tidewater/relay/proxy/internal/hold"
 )
 
 const (
-	startTimeout  = 30 * time.Second
-	retireTimeout = 30 * time.Second
-	exitTimeout   = 5 * time.Second
+	startTimeout = 30 * time.Second
+	exitTimeout  = 5 * time.Second
 )
+
+// Tests shorten these.
+var retireTimeout, deliveryTimeout = 30 * time.Second, 30 * time.Second
 
 func main() {
 	o, err := parseOptions(os.Args[1:])
@@ -113,6 +116,7 @@ func serve(stopped context.Context, proxy *hold.Proxy, listeners []relay.Listene
 			if err != nil {
 				slog.Warn("closing the clients that no other proxy has taken, and waiting until the backend has their messages", "error", err)
 				proxy.Stop()
+				awaitDelivery(ln)
 			}
 			return err
 		})
@@ -120,4 +124,17 @@ func serve(stopped context.Context, proxy *hold.Proxy, listeners []relay.Listene
 	err := group.Wait()
 	proxy.Wait(exitTimeout)
 	return err
+}
+
+// awaitDelivery waits while the clients that have been closed are taking their last bytes.
+// After the exit, the kernel would answer a ping with a reset, and drop those.
+func awaitDelivery(ln relay.Listener) {
+	began, left := time.Now(), layer.Undelivered(ln)
+	for progressed := began; left > 0 && time.Since(progressed) < exitTimeout && time.Since(began) < deliveryTimeout; {
+		time.Sleep(100 * time.Millisecond)
+		before := left
+		if left = layer.Undelivered(ln); left < before {
+			progressed = time.Now()
+		}
+	}
 }
