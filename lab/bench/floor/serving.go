@@ -1,8 +1,10 @@
 package floor
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"net/netip"
 	"time"
 
@@ -63,12 +65,33 @@ func (p *pair) join(listener int, client lab.NodeStatus, vip netip.Addr) error {
 		if p.client, err = unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0); err != nil {
 			return err
 		}
-		return errors.Join(patient(p.client), unix.Connect(p.client, &unix.SockaddrInet4{Addr: vip.As4(), Port: Port}))
+		dial := func() error { return unix.Connect(p.client, &unix.SockaddrInet4{Addr: vip.As4(), Port: Port}) }
+		return errors.Join(patient(p.client), despiteSignals(dial))
 	})
-	if err == nil {
-		p.server, _, err = unix.Accept4(listener, unix.SOCK_CLOEXEC)
+	if err != nil {
+		return err
 	}
-	return err
+	return despiteSignals(func() (err error) { p.server, _, err = unix.Accept4(listener, unix.SOCK_CLOEXEC); return err })
+}
+
+// despiteSignals repeats a call on a patient socket, which the kernel does not restart.
+func despiteSignals(call func() error) error {
+	for {
+		if err := call(); !errors.Is(err, unix.EINTR) {
+			return err
+		}
+	}
+}
+
+func readFull(fd int, message []byte) error {
+	for got := 0; got < len(message); {
+		var n int
+		if err := despiteSignals(func() (err error) { n, err = unix.Read(fd, message[got:]); return err }); err != nil || n == 0 {
+			return fmt.Errorf("read %d bytes of a message: %w", got, cmp.Or(err, io.ErrUnexpectedEOF))
+		}
+		got += n
+	}
+	return nil
 }
 
 // fanOut must have its thread to itself. The clients read between its passes, which alone are timed.
@@ -84,8 +107,8 @@ func fanOut(pairs []pair, message []byte) (time.Duration, error) {
 		}
 		used += threadTime()
 		for _, p := range pairs {
-			if n, _, err := unix.Recvfrom(p.client, message, unix.MSG_WAITALL); n != len(message) {
-				return 0, fmt.Errorf("read %d bytes of a message: %w", n, err)
+			if err := readFull(p.client, message); err != nil {
+				return 0, err
 			}
 		}
 	}
