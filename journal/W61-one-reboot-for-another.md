@@ -18,4 +18,8 @@ It counts only two minutes after the hook, and a later one at once. The roll's r
 It is a bound and no proof. A reboot that begins later than that is drained by the package's unit, but a shutdown that keeps its workers up for over two minutes is not.
 
 **The tester of that fix** found it with no repeat. Something else rebooted the host during a paced drain, and the hook reached its next boot; 103 clients were reset. A turn whose first drain failed is now doubted in the same way
-(`TestAShutdownInARollsDrainIsNotTakenForTheHooksReboot`). A reboot in the moment between a drain's end and the hook's start is still taken for the hook's. To doubt every hook would cost two minutes for each that waits out its own reboot.
+(`TestAShutdownInARollsDrainIsNotTakenForTheHooksReboot`).
+The next tester had the shutdown begin first, so that the roll's drain joined it and did not fail. A host whose front was withdrawn before its turn is now doubted too (`TestARollDoubtsTheRebootOfAHostThatWasAlreadyGoingDown`).
+
+**W61b (open).** A reboot that shows in none of these ways, as when it comes just as the hook begins, is still taken for the hook's. The roll then sees exactly what it sees of a hook that waits out its own reboot.
+To doubt every hook would add two minutes to each turn of those, and was not built. `TestAnotherRebootJustAsTheHookBeginsIsNotTakenForItsOwn` is expected to fail.

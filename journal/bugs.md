@@ -64,7 +64,7 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [W1: a move set the timestamp back](W1-timestamp-steps-back.md)
 - [W2: a shutdown gave up too soon](W2-shutdown-gives-up.md)
 - [W60: a shutdown kept to an earlier drain's pace](W60-a-shutdown-in-a-slow-drain.md)
-- [W61: a resumed roll took one reboot for another](W61-one-reboot-for-another.md)
+- [W61, and W61b (open): a resumed roll took one reboot for another](W61-one-reboot-for-another.md)
 - [W62: a renamed host's daemons could not restart](W62-a-renamed-host.md)
 - [W63, W63b, W63c: a move or a rebalance met a new agent, and moved nothing](W63-a-move-at-a-new-agent.md)
 - [W64: a roll undid an operator's drain](W64-a-roll-undoes-a-drain.md)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/server/internal/ops/admin"
 )
 
@@ -54,4 +55,23 @@ func TestAShutdownInARollsDrainIsNotTakenForTheHooksReboot(t *testing.T) {
 	g.Boot()
 	r.check(<-done)
 	r.expectEveryConnection()
+}
+
+func TestAnotherRebootJustAsTheHookBeginsIsNotTakenForItsOwn(t *testing.T) {
+	r := start(t, waitForFile)
+	bug := testkit.KnownBug(t, "W61b")
+	r.Reboots, r.Names = true, []string{"gw1"}
+	done := make(chan error, 1)
+	go func() { _, err := r.run(); done <- err }()
+	g := r.awaitHook(0)
+	g.Boot() // a crash; the hook then gets in, and asks for its reboot
+	r.touch(g.Name)
+	select {
+	case err := <-done:
+		r.check(err)
+		bug.Errorf("it was undrained before the hook's reboot")
+	case <-time.After(time.Minute):
+		g.Boot()
+		r.check(<-done)
+	}
 }

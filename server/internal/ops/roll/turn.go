@@ -18,7 +18,7 @@ type turn struct {
 	*roll
 	name string
 	fleet.Turn
-	upset bool // something else may have told the host to reboot: an earlier hook, or whatever ended a drain
+	upset bool // something else may have told the host to reboot: an earlier hook, or whatever withdrew its front or ended a drain
 }
 
 // errStopped is what becomes of a turn whose hook had not begun when the roll stopped.
@@ -73,6 +73,8 @@ func (t *turn) empty() error {
 		return t.stopped(err)
 	}
 	if t.Step == "" {
+		front, isFront := t.members.Load().FrontNamed(t.name)
+		t.upset = isFront && front.Mode != fleet.Serving // a shutdown begins with that
 		t.Step, t.Ports = fleet.Emptying, ports
 		if err := t.record.setTurn(ctx, t.name, t.Turn); err != nil {
 			return t.stopped(err)
