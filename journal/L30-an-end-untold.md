@@ -19,3 +19,6 @@ A proxy that has had to close its clients does not exit until the backend is bac
 A WebSocket that failed to open has no connection to move, so an exit still waits only 5 s for its `DISCONNECT`.
 
 **The tester of that limit** stopped a proxy whose healthy backend took 80 ends a second, and 1,131 of 3,500 were given up. Each end that is taken now renews the 30 s (`TestAProxyThatStopsWaitsWhileTheBackendKeepsTakingEnds`).
+
+**L30d (open), which the fix caused.** Its testers drained a gateway whose reset clients had used a route that answers 503 for good. The drain failed after 35 s, where it used to give their ends up and pass.
+The fix stays, since a drain that fails and names its client is better than a backend that is wrong for good. Sending such an end to another proxy without its socket would cure both, and was not tried. `TestAResetClientOfARouteThatStaysAwayHoldsNoDrain` is expected to fail.

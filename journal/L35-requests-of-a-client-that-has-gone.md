@@ -1,4 +1,4 @@
-# L35: Tidewater dropped the last requests of a client that had gone
+# L35: Tidewater dropped the last requests of a client that had gone (open)
 
 **Found by:** a tester, from another tester's lead.
 
@@ -6,8 +6,10 @@
 
 **Cause.** The first reply drew a reset. The next write failed, and that ended the connection with its input unread.
 
-**Fix.** The outbox discards what a reset connection cannot take. Requests go on, here or after a move, until `Read` ends them. Any other failure of a write still ends the connection, since that client may be alive, and would get a gap.
+**Tried, and undone.** The outbox discarded what a reset connection could not take, and its requests went on until `Read` ended them. All were then published.
+But a reset socket cannot move. The tester of that fix had four clients send `PUB` and `PING` in turn for 5 s, and then reset. That failed a drain on a healthy fleet, and so did a departed subscriber while the backbone was paused.
+That any client can fail a drain is worse than that one loses requests to which it never saw a reply.
 
-**Test.** `TestAClientThatHasGoneHasAllItsPubsSequenced` fails without it.
+**Not tried.** To skip all but such a client's `PUB`s, and send those in batches. That would shorten the wait a hundredfold, but not bound it.
 
-**Cost.** While the backbone is away, such a connection waits for it, as one that is half-closed does.
+**Test.** `TestAClientThatHasGoneHasAllItsPubsSequenced` is expected to fail.

@@ -29,7 +29,7 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [L31b: a log that was started as the last one exited was refused](L31b-a-log-that-is-exiting.md)
 - [L33: an old leader gave an unsubscribe its place in the log](L33-an-old-leader-gives-a-place.md)
 - [L34: a step of the log's clock dropped messages at a subscribe or an unsubscribe](L34-a-step-of-the-logs-clock.md)
-- [L35: Tidewater dropped the last requests of a client that had gone](L35-requests-of-a-client-that-has-gone.md)
+- [L35: Tidewater dropped the last requests of a client that had gone (open)](L35-requests-of-a-client-that-has-gone.md)
 - [L36: the last proxy left while its clients were still reading (L36b is open)](L36-the-last-proxy-and-a-slow-reader.md)
 - [What is left of the lost data, clause by clause](L-verdicts.md)
 - [L15: a request that met `Shutdown` was dropped](L15-a-request-meets-shutdown.md)

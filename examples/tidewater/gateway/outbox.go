@@ -1,10 +1,8 @@
 package gateway
 
 import (
-	"errors"
 	"fmt"
 	"sync"
-	"syscall"
 
 	"github.com/tidewater/relay"
 	"github.com/tidewater/relay/fanout"
@@ -72,15 +70,8 @@ func (o *outbox) write() {
 			o.replies = nil
 		}
 		if len(*buf) > 0 {
-			o.send(*buf)
+			_, o.err = o.conn.Write(*buf)
 		}
-	}
-}
-
-// send discards what is for a client that has gone. Its requests are still to be carried out, and Read ends the connection behind them.
-func (o *outbox) send(p []byte) {
-	if _, err := o.conn.Write(p); !errors.Is(err, syscall.ECONNRESET) && !errors.Is(err, syscall.EPIPE) {
-		o.err = err
 	}
 }
 
@@ -105,7 +96,7 @@ func (o *outbox) stop() error {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.err == nil && len(o.replies) > 0 {
-		o.send(o.replies)
+		_, o.err = o.conn.Write(o.replies)
 	}
 	o.topics, o.replies = nil, nil
 	return o.err

@@ -18,16 +18,20 @@ import (
 
 // What is still in the kernel at the exit is lost as soon as the client sends anything.
 func TestTheLastProxyWaitsForAClientThatIsStillReading(t *testing.T) {
-	stopUnderAReader(t, 1<<20, t.Errorf)
+	stopUnderAReader(t, 1<<20, 0, t.Errorf)
+}
+
+func TestTheLastProxyWaitsForAReaderThatPauses(t *testing.T) {
+	stopUnderAReader(t, 1<<20, 14*time.Second, t.Errorf)
 }
 
 func TestTheLastProxyWaitsHoweverLongItsClientReads(t *testing.T) {
 	defer func(was time.Duration) { deliveryTimeout = was }(deliveryTimeout)
 	deliveryTimeout = time.Second
-	stopUnderAReader(t, 3<<20, testkit.KnownBug(t, "L36b").Errorf)
+	stopUnderAReader(t, 3<<20, 0, testkit.KnownBug(t, "L36b").Errorf)
 }
 
-func stopUnderAReader(t *testing.T, size int64, fail func(string, ...any)) {
+func stopUnderAReader(t *testing.T, size int64, pause time.Duration, fail func(string, ...any)) {
 	const perSecond, buffer = 100 << 10, 32 << 10
 	defer func(was time.Duration) { retireTimeout = was }(retireTimeout)
 	retireTimeout = time.Millisecond
@@ -62,6 +66,7 @@ func stopUnderAReader(t *testing.T, size int64, fail func(string, ...any)) {
 	_, err = in.ReadString('~') // the message has begun
 	check(t, err)
 	stop()
+	time.Sleep(pause)
 	for began, got := time.Now(), int64(0); got < size-8*buffer; time.Sleep(10 * time.Millisecond) {
 		if len(exited) > 0 {
 			fail("the proxy ended when the client had %d bytes of %d: %v", got, size, <-exited)

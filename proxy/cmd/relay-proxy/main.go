@@ -129,12 +129,8 @@ func serve(stopped context.Context, proxy *hold.Proxy, listeners []relay.Listene
 // awaitDelivery waits while the clients that have been closed are taking their last bytes.
 // After the exit, the kernel would answer a ping with a reset, and drop those.
 func awaitDelivery(ln relay.Listener) {
-	began, left := time.Now(), layer.Undelivered(ln)
-	for progressed := began; left > 0 && time.Since(progressed) < exitTimeout && time.Since(began) < deliveryTimeout; {
+	// It cannot go by progress: a slow reader acknowledges nothing until it has freed much of its buffer.
+	for began := time.Now(); layer.Undelivered(ln) > 0 && time.Since(began) < deliveryTimeout; {
 		time.Sleep(100 * time.Millisecond)
-		before := left
-		if left = layer.Undelivered(ln); left < before {
-			progressed = time.Now()
-		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/proxy/internal/hold"
 )
 
@@ -133,4 +134,18 @@ func TestAProxyThatStopsWaitsWhileTheBackendKeepsTakingEnds(t *testing.T) {
 		c.expectClose(1001, "")
 	}
 	w.equal(<-untold, 0)
+}
+
+func TestAResetClientOfARouteThatStaysAwayHoldsNoDrain(t *testing.T) {
+	t.Parallel()
+	bug := testkit.KnownBug(t, "L30d")
+	w := newWorld(t, hold.Config{Outage: time.Millisecond})
+	_, conn := w.dialRaw()
+	dropped := w.takeBackendAway()
+	_, _ = conn.SetLinger(0), conn.Close()
+	w.outlast(dropped)
+	if err := w.fleet.TryMove(w.here, w.there); err != nil && w.fleet.Count(w.here) == 1 {
+		bug.Errorf("it stays: %v", err)
+	}
+	w.first.Store(nil)
 }
