@@ -1,5 +1,7 @@
 # W42: an old packet outlasted the wait for a lease
 
+**Found by:** W42: the simulation. W42b: the reviewer of its fix.
+
 **How it showed.** In one of a million fresh schedules (seed 721539112 at 0fafa32), a gateway acknowledged bytes 0.4 s after it was declared dead. That breaks P16.
 
 **Cause.** Its packets to the fronts were being lost, so it was unheard, and kept its lease by those that came the other way. It was then paused for 2.7 s, and the fronts stopped vouching for it meanwhile.

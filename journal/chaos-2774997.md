@@ -1,5 +1,7 @@
 # K19c: a drain did not ask again after a cut
 
+**Found by:** chaos, in the ninth check of the promises.
+
 **How it showed.** The check of the promises found it. Chaos, seed 2774997, with routers and a firewall, broke `no-reset-or-fin` for one client. Its gateway answered its SYN, and was then cut off, on and off, for 18 s, and frozen for 7 more.
 A drain began 5 s after that, and gave the handshake up at 10 s. No SYN-ACK left meanwhile. The client had backed off to 28 s by then, and its next try drew a reset. None of its bytes had been acknowledged.
 

@@ -36,6 +36,12 @@ func (d *doubt) due(path string) bool {
 	return true
 }
 
+func (d *doubt) hasBegun() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.begun
+}
+
 // end is for a backend that has refused the question outright.
 func (d *doubt) end() {
 	d.mu.Lock()

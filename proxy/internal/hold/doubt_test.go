@@ -44,3 +44,22 @@ func TestOneSlowOpenIsForgivenThoughNoOtherFollows(t *testing.T) {
 		bug.Errorf("the message was sent unasked, and lost: %v", err)
 	}
 }
+
+// Both servers are on one path. The second has changed the proxy's mind, and the first still ignores Expect.
+func TestAProxyThatWasWrongToChangeItsMindGoesBack(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, hold.Config{Timeout: 5 * time.Second, Outage: patience})
+	c := w.dialSlowly()
+	w.dial("")
+	w.intercept(func(out http.ResponseWriter, _ *http.Request) bool {
+		conn, in, _ := http.NewResponseController(out).Hijack()
+		defer conn.Close()
+		message := event("TEXT", "first")
+		if _, err := io.ReadFull(in, make([]byte, len(message))); err == nil {
+			_, _ = io.WriteString(conn, "HTTP/1.0 200 OK\r\n\r\n"+event("TEXT", "heard"))
+		}
+		return true
+	})
+	c.send("first")
+	c.expect("heard")
+}

@@ -77,7 +77,9 @@ func (p *Proxy) send(ctx context.Context, request *http.Request, events []byte, 
 	response, err := transport.RoundTrip(asking)
 	switch {
 	case err != nil && body.withdraw():
-		if ask && ctx.Err() != nil {
+		if ask && ctx.Err() != nil && p.doubt.hasBegun() { // it has ignored the question before
+			p.stopAsking(request.URL.Path)
+		} else if ask && ctx.Err() != nil {
 			p.continuing.CompareAndSwap(continues, silent)
 		}
 		return nil, errUnreachable.because(err)
