@@ -12,6 +12,7 @@ The guide says that both channels are whole if the two orders are next to each o
 **Test.** `TestAnUnsubscribeNextToASubscribeLeavesItsChannelWhole` fails without it, in 18 of its 28 cases.
 
 **What failed.** At first those later pairs waited for all that preceded the answer. The tester of that fix saw a snapshot follow its updates, though the old channels were quiet. They now wait only for the old channels' last (`TestASnapshotAfterATangleWaitsOnlyForTheOldChannels`).
+The next tester showed that they must not wait for one that was cut (`TestASnapshotAfterATangleDoesNotWaitForAChannelThatWasCut`).
 
 **Cost.** A second snapshot may now follow its channel's first messages, as the first could (W72b). A saved plan has one more field, and an older proxy that is handed one may close its client with 1011.
 An answer that does have such a message still cuts every channel that it ends before that, and those after it too if it begins a cut one again.

@@ -13,7 +13,7 @@ A second `Retire` would have waited too, but also for streams and idle connectio
 
 **Test.** `TestTheLastProxyWaitsForAClientThatIsStillReading` fails without it.
 
-**Cost.** A proxy that no other relieves may take 30 s longer to exit, as it does if a client is dead. That is within the unit's 90 s, unless its backend is away too.
+**Cost.** A proxy that no other relieves may take 30 s longer to exit, as it does if a client is dead: a tester measured 65 s, against 35. Its port is closed meanwhile. That is within the unit's 90 s, unless its backend is away too.
 
 **What is left (L36b).** A client that needs longer may still be reset, and so knows that it has missed something. In the first case, the client with 3 MB now gets it all, and 1001. The other had 6 MB, needs 100 s, and is reset.
 With no limit, one client could put off a restart for hours. `TestTheLastProxyWaitsHoweverLongItsClientReads` shows it.

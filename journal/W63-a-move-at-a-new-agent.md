@@ -20,10 +20,11 @@
 
 **Cause.** It passed over a gateway that did not answer, and believed the counts of one whose workers had no link.
 
-**Fix.** Such an agent does not list its buckets. A rebalance waits up to 10 s for every serving gateway, evens out those that it has, and names any that it left out. It exits 1 if that one answered, and could not count. The refill after a roll or a boot waits and names too, but does not fail.
+**Fix.** Such an agent does not list its buckets. A rebalance waits up to 10 s for every serving gateway, evens out those that it has, and names any that it left out. It exits 1 if that one answered, and could not count.
 
 **What failed.** At first it also exited 1 beside a gateway whose agent was down, though `status` calls that one `down`. And any worker with no link counted, even if no connection was unaccounted for, which left a booted gateway empty.
 The tester of that fix found both (`TestAWorkerWithNoLinkAndNoConnectionHoldsUpNoRebalance`).
+The next showed that short connections still kept a booted gateway empty. A refill goes by buckets, so it is now as it was, and only a rebalance asks for that refusal, by a new field (`TestARollsRefillIsNotHeldUpByAWorkerWithNoLink`).
 
 **Test.** `TestARebalanceNamesAGatewayThatItCouldNotCount` fails without it.
 

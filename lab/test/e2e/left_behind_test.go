@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/tidewater/relay/internal/testkit"
+	"github.com/tidewater/relay/server/internal/control/pki"
+	"github.com/tidewater/relay/server/internal/ops/admin"
 	"github.com/tidewater/relay/server/lab/test/crowd"
 )
 
@@ -164,4 +166,24 @@ func TestAWorkerWithNoLinkAndNoConnectionHoldsUpNoRebalance(t *testing.T) {
 	f.MustRelay("rebalance")
 	f.MustRelay("move", "--from", "gw1", "--count", "1")
 	f.signalEcho("gw1", syscall.SIGCONT)
+}
+
+// A refill goes by buckets, so it need not count.
+func TestARollsRefillIsNotHeldUpByAWorkerWithNoLink(t *testing.T) {
+	f := startOnOne(t)
+	echo := f.dialMany(4)
+	echo()
+	f.MustRelay("lab", "fault", "kill-agent", "gw1")
+	f.signalEcho("gw1", syscall.SIGSTOP)
+	f.MustRelay("lab", "fault", "restart-agent", "gw1")
+	addrs, certs := f.Access()
+	c := must(admin.Connect([]string{addrs[0].String()}, must(pki.Load(certs)), f.Dial))
+	defer c.Close()
+	eventually(t, "gw1 answered", func() bool { return f.gateway("gw1").Listeners > 0 })
+	check(t, c.Refill(t.Context(), []string{"gw2"}, func(admin.Progress) {}))
+	if f.gateway("gw2").Buckets == 0 {
+		t.Error("gw2 was left empty")
+	}
+	f.signalEcho("gw1", syscall.SIGCONT)
+	echo()
 }

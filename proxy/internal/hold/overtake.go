@@ -80,9 +80,23 @@ func (p *plan) untangle(proxy *Proxy, old []string) {
 	}
 	if p.Joins = proxy.firstOf(late, p.From.After, p.Through); p.Joins > 0 {
 		if last := p.lastOfOld(proxy, had, leaves); last >= p.Joins {
-			p.Uncut = last + 1
+			p.Uncut = max(p.Joins, proxy.lastOf(p.uncut(had), p.From.After, p.Through)+1)
 		}
 	}
+}
+
+// uncut returns those of the client's channels that outlast the answer's tangle, and those that it leaves after that.
+func (p *plan) uncut(had []string) []string {
+	had = slices.Clone(had)
+	for i, o := range p.orders {
+		topic := grip.Topic(grip.WebSocketFormat, o.control.Channel)
+		if o.unsubscribes() && tangled(p.orders[i:]) {
+			had = slices.DeleteFunc(had, func(t string) bool { return t == topic })
+		} else if o.unsubscribes() {
+			had = append(had, topic)
+		}
+	}
+	return had
 }
 
 // tangled reports whether a message comes between some unsubscribe and the next subscribe.

@@ -75,3 +75,13 @@ func TestASnapshotAfterATangleWaitsOnlyForTheOldChannels(t *testing.T) {
 		command("unsubscribe", "x") + command("subscribe", "y") + event("TEXT", "m:snapshot"))
 	c.expect("news", "left", "b", "x", "snapshot", "y")
 }
+
+func TestASnapshotAfterATangleDoesNotWaitForAChannelThatWasCut(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, hold.Config{Timeout: patience})
+	c := w.dial("")
+	w.onceRead(func() { w.publish("y", "y"); w.publish("news", "cut") })
+	c.send("say " + command("unsubscribe", "news") + event("TEXT", "m:left") + command("subscribe", "b") +
+		command("unsubscribe", "x") + command("subscribe", "y") + event("TEXT", "m:snapshot"))
+	c.expect("left", "snapshot", "y")
+}

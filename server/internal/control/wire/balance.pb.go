@@ -214,6 +214,7 @@ func (x *BucketLoad) GetLoad() *Load {
 type SurveyRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Buckets       bool                   `protobuf:"varint,1,opt,name=buckets,proto3" json:"buckets,omitempty"`
+	Counted       bool                   `protobuf:"varint,2,opt,name=counted,proto3" json:"counted,omitempty"` // refuse, if a worker with no link may have connections
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -251,6 +252,13 @@ func (*SurveyRequest) Descriptor() ([]byte, []int) {
 func (x *SurveyRequest) GetBuckets() bool {
 	if x != nil {
 		return x.Buckets
+	}
+	return false
+}
+
+func (x *SurveyRequest) GetCounted() bool {
+	if x != nil {
+		return x.Counted
 	}
 	return false
 }
@@ -474,9 +482,10 @@ const file_balance_proto_rawDesc = "" +
 	"\n" +
 	"BucketLoad\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\rR\x06bucket\x12%\n" +
-	"\x04load\x18\x02 \x01(\v2\x11.relay.fleet.LoadR\x04load\")\n" +
+	"\x04load\x18\x02 \x01(\v2\x11.relay.fleet.LoadR\x04load\"C\n" +
 	"\rSurveyRequest\x12\x18\n" +
-	"\abuckets\x18\x01 \x01(\bR\abuckets\"]\n" +
+	"\abuckets\x18\x01 \x01(\bR\abuckets\x12\x18\n" +
+	"\acounted\x18\x02 \x01(\bR\acounted\"]\n" +
 	"\vReservation\x12%\n" +
 	"\x04more\x18\x01 \x01(\v2\x11.relay.fleet.LoadR\x04more\x12'\n" +
 	"\x05limit\x18\x02 \x01(\v2\x11.relay.fleet.LoadR\x05limit\"!\n" +

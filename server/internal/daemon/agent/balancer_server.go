@@ -35,7 +35,7 @@ func (b *balancer) Survey(ctx context.Context, r *wire.SurveyRequest) (*wire.Loa
 	var buckets []balance.Bucket
 	if r.Buckets {
 		b.load.mail.awaitFitness(ctx, nil, time.Second) // moves will follow, which it must refuse if a worker is hung
-		if unlinked := (drainGateway{mail: b.load.mail}).Unlinked(); len(unlinked) > 0 {
+		if unlinked := (drainGateway{mail: b.load.mail}).Unlinked(); r.Counted && len(unlinked) > 0 {
 			return nil, status.Errorf(codes.FailedPrecondition, "worker %s has no link to the agent, so its connections are not counted", unlinked[0])
 		}
 		buckets = b.load.buckets()

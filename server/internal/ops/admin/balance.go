@@ -48,7 +48,7 @@ func (c *Client) SetBalancing(ctx context.Context, on bool) error {
 
 // Balance asks every serving gateway.
 func (c *Client) Balance(ctx context.Context) (Balance, error) {
-	s, err := c.survey(ctx, false)
+	s, err := c.survey(ctx, &wire.SurveyRequest{})
 	b := Balance{Automatic: s.members.Balancing, Patching: s.members.Patching(), Gateways: []GatewayLoad{}}
 	for i, g := range s.loads {
 		b.Gateways = append(b.Gateways, GatewayLoad{s.gateways[i].Name, g.Conns, g.Traffic, g.Settled})
@@ -68,7 +68,7 @@ type survey struct {
 	uncounted error
 }
 
-func (c *Client) survey(ctx context.Context, withBuckets bool) (s survey, err error) {
+func (c *Client) survey(ctx context.Context, r *wire.SurveyRequest) (s survey, err error) {
 	if s.members, err = c.Members(ctx); err != nil {
 		return s, err
 	}
@@ -76,7 +76,7 @@ func (c *Client) survey(ctx context.Context, withBuckets bool) (s survey, err er
 	var asking sync.WaitGroup
 	for i, g := range s.members.Gateways {
 		if !g.Down() && g.Mode == fleet.Serving {
-			asking.Go(func() { reports[i], failures[i] = c.askLoad(ctx, g, withBuckets) })
+			asking.Go(func() { reports[i], failures[i] = c.askLoad(ctx, g, r) })
 		}
 	}
 	asking.Wait()
@@ -96,11 +96,11 @@ func (c *Client) survey(ctx context.Context, withBuckets bool) (s survey, err er
 	return s, ctx.Err()
 }
 
-func (c *Client) askLoad(ctx context.Context, g fleet.Gateway, withBuckets bool) (*wire.LoadReport, error) {
+func (c *Client) askLoad(ctx context.Context, g fleet.Gateway, r *wire.SurveyRequest) (*wire.LoadReport, error) {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
 	return wire.CallBalancer(ctx, c.agents, g.Addr, func(ctx context.Context, c wire.BalancerClient) (*wire.LoadReport, error) {
-		return c.Survey(ctx, &wire.SurveyRequest{Buckets: withBuckets})
+		return c.Survey(ctx, r)
 	})
 }
 

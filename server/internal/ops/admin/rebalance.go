@@ -40,13 +40,9 @@ func (c *Client) Refill(ctx context.Context, names []string, watch func(Progress
 	total.show(Planning)
 	// A second look finds what another command, run at the same time, took first.
 	for range 3 {
-		s, err := c.fullSurvey(ctx, total.begun)
+		s, err := c.survey(ctx, &wire.SurveyRequest{Buckets: true})
 		if err != nil {
 			return err
-		}
-		total.passedOver = s.unreached
-		if s.uncounted != nil {
-			total.passedOver = append(total.passedOver, s.uncounted.Error())
 		}
 		s = c.withoutCanaries(ctx, s, names)
 		plan := balance.Refill(s.loads, s.buckets, func(i int) bool { return slices.Contains(names, s.gateways[i].Name) })
@@ -92,7 +88,7 @@ func (c *Client) carryOut(ctx context.Context, s survey, plan [][]balance.Share,
 // settledSurvey forgets all traffic if buckets keep moving, and so leaves only counts to go by.
 func (c *Client) settledSurvey(ctx context.Context) (survey, error) {
 	for begun := time.Now(); ; time.Sleep(balance.SampleInterval / 2) {
-		s, err := c.survey(ctx, false)
+		s, err := c.survey(ctx, &wire.SurveyRequest{})
 		if err != nil {
 			return s, err
 		}
@@ -100,7 +96,7 @@ func (c *Client) settledSurvey(ctx context.Context) (survey, error) {
 			break
 		}
 	}
-	s, err := c.fullSurvey(ctx, time.Now())
+	s, err := c.fullSurvey(ctx)
 	if !s.settled() {
 		s.forgetTraffic()
 	}
@@ -108,9 +104,9 @@ func (c *Client) settledSurvey(ctx context.Context) (survey, error) {
 }
 
 // fullSurvey has the buckets too, and waits a while for every serving gateway.
-func (c *Client) fullSurvey(ctx context.Context, begun time.Time) (survey, error) {
-	for ; ; time.Sleep(time.Second / 2) {
-		if s, err := c.survey(ctx, true); err != nil || s.uncounted == nil && s.unreached == nil || time.Since(begun) > restartTime {
+func (c *Client) fullSurvey(ctx context.Context) (survey, error) {
+	for begun := time.Now(); ; time.Sleep(time.Second / 2) {
+		if s, err := c.survey(ctx, &wire.SurveyRequest{Buckets: true, Counted: true}); err != nil || s.uncounted == nil && s.unreached == nil || time.Since(begun) > restartTime {
 			return s, err
 		}
 	}
