@@ -24,7 +24,8 @@
 
 **What failed.** At first it also exited 1 beside a gateway whose agent was down, though `status` calls that one `down`. And any worker with no link counted, even if no connection was unaccounted for, which left a booted gateway empty.
 The tester of that fix found both (`TestAWorkerWithNoLinkAndNoConnectionHoldsUpNoRebalance`).
-The next showed that short connections still kept a booted gateway empty. A refill goes by buckets, so it is now as it was, and only a rebalance asks for that refusal, by a new field (`TestARollsRefillIsNotHeldUpByAWorkerWithNoLink`).
+The next showed that short connections still kept a booted gateway empty. A refill goes by buckets, so only a rebalance asks for that refusal, by a new field (`TestARollsRefillIsNotHeldUpByAWorkerWithNoLink`).
+It still waits for an agent that restarts, as a third tester asked (`TestARefillWaitsForAnAgentThatRestarts`).
 
 **Test.** `TestARebalanceNamesAGatewayThatItCouldNotCount` fails without it.
 

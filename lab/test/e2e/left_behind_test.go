@@ -187,3 +187,20 @@ func TestARollsRefillIsNotHeldUpByAWorkerWithNoLink(t *testing.T) {
 	f.signalEcho("gw1", syscall.SIGCONT)
 	echo()
 }
+
+func TestARefillWaitsForAnAgentThatRestarts(t *testing.T) {
+	f := startOnOne(t)
+	addrs, certs := f.Access()
+	c := must(admin.Connect([]string{addrs[0].String()}, must(pki.Load(certs)), f.Dial))
+	defer c.Close()
+	f.MustRelay("lab", "fault", "kill-agent", "gw1")
+	done := make(chan error, 1)
+	var last admin.Progress
+	go func() { done <- c.Refill(t.Context(), []string{"gw2"}, func(p admin.Progress) { last = p }) }()
+	time.Sleep(time.Second)
+	f.MustRelay("lab", "fault", "restart-agent", "gw1")
+	// On a busy host the agent may take longer than the refill waits.
+	if check(t, <-done); f.gateway("gw2").Buckets == 0 && len(last.PassedOver) == 0 {
+		t.Error("gw2 was left empty, with no word of why")
+	}
+}

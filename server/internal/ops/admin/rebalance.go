@@ -40,10 +40,11 @@ func (c *Client) Refill(ctx context.Context, names []string, watch func(Progress
 	total.show(Planning)
 	// A second look finds what another command, run at the same time, took first.
 	for range 3 {
-		s, err := c.survey(ctx, &wire.SurveyRequest{Buckets: true})
+		s, err := c.fullSurvey(ctx, total.begun, false)
 		if err != nil {
 			return err
 		}
+		total.passedOver = s.unreached
 		s = c.withoutCanaries(ctx, s, names)
 		plan := balance.Refill(s.loads, s.buckets, func(i int) bool { return slices.Contains(names, s.gateways[i].Name) })
 		if len(slices.Concat(plan...)) == 0 {
@@ -96,7 +97,7 @@ func (c *Client) settledSurvey(ctx context.Context) (survey, error) {
 			break
 		}
 	}
-	s, err := c.fullSurvey(ctx)
+	s, err := c.fullSurvey(ctx, time.Now(), true)
 	if !s.settled() {
 		s.forgetTraffic()
 	}
@@ -104,9 +105,9 @@ func (c *Client) settledSurvey(ctx context.Context) (survey, error) {
 }
 
 // fullSurvey has the buckets too, and waits a while for every serving gateway.
-func (c *Client) fullSurvey(ctx context.Context) (survey, error) {
-	for begun := time.Now(); ; time.Sleep(time.Second / 2) {
-		if s, err := c.survey(ctx, &wire.SurveyRequest{Buckets: true, Counted: true}); err != nil || s.uncounted == nil && s.unreached == nil || time.Since(begun) > restartTime {
+func (c *Client) fullSurvey(ctx context.Context, begun time.Time, counted bool) (survey, error) {
+	for ; ; time.Sleep(time.Second / 2) {
+		if s, err := c.survey(ctx, &wire.SurveyRequest{Buckets: true, Counted: counted}); err != nil || s.uncounted == nil && s.unreached == nil || time.Since(begun) > restartTime {
 			return s, err
 		}
 	}
