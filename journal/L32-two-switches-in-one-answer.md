@@ -16,4 +16,4 @@ The next tester showed that they must not wait for one that was cut (`TestASnaps
 
 **Cost.** A second snapshot may now follow its channel's first messages, as the first could (W72b). A saved plan has one more field, and an older proxy that is handed one may close its client with 1011.
 An answer that does have such a message still cuts every channel that it ends before that, and those after it too if it begins a cut one again.
-A later pair's snapshot also waits for the channels that the client keeps, as the first pair's does. A third tester saw that put it behind an update in 60 of 3,000 random answers of that shape, while 273 were no longer cut. That is W72b, and is left.
+A later pair's snapshot also waits for the channels that the client keeps, as the first pair's does. A third tester saw that put it behind an update in 60 of 3,000 random answers of that shape, while 273 were no longer cut. So it is with `unsubscribe`, `subscribe`, a snapshot, `subscribe`, a snapshot, which used to be in order. That is W72b, and is left, since the old bug lost messages.

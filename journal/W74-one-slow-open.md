@@ -18,5 +18,6 @@ A fixed gap: behind one address, servers of both kinds would keep changing the p
 **What failed.** The tester of that fix put two routes behind one backend, of which one ignores `Expect`. An `OPEN` on the other changed the proxy's mind, and the first one's clients were closed after 45 s.
 So it asks again only on the path that was ignored, and a second such verdict is final (`TestABackendOfBothKindsChangesAProxysMindOnlyOnce`).
 The next tester put both kinds on one path, and those clients were closed again. So a request that then waits in vain restores the first verdict for good (`TestAProxyThatWasWrongToChangeItsMindGoesBack`). Such a pool's messages may wait `--backend-timeout`, once.
+And after one missed `100 Continue`, a backend that hangs for 35 s has its speaking clients closed, as it did before any of this from 15 s.
 
 **What is left (W74b).** The mistake lasts until another client connects to that proxy on the same path, and a second mistake until the proxy restarts. A restart of the backend before then can still close those who are speaking.
