@@ -205,7 +205,7 @@ func (f *Fleet) end() {
 		f.spawn(func() { _ = ln.Close() }) // it may wait for the agent
 	}
 	for _, h := range f.handoffs {
-		_ = h.decide(nil)
+		_ = h.decide(h.target)
 	}
 	for _, ln := range f.listeners {
 		f.releaseAll(ln)

@@ -55,6 +55,7 @@ func (f *Fleet) persist(at Endpoint, finish func(*Handoff) error) error {
 
 // A Handoff is a move in progress. It ends with MoveTo, Abort or Withdraw.
 type Handoff struct {
+	target     *worker // once it has been offered them, and so is owed a verdict
 	fleet      *Fleet
 	id         uint64
 	source     *worker
@@ -137,6 +138,7 @@ func (h *Handoff) abort() error { return errors.Join(h.awaitYields(), h.decide(n
 
 func (h *Handoff) moveTo(target *worker) error {
 	late := h.awaitYields()
+	h.target = target
 	for _, p := range h.passengers {
 		if p.fd != workerlink.NoFD && h.fleet.handoffs[h.id] != nil {
 			target.adopt(h.id, p)
