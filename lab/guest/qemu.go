@@ -12,6 +12,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// processor lacks CMPXCHG16B, which corrupts the flags in QEMU 7.2. See journal/T10-an-oops-in-a-guest.md.
+const processor = "qemu64,cx16=off"
+
 func (g *Guest) command(k Kernel) *exec.Cmd {
 	options := "console=ttyS0 quiet loglevel=4 panic=-1 net.ifnames=0 no_timer_check"
 	// These spare the emulator. With addresses that repeat, it translates each program once.
@@ -28,7 +31,7 @@ func (g *Guest) command(k Kernel) *exec.Cmd {
 	if g.Favoured {
 		accel = "tcg,thread=multi"
 	}
-	qemu := exec.Command("qemu-system-x86_64", "-accel", accel, "-cpu", "qemu64", "-smp", "2", "-m", "2G",
+	qemu := exec.Command("qemu-system-x86_64", "-accel", accel, "-cpu", processor, "-smp", "2", "-m", "2G",
 		"-nodefaults", "-display", "none", "-no-reboot", "-kernel", k.image(), "-initrd", g.initrd(), "-append", options,
 		"-chardev", "file,id=console,append=on,path="+g.console(), "-serial", "chardev:console", "-serial", "stdio",
 		"-drive", "if=virtio,format=raw,cache=unsafe,file="+g.disk(),
