@@ -157,6 +157,7 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [H40: a store at rest seemed to have gone silent](H40-a-store-at-rest.md)
 - [H51: unencrypted HTTP/2 got no GOAWAY](H51-no-goaway-without-tls.md)
 - [H52: all that was written on a hijacked GET was kept](H52-a-hijackers-output-was-kept.md)
+- [H61: a gate drops the copies of a successor that it has never heard of (open)](H61-a-successor-that-is-a-stranger.md)
 
 ## Known from the record, or from reading
 

@@ -75,8 +75,7 @@ func start(t testing.TB, gateways int, leeway time.Duration) *Fleet {
 	var records []fleet.Gateway
 	var owners []steering.Peer
 	for n := 1; n <= gateways; n++ {
-		g := &Gateway{Name: fmt.Sprint("gw", n), Addr: netip.AddrFrom4([4]byte{10, 0, 0, byte(n)}), fleet: f}
-		f.Gateways = append(f.Gateways, g)
+		g := f.addGateway()
 		owners = append(owners, steering.Peer{Addr: g.Addr, Incarnation: fleet.NeverBooted})
 		records = append(records, fleet.Gateway{Name: g.Name, Peer: owners[n-1], Mode: fleet.Serving, Life: fleet.Alive})
 	}
@@ -91,6 +90,23 @@ func start(t testing.TB, gateways int, leeway time.Duration) *Fleet {
 		g.AwaitReady()
 	}
 	return f
+}
+
+// Join boots one more gateway, of which the store has never heard, and returns once it is serving.
+func (f *Fleet) Join() *Gateway {
+	f.t.Helper()
+	g := f.addGateway()
+	g.Boot()
+	f.t.Cleanup(g.stopAndReport)
+	g.AwaitReady()
+	return g
+}
+
+func (f *Fleet) addGateway() *Gateway {
+	n := len(f.Gateways) + 1
+	g := &Gateway{Name: fmt.Sprint("gw", n), Addr: netip.AddrFrom4([4]byte{10, 0, 0, byte(n)}), fleet: f}
+	f.Gateways = append(f.Gateways, g)
+	return g
 }
 
 // Admin returns an operator's client.
