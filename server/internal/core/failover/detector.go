@@ -52,6 +52,7 @@ type Hearing struct {
 	Ping     []steering.Peer // the gates to send the next heartbeat to
 	Heard    []steering.Peer // those that answered the last
 	Suspects []steering.Peer // those that have been silent for a second
+	Refusing []steering.Peer // those that answer, but would drop what this front tunnels
 	Recent   []steering.Peer // the overdue that no successor has had time to speak for
 	Many     bool            // so many are silent that no grace period is running
 	Welcome  bool            // every gate that answers accepts this front's tunnel
@@ -139,6 +140,9 @@ func (h *Hearing) note(g fleet.Gateway, state gate, overdue bool) {
 		h.Suspects = append(h.Suspects, p)
 	} else if !state.accepts {
 		h.Welcome = false
+		if state.everAnswered {
+			h.Refusing = append(h.Refusing, p)
+		}
 	}
 	// A drained gateway has nothing to take over. If every front reported each reboot of a roll, that would be most of the store's writes.
 	if state.missed >= rounds(UnheardAfter) && (overdue || g.Mode != fleet.Drained || !g.Current()) {

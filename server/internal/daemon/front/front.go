@@ -13,6 +13,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -183,7 +184,7 @@ func (f *front) receive(u store.Update) {
 }
 
 func (f *front) heard(h failover.Hearing) {
-	f.countGates(h.Suspects)
+	f.countGates(slices.Concat(h.Suspects, h.Refusing))
 	f.announcer.setWelcome(h.Welcome)
 	if at := f.table.position(); !f.memo.Load().Loaded && at.Number > 0 && at.stage == fleet.Whole {
 		if err := f.remember(func(m *memo) { m.Loaded = true }); err != nil {
