@@ -227,11 +227,10 @@ func TestTheSocketsOfAListenerThatIsBoundToADeviceAreFound(t *testing.T) {
 func TestOnlyASocketWithNoDescriptorHasUndeliveredBytes(t *testing.T) {
 	inEachFamily(t, func(h *host) {
 		client, addr := h.dial()
-		server := h.accept(client)
-		for n := 1; n > 0; { // until the client's window and the socket are full
-			h.must(server.SetWriteDeadline(time.Now().Add(200 * time.Millisecond)))
-			n, _ = server.Write(make([]byte, 1<<20))
-		}
+		server := h.accept(client).(*net.TCPConn)
+		h.must(client.(*net.TCPConn).SetReadBuffer(64 << 10))
+		h.must(server.SetWriteBuffer(200 << 10))
+		h.fill(server)
 		if n, err := h.diag.Undelivered(h.service, addr); n != 0 || err != nil {
 			h.Errorf("while it could write more: %d, %v", n, err)
 		}
