@@ -118,5 +118,8 @@ func (r *roll) refill(ctx context.Context) error {
 	if r.result.Refilled = last.Moved; last.Moved > 0 {
 		r.Say(fmt.Sprintf("moved %d connections to the gateways that were left empty", last.Moved))
 	}
+	for _, why := range last.PassedOver {
+		r.Say("the refill left out " + why + "; a patched gateway may stay empty until that is back and you run 'relay rebalance'")
+	}
 	return err
 }
