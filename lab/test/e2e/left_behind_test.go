@@ -199,8 +199,8 @@ func TestARefillWaitsForAnAgentThatRestarts(t *testing.T) {
 	go func() { done <- c.Refill(t.Context(), []string{"gw2"}, func(p admin.Progress) { last = p }) }()
 	time.Sleep(time.Second)
 	f.MustRelay("lab", "fault", "restart-agent", "gw1")
-	// On a busy host the agent may take longer than the refill waits.
-	if check(t, <-done); f.gateway("gw2").Buckets == 0 && len(last.PassedOver) == 0 {
-		t.Error("gw2 was left empty, with no word of why")
+	// On a busy host the agent may take longer than the refill waits. It must then have waited all of its 10 s.
+	if check(t, <-done); f.gateway("gw2").Buckets == 0 && (len(last.PassedOver) == 0 || last.Seconds < 10) {
+		t.Errorf("gw2 was left empty after %.1f s, and the refill passed over %q", last.Seconds, last.PassedOver)
 	}
 }

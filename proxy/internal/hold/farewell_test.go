@@ -1,6 +1,7 @@
 package hold_test
 
 import (
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -144,8 +145,11 @@ func TestAResetClientOfARouteThatStaysAwayHoldsNoDrain(t *testing.T) {
 	dropped := w.takeBackendAway()
 	_, _ = conn.SetLinger(0), conn.Close()
 	w.outlast(dropped)
-	if err := w.fleet.TryMove(w.here, w.there); err != nil && w.fleet.Count(w.here) == 1 {
+	if err := w.fleet.TryMove(w.here, w.there); w.fleet.Count(w.here) == 1 {
+		w.equal(fmt.Sprint(err), fmt.Sprintf("client %v: the application is keeping the connection here for now", conn.LocalAddr()))
 		bug.Errorf("it stays: %v", err)
 	}
 	w.first.Store(nil)
+	w.expectHeard("DISCONNECT  ada") // which is all that it stayed for
+	w.eventually(func() bool { return w.fleet.Count(w.here) == 0 })
 }

@@ -33,17 +33,46 @@ func TestConnectionsThatHaveEndedDoNotLengthenAFreeze(t *testing.T) {
 	}
 }
 
-// The gate's note is of a cookie from while no agent ran. That connection has come and gone.
+// While no agent ran, a client finished its handshake and closed. It dials again from that port as the next one starts.
+// If the handshake had a cookie, the gate has a note of it.
 func TestAnOldNoteOfACookieSealsNoTuple(t *testing.T) {
 	bug := testkit.KnownBug(t, "H60b")
-	old, b := owner()
-	n, _ := Recover(Config{Self: old.self, Layout: old.layout}, 5*time.Second, Leftovers{
-		Buckets: map[steering.Bucket]steering.Route{b.id: {Kind: steering.Forward, Epoch: 6, Peer: there.Addr}},
-		Flows:   map[steering.Flow]steering.Route{theFlow: {Kind: steering.Local}},
-	})
-	n.Step(5*time.Second, Admission{Draining: true})
-	n.Step(5*time.Second, Handshake{Flow: theFlow, Cookie: true, At: time.Second})
-	if n.bucket(b.id).entry(theFlow).route.IsSealedToOthers(6 * time.Second) {
-		bug.Errorf("its next client waits for a handshake that is over")
+	if wait := redialAtANewAgent(t); wait > 0 {
+		t.Errorf("with no note, the client waits %v", wait)
 	}
+	switch wait := redialAtANewAgent(t, Handshake{Flow: theFlow, Cookie: true}); {
+	case wait == 11*time.Second:
+		bug.Errorf("the client waits %v for a handshake that is over", wait)
+	case wait > 0:
+		t.Errorf("the client waits %v, which is not what the README says", wait)
+	}
+}
+
+// redialAtANewAgent returns how long a draining gateway's gate drops a client's SYNs, which come as Linux repeats them.
+func redialAtANewAgent(t *testing.T, notes ...Handshake) time.Duration {
+	const restart = 2 * time.Second
+	old, b := owner()
+	old.Step(0, Handshake{Flow: theFlow, Cookie: len(notes) > 0})
+	leaveAll(old)
+	n, _ := Recover(Config{Self: old.self, Layout: old.layout}, restart, Leftovers{
+		Buckets: map[steering.Bucket]steering.Route{b.id: b.route},
+		Flows:   map[steering.Flow]steering.Route{theFlow: b.entry(theFlow).route},
+	})
+	n.Step(restart, Admission{Draining: true})
+	for _, note := range notes {
+		note.At = restart / 2
+		n.Step(restart, note)
+	}
+	now := restart
+	for _, seconds := range []time.Duration{0, 1, 2, 3, 4, 5, 7, 11, 19} {
+		for ; now <= restart+seconds*time.Second; now += time.Second / 4 {
+			recallAll(n, now)
+			tickWithNoSockets(n, now)
+		}
+		if e := n.bucket(b.id).entry(theFlow); e == nil || !e.route.IsSealedToOthers(now) {
+			return seconds * time.Second
+		}
+	}
+	t.Fatal("the client is never answered")
+	return 0
 }
