@@ -34,6 +34,9 @@ func TestMain(m *testing.M) {
 	if os.Getenv("RELAY_TEST_WEBSOCKETS") != "" {
 		serveWebSockets()
 	}
+	if os.Getenv("RELAY_TEST_CLOSE") != "" {
+		exitAfterClose()
+	}
 	testkit.RunWithoutLeaks(m)
 }
 

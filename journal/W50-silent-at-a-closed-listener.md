@@ -11,4 +11,7 @@ If nobody takes it and it comes back to `Serve`, it is closed as before, or it w
 
 **Tests.** `TestAClosedListenerPassesOnAClientThatHasYetToBeginItsHandshake` fails without it. `TestASilentClientThatNobodyTakesIsStillClosed` shows the bound.
 
-**Cost.** With no other worker, such a client waits longer to be closed, up to `Linger`, and `Accept` may fail a second later. A process that exits as soon as `Close` returns, before `Accept` has failed, still takes its unfinished handshakes with it.
+**Cost.** With no other worker, such a client waits longer to be closed, up to `Linger`, and `Accept` may fail a second later.
+
+**W50b (open).** A process that exits as soon as `Close` returns, before `Accept` has failed, still takes its unfinished handshakes with it. `TestAnExitStraightAfterCloseGivesUpNoHandshake` is expected to fail.
+Its client has begun, since a silent one is passed on if a busy host delays the exit by a second. No fix has been tried. `Close` would have to wait as long as `Retire` does.

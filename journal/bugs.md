@@ -71,7 +71,7 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [W65: a member with no list founded a second store](W65-a-second-store.md)
 - [W67: a front that a gate refused stayed preferred](W67-a-front-that-a-gate-refuses.md)
 - [W66: a roll did not say that its refill had left gateways out](W66-a-silent-refill.md)
-- [W50: a closed listener gave up clients that had yet to begin TLS](W50-silent-at-a-closed-listener.md)
+- [W50, and W50b (open): a closed listener gave up clients that had yet to begin TLS](W50-silent-at-a-closed-listener.md)
 - [W51: a move cut an event stream whose handler sent early hints](W51-early-hints.md)
 - [W70: a backend's restart closed the idle WebSockets that it had asked to hear from](W70-a-keep-alive-meets-a-restart.md)
 - [W71: an `OPEN` that waited for its turn was given older messages](W71-an-open-that-waited.md)
