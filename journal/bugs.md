@@ -85,7 +85,7 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [W7: a window stuck after a move](W7-window-sticks.md)
 - [W8: a drained front kept a dead gateway's lease alive](W8-a-drained-fronts-lease.md)
 - [W8: a dead gateway's replies took another link](W8-another-link.md)
-- [W9: a stale memory of a drain removed the grace period](W9-stale-memory-of-a-drain.md)
+- [W9, W9b, and W9c (open): a stale memory of a drain removed the grace period](W9-stale-memory-of-a-drain.md)
 - [W10: a front that lost its programs reset everybody's clients](W10-front-without-programs.md)
 - [W11: a secure WebSocket server was opted in without asking](W11-opted-in-unasked.md)
 - [W12: a gateway's connections to its own VIP were reset](W12-a-gateways-own-clients.md)

@@ -26,7 +26,7 @@ Their causes were read from logs and code. None was reproduced, and none has a t
 | where | what | likely cause |
 |---|---|---|
 | chaos 2774997, `prompt-recovery` | 11 clients of dead hosts were reset only at their next try, 53 s later | The judge. Their buckets were waiting for a faulty gateway, which is excused, but it looks for that only at the last gateway that a copy reaches |
-| chaos 519719747, `fail-static` | A gateway was declared dead after 16 s of a 20 s grace. It lost no client | Its drain was probably stored just as the store was killed and wiped, and a drained gateway that is missing gets no grace. **If the fronts remembered its earlier drain instead, this is a bug,** like W9 |
+| chaos 519719747, `fail-static` | A gateway was declared dead after 16 s of a 20 s grace. It lost no client | Its drain was probably stored just as the store was killed and wiped, and a drained gateway that is missing gets no grace. A front forgets an earlier drain as soon as it hears of the undrain. But if no front had heard, this may have been [W9b or W9c](W9-stale-memory-of-a-drain.md#w9b-an-agent-that-was-killed-forgot-an-undrain), which were found by asking that |
 | the same, `prompt-recovery` | Four clients stalled for about 6.8 s | Their front was cut off, and the lab's balancer failed to route round it at its first try |
 | audit `slow-handshakes` | p99 of 223 ms, and 210 for the unmoved | The host, at a load of 220 |
 | audit `proxy-patching` | not timed, since its control's p99 was 2.7 s | Not found |

@@ -175,13 +175,16 @@ func (m Members) DeadSince(before Members) []steering.Peer {
 
 // RoutineSince reports whether nothing has changed since before but what a roll
 // changes in gateways other than self: their modes, and the lives of the drained.
+// An undrain is not routine: a gateway that is remembered as drained may get no grace period.
 func (m Members) RoutineSince(before Members, self string) bool {
 	routine := func(is, was Gateway) bool {
 		if is != was && is.Name != self {
 			if was.Mode == Drained && is.Mode == Drained && was.Incarnation != Missing {
 				was.Incarnation, was.Life, was.Unheard, was.Returning = is.Incarnation, is.Life, is.Unheard, is.Returning
 			}
-			was.Mode = is.Mode
+			if was.Mode != Drained {
+				was.Mode = is.Mode
+			}
 		}
 		return is == was
 	}

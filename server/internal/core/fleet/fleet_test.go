@@ -74,6 +74,7 @@ func TestOnlyWhatARollDoesToOthersIsRoutine(t *testing.T) {
 		routine bool
 	}{
 		"a drain":                {serving, func(g *fleet.Gateway) { g.Mode = fleet.Draining }, true},
+		"an undrain":             {drained, func(g *fleet.Gateway) { g.Mode = fleet.Serving }, false},
 		"a drained one's death":  {drained, func(g *fleet.Gateway) { g.Life = fleet.Dead }, true},
 		"a drained one's reboot": {drained, func(g *fleet.Gateway) { g.Incarnation++ }, true},
 		"a serving one's death":  {serving, func(g *fleet.Gateway) { g.Life = fleet.Dead }, false},

@@ -102,7 +102,7 @@ func (m *memory) pin() error {
 	return err
 }
 
-// setMembers leaves routine changes to keepPinned. A roll makes six for each
+// setMembers leaves routine changes to keepPinned. A roll makes five for each
 // gateway, every agent hears them all, and the memo is as long as the fleet.
 func (m *memory) setMembers(u store.Update, self string) error {
 	m.mu.Lock()
