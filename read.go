@@ -98,6 +98,16 @@ func (c *conn) Unread(p []byte) {
 	})
 }
 
+// InputCapacity is for the layers: see layer.InputCapacity.
+func (c *conn) InputCapacity() (n int) {
+	_ = c.do("read", func(s *socket) {
+		buffer, _ := unix.GetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_RCVBUF)
+		queued, _ := unix.IoctlGetInt(s.fd, unix.SIOCINQ) // which is more, if the buffer has shrunk
+		n = max(buffer, queued) + len(s.unread)
+	})
+	return n
+}
+
 // consume drops the first n bytes of p, and lets go of its memory with the last.
 func consume(p []byte, n int) []byte {
 	if n == len(p) {

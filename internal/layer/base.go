@@ -38,6 +38,14 @@ func Passable(c relay.Conn) (passable, hasInput bool) {
 	return false, false
 }
 
+// InputCapacity returns the most input that can be acknowledged, beneath every layer of c, if nothing more is read.
+func InputCapacity(c relay.Conn) int {
+	if b, ok := baseOf(c).(interface{ InputCapacity() int }); ok {
+		return b.InputCapacity()
+	}
+	return 0
+}
+
 func excuse(c relay.Conn, d time.Duration) {
 	if b, ok := baseOf(c).(interface{ Excuse(time.Duration) }); ok {
 		b.Excuse(d)

@@ -8,6 +8,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/tidewater/relay/internal/layer"
 	"github.com/tidewater/relay/proxy/internal/grip"
 	"github.com/tidewater/relay/relayws"
 )
@@ -18,7 +19,7 @@ import (
 const (
 	// hangUpTimeout is how long a client has to answer the proxy's close frame.
 	hangUpTimeout = 5 * time.Second
-	// maxLate is the most that it may send meanwhile, which is more than a socket can have acknowledged.
+	// maxLate is the most that is read after that, beyond what its socket could hold by then. It covers the layers' buffers too.
 	maxLate = 8 << 20
 	// endsTimeout is how long Stop waits when only ends are owed. One route that never comes back must not keep a proxy from restarting.
 	endsTimeout = 30 * time.Second
@@ -83,6 +84,15 @@ func (s *socket) sendClose() {
 		s.Farewell = &disconnect
 	default:
 		s.Farewell = &grip.Event{Type: "CLOSE", Content: grip.Closing(uint16(status), "").Content}
+	}
+}
+
+// creditLate keeps what the socket may have acknowledged from counting against maxLate, until the client's time is up.
+// It does so from the close frame on, for an older proxy that takes the connection and credits nothing.
+func (s *socket) creditLate() {
+	if !s.HangUpAt.IsZero() && !s.Ended && !s.LastCall {
+		s.LastCall = s.HangUpAt.passed()
+		s.Late = -layer.InputCapacity(s.ws)
 	}
 }
 

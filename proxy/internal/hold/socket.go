@@ -45,6 +45,7 @@ func (s *socket) Ready() error {
 	for done := true; done; {
 		behind := s.obey()
 		s.sendClose()
+		s.creditLate()
 		s.gather()
 		switch sending := len(s.Unsent) > 0; {
 		case !behind && (sending || s.wantsCall()):

@@ -82,7 +82,8 @@ type socketState struct {
 	Farewell *grip.Event `json:",omitempty"` // for the backend, after Unsent
 	Told     bool        `json:",omitempty"` // it has had that
 	HangUpAt moment      `json:",omitzero"`  // set when the output has been closed
-	Late     int         `json:",omitempty"` // bytes of input since then
+	Late     int         `json:",omitempty"` // bytes of input since the last credit, less that credit
+	LastCall bool        `json:",omitempty"` // there will be no more credit
 }
 
 // A moment travels as the time left until it, since hosts' clocks differ. Zero is never.

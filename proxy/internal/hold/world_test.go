@@ -36,6 +36,7 @@ type world struct {
 	ctx         context.Context
 	fleet       *relaytest.Fleet
 	config      hold.Config
+	log         *backbone.Client
 	here, there relay.Listener
 	proxies     []*hold.Proxy
 	backend     *http.Server
@@ -52,6 +53,7 @@ func newWorld(t *testing.T, config hold.Config) *world {
 	w.config.Secret, w.config.Backend = secret, &url.URL{Scheme: "http", Host: newBackendAddress()}
 	w.startBackend()
 	log := w.newLog()
+	w.log = log
 	w.here, w.there, w.publisher = w.newProxy(log), w.newProxy(log), publish.Handler(log, secret)
 	return w
 }
