@@ -88,9 +88,15 @@ func TestAFrontLeavesStandbyOnlyOnEvidence(t *testing.T) {
 
 func TestAFrontTellsThoseWithNoDaemonUpToTheNextThatHasTheStore(t *testing.T) {
 	views := map[string]*View{"b": {}, "d": {HasStore: true}}
-	wards := Wards([]fleet.Front{{Name: "a"}, {Name: "b"}, {Name: "c"}, {Name: "d"}, {Name: "e"}}, func(f fleet.Front) *View { return views[f.Name] })
-	if len(wards) != 2 || wards[0].Name != "a" || wards[1].Name != "c" {
-		t.Errorf("it tells %v", wards)
+	following := []fleet.Front{{Name: "a"}, {Name: "b"}, {Name: "c"}, {Name: "d"}, {Name: "e"}}
+	for hasStore, want := range map[bool]string{false: "ac", true: "abc"} {
+		var told string
+		for _, ward := range Wards(hasStore, following, func(f fleet.Front) *View { return views[f.Name] }) {
+			told += ward.Name
+		}
+		if told != want {
+			t.Errorf("has the store: %t; it tells %q, want %q", hasStore, told, want)
+		}
 	}
 }
 

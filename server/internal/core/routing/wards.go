@@ -17,12 +17,13 @@ func NeedsClaims(before, m fleet.Members) bool {
 
 // Wards returns those of the fronts that follow this one, in order, that it must tell. They end at
 // the first that can tell the rest, so that few fronts tell each. view returns nil if no daemon answers.
-func Wards(following []fleet.Front, view func(fleet.Front) *View) (wards []fleet.Front) {
+// A daemon without the store is no better than none, but while this one lacks it too it has nothing to tell.
+func Wards(hasStore bool, following []fleet.Front, view func(fleet.Front) *View) (wards []fleet.Front) {
 	for _, f := range following {
-		if v := view(f); v == nil {
-			wards = append(wards, f)
-		} else if v.HasStore {
+		if v := view(f); v != nil && v.HasStore {
 			break
+		} else if v == nil || hasStore {
+			wards = append(wards, f)
 		}
 	}
 	return wards

@@ -20,19 +20,21 @@ const (
 	claimBurst, claimPause = 128, 5 * time.Millisecond
 )
 
-// tellWards sends this front's claims to the fronts that have no daemon, from when a gateway is lost until
-// they have one. Nothing acknowledges them, so it sends them all, again and again. members are those that it last knew.
+// tellWards sends this front's claims to the fronts that have no daemon or no store, from when a gateway is lost until
+// they have both. Nothing acknowledges them, so it sends them all, again and again. members are those that it last knew.
 func (f *front) tellWards(ctx context.Context, pinger *datapath.Pinger, members fleet.Members) {
 	pool := wire.NewFrontPool(f.Identity.Client, nil)
 	defer pool.Close()
 	var missed map[fleet.Front]int // it has every ward
+	begun := false                 // until then, a gateway may have been lost that it has not heard of
 	every(ctx, tellEvery, func() {
 		before, was := missed, members
-		if members = f.members(); len(before) == 0 && !routing.NeedsClaims(was, members) {
+		if members = f.members(); begun && len(before) == 0 && !routing.NeedsClaims(was, members) {
 			return
 		}
+		begun = f.table.position().Number > 0
 		_, off := f.progress.get()
-		wards := routing.Wards(f.peers(), func(p fleet.Front) *routing.View {
+		wards := routing.Wards(f.Store.Reachable(), f.peers(), func(p fleet.Front) *routing.View {
 			if !slices.Contains(off, p.Name) {
 				for _, v := range askViews(ctx, pool, []fleet.Front{p}) {
 					return &v

@@ -1,0 +1,13 @@
+# H63: fronts without the store sent new clients to a dead gateway
+
+**Found by:** a tester of the core.
+
+**How it showed.** Three fronts of four were cut from the store alone, and a gateway died. Half a minute later 48 of 200 new clients still timed out. With those daemons killed, all were served. That breaks P13.
+
+**Cause.** Claims were sent only to [a front whose daemon did not answer](H12-a-front-without-its-daemon.md). One without the store was expected to go on standby, but that takes half of its peers to do better.
+
+**Fix.** A front that has the store tells those too. One that lacks it does not, or every front would tell every other while the store is down. The tester's case now serves all 200.
+
+**Tests.** `TestFrontsWithoutTheStoreSendNobodyToADeadGateway` fails without it. `TestAFrontTellsThoseWithNoDaemonUpToTheNextThatHasTheStore` demanded the old rule. It now demands that of a front without the store, and the new one otherwise.
+
+**Cost.** H12's: the packets, and if only that front can reach an unheard gateway, its clients no longer get through by it.
