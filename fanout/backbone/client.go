@@ -37,13 +37,14 @@ type Client struct {
 	servers monitors
 	clock   clock
 
-	mu           sync.Mutex
-	link         *link
-	confirmed    receipt // the latest
-	log          uint64
-	created      time.Time // of that one
-	warned       time.Time
-	missingSince time.Time // if NATS says that there is no stream
+	mu         sync.Mutex
+	link       *link
+	confirmed  receipt // the latest
+	log        uint64
+	created    time.Time // of that one
+	warned     time.Time
+	missedAt   time.Time     // when NATS last said that there is no stream, if it still does
+	missingFor time.Duration // how long it has been saying so
 }
 
 // NewClient returns a client that lives until ctx ends. addr may list several NATS servers, with commas between.
@@ -143,7 +144,7 @@ func (c *Client) firstSaid(log uint64, created time.Time) time.Time {
 func (c *Client) missing() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return !c.missingSince.IsZero() && time.Since(c.missingSince) > missingPatience
+	return c.missingFor > missingPatience
 }
 
 // call is retry for something that should be quick.
@@ -207,9 +208,12 @@ func (c *Client) redial() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if !errors.Is(err, jetstream.ErrStreamNotFound) {
-		c.missingSince = time.Time{}
-	} else if c.missingSince.IsZero() {
-		c.missingSince = time.Now()
+		c.missedAt, c.missingFor = time.Time{}, 0
+	} else {
+		if !c.missedAt.IsZero() {
+			c.missingFor += min(time.Since(c.missedAt), linkTimeout) // any more was a pause of this process
+		}
+		c.missedAt = time.Now()
 	}
 	switch {
 	case errors.Is(err, nats.ErrAuthorization) && time.Since(c.warned) > time.Minute:

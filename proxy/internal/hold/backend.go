@@ -2,12 +2,15 @@ package hold
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"net"
 	"net/http"
+	"os"
 	"time"
 
 	"github.com/tidewater/relay"
+	"github.com/tidewater/relay/proxy/internal/awake"
 )
 
 const (
@@ -18,9 +21,10 @@ const (
 )
 
 // newTransport keeps every connection that a busy moment has needed, or that would be spent on dialling.
+// It has no limit on an answer, since its own would count a pause; see callInTurn and limited.
 func newTransport(config Config) *http.Transport {
 	return &http.Transport{
-		DialContext: dialBackend, TLSHandshakeTimeout: config.Timeout, ResponseHeaderTimeout: config.Timeout,
+		DialContext: dialBackend, DialTLSContext: config.dialTLS,
 		MaxIdleConnsPerHost: config.Calls, IdleConnTimeout: idleTimeout, MaxResponseHeaderBytes: maxHeader, DisableCompression: true,
 		ExpectContinueTimeout: probeTimeout,
 	}
@@ -29,11 +33,34 @@ func newTransport(config Config) *http.Transport {
 // dialBackend's connections end with a reset. A FIN would keep the port for a minute,
 // and a host that is short of ports spends all its CPU on looking for one.
 func dialBackend(ctx context.Context, network, address string) (net.Conn, error) {
-	conn, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, network, address)
-	if err == nil {
-		_ = conn.(*net.TCPConn).SetLinger(0)
+	for limit := awake.After(dialTimeout); ; {
+		conn, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, network, address)
+		if err == nil {
+			_ = conn.(*net.TCPConn).SetLinger(0)
+		} else if e, ok := errors.AsType[net.Error](err); ok && e.Timeout() && ctx.Err() == nil && !limit.Passed() {
+			continue // the time went on a pause
+		}
+		return conn, err
 	}
-	return conn, err
+}
+
+// dialTLS is what net/http would do, but for a limit that does not count a pause.
+func (c Config) dialTLS(ctx context.Context, network, address string) (net.Conn, error) {
+	raw, err := dialBackend(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	host, _, _ := net.SplitHostPort(address) // it has been dialled
+	conn := tls.Client(raw, &tls.Config{ServerName: host})
+	late := awake.AfterFunc(c.Timeout, func() { _ = raw.Close() })
+	if err = conn.HandshakeContext(ctx); !late.Stop() {
+		err = os.ErrDeadlineExceeded
+	}
+	if err != nil {
+		_ = raw.Close()
+		return nil, err
+	}
+	return conn, nil
 }
 
 // awaitTurn returns once fewer than Calls are in progress, first come first served. A connection
@@ -46,12 +73,14 @@ func (p *Proxy) awaitTurn(moving <-chan struct{}) error {
 	}
 	waiting.Inc()
 	defer waiting.Dec()
+	late := make(chan struct{})
+	defer awake.AfterFunc(p.Timeout, func() { close(late) }).Stop()
 	select {
 	case p.turns <- struct{}{}:
 		return nil
 	case <-moving:
 		return relay.ErrMoving
-	case <-time.After(p.Timeout):
+	case <-late:
 		return errUnreachable.because(errors.New("it is still busy with earlier calls"))
 	}
 }

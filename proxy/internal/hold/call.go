@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tidewater/relay/proxy/internal/awake"
 	"github.com/tidewater/relay/proxy/internal/grip"
 )
 
@@ -36,7 +37,7 @@ func (p *Proxy) callInTurn(s *socketState, events []byte, leaving func()) (_ ans
 	defer func() { p.endTurn(err) }()
 	ctx, cancel := context.WithCancelCause(context.Background())
 	defer cancel(nil)
-	late := time.AfterFunc(p.Timeout, func() { cancel(errLate) })
+	late := awake.AfterFunc(p.Timeout, func() { cancel(errLate) })
 	defer late.Stop()
 	// The backend has its whole time once it has asked for the events, however long they waited.
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got100Continue: func() { late.Reset(p.Timeout) }})

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tidewater/relay/internal/layer"
+	"github.com/tidewater/relay/proxy/internal/awake"
 	"github.com/tidewater/relay/proxy/internal/grip"
 	"github.com/tidewater/relay/relayws"
 )
@@ -149,8 +150,8 @@ func (p *Proxy) sayFarewell(s socketState, last grip.Event) {
 
 // Wait gives the backend some time to be told of the WebSockets that failed to open. The caller should then exit.
 func (p *Proxy) Wait(patience time.Duration) {
-	for giveUp := after(patience); p.farewells.Load() > 0; time.Sleep(owedDelay) {
-		if giveUp.passed() {
+	for giveUp := awake.After(patience); p.farewells.Load() > 0; time.Sleep(owedDelay) {
+		if giveUp.Passed() {
 			reportUntold(int(p.farewells.Load()), patience)
 			return
 		}
@@ -170,15 +171,15 @@ func (p *Proxy) stopWithin(patience time.Duration) (untold int) {
 	if !p.stopped.Swap(true) {
 		close(p.stopping)
 	}
-	giveUp, fewest := after(patience), math.MaxInt
+	giveUp, fewest := awake.After(patience), math.MaxInt
 	for idle := 0; idle < 2; time.Sleep(retryDelay) { // twice, for one that is on its way back from a handoff
 		left, ends := p.closeAll()
 		switch idle++; {
 		case left == 0:
 			continue
 		case left > ends || left < fewest:
-			giveUp, fewest = after(patience), min(fewest, left)
-		case giveUp.passed():
+			giveUp, fewest = awake.After(patience), min(fewest, left)
+		case giveUp.Passed():
 			p.gaveUp.Do(func() { reportUntold(ends, patience) })
 			return ends
 		}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewater/relay"
 	"github.com/tidewater/relay/fanout"
+	"github.com/tidewater/relay/proxy/internal/awake"
 	"github.com/tidewater/relay/proxy/internal/grip"
 	"github.com/tidewater/relay/relayws"
 )
@@ -29,8 +30,8 @@ const (
 // A gate says how far in the log an outbox may deliver.
 type gate struct {
 	through uint64
-	opensAt moment // by itself
-	awaited bool   // the handler has something to do there
+	opensAt awake.Limit // by itself
+	awaited bool        // the handler has something to do there
 }
 
 var openGate = gate{through: math.MaxUint64}
@@ -115,7 +116,7 @@ func (o *outbox) begin(from, given uint64, took time.Duration) uint64 {
 
 // limitHold opens the gate if too much is waiting at it, or has waited too long.
 func (o *outbox) limitHold() {
-	if held := o.topics.Queued(); held > maxHeld || o.gate.opensAt.passed() {
+	if held := o.topics.Queued(); held > maxHeld || o.gate.opensAt.Passed() {
 		o.gate = openGate
 	} else if held > 0 && !o.looking {
 		o.looking = true

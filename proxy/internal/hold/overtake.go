@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater/relay/proxy/internal/awake"
 	"github.com/tidewater/relay/proxy/internal/grip"
 )
 
@@ -34,7 +35,7 @@ func (o *outbox) renewHold(h *hold, lasts time.Duration) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if h.active { // or the request has just been given up
-		o.gate = gate{through: h.after, opensAt: after(lasts)}
+		o.gate = gate{through: h.after, opensAt: awake.After(lasts)}
 		o.flush()
 		h.given = o.Given
 	}
@@ -138,7 +139,7 @@ func (p *Proxy) firstOf(topics []string, after, through uint64) uint64 {
 	}
 	scout := p.scout(topics, after)
 	defer scout.Leave()
-	for deadline := time.Now().Add(p.Timeout); scout.Owed(through) && !scout.Slow() && time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+	for deadline := awake.After(p.Timeout); scout.Owed(through) && !scout.Slow() && !deadline.Passed(); time.Sleep(time.Millisecond) {
 		if _, seq := scout.TakeThrough(nil, 1, through); seq > 0 {
 			return seq
 		}

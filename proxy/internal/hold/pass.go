@@ -5,9 +5,12 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"net/http/httputil"
 	"strings"
 	"time"
+
+	"github.com/tidewater/relay/proxy/internal/awake"
 )
 
 // stallTimeout ends a response that the client has stopped taking, or the backend has stopped sending.
@@ -24,7 +27,7 @@ func (p *Proxy) pass(w http.ResponseWriter, r *http.Request) {
 	ctx, cancel := context.WithCancel(context.WithoutCancel(r.Context()))
 	defer cancel()
 	(&httputil.ReverseProxy{
-		Transport: p.requests,
+		Transport: limited{p.requests, p.Timeout, cancel},
 		Rewrite: func(pr *httputil.ProxyRequest) {
 			p.address(pr)
 			pr.Out.Trailer = nil // or they would get round the filter on headers
@@ -52,6 +55,25 @@ func (p *Proxy) pass(w http.ResponseWriter, r *http.Request) {
 	}).ServeHTTP(w, r.WithContext(ctx))
 }
 
+// limited gives the backend some time to begin its response, from when it has been sent the whole request.
+type limited struct {
+	transport *http.Transport
+	timeout   time.Duration
+	cancel    func() // ends the request
+}
+
+func (l limited) RoundTrip(r *http.Request) (*http.Response, error) {
+	late := awake.NewTimer(l.cancel)
+	trace := &httptrace.ClientTrace{WroteRequest: func(httptrace.WroteRequestInfo) { late.Reset(l.timeout) }}
+	response, err := l.transport.RoundTrip(r.WithContext(httptrace.WithClientTrace(r.Context(), trace)))
+	if late.Stop() {
+		return response, err
+	} else if err == nil {
+		_ = response.Body.Close()
+	}
+	return nil, errLate
+}
+
 func (p *Proxy) address(pr *httputil.ProxyRequest) {
 	pr.SetURL(p.Backend)
 	pr.SetXForwarded()
@@ -73,7 +95,7 @@ type pacedBody struct {
 }
 
 func (b pacedBody) Read(p []byte) (int, error) {
-	stalled := time.AfterFunc(stallTimeout, func() { _ = b.Close() })
+	stalled := awake.AfterFunc(stallTimeout, func() { _ = b.Close() })
 	n, err := b.ReadCloser.Read(p)
 	stalled.Stop()
 	_ = b.control.SetWriteDeadline(time.Now().Add(stallTimeout))
@@ -82,7 +104,7 @@ func (b pacedBody) Read(p []byte) (int, error) {
 
 // readBody reads a response that the proxy must have whole.
 func (p *Proxy) readBody(response *http.Response) ([]byte, error) {
-	late := time.AfterFunc(p.Timeout, func() { _ = response.Body.Close() })
+	late := awake.AfterFunc(p.Timeout, func() { _ = response.Body.Close() })
 	body, err := io.ReadAll(io.LimitReader(response.Body, maxResponse+1))
 	switch {
 	case !late.Stop():

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidewater/relay/fanout"
+	"github.com/tidewater/relay/proxy/internal/awake"
 )
 
 // What the backend says of a client's channels has a place in the log. A subscription begins
@@ -59,7 +60,7 @@ func (p *Proxy) placeOf(s sighting) (fanout.Position, error) {
 	if !s.stale {
 		return s.head, nil
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), p.Timeout)
+	ctx, cancel := awake.WithTimeout(context.Background(), p.Timeout)
 	defer cancel()
 	head, err := p.catchUp(ctx)
 	if err == nil && head.Mark.Log != s.head.Mark.Log {
@@ -77,7 +78,7 @@ func (p *Proxy) placeOf(s sighting) (fanout.Position, error) {
 
 // placeNow returns the last message that has been published. Unless it must be exact, it may return a later one.
 func (p *Proxy) placeNow(exact bool) (uint64, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), p.Timeout)
+	ctx, cancel := awake.WithTimeout(context.Background(), p.Timeout)
 	defer cancel()
 	known, asked := p.hub.Latest().After, time.Now()
 	head, err := p.catchUp(ctx)

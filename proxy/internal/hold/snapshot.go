@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidewater/relay/fanout"
+	"github.com/tidewater/relay/proxy/internal/awake"
 	"github.com/tidewater/relay/proxy/internal/grip"
 )
 
@@ -38,10 +39,10 @@ func (p *plan) lastOfOld(proxy *Proxy, old []string, leaves int) uint64 {
 func (p *Proxy) lastOf(topics []string, after, through uint64) uint64 {
 	scout := p.scout(topics, after)
 	defer scout.Leave()
-	for deadline := time.Now().Add(p.Timeout); scout.Owed(through); {
+	for deadline := awake.After(p.Timeout); scout.Owed(through); {
 		if _, seq := scout.TakeThrough(nil, 1, through); seq > 0 {
 			after = seq
-		} else if scout.Slow() || time.Now().After(deadline) {
+		} else if scout.Slow() || deadline.Passed() {
 			return through
 		} else {
 			time.Sleep(time.Millisecond)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tidewater/relay"
+	"github.com/tidewater/relay/proxy/internal/awake"
 	"github.com/tidewater/relay/proxy/internal/grip"
 	"github.com/tidewater/relay/relayws"
 )
@@ -173,7 +174,7 @@ func (s *socket) exchange() bool {
 		}
 		return false
 	}
-	s.Unsent, s.GiveUpAt = kept, moment{}
+	s.Unsent, s.GiveUpAt = kept, awake.Limit{}
 	if len(sent) > 0 && (err != nil || a.status != http.StatusOK) { // it may not have these messages, so later ones would follow a gap
 		s.Ended, s.Farewell = true, &disconnect
 	}
@@ -200,9 +201,9 @@ func (s *socket) exchange() bool {
 // outageIsOver reports whether the client has waited for the backend as long as it should.
 func (s *socket) outageIsOver() bool {
 	if s.GiveUpAt.IsZero() {
-		s.GiveUpAt = after(s.proxy.Outage)
+		s.GiveUpAt = awake.After(s.proxy.Outage)
 	}
-	return s.GiveUpAt.passed()
+	return s.GiveUpAt.Passed()
 }
 
 func (s *socket) fail(err error) { s.abandon(s.failure(err)) }

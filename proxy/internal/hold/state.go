@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater/relay/fanout"
 	"github.com/tidewater/relay/internal/layer"
+	"github.com/tidewater/relay/proxy/internal/awake"
 	"github.com/tidewater/relay/proxy/internal/grip"
 )
 
@@ -73,7 +74,7 @@ type socketState struct {
 	Detached   bool   `json:",omitempty"` // it wants no more events
 
 	Unsent   []byte        `json:",omitempty"` // events that the backend has certainly not seen
-	GiveUpAt moment        `json:",omitzero"`  // on the client, if the backend cannot be reached
+	GiveUpAt awake.Limit   `json:",omitzero"`  // on the client, if the backend cannot be reached
 	Interval time.Duration `json:",omitempty"` // the longest that the backend wants between requests
 	CallAt   moment        `json:",omitzero"`
 

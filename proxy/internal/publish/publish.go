@@ -2,6 +2,7 @@
 package publish
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -17,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/tidewater/relay/fanout/backbone"
+	"github.com/tidewater/relay/proxy/internal/awake"
 	"github.com/tidewater/relay/proxy/internal/grip"
 )
 
@@ -71,9 +73,12 @@ func publish(log *backbone.Client, secret grip.Secret, r *http.Request) (status 
 	for i, item := range items {
 		publications[i] = backbone.Publication{ID: identify(item), Topic: item.Topic, Payload: item.Record()}
 	}
-	ctx, cancel := context.WithTimeout(r.Context(), logTimeout)
+	ctx, cancel := awake.WithTimeout(r.Context(), logTimeout)
 	defer cancel()
 	if _, err := log.Publish(ctx, publications...); err != nil {
+		if errors.Is(err, context.Canceled) {
+			err = cmp.Or(context.Cause(ctx), err)
+		}
 		return http.StatusServiceUnavailable, fmt.Errorf("the log has not answered, and may have some of the items: %w", err)
 	}
 	return http.StatusOK, nil
