@@ -13,3 +13,9 @@ That any client can fail a drain is worse than that one loses requests to which 
 **Not tried.** To skip all but such a client's `PUB`s, and send those in batches. That would shorten the wait a hundredfold, but not bound it.
 
 **Test.** `TestAClientThatHasGoneHasAllItsPubsSequenced` is expected to fail.
+
+## L35b: the chat example did the same (narrowed)
+
+**Found by:** a tester of the clients. A member said 200 lines and closed, and 58 reached the room. A failed write ended the reading at once.
+
+It now reads on for 5 s, which is all that a drain must wait. What it has not published by then is still lost, for the reason above. `TestTheLastLinesOfAMemberWhoLeavesAreHeard` fails without that.

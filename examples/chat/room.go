@@ -17,6 +17,9 @@ import (
 
 const topic = "room"
 
+// lastWordsTimeout is how long a member who has gone is still read. A reset socket cannot move, so a drain waits for that.
+var lastWordsTimeout = 5 * time.Second
+
 // A room is this process's share of the chat. It keeps no list of members to
 // broadcast to: one who was between two hosts would be on nobody's list.
 type room struct {
@@ -123,8 +126,11 @@ func (m member) write(ctx context.Context, c *relayws.Conn) {
 	for ctx.Err() == nil {
 		lines := m.Take(nil, 32<<10)
 		switch {
-		case m.Slow() || len(lines) > 0 && c.WriteMessage(relayws.Text, lines) != nil:
+		case m.Slow():
 			_ = c.SetReadDeadline(time.Now()) // which ends talk
+			return
+		case len(lines) > 0 && c.WriteMessage(relayws.Text, lines) != nil:
+			_ = c.SetReadDeadline(time.Now().Add(lastWordsTimeout))
 			return
 		case len(lines) == 0:
 			select {
