@@ -217,3 +217,4 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [T14: a test closed a socket that it had never filled](T14-a-socket-that-was-never-filled.md)
 - [T10: a guest's kernel wrote over its own memory](T10-an-oops-in-a-guest.md)
 - [A test saw a moving connection on two gateways](served-twice-in-a-test.md)
+- [W68: a shutdown took an operator's drain for its own](W68-a-shutdown-in-a-drain.md)

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,11 +19,30 @@ func (c *Client) OrderDrain(ctx context.Context, name string) (Roles, error) {
 	if err != nil {
 		return roles, err
 	}
-	return roles, c.setDrainOrdered(ctx, roles, true)
+	return roles, c.setDrainOrdered(ctx, roles)
 }
 
-func (c *Client) setDrainOrdered(ctx context.Context, roles Roles, ordered bool) error {
-	return insist(ctx, reachTimeout, func(ctx context.Context) error { return c.store.SetDrainOrdered(ctx, roles.Addr, ordered) })
+func (c *Client) setDrainOrdered(ctx context.Context, roles Roles) error {
+	return insist(ctx, reachTimeout, func(ctx context.Context) error { return c.store.SetDrainOrdered(ctx, roles.Addr) })
+}
+
+// repeatOrder ends an operator's drain. A shutdown that began while the gateway still served has deleted the order.
+func (c *Client) repeatOrder(ctx context.Context, roles Roles) {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second) // a drain can finish without the store
+	defer cancel()
+	_ = c.setDrainOrdered(ctx, roles)
+}
+
+// forgetOrder deletes the order of a host that serves. The mode is read after the order, so that one which repeatOrder wrote stays.
+func (c *Client) forgetOrder(ctx context.Context, roles Roles) error {
+	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
+	defer cancel()
+	return insist(ctx, reachTimeout, func(ctx context.Context) error {
+		return c.store.ForgetDrainOrder(ctx, roles.Addr, func() (bool, error) {
+			now, err := c.Roles(ctx, cmp.Or(roles.GatewayName, roles.FrontName))
+			return now.Mode == fleet.Serving, err
+		})
+	})
 }
 
 // DrainHost drains a gateway, a front, or a host that is both. It returns nil only

@@ -28,6 +28,7 @@ func (c *Client) DrainToPowerOff(ctx context.Context, name string, o DrainOption
 	if err := c.drainRoles(ctx, roles, o, watch); err != nil {
 		return "", err
 	}
+	c.repeatOrder(ctx, roles)
 	if hasVoter {
 		caveat, err = c.checkStoreCanSpare(ctx, roles, majorityPatience)
 	}

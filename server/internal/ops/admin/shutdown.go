@@ -43,7 +43,7 @@ func (c *Client) DrainForShutdown(ctx context.Context, s Shutdown) error {
 		s.Addrs = []netip.Addr{roles.Addr}
 		alone = !slices.ContainsFunc(m.Gateways, func(g fleet.Gateway) bool { return g.Name != roles.GatewayName && g.TakesBuckets() })
 		if roles.Mode == fleet.Serving {
-			_ = c.setDrainOrdered(ctx, roles, false) // or else it stays drained, which is better than not draining
+			_ = c.forgetOrder(ctx, roles) // or else it stays drained, which is better than not draining
 			s.Serving()
 		}
 		if err = c.drainRoles(ctx, roles, DrainOptions{GoingDown: true}, s.Watch); errors.Is(err, ErrFrontStays) && roles.Gateway {
