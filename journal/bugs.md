@@ -218,3 +218,4 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [T10: a guest's kernel wrote over its own memory](T10-an-oops-in-a-guest.md)
 - [A test saw a moving connection on two gateways](served-twice-in-a-test.md)
 - [W68: a shutdown took an operator's drain for its own](W68-a-shutdown-in-a-drain.md)
+- [W69: a mistake in the file kept a shutdown from draining (W69b is open)](W69-a-typo-and-a-reboot.md)

@@ -30,8 +30,10 @@ type host struct {
 
 func newHostCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "host", Short: "Drain this host for a shutdown, and undo that after the boot"}
+	drain := newHostVerb("drain", "Drain this host, and note if it was serving", (*host).drain)
+	drain.Annotations[salvages] = "yes" // the host goes down whatever it says
 	cmd.AddCommand(
-		newHostVerb("drain", "Drain this host, and note if it was serving", (*host).drain),
+		drain,
 		newHostVerb("undrain", "Undrain this host if 'relay host drain' found it serving, and give a gateway its share back", (*host).undrain),
 	)
 	return cmd

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"strings"
 
 	"go.yaml.in/yaml/v3"
@@ -15,37 +16,60 @@ type File struct {
 	path     string
 	top      []setting
 	sections map[string][]setting
+	lenient  bool // a bad key is skipped
 }
 
 // Parse reads text, which came from path. It checks every section, whoever
 // will use it, so a file that one daemon accepts is good for all.
 func Parse(path string, text []byte, schema Schema) (*File, error) {
 	f := &File{path: path, sections: map[string][]setting{}}
+	return f, f.parse(text, schema)
+}
+
+// blockStart matches a line that begins a key of the top level, or a document.
+var blockStart = regexp.MustCompile(`(?m)^([^\s#\]}-]|---)`)
+
+// Salvage returns what is good in a text that Parse has refused. Each key of
+// the top level is read alone, so that bad YAML costs only the key that it is under.
+func Salvage(path string, text []byte, schema Schema) *File {
+	f := &File{path: path, sections: map[string][]setting{}, lenient: true}
+	start := 0
+	for _, next := range append(blockStart.FindAllIndex(text, -1), []int{len(text)}) {
+		_ = f.parse(text[start:next[0]], schema)
+		start = next[0]
+	}
+	return f
+}
+
+func (f *File) parse(text []byte, schema Schema) error {
 	var document yaml.Node
 	decoder := yaml.NewDecoder(bytes.NewReader(text))
 	if err := decoder.Decode(&document); errors.Is(err, io.EOF) {
-		return f, nil
+		return nil
 	} else if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+		return fmt.Errorf("%s: %w", f.path, err)
 	}
 	if err := decoder.Decode(new(yaml.Node)); !errors.Is(err, io.EOF) {
-		return nil, fmt.Errorf("%s: there is more than one YAML document", path)
+		return fmt.Errorf("%s: there is more than one YAML document", f.path)
 	}
-	err := f.eachKey(document.Content[0], func(key, value *yaml.Node) error {
+	return f.eachKey(document.Content[0], func(key, value *yaml.Node) error {
 		if _, isSection := schema[key.Value]; isSection {
 			return f.parseSection(key.Value, value, schema)
 		}
 		s, err := f.parseSetting(key, value, schema, schema.sections()...)
-		f.top = append(f.top, s)
+		if err == nil {
+			f.top = append(f.top, s)
+		}
 		return err
 	})
-	return f, err
 }
 
 func (f *File) parseSection(name string, section *yaml.Node, schema Schema) error {
 	return f.eachKey(section, func(key, value *yaml.Node) error {
 		s, err := f.parseSetting(key, value, schema, name)
-		f.sections[name] = append(f.sections[name], s)
+		if err == nil {
+			f.sections[name] = append(f.sections[name], s)
+		}
 		return err
 	})
 }
@@ -84,11 +108,11 @@ func (f *File) eachKey(mapping *yaml.Node, visit func(key, value *yaml.Node) err
 	seen := map[string]bool{}
 	for i := 0; i < len(mapping.Content); i += 2 {
 		key := mapping.Content[i]
-		if seen[key.Value] {
+		if seen[key.Value] && !f.lenient {
 			return fmt.Errorf("%s: %s is given twice", f.at(key), key.Value)
 		}
 		seen[key.Value] = true
-		if err := visit(key, mapping.Content[i+1]); err != nil {
+		if err := visit(key, mapping.Content[i+1]); err != nil && !f.lenient {
 			return err
 		}
 	}
