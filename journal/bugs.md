@@ -219,3 +219,4 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [A test saw a moving connection on two gateways](served-twice-in-a-test.md)
 - [W68: a shutdown took an operator's drain for its own](W68-a-shutdown-in-a-drain.md)
 - [W69: a mistake in the file kept a shutdown from draining (W69b is open)](W69-a-typo-and-a-reboot.md)
+- [W68b: the store loses an operator's order before the boot has read it (open)](W68b-a-lost-order.md)

@@ -111,52 +111,68 @@ func hasClients(vips []netip.Addr) bool {
 
 // undrain runs after every boot, since a gateway that lost power comes back empty too.
 func (h *host) undrain(ctx context.Context) error {
-	return h.operate(func(c *admin.Client, watch func(admin.Progress)) error {
-		m, err := c.Members(ctx)
-		if err != nil {
-			return err
-		}
-		name := h.nameIn(m)
-		roles, err := admin.RolesOf(m, name)
-		if err != nil {
-			return err
-		}
-		_, err = os.Stat(h.note)
-		noted := !errors.Is(err, fs.ErrNotExist)
-		if !noted && roles.Mode != fleet.Serving {
-			fmt.Fprintf(os.Stderr, "%s was not drained for a shutdown, so it stays %s.\n", name, roles.Mode)
-			return nil
-		}
-		if roles.Gateway {
-			if err := awaitWorker(ctx, c, roles.GatewayName); err != nil {
-				return err
-			}
-		}
-		if noted {
-			if undone, err := c.UndoShutdown(ctx, name); err != nil {
-				return err
-			} else if !undone {
-				fmt.Fprintf(os.Stderr, "An operator has drained %s since its shutdown, so it stays as it is.\n", name)
-				return os.RemoveAll(h.note)
-			}
-		}
-		if err := os.RemoveAll(h.note); err != nil {
-			return err
-		}
-		return c.Refill(ctx, []string{roles.GatewayName}, watch)
-	})
+	return h.operate(func(c *admin.Client, watch func(admin.Progress)) error { return h.undrainIn(ctx, c, watch) })
 }
 
-func awaitWorker(ctx context.Context, c *admin.Client, name string) error {
+func (h *host) undrainIn(ctx context.Context, c *admin.Client, watch func(admin.Progress)) error {
+	m, err := c.Members(ctx)
+	if err != nil {
+		return err
+	}
+	name := h.nameIn(m)
+	roles, err := admin.RolesOf(m, name)
+	if err != nil {
+		return err
+	}
+	_, err = os.Stat(h.note)
+	noted := !errors.Is(err, fs.ErrNotExist)
+	if !noted && roles.Mode != fleet.Serving {
+		fmt.Fprintf(os.Stderr, "%s was not drained for a shutdown, so it stays %s.\n", name, roles.Mode)
+		return nil
+	}
+	if roles.Gateway {
+		if err := awaitWorker(ctx, c, roles, noted); errors.Is(err, errOrdered) {
+			return h.giveWay(name)
+		} else if err != nil {
+			return err
+		}
+	}
+	if noted {
+		if undone, err := c.UndoShutdown(ctx, name); err != nil {
+			return err
+		} else if !undone {
+			return h.giveWay(name)
+		}
+	}
+	if err := os.RemoveAll(h.note); err != nil {
+		return err
+	}
+	return c.Refill(ctx, []string{roles.GatewayName}, watch)
+}
+
+func (h *host) giveWay(name string) error {
+	fmt.Fprintf(os.Stderr, "An operator has drained %s since its shutdown, so it stays as it is.\n", name)
+	return os.RemoveAll(h.note)
+}
+
+var errOrdered = errors.New("an operator has drained it")
+
+// awaitWorker looks out for an operator's drain too, if noted. The worker may never come, and the store may lose that order meanwhile.
+func awaitWorker(ctx context.Context, c *admin.Client, roles admin.Roles, noted bool) error {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
 	for {
-		if g, err := c.Gateway(ctx, name); err != nil || g.Listeners > 0 {
+		if g, err := c.Gateway(ctx, roles.GatewayName); err != nil || g.Listeners > 0 {
 			return err
+		}
+		if noted {
+			if ordered, _ := c.Store().DrainOrdered(ctx, roles.Addr); ordered {
+				return errOrdered
+			}
 		}
 		select {
 		case <-ctx.Done():
-			return fmt.Errorf("no worker has reached the agent of %s", name)
+			return fmt.Errorf("no worker has reached the agent of %s", roles.GatewayName)
 		case <-time.After(500 * time.Millisecond):
 		}
 	}
