@@ -23,7 +23,6 @@ Every round of testers found something, the last one too. So there are more.
 These are from reading, or were seen once. None has a test.
 
 - A store's member whose host is renamed exits 2, and its unit does not start it again.
-- Repeating `setup` with a host whose name sorts earlier changes the store's list of members.
 - A gateway that is given a new address may be refused until `relay remove`, which the guide does not say.
 - A renewed key that the user `relay` cannot read may be ignored, while `doctor` calls it good.
 - If the store goes silent just as a drain ends, a host that a roll has out may be called safe (W64).

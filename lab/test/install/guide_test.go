@@ -65,6 +65,10 @@ func TestTheFirstPageOfTheGuide(t *testing.T) {
 	on("b", "relay join - < "+filepath.Join(dir, addr("a"), "relay-fleet/b.json")+" && nft -f /etc/nftables.conf")
 	on("b", "relay move --from c --count 10 && relay doctor front")
 
+	// A new host whose name sorts first takes no member's place in the store (W76).
+	on("b", "cp -r "+filepath.Join(dir, addr("a"), "relay-fleet")+" more && sha256sum /etc/relay/relay.yaml more/b.json >sums")
+	on("b", "! relay setup --out more --vip 10.0.0.100 --host 0=192.0.2.99,a=10.0.0.11,b=10.0.0.12,c=10.0.0.13 && sha256sum -c sums")
+
 	// Neither the operator's edits nor the fleet's authority give way to a repeat.
 	const edited = " /etc/relay/relay.yaml /etc/keepalived/keepalived.conf /etc/relay/firewall.nft"
 	on("b", "echo '# mine' | tee -a"+edited+" && sha256sum /etc/relay/ca.pem"+edited+" >sums")
