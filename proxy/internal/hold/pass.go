@@ -26,6 +26,9 @@ func (p *Proxy) pass(w http.ResponseWriter, r *http.Request) {
 	// A request that has arrived is passed on even if its client has left.
 	ctx, cancel := context.WithCancel(context.WithoutCancel(r.Context()))
 	defer cancel()
+	body, out := newUpload(w, r), r.WithContext(ctx)
+	out.Body = body
+	defer body.abandon() // if the response is aborted
 	(&httputil.ReverseProxy{
 		Transport: limited{p.requests, p.Timeout, cancel},
 		Rewrite: func(pr *httputil.ProxyRequest) {
@@ -38,7 +41,9 @@ func (p *Proxy) pass(w http.ResponseWriter, r *http.Request) {
 			if response.StatusCode == http.StatusSwitchingProtocols {
 				return errMalformed.because(errors.New("it switches protocols"))
 			} else if response.Header.Get("Grip-Hold") != "" {
-				return p.openStream(w, r, response, before)
+				return p.openStream(w, r, body, response, before)
+			} else if body.isLong() {
+				response.Header.Set("Connection", "close") // it may have to be, and only the head can say so
 			}
 			dropPrivate(response.Header)
 			response.Body = pacedBody{response.Body, control}
@@ -52,7 +57,8 @@ func (p *Proxy) pass(w http.ResponseWriter, r *http.Request) {
 			}
 			refuse(w, r, err)
 		},
-	}).ServeHTTP(w, r.WithContext(ctx))
+	}).ServeHTTP(w, out)
+	body.finish()
 }
 
 // limited gives the backend some time to begin its response, from when it has been sent the whole request.

@@ -19,7 +19,7 @@ type stream struct {
 }
 
 // openStream returns errHeld once it has taken the connection over.
-func (p *Proxy) openStream(w http.ResponseWriter, r *http.Request, response *http.Response, before sighting) error {
+func (p *Proxy) openStream(w http.ResponseWriter, r *http.Request, sent *upload, response *http.Response, before sighting) error {
 	hold, err := grip.ParseStream(response.Header)
 	if err != nil {
 		return errMalformed.because(err)
@@ -32,6 +32,7 @@ func (p *Proxy) openStream(w http.ResponseWriter, r *http.Request, response *htt
 	if err != nil {
 		return err
 	}
+	sent.abandon() // the stream discards the rest
 	hijacked, _, err := http.NewResponseController(w).Hijack()
 	if err != nil {
 		return err
