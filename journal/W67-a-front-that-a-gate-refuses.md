@@ -7,9 +7,14 @@
 
 **Cause.** A new front waits until every gate accepts it, but not for a silent one, which may be dead. When that gate then answered that it did not know the front, it counted as reached.
 
-**Fix.** A gate that refuses a front counts as one that it cannot reach. So the front goes on standby if the others do better, and the last preferred front cannot be drained.
+**Fix.** A front that a gate refuses goes on standby, unless that gateway is drained. So the last front that it accepts cannot be drained.
 The tester's case now keeps all 200 clients, and the drain is refused. The longest wait was 6.8 s, with the cut.
 
-**Test.** `TestAFrontThatAGateRefusesMakesWayForTheOthers` fails without it.
+**What failed.** The first fix counted such a gate as out of reach, and left the rest to the fronts' vote. Its tester showed that three new fronts outvoted the old one,
+and that two which were still withdrawn kept a front with a real cut off standby, which had worked before. A refusal now needs no vote, and peers are not told of it. Those cases pass.
 
-**Cost.** None measured. Only its own agent can tell a gate of a new member, which is also the cause of [H61](H61-a-successor-that-is-a-stranger.md).
+**Tests.** `TestAFrontThatAGateRefusesMakesWayWithNoPeersWord`, `TestAFrontTellsARefusalFromSilence`.
+
+**Cost.** If a gate refuses every front for 1.5 s, they all go on standby. They still get the packets.
+
+**What is left.** A drain of the old front that ends before the new one has found out exits 0, and 58 of 200 clients hung. Only its own agent can tell a gate of a new member, so that is listed with [H61](H61-a-successor-that-is-a-stranger.md).

@@ -13,7 +13,6 @@ import (
 	"net"
 	"net/netip"
 	"os"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -59,6 +58,7 @@ type front struct {
 	ready               atomic.Bool
 	hearing             atomic.Pointer[failover.Hearing] // of the last round
 	gates, unheardGates atomic.Int64                     // of those that are not drained
+	unwelcome           atomic.Bool                      // one of them refuses its packets
 	missesPeer          atomic.Bool                      // some front's kernel does not answer its pings
 	fail                context.CancelCauseFunc
 	registered          chan struct{} // closed once the store has it under its name
@@ -184,7 +184,7 @@ func (f *front) receive(u store.Update) {
 }
 
 func (f *front) heard(h failover.Hearing) {
-	f.countGates(slices.Concat(h.Suspects, h.Refusing))
+	f.countGates(h)
 	f.announcer.setWelcome(h.Welcome)
 	if at := f.table.position(); !f.memo.Load().Loaded && at.Number > 0 && at.stage == fleet.Whole {
 		if err := f.remember(func(m *memo) { m.Loaded = true }); err != nil {

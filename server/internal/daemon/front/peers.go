@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"github.com/tidewater/relay/server/internal/control/wire"
+	"github.com/tidewater/relay/server/internal/core/failover"
 	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/core/routing"
-	"github.com/tidewater/relay/server/internal/core/steering"
 	"github.com/tidewater/relay/server/internal/kernel/datapath"
 )
 
@@ -34,17 +34,20 @@ func (f *front) view() routing.View {
 }
 
 // countGates leaves out drained gateways, which may be off on purpose.
-func (f *front) countGates(unheard []steering.Peer) {
+func (f *front) countGates(h failover.Hearing) {
 	var all, missing int64
+	var refused bool
 	for _, g := range f.members().Gateways {
 		if g.Life == fleet.Alive && g.Mode != fleet.Drained && g.Incarnation != fleet.NeverBooted {
-			if all++; slices.Contains(unheard, g.Peer) {
+			if all++; slices.Contains(h.Suspects, g.Peer) {
 				missing++
 			}
+			refused = refused || slices.Contains(h.Refusing, g.Peer)
 		}
 	}
 	f.gates.Store(all)
 	f.unheardGates.Store(missing)
+	f.unwelcome.Store(refused)
 }
 
 // compare finds out whether this front's trouble is its own. While it has none, it asks nobody.
@@ -54,7 +57,9 @@ func (f *front) compare(ctx context.Context) {
 	streak := 0
 	every(ctx, compareEvery, func() {
 		was, why := f.announcer.trouble(), ""
-		if !f.view().Sound() {
+		if f.unwelcome.Load() { // no peer need confirm that, and new fronts would outvote the old
+			why = "a gateway drops its packets, since that gateway's agent has yet to hear of it"
+		} else if !f.view().Sound() {
 			peers := f.peers()
 			views := askViews(ctx, pool, peers[:min(len(peers), comparedWith)])
 			why = routing.Trouble(f.view(), was != "", views, min(len(peers), comparedWith))
