@@ -129,11 +129,15 @@ func TestADeadGatewaysClientIsResetThoughItsSegmentPassesForACookie(t *testing.T
 	})
 }
 
-// On real hosts it is the owner's kernel that refuses the cookie, and not its gate. This one's has sent none, so it does too.
+// On real hosts it is the owner's kernel that refuses the cookie, and not its gate. This one's has them off, so it does too.
+// To have sent none is not enough: five minutes after boot, when jiffies wrap, every listener looks for them.
 func TestALatecomerReachesItsSourceBetweenHostsWithKernelsOfTheirOwn(t *testing.T) {
 	t.Parallel()
 	eachFamily(t, func(t *testing.T, flow steering.Flow) {
-		f, late, noted := awaitLatecomerOf(t, flow, func(h *host) { h.config.ownKernel = true })
+		f, late, noted := awaitLatecomerOf(t, flow, func(h *host) {
+			h.config.ownKernel = true
+			h.Sysctl("net.ipv4.tcp_syncookies", "0") // the source turns them on
+		})
 		echo(t, late, 100, func() {
 			await(t, "the latecomer to be noted", func() bool { return slices.Contains(noted(), flow) })
 			must(t, f.gate.SetFlow(flow, steering.Route{Kind: steering.Local}))
