@@ -49,3 +49,8 @@ func Told(c Conn) (told bool) {
 	_ = own.do("read", func(*socket) { told = own.told })
 	return told
 }
+
+// HideFromPoller keeps the poller from ever hearing of c, as if it were late. Call it before Park.
+func HideFromPoller(c Conn) {
+	_ = c.(*conn).do("park", func(s *socket) { s.watched = true })
+}

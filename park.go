@@ -56,7 +56,8 @@ func (s *socket) dismiss() {
 	}
 }
 
-// readNow makes no system call unless the poller has reported input since the last.
+// readNow never takes the poller's silence for no input: it may be late, and a handler
+// may close on ErrWouldBlock. hasInput only says which system call to try first.
 func (c *conn) readNow(p []byte) (n int, err error) {
 	s := c.socket
 	switch {
@@ -64,7 +65,7 @@ func (c *conn) readNow(p []byte) (n int, err error) {
 		return 0, s.failure
 	case hasPassed(c.readDeadline):
 		return 0, os.ErrDeadlineExceeded
-	case len(s.unread) == 0 && !s.hasInput:
+	case len(s.unread) == 0 && !s.hasInput && !readable(s.fd):
 		return 0, ErrWouldBlock
 	}
 	fromKernel := len(s.unread) == 0

@@ -50,6 +50,9 @@ func (c *portableConn) Read(p []byte) (int, error) {
 		c.consumed.Signal()
 		return n, nil
 	case c.waker != nil:
+		if n := c.takeInput(p); n > 0 { // readAhead may be late
+			return n, nil
+		}
 		return 0, c.noInput()
 	}
 	c.mu.Unlock()

@@ -45,10 +45,8 @@ func (c *portableConn) readAhead() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for buffer := make([]byte, 4<<10); c.readErr == nil; {
-		c.mu.Unlock()
-		n, err := c.tcp.Read(buffer)
-		c.mu.Lock()
-		c.unread, c.readErr = append(c.unread, buffer[:n]...), err
+		n := c.awaitInput(buffer)
+		c.unread = append(c.unread, buffer[:n]...)
 		for c.waker.wake(); len(c.unread) >= len(buffer) && !c.closed; {
 			c.consumed.Wait()
 		}

@@ -99,6 +99,7 @@ type Conn interface {
 	// servers use it through [ServeParked]. Call it once, with no call in progress.
 	//
 	// From then on nothing waits. Read returns ErrWouldBlock if there is no input.
+	// Except on Windows, it has then just asked the kernel.
 	// Write sends what the kernel has room for and keeps the rest as a backlog,
 	// which is sent in the background and travels in a move. It fails, and writes
 	// nothing, if the backlog could pass 8 MiB. Write deadlines have no effect.

@@ -34,6 +34,7 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [L38: after a close frame, the proxy dropped what its socket held beyond 8 MiB](L38-a-socket-that-holds-more.md)
 - [L37: a proxy took its own pause for a slow backend (L37b is open)](L37-a-proxy-counts-its-own-pause.md)
 - [L40: the proxy cut 256 KiB out of the middle of an upload](L40-a-hole-in-an-upload.md)
+- [L39: a parked `Read` said "no input yet" of a full socket](L39-no-input-yet.md)
 - [What is left of the lost data, clause by clause](L-verdicts.md)
 - [L15: a request that met `Shutdown` was dropped](L15-a-request-meets-shutdown.md)
 - [L16: `Shutdown` did not wait for HTTP/2](L16-shutdown-and-http2.md)

@@ -15,6 +15,7 @@ The layers already lost nothing when a read was interrupted in the middle of a r
 Callbacks must be free to wait, for a login say. They run on a pool that keeps one spare goroutine on its way while any job waits: a batch runs
 on one goroutine, and a callback that blocks holds up no other, with no timer. Input comes from an epoll of our own inside the runtime's. A short read is
 taken to mean that there is no more, which saves two system calls a message, unless epoll has reported a FIN, an error or an urgent byte.
+[L39](L39-no-input-yet.md) has since put one of the two back.
 
 ## Against a goroutine for each connection
 

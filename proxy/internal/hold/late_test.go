@@ -121,6 +121,36 @@ func TestALargeReceiveBufferReachesTheBackendAfterAClose(t *testing.T) {
 	}
 }
 
+// L39. Each move comes between two calls, so the next proxy starts with nothing but what is in the socket.
+func TestMovesAfterTheClientsTimeIsUpLoseNothing(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, hold.Config{Outage: time.Hour})
+	conn, set := w.dialTapped(false)
+	set(unix.SO_RCVLOWAT, 2<<20) // which grows the buffer
+	set(unix.SO_RCVLOWAT, 1)
+	w.takeBackendAway()
+	const count = 24
+	for i := range count {
+		_, err := io.WriteString(conn, bulkFrame(i))
+		w.check(err)
+	}
+	w.eventually(func() bool { return unacknowledged(conn) == 0 })
+	w.publishClose(conn)
+	time.Sleep(5 * time.Second)
+	w.intercept(func(http.ResponseWriter, *http.Request) bool {
+		time.Sleep(100 * time.Millisecond) // for a move to be asked for
+		return false
+	})
+	for i := range count {
+		if got := w.nextHeard(); got != "BINARY "+bulk(i)+" ada" {
+			t.Fatalf("after %d of %d messages, the backend heard %.20q", i, count, got)
+		}
+		if i%2 == 1 && i < count/2 {
+			w.move()
+		}
+	}
+}
+
 // Its close frame may be waiting behind a backlog, so it has the whole 5 s, however much it sends.
 func TestAClientThatNeverStopsSendingIsHeardForAWhile(t *testing.T) {
 	t.Parallel()

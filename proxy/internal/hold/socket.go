@@ -96,9 +96,10 @@ func (s *socket) gather() {
 		s.Unsent = nil
 	}
 	for !s.Ended && len(s.Unsent) < callSize && (closed || s.ws.Backlog() < maxBacklog) {
+		timeIsUp := s.HangUpAt.passed() // before the read, since a pause could come between the two
 		typ, content, err := s.ws.ReadMessage()
 		switch {
-		case closed && (s.Detached || s.Late > maxLate || s.HangUpAt.passed() && errors.Is(err, relay.ErrWouldBlock)):
+		case closed && (s.Detached || s.Late > maxLate || timeIsUp && errors.Is(err, relay.ErrWouldBlock)):
 			s.hangUp()
 			return
 		case isPause(err):
