@@ -74,6 +74,8 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [W64: a roll undid an operator's drain](W64-a-roll-undoes-a-drain.md)
 - [W65: a member with no list founded a second store](W65-a-second-store.md)
 - [W76: a longer list of hosts split the store](W76-a-longer-list-of-hosts.md)
+- [W77: a shutdown gave up while the other gateways were only unheard](W77-a-shutdown-gives-up-on-a-blip.md)
+- [W78: a resumed roll went below its reserve](W78-a-resumed-roll-and-its-reserve.md)
 - [W67: a front that a gate refused stayed preferred](W67-a-front-that-a-gate-refuses.md)
 - [W66: a roll did not say that its refill had left gateways out](W66-a-silent-refill.md)
 - [W50, and W50b (open): a closed listener gave up clients that had yet to begin TLS](W50-silent-at-a-closed-listener.md)

@@ -41,7 +41,7 @@ func (c *Client) DrainForShutdown(ctx context.Context, s Shutdown) error {
 			return err
 		}
 		s.Addrs = []netip.Addr{roles.Addr}
-		alone = !slices.ContainsFunc(m.Gateways, func(g fleet.Gateway) bool { return g.Name != roles.GatewayName && g.TakesBuckets() })
+		alone = isAlone(m, roles.GatewayName)
 		if roles.Mode == fleet.Serving {
 			_ = c.forgetOrder(ctx, roles) // or else it stays drained, which is better than not draining
 			s.Serving()
@@ -73,6 +73,13 @@ func (c *Client) DrainForShutdown(ctx context.Context, s Shutdown) error {
 		}
 		s.Again(err)
 	}
+}
+
+// isAlone reports whether no other gateway is worth waiting for. One that is unheard, or missing from a wiped store, may be back in a moment.
+func isAlone(m fleet.Members, name string) bool {
+	return !slices.ContainsFunc(m.Gateways, func(g fleet.Gateway) bool {
+		return g.Name != name && g.Life == fleet.Alive && g.Mode == fleet.Serving && g.Incarnation != fleet.NeverBooted
+	})
 }
 
 func (c *Client) vips(ctx context.Context) []netip.Addr {

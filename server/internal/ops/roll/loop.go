@@ -52,10 +52,11 @@ func (r *roll) loop(ctx context.Context) {
 // do has the loop run f.
 func (r *roll) do(f func()) { r.inbox <- f }
 
-// resume takes up the turns that the last roll had begun.
+// resume takes up the turns that the last roll had begun. A gateway that is serving again, and cannot be spared, waits for a new one.
 func (r *roll) resume(ctx context.Context, turns map[string]fleet.Turn) {
+	r.updatePlan()
 	for _, name := range slices.Sorted(maps.Keys(turns)) {
-		if t := turns[name]; t.Step != fleet.Patched {
+		if t := turns[name]; t.Step == fleet.Returning || t.Step != fleet.Patched && !r.plan.InReserve(name) {
 			r.plan.Resume(rollplan.Turn{Gateway: name, Targets: t.Targets})
 			r.start(ctx, name, t)
 		}
