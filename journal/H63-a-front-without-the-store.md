@@ -10,4 +10,7 @@
 
 **Tests.** `TestFrontsWithoutTheStoreSendNobodyToADeadGateway` fails without it. `TestAFrontTellsThoseWithNoDaemonUpToTheNextThatHasTheStore` demanded the old rule. It now demands that of a front without the store, and the new one otherwise.
 
-**Cost.** H12's: the packets, and if only that front can reach an unheard gateway, its clients no longer get through by it.
+**What failed.** The fix's tester cut a gateway from the store, the other gateways and the one front that had the store. That front then steered the other three round it, and 61 clients waited for the heal, who had not before.
+So a front tells none that has a daemon and reaches more gateways than it does. Such a front still misses a death, for as long as that lasts.
+
+**Cost.** H12's packets, for as long as that front lacks the store.

@@ -89,13 +89,13 @@ func TestAFrontLeavesStandbyOnlyOnEvidence(t *testing.T) {
 func TestAFrontTellsThoseWithNoDaemonUpToTheNextThatHasTheStore(t *testing.T) {
 	views := map[string]*View{"b": {}, "d": {HasStore: true}}
 	following := []fleet.Front{{Name: "a"}, {Name: "b"}, {Name: "c"}, {Name: "d"}, {Name: "e"}}
-	for hasStore, want := range map[bool]string{false: "ac", true: "abc"} {
+	for self, want := range map[View]string{{}: "ac", {HasStore: true}: "abc", {HasStore: true, Unheard: 1}: "ac"} {
 		var told string
-		for _, ward := range Wards(hasStore, following, func(f fleet.Front) *View { return views[f.Name] }) {
+		for _, ward := range Wards(self, following, func(f fleet.Front) *View { return views[f.Name] }) {
 			told += ward.Name
 		}
 		if told != want {
-			t.Errorf("has the store: %t; it tells %q, want %q", hasStore, told, want)
+			t.Errorf("with %+v it tells %q, want %q", self, told, want)
 		}
 	}
 }

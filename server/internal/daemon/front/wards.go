@@ -34,7 +34,7 @@ func (f *front) tellWards(ctx context.Context, pinger *datapath.Pinger, members 
 		}
 		begun = f.table.position().Number > 0
 		_, off := f.progress.get()
-		wards := routing.Wards(f.Store.Reachable(), f.peers(), func(p fleet.Front) *routing.View {
+		wards := routing.Wards(f.view(), f.peers(), func(p fleet.Front) *routing.View {
 			if !slices.Contains(off, p.Name) {
 				for _, v := range askViews(ctx, pool, []fleet.Front{p}) {
 					return &v
