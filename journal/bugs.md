@@ -226,3 +226,4 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [W68: a shutdown took an operator's drain for its own](W68-a-shutdown-in-a-drain.md)
 - [W69: a mistake in the file kept a shutdown from draining (W69b is open)](W69-a-typo-and-a-reboot.md)
 - [W68b: the store loses an operator's order before the boot has read it (open)](W68b-a-lost-order.md)
+- [W75: the proxy cut an answer short, and over HTTP/1.0 it looked whole](W75-a-cut-answer-that-looks-whole.md)

@@ -23,6 +23,8 @@ func (p *Proxy) pass(w http.ResponseWriter, r *http.Request) {
 	control := http.NewResponseController(w)
 	_ = control.SetWriteDeadline(time.Time{}) // the last response's
 	before := p.look()                        // any response may become a stream
+	reply := newDelivery(r)
+	defer reply.cutUnlessWhole()
 	// A request that has arrived is passed on even if its client has left.
 	ctx, cancel := context.WithCancel(context.WithoutCancel(r.Context()))
 	defer cancel()
@@ -37,7 +39,7 @@ func (p *Proxy) pass(w http.ResponseWriter, r *http.Request) {
 			pr.Out.Header.Set("Grip-Sig", p.signature())
 		},
 		ModifyResponse: func(response *http.Response) error {
-			context.AfterFunc(r.Context(), cancel)
+			reply.cancelIfGone(ctx, cancel)
 			if response.StatusCode == http.StatusSwitchingProtocols {
 				return errMalformed.because(errors.New("it switches protocols"))
 			} else if response.Header.Get("Grip-Hold") != "" {
@@ -47,8 +49,10 @@ func (p *Proxy) pass(w http.ResponseWriter, r *http.Request) {
 			}
 			dropPrivate(response.Header)
 			response.Body = pacedBody{response.Body, control}
+			reply.begin(response)
 			return nil
 		},
+		FlushInterval: flushDelay,
 		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, err error) {
 			if errors.Is(err, errHeld) {
 				return
@@ -58,6 +62,7 @@ func (p *Proxy) pass(w http.ResponseWriter, r *http.Request) {
 			refuse(w, r, err)
 		},
 	}).ServeHTTP(w, out)
+	reply.finish(control)
 	body.finish()
 }
 

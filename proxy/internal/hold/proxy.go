@@ -100,7 +100,7 @@ func wholeRecord(m fanout.Message) []byte {
 // Serve returns [http.ErrServerClosed] once ln has retired.
 func (p *Proxy) Serve(ln relay.Listener) error {
 	server := &http.Server{
-		Handler: http.HandlerFunc(p.route), MaxHeaderBytes: maxHeader,
+		Handler: http.HandlerFunc(p.route), MaxHeaderBytes: maxHeader, ConnContext: withWire,
 		ReadHeaderTimeout: 30 * time.Second, ReadTimeout: 5 * time.Minute, IdleTimeout: 10 * time.Minute,
 	}
 	return relayhttp.Serve(server, streamListener{p.upgrader.Listener(ln), p})

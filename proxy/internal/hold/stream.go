@@ -42,6 +42,7 @@ func (p *Proxy) openStream(w http.ResponseWriter, r *http.Request, sent *upload,
 	relay.ServeParkedConn(conn, func(c relay.Conn) (relay.Handler, error) {
 		s := &stream{chunked: r.ProtoAtLeast(1, 1) && r.Method != http.MethodHead}
 		defer s.start(p, c, grip.StreamFormat, state{}, s.writeChunk)()
+		s.expectCut(true)
 		for _, channel := range hold.Channels {
 			err = cmp.Or(err, s.subscribe(channel, place))
 		}
@@ -89,9 +90,13 @@ func (s *stream) Ready() error {
 	s.deliver()
 	if closing := s.closing(); closing != nil {
 		// Only the backend's own close is a clean end. The client must be able to tell that it has missed something.
-		if s.chunked && bytes.Equal(closing.Content, grip.Closing(0, "").Content) {
+		clean := bytes.Equal(closing.Content, grip.Closing(0, "").Content)
+		if !clean && len(closing.Content) > 0 { // it is empty after HEAD, or if no head was sent
+			return s.cut()
+		} else if clean && s.chunked {
 			_, _ = s.conn.Write([]byte("0\r\n\r\n"))
 		}
+		s.expectCut(false)
 		return s.leave()
 	}
 	s.rest(moment{})
@@ -99,7 +104,7 @@ func (s *stream) Ready() error {
 		if _, err := s.conn.Read(ignored); isPause(err) {
 			return nil
 		} else if err != nil {
-			return s.leave()
+			return s.cut()
 		}
 	}
 }
@@ -110,6 +115,7 @@ func isPause(err error) bool {
 
 func (s *stream) Save() ([]byte, error) {
 	saved := s.stop()
+	s.expectCut(false) // an older proxy would not undo it
 	saved.Chunked = s.chunked
 	return saved.marshal()
 }
@@ -150,6 +156,7 @@ func (l streamListener) AcceptConn() (relay.Conn, error) {
 			}
 			s := &stream{chunked: saved.Chunked}
 			defer s.start(l.proxy, c, grip.StreamFormat, saved, s.writeChunk)()
+			s.expectCut(true)
 			return s, nil
 		})
 	}

@@ -1,0 +1,134 @@
+package hold
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"syscall"
+	"time"
+
+	"github.com/tidewater/relay"
+)
+
+// A FIN says too little in both directions. A client's may mean that it has gone, or only that it has
+// no more to say. The proxy's ends an HTTP/1.0 response that has no length, whether or not that is whole.
+
+const (
+	// flushDelay is the longest that a part of a response is buffered. Only a part that is sent shows that a client has gone.
+	flushDelay = time.Second
+	// resetDelay is the time between looks at a client that has sent a FIN.
+	resetDelay = 250 * time.Millisecond
+)
+
+// A wire is a client's connection, beneath TLS.
+type wire struct{ conn relay.Conn }
+
+func wireOf(c relay.Conn) wire {
+	if upper, ok := c.(interface{ NetConn() relay.Conn }); ok {
+		return wireOf(upper.NetConn())
+	}
+	return wire{c}
+}
+
+type wireKey struct{}
+
+// withWire is the server's ConnContext.
+func withWire(ctx context.Context, c net.Conn) context.Context {
+	if m, ok := c.(interface{ Movable() (relay.Conn, func()) }); ok {
+		inner, _ := m.Movable() // it is not released, so it stays for each request
+		return context.WithValue(ctx, wireKey{}, wireOf(inner))
+	}
+	return ctx
+}
+
+// control reports whether f was called, and succeeded.
+func (w wire) control(f func(fd int) error) (ok bool) {
+	if c, is := w.conn.(syscall.Conn); is {
+		if raw, err := c.SyscallConn(); err == nil {
+			_ = raw.Control(func(fd uintptr) { ok = f(int(fd)) == nil })
+		}
+	}
+	return ok
+}
+
+// isConnected is true after the client's FIN, and false after its reset.
+func (w wire) isConnected() bool {
+	return w.control(func(fd int) error {
+		_, err := syscall.Getpeername(fd)
+		return err
+	})
+}
+
+// resetOnClose chooses between a reset and a FIN. That also holds if the proxy is killed.
+func (w wire) resetOnClose(reset bool) {
+	var linger syscall.Linger
+	if reset {
+		linger.Onoff = 1
+	}
+	w.control(func(fd int) error {
+		return syscall.SetsockoptLinger(fd, syscall.SOL_SOCKET, syscall.SO_LINGER, &linger)
+	})
+}
+
+// cut follows resetOnClose. It goes round TLS, whose close_notify would say that the response is whole.
+func (w wire) cut() {
+	w.conn.Stay()
+	_ = w.conn.Close()
+}
+
+// A delivery sees one passed-through response to its end.
+type delivery struct {
+	wire
+	r        *http.Request
+	unframed bool // only the connection's end will show where it ends, and it is not yet whole
+}
+
+func newDelivery(r *http.Request) *delivery {
+	w, _ := r.Context().Value(wireKey{}).(wire)
+	return &delivery{wire: w, r: r}
+}
+
+// cancelIfGone ends ctx, the backend's request, at a reset. A client that has closed both halves answers the next part with one.
+func (d *delivery) cancelIfGone(ctx context.Context, cancel func()) {
+	context.AfterFunc(d.r.Context(), func() {
+		for ctx.Err() == nil && d.isConnected() {
+			time.Sleep(resetDelay)
+		}
+		cancel()
+	})
+}
+
+func (d *delivery) begin(response *http.Response) {
+	if d.unframed = d.conn != nil && !d.r.ProtoAtLeast(1, 1) && response.ContentLength < 0; d.unframed {
+		d.resetOnClose(true)
+	}
+}
+
+// finish is called unless the response is aborted. It flushes, since ReverseProxy ignores a failure to send the last part.
+func (d *delivery) finish(control *http.ResponseController) {
+	if d.unframed && control.Flush() == nil {
+		d.unframed = false
+		d.resetOnClose(false)
+	}
+}
+
+func (d *delivery) cutUnlessWhole() {
+	if d.unframed {
+		d.cut()
+	}
+}
+
+// expectCut has a stream that has no chunks end with a reset, unless that is undone for a clean end or a move.
+func (s *stream) expectCut(reset bool) {
+	if !s.chunked {
+		wireOf(s.conn).resetOnClose(reset)
+	}
+}
+
+// cut ends a stream that the backend has not ended.
+func (s *stream) cut() error {
+	if !s.chunked {
+		wireOf(s.conn).cut()
+	}
+	return s.leave()
+}
