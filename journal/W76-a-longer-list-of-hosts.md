@@ -7,7 +7,10 @@ while the other two kept the first. Drains then failed. No client was lost. That
 
 **Cause.** The store is the first three hosts by name, and nothing compared that with the members that a host already had.
 
-**Fix.** `setup` and `join` refuse, before they change anything, a list that has a member of the host's store but no longer among its first three. To refuse every change would also stop a mistyped address being put right.
+**Fix.** `setup` refuses, before it changes anything, a list that still has a member of the store, but no longer among its first three. To refuse every change would also stop a mistyped address being put right.
+
+**What failed.** The first fix read the members from the host's `relay.yaml`, unless that had been edited. Its tester added a comment, and split the store again. They now come from the files that `setup` wrote last time.
+That tester also grew a fleet of one host to three, once. The first member discarded its data at its next restart, and the daemons restored it.
 
 **Tests.** `TestTheFirstPageOfTheGuide` has a new step, which fails without it. See also `TestANewHostPushesNoMemberOutOfTheStore`.
 

@@ -46,7 +46,7 @@ func (f Fleet) WriteTickets(dir string) error {
 	if err := checkAuthority(configDir, kept); err != nil {
 		return err
 	}
-	if err := f.checkMembers(configDir); err != nil {
+	if err := f.checkMembers(dir); err != nil {
 		return err
 	}
 	if err := os.MkdirAll(dir, 0o700); err != nil {

@@ -28,9 +28,6 @@ func (t Ticket) Install(say func(string)) (err error) {
 			return err
 		}
 	}
-	if err := t.checkMembers(configDir); err != nil {
-		return err
-	}
 	if err := t.installCertificates(say); err != nil {
 		return err
 	}

@@ -3,25 +3,18 @@ package setup
 import (
 	"fmt"
 	"os"
-	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 )
 
-var memberLine = regexp.MustCompile(`(?m)^    - (\S+)=\S+$`)
-
 // checkMembers refuses new hosts whose names would push a member out of the store, for they would found a second one.
-// An edited file is left alone, so it loses no member.
+// The tickets in dir say who the members are, since a host's own files may have been edited.
 func (f Fleet) checkMembers(dir string) error {
-	text, _ := os.ReadFile(filepath.Join(dir, "relay.yaml")) // a new host has none
-	if !isUnedited(string(text)) {
-		return nil
-	}
-	for _, member := range memberLine.FindAllStringSubmatch(string(text), -1) {
-		if name := member[1]; f.Hosts[name].IsValid() && !slices.Contains(f.Stores(), name) {
+	for _, host := range f.Names() {
+		text, _ := os.ReadFile(TicketFile(dir, host)) // a new host has none
+		if was, err := ParseTicket(text); err == nil && slices.Contains(was.Stores(), host) && !slices.Contains(f.Stores(), host) {
 			return fmt.Errorf("%s runs the store, and this list would give that to %s, so nothing was changed; give new hosts names that sort last",
-				name, strings.Join(f.Stores(), ", "))
+				host, strings.Join(f.Stores(), ", "))
 		}
 	}
 	return nil

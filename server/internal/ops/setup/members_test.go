@@ -2,9 +2,10 @@ package setup
 
 import (
 	"net/netip"
-	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/tidewater/relay/server/internal/control/pki"
 )
 
 func TestANewHostPushesNoMemberOutOfTheStore(t *testing.T) {
@@ -18,7 +19,11 @@ func TestANewHostPushesNoMemberOutOfTheStore(t *testing.T) {
 	dir := t.TempDir()
 	first := fleet("gw1 gw2 gw3")
 	succeed(t, first.checkMembers(dir))
-	succeed(t, writeUnlessEdited(filepath.Join(dir, "relay.yaml"), render("relay.yaml", Ticket{Fleet: first, Name: "gw1"}), func(string) {}))
+	authority, err := pki.NewAuthority()
+	succeed(t, err)
+	for _, name := range first.Names() {
+		succeed(t, first.writeTicket(dir, name, authority))
+	}
 	for names, refused := range map[string]bool{
 		"gw1 gw2 gw3":           false,
 		"gw1 gw3 gw2":           false, // other addresses
