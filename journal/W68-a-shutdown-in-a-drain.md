@@ -14,3 +14,5 @@ serves and nobody has written it since. So a slow shutdown cannot delete the sec
 **What lost.** If the undrain deleted the order, an older command's undrain would leave it, and a plain reboot would then stay drained.
 
 **Cost.** One more write for each drain. If the store has just failed, that holds the command up for 5 s and is given up, since a drain can finish without the store. An older command does not write it.
+
+**The tester of that fix** did the same to `relay drain --detach`, which did not write its order again. It now does (`TestABootSparesADetachedDrainDuringWhichTheShutdownBegan`).

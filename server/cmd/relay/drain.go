@@ -81,14 +81,7 @@ func (f *drainFlags) drain(ctx context.Context, name string) error {
 
 func (f *drainFlags) start(ctx context.Context, c *admin.Client, name string) error {
 	var last admin.Progress
-	roles, err := c.OrderDrain(ctx, name)
-	if err == nil && roles.Front {
-		err = c.DrainFront(ctx, roles.FrontName) // which is too short to detach from
-	}
-	if err == nil && roles.Gateway {
-		err = c.StartDrain(ctx, roles.GatewayName, f.DrainOptions, func(p admin.Progress) { last = p })
-	}
-	if err != nil {
+	if err := c.StartHostDrain(ctx, name, f.DrainOptions, func(p admin.Progress) { last = p }); err != nil {
 		return err
 	}
 	if f.json {

@@ -55,6 +55,21 @@ func (c *Client) DrainHost(ctx context.Context, name string, o DrainOptions, wat
 	return c.drainRoles(ctx, roles, o, watch)
 }
 
+// StartHostDrain is like DrainHost, but returns once its gateway's drain has begun.
+func (c *Client) StartHostDrain(ctx context.Context, name string, o DrainOptions, watch func(Progress)) error {
+	roles, err := c.OrderDrain(ctx, name)
+	if err == nil && roles.Front {
+		err = c.DrainFront(ctx, roles.FrontName) // which is too short to detach from
+	}
+	if err == nil && roles.Gateway {
+		err = c.StartDrain(ctx, roles.GatewayName, o, watch)
+	}
+	if err == nil {
+		c.repeatOrder(ctx, roles)
+	}
+	return err
+}
+
 func (c *Client) drainRoles(ctx context.Context, roles Roles, o DrainOptions, watch func(Progress)) error {
 	begun := time.Now()
 	if !roles.Front {

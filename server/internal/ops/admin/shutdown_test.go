@@ -47,6 +47,19 @@ func TestABootSparesADrainDuringWhichTheShutdownBegan(t *testing.T) {
 	}
 }
 
+func TestABootSparesADetachedDrainDuringWhichTheShutdownBegan(t *testing.T) {
+	_, c := startIdle(t)
+	shutdown := sync.OnceFunc(func() {
+		drainToPowerOff(t, c, ignore)
+		check(t, c.Undrain(t.Context(), "gw1")) // as above
+		shutDown(t, c, func() {})
+	})
+	check(t, c.StartHostDrain(t.Context(), "gw1", admin.DrainOptions{}, func(admin.Progress) { shutdown() }))
+	if bootUndrains(t, c) {
+		t.Error("the boot undid an operator's drain")
+	}
+}
+
 func TestABootSparesADrainThatOvertookTheShutdown(t *testing.T) {
 	_, c := startIdle(t)
 	shutDown(t, c, func() { drainToPowerOff(t, c, ignore) })
