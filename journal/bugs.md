@@ -35,6 +35,7 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [L37: a proxy took its own pause for a slow backend (L37b is open)](L37-a-proxy-counts-its-own-pause.md)
 - [L40: the proxy cut 256 KiB out of the middle of an upload](L40-a-hole-in-an-upload.md)
 - [L39: a parked `Read` said "no input yet" of a full socket](L39-no-input-yet.md)
+- [L41: Tidewater dropped its last replies to a WebSocket client that half-closed](L41-a-half-closed-websocket.md)
 - [What is left of the lost data, clause by clause](L-verdicts.md)
 - [L15: a request that met `Shutdown` was dropped](L15-a-request-meets-shutdown.md)
 - [L16: `Shutdown` did not wait for HTTP/2](L16-shutdown-and-http2.md)

@@ -24,3 +24,19 @@ func limitUnsent(_, _ string, listener syscall.RawConn) error {
 	})
 	return errors.Join(err, failed)
 }
+
+// isReset sees a reset that has followed the client's end, which Read never reports.
+func isReset(conn relay.Conn) (reset bool) {
+	switch c := conn.(type) {
+	case interface{ NetConn() relay.Conn }:
+		return isReset(c.NetConn())
+	case syscall.Conn:
+		if raw, err := c.SyscallConn(); err == nil {
+			_ = raw.Control(func(fd uintptr) {
+				_, err := unix.Getpeername(int(fd))
+				reset = errors.Is(err, unix.ENOTCONN)
+			})
+		}
+	}
+	return reset
+}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/tls"
 	"errors"
+	"io"
 	"net"
 	"net/http"
 	"unicode/utf8"
@@ -39,6 +40,15 @@ func (l lineListener) AcceptConn() (relay.Conn, error) {
 
 // A lineConn sends each line as a message of its own.
 type lineConn struct{ *relayws.Conn }
+
+// Read takes an end with no close frame for a half-close, as on the other ports.
+func (c lineConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if errors.Is(err, io.ErrUnexpectedEOF) {
+		err = io.EOF
+	}
+	return n, err
+}
 
 func (c lineConn) Write(p []byte) (int, error) {
 	lines := make([][]byte, 0, 32)
