@@ -228,3 +228,4 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [W69: a mistake in the file kept a shutdown from draining (W69b is open)](W69-a-typo-and-a-reboot.md)
 - [W68b: the store loses an operator's order before the boot has read it (open)](W68b-a-lost-order.md)
 - [W75: the proxy cut an answer short, and over HTTP/1.0 it looked whole](W75-a-cut-answer-that-looks-whole.md)
+- [W79: the proxy cut a slow download that was still moving](W79-a-slow-download.md)

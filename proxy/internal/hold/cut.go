@@ -81,6 +81,7 @@ type delivery struct {
 	wire
 	r        *http.Request
 	unframed bool // only the connection's end will show where it ends, and it is not yet whole
+	sized    bool // it has a length, so its last part may be left in a buffer
 }
 
 func newDelivery(r *http.Request) *delivery {
@@ -99,14 +100,18 @@ func (d *delivery) cancelIfGone(ctx context.Context, cancel func()) {
 }
 
 func (d *delivery) begin(response *http.Response) {
+	d.sized = response.ContentLength > 0
 	if d.unframed = d.conn != nil && !d.r.ProtoAtLeast(1, 1) && response.ContentLength < 0; d.unframed {
 		d.resetOnClose(true)
 	}
 }
 
-// finish is called unless the response is aborted. It flushes, since ReverseProxy ignores a failure to send the last part.
+// finish is called unless the response is aborted. It flushes, since ReverseProxy ignores a failure to send the last part,
+// and nothing renews the deadline once the handler has returned.
 func (d *delivery) finish(control *http.ResponseController) {
-	if d.unframed && control.Flush() == nil {
+	if d.sized {
+		_ = control.Flush()
+	} else if d.unframed && control.Flush() == nil {
 		d.unframed = false
 		d.resetOnClose(false)
 	}

@@ -24,3 +24,5 @@ func (p *Proxy) SetHoldTime(d time.Duration) { p.hold.Store(int64(d)) }
 func (p *Proxy) SupposeIgnorance() { p.continuing.Store(neverContinues) }
 
 func (p *Proxy) StopWithin(patience time.Duration) (untold int) { return p.stopWithin(patience) }
+
+func (p *Proxy) SetStall(d time.Duration) { p.stall.Store(int64(d)) }

@@ -13,9 +13,6 @@ import (
 	"github.com/tidewater/relay/proxy/internal/awake"
 )
 
-// stallTimeout ends a response that the client has stopped taking, or the backend has stopped sending.
-const stallTimeout = time.Minute
-
 var errHeld = errors.New("the response has become a stream")
 
 // pass sends a request to the backend, and its response to the client, unless that says to hold.
@@ -25,6 +22,8 @@ func (p *Proxy) pass(w http.ResponseWriter, r *http.Request) {
 	before := p.look()                        // any response may become a stream
 	reply := newDelivery(r)
 	defer reply.cutUnlessWhole()
+	paced := &pace{wire: reply.wire, control: control, stall: time.Duration(p.stall.Load())}
+	defer paced.stop()
 	// A request that has arrived is passed on even if its client has left.
 	ctx, cancel := context.WithCancel(context.WithoutCancel(r.Context()))
 	defer cancel()
@@ -48,7 +47,7 @@ func (p *Proxy) pass(w http.ResponseWriter, r *http.Request) {
 				response.Header.Set("Connection", "close") // it may have to be, and only the head can say so
 			}
 			dropPrivate(response.Header)
-			response.Body = pacedBody{response.Body, control}
+			response.Body = pacedBody{response.Body, paced}
 			reply.begin(response)
 			return nil
 		},
@@ -98,19 +97,6 @@ func dropPrivate(h http.Header) {
 			delete(h, name)
 		}
 	}
-}
-
-type pacedBody struct {
-	io.ReadCloser
-	control *http.ResponseController
-}
-
-func (b pacedBody) Read(p []byte) (int, error) {
-	stalled := awake.AfterFunc(stallTimeout, func() { _ = b.Close() })
-	n, err := b.ReadCloser.Read(p)
-	stalled.Stop()
-	_ = b.control.SetWriteDeadline(time.Now().Add(stallTimeout))
-	return n, err
 }
 
 // readBody reads a response that the proxy must have whole.

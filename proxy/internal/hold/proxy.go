@@ -60,6 +60,7 @@ type Proxy struct {
 	continuing atomic.Int32    // see unsent.go
 	doubt      doubt           // of neverContinues
 	hold       atomic.Int64    // see holdTime
+	stall      atomic.Int64    // stallTimeout, except in tests
 	signed     atomic.Pointer[signature]
 	farewells  atomic.Int32 // that sayFarewell has yet to give
 	gaveUp     sync.Once    // each listener may call Stop
@@ -80,6 +81,7 @@ func New(ctx context.Context, log *backbone.Client, config Config) (*Proxy, erro
 		return nil, err
 	}
 	p := &Proxy{Config: config, archive: log, log: created.UnixNano()}
+	p.stall.Store(int64(stallTimeout))
 	p.requests, p.events, p.turns = newTransport(config), newTransport(config), make(chan struct{}, config.Calls)
 	p.share, p.stopping = make(chan struct{}, max(1, config.Calls/overdueShare)), make(chan struct{})
 	p.events.MaxConnsPerHost, p.events.ExpectContinueTimeout = config.Calls, math.MaxInt64 // see send
