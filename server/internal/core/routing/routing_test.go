@@ -87,12 +87,16 @@ func TestAFrontLeavesStandbyOnlyOnEvidence(t *testing.T) {
 }
 
 func TestAFrontTellsThoseWithNoDaemonUpToTheNextThatHasTheStore(t *testing.T) {
-	views := map[string]*View{"b": {}, "d": {HasStore: true}}
+	views := map[string]*View{"b": {Unheard: 1}, "d": {HasStore: true}}
 	following := []fleet.Front{{Name: "a"}, {Name: "b"}, {Name: "c"}, {Name: "d"}, {Name: "e"}}
-	for self, want := range map[View]string{{}: "ac", {HasStore: true}: "abc", {HasStore: true, Unheard: 1}: "ac"} {
+	for self, want := range map[View]string{{}: "ac", {HasStore: true}: "abc", {HasStore: true, Unheard: 1}: "abc", {HasStore: true, Unheard: 2}: "ac, later b"} {
 		var told string
-		for _, ward := range Wards(self, following, func(f fleet.Front) *View { return views[f.Name] }) {
+		wards, later := Wards(self, following, func(f fleet.Front) *View { return views[f.Name] })
+		for _, ward := range wards {
 			told += ward.Name
+		}
+		for _, ward := range later {
+			told += ", later " + ward.Name
 		}
 		if told != want {
 			t.Errorf("with %+v it tells %q, want %q", self, told, want)

@@ -18,14 +18,16 @@ func NeedsClaims(before, m fleet.Members) bool {
 // Wards returns those of the fronts that follow this one, in order, that it must tell. They end at
 // the first that can tell the rest, so that few fronts tell each. view returns nil if no daemon answers.
 // A daemon without the store is no better than none, but while this one lacks it too it has nothing to tell.
-// Nor does it steer such a front round a gateway that only this one has lost.
-func Wards(self View, following []fleet.Front, view func(fleet.Front) *View) (wards []fleet.Front) {
+// Nor does it steer such a front round a gateway that only this one has lost. Those may have to be told later.
+func Wards(self View, following []fleet.Front, view func(fleet.Front) *View) (wards, later []fleet.Front) {
 	for _, f := range following {
 		if v := view(f); v != nil && v.HasStore {
 			break
 		} else if v == nil || self.HasStore && v.Unheard >= self.Unheard {
 			wards = append(wards, f)
+		} else if self.HasStore {
+			later = append(later, f)
 		}
 	}
-	return wards
+	return wards, later
 }

@@ -34,7 +34,7 @@ func (f *front) tellWards(ctx context.Context, pinger *datapath.Pinger, members 
 		}
 		begun = f.table.position().Number > 0
 		_, off := f.progress.get()
-		wards := routing.Wards(f.view(), f.peers(), func(p fleet.Front) *routing.View {
+		wards, later := routing.Wards(f.view(), f.peers(), func(p fleet.Front) *routing.View {
 			if !slices.Contains(off, p.Name) {
 				for _, v := range askViews(ctx, pool, []fleet.Front{p}) {
 					return &v
@@ -43,6 +43,9 @@ func (f *front) tellWards(ctx context.Context, pinger *datapath.Pinger, members 
 			return nil
 		})
 		missed = map[fleet.Front]int{}
+		for _, p := range later {
+			missed[p] = 0
+		}
 		for _, p := range wards {
 			if missed[p] = before[p] + 1; slices.Contains(off, p.Name) {
 				missed[p] = 0 // it may come back as it was, and is told then
