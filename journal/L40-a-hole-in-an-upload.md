@@ -15,6 +15,10 @@ Closing after every early answer would have been simpler, but a small POST that 
 
 **Tests.** `TestAnUploadIsWholeThoughItsResponseHasBegun` and `TestAnUploadMayWaitForTheStartOfItsResponse` fail without the fix. The others in `duplex_test.go` cover refusals, `Expect`, a response that breaks, streams and moves. The tester's case is now whole.
 
+**What failed.** The tester of this fix lost an early answer by taking 70 s over the rest of the upload, as would have happened before it too. The end of the response was still in net/http's buffer, and its write deadline of a minute had passed.
+W79's flush cured that for a response with a length, but not for a chunked or an empty one. Now the deadline is renewed after the wait, at no cost.
+`TestAnEarlyAnswerOutlastsASlowUpload` fails without that. The tester's case gets its 401 and keeps its connection, with a length or with chunks.
+
 **Cost.** Once the response is over, a client that pauses for 5 s in the rest of its upload is closed; it had 5 minutes. If over 256 KiB of a chunked upload outlast a response whose head has gone, the connection is closed though the head did not say so.
 
 **What is left.** As before, an upload is cut short, and the backend sees an error, if the response ends first, if the response has begun and is silent for a minute, or if it has begun and the client closes its half.

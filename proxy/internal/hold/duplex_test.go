@@ -213,3 +213,32 @@ func TestAStreamThatAnswersAnUnfinishedUploadMoves(t *testing.T) {
 		w.equal(line, "one\n")
 	})
 }
+
+// The end of a response, or all of an empty one, is sent only after the rest of the upload.
+func TestAnEarlyAnswerOutlastsASlowUpload(t *testing.T) {
+	t.Parallel()
+	const stall, parts = 3 * time.Second, 40
+	for name, answer := range map[string]string{"chunked": "no", "empty": ""} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, hold.Config{Timeout: patience})
+			w.proxies[0].SetStall(stall)
+			u := w.beginUpload(false, parts, "", func(out http.ResponseWriter, _ *http.Request) {
+				defer close(w.gate)
+				if answer == "" {
+					out.Header().Set("Content-Length", "0")
+				}
+				out.WriteHeader(http.StatusUnauthorized)
+				fmt.Fprint(out, answer)
+				_ = http.NewResponseController(out).Flush()
+			})
+			<-w.gate
+			for range parts {
+				time.Sleep(stall * 3 / 2 / parts)
+				u.send([]byte("x"))
+			}
+			u.expectRest(u.head(http.StatusUnauthorized), answer)
+			u.expectKeptAlive()
+		})
+	}
+}

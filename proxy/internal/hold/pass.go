@@ -62,7 +62,9 @@ func (p *Proxy) pass(w http.ResponseWriter, r *http.Request) {
 		},
 	}).ServeHTTP(w, out)
 	reply.finish(control)
-	body.finish()
+	if waited := body.finish(); waited {
+		paced.renew() // the response's end has yet to be sent
+	}
 }
 
 // limited gives the backend some time to begin its response, from when it has been sent the whole request.

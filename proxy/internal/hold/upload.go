@@ -85,18 +85,19 @@ func (u *upload) setDeadline(t time.Time) { _ = http.NewResponseController(u.w).
 
 // finish reads the body to its end, or has the connection closed after the response. In full duplex,
 // net/http would panic if it came to that end itself, and would look for a request in a body that had failed.
-func (u *upload) finish() {
+func (u *upload) finish() (waited bool) {
 	if u.cut.Swap(true) || u.whole.Load() {
-		return
+		return false
 	}
 	// A client that expects 100 Continue may never send its body.
 	if u.r.Header.Get("Expect") == "" && !u.isLong() && u.discard() {
-		return
+		return true
 	}
 	u.interrupt()
 	u.setDeadline(time.Now().Add(discardPause)) // net/http reads on for a little, so that no reset overtakes the response
 	// Only a limit that is exceeded makes net/http close after a response whose head has gone.
 	_, _ = http.MaxBytesReader(u.w, io.NopCloser(strings.NewReader("x")), 0).Read(make([]byte, 1))
+	return true
 }
 
 // discard reports whether it has come to the end.
