@@ -169,6 +169,8 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [H52: all that was written on a hijacked GET was kept](H52-a-hijackers-output-was-kept.md)
 - [H62: nobody told a front without its daemon, if its teller had rebooted too](H62-a-teller-that-reboots.md)
 - [H63, and H63b (open): fronts without the store sent new clients to a dead gateway](H63-a-front-without-the-store.md)
+- [H63: fronts without the store sent new clients to a dead gateway](H63-a-front-without-the-store.md)
+- [H65: a backend that hung during a large upload was never timed out](H65-a-backend-that-hangs-in-an-upload.md)
 - [H61: a gate drops the copies of a successor that it has never heard of (open)](H61-a-successor-that-is-a-stranger.md)
 - [H64: a new gateway asks no lease of a front that it has never heard from (open)](H64-a-front-that-a-gate-never-met.md)
 

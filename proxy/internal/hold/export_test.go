@@ -26,3 +26,5 @@ func (p *Proxy) SupposeIgnorance() { p.continuing.Store(neverContinues) }
 func (p *Proxy) StopWithin(patience time.Duration) (untold int) { return p.stopWithin(patience) }
 
 func (p *Proxy) SetStall(d time.Duration) { p.stall.Store(int64(d)) }
+
+func (p *Proxy) SetUploadTime(d time.Duration) { p.uploadTime.Store(int64(d)) }

@@ -31,7 +31,7 @@ func (p *Proxy) pass(w http.ResponseWriter, r *http.Request) {
 	out.Body = body
 	defer body.abandon() // if the response is aborted
 	(&httputil.ReverseProxy{
-		Transport: limited{p.requests, p.Timeout, cancel},
+		Transport: limited{p.requests, time.Duration(p.uploadTime.Load()), p.Timeout, cancel},
 		Rewrite: func(pr *httputil.ProxyRequest) {
 			p.address(pr)
 			pr.Out.Trailer = nil // or they would get round the filter on headers
@@ -70,12 +70,15 @@ func (p *Proxy) pass(w http.ResponseWriter, r *http.Request) {
 // limited gives the backend some time to begin its response, from when it has been sent the whole request.
 type limited struct {
 	transport *http.Transport
+	sending   time.Duration // for the upload
 	timeout   time.Duration
 	cancel    func() // ends the request
 }
 
 func (l limited) RoundTrip(r *http.Request) (*http.Response, error) {
-	late := awake.NewTimer(l.cancel)
+	// The read deadline does not end an upload whose write to the backend is blocked. The timeout alone
+	// would be too short for such a write: a backend that is still reading may take minutes to wake it.
+	late := awake.AfterFunc(l.sending+l.timeout, l.cancel)
 	trace := &httptrace.ClientTrace{WroteRequest: func(httptrace.WroteRequestInfo) { late.Reset(l.timeout) }}
 	response, err := l.transport.RoundTrip(r.WithContext(httptrace.WithClientTrace(r.Context(), trace)))
 	if late.Stop() {

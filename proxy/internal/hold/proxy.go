@@ -61,6 +61,7 @@ type Proxy struct {
 	doubt      doubt           // of neverContinues
 	hold       atomic.Int64    // see holdTime
 	stall      atomic.Int64    // stallTimeout, except in tests
+	uploadTime atomic.Int64    // uploadTimeout, except in tests
 	signed     atomic.Pointer[signature]
 	farewells  atomic.Int32 // that sayFarewell has yet to give
 	gaveUp     sync.Once    // each listener may call Stop
@@ -82,6 +83,7 @@ func New(ctx context.Context, log *backbone.Client, config Config) (*Proxy, erro
 	}
 	p := &Proxy{Config: config, archive: log, log: created.UnixNano()}
 	p.stall.Store(int64(stallTimeout))
+	p.uploadTime.Store(int64(uploadTimeout))
 	p.requests, p.events, p.turns = newTransport(config), newTransport(config), make(chan struct{}, config.Calls)
 	p.share, p.stopping = make(chan struct{}, max(1, config.Calls/overdueShare)), make(chan struct{})
 	p.events.MaxConnsPerHost, p.events.ExpectContinueTimeout = config.Calls, math.MaxInt64 // see send
@@ -103,7 +105,7 @@ func wholeRecord(m fanout.Message) []byte {
 func (p *Proxy) Serve(ln relay.Listener) error {
 	server := &http.Server{
 		Handler: http.HandlerFunc(p.route), MaxHeaderBytes: maxHeader, ConnContext: withWire,
-		ReadHeaderTimeout: 30 * time.Second, ReadTimeout: 5 * time.Minute, IdleTimeout: 10 * time.Minute,
+		ReadHeaderTimeout: 30 * time.Second, ReadTimeout: uploadTimeout, IdleTimeout: 10 * time.Minute,
 	}
 	return relayhttp.Serve(server, streamListener{p.upgrader.Listener(ln), p})
 }

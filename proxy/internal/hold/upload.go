@@ -12,6 +12,9 @@ import (
 	"github.com/tidewater/relay/proxy/internal/awake"
 )
 
+// uploadTimeout is the time for a whole request.
+const uploadTimeout = 5 * time.Minute
+
 // What the backend has left of an upload is discarded, so that the connection can be used again, within these limits.
 const (
 	maxDiscard   = 256 << 10 // as in net/http
