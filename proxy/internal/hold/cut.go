@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tidewater/relay"
+	"github.com/tidewater/relay/proxy/internal/awake"
 )
 
 // A FIN says too little in both directions. A client's may mean that it has gone, or only that it has
@@ -18,6 +19,8 @@ const (
 	flushDelay = time.Second
 	// resetDelay is the time between looks at a client that has sent a FIN.
 	resetDelay = 250 * time.Millisecond
+	// finShare divides stallTimeout for a client that has sent a FIN. It has probably gone, and a drain gives up after 35 s.
+	finShare = 4
 )
 
 // A wire is a client's connection, beneath TLS.
@@ -90,12 +93,21 @@ func newDelivery(r *http.Request) *delivery {
 }
 
 // cancelIfGone ends ctx, the backend's request, at a reset. A client that has closed both halves answers the next part with one.
-func (d *delivery) cancelIfGone(ctx context.Context, cancel func()) {
+// There may be no next part, or no answer, so the response is also cut once the client has taken nothing for a time.
+func (d *delivery) cancelIfGone(ctx context.Context, cancel func(), patience time.Duration) {
 	context.AfterFunc(d.r.Context(), func() {
-		for ctx.Err() == nil && d.isConnected() {
-			time.Sleep(resetDelay)
+		defer cancel()
+		var taken uint64
+		var limit awake.Limit
+		for ; ctx.Err() == nil && d.isConnected(); time.Sleep(resetDelay) {
+			if n := d.acknowledged(); n > taken || limit.IsZero() {
+				taken, limit = n, awake.After(patience)
+			} else if limit.Passed() {
+				d.resetOnClose(true)
+				d.cut() // cancel would not end a write that is blocked
+				return
+			}
 		}
-		cancel()
 	})
 }
 

@@ -69,6 +69,7 @@ func TestAClientThatHasGoneFreesTheBackend(t *testing.T) {
 	t.Parallel()
 	for _, how := range []string{"reset", "close", "close with a length"} {
 		w, freed := newWorld(t, hold.Config{Timeout: patience}), make(chan struct{})
+		w.proxies[0].SetStall(10 * patience) // only the reset may free it
 		w.answerWith(func(out http.ResponseWriter, r *http.Request) {
 			if how == "close with a length" {
 				out.Header().Set("Content-Length", "1000000")

@@ -38,7 +38,7 @@ func (p *Proxy) pass(w http.ResponseWriter, r *http.Request) {
 			pr.Out.Header.Set("Grip-Sig", p.signature())
 		},
 		ModifyResponse: func(response *http.Response) error {
-			reply.cancelIfGone(ctx, cancel)
+			reply.cancelIfGone(ctx, cancel, paced.stall/finShare)
 			if response.StatusCode == http.StatusSwitchingProtocols {
 				return errMalformed.because(errors.New("it switches protocols"))
 			} else if response.Header.Get("Grip-Hold") != "" {

@@ -1,0 +1,63 @@
+package hold_test
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/tidewater/relay/proxy/internal/hold"
+)
+
+// To the proxy, this client looks like one that has closed both halves and whose reset never comes.
+func TestAClientThatTakesNothingAfterItsFINIsCut(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ backend, version string }{{"silent", "1.0"}, {"silent", "1.1"}, {"flood", "1.1"}} {
+		t.Run(c.backend+c.version, func(t *testing.T) {
+			t.Parallel()
+			w, freed := newWorld(t, hold.Config{Timeout: patience}), make(chan struct{})
+			if c.backend == "flood" {
+				freed = w.flood()
+			} else {
+				w.answerWith(func(out http.ResponseWriter, r *http.Request) {
+					sendPart(out, "hello\n")
+					<-r.Context().Done()
+					close(freed)
+				})
+			}
+			conn := w.fleet.Dial(w.here)
+			body := w.askRaw(conn, "/", c.version)
+			w.check(conn.CloseWrite())
+			select {
+			case <-freed:
+			case <-time.After(patience * 3 / 4): // the limit on a stall must not be what frees it
+				t.Fatal("the backend is still answering")
+			}
+			w.check(conn.SetDeadline(time.Now().Add(patience)))
+			if _, err := io.Copy(io.Discard, body); !errors.Is(err, syscall.ECONNRESET) {
+				t.Errorf("the response ended with %v, not a reset", err)
+			}
+		})
+	}
+}
+
+func TestAClientThatTakesBytesAfterItsFINIsNotCut(t *testing.T) {
+	t.Parallel()
+	const parts = 18 // seconds, which is over the limit
+	w := newWorld(t, hold.Config{Timeout: patience})
+	w.answerWith(func(out http.ResponseWriter, _ *http.Request) {
+		sendPart(out, "hello\n")
+		for range parts {
+			time.Sleep(time.Second)
+			sendPart(out, "x")
+		}
+	})
+	conn := w.fleet.Dial(w.here)
+	body := w.askRaw(conn, "/", "1.0")
+	w.check(conn.CloseWrite())
+	rest, err := io.ReadAll(body)
+	w.check(err)
+	w.equal(len(rest), parts)
+}
