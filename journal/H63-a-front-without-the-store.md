@@ -13,7 +13,7 @@
 **What failed.** The fix's tester cut a gateway from the store, the other gateways and the one front that had the store. That front then steered the other three round it, and 61 clients waited for the heal, who had not before.
 So a front tells none that has a daemon and reaches more gateways than it does. Such a front still misses a death, for as long as that lasts.
 
-The next tester showed that a front which had been passed over was never told afterwards. It now stays on the list.
+The next tester showed that a front which had been passed over was never told afterwards. It now stays on the list. A test covers the core's half of that, and only the tester's lab the daemon's.
 
 **H63b (open).** That tester also rebooted another gateway first. The stale fronts then miss one too, so the counts are equal, and 54 of 200 clients waited, against 7 to 13 before H63's fix.
 To compare which gateways, and not how many, takes a new field in a front's status. We kept the fix: the old bug took two faults, and this takes four. `TestNoFrontIsSteeredRoundAGatewayThatItCanReach` is expected to fail.

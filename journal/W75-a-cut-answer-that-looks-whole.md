@@ -28,5 +28,6 @@ and `TestAClientThatTakesBytesAfterItsFINIsNotCut` guards the first fix. `TestAC
 
 **Cost.** A client that closes with a FIN is noticed at the backend's next part, or after 15 s, and not at once. A drain waits for that.
 A client that has only half-closed is cut, and can tell, if the backend pauses for 15 s in mid-response, or if it reads so slowly that its TCP takes nothing for that long.
-A reset drops what the socket had yet to send of the cut response.
+A reset drops what the socket had yet to send of the cut response. The repair's tester showed that it also drops an earlier, pipelined answer which that client had left unread, and which used to arrive.
+We kept the reset: a plain close would leave a socket with bytes to deliver, which can fail a drain (K20).
 Each passed-through response with a length has one more timer, which was not measured. A GRIP stream still ends at its client's FIN, and that now shows.

@@ -9,7 +9,7 @@ while the other two kept the first. Drains then failed. No client was lost. That
 
 **Fix.** `setup` refuses, before it changes anything, a list that still has a member of the store, but no longer among its first three. To refuse every change would also stop a mistyped address being put right.
 
-**What failed.** The first fix read the members from the host's `relay.yaml`, unless that had been edited. Its tester added a comment, and split the store again. They now come from the files that `setup` wrote last time.
+**What failed.** The first fix read the members from the host's `relay.yaml`, unless that had been edited. Its tester added a comment, and split the store again. They now come from the files that `setup` wrote last time, so there is no check if those have been deleted.
 That tester also grew a fleet of one host to three, once. The first member discarded its data at its next restart, and the daemons restored it.
 
 **Tests.** `TestTheFirstPageOfTheGuide` has a new step, which fails without it. See also `TestANewHostPushesNoMemberOutOfTheStore`.

@@ -18,6 +18,21 @@ A find had to repeat on the unchanged programs, and to pass with its trigger lef
 **Most first fixes were wrong somewhere.** Those for S30, H50, K19c, L30, L31, L32, L35, W63b and W74 each broke something that had worked. H50's and L35's were undone.
 Every round of testers found something, the last one too. So there are more.
 
+## A second round
+
+Four new testers took fa527541 in the same way, and five more took the fixes.
+
+| who | found |
+|---|---|
+| the core | W67, H61 to H64 |
+| the clients and connectors | L35b, L37, L37b, L38 to L41, W75, W79 |
+| the operator's tools | W68, W68b, W69, W69b, W76 to W78 |
+| every promise | nothing new: see [the eleventh check](promise-check-11.md) |
+| testers of fixes | H63b, H65, and the mistakes in each entry's "What failed" |
+
+Two of those lost data in plain use of the proxy: L39 in a drain, and L40 in an upload. The handoff itself again lost nothing.
+The first fixes for W67, W75 and H63 each broke something that had worked, and were repaired. Those for W68 and W76 left a case out. This round too found more to its end.
+
 ## Leads that nobody followed
 
 These are from reading, or were seen once. None has a test.
@@ -36,3 +51,10 @@ These are from reading, or were seen once. None has a test.
 - A keep-alive that the backend acted on, and a balancer answered with 504, loses its answer (W70).
 - A server whose `Protocols` has only encrypted HTTP/2 now takes the unencrypted kind too (L16).
 - A lock file of another user's leaves a log's directory unlocked, with a warning (L31).
+- A backend that sends `100 Continue` by itself, and then 503 as it stops, may lose a proxy's messages.
+- After a death, an old socket in LAST-ACK on a reused port kept one client waiting for over 200 s.
+- Connections that were reset in a full worker's accept queue may not hold up a drain.
+- The package's `prerm` does not refuse if the agent is stopped or has failed.
+- A roll may miss a store's member that is on a host's second address, or is rejoining, and a front that has a gateway's name at another address.
+- On a fleet that was half upgraded from 0.1.0, the check's `half-open`, `stale-front` and `target-dies` each failed in their one run. The last looked like the checker's mistake.
+- When three hosts that were each a gateway and a front shut down together, two were still withdrawing their fronts after 100 s.
