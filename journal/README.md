@@ -3,7 +3,7 @@
 One entry for each design decision: the problem, the options with their numbers, and the wrong guesses. An entry tells how things
 stood when it was written, in the words and paths of that time. For how they stand now, read the [documents](../docs/README.md).
 
-[The bugs](bugs.md) lists the entries about bugs, by ID. [A check of the promises](promise-check-1.md) followed their fixes, [a second](promise-check-2.md) nearly all of them, [a third](promise-check-3.md) the later ones, [a fourth](promise-check-4.md) added rounds for attacks and the library, [a fifth](promise-check-5.md) followed the fixes for what that found, [a sixth](promise-check-6.md) ([reviewed](promise-check-6-review.md)) ran the whole audit, which turned out to [starve its own clients](U4-the-audit-starved-itself.md), [a seventh](promise-check-7.md) ran it on a quieter host, [an eighth](promise-check-8.md) found nothing new, [a ninth](promise-check-9.md) ran on an overloaded host, and [a tenth](promise-check-10.md) followed the fixes for what [testers](testers.md) found. The bench measured [what they cost](cost-of-the-fixes.md).
+[The bugs](bugs.md) lists the entries about bugs, by ID. [A check of the promises](promise-check-1.md) followed their fixes, [a second](promise-check-2.md) nearly all of them, [a third](promise-check-3.md) the later ones, [a fourth](promise-check-4.md) added rounds for attacks and the library, [a fifth](promise-check-5.md) followed the fixes for what that found, [a sixth](promise-check-6.md) ([reviewed](promise-check-6-review.md)) ran the whole audit, which turned out to [starve its own clients](U4-the-audit-starved-itself.md), [a seventh](promise-check-7.md) ran it on a quieter host, [an eighth](promise-check-8.md) found nothing new, [a ninth](promise-check-9.md) ran on an overloaded host, and [a tenth](promise-check-10.md) and [an eleventh](promise-check-11.md) followed the fixes for what [testers](testers.md) found. The bench measured [what they cost](cost-of-the-fixes.md).
 
 Older entries say *coroner* for the failure detector, *heir* for successor, *bury* or *condemn* for declare dead, and *dawdler* for an unfinished handshake.
 
