@@ -225,6 +225,8 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [T13: a test that ended in a move left its target a socket](T13-a-test-ends-in-a-move.md)
 - [T14: a test closed a socket that it had never filled](T14-a-socket-that-was-never-filled.md)
 - [T15: a test failed in a guest's sixth and seventh minutes](T15-when-jiffies-wrap.md)
+- [T16: an emulated drain outlasted a server's linger](T16-a-drain-outlasts-the-linger.md)
+- [T17: an overtaken ACK was taken for a clock that had gone back](T17-an-overtaken-ack.md)
 - [T10: a guest's kernel wrote over its own memory](T10-an-oops-in-a-guest.md)
 - [A test saw a moving connection on two gateways](served-twice-in-a-test.md)
 - [W68: a shutdown took an operator's drain for its own](W68-a-shutdown-in-a-drain.md)

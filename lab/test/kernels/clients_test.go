@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"net"
-	"strings"
 	"testing"
 	"time"
 
@@ -67,19 +66,6 @@ func (w waiter) readToEnd() {
 	}
 }
 
-// withHalfClosed keeps clients half closed, and behind in their reading, during
-// one move. They cannot stay for the whole test: a server lingers only a minute.
-func withHalfClosed(t *testing.T, f *labtest.Fleet, move func()) {
-	waiters := dialWaiters(t, f, backlog)
-	for _, w := range waiters {
-		check(t, w.CloseWrite())
-	}
-	move()
-	for _, w := range waiters {
-		w.readToEnd()
-	}
-}
-
 // loseCopies keeps from the clients the resent copies and the probes that an agent forges, which
 // have a hop limit of their own. One that crossed with a segment of the socket's would be
 // dropped for its timestamp, though no clock had stepped back.
@@ -99,12 +85,4 @@ func onClient(t *testing.T, f *labtest.Fleet, argv ...string) string {
 		t.Fatalf("%v: exit status %d\n%s%s", argv, r.Code, r.Stdout, r.Stderr)
 	}
 	return r.Stdout
-}
-
-// wantNoOldTimestamps fails if a move set a socket's clock back, or changed its unit.
-func wantNoOldTimestamps(t *testing.T, f *labtest.Fleet) {
-	t.Log(onClient(t, f, "nft", "list", "table", "inet", "copies"))
-	if drops := onClient(t, f, "nstat", "--ignore", "--noupdate", "TcpExtPAWS*"); strings.Contains(drops, "PAWS") {
-		t.Errorf("the clients dropped segments for their timestamps:\n%s", drops)
-	}
 }

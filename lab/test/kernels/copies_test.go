@@ -45,10 +45,7 @@ func tapClient(t *testing.T, f *labtest.Fleet) (tap *capture.Tap) {
 
 // wantCopiesInTime holds each forged segment to the socket's own clock, and so to its unit. It is stamped no
 // earlier than the data that it repeats, and no later than the last that the socket sends in the next second or so.
-func wantCopiesInTime(t *testing.T, tap *capture.Tap) {
-	trace, err := capture.Close([]*capture.Tap{tap})
-	check(t, err)
-	forged := func(s capture.Segment) bool { return s.HopLimit > 128 }
+func wantCopiesInTime(t *testing.T, trace capture.Trace) {
 	compared := 0
 	for flow, all := range trace.Flows {
 		all = slices.DeleteFunc(all, func(s capture.Segment) bool { return s.Timestamp == 0 || s.Flags&capture.RST != 0 })

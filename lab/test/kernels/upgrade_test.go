@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewater/relay/server/lab"
 	"github.com/tidewater/relay/server/lab/fleet"
+	"github.com/tidewater/relay/server/lab/judge/capture"
 	"github.com/tidewater/relay/server/lab/labtest"
 )
 
@@ -52,8 +53,11 @@ func TestUpgradingTheKernel(t *testing.T) {
 			w.finish()
 		}
 	}
-	wantNoOldTimestamps(t, u.Fleet)
-	wantCopiesInTime(t, tap)
+	drops := dropsForTimestamps(t, u.Fleet)
+	trace, err := capture.Close([]*capture.Tap{tap})
+	check(t, err)
+	wantNoOldTimestamps(t, drops, trace)
+	wantCopiesInTime(t, trace)
 }
 
 // exercise leaves both gateways serving, and every connection on the guest.
