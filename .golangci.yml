@@ -3,6 +3,8 @@ linters:
   default: standard
   enable: [bodyclose, errorlint, misspell, nilerr, unconvert, unparam, usestdlibvars, depguard]
   settings:
+    misspell:
+      ignore-rules: [mosquitto]
     depguard:
       # Imports run one way: ops > daemon > control > kernel > core. The lab may import them all.
       rules:

@@ -6,7 +6,8 @@ PROGRAMS := $(sort $(dir $(wildcard ./*/cmd/*/main.go ./examples/*/main.go)))
 # The lab makes network namespaces, so the demo and the tests need root.
 AS_ROOT := $(if $(filter 0,$(shell id -u)),,sudo --preserve-env env "PATH=$(PATH)")
 
-.PHONY: build deb rivals compare demo test test-all test-race race-datapath race-rest test-fleets test-kernels audit sim mutate lint generate check-generated
+.PHONY: build deb rivals compare demo test test-deps test-units test-one-fleet test-all test-race test-fleets test-quiet-fleets test-busy-fleets
+.PHONY: test-kernels kernel-deps test-kernel-suites test-kernel-fleets audit sim mutate lint generate-deps generate check-generated
 
 build:
 	CGO_ENABLED=0 $(GO) build -o bin/ $(PROGRAMS)
@@ -30,33 +31,47 @@ demo: build
 
 # The suites that start many fleets.
 LONG := /lab(/test/.*|/bench)?$$
+# Those of them that load their fleets, and judge stalls.
+BUSY := /lab/(bench|test/chaos|test/scale)$$
 
-# Everything that needs no fleet, and then one fleet that is drained and rebooted. A few minutes.
-test: build
+# Everything that needs no fleet, and beside it one fleet that is drained and rebooted.
+test: build test-deps
+	$(MAKE) --no-print-directory -j$(if $(filter 1 2 3,$(shell nproc)),1,2) test-units test-one-fleet
+
+test-deps:
 	$(AS_ROOT) scripts/install-test-deps.sh
+
+test-units:
 	$(AS_ROOT) $(GO) test -timeout 30m $$($(GO) list work | grep -vE '$(LONG)')
-	$(AS_ROOT) $(GO) test ./lab/test/e2e -run EveryGatewayInTurn
+
+test-one-fleet:
+	$(AS_ROOT) $(GO) test -count 1 ./lab/test/e2e -run EveryGatewayInTurn
 
 test-all: test mutate test-race test-fleets
 
-test-race: race-datapath race-rest
+test-race:
+	$(AS_ROOT) $(GO) test -race -timeout 30m ./... ./fanout/... ./proxy/... ./server/... ./examples/...
 
-# Apart, since it takes minutes and leaves the host idle: CI runs it beside other work.
-race-datapath:
-	$(AS_ROOT) $(GO) test -race -timeout 30m ./server/internal/kernel/datapath
+test-fleets: test-quiet-fleets test-busy-fleets
 
-race-rest:
-	$(AS_ROOT) $(GO) test -race -timeout 30m $$($(GO) list ./... ./fanout/... ./proxy/... ./server/... ./examples/... | grep -v /kernel/datapath$$)
+# A package's time includes its wait for a lab: see lab/labtest/slot.go. Go's cache of results would miss a change to the programs in bin/
+test-quiet-fleets: build test-deps
+	$(AS_ROOT) $(GO) test -count 1 -timeout 6h $$($(GO) list work | grep -E '$(LONG)' | grep -vE '$(BUSY)|/kernels$$')
 
-# A package's time includes its wait for a lab, and every four cores run one at a time.
-test-fleets: build
-	$(AS_ROOT) scripts/install-test-deps.sh
-	$(AS_ROOT) $(GO) test -timeout 85m $$($(GO) list work | grep -E '$(LONG)' | grep -v /kernels$$)
+test-busy-fleets: build test-deps
+	$(AS_ROOT) $(GO) test -count 1 -timeout 6h $$($(GO) list work | grep -E '$(BUSY)')
 
 # Debian's Linux 6.1 and 6.12, in emulated guests. See docs/reference/kernels.md.
-test-kernels:
+test-kernels: test-kernel-suites test-kernel-fleets
+
+kernel-deps:
 	$(AS_ROOT) scripts/apt-install.sh busybox-static cpio dbus e2fsprogs ethtool iproute2 kmod nftables procps qemu-system-x86 systemd xz-utils
-	$(AS_ROOT) $(GO) test -count 1 -timeout 85m ./lab/test/kernels
+
+test-kernel-suites: kernel-deps
+	$(AS_ROOT) $(GO) test -count 1 -timeout 6h ./lab/test/kernels -run '^TestSuites$$'
+
+test-kernel-fleets: kernel-deps
+	$(AS_ROOT) $(GO) test -count 1 -timeout 85m ./lab/test/kernels -skip '^TestSuites$$'
 
 # Checks the promises from outside, in about ten minutes. See lab/audit/README.md.
 audit: build
@@ -77,8 +92,10 @@ mutate:
 lint:
 	$(GO) run $(LINT) run $(MODULES:=/...)
 
-generate:
+generate-deps:
 	$(AS_ROOT) scripts/apt-install.sh clang-14 llvm-14 libbpf-dev protobuf-compiler
+
+generate: generate-deps
 	$(GO) build -o bin/tools/ tool
 	PATH="$(CURDIR)/bin/tools:$$PATH" $(GO) generate work
 

@@ -32,15 +32,15 @@ type ListenConfig struct {
 
 	// Gather is how long input for parked connections may wait for more, once some has just
 	// come. A few milliseconds save a busy server a good part of its CPU, which would go on
-	// waking threads. By default input waits only behind a crowd, and for 1 ms.
+	// waking threads. By default input waits only behind a crowd, and for 1 ms. A lone connection's waits half as long as Gather.
 	//
 	// It is off since every request may wait that much longer. Set it where CPU is short. Its gain was not measured alone: with three other
 	// changes, a delivery's CPU fell from 65-69 to 45-50 µs. See journal/wake-ups.md.
 	Gather time.Duration
 
 	// MaxState is the size of the largest state that may travel. A connection
-	// with more stays where it is, unless its listener is closed and nobody would
-	// serve it there. The default is 1 MiB.
+	// with more stays where it is, unless its listener is closed.
+	// The default is 1 MiB.
 	MaxState int
 
 	// Linger is how long a closed connection may wait for a client that answers,
@@ -70,4 +70,12 @@ func (c ListenConfig) Listen(network, address string) (Listener, error) {
 	c.MaxState = cmp.Or(c.MaxState, 1<<20)
 	c.Linger = cmp.Or(c.Linger, time.Minute)
 	return c.listen(network, address)
+}
+
+func (l listener) AcceptConn() (Conn, error) {
+	c, err := l.Listener.AcceptConn()
+	if err != nil {
+		return nil, err
+	}
+	return c, nil
 }

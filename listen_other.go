@@ -2,10 +2,21 @@
 
 package relay
 
-import "context"
+import (
+	"net"
+
+	"github.com/tidewater/relay/internal/portable"
+)
+
+type baseConn = portable.Conn
+
+// A listener gives its connections the type Conn, which the package beneath cannot name.
+type listener struct{ *portable.Listener }
 
 func (c ListenConfig) listen(network, address string) (Listener, error) {
-	return c.listenPortably(network, address)
+	ln, err := portable.Listen(net.ListenConfig{KeepAlive: c.KeepAlive, Control: c.Control}, network, address)
+	if err != nil {
+		return nil, err
+	}
+	return listener{ln}, nil
 }
-
-func saveWakeups(context.Context) {}

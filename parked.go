@@ -7,11 +7,13 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+
+	"github.com/tidewater/relay/internal/poll"
 )
 
 // ErrWouldBlock is returned by the Read of a parked connection that has no input.
 // Nothing is lost, even in the middle of a TLS record or a WebSocket frame.
-var ErrWouldBlock = errors.New("relay: no input yet")
+var ErrWouldBlock = poll.ErrWouldBlock
 
 // A Handler serves one parked connection. Its methods are never called at the same time.
 //
@@ -126,4 +128,4 @@ func (p *parkedConn) endIfPanicking() {
 // It is off unless called, since it affects the whole process, and a timer may then be 2 ms late. Call it in a process that does little but
 // serve many connections. Its control of GOMAXPROCS cut a delivery's CPU from 65-66 to 60-62 µs. The gain of its timers was not measured
 // alone. See journal/wake-ups.md.
-func SaveWakeups(ctx context.Context) { saveWakeups(ctx) }
+func SaveWakeups(ctx context.Context) { poll.SaveWakeups(ctx) }

@@ -31,19 +31,15 @@ package relay
 
 import (
 	"context"
-	"errors"
 	"net"
+
+	"github.com/tidewater/relay/internal/worker"
 )
 
 // ErrMoving is returned by a Conn's Read once the connection has been asked to
 // move. The application answers by calling Handoff. If it closes the connection
 // instead, the drain stops and fails, so that others are not lost the same way.
-var ErrMoving = errors.New("relay: connection is moving")
-
-// maxUnflushed bounds the output that the library holds for a connection that is parked or moving.
-const maxUnflushed = 8 << 20
-
-var errBacklog = errors.New("relay: the client is too far behind")
+var ErrMoving = worker.ErrMoving
 
 // A Conn is a connection that can move. Layers such as relaytls wrap one Conn
 // in another, each carrying its own state.
@@ -76,7 +72,8 @@ type Conn interface {
 	// Handoff gives the connection up, with the application's state. It will
 	// come out of Accept again: on another host, or here if the move fails.
 	// Afterwards this Conn is spent, and Close does nothing. A Write that has
-	// begun completes, and any later one fails and writes nothing.
+	// begun completes, and any later one fails and writes nothing. It does not keep state.
+	// If the listener is closed, Handoff waits for a home as its Close does.
 	Handoff(state []byte) error
 
 	// Stay keeps the connection here until release is called, for work whose
@@ -124,10 +121,13 @@ type Conn interface {
 // should pass Accept on as Accept.
 //
 // After Close, the connections that are being served stay until they end, and a
-// drain waits for them: Retire is what moves them. Close waits a moment for the host's
-// other workers to take the clients that were never accepted. Go on calling Accept until
-// it fails, since it still returns the rest, and those whose move had begun and then failed.
-// What comes back later waits for another worker, or for [Serve]. Retire says when none is left.
+// drain waits for them: Retire is what moves them. The others need a home: clients that were
+// never accepted, unfinished handshakes, and moves that are undecided. Close returns, and Accept
+// fails, only when each has gone to another worker or come out of Accept. The process may then exit.
+// So go on calling Accept until it fails, in another goroutine than Close.
+//
+// That wait has no bound: a server that needs one calls Retire instead.
+// Close does not wait for those that no other worker could take, as on a host with no agent.
 type Listener interface {
 	net.Listener
 
@@ -147,7 +147,7 @@ type Listener interface {
 	Draining() <-chan struct{}
 
 	// Retire stops accepting new clients, and has the agent hand every
-	// connection to the other workers on this host. Keep calling Accept
+	// connection to the other workers on this host, or to other gateways if it has none. Keep calling Accept
 	// meanwhile, for those that come back. Once the last has gone or ended,
 	// Retire returns nil, the listener is closed, and the process may exit.
 	Retire(ctx context.Context) error

@@ -1,10 +1,13 @@
 package relay
 
 import (
+	"context"
 	"errors"
 	"log/slog"
 	"net"
 	"runtime/debug"
+
+	"github.com/tidewater/relay/internal/worker"
 )
 
 // Serve calls handle on a new goroutine for each connection, whether new, moved
@@ -17,24 +20,24 @@ func Serve(ln Listener, handle func(Conn)) error {
 }
 
 func acceptAll(ln Listener, start func(Conn)) error {
+	if err := acceptUntilFailure(ln, start); !errors.Is(err, net.ErrClosed) {
+		return err
+	}
+	go func() { // Retire may yet start a move, and that may fail
+		for worker.Beneath(ln).AwaitReturn(context.Background()) {
+			_ = acceptUntilFailure(ln, start)
+		}
+	}()
+	return nil
+}
+
+func acceptUntilFailure(ln Listener, start func(Conn)) error {
 	for {
 		c, err := ln.AcceptConn()
-		if errors.Is(err, net.ErrClosed) {
-			go acceptLate(ln, start)
-			return nil
-		}
 		if err != nil {
 			return err
 		}
 		start(c)
-	}
-}
-
-func acceptLate(ln Listener, start func(Conn)) {
-	if late, ok := ln.(interface{ AcceptLate() Conn }); ok {
-		for c := late.AcceptLate(); c != nil; c = late.AcceptLate() {
-			start(c)
-		}
 	}
 }
 

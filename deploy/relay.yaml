@@ -16,6 +16,9 @@ addr: 10.0.10.1
 # This node's name in the fleet. The default is the host's name. Set it before you rename the host.
 #name: gw1
 
+# A name for the hosts that may fail, or be drained, together. By default it has none.
+#zone: zone1
+
 # The link that carries the service's traffic, on a gateway or a front.
 #link: eth0
 
@@ -42,13 +45,20 @@ agent:
   # Ports that clients may reach at the VIPs though no worker has them. By default there are none.
   #open-port: [80, 443]
 
+  # What workers may dial from the egress addresses, each as [USER@]ADDRESS[/BITS][:PORT]. By default nothing.
+  #allow-backend: [10.0.1.0/24, "app@10.0.2.5:5432"]
+
+  # How many clients a second the whole fleet resets when several gateways die at once. Set it to what your login can take.
+  #reset-rate: 10000
+
   # Where the gate is pinned, so that it outlives the agent. To change it, drain the node and reboot.
   #pin-dir: /sys/fs/bpf/relay
 
 front:
   #pin-dir: /sys/fs/bpf/relay
 
-  # How long a gateway that no front hears keeps its connections. See liveness.md.
+  # How long a gateway that no front hears keeps its connections. Its clients wait that long after a crash,
+  # and must all log in again after any longer cut. Any period from 5s up is sound. See liveness.md.
   #grace: 1m0s
 
 # For 'relay store', in a fleet with no etcd of its own.

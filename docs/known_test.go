@@ -12,8 +12,9 @@ import (
 )
 
 var (
-	knownRow  = regexp.MustCompile(`(?m)^\| ([A-Z]\d+[a-z]?) \|`)
-	knownTest = regexp.MustCompile(`testkit\.KnownBug\(\w+, "([^"]+)"\)`)
+	knownRow   = regexp.MustCompile(`(?m)^\| ([A-Z]\d+[a-z]?) \|`)
+	knownLimit = regexp.MustCompile(`<!-- ([A-Z]\d+[a-z]?) -->`)
+	knownTest  = regexp.MustCompile(`testkit\.KnownBug\(\w+, "([^"]+)"\)`)
 )
 
 func TestEveryKnownIssueHasATestAndEverySuchTestIsListed(t *testing.T) {
@@ -22,6 +23,9 @@ func TestEveryKnownIssueHasATestAndEverySuchTestIsListed(t *testing.T) {
 	listed, shown := map[string]bool{}, map[string]bool{}
 	for _, row := range knownRow.FindAllStringSubmatch(section, -1) {
 		listed[row[1]] = true
+	}
+	for _, limit := range knownLimit.FindAllStringSubmatch(prose(t, "reference/limits.md"), -1) {
+		listed[limit[1]] = true
 	}
 	err := filepath.WalkDir("..", func(path string, _ fs.DirEntry, err error) error {
 		if path == filepath.Join("..", "bin") { // other tests are building there
@@ -40,6 +44,6 @@ func TestEveryKnownIssueHasATestAndEverySuchTestIsListed(t *testing.T) {
 		t.Fatal(err)
 	}
 	if !maps.Equal(listed, shown) {
-		t.Errorf("the README lists %v, but tests are expected to fail for %v", slices.Sorted(maps.Keys(listed)), slices.Sorted(maps.Keys(shown)))
+		t.Errorf("the README and the limits list %v, but tests are expected to fail for %v", slices.Sorted(maps.Keys(listed)), slices.Sorted(maps.Keys(shown)))
 	}
 }

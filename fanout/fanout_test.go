@@ -184,3 +184,16 @@ func FuzzABatchNeverPanics(f *testing.F) {
 		_ = w.Receive(batch)
 	})
 }
+
+// It takes the race detector to fail.
+func TestTopicsMayBeListedWhileTheHubIsReset(t *testing.T) {
+	hub := NewHub(nil, nil)
+	s := hub.NewSubscriber(nil, func() {})
+	s.Add("news")
+	done := make(chan struct{})
+	go func() { hub.Reset(); close(done) }()
+	if got := s.Topics(); !slices.Equal(got, []string{"news"}) {
+		t.Errorf("it has %q", got)
+	}
+	<-done
+}

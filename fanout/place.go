@@ -38,13 +38,6 @@ func (s *Subscriber) Drop(topic string) {
 	s.discard(func(m *message) bool { return m.topic == topic })
 }
 
-// Queued returns how many bytes are waiting to be taken.
-func (q *queue) Queued() int {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	return q.bytes
-}
-
 func (q *queue) discard(unwanted func(*message) bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()

@@ -17,7 +17,7 @@ func (h *Hub) Meet(ctx context.Context, router Mark) error {
 	if known {
 		return nil
 	}
-	unmarked := seen.Log == 0 || router.Log == 0 // the hub is new, or a router is of an earlier release
+	unmarked := seen.Log == 0 // the hub is new
 	held, err := h.holds(ctx, seen)
 	if err != nil {
 		return err

@@ -110,6 +110,8 @@ func (s *Subscriber) Len() int { return len(s.subs) }
 
 // Topics returns what the subscriber subscribes to.
 func (s *Subscriber) Topics() []string {
+	s.hub.mu.Lock()
+	defer s.hub.mu.Unlock()
 	topics := make([]string, len(s.subs))
 	for i, sub := range s.subs {
 		topics[i] = sub.topic.name

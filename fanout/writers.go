@@ -46,7 +46,16 @@ func (w *writers) add(s *Subscriber) {
 	}
 }
 
+// growStack makes room at once for a write through TLS. Each later doubling would have to adjust every frame by then in use.
+//
+//go:noinline
+func growStack() {
+	var room [10 << 10]byte
+	runtime.KeepAlive(&room)
+}
+
 func (w *writers) run() {
+	growStack()
 	var turn [perTurn]*Subscriber
 	for n := w.take(turn[:]); n > 0; n = w.take(turn[:]) {
 		for _, s := range turn[:n] {

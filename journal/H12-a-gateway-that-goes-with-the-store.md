@@ -33,7 +33,7 @@ The real one has each front's floor before either barrier passes.
 
 **Cost.** One field in a gateway's record. Four agents read a census every 2 s for as long as it lasts. Each packet that they have no connection for is copied to every skipped gateway.
 
-**Still open.** That copying is why at most 12 are skipped (`TestARackThatGoesWithTheStoresContentsGetsSuccessors`). Nor is any while the fronts hear one that is missing, which is serving by its own routes,
+**Still open.** That copying was why at most 12 were skipped, [until the fronts gave their tables](spreading-successors.md) (`TestARackThatGoesWithTheStoresContentsGetsSuccessors`). Nor is any while the fronts hear one that is missing, which is serving by its own routes,
 and whose buckets cannot be told from the others'. Only the fronts' tables could say whose each bucket was.
 Nor while a front runs without its daemon, since it may remember a gateway or an epoch that nobody else does.
 

@@ -1,4 +1,4 @@
-# H61: a gate drops the copies of a successor that it has never heard of (open)
+# H61: a gate drops the copies of a successor that it has never heard of
 
 **Found by:** a tester of the core.
 
@@ -26,3 +26,9 @@ None was tried, since none is both small and safe.
 - **Gates take copies from anybody.** Then any host that can reach UDP 7401 could put packets into connections.
 
 **Cost.** None: no program has changed.
+
+## The fix
+
+A gate that gets a stranger's packet asks a front who owns that packet's bucket, and adds that owner to its members. The front's table already knows, so it needs no list of members, and the stranger's own address is never believed.
+The question has the gate's incarnation and clock, so an answer is good for 2 s. A front without the store gives none. A front of 63ae1b46 drops the question, since it has the kind of an answer to a ping.
+The client's packet is lost, and its next gets through. The old test had no fronts; `TestAGateLearnsOfAnOwnerThatJoinedWhileItsAgentWasAway` has real packets, and a client that carries on.

@@ -15,7 +15,9 @@ So a front tells none that has a daemon and reaches more gateways than it does. 
 
 The next tester showed that a front which had been passed over was never told afterwards. It now stays on the list. A test covers the core's half of that, and only the tester's lab the daemon's.
 
-**H63b (open).** That tester also rebooted another gateway first. The stale fronts then miss one too, so the counts are equal, and 54 of 200 clients waited, against 7 to 13 before H63's fix.
+**H63b.** That tester also rebooted another gateway first. The stale fronts then miss one too, so the counts are equal, and 54 of 200 clients waited, against 7 to 13 before H63's fix.
 To compare which gateways, and not how many, takes a new field in a front's status. We kept the fix: the old bug took two faults, and this takes four. `TestNoFrontIsSteeredRoundAGatewayThatItCanReach` is expected to fail.
 
 **Cost.** H12's packets, for as long as that front lacks the store.
+
+**H63b, since fixed.** A front's status now names the gateways that it misses. One of 63ae1b46 is still compared by their number.

@@ -1,4 +1,6 @@
-# H64: a new gateway asks no lease of a front that it has never heard from (open)
+# H64: a new gateway asks no lease of a front that it has never heard from
+
+*[Cause 8](cause-8-death-by-timer.md) has since settled H64.*
 
 **Found by:** a tester of the core.
 

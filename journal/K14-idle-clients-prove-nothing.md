@@ -1,5 +1,7 @@
 # K14: idle clients do not show that their gateway is alive (partly open)
 
+*[Cause 8](cause-8-death-by-timer.md) has since settled K14.*
+
 **Found by:** the audit (finding 17); the review of 10ca791 listed it from the record.
 
 **Cause.** A successor knew that the old owner was serving only from acknowledgements that advance. An idle client sends none.

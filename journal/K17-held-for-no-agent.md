@@ -24,3 +24,5 @@ No start was wedged, and every client had its echo. An older agent started after
 A second kill dropped 16 packets, since the next agent takes the descriptor back and does not store it again. That is left so: an agent that crashes again and again is the one that gets rolled back.
 By reading, a target that is in doubt for over 15 s is not covered either, and an old frame meets the gate afresh, as it does after a pause.
 The lab's test still passes if the next agent opens a new queue instead of the kept one. Only the datapath's test shows that the queue is read.
+
+**Later.** The next agent set the kept device up again, which took it down for a moment. On a busy host the test lost held packets in 2 runs of 32. A kept device is now left up, and 24 runs lost none.

@@ -21,7 +21,7 @@ A request that arrives after the close meets a FIN, as on any server, and one th
 
 **Review.** The wait for `ConnState` made every `Shutdown` with a request under way half a second longer, even with no agent, and an HTTP/1.0 client waited as long for the end of its response.
 It is now skipped with no agent, and behind a response that ends its connection (`TestShutdownDoesNotDelayTheEndOfALastResponse`).
-A request that came to the host's own address, as a health check does, can go to no other worker. It waits until the process exits, and is then closed (`TestAHealthCheckThatMeetsShutdownIsAnsweredOrClosed`, under L7c): see [L8c](L8c-the-agent-keeps-copies.md).
+A request that came to the host's own address, as a health check does, can go to no other worker. It used to wait until the process exited ([L8c](L8c-the-agent-keeps-copies.md)). Its own worker now answers it (`TestAHealthCheckThatMeetsShutdownIsAnswered`): see [cause 6](cause-6-close-waits-for-a-home.md).
 
 **On Go 1.24** `net/http` still serves a request that it has read, and says `Connection: close`. So a request that was pipelined behind that one was dropped, and the test had been loosened to allow it.
 `relayhttp` now passes the connection on at the point where later versions close it, and the test is as it was on every version. It fails on 1.24 without that.

@@ -109,3 +109,5 @@ Each page has its own 2 s now. The cost is that a first "no", or a stranger's fi
 
 By reading, a "no" also goes unheard if the call fails: the server is full, or has a certificate for none of the names that the publisher was given. That is L2b's server that cannot be asked.
 A second reader saw that test fail with the shared limit put back, and found no more by reading.
+
+**Closed later,** with [its cause](cause-4-a-log-taken-on-trust.md).

@@ -22,3 +22,5 @@ A WebSocket that failed to open has no connection to move, so an exit still wait
 
 **L30d (open), which the fix caused.** Its testers drained a gateway whose reset clients had used a route that answers 503 for good. The drain failed after 35 s, where it used to give their ends up and pass.
 The fix stays, since a drain that fails and names its client is better than a backend that is wrong for good. Sending such an end to another proxy without its socket would cure both, and was not tried. `TestAResetClientOfARouteThatStaysAwayHoldsNoDrain` is expected to fail.
+
+L30d has since been fixed that way: see [cause 1](cause-1-connections-that-have-ended.md).

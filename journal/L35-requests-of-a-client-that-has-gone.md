@@ -1,4 +1,6 @@
-# L35: Tidewater dropped the last requests of a client that had gone (open)
+# L35: Tidewater dropped the last requests of a client that had gone
+
+Since fixed: see [cause 1](cause-1-connections-that-have-ended.md).
 
 **Found by:** a tester, from another tester's lead.
 

@@ -2,8 +2,9 @@
 
 One entry for each design decision: the problem, the options with their numbers, and the wrong guesses. An entry tells how things
 stood when it was written, in the words and paths of that time. For how they stand now, read the [documents](../docs/README.md).
+The authors, testers and reviewers that the entries mention are models.
 
-[The bugs](bugs.md) lists the entries about bugs, by ID. [A check of the promises](promise-check-1.md) followed their fixes, [a second](promise-check-2.md) nearly all of them, [a third](promise-check-3.md) the later ones, [a fourth](promise-check-4.md) added rounds for attacks and the library, [a fifth](promise-check-5.md) followed the fixes for what that found, [a sixth](promise-check-6.md) ([reviewed](promise-check-6-review.md)) ran the whole audit, which turned out to [starve its own clients](U4-the-audit-starved-itself.md), [a seventh](promise-check-7.md) ran it on a quieter host, [an eighth](promise-check-8.md) found nothing new, [a ninth](promise-check-9.md) ran on an overloaded host, and [a tenth](promise-check-10.md) and [an eleventh](promise-check-11.md) followed the fixes for what [testers](testers.md) found. The bench measured [what they cost](cost-of-the-fixes.md).
+[The bugs](bugs.md) lists the entries about bugs, by ID. [A check of the promises](promise-check-1.md) followed their fixes, [a second](promise-check-2.md) nearly all of them, [a third](promise-check-3.md) the later ones, [a fourth](promise-check-4.md) added rounds for attacks and the library, [a fifth](promise-check-5.md) followed the fixes for what that found, [a sixth](promise-check-6.md) ([reviewed](promise-check-6-review.md)) ran the whole audit, which turned out to [starve its own clients](U4-the-audit-starved-itself.md), [a seventh](promise-check-7.md) ran it on a quieter host, [an eighth](promise-check-8.md) found nothing new, [a ninth](promise-check-9.md) ran on an overloaded host, and [a tenth](promise-check-10.md) and [an eleventh](promise-check-11.md) followed the fixes for what [testers](testers.md) found. The bench measured [what they cost](cost-of-the-fixes.md). [A twelfth](promise-check-12.md) followed the fixes by cause, and [a thirteenth](promise-check-13.md) also struck pairs.
 
 Older entries say *coroner* for the failure detector, *heir* for successor, *bury* or *condemn* for declare dead, and *dawdler* for an unfinished handshake.
 
@@ -12,14 +13,21 @@ Older entries say *coroner* for the failure detector, *heir* for successor, *bur
 | entry | what was decided |
 |---|---|
 | [The unit of steering](unit-of-steering.md) | Buckets of about 30 connections move, and those that cannot are listed as stragglers. |
+| [Legs in the library](legs-in-the-library.md) | A client and its legs share one lock. Each leg is a message of its own, and closing the client closes them. |
+| [Groups](groups.md) | A client and its legs are one loan, named by its first socket. The agent keeps a leg until it is established. |
+| [A scope and a barrier](scope-and-barrier.md) | A follow-up is a handoff with another scope, and workers are asked in one way. It reads better, and is no shorter. |
 | [The commit protocol](commit-protocol.md) | The source decides alone, with one write to its gate. |
 | [Committing through the store](commit-through-the-store.md) | Built, measured and removed: a store's election would freeze clients for a second. |
+| [A slow store](a-slow-store.md) | A daemon goes on with its watch once the store has shown the same history. |
 | [Hold versus drop](hold-versus-drop.md) | Packets that arrive during a freeze are held, so no client's timer fires. |
 | [The datapath](datapath.md) | Fresh packets queue behind a replay. |
+| [The gate as a pipeline](gate-pipeline.md) | Its layout, the fields of its header, and one netlink library. |
 | [Behind a full link](full-link.md) | A socket moves once the kernel no longer charges it for a segment; Relay's own traffic goes first. |
 | [Slow links](slow-links.md) | A source waits for its vote while its socket shows the snapshots moving. Also: what a full queue drops in silence. |
 | [Late SYN-ACKs](late-syn-acks.md) | No handoff can wait for a SYN-ACK, so it goes in the same line as the handoff's messages. |
 | [Overload](overload.md) | Everything has a bound, and recovery needs nothing that may have run out. |
+| [A slow worker](a-slow-worker.md) | The yield's clock stops while a poll of the worker is out. A follow-up takes several buckets. |
+| [Handshakes move](handshakes-move.md) | An unfinished TCP handshake follows its bucket as numbers, and the owner makes its socket when the client answers. |
 | [Slow handshakes](slow-handshakes.md) | An unfinished handshake is given up only when it is in the way. |
 
 ## Sockets and kernels
@@ -38,13 +46,21 @@ Older entries say *coroner* for the failure detector, *heir* for successor, *bur
 | entry | what was decided |
 |---|---|
 | [The baseline](baseline.md) | The first version to keep the promises at 60,000, against which later ones are measured. |
+| [What removing the causes cost](cost-of-the-causes.md) | On a quiet host, nothing that three runs can show. |
+| [A short way through the gate](a-short-way-through-the-gate.md) | A packet's cost was cold caches, and half of it the meter. |
+| [A smaller gate](a-smaller-gate.md) | Maps that are nearly always empty are tries. |
 | [Batch size and pace](pace.md) | A drain slows down when its freezes grow long. |
+| [How many handoffs run at once](the-window.md) | A window of connections and bytes settles where the mean freeze meets a budget. |
+| [Smaller handoffs](smaller-handoffs.md) | Handoffs of 48 halve the freeze, and cost time and CPU. They are kept as a patch. |
 | [Giving way](giving-way.md) | A drain pauses while workers queue for a processor; their share of the processors was the worse signal. Its signal was replaced: see the next. |
 | [Wake-ups, and what a burst is](wake-ups.md) | A third of serving was waking threads. A drain tells a burst by its traffic. |
+| [What a worker spends](serving-in-a-burst.md) | Three fifths of a delivery is the send. The standard burst overloads the gateways, and no choice of threads helps. |
+| [The speed of each interface](interfaces.md) | One echo service, written six ways. A large state is the worst gap. |
 | [Fewer system calls](cheaper-repair.md) | Options are read once for each listener, and an ACK is provoked less often. |
 | [Repair in the worker](repair-in-worker.md) | Built and measured, and it gained nothing, so repair stays in the agent. |
 | [One worker for each bucket](one-worker-for-a-bucket.md) | Built and measured: 18% less CPU for a move, and not yet fit to keep. |
 | [The cost and the rate of a move](cost-of-a-move.md) | One worker for each bucket, finished; shared calls; five candidates built and taken back. 30% less CPU, and four aims missed. |
+| [A cheaper handoff](a-cheaper-handoff.md) | Shared writes and calls, one process for a handoff, and why a move still costs twice its aim. |
 | [Sending the fronts only what changed](steering-changes.md) | A gateway's claims are stored as a base and a log of changes, which cut the bytes of a drain tenfold. |
 | [Fan-out](fanout.md) | A router sends each worker only its topics, and a move, a gap and a restart are one case. |
 | [The speed targets, on the harder load](targets-2.md) | Half the stall, and still missed; two cases got slower. |
@@ -61,6 +77,7 @@ Older entries say *coroner* for the failure detector, *heir* for successor, *bur
 | [Parked connections](parked-connections.md) | Parking is a mode of the ordinary connection. It saves most of the memory, and no CPU for a send. |
 | [net/http](net-http.md) | net/http never reads past the end of a request, and an event stream moves by repeating its request. |
 | [A proxy that keeps nothing upstream](proxy.md) | `relay-proxy` speaks GRIP. A client's message either travels or is answered, and a position names its log. |
+| [relay-edge](edge.md) | A pair writes all that it reads, so it can move at any moment. Resets, tickets and reloads; why a message costs what it does in HAProxy. |
 | [The proxy at scale](proxy-at-scale.md) | It ran out of ports, and a backend's restart closed clients. Calls now take turns, and wait for `100 Continue`. Figures against Pushpin. |
 | [Layered state](layered-state.md) | TLS and WebSocket are listeners that save their own state. |
 | [The TLS record layer](tls-record-layer.md) | crypto/tls shakes hands, and we protect the records. |
@@ -76,6 +93,8 @@ Older entries say *coroner* for the failure detector, *heir* for successor, *bur
 | [Failing static](fail-static.md) | A gateway that stops answering keeps its connections. Only a reboot, an operator or a confirmed grace period makes it dead. |
 | [Three gaps in failing static](fail-static-gaps.md) | Packets carry their sender's clock; a gateway remembers the buckets that it gave up; a target with no agent is bypassed. |
 | [Ages of sockets](socket-ages.md) | Each agent leaves them for the next, since the kernel cannot say. |
+| [Egress addresses](egress-addresses.md) | A leg's tuple is solved for, so that it falls in its client's bucket. Successors search for a dead gateway's legs. |
+| [Checking the edge](checking-the-edge.md) | Chaos and the audit send some clients through `relay-edge`, when asked. |
 | [No router of our own](no-router.md) | A front announces through its kernel, and goes on standby only if other fronts do better. |
 | [Slow restarts](slow-restarts.md) | A starting agent waits for the kernel's lock on links, and its clients for their next try. Nothing was changed. |
 | [The store](store.md) | One record for each gateway, which the fleet can put back if all is lost. |
@@ -86,6 +105,8 @@ Older entries say *coroner* for the failure detector, *heir* for successor, *bur
 
 | entry | what was decided |
 |---|---|
+| [Deadlines and eviction](deadlines.md) | A deadline replaces every other patience, and only what is known not to move is evicted. |
+| [Many drains](many-drains.md) | Each source works out the same sharing of the targets, with no leader. |
 | [Rolling](roll.md) | Each drain gets patched targets of its own, and a hook cannot outlive the roll's lock. |
 | [Balancing](balancing.md) | Each gateway compares itself with 16 neighbours, and nobody is in charge. |
 | [Metrics](metrics.md) | A daemon samples itself, so a scrape cannot slow a handoff. |
@@ -94,13 +115,17 @@ Older entries say *coroner* for the failure detector, *heir* for successor, *bur
 | [Versions](versions.md) | The fleet has a version, and a build speaks a span of them. |
 | [Changing the authority](authority-rotation.md) | Relay does etcd's TLS for it, so nothing restarts. |
 | [Three clean hosts](three-clean-hosts.md) | The guide under real systemd: `init` and the drain at shutdown both gave up too soon. |
+| [Upgrading from a real release](upgrading-from-a-real-release.md) | Each host reboots, and the test runs the old programs. |
 | [Raising a fleet's versions](raising-versions.md) | They are kept among the members, in keys that only add up. |
 
 ## The code
 
 | entry | what was decided |
 |---|---|
+| [A log with no `max_bytes`](N17-no-max-bytes.md) | NATS discards nothing; only routers do. |
+| [A copy from an earlier run](N18-a-copy-from-an-earlier-run.md) | A retry across a restart of NATS fails, since nothing can show that its copy was synced. |
 | [Four modules](modules.md) | The library, the server, the examples and the lab live apart. |
+| [A faster CI](faster-ci.md) | More labs at once, a process for each of the datapath's tests, and three lanes. |
 | [The agent's parts](agent-parts.md) | The loop is reached only by its mailbox; twins in memory; reasons are codes. |
 
 ## Checking it
@@ -113,9 +138,14 @@ Older entries say *coroner* for the failure detector, *heir* for successor, *bur
 | [A harder bench](harder-bench.md) | Smaller updates, seeded bursts, busy clients, and one cheap client for everything. |
 | [Comparisons](comparisons.md) | Each rival gets a fresh lab, the same traffic, and every advantage. |
 | [The simulation](simulation.md) | The real protocol runs against models, a million schedules at a time. |
+| [Spreading successors](spreading-successors.md) | Shares that the members alone decide need not take turns at the store. |
 | [Simulating failover](simulating-failover.md) | The real machines replace a hand copy, and each death is judged. |
+| [One clock for a crash](one-clock.md) | Clients are told 4 s after the grace period, and many deaths end. |
+| [A front that is lost with its gateway](a-front-that-is-lost-too.md) | A death passes over it, and its word alone is then no lease. |
 | [Proving that the checks can fail](mutation.md) | Each safety condition is removed in turn, in one build. |
+| [A sixth of the fleet at once](a-sixth-at-once.md) | 350 gateways meet the deadlines; 500 on one machine do not. What an agent costs at rest, and why it still watches everybody. |
 | [Rolling 500 gateways](scale.md) | The fronts share barriers; the long steering delays are the one machine's. |
+| [500 gateways on separate machines](five-hundred-on-separate-machines.md) | A sixth, a zone and a roll meet their deadlines. Steering is late, and a sixth that dies unwarned swamps the store. |
 | [Separate machines](separate-machines.md) | Twelve gateways, installed by the guide, rolled under faults; it found two bugs. |
 | [Separate machines, at size](separate-machines-2.md) | 60,000 drained six times behind BGP routers, rolls under faults, and an hour in which nothing leaked. |
 | [Simulating 30 million](scale-simulation.md) | Twelve bytes for each connection, and the real planners. |
@@ -129,9 +159,15 @@ Older entries say *coroner* for the failure detector, *heir* for successor, *bur
 | [Changed tests](changed-tests.md) | Each test that was changed after it failed, and whether it is as strict. |
 | [Changed tests, the second time](changed-tests-2.md) | After the grace period and the end of the router: four tests were lost, and some excuses are too wide. |
 | [Restored tests](restored-tests.md) | The audit, and the tests outside chaos and the simulation, made as strict as they had been. |
+| [The check for 0.2.0](promise-check-14.md) | New rounds of the audit, what ran and what did not, and every failure. |
+| [The list of promises, with verdicts](promise-list-verdicts.md) | Each promise's source, and what the ninth check found. |
+| [The audit's runs](audit-runs.md) | Its numbered findings, and its first five runs. |
+| [Four ways to empty a gateway](comparison/README.md) | An early build's drain beside a reconnect of every client, with plots. |
 | [Changed tests, the third time](changed-tests-3.md) | Most are as strict. A drain lost its deadline, chaos's floor on load is easier, and its narrower rules do not fail the suite. |
 | [Changed tests, the fourth time](changed-tests-4.md) | None is wrong. Three are looser, each for a stated reason. |
 | [Changed tests, the fifth time](changed-tests-5.md) | Two were looser, and one of those hid a bug. Both are mended. |
+| [Changed tests, the sixth time](changed-tests-6.md) | The fleet roll's load is still easier. None of S7b, K19, S15b and W42d is shown to be a limit. |
+| [Installing 0.2.0](installing-0.2.0.md) | The package has the lab. `go install` needs a clone. |
 
 ## Designs that were replaced
 

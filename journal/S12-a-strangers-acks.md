@@ -1,5 +1,7 @@
 # S12: a stranger's ACKs keep a dead gateway alive
 
+*[Cause 8](cause-8-death-by-timer.md) has since settled S12b.*
+
 **Found by:** S12: the review of 10ca791. S12b: not recorded.
 
 **How it showed.** Twelve bare ACKs a second kept a gateway that had lost power from being declared dead. Its clients got silence, and no reset. `relay dead` was refused too.

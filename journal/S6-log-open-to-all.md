@@ -140,3 +140,5 @@ With a secret, Tidewater's log and the proxy's served this build's proxies and t
 The changed tests were read. One had gone with no heir: that Tidewater hands its secret to its log. `TestABackboneWithASecretRefusesStrangers` has it again.
 
 **Review of the alias.** Nothing was found. Both tests that demand a secret fail if the log is left open, and labs with a backbone start. The rest was read: the alias takes `CAP_NET_ADMIN` in that very namespace, and a failure to read it refuses the log.
+
+**Closed later,** with [its cause](cause-4-a-log-taken-on-trust.md).

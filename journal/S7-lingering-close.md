@@ -52,6 +52,19 @@ The first test shows that on 6.1. The agent cannot keep that mutex free, since t
 Nor can the agent finish exiting, on any kernel: a thread that waits for a socket's lock cannot be interrupted, even by SIGKILL (`TestAProcessCanBeEndedWhileItWaitsForASocketsLock` is expected to fail). Ending the worker ends both.
 Neither is shown to be impossible. The exit would take a process for each user, to make every call on that user's sockets. The lookups would take eBPF and `/proc/net/tcp` in place of `sock_diag`. Neither has been built.
 
+**What S7b can cost.** By reading, it is a paused agent, or a dead one that is not replaced. Both are faults that the crash tests and chaos inject, though not by this means.
+
+| | |
+|---|---|
+| a byte, lost or wrong | No. Only the agent lifts a fence or commits, and a hold that overflows drops only what nobody has acknowledged. |
+| a wrong answer | No. A drain waits, or fails at its deadline. It never says that the host is empty. |
+| traffic outside a handoff | No. The gate needs no agent to deliver, to accept or to renew its lease. It does keep in its resets for unknown tuples. |
+| connections in a handoff at that moment, of any service | They wait until the lock is released. A client whose own timeout is shorter gives up. |
+| workers that start or stop meanwhile | They find no agent, so their connections cannot change hands. |
+
+We found no smaller fix. With its lookups outside the loop, the agent would go on answering on an old kernel, but each handoff needs a lookup and would still wait.
+A thread with a table of descriptors of its own would free the port at an exit, but Go's runtime needs its poller's descriptors in every thread.
+
 **Tried and failed (S7b): a shorter stop in the unit.** Under systemd 252 on Linux 6.12, a program held the lock of a worker's socket until a thread of the agent waited for it. The unit had `TimeoutStopSec=15`.
 
 - `systemctl restart` took 63 s, since systemd waits out that limit four times. With the default of 90 s that would be six minutes. The new agent ran beside what was left of the old.

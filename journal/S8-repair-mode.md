@@ -51,3 +51,5 @@ the user from that (`learn_user`; the last case of `TestOnlyTheListenerOfAPortsO
 Before Linux 6.6 the kernel will not give a packet to a listener that shares its port, as workers' do. So there it stayed open (S8c).
 Now the program that runs after a bind notes its user, if the port is open (`TestABindTellsTheGateWhoseCookiesAListenerSends`). Without those programs,
 `TestAWorkerThatSharesItsPortAndSendsOnlyCookiesNeedsNoAgent` is still expected to fail on those kernels. Reading the user from the kernel's own structure would need no cgroup, but only a program under the GPL may.
+
+What was still open here is closed by [refusing such workers](cause-9-a-guard-that-only-warns.md).

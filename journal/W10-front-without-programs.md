@@ -14,3 +14,15 @@ Before Linux 6.6 there is no second line: the programs are filters themselves, a
 
 **Review.** The fix could stop all traffic. When a front moved to a bridge on top of its link, the filter stayed beneath it and dropped every client.
 A front now removes it from its other links (`TestAFrontThatMovesUpALinkLeavesNothingInItsWay`).
+
+## W10b, open: a gateway that loses its pins loses its clients
+
+**How it showed.** The pins of a host that was both gateway and front were removed, and its daemons restarted 1.5 s later. That gateway's clients, 34 to 38 of 100, were reset in five runs of five. Nobody else's were.
+63ae1b46 kept them in three runs of three. With a restart after 5 s it reset them too. The machine was short of CPU throughout.
+
+**Cause.** The incarnation is pinned, so an agent that finds no pins joins as a new one, and that proves the last one dead. A successor that has taken its buckets meanwhile asks no dead gateway for a list, and resets their clients.
+The sockets are still there, and the new agent counts them as stragglers. The bug is old, but a gateway is now [unheard after 1 s](one-clock.md), which is too soon for a restart.
+
+**Not built.** A successor could ask the new incarnation for the old one's list. Or the incarnation could be kept for the boot, outside the pins, but the gate would still have lost its routes and fences. Each changes what a death proves, and needs the simulation.
+
+**Test.** `TestAGatewayThatLosesItsPinsKeepsItsClientsThoughItWasUnheard` is expected to fail.

@@ -35,3 +35,5 @@ The other ways were not built:
 
 Once its bucket has gone, a handshake that its client does not finish can only be waited for, closed, counted, or left uncounted; and if left, it follows or it stays. Each is above.
 So a fix must either let a stranger fail or delay a move, or move a handshake half done, which `crypto/tls` has no means to save. To follow late is the least harm, since no client notices.
+
+A move now reports those handshakes: see [cause 9](cause-9-what-a-command-reports.md).

@@ -1,5 +1,7 @@
 # W42: an old packet outlasted the wait for a lease
 
+*[Cause 8](cause-8-death-by-timer.md) has since settled W42b.*
+
 **Found by:** W42: the simulation. W42b: the reviewer of its fix.
 
 **How it showed.** In one of a million fresh schedules (seed 721539112 at 0fafa32), a gateway acknowledged bytes 0.4 s after it was declared dead. That breaks P16.

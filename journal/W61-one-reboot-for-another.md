@@ -21,5 +21,24 @@ It is a bound and no proof. A reboot that begins later than that is drained by t
 (`TestAShutdownInARollsDrainIsNotTakenForTheHooksReboot`).
 The next tester had the shutdown begin first, so that the roll's drain joined it and did not fail. A host whose front was withdrawn before its turn is now doubted too (`TestARollDoubtsTheRebootOfAHostThatWasAlreadyGoingDown`).
 
-**W61b (open).** A reboot that shows in none of these ways, as when it comes just as the hook begins, is still taken for the hook's. The roll then sees exactly what it sees of a hook that waits out its own reboot.
+**W61b.** A reboot that shows in none of these ways, as when it comes just as the hook begins, is still taken for the hook's. The roll then sees exactly what it sees of a hook that waits out its own reboot.
 To doubt every hook would add two minutes to each turn of those, and was not built. `TestAnotherRebootJustAsTheHookBeginsIsNotTakenForItsOwn` is expected to fail.
+
+## W61b: proof in place of the timer
+
+[Orders](cause-5-whose-drain.md) closed it under the units, and left two cases: a masked `relay-drain`, of which a variable in the agent's unit knew nothing, and a host with no units that outlasted the two minutes.
+
+A roll now fills a host only on one of three proofs.
+
+| proof | why it is one |
+|---|---|
+| another boot answered first after the hook | the hook cannot have reached a later one. The turn's record keeps that boot, for a resumed roll |
+| its uptime is less than the time since the hook | the same, where the host went down before the roll could ask. No two clocks are compared |
+| `relay-drain.service` is active | the hook's reboot will drain it. The daemon looks for the unit's `RuntimeDirectory` each time that it is asked |
+
+With none, it waits `--health-timeout` for a boot, and fails with the host drained. That refuses one use which worked: `--reboots` with a hook that waits out its own reboot, on a host without the unit. The guide never asked for the flag there, and the error says to leave it out.
+
+`systemctl is-active` lost: the daemon's user needs D-Bus for it, which a small host may lack.
+`drains-at-shutdown` stays as the operator's word, and a lab gives it, since its hooks reboot a node at once. The two minutes after a repeated hook stay for such hosts, whose word Relay cannot check. Under the unit they only spare clients a move.
+
+That wait used to count against `--health-timeout`, so a short one failed a host for the very reboot that the roll had said it would wait for. The timeout now runs from when the host was last healthy and waited for.

@@ -1,4 +1,4 @@
-# W73: a restart of a busy log forgets the IDs of what it has discarded (open)
+# W73: a restart of a busy log forgets the IDs of what it has discarded
 
 **Found by:** a tester of the proxy and the log.
 
@@ -16,3 +16,5 @@ IDs in a stream or a file of their own must be written with their message, all o
 **Test.** `TestAnItemsIDOutlastsItsMessageAndARestartOfTheLog` is expected to fail.
 
 **Seen on the way.** A router begins by reading the last 4,096 messages, however large. With 1 GiB in those, the log took 6 s to start on a busy host, and 0.35 s without that. `relay-proxy` allows it 30 s. That is unchanged.
+
+**Closed later,** with [its cause](cause-4-a-log-taken-on-trust.md).

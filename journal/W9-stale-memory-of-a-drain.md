@@ -1,5 +1,7 @@
 # W9: a stale memory of a drain removed the grace period
 
+*[Cause 8](cause-8-death-by-timer.md) has since settled W9c.*
+
 **Found by:** the review of 10ca791.
 
 **How it showed.** A gateway was cut off while the store returned empty. An agent that had been stopped since its last drain said that it was drained.

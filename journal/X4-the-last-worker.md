@@ -19,4 +19,10 @@ It costs a map. A service that is down refuses a client a second late, if it has
 **Tried and undone: lending sooner.** A gateway that had lost its last worker, and kept no connection, lent its buckets after 1.5 s. New clients then waited 2 to 4 s.
 But any worker that took longer to restart moved buckets away and back, and `TestADrainGivesASickGatewayNothing` failed on a busy machine. The wait is 8 s again.
 
-**Still open.** New clients wait 10 to 15 s (`TestNoNewClientIsRefusedWhenAGatewaysLastWorkerCrashes`). Some wait must remain: a SYN that is on its way at the crash finds no listener, and one that is already accepted ends with the worker.
+**Lending sooner after all.** The 8 s served two cases. At boot a worker may start well after its agent, and that wait stays. After a crash the gateway has no connection left, so lending freezes nobody, and each second is one that new clients wait.
+It now lends after 1 s, which is also when a client first repeats its SYN. The price is the one above: after a slower restart, the few seconds' worth of clients that went elsewhere move back. The test that failed had demanded that a dead worker's gateway keep its buckets, which nothing promises.
+New clients are served at their second or third SYN (`TestNoNewClientIsRefusedWhenAGatewaysLastWorkerCrashes`). Some wait must remain: a SYN that is on its way at the crash finds no listener.
+
+**A worker is a process, not a listener.** One that retired two ports in turn still counted as listening, so the first `Retire` waited for a move that only the second could start.
+A process now counts as stopping once it has retired a port that nobody else on the gateway has. It lends only to gateways that have that port too, so closing a port on the whole fleet does not send buckets round
+(`TestALastWorkerIsLeavingOnceItHasRetiredOnePort`).

@@ -58,3 +58,25 @@ The tests in `internal/balance` run whole fleets on the real meter, with noise a
 - That cooling is harmless during a roll. The coolest gateway is the one that has just been patched, which the roll is about to fill.
 - That the hottest gateway would end within 1.2 of the fleet's mean. It ends within that of its neighbours', who have taken its heat: 1.21 in
   one test, and 1.28 with 50 of 500 hot.
+
+## Timed on labs
+
+    sudo go test ./lab/test/balance -run '^$' -bench . -benchtime 5x
+
+Real Tidewater clients each ping once a second, and say which gateway answered. Then some on one gateway speed up, and treble its traffic.
+It is cool when no gateway has a quarter more than the mean. A gateway that is undrained is full at 85% of its share. These runs shared
+a 32-core machine with much other work, at a load average of 70 or more.
+
+| gateways, clients | | runs | mean | worst | connections moved |
+|---|---|---|---|---|---|
+| 4, 8,000 | cooling, with one client in 20 busy | 5 | 2.4 s | 3.0 s | 157 |
+| | cooling, with all of them busy | 5 | 2.1 s | 2.3 s | 853 |
+| | filling | 5 | 1.5 s | 1.9 s | 1,902 |
+| 2, 18,000 | cooling, with one in 20 busy | 3 | 2.2 s | 2.3 s | 674 |
+| | cooling, with all of them busy | 3 | 3.0 s | 3.3 s | 2,754 |
+| 24, 9,600 | cooling, with one in 20 busy | 3 | 2.0 s | 2.2 s | 31 |
+| | filling | 3 | 4.6 s | 5.7 s | 344 |
+
+It has not been timed with 60,000 connections on a gateway.
+
+With a tenth of 500 gateways hot at once, a model of the fleet had the worst down from 2.4 times the mean to 1.5 after 5 s, and to 1.3 after 15 s.

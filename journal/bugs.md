@@ -2,6 +2,25 @@
 
 One entry for each: how it showed, its cause, the fix, its test and what it cost. Those that are still open, wholly or in part, are among the [known issues](../README.md#known-issues).
 
+## By cause
+
+These entries close most of what the later lists left open, and have the newest known issues too. [What cannot be fixed](what-cannot-be-fixed.md) has the limits.
+
+- [Cause 1: a connection that had been reset could not move](cause-1-connections-that-have-ended.md)
+- [Cause 2: the proxy guessed whether the backend had acted](cause-2-guessing-whether-the-backend-acted.md)
+- [Cause 3: one order across a client's channels, and places found by a clock](cause-3-one-order-across-channels.md)
+- [Cause 4: Relay used message logs on trust](cause-4-a-log-taken-on-trust.md)
+- [Cause 5: commands inferred whose drain it was](cause-5-whose-drain.md)
+- [Cause 6: Close returned while the process held sockets (L8d, W50b, L36b; part of L7c)](cause-6-close-waits-for-a-home.md)
+- [Cause 7: each ended connection had a route, and a claim to its tuple](cause-7-a-route-for-each-ended-connection.md)
+- [Cause 8: a timer declares death, and guesses fed it](cause-8-death-by-timer.md)
+- [A missing guard only warned (S8, W3c)](cause-9-a-guard-that-only-warns.md)
+- [Cause 9: commands reported what the agent had been told, and not what a drain would meet](cause-9-what-a-command-reports.md)
+- [Cause 10: clocks and notes decided who has a tuple](cause-10-who-has-a-tuple.md)
+- [A proxy that changed requests, and ignored instructions (N7, N8, N9, R2, R4)](cause-proxy-changes-and-ignores.md)
+- [N13: a store that answers reads, and takes no writes](N13-health-is-a-write.md)
+- [N14: files and lists as people save and type them](N14-files-as-they-are-saved.md)
+
 ## Lost data
 
 - [L1: a move threw away a departed client's last messages](L1-unread-input.md)
@@ -12,7 +31,7 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [L6: the backend's orders had no place in the log](L6-places-in-the-log.md)
 - [L7: Go's usual graceful stop cut downloads short](L7-graceful-stop.md)
 - [L7b and L8b: after Close, there may be no loop to return to (L7c is open)](L7b-L8b-no-loop-to-return-to.md)
-- [L8c: a worker's exit lost what its closed listener held (L8d is open)](L8c-the-agent-keeps-copies.md)
+- [L8c: a worker's exit lost what its closed listener held, and L8d](L8c-the-agent-keeps-copies.md)
 - [L8: a move that failed came back to a closed listener](L8-closed-listener.md)
 - [L8, again: a client that was reset before a closed listener had passed it on](L8-reset-before-accept.md)
 - [L32: an answer that changed two channels cut the old ones short](L32-two-switches-in-one-answer.md)
@@ -29,10 +48,11 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [L31b: a log that was started as the last one exited was refused](L31b-a-log-that-is-exiting.md)
 - [L33: an old leader gave an unsubscribe its place in the log](L33-an-old-leader-gives-a-place.md)
 - [L34: a step of the log's clock dropped messages at a subscribe or an unsubscribe](L34-a-step-of-the-logs-clock.md)
-- [L35: Tidewater dropped the last requests of a client that had gone (open)](L35-requests-of-a-client-that-has-gone.md)
-- [L36: the last proxy left while its clients were still reading (L36b is open)](L36-the-last-proxy-and-a-slow-reader.md)
+- [L35: Tidewater dropped the last requests of a client that had gone](L35-requests-of-a-client-that-has-gone.md)
+- [L35d: a drain overlooked an open port's socket once its connection had ended](L35d-open-ports-sockets.md)
+- [L36: the last proxy left while its clients were still reading, and L36b](L36-the-last-proxy-and-a-slow-reader.md)
 - [L38: after a close frame, the proxy dropped what its socket held beyond 8 MiB](L38-a-socket-that-holds-more.md)
-- [L37: a proxy took its own pause for a slow backend (L37b is open)](L37-a-proxy-counts-its-own-pause.md)
+- [L37: a proxy took its own pause for a slow backend, and L37b](L37-a-proxy-counts-its-own-pause.md)
 - [L40: the proxy cut 256 KiB out of the middle of an upload](L40-a-hole-in-an-upload.md)
 - [L39: a parked `Read` said "no input yet" of a full socket](L39-no-input-yet.md)
 - [L41: Tidewater dropped its last replies to a WebSocket client that half-closed](L41-a-half-closed-websocket.md)
@@ -69,7 +89,7 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [W1: a move set the timestamp back](W1-timestamp-steps-back.md)
 - [W2: a shutdown gave up too soon](W2-shutdown-gives-up.md)
 - [W60: a shutdown kept to an earlier drain's pace](W60-a-shutdown-in-a-slow-drain.md)
-- [W61, and W61b (open): a resumed roll took one reboot for another](W61-one-reboot-for-another.md)
+- [W61, and W61b: a resumed roll took one reboot for another](W61-one-reboot-for-another.md)
 - [W62: a renamed host's daemons could not restart](W62-a-renamed-host.md)
 - [W63, W63b, W63c: a move or a rebalance met a new agent, and moved nothing](W63-a-move-at-a-new-agent.md)
 - [W64: a roll undid an operator's drain](W64-a-roll-undoes-a-drain.md)
@@ -79,13 +99,13 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [W78: a resumed roll went below its reserve](W78-a-resumed-roll-and-its-reserve.md)
 - [W67: a front that a gate refused stayed preferred](W67-a-front-that-a-gate-refuses.md)
 - [W66: a roll did not say that its refill had left gateways out](W66-a-silent-refill.md)
-- [W50, and W50b (open): a closed listener gave up clients that had yet to begin TLS](W50-silent-at-a-closed-listener.md)
+- [W50, and W50b: a closed listener gave up clients that had yet to begin TLS](W50-silent-at-a-closed-listener.md)
 - [W51: a move cut an event stream whose handler sent early hints](W51-early-hints.md)
 - [W70: a backend's restart closed the idle WebSockets that it had asked to hear from](W70-a-keep-alive-meets-a-restart.md)
 - [W71: an `OPEN` that waited for its turn was given older messages](W71-an-open-that-waited.md)
-- [W72: a snapshot came after its channel's later messages (W72b is open)](W72-a-snapshot-after-its-updates.md)
-- [W73: a restart of a busy log forgets the IDs of what it has discarded (open)](W73-a-forgotten-id.md)
-- [W74: one slow `OPEN` made a proxy stop sending `Expect` for good (W74b is open)](W74-one-slow-open.md)
+- [W72: a snapshot came after its channel's later messages, and W72b](W72-a-snapshot-after-its-updates.md)
+- [W73: a restart of a busy log forgets the IDs of what it has discarded](W73-a-forgotten-id.md)
+- [W74: one slow `OPEN` made a proxy stop sending `Expect` for good, and W74b](W74-one-slow-open.md)
 - [W3: a reload of nftables reset a gateway's clients](W3-firewall-reload.md)
 - [W4: a move closed idle keep-alive connections](W4-idle-connections.md)
 - [W5: Retire never ended under long polls](W5-retire-announces.md)
@@ -93,8 +113,9 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [W7: a window stuck after a move](W7-window-sticks.md)
 - [W8: a drained front kept a dead gateway's lease alive](W8-a-drained-fronts-lease.md)
 - [W8: a dead gateway's replies took another link](W8-another-link.md)
-- [W9, W9b, and W9c (open): a stale memory of a drain removed the grace period](W9-stale-memory-of-a-drain.md)
+- [W9, W9b, and W9c: a stale memory of a drain removed the grace period](W9-stale-memory-of-a-drain.md)
 - [W10: a front that lost its programs reset everybody's clients](W10-front-without-programs.md)
+- [W10b: a gateway that loses its pins loses its clients (open)](W10-front-without-programs.md#w10b-open-a-gateway-that-loses-its-pins-loses-its-clients)
 - [W11: a secure WebSocket server was opted in without asking](W11-opted-in-unasked.md)
 - [W12: a gateway's connections to its own VIP were reset](W12-a-gateways-own-clients.md)
 - [W13: a boot undid an operator's drain](W13-whose-drain.md)
@@ -120,8 +141,8 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [W31: an old connection won its tuple](W31-an-old-connection-wins.md)
 - [W31b to W31d, W31f and W31h: an earlier handshake used up a new one's time](W31b-a-supposed-handshake.md)
 - [W30e and S15f: the next fresh schedules](W30e-S15f-fresh-schedules.md)
-- [W31e, and W31g (narrowed, and open): a SYN was answered as its tuple was yielded](W31e-a-syn-as-a-tuple-is-yielded.md)
-- [W42, and W42b (open): an old packet outlasted the wait for a lease](W42-an-old-packet-extends-a-lease.md)
+- [W31e, and W31g: a SYN was answered as its tuple was yielded](W31e-a-syn-as-a-tuple-is-yielded.md)
+- [W42, and W42b: an old packet outlasted the wait for a lease](W42-an-old-packet-extends-a-lease.md)
 - [W40: a new WebSocket said that it was resumed](W40-a-new-websocket-said-resumed.md)
 
 ## Hangs, crashes and drains that fail
@@ -132,6 +153,7 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [H1c: a worker that was full seemed to have room](H1c-full-of-local-connections.md)
 - [H2: a target that died in a drain failed it](H2-a-target-that-dies.md)
 - [H2b, H2c, H2d: a target that stays away](H2c-a-target-that-stays-away.md)
+- [X30b: what a bypassed gateway takes back](X30b-after-a-bypass.md)
 - [H2f: a stopped target is taken for a slow link (narrowed, and open)](slow-links.md#a-stopped-target-h2f)
 - [H3: after a cut, subscribers heard nothing for minutes](H3-one-reader.md)
 - [H4: a gateway with no worker kept its new clients](H4-a-gateway-with-no-worker.md)
@@ -168,11 +190,11 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [H51: unencrypted HTTP/2 got no GOAWAY](H51-no-goaway-without-tls.md)
 - [H52: all that was written on a hijacked GET was kept](H52-a-hijackers-output-was-kept.md)
 - [H62: nobody told a front without its daemon, if its teller had rebooted too](H62-a-teller-that-reboots.md)
-- [H63, and H63b (open): fronts without the store sent new clients to a dead gateway](H63-a-front-without-the-store.md)
+- [H63, and H63b: fronts without the store sent new clients to a dead gateway](H63-a-front-without-the-store.md)
 - [H63: fronts without the store sent new clients to a dead gateway](H63-a-front-without-the-store.md)
 - [H65: a backend that hung during a large upload was never timed out](H65-a-backend-that-hangs-in-an-upload.md)
-- [H61: a gate drops the copies of a successor that it has never heard of (open)](H61-a-successor-that-is-a-stranger.md)
-- [H64: a new gateway asks no lease of a front that it has never heard from (open)](H64-a-front-that-a-gate-never-met.md)
+- [H61: a gate drops the copies of a successor that it has never heard of](H61-a-successor-that-is-a-stranger.md)
+- [H64: a new gateway asks no lease of a front that it has never heard from](H64-a-front-that-a-gate-never-met.md)
 
 ## Known from the record, or from reading
 
@@ -181,15 +203,20 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [H60, and H60b (open): a seal outlived its handshake](H60-a-seal-outlived-its-handshake.md)
 - [S30: a client that broke its own TLS stopped drains](S30-a-broken-layer-stops-a-drain.md)
 - [S31: a long URI kept a WebSocket from moving](S31-a-long-uri.md)
-- [K14: idle clients do not show that their gateway is alive (partly open)](K14-idle-clients-prove-nothing.md)
-- [X15 and X16b: a full target forgets connections that have just ended, and many slow a handoff (open)](X15-routes-for-the-ended.md)
-- [K15: a SYN-ACK in a full queue can leave after a move (open)](K15-a-queued-syn-ack.md)
+- [F3, F3b, F3c, and W42d (open): what one clock for a crash leaves](one-clock.md#what-a-review-found)
+- [F3b and F3d (open): what is left once a death may pass over a front](a-front-that-is-lost-too.md)
+- [K14: idle clients do not show that their gateway is alive (partly a limit)](K14-idle-clients-prove-nothing.md)
+- [X15 and X16b: a full target forgets connections that have just ended, and many slow a handoff](X15-routes-for-the-ended.md)
+- [K15: a SYN-ACK in a full queue can leave after a move (a limit)](K15-a-queued-syn-ack.md)
 - [K15b and K19b: SYNs that were held for ten seconds, in chaos seed 9309600](chaos-9309600.md)
 - [K17: packets that are held for a dead agent are dropped](K17-held-for-no-agent.md)
+- [K17b: a restart in a drain, and the 10 s that follow it](K17b-a-restart-in-a-drain.md)
 - [K18: a silent gateway's window probes never leave](K18-window-probes-with-no-lease.md)
 - [K19c: a drain did not ask again after a cut](chaos-2774997.md)
-- [K19d: a repeated SYN-ACK after two failovers (open)](K19d-a-repeat-after-two-failovers.md)
+- [K19d: a repeated SYN-ACK after two failovers](K19d-a-repeat-after-two-failovers.md)
 - [K19: a drain ends a handshake that a fault has delayed](K19-a-delayed-handshake.md)
+- [K19f: a stale handshake moved, and its client was prompted](K19f-a-stale-handshake.md)
+- [W31f and S16c: a tuple is reserved for the handshake that is waited for](reserved-tuples.md)
 - [K20: a crashed worker's socket fails a drain](K20-a-crashed-workers-socket.md)
 - [K21: a reset two minutes after both FINs](K21-a-reset-after-both-fins.md), and K21b
 - [K22: a pacing limit outlived its agent](K22-a-brake-left-on.md)
@@ -199,9 +226,11 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [K26: a tuple went to the older socket](K26-a-lost-age.md)
 - [K27: another eBPF program could bypass the fence](K27-another-program-first.md)
 - [X4: new clients are refused when the last worker crashes (they now wait)](X4-the-last-worker.md)
-- [X12b: a hidden pause makes an old socket look new (narrowed, and open)](X12b-a-pause-makes-a-socket-look-new.md)
-- [X13: a target dies between its vote and the commit (open)](X13-between-vote-and-commit.md)
+- [X12b: a hidden pause makes an old socket look new](X12b-a-pause-makes-a-socket-look-new.md)
+- [X13: a target dies between its vote and the commit (a limit)](X13-between-vote-and-commit.md)
 - [X31: a short deadline beside a dead front](X31-a-deadline-beside-a-dead-front.md)
+- [X34: a last worker beside another service](X34-beside-another-service.md)
+- [What a failed drain says, and when](a-failed-drain.md)
 
 ## Seen, and explained later
 
@@ -230,7 +259,8 @@ One entry for each: how it showed, its cause, the fix, its test and what it cost
 - [T10: a guest's kernel wrote over its own memory](T10-an-oops-in-a-guest.md)
 - [A test saw a moving connection on two gateways](served-twice-in-a-test.md)
 - [W68: a shutdown took an operator's drain for its own](W68-a-shutdown-in-a-drain.md)
-- [W69: a mistake in the file kept a shutdown from draining (W69b is open)](W69-a-typo-and-a-reboot.md)
-- [W68b: the store loses an operator's order before the boot has read it (open)](W68b-a-lost-order.md)
+- [W69: a mistake in the file kept a shutdown from draining, and W69b](W69-a-typo-and-a-reboot.md)
+- [W68b: the store loses an operator's order before the boot has read it](W68b-a-lost-order.md)
 - [W75: the proxy cut an answer short, and over HTTP/1.0 it looked whole](W75-a-cut-answer-that-looks-whole.md)
 - [W79: the proxy cut a slow download that was still moving](W79-a-slow-download.md)
+- [A storm of side copies](a-storm-of-side-copies.md)

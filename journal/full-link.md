@@ -38,3 +38,9 @@ that somebody chose. The price is that the queue's limit becomes the link's `txq
 
 **Left.** The aborts are unexplained. We suspect the deadline for a vote, which assumes that snapshots travel at 20 MB/s, while this link carries 12.5.
 We did not measure clients' stalls here.
+
+## Draining over an overloaded link
+
+In the [audit's](../lab/audit/README.md) round `overloaded-link`, two of four gateways have 4 Mbit/s, and 2 to 3 MB queued for 350 to 500 clients.
+Draining them took 6 to 8 s and 9 to 14 s, and lost nobody. In one run, the connections that moved stalled for 1.9 s at the median and 17 s at p99.
+With no drain, p99 over all four gateways was 1.5 s. The application's own connections to its backends are starved in the same way, and may time out.

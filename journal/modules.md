@@ -17,3 +17,7 @@ or `RELAY_LAB` with `RELAY_STORE`) is bad usage. A guess could drain the wrong f
 
 **What went wrong.** Three suites copied the programs by name, and missed the two new ones. The test that runs the store as another
 user then failed, because that user could not reach the folder in which to find `relay-store`.
+
+**`fanout` stands alone.** It imported the library's `internal/lobby`, and so required the library at `v0.0.0`, which only a `replace` resolves.
+A real version there would have to be raised with each change to the lobby, and cannot name a commit that is not yet published. A copy would be a second lobby.
+The library never used the lobby, so it moved to `fanout/lobby`. The price is that it is exported, and that the server requires `fanout`, of which it links only that package.

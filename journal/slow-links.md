@@ -56,6 +56,29 @@ None of those gave a second sign, so we tried waiting for one. Behind a far bott
 We found no drain that the fix could make fail. A probe with both rules sent through a router's bottleneck of 1 to 50 Mbit/s, with up to 5% loss, to prompt and late readers. In about 100 transfers neither missed a first attempt's deadline.
 At 300 kbit/s the new rule missed it in 4 of 8, and the old in none, though it gave nine tenths as many signs. No agents ran in that. By reading, each abort doubles the deadline, and a segment that waits in the source's own queue counts as before.
 
+**Closed.** The choice was not only between believing the first sign and ignoring it. It now buys 100 ms, which is time for a second sign, and only that buys a second.
+An attempt that follows a failed round believes the first. The cost is at most those aborts, behind a far bottleneck. `TestOneSignOfASlowLinkKeepsNobodyFrozenForLong` replaces the test that was expected to fail:
+the two looks still give a sign, and what it checks is how long clients stay frozen.
+
+## Large snapshots beside other clients
+
+**The problem.** Thirty clients had stopped reading, with about 50 MB queued in all, behind an idle link of 200 Mbit/s. Their snapshots have Relay's priority, so they took the whole link, and 300 other clients stalled.
+
+| option | verdict |
+|---|---|
+| fewer large handoffs at once, with rests between | By arithmetic, one snapshot of 4 MB still takes the link for 160 ms, and 640 at 50 Mbit/s |
+| no priority for large snapshots | [Measured before](full-link.md): on a link that clients fill, 17 of 150 moved |
+| pace the socket at a share of the link's rate | It needs the rate, and a low guess slows every drain |
+| **take turns** | Once a peer's socket has had segments in this host's queue, and more unsent, at every write for 30 ms, all writers wait for that to leave, and 12 ms more |
+
+| p99 stall of the others, ms; one run each, on a busy machine | before | after |
+|---|--:|--:|
+| 200 Mbit/s | 345 | 48 (the longest, 209) |
+| 50 Mbit/s | not run | 182 |
+
+**Cost.** Two `getsockopt` calls for each write to a peer. On a full link snapshots get about three quarters of it: at 50 Mbit/s, 64 MB need 10.2 s of the whole link, and missed `--within 12s`.
+A bottleneck beyond this host is not seen, but Relay has no priority there either.
+
 ## The resets
 
 A few connections got a reset from their new gateway in the millisecond in which they ended. They had received everything, and ignored it.

@@ -89,7 +89,7 @@ Echo clients wait 5 to 7 ms longer, and 3 or 4 of that with no drain, since [inp
 | `--shared-cores` | 91 | 174 (78) | 158 (67) | 71 (64) | 209 | 4.3 | 0.3, 0.7 | clients up to 416 ms behind |
 | `--load proxy` | 91 | 124 (44) | 41 (23) | 111 (50) | 169 | 4.9 | 0.2, 0.7 | |
 
-The [comparison](../docs/lab/comparison/README.md) is of seed 94. Its host kept the machine waiting for 507 s in all, so distrust the paced reconnect's stall: its control was 220 ms, and the others' 45 to 53.
+The [comparison](comparison/README.md) is of seed 94. Its host kept the machine waiting for 507 s in all, so distrust the paced reconnect's stall: its control was 220 ms, and the others' 45 to 53.
 One of its runs had **3 deliveries repeated or out of order**. It was not Relay's, which passed. By the order of the output it was the paced reconnect, which drains nothing. It was not traced then; see [U2](U2-a-pub-outlives-its-connection.md).
 
 A trial of the set-up for 200,000, on 4 shared cores, was three times overloaded before its drain, which gave up. Its 32 publishers timed out in writing; nobody was reset.

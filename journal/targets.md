@@ -109,7 +109,7 @@ pairs, and the third differs by 4% in drain time. In the burst we can show no ga
 
 ## The comparison
 
-`make compare`, once, with seed 1, made [the table and the plots](../docs/lab/comparison/README.md). The host stole 322 s in its 354, nearly a
+`make compare`, once, with seed 1, made [the table and the plots](comparison/README.md). The host stole 322 s in its 354, nearly a
 whole core, against 0.4 at most in any run above. Relay's control had a p99 of 111 ms and a longest stall of 155.
 
 Relay's drain took 6.9 s, with a p99 of 116 ms. **One connection of the 60,000 stalled for 208 ms**, which is over the target. No client timed out.

@@ -87,7 +87,7 @@ func (f *fault) restartWorkers(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, readyTimeout)
+	ctx, cancel := context.WithTimeout(ctx, f.readyTimeout())
 	defer cancel()
 	f.ended = f.retiring
 	return awaitAll(ctx, workers)

@@ -3,6 +3,7 @@ package lab
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -15,11 +16,11 @@ import (
 	"github.com/tidewater/relay/server/lab/machine"
 )
 
-const readyTimeout = 20 * time.Second
+func (l *Lab) readyTimeout() time.Duration { return cmp.Or(l.options.ReadyTimeout, 20*time.Second) }
 
 // ErrNotReady means that a restart was carried out, but that what it started
 // is still waiting for something, most likely the store. It keeps trying.
-var ErrNotReady = fmt.Errorf("started, but not ready after %v", readyTimeout)
+var ErrNotReady = errors.New("started, but not ready")
 
 // A fault is one request to break or mend a node.
 type fault struct {
@@ -181,7 +182,7 @@ func (f *fault) settle(ctx context.Context) error {
 	if len(f.starting) == 0 {
 		return nil
 	}
-	wait, cancel := context.WithTimeoutCause(ctx, readyTimeout, ErrNotReady)
+	wait, cancel := context.WithTimeoutCause(ctx, f.readyTimeout(), fmt.Errorf("%w after %v", ErrNotReady, f.readyTimeout()))
 	defer cancel()
 	return awaitAll(wait, f.starting)
 }

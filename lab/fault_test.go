@@ -80,9 +80,10 @@ func TestPowerLoss(t *testing.T) {
 	file := filepath.Join(f.Dir(), "nodes/gw1/disk/file")
 	check(t, os.WriteFile(file, nil, 0o600))
 
+	anyAlive := watch(t, before.Node("gw1").PIDs...)
 	f.MustRelay("lab", "fault", "kill", "gw1")
 	expectSilence(t, conn) // neither a FIN nor a reset
-	if n := f.MustStatus().Node("gw1"); n.State != "killed" || slices.ContainsFunc(before.Node("gw1").PIDs, isAlive) {
+	if n := f.MustStatus().Node("gw1"); n.State != "killed" || anyAlive() {
 		t.Errorf("after kill: %+v", n)
 	}
 	eventually(t, "the pinned map is freed", func() bool {
@@ -215,8 +216,9 @@ func TestFaults(t *testing.T) {
 	t.Run("a daemon alone", func(t *testing.T) {
 		for node, daemon := range map[string]string{"gw1": "agent", "front1": "front", "store1": "store"} {
 			old, workers := pidsOf(f, node, daemon), pidsOf(f, node, "echo", "tidewater")
+			isAlive := watch(t, old...)
 			fault(t, "kill-agent", node, "")
-			if len(old) != 1 || isAlive(old[0]) || len(pidsOf(f, node, daemon)) != 0 {
+			if len(old) != 1 || isAlive() || len(pidsOf(f, node, daemon)) != 0 {
 				t.Errorf("the %s outlived kill-agent", daemon)
 			}
 			fault(t, "restart-agent", node, "")
@@ -232,8 +234,9 @@ func TestFaults(t *testing.T) {
 		if len(old) != 2 {
 			t.Errorf("%d workers are left of 4", len(old))
 		}
+		anyAlive := watch(t, old...)
 		fault(t, "restart-workers", "gw1", "")
-		if now := pidsOf(f, "gw1", "echo", "tidewater"); len(now) != 4 || slices.ContainsFunc(old, isAlive) {
+		if now := pidsOf(f, "gw1", "echo", "tidewater"); len(now) != 4 || anyAlive() {
 			t.Errorf("workers were %v and are %v", old, now)
 		}
 	})

@@ -31,7 +31,7 @@ func (l *Lab) raiseFirewall(n node) error {
 		return nil
 	}
 	fleet := setup.Fleet{Network: l.network(n), Hosts: map[string]netip.Addr{backboneName: l.backbone.port.Addr()}}
-	fleet.VIPs = nil // so that only the agent untracks them, as behind a firewall of the operator's own
+	fleet.VIPs, fleet.Egress = nil, nil // so that only the agent untracks them, as behind a firewall of the operator's own
 	for _, other := range l.nodes {
 		if other.role != Client {
 			fleet.Hosts[other.name] = other.port.Addr()

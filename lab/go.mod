@@ -57,6 +57,7 @@ require (
 	github.com/munnerz/goautoneg v0.0.0-20191010083416-a7dc8b61c822 // indirect
 	github.com/prometheus/procfs v0.16.1 // indirect
 	github.com/tidewater/relay v0.0.0
+	github.com/tidewater/relay/fanout v0.0.0
 	github.com/tidewater/relay/server v0.0.0
 	go.uber.org/multierr v1.11.0 // indirect
 	go.yaml.in/yaml/v2 v2.4.3 // indirect
@@ -69,3 +70,5 @@ require (
 replace github.com/tidewater/relay => ../
 
 replace github.com/tidewater/relay/server => ../server
+
+replace github.com/tidewater/relay/fanout => ../fanout

@@ -4,14 +4,14 @@ import (
 	"bufio"
 	"context"
 	"encoding/binary"
-	"fmt"
 	"io"
 	"net"
 	"net/netip"
-	"os"
 	"slices"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/tidewater/relay/server/lab"
 	"github.com/tidewater/relay/server/lab/labtest"
@@ -57,10 +57,21 @@ func inBothFamilies(t *testing.T, s lab.Status, test func(t *testing.T, addr fun
 	}
 }
 
-// isAlive counts a zombie as dead.
-func isAlive(pid int) bool {
-	_, err := os.Stat(fmt.Sprintf("/proc/%d/ns/net", pid))
-	return err == nil
+// watch returns a function that reports whether any of these processes still runs. A zombie
+// does not, and nor does one whose ID has gone to another, as it soon has on a busy host.
+func watch(t testing.TB, pids ...int) (anyAlive func() bool) {
+	var pidfds []int
+	for _, pid := range pids {
+		pidfd := must(unix.PidfdOpen(pid, 0))
+		t.Cleanup(func() { unix.Close(pidfd) })
+		pidfds = append(pidfds, pidfd)
+	}
+	return func() bool {
+		return slices.ContainsFunc(pidfds, func(pidfd int) bool {
+			exited, _ := unix.Poll([]unix.PollFd{{Fd: int32(pidfd), Events: unix.POLLIN}}, 0)
+			return exited <= 0
+		})
+	}
 }
 
 func dial(t testing.TB, f *labtest.Fleet, node string, addr netip.Addr, port uint16) net.Conn {

@@ -122,10 +122,11 @@ func (l *Lab) Command(node string, argv ...string) *exec.Cmd {
 }
 
 // Exec replaces this process with argv, running on a node. It returns only on failure.
-func (l *Lab) Exec(node string, argv []string) error {
-	m, err := l.machine(node)
+func (l *Lab) Exec(name string, argv []string) error {
+	m, err := l.machine(name)
 	if err != nil {
 		return err
 	}
-	return m.Exec(argv, NameVariable+"="+l.options.Name)
+	n := node{machine: m}
+	return m.Exec(argv, NameVariable+"="+l.options.Name, l.logSecret(), n.stateSetting(), n.cgroupSetting())
 }

@@ -121,12 +121,12 @@ func TestLabsSideBySide(t *testing.T) {
 	}
 
 	conn := dial(t, survivor, "client1", vip, 7000)
-	guest := startIn(t, doomed.Command("client1", "sleep", "600"))
-	visitor := startIn(t, exec.Command("ip", "netns", "exec", doomed.MustStatus().Node("client1").Netns, "sleep", "600"))
+	guestRuns := startIn(t, doomed.Command("client1", "sleep", "600"))
+	visitorRuns := startIn(t, exec.Command("ip", "netns", "exec", doomed.MustStatus().Node("client1").Netns, "sleep", "600"))
 	doomed.MustRelay("lab", "down")
 	expectNoTrace(t, doomed.Options().Name)
-	if isAlive(guest) || !isAlive(visitor) {
-		t.Errorf("alive after down: the lab's guest %v, a stranger %v", isAlive(guest), isAlive(visitor))
+	if guestRuns() || !visitorRuns() {
+		t.Errorf("alive after down: the lab's guest %v, a stranger %v", guestRuns(), visitorRuns())
 	}
 	mustEcho(t, conn)
 
@@ -159,8 +159,8 @@ func TestAGatewaysCgroupIsKeptAndRemovedFromInside(t *testing.T) {
 	expectNoTrace(t, f.Options().Name)
 }
 
-// startIn returns the pid of cmd once it has become sleep.
-func startIn(t *testing.T, cmd *exec.Cmd) int {
+// startIn watches cmd, once it has become sleep.
+func startIn(t *testing.T, cmd *exec.Cmd) (isAlive func() bool) {
 	check(t, cmd.Start())
 	go func() { _ = cmd.Wait() }()
 	t.Cleanup(func() { _ = cmd.Process.Kill() })
@@ -168,7 +168,7 @@ func startIn(t *testing.T, cmd *exec.Cmd) int {
 		name, _ := os.ReadFile(fmt.Sprintf("/proc/%d/comm", cmd.Process.Pid))
 		return string(name) == "sleep\n"
 	})
-	return cmd.Process.Pid
+	return watch(t, cmd.Process.Pid)
 }
 
 func TestBadUsage(t *testing.T) {

@@ -34,12 +34,23 @@ type node struct {
 	name    string
 	role    Role   // empty for the backbone
 	also    []Role // a gateway may be a front and a store too
+	zone    string // of the fleet, unlike the port's
 	port    fabric.Port
 	machine machine.Machine
 }
 
-func (n node) addr() string       { return n.port.Addr().String() }
-func (n node) certDir() string    { return filepath.Join(n.machine.Dir, "certs") }
+func (n node) addr() string    { return n.port.Addr().String() }
+func (n node) certDir() string { return filepath.Join(n.machine.Dir, "certs") }
+
+// stateSetting gives a node's daemons, and the commands that run on it, a directory on its disk.
+func (n node) stateSetting() string { return "RELAY_STATE_DIR=" + filepath.Join(n.diskDir(), "host") }
+
+// zoneSetting is no flag, which an older build would refuse.
+func (n node) zoneSetting() string { return "RELAY_ZONE=" + n.zone }
+
+// cgroupSetting is also for an agent that is started by hand, which sees no cgroups in its /sys.
+func (n node) cgroupSetting() string { return "RELAY_CGROUP=" + n.machine.Cgroup() }
+
 func (n node) diskDir() string    { return filepath.Join(n.machine.Dir, "disk") }
 func (n node) socketPath() string { return filepath.Join(n.machine.RunDir(), "agent.sock") }
 
@@ -78,7 +89,11 @@ func (l *Lab) layOut() {
 }
 
 func (l *Lab) newNode(name string, role Role, zone fabric.Zone, number int) node {
-	return node{name: name, role: role, port: fabric.Port{Name: name, Zone: zone, Number: number, MTU: l.options.MTU}, machine: l.newMachine(name)}
+	n := node{name: name, role: role, port: fabric.Port{Name: name, Zone: zone, Number: number, MTU: l.options.MTU}, machine: l.newMachine(name)}
+	if l.options.Zones > 0 && slices.Contains([]Role{Gateway, Front, Store}, role) {
+		n.zone = fmt.Sprint("zone", (number-1)%l.options.Zones+1)
+	}
+	return n
 }
 
 // Nodes' names have no hyphen, so two labs cannot name the same namespace.

@@ -44,9 +44,11 @@ type Options struct {
 	Fronts       int           `json:"fronts"`
 	Stores       int           `json:"stores"`
 	Clients      int           `json:"clients"`
+	Zones        int           `json:"zones,omitempty"`      // that the gateways, fronts and stores are dealt out to
 	Workers      int           `json:"workers"`              // of each service, on each gateway
 	Buckets      int           `json:"buckets"`              // a power of two; by default, enough for the gateways
 	SteeringSkew time.Duration `json:"steering_skew"`        // how late a front may apply an update
+	ResetRate    int           `json:"reset_rate,omitempty"` // the agents' --reset-rate, or zero for their default
 	Grace        time.Duration `json:"grace"`                // how long an unheard gateway keeps its connections
 	MTU          int           `json:"mtu"`                  // of every link of the fleet
 	OpenPorts    []int         `json:"open_ports,omitempty"` // as in "relay agent --open-port"
@@ -65,10 +67,22 @@ type Options struct {
 	// gain to measure: see journal/proxy.md.
 	EchoOnly bool `json:"echo_only,omitempty"` // the gateways run no Tidewater, whose every worker follows the whole feed
 	Proxy    bool `json:"proxy,omitempty"`     // the gateways run relay-proxy too
+	// Interface adds an echo service on port 7010 that uses one of [Interfaces], with so much state. It is for the bench: see journal/interfaces.md.
+	Interface string `json:"interface,omitempty"`
+	StateSize int    `json:"state_size,omitempty"`
+	// Egress is off since only workers that call relay.Dial use it. SpareAddress makes it what a small site has. Neither has a gain
+	// to measure: see journal/egress-addresses.md.
+	Egress       bool `json:"egress,omitempty"`
+	SpareAddress bool `json:"spare_address,omitempty"`
+	// Edge runs relay-edge on the gateways, and implies Egress. It is off since it needs backends that you start, as chaos and the audit do.
+	// It has no gain to measure: see journal/checking-the-edge.md.
+	Edge bool `json:"edge,omitempty"`
 	// Each gives "relay store" a value for --wait-for-all: true, or false. With neither it has its default.
 	// Set one only to test that setting, which has no gain to measure here. See journal/L10-waiting-for-all.md.
 	StoresWaitForAll bool `json:"stores_wait_for_all,omitempty"`
 	StoresGoOn       bool `json:"stores_go_on,omitempty"`
+
+	ReadyTimeout time.Duration `json:"ready_timeout,omitempty"` // how long a restart waits, if not 20 s
 }
 
 // Defaults is the lab that "relay lab up" builds.
@@ -96,12 +110,19 @@ func (o Options) complete() (Options, error) {
 			return o, invalid("a lab has 1 to %d %s, not %d", count.atMost, count.name, *count.value)
 		}
 	}
+	if o.Zones < 0 {
+		return o, invalid("the number of zones cannot be negative")
+	}
 	if o.Routers < 0 || o.Routers > 16 {
 		return o, invalid("a lab has 0 to 16 routers, not %d", o.Routers)
 	} else if o.Routers > 0 && o.Keepalived {
 		return o, invalid("a lab has BGP routers or keepalived, not both")
 	}
-	o.Buckets = cmp.Or(o.Buckets, max(minBuckets, 1<<bits.Len(uint(o.Gateways*bucketsPerGateway-1))))
+	o.Egress = o.Egress || o.Edge
+	if o.SpareAddress && (!o.Egress || !o.Keepalived) {
+		return o, invalid("--spare-address needs --egress and --keepalived")
+	}
+	o.Buckets = cmp.Or(o.Buckets, o.fitting(max(minBuckets, 1<<bits.Len(uint(o.Gateways*bucketsPerGateway-1)))))
 	if o.Buckets < o.Gateways || bits.OnesCount(uint(o.Buckets)) != 1 {
 		return o, invalid("buckets must be a power of two, with at least one for each gateway, not %d", o.Buckets)
 	}

@@ -1,6 +1,7 @@
 package lab
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -57,7 +58,7 @@ func (l *Lab) plugIn(n node) error {
 	}
 	if n.role == Gateway {
 		err = errors.Join(err, n.machine.Sysctl(gatewaySysctls))
-		_ = n.machine.AddCgroup() // without one, its agent warns and serves
+		_ = n.machine.AddCgroup() // without one, its workers run as root
 	}
 	if n.role == Router {
 		err = errors.Join(err, n.machine.Sysctl(fabric.RouterSysctls))
@@ -74,4 +75,40 @@ func (l *Lab) powerOff(n node) error {
 		return err
 	}
 	return machine.Halt(n.machine)
+}
+
+// PowerOff is the fault "kill" for many nodes at once.
+func (l *Lab) PowerOff(ctx context.Context, names ...string) error {
+	var nodes []node
+	var machines []machine.Machine
+	for _, name := range names {
+		n, err := l.node(name)
+		if err != nil {
+			return err
+		}
+		nodes, machines = append(nodes, n), append(machines, n.machine)
+	}
+	if err := inParallel(ctx, nodes, func(_ context.Context, n node) error { return l.router.Unplug(n.port) }); err != nil {
+		return err
+	}
+	return machine.Halt(machines...)
+}
+
+// KillTogether applies "kill" to each node in turn, but they all fall silent first. To unplug one can take seconds on
+// a busy host, in which the next would succeed it. Fronts and routers wait their turn, since routes follow their links.
+func (l *Lab) KillTogether(ctx context.Context, names ...string) (err error) {
+	for _, name := range names {
+		f, unknown := l.newFault(name, aPeer, "")
+		if unknown != nil {
+			return unknown
+		}
+		if !f.node.plays(Front) && !f.node.plays(Router) {
+			undo, failed := l.router.Isolate(f.node.port, f.peers...)
+			defer func() { err = errors.Join(err, failed, undo()) }()
+		}
+	}
+	for _, name := range names {
+		err = errors.Join(err, l.Fault(ctx, "kill", name, ""))
+	}
+	return err
 }

@@ -23,6 +23,9 @@ const (
 func (l *Lab) awaitServices(ctx context.Context) error {
 	for _, vip := range []netip.Addr{fabric.VIP4, fabric.VIP6} {
 		for _, s := range l.services(l.withRole(Gateway)[0]) {
+			if s.ports[0] == interfacePort || s.program.Role == edgeName {
+				continue // it may not speak in lines, or has no backend yet
+			}
 			addr := netip.AddrPortFrom(vip, s.ports[0]).String()
 			if err := poll(ctx, func() error { return l.probe(ctx, addr) }); err != nil {
 				return fmt.Errorf("no answer from %s: %w%s", addr, err, l.Logs(3))

@@ -18,9 +18,6 @@ const (
 	// These are on the backbone's machine. The proxies share its log with Tidewater.
 	backendPort = 8081
 	publishPort = 5561
-
-	// openLog is for a lab that is given a secret, which Tidewater's log cannot prove.
-	openLog = "RELAY_PROXY_OPEN_LOG=yes"
 )
 
 // ProxyStatus says where to start the proxies' backend, and where that publishes.
@@ -53,11 +50,26 @@ func (l *Lab) startPublishing(ctx context.Context) error {
 		return nil
 	}
 	args := []string{"--listen", "", "--nats", l.onBackbone(natsPort), "--publish", l.onBackbone(publishPort), "--publish-without-key"}
-	child, err := l.backbone.machine.Start(machine.Program{Role: proxyName, Path: l.bin(proxyName), Args: args, Env: []string{maxProcs(4), openLog}, Unprivileged: true})
+	child, err := l.backbone.machine.Start(machine.Program{Role: proxyName, Path: l.bin(proxyName), Args: args, Env: []string{maxProcs(4), l.logSecret()}, Unprivileged: true})
 	if err != nil {
 		return err
 	}
 	return listening(child, publishPort).await(ctx)
+}
+
+// RestartBackbone stops the message log and the proxy that publishes to it, and starts both again.
+func (l *Lab) RestartBackbone(ctx context.Context) error {
+	if err := machine.End(syscall.SIGTERM, retireTimeout, programsOn(l.backbone.machine)...); err != nil {
+		return err
+	}
+	log, err := l.startDaemon(l.backbone, l.backbone.role)
+	if err == nil {
+		err = log.await(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	return l.startPublishing(ctx)
 }
 
 // RestartProxies stops and starts a gateway's proxies one at a time, as their units would.

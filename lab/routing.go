@@ -34,7 +34,7 @@ func (l *Lab) startEdge() error {
 
 func (l *Lab) network(n node) setup.Network {
 	return setup.Network{
-		Addr: n.port.Addr(), Link: fabric.NodeLink, VIPs: []netip.Addr{fabric.VIP4, fabric.VIP6},
+		Addr: n.port.Addr(), Link: fabric.NodeLink, VIPs: []netip.Addr{fabric.VIP4, fabric.VIP6}, Egress: l.options.egress(),
 		Routers: addrsOf(l.withRole(Router)), AS: frontsAS, RoutersAS: routersAS, VRID: 74,
 	}
 }

@@ -17,24 +17,26 @@ import (
 
 // Status is what a client or a script needs to know about a lab.
 type Status struct {
-	Name         string       `json:"name"`
-	Dir          string       `json:"dir"`
-	VIP4         netip.Addr   `json:"vip4"`
-	VIP6         netip.Addr   `json:"vip6"`
-	ServerName   string       `json:"server_name"`
-	CAFile       string       `json:"ca_file"`
-	Buckets      int          `json:"buckets"`
-	Logins       int          `json:"logins"`
-	Proxy        *ProxyStatus `json:"proxy,omitempty"`
-	Nodes        []NodeStatus `json:"nodes"`
-	BackbonePIDs []int        `json:"backbone_pids"`
-	RouterNetns  string       `json:"router_netns"`
+	Name          string       `json:"name"`
+	Dir           string       `json:"dir"`
+	VIP4          netip.Addr   `json:"vip4"`
+	VIP6          netip.Addr   `json:"vip6"`
+	ServerName    string       `json:"server_name"`
+	CAFile        string       `json:"ca_file"`
+	LogSecretFile string       `json:"log_secret_file"`
+	Buckets       int          `json:"buckets"`
+	Logins        int          `json:"logins"`
+	Proxy         *ProxyStatus `json:"proxy,omitempty"`
+	Nodes         []NodeStatus `json:"nodes"`
+	BackbonePIDs  []int        `json:"backbone_pids"`
+	RouterNetns   string       `json:"router_netns"`
 }
 
 // A NodeStatus describes one node.
 type NodeStatus struct {
 	Name      string            `json:"name"`
 	Role      Role              `json:"role"`
+	Zone      string            `json:"zone,omitempty"`
 	State     string            `json:"state"` // running, paused or killed
 	Netns     string            `json:"netns"`
 	Link      string            `json:"link"`
@@ -72,7 +74,7 @@ func (l *Lab) Status(ctx context.Context) (Status, error) {
 	}
 	s := Status{
 		Name: l.options.Name, Dir: l.Dir(), VIP4: fabric.VIP4, VIP6: fabric.VIP6,
-		ServerName: ServerName, CAFile: l.serviceFile(pki.CAFile), Buckets: l.options.Buckets, Logins: int(logins),
+		ServerName: ServerName, LogSecretFile: l.logSecretFile(), CAFile: l.serviceFile(pki.CAFile), Buckets: l.options.Buckets, Logins: int(logins),
 		RouterNetns: l.router.Name, Proxy: l.proxyStatus(),
 	}
 	for _, p := range programsOn(l.backbone.machine) {
@@ -98,7 +100,7 @@ func (l *Lab) Status(ctx context.Context) (Status, error) {
 
 func nodeStatus(n node, processes []machine.Process) NodeStatus {
 	s := NodeStatus{
-		Name: n.name, Role: n.role, State: "running", Netns: n.machine.Name, Link: fabric.NodeLink,
+		Name: n.name, Role: n.role, Zone: n.zone, State: "running", Netns: n.machine.Name, Link: fabric.NodeLink,
 		Addrs: n.port.Addrs(), PIDs: []int{}, Processes: append([]machine.Process{}, processes...),
 	}
 	slices.SortStableFunc(s.Processes, func(a, b machine.Process) int { return strings.Compare(a.Role, b.Role) })

@@ -7,9 +7,11 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"os/exec"
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -30,6 +32,7 @@ func Up(ctx context.Context, o Options) (*Lab, error) {
 	if err != nil {
 		return nil, err
 	}
+	_ = exec.CommandContext(ctx, "modprobe", "-a", "ip_tables", "ip6_tables").Run() // as relay-agent.service does; they may be built in
 	l := newLab(o)
 	unlock, err := l.claimName(ctx)
 	if err != nil {
@@ -75,7 +78,7 @@ func (l *Lab) claimName(ctx context.Context) (unlock func(), err error) {
 }
 
 func (l *Lab) build(ctx context.Context) error {
-	steps := []func(context.Context) error{l.issueCertificates, l.buildNetwork, l.startStores, l.startPublishing, l.startFleet, l.AwaitRoutes, l.awaitServices}
+	steps := []func(context.Context) error{l.issueCertificates, l.buildNetwork, l.makeLogSecret, l.writeEdgeSettings, l.startStores, l.startPublishing, l.startFleet, l.AwaitRoutes, l.awaitServices}
 	for _, step := range steps {
 		if err := step(ctx); err != nil {
 			return err
@@ -131,32 +134,49 @@ func (l *Lab) startStores(ctx context.Context) error {
 	return awaitSuccess(ctx, initializer)
 }
 
-// startFleet starts every daemon before it waits for any, since a gateway may
-// need the fronts in order to be ready.
+// wave is how many gateways boot together. Hundreds would leave the store no CPU, and each would give up on it.
+const wave = 32
+
+// startFleet waits for the fronts only once gateways have started, since each may need the other in order to be ready.
 func (l *Lab) startFleet(ctx context.Context) error {
-	daemons := make(chan startup, 2*len(l.nodes))
-	for _, role := range []Role{Front, Gateway} {
-		err := inParallel(ctx, l.withRole(role), func(_ context.Context, n node) error {
-			daemon, err := l.startDaemon(n, role)
-			daemons <- daemon
-			return err
-		})
+	daemons, err := l.startDaemons(ctx, l.withRole(Front), Front)
+	if err != nil {
+		return err
+	}
+	for gateways := range slices.Chunk(l.withRole(Gateway), wave) {
+		agents, err := l.startDaemons(ctx, gateways, Gateway)
 		if err != nil {
 			return err
 		}
-	}
-	for len(daemons) > 0 {
-		if err := (<-daemons).await(ctx); err != nil {
+		if err := awaitAll(ctx, append(daemons, agents...)); err != nil {
+			return err
+		}
+		daemons = nil
+		if err := inParallel(ctx, gateways, l.awaitWorkers); err != nil {
 			return err
 		}
 	}
-	return inParallel(ctx, l.withRole(Gateway), func(ctx context.Context, n node) error {
-		workers, err := l.startWorkers(n)
-		if err != nil {
-			return err
-		}
-		return awaitAll(ctx, workers)
+	return nil
+}
+
+func (l *Lab) startDaemons(ctx context.Context, nodes []node, role Role) (daemons []startup, err error) {
+	var mu sync.Mutex
+	err = inParallel(ctx, nodes, func(_ context.Context, n node) error {
+		daemon, err := l.startDaemon(n, role)
+		mu.Lock()
+		defer mu.Unlock()
+		daemons = append(daemons, daemon)
+		return err
 	})
+	return daemons, err
+}
+
+func (l *Lab) awaitWorkers(ctx context.Context, n node) error {
+	workers, err := l.startWorkers(n)
+	if err != nil {
+		return err
+	}
+	return awaitAll(ctx, workers)
 }
 
 // inParallel calls fn for each node, a few at a time, until one fails or ctx ends.

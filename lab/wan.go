@@ -110,7 +110,7 @@ func (l *Lab) ensureEmulator(ctx context.Context, n node) error {
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, readyTimeout)
+	ctx, cancel := context.WithTimeout(ctx, l.readyTimeout())
 	defer cancel()
 	return startup{child, func() error {
 		_, err := wan.Inspect(ctx, l.wanSocket(n))

@@ -11,11 +11,9 @@ import (
 var acceptEncoding = regexp.MustCompile(`(?im)^Accept-Encoding:.*\n([ \t].*\n)*`)
 
 // keepStreamsPlain keeps middleware from compressing an event stream, which then could not move.
-// The saved head says so too, for an older worker that would compress the rest.
-func (x *exchange) keepStreamsPlain(r *http.Request) {
+func keepStreamsPlain(r *http.Request) {
 	if r.Method == http.MethodGet && r.Header.Get("Accept-Encoding") != "" && strings.Contains(r.Header.Get("Accept"), "text/event-stream") {
 		r.Header.Set("Accept-Encoding", "identity")
-		x.head = acceptingNoCoding(x.head)
 	}
 }
 

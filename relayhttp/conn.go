@@ -31,7 +31,9 @@ type conn struct {
 
 	hijacked atomic.Bool // and not yet used
 	writing  atomic.Bool
+	late     atomic.Bool // it came after Shutdown, so it has been offered to other workers already
 	passing  sync.Once
+	lingers  bool       // passing has left it to a goroutine, which will end it
 	reading  sync.Mutex // held by a Read of a request, and taken before mu
 
 	mu       sync.Mutex
@@ -44,13 +46,14 @@ type conn struct {
 	begun    bool         // net/http has had a request on it
 	used     bool         // a server has answered one, here or elsewhere
 	spoilt   bool         // its next request cannot begin again elsewhere
+	answered bool         // a response has ended, and net/http has not read since
 	leaving  bool         // net/http has closed it between requests
 	deadline time.Time    // for reading
 	idle     idleness
 }
 
 func newConn(l *listener, inner relay.Conn) *conn {
-	c := &conn{Conn: inner, inner: inner, rawInput: inner, listener: l, tls: tlsState(inner), room: layer.MaxState(inner) / 4 * 3}
+	c := &conn{Conn: inner, inner: inner, rawInput: inner, listener: l, tls: tlsState(inner), room: layer.Base(inner).MaxState() / 4 * 3}
 	if inner.Resumed() {
 		c.saved, c.used, _ = parseState(inner.State()) // CheckState has vetted it
 	}
@@ -63,10 +66,13 @@ func newConn(l *listener, inner relay.Conn) *conn {
 	return c
 }
 
+// A secureConn is a connection of relaytls, or the application's wrapper around one.
+type secureConn interface {
+	ConnectionState() relaytls.ConnectionState
+}
+
 func tlsState(c relay.Conn) *tls.ConnectionState {
-	secure, ok := c.(interface {
-		ConnectionState() relaytls.ConnectionState
-	})
+	secure, ok := c.(secureConn)
 	if !ok {
 		return nil
 	}
@@ -80,7 +86,7 @@ func tlsState(c relay.Conn) *tls.ConnectionState {
 // stay is called with mu held, and so is free.
 func (c *conn) stay() {
 	if c.release == nil {
-		c.release = layer.StayForRequest(c.inner)
+		c.release = layer.Base(c.inner).StayForRequest()
 	}
 }
 
@@ -97,7 +103,7 @@ func (c *conn) Read(p []byte) (int, error) {
 		c.mu.Lock()
 		c.beginIdling()
 		raw, input, part, x := c.raw, c.rawInput, c.framing.part, c.current
-		c.spoilt = c.spoilt || x != nil
+		c.spoilt, c.answered = c.spoilt || x != nil, false
 		leaving := c.leaving
 		c.mu.Unlock()
 		switch {
@@ -171,6 +177,8 @@ func (c *conn) move() bool {
 	head, used, staying := c.framing.head, c.used, c.release != nil
 	c.mu.Unlock()
 	if !staying {
+		_, release := layer.Base(c.inner).Withhold() // so that Handoff does not wait, with a lock that Shutdown needs
+		defer release()
 		c.inner.Unread(head)
 		_ = c.inner.Handoff(marshalIdle(used)) // if it fails, the connection is closed
 	}
@@ -180,16 +188,19 @@ func (c *conn) move() bool {
 func (c *conn) enter(state http.ConnState) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.current.endDoubt()
 	switch {
 	case state == http.StateHijacked:
 		c.stay()
 		c.raw = true
 		c.hijacked.Store(true)
+		c.listener.forget(c)
 	case state != http.StateIdle || c.raw:
 	case c.framing.part == atEnd:
 		c.current.over = true
 		c.current.stir()
 		c.framing, c.current, c.used, c.spoilt = framing{}, nil, true, false
+		c.answered = true
 		c.free()
 	default: // net/http would take the rest of this request for the next
 		c.stay()
@@ -202,6 +213,8 @@ func (c *conn) pinIfHijacked() {
 		c.inner.Pin("a handler has hijacked it")
 	}
 }
+
+var _ layer.Hijacked = (*conn)(nil)
 
 // Movable is for relayws, which has hijacked the connection and can carry its own state.
 func (c *conn) Movable() (inner relay.Conn, release func()) {
@@ -216,8 +229,15 @@ func (c *conn) Movable() (inner relay.Conn, release func()) {
 func (c *conn) CloseWrite() error { return c.inner.CloseWrite() }
 
 func (c *conn) Close() error {
-	c.passing.Do(c.passOn)
+	if c.passing.Do(c.passOn); c.lingers {
+		return nil
+	}
+	return c.end()
+}
+
+func (c *conn) end() error {
 	err := c.inner.Close()
+	c.listener.forget(c)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.current.stir()
@@ -229,6 +249,7 @@ func (c *conn) Write(p []byte) (int, error) {
 	c.mu.Lock()
 	pass, err := p, error(nil)
 	c.spoilt = true
+	c.current.endDoubt()
 	if c.leaving {
 		c.mu.Unlock()
 		return 0, net.ErrClosed

@@ -34,6 +34,7 @@ type exchange struct {
 	over     bool         // the handler has returned, or net/http has answered by itself
 	last     bool         // the server is stopping, and the response says that the connection ends
 	stream   *eventStream // while a Resumable handler runs
+	settle   func()       // ends awaitIdle
 	response response
 }
 

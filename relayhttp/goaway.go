@@ -14,7 +14,7 @@ const (
 )
 
 // A goAwayReader passes on the frames of unencrypted HTTP/2, and at a drain puts a GOAWAY between two of them.
-// net/http answers that as it does Shutdown, for this connection alone. An http2Server cannot
+// net/http answers that as it does Shutdown, for this connection alone. A sideServer cannot
 // have the connection, since the application's server has begun on it before its protocol is known.
 type goAwayReader struct {
 	client   io.Reader

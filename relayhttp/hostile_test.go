@@ -277,22 +277,6 @@ func TestABrowsersStreamMovesThoughMiddlewareWouldCompressIt(t *testing.T) {
 	s.expectTicksThroughMoves(c.response())
 }
 
-// Relay 0.1.0 shows its middleware the request as it was saved, and closes the stream if that compresses.
-func TestABrowsersStreamIsSavedAsOneThatTakesNoCompression(t *testing.T) {
-	s := newSite(t, false, ticker)
-	c := s.dial()
-	c.send("GET / HTTP/1.1\r\nHost: a\r\naccept-encoding: gzip,\r\n br\r\nAccept: text/event-stream\r\nAccept-Encoding:zstd\n\r\n")
-	expectText(t, c.response(), "id: 1\n\n")
-	next := s.Listen()
-	s.Move(s.workers[0], next)
-	moved, err := next.AcceptConn()
-	must(t, err)
-	defer moved.Close()
-	if want := "GET / HTTP/1.1\r\nAccept-Encoding: identity\r\nHost: a\r\nAccept: text/event-stream\r\n\r\n"; !strings.Contains(string(moved.State()), want) {
-		t.Fatalf("the state is %q", moved.State())
-	}
-}
-
 // A lateCompressor decides when it sees the head, and leaves alone a response that names a coding.
 type lateCompressor struct {
 	http.ResponseWriter
@@ -417,4 +401,20 @@ func TestUnencryptedHTTP2WorksAndIsNamed(t *testing.T) {
 	defer response.Body.Close()
 	expectText(t, response.Body, "/two")
 	s.expectToStay("it uses HTTP/2")
+}
+
+// The next worker shows its middleware the request as it was saved, and closes the stream if that compresses.
+func TestAStreamIsSavedAsOneThatTakesNoCompression(t *testing.T) {
+	s := newSite(t, false, ticker)
+	c := s.dial()
+	c.send("GET / HTTP/1.1\r\nHost: a\r\naccept-encoding: gzip,\r\n br\r\nAccept: */*\r\nAccept-Encoding:zstd\n\r\n")
+	expectText(t, c.response(), "id: 1\n\n")
+	next := s.Listen()
+	s.Move(s.workers[0], next)
+	moved, err := next.AcceptConn()
+	must(t, err)
+	defer moved.Close()
+	if want := "GET / HTTP/1.1\r\nAccept-Encoding: identity\r\nHost: a\r\nAccept: */*\r\n\r\n"; !strings.Contains(string(moved.State()), want) {
+		t.Fatalf("the state is %q", moved.State())
+	}
 }

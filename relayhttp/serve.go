@@ -6,10 +6,8 @@ import (
 	"net"
 	"net/http"
 	"sync"
-	"sync/atomic"
 
 	"github.com/tidewater/relay"
-	"github.com/tidewater/relay/internal/layer"
 )
 
 // An Option changes one of Serve's defaults.
@@ -26,36 +24,35 @@ func WithGoAway() Option { return Option{func(l *listener) { l.goAway = true }} 
 // BaseContext, ConnContext and ConnState, so set those first, and it takes over ln's CheckState.
 // If ln is from relaytls, Request.TLS is set.
 //
-// It returns [http.ErrServerClosed] once ln has retired, or the server has been shut down.
-// To restart without dropping clients, call ln.Retire: Shutdown closes idle connections,
-// and leaves those whose request it would drop to the host's other workers. It waits for HTTP/2's requests too.
+// It returns [http.ErrServerClosed] once ln has retired or been closed, or the server has been shut down.
+// To restart without dropping clients, call ln.Retire. Shutdown closes idle connections, and leaves those
+// whose request it would drop to the host's other workers. If none takes one, it is answered here after all.
+// Shutdown waits for that, and for HTTP/2's requests too.
 func Serve(server *http.Server, ln relay.Listener, options ...Option) error {
 	stopping := prepare(server)
 	ln.CheckState(func(state []byte) error {
 		_, _, err := parseState(state)
 		return err
 	})
-	first := &listener{Listener: ln, server: server, stopping: stopping}
-	err := first.serve(options)
-	if !errors.Is(err, net.ErrClosed) {
-		return err
-	}
-	// The listener has ended, but the server has not, and a move may yet fail.
-	if _, ok := ln.(interface{ AcceptLate() relay.Conn }); ok {
-		late := &listener{Listener: newLateListener(ln), server: server, stopping: stopping, base: first.base}
-		go func() { _ = late.serve(options) }()
-	}
-	return http.ErrServerClosed
-}
-
-func (l *listener) serve(options []Option) error {
+	l := newListener(ln, server, stopping)
 	for _, option := range options {
 		option.apply(l)
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	defer stop()
 	go l.endHTTP2(ctx)
-	return l.server.Serve(l)
+
+	served := make(chan error, 1)
+	go func() { served <- server.Serve(l) }() // which outlasts this call while a connection may come back
+	select {
+	case err := <-served:
+		if !errors.Is(err, net.ErrClosed) && !errors.Is(err, http.ErrServerClosed) {
+			return err
+		}
+		<-l.settled.Done()
+	case <-l.settled.Done():
+	}
+	return http.ErrServerClosed
 }
 
 // Draining returns a channel that is closed when a drain is waiting for r's connection,
@@ -65,50 +62,6 @@ func Draining(r *http.Request) <-chan struct{} {
 		return c.listener.Draining()
 	}
 	return nil
-}
-
-type listener struct {
-	relay.Listener
-	server *http.Server
-	base   context.Context // from the server's BaseContext, which is asked once for each call of Serve
-	goAway bool
-
-	stopping *stopping
-	failed   atomic.Bool // Accept has, so net/http closes it though the server goes on
-	shut     atomic.Bool // net/http has closed it, and would drop any further request unanswered
-
-	mu    sync.Mutex
-	http2 *http2Server // for the connections since the last drain
-}
-
-func (l *listener) Close() error {
-	if l.shut.Store(true); !l.failed.Load() {
-		l.stopping.begin()
-	}
-	return l.Listener.Close()
-}
-
-func (l *listener) Accept() (net.Conn, error) {
-	for gaveBack := false; ; {
-		inner, err := l.AcceptConn()
-		if err != nil {
-			if l.failed.Store(true); gaveBack {
-				_ = l.Listener.Close() // which waits for them to be passed on
-			}
-			return nil, err
-		}
-		if l.shut.Load() {
-			gaveBack = layer.GiveBack(inner) || gaveBack
-			continue
-		}
-		c := newConn(l, inner)
-		if c.tls == nil || c.tls.NegotiatedProtocol != "h2" {
-			return c, nil
-		}
-		if s := l.serveHTTP2(c); s != nil {
-			return s, nil
-		}
-	}
 }
 
 var preparing sync.Mutex
@@ -121,17 +74,15 @@ func prepare(server *http.Server) *stopping {
 		return h.stopping
 	}
 	stopping := newStopping()
-	admitStandIns(server)
+	refuses := admitStandIns(server)
 	server.Handler = handler{server.Handler, stopping}
 	if baseContext := server.BaseContext; baseContext != nil {
 		server.BaseContext = func(ln net.Listener) context.Context {
-			l, ours := ln.(*listener)
-			if !ours {
-				return baseContext(ln)
-			} else if l.base == nil {
-				l.base = baseContext(ln)
+			ctx := baseContext(ln)
+			if l, ours := ln.(*listener); ours {
+				l.base = ctx
 			}
-			return l.base
+			return ctx
 		}
 	}
 	connContext, connState := server.ConnContext, server.ConnState
@@ -159,7 +110,9 @@ func prepare(server *http.Server) *stopping {
 		if connState != nil {
 			connState(nc, state)
 		}
-		if ours && state == http.StateActive {
+		if state == http.StateNew && refuses(nc) {
+			_ = nc.Close()
+		} else if ours && state == http.StateActive {
 			c.passOnIfStopping()
 		}
 	}
@@ -188,7 +141,7 @@ func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		}
 		if x != nil {
 			x.prepare(r)
-			x.keepStreamsPlain(r)
+			keepStreamsPlain(r)
 			defer x.finish()
 		}
 	} else if r.Context().Value(standInKey{}) != nil {

@@ -2,6 +2,7 @@ package relayhttp
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"sync"
@@ -31,7 +32,7 @@ const (
 
 func (c *conn) meetsShutdown() bool {
 	c.mu.Lock()
-	dropped := c.current != nil && !c.spoilt // or else the application has closed it
+	dropped := (c.current != nil || c.answered) && !c.spoilt // or else the application has closed it
 	c.mu.Unlock()
 	if dropped {
 		select {
@@ -43,14 +44,34 @@ func (c *conn) meetsShutdown() bool {
 	case <-c.listener.stopping.begun:
 		return true
 	default:
-		return c.listener.shut.Load()
+		return c.listener.shut.happened()
 	}
 }
 
-// mayBeIdle is true from the end of a response. Shutdown can find a connection idle before ConnState has said so.
-func (c *conn) mayBeIdle() bool {
+// awaitIdle is needed because Shutdown can find a connection idle before ConnState has said so.
+func (c *conn) awaitIdle() {
 	c.mu.Lock()
-	defer c.mu.Unlock()
+	x, likely := c.current, c.mayBeIdle()
+	settled, settle := context.WithTimeout(context.Background(), hookLag)
+	defer settle()
+	if likely {
+		x.settle = settle
+	}
+	c.mu.Unlock()
+	if likely {
+		<-settled.Done()
+	}
+}
+
+// endDoubt is called, with mu held, when net/http calls ConnState or goes on writing.
+func (x *exchange) endDoubt() {
+	if x != nil && x.settle != nil {
+		x.settle()
+	}
+}
+
+// mayBeIdle is true from the end of a response. It is called with mu held.
+func (c *conn) mayBeIdle() bool {
 	return !c.raw && c.current != nil && c.current.over && !c.current.last && c.framing.part == atEnd && !c.writing.Load()
 }
 
@@ -66,20 +87,42 @@ func (x *exchange) noteLast(p []byte) {
 	}
 }
 
+// wrapped is true if the application's wrapper leaves only the methods of a relay.Conn.
+func (c *conn) wrapped() bool {
+	_, foreign := layer.Base(c.inner).(layer.Foreign)
+	return foreign
+}
+
 // passOn is called when net/http closes the connection. After Shutdown it does so though a request
-// has arrived, even one that it has read. That has been acknowledged, so another worker must have it.
+// has arrived, even one that it has read. That has been acknowledged, so it must find a home.
 func (c *conn) passOn() {
-	if !c.meetsShutdown() {
-		return
-	} else if passable, _ := layer.Passable(c.inner); !passable {
+	if c.late.Load() || !c.meetsShutdown() {
 		return
 	}
-	for began := time.Now(); c.mayBeIdle() && time.Since(began) < hookLag; {
-		time.Sleep(time.Millisecond)
-	}
+	c.awaitIdle()
 	if !c.leave() {
 		return
 	}
+	// Shutdown may be the caller, so Handoff must not wait. Before Close it would bring the connection straight back.
+	if c.lingers = c.wrapped(); c.lingers {
+		go func() {
+			select {
+			case <-c.listener.settled.Done():
+			case <-c.inner.Moving(): // the inner Accept waits for it
+			}
+			c.handOffRequest()
+			_ = c.end()
+		}()
+		return
+	}
+	closing, release := layer.Base(c.inner).Withhold()
+	defer release()
+	<-closing
+	c.handOffRequest()
+}
+
+// handOffRequest does nothing if no request has begun to arrive.
+func (c *conn) handOffRequest() {
 	c.reading.Lock()
 	defer c.reading.Unlock()
 	c.mu.Lock()
@@ -93,7 +136,13 @@ func (c *conn) passOn() {
 		if c.skip(len(saved.head) - len(head)) { // which newConn put there
 			_ = c.inner.Handoff(saved.marshal())
 		}
-	} else if c.inner.Unread(head); c.hasInput() {
+		return
+	}
+	if c.wrapped() { // a parked Read asks the kernel, and does not wait
+		_ = c.inner.SetReadDeadline(time.Time{})
+		c.inner.Park(func() {})
+	}
+	if c.inner.Unread(head); c.hasInput() {
 		_ = c.inner.Handoff(marshalIdle(used))
 	}
 }
@@ -105,7 +154,7 @@ func (c *conn) passOnIfStopping() {
 		c.mu.Lock()
 		untouched := c.current != nil && !c.raw && !c.spoilt
 		c.mu.Unlock()
-		if passable, _ := layer.Passable(c.inner); untouched && passable {
+		if untouched && !c.late.Load() {
 			_ = c.Close()
 		}
 	default:
@@ -128,11 +177,25 @@ func (c *conn) skip(n int) bool {
 	return err == nil
 }
 
-// hasInput cannot wait, since the deadline has passed. A connection that is asked to move may go too.
+// hasInput waits as a Read does. A connection that is asked to move may go too.
 func (c *conn) hasInput() bool {
 	var next [1]byte
 	n, err := c.inner.Read(next[:])
 	c.inner.Unread(next[:n])
-	_, beneath := layer.Passable(c.inner)
-	return n > 0 || beneath || errors.Is(err, relay.ErrMoving)
+	return n > 0 || layer.Base(c.inner).HasInput() || errors.Is(err, relay.ErrMoving)
+}
+
+// isBetweenRequests is for a connection that no server has yet. It has been answered, and has sent nothing since.
+func (c *conn) isBetweenRequests() bool {
+	if !c.used || c.saved != nil {
+		return false
+	}
+	deadline := time.Unix(1, 0)
+	if c.wrapped() { // only a Read that has time asks the kernel
+		deadline = time.Now().Add(time.Millisecond)
+	}
+	_ = c.inner.SetReadDeadline(deadline)
+	idle := !c.hasInput()
+	_ = c.inner.SetReadDeadline(time.Time{})
+	return idle
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -124,4 +125,49 @@ func TestCloseClosesHTTP2(t *testing.T) {
 			t.Fatal("the request outlived Close")
 		}
 	})
+}
+
+func TestAServerOfEncryptedHTTP2AloneRefusesTheUnencryptedKind(t *testing.T) {
+	eachStack(t, func(t *testing.T, secure bool) { // over TLS, the client does not ask for it by ALPN
+		server := &http.Server{Handler: says("served"), Protocols: new(http.Protocols)}
+		server.Protocols.SetHTTP2(true)
+		s := newSiteWith(t, secure, relay.ListenConfig{}, nil, server)
+		ours := s.dial()
+		expectRefusal := func(c net.Conn) {
+			must(t, c.SetDeadline(time.Now().Add(time.Minute)))
+			_, _ = io.WriteString(c, "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n")
+			if n, err := c.Read(make([]byte, 64)); n > 0 || errors.Is(err, os.ErrDeadlineExceeded) {
+				t.Errorf("the server sent %d bytes: %v", n, err)
+			}
+		}
+		expectRefusal(ours)
+
+		other, err := net.Listen("tcp", "127.0.0.1:0")
+		must(t, err)
+		defer other.Close()
+		go func() { _ = server.Serve(other) }()
+		c, err := net.Dial("tcp", other.Addr().String())
+		must(t, err)
+		defer c.Close()
+		expectRefusal(c)
+	})
+}
+
+// A limiter does that. The next client must not be waiting with a lock that Close needs.
+func TestAHookMayCloseHTTP2ConnectionsAsTheyArrive(t *testing.T) {
+	server := &http.Server{ConnState: func(c net.Conn, state http.ConnState) {
+		if state == http.StateNew {
+			time.Sleep(100 * time.Millisecond) // for the next to arrive
+			_ = c.Close()
+		}
+	}}
+	s := newSiteWith(t, true, relay.ListenConfig{}, nil, server)
+	s.tls = s.tls.Clone()
+	s.tls.NextProtos = []string{"h2"}
+	for _, c := range []client{s.dial(), s.dial(), s.dial()} {
+		must(t, c.SetDeadline(time.Now().Add(20*time.Second)))
+		if _, err := io.ReadAll(c); errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Fatal(err)
+		}
+	}
 }

@@ -1,18 +1,22 @@
 package relayhttp_test
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/tidewater/relay"
 	"github.com/tidewater/relay/internal/layer/layertest"
 	"github.com/tidewater/relay/relayhttp"
 	"github.com/tidewater/relay/relaytest"
@@ -138,5 +142,169 @@ func TestShutdownStillClosesAnIdleConnection(t *testing.T) {
 		if _, err := c.r.ReadByte(); !errors.Is(err, io.EOF) {
 			t.Fatal(err)
 		}
+	})
+}
+
+func TestARequestThatMeetsShutdownIsAnsweredIfNoOtherWorkerTakesIt(t *testing.T) {
+	t.Parallel()
+	eachStack(t, func(t *testing.T, secure bool) {
+		old := &http.Server{Handler: says("old")}
+		c := newSiteOfTwo(t, secure, old).dial()
+		c.send(get("/1") + "GET /2 HT")
+		c.expect("old/1")
+		ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+		defer cancel()
+		if err := old.Shutdown(ctx); !errors.Is(err, context.DeadlineExceeded) {
+			t.Fatalf("with a request unanswered, Shutdown returned %v", err)
+		}
+		c.send("TP/1.1\r\nHost: a\r\n\r\n")
+		c.expect("old/2")
+		must(t, old.Shutdown(t.Context()))
+	})
+}
+
+func TestShutdownWaitsForAVerdictButHeedsItsContext(t *testing.T) {
+	t.Parallel()
+	old := &http.Server{Handler: says("old")}
+	s := newSiteOfTwo(t, false, old)
+	c := s.dial()
+	h := s.Ask(s.workers[0])
+	time.Sleep(time.Second) // for it to be lent; if it is not yet, it is a new client, which Shutdown waits for too
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	if err := old.Shutdown(ctx); !errors.Is(err, context.DeadlineExceeded) {
+		t.Fatalf("with a move undecided, Shutdown returned %v", err)
+	}
+	c.send(get("/1"))
+	h.Withdraw()
+	must(t, old.Shutdown(t.Context()))
+	c.expect("old/1")
+}
+
+func TestShutdownClosesAnIdleConnectionWhoseMoveFailsButAnswersOneThatHasAsked(t *testing.T) {
+	t.Parallel()
+	eachStack(t, func(t *testing.T, secure bool) {
+		for _, asks := range []bool{false, true} {
+			old := &http.Server{Handler: says("old")}
+			s := newSiteOfTwo(t, secure, old)
+			c := s.dial()
+			c.send(get("/1"))
+			c.expect("old/1")
+			time.Sleep(time.Second) // for the request to be over, or the move would be declined
+			h := s.Ask(s.workers[0])
+			time.Sleep(time.Second) // for it to be lent
+			if asks {
+				c.send(get("/2"))
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second) // a new client is given five
+			defer cancel()
+			old.RegisterOnShutdown(func() { time.AfterFunc(200*time.Millisecond, h.Withdraw) })
+			must(t, old.Shutdown(ctx))
+			if asks {
+				c.expect("old/2")
+			}
+		}
+	})
+}
+
+func TestCloseEndsALoneServerThoughARequestHasArrived(t *testing.T) {
+	t.Parallel()
+	old := &http.Server{Handler: says("old")}
+	c := newSiteOfTwo(t, false, old).dial()
+	c.send(get("/1") + "GET /2 HT")
+	c.expect("old/1")
+	must(t, old.Close())
+	if _, err := c.r.ReadByte(); err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Fatal(err)
+	}
+}
+
+// No other worker could take it, as none can a health check.
+func TestARequestThatMeetsShutdownIsAnsweredWithNoAgent(t *testing.T) {
+	t.Parallel()
+	ln, err := relay.ListenConfig{Agent: filepath.Join(t.TempDir(), "none")}.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	server := stoppedAt(http.StateActive, says("old"))
+	go func() { _ = relayhttp.Serve(server, ln) }()
+	time.Sleep(300 * time.Millisecond) // for the worker to find that there is none
+	tcp, err := net.Dial("tcp", ln.Addr().String())
+	must(t, err)
+	c := client{tcp, t, bufio.NewReader(tcp)}
+	must(t, c.SetDeadline(time.Now().Add(time.Minute)))
+	c.send(get("/1"))
+	c.expect("old/1")
+	must(t, c.Close())
+}
+
+// A wrapping is an application's own listener.
+type wrapping struct {
+	relay.Listener
+	wrap func(relay.Conn) relay.Conn
+}
+
+func (l wrapping) AcceptConn() (relay.Conn, error) {
+	c, err := l.Listener.AcceptConn()
+	if err != nil {
+		return nil, err
+	}
+	return l.wrap(c), nil
+}
+
+type (
+	opaqueConn      struct{ relay.Conn }
+	transparentConn struct{ relay.Conn }
+)
+
+func (c transparentConn) NetConn() relay.Conn { return c.Conn }
+
+func TestARequestThatMeetsShutdownIsAnsweredOnAWrappedConnection(t *testing.T) {
+	t.Parallel()
+	ask := func(t *testing.T, requests string, wrap func(relay.Conn) relay.Conn) client {
+		s := &site{Fleet: relaytest.New(t), t: t}
+		for i, server := range []*http.Server{stoppedAt(http.StateActive, says("old")), {Handler: says("new")}} {
+			s.workers[i] = s.Listen()
+			go func() { _ = relayhttp.Serve(server, wrapping{s.workers[i], wrap}) }()
+			s.Count(s.workers[i])
+		}
+		c := s.dial()
+		c.send(requests)
+		return c
+	}
+	t.Run("with NetConn", func(t *testing.T) {
+		ask(t, get("/1"), func(c relay.Conn) relay.Conn { return transparentConn{c} }).expect("new/1")
+	})
+	t.Run("without", func(t *testing.T) {
+		c := ask(t, get("/1")+get("/2"), opaque)
+		c.expect("new/1")
+		c.expect("new/2")
+	})
+}
+
+func opaque(c relay.Conn) relay.Conn { return opaqueConn{c} }
+
+func TestALoneServerOfWrappedConnectionsAnswersARequestAndClosesTheIdle(t *testing.T) {
+	t.Parallel()
+	eachStack(t, func(t *testing.T, secure bool) {
+		s := &site{Fleet: relaytest.New(t), t: t}
+		ln, server := s.Listen(), &http.Server{Handler: says("old")}
+		if config, client := layertest.Configs(); secure {
+			ln, s.tls = relaytls.NewListener(ln, config), client
+		}
+		s.workers[0] = ln
+		go func() { _ = relayhttp.Serve(server, wrapping{ln, opaque}) }()
+		s.Count(ln)
+		idle, c := s.dial(), s.dial()
+		idle.send(get("/1"))
+		idle.expect("old/1")
+		c.send(get("/1") + "GET /2 HT")
+		c.expect("old/1")
+		stopped := make(chan error)
+		go func() { stopped <- server.Shutdown(t.Context()) }()
+		if _, err := idle.r.ReadByte(); !errors.Is(err, io.EOF) {
+			t.Fatal(err)
+		}
+		c.send("TP/1.1\r\nHost: a\r\n\r\n")
+		c.expect("old/2")
+		must(t, <-stopped)
 	})
 }

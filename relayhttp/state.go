@@ -10,7 +10,7 @@ import (
 // format's version must change with any change that an older build would misread.
 var format = layer.Format{Name: "relayhttp", Version: 1}
 
-// unused follows the state of a connection that has yet to be answered. Relay 0.1.0 ignores it.
+// unused follows the state of a connection that has yet to be answered.
 const unused = "u"
 
 // A savedStream is an event stream between hosts.

@@ -3,13 +3,12 @@ package relaytest
 import (
 	"context"
 	"errors"
-	"log/slog"
 	"net"
 	"slices"
 	"time"
 
 	"github.com/tidewater/relay"
-	"github.com/tidewater/relay/internal/keeper"
+	library "github.com/tidewater/relay/internal/worker"
 	"github.com/tidewater/relay/internal/workerlink"
 )
 
@@ -18,18 +17,21 @@ type worker struct {
 	link                  *workerlink.Link
 	port                  int
 	ready, retiring, gone bool
-	stationary            bool
-	exited                bool // a keeper speaks for it
-	sockets               map[uint64]*socket
-	clients               map[string]bool // accepted, and not yet noticed by Dial
-	caughtUp              uint64          // the latest probe that it has answered
+	stationary, groups    bool
+	sockets               map[uint64]*socket // the first of each group
+	lentLegs              []lentLeg          // of its next Yielded or Suspended
+	clients               map[string]bool    // accepted, and not yet noticed by Dial
+	caughtUp              uint64             // the latest probe that it has answered
 }
 
 type socket struct {
 	cookie          uint64
+	origin          uint64 // its first cookie: a leg takes the place of a client that ends
 	client, service string
 	handoff         uint64 // its latest
 	epoch           uint32
+	legs            []*workerlink.Leg
+	groupService    string
 }
 
 func (f *Fleet) acceptWorkers() {
@@ -38,12 +40,12 @@ func (f *Fleet) acceptWorkers() {
 		if err != nil {
 			return
 		}
-		f.admit(c, false)
+		f.admit(c)
 	}
 }
 
-func (f *Fleet) admit(c *net.UnixConn, exited bool) {
-	w := &worker{link: workerlink.New(c), exited: exited, sockets: map[uint64]*socket{}, clients: map[string]bool{}}
+func (f *Fleet) admit(c *net.UnixConn) {
+	w := &worker{link: workerlink.New(c), sockets: map[uint64]*socket{}, clients: map[string]bool{}}
 	f.mu.Lock()
 	f.workers = append(f.workers, w)
 	if f.ended {
@@ -60,18 +62,16 @@ func (f *Fleet) listenTo(w *worker) {
 		if errors.Is(err, workerlink.ErrMalformed) {
 			f.t.Errorf("relaytest: %v", err)
 		}
-		if m.GetKeep() != nil {
-			_ = f.keeper.Keep(f.t.Context(), w.link, m.GetKeep(), fd, keeper.Agent{
-				Log: slog.New(slog.DiscardHandler), Moves: func(*workerlink.Opened) bool { return true }, Join: func(c *net.UnixConn) { f.admit(c, true) },
-			})
-			return
-		}
 		gone = err != nil
 		f.mu.Lock()
 		if w.gone = gone; gone {
 			clear(w.sockets)
+			closeLegs(w.takeLegs())
 		} else if kept := f.note(w, m, fd); !kept && fd != workerlink.NoFD {
 			workerlink.CloseDescriptor(fd)
+		}
+		if m.GetDeclined() == nil && m.GetYielded() == nil && m.GetAdopted() == nil {
+			f.news++
 		}
 		f.changed.Broadcast()
 		f.mu.Unlock()
@@ -84,15 +84,26 @@ func (f *Fleet) note(w *worker, m *workerlink.Message, fd int) bool {
 	case *workerlink.Message_Hello:
 		w.port = int(body.Hello.GetPort())
 		w.retiring, w.stationary = !body.Hello.GetListening(), body.Hello.GetStationary()
+		if w.groups = body.Hello.GetGroups(); w.groups {
+			_ = w.link.Send(&workerlink.Message{Body: &workerlink.Message_Vips{Vips: &workerlink.Vips{Dials: true}}}, workerlink.NoFD)
+		}
 	case *workerlink.Message_Ready:
 		w.ready = true
 	case *workerlink.Message_Opened:
 		o := body.Opened
-		w.sockets[o.GetSocket()] = &socket{cookie: o.GetSocket(), client: o.GetClient(), service: o.GetService(), epoch: o.GetEpoch()}
+		w.sockets[o.GetSocket()] = &socket{
+			cookie: o.GetSocket(), client: o.GetClient(), service: o.GetService(), epoch: o.GetEpoch(),
+			origin: o.GetSocket(), legs: o.GetLegs(), groupService: o.GetGroupService(),
+		}
 		w.clients[o.GetClient()] = true
 		f.accepted++
 	case *workerlink.Message_Closed:
-		delete(w.sockets, body.Closed.GetSocket())
+		f.noteClosed(w, body.Closed.GetSocket())
+	case *workerlink.Message_Dial:
+		f.dial(w, body.Dial)
+	case *workerlink.Message_Leg:
+		w.lentLegs = append(w.lentLegs, lentLeg{body.Leg.GetCargo(), fd})
+		return true
 	case *workerlink.Message_Abandoned:
 		if s := w.sockets[body.Abandoned.GetSocket()]; s != nil {
 			f.abandoned = append(f.abandoned, s.client)
@@ -101,11 +112,13 @@ func (f *Fleet) note(w *worker, m *workerlink.Message, fd int) bool {
 		w.retiring = true
 		f.spawn(func() { f.retire(w) })
 	case *workerlink.Message_Yielded:
-		if p := f.passenger(body.Yielded.GetHandoff(), body.Yielded.GetSocket()); p != nil {
-			p.fd, p.cargo = fd, body.Yielded.GetCargo()
+		if p := f.passenger(body.Yielded.GetHandoff(), body.Yielded.GetSocket()); p != nil && p.refusal == nil && len(p.legs) == len(w.lentLegs) {
+			p.fd, p.cargo, p.lentLegs = fd, body.Yielded.GetCargo(), w.takeLegs()
 			return true
 		}
+		closeLegs(w.takeLegs())
 	case *workerlink.Message_Suspended:
+		closeLegs(w.takeLegs())
 		if s := w.sockets[body.Suspended.GetSocket()]; s != nil {
 			s.handoff = body.Suspended.GetHandoff()
 			f.findVerdict(w, s)
@@ -124,13 +137,13 @@ func (f *Fleet) note(w *worker, m *workerlink.Message, fd int) bool {
 	return false
 }
 
-// findVerdict is for a socket that was suspended when its worker exited.
+// findVerdict is for a socket that was suspended when its link ended.
 func (f *Fleet) findVerdict(w *worker, s *socket) {
 	f.spawn(func() {
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		for f.handoffs[s.handoff] != nil && !f.ending {
-			f.pause()
+			f.changed.Wait()
 		}
 		if slices.ContainsFunc(f.workers, func(other *worker) bool { return other.port != w.port && other.sockets[s.cookie] != nil }) {
 			w.release(s.handoff, s)
@@ -143,7 +156,7 @@ func (f *Fleet) findVerdict(w *worker, s *socket) {
 // worker returns an endpoint's worker, waiting for its link if need be.
 func (f *Fleet) worker(e Endpoint) *worker {
 	f.t.Helper()
-	if ln, ok := f.listeners[port(e)].(interface{ Start() }); ok {
+	if ln, ok := f.listeners[port(e)].(library.Starter); ok {
 		ln.Start() // the test may not have called Accept yet
 	}
 	var found *worker
@@ -174,32 +187,45 @@ func (f *Fleet) catchUp(w *worker) error {
 func (f *Fleet) retire(w *worker) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	for ; !w.gone && !f.ending; f.pause() {
-		for _, next := range slices.Backward(f.workers) {
-			if next.ready && !next.retiring && !next.gone {
-				_ = f.ask(w, everySocket).moveTo(next)
-				break
-			}
+	for !w.gone && !f.ending {
+		if next := f.successor(); next == nil || len(w.sockets) == 0 {
+			f.changed.Wait()
+		} else if f.ask(w, everySocket).moveTo(next) != nil {
+			f.awaitNews()
 		}
 	}
 }
 
-// pause lets others have the lock before something is tried again.
-func (f *Fleet) pause() {
-	f.mu.Unlock()
-	time.Sleep(2 * time.Millisecond)
-	f.mu.Lock()
+func (f *Fleet) successor() *worker {
+	for _, next := range slices.Backward(f.workers) {
+		if next.ready && !next.retiring && !next.gone {
+			return next
+		}
+	}
+	return nil
+}
+
+// askAgainAfter is for the obstacles whose end no worker reports, such as a target's refusal or a client that does not read.
+const askAgainAfter = 50 * time.Millisecond
+
+// awaitNews returns when a move that has failed is worth trying again.
+func (f *Fleet) awaitNews() {
+	seen := f.news
+	f.awaitFor(askAgainAfter, func() bool { return f.news != seen })
 }
 
 // releaseAll makes a closed listener drop its sockets.
 func (f *Fleet) releaseAll(ln relay.Listener) {
 	over, cancel := context.WithCancel(context.Background())
 	cancel()
-	for began := time.Now(); ln.Retire(over) != nil && time.Since(began) < patience; f.pause() {
+	for began := time.Now(); ln.Retire(over) != nil && time.Since(began) < patience; f.awaitNews() {
 		for _, w := range f.workers {
 			for _, s := range w.sockets {
 				if w.port == port(ln) {
 					w.release(s.handoff, s)
+					for _, leg := range s.legs { // in case their client has just ended
+						w.release(0, &socket{cookie: leg.GetSocket()})
+					}
 				}
 			}
 		}
@@ -212,7 +238,15 @@ func (w *worker) yield(handoff, cookie uint64) {
 }
 
 func (w *worker) adopt(handoff uint64, p *passenger) {
-	adopt := &workerlink.Adopt{Handoff: handoff, Socket: p.cookie, Client: p.client, Service: p.service, Cargo: p.cargo}
+	if !w.groups && (len(p.legs) > 0 || p.groupService != "") {
+		p.refusal = errors.New("the target's library cannot take connections to backends")
+		return
+	}
+	for i, lent := range p.lentLegs {
+		leg := &workerlink.Leg{Socket: p.legs[i].GetSocket(), Backend: p.legs[i].GetBackend(), Egress: p.legs[i].GetEgress(), Cargo: lent.cargo}
+		_ = w.link.Send(&workerlink.Message{Body: &workerlink.Message_Leg{Leg: leg}}, lent.fd)
+	}
+	adopt := &workerlink.Adopt{Handoff: handoff, Socket: p.cookie, Client: p.client, Service: p.service, Cargo: p.cargo, GroupService: p.groupService}
 	_ = w.link.Send(&workerlink.Message{Body: &workerlink.Message_Adopt{Adopt: adopt}}, p.fd)
 }
 

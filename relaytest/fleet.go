@@ -12,6 +12,7 @@
 //
 // The library and the loopback sockets are real. The agent is a fake, which
 // passes the descriptor itself where the real one would rebuild the socket.
+// relay.Dial may reach any backend that answers promptly, and its legs move too.
 package relaytest
 
 import (
@@ -27,7 +28,6 @@ import (
 	"time"
 
 	"github.com/tidewater/relay"
-	"github.com/tidewater/relay/internal/keeper"
 	"github.com/tidewater/relay/internal/workerlink"
 )
 
@@ -44,7 +44,6 @@ type Fleet struct {
 	t       testing.TB
 	dir     string
 	agent   *net.UnixListener
-	keeper  *keeper.Keeper
 	running sync.WaitGroup
 
 	mu          sync.Mutex
@@ -54,7 +53,9 @@ type Fleet struct {
 	handoffs    map[uint64]*Handoff    // those without a verdict
 	lastHandoff uint64
 	accepted    int
+	dialed      uint64
 	abandoned   []string // clients that were closed instead of moved, and not yet reported
+	news        uint64   // counts what workers have said unasked
 	ending      bool     // the test is over
 	ended       bool     // and the links are closed
 }
@@ -70,7 +71,7 @@ func New(t testing.TB) *Fleet {
 	if err != nil {
 		t.Fatal(err)
 	}
-	f := &Fleet{t: t, dir: dir, keeper: keeper.New(workerlink.DescriptorLimit()), listeners: map[int]relay.Listener{}, handoffs: map[uint64]*Handoff{}}
+	f := &Fleet{t: t, dir: dir, listeners: map[int]relay.Listener{}, handoffs: map[uint64]*Handoff{}}
 	f.changed.L = &f.mu
 	f.agent, err = net.ListenUnix("unix", &net.UnixAddr{Net: "unix", Name: f.Socket()})
 	f.must(err)
@@ -137,7 +138,7 @@ func (f *Fleet) Start(cmd *exec.Cmd) *Process {
 	seen := len(f.workers)
 	f.must(f.await("the program to greet the agent", func() bool {
 		for _, w := range f.workers[seen:] {
-			if w.ready && !w.exited && f.listeners[w.port] == nil {
+			if w.ready && f.listeners[w.port] == nil {
 				p.port = w.port
 			}
 		}
@@ -186,7 +187,7 @@ func (f *Fleet) AnnounceDrain(at Endpoint) {
 	f.must(f.catchUp(w))
 }
 
-// Count returns how many connections a worker holds, closing ones too.
+// Count returns how many connections a worker holds, closing ones too. A client and its legs are one.
 func (f *Fleet) Count(at Endpoint) int {
 	f.t.Helper()
 	f.mu.Lock()
@@ -231,21 +232,24 @@ func (f *Fleet) spawn(run func()) {
 
 // await waits, with mu held, until done reports true.
 func (f *Fleet) await(what string, done func() bool) error {
+	if f.awaitFor(patience, func() bool { return done() || f.ending }); !done() {
+		return errors.New("gave up waiting for " + what)
+	}
+	return nil
+}
+
+func (f *Fleet) awaitFor(limit time.Duration, done func() bool) {
 	expired := false
-	timer := time.AfterFunc(patience, func() {
+	timer := time.AfterFunc(limit, func() {
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		expired = true
 		f.changed.Broadcast()
 	})
 	defer timer.Stop()
-	for !done() {
-		if expired || f.ending {
-			return errors.New("gave up waiting for " + what)
-		}
+	for !done() && !expired {
 		f.changed.Wait()
 	}
-	return nil
 }
 
 func (f *Fleet) must(err error) {

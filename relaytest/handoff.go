@@ -45,8 +45,8 @@ func (f *Fleet) persist(at Endpoint, finish func(*Handoff) error) error {
 		if len(h.kept) == 0 || h.refused || h.source.stationary || time.Since(began) > patience {
 			return err
 		}
-		f.pause()
-		if h = f.ask(h.source, func(s *socket) bool { return h.kept[s.cookie] }); len(h.passengers) == 0 {
+		f.awaitNews()
+		if h = f.ask(h.source, func(s *socket) bool { return h.kept[s.origin] }); len(h.passengers) == 0 {
 			_ = h.abort()
 			return nil // they have ended meanwhile
 		}
@@ -60,17 +60,18 @@ type Handoff struct {
 	id         uint64
 	source     *worker
 	passengers map[uint64]*passenger
-	kept       map[uint64]bool // sockets that the source did not yield
+	kept       map[uint64]bool // the origins of sockets that the source did not yield
 	refused    bool            // trying again would not help
 }
 
-// A passenger is one socket of a handoff.
+// A passenger is one socket of a handoff, with its legs.
 type passenger struct {
 	*socket
-	fd      int // once yielded
-	cargo   *workerlink.Cargo
-	adopted bool
-	refusal error
+	fd       int // once yielded
+	cargo    *workerlink.Cargo
+	lentLegs []lentLeg
+	adopted  bool
+	refusal  error
 }
 
 // Ask asks a worker for all its connections. When it returns, their Reads
@@ -174,6 +175,7 @@ func (h *Handoff) decide(target *worker) error {
 		return errors.New("the handoff has already ended")
 	}
 	delete(h.fleet.handoffs, h.id)
+	h.fleet.changed.Broadcast()
 	var errs []error
 	for _, p := range h.passengers {
 		if p.refusal != nil {
@@ -195,9 +197,10 @@ func (h *Handoff) decide(target *worker) error {
 
 func (h *Handoff) settle(p *passenger, target *worker) {
 	if p.fd == workerlink.NoFD {
-		h.kept[p.cookie] = true
+		h.kept[p.origin] = true
 	} else {
 		workerlink.CloseDescriptor(p.fd)
+		closeLegs(p.lentLegs)
 	}
 	if p.adopted {
 		h.source.release(h.id, p.socket)

@@ -12,7 +12,7 @@ import (
 
 type inner = relay.Conn
 
-// A Conn is the server's end of a TLS connection, and a [relay.Conn].
+// A Conn is one end of a TLS connection, and a [relay.Conn]. It is the server's unless [Client] made it.
 // Its methods may be called concurrently.
 type Conn struct {
 	inner
@@ -24,8 +24,9 @@ type Conn struct {
 	in         *direction
 	input      layer.Input // records not yet opened
 	plaintext  []byte      // opened and not yet read; may point into input
-	keyUpdate  []byte      // the start of a KeyUpdate that is split across records
-	peerClosed bool        // close_notify has arrived
+	keyUpdate  []byte      // the start of a KeyUpdate, or of a ticket, that is split across records
+	isClient   bool
+	peerClosed bool // close_notify has arrived
 	readErr    error
 
 	// Guarded by guard.Writing.
@@ -45,8 +46,16 @@ func (c *Conn) State() []byte { return c.upper }
 // NetConn returns the connection underneath. Do not read, write or hand it off.
 func (c *Conn) NetConn() relay.Conn { return c.inner }
 
+var _ layer.Upper = (*Conn)(nil)
+
+// Park is that of [relay.Conn].
+func (c *Conn) Park(wake func()) {
+	c.input.Park()
+	c.inner.Park(wake)
+}
+
 // HeldUp returns how long the connection has kept a drain waiting, by staying.
-func (c *Conn) HeldUp() time.Duration { return layer.HeldUp(c.inner) }
+func (c *Conn) HeldUp() time.Duration { return layer.Base(c.inner).HeldUp() }
 
 // Handoff gives the connection up, with the application's state wrapped in the
 // keys, the counters and whatever has arrived and not been read. It waits for
@@ -62,7 +71,7 @@ func (c *Conn) Handoff(state []byte) error {
 			return nil, fmt.Errorf("relaytls: a broken connection has nothing to move: %w", c.readErr)
 		}
 		c.inner.Unread(c.input.Bytes())
-		return format.Wrap(c.save().marshal(), state), nil
+		return formatOf(c.isClient).Wrap(c.save().marshal(), state), nil
 	})
 }
 
@@ -79,8 +88,8 @@ func (c *Conn) CloseWrite() error {
 	return c.inner.CloseWrite()
 }
 
-// Close sends close_notify, if that can be done within a second, and closes
-// the connection. After Handoff it does nothing.
+// Close sends close_notify and closes the connection. It waits a second for a client
+// that is not reading, and leaves the rest to the library. After Handoff it does nothing.
 func (c *Conn) Close() error {
 	return c.guard.Close(c.inner, func() bool {
 		_ = c.sendCloseNotify()

@@ -6,6 +6,8 @@
 // The handler does not change: it gets a [relay.Conn], answers
 // [relay.ErrMoving] with Handoff, and saves only its own state.
 //
+// [Client] does the same for a connection to a backend.
+//
 // # Guarantees
 //
 //   - The handshake is that of crypto/tls, with SNI, ALPN, client certificates,

@@ -21,19 +21,30 @@ func serverHandshake(ctx context.Context, inner relay.Conn, config *tls.Config) 
 	if err := server.HandshakeContext(ctx); err != nil {
 		return nil, err
 	}
-	c.facts = factsOf(server.ConnectionState())
+	if err := c.takeOver(server.ConnectionState(), secrets, wire); err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+// takeOver goes on from a handshake that has succeeded.
+func (c *Conn) takeOver(state tls.ConnectionState, secrets *secrets, wire *tap) error {
+	c.facts = factsOf(state)
 	suite, ok := suites[c.facts.suite]
 	if !ok {
-		return nil, fmt.Errorf("relaytls: cipher suite %s cannot move", tls.CipherSuiteName(c.facts.suite))
+		return fmt.Errorf("relaytls: cipher suite %s cannot move", tls.CipherSuiteName(c.facts.suite))
 	}
-	client, ours, err := secrets.expand(suite, wire)
+	theirs, ours, err := secrets.expand(suite, wire)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	if err := c.setKeys(savedDirection{keys: client}, savedDirection{keys: ours}); err != nil {
-		return nil, err
+	if c.isClient {
+		theirs, ours = ours, theirs
 	}
-	return c, c.catchUp(wire)
+	if err := c.setKeys(savedDirection{keys: theirs}, savedDirection{keys: ours}); err != nil {
+		return err
+	}
+	return c.catchUp(wire)
 }
 
 // catchUp moves the counters past the records that crypto/tls has already
@@ -45,7 +56,7 @@ func (c *Conn) catchUp(wire *tap) error {
 		_, _, _ = c.out.open(bytes.Clone(record)) // advances only if the record is under this key
 	}
 	if c.out.suite.tls13 {
-		return nil // the client's Finished is under its handshake key
+		return nil // the peer's Finished is under its handshake key
 	}
 	if c.out.seq == 0 {
 		return errNoSecrets // our own Finished did not open

@@ -139,12 +139,20 @@ const (
 )
 
 // receiveHandshake takes in part of a handshake message. The only one that a
-// client may send once the handshake is over is the KeyUpdate of TLS 1.3.
+// client may send once the handshake is over is the KeyUpdate of TLS 1.3. A server may also send tickets.
 func (c *Conn) receiveHandshake(fragment []byte) error {
 	if !c.in.suite.tls13 {
 		return c.abort(alertNoRenegotiation)
 	}
 	message := append(c.keyUpdate, fragment...)
+	if c.isClient {
+		if message = skipTickets(message); len(message) > maxTicket {
+			return c.abort(alertDecodeError)
+		} else if len(message) == 0 || message[0] == typeTicket {
+			c.keyUpdate = message
+			return nil
+		}
+	}
 	header := message[:min(len(message), len(keyUpdateHeader))]
 	request := message[len(header):]
 	switch {

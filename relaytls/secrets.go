@@ -37,11 +37,17 @@ func (s *secrets) watch(config *tls.Config) *tls.Config {
 	return outer
 }
 
-func (s *secrets) adapt(chosen *tls.Config, hello *tls.ClientHelloInfo) *tls.Config {
+// narrow returns a copy of chosen that negotiates only what can move, and gives up its secrets.
+func (s *secrets) narrow(chosen *tls.Config) *tls.Config {
 	adapted := chosen.Clone()
 	adapted.MinVersion = max(chosen.MinVersion, tls.VersionTLS12)
 	adapted.CipherSuites = movableSuites(chosen.CipherSuites)
 	adapted.KeyLogWriter, s.keyLog = s, chosen.KeyLogWriter
+	return adapted
+}
+
+func (s *secrets) adapt(chosen *tls.Config, hello *tls.ClientHelloInfo) *tls.Config {
+	adapted := s.narrow(chosen)
 	allowsTLS13 := chosen.MaxVersion == 0 || chosen.MaxVersion >= tls.VersionTLS13
 	if !allowsTLS13 || !slices.Contains(hello.SupportedVersions, tls.VersionTLS13) {
 		s.carryMasterInTickets(adapted, chosen)

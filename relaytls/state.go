@@ -111,7 +111,7 @@ func unmarshal(own []byte) (*saved, error) {
 	if !ok {
 		return nil, errors.New("relaytls: the state's cipher suite is unknown to this build")
 	}
-	if !s.in.keys.fit(suite) || !s.out.keys.fit(suite) || len(s.keyUpdate) > len(keyUpdateHeader) {
+	if !s.in.keys.fit(suite) || !s.out.keys.fit(suite) || len(s.keyUpdate) > len(keyUpdateHeader) && s.keyUpdate[0] != typeTicket {
 		return nil, errMalformedState
 	}
 	return s, nil

@@ -16,16 +16,17 @@ const (
 
 // A tap is the connection that crypto/tls shakes hands on. crypto/tls reads
 // ahead and cannot give bytes back, so the tap never lets a Read cross the end
-// of a record. What the client sent behind its Finished stays in input.
+// of a record. What the peer sent behind its Finished stays in input.
 type tap struct {
 	net.Conn
-	input *layer.Input
-	left  int // of the record being read
+	input    *layer.Input
+	left     int // of the record being read
+	isClient bool
 
 	sent                []byte     // everything written
 	typ                 recordType // of the record being read
-	clientHello         []byte     // its start, through the random
-	receivedSinceChange uint64     // records since the client's ChangeCipherSpec
+	peerHello           []byte     // its start, through the random
+	receivedSinceChange uint64     // records since the peer's ChangeCipherSpec
 }
 
 func (t *tap) Read(p []byte) (int, error) {
@@ -38,7 +39,7 @@ func (t *tap) Read(p []byte) (int, error) {
 	body := t.input.Take(min(len(p), t.left, len(t.input.Bytes())))
 	t.left -= len(body)
 	if t.typ == typeHandshake {
-		t.clientHello = appendHello(t.clientHello, body)
+		t.peerHello = appendHello(t.peerHello, body)
 	}
 	return copy(p, body), nil
 }
@@ -65,11 +66,14 @@ func (t *tap) Write(p []byte) (int, error) {
 
 // randoms returns the randoms of a TLS 1.2 handshake that has succeeded.
 func (t *tap) randoms() (client, server []byte) {
-	var serverHello []byte
+	var ownHello []byte
 	for record := range records(t.sent) {
-		serverHello = appendHello(serverHello, record[headerSize:])
+		ownHello = appendHello(ownHello, record[headerSize:])
 	}
-	return t.clientHello[randomOffset:], serverHello[randomOffset:]
+	if t.isClient {
+		return ownHello[randomOffset:], t.peerHello[randomOffset:]
+	}
+	return t.peerHello[randomOffset:], ownHello[randomOffset:]
 }
 
 // appendHello collects the start of a hello, which may span records.

@@ -99,8 +99,8 @@ func closePayload(status Status, reason string) []byte {
 	return append(binary.BigEndian.AppendUint16(nil, uint16(status)), reason...)
 }
 
-// Close sends a close frame, if that can be done within a second, and closes
-// the connection. After Handoff it does nothing.
+// Close sends a close frame and closes the connection. It waits a second for a client
+// that is not reading, and leaves the rest to the library. After Handoff it does nothing.
 //
 // A client's close frame is not answered until Close or CloseWrite, so the
 // application can first send what it still owes.

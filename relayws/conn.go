@@ -53,6 +53,8 @@ func (c *Conn) User() string { return c.facts.user }
 // relaytls.Conn about its handshake. Do not read, write or hand it off.
 func (c *Conn) NetConn() relay.Conn { return c.inner }
 
+var _ layer.Upper = (*Conn)(nil)
+
 // Resumed reports whether an application has served this WebSocket before.
 // It is false after an upgrade, even if the connection had moved as one of HTTP.
 func (c *Conn) Resumed() bool { return c.resumed }

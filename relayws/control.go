@@ -33,11 +33,16 @@ type control struct {
 
 // Ping sends a ping of at most 125 bytes. The answer, which may arrive on
 // another host, shows in LastPong.
-func (c *Conn) Ping(payload []byte) error {
+func (c *Conn) Ping(payload []byte) error { return c.writeControl(opPing, payload) }
+
+// Pong sends a pong of at most 125 bytes, as a heartbeat that needs no answer. Reads answer pings without it.
+func (c *Conn) Pong(payload []byte) error { return c.writeControl(opPong, payload) }
+
+func (c *Conn) writeControl(op opcode, payload []byte) error {
 	if len(payload) > maxControlPayload {
-		return fmt.Errorf("relayws: a ping holds at most %d bytes", maxControlPayload)
+		return fmt.Errorf("relayws: a ping or pong holds at most %d bytes", maxControlPayload)
 	}
-	return c.write(opPing, payload)
+	return c.write(op, payload)
 }
 
 // LastPong returns the payload of the last pong that a read has come across.

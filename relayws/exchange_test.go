@@ -10,24 +10,23 @@ import (
 	"time"
 
 	"github.com/tidewater/relay"
+	"github.com/tidewater/relay/internal/layer"
 	"github.com/tidewater/relay/internal/layer/layertest"
 )
 
 // An overdue connection says that it holds up a drain, with a clock that runs ten times as fast.
 type overdue struct {
-	relay.Conn
+	layer.Foreign
 	since time.Time
 }
 
 func (c overdue) HeldUp() time.Duration { return 10 * time.Since(c.since) }
-func (c overdue) Hurry()                {}
-func (c overdue) Unclaim()              {}
 
 type overdueListener struct{ relay.Listener }
 
 func (l overdueListener) AcceptConn() (relay.Conn, error) {
 	c, err := l.Listener.AcceptConn()
-	return overdue{c, time.Now()}, err
+	return overdue{layer.Foreign{Conn: c}, time.Now()}, err
 }
 
 func TestADrainChargesAPageOnlyWithItsClientsDelay(t *testing.T) {

@@ -55,7 +55,9 @@ func (u *handshaker) upgrade(w http.ResponseWriter, r *http.Request) {
 }
 
 // uriTooLong reports whether r's URI, which travels in every state, would leave too little room for the rest.
-func uriTooLong(r *http.Request, c relay.Conn) bool { return len(r.RequestURI) > layer.MaxState(c)/4 }
+func uriTooLong(r *http.Request, c relay.Conn) bool {
+	return len(r.RequestURI) > layer.Base(c).MaxState()/4
+}
 
 // negotiate vets an upgrade (RFC 6455, section 4.2.1), and returns the status to answer with.
 func (c *Config) negotiate(r *http.Request) (facts, int) {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidewater/relay"
 	"github.com/tidewater/relay/internal/layer"
+	"github.com/tidewater/relay/internal/worker"
 )
 
 // An Upgrader makes WebSockets inside the handlers of a server that relayhttp serves.
@@ -70,7 +71,7 @@ func (u *Upgrader) Upgrade(w http.ResponseWriter, r *http.Request) (*Conn, error
 		refuse(w, http.StatusInternalServerError)
 		return nil, fmt.Errorf("relayws: %w", err)
 	}
-	served, ok := hijacked.(interface{ Movable() (relay.Conn, func()) })
+	served, ok := hijacked.(layer.Hijacked)
 	if !ok {
 		return nil, errors.Join(errors.New("relayws: an Upgrader needs a server that relayhttp.Serve serves"), hijacked.Close())
 	}
@@ -142,16 +143,9 @@ func (l *sharedListener) AcceptConn() (relay.Conn, error) {
 	}
 }
 
-// AcceptLate passes on that of package relay.
-func (l *sharedListener) AcceptLate() relay.Conn {
-	for {
-		c := layer.AcceptLate(l.Listener)
-		if c == nil || !format.Names(c.State()) {
-			return c
-		}
-		go l.upgrader.resume(c)
-	}
-}
+var _ worker.Wrapper = (*sharedListener)(nil)
+
+func (l *sharedListener) Inner() net.Listener { return l.Listener }
 
 func (u *Upgrader) resume(inner relay.Conn) {
 	c, parked := inner, false

@@ -1,6 +1,6 @@
 #!/bin/sh
 # Builds the Debian package into a directory, and prints its path.
-# $VERSION names the release, and $GOARCH may be amd64 or arm64.
+# $VERSION names the release, and $GOARCH may be amd64 or arm64. LAB=no leaves out the lab, which only the tutorial needs.
 set -eu
 umask 022
 out=$(realpath -m "${1:?usage: build-deb.sh DIRECTORY}")
@@ -14,14 +14,25 @@ root=$(mktemp -d)
 trap 'rm -rf "$root"' EXIT
 chmod 755 "$root"
 
+programs=
 build() {
+	programs="$programs $2"
 	CGO_ENABLED=0 go build -buildvcs=false -o "$root/$1" \
 		-ldflags "-s -X github.com/tidewater/relay/server/internal/core/version.release=$VERSION" "$2"
 }
 build usr/bin/relay ./server/cmd/relay
 build usr/bin/relay-store ./server/cmd/relay-store
 build usr/bin/relay-proxy ./proxy/cmd/relay-proxy
+build usr/bin/relay-edge ./proxy/cmd/relay-edge
 build usr/lib/relay/echo ./examples/echo
+if [ "${LAB:-yes}" != no ]; then
+	build usr/lib/relay/relay-lab ./lab/cmd/relay-lab
+	build usr/lib/relay/tidewater ./examples/tidewater
+	build usr/lib/relay/numberer ./examples/adoption/after
+	# relay looks for the lab beside itself, and the lab for every program beside itself.
+	ln -sr "$root"/usr/bin/* "$root/usr/lib/relay"
+	ln -sr "$root/usr/lib/relay/relay-lab" "$root/usr/bin"
+fi
 
 put() {
 	to=$root/$1
@@ -33,8 +44,8 @@ for unit in deploy/systemd/*.service; do
 	put "usr/lib/systemd/system/${unit##*/}.d" deploy/systemd/sandbox.conf
 done
 put usr/lib/systemd/system deploy/systemd/relay-agent.socket
-put usr/share/relay deploy/relay.yaml deploy/sysctl/* deploy/bird/* deploy/frr/* deploy/keepalived/* deploy/prometheus/* deploy/grafana/*
-for pages in docs docs/guides docs/reference docs/design; do
+put usr/share/relay deploy/relay.yaml deploy/edge.yaml deploy/sysctl/* deploy/bird/* deploy/frr/* deploy/keepalived/* deploy/prometheus/* deploy/grafana/*
+for pages in docs docs/guides docs/reference docs/design docs/lab; do
 	put "usr/share/doc/relay${pages#docs}" "$pages"/*.md
 done
 install -D -m 644 deploy/systemd/relay.sysusers "$root/usr/lib/sysusers.d/relay.conf"
@@ -45,7 +56,7 @@ install -d "$root/etc/relay"
 # The programs are static, so they carry their libraries' terms.
 {
 	echo "Relay is under the Apache License 2.0: /usr/share/common-licenses/Apache-2.0."
-	go list -deps -f '{{with .Module}}{{if not .Main}}{{.Path}} {{.Dir}}{{end}}{{end}}' ./server/cmd/... ./proxy/cmd/... ./examples/echo | sort -u |
+	go list -deps -f '{{with .Module}}{{if not .Main}}{{.Path}} {{.Dir}}{{end}}{{end}}' $programs | sort -u |
 		while read -r module dir; do
 			printf '\n== %s\n\n' "$module"
 			find "$dir" -maxdepth 1 -type f \( -iname 'licen[cs]e*' -o -iname 'copying*' -o -iname 'notice*' \) -exec cat {} +

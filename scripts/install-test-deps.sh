@@ -16,6 +16,7 @@ scripts/apt-install.sh \
 	iptables \
 	keepalived \
 	libbpf-dev \
+	mosquitto \
 	nftables \
 	openssl \
 	procps \

@@ -80,7 +80,7 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: "{{ $value }} daemons cannot reach the store."
+          summary: "{{ $value }} daemons cannot write to the store."
           runbook: docs/guides/runbook.md#store-unreachable
 
       - alert: RelayPeerUnreachable

@@ -18,9 +18,7 @@ import (
 	"github.com/tidewater/relay/relaytest"
 )
 
-func init() { lastWordsTimeout = time.Minute } // for a busy disk
-
-// The echo of its first line draws a reset, and the next cannot be written (L35b).
+// The echo of its first line draws a reset, and the next cannot be written.
 func TestTheLastLinesOfAMemberWhoLeavesAreHeard(t *testing.T) {
 	const said = 200
 	ctx, cancel := context.WithTimeout(t.Context(), 90*time.Second)

@@ -1,5 +1,5 @@
 // Chat is one room, in which every message goes to everybody, over WebSockets that
-// can move. With -data it also runs the log that the other servers share. Unless that is on loopback,
+// can move. With -data it also runs the log that the other servers share. Unless they are one user's, on loopback,
 // each needs the same $CHAT_LOG_SECRET:
 //
 //	chat -listen :8080 -data /var/lib/chat -log 10.0.0.9:4222

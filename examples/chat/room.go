@@ -17,9 +17,6 @@ import (
 
 const topic = "room"
 
-// lastWordsTimeout is how long a member who has gone is still read. A reset socket cannot move, so a drain waits for that.
-var lastWordsTimeout = 5 * time.Second
-
 // A room is this process's share of the chat. It keeps no list of members to
 // broadcast to: one who was between two hosts would be on nobody's list.
 type room struct {
@@ -93,8 +90,8 @@ func (r *room) talk(c *relayws.Conn, m member) {
 	}
 	<-stopped // so that the positions are those of what has been written
 	// Nobody else could send messages that are expiring.
-	if m.Expiring() && c.WriteMessage(relayws.Text, m.Take(nil, fanout.MaxBacklog)) != nil {
-		return
+	if m.Expiring() {
+		_ = c.WriteMessage(relayws.Text, m.Take(nil, fanout.MaxBacklog))
 	}
 	state, _ := json.Marshal(m.Leave())
 	if m.Slow() {
@@ -129,10 +126,9 @@ func (m member) write(ctx context.Context, c *relayws.Conn) {
 		case m.Slow():
 			_ = c.SetReadDeadline(time.Now()) // which ends talk
 			return
-		case len(lines) > 0 && c.WriteMessage(relayws.Text, lines) != nil:
-			_ = c.SetReadDeadline(time.Now().Add(lastWordsTimeout))
-			return
-		case len(lines) == 0:
+		case len(lines) > 0:
+			_ = c.WriteMessage(relayws.Text, lines) // a member who has gone is still read to the end
+		default:
 			select {
 			case <-m.news:
 			case <-ctx.Done():

@@ -74,7 +74,10 @@ class Connection:
 
     def write(self):
         if self.unflushed:
-            self.unflushed = self.unflushed[self.sock.send(self.unflushed) :]
+            try:
+                self.unflushed = self.unflushed[self.sock.send(self.unflushed) :]
+            except (ConnectionError, TimeoutError):
+                self.unflushed = b""  # the client has gone, and its last input is still to be read
             self.progressed = time.monotonic()
         if self.session is None and not self.unflushed:
             self.sock.shutdown(socket.SHUT_WR)

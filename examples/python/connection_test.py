@@ -2,7 +2,9 @@
 
 import contextlib
 import fcntl
+import select
 import socket
+import struct
 import termios
 import time
 import types
@@ -65,3 +67,25 @@ class Closing(unittest.TestCase):
             worker.on_resume(m)
             self.assertIn(1, worker.connections)
             time.sleep(0.1)  # lets the queue settle, since a change in it would hide the fault
+
+
+class Departed(unittest.TestCase):
+    def test_a_client_that_has_gone_is_read_to_the_end(self):
+        with socket.create_server(("127.0.0.1", 0)) as listener:
+            client = socket.create_connection(listener.getsockname())
+            sock, _ = listener.accept()
+        self.addCleanup(sock.close)
+        heard = []
+        session = types.SimpleNamespace(feed=lambda data: (heard.append(data) or data, b""))
+        c = connection.Connection(sock, 1, b"", b"", session)
+        c.unflushed = b"reply"
+        client.sendall(b"last words")
+        client.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        client.close()
+        hung_up = select.poll()
+        hung_up.register(sock, 0)
+        hung_up.poll(60_000)
+        for _ in range(10):
+            if not c.is_over():
+                c.advance()
+        self.assertEqual((b"".join(heard), c.is_over()), (b"last words", True))

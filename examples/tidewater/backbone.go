@@ -2,14 +2,10 @@ package main
 
 import (
 	"context"
-	"errors"
 	"flag"
-	"fmt"
-	"log/slog"
 	"net/http"
 	"net/netip"
 	"os"
-	"path/filepath"
 	"time"
 
 	"github.com/tidewater/relay/examples/tidewater/auth"
@@ -17,20 +13,8 @@ import (
 	"github.com/tidewater/relay/fanout/backbone"
 )
 
-// logSecret is the same for the backbone and every gateway.
+// logSecret is the same for the backbone and every gateway. Without it they have $RELAY_LOG_SECRET, or one that the backbone makes.
 var logSecret = os.Getenv("TIDEWATER_SECRET")
-
-// admission leaves the log open for lab/machines, whose workers have no secret. Its scripts
-// are known by the list of machines in $FLEET, and by the subnet that they make.
-func admission(addr netip.Addr) []backbone.Option {
-	fleet := os.Getenv("FLEET")
-	_, err := os.Stat(filepath.Join(fleet, "machines"))
-	if logSecret != "" || fleet == "" || err != nil || !netip.MustParsePrefix("198.18.0.0/24").Contains(addr) {
-		return []backbone.Option{backbone.RequireSecret(logSecret)}
-	}
-	slog.Warn("anybody in this lab can read and forge every message")
-	return []backbone.Option{backbone.AdmitAnybody()}
-}
 
 func runBackbone(ctx context.Context, args []string) error {
 	var addr netip.Addr
@@ -40,14 +24,12 @@ func runBackbone(ctx context.Context, args []string) error {
 	retention := flags.Int64("retention", backbone.DefaultRetention, "how many `bytes` of messages to keep")
 	parseFlags(flags, args, "addr", "data-dir")
 
-	server, err := backbone.Start(ctx, netip.AddrPortFrom(addr, backbone.Port), *dataDir, *retention, admission(addr)...)
-	if errors.Is(err, backbone.ErrNoSecret) {
-		return fmt.Errorf("%w: set $TIDEWATER_SECRET", err)
-	} else if err != nil {
+	server, err := backbone.Start(ctx, netip.AddrPortFrom(addr, backbone.Port), *dataDir, *retention, backbone.RequireSecret(logSecret))
+	if err != nil {
 		return err
 	}
 	defer server.Close()
-	go scores.Play(ctx, backbone.NewClient(ctx, server.Addr().String(), backbone.Secret(logSecret)))
+	go scores.Play(ctx, backbone.NewClient(ctx, server.Addr().String(), backbone.Secret(server.Secret())))
 
 	logins := &http.Server{
 		Addr:              netip.AddrPortFrom(addr, auth.Port).String(),

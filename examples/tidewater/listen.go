@@ -5,6 +5,10 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
+	"os"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	"github.com/tidewater/relay"
 	"github.com/tidewater/relay/examples/tidewater/gateway"
@@ -34,7 +38,15 @@ func listen(certFile, keyFile string) (listeners []relay.Listener, err error) {
 }
 
 func loadTLS(certFile, keyFile string) (*tls.Config, error) {
-	cert, err := tls.LoadX509KeyPair(certFile, keyFile)
+	var texts [2][]byte
+	for i, file := range []string{certFile, keyFile} {
+		text, err := os.ReadFile(file)
+		if err != nil {
+			return nil, err
+		}
+		texts[i], _, _ = transform.Bytes(unicode.BOMOverride(transform.Nop), text) // as Windows may have saved it
+	}
+	cert, err := tls.X509KeyPair(texts[0], texts[1])
 	if err != nil {
 		return nil, err
 	}

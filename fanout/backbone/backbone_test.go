@@ -132,14 +132,16 @@ func TestAHubCarriesOnWhenItsRouterGoesSilent(t *testing.T) {
 }
 
 func TestFetchSkipsToTheOldestMessageKept(t *testing.T) {
-	client := backbone.NewClient(t.Context(), backbonetest.Start(t, 1<<20))
+	addr := backbonetest.Start(t, 1<<20)
+	client := backbone.NewClient(t.Context(), addr)
 	pubs := numbered(1, 40)
 	for i := range pubs {
 		pubs[i].Payload = bytes.Repeat([]byte("x"), 60_000)
 	}
 	publish(t, client, pubs...)
+	backbonetest.Age(t, addr, 1<<20)
 	page, err := client.Fetch(t.Context(), 0)
-	if err != nil || page[0].Seq < 20 || page[len(page)-1].Seq != 40 {
+	if err != nil || page[0].Seq < 20 || page[0].Seq > 25 || page[len(page)-1].Seq != 40 {
 		t.Fatalf("fetched %d messages, error %v; want the last megabyte", len(page), err)
 	}
 }

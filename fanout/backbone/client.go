@@ -3,6 +3,7 @@ package backbone
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
@@ -34,11 +35,10 @@ type Client struct {
 	addr    string
 	options []nats.Option
 	started struct{ log, start uint64 } // the latest that it has seen; guarded by turn
-	servers monitors
-	clock   clock
 
 	mu         sync.Mutex
 	link       *link
+	failure    error   // of the latest try to make one
 	confirmed  receipt // the latest
 	log        uint64
 	created    time.Time // of that one
@@ -48,42 +48,62 @@ type Client struct {
 }
 
 // NewClient returns a client that lives until ctx ends. addr may list several NATS servers, with commas between.
+//
+// The embedded log must prove the client's secret: that of [Secret], or else $RELAY_LOG_SECRET. With neither, a client on loopback
+// reads the one that the log has made, if it may. A NATS of your own needs TLS, unless it is on loopback and no other login user runs it.
 func NewClient(ctx context.Context, addr string, options ...nats.Option) *Client {
-	c := &Client{ctx: ctx, addr: addr, options: options, turn: make(chan struct{}, 1)}
-	context.AfterFunc(ctx, c.servers.transport.CloseIdleConnections)
-	return c
+	return &Client{ctx: ctx, addr: addr, options: options, turn: make(chan struct{}, 1)}
 }
 
-// Publish sequences pubs in order, and returns their numbers once they are on disk. After an error,
-// the first few may have been sequenced all the same. It fails with [ErrNoSync] while a server of your own says that it does not sync.
+// Publish sequences pubs in order, and returns their numbers once they are on disk. After an error, the first few may have been
+// sequenced all the same. On a NATS of your own it waits for proof of that, and fails with [ErrNoSync] if a server says that it does not sync,
+// or has one of the IDs from before it restarted.
 func (c *Client) Publish(ctx context.Context, pubs ...Publication) (seqs []uint64, err error) {
 	ctx, cancel := context.WithTimeout(ctx, PublishTimeout)
 	defer cancel()
 	var log uint64
-	var checked *link
-	for len(seqs) < len(pubs) {
+	var sent time.Time // the try that got the first of seqs, or zero if NATS already had any
+	var obstacle error // why it is waiting, though the log answers
+	for done := len(pubs) == 0; !done; {
 		l, err := c.connect(ctx)
 		if err != nil {
-			return nil, err
+			return nil, errors.Join(err, obstacle)
 		}
-		if l != checked && !l.embedded() {
-			if err := c.servers.check(ctx, l.nc); err != nil {
-				return nil, err
-			}
-			checked = l
-		}
-		limit := min(MaxPublication, int(l.nc.MaxPayload())-envelope)
 		if log != l.log { // the first link, or the first to a log that has lost what this call has sent
-			if log, seqs = l.log, nil; slices.ContainsFunc(pubs, func(p Publication) bool { return p.exceeds(limit) }) {
-				return nil, ErrTooLarge
+			log, seqs = l.log, nil
+		}
+		if limit := l.maxPublication(); slices.ContainsFunc(pubs[len(seqs):], func(p Publication) bool { return p.exceeds(limit) }) {
+			return nil, fmt.Errorf("%w: this log takes %d bytes", ErrTooLarge, limit)
+		}
+		if len(seqs) == 0 {
+			sent = time.Now()
+		}
+		if len(seqs) < len(pubs) {
+			var more []*jetstream.PubAck
+			more, err = l.publish(ctx, pubs[len(seqs):])
+			for _, ack := range more {
+				c.confirm(receipt{log, ack.Sequence, pubs[len(seqs)].ID})
+				seqs = append(seqs, ack.Sequence)
+				if ack.Duplicate {
+					sent = time.Time{}
+				}
 			}
 		}
-		more, err := l.publish(ctx, pubs[len(seqs):])
-		for _, seq := range more {
-			c.confirm(receipt{log, seq, pubs[len(seqs)].ID})
-			seqs = append(seqs, seq)
+		if err == nil && len(seqs) == len(pubs) {
+			err = l.awaitSaved(ctx, seqs, sent)
+			done = err == nil
 		}
-		if err != nil {
+		switch {
+		case errors.Is(err, ErrUnfit), errors.Is(err, errUnproved):
+			return nil, err
+		case errors.Is(err, errFull):
+			obstacle = err
+			time.Sleep(trimInterval / 4)
+		case errors.Is(err, ErrNoSync):
+			if obstacle = err; ctx.Err() == nil {
+				_ = l.try(func() error { _, err := l.info(); return err }) // the proof may be awaited of a log that has been replaced
+			}
+		case err != nil:
 			l.cancel()
 		}
 	}
@@ -168,6 +188,10 @@ func (c *Client) retry(ctx context.Context, op func(*link) error) error {
 
 // connect returns a link that is not known to be broken.
 func (c *Client) connect(ctx context.Context) (*link, error) {
+	return c.connectUnless(ctx, func(error) bool { return false })
+}
+
+func (c *Client) connectUnless(ctx context.Context, final func(error) bool) (*link, error) {
 	for ctx.Err() == nil {
 		if l := c.current(); l != nil {
 			return l, nil
@@ -176,12 +200,24 @@ func (c *Client) connect(ctx context.Context) (*link, error) {
 		case c.turn <- struct{}{}:
 			c.redial()
 			<-c.turn
+			if err := c.lastFailure(); final(err) {
+				return nil, err
+			}
 		case <-ctx.Done():
 		case <-c.ctx.Done():
 			return nil, c.ctx.Err()
 		}
 	}
-	return nil, ctx.Err()
+	if err := c.lastFailure(); err != nil {
+		return nil, fmt.Errorf("%w: %s", context.Cause(ctx), err.Error()) // which may be of a context too, and must not pass for this one
+	}
+	return nil, context.Cause(ctx)
+}
+
+func (c *Client) lastFailure() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.failure
 }
 
 func (c *Client) current() *link {
@@ -198,7 +234,7 @@ func (c *Client) redial() {
 		return
 	}
 	time.Sleep(redialDelay)
-	l, err := dial(c.ctx, c.addr, c.options, &c.clock)
+	l, err := dial(c.ctx, c.addr, c.options)
 	if err == nil {
 		err = l.try(func() error { return c.testify(l) })
 	}
@@ -207,6 +243,9 @@ func (c *Client) redial() {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.ctx.Err() == nil { // or this try says nothing about the log
+		c.failure = err
+	}
 	if !errors.Is(err, jetstream.ErrStreamNotFound) {
 		c.missedAt, c.missingFor = time.Time{}, 0
 	} else {
@@ -216,13 +255,13 @@ func (c *Client) redial() {
 		c.missedAt = time.Now()
 	}
 	switch {
-	case errors.Is(err, nats.ErrAuthorization) && time.Since(c.warned) > time.Minute:
+	case refused(err) && time.Since(c.warned) > time.Minute:
 		c.warned = time.Now()
-		slog.Error("the backbone refuses this process: give both the same secret", "addr", c.addr, "err", err)
+		slog.Error("cannot use the backbone", "addr", Redact(c.addr), "err", err)
 	case err != nil:
-		slog.Debug("cannot reach the backbone", "addr", c.addr, "err", err)
+		slog.Debug("cannot reach the backbone", "addr", Redact(c.addr), "err", err)
 	default:
-		slog.Info("connected to the backbone", "addr", c.addr)
+		slog.Info("connected to the backbone", "addr", l.nc.ConnectedAddr())
 		c.link = l
 		context.AfterFunc(l.ctx, c.standBy)
 	}

@@ -1,71 +1,131 @@
 package backbone
 
 import (
-	"sync"
+	"context"
+	"fmt"
+	"sync/atomic"
 	"time"
-
-	"github.com/nats-io/nats.go/jetstream"
 )
 
-// keptSteps bounds what a clock remembers. Drift counts as small steps.
-const keptSteps = 64
+// A host that is cut off cannot ask for the log's head, but can find it afterwards by the messages' stamps.
+// The log's clock need not agree with the host's, and may be set, or become another member's. So it is read before and after.
 
-// A reading is what the log's clock said, at some time between sent and answered.
-type reading struct{ said, sent, answered time.Time }
+const (
+	clockInterval = 10 * time.Second
+	// quickTrip is a round trip that is not worth repeating.
+	quickTrip = 2 * time.Millisecond
+	// maxDrift is how far two readings may differ, beyond their round trips, and still be of one setting.
+	maxDrift = 10 * time.Millisecond
+)
 
-// at returns the least and the most that the clock said at t, if it made no step in between.
-func (r reading) at(t time.Time) (early, late time.Time) {
-	return r.said.Add(t.Sub(r.answered)), r.said.Add(t.Sub(r.sent))
+// A reading is what the log's clock said, at some time within trip after sent.
+type reading struct {
+	said, sent time.Time
+	trip       time.Duration
 }
 
-func (r reading) trip() time.Duration { return r.answered.Sub(r.sent) }
+// at returns what the clock would have said to a question that was sent at t.
+func (r *reading) at(t time.Time) time.Time { return r.said.Add(t.Sub(r.sent)) }
 
-// A clock is what a client has seen of the log's. That may be set, or become another member's, at any time.
-type clock struct {
-	mu    sync.Mutex
-	log   uint64
-	best  reading // the quickest since the last step
-	steps []step
+// A Clock follows the log's, for as long as its client lives.
+type Clock struct {
+	client *Client
+	last   atomic.Pointer[reading]
 }
 
-type step struct {
-	before reading
-	last   uint64 // no later message was stamped before the step
-}
-
-// read notes the answer to a question that was sent then.
-func (c *clock) read(info *jetstream.StreamInfo, sent time.Time) {
-	r := reading{info.TimeStamp, sent, time.Now()}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	early, late := r.at(sent)
-	switch wasEarly, wasLate := c.best.at(sent); {
-	case c.log != identity(info):
-		c.log, c.best, c.steps = identity(info), r, nil
-	case early.After(wasLate) || late.Before(wasEarly):
-		c.steps = append(c.steps[max(0, len(c.steps)+1-keptSteps):], step{c.best, info.State.LastSeq})
-		c.best = r
-	case r.trip() < c.best.trip():
-		c.best = r
+// NewClock returns once it has read the log's clock.
+func (c *Client) NewClock(ctx context.Context) (*Clock, error) {
+	k := &Clock{client: c}
+	if _, err := k.read(ctx); err != nil {
+		return nil, err
 	}
+	go func() {
+		for ticks := time.Tick(clockInterval); c.ctx.Err() == nil; {
+			select {
+			case <-ticks:
+				_, _ = k.read(c.ctx) // it fails only with the client
+			case <-c.ctx.Done():
+			}
+		}
+	}()
+	return k, nil
 }
 
-// at is r.at, widened to every setting of the clock that may have stamped a message after the given one.
-func (c *clock) at(t time.Time, r reading, after uint64) (early, late time.Time) {
-	early, late = r.at(t)
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for _, s := range c.steps {
-		if s.last <= after {
-			continue
+// read asks for as long as that gets quicker, since one question may have been held up by a cut.
+func (k *Clock) read(ctx context.Context) (best *reading, err error) {
+	for again := true; again; {
+		r := new(reading)
+		if err := k.client.call(ctx, func(l *link) error {
+			r.sent = time.Now()
+			info, err := l.info()
+			if err == nil {
+				r.said, r.trip = info.TimeStamp, time.Since(r.sent)
+			}
+			return err
+		}); err != nil {
+			return nil, err
 		}
-		wasEarly, wasLate := s.before.at(t)
-		if wasEarly.Before(early) {
-			early = wasEarly
+		again = r.trip > quickTrip && (best == nil || r.trip < best.trip/2)
+		if best == nil || r.trip < best.trip {
+			best = r
 		}
-		if wasLate.After(late) {
-			late = wasLate
-		}
+	}
+	k.last.Store(best)
+	return best, nil
+}
+
+// A Moment is a time at which the log's head may be wanted later.
+type Moment struct {
+	time.Time
+	before *reading
+}
+
+// Now does not wait for the log.
+func (k *Clock) Now() Moment { return Moment{time.Now(), k.last.Load()} }
+
+// stamps returns the earliest and the latest stamp that m may have. They are equal unless the clock was set.
+func (m Moment) stamps(after *reading) (early, late time.Time) {
+	behind, ahead := m.before, after
+	if behind.at(m.Time).After(ahead.at(m.Time)) {
+		behind, ahead = ahead, behind
+	}
+	if early, late = behind.at(m.Time), ahead.at(m.Time); late.Sub(early) <= ahead.trip+maxDrift {
+		return late, late
 	}
 	return early, late
+}
+
+// HeadAt returns the head that the log would have given if it had been asked at m, which is known to be from low to high.
+// If the log's clock was set meanwhile, the messages after least and up to most may be from before m or after it.
+func (k *Clock) HeadAt(ctx context.Context, m Moment, low, high uint64) (least, most uint64, err error) {
+	after, err := k.read(ctx)
+	if err != nil {
+		return 0, 0, err
+	}
+	early, late := m.stamps(after)
+	if most, err = k.client.lastStampedBy(ctx, late, low, high); err != nil || early.Equal(late) {
+		return most, most, err
+	}
+	least, err = k.client.lastStampedBy(ctx, early, low, most)
+	return least, most, err
+}
+
+// lastStampedBy searches from low to high. A message that has been discarded counts as old.
+func (c *Client) lastStampedBy(ctx context.Context, t time.Time, low, high uint64) (uint64, error) {
+	for low < high {
+		var m storedMessage
+		middle := high - (high-low)/2
+		if err := c.call(ctx, func(l *link) (err error) {
+			m, _, err = l.askLeader(fmt.Sprintf(`{"seq":%d}`, middle))
+			return err
+		}); err != nil {
+			return 0, err
+		}
+		if m.Time.After(t) {
+			high = middle - 1
+		} else {
+			low = middle
+		}
+	}
+	return low, nil
 }

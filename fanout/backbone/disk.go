@@ -61,7 +61,7 @@ func (s *Server) tend(ctx context.Context, in *instance) {
 func (c *Client) Ping(ctx context.Context) error {
 	var problem error
 	err := c.call(ctx, func(l *link) error {
-		if _, err := l.head(); err != nil || !l.embedded() {
+		if _, err := l.head(); err != nil || !l.embedded {
 			return err
 		}
 		reply, err := l.nc.RequestWithContext(l.ctx, brokenSubject, nil)

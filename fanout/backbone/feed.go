@@ -105,7 +105,7 @@ func (f *Feed) run(l *link) error {
 	defer sub.Unsubscribe() //nolint:errcheck // fails only on a broken link
 	f.last.Log = cmp.Or(f.last.Log, l.log)
 	err = f.check(l, f.last)
-	surveys, ticks, retention := make(chan survey, 1), time.Tick(pollInterval), l.stream.CachedInfo().Config.MaxBytes
+	surveys, ticks, retention := make(chan survey, 1), time.Tick(pollInterval), retentionOf(l.stream.CachedInfo().Config)
 	for asking, wanted, due := false, true, false; err == nil; {
 		if due = due || retention > 0 && f.unseen > retention/8; !asking && (wanted || due) {
 			f.ask(l, due, surveys)
@@ -189,7 +189,7 @@ func (f *Feed) check(l *link, last fanout.Mark) error {
 
 // expiring estimates the latest message that has had half of its time in the log.
 func expiring(info *jetstream.StreamInfo) uint64 {
-	discarded, half := max(info.State.FirstSeq, 1)-1, info.Config.MaxBytes/2
+	discarded, half := max(info.State.FirstSeq, 1)-1, retentionOf(info.Config)/2
 	if half <= 0 || info.State.Bytes <= uint64(half) {
 		return discarded
 	}

@@ -3,6 +3,7 @@ package backbone_test
 import (
 	"context"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -26,10 +27,13 @@ func TestALeaderThatHasBeenReplacedIsNotBelieved(t *testing.T) {
 		ask       func(context.Context, *backbone.Client) (any, error)
 		want      any
 		reachable bool // the new leader is quicker to describe the stream
+		healing   bool // the old one has just heard what was sent before the cut
 	}{
-		"on a loss":              {holds, true, false},
-		"on a loss, as it heals": {holds, true, true},
-		"on the head":            {head, uint64(5), false},
+		"on a loss":              {holds, true, false, false},
+		"on a loss, as it heals": {holds, true, true, false},
+		"on the head":            {head, uint64(5), false, false},
+		"on a loss, after a late acknowledgement":   {holds, true, false, true},
+		"on the head, after a late acknowledgement": {head, uint64(5), false, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -42,10 +46,14 @@ func TestALeaderThatHasBeenReplacedIsNotBelieved(t *testing.T) {
 			check(t, err)
 			defer nc.Close()
 			var questions atomic.Int32
+			healed := sync.OnceValue(time.Now)
 			_, err = nc.Subscribe("$JS.API.STREAM.>", func(m *nats.Msg) {
 				old, last, heard := questions.Add(1) <= 5, 5, time.Millisecond
 				if old && !c.reachable {
 					last, heard = 3, 5*time.Second
+				}
+				if old && c.healing {
+					heard = time.Since(healed()) + time.Millisecond
 				}
 				answer := fmt.Sprintf(`{"config":{"name":"fanout","num_replicas":3,"metadata":{"fanout.identity":"1"}},"state":{"messages":%d,"first_seq":1,"last_seq":%[1]d},`+
 					`"cluster":{"leader":"a","replicas":[{"name":"b","active":%d},{"name":"c","active":0}]}}`, last, heard)

@@ -5,14 +5,18 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/url"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/nats-io/nats.go"
 	"github.com/nats-io/nats.go/jetstream"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/tidewater/relay/fanout"
+	"github.com/tidewater/relay/fanout/door"
 )
 
 const (
@@ -36,54 +40,121 @@ type link struct {
 	ctx    context.Context // ends when the link breaks
 	cancel context.CancelFunc
 	dialer nats.CustomDialer // the caller's, if it has given one
-	secure bool              // TLS will say who answers
-	clock  *clock            // the client's
+	door   door.Dialer
+	secure bool // TLS will say who answers
 	nc     *nats.Conn
+	tenure tenure
 	js     jetstream.JetStream
 	stream jetstream.Stream
 	log    uint64 // the stream's identity when the link was made
+
+	embedded bool      // it has proved the secret, so Start runs it: on one server, which syncs, and sheds nothing
+	monitors *monitors // of any other
+
+	sent, sentAtLook atomic.Int64 // bytes of publications
+	full             atomic.Bool
+	unstored         *semaphore.Weighted // bytes on their way to a NATS of your own, which no look at its size shows
 }
 
-func dial(ctx context.Context, addr string, options []nats.Option, clock *clock) (*link, error) {
-	l := &link{clock: clock, secure: strings.Contains(addr, "tls://") || strings.Contains(addr, "wss://")}
-	l.ctx, l.cancel = context.WithCancel(ctx)
+func dial(ctx context.Context, addr string, options []nats.Option) (*link, error) {
+	l := newLink(ctx, addr)
 	return l, l.try(func() (err error) {
-		l.nc, err = nats.Connect(addr, slices.Concat(options, []nats.Option{l.wrapDialer, nats.NoReconnect(),
-			nats.ClosedHandler(func(*nats.Conn) { l.cancel() }),
-			nats.ErrorHandler(func(*nats.Conn, *nats.Subscription, error) {})})...) // gaps are repaired
-		if err != nil {
+		if err := l.connect(addr, options); err != nil {
+			return err
+		}
+		if err := checkConnected(l.nc); err != nil {
 			return err
 		}
 		if l.js, err = jetstream.New(l.nc, jetstream.WithPublishAsyncMaxPending(1<<16)); err != nil {
 			return err
 		}
-		sent := time.Now()
 		if l.stream, err = l.js.Stream(l.ctx, streamName); err == nil {
 			l.log = identity(l.stream.CachedInfo())
-			clock.read(l.stream.CachedInfo(), sent)
+			l.monitors = newMonitors(l.ctx, l.nc, l.log)
+			l.full.Store(full(l.stream.CachedInfo()))
 		}
-		return err
+		return explain(l.nc, err)
 	})
 }
 
+// Connect makes a connection for [CreateStream], which believes only what a [Client] would. It waits
+// for a server that is not there yet, but not for one that refuses. The connection ends with ctx.
+func Connect(ctx context.Context, addr string, options ...nats.Option) (*nats.Conn, error) {
+	for ticks := time.Tick(redialDelay); ; {
+		l := newLink(ctx, addr)
+		err := l.connect(addr, options)
+		if err == nil {
+			return l.nc, nil
+		} else if l.cancel(); refused(err) {
+			return nil, err
+		}
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+			return nil, err
+		}
+	}
+}
+
+func newLink(ctx context.Context, addr string) *link {
+	l := &link{unstored: semaphore.NewWeighted(roomInterval), secure: strings.Contains(addr, "tls://") || strings.Contains(addr, "wss://")}
+	l.door.Secret = givenSecret(nil)
+	l.door.Strict = len(l.door.Secret) > 0 && !MayBeOwnNATS(addr)
+	l.ctx, l.cancel = context.WithCancel(ctx)
+	return l
+}
+
+func (l *link) connect(addr string, options []nats.Option) (err error) {
+	if strings.Contains(addr, "ws://") {
+		return unfit("a WebSocket to it needs TLS: use wss://")
+	}
+	l.nc, err = nats.Connect(addr, slices.Concat(options, []nats.Option{l.wrapDialer, nats.NoReconnect(),
+		nats.ClosedHandler(func(*nats.Conn) { l.cancel() }),
+		nats.ErrorHandler(func(*nats.Conn, *nats.Subscription, error) {})})...) // gaps are repaired
+	if errors.As(err, new(*url.Error)) { // which would quote the password
+		return unfit("its address is not a URL. In a password, write / as %%2F, and likewise , # ? and %%")
+	}
+	return err
+}
+
+// Redact leaves out all that may be a password in a list of servers.
+func Redact(servers string) string {
+	if at := strings.LastIndex(servers, "@"); at >= 0 {
+		return "..." + servers[at:]
+	}
+	return servers
+}
+
+// MayBeOwnNATS is true of servers that are not written as the embedded log's are: as one HOST:PORT.
+func MayBeOwnNATS(servers string) bool { return strings.ContainsAny(servers, ",@/") }
+
 func (l *link) wrapDialer(o *nats.Options) error {
+	if given, ok := o.CustomDialer.(*door.Dialer); ok {
+		l.door, o.CustomDialer = *given, nil
+	}
 	l.dialer, o.CustomDialer, l.secure = o.CustomDialer, l, l.secure || o.Secure
 	return nil
 }
 
 // Dial ties the socket's life to the link's, which frees a writer that is
 // stuck on a silent server.
-func (l *link) Dial(network, addr string) (conn net.Conn, err error) {
+func (l *link) Dial(network, addr string) (net.Conn, error) {
+	var raw net.Conn
+	var err error
 	if l.dialer == nil {
-		if conn, err = new(net.Dialer).DialContext(l.ctx, network, addr); err == nil && !l.secure {
-			conn = &vetted{Conn: conn}
-		}
+		raw, err = new(net.Dialer).DialContext(l.ctx, network, addr)
 	} else if err = l.ctx.Err(); err == nil {
-		conn, err = l.dialer.Dial(network, addr)
+		raw, err = l.dialer.Dial(network, addr)
 	}
-	if err == nil {
-		context.AfterFunc(l.ctx, func() { conn.Close() })
+	if err != nil {
+		return nil, err
 	}
+	context.AfterFunc(l.ctx, func() { raw.Close() })
+	if _, l.embedded = l.dialer.(inProcess); l.embedded || l.secure && !l.door.Strict {
+		return raw, nil
+	}
+	conn, proved, err := l.door.Greet(raw)
+	l.embedded = proved
 	return conn, err
 }
 
@@ -97,12 +168,10 @@ func (l *link) try(op func() error) error {
 	return err
 }
 
-func (l *link) embedded() bool { return l.stream.CachedInfo().Config.Metadata[embeddedKey] != "" }
-
 // head returns the number of the latest message.
 func (l *link) head() (uint64, error) {
-	if !l.embedded() { // any member of a cluster may answer the cheaper question below, even one that is behind
-		info, err := l.info()
+	if !l.embedded { // any member of a cluster may answer the cheaper question below, even one that is behind
+		info, err := l.currentInfo()
 		if err != nil {
 			return 0, err
 		} else if info.State.Msgs > 0 && info.State.NumDeleted == 0 {
@@ -120,11 +189,32 @@ func (l *link) head() (uint64, error) {
 	return m.Sequence, nil
 }
 
+// maxPublication is the most that this log could ever store and deliver.
+func (l *link) maxPublication() int {
+	most := l.nc.MaxPayload()
+	if room := ceilingOf(l.stream.CachedInfo().Config) / 8; room > 0 {
+		most = min(most, room)
+	}
+	return min(MaxPublication, int(most)-envelope)
+}
+
 // publish sequences one or more of pubs, from the first. Only the embedded server gets a pipeline.
 // Another may lose a message from the middle of one, when it is busy or changes its leader, and take the next.
-func (l *link) publish(ctx context.Context, pubs []Publication) (seqs []uint64, err error) {
-	if pubs = pubs[:min(len(pubs), maxPipeline)]; !l.embedded() {
+func (l *link) publish(ctx context.Context, pubs []Publication) (stored []*jetstream.PubAck, err error) {
+	if pubs = pubs[:min(len(pubs), maxPipeline)]; !l.embedded {
 		pubs = pubs[:1]
+	}
+	if _, err := l.awaitSync(ctx, 0); err != nil {
+		return nil, err
+	}
+	if size := min(int64(pubs[0].size()), roomInterval); !l.embedded {
+		if l.unstored.Acquire(ctx, size) != nil {
+			return nil, nil
+		}
+		defer l.unstored.Release(size)
+	}
+	if err := l.checkRoom(pubs); err != nil {
+		return nil, err
 	}
 	late := time.AfterFunc(linkTimeout, l.cancel)
 	defer late.Stop()
@@ -136,28 +226,28 @@ func (l *link) publish(ctx context.Context, pubs []Publication) (seqs []uint64, 
 		}
 	}
 	var head uint64
-	for poll := time.Tick(pollInterval); len(seqs) < len(acks); {
+	for poll := time.Tick(pollInterval); len(stored) < len(acks); {
 		select {
-		case ack := <-acks[len(seqs)].Ok():
-			seqs = append(seqs, ack.Sequence)
+		case ack := <-acks[len(stored)].Ok():
+			stored = append(stored, ack)
 			late.Reset(linkTimeout)
-		case err := <-acks[len(seqs)].Err():
-			return seqs, err
+		case err := <-acks[len(stored)].Err():
+			return stored, err
 		case <-poll:
 			// A queue for the disk is no reason to break the link, and so join the queue again.
-			if !l.embedded() {
+			if !l.embedded {
 				continue
 			} else if now, err := l.head(); err == nil && now > head {
 				head = now
 				late.Reset(linkTimeout)
 			}
 		case <-ctx.Done():
-			return seqs, nil
+			return stored, nil
 		case <-l.ctx.Done():
-			return seqs, nats.ErrConnectionClosed
+			return stored, nats.ErrConnectionClosed
 		}
 	}
-	return seqs, nil
+	return stored, nil
 }
 
 // fetch returns some of the oldest messages after the given one, which must

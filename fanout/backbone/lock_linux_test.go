@@ -40,9 +40,36 @@ func TestALogThatFailedToStartLeavesItsDirectoryFree(t *testing.T) {
 	backbonetest.StartAt(t, netip.AddrPortFrom(backbonetest.Host(), 0), dir, 1<<20)
 }
 
-func TestALogThatCannotMakeItsLockRunsAllTheSame(t *testing.T) {
+func TestALogThatCannotTakeItsLockDoesNotStart(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
-	check(t, os.Mkdir(filepath.Join(dir, "lock"), 0o700))
-	backbonetest.StartAt(t, netip.AddrPortFrom(backbonetest.Host(), 0), dir, 1<<20)
+	check(t, os.Mkdir(filepath.Join(dir, "lock"), 0o700)) // which even root cannot open
+	if _, err := backbone.Start(t.Context(), anyPort, dir, 1<<20); err == nil || !strings.Contains(err.Error(), "cannot lock "+dir) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestALockThatIsRemovedAsStaleAdmitsNoSecondLog(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	backbonetest.StartAt(t, anyPort, dir, 1<<20)
+	check(t, os.Remove(filepath.Join(dir, "lock")))
+	if _, err := backbone.Start(t.Context(), anyPort, dir, 1<<20); err == nil || !strings.Contains(err.Error(), "another log is running") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestASecondLogDoesNotStartAmongTheMessagesOfAnother(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	log := backbonetest.StartAt(t, anyPort, dir, 1<<20)
+	publish(t, backbone.NewClient(t.Context(), log.Addr().String()), numbered(1, 3)...)
+	if second, err := backbone.Start(t.Context(), anyPort, filepath.Join(dir, "jetstream"), 1<<20); err == nil {
+		second.Close()
+		t.Error("it has started")
+	}
+	log.Close()
+	if last := head(t, backbone.NewClient(t.Context(), backbonetest.StartAt(t, anyPort, dir, 1<<20).Addr().String())); last != 3 {
+		t.Errorf("the first has %d of its 3 messages", last)
+	}
 }

@@ -1,5 +1,7 @@
-//go:build !linux
+//go:build !unix
 
 package backbone
 
-func lockDir(string) (unlock func(), err error) { return func() {}, nil }
+import "os"
+
+func lockDir(dir string) (unlock func(), err error) { return func() {}, os.MkdirAll(dir, 0o700) }

@@ -66,7 +66,9 @@ func (s *site) start() {
 		s.addr, s.stop = embedded.Addr(), embedded.Close
 		return
 	}
-	options := &server.Options{Host: s.addr.Addr().String(), Port: int(s.addr.Port()), JetStream: true, JetStreamMaxStore: 1 << 25, JetStreamMaxMemory: 1 << 20, StoreDir: s.dir, NoSigs: true}
+	backbonetest.AwaitClosed(s.t, s.addr.String())
+	options := &server.Options{Host: s.addr.Addr().String(), Port: int(s.addr.Port()), HTTPHost: s.addr.Addr().String(), HTTPPort: backbone.MonitorPort,
+		JetStream: true, SyncAlways: true, JetStreamMaxStore: 1 << 25, JetStreamMaxMemory: 1 << 20, StoreDir: s.dir, NoSigs: true}
 	if options.Port == 0 {
 		options.Port = server.RANDOM_PORT
 	}
@@ -79,7 +81,7 @@ func (s *site) start() {
 	nc, err := nats.Connect(s.addr.String(), nats.Timeout(time.Minute))
 	check(s.t, err)
 	defer nc.Close()
-	check(s.t, backbone.CreateStream(s.t.Context(), nc, 1<<24, 1, backbone.AssumeSync))
+	check(s.t, backbone.CreateStream(s.t.Context(), nc, 1<<24, 1))
 }
 
 func (s *site) restart(meanwhile func()) {
@@ -265,7 +267,7 @@ func TestAStreamThatIsMadeAgainUnderLiveLinksEndsSubscribers(t *testing.T) {
 	defer nc.Close()
 	_, err = nc.Request("$JS.API.STREAM.DELETE.fanout", nil, time.Minute)
 	check(t, err)
-	check(t, backbone.CreateStream(t.Context(), nc, 1<<24, 1, backbone.AssumeSync))
+	check(t, backbone.CreateStream(t.Context(), nc, 1<<24, 1))
 	publish(t, s.client(), numbered(4, 20)...)
 	wantEnded(t, subscriber)
 }

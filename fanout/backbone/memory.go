@@ -52,7 +52,7 @@ func (s *Server) recall(ctx context.Context, nc *nats.Conn) (m *memory, doubt st
 
 // localLink is for questions about the stream, before any router runs.
 func localLink(ctx context.Context, nc *nats.Conn) (l *link, err error) {
-	l = &link{clock: new(clock), ctx: ctx, nc: nc}
+	l = &link{ctx: ctx, nc: nc}
 	if l.js, err = jetstream.New(nc); err != nil {
 		return nil, err
 	} else if l.stream, err = l.js.Stream(ctx, streamName); err != nil {

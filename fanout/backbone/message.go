@@ -31,8 +31,10 @@ const (
 // ErrTooLarge refuses a publication that could not be delivered. None of that call's is published.
 var ErrTooLarge = errors.New("backbone: the publication is too large")
 
+func (p Publication) size() int { return len(p.ID) + len(p.Topic) + len(p.Payload) }
+
 func (p Publication) exceeds(limit int) bool {
-	return len(p.ID) > maxID || len(p.ID)+len(p.Topic)+len(p.Payload) > limit
+	return len(p.ID) > maxID || p.size() > limit
 }
 
 func (p Publication) encode() *nats.Msg {

@@ -13,7 +13,7 @@ import (
 const (
 	// flushInterval is the least time between two batches to a worker, unless one is full.
 	// Waking every worker for every message would cost more than serving clients.
-	flushInterval = 5 * time.Millisecond
+	flushInterval = 10 * time.Millisecond
 	// sessionTimeout ends the session of a worker that has gone silent.
 	sessionTimeout = 10 * time.Second
 	// preloaded is how many messages a new router starts with, so that workers
@@ -26,11 +26,13 @@ const (
 
 // Route runs a router for as long as the client lives, and returns once it has
 // caught up. A server runs one itself. Each reads every message, and a worker uses any one.
+// Routers also discard the log's oldest messages.
 func (c *Client) Route(ctx context.Context) error {
 	serve, err := c.newRouter(ctx)
 	if err != nil {
 		return err
 	}
+	go c.keepTrimming()
 	go func() {
 		for err := error(nil); err == nil; serve, err = c.newRouter(c.ctx) {
 			serve()
@@ -66,7 +68,7 @@ func (c *Client) newRouter(ctx context.Context) (serve func(), err error) {
 		case <-synced:
 			return func() {
 				go keepFlushing(feed.ctx, router, added)
-				_ = c.retry(feed.ctx, func(l *link) error { return l.serveHubs(feed.ctx, router) })
+				_ = c.retry(feed.ctx, func(l *link) error { return l.serveHubs(feed, router) })
 				feed.release()
 			}, nil
 		case <-feed.Done():
@@ -115,9 +117,10 @@ type hubSession struct {
 	heard time.Time
 }
 
-// serveHubs runs until the link breaks or ctx ends. A hub is known by the subject at which it
+// serveHubs runs until the link breaks or the feed ends. A hub is known by the subject at which it
 // listens. Its first request goes to any router, and the answer says where the rest go.
-func (l *link) serveHubs(ctx context.Context, router *fanout.Router) error {
+func (l *link) serveHubs(feed *Feed, router *fanout.Router) error {
+	ctx := feed.ctx
 	requests, own := make(chan *nats.Msg, 1<<16), l.nc.NewInbox()
 	inbox, err := l.nc.ChanSubscribe(own, requests)
 	if err != nil {

@@ -6,18 +6,21 @@
 package backbone
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/netip"
+	"os"
+	"path/filepath"
 	"sync/atomic"
 	"time"
 
 	"github.com/nats-io/nats-server/v2/server"
 	"github.com/nats-io/nats.go"
+
+	"github.com/tidewater/relay/fanout/door"
 )
 
 const (
@@ -32,7 +35,7 @@ const (
 	findSubject    = "fanout.router"
 	brokenSubject  = "fanout.broken"
 
-	// embeddedKey, in the stream's metadata, says that Start runs it: on one server, which sheds nothing.
+	// embeddedKey, in the stream's metadata, tells the last release's clients that Start runs it. Others know by its proof of the secret.
 	embeddedKey = "fanout.embedded"
 
 	// duplicateWindow is how long the server remembers a publication's ID.
@@ -41,14 +44,12 @@ const (
 
 // A Server is a running backbone.
 type Server struct {
-	addr        netip.AddrPort
-	dataDir     string
-	retention   int64
-	secret      string
-	open        bool
-	behind      net.Listener
-	mostCallers int
-	running     atomic.Pointer[server.Server] // or the last that was
+	addr      netip.AddrPort
+	dataDir   string
+	retention int64
+	secret    []byte
+	door      net.Listener
+	running   atomic.Pointer[server.Server] // or the last that was
 
 	unlock  func() // dataDir
 	stop    context.CancelFunc
@@ -58,43 +59,48 @@ type Server struct {
 // An Option changes how [Start] runs a backbone.
 type Option func(*Server)
 
-// Start runs a backbone that keeps the latest retention bytes of messages in
-// dataDir, and syncs each before it is confirmed or delivered. Port 0 picks a free port.
-// On Linux it fails if another is running in dataDir.
+// Start runs a backbone that keeps the latest retention bytes of messages in dataDir, and all of the last
+// five minutes. It syncs each before it is confirmed or delivered. Port 0 picks a free port.
+// It fails if it cannot lock dataDir against another.
 //
-// On loopback it admits only this user, root and the users of services. Any other address needs
-// [RequireSecret], [Behind] or [AdmitAnybody]. Without them, a log that an earlier release left open admits anybody,
-// and warns. So does one in a network namespace whose loopback link has the alias "relay-open-log".
+// It admits only clients that prove its secret: that of [RequireSecret], or else $RELAY_LOG_SECRET, or else
+// one that it makes at its first start, and keeps in the file log-secret in dataDir.
 func Start(ctx context.Context, addr netip.AddrPort, dataDir string, retention int64, options ...Option) (*Server, error) {
-	s := &Server{addr: addr, dataDir: dataDir, retention: retention, mostCallers: cmp.Or(maxCallers(), server.DEFAULT_MAX_CONNECTIONS), stopped: make(chan struct{})}
+	s := &Server{addr: addr, dataDir: dataDir, retention: retention, stopped: make(chan struct{})}
 	for _, option := range options {
 		option(s)
 	}
+	if _, err := os.Stat(filepath.Join(dataDir, server.DEFAULT_GLOBAL_ACCOUNT)); err == nil { // NATS would move them, even from under a log that is running
+		return nil, fmt.Errorf("%s is where another log keeps its messages; give the directory above it, or a new one", dataDir)
+	}
+	var first *instance
 	var err error
 	if s.unlock, err = lockDir(dataDir); err == nil {
-		err = s.guard()
+		err = s.listen()
+	}
+	if err == nil {
+		first, err = s.start(ctx)
 	}
 	if err != nil {
 		s.release()
 		return nil, fmt.Errorf("start the backbone on %s: %w", addr, err)
 	}
-	if s.behind != nil {
-		s.addr = s.behind.Addr().(*net.TCPAddr).AddrPort()
-	}
-	first, err := s.start(ctx)
-	if err != nil {
-		s.release()
-		return nil, fmt.Errorf("start the backbone on %s: %w", addr, err)
-	}
-	if s.behind != nil {
-		go s.usher()
-	} else {
-		s.addr = first.addr()
-	}
+	go s.usher()
 	var running context.Context
 	running, s.stop = context.WithCancel(context.Background())
 	go s.tend(running, first)
 	return s, nil
+}
+
+func (s *Server) listen() error {
+	file, err := s.findSecret()
+	if err != nil {
+		return err
+	} else if s.door, err = door.Listen(s.addr, s.secret, file); err != nil {
+		return err
+	}
+	s.addr = s.door.Addr().(*net.TCPAddr).AddrPort()
+	return nil
 }
 
 // An instance is one run of NATS, with its router.
@@ -108,14 +114,12 @@ type instance struct {
 func (s *Server) start(ctx context.Context) (*instance, error) {
 	opts := &server.Options{
 		ServerName: s.recordStart().String(),
-		Host:       s.addr.Addr().String(),
-		Port:       int(s.addr.Port()),
 		JetStream:  true,
 		StoreDir:   s.dataDir,
 		SyncAlways: true,
-		DontListen: s.behind != nil,
+		DontListen: true, // callers come through the door
 		NoSigs:     true,
-		MaxConn:    s.mostCallers,
+		MaxConn:    maxCallers(),
 		// Room for the largest message that an earlier release took.
 		MaxPayload: 1<<20 + envelope,
 		// A worker that stops reading is dropped, and slows nobody else.
@@ -125,15 +129,8 @@ func (s *Server) start(ctx context.Context) (*instance, error) {
 		StreamMaxBufferedSize: 1 << 32,
 		// The default is a share of the disk that is free, which refuses a
 		// stream that may never grow that large.
-		JetStreamMaxStore:  2 * s.retention,
+		JetStreamMaxStore:  2 * s.mostBytes(),
 		JetStreamMaxMemory: 1 << 20,
-	}
-	if opts.Port == 0 {
-		opts.Port = server.RANDOM_PORT
-	}
-	users := new(localUsers)
-	if s.unguarded() && s.knowsUsers() {
-		opts.CustomClientAuthentication = users
 	}
 	// A process that was killed may have written a message and not synced it, which a retry would now confirm.
 	if err := syncTree(s.dataDir); err != nil {
@@ -143,7 +140,6 @@ func (s *Server) start(ctx context.Context) (*instance, error) {
 	if err != nil {
 		return nil, err
 	}
-	users.nats = ns
 	in := &instance{nats: ns, stop: func() {}}
 	ns.Start()
 	if err := s.setUp(ctx, in); err != nil {
@@ -156,7 +152,7 @@ func (s *Server) start(ctx context.Context) (*instance, error) {
 
 func (s *Server) setUp(ctx context.Context, in *instance) (err error) {
 	if !in.nats.ReadyForConnections(10 * time.Second) {
-		return errors.New("NATS is not listening; is the address free, and the data directory writable?")
+		return errors.New("NATS has not started; is the data directory writable?")
 	}
 	if in.local, err = nats.Connect("", nats.InProcessServer(in.nats)); err != nil {
 		return err
@@ -169,7 +165,7 @@ func (s *Server) setUp(ctx context.Context, in *instance) (err error) {
 		slog.Error("the log "+doubt+". It may lack messages, so every subscriber will be ended", "dir", s.dataDir)
 		metadata[identityKey] = newIdentity()
 	}
-	if err := createStream(ctx, in.local, s.retention, 1, metadata); err != nil {
+	if err := createStream(ctx, in.local, streamConfig(s.retention, s.ceiling(in.nats), 1, metadata)); err != nil {
 		return err
 	}
 	if err := syncTree(s.dataDir); err != nil { // NATS does not sync the directories that it makes
@@ -184,14 +180,21 @@ func (s *Server) setUp(ctx context.Context, in *instance) (err error) {
 	}
 	var running context.Context
 	running, in.stop = context.WithCancel(context.Background())
-	if s.behind != nil {
-		return NewClient(running, s.addr.String(), nats.SetCustomDialer(inProcess{in.nats})).Route(ctx)
-	}
-	go makeRoom(running, in.nats, s.mostCallers)
-	return NewClient(running, in.addr().String()).Route(ctx)
+	return NewClient(running, s.addr.String(), nats.SetCustomDialer(inProcess{in.nats})).Route(ctx)
 }
 
-func (in *instance) addr() netip.AddrPort { return in.nats.Addr().(*net.TCPAddr).AddrPort() }
+// mostBytes is what the messages of five minutes may take, on a disk that is large enough.
+func (s *Server) mostBytes() int64 { return 4 * max(s.retention, DefaultRetention) }
+
+// ceiling keeps a busy five minutes from filling the disk, on which NATS could then discard nothing.
+func (s *Server) ceiling(ns *server.Server) int64 {
+	free, known := freeBytes(s.dataDir)
+	usage, err := ns.Jsz(nil)
+	if !known || err != nil {
+		return s.mostBytes()
+	}
+	return min(s.mostBytes(), max(s.retention/4*5, (free+int64(usage.Store))/4*3))
+}
 
 func (in *instance) close() {
 	in.stop()
@@ -216,7 +219,7 @@ func (s *Server) release() {
 	if s.unlock != nil {
 		s.unlock()
 	}
-	if s.behind != nil {
-		s.behind.Close()
+	if s.door != nil {
+		s.door.Close()
 	}
 }

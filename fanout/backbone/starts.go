@@ -62,10 +62,7 @@ func (s *Server) recordStart() starts {
 	}
 	old := parseStarts(string(text))
 	list := append(old[max(0, len(old)+1-keptStarts):], (old.latest()>>32+1)<<32|uint64(rand.Uint32()))
-	if err = os.MkdirAll(s.dataDir, 0o750); err == nil {
-		err = replaceFile(path, func(string) string { return list.String() })
-	}
-	if err != nil {
+	if err := replaceFile(path, func(string) string { return list.String() }); err != nil {
 		slog.Warn("cannot record the log's start", "err", err)
 		return old
 	}
@@ -75,7 +72,7 @@ func (s *Server) recordStart() starts {
 // recognise disowns a log that has forgotten the start that the client last saw. It is called in the client's turn.
 func (c *Client) recognise(l *link) error {
 	list := parseStarts(l.nc.ConnectedServerName())
-	if c.started.log == l.log && list.lacks(c.started.start) && l.embedded() {
+	if c.started.log == l.log && list.lacks(c.started.start) && l.embedded {
 		l.disown(l.stream.CachedInfo().Config)
 		return errOtherLog // if that has failed, the next link tries again
 	}

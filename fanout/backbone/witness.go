@@ -23,13 +23,7 @@ import (
 // identityKey is in the stream's metadata.
 const identityKey = "fanout.identity"
 
-// lease is less than the 4 s that a cluster's members wait before they choose another leader.
-const lease = 3 * time.Second
-
-var (
-	errOtherLog  = errors.New("the log has another identity")
-	errOldLeader = errors.New("the member that answers may have been replaced as the leader")
-)
+var errOtherLog = errors.New("the log has another identity")
 
 func identity(info *jetstream.StreamInfo) uint64 {
 	if id, err := strconv.ParseUint(info.Config.Metadata[identityKey], 10, 64); err == nil {
@@ -40,32 +34,15 @@ func identity(info *jetstream.StreamInfo) uint64 {
 
 // info fails if the log's identity has changed since the link was made.
 func (l *link) info() (*jetstream.StreamInfo, error) {
-	sent := time.Now()
 	stream, err := l.js.Stream(l.ctx, streamName)
 	if err != nil {
 		return nil, err
 	} else if identity(stream.CachedInfo()) != l.log {
 		return nil, errOtherLog
-	} else if !leads(stream.CachedInfo()) {
+	} else if silence(stream.CachedInfo()) >= lease {
 		return nil, errOldLeader
 	}
-	l.clock.read(stream.CachedInfo(), sent)
 	return stream.CachedInfo(), nil
-}
-
-// leads reports whether info's author has heard from a majority lately. A leader that is cut
-// off goes on answering for up to 20 s, without the messages that the next one has confirmed.
-func leads(info *jetstream.StreamInfo) bool {
-	if info.Cluster == nil {
-		return true
-	}
-	heard := 1
-	for _, peer := range info.Cluster.Replicas {
-		if 0 < peer.Active && peer.Active < lease { // zero is never
-			heard++
-		}
-	}
-	return heard > info.Config.Replicas/2
 }
 
 // Holds reports whether the log is the marked one, and has not lost the marked message. It makes a client a [fanout.Witness].
@@ -92,7 +69,11 @@ func (l *link) find(seq uint64, expected func(storedMessage) bool) (held bool, i
 	if err != nil {
 		return false, nil, err
 	}
-	if info, err = l.info(); err != nil {
+	describe := l.currentInfo // since a loss ends every subscriber
+	if found {
+		describe = l.info
+	}
+	if info, err = describe(); err != nil {
 		return false, nil, err
 	}
 	if s := info.State; !found && info.Config.Replicas > 1 && s.NumDeleted == 0 && s.FirstSeq <= seq && seq <= s.LastSeq {

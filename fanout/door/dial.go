@@ -4,18 +4,17 @@ import (
 	"bufio"
 	"bytes"
 	"crypto/tls"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"net"
-	"os"
-	"sync/atomic"
+	"path/filepath"
 	"time"
 
 	"github.com/nats-io/nats.go"
 
-	"github.com/tidewater/relay/fanout/loopback"
+	"github.com/tidewater/relay/fanout/internal/owner"
 )
 
 const (
@@ -23,16 +22,13 @@ const (
 	maxGreeting = 64 << 10 // a NATS cluster's lists its members
 )
 
-// A Dialer makes a client's links. A NATS of the operator's own cannot prove that it knows the secret, so unless the Dialer
-// is Strict, no proof is required of a log until that has given one. From then on, it always is. The zero Dialer only refuses strangers on loopback.
+// A Dialer makes a client's links, and says nothing to a server that might be an impostor. The embedded log must prove the secret.
+// A NATS of the operator's own must demand TLS, or be on loopback and run by this user, root or a service.
 type Dialer struct {
+	// Secret may be empty for a log on loopback that has made its own, if this user can read that.
 	Secret []byte
-	// Strict refuses an impostor from the first link on. It is off since it also refuses a NATS of the operator's own. Set it when the log is
-	// known to be ours and to have the secret. There is no gain to measure. See journal/S6-log-open-to-all.md.
+	// Strict refuses a NATS of the operator's own. Set it when the log is known to be the embedded one.
 	Strict bool
-	Memory string // a file that says that it has, until the operator removes it. Its directory is not made
-
-	unwritten atomic.Bool // the log has proved itself, and the file could not be made
 }
 
 // Dial makes a Dialer a [nats.CustomDialer].
@@ -41,63 +37,85 @@ func (d *Dialer) Dial(network, addr string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	conn, _, err := d.Greet(raw)
+	return conn, err
+}
+
+// Greet is Dial for a connection that has just been made, which it closes if it fails. proved is true for the embedded log.
+func (d *Dialer) Greet(raw net.Conn) (conn net.Conn, proved bool, err error) {
 	_ = raw.SetDeadline(time.Now().Add(dialTimeout))
-	conn, err := d.greet(raw)
-	if err != nil {
+	if conn, proved, err = d.greet(raw); err != nil {
 		raw.Close()
-		return nil, err
 	}
 	_ = raw.SetDeadline(time.Time{})
-	return conn, nil
+	return conn, proved, err
 }
 
-func (d *Dialer) greet(conn net.Conn) (net.Conn, error) {
-	in := bufio.NewReaderSize(conn, maxGreeting)
+func (d *Dialer) greet(raw net.Conn) (conn net.Conn, proved bool, err error) {
+	in := bufio.NewReaderSize(raw, maxGreeting)
 	line, err := in.ReadSlice('\n')
+	if err != nil {
+		return nil, false, err
+	}
+	var said info
+	_ = json.Unmarshal(bytes.TrimPrefix(line, []byte("INFO ")), &said) // what is not NATS promises nothing
 	switch {
-	case err != nil:
-		return nil, err
-	case string(line) == greeting:
-		return d.prove(readThrough{conn, in})
+	case said.Proof != 0:
+		secret, err := d.secret(raw, said.SecretFile)
+		if err != nil {
+			return nil, false, fmt.Errorf("%w: this process has not been given the log's secret: %w", nats.ErrAuthorization, err)
+		}
+		conn, err = prove(readThrough{raw, in}, secret)
+		return conn, err == nil, err
 	case d.Strict:
-		return nil, fmt.Errorf("%w: what answers does not prove that it has the secret. If it is a NATS of your own, or a log of 0.1.0, give relay-proxy $RELAY_PROXY_OPEN_LOG=yes, or another program no secret", nats.ErrAuthorization)
-	case d.hasProved():
-		return nil, fmt.Errorf("%w: the log used to prove that it has the secret, and what answers now does not. If you have changed that, remove %s, or restart this if there is none", nats.ErrAuthorization, d.Memory)
+		return nil, false, fmt.Errorf("%w: what answers does not prove that it has the secret. If it is a NATS of your own, begin its address with tls:// or nats://, and do not pass backbone.Secret", nats.ErrAuthorization)
+	case !said.TLSRequired:
+		if err := checkLocal(raw); err != nil {
+			return nil, false, fmt.Errorf("%w: what answers proves no secret and has no TLS, and %w. Give a NATS of your own TLS", nats.ErrAuthorization, err)
+		}
 	}
-	if err := loopback.CheckListener(conn); err != nil {
-		return nil, fmt.Errorf("%w: %w", nats.ErrAuthorization, err)
-	}
-	return readThrough{conn, io.MultiReader(bytes.NewReader(bytes.Clone(line)), in)}, nil
+	return readThrough{raw, io.MultiReader(bytes.NewReader(bytes.Clone(line)), in)}, false, nil
 }
 
-func (d *Dialer) prove(conn net.Conn) (net.Conn, error) {
+// secret returns the one that was given, or else the one that the log says it has made.
+func (d *Dialer) secret(conn net.Conn, file string) ([]byte, error) {
+	if len(d.Secret) > 0 {
+		return d.Secret, nil
+	} else if filepath.Base(file) != SecretFile {
+		return nil, fmt.Errorf("set $%s. A log that was given none has it in %s, in its directory", SecretVariable, SecretFile)
+	} else if err := checkLocal(conn); err != nil { // or it could name a secret of its own
+		return nil, err
+	}
+	return ReadSecret(file)
+}
+
+func checkLocal(conn net.Conn) error {
+	if !onLoopback(conn) {
+		return errors.New("it is not on loopback")
+	}
+	return owner.Check(conn)
+}
+
+func onLoopback(conn net.Conn) bool {
+	far, ok := conn.RemoteAddr().(*net.TCPAddr)
+	return ok && far.IP.IsLoopback()
+}
+
+func prove(conn net.Conn, secret []byte) (net.Conn, error) {
 	secure := tls.Client(conn, &tls.Config{InsecureSkipVerify: true, MinVersion: tls.VersionTLS13}) // the proofs stand for certificates
 	err := secure.Handshake()
 	if err == nil {
-		err = sendProof(secure, d.Secret, byProxy)
+		err = sendProof(secure, secret, byProxy)
 	}
 	if err == nil {
-		err = expectProof(secure, d.Secret, byLog)
+		err = expectProof(secure, secret, byLog)
 	}
 	if errors.Is(err, errNoProof) {
 		return nil, fmt.Errorf("%w: the log has another secret", nats.ErrAuthorization)
 	} else if err != nil {
 		return nil, err
 	}
-	d.remember()
 	return abrupt{secure, conn}, nil
-}
-
-func (d *Dialer) remember() {
-	err := os.WriteFile(d.Memory, nil, 0o600)
-	if warned := d.unwritten.Swap(err != nil); !warned && err != nil && !errors.Is(err, os.ErrNotExist) {
-		slog.Warn("cannot remember that the log has the secret", "error", err)
-	}
-}
-
-func (d *Dialer) hasProved() bool {
-	_, err := os.Stat(d.Memory)
-	return d.unwritten.Load() || err == nil
 }
 
 // An abrupt connection closes at once. TLS would first wait to say goodbye to a peer that may have stopped reading.

@@ -1,35 +1,31 @@
 // Package door stands between the embedded log and the network. NATS cannot bound strangers without refusing
-// members too, and cannot prove itself to its callers. With a secret, a link begins:
+// members too, and cannot prove itself to its callers. A link begins:
 //
 //	log     a greeting, which a stock NATS client takes for a demand for credentials
 //	both    TLS, with a certificate that means nothing
 //	client  its proof
 //	log     its proof, and then NATS
-//
-// With none, it is plain NATS.
 package door
 
 import (
 	"bufio"
-	"bytes"
 	"crypto/tls"
+	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
 	"net/netip"
-	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
 
-	"github.com/tidewater/relay/fanout/internal/lobby"
-	"github.com/tidewater/relay/fanout/loopback"
+	"github.com/tidewater/relay/fanout/lobby"
 )
 
 const (
-	greeting = `INFO {"auth_required":true,"max_payload":1048576,"relay_proof":1}` + "\r\n"
-	refusal  = "-ERR 'Authorization Violation'\r\n"
+	refusal = "-ERR 'Authorization Violation'\r\n"
 
 	tlsHandshake = 0x16 // the first byte of one
 	acceptDelay  = 50 * time.Millisecond
@@ -37,25 +33,36 @@ const (
 
 var errNoProof = errors.New("it does not know the secret")
 
-// A test takes these away.
-var (
-	knowsUsers = loopback.KnowsUsers
-	checkUser  = func(conn net.Conn) error { return loopback.CheckCaller(conn.LocalAddr(), conn.RemoteAddr()) }
-)
+// An info is a server's greeting.
+type info struct {
+	AuthRequired bool   `json:"auth_required"`
+	MaxPayload   int    `json:"max_payload"`
+	Proof        int    `json:"relay_proof"`
+	SecretFile   string `json:"relay_secret_file,omitempty"`
+	TLSRequired  bool   `json:"tls_required,omitempty"`
+}
+
+func greeting(secretFile string) []byte {
+	text, _ := json.Marshal(info{AuthRequired: true, MaxPayload: 1 << 20, Proof: 1, SecretFile: secretFile}) // it cannot fail
+	return fmt.Appendf(nil, "INFO %s\r\n", text)
+}
 
 type listener struct {
 	net.Listener
 	callers  *lobby.Lobby
 	secret   []byte
+	file     string // has the secret, if the log has made it
 	tls      *tls.Config
 	admitted chan net.Conn
 	closed   chan struct{}
 	warning  rate.Sometimes
 }
 
-// Listen accepts the callers that know the secret. With no secret it accepts anybody, except on loopback, where
-// the kernel can say who calls: there, only this user, root and the users of services.
-func Listen(addr netip.AddrPort, secret []byte) (net.Listener, error) {
+// Listen accepts the callers that know the secret. If that is kept in a file, those on loopback are told which, so its permissions say who may call.
+func Listen(addr netip.AddrPort, secret []byte, file string) (net.Listener, error) {
+	if len(secret) == 0 {
+		return nil, errors.New("a log needs a secret")
+	}
 	config, err := anonymousTLS()
 	if err != nil {
 		return nil, err
@@ -64,18 +71,13 @@ func Listen(addr netip.AddrPort, secret []byte) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &listener{callers: lobby.New(seats()), secret: secret, tls: config, admitted: make(chan net.Conn), closed: make(chan struct{})}
+	l := &listener{callers: lobby.New(seats()), secret: secret, file: file, tls: config, admitted: make(chan net.Conn), closed: make(chan struct{})}
 	l.Listener, l.warning.Interval = l.callers.Listen(ln), time.Minute
-	local := addr.Addr().IsLoopback()
-	if local && len(secret) == 0 && !knowsUsers(ln.Addr()) { // to refuse everybody would stop this process's own clients too
-		local = false
-		slog.Warn("this kernel does not say who calls, so any user can read and forge the log's messages: give it and its clients a secret")
-	}
-	go l.run(local)
+	go l.run()
 	return l, nil
 }
 
-func (l *listener) run(local bool) {
+func (l *listener) run() {
 	defer close(l.closed)
 	for {
 		conn, err := l.Listener.Accept()
@@ -85,7 +87,7 @@ func (l *listener) run(local bool) {
 			time.Sleep(acceptDelay)
 			continue
 		}
-		go l.admit(conn, local)
+		go l.admit(conn)
 	}
 }
 
@@ -98,19 +100,12 @@ func (l *listener) Accept() (net.Conn, error) {
 	}
 }
 
-func (l *listener) admit(raw net.Conn, local bool) {
-	var conn net.Conn = &seated{Conn: raw, lobby: l.callers}
-	var err error
-	if len(l.secret) > 0 {
-		err = l.callers.Handshake(raw, func(c net.Conn) (err error) {
-			conn, err = l.challenge(c)
-			return err
-		})
-	} else if local {
-		if err = checkUser(raw); err != nil {
-			_ = l.callers.Handshake(raw, func(c net.Conn) error { _, _ = refuseUnlessTLS(c, false); return err })
-		}
-	}
+func (l *listener) admit(raw net.Conn) {
+	var conn net.Conn
+	err := l.callers.Handshake(raw, func(c net.Conn) (err error) {
+		conn, err = l.challenge(c)
+		return err
+	})
 	if err != nil {
 		l.warning.Do(func() { slog.Warn("the log has refused a caller", "caller", raw.RemoteAddr(), "error", err) })
 		raw.Close()
@@ -124,7 +119,7 @@ func (l *listener) admit(raw net.Conn, local bool) {
 }
 
 func (l *listener) challenge(conn net.Conn) (net.Conn, error) {
-	conn, err := refuseUnlessTLS(conn, true)
+	conn, err := l.refuseUnlessTLS(conn)
 	if err != nil {
 		return nil, err
 	}
@@ -138,12 +133,12 @@ func (l *listener) challenge(conn net.Conn) (net.Conn, error) {
 }
 
 // refuseUnlessTLS greets a caller, and tells one that speaks plain NATS why it is not let in.
-func refuseUnlessTLS(conn net.Conn, mayProve bool) (net.Conn, error) {
-	hello := greeting
-	if !mayProve {
-		hello = `INFO {"auth_required":true}` + "\r\n"
+func (l *listener) refuseUnlessTLS(conn net.Conn) (net.Conn, error) {
+	var file string
+	if onLoopback(conn) {
+		file = l.file
 	}
-	if _, err := io.WriteString(conn, hello); err != nil {
+	if _, err := conn.Write(greeting(file)); err != nil {
 		return nil, err
 	}
 	in := bufio.NewReader(conn) // which takes the whole request, so that the refusal is not overtaken by a reset
@@ -163,23 +158,3 @@ type readThrough struct {
 }
 
 func (c readThrough) Read(p []byte) (int, error) { return c.in.Read(p) }
-
-// A seated caller has nothing to prove, and keeps its seat until it has said a whole line.
-type seated struct {
-	net.Conn
-	lobby *lobby.Lobby
-	left  sync.Once
-}
-
-func (c *seated) Read(p []byte) (int, error) {
-	n, err := c.Conn.Read(p)
-	if bytes.IndexByte(p[:n], '\n') >= 0 {
-		c.left.Do(func() { c.lobby.Admit(c.Conn) })
-	}
-	return n, err
-}
-
-func (c *seated) Close() error {
-	c.left.Do(func() { c.lobby.Leave(c.Conn) })
-	return c.Conn.Close()
-}

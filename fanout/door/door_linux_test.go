@@ -1,7 +1,6 @@
 package door
 
 import (
-	"bufio"
 	"crypto/tls"
 	"errors"
 	"io"
@@ -9,7 +8,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
-	"runtime"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -25,7 +24,7 @@ func check(t *testing.T, err error) {
 
 // welcome listens, and says "welcome" to whoever is admitted.
 func welcome(t *testing.T, addr, secret string) string {
-	ln, err := Listen(netip.MustParseAddrPort(addr), []byte(secret))
+	ln, err := Listen(netip.MustParseAddrPort(addr), []byte(secret), "")
 	check(t, err)
 	t.Cleanup(func() { ln.Close() })
 	go func() {
@@ -35,49 +34,6 @@ func welcome(t *testing.T, addr, secret string) string {
 		}
 	}()
 	return ln.Addr().String()
-}
-
-// dialAs makes a socket that belongs to another user.
-func dialAs(t *testing.T, uid int, addr string) net.Conn {
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	check(t, unix.Setfsuid(uid))
-	defer unix.Setfsuid(0) //nolint:errcheck // it was 0
-	conn, err := net.Dial("tcp", addr)
-	check(t, err)
-	t.Cleanup(func() { conn.Close() })
-	return conn
-}
-
-func TestALogWithNoSecretAdmitsOnlyServicesOnLoopback(t *testing.T) {
-	if os.Geteuid() != 0 {
-		t.Skip("only root can stand for other users")
-	}
-	addrs := []string{welcome(t, "127.0.0.1:0", "")}
-	if ln, err := net.Listen("tcp", "[::1]:0"); err == nil {
-		ln.Close()
-		addrs = append(addrs, welcome(t, "[::1]:0", ""))
-	}
-	for _, addr := range addrs {
-		for uid, admitted := range map[int]bool{0: true, 998: true, 62000: true, 1000: false, 65534: false} {
-			line, err := bufio.NewReader(dialAs(t, uid, addr)).ReadString('\n')
-			if check(t, err); admitted != (line == "welcome\n") {
-				t.Errorf("user %d was told %q at %s", uid, line, addr)
-			}
-		}
-	}
-}
-
-func TestALogServesOnAKernelThatDoesNotSayWhoCalls(t *testing.T) {
-	knows, checks := knowsUsers, checkUser
-	defer func() { knowsUsers, checkUser = knows, checks }()
-	knowsUsers, checkUser = func(net.Addr) bool { return false }, func(net.Conn) error { return errors.ErrUnsupported }
-	conn, err := net.Dial("tcp", welcome(t, "127.0.0.1:0", ""))
-	check(t, err)
-	defer conn.Close()
-	if line, err := bufio.NewReader(conn).ReadString('\n'); line != "welcome\n" {
-		t.Errorf("its own user was told %q: %v", line, err)
-	}
 }
 
 // meet has d call a listener of that user, which greets as a stock NATS does.
@@ -99,7 +55,7 @@ func meet(t *testing.T, d *Dialer, uid int, device string) error {
 	check(t, raw.Control(func(fd uintptr) { check(t, unix.Fchown(int(fd), uid, -1)) }))
 	_, err = io.WriteString(far, "INFO {}\r\n")
 	check(t, err)
-	_, err = d.greet(near)
+	_, _, err = d.greet(near)
 	return err
 }
 
@@ -119,37 +75,33 @@ func TestANewProxyRefusesAStrangerOnLoopback(t *testing.T) {
 	}
 }
 
-// So the log can go back to an earlier release under proxies that are running.
-func TestAProofIsRequiredForAsLongAsItsFileIsThere(t *testing.T) {
-	log := welcome(t, "127.0.0.1:0", "sesame")
-	d := &Dialer{Secret: []byte("sesame"), Memory: filepath.Join(t.TempDir(), "proved")}
-	for range 2 {
-		conn, err := net.Dial("tcp", log)
-		check(t, err)
-		defer conn.Close()
-		_, err = d.greet(conn)
-		check(t, err)
-		if err := meet(t, d, os.Geteuid(), ""); !errors.Is(err, nats.ErrAuthorization) {
-			t.Fatalf("with the file: %v", err)
+// remote makes a connection look as if it came from another host.
+type remote struct{ net.Conn }
+
+func (remote) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.IPv4(10, 0, 0, 9), Port: 4222} }
+
+func TestAServerOnAnotherHostNeedsTLSOrTheSecret(t *testing.T) {
+	file := filepath.Join(t.TempDir(), SecretFile)
+	check(t, os.WriteFile(file, []byte("sesame"), 0o600))
+	for said, believed := range map[string]bool{"INFO {}\r\n": false, `INFO {"tls_available":true}` + "\r\n": false, `INFO {"tls_required":true}` + "\r\n": true, string(greeting(file)): false} {
+		near, far := net.Pipe()
+		go io.WriteString(far, said) //nolint:errcheck // the test reads it
+		if _, _, err := new(Dialer).Greet(remote{near}); believed != (err == nil) || err != nil && !strings.Contains(err.Error(), "not on loopback") {
+			t.Errorf("%q: %v", said, err)
 		}
-		check(t, os.Remove(d.Memory))
-		check(t, meet(t, d, os.Geteuid(), ""))
 	}
 }
 
-// A stranger could otherwise send its request, and close before it is looked up.
-func TestASocketThatHasBeenClosedIsNobodys(t *testing.T) {
-	ln, err := net.Listen("tcp", "127.0.0.1:0")
-	check(t, err)
-	defer ln.Close()
-	caller, err := net.Dial("tcp", ln.Addr().String())
-	check(t, err)
-	conn, err := ln.Accept()
-	check(t, err)
-	defer conn.Close()
-	check(t, checkUser(conn))
-	if caller.Close(); checkUser(conn) == nil {
-		t.Error("it was admitted")
+func TestThereIsNoDoorWithoutASecret(t *testing.T) {
+	if _, err := Listen(netip.MustParseAddrPort("127.0.0.1:0"), nil, ""); err == nil {
+		t.Error("it listens")
+	}
+}
+
+// The last release's clients compare it byte for byte.
+func TestTheGreetingIsUnchanged(t *testing.T) {
+	if got := string(greeting("")); got != `INFO {"auth_required":true,"max_payload":1048576,"relay_proof":1}`+"\r\n" {
+		t.Error(got)
 	}
 }
 
@@ -162,20 +114,20 @@ func TestAProofCanBeNeitherReflectedNorPassedOn(t *testing.T) {
 	defer near.Close()
 	stolen := make(chan []byte, 1)
 	go func() {
-		_, _ = io.WriteString(far, greeting)
+		_, _ = far.Write(greeting(""))
 		secure, said := tls.Server(far, config), make([]byte, 32)
 		_, _ = io.ReadFull(secure, said)
 		_, _ = secure.Write(said)
 		stolen <- said
 	}()
-	if _, err := (&Dialer{Secret: []byte("sesame")}).greet(near); !errors.Is(err, nats.ErrAuthorization) {
+	if _, _, err := (&Dialer{Secret: []byte("sesame")}).greet(near); !errors.Is(err, nats.ErrAuthorization) {
 		t.Errorf("the proxy was given its own proof: %v", err)
 	}
 
 	conn, err := net.Dial("tcp", log)
 	check(t, err)
 	defer conn.Close()
-	_, err = io.ReadFull(conn, make([]byte, len(greeting)))
+	_, err = io.ReadFull(conn, make([]byte, len(greeting(""))))
 	check(t, err)
 	secure := tls.Client(conn, &tls.Config{InsecureSkipVerify: true})
 	_, err = secure.Write(<-stolen)

@@ -3,7 +3,7 @@ package door
 import (
 	"golang.org/x/sys/unix"
 
-	"github.com/tidewater/relay/fanout/internal/lobby"
+	"github.com/tidewater/relay/fanout/lobby"
 )
 
 // seats is a quarter of what the log's callers may take in all.

@@ -2,6 +2,6 @@
 
 package door
 
-import "github.com/tidewater/relay/fanout/internal/lobby"
+import "github.com/tidewater/relay/fanout/lobby"
 
 func seats() int { return lobby.Seats }

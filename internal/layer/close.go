@@ -1,115 +1,119 @@
 package layer
 
 import (
+	"errors"
 	"net"
 	"time"
 
 	"github.com/tidewater/relay"
+	"github.com/tidewater/relay/internal/worker"
 )
 
-const (
-	// closeGrace is how long Close waits for a handshake, and a connection then for a call of Accept.
-	closeGrace = time.Second
-	// lastHandshake is how long Accept waits for them. Shutdown of net/http waits as long for a new client.
-	lastHandshake = 5 * time.Second
-)
+// A closed layer holds nothing for long. It lets each handshake finish, because the client may have sent more
+// and seen that acknowledged. Then it gives the connection back to the listener beneath, which finds it a home.
 
-// Close lets the handshakes finish, because a client that has done its part of one
-// may have sent more, and seen that acknowledged. They go to Accept, or else to the host's other workers.
+// Close waits as the inner Close does, and that waits for what this layer withholds.
 func (l *listener) Close() error {
-	l.closeTurn.Lock()
-	defer l.closeTurn.Unlock()
 	l.close()
 	err := l.Listener.Close()
-	l.awaitHandshakes(closeGrace)
-	if l.gaveBack.Swap(false) {
-		_ = l.Listener.Close() // which waits for them to be passed on
+	for l.tookMore() {
+		if again := l.Listener.Close(); !errors.Is(again, net.ErrClosed) {
+			err = again
+		}
 	}
 	return err
 }
 
-func (l *listener) awaitHandshakes(limit time.Duration) {
-	for began := time.Now(); l.delivering.Load() > 0 || l.handshakes.Load() > 0 && time.Since(began) < limit; {
-		time.Sleep(2 * time.Millisecond)
-	}
+// tookMore reports whether a connection has come out of the inner Accept since the last call.
+// The inner Close may have counted that as served, before it was withheld.
+func (l *listener) tookMore() (took bool) {
+	l.taking.Lock()
+	defer l.taking.Unlock()
+	took, l.took = l.took, false
+	return took
 }
 
-// deliver gives conn to Accept, unless the listener is closed and nobody calls that any more.
-func (l *listener) deliver(conn relay.Conn) {
-	select {
-	case l.ready <- conn:
-		return
-	case <-l.closing.Done():
-	}
-	l.delivering.Add(1)
-	defer l.delivering.Add(-1)
-	select {
-	case l.ready <- conn:
-		return
-	case <-l.ctx.Done():
-	case <-time.After(closeGrace):
-		l.stop(net.ErrClosed)
-	}
-	if GiveBack(conn) {
-		l.gaveBack.Store(true)
-	}
-}
-
-// GiveBack lets the agent find another worker for a connection that Accept has just returned.
-// If it is new, it stays so, but has the layers' state. If that cannot be done, it is closed.
-func GiveBack(conn relay.Conn) bool {
-	defer conn.Close()
-	if !conn.Resumed() {
-		b := baseOf(conn)
-		if b == nil {
-			return false
-		}
-		b.Unclaim()
-	}
-	return conn.Handoff(conn.State()) == nil
-}
-
-// endSilence lets the agent find another worker for a client that has yet to begin its handshake.
-// It returns false if the client has just begun, so that the handshake must go on here.
-func (l *listener) endSilence(c relay.Conn) bool {
-	b, ok := baseOf(c).(interface{ GiveBackIfSilent() bool })
-	if passable, _ := Passable(c); !ok || !passable {
-		return true
-	}
-	l.gaveBack.Store(true) // first, since the handshake may end at once
-	return b.GiveBackIfSilent()
-}
-
-// AcceptLate waits for a connection that comes back after ln's Accept has failed. It returns nil if no more can.
-func AcceptLate(ln relay.Listener) relay.Conn {
-	if late, ok := ln.(interface{ AcceptLate() relay.Conn }); ok {
-		return late.AcceptLate()
-	}
-	return nil
-}
-
-// AcceptLate passes on that of package relay.
-func (l *listener) AcceptLate() (conn relay.Conn) {
-	for conn == nil {
-		switch inner := AcceptLate(l.Listener); {
-		case inner == nil:
-			return nil
-		case hasState(inner):
-			conn = l.resume(inner)
-		default:
-			l.admit(inner, true) // which gives it back, with a state
+// acceptClosed takes connections only while somebody calls Accept, so that other workers can have the rest.
+func (l *listener) acceptClosed() (relay.Conn, error) {
+	for {
+		a, err := l.take()
+		if errors.Is(err, net.ErrClosed) {
+			return l.acceptForeign(err)
+		} else if err != nil {
+			return nil, err
+		} else if a.conn != nil {
+			a.release()
+			return a.conn, nil
 		}
 	}
-	return conn
 }
 
-// Undelivered counts the bytes of ln's closed connections that their clients have not acknowledged.
-func Undelivered(ln relay.Listener) int {
-	if counter, ok := ln.(interface{ Undelivered() int }); ok {
-		return counter.Undelivered()
+// acceptForeign waits for the connections that cannot be given back.
+func (l *listener) acceptForeign(failure error) (relay.Conn, error) {
+	defer l.noteForeign(0) // for another caller
+	for l.foreign.Load() > 0 {
+		select {
+		case conn := <-l.ready:
+			return conn, nil
+		case <-l.foreignChanged:
+		}
 	}
-	return 0
+	return nil, failure
 }
 
-// Undelivered passes on that of package relay.
-func (l *listener) Undelivered() int { return Undelivered(l.Listener) }
+func (l *listener) noteForeign(more int32) {
+	l.foreign.Add(more)
+	select {
+	case l.foreignChanged <- struct{}{}:
+	default:
+	}
+}
+
+// An arrival is a connection that has come out of the inner Accept, and not yet out of ours.
+type arrival struct {
+	conn    relay.Conn
+	closing <-chan struct{} // of the listener at the bottom, which may be closed without ours; nil if conn is foreign
+	release func()
+}
+
+func (l *listener) withhold(inner relay.Conn) (a arrival) {
+	if a.closing, a.release = Base(inner).Withhold(); a.closing == nil {
+		l.noteForeign(1)
+		a.release = func() { l.noteForeign(-1) }
+	}
+	return a
+}
+
+// deliver gives a connection to Accept, or back if the listener is closed.
+func (l *listener) deliver(a arrival) {
+	defer a.release()
+	select {
+	case <-a.closing:
+	default:
+		select {
+		case l.ready <- a.conn:
+			return
+		case <-l.closing.Done():
+		case <-a.closing:
+		}
+	}
+	l.close()
+	if a.closing == nil {
+		select {
+		case l.ready <- a.conn:
+			return
+		case <-time.After(lookInterval): // nobody calls Accept any more
+		}
+	}
+	if !a.conn.Resumed() {
+		Base(a.conn).Unclaim()
+	}
+	if a.conn.Resumed() || a.closing != nil {
+		_ = a.conn.Handoff(a.conn.State())
+	}
+	_ = a.conn.Close()
+}
+
+var _ worker.Wrapper = (*listener)(nil)
+
+func (l *listener) Inner() net.Listener { return l.Listener }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tidewater/relay"
+	"github.com/tidewater/relay/internal/scratch"
 )
 
 const (
@@ -32,7 +33,7 @@ type Guard struct {
 func (g *Guard) Spent() bool { return g.life.Load() != open }
 
 // Handoff waits for the Write in progress, turns all later calls away, and
-// hands inner off with what save returns. save runs with both locks held. If
+// hands inner off with what save returns, which it takes over. save runs with both locks held. If
 // it fails, there is nothing to carry on with anywhere, so inner is closed.
 func (g *Guard) Handoff(inner relay.Conn, save func() ([]byte, error)) error {
 	if !g.life.CompareAndSwap(open, handedOff) {
@@ -46,6 +47,7 @@ func (g *Guard) Handoff(inner relay.Conn, save func() ([]byte, error)) error {
 	state, err := save()
 	if err == nil {
 		err = inner.Handoff(state)
+		scratch.Put(state)
 	}
 	if err != nil {
 		defer inner.Stay()() // it was broken already, so its end is no reason to stop a drain
@@ -83,13 +85,11 @@ func (g *Guard) Close(inner relay.Conn, farewell func() (broken bool)) error {
 // lastWordsTimeout bounds the wait for a peer that does not read.
 const lastWordsTimeout = time.Second
 
-// LastWords runs say with Writing held, on a connection that is ending. A
-// blocked Write, or a blocked say, fails after a second, unless what blocks it
-// is the backlog that a move has left. Then it joins that at once.
+// LastWords runs say with Writing held, on a connection that is ending. A blocked Write
+// fails after a second, and what say could not send by then follows in the background.
+// If what blocks either is the backlog that a move has left, it joins that at once.
 func (g *Guard) LastWords(inner relay.Conn, say func()) {
-	if b := baseOf(inner); b != nil {
-		b.Hurry()
-	}
+	Base(inner).Hurry()
 	// A timer, because whoever has the lock may yet change the deadline.
 	deadline := time.Now().Add(lastWordsTimeout)
 	timer := time.AfterFunc(lastWordsTimeout, func() { _ = inner.SetWriteDeadline(deadline) })

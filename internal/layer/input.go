@@ -19,14 +19,22 @@ func Borrow() *Buffer { return buffers.Get().(*Buffer) }
 // Return gives the Buffer back.
 func (b *Buffer) Return() { buffers.Put(b) }
 
-// Input reads ahead for a parser. It waits for the start of a record or frame
-// in a small array of its own, and borrows a Buffer only when it has part of
-// one, so an idle connection holds none. It must not be copied.
+// A smallBuffer has room for a typical message.
+type smallBuffer [640]byte
+
+var smallBuffers = sync.Pool{New: func() any { return new(smallBuffer) }}
+
+// Input reads ahead for a parser. An idle connection holds no Buffer: it waits for the start of
+// a record or frame in a small one, and if it is parked it has not even that. It must not be copied.
 type Input struct {
 	data     []byte // read and not yet taken; its capacity runs to the end of its array
 	borrowed *Buffer
-	small    [640]byte // a typical message, and each layer of an idle connection pays for it
+	small    *smallBuffer
+	parked   bool
 }
+
+// Park says that no read will wait, so that each may as well have a whole Buffer.
+func (in *Input) Park() { in.parked = true }
 
 // Bytes returns what has been read and not yet taken.
 func (in *Input) Bytes() []byte { return in.data }
@@ -42,9 +50,15 @@ func (in *Input) Take(n int) []byte {
 // An error loses nothing, so Fill may be called again after a timeout.
 func (in *Input) Fill(r io.Reader, n int) error {
 	for len(in.data) < n {
-		in.makeRoom(n)
+		if in.parked || len(in.data) > 0 && cap(in.data) < n {
+			in.moveToBuffer()
+		} else if len(in.data) == 0 {
+			in.moveToSmall()
+		}
 		got, err := r.Read(in.data[len(in.data):cap(in.data)])
-		in.data = in.data[:len(in.data)+got]
+		if in.data = in.data[:len(in.data)+got]; in.parked {
+			in.shrink()
+		}
 		if err != nil && len(in.data) < n {
 			return err
 		}
@@ -52,18 +66,32 @@ func (in *Input) Fill(r io.Reader, n int) error {
 	return nil
 }
 
-func (in *Input) makeRoom(n int) {
-	switch {
-	case len(in.data) == 0:
-		if in.borrowed != nil {
-			in.borrowed.Return()
-			in.borrowed = nil
-		}
-		in.data = in.small[:0]
-	case cap(in.data) < n:
-		if in.borrowed == nil {
-			in.borrowed = Borrow()
-		}
-		in.data = append(in.borrowed[:0], in.data...)
+// shrink keeps no more than the data needs, since the application may not read again for long.
+func (in *Input) shrink() {
+	if len(in.data) == 0 {
+		in.borrowed.Return()
+		in.data, in.borrowed = nil, nil
+	} else if len(in.data) <= len(smallBuffer{}) {
+		in.moveToSmall()
+	}
+}
+
+func (in *Input) moveToBuffer() {
+	if in.borrowed == nil {
+		in.borrowed = Borrow()
+	}
+	if in.data = append(in.borrowed[:0], in.data...); in.small != nil {
+		smallBuffers.Put(in.small)
+		in.small = nil
+	}
+}
+
+func (in *Input) moveToSmall() {
+	if in.small == nil {
+		in.small = smallBuffers.Get().(*smallBuffer)
+	}
+	if in.data = append(in.small[:0], in.data...); in.borrowed != nil {
+		in.borrowed.Return()
+		in.borrowed = nil
 	}
 }

@@ -42,24 +42,25 @@ type listener struct {
 	start      sync.Once
 	handshakes atomic.Int32
 	givenUp    atomic.Uint64 // handshakes that were closed for being in the way
-	delivering atomic.Int32  // connections that wait for Accept, since Close
-	gaveBack   atomic.Bool   // since the last Close
-	closeTurn  sync.Mutex
 	ready      chan relay.Conn
 	failures   chan error      // of the inner Accept, one to each caller of ours
-	ctx        context.Context // ends with the listener; its cause is what Accept returns from then on
-	stop       context.CancelCauseFunc
-	closing    context.Context // ends at Close, after which Accept returns only what was on its way
+	closing    context.Context // ends with this listener, or the inner one
 	close      context.CancelFunc
+
+	foreign        atomic.Int32 // arrivals that the inner listener does not wait for
+	foreignChanged chan struct{}
+
+	taking sync.Mutex // held from the inner Accept until its connection is withheld
+	accept func() (relay.Conn, error)
+	took   bool
 }
 
 // NewListener returns a listener whose connections speak protocol over those of inner.
 func NewListener(inner relay.Listener, protocol Protocol) relay.Listener {
 	protocol.Timeout = cmp.Or(protocol.Timeout, DefaultTimeout)
 	protocol.Logger = cmp.Or(protocol.Logger, slog.Default()).With("layer", protocol.Format.Name)
-	l := &listener{Listener: inner, protocol: protocol, ready: make(chan relay.Conn), failures: make(chan error)}
-	l.ctx, l.stop = context.WithCancelCause(context.Background())
-	l.closing, l.close = context.WithCancel(l.ctx)
+	l := &listener{Listener: inner, protocol: protocol, ready: make(chan relay.Conn), failures: make(chan error), foreignChanged: make(chan struct{}, 1)}
+	l.closing, l.close = context.WithCancel(context.Background())
 	inner.CheckState(l.check)
 	return l
 }
@@ -85,7 +86,8 @@ func (l *listener) Accept() (net.Conn, error) {
 	if check := l.checkUpper.Load(); check == nil || *check == nil {
 		l.start.Do(func() {
 			l.Listener.CheckState(nil)
-			go l.pump(l.acceptStationary)
+			l.accept = l.acceptStationary
+			go l.pump()
 		})
 	}
 	return l.AcceptConn()
@@ -105,48 +107,55 @@ func (l *listener) acceptStationary() (relay.Conn, error) {
 
 func (l *listener) AcceptConn() (relay.Conn, error) {
 	// Not before now, because CheckState may be called until the first Accept.
-	l.start.Do(func() { go l.pump(l.Listener.AcceptConn) })
+	l.start.Do(func() {
+		l.accept = l.Listener.AcceptConn
+		go l.pump()
+	})
 	select {
 	case conn := <-l.ready:
 		return conn, nil
 	case err := <-l.failures:
 		return nil, err
-	case <-l.ctx.Done():
-		l.closeTurn.Lock() // a process may exit as soon as Accept has failed
-		defer l.closeTurn.Unlock()
-		return nil, context.Cause(l.ctx)
+	case <-l.closing.Done():
+		return l.acceptClosed()
 	}
 }
 
-// pump accepts from the inner listener until that is closed.
-func (l *listener) pump(accept func() (relay.Conn, error)) {
-	for l.ctx.Err() == nil {
-		inner, err := accept()
-		switch {
+// pump accepts from the inner listener until either is closed.
+func (l *listener) pump() {
+	for l.closing.Err() == nil {
+		switch a, err := l.take(); {
 		case errors.Is(err, net.ErrClosed):
 			l.close()
-			l.awaitHandshakes(lastHandshake)
-			if l.gaveBack.Load() {
-				_ = l.Listener.Close() // which waits for them to be passed on
-			}
-			l.stop(err)
 		case err != nil:
 			select {
 			case l.failures <- err:
 			case <-l.closing.Done():
-				l.stop(net.ErrClosed)
 			}
-		case hasState(inner):
-			if conn := l.resume(inner); conn != nil {
-				l.deliver(conn)
-			}
-		default:
-			l.admit(inner, false)
+		case a.conn != nil:
+			l.deliver(a)
 		}
 	}
 }
 
-// hasState is true of a new connection too, after GiveBack.
+// take accepts one connection. It returns none if that needs a handshake, or cannot be restored.
+func (l *listener) take() (arrival, error) {
+	l.taking.Lock()
+	defer l.taking.Unlock()
+	inner, err := l.accept()
+	if err != nil {
+		return arrival{}, err
+	}
+	a := l.withhold(inner)
+	if l.took = true; !hasState(inner) {
+		l.admit(inner, a)
+	} else if a.conn = l.resume(inner); a.conn == nil {
+		a.release()
+	}
+	return a, nil
+}
+
+// hasState is true of a new connection too, if a closed listener has given it back.
 func hasState(c relay.Conn) bool { return c.Resumed() || len(c.State()) > 0 }
 
 // resume returns nil if there is no connection for the application.
@@ -171,35 +180,36 @@ func (l *listener) restore(inner relay.Conn) (relay.Conn, error) {
 	return l.protocol.Restore(inner, own, upper)
 }
 
-// admit begins a handshake. One is late if no other worker has taken it from a closed listener, so it is not offered again.
-func (l *listener) admit(inner relay.Conn, late bool) {
+// admit begins a handshake, and takes over a.
+func (l *listener) admit(inner relay.Conn, a arrival) {
 	if l.handshakes.Load() >= maxHandshakes {
 		l.protocol.Logger.Warn("too many handshakes at once; closing a new connection", "client", inner.RemoteAddr())
 		_ = inner.Close()
+		a.release()
 		return
 	}
 	l.handshakes.Add(1)
-	release := stayForHandshake(inner)
+	release := Base(inner).StayForHandshake()
 	go func() {
 		defer l.handshakes.Add(-1)
-		conn := l.handshake(inner, late)
-		if conn == nil {
+		if a.conn = l.handshake(inner, a.closing); a.conn == nil {
 			_ = inner.Close()
+			a.release()
 		}
 		release()
-		if conn != nil {
-			l.deliver(conn)
+		if a.conn != nil {
+			l.deliver(a)
 		}
 	}()
 }
 
 // handshake returns nil if there is no connection for the application.
-func (l *listener) handshake(inner relay.Conn, late bool) relay.Conn {
+func (l *listener) handshake(inner relay.Conn, closing <-chan struct{}) relay.Conn {
 	ctx, cancel := context.WithCancelCause(context.Background())
 	defer cancel(nil)
 	tab := new(Tab)
 	ctx = context.WithValue(ctx, tabKey{}, tab)
-	go func() { cancel(l.await(inner, tab, late, ctx.Done())) }()
+	go func() { cancel(l.await(inner, tab, closing, ctx.Done())) }()
 	// Closing, unlike a deadline, also frees a drain from a hook that is stuck.
 	closed := make(chan struct{})
 	keep := context.AfterFunc(ctx, func() {

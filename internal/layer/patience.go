@@ -13,7 +13,7 @@ import (
 const (
 	// DefaultTimeout is how long a handshake may take while it is in nobody's way.
 	DefaultTimeout = 2 * time.Minute
-	// grace is how long it may be in the way: of a drain, or of other clients.
+	// grace is how long it may be in the way: of a drain, of Close, or of other clients.
 	// After an outage of 6 s, TCP does not try again until 12.6 s have passed.
 	grace = 15 * time.Second
 	// lookInterval is the most that a pause of this process counts for.
@@ -22,17 +22,9 @@ const (
 
 var (
 	errTimeout  = errors.New("it took too long")
-	errInTheWay = errors.New("it was holding up a drain")
+	errInTheWay = errors.New("it was holding up a drain, or its listener's Close")
 	errCrowded  = errors.New("it was slow, and too many others were waiting")
 )
-
-// HeldUp returns how long c has kept a drain waiting, by staying.
-func HeldUp(c relay.Conn) time.Duration {
-	if b := baseOf(c); b != nil {
-		return b.HeldUp()
-	}
-	return 0
-}
 
 // A Tab tells a listener which part of a handshake's time the client owes. That is all
 // of it, until the application answers a request by itself.
@@ -73,31 +65,40 @@ func (t *Tab) settled() bool {
 }
 
 // await returns nil once done is closed, or else why to give up on c's handshake.
-func (l *listener) await(c relay.Conn, tab *Tab, late bool, done <-chan struct{}) error {
-	interval := min(lookInterval, l.protocol.Timeout)
-	var excused time.Duration
-	for age := interval; ; age += interval {
-		wasClosed, asleep := l.closing.Err() != nil, time.Now()
+func (l *listener) await(c relay.Conn, tab *Tab, closing, done <-chan struct{}) error {
+	if closing == nil {
+		closing = l.closing.Done()
+	}
+	base, interval := Base(c), min(lookInterval, l.protocol.Timeout)
+	var age, sinceClose, excused time.Duration
+	for {
+		asleep := time.Now()
 		select {
 		case <-done:
 			return nil
+		case <-closing:
+			if closing = nil; base.GiveBackIfSilent() {
+				return net.ErrClosed
+			}
+			continue
 		case <-time.After(interval):
 		}
-		if slept := time.Since(asleep); slept > interval+lookInterval {
-			excuse(c, slept) // the process was paused, and perhaps its host
+		if age += interval; closing == nil {
+			sinceClose += interval
 		}
-		heldUp, settled := HeldUp(c), tab.settled()
+		if slept := time.Since(asleep); slept > interval+lookInterval {
+			base.Excuse(slept) // the process was paused, and perhaps its host
+		}
+		heldUp, settled := base.HeldUp(), tab.settled()
 		if settled {
 			excused = max(heldUp, 0)
 		}
 		switch {
 		case age >= l.protocol.Timeout:
 			return errTimeout
-		case wasClosed && isSilent(c): // any other may have had its first message acknowledged
-			if late || l.endSilence(c) {
-				return net.ErrClosed
-			}
-		case heldUp-excused >= grace:
+		case sinceClose > 0 && base.Silent(): // any other may have had its first message acknowledged
+			return net.ErrClosed
+		case heldUp-excused >= grace || sinceClose >= grace && !settled:
 			return errInTheWay
 		case age >= grace && l.handshakes.Load() > maxHandshakes/2:
 			return errCrowded

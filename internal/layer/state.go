@@ -6,6 +6,8 @@ package layer
 import (
 	"encoding/binary"
 	"fmt"
+
+	"github.com/tidewater/relay/internal/scratch"
 )
 
 // A Format names one layer's state, and the version of it that this build
@@ -20,7 +22,7 @@ type Format struct {
 
 // Wrap puts a layer's own state in front of that of the layer above.
 func (f Format) Wrap(own, upper []byte) []byte {
-	state := make([]byte, 0, f.headerSize()+len(own)+len(upper))
+	state := scratch.Get(f.headerSize() + len(own) + len(upper))
 	state = append(append(state, f.Name...), f.Version)
 	state = binary.BigEndian.AppendUint32(state, uint32(len(own)))
 	return append(append(state, own...), upper...)

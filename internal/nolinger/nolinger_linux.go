@@ -11,8 +11,16 @@ import (
 // patience is how long a close may wait before it is interrupted.
 const patience = time.Millisecond
 
-// Close closes fd.
-func Close(fd int) { Run(func() { _ = unix.Close(fd) }) }
+// Close closes descriptors. Those that do not linger share one Run, which costs more than a close.
+func Close(fds ...int) {
+	for len(fds) > 0 {
+		Run(func() {
+			for began := time.Now(); len(fds) > 0 && time.Since(began) < patience; fds = fds[1:] {
+				_ = unix.Close(fds[0])
+			}
+		})
+	}
+}
 
 // Run calls a function that closes something.
 func Run(closing func()) {

@@ -14,7 +14,7 @@ type Bug struct {
 }
 
 // KnownBug marks t as expected to fail, for the bug that the README's known
-// issues list under id. The test reports that one failure with [Bug.Errorf], and
+// issues, or docs/reference/limits.md, list under id. The test reports that one failure with [Bug.Errorf], and
 // any other with t, as usual. It fails if it ends, or is skipped, without
 // having shown the bug. Once the bug is fixed, report that failure with t too.
 func KnownBug(t testing.TB, id string) *Bug {

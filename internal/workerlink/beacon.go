@@ -45,15 +45,6 @@ func (b *Beacon) Light() error {
 	return err
 }
 
-// Duplicate returns a descriptor that keeps the beacon lit.
-func (b *Beacon) Duplicate() (dup int, err error) {
-	raw, _ := b.socket.SyscallConn() // fails only for a nil file
-	if closed := raw.Control(func(fd uintptr) { dup, err = Duplicate(int(fd)) }); closed != nil {
-		return NoFD, closed
-	}
-	return dup, err
-}
-
 // Close puts the beacon out.
 func (b *Beacon) Close() error { return b.socket.Close() }
 

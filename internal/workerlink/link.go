@@ -5,6 +5,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"github.com/tidewater/relay/internal/nolinger"
 )
 
 const (
@@ -101,14 +103,10 @@ func (l *Link) wakeWriter() {
 // carriesDescriptor reports whether m is marked "+fd" in the protocol.
 func carriesDescriptor(m *Message) bool {
 	switch m.GetBody().(type) {
-	case *Message_Suspended, *Message_Yielded, *Message_Adopt, *Message_Keep, *Message_Lit, *Message_Copy:
+	case *Message_Suspended, *Message_Yielded, *Message_Adopt, *Message_Leg:
 		return true
 	}
-	return m.GetHello().GetListening()
+	return m.GetHello().GetListening() || m.GetDialed().GetLeg() != nil
 }
 
-func closeAll(fds []int) {
-	for _, fd := range fds {
-		CloseDescriptor(fd)
-	}
-}
+func closeAll(fds []int) { nolinger.Close(fds...) }

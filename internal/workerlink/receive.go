@@ -9,6 +9,8 @@ import (
 	"net"
 
 	"google.golang.org/protobuf/proto"
+
+	"github.com/tidewater/relay/internal/scratch"
 )
 
 // maxEarlyDescriptors bounds the descriptors that wait for their messages.
@@ -67,6 +69,9 @@ func decode(r *bufio.Reader) (*Message, error) {
 	if err != nil {
 		return nil, err
 	}
+	if len(body) > r.Size() {
+		defer scratch.Put(body)
+	}
 	m := new(Message)
 	if err := proto.Unmarshal(body, m); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
@@ -77,10 +82,10 @@ func decode(r *bufio.Reader) (*Message, error) {
 	return m, nil
 }
 
-// take returns the next n bytes, which are valid until r is read again.
+// take returns the next n bytes, which are valid until r is read again. More than r holds are in a borrowed buffer.
 func take(r *bufio.Reader, n int) ([]byte, error) {
 	if n > r.Size() {
-		p := make([]byte, n)
+		p := scratch.Get(n)[:n]
 		_, err := io.ReadFull(r, p)
 		return p, err
 	}

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewater/relay/internal/nolinger"
+	"github.com/tidewater/relay/internal/scratch"
 )
 
 const (
@@ -174,6 +175,11 @@ func (b *batch) add(m *Message, fd int, given bool) error {
 	if size > MaxMessage {
 		return fmt.Errorf("workerlink: cannot send %d bytes: the limit is %d", size, MaxMessage)
 	}
+	if need := len(b.bytes) + headerSize + size; need > max(cap(b.bytes), maxSpareBytes) {
+		small := b.bytes
+		b.bytes = append(scratch.Get(need), small...)
+		scratch.Put(small)
+	}
 	framed := binary.BigEndian.AppendUint32(b.bytes, uint32(size))
 	framed, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(framed, m)
 	if err != nil {
@@ -193,6 +199,7 @@ func (b *batch) reset() {
 	closeAll(b.given)
 	b.bytes, b.fds, b.given, b.offsets = b.bytes[:0], b.fds[:0], b.given[:0], b.offsets[:0]
 	if cap(b.bytes) > maxSpareBytes {
+		scratch.Put(b.bytes)
 		b.bytes = nil
 	}
 }

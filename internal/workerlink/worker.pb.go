@@ -23,6 +23,55 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Dialed_Refusal int32
+
+const (
+	Dialed_FAILED     Dialed_Refusal = 0 // the backend cannot be reached, or is not allowed
+	Dialed_MOVING     Dialed_Refusal = 1 // ask again soon, unless a Yield comes
+	Dialed_NO_ADDRESS Dialed_Refusal = 2 // dial from the host, and decline every Yield meanwhile
+)
+
+// Enum value maps for Dialed_Refusal.
+var (
+	Dialed_Refusal_name = map[int32]string{
+		0: "FAILED",
+		1: "MOVING",
+		2: "NO_ADDRESS",
+	}
+	Dialed_Refusal_value = map[string]int32{
+		"FAILED":     0,
+		"MOVING":     1,
+		"NO_ADDRESS": 2,
+	}
+)
+
+func (x Dialed_Refusal) Enum() *Dialed_Refusal {
+	p := new(Dialed_Refusal)
+	*p = x
+	return p
+}
+
+func (x Dialed_Refusal) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Dialed_Refusal) Descriptor() protoreflect.EnumDescriptor {
+	return file_worker_proto_enumTypes[0].Descriptor()
+}
+
+func (Dialed_Refusal) Type() protoreflect.EnumType {
+	return &file_worker_proto_enumTypes[0]
+}
+
+func (x Dialed_Refusal) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Dialed_Refusal.Descriptor instead.
+func (Dialed_Refusal) EnumDescriptor() ([]byte, []int) {
+	return file_worker_proto_rawDescGZIP(), []int{8, 0}
+}
+
 // Each message is sent on a Unix stream socket behind its length, four bytes
 // big-endian. A message marked "+fd" comes with one descriptor, sent as
 // SCM_RIGHTS no later than the message's first byte, in message order.
@@ -41,9 +90,7 @@ type Message struct {
 	//	*Message_Retire
 	//	*Message_Available
 	//	*Message_Abandoned
-	//	*Message_Keep
-	//	*Message_Lit
-	//	*Message_Copy
+	//	*Message_Dial
 	//	*Message_Rejected
 	//	*Message_Yield
 	//	*Message_Adopt
@@ -51,6 +98,8 @@ type Message struct {
 	//	*Message_Release
 	//	*Message_Draining
 	//	*Message_Vips
+	//	*Message_Dialed
+	//	*Message_Leg
 	Body          isMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -192,28 +241,10 @@ func (x *Message) GetAbandoned() *Abandoned {
 	return nil
 }
 
-func (x *Message) GetKeep() *Keep {
+func (x *Message) GetDial() *Dial {
 	if x != nil {
-		if x, ok := x.Body.(*Message_Keep); ok {
-			return x.Keep
-		}
-	}
-	return nil
-}
-
-func (x *Message) GetLit() *Lit {
-	if x != nil {
-		if x, ok := x.Body.(*Message_Lit); ok {
-			return x.Lit
-		}
-	}
-	return nil
-}
-
-func (x *Message) GetCopy() *Copy {
-	if x != nil {
-		if x, ok := x.Body.(*Message_Copy); ok {
-			return x.Copy
+		if x, ok := x.Body.(*Message_Dial); ok {
+			return x.Dial
 		}
 	}
 	return nil
@@ -282,6 +313,24 @@ func (x *Message) GetVips() *Vips {
 	return nil
 }
 
+func (x *Message) GetDialed() *Dialed {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Dialed); ok {
+			return x.Dialed
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetLeg() *Leg {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Leg); ok {
+			return x.Leg
+		}
+	}
+	return nil
+}
+
 type isMessage_Body interface {
 	isMessage_Body()
 }
@@ -331,17 +380,8 @@ type Message_Abandoned struct {
 	Abandoned *Abandoned `protobuf:"bytes,11,opt,name=abandoned,proto3,oneof"`
 }
 
-type Message_Keep struct {
-	// From the worker, on a link for copies. So is Closed.
-	Keep *Keep `protobuf:"bytes,12,opt,name=keep,proto3,oneof"` // +fd
-}
-
-type Message_Lit struct {
-	Lit *Lit `protobuf:"bytes,13,opt,name=lit,proto3,oneof"` // +fd
-}
-
-type Message_Copy struct {
-	Copy *Copy `protobuf:"bytes,14,opt,name=copy,proto3,oneof"` // +fd
+type Message_Dial struct {
+	Dial *Dial `protobuf:"bytes,15,opt,name=dial,proto3,oneof"`
 }
 
 type Message_Rejected struct {
@@ -373,6 +413,15 @@ type Message_Vips struct {
 	Vips *Vips `protobuf:"bytes,22,opt,name=vips,proto3,oneof"`
 }
 
+type Message_Dialed struct {
+	Dialed *Dialed `protobuf:"bytes,23,opt,name=dialed,proto3,oneof"` // +fd if it has a leg
+}
+
+type Message_Leg struct {
+	// From either.
+	Leg *Leg `protobuf:"bytes,24,opt,name=leg,proto3,oneof"` // +fd
+}
+
 func (*Message_Hello) isMessage_Body() {}
 
 func (*Message_Opened) isMessage_Body() {}
@@ -395,11 +444,7 @@ func (*Message_Available) isMessage_Body() {}
 
 func (*Message_Abandoned) isMessage_Body() {}
 
-func (*Message_Keep) isMessage_Body() {}
-
-func (*Message_Lit) isMessage_Body() {}
-
-func (*Message_Copy) isMessage_Body() {}
+func (*Message_Dial) isMessage_Body() {}
 
 func (*Message_Rejected) isMessage_Body() {}
 
@@ -414,6 +459,10 @@ func (*Message_Release) isMessage_Body() {}
 func (*Message_Draining) isMessage_Body() {}
 
 func (*Message_Vips) isMessage_Body() {}
+
+func (*Message_Dialed) isMessage_Body() {}
+
+func (*Message_Leg) isMessage_Body() {}
 
 // Hello opens a link, which serves one listener. An Opened follows for every
 // socket that the worker holds, then a Suspended for those that await a verdict,
@@ -434,7 +483,9 @@ type Hello struct {
 	// sockets and offers it none, and a drain names it.
 	Stationary bool `protobuf:"varint,6,opt,name=stationary,proto3" json:"stationary,omitempty"`
 	// The worker understands Vips.
-	WantsVips     bool `protobuf:"varint,7,opt,name=wants_vips,json=wantsVips,proto3" json:"wants_vips,omitempty"`
+	WantsVips bool `protobuf:"varint,7,opt,name=wants_vips,json=wantsVips,proto3" json:"wants_vips,omitempty"`
+	// The worker understands Leg. No other is offered a group.
+	Groups        bool `protobuf:"varint,8,opt,name=groups,proto3" json:"groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -518,10 +569,18 @@ func (x *Hello) GetWantsVips() bool {
 	return false
 }
 
+func (x *Hello) GetGroups() bool {
+	if x != nil {
+		return x.Groups
+	}
+	return false
+}
+
 // Vips answers a Hello that wants it. A connection to any other address never moves.
 type Vips struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Addresses     []string               `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	Addresses     []string               `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"` // none means all
+	Dials         bool                   `protobuf:"varint,2,opt,name=dials,proto3" json:"dials,omitempty"`        // the agent understands Dial
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -561,6 +620,13 @@ func (x *Vips) GetAddresses() []string {
 		return x.Addresses
 	}
 	return nil
+}
+
+func (x *Vips) GetDials() bool {
+	if x != nil {
+		return x.Dials
+	}
+	return false
 }
 
 // Ready says that the agent knows every socket, and may send more.
@@ -651,7 +717,9 @@ type Opened struct {
 	Socket        uint64                 `protobuf:"varint,1,opt,name=socket,proto3" json:"socket,omitempty"` // its SO_COOKIE
 	Client        string                 `protobuf:"bytes,2,opt,name=client,proto3" json:"client,omitempty"`  // address:port
 	Service       string                 `protobuf:"bytes,3,opt,name=service,proto3" json:"service,omitempty"`
-	Epoch         uint32                 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"` // from the last Resume; 0 for a new connection
+	Epoch         uint32                 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`                                  // from the last Resume; 0 for a new connection
+	Legs          []*Leg                 `protobuf:"bytes,5,rep,name=legs,proto3" json:"legs,omitempty"`                                     // the rest of its group, on a new link
+	GroupService  string                 `protobuf:"bytes,6,opt,name=group_service,json=groupService,proto3" json:"group_service,omitempty"` // the client's service, if that has ended and socket is a leg
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -714,6 +782,240 @@ func (x *Opened) GetEpoch() uint32 {
 	return 0
 }
 
+func (x *Opened) GetLegs() []*Leg {
+	if x != nil {
+		return x.Legs
+	}
+	return nil
+}
+
+func (x *Opened) GetGroupService() string {
+	if x != nil {
+		return x.GroupService
+	}
+	return ""
+}
+
+// A group is a client and then its legs, its connections to backends, in the order
+// of their dials. It is lent as one, and named by the first that is not yet Closed.
+// Each of the others is sent as a Leg, in order, before the group's Yielded, Adopt
+// or Suspended. A Closed for any of them withdraws a Yield that has no answer yet.
+type Leg struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Socket        uint64                 `protobuf:"varint,1,opt,name=socket,proto3" json:"socket,omitempty"`
+	Backend       string                 `protobuf:"bytes,2,opt,name=backend,proto3" json:"backend,omitempty"` // address:port
+	Egress        string                 `protobuf:"bytes,3,opt,name=egress,proto3" json:"egress,omitempty"`   // its own
+	Cargo         *Cargo                 `protobuf:"bytes,4,opt,name=cargo,proto3" json:"cargo,omitempty"`     // before Yielded and Adopt
+	Ticket        []byte                 `protobuf:"bytes,5,opt,name=ticket,proto3" json:"ticket,omitempty"`   // before Adopt and Suspended
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Leg) Reset() {
+	*x = Leg{}
+	mi := &file_worker_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Leg) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Leg) ProtoMessage() {}
+
+func (x *Leg) ProtoReflect() protoreflect.Message {
+	mi := &file_worker_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Leg.ProtoReflect.Descriptor instead.
+func (*Leg) Descriptor() ([]byte, []int) {
+	return file_worker_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Leg) GetSocket() uint64 {
+	if x != nil {
+		return x.Socket
+	}
+	return 0
+}
+
+func (x *Leg) GetBackend() string {
+	if x != nil {
+		return x.Backend
+	}
+	return ""
+}
+
+func (x *Leg) GetEgress() string {
+	if x != nil {
+		return x.Egress
+	}
+	return ""
+}
+
+func (x *Leg) GetCargo() *Cargo {
+	if x != nil {
+		return x.Cargo
+	}
+	return nil
+}
+
+func (x *Leg) GetTicket() []byte {
+	if x != nil {
+		return x.Ticket
+	}
+	return nil
+}
+
+// Dial asks for a leg. The answer is one Dialed, unless the link ends first.
+// One for socket 0 is refused at once, which shows that the agent is running.
+type Dial struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Request       uint64                 `protobuf:"varint,1,opt,name=request,proto3" json:"request,omitempty"` // the worker's own number
+	Socket        uint64                 `protobuf:"varint,2,opt,name=socket,proto3" json:"socket,omitempty"`   // the client
+	Backend       string                 `protobuf:"bytes,3,opt,name=backend,proto3" json:"backend,omitempty"`  // address:port
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Dial) Reset() {
+	*x = Dial{}
+	mi := &file_worker_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Dial) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Dial) ProtoMessage() {}
+
+func (x *Dial) ProtoReflect() protoreflect.Message {
+	mi := &file_worker_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Dial.ProtoReflect.Descriptor instead.
+func (*Dial) Descriptor() ([]byte, []int) {
+	return file_worker_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Dial) GetRequest() uint64 {
+	if x != nil {
+		return x.Request
+	}
+	return 0
+}
+
+func (x *Dial) GetSocket() uint64 {
+	if x != nil {
+		return x.Socket
+	}
+	return 0
+}
+
+func (x *Dial) GetBackend() string {
+	if x != nil {
+		return x.Backend
+	}
+	return ""
+}
+
+// Dialed brings an established leg, which is now the last of its group, or says
+// why there is none. A worker that no longer wants it closes it like any other.
+type Dialed struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Request       uint64                 `protobuf:"varint,1,opt,name=request,proto3" json:"request,omitempty"`
+	Leg           *Leg                   `protobuf:"bytes,2,opt,name=leg,proto3" json:"leg,omitempty"`
+	Refusal       Dialed_Refusal         `protobuf:"varint,3,opt,name=refusal,proto3,enum=relay.worker.Dialed_Refusal" json:"refusal,omitempty"`
+	Reason        string                 `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	Errno         uint32                 `protobuf:"varint,5,opt,name=errno,proto3" json:"errno,omitempty"` // of connect, if that failed
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Dialed) Reset() {
+	*x = Dialed{}
+	mi := &file_worker_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Dialed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Dialed) ProtoMessage() {}
+
+func (x *Dialed) ProtoReflect() protoreflect.Message {
+	mi := &file_worker_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Dialed.ProtoReflect.Descriptor instead.
+func (*Dialed) Descriptor() ([]byte, []int) {
+	return file_worker_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Dialed) GetRequest() uint64 {
+	if x != nil {
+		return x.Request
+	}
+	return 0
+}
+
+func (x *Dialed) GetLeg() *Leg {
+	if x != nil {
+		return x.Leg
+	}
+	return nil
+}
+
+func (x *Dialed) GetRefusal() Dialed_Refusal {
+	if x != nil {
+		return x.Refusal
+	}
+	return Dialed_FAILED
+}
+
+func (x *Dialed) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *Dialed) GetErrno() uint32 {
+	if x != nil {
+		return x.Errno
+	}
+	return 0
+}
+
 // Closed reports that the worker closed a socket of its own accord.
 type Closed struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -724,7 +1026,7 @@ type Closed struct {
 
 func (x *Closed) Reset() {
 	*x = Closed{}
-	mi := &file_worker_proto_msgTypes[6]
+	mi := &file_worker_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -736,7 +1038,7 @@ func (x *Closed) String() string {
 func (*Closed) ProtoMessage() {}
 
 func (x *Closed) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[6]
+	mi := &file_worker_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -749,7 +1051,7 @@ func (x *Closed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Closed.ProtoReflect.Descriptor instead.
 func (*Closed) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{6}
+	return file_worker_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Closed) GetSocket() uint64 {
@@ -767,14 +1069,18 @@ type Yield struct {
 	Handoff uint64                 `protobuf:"varint,1,opt,name=handoff,proto3" json:"handoff,omitempty"`
 	Socket  uint64                 `protobuf:"varint,2,opt,name=socket,proto3" json:"socket,omitempty"`
 	// No drain and no worker's exit waits for it, so a slow handshake need not be given up.
-	Unhurried     bool `protobuf:"varint,3,opt,name=unhurried,proto3" json:"unhurried,omitempty"`
+	Unhurried bool `protobuf:"varint,3,opt,name=unhurried,proto3" json:"unhurried,omitempty"`
+	// A dry run asks, with socket 0, for Declined.kept. A socket that is kept only for now
+	// is left out unless it has been so for stayed_for nanoseconds.
+	ListKept      bool  `protobuf:"varint,4,opt,name=list_kept,json=listKept,proto3" json:"list_kept,omitempty"`
+	StayedFor     int64 `protobuf:"varint,5,opt,name=stayed_for,json=stayedFor,proto3" json:"stayed_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Yield) Reset() {
 	*x = Yield{}
-	mi := &file_worker_proto_msgTypes[7]
+	mi := &file_worker_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -786,7 +1092,7 @@ func (x *Yield) String() string {
 func (*Yield) ProtoMessage() {}
 
 func (x *Yield) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[7]
+	mi := &file_worker_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -799,7 +1105,7 @@ func (x *Yield) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Yield.ProtoReflect.Descriptor instead.
 func (*Yield) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{7}
+	return file_worker_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Yield) GetHandoff() uint64 {
@@ -823,6 +1129,20 @@ func (x *Yield) GetUnhurried() bool {
 	return false
 }
 
+func (x *Yield) GetListKept() bool {
+	if x != nil {
+		return x.ListKept
+	}
+	return false
+}
+
+func (x *Yield) GetStayedFor() int64 {
+	if x != nil {
+		return x.StayedFor
+	}
+	return 0
+}
+
 // Yielded lends a socket. The worker suspends its own descriptor: it keeps it
 // open, and does not touch it until the verdict.
 type Yielded struct {
@@ -836,7 +1156,7 @@ type Yielded struct {
 
 func (x *Yielded) Reset() {
 	*x = Yielded{}
-	mi := &file_worker_proto_msgTypes[8]
+	mi := &file_worker_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -848,7 +1168,7 @@ func (x *Yielded) String() string {
 func (*Yielded) ProtoMessage() {}
 
 func (x *Yielded) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[8]
+	mi := &file_worker_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -861,7 +1181,7 @@ func (x *Yielded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Yielded.ProtoReflect.Descriptor instead.
 func (*Yielded) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{8}
+	return file_worker_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Yielded) GetHandoff() uint64 {
@@ -898,13 +1218,14 @@ type Adopt struct {
 	Cargo   *Cargo                 `protobuf:"bytes,5,opt,name=cargo,proto3" json:"cargo,omitempty"`
 	// Opaque. The worker keeps it while the socket is suspended, for an agent that restarts.
 	Ticket        []byte `protobuf:"bytes,6,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	GroupService  string `protobuf:"bytes,7,opt,name=group_service,json=groupService,proto3" json:"group_service,omitempty"` // as in Opened
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Adopt) Reset() {
 	*x = Adopt{}
-	mi := &file_worker_proto_msgTypes[9]
+	mi := &file_worker_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -916,7 +1237,7 @@ func (x *Adopt) String() string {
 func (*Adopt) ProtoMessage() {}
 
 func (x *Adopt) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[9]
+	mi := &file_worker_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -929,7 +1250,7 @@ func (x *Adopt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Adopt.ProtoReflect.Descriptor instead.
 func (*Adopt) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{9}
+	return file_worker_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Adopt) GetHandoff() uint64 {
@@ -974,6 +1295,13 @@ func (x *Adopt) GetTicket() []byte {
 	return nil
 }
 
+func (x *Adopt) GetGroupService() string {
+	if x != nil {
+		return x.GroupService
+	}
+	return ""
+}
+
 type Adopted struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Handoff       uint64                 `protobuf:"varint,1,opt,name=handoff,proto3" json:"handoff,omitempty"`
@@ -984,7 +1312,7 @@ type Adopted struct {
 
 func (x *Adopted) Reset() {
 	*x = Adopted{}
-	mi := &file_worker_proto_msgTypes[10]
+	mi := &file_worker_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -996,7 +1324,7 @@ func (x *Adopted) String() string {
 func (*Adopted) ProtoMessage() {}
 
 func (x *Adopted) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[10]
+	mi := &file_worker_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1009,7 +1337,7 @@ func (x *Adopted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Adopted.ProtoReflect.Descriptor instead.
 func (*Adopted) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{10}
+	return file_worker_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Adopted) GetHandoff() uint64 {
@@ -1031,13 +1359,14 @@ type Declined struct {
 	Handoff       uint64                 `protobuf:"varint,1,opt,name=handoff,proto3" json:"handoff,omitempty"`
 	Socket        uint64                 `protobuf:"varint,2,opt,name=socket,proto3" json:"socket,omitempty"`
 	Reason        string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	Kept          []*Kept                `protobuf:"bytes,4,rep,name=kept,proto3" json:"kept,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Declined) Reset() {
 	*x = Declined{}
-	mi := &file_worker_proto_msgTypes[11]
+	mi := &file_worker_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1049,7 +1378,7 @@ func (x *Declined) String() string {
 func (*Declined) ProtoMessage() {}
 
 func (x *Declined) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[11]
+	mi := &file_worker_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1062,7 +1391,7 @@ func (x *Declined) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Declined.ProtoReflect.Descriptor instead.
 func (*Declined) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{11}
+	return file_worker_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Declined) GetHandoff() uint64 {
@@ -1086,6 +1415,74 @@ func (x *Declined) GetReason() string {
 	return ""
 }
 
+func (x *Declined) GetKept() []*Kept {
+	if x != nil {
+		return x.Kept
+	}
+	return nil
+}
+
+// Kept lists the sockets whose Yield would be declined, for one reason.
+type Kept struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Reason        string                 `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"`
+	ForNow        bool                   `protobuf:"varint,2,opt,name=for_now,json=forNow,proto3" json:"for_now,omitempty"` // as during a request
+	Sockets       []uint64               `protobuf:"varint,3,rep,packed,name=sockets,proto3" json:"sockets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Kept) Reset() {
+	*x = Kept{}
+	mi := &file_worker_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Kept) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Kept) ProtoMessage() {}
+
+func (x *Kept) ProtoReflect() protoreflect.Message {
+	mi := &file_worker_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Kept.ProtoReflect.Descriptor instead.
+func (*Kept) Descriptor() ([]byte, []int) {
+	return file_worker_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Kept) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *Kept) GetForNow() bool {
+	if x != nil {
+		return x.ForNow
+	}
+	return false
+}
+
+func (x *Kept) GetSockets() []uint64 {
+	if x != nil {
+		return x.Sockets
+	}
+	return nil
+}
+
 // Available says that a socket whose Yield was declined can be yielded now, and
 // for a moment only. The agent asks again at once, if it still wants it.
 type Available struct {
@@ -1097,7 +1494,7 @@ type Available struct {
 
 func (x *Available) Reset() {
 	*x = Available{}
-	mi := &file_worker_proto_msgTypes[12]
+	mi := &file_worker_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1109,7 +1506,7 @@ func (x *Available) String() string {
 func (*Available) ProtoMessage() {}
 
 func (x *Available) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[12]
+	mi := &file_worker_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1122,7 +1519,7 @@ func (x *Available) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Available.ProtoReflect.Descriptor instead.
 func (*Available) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{12}
+	return file_worker_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Available) GetSocket() uint64 {
@@ -1143,7 +1540,7 @@ type Abandoned struct {
 
 func (x *Abandoned) Reset() {
 	*x = Abandoned{}
-	mi := &file_worker_proto_msgTypes[13]
+	mi := &file_worker_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1155,7 +1552,7 @@ func (x *Abandoned) String() string {
 func (*Abandoned) ProtoMessage() {}
 
 func (x *Abandoned) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[13]
+	mi := &file_worker_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1168,7 +1565,7 @@ func (x *Abandoned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abandoned.ProtoReflect.Descriptor instead.
 func (*Abandoned) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{13}
+	return file_worker_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Abandoned) GetSocket() uint64 {
@@ -1190,7 +1587,7 @@ type Suspended struct {
 
 func (x *Suspended) Reset() {
 	*x = Suspended{}
-	mi := &file_worker_proto_msgTypes[14]
+	mi := &file_worker_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1202,7 +1599,7 @@ func (x *Suspended) String() string {
 func (*Suspended) ProtoMessage() {}
 
 func (x *Suspended) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[14]
+	mi := &file_worker_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1215,7 +1612,7 @@ func (x *Suspended) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Suspended.ProtoReflect.Descriptor instead.
 func (*Suspended) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{14}
+	return file_worker_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Suspended) GetHandoff() uint64 {
@@ -1253,7 +1650,7 @@ type Resume struct {
 
 func (x *Resume) Reset() {
 	*x = Resume{}
-	mi := &file_worker_proto_msgTypes[15]
+	mi := &file_worker_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1265,7 +1662,7 @@ func (x *Resume) String() string {
 func (*Resume) ProtoMessage() {}
 
 func (x *Resume) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[15]
+	mi := &file_worker_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1278,7 +1675,7 @@ func (x *Resume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resume.ProtoReflect.Descriptor instead.
 func (*Resume) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{15}
+	return file_worker_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Resume) GetHandoff() uint64 {
@@ -1314,7 +1711,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_worker_proto_msgTypes[16]
+	mi := &file_worker_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1326,7 +1723,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[16]
+	mi := &file_worker_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1339,7 +1736,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{16}
+	return file_worker_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Release) GetHandoff() uint64 {
@@ -1366,7 +1763,7 @@ type Draining struct {
 
 func (x *Draining) Reset() {
 	*x = Draining{}
-	mi := &file_worker_proto_msgTypes[17]
+	mi := &file_worker_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1378,7 +1775,7 @@ func (x *Draining) String() string {
 func (*Draining) ProtoMessage() {}
 
 func (x *Draining) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[17]
+	mi := &file_worker_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1391,7 +1788,7 @@ func (x *Draining) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Draining.ProtoReflect.Descriptor instead.
 func (*Draining) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{17}
+	return file_worker_proto_rawDescGZIP(), []int{21}
 }
 
 // Retire asks the agent to hand this link's sockets to other workers on this
@@ -1404,7 +1801,7 @@ type Retire struct {
 
 func (x *Retire) Reset() {
 	*x = Retire{}
-	mi := &file_worker_proto_msgTypes[18]
+	mi := &file_worker_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1416,7 +1813,7 @@ func (x *Retire) String() string {
 func (*Retire) ProtoMessage() {}
 
 func (x *Retire) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[18]
+	mi := &file_worker_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1429,185 +1826,7 @@ func (x *Retire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retire.ProtoReflect.Descriptor instead.
 func (*Retire) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{18}
-}
-
-// Keep opens a link for copies, in place of Hello. When the worker's exit ends
-// that link, the agent speaks for the sockets that it held. The descriptor is a
-// memfd with a table, which says what has become of each since its Copy.
-type Keep struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Hello *Hello                 `protobuf:"bytes,1,opt,name=hello,proto3" json:"hello,omitempty"` // not listening
-	// Whose they were. Only an agent sets these, for the next agent.
-	Process       uint32 `protobuf:"varint,2,opt,name=process,proto3" json:"process,omitempty"`
-	User          uint32 `protobuf:"varint,3,opt,name=user,proto3" json:"user,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Keep) Reset() {
-	*x = Keep{}
-	mi := &file_worker_proto_msgTypes[19]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Keep) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Keep) ProtoMessage() {}
-
-func (x *Keep) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[19]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Keep.ProtoReflect.Descriptor instead.
-func (*Keep) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{19}
-}
-
-func (x *Keep) GetHello() *Hello {
-	if x != nil {
-		return x.Hello
-	}
-	return nil
-}
-
-func (x *Keep) GetProcess() uint32 {
-	if x != nil {
-		return x.Process
-	}
-	return 0
-}
-
-func (x *Keep) GetUser() uint32 {
-	if x != nil {
-		return x.User
-	}
-	return 0
-}
-
-// Lit comes with the worker's beacon, which the agent keeps lit.
-type Lit struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Lit) Reset() {
-	*x = Lit{}
-	mi := &file_worker_proto_msgTypes[20]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Lit) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Lit) ProtoMessage() {}
-
-func (x *Lit) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[20]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Lit.ProtoReflect.Descriptor instead.
-func (*Lit) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{20}
-}
-
-// Copy comes with a socket that no application is serving. Closed withdraws it.
-type Copy struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Row           uint32                 `protobuf:"varint,1,opt,name=row,proto3" json:"row,omitempty"` // of the table
-	Opened        *Opened                `protobuf:"bytes,2,opt,name=opened,proto3" json:"opened,omitempty"`
-	Cargo         *Cargo                 `protobuf:"bytes,3,opt,name=cargo,proto3" json:"cargo,omitempty"`
-	Handoff       uint64                 `protobuf:"varint,4,opt,name=handoff,proto3" json:"handoff,omitempty"` // that the ticket is for
-	Ticket        []byte                 `protobuf:"bytes,5,opt,name=ticket,proto3" json:"ticket,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Copy) Reset() {
-	*x = Copy{}
-	mi := &file_worker_proto_msgTypes[21]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Copy) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Copy) ProtoMessage() {}
-
-func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[21]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Copy.ProtoReflect.Descriptor instead.
-func (*Copy) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{21}
-}
-
-func (x *Copy) GetRow() uint32 {
-	if x != nil {
-		return x.Row
-	}
-	return 0
-}
-
-func (x *Copy) GetOpened() *Opened {
-	if x != nil {
-		return x.Opened
-	}
-	return nil
-}
-
-func (x *Copy) GetCargo() *Cargo {
-	if x != nil {
-		return x.Cargo
-	}
-	return nil
-}
-
-func (x *Copy) GetHandoff() uint64 {
-	if x != nil {
-		return x.Handoff
-	}
-	return 0
-}
-
-func (x *Copy) GetTicket() []byte {
-	if x != nil {
-		return x.Ticket
-	}
-	return nil
+	return file_worker_proto_rawDescGZIP(), []int{22}
 }
 
 // Cargo is what travels with a connection besides the kernel's state. Only
@@ -1635,7 +1854,7 @@ type Cargo struct {
 
 func (x *Cargo) Reset() {
 	*x = Cargo{}
-	mi := &file_worker_proto_msgTypes[22]
+	mi := &file_worker_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1647,7 +1866,7 @@ func (x *Cargo) String() string {
 func (*Cargo) ProtoMessage() {}
 
 func (x *Cargo) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[22]
+	mi := &file_worker_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1660,7 +1879,7 @@ func (x *Cargo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cargo.ProtoReflect.Descriptor instead.
 func (*Cargo) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{22}
+	return file_worker_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Cargo) GetState() []byte {
@@ -1744,7 +1963,7 @@ var File_worker_proto protoreflect.FileDescriptor
 
 const file_worker_proto_rawDesc = "" +
 	"\n" +
-	"\fworker.proto\x12\frelay.worker\"\x90\b\n" +
+	"\fworker.proto\x12\frelay.worker\"\x9c\b\n" +
 	"\aMessage\x12+\n" +
 	"\x05hello\x18\x01 \x01(\v2\x13.relay.worker.HelloH\x00R\x05hello\x12.\n" +
 	"\x06opened\x18\x02 \x01(\v2\x14.relay.worker.OpenedH\x00R\x06opened\x12.\n" +
@@ -1758,17 +1977,17 @@ const file_worker_proto_rawDesc = "" +
 	"\tavailable\x18\n" +
 	" \x01(\v2\x17.relay.worker.AvailableH\x00R\tavailable\x127\n" +
 	"\tabandoned\x18\v \x01(\v2\x17.relay.worker.AbandonedH\x00R\tabandoned\x12(\n" +
-	"\x04keep\x18\f \x01(\v2\x12.relay.worker.KeepH\x00R\x04keep\x12%\n" +
-	"\x03lit\x18\r \x01(\v2\x11.relay.worker.LitH\x00R\x03lit\x12(\n" +
-	"\x04copy\x18\x0e \x01(\v2\x12.relay.worker.CopyH\x00R\x04copy\x124\n" +
+	"\x04dial\x18\x0f \x01(\v2\x12.relay.worker.DialH\x00R\x04dial\x124\n" +
 	"\brejected\x18\x10 \x01(\v2\x16.relay.worker.RejectedH\x00R\brejected\x12+\n" +
 	"\x05yield\x18\x11 \x01(\v2\x13.relay.worker.YieldH\x00R\x05yield\x12+\n" +
 	"\x05adopt\x18\x12 \x01(\v2\x13.relay.worker.AdoptH\x00R\x05adopt\x12.\n" +
 	"\x06resume\x18\x13 \x01(\v2\x14.relay.worker.ResumeH\x00R\x06resume\x121\n" +
 	"\arelease\x18\x14 \x01(\v2\x15.relay.worker.ReleaseH\x00R\arelease\x124\n" +
 	"\bdraining\x18\x15 \x01(\v2\x16.relay.worker.DrainingH\x00R\bdraining\x12(\n" +
-	"\x04vips\x18\x16 \x01(\v2\x12.relay.worker.VipsH\x00R\x04vipsB\x06\n" +
-	"\x04body\"\xc6\x01\n" +
+	"\x04vips\x18\x16 \x01(\v2\x12.relay.worker.VipsH\x00R\x04vips\x12.\n" +
+	"\x06dialed\x18\x17 \x01(\v2\x14.relay.worker.DialedH\x00R\x06dialed\x12%\n" +
+	"\x03leg\x18\x18 \x01(\v2\x11.relay.worker.LegH\x00R\x03legB\x06\n" +
+	"\x04bodyJ\x04\b\f\x10\x0f\"\xde\x01\n" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04port\x18\x02 \x01(\rR\x04port\x12\x1a\n" +
@@ -1779,41 +1998,77 @@ const file_worker_proto_rawDesc = "" +
 	"stationary\x18\x06 \x01(\bR\n" +
 	"stationary\x12\x1d\n" +
 	"\n" +
-	"wants_vips\x18\a \x01(\bR\twantsVips\"$\n" +
+	"wants_vips\x18\a \x01(\bR\twantsVips\x12\x16\n" +
+	"\x06groups\x18\b \x01(\bR\x06groups\":\n" +
 	"\x04Vips\x12\x1c\n" +
-	"\taddresses\x18\x01 \x03(\tR\taddresses\"\a\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x14\n" +
+	"\x05dials\x18\x02 \x01(\bR\x05dials\"\a\n" +
 	"\x05Ready\"\"\n" +
 	"\bRejected\x12\x16\n" +
-	"\x06reason\x18\x01 \x01(\tR\x06reason\"h\n" +
+	"\x06reason\x18\x01 \x01(\tR\x06reason\"\xb4\x01\n" +
 	"\x06Opened\x12\x16\n" +
 	"\x06socket\x18\x01 \x01(\x04R\x06socket\x12\x16\n" +
 	"\x06client\x18\x02 \x01(\tR\x06client\x12\x18\n" +
 	"\aservice\x18\x03 \x01(\tR\aservice\x12\x14\n" +
-	"\x05epoch\x18\x04 \x01(\rR\x05epoch\" \n" +
+	"\x05epoch\x18\x04 \x01(\rR\x05epoch\x12%\n" +
+	"\x04legs\x18\x05 \x03(\v2\x11.relay.worker.LegR\x04legs\x12#\n" +
+	"\rgroup_service\x18\x06 \x01(\tR\fgroupService\"\x92\x01\n" +
+	"\x03Leg\x12\x16\n" +
+	"\x06socket\x18\x01 \x01(\x04R\x06socket\x12\x18\n" +
+	"\abackend\x18\x02 \x01(\tR\abackend\x12\x16\n" +
+	"\x06egress\x18\x03 \x01(\tR\x06egress\x12)\n" +
+	"\x05cargo\x18\x04 \x01(\v2\x13.relay.worker.CargoR\x05cargo\x12\x16\n" +
+	"\x06ticket\x18\x05 \x01(\fR\x06ticket\"R\n" +
+	"\x04Dial\x12\x18\n" +
+	"\arequest\x18\x01 \x01(\x04R\arequest\x12\x16\n" +
+	"\x06socket\x18\x02 \x01(\x04R\x06socket\x12\x18\n" +
+	"\abackend\x18\x03 \x01(\tR\abackend\"\xe0\x01\n" +
+	"\x06Dialed\x12\x18\n" +
+	"\arequest\x18\x01 \x01(\x04R\arequest\x12#\n" +
+	"\x03leg\x18\x02 \x01(\v2\x11.relay.worker.LegR\x03leg\x126\n" +
+	"\arefusal\x18\x03 \x01(\x0e2\x1c.relay.worker.Dialed.RefusalR\arefusal\x12\x16\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x14\n" +
+	"\x05errno\x18\x05 \x01(\rR\x05errno\"1\n" +
+	"\aRefusal\x12\n" +
+	"\n" +
+	"\x06FAILED\x10\x00\x12\n" +
+	"\n" +
+	"\x06MOVING\x10\x01\x12\x0e\n" +
+	"\n" +
+	"NO_ADDRESS\x10\x02\" \n" +
 	"\x06Closed\x12\x16\n" +
-	"\x06socket\x18\x01 \x01(\x04R\x06socket\"W\n" +
+	"\x06socket\x18\x01 \x01(\x04R\x06socket\"\x93\x01\n" +
 	"\x05Yield\x12\x18\n" +
 	"\ahandoff\x18\x01 \x01(\x04R\ahandoff\x12\x16\n" +
 	"\x06socket\x18\x02 \x01(\x04R\x06socket\x12\x1c\n" +
-	"\tunhurried\x18\x03 \x01(\bR\tunhurried\"f\n" +
+	"\tunhurried\x18\x03 \x01(\bR\tunhurried\x12\x1b\n" +
+	"\tlist_kept\x18\x04 \x01(\bR\blistKept\x12\x1d\n" +
+	"\n" +
+	"stayed_for\x18\x05 \x01(\x03R\tstayedFor\"f\n" +
 	"\aYielded\x12\x18\n" +
 	"\ahandoff\x18\x01 \x01(\x04R\ahandoff\x12\x16\n" +
 	"\x06socket\x18\x02 \x01(\x04R\x06socket\x12)\n" +
-	"\x05cargo\x18\x03 \x01(\v2\x13.relay.worker.CargoR\x05cargo\"\xae\x01\n" +
+	"\x05cargo\x18\x03 \x01(\v2\x13.relay.worker.CargoR\x05cargo\"\xd3\x01\n" +
 	"\x05Adopt\x12\x18\n" +
 	"\ahandoff\x18\x01 \x01(\x04R\ahandoff\x12\x16\n" +
 	"\x06socket\x18\x02 \x01(\x04R\x06socket\x12\x16\n" +
 	"\x06client\x18\x03 \x01(\tR\x06client\x12\x18\n" +
 	"\aservice\x18\x04 \x01(\tR\aservice\x12)\n" +
 	"\x05cargo\x18\x05 \x01(\v2\x13.relay.worker.CargoR\x05cargo\x12\x16\n" +
-	"\x06ticket\x18\x06 \x01(\fR\x06ticket\";\n" +
+	"\x06ticket\x18\x06 \x01(\fR\x06ticket\x12#\n" +
+	"\rgroup_service\x18\a \x01(\tR\fgroupService\";\n" +
 	"\aAdopted\x12\x18\n" +
 	"\ahandoff\x18\x01 \x01(\x04R\ahandoff\x12\x16\n" +
-	"\x06socket\x18\x02 \x01(\x04R\x06socket\"T\n" +
+	"\x06socket\x18\x02 \x01(\x04R\x06socket\"|\n" +
 	"\bDeclined\x12\x18\n" +
 	"\ahandoff\x18\x01 \x01(\x04R\ahandoff\x12\x16\n" +
 	"\x06socket\x18\x02 \x01(\x04R\x06socket\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"#\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\x12&\n" +
+	"\x04kept\x18\x04 \x03(\v2\x12.relay.worker.KeptR\x04kept\"Q\n" +
+	"\x04Kept\x12\x16\n" +
+	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x17\n" +
+	"\afor_now\x18\x02 \x01(\bR\x06forNow\x12\x18\n" +
+	"\asockets\x18\x03 \x03(\x04R\asockets\"#\n" +
 	"\tAvailable\x12\x16\n" +
 	"\x06socket\x18\x01 \x01(\x04R\x06socket\"#\n" +
 	"\tAbandoned\x12\x16\n" +
@@ -1831,18 +2086,7 @@ const file_worker_proto_rawDesc = "" +
 	"\x06socket\x18\x02 \x01(\x04R\x06socket\"\n" +
 	"\n" +
 	"\bDraining\"\b\n" +
-	"\x06Retire\"_\n" +
-	"\x04Keep\x12)\n" +
-	"\x05hello\x18\x01 \x01(\v2\x13.relay.worker.HelloR\x05hello\x12\x18\n" +
-	"\aprocess\x18\x02 \x01(\rR\aprocess\x12\x12\n" +
-	"\x04user\x18\x03 \x01(\rR\x04user\"\x05\n" +
-	"\x03Lit\"\xa3\x01\n" +
-	"\x04Copy\x12\x10\n" +
-	"\x03row\x18\x01 \x01(\rR\x03row\x12,\n" +
-	"\x06opened\x18\x02 \x01(\v2\x14.relay.worker.OpenedR\x06opened\x12)\n" +
-	"\x05cargo\x18\x03 \x01(\v2\x13.relay.worker.CargoR\x05cargo\x12\x18\n" +
-	"\ahandoff\x18\x04 \x01(\x04R\ahandoff\x12\x16\n" +
-	"\x06ticket\x18\x05 \x01(\fR\x06ticket\"\xba\x02\n" +
+	"\x06Retire\"\xba\x02\n" +
 	"\x05Cargo\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\fR\x05state\x12\x16\n" +
 	"\x06unread\x18\x02 \x01(\fR\x06unread\x12\x1c\n" +
@@ -1870,64 +2114,69 @@ func file_worker_proto_rawDescGZIP() []byte {
 	return file_worker_proto_rawDescData
 }
 
-var file_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_worker_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_worker_proto_goTypes = []any{
-	(*Message)(nil),   // 0: relay.worker.Message
-	(*Hello)(nil),     // 1: relay.worker.Hello
-	(*Vips)(nil),      // 2: relay.worker.Vips
-	(*Ready)(nil),     // 3: relay.worker.Ready
-	(*Rejected)(nil),  // 4: relay.worker.Rejected
-	(*Opened)(nil),    // 5: relay.worker.Opened
-	(*Closed)(nil),    // 6: relay.worker.Closed
-	(*Yield)(nil),     // 7: relay.worker.Yield
-	(*Yielded)(nil),   // 8: relay.worker.Yielded
-	(*Adopt)(nil),     // 9: relay.worker.Adopt
-	(*Adopted)(nil),   // 10: relay.worker.Adopted
-	(*Declined)(nil),  // 11: relay.worker.Declined
-	(*Available)(nil), // 12: relay.worker.Available
-	(*Abandoned)(nil), // 13: relay.worker.Abandoned
-	(*Suspended)(nil), // 14: relay.worker.Suspended
-	(*Resume)(nil),    // 15: relay.worker.Resume
-	(*Release)(nil),   // 16: relay.worker.Release
-	(*Draining)(nil),  // 17: relay.worker.Draining
-	(*Retire)(nil),    // 18: relay.worker.Retire
-	(*Keep)(nil),      // 19: relay.worker.Keep
-	(*Lit)(nil),       // 20: relay.worker.Lit
-	(*Copy)(nil),      // 21: relay.worker.Copy
-	(*Cargo)(nil),     // 22: relay.worker.Cargo
+	(Dialed_Refusal)(0), // 0: relay.worker.Dialed.Refusal
+	(*Message)(nil),     // 1: relay.worker.Message
+	(*Hello)(nil),       // 2: relay.worker.Hello
+	(*Vips)(nil),        // 3: relay.worker.Vips
+	(*Ready)(nil),       // 4: relay.worker.Ready
+	(*Rejected)(nil),    // 5: relay.worker.Rejected
+	(*Opened)(nil),      // 6: relay.worker.Opened
+	(*Leg)(nil),         // 7: relay.worker.Leg
+	(*Dial)(nil),        // 8: relay.worker.Dial
+	(*Dialed)(nil),      // 9: relay.worker.Dialed
+	(*Closed)(nil),      // 10: relay.worker.Closed
+	(*Yield)(nil),       // 11: relay.worker.Yield
+	(*Yielded)(nil),     // 12: relay.worker.Yielded
+	(*Adopt)(nil),       // 13: relay.worker.Adopt
+	(*Adopted)(nil),     // 14: relay.worker.Adopted
+	(*Declined)(nil),    // 15: relay.worker.Declined
+	(*Kept)(nil),        // 16: relay.worker.Kept
+	(*Available)(nil),   // 17: relay.worker.Available
+	(*Abandoned)(nil),   // 18: relay.worker.Abandoned
+	(*Suspended)(nil),   // 19: relay.worker.Suspended
+	(*Resume)(nil),      // 20: relay.worker.Resume
+	(*Release)(nil),     // 21: relay.worker.Release
+	(*Draining)(nil),    // 22: relay.worker.Draining
+	(*Retire)(nil),      // 23: relay.worker.Retire
+	(*Cargo)(nil),       // 24: relay.worker.Cargo
 }
 var file_worker_proto_depIdxs = []int32{
-	1,  // 0: relay.worker.Message.hello:type_name -> relay.worker.Hello
-	5,  // 1: relay.worker.Message.opened:type_name -> relay.worker.Opened
-	6,  // 2: relay.worker.Message.closed:type_name -> relay.worker.Closed
-	14, // 3: relay.worker.Message.suspended:type_name -> relay.worker.Suspended
-	3,  // 4: relay.worker.Message.ready:type_name -> relay.worker.Ready
-	8,  // 5: relay.worker.Message.yielded:type_name -> relay.worker.Yielded
-	10, // 6: relay.worker.Message.adopted:type_name -> relay.worker.Adopted
-	11, // 7: relay.worker.Message.declined:type_name -> relay.worker.Declined
-	18, // 8: relay.worker.Message.retire:type_name -> relay.worker.Retire
-	12, // 9: relay.worker.Message.available:type_name -> relay.worker.Available
-	13, // 10: relay.worker.Message.abandoned:type_name -> relay.worker.Abandoned
-	19, // 11: relay.worker.Message.keep:type_name -> relay.worker.Keep
-	20, // 12: relay.worker.Message.lit:type_name -> relay.worker.Lit
-	21, // 13: relay.worker.Message.copy:type_name -> relay.worker.Copy
-	4,  // 14: relay.worker.Message.rejected:type_name -> relay.worker.Rejected
-	7,  // 15: relay.worker.Message.yield:type_name -> relay.worker.Yield
-	9,  // 16: relay.worker.Message.adopt:type_name -> relay.worker.Adopt
-	15, // 17: relay.worker.Message.resume:type_name -> relay.worker.Resume
-	16, // 18: relay.worker.Message.release:type_name -> relay.worker.Release
-	17, // 19: relay.worker.Message.draining:type_name -> relay.worker.Draining
-	2,  // 20: relay.worker.Message.vips:type_name -> relay.worker.Vips
-	22, // 21: relay.worker.Yielded.cargo:type_name -> relay.worker.Cargo
-	22, // 22: relay.worker.Adopt.cargo:type_name -> relay.worker.Cargo
-	1,  // 23: relay.worker.Keep.hello:type_name -> relay.worker.Hello
-	5,  // 24: relay.worker.Copy.opened:type_name -> relay.worker.Opened
-	22, // 25: relay.worker.Copy.cargo:type_name -> relay.worker.Cargo
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	2,  // 0: relay.worker.Message.hello:type_name -> relay.worker.Hello
+	6,  // 1: relay.worker.Message.opened:type_name -> relay.worker.Opened
+	10, // 2: relay.worker.Message.closed:type_name -> relay.worker.Closed
+	19, // 3: relay.worker.Message.suspended:type_name -> relay.worker.Suspended
+	4,  // 4: relay.worker.Message.ready:type_name -> relay.worker.Ready
+	12, // 5: relay.worker.Message.yielded:type_name -> relay.worker.Yielded
+	14, // 6: relay.worker.Message.adopted:type_name -> relay.worker.Adopted
+	15, // 7: relay.worker.Message.declined:type_name -> relay.worker.Declined
+	23, // 8: relay.worker.Message.retire:type_name -> relay.worker.Retire
+	17, // 9: relay.worker.Message.available:type_name -> relay.worker.Available
+	18, // 10: relay.worker.Message.abandoned:type_name -> relay.worker.Abandoned
+	8,  // 11: relay.worker.Message.dial:type_name -> relay.worker.Dial
+	5,  // 12: relay.worker.Message.rejected:type_name -> relay.worker.Rejected
+	11, // 13: relay.worker.Message.yield:type_name -> relay.worker.Yield
+	13, // 14: relay.worker.Message.adopt:type_name -> relay.worker.Adopt
+	20, // 15: relay.worker.Message.resume:type_name -> relay.worker.Resume
+	21, // 16: relay.worker.Message.release:type_name -> relay.worker.Release
+	22, // 17: relay.worker.Message.draining:type_name -> relay.worker.Draining
+	3,  // 18: relay.worker.Message.vips:type_name -> relay.worker.Vips
+	9,  // 19: relay.worker.Message.dialed:type_name -> relay.worker.Dialed
+	7,  // 20: relay.worker.Message.leg:type_name -> relay.worker.Leg
+	7,  // 21: relay.worker.Opened.legs:type_name -> relay.worker.Leg
+	24, // 22: relay.worker.Leg.cargo:type_name -> relay.worker.Cargo
+	7,  // 23: relay.worker.Dialed.leg:type_name -> relay.worker.Leg
+	0,  // 24: relay.worker.Dialed.refusal:type_name -> relay.worker.Dialed.Refusal
+	24, // 25: relay.worker.Yielded.cargo:type_name -> relay.worker.Cargo
+	24, // 26: relay.worker.Adopt.cargo:type_name -> relay.worker.Cargo
+	16, // 27: relay.worker.Declined.kept:type_name -> relay.worker.Kept
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_worker_proto_init() }
@@ -1947,9 +2196,7 @@ func file_worker_proto_init() {
 		(*Message_Retire)(nil),
 		(*Message_Available)(nil),
 		(*Message_Abandoned)(nil),
-		(*Message_Keep)(nil),
-		(*Message_Lit)(nil),
-		(*Message_Copy)(nil),
+		(*Message_Dial)(nil),
 		(*Message_Rejected)(nil),
 		(*Message_Yield)(nil),
 		(*Message_Adopt)(nil),
@@ -1957,20 +2204,23 @@ func file_worker_proto_init() {
 		(*Message_Release)(nil),
 		(*Message_Draining)(nil),
 		(*Message_Vips)(nil),
+		(*Message_Dialed)(nil),
+		(*Message_Leg)(nil),
 	}
-	file_worker_proto_msgTypes[22].OneofWrappers = []any{}
+	file_worker_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_worker_proto_rawDesc), len(file_worker_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   23,
+			NumEnums:      1,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_worker_proto_goTypes,
 		DependencyIndexes: file_worker_proto_depIdxs,
+		EnumInfos:         file_worker_proto_enumTypes,
 		MessageInfos:      file_worker_proto_msgTypes,
 	}.Build()
 	File_worker_proto = out.File

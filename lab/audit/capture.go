@@ -38,7 +38,7 @@ func inNamespace(name string, f func() error) error {
 // The main thread cannot die, so keep inNamespace off it.
 func init() { runtime.LockOSThread() }
 
-// A capture collects what one boot of one gateway sends from the VIPs.
+// A capture collects what one boot of one gateway sends from the VIPs, and to the edge's backend.
 type capture struct {
 	fd       int
 	stopping atomic.Bool
@@ -99,8 +99,12 @@ func (c *capture) collect(gateway string, vips [2]netip.Addr) error {
 		ends := packet.NetworkLayer().NetworkFlow()
 		from, _ := netip.AddrFromSlice(ends.Src().Raw())
 		to, _ := netip.AddrFromSlice(ends.Dst().Raw())
+		end := netip.AddrPortFrom(to, uint16(tcp.DstPort))
 		if from != vips[0] && from != vips[1] {
-			continue
+			if end != edgeBackend {
+				continue
+			}
+			end = netip.AddrPortFrom(from, uint16(tcp.SrcPort))
 		}
 		stamp := oob[unix.CmsgLen(0):]
 		at := time.Unix(int64(binary.NativeEndian.Uint64(stamp)), int64(binary.NativeEndian.Uint64(stamp[8:])))
@@ -113,8 +117,7 @@ func (c *capture) collect(gateway string, vips [2]netip.Addr) error {
 				s.timestamp = binary.BigEndian.Uint32(o.OptionData)
 			}
 		}
-		client := netip.AddrPortFrom(to, uint16(tcp.DstPort))
-		c.segments[client] = append(c.segments[client], s)
+		c.segments[end] = append(c.segments[end], s)
 	}
 }
 

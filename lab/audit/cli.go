@@ -48,8 +48,8 @@ type (
 		Worker        int `json:"worker_pid"`
 	}
 	outcome struct {
-		Moved, Remaining, Aborted int
-		Seconds                   float64
+		Moved, Remaining, Aborted, Evicted int
+		Seconds                            float64
 	}
 )
 
@@ -127,12 +127,16 @@ func (r *round) operate(source, line string) (result, outcome) {
 	res := r.relay(line + " --json")
 	var o outcome
 	_ = json.Unmarshal(res.stdout, &o)
+	r.allowMoves(source, res, o)
+	return res, o
+}
+
+func (r *round) allowMoves(source string, res result, o outcome) {
 	may := span{source, res.from, res.to}
 	if res.exit != 0 || o.Remaining > 0 {
 		may.to += 30 * time.Second // the agent may carry on, and stragglers follow later
 	}
 	r.add(&r.record.moves, may)
-	return res, o
 }
 
 func (r *round) add(to *[]span, s span) {

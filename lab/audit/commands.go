@@ -21,7 +21,7 @@ func commands(r *round) {
 
 func (r *round) usage() {
 	for _, line := range []string{
-		"nonsense", "drain", "drain gw1 gw2", "drain gw1 --within soon", "drain gw1 --within -1s", "undrain", "status gw1",
+		"nonsense", "drain", "drain gw1 --zone zone1", "drain gw1 --within soon", "drain gw1 --within -1s", "undrain", "status gw1",
 		"move --from gw1", "move --count 5", "move --from gw1 --count -5", "move --from gw1 --to gw1 --count 5", "rebalance --nonsense",
 		"lab nonsense", "lab fault nonsense gw1", "lab fault kill", "lab wan client1 --loss lots",
 	} {
@@ -94,26 +94,13 @@ func near(got, want int) bool { return 10*max(got-want, want-got) <= want }
 
 // bursts drains just as the traffic multiplies, and stays so. A drain gives way to that, but must still end, and in time.
 func bursts(r *round) {
-	burst := func(during func()) {
-		time.Sleep(8 * sec) // for the gateways to learn what is usual
-		stay, leave := context.WithCancel(r.load.running)
-		defer leave()
-		for range 160 {
-			own := fork(r.rand)
-			r.load.clients.Go(func() {
-				r.load.visit(stay, habit{kind: "bursting", port: echoPort, pace: 5 * time.Millisecond, nearby: true, talk: (*client).echo}, own)
-			})
-		}
-		time.Sleep(sec / 5)
-		during()
-	}
-	burst(func() {
+	r.burst(func() {
 		res := r.drain("gw1", "--within 6s")
 		r.expect("C5", res.exit == 0 && res.to-res.from >= 3*sec && res.to-res.from <= 6*sec, "drain --within 6s exited %d after %v", res.exit, res.to-res.from)
 	})
 	r.undrain("gw1")
 	r.rebalance()
-	burst(func() {
+	r.burst(func() {
 		res := r.drain("gw2", "")
 		r.expect("D1", res.exit == 0, "a drain in a burst failed")
 		r.remark("a drain in a burst took %v", (res.to - res.from).Round(time.Millisecond))

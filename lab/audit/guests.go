@@ -18,7 +18,7 @@ const guestPort = 7100
 func isGuests(port uint16) bool { return guestPort <= port && port < guestPort+100 }
 
 // echoes reports whether a port's transcripts are judged as an echo's. Clients of HTTP keep none, and compare for themselves.
-func echoes(port uint16) bool { return port == echoPort || isGuests(port) }
+func echoes(port uint16) bool { return port == echoPort || port == edgePort || isGuests(port) }
 
 // A guest is a worker that the audit has started on a node: the specimen, or user.py.
 type guest struct {
@@ -42,8 +42,9 @@ func (g *guest) said(word string) []string {
 
 // host starts a worker, which lasts until its node loses power or the round ends. If it says "broken", so is the promise id.
 func (r *round) host(id, name string, argv ...string) *guest {
-	g := &guest{cmd: exec.Command("ip", append([]string{"netns", "exec", r.lab.node(name).Netns}, argv...)...)}
-	g.cmd.Env = append(os.Environ(), "PYTHONPATH=examples/python", "RELAY_AGENT="+filepath.Join(r.lab.Dir, "nodes", name, "run/agent.sock"))
+	// An agent takes an unprivileged worker only from its node's cgroup, which "ip netns exec" would not join.
+	g := &guest{cmd: exec.Command(*relayPath, append([]string{"lab", "exec", name, "--"}, argv...)...)}
+	g.cmd.Env = append(os.Environ(), "RELAY_LAB="+r.labName, "PYTHONPATH=examples/python", "RELAY_AGENT="+filepath.Join(r.lab.Dir, "nodes", name, "run/agent.sock"))
 	who := fmt.Sprintf("%.60s on %s", strings.Join(argv, " "), name)
 	g.cmd.Stdout, g.cmd.Stderr = g, g
 	if err := g.cmd.Start(); err != nil {

@@ -30,6 +30,8 @@ func TestJudgesBehindTheProxy(t *testing.T) {
 		{"a call to the auth service", "T5", func(s *sample, _ *caller) { s.logins++ }},
 		{"a whole stream", "", func(s *sample, c *caller) { stream(s, c, "MSG a 1 x\nMSG a 2 y\n") }},
 		{"a stream without its last message", "T3", func(s *sample, c *caller) { stream(s, c, "MSG a 1 x\n") }},
+		{"a stream out of order", "T3", func(s *sample, c *caller) { stream(s, c, "MSG a 2 y\nMSG a 1 x\n") }},
+		{"a stream that repeats", "T3", func(s *sample, c *caller) { stream(s, c, "MSG a 1 x\nMSG a 2 y\nMSG a 2 y\n") }},
 		{"an earlier message after UNSUBBED", "T3", func(s *sample, _ *caller) {
 			s.hear("MSG a 2 y\nUNSUBBED a\n", "UNSUBBED a\nMSG a 2 y\n")
 			s.subscriber.got.marks[0].at = 35 * sec

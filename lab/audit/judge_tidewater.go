@@ -94,13 +94,14 @@ func (v *verdict) judgeTidewater(r *record) (delays, pushes map[*conn][]delay) {
 // A conversation is the state that a connection's replies must agree with.
 type conversation struct {
 	*conn
-	session          string
-	lastPub, lastMsg uint64
-	topics           map[string]*subscription
+	session string
+	lastPub uint64
+	lastMsg map[string]uint64 // by topic, or under "" if all topics share one order
+	topics  map[string]*subscription
 }
 
 func (h *hearing) replay(log *conn, pending []line) (delays []delay) {
-	c := &conversation{conn: log, topics: map[string]*subscription{}}
+	c := &conversation{conn: log, lastMsg: map[string]uint64{}, topics: map[string]*subscription{}}
 	for _, l := range c.got.lines() {
 		switch {
 		case l.words[0] == "MSG":
@@ -169,8 +170,12 @@ func (h *hearing) delivery(c *conversation, l line) {
 		return
 	}
 	seq := h.sequenced(c, m, l)
-	h.expect("T3", seq > c.lastMsg, "MSG %d after %d: %v", seq, c.lastMsg, story{h.record, c.conn})
-	c.lastMsg, s.seqs = seq, append(s.seqs, seq)
+	order := ""
+	if c.proxied() {
+		order = s.topic
+	}
+	h.expect("T3", seq > c.lastMsg[order], "MSG %d after %d: %v", seq, c.lastMsg[order], story{h.record, c.conn})
+	c.lastMsg[order], s.seqs = seq, append(s.seqs, seq)
 	h.pushes = append(h.pushes, push{m, c.conn, l.at})
 }
 

@@ -36,10 +36,7 @@ func (v *verdict) judgeWire(r *record) {
 		v.expect("audit", len(sent) > 0 || len(c.got.bytes) == 0, "no capture saw %v", story{r, c})
 		segments += len(sent)
 		changes += v.judgeTurns(r, c, turns(r.lessLosers(c, sent)))
-		for _, e := range r.empty {
-			late := slices.ContainsFunc(sent, func(s segment) bool { return s.gateway == e.gateway && e.holds(s.at) })
-			v.expect("D2", !late, "%s, drained at %v, sent for %v", e.gateway, e.from, story{r, c})
-		}
+		v.judgeSilence(r, c, sent)
 		reset := slices.IndexFunc(sent, func(s segment) bool { return s.rst })
 		if reset >= 0 && c.err == nil {
 			carriedOn := slices.ContainsFunc(sent[reset:], func(s segment) bool { return !s.rst })
@@ -47,6 +44,13 @@ func (v *verdict) judgeWire(r *record) {
 		}
 	}
 	v.remark("%d connections, %d segments, %d changes of sender", len(r.conns), segments, changes)
+}
+
+func (v *verdict) judgeSilence(r *record, c *conn, sent []segment) {
+	for _, e := range r.empty {
+		late := slices.ContainsFunc(sent, func(s segment) bool { return s.gateway == e.gateway && e.holds(s.at) })
+		v.expect("D2", !late, "%s, drained at %v, sent for %v", e.gateway, e.from, story{r, c})
+	}
 }
 
 // lessLosers leaves out the SYN-ACKs of a gateway that was absent during the handshake, since a successor may answer too.
@@ -139,6 +143,7 @@ func (v *verdict) judgeEndings(r *record) {
 			v.expect("F1", false, "hung: %v", story{r, c})
 		case slices.ContainsFunc(r.losses, func(l span) bool { return r.wasOn(c, l) }):
 			onVictim++
+		case slices.ContainsFunc(r.evicting, func(e eviction) bool { return r.evictedAt(c, e) != forever }):
 		case r.backendFailed(c):
 			byBackend++
 		default:

@@ -19,7 +19,7 @@ func (r *round) lose(gateway, action string) span {
 	doomed, spared := sockets{}, sockets{}
 	var victims []int
 	if action == "kill-worker" {
-		victims = r.pids(gateway, "echo", "tidewater", "relay-proxy") // the lab kills the first of each
+		victims = r.pids(gateway, "echo", "tidewater", "relay-proxy", "relay-edge") // the lab kills the first of each
 	}
 	from := now()
 	switch action {
@@ -34,6 +34,7 @@ func (r *round) lose(gateway, action string) span {
 	default:
 		r.fault(action + " " + gateway)
 	}
+	dark := now()
 	if victims == nil {
 		for flow, s := range r.survey(gateway) {
 			if s.Standing != survey.Ended {
@@ -50,7 +51,7 @@ func (r *round) lose(gateway, action string) span {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.record.losses = append(r.record.losses, loss)
-	r.record.doomed[loss], r.record.spared[loss] = doomed, spared
+	r.record.doomed[loss], r.record.spared[loss], r.record.darkened[loss] = doomed, spared, dark
 	r.record.absences = slices.DeleteFunc(r.record.absences, func(a span) bool { return a.gateway == gateway && a.from >= from })
 	if victims == nil {
 		r.record.unproven = append(r.record.unproven, span{gateway, loss.to, from + r.grace()})

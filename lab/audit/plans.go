@@ -14,6 +14,7 @@ type plan struct {
 	long        bool // it takes about two minutes, so it starts first
 
 	rollsFronts    bool // its rolls take in the fronts too
+	probesLegs     bool // the edge's backend sends a keepalive on each idle leg every second
 	outwaitsADeath bool // its drain may have to wait until a gateway is declared dead
 }
 
@@ -184,6 +185,27 @@ var plans = []plan{
 	{name: "library-rejected", flags: oneStore, script: rejected, still: true},
 	{name: "prying", flags: oneStore, script: prying},
 	{name: "options", flags: oneStore, script: options, still: true},
+	{name: "edge-patching", flags: threeStores + " --edge", script: patching},
+	{name: "edge-agents", flags: oneStore + " --edge", script: agentCrashes},
+	{name: "edge-outages", flags: oneStore + " --edge", script: inDrains(
+		outage{"cut gw1 gw2", "heal gw1 gw2", 3 * sec},
+		outage{"pause gw3", "resume gw3", 5 * sec},
+		outage{"kill front1", "restart front1", 3 * sec},
+		outage{"kill store1", "restart store1 --wipe", sec},
+		outage{"freeze gw2", "thaw gw2", 9 * sec},
+		outage{fault: "restart-workers gw1"})},
+	{name: "edge-deaths", flags: threeStores + " --edge", script: twoDie},
+	{name: "edge-crashes", flags: oneStore + " --edge", script: workerCrashes},
+	{name: "edge-return", flags: oneStore + " --edge", script: twoOwnersReturn},
+	{name: "deadlines", long: true, flags: oneStore, script: deadlines},
+	{name: "deadlines-missed", flags: oneStore, script: missedDeadlines},
+	{name: "eviction", flags: oneStore, script: evictions},
+	{name: "many-hosts", long: true, flags: threeStores + " --gateways 6 --zones 3", script: manyHosts},
+	{name: "notice", flags: threeStores + " --grace 5s", script: crashInABurst},
+	{name: "notice-whole-hosts", flags: "--gateways 3 --fronts 0 --stores 0 --keepalived --grace 5s", script: crashInABurst},
+	{name: "notice-zone", flags: threeStores + " --gateways 6 --zones 3 --grace 5s", script: zoneDies},
+	{name: "edge-deadlines", long: true, flags: oneStore + " --edge", script: deadlines, probesLegs: true},
+	{name: "edge-notice", flags: threeStores + " --edge --grace 5s", script: crashInABurst, probesLegs: true},
 }
 
 // patching reboots every gateway in turn, then drains all four at once.

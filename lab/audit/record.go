@@ -19,12 +19,17 @@ func now() instant { return time.Since(began) }
 // A record is all that was observed in one round. The judges read nothing else.
 type record struct {
 	conns    []*conn
-	segments map[netip.AddrPort][]segment // by the client's end, which is never reused
+	legs     []leg                        // what relay-edge's backend was sent
+	segments map[netip.AddrPort][]segment // by the client's end, which is never reused, or by the egress end of a leg
 	moves    []span                       // commands that may move connections; no gateway means from any
 	empty    []span                       // from a drain's exit 0 until the undrain
 	losses   []span                       // faults that may cost a gateway its connections
 	spared   map[span]sockets             // what each loss may not cost, though it was near
 	doomed   map[span]sockets             // what the victim had, or had left in doubt, though it may not have sent yet
+	darkened map[span]instant             // by when each loss had begun, which the lab can be slow to do
+	notices  []notice                     // losses whose clients must be told in time
+	together [][]span                     // drains of several gateways by one command
+	evicting []eviction                   // drains that may end what cannot move
 	excepted sockets                      // on a paused worker, so their stall is not judged
 	hiccups  []delay                      // how late the audit's own timer was
 	control  span                         // no handoff and no fault

@@ -41,12 +41,13 @@ type round struct {
 // play runs a plan, and prints the verdict. It calls unloaded when the clients have been told to leave.
 func play(p plan, index uint64, unloaded func()) *verdict {
 	r := &round{plan: p, labName: fmt.Sprintf("audit%d-%d", os.Getpid(), index), rand: rand.New(rand.NewPCG(*seed, index))}
-	r.record.spared, r.record.doomed = map[span]sockets{}, map[span]sockets{}
+	r.record.spared, r.record.doomed, r.record.darkened = map[span]sockets{}, map[span]sockets{}, map[span]instant{}
 	dir, start := filepath.Join(*outDir, p.name), now()
 	r.note("times are seconds since %s", began.Format(time.RFC3339Nano))
 	r.check(os.RemoveAll(dir))
 	if r.must("L1", "lab up --gateways 4 --fronts 3 --clients 2 --workers 2 "+p.flags).exit == 0 {
 		r.lab = r.labStatus()
+		gateways = r.named("gateway")
 		r.observe(unloaded)
 		r.judge(&r.record)
 		r.keepLogs(dir)
@@ -83,6 +84,9 @@ func (r *round) observe(unloaded func()) {
 		r.startBackend()
 		defer func() { r.check(r.backend.server.Shutdown(context.Background())) }()
 		r.load.populate(r.backend.habits(), *clients/2, r.still, fork(r.rand)) // each message costs the audit a request
+	} else if strings.Contains(r.flags, "--edge") {
+		defer r.startEdgeBackend()()
+		r.load.populate(edgeHabits(), *clients*2/3, r.still, fork(r.rand))
 	} else if !r.empty {
 		r.load.populate(habits, *clients, r.still, fork(r.rand))
 	}

@@ -17,9 +17,9 @@ var socketLine = regexp.MustCompile(`(?m)^(?:\S+ +){4}(\S+) .*\bino:(\d+)`)
 // which reads every descriptor on the machine. That can take seconds, while a worker is stopped and a drain goes on.
 func (r *round) sockets(gateway string) sockets {
 	netns := r.lab.node(gateway).Netns
-	out, err := exec.Command("ip", "netns", "exec", netns, "ss", "-Htne", "sport >= :7000 and sport <= :7443").Output()
+	out, err := exec.Command("ip", "netns", "exec", netns, "ss", "-Htne", "sport >= :7000 and sport <= :7443 and not dst 198.18.3.1:7020").Output()
 	r.check(err)
-	holders, err := holdersIn("/run/netns/"+netns, "echo", "tidewater", "relay-proxy")
+	holders, err := holdersIn("/run/netns/"+netns, "echo", "tidewater", "relay-proxy", "relay-edge")
 	r.check(err)
 	held := sockets{}
 	for _, m := range socketLine.FindAllStringSubmatch(string(out), -1) {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -8,6 +9,7 @@ import (
 	"time"
 )
 
+// gateways are those of this process's round. Few rounds have more than four.
 var gateways = []string{"gw1", "gw2", "gw3", "gw4"}
 
 // fault applies actions such as "cut gw1 gw2, kill store1 & kill store2": in turn, or with & at once.
@@ -175,6 +177,23 @@ func (r *round) join(n int, h habit) {
 		own := fork(r.rand)
 		r.load.clients.Go(func() { r.load.visit(r.load.running, h, own) })
 	}
+}
+
+// burst multiplies the traffic just before it calls during, and keeps it so until that returns.
+func (r *round) burst(during func()) {
+	time.Sleep(8 * sec) // for the gateways to learn what is usual
+	stay, leave := context.WithCancel(r.load.running)
+	defer leave()
+	h := habit{kind: "bursting", port: echoPort, pace: 5 * time.Millisecond, nearby: true, talk: (*client).echo}
+	if strings.Contains(r.flags, "--edge") {
+		h.port = edgePort
+	}
+	for range 160 {
+		own := fork(r.rand)
+		r.load.clients.Go(func() { r.load.visit(stay, h, own) })
+	}
+	time.Sleep(sec / 5)
+	during()
 }
 
 // startFlood adds a heavy topic, with subscribers that keep up, lag, and fall too far behind.

@@ -48,7 +48,11 @@ func (v *verdict) judge(r *record) {
 	v.judgeWire(r)
 	v.judgeEndings(r)
 	v.judgeProofs(r)
+	v.judgeNotices(r)
+	v.judgeTogether(r)
+	v.judgeEvictions(r)
 	v.judgeCallers(r)
+	v.judgeLegs(r)
 	delays, pushes := v.judgeTidewater(r)
 	for _, c := range r.conns {
 		if echoes(c.port) {

@@ -30,7 +30,7 @@ const (
 )
 
 // Run spreads the VIPs over the healthiest fronts until ctx ends. If none is healthy, the route stays as it is.
-func Run(ctx context.Context, vips, fronts []netip.Addr, log *slog.Logger) {
+func Run(ctx context.Context, vips []netip.Prefix, fronts []netip.Addr, log *slog.Logger) {
 	grades := make([]atomic.Int32, len(fronts))
 	for i, front := range fronts {
 		go watch(ctx, front, &grades[i])

@@ -49,15 +49,15 @@ func nexthopAttr(id uint32, attr uint16) ([]byte, error) {
 	return attrs[attr].Value, err
 }
 
-func putRoute(to netip.Addr, nexthop uint32) error {
+func putRoute(to netip.Prefix, nexthop uint32) error {
 	route := nl.NewRtMsg()
-	route.Family, route.Dst_len, route.Protocol = unix.AF_INET6, uint8(to.BitLen()), unix.RTPROT_STATIC
-	if to.Is4() {
+	route.Family, route.Dst_len, route.Protocol = unix.AF_INET6, uint8(to.Bits()), unix.RTPROT_STATIC
+	if to.Addr().Is4() {
 		route.Family = unix.AF_INET
 	}
 	r := nl.NewNetlinkRequest(unix.RTM_NEWROUTE, upsert)
 	r.AddData(route)
-	r.AddData(nl.NewRtAttr(unix.RTA_DST, to.AsSlice()))
+	r.AddData(nl.NewRtAttr(unix.RTA_DST, to.Addr().AsSlice()))
 	r.AddData(nl.NewRtAttr(rtaNexthopID, nl.Uint32Attr(nexthop)))
 	_, err := r.Execute(unix.NETLINK_ROUTE, 0)
 	return err

@@ -56,7 +56,7 @@ func Prepare(front netip.Addr) error {
 }
 
 // Route spreads the VIPs over exactly these prepared fronts, in one step.
-func Route(vips, fronts []netip.Addr) error {
+func Route(vips []netip.Prefix, fronts []netip.Addr) error {
 	var group []byte
 	for _, front := range fronts {
 		group, _ = binary.Append(group, binary.NativeEndian, unix.NexthopGrp{Id: idOf(front)}) // its size is fixed

@@ -42,6 +42,19 @@ func TestTheMatchLoadThroughTwoDrainsAtOnce(t *testing.T) {
 	}
 }
 
+func TestTwoFullGatewaysLoseTheirPowerWhenTheNoticeEnds(t *testing.T) {
+	t.Parallel()
+	options := bench.Defaults("dense")
+	options.Connections, options.Busy, options.Drains, options.Full, options.Notice = 200, 0, 2, true, 15*time.Second
+	options.Bystanders = 100 // which leaves the source room to be topped up
+	options.Fleet = lab.Options{Gateways: 3, Fronts: 1}
+	options.Workload.Round, options.Window = 5*time.Second, 5*time.Second
+	report := run(t, options)
+	if report.Clients.Moved < 300 || report.Outcome.PoweredOff < options.Notice.Seconds() {
+		t.Errorf("%d moved, and the power went after %.1f s", report.Clients.Moved, report.Outcome.PoweredOff)
+	}
+}
+
 func TestTheEchoLoadIsDrainedAndPriced(t *testing.T) {
 	t.Parallel()
 	options := bench.Defaults("echo")
@@ -52,13 +65,13 @@ func TestTheEchoLoadIsDrainedAndPriced(t *testing.T) {
 	if err := report.MeasureFloor(t.Context(), newFleet(t)); err != nil {
 		t.Fatal(err)
 	}
-	if report.Clients.Moved != 200 || report.Cost.Floor <= 0 || len(report.Cost.Move) == 0 {
-		t.Errorf("%d moved, at a cost of %+v", report.Clients.Moved, report.Cost)
+	if report.Clients.Moved != 200 || report.Cost.Floor <= 0 || len(report.Cost.Move) == 0 || report.Handoffs == nil {
+		t.Errorf("%d moved in %+v, at a cost of %+v", report.Clients.Moved, report.Handoffs, report.Cost)
 	}
 }
 
-func newFleet(t *testing.T) fleet.Fleet {
-	return fleet.Fleet{Relay: filepath.Join(labtest.BinDir(t), "relay"), Name: labtest.Reserve(t)}
+func newFleet(t testing.TB) fleet.Fleet {
+	return fleet.Fleet{Relay: filepath.Join(labtest.BinDir(t), "relay"), Name: labtest.ReserveBusy(t)}
 }
 
 func keepsPromises(t *testing.T, options bench.Options) {

@@ -32,7 +32,8 @@ func (r *Report) priceMove(operating meter.Usage) {
 	}
 }
 
-func (c Cost) wholeMove() (sum float64) {
+// WholeMove is that of all programs.
+func (c Cost) WholeMove() (sum float64) {
 	for _, part := range c.Move {
 		sum += part
 	}

@@ -2,7 +2,6 @@ package bench
 
 import (
 	"context"
-	"errors"
 	"io"
 	"sync"
 	"time"
@@ -34,38 +33,58 @@ func (o *Outcome) fail(err error) {
 	}
 }
 
-// drainAndPowerOff cuts each gateway's power the moment that its drain says it is safe to.
+// drainAndPowerOff cuts each gateway's power the moment that its drain says it is safe to, or when its notice ends.
 func (r *run) drainAndPowerOff(ctx context.Context) (outcome Outcome) {
 	began := time.Now()
 	drainCtx, cancel := context.WithTimeout(ctx, r.Within+4*judge.DrainLimit)
 	defer cancel()
 	var mu sync.Mutex
 	var drains sync.WaitGroup
-	for _, gateway := range append([]string{source}, r.targets()[:r.Drains-1]...) {
+	cutPower := func(gateway string) {
+		r.say("cutting the power to %s", gateway)
+		err := r.fleet.Kill(ctx, gateway)
+		mu.Lock()
+		defer mu.Unlock()
+		outcome.PoweredOff = time.Since(began).Seconds()
+		outcome.fail(err)
+	}
+	for _, gateway := range r.drained() {
+		if r.Notice > 0 {
+			drains.Go(func() {
+				select {
+				case <-time.After(r.Notice):
+					cutPower(gateway)
+				case <-ctx.Done():
+				}
+			})
+		}
 		drains.Go(func() {
 			r.say("draining %s", gateway)
 			var progress io.Writer
 			if gateway == source {
 				progress = r.progress
 			}
-			reported, err := r.fleet.Drain(drainCtx, gateway, r.Within, progress)
+			reported, err := r.drain(drainCtx, gateway, progress)
 			mu.Lock()
-			err = errors.Join(err, r.noteOperated())
 			outcome.add(reported, began, err)
+			outcome.fail(r.noteOperated(ctx, gateway))
 			mu.Unlock()
-			if err != nil {
-				return
+			if err == nil && r.Notice == 0 {
+				cutPower(gateway)
 			}
-			r.say("cutting the power to %s", gateway)
-			err = r.fleet.Kill(ctx, gateway)
-			mu.Lock()
-			defer mu.Unlock()
-			outcome.PoweredOff = time.Since(began).Seconds()
-			outcome.fail(err)
 		})
 	}
 	drains.Wait()
 	return outcome
+}
+
+func (r *run) drained() []string { return append([]string{source}, r.targets()[:r.Drains-1]...) }
+
+func (r *run) drain(ctx context.Context, gateway string, progress io.Writer) (fleet.Outcome, error) {
+	if r.Notice > 0 {
+		return r.fleet.DrainBy(ctx, gateway, r.Notice, progress)
+	}
+	return r.fleet.Drain(ctx, gateway, r.Within, progress)
 }
 
 // shed runs its moves back to back.
@@ -76,12 +95,14 @@ func (r *run) shed(ctx context.Context) (outcome Outcome) {
 		reported, err := r.fleet.Shed(ctx, source, r.Move)
 		outcome.add(reported, began, err)
 	}
-	outcome.fail(r.noteOperated())
+	outcome.fail(r.noteOperated(ctx, source))
 	return outcome
 }
 
-// noteOperated is also the last chance to see the CPU time of a gateway that is to lose its power.
-func (r *run) noteOperated() (err error) {
-	r.operated, err = r.meter.Read()
+// noteOperated is also the last chance to see the CPU time and the metrics of a gateway that is to lose its power.
+func (r *run) noteOperated(ctx context.Context, gateway string) (err error) {
+	if r.operated, err = r.meter.Read(); gateway == source {
+		r.frozen, _ = r.readFreezes(ctx) // its notice may have run out
+	}
 	return err
 }

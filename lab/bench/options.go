@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -31,6 +32,7 @@ type Options struct {
 	Move        int           `json:"move,omitempty"`  // shed this many, in place of a drain
 	Moves       int           `json:"moves,omitempty"` // and do so this many times, back to back
 	Drains      int           `json:"drains"`          // of this many gateways at once
+	Full        bool          `json:"full"`            // and each has about as many connections as the source
 	KillTarget  bool          `json:"kill_target"`     // one dies as a burst strikes
 	Busy        int           `json:"busy"`            // clients besides, which mostly start on the source
 	Shared      bool          `json:"shared_cores"`    // no node gets cores of its own
@@ -41,6 +43,7 @@ type Options struct {
 	Workload    workload.Spec `json:"workload"`
 	Window      time.Duration `json:"window_ns"`
 	Within      time.Duration `json:"within_ns"`
+	Notice      time.Duration `json:"notice_ns"` // after which the power is cut, whatever the drain says
 	Fleet       lab.Options   `json:"fleet"`
 	Path        fleet.Path    `json:"path"`
 	Capture     bool          `json:"capture"`
@@ -48,18 +51,20 @@ type Options struct {
 
 // A Load is a kind of traffic.
 type Load struct {
-	Protocols []string
-	Workload  workload.Spec
-	Busy      int
+	Protocols   []string
+	Workload    workload.Spec
+	Busy        int
+	Connections int
 }
 
 // Loads are the loads by name. Tidewater's both average 2 KB/s for each client.
 var Loads = map[string]Load{
-	"match": {mixed, workload.Spec{Rate: 2000, Size: 1000, Round: 20 * time.Second, Burst: true, Seeded: true}, 300},
-	"light": {mixed, workload.Spec{Rate: 2000, Size: 2000, Round: 10 * time.Second, Burst: true}, 0},
-	"proxy": {[]string{"proxy", "proxy-tls"}, workload.Spec{Rate: 2000, Size: 1000, Round: 20 * time.Second, Burst: true, Seeded: true, RequestEvery: 10 * time.Second}, 30},
-	"echo":  {[]string{"echo"}, workload.Spec{EchoEvery: time.Second, Round: 10 * time.Second}, 0},
-	"idle":  {[]string{"echo"}, workload.Spec{EchoEvery: 10 * time.Second, Round: 10 * time.Second}, 0},
+	"match": {mixed, workload.Spec{Rate: 2000, Size: 1000, Round: 20 * time.Second, Burst: true, Seeded: true}, 300, 60000},
+	"light": {mixed, workload.Spec{Rate: 2000, Size: 2000, Round: 10 * time.Second, Burst: true}, 0, 60000},
+	"dense": {[]string{"ws"}, workload.Spec{Rate: 60, Size: 300, Round: 20 * time.Second, Burst: true, Seeded: true}, 300, 200000},
+	"proxy": {[]string{"proxy", "proxy-tls"}, workload.Spec{Rate: 2000, Size: 1000, Round: 20 * time.Second, Burst: true, Seeded: true, RequestEvery: 10 * time.Second}, 30, 60000},
+	"echo":  {[]string{"echo"}, workload.Spec{EchoEvery: time.Second, Round: 10 * time.Second}, 0, 60000},
+	"idle":  {[]string{"echo"}, workload.Spec{EchoEvery: 10 * time.Second, Round: 10 * time.Second}, 0, 60000},
 }
 
 var mixed = []string{"tcp", "tls", "ws"}
@@ -69,7 +74,7 @@ func Defaults(load string) Options {
 	l := Loads[load]
 	l.Workload.Seed = 1
 	return Options{
-		Method: "relay", Connections: 60000, Moves: 1, Drains: 1,
+		Method: "relay", Connections: l.Connections, Moves: 1, Drains: 1,
 		Protocols: l.Protocols, Workload: l.Workload, Busy: l.Busy,
 		Fleet: lab.Options{Gateways: 4, Fronts: 4, Stores: 1},
 	}
@@ -88,6 +93,10 @@ func (o Options) Validate() error {
 		return fmt.Errorf("method %s moves nothing, so there is nothing to count or capture", o.Method)
 	case o.Move < 0 || o.Moves < 1 || o.Move*o.Moves > o.Connections || o.Move > 0 && o.Within > 0:
 		return errors.New("a move takes no more connections than there are, and cannot be paced")
+	case o.Notice > 0 && (!m.moves || o.Move > 0 || o.Within > 0):
+		return errors.New("a notice needs a drain that is not paced")
+	case o.Full && (!m.moves || o.Move > 0 || o.echo()):
+		return errors.New("only a drain of Tidewater can have several full gateways")
 	case o.Connections < 1:
 		return errors.New("there must be at least one connection")
 	case o.Drains < 1 || o.Fleet.Gateways <= o.Drains || o.Fleet.Fronts < 1:
@@ -96,13 +105,17 @@ func (o Options) Validate() error {
 		return errors.New("killing a target needs a drain of Tidewater through a burst, another target, and no capture or churn")
 	case o.echo() && (o.Method != "relay" || o.Move > 0 || o.Busy > 0 || o.Churn > 0 || o.Bystanders > 0):
 		return errors.New("the echo load can only be drained, with no other clients")
+	case o.Fleet.Interface != "" && (!o.echo() || !slices.Contains(lab.Interfaces, o.Fleet.Interface)):
+		return fmt.Errorf("an interface needs the load echo or idle, and is one of %s", strings.Join(lab.Interfaces, ", "))
+	case o.Fleet.StateSize < 0 || o.Fleet.StateSize > 0 && (o.Fleet.Interface == "" || o.Fleet.Interface == "relayhttp"):
+		return errors.New("a state needs a positive size, and an interface other than relayhttp")
 	case o.proxied() && o.Method != "relay":
 		return errors.New("the proxy's clients can only be drained or moved")
 	case o.Workload.Round < time.Second || !o.echo() && o.Workload.Rate < 1:
 		return errors.New("a round must last a second or more, at a positive rate")
 	case !o.echo() && (o.Workload.Size < 100 || o.Workload.Size > 8000):
 		return errors.New("the mean size must be from 100 to 8000 bytes")
-	case min(o.Window, o.Within, o.Workload.RequestEvery, o.Fleet.SteeringSkew, o.Path.RTT, o.Path.Jitter) < 0,
+	case min(o.Window, o.Within, o.Notice, o.Workload.RequestEvery, o.Fleet.SteeringSkew, o.Path.RTT, o.Path.Jitter) < 0,
 		min(o.Busy, o.Bystanders, o.Fleet.Stores, o.Fleet.Workers, o.Workload.Topics) < 0, min(o.Churn, o.Path.LossPercent) < 0:
 		return errors.New("no time, count or rate may be negative")
 	case 2*o.resolved().Window > client.MaxRun-10*time.Minute:
@@ -125,11 +138,14 @@ func (o Options) resolved() Options {
 		o.Workload.Topics = cmp.Or(o.Workload.Topics, min(max(o.Connections/60, 8), 1000))
 	}
 	o.Fleet.Workers = cmp.Or(o.Fleet.Workers, max(divideUp(o.Connections, connsPerWorker), 2))
+	if o.Fleet.Interface != "" {
+		o.Protocols, o.Fleet.EchoOnly = []string{o.Fleet.Interface}, true
+	}
 	if o.proxied() {
 		o.Fleet.Proxy, o.Fleet.EchoOnly = true, true
 	}
 	o.Fleet.Clients = 2 // one for the audience, one for the publishers
-	drain := cmp.Or(o.Within, time.Duration(cmp.Or(o.Move*o.Moves, o.Connections))*time.Second/slowDrain)
+	drain := cmp.Or(o.Within, o.Notice, time.Duration(cmp.Or(o.Move*o.Moves, o.Connections))*time.Second/slowDrain)
 	o.Window = cmp.Or(o.Window, drain+o.Fleet.SteeringSkew+powerOff+aftermath)
 	o.Window = divideUp(o.Window, o.Workload.Round) * o.Workload.Round
 	return o

@@ -16,6 +16,7 @@ type Report struct {
 	Violations judge.Violations   `json:"violations"`
 	Options    Options            `json:"options"`
 	Outcome    Outcome            `json:"drain"`
+	Handoffs   *Handoffs          `json:"handoffs,omitempty"`
 	Logins     int                `json:"logins"` // served while the traffic ran
 	Backend    *backend.Counts    `json:"backend,omitempty"`
 	Killed     *KilledTarget      `json:"killed_target,omitempty"`
@@ -42,7 +43,7 @@ func (r *Report) judge() {
 		BytesPerSecond: float64(subscribers) * o.Workload.MeanRate(),
 		Lossy:          o.Path.LossPercent > 0,
 	})
-	limit := cmp.Or(o.Within, judge.DrainLimit)
+	limit := cmp.Or(o.Within, o.Notice, judge.DrainLimit)
 	v.Require(r.Outcome.Error == "", judge.AllOrNothing, "the operation failed: %s", r.Outcome.Error)
 	v.Require(r.Outcome.Seconds <= limit.Seconds(), judge.TimelyDrain, "the drain took %.2f s, more than %v", r.Outcome.Seconds, limit)
 	v.Require(r.Killed == nil || r.Outcome.Reported.Aborted > 0, judge.Witnessed, "no handoff waited for the killed target's vote")

@@ -34,6 +34,7 @@ type run struct {
 	backend            *backend.Process // if the clients go through the proxy
 	meter              *meter.Meter
 	operated           meter.Reading // as the operation ended
+	frozen             freezes       // likewise
 	killed             *KilledTarget
 	taps               []*capture.Tap
 }
@@ -83,6 +84,13 @@ func (r *run) measure(ctx context.Context) (*Report, error) {
 	round := r.Workload.Round
 	rounds := int(r.Window / round)
 	control := judge.Span{From: 1, To: 1 + rounds}
+	var frozen freezes
+	if r.method.moves {
+		var err error
+		if frozen, err = r.readFreezes(ctx); err != nil {
+			return nil, err
+		}
+	}
 	if err := r.load.Start(ctx, max(round-warmUp, 0)); err != nil {
 		return nil, err
 	}
@@ -102,6 +110,7 @@ func (r *run) measure(ctx context.Context) (*Report, error) {
 
 	report := &Report{Options: r.Options, BurstUsage: inBurst}
 	report.Outcome = r.method.operate(r, ctx)
+	report.Handoffs = r.frozen.since(frozen)
 	window := judge.Span{From: control.To, To: max(control.To+rounds, int(divideUp(r.load.Now()+aftermath, round))), Last: true}
 	closing, err := r.finish(ctx, report, control, window)
 	if err != nil {

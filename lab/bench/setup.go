@@ -68,7 +68,7 @@ func (r *run) populate(ctx context.Context) error {
 	if r.backend != nil {
 		newsroom = r.backend.Newsroom
 	}
-	avoid := []string{source}
+	avoid := r.full()
 	if r.KillTarget {
 		avoid = append(avoid, r.doomed())
 	}
@@ -86,6 +86,15 @@ func (r *run) fillSource(ctx context.Context) error {
 	if _, err := r.load.Subscribe(ctx, r.Connections); err != nil {
 		return err
 	}
+	if others := len(r.full()) - 1; others > 0 {
+		// With even shares of the first clients, they get even shares of the rest.
+		if err := r.fleet.Rebalance(ctx); err != nil {
+			return err
+		}
+		if _, err := r.load.Subscribe(ctx, others*r.Connections); err != nil {
+			return err
+		}
+	}
 	return r.load.AddBusy(ctx, r.Busy)
 }
 
@@ -99,7 +108,7 @@ func (r *run) populateEcho(ctx context.Context) error {
 }
 
 func (r *run) drainTargets(ctx context.Context) error {
-	for _, target := range r.targets() {
+	for _, target := range r.spare() {
 		if _, err := r.fleet.Drain(ctx, target, 0, nil); err != nil {
 			return err
 		}
@@ -110,14 +119,16 @@ func (r *run) drainTargets(ctx context.Context) error {
 // shedBystanders gives the other gateways the bystanders' share of the buckets.
 // Topping up the source then brings them the rest of their connections.
 func (r *run) shedBystanders(ctx context.Context) error {
-	targets := r.targets()
+	targets := r.spare()
 	each := divideUp(r.Connections*r.Bystanders/(r.Connections+r.Bystanders), len(targets))
 	for _, target := range targets {
 		if err := r.fleet.Undrain(ctx, target); err != nil {
 			return err
 		}
-		if err := r.fleet.Move(ctx, source, target, max(each, 1)); err != nil {
-			return err
+		for _, from := range r.full() {
+			if err := r.fleet.Move(ctx, from, target, max(each, 1)); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
@@ -136,6 +147,16 @@ func (r *run) topUpSource(ctx context.Context) error {
 	}
 	return err
 }
+
+// full are the gateways that the clients are put on, and spare the rest.
+func (r *run) full() []string {
+	if r.Full {
+		return r.drained()
+	}
+	return []string{source}
+}
+
+func (r *run) spare() []string { return r.targets()[len(r.full())-1:] }
 
 func (r *run) targets() []string {
 	var names []string

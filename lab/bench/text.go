@@ -40,7 +40,7 @@ func (r *Report) writeRun(w io.Writer) {
 		fmt.Fprintln(w, "cores     the gateways, the clients and the rest each have their own")
 	}
 	if o.echo() {
-		fmt.Fprintf(w, "traffic   an echo every %v", o.Workload.EchoEvery)
+		fmt.Fprintf(w, "traffic   an echo every %v, through %s, with %d B of state", o.Workload.EchoEvery, o.Protocols[0], o.Fleet.StateSize)
 	} else {
 		fmt.Fprintf(w, "traffic   %s, %d topics, a mean %d B/s each in updates of about %d B", strings.Join(o.Protocols, "+"), o.Workload.Topics, o.Workload.Rate, o.Workload.Size)
 	}
@@ -146,19 +146,20 @@ func (r *Report) writeClients(w io.Writer) {
 
 func (r *Report) writeCost(w io.Writer) {
 	peaks := r.OperationUsage.PeakMB
-	fmt.Fprintf(w, "peak memory  agent %.0f MB, worker %.0f MB\n", max(peaks["source/relay"], peaks["gateway/relay"]), max(peaks["source/tidewater"], peaks["source/echo"], peaks["source/relay-proxy"]))
+	fmt.Fprintf(w, "peak memory  agent %.0f MB, worker %.0f MB\n", max(peaks["source/relay"], peaks["gateway/relay"]), max(peaks["source/tidewater"], peaks["source/echo"], peaks["source/relay-proxy"], peaks["source/relay-lab"], peaks["source/python3"]))
 	fmt.Fprintf(w, "a delivery   %.1f µs of the gateways' CPU, %.1f of the clients'", r.Cost.Delivery, r.Cost.ClientDelivery)
 	if r.Cost.Floor > 0 {
 		fmt.Fprintf(w, "; %.2f times the floor of %.1f", r.Cost.Delivery/r.Cost.Floor, r.Cost.Floor)
 	}
 	fmt.Fprintln(w)
 	if r.Cost.Move != nil {
-		fmt.Fprintf(w, "a move       %.0f µs of CPU", r.Cost.wholeMove())
+		fmt.Fprintf(w, "a move       %.0f µs of CPU", r.Cost.WholeMove())
 		for _, label := range slices.Sorted(maps.Keys(r.Cost.Move)) {
 			fmt.Fprintf(w, ", %s %.0f", label, r.Cost.Move[label])
 		}
 		fmt.Fprintln(w)
 	}
+	r.writeHandoffs(w)
 	if r.Clients.Moved > 0 && methods[r.Options.Method].moves {
 		fmt.Fprintf(w, "pace         %.1f µs a connection; %d client timeouts and loss probes (control %d)\n",
 			1e6*r.Outcome.Seconds/float64(r.Clients.Moved), r.OperationUsage.Timeouts(), r.ControlUsage.Timeouts())

@@ -56,7 +56,7 @@ func oneToThreeSeconds(time.Duration) (least, most time.Duration) {
 
 // withinGrace starts at about the time that it takes to be missed.
 func withinGrace(grace time.Duration) (least, most time.Duration) {
-	return 3 * time.Second, grace - 3*time.Second
+	return min(3*time.Second, grace/2), max(grace-3*time.Second, grace*2/3)
 }
 
 // pastGrace leaves time for a gateway to be declared dead, rightly or wrongly.

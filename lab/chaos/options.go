@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tidewater/relay/server/internal/core/failover"
 	"github.com/tidewater/relay/server/lab"
 	"github.com/tidewater/relay/server/lab/load/client"
 	"github.com/tidewater/relay/server/lab/load/workload"
@@ -48,8 +49,8 @@ func (o Options) Validate() error {
 		return errors.New("the mean size must be from 100 to 8000 bytes")
 	case o.Fleet.Gateways < 3 || o.Operators < 0 || o.Operators >= o.Fleet.Gateways:
 		return errors.New("there must be at least three gateways, and more gateways than operators")
-	case o.Fleet.Grace < 10*time.Second:
-		return errors.New("the grace period must be at least 10s")
+	case o.Fleet.Grace < failover.LeastGrace:
+		return fmt.Errorf("the grace period must be at least %v", failover.LeastGrace)
 	case min(o.Faults, o.Handoffs) < 0 || o.Churn < 0 || o.Fleet.SteeringSkew < 0:
 		return errors.New("no time, count or rate may be negative")
 	}
@@ -75,10 +76,14 @@ func (o Options) resolved() Options {
 }
 
 func (o Options) possible() []kind {
+	possible := slices.Clone(kinds)
 	if o.Fleet.Routers > 0 {
-		return slices.Concat(kinds, routerKinds)
+		possible = append(possible, routerKinds...)
 	}
-	return slices.Clone(kinds)
+	if o.Fleet.Zones > 0 {
+		possible = append(possible, zoneKinds...)
+	}
+	return possible
 }
 
 func (o Options) kinds() []kind {

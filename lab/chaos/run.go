@@ -105,7 +105,7 @@ func Run(ctx context.Context, f fleet.Fleet, options Options, progress io.Writer
 func (r *run) newGenerator() *load.Generator {
 	audience := r.lab.Role("client")[0]
 	return load.New(client.Config{
-		Workload: r.Workload, Protocols: []string{"tcp", "tls", "ws"}, Patience: r.Patience, Rejoin: true,
+		Workload: r.Workload, Protocols: r.protocols(), Patience: r.Patience, Rejoin: true,
 		VIP4: r.lab.VIP4, VIP6: r.lab.VIP6, ServerName: r.lab.ServerName, CAFile: r.lab.CAFile,
 	}, load.Host{Command: r.clientOn(audience.Name), Sources: audience.Addrs})
 }

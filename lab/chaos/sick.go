@@ -73,11 +73,11 @@ func signal(sig syscall.Signal, pids []int) (err error) {
 }
 
 func hangWorkers(ctx context.Context, r *run, _ fault, n lab.NodeStatus) (mend, error) {
-	pids, err := r.workers(ctx, n.Name, "echo", "tidewater")
+	pids, err := r.workers(ctx, n.Name, "echo", "tidewater", edgeRole)
 	return func() error { return signal(syscall.SIGCONT, pids) }, errors.Join(err, signal(syscall.SIGSTOP, pids))
 }
 
 func killWorkers(ctx context.Context, r *run, _ fault, n lab.NodeStatus) (mend, error) {
-	pids, err := r.workers(ctx, n.Name, "echo", "tidewater")
+	pids, err := r.workers(ctx, n.Name, "echo", "tidewater", edgeRole)
 	return r.later(ctx, "restart-workers", n.Name), errors.Join(err, signal(syscall.SIGKILL, pids))
 }

@@ -37,7 +37,8 @@ func (e evidence) checkStalls(c history.Record, found *tally) {
 		from, to := e.origin+s.From, e.origin+s.To
 		failed := !c.Ended.IsZero() && to > sinceEpoch(c.Ended)-settling // and so its packets are judged
 		if to > from+hiccup && c.Role != history.Publisher && !failed {
-			allowed, last := mustEndBy(from, firstTimeout(c.Stalls[:i], s), e.obstacles(e.lifeOf(c), from, to))
+			met := append(e.obstacles(e.lifeOf(c), from, to), e.legObstacles(c, from, to)...)
+			allowed, last := mustEndBy(from, firstTimeout(c.Stalls[:i], s), met)
 			allowed += 2 * e.machineDelay(from, to) // TCP backs off through a delay as through a fault
 			found.add(to > allowed, judge.PromptRecovery, "stalled for longer than the faults that they met can explain", func() string {
 				return fmt.Sprintf("client %d (%s from %s) waited from %s to %s, and %s explains that until %s\n  %s",

@@ -64,7 +64,7 @@ func restartWorkers(ctx context.Context, r *run, _ fault, n lab.NodeStatus) (men
 
 // killWorker stops its victim first, to learn exactly which sockets are its own.
 func killWorker(ctx context.Context, r *run, f fault, n lab.NodeStatus) (mend, error) {
-	victim, err := r.process(ctx, n.Name, "tidewater")
+	victim, err := r.process(ctx, n.Name, r.victimOf(f))
 	if err != nil {
 		return nil, err
 	}

@@ -17,7 +17,7 @@ import (
 	"github.com/tidewater/relay/server/lab/judge"
 )
 
-// unnoticed is well short of the time that it takes to miss a gateway.
+// unnoticed is too short for a gateway to get successors.
 const unnoticed = 2 * time.Second
 
 // darken takes a gateway off the network, and notes which sockets it has then. That

@@ -32,6 +32,26 @@ func (r Router) Heal(a Port, peers ...Port) error {
 	})
 }
 
+// Isolate is a Cut for a moment. Its undo leaves the cuts that were there before.
+func (r Router) Isolate(a Port, peers ...Port) (undo func() error, err error) {
+	added := map[path]bool{}
+	err = r.eachPath(a, peers, func(cuts *ebpf.Map, p path) error {
+		err := cuts.Update(p, uint8(1), ebpf.UpdateNoExist)
+		if added[p] = err == nil; errors.Is(err, ebpf.ErrKeyExist) {
+			return nil
+		}
+		return err
+	})
+	return func() error {
+		return r.eachPath(a, peers, func(cuts *ebpf.Map, p path) error {
+			if !added[p] {
+				return nil
+			}
+			return cuts.Delete(p)
+		})
+	}, err
+}
+
 func (r Router) eachPath(a Port, peers []Port, apply func(*ebpf.Map, path) error) error {
 	cuts, err := ebpf.LoadPinnedMap(r.cutsPin(), nil)
 	if err != nil {

@@ -20,6 +20,7 @@ const (
 	source6 = 8
 
 	// Offsets in struct __sk_buff.
+	skbLength       = 0
 	skbMark         = 8
 	skbIngressIndex = 36
 	skbIndex        = 40
@@ -28,6 +29,8 @@ const (
 	keyFrom = -8
 	keyTo   = -4
 	headers = -128
+
+	minFrame = 60 // of Ethernet, without its checksum
 
 	verdictPass = 0
 	verdictDrop = 2
@@ -43,6 +46,7 @@ var markerCode = asm.Instructions{
 // packet if the path from the link that it came in by is cut. Policy rules
 // could do that much; but a client's packets reach a front through a BGP router, and a gateway
 // inside a front's tunnel, so it also checks the path from the client that wrote the packet.
+// It pads what it passes, as a network card does and a veth does not.
 func cutterCode(cuts *ebpf.Map) asm.Instructions {
 	var code asm.Instructions
 	emit := func(more ...asm.Instruction) { code = append(code, more...) }
@@ -93,7 +97,10 @@ func cutterCode(cuts *ebpf.Map) asm.Instructions {
 	skipUnless("pass", outerDstPort, datapath.TunnelPort>>8, datapath.TunnelPort&0xff)
 	dropIfClientIsCut("inner", inner)
 
-	emit(asm.Mov.Imm(asm.R0, verdictPass).WithSymbol("pass"), asm.Return(),
+	emit(asm.LoadMem(asm.R1, asm.R6, skbLength, asm.Word).WithSymbol("pass"), asm.JGE.Imm(asm.R1, minFrame, "padded"),
+		asm.LoadMem(asm.R1, asm.R6, skbIndex, asm.Word), asm.JSet.Imm(asm.R1, detourBit, "padded"), // that has no frames
+		asm.Mov.Reg(asm.R1, asm.R6), asm.Mov.Imm(asm.R2, minFrame), asm.Mov.Imm(asm.R3, 0), asm.FnSkbChangeTail.Call())
+	emit(asm.Mov.Imm(asm.R0, verdictPass).WithSymbol("padded"), asm.Return(),
 		asm.Mov.Imm(asm.R0, verdictDrop).WithSymbol("drop"), asm.Return())
 	return code
 }

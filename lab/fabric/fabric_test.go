@@ -143,7 +143,7 @@ func TestVIPsAreSpreadOverTheFronts(t *testing.T) {
 			}(service)
 		}
 		spread := func(fronts ...netip.Addr) map[string]int {
-			check(t, r.Enter(func() error { return balancer.Route([]netip.Addr{vip}, fronts) }))
+			check(t, r.Enter(func() error { return balancer.Route([]netip.Prefix{netip.PrefixFrom(vip, vip.BitLen())}, fronts) }))
 			flows := map[string]int{}
 			for range 64 {
 				send(t, client.listen(t, src, 0), service, nil)

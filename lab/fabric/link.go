@@ -14,9 +14,6 @@ import (
 
 const loopbackIndex = 1
 
-// openLogAlias, on a node's loopback link, lets any program there run a message log with no secret. See backbone.Start.
-const openLogAlias = "relay-open-log"
-
 // Both ends of every link call the other by these addresses, which nobody
 // owns. They are static neighbours, so no packet waits for ARP or discovery.
 var (

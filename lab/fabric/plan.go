@@ -25,6 +25,15 @@ var (
 	VIP6 = netip.MustParseAddr("2001:db8:ffff::1")
 )
 
+// The addresses from which legs may leave. They are outside a flat lab's subnet.
+var (
+	Egress4 = netip.MustParsePrefix("192.0.2.128/25")
+	Egress6 = netip.MustParsePrefix("2001:db8:fffe::/64")
+)
+
+// Steered is all that the router sends to the fronts.
+var Steered = []netip.Prefix{single(VIP4), single(VIP6), Egress4, Egress6}
+
 // RouterAddr is the router's own address.
 var RouterAddr = netip.MustParseAddr("198.18.0.1")
 

@@ -92,9 +92,6 @@ func (r Router) Plug(p Port, node machine.Machine, local ...netip.Addr) error {
 		if err != nil {
 			return err
 		}
-		if err := netlink.LinkSetAlias(linkAt(loopbackIndex), openLogAlias); err != nil {
-			return fmt.Errorf("mark the loopback link: %w", err)
-		}
 		index := link.Attrs().Index
 		if r.onSubnet(p) {
 			return errors.Join(raise(loopbackIndex, local...), joinSubnet(index, p), awaitCarrier(index))

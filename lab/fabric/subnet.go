@@ -19,6 +19,9 @@ const bridgeIndex = 255 // below that of any Port
 
 var subnetBits = map[bool]int{true: 16, false: 48} // by Is4
 
+// Spare has an address in each family that is on that subnet, and that no node has.
+var Spare = []netip.Prefix{netip.MustParsePrefix("198.18.0.200/32"), netip.MustParsePrefix("2001:db8::200/128")}
+
 // The bridge is a switch: no IP firewall sees what only crosses it.
 var bridgeSysctls = []string{"net/bridge/bridge-nf-call-iptables", "net/bridge/bridge-nf-call-ip6tables"}
 
@@ -43,12 +46,14 @@ func (r Router) addBridge() error {
 	})
 }
 
-// ExpectVIPsOnSubnet has the router look for the VIPs by ARP, as it does for any neighbour.
+// ExpectVIPsOnSubnet has the router look for the VIPs by ARP, as it does for any neighbour. The egress prefixes go by way of them.
 func (r Router) ExpectVIPsOnSubnet() error {
 	return r.Enter(func() error {
 		return errors.Join(
 			netlink.RouteAdd(&netlink.Route{LinkIndex: bridgeIndex, Dst: ipNet(single(VIP4))}),
-			netlink.RouteAdd(&netlink.Route{LinkIndex: bridgeIndex, Dst: ipNet(single(VIP6))}))
+			netlink.RouteAdd(&netlink.Route{LinkIndex: bridgeIndex, Dst: ipNet(single(VIP6))}),
+			netlink.RouteAdd(&netlink.Route{LinkIndex: bridgeIndex, Dst: ipNet(Egress4), Gw: VIP4.AsSlice(), Flags: unix.RTNH_F_ONLINK}),
+			netlink.RouteAdd(&netlink.Route{LinkIndex: bridgeIndex, Dst: ipNet(Egress6), Gw: VIP6.AsSlice()}))
 	})
 }
 

@@ -1,5 +1,5 @@
 // Package fleet drives a lab as any script could: through the relay program's
-// documented commands, and nothing else. So it can drive an older build too.
+// documented commands, and nothing else. So the bench can measure an older build too.
 package fleet
 
 import (
@@ -133,6 +133,25 @@ func (f Fleet) Drain(ctx context.Context, gateway string, within time.Duration, 
 	return outcome, err
 }
 
+// DrainBy drains a gateway whose power is to go off after the deadline.
+func (f Fleet) DrainBy(ctx context.Context, gateway string, deadline time.Duration, progress io.Writer) (outcome Outcome, err error) {
+	err = f.run(ctx, &outcome, progress, "drain", gateway, "--json", "--deadline", deadline.String())
+	return outcome, err
+}
+
+// DrainAllBy is DrainBy for several names, or for --zone and a zone.
+func (f Fleet) DrainAllBy(ctx context.Context, deadline time.Duration, what ...string) (outcome Outcome, err error) {
+	var progress strings.Builder
+	if err = f.run(ctx, &outcome, &progress, append([]string{"drain", "--json", "--deadline", deadline.String()}, what...)...); err != nil {
+		_, why, _ := strings.Cut(progress.String(), "relay: ")
+		err = fmt.Errorf("relay drain: %s", cmp.Or(strings.TrimSpace(why), err.Error()))
+	}
+	return outcome, err
+}
+
+// Rebalance evens out the gateways that are serving.
+func (f Fleet) Rebalance(ctx context.Context) error { return f.run(ctx, nil, nil, "rebalance") }
+
 // Targets returns the gateways that a dry run would drain one to.
 func (f Fleet) Targets(ctx context.Context, gateway string) ([]string, error) {
 	var report struct{ Targets []string }
@@ -140,9 +159,9 @@ func (f Fleet) Targets(ctx context.Context, gateway string) ([]string, error) {
 	return report.Targets, err
 }
 
-// Undrain lets a gateway be a target again.
-func (f Fleet) Undrain(ctx context.Context, gateway string) error {
-	return f.run(ctx, nil, nil, "undrain", gateway)
+// Undrain lets hosts serve again.
+func (f Fleet) Undrain(ctx context.Context, hosts ...string) error {
+	return f.run(ctx, nil, nil, append([]string{"undrain"}, hosts...)...)
 }
 
 // Move moves about count connections.

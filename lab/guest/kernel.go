@@ -8,7 +8,8 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
-	"sync"
+
+	"golang.org/x/sys/unix"
 )
 
 // cacheDir keeps each kernel package, unpacked.
@@ -31,22 +32,36 @@ func (k Kernel) modules() string { return filepath.Join(k.dir, "lib", "modules",
 
 // Fetch returns Debian 12's newest kernel of a series, such as "6.1".
 func Fetch(ctx context.Context, series string) (Kernel, error) {
-	k, err := fetch(ctx, series)
-	if err == nil {
+	lock, err := lockCache()
+	if err != nil {
+		return Kernel{}, err
+	}
+	defer lock.Close()
+	if k, err := fetch(ctx, series); err == nil {
 		return k, nil
 	}
 	// The list of packages may be missing, or name one that is gone.
-	if err := updateLists(); err != nil {
+	if _, err := run(ctx, "", "apt-get", "update", "-qq"); err != nil {
 		return Kernel{}, err
 	}
 	return fetch(ctx, series)
 }
 
-// updateLists runs once, since apt refuses to run beside itself.
-var updateLists = sync.OnceValue(func() error {
-	_, err := run(context.Background(), "", "apt-get", "update", "-qq")
-	return err
-})
+// lockCache keeps other tests out until the file is closed, since apt refuses to run beside itself.
+func lockCache() (*os.File, error) {
+	if err := os.MkdirAll(cacheDir, 0o755); err != nil {
+		return nil, err
+	}
+	dir, err := os.Open(cacheDir)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(dir.Fd()), unix.LOCK_EX); err != nil {
+		dir.Close()
+		return nil, err
+	}
+	return dir, nil
+}
 
 func fetch(ctx context.Context, series string) (Kernel, error) {
 	depends, err := run(ctx, "", "apt-cache", "depends", metapackages[series])
@@ -66,9 +81,6 @@ func fetch(ctx context.Context, series string) (Kernel, error) {
 
 // download fills a scratch directory first, so that the cache never holds half a kernel.
 func (k Kernel) download(ctx context.Context) error {
-	if err := os.MkdirAll(cacheDir, 0o755); err != nil {
-		return err
-	}
 	scratch, err := os.MkdirTemp(cacheDir, "download")
 	if err != nil {
 		return err
@@ -81,10 +93,7 @@ func (k Kernel) download(ctx context.Context) error {
 	if _, err := run(ctx, scratch, "sh", "-ec", script, k.Release); err != nil {
 		return err
 	}
-	if err := os.Rename(filepath.Join(scratch, "files"), k.dir); err != nil && !os.IsExist(err) {
-		return err
-	}
-	return nil
+	return os.Rename(filepath.Join(scratch, "files"), k.dir)
 }
 
 func run(ctx context.Context, dir string, argv ...string) (string, error) {

@@ -20,6 +20,7 @@ func BinDir(t testing.TB) string {
 }
 
 // SabotagedBinDir is like BinDir, but the daemons can be told to fail. See package sabotage.
+// Its gates also run as on hosts with kernels of their own.
 func SabotagedBinDir(t testing.TB) string {
 	t.Helper()
 	return must(t, buildSabotaged)
@@ -65,7 +66,7 @@ func build(name, tags string) (string, error) {
 	defer lock.Close()
 
 	for _, args := range [][]string{
-		{"-tags", tags, "-o", dir + "/", "./server/cmd/...", "./lab/cmd/relay-lab", "./proxy/cmd/relay-proxy", "./examples/echo", "./examples/tidewater"},
+		{"-tags", tags, "-o", dir + "/", "./server/cmd/...", "./lab/cmd/relay-lab", "./proxy/cmd/...", "./examples/echo", "./examples/tidewater"},
 		{"-tags", tags + ",skew", "-o", dir + "/skew/", "./server/cmd/relay"},
 	} {
 		cmd := exec.Command("go", append([]string{"build", "-buildvcs=false"}, args...)...)

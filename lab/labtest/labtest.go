@@ -9,10 +9,12 @@ import (
 	"errors"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
 
+	"github.com/tidewater/relay/server/internal/ops/admin"
 	"github.com/tidewater/relay/server/lab"
 	"github.com/tidewater/relay/server/lab/fleet"
 )
@@ -47,15 +49,22 @@ func Start(t testing.TB, o lab.Options) *Fleet {
 // for it. A lab of that name is taken down when the test ends.
 func Reserve(t testing.TB) string {
 	t.Helper()
-	takeSlot(t)
+	quiet.takeSlot(t)
 	name := "test-" + strings.ToLower(rand.Text()[:10])
 	watchOver(t, name)
 	t.Cleanup(func() {
-		if err := lab.Down(name); err != nil {
+		if err := down(name); err != nil {
 			t.Errorf("take down lab %s: %v", name, err)
 		}
 	})
 	return name
+}
+
+// ReserveBusy is like Reserve, for a lab that needs cores of its own. The Makefile keeps such packages from the others.
+func ReserveBusy(t testing.TB) string {
+	t.Helper()
+	busy.takeSlot(t)
+	return Reserve(t)
 }
 
 // watchOver takes the lab down if this process dies without cleaning up, as
@@ -131,4 +140,12 @@ func (f *Fleet) MustStatus() lab.Status {
 		f.t.Fatal(err)
 	}
 	return status
+}
+
+// Gateway returns what "relay status" says of a gateway.
+func (f *Fleet) Gateway(name string) admin.GatewayStatus {
+	f.t.Helper()
+	var status admin.Status
+	f.RelayJSON(&status, "status")
+	return status.Gateways[slices.IndexFunc(status.Gateways, func(g admin.GatewayStatus) bool { return g.Name == name })]
 }

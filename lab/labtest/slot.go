@@ -14,26 +14,41 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const coresPerLab = 4
+// A pool is the host's slots for one kind of lab.
+type pool struct {
+	name    string
+	slots   int
+	looking sync.Mutex // hundreds of a process's tests may wait, and one is enough to look
+}
+
+var (
+	// Most labs wait, and use about half a core. Two cores are left for the rest, and more than 32 labs have not been tried.
+	quiet = pool{name: "labtest", slots: min(max(1, runtime.NumCPU()*3/2-2), 32)}
+	// One that is loaded, and whose clients' stalls are judged, needs four.
+	busy = pool{name: "labtest-busy", slots: max(1, runtime.NumCPU()/4)}
+)
 
 // holders are the tests of this process that have a slot, by name.
 var holders sync.Map
 
-// takeSlot waits for one of the host's few slots, which are file locks shared
+// takeSlot waits for one of the host's slots, which are file locks shared
 // by all test processes. A test needs only one, however many labs it and its
 // subtests start; otherwise it could wait for itself.
-func takeSlot(t testing.TB) {
+func (p *pool) takeSlot(t testing.TB) {
 	t.Helper()
 	for name := t.Name(); name != "."; name = path.Dir(name) {
 		if _, held := holders.Load(name); held {
 			return
 		}
 	}
-	slots := max(1, runtime.NumCPU()/coresPerLab)
-	for slot := 0; ; slot = (slot + 1) % slots {
-		lock, err := lockFile(filepath.Join(os.TempDir(), fmt.Sprintf("relay-labtest-%d.lock", slot)), unix.LOCK_EX|unix.LOCK_NB)
+	p.looking.Lock()
+	defer p.looking.Unlock()
+	for slot := 0; ; slot = (slot + 1) % p.slots {
+		lock, err := lockFile(filepath.Join(os.TempDir(), fmt.Sprintf("relay-%s-%d.lock", p.name, slot)), unix.LOCK_EX|unix.LOCK_NB)
 		if errors.Is(err, unix.EWOULDBLOCK) {
-			time.Sleep(10 * time.Millisecond)
+			if slot == p.slots-1 {
+				time.Sleep(50 * time.Millisecond)
+			}
 			continue
 		} else if err != nil {
 			t.Fatal(err)

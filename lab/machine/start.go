@@ -26,6 +26,7 @@ type Program struct {
 	Args         []string
 	Env          []string // besides the caller's RELAY_ and GO variables
 	Unprivileged bool
+	Nice         int // as in [SetNice]
 }
 
 // A Child is a program that this process started, and which may outlive it.
@@ -98,9 +99,17 @@ func (m Machine) spawn(p Program, path string, files ...*os.File) (*Child, error
 	if err != nil {
 		return nil, fmt.Errorf("start %s: %w", p.Path, err)
 	}
+	if p.Nice != 0 {
+		SetNice(pid, p.Nice)
+	}
 	child := &Child{Process: Process{PID: pid, Role: p.Role, Machine: m}, Log: log.Name(), exited: make(chan struct{})}
 	go child.reap(pidfd)
 	return child, nil
+}
+
+// SetNice sets the priority of a process's session, on a kernel that shares the CPU out by those.
+func SetNice(pid, nice int) {
+	_ = os.WriteFile(procFile(pid, "autogroup"), fmt.Append(nil, nice), 0) // without it, it is only slower
 }
 
 // reap waits in the runtime's poller. os/exec would block one thread for each

@@ -1,36 +1,56 @@
-# A machine's link, and BGP. Clients and the fleet reach each other only through the routers.
+# A node's link, and BGP. Clients and the fleet reach each other only through the routers.
 #
-#   eth0 in the namespace ── relay-port ── relay-switch ── relay-wire ── VXLAN to the others
+#   eth0 in the namespace ── relay-portN ── relay-switch ── relay-wire ── VXLAN to the others
 
-mac() { printf '02:00:00:00:00:%02x' "$1"; }
+mac() { printf '02:00:00:00:%02x:%02x' $(($1 / 256)) $(($1 % 256)); }
+
+# lay_wire makes what all of a machine's nodes share, unless one of them has.
+lay_wire() {
+	local n=0 name peer
+	if ip link show relay-switch &>/dev/null; then return; fi
+	ip link add relay-wire mtu 1500 type vxlan id 7401 dstport 4789 nolearning
+	while read -r name peer; do
+		((++n))
+		[[ " ${OWN[*]} " == *" $name "* ]] || printf 'fdb append %s dev relay-wire dst %s\n' "$(mac $n)" "$peer" 00:00:00:00:00:00 "$peer"
+	done <"$FLEET/machines" | sort -u | bridge -batch -
+	ip link add relay-switch type bridge mcast_snooping 0
+	ip link set relay-switch addrgenmode none up
+	ip link set relay-wire addrgenmode none master relay-switch up
+}
+
+# one_at_a_time keeps a machine's nodes from laying and removing the wire at once.
+one_at_a_time() { { flock 9 && "$@"; } 9<"$FLEET/machines"; }
 
 plug_in() {
-	local n=0 peer source
-	ip link add relay-wire mtu 1500 type vxlan id 7401 dstport 4789 nolearning
-	while read -r _ peer; do
-		[ $((++n)) = "$(number "$NAME")" ] || printf 'fdb append %s dev relay-wire dst %s\n' "$(mac $n)" "$peer" 00:00:00:00:00:00 "$peer"
-	done <"$FLEET/machines" | bridge -batch -
+	local source
+	lay_wire
 	ip netns add "$NETNS"
 	inside sysctl -q net.ipv6.conf.default.accept_dad=0 # or it could find no IPv6 neighbour for two seconds
-	ip link add relay-port type veth peer name eth0 address "$(mac "$(number "$NAME")")" netns "$NETNS"
-	ip link add relay-switch type bridge mcast_snooping 0
-	for link in relay-switch relay-port relay-wire; do ip link set $link addrgenmode none up; done
-	ip link set relay-port master relay-switch
+	ip link add "$PORT" type veth peer name eth0 address "$(mac "$(number "$NAME")")" netns "$NETNS"
+	ip link set "$PORT" addrgenmode none up
 	heal
 	ip -n "$NETNS" -batch - <<-END
 		link set lo up
 		link set eth0 up
-		addr add $ADDR/24 dev eth0
+		addr add $ADDR/16 dev eth0
 		addr add $(addr6 "$NAME")/64 dev eth0 nodad
 	END
 	if [ "$ROLE" = client ]; then
 		for source in $(sources "$NAME"); do ip -n "$NETNS" addr add "$source" dev lo; done
 	fi
+	# A kernel learns 1,024 neighbours for all its namespaces together, and each question would go to every node.
+	if [ -n "$(cut -d' ' -f2 "$FLEET/machines" | sort | uniq -d)" ]; then
+		awk '{ printf "neigh replace 198.18.%d.%d lladdr 02:00:00:00:%02x:%02x dev eth0\n", NR / 256, NR % 256, NR / 256, NR % 256 }' "$FLEET/machines" | ip -n "$NETNS" -batch -
+	fi
 }
 
-cut_off() { ip link set relay-wire nomaster; }
-heal() { ip link set relay-wire master relay-switch; }
-unplug() { for link in relay-wire relay-port relay-switch; do ip link del $link 2>/dev/null || true; done; }
+cut_off() { ip link set "$PORT" nomaster; }
+heal() { ip link set "$PORT" master relay-switch; }
+
+unplug() {
+	ip link del "$PORT" 2>/dev/null || true
+	[[ $(ip -br link) == *relay-port* ]] || for link in relay-wire relay-switch; do ip link del $link 2>/dev/null || true; done
+}
 
 # tune sets the namespace's sysctls. Each flow keeps to one of several equal routes.
 tune() {
@@ -85,8 +105,8 @@ host_conf() {
 		stock_conf 65002 300 none
 	else
 		stock_conf 65003 300 'where source = RTS_STATIC'
-		echo "protocol static { ipv4; route 198.19.$(number "$NAME").0/24 blackhole; }"
-		echo "protocol static { ipv6; route 2001:db8:2:$(number "$NAME")::/64 blackhole; }"
+		echo "protocol static { ipv4; route 198.19.$(rank "$NAME").0/24 blackhole; }"
+		echo "protocol static { ipv6; route 2001:db8:2:$(rank "$NAME")::/64 blackhole; }"
 	fi
 	printf 'protocol bgp from peer { neighbor %s as 65000; }\n' $(addrs router)
 }

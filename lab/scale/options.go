@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"math/bits"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/tidewater/relay/server/lab"
@@ -18,6 +20,9 @@ const connsPerClient = 200_000
 // Options describe a run.
 type Options struct {
 	Fleet      lab.Options   `json:"fleet"`
+	Trials     []string      `json:"trials"`
+	Warned     int           `json:"warned"`    // gateways, in the trials that warn some; zero for a sixth
+	Notice     time.Duration `json:"notice_ns"` // that they get
 	Parallel   int           `json:"parallel"`
 	Within     time.Duration `json:"within_ns"` // each drain's pace
 	PerGateway int           `json:"connections_per_gateway"`
@@ -33,7 +38,8 @@ type Options struct {
 // Defaults is Tidewater's fleet. Its gateways are off for long enough to be missed by the fronts, as in a real reboot.
 func Defaults() Options {
 	return Options{
-		Fleet:    lab.Options{Gateways: 500, Fronts: 40, Stores: 1, Workers: 1, EchoOnly: true},
+		Fleet:  lab.Options{Gateways: 500, Fronts: 40, Stores: 1, Workers: 1, EchoOnly: true},
+		Trials: []string{Roll}, Notice: 15 * time.Second,
 		Parallel: 25, PerGateway: 1000, Every: 20 * time.Second, Off: 10 * time.Second, Rest: 5 * time.Second,
 	}
 }
@@ -41,7 +47,15 @@ func Defaults() Options {
 // Validate says what is wrong with the options, apart from what the lab would refuse.
 func (o Options) Validate() error {
 	switch {
-	case o.Parallel < 1 || o.Parallel > o.Fleet.Gateways/2:
+	case len(o.Trials) == 0 || slices.ContainsFunc(o.trials(), func(t string) bool { return !slices.Contains(AllTrials, t) }):
+		return errors.New("--trials takes all, or some of " + strings.Join(AllTrials, ","))
+	case o.Fleet.Gateways < 2 || o.Warned < 0 || o.Warned >= o.Fleet.Gateways || o.Notice <= 0:
+		return errors.New("--warned must leave a gateway, and --notice must be positive")
+	case o.Fleet.Fronts < 2 && (o.has(Faults) || o.has(Zone)):
+		return errors.New("the trials faults and zone need two fronts or more")
+	case o.Control && !o.onlyRolls():
+		return errors.New("--control stands in for the roll: leave out --trials")
+	case o.has(Roll) && (o.Parallel < 1 || o.Parallel > o.Fleet.Gateways/2):
 		return errors.New("--parallel must be from 1 to half of the gateways")
 	case o.PerGateway < 1 || o.PerGateway > 10_000:
 		return errors.New("--per-gateway must be from 1 to 10,000")
@@ -53,7 +67,21 @@ func (o Options) Validate() error {
 	return nil
 }
 
+func (o Options) trials() []string {
+	if slices.Equal(o.Trials, []string{"all"}) {
+		return AllTrials
+	}
+	return o.Trials
+}
+
+func (o Options) has(trial string) bool { return slices.Contains(o.trials(), trial) }
+func (o Options) onlyRolls() bool       { return slices.Equal(o.Trials, []string{Roll}) }
+
 func (o Options) resolved() Options {
+	if o.Trials = o.trials(); o.has(Faults) || o.has(Zone) {
+		o.Fleet.Stores, o.Fleet.Zones = max(o.Fleet.Stores, 3), 3
+	}
+	o.Warned = cmp.Or(o.Warned, (o.Fleet.Gateways+5)/6)
 	o.Fleet.Buckets = cmp.Or(o.Fleet.Buckets, 1<<bits.Len(uint(o.Fleet.Gateways*bucketsPerGateway-1)))
 	o.Fleet.Clients = 1 + o.connections()/connsPerClient
 	return o

@@ -34,7 +34,7 @@ func TestALossOrAnUnfinishedRollFailsTheRun(t *testing.T) {
 		"the roll stopped": {[]history.Record{{}}, 1, errors.New("a hook failed"), false},
 	} {
 		r := Report{
-			Options: Options{Fleet: lab.Options{Gateways: 1}, PerGateway: 1},
+			Options: Options{Fleet: lab.Options{Gateways: 1}, PerGateway: 1, Trials: []string{Roll}},
 			Roll:    fleet.Roll{Patched: []string{"gw1"}, Moved: c.moved}, Steering: Steering{Writes: 1},
 		}
 		if r.judge(c.records, c.err); r.Passed != c.passes {

@@ -3,6 +3,7 @@ package scale
 import (
 	"bytes"
 	"encoding/json"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -32,16 +33,22 @@ type commit struct {
 // lags holds, for each commit, how late each front applied it.
 type lags map[commit][]time.Duration
 
-func steeringDelay(lab lab.Status) (Steering, error) {
-	all, fronts := lags{}, lab.Role("front")
-	for _, front := range fronts {
+func readLags(lab lab.Status) (lags, error) {
+	all := lags{}
+	for _, front := range lab.Role("front") {
 		log, err := os.ReadFile(filepath.Join(lab.Dir, "nodes", front.Name, "log", "front.log"))
 		if err != nil {
-			return Steering{}, err
+			return nil, err
 		}
 		all.read(log)
 	}
-	return all.sum(len(fronts)), nil
+	return all, nil
+}
+
+func (l lags) in(w window) lags {
+	l = maps.Clone(l)
+	maps.DeleteFunc(l, func(c commit, _ []time.Duration) bool { return c.At < w.began.UnixNano() || c.At > w.ended.UnixNano() })
+	return l
 }
 
 func (l lags) read(log []byte) {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/tidewater/relay/server/internal/core/handoff"
@@ -31,6 +32,7 @@ type agent struct {
 	links         map[handoff.WorkerID]*link
 	borrowed      map[socketKey]*borrowed
 	suspended     map[handoff.Loan]*borrowed
+	connecting    map[handoff.ID]*socket
 	restored      map[*tuple]handoff.Conn // the last snapshot of each, while its bucket stays here
 	undecided     int                     // of the operator's handoffs
 	operating     bool
@@ -41,11 +43,17 @@ func (h *host) startAgent() {
 	a := &agent{
 		process: process{host: h}, tickAt: math.MaxInt64,
 		links: map[handoff.WorkerID]*link{}, borrowed: map[socketKey]*borrowed{}, suspended: map[handoff.Loan]*borrowed{},
-		restored: map[*tuple]handoff.Conn{},
+		restored: map[*tuple]handoff.Conn{}, connecting: map[handoff.ID]*socket{},
 	}
-	h.agent = a
+	h.agent, h.gate.undecided = a, nil
+	clear(h.gate.reserved)
 	h.logf("%v starts an agent", h)
-	config := handoff.Config{Self: h.self, Layout: h.layout, FirstID: handoff.ID(1000 * h.name())}
+	for _, r := range h.gate.records {
+		if r.Phase == steering.Committed && r.Peer != h.self {
+			h.gate.committed[handoff.ID(r.ID)] = true
+		}
+	}
+	config := handoff.Config{Self: h.self, Layout: h.layout, Egress: h.legTuples, FirstID: handoff.ID(1000 * h.name())}
 	a.node, a.actions = handoff.Recover(config, h.now, h.remains())
 	if len(h.gate.records) > 0 {
 		h.activity[Recoveries]++
@@ -58,7 +66,8 @@ func (h *host) remains() handoff.Leftovers {
 	r := handoff.Leftovers{
 		Buckets: map[steering.Bucket]steering.Route{}, Flows: map[steering.Flow]steering.Route{},
 		Records: maps.Clone(h.gate.records), SentCookies: h.kernel.sentCookies, StandIns: h.gate.standIns, Owed: h.gate.owed,
-		Awaited: h.gate.awaited, Birth: h.gate.birth,
+		Awaited: h.gate.awaited, Hearing: h.gate.hearing, Ended: h.gate.allEnded(), LastAck: h.gate.lastAck,
+		Opening: h.gate.opening, Openings: slices.Clone(h.gate.kept),
 	}
 	for b, route := range h.gate.buckets {
 		if route.Kind != steering.Unknown {
@@ -145,13 +154,14 @@ func shift[T any](queue *[]T) T {
 }
 
 func (a *agent) armTick() {
-	interval := max(a.node.TickInterval(), a.coarseness) + a.slack()/2
+	due := a.now + max(a.node.TickInterval(), a.coarseness)
+	interval := due - a.now + a.slack()/2
 	if at := a.now + interval; at < a.tickAt {
 		a.tickAt = at
 		a.later(interval, func() {
 			if a.tickAt == at {
 				a.tickAt = math.MaxInt64
-				a.post(handoff.Tick{})
+				a.post(handoff.Tick{Late: a.now - due})
 			}
 		})
 	}
@@ -159,7 +169,6 @@ func (a *agent) armTick() {
 
 func (a *agent) readHandshakes() {
 	for _, note := range a.gate.notes {
-		a.gate.births[note.Flow] = note.At
 		a.step(note)
 	}
 	a.gate.notes = nil
@@ -170,7 +179,7 @@ func (a *agent) apply(ev handoff.Event) {
 		ev = a.plant.event(a, ev)
 	}
 	a.actions = a.node.Step(a.now, ev)
-	if a.tracing() && (len(a.actions) > 0 || ev != handoff.Event(handoff.Tick{})) {
+	if _, tick := ev.(handoff.Tick); a.tracing() && (len(a.actions) > 0 || !tick) {
 		a.logf("%v <- %s", a.host, trace.Describe(ev))
 	}
 }
@@ -210,10 +219,24 @@ func (a *agent) perform(action handoff.Action) {
 			a.activity[Relistings]++
 		}
 		a.gate.flows[a.tupleOf(do.Flow).index] = do.Route
+	case handoff.KeepEnded:
+		for _, e := range do.Ended {
+			a.gate.ended[e.Key()] = e
+		}
+	case handoff.ForgetEnded:
+		for _, key := range do.Keys {
+			delete(a.gate.ended, key)
+		}
+	case handoff.Reserve:
+		a.gate.reserved[do.Flow] = do.Until
+	case handoff.FenceSynAcks:
+		a.gate.undecided = do.Flows
 	case handoff.CopyTo:
 		a.gate.holders[do.Bucket] = do
 	case handoff.AwaitLatecomers:
-		a.gate.awaited[do.Bucket] = do
+		a.gate.awaited[do.Bucket], a.gate.taken[do.Bucket] = do.Until, do.Taken
+	case handoff.StopAwaiting:
+		delete(a.gate.awaited, do.Bucket)
 	case handoff.Flush:
 		a.readHandshakes()
 		a.step(handoff.Flushed(do))
@@ -225,12 +248,27 @@ func (a *agent) perform(action handoff.Action) {
 		for _, f := range do.Flows {
 			a.kernel.destroy(a.tupleOf(f))
 		}
-	case handoff.RepeatSynAck:
-		if s := a.kernel.sockets[a.tupleOf(do.Flow).index]; s != nil && s.state == handoff.HalfOpen {
+	case handoff.KeepOpening:
+		a.keepOpening(do.Opening)
+	case handoff.ForgetOpening:
+		a.gate.forgetOpening(do.OpeningKey)
+	case handoff.ReadAcks:
+		a.step(handoff.Acknowledged{Keys: a.gate.acked})
+		a.gate.acked = nil
+	case handoff.Prompt:
+		a.prompt(do.Opening)
+	case handoff.Establish:
+		a.establish(do)
+	case handoff.SendKeepalive:
+		if s := a.kernel.sockets[a.tupleOf(do.Flow).index]; s != nil && s.state == handoff.Open {
 			s.send(true)
 		}
 	case handoff.Yield:
 		a.yield(do)
+	case handoff.Connect:
+		a.connectLeg(do)
+	case handoff.Dialed:
+		a.dialed(do)
 	case handoff.Poll:
 		a.links[do.Worker].tell(nil, func(w *worker) { w.yield(handoff.Loan{Handoff: do.ID, Worker: do.Worker}) })
 	case handoff.Survey:
@@ -246,6 +284,9 @@ func (a *agent) perform(action handoff.Action) {
 	case handoff.Release:
 		a.release(do)
 	case handoff.Message:
+		if o, ok := do.Body.(handoff.Offer); ok && o.FollowUp && len(o.Claims) > 1 {
+			a.activity[SharedFollowUps]++
+		}
 		a.send(do)
 	case handoff.Publish:
 		a.member.nudge()

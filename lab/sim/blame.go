@@ -11,7 +11,7 @@ import (
 // A connection may be reset only if it is excused, and only a death excuses it:
 //
 //   - of the worker or the host that has it;
-//   - of the owner of its bucket, once both ends have closed it, if that had a route for it;
+//   - of the owner of its bucket, once both ends have closed it, if that had a route or numbers for it;
 //   - of a source that has committed, before its target has heard;
 //   - of a target, or its worker, whose vote the source then commits on.
 //
@@ -58,16 +58,6 @@ func (h *host) noteGreeting(c *conn) {
 	})
 }
 
-// noteSent excuses a forgotten handshake that no gateway has served, if its wait may have been cut short (S15b).
-// Nobody waits for one after a cession, a failover, a restart of an agent or the loss of the store.
-func (c *conn) noteSent(s segment) {
-	upsets := c.activity[AgentKills] + c.activity[Unhearings] + c.activity[Inheritances] + c.activity[Wipes]
-	if s.rst && c.forgotten && !c.served && upsets > 0 {
-		c.excuse("its handshake was forgotten")
-	}
-	c.served = c.served || !s.syn && !s.rst
-}
-
 // giveUp runs when a kernel or an agent ends s.
 func (s *socket) giveUp() {
 	if s.conn.slow && s.conn.home == nil {
@@ -99,15 +89,16 @@ func (h *host) blame() {
 		if c.home != nil && h.owesDecision(c) {
 			c.excuse("its source died before the commit had left")
 		}
-		if c.home != nil && c.home.finished() && h.standsInFor(c.tuple) {
+		if c.home != nil && c.home.finished() && h.standsInFor(c) {
 			c.excuse("the owner that stood in for its TIME_WAIT died")
 		}
 	}
 }
 
-func (h *host) standsInFor(t *tuple) bool {
-	kind := h.gate.buckets[t.bucket].Kind
-	return (kind == steering.Local || kind == steering.InHandoff) && h.gate.flows[t.index].Kind != steering.Unknown
+func (h *host) standsInFor(c *conn) bool {
+	kind := h.gate.buckets[c.bucket].Kind
+	return (kind == steering.Local || kind == steering.InHandoff) &&
+		(h.gate.flows[c.index].Kind != steering.Unknown || h.gate.knowsEnded(c) || h.gate.mayHaveEnded(c.tuple))
 }
 
 // owesDecision reports whether h has committed c to a target that has not heard.
@@ -127,7 +118,9 @@ func (h *host) noteDecision(slot steering.Slot, r steering.Record) {
 		return
 	}
 	if r.Phase == steering.Active {
-		h.attempt(r.ID).activated = true
+		if h.attempt(r.ID).activated = true; r.Peer.Addr == h.addr {
+			h.noteFinished(handoff.ID(r.ID))
+		}
 		return
 	}
 	h.attempt(r.ID).committed = true

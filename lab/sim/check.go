@@ -17,11 +17,12 @@ const (
 	OneSender        Promise = "at most one gateway can send for a connection"
 	OneServer        Promise = "at most one worker serves a connection"
 	ExactlyOnce      Promise = "every acknowledged byte is consumed exactly once, in order"
+	WholeGroups      Promise = "a client and its legs are never parted"
 	NoReset          Promise = "only a death costs a connection"
 	Forwarding       Promise = "a past owner forwards until the fronts have caught up"
 	SafeDrain        Promise = "a drained gateway can be powered off"
 	Settles          Promise = "everything settles once healed"
-	Grace            Promise = "nobody is declared dead within its grace period, or while many are unheard"
+	Grace            Promise = "nobody is declared dead within its grace period, which is longer while many are unheard"
 	FailsStatic      Promise = "clients do not wait for the control plane"
 	NewClientsServed Promise = "an unheard gateway's new clients are served within 15 s"
 	DrainsGoOn       Promise = "other drains do not wait for an unheard gateway"
@@ -49,15 +50,15 @@ func (w *world) fail(p Promise, format string, args ...any) {
 
 // A record is the truth about a connection, which no party to it can see.
 type record struct {
-	sockets   []*socket // every one that it has had
-	home      *socket   // the one that counts: the first, or that of the last commit
-	greeters  []*host   // those that answered its SYN
-	consumed  int
-	promised  endpoint // the most that any gateway has sent or acknowledged
-	slow      bool     // its handshake has had the time that it is promised
-	excused   bool
-	forgotten bool // its handshake, by an agent
-	served    bool // a gateway has acknowledged or sent it a byte
+	sockets  []*socket // every one that it has had
+	home     *socket   // the one that counts: the first, or that of the last commit
+	greeters []*host   // those that answered its SYN
+	lateISNs []uint32  // drawn by its SYNs that came after it had connected, which no server can tell from a new client's
+	consumed int
+	promised endpoint // the most that any gateway has sent or acknowledged
+	slow     bool     // its handshake has had the time that it is promised
+	excused  bool
+	dropped  bool // its application has closed it
 }
 
 // checkSenders runs after every change to a gate or to a socket in a handoff.

@@ -15,6 +15,7 @@ type tuple struct {
 	index  int
 	flow   steering.Flow
 	bucket steering.Bucket
+	latest *conn // that the backend has accepted, if it is for legs
 }
 
 // A conn is a client of an echo service, and all that is known of its connection.
@@ -35,6 +36,9 @@ type conn struct {
 	closedAt    time.Duration
 	servedAt    time.Duration // when a server last answered
 
+	client *conn   // if this is the backend of a leg
+	legs   []*conn // that a worker has had
+
 	done, reset bool
 	record
 }
@@ -52,7 +56,7 @@ func (w *world) addTuple() *tuple {
 func (w *world) tupleOf(f steering.Flow) *tuple { return w.tuples[f.Client.Port()-1] }
 
 func (w *world) connect(t *tuple) *conn {
-	if w.healed {
+	if w.healed || t.isLeg() {
 		return nil
 	}
 	c := &conn{
@@ -62,13 +66,7 @@ func (w *world) connect(t *tuple) *conn {
 	if w.sloth > 1 {
 		c.pace = w.between(50*ms, 150*ms) * w.sloth
 	}
-	if w.chance(w.churn) {
-		if w.chance(0.5) {
-			c.serverQuota = 1 + w.dice.IntN(12)
-		} else {
-			c.quitAt = w.now + w.between(0, 200*ms)*w.sloth*w.sloth/2
-		}
-	}
+	c.planEnd()
 	w.conns = append(w.conns, c)
 	w.logf("%v connects, in bucket%d (ghost=%t cookie=%t)", c, c.bucket, c.ghost, c.cookie)
 	if c.ghost {
@@ -78,6 +76,16 @@ func (w *world) connect(t *tuple) *conn {
 		c.tick()
 	}
 	return c
+}
+
+func (c *conn) planEnd() {
+	if c.chance(c.churn) {
+		if c.chance(0.5) {
+			c.serverQuota = 1 + c.dice.IntN(12)
+		} else {
+			c.quitAt = c.now + c.between(0, 200*ms)*c.sloth*c.sloth/2
+		}
+	}
 }
 
 // lastAckTimeout is how long a client waits to have its last FIN acknowledged.
@@ -131,6 +139,8 @@ func (c *conn) receive(s segment) {
 			c.checkReset()
 			c.finish()
 		}
+	case c.isLeg() && c.isn == 0:
+		c.acceptLeg(s)
 	case s.syn && c.isn == 0:
 		c.isn, c.written, c.servedAt = s.isn, 1, c.now
 		c.send(true)

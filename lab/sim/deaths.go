@@ -16,6 +16,7 @@ type silence struct {
 	heardAt     time.Duration // when it last answered a heartbeat
 	countedFrom time.Duration // when a front last learned that it is new, or undrained
 	graceFrom   time.Duration
+	extra       time.Duration // that it has had since, as one of many
 	overdueAt   time.Duration // when its grace period was last seen to be over
 }
 
@@ -38,9 +39,15 @@ func (w *world) observeSilences() {
 		}
 	}
 	for _, m := range w.machines {
-		if m.graceFrom = max(m.graceFrom, m.heardAt); lost > 1 { // of so few, that is more than a tenth
-			m.graceFrom = w.now
-		} else if w.now >= m.graceFrom+w.grace-time.Second {
+		switch {
+		case lost > 1 && 2*lost >= len(w.machines):
+			m.graceFrom, m.extra = w.now, 0
+		case m.heardAt > m.graceFrom:
+			m.graceFrom, m.extra = m.heardAt, 0
+		case lost > 1: // of so few, that is more than a tenth
+			m.extra += failover.Round / 2 * 2 / 3
+		}
+		if w.now >= m.graceFrom+m.extra+w.grace-time.Second {
 			m.overdueAt = w.now
 		}
 	}
@@ -73,8 +80,8 @@ type sentence struct {
 
 func (h *host) judge(v failover.Verdict) sentence {
 	generation, heardAt, graceFrom := h.store.generation, h.heardAt, h.graceFrom
-	vacant := v.From.Incarnation == fleet.Missing && (v.From.Mode == fleet.Drained || h.doomed || h.neverServed())
-	early := !vacant && (h.overdueAt == 0 || h.now > h.overdueAt+lateVerdict)
+	again := v.From.Incarnation == fleet.Missing && h.doomed // the store lost the first verdict
+	early := !again && (h.overdueAt == 0 || h.now > h.overdueAt+lateVerdict)
 	return sentence{generation, func() {
 		if v.To.Life == fleet.Dead {
 			h.buriedIn = generation
@@ -83,13 +90,6 @@ func (h *host) judge(v failover.Verdict) sentence {
 		}
 		h.blame()
 	}}
-}
-
-// neverServed reports whether h has booted unseen by the fronts, which all still refuse its last life. They cannot tell it from that one.
-func (h *host) neverServed() bool {
-	return h.gate.leasedUntil == 0 &&
-		!slices.ContainsFunc(h.fronts, func(f *front) bool { return f.vouches(h.machine) }) &&
-		!slices.ContainsFunc(h.conns, func(c *conn) bool { return c.home != nil && c.home.host == h || slices.Contains(c.greeters, h) })
 }
 
 // noteJoined runs when h hears that a store has registered it. If that store has been lost since,

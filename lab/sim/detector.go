@@ -1,7 +1,7 @@
 package sim
 
 import (
-	"slices"
+	"net/netip"
 	"time"
 
 	"github.com/tidewater/relay/server/internal/core/failover"
@@ -25,7 +25,14 @@ func (f *front) round() {
 		f.detector, f.answers = failover.NewDetector(f.grace), nil
 		return
 	}
-	h := f.detector.Round(f.members, f.answers, f.vacant)
+	var silent []string
+	for _, other := range f.fronts {
+		if other != f && (other.isCut() || f.isCut()) {
+			silent = append(silent, other.String())
+		}
+	}
+	f.detector.MissFronts(silent)
+	h := f.detector.Round(f.members, f.answers, f.last, f.wasDead, f.bucketsOf) // nothing here makes hearsay
 	if f.answers = f.answers[:0]; len(h.Suspects) > 0 {
 		f.suspiciousAt = f.now
 	}
@@ -38,8 +45,12 @@ func (f *front) round() {
 		return
 	}
 	f.store.reports[f.index] = report{h.Report, f.now + presenceTTL}
+	if failover.KnowsDeaths(f.members, f.store.members) || f.now < f.reportedUntil {
+		f.reportedUntil = f.now + presenceTTL
+	}
 	f.markDyingAgain()
-	for _, v := range failover.Verdicts(failover.Accused(f.members, h), h, f.evidence(h)) {
+	f.last = f.evidence(h)
+	for _, v := range failover.Verdicts(failover.Accused(f.members, h), h, f.last) {
 		f.after(f.between(0, oneOf(&f.clock, f.latency, f.latency, 200*ms)), f.store.judge(v))
 	}
 }
@@ -58,8 +69,15 @@ func (f *front) markDyingAgain() {
 	}
 }
 
-func (f *front) vacant(g fleet.Gateway) bool {
-	return !f.vouches(f.machineAt(g.Addr)) || g.Mode == fleet.Drained && !slices.ContainsFunc(f.table, func(s steerage) bool { return s.owner == g.Addr })
+func (f *front) wasDead(g fleet.Gateway) bool { return !f.vouches(f.machineAt(g.Addr)) }
+
+func (f *front) bucketsOf(gateway netip.Addr) (n uint64) {
+	for _, s := range f.table {
+		if s.owner == gateway {
+			n++
+		}
+	}
+	return n
 }
 
 func (f *front) evidence(h failover.Hearing) failover.Evidence {

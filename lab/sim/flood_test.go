@@ -16,7 +16,7 @@ func TestFloods(t *testing.T) {
 		}
 		return
 	}
-	total := runManyWith(t, plant{event: forgetCookies}, *firstSeed, *schedules/4)
+	total := runManyWith(t, Options{plant: plant{event: forgetCookies}}, *firstSeed, *schedules/4)
 	t.Logf("%12d %s, in %d more schedules", total[Latecomers], Latecomers, *schedules/4)
 	if want := int(*schedules) / 500; !t.Failed() && total[Latecomers] < want {
 		t.Errorf("only %d %s, and %d are needed to prove anything", total[Latecomers], Latecomers, want)
@@ -32,9 +32,6 @@ func forgetCookies(a *agent, ev handoff.Event) handoff.Event {
 	tuple := a.tupleOf(h.Flow)
 	if route := a.gate.buckets[tuple.bucket]; route.Kind != steering.Local || route.Quiet || a.gate.flows[tuple.index].Kind != steering.Unknown {
 		return ev
-	}
-	for _, c := range a.conns {
-		c.forgotten = c.forgotten || c.tuple == tuple && (c.home == nil || c.home.host == a.host)
 	}
 	return handoff.Missed{}
 }

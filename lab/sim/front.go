@@ -16,6 +16,7 @@ import (
 type front struct {
 	*world
 	index   int
+	home    *machine // the gateway whose host it shares, if any
 	table   []steerage
 	pending []int64 // the revisions on their way
 	behind  bool    // it has missed some, and will read everything afresh
@@ -26,8 +27,11 @@ type front struct {
 	refused    map[netip.Addr]steering.Peer // in the kernel, which needs no daemon
 
 	detector     *failover.Detector
+	last         failover.Evidence
 	answers      []failover.Answer
 	suspiciousAt time.Duration // when it last found a gateway silent
+
+	reportedUntil time.Duration // no death can go without it
 
 	daemonUntil time.Duration // its daemon is down until then
 	storeUntil  time.Duration // it is cut off from the store
@@ -56,6 +60,11 @@ func (f *front) isCut() bool { return f.now < f.cutUntil }
 func (f *front) vouches(m *machine) bool {
 	_, refused := f.refused[m.addr]
 	return !refused
+}
+
+// sure is liveness/standing.h. The routers here use every front that is not cut off. The word of the only front is that of all.
+func (f *front) sure() bool {
+	return f.now < f.reportedUntil || f.cutUntil == 0 || f.now > f.cutUntil+failover.LateAnswer || len(f.fronts) == 1
 }
 
 // see never vouches again for an incarnation that it has refused, though the store forgets.

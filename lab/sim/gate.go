@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"cmp"
 	"net/netip"
 	"slices"
 	"time"
@@ -14,46 +13,49 @@ const maxHops = 32
 
 // A gate is server/internal/kernel/datapath/bpf/gate.c and its hold.
 type gate struct {
-	host    *host
-	buckets []steering.Route
-	flows   []steering.Route // by tuple
-	records map[steering.Slot]steering.Record
-	held    map[steering.Slot][]packet      // in the agent's memory
-	births  map[steering.Flow]time.Duration // as the agents have noted them
-	greeted map[greeting]time.Duration      // when each was first sent
-	notes   []handoff.Handshake
-	awaited map[steering.Bucket]handoff.AwaitLatecomers
-	holders map[steering.Bucket]handoff.CopyTo
-	owned   []bool // by bucket, at any time
+	host      *host
+	buckets   []steering.Route
+	flows     []steering.Route // by tuple
+	records   map[steering.Slot]steering.Record
+	held      map[steering.Slot][]packet // in the agent's memory
+	notes     []handoff.Handshake
+	awaited   map[steering.Bucket]time.Duration
+	taken     map[steering.Bucket][]steering.Flow
+	holders   map[steering.Bucket]handoff.CopyTo
+	ended     map[steering.EndedKey]steering.Ended
+	committed map[handoff.ID]bool // as a new agent found them
+	undecided []steering.Flow
+	owned     []bool // by bucket, at any time
 
-	answered []*conn // by tuple: whose SYN was, last
+	openings map[steering.Flow]steering.Opening
+	reserved map[steering.Flow]time.Duration
+	answered map[steering.Flow]*conn // whose SYN was, last
+	kept     []steering.Opening
+	past     []steering.OpeningKey
+	acked    []steering.OpeningKey
 
 	standIns handoff.StandIns // pinned beside it
 	owed     handoff.Owed     // likewise
 
 	leasedUntil, resetsUntil time.Duration
-}
-
-// A greeting is a SYN-ACK.
-type greeting struct {
-	conn *conn
-	isn  uint64
+	toldOfDeath              bool
 }
 
 func (h *host) openGate() {
 	h.gate = gate{
 		host: h, buckets: make([]steering.Route, h.layout.Buckets), owned: make([]bool, h.layout.Buckets),
-		flows: make([]steering.Route, len(h.tuples)), answered: make([]*conn, len(h.tuples)),
-		awaited: map[steering.Bucket]handoff.AwaitLatecomers{}, greeted: map[greeting]time.Duration{},
-		holders: map[steering.Bucket]handoff.CopyTo{},
-		records: map[steering.Slot]steering.Record{}, held: map[steering.Slot][]packet{}, births: map[steering.Flow]time.Duration{},
+		flows: make([]steering.Route, len(h.tuples)), openings: map[steering.Flow]steering.Opening{},
+		reserved: map[steering.Flow]time.Duration{}, answered: map[steering.Flow]*conn{},
+		awaited: map[steering.Bucket]time.Duration{}, taken: map[steering.Bucket][]steering.Flow{}, committed: map[handoff.ID]bool{},
+		holders: map[steering.Bucket]handoff.CopyTo{}, ended: map[steering.EndedKey]steering.Ended{},
+		records: map[steering.Slot]steering.Record{}, held: map[steering.Slot][]packet{},
 	}
 }
 
 // decide returns a tuple's route, and the record that it follows, if any.
 func (g *gate) decide(t *tuple) (route steering.Route, r steering.Record, byFlow bool) {
 	route = g.flows[t.index]
-	if byFlow = route.Kind != steering.Unknown && route.Kind != steering.Quiet; !byFlow {
+	if byFlow = route.Kind != steering.Unknown; !byFlow {
 		route = g.buckets[t.bucket]
 	}
 	if route.Kind == steering.InHandoff {
@@ -66,12 +68,12 @@ func (g *gate) ingress(p packet) {
 	route, r, byFlow := g.decide(p.conn.tuple)
 	side := p.copy && p.hops == maxHops
 	switch p.copy = p.copy && !byFlow; {
-	case side && g.host.kernel.sight(p.conn.tuple).State != handoff.Open:
 	case p.copy && g.mayBeLatecomer(p, route):
 		if g.deliver(p, route); g.host.kernel.sight(p.conn.tuple).State == handoff.Open {
 			g.host.activity[Latecomers]++
 			g.notes = append(g.notes, handoff.Handshake{Flow: p.conn.flow, Cookie: true, At: g.host.now})
 		}
+	case side && g.host.kernel.sight(p.conn.tuple).State != handoff.Open:
 	case p.copy && (route.Kind == steering.Unknown || route.Epoch >= p.epoch && !g.mayCatchUp(p, route, r)):
 	case route.Kind == steering.Unknown:
 		g.host.checkForwarding(p)
@@ -80,7 +82,6 @@ func (g *gate) ingress(p packet) {
 	case r.Phase == steering.Committed:
 		g.forward(p, r.Peer.Addr, route.Epoch)
 	case byFlow && p.syn && route.IsSealed(g.host.now):
-	case byFlow && p.syn && route.IsSealedToOthers(g.host.now) && g.answered[p.conn.index] != p.conn:
 	case route.Kind == steering.Local || r.Phase == steering.Aborted || r.Phase == steering.Active:
 		if byFlow || p.copy || p.epoch <= route.Epoch {
 			g.deliver(p, route)
@@ -94,12 +95,18 @@ func (g *gate) ingress(p packet) {
 
 func (g *gate) deliver(p packet, route steering.Route) {
 	k := &g.host.kernel
-	if route.Quiet && route.Peer.IsValid() && !p.syn && k.sight(p.conn.tuple).State != handoff.Open {
+	if g.isLaterClients(p.segment) || g.answersKept(p.segment) || g.answerLate(p.segment) {
+		return
+	}
+	s, hasHolder := k.sockets[p.conn.index], route.Quiet && route.Peer.IsValid()
+	fits := s != nil && s.state == handoff.Open && s.conn == p.conn && s.isn == p.isn
+	if fits && !p.syn && !p.rst && (hasHolder || g.flows[p.conn.index].Kind != steering.Unknown) {
+		s.heard++
+	}
+	if hasHolder && !p.syn && !fits && p.hops < maxHops {
 		g.host.activity[Copies]++
+		p.copy, p.epoch, p.refused = true, route.Epoch, !p.rst && k.refuses(p.segment)
 		g.sendSideCopies(p, route)
-		if p.copy, p.epoch = true, route.Epoch; !p.rst && k.refuses(p.segment) {
-			p.refusedBy = g.host.self.Addr
-		}
 		g.forward(p, route.Peer, route.Epoch)
 	}
 	k.receive(p.segment)
@@ -121,8 +128,8 @@ func (g *gate) mayCatchUp(p packet, route steering.Route, r steering.Record) boo
 }
 
 func (g *gate) mayBeLatecomer(p packet, route steering.Route) bool {
-	w := g.awaited[p.conn.bucket]
-	return route.Kind == steering.Forward && p.refusedBy == route.Peer && p.epoch == route.Epoch && w.Epoch == route.Epoch && g.host.now < w.Until
+	b := p.conn.bucket
+	return route.Kind == steering.Forward && p.refused && g.host.now < g.awaited[b] && !slices.Contains(g.taken[b], p.conn.flow)
 }
 
 func (g *gate) forward(p packet, to netip.Addr, epoch steering.Epoch) {
@@ -139,7 +146,9 @@ func (g *gate) forward(p packet, to netip.Addr, epoch steering.Epoch) {
 func (g *gate) routes(s segment) bool {
 	route, r, _ := g.decide(s.conn.tuple)
 	switch {
-	case g.host.off, s.rst && g.flows[s.conn.index].Kind == steering.Quiet, s.socketless && !g.mayReset(s.conn.bucket):
+	case g.host.off, s.socketless && (!g.mayReset(s.conn.bucket) || g.mayHaveEnded(s.conn.tuple)):
+		return false
+	case s.syn && slices.Contains(g.undecided, s.conn.flow):
 		return false
 	case r.Phase == steering.Holding:
 		return !s.syn
@@ -159,10 +168,9 @@ func (g *gate) lets(s segment) bool { return g.routes(s) && (s.syn || g.leased()
 
 func (g *gate) egress(s segment) {
 	h := g.host
-	if s.syn {
-		g.answered[s.conn.index] = s.conn
+	if s.syn && !s.conn.isLeg() {
+		g.noteOpening(s)
 		g.notes = append(g.notes, handoff.Handshake{Flow: s.conn.flow, Cookie: s.conn.cookie, At: h.now})
-		g.greeted[greeting{s.conn, s.isn}] = cmp.Or(g.greeted[greeting{s.conn, s.isn}], h.now)
 	}
 	if g.routes(s) {
 		g.askForLease(h.fronts[int(h.now)%len(h.fronts)])
@@ -172,18 +180,16 @@ func (g *gate) egress(s segment) {
 		h.logf("%v   sends %v (fenced=%t)", h, s, !lets)
 	}
 	if lets {
-		s.conn.noteSent(s)
 		h.checkSent(s)
 		h.toClient(s)
 	}
 }
 
-// birth asks the socket first, and then what the agents have noted.
-func (g *gate) birth(f steering.Flow) time.Duration {
-	if s := g.host.kernel.sockets[g.host.tupleOf(f).index]; s != nil && s.state == handoff.Open && s.born != 0 {
-		return s.born
+func (g *gate) hearing(f steering.Flow) handoff.Hearing {
+	if s := g.host.kernel.sockets[g.host.tupleOf(f).index]; s != nil && s.state == handoff.Open {
+		return handoff.Hearing(s.id)<<16 + s.heard
 	}
-	return g.births[f]
+	return 0
 }
 
 func (g *gate) setBucket(b steering.Bucket, r steering.Route) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidewater/relay/server/internal/core/handoff"
+	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
 const (
@@ -18,7 +19,7 @@ type kernel struct {
 	host    *host
 	sockets []*socket // by tuple
 	backlog []*socket
-	secret  uint64 // its SYN cookie
+	secret  uint64 // of its SYN cookies
 
 	sentCookies bool
 }
@@ -34,16 +35,20 @@ type socket struct {
 	unsent writing // what the application has written, and TCP has yet to send
 	state  handoff.KernelState
 	since  time.Duration
-	born   time.Duration // as the gate has left it there
+	heard  handoff.Hearing // as the gate counts it
 
 	closedFirst bool
 	repair      bool
-	broken      bool // reset, discarded or destroyed
+	broken      bool  // reset, discarded or destroyed
+	discarded   bool  // or destroyed
+	dial        *dial // until a worker has it
+	ended       bool  // it was restored from a connection that had, and waking it ends it
 	descriptors int
 	holdings    []*holding
 
 	restoredBy handoff.ID
-	bereaved   bool // a worker that answered for it has died
+	leftBy     handoff.ID // as noted in the gate
+	bereaved   bool       // a worker that answered for it has died
 }
 
 func (h *host) startKernel() {
@@ -70,6 +75,10 @@ func (k *kernel) receive(seg segment) {
 	switch {
 	case seg.syn:
 		k.greet(c, s)
+	case ours && s.ended: // its input is in the cargo, and its windows are shut
+		if seg.rst {
+			s.become(handoff.NoSocket)
+		}
 	case seg.rst:
 		if ours {
 			s.abort()
@@ -77,9 +86,9 @@ func (k *kernel) receive(seg segment) {
 	case ours:
 		s.receive(seg)
 	case s != nil && s.state != handoff.HalfOpen: // out of its window
-	case s == nil && seg.isn == k.secret && c.home == nil:
+	case s == nil && k.takesCookie(seg):
 		k.host.activity[CookieHandshakes]++
-		k.open(c, k.secret, handoff.HalfOpen).receive(seg)
+		k.open(c, seg.isn, handoff.HalfOpen).receive(seg)
 	default:
 		k.host.gate.egress(segment{conn: c, isn: seg.isn, rst: true, socketless: true})
 	}
@@ -90,7 +99,22 @@ func (k *kernel) refuses(seg segment) bool {
 	if s := k.sockets[seg.conn.index]; s != nil {
 		return s.state == handoff.HalfOpen && (s.conn != seg.conn || s.isn != seg.isn)
 	}
-	return seg.isn != k.secret || seg.conn.home != nil
+	return !k.takesCookie(seg)
+}
+
+func (k *kernel) cookieFor(c *conn) uint64 {
+	cookie := 1<<31 | (k.secret<<14+uint64(c.number))&(1<<30-1)
+	if c.victim != nil { // whose number it bears
+		cookie |= 1 << 30
+	}
+	return cookie
+}
+
+// takesCookie lets one be used twice only in a wait for latecomers, where the gate must prevent that.
+func (k *kernel) takesCookie(seg segment) bool {
+	c := seg.conn
+	again := c.home != nil && c.home.host != k.host && c.home.state == handoff.Open && seg.acked == 0 && k.host.now < k.host.gate.awaited[c.bucket]
+	return seg.isn == k.cookieFor(c) && (c.home == nil || again) && !slices.Contains(k.host.gate.past, steering.OpeningKey{Flow: c.flow, Seq: uint32(seg.isn)})
 }
 
 // greet answers a SYN, for whose tuple the kernel has s.
@@ -105,7 +129,7 @@ func (k *kernel) greet(c *conn, s *socket) {
 			s.become(handoff.NoSocket)
 		}
 		k.sentCookies = true
-		k.host.gate.egress(segment{conn: c, isn: k.secret, syn: true})
+		k.host.gate.egress(segment{conn: c, isn: k.cookieFor(c), syn: true})
 	default:
 		k.open(c, k.host.name(), handoff.HalfOpen).send(true)
 	}
@@ -118,7 +142,7 @@ func (k *kernel) tick() {
 		return
 	}
 	for _, s := range k.sockets {
-		if s == nil || h.now < h.frozenUntil {
+		if s == nil || s.ended || h.now < h.frozenUntil {
 			continue
 		}
 		s.push()
@@ -158,6 +182,7 @@ func (k *kernel) sight(t *tuple) handoff.Observation {
 // destroy is SOCK_DESTROY, which sends a reset even in repair mode.
 func (k *kernel) destroy(t *tuple) {
 	if s := k.sockets[t.index]; s != nil {
+		s.discarded = s.state == handoff.Open
 		s.giveUp()
 		s.reset()
 	}
@@ -167,9 +192,14 @@ func (s *socket) receive(seg segment) {
 	k := &s.host.kernel
 	if s.state == handoff.HalfOpen {
 		s.state, s.conn.home = handoff.Open, s
-		s.born = s.host.gate.greeted[greeting{s.conn, s.isn}]
-		k.backlog = append(k.backlog, s)
-		k.offerBacklog()
+		if s.dial != nil {
+			s.dial.end(handoff.Connected{Socket: s.id})
+		} else {
+			delete(s.host.gate.openings, s.conn.flow)
+			delete(s.host.gate.reserved, s.conn.flow)
+			k.backlog = append(k.backlog, s)
+			k.offerBacklog()
+		}
 	}
 	if s.take(seg) {
 		s.send(false)
@@ -228,6 +258,13 @@ func (s *socket) abort() {
 	s.become(handoff.NoSocket)
 }
 
+// discard leaves alone the TIME_WAIT of a socket that has ended, which is another object to the kernel.
+func (s *socket) discard() {
+	if s.broken, s.discarded = true, true; s.state == handoff.Open {
+		s.become(handoff.NoSocket)
+	}
+}
+
 func (s *socket) reset() {
 	if s.state == handoff.Open {
 		s.host.gate.egress(segment{conn: s.conn, isn: s.isn, rst: true})
@@ -238,6 +275,9 @@ func (s *socket) reset() {
 // unref ends a connection that is left with no descriptor.
 func (s *socket) unref() {
 	switch s.descriptors--; {
+	case s.descriptors == 0 && s.dial != nil:
+		s.conn.excuse("its dial failed")
+		s.reset()
 	case s.descriptors > 0 || s.state != handoff.Open:
 	case s.repair:
 		s.abort()

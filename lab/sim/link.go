@@ -22,18 +22,18 @@ type pipe struct {
 	stuckUntil time.Duration
 }
 
-// A parcel's descriptor is the reader's from the moment that it is sent.
+// A parcel's descriptors are the reader's from the moment that it is sent.
 type parcel struct {
-	fd      *socket
+	fds     []*socket
 	deliver func()
 }
 
-func (p *pipe) send(fd *socket, deliver func()) {
+func (p *pipe) send(fds []*socket, deliver func()) {
 	if p.closed {
 		return
 	}
-	p.reader.dup(fd)
-	p.parcels = append(p.parcels, parcel{fd, deliver})
+	p.reader.dup(fds...)
+	p.parcels = append(p.parcels, parcel{fds, deliver})
 	if p.reader.chance(p.reader.slowLinks) {
 		p.stuckUntil = max(p.stuckUntil, p.reader.now+p.reader.between(0, 500*ms))
 	}
@@ -52,7 +52,7 @@ func (p *pipe) deliverNext() {
 func (p *pipe) shut(eof func()) {
 	kept := p.reader.dice.IntN(len(p.parcels) + 1)
 	for _, lost := range p.parcels[kept:] {
-		p.reader.close(lost.fd)
+		p.reader.close(lost.fds...)
 	}
 	p.parcels = p.parcels[:kept]
 	p.send(nil, eof)
@@ -69,17 +69,17 @@ func (l *link) cut() {
 }
 
 // call has the agent's loop run f. With no link it is lost, like any message.
-func (l *link) call(fd *socket, f func(*agent)) {
+func (l *link) call(fds []*socket, f func(*agent)) {
 	if l != nil {
-		l.up.send(fd, func() { l.agent.do(func() { f(l.agent) }) })
+		l.up.send(fds, func() { l.agent.do(func() { f(l.agent) }) })
 	}
 }
 
 func (l *link) post(ev handoff.Event) { l.call(nil, func(a *agent) { a.step(ev) }) }
 
 // tell has the worker run f.
-func (l *link) tell(fd *socket, f func(*worker)) {
+func (l *link) tell(fds []*socket, f func(*worker)) {
 	if l != nil {
-		l.down.send(fd, func() { f(l.worker) })
+		l.down.send(fds, func() { f(l.worker) })
 	}
 }

@@ -56,7 +56,7 @@ func (m *member) feed(in failover.Input) {
 		return
 	}
 	for _, ev := range out.Events {
-		if c, ok := ev.(handoff.Confirmed); ok && len(c.Claims) > 0 {
+		if c, ok := ev.(handoff.Confirmed); ok && len(c.Handoffs) > 0 && m.node.InDoubt(0) {
 			m.activity[Confirmations]++
 		}
 		m.step(ev)
@@ -89,7 +89,7 @@ func (m *member) request(r failover.Request) {
 		case errors.Is(err, errDead):
 			m.beReborn()
 		case err != nil:
-			m.tell(failover.Failed{})
+			m.tell(failover.Failed{Unanswered: errors.Is(err, errUnavailable)})
 		default:
 			m.do(func() {
 				m.registration = after
@@ -125,7 +125,7 @@ func (m *member) watch() {
 }
 
 func (m *member) reviewAdmission() {
-	admission := handoff.Admission{Draining: m.mode() == fleet.Draining}
+	admission := handoff.Admission{Draining: m.mode() == fleet.Draining, Hurried: true} // which has it go round more owners
 	if m.mode() != fleet.Serving {
 		admission.Closed = reason.NotServing.Because("it is not serving")
 	}

@@ -10,10 +10,10 @@ import (
 // A packet is a client's segment in the tunnel.
 type packet struct {
 	segment
-	epoch     steering.Epoch
-	hops      int
-	copy      bool       // from a successor that has no connection for it
-	refusedBy netip.Addr // that one, if its kernel answered with a reset
+	epoch   steering.Epoch
+	hops    int
+	copy    bool // from a successor that has no connection for it
+	refused bool // it is a copy, and its maker's kernel answered the original with a reset
 }
 
 // carry delivers something after a delay, perhaps twice, or never. It reports which.
@@ -46,10 +46,10 @@ func (w *world) toFront(s segment) {
 		return
 	}
 	m := w.machineAt(to.owner)
-	vouched := f.vouches(m)
+	vouched, sent := f.vouches(m), w.now
 	arrive := func() {
 		if h := m.current; h != nil && f.reaches(m) {
-			h.gate.hearFrom(f, vouched)
+			h.gate.hearFrom(f, vouched, sent)
 			h.gate.ingress(packet{segment: s, epoch: to.epoch})
 		}
 	}

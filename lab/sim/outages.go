@@ -20,8 +20,12 @@ type paths struct {
 
 const maxFronts = 3
 
-func (f *front) reaches(m *machine) bool { return !f.isCut() && f.now >= m.fromFront[f.index] }
-func (m *machine) reaches(f *front) bool { return !f.isCut() && m.now >= m.backToFront[f.index] }
+func (f *front) reaches(m *machine) bool {
+	return (!f.isCut() || f.home == m) && f.now >= m.fromFront[f.index]
+}
+func (m *machine) reaches(f *front) bool {
+	return (!f.isCut() || f.home == m) && m.now >= m.backToFront[f.index]
+}
 
 func (m *machine) storeBackAt() time.Duration { return max(m.store.downUntil, m.storeUntil) }
 func (m *machine) reachesStore() bool         { return m.now >= m.storeBackAt() }
@@ -143,6 +147,32 @@ func pastTheGrace(h *host) {
 		h.hiddenUntil = h.now + d
 		h.strike("a long absence", oneOf[outage](&h.clock, cutOff, freeze, cutFromTheFleet), d, h)
 	}
+}
+
+// loseZone is pastTheGrace for two at once.
+func loseZone(h *host) {
+	if others := without(h.running(), h); h.now >= h.hiddenUntil && len(others) > 0 {
+		d := 3*h.grace + h.between(0, 12*time.Second) - 4*time.Second
+		h.hiddenUntil = h.now + d
+		h.strike("the loss of its zone", oneOf[outage](&h.clock, cutOff, freeze, cutFromTheFleet, die), d, h, oneOf(&h.clock, others...))
+	}
+}
+
+// loseHost is pastTheGrace for a gateway and the front on its host, which still hear each other.
+func loseHost(h *host) {
+	i := slices.IndexFunc(h.fronts, func(f *front) bool { return f.home == h.machine })
+	if i < 0 || h.now < h.hiddenUntil {
+		return
+	}
+	f, how, d := h.fronts[i], oneOf[outage](&h.clock, cutOff, freeze, die), h.grace+h.between(0, 12*time.Second)
+	h.hiddenUntil = h.now + d
+	h.strike("the loss of its host", func(h *host, until time.Duration) {
+		how(h, until)
+		h.fromFront[i], h.backToFront[i] = 0, 0
+		extend(until, &f.cutUntil)
+		extend(until+h.between(0, 3*time.Second), &f.storeUntil)
+		extend(h.frozenUntil, &f.daemonUntil)
+	}, d, h)
 }
 
 // dieWithStore leaves nothing stored to say what the gateway was doing.

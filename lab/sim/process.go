@@ -31,17 +31,21 @@ func (p *process) wakesAt() time.Duration { return max(p.pausedUntil, p.frozenUn
 
 func (p *process) pause(d time.Duration) { p.pausedUntil = max(p.pausedUntil, p.now+d) }
 
-func (p *process) dup(s *socket) {
-	if s != nil && !p.dead {
-		s.descriptors++
-		p.descriptors = append(p.descriptors, s)
+func (p *process) dup(sockets ...*socket) {
+	for _, s := range sockets {
+		if !p.dead {
+			s.descriptors++
+			p.descriptors = append(p.descriptors, s)
+		}
 	}
 }
 
-func (p *process) close(s *socket) {
-	if i := slices.Index(p.descriptors, s); i >= 0 {
-		p.descriptors = slices.Delete(p.descriptors, i, i+1)
-		s.unref()
+func (p *process) close(sockets ...*socket) {
+	for _, s := range sockets {
+		if i := slices.Index(p.descriptors, s); i >= 0 {
+			p.descriptors = slices.Delete(p.descriptors, i, i+1)
+			s.unref()
+		}
 	}
 }
 

@@ -122,7 +122,11 @@ func (s *store) join(h *host, j failover.Join) (failover.Input, error) {
 }
 
 func (s *store) write(h *host, w failover.Write, t registration) error {
-	if t != s.registrationOf(h) || w.Census != 0 && s.successionRevision > w.Census {
+	rivals := s.successionRevision
+	if w.Share {
+		rivals = s.standInRevision
+	}
+	if t != s.registrationOf(h) || w.Census != 0 && rivals > w.Census {
 		return errConflict
 	}
 	if w.Gateway != nil && t.gateway.Returning && !w.Gateway.Returning && s.stage != fleet.Whole {
@@ -132,7 +136,9 @@ func (s *store) write(h *host, w failover.Write, t registration) error {
 		s.putGateway(*w.Gateway)
 	}
 	if s.putHoldings(w.Holdings); w.Census != 0 {
-		s.successionRevision = s.revision
+		if s.successionRevision = s.revision; !w.Share {
+			s.standInRevision = s.revision
+		}
 		s.activity[Inheritances]++
 	}
 	return nil

@@ -101,14 +101,14 @@ func (h *host) unrest() string {
 		if w.retiring || slices.ContainsFunc(w.held, func(h *holding) bool { return h.suspended }) {
 			return w.String() + " is retiring, or has a suspended socket"
 		}
-		held += len(w.held)
+		held += len(w.groups())
 	}
 	switch s := a.node.Status(); {
 	case s.Handoffs+s.Stragglers > 0 || !s.Stored || s.Connections != held:
 		return fmt.Sprintf("its workers hold %d sockets, and its status is %+v", held, s)
 	case len(a.descriptors)+len(a.borrowed)+len(a.suspended) > 0:
 		return "its agent holds a socket"
-	case slices.ContainsFunc(h.gate.flows, func(r steering.Route) bool { return r.Kind != steering.Unknown && r.Kind != steering.Quiet }):
+	case slices.ContainsFunc(h.gate.flows, func(r steering.Route) bool { return r.Kind != steering.Unknown }):
 		return "it has a route for a straggler"
 	}
 	return ""

@@ -22,11 +22,11 @@ var (
 
 // floors are the least of each happening in a thousand schedules, at about half of what is usual.
 var floors = Activity{
-	Commits: 2400, FollowUps: 1600, Aborts: 500, Refusals: 2500, Transfers: 150, MovedConnections: 1800, Stragglers: 1000,
+	Commits: 2400, FollowUps: 1600, SharedFollowUps: 35, Aborts: 500, Refusals: 2500, Transfers: 150, MovedConnections: 1800, Stragglers: 1000,
 	CleanConnections: 3600, CookieHandshakes: 1500, ExcusedResets: 800, HeldPackets: 5000, ForwardedPackets: 25000,
 	LostMessages: 1100, StoreFailures: 7000, Faults: 4000, AgentKills: 950, Recoveries: 250, SuspendedSockets: 100,
 	WorkerCrashes: 300, Retirements: 300, PowerLosses: 220, FalseDeaths: 14, DeathsBeforeCommit: 40, Inheritances: 300, Drains: 380,
-	OldSnapshots: 20, Confirmations: 2, Wipes: 290, Relistings: 150,
+	OldSnapshots: 20, Confirmations: 2, MovedEnded: 10, Wipes: 290, Relistings: 150, MovedHandshakes: 160, FinishedHandshakes: 8,
 	Unhearings: 250, Returns: 170, Bypasses: 3, Copies: 3800, Forgeries: 1600, OperatorsWords: 8, NewClients: 45, StallChecks: 800, StillRuns: 7,
 }
 
@@ -85,12 +85,42 @@ func TestSkippedGateways(t *testing.T) {
 	}
 }
 
-// runMany reports each failure at once, for a million schedules take many minutes.
-func runMany(t *testing.T, first, count uint64) Activity {
-	return runManyWith(t, plant{}, first, count)
+// Nor has it enough gateways for two to be many, and yet fewer than half.
+func TestLostZones(t *testing.T) { expectDeaths(t, zoneSeeds) }
+
+// Nor does a gateway share a host with a front.
+func TestLostHosts(t *testing.T) { expectDeaths(t, hostSeeds) }
+
+func expectDeaths(t *testing.T, seeds uint64) {
+	const floor = 15 // for each thousand of TestSchedules
+	total := runMany(t, seeds+*firstSeed, *schedules/20)
+	t.Logf("%12d %s, in %d more schedules", total[FalseDeaths], FalseDeaths, *schedules/20)
+	if want := floor * int(*schedules) / 1000; !t.Failed() && total[FalseDeaths] < want {
+		t.Errorf("only %d %s, and %d are needed to prove anything", total[FalseDeaths], FalseDeaths, want)
+	}
 }
 
-func runManyWith(t *testing.T, p plant, first, count uint64) Activity {
+// Nor do its applications often outlast both their connections and a follow-up.
+func TestEndedConnectionsMove(t *testing.T) {
+	const floor = 15 // for each thousand of TestSchedules
+	total := runManyWith(t, Options{theme: func(w *weather) {
+		if w.sloth == 1 && w.row == nil {
+			w.churn, w.slowEnds, w.restlessness, w.preemption = 1, 1, 10*ms, 0.5
+			w.faults = append(w.faults, killAgent, killAgent)
+		}
+	}}, *firstSeed, *schedules/4)
+	t.Logf("%12d %s, in %d more schedules", total[MovedEnded], MovedEnded, *schedules/4)
+	if want := floor * int(*schedules) / 1000; !t.Failed() && total[MovedEnded] < want {
+		t.Errorf("only %d %s, and %d are needed to prove anything", total[MovedEnded], MovedEnded, want)
+	}
+}
+
+// runMany reports each failure at once, for a million schedules take many minutes.
+func runMany(t *testing.T, first, count uint64) Activity {
+	return runManyWith(t, Options{}, first, count)
+}
+
+func runManyWith(t *testing.T, o Options, first, count uint64) Activity {
 	// Almost nothing stays live, so by default the collector would never rest.
 	defer debug.SetGCPercent(debug.SetGCPercent(4000))
 	var (
@@ -103,7 +133,7 @@ func runManyWith(t *testing.T, p plant, first, count uint64) Activity {
 	for range runtime.GOMAXPROCS(0) {
 		running.Go(func() {
 			for n := taken.Add(1); n <= count; n = taken.Add(1) {
-				activity, violation := Run(Options{Seed: first + n - 1, plant: p})
+				activity, violation := Run(Options{Seed: first + n - 1, plant: o.plant, theme: o.theme})
 				mu.Lock()
 				for what, times := range activity {
 					total[what] += times

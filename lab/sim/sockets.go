@@ -11,11 +11,12 @@ import (
 
 // This file is sockets.go and hear.go of server/internal/daemon/agent, over a model of server/internal/kernel/repair.
 
-// A borrowed is a socket that the agent has been lent, or has asked for.
+// A borrowed is a group that the agent has been lent, or has asked for.
 type borrowed struct {
 	lender handoff.WorkerID
-	fd     *socket // nil until it is lent
-	cargo  int
+	legs   []handoff.Leg // that it asked for
+	fds    []*socket     // nil until it is lent
+	cargo  []int
 	frozen bool // fenced or dormant
 }
 
@@ -28,8 +29,8 @@ func keyOf(l handoff.Loan) socketKey { return socketKey{l.Handoff, l.Socket} }
 
 // A snapshot travels as its index in the world's list.
 type snapshot struct {
-	socket socket
-	cargo  int
+	sockets []socket
+	cargo   []int
 }
 
 // background does n pieces of work, between which anything may happen, and then done.
@@ -55,35 +56,38 @@ func (a *agent) background(n int, work func(i int), done func()) {
 }
 
 func (a *agent) yield(y handoff.Yield) {
-	a.borrowed[keyOf(y.Loan)] = &borrowed{lender: y.Worker}
+	a.borrowed[keyOf(y.Loan)] = &borrowed{lender: y.Worker, legs: y.Legs}
 	a.links[y.Worker].tell(nil, func(w *worker) { w.yield(y.Loan) })
 }
 
-func (a *agent) hearYielded(loan handoff.Loan, fd *socket, cargo int) {
+func (a *agent) hearYielded(loan handoff.Loan, fds []*socket, cargo []int) {
 	b, answer := a.borrowed[keyOf(loan)], handoff.Answered{Loan: loan}
 	switch {
-	case b == nil || b.lender != loan.Worker || b.fd != nil:
-		a.close(fd)
+	case b == nil || b.lender != loan.Worker || b.fds != nil:
+		a.close(fds...)
 		return
-	case fd.state != handoff.Open:
-		a.close(fd)
+	case !slices.Equal(legsOf(fds), b.legs):
+		a.close(fds...)
+		answer.Declined = reason.Socket.Because("its worker lent other sockets")
+	case slices.ContainsFunc(fds, func(s *socket) bool { return s.broken }):
+		a.close(fds...)
 		answer.Declined = reason.Closed.Because("it is closed")
 	default:
-		b.fd, b.cargo = fd, cargo
+		b.fds, b.cargo = fds, cargo
 	}
-	if fd.conn.big {
+	if fds[0].conn.big {
 		answer.Size = 300 << 10
 	}
 	a.step(answer)
 }
 
-func (a *agent) hearSuspended(p handoff.Suspended, fd *socket) {
+func (a *agent) hearSuspended(p handoff.Suspended, fds []*socket) {
 	if a.suspended[p.Loan] != nil {
-		a.close(fd)
+		a.close(fds...)
 		return
 	}
 	a.activity[SuspendedSockets]++
-	a.suspended[p.Loan] = &borrowed{fd: fd, frozen: true}
+	a.suspended[p.Loan] = &borrowed{fds: fds, frozen: true}
 	a.step(p)
 }
 
@@ -97,7 +101,7 @@ func (a *agent) forgetWorker(id handoff.WorkerID) {
 	}
 	slices.SortFunc(loans, func(l, m handoff.Loan) int { return int(l.Socket) - int(m.Socket) })
 	for _, loan := range loans {
-		a.close(a.suspended[loan].fd)
+		a.close(a.suspended[loan].fds...)
 		delete(a.suspended, loan)
 	}
 	a.step(handoff.Left{Worker: id})
@@ -110,17 +114,56 @@ func (a *agent) dump(d handoff.Dump) {
 		all[i].frozen = true
 	}
 	a.background(len(all), func(i int) {
-		switch s := all[i].fd; {
-		case s.state != handoff.Open:
-			results[i].Failed = reason.Closed.Because("it is closed")
-		case !d.Insist && a.chance(a.repairFails):
-			results[i].Failed = reason.Socket.Because("not now")
-		default:
-			s.repair = true
-			results[i].Snapshot = binary.AppendUvarint(nil, uint64(len(a.snapshots)))
-			a.snapshots = append(a.snapshots, snapshot{*s, all[i].cargo})
-		}
+		results[i] = a.dumpGroup(all[i], d)
 	}, func() { a.post(handoff.Dumped{Handoff: d.Handoff, Results: results}) })
+}
+
+func (a *agent) dumpGroup(b *borrowed, d handoff.Dump) (r handoff.Result) {
+	snap := snapshot{cargo: b.cargo}
+	for _, s := range b.fds {
+		switch {
+		case s.state != handoff.Open && !s.mayMoveEnded(slices.Contains(d.Ended, b.fds[0].id)):
+			return handoff.Result{Failed: reason.Closed.Because("it is closed")}
+		case !d.Insist && a.chance(a.repairFails):
+			return handoff.Result{Failed: reason.Socket.Because("not now")}
+		case a.kernel.sight(s.conn.tuple).State == handoff.TimeWait:
+			r.TimeWaits = append(r.TimeWaits, s.conn.flow)
+		}
+		s.repair = true
+		snap.sockets = append(snap.sockets, *s)
+	}
+	r.Snapshot = a.pack(snap)
+	return r
+}
+
+// oneByOne lets the agent die between two sockets of a group.
+func (a *agent) oneByOne(fds []*socket, work func(*socket)) {
+	for i, s := range fds {
+		if i > 0 && !a.healed && a.chance(a.tornVerdicts) {
+			a.kill()
+		}
+		if !a.dead {
+			work(s)
+		}
+	}
+}
+
+// mayMoveEnded leaves out a connection that was reset, since nothing is checked of its input.
+func (s *socket) mayMoveEnded(allowed bool) bool {
+	holder := s.host.kernel.sight(s.conn.tuple).State
+	return allowed && !s.broken && (holder == handoff.NoSocket || holder == handoff.TimeWait)
+}
+
+// givenUp is what a new agent can tell of a suspended group. One that its peers have reset altogether may as well have been.
+func givenUp(fds []*socket, id handoff.ID) bool {
+	return !slices.ContainsFunc(fds, func(s *socket) bool { return !s.broken }) || slices.ContainsFunc(fds, func(s *socket) bool {
+		return s.discarded || s.repair && s.state != handoff.Open && s.host.gate.committed[id] && s.leftBy != id
+	})
+}
+
+func (w *world) pack(s snapshot) []byte {
+	w.snapshots = append(w.snapshots, s)
+	return binary.AppendUvarint(nil, uint64(len(w.snapshots)-1))
 }
 
 func (w *world) snapshotOf(c handoff.Conn) snapshot {
@@ -137,7 +180,7 @@ func (a *agent) withOldSnapshots(m handoff.Message) handoff.Message {
 	}
 	p.Conns = slices.Clone(p.Conns)
 	for i, c := range p.Conns {
-		if old, ok := a.restored[a.tupleOf(c.Flow)]; ok && a.snapshotOf(old).socket.conn == a.snapshotOf(c).socket.conn {
+		if old, ok := a.restored[a.tupleOf(c.Flow)]; ok && a.snapshotOf(old).sockets[0].conn == a.snapshotOf(c).sockets[0].conn {
 			p.Conns[i] = old
 			a.activity[OldSnapshots]++
 		}
@@ -147,33 +190,38 @@ func (a *agent) withOldSnapshots(m handoff.Message) handoff.Message {
 }
 
 func (a *agent) restore(r handoff.Restore) {
-	results, dumped := make([]handoff.Result, len(r.Conns)), a.now-r.Age
+	results := make([]handoff.Result, len(r.Conns))
 	for _, c := range r.Conns {
 		if t := a.tupleOf(c.Flow); a.gate.buckets[t.bucket].Kind == steering.Local {
 			a.restored[t] = c
 		}
 	}
 	a.background(len(r.Conns), func(i int) {
-		snap := a.snapshotOf(r.Conns[i])
-		old := snap.socket
+		results[i] = a.restoreGroup(a.snapshotOf(r.Conns[i]), r.Handoff)
+	}, func() { a.post(handoff.Restored{Handoff: r.Handoff, Results: results}) })
+}
+
+func (a *agent) restoreGroup(snap snapshot, id handoff.ID) handoff.Result {
+	var fds []*socket
+	var ids []handoff.SocketID
+	for _, old := range snap.sockets {
 		if state := a.kernel.sight(old.conn.tuple).State; state == handoff.Open || state == handoff.HalfOpen || a.chance(a.repairFails) {
-			results[i].Failed = reason.Socket.Because("the kernel refused")
-			return
+			a.close(fds...)
+			return handoff.Result{Failed: reason.Socket.Because("the kernel refused")}
 		}
 		s := a.kernel.open(old.conn, old.isn, handoff.Open)
 		s.endpoint, s.read, s.unsent, s.closedFirst = old.endpoint, old.read, old.unsent, old.closedFirst
-		s.repair, s.restoredBy = true, r.Handoff
-		s.born = r.Conns[i].Born(dumped)
-		a.gate.births[r.Conns[i].Flow] = s.born
+		s.repair, s.restoredBy, s.ended = true, id, old.state != handoff.Open
 		a.dup(s)
-		a.borrowed[socketKey{r.Handoff, s.id}] = &borrowed{fd: s, cargo: snap.cargo, frozen: true}
-		results[i].Socket = s.id
-	}, func() { a.post(handoff.Restored{Handoff: r.Handoff, Results: results}) })
+		fds, ids = append(fds, s), append(ids, s.id)
+	}
+	a.borrowed[socketKey{id, ids[0]}] = &borrowed{fds: fds, cargo: snap.cargo, frozen: true}
+	return handoff.Result{Socket: ids[0], Legs: ids[1:]}
 }
 
 func (a *agent) adopt(ad handoff.Adopt) {
 	b := *a.borrowed[keyOf(ad.Loan)]
-	a.links[ad.Worker].tell(b.fd, func(w *worker) { w.adopt(ad.Loan, b.fd, b.cargo) })
+	a.links[ad.Worker].tell(b.fds, func(w *worker) { w.adopt(ad.Loan, b.fds, b.cargo) })
 }
 
 // A settlement is the end of one loan.
@@ -212,20 +260,37 @@ func (a *agent) resume(r handoff.Resume) {
 	for i, v := range r.Verdicts {
 		all[i] = a.take(v)
 	}
+	if len(all) == 1 && !all[0].suspended && all[0].frozen {
+		for _, s := range all[0].fds {
+			s.leftBy = r.Handoff
+		}
+	}
 	a.settleAll(r.Handoff, all, func(s settlement) {
-		defer a.close(s.fd)
-		if s.suspended && s.fd.broken {
+		defer a.close(s.fds...)
+		if s.suspended && givenUp(s.fds, s.Handoff) {
 			s.link.tell(nil, func(w *worker) { w.release(s.Loan) })
-			a.step(handoff.Closed{Worker: s.Worker, Socket: s.Socket})
+			for _, fd := range s.fds {
+				a.step(handoff.Closed{Worker: s.Worker, Socket: fd.id})
+			}
 			return
 		}
-		if s.frozen && s.fd.state == handoff.Open {
-			s.fd.repair = false
-			s.fd.send(false)
-			s.fd.push()
+		if s.frozen {
+			a.oneByOne(s.fds, (*socket).wake)
 		}
 		s.link.tell(nil, func(w *worker) { w.resume(s.Verdict) })
 	})
+}
+
+func (s *socket) wake() {
+	switch s.repair = false; {
+	case s.state != handoff.Open:
+	case s.ended:
+		s.host.activity[MovedEnded]++
+		s.become(handoff.NoSocket)
+	default:
+		s.send(false)
+		s.push()
+	}
 }
 
 func (a *agent) release(r handoff.Release) {
@@ -234,10 +299,10 @@ func (a *agent) release(r handoff.Release) {
 		all[i] = a.take(handoff.Verdict{Loan: loan})
 	}
 	a.settleAll(r.Handoff, all, func(s settlement) {
-		if r.Discard && s.fd != nil && s.fd.state == handoff.Open {
-			s.fd.abort()
+		if r.Discard {
+			a.oneByOne(s.fds, (*socket).discard)
 		}
-		a.close(s.fd)
+		a.close(s.fds...)
 		s.link.tell(nil, func(w *worker) { w.release(s.Loan) })
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/core/placement"
 	"github.com/tidewater/relay/server/internal/core/steering"
+	"github.com/tidewater/relay/server/internal/core/version"
 	"github.com/tidewater/relay/server/internal/testkit/trace"
 )
 
@@ -33,11 +34,14 @@ type store struct {
 	gatewayRevision    map[string]int64
 	holdingsRevision   map[steering.Peer]int64
 	successionRevision int64 // or any gateway's
+	standInRevision    int64 // likewise
 }
 
 func (w *world) openStore() {
 	s := &store{world: w, generation: 1, reports: make([]report, len(w.fronts)), gatewayRevision: map[string]int64{}, holdingsRevision: map[steering.Peer]int64{}}
-	w.store = s
+	if w.store = s; w.Seed%8 != 0 { // the rest wait as if for old gates
+		s.members.Versions = version.Newest()
+	}
 	var owners []steering.Peer
 	for _, m := range w.machines {
 		owner := steering.Peer{Addr: m.addr, Incarnation: firstIncarnation}
@@ -61,7 +65,7 @@ func (s *store) gateway(m *machine) fleet.Gateway {
 func (s *store) putGateway(g fleet.Gateway) {
 	s.logf("store: %s.%d is %s and %s (unheard=%d returning=%t)", g.Name, g.Incarnation, g.Life, g.Mode, g.Unheard, g.Returning)
 	s.revision++
-	s.gatewayRevision[g.Name], s.successionRevision = s.revision, s.revision
+	s.gatewayRevision[g.Name], s.successionRevision, s.standInRevision = s.revision, s.revision, s.revision
 	s.members.Gateways = slices.Clone(s.members.Gateways)
 	s.members.Gateways[slices.IndexFunc(s.members.Gateways, func(old fleet.Gateway) bool { return old.Name == g.Name })] = g
 	for _, f := range s.fronts {

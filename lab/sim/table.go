@@ -133,7 +133,7 @@ func (w *world) isAsDealt() bool {
 }
 
 // rowGrace outlasts a fault.
-const rowGrace = held + failover.UnheardAfter
+const rowGrace = held + 3*failover.UnheardAfter
 
 func (h *host) mayDrain() bool {
 	return h.row == nil || h.machine != h.machines[0] && h.boots == 1

@@ -13,15 +13,19 @@ type weather struct {
 	skew         time.Duration // of the store's watchers
 	coarseness   time.Duration // of the agents' timers
 	grace        time.Duration
+	sharedHosts  int           // each is a gateway and a front
 	span         time.Duration // of the faults
 	sloth        time.Duration // a factor on the clients' timers, which keeps a long run cheap
 	restlessness time.Duration // the longest that an operator waits
 	faultGap     time.Duration
 	faults       []func(*host)
 	row          func(*host) // the only fault, in a run that checks a row of table.go
+	gateways     int         // or zero for a few
 	still        bool        // the operators do nothing
 
 	drains, churn, cookies, ghosts, bigQueues, pacing, noBeacons, desertions, relapses float64
+
+	dials, tornVerdicts float64 // only with legs (legs.go)
 }
 
 // Troubles are chances, and end when the world is healed.
@@ -40,6 +44,15 @@ const desertedSeeds = 1 << 61
 
 // skippedSeeds is the first seed whose gateways go, for long, just as the store loses its contents.
 const skippedSeeds = 1 << 60
+
+// GroupSeeds is the first seed whose clients get legs. Added to one of the above, it gives that weather legs too.
+const GroupSeeds = 1 << 59
+
+// zoneSeeds is the first seed that loses two gateways of five, for about three grace periods.
+const zoneSeeds = 1 << 58
+
+// hostSeeds is the first seed that loses a host which is its own front.
+const hostSeeds = 1 << 57
 
 func drawWeather(c *clock, seed uint64) weather {
 	sometimes := func(p float64) float64 { return oneOf(c, 0, 0, p/4, p) }
@@ -64,17 +77,28 @@ func drawWeather(c *clock, seed uint64) weather {
 	switch kind := c.dice.Float64(); {
 	case seed >= wrongfulSeeds:
 		w.lengthen(c)
-		w.outlastTheGrace(c)
+		w.outlastTheGrace(c, pastTheGrace)
 	case seed >= desertedSeeds:
 		w.lengthen(c)
 		w.desert(c)
 	case seed >= skippedSeeds:
 		w.lengthen(c)
 		w.goWithTheStore(c)
+	case seed&zoneSeeds != 0:
+		w.lengthen(c)
+		w.outlastTheGrace(c, loseZone)
+		w.gateways, w.grace = 5, 5*time.Second
+	case seed&hostSeeds != 0:
+		w.lengthen(c)
+		w.outlastTheGrace(c, loseHost)
+		w.gateways, w.sharedHosts, w.grace = 3, 3, 5*time.Second
 	case kind < 0.06:
 		w.chooseRow(c)
 	case kind < 0.3:
 		w.lengthen(c)
+	}
+	if seed&GroupSeeds != 0 {
+		w.addLegs(c)
 	}
 	return w
 }
@@ -103,13 +127,13 @@ func (w *weather) lengthen(c *clock) {
 	}
 }
 
-// outlastTheGrace keeps gateways unheard one at a time, since no grace period runs while several are.
-func (w *weather) outlastTheGrace(c *clock) {
+// outlastTheGrace has only one fault that keeps gateways unheard, since no grace period runs while half are.
+func (w *weather) outlastTheGrace(c *clock, absence func(*host)) {
 	w.faults = nil
 	w.addFaults(c, faults, oneOf(c, 0, 0.1, 0.2))
 	w.addFaults(c, complications, oneOf(c, 0, 0.1))
 	for range 1 + len(w.faults) {
-		w.faults = append(w.faults, pastTheGrace)
+		w.faults = append(w.faults, absence)
 	}
 	w.grace, w.span, w.faultGap = 4*time.Second, c.between(15*time.Second, 30*time.Second), oneOf[time.Duration](c, 2, 5)*time.Second
 }

@@ -16,7 +16,8 @@ type worker struct {
 	pid       int
 	capacity  int
 	held      []*holding
-	link      *link // nil while it has none
+	dialed    map[uint64]*group // that have had no answer
+	link      *link             // nil while it has none
 	retiring  bool
 	beacon    string        // empty if it has none
 	missedAt  time.Duration // when it last lost its link
@@ -26,7 +27,7 @@ type worker struct {
 const ampleCapacity = 100
 
 func (h *host) startWorker() {
-	w := &worker{process: process{host: h}, pid: int(h.name()), capacity: ampleCapacity, missedAt: -time.Hour}
+	w := &worker{process: process{host: h}, pid: int(h.name()), capacity: ampleCapacity, missedAt: -time.Hour, dialed: map[uint64]*group{}}
 	if h.chance(h.cramped) {
 		w.capacity = 1 + h.dice.IntN(3)
 	}
@@ -59,12 +60,12 @@ func (w *worker) dial() {
 		a.links[l.id] = l
 		a.step(handoff.Joined{Worker: l.id, Process: w.pid, Port: service.Port(), Capacity: w.capacity, Beacon: w.beacon})
 	})
-	for _, h := range w.held {
-		h.report()
+	for _, g := range w.groups() {
+		g.report()
 	}
-	for _, h := range w.held {
-		if p := (handoff.Suspended{Loan: h.loan(), Adopted: h.adopted}); h.suspended {
-			l.call(h.socket, func(a *agent) { a.hearSuspended(p, h.socket) })
+	for _, g := range w.groups() {
+		if p, fds := (handoff.Suspended{Loan: g.loan(), Adopted: g.adopted}), g.sockets(); g.suspended {
+			l.call(fds, func(a *agent) { a.hearSuspended(p, fds) })
 		}
 	}
 	l.post(handoff.Ready{Worker: l.id})
@@ -75,9 +76,10 @@ func (w *worker) dial() {
 
 func (w *worker) unlink() {
 	w.link = nil
-	for _, h := range slices.Clone(w.held) {
-		if h.asked = false; h.checking {
-			h.drop()
+	clear(w.dialed)
+	for _, g := range w.groups() {
+		if g.asked = false; g.checking {
+			g.dropAll()
 		}
 	}
 	w.later(w.between(5*ms, 20*ms), w.dial)
@@ -92,20 +94,26 @@ func (w *worker) linkID() handoff.WorkerID {
 
 func (w *worker) accept(s *socket) {
 	w.dup(s)
-	h := w.hold(s)
-	h.report()
+	g := &group{worker: w}
+	h := g.hold(s)
+	g.report()
 	h.poll()
+	g.mayDial()
 }
 
-func (w *worker) hold(s *socket) *holding {
-	h := &holding{worker: w, socket: s}
-	w.held, s.holdings = append(w.held, h), append(s.holdings, h)
-	return h
+func (w *worker) groups() (all []*group) {
+	for _, h := range w.held {
+		if h == h.members[0] {
+			all = append(all, h.group)
+		}
+	}
+	return all
 }
 
-func (w *worker) holding(id handoff.SocketID) *holding {
-	if i := slices.IndexFunc(w.held, func(h *holding) bool { return h.socket.id == id }); i >= 0 {
-		return w.held[i]
+// group returns the one whose first socket has this name, if any.
+func (w *worker) group(id handoff.SocketID) *group {
+	if i := slices.IndexFunc(w.held, func(h *holding) bool { return h.members[0].socket.id == id }); i >= 0 {
+		return w.held[i].group
 	}
 	return nil
 }
@@ -115,39 +123,45 @@ func (w *worker) decline(loan handoff.Loan, why string) {
 }
 
 func (w *worker) yield(loan handoff.Loan) {
-	h := w.holding(loan.Socket)
-	if h == nil || h.suspended {
+	g := w.group(loan.Socket)
+	if g == nil || g.suspended {
 		w.decline(loan, "not held, or suspended")
 		return
 	}
-	h.handoff, h.asked = loan.Handoff, true
-	w.later(w.delay(), h.lend)
+	g.handoff, g.asked = loan.Handoff, true
+	w.later(w.delay(), g.lend)
 }
 
-func (w *worker) adopt(loan handoff.Loan, s *socket, cargo int) {
-	if w.retiring || w.holding(s.id) != nil {
-		w.close(s)
+func (w *worker) adopt(loan handoff.Loan, fds []*socket, cargo []int) {
+	if w.retiring || slices.ContainsFunc(w.held, func(h *holding) bool { return slices.Contains(fds, h.socket) }) {
+		w.close(fds...)
 		w.decline(loan, "retiring, or already held")
 		return
 	}
-	h := w.hold(s)
-	h.handoff, h.state, h.suspended, h.checking, h.adopted = loan.Handoff, cargo, true, true, true
-	w.later(w.delay(), h.vote)
+	g := &group{worker: w, handoff: loan.Handoff, suspended: true, checking: true, adopted: true}
+	for i, s := range fds {
+		g.hold(s).state = cargo[i]
+	}
+	w.later(w.delay(), g.vote)
 }
 
 func (w *worker) resume(v handoff.Verdict) {
-	h := w.holding(v.Socket)
-	if h == nil || h.checking || h.handoff != v.Handoff {
+	g := w.group(v.Socket)
+	if g == nil || g.checking || g.handoff != v.Handoff {
 		return
 	}
-	h.epoch, h.asked, h.suspended, h.adopted = max(h.epoch, v.Epoch), false, false, false
-	w.checkServers(h.socket)
-	h.poll()
+	g.epoch, g.asked, g.suspended, g.adopted = max(g.epoch, v.Epoch), false, false, false
+	g.checkWhole()
+	for _, h := range g.members {
+		w.checkServers(h.socket)
+		h.poll()
+	}
+	g.mayDial()
 }
 
 func (w *worker) release(loan handoff.Loan) {
-	if h := w.holding(loan.Socket); h != nil && h.handoff == loan.Handoff {
-		h.drop()
+	if g := w.group(loan.Socket); g != nil && g.handoff == loan.Handoff {
+		g.dropAll()
 	}
 }
 
@@ -176,59 +190,94 @@ func (w *worker) stop() {
 
 // A holding is a worker's socket, and its application's state.
 type holding struct {
-	worker *worker
+	*group
 	socket *socket
 	state  int // how many bytes the application believes it has consumed
+
+	polling, dropped bool
+}
+
+// A group is a client and its legs, or what is left of them.
+type group struct {
+	worker  *worker
+	members []*holding
 
 	handoff    handoff.ID
 	epoch      steering.Epoch
 	reportedTo *agent
 
 	asked, suspended, checking, adopted bool
-	polling, dropped                    bool
 }
 
-func (h *holding) loan() handoff.Loan {
-	return handoff.Loan{Handoff: h.handoff, Worker: h.worker.linkID(), Socket: h.socket.id}
+func (g *group) hold(s *socket) *holding {
+	h := &holding{group: g, socket: s}
+	g.members, g.worker.held, s.holdings = append(g.members, h), append(g.worker.held, h), append(s.holdings, h)
+	return h
 }
 
-func (h *holding) report() {
-	opened := handoff.Opened{Worker: h.worker.linkID(), Socket: h.socket.id, Flow: h.socket.conn.flow, Epoch: h.epoch}
-	h.worker.link.call(nil, func(a *agent) {
-		h.reportedTo = a
+func (g *group) sockets() (all []*socket) {
+	for _, h := range g.members {
+		all = append(all, h.socket)
+	}
+	return all
+}
+
+func (g *group) loan() handoff.Loan {
+	return handoff.Loan{Handoff: g.handoff, Worker: g.worker.linkID(), Socket: g.members[0].socket.id}
+}
+
+func (g *group) report() {
+	first := g.members[0].socket
+	opened := handoff.Opened{Worker: g.worker.linkID(), Socket: first.id, Flow: first.conn.flow, Epoch: g.epoch, Legs: legsOf(g.sockets())}
+	if first.conn.isLeg() {
+		opened.Service = service
+	}
+	g.worker.link.call(nil, func(a *agent) {
+		g.reportedTo = a
 		a.step(opened)
 	})
 }
 
-func (h *holding) lend() {
-	w, loan, cargo := h.worker, h.loan(), h.state
-	if !h.asked || h.dropped {
+func (g *group) lend() {
+	if !g.asked || len(g.members) == 0 {
 		return
 	}
-	h.asked = false
+	w, loan, fds := g.worker, g.loan(), g.sockets()
+	g.asked = false
 	if w.chance(w.declines) {
 		w.decline(loan, "the application is keeping it")
 		return
 	}
-	h.suspended = true
-	w.link.call(h.socket, func(a *agent) { a.hearYielded(loan, h.socket, cargo) })
+	var cargo []int
+	for _, h := range g.members {
+		cargo = append(cargo, h.state)
+	}
+	g.suspended = true
+	w.link.call(fds, func(a *agent) { a.hearYielded(loan, fds, cargo) })
 }
 
-func (h *holding) vote() {
-	switch w := h.worker; {
-	case h.dropped:
+func (g *group) vote() {
+	switch w := g.worker; {
+	case len(g.members) == 0:
 	case w.chance(w.declines):
-		w.decline(h.loan(), "the state is bad")
-		h.drop()
+		w.decline(g.loan(), "the state is bad")
+		g.dropAll()
 	default:
-		h.checking = false
-		w.link.post(handoff.Answered{Loan: h.loan()})
+		g.checking = false
+		w.link.post(handoff.Answered{Loan: g.loan()})
+	}
+}
+
+func (g *group) dropAll() {
+	for len(g.members) > 0 {
+		g.members[0].drop()
 	}
 }
 
 func (h *holding) drop() {
 	w := h.worker
 	w.held, h.socket.holdings, h.dropped = without(w.held, h), without(h.socket.holdings, h), true
+	h.members = without(h.members, h)
 	w.close(h.socket)
 	w.leaveIfRetired()
 }
@@ -259,6 +308,8 @@ func (h *holding) serve() {
 	}
 	if s.state != handoff.Open {
 		w.link.post(handoff.Closed{Worker: w.linkID(), Socket: s.id})
+		s.conn.dropped = true
+		h.asked = h.asked && h != h.members[0] // the verdict would name a group that is no more
 		h.drop()
 		return
 	}

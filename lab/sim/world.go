@@ -19,6 +19,7 @@ type Options struct {
 	Trace io.Writer // gets every step, if it is not nil
 
 	plant plant
+	theme func(*weather) // on top of what the seed draws
 }
 
 // A plant is a bug, made by changing what goes into or comes out of the real code.
@@ -37,6 +38,7 @@ type world struct {
 	layout      steering.Layout
 	tuples      []*tuple
 	spareTuples []*tuple // of those, the ones that are kept for new clients
+	legTuples   egress   // likewise, for legs
 	conns       []*conn
 	machines    []*machine
 	fronts      []*front
@@ -51,6 +53,7 @@ type world struct {
 	over         bool
 	steps        int
 	lastName     uint64
+	greeted      []*conn // every client whose SYN was answered, forged or not
 	snapshots    []snapshot
 	attempts     map[handoff.ID]*attempt
 	threads      []func() // to stop them
@@ -100,10 +103,13 @@ func (w *world) work() {
 
 func (w *world) build() {
 	w.weather = drawWeather(&w.clock, w.Seed)
+	if w.theme != nil {
+		w.theme(&w.weather)
+	}
 	w.logf("weather %+v", w.weather)
 	w.layout = steering.Layout{VIPs: []netip.Addr{service.Addr()}, Buckets: oneOf[uint32](&w.clock, 2, 4, 4, 8)}
 	w.layout.HashKey[0] = byte(w.dice.Uint32())
-	for i := range 1 + w.dice.IntN(maxFronts) {
+	for i := range max(w.sharedHosts, 1+w.dice.IntN(maxFronts)) {
 		f := &front{world: w, index: i, table: make([]steerage, w.layout.Buckets), detector: failover.NewDetector(w.grace)}
 		f.refused = map[netip.Addr]steering.Peer{}
 		w.fronts = append(w.fronts, f)
@@ -116,8 +122,14 @@ func (w *world) build() {
 	if w.row != nil {
 		w.spareTuples = []*tuple{w.addTuple(), w.addTuple(), w.addTuple(), w.addTuple()}
 	}
-	for i := range oneOf(&w.clock, 2, 3, 3, 4) {
+	if w.dials > 0 {
+		w.addLegTuples()
+	}
+	for i := range max(w.gateways, oneOf(&w.clock, 2, 3, 3, 4)) {
 		w.addMachine(i + 1)
+	}
+	for i := range w.sharedHosts {
+		w.fronts[i].home = w.machines[i]
 	}
 	w.openStore()
 	for _, m := range w.machines {

@@ -96,7 +96,7 @@ func (c *client) serve() error {
 // finish sends a client that has half-closed all that it is owed so far, and then returns io.EOF.
 func (c *client) finish() error {
 	if isReset(c.conn) {
-		return io.EOF // it cannot move, so to wait for the backbone could fail a drain
+		return io.EOF // nothing can reach it
 	}
 	if !c.finishing {
 		c.finishing, c.synced = true, false

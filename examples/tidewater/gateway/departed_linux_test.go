@@ -7,14 +7,19 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/tidewater/relay/internal/testkit"
 )
 
 // The backbone is held until the client has gone, so the first reply fails.
 func TestAClientThatHasGoneHasAllItsPubsSequenced(t *testing.T) {
+	publishAndLeave(t, func(w *world) { w.a.backbonePath.Release() })
+}
+
+func TestAClientThatHasGoneMovesFromAGatewayThatCannotPublish(t *testing.T) {
+	publishAndLeave(t, func(w *world) { w.Move(w.a, w.b) })
+}
+
+func publishAndLeave(t *testing.T, then func(*world)) {
 	const pubs = 300
-	bug := testkit.KnownBug(t, "L35")
 	w := newWorld(t)
 	watcher := w.login(w.start("watcher", bare), "t")
 	conn := w.Dial(w.a)
@@ -25,8 +30,8 @@ func TestAClientThatHasGoneHasAllItsPubsSequenced(t *testing.T) {
 	awaitAcknowledged(t, conn)
 	_ = conn.SetLinger(0)
 	conn.Close()
-	w.a.backbonePath.Release()
-	for end := time.Now().Add(patience); w.Count(w.a) > 0; time.Sleep(time.Millisecond) {
+	then(w)
+	for end := time.Now().Add(patience); w.Count(w.a)+w.Count(w.b) > 0; time.Sleep(time.Millisecond) {
 		if time.Now().After(end) {
 			t.Fatal("the connection has not ended")
 		}
@@ -38,8 +43,8 @@ func TestAClientThatHasGoneHasAllItsPubsSequenced(t *testing.T) {
 			got++
 		}
 	}
-	if got < pubs {
-		bug.Errorf("%d of its %d were published", got, pubs)
+	if got != pubs {
+		t.Errorf("%d of its %d were published", got, pubs)
 	}
 }
 

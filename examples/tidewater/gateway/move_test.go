@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"google.golang.org/protobuf/proto"
+
+	"github.com/tidewater/relay/fanout/backbone/backbonetest"
 )
 
 func TestAMoveMayFallAtAnyByte(t *testing.T) {
@@ -72,6 +74,7 @@ func TestMessagesLostToRetentionAreNeverAGap(t *testing.T) {
 	w.publish("t", "lost", 1)
 	w.publish("u", strings.Repeat("x", 60_000), 600) // more than the router keeps, too
 	w.publish("t", "kept", 1)
+	backbonetest.Age(t, w.backbone, 1<<20)
 
 	w.Move(w.a, w.start("c", bare))
 	w.b.backbonePath.Break()

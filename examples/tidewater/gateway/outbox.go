@@ -70,8 +70,15 @@ func (o *outbox) write() {
 			o.replies = nil
 		}
 		if len(*buf) > 0 {
-			_, o.err = o.conn.Write(*buf)
+			o.send(*buf)
 		}
+	}
+}
+
+// send drops what is for a client that has gone. Its last requests are still to be carried out.
+func (o *outbox) send(lines []byte) {
+	if _, err := o.conn.Write(lines); err != nil && !isReset(o.conn) {
+		o.err = err
 	}
 }
 
@@ -96,7 +103,7 @@ func (o *outbox) stop() error {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.err == nil && len(o.replies) > 0 {
-		_, o.err = o.conn.Write(o.replies)
+		o.send(o.replies)
 	}
 	o.topics, o.replies = nil, nil
 	return o.err

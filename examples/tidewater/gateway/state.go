@@ -34,11 +34,24 @@ func parseState(saved []byte) (*State, error) {
 		return nil, fmt.Errorf("tidewater state: version %d, want %d", state.Version, stateVersion)
 	}
 	for _, mark := range state.Marks {
-		if err := new(fanout.Mark).UnmarshalBinary(mark); err != nil {
+		if err := new(fanout.Mark).UnmarshalBinary(mark.Mark); err != nil {
 			return nil, fmt.Errorf("tidewater state: %w", err)
 		}
 	}
 	return state, nil
+}
+
+func (s *State) positions() []fanout.Position {
+	marks := map[string][]byte{}
+	for _, m := range s.Marks {
+		marks[m.Topic] = m.Mark
+	}
+	positions := make([]fanout.Position, len(s.Topics))
+	for i, place := range s.Topics {
+		positions[i] = fanout.Position{Topic: place.Topic, After: place.After}
+		_ = positions[i].Mark.UnmarshalBinary(marks[place.Topic]) // parseState has vetted it
+	}
+	return positions
 }
 
 // open takes up from the connection's state. A new connection has none.
@@ -57,15 +70,9 @@ func (s *Server) open(conn relay.Conn) (relay.Handler, error) {
 	if state.PublishingMs > 0 {
 		c.publishingSince = time.Now().Add(-time.Duration(state.PublishingMs) * time.Millisecond)
 	}
-	positions := make([]fanout.Position, 0, len(state.Topics))
-	for topic, after := range state.Topics {
-		p := fanout.Position{Topic: topic, After: after}
-		_ = p.Mark.UnmarshalBinary(state.Marks[topic]) // parseState has vetted it
-		positions = append(positions, p)
-	}
 	c.out.mu.Lock() // the hub may call at once
 	defer c.out.mu.Unlock()
-	c.topics = s.hub.NewSubscriber(positions, c.out.deliver)
+	c.topics = s.hub.NewSubscriber(state.positions(), c.out.deliver)
 	c.out.topics = c.topics
 	return c, nil
 }
@@ -82,10 +89,10 @@ func (c *client) Save() ([]byte, error) {
 	if !c.publishingSince.IsZero() {
 		state.PublishingMs = 1 + time.Since(c.publishingSince).Milliseconds()
 	}
-	state.Topics, state.Marks = map[string]uint64{}, map[string][]byte{}
 	for _, p := range c.topics.Leave() {
-		state.Topics[p.Topic] = p.After
-		state.Marks[p.Topic], _ = p.Mark.AppendBinary(make([]byte, 0, 32))
+		mark, _ := p.Mark.AppendBinary(make([]byte, 0, 32))
+		state.Topics = append(state.Topics, &Place{Topic: p.Topic, After: p.After})
+		state.Marks = append(state.Marks, &Mark{Topic: p.Topic, Mark: mark})
 	}
 	if c.topics.Slow() {
 		c.dismiss(c.whySlow())

@@ -25,14 +25,14 @@ const (
 type State struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Id            string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`                                                                                    // random; names this connection's requests to other services
-	Session       string                 `protobuf:"bytes,3,opt,name=session,proto3" json:"session,omitempty"`                                                                          // empty before LOGIN
-	Count         uint64                 `protobuf:"varint,4,opt,name=count,proto3" json:"count,omitempty"`                                                                             // bytes of requests that have been carried out
-	Crc           uint32                 `protobuf:"fixed32,5,opt,name=crc,proto3" json:"crc,omitempty"`                                                                                // of those bytes
-	Topics        map[string]uint64      `protobuf:"bytes,6,rep,name=topics,proto3" json:"topics,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // each is owed the messages after this one
-	Closing       bool                   `protobuf:"varint,7,opt,name=closing,proto3" json:"closing,omitempty"`                                                                         // the last reply has been written
-	Marks         map[string][]byte      `protobuf:"bytes,8,rep,name=marks,proto3" json:"marks,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`    // of each topic: the log in which its number means that
-	PublishingMs  int64                  `protobuf:"varint,9,opt,name=publishing_ms,json=publishingMs,proto3" json:"publishing_ms,omitempty"`                                           // for how long the next PUB has been tried
+	Id            string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`           // random; names this connection's requests to other services
+	Session       string                 `protobuf:"bytes,3,opt,name=session,proto3" json:"session,omitempty"` // empty before LOGIN
+	Count         uint64                 `protobuf:"varint,4,opt,name=count,proto3" json:"count,omitempty"`    // bytes of requests that have been carried out
+	Crc           uint32                 `protobuf:"fixed32,5,opt,name=crc,proto3" json:"crc,omitempty"`       // of those bytes
+	Topics        []*Place               `protobuf:"bytes,6,rep,name=topics,proto3" json:"topics,omitempty"`
+	Closing       bool                   `protobuf:"varint,7,opt,name=closing,proto3" json:"closing,omitempty"`                               // the last reply has been written
+	Marks         []*Mark                `protobuf:"bytes,8,rep,name=marks,proto3" json:"marks,omitempty"`                                    // in any order
+	PublishingMs  int64                  `protobuf:"varint,9,opt,name=publishing_ms,json=publishingMs,proto3" json:"publishing_ms,omitempty"` // for how long the next PUB has been tried
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -102,7 +102,7 @@ func (x *State) GetCrc() uint32 {
 	return 0
 }
 
-func (x *State) GetTopics() map[string]uint64 {
+func (x *State) GetTopics() []*Place {
 	if x != nil {
 		return x.Topics
 	}
@@ -116,7 +116,7 @@ func (x *State) GetClosing() bool {
 	return false
 }
 
-func (x *State) GetMarks() map[string][]byte {
+func (x *State) GetMarks() []*Mark {
 	if x != nil {
 		return x.Marks
 	}
@@ -130,28 +130,132 @@ func (x *State) GetPublishingMs() int64 {
 	return 0
 }
 
+// Place and Mark are encoded as the entries of maps are, and cost a third as much.
+type Place struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Topic         string                 `protobuf:"bytes,1,opt,name=topic,proto3" json:"topic,omitempty"`
+	After         uint64                 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"` // the client is owed the messages after this one
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Place) Reset() {
+	*x = Place{}
+	mi := &file_state_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Place) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Place) ProtoMessage() {}
+
+func (x *Place) ProtoReflect() protoreflect.Message {
+	mi := &file_state_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Place.ProtoReflect.Descriptor instead.
+func (*Place) Descriptor() ([]byte, []int) {
+	return file_state_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Place) GetTopic() string {
+	if x != nil {
+		return x.Topic
+	}
+	return ""
+}
+
+func (x *Place) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+type Mark struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Topic         string                 `protobuf:"bytes,1,opt,name=topic,proto3" json:"topic,omitempty"`
+	Mark          []byte                 `protobuf:"bytes,2,opt,name=mark,proto3" json:"mark,omitempty"` // the log in which the topic's number means that
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Mark) Reset() {
+	*x = Mark{}
+	mi := &file_state_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Mark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Mark) ProtoMessage() {}
+
+func (x *Mark) ProtoReflect() protoreflect.Message {
+	mi := &file_state_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Mark.ProtoReflect.Descriptor instead.
+func (*Mark) Descriptor() ([]byte, []int) {
+	return file_state_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Mark) GetTopic() string {
+	if x != nil {
+		return x.Topic
+	}
+	return ""
+}
+
+func (x *Mark) GetMark() []byte {
+	if x != nil {
+		return x.Mark
+	}
+	return nil
+}
+
 var File_state_proto protoreflect.FileDescriptor
 
 const file_state_proto_rawDesc = "" +
 	"\n" +
-	"\vstate.proto\x12\ttidewater\"\x90\x03\n" +
+	"\vstate.proto\x12\ttidewater\"\x83\x02\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x18\n" +
 	"\asession\x18\x03 \x01(\tR\asession\x12\x14\n" +
 	"\x05count\x18\x04 \x01(\x04R\x05count\x12\x10\n" +
-	"\x03crc\x18\x05 \x01(\aR\x03crc\x124\n" +
-	"\x06topics\x18\x06 \x03(\v2\x1c.tidewater.State.TopicsEntryR\x06topics\x12\x18\n" +
-	"\aclosing\x18\a \x01(\bR\aclosing\x121\n" +
-	"\x05marks\x18\b \x03(\v2\x1b.tidewater.State.MarksEntryR\x05marks\x12#\n" +
-	"\rpublishing_ms\x18\t \x01(\x03R\fpublishingMs\x1a9\n" +
-	"\vTopicsEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a8\n" +
-	"\n" +
-	"MarksEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01B7Z5github.com/tidewater/relay/examples/tidewater/gatewayb\x06proto3"
+	"\x03crc\x18\x05 \x01(\aR\x03crc\x12(\n" +
+	"\x06topics\x18\x06 \x03(\v2\x10.tidewater.PlaceR\x06topics\x12\x18\n" +
+	"\aclosing\x18\a \x01(\bR\aclosing\x12%\n" +
+	"\x05marks\x18\b \x03(\v2\x0f.tidewater.MarkR\x05marks\x12#\n" +
+	"\rpublishing_ms\x18\t \x01(\x03R\fpublishingMs\"3\n" +
+	"\x05Place\x12\x14\n" +
+	"\x05topic\x18\x01 \x01(\tR\x05topic\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\"0\n" +
+	"\x04Mark\x12\x14\n" +
+	"\x05topic\x18\x01 \x01(\tR\x05topic\x12\x12\n" +
+	"\x04mark\x18\x02 \x01(\fR\x04markB7Z5github.com/tidewater/relay/examples/tidewater/gatewayb\x06proto3"
 
 var (
 	file_state_proto_rawDescOnce sync.Once
@@ -168,12 +272,12 @@ func file_state_proto_rawDescGZIP() []byte {
 var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_state_proto_goTypes = []any{
 	(*State)(nil), // 0: tidewater.State
-	nil,           // 1: tidewater.State.TopicsEntry
-	nil,           // 2: tidewater.State.MarksEntry
+	(*Place)(nil), // 1: tidewater.Place
+	(*Mark)(nil),  // 2: tidewater.Mark
 }
 var file_state_proto_depIdxs = []int32{
-	1, // 0: tidewater.State.topics:type_name -> tidewater.State.TopicsEntry
-	2, // 1: tidewater.State.marks:type_name -> tidewater.State.MarksEntry
+	1, // 0: tidewater.State.topics:type_name -> tidewater.Place
+	2, // 1: tidewater.State.marks:type_name -> tidewater.Mark
 	2, // [2:2] is the sub-list for method output_type
 	2, // [2:2] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tidewater/relay"
+	"github.com/tidewater/relay/internal/layer"
 )
 
 // maxUnsent is about how much of a backlog the kernel takes. Left alone it
@@ -15,7 +16,7 @@ import (
 const maxUnsent = 128 << 10
 
 // Listening is how a listener for Serve must be made, whatever layers go on top.
-var Listening = relay.ListenConfig{Control: limitUnsent, Gather: 4 * time.Millisecond}
+var Listening = relay.ListenConfig{Control: limitUnsent, Gather: 10 * time.Millisecond}
 
 func limitUnsent(_, _ string, listener syscall.RawConn) error {
 	var failed error
@@ -25,10 +26,10 @@ func limitUnsent(_, _ string, listener syscall.RawConn) error {
 	return errors.Join(err, failed)
 }
 
-// isReset sees a reset that has followed the client's end, which Read never reports.
+// isReset reports whether the connection is over. Read says so only after the last input, and never after the client's FIN.
 func isReset(conn relay.Conn) (reset bool) {
 	switch c := conn.(type) {
-	case interface{ NetConn() relay.Conn }:
+	case layer.Upper:
 		return isReset(c.NetConn())
 	case syscall.Conn:
 		if raw, err := c.SyscallConn(); err == nil {

@@ -2,6 +2,7 @@
 package backbonetest
 
 import (
+	"context"
 	"io"
 	"math/rand/v2"
 	"net"
@@ -11,6 +12,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/nats-io/nats.go/jetstream"
 
 	"github.com/tidewater/relay/fanout/backbone"
 )
@@ -24,6 +27,7 @@ func Start(t testing.TB, retention int64) string {
 // StartAt is [backbone.Start]. When the test ends, the log is stopped, and its note in the host's memory is removed.
 func StartAt(t testing.TB, addr netip.AddrPort, dir string, retention int64, options ...backbone.Option) *backbone.Server {
 	t.Helper()
+	AwaitClosed(t, addr.String())
 	server, err := backbone.Start(t.Context(), addr, dir, retention, options...)
 	if err != nil {
 		t.Fatal(err)
@@ -34,6 +38,19 @@ func StartAt(t testing.TB, addr netip.AddrPort, dir string, retention int64, opt
 		_ = os.Remove(note) // it may have gone
 	})
 	return server
+}
+
+// AwaitClosed returns once nothing listens at addr. A child of another test keeps a closed listener open until it execs.
+func AwaitClosed(t testing.TB, addr string) {
+	t.Helper()
+	for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+		c, err := new(net.Dialer).DialContext(t.Context(), "tcp", addr)
+		if err != nil {
+			return
+		}
+		c.Close()
+	}
+	t.Fatal("something still listens at", addr)
 }
 
 // Note returns the file in which the host remembers the log whose data is in dir. Only an embedded log on Linux has one.
@@ -48,6 +65,34 @@ func Reboot(t testing.TB, dir string) {
 	if err := os.RemoveAll(Note(dir)); err != nil {
 		t.Fatal(err)
 	}
+}
+
+// Age has the log take its messages for five minutes old, and returns once it has discarded those beyond its retention.
+func Age(t testing.TB, addr string, retention int64) {
+	t.Helper()
+	must := func(err error) {
+		if t.Helper(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	nc, err := backbone.Connect(ctx, addr)
+	must(err)
+	defer nc.Close()
+	js, err := jetstream.New(nc)
+	must(err)
+	stream, err := js.Stream(ctx, "fanout")
+	must(err)
+	config := stream.CachedInfo().Config
+	aged := config
+	aged.Duplicates = 100 * time.Millisecond // the least
+	for stream, err = js.UpdateStream(ctx, aged); err == nil && stream.CachedInfo().State.Bytes > uint64(retention+retention/64); stream, err = js.Stream(ctx, "fanout") {
+		time.Sleep(10 * time.Millisecond)
+	}
+	must(err)
+	_, err = js.UpdateStream(ctx, config)
+	must(err)
 }
 
 // Host returns a loopback address that nobody else has, so a server can stop there and get its port back.
@@ -69,7 +114,8 @@ type Path struct {
 // NewPath returns a path to server that lasts until the test ends.
 func NewPath(t testing.TB, server string) *Path {
 	t.Helper()
-	ln, err := net.Listen("tcp", "127.0.0.1:0")
+	host, _, _ := net.SplitHostPort(server) // where a client looks for a monitoring port
+	ln, err := net.Listen("tcp", net.JoinHostPort(host, "0"))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -60,7 +60,7 @@ func StartCluster(t testing.TB, size, buffered int) *Cluster {
 		t.Cleanup(func() { c.kill(host) })
 	}
 	c.await(func(ctx context.Context, nc *nats.Conn) error {
-		return backbone.CreateStream(ctx, nc, 1<<28, size, backbone.AssumeSync)
+		return backbone.CreateStream(ctx, nc, 1<<28, size)
 	})
 	return c
 }
@@ -73,6 +73,7 @@ func ServeIfMember() {
 	}
 	options := &server.Options{
 		ServerName: m.Host, Host: m.Host, Port: clientPort, StreamMaxBufferedMsgs: m.Buffered,
+		HTTPHost: m.Host, HTTPPort: backbone.MonitorPort, SyncAlways: true,
 		JetStream: true, StoreDir: m.Dir, JetStreamMaxStore: 1 << 32, JetStreamMaxMemory: 1 << 20,
 	}
 	if len(m.Hosts) > 1 {

@@ -22,7 +22,7 @@ func newBalanceCommand() *cobra.Command {
 					return err
 				}
 			}
-			balancer.Run(cmd.Context(), []netip.Addr{fabric.VIP4, fabric.VIP6}, fronts, slog.Default())
+			balancer.Run(cmd.Context(), fabric.Steered, fronts, slog.Default())
 			return nil
 		},
 	}

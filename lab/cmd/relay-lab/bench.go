@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidewater/relay/server/internal/ops/cli"
+	"github.com/tidewater/relay/server/lab"
 	"github.com/tidewater/relay/server/lab/bench"
 	"github.com/tidewater/relay/server/lab/fleet"
 )
@@ -53,7 +54,7 @@ fails if any promise was broken. See docs/lab/bench.md.`,
 	f.StringVar(&out.reportDir, "report", "", "write the comparison to this directory, as Markdown with plots")
 	f.BoolVar(&out.summary, "summary", false, "end with the comparison as one line, from which benchplot draws the report")
 	f.BoolVar(&overhead, "overhead", false, "run idle and plain in turn, and compare the gateway's CPU")
-	f.StringVar(&setup.load, "load", defaultLoad, "match, light, echo, idle or proxy: sets the defaults of the traffic's flags")
+	f.StringVar(&setup.load, "load", defaultLoad, "match, light, dense, echo, idle or proxy: sets the defaults of the traffic's flags")
 	f.StringVar(&setup.relay, "relay", "", "measure another build: the `path` of its relay program")
 	f.BoolVar(&setup.floor, "floor", true, "afterwards, measure the least that a delivery can cost")
 	addBenchFlags(cmd, &options)
@@ -69,6 +70,8 @@ func addBenchFlags(cmd *cobra.Command, o *bench.Options) {
 	f.IntVar(&o.Move, "move", 0, "shed this many connections instead of draining, and leave the power on")
 	f.IntVar(&o.Moves, "moves", o.Moves, "repeat --move this many times, back to back")
 	f.IntVar(&o.Drains, "drains", o.Drains, "drain this many gateways at once")
+	f.BoolVar(&o.Full, "full", false, "put about as many connections on each gateway that is drained")
+	f.DurationVar(&o.Notice, "notice", 0, "give the drain this deadline, and cut the power then, whatever it says")
 	// This shows what a target's death costs the source's clients: at most 134 ms with 60,000, and 6.9 s in one small run. It is off since the
 	// target's own are lost. Use it after a change to aborts. See journal/targets-3.md.
 	f.BoolVar(&o.KillTarget, "kill-target", false, "kill one of the drain's targets as a burst strikes")
@@ -80,6 +83,8 @@ func addBenchFlags(cmd *cobra.Command, o *bench.Options) {
 	f.IntVar(&o.Bystanders, "bystanders", 0, "connections on the other gateways (default a tenth as many)")
 	f.Var(suffixed{&o.Churn, "/s"}, "churn", "clients that connect, talk and leave, as in 200/s")
 	f.StringSliceVar(&o.Protocols, "protocols", o.Protocols, "an even mix of any of tcp, tls and ws, or of proxy and proxy-tls")
+	f.StringVar(&o.Fleet.Interface, "interface", "", "with --load echo or idle: serve through one of "+strings.Join(lab.Interfaces, ", "))
+	f.IntVar(&o.Fleet.StateSize, "state-size", 0, "with --interface: bytes of state for each connection")
 	f.Uint64Var(&o.Workload.Seed, "seed", o.Workload.Seed, "chooses the topics, times, sizes and data")
 	f.IntVar(&o.Workload.Rate, "rate", o.Workload.Rate, "bytes a second to each connection, on average")
 	f.IntVar(&o.Workload.Size, "size", o.Workload.Size, "mean bytes in an update; smaller means more packets at the same rate")
@@ -107,10 +112,11 @@ const defaultLoad = "match"
 func applyLoad(cmd *cobra.Command, name string, o *bench.Options) error {
 	load, known := bench.Loads[name]
 	if !known {
-		return fmt.Errorf("unknown load %q: choose from match, light, echo, idle and proxy", name)
+		return fmt.Errorf("unknown load %q: choose from match, light, dense, echo, idle and proxy", name)
 	}
 	for flag, apply := range map[string]func(){
 		"protocols":     func() { o.Protocols = load.Protocols },
+		"connections":   func() { o.Connections = load.Connections },
 		"busy":          func() { o.Busy = load.Busy },
 		"rate":          func() { o.Workload.Rate = load.Workload.Rate },
 		"size":          func() { o.Workload.Size = load.Workload.Size },

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"os"
+	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -17,9 +19,10 @@ func newScaleCommand() *cobra.Command {
 	var asJSON bool
 	cmd := &cobra.Command{
 		Use:   "scale",
-		Short: "Reboot every gateway of a large fleet under load, and report what that cost",
+		Short: "Roll, or empty part of, a large fleet under load, and report what that cost",
 		Long: `Scale starts a lab of its own, fills it with checked echo connections, and rolls
-it with a hook that cuts each gateway's power. It fails if a connection was lost
+it with a hook that cuts each gateway's power. --trials has it drain many gateways
+or a zone at once, or pause the store. It fails if a connection was lost, or a drain
 or the roll did not finish. The defaults need a large machine: see docs/lab/scale.md.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -39,6 +42,10 @@ or the roll did not finish. The defaults need a large machine: see docs/lab/scal
 	f.BoolVar(&asJSON, "json", false, "print the report as JSON")
 	f.IntVar(&o.Fleet.Gateways, "gateways", o.Fleet.Gateways, "gateways in the lab")
 	f.IntVar(&o.Fleet.Fronts, "fronts", o.Fleet.Fronts, "fronts in the lab")
+	f.IntVar(&o.Fleet.Stores, "stores", o.Fleet.Stores, "members of the store; the trials faults and zone have at least 3")
+	f.StringSliceVar(&o.Trials, "trials", o.Trials, "what to do to the fleet, in order: all, or some of "+strings.Join(scale.AllTrials, ","))
+	f.IntVar(&o.Warned, "warned", 0, "gateways that are warned at once (default a sixth)")
+	f.DurationVar(&o.Notice, "notice", o.Notice, "how long they have; a zone has four times that")
 	f.IntVar(&o.Fleet.Routers, "routers", 0, "BGP routers in the lab")
 	// --firewall and --roll-fronts try a whole site's patching. They are off since the usual run times the gateways' roll alone. Use them
 	// after a change to the fronts. No gain was measured. See journal/no-router.md.
@@ -69,4 +76,26 @@ func showScale(report *scale.Report, asJSON bool) (err error) {
 		return errors.Join(err, errors.New(report.Violations[0].Detail))
 	}
 	return err
+}
+
+func newStandInsCommand() *cobra.Command {
+	var s scale.StandIns
+	cmd := &cobra.Command{
+		Use:   "stand-ins",
+		Short: "Play thousands of daemons against a real store of three, and report its load",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if err := s.Validate(); err != nil {
+				return cli.BadUsage(err)
+			}
+			return withOwnLab(cmd, func(ctx context.Context, lab fleet.Fleet) error { return s.Run(ctx, lab, os.Stdout) })
+		},
+	}
+	f := cmd.Flags()
+	f.IntVar(&s.Gateways, "gateways", 500, "stand-ins for agents")
+	f.IntVar(&s.Fronts, "fronts", 40, "stand-ins for fronts")
+	f.Float64Var(&s.Changes, "changes", 2, "changes of a gateway's record each second; a roll makes five for each gateway")
+	f.Float64Var(&s.Claims, "claims", 100, "writes of new claims each second")
+	f.DurationVar(&s.For, "for", 10*time.Second, "how long to measure at rest, and again with those writes")
+	return cmd
 }

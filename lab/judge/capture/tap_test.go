@@ -13,8 +13,10 @@ import (
 func TestATapSeesWhatItsGatewaySent(t *testing.T) {
 	gateway, client := netnstest.New(t), netnstest.New(t)
 	netnstest.Veth(gateway, "eth0", client, "eth0")
-	gateway.IP("addr add 192.0.2.1/24 dev eth0", "addr add 192.0.2.9/24 dev eth0", "addr add 2001:db8::1/64 dev eth0 nodad")
-	client.IP("addr add 192.0.2.2/24 dev eth0", "addr add 2001:db8::2/64 dev eth0 nodad")
+	gateway.IP("addr add 192.0.2.1/24 dev eth0", "addr add 192.0.2.9/24 dev eth0")
+	gateway.AddAddr("eth0", "2001:db8::1/64")
+	client.IP("addr add 192.0.2.2/24 dev eth0")
+	client.AddAddr("eth0", "2001:db8::2/64")
 	var tap *Tap
 	var ln net.Listener
 	gateway.Do(func() (err error) {

@@ -19,7 +19,7 @@ import (
 type Hop struct {
 	Time     time.Duration // as a Segment's
 	From, To [4]byte       // nodes' addresses; From is zero for the client
-	Spare    bool          // a copy that only a straggler accepts. The packet itself has a hop of its own. See bpf/fallback.h
+	Spare    bool          // a copy that only a straggler accepts. The packet itself has a hop of its own. See bpf/failover/fallback.h
 }
 
 // A Trail records where the clients' packets go. It sees a bare packet as it leaves the

@@ -39,10 +39,8 @@ func ReadDuties(pinDir string) (Duties, error) {
 		d.Buckets[b] = dutyOf(gate, gate.Buckets[steering.Bucket(b)])
 	}
 	for f, route := range gate.Flows {
-		if route.Kind != steering.Quiet {
-			route.Quiet = false // on a flow it is only a kind of seal
-			d.Flows[f] = dutyOf(gate, route)
-		}
+		route.Quiet = false // on a flow it is only a kind of seal
+		d.Flows[f] = dutyOf(gate, route)
 	}
 	return d, err
 }

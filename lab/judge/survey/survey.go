@@ -23,7 +23,7 @@ const (
 	Leaving          // it has the socket, fenced for a handoff to Peer that is not decided
 	Dormant          // it has a copy from Peer, and has not heard the decision
 	Fenced           // it has a socket that no longer counts
-	Ended            // it has only a TIME_WAIT, or the quiet route that stands in for one
+	Ended            // it has only a TIME_WAIT, or the numbers that stand in for one
 )
 
 // A Socket is one connection on one gateway.
@@ -106,9 +106,9 @@ func buckets(gate datapath.View, layout steering.Layout, matches func(steering.R
 
 func classify(listed []sockdiag.Socket, gate datapath.View, layout steering.Layout) Sockets {
 	sockets := Sockets{}
-	for f, route := range gate.Flows {
-		if route.Kind == steering.Quiet {
-			sockets[capture.Flow{Server: f.Service, Client: f.Client}] = Socket{Standing: Ended}
+	for _, e := range gate.Ended {
+		if gate.Buckets[layout.Bucket(e.Flow)].Kind != steering.Forward { // a past owner's death loses nothing
+			sockets[capture.Flow{Server: e.Flow.Service, Client: e.Flow.Client}] = Socket{Standing: Ended}
 		}
 	}
 	for _, s := range listed {
@@ -149,7 +149,7 @@ func handoffs(sockets Sockets, gate datapath.View, layout steering.Layout) map[c
 }
 
 func routeOf(gate datapath.View, f steering.Flow, b steering.Bucket) steering.Route {
-	if route, own := gate.Flows[f]; own && route.Kind != steering.Quiet {
+	if route, own := gate.Flows[f]; own {
 		return route
 	}
 	return gate.Buckets[b]

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"fmt"
 	"net"
 	"net/netip"
 	"syscall"
@@ -30,7 +31,19 @@ var Protocols = map[string]Protocol{
 	"proxy-tls": {7443, 2, true, openSecureWebSocket},
 	"pushpin":   {7999, 1, false, openWebSocket},
 
+	// These reach a Tidewater on the backbone's machine, through relay-edge.
+	"edge":     {7021, 0, false, openPlain},
+	"edge-tls": {7022, 1, true, openTLS},
+
 	"echo": {7000, 0, false, openPlain},
+
+	// These echo too, through each of Relay's interfaces.
+	"read":      {7010, 0, false, openPlain},
+	"parked":    {7010, 0, false, openPlain},
+	"python":    {7010, 0, false, openPlain},
+	"relaytls":  {7010, 1, true, openTLS},
+	"relayws":   {7010, 2, true, openSecureWebSocket},
+	"relayhttp": {7010, 0, false, openHTTP},
 }
 
 // A transport carries Tidewater's lines. One goroutine may read while another
@@ -117,3 +130,30 @@ func (s *byteStream) writeLine(line []byte) error {
 }
 
 func (s *byteStream) goodbye() error { return s.conn.CloseWrite() }
+
+// An httpStream is one line in the body of each request and response. net/http's parser could not go on after EAGAIN.
+type httpStream struct {
+	*byteStream
+	inBody bool
+}
+
+func openHTTP(conn net.Conn, _ *tls.Config) (transport, error) {
+	return &httpStream{byteStream: newByteStream(conn.(halfCloser))}, nil
+}
+
+func (s *httpStream) readLine() ([]byte, error) {
+	for {
+		line, err := s.byteStream.readLine()
+		if err != nil {
+			return nil, err
+		} else if s.inBody {
+			s.inBody = false
+			return line, nil
+		}
+		s.inBody = string(line) == "\r"
+	}
+}
+
+func (s *httpStream) writeLine(line []byte) error {
+	return s.byteStream.writeLine(fmt.Appendf(nil, "POST / HTTP/1.1\r\nHost: echo\r\nContent-Length: %d\r\n\r\n%s", len(line), line))
+}

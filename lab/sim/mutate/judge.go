@@ -32,7 +32,7 @@ func (j judge) try(m *mutation) (finding string, ok bool) {
 		}
 		return "redundant: " + m.redundant, true
 	}
-	out, passed := j.simulate(m.number, 1, j.schedules)
+	out, passed := j.simulate(m.number, 1+m.seeds, j.schedules)
 	found := violation.FindStringSubmatch(out)
 	switch {
 	case passed:

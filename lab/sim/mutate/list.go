@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/tidewater/relay/server/lab/sim"
 )
 
 // Each line of a list names a function, a change, and the code to change:
@@ -16,6 +18,7 @@ import (
 // The simulation must catch it, unless the next line is indented and says
 //
 //	test: TestName     this test of the package must catch it
+//	with legs          the simulation must catch it in the schedules whose clients have legs
 //	redundant: why     nothing goes wrong without it, which the simulation must confirm
 //
 //go:embed conditions/*.txt
@@ -32,6 +35,7 @@ const (
 type mutation struct {
 	pkg, function, change, code string
 	test, redundant             string
+	seeds                       int // is added to each seed
 
 	number int // turns it on
 }
@@ -68,6 +72,8 @@ func parseList(pkg, text string) (list []*mutation, err error) {
 			list = append(list, &mutation{pkg: pkg, function: words[0], change: words[1], code: strings.Join(words[2:], " ")})
 		case indented && len(list) > 0 && len(words) == 2 && words[0] == "test:":
 			list[len(list)-1].test = words[1]
+		case indented && len(list) > 0 && strings.Join(words, " ") == "with legs":
+			list[len(list)-1].seeds = sim.GroupSeeds
 		case indented && len(list) > 0 && len(words) > 1 && words[0] == "redundant:":
 			list[len(list)-1].redundant = strings.Join(words[1:], " ")
 		default:

@@ -149,7 +149,7 @@ func expectKept(t *testing.T, report chaos.Report) {
 
 func run(t *testing.T, binDir, bug, flags string) (report chaos.Report) {
 	t.Helper()
-	args := append([]string{"lab", "chaos", "--json", "--name", labtest.Reserve(t)}, strings.Fields(flags)...)
+	args := append([]string{"lab", "chaos", "--json", "--name", labtest.ReserveBusy(t)}, strings.Fields(flags)...)
 	cmd := exec.Command(filepath.Join(binDir, "relay"), args...)
 	cmd.Env = append(os.Environ(), sabotage.BugVariable+"="+bug)
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM} // so that it removes its lab

@@ -31,7 +31,7 @@ var paths = []path{
 			"commit", "announce-commit", "decided", "release", "forward-bucket", "free",
 		},
 		targetSteps: steps{
-			"admit", "record", "hold-bucket", "quieten-flow", "restore", "adopt", "vote",
+			"admit", "record", "hold-bucket", "restore", "keep-ended", "adopt", "vote",
 			"activate", "resume", "keep-bucket", "publish", "free", "ack",
 		},
 	},
@@ -107,7 +107,7 @@ func crashAtEach(t *testing.T, side string, steps steps, crash func(*stage, sabo
 
 func (s *stage) crashInDrain(victim string, order sabotage.Order, at sabotage.Point, peer string, toPeer sabotage.Order) bool {
 	s.t.Helper()
-	if at == sabotage.Step("quieten-flow").Before() {
+	if at == sabotage.Step("keep-ended").Before() {
 		s.leaveTimeWait()
 	}
 	order.At = at

@@ -30,6 +30,7 @@ const (
 
 	prompt = "prompt" // reads at once
 	tardy  = "tardy"  // ends its own stream at once, and reads when its stdin closes
+	stuck  = "stuck"  // likewise reads only then, hands off meanwhile, and prints what it has read and how that ended
 
 	// These two print what they have read, however the connection ends.
 	thorough = "thorough"
@@ -58,7 +59,10 @@ func runClerk(manner string) {
 }
 
 func takeOrder(c relay.Conn, manner string) {
-	if manner == tardy {
+	if manner == stuck {
+		readWhenFree(c)
+		return
+	} else if manner == tardy {
 		_ = c.CloseWrite()
 		_, _ = io.Copy(io.Discard, os.Stdin)
 	} else if manner == curt {
@@ -91,6 +95,7 @@ func (s *stage) hire(gateway, manner string) *clerk {
 	c := &clerk{Cmd: s.Command(gateway, "env", "RELAY_AGENT="+socket, clerkVariable+"="+manner, self), s: s}
 	// Were it in our process group, the kernel would wake it when our shell exits.
 	c.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	c.Stderr = s.t.Output()
 	c.stdin, err = c.StdinPipe()
 	s.Check(err)
 	stdout, err := c.StdoutPipe()

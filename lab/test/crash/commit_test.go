@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/server/internal/testkit/sabotage"
+	"github.com/tidewater/relay/server/lab/test/crowd"
 	"github.com/tidewater/relay/server/lab/test/faults/rig"
 )
 
@@ -14,20 +15,14 @@ func TestASourceKeepsWhatItsTargetDiedWithBeforeTheCommit(t *testing.T) {
 	s := newStage(t, 2)
 	bug := testkit.KnownBug(t, "X13")
 	conns := s.dial()
-	for range tries {
-		trap := s.set(s.source, sabotage.Order{At: sabotage.Step("commit").Before(), Hang: true})
-		if !sprung(trap, s.inBackground(s.startDrain)) || len(s.Clients(s.target)) == 0 {
-			trap.Lift() // on a busy machine, no worker may have yielded in time
-			s.turn()
-			continue
-		}
-		s.Do("kill", s.target)
-		trap.Lift()
-		s.Do("restart", s.target)
-		if errs := rig.Unanswered(conns, 30*time.Second); len(errs) > 0 {
-			bug.Errorf("%d of %d connections were lost: %v", len(errs), len(conns), errs[0])
-		}
-		return
+	trap := s.set(s.source, sabotage.Order{At: "before-commit", Hang: true, Port: crowd.EchoPort})
+	if !sprung(trap, s.inBackground(s.startDrain)) {
+		t.Fatal("no handoff came to its commit with a connection")
 	}
-	t.Fatal("no handoff came to its commit with a connection")
+	s.Do("kill", s.target)
+	trap.Lift()
+	s.Do("restart", s.target)
+	if errs := rig.Unanswered(conns, 30*time.Second); len(errs) > 0 {
+		bug.Errorf("%d of %d connections were lost: %v", len(errs), len(conns), errs[0])
+	}
 }

@@ -63,7 +63,7 @@ func TestAWorkerThatCrashesWithADormantSocket(t *testing.T) {
 	t.Run("after the commit loses only its own", func(t *testing.T) {
 		a := newAdoption(t)
 		a.gather()
-		a.crash(sabotage.Order{At: "before-activate"})
+		a.crash(sabotage.Order{At: "before-activate", Port: clerkPort})
 		a.Eventually("the agent missed the clerk", func() bool { return a.Gateway(a.target).Listeners < a.Gateway(a.source).Listeners })
 		a.hire(a.target, prompt) // or no more buckets could go there
 		a.turn()

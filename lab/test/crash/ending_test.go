@@ -57,13 +57,14 @@ func newOffice(t *testing.T, manner string) *office {
 	return o
 }
 
-// interrupt connects a client, which sends first, and drains until an agent comes to the order's point.
+// interrupt connects a client, which sends first, and drains until an agent comes to the order's point with it.
 func (o *office) interrupt(first, gateway string, order sabotage.Order) *sabotage.Trap {
 	o.conn = crowd.Dial(o.t, o.Fleet, netip.AddrPortFrom(o.MustStatus().VIP4, clerkPort))
 	if _, err := o.conn.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
 		o.Check(err)
 	}
 	o.send(first)
+	order.Port = clerkPort
 	trap := o.set(gateway, order)
 	if !sprung(trap, o.inBackground(o.startDrain)) {
 		o.t.Fatalf("%s was never reached", order.At)
@@ -75,6 +76,10 @@ func (o *office) interrupt(first, gateway string, order sabotage.Order) *sabotag
 func (o *office) send(text string) {
 	_, err := o.conn.Write([]byte(text))
 	o.Check(err)
+	o.awaitAcknowledged()
+}
+
+func (o *office) awaitAcknowledged() {
 	raw, _ := o.conn.SyscallConn()
 	o.Eventually("the bytes were acknowledged", func() bool {
 		var left int
@@ -106,14 +111,8 @@ func (o *office) expect(want string) {
 
 func (o *office) endOnADormantTarget(end func()) {
 	o.interrupt("a dormant", o.target, sabotage.Order{At: "after-activate"}).Lift()
-	if !o.isConnected(o.target) { // its clerk was late, so the connection is a straggler
-		o.Do("restart-agent", o.target)
-		o.send(" socket")
-		end()
-	} else {
-		o.sendAndEnd(" socket", end, o.target)
-		o.Do("restart-agent", o.target)
-	}
+	o.sendAndEnd(" socket", end, o.target)
+	o.Do("restart-agent", o.target)
 	o.expect("a dormant socket")
 	o.turn()
 }
@@ -158,9 +157,7 @@ func TestInputIsNotReadTwiceFromACopyThatEndedAfterItsDump(t *testing.T) {
 	if len(o.sockets(o.source, "established")) == 0 {
 		t.Fatal("the source has no copy")
 	}
-	if o.isConnected(o.target) { // else a clerk was late, and the source's is the only one
-		labtest.Run(t, o.Command(o.source, "ss", "-Kt", "state", "established", "sport", "=", fmt.Sprint(":", clerkPort)))
-	}
+	labtest.Run(t, o.Command(o.source, "ss", "-Kt", "state", "established", "sport", "=", fmt.Sprint(":", clerkPort)))
 	o.Do("restart-agent", o.source)
 	o.turn()
 	o.send(" once")

@@ -3,14 +3,13 @@ package crash
 import (
 	"context"
 	"fmt"
-	"net"
 	"slices"
 	"syscall"
 	"testing"
 
 	"github.com/tidewater/relay/server/internal/testkit/sabotage"
 	"github.com/tidewater/relay/server/lab/labtest"
-	"github.com/tidewater/relay/server/lab/test/faults/rig"
+	"github.com/tidewater/relay/server/lab/test/crowd"
 )
 
 var beforeTheVote = append(pointsOf("admit", "record", "hold-bucket", "restore", "adopt"), sabotage.Step("vote").Before())
@@ -40,7 +39,11 @@ func TestATargetLostBeforeItsVoteCostsNoConnection(t *testing.T) {
 // The drain must go on to spare.
 func (s *stage) loseTarget(at sabotage.Point, fault, cure, spare string) (reached bool) {
 	s.t.Helper()
-	trap := s.set(s.target, sabotage.Order{At: at, Hang: true})
+	order := sabotage.Order{At: at, Hang: true}
+	if at != "before-vote" {
+		order.Lose = "vote" // of a handoff that carries nobody, and so may pass no such point
+	}
+	trap := s.set(s.target, order)
 	defer trap.Lift()
 	s.undrain(spare)
 	s.Signal(spare, "agent", syscall.SIGSTOP)
@@ -76,19 +79,19 @@ func TestASourceLostAfterItsCommitArrivedCostsNoneOfThoseConnections(t *testing.
 		t.Logf("target/%s", at)
 		conns := s.dial()
 
-		trap := s.set(s.target, sabotage.Order{At: at, Hang: true})
+		order := sabotage.Order{At: at, Hang: true, Port: crowd.EchoPort}
+		if !slices.Contains(pointsOf("activate"), at) {
+			order.Begin = "activate"
+		}
+		trap := s.set(s.target, order)
 		done := s.inBackground(s.startDrain)
 		if !sprung(trap, done) {
 			t.Fatalf("target/%s was never reached", at)
 		}
 		s.Do("kill", s.source)
-		arrived := s.Clients(s.target)
 		trap.Lift()
 
-		moved := slices.DeleteFunc(slices.Clone(conns), func(c net.Conn) bool { return !slices.Contains(arrived, rig.ClientAddr(c)) })
-		if len(moved) == 0 {
-			t.Fatal("the handoff carried no connection")
-		}
+		moved := s.carried(trap, conns)
 		s.ExpectEchoes(moved)
 		s.Do("restart", s.source)
 		s.turn()
@@ -96,6 +99,7 @@ func TestASourceLostAfterItsCommitArrivedCostsNoneOfThoseConnections(t *testing.
 		for _, c := range conns {
 			c.Close()
 		}
+		s.Eventually("none was left to spring the next trap", func() bool { return s.Gateway(s.source).Connections == 0 })
 	}
 }
 

@@ -84,7 +84,7 @@ func TestASurveyTellsTheTwoSidesOfAHandoffApart(t *testing.T) {
 	}
 	expectAllOn(s.source, s.target)
 
-	trap := s.set(s.source, sabotage.Order{At: sabotage.Step("commit").Before(), Hang: true})
+	trap := s.set(s.source, sabotage.Order{At: sabotage.Step("commit").Before(), Hang: true, Port: crowd.EchoPort})
 	if !sprung(trap, s.inBackground(s.startDrain)) {
 		t.Fatal("the source never came to its commit")
 	}

@@ -3,12 +3,15 @@ package crash
 import (
 	"context"
 	"io"
+	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/tidewater/relay/server/internal/control/pki"
+	"github.com/tidewater/relay/server/internal/core/steering"
 	"github.com/tidewater/relay/server/internal/ops/admin"
 	"github.com/tidewater/relay/server/internal/testkit/sabotage"
 	"github.com/tidewater/relay/server/lab"
@@ -18,7 +21,7 @@ import (
 )
 
 const (
-	// Few enough that one handoff takes them all, so its steps come in order.
+	// A drain takes them in up to three handoffs at once, of which one may carry nobody.
 	buckets, clientsOfEachKind = 8, 12
 	// tries is how often a handoff may take another path than the one that a
 	// point is on, as it does when a busy machine makes it miss a deadline.
@@ -33,6 +36,7 @@ type stage struct {
 	admin          *admin.Client
 	crowds         []*crowd.Crowd
 	source, target string
+	background     sync.WaitGroup
 }
 
 func newStage(t *testing.T, gateways int) *stage {
@@ -99,6 +103,7 @@ func (s *stage) turn() {
 	if s.startDrain(s.t.Context()) != nil {
 		s.drain(s.source)
 	}
+	s.background.Wait() // or a drain that is still being asked for could come after the undrain
 	s.undrain(s.source)
 	s.source, s.target = s.target, s.source
 }
@@ -115,14 +120,13 @@ func (s *stage) set(gateway string, o sabotage.Order) *sabotage.Trap {
 // inBackground runs an operation, and returns a channel that is closed at its end.
 func (s *stage) inBackground(operation func(context.Context) error) <-chan struct{} {
 	done := make(chan struct{})
-	var running sync.WaitGroup
-	running.Go(func() {
+	s.background.Go(func() {
 		defer close(done)
 		if err := operation(s.t.Context()); err != nil {
 			s.t.Logf("meanwhile: %v", err)
 		}
 	})
-	s.t.Cleanup(running.Wait)
+	s.t.Cleanup(s.background.Wait)
 	return done
 }
 
@@ -134,6 +138,18 @@ func sprung(trap *sabotage.Trap, done <-chan struct{}) bool {
 	case <-done:
 		return trap.Lift()
 	}
+}
+
+// carried returns those of conns whose handoff the trap has caught.
+func (s *stage) carried(trap *sabotage.Trap, conns []net.Conn) []net.Conn {
+	s.t.Helper()
+	conns = slices.DeleteFunc(slices.Clone(conns), func(c net.Conn) bool {
+		return !slices.ContainsFunc(trap.Carried(), func(f steering.Flow) bool { return f.Client == rig.ClientAddr(c) })
+	})
+	if len(conns) == 0 {
+		s.t.Fatal("the handoff carried no connection")
+	}
+	return conns
 }
 
 // pointsOf returns every point of the steps.

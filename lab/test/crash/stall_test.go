@@ -3,13 +3,11 @@ package crash
 import (
 	"flag"
 	"net"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/tidewater/relay/server/internal/testkit/sabotage"
 	"github.com/tidewater/relay/server/lab/test/crowd"
-	"github.com/tidewater/relay/server/lab/test/faults/rig"
 )
 
 var stall = flag.Duration("stall", 2*time.Second, "how long an agent stands still in the middle of a handoff")
@@ -54,19 +52,15 @@ func TestACommitReachesACutOffTargetThroughTheStore(t *testing.T) {
 	}
 	s.ExpectEchoes(conns)
 
-	trap := s.set(s.source, sabotage.Order{At: "before-commit", Hang: true})
+	trap := s.set(s.source, sabotage.Order{At: "before-commit", Hang: true, Port: crowd.EchoPort})
 	done := s.inBackground(s.startDrain)
 	if !sprung(trap, done) {
 		t.Fatal("the source never came to commit")
 	}
 	s.Between("cut", s.source, s.target)
-	arrived := s.Clients(s.target)
 	trap.Lift()
 
-	moved := slices.DeleteFunc(slices.Clone(conns), func(c net.Conn) bool { return !slices.Contains(arrived, rig.ClientAddr(c)) })
-	if len(moved) == 0 {
-		t.Fatal("the handoff carried no connection")
-	}
+	moved := s.carried(trap, conns)
 	s.ExpectEchoes(moved)
 	s.Do("heal", s.source)
 	<-done

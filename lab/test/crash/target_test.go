@@ -73,10 +73,15 @@ func TestStragglersDoNotWaitForTheirDeadOwnerThoughTheFrontsHaveRestarted(t *tes
 func TestATargetThatFailsBeforeItsVoteFreezesNoStraggler(t *testing.T) {
 	s := newStage(t, 2)
 	conns := s.Connect(24)
-	defer s.set(s.source, leaveStragglers).Lift()
-	trap := s.set(s.target, sabotage.Order{Begin: "ack", At: "amid-restore"})
-	if !sprung(trap, s.inBackground(s.startDrain)) {
-		t.Fatal("the point was never reached")
+	for try := 1; ; try++ { // an early abort leaves no stragglers
+		atSource, trap := s.set(s.source, leaveStragglers), s.set(s.target, sabotage.Order{Begin: "ack", At: "amid-restore"})
+		reached := sprung(trap, s.inBackground(s.startDrain))
+		if atSource.Lift(); reached {
+			break
+		} else if try == tries {
+			t.Fatal("the point was never reached")
+		}
+		s.turn()
 	}
 	s.Eventually("the source aborted", func() bool { return s.Gateway(s.source).Counters["handoffs_aborted"] > 0 })
 	if errs := rig.Unanswered(conns, 10*time.Second); len(errs) > 0 {

@@ -3,26 +3,30 @@
 package crowd
 
 import (
+	"errors"
 	"io"
 	"math/rand/v2"
 	"net"
 	"net/netip"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
+	"unsafe"
 
 	"github.com/tidewater/relay/server/lab/labtest"
 	"github.com/tidewater/relay/server/lab/load/client"
 )
 
-const echoPort = 7000
+// EchoPort is that of the lab's echo service.
+const EchoPort = 7000
 
 // A Crowd is a set of clients, half of them on IPv6.
 type Crowd struct {
 	t       testing.TB
 	clients []*member
-	stop    chan struct{}
+	stopped atomic.Bool
 	talking sync.WaitGroup
 }
 
@@ -36,17 +40,22 @@ type member struct {
 // Gather connects n clients, and returns when each has had an echo.
 func Gather(t testing.TB, f *labtest.Fleet, n int) *Crowd {
 	t.Helper()
-	c := &Crowd{t: t, stop: make(chan struct{})}
-	for i, addr := 0, EchoAddrs(f); i < n; i++ {
+	addr := EchoAddrs(f)
+	return Of(t, n, func(i int) (net.Conn, func(io.Reader, int) error) {
 		conn := Dial(t, f, addr[i%2])
-		c.clients = append(c.clients, &member{conn: conn, speak: func(random io.Reader, size int) error { return Echo(conn, random, size) }})
-	}
-	return c.start()
+		return conn, func(random io.Reader, size int) error { return Echo(conn, random, size) }
+	})
 }
 
-func (c *Crowd) start() *Crowd {
-	c.t.Helper()
-	c.t.Cleanup(c.disperse) // after the Dials', so that it runs before them
+// Of is like Gather for any protocol. Join connects one client, and returns what makes one checked exchange.
+func Of(t testing.TB, n int, join func(i int) (net.Conn, func(random io.Reader, size int) error)) *Crowd {
+	t.Helper()
+	c := &Crowd{t: t}
+	for i := range n {
+		conn, speak := join(i)
+		c.clients = append(c.clients, &member{conn: conn, speak: speak})
+	}
+	t.Cleanup(c.Disperse) // after the Dials', so that it runs before them
 	for i, cl := range c.clients {
 		c.talking.Go(func() { c.talk(cl, uint64(i)) })
 	}
@@ -57,7 +66,7 @@ func (c *Crowd) start() *Crowd {
 // EchoAddrs returns the echo service's IPv4 and IPv6 addresses.
 func EchoAddrs(f *labtest.Fleet) []netip.AddrPort {
 	status := f.MustStatus()
-	return []netip.AddrPort{netip.AddrPortFrom(status.VIP4, echoPort), netip.AddrPortFrom(status.VIP6, echoPort)}
+	return []netip.AddrPort{netip.AddrPortFrom(status.VIP4, EchoPort), netip.AddrPortFrom(status.VIP6, EchoPort)}
 }
 
 // Dial connects from client1, until the test ends. It sends no keepalives, which
@@ -76,6 +85,22 @@ func Dial(t testing.TB, f *labtest.Fleet, addr netip.AddrPort) *net.TCPConn {
 	return tcp
 }
 
+// Reset ends a connection with a reset, and frees its port. To close it would do neither
+// while a child of this process, started by any test, has yet to exec.
+func Reset(conn net.Conn) error {
+	raw, err := conn.(*net.TCPConn).SyscallConn()
+	if err != nil {
+		return err
+	}
+	closed := raw.Control(func(fd uintptr) {
+		nobody := syscall.RawSockaddr{Family: syscall.AF_UNSPEC}
+		if _, _, errno := syscall.Syscall(syscall.SYS_CONNECT, fd, uintptr(unsafe.Pointer(&nobody)), unsafe.Sizeof(nobody)); errno != 0 {
+			err = errno
+		}
+	})
+	return errors.Join(closed, err, conn.Close())
+}
+
 // Echo sends size bytes from random, and checks that they come back.
 func Echo(conn net.Conn, random io.Reader, size int) error { return client.Echo(conn, random, size) }
 
@@ -89,10 +114,8 @@ func (c *Crowd) talk(cl *member, seed uint64) {
 	choose := rand.New(random)
 	for {
 		err := cl.speak(random, 1+choose.IntN(1<<choose.IntN(14)))
-		select {
-		case <-c.stop:
+		if c.stopped.Load() {
 			return
-		default:
 		}
 		if err != nil {
 			c.t.Errorf("client %v: %v", cl.conn.LocalAddr(), err)
@@ -122,8 +145,9 @@ func (c *Crowd) Check() {
 	}
 }
 
-func (c *Crowd) disperse() {
-	close(c.stop)
+// Disperse closes the clients before the test ends.
+func (c *Crowd) Disperse() {
+	c.stopped.Store(true)
 	for _, cl := range c.clients {
 		cl.conn.Close()
 	}

@@ -2,6 +2,7 @@ package crowd
 
 import (
 	"io"
+	"net"
 	"net/netip"
 	"testing"
 
@@ -15,11 +16,10 @@ const tidewaterPort = 7001
 // and checks that its session, subscription, byte count and CRC stay right.
 func GatherFans(t testing.TB, f *labtest.Fleet, n int) *Crowd {
 	t.Helper()
-	c := &Crowd{t: t, stop: make(chan struct{})}
-	for i, addr := 0, EchoAddrs(f); i < n; i++ {
+	addr := EchoAddrs(f)
+	return Of(t, n, func(i int) (net.Conn, func(io.Reader, int) error) {
 		conn := Dial(t, f, netip.AddrPortFrom(addr[i%2].Addr(), tidewaterPort))
 		fan := client.NewCaller(conn, i)
-		c.clients = append(c.clients, &member{conn: conn, speak: func(io.Reader, int) error { return fan.Talk() }})
-	}
-	return c.start()
+		return conn, func(io.Reader, int) error { return fan.Talk() }
+	})
 }

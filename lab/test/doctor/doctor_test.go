@@ -14,6 +14,7 @@ import (
 func TestASoundFleetPassesAndIsLeftAsItWas(t *testing.T) {
 	c := open(t, 1)
 	clients := crowd.Gather(t, c.Fleet, 50)
+	c.sh("client1", `timeout 60 sh -c "while ip address show tentative | grep -q .; do sleep 0.1; done"`) // a new link changes by itself for a second or two
 	state := "ip address; ip route show table all; ip route show cache; grep -r . /proc/sys/net/ipv4 2>&1 || :; find " + c.Dir() + "/nodes/*/run"
 	for _, node := range []string{"gw1", "front1", "client1"} {
 		before := c.sh(node, state)

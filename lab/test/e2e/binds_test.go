@@ -1,8 +1,16 @@
 package e2e
 
 import (
+	"bufio"
 	"errors"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -63,4 +71,44 @@ func anyPort(fd int) unix.Sockaddr {
 		return &unix.SockaddrInet4{}
 	}
 	return &unix.SockaddrInet6{}
+}
+
+// "ip netns exec" leaves a program outside the gateway's cgroup.
+func TestAWorkerWhoseBindsTheAgentCannotSeeIsRefusedUnlessItIsRoots(t *testing.T) {
+	f := startOnOne(t)
+	agent := filepath.Join(f.Dir(), "nodes", "gw1", "run", "agent.sock")
+	program := must(os.Open(filepath.Join(f.Options().BinDir, "echo"))) // others may be unable to walk the path to it
+	defer program.Close()
+	for user, port := range map[uint32]string{0: "7100", 40001: "7101"} {
+		worker := exec.CommandContext(t.Context(), "/proc/self/fd/3", "-listen", ":"+port)
+		worker.Env, worker.ExtraFiles, worker.Dir = []string{"RELAY_AGENT=" + agent}, []*os.File{program}, "/"
+		worker.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: user, Gid: user}}
+		said := must(worker.StderrPipe())
+		check(t, f.Enter("gw1", worker.Start))
+		t.Cleanup(func() { _ = worker.Wait() })
+		if user != 0 {
+			defer time.AfterFunc(time.Minute, func() { _ = worker.Process.Kill() }).Stop()
+			lines := bufio.NewScanner(said)
+			for lines.Scan() && !strings.Contains(lines.Text(), "outside the agent's --cgroup") {
+			}
+			if lines.Text() == "" {
+				t.Fatal("the worker was not told why it is refused")
+			}
+		}
+	}
+	dial := func(port string, patience time.Duration) error {
+		return f.Enter("client1", func() error {
+			c, err := net.DialTimeout("tcp", net.JoinHostPort(f.MustStatus().VIP4.String(), port), patience)
+			if err == nil {
+				c.Close()
+			}
+			return err
+		})
+	}
+	if err := dial("7100", time.Minute); err != nil {
+		t.Errorf("root's worker gets no client: %v", err)
+	}
+	if dial("7101", 2*time.Second) == nil {
+		t.Error("the other's worker gets clients")
+	}
 }

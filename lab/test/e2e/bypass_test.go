@@ -15,7 +15,7 @@ func TestNewClientsAreServedThoughAnUnheardSourcesTargetHasNoAgent(t *testing.T)
 	t.Parallel()
 	f := fleet{labtest.Start(t, lab.Options{Gateways: 3, Fronts: 2, Workers: 2}), t} // with the whole grace period
 	clients := crowd.Gather(t, f.Fleet, 60)
-	before := f.gateway("gw1").Buckets
+	before, addr := f.gateway("gw1").Buckets, crowd.EchoAddrs(f.Fleet)[0].String()
 	drained := make(chan struct{})
 	go func() {
 		defer close(drained)
@@ -30,7 +30,7 @@ func TestNewClientsAreServedThoughAnUnheardSourcesTargetHasNoAgent(t *testing.T)
 	defer cancel()
 	began := time.Now()
 	for range 60 {
-		c, err := f.DialFrom(ctx, "client1", crowd.EchoAddrs(f.Fleet)[0].String())
+		c, err := f.DialFrom(ctx, "client1", addr)
 		check(t, err)
 		defer c.Close()
 		defer func() { check(t, crowd.Echo(c, crowd.Random(1), 100)) }()

@@ -109,7 +109,7 @@ func TestWhereFollowsAConnectionEvenAsAStraggler(t *testing.T) {
 
 	f.fails(1, words("where 203.0.113.9:1"), "no such connection")
 	f.fails(1, words("where 203.0.113.9:1 203.0.113.1:7000"), "not one of the fleet's VIPs")
-	f.fails(2, words("where 203.0.113.9"), "not an address and a port")
+	f.fails(2, words("where 203.0.113.9 203.0.113.1"), "not an address and a port")
 	f.MustRelay("lab", "fault", "kill-agent", "gw2")
 	f.fails(1, []string{"where", fmt.Sprint(conn4.LocalAddr()), vips[0].String()}, "should be on gw2, whose agent does not answer")
 	clients.Check()

@@ -30,7 +30,7 @@ func (f fleet) stallHandshakes(n int) (finish func()) {
 func TestASlowHandshakeSurvivesAMoveIfNoDrainIsWaiting(t *testing.T) {
 	f := startOnOne(t)
 	finish := f.stallHandshakes(10)
-	f.drainInBackground(10)
+	f.MustRelay("drain", "gw1")
 	f.MustRelay("undrain", "gw1")
 	time.Sleep(pastTCPGrace)
 	finish()
@@ -39,12 +39,14 @@ func TestASlowHandshakeSurvivesAMoveIfNoDrainIsWaiting(t *testing.T) {
 func TestACutInADrainCostsNoHandshake(t *testing.T) {
 	f := startOnOne(t)
 	finish := f.stallHandshakes(10)
-	drained := f.drainInBackground(10)
+	drain := f.RelayCommand("drain", "gw1")
+	check(t, drain.Start())
+	eventually(t, "the buckets left", func() bool { g := f.gateway("gw1"); return g.Buckets+g.Handoffs == 0 })
 	f.MustRelay("lab", "fault", "cut", "gw1", "gw2")
 	time.Sleep(pastTCPGrace)
 	f.MustRelay("lab", "fault", "heal", "gw1", "gw2")
 	finish()
-	drained()
+	check(t, drain.Wait())
 }
 
 // rawSource returns a way to send a SYN from client1 to the echo service, which hears no more.
@@ -81,8 +83,8 @@ func TestRepeatingASYNDoesNotHoldUpADrain(t *testing.T) {
 			})
 			eventually(t, "a SYN was answered", func() bool { return f.gateway("gw1").Counters["handshakes_noted"] > 0 })
 			f.MustRelay("drain", "gw1")
-			if counters := f.gateway("gw1").Counters; counters[counter] == 0 {
-				t.Errorf("the handshake was not counted: %v", counters)
+			if counters := f.gateway("gw1").Counters; counters[counter] > 0 {
+				t.Errorf("the handshake was given up: %v", counters)
 			}
 		})
 	}

@@ -45,9 +45,12 @@ func (f fleet) store() *store.Store {
 	return s
 }
 
+// gateway counts only the connections that workers have reported, since that is what tests wait for.
 func (f fleet) gateway(name string) admin.GatewayStatus {
 	status := f.status()
-	return status.Gateways[slices.IndexFunc(status.Gateways, func(g admin.GatewayStatus) bool { return g.Name == name })]
+	g := status.Gateways[slices.IndexFunc(status.Gateways, func(g admin.GatewayStatus) bool { return g.Name == name })]
+	g.Connections -= g.Unattended
+	return g
 }
 
 func (f fleet) operate(args ...string) (p admin.Progress) {

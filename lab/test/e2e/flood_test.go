@@ -46,15 +46,23 @@ func TestADrainKeepsConnectionsWhoseHandshakesWereForgotten(t *testing.T) {
 }
 
 func TestAHandshakeThatAFloodPushedOutFinishesAfterItsBucketHasLeft(t *testing.T) {
-	for name, cookies := range map[string]string{"request sockets": "0", "SYN cookies": "2"} {
+	for name, c := range map[string]struct {
+		cookies string
+		build   func(testing.TB) string
+	}{
+		"request sockets":               {"0", labtest.BinDir},
+		"SYN cookies":                   {"2", labtest.BinDir},
+		"SYN cookies, as on real hosts": {"2", labtest.SabotagedBinDir},
+	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			const clients, room = 12, 2 * 4096
-			f := startWithBuckets(t, 2)
+			f := fleet{labtest.Start(t, lab.Options{Gateways: 2, Fronts: 2, Workers: 2, Buckets: 2, BinDir: c.build(t)}), t}
 			f.MustRelay("drain", "gw2")
 			f.MustRelay("undrain", "gw2")
 			// Namespaces share one secret, so gw2 could take gw1's cookies, as no other host can.
 			check(t, f.Enter("gw2", func() error { return os.WriteFile("/proc/sys/net/ipv4/tcp_syncookies", []byte("0"), 0) }))
-			f.setCookies(cookies)
+			f.setCookies(c.cookies)
 			sendSYN := f.rawSource()
 			finish := f.stallHandshakes(clients)
 
@@ -87,6 +95,8 @@ func TestALatecomerHasOneGatewayThoughBothSendCookies(t *testing.T) {
 			t.Parallel()
 			const clients, room = 12, 2 * 4096
 			f := fleet{labtest.Start(t, lab.Options{Gateways: 2, Fronts: c.fronts, Workers: 1, Buckets: 2, EchoOnly: true}), t}
+			endLull := labtest.Lull(t)
+			defer endLull()
 			f.MustRelay("drain", "gw2")
 			f.MustRelay("undrain", "gw2")
 			check(t, f.Enter("gw2", func() error { return os.WriteFile("/proc/sys/net/ipv4/tcp_syncookies", []byte("2"), 0) }))
@@ -111,6 +121,7 @@ func TestALatecomerHasOneGatewayThoughBothSendCookies(t *testing.T) {
 			}
 			eventually(t, "gw2 sent cookies", func() bool { return f.gateway("gw2").Counters["handshakes_noted"] > 0 })
 			f.run("client1", "", "nft", "delete", "table", "inet", "stall")
+			endLull()
 			if took := time.Since(dialed); took > 8*time.Second {
 				t.Fatalf("this machine took %v of the 10 s for which a handshake is awaited", took)
 			}

@@ -21,21 +21,28 @@ const dropFinalAcks = `table inet stall {
 }`
 
 func TestHandshakesSurviveADrain(t *testing.T) {
-	for name, cookies := range map[string]string{"request sockets": "0", "SYN cookies": "2"} {
+	for name, cookies := range map[string]string{"request sockets": "0", "SYN cookies": "2", "no options": "2"} {
 		t.Run(name, func(t *testing.T) {
 			f := startOnOne(t)
 			check(t, f.Enter("gw1", func() error { return os.WriteFile("/proc/sys/net/ipv4/tcp_syncookies", []byte(cookies), 0) }))
+			if name == "no options" {
+				f.run("client1", "", "sysctl", "net.ipv4.tcp_timestamps=0", "net.ipv4.tcp_window_scaling=0", "net.ipv4.tcp_sack=0")
+			}
 			f.run("client1", dropFinalAcks, "nft", "-f", "-")
 			echo := f.dialMany(40)
 			if got, want := f.sockets("gw1", "syn-recv"), map[string]int{"0": 40, "2": 0}[cookies]; got != want || f.sockets("gw1", "established") != 0 {
 				t.Fatalf("gw1 has %d request sockets, want %d and no connection", got, want)
 			}
 
-			drained := f.drainInBackground(40)
-			f.run("client1", "", "nft", "delete", "table", "inet", "stall")
-			echo()
-			drained()
+			f.MustRelay("drain", "gw1")
+			f.MustRelay("undrain", "gw1")
+			f.MustRelay("drain", "gw2") // they move on, and back to the kernel that answered them
+			f.MustRelay("undrain", "gw2")
+			f.MustRelay("drain", "gw1")
 			f.powerOff("gw1")
+			f.MustRelay("lab", "fault", "restart-agent", "gw2")
+			f.run("client1", "", "nft", "delete", "table", "inet", "stall")
+			eventually(t, "a worker had them, though they said nothing", func() bool { return f.gateway("gw2").Connections == 40 })
 			echo()
 		})
 	}

@@ -3,6 +3,8 @@ package e2e
 import (
 	"fmt"
 	"net"
+	"os"
+	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -29,14 +31,41 @@ func (f fleet) as(uid int, node string, fn func() error) {
 	}))
 }
 
-func (f fleet) listenAs(uid int, node, address string) (ln *net.TCPListener) {
-	f.as(uid, node, func() error {
-		var config net.ListenConfig
-		config.SetMultipathTCP(false)
-		l, err := config.Listen(f.t.Context(), "tcp", address)
-		ln, _ = l.(*net.TCPListener)
-		return err
-	})
+// listenAndSend listens as a user, and sends the socket down its standard input.
+const listenAndSend = `import os, socket, sys
+host, port = sys.argv[2], int(sys.argv[3])
+os.setuid(int(sys.argv[1]))
+ln = socket.socket(socket.AF_INET if "." in host else socket.AF_INET6, socket.SOCK_STREAM, int(sys.argv[4]))
+ln.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+ln.bind((host, port))
+ln.listen(socket.SOMAXCONN)
+socket.send_fds(socket.socket(fileno=0), [b"."], [ln.fileno()])`
+
+func (f fleet) listenAs(uid int, node, address string) *net.TCPListener {
+	f.t.Helper()
+	return f.listenWith(unix.IPPROTO_TCP, uid, node, address)
+}
+
+// listenWith has a process of the node make the socket, since the agent refuses one from outside its cgroup.
+func (f fleet) listenWith(protocol, uid int, node, address string) *net.TCPListener {
+	f.t.Helper()
+	host, port, err := net.SplitHostPort(address)
+	check(f.t, err)
+	pair := must(unix.Socketpair(unix.AF_UNIX, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0))
+	defer unix.Close(pair[0])
+	theirs := os.NewFile(uintptr(pair[1]), "pair")
+	defer theirs.Close()
+	maker := f.Command(node, "python3", "-c", listenAndSend, strconv.Itoa(uid), host, port, strconv.Itoa(protocol))
+	maker.Stdin = theirs
+	if said, err := maker.CombinedOutput(); err != nil {
+		f.t.Fatalf("listen at %s: %v\n%s", address, err, said)
+	}
+	rights := make([]byte, unix.CmsgSpace(4))
+	_, _, _, _, err = unix.Recvmsg(pair[0], make([]byte, 1), rights, unix.MSG_CMSG_CLOEXEC)
+	check(f.t, err)
+	socket := os.NewFile(uintptr(must(unix.ParseUnixRights(&must(unix.ParseSocketControlMessage(rights))[0]))[0]), "listener")
+	defer socket.Close()
+	ln := must(net.FileListener(socket)).(*net.TCPListener)
 	f.t.Cleanup(func() { ln.Close() })
 	return ln
 }

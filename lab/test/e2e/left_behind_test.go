@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/server/internal/control/pki"
 	"github.com/tidewater/relay/server/internal/ops/admin"
 	"github.com/tidewater/relay/server/lab/test/crowd"
@@ -44,8 +43,7 @@ func TestAMoveWaitsForItsConnectionsButNotForHandshakes(t *testing.T) {
 	echo()
 }
 
-func TestNothingFollowsAMoveThatLeftNoneRemaining(t *testing.T) {
-	bug := testkit.KnownBug(t, "W18b")
+func TestAMoveReportsTheHandshakesThatMayFollowIt(t *testing.T) {
 	f := startOnOne(t)
 	_, secure := f.vips(7002)
 	slow := tls.Client(crowd.Dial(t, f.Fleet, secure), &tls.Config{InsecureSkipVerify: true})
@@ -54,8 +52,8 @@ func TestNothingFollowsAMoveThatLeftNoneRemaining(t *testing.T) {
 	move := f.operate("move", "--from", "gw1", "--count", "100")
 	check(t, slow.Handshake())
 	eventually(t, "it followed its bucket", func() bool { return f.gateway("gw2").Connections == 1 })
-	if move.Moved+move.Remaining == 0 {
-		bug.Errorf("a connection moved after %+v", move)
+	if move.Moved+move.Remaining != 0 || move.Handshakes != 1 {
+		t.Errorf("a connection moved after %+v", move)
 	}
 }
 

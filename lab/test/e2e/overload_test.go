@@ -115,7 +115,9 @@ func TestRunningOutOfDescriptorsUnawaresLosesNothing(t *testing.T) {
 // A full source lends with its spares, and if each is sent on before the last is taken, nothing runs out.
 // Such a drain must be flawless, and proves nothing about a decline, so the worker is filled again.
 func (f fleet) drainAFullWorker() {
+	f.MustRelay("drain", "gw2") // or gw1 might lend it its buckets meanwhile
 	left, declined := f.useSmallWorker("gw1", 140)
+	f.MustRelay("undrain", "gw2")
 	room := left()
 	for round := 1; !f.t.Failed(); round++ {
 		f.t.Run(fmt.Sprint("round ", round), func(t *testing.T) {

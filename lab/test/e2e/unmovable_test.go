@@ -22,14 +22,7 @@ func TestADrainNamesWhatCannotMove(t *testing.T) {
 	for _, node := range []string{"gw1", "client1"} { // some kernels start a namespace with it off
 		check(t, f.Enter(node, func() error { return os.WriteFile("/proc/sys/net/mptcp/enabled", []byte("1"), 0) }))
 	}
-	var multipath net.ListenConfig
-	multipath.SetMultipathTCP(true)
-	var mpLn net.Listener
-	f.as(alice, "gw1", func() (err error) {
-		mpLn, err = multipath.Listen(t.Context(), "tcp", fmt.Sprint(":", port+1))
-		return err
-	})
-	defer mpLn.Close()
+	mpLn := f.listenWith(unix.IPPROTO_MPTCP, alice, "gw1", fmt.Sprint(":", port+1))
 
 	plain, mp := lender{}, lender{}
 	var clients []net.Conn
@@ -51,16 +44,17 @@ func TestADrainNamesWhatCannotMove(t *testing.T) {
 			clients = append(clients, client, other, conn)
 			return err
 		}))
-		server = f.acceptAs(alice, mpLn.(*net.TCPListener))
+		server = f.acceptAs(alice, mpLn)
 		if !must(server.MultipathTCP()) {
 			t.Fatal("the connection fell back to TCP")
 		}
 		mp.add(server, server)
 	}
 	plain.link(f, port, ln)
-	mp.link(f, port+1, mpLn.(*net.TCPListener))
+	mp.link(f, port+1, mpLn)
 	eventually(t, "all were reported", func() bool { return f.gateway("gw1").Connections == 8 })
 
+	f.expectBlockers("2 connections cannot move: socket cannot move: it uses TCP MD5", "2 connections cannot move: socket cannot move: it uses kTLS, MPTCP")
 	f.fails(1, words("drain gw1 --within 4s"),
 		"2 stragglers remain (socket cannot move: it uses MPTCP)",
 		"2 stragglers remain (socket cannot move: it uses TCP MD5 signatures)",

@@ -1,6 +1,7 @@
 package endings
 
 import (
+	"errors"
 	"io"
 	"net/netip"
 	"testing"
@@ -12,7 +13,7 @@ import (
 	"github.com/tidewater/relay/server/lab/test/crowd"
 )
 
-// Its socket can go to no other host, and its own worker will never accept it. A drain must not keep trying the first.
+// Its own worker will never accept it. It may go to the drain's target, or to the next worker here.
 func TestAClosedListenerPassesOnAClientThatWasResetUnaccepted(t *testing.T) {
 	w := &world{Fleet: labtest.Start(t, lab.Options{Gateways: 2, Fronts: 1, Workers: 1, Buckets: 256, EchoOnly: true}), t: t}
 	status, plain := w.MustStatus(), transports[0]
@@ -20,8 +21,10 @@ func TestAClosedListenerPassesOnAClientThatWasResetUnaccepted(t *testing.T) {
 	old := w.listen("gw1", plain)
 	old.(interface{ Start() }).Start()
 	vips := []netip.Addr{status.VIP4, status.VIP6}
+	unheard := map[string]bool{}
 	for _, vip := range vips {
 		c := client{tcp: crowd.Dial(t, w.Fleet, netip.AddrPortFrom(vip, plain.port))}
+		unheard[c.tcp.LocalAddr().String()+" buy 100"] = true
 		_, err := io.WriteString(c.tcp, "buy 100")
 		w.check(err)
 		w.check(c.awaitAcknowledgement())
@@ -32,9 +35,18 @@ func TestAClosedListenerPassesOnAClientThatWasResetUnaccepted(t *testing.T) {
 		return labtest.Run(t, w.Command("gw1", "ss", "-Htn", "sport", "=", ":7150")).Stdout == ""
 	})
 
-	far := w.listen("gw2", plain)
+	far, heard := w.listen("gw2", plain), make(chan string, 2*len(vips))
+	hear := func(c relay.Conn) {
+		input, err := io.ReadAll(c)
+		if errors.Is(err, relay.ErrMoving) {
+			c.Unread(input)
+			_ = c.Handoff(nil)
+			return
+		}
+		heard <- c.RemoteAddr().String() + " " + string(input)
+	}
 	defer far.Close()
-	go relay.Serve(far, func(relay.Conn) {}) //nolint:errcheck // it ends with far
+	go relay.Serve(far, hear) //nolint:errcheck // it ends with far
 	w.MustRelay("undrain", "gw2")
 	drain := w.RelayCommand("drain", "gw1")
 	w.check(drain.Start())
@@ -44,22 +56,22 @@ func TestAClosedListenerPassesOnAClientThatWasResetUnaccepted(t *testing.T) {
 		return fleet.Gateways[0].Buckets == 0
 	})
 
-	next, heard := w.listen("gw1", plain), make(chan string, len(vips))
+	next := w.listen("gw1", plain)
 	defer next.Close()
-	go relay.Serve(next, func(c relay.Conn) { //nolint:errcheck // it ends with next
-		input, _ := io.ReadAll(c)
-		heard <- string(input)
-	})
+	go relay.Serve(next, hear) //nolint:errcheck // it ends with next
 	w.check(old.Close())
 	for range vips {
 		select {
 		case got := <-heard:
-			if got != "buy 100" {
-				t.Errorf("the next worker read %q", got)
+			if !unheard[got] {
+				t.Errorf("a worker read %q, which is wrong or was read before", got)
 			}
+			delete(unheard, got)
 		case <-time.After(patience):
 			t.Fatal("no worker got the connection")
 		}
 	}
-	w.check(drain.Wait())
+	if w.check(drain.Wait()); len(heard) > 0 {
+		t.Errorf("a worker read %q again", <-heard)
+	}
 }

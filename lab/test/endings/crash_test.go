@@ -1,22 +1,17 @@
 package endings
 
 import (
-	"errors"
 	"fmt"
 	"io"
-	"net/netip"
-	"os"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/tidewater/relay"
 	"github.com/tidewater/relay/server/lab"
 	"github.com/tidewater/relay/server/lab/labtest"
-	"github.com/tidewater/relay/server/lab/test/crowd"
 )
 
-func TestWhatTheAgentKeepsOutlastsItsCrash(t *testing.T) {
+func TestWhatAWorkerLeavesOutlastsItsAgentsCrash(t *testing.T) {
 	t.Parallel()
 	fleet := labtest.Start(t, lab.Options{Gateways: 2, Fronts: 1, Workers: 1, Buckets: 16, EchoOnly: true})
 	s := (&world{Fleet: fleet, t: t}).supervise()
@@ -27,24 +22,6 @@ func TestWhatTheAgentKeepsOutlastsItsCrash(t *testing.T) {
 		s.MustRelay("undrain", "gw2")
 		s.crashAndCheck(when)
 	}
-	s.MustRelay("undrain", "gw1")
-	s.MustRelay("drain", "gw2")
-
-	t.Log("stopping the unit, which is how to be rid of them")
-	old := s.startLeaver("at once")
-	c := client{tcp: crowd.Dial(t, s.Fleet, netip.AddrPortFrom(s.MustStatus().VIP4, transports[0].port))}
-	defer c.tcp.Close()
-	_, err := io.WriteString(c.tcp, "buy")
-	s.check(errors.Join(err, c.awaitAcknowledgement(), old.exit(), c.tcp.SetReadDeadline(time.Now().Add(patience))))
-	s.awaitShelves(1)
-	s.stop(syscall.SIGTERM)
-	s.emptyStore()
-	s.start()
-	if _, err := c.tcp.Read(make([]byte, 1)); errors.Is(err, os.ErrDeadlineExceeded) {
-		t.Fatal("it is still open")
-	}
-	s.MustRelay("undrain", "gw2")
-	s.MustRelay("drain", "gw1")
 }
 
 func (s *supervisor) crashAndCheck(when string) {
@@ -56,8 +33,7 @@ func (s *supervisor) crashAndCheck(when string) {
 			want[fmt.Sprint("buy ", i)] = true
 		}
 	}
-	s.check(old.exit())
-	s.awaitShelves(1)
+	exited := s.beginExit(old)
 
 	gateway := map[string]string{"while they wait": "gw1", "in their transfer": "gw1", "in a drain": "gw2"}[when]
 	if when == "while they wait" {
@@ -86,7 +62,7 @@ func (s *supervisor) crashAndCheck(when string) {
 		s.MustRelay("drain", "gw1")
 	}
 	s.hearOnce(when, heard, want)
-	s.awaitShelves(0)
+	s.check(<-exited)
 	s.check(next.Retire(s.t.Context()))
 	if len(heard) > 0 {
 		s.t.Fatalf("%s: %q was served twice", when, <-heard)

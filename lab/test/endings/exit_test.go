@@ -29,10 +29,9 @@ func closeAndExit(t *testing.T, when string) {
 		fmt.Println("moving")
 	case "after Close":
 		w.check(ln.Close())
-		w.check(c.Handoff([]byte("state, ")))
 		fmt.Println("closed")
+		w.check(c.Handoff([]byte("state, ")))
 		_, _ = io.ReadAll(os.Stdin)
-		_ = ln.Close() // which waits for copies that are on their way
 		os.Exit(0)
 	}
 	_, _ = io.ReadAll(os.Stdin)
@@ -88,7 +87,8 @@ func (w *world) exitAndCheck(when string) {
 		})
 		return ln
 	}
-	exit := func() { w.check(old.exit()) }
+	var exited <-chan error
+	exit := func() { exited = w.beginExit(old) }
 	switch when {
 	case "before a restart":
 		exit()
@@ -112,6 +112,7 @@ func (w *world) exitAndCheck(when string) {
 		w.check(drain.Wait())
 	}
 	w.hearOnce(when, heard, want)
+	w.check(<-exited)
 }
 
 func (w *world) hearOnce(when string, heard <-chan string, want map[string]bool) {

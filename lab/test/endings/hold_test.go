@@ -50,11 +50,15 @@ func TestAClientsTriesOutlastAnAgentThatDiesInItsHandoff(t *testing.T) {
 		t.Errorf("%d of %d held packets were dropped", counters["drop_tap"], counters["held"])
 	}
 
-	// An agent of an earlier build could not start while systemd had it.
+	// An agent that is restarted may be in a handoff too.
 	s.await("a drain", func() bool { return s.Relay("drain", "gw1").Code == 0 })
-	if s.stop(syscall.SIGTERM); s.hasHold() {
-		t.Error("systemd still has the hold after an orderly stop")
+	s.await("systemd to have the hold", s.hasHold)
+	if s.stop(syscall.SIGTERM); !s.hasHold() {
+		t.Error("systemd has lost the hold in an orderly stop")
 	}
+	s.start()
+	s.await("an undrain", func() bool { return s.Relay("undrain", "gw1").Code == 0 })
+	r.ExpectEchoes(conns)
 }
 
 func (s *supervisor) hasHold() bool {

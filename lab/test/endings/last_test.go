@@ -1,7 +1,6 @@
 package endings
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -9,9 +8,9 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
-	"os"
 	"regexp"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -23,7 +22,7 @@ import (
 	"github.com/tidewater/relay/server/lab/test/crowd"
 )
 
-// The agent speaks for that worker, but must not take itself for one.
+// That worker is waiting in Close, and must not count as one.
 func TestWhatAGatewaysLastWorkerLeavesGoesWithItsBuckets(t *testing.T) {
 	t.Parallel()
 	w := &world{Fleet: labtest.Start(t, lab.Options{Gateways: 2, Fronts: 1, Workers: 1, Buckets: 16, EchoOnly: true}), t: t}
@@ -33,7 +32,7 @@ func TestWhatAGatewaysLastWorkerLeavesGoesWithItsBuckets(t *testing.T) {
 	w.order("buy")
 	w.order("buy more")
 	w.orderAndReset("sell")
-	w.check(old.exit())
+	exited := w.beginExit(old)
 	for _, p := range w.MustStatus().Node("gw1").Processes {
 		if p.Role == "echo" {
 			w.check(syscall.Kill(p.PID, syscall.SIGKILL))
@@ -41,27 +40,12 @@ func TestWhatAGatewaysLastWorkerLeavesGoesWithItsBuckets(t *testing.T) {
 	}
 	heard := make(chan string, 6)
 	defer w.serveOrders("gw2", heard).Close()
-	w.hearOnce("with no drain", heard, map[string]bool{"state, buy": true, "buy more": true})
+	w.hearOnce("with no drain", heard, map[string]bool{"state, buy": true, "buy more": true, "sell": true})
+	w.check(<-exited)
 	if status := w.Relay("status").Stdout; !strings.Contains(status, "no worker") {
 		t.Errorf("the status hides that gw1 has no worker:\n%s", status)
 	}
-
-	t.Log("draining, with a connection that can go to no other host")
-	drain := w.RelayCommand("drain", "gw1")
-	out, err := drain.StdoutPipe()
-	drain.Stderr = drain.Stdout
-	w.check(errors.Join(err, drain.Start()))
-	says, named := bufio.NewScanner(io.TeeReader(out, t.Output())), false
-	for !named && says.Scan() {
-		named = strings.Contains(says.Text(), fmt.Sprintf("in process %d, which has exited", old.Process.Pid))
-	}
-	if !named {
-		t.Fatal("the drain did not say that the agent keeps it")
-	}
-	defer w.serveOrders("gw1", heard).Close()
-	w.hearOnce("in a drain", heard, map[string]bool{"sell": true})
-	_, _ = io.Copy(t.Output(), out)
-	w.check(drain.Wait())
+	w.MustRelay("drain", "gw1")
 }
 
 func (w *world) orderAndReset(input string) {
@@ -79,12 +63,12 @@ func (w *world) serveOrders(gateway string, heard chan<- string) relay.Listener 
 	return ln
 }
 
-// It can go to no other worker, so it must not be handed off.
-func TestAHealthCheckThatMeetsShutdownIsAnsweredOrClosed(t *testing.T) {
+// It can go to no other worker, so its own must answer it.
+func TestAHealthCheckThatMeetsShutdownIsAnswered(t *testing.T) {
 	t.Parallel()
 	w := &world{Fleet: labtest.Start(t, lab.Options{Gateways: 1, Fronts: 1, Workers: 1, Buckets: 16, EchoOnly: true}), t: t}
 	ln, server, closed := w.listen("gw1", transports[0]), &http.Server{}, make(chan struct{})
-	server.RegisterOnShutdown(func() { close(closed) })
+	server.RegisterOnShutdown(sync.OnceFunc(func() { close(closed) }))
 	server.ConnState = func(_ net.Conn, now http.ConnState) {
 		if now == http.StateActive {
 			go server.Shutdown(context.Background()) //nolint:errcheck // the client shows what came of it
@@ -102,8 +86,7 @@ func TestAHealthCheckThatMeetsShutdownIsAnsweredOrClosed(t *testing.T) {
 	w.await("the worker to link", func() bool { return listeners.MatchString(w.Relay("status", "--json").Stdout) })
 	_, err := io.WriteString(check, "GET /health HTTP/1.1\r\nHost: a\r\n\r\n")
 	w.check(errors.Join(err, check.SetReadDeadline(time.Now().Add(2*time.Second))))
-	if _, err := check.Read(make([]byte, 1)); errors.Is(err, os.ErrDeadlineExceeded) {
-		t.Errorf("it is still waiting")
+	if _, err := check.Read(make([]byte, 1)); err != nil {
+		t.Errorf("it got no answer: %v", err)
 	}
-	_ = relay.Serve(ln, func(relay.Conn) {}) // which takes it back
 }

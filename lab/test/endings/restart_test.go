@@ -11,7 +11,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -28,12 +27,8 @@ type supervisor struct {
 	agent  *exec.Cmd
 	told   chan string
 
-	busy      sync.Mutex // held while it hears nothing
-	takeovers atomic.Int32
-
-	mu       sync.Mutex
-	stored   map[string]*os.File
-	storedFD int // of the socket for copies
+	mu     sync.Mutex
+	stored map[string]*os.File
 }
 
 func (w *world) supervise() *supervisor {
@@ -63,14 +58,13 @@ func (s *supervisor) start() {
 }
 
 func (s *supervisor) launch() {
-	s.takeovers.Store(0)
 	s.mu.Lock()
 	names, files := []string{}, []*os.File{}
 	for name, file := range s.stored {
 		names, files = append(names, name), append(files, file)
 	}
 	s.agent = s.Command("gw1", slices.Insert(slices.Clone(s.argv), 2, fmt.Sprint("LISTEN_FDS=", len(files)), "LISTEN_FDNAMES="+strings.Join(names, ":"))...)
-	s.agent.ExtraFiles, s.agent.Stderr = files, s
+	s.agent.ExtraFiles, s.agent.Stderr = files, s.t.Output()
 	err := s.agent.Start()
 	s.mu.Unlock()
 	s.check(err)
@@ -84,10 +78,7 @@ func (s *supervisor) hear() {
 		}
 		_, name, named := strings.Cut(string(text[:n]), "FDNAME=")
 		if !named {
-			if s.told <- string(text[:n]); string(text[:n]) == "busy" {
-				s.busy.Lock()
-				s.busy.Unlock() //nolint:staticcheck // it only waits
-			}
+			s.told <- string(text[:n])
 			continue
 		}
 		s.mu.Lock()
@@ -95,9 +86,7 @@ func (s *supervisor) hear() {
 		delete(s.stored, name)
 		if messages, _ := unix.ParseSocketControlMessage(rights[:size]); len(messages) > 0 {
 			fds, _ := unix.ParseUnixRights(&messages[0])
-			if s.stored[name] = os.NewFile(uintptr(fds[0]), name); name == "copies" {
-				s.storedFD = fds[0]
-			}
+			s.stored[name] = os.NewFile(uintptr(fds[0]), name)
 		}
 		s.mu.Unlock()
 	}
@@ -139,21 +128,6 @@ func (s *supervisor) emptyStore() {
 	clear(s.stored)
 }
 
-// shelves counts the links in the store, which also has the socket for copies and may have the hold.
-func (s *supervisor) shelves() int {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	links := len(s.stored) - 1
-	if s.stored["hold"] != nil {
-		links--
-	}
-	return links
-}
-
-func (s *supervisor) awaitShelves(n int) {
-	s.await(fmt.Sprint(n, " links in the store"), func() bool { return s.shelves() == n })
-}
-
 func (s *supervisor) awaitConnections(n int) {
 	count := regexp.MustCompile(fmt.Sprintf(`"connections": *%d\b`, n))
 	s.await(fmt.Sprint("the agent to count ", n), func() bool { return count.MatchString(s.Relay("status", "--json").Stdout) })
@@ -172,12 +146,13 @@ func (s *supervisor) outlastsARestart() {
 		}
 		s.awaitConnections(clients)
 
+		var exited <-chan error
 		if when == "while the agent is dead" {
 			s.stop(syscall.SIGKILL)
-			s.check(old.exit())
+			exited = s.beginExit(old)
 			s.start()
 		} else {
-			s.check(old.exit())
+			exited = s.beginExit(old)
 			for range 2 {
 				s.stop(syscall.SIGTERM)
 				s.start()
@@ -185,20 +160,18 @@ func (s *supervisor) outlastsARestart() {
 		}
 
 		s.serveOnce(when, want)
+		s.check(<-exited)
 	}
 
-	s.t.Log("after an agent that had the copies has died")
+	s.t.Log("after an agent has died, with a connection that was handed off after Close")
 	old := s.startLeaver("after Close")
 	s.order("buy")
 	old.says.Scan()
 	s.stop(syscall.SIGKILL)
-	s.await("the worker to copy it again", func() bool {
-		waiting, _ := unix.Poll([]unix.PollFd{{Fd: int32(s.storedFD), Events: unix.POLLIN}}, 0)
-		return waiting == 1
-	})
-	s.check(old.exit())
+	exited := s.beginExit(old)
 	s.start()
 	s.serveOnce("after a death", map[string]bool{"state, buy": true})
+	s.check(<-exited)
 }
 
 func (s *supervisor) serveOnce(when string, want map[string]bool) {

@@ -7,7 +7,6 @@ import (
 	"net"
 	"net/netip"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"syscall"
@@ -60,10 +59,9 @@ func restartOn(t *testing.T, f *labtest.Fleet, gateway string) {
 	program, err := os.Open(filepath.Join(f.Options().BinDir, "echo")) // its directory may be closed to others
 	check(t, err)
 	defer program.Close()
-	replacement := exec.Command("/proc/self/fd/3")
-	replacement.ExtraFiles, replacement.Env, replacement.Stderr = []*os.File{program}, []string{"RELAY_AGENT=" + socket}, t.Output()
-	replacement.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: machine.Nobody, Gid: machine.Nobody}}
-	check(t, f.Enter(gateway, replacement.Start))
+	replacement := f.Command(gateway, "env", "RELAY_AGENT="+socket, "setpriv", "--reuid=65534", "--regid=65534", "--clear-groups", "/proc/self/fd/3")
+	replacement.ExtraFiles, replacement.Stderr = []*os.File{program}, t.Output()
+	check(t, replacement.Start())
 	t.Cleanup(func() { _, _ = replacement.Process.Kill(), replacement.Wait() })
 
 	// It exits within its own time limit, with or without the connections.

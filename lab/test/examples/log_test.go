@@ -7,14 +7,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/server/lab"
 	"github.com/tidewater/relay/server/lab/labtest"
 )
 
-// A worker that somebody runs on a lab has no secret, so it says just what this stranger does.
 func TestALabsLogRefusesStrangers(t *testing.T) {
-	bug := testkit.KnownBug(t, "S6")
 	fleet := labtest.Start(t, lab.Options{Gateways: 1, Fronts: 1, Workers: 1})
 	var conn net.Conn
 	check(t, fleet.Enter("gw1", func() (err error) {
@@ -27,7 +24,7 @@ func TestALabsLogRefusesStrangers(t *testing.T) {
 	check(t, err)
 	for lines := bufio.NewScanner(conn); lines.Scan(); {
 		if lines.Text() == "PONG" {
-			bug.Errorf("a stranger has reached the log")
+			t.Errorf("a stranger has reached the log")
 			return
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater/relay/server/internal/core/failover"
 	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/kernel/datapath"
 	"github.com/tidewater/relay/server/lab"
@@ -50,8 +51,14 @@ func TestAKilledGatewayIsReplacedAndReturns(t *testing.T) {
 func TestAGatewayThatRebootsQuicklyKeepsItsBuckets(t *testing.T) {
 	r := rig.Start(t, small)
 	lost, kept := r.Split(64, "gw1")
+	fronts, first := r.Named(lab.Front), r.Record("gw1")
+	r.Do("pause", fronts...) // they count rounds, so to them the reboot is quick however long it takes
 	r.Do("kill", "gw1")
-	r.Do("restart", "gw1")
+	ready := make(chan error, 1)
+	go func() { ready <- r.Fault(t.Context(), "restart", "gw1", "") }()
+	r.Eventually("it joined", func() bool { return r.Record("gw1").Peer != first.Peer })
+	r.Do("resume", fronts...)
+	r.Check(<-ready)
 	r.AwaitService()
 	r.ExpectResets(lost)
 	r.ExpectEchoes(kept)
@@ -91,6 +98,27 @@ func TestADeadGatewaySendsNothingForWhatItLost(t *testing.T) {
 	r.MustRelay("drain", "gw2")
 	r.ExpectEchoes(kept)
 
+	r.ExpectNothingSentAfter(tap, declared, lost)
+}
+
+// Only gw2's agent remembers the death.
+func TestADeadGatewaySendsNothingThoughTheStoreAndTheFrontsForget(t *testing.T) {
+	r := rig.Start(t, lab.Options{Gateways: 2, Fronts: 1, Workers: 1, Grace: time.Hour})
+	tap := r.Tap("gw1")
+	lost, _ := r.Split(32, "gw1")
+	r.Do("kill-agent", "gw1")
+	r.Do("cut", "gw1")
+	time.Sleep(failover.LeaseOver)
+	r.MustRelay("dead", "gw1")
+	r.ExpectResets(lost[:1])
+	declared := time.Now()
+
+	r.Do("kill", "front1", "store1")
+	r.Do("restart-wiped", "store1")
+	r.BootUnready("front1", 5*time.Second)
+	r.Do("heal", "gw1")
+	r.AwaitService() // so gw2 has adopted the buckets, and sends gw1 copies
+	rig.Unanswered(lost[1:], time.Second)
 	r.ExpectNothingSentAfter(tap, declared, lost)
 }
 

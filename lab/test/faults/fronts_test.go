@@ -122,6 +122,22 @@ func TestAFrontWithoutItsDaemonSendsNobodyToAGatewayThatHasRebooted(t *testing.T
 	r.Eventually("every new client was served", func() bool { return r.Unserved(120, 900*time.Millisecond) == 0 })
 }
 
+// The drain cannot know what that front's kernel has heard, so it fails. But a deadline's power cut would cost nobody.
+func TestAFrontWithoutItsDaemonIsSteeredRoundADrainingGateway(t *testing.T) {
+	r := rig.Start(t, lab.Options{Workers: 1, EchoOnly: true, Gateways: 2, Fronts: 2})
+	r.AwaitService()
+	r.Do("kill-agent", "front1")
+	r.MustRelay("drain", "gw1", "--deadline", "5m", "--detach")
+	r.Eventually("the buckets left", func() bool { return r.Gateway("gw1").Buckets == 0 })
+	r.Eventually("no new client went by way of gw1", func() bool {
+		before := r.Gateway("gw1").Counters["forwarded"]
+		return r.Unserved(60, answerTime) == 0 && r.Gateway("gw1").Counters["forwarded"] == before
+	})
+	if !r.Routed("front1") {
+		t.Error("no client went by front1")
+	}
+}
+
 // To listen for a dead front takes a second, however long ago it died. With less than that left, a drain stops and says so.
 func TestADrainKeepsItsDeadlineBesideADeadFront(t *testing.T) {
 	r := rig.Start(t, small)

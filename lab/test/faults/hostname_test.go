@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tidewater/relay/server/internal/ops/admin"
 	"github.com/tidewater/relay/server/lab"
 	"github.com/tidewater/relay/server/lab/test/faults/rig"
 )
@@ -18,6 +19,11 @@ func TestDaemonsThatRestartOnARenamedHostKeepTheirNames(t *testing.T) {
 		r.Do("kill-agent", node)
 		r.Background(node, slices.Delete(argv, name, name+2)...)
 	}
+	r.Eventually("both had started", func() bool {
+		var o admin.Overview
+		r.RelayJSON(&o, "status")
+		return o.Gateways[0].State == "serving" && o.Fronts[0].State == "serving"
+	})
 	r.MustRelay("drain", "gw1") // which needs both
 	r.Do("kill", "gw1")
 	r.ExpectEchoes(clients)

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/server/lab"
 	"github.com/tidewater/relay/server/lab/test/crowd"
 	"github.com/tidewater/relay/server/lab/test/faults/rig"
@@ -49,12 +48,11 @@ func TestTheBalancerGivesAHungGatewayNothing(t *testing.T) {
 
 func TestNoNewClientIsRefusedWhenAGatewaysLastWorkerCrashes(t *testing.T) {
 	r := rig.Start(t, echoFleet(2))
-	bug := testkit.KnownBug(t, "X4")
 	r.AwaitService()
 	r.Signal("gw1", "echo", syscall.SIGKILL)
 	r.Eventually("gw1 had no worker", func() bool { return r.Gateway("gw1").Listeners == 0 })
 	if n := r.Unserved(100, 5*time.Second); n > 0 {
-		bug.Errorf("%d of 100 new clients were not served", n)
+		t.Errorf("%d of 100 new clients were not served", n)
 	}
 }
 

@@ -5,11 +5,14 @@ import (
 	"io"
 	"net"
 	"slices"
+	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/tidewater/relay/server/lab"
+	"github.com/tidewater/relay/server/lab/test/crowd"
 	"github.com/tidewater/relay/server/lab/test/faults/rig"
 )
 
@@ -24,7 +27,7 @@ func TestStragglersOutliveTheirOwnerAndTheStore(t *testing.T) {
 	r.Do("restart-wiped", "store1")
 	r.Do("restart", "gw2")
 	awaitRestored(t, r)
-	r.AwaitService()
+	awaitServiceBy(t, r, "gw2", "gw1")
 	nudge(r, stragglers)
 	r.ExpectResets(lost)
 	release(t, r, stragglers, "gw1")
@@ -44,7 +47,7 @@ func TestStragglersOfTwoHoldersOutliveTheirOwner(t *testing.T) {
 
 	r.Do("kill", "gw3")
 	r.Do("restart", "gw3")
-	r.AwaitService()
+	awaitServiceBy(t, r, "gw3", "gw1", "gw2")
 	stragglers := slices.Concat(first, second)
 	nudge(r, stragglers)
 	r.ExpectResets(lost)
@@ -95,8 +98,7 @@ func TestAConnectionOnAnEndedStragglersTupleOutlivesTheHoldersList(t *testing.T)
 	r.MustRelay("undrain", "gw3")
 	r.Do("kill-agent", "gw1")
 	for _, c := range conns {
-		r.Check(c.(*net.TCPConn).SetLinger(0))
-		r.Check(c.Close())
+		r.Check(crowd.Reset(c))
 	}
 	has := func(gateway string) bool {
 		clients := r.Clients(gateway)
@@ -116,6 +118,61 @@ func TestAConnectionOnAnEndedStragglersTupleOutlivesTheHoldersList(t *testing.T)
 	r.Do("restart-agent", "gw1")
 	nudge(r, conns)
 	release(t, r, conns, "gw1")
+}
+
+// The clients are idle, so only a keepalive can show which of two sockets is theirs.
+func TestAConnectionOutlivesTheSocketThatItsClientGaveUpOnAnUnheardGateway(t *testing.T) {
+	r, conns := reusePortsInAFreeze(t, 0)
+	thawAndDrain(r, "gw1")
+	r.ExpectEchoes(conns)
+}
+
+func TestAClientThatIsCutOffHoldsUpNoDrainOfTheSocketThatItGaveUp(t *testing.T) {
+	r, conns := reusePortsInAFreeze(t, 3*time.Second) // by when gw1 has proved again that it has no successor
+	r.Do("cut", "client1")
+	thawAndDrain(r, "gw1")
+	r.Do("heal", "client1")
+	r.ExpectEchoes(conns)
+}
+
+// reusePortsInAFreeze returns connections to gw2, whose clients gave up others on gw1 when that froze.
+func reusePortsInAFreeze(t *testing.T, freezeAfter time.Duration) (*rig.Rig, []net.Conn) {
+	options := fewBuckets(2)
+	options.Grace = time.Minute
+	r := rig.Start(t, options)
+	r.MustRelay("drain", "gw2")
+	conns := r.Connect(16)
+	reservePorts(r, conns)
+	time.Sleep(freezeAfter)
+	r.MustRelay("undrain", "gw2")
+	r.Do("freeze", "gw1")
+	for _, c := range conns {
+		r.Check(crowd.Reset(c))
+	}
+	r.AwaitService()
+	for i, c := range conns {
+		conns[i] = redial(t, r, c)
+		r.Check(conns[i].(*net.TCPConn).SetKeepAlive(false))
+	}
+	r.ExpectEchoes(conns)
+	return r, conns
+}
+
+func thawAndDrain(r *rig.Rig, gateway string) {
+	r.Do("thaw", gateway)
+	r.Eventually(gateway+" was back", func() bool { return r.Gateway(gateway).State == "serving" })
+	r.MustRelay("drain", gateway)
+	r.Do("kill", gateway)
+}
+
+// reservePorts keeps other clients, such as those of AwaitService, off these ports.
+// A listener would not do: a closed socket keeps its port while any child of this process has yet to exec.
+func reservePorts(r *rig.Rig, conns []net.Conn) {
+	var ports []string
+	for _, c := range conns {
+		ports = append(ports, strconv.Itoa(c.LocalAddr().(*net.TCPAddr).Port))
+	}
+	r.MustRelay("lab", "exec", "client1", "--", "sysctl", "-w", "net.ipv4.ip_local_reserved_ports="+strings.Join(ports, ","))
 }
 
 // redial connects again from the same port.
@@ -147,6 +204,22 @@ func strand(t *testing.T, r *rig.Rig, holder string) {
 		return err == nil && len(h.Claims) == 0 && len(h.WithStragglers) > 0
 	})
 	awaitFronts(t, r)
+}
+
+// awaitServiceBy is for an owner that has rebooted. If that took 3 s, the holders have inherited its buckets, and their
+// drains may have failed for want of a target. A client that came then would wait for a worker that the test has stopped.
+func awaitServiceBy(t *testing.T, r *rig.Rig, owner string, holders ...string) {
+	t.Helper()
+	r.Eventually(owner+" had every bucket", func() bool {
+		for _, holder := range holders {
+			if r.Gateway(holder).Buckets > 0 {
+				r.Relay("drain", holder, "--detach")
+			}
+		}
+		return r.Gateway(owner).Buckets == r.Options().Buckets
+	})
+	awaitFronts(t, r)
+	r.AwaitService()
 }
 
 func awaitFronts(t *testing.T, r *rig.Rig) {

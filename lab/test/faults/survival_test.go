@@ -13,11 +13,11 @@ import (
 	"github.com/tidewater/relay/server/lab/test/faults/rig"
 )
 
-// putOff is how much later than its short grace period a gateway can first be dying.
-const putOff = failover.LeastUnheard - rig.ShortGrace
+// putOff is more than a short grace period is prolonged by, for a successor to look.
+const putOff = 5 * time.Second
 
 // pastAVerdict is longer than it takes to mark a gateway as dying, which cannot be undone.
-const pastAVerdict = failover.UnheardAfter + rig.ShortGrace + putOff + failover.Lease + time.Second
+const pastAVerdict = 13 * time.Second
 
 // expectSameLives allows a gateway to have been unheard, which can be undone.
 func expectSameLives(t *testing.T, r *rig.Rig, before ...fleet.Gateway) {
@@ -81,6 +81,7 @@ func TestAGatewayIsNotReadyWithoutALease(t *testing.T) {
 	r.BootUnready("gw1", 3*time.Second)
 
 	r.Do("heal", "gw1")
+	r.Eventually("it was ready", func() bool { return r.Gateway("gw1").State != "down" })
 	r.MustRelay("undrain", "gw1")
 	r.MustRelay("drain", "gw2")
 	r.AwaitService()

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/tidewater/relay/server/lab"
 )
@@ -59,4 +60,21 @@ func TestADrainDoesNotRelyOnAFrontThatIsOff(t *testing.T) {
 	s.refused("no other front", "drain", "front1")
 	s.refused("its daemon does not answer", "drain", "front2")
 	s.awaitRoute("front1")
+}
+
+// gw1 is cut off while front2 joins, so it would drop all that came by that one.
+func TestADrainDoesNotRelyOnAFrontThatAGateHasNotAccepted(t *testing.T) {
+	s := start(t, lab.Options{Gateways: 2, Fronts: 2, Grace: time.Hour})
+	s.MustRelay("drain", "front2")
+	s.Do("kill", "front2")
+	s.MustRelay("remove", "front2")
+	s.Do("cut", "gw1")
+	s.Do("restart", "front2")
+	s.Eventually("front2 was preferred", func() bool { return s.front("front2").Announcement == "preferred" })
+	s.refused("not known to be accepted by gw1", "drain", "front1")
+
+	s.Do("heal", "gw1")
+	s.MustRelay("drain", "front1")
+	s.Do("kill", "front1")
+	s.awaitRoute("front2")
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/tidewater/relay/server/internal/control/pki"
+	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/ops/admin"
 	"github.com/tidewater/relay/server/lab"
 )
@@ -20,7 +21,7 @@ func TestARollDoubtsTheRebootOfAHostThatWasAlreadyGoingDown(t *testing.T) {
 	c, err := admin.Connect([]string{stores[0].String()}, id, s.Dial)
 	s.Check(err)
 	defer c.Close()
-	s.Check(c.DrainFront(t.Context(), "gw1"))
+	s.Check(c.DrainFront(t.Context(), "gw1", fleet.ByOperator))
 
 	hook := fmt.Sprintf(`PATH=%s:$PATH; relay lab fault kill gw1 && relay lab fault restart gw1`, s.Options().BinDir)
 	roll := s.RelayCommand("roll", "gw1", "--reboots", "--exec", hook)

@@ -29,6 +29,16 @@ func TestThePackage(t *testing.T) {
 		}
 	})
 
+	t.Run("has the lab that its tutorial needs", func(t *testing.T) {
+		run(t, relay, "lab", "up", "--help")
+		lab, err := filepath.EvalSymlinks(relay + "-lab")
+		check(t, err)
+		for _, program := range []string{"relay", "relay-store", "relay-proxy", "relay-edge", "echo", "tidewater", "numberer"} {
+			_, err := exec.LookPath(filepath.Join(filepath.Dir(lab), program))
+			check(t, err)
+		}
+	})
+
 	t.Run("makes certificates", func(t *testing.T) {
 		dir := t.TempDir()
 		run(t, relay, "certs", "authority", dir+"/ca")

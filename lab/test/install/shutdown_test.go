@@ -8,7 +8,6 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/tidewater/relay/server/internal/ops/admin"
 	"github.com/tidewater/relay/server/lab/labtest"
 	"github.com/tidewater/relay/server/lab/test/crowd"
 )
@@ -32,7 +31,7 @@ func TestABootUndoesOnlyTheShutdownsDrain(t *testing.T) {
 		host("drain")
 		f.do("lab fault kill gw1", "lab fault restart gw1")
 		host("undrain")
-		if state := f.first().State; state != want {
+		if state := f.Gateway("gw1").State; state != want {
 			t.Errorf("after a reboot it is %s, want %s", state, want)
 		}
 		echoes.Check()
@@ -40,12 +39,6 @@ func TestABootUndoesOnlyTheShutdownsDrain(t *testing.T) {
 	reboot("serving")
 	f.do("rebalance", "drain gw1")
 	reboot("drained")
-}
-
-func (f fleet) first() admin.GatewayStatus {
-	var status admin.Status
-	f.RelayJSON(&status, "status")
-	return status.Gateways[0]
 }
 
 func TestAShutdownsDrainTriesAgain(t *testing.T) {

@@ -17,32 +17,22 @@ systemd-run --quiet --unit leaver --uid nobody --setenv 'RELAY_TEST_EXIT=after C
 until journalctl -u leaver | grep -q ': listening'; do sleep 0.2; done
 `
 
-const leave = `until journalctl -u leaver | grep -q ': closed'; do sleep 0.2; done
-touch /run/leave
+const awaitClose = `until journalctl -u leaver | grep -q ': closed'; do sleep 0.2; done
 `
 
-// awaitNoShelf is for a store that has only the socket for copies. For a while after a handoff it has the hold too.
-const awaitNoShelf = `until [ "$(systemctl show --value --property NFileDescriptorStore relay-agent)" = 1 ]; do sleep 0.2; done
-`
-
-// awaitShelf is for a store that has the socket for copies, and one link.
-const awaitShelf = `until [ "$(systemctl show --value --property NFileDescriptorStore relay-agent)" = 2 ] &&
-	journalctl _SYSTEMD_INVOCATION_ID="$(systemctl show --value --property InvocationID relay-agent)" | grep -q 'the agent keeps its connections'; do sleep 0.2; done
-`
-
-// keptInputOutlasts runs a script that ends agents, while one of them has the only descriptor of a connection.
+// keptInputOutlasts runs a script that ends agents, while a worker that has closed its listener waits for the next.
 func (u *upgrade) keptInputOutlasts(script string) {
 	onHost(u.t, "go", "test", "-c", "-o", filepath.Join(u.guest.Shared(), "leaver"), "../endings")
-	u.guest.run(awaitNoShelf + startLeaver)
+	u.guest.run(startLeaver)
 	c := crowd.Dial(u.t, u.Fleet, netip.AddrPortFrom(u.MustStatus().VIP4, 7150))
 	defer c.Close()
 	_, err := io.WriteString(c, "buy")
 	check(u.t, err)
-	u.guest.run(leave + awaitShelf + script + "systemd-run --quiet --unit heir --uid nobody /usr/lib/relay/echo --listen :7150")
+	u.guest.run(awaitClose + script + "systemd-run --quiet --unit heir --uid nobody /usr/lib/relay/echo --listen :7150")
 	check(u.t, c.CloseWrite())
 	check(u.t, c.SetReadDeadline(time.Now().Add(patience)))
 	if echo, err := io.ReadAll(c); string(echo) != "buy" {
 		u.t.Fatalf("the next worker echoed %q: %v", echo, err)
 	}
-	u.guest.run("systemctl stop heir\n" + awaitNoShelf)
+	u.guest.run("touch /run/leave; systemctl stop heir")
 }

@@ -38,16 +38,11 @@ table inet filter {
 END
 `
 
-// An agent that is not given the socket makes another, with a new inode.
-const copiesOutlastTheAgent = `lasting() { ss -Hxl src /run/relay/agent.sock.copies | awk '{print $6}'; }
-first=$(lasting)
-[ -n "$first" ] || exit 1
-for stop in restart 'kill --signal KILL'; do
+const restartAndKillTheAgent = `for stop in restart 'kill --signal KILL'; do
 	was=$(stat -c %y /run/relay/agent.sock)
 	systemctl $stop relay-agent
 	while now=$(stat -c %y /run/relay/agent.sock || :); [ "${now:-$was}" = "$was" ]; do sleep 0.2; done
-	[ "$(lasting)" = "$first" ] || exit 1
-	` + awaitShelf + `done
+done
 `
 
 // TestUpkeepUnderSystemd has every connection on a guest, while its operator does their worst.
@@ -70,8 +65,8 @@ func TestUpkeepUnderSystemd(t *testing.T) {
 	t.Log("and take iptables' lock, without which it would hold a table instead")
 	u.guest.run("test $(stat -c %G /run/xtables.lock) = relay && ! nft list tables | grep relay-held")
 
-	t.Log("seeing that systemd holds the socket for copies from one agent to the next")
-	u.keptInputOutlasts(copiesOutlastTheAgent)
+	t.Log("restarting the agent under a worker that waits for its successor")
+	u.keptInputOutlasts(restartAndKillTheAgent)
 	u.awaitGuest("serving")
 
 	t.Log("removing the package from the last gateway")
@@ -86,10 +81,13 @@ func TestUpkeepUnderSystemd(t *testing.T) {
 	u.check()
 	u.guest.run("systemctl start relay-agent")
 
-	t.Log("rebooting, with an agent that crashes")
+	t.Log("seeing that a daemon can tell that the drain's unit is active")
+	u.guest.run("test -d /run/relay-drain")
+
+	t.Log("rebooting, with an agent that crashes and a mistake in its file")
 	u.MustRelay("undrain", onHostKernel)
 	u.awaitGuest("serving")
-	u.guest.run(crashInShutdown)
+	u.guest.run("echo 'stoer: [' >>/etc/relay/relay.yaml\n" + crashInShutdown)
 	u.guest.reboot()
 	u.check()
 	for _, c := range u.clients {

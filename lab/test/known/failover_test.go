@@ -9,6 +9,7 @@ import (
 	"github.com/gopacket/gopacket"
 	"github.com/gopacket/gopacket/layers"
 
+	"github.com/tidewater/relay/server/internal/core/failover"
 	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/lab"
 	"github.com/tidewater/relay/server/lab/test/faults/rig"
@@ -52,11 +53,24 @@ func TestAStrangersACKsDoNotOutrankTheOperator(t *testing.T) {
 	s.Check(s.Store.SetWitnessed(t.Context(), s.Record("gw1"), false)) // as if none of its clients had SACK
 	s.forgeACKs(t)
 	s.Eventually("its successor believed them", func() bool {
-		on, err := s.Store.SurelyOn(t.Context(), "gw1")
 		e, _ := s.Store.Evidence(t.Context(), s.Record("gw1"))
-		return len(e.Present) > 0 && !on && err == nil
+		return len(e.Hearsay) > 0 && len(e.Present) == 0
 	})
 	s.MustRelay("dead", "gw1")
+	s.ExpectResets(conns)
+}
+
+func TestAStrangersACKsPutADeathOffOnlyOnce(t *testing.T) {
+	s := start(t, lab.Options{Gateways: 2, Fronts: 1, Grace: 10 * time.Second})
+	conns, _ := s.Split(40, "gw1")
+	s.Do("kill", "gw1")
+	s.Check(s.Store.SetWitnessed(t.Context(), s.Record("gw1"), false)) // as if none of its clients had SACK
+	s.forgeACKs(t)
+	s.Eventually("its successor believed them", func() bool {
+		e, _ := s.Store.Evidence(t.Context(), s.Record("gw1"))
+		return len(e.Hearsay) > 0
+	})
+	s.AwaitDead("gw1")
 	s.ExpectResets(conns)
 }
 
@@ -111,4 +125,22 @@ func TestAGatewayWhoseAgentWasKilledKeepsClientsWithoutSACKThroughAOneWayCut(t *
 			return
 		}
 	}
+}
+
+// gw2 boots while front1 has no daemon, so it gets no heartbeat from that one, and its packets only by way of gw1.
+func TestAGatewayGetsALeaseFromAFrontThatItHasNeverHeardFrom(t *testing.T) {
+	s := start(t, lab.Options{Gateways: 2, Fronts: 2})
+	s.MustRelay("drain", "gw2")
+	s.Do("kill", "gw2")
+	s.Do("kill-agent", "front1")
+	s.Do("restart", "gw2")
+	s.MustRelay("undrain", "gw2")
+	conns := s.Connect(40)
+	s.Relay("move", "--from", "gw1", "--to", "gw2", "--count", "20") // it may wait for front1's daemon
+	if moved, _ := s.Partition(conns, "gw2"); len(moved) == 0 {
+		t.Fatal("gw2 got no connection")
+	}
+	s.Do("kill", "front2")
+	time.Sleep(failover.Lease + time.Second)
+	s.ExpectEchoes(conns)
 }

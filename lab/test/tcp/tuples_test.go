@@ -74,11 +74,15 @@ func repeatedFIN(a *actor) {
 	a.drain()
 
 	hear()
+	p.closesCleanly()
+}
+
+func (p *pair) closesCleanly() {
 	p.reaches(p.from, "")
 	p.control(p.client, func(fd int) error {
 		failure, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_ERROR)
 		if failure != 0 {
-			a.Fatalf("the client's FIN was not acknowledged: %v", unix.Errno(failure))
+			p.Fatalf("the client's FIN was not acknowledged: %v", unix.Errno(failure))
 		}
 		return err
 	})

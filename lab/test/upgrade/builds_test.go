@@ -38,8 +38,8 @@ $0
 
 // The one after that has dropped this release's versions.
 var releaseAfterNext = []edit{
-	{versions, `(Wire = .*Oldest: )(.*Newest: )`, "${1}1 + ${2}1 + "},
-	{versions, `(Records = .*Oldest: )(.*Newest: )`, "${1}1 + ${2}1 + "},
+	{versions, `(Wire = .*Oldest: )\d+, Newest: (\d+)`, "${1}1 + ${2}, Newest: 1 + ${2}"},
+	{versions, `(Records = .*Oldest: )\d+, Newest: (\d+)`, "${1}1 + ${2}, Newest: 1 + ${2}"},
 }
 
 // Somebody changed a map, and forgot to raise the version.
@@ -48,7 +48,7 @@ var reshaped = []edit{{"server/internal/kernel/datapath/bpf/common.h", `max_entr
 // A far later release has another tunnel, and no longer speaks this one's protocol.
 var farRelease = []edit{
 	{versions, `(Wire = .*)Oldest: \d+, Newest: \d+`, "${1}Oldest: 98, Newest: 99"},
-	{"server/internal/kernel/datapath/bpf/tunnel.h", `TUNNEL_VERSION \d+`, "TUNNEL_VERSION 99"},
+	{"server/internal/kernel/datapath/bpf/packet/tunnel.h", `TUNNEL_VERSION \d+`, "TUNNEL_VERSION 99"},
 }
 
 // build compiles relay, eBPF included, from the current source with edits.

@@ -25,11 +25,7 @@ func current(t *testing.T) string { return filepath.Join(labtest.BinDir(t), "rel
 
 func start(t *testing.T) fleet {
 	dir := t.TempDir()
-	for _, name := range []string{"relay", "relay-store", "relay-lab", "echo", "tidewater"} {
-		program, err := os.ReadFile(filepath.Join(labtest.BinDir(t), name))
-		check(t, err)
-		check(t, os.WriteFile(filepath.Join(dir, name), program, 0o755))
-	}
+	run(t, labtest.BinDir(t), "install", "relay", "relay-store", "relay-lab", "echo", "tidewater", dir) // a fork could keep our own copies busy
 	f := labtest.Start(t, lab.Options{Gateways: 3, Fronts: 2, BinDir: dir})
 	return fleet{f, t, []*crowd.Crowd{crowd.Gather(t, f, 200), crowd.GatherFans(t, f, 100)}}
 }

@@ -1,6 +1,7 @@
 package upgrade
 
 import (
+	"fmt"
 	"os/exec"
 	"strings"
 	"testing"
@@ -16,7 +17,8 @@ func TestAFleetsVersionsRiseOnlyOnceEveryDaemonSpeaksThem(t *testing.T) {
 	f := start(t)
 	before := version.Newest()
 	after := version.Fleet{Wire: before.Wire + 1, Records: before.Records + 1}
-	daemons := []string{"gw1", "gw2", "gw3", "front1", "front2"}
+	raised := fmt.Sprint("the fleet has version ", after.Wire)
+	nodes := []string{"gw1", "gw2", "gw3", "front1", "front2"}
 
 	f.install(next)
 	f.restartDaemons("gw1", "gw2", "front1")
@@ -32,18 +34,18 @@ func TestAFleetsVersionsRiseOnlyOnceEveryDaemonSpeaksThem(t *testing.T) {
 	refused(t, f.takeOver(afterNext, "gw1"), "go back to a build that speaks both")
 
 	f.wantRaise(before, after)
-	for _, node := range daemons {
-		refused(t, f.takeOver(current(t), node), "the fleet has version 2", "upgrade Relay here")
+	for _, node := range nodes {
+		refused(t, f.takeOver(current(t), node), raised, "upgrade Relay here")
 	}
 	f.wantRaise(after, after)
 
 	f.MustRelay("lab", "fault", "kill", "store1")
 	f.install(current(t))
 	for _, node := range []string{"gw1", "front1"} {
-		refused(t, f.Relay("lab", "fault", "restart-agent", node), "the fleet has version 2")
+		refused(t, f.Relay("lab", "fault", "restart-agent", node), raised)
 	}
 	f.install(afterNext)
-	f.restartDaemons(daemons...)
+	f.restartDaemons(nodes...)
 	f.MustRelay("lab", "fault", "restart", "store1", "--wipe")
 	f.wantRaise(after, after, "--dry-run")
 	f.MustRelay("drain", "gw1")

@@ -90,7 +90,7 @@ func TestAnIncompatibleBuildIsRefusedAndTouchesNothing(t *testing.T) {
 	far := build(t, "far", farRelease)
 	refusals := map[string][]string{
 		build(t, "reshaped", reshaped): {`another shape of "counters"`, "reboot this node"},
-		far:                            {"the fleet has version 1 of the wire protocol", "relay far speaks versions 98 to 99", "go back"},
+		far:                            {"the fleet has version 3 of the wire protocol", "relay far speaks versions 98 to 99", "go back"},
 	}
 	f := start(t)
 	for relay, phrases := range refusals {

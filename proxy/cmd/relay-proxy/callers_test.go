@@ -16,6 +16,8 @@ import (
 	"github.com/golang-jwt/jwt/v5"
 	"github.com/nats-io/nats.go"
 
+	"github.com/tidewater/relay/fanout/door"
+	"github.com/tidewater/relay/proxy/internal/api"
 	"github.com/tidewater/relay/relaytest"
 )
 
@@ -50,7 +52,7 @@ func TestStrangersTakeFewOfAProxysDescriptorsAndKeepNoPublisherOut(t *testing.T)
 	post(publisher, token, http.StatusOK)
 	post(refused, "wrong", http.StatusUnauthorized)
 	oldest := []net.Conn{refused, dial(metrics)}
-	for address, seats := range map[string]int{publishing: publishSeats, metrics: metricsSeats} {
+	for address, seats := range map[string]int{publishing: publishSeats, metrics: api.MetricsSeats} {
 		for range seats {
 			dial(address)
 		}
@@ -121,7 +123,7 @@ func fillTheLogsPort(t *testing.T, secret string) {
 	}
 	call(clients, "hello\r\n\r\n")
 	join := func() (*nats.Conn, error) {
-		return nats.Connect(log, append(proving([]byte(secret), log, t.TempDir(), true), nats.Timeout(20*time.Second))...)
+		return nats.Connect(log, nats.SetCustomDialer(&door.Dialer{Secret: []byte(secret), Strict: true}), nats.Timeout(20*time.Second))
 	}
 	other, err := join()
 	for began := time.Now(); errors.Is(err, os.ErrDeadlineExceeded) && time.Since(began) < 20*time.Second; { // a proof has 2 s

@@ -12,26 +12,23 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/proxy/internal/hold"
 )
 
 // What is still in the kernel at the exit is lost as soon as the client sends anything.
 func TestTheLastProxyWaitsForAClientThatIsStillReading(t *testing.T) {
-	stopUnderAReader(t, 1<<20, 0, t.Errorf)
+	stopUnderAReader(t, 1<<20, 0)
 }
 
 func TestTheLastProxyWaitsForAReaderThatPauses(t *testing.T) {
-	stopUnderAReader(t, 1<<20, 14*time.Second, t.Errorf)
+	stopUnderAReader(t, 1<<20, 14*time.Second)
 }
 
 func TestTheLastProxyWaitsHoweverLongItsClientReads(t *testing.T) {
-	defer func(was time.Duration) { deliveryTimeout = was }(deliveryTimeout)
-	deliveryTimeout = time.Second
-	stopUnderAReader(t, 3<<20, 0, testkit.KnownBug(t, "L36b").Errorf)
+	stopUnderAReader(t, 3<<20, 10*time.Second) // 38 s in all
 }
 
-func stopUnderAReader(t *testing.T, size int64, pause time.Duration, fail func(string, ...any)) {
+func stopUnderAReader(t *testing.T, size int64, pause time.Duration) {
 	const perSecond, buffer = 100 << 10, 32 << 10
 	defer func(was time.Duration) { retireTimeout = was }(retireTimeout)
 	retireTimeout = time.Millisecond
@@ -42,7 +39,7 @@ func stopUnderAReader(t *testing.T, size int64, pause time.Duration, fail func(s
 		}
 	}))
 	defer backend.Close()
-	o, err := parseOptions([]string{"--backend", backend.URL, "--listen", "127.0.0.1:0", "--log-listen", "127.0.0.1:0", "--data-dir", t.TempDir()})
+	o, err := parseOptions([]string{"--backend", backend.URL, "--listen", "127.0.0.1:0", "--log-listen", logAddress().String(), "--data-dir", t.TempDir()})
 	check(t, err)
 	log, closeLog, err := openLog(t.Context(), o)
 	check(t, err)
@@ -69,7 +66,7 @@ func stopUnderAReader(t *testing.T, size int64, pause time.Duration, fail func(s
 	time.Sleep(pause)
 	for began, got := time.Now(), int64(0); got < size-8*buffer; time.Sleep(10 * time.Millisecond) {
 		if len(exited) > 0 {
-			fail("the proxy ended when the client had %d bytes of %d: %v", got, size, <-exited)
+			t.Errorf("the proxy ended when the client had %d bytes of %d: %v", got, size, <-exited)
 			return
 		}
 		n, err := io.CopyN(io.Discard, in, min(size-8*buffer, int64(time.Since(began).Seconds()*perSecond))-got)

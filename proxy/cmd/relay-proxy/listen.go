@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"net"
 	"net/http"
@@ -10,14 +9,20 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/sys/unix"
 
 	"github.com/tidewater/relay"
 	"github.com/tidewater/relay/fanout/backbone"
-	"github.com/tidewater/relay/internal/lobby"
+	"github.com/tidewater/relay/proxy/internal/api"
 	"github.com/tidewater/relay/proxy/internal/publish"
+	"github.com/tidewater/relay/proxy/internal/servertls"
 	"github.com/tidewater/relay/relaytls"
+)
+
+// How many strangers may be connected to publish. They take the same descriptors as clients do.
+const (
+	publishSeats = 1024
+	keylessSeats = 2048 // when nobody can show that it is no stranger
 )
 
 // Clients' messages are read in batches, which wakes fewer threads.
@@ -27,16 +32,16 @@ var listening = relay.ListenConfig{Gather: 4 * time.Millisecond, MaxState: 7 << 
 // listen opens the clients' ports.
 func listen(o options) (listeners []relay.Listener, err error) {
 	if o.listenTLS != "" {
-		certificate := &certificate{certFile: o.cert, keyFile: o.key}
-		if err := certificate.load(); err != nil {
+		// HTTP/2 is not offered, since it cannot move.
+		config, err := servertls.New([]servertls.Files{{Cert: o.cert, Key: o.key}}, []string{"http/1.1"}, o.Secret)
+		if err != nil {
 			return nil, err
 		}
 		ln, err := listening.Listen("tcp", o.listenTLS)
 		if err != nil {
 			return nil, err
 		}
-		// HTTP/2 is not offered, since it cannot move.
-		listeners = append(listeners, relaytls.NewListener(ln, &tls.Config{GetCertificate: certificate.get, NextProtos: []string{"http/1.1"}}))
+		listeners = append(listeners, relaytls.NewListener(ln, config))
 	}
 	if o.listen == "" {
 		return listeners, nil
@@ -48,7 +53,7 @@ func listen(o options) (listeners []relay.Listener, err error) {
 // serveAPIs serves publish calls and metrics, which do not move.
 func serveAPIs(o options, log *backbone.Client) (stop func(), err error) {
 	var servers []*http.Server
-	start := func(config net.ListenConfig, address string, seats int, trusts func(*http.Request) bool, handler http.Handler) error {
+	start := func(config net.ListenConfig, address string, serve func(net.Listener) *http.Server) error {
 		if address == "" {
 			return nil
 		}
@@ -56,10 +61,7 @@ func serveAPIs(o options, log *backbone.Client) (stop func(), err error) {
 		if err != nil {
 			return err
 		}
-		callers := lobby.New(seats)
-		server := newAPIServer(callers, trusts, handler)
-		servers = append(servers, server)
-		go func() { _ = server.Serve(callers.Listen(ln)) }()
+		servers = append(servers, serve(ln))
 		return nil
 	}
 	secret, shared := o.Secret, net.ListenConfig{}
@@ -75,9 +77,8 @@ func serveAPIs(o options, log *backbone.Client) (stop func(), err error) {
 	}
 	hasKey := func(r *http.Request) bool { return len(secret) > 0 && publish.Authorize(secret, r) == nil }
 	prometheus.MustRegister(logUp(log))
-	err = errors.Join(
-		start(shared, o.publish, seats, hasKey, publish.Handler(log, secret)),
-		start(net.ListenConfig{}, o.metrics, metricsSeats, func(*http.Request) bool { return false }, promhttp.Handler()))
+	servePublishing := func(ln net.Listener) *http.Server { return api.Serve(ln, seats, hasKey, publish.Handler(log, secret)) }
+	err = errors.Join(start(shared, o.publish, servePublishing), start(net.ListenConfig{}, o.metrics, api.ServeMetrics))
 	return func() {
 		ctx, cancel := context.WithTimeout(context.Background(), exitTimeout)
 		defer cancel()

@@ -8,9 +8,9 @@ import (
 	"net"
 	"net/netip"
 	"os"
-	"path/filepath"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -19,9 +19,14 @@ import (
 
 	"github.com/tidewater/relay/fanout/backbone"
 	"github.com/tidewater/relay/fanout/backbone/backbonetest"
-	"github.com/tidewater/relay/internal/testkit"
-	"github.com/tidewater/relay/proxy/internal/hold"
 )
+
+// logAddress is not on 127.0.0.1. A log's client dials until the process ends, and there it would reach whichever test got the port next.
+func logAddress() netip.AddrPort { return netip.AddrPortFrom(backbonetest.Host(), 0) }
+
+func startLog(t *testing.T) string {
+	return backbonetest.StartAt(t, logAddress(), t.TempDir(), 1<<20).Addr().String()
+}
 
 func TestOnlyProxiesWithTheSecretReachTheLog(t *testing.T) {
 	t.Setenv(secretVariable, "sesame")
@@ -45,16 +50,9 @@ func TestOnlyProxiesWithTheSecretReachTheLog(t *testing.T) {
 
 func TestTheSecretDoesNotKeepAProxyOutOfYourOwnNATS(t *testing.T) {
 	t.Setenv(secretVariable, "sesame")
-	own, err := server.NewServer(&server.Options{
-		Host: "127.0.0.1", Port: server.RANDOM_PORT, JetStream: true, JetStreamMaxStore: 1 << 31, JetStreamMaxMemory: 1 << 20, StoreDir: t.TempDir(), NoSigs: true,
-		Users: []*server.User{{Username: "guest", Password: "x"}}, NoAuthUser: "guest",
+	own := ownNATS(t, func(o *server.Options) {
+		o.Users, o.NoAuthUser = []*server.User{{Username: "guest", Password: "x"}}, "guest"
 	})
-	check(t, err)
-	own.Start()
-	defer own.Shutdown()
-	if !own.ReadyForConnections(time.Minute) {
-		t.Fatal("NATS has not started")
-	}
 	o, err := parseOptions([]string{"--listen=", "--nats", own.ClientURL(), "--route"})
 	check(t, err)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
@@ -63,82 +61,12 @@ func TestTheSecretDoesNotKeepAProxyOutOfYourOwnNATS(t *testing.T) {
 	check(t, err)
 }
 
-// A fleet of 0.1.0 may have given the secret only to its proxies.
-func TestAProxyWithTheSecretUsesAnOpenLogOnlyIfItIsToldTo(t *testing.T) {
-	t.Setenv(secretVariable, "sesame")
-	addr := backbonetest.Start(t, 1<<20)
-	for _, c := range []struct {
-		servers, open string
-		allowed       bool
-	}{{addr, "", false}, {addr, "yes", true}, {addr + "," + addr, "", true}} {
-		t.Setenv(openVariable, c.open)
-		o, err := parseOptions([]string{"--listen=", "--nats", c.servers})
-		check(t, err)
-		for err = os.ErrDeadlineExceeded; errors.Is(err, os.ErrDeadlineExceeded); { // a proxy tries again too
-			var nc *nats.Conn
-			nc, err = nats.Connect(o.nats, append(o.credentials(), nats.Timeout(time.Minute))...)
-			nc.Close()
-		}
-		if c.allowed && err != nil || !c.allowed && !errors.Is(err, nats.ErrAuthorization) {
-			t.Errorf("%+v: %v", c, err)
-		}
-	}
-}
-
-func TestALogMayBeLeftOpenOnlyOnAPrivateAddress(t *testing.T) {
-	t.Setenv(secretVariable, "")
-	t.Setenv(openVariable, "yes")
-	for address, allowed := range map[string]bool{"10.0.0.9:1": true, "0.0.0.0:1": false, "203.0.113.1:1": false} {
-		if _, err := parseOptions([]string{"--listen=", "--log-listen", address}); allowed != (err == nil) {
-			t.Errorf("%s: %v", address, err)
-		}
-	}
-}
-
-// The guide of 0.1.0 gave the log no secret.
-func TestAnOpenLogOfAnEarlierReleaseGoesOnUntilItHasHadAKey(t *testing.T) {
-	old, fresh := t.TempDir(), t.TempDir()
-	backbonetest.StartAt(t, netip.MustParseAddrPort("127.0.0.1:0"), old, 1<<20).Close()
-	mayBeOpen := func(dir string) bool {
-		t.Setenv(secretVariable, "")
-		o, err := parseOptions([]string{"--listen=", "--log-listen", "10.0.0.9:1", "--data-dir", dir})
-		if err == nil {
-			o.logListen = netip.MustParseAddrPort("192.0.2.1:1") // it goes as far as listening
-			_, _, _ = runLog(t.Context(), o)
-		}
-		return err == nil
-	}
-	for start := range 2 {
-		if !mayBeOpen(old) || mayBeOpen(fresh) {
-			t.Errorf("start %d: only the old log should be open", start)
-		}
-	}
-	for dir, secret := range map[string]string{old: "sesame", fresh: ""} {
-		_, stop, err := runLog(t.Context(), options{Config: hold.Config{Secret: []byte(secret)}, logListen: netip.MustParseAddrPort("127.0.0.1:0"), dataDir: dir})
-		check(t, err)
-		if stop(); mayBeOpen(dir) {
-			t.Errorf("a log that has run with the secret %q may be opened", secret)
-		}
-	}
-}
-
-func TestALogThatAnotherHostMayReachNeedsAKey(t *testing.T) {
-	for address, allowed := range map[string]bool{"127.0.0.1:1": true, "10.0.0.9:1": false, "0.0.0.0:1": false, "[::]:1": false, "203.0.113.1:1": false} {
-		for _, secret := range []string{"", "sesame"} {
-			t.Setenv(secretVariable, secret)
-			if _, err := parseOptions([]string{"--listen=", "--log-listen", address}); (allowed || secret != "") != (err == nil) {
-				t.Errorf("%s, with secret %q: %v", address, secret, err)
-			}
-		}
-	}
-}
-
 func TestAProxyNoticesThatTheStreamHasGone(t *testing.T) {
 	t.Parallel()
-	addr := backbonetest.Start(t, 1<<20)
+	addr := startLog(t)
 	replaced := make(chan struct{})
 	check(t, watchLog(t.Context(), backbone.NewClient(t.Context(), addr), sync.OnceFunc(func() { close(replaced) })))
-	nc, err := nats.Connect(addr, nats.Timeout(time.Minute))
+	nc, err := backbone.Connect(t.Context(), addr)
 	check(t, err)
 	defer nc.Close()
 	_, err = nc.Request("$JS.API.STREAM.DELETE.fanout", nil, time.Minute)
@@ -153,15 +81,12 @@ func TestAProxyNoticesThatTheStreamHasGone(t *testing.T) {
 // Any user may listen at the log's address while that is restarting.
 func TestAStrangerAtTheLogsAddressLearnsNoToken(t *testing.T) {
 	t.Setenv(secretVariable, "sesame")
-	t.Setenv(openVariable, "yes") // or it would say nothing at all
-	stranger, err := net.Listen("tcp", "127.0.0.1:0")
+	stranger, err := net.Listen("tcp", logAddress().String())
 	check(t, err)
 	defer stranger.Close()
-	o, err := parseOptions([]string{"--listen=", "--nats", stranger.Addr().String()})
+	o, err := parseOptions([]string{"--listen=", "--nats", "nats://" + stranger.Addr().String()}) // or it would say nothing at all
 	check(t, err)
-	log, _, err := openLog(t.Context(), o)
-	check(t, err)
-	go log.Ping(t.Context()) //nolint:errcheck // nothing answers
+	go openLog(t.Context(), o) //nolint:errcheck // nothing answers
 	for said := ""; said == ""; {
 		conn, err := stranger.Accept()
 		check(t, err)
@@ -173,72 +98,57 @@ func TestAStrangerAtTheLogsAddressLearnsNoToken(t *testing.T) {
 	}
 }
 
-// standIn runs a log with no secret at addr, as any user can while the real one is stopped.
-func standIn(t *testing.T, addr netip.AddrPort) {
-	backbonetest.StartAt(t, addr, t.TempDir(), 1<<20)
+// These impostors are this user's, so that only the secret can tell them from the log.
+func TestANewProxyRefusesAnImpostor(t *testing.T) {
+	t.Setenv(secretVariable, "sesame")
+	stock := ownNATS(t, func(*server.Options) {})
+	check(t, join(t, "--nats", stock.ClientURL(), "--route"))
+	for _, addr := range []string{startLog(t), stock.Addr().String()} {
+		if err := join(t, "--nats", addr); !errors.Is(err, nats.ErrAuthorization) {
+			t.Errorf("got %v", err)
+		}
+	}
 }
 
 func TestAProxyThatHasMetItsLogRefusesAnImpostor(t *testing.T) {
 	t.Setenv(secretVariable, "sesame")
-	addr, state := netip.AddrPortFrom(backbonetest.Host(), 14222), t.TempDir()
-	o, err := parseOptions([]string{"--listen=", "--log-listen", addr.String(), "--data-dir", t.TempDir()})
-	check(t, err)
-	_, stop, err := openLog(t.Context(), o)
-	check(t, err)
-	connect := func(options []nats.Option) error {
-		for {
-			nc, err := nats.Connect(addr.String(), append(options, nats.Timeout(time.Minute))...)
-			if nc.Close(); !errors.Is(err, os.ErrDeadlineExceeded) { // a proxy tries again too
-				return err
-			}
-		}
-	}
-	diskless := proving(o.Secret, addr.String(), filepath.Join(state, "missing"), false)
-	check(t, connect(diskless))
-	check(t, connect(proving(o.Secret, addr.String(), state, false)))
-	if err := connect(proving([]byte("barley"), addr.String(), t.TempDir(), false)); !errors.Is(err, nats.ErrAuthorization) {
-		t.Errorf("with another secret: %v", err)
-	}
-	stop()
-	standIn(t, addr)
-	for name, options := range map[string][]nats.Option{"running": diskless, "restarted": proving(o.Secret, addr.String(), state, false)} {
-		if err := connect(options); !errors.Is(err, nats.ErrAuthorization) {
-			t.Errorf("a %s proxy: %v", name, err)
-		}
-	}
-}
-
-func TestANewProxyRefusesAnImpostor(t *testing.T) {
-	t.Setenv(secretVariable, "sesame")
 	addr := netip.AddrPortFrom(backbonetest.Host(), 14222)
-	standIn(t, addr)
-	o, err := parseOptions([]string{"--listen=", "--nats", addr.String(), "--data-dir", t.TempDir()})
-	check(t, err)
-	log, _, err := openLog(t.Context(), o)
-	check(t, err)
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second) // to believe it takes a tenth of that
-	defer cancel()
-	if log.Ping(ctx) == nil {
-		t.Errorf("the impostor is believed")
-	}
-	if _, err := nats.Connect(o.nats, o.credentials()...); err == nil {
-		t.Errorf("the impostor is believed")
-	}
-}
-
-// With no secret, the real log has nothing to show that an impostor lacks. This one is on loopback, but is not told apart by its user.
-func TestAProxyWithNoSecretRefusesAnImpostor(t *testing.T) {
-	bug := testkit.KnownBug(t, "S6b")
-	t.Setenv(secretVariable, "")
-	addr := netip.AddrPortFrom(backbonetest.Host(), 14222)
-	standIn(t, addr)
+	real := backbonetest.StartAt(t, addr, t.TempDir(), 1<<20, backbone.RequireSecret("sesame"))
 	o, err := parseOptions([]string{"--listen=", "--nats", addr.String()})
 	check(t, err)
 	log, _, err := openLog(t.Context(), o)
 	check(t, err)
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	real.Close()
+	backbonetest.StartAt(t, addr, t.TempDir(), 1<<20)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second) // to believe it takes a tenth of that
 	defer cancel()
 	if log.Ping(ctx) == nil {
-		bug.Errorf("the impostor is believed")
+		t.Error("the impostor is believed")
+	}
+}
+
+// The impostor is a whole log that another user runs, and whose secret this user can read.
+func TestAProxyWithNoSecretRefusesAnImpostor(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("only root can stand for other users")
+	}
+	t.Setenv(secretVariable, "")
+	impostor := startLog(t)
+	ln, err := net.Listen("tcp", logAddress().String())
+	check(t, err)
+	defer ln.Close()
+	go func() {
+		for near, err := ln.Accept(); err == nil; near, err = ln.Accept() {
+			raw, _ := near.(*net.TCPConn).SyscallConn()
+			_ = raw.Control(func(fd uintptr) { _ = syscall.Fchown(int(fd), 1000, -1) })
+			if far, err := net.Dial("tcp", impostor); err == nil {
+				go func() { _, _ = io.Copy(far, near); far.Close() }()
+				go func() { _, _ = io.Copy(near, far); near.Close() }()
+			}
+		}
+	}()
+	check(t, join(t, "--nats", impostor))
+	if err := join(t, "--nats", ln.Addr().String()); !errors.Is(err, nats.ErrAuthorization) {
+		t.Errorf("got %v", err)
 	}
 }

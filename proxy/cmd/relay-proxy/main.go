@@ -17,7 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewater/relay"
-	"github.com/tidewater/relay/internal/layer"
+	"github.com/tidewater/relay/internal/worker"
 	"github.com/tidewater/relay/proxy/internal/hold"
 )
 
@@ -26,8 +26,8 @@ const (
 	exitTimeout  = 5 * time.Second
 )
 
-// Tests shorten these.
-var retireTimeout, deliveryTimeout = 30 * time.Second, 30 * time.Second
+// Tests shorten this.
+var retireTimeout = 30 * time.Second
 
 func main() {
 	o, err := parseOptions(os.Args[1:])
@@ -50,11 +50,6 @@ func run(o options) error {
 	go relay.SaveWakeups(stopped)
 	starting, cancel := context.WithTimeout(stopped, startTimeout)
 	defer cancel()
-	if o.route && o.nats != "" {
-		if err := checkSync(starting, o); err != nil {
-			return err
-		}
-	}
 	log, closeLog, err := openLog(starting, o)
 	if err != nil {
 		return err
@@ -93,10 +88,6 @@ func run(o options) error {
 	return serve(stopped, proxy, listeners)
 }
 
-func noLog(o options, err error) error {
-	return fmt.Errorf("no log answers at %s; if that NATS is your own, some proxy needs --route: %w", o.nats, err)
-}
-
 // serve runs until it is stopped, and has then handed its connections to this host's other proxies.
 func serve(stopped context.Context, proxy *hold.Proxy, listeners []relay.Listener) error {
 	group, ended := errgroup.WithContext(stopped)
@@ -116,7 +107,7 @@ func serve(stopped context.Context, proxy *hold.Proxy, listeners []relay.Listene
 			if err != nil {
 				slog.Warn("closing the clients that no other proxy has taken, and waiting until the backend has their messages", "error", err)
 				proxy.Stop()
-				awaitDelivery(ln)
+				worker.Beneath(ln).AwaitDelivery() // after the exit, the kernel would answer a ping with a reset, and drop the rest
 			}
 			return err
 		})
@@ -124,13 +115,4 @@ func serve(stopped context.Context, proxy *hold.Proxy, listeners []relay.Listene
 	err := group.Wait()
 	proxy.Wait(exitTimeout)
 	return err
-}
-
-// awaitDelivery waits while the clients that have been closed are taking their last bytes.
-// After the exit, the kernel would answer a ping with a reset, and drop those.
-func awaitDelivery(ln relay.Listener) {
-	// It cannot go by progress: a slow reader acknowledges nothing until it has freed much of its buffer.
-	for began := time.Now(); layer.Undelivered(ln) > 0 && time.Since(began) < deliveryTimeout; {
-		time.Sleep(100 * time.Millisecond)
-	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
+	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
@@ -34,7 +35,7 @@ func TestPublishingBeyondLoopbackNeedsAKey(t *testing.T) {
 }
 
 func TestTheLogIsTheSameOneAfterRestarts(t *testing.T) {
-	o, err := parseOptions([]string{"--listen=", "--log-listen", "127.0.0.1:0", "--data-dir", t.TempDir()})
+	o, err := parseOptions([]string{"--listen=", "--log-listen", logAddress().String(), "--data-dir", t.TempDir()})
 	check(t, err)
 	var created [3]time.Time
 	for i := range created {
@@ -49,13 +50,7 @@ func TestTheLogIsTheSameOneAfterRestarts(t *testing.T) {
 }
 
 func TestANATSOfYourOwnBecomesTheLog(t *testing.T) {
-	own, err := server.NewServer(&server.Options{Host: "127.0.0.1", Port: server.RANDOM_PORT, JetStream: true, JetStreamMaxStore: 1 << 31, JetStreamMaxMemory: 1 << 20, StoreDir: t.TempDir(), NoSigs: true})
-	check(t, err)
-	own.Start()
-	defer own.Shutdown()
-	if !own.ReadyForConnections(time.Minute) {
-		t.Fatal("NATS has not started")
-	}
+	own := ownNATS(t, func(*server.Options) {})
 	o, err := parseOptions([]string{"--backend", "http://app", "--nats", own.ClientURL(), "--route"})
 	check(t, err)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
@@ -66,25 +61,31 @@ func TestANATSOfYourOwnBecomesTheLog(t *testing.T) {
 	check(t, err)
 }
 
-func TestTheCertificateFollowsItsFiles(t *testing.T) {
+func writeCertificate(t *testing.T, file string, serial int64) (text []byte) {
+	public, private, _ := ed25519.GenerateKey(nil)
+	template := &x509.Certificate{SerialNumber: big.NewInt(serial)}
+	cert, err := x509.CreateCertificate(rand.Reader, template, template, public, private)
+	key, _ := x509.MarshalPKCS8PrivateKey(private)
+	text = append(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: cert}), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})...)
+	check(t, errors.Join(err, os.WriteFile(file, text, 0o600)))
+	return text
+}
+
+func TestAClientThatNamesOnlyHTTP10CanUseTLS(t *testing.T) {
+	t.Setenv("RELAY_AGENT", t.TempDir()+"/none")
 	file := filepath.Join(t.TempDir(), "both.pem")
-	c := &certificate{certFile: file, keyFile: file}
-	expect := func(serial int64) {
-		t.Helper()
-		c.loaded = c.loaded.Add(-reloadInterval)
-		if got, _ := c.get(nil); got.Leaf.SerialNumber.Int64() != serial {
-			t.Fatalf("got number %v, want %d", got.Leaf.SerialNumber, serial)
-		}
-	}
-	for serial := int64(1); serial <= 2; serial++ {
-		public, private, _ := ed25519.GenerateKey(nil)
-		template := &x509.Certificate{SerialNumber: big.NewInt(serial)}
-		cert, err := x509.CreateCertificate(rand.Reader, template, template, public, private)
-		key, _ := x509.MarshalPKCS8PrivateKey(private)
-		text := append(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: cert}), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})...)
-		check(t, errors.Join(err, os.WriteFile(file, text, 0o600)))
-		expect(serial)
-		check(t, os.WriteFile(file, text[:100], 0o600))
-		expect(serial)
+	writeCertificate(t, file, 1)
+	listeners, err := listen(options{listenTLS: "127.0.0.1:0", cert: file, key: file})
+	check(t, err)
+	defer listeners[0].Close()
+	go func() { _, _ = listeners[0].Accept() }()
+	conn, err := tls.Dial("tcp", listeners[0].Addr().String(), &tls.Config{InsecureSkipVerify: true, NextProtos: []string{"http/1.0"}})
+	check(t, err)
+	_ = conn.Close()
+}
+
+func TestTheTimeoutIsLeftToTheProxyUnlessItIsGiven(t *testing.T) {
+	if o, err := parseOptions([]string{"--backend", "http://app"}); err != nil || o.Timeout != 0 {
+		t.Fatalf("got %v and %v, so long polls would get no more time than events", o.Timeout, err)
 	}
 }

@@ -60,16 +60,17 @@ func After(d time.Duration) Limit {
 func (l Limit) IsZero() bool { return l.at.IsZero() }
 
 // Passed reports whether the time is up.
-func (l Limit) Passed() bool { return !l.IsZero() && !time.Now().Before(l.at) && l.left() <= 0 }
+func (l Limit) Passed() bool { return !l.IsZero() && !time.Now().Before(l.at) && l.Left() <= 0 }
 
-func (l Limit) left() time.Duration {
+// Left is negative once the time is up.
+func (l Limit) Left() time.Duration {
 	now, paused := look()
 	paused -= l.paused
 	return l.at.Add(paused + min(paused, maxBackoff)).Sub(now)
 }
 
 // MarshalJSON gives the time that is left, since hosts' clocks differ.
-func (l Limit) MarshalJSON() ([]byte, error) { return json.Marshal(l.left()) }
+func (l Limit) MarshalJSON() ([]byte, error) { return json.Marshal(l.Left()) }
 
 // UnmarshalJSON takes what MarshalJSON made.
 func (l *Limit) UnmarshalJSON(text []byte) error {

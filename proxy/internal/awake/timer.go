@@ -61,7 +61,7 @@ func (t *Timer) due() bool {
 	if t.stopped || t.fired {
 		return false
 	}
-	if left := t.limit.left(); left > 0 {
+	if left := t.limit.Left(); left > 0 {
 		t.timer.Reset(left)
 		return false
 	}

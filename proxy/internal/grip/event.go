@@ -4,6 +4,7 @@ package grip
 import (
 	"bytes"
 	"fmt"
+	"net/http"
 	"strconv"
 )
 
@@ -16,6 +17,25 @@ var crlf = []byte("\r\n")
 type Event struct {
 	Type    string
 	Content []byte // nil if it has none, which differs from empty
+}
+
+var eventKinds = map[string]Kind{"TEXT": Text, "BINARY": Binary, "PING": Ping, "PONG": Pong, "CLOSE": Close}
+
+// Kind is that of the frame that e stands for, or zero.
+func (e Event) Kind() Kind { return eventKinds[e.Type] }
+
+// AcceptsAll reports whether an answer with these headers has taken all the events that were sent.
+func AcceptsAll(h http.Header, sent []byte) bool {
+	accepted := h.Get("Content-Bytes-Accepted")
+	if accepted == "" {
+		return true
+	}
+	events, _ := ParseEvents(sent)
+	size := 0
+	for _, e := range events {
+		size += len(e.Content)
+	}
+	return accepted == strconv.Itoa(size)
 }
 
 // Append adds e to a body of events.

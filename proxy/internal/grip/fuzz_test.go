@@ -53,7 +53,8 @@ func FuzzHeaders(f *testing.F) {
 	f.Fuzz(func(t *testing.T, channels, keepAlive, status, extensions string) {
 		h := http.Header{"Grip-Hold": {"stream"}, "Grip-Channel": {channels}, "Grip-Keep-Alive": {keepAlive}, "Grip-Status": {status}, "Sec-Websocket-Extensions": {extensions}}
 		Extension(h)
-		if s, err := ParseStream(h); err == nil && (s.KeepAlive != nil && s.KeepAlive.Period <= 0 || s.Status != 0 && s.Status < 200) {
+		r := &http.Response{StatusCode: http.StatusOK, Header: h, Body: http.NoBody}
+		if s, err := Instruct(r); err == nil && (s.KeepAlive != nil && s.KeepAlive.Period <= 0 || r.StatusCode < 200) {
 			t.Fatalf("accepted %+v", s)
 		}
 	})

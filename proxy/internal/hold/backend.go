@@ -21,7 +21,7 @@ const (
 )
 
 // newTransport keeps every connection that a busy moment has needed, or that would be spent on dialling.
-// It has no limit on an answer, since its own would count a pause; see callInTurn and limited.
+// It has no limit on an answer, since its own would count a pause; see package pass.
 func newTransport(config Config) *http.Transport {
 	return &http.Transport{
 		DialContext: dialBackend, DialTLSContext: config.dialTLS,
@@ -99,12 +99,12 @@ type signature struct {
 	made  time.Time
 }
 
-// signature returns a value for Grip-Sig, which is good for much longer than it is used.
-func (p *Proxy) signature() string {
+// sign sets Grip-Sig to a value that is good for much longer than it is used.
+func (p *Proxy) sign(h http.Header) {
 	s := p.signed.Load()
 	if s == nil || time.Since(s.made) > time.Second {
 		s = &signature{p.Secret.SignRequest(p.Issuer), time.Now()}
 		p.signed.Store(s)
 	}
-	return s.token
+	h.Set("Grip-Sig", s.token)
 }

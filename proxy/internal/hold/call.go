@@ -3,12 +3,10 @@ package hold
 import (
 	"bufio"
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
-	"net/http/httptrace"
 	"net/textproto"
 	"strings"
 	"time"
@@ -17,11 +15,35 @@ import (
 	"github.com/tidewater/relay/proxy/internal/grip"
 )
 
+// The proxy never guesses whether the backend has acted on a call. A backend that stops, however gracefully, drops
+// the requests that it has not begun, and nothing tells those from the others. So events wait for "100 Continue".
+// Until then they can be withdrawn, and sent again. Once they have left, it waits for the answer.
+
+// answerGrace is how much longer than Timeout that is. A cut looks just like a backend that is slow, and the
+// client's later messages are lost with the answer. The limit only frees the client of a call that will never end.
+const answerGrace = 5 * time.Minute
+
+// waryTime bounds the wait in isAway, since a backend that crashes on probes would never seem to be back.
+const waryTime = 10 * time.Second
+
+// A request is one try at a call.
+type request struct {
+	socket     *socketState
+	events     []byte
+	expect     bool
+	expendable bool          // the events are an OPEN or a probe, whose loss costs no client a message
+	wait       time.Duration // after which those go without "100 Continue"; zero means probeTimeout
+	patience   time.Duration // for the answer
+	grace      time.Duration // on top, once the events have left
+}
+
 // An answer is the backend's response to some events.
 type answer struct {
-	status int
-	header http.Header
-	body   []byte
+	status    int
+	header    http.Header
+	body      []byte
+	continued bool // it followed "100 Continue"
+	premature bool // it is a bare 200 to events that never left. The backend may have meant to read them next
 }
 
 // call posts events for one WebSocket. Only after errUnreachable is it safe to post them again.
@@ -29,34 +51,59 @@ func (p *Proxy) call(s *socketState, events []byte) (answer, error) {
 	if err := p.awaitTurn(nil); err != nil {
 		return answer{}, err
 	}
-	return p.callInTurn(s, events, func() {})
+	return p.callInTurn(s, events)
 }
 
-// callInTurn is call after awaitTurn. It calls leaving before any of the events do.
-func (p *Proxy) callInTurn(s *socketState, events []byte, leaving func()) (_ answer, err error) {
-	defer func() { p.endTurn(err) }()
-	ctx, cancel := context.WithCancelCause(context.Background())
-	defer cancel(nil)
-	late := awake.AfterFunc(p.Timeout, func() { cancel(errLate) })
-	defer late.Stop()
-	// The backend has its whole time once it has asked for the events, however long they waited.
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got100Continue: func() { late.Reset(p.Timeout) }})
-	target := strings.TrimSuffix(p.Backend.String(), "/") + string(s.Target)
-	request, err := http.NewRequest(http.MethodPost, target, nil)
-	if err != nil {
-		return answer{}, err
+// callInTurn is call after awaitTurn.
+func (p *Proxy) callInTurn(s *socketState, events []byte) (a answer, err error) {
+	overdue := awake.AfterFunc(p.Timeout, func() { p.endTurn(nil) }) // or a few calls that hang would take every turn
+	defer func() {
+		if overdue.Stop() {
+			p.endTurn(err)
+		}
+	}()
+	r := request{socket: s, events: events, expect: len(events) > 0 && p.expects(s), patience: p.Timeout, grace: time.Duration(p.grace.Load())}
+	opens := bytes.Equal(events, opening)
+	if opens { // its loss only refuses a client that has said nothing, so it goes unasked
+		r.expendable, r.grace = true, 0
+	} else if p.isAway(*s) {
+		return answer{}, errUnreachable.because(errors.New("its balancer still fails"))
 	}
-	request.Host, request.Header = s.Host, s.header()
-	request.Header.Set("Grip-Sig", p.signature())
-	began := time.Now()
-	response, err := p.send(ctx, request, events, leaving)
-	if err != nil {
-		return answer{}, err
+	if a, err = p.post(r); r.expect && a.refusesExpect() || a.premature && !opens {
+		if !a.premature {
+			p.expectation.ignore()
+		}
+		r.expect = false
+		a, err = p.post(r)
 	}
-	defer response.Body.Close()
-	body, err := p.readBody(response)
-	callSeconds.Observe(time.Since(began).Seconds())
-	return answer{response.StatusCode, response.Header, body}, err
+	unread := r.expect && !a.continued
+	if r.expect {
+		s.doubted = unread && p.expectation.everDoubted.Load()
+	}
+	if !opens && (a.status == http.StatusServiceUnavailable || unread && a.isBalancers()) {
+		return answer{}, errUnreachable.because(fmt.Errorf("status %d", a.status))
+	} else if a.isBalancers() {
+		p.wary.Store(new(awake.After(waryTime)))
+	}
+	return a, err
+}
+
+func (a answer) isBalancers() bool {
+	return a.status == http.StatusBadGateway || a.status == http.StatusGatewayTimeout
+}
+
+// isAway spares other clients once a balancer's failure has left a call in doubt. Until a probe gets through, none risks its own.
+func (p *Proxy) isAway(s socketState) bool {
+	wary := p.wary.Load()
+	if wary == nil || wary.Passed() {
+		return false
+	}
+	a, _ := p.post(request{socket: s.anonymous(), events: probeEvents, expendable: true, patience: p.Timeout})
+	if a.status == 0 || a.isBalancers() {
+		return true
+	}
+	p.wary.CompareAndSwap(wary, nil)
+	return false
 }
 
 func (a answer) events() ([]grip.Event, error) {
@@ -87,9 +134,6 @@ func (s *socketState) setHeader(h http.Header) {
 
 // setMeta has later requests carry a value. An empty one removes it.
 func (s *socketState) setMeta(name, value string) error {
-	if strings.ContainsFunc(value, func(r rune) bool { return r < ' ' && r != '\t' || r == 0x7f }) {
-		return errMalformed.because(errors.New("metadata cannot hold control characters"))
-	}
 	h := s.header()
 	if h.Del("Meta-" + name); value != "" {
 		h.Set("Meta-"+name, value)

@@ -1,11 +1,13 @@
 package hold
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
-	"io"
 	"log/slog"
 	"math"
+	"net/http"
+	"slices"
 	"time"
 
 	"github.com/tidewater/relay/internal/layer"
@@ -20,6 +22,8 @@ import (
 const (
 	// hangUpTimeout is how long a client has to answer the proxy's close frame.
 	hangUpTimeout = 5 * time.Second
+	// replyTimeout is how long a client that closes waits for the backend's reply. Some wait only 5 s themselves.
+	replyTimeout = 3 * time.Second
 	// maxLate is the most that is read after that, beyond what its socket could hold by then. It covers the layers' buffers too.
 	maxLate = 8 << 20
 	// endsTimeout is how long Stop waits when only ends are owed. One route that never comes back must not keep a proxy from restarting.
@@ -37,28 +41,35 @@ func (s *socket) endInput(err error) {
 		}
 	} else {
 		s.abandon(grip.Closing(uint16(relayws.StatusNormal), ""))
-		s.HangUpAt = after(0) // with no close frame yet: it would draw a reset, and then the socket could not move
-		if !ok && !errors.Is(err, io.ErrUnexpectedEOF) {
-			s.keepHere()
-		}
+		s.HangUpAt = after(0) // with no close frame yet: the client has gone
 	}
-	if s.Ended = true; s.Farewell == nil {
+	if s.Ended = true; s.Farewell == nil || s.Farewell.Type == farewell.Type { // the client's own CLOSE, for the one that sendClose supposed
 		s.Farewell = &farewell
 	}
 }
 
-// keepHere is for a connection that has been reset, and so cannot move.
-func (s *socket) keepHere() {
-	s.broken = true
-	s.ws.Stay()
+// answerClose has the client's close frame answered with the backend's reply, after all that has been published.
+// If that has no CLOSE, or the backend is away, the client gets its own status back.
+func (s *socket) answerClose() {
+	events, malformed := grip.ParseEvents(s.Reply)
+	orders, err := s.interpretAll(append(events, grip.Event{Type: "CLOSE", Content: statusOnly(s.Farewell.Content)}))
+	if s.Reply = nil; malformed != nil || err != nil {
+		s.fail(cmp.Or(err, errMalformed.because(malformed)))
+		return
+	}
+	s.plan = plan{orders: slices.DeleteFunc(orders, func(o order) bool { return o.message.Kind == 0 })} // it is too late for controls
+	if len(s.channels()) > 0 {
+		s.Through = s.proxy.look(closePatience, nil).head.After // it is leaving, so it need not wait for a log that is away
+	}
 }
 
-// answerClose has the client's close frame answered after all that has been published.
-func (s *socket) answerClose() {
-	s.plan = plan{orders: []order{{event: grip.Event{Type: "CLOSE", Content: statusOnly(s.Farewell.Content)}}}}
-	s.orders[0].message = grip.Message{Kind: grip.Close, Content: s.orders[0].event.Content}
-	if len(s.channels()) > 0 {
-		s.Through = s.proxy.look().head.After // it is leaving, so it need not wait for a log that is away
+// echoClose answers the client's close frame while the handler is waiting for the backend, unless published messages are still on their way.
+func (s *socket) echoClose(status []byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.topics != nil && !s.owes(s.proxy.hub.Latest().After) && s.Closing == nil {
+		s.end(grip.Message{Content: status})
+		_ = s.ws.CloseWriteWithStatus(closeStatus(s.Closing))
 	}
 }
 
@@ -88,12 +99,10 @@ func (s *socket) sendClose() {
 	}
 }
 
-// creditLate keeps what the socket may have acknowledged from counting against maxLate, until the client's time is up.
-// It does so from the close frame on, for an older proxy that takes the connection and credits nothing.
+// creditLate keeps what the socket may have acknowledged in the client's time from counting against maxLate.
 func (s *socket) creditLate() {
-	if !s.HangUpAt.IsZero() && !s.Ended && !s.LastCall {
-		s.LastCall = s.HangUpAt.passed()
-		s.Late = -layer.InputCapacity(s.ws)
+	if s.HangUpAt.passed() && !s.Ended && !s.LastCall {
+		s.LastCall, s.Late = true, -layer.Base(s.ws).InputCapacity()
 	}
 }
 
@@ -107,6 +116,9 @@ func (s *socket) hangUp() {
 // tell gives the backend the farewell. It returns false if it should be tried again later.
 func (s *socket) tell() bool {
 	s.telling.Store(true)
+	if status := statusOnly(s.Farewell.Content); len(s.orders) == 0 {
+		defer awake.AfterFunc(replyTimeout, func() { s.echoClose(status) }).Stop()
+	}
 	leave, err := s.awaitShare()
 	if err != nil {
 		return false
@@ -114,11 +126,28 @@ func (s *socket) tell() bool {
 	defer leave()
 	release, err := s.awaitTurn()
 	defer release()
+	var a answer
 	if err == nil {
-		_, err = s.proxy.callInTurn(&s.socketState, s.Farewell.Append(nil), func() {})
+		a, err = s.proxy.callInTurn(&s.socketState, s.Farewell.Append(nil))
 	}
-	s.Told = !isPause(err) && !errors.Is(err, errUnreachable)
+	if err == nil && a.status == http.StatusOK && s.closing() == nil {
+		s.Reply = a.body
+	}
+	s.tried = !isPause(err)
+	s.Told = s.tried && !errors.Is(err, errUnreachable)
+	if s.Told {
+		checkTold(a, err)
+	}
 	return s.Told
+}
+
+// checkTold reports an end that the backend may or may not have had. It is not sent again.
+func checkTold(a answer, err error) {
+	if a.status == 0 || a.status >= http.StatusInternalServerError {
+		if failures.WithLabelValues(string(errUntold)).Inc(); warnings.Allow() {
+			slog.Warn("the backend may not have been told that a WebSocket has ended", "status", a.status, "error", err)
+		}
+	}
 }
 
 func (s *socket) Close() error {
@@ -126,7 +155,7 @@ func (s *socket) Close() error {
 	if s.hangUp(); !s.Told { // only after a panic, or a handoff that broke it
 		s.proxy.sayFarewell(s.socketState, *s.Farewell)
 	}
-	s.proxy.sockets.Delete(s)
+	s.proxy.sockets.CompareAndDelete(s.ws, s)
 	return nil
 }
 
@@ -140,7 +169,8 @@ func (p *Proxy) sayFarewell(s socketState, last grip.Event) {
 		defer p.farewells.Add(-1)
 		events := last.Append(s.Unsent)
 		for pause := retryDelay; ; pause = min(2*pause, 10*retryDelay) {
-			if _, err := p.call(&s, events); !errors.Is(err, errUnreachable) {
+			if a, err := p.call(&s, events); !errors.Is(err, errUnreachable) {
+				checkTold(a, err)
 				return
 			}
 			time.Sleep(pause)
@@ -190,8 +220,8 @@ func (p *Proxy) stopWithin(patience time.Duration) (untold int) {
 
 // closeAll returns how many WebSockets are left, and how many of them owe the backend nothing but their end.
 func (p *Proxy) closeAll() (left, ends int) {
-	for key := range p.sockets.Range {
-		s := key.(*socket)
+	for _, value := range p.sockets.Range {
+		s := value.(*socket)
 		s.abandon(grip.Closing(uint16(relayws.StatusGoingAway), ""))
 		if left++; s.telling.Load() {
 			ends++

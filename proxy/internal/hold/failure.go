@@ -23,7 +23,6 @@ const (
 	errMalformed   cause = "the backend's answer is malformed or unsupported"
 	errNoLog       cause = "the message log cannot be reached"
 	errLost        cause = "the message log has lost messages"
-	errOvertaken   cause = "the backend subscribed too late to keep messages in order"
 	errSlow        cause = "the client is too far behind"
 	errUntold      cause = "the backend was not told of an end"
 )

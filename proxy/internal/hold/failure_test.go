@@ -15,6 +15,7 @@ import (
 
 func TestAFailureEndsOnlyItsOwnConnection(t *testing.T) {
 	w := newWorld(t, hold.Config{Timeout: 3 * time.Second})
+	w.proxies[0].SetGrace(0)
 	bystander := w.dial("")
 	for _, test := range []struct {
 		message string

@@ -1,7 +1,6 @@
 package hold_test
 
 import (
-	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -10,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/proxy/internal/hold"
 )
 
@@ -139,17 +137,14 @@ func TestAProxyThatStopsWaitsWhileTheBackendKeepsTakingEnds(t *testing.T) {
 
 func TestAResetClientOfARouteThatStaysAwayHoldsNoDrain(t *testing.T) {
 	t.Parallel()
-	bug := testkit.KnownBug(t, "L30d")
 	w := newWorld(t, hold.Config{Outage: time.Millisecond})
 	_, conn := w.dialRaw()
 	dropped := w.takeBackendAway()
 	_, _ = conn.SetLinger(0), conn.Close()
 	w.outlast(dropped)
-	if err := w.fleet.TryMove(w.here, w.there); w.fleet.Count(w.here) == 1 {
-		w.equal(fmt.Sprint(err), fmt.Sprintf("client %v: the application is keeping the connection here for now", conn.LocalAddr()))
-		bug.Errorf("it stays: %v", err)
-	}
+	w.fleet.Move(w.here, w.there)
+	w.equal(w.fleet.Count(w.there), 1)
 	w.first.Store(nil)
-	w.expectHeard("DISCONNECT  ada") // which is all that it stayed for
-	w.eventually(func() bool { return w.fleet.Count(w.here) == 0 })
+	w.expectHeard("DISCONNECT  ada") // which is all that it was kept for
+	w.eventually(func() bool { return w.fleet.Count(w.there) == 0 })
 }

@@ -49,3 +49,13 @@ func TestABackendsTimeoutDoesNotBoundAnUpload(t *testing.T) {
 		<-w.ctx.Done()
 	}).head(http.StatusOK)
 }
+
+func TestALongPollOutlastsTheTimeForEvents(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, hold.Config{})
+	w.intercept(func(http.ResponseWriter, *http.Request) bool {
+		time.Sleep(hold.DefaultTimeout + time.Second)
+		return false
+	})
+	w.equal(w.get("/").StatusCode, http.StatusOK) //nolint:bodyclose // ends with ctx
+}

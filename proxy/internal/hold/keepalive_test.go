@@ -1,35 +1,36 @@
 package hold_test
 
 import (
-	"fmt"
+	"io"
 	"net/http"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/tidewater/relay/proxy/internal/hold"
 )
 
 func TestAKeepAliveThatMeetsARestartClosesNobody(t *testing.T) {
 	t.Parallel()
-	for _, status := range []int{http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout} {
-		t.Run(fmt.Sprint(status), func(t *testing.T) {
-			t.Parallel()
-			w := newWorld(t, hold.Config{Timeout: patience})
-			c := w.dial("Keep-Alive-Interval=1")
-			var refused atomic.Bool
-			w.intercept(func(out http.ResponseWriter, r *http.Request) bool {
-				if r.ContentLength > 0 {
-					return false
-				}
-				out.WriteHeader(status)
-				refused.Store(true)
-				return true
-			})
-			w.eventually(refused.Load)
-			c.send("still here")
-			c.expect("still here")
-		})
-	}
+	w := newWorld(t, hold.Config{Timeout: patience})
+	c := w.dial("Keep-Alive-Interval=1")
+	var refused atomic.Bool
+	w.intercept(func(out http.ResponseWriter, r *http.Request) bool {
+		if r.ContentLength > 0 {
+			return false
+		}
+		out.WriteHeader(http.StatusServiceUnavailable)
+		refused.Store(true)
+		return true
+	})
+	w.eventually(refused.Load)
+	c.send("still here")
+	c.expect("still here")
+	w.check(w.backend.Shutdown(w.ctx))
+	time.Sleep(1500 * time.Millisecond) // in which one finds no listener
+	w.startBackend()
+	c.send("and here")
+	c.expect("and here")
 }
 
 // That request had no messages, so later ones follow no gap.
@@ -51,4 +52,30 @@ func TestAKeepAliveThatFailsCostsNoMessage(t *testing.T) {
 	c.expectClose(1011, "backend failed")
 	w.expectHeard("TEXT buy 100 ada")
 	w.expectHeard("DISCONNECT  ada")
+}
+
+// The balancer says to continue by itself, and then finds no server.
+func TestABalancersFailureClosesOnlyTheFirstClientToMeetIt(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, hold.Config{Timeout: patience})
+	first, talker, idle := w.dial(""), w.dial(""), w.dial("Keep-Alive-Interval=1")
+	var skipped atomic.Int32
+	w.intercept(func(out http.ResponseWriter, r *http.Request) bool {
+		if r.ContentLength == 0 && skipped.Load() == 0 { // a keep-alive must not be the first
+			return false
+		} else if r.URL.RawQuery != "" {
+			skipped.Add(1)
+		}
+		_, _ = io.Copy(io.Discard, r.Body)
+		out.WriteHeader(http.StatusBadGateway)
+		return true
+	})
+	first.send("lost")
+	first.expectClose(1011, "backend failed")
+	talker.send("kept")
+	w.eventually(func() bool { return skipped.Load() > 0 })
+	w.first.Store(nil)
+	talker.expect("kept")
+	idle.send("still here")
+	idle.expect("still here")
 }

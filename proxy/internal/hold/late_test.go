@@ -1,7 +1,6 @@
 package hold_test
 
 import (
-	"bytes"
 	"fmt"
 	"io"
 	"net"
@@ -18,42 +17,30 @@ import (
 	"github.com/tidewater/relay/proxy/internal/hold"
 )
 
-// A tap gives a test the proxy's end of a connection. If old, it saves states as a build that credits nothing does.
+// A tap gives a test the proxy's end of a connection.
 type tap struct {
 	relay.Listener
-	old  bool
 	last atomic.Pointer[tapped]
 }
 
-type tapped struct {
-	relay.Conn
-	old bool
-}
+type tapped struct{ relay.Conn }
 
 func (l *tap) AcceptConn() (relay.Conn, error) {
 	c, err := l.Listener.AcceptConn()
 	if err != nil {
 		return nil, err
 	}
-	l.last.Store(&tapped{c, l.old})
+	l.last.Store(&tapped{c})
 	return l.last.Load(), nil
 }
 
 func (c *tapped) NetConn() relay.Conn { return c.Conn }
 
-func (c *tapped) Handoff(state []byte) error {
-	if c.old { // names of the same length, which nobody knows
-		state = bytes.ReplaceAll(state, []byte(`"Late"`), []byte(`"Lost"`))
-		state = bytes.ReplaceAll(state, []byte(`"LastCall"`), []byte(`"LostCall"`))
-	}
-	return c.Conn.Handoff(state)
-}
-
 // dialTapped also returns a function that sets an option of the proxy's socket, and returns what the kernel made of it.
-func (w *world) dialTapped(old bool) (*net.TCPConn, func(option, value int) int) {
+func (w *world) dialTapped() (*net.TCPConn, func(option, value int) int) {
 	proxy, err := hold.New(w.ctx, w.log, w.config)
 	w.check(err)
-	ln := &tap{Listener: w.fleet.Listen(), old: old}
+	ln := &tap{Listener: w.fleet.Listen()}
 	go func() { _ = proxy.Serve(ln) }()
 	w.here = ln
 	_, conn := w.dialRaw()
@@ -94,21 +81,17 @@ func (w *world) upload(conn *net.TCPConn) int {
 // L38. It takes a tcp_rmem of over 20 MiB, as recent kernels have, to hold enough to show the bug.
 func TestALargeReceiveBufferReachesTheBackendAfterAClose(t *testing.T) {
 	t.Parallel()
-	for name, test := range map[string]struct{ moves, old bool }{
-		"it stays":                     {},
-		"it moves":                     {moves: true},
-		"it moves from an older build": {moves: true, old: true},
-	} {
+	for name, moves := range map[string]bool{"it stays": false, "it moves": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			w := newWorld(t, hold.Config{Outage: time.Hour})
-			conn, set := w.dialTapped(test.old)
+			conn, set := w.dialTapped()
 			set(unix.SO_RCVLOWAT, 16<<20) // which grows the buffer, with no privilege
 			set(unix.SO_RCVLOWAT, 1)
 			w.takeBackendAway()
 			count := w.upload(conn)
 			t.Log(count, "messages were acknowledged")
-			if w.publishClose(conn); test.moves {
+			if w.publishClose(conn); moves {
 				w.move()
 			}
 			w.first.Store(nil)
@@ -125,7 +108,7 @@ func TestALargeReceiveBufferReachesTheBackendAfterAClose(t *testing.T) {
 func TestMovesAfterTheClientsTimeIsUpLoseNothing(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, hold.Config{Outage: time.Hour})
-	conn, set := w.dialTapped(false)
+	conn, set := w.dialTapped()
 	set(unix.SO_RCVLOWAT, 2<<20) // which grows the buffer
 	set(unix.SO_RCVLOWAT, 1)
 	w.takeBackendAway()
@@ -155,7 +138,7 @@ func TestMovesAfterTheClientsTimeIsUpLoseNothing(t *testing.T) {
 func TestAClientThatNeverStopsSendingIsHeardForAWhile(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, hold.Config{})
-	conn, set := w.dialTapped(false)
+	conn, set := w.dialTapped()
 	set(unix.SO_RCVBUF, 256<<10)
 	w.intercept(func(http.ResponseWriter, *http.Request) bool {
 		time.Sleep(5 * time.Millisecond) // so that the client is always ahead

@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
 	"syscall"
 	"testing"
@@ -36,6 +35,17 @@ func TestAClientThatWaitsForABusyBackendCanMove(t *testing.T) {
 	w.expectHeard("TEXT last ada") // and nothing twice
 }
 
+func TestACallThatHangsGivesUpItsTurn(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, hold.Config{Calls: 1, Timeout: 3 * time.Second})
+	hung, other := w.dial(""), w.dial("")
+	hung.send("wait")
+	w.expectHeard("TEXT wait ada")
+	other.echo("next")
+	close(w.gate)
+	hung.echo("last")
+}
+
 func TestADeadBackendIsTriedAtABoundedRate(t *testing.T) {
 	w := newWorld(t, hold.Config{Calls: 1})
 	w.backend.Close()
@@ -53,7 +63,7 @@ func TestADeadBackendIsTriedAtABoundedRate(t *testing.T) {
 func TestIdleConnectionsToTheBackendLeaveNoPortInUse(t *testing.T) {
 	w := newWorld(t, hold.Config{})
 	w.backend.Close()
-	ln, err := net.Listen("tcp", w.config.Backend.Host)
+	ln, err := w.listenAsBackend()
 	w.check(err)
 	defer ln.Close()
 	go websocket.Dial(w.ctx, "ws://"+w.here.Addr().String(), nil) //nolint:errcheck,bodyclose // it is refused

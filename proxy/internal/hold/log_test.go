@@ -38,7 +38,8 @@ func TestAClientIsToldThatTheLogHasLostMessages(t *testing.T) {
 func TestMessagesThatTheLogHasDiscardedMoveWithTheirClient(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, hold.Config{Timeout: patience})
-	w.useLog(backbonetest.Start(t, 16<<20))
+	log := backbonetest.Start(t, 16<<20)
+	w.useLog(log)
 	c, conn := w.dialRaw()
 	w.check(conn.SetReadBuffer(128 << 10))
 	const backlog = 20 // more than the sockets hold, and too little more to make it slow
@@ -52,6 +53,7 @@ func TestMessagesThatTheLogHasDiscardedMoveWithTheirClient(t *testing.T) {
 	for range 70 { // in two formats, so more than the router keeps, too
 		w.publish("other", bulk)
 	}
+	backbonetest.Age(t, log, 16<<20)
 	w.dial("") // which waits for the hub
 	w.move()
 	w.publish("news", "next")

@@ -2,6 +2,7 @@ package hold_test
 
 import (
 	"fmt"
+	"net/http"
 	"strings"
 	"testing"
 
@@ -75,7 +76,12 @@ func TestControlsOutlastAMove(t *testing.T) {
 	w.equal(c.ws.Subprotocol(), "b")
 	c.control(`{"type":"subscribe","channel":"sport"}`)
 	c.control(`{"type":"unsubscribe","channel":"news"}`)
-	c.control(`{"type":"set-meta","name":"user","value":"bob"}`)
+	w.intercept(func(out http.ResponseWriter, _ *http.Request) bool {
+		out.Header().Set("Set-Meta-User", "bob")
+		w.first.Store(nil)
+		return false
+	})
+	c.control(`{"type":"set-meta","name":"user","value":"eve"}`) // which is for filters, and makes no header
 	w.move()
 	w.publish("news", "unwanted")
 	w.publish("sport", "goal")

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidewater/relay"
 	"github.com/tidewater/relay/proxy/internal/grip"
+	"github.com/tidewater/relay/proxy/internal/pass"
 	"github.com/tidewater/relay/relayws"
 )
 
@@ -20,7 +21,7 @@ var opening = grip.Event{Type: "OPEN"}.Append(nil)
 
 // openSocket asks the backend, and upgrades if that answers OPEN.
 func (p *Proxy) openSocket(w http.ResponseWriter, r *http.Request) {
-	if r.Method != http.MethodGet || r.Header.Get("Sec-WebSocket-Key") == "" || !strings.HasPrefix(r.URL.RequestURI(), "/") {
+	if r.Method != http.MethodGet || r.Header.Get("Sec-WebSocket-Key") == "" || !strings.HasPrefix(pass.Target(r), "/") {
 		http.Error(w, "this is not a WebSocket handshake", http.StatusBadRequest)
 		return
 	} else if p.stopped.Load() { // or clients that reconnect would keep Stop waiting for ever
@@ -28,18 +29,19 @@ func (p *Proxy) openSocket(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	saved := state{Socket: p.describe(r)}
+	p.awaitLog(longPatience, nil) // before it takes a turn that others could use. Most answers to OPEN subscribe
 	if err := p.awaitTurn(nil); err != nil {
 		refuse(w, r, err)
 		return
 	}
-	before := p.look() // only now, since a turn may take seconds to come
-	a, err := p.callInTurn(&saved.Socket, opening, func() {})
+	before := p.look(longPatience, nil) // only now, since a turn may take seconds to come
+	a, err := p.callInTurn(&saved.Socket, opening)
 	if err != nil {
 		refuse(w, r, err)
 		return
 	} else if a.status != http.StatusOK {
 		a.passHeader(w)
-		w.WriteHeader(a.status)
+		pass.Unchanged(w, r).WriteHeader(a.status)
 		_, _ = w.Write(a.body)
 		return
 	}
@@ -51,6 +53,9 @@ func (p *Proxy) openSocket(w http.ResponseWriter, r *http.Request) {
 		refuse(w, r, err)
 		return
 	}
+	if !a.continued {
+		p.expectation.doubt(&saved.Socket)
+	}
 	saved.Socket.Prefix, saved.Socket.Controlled = grip.Extension(a.header)
 
 	s := &socket{socketState: saved.Socket}
@@ -58,8 +63,11 @@ func (p *Proxy) openSocket(w http.ResponseWriter, r *http.Request) {
 		err = s.place(p, before, nil)
 	}
 	if err != nil {
-		refuse(w, r, err)
-		p.sayFarewell(s.socketState, disconnect)
+		if p.sayFarewell(s.socketState, disconnect); errors.Is(err, errStartInDoubt) {
+			p.openSocket(w, r) // under a new ID, as its client would have to. The log is back
+		} else {
+			refuse(w, r, err)
+		}
 		return
 	}
 	a.passHeader(w)
@@ -78,25 +86,30 @@ func (p *Proxy) openSocket(w http.ResponseWriter, r *http.Request) {
 func (p *Proxy) describe(r *http.Request) socketState {
 	pr := httputil.ProxyRequest{In: r, Out: r.Clone(r.Context())}
 	h := pr.Out.Header
-	// With an idempotency key, net/http would repeat a request that the backend may have seen.
-	for _, name := range append([]string{"Forwarded", "X-Forwarded-For", "Sec-WebSocket-Key", "Sec-WebSocket-Version", "Idempotency-Key", "X-Idempotency-Key"}, hopHeaders...) {
+	dropHopHeaders(h)
+	// An idempotency key would make all the requests one.
+	for _, name := range []string{"Sec-WebSocket-Key", "Sec-WebSocket-Version", "Idempotency-Key", "X-Idempotency-Key"} {
 		h.Del(name)
 	}
-	p.address(&pr)
+	pass.Forward(&pr)
 	h.Set("Connection-Id", rand.Text())
 	h.Set("Content-Type", grip.EventsType)
 	h.Set("Accept", grip.EventsType)
 	h.Set("Sec-WebSocket-Extensions", "grip")
-	s := socketState{Target: []byte(r.URL.RequestURI()), Host: r.Host}
+	s := socketState{Target: []byte(pass.Target(r)), Host: r.Host}
 	s.setHeader(h)
 	return s
 }
 
 func (a answer) passHeader(w http.ResponseWriter) {
 	maps.Copy(w.Header(), a.header)
-	dropPrivate(w.Header())
-	for _, name := range hopHeaders {
-		w.Header().Del(name)
+	dropHopHeaders(w.Header())
+	grip.DropSocketHeaders(w.Header())
+}
+
+func dropHopHeaders(h http.Header) {
+	for _, name := range append(strings.Split(strings.Join(h["Connection"], ","), ","), hopHeaders...) {
+		h.Del(strings.TrimSpace(name))
 	}
 }
 
@@ -111,6 +124,7 @@ func (p *Proxy) resumeSocket(ws *relayws.Conn) {
 		if s.plan, err = s.restore(saved.Plan); err != nil {
 			return nil, err
 		}
+		saved.Positions = append(saved.Positions, s.rejoined(saved.Plan.Joins)...)
 		s.serve(p, c, saved)
 		return s, nil
 	})

@@ -29,7 +29,7 @@ func (s *socket) awaitShare() (leave func(), err error) {
 	case share <- struct{}{}:
 	case <-s.proxy.stopping:
 		return func() {}, nil
-	case <-s.moving():
+	case <-s.ws.Moving():
 		return nil, relay.ErrMoving
 	}
 	return func() {

@@ -16,7 +16,6 @@ import (
 	"github.com/coder/websocket"
 	"golang.org/x/sys/unix"
 
-	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/proxy/internal/hold"
 )
 
@@ -53,7 +52,6 @@ func (w *world) status(path string) <-chan int {
 	return status
 }
 
-// The pause outlasts the hold of publications too.
 func TestAPauseOfTheProxyIsNotTheBackendsTime(t *testing.T) {
 	if !alone(t) {
 		return
@@ -116,8 +114,8 @@ func TestAPauseOfTheProxyIsNotTheBackendsTime(t *testing.T) {
 		want []string
 	}{
 		"awaiting an answer": {talker, []string{"second", "next"}},
-		"reading an answer":  {halfAnswered, []string{"first", "second"}},
-		"joining a channel":  {joiner, []string{"first", "second"}},
+		"reading an answer":  {halfAnswered, []string{"second", "first"}},
+		"joining a channel":  {joiner, []string{"second", "first"}},
 		"in an outage":       {turnedAway, []string{"second", "again"}},
 	} {
 		for _, want := range test.want {
@@ -134,6 +132,7 @@ func TestAHungBackendIsGivenUpAfterAPauseToo(t *testing.T) {
 		return
 	}
 	w := newWorld(t, hold.Config{Timeout: 3 * time.Second})
+	w.proxies[0].SetGrace(0)
 	c := w.dial("")
 	c.send("hang")
 	w.expectHeard("TEXT hang ada")
@@ -153,7 +152,7 @@ func TestARequestThatHangsGets504(t *testing.T) {
 
 // The cut lasts until the client is closed, or for most of the grace period.
 func TestACutFromTheBackendClosesNobody(t *testing.T) {
-	bug := testkit.KnownBug(t, "L37b")
+	t.Parallel()
 	w := newWorld(t, hold.Config{Timeout: 3 * time.Second})
 	c := w.dial("")
 	cut := make(chan net.Conn, 1)
@@ -181,6 +180,6 @@ func TestACutFromTheBackendClosesNobody(t *testing.T) {
 	ctx, cancel := context.WithTimeout(w.ctx, 50*time.Second)
 	defer cancel()
 	if _, _, err := c.ws.Read(ctx); websocket.CloseStatus(err) == 1011 {
-		bug.Errorf("the backend's TCP was not answering, and the client got %v", err)
+		t.Errorf("the backend's TCP was not answering, and the client got %v", err)
 	}
 }

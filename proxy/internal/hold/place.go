@@ -2,48 +2,93 @@ package hold
 
 import (
 	"context"
+	"errors"
+	"math"
 	"time"
 
 	"github.com/tidewater/relay/fanout"
+	"github.com/tidewater/relay/fanout/backbone"
 	"github.com/tidewater/relay/proxy/internal/awake"
 )
 
 // What the backend says of a client's channels has a place in the log. A subscription begins
-// where the log was before the request. An unsubscription, or a close, comes where it was at the answer:
+// at the head that the log gave before the request. An unsubscription, or a close, comes at its head when the answer arrived:
 //
-//	look, request, ..., answer, placeNow
+//	look, request, ..., answer, placeOfEnd
 //
 // So a client misses nothing that is published while the backend is dealing with it.
 
+// How long the log may be silent before a request goes ahead without its head.
 const (
-	// lookPatience is how long a request waits for the log. Most have no need of it.
-	lookPatience = 100 * time.Millisecond
-	// prompt is how soon the log must give its head for that to count as the head when it was asked.
-	prompt = 20 * time.Millisecond
+	longPatience  = 15 * time.Second       // if its answer is likely to subscribe. That outlasts a cluster's election
+	shortPatience = 4 * time.Second        // if not. That outlasts a restart
+	plainPatience = 500 * time.Millisecond // for a plain request, which seldom needs the log, and can often be made again
+	closePatience = 100 * time.Millisecond // for the answer to a client's close frame
 )
 
-// A sighting is a time, and the log's head as the hub then knew it.
-type sighting struct {
-	at    time.Time
-	head  fanout.Position
-	stale bool   // the log may have had more
-	given uint64 // the last that the client had been sent, perhaps by another proxy, and of a log that has gone
+// prompt is how soon the log must give its head for that to be an answer's place.
+const prompt = 25 * time.Millisecond
+
+var errStartInDoubt = errNoLog.because(errors.New("a new channel has a message that may be older than its request"))
+
+var errEndInDoubt = errNoLog.because(errors.New("its clock was set, and a channel has a message that may be newer than the answer that ends it"))
+
+// A logClock is a backbone.Clock, which a test may watch.
+type logClock interface {
+	Now() backbone.Moment
+	HeadAt(ctx context.Context, m backbone.Moment, low, high uint64) (least, most uint64, err error)
 }
 
-// look does not wait for a log that has yet to answer an earlier question.
-func (p *Proxy) look() sighting {
-	overdue := p.overdue.Load()
-	stale := overdue != nil && !isClosed(*overdue)
-	if !stale {
-		synced := p.hub.Sync()
-		select {
-		case <-synced:
-		case <-time.After(lookPatience):
-			stale = true
-			p.overdue.Store(&synced)
+// A sighting is the log's head as the hub knew it.
+type sighting struct {
+	head  fanout.Position
+	stale bool // the log may have had more
+}
+
+// A question is the oldest that the log may have yet to answer.
+type question struct {
+	asked    awake.Limit
+	answered <-chan struct{}
+}
+
+// look waits for the log's head until the log has been silent for patience. So an outage holds requests up only as it begins.
+func (p *Proxy) look(patience time.Duration, moving <-chan struct{}) sighting {
+	synced := p.hub.Sync()
+	for answering := true; answering && !isClosed(synced); answering = p.awaitLog(patience, moving) {
+		if q := p.question.Load(); q == nil || isClosed(q.answered) {
+			p.question.CompareAndSwap(q, &question{awake.After(0), synced})
 		}
 	}
-	return sighting{at: time.Now(), head: p.hub.Latest(), stale: stale}
+	stale := !isClosed(synced)
+	return sighting{p.hub.Latest(), stale}
+}
+
+// look comes before a socket's turn, so that it can move while it waits.
+func (s *socket) look() sighting {
+	switch {
+	case !s.Controlled || s.closing() != nil:
+		return sighting{}
+	case s.proxy.joins.Load():
+		return s.proxy.look(longPatience, s.ws.Moving())
+	}
+	return s.proxy.look(shortPatience, s.ws.Moving())
+}
+
+// awaitLog reports whether the oldest question is answered within patience.
+func (p *Proxy) awaitLog(patience time.Duration, moving <-chan struct{}) bool {
+	q := p.question.Load()
+	if q == nil || isClosed(q.answered) {
+		return true
+	}
+	late := make(chan struct{})
+	defer awake.AfterFunc(q.asked.Left()+patience, func() { close(late) }).Stop()
+	select {
+	case <-q.answered:
+		return true
+	case <-late:
+	case <-moving:
+	}
+	return false
 }
 
 func isClosed(c <-chan struct{}) bool {
@@ -55,47 +100,60 @@ func isClosed(c <-chan struct{}) bool {
 	}
 }
 
-// placeOf returns the position of the last message that was published before s.
-func (p *Proxy) placeOf(s sighting) (fanout.Position, error) {
-	if !s.stale {
+// placeOf returns where topics begin, for a request that followed s. If s is stale, a later message
+// may be from before the request or after it. So it fails unless those topics have none.
+func (p *Proxy) placeOf(s sighting, topics []string) (fanout.Position, error) {
+	if !s.stale || len(topics) == 0 {
 		return s.head, nil
 	}
-	ctx, cancel := awake.WithTimeout(context.Background(), p.Timeout)
-	defer cancel()
-	head, err := p.catchUp(ctx)
-	if err == nil && head.Mark.Log != s.head.Mark.Log {
-		return s.head, nil // the log has lost messages since, which its subscriber will be told
-	} else if err == nil {
-		var least, most uint64
-		least, most, err = p.archive.HeadAt(ctx, s.at, s.head.After, head.After)
-		head.After = min(max(least, s.given), most) // or a channel that the client has just left would repeat
+	found, err := p.hasMessage(topics, s.head, math.MaxUint64)
+	if found {
+		err = errStartInDoubt
 	}
-	if err != nil {
-		return head, errNoLog
-	}
-	return head, nil
+	return s.head, err
 }
 
-// placeNow returns the last message that has been published. Unless it must be exact, it may return a later one.
-func (p *Proxy) placeNow(exact bool) (uint64, error) {
-	ctx, cancel := awake.WithTimeout(context.Background(), p.Timeout)
-	defer cancel()
-	known, asked := p.hub.Latest().After, time.Now()
-	head, err := p.catchUp(ctx)
-	if err == nil && exact && time.Since(asked) > prompt {
-		_, head.After, err = p.archive.HeadAt(ctx, asked, known, head.After)
+// hasMessage reports whether any of topics has one after from, and up to through.
+func (p *Proxy) hasMessage(topics []string, from fanout.Position, through uint64) (bool, error) {
+	var positions []fanout.Position
+	for _, from.Topic = range topics {
+		positions = append(positions, from)
 	}
-	if err != nil {
-		return 0, errNoLog
-	}
-	return head.After, nil
+	scout := p.hub.NewSubscriber(positions, func() {})
+	defer scout.Leave()
+	head, err := p.placeNow()
+	return err == nil && scout.Owed(min(head, through)), err
 }
 
-func (p *Proxy) catchUp(ctx context.Context) (head fanout.Position, err error) {
+// placeNow returns the last message that has been published.
+func (p *Proxy) placeNow() (uint64, error) {
+	ctx, cancel := awake.WithTimeout(context.Background(), p.Timeout)
+	defer cancel()
 	select {
 	case <-p.hub.Sync():
-		return p.hub.Latest(), nil
+		return p.hub.Latest().After, nil
 	case <-ctx.Done():
-		return head, ctx.Err()
+		return 0, errNoLog
 	}
+}
+
+// placeOfEnd is placeNow, less what was published while it waited for a slow log. It fails if a message of topics is in doubt.
+func (p *Proxy) placeOfEnd(topics []string) (uint64, error) {
+	known, answered := p.hub.Latest(), p.clock.Now() // in this order, or a pause between them would let a later message in
+	head, err := p.placeNow()
+	if err != nil || head == known.After || time.Since(answered.Time) < prompt {
+		return head, err
+	}
+	ctx, cancel := awake.WithTimeout(context.Background(), p.Timeout)
+	defer cancel()
+	if known.After, head, err = p.clock.HeadAt(ctx, answered, known.After, head); err != nil {
+		return 0, errNoLog
+	} else if known.After == head {
+		return head, nil
+	}
+	found, err := p.hasMessage(topics, known, head)
+	if found {
+		err = errEndInDoubt
+	}
+	return head, err
 }

@@ -7,7 +7,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"math"
 	"net/http"
 	"net/url"
 	"strings"
@@ -18,7 +17,9 @@ import (
 	"github.com/tidewater/relay"
 	"github.com/tidewater/relay/fanout"
 	"github.com/tidewater/relay/fanout/backbone"
+	"github.com/tidewater/relay/proxy/internal/awake"
 	"github.com/tidewater/relay/proxy/internal/grip"
+	"github.com/tidewater/relay/proxy/internal/pass"
 	"github.com/tidewater/relay/relayhttp"
 	"github.com/tidewater/relay/relayws"
 )
@@ -28,6 +29,8 @@ const (
 	DefaultTimeout = 15 * time.Second
 	DefaultOutage  = 30 * time.Second
 	DefaultCalls   = 512
+	// DefaultRequestTimeout takes DefaultTimeout's place for plain requests. It outlasts a long poll of 25 s, and a proxy that stops waits for 30.
+	DefaultRequestTimeout = 29 * time.Second
 )
 
 const (
@@ -48,30 +51,31 @@ type Config struct {
 // A Proxy serves clients on any number of listeners.
 type Proxy struct {
 	Config
-	hub        *fanout.Hub
-	archive    *backbone.Client
-	overdue    atomic.Pointer[<-chan struct{}] // see look
-	log        int64                           // tells the hub's log from any other
-	upgrader   relayws.Upgrader
-	events     *http.Transport
-	requests   *http.Transport // apart, so that long downloads cannot hold up events
-	turns      chan struct{}   // one for each call in progress
-	share      chan struct{}   // one for each of them that tells an overdue end
-	continuing atomic.Int32    // see unsent.go
-	doubt      doubt           // of neverContinues
-	hold       atomic.Int64    // see holdTime
-	stall      atomic.Int64    // stallTimeout, except in tests
-	uploadTime atomic.Int64    // uploadTimeout, except in tests
-	signed     atomic.Pointer[signature]
-	farewells  atomic.Int32 // that sayFarewell has yet to give
-	gaveUp     sync.Once    // each listener may call Stop
-	sockets    sync.Map     // of *socket, for Stop
-	stopped    atomic.Bool
-	stopping   chan struct{} // closed when that is set
+	hub               *fanout.Hub
+	clock             logClock
+	question          atomic.Pointer[question] // see look
+	joins             atomic.Bool              // the backend has subscribed a WebSocket after its OPEN
+	holdsUnrepeatable atomic.Bool              // it has made a stream of a request that is not a bare GET
+	log               int64                    // tells the hub's log from any other
+	plain             pass.Proxy
+	upgrader          relayws.Upgrader
+	pool              pool          // for WebSockets' events
+	turns             chan struct{} // one for each call in progress
+	share             chan struct{} // one for each of them that tells an overdue end
+	expectation       expectation
+	wary              atomic.Pointer[awake.Limit] // see isAway
+	grace             atomic.Int64                // answerGrace, except in tests
+	signed            atomic.Pointer[signature]
+	farewells         atomic.Int32 // that sayFarewell has yet to give
+	gaveUp            sync.Once    // each listener may call Stop
+	sockets           sync.Map     // of *socket, by its ws
+	stopped           atomic.Bool
+	stopping          chan struct{} // closed when that is set
 }
 
 // New returns a proxy once it has reached the log.
 func New(ctx context.Context, log *backbone.Client, config Config) (*Proxy, error) {
+	requestTimeout := cmp.Or(config.Timeout, DefaultRequestTimeout)
 	config.Timeout, config.Outage = cmp.Or(config.Timeout, DefaultTimeout), cmp.Or(config.Outage, DefaultOutage)
 	config.Calls = cmp.Or(config.Calls, DefaultCalls)
 	if len(config.Secret) == 0 {
@@ -81,14 +85,17 @@ func New(ctx context.Context, log *backbone.Client, config Config) (*Proxy, erro
 	if err != nil {
 		return nil, err
 	}
-	p := &Proxy{Config: config, archive: log, log: created.UnixNano()}
-	p.stall.Store(int64(stallTimeout))
-	p.uploadTime.Store(int64(uploadTimeout))
-	p.requests, p.events, p.turns = newTransport(config), newTransport(config), make(chan struct{}, config.Calls)
+	clock, err := log.NewClock(ctx)
+	if err != nil {
+		return nil, err
+	}
+	p := &Proxy{Config: config, clock: clock, log: created.UnixNano()}
+	p.grace.Store(int64(answerGrace))
+	p.turns = make(chan struct{}, config.Calls)
 	p.share, p.stopping = make(chan struct{}, max(1, config.Calls/overdueShare)), make(chan struct{})
-	p.events.MaxConnsPerHost, p.events.ExpectContinueTimeout = config.Calls, math.MaxInt64 // see send
-	p.upgrader.CheckOrigin = func(*http.Request) bool { return true }                      // the backend has
-	p.upgrader.MovedIn, p.upgrader.Parked, p.upgrader.CheckState = p.resumeSocket, true, p.checkState
+	p.upgrader.CheckOrigin = func(*http.Request) bool { return true } // the backend has
+	p.upgrader.MovedIn, p.upgrader.Parked, p.upgrader.CheckState, p.upgrader.OnPong = p.resumeSocket, true, p.checkState, p.gatherPong
+	p.plain = pass.Proxy{Backend: p.Backend, Transport: newTransport(config), Timeout: requestTimeout, Sign: p.sign, Refuse: refuse}
 	p.hub, err = log.NewHub(ctx, wholeRecord)
 	return p, err
 }
@@ -104,22 +111,18 @@ func wholeRecord(m fanout.Message) []byte {
 // Serve returns [http.ErrServerClosed] once ln has retired.
 func (p *Proxy) Serve(ln relay.Listener) error {
 	server := &http.Server{
-		Handler: http.HandlerFunc(p.route), MaxHeaderBytes: maxHeader, ConnContext: withWire,
-		ReadHeaderTimeout: 30 * time.Second, ReadTimeout: uploadTimeout, IdleTimeout: 10 * time.Minute,
+		Handler: http.HandlerFunc(p.route), MaxHeaderBytes: maxHeader, ConnContext: pass.WithWire, DisableGeneralOptionsHandler: true,
+		ReadHeaderTimeout: 30 * time.Second, ReadTimeout: pass.UploadTimeout, IdleTimeout: 10 * time.Minute,
 	}
 	return relayhttp.Serve(server, streamListener{p.upgrader.Listener(ln), p})
 }
 
 func (p *Proxy) route(w http.ResponseWriter, r *http.Request) {
-	if err := filter(r); err != nil {
+	if err := pass.Filter(r); err != nil {
 		http.Error(w, err.Error(), http.StatusBadRequest)
-		return
-	}
-	r.Header.Del("Accept-Encoding") // nothing could be added to a compressed stream
-	if strings.EqualFold(r.Header.Get("Upgrade"), "websocket") {
+	} else if strings.EqualFold(r.Header.Get("Upgrade"), "websocket") {
 		p.openSocket(w, r)
 	} else {
-		r.Header.Del("Upgrade") // nothing would filter what went through a tunnel
-		p.pass(w, r)
+		p.serveRequest(w, r)
 	}
 }

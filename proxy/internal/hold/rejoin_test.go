@@ -35,7 +35,7 @@ func (c farConn) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// A proxy that is far from the log knows a request's place only to within a round trip.
+// The second proxy is far from the log, and has yet to hear of the message.
 func TestAChannelThatIsJoinedAgainAfterAMoveRepeatsNothing(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, hold.Config{Timeout: patience})

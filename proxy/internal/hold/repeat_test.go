@@ -8,14 +8,12 @@ import (
 
 	"github.com/tidewater/relay/fanout/backbone"
 	"github.com/tidewater/relay/fanout/backbone/backbonetest"
-	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/proxy/internal/hold"
 	"github.com/tidewater/relay/proxy/internal/publish"
 )
 
 func TestAnItemsIDOutlastsItsMessageAndARestartOfTheLog(t *testing.T) {
 	t.Parallel()
-	bug := testkit.KnownBug(t, "W73")
 	const retention = 1 << 20
 	w, dir := newWorld(t, hold.Config{}), t.TempDir()
 	server := backbonetest.StartAt(t, netip.AddrPortFrom(backbonetest.Host(), 0), dir, retention)
@@ -39,6 +37,6 @@ func TestAnItemsIDOutlastsItsMessageAndARestartOfTheLog(t *testing.T) {
 	server.Close()
 	backbonetest.StartAt(t, server.Addr(), dir, retention)
 	if post("pay", "pay") != head {
-		bug.Errorf("one ID has made two messages")
+		t.Errorf("one ID has made two messages")
 	}
 }

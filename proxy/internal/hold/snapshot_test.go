@@ -3,51 +3,60 @@ package hold_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
-	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/proxy/internal/hold"
 )
 
-// inEveryOrder has the backend publish four messages on the client's channel and a new one, and then answer.
-// The client must get them all in order, with the snapshot at the place that want gives for the old channel's last.
-func inEveryOrder(t *testing.T, answer func(leave, join, snapshot string) string, want func(throughOld int) int) {
+// The backend publishes four messages on the client's channel and a new one, in every order, and then answers.
+func TestASnapshotPrecedesItsUpdatesInEveryOrder(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, hold.Config{Timeout: patience})
-	for order := range 1 << 4 {
-		hall, lobby := fmt.Sprint("hall", order), fmt.Sprint("lobby", order)
-		var channels, messages []string
-		throughOld := 0
-		for i := range 4 {
-			if channels = append(channels, lobby); order>>i&1 == 1 {
-				channels[i], throughOld = hall, i+1
+	for n, answer := range []string{"-+s", "+-s", "-s+", "+s-", "s+-", "s-+"} {
+		for order := range 1 << 4 {
+			hall, lobby := fmt.Sprint("hall", n, "-", order), fmt.Sprint("lobby", n, "-", order)
+			var channels []string
+			messages := map[string][]string{}
+			for i := range 4 {
+				channels = append(channels, []string{lobby, hall}[order>>i&1])
+				messages[channels[i]] = append(messages[channels[i]], fmt.Sprint(channels[i], ":", i))
 			}
-			messages = append(messages, fmt.Sprint(channels[i], ":", i))
+			c := w.dial("")
+			c.control(fmt.Sprintf(`{"type":"subscribe","channel":%q}`, hall))
+			w.onceRead(func() {
+				for i, channel := range channels {
+					w.publish(channel, fmt.Sprint(channel, ":", i))
+				}
+			})
+			c.send("say " + strings.NewReplacer("-", command("unsubscribe", hall), "+", command("subscribe", lobby), "s", event("TEXT", "m:snapshot")).Replace(answer))
+			<-w.heard
+			w.move() // which waits for the answer
+			w.publish(hall, "too late")
+			w.publish(lobby, "next")
+			var first []string
+			for range len(messages[hall]) + 1 {
+				first = append(first, c.read())
+			}
+			mustBeLast := strings.Index(answer, "-") < strings.Index(answer, "s")
+			old := without(first, func(m string) bool { return m == "snapshot" })
+			if !slices.Equal(old, messages[hall]) || mustBeLast && first[len(old)] != "snapshot" {
+				t.Fatalf("%s after %q: it began with %q", answer, channels, first)
+			}
+			c.expect(append(messages[lobby], "next")...)
 		}
-		c := w.dial("")
-		c.control(fmt.Sprintf(`{"type":"subscribe","channel":%q}`, hall))
-		w.onceRead(func() {
-			for i, channel := range channels {
-				w.publish(channel, messages[i])
-			}
-		})
-		c.send("say " + answer(command("unsubscribe", hall), command("subscribe", lobby), event("TEXT", "m:snapshot")))
-		<-w.heard
-		w.move() // which waits for the answer
-		w.publish(hall, "too late")
-		w.publish(lobby, "next")
-		c.expect(append(slices.Insert(slices.Clone(messages), want(throughOld), "snapshot"), "next")...)
 	}
 }
 
-func TestASnapshotWaitsOnlyForTheChannelsThatTheClientHad(t *testing.T) {
+func TestASnapshotPrecedesItsUpdatesThoughTheAnswerEndsThem(t *testing.T) {
 	t.Parallel()
-	inEveryOrder(t, func(leave, join, snapshot string) string { return leave + join + snapshot }, func(throughOld int) int { return throughOld })
-}
-
-// That is the guide's advice.
-func TestASnapshotBeforeTheUnsubscribeWaitsForNothing(t *testing.T) {
-	t.Parallel()
-	inEveryOrder(t, func(leave, join, snapshot string) string { return join + snapshot + leave }, func(int) int { return 0 })
+	for _, end := range []string{command("unsubscribe", "lobby"), event("CLOSE", "")} {
+		w := newWorld(t, hold.Config{Timeout: patience})
+		c := w.dial("")
+		w.onceRead(func() { w.publish("lobby", "update"); w.publish("news", "chat") })
+		c.send("say " + command("subscribe", "lobby") + command("unsubscribe", "news") + event("TEXT", "m:snapshot") + end)
+		c.expect("chat", "snapshot", "update")
+	}
 }
 
 func TestAChannelThatOneAnswerJoinsAndLeavesIsWhole(t *testing.T) {
@@ -61,15 +70,9 @@ func TestAChannelThatOneAnswerJoinsAndLeavesIsWhole(t *testing.T) {
 
 func TestASnapshotPrecedesItsUpdatesThoughTheOldChannelSpokeLater(t *testing.T) {
 	t.Parallel()
-	bug := testkit.KnownBug(t, "W72b")
 	w := newWorld(t, hold.Config{Timeout: patience})
 	c := w.dial("")
 	w.onceRead(func() { w.publish("lobby", "update"); w.publish("news", "chat") })
 	c.send("say " + command("unsubscribe", "news") + command("subscribe", "lobby") + event("TEXT", "m:snapshot"))
-	for got := c.read(); got != "snapshot"; got = c.read() {
-		if got == "update" {
-			bug.Errorf("the snapshot will overwrite an update that it lacks")
-			return
-		}
-	}
+	c.expect("chat", "snapshot", "update")
 }

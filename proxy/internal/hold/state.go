@@ -12,36 +12,28 @@ import (
 )
 
 // format's version must change with any change to state that an older proxy could not ignore.
-// Only a connection that needs version 2 is saved with it, so the others can go back to an older proxy.
-var (
-	format       = layer.Format{Name: "relay-proxy", Version: 1}
-	endingFormat = layer.Format{Name: format.Name, Version: 2}
-)
+var format = layer.Format{Name: "relay-proxy", Version: 2}
 
 // state is all that travels with a connection.
 type state struct {
 	Log       int64
 	Positions []fanout.Position `json:",omitempty"`
 	outboxState
-	Chunked   bool        `json:",omitempty"` // of a stream
-	Socket    socketState `json:",omitzero"`
-	Continues bool        `json:",omitempty"` // its last proxy had learnt that of the backend; see unsent.go
-	Ignores   bool        `json:",omitempty"` // or the opposite
-	Plan      savedPlan   `json:",omitzero"`
+	Chunked bool        `json:",omitempty"` // of a stream
+	Socket  socketState `json:",omitzero"`
+	Ignores bool        `json:",omitempty"` // its last proxy had reason to think that the backend ignores Expect
+	Plan    savedPlan   `json:",omitzero"`
 }
 
 func (s state) marshal() ([]byte, error) {
 	text, err := json.Marshal(s)
-	if len(s.Plan.Events) > 0 || s.Socket.Ended || !s.Socket.HangUpAt.IsZero() {
-		return endingFormat.Wrap(text, nil), err
-	}
 	return format.Wrap(text, nil), err
 }
 
 func (p *Proxy) parseState(saved []byte) (s state, err error) {
 	text, _, err := format.Unwrap(saved)
-	if err != nil {
-		text, _, err = endingFormat.Unwrap(saved)
+	if err != nil { // the last release saved most connections as version 1, which has the same fields
+		text, _, err = layer.Format{Name: format.Name, Version: 1}.Unwrap(saved)
 	}
 	if err == nil {
 		err = json.Unmarshal(text, &s)
@@ -61,7 +53,6 @@ type outboxState struct {
 	KeepAlive   *grip.KeepAlive `json:",omitempty"`
 	KeepAliveAt moment          `json:",omitzero"`
 	Closing     *grip.Message   `json:",omitempty"` // nothing more is written, and the connection is to end
-	Given       uint64          `json:",omitempty"` // the last message of the log that it was sent
 }
 
 type socketState struct {
@@ -72,6 +63,7 @@ type socketState struct {
 	Controlled bool   // the backend sends control messages
 	Prefix     string // of its other messages
 	Detached   bool   `json:",omitempty"` // it wants no more events
+	doubted    bool   // its last events drew no "100 Continue"; see expect.go
 
 	Unsent   []byte        `json:",omitempty"` // events that the backend has certainly not seen
 	GiveUpAt awake.Limit   `json:",omitzero"`  // on the client, if the backend cannot be reached
@@ -82,9 +74,10 @@ type socketState struct {
 	Ended    bool        `json:",omitempty"` // there is no more input
 	Farewell *grip.Event `json:",omitempty"` // for the backend, after Unsent
 	Told     bool        `json:",omitempty"` // it has had that
+	Reply    []byte      `json:",omitempty"` // its events in answer to the client's CLOSE
 	HangUpAt moment      `json:",omitzero"`  // set when the output has been closed
-	Late     int         `json:",omitempty"` // bytes of input since the last credit, less that credit
-	LastCall bool        `json:",omitempty"` // there will be no more credit
+	Late     int         `json:",omitempty"` // bytes of input since LastCall, less what the socket could hold then
+	LastCall bool        `json:",omitempty"` // HangUpAt has passed
 }
 
 // A moment travels as the time left until it, since hosts' clocks differ. Zero is never.

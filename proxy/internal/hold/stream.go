@@ -7,9 +7,13 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"strings"
 
 	"github.com/tidewater/relay"
+	"github.com/tidewater/relay/internal/layer"
+	"github.com/tidewater/relay/proxy/internal/awake"
 	"github.com/tidewater/relay/proxy/internal/grip"
+	"github.com/tidewater/relay/proxy/internal/pass"
 )
 
 // A stream is a response that stays open. It is its connection's last, so net/http has no more to do with it.
@@ -18,38 +22,76 @@ type stream struct {
 	chunked bool
 }
 
-// openStream returns errHeld once it has taken the connection over.
-func (p *Proxy) openStream(w http.ResponseWriter, r *http.Request, sent *upload, response *http.Response, before sighting) error {
-	hold, err := grip.ParseStream(response.Header)
-	if err != nil {
-		return errMalformed.because(err)
+// lookBefore waits long only for a request that asks for a stream, or that may become one and cannot be made again.
+func (p *Proxy) lookBefore(r *http.Request) sighting {
+	if r.Header.Get("Accept") == "text/event-stream" {
+		return p.look(longPatience, nil)
+	} else if !canRepeat(r) && p.holdsUnrepeatable.Load() {
+		return p.look(shortPatience, nil)
 	}
-	body, err := p.readBody(response)
+	return p.look(plainPatience, nil)
+}
+
+func canRepeat(r *http.Request) bool { return r.Method == http.MethodGet && r.ContentLength == 0 }
+
+// serveRequest passes a request on, and its response back, unless that says to hold.
+func (p *Proxy) serveRequest(w http.ResponseWriter, r *http.Request) {
+	before, again := p.lookBefore(r), false // any response may become a stream
+	p.plain.Serve(w, r, func(response *http.Response, endUpload func()) error {
+		hold, err := grip.Instruct(response)
+		if err != nil {
+			return errMalformed.because(err)
+		} else if hold == nil {
+			return nil
+		}
+		if err = p.openStream(w, r, response, hold, before, endUpload); !canRepeat(r) {
+			p.holdsUnrepeatable.Store(true)
+		} else if again = errors.Is(err, errStartInDoubt); again {
+			return pass.ErrTaken
+		}
+		return err
+	})
+	if again { // the log is back, and the client has been sent nothing
+		p.serveRequest(w, r)
+	}
+}
+
+// openStream returns [pass.ErrTaken] once it has taken the connection over.
+func (p *Proxy) openStream(w http.ResponseWriter, r *http.Request, response *http.Response, hold *grip.Stream, before sighting, endUpload func()) error {
+	late := awake.AfterFunc(p.Timeout, func() { _ = response.Body.Close() })
+	body, err := readBody(response)
+	if !late.Stop() {
+		return errLate
+	} else if err != nil {
+		return err
+	}
+	var topics []string
+	for _, channel := range hold.Channels {
+		topics = append(topics, grip.Topic(grip.StreamFormat, channel))
+	}
+	place, err := p.placeOf(before, topics)
 	if err != nil {
 		return err
 	}
-	place, err := p.placeOf(before)
-	if err != nil {
-		return err
-	}
-	sent.abandon() // the stream discards the rest
+	endUpload() // the stream discards the rest
 	hijacked, _, err := http.NewResponseController(w).Hijack()
 	if err != nil {
 		return err
 	}
-	conn, release := hijacked.(interface{ Movable() (relay.Conn, func()) }).Movable()
+	conn, release := hijacked.(layer.Hijacked).Movable()
 	defer release()
 	relay.ServeParkedConn(conn, func(c relay.Conn) (relay.Handler, error) {
-		s := &stream{chunked: r.ProtoAtLeast(1, 1) && r.Method != http.MethodHead}
+		bodiless := r.Method == http.MethodHead || grip.IsBodiless(response.StatusCode)
+		s := &stream{chunked: r.ProtoAtLeast(1, 1) && !bodiless}
 		defer s.start(p, c, grip.StreamFormat, state{}, s.writeChunk)()
 		s.expectCut(true)
 		for _, channel := range hold.Channels {
 			err = cmp.Or(err, s.subscribe(channel, place))
 		}
 		if err == nil {
-			_, err = c.Write(s.head(cmp.Or(hold.Status, response.StatusCode), response.Header))
+			_, err = c.Write(s.head(response.Status, response.Header))
 		}
-		if err != nil || r.Method == http.MethodHead {
+		if err != nil || bodiless {
 			s.end(grip.Message{})
 		}
 		s.send(grip.Message{Kind: grip.Binary, Content: body})
@@ -58,16 +100,17 @@ func (p *Proxy) openStream(w http.ResponseWriter, r *http.Request, sent *upload,
 		}
 		return s, nil
 	})
-	return errHeld
+	return pass.ErrTaken
 }
 
-func (s *stream) head(status int, h http.Header) []byte {
-	dropPrivate(h)
+func (s *stream) head(status string, h http.Header) []byte {
+	grip.DropHeaders(h)
 	h.Del("Content-Length")
 	if h.Set("Connection", "close"); s.chunked {
 		h.Set("Transfer-Encoding", "chunked")
 	}
-	head := bytes.NewBuffer(fmt.Appendf(nil, "HTTP/1.1 %d %s\r\n", status, http.StatusText(status)))
+	code, reason, _ := strings.Cut(status, " ")
+	head := bytes.NewBuffer(fmt.Appendf(nil, "HTTP/1.1 %s %s\r\n", code, reason))
 	_ = h.Write(head) // a Buffer cannot fail
 	return append(head.Bytes(), "\r\n"...)
 }
@@ -115,7 +158,6 @@ func isPause(err error) bool {
 
 func (s *stream) Save() ([]byte, error) {
 	saved := s.stop()
-	s.expectCut(false) // an older proxy would not undo it
 	saved.Chunked = s.chunked
 	return saved.marshal()
 }
@@ -160,4 +202,19 @@ func (l streamListener) AcceptConn() (relay.Conn, error) {
 			return s, nil
 		})
 	}
+}
+
+// expectCut has a stream that has no chunks end with a reset, unless that is undone for a clean end.
+func (s *stream) expectCut(reset bool) {
+	if !s.chunked {
+		pass.WireOf(s.conn).ResetOnClose(reset)
+	}
+}
+
+// cut ends a stream that the backend has not ended.
+func (s *stream) cut() error {
+	if !s.chunked {
+		pass.WireOf(s.conn).Cut()
+	}
+	return s.leave()
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // The client has a and x. Each channel gets two messages while the backend has the request.
-func TestAnUnsubscribeNextToASubscribeLeavesItsChannelWhole(t *testing.T) {
+func TestAnAnswerThatChangesChannelsLeavesEachWhole(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, hold.Config{Timeout: patience})
 	for n, test := range []struct{ answer, whole string }{
@@ -18,9 +18,9 @@ func TestAnUnsubscribeNextToASubscribeLeavesItsChannelWhole(t *testing.T) {
 		{"-a -x +b one +y two", "axby"},
 		{"-a +b one +y", "axby"},
 		{"-a +b one -x +y two +a", "axby"},
-		{"-a one +b -x +y", "xby"},
-		{"-a one +b -x +y two", "xby"},
-		{"-a one +b -x +a", "ab"},
+		{"-a one +b -x +y", "axby"},
+		{"-a one +b -x +y two", "axby"},
+		{"-a one +b -x +a", "axb"},
 	} {
 		for i, order := range []string{"axbyaxby", "ybxaybxa", "aaxxbbyy", "bbyyaaxx"} {
 			channel := func(name string) string { return fmt.Sprint(name, n, "-", i) }
@@ -52,9 +52,12 @@ func TestAnUnsubscribeNextToASubscribeLeavesItsChannelWhole(t *testing.T) {
 			for m := c.read(); m != "end"; m = c.read() {
 				got = append(got, m)
 			}
-			others := func(m string) bool { return len(m) != 2 || !strings.Contains(test.whole, m[:1]) }
-			if !slices.Equal(without(got, others), without(published, others)) ||
-				!slices.Equal(without(got, func(m string) bool { return len(m) == 2 }), said) {
+			right := slices.Equal(without(got, func(m string) bool { return len(m) == 2 }), said)
+			for _, name := range test.whole {
+				others := func(m string) bool { return len(m) != 2 || rune(m[0]) != name }
+				right = right && slices.Equal(without(got, others), without(published, others))
+			}
+			if !right {
 				t.Errorf("%q after %q: it got %q", test.answer, published, got)
 			}
 		}
@@ -65,7 +68,7 @@ func without(all []string, drop func(string) bool) []string {
 	return slices.DeleteFunc(slices.Clone(all), drop)
 }
 
-func TestASnapshotAfterATangleWaitsOnlyForTheOldChannels(t *testing.T) {
+func TestASnapshotComesBetweenAllOldChannelsAndAllNewOnes(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, hold.Config{Timeout: patience})
 	c := w.dial("")
@@ -73,15 +76,15 @@ func TestASnapshotAfterATangleWaitsOnlyForTheOldChannels(t *testing.T) {
 	w.onceRead(func() { w.publish("news", "news"); w.publish("b", "b"); w.publish("x", "x"); w.publish("y", "y") })
 	c.send("say " + command("unsubscribe", "news") + event("TEXT", "m:left") + command("subscribe", "b") +
 		command("unsubscribe", "x") + command("subscribe", "y") + event("TEXT", "m:snapshot"))
-	c.expect("news", "left", "b", "x", "snapshot", "y")
+	c.expect("news", "x", "left", "snapshot", "b", "y")
 }
 
-func TestASnapshotAfterATangleDoesNotWaitForAChannelThatWasCut(t *testing.T) {
+func TestAnOldChannelIsNotCutWhereANewOneBegins(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, hold.Config{Timeout: patience})
 	c := w.dial("")
-	w.onceRead(func() { w.publish("y", "y"); w.publish("news", "cut") })
+	w.onceRead(func() { w.publish("y", "y"); w.publish("news", "last") })
 	c.send("say " + command("unsubscribe", "news") + event("TEXT", "m:left") + command("subscribe", "b") +
 		command("unsubscribe", "x") + command("subscribe", "y") + event("TEXT", "m:snapshot"))
-	c.expect("left", "snapshot", "y")
+	c.expect("last", "left", "snapshot", "y")
 }

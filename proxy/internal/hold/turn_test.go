@@ -24,7 +24,6 @@ func TestAnOpenThatWaitsForItsTurnIsGivenNothingOlderThanItsRequest(t *testing.T
 	}()
 	time.Sleep(time.Second) // for it to reach the queue; if it is later, it has less to be given
 	w.publish("news", "too early")
-	time.Sleep(2 * time.Second) // more than a round trip, in case the log is slow to answer and its clock is asked
 	close(w.gate)
 	if ws := <-opened; ws != nil {
 		defer ws.CloseNow() //nolint:errcheck // the test is over

@@ -3,7 +3,6 @@ package hold_test
 import (
 	"io"
 	"net/http"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -37,48 +36,6 @@ func TestARequestThatTheBackendDropsUnreadIsSentAgain(t *testing.T) {
 	})
 	c.echo("second")
 	c.echo("third")
-}
-
-func TestABackendThatDoesNotContinueIsAskedOnce(t *testing.T) {
-	for name, answer := range map[string]func(*world, http.ResponseWriter){
-		"it refuses": func(_ *world, out http.ResponseWriter) { out.WriteHeader(http.StatusExpectationFailed) },
-		"it says nothing": func(w *world, out http.ResponseWriter) {
-			conn, in, _ := http.NewResponseController(out).Hijack()
-			defer conn.Close()
-			body := make([]byte, len("OPEN\r\n"))
-			_, _ = io.ReadFull(in, body)
-			w.heard <- strings.TrimSpace(string(body)) + "  "
-			_, _ = io.WriteString(conn, "HTTP/1.0 200 OK\r\nSec-WebSocket-Extensions: grip\r\n\r\nOPEN\r\n")
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			w := newWorld(t, hold.Config{Timeout: patience})
-			var asked atomic.Int32
-			w.intercept(func(out http.ResponseWriter, r *http.Request) bool {
-				if r.Header.Get("Expect") == "" {
-					return false
-				}
-				asked.Add(1)
-				answer(w, out)
-				return true
-			})
-			c := w.dial("")
-			for _, text := range []string{"first", "second"} {
-				c.send(text)
-				w.equal(c.read(), text)
-			}
-			w.move()
-			c.send("third")
-			w.equal(c.read(), "third")
-			w.equal(asked.Load(), int32(1))
-
-			for len(w.heard) > 0 {
-				<-w.heard
-			}
-			w.dial("") // the backend may have been mended since, so this proxy asks once too
-			w.equal(asked.Load(), int32(2))
-		})
-	}
 }
 
 func TestAMessageIsNeverSentToABackendThatHasNotAskedForIt(t *testing.T) {
@@ -123,7 +80,7 @@ func (w *world) dropLate(after time.Duration) {
 	})
 }
 
-func TestAProxyLearnsFromAClientThatMovesInThatTheBackendContinues(t *testing.T) {
+func TestAProxyWhoseClientsHaveAllMovedInSendsNothingUnasked(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, hold.Config{})
 	c := w.dial("")
@@ -131,6 +88,7 @@ func TestAProxyLearnsFromAClientThatMovesInThatTheBackendContinues(t *testing.T)
 	w.move()
 	w.dropLate(2 * time.Second)
 	c.echo("second")
+	w.equal(w.probes.Load(), int32(0))
 }
 
 func TestAProxysFirstMessageIsSentAgainIfItIsDroppedUnread(t *testing.T) {
@@ -184,27 +142,16 @@ func TestAMessageThatHasWaitedInVainIsNotSentUnaskedAfterAMove(t *testing.T) {
 	w.equal(sentUnasked.Load(), int32(0))
 }
 
-// That is the state of a proxy whose only clients have come from one of an earlier release.
-func TestAProxyThatKnowsNothingAsksWithAHeartbeat(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, hold.Config{})
-	c := w.dial("")
-	w.proxies[0].Forget()
-	w.dropLate(10 * time.Second)
-	c.send("first")
-	w.equal(c.read(), "first")
-	w.expectHeard("PONG  ada")
-	w.expectHeard("TEXT first ada")
-}
-
 func TestAMessageIsNotSentUnaskedToABackendThatHasHung(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, hold.Config{Timeout: patience})
-	w.dial("").echo("first")
-	w.proxies[0].SupposeSilence()
+	w := newWorld(t, hold.Config{Timeout: 3 * time.Second})
+	hung := w.dial("")
+	w.dropLate(patience)
+	hung.echo("first")
 	c := w.dial("")
 	w.dropLate(2 * time.Second)
 	c.echo("second")
+	w.equal(w.probes.Load(), int32(0))
 }
 
 // Anybody can ask for a WebSocket at a path where the backend serves a page, and reads no body.

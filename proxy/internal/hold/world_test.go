@@ -40,10 +40,12 @@ type world struct {
 	here, there relay.Listener
 	proxies     []*hold.Proxy
 	backend     *http.Server
+	listener    *net.TCPListener // the backend's
 	publisher   http.Handler
 	heard       chan string                                                   // "TYPE content user" for each event
 	first       atomic.Pointer[func(http.ResponseWriter, *http.Request) bool] // may deal with a request first
-	gate        chan struct{}                                                 // the backend answers "wait" once it can take from this
+	probes      atomic.Int32
+	gate        chan struct{} // the backend answers "wait" once it can take from this
 }
 
 func newWorld(t *testing.T, config hold.Config) *world {
@@ -97,14 +99,19 @@ func (w *world) move() {
 	w.here, w.there = w.there, w.here
 }
 
+func (w *world) listenAsBackend() (net.Listener, error) {
+	backbonetest.AwaitClosed(w.T, w.config.Backend.Host)
+	return net.Listen("tcp", w.config.Backend.Host)
+}
+
 func (w *world) startBackend() {
-	ln, err := net.Listen("tcp", w.config.Backend.Host)
+	ln, err := w.listenAsBackend()
 	if w.check(err); w.backend == nil {
 		w.config.Backend.Host = ln.Addr().String()
 	}
 	server := &http.Server{Handler: w}
 	server.SetKeepAlivesEnabled(false) // so that no request can be in doubt when it stops
-	w.backend = server
+	w.backend, w.listener = server, ln.(*net.TCPListener)
 	go func() { _ = server.Serve(ln) }()
 	w.Cleanup(func() { server.Close() })
 }
@@ -132,7 +139,10 @@ func (w *world) ServeHTTP(out http.ResponseWriter, r *http.Request) {
 	}
 	body, _ := io.ReadAll(r.Body)
 	events, _ := grip.ParseEvents(body)
-	if len(events) == 0 {
+	if r.Header.Get("Connection-Id") == hold.ProbeID {
+		w.probes.Add(1)
+		return
+	} else if len(events) == 0 {
 		w.heard <- "nothing"
 	}
 	for _, e := range events {

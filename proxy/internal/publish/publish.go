@@ -75,7 +75,9 @@ func publish(log *backbone.Client, secret grip.Secret, r *http.Request) (status 
 	}
 	ctx, cancel := awake.WithTimeout(r.Context(), logTimeout)
 	defer cancel()
-	if _, err := log.Publish(ctx, publications...); err != nil {
+	if _, err := log.Publish(ctx, publications...); errors.Is(err, backbone.ErrTooLarge) {
+		return http.StatusRequestEntityTooLarge, err
+	} else if err != nil {
 		if errors.Is(err, context.Canceled) {
 			err = cmp.Or(context.Cause(ctx), err)
 		}

@@ -4,23 +4,24 @@ import (
 	"fmt"
 	"os"
 	"runtime"
-	"runtime/debug"
 	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tidewater/relay/internal/workerlink"
+	"github.com/tidewater/relay/server/internal/core/failover"
 	"github.com/tidewater/relay/server/internal/daemon/agent"
 	"github.com/tidewater/relay/server/internal/daemon/monitor"
-	"github.com/tidewater/relay/server/internal/ops/cli"
 )
 
 func newAgentCommand() *cobra.Command {
 	var flags datapathFlags
 	var socket, cgroup string
+	resetRate := failover.DefaultResetRate
 	var openPorts []uint16
 	var workers agent.WorkerPolicy
+	var backends agent.Backends
 	cmd := &cobra.Command{
 		Use:   "agent",
 		Short: "Run a gateway's daemon",
@@ -32,31 +33,37 @@ func newAgentCommand() *cobra.Command {
 			return flags.run(cmd, flags.node.name, func(d daemon) error {
 				if os.Getenv("GOGC") == "" {
 					defer runtime.KeepAlive(spaceCollections())
+					go freeWhenQuiet(cmd.Context())
 				}
 				return agent.Run(cmd.Context(), agent.Config{
-					Name: flags.node.name, Addr: flags.node.addr, Link: flags.link, PinDir: flags.pinDir, Socket: socket,
-					Cgroup: cgroup, MTU: flags.mtu, OpenPorts: openPorts, Workers: workers,
-					Identity: d.identity, Store: d.store, Log: d.log, Monitor: d.monitor, Ready: cli.NotifyReady,
+					Name: flags.node.name, Zone: flags.node.zone, Addr: flags.node.addr, Link: flags.link, PinDir: flags.pinDir, StateDir: stateDir(), Socket: socket,
+					Cgroup: cgroup, MTU: flags.mtu, OpenPorts: openPorts, Workers: workers, Backends: backends, System: flags.system,
+					Identity: d.identity, Store: d.store, Log: d.log, Monitor: d.monitor, Ready: d.ready, ResetRate: resetRate,
 				})
 			})
 		},
 	}
 	flags.register(cmd, monitor.AgentPort)
 	cmd.Flags().StringVar(&socket, "socket", workerlink.DefaultSocket, "where workers find the agent")
-	cmd.Flags().StringVar(&cgroup, "cgroup", "/sys/fs/cgroup", "the cgroup v2 `directory` that has every worker, where the agent keeps a frozen socket from being bound to another port")
-	// This keeps whoever can merely log in from being a worker. It is off so that a developer can run one by hand. Turn it on for any host
-	// that others log in to, as the package's unit does. There is no gain to measure, here or for the next three. See
-	// journal/S5-another-users-port.md.
-	cmd.Flags().BoolVar(&workers.ServiceUsersOnly, "only-service-users", false, "let only system users, systemd's dynamic users and each --worker-user run workers")
-	// Nobody is excepted by default, since each is trusted with a port. Name a login user who runs your service. See the same entry.
-	cmd.Flags().StringSliceVar(&workers.Also, "worker-user", nil, "another `user` who may run workers, in spite of --only-service-users")
+	registerCgroup(cmd, &cgroup)
+	registerBackends(cmd, &backends)
+	usage := fmt.Sprintf("how many `clients` a second the whole fleet resets when several gateways die at once; give every agent the same (default %d)", resetRate)
+	cmd.Flags().Func("reset-rate", usage, func(text string) (err error) {
+		if resetRate, err = strconv.Atoi(strings.TrimSuffix(text, "/s")); err != nil || resetRate < 1 {
+			return fmt.Errorf("%q is not a number of clients, 1 or more", text)
+		}
+		return nil
+	})
+	cmd.Flags().BoolVar(&workers.ServiceUsersOnly, "only-service-users", true, "let only system users, systemd's dynamic users and each --worker-user run workers")
+	// Nobody is excepted by default, since each is trusted with a port. Name a login user who runs your service. See journal/S5-another-users-port.md.
+	listFlag(cmd, &workers.Also, "worker-user", "another `user` who may run workers, in spite of --only-service-users")
 	// This lets root's connections move to a service that has stopped running as root. It is off since their TLS secrets go with them. Set it
 	// for that change. See the same entry.
-	cmd.Flags().StringSliceVar(&workers.ForRoot, "for-root", nil, "a `user` whose workers may be given the connections that root's have accepted")
+	listFlag(cmd, &workers.ForRoot, "for-root", "a `user` whose workers may be given the connections that root's have accepted")
 	// This lets clients reach a server that does not use Relay. No port is open by default, or the VIPs would expose all that the host listens
 	// on, and such connections cannot move. Open one only for a service that is meant to be public. See journal/ordinary-hosts.md.
 	cmd.Flags().Func("open-port", "a `port` that clients may reach at the VIPs though no worker has it; repeat it for each", func(list string) error {
-		for text := range strings.SplitSeq(list, ",") {
+		for _, text := range splitList(list) {
 			port, err := strconv.ParseUint(text, 10, 16)
 			if err != nil || port == 0 {
 				return fmt.Errorf("%q is not a port", text)
@@ -66,13 +73,4 @@ func newAgentCommand() *cobra.Command {
 		return nil
 	})
 	return cmd
-}
-
-// spaceCollections lets the heap grow by a half and 32 MB between collections,
-// for as long as the ballast lives. A collection lengthens every freeze that it
-// meets, and no percentage alone suits both an empty gateway and a full one.
-// The ballast is never touched, so it takes no memory.
-func spaceCollections() (ballast []byte) {
-	debug.SetGCPercent(50)
-	return make([]byte, 64<<20)
 }

@@ -1,12 +1,9 @@
 package main
 
 import (
-	"fmt"
-
 	"github.com/spf13/cobra"
 
 	"github.com/tidewater/relay/server/internal/ops/admin"
-	"github.com/tidewater/relay/server/internal/ops/cli"
 )
 
 func newCancelCommand() *cobra.Command {
@@ -21,11 +18,7 @@ func newCancelCommand() *cobra.Command {
 				if err != nil {
 					return err
 				}
-				if flags.json {
-					return cli.PrintJSON(p)
-				}
-				fmt.Printf("Cancelled, after %d connections had moved. %s is serving.\n", p.Moved, args[0])
-				return nil
+				return flags.report(p, "Cancelled, after %d connections had moved. %s is serving.", p.Moved, args[0])
 			})
 		},
 	}

@@ -18,9 +18,6 @@ const defaultConfig = "/etc/relay/relay.yaml"
 // sectionOf is the annotation that names a command's section of the file.
 const sectionOf = "section"
 
-// salvages is the annotation of a command that runs in spite of mistakes in the file.
-const salvages = "salvages"
-
 // schema has a section for each daemon. The store's is not "store", which is
 // the key that says where the stores are.
 func schema() config.Schema {
@@ -50,7 +47,7 @@ func registerConfig(cmd *cobra.Command) {
 	cmd.Flags().String("config", "", "the configuration `file`; also $RELAY_CONFIG (default "+defaultConfig+", if it exists)")
 }
 
-// configure runs before every command, so nothing but a shutdown's drain starts with a bad setting.
+// configure runs before every command, so nothing starts with a bad setting.
 func configure(cmd *cobra.Command, _ []string) error {
 	flag := cmd.Flags().Lookup("config")
 	if flag == nil {
@@ -59,26 +56,15 @@ func configure(cmd *cobra.Command, _ []string) error {
 	if lab, err := namedLab(cmd); lab != "" || err != nil {
 		return err
 	}
-	named := cmp.Or(flag.Value.String(), os.Getenv(config.Variable(flag.Name)))
+	named := cmp.Or(flag.Value.String(), config.Getenv(flag.Name))
 	path := cmp.Or(named, defaultConfig)
 	text, err := os.ReadFile(path)
 	if err != nil && (named != "" || !errors.Is(err, fs.ErrNotExist)) {
 		return fmt.Errorf("read the configuration: %w", err)
 	}
 	file, err := config.Parse(path, text, schema())
-	if err != nil && cmd.Annotations[salvages] != "" {
-		return salvage(cmd, config.Salvage(path, text, schema()), err)
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
 	return file.Fill(cmd.Annotations[sectionOf], settings(cmd))
-}
-
-// salvage goes on with the rest of a file, if that still says which fleet.
-func salvage(cmd *cobra.Command, rest *config.File, mistake error) error {
-	if err := rest.Fill(cmd.Annotations[sectionOf], settings(cmd)); err != nil || !cmd.Flags().Changed("store") {
-		return errors.Join(mistake, err)
-	}
-	fmt.Fprintf(os.Stderr, "%v; going on with the rest of the file\n", mistake)
-	return nil
 }

@@ -4,12 +4,17 @@ import (
 	"errors"
 	"log/slog"
 	"net/netip"
+	"os"
+	"sync"
+	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
 
 	"github.com/tidewater/relay/server/internal/control/pki"
 	"github.com/tidewater/relay/server/internal/control/store"
 	"github.com/tidewater/relay/server/internal/daemon/monitor"
+	"github.com/tidewater/relay/server/internal/daemon/orders"
 	"github.com/tidewater/relay/server/internal/kernel/datapath"
 	"github.com/tidewater/relay/server/internal/ops/cli"
 	"github.com/tidewater/relay/server/internal/ops/config"
@@ -26,6 +31,22 @@ func (f *daemonFlags) register(cmd *cobra.Command, monitorPort uint16) {
 	f.fleet.register(cmd)
 	registerLog(cmd, &f.log)
 	f.monitor.register(cmd, monitorPort)
+	cmd.PersistentPreRunE = f.configure
+}
+
+// configure reads no file while a shutdown's drain is waiting for this daemon.
+func (f *daemonFlags) configure(cmd *cobra.Command, args []string) (err error) {
+	last, id := readLastGood(cmd.Name())
+	if id == nil || !lastGoodIsAskedFor() {
+		return configure(cmd, args)
+	}
+	for name, value := range last.Settings {
+		if !cmd.Flags().Changed(name) {
+			err = errors.Join(err, cmd.Flags().Set(name, value))
+		}
+	}
+	f.fleet.id = id
+	return err
 }
 
 // A daemon is what each of them starts with.
@@ -34,6 +55,7 @@ type daemon struct {
 	identity *pki.Identity
 	log      *slog.Logger
 	monitor  *monitor.Monitor
+	ready    func() // it has joined the fleet
 }
 
 func (f *daemonFlags) run(cmd *cobra.Command, node string, run func(daemon) error) (err error) {
@@ -45,6 +67,19 @@ func (f *daemonFlags) run(cmd *cobra.Command, node string, run func(daemon) erro
 	if d.monitor, err = f.monitor.start(cmd, node, d); err != nil {
 		return err
 	}
+	last := lastGood{Settings: config.Filled(settings(cmd)), Stores: f.fleet.stores}
+	keep := sync.OnceFunc(func() {
+		go func() { // a daemon that has restarted is ready without the store, and so with a wrong one
+			if reach(cmd.Context(), d.store) {
+				last.keep(cmd.Context(), cmd.Name(), d.identity, d.log)
+			}
+		}()
+	})
+	d.ready = func() { keep(); cli.NotifyReady() }
+	if f.fleet.id != nil {
+		d.log.Warn("the host is shutting down, so this daemon runs on the settings and certificates that last worked")
+		d.ready = cli.NotifyReady
+	}
 	if err = run(d); errors.Is(err, datapath.ErrWrongSetting) {
 		return cli.BadUsage(err)
 	}
@@ -53,12 +88,13 @@ func (f *daemonFlags) run(cmd *cobra.Command, node string, run func(daemon) erro
 
 // nodeFlags describe the host that a daemon runs on.
 type nodeFlags struct {
-	name string
-	addr netip.Addr
+	name, zone string
+	addr       netip.Addr
 }
 
 func (f *nodeFlags) register(cmd *cobra.Command) {
 	registerName(cmd, &f.name)
+	cmd.Flags().StringVar(&f.zone, "zone", "", "this node's zone: a name for the hosts that may fail, or be drained, together")
 	registerAddr(cmd, &f.addr)
 	require(cmd, "addr")
 }
@@ -69,12 +105,27 @@ type datapathFlags struct {
 	node         nodeFlags
 	link, pinDir string
 	mtu          int
+
+	drainsAtShutdown bool
 }
 
 func (f *datapathFlags) register(cmd *cobra.Command, monitorPort uint16) {
 	f.daemonFlags.register(cmd, monitorPort)
 	f.node.register(cmd)
 	registerDatapath(cmd, &f.link, &f.pinDir, &f.mtu)
+	// This lets a roll fill a host that booted while its hook ran. It is off since Relay cannot check it, as it does relay-drain.service. Turn it
+	// on if something else runs that drain. See journal/W61-one-reboot-for-another.md.
+	cmd.Flags().BoolVar(&f.drainsAtShutdown, "drains-at-shutdown", false, "your word that this host runs 'relay host drain' as it goes down, though not by relay-drain.service")
+}
+
+// drainUnitDir is relay-drain.service's RuntimeDirectory, which systemd keeps for just as long as that unit is active.
+const drainUnitDir = "/run/relay-drain"
+
+func (f *datapathFlags) system() orders.System {
+	var up unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &up) // zero is unknown
+	_, err := os.Stat(drainUnitDir)
+	return orders.System{Uptime: time.Duration(up.Nano()), DrainsAtShutdown: err == nil || f.drainsAtShutdown}
 }
 
 // keepName undoes a change of the host's name under a node that is in service. The

@@ -1,35 +1,28 @@
 package main
 
 import (
-	"fmt"
-
 	"github.com/spf13/cobra"
 
 	"github.com/tidewater/relay/server/internal/ops/admin"
-	"github.com/tidewater/relay/server/internal/ops/cli"
 )
 
 func newDeadCommand() *cobra.Command {
 	var flags operatorFlags
 	cmd := &cobra.Command{
-		Use:   "dead GATEWAY",
+		Use:   "dead GATEWAY...",
 		Short: "Say that a gateway's host is off, so that its clients are reset now",
 		Long: `Say that a gateway's host is off, so that its clients are reset now and can reconnect.
 
 A gateway that nobody can hear keeps its connections for a grace period, in case it returns,
 and for longer if many are unheard or a front cannot be asked. This ends that wait, and cannot
 be undone. The command refuses while the gateway can be heard.`,
-		Args: cobra.ExactArgs(1),
+		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			return flags.withFleet(func(c *admin.Client) error {
-				if err := c.DeclareDead(cmd.Context(), args[0]); err != nil {
+				if err := c.DeclareDead(cmd.Context(), args...); err != nil {
 					return err
 				}
-				if flags.json {
-					return cli.PrintJSON(map[string]string{"name": args[0], "state": "down"})
-				}
-				fmt.Printf("%s is dead. Its clients are reset when they next send. It rejoins, empty, when its host is back.\n", args[0])
-				return nil
+				return flags.reportState(args, "down", "%s is dead. Its clients are reset when they next send. It rejoins, empty, when its host is back.")
 			})
 		},
 	}

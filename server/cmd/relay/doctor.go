@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tidewater/relay/server/internal/daemon/agent"
 	"github.com/tidewater/relay/server/internal/ops/cli"
 	"github.com/tidewater/relay/server/internal/ops/doctor"
 )
@@ -14,6 +15,7 @@ func newDoctorCommand() *cobra.Command {
 	var fleet fleetFlags
 	var config doctor.Config
 	var asJSON bool
+	var backends agent.Backends
 	cmd := &cobra.Command{
 		Use:   "doctor [gateway|front|operator]",
 		Short: "Check that this host can play its part, and say how to fix it",
@@ -32,13 +34,15 @@ For a node of a lab, use 'relay lab doctor NODE'.`,
 			return configure(cmd, args)
 		},
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			config.Stores, config.CertDir = fleet.stores, fleet.certs
+			config.Stores, config.CertDir, config.Backends = fleet.stores, fleet.certs, backends.Named()
 			return reportFindings(config.Role, doctor.Examine(cmd.Context(), config), asJSON)
 		},
 	}
 	fleet.register(cmd)
 	registerAddr(cmd, &config.Addr)
 	registerDatapath(cmd, &config.Link, &config.PinDir, &config.MTU)
+	registerCgroup(cmd, &config.Cgroup)
+	registerBackends(cmd, &backends)
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print the result as JSON")
 	return cmd
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/tidewater/relay/server/internal/core/failover"
 	"github.com/tidewater/relay/server/internal/daemon/front"
 	"github.com/tidewater/relay/server/internal/daemon/monitor"
-	"github.com/tidewater/relay/server/internal/ops/cli"
 )
 
 func newFrontCommand() *cobra.Command {
@@ -25,8 +24,9 @@ func newFrontCommand() *cobra.Command {
 			flags.keepName(cmd, front.NameInService)
 			return flags.run(cmd, flags.node.name, func(d daemon) error {
 				return front.Run(cmd.Context(), front.Config{
-					Name: flags.node.name, Addr: flags.node.addr, Link: flags.link, PinDir: flags.pinDir, MTU: flags.mtu,
-					Identity: d.identity, Store: d.store, Log: d.log, Monitor: d.monitor, Ready: cli.NotifyReady, Grace: grace, Delay: delay,
+					Name: flags.node.name, Zone: flags.node.zone, Addr: flags.node.addr, Link: flags.link, PinDir: flags.pinDir, StateDir: stateDir(), MTU: flags.mtu,
+					Identity: d.identity, Store: d.store, Log: d.log, Monitor: d.monitor, Ready: d.ready, Grace: grace, Delay: delay,
+					System: flags.system,
 				})
 			})
 		},

@@ -5,36 +5,37 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"net"
 	"net/netip"
 	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/tidewater/relay/server/internal/control/store"
 	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/core/steering"
 	"github.com/tidewater/relay/server/internal/kernel/sockdiag"
 	"github.com/tidewater/relay/server/internal/ops/admin"
 )
 
-// A host is the gateway or front that a command runs on, as the agent's configuration describes it.
+// A host is the gateway or front that a command runs on.
 type host struct {
 	operatorFlags
-	name  string
-	named bool   // by a setting, and not after the host, whose name may have changed since the daemons started
-	note  string // a file, there while a drain is the shutdown's own
+	// note is a file that stands for the shutdown's order, in case the daemon is of a release that keeps none.
+	note                    string
+	keepsOrders, onLastGood bool
+	deadline                time.Duration
 }
 
 func newHostCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "host", Short: "Drain this host for a shutdown, and undo that after the boot"}
-	drain := newHostVerb("drain", "Drain this host, and note if it was serving", (*host).drain)
-	drain.Annotations[salvages] = "yes" // the host goes down whatever it says
 	cmd.AddCommand(
-		drain,
-		newHostVerb("undrain", "Undrain this host if 'relay host drain' found it serving, and give a gateway its share back", (*host).undrain),
+		newHostVerb("drain", "Drain this host for its shutdown", (*host).drain),
+		newHostVerb("undrain", "Undrain this host unless somebody else has drained it too, and give a gateway its share back", (*host).undrain),
 	)
 	return cmd
 }
@@ -43,41 +44,104 @@ func newHostVerb(use, short string, verb func(*host, context.Context) error) *co
 	h := new(host)
 	cmd := &cobra.Command{
 		Use: use, Short: short, Args: cobra.NoArgs, Annotations: inSection("agent"),
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			h.named = cmd.Flags().Changed("name")
-			return verb(h, cmd.Context())
-		},
+		PersistentPreRunE: h.findFleet,
+		RunE:              func(cmd *cobra.Command, _ []string) error { return verb(h, cmd.Context()) },
 	}
-	h.fleet.register(cmd)
-	registerName(cmd, &h.name)
-	cmd.Flags().StringVar(&h.note, "note", "/var/lib/relay-host/drained-for-shutdown", "the `file` that carries that across the boot")
+	if h.fleet.register(cmd); use == "drain" {
+		deadlineFlag(cmd, &h.deadline, "the host goes down this `time` after the command starts; by default relay-drain.service's timeout, or 5m")
+	}
+	cmd.Flags().String("name", "", "has no effect: the host is found by its addresses")
+	cmd.Flags().StringVar(&h.note, "note", filepath.Join(stateDir(), "drained-for-shutdown"), "the `file` that notes the shutdown's order, if no daemon here keeps one")
 	return cmd
 }
 
+// findFleet goes by what last worked. The files count only if nothing has, or if the fleet has moved on while the daemon was stopped.
+func (h *host) findFleet(cmd *cobra.Command, args []string) error {
+	last, id := readLastGood("agent", "front")
+	worked := fleetFlags{stores: last.Stores, id: id}
+	if h.keepsOrders = id != nil; id == nil || !worked.reachStore(cmd.Context()) {
+		err := configure(cmd, args)
+		if err == nil {
+			h.fleet.id, err = h.fleet.load()
+		}
+		if id == nil || err == nil && h.fleet.reachStore(cmd.Context()) && !worked.reachStore(cmd.Context()) {
+			return err
+		}
+	}
+	h.fleet, h.onLastGood = worked, true
+	return nil
+}
+
+func (f *fleetFlags) reachStore(ctx context.Context) bool {
+	s, _, err := f.connect()
+	if err != nil {
+		return false
+	}
+	defer s.Close()
+	ctx, cancel := context.WithTimeout(ctx, time.Second/2)
+	defer cancel()
+	return reach(ctx, s)
+}
+
+func reach(ctx context.Context, s *store.Store) bool {
+	return store.Retry(ctx, func() error { _, err := s.Layout(ctx); return err }) == nil
+}
+
 func (h *host) drain(ctx context.Context) error {
+	if h.onLastGood {
+		release, err := askForLastGood()
+		if err != nil {
+			fmt.Fprintf(os.Stderr, "A daemon that starts now will read its files: %v\n", err)
+		}
+		defer release() //nolint:errcheck // nothing was written
+	}
 	return h.operate(func(c *admin.Client, watch func(admin.Progress)) error {
 		var noting error // without the note it stays drained, which is better than not draining
 		err := c.DrainForShutdown(ctx, admin.Shutdown{
-			Addrs: localAddrs(), Name: h.nameIn, HasClients: hasClients, Watch: watch,
-			Serving: func() { noting = os.WriteFile(h.note, nil, 0o644) },
-			Again:   func(err error) { fmt.Fprintf(os.Stderr, "%v; trying again\n", err) },
+			Deadline: max(h.timeAllowed()-time.Since(started), 1), Addrs: localAddrs(), HasClients: hasClients, Watch: watch,
+			Serving: func() {
+				if !h.keepsOrders {
+					noting = os.WriteFile(h.note, nil, 0o644)
+				}
+			},
+			Again: func(err error) {
+				_ = os.WriteFile(drainUnitDir+"/agent-wanted", nil, 0o644) // for relay-revive.service, if this is under the units
+				fmt.Fprintf(os.Stderr, "%v; trying again\n", err)
+			},
 		})
+		if err != nil {
+			err = fmt.Errorf("this host is NOT drained, and any clients that it has will be cut off when it goes down: %w", err)
+		}
 		return errors.Join(err, noting)
 	})
 }
 
-// nameIn returns what the fleet calls this host.
-func (h *host) nameIn(m fleet.Members) string {
-	addrs := localAddrs()
-	if roles, err := admin.RolesOf(m, h.name); err == nil && (h.named || slices.Contains(addrs, roles.Addr)) {
-		return h.name
-	}
-	return cmp.Or(admin.NameAt(m, addrs), h.name)
+// timeAllowed is the unit's TimeoutStopSec, which it writes down as it stops.
+func (h *host) timeAllowed() time.Duration {
+	text, _ := os.ReadFile(drainUnitDir + "/timeout")
+	allowed, _ := time.ParseDuration(strings.NewReplacer("min", "m", " ", "", "\n", "").Replace(string(text))) // or zero, as for "infinity"
+	return cmp.Or(h.deadline, allowed, admin.ShutdownPatience)
 }
 
-// localAddrs returns those that a daemon here could have. The VIPs are on the loopback link.
+func (h *host) undrain(ctx context.Context) error {
+	var own fleet.Orders
+	if _, err := os.Stat(h.note); err == nil {
+		own = fleet.Orders{fleet.ByUnknown}
+	}
+	return h.operate(func(c *admin.Client, watch func(admin.Progress)) error {
+		left, err := c.UndoShutdown(ctx, localAddrs(), own, watch)
+		if err != nil {
+			return err
+		} else if len(left) > 0 {
+			fmt.Fprintf(os.Stderr, "This host stays drained for %v.\n", left)
+		}
+		return os.RemoveAll(h.note)
+	})
+}
+
+// localAddrs returns those that a daemon here could have. The loopback link's come last, since they are mostly VIPs.
 func localAddrs() []netip.Addr {
-	return slices.DeleteFunc(linkAddrs(false), netip.Addr.Is6)
+	return slices.DeleteFunc(append(linkAddrs(false), linkAddrs(true)...), func(a netip.Addr) bool { return a.Is6() || a.IsLoopback() })
 }
 
 func linkAddrs(loopback bool) (all []netip.Addr) {
@@ -107,73 +171,4 @@ func hasClients(vips []netip.Addr) bool {
 	return slices.ContainsFunc(sockets, func(s sockdiag.Socket) bool {
 		return s.State == sockdiag.Connected && steering.Layout{VIPs: vips}.Steers(steering.NewFlow(s.Remote, s.Local))
 	})
-}
-
-// undrain runs after every boot, since a gateway that lost power comes back empty too.
-func (h *host) undrain(ctx context.Context) error {
-	return h.operate(func(c *admin.Client, watch func(admin.Progress)) error { return h.undrainIn(ctx, c, watch) })
-}
-
-func (h *host) undrainIn(ctx context.Context, c *admin.Client, watch func(admin.Progress)) error {
-	m, err := c.Members(ctx)
-	if err != nil {
-		return err
-	}
-	name := h.nameIn(m)
-	roles, err := admin.RolesOf(m, name)
-	if err != nil {
-		return err
-	}
-	_, err = os.Stat(h.note)
-	noted := !errors.Is(err, fs.ErrNotExist)
-	if !noted && roles.Mode != fleet.Serving {
-		fmt.Fprintf(os.Stderr, "%s was not drained for a shutdown, so it stays %s.\n", name, roles.Mode)
-		return nil
-	}
-	if roles.Gateway {
-		if err := awaitWorker(ctx, c, roles, noted); errors.Is(err, errOrdered) {
-			return h.giveWay(name)
-		} else if err != nil {
-			return err
-		}
-	}
-	if noted {
-		if undone, err := c.UndoShutdown(ctx, name); err != nil {
-			return err
-		} else if !undone {
-			return h.giveWay(name)
-		}
-	}
-	if err := os.RemoveAll(h.note); err != nil {
-		return err
-	}
-	return c.Refill(ctx, []string{roles.GatewayName}, watch)
-}
-
-func (h *host) giveWay(name string) error {
-	fmt.Fprintf(os.Stderr, "An operator has drained %s since its shutdown, so it stays as it is.\n", name)
-	return os.RemoveAll(h.note)
-}
-
-var errOrdered = errors.New("an operator has drained it")
-
-// awaitWorker looks out for an operator's drain too, if noted. The worker may never come, and the store may lose that order meanwhile.
-func awaitWorker(ctx context.Context, c *admin.Client, roles admin.Roles, noted bool) error {
-	ctx, cancel := context.WithTimeout(ctx, time.Minute)
-	defer cancel()
-	for {
-		if g, err := c.Gateway(ctx, roles.GatewayName); err != nil || g.Listeners > 0 {
-			return err
-		}
-		if noted {
-			if ordered, _ := c.Store().DrainOrdered(ctx, roles.Addr); ordered {
-				return errOrdered
-			}
-		}
-		select {
-		case <-ctx.Done():
-			return fmt.Errorf("no worker has reached the agent of %s", roles.GatewayName)
-		case <-time.After(500 * time.Millisecond):
-		}
-	}
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/bits"
 	"net/netip"
 	"slices"
 	"time"
@@ -25,14 +26,23 @@ import (
 func newInitCommand() *cobra.Command {
 	var flags fleetFlags
 	var layout steering.Layout
+	var size uint32
 	var gateways map[string]netip.Addr
 	cmd := &cobra.Command{
 		Use:   "init",
 		Short: "Create a fleet in the store, and deal out its buckets",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if n := layout.Buckets; n == 0 || n&(n-1) != 0 || n > 1<<20 {
+			if cmd.Flags().Changed("fleet-size") {
+				layout.Buckets = bucketsFor(max(int(size), len(gateways)))
+			} else if !cmd.Flags().Changed("buckets") {
+				layout.Buckets = layout.FittingBuckets()
+			}
+			if n := layout.Buckets; n == 0 || n&(n-1) != 0 || n > maxBuckets {
 				return cli.BadUsage(fmt.Errorf("--buckets is %d, not a power of two up to 2^20", n))
+			}
+			if err := layout.CheckEgress(slices.Collect(maps.Values(gateways))); err != nil {
+				return cli.BadUsage(err)
 			}
 			s, id, err := flags.connect()
 			if err != nil {
@@ -51,11 +61,21 @@ func newInitCommand() *cobra.Command {
 		},
 	}
 	flags.register(cmd)
-	cmd.Flags().Uint32Var(&layout.Buckets, "buckets", 1<<16, "how many buckets, for good; aim for about 30 connections in each")
+	cmd.Flags().Uint32Var(&layout.Buckets, "buckets", 1<<16, "how many buckets, for good; aim for about 30 connections in each. By default fewer, if --egress cannot fill so many")
+	cmd.Flags().Uint32Var(&size, "fleet-size", 0, "the most `gateways` that the fleet will ever have, from which the buckets are chosen")
+	cmd.MarkFlagsMutuallyExclusive("buckets", "fleet-size")
 	addrsFlag(cmd, &layout.VIPs, "vip", "a service `address`; repeat it for each")
+	registerEgress(cmd, &layout.Egress)
 	gateways = namedAddrs(cmd, "gateway", "a gateway that starts out with buckets")
 	require(cmd, "vip", "gateway")
 	return cmd
+}
+
+const maxBuckets = 1 << 20
+
+// bucketsFor puts about 30 connections in a bucket, at 60,000 on each gateway.
+func bucketsFor(gateways int) uint32 {
+	return 1 << bits.Len(uint(min(2048*max(gateways, 2), maxBuckets)-1))
 }
 
 // refuseLiveFleet guards a fleet whose store has been wiped. An agent answers

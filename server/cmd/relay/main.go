@@ -4,11 +4,15 @@ package main
 
 import (
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tidewater/relay/server/internal/ops/cli"
 )
+
+// started is what a deadline counts from.
+var started = time.Now()
 
 func main() { cli.Main(newRootCommand(), os.Args[1:]) }
 
@@ -27,7 +31,7 @@ func newRootCommand() *cobra.Command {
 		}
 	}
 	group("operate", "Operate a fleet:", newStatusCommand(), newWhereCommand(), newDrainCommand(), newCancelCommand(), newUndrainCommand(),
-		newRollCommand(), newDeadCommand(), newRemoveCommand(), newMoveCommand(), newRebalanceCommand(), newBalanceCommand(), newRaiseCommand())
+		newRollCommand(), newDeadCommand(), newRemoveCommand(), newMoveCommand(), newRebalanceCommand(), newBalanceCommand(), newEgressCommand(), newRaiseCommand())
 	group("run", "Run a fleet:", newSetupCommand(), newJoinCommand(), newCertsCommand(), newInitCommand(), newStoreCommand(), newFrontCommand(), newAgentCommand(), newHostCommand(), newDoctorCommand())
 	group("try", "Try it out:", newLabCommand())
 	root.AddCommand(newVersionCommand(), newRollGuardCommand())

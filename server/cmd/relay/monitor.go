@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tidewater/relay/internal/lobby"
+	"github.com/tidewater/relay/fanout/lobby"
 	"github.com/tidewater/relay/server/internal/core/version"
 	"github.com/tidewater/relay/server/internal/daemon/monitor"
 )
@@ -46,7 +46,7 @@ func parseMonitorAddr(s string, port uint16) (netip.AddrPort, error) {
 var (
 	buildMetric     = monitor.Describe("relay_build_info", "Always 1. The labels say which daemon this is, and which build.", "daemon", "node", "version")
 	protocolMetric  = monitor.Describe("relay_protocol_version", "The oldest and newest version that this build speaks of each thing that builds share.", "protocol", "end")
-	reachableMetric = monitor.Describe("relay_store_reachable", "Whether a majority of the store has answered in the last five seconds.")
+	reachableMetric = monitor.Describe("relay_store_reachable", "Whether a majority of the store has answered in the last five seconds, and takes writes.")
 	evictedMetric   = monitor.Describe("relay_callers_evicted_total", "Callers that were hung up on, because too many had yet to show a certificate.")
 	expiryMetric    = monitor.Describe("relay_certificate_expiry_timestamp_seconds", "When the node's certificate, or its authority, expires.", "certificate")
 )
@@ -63,12 +63,14 @@ func (f *monitorFlags) start(cmd *cobra.Command, node string, d daemon) (*monito
 			s.Gauge(protocolMetric, float64(span.Newest), name, "newest")
 		}
 		s.Counter(evictedMetric, lobby.Evicted())
-		s.Flag(reachableMetric, d.store.Reachable())
+		s.Flag(reachableMetric, d.store.Reachable() && d.store.WriteTrouble() == nil)
 		s.Gauge(expiryMetric, float64(d.identity.Certificate().NotAfter.Unix()), "node")
 		s.Gauge(expiryMetric, float64(max(d.identity.AuthorityExpiry().Unix(), 0)), "authority")
 	})
 	if !f.addr.IsValid() {
 		return m, nil
 	}
+	m.Warning = d.store.WriteTrouble
+	go d.store.KeepTryingWrites(cmd.Context())
 	return m, m.Serve(cmd.Context(), f.addr, d.log)
 }

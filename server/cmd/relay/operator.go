@@ -2,12 +2,13 @@ package main
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"fmt"
 	"os"
+	"strings"
 
 	"github.com/spf13/cobra"
-
-	"errors"
 
 	"github.com/tidewater/relay/server/internal/control/pki"
 	"github.com/tidewater/relay/server/internal/control/wire"
@@ -51,7 +52,49 @@ func namedLab(cmd *cobra.Command) (string, error) {
 	return name.Value.String(), nil
 }
 
-func (f *operatorFlags) withFleet(fn func(*admin.Client) error) error {
+// hostsFlags say which hosts a command is for.
+type hostsFlags struct {
+	operatorFlags
+	zone string
+}
+
+func (f *hostsFlags) register(cmd *cobra.Command) {
+	f.operatorFlags.register(cmd)
+	cmd.Flags().StringVar(&f.zone, "zone", "", "every gateway and front of this zone, in place of names")
+	cmd.Args = func(_ *cobra.Command, names []string) error {
+		if (len(names) > 0) == (f.zone != "") {
+			return errors.New("give names or a zone")
+		}
+		return nil
+	}
+}
+
+func (f *hostsFlags) hosts(ctx context.Context, c *admin.Client, names []string) ([]string, error) {
+	if f.zone == "" {
+		return names, nil
+	}
+	return c.Zone(ctx, f.zone)
+}
+
+// reportState is the result of a command that puts hosts in a state.
+func (f *operatorFlags) reportState(names []string, state, format string) error {
+	var lines []string
+	for _, name := range names {
+		lines = append(lines, fmt.Sprintf(format, name))
+	}
+	return f.report(map[string]any{"name": names[0], "names": names, "state": state}, "%s", strings.Join(lines, "\n"))
+}
+
+// report prints a command's result, as JSON or as a line.
+func (f *operatorFlags) report(result any, format string, args ...any) error {
+	if f.json {
+		return cli.PrintJSON(result)
+	}
+	fmt.Printf(format+"\n", args...)
+	return nil
+}
+
+func (f *operatorFlags) withFleet(fn func(*admin.Client) error) (err error) {
 	stores, certs := f.fleet.stores, f.fleet.certs
 	var dial wire.Dialer
 	if len(stores) == 0 {
@@ -63,11 +106,12 @@ func (f *operatorFlags) withFleet(fn func(*admin.Client) error) error {
 		}
 		stores, certs, dial = lab.Stores, lab.Certs, lab.Dial
 	}
-	id, err := pki.Load(certs)
-	if err != nil {
-		return err
+	if f.fleet.id == nil {
+		if f.fleet.id, err = pki.Load(certs); err != nil {
+			return err
+		}
 	}
-	client, err := admin.Connect(stores, id, dial)
+	client, err := admin.Connect(stores, f.fleet.id, dial)
 	if err != nil {
 		return err
 	}

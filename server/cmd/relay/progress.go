@@ -19,24 +19,26 @@ import (
 // whether or not it succeeds.
 func (f *operatorFlags) operate(run func(*admin.Client, func(admin.Progress)) error) error {
 	return f.withFleet(func(client *admin.Client) error {
-		var view progressView
+		view := progressView{last: admin.Progress{Uncounted: true}}
 		err := run(client, view.show)
 		view.finish()
 		if errors.Is(err, context.Canceled) {
 			err = errors.New("detached; the agent carries on. Run a drain again to watch it, or stop it with 'relay cancel'")
 		}
 		if f.json {
-			result := outcome{Progress: view.last}
-			if err != nil {
-				result.Error = err.Error()
-			}
-			return errors.Join(err, cli.PrintJSON(result))
+			return errors.Join(err, cli.PrintJSON(outcomeOf(view.last, err)))
 		}
 		if p := view.last; err == nil || p.Moved > 0 {
-			fmt.Printf("Moved %d connections in %.2f s; %d remain, and %d handoffs aborted.\n", p.Moved, p.Seconds, p.Remaining, p.Aborted)
+			fmt.Printf("Moved %d connections in %.2f s; %s remain, and %d handoffs aborted.\n", p.Moved, p.Seconds, remaining(p), p.Aborted)
 		}
 		if p := view.last; p.Ended > 0 {
 			fmt.Printf("%d other connections did not move, and have ended.\n", p.Ended)
+		}
+		if p := view.last; p.Evicted > 0 {
+			fmt.Printf("%d connections could not move, and were evicted.\n", p.Evicted)
+		}
+		if p := view.last; p.Handshakes > 0 {
+			fmt.Printf("%d handshakes are unfinished. Each will follow its bucket if it finishes.\n", p.Handshakes)
 		}
 		return err
 	})
@@ -45,7 +47,26 @@ func (f *operatorFlags) operate(run func(*admin.Client, func(admin.Progress)) er
 // An outcome says why it is incomplete, so that its zeros cannot pass for success.
 type outcome struct {
 	admin.Progress
-	Error string `json:"error,omitempty"`
+	Remaining *int   `json:"remaining"` // null in place of a zero that nobody has counted
+	Error     string `json:"error,omitempty"`
+}
+
+func outcomeOf(p admin.Progress, err error) outcome {
+	result := outcome{Progress: p}
+	if err == nil || p.Remaining > 0 || !p.Uncounted {
+		result.Remaining = &p.Remaining
+	}
+	if err != nil {
+		result.Error = err.Error()
+	}
+	return result
+}
+
+func remaining(p admin.Progress) string {
+	if p.Uncounted {
+		return fmt.Sprint(p.Remaining, " or more")
+	}
+	return fmt.Sprint(p.Remaining)
 }
 
 // A progressView is a bar on a terminal, and a line a second anywhere else.
@@ -90,6 +111,6 @@ func bar(p admin.Progress) string {
 }
 
 func describeProgress(p admin.Progress) string {
-	s := fmt.Sprintf("%s: %d moved, %d remaining, %.0f/s", p.Phase, p.Moved, p.Remaining, float64(p.Moved)/max(p.Seconds, 0.001))
+	s := fmt.Sprintf("%s: %d moved, %s remaining, %.0f/s", p.Phase, p.Moved, remaining(p), float64(p.Moved)/max(p.Seconds, 0.001))
 	return strings.Join(append([]string{s}, p.WaitingFor...), "; ")
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/ops/admin"
 	"github.com/tidewater/relay/server/internal/ops/cli"
 )
@@ -34,11 +33,8 @@ the fleet to notice, and refuses while any client could depend on the node.`,
 				if err != nil {
 					return err
 				}
-				if flags.json {
-					return cli.PrintJSON(map[string]string{"name": args[0], "role": role, "state": "removed"})
-				}
-				fmt.Printf("Removed the %s %s. If its daemon is ever started again, it joins as a new one.\n", role, args[0])
-				return nil
+				return flags.report(map[string]string{"name": args[0], "role": role, "state": "removed"},
+					"Removed the %s %s. If its daemon is ever started again, it joins as a new one.", role, args[0])
 			})
 		},
 	}
@@ -53,14 +49,14 @@ func remove(ctx context.Context, c *admin.Client, name, role string) (string, er
 		return "", err
 	}
 	_, isGateway := m.Named(name)
-	front := slices.IndexFunc(m.Fronts, func(f fleet.Front) bool { return f.Name == name })
+	front, isFront := m.FrontNamed(name)
 	switch {
-	case role == "" && isGateway && front >= 0:
+	case role == "" && isGateway && isFront:
 		return "", cli.BadUsage(fmt.Errorf("%s is both a gateway and a front; say which, with --role", name))
 	case role != "front" && isGateway:
 		return "gateway", c.RemoveGateway(ctx, name)
-	case role != "gateway" && front >= 0:
-		return "front", c.RemoveFront(ctx, m.Fronts[front])
+	case role != "gateway" && isFront:
+		return "front", c.RemoveFront(ctx, front)
 	}
 	return "", fmt.Errorf("the fleet has no such %s as %q; see 'relay status'", cmp.Or(role, "gateway or front"), name)
 }

@@ -53,10 +53,12 @@ A failure or Ctrl-C stops the roll, and the same command resumes it.`,
 	f := cmd.Flags()
 	f.StringVar(&c.Hook, "exec", "", "the hook: a shell `command` that patches one host")
 	f.IntVar(&c.Parallel, "parallel", 1, "the most hosts to have out at once")
-	f.StringSliceVar(&c.Except, "except", nil, "`hosts` to leave alone")
+	listFlag(cmd, &c.Except, "except", "`hosts` to leave alone")
 	f.StringVar(&c.Only, "only", "", "roll only the `gateways`, or only the fronts that are not gateways too")
 	f.StringVar(&reserve, "reserve", "50%", "take no gateway out unless this `number` or percentage of them would still be serving")
 	f.DurationVar(&c.Within, "within", 0, "spread each drain over this time, and stop if one takes longer")
+	deadlineFlag(cmd, &c.Deadline, "give each drain this `time`, with no pace, and stop if one takes longer")
+	evictFlag(cmd, &c.Evict)
 	f.DurationVar(&c.HookTimeout, "hook-timeout", 30*time.Minute, "end a hook after this long, and stop")
 	f.DurationVar(&c.HealthTimeout, "health-timeout", 10*time.Minute, "stop if a gateway is not healthy this long after its hook")
 	f.DurationVar(&c.HealthyFor, "healthy-for", time.Second, "how long a gateway must stay healthy before it is undrained")
@@ -69,6 +71,7 @@ A failure or Ctrl-C stops the roll, and the same command resumes it.`,
 	f.BoolVar(&c.Resume, "resume", false, "carry on the unfinished roll, though with another hook")
 	f.BoolVar(&abandon, "abandon", false, "forget the unfinished roll, and do nothing else")
 	cmd.MarkFlagsMutuallyExclusive("exec", "abandon")
+	cmd.MarkFlagsMutuallyExclusive("within", "deadline")
 	return cmd
 }
 
@@ -114,6 +117,9 @@ func runRoll(ctx context.Context, client *admin.Client, c roll.Config, asJSON bo
 	}
 	fmt.Printf("Patched %d of %d hosts. Moved %d connections in %.1f s, and %d handoffs aborted.\n",
 		len(result.Patched), len(result.Patched)+len(result.Left), result.Moved+result.Refilled, result.Seconds, result.Aborted)
+	if result.Evicted > 0 {
+		fmt.Printf("%d connections could not move, and were evicted.\n", result.Evicted)
+	}
 	for _, reasons := range []map[string]string{result.Failed, result.Skipped} {
 		for _, name := range slices.Sorted(maps.Keys(reasons)) {
 			fmt.Printf("%s was not patched: %s\n", name, reasons[name])

@@ -1,9 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/netip"
 	"os"
 	"slices"
@@ -11,9 +13,15 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tidewater/relay/server/internal/core/failover"
+	"github.com/tidewater/relay/server/internal/core/steering"
 	"github.com/tidewater/relay/server/internal/ops/cli"
 	"github.com/tidewater/relay/server/internal/ops/setup"
 )
+
+const graceAdvice = `A silent host may be off, or only cut off, so it keeps its connections for a grace period. After a crash its
+clients wait for that and up to 5 s more. After any longer cut they must all log in again. Keep the
+default if a storm of logins would hurt more than a wait; otherwise choose as little as --grace 5s.`
 
 func newSetupCommand() *cobra.Command {
 	var f setup.Fleet
@@ -24,7 +32,9 @@ func newSetupCommand() *cobra.Command {
 		Long: `Begin a fleet whose hosts are each a gateway and a front. The first three, by name, run the store.
 
 It makes the fleet's certificates, and a file for each host, in a new directory. It then does
-'relay join' here. The hosts share the VIPs by keepalived, or with --router by BGP.`,
+'relay join' here. The hosts share the VIPs by keepalived, or with --router by BGP.
+
+` + graceAdvice,
 		Example: "  relay setup --vip 10.0.0.100 --host a=10.0.0.11,b=10.0.0.12,c=10.0.0.13 --example",
 		Args:    cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
@@ -33,6 +43,11 @@ It makes the fleet's certificates, and a file for each host, in a new directory.
 				return cli.BadUsage(errors.New("run this on one of the hosts"))
 			} else if !slices.ContainsFunc(f.VIPs, netip.Addr.Is4) {
 				return cli.BadUsage(errors.New("one of the VIPs must be IPv4"))
+			} else if f.Grace != 0 && f.Grace < failover.LeastGrace {
+				return cli.BadUsage(fmt.Errorf("the grace period must be at least %v", failover.LeastGrace))
+			}
+			if err := (steering.Layout{VIPs: f.VIPs, Egress: f.Egress, Buckets: 1}).CheckEgress(slices.Collect(maps.Values(f.Hosts))); err != nil {
+				return cli.BadUsage(err)
 			}
 			if err := f.WriteTickets(dir); err != nil {
 				return err
@@ -46,6 +61,7 @@ It makes the fleet's certificates, and a file for each host, in a new directory.
 	}
 	f.Hosts = namedAddrs(cmd, "host", "a host of the fleet")
 	addrsFlag(cmd, &f.VIPs, "vip", "a service `address`; repeat it for each")
+	registerEgress(cmd, &f.Egress)
 	addrsFlag(cmd, &f.Routers, "router", "the `address` of a BGP router; repeat it for each")
 	flags := cmd.Flags()
 	flags.Uint32Var(&f.AS, "as", 65001, "the hosts' autonomous system, with --router")
@@ -54,20 +70,27 @@ It makes the fleet's certificates, and a file for each host, in a new directory.
 	// This gives a new fleet something to drain. It is off since it echoes to anybody. Turn it on for a trial. There is no gain to measure.
 	// See journal/three-clean-hosts.md.
 	flags.BoolVar(&f.Example, "example", false, "run the example service, which echoes on port 7000")
+	flags.DurationVar(&f.Grace, "grace", 0, fmt.Sprintf("how long a silent host keeps its connections (default %v)", failover.DefaultGrace))
 	flags.StringVar(&dir, "out", "relay-fleet", "the `directory` for the authority and the hosts' files")
 	require(cmd, "vip", "host")
 	return cmd
 }
 
 func addrsFlag(cmd *cobra.Command, addrs *[]netip.Addr, name, usage string) {
-	cmd.Flags().Func(name, usage, func(s string) error {
-		addr, err := netip.ParseAddr(s)
-		*addrs = append(*addrs, addr.Unmap())
-		return err
+	cmd.Flags().Func(name, usage, func(list string) error {
+		for _, s := range splitList(list) {
+			addr, err := netip.ParseAddr(s)
+			if err != nil {
+				return err
+			}
+			*addrs = append(*addrs, addr.Unmap())
+		}
+		return nil
 	})
 }
 
 func printNextSteps(f setup.Fleet, dir, self string) {
+	fmt.Printf("\nThe grace period is %v: after a crash, clients wait that long. 'relay setup --help' explains the choice.\n", cmp.Or(f.Grace, failover.DefaultGrace))
 	fmt.Print("\nNext, from here:\n\n")
 	var gateways []string
 	for _, name := range f.Names() {
@@ -78,6 +101,9 @@ func printNextSteps(f setup.Fleet, dir, self string) {
 	fmt.Print("    relay init")
 	for _, vip := range f.VIPs {
 		fmt.Print(" --vip ", vip)
+	}
+	for _, prefix := range f.Egress {
+		fmt.Print(" --egress ", prefix)
 	}
 	fmt.Printf(" --gateway %s\n\nThen move %s off this host, and keep it: it holds the keys, and renews the certificates.\n", strings.Join(gateways, ","), dir)
 }

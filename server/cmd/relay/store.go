@@ -23,7 +23,7 @@ func newStoreCommand() *cobra.Command {
 
 		Annotations: inSection("store-member"),
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			member.Name, member.Addr = node.name, node.addr
+			member.Name, member.Zone, member.Addr = node.name, node.zone, node.addr
 			if len(member.Members) == 0 {
 				// The daemons would believe whichever of two stores answered first.
 				if _, err := os.Stat(filepath.Join(member.DataDir, "member")); err != nil && len(stores) > 1 {
@@ -50,7 +50,7 @@ func newStoreCommand() *cobra.Command {
 	cmd.Flags().StringVar(&member.RunDir, "run-dir", "/run/relay", "where the member makes a private directory for its sockets")
 	cmd.Flags().BoolVar(&member.WaitForAll, "wait-for-all", true,
 		"with no leader, start only once every member answers; with false, writes are lost if this disk was rolled back to a snapshot")
-	cmd.Flags().StringSliceVar(&stores, "store", nil, "the stores that the fleet uses; if there are several, a new member needs --member")
+	listFlag(cmd, &stores, "store", "the stores that the fleet uses; if there are several, a new member needs --member")
 	member.Members = namedAddrs(cmd, "member", "a member of the store")
 	return cmd
 }

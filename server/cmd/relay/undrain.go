@@ -1,30 +1,26 @@
 package main
 
 import (
-	"fmt"
-
 	"github.com/spf13/cobra"
 
 	"github.com/tidewater/relay/server/internal/ops/admin"
-	"github.com/tidewater/relay/server/internal/ops/cli"
 )
 
 func newUndrainCommand() *cobra.Command {
-	var flags operatorFlags
+	var flags hostsFlags
 	cmd := &cobra.Command{
-		Use:   "undrain GATEWAY|FRONT",
+		Use:   "undrain GATEWAY|FRONT... | --zone ZONE",
 		Short: "Cancel any drain, and let a gateway take connections again, or announce a front",
-		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			return flags.withFleet(func(c *admin.Client) error {
-				if err := c.UndrainHost(cmd.Context(), args[0]); err != nil {
+				names, err := flags.hosts(cmd.Context(), c, args)
+				if err == nil {
+					err = admin.Each(names, func(_ int, name string) error { return c.UndrainHost(cmd.Context(), name) })
+				}
+				if err != nil {
 					return err
 				}
-				if flags.json {
-					return cli.PrintJSON(map[string]string{"name": args[0], "state": "serving"})
-				}
-				fmt.Printf("%s is serving.\n", args[0])
-				return nil
+				return flags.reportState(names, "serving", "%s is serving.")
 			})
 		},
 	}

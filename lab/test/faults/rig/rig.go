@@ -14,7 +14,6 @@ import (
 	"github.com/tidewater/relay/server/internal/control/pki"
 	"github.com/tidewater/relay/server/internal/control/store"
 	"github.com/tidewater/relay/server/internal/core/fleet"
-	"github.com/tidewater/relay/server/internal/ops/admin"
 	"github.com/tidewater/relay/server/lab"
 	"github.com/tidewater/relay/server/lab/labtest"
 )
@@ -22,7 +21,7 @@ import (
 // patience is only there to end a test that has failed.
 const patience = time.Minute
 
-// ShortGrace has a gateway declared dead about 16 s after it falls silent. It is for the
+// ShortGrace has a gateway declared dead about 9 s after it falls silent. It is for the
 // tests of what follows a death, and of what must not be taken for one.
 const ShortGrace = time.Second
 
@@ -62,7 +61,11 @@ func (r *Rig) Check(err error) {
 // Do applies one of the lab's actions to each of nodes.
 func (r *Rig) Do(action string, nodes ...string) {
 	r.t.Helper()
-	r.DoWith(action, "", nodes...)
+	if action == "kill" {
+		r.Check(r.KillTogether(r.t.Context(), nodes...))
+	} else {
+		r.DoWith(action, "", nodes...)
+	}
 }
 
 // DoWith is like Do, for an action that takes an argument.
@@ -141,14 +144,6 @@ func (r *Rig) Record(name string) (g fleet.Gateway) {
 func (r *Rig) AwaitDead(name string) {
 	r.t.Helper()
 	r.Eventually(name+" was declared dead", func() bool { return r.Record(name).Life == fleet.Dead })
-}
-
-// Gateway returns what "relay status" says of a gateway.
-func (r *Rig) Gateway(name string) admin.GatewayStatus {
-	r.t.Helper()
-	var status admin.Status
-	r.RelayJSON(&status, "status")
-	return status.Gateways[slices.IndexFunc(status.Gateways, func(g admin.GatewayStatus) bool { return g.Name == name })]
 }
 
 // Routed reports whether the router sends the VIPs' traffic to a front.

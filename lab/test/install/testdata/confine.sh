@@ -9,6 +9,7 @@ if [ "$1" = agent ] && [ -z "${OWN_MOUNTS-}" ]; then
 fi
 
 user=40002
+[ -z "${RELAY_STATE_DIR-}" ] || chown $user "${RELAY_STATE_DIR%/*}"
 flag=
 for word; do
 	case $flag in
@@ -26,6 +27,11 @@ for word; do
 	esac
 	flag=$word
 done
+if [ -n "${RELAY_CGROUP-}" ]; then
+	# So it is with this link.
+	exec 5<"$RELAY_CGROUP"
+	export RELAY_CGROUP=/proc/self/fd/5
+fi
 capabilities=$(cat "$here/$1.capabilities")
 exec setpriv --reuid $user --regid $user --clear-groups --no-new-privs \
 	--bounding-set "$capabilities" --inh-caps "$capabilities" --ambient-caps "$capabilities" "$here/real" "$@"

@@ -3,7 +3,6 @@ package pki
 import (
 	"crypto/x509"
 	"encoding/pem"
-	"os"
 	"time"
 )
 
@@ -18,8 +17,7 @@ func (id *Identity) AuthorityExpiry() (expiry time.Time) {
 	if err != nil {
 		return expiry
 	}
-	text, _ := os.ReadFile(id.roots.paths[0])
-	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
+	for block, rest := pem.Decode(id.roots.lastGood()[0]); block != nil; block, rest = pem.Decode(rest) {
 		if ca, err := x509.ParseCertificate(block.Bytes); err == nil && ca.NotAfter.After(expiry) && top.CheckSignatureFrom(ca) == nil {
 			expiry = ca.NotAfter
 		}

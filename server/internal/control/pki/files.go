@@ -2,15 +2,17 @@ package pki
 
 import (
 	"bytes"
-	"os"
 	"slices"
 	"sync"
+
+	"github.com/tidewater/relay/server/internal/control/textfile"
 )
 
 // files is what was last parsed from some files that may be replaced.
 type files[T any] struct {
-	paths []string
-	parse func(contents [][]byte) (T, error)
+	paths   []string
+	parse   func(contents [][]byte) (T, error)
+	changed chan<- struct{}
 
 	mu       sync.Mutex
 	contents [][]byte
@@ -26,10 +28,17 @@ func (f *files[T]) current() T {
 	return f.parsed
 }
 
+func (f *files[T]) lastGood() [][]byte {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	_ = f.refresh()
+	return f.contents
+}
+
 func (f *files[T]) refresh() (err error) {
 	contents := make([][]byte, len(f.paths))
 	for i, path := range f.paths {
-		if contents[i], err = os.ReadFile(path); err != nil {
+		if contents[i], err = textfile.Read(path); err != nil {
 			return err
 		}
 	}
@@ -39,6 +48,10 @@ func (f *files[T]) refresh() (err error) {
 	parsed, err := f.parse(contents)
 	if err == nil {
 		f.contents, f.parsed = contents, parsed
+		select {
+		case f.changed <- struct{}{}:
+		default:
+		}
 	}
 	return err
 }

@@ -1,11 +1,15 @@
 package pki
 
 import (
+	"bytes"
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"path/filepath"
+	"regexp"
 )
 
 // An Identity is one member's certificate and the authorities that it trusts.
@@ -14,11 +18,13 @@ type Identity struct {
 	roots   files[*x509.CertPool]
 	pair    files[*tls.Certificate]
 	callers callers
+	changed chan struct{}
 }
 
 // Load reads the identity in dir.
 func Load(dir string) (*Identity, error) {
-	id := &Identity{}
+	id := &Identity{changed: make(chan struct{}, 1)}
+	id.roots.changed, id.pair.changed = id.changed, id.changed
 	id.roots.paths, id.roots.parse = []string{filepath.Join(dir, CAFile)}, parseRoots
 	id.pair.paths, id.pair.parse = []string{filepath.Join(dir, CertFile), filepath.Join(dir, KeyFile)}, parsePair
 	id.callers.roots = id.roots.current
@@ -31,17 +37,55 @@ func Load(dir string) (*Identity, error) {
 	return id, nil
 }
 
+// PEMs are an identity's files, as it last read them whole.
+type PEMs struct{ Roots, Pair [][]byte }
+
+// PEMs returns what it is using, whatever has since become of its files.
+func (id *Identity) PEMs() PEMs { return PEMs{id.roots.lastGood(), id.pair.lastGood()} }
+
+// Changed tells one receiver whenever its PEMs may have.
+func (id *Identity) Changed() <-chan struct{} { return id.changed }
+
+// Identity returns one that has no files, and so never changes.
+func (p PEMs) Identity() (id *Identity, err error) {
+	if id = (&Identity{}); len(p.Roots) != 1 || len(p.Pair) != 2 {
+		return nil, errors.New("an identity has three files")
+	}
+	id.callers.roots = id.roots.current
+	if id.roots.parsed, err = parseRoots(p.Roots); err == nil {
+		id.pair.parsed, err = parsePair(p.Pair)
+	}
+	return id, err
+}
+
 func parseRoots(pems [][]byte) (*x509.CertPool, error) {
 	roots := x509.NewCertPool()
 	if !roots.AppendCertsFromPEM(pems[0]) {
 		return nil, errors.New(CAFile + " holds no PEM certificate")
 	}
-	return roots, nil
+	return roots, checkBlocks(CAFile, pems[0])
 }
 
 func parsePair(pems [][]byte) (*tls.Certificate, error) {
+	if bytes.Contains(pems[1], []byte("ENCRYPTED")) {
+		return nil, errors.New("the key has a passphrase; remove that with 'openssl pkey'")
+	}
 	cert, err := tls.X509KeyPair(pems[0], pems[1])
-	return &cert, err
+	return &cert, cmp.Or(err, checkBlocks(CertFile, pems[0]))
+}
+
+var blockStart = regexp.MustCompile(`(?m)^[^#\n]*-----BEGIN `)
+
+// checkBlocks finds those that package pem would skip in silence, such as a second authority's.
+func checkBlocks(file string, text []byte) error {
+	unread := len(blockStart.FindAll(text, -1))
+	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
+		unread--
+	}
+	if unread > 0 {
+		return fmt.Errorf("%s has a damaged PEM block: each must be whole, not indented, and begin on a line of its own", file)
+	}
+	return nil
 }
 
 // Server returns a configuration that admits only members of the fleet, and

@@ -30,10 +30,11 @@ func (a *Authority) Save(dir string) error {
 
 // OpenAuthority reads what Save wrote.
 func OpenAuthority(dir string) (*Authority, error) {
-	pair, err := tls.LoadX509KeyPair(filepath.Join(dir, CAFile), filepath.Join(dir, authorityKeyFile))
-	if err != nil {
+	kept := files[*tls.Certificate]{paths: []string{filepath.Join(dir, CAFile), filepath.Join(dir, authorityKeyFile)}, parse: parsePair}
+	if err := kept.refresh(); err != nil {
 		return nil, fmt.Errorf("load the authority in %s: %w", dir, err)
 	}
+	pair := kept.parsed
 	key, ok := pair.PrivateKey.(*ecdsa.PrivateKey)
 	if !ok {
 		return nil, fmt.Errorf("the authority's key in %s is not ECDSA", dir)

@@ -27,8 +27,10 @@ func (s *Store) discardIfBackup(ctx context.Context, m Memory) error {
 	frontLeft := func(f fleet.Front) bool { _, known := m.Members.FrontNamed(f.Name); return !known }
 	gatewayLeft := func(g fleet.Gateway) bool { _, known := m.Members.Named(g.Name); return !known }
 	enrolled := names(results(resp, 2), enrolledPrefix)
-	// Earlier builds enrol nobody, but no record that they write has a key.
-	neverCame := func(f fleet.Front) bool { return f.ClaimKey != [16]byte{} && !slices.Contains(enrolled, enrolment(f)) }
+	for _, f := range stayed.Fronts {
+		enrolled = append(enrolled, enrolment(f)) // a stored record may be older than enrolments
+	}
+	neverCame := func(f fleet.Front) bool { return !slices.Contains(enrolled, enrolment(f)) }
 	if resp.Header.Revision < m.Revision || slices.ContainsFunc(stayed.Fronts, frontLeft) || slices.ContainsFunc(stayed.Gateways, gatewayLeft) ||
 		slices.ContainsFunc(m.Members.Fronts, neverCame) {
 		return errors.Join(ErrLost, s.discard(ctx, s.generation))

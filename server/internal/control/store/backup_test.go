@@ -94,8 +94,6 @@ func TestAMemoryShowsABackupThatLacksAFrontThoughItHasBeenWrittenTo(t *testing.T
 	e.server.Start()
 	front := fleet.Front{Name: "newer", Addr: peer(9, 0).Addr, Mode: fleet.Serving}
 	e.eventually(func() error { return e.AddFront(e.ctx, front) })
-	front.ClaimKey[0] = 1
-	e.check(e.SetClaimKey(e.ctx, front))
 	m := e.memory()
 	last, err := e.SetBarrier(e.ctx)
 	e.check(err)

@@ -25,7 +25,7 @@ func (s *Store) Census(ctx context.Context, buckets uint32) (c placement.Census,
 			return c, 0, cmp.Or(err, ErrRestoring) // spare the store the rest
 		}
 	}
-	resp, err := s.txn(ctx, nil, getPrefix(membersPrefix), getPrefix(basesPrefix), getPrefix(presentPrefix), getPrefix(floorPrefix), getPrefix(changesPrefix))
+	resp, err := s.txn(ctx, nil, getPrefix(membersPrefix), getPrefix(basesPrefix), getPrefix(presentPrefix), getPrefix(floorPrefix), getPrefix(changesPrefix), getPrefix(steeredPrefix))
 	if err != nil {
 		return c, 0, err
 	}
@@ -42,6 +42,9 @@ func (s *Store) Census(ctx context.Context, buckets uint32) (c placement.Census,
 	}
 	for _, kv := range results(resp, 2) {
 		c.Present = append(c.Present, strings.TrimPrefix(string(kv.Key), presentPrefix))
+	}
+	if c.Steered, err = steeredIn(results(resp, 5)); err != nil {
+		return c, 0, err
 	}
 	c.Holdings, err = holdingsIn(results(resp, 1), results(resp, 4), buckets)
 	return c, resp.Header.Revision, err

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"regexp"
 	"strconv"
 	"sync/atomic"
 	"time"
@@ -28,21 +29,32 @@ const MaxRequestSize = 16 << 20
 // ErrUnreachable says that no member which is part of a majority answered.
 var ErrUnreachable = errors.New("the store did not answer")
 
+// ErrFull is an ErrUnreachable for writes alone.
+var ErrFull error = causedError{ErrUnreachable, "the store is out of space, and takes no writes. 'relay store' clears that once it has room; " +
+	"with your own etcd, compact and defragment it, and run 'etcdctl alarm disarm'"}
+
 // A connection uses one member until that fails it, and then whichever answers
 // first. etcd's own client takes them in turn, the paused and the cut off too.
 type connection struct {
 	members  []*clientv3.Client
+	choosing chan struct{} // held by the one request that is asking them all
 	trusted  atomic.Pointer[clientv3.Client]
 	latest   atomic.Pointer[Revision] // that any answer has shown
 	answered atomic.Pointer[time.Time]
+	writes   atomic.Pointer[error] // the outcome of the last trial
 }
+
+var wellFormed = regexp.MustCompile(`^([\w.-]+|\[[[:xdigit:]:.]+(%.+)?\]):\d{1,5}$`)
 
 // Connect returns at once; requests wait for the connection. Each endpoint is
 // a host, with or without a port.
 func Connect(endpoints []string, config wire.ClientTLS, dial wire.Dialer) (*Store, error) {
-	c := &connection{}
+	c := &connection{choosing: make(chan struct{}, 1)}
 	c.latest.Store(&Revision{})
 	for _, endpoint := range endpoints {
+		if !wellFormed.MatchString(HostPort(endpoint)) { // or it would seem to be a member that is down
+			return nil, errors.Join(fmt.Errorf("the store %q is not a host, or host:port", endpoint), c.Close())
+		}
 		member, err := Dial(endpoint, config, dial)
 		if err != nil {
 			return nil, errors.Join(err, c.Close())
@@ -94,6 +106,8 @@ func (c *connection) request(ctx context.Context, ask func(context.Context, *cli
 	defer cancel()
 	if err := ask(ctx, member); errors.Is(err, rpctypes.ErrRequestTooLarge) || status.Code(err) == codes.ResourceExhausted {
 		return fmt.Errorf("the store refused a request (%w); run etcd with --max-request-bytes=%d", err, MaxRequestSize)
+	} else if errors.Is(err, rpctypes.ErrNoSpace) {
+		return ErrFull
 	} else if err != nil {
 		c.trusted.CompareAndSwap(member, nil)
 		return fmt.Errorf("%w: %w", ErrUnreachable, err)
@@ -108,6 +122,15 @@ func (c *connection) member(ctx context.Context) (*clientv3.Client, error) {
 	}
 	ctx, cancel := context.WithTimeout(clientv3.WithRequireLeader(ctx), requestTimeout)
 	defer cancel()
+	select {
+	case c.choosing <- struct{}{}:
+		defer func() { <-c.choosing }()
+	case <-ctx.Done():
+		return nil, fmt.Errorf("%w: %w", ErrUnreachable, ctx.Err())
+	}
+	if member := c.trusted.Load(); member != nil {
+		return member, nil
+	}
 	failures := make(chan error, len(c.members))
 	first := make(chan *clientv3.Client, len(c.members))
 	for _, member := range c.members {

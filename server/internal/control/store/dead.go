@@ -19,15 +19,19 @@ func deadKey(p steering.Peer) string {
 	return fmt.Sprintf("%s%v/%d", deadPrefix, p.Addr, p.Incarnation)
 }
 
-// keepDead bars the incarnations that were dead or dying from joining, and marks as dying any that already has.
+// putBuried bars p from joining, and has the fronts refuse it.
+func putBuried(p steering.Peer) []clientv3.Op {
+	return []clientv3.Op{clientv3.OpPut(deadKey(p), ""), putJSON(fmt.Sprintf("%s%v/%d", buriedPrefix, p.Addr, p.Incarnation), p)}
+}
+
+// keepDead buries the incarnations that were dead or dying, and marks as dying any that has already joined.
 func (s *Store) keepDead(ctx context.Context, remembered fleet.Members) error {
-	for _, g := range remembered.Gateways {
-		if g.Life == fleet.Alive || g.Incarnation == fleet.Missing {
-			continue
-		}
-		if _, err := s.txn(ctx, nil, clientv3.OpPut(deadKey(g.Peer), "")); err != nil {
+	for _, p := range remembered.Deaths() {
+		if _, err := s.txn(ctx, nil, putBuried(p)...); err != nil {
 			return err
 		}
+		g, _ := remembered.At(p.Addr)
+		g.Peer = p
 		if err := s.MarkDyingAgain(ctx, g); err != nil && !errors.Is(err, ErrConflict) {
 			return err
 		}

@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/tidewater/relay/server/internal/control/store"
@@ -28,5 +29,21 @@ func TestTheDeadStayDeadThoughTheStoreIsWiped(t *testing.T) {
 				t.Errorf("it is %+v", g)
 			}
 		})
+	}
+}
+
+// A front that has rebooted knows only what the store says.
+func TestADeathOutlastsTheLossOfTheStore(t *testing.T) {
+	e, _, gw2 := startFleet(t)
+	stale := e.memory()
+	e.check(e.DeclareDead(e.ctx, gw2.Gateway))
+	for loss := range 2 {
+		fresh := e.memory()
+		e.wipe()
+		e.remind(stale, 1)
+		e.remind(fresh, 1)
+		if m := e.members(); !slices.Contains(m.Barred(), gw2.Gateway.Peer) {
+			t.Fatalf("after loss %d, nothing says that gw2 is dead: %+v", loss+1, m)
+		}
 	}
 }

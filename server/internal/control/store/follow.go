@@ -3,7 +3,6 @@ package store
 import (
 	"cmp"
 	"context"
-	"errors"
 	"log/slog"
 	"slices"
 	"strings"
@@ -36,9 +35,13 @@ type Follower struct {
 	Apply   func(Update)
 }
 
+// An update of the members takes time for each gateway. So does the pause after it,
+// while changes gather, and then a follower's CPU does not grow with the fleet. At 500 it is 0.1 s.
+const membersPause = 200 * time.Microsecond
+
 // FollowMembers gives f the members, and again whenever they change, until ctx ends.
 func (s *Store) FollowMembers(ctx context.Context, f Follower) {
-	(&follower{Follower: f, Store: s, prefix: membersPrefix}).run(ctx)
+	(&follower{Follower: f, Store: s, prefix: membersPrefix, pausePerGateway: membersPause}).run(ctx)
 }
 
 // FollowSteering is like FollowMembers, with claims and barriers too.
@@ -49,27 +52,54 @@ func (s *Store) FollowSteering(ctx context.Context, buckets uint32, f Follower) 
 type follower struct {
 	Follower
 	*Store
-	prefix  string
-	buckets uint32
+	prefix          string
+	buckets         uint32
+	pausePerGateway time.Duration // after each update
 
 	members  fleet.Members
 	stage    fleet.Stage
-	revision int64
+	revision int64 // up to which it has missed nothing
+	changed  int64
+	stamp    *mvccpb.KeyValue // the last
+	keys     int64            // under prefix
 }
 
 func (f *follower) run(ctx context.Context) {
 	said := ""
-	_ = Retry(ctx, func() error {
-		err := f.load(ctx)
-		if err == nil {
-			said, err = "", f.watch(ctx)
-		}
-		if ctx.Err() == nil && err.Error() != said {
+	say := func(err error) error {
+		if err != nil && ctx.Err() == nil && err.Error() != said {
 			said = err.Error()
 			f.Log.Warn("lost track of the store", "error", err)
 		}
 		return err
-	})
+	}
+	var s *stream
+	// The stream comes first. A member that is restored ends its streams, so the watch is of the history that catchUp saw.
+	begin := func() (err error) {
+		if s, err = f.openStream(ctx); err != nil {
+			return err
+		} else if err = f.catchUp(ctx); err != nil {
+			s.end(nil)
+		}
+		return err
+	}
+	for Retry(ctx, func() error { return say(begin()) }) == nil {
+		said = ""
+		if _ = say(f.watch(s)); !sleep(ctx, retryAfter) {
+			return
+		}
+	}
+}
+
+// catchUp reads everything only if it must, or a store that is slow would get far more work.
+func (f *follower) catchUp(ctx context.Context) error {
+	if same, err := f.sameHistory(ctx); err != nil {
+		return err
+	} else if same {
+		return f.deliver(f.revision, nil)
+	}
+	f.stamp = nil
+	return f.load(ctx)
 }
 
 func (f *follower) load(ctx context.Context) (err error) {
@@ -91,78 +121,12 @@ func (f *follower) load(ctx context.Context) (err error) {
 	if len(reads) > 1 {
 		changes = results(resp, 1)
 	}
-	f.Store, f.members, f.stage = f.In(resp.generation), fleet.Members{}, fleet.Whole
+	f.Store, f.members, f.stage, f.changed = f.In(resp.generation), fleet.Members{}, fleet.Whole, 0
+	f.keys = int64(len(results(resp, 0)))
 	return f.deliver(resp.Header.Revision, results(resp, 0), changes...)
 }
 
-// watch asks for a sign of life every second, because a store that is paused
-// or cut off looks just like a fleet at rest. So does one that has lost
-// everything, where the watch would wait for a revision far in the future.
-func (f *follower) watch(ctx context.Context) error {
-	member, err := f.member(ctx)
-	if err != nil {
-		return err
-	}
-	watcher := clientv3.NewWatcher(member)
-	defer watcher.Close()
-	ctx, cancel := context.WithCancelCause(clientv3.WithRequireLeader(ctx))
-	defer cancel(nil)
-	silence := time.AfterFunc(time.Second+requestTimeout, func() {
-		f.trusted.CompareAndSwap(member, nil)
-		cancel(errors.New("it has gone silent"))
-	})
-	defer silence.Stop()
-	pinned, loaded := f.Store, f.revision
-	go func() {
-		cancel(pinned.awaitFailure(ctx, func(revision int64) {
-			// etcd gives no sign of life until it has reached the watch's first revision. Another member's answer is none.
-			if revision == loaded && pinned.trusted.Load() == member && silence.Stop() {
-				silence.Reset(time.Second + requestTimeout)
-			}
-		}))
-	}()
-
-	changes := watcher.Watch(ctx, f.prefix, clientv3.WithPrefix(), clientv3.WithRev(f.revision+1))
-	ask := time.NewTicker(time.Second)
-	defer ask.Stop()
-	for {
-		select {
-		case <-ask.C:
-			if err := watcher.RequestProgress(ctx); err != nil {
-				return err
-			}
-		case resp, ok := <-changes:
-			if !ok || resp.Err() != nil {
-				return cmp.Or(context.Cause(ctx), resp.Err(), errors.New("it ended the watch"))
-			}
-			silence.Reset(time.Second + requestTimeout)
-			if err := f.deliverEvents(ctx, resp.Events); err != nil {
-				return err
-			}
-		}
-	}
-}
-
-// awaitFailure returns the first error of a read that it makes every second. It gives saw the revision of each.
-func (s *Store) awaitFailure(ctx context.Context, saw func(int64)) error {
-	for {
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(time.Second):
-			resp, err := s.txn(ctx, nil)
-			if err != nil {
-				return err
-			}
-			saw(resp.Header.Revision)
-		}
-	}
-}
-
-func (f *follower) deliverEvents(ctx context.Context, events []*clientv3.Event) error {
-	if len(events) == 0 {
-		return nil
-	}
+func (f *follower) deliverEvents(ctx context.Context, events []*mvccpb.Event) error {
 	// A store that is being discarded looks as if every member had left. Only its generation tells.
 	if slices.ContainsFunc(events, deletesMember) {
 		if _, err := f.txn(ctx, nil); err != nil {
@@ -171,12 +135,16 @@ func (f *follower) deliverEvents(ctx context.Context, events []*clientv3.Event) 
 	}
 	kvs := make([]*mvccpb.KeyValue, len(events))
 	for i, e := range events {
-		kvs[i] = e.Kv
+		if kvs[i] = e.Kv; e.Type == mvccpb.DELETE {
+			f.keys--
+		} else if e.Kv.Version == 1 {
+			f.keys++
+		}
 	}
 	return f.deliver(kvs[len(kvs)-1].ModRevision, kvs)
 }
 
-func deletesMember(e *clientv3.Event) bool {
+func deletesMember(e *mvccpb.Event) bool {
 	return e.Type == mvccpb.DELETE && strings.HasPrefix(string(e.Kv.Key), membersPrefix)
 }
 
@@ -187,7 +155,7 @@ func (f *follower) deliver(revision int64, kvs []*mvccpb.KeyValue, changes ...*m
 	if has(stageKey) {
 		f.stage = stageIn(kvs)
 	}
-	u := Update{Generation: f.generation, Revision: revision, Stage: f.stage, Members: f.members, MembersChanged: has(membersPrefix), Barrier: has(barrierKey)}
+	u := Update{Generation: f.generation, Revision: revision, Changed: f.changed, Stage: f.stage, Members: f.members, MembersChanged: has(membersPrefix), Barrier: has(barrierKey)}
 	for _, kv := range kvs {
 		u.Changed = max(u.Changed, kv.ModRevision)
 	}
@@ -202,7 +170,12 @@ func (f *follower) deliver(revision int64, kvs []*mvccpb.KeyValue, changes ...*m
 		return err
 	}
 	u.Holdings = append(whole, added...)
-	f.members, f.revision = u.Members, revision
+	f.members, f.revision, f.changed = u.Members, revision, u.Changed
+	for _, kv := range kvs {
+		if isStamp(kv) && kv.ModRevision == u.Changed {
+			f.stamp = kv
+		}
+	}
 	f.Apply(u)
 	return nil
 }

@@ -44,6 +44,18 @@ func (all Fronts) Put(ctx context.Context, f fleet.Front) error {
 	return err
 }
 
+// Undrain has a front serve, or returns ErrConflict or ErrLockedOut.
+func (all Fronts) Undrain(ctx context.Context, name string) error {
+	f, known := all.FrontNamed(name)
+	if !known {
+		return ErrConflict
+	} else if f.Mode == fleet.Serving {
+		return nil
+	}
+	f.Mode = fleet.Serving
+	return all.Put(ctx, f)
+}
+
 // Reasons why a front cannot register.
 var (
 	ErrFrontTaken = errors.New("another front has this name or address")
@@ -64,12 +76,24 @@ func (s *Store) AddFront(ctx context.Context, f fleet.Front) error {
 		stored, known := all.FrontNamed(f.Name)
 		here := slices.IndexFunc(all.Fronts, func(o fleet.Front) bool { return o.Addr == f.Addr })
 		switch {
-		case known && stored.Addr == f.Addr:
+		case known && stored.Addr == f.Addr && stored.Zone == f.Zone:
 			return nil
+		case known && stored.Addr == f.Addr:
+			stored.Zone = f.Zone
+			if err := all.Put(ctx, stored); !errors.Is(err, ErrConflict) {
+				return err
+			}
+			continue
 		case here >= 0:
 			return fmt.Errorf("%w: %v is %s; to rename it, start it as %[3]s and drain it, and then stop it and run 'relay remove %[3]s'", ErrFrontTaken, f.Addr, all.Fronts[here].Name)
 		case known:
 			return fmt.Errorf("%w: %s is at %v; give this one another name, or if that host is gone, run 'relay remove %[2]s'", ErrFrontReplaced, f.Name, stored.Addr)
+		}
+		members, err := s.Members(ctx)
+		if g, known := members.Named(f.Name); err != nil {
+			return err
+		} else if known && g.Addr != f.Addr && g.Incarnation != fleet.Missing {
+			return fmt.Errorf("%w: %s is a gateway at %v; give this front another name, or that address", ErrFrontReplaced, f.Name, g.Addr)
 		}
 		if err := all.Put(ctx, f); !errors.Is(err, ErrConflict) {
 			return err

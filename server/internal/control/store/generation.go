@@ -64,7 +64,7 @@ func (s *Store) txn(ctx context.Context, conditions []clientv3.Cmp, ops ...clien
 func (s *Store) commit(ctx context.Context, conditions []clientv3.Cmp, ops []clientv3.Op) (a answer, err error) {
 	get := clientv3.OpGet(generationKey)
 	err = s.request(ctx, func(ctx context.Context, member *clientv3.Client) (err error) {
-		a.TxnResponse, err = member.Txn(ctx).If(conditions...).Then(append([]clientv3.Op{get}, ops...)...).Else(get).Commit()
+		a.TxnResponse, err = member.Txn(ctx).If(conditions...).Then(stamped(append([]clientv3.Op{get}, ops...))...).Else(get).Commit()
 		return err
 	})
 	if err != nil {

@@ -30,15 +30,15 @@ func putMissing(g fleet.Gateway) clientv3.Op {
 	return clientv3.OpTxn([]clientv3.Cmp{unchanged(key, 0), unchanged(removal, 0)}, []clientv3.Op{putJSON(key, g)}, nil)
 }
 
-// withGone adds one. None is ever deleted, or written twice but in a race.
-func withGone(gone []steering.Peer, value []byte) ([]steering.Peer, error) {
+// withPeer adds one. None is ever deleted, or written twice but in a race.
+func withPeer(peers []steering.Peer, value []byte) ([]steering.Peer, error) {
 	var p steering.Peer
 	if len(value) == 0 {
-		return gone, nil
-	} else if err := json.Unmarshal(value, &p); err != nil || slices.Contains(gone, p) {
-		return gone, err
+		return peers, nil
+	} else if err := json.Unmarshal(value, &p); err != nil || slices.Contains(peers, p) {
+		return peers, err
 	}
-	return append(gone, p), nil
+	return append(peers, p), nil
 }
 
 // gone is a set of keys.

@@ -20,8 +20,9 @@ func TestFrontsMostlyHearOnlyOfNewClaimsAndReadersSeeThemAll(t *testing.T) {
 		h.Claims, h.Intents = append([]steering.Claim{claim}, h.Claims[1:]...), nil
 		e.check(e.publish(gw1, h))
 
-		u := await(func(u store.Update) bool { updates++; return slices.Contains(u.Holdings[0].Claims, claim) })
-		if u.Holdings[0].Len() == 1 {
+		latest := func(u store.Update) steering.Holdings { return u.Holdings[len(u.Holdings)-1] } // a watch that begins late gets both writes at once
+		u := await(func(u store.Update) bool { updates++; return slices.Contains(latest(u).Claims, claim) })
+		if latest(u).Len() == 1 {
 			small++
 		}
 		if epoch%3 == 0 {
@@ -55,12 +56,12 @@ func TestAWriteThatChangesNothingStillStopsALateOne(t *testing.T) {
 func TestATargetAcknowledgesOnlyItsOwnCommits(t *testing.T) {
 	e, gw1, _ := startFleet(t)
 	h := gw1.Holdings
-	h.KnowsCommits, h.Commits = true, []steering.Commit{{Target: peer(2, 7), ID: 1 << 63}, {Target: peer(3, 7), ID: 5}}
+	h.Commits = []steering.Commit{{Target: peer(2, 7), ID: 1 << 63}, {Target: peer(3, 7), ID: 5}}
 	e.check(e.publish(gw1, h))
 	e.check(e.Acknowledge(e.ctx, h.Owner, peer(3, 7), buckets))
 	got, err := e.Holdings(e.ctx, h.Owner, buckets)
 	e.check(err)
-	if !slices.Equal(got.Commits, h.Commits[:1]) || !got.KnowsCommits || len(got.Claims) != len(h.Claims) {
+	if !slices.Equal(got.Commits, h.Commits[:1]) || len(got.Claims) != len(h.Claims) {
 		t.Errorf("read %+v", got)
 	}
 }

@@ -80,7 +80,7 @@ func (s *Store) Layout(ctx context.Context) (steering.Layout, error) {
 }
 
 func (s *Store) layout(ctx context.Context) (layout steering.Layout, g Generation, err error) {
-	resp, err := s.txn(ctx, nil, clientv3.OpGet(layoutKey), getPrefix(versionsPrefix))
+	resp, err := s.txn(ctx, nil, clientv3.OpGet(layoutKey), getPrefix(versionsPrefix), getPrefix(egressPrefix))
 	if err != nil {
 		return layout, "", err
 	}
@@ -94,5 +94,6 @@ func (s *Store) layout(ctx context.Context) (layout steering.Layout, g Generatio
 	if err := json.Unmarshal(kvs[0].Value, &layout); err != nil {
 		return layout, "", fmt.Errorf("%s: %w", layoutKey, err)
 	}
-	return layout, resp.generation, nil
+	layout.Egress, err = withEgress(layout.Egress, results(resp, 2)...)
+	return layout, resp.generation, err
 }

@@ -3,11 +3,14 @@ package store
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/tidewater/relay/server/internal/core/failover"
+	"github.com/tidewater/relay/server/internal/kernel/tick"
 )
 
 const (
@@ -21,15 +24,21 @@ const (
 
 // StayPresent shows that the named gateway's agent is in touch, until ctx ends.
 func (s *Store) StayPresent(ctx context.Context, name string) {
-	s.keepLeased(ctx, presentPrefix+name, "", nil)
+	s.keepLeased(ctx, presentPrefix+name, "", nil, func(Term) {})
+}
+
+// A Term is an unbroken stay of a front's report in the store.
+type Term struct {
+	ID    int64
+	Until time.Time // at least
 }
 
 // KeepReporting stores a front's latest report, for as long as it is in touch and until ctx ends.
-func (s *Store) KeepReporting(ctx context.Context, front string, reports <-chan failover.Report) {
+func (s *Store) KeepReporting(ctx context.Context, front string, reports <-chan failover.Report, renewed func(Term)) {
 	select {
 	case <-ctx.Done():
 	case first := <-reports: // an empty one in its place would say that the front hears everybody
-		s.keepLeased(ctx, reportsPrefix+front, encodeReport(first), reports)
+		s.keepLeased(ctx, reportsPrefix+front, encodeReport(first), reports, renewed)
 	}
 }
 
@@ -38,23 +47,25 @@ func encodeReport(r failover.Report) string {
 	return string(text)
 }
 
-func (s *Store) keepLeased(ctx context.Context, key, value string, reports <-chan failover.Report) {
+func (s *Store) keepLeased(ctx context.Context, key, value string, reports <-chan failover.Report, renewed func(Term)) {
 	k := leasedKey{key: key, value: value}
 	var generation Generation
 	for beats := 0; ctx.Err() == nil; beats++ {
 		if g := s.latest.Load().Generation; g != generation || beats%rereadEvery == 0 {
 			generation, k.stored = g, false
 		}
+		next := time.After(tick.Within(presenceTTL / 3))
 		beat, cancel := context.WithTimeout(ctx, presenceTTL/3)
-		if s.request(beat, k.renew) != nil {
-			k.lease = 0
+		if sent := time.Now(); s.request(beat, k.renew) == nil { // else the next beat tries again
+			renewed(Term{int64(k.lease), sent.Add(presenceTTL)})
 		}
+		cancel()
 		select {
-		case <-beat.Done():
+		case <-ctx.Done():
+		case <-next:
 		case r := <-reports:
 			k.value, k.stored = encodeReport(r), false
 		}
-		cancel()
 	}
 }
 
@@ -65,14 +76,20 @@ type leasedKey struct {
 }
 
 func (k *leasedKey) renew(ctx context.Context, member *clientv3.Client) error {
+	if k.lease != 0 {
+		// Only a lease that is known to be gone is replaced: that takes two writes, which a slow store can least afford.
+		if _, err := member.KeepAliveOnce(ctx, k.lease); errors.Is(err, rpctypes.ErrLeaseNotFound) {
+			k.lease = 0
+		} else if err != nil || k.stored {
+			return err
+		}
+	}
 	if k.lease == 0 {
 		granted, err := member.Grant(ctx, int64(presenceTTL/time.Second))
 		if err != nil {
 			return err
 		}
 		k.lease = granted.ID
-	} else if _, err := member.KeepAliveOnce(ctx, k.lease); err != nil || k.stored {
-		return err
 	}
 	got, err := member.Get(ctx, k.key)
 	if err == nil && (len(got.Kvs) == 0 || got.Kvs[0].Lease != int64(k.lease) || string(got.Kvs[0].Value) != k.value) {
@@ -80,15 +97,4 @@ func (k *leasedKey) renew(ctx context.Context, member *clientv3.Client) error {
 	}
 	k.stored = err == nil
 	return err
-}
-
-// SeenServing counts a gateway as present for a while, on the word of a successor that sees it serve its clients.
-func (s *Store) SeenServing(ctx context.Context, name string) error {
-	return s.request(ctx, func(ctx context.Context, member *clientv3.Client) error {
-		granted, err := member.Grant(ctx, int64(servingTTL/time.Second))
-		if err == nil {
-			_, err = member.Put(ctx, presentPrefix+name, "", clientv3.WithLease(granted.ID))
-		}
-		return err
-	})
 }

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/core/steering"
@@ -24,6 +25,15 @@ func (s *Store) Members(ctx context.Context) (fleet.Members, error) {
 	return withMembers(fleet.Members{}, results(resp, 0))
 }
 
+// Named returns members that have only the named gateway, if it is known, and the fronts.
+func (s *Store) Named(ctx context.Context, gateway string) (fleet.Members, error) {
+	resp, err := s.txn(ctx, nil, getPrefix(versionsPrefix), getPrefix(frontsPrefix), clientv3.OpGet(gatewaysPrefix+gateway))
+	if err != nil {
+		return fleet.Members{}, err
+	}
+	return withMembers(fleet.Members{}, slices.Concat(results(resp, 0), results(resp, 1), results(resp, 2)))
+}
+
 func results(resp answer, op int) []*mvccpb.KeyValue {
 	return resp.Responses[op].GetResponseRange().GetKvs()
 }
@@ -34,7 +44,7 @@ func withMembers(m fleet.Members, kvs []*mvccpb.KeyValue) (_ fleet.Members, err 
 		return m, err
 	}
 	m.Gateways, m.Fronts, m.Removed = slices.Clone(m.Gateways), slices.Clone(m.Fronts), slices.Clone(m.Removed)
-	m.Gone, m.Commits = slices.Clone(m.Gone), slices.Clone(m.Commits)
+	m.Gone, m.Buried, m.Commits = slices.Clone(m.Gone), slices.Clone(m.Buried), slices.Clone(m.Commits)
 	for _, kv := range kvs {
 		if name, ok := strings.CutPrefix(string(kv.Key), gatewaysPrefix); ok {
 			m.Gateways, err = withRecord(m.Gateways, fleet.Gateway{Name: name}, kv.Value, func(g fleet.Gateway) string { return g.Name })
@@ -44,9 +54,13 @@ func withMembers(m fleet.Members, kvs []*mvccpb.KeyValue) (_ fleet.Members, err 
 			addr, _ := netip.ParseAddr(text)
 			m.Removed, err = withRecord(m.Removed, fleet.Gateway{Peer: steering.Peer{Addr: addr}}, kv.Value, func(g fleet.Gateway) string { return g.Addr.String() })
 		} else if strings.HasPrefix(string(kv.Key), gonePrefix) {
-			m.Gone, err = withGone(m.Gone, kv.Value)
+			m.Gone, err = withPeer(m.Gone, kv.Value)
+		} else if strings.HasPrefix(string(kv.Key), buriedPrefix) {
+			m.Buried, err = withPeer(m.Buried, kv.Value)
 		} else if strings.HasPrefix(string(kv.Key), commitsPrefix) {
 			m.Commits, err = withCommit(m.Commits, kv)
+		} else if strings.HasPrefix(string(kv.Key), egressPrefix) {
+			m.Egress, err = withEgress(m.Egress, kv)
 		} else if string(kv.Key) == rollTimeoutKey {
 			m.RollTimeout = rollTimeoutIn(kv)
 		} else if string(kv.Key) == balancingKey {

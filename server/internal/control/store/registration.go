@@ -34,6 +34,7 @@ type Registration struct {
 // A JoinRequest is a gateway that wants its Registration.
 type JoinRequest struct {
 	Name    string
+	Zone    string
 	Self    steering.Peer
 	Buckets uint32
 	// Remembered is nil for an incarnation that has never joined. Otherwise it is
@@ -92,11 +93,14 @@ func (s *Store) Join(ctx context.Context, a JoinRequest) (*Registration, error) 
 			return nil, err
 		}
 	}
+	front, isFront := members.FrontNamed(name)
 	switch {
 	case members.WasRemoved(self.Addr) && a.Remembered != nil, len(results(resp, 2)) > 0:
 		return nil, ErrDead
 	case !known && a.Remembered == nil && stageIn(results(resp, 0)) == fleet.Restoring:
 		return nil, ErrRestoring // it may not be new: somebody may yet remember it as drained
+	case !known && a.Remembered == nil && isFront && front.Addr != self.Addr:
+		return nil, fmt.Errorf("%w: %s is a front at %v", ErrNameTaken, name, front.Addr)
 	case !known:
 		named.Mode = fleet.Serving
 	case named.Addr != self.Addr && named.Incarnation == fleet.Missing && a.Remembered != nil:
@@ -106,10 +110,13 @@ func (s *Store) Join(ctx context.Context, a JoinRequest) (*Registration, error) 
 	case (named.Peer == self || a.Remembered != nil) && named.Life != fleet.Alive:
 		return nil, ErrDead
 	case named.Peer == self:
-		t.Gateway = named
-		return t, nil
+		if t.Gateway = named; named.Zone == a.Zone {
+			return t, nil
+		}
+		named.Zone = a.Zone
+		return t, t.putGateway(ctx, named, t.conditions())
 	}
-	t.Gateway = fleet.Gateway{Name: name, Peer: self, Mode: named.Mode, Life: fleet.Alive}
+	t.Gateway = fleet.Gateway{Name: name, Peer: self, Mode: named.Mode, Life: fleet.Alive, Zone: a.Zone}
 	if a.Remembered != nil {
 		// The claims come in the same write, so a census has those of every gateway that is not missing.
 		t.Gateway.Mode, t.Gateway.Returning = a.Remembered.Mode, true
@@ -144,8 +151,11 @@ func (t *Registration) Write(ctx context.Context, w failover.Write) error {
 	conditions := t.conditions()
 	var ops []clientv3.Op
 	if w.Census != 0 {
-		conditions = append(conditions, unchangedSince(gatewaysPrefix, w.Census), clientv3.Compare(clientv3.ModRevision(successionKey), "<", w.Census+1))
-		ops = append(ops, clientv3.OpPut(successionKey, t.Gateway.Name))
+		rivals := standInKey
+		if ops = append(ops, clientv3.OpPut(successionKey, t.Gateway.Name)); !w.Share {
+			rivals, ops = successionKey, append(ops, clientv3.OpPut(standInKey, t.Gateway.Name))
+		}
+		conditions = append(conditions, unchangedSince(gatewaysPrefix, w.Census), clientv3.Compare(clientv3.ModRevision(rivals), "<", w.Census+1))
 	}
 	if w.Gateway != nil && t.Gateway.Mode == fleet.Drained && w.Gateway.Mode != fleet.Drained {
 		free, err := t.store.checkLockout(ctx, t.Gateway.Name)

@@ -2,8 +2,10 @@ package store
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"net/netip"
 	"slices"
 	"strconv"
 
@@ -86,11 +88,14 @@ func (s *Store) discardIfUnburied(ctx context.Context, g fleet.Gateway) error {
 	return err
 }
 
-// recreate writes the fronts first, so that no barrier can pass without them.
+// recreate writes the fronts first, so that no barrier can pass without them, and the dead, so that no front reads the fleet without those.
 func (s *Store) recreate(ctx context.Context, m Memory) error {
-	var fronts []clientv3.Op
+	var first []clientv3.Op
 	for _, f := range m.Members.Fronts {
-		fronts = append(fronts, putRememberedFront(f))
+		first = append(first, putRememberedFront(f))
+	}
+	for _, p := range m.Members.Deaths() {
+		first = append(first, putBuried(p)...)
 	}
 	last := []clientv3.Op{
 		clientv3.OpPut(stageKey, string(fleet.Restoring)), putVersions(m.Members.Versions),
@@ -100,7 +105,7 @@ func (s *Store) recreate(ctx context.Context, m Memory) error {
 	if m.Members.Rolling {
 		last = append(last, putRollLost(m.Members.RollTimeout))
 	}
-	return s.found(ctx, m.Layout, fronts, last...)
+	return s.found(ctx, m.Layout, first, last...)
 }
 
 func (s *Store) addMissing(ctx context.Context, remembered fleet.Members, highest steering.Epoch) error {
@@ -116,6 +121,7 @@ func (s *Store) addMissing(ctx context.Context, remembered fleet.Members, highes
 	floor := clientv3.OpPut(fmt.Sprintf("%s%010d", floorPrefix, min(highest+epochMargin, steering.MaxEpoch-1)), "")
 	ops := []clientv3.Op{clientv3.OpTxn([]clientv3.Cmp{unchanged(stageKey, 0)}, nil, []clientv3.Op{floor})}
 	ops = append(ops, putCommits(remembered.Commits)...)
+	ops = append(ops, putEgress(remembered.Egress)...)
 	if remembered.Rolling {
 		ops = append(ops, putRollLost(remembered.RollTimeout))
 	}
@@ -158,19 +164,20 @@ func (s *Store) BeginAdoption(ctx context.Context) error {
 		return err
 	}
 	_, err = s.txn(ctx, []clientv3.Cmp{atStage(fleet.Restoring), unchangedSince(membersPrefix, resp.Header.Revision)},
-		clientv3.OpPut(stageKey, string(fleet.Adopting)))
+		clientv3.OpPut(stageKey, string(fleet.Adopting)), deletePrefix(steeredPrefix))
 	return err
 }
 
 // Skip lets others adopt the buckets of the missing gateways, if those are unheard. Like [Store.BeginAdoption],
 // it waits until every front has said whom it remembers, and the caller must have reminded this generation.
-func (s *Store) Skip(ctx context.Context) error {
+// steered is its table, or nil if it has booted since the loss. Then it cannot skip more than can all get copies.
+func (s *Store) Skip(ctx context.Context, steered map[netip.Addr][]steering.Bucket) error {
 	resp, err := s.txn(ctx, nil, getPrefix(membersPrefix))
 	if err != nil {
 		return err
 	}
 	members, err := withMembers(fleet.Members{}, results(resp, 0))
-	if err != nil || len(members.Skippable()) == len(members.Skipped()) {
+	if err != nil || len(members.Skippable()) == len(members.Skipped()) || steered == nil && len(members.Skippable()) > fleet.CopiedSkipped {
 		return err
 	}
 	s = s.In(resp.generation)
@@ -180,12 +187,34 @@ func (s *Store) Skip(ctx context.Context) error {
 	conditions := []clientv3.Cmp{atStage(fleet.Restoring), unchangedSince(membersPrefix, resp.Header.Revision)}
 	var ops []clientv3.Op
 	for _, g := range members.Skippable() {
+		if g.Skipped || len(ops) >= maxOps-1 { // the next call goes on
+			continue
+		}
 		g.Skipped = true
 		conditions = append(conditions, clientv3.Compare(clientv3.ModRevision(gatewaysPrefix+g.Name), ">", 0)) // it may have been forgotten
-		ops = append(ops, putJSON(gatewaysPrefix+g.Name, g))
+		ops = append(ops, putJSON(gatewaysPrefix+g.Name, g), putJSON(steeredPrefix+g.Addr.String(), steeredTo{g.Addr, steered[g.Addr]}))
 	}
 	_, err = s.txn(ctx, conditions, ops...)
 	return err
+}
+
+type steeredTo struct {
+	Addr    netip.Addr
+	Buckets []steering.Bucket
+}
+
+func steeredIn(kvs []*mvccpb.KeyValue) (map[steering.Bucket]netip.Addr, error) {
+	steered := map[steering.Bucket]netip.Addr{}
+	for _, kv := range kvs {
+		var to steeredTo
+		if err := json.Unmarshal(kv.Value, &to); err != nil {
+			return nil, fmt.Errorf("%s: %w", kv.Key, err)
+		}
+		for _, b := range to.Buckets {
+			steered[b] = to.Addr
+		}
+	}
+	return steered, nil
 }
 
 // EndAdoption says that every bucket has a living owner again.

@@ -95,7 +95,7 @@ func TestNobodyInheritsWhileAGatewayIsMissing(t *testing.T) {
 	e.check(err)
 	census.Present = []string{"gw1"}
 	census.Members.Gateways[0].Returning = false
-	claims, _ := census.Inheritance(census.Ownerships(buckets), nil, peer(1, 8))
+	claims := census.Inheritance(census.Ownerships(buckets), nil, peer(1, 8), false).Claims
 	if len(claims) != buckets-1 || claims[0].Epoch <= 50 || census.Adopted(census.Ownerships(buckets)) {
 		t.Fatalf("gw1 would adopt %v", claims)
 	}

@@ -5,6 +5,8 @@
 //	/relay/layout                              the fleet's Layout; written with the generation
 //	/relay/floors/EPOCH                        no claim that the store has ever lost was this high
 //	/relay/dead/ADDR/INCARNATION               it may never join again
+//	/relay/steering/stamp                      random; new with each write under steering/, but for those under members/
+//	/relay/steering/members/stamp              and with each of those
 //	/relay/steering/members/stage              after a loss: how far they are restored
 //	/relay/steering/members/balancing          present while automatic balancing is on
 //	/relay/steering/members/rolling            "yes" until a roll ends, and then empty; "lost" if its record was
@@ -14,6 +16,7 @@
 //	/relay/steering/members/fronts/NAME
 //	/relay/steering/members/removed/ADDR       the dead gateway that was removed from there
 //	/relay/steering/members/gone/ADDR/N        incarnation N was removed before a loss: no memory may bring it back
+//	/relay/steering/members/buried/ADDR/N      incarnation N died before a loss: no front may vouch for it
 //	/relay/steering/holdings/ADDR/INCARNATION  their base, written by that incarnation alone
 //	/relay/changes/ADDR/INCARNATION/N          what it has changed since
 //	/relay/steering/claims/ADDR                the claims that its last change added, for the fronts
@@ -21,9 +24,11 @@
 //	/relay/fronts/enrolled/NAME/ADDR           it has had a record in this generation; never deleted
 //	/relay/fronts/progress/NAME                the last barrier that it applied, and the fronts that it cannot hear
 //	/relay/fronts/reports/NAME                 leased: the gates that it finds silent, and for how long
-//	/relay/present/NAME                        leased: the gateway's agent is in touch, or a successor speaks for it
+//	/relay/present/NAME                        leased: the gateway's agent is in touch, or a client has proved that it serves
+//	/relay/hearsay/NAME                        leased: it seems to serve, by a sign that anybody can forge
 //	/relay/succession                          written with every inheritance
-//	/relay/ordered/ADDR                        an operator has asked for a drain since that host last shut down
+//	/relay/stand-in                            and with each that is not just its gateway's own share
+//	/relay/steered/ADDR                        after a loss: the buckets that a front steered to that skipped gateway
 //	/relay/roll/record                         the hook and the gateways of a roll that has not ended
 //	/relay/roll/turns/NAME                     how far that gateway has come
 //	/relay/roll/lock                           who runs it; rewritten every second
@@ -31,9 +36,7 @@
 package store
 
 import (
-	"context"
 	"encoding/json"
-	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
@@ -42,38 +45,43 @@ import (
 const ClientPort = 2379
 
 const (
-	root            = "/relay/"
-	generationKey   = root + "generation"
-	layoutKey       = root + "layout"
-	floorPrefix     = root + "floors/"
-	deadPrefix      = root + "dead/"
-	steeringPrefix  = root + "steering/"
-	membersPrefix   = steeringPrefix + "members/"
-	stageKey        = membersPrefix + "stage"
-	balancingKey    = membersPrefix + "balancing"
-	rollingKey      = membersPrefix + "rolling"
-	versionsPrefix  = membersPrefix + "versions/"
-	gatewaysPrefix  = membersPrefix + "gateways/"
-	frontsPrefix    = membersPrefix + "fronts/"
-	removedPrefix   = membersPrefix + "removed/"
-	gonePrefix      = membersPrefix + "gone/"
-	commitsPrefix   = membersPrefix + "commits/"
-	rollTimeoutKey  = membersPrefix + "roll-timeout"
-	newClaimsPrefix = steeringPrefix + "claims/"
-	basesPrefix     = steeringPrefix + "holdings/"
-	changesPrefix   = root + "changes/"
-	barrierKey      = steeringPrefix + "barrier"
-	enrolledPrefix  = root + "fronts/enrolled/"
-	progressPrefix  = root + "fronts/progress/"
-	reportsPrefix   = root + "fronts/reports/"
-	presentPrefix   = root + "present/"
-	witnessedPrefix = root + "witnessed/"
-	successionKey   = root + "succession"
-	orderedPrefix   = root + "ordered/"
-	rollKey         = root + "roll/record"
-	turnsPrefix     = root + "roll/turns/"
-	rollLockKey     = root + "roll/lock"
-	lockoutPrefix   = root + "roll/lockouts/"
+	root             = "/relay/"
+	generationKey    = root + "generation"
+	layoutKey        = root + "layout"
+	floorPrefix      = root + "floors/"
+	deadPrefix       = root + "dead/"
+	steeringPrefix   = root + "steering/"
+	membersPrefix    = steeringPrefix + "members/"
+	membersStampKey  = membersPrefix + "stamp"
+	steeringStampKey = steeringPrefix + "stamp"
+	stageKey         = membersPrefix + "stage"
+	balancingKey     = membersPrefix + "balancing"
+	rollingKey       = membersPrefix + "rolling"
+	versionsPrefix   = membersPrefix + "versions/"
+	gatewaysPrefix   = membersPrefix + "gateways/"
+	frontsPrefix     = membersPrefix + "fronts/"
+	removedPrefix    = membersPrefix + "removed/"
+	gonePrefix       = membersPrefix + "gone/"
+	buriedPrefix     = membersPrefix + "buried/"
+	commitsPrefix    = membersPrefix + "commits/"
+	rollTimeoutKey   = membersPrefix + "roll-timeout"
+	newClaimsPrefix  = steeringPrefix + "claims/"
+	basesPrefix      = steeringPrefix + "holdings/"
+	changesPrefix    = root + "changes/"
+	barrierKey       = steeringPrefix + "barrier"
+	enrolledPrefix   = root + "fronts/enrolled/"
+	progressPrefix   = root + "fronts/progress/"
+	reportsPrefix    = root + "fronts/reports/"
+	presentPrefix    = root + "present/"
+	hearsayPrefix    = root + "hearsay/"
+	witnessedPrefix  = root + "witnessed/"
+	successionKey    = root + "succession"
+	standInKey       = root + "stand-in"
+	steeredPrefix    = root + "steered/"
+	rollKey          = root + "roll/record"
+	turnsPrefix      = root + "roll/turns/"
+	rollLockKey      = root + "roll/lock"
+	lockoutPrefix    = root + "roll/lockouts/"
 )
 
 // A Store is the fleet's contents of an etcd.
@@ -119,19 +127,4 @@ func batches(ops []clientv3.Op) (all [][]clientv3.Op) {
 		all[len(all)-1] = append(all[len(all)-1], op)
 	}
 	return all
-}
-
-// Retry calls try until it succeeds or ctx ends, and then returns its last error.
-func Retry(ctx context.Context, try func() error) error {
-	for {
-		err := try()
-		if err == nil {
-			return nil
-		}
-		select {
-		case <-ctx.Done():
-			return err
-		case <-time.After(100 * time.Millisecond):
-		}
-	}
 }

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -17,12 +16,13 @@ import (
 // Evidence reads what the fronts report, and whether the agents of the accused are in
 // touch. Every front may ask for as long as a gateway is off, so it says nothing of the others.
 func (s *Store) Evidence(ctx context.Context, accused ...fleet.Gateway) (failover.Evidence, error) {
-	reads := []clientv3.Op{getPrefix(frontsPrefix), getPrefix(reportsPrefix)}
+	reads := []clientv3.Op{getPrefix(frontsPrefix), getPrefix(reportsPrefix), getPrefix(hearsayPrefix)}
 	resp, err := s.txn(ctx, nil, append(reads, getPresence(accused)...)...)
 	if err != nil {
 		return failover.Evidence{}, err
 	}
 	e := failover.Evidence{Generation: string(resp.generation), Revision: resp.Header.Revision, Fronts: map[string]*failover.Report{}}
+	e.Hearsay = names(results(resp, 2), hearsayPrefix)
 	for op := len(reads); op < len(resp.Responses); op++ {
 		e.Present = append(e.Present, names(results(resp, op), presentPrefix)...)
 	}
@@ -84,13 +84,9 @@ func (s *Store) Bypass(ctx context.Context, b failover.Bypass) error {
 }
 
 // DeclareDead is the operator's word that g's host is off. It returns ErrConflict
-// if g's record has changed, or it is [Store.SurelyOn].
+// if g's record has changed, or it is present. Hearsay does not outrank the operator.
 func (s *Store) DeclareDead(ctx context.Context, g fleet.Gateway) error {
-	on, revision, err := s.surelyOn(ctx, g.Name)
-	if err != nil || on {
-		return cmp.Or(err, ErrConflict)
-	}
-	return s.replace(ctx, g, inLife(g, fleet.Dead), unchanged(presentPrefix+g.Name, revision))
+	return s.replace(ctx, g, inLife(g, fleet.Dead), unchanged(presentPrefix+g.Name, 0))
 }
 
 // MarkDyingAgain marks as dying a gateway that was dying or dead in a record that the

@@ -50,7 +50,7 @@ func TestADeathNeedsEvidenceThatStillStands(t *testing.T) {
 	reports := make(chan failover.Report)
 	ctx, stop := context.WithCancel(e.ctx)
 	defer stop()
-	go e.KeepReporting(ctx, "a", reports)
+	go e.KeepReporting(ctx, "a", reports, func(store.Term) {})
 	dying := func(g fleet.Gateway) failover.Verdict {
 		v := failover.Verdict{From: g, To: g}
 		v.To.Life = fleet.Dying

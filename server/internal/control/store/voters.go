@@ -11,10 +11,11 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
-// A Voter is a member of the store that counts towards its majority.
+// A Voter is a member of the store that counts towards its majority, or is about to.
 type Voter struct {
 	Addrs   []netip.Addr // of its host
 	Healthy bool         // it has just served a read, so it is in a majority and has caught up
+	Joining bool         // it has no vote yet
 }
 
 // Voters is all of them.
@@ -43,11 +44,29 @@ func (c *connection) voters(ctx context.Context, healthyMembers func(context.Con
 	}
 	healthy := healthyMembers(ctx)
 	for _, m := range list.Members {
-		if !m.IsLearner {
-			voters = append(voters, Voter{hostsOf(ctx, slices.Concat(m.PeerURLs, m.ClientURLs)), slices.Contains(healthy, m.ID)})
-		}
+		voters = append(voters, Voter{hostsOf(ctx, slices.Concat(m.PeerURLs, m.ClientURLs)), !m.IsLearner && slices.Contains(healthy, m.ID), m.IsLearner})
 	}
 	return voters, nil
+}
+
+// ZonesPrefix and an address make the key of a member's zone. It is outside the fleet's records, so it outlasts their loss.
+const ZonesPrefix = "/relay-store/zones/"
+
+// VotersIn returns the addresses of the members that have said that they are in a zone.
+func (c *connection) VotersIn(ctx context.Context, zone string) (addrs []netip.Addr, err error) {
+	err = c.request(ctx, func(ctx context.Context, member *clientv3.Client) error {
+		resp, err := member.Get(ctx, ZonesPrefix, clientv3.WithPrefix())
+		if err != nil {
+			return err
+		}
+		for _, kv := range resp.Kvs {
+			if addr, _ := netip.ParseAddr(string(kv.Key[len(ZonesPrefix):])); string(kv.Value) == zone {
+				addrs = append(addrs, addr)
+			}
+		}
+		return nil
+	})
+	return addrs, err
 }
 
 func (c *connection) healthyMembers(ctx context.Context) []uint64 {
@@ -78,16 +97,21 @@ func hostsOf(ctx context.Context, urls []string) (addrs []netip.Addr) {
 	return addrs
 }
 
-// At returns the member that runs on a host.
-func (v Voters) At(host netip.Addr) (Voter, bool) {
-	if i := slices.IndexFunc(v, func(m Voter) bool { return slices.Contains(m.Addrs, host) }); i >= 0 {
+func (m Voter) on(host []netip.Addr) bool {
+	return slices.ContainsFunc(host, func(a netip.Addr) bool { return slices.Contains(m.Addrs, a) })
+}
+
+// At returns the member that runs on the host with those addresses.
+func (v Voters) At(host ...netip.Addr) (Voter, bool) {
+	if i := slices.IndexFunc(v, func(m Voter) bool { return m.on(host) }); i >= 0 {
 		return v[i], true
 	}
 	return Voter{}, false
 }
 
 // CanSpare reports whether a majority is healthy without a host.
-func (v Voters) CanSpare(host netip.Addr) bool {
-	others := slices.DeleteFunc(slices.Clone(v), func(m Voter) bool { return !m.Healthy || slices.Contains(m.Addrs, host) })
-	return len(others) > len(v)/2
+func (v Voters) CanSpare(host ...netip.Addr) bool {
+	votes := slices.DeleteFunc(slices.Clone(v), func(m Voter) bool { return m.Joining })
+	others := slices.DeleteFunc(slices.Clone(votes), func(m Voter) bool { return !m.Healthy || m.on(host) })
+	return len(others) > len(votes)/2
 }

@@ -3,15 +3,14 @@ package store
 import (
 	"context"
 	"fmt"
-	"slices"
 
-	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/tidewater/relay/server/internal/core/failover"
 	"github.com/tidewater/relay/server/internal/core/fleet"
 )
 
-// SetWitnessed stores whether a gateway's clients can prove to a successor that it is serving. One of 0.1.0 never says so.
+// SetWitnessed stores whether a gateway's clients can prove to a successor that it is serving.
 func (s *Store) SetWitnessed(ctx context.Context, g fleet.Gateway, can bool) error {
 	op := clientv3.OpDelete(witnessedPrefix + g.Name)
 	if can {
@@ -25,35 +24,31 @@ func isWitnessed(g fleet.Gateway) clientv3.Cmp {
 	return clientv3.Compare(clientv3.Value(witnessedPrefix+g.Name), "=", fmt.Sprint(g.Incarnation))
 }
 
-// LeaveWitnessed is for an agent that stops. Its gate goes on challenging, but the next agent may be of 0.1.0, whose gate does not.
-// So if its word was yes, that now lasts until the gateway's holdings are next written, as they are by every agent that starts.
-func (s *Store) LeaveWitnessed(ctx context.Context, g fleet.Gateway) error {
-	leave := clientv3.OpPut(witnessedPrefix+g.Name, leftWord(g))
-	_, err := s.txn(ctx, nil, clientv3.OpTxn([]clientv3.Cmp{isWitnessed(g)}, []clientv3.Op{leave}, nil))
-	return err
-}
-
-func leftWord(g fleet.Gateway) string { return fmt.Sprint(g.Incarnation, ", until its next agent") }
-
 // Witnessed reads what [Store.SetWitnessed] stored for this incarnation.
 func (s *Store) Witnessed(ctx context.Context, g fleet.Gateway) (bool, error) {
-	resp, err := s.txn(ctx, nil, clientv3.OpGet(witnessedPrefix+g.Name),
-		clientv3.OpGet(baseKey(g.Peer), clientv3.WithKeysOnly()), getPrefix(changesOf(g.Peer), clientv3.WithKeysOnly()))
+	resp, err := s.txn(ctx, nil, clientv3.OpGet(witnessedPrefix+g.Name))
 	if err != nil || len(results(resp, 0)) == 0 {
 		return false, err
 	}
-	word := results(resp, 0)[0]
-	isLater := func(kv *mvccpb.KeyValue) bool { return kv.ModRevision > word.ModRevision }
-	if string(word.Value) == leftWord(g) {
-		return !slices.ContainsFunc(slices.Concat(results(resp, 1), results(resp, 2)), isLater), nil
-	}
-	return string(word.Value) == fmt.Sprint(g.Incarnation), nil
+	return string(results(resp, 0)[0].Value) == fmt.Sprint(g.Incarnation), nil
 }
 
-// SeemsToServe is [Store.SeenServing] on a sign that anybody can forge. That counts only for a gateway that can give no better one.
-func (s *Store) SeemsToServe(ctx context.Context, g fleet.Gateway) error {
-	if witnessed, err := s.Witnessed(ctx, g); witnessed || err != nil {
-		return err
+// SawSign stores for a while what a successor has seen of g. Mere progress counts only for a gateway that can give no better sign.
+func (s *Store) SawSign(ctx context.Context, g fleet.Gateway, sign failover.Sign) error {
+	key := hearsayPrefix + g.Name
+	switch sign {
+	case failover.Proof:
+		key = presentPrefix + g.Name
+	case failover.Progress:
+		if witnessed, err := s.Witnessed(ctx, g); witnessed || err != nil {
+			return err
+		}
 	}
-	return s.putHearsay(ctx, g.Name)
+	return s.request(ctx, func(ctx context.Context, member *clientv3.Client) error {
+		granted, err := member.Grant(ctx, int64(servingTTL.Seconds()))
+		if err == nil {
+			_, err = member.Put(ctx, key, "", clientv3.WithLease(granted.ID))
+		}
+		return err
+	})
 }

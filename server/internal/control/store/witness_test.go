@@ -5,7 +5,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/server/internal/control/store"
 	"github.com/tidewater/relay/server/internal/core/failover"
 )
@@ -16,10 +15,10 @@ func TestASignThatAnybodyCanForgeCountsOnlyForAGatewayWithNoWitness(t *testing.T
 		reboots uint64
 		counts  bool
 	}{
-		"of 0.1.0":               {nil, 0, true},
-		"with a witness":         {[]bool{false, true, true}, 0, false},
-		"whose witnesses left":   {[]bool{true, false}, 0, true},
-		"that booted into 0.1.0": {[]bool{true}, 1, true},
+		"that has not said":     {nil, 0, true},
+		"with a witness":        {[]bool{false, true, true}, 0, false},
+		"whose witnesses left":  {[]bool{true, false}, 0, true},
+		"that has booted since": {[]bool{true}, 1, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			e, gw1, _ := startFleet(t)
@@ -28,51 +27,18 @@ func TestASignThatAnybodyCanForgeCountsOnlyForAGatewayWithNoWitness(t *testing.T
 				e.check(e.SetWitnessed(e.ctx, g, can))
 			}
 			g.Incarnation += c.reboots
-			e.check(e.SeemsToServe(e.ctx, g))
+			e.check(e.SawSign(e.ctx, g, failover.Progress))
 			evidence, err := e.Evidence(e.ctx, g)
-			if e.check(err); slices.Contains(evidence.Present, g.Name) != c.counts {
-				t.Errorf("present are %v", evidence.Present)
+			if e.check(err); slices.Contains(evidence.Hearsay, g.Name) != c.counts || len(evidence.Present) > 0 {
+				t.Errorf("the evidence is %+v", evidence)
 			}
 		})
 	}
 }
 
-func TestTheWordOfAStoppedAgentLastsUntilTheNextHasStarted(t *testing.T) {
-	e, gw1, gw2 := startFleet(t)
-	expect := func(r *store.Registration, when string, want bool) {
-		t.Helper()
-		got, err := e.Witnessed(e.ctx, r.Gateway)
-		if e.check(err); got != want {
-			t.Errorf("%s, %s has a witness: %v", when, r.Gateway.Name, got)
-		}
-	}
-	e.check(e.SetWitnessed(e.ctx, gw1.Gateway, true))
-	e.check(e.LeaveWitnessed(e.ctx, gw1.Gateway))
-	e.check(e.LeaveWitnessed(e.ctx, gw2.Gateway))
-	e.check(e.publish(gw2, gw2.Holdings))
-	expect(gw1, "with its agent stopped", true)
-	expect(gw2, "though it never had", false)
-	next := e.join(joinRequest(1, 7))
-	e.check(e.publish(next, next.Holdings))
-	expect(gw1, "under an agent that says nothing", false)
-	e.check(e.SetWitnessed(e.ctx, gw1.Gateway, true))
-	e.check(e.publish(next, next.Holdings))
-	expect(gw1, "under one that says so", true)
-}
-
-func TestAStrangerCannotSpeakForAGatewayWithNoWitness(t *testing.T) {
-	e, gw1, _ := startFleet(t)
-	bug := testkit.KnownBug(t, "S12b")
-	e.check(e.SeemsToServe(e.ctx, gw1.Gateway))
-	evidence, err := e.Evidence(e.ctx, gw1.Gateway)
-	if e.check(err); len(evidence.Present) > 0 {
-		bug.Errorf("acknowledgements that anybody can send keep it from being declared dead")
-	}
-}
-
 func TestTheOperatorsWordOutranksOnlyASignThatAnybodyCanForge(t *testing.T) {
 	e, gw1, gw2 := startFleet(t)
-	e.check(e.SeemsToServe(e.ctx, gw1.Gateway))
+	e.check(e.SawSign(e.ctx, gw1.Gateway, failover.Progress))
 	e.check(e.DeclareDead(e.ctx, gw1.Gateway))
 
 	agent, stop := context.WithCancel(e.ctx)
@@ -80,7 +46,7 @@ func TestTheOperatorsWordOutranksOnlyASignThatAnybodyCanForge(t *testing.T) {
 	go e.StayPresent(agent, gw2.Gateway.Name)
 	e.awaitEvidence(gw2.Gateway, func(now failover.Evidence) bool { return len(now.Present) > 0 })
 	for range 2 {
-		e.check(e.SeemsToServe(e.ctx, gw2.Gateway))
+		e.check(e.SawSign(e.ctx, gw2.Gateway, failover.Progress))
 		e.expect(e.DeclareDead(e.ctx, gw2.Gateway), store.ErrConflict)
 	}
 
@@ -88,10 +54,21 @@ func TestTheOperatorsWordOutranksOnlyASignThatAnybodyCanForge(t *testing.T) {
 	stop()
 	e.eventually(func() error {
 		now, err := e.Evidence(e.ctx, gw2.Gateway)
-		if e.check(err); len(now.Present) == 0 {
+		if e.check(err); len(now.Present)+len(now.Hearsay) == 0 {
 			t.Fatal("nothing speaks for it")
 		}
-		e.check(e.SeemsToServe(e.ctx, gw2.Gateway))
+		e.check(e.SawSign(e.ctx, gw2.Gateway, failover.Progress))
 		return e.DeclareDead(e.ctx, gw2.Gateway)
 	})
+}
+
+// Its witnesses may turn out to report no duplicates, and then a proof takes longer than a short grace period.
+func TestASeemingAnswerCountsThoughTheGatewayHasWitnesses(t *testing.T) {
+	e, gw1, _ := startFleet(t)
+	e.check(e.SetWitnessed(e.ctx, gw1.Gateway, true))
+	e.check(e.SawSign(e.ctx, gw1.Gateway, failover.Answered))
+	evidence, err := e.Evidence(e.ctx, gw1.Gateway)
+	if e.check(err); len(evidence.Hearsay) != 1 || len(evidence.Present) > 0 {
+		t.Errorf("the evidence is %+v", evidence)
+	}
 }

@@ -1,9 +1,11 @@
 package wire
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/tidewater/relay/server/internal/core/handoff"
@@ -42,7 +44,7 @@ func DecodeMessage(env *Envelope, buckets uint32) (handoff.Message, error) {
 			Demand: each(b.Offer.GetDemand(), d.demand), Services: each(b.Offer.GetServices(), d.demand),
 		}
 	case *Envelope_Admit:
-		m.Body = handoff.Admit{Handoff: handoff.ID(b.Admit), Floor: d.epoch(env.GetFloor()), Extra: time.Duration(env.GetExtraNs())}
+		m.Body = handoff.Admit{Handoff: handoff.ID(b.Admit), Floor: d.epoch(env.GetFloor()), Extra: time.Duration(env.GetExtraNs()), Room: int(env.GetRoom())}
 	case *Envelope_Refuse:
 		m.Body = d.refuse(b.Refuse)
 	case *Envelope_Prepare:
@@ -60,9 +62,15 @@ func DecodeMessage(env *Envelope, buckets uint32) (handoff.Message, error) {
 	case *Envelope_Recall:
 		m.Body = handoff.Recall{Claim: d.claim("recall", b.Recall)}
 	case *Envelope_List:
-		m.Body = handoff.List{Claim: d.claim("request for a list", b.List.GetClaim()), Superseded: each(b.List.GetSuperseded(), d.flow)}
+		m.Body = handoff.List{
+			Claim:      d.claim("request for a list", b.List.GetClaim()),
+			Superseded: each(b.List.GetSuperseded(), d.flow), Rivals: each(b.List.GetRivals(), d.flow),
+		}
 	case *Envelope_Held:
-		m.Body = handoff.Held{Claim: d.claim("list", b.Held.GetClaim()), Flows: each(b.Held.GetFlows(), d.heldFlow), Reclaim: b.Held.GetReclaim()}
+		m.Body = handoff.Held{
+			Claim: d.claim("list", b.Held.GetClaim()), Reclaim: b.Held.GetReclaim(),
+			Flows: each(b.Held.GetFlows(), d.heldFlow), Ended: each(b.Held.GetEnded(), d.ended),
+		}
 	default:
 		d.check(false, "it has no body that this version knows")
 	}
@@ -74,7 +82,6 @@ func DecodeHoldings(in *Holdings, buckets uint32) (steering.Holdings, error) {
 	d := &decoder{buckets: buckets}
 	h := steering.Holdings{Owner: d.peer(in.GetOwner()), Claims: d.claims(in.GetClaims()), Expected: d.claims(in.GetExpected())}
 	h.Inherited, h.CommittedAt = d.claims(in.GetInherited()), in.GetCommittedAt()
-	h.KnowsCommits = in.GetKnowsCommits()
 	h.Commits = each(in.GetCommits(), func(c *StoredCommit) steering.Commit {
 		return steering.Commit{Target: d.peer(c.GetTarget()), ID: c.GetId()}
 	})
@@ -90,27 +97,52 @@ func DecodeHoldings(in *Holdings, buckets uint32) (steering.Holdings, error) {
 	return h, d.result("holdings")
 }
 
+func (d *decoder) conn(in *Conn) handoff.Conn {
+	const size = len(steering.FlowKey{})
+	flows := in.GetFlows()
+	if d.check(len(flows) >= size && len(flows) <= (1+handoff.MaxLegs)*size, "a flow of %d bytes", len(flows)); d.err != nil {
+		return handoff.Conn{}
+	}
+	c := handoff.Conn{Flow: d.flow(flows[:size]), Epoch: steering.Epoch(in.GetEpoch()), Snapshot: in.GetSnapshot()}
+	for leg := range slices.Chunk(flows[size:], size) {
+		c.Legs = append(c.Legs, d.flow(leg))
+	}
+	d.check(c.Service.UnmarshalText([]byte(in.GetService())) == nil, "a service that is no address and port")
+	return c
+}
+
 func (d *decoder) prepare(p *Prepare) handoff.Prepare {
 	return handoff.Prepare{
 		Waited: d.duration(p.GetWaitedNs()),
-		Conns: each(p.GetConns(), func(c *Conn) handoff.Conn {
-			return handoff.Conn{Flow: d.flow(c.GetFlow()), Epoch: steering.Epoch(c.GetEpoch()), Age: d.age(c.GetAgeNs()), Snapshot: c.GetSnapshot()}
-		}),
+		Conns:  each(p.GetConns(), d.conn),
 		Stragglers: each(p.GetStragglers(), func(s *Straggler) handoff.Straggler {
 			return handoff.Straggler{Flow: d.flow(s.GetFlow()), Epoch: steering.Epoch(s.GetEpoch()), Holder: d.addr(s.GetHolder())}
 		}),
 		Quiet: each(p.GetQuiet(), func(q *Quiet) handoff.Quiet {
 			return handoff.Quiet{Bucket: d.bucket(q.GetBucket()), Holders: each(q.GetHolders(), d.peer)}
 		}),
-		Ended: each(p.GetEnded(), func(e *Ended) handoff.Ended {
-			return handoff.Ended{Flow: d.flow(e.GetFlow()), For: d.duration(e.GetForNs()), Age: d.age(e.GetAgeNs()), AfterFIN: e.GetAfterFin(), Clock: e.GetClock()}
-		}),
+		Ended: each(p.GetEnded(), d.ended), Earlier: each(p.GetEarlier(), d.ended), Openings: each(p.GetOpenings(), d.opening),
 	}
+}
+
+func (d *decoder) opening(in *Opening) steering.Opening {
+	o := steering.Opening{Flow: d.flow(in.GetFlow())}
+	_, err := binary.Decode(in.GetTerms(), binary.BigEndian, &o.Terms)
+	d.check(err == nil && o.Sent <= 0 && o.Sent > -time.Hour, "a handshake that is cut short, or of an impossible age")
+	return o
+}
+
+func (d *decoder) ended(e *Ended) handoff.Ended {
+	last := steering.LastAck{Seq: e.GetSeq(), Ack: e.GetAck(), Clock: e.GetClock()}
+	return handoff.Ended{Flow: d.flow(e.GetFlow()), For: d.duration(e.GetForNs()), LastAck: last}
 }
 
 func (d *decoder) heldFlow(h *HeldFlow) handoff.HeldFlow {
 	d.check(h.GetState() <= uint32(handoff.TimeWait), "a socket in state %d", h.GetState())
-	return handoff.HeldFlow{Flow: d.flow(h.GetFlow()), State: handoff.KernelState(h.GetState()), Age: d.age(h.GetAgeNs())}
+	return handoff.HeldFlow{
+		Flow: d.flow(h.GetFlow()), State: handoff.KernelState(h.GetState()), Age: d.age(h.GetAgeNs()),
+		Hearing: handoff.Hearing(h.GetHearing()), Oldest: h.GetOldest(),
+	}
 }
 
 func (d *decoder) age(ns int64) time.Duration {

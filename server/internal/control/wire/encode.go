@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"github.com/tidewater/relay/server/internal/core/handoff"
@@ -18,6 +19,7 @@ func EncodeMessage(m handoff.Message) *Envelope {
 		}}
 	case handoff.Admit:
 		env.Body, env.Floor, env.ExtraNs = &Envelope_Admit{uint64(b.Handoff)}, uint32(b.Floor), int64(b.Extra)
+		env.Room = uint32(b.Room)
 	case handoff.Refuse:
 		env.Body = &Envelope_Refuse{&Refuse{Reason: EncodeReason(b.Reason), Owner: b.Owner.AsSlice(), Epoch: uint32(b.Epoch), Disowned: b.Disowned}}
 	case handoff.Prepare:
@@ -37,9 +39,13 @@ func EncodeMessage(m handoff.Message) *Envelope {
 	case handoff.Recall:
 		env.Body = &Envelope_Recall{encodeClaims([]steering.Claim{b.Claim})}
 	case handoff.List:
-		env.Body = &Envelope_List{&List{Claim: encodeClaims([]steering.Claim{b.Claim}), Superseded: each(b.Superseded, encodeFlow)}}
+		env.Body = &Envelope_List{&List{
+			Claim: encodeClaims([]steering.Claim{b.Claim}), Superseded: each(b.Superseded, encodeFlow), Rivals: each(b.Rivals, encodeFlow),
+		}}
 	case handoff.Held:
-		env.Body = &Envelope_Held{&Held{Claim: encodeClaims([]steering.Claim{b.Claim}), Reclaim: b.Reclaim, Flows: each(b.Flows, encodeHeldFlow)}}
+		env.Body = &Envelope_Held{&Held{
+			Claim: encodeClaims([]steering.Claim{b.Claim}), Reclaim: b.Reclaim, Flows: each(b.Flows, encodeHeldFlow), Ended: each(b.Ended, encodeEnded),
+		}}
 	}
 	return env
 }
@@ -49,31 +55,47 @@ func encodeDemand(d handoff.Demand) *Demand {
 }
 
 func encodeHeldFlow(h handoff.HeldFlow) *HeldFlow {
-	return &HeldFlow{Flow: encodeFlow(h.Flow), State: uint32(h.State), AgeNs: int64(h.Age)}
+	return &HeldFlow{Flow: encodeFlow(h.Flow), State: uint32(h.State), AgeNs: int64(h.Age), Hearing: uint32(h.Hearing), Oldest: h.Oldest}
+}
+
+func encodeConn(c handoff.Conn) *Conn {
+	out := &Conn{Flows: encodeFlow(c.Flow), Epoch: uint32(c.Epoch), Snapshot: c.Snapshot}
+	for _, leg := range c.Legs {
+		out.Flows = append(out.Flows, encodeFlow(leg)...)
+	}
+	if c.Service.IsValid() {
+		out.Service = c.Service.String()
+	}
+	return out
 }
 
 func encodePrepare(p handoff.Prepare) *Prepare {
 	return &Prepare{
 		WaitedNs: int64(p.Waited),
-		Conns: each(p.Conns, func(c handoff.Conn) *Conn {
-			return &Conn{Flow: encodeFlow(c.Flow), Epoch: uint32(c.Epoch), AgeNs: int64(c.Age), Snapshot: c.Snapshot}
-		}),
+		Conns:    each(p.Conns, encodeConn),
 		Stragglers: each(p.Stragglers, func(s handoff.Straggler) *Straggler {
 			return &Straggler{Flow: encodeFlow(s.Flow), Epoch: uint32(s.Epoch), Holder: s.Holder.AsSlice()}
 		}),
 		Quiet: each(p.Quiet, func(q handoff.Quiet) *Quiet {
 			return &Quiet{Bucket: uint32(q.Bucket), Holders: each(q.Holders, EncodePeer)}
 		}),
-		Ended: each(p.Ended, func(e handoff.Ended) *Ended {
-			return &Ended{Flow: encodeFlow(e.Flow), ForNs: int64(e.For), AgeNs: int64(e.Age), AfterFin: e.AfterFIN, Clock: e.Clock}
-		}),
+		Ended: each(p.Ended, encodeEnded), Earlier: each(p.Earlier, encodeEnded), Openings: each(p.Openings, encodeOpening),
 	}
+}
+
+func encodeOpening(o steering.Opening) *Opening {
+	terms, _ := binary.Append(nil, binary.BigEndian, o.Terms) // every field has a fixed size
+	return &Opening{Flow: encodeFlow(o.Flow), Terms: terms}
+}
+
+func encodeEnded(e handoff.Ended) *Ended {
+	return &Ended{Flow: encodeFlow(e.Flow), ForNs: int64(e.For), Seq: e.Seq, Ack: e.Ack, Clock: e.Clock}
 }
 
 // EncodeHoldings is the inverse of [DecodeHoldings], but for the order of intents.
 func EncodeHoldings(h steering.Holdings) *Holdings {
 	out := &Holdings{Owner: EncodePeer(h.Owner), Claims: encodeClaims(h.Claims), Expected: encodeClaims(h.Expected), CommittedAt: h.CommittedAt}
-	out.Inherited, out.KnowsCommits = encodeClaims(h.Inherited), h.KnowsCommits
+	out.Inherited, out.KnowsCommits = encodeClaims(h.Inherited), true
 	out.Commits = each(h.Commits, func(c steering.Commit) *StoredCommit { return &StoredCommit{Target: EncodePeer(c.Target), Id: c.ID} })
 	for _, b := range h.WithStragglers {
 		out.WithStragglers = append(out.WithStragglers, uint32(b))

@@ -4,7 +4,6 @@ import (
 	"math"
 
 	"github.com/tidewater/relay/server/internal/core/handoff"
-	"github.com/tidewater/relay/server/internal/core/reason"
 )
 
 // EncodeProbe is the inverse of [DecodeProbe].
@@ -24,16 +23,11 @@ func EncodeFitness(f handoff.Fitness) *Fitness {
 	return &Fitness{Trouble: EncodeReason(f.Trouble), Unfit: f.Unfit, Room: uint32(min(f.Room, math.MaxInt32)), Checking: f.Checking, Unserved: uint32(f.Unserved)}
 }
 
-// DecodeFitness takes an agent that is too old to say for fit, with room enough, if it has any worker.
+// DecodeFitness reads the answer to a probe.
 func DecodeFitness(s *GatewayStatus) handoff.Fitness {
 	f := s.GetFitness()
-	if f == nil && s.GetListeners() == 0 {
-		return handoff.Fitness{Trouble: reason.NoWorker.Because("it has no worker")}
-	} else if f == nil {
-		return handoff.Fitness{Room: math.MaxInt32}
-	}
 	return handoff.Fitness{
-		Trouble: DecodeReason(f.Trouble), Unfit: f.Unfit, Checking: f.Checking,
-		Room: int(min(f.Room, math.MaxInt32)), Unserved: int(min(f.Unserved, math.MaxUint16)),
+		Trouble: DecodeReason(f.GetTrouble()), Unfit: f.GetUnfit(), Checking: f.GetChecking(),
+		Room: int(min(f.GetRoom(), math.MaxInt32)), Unserved: int(min(f.GetUnserved(), math.MaxUint16)),
 	}
 }

@@ -9,6 +9,7 @@
 package wire
 
 import (
+	workerlink "github.com/tidewater/relay/internal/workerlink"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -47,6 +48,8 @@ const (
 	Reason_HANDSHAKE           Reason_Code = 18
 	Reason_CLOSED              Reason_Code = 19
 	Reason_LOCKED_OUT          Reason_Code = 20
+	Reason_MOVING              Reason_Code = 21
+	Reason_NO_ADDRESS          Reason_Code = 22
 )
 
 // Enum value maps for Reason_Code.
@@ -73,6 +76,8 @@ var (
 		18: "HANDSHAKE",
 		19: "CLOSED",
 		20: "LOCKED_OUT",
+		21: "MOVING",
+		22: "NO_ADDRESS",
 	}
 	Reason_Code_value = map[string]int32{
 		"NONE":                0,
@@ -96,6 +101,8 @@ var (
 		"HANDSHAKE":           18,
 		"CLOSED":              19,
 		"LOCKED_OUT":          20,
+		"MOVING":              21,
+		"NO_ADDRESS":          22,
 	}
 )
 
@@ -178,7 +185,7 @@ func (x Progress_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Progress_Phase.Descriptor instead.
 func (Progress_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{15, 0}
+	return file_relay_proto_rawDescGZIP(), []int{16, 0}
 }
 
 type Empty struct {
@@ -278,14 +285,16 @@ type FrontStatus struct {
 	Loaded       bool                   `protobuf:"varint,4,opt,name=loaded,proto3" json:"loaded,omitempty"`               // it has its table, and the gates accept its packets
 	Boot         string                 `protobuf:"bytes,5,opt,name=boot,proto3" json:"boot,omitempty"`                    // the kernel's boot ID
 	// A routing.View.
-	HasStore      bool   `protobuf:"varint,6,opt,name=has_store,json=hasStore,proto3" json:"has_store,omitempty"`
-	Generation    string `protobuf:"bytes,7,opt,name=generation,proto3" json:"generation,omitempty"`
-	Changed       int64  `protobuf:"varint,8,opt,name=changed,proto3" json:"changed,omitempty"`
-	Gates         uint32 `protobuf:"varint,9,opt,name=gates,proto3" json:"gates,omitempty"`
-	UnheardGates  uint32 `protobuf:"varint,10,opt,name=unheard_gates,json=unheardGates,proto3" json:"unheard_gates,omitempty"`
-	Master        bool   `protobuf:"varint,11,opt,name=master,proto3" json:"master,omitempty"`                  // keepalived has put a VIP on its link
-	ClockNs       int64  `protobuf:"varint,15,opt,name=clock_ns,json=clockNs,proto3" json:"clock_ns,omitempty"` // since 1970
-	Build         *Build `protobuf:"bytes,30,opt,name=build,proto3" json:"build,omitempty"`
+	HasStore      bool     `protobuf:"varint,6,opt,name=has_store,json=hasStore,proto3" json:"has_store,omitempty"`
+	Generation    string   `protobuf:"bytes,7,opt,name=generation,proto3" json:"generation,omitempty"`
+	Changed       int64    `protobuf:"varint,8,opt,name=changed,proto3" json:"changed,omitempty"`
+	Gates         uint32   `protobuf:"varint,9,opt,name=gates,proto3" json:"gates,omitempty"`
+	UnheardGates  uint32   `protobuf:"varint,10,opt,name=unheard_gates,json=unheardGates,proto3" json:"unheard_gates,omitempty"`
+	UnheardNames  []string `protobuf:"bytes,17,rep,name=unheard_names,json=unheardNames,proto3" json:"unheard_names,omitempty"`
+	Unconfirmed   []string `protobuf:"bytes,16,rep,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`         // the gateways that may have clients, and have not said that they accept its packets
+	Master        bool     `protobuf:"varint,11,opt,name=master,proto3" json:"master,omitempty"`                  // keepalived has put a VIP on its link
+	ClockNs       int64    `protobuf:"varint,15,opt,name=clock_ns,json=clockNs,proto3" json:"clock_ns,omitempty"` // since 1970
+	Build         *Build   `protobuf:"bytes,30,opt,name=build,proto3" json:"build,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -388,6 +397,20 @@ func (x *FrontStatus) GetUnheardGates() uint32 {
 		return x.UnheardGates
 	}
 	return 0
+}
+
+func (x *FrontStatus) GetUnheardNames() []string {
+	if x != nil {
+		return x.UnheardNames
+	}
+	return nil
+}
+
+func (x *FrontStatus) GetUnconfirmed() []string {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return nil
 }
 
 func (x *FrontStatus) GetMaster() bool {
@@ -715,6 +738,8 @@ type GatewayStatus struct {
 	ClockNs              int64                  `protobuf:"varint,15,opt,name=clock_ns,json=clockNs,proto3" json:"clock_ns,omitempty"`                                                       // since 1970
 	Boot                 string                 `protobuf:"bytes,16,opt,name=boot,proto3" json:"boot,omitempty"`                                                                             // changes only when the host boots, unlike the incarnation
 	UnreachableNeighbour string                 `protobuf:"bytes,20,opt,name=unreachable_neighbour,json=unreachableNeighbour,proto3" json:"unreachable_neighbour,omitempty"`                 // the gateway whose agent it calls now and then, if that did not answer
+	Unattended           uint32                 `protobuf:"varint,21,opt,name=unattended,proto3" json:"unattended,omitempty"`                                                                // sockets that no worker answers for, which are not among the connections
+	DrainTrouble         string                 `protobuf:"bytes,22,opt,name=drain_trouble,json=drainTrouble,proto3" json:"drain_trouble,omitempty"`                                         // why it is still draining
 	Build                *Build                 `protobuf:"bytes,30,opt,name=build,proto3" json:"build,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
@@ -855,6 +880,20 @@ func (x *GatewayStatus) GetUnreachableNeighbour() string {
 	return ""
 }
 
+func (x *GatewayStatus) GetUnattended() uint32 {
+	if x != nil {
+		return x.Unattended
+	}
+	return 0
+}
+
+func (x *GatewayStatus) GetDrainTrouble() string {
+	if x != nil {
+		return x.DrainTrouble
+	}
+	return ""
+}
+
 func (x *GatewayStatus) GetBuild() *Build {
 	if x != nil {
 		return x.Build
@@ -863,12 +902,15 @@ func (x *GatewayStatus) GetBuild() *Build {
 }
 
 type DrainRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	WithinNs      int64                  `protobuf:"varint,1,opt,name=within_ns,json=withinNs,proto3" json:"within_ns,omitempty"`
-	To            []string               `protobuf:"bytes,2,rep,name=to,proto3" json:"to,omitempty"`                                 // the only targets; none means any
-	GoingDown     bool                   `protobuf:"varint,3,opt,name=going_down,json=goingDown,proto3" json:"going_down,omitempty"` // the host will go whatever comes of it
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	WithinNs       int64                  `protobuf:"varint,1,opt,name=within_ns,json=withinNs,proto3" json:"within_ns,omitempty"`
+	To             []string               `protobuf:"bytes,2,rep,name=to,proto3" json:"to,omitempty"`                                    // the only targets; none means any
+	GoingDown      bool                   `protobuf:"varint,3,opt,name=going_down,json=goingDown,proto3" json:"going_down,omitempty"`    // the host will go whatever comes of it
+	DeadlineNs     int64                  `protobuf:"varint,4,opt,name=deadline_ns,json=deadlineNs,proto3" json:"deadline_ns,omitempty"` // from now; it sets no pace
+	EvictPerSecond uint32                 `protobuf:"varint,5,opt,name=evict_per_second,json=evictPerSecond,proto3" json:"evict_per_second,omitempty"`
+	With           []string               `protobuf:"bytes,6,rep,name=with,proto3" json:"with,omitempty"` // the gateways that are drained together
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DrainRequest) Reset() {
@@ -920,6 +962,27 @@ func (x *DrainRequest) GetGoingDown() bool {
 		return x.GoingDown
 	}
 	return false
+}
+
+func (x *DrainRequest) GetDeadlineNs() int64 {
+	if x != nil {
+		return x.DeadlineNs
+	}
+	return 0
+}
+
+func (x *DrainRequest) GetEvictPerSecond() uint32 {
+	if x != nil {
+		return x.EvictPerSecond
+	}
+	return 0
+}
+
+func (x *DrainRequest) GetWith() []string {
+	if x != nil {
+		return x.With
+	}
+	return nil
 }
 
 type DryRunReport struct {
@@ -1094,6 +1157,50 @@ func (x *WhereRequest) GetService() string {
 	return ""
 }
 
+type Flows struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Flows         []*WhereRequest        `protobuf:"bytes,1,rep,name=flows,proto3" json:"flows,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Flows) Reset() {
+	*x = Flows{}
+	mi := &file_relay_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Flows) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Flows) ProtoMessage() {}
+
+func (x *Flows) ProtoReflect() protoreflect.Message {
+	mi := &file_relay_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Flows.ProtoReflect.Descriptor instead.
+func (*Flows) Descriptor() ([]byte, []int) {
+	return file_relay_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Flows) GetFlows() []*WhereRequest {
+	if x != nil {
+		return x.Flows
+	}
+	return nil
+}
+
 type FlowState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	OwnsBucket    bool                   `protobuf:"varint,1,opt,name=owns_bucket,json=ownsBucket,proto3" json:"owns_bucket,omitempty"`
@@ -1110,7 +1217,7 @@ type FlowState struct {
 
 func (x *FlowState) Reset() {
 	*x = FlowState{}
-	mi := &file_relay_proto_msgTypes[13]
+	mi := &file_relay_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1122,7 +1229,7 @@ func (x *FlowState) String() string {
 func (*FlowState) ProtoMessage() {}
 
 func (x *FlowState) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[13]
+	mi := &file_relay_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1135,7 +1242,7 @@ func (x *FlowState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlowState.ProtoReflect.Descriptor instead.
 func (*FlowState) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{13}
+	return file_relay_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FlowState) GetOwnsBucket() bool {
@@ -1204,7 +1311,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_relay_proto_msgTypes[14]
+	mi := &file_relay_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1216,7 +1323,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[14]
+	mi := &file_relay_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1229,7 +1336,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{14}
+	return file_relay_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MoveRequest) GetTo() string {
@@ -1257,13 +1364,15 @@ type Progress struct {
 	WaitingFor    []*Reason              `protobuf:"bytes,7,rep,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
 	PassedOver    []*Reason              `protobuf:"bytes,8,rep,name=passed_over,json=passedOver,proto3" json:"passed_over,omitempty"` // why gateways that are serving get nothing
 	Ended         uint32                 `protobuf:"varint,15,opt,name=ended,proto3" json:"ended,omitempty"`
+	Handshakes    uint32                 `protobuf:"varint,16,opt,name=handshakes,proto3" json:"handshakes,omitempty"`
+	Evicted       uint32                 `protobuf:"varint,17,opt,name=evicted,proto3" json:"evicted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_relay_proto_msgTypes[15]
+	mi := &file_relay_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1275,7 +1384,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[15]
+	mi := &file_relay_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1288,7 +1397,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{15}
+	return file_relay_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Progress) GetPhase() Progress_Phase {
@@ -1354,6 +1463,20 @@ func (x *Progress) GetEnded() uint32 {
 	return 0
 }
 
+func (x *Progress) GetHandshakes() uint32 {
+	if x != nil {
+		return x.Handshakes
+	}
+	return 0
+}
+
+func (x *Progress) GetEvicted() uint32 {
+	if x != nil {
+		return x.Evicted
+	}
+	return 0
+}
+
 type Envelope struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	From  *Peer                  `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
@@ -1375,13 +1498,14 @@ type Envelope struct {
 	Body          isEnvelope_Body `protobuf_oneof:"body"`
 	Floor         uint32          `protobuf:"varint,22,opt,name=floor,proto3" json:"floor,omitempty"`                    // with admit
 	ExtraNs       int64           `protobuf:"varint,30,opt,name=extra_ns,json=extraNs,proto3" json:"extra_ns,omitempty"` // with admit
+	Room          uint32          `protobuf:"varint,31,opt,name=room,proto3" json:"room,omitempty"`                      // with admit
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Envelope) Reset() {
 	*x = Envelope{}
-	mi := &file_relay_proto_msgTypes[16]
+	mi := &file_relay_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1393,7 +1517,7 @@ func (x *Envelope) String() string {
 func (*Envelope) ProtoMessage() {}
 
 func (x *Envelope) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[16]
+	mi := &file_relay_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1406,7 +1530,7 @@ func (x *Envelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
 func (*Envelope) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{16}
+	return file_relay_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Envelope) GetFrom() *Peer {
@@ -1550,6 +1674,13 @@ func (x *Envelope) GetExtraNs() int64 {
 	return 0
 }
 
+func (x *Envelope) GetRoom() uint32 {
+	if x != nil {
+		return x.Room
+	}
+	return 0
+}
+
 type isEnvelope_Body interface {
 	isEnvelope_Body()
 }
@@ -1630,7 +1761,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_relay_proto_msgTypes[17]
+	mi := &file_relay_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1642,7 +1773,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[17]
+	mi := &file_relay_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1655,7 +1786,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{17}
+	return file_relay_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Peer) GetAddr() []byte {
@@ -1683,7 +1814,7 @@ type Claims struct {
 
 func (x *Claims) Reset() {
 	*x = Claims{}
-	mi := &file_relay_proto_msgTypes[18]
+	mi := &file_relay_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1695,7 +1826,7 @@ func (x *Claims) String() string {
 func (*Claims) ProtoMessage() {}
 
 func (x *Claims) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[18]
+	mi := &file_relay_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1708,7 +1839,7 @@ func (x *Claims) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claims.ProtoReflect.Descriptor instead.
 func (*Claims) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{18}
+	return file_relay_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Claims) GetBuckets() []uint32 {
@@ -1738,7 +1869,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_relay_proto_msgTypes[19]
+	mi := &file_relay_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1750,7 +1881,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[19]
+	mi := &file_relay_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1763,7 +1894,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{19}
+	return file_relay_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Offer) GetClaims() *Claims {
@@ -1813,7 +1944,7 @@ type Demand struct {
 
 func (x *Demand) Reset() {
 	*x = Demand{}
-	mi := &file_relay_proto_msgTypes[20]
+	mi := &file_relay_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1825,7 +1956,7 @@ func (x *Demand) String() string {
 func (*Demand) ProtoMessage() {}
 
 func (x *Demand) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[20]
+	mi := &file_relay_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1838,7 +1969,7 @@ func (x *Demand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Demand.ProtoReflect.Descriptor instead.
 func (*Demand) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{20}
+	return file_relay_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Demand) GetPort() uint32 {
@@ -1881,7 +2012,7 @@ type Refuse struct {
 
 func (x *Refuse) Reset() {
 	*x = Refuse{}
-	mi := &file_relay_proto_msgTypes[21]
+	mi := &file_relay_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1893,7 +2024,7 @@ func (x *Refuse) String() string {
 func (*Refuse) ProtoMessage() {}
 
 func (x *Refuse) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[21]
+	mi := &file_relay_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1906,7 +2037,7 @@ func (x *Refuse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refuse.ProtoReflect.Descriptor instead.
 func (*Refuse) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{21}
+	return file_relay_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Refuse) GetReason() *Reason {
@@ -1944,13 +2075,15 @@ type Prepare struct {
 	Ended         []*Ended               `protobuf:"bytes,3,rep,name=ended,proto3" json:"ended,omitempty"`
 	WaitedNs      int64                  `protobuf:"varint,4,opt,name=waited_ns,json=waitedNs,proto3" json:"waited_ns,omitempty"`
 	Quiet         []*Quiet               `protobuf:"bytes,5,rep,name=quiet,proto3" json:"quiet,omitempty"`
+	Earlier       []*Ended               `protobuf:"bytes,6,rep,name=earlier,proto3" json:"earlier,omitempty"`
+	Openings      []*Opening             `protobuf:"bytes,7,rep,name=openings,proto3" json:"openings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_relay_proto_msgTypes[22]
+	mi := &file_relay_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1962,7 +2095,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[22]
+	mi := &file_relay_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1975,7 +2108,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{22}
+	return file_relay_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Prepare) GetConns() []*Conn {
@@ -2013,19 +2146,86 @@ func (x *Prepare) GetQuiet() []*Quiet {
 	return nil
 }
 
-type Conn struct {
+func (x *Prepare) GetEarlier() []*Ended {
+	if x != nil {
+		return x.Earlier
+	}
+	return nil
+}
+
+func (x *Prepare) GetOpenings() []*Opening {
+	if x != nil {
+		return x.Openings
+	}
+	return nil
+}
+
+type Opening struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Flow          []byte                 `protobuf:"bytes,1,opt,name=flow,proto3" json:"flow,omitempty"`
-	Epoch         uint32                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Snapshot      []byte                 `protobuf:"bytes,3,opt,name=snapshot,proto3" json:"snapshot,omitempty"` // a Frozen
-	AgeNs         int64                  `protobuf:"varint,4,opt,name=age_ns,json=ageNs,proto3" json:"age_ns,omitempty"`
+	Terms         []byte                 `protobuf:"bytes,2,opt,name=terms,proto3" json:"terms,omitempty"` // steering.Terms, each field in turn, big-endian
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Opening) Reset() {
+	*x = Opening{}
+	mi := &file_relay_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Opening) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Opening) ProtoMessage() {}
+
+func (x *Opening) ProtoReflect() protoreflect.Message {
+	mi := &file_relay_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Opening.ProtoReflect.Descriptor instead.
+func (*Opening) Descriptor() ([]byte, []int) {
+	return file_relay_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *Opening) GetFlow() []byte {
+	if x != nil {
+		return x.Flow
+	}
+	return nil
+}
+
+func (x *Opening) GetTerms() []byte {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
+type Conn struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Those of the whole group, end to end. An agent that knows no groups finds more than one malformed, and so takes no part of one.
+	Flows         []byte `protobuf:"bytes,1,opt,name=flows,proto3" json:"flows,omitempty"`
+	Epoch         uint32 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Snapshot      []byte `protobuf:"bytes,3,opt,name=snapshot,proto3" json:"snapshot,omitempty"` // a Frozen
+	Service       string `protobuf:"bytes,5,opt,name=service,proto3" json:"service,omitempty"`   // address:port, if the group's client has been closed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Conn) Reset() {
 	*x = Conn{}
-	mi := &file_relay_proto_msgTypes[23]
+	mi := &file_relay_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2037,7 +2237,7 @@ func (x *Conn) String() string {
 func (*Conn) ProtoMessage() {}
 
 func (x *Conn) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[23]
+	mi := &file_relay_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2050,12 +2250,12 @@ func (x *Conn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conn.ProtoReflect.Descriptor instead.
 func (*Conn) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{23}
+	return file_relay_proto_rawDescGZIP(), []int{25}
 }
 
-func (x *Conn) GetFlow() []byte {
+func (x *Conn) GetFlows() []byte {
 	if x != nil {
-		return x.Flow
+		return x.Flows
 	}
 	return nil
 }
@@ -2074,11 +2274,11 @@ func (x *Conn) GetSnapshot() []byte {
 	return nil
 }
 
-func (x *Conn) GetAgeNs() int64 {
+func (x *Conn) GetService() string {
 	if x != nil {
-		return x.AgeNs
+		return x.Service
 	}
-	return 0
+	return ""
 }
 
 type Straggler struct {
@@ -2092,7 +2292,7 @@ type Straggler struct {
 
 func (x *Straggler) Reset() {
 	*x = Straggler{}
-	mi := &file_relay_proto_msgTypes[24]
+	mi := &file_relay_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2104,7 +2304,7 @@ func (x *Straggler) String() string {
 func (*Straggler) ProtoMessage() {}
 
 func (x *Straggler) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[24]
+	mi := &file_relay_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2117,7 +2317,7 @@ func (x *Straggler) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Straggler.ProtoReflect.Descriptor instead.
 func (*Straggler) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{24}
+	return file_relay_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Straggler) GetFlow() []byte {
@@ -2151,7 +2351,7 @@ type Quiet struct {
 
 func (x *Quiet) Reset() {
 	*x = Quiet{}
-	mi := &file_relay_proto_msgTypes[25]
+	mi := &file_relay_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2163,7 +2363,7 @@ func (x *Quiet) String() string {
 func (*Quiet) ProtoMessage() {}
 
 func (x *Quiet) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[25]
+	mi := &file_relay_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2176,7 +2376,7 @@ func (x *Quiet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quiet.ProtoReflect.Descriptor instead.
 func (*Quiet) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{25}
+	return file_relay_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Quiet) GetBucket() uint32 {
@@ -2197,13 +2397,14 @@ type List struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Claim         *Claims                `protobuf:"bytes,1,opt,name=claim,proto3" json:"claim,omitempty"`
 	Superseded    [][]byte               `protobuf:"bytes,2,rep,name=superseded,proto3" json:"superseded,omitempty"`
+	Rivals        [][]byte               `protobuf:"bytes,3,rep,name=rivals,proto3" json:"rivals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *List) Reset() {
 	*x = List{}
-	mi := &file_relay_proto_msgTypes[26]
+	mi := &file_relay_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2215,7 +2416,7 @@ func (x *List) String() string {
 func (*List) ProtoMessage() {}
 
 func (x *List) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[26]
+	mi := &file_relay_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2228,7 +2429,7 @@ func (x *List) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use List.ProtoReflect.Descriptor instead.
 func (*List) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{26}
+	return file_relay_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *List) GetClaim() *Claims {
@@ -2245,18 +2446,26 @@ func (x *List) GetSuperseded() [][]byte {
 	return nil
 }
 
+func (x *List) GetRivals() [][]byte {
+	if x != nil {
+		return x.Rivals
+	}
+	return nil
+}
+
 type Held struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Claim         *Claims                `protobuf:"bytes,1,opt,name=claim,proto3" json:"claim,omitempty"`
 	Flows         []*HeldFlow            `protobuf:"bytes,2,rep,name=flows,proto3" json:"flows,omitempty"`
 	Reclaim       bool                   `protobuf:"varint,3,opt,name=reclaim,proto3" json:"reclaim,omitempty"`
+	Ended         []*Ended               `protobuf:"bytes,4,rep,name=ended,proto3" json:"ended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_relay_proto_msgTypes[27]
+	mi := &file_relay_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2268,7 +2477,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[27]
+	mi := &file_relay_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2281,7 +2490,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{27}
+	return file_relay_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Held) GetClaim() *Claims {
@@ -2305,18 +2514,27 @@ func (x *Held) GetReclaim() bool {
 	return false
 }
 
+func (x *Held) GetEnded() []*Ended {
+	if x != nil {
+		return x.Ended
+	}
+	return nil
+}
+
 type HeldFlow struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Flow          []byte                 `protobuf:"bytes,1,opt,name=flow,proto3" json:"flow,omitempty"`
 	State         uint32                 `protobuf:"varint,2,opt,name=state,proto3" json:"state,omitempty"`
 	AgeNs         int64                  `protobuf:"varint,3,opt,name=age_ns,json=ageNs,proto3" json:"age_ns,omitempty"`
+	Hearing       uint32                 `protobuf:"varint,4,opt,name=hearing,proto3" json:"hearing,omitempty"`
+	Oldest        bool                   `protobuf:"varint,5,opt,name=oldest,proto3" json:"oldest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HeldFlow) Reset() {
 	*x = HeldFlow{}
-	mi := &file_relay_proto_msgTypes[28]
+	mi := &file_relay_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2328,7 +2546,7 @@ func (x *HeldFlow) String() string {
 func (*HeldFlow) ProtoMessage() {}
 
 func (x *HeldFlow) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[28]
+	mi := &file_relay_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2341,7 +2559,7 @@ func (x *HeldFlow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldFlow.ProtoReflect.Descriptor instead.
 func (*HeldFlow) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{28}
+	return file_relay_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *HeldFlow) GetFlow() []byte {
@@ -2365,20 +2583,34 @@ func (x *HeldFlow) GetAgeNs() int64 {
 	return 0
 }
 
+func (x *HeldFlow) GetHearing() uint32 {
+	if x != nil {
+		return x.Hearing
+	}
+	return 0
+}
+
+func (x *HeldFlow) GetOldest() bool {
+	if x != nil {
+		return x.Oldest
+	}
+	return false
+}
+
 type Ended struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Flow          []byte                 `protobuf:"bytes,1,opt,name=flow,proto3" json:"flow,omitempty"`
 	ForNs         int64                  `protobuf:"varint,2,opt,name=for_ns,json=forNs,proto3" json:"for_ns,omitempty"`
-	AgeNs         int64                  `protobuf:"varint,3,opt,name=age_ns,json=ageNs,proto3" json:"age_ns,omitempty"`
-	AfterFin      uint32                 `protobuf:"varint,4,opt,name=after_fin,json=afterFin,proto3" json:"after_fin,omitempty"`
+	Ack           uint32                 `protobuf:"varint,4,opt,name=ack,proto3" json:"ack,omitempty"`
 	Clock         uint32                 `protobuf:"varint,5,opt,name=clock,proto3" json:"clock,omitempty"`
+	Seq           uint32                 `protobuf:"varint,6,opt,name=seq,proto3" json:"seq,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Ended) Reset() {
 	*x = Ended{}
-	mi := &file_relay_proto_msgTypes[29]
+	mi := &file_relay_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2390,7 +2622,7 @@ func (x *Ended) String() string {
 func (*Ended) ProtoMessage() {}
 
 func (x *Ended) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[29]
+	mi := &file_relay_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2403,7 +2635,7 @@ func (x *Ended) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ended.ProtoReflect.Descriptor instead.
 func (*Ended) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{29}
+	return file_relay_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Ended) GetFlow() []byte {
@@ -2420,16 +2652,9 @@ func (x *Ended) GetForNs() int64 {
 	return 0
 }
 
-func (x *Ended) GetAgeNs() int64 {
+func (x *Ended) GetAck() uint32 {
 	if x != nil {
-		return x.AgeNs
-	}
-	return 0
-}
-
-func (x *Ended) GetAfterFin() uint32 {
-	if x != nil {
-		return x.AfterFin
+		return x.Ack
 	}
 	return 0
 }
@@ -2437,6 +2662,13 @@ func (x *Ended) GetAfterFin() uint32 {
 func (x *Ended) GetClock() uint32 {
 	if x != nil {
 		return x.Clock
+	}
+	return 0
+}
+
+func (x *Ended) GetSeq() uint32 {
+	if x != nil {
+		return x.Seq
 	}
 	return 0
 }
@@ -2450,7 +2682,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_relay_proto_msgTypes[30]
+	mi := &file_relay_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2462,7 +2694,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[30]
+	mi := &file_relay_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2475,7 +2707,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{30}
+	return file_relay_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Vote) GetRefused() []*Refusal {
@@ -2495,7 +2727,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_relay_proto_msgTypes[31]
+	mi := &file_relay_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2507,7 +2739,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[31]
+	mi := &file_relay_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2520,7 +2752,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{31}
+	return file_relay_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Refusal) GetFlow() []byte {
@@ -2540,15 +2772,16 @@ func (x *Refusal) GetReason() *Reason {
 type Frozen struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Socket        []byte                 `protobuf:"bytes,1,opt,name=socket,proto3" json:"socket,omitempty"` // a repair.Snapshot
-	Cargo         []byte                 `protobuf:"bytes,2,opt,name=cargo,proto3" json:"cargo,omitempty"`   // a workerlink.Cargo
-	User          string                 `protobuf:"bytes,3,opt,name=user,proto3" json:"user,omitempty"`     // only a worker of this user's, or of root's, may be given it
+	Cargo         *workerlink.Cargo      `protobuf:"bytes,2,opt,name=cargo,proto3" json:"cargo,omitempty"`
+	User          string                 `protobuf:"bytes,3,opt,name=user,proto3" json:"user,omitempty"` // only a worker of this user's, or of root's, may be given it
+	Legs          []*Frozen              `protobuf:"bytes,4,rep,name=legs,proto3" json:"legs,omitempty"` // with no user or legs of their own
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Frozen) Reset() {
 	*x = Frozen{}
-	mi := &file_relay_proto_msgTypes[32]
+	mi := &file_relay_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2560,7 +2793,7 @@ func (x *Frozen) String() string {
 func (*Frozen) ProtoMessage() {}
 
 func (x *Frozen) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[32]
+	mi := &file_relay_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2573,7 +2806,7 @@ func (x *Frozen) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Frozen.ProtoReflect.Descriptor instead.
 func (*Frozen) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{32}
+	return file_relay_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Frozen) GetSocket() []byte {
@@ -2583,7 +2816,7 @@ func (x *Frozen) GetSocket() []byte {
 	return nil
 }
 
-func (x *Frozen) GetCargo() []byte {
+func (x *Frozen) GetCargo() *workerlink.Cargo {
 	if x != nil {
 		return x.Cargo
 	}
@@ -2597,6 +2830,13 @@ func (x *Frozen) GetUser() string {
 	return ""
 }
 
+func (x *Frozen) GetLegs() []*Frozen {
+	if x != nil {
+		return x.Legs
+	}
+	return nil
+}
+
 // A Ticket is what a worker keeps for the agent while it has a socket suspended.
 type Ticket struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2608,7 +2848,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_relay_proto_msgTypes[33]
+	mi := &file_relay_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2620,7 +2860,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[33]
+	mi := &file_relay_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2633,7 +2873,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{33}
+	return file_relay_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Ticket) GetAdopted() bool {
@@ -2660,14 +2900,14 @@ type Holdings struct {
 	CommittedAt    int64                  `protobuf:"varint,6,opt,name=committed_at,json=committedAt,proto3" json:"committed_at,omitempty"`
 	Inherited      *Claims                `protobuf:"bytes,7,opt,name=inherited,proto3" json:"inherited,omitempty"`
 	Commits        []*StoredCommit        `protobuf:"bytes,8,rep,name=commits,proto3" json:"commits,omitempty"`
-	KnowsCommits   bool                   `protobuf:"varint,9,opt,name=knows_commits,json=knowsCommits,proto3" json:"knows_commits,omitempty"`
+	KnowsCommits   bool                   `protobuf:"varint,9,opt,name=knows_commits,json=knowsCommits,proto3" json:"knows_commits,omitempty"` // always set: records 1 says that a drain may leave a commit only if every gateway's is
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Holdings) Reset() {
 	*x = Holdings{}
-	mi := &file_relay_proto_msgTypes[34]
+	mi := &file_relay_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2679,7 +2919,7 @@ func (x *Holdings) String() string {
 func (*Holdings) ProtoMessage() {}
 
 func (x *Holdings) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[34]
+	mi := &file_relay_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2692,7 +2932,7 @@ func (x *Holdings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holdings.ProtoReflect.Descriptor instead.
 func (*Holdings) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{34}
+	return file_relay_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Holdings) GetOwner() *Peer {
@@ -2768,7 +3008,7 @@ type StoredCommit struct {
 
 func (x *StoredCommit) Reset() {
 	*x = StoredCommit{}
-	mi := &file_relay_proto_msgTypes[35]
+	mi := &file_relay_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2780,7 +3020,7 @@ func (x *StoredCommit) String() string {
 func (*StoredCommit) ProtoMessage() {}
 
 func (x *StoredCommit) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[35]
+	mi := &file_relay_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2793,7 +3033,7 @@ func (x *StoredCommit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredCommit.ProtoReflect.Descriptor instead.
 func (*StoredCommit) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{35}
+	return file_relay_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *StoredCommit) GetTarget() *Peer {
@@ -2820,7 +3060,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_relay_proto_msgTypes[36]
+	mi := &file_relay_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2832,7 +3072,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[36]
+	mi := &file_relay_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2845,7 +3085,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{36}
+	return file_relay_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Change) GetRemoved() *Holdings {
@@ -2873,7 +3113,7 @@ type Intents struct {
 
 func (x *Intents) Reset() {
 	*x = Intents{}
-	mi := &file_relay_proto_msgTypes[37]
+	mi := &file_relay_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2885,7 +3125,7 @@ func (x *Intents) String() string {
 func (*Intents) ProtoMessage() {}
 
 func (x *Intents) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[37]
+	mi := &file_relay_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2898,7 +3138,7 @@ func (x *Intents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intents.ProtoReflect.Descriptor instead.
 func (*Intents) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{37}
+	return file_relay_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Intents) GetTarget() *Peer {
@@ -2926,11 +3166,11 @@ var File_relay_proto protoreflect.FileDescriptor
 
 const file_relay_proto_rawDesc = "" +
 	"\n" +
-	"\vrelay.proto\x12\vrelay.fleet\"\a\n" +
-	"\x05Empty\"\x82\x03\n" +
+	"\vrelay.proto\x12\vrelay.fleet\x1a\fworker.proto\"\a\n" +
+	"\x05Empty\"\x9e\x03\n" +
 	"\x06Reason\x12,\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x18.relay.fleet.Reason.CodeR\x04code\x12\x12\n" +
-	"\x04text\x18\x02 \x01(\tR\x04text\"\xb5\x02\n" +
+	"\x04text\x18\x02 \x01(\tR\x04text\"\xd1\x02\n" +
 	"\x04Code\x12\b\n" +
 	"\x04NONE\x10\x00\x12\t\n" +
 	"\x05OTHER\x10\x01\x12\f\n" +
@@ -2956,7 +3196,11 @@ const file_relay_proto_rawDesc = "" +
 	"\n" +
 	"\x06CLOSED\x10\x13\x12\x0e\n" +
 	"\n" +
-	"LOCKED_OUT\x10\x14\"\xff\x02\n" +
+	"LOCKED_OUT\x10\x14\x12\n" +
+	"\n" +
+	"\x06MOVING\x10\x15\x12\x0e\n" +
+	"\n" +
+	"NO_ADDRESS\x10\x16\"\xc6\x03\n" +
 	"\vFrontStatus\x12\"\n" +
 	"\fannouncement\x18\x01 \x01(\rR\fannouncement\x12\x18\n" +
 	"\atrouble\x18\x02 \x01(\tR\atrouble\x12\x17\n" +
@@ -2970,7 +3214,9 @@ const file_relay_proto_rawDesc = "" +
 	"\achanged\x18\b \x01(\x03R\achanged\x12\x14\n" +
 	"\x05gates\x18\t \x01(\rR\x05gates\x12#\n" +
 	"\runheard_gates\x18\n" +
-	" \x01(\rR\funheardGates\x12\x16\n" +
+	" \x01(\rR\funheardGates\x12#\n" +
+	"\runheard_names\x18\x11 \x03(\tR\funheardNames\x12 \n" +
+	"\vunconfirmed\x18\x10 \x03(\tR\vunconfirmed\x12\x16\n" +
 	"\x06master\x18\v \x01(\bR\x06master\x12\x19\n" +
 	"\bclock_ns\x18\x0f \x01(\x03R\aclockNs\x12(\n" +
 	"\x05build\x18\x1e \x01(\v2\x12.relay.fleet.BuildR\x05build\"y\n" +
@@ -2993,7 +3239,7 @@ const file_relay_proto_rawDesc = "" +
 	"\x05unfit\x18\x02 \x01(\bR\x05unfit\x12\x12\n" +
 	"\x04room\x18\x03 \x01(\rR\x04room\x12\x1a\n" +
 	"\bchecking\x18\x04 \x01(\bR\bchecking\x12\x1a\n" +
-	"\bunserved\x18\x05 \x01(\rR\bunserved\"\xd9\x05\n" +
+	"\bunserved\x18\x05 \x01(\rR\bunserved\"\x9e\x06\n" +
 	"\rGatewayStatus\x12\x12\n" +
 	"\x04mode\x18\x01 \x01(\tR\x04mode\x12%\n" +
 	"\x04peer\x18\x02 \x01(\v2\x11.relay.fleet.PeerR\x04peer\x12 \n" +
@@ -3012,19 +3258,27 @@ const file_relay_proto_rawDesc = "" +
 	"\afitness\x18\x19 \x01(\v2\x14.relay.fleet.FitnessR\afitness\x12\x19\n" +
 	"\bclock_ns\x18\x0f \x01(\x03R\aclockNs\x12\x12\n" +
 	"\x04boot\x18\x10 \x01(\tR\x04boot\x123\n" +
-	"\x15unreachable_neighbour\x18\x14 \x01(\tR\x14unreachableNeighbour\x12(\n" +
+	"\x15unreachable_neighbour\x18\x14 \x01(\tR\x14unreachableNeighbour\x12\x1e\n" +
+	"\n" +
+	"unattended\x18\x15 \x01(\rR\n" +
+	"unattended\x12#\n" +
+	"\rdrain_trouble\x18\x16 \x01(\tR\fdrainTrouble\x12(\n" +
 	"\x05build\x18\x1e \x01(\v2\x12.relay.fleet.BuildR\x05build\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a7\n" +
 	"\tRoomEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"Z\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xb9\x01\n" +
 	"\fDrainRequest\x12\x1b\n" +
 	"\twithin_ns\x18\x01 \x01(\x03R\bwithinNs\x12\x0e\n" +
 	"\x02to\x18\x02 \x03(\tR\x02to\x12\x1d\n" +
 	"\n" +
-	"going_down\x18\x03 \x01(\bR\tgoingDown\"\x96\x01\n" +
+	"going_down\x18\x03 \x01(\bR\tgoingDown\x12\x1f\n" +
+	"\vdeadline_ns\x18\x04 \x01(\x03R\n" +
+	"deadlineNs\x12(\n" +
+	"\x10evict_per_second\x18\x05 \x01(\rR\x0eevictPerSecond\x12\x12\n" +
+	"\x04with\x18\x06 \x03(\tR\x04with\"\x96\x01\n" +
 	"\fDryRunReport\x12 \n" +
 	"\vconnections\x18\x01 \x01(\rR\vconnections\x12\x18\n" +
 	"\abuckets\x18\x02 \x01(\rR\abuckets\x12\x18\n" +
@@ -3035,7 +3289,9 @@ const file_relay_proto_rawDesc = "" +
 	"\x06remedy\x18\x02 \x01(\tR\x06remedy\"@\n" +
 	"\fWhereRequest\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x18\n" +
-	"\aservice\x18\x02 \x01(\tR\aservice\"\x84\x02\n" +
+	"\aservice\x18\x02 \x01(\tR\aservice\"8\n" +
+	"\x05Flows\x12/\n" +
+	"\x05flows\x18\x01 \x03(\v2\x19.relay.fleet.WhereRequestR\x05flows\"\x84\x02\n" +
 	"\tFlowState\x12\x1f\n" +
 	"\vowns_bucket\x18\x01 \x01(\bR\n" +
 	"ownsBucket\x12\x14\n" +
@@ -3050,7 +3306,7 @@ const file_relay_proto_rawDesc = "" +
 	"\x06exists\x18\b \x01(\bR\x06exists\"3\n" +
 	"\vMoveRequest\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\rR\x05count\"\x98\x03\n" +
+	"\x05count\x18\x02 \x01(\rR\x05count\"\xd2\x03\n" +
 	"\bProgress\x121\n" +
 	"\x05phase\x18\x01 \x01(\x0e2\x1b.relay.fleet.Progress.PhaseR\x05phase\x12\x14\n" +
 	"\x05moved\x18\x02 \x01(\rR\x05moved\x12\x1c\n" +
@@ -3062,14 +3318,18 @@ const file_relay_proto_rawDesc = "" +
 	"waitingFor\x124\n" +
 	"\vpassed_over\x18\b \x03(\v2\x13.relay.fleet.ReasonR\n" +
 	"passedOver\x12\x14\n" +
-	"\x05ended\x18\x0f \x01(\rR\x05ended\"_\n" +
+	"\x05ended\x18\x0f \x01(\rR\x05ended\x12\x1e\n" +
+	"\n" +
+	"handshakes\x18\x10 \x01(\rR\n" +
+	"handshakes\x12\x18\n" +
+	"\aevicted\x18\x11 \x01(\rR\aevicted\"_\n" +
 	"\x05Phase\x12\f\n" +
 	"\bPLANNING\x10\x00\x12\n" +
 	"\n" +
 	"\x06MOVING\x10\x01\x12\x1a\n" +
 	"\x16WAITING_FOR_STRAGGLERS\x10\x02\x12\x16\n" +
 	"\x12WAITING_FOR_FRONTS\x10\x03\x12\b\n" +
-	"\x04DONE\x10\x04\"\xda\x04\n" +
+	"\x04DONE\x10\x04\"\xee\x04\n" +
 	"\bEnvelope\x12%\n" +
 	"\x04from\x18\x01 \x01(\v2\x11.relay.fleet.PeerR\x04from\x12!\n" +
 	"\x02to\x18\x02 \x01(\v2\x11.relay.fleet.PeerR\x02to\x12\x0e\n" +
@@ -3087,7 +3347,8 @@ const file_relay_proto_rawDesc = "" +
 	"\x04list\x18\x14 \x01(\v2\x11.relay.fleet.ListH\x00R\x04list\x12'\n" +
 	"\x04held\x18\x15 \x01(\v2\x11.relay.fleet.HeldH\x00R\x04held\x12\x14\n" +
 	"\x05floor\x18\x16 \x01(\rR\x05floor\x12\x19\n" +
-	"\bextra_ns\x18\x1e \x01(\x03R\aextraNsB\x06\n" +
+	"\bextra_ns\x18\x1e \x01(\x03R\aextraNs\x12\x12\n" +
+	"\x04room\x18\x1f \x01(\rR\x04roomB\x06\n" +
 	"\x04body\"<\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04addr\x18\x01 \x01(\fR\x04addr\x12 \n" +
@@ -3110,7 +3371,7 @@ const file_relay_proto_rawDesc = "" +
 	"\x06reason\x18\x01 \x01(\v2\x13.relay.fleet.ReasonR\x06reason\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\fR\x05owner\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\rR\x05epoch\x12\x1a\n" +
-	"\bdisowned\x18\x04 \x01(\bR\bdisowned\"\xdb\x01\n" +
+	"\bdisowned\x18\x04 \x01(\bR\bdisowned\"\xbb\x02\n" +
 	"\aPrepare\x12'\n" +
 	"\x05conns\x18\x01 \x03(\v2\x11.relay.fleet.ConnR\x05conns\x126\n" +
 	"\n" +
@@ -3118,47 +3379,57 @@ const file_relay_proto_rawDesc = "" +
 	"stragglers\x12(\n" +
 	"\x05ended\x18\x03 \x03(\v2\x12.relay.fleet.EndedR\x05ended\x12\x1b\n" +
 	"\twaited_ns\x18\x04 \x01(\x03R\bwaitedNs\x12(\n" +
-	"\x05quiet\x18\x05 \x03(\v2\x12.relay.fleet.QuietR\x05quiet\"c\n" +
-	"\x04Conn\x12\x12\n" +
+	"\x05quiet\x18\x05 \x03(\v2\x12.relay.fleet.QuietR\x05quiet\x12,\n" +
+	"\aearlier\x18\x06 \x03(\v2\x12.relay.fleet.EndedR\aearlier\x120\n" +
+	"\bopenings\x18\a \x03(\v2\x14.relay.fleet.OpeningR\bopenings\"3\n" +
+	"\aOpening\x12\x12\n" +
 	"\x04flow\x18\x01 \x01(\fR\x04flow\x12\x14\n" +
+	"\x05terms\x18\x02 \x01(\fR\x05terms\"n\n" +
+	"\x04Conn\x12\x14\n" +
+	"\x05flows\x18\x01 \x01(\fR\x05flows\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x1a\n" +
-	"\bsnapshot\x18\x03 \x01(\fR\bsnapshot\x12\x15\n" +
-	"\x06age_ns\x18\x04 \x01(\x03R\x05ageNs\"M\n" +
+	"\bsnapshot\x18\x03 \x01(\fR\bsnapshot\x12\x18\n" +
+	"\aservice\x18\x05 \x01(\tR\aserviceJ\x04\b\x04\x10\x05\"M\n" +
 	"\tStraggler\x12\x12\n" +
 	"\x04flow\x18\x01 \x01(\fR\x04flow\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x16\n" +
 	"\x06holder\x18\x03 \x01(\fR\x06holder\"L\n" +
 	"\x05Quiet\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\rR\x06bucket\x12+\n" +
-	"\aholders\x18\x02 \x03(\v2\x11.relay.fleet.PeerR\aholders\"Q\n" +
+	"\aholders\x18\x02 \x03(\v2\x11.relay.fleet.PeerR\aholders\"i\n" +
 	"\x04List\x12)\n" +
 	"\x05claim\x18\x01 \x01(\v2\x13.relay.fleet.ClaimsR\x05claim\x12\x1e\n" +
 	"\n" +
 	"superseded\x18\x02 \x03(\fR\n" +
-	"superseded\"x\n" +
+	"superseded\x12\x16\n" +
+	"\x06rivals\x18\x03 \x03(\fR\x06rivals\"\xa2\x01\n" +
 	"\x04Held\x12)\n" +
 	"\x05claim\x18\x01 \x01(\v2\x13.relay.fleet.ClaimsR\x05claim\x12+\n" +
 	"\x05flows\x18\x02 \x03(\v2\x15.relay.fleet.HeldFlowR\x05flows\x12\x18\n" +
-	"\areclaim\x18\x03 \x01(\bR\areclaim\"K\n" +
+	"\areclaim\x18\x03 \x01(\bR\areclaim\x12(\n" +
+	"\x05ended\x18\x04 \x03(\v2\x12.relay.fleet.EndedR\x05ended\"}\n" +
 	"\bHeldFlow\x12\x12\n" +
 	"\x04flow\x18\x01 \x01(\fR\x04flow\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\rR\x05state\x12\x15\n" +
-	"\x06age_ns\x18\x03 \x01(\x03R\x05ageNs\"|\n" +
+	"\x06age_ns\x18\x03 \x01(\x03R\x05ageNs\x12\x18\n" +
+	"\ahearing\x18\x04 \x01(\rR\ahearing\x12\x16\n" +
+	"\x06oldest\x18\x05 \x01(\bR\x06oldest\"r\n" +
 	"\x05Ended\x12\x12\n" +
 	"\x04flow\x18\x01 \x01(\fR\x04flow\x12\x15\n" +
-	"\x06for_ns\x18\x02 \x01(\x03R\x05forNs\x12\x15\n" +
-	"\x06age_ns\x18\x03 \x01(\x03R\x05ageNs\x12\x1b\n" +
-	"\tafter_fin\x18\x04 \x01(\rR\bafterFin\x12\x14\n" +
-	"\x05clock\x18\x05 \x01(\rR\x05clock\"6\n" +
+	"\x06for_ns\x18\x02 \x01(\x03R\x05forNs\x12\x10\n" +
+	"\x03ack\x18\x04 \x01(\rR\x03ack\x12\x14\n" +
+	"\x05clock\x18\x05 \x01(\rR\x05clock\x12\x10\n" +
+	"\x03seq\x18\x06 \x01(\rR\x03seqJ\x04\b\x03\x10\x04\"6\n" +
 	"\x04Vote\x12.\n" +
 	"\arefused\x18\x01 \x03(\v2\x14.relay.fleet.RefusalR\arefused\"J\n" +
 	"\aRefusal\x12\x12\n" +
 	"\x04flow\x18\x01 \x01(\fR\x04flow\x12+\n" +
-	"\x06reason\x18\x02 \x01(\v2\x13.relay.fleet.ReasonR\x06reason\"J\n" +
+	"\x06reason\x18\x02 \x01(\v2\x13.relay.fleet.ReasonR\x06reason\"\x88\x01\n" +
 	"\x06Frozen\x12\x16\n" +
-	"\x06socket\x18\x01 \x01(\fR\x06socket\x12\x14\n" +
-	"\x05cargo\x18\x02 \x01(\fR\x05cargo\x12\x12\n" +
-	"\x04user\x18\x03 \x01(\tR\x04user\":\n" +
+	"\x06socket\x18\x01 \x01(\fR\x06socket\x12)\n" +
+	"\x05cargo\x18\x02 \x01(\v2\x13.relay.worker.CargoR\x05cargo\x12\x12\n" +
+	"\x04user\x18\x03 \x01(\tR\x04user\x12'\n" +
+	"\x04legs\x18\x04 \x03(\v2\x13.relay.fleet.FrozenR\x04legs\":\n" +
 	"\x06Ticket\x12\x18\n" +
 	"\aadopted\x18\x01 \x01(\bR\aadopted\x12\x16\n" +
 	"\x06socket\x18\x02 \x01(\fR\x06socket\"\x9a\x03\n" +
@@ -3181,7 +3452,7 @@ const file_relay_proto_rawDesc = "" +
 	"\aIntents\x12)\n" +
 	"\x06target\x18\x01 \x01(\v2\x11.relay.fleet.PeerR\x06target\x12+\n" +
 	"\x06claims\x18\x02 \x01(\v2\x13.relay.fleet.ClaimsR\x06claims\x12\x1c\n" +
-	"\tcommitted\x18\x03 \x01(\bR\tcommitted2\x95\x04\n" +
+	"\tcommitted\x18\x03 \x01(\bR\tcommitted2\xcc\x04\n" +
 	"\x05Agent\x126\n" +
 	"\aDeliver\x12\x15.relay.fleet.Envelope\x1a\x12.relay.fleet.Empty(\x01\x128\n" +
 	"\x06Status\x12\x12.relay.fleet.Empty\x1a\x1a.relay.fleet.GatewayStatus\x12>\n" +
@@ -3191,7 +3462,8 @@ const file_relay_proto_rawDesc = "" +
 	"\aUndrain\x12\x12.relay.fleet.Empty\x1a\x12.relay.fleet.Empty\x123\n" +
 	"\x06Cancel\x12\x12.relay.fleet.Empty\x1a\x15.relay.fleet.Progress\x12>\n" +
 	"\x06DryRun\x12\x19.relay.fleet.DrainRequest\x1a\x19.relay.fleet.DryRunReport\x12:\n" +
-	"\x05Where\x12\x19.relay.fleet.WhereRequest\x1a\x16.relay.fleet.FlowState2}\n" +
+	"\x05Where\x12\x19.relay.fleet.WhereRequest\x1a\x16.relay.fleet.FlowState\x125\n" +
+	"\x04Find\x12\x19.relay.fleet.WhereRequest\x1a\x12.relay.fleet.Flows2}\n" +
 	"\x05Front\x126\n" +
 	"\x06Status\x12\x12.relay.fleet.Empty\x1a\x18.relay.fleet.FrontStatus\x12<\n" +
 	"\x05Leave\x12\x19.relay.fleet.LeaveRequest\x1a\x18.relay.fleet.FrontStatusB9Z7github.com/tidewater/relay/server/internal/control/wireb\x06proto3"
@@ -3209,132 +3481,143 @@ func file_relay_proto_rawDescGZIP() []byte {
 }
 
 var file_relay_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_relay_proto_goTypes = []any{
-	(Reason_Code)(0),      // 0: relay.fleet.Reason.Code
-	(Progress_Phase)(0),   // 1: relay.fleet.Progress.Phase
-	(*Empty)(nil),         // 2: relay.fleet.Empty
-	(*Reason)(nil),        // 3: relay.fleet.Reason
-	(*FrontStatus)(nil),   // 4: relay.fleet.FrontStatus
-	(*Build)(nil),         // 5: relay.fleet.Build
-	(*Versions)(nil),      // 6: relay.fleet.Versions
-	(*LeaveRequest)(nil),  // 7: relay.fleet.LeaveRequest
-	(*ProbeRequest)(nil),  // 8: relay.fleet.ProbeRequest
-	(*Fitness)(nil),       // 9: relay.fleet.Fitness
-	(*GatewayStatus)(nil), // 10: relay.fleet.GatewayStatus
-	(*DrainRequest)(nil),  // 11: relay.fleet.DrainRequest
-	(*DryRunReport)(nil),  // 12: relay.fleet.DryRunReport
-	(*Blocker)(nil),       // 13: relay.fleet.Blocker
-	(*WhereRequest)(nil),  // 14: relay.fleet.WhereRequest
-	(*FlowState)(nil),     // 15: relay.fleet.FlowState
-	(*MoveRequest)(nil),   // 16: relay.fleet.MoveRequest
-	(*Progress)(nil),      // 17: relay.fleet.Progress
-	(*Envelope)(nil),      // 18: relay.fleet.Envelope
-	(*Peer)(nil),          // 19: relay.fleet.Peer
-	(*Claims)(nil),        // 20: relay.fleet.Claims
-	(*Offer)(nil),         // 21: relay.fleet.Offer
-	(*Demand)(nil),        // 22: relay.fleet.Demand
-	(*Refuse)(nil),        // 23: relay.fleet.Refuse
-	(*Prepare)(nil),       // 24: relay.fleet.Prepare
-	(*Conn)(nil),          // 25: relay.fleet.Conn
-	(*Straggler)(nil),     // 26: relay.fleet.Straggler
-	(*Quiet)(nil),         // 27: relay.fleet.Quiet
-	(*List)(nil),          // 28: relay.fleet.List
-	(*Held)(nil),          // 29: relay.fleet.Held
-	(*HeldFlow)(nil),      // 30: relay.fleet.HeldFlow
-	(*Ended)(nil),         // 31: relay.fleet.Ended
-	(*Vote)(nil),          // 32: relay.fleet.Vote
-	(*Refusal)(nil),       // 33: relay.fleet.Refusal
-	(*Frozen)(nil),        // 34: relay.fleet.Frozen
-	(*Ticket)(nil),        // 35: relay.fleet.Ticket
-	(*Holdings)(nil),      // 36: relay.fleet.Holdings
-	(*StoredCommit)(nil),  // 37: relay.fleet.StoredCommit
-	(*Change)(nil),        // 38: relay.fleet.Change
-	(*Intents)(nil),       // 39: relay.fleet.Intents
-	nil,                   // 40: relay.fleet.GatewayStatus.CountersEntry
-	nil,                   // 41: relay.fleet.GatewayStatus.RoomEntry
+	(Reason_Code)(0),         // 0: relay.fleet.Reason.Code
+	(Progress_Phase)(0),      // 1: relay.fleet.Progress.Phase
+	(*Empty)(nil),            // 2: relay.fleet.Empty
+	(*Reason)(nil),           // 3: relay.fleet.Reason
+	(*FrontStatus)(nil),      // 4: relay.fleet.FrontStatus
+	(*Build)(nil),            // 5: relay.fleet.Build
+	(*Versions)(nil),         // 6: relay.fleet.Versions
+	(*LeaveRequest)(nil),     // 7: relay.fleet.LeaveRequest
+	(*ProbeRequest)(nil),     // 8: relay.fleet.ProbeRequest
+	(*Fitness)(nil),          // 9: relay.fleet.Fitness
+	(*GatewayStatus)(nil),    // 10: relay.fleet.GatewayStatus
+	(*DrainRequest)(nil),     // 11: relay.fleet.DrainRequest
+	(*DryRunReport)(nil),     // 12: relay.fleet.DryRunReport
+	(*Blocker)(nil),          // 13: relay.fleet.Blocker
+	(*WhereRequest)(nil),     // 14: relay.fleet.WhereRequest
+	(*Flows)(nil),            // 15: relay.fleet.Flows
+	(*FlowState)(nil),        // 16: relay.fleet.FlowState
+	(*MoveRequest)(nil),      // 17: relay.fleet.MoveRequest
+	(*Progress)(nil),         // 18: relay.fleet.Progress
+	(*Envelope)(nil),         // 19: relay.fleet.Envelope
+	(*Peer)(nil),             // 20: relay.fleet.Peer
+	(*Claims)(nil),           // 21: relay.fleet.Claims
+	(*Offer)(nil),            // 22: relay.fleet.Offer
+	(*Demand)(nil),           // 23: relay.fleet.Demand
+	(*Refuse)(nil),           // 24: relay.fleet.Refuse
+	(*Prepare)(nil),          // 25: relay.fleet.Prepare
+	(*Opening)(nil),          // 26: relay.fleet.Opening
+	(*Conn)(nil),             // 27: relay.fleet.Conn
+	(*Straggler)(nil),        // 28: relay.fleet.Straggler
+	(*Quiet)(nil),            // 29: relay.fleet.Quiet
+	(*List)(nil),             // 30: relay.fleet.List
+	(*Held)(nil),             // 31: relay.fleet.Held
+	(*HeldFlow)(nil),         // 32: relay.fleet.HeldFlow
+	(*Ended)(nil),            // 33: relay.fleet.Ended
+	(*Vote)(nil),             // 34: relay.fleet.Vote
+	(*Refusal)(nil),          // 35: relay.fleet.Refusal
+	(*Frozen)(nil),           // 36: relay.fleet.Frozen
+	(*Ticket)(nil),           // 37: relay.fleet.Ticket
+	(*Holdings)(nil),         // 38: relay.fleet.Holdings
+	(*StoredCommit)(nil),     // 39: relay.fleet.StoredCommit
+	(*Change)(nil),           // 40: relay.fleet.Change
+	(*Intents)(nil),          // 41: relay.fleet.Intents
+	nil,                      // 42: relay.fleet.GatewayStatus.CountersEntry
+	nil,                      // 43: relay.fleet.GatewayStatus.RoomEntry
+	(*workerlink.Cargo)(nil), // 44: relay.worker.Cargo
 }
 var file_relay_proto_depIdxs = []int32{
 	0,  // 0: relay.fleet.Reason.code:type_name -> relay.fleet.Reason.Code
 	5,  // 1: relay.fleet.FrontStatus.build:type_name -> relay.fleet.Build
 	6,  // 2: relay.fleet.Build.newest:type_name -> relay.fleet.Versions
 	6,  // 3: relay.fleet.Build.pinned:type_name -> relay.fleet.Versions
-	22, // 4: relay.fleet.ProbeRequest.services:type_name -> relay.fleet.Demand
+	23, // 4: relay.fleet.ProbeRequest.services:type_name -> relay.fleet.Demand
 	3,  // 5: relay.fleet.Fitness.trouble:type_name -> relay.fleet.Reason
-	19, // 6: relay.fleet.GatewayStatus.peer:type_name -> relay.fleet.Peer
+	20, // 6: relay.fleet.GatewayStatus.peer:type_name -> relay.fleet.Peer
 	3,  // 7: relay.fleet.GatewayStatus.closed:type_name -> relay.fleet.Reason
-	40, // 8: relay.fleet.GatewayStatus.counters:type_name -> relay.fleet.GatewayStatus.CountersEntry
-	41, // 9: relay.fleet.GatewayStatus.room:type_name -> relay.fleet.GatewayStatus.RoomEntry
+	42, // 8: relay.fleet.GatewayStatus.counters:type_name -> relay.fleet.GatewayStatus.CountersEntry
+	43, // 9: relay.fleet.GatewayStatus.room:type_name -> relay.fleet.GatewayStatus.RoomEntry
 	9,  // 10: relay.fleet.GatewayStatus.fitness:type_name -> relay.fleet.Fitness
 	5,  // 11: relay.fleet.GatewayStatus.build:type_name -> relay.fleet.Build
 	13, // 12: relay.fleet.DryRunReport.blockers:type_name -> relay.fleet.Blocker
-	3,  // 13: relay.fleet.FlowState.stays_because:type_name -> relay.fleet.Reason
-	1,  // 14: relay.fleet.Progress.phase:type_name -> relay.fleet.Progress.Phase
-	3,  // 15: relay.fleet.Progress.waiting_for:type_name -> relay.fleet.Reason
-	3,  // 16: relay.fleet.Progress.passed_over:type_name -> relay.fleet.Reason
-	19, // 17: relay.fleet.Envelope.from:type_name -> relay.fleet.Peer
-	19, // 18: relay.fleet.Envelope.to:type_name -> relay.fleet.Peer
-	21, // 19: relay.fleet.Envelope.offer:type_name -> relay.fleet.Offer
-	23, // 20: relay.fleet.Envelope.refuse:type_name -> relay.fleet.Refuse
-	24, // 21: relay.fleet.Envelope.prepare:type_name -> relay.fleet.Prepare
-	32, // 22: relay.fleet.Envelope.vote:type_name -> relay.fleet.Vote
-	2,  // 23: relay.fleet.Envelope.ack:type_name -> relay.fleet.Empty
-	2,  // 24: relay.fleet.Envelope.query:type_name -> relay.fleet.Empty
-	20, // 25: relay.fleet.Envelope.recall:type_name -> relay.fleet.Claims
-	28, // 26: relay.fleet.Envelope.list:type_name -> relay.fleet.List
-	29, // 27: relay.fleet.Envelope.held:type_name -> relay.fleet.Held
-	20, // 28: relay.fleet.Offer.claims:type_name -> relay.fleet.Claims
-	22, // 29: relay.fleet.Offer.demand:type_name -> relay.fleet.Demand
-	22, // 30: relay.fleet.Offer.services:type_name -> relay.fleet.Demand
-	3,  // 31: relay.fleet.Refuse.reason:type_name -> relay.fleet.Reason
-	25, // 32: relay.fleet.Prepare.conns:type_name -> relay.fleet.Conn
-	26, // 33: relay.fleet.Prepare.stragglers:type_name -> relay.fleet.Straggler
-	31, // 34: relay.fleet.Prepare.ended:type_name -> relay.fleet.Ended
-	27, // 35: relay.fleet.Prepare.quiet:type_name -> relay.fleet.Quiet
-	19, // 36: relay.fleet.Quiet.holders:type_name -> relay.fleet.Peer
-	20, // 37: relay.fleet.List.claim:type_name -> relay.fleet.Claims
-	20, // 38: relay.fleet.Held.claim:type_name -> relay.fleet.Claims
-	30, // 39: relay.fleet.Held.flows:type_name -> relay.fleet.HeldFlow
-	33, // 40: relay.fleet.Vote.refused:type_name -> relay.fleet.Refusal
-	3,  // 41: relay.fleet.Refusal.reason:type_name -> relay.fleet.Reason
-	19, // 42: relay.fleet.Holdings.owner:type_name -> relay.fleet.Peer
-	20, // 43: relay.fleet.Holdings.claims:type_name -> relay.fleet.Claims
-	39, // 44: relay.fleet.Holdings.intents:type_name -> relay.fleet.Intents
-	20, // 45: relay.fleet.Holdings.expected:type_name -> relay.fleet.Claims
-	20, // 46: relay.fleet.Holdings.inherited:type_name -> relay.fleet.Claims
-	37, // 47: relay.fleet.Holdings.commits:type_name -> relay.fleet.StoredCommit
-	19, // 48: relay.fleet.StoredCommit.target:type_name -> relay.fleet.Peer
-	36, // 49: relay.fleet.Change.removed:type_name -> relay.fleet.Holdings
-	36, // 50: relay.fleet.Change.added:type_name -> relay.fleet.Holdings
-	19, // 51: relay.fleet.Intents.target:type_name -> relay.fleet.Peer
-	20, // 52: relay.fleet.Intents.claims:type_name -> relay.fleet.Claims
-	18, // 53: relay.fleet.Agent.Deliver:input_type -> relay.fleet.Envelope
-	2,  // 54: relay.fleet.Agent.Status:input_type -> relay.fleet.Empty
-	8,  // 55: relay.fleet.Agent.Probe:input_type -> relay.fleet.ProbeRequest
-	11, // 56: relay.fleet.Agent.Drain:input_type -> relay.fleet.DrainRequest
-	16, // 57: relay.fleet.Agent.Move:input_type -> relay.fleet.MoveRequest
-	2,  // 58: relay.fleet.Agent.Undrain:input_type -> relay.fleet.Empty
-	2,  // 59: relay.fleet.Agent.Cancel:input_type -> relay.fleet.Empty
-	11, // 60: relay.fleet.Agent.DryRun:input_type -> relay.fleet.DrainRequest
-	14, // 61: relay.fleet.Agent.Where:input_type -> relay.fleet.WhereRequest
-	2,  // 62: relay.fleet.Front.Status:input_type -> relay.fleet.Empty
-	7,  // 63: relay.fleet.Front.Leave:input_type -> relay.fleet.LeaveRequest
-	2,  // 64: relay.fleet.Agent.Deliver:output_type -> relay.fleet.Empty
-	10, // 65: relay.fleet.Agent.Status:output_type -> relay.fleet.GatewayStatus
-	10, // 66: relay.fleet.Agent.Probe:output_type -> relay.fleet.GatewayStatus
-	17, // 67: relay.fleet.Agent.Drain:output_type -> relay.fleet.Progress
-	17, // 68: relay.fleet.Agent.Move:output_type -> relay.fleet.Progress
-	2,  // 69: relay.fleet.Agent.Undrain:output_type -> relay.fleet.Empty
-	17, // 70: relay.fleet.Agent.Cancel:output_type -> relay.fleet.Progress
-	12, // 71: relay.fleet.Agent.DryRun:output_type -> relay.fleet.DryRunReport
-	15, // 72: relay.fleet.Agent.Where:output_type -> relay.fleet.FlowState
-	4,  // 73: relay.fleet.Front.Status:output_type -> relay.fleet.FrontStatus
-	4,  // 74: relay.fleet.Front.Leave:output_type -> relay.fleet.FrontStatus
-	64, // [64:75] is the sub-list for method output_type
-	53, // [53:64] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	14, // 13: relay.fleet.Flows.flows:type_name -> relay.fleet.WhereRequest
+	3,  // 14: relay.fleet.FlowState.stays_because:type_name -> relay.fleet.Reason
+	1,  // 15: relay.fleet.Progress.phase:type_name -> relay.fleet.Progress.Phase
+	3,  // 16: relay.fleet.Progress.waiting_for:type_name -> relay.fleet.Reason
+	3,  // 17: relay.fleet.Progress.passed_over:type_name -> relay.fleet.Reason
+	20, // 18: relay.fleet.Envelope.from:type_name -> relay.fleet.Peer
+	20, // 19: relay.fleet.Envelope.to:type_name -> relay.fleet.Peer
+	22, // 20: relay.fleet.Envelope.offer:type_name -> relay.fleet.Offer
+	24, // 21: relay.fleet.Envelope.refuse:type_name -> relay.fleet.Refuse
+	25, // 22: relay.fleet.Envelope.prepare:type_name -> relay.fleet.Prepare
+	34, // 23: relay.fleet.Envelope.vote:type_name -> relay.fleet.Vote
+	2,  // 24: relay.fleet.Envelope.ack:type_name -> relay.fleet.Empty
+	2,  // 25: relay.fleet.Envelope.query:type_name -> relay.fleet.Empty
+	21, // 26: relay.fleet.Envelope.recall:type_name -> relay.fleet.Claims
+	30, // 27: relay.fleet.Envelope.list:type_name -> relay.fleet.List
+	31, // 28: relay.fleet.Envelope.held:type_name -> relay.fleet.Held
+	21, // 29: relay.fleet.Offer.claims:type_name -> relay.fleet.Claims
+	23, // 30: relay.fleet.Offer.demand:type_name -> relay.fleet.Demand
+	23, // 31: relay.fleet.Offer.services:type_name -> relay.fleet.Demand
+	3,  // 32: relay.fleet.Refuse.reason:type_name -> relay.fleet.Reason
+	27, // 33: relay.fleet.Prepare.conns:type_name -> relay.fleet.Conn
+	28, // 34: relay.fleet.Prepare.stragglers:type_name -> relay.fleet.Straggler
+	33, // 35: relay.fleet.Prepare.ended:type_name -> relay.fleet.Ended
+	29, // 36: relay.fleet.Prepare.quiet:type_name -> relay.fleet.Quiet
+	33, // 37: relay.fleet.Prepare.earlier:type_name -> relay.fleet.Ended
+	26, // 38: relay.fleet.Prepare.openings:type_name -> relay.fleet.Opening
+	20, // 39: relay.fleet.Quiet.holders:type_name -> relay.fleet.Peer
+	21, // 40: relay.fleet.List.claim:type_name -> relay.fleet.Claims
+	21, // 41: relay.fleet.Held.claim:type_name -> relay.fleet.Claims
+	32, // 42: relay.fleet.Held.flows:type_name -> relay.fleet.HeldFlow
+	33, // 43: relay.fleet.Held.ended:type_name -> relay.fleet.Ended
+	35, // 44: relay.fleet.Vote.refused:type_name -> relay.fleet.Refusal
+	3,  // 45: relay.fleet.Refusal.reason:type_name -> relay.fleet.Reason
+	44, // 46: relay.fleet.Frozen.cargo:type_name -> relay.worker.Cargo
+	36, // 47: relay.fleet.Frozen.legs:type_name -> relay.fleet.Frozen
+	20, // 48: relay.fleet.Holdings.owner:type_name -> relay.fleet.Peer
+	21, // 49: relay.fleet.Holdings.claims:type_name -> relay.fleet.Claims
+	41, // 50: relay.fleet.Holdings.intents:type_name -> relay.fleet.Intents
+	21, // 51: relay.fleet.Holdings.expected:type_name -> relay.fleet.Claims
+	21, // 52: relay.fleet.Holdings.inherited:type_name -> relay.fleet.Claims
+	39, // 53: relay.fleet.Holdings.commits:type_name -> relay.fleet.StoredCommit
+	20, // 54: relay.fleet.StoredCommit.target:type_name -> relay.fleet.Peer
+	38, // 55: relay.fleet.Change.removed:type_name -> relay.fleet.Holdings
+	38, // 56: relay.fleet.Change.added:type_name -> relay.fleet.Holdings
+	20, // 57: relay.fleet.Intents.target:type_name -> relay.fleet.Peer
+	21, // 58: relay.fleet.Intents.claims:type_name -> relay.fleet.Claims
+	19, // 59: relay.fleet.Agent.Deliver:input_type -> relay.fleet.Envelope
+	2,  // 60: relay.fleet.Agent.Status:input_type -> relay.fleet.Empty
+	8,  // 61: relay.fleet.Agent.Probe:input_type -> relay.fleet.ProbeRequest
+	11, // 62: relay.fleet.Agent.Drain:input_type -> relay.fleet.DrainRequest
+	17, // 63: relay.fleet.Agent.Move:input_type -> relay.fleet.MoveRequest
+	2,  // 64: relay.fleet.Agent.Undrain:input_type -> relay.fleet.Empty
+	2,  // 65: relay.fleet.Agent.Cancel:input_type -> relay.fleet.Empty
+	11, // 66: relay.fleet.Agent.DryRun:input_type -> relay.fleet.DrainRequest
+	14, // 67: relay.fleet.Agent.Where:input_type -> relay.fleet.WhereRequest
+	14, // 68: relay.fleet.Agent.Find:input_type -> relay.fleet.WhereRequest
+	2,  // 69: relay.fleet.Front.Status:input_type -> relay.fleet.Empty
+	7,  // 70: relay.fleet.Front.Leave:input_type -> relay.fleet.LeaveRequest
+	2,  // 71: relay.fleet.Agent.Deliver:output_type -> relay.fleet.Empty
+	10, // 72: relay.fleet.Agent.Status:output_type -> relay.fleet.GatewayStatus
+	10, // 73: relay.fleet.Agent.Probe:output_type -> relay.fleet.GatewayStatus
+	18, // 74: relay.fleet.Agent.Drain:output_type -> relay.fleet.Progress
+	18, // 75: relay.fleet.Agent.Move:output_type -> relay.fleet.Progress
+	2,  // 76: relay.fleet.Agent.Undrain:output_type -> relay.fleet.Empty
+	18, // 77: relay.fleet.Agent.Cancel:output_type -> relay.fleet.Progress
+	12, // 78: relay.fleet.Agent.DryRun:output_type -> relay.fleet.DryRunReport
+	16, // 79: relay.fleet.Agent.Where:output_type -> relay.fleet.FlowState
+	15, // 80: relay.fleet.Agent.Find:output_type -> relay.fleet.Flows
+	4,  // 81: relay.fleet.Front.Status:output_type -> relay.fleet.FrontStatus
+	4,  // 82: relay.fleet.Front.Leave:output_type -> relay.fleet.FrontStatus
+	71, // [71:83] is the sub-list for method output_type
+	59, // [59:71] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_relay_proto_init() }
@@ -3342,7 +3625,7 @@ func file_relay_proto_init() {
 	if File_relay_proto != nil {
 		return
 	}
-	file_relay_proto_msgTypes[16].OneofWrappers = []any{
+	file_relay_proto_msgTypes[17].OneofWrappers = []any{
 		(*Envelope_Offer)(nil),
 		(*Envelope_Admit)(nil),
 		(*Envelope_Refuse)(nil),
@@ -3361,7 +3644,7 @@ func file_relay_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_relay_proto_rawDesc), len(file_relay_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   40,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -30,6 +30,7 @@ const (
 	Agent_Cancel_FullMethodName  = "/relay.fleet.Agent/Cancel"
 	Agent_DryRun_FullMethodName  = "/relay.fleet.Agent/DryRun"
 	Agent_Where_FullMethodName   = "/relay.fleet.Agent/Where"
+	Agent_Find_FullMethodName    = "/relay.fleet.Agent/Find"
 )
 
 // AgentClient is the client API for Agent service.
@@ -52,6 +53,8 @@ type AgentClient interface {
 	DryRun(ctx context.Context, in *DrainRequest, opts ...grpc.CallOption) (*DryRunReport, error)
 	// Where says what this gateway does with the packets of one flow.
 	Where(ctx context.Context, in *WhereRequest, opts ...grpc.CallOption) (*FlowState, error)
+	// Find lists the flows that this gateway has of a client's address, whatever their ports.
+	Find(ctx context.Context, in *WhereRequest, opts ...grpc.CallOption) (*Flows, error)
 }
 
 type agentClient struct {
@@ -173,6 +176,16 @@ func (c *agentClient) Where(ctx context.Context, in *WhereRequest, opts ...grpc.
 	return out, nil
 }
 
+func (c *agentClient) Find(ctx context.Context, in *WhereRequest, opts ...grpc.CallOption) (*Flows, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Flows)
+	err := c.cc.Invoke(ctx, Agent_Find_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AgentServer is the server API for Agent service.
 // All implementations must embed UnimplementedAgentServer
 // for forward compatibility.
@@ -193,6 +206,8 @@ type AgentServer interface {
 	DryRun(context.Context, *DrainRequest) (*DryRunReport, error)
 	// Where says what this gateway does with the packets of one flow.
 	Where(context.Context, *WhereRequest) (*FlowState, error)
+	// Find lists the flows that this gateway has of a client's address, whatever their ports.
+	Find(context.Context, *WhereRequest) (*Flows, error)
 	mustEmbedUnimplementedAgentServer()
 }
 
@@ -229,6 +244,9 @@ func (UnimplementedAgentServer) DryRun(context.Context, *DrainRequest) (*DryRunR
 }
 func (UnimplementedAgentServer) Where(context.Context, *WhereRequest) (*FlowState, error) {
 	return nil, status.Error(codes.Unimplemented, "method Where not implemented")
+}
+func (UnimplementedAgentServer) Find(context.Context, *WhereRequest) (*Flows, error) {
+	return nil, status.Error(codes.Unimplemented, "method Find not implemented")
 }
 func (UnimplementedAgentServer) mustEmbedUnimplementedAgentServer() {}
 func (UnimplementedAgentServer) testEmbeddedByValue()               {}
@@ -388,6 +406,24 @@ func _Agent_Where_Handler(srv interface{}, ctx context.Context, dec func(interfa
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Agent_Find_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(WhereRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AgentServer).Find(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Agent_Find_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AgentServer).Find(ctx, req.(*WhereRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Agent_ServiceDesc is the grpc.ServiceDesc for Agent service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -418,6 +454,10 @@ var Agent_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Where",
 			Handler:    _Agent_Where_Handler,
+		},
+		{
+			MethodName: "Find",
+			Handler:    _Agent_Find_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

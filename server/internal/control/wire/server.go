@@ -7,7 +7,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 
-	"github.com/tidewater/relay/internal/lobby"
+	"github.com/tidewater/relay/fanout/lobby"
 )
 
 // A Server keeps its callers in a lobby until they have shown a certificate.

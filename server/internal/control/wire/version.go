@@ -34,7 +34,7 @@ func (introduction) RequireTransportSecurity() bool { return true }
 
 // checkCaller refuses a caller that has no version in common with this build.
 func checkCaller(ctx context.Context) error {
-	theirs := version.Only(1) // the first builds had no header
+	var theirs version.Span
 	for _, text := range metadata.ValueFromIncomingContext(ctx, versionHeader) {
 		if _, err := fmt.Sscanf(text, versionFormat, &theirs.Oldest, &theirs.Newest); err != nil {
 			return status.Errorf(codes.InvalidArgument, "%s is %q: %v", versionHeader, text, err)

@@ -27,14 +27,16 @@ var (
 
 	bodies = []handoff.Body{
 		handoff.Offer{Claims: claims, FollowUp: true, Demand: []handoff.Demand{{Port: 443, Conns: 30}, {Port: 80, Conns: 1, VIP: netip.MustParseAddr("2001:db8::1"), User: "shop"}}},
-		handoff.Admit{Handoff: 1<<64 - 1, Floor: 3},
+		handoff.Admit{Handoff: 1<<64 - 1, Floor: 3, Room: 4},
 		handoff.Refuse{Reason: reason.Overload.Because("full")},
 		handoff.Refuse{Reason: reason.Stale.Because("moved"), Owner: bob.Addr, Epoch: 3, Disowned: true},
 		handoff.Prepare{
-			Conns:      []handoff.Conn{{Flow: flow4, Epoch: 2, Age: time.Second, Snapshot: []byte("frozen")}},
+			Conns:      []handoff.Conn{{Flow: flow4, Epoch: 2, Snapshot: []byte("frozen")}, {Flow: flow6, Legs: []steering.Flow{flow4, flow6}, Service: flow6.Service}},
 			Stragglers: []handoff.Straggler{{Flow: flow6, Epoch: 4, Holder: alice.Addr}},
-			Ended:      []handoff.Ended{{Flow: flow6, For: time.Minute, AfterFIN: 7, Clock: 8}},
+			Ended:      []handoff.Ended{{Flow: flow6, For: time.Minute, LastAck: steering.LastAck{Seq: 6, Ack: 7, Clock: 8}}},
+			Earlier:    []handoff.Ended{{Flow: flow6, For: time.Second}},
 			Quiet:      []handoff.Quiet{{Bucket: 1, Holders: []steering.Peer{alice, bob}}},
+			Openings:   []steering.Opening{{Flow: flow4, Terms: steering.Terms{Sent: -time.Second, Seq: 1, Ack: 2, ClientMSS: 3, Timestamps: true}}},
 			Waited:     time.Millisecond,
 		},
 		handoff.Vote{Refused: []handoff.Refusal{{Flow: flow4, Reason: reason.Socket.Because("bad state")}}},
@@ -44,7 +46,7 @@ var (
 		handoff.Query{},
 		handoff.Recall{Claim: claims[1]},
 		handoff.List{Claim: claims[1], Superseded: []steering.Flow{flow4}},
-		handoff.Held{Claim: claims[1], Flows: []handoff.HeldFlow{{Flow: flow4, State: handoff.Open, Age: 48 * time.Hour}, {Flow: flow6}}, Reclaim: true},
+		handoff.Held{Claim: claims[1], Flows: []handoff.HeldFlow{{Flow: flow4, State: handoff.Open, Age: 48 * time.Hour, Hearing: 3, Oldest: true}, {Flow: flow6}}, Reclaim: true},
 	}
 	holdings = steering.Holdings{Owner: alice, Claims: claims, Expected: claims, Inherited: claims, Intents: []steering.Intent{{Claim: claims[0], Target: bob}, {Claim: claims[1], Target: bob, Committed: true}}}
 )
@@ -89,6 +91,17 @@ func TestEverythingSurvivesTheWire(t *testing.T) {
 	}
 }
 
+// An agent that knows no groups takes field 1 for a flow only if it has 40 bytes.
+func TestOnlyAGroupOfOneLooksLikeAConnection(t *testing.T) {
+	conns, key := wire.EncodeMessage(message(bodies[4])).GetPrepare().GetConns(), flow4.Key()
+	if got, want := string(marshal(t, conns[0])), "\x0a\x28"+string(key[:])+"\x10\x02\x1a\x06frozen"; got != want {
+		t.Errorf("a group of one is sent as %q, not %q", got, want)
+	}
+	if got := marshal(t, conns[1]); got[0] != 0x0a || got[1] != 3*40 {
+		t.Errorf("a group of three begins with % x", got[:2])
+	}
+}
+
 func TestMalformedMessagesAreRefusedByName(t *testing.T) {
 	offer, prepare := bodies[0], bodies[4]
 	for _, c := range []struct {
@@ -103,7 +116,10 @@ func TestMalformedMessagesAreRefusedByName(t *testing.T) {
 		{"2 buckets with 0 epochs", offer, func(e *wire.Envelope) { e.GetOffer().Claims.Epochs = nil }},
 		{"out of range", offer, func(e *wire.Envelope) { e.GetOffer().Claims.Epochs[1]++ }},
 		{"port 65536", offer, func(e *wire.Envelope) { e.GetOffer().Demand[0].Port = 65536 }},
-		{"a flow of 3 bytes", prepare, func(e *wire.Envelope) { e.GetPrepare().Conns[0].Flow = []byte{1, 2, 3} }},
+		{"a flow of 3 bytes", prepare, func(e *wire.Envelope) { e.GetPrepare().Conns[0].Flows = []byte{1, 2, 3} }},
+		{"a flow of 1 bytes", prepare, func(e *wire.Envelope) { e.GetPrepare().Conns[0].Flows = make([]byte, 41) }},
+		{"a flow of 680 bytes", prepare, func(e *wire.Envelope) { e.GetPrepare().Conns[0].Flows = make([]byte, 40*(handoff.MaxLegs+2)) }},
+		{"no address and port", prepare, func(e *wire.Envelope) { e.GetPrepare().Conns[0].Service = "shop" }},
 		{"a duration of -1 ns", prepare, func(e *wire.Envelope) { e.GetPrepare().WaitedNs = -1 }},
 		{"a recall of 0 buckets", handoff.Recall{}, func(e *wire.Envelope) { e.GetRecall().Reset() }},
 	} {

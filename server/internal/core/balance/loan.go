@@ -3,9 +3,10 @@ package balance
 import "time"
 
 const (
-	// lendAfter is how long a gateway must have had no worker. It outlasts an ordinary restart,
-	// and still has new clients served within the 15 s that they would wait for a dead gateway.
+	// lendAfter is how long a gateway waits for its first worker, which may start later than its agent.
 	lendAfter = 8 * time.Second
+	// lendAfterLoss is how long it waits once it has lost its last. A client repeats its SYN after as long, so a quicker restart moves nothing.
+	lendAfterLoss = time.Second
 	// LentWithin is by when its buckets have gone, if anybody can take them.
 	LentWithin = lendAfter + 3*time.Second
 	// reclaimAfter is how long its workers must then have been well, so that one which crashes at once moves nothing.
@@ -14,6 +15,8 @@ const (
 	reclaimFor = time.Minute
 	// longestPause bounds the pause between tries, which grows because the whole fleet may have no worker.
 	longestPause = 15 * time.Second
+	// pausePerGateway keeps such a fleet to 20 tries a second in all, however large it is.
+	pausePerGateway = 50 * time.Millisecond
 )
 
 // Health is the state of a gateway's workers.
@@ -22,9 +25,17 @@ type Health uint8
 // The states.
 const (
 	Ailing   Health = iota // it has some, which are hung, full, unlinked or unchecked
-	NoWorker               // none is alive
+	NoWorker               // none has started
+	Lost                   // the last has ended
+	Leaving                // none listens, and the last are waiting to pass their connections on
 	Well
 )
+
+// graces are how long each may last. Whoever restarts a worker that is leaving may be waiting for its exit.
+var graces = map[Health]time.Duration{NoWorker: lendAfter, Lost: lendAfterLoss, Leaving: 0}
+
+// Deserted reports whether nobody takes new clients.
+func (h Health) Deserted() bool { return h == NoWorker || h == Lost || h == Leaving }
 
 // A Step is what a [Lender] says to do.
 type Step uint8
@@ -48,10 +59,11 @@ func (l *Lender) Step(now time.Duration, health Health, has, lent bool) Step {
 	if health != l.health {
 		*l = Lender{health: health, since: now}
 	}
+	grace := graces[health]
 	switch lasted := now - l.since; {
 	case now < l.next:
-	case health == NoWorker && has && lasted >= lendAfter:
-		l.next = now + min((lasted-lendAfter)/4, longestPause)
+	case health.Deserted() && has && lasted >= grace:
+		l.next = now + min((lasted-grace)/4, longestPause)
 		return Lend
 	case health == Well && lent && lasted > reclaimAfter+reclaimFor:
 		return Forget
@@ -60,4 +72,9 @@ func (l *Lender) Step(now time.Duration, health Health, has, lent bool) Step {
 		return Reclaim
 	}
 	return Wait
+}
+
+// FoundNone notes that none of so many other gateways could borrow.
+func (l *Lender) FoundNone(now time.Duration, others int) {
+	l.next = max(l.next, now+time.Duration(others)*pausePerGateway)
 }

@@ -34,7 +34,8 @@ type Counted struct {
 	spent         []steering.Commit // those among the members that nobody will need after this review
 	relieved      handoff.Relieved
 	inherits      []steering.Claim
-	orphans       bool // some buckets need a successor
+	share         bool // see [placement.Inheritance]
+	orphans       int  // buckets that need a successor
 	inheriting    bool // some claims of this gateway's are only inherited so far
 	holders       handoff.Holders
 	rivals        []handoff.Owner // for the buckets whose holders it asked for
@@ -52,15 +53,12 @@ func (r ReadCensus) Answer(c placement.Census, revision int64) Counted {
 		absent: c.Absentees(ownerships, silenced), settled: c.Settled(ownerships), adopted: c.Adopting && c.Adopted(ownerships),
 	}
 	counted.heirless = c.Heirless()
-	inheritance := c.Inheritance
-	if r.late {
-		inheritance = c.Leftovers
-	}
-	counted.inherits, counted.orphans = inheritance(ownerships, silenced, self)
+	in := c.Inheritance(ownerships, silenced, self, r.late)
+	counted.inherits, counted.share, counted.orphans = in.Claims, in.Share && !mayHaveOldGates(c.Members), in.Orphans
 	counted.inheriting = slices.ContainsFunc(ownerships, func(t placement.Ownership) bool { return t.Pending && t.Owner == self })
 	counted.findCommits(c, self)
 	skipped := c.Members.Skipped()
-	if c.KeepsCommits() && len(skipped) == 0 {
+	if len(skipped) == 0 {
 		r.relieve(&counted, c, silenced)
 	}
 	quiet := slices.Clone(r.unlisted)
@@ -69,7 +67,7 @@ func (r ReadCensus) Answer(c placement.Census, revision int64) Counted {
 	}
 	holders := c.Holders(quiet)
 	if len(skipped) > 0 {
-		counted.holders.Likely, counted.adopted = likelyHolders(holders, c.Members, self), false
+		counted.holders.Likely, counted.adopted = likelyHolders(holders, c, self), false
 		return counted
 	}
 	// A gateway that was skipped may return with a claim above the floor that was known without it.
@@ -82,8 +80,10 @@ func (r ReadCensus) Answer(c placement.Census, revision int64) Counted {
 	return counted
 }
 
-// likelyHolders returns who should get each bucket's copies. An owner that has failed since the store did comes first.
-func likelyHolders(known map[steering.Bucket][]steering.Peer, m fleet.Members, self steering.Peer) map[steering.Bucket][]netip.Addr {
+// likelyHolders returns who should get each bucket's copies. An owner that has failed since the store did comes first,
+// and then the skipped gateway that the fronts steered to, for there may be more of those than can get copies.
+func likelyHolders(known map[steering.Bucket][]steering.Peer, c placement.Census, self steering.Peer) map[steering.Bucket][]netip.Addr {
+	m := c.Members
 	likely, down, skipped := make(map[steering.Bucket][]netip.Addr, len(known)), m.Addrs(fleet.Gateway.Down), m.Skipped()
 	for b, holders := range known {
 		var first, last []netip.Addr
@@ -94,8 +94,9 @@ func likelyHolders(known map[steering.Bucket][]steering.Peer, m fleet.Members, s
 				last = append(last, p.Addr)
 			}
 		}
-		for _, g := range skipped {
-			if !slices.Contains(first, g.Addr) {
+		steered := slices.IndexFunc(skipped, func(g fleet.Gateway) bool { return g.Addr == c.Steered[b] })
+		for i := range min(len(skipped), fleet.CopiedSkipped) {
+			if g := skipped[(max(steered, 0)+i)%len(skipped)]; !slices.Contains(first, g.Addr) {
 				first = append(first, g.Addr)
 			}
 		}
@@ -144,7 +145,7 @@ func (r ReadCensus) relieve(counted *Counted, c placement.Census, silenced []ste
 	claims, absent := c.Rescue(counted.ownerships, silenced, self, r.stranded)
 	claims = append(claims, c.Intercept(counted.ownerships, silenced, self)...)
 	if len(claims) > 0 { // a bucket may be named twice
-		counted.inherits = append(counted.inherits, claims...)
+		counted.inherits, counted.share = append(counted.inherits, claims...), false
 		slices.SortFunc(counted.inherits, func(a, b steering.Claim) int { return cmp.Compare(a.Bucket, b.Bucket) })
 		counted.inherits = slices.Compact(counted.inherits)
 	}
@@ -165,7 +166,7 @@ func (r ReadCensus) stillSilenced(members fleet.Members) (peers []steering.Peer)
 
 func (m *Member) readCensus() ReadCensus {
 	r := ReadCensus{config: m.Config, unlisted: m.node.Unlisted(), stranded: m.node.Stranded()}
-	r.late = m.orphans && m.now >= max(m.orphanedAt, m.failedAt)+successorsTime
+	r.late = m.orphans > 0 && m.now >= max(m.orphanedAt, m.failedAt)+successorsTime
 	for _, k := range m.marks {
 		if m.now >= k.silenced {
 			r.silenced = append(r.silenced, k)
@@ -176,7 +177,7 @@ func (m *Member) readCensus() ReadCensus {
 
 func (c Counted) apply(m *Member) {
 	m.request, m.pollAt, m.pause = nil, m.now+m.pause, min(2*m.pause, longestPause)
-	if !m.orphans {
+	if m.orphans == 0 || c.orphans < m.orphans {
 		m.orphanedAt = m.now
 	}
 	m.orphans = c.orphans

@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"net/netip"
 	"slices"
 	"time"
 
@@ -11,16 +12,20 @@ import (
 // A Detector is one front's failure detector. It counts rounds, not time, so a
 // front that is paused or short of CPU is slower to accuse, never quicker.
 type Detector struct {
-	grace int
-	gates map[steering.Peer]gate
+	grace  int
+	gates  map[steering.Peer]gate
+	fronts otherFronts
 }
 
 type gate struct {
-	missed       int   // rounds in a row
-	graced       int   // rounds of its grace period that have passed
-	refused      int   // rounds since this front stopped vouching for it
-	mark         int64 // the store's, if that has it as unheard
-	marked       int   // rounds since that mark appeared
+	missed       int    // rounds in a row
+	graced       int    // how much of its grace period has passed: the sum of each round's Pace
+	putOff       int    // rounds for which hearsay alone has kept it alive, since the last proof
+	refused      int    // rounds since this front, and those that it has lost, stopped vouching for it
+	mark         int64  // the store's, if that has it as unheard
+	marked       int    // rounds since that mark appeared
+	steered      uint64 // the digest of its buckets then
+	unsucceeded  int    // of those rounds, the ones before any bucket had a successor
 	answered     bool
 	accepts      bool
 	everAnswered bool
@@ -36,62 +41,79 @@ type Answer struct {
 type Report struct {
 	Silent  []steering.Peer `json:",omitempty"` // for [UnheardAfter]
 	Overdue []steering.Peer `json:",omitempty"` // for the grace period too
-	Fenced  []steering.Peer `json:",omitempty"` // dying, and any lease from this front has run out
+	Fenced  []steering.Peer `json:",omitempty"` // dying, and any lease from this front or the Lost has run out
 	Unsure  []steering.Peer `json:",omitempty"` // they have never answered this daemon, which has only just begun to ask
+	Lost    []string        `json:",omitempty"` // other fronts, for which a death need not wait
 }
 
 // Equal reports whether r and other say the same.
 func (r Report) Equal(other Report) bool {
 	return slices.Equal(r.Silent, other.Silent) && slices.Equal(r.Overdue, other.Overdue) &&
-		slices.Equal(r.Fenced, other.Fenced) && slices.Equal(r.Unsure, other.Unsure)
+		slices.Equal(r.Fenced, other.Fenced) && slices.Equal(r.Unsure, other.Unsure) && slices.Equal(r.Lost, other.Lost)
 }
 
 // A Hearing is the outcome of a round.
 type Hearing struct {
 	Report
-	Ping     []steering.Peer // the gates to send the next heartbeat to
-	Heard    []steering.Peer // those that answered the last
-	Suspects []steering.Peer // those that have been silent for a second
-	Refusing []steering.Peer // those that answer, but would drop what this front tunnels
-	Recent   []steering.Peer // the overdue that no successor has had time to speak for
-	Many     bool            // so many are silent that no grace period is running
-	Welcome  bool            // every gate that answers accepts this front's tunnel
+	Ping        []steering.Peer // the gates to send the next heartbeat to
+	Heard       []steering.Peer // those that answered the last
+	Suspects    []steering.Peer // the silent, drained or not
+	Refusing    []steering.Peer // those that answer, but would drop what this front tunnels
+	Recent      []steering.Peer // the overdue that no successor has had time to speak for
+	Disbelieved []steering.Peer // those to which hearsay gives no second grace period, or no more of it
+	Unconfirmed []string        // by name, those that may have clients, and have not said that they accept it
+	JustLost    []string        // the lost fronts whose reports may be left over
+	Pace        Pace            // of the grace periods
+	Welcome     bool            // every gate that answers accepts this front's tunnel
 }
 
 func rounds(d time.Duration) int { return int((d + Round - 1) / Round) }
 
 // NewDetector returns a detector that allows an unheard gateway the given grace period.
-func NewDetector(grace time.Duration) *Detector { return &Detector{grace: rounds(grace)} }
+func NewDetector(grace time.Duration) *Detector {
+	return &Detector{grace: rounds(grace + LateAnswer)}
+}
 
-// Round takes the answers to the last heartbeats. The front must already have
-// stopped vouching for the gateways that m says are dying.
+// Round takes the answers to the last heartbeats, and the evidence that the front last read of the accused.
+// The front must already have stopped vouching for the gateways that m says are dying.
 //
-// A gateway that is missing from a wiped store holds up its restoration. So it gets
-// no grace if vacant says that this front knows it to have no clients. But a drain may
-// have been undone since, so that counts only if nobody remembers otherwise, or yet may.
-func (d *Detector) Round(m fleet.Members, answers []Answer, vacant func(fleet.Gateway) bool) Hearing {
-	d.count(m, answers)
-	awaited := slices.ContainsFunc(m.Gateways, func(g fleet.Gateway) bool {
-		return g.Incarnation == fleet.Missing && g.Life == fleet.Alive && g.Mode != fleet.Drained
-	})
-	spent := func(g fleet.Gateway) bool {
-		doubtful := g.Mode == fleet.Drained && (g.Disputed || awaited)
-		return g.Incarnation == fleet.Missing && d.silent(g) && !doubtful && vacant(g)
+// wasDead says that a gateway which is missing from a wiped store was dead before that. It is not one of the many,
+// or two such would stop every timer. But it may have booted since, so it has its grace period like any other.
+//
+// steered gives a digest of the buckets that the front steers to a gateway, which is zero if there are none.
+func (d *Detector) Round(m fleet.Members, answers []Answer, last Evidence, wasDead func(fleet.Gateway) bool, steered func(netip.Addr) uint64) Hearing {
+	if d.fronts.review(m, last) {
+		for p, state := range d.gates {
+			state.refused = 0
+			d.gates[p] = state
+		}
 	}
-	h := Hearing{Welcome: true, Many: TooMany(m, func(g fleet.Gateway) bool { return d.silent(g) && !spent(g) })}
+	d.count(m, answers, steered)
+	lost := func(g fleet.Gateway) bool { return d.silent(g) && (g.Incarnation != fleet.Missing || !wasDead(g)) }
+	h := Hearing{Report: Report{Lost: d.fronts.lost}, JustLost: d.fronts.count(), Welcome: true, Pace: PaceOf(m, lost)}
 	// One that has only just come to its notice may turn out to be silent too.
-	unsure := TooMany(m, func(g fleet.Gateway) bool { return (d.silent(g) || !d.gates[g.Peer].everAnswered) && !spent(g) })
+	unsure := h.Pace != PaceOf(m, func(g fleet.Gateway) bool { return lost(g) || !d.silent(g) && !d.gates[g.Peer].everAnswered })
 	for _, g := range m.Gateways {
 		state, watched := d.gates[g.Peer]
 		switch {
 		case !watched:
 		case g.Life == fleet.Alive:
-			if state.graced++; h.Many || !d.silent(g) {
+			if state.graced += int(h.Pace); h.Pace == Stopped || state.missed == 0 {
 				state.graced = 0
 			}
+			overdue := d.silent(g) && state.graced > d.grace*int(Usual)
+			if !overdue || slices.Contains(last.Present, g.Name) {
+				state.putOff = 0
+			} else if slices.Contains(last.Hearsay, g.Name) {
+				state.putOff++
+			}
+			// The store has lost its word that it needs no hearsay, and it gets copies from every bucket, of anybody's clients.
+			if state.putOff > max(d.grace, rounds(leastHearsay)) || g.Incarnation == fleet.Missing && (g.SurelyDrained() || wasDead(g)) {
+				h.Disbelieved = append(h.Disbelieved, g.Peer)
+			}
 			d.gates[g.Peer] = state
-			h.note(g, state, state.graced > d.grace && !unsure || spent(g))
-		case state.refused > rounds(LeaseOver):
+			h.note(g, state, overdue && !unsure, state.unseen(m))
+		case state.refused > rounds(leaseOver(m)):
 			h.Fenced = append(h.Fenced, g.Peer)
 		}
 	}
@@ -102,7 +124,7 @@ func (d *Detector) silent(g fleet.Gateway) bool {
 	return g.Life == fleet.Alive && d.gates[g.Peer].missed >= rounds(UnheardAfter)
 }
 
-func (d *Detector) count(m fleet.Members, answers []Answer) {
+func (d *Detector) count(m fleet.Members, answers []Answer, steered func(netip.Addr) uint64) {
 	latest := make(map[steering.Peer]Answer, 2*len(answers))
 	for _, a := range answers {
 		latest[a.Peer], latest[steering.Peer{Addr: a.Addr, Incarnation: fleet.Missing}] = a, a
@@ -123,20 +145,32 @@ func (d *Detector) count(m fleet.Members, answers []Answer) {
 			state.missed++
 		}
 		if state.marked++; g.Unheard == 0 || g.Unheard != state.mark {
-			state.mark, state.marked = g.Unheard, 0
+			state.mark, state.marked, state.steered, state.unsucceeded = g.Unheard, 0, steered(g.Addr), 0
+		}
+		if state.steered != 0 && state.steered == steered(g.Addr) {
+			state.unsucceeded++
 		}
 		gates[g.Peer] = state
 	}
 	d.gates = gates
 }
 
-func (h *Hearing) note(g fleet.Gateway, state gate, overdue bool) {
+// unseen reports whether no successor has had time to see the gateway serving. A slow store or agent makes one late.
+func (g gate) unseen(m fleet.Members) bool {
+	late := min(g.unsucceeded-rounds(takeover), rounds(latestSuccessor))
+	return g.marked < max(rounds(proofOver(m)), late)+rounds(LeastSeen)
+}
+
+func (h *Hearing) note(g fleet.Gateway, state gate, overdue, unseen bool) {
 	p := g.Peer
 	h.Ping = append(h.Ping, p)
 	if state.answered {
 		h.Heard = append(h.Heard, p)
 	}
-	if state.missed >= rounds(time.Second) {
+	if !state.accepts && !g.SurelyDrained() {
+		h.Unconfirmed = append(h.Unconfirmed, g.Name)
+	}
+	if state.missed >= rounds(UnheardAfter) {
 		h.Suspects = append(h.Suspects, p)
 	} else if !state.accepts {
 		h.Welcome = false
@@ -155,21 +189,7 @@ func (h *Hearing) note(g fleet.Gateway, state gate, overdue bool) {
 		h.Overdue = append(h.Overdue, p)
 	}
 	// Nobody succeeds a gateway that is drained, and nobody need succeed one that is missing from a wiped store.
-	if overdue && state.marked < rounds(LeastUnheard) && g.Mode != fleet.Drained && g.Incarnation != fleet.Missing {
+	if overdue && unseen && g.Mode != fleet.Drained && g.Incarnation != fleet.Missing {
 		h.Recent = append(h.Recent, p)
 	}
-}
-
-// TooMany reports whether more than a tenth of the gateways, and more than one, are unheard.
-// Then the network is the likelier culprit. The drained and the dead do not count.
-func TooMany(m fleet.Members, unheard func(fleet.Gateway) bool) bool {
-	var all, lost int
-	for _, g := range m.Gateways {
-		if g.Life == fleet.Alive && !g.SurelyDrained() && g.Incarnation != fleet.NeverBooted {
-			if all++; unheard(g) {
-				lost++
-			}
-		}
-	}
-	return lost > 1 && lost*10 > all
 }

@@ -1,8 +1,8 @@
 // Package failover decides what happens when a gateway cannot be heard, as state
 // machines with no I/O and no clock. The daemons and the simulation run the same ones.
 //
-//	         no front hears it             grace period over,        every front has stopped
-//	         for 3 s                       and few are unheard       renewing its lease
+//	         no front hears it             its grace period          every front has stopped
+//	         for 1 s                       is over                   renewing its lease
 //	heard ─────────────────────> unheard ────────────────────> dying ──────────────────> dead
 //	  ^                            │   └───────────────── 'relay dead' ──────────────────^
 //	  └──────── returning <────────┘
@@ -23,21 +23,31 @@ const (
 	// Round is how often a front sends each gate a heartbeat, and calls [Detector.Round].
 	Round = 250 * time.Millisecond
 	// UnheardAfter is how long a gate must miss them.
-	UnheardAfter = 3 * time.Second
-	// DefaultGrace is how long an unheard gateway then keeps its connections.
+	UnheardAfter = time.Second
+	// DefaultGrace is how long a gateway keeps its connections after its last answer.
 	DefaultGrace = time.Minute
-	// LeastUnheard is how long the store must have it as unheard, however short the grace period.
-	// In that time a successor takes over, and can say that it sees the gateway serving.
-	LeastUnheard = ResetProof + 3*time.Second
+	// LeastGrace is the shortest that is worth choosing: a death takes that long anyway.
+	LeastGrace = 5 * time.Second
+	// LateAnswer is how long after a cut a gateway may still be silent. Heartbeats wait for ARP, which asks
+	// once a second, and which the next of them starts again if it has given up.
+	LateAnswer = time.Second + Round
+	// LeastSeen is how long a successor has to see the gateway serving, however short the grace period or late the store.
+	LeastSeen = 2500 * time.Millisecond
+	// takeover is how much of that it may spend on taking over. If it is later still, the death waits for it.
+	takeover = 500 * time.Millisecond
+	// latestSuccessor is how long after the mark that wait ends. There may be no agent left to take over.
+	latestSuccessor = 10 * time.Second
+	// leastHearsay is how long hearsay counts, however short the grace period. A tally needs that to become a proof.
+	leastHearsay = 10 * time.Second
 
-	// Lease is how long a gate may send after it last heard from a front that vouches for it.
-	Lease = 3 * time.Second
-	// LeaseOver is by when it has surely stopped, after the front last vouched. That packet may have
-	// waited for a paused machine until its lease was nearly over, and then given it another.
-	LeaseOver = 2*Lease + slack
-	// ResetProof is how long a gateway may reset unknown tuples, after it asked the store
-	// whether it has a successor. So a successor waits that long before it takes over.
-	ResetProof = 3 * time.Second
+	// Lease is how long a gate may send after a front has vouched for it.
+	Lease = 2 * time.Second
+	// LeaseOver is by when it has surely stopped.
+	LeaseOver = Lease + slack
+	// ResetProof is how long a gateway may reset unknown tuples, after it asked the store whether it has a successor.
+	ResetProof = 1200 * time.Millisecond
+	// ProofOver is by when it has surely stopped. A successor waits that long before it takes over.
+	ProofOver = ResetProof + slack
 	// slack covers clocks that run at different rates, and packets that are on their way.
-	slack = 300 * time.Millisecond
+	slack = 250 * time.Millisecond
 )

@@ -12,7 +12,7 @@ import (
 const (
 	never      = time.Duration(math.MaxInt64)
 	retryAfter = 50 * time.Millisecond
-	checkEvery = ResetProof / 3
+	checkEvery = 450 * time.Millisecond // just under a whole number of an agent's ticks
 )
 
 // Config is what a Member is made from.
@@ -31,7 +31,7 @@ type Member struct {
 	out  Output
 	view View
 
-	joined     bool          // and no request has failed since
+	joined     bool          // and its records are not in doubt
 	generation string        // of the store, at the last Join
 	record     fleet.Gateway // as stored then, or since
 	written    bool          // it has stored the holdings since
@@ -89,7 +89,7 @@ func (m *Member) next() Request {
 		return read
 	}
 	switch {
-	case !m.node.Stored():
+	case m.node.WriteDue():
 		return Write{Holdings: m.holdings()}
 	case m.now >= m.checkAt:
 		return Check{}
@@ -99,7 +99,6 @@ func (m *Member) next() Request {
 
 func (m *Member) holdings() (h steering.Holdings) {
 	h, m.version = m.node.Holdings()
-	h.KnowsCommits = true
 	return h
 }
 
@@ -138,7 +137,7 @@ func (j Joined) apply(m *Member) {
 	m.request = nil
 	m.setRecord(j.Gateway)
 	m.tell(handoff.Inherit{Claims: j.Holdings.Claims})
-	m.tell(handoff.Inherit{Claims: j.Holdings.Inherited, SoleAt: m.soleAt})
+	m.tell(handoff.Inherit{Claims: j.Holdings.Inherited})
 }
 
 func (m *Member) setRecord(g fleet.Gateway) {
@@ -168,7 +167,7 @@ func (Done) apply(m *Member) {
 func (m *Member) wrote(w Write) {
 	// Before Published, which could start a handoff at the epoch that was just inherited.
 	if m.review != nil {
-		m.tell(handoff.Inherit{Claims: m.review.claims, SoleAt: m.soleAt})
+		m.tell(handoff.Inherit{Claims: m.review.claims})
 	}
 	if w.Gateway != nil {
 		if m.setRecord(*w.Gateway); m.wanted == m.record.Mode {
@@ -188,23 +187,20 @@ func (m *Member) proven() {
 	}
 }
 
-// pausedAfter is for a gateway that finds a successor. If its proof has yet to run out, its clock has missed a pause.
-func (m *Member) pausedAfter() time.Duration {
-	if m.now < m.soleAt+ResetProof {
-		return m.soleAt
-	}
-	return 0
-}
-
-func (Failed) apply(m *Member) {
+func (f Failed) apply(m *Member) {
 	switch m.request.(type) {
+	case Check:
 	case ReadFailed:
 		m.lookAt = m.now
 	case ReadCensus:
 		m.censusAt = m.now + m.pause
+	default:
+		m.joined = false
 	}
 	if m.review != nil {
-		m.censusAt = m.now
+		m.censusAt, m.joined = m.now, false
 	}
-	m.request, m.joined, m.wanted, m.retryAt = nil, false, "", m.now+retryAfter
+	// A read that got no answer has changed nothing. To join again for it would give a slow store more work.
+	m.joined = m.joined && f.Unanswered
+	m.request, m.wanted, m.retryAt = nil, "", m.now+retryAfter
 }

@@ -25,6 +25,8 @@ type member struct {
 	resetsUntil time.Duration
 	seen        fleet.Gateway  // its own record, as of its last Join or Write
 	recordWrite failover.Write // the last that changed that
+	paused      bool           // the store answers nothing
+	joins       int
 }
 
 func newMember(t *testing.T, owner int) *member {
@@ -38,7 +40,7 @@ func newMember(t *testing.T, owner int) *member {
 }
 
 func (m *member) watch() {
-	m.step(failover.View{Generation: "first", Members: fleet.Members{Gateways: slices.Clone(m.store.Members.Gateways)}})
+	m.step(failover.View{Generation: "first", Members: fleet.Members{Gateways: slices.Clone(m.store.Members.Gateways), Versions: m.store.Members.Versions}})
 }
 
 func (m *member) step(in failover.Input) {
@@ -60,14 +62,21 @@ func (m *member) step(in failover.Input) {
 
 func (m *member) answer(request failover.Request) failover.Input {
 	record := &m.store.Members.Gateways[1]
+	if m.paused {
+		return failover.Failed{Unanswered: true}
+	}
 	switch r := request.(type) {
 	case failover.Join:
+		m.joins++
 		m.seen = *record
 		return failover.Joined{Gateway: m.seen, Holdings: m.store.Holdings[1]}
 	case failover.ReadCensus:
 		return r.Answer(m.store, 1)
 	case failover.ReadFailed:
 		return failover.Looked{Census: m.store}
+	case failover.Bypass:
+		m.store.Members.Gateways[slices.Index(m.store.Members.Gateways, r.From)] = r.To
+		return failover.Done{}
 	case failover.Forget:
 		if r.Owner == gw(1) {
 			m.store.Holdings[0] = steering.Holdings{Owner: gw(1)}
@@ -114,6 +123,16 @@ func TestASuccessorWaitsOutTheOwnersRightToReset(t *testing.T) {
 	m.watch()
 	m.run(time.Second)
 	m.expect(steering.Route{Kind: steering.Local, Epoch: 2})
+}
+
+func TestASuccessorWaitsOutAnOldGatesLongerRightToReset(t *testing.T) {
+	m := newMember(t, 1)
+	m.store.Members.Versions.Wire, m.store.Members.Gateways[0].Unheard = 1, 1
+	m.watch()
+	m.run(3200 * time.Millisecond)
+	m.expect(steering.Route{})
+	m.run(time.Second)
+	m.expect(steering.Route{Kind: steering.Local, Epoch: 2, Quiet: true, Peer: gw(1).Addr})
 }
 
 func TestAMarkedGatewayResetsNobodyUntilItHasCeded(t *testing.T) {
@@ -201,8 +220,8 @@ func TestAfterAWipeAGatewayDoesNotOutbidTheTargetOfItsLostSuccessor(t *testing.T
 func TestASuccessorTakesTheShareOfOneThatDoesNot(t *testing.T) {
 	m := newMember(t, 1)
 	m.store.Members, m.store.Present = gateways(3), []string{"gw2", "gw3"}
-	m.store.Members.Gateways[0], m.store.Members.Gateways[2] = m.store.Members.Gateways[2], m.store.Members.Gateways[0] // so that gw3 is chosen
-	m.store.Members.Gateways[2].Unheard = 1
+	m.store.Members.Gateways[2].Peer = gw(6) // so that the hash chooses gw3
+	m.store.Members.Gateways[0].Unheard = 1
 	m.watch()
 	m.run(failover.ResetProof + 2*time.Second)
 	m.expect(steering.Route{})
@@ -213,9 +232,9 @@ func TestASuccessorTakesTheShareOfOneThatDoesNot(t *testing.T) {
 func TestARestartedSuccessorWaitsOnlyForTheRest(t *testing.T) {
 	m := newMember(t, 1)
 	m.store.Members.Gateways[0].Unheard = 1
-	m.step(failover.View{Generation: "first", Members: fleet.Members{Gateways: slices.Clone(m.store.Members.Gateways)}, Age: 2 * time.Second})
+	m.step(failover.View{Generation: "first", Members: fleet.Members{Gateways: slices.Clone(m.store.Members.Gateways), Versions: m.store.Members.Versions}, Age: time.Second})
 	m.watch()
-	m.run(failover.ResetProof - 2*time.Second)
+	m.run(failover.ResetProof - time.Second)
 	m.expect(steering.Route{})
 	m.run(time.Second)
 	m.expect(steering.Route{Kind: steering.Local, Epoch: 2, Quiet: true, Peer: gw(1).Addr})
@@ -255,4 +274,20 @@ func TestASourceKeepsItsClaimUntilFrontsCanSteerByItsDeadTargetsSuccessor(t *tes
 	if m.run(10 * time.Second); !m.node.Status().Empty() {
 		t.Errorf("its status is still %+v", m.node.Status())
 	}
+}
+
+func TestAPausedStoreIsJoinedAgainOnlyIfAWriteIsInDoubt(t *testing.T) {
+	m := newMember(t, 2)
+	pause := func(wantJoins int) {
+		t.Helper()
+		m.paused = true
+		m.run(4 * time.Second)
+		m.paused = false
+		if m.run(time.Second); m.joins != wantJoins || m.resetsUntil < m.now {
+			t.Fatalf("it has joined %d times, and may reset for %v", m.joins, m.resetsUntil-m.now)
+		}
+	}
+	pause(1)
+	m.step(failover.WantMode{Mode: fleet.Draining})
+	pause(2)
 }

@@ -52,6 +52,8 @@ type (
 		// Census, if not zero, is the revision of the census that showed new inherited claims.
 		// The write fails if any gateway's record has changed since, or anybody has inherited.
 		Census int64
+		// Share says that those are this gateway's own share, so it does not matter who else has inherited theirs.
+		Share bool
 	}
 
 	// Check is a linearizable read that changes nothing. It is answered by Done.
@@ -90,8 +92,8 @@ type (
 	// Done says that the request was carried out.
 	Done struct{}
 
-	// Failed says that it may or may not have been.
-	Failed struct{}
+	// Failed says that it may or may not have been. Unanswered is false if the store refused it.
+	Failed struct{ Unanswered bool }
 )
 
 // Output is what a Member needs done, in this order.

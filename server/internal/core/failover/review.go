@@ -2,9 +2,11 @@ package failover
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/core/handoff"
+	"github.com/tidewater/relay/server/internal/core/placement"
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
@@ -32,18 +34,12 @@ const (
 func (m *Member) beginReview(c Counted) {
 	r := &review{Counted: c}
 	m.review = r
-	var confirmed []steering.Claim
-	for _, intent := range c.intended {
-		if intent.Committed {
-			confirmed = append(confirmed, intent.Claim)
-		}
-	}
-	m.tell(handoff.Confirmed{Claims: confirmed, Handoffs: c.commits})
+	m.tell(handoff.Confirmed{Handoffs: c.commits})
 	if len(c.relieved.Handoffs) > 0 {
 		m.tell(c.relieved)
 	}
 	if m.record.Returning {
-		m.tell(handoff.Superseded{By: slices.DeleteFunc(m.ahead(), r.pending), PausedAfter: m.pausedAfter()})
+		m.tell(handoff.Superseded{By: slices.DeleteFunc(m.ahead(), r.pending), SoleAt: m.soleAt, OnlyBypassed: m.record.OnlyBypassed})
 	} else {
 		m.giveWayToRivals()
 	}
@@ -106,6 +102,7 @@ func (m *Member) goOnReviewing() Request {
 	if len(r.absent) > 0 {
 		b := Bypass{From: r.absent[0], To: r.absent[0]}
 		b.To.Returning, b.To.Bypassed, r.absent = true, r.revision, r.absent[1:]
+		b.To.OnlyBypassed = !b.From.Returning
 		return b
 	}
 	if len(r.toAcknowledge) > 0 {
@@ -146,8 +143,9 @@ func (m *Member) deaths() handoff.Died {
 
 func (m *Member) inherit() (w Write, needed bool) {
 	r := m.review
-	if r.orphans && m.record.Mode != fleet.Drained {
-		m.censusAt = m.now + m.pause // whoever is chosen may fail too
+	if r.orphans > 0 && m.record.Mode != fleet.Drained {
+		// Whoever is chosen may fail too. The first in line will notice.
+		m.censusAt = m.now + m.pause + time.Duration(placement.Turn(r.members, steering.Holdings{}, m.Self))*longestPause
 	}
 	if r.inheriting {
 		m.censusAt = m.now + m.pause // the dead can be forgotten only once those are claims
@@ -164,6 +162,7 @@ func (m *Member) inherit() (w Write, needed bool) {
 	// Others may inherit from a bypassed gateway until the moment that it clears its mark.
 	if len(r.inherits) > 0 || m.record.Bypassed != 0 {
 		w.Census = r.revision
+		w.Share = r.share && m.record.Current()
 	}
 	w.Holdings = m.holdings()
 	w.Holdings.Inherited = append(w.Holdings.Inherited, r.claims...)
@@ -186,7 +185,7 @@ func (m *Member) finishReturning() *fleet.Gateway {
 		r.claims = append(r.claims, steering.Claim{Bucket: b, Epoch: r.floor + 1})
 	}
 	g := m.record
-	g.Returning, g.Bypassed = false, 0
+	g.Returning, g.Bypassed, g.OnlyBypassed = false, 0, false
 	return &g
 }
 

@@ -1,6 +1,7 @@
 package failover_test
 
 import (
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -54,4 +55,17 @@ func (m *member) finishReturning(raisedTo steering.Epoch) {
 	m.store.Holdings[0].Claims = []steering.Claim{{Epoch: raisedTo}}
 	m.watchAt(fleet.Adopting)
 	m.run(5 * time.Second)
+}
+
+func TestOfManySkippedGatewaysTheOneThatWasSteeredToGetsTheCopies(t *testing.T) {
+	m := skipOwner(t)
+	for _, g := range gateways(40).Gateways[2:] {
+		g = g.AsMissing()
+		g.Unheard, g.Skipped = 1, true
+		m.store.Members.Gateways = append(m.store.Members.Gateways, g)
+	}
+	m.store.Steered = map[steering.Bucket]netip.Addr{0: gw(30).Addr}
+	m.watchAt(fleet.Restoring)
+	m.run(10 * time.Second)
+	m.expect(steering.Route{Kind: steering.Local, Epoch: floor + 1, Quiet: true, Peer: gw(30).Addr})
 }

@@ -14,8 +14,19 @@ type Evidence struct {
 	// Fronts has an entry for each front that is not drained. It is nil unless
 	// that front's daemon is in touch with the store.
 	Fronts  map[string]*Report
-	Present []string // of the gateways asked about, those whose agents are in touch with the store, or that a successor sees serving
+	Present []string // of the gateways asked about, those whose agents are in touch with the store, or that a client has proved to be serving
+	Hearsay []string // those that seem to be serving, by a sign that anybody can forge
 }
+
+// A Sign is what a successor sees of an unheard gateway's still serving its clients.
+type Sign uint32
+
+// The signs, weakest first. Anybody can forge all but the last, so those are hearsay.
+const (
+	Progress Sign = iota + 1 // a client's acknowledgements move on
+	Answered                 // a client seems to answer a challenge
+	Proof                    // its answers are right
+)
 
 // A Verdict changes a gateway's record, provided that it is still From.
 type Verdict struct{ From, To fleet.Gateway }
@@ -25,8 +36,10 @@ type Verdict struct{ From, To fleet.Gateway }
 func Accused(m fleet.Members, h Hearing) []fleet.Gateway {
 	alone := Evidence{Revision: 1, Fronts: map[string]*Report{"": &h.Report}}
 	var accused []fleet.Gateway
-	for _, v := range Verdicts(m.Gateways, h, alone) {
-		accused = append(accused, v.From)
+	for i, g := range m.Gateways {
+		if g.Life == fleet.Dying || len(Verdicts(m.Gateways[i:i+1], h, alone)) > 0 {
+			accused = append(accused, g)
+		}
 	}
 	return accused
 }
@@ -39,13 +52,14 @@ func Verdicts(gateways []fleet.Gateway, h Hearing, e Evidence) (verdicts []Verdi
 		case g.Life == fleet.Dying && e.confirmed(g.Peer, fenced):
 			next.Life = fleet.Dead
 		case g.Life != fleet.Alive:
-		case g.Unheard == 0 && len(e.Absent()) < len(e.Fronts) && len(e.Hearing(g.Peer)) == 0:
+		case g.Unheard == 0 && len(e.Absent()) < len(e.Fronts) && h.areLeftOver(e, e.Hearing(g.Peer)):
 			// This can be undone, so it does not wait for the fronts that cannot be asked.
-			next.Unheard, next.Returning = e.Revision, false
+			next.Unheard, next.Returning, next.OnlyBypassed = e.Revision, false, false
 		case g.Unheard == 0:
 		case slices.Contains(h.Heard, g.Peer):
 			next.Unheard, next.Returning = 0, true
 		case slices.Contains(h.Recent, g.Peer):
+		case slices.Contains(e.Hearsay, g.Name) && !slices.Contains(h.Disbelieved, g.Peer):
 		case slices.Contains(h.Overdue, g.Peer) && e.confirmed(g.Peer, overdue) && !slices.Contains(e.Present, g.Name):
 			next.Life = fleet.Dying
 		}
@@ -59,9 +73,14 @@ func Verdicts(gateways []fleet.Gateway, h Hearing, e Evidence) (verdicts []Verdi
 func overdue(r *Report) []steering.Peer { return r.Overdue }
 func fenced(r *Report) []steering.Peer  { return r.Fenced }
 
-// confirmed reports whether every front that is not drained lists p.
+// confirmed reports whether every front that is not drained or passed over lists p.
 func (e Evidence) confirmed(p steering.Peer, list func(*Report) []steering.Peer) bool {
-	return len(e.where(func(r *Report) bool { return r == nil || !slices.Contains(list(r), p) })) == 0
+	return len(e.awaited(func(r *Report) bool { return !slices.Contains(list(r), p) })) == 0
+}
+
+// awaited returns the fronts whose reports match, and those that have none and are not passed over.
+func (e Evidence) awaited(match func(*Report) bool) []string {
+	return slices.DeleteFunc(e.where(func(r *Report) bool { return r == nil || match(r) }), e.passesOver)
 }
 
 // Absent returns the fronts that cannot be asked.
@@ -85,7 +104,7 @@ func (e Evidence) where(match func(*Report) bool) (fronts []string) {
 	return fronts
 }
 
-// Unready returns the fronts that cannot confirm a death: the absent, and those whose daemons have only just started.
+// Unready returns the fronts that cannot confirm a death: the absent that are heard, and those whose daemons have only just started.
 func (e Evidence) Unready() []string {
-	return e.where(func(r *Report) bool { return r == nil || len(r.Unsure) > 0 })
+	return e.awaited(func(r *Report) bool { return len(r.Unsure) > 0 })
 }

@@ -30,8 +30,8 @@ type watch struct {
 	pause      time.Duration
 	restoredAt time.Duration // when the last missing gateway was accounted for, after a wipe
 	pollAt     time.Duration // when to ask the Node whether it needs a census
-	orphans    bool          // the last census had buckets that need a successor
-	orphanedAt time.Duration // and so has every one since then
+	orphans    int           // the buckets that needed a successor in the last census
+	orphanedAt time.Duration // since when none has got one
 }
 
 // A mark is a gateway's being unheard or bypassed, as this one first saw it.
@@ -53,7 +53,7 @@ func (m *Member) noteChanges(before View) {
 	m.marks = slices.DeleteFunc(m.marks, func(k mark) bool { return !slices.ContainsFunc(gateways, k.is) })
 	for _, g := range gateways {
 		if (g.Unheard != 0 || g.Bypassed != 0) && !slices.ContainsFunc(m.marks, func(k mark) bool { return k.is(g) }) {
-			m.marks = append(m.marks, mark{gateway: g, silenced: m.now - m.view.Age + ResetProof + slack, looked: g.Mode == fleet.Drained})
+			m.marks = append(m.marks, mark{gateway: g, silenced: m.now - m.view.Age + proofOver(m.view.Members), looked: g.Mode == fleet.Drained})
 		}
 	}
 	for _, dead := range m.view.Members.DeadSince(before.Members) {
@@ -71,6 +71,12 @@ func (m *Member) noteChanges(before View) {
 	if before.Stage == fleet.Restoring {
 		m.restoredAt = m.now
 	}
+}
+
+// AtRest reports that it waits for nothing but its next Check.
+func (m *Member) AtRest() bool {
+	return m.joined && m.record.Current() && m.view.Stage == fleet.Whole && m.now >= m.retryAt && m.review == nil &&
+		min(m.lookAt, m.censusAt) == never && !slices.ContainsFunc(m.marks, func(k mark) bool { return !k.looked })
 }
 
 func (m *Member) look() { m.failedAt, m.lookAt = m.now, m.now }
@@ -117,6 +123,13 @@ func (m *Member) standsInForSkipped() bool {
 		(m.turn(steering.Holdings{}) == 0 || len(m.node.Parties()) > 0)
 }
 
+// doubtsPatience is longer where a census costs more. In a large fleet, a source that is only slow would
+// else have all its targets read one, and that would slow the store for every other drain.
+func doubtsPatience(m fleet.Members) time.Duration {
+	const small, perGateway = 20, 20 * time.Millisecond
+	return min(time.Duration(max(len(m.Gateways)-small, 0))*perGateway, longestPause)
+}
+
 // involved reports whether the store may know something that this gateway is waiting for.
 func (m *Member) involved() bool {
 	if m.record.Returning || m.view.Stage != fleet.Whole {
@@ -125,7 +138,13 @@ func (m *Member) involved() bool {
 			return true
 		}
 	}
-	return len(m.node.Unlisted())+len(m.node.Stranded()) > 0 || m.node.InDoubt() || slices.ContainsFunc(m.node.Partners(), m.view.Members.IsDead)
+	members := m.view.Members
+	if len(m.node.Unlisted())+len(m.node.Stranded()) > 0 || m.node.InDoubt(doubtsPatience(members)) {
+		return true
+	}
+	// When a rack dies, that is everybody too.
+	return slices.ContainsFunc(m.node.Partners(), members.IsDead) &&
+		m.now >= m.failedAt+time.Duration(placement.SuccessorsTurn(members, m.Self))*betweenTurns
 }
 
 func (c Looked) apply(m *Member) {

@@ -43,6 +43,8 @@ type Gateway struct {
 	steering.Peer
 	Mode Mode
 	Life Life
+	// Zone names the hosts that may fail, or be drained, together. It is empty if its daemon has no such setting.
+	Zone string `json:",omitempty"`
 	// Unheard is not zero while no front can hear it, and different each time.
 	// Others may then take its buckets, but not its connections.
 	Unheard int64 `json:",omitempty"`
@@ -52,6 +54,8 @@ type Gateway struct {
 	// Bypassed is not zero once others may inherit what was on its way to it, since its
 	// agent was away. It is different each time, and is set and cleared with Returning.
 	Bypassed int64 `json:",omitempty"`
+	// OnlyBypassed says that it is Returning for no other reason: it has not been down.
+	OnlyBypassed bool `json:",omitempty"`
 	// Disputed says of a missing gateway that memories differ on its mode. So it may have clients, though it is Drained.
 	Disputed bool `json:",omitempty"`
 	// Was is the incarnation of a missing gateway, if every memory has the same.
@@ -85,11 +89,15 @@ type Members struct {
 	// Gone are incarnations that were removed before the store lost its contents. A stale
 	// memory may have said so, and their addresses may be in use again.
 	Gone []steering.Peer `json:",omitempty"`
+	// Buried are incarnations that were dying or dead when the store lost its contents. No death is undone, so no such memory is stale.
+	Buried []steering.Peer `json:",omitempty"`
 	// Commits were left by drains for targets that were away. They are here since
 	// every daemon remembers the members, and gives them back to a store that has lost them.
 	Commits []steering.Commit `json:",omitempty"`
+	// Egress has the addresses that the fleet has gained since it began.
+	Egress []netip.Prefix `json:",omitempty"`
 	// Balancing says that the operator has switched automatic balancing on.
-	// That cools a hot gateway with no command: in 2.0 to 3.0 s on average, on labs of up to 18,000 clients (docs/guides/balancing.md). It is
+	// That cools a hot gateway with no command: in 2.0 to 3.0 s on average, on labs of up to 18,000 clients (journal/balancing.md). It is
 	// off in a new fleet, so that nothing moves unasked. Turn it on if some gateways' clients can become much busier than the rest. It was not
 	// timed with 60,000 on a gateway. See journal/balancing.md.
 	Balancing bool
@@ -175,7 +183,7 @@ func (m Members) DeadSince(before Members) []steering.Peer {
 
 // RoutineSince reports whether nothing has changed since before but what a roll
 // changes in gateways other than self: their modes, and the lives of the drained.
-// An undrain is not routine: a gateway that is remembered as drained may get no grace period.
+// An undrain is not routine: a gateway that is remembered as drained does not count among the many that are unheard.
 func (m Members) RoutineSince(before Members, self string) bool {
 	routine := func(is, was Gateway) bool {
 		if is != was && is.Name != self {
@@ -189,7 +197,7 @@ func (m Members) RoutineSince(before Members, self string) bool {
 		return is == was
 	}
 	return m.Balancing == before.Balancing && m.Rolling == before.Rolling && m.Versions == before.Versions &&
-		m.RollTimeout == before.RollTimeout && slices.Equal(m.Gone, before.Gone) && slices.EqualFunc(m.Fronts, before.Fronts, sameHost) &&
+		m.RollTimeout == before.RollTimeout && slices.Equal(m.Barred(), before.Barred()) && slices.EqualFunc(m.Fronts, before.Fronts, sameHost) &&
 		slices.Equal(m.Commits, before.Commits) && slices.Equal(m.Removed, before.Removed) && slices.EqualFunc(m.Gateways, before.Gateways, routine)
 }
 
@@ -201,9 +209,11 @@ func (m Members) Patching() bool {
 // Addrs returns the addresses of the gateways that match, removed ones included.
 func (m Members) Addrs(match func(Gateway) bool) []netip.Addr {
 	var addrs []netip.Addr
-	for _, g := range m.WithRemoved() {
-		if match(g) {
-			addrs = append(addrs, g.Addr)
+	for _, gateways := range [][]Gateway{m.Gateways, m.Removed} { // not joined: every agent does this at every change
+		for _, g := range gateways {
+			if match(g) {
+				addrs = append(addrs, g.Addr)
+			}
 		}
 	}
 	return addrs
@@ -236,4 +246,9 @@ func (m Members) addrs() []netip.Addr {
 // TakesBuckets reports whether g may be given buckets.
 func (g Gateway) TakesBuckets() bool {
 	return !g.Down() && g.Mode == Serving && g.Incarnation != NeverBooted && g.Incarnation != Missing
+}
+
+// MayTakeBuckets reports whether g does, or might in a moment, being only unheard, or missing from a wiped store.
+func (g Gateway) MayTakeBuckets() bool {
+	return g.Life == Alive && g.Mode == Serving && g.Incarnation != NeverBooted
 }

@@ -13,7 +13,8 @@ type Front struct {
 	Name string
 	Addr netip.Addr
 	Mode Mode
-	// ClaimKey signs the claims that other fronts send its kernel while it has no daemon. One of 0.1.0 has none.
+	Zone string `json:",omitempty"` // as a [Gateway]'s
+	// ClaimKey signs the claims that other fronts send its kernel while it has no daemon.
 	ClaimKey [16]byte `json:",omitzero"`
 	// KeySerial is higher for a later key, so that a stale memory cannot keep an earlier one in the store.
 	KeySerial int64 `json:",omitzero"`

@@ -1,6 +1,10 @@
 package fleet
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/tidewater/relay/server/internal/core/steering"
+)
 
 // A store that has lost its contents gets them back from what the daemons remember.
 // Any memory may be stale, and nothing says which is the latest.
@@ -49,3 +53,20 @@ func (m Members) Displaced() (displaced []Gateway) {
 func (m Members) JoinedAt(g Gateway) bool {
 	return slices.ContainsFunc(m.Gateways, func(o Gateway) bool { return o.Addr == g.Addr && o.Incarnation != Missing })
 }
+
+// Deaths returns the incarnations that an empty store must be told are dead: those that are not known to have been replaced.
+func (m Members) Deaths() []steering.Peer {
+	dead := slices.DeleteFunc(slices.Clone(m.Buried), func(p steering.Peer) bool {
+		g, _ := m.At(p.Addr)
+		return g.Incarnation != Missing && g.Peer != p
+	})
+	for _, g := range m.Gateways {
+		if p := (steering.Peer{Addr: g.Addr, Incarnation: g.AsMissing().Was}); g.Life != Alive && p.Incarnation > NeverBooted && !slices.Contains(dead, p) {
+			dead = append(dead, p)
+		}
+	}
+	return dead
+}
+
+// Barred returns the incarnations that must never have a lease again, whatever the gateways' records say.
+func (m Members) Barred() []steering.Peer { return slices.Concat(m.Buried, m.Gone) }

@@ -16,6 +16,8 @@ type Turn struct {
 	Ports       []uint16 `json:",omitempty"` // that it served before, and so must serve after
 	Incarnation uint64   `json:",omitempty"` // when its hook began
 	Boot        string   `json:",omitempty"` // the last that its daemon reported before that
+	Reached     string   `json:",omitempty"` // the last boot that its hook can have reached, if that is known
+	Ordered     bool     `json:",omitempty"` // an operator had drained it too, which a new disk would not know
 	MayReboot   bool     `json:",omitempty"` // its hook may have come after a reboot, so a new boot may yet be followed by another
 }
 

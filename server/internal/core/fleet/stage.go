@@ -12,15 +12,15 @@ const (
 	Whole     Stage = ""
 )
 
-// MaxSkipped is how many missing gateways can be skipped. Nobody knows whose a packet is, so each gets a copy.
-const MaxSkipped = 12
+// CopiedSkipped is how many skipped gateways get a copy of each packet, since nobody knows whose it is.
+const CopiedSkipped = 12
 
 // Skippable returns the gateways that are missing, if no front hears any of them.
 func (m Members) Skippable() (missing []Gateway) {
 	for _, g := range m.Gateways {
 		if g.Incarnation != Missing || g.Life == Dead {
 			continue
-		} else if g.Unheard == 0 || len(missing) == MaxSkipped {
+		} else if g.Unheard == 0 {
 			return nil
 		}
 		missing = append(missing, g)

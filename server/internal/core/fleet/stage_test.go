@@ -30,8 +30,15 @@ func TestNobodyIsSkippedWhileAMissingGatewayIsHeardOrNew(t *testing.T) {
 }
 
 func TestARackThatGoesWithTheStoresContentsGetsSuccessors(t *testing.T) {
-	bug := testkit.KnownBug(t, "H12")
 	if len(missingAndUnheard(40).Skipped()) == 0 {
-		bug.Errorf("their new clients wait")
+		t.Error("their new clients wait")
+	}
+}
+
+func TestAGatewayThatGoesWithTheStoreGetsSuccessorsThoughAnotherHasNoAgent(t *testing.T) {
+	bug := testkit.KnownBug(t, "H12")
+	m := missingAndUnheard(2)
+	if m.Gateways[1].Unheard = 0; len(m.Skipped()) == 0 {
+		bug.Errorf("its new clients wait for that agent")
 	}
 }

@@ -39,13 +39,17 @@ type (
 		Route steering.Route
 	}
 
-	// AwaitLatecomers lets a bucket's forgotten handshakes finish here, once it has left at Epoch.
-	// Each that does is reported as the Handshake of a cookie.
+	// AwaitLatecomers lets a bucket's forgotten handshakes finish here once it has left, but on
+	// no tuple that is Taken. Each that does is reported as the Handshake of a cookie.
 	AwaitLatecomers struct {
 		Bucket steering.Bucket
-		Epoch  steering.Epoch
+		Epoch  steering.Epoch // of its next owner
 		Until  time.Duration
+		Taken  []steering.Flow
 	}
+
+	// StopAwaiting undoes that.
+	StopAwaiting struct{ Bucket steering.Bucket }
 
 	// CopyTo has each of Holders get a quiet bucket's copies, beside the one that its route names, while it is at Epoch.
 	// Those go no further, and reach only a socket that is connected.
@@ -54,6 +58,9 @@ type (
 		Epoch   steering.Epoch
 		Holders []netip.Addr
 	}
+
+	// FenceSynAcks lets no SYN-ACK out for Flows, in place of any earlier ones. A new agent starts with none.
+	FenceSynAcks struct{ Flows []steering.Flow }
 
 	// Flush delivers a Handshake for every SYN-ACK noted so far, then Flushed. One that is for no handoff has no ID.
 	Flush struct{ Handoff ID }
@@ -72,18 +79,39 @@ type (
 	// Destroy ends the sockets of fenced or half-open flows, whoever holds them.
 	Destroy struct{ Flows []steering.Flow }
 
-	// Yield asks a worker to lend a socket, and may be Answered.
+	// Yield asks a worker to lend a group, and may be Answered.
 	Yield struct {
 		Loan
 		Flow steering.Flow
 		// Urgent says that a drain or a worker's exit is waiting, and not because of an outage. A move can leave a straggler behind.
 		Urgent bool
+		Legs   []Leg
+	}
+
+	// Connect opens a leg, and is answered by Connected once that is established or has failed, within [ConnectTimeout].
+	Connect struct {
+		ID   ID
+		Dial Dial
+		Flow steering.Flow
+		// Unsure says that a gateway which has yet to list its connections may have one on this tuple.
+		Unsure bool
+	}
+
+	// Dialed gives a worker the leg that it asked for, or refuses. The agent then closes what the Connect of this ID made.
+	Dialed struct {
+		Dial    Dial
+		ID      ID
+		Leg     Leg
+		Refused reason.Reason
 	}
 
 	// Poll asks a worker for any answer, and may be Answered under ID.
 	Poll struct {
 		ID     ID
 		Worker WorkerID
+		// ListKept asks for [Answered.Kept]. What is kept only for now counts once it has been for StayedFor.
+		ListKept  bool
+		StayedFor time.Duration
 	}
 
 	// Survey lists the beacons of the workers that exist, and may be answered by Surveyed.
@@ -98,6 +126,8 @@ type (
 		Alone   bool // nobody else is frozen with it
 		Insist  bool // they have waited long enough for a better moment
 		Paced   bool // they are stragglers, which their sockets have kept back since then, too
+		// Ended are those that may move as their cargo alone, if the kernel has no other socket for the flow.
+		Ended []SocketID
 	}
 
 	// Restore makes dormant sockets, and is answered by Restored.
@@ -107,11 +137,13 @@ type (
 		Age     time.Duration // at least as long as the snapshots have existed
 	}
 
-	// Adopt gives a worker a restored socket, or one that another worker
+	// Adopt gives a worker a restored group, or one that another worker
 	// yielded, and may be Answered.
 	Adopt struct {
 		Loan
-		Flow steering.Flow
+		Flow    steering.Flow
+		Legs    []Leg
+		Service netip.AddrPort // as in Opened
 	}
 
 	// Resume thaws or activates sockets, and has their workers serve them. A
@@ -155,6 +187,7 @@ type (
 		Outcome Outcome
 		Reason  reason.Reason
 		Moved   int
+		Bytes   int           // of their state and queues
 		Stayed  int           // asked to move, and left as stragglers
 		Silent  int           // asked to move, and their workers gave no answer in time
 		Frozen  time.Duration // from the first Yield to the decision
@@ -177,12 +210,16 @@ func (SetPhase) action()        {}
 func (SetBucket) action()       {}
 func (SetFlow) action()         {}
 func (AwaitLatecomers) action() {}
+func (StopAwaiting) action()    {}
 func (CopyTo) action()          {}
+func (FenceSynAcks) action()    {}
 func (Flush) action()           {}
 func (Look) action()            {}
 func (ListSockets) action()     {}
 func (Destroy) action()         {}
 func (Yield) action()           {}
+func (Connect) action()         {}
+func (Dialed) action()          {}
 func (Poll) action()            {}
 func (Survey) action()          {}
 func (Dump) action()            {}

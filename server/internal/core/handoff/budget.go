@@ -7,12 +7,12 @@ import "github.com/tidewater/relay/server/internal/core/reason"
 
 // spareLoans is how many more sockets the agent has descriptors for.
 func (n *Node) spareLoans() int {
-	spare := n.ration(n.maxLoans)
+	spare := n.ration(n.maxLoans - len(n.dials))
 	for _, s := range n.sources {
-		spare -= len(s.loans)
+		spare -= s.loans.sockets()
 	}
 	for _, t := range n.targets {
-		spare -= max(totalConns(t.demand), len(t.arriving)) + len(t.loans)
+		spare -= max(totalConns(t.demand), t.arriving.sockets()) + t.loans.sockets()
 	}
 	return spare
 }
@@ -69,7 +69,7 @@ func (t *target) excess(p Prepare) reason.Reason {
 	switch {
 	case t.incomingBytes()-t.size+p.Size() > maxIncomingBytes:
 		return reason.Overload.Because("it has no memory for more snapshots")
-	case !t.followUp && t.flowRoutes+len(p.Stragglers) > maxFlowRoutes:
+	case t.getsBuckets() && t.flowRoutes+len(p.Stragglers) > maxFlowRoutes:
 		return reason.Overload.Because("it has no room for more stragglers")
 	}
 	return reason.Reason{}

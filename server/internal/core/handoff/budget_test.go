@@ -87,7 +87,7 @@ func TestASourceBorrowsOnlyWhatItHasRoomFor(t *testing.T) {
 			n.Step(0, Opened{Worker: 1, Socket: SocketID(i), Flow: nthFlow(i)})
 		}
 	}
-	s := &source{Node: n, id: 1, peer: there, parts: []*bucket{n.bucket(0)}}
+	s := &source{Node: n, scope: buckets{}, id: 1, peer: there, parts: []*bucket{n.bucket(0)}}
 	n.sources = append(n.sources, s, &source{Node: n, id: 2, state: voting, size: maxOutgoingBytes - 1500})
 	if answer(n, s.id, Admit{Handoff: 7}); len(s.loans) != 3 {
 		t.Fatalf("it borrowed %d sockets, with descriptors for 3", len(s.loans))

@@ -21,17 +21,20 @@
 // never. A target that has voted never guesses: it sends Query until it hears,
 // and a source that has no record of a handoff did not commit it. A commit that
 // is not acknowledged is also stored, where a target that is cut off finds it,
-// even once the source has been drained and is gone (owed.go).
+// even once the source has been drained and is gone (source_owed.go).
+//
+// What moves is a group: a client, and any legs that were dialled for it to
+// backends (group.go). It is one loan, so it moves or stays as a whole.
 //
 // Connections that cannot move with their bucket are stragglers. They stay
 // live on the source, which is then their holder, and the bucket's owner
 // forwards their packets. A follow-up is a handoff of the same shape that
 // brings them to the owner, or reports that they have ended.
 //
-// When an owner is unheard or dead, a successor inherits its buckets (inherit.go),
-// and resets nobody until every holder has listed what it has (quiet.go). An
+// When an owner is unheard or dead, a successor inherits its buckets (failover_inherit.go),
+// and resets nobody until every holder has listed what it has (failover_quiet.go). An
 // owner that was only unheard is one of those: it cedes the buckets, so that all
-// its connections are stragglers (cede.go), and is then handed them back (giveback.go).
+// its connections are stragglers (failover_cede.go), and is then handed them back (failover_giveback.go).
 //
 // Messages may be lost, repeated, reordered or late. The target names each
 // handoff afresh when it admits it, so an old message never matches a new one.

@@ -18,10 +18,18 @@ type WorkerID uint64
 // A SocketID names a socket on this host.
 type SocketID uint64
 
+// A Leg is any socket of a group but the first. Its Flow has a backend as Client, and an egress address as Service.
+type Leg struct {
+	Socket SocketID
+	Flow   steering.Flow
+}
+
 // From the operator and the fleet.
 type (
 	// Tick lets deadlines pass. Send one at least every [Node.TickInterval].
-	Tick struct{}
+	Tick struct {
+		Late time.Duration // how long ago it was due
+	}
 
 	// Intend replaces the planned moves. Each can start once it is stored.
 	Intend struct{ Moves []Move }
@@ -41,6 +49,8 @@ type (
 		Closed reason.Reason
 		// Draining says that the gateway is to be emptied, so handshakes cannot take for ever.
 		Draining bool
+		// Hurried says that its drain has a deadline.
+		Hurried bool
 	}
 
 	// PollWorkers polls the workers that have not been since the last commit from here.
@@ -58,21 +68,19 @@ type (
 	// Inherit brings claims that the store holds for this gateway.
 	Inherit struct {
 		Claims []steering.Claim
-		SoleAt time.Duration // when the store last showed that this gateway had no successor, or zero
 	}
 
 	// Superseded brings the highest claims that others have made. This gateway gives
 	// up what they beat, as soon as it can; repeat it until nothing is [Node.Behind].
 	Superseded struct {
-		By          []Owner
-		PausedAfter time.Duration // if not zero, it had no successor then, and its clock has since missed a pause
+		By     []Owner
+		SoleAt time.Duration // when it last had proof that it has no successor; zero if unknown
+		// OnlyBypassed says that it was never down, so it wants back only the buckets in which it has clients.
+		OnlyBypassed bool
 	}
 
-	// Confirmed brings the claims and the handoffs that the store says were committed to this gateway.
-	Confirmed struct {
-		Claims   []steering.Claim
-		Handoffs []ID
-	}
+	// Confirmed brings the handoffs that the store says were committed to this gateway.
+	Confirmed struct{ Handoffs []ID }
 
 	// Relieved brings this gateway's commits that the store will keep for their targets,
 	// and the claims that the fronts now follow for its [Node.Stranded] buckets.
@@ -142,6 +150,8 @@ type (
 		Beacon   string // the same on all its links; empty if it has none
 		// Stationary says that its application has not opted in to moves.
 		Stationary bool
+		// NoLegs says that it can adopt only a client that has none.
+		NoLegs bool
 		// User runs it, and has that name on every gateway. It is empty for root, who may serve anybody's.
 		User string
 		// VIPs are those at which it listens; nil means all. Bound says that its listener names one.
@@ -167,12 +177,23 @@ type (
 		By     int
 	}
 
-	// Opened reports a socket that the worker holds.
+	// Opened reports a whole group that the worker holds.
 	Opened struct {
 		Worker WorkerID
 		Socket SocketID
 		Flow   steering.Flow
 		Epoch  steering.Epoch
+		Legs   []Leg
+		// Service is that of the group's client, if that has been closed.
+		Service netip.AddrPort
+	}
+
+	// Dial asks for a leg for Socket's group. It is answered by one Dialed.
+	Dial struct {
+		Worker  WorkerID
+		Request uint64 // the worker's name for it
+		Socket  SocketID
+		Backend netip.AddrPort
 	}
 
 	// Closed reports that the worker closed a socket.
@@ -184,8 +205,9 @@ type (
 	// Answered is a worker's answer to Yield, Adopt or Poll.
 	Answered struct {
 		Loan
-		Declined reason.Reason // why not, if not
-		Size     int           // of a yielded socket's queues and cargo
+		Declined reason.Reason              // why not, if not
+		Size     int                        // of a yielded socket's queues and cargo
+		Kept     map[SocketID]reason.Reason // those that it would not yield, if a Poll asked
 	}
 
 	// Available says that a socket whose Yield was declined can be yielded for a moment.
@@ -207,7 +229,7 @@ type (
 	}
 )
 
-// A Loan is a socket that a worker keeps its hands off for one handoff.
+// A Loan is a group that a worker keeps its hands off for one handoff. Its first socket names it.
 type Loan struct {
 	Handoff ID
 	Worker  WorkerID
@@ -242,6 +264,14 @@ type (
 	// Surveyed answers Survey.
 	Surveyed struct{ Beacons []string }
 
+	// Connected answers Connect.
+	Connected struct {
+		ID     ID
+		Socket SocketID
+		Failed reason.Reason
+		Taken  bool // it failed because this host or the backend has the tuple in use
+	}
+
 	// Dumped answers Dump, with one result for each loan.
 	Dumped struct {
 		Handoff ID
@@ -259,11 +289,13 @@ type (
 	Settled struct{ Handoff ID }
 )
 
-// A Result is the outcome of dumping or restoring one socket.
+// A Result is the outcome of dumping or restoring one group, all of it or none.
 type Result struct {
-	Snapshot []byte   // dumped
-	Socket   SocketID // restored
-	Failed   reason.Reason
+	Snapshot  []byte          // dumped
+	TimeWaits []steering.Flow // dumped, and they had ended in that
+	Socket    SocketID        // restored
+	Legs      []SocketID      // likewise
+	Failed    reason.Reason
 }
 
 // An Observation is the kernel's state for a flow.

@@ -22,11 +22,11 @@ func successor(now time.Duration) (*Node, *bucket) {
 // step answers each Look with the given state, and returns every action.
 func step(n *Node, now time.Duration, kernel KernelState, ev Event) []Action {
 	actions := n.Step(now, ev)
+	if slices.ContainsFunc(actions, func(a Action) bool { f, ok := a.(Flush); return ok && f.Handoff == 0 }) {
+		actions = append(actions, n.Step(now, Flushed{})...)
+	}
 	if has[Look](actions) {
 		actions = append(actions, n.Step(now, Observed{[]Observation{{Flow: theFlow, State: kernel}}})...)
-	}
-	if slices.Contains(actions, Action(Flush{})) {
-		actions = append(actions, n.Step(now, Flushed{})...)
 	}
 	return actions
 }
@@ -50,12 +50,11 @@ func TestTheNewerFinishedHandshakeKeepsATuple(t *testing.T) {
 		heldAge time.Duration
 		want    winner
 	}{
-		"the owner's is newer":       {Open, false, recent, Open, old, theOwner},
-		"the holder's is newer":      {Open, false, old, Open, recent, theHolder},
-		"the owner's may finish":     {HalfOpen, false, recent, Open, old, nobodyYet},
-		"its cookie may come back":   {NoSocket, true, recent, Open, old, nobodyYet},
-		"the holder's may finish":    {Open, false, old, HalfOpen, recent, nobodyYet},
-		"the owner's never finished": {HalfOpen, false, old / 2, Open, old, theHolder},
+		"the owner's may finish":      {HalfOpen, false, recent, Open, old, nobodyYet},
+		"its cookie may come back":    {NoSocket, true, recent, Open, old, nobodyYet},
+		"the holder's never finished": {Open, false, recent, HalfOpen, old, theOwner},
+		"the holder's may finish":     {Open, false, old, HalfOpen, recent, nobodyYet},
+		"the owner's never finished":  {HalfOpen, false, old / 2, Open, old, theHolder},
 	} {
 		n, b := successor(now - 2*old)
 		n.Step(now-c.ownAge, Handshake{Flow: theFlow, Cookie: c.cookie})
@@ -88,7 +87,7 @@ func TestAListThatMayBeOutOfDateEndsNoQuiet(t *testing.T) {
 	n.Step(3*time.Second, Start{Request: 1, Buckets: []steering.Bucket{b.id}})
 	n.Step(3*time.Second, from(elsewhere, n.sources[0].id, Admit{Handoff: 7}))
 	held := Held{Claim: b.claim(), Flows: []HeldFlow{{Flow: theFlow, State: Open}}}
-	if has[SetFlow](n.Step(3*time.Second, from(there, b.listID, held))) {
+	if has[SetFlow](step(n, 3*time.Second, NoSocket, from(there, b.listID, held))) {
 		t.Error("it changed a bucket that is being handed off")
 	}
 }
@@ -215,34 +214,12 @@ func TestAGatewayIsNotEmptyAllAlongIfABucketCameAndWent(t *testing.T) {
 	}
 }
 
-func TestATimeWaitThatCameWithABucketOutlastsItsCession(t *testing.T) {
-	n, b := owner()
-	e := b.add(theFlow)
-	n.become(e, ended)
-	n.keepQuiet(e)
-	n.Step(0, Superseded{By: []Owner{{steering.Claim{Bucket: b.id, Epoch: 6}, there}}})
-	n.Step(0, Flushed{n.ceding.id})
-	step(n, 0, NoSocket, from(there, 1, List{Claim: b.claim()}))
-	if n.own(b, 7); e.route.Kind != steering.Quiet {
-		t.Errorf("a late FIN would draw a reset: its route is %+v", e.route)
-	}
-}
-
-func TestATupleIsTakenBackIfItsSYNWasAnsweredAsItWasGivenAway(t *testing.T) {
-	n, b := successor(time.Second)
-	n.Step(time.Second, from(there, b.listID, Held{Claim: b.claim(), Flows: []HeldFlow{{Flow: theFlow, State: HalfOpen}}}))
-	n.Step(time.Second, Handshake{Flow: theFlow, At: time.Second})
-	if e := b.entry(theFlow); e.route.Kind != steering.Unknown || e.state != handshaking || !b.route.Quiet {
-		t.Errorf("its route is %+v, and its bucket's %+v", e.route, b.route)
-	}
-}
-
 // A forged SYN left a half-open socket on an earlier successor, and the real client still repeats its last FIN.
 func TestAStragglerThatMayBeHalfOpenDoesNotEndAHoldersTimeWait(t *testing.T) {
 	n, b := successor(time.Second)
 	n.sendAway(b.add(theFlow), elsewhere.Addr)
 	list := func() []Action {
-		return n.Step(time.Second, from(there, b.listID, Held{Claim: b.claim(), Flows: []HeldFlow{{Flow: theFlow, State: TimeWait, Age: time.Minute}}}))
+		return step(n, time.Second, NoSocket, from(there, b.listID, Held{Claim: b.claim(), Flows: []HeldFlow{{Flow: theFlow, State: TimeWait, Age: time.Minute}}}))
 	}
 	if actions := list(); has[Message](actions) || !b.route.Quiet {
 		t.Fatalf("nothing would keep that FIN from drawing a reset: %+v", actions)
@@ -289,14 +266,14 @@ func TestAListFromAnEarlierQuietEndsNoConnection(t *testing.T) {
 func TestARepeatedListEndsNoTimeWaitThatAFollowUpIsBringing(t *testing.T) {
 	n, b := successor(0)
 	list := from(there, b.listID, Held{Claim: b.claim(), Flows: []HeldFlow{{Flow: theFlow, State: Open}}})
-	n.Step(0, list)
+	step(n, 0, NoSocket, list)
 	n.Step(0, from(there, 1, Offer{FollowUp: true, Claims: []steering.Claim{{Bucket: b.id}}}))
 	id := n.targets[0].id
-	n.Step(0, from(there, id, Prepare{Ended: []Ended{{Flow: theFlow, For: time.Minute}}}))
+	n.Step(0, from(there, id, Prepare{Ended: []Ended{theEnded}}))
 	n.Step(0, Restored{Handoff: id})
 	step(n, 0, NoSocket, list)
 	n.Step(0, from(there, id, Decision{Commit: true}))
-	if e := b.entry(theFlow); e == nil || e.route.Kind != steering.Quiet {
+	if len(n.standsInFor(b)) != 1 {
 		t.Error("its client's last FIN would draw a reset")
 	}
 }

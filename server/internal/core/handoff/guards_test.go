@@ -221,16 +221,26 @@ func TestAWorkerIsAccountedForOnlyByAnAnswerSinceTheLastCommit(t *testing.T) {
 		}
 	}
 	n.Step(0, Joined{Worker: 2, Beacon: "w"})
+	answerAll := func(polls []Action) {
+		for _, action := range polls {
+			n.Step(0, Answered{Loan: Loan{Handoff: action.(Poll).ID, Worker: action.(Poll).Worker}})
+		}
+	}
+	answerAll(n.Step(0, PollWorkers{}))
 	accounted(false, "before it has reported its sockets")
 	n.Step(0, Ready{Worker: 2})
-	n.departures++
-	accounted(false, "before it is polled")
-	polls := n.Step(0, PollWorkers{})
-	accounted(false, "before it has answered")
-	for _, action := range polls {
-		n.Step(0, Answered{Loan: Loan{Handoff: action.(Poll).ID, Worker: action.(Poll).Worker}})
-	}
 	accounted(true, "once it has answered")
+	b := n.bucketOf(theFlow)
+	n.own(b, 5)
+	answer(n, offered(n, b), Admit{Handoff: 7})
+	n.Step(0, Flushed{7})
+	n.Step(0, Dumped{Handoff: 7})
+	n.Step(0, from(there, 7, Vote{}))
+	accounted(false, "after a commit")
+	polls := n.Step(0, PollWorkers{})
+	accounted(false, "before it has answered again")
+	answerAll(polls)
+	accounted(true, "once it has answered again")
 }
 
 func TestASocketThatIsRefusedIsDestroyedBeforeItsWorkerIsTold(t *testing.T) {
@@ -273,5 +283,36 @@ func TestAWorkerDoesNotLoseASocketToOneThatHasYetToSayThatItIsSuspended(t *testi
 	n.Step(0, Opened{Worker: 1, Socket: 1, Flow: theFlow})
 	if has[Release](n.Step(0, Suspended{Loan: Loan{7, 1, 1}})) {
 		t.Error("it was told to let go")
+	}
+}
+
+func TestAHandoffWaitsForTheLastAgentsSYNCookies(t *testing.T) {
+	was, b := owner()
+	for after, begins := range map[time.Duration]bool{0: false, handshakeTimeout: true} {
+		n, _ := Recover(Config{Self: here, Layout: was.layout}, 0, Leftovers{Buckets: map[steering.Bucket]steering.Route{b.id: b.route}, SentCookies: true})
+		n.Step(after, Intend{Moves: []Move{{b.id, there}}})
+		_, version := n.Holdings()
+		n.Step(after, Published{version})
+		n.Step(after, Start{Request: 1, Buckets: []steering.Bucket{b.id}})
+		if began := len(n.sources) > 0; began != begins {
+			t.Errorf("%v after the restart, a handoff began: %v", after, began)
+		}
+	}
+}
+
+func TestAnIntentIsStoredAsCommittedOnlyAfterTheVote(t *testing.T) {
+	n, b := owner()
+	committed := func() bool {
+		h, _ := n.Holdings()
+		return slices.ContainsFunc(h.Intents, func(i steering.Intent) bool { return i.Committed })
+	}
+	answer(n, offered(n, b), Admit{Handoff: 7})
+	n.Step(0, Flushed{7})
+	n.Step(0, Dumped{Handoff: 7})
+	if committed() {
+		t.Error("a target that read it would serve, though the source may yet abort")
+	}
+	if n.Step(0, from(there, 7, Vote{})); !committed() {
+		t.Error("the commit is not stored")
 	}
 }

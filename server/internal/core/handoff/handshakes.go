@@ -7,9 +7,8 @@ import (
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
-// An unfinished handshake cannot move, so it stays behind as a straggler for as
-// long as the kernel keeps its request socket. But anybody can send a SYN and no
-// more, so a drain waits only so long, and the ledger has only so much room.
+// An unfinished handshake stays behind as a straggler, and soon follows its bucket (handshakes_moved.go).
+// A flood's are too many for that. A drain waits only so long for those, and the ledger has only so much room.
 
 func (h Handshake) apply(n *Node) {
 	b := n.bucketOf(h.Flow)
@@ -17,17 +16,29 @@ func (h Handshake) apply(n *Node) {
 		n.addLatecomer(h.Flow)
 		return
 	}
-	if b.entry(h.Flow) == nil && b.mayBeHere() && !n.makeRoom(b) {
+	if b.entry(h.Flow) == nil && b.mayBeHere() && b.contested[h.Flow] == 0 && !n.makeRoom(b) {
 		return
 	}
-	n.contestAgain(b, h)
+	if e := b.entry(h.Flow); e != nil && e.state == away && b.owned() && !b.busy {
+		n.do(Destroy{[]steering.Flow{h.Flow}}) // its SYN-ACK was fenced, and its socket would be in a follow-up's way
+	}
 	e := n.entryFor(h.Flow)
 	if e == nil || e.route.Kind == steering.Forward {
 		return
 	}
-	e.named = question{}
-	if e.born = cmp.Or(h.At, n.now); e.state == handshaking && !n.renews(e, h) {
-		if !n.holdsUpDrain(e) {
+	e.named, e.greeted = question{}, true
+	e.born = cmp.Or(h.At, n.now)
+	supposed := e.born < n.startedAt && !e.unfinished // its connection may have come and gone, and nobody will say so
+	if n.timeHandshake(e, h); supposed {
+		e.unfinished = false
+	}
+	n.reserveForDrain(e)
+	n.noteGreeting(e)
+}
+
+func (n *Node) timeHandshake(e *entry, h Handshake) {
+	if e.state == handshaking && !n.renews(e, h) {
+		if !n.isRepeatInDrain(e) {
 			e.until = n.now + handshakeTimeout // it may be a new client's, whose SYN has replaced the socket
 		}
 		return
@@ -43,20 +54,24 @@ func (h Handshake) apply(n *Node) {
 	if e.state != served {
 		n.become(e, handshaking)
 	}
-	n.sealToOthers(e)
 }
 
 // renews reports whether h is more than a repeated SYN-ACK, which buys no more time from a drain.
 func (n *Node) renews(e *entry, h Handshake) bool {
-	return !e.unfinished || h.Cookie && (e.cookie < e.until || !n.holdsUpDrain(e) || n.now > e.bucket.heardUntil)
+	return !e.unfinished || h.Cookie && (e.cookie < e.until || !n.isRepeatInDrain(e) || n.now > e.bucket.heardUntil)
 }
 
 // handshakeDeadline counts, in a drain, from the first of the tuple's handshakes that is unfinished.
 func (n *Node) handshakeDeadline(e *entry) time.Duration {
-	if e.unfinished && n.holdsUpDrain(e) && n.now <= e.bucket.heardUntil {
+	if e.unfinished && n.isRepeatInDrain(e) && n.now <= e.bucket.heardUntil {
 		return min(n.now+handshakeTimeout, n.waitedForUntil(e))
 	}
 	return n.now + handshakeTimeout
+}
+
+// isRepeatInDrain reports whether e's last SYN-ACK was for a client that a drain is already waiting for.
+func (n *Node) isRepeatInDrain(e *entry) bool {
+	return n.holdsUpDrain(e) && n.wasReserved(e.flow, e.born)
 }
 
 func (n *Node) holdsUpDrain(e *entry) bool {
@@ -90,27 +105,11 @@ func (n *Node) seal(e *entry) {
 	}
 }
 
-// sealToOthers keeps a new client from following an unfinished handshake in a drain, where it would get only the
-// rest of that one's time. Its next try reaches the bucket's owner. One write mostly outlasts the wait, for a flood has many.
-func (n *Node) sealToOthers(e *entry) {
-	if n.admission.Draining && e.unfinished && e.route.Kind == steering.Local && !e.route.IsSealed(n.now) && !e.route.IsSealedToOthers(n.now+ownerSilence) {
-		n.routeFlow(e, steering.SealedToOthers(n.now+othersSeal))
-	}
-}
-
-// unsealIfFinished undoes sealToOthers, once the next client would have its whole time.
-func (n *Node) unsealIfFinished(e *entry) {
-	if !e.unfinished && e.route.Kind == steering.Local && e.route.Quiet {
-		n.routeFlow(e, steering.Route{Kind: steering.Local})
-	}
-}
-
 func (n *Node) renewSeals(b *bucket) {
 	for _, e := range b.entries {
-		if e.reopened {
+		if n.reserveForDrain(e); e.reopened {
 			n.seal(e)
 		}
-		n.sealToOthers(e)
 	}
 }
 
@@ -121,4 +120,5 @@ func (n *Node) writeOff(e *entry) {
 	n.do(Destroy{[]steering.Flow{e.flow}})
 	n.become(e, gone)
 	e.unfinished = false // a follow-up that aborts lets in the SYNs that it held, and their clients need their time
+	n.unreserve(e.flow)
 }

@@ -193,7 +193,7 @@ func TestASYNThatAnAbortedFollowUpLetsInGetsItsTime(t *testing.T) {
 	if !has[Destroy](n.Step(now, halfOpen)) {
 		t.Fatal("the first handshake was not given up")
 	}
-	(&source{Node: n, followUp: true, parts: []*bucket{b}}).reclaim()
+	new(stragglers).undo(&source{Node: n}, b)
 	n.Step(now, Handshake{Flow: theFlow, At: now})
 	if has[Destroy](n.Step(now+sweepInterval, halfOpen)) {
 		t.Errorf("a client that has just had its SYN-ACK loses its socket, and will be reset")

@@ -14,6 +14,9 @@ type publishing struct {
 	planned uint64 // the version at the last Intend
 	stored  uint64
 	next    time.Duration
+
+	routine    uint64        // no change up to this version is in a hurry
+	batchUntil time.Duration // how long those may wait
 }
 
 func (p *publishing) wanted() bool { return p.asked < p.version }
@@ -26,8 +29,35 @@ func (p *publishing) change() uint64 {
 
 func (n *Node) touch(b *bucket) { b.storedAt = n.publishing.change() }
 
+// routineSince lets the changes after a version share a write with those of later handoffs.
+func (p *publishing) routineSince(version uint64) {
+	if version <= max(p.routine, p.asked) {
+		p.routine = p.version
+	}
+}
+
+// batching reports whether a write should wait for buckets that are about to move. A source's last handoff never waits.
+func (n *Node) batching() bool {
+	if p := &n.publishing; p.routine < p.version || n.now >= p.batchUntil {
+		return false
+	}
+	more := slices.ContainsFunc(n.sources, func(s *source) bool { return s.state < committed && s.givesBuckets() })
+	for _, t := range n.targets {
+		if t.state == active {
+			if more = n.expectsBuckets(t.peer); !more {
+				break
+			}
+		}
+	}
+	return more
+}
+
+func (n *Node) expectsBuckets(from steering.Peer) bool {
+	return slices.ContainsFunc(n.targets, func(t *target) bool { return t.state < active && t.getsBuckets() && t.peer == from })
+}
+
 func (n *Node) publish() {
-	if p := &n.publishing; p.wanted() && n.now >= p.next {
+	if p := &n.publishing; p.wanted() && n.now >= p.next && !n.batching() {
 		p.asked, p.next = p.version, n.now+publishInterval
 		n.do(Publish{})
 	}
@@ -47,11 +77,6 @@ func (n *Node) Holdings() (steering.Holdings, uint64) {
 		if b.intent.Epoch != 0 {
 			h.Intents = append(h.Intents, n.intentOf(b))
 		}
-		for _, s := range n.sources {
-			if b.intent.Epoch == 0 && s.mayHaveTaken(b) {
-				h.Intents = append(h.Intents, steering.Intent{Claim: b.claim(), Target: s.peer}) // so that a successor asks it
-			}
-		}
 		if b.holdsStragglers() {
 			h.WithStragglers = append(h.WithStragglers, b.id)
 		}
@@ -61,7 +86,7 @@ func (n *Node) Holdings() (steering.Holdings, uint64) {
 		h.Inherited = append(h.Inherited, steering.Claim{Bucket: b.id, Epoch: b.inherited})
 	}
 	for _, t := range n.targets {
-		if t.state > reserved && t.state < active && !t.followUp {
+		if t.state > reserved && t.state < active {
 			h.Expected = append(h.Expected, t.claims...)
 		}
 	}
@@ -71,8 +96,13 @@ func (n *Node) Holdings() (steering.Holdings, uint64) {
 // Stored reports whether the store has the latest holdings.
 func (n *Node) Stored() bool { return n.publishing.stored == n.publishing.version }
 
+// WriteDue reports whether the store lacks a change that should wait no longer.
+func (n *Node) WriteDue() bool { return !n.Stored() && !n.batching() }
+
 func (p Published) apply(n *Node) {
-	n.publishing.stored = max(n.publishing.stored, p.Version)
+	if p.Version > n.publishing.stored {
+		n.publishing.stored, n.publishing.batchUntil = p.Version, n.now+batchInterval
+	}
 	for _, t := range slices.Clone(n.targets) {
 		t.finishIfDone()
 	}

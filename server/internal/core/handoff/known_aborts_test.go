@@ -20,7 +20,7 @@ func TestAbortedFollowUpsBuyAForgedSYNNoMoreTime(t *testing.T) {
 			continue
 		}
 		givenUp = append(givenUp, now)
-		(&source{Node: n, followUp: true, parts: []*bucket{b}}).reclaim()
+		new(stragglers).undo(&source{Node: n}, b)
 		n.Step(now, Handshake{Flow: theFlow, At: now})
 	}
 	if len(givenUp) < 2 {

@@ -7,25 +7,6 @@ import (
 	"github.com/tidewater/relay/internal/testkit"
 )
 
-func TestAForgottenHandshakeIsAwaitedThoughItsBucketFailsOver(t *testing.T) {
-	t.Parallel()
-	bug := testkit.KnownBug(t, "S15b")
-	n, b, _ := leaveForgetting(t)
-	if has[Message](askList(n, 4*time.Second, elsewhere, b.id, 7)) {
-		bug.Errorf("after 4 s its bucket's next owner is told that nothing is left, so its last ACK will draw a reset")
-	}
-}
-
-// Its owner has claimed it again, at a higher epoch.
-func TestAForgottenHandshakeIsAwaitedThoughTheStoreIsLost(t *testing.T) {
-	t.Parallel()
-	bug := testkit.KnownBug(t, "S15b")
-	n, b, _ := leaveForgetting(t)
-	if has[Message](askList(n, 4*time.Second, there, b.id, 1030)) {
-		bug.Errorf("after 4 s its bucket's owner is told that nothing is left, so its last ACK will draw a reset")
-	}
-}
-
 func TestAFloodDelaysADrainByTenSecondsAtMost(t *testing.T) {
 	t.Parallel()
 	bug := testkit.KnownBug(t, "S16b")

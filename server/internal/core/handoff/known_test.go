@@ -8,8 +8,8 @@ import (
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
-// A cut beyond the fronts loses the client's ACKs for 14 s, and no gateway or front can see it.
-func TestADrainSparesAHandshakeThatAFaultHasDelayed(t *testing.T) {
+// A cut beyond the fronts loses the client's ACKs for 14 s, and no gateway or front can see it. A flood has made the gate forget its numbers.
+func TestAFloodedDrainSparesAHandshakeThatAFaultHasDelayed(t *testing.T) {
 	bug := testkit.KnownBug(t, "K19")
 	n, _ := owner()
 	n.Step(0, Handshake{Flow: theFlow})
@@ -47,10 +47,19 @@ func TestATargetInDoubtTakesOtherStragglersOfItsBucket(t *testing.T) {
 	n.sendAway(b.add(nthFlow(1)), elsewhere.Addr)
 	n.Step(time.Minute, Inherit{Claims: []steering.Claim{{Bucket: b.id, Epoch: 7}}})
 	b.awaitLists([]steering.Peer{there})
-	if refuse := checkFollowUp(b, elsewhere); refuse.Reason.Given() {
+	if refuse := new(stragglers).check(n, elsewhere, b.claim()); refuse.Reason.Given() {
 		t.Fatal(refuse.Reason)
 	}
 	if refuse := n.checkOffer(elsewhere, Offer{FollowUp: true, Claims: []steering.Claim{b.claim()}}); refuse.Reason.Given() {
 		bug.Errorf("it refuses: %v", refuse.Reason)
+	}
+}
+
+// Here it is the owner's socket that is from before a proof. With no proof at all, nothing is known to help.
+func TestASilentClientOnATupleThatTwoGatewaysHaveDoesNotFailADrain(t *testing.T) {
+	bug := testkit.KnownBug(t, "X12c")
+	d := newDuel(0)
+	if d.b.soleAt = d.now + 1; d.rounds(30) != theHolder {
+		bug.Errorf("the holder's socket cannot move until TCP has ended one of the two")
 	}
 }

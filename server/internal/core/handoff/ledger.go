@@ -14,9 +14,18 @@ import (
 // The ledger knows every flow that has state on this gateway, bucket by
 // bucket. "No socket" would not do as a test: a SYN cookie has none, and
 // asking the kernel for all sockets takes longer than a handoff.
+// Its methods keep it and the gate in step, and know nothing of handoffs.
 type ledger struct {
+	moment
+	layout  steering.Layout
+	lastAck func(steering.Flow) steering.LastAck         // from the Leftovers
+	opening func(steering.Flow) (steering.Opening, bool) // likewise
+
+	roomForOpenings func() int // likewise
+
 	met        []*bucket // in order of number: the few of the fleet's that it has had to do with
 	sockets    map[SocketID]*entry
+	legs       int       // how many of those are not the first of a group
 	watched    []*entry  // those whose end no worker will report
 	split      []*bucket // those that may have stragglers, here or elsewhere
 	ownedCount int       // buckets
@@ -24,12 +33,21 @@ type ledger struct {
 	flowRoutes int
 	handshakes int       // entries in that state
 	line       list.List // those of them that have no route of their own, oldest first
+	openings   int       // of all entries
+	acked      []*entry  // those that have openings, and whose clients have answered
 	dropped    Dropped
 	deliveries int           // see Status
+	startedAt  time.Duration // of this agent
 	lookedAt   time.Duration // when the kernel was last asked
 	nextSweep  time.Duration
 	hurried    bool          // the last sweep left handshakes that were due
 	blindUntil time.Duration // till then, clients may hold cookies that only the last agent knew of
+
+	ended       map[steering.EndedKey]steering.Ended // as in the gate (ledger_ended.go)
+	endedInTurn []steering.EndedKey
+
+	reserved   map[steering.Flow]reservation // as in the gate (handshakes_reserved.go)
+	nextExpiry time.Duration
 
 	missedUntil     time.Duration // as a bucket's unseenUntil, for them all
 	missedLateUntil time.Duration // and as its lateUntil
@@ -41,13 +59,19 @@ type bucket struct {
 	id      steering.Bucket
 	route   steering.Route // as in the gate
 	entries []*entry
+	ended   []steering.EndedKey
 	tally   tally
-	busy    bool // in a handoff, as source or target
+	lastRow uint64 // that a dial tried
+	busy    bool   // in a handoff, as source or target
 
 	unseenUntil time.Duration // till then, a handshake that it has forgotten may finish
 	lateUntil   time.Duration // till then, one is worth waiting for
 	awaiting    bool          // it has left, or is leaving, and its latecomers are waited for
 	leftTo      steering.Peer // the target of that handoff, while it is the owner
+
+	leftAt      time.Duration // when it was last committed to another gateway
+	hasOpenings bool          // some of its stragglers are handshakes that should follow it now
+	fullUntil   time.Duration // till then, its owner is taken to have no room for those
 
 	inherited steering.Epoch  // of an Inherit that the route has yet to reach, or zero
 	intent    steering.Intent // zero if none
@@ -55,21 +79,23 @@ type bucket struct {
 
 	isSplit  bool
 	aborts   int           // of its follow-ups, in a row
+	apart    bool          // its last follow-up failed, so the next has no other bucket
 	refusals refusals      // of its stragglers
 	recalled bool          // its owner wants a follow-up
 	nextTry  time.Duration // for a follow-up, a Recall or a List
 
-	unlisted []steering.Peer // while it is quiet, the holders that have yet to answer
-	listID   ID              // of the latest List
-	askedAt  time.Duration   // when that was sent
-	copiedAt steering.Epoch  // at which its copies go to them all
-	answered question        // the latest that it has answered, as a holder
-	awaiter  awaiter
+	unlisted   []steering.Peer // while it is quiet, the holders that have yet to answer
+	answeredBy []steering.Peer // those whose lists have come, though some tuples may be undecided
+	listID     ID              // of the latest List
+	copiedAt   steering.Epoch  // at which its copies go to them all
+	copied     int             // how many they were
+	answered   question        // the latest that it has answered, as a holder
+	awaiter    steering.Peer   // the source that named itself as a holder, for its latecomers
 
-	// What began here before these times is older than any socket that this gateway has not heard of (pause.go).
-	soleAt, pausedAfter time.Duration
+	contested map[steering.Flow]time.Duration // listed in a flood, and till when a forgotten cookie may open each
+	soleAt    time.Duration                   // any other gateway's socket on a tuple that was served here began after this
 
-	// After a gateway's return (giveback.go).
+	// After a gateway's return (failover_giveback.go).
 	ceded      bool            // this gateway was its owner, and wants it back
 	keptFor    []steering.Peer // but not from these, for which it was only standing in
 	owedTo     steering.Peer   // that one wants it back from here
@@ -84,13 +110,16 @@ func (b *bucket) owned() bool { return b.route.Kind == steering.Local }
 // mayBeHere reports whether a packet of b can have reached a socket here with no route of its own.
 func (b *bucket) mayBeHere() bool { return b.owned() || b.route.Kind == steering.InHandoff }
 
-// alone reports whether b is owned, with no holder that has yet to say what it has.
-func (b *bucket) alone() bool { return b.owned() && !b.route.Quiet }
-
 // free reports whether b could be given to another gateway.
 func (b *bucket) free() bool { return b.owned() && !b.busy && !b.holdersUnknown() }
 
 func (b *bucket) holdersUnknown() bool { return b.route.Quiet && len(b.unlisted) == 0 }
+
+func (b *bucket) overtakeHandshakes() {
+	for _, e := range b.entries {
+		e.overtaken = e.state == handshaking
+	}
+}
 
 func (b *bucket) claim() steering.Claim { return steering.Claim{Bucket: b.id, Epoch: b.route.Epoch} }
 
@@ -103,9 +132,10 @@ type entryState uint8
 const (
 	handshaking entryState = iota // until a worker accepts it
 	served                        // by a worker
+	dialing                       // a leg, until it is established (group_dial.go)
 	unattended                    // the kernel may have a socket; no worker is known to
 	gone                          // ended here, and its bucket's owner has yet to hear
-	ended                         // in TIME_WAIT, here or on an earlier owner
+	ended                         // in TIME_WAIT, or as good as
 	away                          // a straggler on another gateway
 	forgotten
 )
@@ -116,28 +146,28 @@ type entry struct {
 	route  steering.Route // its own in the gate; zero if it follows its bucket
 	epoch  steering.Epoch
 	state  entryState
-	born   time.Duration // when its connection began (contest.go), or till then its last SYN-ACK; zero if that is not known
+	born   time.Duration // when its last SYN-ACK was sent, or it came here; zero if that is not known
 
-	unfinished bool          // no handshake has been seen to finish since the last began
-	latecomer  bool          // it became a straggler after its bucket had left
-	reopened   bool          // a connection has begun on it while it held up a drain
-	named      question      // the first to which its latest handshake was listed
-	namedOpen  bool          // it had a connection then
-	inLine     *list.Element // its place in the ledger's line
+	unforwarded bool // it stays for its group's sake, and its bucket's owner answers for its tuple
 
-	// While served.
-	socket SocketID
-	worker *worker
-	lent   bool
-	alone  bool          // it is big or slow, so it must not share a freeze
-	tries  int           // to move it from here
-	late   int           // times in a row that its application missed the deadline
-	retry  time.Duration // when to try again
-	stays  reason.Reason // why it did not move last time
+	handshakeFacts
+	failoverFacts
 
-	// While away, if its holder has listed it.
-	listedAs KernelState
-	listedAt time.Duration
+	group *group // the last that it was in, or was to join
+
+	// While served. The first of a group says for them all why they have not moved.
+	socket     SocketID
+	worker     *worker
+	since      time.Duration
+	lent       bool
+	alone      bool          // it is big or slow, so it must not share a freeze
+	foundEnded bool          // it has stayed because a socket of its group had ended
+	tries      int           // to move it from here
+	late       int           // times in a row that its application missed the deadline
+	retry      time.Duration // when to try again
+	stays      reason.Reason // why it did not move last time
+
+	lastAck steering.LastAck // once it has ended
 
 	// While watched.
 	isWatched   bool
@@ -145,10 +175,31 @@ type entry struct {
 	spent       bool          // it is unattended, and has nothing left to deliver
 	undelivered uint32        // as last observed
 	passing     time.Duration // till then, it is unattended only as any socket is before its accept or after its close
-	wasQuiet    bool          // until a cession pinned it, so its TIME_WAIT has no socket
-	askedAt     time.Duration // when a drain last had its SYN-ACK repeated
-	cookie      time.Duration // until when a client may hold one, which needs no socket
+	askedAt     time.Duration // when it was last made to repeat its SYN-ACK, or to send a keepalive
 	until       time.Duration // when a half-open or spent socket has had its time, or a TIME_WAIT is over
+}
+
+// handshakeFacts are what is known of a tuple's latest handshake (handshakes.go).
+type handshakeFacts struct {
+	unfinished bool               // no handshake has been seen to finish since the last began
+	latecomer  bool               // it became a straggler after its bucket had left
+	reopened   bool               // a connection has begun on it while it held up a drain
+	inLine     *list.Element      // its place in the ledger's line
+	openings   []steering.Opening // those that have moved here
+	greeted    bool               // this kernel has answered its SYN, and could still finish that at the last look
+	doubtful   bool               // and so may another gateway have
+	acked      uint32             // the Seq of the one that its client answered
+	cookie     time.Duration      // until when a client may hold one, which needs no socket
+}
+
+// failoverFacts decide who keeps a tuple that two gateways may have (failover_contest.go).
+type failoverFacts struct {
+	overtaken bool        // its handshake is from before another gateway may have had its bucket
+	named     question    // the first to which its latest handshake was listed
+	namedOpen bool        // it had a connection then
+	listedAs  KernelState // by its holder
+	listedAt  time.Duration
+	rival     *rivalry
 }
 
 // live reports whether powering this host off could hurt e's client.
@@ -161,24 +212,31 @@ func (e *entry) pinned() bool {
 }
 
 // search returns where a bucket is among those that were met, or would be.
-func (n *Node) search(id steering.Bucket) (i int, known bool) {
-	return slices.BinarySearchFunc(n.met, id, func(b *bucket, id steering.Bucket) int { return cmp.Compare(b.id, id) })
+func (l *ledger) search(id steering.Bucket) (i int, known bool) {
+	return slices.BinarySearchFunc(l.met, id, func(b *bucket, id steering.Bucket) int { return cmp.Compare(b.id, id) })
 }
 
-func (n *Node) bucket(id steering.Bucket) *bucket {
-	i, known := n.search(id)
+func (l *ledger) bucket(id steering.Bucket) *bucket {
+	i, known := l.search(id)
 	if !known {
-		n.met = slices.Insert(n.met, i, &bucket{id: id})
+		l.met = slices.Insert(l.met, i, &bucket{id: id})
 	}
-	return n.met[i]
+	return l.met[i]
 }
 
-func (n *Node) bucketOf(f steering.Flow) *bucket { return n.bucket(n.layout.Bucket(f)) }
+func entriesOf(parts []*bucket) (all []*entry) {
+	for _, b := range parts {
+		all = append(all, b.entries...)
+	}
+	return all
+}
+
+func (l *ledger) bucketOf(f steering.Flow) *bucket { return l.bucket(l.layout.Bucket(f)) }
 
 // entryFor finds or adds f's entry. It returns nil if f's packets cannot reach
 // a socket here, so that whatever was seen of it is a leftover.
-func (n *Node) entryFor(f steering.Flow) *entry {
-	b := n.bucketOf(f)
+func (l *ledger) entryFor(f steering.Flow) *entry {
+	b := l.bucketOf(f)
 	if e := b.entry(f); e != nil {
 		if e.state == away {
 			return nil
@@ -191,6 +249,13 @@ func (n *Node) entryFor(f steering.Flow) *entry {
 	return b.add(f)
 }
 
+func (b *bucket) entryOrNew(f steering.Flow) *entry {
+	if e := b.entry(f); e != nil {
+		return e
+	}
+	return b.add(f)
+}
+
 func (b *bucket) add(f steering.Flow) *entry {
 	e := &entry{flow: f, bucket: b, state: gone}
 	b.entries = append(b.entries, e)
@@ -198,80 +263,65 @@ func (b *bucket) add(f steering.Flow) *entry {
 }
 
 // become moves e to a new state, and lets go of what the old one held.
-func (n *Node) become(e *entry, state entryState) {
+func (l *ledger) become(e *entry, state entryState) {
 	if e.state == served {
-		delete(n.sockets, e.socket)
-		e.worker.count(-1)
-		e.socket, e.worker = 0, nil
+		l.quit(e)
 	}
-	if e.wasQuiet = e.wasQuiet && state == ended; e.route.Kind == steering.Quiet && state != ended {
-		n.routeFlow(e, steering.Route{})
+	if e.state == dialing {
+		e.group.dials--
 	}
 	if e.state == handshaking {
-		n.handshakes--
-	}
-	if opened := state == served || state == unattended && (e.state == handshaking || !e.live()); opened && !e.lent {
-		n.recallBirth(e)
+		l.handshakes--
 	}
 	changed := state != e.state
-	if n.set(e, state, e.route); state == handshaking {
-		n.handshakes++
+	if l.set(e, state, e.route); state == handshaking {
+		l.handshakes++
 	}
 	if e.unfinished = state == handshaking || e.unfinished && state == gone; changed {
-		e.unlinked, e.spent, e.passing = false, false, 0
+		e.unlinked, e.spent, e.overtaken, e.doubtful, e.passing = false, false, false, false, 0
 	}
-	n.unsealIfFinished(e)
+	// In a quiet bucket a reset and a SYN could otherwise begin the wait again.
+	if !e.unfinished && (state != forgotten || !e.bucket.owned() || !e.bucket.route.Quiet) {
+		l.unreserve(e.flow)
+	}
 	if state == unattended {
-		e.until = n.now + spentTimeout
+		e.until = l.now + spentTimeout
 	}
 	if !e.isWatched && (state == handshaking || state == unattended || state == ended) {
 		e.isWatched = true
-		n.watched = append(n.watched, e)
+		l.watched = append(l.watched, e)
 	}
 }
 
-func (n *Node) serve(e *entry, w *worker, socket SocketID) {
-	n.become(e, served)
-	e.socket, e.worker = socket, w
-	n.sockets[socket] = e
-	w.count(+1)
+func (l *ledger) sendAway(e *entry, holder netip.Addr) {
+	l.become(e, away)
+	l.routeFlow(e, steering.Route{Kind: steering.Forward, Peer: holder})
+	l.markSplit(e.bucket)
 }
-
-func (n *Node) sendAway(e *entry, holder netip.Addr) {
-	n.become(e, away)
-	n.routeFlow(e, steering.Route{Kind: steering.Forward, Peer: holder})
-	n.markSplit(e.bucket)
-}
-
-// keepQuiet keeps a late segment of an ended connection from drawing a reset.
-func (n *Node) keepQuiet(e *entry) {
-	n.routeFlow(e, steering.Route{Kind: steering.Quiet, Epoch: e.endOfTimeWait()})
-}
-
-// endOfTimeWait goes into e's route. An agent that had to guess it after a
-// restart would keep back a reset that some client is waiting for.
-func (e *entry) endOfTimeWait() steering.Epoch { return steering.Epoch(e.until/time.Second) + 1 }
 
 // pin keeps e here, wherever its bucket goes.
 func (n *Node) pin(e *entry) {
-	if e.route.Kind != steering.Local && n.admission.Draining && e.unfinished {
-		n.routeFlow(e, steering.SealedToOthers(n.now+othersSeal))
-	} else if e.route.Kind != steering.Local { // else it may be sealed
+	switch {
+	case e.route.Kind == steering.Local: // it may be sealed
+	case e.unforwarded: // a stale front could begin a connection here, which the owner would reset
+		n.routeFlow(e, steering.Sealed(n.now+heldSeal))
+	default:
 		n.routeFlow(e, steering.Route{Kind: steering.Local})
 	}
+	n.reserveForDrain(e)
 	n.markSplit(e.bucket)
 }
 
 // forget removes the entries of b for which drop is true.
-func (n *Node) forget(b *bucket, drop func(*entry) bool) {
+func (l *ledger) forget(b *bucket, drop func(*entry) bool) {
 	kept := b.entries[:0]
 	for _, e := range b.entries {
 		if !drop(e) {
 			kept = append(kept, e)
 			continue
 		}
-		n.routeFlow(e, steering.Route{})
-		n.become(e, forgotten)
+		l.routeFlow(e, steering.Route{})
+		l.become(e, forgotten)
 	}
 	clear(b.entries[len(kept):])
 	b.entries = kept
@@ -279,7 +329,7 @@ func (n *Node) forget(b *bucket, drop func(*entry) bool) {
 
 // destroy ends the sockets of b's entries for which doomed is true, and forgets
 // them. Their routes must fence them, for the kernel sends a reset.
-func (n *Node) destroy(b *bucket, doomed func(*entry) bool) {
+func (l *ledger) destroy(b *bucket, doomed func(*entry) bool) {
 	var flows []steering.Flow
 	for _, e := range b.entries {
 		if e.live() && doomed(e) {
@@ -287,27 +337,29 @@ func (n *Node) destroy(b *bucket, doomed func(*entry) bool) {
 		}
 	}
 	if len(flows) > 0 {
-		n.do(Destroy{flows})
+		l.do(Destroy{flows})
 	}
-	n.forget(b, doomed)
+	l.forget(b, doomed)
 }
 
-func (n *Node) routeFlow(e *entry, r steering.Route) {
+func (l *ledger) routeFlow(e *entry, r steering.Route) {
 	if r == e.route {
 		return
 	}
 	if e.route.Kind == steering.Unknown {
-		n.flowRoutes++
+		l.flowRoutes++
 	} else if r.Kind == steering.Unknown {
-		n.flowRoutes--
+		l.flowRoutes--
 	}
-	n.set(e, e.state, r)
-	n.do(SetFlow{e.flow, r})
+	l.set(e, e.state, r)
+	l.do(SetFlow{e.flow, r})
 }
 
 func (n *Node) routeBucket(b *bucket, r steering.Route) {
-	if b.endsWait(r) {
+	if r.Kind != steering.Forward {
 		n.stopAwaiting(b)
+	}
+	if b.changesOwner(r) {
 		b.leftTo = steering.Peer{}
 	}
 	n.noteRoute(b, r)
@@ -315,13 +367,13 @@ func (n *Node) routeBucket(b *bucket, r steering.Route) {
 }
 
 // noteRoute keeps count, so that a Status need not look at a million buckets.
-func (n *Node) noteRoute(b *bucket, r steering.Route) {
+func (l *ledger) noteRoute(b *bucket, r steering.Route) {
 	if b.owned() {
-		n.ownedCount--
+		l.ownedCount--
 	}
 	if b.route = r; b.owned() {
-		n.ownedCount++
-		n.gained++
+		l.ownedCount++
+		l.gained++
 	}
 }
 
@@ -340,9 +392,7 @@ func (n *Node) ownAs(b *bucket, epoch steering.Epoch, quiet bool) {
 		n.markSplit(b)
 	}
 	for _, e := range b.entries {
-		if e.pinned() && e.wasQuiet {
-			n.keepQuiet(e)
-		} else if e.pinned() {
+		if e.unforwarded = false; e.pinned() {
 			n.routeFlow(e, steering.Route{})
 		}
 	}
@@ -350,6 +400,13 @@ func (n *Node) ownAs(b *bucket, epoch steering.Epoch, quiet bool) {
 }
 
 func (n *Node) forward(b *bucket, owner netip.Addr, epoch steering.Epoch) {
-	b.unlisted, b.awaiter = nil, awaiter{}
+	b.unlisted, b.awaiter, b.contested = nil, steering.Peer{}, nil
 	n.routeBucket(b, steering.Route{Kind: steering.Forward, Epoch: epoch, Peer: owner, Ceded: b.ceded})
+}
+
+func (l *ledger) markSplit(b *bucket) {
+	if !b.isSplit {
+		b.isSplit = true
+		l.split = append(l.split, b)
+	}
 }

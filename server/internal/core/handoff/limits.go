@@ -2,13 +2,26 @@ package handoff
 
 import "time"
 
-// Deadlines. A client's stall is at most yieldTimeout + queueTimeout + voteTimeout
-// and a little, whatever becomes of the target before it votes, unless the link is slow.
+// Deadlines. A client's stall is at most yieldTimeout + maxSharedWait + queueTimeout + voteTimeout
+// and a little, whatever becomes of the target before it votes, unless the link, its own worker or the agent is slow.
 const (
 	offerTimeout = 500 * time.Millisecond
 	yieldTimeout = 20 * time.Millisecond
 	voteTimeout  = 100 * time.Millisecond
 	adoptTimeout = 60 * time.Millisecond
+
+	// A source's clock stops while its workers or its agent are behind (source_wait.go), for up to so long.
+	// The vote's is less than staleVote.
+	maxYieldExcused, maxVoteExcused = maxAdoptTime, staleVote / 2
+	// maxSharedWait is how far into a yield it stops for one worker, while another's clients are frozen.
+	maxSharedWait = 2 * yieldTimeout
+	// probeInterval is how long the yield's clock runs between two polls.
+	probeInterval = yieldTimeout / 4
+	// usuallyLate is how late a Tick may be on a host that has CPU to spare.
+	usuallyLate = 10 * time.Millisecond
+
+	// ConnectTimeout is how long a backend has to answer a dial. Till then its client cannot move.
+	ConnectTimeout = handshakeTimeout
 
 	// pollTimeout is how long a vote waits for a worker's word on what it has accepted. Then the kernel is asked.
 	pollTimeout = 10 * time.Millisecond
@@ -34,6 +47,10 @@ const (
 	recallInterval  = time.Second
 	publishInterval = 25 * time.Millisecond
 	sweepInterval   = 50 * time.Millisecond
+	// A target's deadlines are longer than a source's, and each tick wakes it.
+	briskTick, targetsTick = 2 * time.Millisecond, adoptTimeout / 10
+	// batchInterval is the pause between writes while handoffs overlap. It leaves the store half of a source's wait for an Ack.
+	batchInterval = 2 * retryInterval
 	// hurriedSweep is the interval while more handshakes have had their time than one sweep can end.
 	hurriedSweep = 10 * time.Millisecond
 
@@ -54,25 +71,26 @@ const (
 	relinkTimeout = time.Second
 	// starvedFor is how long an agent that ran out of descriptors borrows one socket at a time.
 	starvedFor = 10 * time.Second
-	// handshakeTimeout is how long a half-open connection can hold up a drain,
+	// handshakeTimeout is how long a half-open connection that cannot move can hold up a drain,
 	// and how long a SYN cookie is remembered.
 	handshakeTimeout = 10 * time.Second
-	// othersSeal is how long a drain keeps new clients off the tuple of an unfinished handshake, unless it renews that.
-	othersSeal = handshakeTimeout + 2*ownerSilence
+	// reservedFor outlasts that wait by enough that a flood's tuples are reserved only once.
+	reservedFor = handshakeTimeout + 2*ownerSilence
+	// finishingFor is how long after its bucket has left a handshake may finish where it began, which costs its client no wait.
+	finishingFor = 500 * time.Millisecond
 	// handshakeLife outlasts a half-open socket's 247 s, and a SYN cookie's two minutes.
 	handshakeLife = 5 * time.Minute
 	// listSpacing times what a list of sockets took is the wait for the next, up to maxListGap.
 	listSpacing, maxListGap = 20, 2 * time.Second
 	// spentTimeout is how long a straggler that has no descriptor, and nothing left to send, waits for its client to close.
 	spentTimeout = 10 * time.Second
-	// passingFor is how long a socket may wait to be accepted, or take to close, before a dry run names it.
-	passingFor = 5 * time.Second
+	// A socket may wait so long to be accepted, or take so long to close, before it is counted as having no worker.
+	acceptingFor, closingFor = 500 * time.Millisecond, 5 * time.Second
 	// ownerSilence is how long after its last Recall an owner is taken to be cut off.
 	ownerSilence = 3 * recallInterval
 	// giveBackTimeout is how long a gateway that has returned waits for a bucket, before its connections go there instead.
 	giveBackTimeout = 30 * time.Second
-	// timeWait is twice Linux's. A TIME_WAIT that has moved acknowledges only a FIN whose
-	// number came with it, and a client that has closed repeats any other for 102 s.
+	// timeWait is twice Linux's, since a client that has closed repeats its FIN for 102 s.
 	timeWait = 2 * time.Minute
 )
 
@@ -87,6 +105,13 @@ const (
 	maxWorkerConns     = 1 << 18
 	minRecalls         = 256 // per tick, of the buckets that are due
 	maxLooks           = 512 // per sweep
+
+	// followUpSize is how many connections a follow-up gathers from several buckets. All of
+	// them together then freeze no more than two of a drain's handoffs do.
+	followUpSize = 32
+
+	// MaxLegs is how many legs one client may have.
+	MaxLegs = 15
 
 	// maxSharedSize is the most queued data that a connection may bring into a
 	// handoff with others, and maxSharedTotal the most that they may together.
@@ -116,10 +141,14 @@ const (
 	minHandshakes = maxHandshakes / 8
 	// floodedAbove is how many unfinished handshakes a bucket's stragglers may have and still be reported one by one.
 	floodedAbove = 8
-	// maxAskedAgain is how many unfinished handshakes a gateway may have, and still repeat their SYN-ACKs every second of a drain.
-	maxAskedAgain = 1000
+	// maxOpenings is how many handshakes may have moved here, and maxFinishing how many get their sockets at one tick.
+	maxOpenings, maxFinishing = 1 << 15, 32
+	// maxReserved is the size of the gate's map of reserved tuples. Past it, each handshake gets its own time.
+	maxReserved = 1 << 18
 	// maxFlowRoutes keeps well inside the gate's map of flows.
 	maxFlowRoutes = 400_000
+	// maxEnded is the size of the gate's map of ended connections, and maxExpiries how many leave it in one sweep.
+	maxEnded, maxExpiries = 1 << 20, 2048
 )
 
 // transferTime is the extra time allowed for moving size bytes.

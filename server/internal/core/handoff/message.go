@@ -25,13 +25,13 @@ type Body interface{ body() }
 // Offer asks for room. Nothing is frozen yet.
 type Offer struct {
 	Claims   []steering.Claim // what the target would come to hold
-	FollowUp bool             // for the stragglers of Claims[0].Bucket, not the bucket
+	FollowUp bool             // for the stragglers of the buckets in Claims, which stay where they are
 	Demand   []Demand
 	Services []Demand // whose new clients come with the buckets; their Conns are zero
 	Patient  bool     // an earlier attempt failed, so a longer freeze is better than no move
 }
 
-// Demand is how many connections to one service an Offer may bring.
+// Demand is how many sockets of one service an Offer may bring.
 type Demand struct {
 	Port  uint16
 	Conns int
@@ -47,6 +47,8 @@ type Admit struct {
 	Floor steering.Epoch
 	// Extra is how much longer than usual the vote may take, for slow workers.
 	Extra time.Duration
+	// Room is for how many unfinished handshakes. An agent that cannot finish another's has none.
+	Room int
 }
 
 // Refuse turns down an Offer or a Prepare.
@@ -63,19 +65,23 @@ type Refuse struct {
 type Prepare struct {
 	Conns      []Conn
 	Stragglers []Straggler // in a follow-up: all that the source still holds
-	Ended      []Ended
+	Ended      []Ended     // on the source. Each is on a tuple of its own
+	Earlier    []Ended     // before the source had their buckets, or among the Conns
 	Quiet      []Quiet
+	// Openings are a follow-up's unfinished handshakes. Their clock reads zero at the snapshots.
+	Openings []steering.Opening
 	// Waited is the time from Admit to the snapshots, on the source's clock.
 	// With it the target bounds their age without comparing clocks.
 	Waited time.Duration
 }
 
-// A Conn is a frozen connection.
+// A Conn is a frozen group.
 type Conn struct {
 	Flow     steering.Flow
 	Epoch    steering.Epoch
-	Age      time.Duration // since its handshake; zero if that is not known
-	Snapshot []byte        // the socket and its cargo; opaque here
+	Snapshot []byte // the sockets and their cargo; opaque here
+	Legs     []steering.Flow
+	Service  netip.AddrPort // as in Opened
 }
 
 // A Straggler is a connection that lives on Holder instead of its bucket's owner.
@@ -89,10 +95,7 @@ type Straggler struct {
 type Ended struct {
 	Flow steering.Flow
 	For  time.Duration
-	Age  time.Duration // since its handshake; zero if that is not known
-	// AfterFIN follows the client's FIN, and Clock is the last timestamp that the client was sent. Either
-	// may be zero. Agents carry them from gate to gate, and the Node leaves them alone.
-	AfterFIN, Clock uint32
+	steering.LastAck
 }
 
 // Quiet is a bucket whose Holders have yet to list its stragglers.
@@ -127,21 +130,26 @@ type List struct {
 	Claim steering.Claim
 	// Superseded are those of the last answer whose clients have connected anew.
 	Superseded []steering.Flow
+	// Rivals are those for which the sender has an open socket too.
+	Rivals []steering.Flow
 }
 
 // Held answers a List.
 type Held struct {
 	Claim steering.Claim
 	Flows []HeldFlow
+	Ended []Ended // the owner keeps these, whoever gets their tuples
 	// Reclaim says that the bucket was the holder's until it went unheard, and that it wants it back.
 	Reclaim bool
 }
 
 // A HeldFlow is a straggler, with what decides who keeps a tuple that two gateways have.
 type HeldFlow struct {
-	Flow  steering.Flow
-	State KernelState
-	Age   time.Duration // since its SYN was answered; zero if that is not known
+	Flow    steering.Flow
+	State   KernelState
+	Age     time.Duration // since its SYN was answered; zero if that is not known
+	Hearing Hearing       // for one of the Rivals
+	Oldest  bool          // it was open before any other gateway could have had its tuple
 }
 
 func (Offer) body()    {}

@@ -1,6 +1,7 @@
 package handoff
 
 import (
+	"net/netip"
 	"slices"
 	"time"
 
@@ -19,39 +20,47 @@ type Config struct {
 	MaxLoans int
 	// Leeway is added to a handoff's deadlines, for tests that must take the same path on a busy machine.
 	Leeway time.Duration
+	// Egress is nil if the fleet has no addresses for legs.
+	Egress Egress
+}
+
+// Egress lists the tuples that legs may have. Each bucket has the same number of them, its rows, for one backend.
+type Egress interface {
+	Rows(backend netip.Addr) int
+	Leg(b steering.Bucket, backend netip.AddrPort, row int) steering.Flow
 }
 
 // A Node is one gateway's part in every handoff. It is not safe for
 // concurrent use. It never ranges over a map, so equal events give equal actions.
 type Node struct {
 	self     steering.Peer
-	layout   steering.Layout
 	lastID   ID
+	egress   Egress
 	maxLoans int
 	leeway   time.Duration
 	// starvedUntil is when to believe maxLoans again, once descriptors have run out below it.
 	starvedUntil time.Duration
 
-	now      time.Duration
 	tickedAt time.Duration
-	out      []Action
 
 	ledger
-	workers    []*worker
-	suspended  []Suspended
-	unplaced   []*unplacedReport
-	relinkBy   time.Duration // by when the workers that lost their links should be back
-	nextSurvey time.Duration
-	eagerUntil time.Duration // till then, a socket is waiting to be asked for
-	endedHere  int           // stragglers
-	abandoned  Abandonments
-	departures uint64                            // commits from here
-	birth      func(steering.Flow) time.Duration // from the Leftovers
-	afterLook  func(kernelStates)                // for the next Observed
-	yielded    []*entry                          // for the next Flushed that has no ID
+	workers       []*worker
+	suspended     []Suspended
+	unplaced      []*unplacedReport
+	relinkBy      time.Duration // by when the workers that lost their links should be back
+	nextSurvey    time.Duration
+	eagerUntil    time.Duration // till then, a socket is waiting to be asked for
+	endedHere     int           // stragglers
+	abandoned     Abandonments
+	sinceCommit   *barrier                    // a new one with each commit from here
+	hearing       func(steering.Flow) Hearing // from the Leftovers
+	afterLook     func(kernelStates)          // for the next Observed
+	afterFlush    func()                      // for the next Flushed that has no ID
+	fencesSynAcks bool
 
 	sources       []*source
 	targets       []*target
+	dials         map[ID]dial
 	transfers     []*transfer
 	slotInUse     [steering.Slots]bool
 	lastSlot      steering.Slot
@@ -77,19 +86,32 @@ func (n *Node) Step(now time.Duration, ev Event) []Action {
 
 // TickInterval is how soon the next Tick is wanted.
 func (n *Node) TickInterval() time.Duration {
-	if len(n.sources)+len(n.targets)+len(n.suspended) > 0 || n.transferring() || n.publishing.wanted() || n.now < n.eagerUntil {
-		return 2 * time.Millisecond
-	}
-	if n.hurried {
+	switch {
+	case len(n.sources)+len(n.suspended) > 0 || n.transferring() || n.now < n.eagerUntil:
+		return briskTick
+	case len(n.targets) > 0:
+		return targetsTick
+	case n.publishing.wanted():
+		return briskTick
+	case n.hurried:
 		return hurriedSweep
 	}
 	return sweepInterval
 }
 
-func (Tick) apply(n *Node) {
+// AtRest reports that no deadline is running, so that Ticks may come less often.
+func (n *Node) AtRest() bool {
+	waiting := len(n.transfers) + len(n.unplaced) + len(n.watched) + len(n.split) + len(n.inheriting) + len(n.giving.buckets) + len(n.ended) + n.openings
+	return waiting == 0 && !n.admission.Draining && n.TickInterval() == sweepInterval
+}
+
+func (e Tick) apply(n *Node) {
+	if e.Late < usuallyLate {
+		e.Late = 0
+	}
 	n.tickedAt = n.now
 	for _, s := range slices.Clone(n.sources) {
-		s.tick()
+		s.tick(e.Late)
 	}
 	for _, t := range slices.Clone(n.targets) {
 		t.tick()
@@ -106,6 +128,7 @@ func (Tick) apply(n *Node) {
 	n.giveBack()
 	n.retireWorkers()
 	n.publish()
+	n.readAcks()
 }
 
 func (m Message) apply(n *Node) {
@@ -173,7 +196,13 @@ func (e Settled) apply(n *Node) {
 	}
 }
 
-func (n *Node) do(a Action) { n.out = append(n.out, a) }
+// A moment is the time of the event that is being applied, and the actions so far.
+type moment struct {
+	now time.Duration
+	out []Action
+}
+
+func (m *moment) do(a Action) { m.out = append(m.out, a) }
 
 func (n *Node) send(to steering.Peer, id ID, body Body) {
 	n.do(Message{From: n.self, To: to, ID: id, Body: body})
@@ -188,7 +217,7 @@ func (n *Node) resume(id ID, verdicts []Verdict) {
 
 func (n *Node) release(id ID, loans []Loan, discard bool) {
 	for _, l := range loans {
-		n.dropUnplaced(l.Worker, l.Socket)
+		n.unplaced = slices.DeleteFunc(n.unplaced, reports(l))
 	}
 	if len(loans) > 0 {
 		n.unsettled[id]++
@@ -220,7 +249,7 @@ func (n *Node) freeSlot(slot steering.Slot) {
 }
 
 func (n *Node) source(id ID) *source {
-	return find(n.sources, func(s *source) bool { return s.id == id })
+	return findLatest(n.sources, func(s *source) bool { return s.id == id })
 }
 
 func (n *Node) sourceOf(b *bucket) *source {
@@ -232,12 +261,22 @@ func (n *Node) targetOf(b *bucket) *target {
 }
 
 func (n *Node) target(id ID) *target {
-	return find(n.targets, func(t *target) bool { return t.id == id })
+	return findLatest(n.targets, func(t *target) bool { return t.id == id })
 }
 
 func find[T any](list []*T, match func(*T) bool) *T {
 	if i := slices.IndexFunc(list, match); i >= 0 {
 		return list[i]
+	}
+	return nil
+}
+
+// findLatest is find from the end. Hundreds of older handoffs may be waiting for the store.
+func findLatest[T any](list []*T, match func(*T) bool) *T {
+	for _, item := range slices.Backward(list) {
+		if match(item) {
+			return item
+		}
 	}
 	return nil
 }

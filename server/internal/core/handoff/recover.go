@@ -21,20 +21,30 @@ type Leftovers struct {
 	StandIns StandIns
 	// Owed is from the last [NoteOwed].
 	Owed Owed
-	// Awaited has the last [AwaitLatecomers] of each bucket.
-	Awaited map[steering.Bucket]AwaitLatecomers
+	// Awaited has the end of each [AwaitLatecomers] that was not stopped.
+	Awaited map[steering.Bucket]time.Duration
+	// Openings is from every [KeepOpening].
+	Openings []steering.Opening
+	// Opening returns the kernel's own last handshake on a flow, if that is unfinished and the gate knows it. It may be nil.
+	Opening func(steering.Flow) (steering.Opening, bool)
+	// RoomForOpenings returns for how many more flows the gate can keep handshakes. It may be nil.
+	RoomForOpenings func() int
 	// SentCookies says that the kernel has answered with SYN cookies at some time.
 	SentCookies bool
-	// Birth returns when the gate knows a connection to have begun, or zero. It may be nil.
-	Birth func(steering.Flow) time.Duration
+	// Hearing asks the gate about an open socket.
+	Hearing func(steering.Flow) Hearing
+	// Ended is from every [KeepEnded].
+	Ended []steering.Ended
+	// LastAck returns what the gate knows of a closed socket's last segment. It may be nil.
+	LastAck func(steering.Flow) steering.LastAck
 }
 
 // Recover makes a Node from what the last agent left, and returns the actions
 // that finish or roll back its handoffs. Sockets that were suspended get their
 // verdicts as their workers return.
 func Recover(cfg Config, now time.Duration, r Leftovers) (*Node, []Action) {
-	n := &Node{self: cfg.Self, layout: cfg.Layout, lastID: cfg.FirstID, now: now, unsettled: map[ID]int{}}
-	n.leeway = cfg.Leeway
+	n := &Node{self: cfg.Self, lastID: cfg.FirstID, leeway: cfg.Leeway, unsettled: map[ID]int{}, sinceCommit: &barrier{}}
+	n.layout, n.now, n.egress, n.dials = cfg.Layout, now, cfg.Egress, map[ID]dial{}
 	n.maxLoans = min(cmp.Or(cfg.MaxLoans, maxLoans), maxLoans)
 	n.sockets = map[SocketID]*entry{}
 	n.publishing.change()
@@ -46,17 +56,40 @@ func Recover(cfg Config, now time.Duration, r Leftovers) (*Node, []Action) {
 		Missed{}.apply(n)
 	}
 
+	n.startedAt, n.reserved = now, map[steering.Flow]reservation{}
+	n.ended, n.lastAck = map[steering.EndedKey]steering.Ended{}, r.LastAck
+	if n.hearing = r.Hearing; n.hearing == nil {
+		n.hearing = func(steering.Flow) Hearing { return 0 }
+	}
+	if n.lastAck == nil {
+		n.lastAck = func(steering.Flow) steering.LastAck { return steering.LastAck{} }
+	}
+	for _, e := range r.Ended {
+		n.noteEnded(e)
+	}
+	if n.opening = r.Opening; n.opening == nil {
+		n.opening = func(steering.Flow) (steering.Opening, bool) { return steering.Opening{}, false }
+	}
+	if n.roomForOpenings = r.RoomForOpenings; n.roomForOpenings == nil {
+		n.roomForOpenings = func() int { return maxOpenings }
+	}
 	parts := n.readRoutes(r)
+	n.recallOpenings(r.Openings)
 	n.recallStandIns(r.StandIns)
 	n.resumeAwaiting(r.Awaited)
 	Observed{r.Sockets}.apply(n)
-	n.recallBirths(r)
 	n.destroyUnvoted(r.Sockets)
 	for _, slot := range slices.Sorted(maps.Keys(r.Records)) {
 		n.slotInUse[slot] = true
 		n.resumeHandoff(slot, r.Records[slot], parts[slot], r.Owed)
 	}
 	for _, b := range n.met {
+		for _, e := range b.entries {
+			e.doubtful = true // the gate notes that only of handshakes that have moved
+		}
+		if b.ceded || b.route.Quiet {
+			b.overtakeHandshakes()
+		}
 		if !b.busy {
 			n.tidy(b)
 		}
@@ -95,38 +128,26 @@ func (n *Node) readRoutes(r Leftovers) map[steering.Slot][]*bucket {
 		n.flowRoutes++
 		n.markSplit(e.bucket)
 		note(e.bucket, e.route)
-		switch {
-		case e.route.Kind == steering.Forward:
+		if e.route.Kind == steering.Forward {
 			n.become(e, away)
-		case e.route.Kind == steering.Quiet || e.route.Kind == steering.InHandoff && e.route.Epoch != 0:
-			n.become(e, ended)
-			e.until = time.Duration(e.route.Epoch) * time.Second
-		default:
-			// It may be a SYN cookie, of which the kernel knows nothing.
-			n.become(e, handshaking)
-			e.cookie, e.until = n.now+handshakeTimeout, n.now+handshakeTimeout
-			e.unfinished = halfOpen[f] // a guess must not use up the next client's time
-			n.unsealIfFinished(e)
+			continue
 		}
+		// It may be a SYN cookie, of which the kernel knows nothing.
+		n.become(e, handshaking)
+		e.cookie, e.until = n.now+handshakeTimeout, n.now+handshakeTimeout
+		e.unfinished = halfOpen[f] // a guess must not use up the next client's time
 	}
 	return parts
 }
 
 // destroyUnvoted ends the sockets that a follow-up had restored, and not yet voted for. Their flows are still forwarded.
-// In a quiet bucket such a socket may be a new client's, whose tuple was only just yielded. So there the notes come first.
+// So are those of tuples that were being given to a holder.
 func (n *Node) destroyUnvoted(sockets []Observation) {
 	var flows []steering.Flow
 	for _, o := range sockets {
-		switch e := n.bucketOf(o.Flow).entry(o.Flow); {
-		case e == nil || e.state != away || o.State != Open:
-		case e.bucket.owned() && e.bucket.route.Quiet:
-			n.yielded = append(n.yielded, e)
-		default:
+		if e := n.bucketOf(o.Flow).entry(o.Flow); e != nil && e.state == away && (o.State == Open || o.State == HalfOpen) {
 			flows = append(flows, o.Flow)
 		}
-	}
-	if len(n.yielded) > 0 {
-		n.do(Flush{})
 	}
 	if len(flows) > 0 {
 		n.do(Destroy{flows})
@@ -140,17 +161,21 @@ func (n *Node) resumeHandoff(slot steering.Slot, r steering.Record, parts []*buc
 	}
 	followUp := len(parts) > 0 && !slices.ContainsFunc(parts, func(b *bucket) bool { return b.route.Kind == steering.InHandoff })
 	if r.Phase == steering.Dormant || r.Phase == steering.Active {
-		t := &target{Node: n, id: ID(r.ID), peer: r.Peer, slot: slot, parts: parts, followUp: followUp, state: voted}
+		t := &target{Node: n, id: ID(r.ID), peer: r.Peer, slot: slot, parts: parts, scope: scopeOf(followUp), state: voted}
 		for _, b := range parts {
-			t.claims = append(t.claims, b.claim())
+			if !followUp {
+				t.claims = append(t.claims, b.claim())
+			}
 		}
 		n.targets = append(n.targets, t)
 		if r.Phase == steering.Active {
 			t.state = active
 			t.takeOver()
+		} else if t.finishes() {
+			t.discard()
 		}
 		for _, e := range t.heldFlows() {
-			if e.state == handshaking { // it has no socket here, and had none on the source
+			if e.state == handshaking && len(e.openings) == 0 { // it has no socket here, and had none on the source
 				n.become(e, gone)
 				e.cookie = 0
 			}
@@ -158,19 +183,20 @@ func (n *Node) resumeHandoff(slot steering.Slot, r steering.Record, parts []*buc
 		return
 	}
 
-	s := &source{Node: n, id: ID(r.ID), peer: r.Peer, slot: slot, parts: parts, followUp: followUp, held: true, admitted: n.now}
+	s := &source{Node: n, id: ID(r.ID), peer: r.Peer, slot: slot, parts: parts, scope: scopeOf(followUp), held: true, admitted: n.now}
 	n.sources = append(n.sources, s)
-	if !followUp {
-		for _, b := range parts {
-			b.intent = steering.Intent{Claim: b.claim(), Target: r.Peer}
-		}
+	if followUp {
+		s.turn = usual
+	}
+	for _, b := range s.scope.given(s) {
+		b.intent = steering.Intent{Claim: b.claim(), Target: r.Peer}
 	}
 	if r.Phase != steering.Committed {
 		s.state = voting
 		s.abort(reason.Restart.Because("the agent restarted"))
 		return
 	}
-	s.state, s.recovered, s.committedAt = committed, !followUp, n.now
+	s.state, s.gave, s.committedAt = committed, !followUp, n.now
 	s.given, s.noted = owed[s.id]
 	s.given, s.published = slices.Clone(s.given), s.noted
 	s.announce()
@@ -217,16 +243,18 @@ func (n *Node) giveVerdict(p Suspended) bool {
 	}
 	if n.lostTransfer(p) {
 		n.release(p.Handoff, []Loan{p.Loan}, false)
-		Closed{p.Worker, p.Socket}.apply(n)
+		n.closeGroup(p.Worker, p.Socket)
 		return true
 	}
 	verdict := Verdict{Loan: p.Loan}
-	if e := n.sockets[p.Socket]; e != nil {
-		if e.worker.id != p.Worker {
-			n.keepUnplaced(e) // this may be the worker's old link, and that its new one
+	if e, own := n.sockets[p.Socket], find(n.unplaced, reports(p.Loan)); e != nil && own != nil {
+		n.keepUnplaced(e) // this may be the worker's old link, and that its new one
+		if n.place(n.worker(p.Worker), own.Opened) {
+			n.unplaced = remove(n.unplaced, own)
 		}
-		n.serve(e, n.worker(p.Worker), p.Socket)
-		e.epoch++
+	}
+	if e := n.sockets[p.Socket]; e != nil {
+		e.group.raiseEpoch(0)
 		verdict.Epoch = e.epoch
 	}
 	n.resume(p.Handoff, []Verdict{verdict})

@@ -14,6 +14,7 @@ func TestASourceWaitsForItsVoteOnlyWhileTheLinkMakesProgress(t *testing.T) {
 	answer(n, offer, Admit{Handoff: 7})
 	n.Step(0, Flushed{7})
 	n.Step(0, Dumped{Handoff: 7})
+	n.Step(0, Sending{7})
 
 	var now, reminded time.Duration
 	for ; now < 3*reservationTimeout; now += sendingTimeout / 2 {
@@ -29,6 +30,18 @@ func TestASourceWaitsForItsVoteOnlyWhileTheLinkMakesProgress(t *testing.T) {
 	}
 	if !has[Decided](n.Step(now+sendingTimeout, Tick{})) {
 		t.Error("it still waits, though the link has stopped")
+	}
+}
+
+// A stopped peer's kernel may still widen its window once, which looks like a reader behind a slow link.
+func TestOneSignOfASlowLinkKeepsNobodyFrozenForLong(t *testing.T) {
+	n, b := owner()
+	answer(n, offered(n, b), Admit{Handoff: 7})
+	n.Step(0, Flushed{7})
+	n.Step(0, Dumped{Handoff: 7})
+	n.Step(60*time.Millisecond, Sending{7})
+	if !has[Decided](n.Step(170*time.Millisecond, Tick{})) {
+		t.Error("it still waits for the vote")
 	}
 }
 

@@ -21,17 +21,16 @@ const (
 )
 
 // A source is a handoff from this gateway. This file takes it to the offer and
-// from the vote; freeze.go has the part between.
+// from the vote; source_freeze.go has the part between.
 type source struct {
 	*Node
-	id      ID // the offer's, until the target names the handoff
-	request uint64
-	peer    steering.Peer
-	slot    steering.Slot
-	parts   []*bucket
-	// followUp says that the stragglers of parts[0] move, and not the bucket.
-	followUp bool
-	bare     bool   // it is a follow-up that began with no connection to move
+	id       ID // the offer's, until the target names the handoff
+	request  uint64
+	peer     steering.Peer
+	slot     steering.Slot
+	parts    []*bucket
+	scope    scope
+	turn     turn
 	only     *entry // in a follow-up, a straggler that moves alone
 	patience int
 	floor    steering.Epoch // from the Admit
@@ -39,37 +38,40 @@ type source struct {
 
 	state     sourceState
 	deadline  time.Duration
+	wait      wait
 	reminder  Message // the offer, which renews the target's reservation if it is repeated
 	remindAt  time.Duration
 	admitted  time.Duration
-	paced     bool // its dump may outlast the reservation
 	waited    time.Duration
 	loans     loans
 	size      int
 	stayed    int
 	silent    int
 	held      bool          // the gate has a record, and routes that point to it
-	recovered bool          // after its commit, by a new agent
+	gave      bool          // it has committed whole buckets
 	repeated  bool          // its commit was not acknowledged at once
 	published bool          // the store has been given the commit
 	doomed    reason.Reason // why to abort as soon as the dump is done
 
-	// For a commit that is not acknowledged (owed.go).
+	seenSending bool // a slow link has been seen to carry its Prepare
+
+	// For handshakes that move (handshakes_moved.go).
+	room       int // from the Admit
+	unfinished []movingHandshake
+
+	// For a commit that is not acknowledged (source_owed.go).
 	committedAt time.Duration
 	given       []steering.Claim // of the buckets that it has let go
 	noted       bool             // the next agent will know of those
 	relieved    bool             // it has no buckets left, and the store keeps it for its target
 
-	// For handshakes that were forgotten (forgotten.go).
-	poll    ID
-	unheard []WorkerID // those that have yet to answer it
-	vote    *Vote      // which waits for them
-
-	expired []steering.Flow // a follow-up's cookies that were given up, and could come back until its hold
+	// For handshakes that were forgotten (handshakes_forgotten.go).
+	poll barrier
+	vote *Vote // which waits for it
 }
 
 func (st Start) apply(n *Node) {
-	s := &source{Node: n, request: st.Request, patience: min(st.Patience, maxPatience)}
+	s := &source{Node: n, scope: buckets{}, request: st.Request, patience: min(st.Patience, maxPatience)}
 	for _, id := range st.Buckets {
 		b := n.bucket(id)
 		if n.ready(b) && (len(s.parts) == 0 || b.intent.Target == s.peer) && !slices.Contains(s.parts, b) {
@@ -85,17 +87,14 @@ func (st Start) apply(n *Node) {
 // yet to list what it holds of b could have two connections for one tuple.
 func (n *Node) ready(b *bucket) bool {
 	return b.free() && b.intent.Epoch > b.route.Epoch && b.storedAt <= n.publishing.stored &&
-		!n.wouldHide(b) && !n.isAwaited(b) && !slices.Contains(b.unlisted, b.intent.Target) && !slices.ContainsFunc(n.sources, func(s *source) bool { return s.mayHaveTaken(b) })
-}
-
-// mayHaveTaken reports whether s's target may have connections of b that the store knows
-// nothing of. An older agent may have inherited its own buckets, and left no note of which they were.
-func (s *source) mayHaveTaken(b *bucket) bool {
-	return s.recovered && !s.noted && s.state == committed && b.owned() && b.route.Quiet
+		!n.wouldHide(b) && !slices.Contains(b.unlisted, b.intent.Target)
 }
 
 func (s *source) offer() {
-	why := s.obstacle()
+	why := s.scope.obstacle(s)
+	if len(s.parts) == 0 {
+		why = reason.Busy.Because("its buckets are busy")
+	}
 	if !why.Given() {
 		var ok bool
 		if s.slot, ok = s.takeSlot(); !ok {
@@ -109,10 +108,8 @@ func (s *source) offer() {
 	s.id, s.deadline = s.newID(), s.now+min(offerTimeout<<s.patience, reservationTimeout)
 	s.sources = append(s.sources, s)
 
-	offer := Offer{FollowUp: s.followUp, Patient: s.patience > 0}
-	if !s.followUp {
-		offer.Services = s.Services()
-	}
+	offer := s.scope.offer(s)
+	offer.Patient = s.patience > 0
 	for _, b := range s.parts {
 		b.busy = true
 		offer.Claims = append(offer.Claims, steering.Claim{Bucket: b.id, Epoch: b.intent.Epoch})
@@ -124,24 +121,6 @@ func (s *source) offer() {
 	s.do(s.reminder)
 }
 
-func (s *source) obstacle() reason.Reason {
-	switch {
-	case len(s.parts) == 0:
-		return reason.Busy.Because("its buckets are busy")
-	case s.liveness.Unsure && !s.followUp:
-		return reason.Stale.Because("it has yet to learn whether others have taken its buckets")
-	case s.isDown(s.peer.Addr):
-		return reason.Unreachable.Because("the target is down")
-	case s.now < s.blindUntil && !s.followUp:
-		return reason.Restart.Because("handshakes from before the agent restarted may be unfinished")
-	case s.flowRoutes > maxFlowRoutes && !s.followUp:
-		return reason.Overload.Because("too many stragglers are waiting")
-	case !s.followUp:
-		return s.abandoning()
-	}
-	return reason.Reason{}
-}
-
 func (s *source) isWith(p steering.Peer) bool {
 	return s.peer == p || s.peer == steering.Peer{Addr: p.Addr}
 }
@@ -150,16 +129,15 @@ func (s *source) receive(m Message) {
 	switch body := m.Body.(type) {
 	case Admit:
 		if s.state == offering {
-			s.id, s.peer, s.floor = body.Handoff, m.From, body.Floor
+			s.id, s.peer, s.floor, s.room = body.Handoff, m.From, body.Floor, body.Room
 			s.extra = min(max(body.Extra, 0), maxAdoptTime)
 			s.yield()
 		}
 	case Refuse:
 		offering := s.state == offering
 		s.abort(body.Reason)
-		if offering && s.followUp {
-			s.followUpRefused(body.Reason)
-			s.redirect(s.parts[0], body)
+		if offering {
+			s.scope.refused(s, body)
 		}
 	case Vote:
 		if s.state == voting && s.vote == nil {
@@ -185,12 +163,19 @@ func (u Unreachable) apply(n *Node) {
 
 // A target cannot vote on what it has not got. An abort would only send the same
 // snapshots again, behind these, until the link carried nothing else.
+//
+// But the kernel of a target that has stopped can give one such sign. So the first
+// buys only time for a second, unless earlier attempts have failed.
 func (e Sending) apply(n *Node) {
 	s := n.source(e.Handoff)
 	if s == nil || s.state != voting || s.vote != nil {
 		return
 	}
-	s.deadline = max(s.deadline, s.now+sendingTimeout+s.extra+transferTime(s.size))
+	more := voteTimeout
+	if s.seenSending || s.patience > 0 {
+		more = sendingTimeout + s.extra + transferTime(s.size)
+	}
+	s.deadline, s.seenSending = max(s.deadline, s.now+more), true
 	s.remind()
 }
 
@@ -202,25 +187,29 @@ func (s *source) remind() {
 	}
 }
 
-func (s *source) tick() {
-	if s.now < s.deadline {
-		return
+func (s *source) tick(away time.Duration) {
+	switch {
+	case s.state == yielding:
+		s.awaitYields(away)
+	case s.state == voting && s.vote == nil:
+		if s.stopClock(away, maxVoteExcused); s.outOfTime() {
+			s.abort(reason.Timeout.Because("the target did not vote in time"))
+		}
+	case s.now >= s.deadline:
+		s.expire()
 	}
+}
+
+func (s *source) expire() {
 	switch s.state {
 	case offering:
 		s.abort(reason.Timeout.Because("the target did not answer the offer"))
-	case yielding:
-		s.hold()
 	case dumping:
-		if s.paced {
+		if s.turn == paced { // its dump may outlast the reservation
 			s.remind()
 		}
 	case voting:
-		if s.vote != nil {
-			s.do(ListSockets{})
-			return
-		}
-		s.abort(reason.Timeout.Because("the target did not vote in time"))
+		s.do(ListSockets{})
 	case committed:
 		s.repeated = true
 		s.announce()
@@ -234,13 +223,15 @@ func (s *source) voted(v Vote) {
 		s.abort(reason.Timeout.Because("the agent was too slow to count the vote"))
 		return
 	}
-	if !s.followUp && len(v.Refused) > 0 && len(v.Refused) == len(s.loans) {
-		s.noteRejected(v.Refused)
-		s.abort(reason.ConnectionsRefused.Because("the target refused every connection: " + v.Refused[0].Reason.Text))
+	if !s.openingsStand() {
+		s.abort(finishedLate)
 		return
 	}
-	if s.followUp && len(v.Refused) > 0 {
-		s.noteRefusal(slices.ContainsFunc(v.Refused, func(r Refusal) bool { return r.Reason.Code != reason.Timeout }))
+	if len(v.Refused) > 0 {
+		if why := s.scope.objection(s, v.Refused); why.Given() {
+			s.abort(why)
+			return
+		}
 	}
 	for _, r := range v.Refused {
 		if l := find(s.loans, func(l *loan) bool { return l.entry.flow == r.Flow }); l != nil {
@@ -253,22 +244,25 @@ func (s *source) voted(v Vote) {
 func (s *source) commit() {
 	// From this write on the connections are the target's, whatever happens here.
 	s.do(SetPhase{s.slot, steering.Committed})
-	s.state, s.committedAt = committed, s.now
-	s.departures++
+	s.state, s.gave, s.committedAt = committed, s.givesBuckets(), s.now
+	s.sinceCommit = &barrier{}
 	s.announce()
 	s.report(Committed, reason.Reason{})
 
 	s.release(s.id, s.loans.names(), true)
 	s.endTimeWaits()
+	s.giveUpOpenings()
+	for _, b := range s.scope.given(s) {
+		b.leftAt, b.heardUntil = s.now, s.now+ownerSilence
+	}
 	for _, b := range s.parts {
-		if !s.followUp {
-			b.heardUntil = s.now + ownerSilence
-		}
 		s.forget(b, func(e *entry) bool { return !e.pinned() && e.route.Kind != steering.InHandoff })
 	}
 	for _, l := range s.loans {
-		if l.entry.state != forgotten {
-			s.become(l.entry, gone)
+		for _, e := range l.members {
+			if e.state != forgotten {
+				s.become(e, gone)
+			}
 		}
 	}
 	s.loans = nil
@@ -278,9 +272,12 @@ func (s *source) commit() {
 // up. Should their bucket return, it would answer for a tuple's next connection.
 func (s *source) endTimeWaits() {
 	var flows []steering.Flow
+	for _, l := range s.loans {
+		flows = append(flows, l.timeWaits...)
+	}
 	for _, b := range s.parts {
 		for _, e := range b.entries {
-			if e.state == ended && !e.pinned() && e.route.Kind != steering.Quiet {
+			if e.state == ended && !e.pinned() {
 				flows = append(flows, e.flow)
 			}
 		}
@@ -314,25 +311,12 @@ func (s *source) abort(why reason.Reason) {
 		s.resume(s.id, s.loans.giveBack())
 	}
 	if s.held {
-		s.reclaim()
+		for _, b := range s.parts {
+			s.scope.undo(s, b)
+		}
 	}
 	s.state = closing
 	s.finishIfDone()
-}
-
-// reclaim points the routes of an aborted handoff back here. The buckets keep
-// the epoch that the attempt used up.
-func (s *source) reclaim() {
-	for _, b := range s.parts {
-		if !s.followUp {
-			s.own(b, b.route.Epoch)
-			s.withdrawIntent(b)
-			continue
-		}
-		for _, e := range b.entries {
-			s.pin(e)
-		}
-	}
 }
 
 // close ends a committed handoff that the target will never ask about again.
@@ -345,10 +329,13 @@ func (s *source) finishIfDone() {
 	if s.state != closing || s.unsettled[s.id] > 0 {
 		return
 	}
+	if s.gave {
+		defer s.publishing.routineSince(s.publishing.version)
+	}
 	for _, b := range s.parts {
 		s.leave(b)
 	}
-	if s.recovered || s.published {
+	if s.gave || s.published {
 		s.publishing.change()
 	}
 	s.freeSlot(s.slot)
@@ -367,9 +354,7 @@ func (s *source) leave(b *bucket) {
 	s.forget(b, func(e *entry) bool {
 		return e.route.Kind == steering.InHandoff || !e.pinned() && (!b.owned() || e.state == gone)
 	})
-	if s.followUp && s.held && !b.holdsStragglers() {
-		s.publishing.change() // or a successor would wait to hear from this gateway
-	}
+	s.scope.finish(s, b)
 }
 
 func (s *source) report(outcome Outcome, why reason.Reason) {
@@ -378,18 +363,8 @@ func (s *source) report(outcome Outcome, why reason.Reason) {
 		d.Frozen, d.Silent = s.now-s.admitted, s.silent
 	}
 	if outcome == Committed {
-		d.Moved, d.Stayed = len(s.loans), s.stayed
-		if s.followUp && d.Moved == 0 && d.Stayed > 0 {
-			// The owner cannot move the bucket during a follow-up, so leave it as long again.
-			s.parts[0].nextTry = s.now + min(d.Frozen, recallInterval)
-		}
-	} else if s.followUp {
-		s.parts[0].nextTry = s.now + retryInterval + time.Duration(s.lastID%16)*time.Millisecond
+		d.Moved, d.Stayed, d.Bytes = len(s.loans), s.stayed, s.size
 	}
-	if s.followUp && outcome == Aborted {
-		s.parts[0].aborts++
-	} else if s.followUp && outcome == Committed {
-		s.parts[0].aborts = 0
-	}
+	s.scope.decided(s, d)
 	s.do(d)
 }

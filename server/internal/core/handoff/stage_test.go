@@ -39,6 +39,7 @@ type gateway struct {
 	self     steering.Peer
 	node     *handoff.Node
 	starts   int
+	hearing  handoff.Hearing // of all its sockets
 	remains  handoff.Leftovers
 	sockets  map[handoff.SocketID]*handoff.Suspended // nil while it is served
 	stubborn map[steering.Flow]bool                  // its worker declines these
@@ -66,6 +67,7 @@ func (g *gateway) boot() {
 		Flows:   map[steering.Flow]steering.Route{},
 		Records: map[steering.Slot]steering.Record{},
 	}
+	g.remains.Hearing = func(steering.Flow) handoff.Hearing { return g.hearing + 1 }
 	g.restart()
 }
 
@@ -165,6 +167,8 @@ func (g *gateway) perform(action handoff.Action) handoff.Event {
 		g.remains.Buckets[a.Bucket] = a.Route
 	case handoff.SetFlow:
 		set(g.remains.Flows, a.Flow, a.Route, a.Route == steering.Route{})
+	case handoff.KeepEnded:
+		g.remains.Ended = append(g.remains.Ended, a.Ended...)
 	case handoff.Flush:
 		return handoff.Flushed(a)
 	case handoff.Look:

@@ -16,19 +16,14 @@ func (b *bucket) holdsStragglers() bool {
 	return b.awaiting || !b.owned() && slices.ContainsFunc(b.entries, func(e *entry) bool { return e.pinned() || e.route.Kind == steering.InHandoff })
 }
 
-func (n *Node) markSplit(b *bucket) {
-	if !b.isSplit {
-		b.isSplit = true
-		n.split = append(n.split, b)
-	}
-}
-
 // tendStragglers brings stragglers and their buckets together again.
 func (n *Node) tendStragglers() {
-	followUps, bare := n.followUps(false), n.bareFollowUps()
+	followUps, bareOnes := n.running(usual), n.running(bare)
 	// All at once they would overflow the agent's queue, and the same buckets' would be lost every time.
 	recalls, waiting := max(minRecalls, len(n.split)/16), 0
-	for i, b := range slices.Clone(n.split) {
+	split := slices.Clone(n.split)
+	var begun []*bucket
+	for i, b := range split {
 		switch {
 		case b.busy || n.now < b.nextTry:
 		case b.owned() && recalls == 0:
@@ -46,15 +41,18 @@ func (n *Node) tendStragglers() {
 		case n.awaitsReturn(b):
 			n.askBack(b)
 		case b.tally.onlyOfAFlood():
-			if bare < n.ration(maxBareFollowUps) && n.followUp(b) {
-				bare++
+			if bareOnes < n.ration(maxBareFollowUps) && n.followUp(b) {
+				bareOnes++
 			}
-		case followUps < n.ration(maxFollowUps) && n.followUp(b):
-			followUps++
+		case followUps < n.ration(maxFollowUps) && n.followUp(b, split[i+1:]...):
+			followUps, begun = followUps+1, append(begun, b)
 		}
 	}
 	if waiting > 0 {
 		n.split = slices.Concat(n.split[waiting:], n.split[:waiting]) // they go first next time
+	}
+	for _, b := range begun { // or a few that keep failing would take every turn
+		n.split = append(remove(n.split, b), b)
 	}
 	n.split = slices.DeleteFunc(n.split, func(b *bucket) bool {
 		b.isSplit = b.busy || b.awaiting || b.recalled || !b.owned() && n.awaitsReturn(b) || b.route.Quiet ||
@@ -63,20 +61,20 @@ func (n *Node) tendStragglers() {
 	})
 }
 
-// followUps counts those that are undecided. Paced ones have turns of their own, since each can take seconds.
-func (n *Node) followUps(paced bool) (count int) {
-	for _, s := range n.sources {
-		if s.followUp && s.state < committed && s.paced == paced && !s.bare {
-			count++
-		}
-	}
-	return count
-}
+// A turn says among which handoffs one is counted. Each kind of follow-up has its own bound.
+type turn uint8
 
-// bareFollowUps have turns of their own too, and many more. They freeze nobody, and a flood needs one for every bucket.
-func (n *Node) bareFollowUps() (count int) {
+const (
+	ordered turn = iota // by a Start, whose sender sets the pace
+	usual
+	paced // it can take seconds
+	bare  // it began with no connection, so it freezes nobody, and a flood needs one for every bucket
+)
+
+// running counts the handoffs that are undecided.
+func (n *Node) running(t turn) (count int) {
 	for _, s := range n.sources {
-		if s.bare && s.state < committed {
+		if s.turn == t && s.state < committed {
 			count++
 		}
 	}
@@ -120,7 +118,7 @@ func (n *Node) learnOwner(owner netip.Addr, c steering.Claim) *bucket {
 	b := n.bucket(c.Bucket)
 	b.hearFromOwner(n.now)
 	news := c.Epoch > b.route.Epoch
-	if s := n.sourceOf(b); news && s != nil && s.followUp && s.state == offering {
+	if s := n.sourceOf(b); news && s != nil && !s.givesBuckets() && s.state == offering {
 		s.abort(reason.Stale.Because("the bucket has a new owner"))
 	}
 	if b.owned() || b.busy || c.Epoch < b.route.Epoch {
@@ -132,32 +130,73 @@ func (n *Node) learnOwner(owner netip.Addr, c steering.Claim) *bucket {
 	return b
 }
 
-// followUp starts a follow-up for b, if there is anything to move or to tell.
-func (n *Node) followUp(b *bucket) bool {
-	news := b.hasNews()
+// followUp starts a follow-up for b, if there is anything to move or to tell. Some of the others may share it.
+func (n *Node) followUp(b *bucket, others ...*bucket) bool {
+	news := b.hasOpenings || b.hasNews()
 	if !news && b.tally.unfinished+b.tally.over == len(b.entries) {
 		return false
 	}
-	s := &source{Node: n, followUp: true, bare: b.tally.onlyOfAFlood(), parts: []*bucket{b}, peer: steering.Peer{Addr: b.route.Peer}}
+	s := &source{Node: n, scope: &stragglers{}, turn: usual, parts: []*bucket{b}, peer: steering.Peer{Addr: b.route.Peer}}
 	if len(s.candidates()) == 0 {
 		s.only = find(b.entries, n.mayLeave)
 		if s.only == nil && !news {
 			return false
 		}
 	}
-	movers := s.candidates()
-	s.paced = len(movers) > 0 && find(movers, func(e *entry) bool { return !e.mayBePaced() }) == nil
-	if s.paced && n.followUps(true) >= n.ration(maxFollowUps) {
+	if movers := s.candidates(); b.tally.onlyOfAFlood() {
+		s.turn = bare
+	} else if len(movers) > 0 && find(movers, func(e *entry) bool { return !e.mayBePaced() }) == nil {
+		s.turn = paced
+	}
+	if s.turn == paced && n.running(paced) >= n.ration(maxFollowUps) {
 		return false
 	}
 	// A target that keeps missing the deadline is slow, not dead, or it would not admit.
 	s.patience = min(max(b.aborts-2, 0), 4)
-	if s.bare && b.tally.pinned > floodedAbove {
+	if s.turn == bare && b.tally.pinned > floodedAbove {
 		s.patience = max(s.patience, 2) // both agents are busy with the flood, and nobody is frozen
 	}
-	b.recalled = false
+	s.gather(others)
+	for _, part := range s.parts {
+		part.recalled = false
+	}
 	s.offer()
 	return true
+}
+
+// gather adds buckets of the same owner, since a handoff costs far more than a connection in it does.
+func (s *source) gather(others []*bucket) {
+	size := s.sharers(s.parts[0])
+	for _, b := range others {
+		if size == 0 || size >= min(followUpSize, s.spareLoans()) {
+			return
+		}
+		if b.route.Kind != steering.Forward || b.route.Peer != s.peer.Addr || b.busy || s.now < b.nextTry || b.awaiting || s.awaitsReturn(b) {
+			continue
+		}
+		if more := s.sharers(b); more > 0 {
+			if size += more; size <= followUpSize {
+				s.parts = append(s.parts, b)
+			}
+		}
+	}
+}
+
+// sharers counts the stragglers that b would bring to a follow-up, or returns zero if any could keep another bucket's waiting.
+func (n *Node) sharers(b *bucket) (count int) {
+	if b.apart || b.hasOpenings || b.tally.onlyOfAFlood() {
+		return 0
+	}
+	for _, e := range b.entries {
+		switch {
+		case !n.mayLeave(e) || e.alone:
+		case e.tries >= insistAfter:
+			return 0
+		default:
+			count += len(e.group.members)
+		}
+	}
+	return count
 }
 
 // hasNews reports whether b's owner should be told which stragglers are left. Those of a flood end

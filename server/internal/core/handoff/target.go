@@ -25,10 +25,11 @@ type target struct {
 	id, offer ID
 	peer      steering.Peer
 	slot      steering.Slot
-	claims    []steering.Claim
-	parts     []*bucket // in the order of claims
-	followUp  bool
+	claims    []steering.Claim // one for each part, if it gets those
+	parts     []*bucket
+	scope     scope
 	demand    []Demand // promised, and not yet given to workers
+	room      int      // promised, for unfinished handshakes
 	size      int      // of its snapshots; a guess until they come
 
 	state    targetState
@@ -37,7 +38,7 @@ type target struct {
 	extra    time.Duration // for slow workers to adopt
 	askedAt  time.Duration // when they were asked to
 	votedAt  time.Duration
-	arriving []*entry // in the order of the Restore
+	arriving loans // in the order of the Restore
 	loans    loans
 	refused  []Refusal
 	doomed   bool   // discard as soon as the restore is done
@@ -76,6 +77,7 @@ func (t *target) tick() {
 
 // install fences the flows, and only then makes their sockets.
 func (t *target) install(p Prepare) {
+	p = t.scope.screen(t, p)
 	if flaw := t.flaw(p); flaw != "" {
 		t.send(t.peer, t.id, Refuse{Reason: reason.Malformed.Because("malformed prepare: " + flaw)})
 		t.discard()
@@ -88,84 +90,23 @@ func (t *target) install(p Prepare) {
 	}
 	t.state, t.size = restoring, p.Size()
 	t.do(SetRecord{t.slot, steering.Record{Phase: steering.Dormant, ID: uint64(t.id), Peer: t.peer}})
-	if t.followUp {
-		t.expectStragglers(p)
-	} else {
-		t.expectBuckets(p)
-	}
+	t.scope.expect(t, p)
 
 	for _, c := range p.Conns {
+		l := &loan{Loan: Loan{Handoff: t.id}, report: Opened{Flow: c.Flow, Service: c.Service}}
 		b := t.bucketOf(c.Flow)
-		e := b.entry(c.Flow)
-		if e == nil {
-			e = b.add(c.Flow)
-		} else if !t.followUp {
-			t.routeFlow(e, steering.Route{}) // a leftover from an earlier use of the tuple
+		for _, f := range c.Flows() {
+			e := b.entryOrNew(f)
+			t.become(e, gone)
+			e.epoch, e.born, e.lent = c.Epoch, t.now, true
+			l.members = append(l.members, e)
 		}
-		t.become(e, gone)
-		e.epoch, e.born, e.lent = c.Epoch, c.Born(t.admitted+p.Waited), true
-		t.arriving = append(t.arriving, e)
+		l.entry, t.arriving = l.members[0], append(t.arriving, l)
 	}
 	t.deadline = t.now + max(adoptTimeout, p.Waited) + t.extra + transferTime(t.size) + t.leeway
 	t.do(Restore{Handoff: t.id, Conns: p.Conns, Age: max(t.now-t.admitted-p.Waited, 0)})
-}
-
-func (t *target) expectBuckets(p Prepare) {
-	for i, b := range t.parts {
-		quiet := slices.IndexFunc(p.Quiet, func(q Quiet) bool { return q.Bucket == b.id })
-		if quiet >= 0 {
-			b.awaitLists(slices.Clone(p.Quiet[quiet].Holders))
-			b.awaiter = awaiter{holder: t.peer, until: t.now + handshakeTimeout}
-		}
-		t.routeBucket(b, steering.Route{Kind: steering.InHandoff, Epoch: t.claims[i].Epoch, Slot: t.slot, Quiet: quiet >= 0})
-	}
-	t.noteStandInsOf(t.parts)
-	for _, s := range p.Stragglers {
-		if s.Holder != t.self.Addr {
-			e := t.afresh(s.Flow)
-			e.epoch = s.Epoch
-			t.sendAway(e, s.Holder)
-		}
-	}
-	for _, end := range p.Ended {
-		if t.flowRoutes >= maxFlowRoutes/2 {
-			t.dropped.TimeWaits++
-			continue
-		}
-		e := t.afresh(end.Flow)
-		t.become(e, ended)
-		e.until, e.born = t.now+min(end.For, timeWait), bornAt(t.admitted+p.Waited, end.Age)
-		t.keepQuiet(e)
-	}
-}
-
-// afresh adds an entry for a flow that an arriving bucket has elsewhere. Any that
-// is here already is a straggler which an owner's death struck off the list.
-func (t *target) afresh(f steering.Flow) *entry {
-	b := t.bucketOf(f)
-	if b.entry(f) != nil {
-		t.destroy(b, func(e *entry) bool { return e.flow == f })
-	}
-	return b.add(f)
-}
-
-// expectStragglers notes a hold for every flow that the source is giving up, be it a
-// connection or one that has ended. The gate hears of it only at the vote. Till then it
-// forwards, which fences as well, and still serves the clients if this agent fails.
-func (t *target) expectStragglers(p Prepare) {
-	for _, e := range t.parts[0].entries {
-		if !e.heldBy(t.peer.Addr) || slices.ContainsFunc(p.Stragglers, func(s Straggler) bool { return s.Flow == e.flow }) {
-			continue
-		}
-		held := steering.Route{Kind: steering.InHandoff, Slot: t.slot}
-		t.become(e, gone)
-		if i := slices.IndexFunc(p.Ended, func(end Ended) bool { return end.Flow == e.flow }); i >= 0 {
-			t.become(e, ended)
-			e.until, e.born = t.now+min(p.Ended[i].For, timeWait), bornAt(t.admitted+p.Waited, p.Ended[i].Age)
-			held.Epoch = e.endOfTimeWait()
-		}
-		t.set(e, e.state, held)
-	}
+	t.keepOpenings(p.Openings)
+	t.keepEnded(slices.Concat(p.Earlier, p.Ended)...) // while the sockets are being made
 }
 
 // heldFlows returns the flows that are held one by one: a follow-up's, and
@@ -188,19 +129,21 @@ func (r Restored) apply(n *Node) {
 	}
 	t.state, t.demand, t.askedAt = adopting, nil, n.now
 	picker := picker{Node: n}
-	for i, e := range t.arriving {
-		l := &loan{Loan: Loan{Handoff: t.id, Socket: r.Results[i].Socket}, entry: e}
-		w := picker.next(e.flow.Service)
+	for i, l := range t.arriving {
+		l.Socket, l.report.Socket = r.Results[i].Socket, r.Results[i].Socket
+		for at, socket := range r.Results[i].Legs {
+			l.report.Legs = append(l.report.Legs, Leg{socket, l.members[1+at].flow})
+		}
+		w := picker.next(l.report.kind(), len(l.members))
 		switch {
 		case r.Results[i].Failed.Given():
 			t.refuse(l, r.Results[i].Failed)
+		case w == nil && l.report.kind().hasLegs:
+			t.refuse(l, reason.Overload.Becausef("no worker for %v has room, and a library that takes connections to backends", l.report.service()))
 		case w == nil:
-			t.refuse(l, reason.Overload.Because("no worker for "+e.flow.Service.String()+" has room"))
+			t.refuse(l, reason.Overload.Because("no worker for "+l.report.service().String()+" has room"))
 		default:
-			l.Worker = w.id
-			t.serve(e, w, l.Socket)
-			t.loans = append(t.loans, l)
-			t.do(Adopt{l.Loan, e.flow})
+			t.loans = append(t.loans, t.offerTo(w, l))
 		}
 	}
 	t.arriving = nil
@@ -225,43 +168,41 @@ func (t *target) answered(a Answered) {
 	}
 }
 
-// refuse leaves one connection with the source, as a straggler.
+// refuse leaves one group with the source, as stragglers.
 func (t *target) refuse(l *loan, why reason.Reason) {
 	t.loans = remove(t.loans, l)
 	t.refused = append(t.refused, Refusal{l.entry.flow, why})
-	l.entry.lent = false
+	l.setLent(false)
 	if l.Socket != 0 {
 		// By its tuple first: if this agent died before the Release, the next
 		// would find the socket suspended and take it for a live one.
-		t.do(Destroy{[]steering.Flow{l.entry.flow}})
+		t.do(Destroy{l.flows()})
 		t.release(t.id, []Loan{l.Loan}, true)
 	}
-	t.sendAway(l.entry, t.peer.Addr)
+	for _, e := range l.members {
+		t.putBack(e)
+	}
 }
 
 func (t *target) vote() {
 	t.missed(t.loans, t.askedAt)
-	late := t.loans.where(func(l *loan) bool { return !l.answered || l.entry.state != served })
+	late := t.loans.where(func(l *loan) bool { return !l.answered || !l.whole() })
 	for _, l := range late {
 		t.refuse(l, reason.Timeout.Because("a worker did not adopt it in time"))
 	}
-	if t.followUp {
-		for _, e := range t.heldFlows() {
-			t.do(SetFlow{e.flow, e.route})
-		}
+	for _, e := range t.heldFlows() {
+		t.do(SetFlow{e.flow, e.route})
 	}
 	t.state, t.votedAt, t.deadline = voted, t.now, t.now+retryInterval
+	if t.finishes() {
+		t.receive(Decision{Commit: len(t.loans) > 0})
+		return
+	}
 	t.send(t.peer, t.id, Vote{t.refused})
 }
 
 func (t *target) activate() {
 	t.state = active
-	// First, or what was held for them would be replayed to no socket, and draw a reset.
-	for _, e := range t.heldFlows() {
-		if e.state == ended {
-			t.keepQuiet(e)
-		}
-	}
 	t.do(SetPhase{t.slot, steering.Active})
 	t.resume(t.id, t.loans.giveBack())
 	t.loans = nil
@@ -270,18 +211,20 @@ func (t *target) activate() {
 
 // takeOver makes the routes of an active handoff permanent, and has its claims stored.
 func (t *target) takeOver() {
+	defer t.publishing.routineSince(t.publishing.version)
 	for _, e := range t.heldFlows() {
 		t.routeFlow(e, steering.Route{})
 	}
 	for _, b := range t.parts {
 		t.own(b, b.route.Epoch)
-		if !t.followUp {
-			t.touch(b)
-			b.nextTry = 0
-		}
 	}
-	if !t.followUp {
-		t.storedAt = t.publishing.change()
+	for _, c := range t.claims {
+		b := t.bucket(c.Bucket)
+		t.touch(b)
+		b.nextTry, t.storedAt = 0, b.storedAt
+	}
+	if len(t.parts) == 0 { // an earlier agent made the routes permanent, so any claim may be one of its
+		t.storedAt = t.publishing.version
 	}
 	t.finishIfDone()
 }
@@ -308,8 +251,7 @@ func (t *target) unwind() {
 		if e.live() {
 			t.do(Destroy{[]steering.Flow{e.flow}})
 		}
-		e.lent = false
-		t.sendAway(e, t.peer.Addr)
+		t.putBack(e)
 	}
 	for _, b := range t.parts {
 		if b.route.Kind == steering.InHandoff {
@@ -331,7 +273,7 @@ func (t *target) finishIfDone() {
 	}
 	t.freeSlot(t.slot)
 	t.targets = remove(t.targets, t)
-	if t.state == active {
+	if t.state == active && !t.finishes() {
 		t.send(t.peer, t.id, Ack{})
 	}
 }

@@ -95,6 +95,8 @@ func (s *stage) run(t *testing.T, line string) (output string) {
 		gw(1).greet(number(2), handoff.Open)
 	case "greet":
 		gw(1).greet(number(2), handoff.HalfOpen)
+	case "hear":
+		gw(1).hearing++
 	case "spend":
 		gw(1).spent = flow(number(2))
 	case "end":

@@ -3,6 +3,7 @@ package handoff
 import (
 	"net/netip"
 	"slices"
+	"time"
 
 	"github.com/tidewater/relay/server/internal/core/reason"
 	"github.com/tidewater/relay/server/internal/core/steering"
@@ -22,11 +23,13 @@ type worker struct {
 	retiring bool
 
 	stationary bool
+	noLegs     bool
 	abandons   bool // it has since the last Retry
 	slowness   slowness
 
-	polledAfter uint64 // the count of departures when it was last polled
-	poll        ID     // of that poll, until it is answered
+	barriers     []*barrier    // that it has yet to pass
+	check        *barrier      // of its fitness, if it has answered nothing since
+	trustedUntil time.Duration // till then it needs none
 }
 
 // A process has one descriptor limit, however many listeners it has.
@@ -48,11 +51,19 @@ func (n *Node) worker(id WorkerID) *worker {
 	return find(n.workers, func(w *worker) bool { return w.id == id })
 }
 
-// roomiest returns the worker for service with the most room, or nil if none has any.
-func (n *Node) roomiest(service netip.AddrPort) *worker {
-	var best *worker
+// A kind says which workers can adopt a group.
+type kind struct {
+	service netip.AddrPort
+	hasLegs bool
+}
+
+// roomiest returns the worker for k with the most room, or nil if none has any.
+func (n *Node) roomiest(k kind) *worker { return n.bestFor(k, nil) }
+
+// bestFor is roomiest, but favours one process, which may be nil.
+func (n *Node) bestFor(k kind, favoured *process) (best *worker) {
 	for _, w := range n.workers {
-		if n.serves(w, service) && w.process.room > 0 && (best == nil || n.prefers(w, best)) {
+		if n.serves(w, k.service) && (!k.hasLegs || !w.noLegs) && w.process.room > 0 && (best == nil || n.prefers(w, best, favoured)) {
 			best = w
 		}
 	}
@@ -60,34 +71,44 @@ func (n *Node) roomiest(service netip.AddrPort) *worker {
 }
 
 // prefers puts a silent worker last. One that is stopped never fills, so it would get every handoff.
-func (n *Node) prefers(w, other *worker) bool {
+func (n *Node) prefers(w, other *worker, favoured *process) bool {
 	if silent := n.now < w.slowness.silentUntil; silent != (n.now < other.slowness.silentUntil) {
 		return !silent
 	}
-	return w.process.room > other.process.room
+	return other.process != favoured && (w.process == favoured || w.process.room > other.process.room)
 }
 
 // A picker gives sockets to the roomiest workers in runs, because waking a
 // worker costs more than adopting a socket does.
 type picker struct {
 	*Node
-	runs []*run // one for each service
+	runs []*run // one for each kind
 }
 
 type run struct {
-	service netip.AddrPort
-	worker  *worker
-	left    int
+	kind   kind
+	worker *worker
+	left   int
 }
 
-func (d *picker) next(service netip.AddrPort) *worker {
-	r := find(d.runs, func(r *run) bool { return r.service == service && r.left > 0 && r.worker.process.room > 0 })
+func (r *run) takes(sockets int) bool { return r.left > 0 && r.worker.process.room >= sockets }
+
+// woken returns a process that is getting sockets of another kind, and can take these too.
+func (d *picker) woken(sockets int) *process {
+	if r := find(d.runs, func(r *run) bool { return r.takes(sockets) }); r != nil {
+		return r.worker.process
+	}
+	return nil
+}
+
+func (d *picker) next(k kind, sockets int) *worker {
+	r := find(d.runs, func(r *run) bool { return r.kind == k && r.takes(sockets) })
 	if r == nil {
-		w := d.roomiest(service)
-		if w == nil {
+		w := d.bestFor(k, d.woken(sockets))
+		if w == nil || w.process.room < sockets {
 			return nil
 		}
-		r = &run{service, w, adoptRun}
+		r = &run{k, w, adoptRun}
 		d.runs = append(d.runs, r)
 	}
 	r.left--
@@ -96,7 +117,7 @@ func (d *picker) next(service netip.AddrPort) *worker {
 
 func (j Joined) apply(n *Node) {
 	w := &worker{id: j.Worker, port: j.Port, beacon: j.Beacon, stationary: j.Stationary, process: &process{id: j.Process, room: j.Capacity}}
-	w.user, w.vips, w.bound = j.User, j.VIPs, j.Bound
+	w.user, w.vips, w.bound, w.noLegs = j.User, j.VIPs, j.Bound, j.NoLegs
 	if sibling := find(n.workers, func(o *worker) bool { return o.process.id == j.Process }); sibling != nil {
 		w.process = sibling.process
 	}
@@ -151,63 +172,77 @@ func (o Opened) apply(n *Node) {
 	w := n.worker(o.Worker)
 	switch {
 	case w == nil:
-	case w.port != o.Flow.Service.Port() || w.conns >= maxWorkerConns:
+	case w.port != o.service().Port() || !n.isGroup(o) || w.conns >= maxWorkerConns:
 		n.dropped.Reports++
 	case n.place(w, o):
 	case len(n.unplaced) < maxUnplaced:
 		n.unplaced = append(n.unplaced, &unplacedReport{Opened: o})
 		n.keepForUnseen(o.Flow)
-		if e := n.bucketOf(o.Flow).entry(o.Flow); e != nil && e.route.Kind == steering.Quiet {
-			n.askKernel(o.Flow) // in case it is the tuple's next connection after all
-		}
 	default:
 		n.dropped.Reports++
 	}
 }
 
-// place reports whether the ledger has o, after adding it if there is room.
+// place reports whether the ledger has o, after adding it if there is room for all of it.
 func (n *Node) place(w *worker, o Opened) bool {
 	if e := n.sockets[o.Socket]; e != nil {
 		return e.worker == w
 	}
-	b := n.bucketOf(o.Flow)
-	e := b.entry(o.Flow)
-	switch {
-	case e == nil && b.owned():
-		e = b.add(o.Flow)
-	case e == nil || e.state == served || e.state == away:
+	b, sockets := n.bucketOf(o.Flow), o.sockets()
+	if slices.ContainsFunc(sockets, func(s Leg) bool { return n.sockets[s.Socket] != nil || !n.hasPlace(b, s.Flow) }) {
 		return false
-	case e.route.Kind == steering.Quiet:
-		return false // it has ended, and its client may still be owed silence
-	case e.state == gone && e.route.Kind == steering.Local:
-		// A late SYN cookie has opened it, and its bucket's owner still forwards it here.
+	}
+	ms := make(members, len(sockets))
+	for i, s := range sockets {
+		e := b.entryOrNew(s.Flow)
+		if e.cookie != 0 { // a drain may have cut it short, not knowing that an earlier handshake had finished
+			e.cookie = max(e.cookie, e.born+handshakeTimeout)
+		}
+		ms[i], e.epoch = e, max(e.epoch, o.Epoch)
+	}
+	n.serve(ms, w, o)
+	return true
+}
+
+func (n *Node) hasPlace(b *bucket, f steering.Flow) bool {
+	switch e := b.entry(f); {
+	case e == nil:
+		return b.owned()
+	case e.state == served || e.state == dialing || e.state == away:
+		return false
+	case e.state == handshaking && len(e.openings) > 0:
+		return false // until the kernel says that it is open: it may be a socket that the last agent made, and this one destroyed
+	case !e.live() && e.route.Kind == steering.Local:
+		// Its worker is late, or a late SYN cookie has opened it. Its bucket's owner still forwards it here.
 	case e.state == gone && e.cookie != 0 && n.isFlushing(b):
 		// Likewise, and the follow-up has yet to say that it has ended.
 	case !e.live() && (!b.owned() || e.route.Kind == steering.InHandoff):
 		return false // a handoff is saying that it has ended
 	}
-	if e.cookie != 0 { // a drain may have cut it short, not knowing that an earlier handshake had finished
-		e.cookie = max(e.cookie, e.born+handshakeTimeout)
-	}
-	n.serve(e, w, o.Socket)
-	e.epoch = max(e.epoch, o.Epoch)
 	return true
 }
 
 func (n *Node) isFlushing(b *bucket) bool {
 	s := n.sourceOf(b)
-	return s != nil && s.followUp && s.state == flushing
+	return s != nil && !s.givesBuckets() && s.state == flushing
 }
 
 type unplacedReport struct {
 	Opened
-	destroyed, looked bool // each is done once
+	destroyed []SocketID // that is done once
+	ousted    bool       // another gateway has claimed one of its tuples
 }
 
-// keepUnplaced is for a report that is about to lose its place. Its worker may still have bytes to read.
+// keepUnplaced is for a socket that is about to lose its place, which its whole group then does. Its worker may still have bytes to read.
 func (n *Node) keepUnplaced(e *entry) {
-	if e.state == served && len(n.unplaced) < maxUnplaced {
-		n.unplaced = append(n.unplaced, &unplacedReport{Opened: Opened{Worker: e.worker.id, Socket: e.socket, Flow: e.flow}})
+	if e.state != served {
+		return
+	}
+	if len(n.unplaced) < maxUnplaced {
+		n.unplaced = append(n.unplaced, &unplacedReport{Opened: e.group.report(), ousted: true})
+	}
+	for _, m := range e.group.members {
+		n.become(m, unattended)
 	}
 }
 
@@ -217,37 +252,70 @@ func (n *Node) placeReports() {
 		if w == nil || n.place(w, s.Opened) {
 			return true
 		}
-		switch b, e := n.bucketOf(s.Flow), n.bucketOf(s.Flow).entry(s.Flow); {
-		case e == nil && b.route.Kind == steering.Forward && !s.destroyed:
-			// A SYN cookie that came back too late made a socket which no packet will reach again.
-			s.destroyed = true
-			n.do(Destroy{[]steering.Flow{s.Flow}})
-		case e != nil && e.route.Kind == steering.Quiet && !s.looked:
-			s.looked = true
-			n.askKernel(s.Flow)
+		b := n.bucketOf(s.Flow)
+		if b.route.Kind != steering.Forward {
+			return false
 		}
-		return false
+		var missing []steering.Flow
+		placeable := 0
+		for _, m := range s.sockets() {
+			if n.hasPlace(b, m.Flow) {
+				placeable++
+			}
+			if b.entry(m.Flow) != nil {
+				continue
+			}
+			// It has ended, or a SYN cookie that came back too late made it. No packet will reach it again.
+			if missing = append(missing, m.Flow); !slices.Contains(s.destroyed, m.Socket) {
+				s.destroyed = append(s.destroyed, m.Socket)
+				n.do(Destroy{[]steering.Flow{m.Flow}})
+			}
+		}
+		if b.busy || s.ousted || placeable == 0 || placeable+len(missing) < len(s.sockets()) {
+			return false
+		}
+		for _, f := range missing { // the rest of the group can move only with them
+			e := b.add(f)
+			e.unforwarded = true
+			n.pin(e)
+		}
+		return n.place(w, s.Opened)
 	})
 }
 
-func (n *Node) dropUnplaced(w WorkerID, socket SocketID) {
-	n.unplaced = slices.DeleteFunc(n.unplaced, func(s *unplacedReport) bool { return s.Worker == w && s.Socket == socket })
+func reports(l Loan) func(*unplacedReport) bool {
+	return func(s *unplacedReport) bool { return s.Worker == l.Worker && s.Socket == l.Socket }
 }
 
 func (c Closed) apply(n *Node) {
-	n.dropUnplaced(c.Worker, c.Socket)
+	n.unplaced = slices.DeleteFunc(n.unplaced, func(s *unplacedReport) bool {
+		if s.Worker == c.Worker && (s.Socket == c.Socket || len(s.Legs) > 0) {
+			s.Opened = s.without(c.Socket)
+		}
+		return s.Socket == 0
+	})
 	e := n.sockets[c.Socket]
 	if e == nil || e.worker.id != c.Worker {
 		return
 	}
-	if e.pinned() && !e.bucket.owned() {
+	first := e.group.members[0].socket
+	if e.pinned() && !e.bucket.owned() && len(e.group.members) == 1 {
 		n.endedHere++
 	}
 	n.become(e, unattended)
-	e.passing = n.now + passingFor
+	e.passing = n.now + closingFor
 	if e.lent {
 		for _, s := range slices.Clone(n.sources) {
-			Answered{Loan: Loan{s.id, c.Worker, c.Socket}, Declined: reason.Closed.Because("it was closed")}.apply(n)
+			Answered{Loan: Loan{s.id, c.Worker, first}, Declined: reason.Closed.Because("it was closed")}.apply(n)
+		}
+	}
+}
+
+// closeGroup is for one that w has been told to let go of.
+func (n *Node) closeGroup(w WorkerID, socket SocketID) {
+	if e := n.sockets[socket]; e != nil {
+		for _, m := range e.group.members {
+			Closed{w, m.socket}.apply(n)
 		}
 	}
 }
@@ -255,6 +323,11 @@ func (c Closed) apply(n *Node) {
 func (a Answered) apply(n *Node) {
 	if w := n.worker(a.Worker); w != nil {
 		w.slowness.answered(a.Handoff, n.now)
+		w.check, w.trustedUntil = nil, n.now+trustedFor
+		if w.owesFor(n.now) > hungAfter/2 {
+			w.slowness.lagsUntil = n.now + slowFor
+		}
+		w.pass(a)
 	}
 	if s := n.source(a.Handoff); s != nil {
 		s.answered(a)
@@ -262,53 +335,5 @@ func (a Answered) apply(n *Node) {
 		t.answered(a)
 	} else if t := n.transfer(a.Handoff); t != nil {
 		t.answered(a)
-	} else if t := find(n.transfers, func(t *transfer) bool { return t.poll == a.Handoff }); t != nil {
-		t.heard(a.Worker)
-	} else if s := find(n.sources, func(s *source) bool { return s.poll != 0 && s.poll == a.Handoff }); s != nil {
-		s.heard(a.Worker)
-	} else if w := n.worker(a.Worker); w != nil && w.poll == a.Handoff {
-		w.poll = 0
 	}
-}
-
-// A loan is a handoff's hold on one entry. It keeps its own copy of the names,
-// because the worker may close the socket or leave at any time.
-type loan struct {
-	Loan
-	entry    *entry
-	answered bool
-	snapshot []byte
-}
-
-type loans []*loan
-
-func (ls loans) unanswered(a Answered) *loan {
-	return find(ls, func(l *loan) bool { return l.Loan == a.Loan && !l.answered })
-}
-
-func (ls loans) allAnswered() bool {
-	return !slices.ContainsFunc(ls, func(l *loan) bool { return !l.answered })
-}
-
-func (ls loans) names() []Loan {
-	names := make([]Loan, len(ls))
-	for i, l := range ls {
-		names[i] = l.Loan
-	}
-	return names
-}
-
-// giveBack ends the loans, and returns the verdicts for their workers.
-func (ls loans) giveBack() []Verdict {
-	verdicts := make([]Verdict, len(ls))
-	for i, l := range ls {
-		l.entry.lent = false
-		verdicts[i] = Verdict{l.Loan, l.entry.epoch}
-	}
-	return verdicts
-}
-
-// where returns the loans for which test is true.
-func (ls loans) where(test func(*loan) bool) loans {
-	return slices.DeleteFunc(slices.Clone(ls), func(l *loan) bool { return !test(l) })
 }

@@ -1,35 +1,10 @@
 package handoff
 
 import (
+	"net/netip"
 	"slices"
 	"testing"
-
-	"github.com/tidewater/relay/server/internal/core/steering"
 )
-
-// A connection ended here, and its bucket left and came back, while its worker had no link.
-func TestALateReportDoesNotLetAResetOut(t *testing.T) {
-	for kernel, want := range map[KernelState]int{NoSocket: 0, Open: 1} {
-		n, flow := newNode(0), nthFlow(0)
-		b := n.bucketOf(flow)
-		n.own(b, 1)
-		e := b.add(flow)
-		n.become(e, ended)
-		n.routeFlow(e, steering.Route{Kind: steering.Quiet})
-		e.until = timeWait
-
-		n.Step(0, Joined{Worker: 9, Port: flow.Service.Port(), Capacity: 1})
-		actions := n.Step(0, Opened{Worker: 9, Socket: 1, Flow: flow})
-		if !slices.ContainsFunc(actions, func(a Action) bool { _, looks := a.(Look); return looks }) {
-			t.Fatalf("it did not ask the kernel: %v", actions)
-		}
-		n.Step(0, Observed{[]Observation{{Flow: flow, State: kernel}}})
-		n.Step(0, Tick{})
-		if quiet, got := e.route.Kind == steering.Quiet, n.Status().Connections; quiet != (kernel == NoSocket) || got != want {
-			t.Errorf("with kernel state %d: quiet is %t, and it has %d connections", kernel, quiet, got)
-		}
-	}
-}
 
 func TestAWorkerThatHasStoppedIsPassedOverUntilItAnswers(t *testing.T) {
 	n := newNode(0)
@@ -48,5 +23,23 @@ func TestAWorkerThatHasStoppedIsPassedOverUntilItAnswers(t *testing.T) {
 	n.Step(0, Answered{Loan: first})
 	if third := arrive(3); first.Worker != 1 || second.Worker != 2 || third.Worker != 1 {
 		t.Errorf("they went to workers %d, %d and %d", first.Worker, second.Worker, third.Worker)
+	}
+}
+
+func TestAHandoffWakesOneProcessForAllItsPorts(t *testing.T) {
+	n := newNode(0)
+	for id := range 4 {
+		n.Step(0, Joined{Worker: WorkerID(10 + id), Process: 10 + id/2, Port: uint16(80 + id%2), Capacity: 3})
+		n.Step(0, Ready{WorkerID(10 + id)})
+	}
+	p := picker{Node: n}
+	var got []int
+	for _, port := range []uint16{80, 81, 80, 81} {
+		w := p.next(kind{service: netip.AddrPortFrom(theFlow.Service.Addr(), port)}, 1)
+		w.count(1)
+		got = append(got, w.process.id)
+	}
+	if want := []int{10, 10, 10, 11}; !slices.Equal(got, want) {
+		t.Errorf("the sockets went to processes %v, not %v", got, want)
 	}
 }

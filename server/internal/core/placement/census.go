@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"net/netip"
 	"slices"
 
 	"github.com/tidewater/relay/server/internal/core/fleet"
@@ -17,6 +18,8 @@ type Census struct {
 	Floor steering.Epoch
 	// Adopting says that some buckets may have no claim, since their owners died with the store.
 	Adopting bool
+	// Steered says to which skipped gateway a front last sent each bucket's packets.
+	Steered map[steering.Bucket]netip.Addr
 }
 
 // An Ownership is the highest claim on a bucket, with its maker's intent if it has one.

@@ -13,12 +13,15 @@ import (
 type Target struct {
 	Peer           steering.Peer
 	Conns, Buckets int
+	// Sharers counts the sources that are filling it, if that is known. Each expects the others to give as much as it does.
+	Sharers int
 	handoff.Fitness
 }
 
 // Take counts b as t's.
 func (t *Target) Take(b Batch) {
-	t.Conns, t.Buckets, t.Room = t.Conns+b.Conns, t.Buckets+len(b.Buckets), max(t.Room-b.Weight(), 0)
+	n := max(t.Sharers, 1)
+	t.Conns, t.Buckets, t.Room = t.Conns+n*b.Conns, t.Buckets+n*len(b.Buckets), max(t.Room-n*b.Weight(), 0)
 }
 
 // suits reports whether b had better go to t than to other: to one with room for it, and then to the lighter.
@@ -74,6 +77,17 @@ func Spread(loads []steering.Load, targets []Target, weight int) []Batch {
 		lightest.Take(batches[i])
 	}
 	return batches
+}
+
+// Fullest returns the loads that have connections, with those first that save the most for the least work.
+func Fullest(loads []steering.Load) []steering.Load {
+	full := slices.DeleteFunc(slices.Clone(loads), func(l steering.Load) bool { return l.Conns == 0 })
+	if len(full) == 0 {
+		return loads
+	}
+	overhead := func(l steering.Load) int { return straysPerConn + l.Strays }
+	slices.SortStableFunc(full, func(a, b steering.Load) int { return cmp.Compare(b.Conns*overhead(a), a.Conns*overhead(b)) })
+	return full
 }
 
 // Pick chooses loads that add up to conns, or as near as one bucket allows.

@@ -7,13 +7,6 @@ import (
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
-// KeepsCommits reports whether every living gateway would leave a dead one's commits for their targets, and read its own.
-func (c Census) KeepsCommits() bool {
-	return !slices.ContainsFunc(c.Holdings, func(h steering.Holdings) bool {
-		return !h.KnowsCommits && h.Owner.Incarnation != fleet.NeverBooted && !c.Members.IsDead(h.Owner)
-	})
-}
-
 // Rescue is for buckets of which self has a commit or stragglers. Their target or owner may have no agent,
 // though its host lives, and so it would never get a successor. Self takes those buckets back, to move them
 // elsewhere. Rescue returns those claims, and the gateways that must first be bypassed, as for [Census.Absentees].
@@ -73,6 +66,7 @@ func (c Census) Intercept(ownerships []Ownership, silenced []steering.Peer, self
 	return claims
 }
 
+// claimAbove is above any epoch that the failed could have used.
 func (c Census) claimAbove(b steering.Bucket, t Ownership) steering.Claim {
 	return steering.Claim{Bucket: b, Epoch: max(t.Epoch, t.Intent.Epoch, c.Floor) + 1}
 }

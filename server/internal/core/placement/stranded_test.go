@@ -57,17 +57,6 @@ func TestADeadSourcesCommitIsKeptWhileItsTargetLives(t *testing.T) {
 	}
 }
 
-func TestOneOlderAgentKeepsADrainFromLeavingACommit(t *testing.T) {
-	c := newCensus(2)
-	c.claim(2, 6)
-	if c.Holdings[0].KnowsCommits = true; c.KeepsCommits() {
-		t.Error("gw2 could delete a commit, or overlook its own")
-	}
-	if c.kill(2); !c.KeepsCommits() {
-		t.Error("the dead count")
-	}
-}
-
 func TestABucketThatItsOwnerWasMovingOnIsTakenByOneGateway(t *testing.T) {
 	bypassed := func(c *census) { c.bypass(2) }
 	stopThirdAgent := func(c *census) { c.bypass(2); c.Present = []string{"gw1", "gw4"} }

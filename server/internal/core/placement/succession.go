@@ -8,46 +8,59 @@ import (
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
-// maxSuccessors is how many gateways share one failed gateway's buckets. They take
-// turns at the store, so more would be slower.
-const maxSuccessors = 4
+// An Inheritance is what one gateway should now claim. It is only good while the members are
+// unchanged, and nobody else has inherited anything but, if it is a Share, their own.
+type Inheritance struct {
+	Claims []steering.Claim
+	// Share says that the members alone give it every one of those buckets, so no other gateway's share has any.
+	Share   bool
+	Orphans int // how many buckets need a successor, here or elsewhere
+}
 
-// Inheritance returns the claims that self should now make, and whether any bucket
-// is in need of a successor at all. It is only good while nobody else has inherited
-// anything and the members are unchanged.
+// Inheritance returns self's. Once it is late, the first in line also take the shares that others have not.
 //
 // A gateway that is unheard or bypassed counts as such only once it is in silenced: it can no longer reset anybody.
-func (c Census) Inheritance(ownerships []Ownership, silenced []steering.Peer, self steering.Peer) (claims []steering.Claim, needed bool) {
-	return c.inheritance(ownerships, silenced, func(candidates []steering.Peer, b int) bool { return pick(candidates, b) == self })
-}
-
-// Leftovers is Inheritance once the other successors have had time to take their shares. It includes those.
-func (c Census) Leftovers(ownerships []Ownership, silenced []steering.Peer, self steering.Peer) (claims []steering.Claim, needed bool) {
-	return c.inheritance(ownerships, silenced, func(candidates []steering.Peer, _ int) bool { return slices.Contains(candidates, self) })
-}
-
-func (c Census) inheritance(ownerships []Ownership, silenced []steering.Peer, takes func([]steering.Peer, int) bool) (claims []steering.Claim, needed bool) {
-	s := succession{Census: c, silenced: silenced, candidates: map[handover][]steering.Peer{}}
+func (c Census) Inheritance(ownerships []Ownership, silenced []steering.Peer, self steering.Peer, late bool) Inheritance {
+	s := succession{Census: c, silenced: silenced}
+	decided := map[handover]*heirs{} // a million buckets have few different answers
+	in := Inheritance{Share: !c.Adopting}
 	for b, t := range ownerships {
-		candidates, orphaned := s.of(t)
-		needed = needed || orphaned
-		if len(candidates) > 0 && takes(candidates, b) {
-			// Above any epoch that the failed could have used.
-			claims = append(claims, steering.Claim{Bucket: steering.Bucket(b), Epoch: max(t.Epoch, t.Intent.Epoch, c.Floor) + 1})
+		key := handover{t.Owner, t.Intent.Target, t.Intent.Committed}
+		h, known := decided[key]
+		if !known {
+			h = s.decide(key)
+			decided[key] = h
+		}
+		if h == nil {
+			continue
+		}
+		in.Orphans++
+		chosen := pick(h.sharing, b)
+		own := chosen == self && !slices.Contains(h.absent, self)
+		unclaimed := len(h.sharing) == 0 || slices.Contains(h.absent, chosen)
+		if own || late && slices.Contains(h.standIns, self) || unclaimed && pick(h.standIns, b) == self {
+			in.Claims = append(in.Claims, c.claimAbove(steering.Bucket(b), t))
+			in.Share = in.Share && own && t.Intent.Epoch == 0
 		}
 	}
-	return claims, needed
+	return in
 }
 
-// pick is not bucket % n, for buckets were dealt in turn.
-func pick(successors []steering.Peer, bucket int) steering.Peer {
-	return successors[(bucket*0x9e3779b1>>16)%len(successors)]
+// maxStandIns is small since they take turns at the store.
+const maxStandIns = 4
+
+// heirs are those who may inherit some buckets.
+type heirs struct {
+	sharing  []steering.Peer // by the members alone
+	absent   []steering.Peer // those of them whose agents are out of touch
+	standIns []steering.Peer // who take what those do not
 }
+
+func only(p steering.Peer) *heirs { return &heirs{standIns: []steering.Peer{p}} }
 
 type succession struct {
 	Census
-	silenced   []steering.Peer
-	candidates map[handover][]steering.Peer // a million buckets have few different answers
+	silenced []steering.Peer
 }
 
 // A handover is all of an Ownership that decides its successors.
@@ -56,19 +69,9 @@ type handover struct {
 	committed     bool
 }
 
-func (s succession) of(t Ownership) (candidates []steering.Peer, orphaned bool) {
-	h := handover{t.Owner, t.Intent.Target, t.Intent.Committed}
-	candidates, known := s.candidates[h]
-	if !known {
-		candidates = s.decide(h)
-		s.candidates[h] = candidates
-	}
-	return candidates, candidates != nil
-}
-
-// decide returns nil if the bucket needs no successor, and an empty list if there is none to be had.
+// decide returns nil if the bucket needs no successor.
 // A bucket under an intent goes to the party that survives, which may have its connections.
-func (s succession) decide(h handover) []steering.Peer {
+func (s succession) decide(h handover) *heirs {
 	var none steering.Peer
 	target, _ := s.Members.At(h.target.Addr)
 	switch {
@@ -76,17 +79,17 @@ func (s succession) decide(h handover) []steering.Peer {
 		return nil
 	case h.owner != none && !s.failed(h.owner):
 		if h.target != none && s.Members.IsDead(h.target) {
-			return []steering.Peer{h.owner}
+			return only(h.owner)
 		} else if h.committed && s.failed(h.target) {
 			// The source comes last, since it is trying to be rid of the bucket.
-			if others := s.following(h.target.Addr, h.owner); len(others) > 0 {
+			if others := s.following(h.target.Addr, h.owner); len(others.standIns) > 0 {
 				return others
 			}
-			return []steering.Peer{h.owner}
+			return only(h.owner)
 		}
 		return nil
 	case h.target != none && !s.failed(h.target) && target.Mode != fleet.Drained && !s.bypassed(target):
-		return []steering.Peer{h.target}
+		return only(h.target)
 	}
 	return s.following(h.owner.Addr, none)
 }
@@ -127,33 +130,51 @@ func (c Census) Absentees(ownerships []Ownership, silenced []steering.Peer) (abs
 }
 
 // following returns who shares the buckets of the gateway at addr: its own next
-// incarnation if that is serving, or else the gateways that follow it by name.
-func (c Census) following(addr netip.Addr, except steering.Peer) []steering.Peer {
-	gateways := c.Members.Gateways
-	start := slices.IndexFunc(gateways, func(g fleet.Gateway) bool { return g.Addr == addr })
-	successors := []steering.Peer{}
+// incarnation if that is serving, or else the first in line, outside its zone if any is.
+func (c Census) following(addr netip.Addr, except steering.Peer) *heirs {
+	failed, _ := c.Members.At(addr)
+	l := lineOf(c.Members)
+	if c.Adopting {
+		l.turns = 1 // each adopter goes on reading censuses for as long as any gateway is missing
+	}
 	// A drain can wait. Clients cannot.
 	for _, mode := range []fleet.Mode{fleet.Serving, fleet.Draining} {
-		for i := 0; i < len(gateways) && len(successors) < maxSuccessors; i++ {
-			switch g := gateways[(max(start, 0)+i)%len(gateways)]; {
-			case !g.Current() || g.Mode != mode || g.Incarnation == fleet.NeverBooted || g.Peer == except:
-			case g.Addr == addr:
-				return []steering.Peer{g.Peer}
-			case slices.Contains(c.Present, g.Name):
-				successors = append(successors, g.Peer)
+		fit := slices.DeleteFunc(slices.Clone(l.gateways), func(g fleet.Gateway) bool {
+			return !g.Current() || g.Mode != mode || g.Incarnation == fleet.NeverBooted || g.Peer == except
+		})
+		if slices.Contains(fit, failed) {
+			return only(failed.Peer)
+		}
+		outside := slices.DeleteFunc(slices.Clone(fit), func(g fleet.Gateway) bool { return g.Zone == failed.Zone || failed.Zone == "" })
+		for _, candidates := range [][]fleet.Gateway{outside, fit} {
+			if h := c.heirsAmong(candidates, l.turns*perTurn); len(h.standIns) > 0 {
+				return h
 			}
 		}
-		if len(successors) > 0 {
-			break
+	}
+	return &heirs{}
+}
+
+func (c Census) heirsAmong(candidates []fleet.Gateway, sharing int) *heirs {
+	h := &heirs{}
+	for i, g := range candidates {
+		present := slices.Contains(c.Present, g.Name)
+		if present && len(h.standIns) < maxStandIns {
+			h.standIns = append(h.standIns, g.Peer)
+		}
+		if i < sharing {
+			if h.sharing = append(h.sharing, g.Peer); !present {
+				h.absent = append(h.absent, g.Peer)
+			}
 		}
 	}
-	return successors
+	return h
 }
 
 // Heirless returns the dead whose inherited claims nobody is fit to take over just now.
 func (c Census) Heirless() (dead []steering.Peer) {
 	for _, h := range c.Holdings {
-		if len(h.Inherited) > 0 && c.Members.IsDead(h.Owner) && len(c.following(h.Owner.Addr, steering.Peer{})) == 0 {
+		if len(h.Inherited) > 0 && c.Members.IsDead(h.Owner) && len(c.following(h.Owner.Addr, steering.Peer{}).standIns) == 0 {
 			dead = append(dead, h.Owner)
 		}
 	}
@@ -176,23 +197,4 @@ func (c Census) Adopted(ownerships []Ownership) bool {
 		}
 		return t.Epoch == 0 || t.Pending || dead[t.Owner] || t.Intent.Committed || t.Intent.Epoch != 0 && c.Members.IsDead(t.Intent.Target)
 	})
-}
-
-// Turn returns how far down the line self is to inherit what a failed gateway
-// holds, judging without a census. It is zero for the likely successors.
-func Turn(m fleet.Members, failed steering.Holdings, self steering.Peer) int {
-	if slices.ContainsFunc(failed.Intents, func(i steering.Intent) bool { return i.Target == self }) ||
-		slices.ContainsFunc(failed.Commits, func(c steering.Commit) bool { return c.Target == self }) {
-		return 0
-	}
-	start := max(0, slices.IndexFunc(m.Gateways, func(g fleet.Gateway) bool { return g.Addr == failed.Owner.Addr })) // it may have been removed
-	ahead := 0
-	for _, g := range slices.Concat(m.Gateways[start:], m.Gateways[:start]) {
-		if g.Peer == self {
-			break
-		} else if g.TakesBuckets() {
-			ahead++
-		}
-	}
-	return max(0, ahead+1-maxSuccessors)
 }

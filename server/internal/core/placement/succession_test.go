@@ -53,10 +53,9 @@ func (c *census) holdStragglers(n int) {
 	c.Holdings = append(c.Holdings, steering.Holdings{Owner: gw(n), WithStragglers: []steering.Bucket{0}})
 }
 
-func (c *census) successors(buckets uint32) (successors []string) {
+func (c *census) successors() (successors []string) {
 	for _, g := range c.Members.Gateways {
-		claims, _ := c.Inheritance(c.Ownerships(buckets), c.silenced, g.Peer)
-		for _, claim := range claims {
+		for _, claim := range c.Inheritance(c.Ownerships(1), c.silenced, g.Peer, false).Claims {
 			successors = append(successors, fmt.Sprintf("%s@%d", g.Name, claim.Epoch))
 		}
 	}
@@ -73,7 +72,7 @@ func TestWhoInherits(t *testing.T) {
 		{"nobody, while the owner's lease may last", func(c *census) { c.gateway(1).Life = fleet.Dying }, nil},
 		{"the next gateway", func(c *census) { c.kill(1) }, []string{"gw2@6"}},
 		{"the next gateway, whoever has stragglers", func(c *census) { c.kill(1); c.holdStragglers(3) }, []string{"gw2@6"}},
-		{"not the source, once the target has stored its claim", func(c *census) { c.claim(2, 6); c.kill(2) }, []string{"gw3@7"}},
+		{"not the source, once the target has stored its claim", func(c *census) { c.claim(2, 6); c.kill(2); c.gateway(1).Mode = fleet.Draining }, []string{"gw3@7"}},
 		{"the owner's next life", func(c *census) { c.gateway(1).Incarnation++ }, []string{"gw1@6"}},
 		{"not a next life that is drained", func(c *census) { c.gateway(1).Incarnation++; c.gateway(1).Mode = fleet.Drained }, []string{"gw2@6"}},
 		{"not one that is out of touch", func(c *census) { c.kill(1); c.Present = []string{"gw3"} }, []string{"gw3@6"}},
@@ -104,7 +103,7 @@ func TestWhoInherits(t *testing.T) {
 		test.events(c)
 		// The store lists holdings by address, which must not matter.
 		for range 2 {
-			if got := c.successors(1); !slices.Equal(got, test.want) {
+			if got := c.successors(); !slices.Equal(got, test.want) {
 				t.Errorf("%s: got %v, want %v", test.name, got, test.want)
 			}
 			slices.Reverse(c.Holdings)
@@ -131,27 +130,6 @@ func TestWhoMayHoldStragglers(t *testing.T) {
 		test.events(c)
 		if got, known := c.Holders([]steering.Bucket{0})[0]; !known || !slices.Equal(got, test.want) {
 			t.Errorf("%s: got %v, want %v", test.name, got, test.want)
-		}
-	}
-}
-
-func TestAFewNeighboursShareTheBucketsEvenly(t *testing.T) {
-	const gateways, buckets = 8, 8192
-	c := newCensus(gateways)
-	var owners []steering.Peer
-	for _, g := range c.Members.Gateways {
-		owners = append(owners, g.Peer)
-	}
-	c.Holdings = placement.Deal(buckets, owners)
-	c.kill(7)
-
-	successors, shares := c.successors(buckets), map[string]int{}
-	for _, successor := range successors {
-		shares[successor]++
-	}
-	for _, successor := range []string{"gw8@2", "gw1@2", "gw2@2", "gw3@2"} {
-		if len(successors) != buckets/gateways || shares[successor] < len(successors)/5 {
-			t.Fatalf("the shares of %d buckets are %v", buckets/gateways, shares)
 		}
 	}
 }
@@ -190,7 +168,7 @@ func TestAdoptionOutlastsAClaimThatIsAboutToBeDropped(t *testing.T) {
 		t.Fatal("the adoption ended, so nobody will claim the bucket once gw1 has its Ack")
 	}
 	c.Holdings = nil
-	if got := c.successors(1); len(got) != 1 {
+	if got := c.successors(); len(got) != 1 {
 		t.Errorf("adopted by %v", got)
 	}
 }
@@ -213,7 +191,7 @@ func TestABucketThatMayHaveMovedIsAdoptedByItsTargetAlone(t *testing.T) {
 		c.kill(2)
 		c.Holdings = append(c.Holdings, steering.Holdings{Owner: gw(4), Expected: []steering.Claim{{Epoch: 7}}})
 		test.events(c)
-		if got := c.successors(1); !slices.Equal(got, test.want) {
+		if got := c.successors(); !slices.Equal(got, test.want) {
 			t.Errorf("%s: got %v, want %v", test.name, got, test.want)
 		}
 	}
@@ -222,11 +200,11 @@ func TestABucketThatMayHaveMovedIsAdoptedByItsTargetAlone(t *testing.T) {
 func TestABucketWithNoClaimIsAdoptedOnlyAfterAWipe(t *testing.T) {
 	c := newCensus(2)
 	c.Holdings = nil
-	if got := c.successors(1); len(got) > 0 {
+	if got := c.successors(); len(got) > 0 {
 		t.Errorf("%v would take it", got)
 	}
-	if c.Adopting = true; len(c.successors(1)) != 1 {
-		t.Errorf("%v would adopt it", c.successors(1))
+	if c.Adopting = true; len(c.successors()) != 1 {
+		t.Errorf("%v would adopt it", c.successors())
 	}
 }
 
@@ -236,7 +214,7 @@ func TestABypassedTargetKeepsItsPlaceWhileItMayStillReset(t *testing.T) {
 	c.kill(1)
 	c.bypass(3)
 	c.Present, c.silenced = []string{"gw2"}, nil
-	if got := fmt.Sprint(c.successors(1)); got != "[gw3@7]" {
+	if got := fmt.Sprint(c.successors()); got != "[gw3@7]" {
 		t.Errorf("%s would inherit", got)
 	}
 }

@@ -3,7 +3,7 @@ package routing
 // An Announcement is what a front tells the network. Routers use the highest that any front makes.
 type Announcement uint32
 
-// The announcements, as in bpf/health.h.
+// The announcements, as in bpf/routers/health.h.
 const (
 	Withdrawn Announcement = iota // no route
 	Leaving                       // it is being drained: a route of last resort, and no health

@@ -2,10 +2,13 @@ package routing
 
 import (
 	"net/netip"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidewater/relay/server/internal/core/fleet"
+	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
 func TestNext(t *testing.T) {
@@ -89,9 +92,9 @@ func TestAFrontLeavesStandbyOnlyOnEvidence(t *testing.T) {
 func TestAFrontTellsThoseWithNoDaemonUpToTheNextThatHasTheStore(t *testing.T) {
 	views := map[string]*View{"b": {Unheard: 1}, "d": {HasStore: true}}
 	following := []fleet.Front{{Name: "a"}, {Name: "b"}, {Name: "c"}, {Name: "d"}, {Name: "e"}}
-	for self, want := range map[View]string{{}: "ac", {HasStore: true}: "abc", {HasStore: true, Unheard: 1}: "abc", {HasStore: true, Unheard: 2}: "ac, later b"} {
+	for self, want := range map[*View]string{{}: "ac", {HasStore: true}: "abc", {HasStore: true, Unheard: 1}: "abc", {HasStore: true, Unheard: 2}: "ac, later b"} {
 		var told string
-		wards, later := Wards(self, following, func(f fleet.Front) *View { return views[f.Name] })
+		wards, later := Wards(*self, following, func(f fleet.Front) *View { return views[f.Name] })
 		for _, ward := range wards {
 			told += ward.Name
 		}
@@ -110,12 +113,46 @@ func TestAStaleFrontNeedsClaimsOnceAGatewayStopsForwarding(t *testing.T) {
 	unheard, rebooted, draining := up, up, up
 	unheard.Unheard, rebooted.Incarnation, draining.Mode = 1, 8, fleet.Draining
 	only := func(g fleet.Gateway) fleet.Members { return fleet.Members{Gateways: []fleet.Gateway{g}} }
-	for _, m := range []fleet.Members{only(unheard), only(rebooted), {Removed: []fleet.Gateway{up}}} {
+	for _, m := range []fleet.Members{only(unheard), only(rebooted), only(draining), {Removed: []fleet.Gateway{up}}} {
 		if !NeedsClaims(only(up), m) {
 			t.Errorf("not with %+v", m)
 		}
 	}
-	if NeedsClaims(only(up), only(draining)) {
-		t.Error("but also while all forward")
+	if NeedsClaims(only(up), only(up)) {
+		t.Error("but also while all serve")
+	}
+}
+
+func TestAWardIsToldFirstWhatHasLatelyChangedAndInTheEndEverything(t *testing.T) {
+	const buckets, moved = 3 * inTurn, 3*inTurn - 1
+	epochs, now := slices.Repeat([]steering.Epoch{1}, buckets), time.Unix(1e9, 0)
+	var telling Telling
+	look := func() { telling.Look(now, buckets, func(b steering.Bucket) steering.Epoch { return epochs[b] }) }
+	look()
+	epochs[moved]++
+	told := map[steering.Bucket]bool{}
+	for range 3 {
+		look()
+		next := telling.Next()
+		if next[0] != moved || len(next) != inTurn+1 {
+			t.Errorf("it tells of %d buckets, from %d", len(next), next[0])
+		}
+		for _, b := range next {
+			told[b] = true
+		}
+	}
+	now = now.Add(2 * recentFor)
+	if look(); len(told) != buckets || telling.Next()[0] == moved {
+		t.Errorf("it told of %d buckets, or still puts an old change first", len(told))
+	}
+}
+
+func TestNoFrontIsSteeredRoundAGatewayThatItCanReach(t *testing.T) {
+	teller := View{HasStore: true, Gates: 4, Unheard: 1, Names: []string{"gw1"}}
+	for misses, told := range map[string]int{"gw1": 1, "gw4": 0} {
+		stale := View{Gates: 4, Unheard: 1, Names: []string{misses}}
+		if wards, _ := Wards(teller, []fleet.Front{{Name: "stale"}}, func(fleet.Front) *View { return &stale }); len(wards) != told {
+			t.Errorf("it misses %s, and %v are told of gw1's successors", misses, wards)
+		}
 	}
 }

@@ -3,10 +3,11 @@ package routing
 // A View is what one front can reach.
 type View struct {
 	HasStore   bool
-	Generation string // of the store
-	Changed    int64  // the revision of the last change that it received
-	Gates      int    // that should answer it
-	Unheard    int    // of those
+	Generation string   // of the store
+	Changed    int64    // the revision of the last change that it received
+	Gates      int      // that should answer it
+	Unheard    int      // of those
+	Names      []string // of the unheard. A front of the last release gives none
 }
 
 // Sound reports whether nothing is wrong, so that no peer need be asked.

@@ -10,9 +10,11 @@ import (
 // where to, a front with no daemon would go on sending it clients. It can neither learn better nor withdraw, so another front tells its kernel.
 
 // NeedsClaims reports whether a front whose steering is older than m may be losing clients.
-// It goes on losing them after the gateway is back or removed.
+// It goes on losing them after the gateway is back or removed. One that is draining may lose power before its drain ends.
 func NeedsClaims(before, m fleet.Members) bool {
-	return len(m.DeadSince(before)) > 0 || slices.ContainsFunc(m.Gateways, func(g fleet.Gateway) bool { return g.Down() && !g.SurelyDrained() })
+	return len(m.DeadSince(before)) > 0 || slices.ContainsFunc(m.Gateways, func(g fleet.Gateway) bool {
+		return g.Mode == fleet.Draining || g.Down() && !g.SurelyDrained()
+	})
 }
 
 // Wards returns those of the fronts that follow this one, in order, that it must tell. They end at
@@ -23,11 +25,16 @@ func Wards(self View, following []fleet.Front, view func(fleet.Front) *View) (wa
 	for _, f := range following {
 		if v := view(f); v != nil && v.HasStore {
 			break
-		} else if v == nil || self.HasStore && v.Unheard >= self.Unheard {
+		} else if v == nil || self.HasStore && v.missesAllOf(self) {
 			wards = append(wards, f)
 		} else if self.HasStore {
 			later = append(later, f)
 		}
 	}
 	return wards, later
+}
+
+func (v View) missesAllOf(other View) bool {
+	reaches := func(name string) bool { return len(v.Names) > 0 && !slices.Contains(v.Names, name) }
+	return v.Unheard >= other.Unheard && !slices.ContainsFunc(other.Names, reaches)
 }

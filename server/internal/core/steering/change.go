@@ -22,7 +22,6 @@ func (h Holdings) Since(before Holdings) Change {
 	c.Removed.WithStragglers, c.Added.WithStragglers = difference(before.WithStragglers, h.WithStragglers, func(b Bucket) Bucket { return b })
 	c.Removed.Expected, c.Added.Expected = difference(before.Expected, h.Expected, Claim.bucket)
 	c.Removed.Commits, c.Added.Commits = difference(before.Commits, h.Commits, func(Commit) Bucket { return 0 })
-	c.Added.KnowsCommits = h.KnowsCommits
 	return c
 }
 
@@ -37,7 +36,6 @@ func (h Holdings) After(changes []Change) Holdings {
 	h.WithStragglers = replay(h, changes, func(h Holdings) []Bucket { return h.WithStragglers })
 	h.Expected = replay(h, changes, func(h Holdings) []Claim { return h.Expected })
 	h.Commits = replay(h, changes, func(h Holdings) []Commit { return h.Commits })
-	h.KnowsCommits = changes[len(changes)-1].Added.KnowsCommits
 	return h
 }
 

@@ -47,8 +47,6 @@ type Holdings struct {
 	Expected []Claim
 	// Commits stay in the store when Owner is dead, until each target has read its own.
 	Commits []Commit
-	// KnowsCommits is false if Owner's agent is too old to read those, or to keep them.
-	KnowsCommits bool
 	// CommittedAt is when the oldest of the handoffs that are new in these holdings
 	// committed, in nanoseconds since 1970, or zero. It is only for measuring.
 	CommittedAt int64

@@ -79,20 +79,29 @@ type Layout struct {
 	VIPs    []netip.Addr
 	Buckets uint32   // a power of two
 	HashKey [16]byte // secret, so that clients cannot crowd into one bucket
+	// Egress has the addresses from which legs leave: at most one prefix in each family.
+	Egress []netip.Prefix `json:",omitempty"`
 }
 
-// Steers reports whether f is to one of the VIPs, and comes through a front. A program
+// Steers reports whether f is a leg or is to one of the VIPs, and comes through a front. A program
 // that dials a VIP on a gateway is given that as its own address, and its packets never leave the host.
 func (l Layout) Steers(f Flow) bool {
 	client := f.Client.Addr()
-	return slices.Contains(l.VIPs, f.Service.Addr()) && !slices.Contains(l.VIPs, client) && !client.IsLoopback()
+	return l.has(f.Service.Addr()) && !l.has(client) && !client.IsLoopback()
 }
 
-// Bucket returns the bucket of f: the low bits of the SipHash-2-4 of its key.
+func (l Layout) has(addr netip.Addr) bool { return slices.Contains(l.VIPs, addr) || l.isEgress(addr) }
+
+// Bucket returns the bucket of f: for a client, the low bits of the SipHash-2-4 of its key.
 func (l Layout) Bucket(f Flow) Bucket { return Bucket(l.Hash(f) & uint64(l.Buckets-1)) }
 
 // Hash is one that no client can foresee. Its lowest bits are the bucket.
 func (l Layout) Hash(f Flow) uint64 {
 	key := f.Key()
+	column := l.takeColumn(f, &key)
+	return l.sipHash(&key) ^ column*spread
+}
+
+func (l Layout) sipHash(key *FlowKey) uint64 {
 	return siphash.Hash(binary.LittleEndian.Uint64(l.HashKey[:]), binary.LittleEndian.Uint64(l.HashKey[8:]), key[:])
 }

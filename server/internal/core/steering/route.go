@@ -15,43 +15,36 @@ const MaxEpoch Epoch = 1<<29 - 1
 // A Route tells a gate what to do with a bucket or, overriding that, with one flow.
 type Route struct {
 	Kind RouteKind
-	// Epoch is a bucket's. A flow's route has none, and for a tuple in TIME_WAIT
-	// the field holds the second, on the agents' clock, at which that is over. See also [Sealed].
+	// Epoch is a bucket's. A flow's route has none.
 	Epoch Epoch
 	Peer  netip.Addr // for Forward, or with Quiet
 	Slot  Slot       // for InHandoff
 	// Quiet says that another gateway may have connections of this bucket which its owner
 	// has yet to hear of. No unknown tuple is reset, and a Local route sends Peer a copy
-	// of each packet that is not for a connection here. For a flow, see [SealedToOthers].
+	// of each packet that is not for a connection here.
 	Quiet bool
 	// Ceded, on a bucket's Forward route, tells the next agent that this gateway wants it back.
 	Ceded bool
+	// SealedUntil is when a flow's Local route takes a SYN again: see [Sealed].
+	SealedUntil SealTime
 }
 
 // MaxCopies is how many holders can get the copies of one quiet bucket.
 const MaxCopies = 16
 
-// sealTick is the unit of a seal's time, about a quarter of a second. bpf/handshake.h has it too.
+// A SealTime is on the agents' clock, in ticks of about a quarter of a second. bpf/gate/route.h has them too.
+type SealTime uint32
+
 const sealTick = 1 << 28 * time.Nanosecond
 
 // Sealed returns a Local route for a flow, which takes no SYN until a time on the agents' clock.
-func Sealed(until time.Duration) Route { return Route{Kind: Local, Epoch: Epoch(until / sealTick)} }
+func Sealed(until time.Duration) Route {
+	return Route{Kind: Local, SealedUntil: SealTime(until / sealTick)}
+}
 
 // IsSealed reports whether a flow's route takes no SYN just now.
 func (r Route) IsSealed(now time.Duration) bool {
-	return r.IsSealedToOthers(now) && !r.Quiet
-}
-
-// SealedToOthers is like [Sealed], but still takes a repeat of the SYN that was last answered.
-func SealedToOthers(until time.Duration) Route {
-	r := Sealed(until)
-	r.Quiet = true
-	return r
-}
-
-// IsSealedToOthers reports whether a flow's route takes no new client's SYN just now.
-func (r Route) IsSealedToOthers(now time.Duration) bool {
-	return r.Kind == Local && Epoch(now/sealTick) < r.Epoch
+	return r.Kind == Local && SealTime(now/sealTick) < r.SealedUntil
 }
 
 // RouteKind is the verdict of a Route.
@@ -66,9 +59,6 @@ const (
 	Forward
 	// InHandoff follows the phase of the Record in Slot.
 	InHandoff
-	// Quiet is for a flow that ended on an earlier owner. It follows its
-	// bucket's route, but a late segment is not answered with a reset.
-	Quiet
 )
 
 // A Slot is the index of a Record in a gate.

@@ -10,18 +10,22 @@ import (
 // What this build speaks.
 var (
 	// Wire is all that passes between nodes: calls, snapshots, the tunnel and the signals.
-	Wire = Span{Of: "the wire protocol", Oldest: 1, Newest: 1}
+	// Versions 2 and 3 only add to 1. A fleet that is at either keeps out the builds that lack those additions.
+	Wire = Span{Of: "the wire protocol", Oldest: 1, Newest: 3}
 	// Records are the keys and values in the store.
 	Records = Span{Of: "the store's records", Oldest: 1, Newest: 1}
 	// Worker is the protocol between an agent and its workers.
 	Worker = Span{Of: "the worker protocol", Oldest: 1, Newest: 1}
 )
 
+// WireWithEgress is the first version with egress addresses, and with groups of sockets.
+const WireWithEgress = 3
+
 // Maps is the shape and meaning of all that a daemon pins, its memo included.
-const Maps = 1
+const Maps = 2
 
 // release is the latest in CHANGELOG.md. A package's build has the linker set it to the package's version.
-var release = "0.1.0"
+var release = "0.2.0"
 
 // Build names this build: its release, and then its commit if Go recorded one.
 func Build() string {

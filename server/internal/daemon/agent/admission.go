@@ -3,11 +3,11 @@ package agent
 import (
 	"context"
 	"log/slog"
-	"time"
 
 	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/reason"
+	"github.com/tidewater/relay/server/internal/kernel/tick"
 )
 
 var (
@@ -21,11 +21,12 @@ type admission struct {
 	members *membership
 	lease   Lease
 	store   interface{ Reachable() bool }
+	hurried func() bool
 }
 
 func (a admission) current() handoff.Admission {
 	mode := a.members.mode()
-	return handoff.Admission{Closed: a.closed(mode), Draining: mode == fleet.Draining}
+	return handoff.Admission{Closed: a.closed(mode), Draining: mode == fleet.Draining, Hurried: a.hurried()}
 }
 
 func (a admission) closed(mode fleet.Mode) reason.Reason {
@@ -45,26 +46,22 @@ func (a admission) closed(mode fleet.Mode) reason.Reason {
 // reviewAdmission has the loop itself look, so that no stale answer can overtake a newer one.
 func (m mailbox) reviewAdmission() { m.do(func(l *loop) { l.step(l.admission()) }) }
 
-// watch reviews the admission whenever the lease or the store is lost or found. The gate renews its lease by itself.
+// watch reviews the admission whenever the lease or the store is lost or found, or a deadline comes or goes. The gate renews its lease by itself.
 func (a admission) watch(ctx context.Context, mail mailbox, log *slog.Logger) {
-	tick := time.NewTicker(100 * time.Millisecond)
-	defer tick.Stop()
-	for wasLeased, hadStore := false, false; ; {
-		leased, hasStore := a.lease.Leased(), a.store.Reachable()
+	for wasLeased, hadStore, wasHurried := false, false, false; ; {
+		leased, hasStore, hurried := a.lease.Leased(), a.store.Reachable(), a.hurried()
 		if leased && !wasLeased {
 			log.Info("the gate has a lease")
 		} else if wasLeased && !leased {
 			log.Warn("the gate's lease has lapsed, so it sends nothing until a front renews it")
 		}
-		if leased != wasLeased || hasStore != hadStore {
-			wasLeased, hadStore = leased, hasStore
+		if leased != wasLeased || hasStore != hadStore || hurried != wasHurried {
+			wasLeased, hadStore, wasHurried = leased, hasStore, hurried
 			mail.reviewAdmission()
 			a.members.wake()
 		}
-		select {
-		case <-ctx.Done():
+		if !tick.Wait(ctx, lookEvery(leased && hasStore)) {
 			return
-		case <-tick.C:
 		}
 	}
 }

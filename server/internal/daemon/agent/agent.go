@@ -20,74 +20,77 @@
 // All I/O on the machine goes through the interfaces in host.go. Package
 // agenttest has their twins in memory.
 //
-// Nothing that matters lives only here, so an agent may be killed at any time. The one
-// exception is what a worker has left at its exit (copies.go), which needs systemd for that.
+// Nothing that matters lives only here, so an agent may be killed at any time.
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net/netip"
+	"path/filepath"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/coreos/go-systemd/v22/activation"
 
-	"github.com/tidewater/relay/internal/keeper"
-	"github.com/tidewater/relay/internal/nolinger"
 	"github.com/tidewater/relay/internal/workerlink"
 	"github.com/tidewater/relay/server/internal/control/pki"
 	"github.com/tidewater/relay/server/internal/control/store"
 	"github.com/tidewater/relay/server/internal/control/wire"
 	"github.com/tidewater/relay/server/internal/core/failover"
+	"github.com/tidewater/relay/server/internal/core/fleet"
+	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/steering"
 	"github.com/tidewater/relay/server/internal/daemon/drain"
 	"github.com/tidewater/relay/server/internal/daemon/monitor"
+	"github.com/tidewater/relay/server/internal/daemon/orders"
 )
 
 // Config is what an agent needs to know.
 type Config struct {
 	Name      string
+	Zone      string
 	Addr      netip.Addr
 	Link      string
 	PinDir    string
 	Cgroup    string   // where cgroup v2 is mounted, or empty to leave it alone
 	Socket    string   // for workers
+	StateDir  string   // outlasts a boot
 	OpenPorts []uint16 // at the VIPs, besides the workers'
 	Workers   WorkerPolicy
+	Backends  Backends
 	MTU       int // as in [datapath.Config]
 	Identity  *pki.Identity
 	Store     *store.Store
 	Log       *slog.Logger
 	Monitor   *monitor.Monitor
 	Leeway    time.Duration // as in [handoff.Config]
+	ResetRate int           // as in [failover.NewResetter]; zero for the default
 	Ready     func()        // called once the gateway has joined the fleet
+
+	System func() orders.System // as in [orders.Node]
 }
 
 // Run runs an agent on this machine until ctx ends. The gate keeps working after it returns.
 func Run(ctx context.Context, c Config) error {
 	workerlink.GrowDescriptorTable()
+	slackenTimers()
 	if err := c.begin(); err != nil {
 		return err
 	}
 	inherited := activation.Files(true)
-	keptHold := takeKeptHold(inherited)
-	lasting, shelves, err := lastingSocket(c.Socket+keeper.SocketSuffix, inherited)
-	if err != nil {
-		c.Log.Warn("connections that a worker leaves at its exit will not outlast this agent", "error", err)
-	}
-	defer nolinger.Run(func() { _ = lasting.Close() })
-	return RunOn(ctx, c, linux{c, lasting, shelves, keptHold, firewallSocket(inherited)})
+	return RunOn(ctx, c, linux{c, keptHold(inherited), firewallSocket(inherited)})
 }
 
 // RunOn is Run on any Machine.
 func RunOn(ctx context.Context, c Config, m Machine) error {
 	metrics := newMetrics(c.Monitor)
 	for {
-		if err := live(ctx, c, m, metrics); !errors.Is(err, errNewIncarnation) {
+		if err := live(ctx, c, m, metrics); !errors.Is(err, errNewIncarnation) && !errors.Is(err, store.ErrNewEgress) {
 			return err
 		}
 	}
@@ -129,31 +132,33 @@ func serve(ctx context.Context, c Config, h *Host, memo memo, metrics *metrics) 
 	errands := &errands{}
 	defer waitBriefly(&errands.running)
 	defer mail.abandonAll()
-	memory := &memory{pins: h.Gate, log: c.Log, memo: memo}
+	memory := &memory{pins: h.Gate, log: c.Log, memo: memo, outdated: make(chan struct{}, 2)}
 	members := newMembership()
-	admission := admission{members, h.Gate, c.Store}
+	var drainer *drain.Drainer
+	admission := admission{members, h.Gate, c.Store, func() bool { return drainer.Hurried() }}
 	ops := socketOps{h.Repair, h.Descriptors, h.Gate, newTicketKey(layout.HashKey), errands, &users{}}
 	load := &loadMeter{self: self, gate: h.Gate, mail: mail, log: c.Log}
 	publisher := &publisher{
-		name: c.Name, self: self, buckets: layout.Buckets, store: c.Store, gate: h.Gate, ready: c.Ready,
+		name: c.Name, zone: c.Zone, self: self, buckets: layout.Buckets, store: c.Store, gate: h.Gate, ready: c.Ready,
 		mail: mail, memory: memory, members: members, storing: metrics.storing, log: c.Log,
 	}
+	resetter := failover.NewResetter(cmp.Or(c.ResetRate, failover.DefaultResetRate))
 	destroyer := newDestroyer(h.Table, c.Log)
 	defer destroyer.finish()
 	own := newOwnAddrs(h.Addrs)
 	loop := &loop{
 		self: self, layout: layout, gate: h.Gate, lease: h.Gate, table: h.Table, ops: ops, ports: h.Gate, listedPorts: c.OpenPorts,
 		member:    failover.NewMember(failover.Config{Name: c.Name, Self: self, Buckets: layout.Buckets}),
-		destroyer: destroyer,
+		destroyer: destroyer, searcher: newSearcher(layout, h.Egress),
+		dialer:    dialer{egress: h.Egress, allowed: c.Backends, made: map[handoff.ID]*socket{}},
 		sender:    newSender(peers, outgoing, mail, counters),
 		admission: admission.current, publish: members.wake, rerouted: load.noteReroute,
 		mail: mail, memory: memory, counters: counters, metrics: metrics, own: own, log: c.Log,
 	}
 	workers := &workerServer{policy: c.Workers, own: own, layout: layout, table: h.Table, ops: ops, mail: mail, counters: counters, log: c.Log}
-	workers.keeper = keeper.New(copiesWithin(workerlink.DescriptorLimit()))
-	workers.newShelf = h.NewShelf
-	drainer := drain.New(ctx, drainGateway{
+	drainer = drain.New(ctx, drainGateway{
 		gate:   h.Gate,
+		repair: h.Repair,
 		fronts: frontBarrier{store: c.Store, ping: h.Ping, counters: h.Gate.Counters},
 		name:   c.Name, store: c.Store, peers: peers, mail: mail, members: members, counters: counters,
 	}, c.Log)
@@ -167,20 +172,27 @@ func serve(ctx context.Context, c Config, h *Host, memo memo, metrics *metrics) 
 		mail: mail, members: members, memory: memory, counters: counters, log: c.Log,
 	}
 
+	host := orders.Open(filepath.Join(c.StateDir, "agent-orders.json"), orders.Node{
+		Boot: h.Boot, System: c.System, Mode: func() fleet.Mode { return cmp.Or(members.mode(), memo.Mode) },
+		Serve: func(ctx context.Context) error { return drainer.Undrain(ctx, wire.Caller(ctx)) },
+	}, c.Log)
+
 	if err := loop.recover(c.Leeway); err != nil {
 		return fmt.Errorf("recover from the last agent: %w", err)
 	}
 	group.Go(loop.run)
+	group.Go(func() error { return memory.awaitEgress(ctx) })
 	publisher.see(failover.View{Generation: string(memo.Generation), Members: memo.Members, Age: memo.age()})
 	group.Go(func() error { return publisher.run(ctx) })
 	group.Go(func() error { return h.Gate.Maintain(ctx, c.Log) })
-	group.Go(func() error { return workers.run(ctx, h.Copies, h.Workers) })
-	group.Go(func() error { return serveFleet(ctx, h.Fleet, c.Identity, server, balancer) })
+	group.Go(func() error { return workers.run(ctx, h.Workers) })
+	group.Go(func() error { return serveFleet(ctx, h.Fleet, c.Identity, server, balancer, host) })
 	for _, run := range []func(context.Context){
-		h.Keep, own.follow, memory.keepPinned, load.run, balancer.run, neighbour.run, publisher.followMembers, publisher.speakForHolders, publisher.offerWitnesses,
+		h.Keep, loop.searcher.run, own.follow, memory.keepPinned, load.run, balancer.run, neighbour.run, publisher.followMembers, publisher.speakForHolders, publisher.offerWitnesses,
 		func(ctx context.Context) { drainer.Lend(ctx, self, memory) },
 		func(ctx context.Context) { admission.watch(ctx, mail, c.Log) },
 		func(ctx context.Context) { c.Monitor.Watch(ctx, server.sample) },
+		func(ctx context.Context) { publisher.resetWaiters(ctx, resetter) },
 		func(ctx context.Context) { c.Store.StayPresent(ctx, c.Name) },
 	} {
 		group.Go(func() error { run(ctx); return nil })

@@ -20,19 +20,3 @@ func (s *server) checkFence(m *handoff.Message) error {
 	}
 	return nil
 }
-
-// A TIME_WAIT that moves takes with it the numbers that its gate needs to acknowledge the client's FIN again.
-
-func packFINs(m handoff.Message, from Windows) {
-	prepare, _ := m.Body.(handoff.Prepare)
-	for i, e := range prepare.Ended {
-		prepare.Ended[i].AfterFIN, prepare.Ended[i].Clock = from.AfterFIN(e.Flow)
-	}
-}
-
-func unpackFINs(m handoff.Message, to Windows) {
-	prepare, _ := m.Body.(handoff.Prepare)
-	for _, e := range prepare.Ended {
-		to.SetAfterFIN(e.Flow, e.AfterFIN, e.Clock)
-	}
-}

@@ -38,8 +38,11 @@ type balancer struct {
 
 // run is automatic balancing. While that is off, it asks nobody anything.
 func (b *balancer) run(ctx context.Context) {
-	// Gateways that were started together should not decide together.
+	// Gateways that were switched on together should not decide together.
 	for wait := rand.N(balance.Interval); ; wait = balance.Interval {
+		for m := b.members.all(); !m.Balancing && b.members.await(ctx, m, time.Hour); m = b.members.all() {
+			wait = rand.N(balance.Interval)
+		}
 		select {
 		case <-ctx.Done():
 			return

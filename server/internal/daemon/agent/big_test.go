@@ -30,9 +30,9 @@ func TestATicketFitsInAMessageHoweverMuchIsQueued(t *testing.T) {
 		Remote: &repair.Endpoint{Addr: flow.Client.Addr().AsSlice(), Port: 1},
 		Send:   &repair.Sender{Window: 1, Data: queue}, Receive: &repair.Receiver{Data: queue},
 	})
-	frozen, _ := proto.Marshal(&wire.Frozen{Socket: snapshot})
+	frozen, _ := proto.Marshal(&wire.Frozen{Socket: snapshot, User: "root"})
 	ops := socketOps{repair: idleKernel{}, fds: idleKernel{}, tickets: newTicketKey([16]byte{})}
-	s, _, err := ops.restore(handoff.Conn{Flow: flow, Snapshot: frozen}, 0, false)
+	s, err := ops.restore(handoff.Conn{Flow: flow, Snapshot: frozen}, 0, false)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidewater/relay/server/internal/core/steering"
+	"github.com/tidewater/relay/server/internal/kernel/sockdiag"
 )
 
 const (
@@ -39,7 +40,12 @@ func (d *destroyer) destroy(f steering.Flow) (gone bool, _ error) {
 	v, err := d.table.Pick(f.Service, f.Client)
 	if err != nil {
 		return false, err
-	} else if v.Cookie == 0 {
+	}
+	return d.end(f, v)
+}
+
+func (d *destroyer) end(f steering.Flow, v sockdiag.Victim) (gone bool, err error) {
+	if v.Cookie == 0 {
 		return true, v.Destroy()
 	}
 	account, begun, done := d.account(v.UID), now(), make(chan error, 1)

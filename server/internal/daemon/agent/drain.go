@@ -13,12 +13,14 @@ import (
 	"github.com/tidewater/relay/server/internal/control/store"
 	"github.com/tidewater/relay/server/internal/control/wire"
 	"github.com/tidewater/relay/server/internal/core/balance"
+	"github.com/tidewater/relay/server/internal/core/failover"
 	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/placement"
 	"github.com/tidewater/relay/server/internal/core/reason"
 	"github.com/tidewater/relay/server/internal/core/steering"
 	"github.com/tidewater/relay/server/internal/daemon/drain"
+	"github.com/tidewater/relay/server/internal/kernel/sockdiag"
 )
 
 // drainGateway is the agent as a [drain.Gateway].
@@ -30,6 +32,7 @@ type drainGateway struct {
 	members  *membership
 	counters *counters
 	gate     Gate
+	repair   Repair
 	fronts   frontBarrier
 }
 
@@ -37,21 +40,31 @@ func (g drainGateway) State() drain.State {
 	return call(g.mail, func(l *loop) drain.State {
 		n := l.node
 		s := drain.State{
-			Status: n.Status(), LeftBehind: n.LeftBehind(), Unwelcome: n.Unwelcome(),
+			Status: n.Status(), Unwelcome: n.Unwelcome(), Awaited: failover.Awaited(*g.members.all()),
 			Moved: int(g.counters[connectionsMoved].Load()), Aborted: int(g.counters[handoffsAborted].Load()),
 		}
+		s.LeftBehind, s.Handshakes = n.LeftBehind()
 		s.Blockers, s.Examples = n.Blockers()
-		l.noteExits(s.Examples)
 		for _, addr := range n.Unfinished() {
 			peer, _ := g.members.all().At(addr)
 			s.Peers = append(s.Peers, cmp.Or(peer.Name, addr.String()))
 		}
+		if !s.EmptySince(l.lastSeen) {
+			l.accepts = acceptQueues{}
+		}
 		// No sooner, because looking takes time that a freeze cannot spare.
+		if l.lastSeen = s.Status; s.Empty() {
+			s.Unaccepted = l.unaccepted(&l.accepts)
+		}
+		// The poll comes after that, since a worker reports what it has accepted before it answers.
 		if s.Empty() {
 			l.step(handoff.PollWorkers{})
 			s.Absent = l.absentWorkers(n.Unaccounted)
 		} else if s.Buckets == 0 && s.Blockers[handoff.Unattended] > 0 {
 			s.Absent = l.unlinkedWorkers(s.Handoffs > 0)
+		}
+		if s.Empty() {
+			s.Unclosed = g.unclosed()
 		}
 		return s
 	})
@@ -115,7 +128,8 @@ func (g drainGateway) Others(ctx context.Context) ([]fleet.Gateway, error) {
 	var members fleet.Members
 	err := store.Retry(ctx, func() (err error) {
 		members, err = g.store.Members(ctx)
-		if len(members.Missing()) > 0 && !slices.ContainsFunc(members.Gateways, g.couldRelieve) {
+		unlisted := err == nil && len(members.Gateways) == 0 // a restoring begins with an empty list, which lacks even this one
+		if unlisted || len(members.Missing()) > 0 && !slices.ContainsFunc(members.Gateways, g.couldRelieve) {
 			return store.ErrRestoring
 		}
 		return err
@@ -127,6 +141,26 @@ func (g drainGateway) Others(ctx context.Context) ([]fleet.Gateway, error) {
 		}
 	}
 	return others, err
+}
+
+func (g drainGateway) Known() []fleet.Gateway {
+	return slices.DeleteFunc(slices.Clone(g.members.all().Gateways), func(other fleet.Gateway) bool { return other.Name == g.name })
+}
+
+func (g drainGateway) Evict(f steering.Flow) bool {
+	return call(g.mail, func(l *loop) bool {
+		if socket, _ := l.table.Lookup(f.Service, f.Client); socket != sockdiag.Connected || !l.node.Where(f).StaysBecause.Given() {
+			return false
+		}
+		v, err := l.table.PickUnfenced(f.Service, f.Client)
+		if err == nil {
+			_, err = l.destroyer.end(f, v)
+		}
+		if err == nil {
+			_ = g.gate.NoteClosed(v.Cookie) // or it is given up later
+		}
+		return err == nil
+	})
 }
 
 func (g drainGateway) couldRelieve(other fleet.Gateway) bool {
@@ -160,8 +194,6 @@ func (g drainGateway) PassOn(ctx context.Context, owner netip.Addr, shares []bal
 	})
 	return err
 }
-
-func (g drainGateway) Inventory() handoff.Inventory { return ask(g.mail, (*handoff.Node).Inventory) }
 
 func (g drainGateway) Room(ctx context.Context, other fleet.Gateway) (map[uint16]int, error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)

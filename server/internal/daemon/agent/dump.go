@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/reason"
+	"github.com/tidewater/relay/server/internal/kernel/repair"
 )
 
 // A worker that holds its socket's lock holds up that socket's dump. Others are frozen with it, so
@@ -25,40 +26,50 @@ func (l *loop) dump(a handoff.Dump) {
 	sockets := make([]*socket, len(a.Loans))
 	for i, loan := range a.Loans {
 		sockets[i] = l.borrowed[keyOf(loan)]
-		sockets[i].fenced, sockets[i].since = true, fenced
+		for _, s := range sockets[i].group() {
+			s.fenced, s.since = true, fenced
+		}
+	}
+	patience := dumpPatience
+	if a.Alone {
+		patience = loneDumpPatience
 	}
 	l.background.Go(func() {
 		queued, waited := l.ops.awaitDeparture(sockets, a.Wait())
-		d, done := newDumping(sockets), make(chan struct{})
-		l.background.Go(func() {
-			defer close(done)
-			d.run(func(i int) handoff.Result {
-				if queued[i] {
-					return handoff.Result{Failed: errQueued}
-				}
-				snapshot, err := l.ops.dump(sockets[i], now()-fenced, a.Insist)
-				return handoff.Result{Snapshot: snapshot, Failed: socketTrouble(err)}
+		d := newDumping(sockets)
+		dump := func(i int) handoff.Result {
+			if queued[i] {
+				return handoff.Result{Failed: errQueued}
+			}
+			return l.ops.dump(sockets[i], repair.DumpOptions{
+				Fenced: now() - fenced, Insist: a.Insist, OrEnded: slices.Contains(a.Ended, a.Loans[i].Socket),
 			})
-		})
-		patience := dumpPatience
-		if a.Alone {
-			patience = loneDumpPatience
 		}
-		awaitSockets(done, patience)
-		l.mail.post(handoff.Dumped{Handoff: a.Handoff, Results: d.end(), Waited: waited})
+		withPatience(patience, func() { d.run(dump) }, func(<-chan struct{}) {
+			l.mail.post(handoff.Dumped{Handoff: a.Handoff, Results: d.end(), Waited: waited})
+		})
 	})
 }
 
-// awaitSockets reports whether work on workers' sockets was done in time.
-func awaitSockets(done <-chan struct{}, patience time.Duration) bool {
-	for range patience / patienceStep {
-		select {
-		case <-done:
-			return true
-		case <-time.After(patienceStep):
+// withPatience does work on workers' sockets, and then calls next with nil. If the work
+// takes too long, another goroutine calls next instead, with a channel that its end closes.
+func withPatience(patience time.Duration, work func(), next func(unfinished <-chan struct{})) {
+	done := make(chan struct{})
+	slow := time.AfterFunc(patienceStep, func() {
+		for range patience/patienceStep - 1 {
+			select {
+			case <-done:
+				next(nil)
+				return
+			case <-time.After(patienceStep):
+			}
 		}
+		next(done)
+	})
+	work()
+	if close(done); slow.Stop() {
+		next(nil)
 	}
-	return false
 }
 
 // A dumping collects the results of one Dump.

@@ -8,7 +8,7 @@ import (
 // stepMember gives the Member an input, and does all that it asks but a request.
 func (l *loop) stepMember(in failover.Input) failover.Output {
 	out := l.member.Step(now(), l.node, in)
-	if out.Dead {
+	if out.Dead || l.lease.Retired() {
 		l.lease.Retire()
 		l.failure = store.ErrDead
 	}

@@ -26,18 +26,20 @@ func (m mailbox) knownFitness(services []handoff.Demand) handoff.Fitness {
 // awaitFitness polls them once, and gives them time to answer.
 func (m mailbox) awaitFitness(ctx context.Context, services []handoff.Demand, patience time.Duration) handoff.Fitness {
 	m.post(handoff.CheckWorkers{})
-	for begun := time.Now(); ; time.Sleep(time.Millisecond + time.Since(begun)/4) {
-		if f := m.knownFitness(services); !f.Checking || ctx.Err() != nil || time.Since(begun) >= patience {
-			return f
-		}
-	}
+	m.await(ctx, patience, func(l *loop) bool { return !l.node.Fitness(nil).Checking })
+	return m.knownFitness(services)
 }
 
 func (g drainGateway) Health(check bool) (balance.Health, int) {
 	s := call(g.mail, (*loop).status)
-	if s.Listeners == 0 {
+	if leaving := ask(g.mail, (*handoff.Node).Leaving); leaving || s.Listeners == 0 {
 		// One that has only lost its link goes on serving.
 		if len(call(g.mail, func(l *loop) []string { return l.absentWorkers(l.node.Unlinked) })) == 0 {
+			if leaving {
+				return balance.Leaving, s.Buckets
+			} else if call(g.mail, func(l *loop) bool { return len(l.portOwners) > 0 }) {
+				return balance.Lost, s.Buckets
+			}
 			return balance.NoWorker, s.Buckets
 		}
 	} else if check && !g.mail.fitness(ask(g.mail, (*handoff.Node).Services)).Trouble.Given() {

@@ -45,6 +45,7 @@ func (s *workerServer) greet(w *worker, hello *workerlink.Hello, fd int) (_ hand
 	w.forRoot = namesUser(s.policy.ForRoot, w.uid, w.user)
 	joined := handoff.Joined{
 		Worker: w.id, Process: w.pid, Port: w.port, Capacity: int(hello.Capacity), Beacon: hello.Beacon, Stationary: hello.Stationary,
+		NoLegs: !hello.Groups,
 	}
 	if w.uid != root {
 		joined.User = w.user
@@ -67,6 +68,9 @@ func (s *workerServer) checkListener(w *worker, joined *handoff.Joined, fd int) 
 	if addr.Port() != w.port {
 		return fmt.Errorf("the worker listens on port %d, not %d", addr.Port(), w.port)
 	}
+	if err := s.guardBinds(w, fd); err != nil {
+		return fmt.Errorf("the agent cannot keep this listener's sockets off other users' ports: %w", err)
+	}
 	s.ops.fds.NoteListener(fd)
 	w.inherited = s.ops.repair.ReadInherited(fd)
 	at := addr.Addr()
@@ -81,4 +85,13 @@ func (s *workerServer) checkListener(w *worker, joined *handoff.Joined, fd int) 
 		_ = s.table.ChooseByBucket(fd, w.port) // it only makes moves cheaper
 	}
 	return nil
+}
+
+// guardBinds must succeed before a worker's socket is in repair mode, where it could be bound to anybody's port.
+// Root can do that without the agent.
+func (s *workerServer) guardBinds(w *worker, fd int) error {
+	if w.uid == root {
+		return s.ops.fds.ForbidBind(fd)
+	}
+	return s.ops.fds.ProveNoBind(fd)
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"net/netip"
 
 	"google.golang.org/protobuf/proto"
 
@@ -29,7 +28,8 @@ type reader struct {
 	*workerServer
 	ready    bool
 	retiring bool
-	heard    []task // and not yet passed to the loop
+	heard    []task    // and not yet passed to the loop
+	legs     []*socket // of the next Yielded or Suspended
 
 	unmovable map[uint64]bool // the worker's sockets that the ledger does not have
 }
@@ -85,8 +85,11 @@ func (s *reader) hear(w *worker) error {
 	case *workerlink.Message_Adopted:
 		s.post(handoff.Answered{Loan: w.loan(body.Adopted.Handoff, body.Adopted.Socket)})
 	case *workerlink.Message_Declined:
-		d := body.Declined
-		s.post(handoff.Answered{Loan: w.loan(d.Handoff, d.Socket), Declined: declinedBecause(d.Reason)})
+		s.heard = append(s.heard, task{run: func(l *loop) { l.hearDeclined(w, body.Declined) }})
+	case *workerlink.Message_Dial:
+		return s.hearDial(w, body.Dial)
+	case *workerlink.Message_Leg:
+		return s.hearLeg(w, body.Leg, fd)
 	case *workerlink.Message_Yielded:
 		s.hearYielded(w, body.Yielded, fd)
 	case *workerlink.Message_Suspended:
@@ -106,13 +109,13 @@ func declinedBecause(text string) reason.Reason {
 }
 
 func (s *reader) hearOpened(w *worker, o *workerlink.Opened) error {
-	client, clientErr := netip.ParseAddrPort(o.Client)
-	service, serviceErr := netip.ParseAddrPort(o.Service)
-	if err := errors.Join(clientErr, serviceErr); err != nil {
+	flow, err := parseFlow(o.Client, o.Service)
+	report := handoff.Opened{Worker: w.id, Socket: socketID(w.port, o.Socket), Flow: flow, Epoch: steering.Epoch(o.Epoch)}
+	if err := cmp.Or(err, s.addLegs(&report, w, o)); err != nil {
 		return fmt.Errorf("malformed Opened: %w", err)
 	}
-	if flow := steering.NewFlow(client, service); s.movable(flow) {
-		s.post(handoff.Opened{Worker: w.id, Socket: socketID(w.port, o.Socket), Flow: flow, Epoch: steering.Epoch(o.Epoch)})
+	if s.movable(flow) {
+		s.post(report)
 	} else if !s.unmovable[o.Socket] && len(s.unmovable) < maxUnmovable {
 		s.unmovable[o.Socket] = true
 		s.post(handoff.Occupied{Worker: w.id, By: 1})
@@ -121,27 +124,25 @@ func (s *reader) hearOpened(w *worker, o *workerlink.Opened) error {
 }
 
 func (s *reader) hearYielded(w *worker, y *workerlink.Yielded, fd int) {
-	lent := &socket{fd: fd, user: w.uid}
+	lent := s.withLegs(&socket{id: socketID(w.port, y.Socket), fd: fd, user: w.uid, cargo: y.Cargo})
 	answer := handoff.Answered{Loan: w.loan(y.Handoff, y.Socket)}
-	identity, err := s.identify(fd)
-	err = cmp.Or(s.ops.fds.CheckNamespace(fd), err, s.ops.fds.ForbidBind(fd))
-	if err == nil && identity.Cookie != y.Socket {
-		err = errAnotherSocket
-	}
-	if err == nil && proto.Size(y.Cargo) > workerlink.MaxMessage-maxTicket {
-		err = errors.New("its cargo is too big to pass on")
-	}
-	if err == nil {
-		err = s.ops.repair.Suspend(fd)
-	}
-	if err != nil {
-		s.ops.close(lent)
+	group := lent.group()
+	var err error
+	for i, m := range group {
+		var size int
+		if size, err = s.borrow(w, m); err != nil {
+			for _, earlier := range group[:i] {
+				s.ops.repair.Unsuspend(earlier.fd)
+			}
+			s.ops.close(lent)
+			break
+		}
+		answer.Size += size
 	}
 	owner := owner{w.user, w.uid}
 	if err == nil && w.uid == root {
 		owner = s.ops.users.withID(s.ops.fds.Owner(fd)) // it may have been standing in for another
 	}
-	answer.Size = identity.Queued + proto.Size(y.Cargo)
 
 	s.heard = append(s.heard, task{abandon: func() { s.ops.letGo(lent) }, run: func(l *loop) {
 		sock := l.borrowed[keyOf(answer.Loan)]
@@ -149,25 +150,46 @@ func (s *reader) hearYielded(w *worker, y *workerlink.Yielded, fd int) {
 			s.ops.letGo(lent) // too late, and its verdict has been sent
 			return
 		}
-		if err == nil && steering.NewFlow(identity.Remote, identity.Local) != sock.flow {
-			err = errAnotherSocket
+		asked := sock.group()
+		if err == nil {
+			err = compareGroups(asked, group)
+		}
+		if answer.Declined = socketTrouble(err); err != nil {
 			s.ops.letGo(lent)
+			asked = nil
 		}
-		if answer.Declined = socketTrouble(err); err == nil {
-			sock.fd, sock.user, sock.owner, sock.cargo = fd, w.uid, owner, y.Cargo
-		}
-		if y.Cargo.GetUntouched() {
-			sock.inherited = w.inherited
+		for i, m := range asked {
+			m.fd, m.user, m.owner, m.cargo = group[i].fd, w.uid, owner, group[i].cargo
+			if m.cargo.GetUntouched() && !s.layout.IsLeg(m.flow) {
+				m.inherited = w.inherited
+			}
 		}
 		l.step(answer)
 	}})
 }
 
-// identify lets a retiring worker lend a socket that has been reset. That can go to no other
-// host, but another worker of this one can read its input, as a closed listener never will.
-func (s *reader) identify(fd int) (repair.Identity, error) {
+// borrow checks one socket that w has lent, finds its flow and its size, and suspends its timeouts.
+func (s *reader) borrow(w *worker, m *socket) (size int, err error) {
+	identity, err := s.identify(m.fd, m.cargo)
+	if err = cmp.Or(s.ops.fds.CheckNamespace(m.fd), err); err == nil {
+		err = s.guardBinds(w, m.fd)
+	}
+	switch size = proto.Size(m.cargo); {
+	case err != nil:
+		return 0, err
+	case identity.Cookie != cookieOf(m.id):
+		return 0, errAnotherSocket
+	case size > workerlink.MaxMessage-maxTicket:
+		return 0, errors.New("its cargo is too big to pass on")
+	}
+	m.flow = steering.NewFlow(identity.Remote, identity.Local)
+	return size + identity.Queued, s.ops.repair.Suspend(m.fd)
+}
+
+// identify lets a worker lend a socket that has ended, unless it is about to close that itself.
+func (s *reader) identify(fd int, cargo *workerlink.Cargo) (repair.Identity, error) {
 	id, err := s.ops.repair.Inspect(fd)
-	if !s.retiring || !errors.Is(err, repair.ErrClosed) {
+	if cargo.GetClosed() && !s.retiring || !errors.Is(err, repair.ErrClosed) {
 		return id, err
 	}
 	var noEnds, noCookie error
@@ -179,15 +201,21 @@ func (s *reader) identify(fd int) (repair.Identity, error) {
 }
 
 func (s *reader) hearSuspended(w *worker, p *workerlink.Suspended, fd int) error {
-	sock := &socket{fd: fd, user: w.uid}
+	sock := s.withLegs(&socket{id: socketID(w.port, p.Socket), fd: fd, user: w.uid, ticket: p.Ticket})
 	loan := w.loan(p.Handoff, p.Socket)
-	adopted, err := s.examineSuspended(sock, w.port, p)
+	adopted, err := s.examineSuspended(sock, w.port)
+	for _, leg := range sock.legs {
+		_, legErr := s.examineSuspended(leg, w.port)
+		err = cmp.Or(err, legErr)
+	}
 	if s.ready { // it could pass for a loan of this link's, and take its verdict
 		err = errors.New("it came after Ready")
 	}
 	if err != nil {
-		if s.ops.repair.Frozen(fd) && sock.flow.Client.IsValid() && sock.flow.Service.Port() != w.port {
-			_ = s.ops.repair.Discard(fd) // its worker has given it another service's port
+		for _, m := range sock.group() {
+			if s.ops.repair.Frozen(m.fd) && m.flow.Client.IsValid() && !s.mayServe(w.port, m.flow) {
+				_ = s.ops.repair.Discard(m.fd) // its worker has given it another service's port
+			}
 		}
 		s.ops.close(sock)
 		return fmt.Errorf("malformed Suspended: %w", err)
@@ -208,14 +236,14 @@ func (s *reader) hearSuspended(w *worker, p *workerlink.Suspended, fd int) error
 }
 
 // examineSuspended finds out what it would take to wake it, and whether its worker adopted it.
-func (s *workerServer) examineSuspended(sock *socket, port uint16, p *workerlink.Suspended) (adopted bool, err error) {
+func (s *workerServer) examineSuspended(sock *socket, port uint16) (adopted bool, err error) {
 	if err := cmp.Or(s.ops.fds.CheckNamespace(sock.fd), s.ops.fds.ForbidBind(sock.fd)); err != nil {
 		return false, err
 	}
-	if cookie, err := s.ops.fds.Cookie(sock.fd); err != nil || cookie != p.Socket {
+	if cookie, err := s.ops.fds.Cookie(sock.fd); err != nil || cookie != cookieOf(sock.id) {
 		return false, errors.New("the descriptor is not the socket that it names")
 	}
-	ticket, err := s.ops.tickets.open(p.Socket, p.Ticket)
+	ticket, err := s.ops.tickets.open(cookieOf(sock.id), sock.ticket)
 	if err != nil {
 		return false, err
 	}
@@ -225,7 +253,7 @@ func (s *workerServer) examineSuspended(sock *socket, port uint16, p *workerlink
 		sock.disconnected = true
 		return ticket.Adopted, nil //nolint:nilerr // there is nothing to wake
 	}
-	if sock.flow = steering.NewFlow(remote, local); !s.layout.Steers(sock.flow) || sock.flow.Service.Port() != port {
+	if sock.flow = steering.NewFlow(remote, local); !s.layout.Steers(sock.flow) || !s.mayServe(port, sock.flow) {
 		return false, fmt.Errorf("%v is not a connection of the worker's service", sock.flow)
 	}
 	if len(ticket.Socket) == 0 {

@@ -6,33 +6,51 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater/relay/server/internal/core/failover"
 	"github.com/tidewater/relay/server/internal/core/fleet"
+	"github.com/tidewater/relay/server/internal/kernel/tick"
 )
 
+// A successor looks at its gate this often: seldom, unless something is about to happen.
+const seldom, often = time.Second, 50 * time.Millisecond
+
+// resetWaiters tells the clients that this gateway has seen, as a successor, that theirs is dead.
+func (p *publisher) resetWaiters(ctx context.Context, resetter *failover.Resetter) {
+	var seen *fleet.Members
+	for pause := seldom; p.members.await(ctx, seen, pause); {
+		seen = p.members.all()
+		resetter.See(*seen)
+		began := now()
+		waiters, err := p.gate.Waiters()
+		due := resetter.Due(began, waiters)
+		if err := errors.Join(err, p.gate.Reset(due)); err != nil {
+			p.log.Error("could not reset a dead gateway's clients; each is reset when it next sends", "error", err)
+		}
+		if pause = seldom; due.More {
+			pause = max(often, min(2*(now()-began), failover.Round)) // a bucket may stay quiet for long
+		}
+	}
+}
+
 // speakForHolders tells the store of unheard gateways that this one, as their
-// successor, sees serving their clients. No timer may declare those dead.
+// successor, sees serving their clients. That puts their deaths off.
 func (p *publisher) speakForHolders(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(time.Second):
+	var seen *fleet.Members
+	for pause := seldom; p.members.await(ctx, seen, pause); {
+		seen = p.members.all()
+		signs, err := p.gate.Signs()
+		if err != nil {
+			p.log.Error("could not read which holders are serving", "error", err)
 		}
-		active, noActive := p.gate.ActiveHolders()
-		proven, noProven := p.gate.ProvenHolders()
-		if err := errors.Join(noActive, noProven); err != nil {
-			p.log.Error("could not read which holders are active", "error", err)
-		}
-		// Each is said again next second, and the follower reports trouble.
-		for _, addr := range proven {
-			if g, _ := p.members.all().At(addr); g.Unheard != 0 {
-				_ = p.store.SeenServing(ctx, g.Name)
+		for addr, sign := range signs {
+			if g, _ := seen.At(addr); g.Unheard != 0 {
+				_ = p.store.SawSign(ctx, g, sign) // it will be seen again, and the follower reports trouble
 			}
 		}
-		for _, addr := range active {
-			if g, _ := p.members.all().At(addr); g.Unheard != 0 && !slices.Contains(proven, addr) {
-				_ = p.store.SeemsToServe(ctx, g)
-			}
+		// A short grace period leaves little time for the first sign.
+		inGrace := func(g fleet.Gateway) bool { return g.Unheard != 0 && g.Life == fleet.Alive }
+		if pause = seldom; len(signs) == 0 && slices.ContainsFunc(seen.Gateways, inGrace) {
+			pause = failover.Round
 		}
 	}
 }
@@ -52,12 +70,6 @@ func (p *publisher) offerWitnesses(ctx context.Context) {
 				stored = nil
 			}
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(time.Second):
-		}
+		tick.Wait(ctx, time.Second)
 	}
-	last, cancel := context.WithTimeout(context.WithoutCancel(ctx), 200*time.Millisecond)
-	defer cancel()
-	_ = p.store.LeaveWitnessed(last, self)
 }

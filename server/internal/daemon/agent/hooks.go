@@ -6,6 +6,8 @@ import "github.com/tidewater/relay/server/internal/core/handoff"
 
 // These are where a binary built for tests goes wrong on purpose. See hooks_sabotage.go.
 
+const assumeOwnKernel = false
+
 func (Config) begin() error { return nil }
 
 func (l *loop) act(action handoff.Action) error { return l.perform(action) }

@@ -16,6 +16,9 @@ var (
 	bug      sabotage.AgentBug
 )
 
+// assumeOwnKernel has a lab's gates run as a real host's do. Then only one of its gateways may send SYN cookies.
+const assumeOwnKernel = true
+
 func (c Config) begin() error { return saboteur.Listen(c.Socket) }
 
 func (l *loop) act(action handoff.Action) error {
@@ -34,6 +37,7 @@ func (l *loop) performByOrder(action handoff.Action) error {
 	if saboteur.Loses(step) {
 		return nil
 	}
+	saboteur.Note(action)
 	saboteur.Pass(step.Before())
 	err := l.perform(action)
 	if saboteur.Awaits(step.After()) {

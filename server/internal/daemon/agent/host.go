@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidewater/relay/internal/workerlink"
 	"github.com/tidewater/relay/server/internal/control/wire"
+	"github.com/tidewater/relay/server/internal/core/failover"
 	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/steering"
 	"github.com/tidewater/relay/server/internal/kernel/repair"
@@ -33,15 +34,13 @@ type Host struct {
 	Repair      Repair
 	Descriptors Descriptors
 	Workers     Workers
-	Copies      Workers      // a second place for their copies, which outlasts the agent; or nil
+	Egress      Egress
 	Fleet       net.Listener // for peers and operators
 	Dial        wire.Dialer
 	// Addrs lists the host's own addresses. It may take seconds.
 	Addrs func() ([]netlink.Addr, error)
 	// Ping pings fronts for about a second, and returns those whose datapaths answered. It fails if ctx ends first.
 	Ping func(ctx context.Context, fronts []netip.Addr) ([]netip.Addr, error)
-	// NewShelf, which may be nil, returns a Shelf for a [keeper.Agent]. The next agent gets its link from Copies.
-	NewShelf func() func(*net.UnixConn) error
 	// Keep mends the host's own settings, until ctx ends.
 	Keep  func(ctx context.Context)
 	Close func()
@@ -58,10 +57,15 @@ type Gate interface {
 	CheckFence() error
 	Members() ([]netip.Addr, error)
 	SetMember(addr netip.Addr, member bool) error
-	ActiveHolders() ([]netip.Addr, error)
-	ProvenHolders() ([]netip.Addr, error)
+	AddFront(addr netip.Addr, drained bool) error
+	Waiters() ([]failover.Waiter, error)
+	Reset(failover.Resets) error
+	Signs() (map[netip.Addr]failover.Sign, error)
 	HighestEpoch() steering.Epoch
 	Counters() (map[string]uint64, error)
+	Unclosed() (ports map[uint64]uint16, err error)
+	NoteClosed(cookie uint64) error
+	GiveUpUnclosed() error
 	DelayRefusals(time.Duration) error
 	Traffic() (map[steering.Bucket]steering.Usage, error)
 }
@@ -73,14 +77,26 @@ type Routes interface {
 	Flows() (map[steering.Flow]steering.Route, error)
 	SetFlow(steering.Flow, steering.Route) error
 	DeleteFlow(steering.Flow) error
+	Reserve(f steering.Flow, until time.Duration) error
+	ReserveNone() error
+	FenceSynAcks([]steering.Flow) error
 	CopyTo(b steering.Bucket, epoch steering.Epoch, holders []netip.Addr) error
-	AwaitLatecomers(b steering.Bucket, epoch steering.Epoch, until time.Duration) error
-	Awaited(visit func(b steering.Bucket, epoch steering.Epoch, until time.Duration)) error
-	Birth(steering.Flow) time.Duration
-	SetBirth(steering.Flow, time.Duration)
-	KeepBirth(steering.Flow, time.Duration)
-	SetSocketBirth(fd int, at time.Duration)
-	FirstSeq(steering.Flow) (seq uint32, known bool)
+	AwaitLatecomers(b steering.Bucket, epoch steering.Epoch, until time.Duration, taken []steering.Flow) error
+	StopAwaiting(steering.Bucket) error
+	Awaited() (map[steering.Bucket]time.Duration, error)
+	LastAck(steering.Flow) steering.LastAck
+	Ended() ([]steering.Ended, error)
+	KeepEnded(all []steering.Ended, overflow time.Duration) error
+	ForgetEnded([]steering.EndedKey) error
+	Hearing(steering.Flow) uint32
+	PlanKeepalive(steering.Flow) bool
+	Opening(steering.Flow) (o steering.Opening, known bool)
+	KeepOpening(steering.Opening) error
+	ForgetOpening(k steering.OpeningKey, now time.Duration) error
+	RoomForOpenings(now time.Duration) int
+	KeptOpenings() ([]steering.Opening, error)
+	Acknowledged() []steering.OpeningKey
+	ResetOpenings() []steering.OpeningKey
 	LacksSACK(steering.Flow) bool
 	NoteSACK(steering.Flow)
 	Nominate([]steering.Flow) error
@@ -95,6 +111,7 @@ type Lease interface {
 	Incarnation() uint64
 	Leased() bool
 	AllowResets(until time.Duration)
+	MayReset() bool
 	Retire()
 	Retired() bool
 	Clear() error
@@ -109,12 +126,10 @@ type Ports interface {
 }
 
 // Windows is the part of the gate that knows what a socket cannot say or be told: what tells
-// a window probe from a keepalive, its last timestamp, and where its client's FIN was. Any goroutine may use it.
+// a window probe from a keepalive, and its last timestamp. Any goroutine may use it.
 type Windows interface {
-	NoteShutWindow(f steering.Flow, seq uint32) error
+	NoteShutWindow(fd int, seq uint32) error
 	LastDeparture(steering.Flow) time.Time
-	AfterFIN(steering.Flow) (next, clock uint32)
-	SetAfterFIN(f steering.Flow, next, clock uint32)
 }
 
 // Pins keeps a note for the next agent, until the machine boots.
@@ -124,10 +139,12 @@ type Pins interface{ WriteMemo(v any) error }
 type SocketTable interface {
 	List() ([]sockdiag.Socket, error)
 	Connections() ([]sockdiag.Socket, error)
-	AwaitingAccept() (inodes []uint32, err error)
+	AwaitingAccept() ([]sockdiag.AcceptQueue, error)
 	Lookup(local, remote netip.AddrPort) (sockdiag.State, error)
-	Undelivered(local, remote netip.AddrPort) (uint32, error)
+	Observe(local, remote netip.AddrPort) (_ sockdiag.State, undelivered uint32, _ error)
 	Pick(local, remote netip.AddrPort) (sockdiag.Victim, error)
+	// PickUnfenced is Pick for a socket whose client is to be sent a reset.
+	PickUnfenced(local, remote netip.AddrPort) (sockdiag.Victim, error)
 	SentCookies() (bool, error)
 	Abstracts() ([]sockdiag.Abstract, error)
 	// ChooseByBucket has all of a bucket's new connections go to one of the listeners that share fd's port.
@@ -137,10 +154,12 @@ type SocketTable interface {
 // Repair freezes and restores sockets, as package repair does.
 type Repair interface {
 	Inspect(fd int) (repair.Identity, error)
+	ListUnmovable(visit func(s sockdiag.Socket, why error)) error
 	Suspend(fd int) error
 	Unsuspend(fd int)
 	Endangered(fd int) bool
 	Queued(fd int) bool
+	ForgedQueued() bool
 	ReadInherited(listener int) *repair.Inherited
 	Dump(fd int, o repair.DumpOptions) (*repair.Snapshot, error)
 	Ends(fd int) (local, remote netip.AddrPort, err error)
@@ -149,6 +168,7 @@ type Repair interface {
 	Restore(s *repair.Snapshot, age time.Duration) (fd int, err error)
 	Activate(fd int, s *repair.Snapshot) error
 	Discard(fd int) error
+	Prompt(o steering.Opening, now time.Duration)
 	RepeatSYN(local, remote netip.AddrPort, seq uint32) error
 }
 
@@ -160,6 +180,8 @@ type Descriptors interface {
 	CheckNamespace(fd int) error
 	// ForbidBind must come before a worker's socket is in repair mode, where it could be bound to anybody's port. It never waits.
 	ForbidBind(fd int) error
+	// ProveNoBind is ForbidBind, but fails unless that has taken effect. It may wait for the socket's lock.
+	ProveNoBind(fd int) error
 	// ListenerAddr fails unless the socket listens for TCP. One at "::" may take IPv4 too.
 	ListenerAddr(fd int) (addr netip.AddrPort, dualStack bool, err error)
 	// NoteListener tells the gate whose a listening socket is.
@@ -175,7 +197,7 @@ type Descriptors interface {
 	NoteLeftBehind(handoff.Loan) error
 	// Chown never waits.
 	Chown(fd int, uid uint32)
-	Close(fd int)
+	Close(fds ...int)
 }
 
 // Workers is where workers find the agent.

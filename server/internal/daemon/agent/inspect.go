@@ -23,6 +23,18 @@ func (s *server) DryRun(ctx context.Context, r *wire.DrainRequest) (*wire.DryRun
 	return out, nil
 }
 
+func (s *server) Find(_ context.Context, r *wire.WhereRequest) (*wire.Flows, error) {
+	client, err := netip.ParseAddr(r.Client)
+	if err != nil {
+		return nil, status.Error(codes.InvalidArgument, err.Error())
+	}
+	found := &wire.Flows{}
+	for _, f := range call(s.mail, func(l *loop) []steering.Flow { return l.node.FlowsOf(client) }) {
+		found.Flows = append(found.Flows, &wire.WhereRequest{Client: f.Client.String(), Service: f.Service.String()})
+	}
+	return found, s.mail.ctx.Err() // an agent that is stopping finds none
+}
+
 // Where asks the Node and the kernel in one turn of the loop, so that no handoff comes between.
 func (s *server) Where(_ context.Context, r *wire.WhereRequest) (*wire.FlowState, error) {
 	client, clientErr := netip.ParseAddrPort(r.Client)

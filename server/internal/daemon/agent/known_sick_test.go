@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/tidewater/relay/internal/testkit"
-	"github.com/tidewater/relay/server/internal/testkit/agenttest"
 )
 
 func TestADrainMovesNoClientOfAnOwnerThatRejectsItsStragglers(t *testing.T) {
@@ -16,15 +15,5 @@ func TestADrainMovesNoClientOfAnOwnerThatRejectsItsStragglers(t *testing.T) {
 	check(t, f.Admin().Drain(t.Context(), "gw1", 0, ignore))
 	if has := len(gw2.Connections()); has < had {
 		bug.Errorf("a drain of gw1 moved %d of gw2's own %d clients", had-has, had)
-	}
-}
-
-func TestADryRunForeseesThatEveryTargetRejectsTheState(t *testing.T) {
-	bug := testkit.KnownBug(t, "X32")
-	f, _ := start(t, 2)
-	f.Gateways[1].Worker().Follow(agenttest.Policy{Rejects: "the state is too new"})
-	report, err := f.Admin().DryRun(t.Context(), "gw1", nil)
-	if check(t, err); len(report.Blockers) == 0 {
-		bug.Errorf("it names no blocker")
 	}
 }

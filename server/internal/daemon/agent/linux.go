@@ -17,15 +17,15 @@ import (
 	"github.com/tidewater/relay/server/internal/core/steering"
 	"github.com/tidewater/relay/server/internal/kernel/announce"
 	"github.com/tidewater/relay/server/internal/kernel/datapath"
+	"github.com/tidewater/relay/server/internal/kernel/nic"
 	"github.com/tidewater/relay/server/internal/kernel/repair"
+	"github.com/tidewater/relay/server/internal/kernel/sockdiag"
 )
 
 // linux is the real Machine.
 type linux struct {
 	Config
-	lasting  *os.File // see lastingSocket
-	shelves  *shelves
-	keptHold *os.File // see takeKeptHold; only the first Open uses it
+	keptHold *os.File // see keptHold; only the first Open uses it
 	firewall *os.File // see firewallSocket
 }
 
@@ -66,29 +66,42 @@ func (m linux) Open(layout steering.Layout) (_ *Host, err error) {
 	if err != nil {
 		return nil, err
 	}
+	repairer.Routed = layout.EgressFor(netip.IPv6Unspecified())
 	opened = append(opened, repairer)
 	table, err := openTable(m.Link)
 	if err != nil {
 		return nil, err
 	}
 	opened = append(opened, table)
-	gate, err := openGate(datapath.Config{Link: m.Link, Addr: m.Addr, Layout: layout, PinDir: m.PinDir, MTU: m.MTU, KeptHold: m.keptHold, Firewall: m.firewall})
+	supervisor := os.Getenv("NOTIFY_SOCKET")
+	_ = unstore(supervisor, holdName) // or the next incarnation, which inherits nothing, would find the device busy
+	gate, err := openGate(datapath.Config{
+		Link: m.Link, Addr: m.Addr, Layout: layout, PinDir: m.PinDir, MTU: m.MTU,
+		KeptHold: m.keptHold, Firewall: m.firewall, OpenPorts: m.OpenPorts, OwnKernel: assumeOwnKernel,
+	})
 	_ = m.keptHold.Close()
 	if err != nil {
 		return nil, err
 	}
-	hold := keepHold(m.shelves.supervisor, gate.HoldDevice())
+	hold := keepHold(supervisor, gate.HoldDevice())
 	opened = append(opened, gate, hold)
-	if err := gate.ListPorts(m.OpenPorts); err != nil {
-		return nil, fmt.Errorf("list the open ports: %w", err)
+	if left, _ := gate.Unclosed(); len(m.OpenPorts)+len(left) > 0 {
+		watcher, err := sockdiag.WatchFreed(func(cookie uint64) { _ = gate.NoteClosed(cookie) }) // a note that stays only holds up a drain
+		if err != nil {
+			return nil, err
+		}
+		opened = append(opened, watcher)
+	}
+	if err := gate.SecureUntracking(); err != nil {
+		return nil, err
 	}
 	if err := gate.Attach(); err != nil {
 		return nil, err
 	}
 	if err := gate.GuardBinds(m.Cgroup); err != nil {
-		m.Log.Warn("a worker could keep listeners off another user's port; mount cgroup v2, and restart the agent", "error", err)
+		m.Log.Warn("only root may run workers here; for other users, mount cgroup v2 and restart the agent", "error", err)
 	}
-	if err := announce.MakeLocal(layout.VIPs); err != nil {
+	if err := announce.MakeLocal(layout.VIPs, layout.Egress...); err != nil {
 		return nil, err
 	}
 	fleet, err := net.Listen("tcp", netip.AddrPortFrom(m.Addr, wire.Port).String())
@@ -101,21 +114,10 @@ func (m linux) Open(layout steering.Layout) (_ *Host, err error) {
 		return nil, fmt.Errorf("listen for workers: %w", err)
 	}
 	opened = append(opened, workers)
-	var copies Workers
-	var newShelf func() func(*net.UnixConn) error
-	if m.lasting != nil {
-		ln, err := net.FileListener(m.lasting)
-		if err != nil {
-			return nil, fmt.Errorf("listen for copies: %w", err)
-		}
-		opened, copies = append(opened, ln), lastingWorkers{ln.(*net.UnixListener), m.shelves}
-		m.shelves.reopen()
-		newShelf = m.shelves.newShelf
-	}
 	return &Host{
 		Boot: boot, Gate: linuxGate{gate, hold}, Table: linuxTable{table, gate}, Repair: linuxRepair{repairer}, Descriptors: linuxDescriptors{namespace, gate},
-		Workers: linuxWorkers{workers}, Copies: copies, NewShelf: newShelf, Fleet: fleet, Addrs: listOwnAddrs, Close: closeAll,
-		Keep: func(ctx context.Context) { announce.KeepLocal(ctx, layout.VIPs, m.Log) },
+		Workers: linuxWorkers{workers}, Egress: linuxEgress{repairer}, Fleet: fleet, Addrs: nic.Addrs, Close: closeAll,
+		Keep: func(ctx context.Context) { announce.KeepLocal(ctx, layout.VIPs, layout.Egress, m.Log) },
 		Ping: func(ctx context.Context, fronts []netip.Addr) ([]netip.Addr, error) {
 			return pingFronts(ctx, m.Addr, layout, fronts)
 		},

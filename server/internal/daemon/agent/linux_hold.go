@@ -9,21 +9,21 @@ import (
 	"github.com/tidewater/relay/server/internal/kernel/datapath"
 )
 
-// Held packets wait in a device whose queue ends with its last descriptor. If an agent died in a handoff,
-// its clients' tries would be lost, and they would back off. So systemd has a descriptor too. It has one only
-// around handoffs, and never after an orderly stop, since an agent of an earlier build cannot start while it does.
+// Held packets wait in a device whose queue ends with its last descriptor. If an agent ended in a handoff,
+// its clients' tries would be lost, and they would back off. So around handoffs systemd has a descriptor too.
 
 const (
 	holdName = "hold"
 	// holdKeptFor outlasts a freeze, unless the other party has gone silent.
 	holdKeptFor = 15 * time.Second
+	// holdRetry spares a drain a try for each handoff, if the supervisor does not listen.
+	holdRetry = 100 * time.Millisecond
 )
 
-// takeKeptHold returns the descriptor that systemd has kept, or nil. It is then this process's alone.
-func takeKeptHold(inherited []*os.File) *os.File {
+// keptHold returns the descriptor that systemd has kept, or nil.
+func keptHold(inherited []*os.File) *os.File {
 	for _, file := range inherited {
 		if file.Name() == holdName {
-			_ = unstore(os.Getenv("NOTIFY_SOCKET"), holdName)
 			return file
 		}
 	}
@@ -62,11 +62,14 @@ func (k holdKeeper) begin() {
 func (k holdKeeper) run(supervisor string, device syscall.Conn) {
 	defer close(k.stopped)
 	var stored bool
+	var nextTry time.Duration
 	var idle <-chan time.Time
 	for {
 		select {
 		case <-k.begun:
-			stored = stored || supervisor != "" && storeWith(supervisor, holdName, device) == nil
+			if !stored && supervisor != "" && now() >= nextTry {
+				stored, nextTry = storeWith(supervisor, holdName, device) == nil, now()+holdRetry
+			}
 			idle = time.After(holdKeptFor)
 		case <-idle:
 			stored = stored && unstore(supervisor, holdName) != nil
@@ -74,9 +77,6 @@ func (k holdKeeper) run(supervisor string, device syscall.Conn) {
 				idle = time.After(time.Second)
 			}
 		case <-k.stop:
-			if stored {
-				_ = unstore(supervisor, holdName)
-			}
 			return
 		}
 	}

@@ -31,6 +31,10 @@ func (t linuxTable) Pick(local, remote netip.AddrPort) (sockdiag.Victim, error) 
 	return v, err
 }
 
+func (t linuxTable) PickUnfenced(local, remote netip.AddrPort) (sockdiag.Victim, error) {
+	return t.Conn.Pick(local, remote)
+}
+
 // openTable finds the sockets of a listener that is bound to the link too. No other device delivers a client's packets.
 func openTable(link string) (*sockdiag.Conn, error) {
 	device, err := net.InterfaceByName(link)
@@ -88,7 +92,8 @@ func (d linuxDescriptors) CheckNamespace(fd int) error {
 	return nil
 }
 
-func (d linuxDescriptors) ForbidBind(fd int) error { return d.gate.ForbidBind(fd) }
+func (d linuxDescriptors) ForbidBind(fd int) error  { return d.gate.ForbidBind(fd) }
+func (d linuxDescriptors) ProveNoBind(fd int) error { return d.gate.ProveNoBind(fd) }
 
 func (linuxDescriptors) ListenerAddr(fd int) (_ netip.AddrPort, dualStack bool, _ error) {
 	listening, _ := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_ACCEPTCONN)
@@ -118,7 +123,7 @@ func (linuxDescriptors) Owner(fd int) uint32 {
 // Chown fails without CAP_CHOWN, and the socket then stays the agent's.
 func (linuxDescriptors) Chown(fd int, uid uint32) { _ = unix.Fchown(fd, int(uid), -1) }
 
-func (linuxDescriptors) Close(fd int) { nolinger.Close(fd) }
+func (linuxDescriptors) Close(fds ...int) { nolinger.Close(fds...) }
 
 func ownNamespace() (uint64, error) {
 	fd, err := unix.Socket(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)

@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"slices"
 	"time"
 
 	"github.com/tidewater/relay/server/internal/core/handoff"
@@ -34,12 +33,11 @@ func (l *loop) listSockets(a handoff.ListSockets) error {
 
 // awaitAccepts reports whether each accept queue was seen empty, so that all that was in it at the call has been accepted.
 func (l *loop) awaitAccepts() (emptied bool, _ error) {
-	waiting, err := l.table.AwaitingAccept()
-	for begun := now(); err == nil && len(waiting) > 0 && now()-begun < acceptPatience; {
+	var queues acceptQueues
+	err := queues.look(l.table)
+	for begun := now(); err == nil && len(queues.waiting) > 0 && now()-begun < acceptPatience; {
 		time.Sleep(acceptPatience / 8)
-		var still []uint32
-		still, err = l.table.AwaitingAccept()
-		waiting = slices.DeleteFunc(waiting, func(inode uint32) bool { return !slices.Contains(still, inode) })
+		err = queues.look(l.table)
 	}
-	return len(waiting) == 0, err
+	return len(queues.waiting) == 0, err
 }

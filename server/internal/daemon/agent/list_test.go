@@ -1,9 +1,7 @@
 package agent
 
 import (
-	"net/netip"
 	"testing"
-	"time"
 
 	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/steering"
@@ -18,8 +16,8 @@ const itsBeacon = "7000/pid-1-a"
 func (oneWorker) Abstracts() ([]sockdiag.Abstract, error) {
 	return []sockdiag.Abstract{{Name: "relay/worker/" + itsBeacon}}, nil
 }
-func (oneWorker) AwaitingAccept() ([]uint32, error)       { return nil, nil }
-func (oneWorker) Connections() ([]sockdiag.Socket, error) { return nil, nil }
+func (oneWorker) AwaitingAccept() ([]sockdiag.AcceptQueue, error) { return nil, nil }
+func (oneWorker) Connections() ([]sockdiag.Socket, error)         { return nil, nil }
 
 func TestEmptyAcceptQueuesSpareNoListWhileAWorkerHasNoLink(t *testing.T) {
 	l := &loop{table: oneWorker{}}
@@ -38,29 +36,5 @@ func TestEmptyAcceptQueuesSpareNoListWhileAWorkerHasNoLink(t *testing.T) {
 	l.node.Step(0, handoff.Ready{Worker: 1})
 	if lists() {
 		t.Error("it lists, though the worker can be polled")
-	}
-}
-
-type keptBirths struct {
-	Routes
-	kept map[steering.Flow]time.Duration
-}
-
-func (k keptBirths) KeepBirth(f steering.Flow, at time.Duration) { k.kept[f] = at }
-
-func (keptBirths) LacksSACK(steering.Flow) bool { return false }
-
-func TestABirthIsKeptOnceItsConnectionIsAccepted(t *testing.T) {
-	flow := steering.NewFlow(netip.MustParseAddrPort("198.51.100.1:40000"), netip.MustParseAddrPort("192.0.2.1:7000"))
-	gate := keptBirths{kept: map[steering.Flow]time.Duration{}}
-	l := &loop{gate: gate}
-	l.node, _ = handoff.Recover(handoff.Config{Layout: steering.Layout{Buckets: 1}}, 0, handoff.Leftovers{
-		Buckets: map[steering.Bucket]steering.Route{0: {Kind: steering.Local, Epoch: 1}},
-	})
-	l.node.Step(0, handoff.Joined{Worker: 1, Port: 7000, Capacity: 1})
-	l.node.Step(0, handoff.Handshake{Flow: flow, At: time.Second})
-	l.step(handoff.Opened{Worker: 1, Socket: 1, Flow: flow})
-	if gate.kept[flow] != time.Second {
-		t.Errorf("the gate keeps %v", gate.kept)
 	}
 }

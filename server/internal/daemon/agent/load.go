@@ -11,6 +11,7 @@ import (
 	"github.com/tidewater/relay/server/internal/core/balance"
 	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/steering"
+	"github.com/tidewater/relay/server/internal/kernel/tick"
 )
 
 // A loadMeter measures this gateway's load, for itself, its neighbours and operators.
@@ -43,10 +44,8 @@ func (m *loadMeter) run(ctx context.Context) {
 			m.meter.Add(m.sampled-last, used)
 		}
 		m.mu.Unlock()
-		select {
-		case <-ctx.Done():
+		if !tick.Wait(ctx, balance.SampleInterval) {
 			return
-		case <-time.After(balance.SampleInterval):
 		}
 	}
 }

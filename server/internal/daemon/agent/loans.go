@@ -14,7 +14,11 @@ import (
 // and the Node sends no other for the same sockets until they have answered.
 
 func (l *loop) yield(a handoff.Yield) {
-	l.borrowed[keyOf(a.Loan)] = &socket{flow: a.Flow, lender: a.Worker, fd: workerlink.NoFD}
+	first := &socket{id: a.Socket, flow: a.Flow, lender: a.Worker, fd: workerlink.NoFD}
+	for _, leg := range a.Legs {
+		first.legs = append(first.legs, &socket{id: leg.Socket, flow: leg.Flow, fd: workerlink.NoFD})
+	}
+	l.borrowed[keyOf(a.Loan)] = first
 	if l.overdue.has(a.Socket) {
 		l.queued = append(l.queued, handoff.Answered{Loan: a.Loan, Declined: errOverdue})
 		return
@@ -32,17 +36,16 @@ func (l *loop) restore(a handoff.Restore) {
 		sockets := make([]*socket, len(a.Conns))
 		results := make([]handoff.Result, len(a.Conns))
 		sideBySide[handoff.Restore](len(sockets), unshared, func(i int) {
-			s, id, err := l.ops.restore(a.Conns[i], now()-dumped, rootServes[a.Conns[i].Flow.Service.Port()])
-			sockets[i], results[i] = s, handoff.Result{Socket: id, Failed: socketTrouble(err)}
+			s, err := l.ops.restore(a.Conns[i], now()-dumped, rootServes[portOf(a.Conns[i])])
+			sockets[i], results[i] = s, restored(s, err)
 		})
 		l.mail.send(task{abandon: func() { l.ops.close(sockets...) }, run: func(l *loop) {
 			for i, s := range sockets {
 				if s != nil {
 					l.borrowed[socketKey{a.Handoff, results[i].Socket}] = s
-					l.gate.SetBirth(s.flow, a.Conns[i].Born(dumped))
-					l.gate.KeepBirth(s.flow, a.Conns[i].Born(dumped))
-					l.gate.SetSocketBirth(s.fd, a.Conns[i].Born(dumped))
-					l.noteArrival(s.flow, s.dormant.GetNegotiated().GetSack())
+				}
+				for _, m := range s.group() {
+					l.noteArrival(m.flow, m.dormant.GetNegotiated().GetSack())
 				}
 			}
 			l.step(handoff.Restored{Handoff: a.Handoff, Results: results})
@@ -52,18 +55,25 @@ func (l *loop) restore(a handoff.Restore) {
 
 func (l *loop) adopt(a handoff.Adopt) {
 	s := l.borrowed[keyOf(a.Loan)]
-	if s.dormant == nil {
-		s.ticket = l.ops.tickets.issue(cookieOf(a.Socket), nil)
+	group := s.group()
+	for _, m := range group {
+		if m.dormant == nil {
+			m.ticket = l.ops.tickets.issue(cookieOf(m.id), nil)
+		}
 	}
 	if w := l.workers[a.Worker]; w != nil && !w.mayHave(s.owner) {
 		why := reason.NoWorker.Becausef("its worker for port %d is run by %s, not by %s", w.port, w.user, s.owner.name)
 		l.queued = append(l.queued, handoff.Answered{Loan: a.Loan, Declined: why})
 	} else if w != nil {
-		s.user = w.uid
-		l.ops.fds.Chown(s.fd, cmp.Or(w.uid, s.owner.uid)) // with root it stays its owner's, so that it can go back
-		l.cork(w).adopt(a.Loan, s)
+		for _, m := range group {
+			m.user = w.uid
+			l.ops.fds.Chown(m.fd, cmp.Or(w.uid, s.owner.uid)) // with root it stays its owner's, so that it can go back
+		}
+		l.cork(w).adopt(a, s)
 	}
-	s.cargo, s.ticket = nil, nil
+	for _, m := range group {
+		m.cargo, m.ticket = nil, nil
+	}
 }
 
 // cork holds w's messages back until the loop has
@@ -83,8 +93,8 @@ func (l *loop) uncork() {
 	l.corked = l.corked[:0]
 }
 
-// socketsPerThread is two or three milliseconds of repair.
-const socketsPerThread = 64
+// socketsPerThread is a millisecond or two of repair.
+const socketsPerThread = 16
 
 // sideBySide does a job for each of n sockets.
 func sideBySide[A handoff.Action](n int, user func(i int) uint32, job func(i int)) {

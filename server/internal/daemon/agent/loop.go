@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/steering"
 	"github.com/tidewater/relay/server/internal/kernel/sockdiag"
+	"github.com/tidewater/relay/server/internal/kernel/tick"
 )
 
 // A loop owns the Node, and everything else that a handoff touches. Other
@@ -22,6 +23,8 @@ type loop struct {
 	lease     Lease
 	table     SocketTable
 	destroyer *destroyer
+	searcher  *searcher
+	dialer    dialer
 	ops       socketOps
 	sender    *sender
 	admission func() handoff.Admission
@@ -50,6 +53,9 @@ type loop struct {
 	witnesses   witnesses
 	unlinked    []string // the workers that a drain last found with no link
 	unlinkedAt  time.Time
+	accepts     acceptQueues   // since the gateway became empty
+	lastSeen    handoff.Status // by a drain
+	waiters     []waiter
 
 	waiting     map[uint64]chan<- handoff.Decided // by request
 	requests    uint64
@@ -61,19 +67,23 @@ type loop struct {
 func (l *loop) run() error {
 	defer l.stop()
 	due := now()
-	tick := time.NewTimer(0)
-	portCheck := time.NewTicker(portCheckEvery)
-	defer portCheck.Stop()
+	// A timer's own channel would be put on the runtime's list, and wake its poller, each time that the loop waited.
+	ticks, portsDue := make(chan struct{}, 1), due+portCheckEvery
+	timer := time.AfterFunc(0, func() {
+		select {
+		case ticks <- struct{}{}:
+		default:
+		}
+	})
+	defer timer.Stop()
 	for l.failure == nil {
 		select {
-		case <-portCheck.C:
-			l.failure = l.closeUnusedPorts(now())
 		case <-l.mail.ctx.Done():
 			return l.mail.ctx.Err()
 		case t := <-l.mail.inbox:
 			l.readHandshakes()
 			t.run(l)
-		case <-tick.C:
+		case <-ticks:
 			// An answer that came in time is not late because we are.
 			for range len(l.mail.inbox) {
 				t := <-l.mail.inbox
@@ -84,15 +94,36 @@ func (l *loop) run() error {
 			if !l.lease.Leased() {
 				l.step(handoff.Unleased{})
 			}
-			l.step(handoff.Tick{})
-			due = 1<<63 - 1
+			l.step(handoff.Tick{Late: now() - due})
+			if due = 1<<63 - 1; now() >= portsDue && l.failure == nil {
+				portsDue, l.failure = now()+portCheckEvery, l.closeUnusedPorts(now())
+			}
 		}
-		if interval := l.node.TickInterval(); now()+interval < due {
+		l.wakeWaiters()
+		if interval := l.tickInterval(); now()+interval < due {
 			due = now() + interval
-			tick.Reset(interval)
+			timer.Reset(interval)
 		}
 	}
 	return l.failure
+}
+
+// restingTick is how often an agent wakes while no deadline is running.
+const restingTick = 250 * time.Millisecond
+
+func (l *loop) tickInterval() time.Duration {
+	if l.node.AtRest() {
+		return tick.Within(restingTick)
+	}
+	return l.node.TickInterval()
+}
+
+// lookEvery is for the jobs that wait for something which sends no event.
+func lookEvery(atRest bool) time.Duration {
+	if atRest {
+		return restingTick
+	}
+	return 100 * time.Millisecond
 }
 
 func (l *loop) stop() {
@@ -102,6 +133,9 @@ func (l *loop) stop() {
 	}
 	for _, s := range l.suspended {
 		l.ops.closeLater(s)
+	}
+	for _, leg := range l.dialer.made {
+		l.ops.close(leg)
 	}
 }
 
@@ -114,18 +148,12 @@ func (l *loop) settle() {
 	for i := 0; i < len(l.queued) && l.failure == nil; i++ {
 		l.performAll(l.node.Step(now(), l.queued[i]))
 		if o, ok := l.queued[i].(handoff.Opened); ok {
-			l.keepBirth(o.Flow)
+			l.searcher.noteLegs(o.Legs...)
 			l.witnesses.note(o.Flow, !l.gate.LacksSACK(o.Flow))
 		}
 	}
 	clear(l.queued)
 	l.queued = l.queued[:0]
-}
-
-func (l *loop) keepBirth(f steering.Flow) {
-	if born := l.node.Born(f); born != 0 {
-		l.gate.KeepBirth(f, born)
-	}
 }
 
 func (l *loop) performAll(actions []handoff.Action) {
@@ -148,7 +176,6 @@ func (l *loop) readHandshakes() {
 
 func (l *loop) queueHandshakes() error {
 	lost := l.gate.Handshakes(func(f steering.Flow, cookie bool, at time.Duration) {
-		l.gate.SetBirth(f, at)
 		l.queued = append(l.queued, handoff.Handshake{Flow: f, Cookie: cookie, At: at})
 	})
 	if !lost {

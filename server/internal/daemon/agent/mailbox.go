@@ -2,6 +2,8 @@ package agent
 
 import (
 	"context"
+	"slices"
+	"time"
 
 	"github.com/tidewater/relay/server/internal/core/handoff"
 )
@@ -77,4 +79,31 @@ func call[T any](m mailbox, f func(*loop) T) (answer T) {
 // ask is call for a question to the Node.
 func ask[T any](m mailbox, f func(*handoff.Node) T) T {
 	return call(m, func(l *loop) T { return f(l.node) })
+}
+
+// A waiter waits for something to become true of the loop.
+type waiter struct {
+	ctx   context.Context
+	until func(*loop) bool
+	wake  func()
+}
+
+// await returns once until is true, or its patience is over. The loop tries it after each turn, so it must be quick.
+func (m mailbox) await(ctx context.Context, patience time.Duration, until func(*loop) bool) {
+	ctx, wake := context.WithTimeout(ctx, patience)
+	defer wake()
+	m.do(func(l *loop) { l.waiters = append(l.waiters, waiter{ctx, until, wake}) })
+	select {
+	case <-ctx.Done():
+	case <-m.ctx.Done():
+	}
+}
+
+func (l *loop) wakeWaiters() {
+	l.waiters = slices.DeleteFunc(l.waiters, func(w waiter) bool {
+		if w.until(l) {
+			w.wake()
+		}
+		return w.ctx.Err() != nil
+	})
 }

@@ -5,16 +5,19 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"github.com/tidewater/relay/server/internal/control/store"
 	"github.com/tidewater/relay/server/internal/core/fleet"
+	"github.com/tidewater/relay/server/internal/kernel/tick"
 )
 
 // A membership is the publisher's face to the other goroutines: what it last
 // learned from the store, and the ways to ask it for a write.
 type membership struct {
 	latest   atomic.Pointer[fleet.Members]
-	stored   atomic.Value // this gateway's fleet.Mode
+	changed  atomic.Pointer[chan struct{}] // closed when latest is replaced
+	stored   atomic.Value                  // this gateway's fleet.Mode
 	wakeUp   chan struct{}
 	requests chan modeRequest
 }
@@ -28,12 +31,30 @@ type modeRequest struct {
 func newMembership() *membership {
 	m := &membership{wakeUp: make(chan struct{}, 1), requests: make(chan modeRequest)}
 	m.latest.Store(&fleet.Members{})
+	m.changed.Store(new(make(chan struct{})))
 	m.stored.Store(fleet.Mode(""))
 	return m
 }
 
 // all returns the fleet, which the caller must not change.
 func (m *membership) all() *fleet.Members { return m.latest.Load() }
+
+func (m *membership) set(latest *fleet.Members) {
+	m.latest.Store(latest)
+	close(*m.changed.Swap(new(make(chan struct{}))))
+}
+
+// await returns within a pause, or sooner if there are later members than seen. It is false once ctx has ended.
+func (m *membership) await(ctx context.Context, seen *fleet.Members, pause time.Duration) bool {
+	if changed := m.changed.Load(); m.all() == seen {
+		select {
+		case <-ctx.Done():
+		case <-*changed:
+		case <-time.After(tick.Within(pause)):
+		}
+	}
+	return ctx.Err() == nil
+}
 
 // mode is empty until the gateway has joined.
 func (m *membership) mode() fleet.Mode { return m.stored.Load().(fleet.Mode) }
@@ -54,7 +75,7 @@ func (m *membership) setMode(ctx context.Context, mode fleet.Mode) error {
 		select {
 		case m.requests <- r:
 			err := r.await()
-			if errors.Is(err, store.ErrLockedOut) {
+			if errors.Is(err, store.ErrLockedOut) || errors.Is(err, store.ErrFull) {
 				giveUp()
 			}
 			return err

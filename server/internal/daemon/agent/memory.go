@@ -16,7 +16,9 @@ import (
 	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/steering"
+	"github.com/tidewater/relay/server/internal/daemon/join"
 	"github.com/tidewater/relay/server/internal/kernel/datapath"
+	"github.com/tidewater/relay/server/internal/kernel/tick"
 )
 
 // pinInterval is how far the pinned memo may be behind in routine changes.
@@ -51,8 +53,9 @@ func sinceBoot() time.Duration {
 
 // memory holds the memo, for any goroutine.
 type memory struct {
-	pins Pins
-	log  *slog.Logger
+	pins     Pins
+	log      *slog.Logger
+	outdated chan struct{} // the pinned layout is newer than the gate's, which happens at most once for each IP family
 
 	mu       sync.Mutex
 	memo     memo
@@ -62,7 +65,7 @@ type memory struct {
 // recall reads the memo. After a boot there is none, and the store has to answer.
 func recall(ctx context.Context, c Config, machine Machine) (m memo, err error) {
 	if err = machine.ReadMemo(&m); err == nil && m.Layout.Buckets == 0 {
-		m.Layout, err = c.Store.AwaitLayout(ctx, c.Log)
+		m.Layout, err = join.Await(ctx, c.Store, c.Identity, c.Addr, c.Log)
 	}
 	if was := m.Joined.Addr; err == nil && was.IsValid() && was != c.Addr {
 		err = fmt.Errorf("%w: the gate here is that of %v, not %v: set addr back, or drain this gateway with that setting and reboot it", datapath.ErrWrongSetting, was, c.Addr)
@@ -112,18 +115,27 @@ func (m *memory) setMembers(u store.Update, self string) error {
 		m.memo.SeenAt = sinceBoot()
 	}
 	m.memo.Generation, m.memo.Revision, m.memo.Members, m.unpinned = u.Generation, u.Revision, u.Members, true
-	if routine {
+	if m.memo.TakeEgress() {
+		defer func() { m.outdated <- struct{}{} }()
+	} else if routine {
 		return nil
 	}
 	return m.pin()
 }
 
+// awaitEgress ends the agent's run once the fleet has gained egress addresses, since the gate has them as constants.
+func (m *memory) awaitEgress(ctx context.Context) error {
+	select {
+	case <-ctx.Done():
+		return nil
+	case <-m.outdated:
+		m.log.Info("starting afresh", "because", store.ErrNewEgress)
+		return store.ErrNewEgress
+	}
+}
+
 func (m *memory) keepPinned(ctx context.Context) {
-	for ctx.Err() == nil {
-		select {
-		case <-ctx.Done():
-		case <-time.After(pinInterval):
-		}
+	for tick.Wait(ctx, pinInterval) {
 		m.mu.Lock()
 		if m.unpinned {
 			if err := m.pin(); err != nil {

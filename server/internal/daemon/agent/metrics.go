@@ -45,7 +45,7 @@ func (m *metrics) decided(d handoff.Decided) {
 }
 
 var (
-	connectionsMetric = monitor.Describe("relay_connections", "Connections that this gateway's workers hold.")
+	connectionsMetric = monitor.Describe("relay_connections", "Connections on this gateway, with those that no worker answers for.")
 	bucketsMetric     = monitor.Describe("relay_buckets", "Buckets that this gateway owns.")
 	stragglersMetric  = monitor.Describe("relay_stragglers", "Connections that are still here although their bucket has gone.")
 	underWayMetric    = monitor.Describe("relay_handoffs_under_way", "Unfinished handoffs, in either direction.")
@@ -59,6 +59,7 @@ var (
 
 func (s *server) sample(out *monitor.Sample) {
 	st, mode, leased := call(s.mail, (*loop).status), s.members.mode(), s.gate.Leased()
+	st.Connections += s.unattended()
 	out.Gauge(connectionsMetric, float64(st.Connections))
 	out.Gauge(bucketsMetric, float64(st.Buckets))
 	out.Gauge(stragglersMetric, float64(st.Stragglers))

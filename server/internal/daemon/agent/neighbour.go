@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater/relay/server/internal/control/wire"
 	"github.com/tidewater/relay/server/internal/core/fleet"
+	"github.com/tidewater/relay/server/internal/kernel/tick"
 )
 
 const neighbourEvery = 5 * time.Second
@@ -27,13 +28,8 @@ func (c *neighbourCheck) unreachable() string {
 }
 
 func (c *neighbourCheck) run(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(neighbourEvery):
-			c.silent.Store(c.call(ctx))
-		}
+	for tick.Wait(ctx, neighbourEvery) {
+		c.silent.Store(c.call(ctx))
 	}
 }
 

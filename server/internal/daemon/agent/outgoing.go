@@ -26,24 +26,35 @@ const (
 type outgoing struct {
 	dialer  wire.Dialer
 	sockets sync.Map // by address, the latest syscall.RawConn
+	link    linkTurns
 }
 
 func (o *outgoing) dial(ctx context.Context, addr string) (net.Conn, error) {
 	if o.dialer != nil {
 		return o.dialer(ctx, addr) // in memory, so never slow
 	}
-	return (&net.Dialer{Control: func(_, _ string, socket syscall.RawConn) error {
+	c, err := (&net.Dialer{Control: func(_, _ string, socket syscall.RawConn) error {
 		o.sockets.Store(addr, socket)
 		return socket.Control(func(fd uintptr) {
 			_ = unix.SetsockoptInt(int(fd), unix.SOL_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsent) // it only saves time
 		})
 	}}).DialContext(ctx, "tcp", addr)
+	if err != nil {
+		return nil, err
+	}
+	socket, err := c.(syscall.Conn).SyscallConn()
+	return &sharingConn{Conn: c, socket: socket, all: o}, err
 }
 
-func (o *outgoing) backlog(to netip.Addr) (b repair.Backlog) {
+func (o *outgoing) backlog(to netip.Addr) repair.Backlog {
 	if socket, ok := o.sockets.Load(netip.AddrPortFrom(to, wire.Port).String()); ok {
-		_ = socket.(syscall.RawConn).Control(func(fd uintptr) { b = repair.BacklogOf(int(fd)) }) // one that is closed has none
+		return backlogOf(socket.(syscall.RawConn))
 	}
+	return repair.Backlog{}
+}
+
+func backlogOf(socket syscall.RawConn) (b repair.Backlog) {
+	_ = socket.Control(func(fd uintptr) { b = repair.BacklogOf(int(fd)) }) // one that is closed has none
 	return b
 }
 

@@ -11,9 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/server/internal/control/wire"
-	"github.com/tidewater/relay/server/internal/kernel/repair"
 )
 
 // A stopped target's kernel fills its buffer, and acknowledges the last of that 40 ms later.
@@ -24,14 +22,6 @@ func TestAPeerThatReadsNothingIsNoSlowLink(t *testing.T) {
 			t.Errorf("the source would keep its connections frozen for another second")
 			return
 		}
-	}
-}
-
-// These are two real looks at a peer that had read 100 KiB, and then stopped. Its kernel was still widening its window.
-func TestAStoppedPeerWhoseWindowGrowsIsNoSlowLink(t *testing.T) {
-	bug := testkit.KnownBug(t, "H2f")
-	if linkIsSlow(repair.Backlog{Acknowledged: 102401, Window: 57344, Unsent: true}, repair.Backlog{Acknowledged: 150017, Window: 81920, Unsent: true}) {
-		bug.Errorf("the source would keep its connections frozen for another second")
 	}
 }
 

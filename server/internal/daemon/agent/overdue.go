@@ -34,8 +34,10 @@ func (l *loop) leaveOverdue(id handoff.ID, all []settlement, settled []atomic.Bo
 		if settled[i].Load() {
 			continue
 		}
-		if s.discard && l.ops.fds.NoteGivenUp(s.Socket) != nil {
-			return false
+		for _, id := range s.ids() {
+			if s.discard && l.ops.fds.NoteGivenUp(id) != nil {
+				return false
+			}
 		}
 		late[s.Socket], user = &settled[i], s.user()
 	}

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/vishvananda/netlink"
+
+	"github.com/tidewater/relay/server/internal/kernel/tick"
 )
 
 const readOwnEvery = 250 * time.Millisecond
@@ -20,8 +22,6 @@ type ownAddrs struct {
 	addrs atomic.Pointer[map[netip.Addr]bool]
 }
 
-func listOwnAddrs() ([]netlink.Addr, error) { return netlink.AddrList(nil, netlink.FAMILY_ALL) }
-
 func newOwnAddrs(list func() ([]netlink.Addr, error)) *ownAddrs {
 	o := &ownAddrs{list: list}
 	o.addrs.Store(&map[netip.Addr]bool{})
@@ -32,13 +32,8 @@ func newOwnAddrs(list func() ([]netlink.Addr, error)) *ownAddrs {
 func (o *ownAddrs) has(addr netip.Addr) bool { return (*o.addrs.Load())[addr] }
 
 func (o *ownAddrs) follow(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(readOwnEvery):
-			o.read()
-		}
+	for tick.Wait(ctx, readOwnEvery) {
+		o.read()
 	}
 }
 

@@ -48,7 +48,7 @@ func (l *loop) send(m handoff.Message) {
 		return
 	}
 	if !isSmall(m.Body) {
-		l.background.Go(func() { packFINs(m, l.ops.windows); s.deliverAlone(m) })
+		l.background.Go(func() { s.deliverAlone(m) })
 	} else if c, isNew := s.calls.add(m); isNew {
 		l.background.Go(func() { s.deliverShared(c) })
 	}
@@ -59,10 +59,13 @@ func isSmall(body handoff.Body) bool {
 	switch b := body.(type) {
 	case handoff.Offer, handoff.Admit, handoff.Vote, handoff.Decision, handoff.Ack, handoff.Recall:
 		return true
+	case handoff.Prepare:
+		const perFlow = 64 // bytes, about
+		return b.Size()+perFlow*(len(b.Stragglers)+len(b.Ended)+len(b.Earlier)+len(b.Openings)) <= maxUnsent
 	case handoff.List:
-		return len(b.Superseded) == 0
+		return len(b.Superseded)+len(b.Rivals) == 0
 	case handoff.Held:
-		return len(b.Flows) == 0
+		return len(b.Flows)+len(b.Ended) == 0
 	}
 	return false
 }
@@ -74,28 +77,25 @@ func weight(m handoff.Message) int64 {
 
 func (s *sender) deliverAlone(m handoff.Message) {
 	env := wire.EncodeMessage(m)
-	ctx, cancel := s.limit(s.mail.ctx, m, sendTimeout+time.Duration(proto.Size(env))*time.Microsecond)
+	timeout := sendTimeout + time.Duration(proto.Size(env))*time.Microsecond
+	ctx, cancel := s.limit(laneOf(m), timeout, func() []handoff.Message { return []handoff.Message{m} })
 	err := s.peers.Deliver(ctx, m.To.Addr, func(yield func(*wire.Envelope) bool) { yield(env) })
 	cancel()
 	s.finish(m, err)
 }
 
 func (s *sender) deliverShared(c *sharedCall) {
-	ctx, cancel := context.WithTimeout(s.mail.ctx, sendTimeout+shareFor)
-	defer cancel()
-	var sent []handoff.Message
+	ctx, cancel := s.limit(c.lane, sendTimeout+shareFor, func() []handoff.Message { return s.calls.soFar(c) })
 	err := s.peers.Deliver(ctx, c.to, func(yield func(*wire.Envelope) bool) {
 		for m := range c.messages {
-			if sent = append(sent, m); !yield(wire.EncodeMessage(m)) {
+			if !yield(wire.EncodeMessage(m)) {
 				return
 			}
 		}
 	})
+	cancel()
 	s.calls.end(c)
-	for m := range c.messages { // if the call failed early
-		sent = append(sent, m)
-	}
-	for _, m := range sent {
+	for _, m := range s.calls.soFar(c) {
 		s.finish(m, err)
 	}
 }
@@ -109,18 +109,20 @@ func (s *sender) finish(m handoff.Message, err error) {
 	}
 }
 
-// limit gives m's call a timeout. A Prepare's starts again whenever a slow link is seen to be carrying it.
-func (s *sender) limit(ctx context.Context, m handoff.Message, timeout time.Duration) (context.Context, context.CancelFunc) {
-	if _, ok := m.Body.(handoff.Prepare); !ok {
-		return context.WithTimeout(ctx, timeout)
+// limit gives a call a timeout. That of snapshots starts again whenever a slow link is seen to be carrying them.
+func (s *sender) limit(l lane, timeout time.Duration, carried func() []handoff.Message) (context.Context, context.CancelFunc) {
+	if !l.snapshots {
+		return context.WithTimeout(s.mail.ctx, timeout)
 	}
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(s.mail.ctx)
 	timer := time.AfterFunc(timeout, cancel)
 	go func() {
 		defer timer.Stop()
-		s.outgoing.watch(ctx, m.To.Addr, func() {
+		s.outgoing.watch(ctx, l.to, func() {
 			timer.Reset(timeout)
-			s.mail.post(handoff.Sending{Handoff: m.ID})
+			for _, m := range carried() {
+				s.mail.post(handoff.Sending{Handoff: m.ID})
+			}
 		})
 	}()
 	return ctx, cancel
@@ -153,7 +155,6 @@ func (s *server) receive(ctx context.Context, env *wire.Envelope) error {
 	if err := s.checkFence(&m); err != nil {
 		return status.Error(codes.FailedPrecondition, err.Error())
 	}
-	unpackFINs(m, s.gate)
 	s.mail.post(m)
 	return nil
 }

@@ -16,6 +16,7 @@ func (l *loop) perform(action handoff.Action) error {
 		l.gate.SetPhase(a.Slot, a.Phase)
 	case handoff.SetBucket:
 		l.noteCommit(a)
+		l.planSearch(a)
 		l.gate.SetBucket(a.Bucket, a.Route)
 		l.rerouted()
 	case handoff.SetFlow:
@@ -23,10 +24,20 @@ func (l *loop) perform(action handoff.Action) error {
 			return l.gate.DeleteFlow(a.Flow)
 		}
 		return l.gate.SetFlow(a.Flow, a.Route)
+	case handoff.KeepEnded:
+		return l.gate.KeepEnded(a.Ended, a.Overflow)
+	case handoff.ForgetEnded:
+		return l.gate.ForgetEnded(a.Keys)
+	case handoff.Reserve:
+		return l.gate.Reserve(a.Flow, a.Until)
+	case handoff.FenceSynAcks:
+		return l.gate.FenceSynAcks(a.Flows)
 	case handoff.CopyTo:
 		return l.gate.CopyTo(a.Bucket, a.Epoch, a.Holders)
 	case handoff.AwaitLatecomers:
-		return l.gate.AwaitLatecomers(a.Bucket, a.Epoch, a.Until)
+		return l.gate.AwaitLatecomers(a.Bucket, a.Epoch, a.Until, a.Taken)
+	case handoff.StopAwaiting:
+		return l.gate.StopAwaiting(a.Bucket)
 	case handoff.Flush:
 		err := l.queueHandshakes()
 		l.queued = append(l.queued, handoff.Flushed(a))
@@ -37,14 +48,28 @@ func (l *loop) perform(action handoff.Action) error {
 		return l.listSockets(a)
 	case handoff.Destroy:
 		return l.destroy(a.Flows)
-	case handoff.RepeatSynAck:
-		if seq, known := l.gate.FirstSeq(a.Flow); known {
-			_ = l.ops.repair.RepeatSYN(a.Flow.Service, a.Flow.Client, seq) // the kernel's own repeats remain
+	case handoff.KeepOpening:
+		return l.gate.KeepOpening(a.Opening)
+	case handoff.ForgetOpening:
+		return l.gate.ForgetOpening(a.OpeningKey, now())
+	case handoff.ReadAcks:
+		l.queued = append(l.queued, handoff.Acknowledged{Keys: l.gate.Acknowledged(), Reset: l.gate.ResetOpenings()})
+	case handoff.Prompt:
+		l.prompt(a)
+	case handoff.Establish:
+		l.establish(a)
+	case handoff.SendKeepalive:
+		if l.gate.PlanKeepalive(a.Flow) {
+			_ = l.ops.repair.RepeatSYN(a.Flow.Service, a.Flow.Client, 0) // an open socket answers any SYN with an ACK
 		}
 	case handoff.Yield:
 		l.yield(a)
 	case handoff.Poll:
-		l.workers[a.Worker].yield(handoff.Loan{Handoff: a.ID}, false) // it holds no socket 0, and must say so
+		l.workers[a.Worker].poll(a)
+	case handoff.Connect:
+		l.connect(a)
+	case handoff.Dialed:
+		l.dialed(a)
 	case handoff.Survey:
 		l.survey()
 	case handoff.Dump:
@@ -52,6 +77,7 @@ func (l *loop) perform(action handoff.Action) error {
 	case handoff.Restore:
 		l.restore(a)
 	case handoff.Adopt:
+		l.searcher.noteLegs(a.Legs...)
 		l.adopt(a)
 	case handoff.Resume:
 		return l.resume(a)
@@ -76,14 +102,11 @@ func (l *loop) perform(action handoff.Action) error {
 func (l *loop) look(flows []steering.Flow) error {
 	seen := make([]handoff.Observation, len(flows))
 	for i, f := range flows {
-		state, err := l.table.Lookup(f.Service, f.Client)
+		state, undelivered, err := l.table.Observe(f.Service, f.Client)
 		if err != nil {
 			return fmt.Errorf("look for %v: %w", f, err)
 		}
-		seen[i] = handoff.Observation{Flow: f, State: kernelStates[state], Spent: state == sockdiag.Spent}
-		if state == sockdiag.Connected {
-			seen[i].Undelivered, _ = l.table.Undelivered(f.Service, f.Client) // it only keeps a drain waiting
-		}
+		seen[i] = handoff.Observation{Flow: f, State: kernelStates[state], Spent: state == sockdiag.Spent, Undelivered: undelivered}
 	}
 	l.queued = append(l.queued, handoff.Observed{Observations: seen})
 	return nil

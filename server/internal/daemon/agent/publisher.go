@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -13,12 +14,14 @@ import (
 	"github.com/tidewater/relay/server/internal/core/failover"
 	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/core/steering"
+	"github.com/tidewater/relay/server/internal/kernel/tick"
 )
 
 // A publisher carries the requests of the loop's [failover.Member] to the store,
 // one after another, and brings it the answers and the fleet's news.
 type publisher struct {
 	name    string
+	zone    string
 	self    steering.Peer
 	buckets uint32
 	store   *store.Store
@@ -29,6 +32,7 @@ type publisher struct {
 	members *membership
 	storing prometheus.Observer
 	log     *slog.Logger
+	atRest  atomic.Bool // as the loop last said
 
 	// The rest belong to run.
 	registration *store.Registration
@@ -39,8 +43,6 @@ type publisher struct {
 }
 
 func (p *publisher) run(ctx context.Context) error {
-	tick := time.NewTicker(100 * time.Millisecond)
-	defer tick.Stop()
 	defer func() { p.answer(context.Canceled) }()
 	for ctx.Err() == nil {
 		request := p.nextRequest()
@@ -55,7 +57,7 @@ func (p *publisher) run(ctx context.Context) error {
 		if request != nil {
 			p.members.wake() // there may be more to do
 		}
-		p.wait(ctx, tick.C)
+		p.wait(ctx)
 	}
 	return ctx.Err()
 }
@@ -64,6 +66,7 @@ func (p *publisher) nextRequest() failover.Request {
 	var committedAt time.Time
 	request := call(p.mail, func(l *loop) failover.Request {
 		request := l.nextRequest()
+		p.atRest.Store(l.member.AtRest() && l.node.AtRest())
 		if _, writes := request.(failover.Write); writes {
 			committedAt, l.committedAt = l.committedAt, time.Time{}
 		}
@@ -76,14 +79,14 @@ func (p *publisher) nextRequest() failover.Request {
 	return request
 }
 
-func (p *publisher) wait(ctx context.Context, tick <-chan time.Time) {
+func (p *publisher) wait(ctx context.Context) {
 	requests := p.members.requests
 	if p.asked != nil {
 		requests = nil
 	}
 	select {
 	case <-ctx.Done():
-	case <-tick:
+	case <-time.After(tick.Within(lookEvery(p.announced && p.atRest.Load()))):
 	case <-p.members.wakeUp:
 	case r := <-requests:
 		p.asked = &r
@@ -169,7 +172,12 @@ func (p *publisher) see(v failover.View) {
 			p.log.Error("could not tell the gate of a member", "addr", addr, "error", err)
 		}
 	}
-	p.members.latest.Store(&v.Members)
+	for _, f := range v.Members.Fronts {
+		if err := p.gate.AddFront(f.Addr, f.Mode == fleet.Drained); err != nil {
+			p.log.Error("could not tell the gate of a front", "error", err)
+		}
+	}
+	p.members.set(&v.Members)
 	p.mail.do(func(l *loop) { l.stepMember(v) })
 	p.members.wake()
 }

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/tidewater/relay/server/internal/control/store"
@@ -39,7 +40,7 @@ func (p *publisher) perform(ctx context.Context, request failover.Request) (answ
 		err = fmt.Errorf("no way to perform %T", request)
 	}
 	if err != nil {
-		return failover.Failed{}, err
+		return failover.Failed{Unanswered: errors.Is(err, store.ErrUnreachable)}, err
 	}
 	return answer, nil
 }
@@ -57,7 +58,7 @@ func (p *publisher) join(ctx context.Context, j failover.Join) (failover.Input, 
 	if _, err := p.remind(ctx); err != nil {
 		return nil, err
 	}
-	joinRequest := store.JoinRequest{Name: p.name, Self: p.self, Buckets: p.buckets, Unleased: !p.gate.Leased()}
+	joinRequest := store.JoinRequest{Name: p.name, Zone: p.zone, Self: p.self, Buckets: p.buckets, Unleased: !p.gate.Leased()}
 	if m := p.memory.read(); m.Joined == p.self {
 		joinRequest.Remembered = &store.Records{Mode: m.Mode, Holdings: j.Holdings}
 	}

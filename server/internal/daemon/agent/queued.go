@@ -16,9 +16,9 @@ func (o socketOps) awaitDeparture(sockets []*socket, patience time.Duration) (qu
 		queued[i] = true
 	}
 	for begun := now(); ; time.Sleep(100*time.Microsecond + waited/16) {
-		some := false
+		some, forged := false, o.repair.ForgedQueued()
 		for i, s := range sockets {
-			queued[i] = queued[i] && o.repair.Queued(s.fd)
+			queued[i] = queued[i] && s.any(func(m *socket) bool { return forged || o.repair.Queued(m.fd) })
 			some = some || queued[i]
 		}
 		if waited = now() - begun; !some || waited >= patience {

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"errors"
 	"math/rand/v2"
 	"time"
 
@@ -37,17 +38,27 @@ func (l *loop) recover(leeway time.Duration) (err error) {
 	if r.Flows, err = l.gate.Flows(); err != nil {
 		return err
 	}
-	r.Awaited = map[steering.Bucket]handoff.AwaitLatecomers{}
-	if err := l.gate.Awaited(func(b steering.Bucket, epoch steering.Epoch, until time.Duration) {
-		r.Awaited[b] = handoff.AwaitLatecomers{Bucket: b, Epoch: epoch, Until: until}
-	}); err != nil {
+	if err := errors.Join(l.gate.FenceSynAcks(nil), l.gate.ReserveNone()); err != nil {
+		return err
+	}
+	if r.Ended, err = l.gate.Ended(); err != nil {
+		return err
+	}
+	r.LastAck = l.gate.LastAck
+	r.Hearing = func(f steering.Flow) handoff.Hearing { return handoff.Hearing(l.gate.Hearing(f)) }
+	r.Opening = l.gate.Opening
+	r.RoomForOpenings = func() int { return l.gate.RoomForOpenings(now()) }
+	if r.Openings, err = l.gate.KeptOpenings(); err != nil {
+		return err
+	}
+	if r.Awaited, err = l.gate.Awaited(); err != nil {
 		return err
 	}
 	sockets, err := l.table.List()
 	if err != nil {
 		return err
 	}
-	r.Sockets, r.Birth, r.StandIns = l.observations(sockets), l.gate.Birth, l.memory.read().StandIns
+	r.Sockets, r.StandIns = l.observations(sockets), l.memory.read().StandIns
 	r.Owed = l.memory.read().Owed
 	if err := l.recallPorts(); err != nil {
 		return err
@@ -59,7 +70,7 @@ func (l *loop) recover(leeway time.Duration) (err error) {
 
 	var actions []handoff.Action
 	l.node, actions = handoff.Recover(handoff.Config{
-		Self: l.self, Layout: l.layout, FirstID: handoff.ID(rand.Uint64()), Leeway: leeway,
+		Self: l.self, Layout: l.layout, Egress: l.layout, FirstID: handoff.ID(rand.Uint64()), Leeway: leeway,
 		MaxLoans: loansWithin(workerlink.DescriptorLimit()),
 	}, now(), r)
 	l.performAll(actions)

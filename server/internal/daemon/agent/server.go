@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net"
 	"time"
@@ -36,10 +37,11 @@ type server struct {
 	log       *slog.Logger
 }
 
-func serveFleet(ctx context.Context, ln net.Listener, id *pki.Identity, agent *server, b *balancer) error {
+func serveFleet(ctx context.Context, ln net.Listener, id *pki.Identity, agent *server, b *balancer, host wire.HostServer) error {
 	s := wire.NewServer(id.Server())
 	wire.RegisterAgentServer(s, agent)
 	wire.RegisterBalancerServer(s, b)
+	wire.RegisterHostServer(s, host)
 	defer context.AfterFunc(ctx, s.Stop)()
 	if err := s.Serve(ln); ctx.Err() == nil {
 		return err
@@ -59,9 +61,12 @@ func (s *server) Status(context.Context, *wire.Empty) (*wire.GatewayStatus, erro
 		Connections: uint32(st.Connections), Buckets: uint32(st.Buckets), Stragglers: uint32(st.Stragglers),
 		Handoffs: uint32(st.Handoffs), Listeners: uint32(st.Listeners), Counters: counters, ClockNs: time.Now().UnixNano(),
 		UnreachableNeighbour: s.neighbour.unreachable(), Build: wire.ThisBuild(s.memory.read().Members.Versions),
+		Unattended: uint32(s.unattended()), DrainTrouble: s.drainer.Trouble(),
 		Boot: s.boot, Leased: s.gate.Leased(), Room: convertRoom[uint32, uint32](ask(s.mail, (*handoff.Node).Room)),
 	}, nil
 }
+
+func (s *server) unattended() int { return len(ask(s.mail, (*handoff.Node).Unattended)) }
 
 // Probe exists because a lost store takes seconds to be missed, and a drain needs less to give a gateway its share.
 func (s *server) Probe(ctx context.Context, r *wire.ProbeRequest) (*wire.GatewayStatus, error) {
@@ -90,7 +95,10 @@ func (s *server) Probe(ctx context.Context, r *wire.ProbeRequest) (*wire.Gateway
 }
 
 func (s *server) Drain(r *wire.DrainRequest, stream grpc.ServerStreamingServer[wire.Progress]) error {
-	op, err := s.drainer.Drain(stream.Context(), wire.Caller(stream.Context()), time.Duration(r.WithinNs), r.To, r.GoingDown)
+	op, err := s.drainer.Drain(stream.Context(), drain.Request{
+		By: wire.Caller(stream.Context()), Self: s.self.Addr, Within: time.Duration(r.WithinNs), Deadline: time.Duration(r.DeadlineNs),
+		To: r.To, With: r.With, GoingDown: r.GoingDown, Evict: int(r.EvictPerSecond),
+	})
 	return report(op, err, stream)
 }
 
@@ -124,6 +132,9 @@ func report(op *drain.Operation, err error, stream grpc.ServerStreamingServer[wi
 			if err := send(); err != nil {
 				return err
 			}
+			if errors.Is(op.Err(), drain.ErrStopping) { // no verdict, so its caller should act as after a crash
+				return status.Error(codes.Unavailable, op.Err().Error())
+			}
 			return wire.EncodeFailure(op.Err())
 		}
 	}
@@ -133,6 +144,6 @@ func encodeProgress(p drain.Progress) *wire.Progress {
 	return &wire.Progress{
 		Id: p.ID, WaitingFor: wire.EncodeReasons(p.WaitingFor), PassedOver: wire.EncodeReasons(p.PassedOver),
 		Phase: wire.Progress_Phase(p.Phase), Moved: uint32(p.Moved), Remaining: uint32(p.Remaining), Aborted: uint32(p.Aborted), Seconds: p.Elapsed.Seconds(),
-		Ended: uint32(p.Ended),
+		Ended: uint32(p.Ended), Handshakes: uint32(p.Handshakes), Evicted: uint32(p.Evicted),
 	}
 }

@@ -9,7 +9,7 @@ import (
 )
 
 func TestEveryMessageIsInOneCallThatEndsThoughNobodyReadsIt(t *testing.T) {
-	const n = 10 * maxWaiting
+	const n = 10 * maxShared
 	var shared sharedCalls
 	var calls []*sharedCall
 	for id := range handoff.ID(n) {

@@ -41,6 +41,15 @@ func bucketsOf(t *testing.T, f *agenttest.Fleet, name string) int {
 	return g.Buckets
 }
 
+func expectNoneCounted(t *testing.T, f *agenttest.Fleet, name, counter string) {
+	t.Helper()
+	g, err := f.Admin().Gateway(t.Context(), name)
+	check(t, err)
+	if n, exists := g.Counters[counter]; n > 0 || !exists {
+		t.Errorf("%s should be 0 at %s, which has %v", counter, name, g.Counters)
+	}
+}
+
 func TestADrainGivesASickGatewayNothing(t *testing.T) {
 	for name, sick := range sicknesses {
 		t.Run(name, func(t *testing.T) {
@@ -54,9 +63,10 @@ func TestADrainGivesASickGatewayNothing(t *testing.T) {
 			}
 			check(t, f.Admin().Drain(t.Context(), "gw1", 0, ignore))
 			expectOn(f, f.Gateways[2], conns)
-			if has := bucketsOf(t, f, "gw2"); has != had {
+			if has := bucketsOf(t, f, "gw2"); has > had || has < had && name != "dead" { // which may have lent its own
 				t.Errorf("gw2 went from %d buckets to %d", had, has)
 			}
+			expectNoneCounted(t, f, "gw2", "arrivals_declined")
 		})
 	}
 }
@@ -75,9 +85,10 @@ func TestEmptyBucketsStayIfTheOnlyTargetIsSick(t *testing.T) {
 			if err := f.Admin().Drain(t.Context(), "gw1", 4*time.Second, ignore); err == nil || !strings.Contains(err.Error(), sick.named) {
 				t.Errorf("the drain: %v", err)
 			}
-			if has := bucketsOf(t, f, "gw1"); has != agenttest.Buckets/2 {
+			if has := bucketsOf(t, f, "gw1"); has < agenttest.Buckets/2 || has > agenttest.Buckets/2 && name != "dead" {
 				t.Errorf("gw1 is left with %d buckets", has)
 			}
+			expectNoneCounted(t, f, "gw1", "handoffs_committed") // for gw2 would lend them back
 		})
 	}
 }

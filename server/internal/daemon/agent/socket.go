@@ -2,15 +2,13 @@ package agent
 
 import (
 	"errors"
-	"fmt"
+	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewater/relay/internal/workerlink"
-	"github.com/tidewater/relay/server/internal/control/wire"
 	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/reason"
 	"github.com/tidewater/relay/server/internal/core/steering"
@@ -19,6 +17,8 @@ import (
 
 // A socket is a connection that the agent has borrowed, or asked to.
 type socket struct {
+	id     handoff.SocketID
+	legs   []*socket // the rest of its group, if it is the first
 	flow   steering.Flow
 	lender handoff.WorkerID
 	user   uint32 // of the worker that shares it
@@ -37,6 +37,19 @@ type socket struct {
 	disconnected bool
 	// endangered is for one that was reported suspended, and may have been fenced for long though it was never dumped.
 	endangered bool
+}
+
+// group returns s and its legs. It is empty if s is nil.
+func (s *socket) group() []*socket {
+	if s == nil {
+		return nil
+	}
+	return append([]*socket{s}, s.legs...)
+}
+
+// any reports whether test is true of s or of one of its legs.
+func (s *socket) any(test func(*socket) bool) bool {
+	return s != nil && (test(s) || slices.ContainsFunc(s.legs, test))
 }
 
 type socketKey struct {
@@ -59,12 +72,15 @@ type socketOps struct {
 
 // close leaves a socket's timeouts suspended. Without a verdict it may stay frozen for long.
 func (o socketOps) close(sockets ...*socket) {
-	for _, s := range sockets {
-		if s != nil && s.fd != workerlink.NoFD {
-			o.fds.Close(s.fd)
-			s.fd = workerlink.NoFD
+	fds := make([]int, 0, len(sockets))
+	for _, first := range sockets {
+		for _, s := range first.group() {
+			if s.fd != workerlink.NoFD {
+				fds, s.fd = append(fds, s.fd), workerlink.NoFD
+			}
 		}
 	}
+	o.fds.Close(fds...)
 }
 
 // closeLater is close for the loop.
@@ -75,9 +91,11 @@ func (o socketOps) closeLater(s *socket) {
 }
 
 // unsuspend lets a socket's timeouts run again, whichever agent suspended them.
-func (o socketOps) unsuspend(s *socket) {
-	if s != nil && s.fd != workerlink.NoFD {
-		o.repair.Unsuspend(s.fd)
+func (o socketOps) unsuspend(first *socket) {
+	for _, s := range first.group() {
+		if s.fd != workerlink.NoFD {
+			o.repair.Unsuspend(s.fd)
+		}
 	}
 }
 
@@ -88,73 +106,15 @@ func (o socketOps) letGo(s *socket) {
 	}
 }
 
-// stopped reports whether it needs work before a verdict.
-func (s *socket) stopped() bool { return s != nil && (s.fenced || s.dormant != nil) }
-
-func (o socketOps) dump(s *socket, fenced time.Duration, insist bool) ([]byte, error) {
-	// Again, since the end of an earlier loan may have crossed the start of this one.
-	if err := o.repair.Suspend(s.fd); err != nil {
-		return nil, err
-	}
-	snapshot, err := o.repair.Dump(s.fd, repair.DumpOptions{
-		Fenced: fenced, Insist: insist, Inherited: s.inherited, LastDeparture: o.windows.LastDeparture(s.flow),
-	})
-	if err != nil {
-		return nil, err
-	}
-	frozen := wire.Frozen{User: s.owner.name}
-	if frozen.Socket, err = proto.Marshal(snapshot); err != nil {
-		return nil, err
-	}
-	if frozen.Cargo, err = proto.Marshal(s.cargo); err != nil {
-		return nil, err
-	}
-	return proto.Marshal(&frozen)
+// stopped reports whether its group needs work before a verdict.
+func (s *socket) stopped() bool {
+	return s.any(func(m *socket) bool { return m.fenced || m.dormant != nil })
 }
 
-// restore looks the socket's owner up only if a worker of root's may adopt it.
-func (o socketOps) restore(c handoff.Conn, age time.Duration, forRoot bool) (*socket, handoff.SocketID, error) {
-	s := &socket{flow: c.Flow, cargo: &workerlink.Cargo{}, dormant: &repair.Snapshot{}, since: now() - age}
-	var frozen wire.Frozen
-	err := proto.Unmarshal(c.Snapshot, &frozen)
-	if err == nil {
-		err = errors.Join(proto.Unmarshal(frozen.Socket, s.dormant), proto.Unmarshal(frozen.Cargo, s.cargo))
-	}
-	if err != nil {
-		return nil, 0, fmt.Errorf("malformed snapshot: %w", err)
-	}
-	if s.owner.name = frozen.User; forRoot && frozen.User != "" {
-		local, _ := o.users.find(frozen.User) // without such a user here, it becomes root's
-		s.owner.uid = local.uid
-	}
-	// Only the offered flow is fenced.
-	if local, remote := s.dormant.Ends(); steering.NewFlow(remote, local) != c.Flow {
-		return nil, 0, errors.New("malformed snapshot: it is of another connection")
-	}
-	if send := s.dormant.GetSend(); send.GetWindow() == 0 {
-		if err := o.windows.NoteShutWindow(c.Flow, send.GetSeq()); err != nil {
-			return nil, 0, err
-		}
-	}
-	if s.fd, err = o.repair.Restore(s.dormant, age); err != nil {
-		return nil, 0, err
-	}
-	cookie, err := o.fds.Cookie(s.fd)
-	if err != nil {
-		o.close(s)
-		return nil, 0, err
-	}
-	if len(frozen.Socket) > maxTicket/2 {
-		frozen.Socket, _ = proto.Marshal(s.dormant.Brief()) // it was unmarshalled a moment ago
-	}
-	s.ticket = o.tickets.issue(cookie, frozen.Socket)
-	return s, socketID(c.Flow.Service.Port(), cookie), nil
-}
-
-// wake puts the socket back to work, if it was stopped.
+// wake puts one socket back to work, if it was stopped.
 func (o socketOps) wake(s *socket) (err error) {
 	switch {
-	case !s.stopped() || s.fd == workerlink.NoFD:
+	case !s.fenced && s.dormant == nil || s.fd == workerlink.NoFD:
 		return nil
 	case s.dormant != nil:
 		err = o.repair.Activate(s.fd, s.dormant)

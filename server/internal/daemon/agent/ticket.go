@@ -27,7 +27,9 @@ func newTicketKey(key [16]byte) ticketKey {
 
 // issue returns a ticket for one socket. snapshot is empty unless it is dormant.
 func (k ticketKey) issue(cookie uint64, snapshot []byte) []byte {
-	body, _ := proto.Marshal(&wire.Ticket{Adopted: true, Socket: snapshot}) // it has no field that can fail
+	const framing = 8
+	body := make([]byte, 0, framing+len(snapshot)+sha256.Size)
+	body, _ = proto.MarshalOptions{}.MarshalAppend(body, &wire.Ticket{Adopted: true, Socket: snapshot}) // it has no field that can fail
 	return append(body, k.seal(cookie, body)...)
 }
 

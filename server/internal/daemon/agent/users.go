@@ -10,7 +10,7 @@ import (
 // An owner is the user whose service a connection is of. Gateways compare names,
 // since a user's number is often another on each. A user with no name is called by its number.
 type owner struct {
-	name string // empty if the source's agent is too old to say
+	name string
 	uid  uint32 // on this gateway, if that has been looked up
 }
 
@@ -18,7 +18,7 @@ var rootOwner = owner{"root", root}
 
 // mayHave reports whether w may be given a connection of o's.
 func (w *worker) mayHave(o owner) bool {
-	return w.uid == root || o.name == "" || o.name == w.user || w.forRoot && o.name == rootOwner.name
+	return w.uid == root || o.name == w.user || w.forRoot && o.name == rootOwner.name
 }
 
 // A WorkerPolicy says which users may be workers. The zero value admits all.

@@ -3,6 +3,8 @@ package agent
 import (
 	"strings"
 	"testing"
+
+	"github.com/tidewater/relay/server/internal/core/handoff"
 )
 
 func TestOnlyAServicesUserMayOpenAPort(t *testing.T) {
@@ -46,5 +48,14 @@ func TestOnlyAUserThatIsNamedForRootTakesRootsConnections(t *testing.T) {
 	named, other := &worker{uid: 500, user: "app", forRoot: true}, &worker{uid: 501, user: "other"}
 	if !named.mayHave(rootOwner) || other.mayHave(rootOwner) || named.mayHave(owner{"other", 501}) {
 		t.Error("for-root must give its user root's connections, and nobody anything else")
+	}
+}
+
+func TestASnapshotThatNamesNoUserIsGivenToNobody(t *testing.T) {
+	if _, err := (socketOps{}).restore(handoff.Conn{}, 0, false); err == nil || !strings.Contains(err.Error(), "names no user") {
+		t.Errorf("its restore ended with %v", err)
+	}
+	if (&worker{uid: 500, user: "app"}).mayHave(owner{}) {
+		t.Error("any worker may have it")
 	}
 }

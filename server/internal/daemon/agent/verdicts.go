@@ -18,6 +18,15 @@ type settlement struct {
 	suspended bool
 	discard   bool
 	earlier   *atomic.Bool // see [overdue]
+	spent     *[]*socket   // if it is one of a run, the sockets to close after that
+}
+
+func (l *loop) closeSettled(s settlement) {
+	if s.spent == nil {
+		l.ops.closeLater(s.socket)
+	} else {
+		*s.spent = append(*s.spent, s.socket)
+	}
 }
 
 func (s settlement) user() uint32 {
@@ -25,6 +34,17 @@ func (s settlement) user() uint32 {
 		return root
 	}
 	return s.socket.user
+}
+
+// ids names every socket of the group, as far as it was lent.
+func (s settlement) ids() []handoff.SocketID {
+	ids := []handoff.SocketID{s.Socket}
+	if s.socket != nil {
+		for _, leg := range s.socket.legs {
+			ids = append(ids, leg.id)
+		}
+	}
+	return ids
 }
 
 func (l *loop) take(v handoff.Verdict) settlement {
@@ -54,25 +74,31 @@ func settleAll[A handoff.Action](l *loop, id handoff.ID, all []settlement, settl
 		slices.SortStableFunc(all, func(a, b settlement) int {
 			return cmp.Or(cmp.Compare(a.user(), b.user()), cmp.Compare(a.Worker, b.Worker))
 		})
-		settled, done := make([]atomic.Bool, len(all)), make(chan struct{})
-		l.background.Go(func() {
-			defer close(done)
-			inRuns(len(all), func(i int) uint32 { return all[i].user() }, func(from, to int) {
-				for i := from; i < to; i++ {
-					if w := all[i].worker; w != nil && (i == from || w != all[i-1].worker) {
-						w.link.Cork()
-						defer w.link.Uncork()
-					}
-					settle(all[i])
-					settled[i].Store(true)
-					corkedProgress[A](all[from:i+1], i+1, len(all))
+		settled := make([]atomic.Bool, len(all))
+		settleRun := func(from, to int) {
+			spent := make([]*socket, 0, to-from)
+			defer func() { l.ops.close(spent...) }() // once the verdicts have left
+			for i := from; i < to; i++ {
+				s := all[i]
+				if s.worker != nil && (i == from || s.worker != all[i-1].worker) {
+					s.worker.link.Cork()
+					defer s.worker.link.Uncork()
 				}
-			})
-		})
-		if !awaitSockets(done, settlePatience) && !l.leaveOverdue(id, all, settled) {
-			<-done
+				if !s.suspended { // or it is left to an errand
+					s.spent = &spent
+				}
+				settle(s)
+				settled[i].Store(true)
+				corkedProgress[A](all[from:i+1], i+1, len(all))
+			}
 		}
-		l.mail.post(handoff.Settled{Handoff: id})
+		user := func(i int) uint32 { return all[i].user() }
+		withPatience(settlePatience, func() { inRuns(len(all), user, settleRun) }, func(unfinished <-chan struct{}) {
+			if unfinished != nil && !l.leaveOverdue(id, all, settled) {
+				<-unfinished
+			}
+			l.mail.post(handoff.Settled{Handoff: id})
+		})
 	})
 }
 
@@ -83,20 +109,27 @@ func (l *loop) resume(a handoff.Resume) (err error) {
 	}
 	// A handoff that may yet commit leaves its sockets behind one at a time.
 	if len(all) == 1 && !all[0].suspended && all[0].socket != nil && all[0].socket.fenced {
-		err = l.ops.fds.NoteLeftBehind(all[0].Loan)
+		for _, id := range all[0].ids() {
+			err = cmp.Or(err, l.ops.fds.NoteLeftBehind(handoff.Loan{Handoff: a.Handoff, Socket: id}))
+		}
 	}
 	settleAll[handoff.Resume](l, a.Handoff, all, func(s settlement) {
 		switch {
-		case s.suspended && (s.socket.disconnected || l.ops.fds.GivenUp(s.socket.fd, s.Handoff)):
-			l.queued = append(l.queued, handoff.Closed{Worker: s.Worker, Socket: s.Socket})
+		case s.suspended && s.socket.any(func(m *socket) bool { return m.disconnected || l.ops.fds.GivenUp(m.fd, s.Handoff) }):
+			// One is enough, for an agent may have died between two of them.
+			for _, id := range s.ids() {
+				l.queued = append(l.queued, handoff.Closed{Worker: s.Worker, Socket: id})
+			}
 			l.ops.errands.do(s.socket.user, func() {
-				if l.ops.repair.Frozen(s.socket.fd) {
-					l.discard(s)
+				for _, m := range s.socket.group() {
+					if l.ops.repair.Frozen(m.fd) {
+						l.discard(s.Handoff, m)
+					}
 				}
 				l.ops.close(s.socket)
 			})
 			s.worker.release(s.Loan)
-		case s.suspended && (s.socket.stopped() || s.socket.endangered || s.earlier != nil):
+		case s.suspended && (s.socket.stopped() || s.socket.any(func(m *socket) bool { return m.endangered }) || s.earlier != nil):
 			// Until then its worker declines to yield it.
 			l.ops.errands.do(s.socket.user, func() { s.awaitEarlier(); l.wakeAndResume(s) })
 		case s.socket.stopped(): // so this is not the loop
@@ -112,11 +145,13 @@ func (l *loop) resume(a handoff.Resume) (err error) {
 func (l *loop) wakeAndResume(s settlement) {
 	s.socket.dumping.Lock()
 	defer s.socket.dumping.Unlock()
-	if err := l.ops.wake(s.socket); err != nil {
-		// Its stream may have a hole now. A reset is the honest outcome.
-		l.counters.add(dropUnwoken, 1)
-		l.log.Error("could not wake a socket, so ending it", "handoff", logID(s.Handoff), "flow", s.socket.flow, "error", err)
-		l.discard(s)
+	for _, m := range s.socket.group() {
+		if err := l.ops.wake(m); err != nil {
+			// Its stream may have a hole now. A reset is the honest outcome.
+			l.counters.add(dropUnwoken, 1)
+			l.log.Error("could not wake a socket, so ending it", "handoff", logID(s.Handoff), "flow", m.flow, "error", err)
+			l.discard(s.Handoff, m)
+		}
 	}
 	var until time.Duration
 	if s.socket.since == 0 || now()-s.socket.since > longFreeze {
@@ -130,13 +165,15 @@ func (l *loop) wakeAndResume(s settlement) {
 const longFreeze, answerPatience, answerCheckEvery = 500 * time.Millisecond, 3 * time.Second, 20 * time.Millisecond
 
 func (l *loop) resumeOnceAnswered(s settlement, until time.Duration) {
-	if until != 0 && s.socket.fd != workerlink.NoFD && l.ops.repair.Endangered(s.socket.fd) && now() < until {
+	endangered := func(m *socket) bool { return m.fd != workerlink.NoFD && l.ops.repair.Endangered(m.fd) }
+	if until != 0 && s.socket.any(endangered) && now() < until {
+		s.spent = nil // its run will be over
 		l.ops.errands.later(answerCheckEvery, s.socket.user, func() { l.resumeOnceAnswered(s, until) })
 		return
 	}
 	l.ops.unsuspend(s.socket)
 	s.worker.resume(s.Verdict)
-	l.ops.closeLater(s.socket)
+	l.closeSettled(s)
 }
 
 func (l *loop) release(a handoff.Release) {
@@ -147,8 +184,8 @@ func (l *loop) release(a handoff.Release) {
 	}
 	settleAll[handoff.Release](l, a.Handoff, all, func(s settlement) {
 		if s.discard { // which was frozen, so this is not the loop
-			l.discard(s)
-			l.ops.closeLater(s.socket)
+			l.discard(s.Handoff, s.socket.group()...)
+			l.closeSettled(s)
 		} else {
 			l.ops.letGo(s.socket)
 		}
@@ -156,8 +193,10 @@ func (l *loop) release(a handoff.Release) {
 	})
 }
 
-func (l *loop) discard(s settlement) {
-	if err := l.ops.repair.Discard(s.socket.fd); err != nil {
-		l.log.Error("could not discard a socket", "handoff", logID(s.Handoff), "flow", s.socket.flow, "error", err)
+func (l *loop) discard(id handoff.ID, sockets ...*socket) {
+	for _, s := range sockets {
+		if err := l.ops.repair.Discard(s.fd); err != nil {
+			l.log.Error("could not discard a socket", "handoff", logID(id), "flow", s.flow, "error", err)
+		}
 	}
 }

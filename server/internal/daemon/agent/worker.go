@@ -1,10 +1,11 @@
 package agent
 
 import (
+	"net/netip"
+
 	wl "github.com/tidewater/relay/internal/workerlink"
 	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/kernel/repair"
-	"net/netip"
 )
 
 // A worker is the link to one listener. Sending never blocks. A message to a
@@ -20,7 +21,6 @@ type worker struct {
 	forRoot bool   // the operator lets it take root's connections
 	port    uint16
 	proven  bool // it listens on port, for a VIP
-	exited  bool // the link is a keeper's
 
 	inherited *repair.Inherited // its listener's options, or nil
 }
@@ -46,11 +46,17 @@ func (w *worker) yield(l handoff.Loan, urgent bool) {
 	w.send(&wl.Message{Body: &wl.Message_Yield{Yield: &wl.Yield{Handoff: uint64(l.Handoff), Socket: cookieOf(l.Socket), Unhurried: !urgent}}}, wl.NoFD)
 }
 
-func (w *worker) adopt(l handoff.Loan, s *socket) {
+func (w *worker) adopt(a handoff.Adopt, s *socket) {
+	for _, leg := range s.legs {
+		m := legMessage(leg.id, leg.flow)
+		m.Cargo, m.Ticket = leg.cargo, leg.ticket
+		w.send(&wl.Message{Body: &wl.Message_Leg{Leg: m}}, leg.fd)
+	}
+	service, _ := a.Service.MarshalText() // empty if it is zero
 	w.send(&wl.Message{Body: &wl.Message_Adopt{Adopt: &wl.Adopt{
-		Handoff: uint64(l.Handoff), Socket: cookieOf(l.Socket),
+		Handoff: uint64(a.Handoff), Socket: cookieOf(a.Socket),
 		Client: s.flow.Client.String(), Service: s.flow.Service.String(),
-		Cargo: s.cargo, Ticket: s.ticket,
+		Cargo: s.cargo, Ticket: s.ticket, GroupService: string(service),
 	}}}, s.fd)
 }
 
@@ -64,7 +70,7 @@ func (w *worker) release(l handoff.Loan) {
 }
 
 func (w *worker) tellVIPs(vips []netip.Addr) {
-	told := new(wl.Vips)
+	told := &wl.Vips{Dials: true}
 	for _, vip := range vips {
 		told.Addresses = append(told.Addresses, vip.Unmap().String())
 	}

@@ -5,13 +5,11 @@ import (
 	"errors"
 	"io"
 	"log/slog"
-	"net"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
 
-	"github.com/tidewater/relay/internal/keeper"
 	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
@@ -27,44 +25,22 @@ type workerServer struct {
 	mail     mailbox
 	counters *counters
 	log      *slog.Logger
-	keeper   *keeper.Keeper
-	newShelf func() func(*net.UnixConn) error // as in [Host]
 	quota    linkQuota
 	lastID   atomic.Uint64
 }
 
-// run ends the links only when it has stopped accepting copies, so that what is sent from then on is left for the next agent.
-func (s *workerServer) run(ctx context.Context, copies, workers Workers) error {
-	serving, stop := context.WithCancel(context.WithoutCancel(ctx))
+func (s *workerServer) run(ctx context.Context, ln Workers) error {
 	var links sync.WaitGroup
 	defer waitBriefly(&links)
-	context.AfterFunc(ctx, func() {
-		if copies != nil {
-			copies.Close()
-		}
-		stop()
-		workers.Close()
-	})
-	if copies != nil {
-		links.Go(func() { s.accept(ctx, serving, copies, &links) })
-	}
-	s.accept(ctx, serving, workers, &links)
-	return ctx.Err()
-}
-
-func (s *workerServer) accept(ctx, serving context.Context, ln Workers, links *sync.WaitGroup) {
+	context.AfterFunc(ctx, func() { ln.Close() })
 	for {
 		link, pid, uid, err := ln.Accept()
 		if err != nil && ctx.Err() != nil {
-			return
+			return ctx.Err()
 		} else if err != nil {
 			s.counters.add(refusedLinks, 1)
 			s.log.Warn("could not accept a worker", "error", err)
 			time.Sleep(100 * time.Millisecond)
-			continue
-		}
-		if left, ok := link.(inheritedLink); ok {
-			links.Go(func() { s.serve(serving, s.newWorker(left.Link, pid, uid)) })
 			continue
 		}
 		if !s.quota.take(uid) {
@@ -74,35 +50,18 @@ func (s *workerServer) accept(ctx, serving context.Context, ln Workers, links *s
 		}
 		links.Go(func() {
 			defer s.quota.giveBack(uid)
-			s.serve(serving, s.newWorker(link, pid, uid))
+			s.serve(ctx, &worker{id: handoff.WorkerID(s.lastID.Add(1)), link: link, pid: pid, uid: uid})
 		})
 	}
 }
 
-func (s *workerServer) newWorker(link Link, pid int, uid uint32) *worker {
-	return &worker{id: handoff.WorkerID(s.lastID.Add(1)), link: link, pid: pid, uid: uid}
-}
-
 func (s *workerServer) serve(ctx context.Context, w *worker) {
 	defer w.link.Close()
-	if intact, ok := w.link.(intactLink); ok {
-		defer func() {
-			if ctx.Err() == nil { // or else it is for the next agent
-				_ = intact.shelf(nil)
-			}
-		}()
-	} else {
-		defer context.AfterFunc(ctx, func() { endInput(w.link) })()
-	}
+	defer context.AfterFunc(ctx, func() { w.link.Close() })()
 
 	loss := refusedLinks
 	var joined handoff.Joined
 	m, fd, err := firstMessage(w.link)
-	if m.GetKeep() != nil {
-		s.keepCopies(ctx, w, m.GetKeep(), fd)
-		return
-	}
-	defer context.AfterFunc(ctx, func() { w.link.Close() })()
 	if err == nil {
 		joined, err = s.greet(w, m.GetHello(), fd)
 	}
@@ -119,9 +78,11 @@ func (s *workerServer) serve(ctx context.Context, w *worker) {
 			s.mail.do(func(l *loop) { l.forgetWorker(left) })
 		}()
 	}
-	for r := (reader{workerServer: s, unmovable: map[uint64]bool{}}); err == nil; {
+	r := reader{workerServer: s, unmovable: map[uint64]bool{}}
+	for err == nil {
 		err = r.hearAll(w)
 	}
+	s.ops.close(r.legs...)
 	if s.mail.ctx.Err() == nil && !errors.Is(err, io.EOF) {
 		s.counters.add(loss, 1)
 		s.log.Warn("dropped a worker's link", "pid", w.pid, "uid", w.uid, "port", w.port, "error", err)
@@ -129,11 +90,9 @@ func (s *workerServer) serve(ctx context.Context, w *worker) {
 	}
 }
 
-// endInput lets what has arrived be read, since it may be the copies of a worker that has exited.
-func endInput(link Link) {
-	if real, ok := link.(linuxLink); !ok || real.conn.CloseRead() != nil {
-		link.Close()
-	}
+// Connections to the host's own addresses, such as health checks, never move. Nor do those from this host.
+func (s *workerServer) movable(f steering.Flow) bool {
+	return s.layout.Steers(f) && !s.own.has(f.Client.Addr())
 }
 
 func (l *loop) join(w *worker, joined handoff.Joined) error {
@@ -158,3 +117,5 @@ func (l *loop) forgetWorker(left handoff.Left) {
 	}
 	l.step(left)
 }
+
+func (l *loop) status() handoff.Status { return l.node.Status() }

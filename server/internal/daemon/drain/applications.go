@@ -6,39 +6,42 @@ import (
 	"time"
 
 	"github.com/tidewater/relay/server/internal/core/handoff"
+	"github.com/tidewater/relay/server/internal/core/pace"
 	"github.com/tidewater/relay/server/internal/core/placement"
 	"github.com/tidewater/relay/server/internal/core/reason"
 )
 
-// stationaryGrace is how long a drain waits for one more to end of the connections that cannot move.
+// stationaryGrace is how long a connection that cannot move has to end, before a dry run names it or a drain may evict it.
 const stationaryGrace = 3 * time.Second
 
 const (
 	remedyForNotOptedIn = "wait for them to close, or change that server to answer ErrMoving, as the adoption guide shows"
+	remedyForUnclosed   = "have that server close them, or stop it, or give them up with --evict"
+	remedyForUnaccepted = "resume that server or give it room, or stop it to give them up"
 	remedyForAbandoning = "fix that server to call Handoff; another try would ask it again, and may lose more"
 )
 
 func remedyFor(immovable reason.Reason) string {
-	if immovable.Code == reason.NotOptedIn {
+	switch immovable.Code {
+	case reason.NotOptedIn:
 		return remedyForNotOptedIn
+	case reason.Application:
+		return remedyForAbandoning
+	case reason.Busy:
+		return fmt.Sprintf("a drain fails if none is let go for %v; have that server end such requests when it hears of a drain, or hand them off", stallTimeout)
+	case reason.Closed:
+		return "have that server read it to the end and close it"
+	case reason.Socket:
+		return "wait for them to close, or have that server do without this feature"
 	}
-	return remedyForAbandoning
+	return "wait for them to close, have that server end them when it hears of a drain, or change it to hand them off, as the adoption guide shows"
 }
 
-// onlyStationary reports whether all that is left belongs to servers that have not opted in.
-func (s State) onlyStationary() bool {
-	for why := range s.Blockers {
-		if why.Code != reason.NotOptedIn {
-			return false
-		}
-	}
-	return s.Buckets == 0 && s.Stragglers > 0
-}
-
-// checkAbandoned fails once the operation has cost a client its connection.
+// checkAbandoned fails once the operation may have cost a client its connection.
 func (op *Operation) checkAbandoned(s State) error {
 	if lost := s.Abandoned.Count - op.before.Abandoned.Count; lost > 0 {
-		return fmt.Errorf("it was stopped after %d clients were cut off: %w; %s", lost, s.Abandoned.Latest, remedyForAbandoning)
+		return fmt.Errorf("it was stopped after %d connections ended when asked to move. Unless they had just finished, their clients were cut off: %w; %s",
+			lost, s.Abandoned.Latest, remedyForAbandoning)
 	}
 	return nil
 }
@@ -53,8 +56,11 @@ type trial struct {
 	waited  bool
 }
 
+// onTrial is how many handoffs may ask at once until then.
+const onTrial = 3
+
 func (t *trial) allows() bool {
-	return t.passed || t.asking == 0 || t.asking < firstWindow && !t.doubted
+	return t.passed || t.asking == 0 || t.asking < onTrial && (!t.doubted || t.waited)
 }
 
 func (t *trial) begin(b placement.Batch) { t.asking += min(b.Conns, 1) }
@@ -71,7 +77,7 @@ const silencePatience = 3 * time.Second
 // Asking for more would only add to those that it may close when it wakes.
 func (op *Operation) awaitAnswer(ctx context.Context) {
 	t := &op.trial
-	if t.passed || t.waited || t.silent < batch {
+	if t.passed || t.waited || t.silent < pace.Batch || op.deadline > 0 {
 		return
 	}
 	t.waited = true

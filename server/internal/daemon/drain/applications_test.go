@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tidewater/relay/server/internal/core/handoff"
+	"github.com/tidewater/relay/server/internal/core/pace"
 	"github.com/tidewater/relay/server/internal/core/placement"
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
@@ -52,7 +53,7 @@ func TestADrainRisksFewClientsUntilOneHasMoved(t *testing.T) {
 			g := &mistakenGateway{}
 			op := &Operation{gateway: g, isDrain: true}
 			op.logStart(slog.New(slog.DiscardHandler))
-			op.execute(t.Context(), newPlan(placement.Spread(loads, targets, grain)), flatOut(time.Now().Add(-late), drainSlack, crowded), 0)
+			op.execute(t.Context(), newPlan(placement.Spread(loads, targets, grain)), pace.FlatOut(time.Now().Add(-late), pace.DrainSlack, crowded), 0)
 			if lost := g.lost.Load(); lost == 0 || lost > crowded/3 {
 				t.Errorf("a drain that began %v late cut off %d of %d", late, lost, crowded)
 			}
@@ -89,15 +90,15 @@ func TestADrainAsksAStalledServerForNoMoreUntilItWakes(t *testing.T) {
 		loads = append(loads, steering.Load{Bucket: b, Conns: 1, Worker: 1})
 	}
 	for stall, want := range map[time.Duration][2]int64{
-		150 * time.Millisecond: {1, 2 * batch},
-		2 * time.Second:        {1, 2 * batch},
+		150 * time.Millisecond: {1, 2 * pace.Batch},
+		2 * time.Second:        {1, 2 * pace.Batch},
 		time.Hour:              {crowded, crowded}, // its buckets leave all the same
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			g, begun := &stalledGateway{wakes: time.Now().Add(stall)}, time.Now()
 			op := &Operation{gateway: g, isDrain: true}
 			op.logStart(slog.New(slog.DiscardHandler))
-			op.execute(t.Context(), newPlan(placement.Spread(loads, targets, grain)), flatOut(begun, drainSlack, crowded), 0)
+			op.execute(t.Context(), newPlan(placement.Spread(loads, targets, grain)), pace.FlatOut(begun, pace.DrainSlack, crowded), 0)
 			if asked, took := g.asked.Load(), time.Since(begun); asked < want[0] || asked > want[1] || took > min(stall, silencePatience)+time.Second {
 				t.Errorf("a server that stalled for %v was asked for %d, in %v", stall, asked, took)
 			}

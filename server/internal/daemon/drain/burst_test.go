@@ -76,7 +76,7 @@ func TestADrainThatGivesWayToABurstStillEndsInTime(t *testing.T) {
 		for b := range steering.Bucket(32) {
 			g.left[b] = true
 		}
-		op, err := New(t.Context(), g, slog.New(slog.DiscardHandler)).Drain(t.Context(), "a test", 10*time.Second, nil, false)
+		op, err := New(t.Context(), g, slog.New(slog.DiscardHandler)).Drain(t.Context(), Request{By: "a test", Within: 10 * time.Second})
 		if err != nil {
 			t.Fatal(err)
 		}

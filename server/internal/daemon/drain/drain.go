@@ -11,6 +11,8 @@ import (
 	"github.com/tidewater/relay/server/internal/core/failover"
 	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/core/handoff"
+	"github.com/tidewater/relay/server/internal/core/pace"
+	"github.com/tidewater/relay/server/internal/core/placement"
 	"github.com/tidewater/relay/server/internal/core/reason"
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
@@ -21,7 +23,8 @@ const (
 	// allowed for its handshakes: 10 s for TCP, and 15 s for the layers above.
 	stallTimeout = 35 * time.Second
 	// deathTimeout takes its place while a handoff's other party is unheard. That one may come back and
-	// need this gateway's word, until it is declared dead. This outlasts the default grace period, and the verdicts.
+	// need this gateway's word, until it is declared dead. A wiped store waits as long for one that it misses.
+	// This outlasts the default grace period, and the verdicts.
 	deathTimeout = failover.DefaultGrace + 30*time.Second
 	// deliveryTimeout is for how long it is progress that crashed workers' clients take their bytes.
 	// They choose how slowly. With a stallTimeout before and after, it comes to under five minutes.
@@ -38,8 +41,8 @@ var slowStore = reason.NoStore.Because("the store has not answered")
 func (op *Operation) drain(ctx context.Context) error {
 	g := op.gateway
 	was := g.Mode()
-	// Fail before anything has changed, if that is possible.
-	if op.before.Buckets > 0 {
+	// Fail before anything has changed, if that is possible. A deadline leaves no time to look first.
+	if op.before.Buckets > 0 && op.deadline == 0 {
 		if err := op.awaitTargets(ctx); err != nil {
 			return err
 		}
@@ -50,13 +53,16 @@ func (op *Operation) drain(ctx context.Context) error {
 		}
 	}
 
-	total := workOf(op.before.Connections, op.before.Buckets)
-	pace := flatOut(op.begun, drainSlack, total)
-	if op.within > 0 {
-		pace = spreadOver(op.begun, op.within, total)
+	total := pace.Work(op.before.Connections, op.before.Buckets)
+	pacer := pace.FlatOut(op.begun, pace.DrainSlack, total)
+	if op.deadline > 0 {
+		op.awaitOthersWarned(ctx, total)
+		pacer = pace.ToMeet(op.begun, op.deadline, total)
+	} else if op.within > 0 {
+		pacer = pace.SpreadOver(op.begun, op.within, total)
 	}
 	for {
-		if err := op.empty(ctx, pace); err != nil {
+		if err := op.empty(ctx, pacer); err != nil {
 			if errors.Is(err, errNowhere) && was == fleet.Serving {
 				// Another drain has taken our last target, and is looking for one itself.
 				err = errors.Join(err, op.setMode(ctx, fleet.Serving))
@@ -64,15 +70,15 @@ func (op *Operation) drain(ctx context.Context) error {
 			return err
 		}
 		op.enter(WaitingForFronts)
-		emptied := g.State().Status
-		if err := op.awaitFronts(ctx); err != nil {
+		emptied := g.State()
+		if err := op.awaitFronts(ctx, emptied.Awaited); err != nil {
 			return err
 		}
 		if err := op.setMode(ctx, fleet.Drained); err != nil {
 			return err
 		}
 		// Until it was marked, it could still inherit from a dead gateway.
-		if s := g.State(); s.Empty() && s.EmptySince(emptied) {
+		if s := g.State(); s.Empty() && s.EmptySince(emptied.Status) {
 			return op.checkAbandoned(s)
 		}
 		if err := op.setMode(ctx, fleet.Draining); err != nil {
@@ -82,28 +88,30 @@ func (op *Operation) drain(ctx context.Context) error {
 }
 
 // empty returns once the gateway has no bucket, straggler or handoff.
-func (op *Operation) empty(ctx context.Context, pace *pace) error {
+func (op *Operation) empty(ctx context.Context, pacer *pace.Pace) error {
 	var trouble error
 	var announced time.Time
 	watch, detour := newWatchdog(), &detour{refusers: map[steering.Bucket][]netip.Addr{}}
 	op.watch = watch
+	evictor := &evictor{}
 	for patience := 0; ; {
 		s := op.gateway.State()
-		if err := op.checkAbandoned(s); err != nil || s.Empty() {
+		if err := op.checkAbandoned(s); err != nil && op.isLastChance() && !s.Empty() {
+			op.gateway.Retry() // those that it would spare by stopping are about to be cut off
+		} else if err != nil || s.Empty() {
 			return err
 		}
 		watch.delivered(s.Deliveries)
-		if watch.await(s.Unheard > 0); watch.stalled(s.Buckets, s.Stragglers, s.Blockers[handoff.Unfinished], -s.Ended) || ctx.Err() != nil {
+		watch.await(s.Unheard+len(s.Awaited) > 0)
+		watch.patient = op.deadline > 0 || op.within > 0 && s.Buckets == 0 && s.Stragglers > 0
+		if watch.stalled(s.Buckets, s.Stragglers, s.Blockers[handoff.Unfinished], -s.Ended) || ctx.Err() != nil {
 			return fmt.Errorf("%w: %w", cmp.Or(context.Cause(ctx), errStalled), op.explain(s, trouble))
 		}
-		if op.within == 0 && watch.outstayed(s) { // a deadline is the operator's own bound
+		if op.limit() == 0 && watch.outstayed(s) {
 			return fmt.Errorf("it has waited %v for sockets that have no worker: %w", unattendedTimeout, explain(s, nil))
 		}
-		if s.onlyStationary() && watch.idle() > stationaryGrace {
-			return fmt.Errorf("%w; %s", explain(s, nil), remedyForNotOptedIn)
-		}
 		// No sooner, or a client that is asked to reconnect could come back here. No later, or a server could hear of a drain that has failed.
-		failing := s.onlyStationary() && watch.idle() > stationaryGrace-time.Second/2
+		failing := !op.goingDown.Load() && op.timeLeft() < time.Second/2
 		if s.Buckets == 0 && s.Stragglers > 0 && !failing && time.Since(announced) > time.Second {
 			announced = time.Now()
 			op.gateway.Announce()
@@ -111,34 +119,48 @@ func (op *Operation) empty(ctx context.Context, pace *pace) error {
 		loads := op.gateway.Loads()
 		if op.review(watch, s, trouble); len(loads) == 0 {
 			op.enter(WaitingForStragglers)
+			op.evict(ctx, evictor, s)
 			op.reroute(ctx, detour, s.Unwelcome, watch.idle())
 			sleep(ctx, 2*time.Millisecond)
 			continue
 		}
-		r := op.round(ctx, loads, pace, patience)
+		if op.isShortOfTime(conns(loads)) && trouble == nil {
+			loads = placement.Fullest(loads)
+		}
+		r := op.round(ctx, loads, pacer, patience)
 		if ctx.Err() != nil && trouble != nil {
 			continue // all that the last round found was the deadline
 		}
-		if errors.Is(r.trouble, errNowhere) && watch.idle() > 3*time.Second {
+		if errors.Is(r.trouble, errNowhere) && watch.idle() > 3*time.Second && !op.hopesForTarget() {
 			return r.trouble
 		}
 		trouble, patience = cmp.Or(r.trouble, trouble), r.nextPatience(ctx, patience)
 	}
 }
 
-func (op *Operation) awaitFronts(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
-	defer cancel()
-	why := reason.Stale.Because("some front may still send packets here; 'relay status' shows which")
-	if err := op.waitWhile(why, func() error { return op.gateway.AwaitFronts(ctx) }); err != nil {
-		return fmt.Errorf("it is empty, but not safe to power off: %w", err)
+// awaitFronts goes on past storeTimeout while a wiped store awaits some gateways, since no barrier passes until that is over.
+func (op *Operation) awaitFronts(ctx context.Context, awaited []string) error {
+	for begun := time.Now(); ; {
+		why := reason.Stale.Because("some front may still send packets here; 'relay status' shows which")
+		if len(awaited) > 0 {
+			why = waitingForMissing(awaited)
+		}
+		wait, cancel := context.WithTimeout(ctx, storeTimeout)
+		err := op.waitWhile(why, func() error { return op.gateway.AwaitFronts(wait) })
+		outOfTime := wait.Err() != nil
+		if cancel(); err == nil {
+			time.Sleep(lastPackets)
+			return nil
+		}
+		before := awaited // the last of them may only just have died
+		if awaited = op.gateway.State().Awaited; len(before)+len(awaited) == 0 || !outOfTime || ctx.Err() != nil || time.Since(begun) > deathTimeout {
+			return fmt.Errorf("it is empty, but not safe to power off: %w", err)
+		}
 	}
-	time.Sleep(lastPackets)
-	return nil
 }
 
 func (op *Operation) setMode(ctx context.Context, mode fleet.Mode) error {
-	wait, cancel := context.WithTimeout(ctx, storeTimeout)
+	wait, cancel := context.WithTimeout(ctx, max(storeTimeout, op.deadline))
 	defer cancel()
 	err := op.waitWhile(slowStore, func() error { return op.gateway.SetMode(wait, mode) })
 	if err != nil && ctx.Err() != nil { // the store may have had no time to answer

@@ -32,6 +32,10 @@ type Gateway interface {
 	Retry()
 	// Announce tells the servers that a drain is waiting for the connections that they keep.
 	Announce()
+	// Evict resets a straggler, and reports whether there was one.
+	Evict(steering.Flow) bool
+	// GiveUpUnclosed empties State.Unclosed.
+	GiveUpUnclosed() error
 	// Intend replaces the planned moves. They are stored once State says so.
 	Intend([]handoff.Move)
 	// Handoff runs one handoff as far as its decision.
@@ -44,13 +48,16 @@ type Gateway interface {
 	AwaitFronts(context.Context) error
 
 	Others(context.Context) ([]fleet.Gateway, error)
+	// Known is Others as this gateway last heard of them. It does not wait for the store.
+	Known() []fleet.Gateway
 	// Probe asks another gateway how loaded and how fit it is, or why it takes nothing.
 	Probe(context.Context, fleet.Gateway) (placement.Target, error)
 	// Room asks another gateway how many more connections it can take on each port.
 	Room(context.Context, fleet.Gateway) (map[uint16]int, error)
 	// PassOn asks the owner of some buckets to move them.
 	PassOn(ctx context.Context, owner netip.Addr, shares []balance.Share) error
-	Inventory() handoff.Inventory
+	// Inventories returns a way to take one. Its requests and accept queues are those that have lasted since this call.
+	Inventories(context.Context) func() Inventory
 
 	// Health says how its own workers are, and how many buckets it has. They are Well only if it is told to check.
 	Health(check bool) (_ balance.Health, buckets int)
@@ -65,20 +72,28 @@ type State struct {
 	handoff.Status
 	Blockers map[reason.Reason]int
 	Examples map[reason.Reason]handoff.Example // of each of those
-	// LeftBehind counts, by bucket, the stragglers that are a server's connections.
-	LeftBehind map[steering.Bucket]int
+	// LeftBehind counts, by bucket, the stragglers that are a server's connections, and Handshakes those that have yet to be.
+	LeftBehind, Handshakes map[steering.Bucket]int
 	// Unwelcome has, by owner, the buckets whose stragglers it keeps refusing.
 	Unwelcome map[netip.Addr]handoff.Unwelcome
 	// Connections moved and handoffs aborted since the agent started.
 	Moved, Aborted int
 	// Peers names the other parties of its unfinished handoffs, if those may be waiting for them.
 	Peers []string
+	// Awaited names the gateways that a wiped store waits for, if that wait is sure to end. No drain can end sooner.
+	Awaited []string
 	// Absent names the workers that are alive and do not answer, once nothing else is left but their stragglers.
 	Absent []string
+	// Unaccepted describes the accept queues that may hold clients of the VIPs, once nothing else is left.
+	Unaccepted []string
+	// Unclosed describes the sockets that servers on open ports still have, once nothing else at all is left.
+	Unclosed []string
 }
 
 // Empty reports whether nothing depends on the gateway but stale fronts.
-func (s State) Empty() bool { return s.Status.Empty() && len(s.Absent) == 0 }
+func (s State) Empty() bool {
+	return s.Status.Empty() && len(s.Absent)+len(s.Unaccepted)+len(s.Unclosed) == 0
+}
 
 // A Drainer runs one operation at a time. Each request says by whom it is made, for the log.
 type Drainer struct {
@@ -88,6 +103,7 @@ type Drainer struct {
 	usual   usualTraffic
 
 	drainBegun atomic.Bool // since Lend last looked
+	lastDrain  atomic.Pointer[Operation]
 
 	mu      sync.Mutex
 	current *Operation
@@ -100,23 +116,44 @@ func New(ctx context.Context, g Gateway, log *slog.Logger) *Drainer {
 	return d
 }
 
+// A Request asks for a drain.
+type Request struct {
+	By   string
+	Self netip.Addr // of the gateway
+	// Within spreads it over that time, and stops it then. Deadline only stops it then.
+	Within, Deadline time.Duration
+	To               []string // its only targets, if any
+	With             []string // the gateways that are drained together, which may have yet to say so
+	// GoingDown says that the host will go whatever comes of it, so a target that lacks some of its ports is better than none.
+	GoingDown bool
+	Evict     int // how many connections that cannot move it may end each second
+}
+
 // Drain starts emptying the gateway, or returns the drain that is under way.
-// Within paces it and is its deadline; zero means as fast as is safe. If to
-// names any gateways, they are its only targets. A host that is goingDown
-// whatever happens will use a target that lacks some of its ports, and
-// cannot keep to the pace or the targets of an earlier drain.
-func (d *Drainer) Drain(ctx context.Context, by string, within time.Duration, to []string, goingDown bool) (*Operation, error) {
+func (d *Drainer) Drain(ctx context.Context, r Request) (*Operation, error) {
 	d.drainBegun.Store(true)
-	op := &Operation{by: by, isDrain: true, within: within, to: to}
-	op.goingDown.Store(goingDown)
+	op := &Operation{by: r.By, self: r.Self, isDrain: true, within: r.Within, deadline: r.Deadline, to: r.To, with: r.With}
+	op.goingDown.Store(r.GoingDown)
 	op, begun, err := d.begin(ctx, op)
-	if err == nil && goingDown {
-		op.goingDown.Store(true)
+	if err != nil {
+		return nil, err
 	}
-	if err == nil && !begun {
-		op.log.Info("the drain was asked for again, and goes on as it was", "by", by)
+	op.goingDown.CompareAndSwap(false, r.GoingDown)
+	if !begun {
+		r.Within = 0 // it sets no pace now, and so no limit
+		op.hurried.CompareAndSwap(false, r.Deadline > 0)
+		op.log.Info("the drain was asked for again, and goes on as it was", "by", r.By)
 	}
-	return op, err
+	op.mu.Lock()
+	defer op.mu.Unlock()
+	op.evictTerms = op.evictTerms.and(r)
+	return op, nil
+}
+
+// Hurried reports whether a drain with a deadline is under way. It never waits.
+func (d *Drainer) Hurried() bool {
+	op := d.lastDrain.Load()
+	return op != nil && !op.finished() && (op.deadline > 0 || op.hurried.Load())
 }
 
 // Move starts moving about count connections to the named gateway, or to any.
@@ -132,22 +169,24 @@ func (d *Drainer) beginMove(ctx context.Context, op *Operation) (*Operation, err
 	return op, err
 }
 
-var errShutdown = errors.New("its host is shutting down, so a drain with no pace and to any gateway has taken its place; run 'relay drain' again to follow that")
+var errShutdown = errors.New("its host is shutting down, or has a deadline, so a drain with no pace and to any gateway has taken its place; run 'relay drain' again to follow that")
 
-// begin waits out a move, which is short, but returns a drain in place of op, unless that would hold up a shutdown.
+// begin waits out a move, which is short, but returns a drain in place of op, unless that would hold up a shutdown or a deadline.
 func (d *Drainer) begin(ctx context.Context, op *Operation) (_ *Operation, begun bool, _ error) {
 	for {
 		d.mu.Lock()
 		other := d.current
 		if other == nil || other.finished() {
 			d.current = op
-			op.start(d)
+			if op.start(d); op.isDrain {
+				d.lastDrain.Store(op)
+			}
 			d.mu.Unlock()
 			return op, true, nil
 		}
 		d.mu.Unlock()
 		switch {
-		case other.isDrain && op.goingDown.Load() && (other.within > 0 || len(other.to) > 0):
+		case other.isDrain && (op.goingDown.Load() || op.deadline > 0) && (other.within > 0 || len(other.to) > 0 && len(op.to) == 0):
 			other.cancel(errShutdown)
 		case other.isDrain:
 			return other, false, nil

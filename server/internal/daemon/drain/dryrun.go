@@ -9,6 +9,8 @@ import (
 
 	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/core/handoff"
+	"github.com/tidewater/relay/server/internal/core/reason"
+	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
 // frontsPatience is time enough for a front that has just failed to be missed.
@@ -21,6 +23,15 @@ type DryRunReport struct {
 	Blockers             []Blocker
 }
 
+// An Inventory is what a drain would meet on its own gateway.
+type Inventory struct {
+	handoff.Inventory
+	Absent, Unaccepted, Unclosed []string // as in State
+	OpenPorts                    []uint16 // whose servers do not use Relay
+	Fence                        error    // why the gate cannot fence, if so
+	Unknown                      error    // why the kernel's sockets could not be examined, if so
+}
+
 // A Blocker is one reason why a drain would not finish.
 type Blocker struct{ What, Remedy string }
 
@@ -28,12 +39,16 @@ func (f *DryRunReport) block(remedy, format string, args ...any) {
 	f.Blockers = append(f.Blockers, Blocker{fmt.Sprintf(format, args...), remedy})
 }
 
-// DryRun lists everything that is known to stand in the way of a drain. It
-// disturbs no connection, so it cannot foresee an application's refusal.
+// DryRun lists everything that is known to stand in the way of a drain. No connection
+// has a state until it is handed off, so it cannot foresee that one will be refused.
 func (d *Drainer) DryRun(ctx context.Context, to []string) DryRunReport {
-	op, s, inventory := &Operation{gateway: d.gateway, to: to}, d.gateway.State(), d.gateway.Inventory()
+	op, inventory, s := &Operation{gateway: d.gateway, to: to}, watch(ctx, d.gateway.Inventories(ctx)), d.gateway.State()
 	f := DryRunReport{Connections: s.Connections, Buckets: s.Buckets}
 	f.checkConnections(inventory)
+	f.checkHost(inventory)
+	if s.Unheard > 0 {
+		f.block(waitingForPeers(s).Text, "%d handoffs are waiting for a gateway that is unheard", s.Unheard)
+	}
 
 	others, err := d.gateway.Others(ctx)
 	if err != nil {
@@ -41,7 +56,7 @@ func (d *Drainer) DryRun(ctx context.Context, to []string) DryRunReport {
 		return f
 	}
 	if s.Buckets > 0 {
-		f.checkTargets(ctx, op, others, inventory)
+		f.checkTargets(ctx, op, others, inventory.Inventory)
 	}
 	ctx, cancel := context.WithTimeout(ctx, frontsPatience)
 	defer cancel()
@@ -51,15 +66,77 @@ func (d *Drainer) DryRun(ctx context.Context, to []string) DryRunReport {
 	return f
 }
 
-func (f *DryRunReport) checkConnections(inv handoff.Inventory) {
-	if inv.Unattended > 0 {
-		f.block("wait for them to close, or for their workers to link to the agent again", "no worker answers for %d sockets", inv.Unattended)
+// longestDryRun ends the watch over requests that go on ending, one after another.
+const longestDryRun = 2 * time.Minute
+
+// watch returns what has been in the way all along, since on a busy gateway something always is for a moment.
+// It gives requests as long as a drain would, unless something else is in the way too.
+func watch(ctx context.Context, look func() Inventory) Inventory {
+	var lasting map[steering.Flow]handoff.Obstacle
+	for begun, requests := time.Now(), newWatchdog(); ; sleep(ctx, 200*time.Millisecond) {
+		inv, long := look(), 0
+		for flow, o := range inv.Obstacles {
+			if _, was := lasting[flow]; !was && lasting != nil {
+				delete(inv.Obstacles, flow)
+			} else if o.Why.Code == reason.Busy && !o.Tried {
+				long++
+			}
+		}
+		if len(inv.Absent) == 0 { // or it has yet to name its own
+			lasting = inv.Obstacles
+		}
+		patience := longestDryRun
+		if len(inv.Obstacles)+len(inv.Absent)+len(inv.Unaccepted)+len(inv.Unclosed) > long {
+			patience = stationaryGrace
+		} else if long == 0 || requests.stalled(long) {
+			return inv
+		}
+		if time.Since(begun) > patience || ctx.Err() != nil {
+			return inv
+		}
 	}
-	for _, why := range sorted(inv.Immovable) {
-		f.block(remedyFor(why), "%d connections cannot move: %s", inv.Immovable[why], why)
+}
+
+func (f *DryRunReport) checkHost(inv Inventory) {
+	for _, worker := range inv.Absent {
+		f.block("resume it, or end it", "worker %s does not answer the agent", worker)
 	}
-	for _, why := range sorted(inv.Stuck) {
-		f.block("put that right, or have the application close them", "%d connections did not move last time: %s", inv.Stuck[why], why)
+	for _, queue := range inv.Unaccepted {
+		f.block(remedyForUnaccepted, "%s", queue)
+	}
+	for _, sockets := range inv.Unclosed {
+		f.block(remedyForUnclosed, "%s", sockets)
+	}
+	if inv.Fence != nil {
+		f.block("run 'relay doctor' on the gateway", "its gate cannot fence: %v", inv.Fence)
+	}
+	if inv.Unknown != nil {
+		f.block("try again", "its sockets could not be examined: %v", inv.Unknown)
+	}
+}
+
+func (f *DryRunReport) checkConnections(inv Inventory) {
+	unattended, immovable, stuck := map[uint16]int{}, map[reason.Reason]int{}, map[reason.Reason]int{}
+	for flow, o := range inv.Obstacles {
+		switch {
+		case o.Why == handoff.Unattended:
+			unattended[flow.Service.Port()]++
+			f.Connections++
+		case o.Tried:
+			stuck[o.Why]++
+		default:
+			immovable[o.Why]++
+		}
+	}
+	for _, port := range slices.Sorted(maps.Keys(unattended)) {
+		f.block("they cannot move; wait for them to close, or for their worker to link to the agent again, or stop the server if that is an open port",
+			"no worker answers for %d sockets on port %d", unattended[port], port)
+	}
+	for _, why := range sorted(immovable) {
+		f.block(remedyFor(why), "%d connections cannot move: %s", immovable[why], why)
+	}
+	for _, why := range sorted(stuck) {
+		f.block("put that right, or have the application close them", "%d connections did not move last time: %s", stuck[why], why)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tidewater/relay/server/internal/core/reason"
+	"github.com/tidewater/relay/server/internal/kernel/tick"
 )
 
 // A move takes the processors that clients' messages need, so in a burst nothing moves
@@ -56,7 +57,7 @@ type usualTraffic struct {
 
 func (u *usualTraffic) follow(ctx context.Context, g Gateway) {
 	last := reading{g.Traffic(), time.Now()}
-	for sleep(ctx, time.Second); ctx.Err() == nil; sleep(ctx, time.Second) {
+	for tick.Wait(ctx, time.Second) {
 		now := reading{g.Traffic(), time.Now()}
 		u.add(last, now)
 		last = now

@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/core/placement"
 	"github.com/tidewater/relay/server/internal/core/steering"
+	"github.com/tidewater/relay/server/internal/kernel/tick"
 )
 
 const healthInterval = 500 * time.Millisecond
@@ -22,8 +23,8 @@ type Notebook interface {
 // Lend gives the gateway's buckets away while it has no worker, and takes them back afterwards, until ctx ends.
 func (d *Drainer) Lend(ctx context.Context, self steering.Peer, notes Notebook) {
 	var lender balance.Lender
-	hadWorker := true
-	for begun := time.Now(); ctx.Err() == nil; sleep(ctx, healthInterval) {
+	was := balance.Well
+	for begun := time.Now(); ctx.Err() == nil; tick.Wait(ctx, healthInterval) {
 		mode := d.gateway.Mode()
 		if mode == "" {
 			continue // it has yet to join
@@ -37,14 +38,16 @@ func (d *Drainer) Lend(ctx context.Context, self steering.Peer, notes Notebook) 
 		lent := notes.Lent()
 		health, buckets := d.gateway.Health(len(lent) > 0)
 		step := lender.Step(time.Since(begun), health, buckets > 0, len(lent) > 0)
-		if health == balance.NoWorker && hadWorker && buckets > 0 {
+		if health.Deserted() && health != was && buckets > 0 { // a worker can come and go between two looks
 			d.delayRefusals(ctx)
 		}
-		hadWorker = health != balance.NoWorker
+		was = health
 		switch step {
 		case balance.Wait:
 		case balance.Lend:
-			d.lend(ctx, notes)
+			if !d.lend(ctx, notes) {
+				lender.FoundNone(time.Since(begun), len(d.gateway.Known()))
+			}
 		case balance.Reclaim:
 			if away := d.reclaim(ctx, self, lent); ctx.Err() == nil { // an agent that is stopping sees no buckets
 				notes.SetLent(away)
@@ -57,12 +60,12 @@ func (d *Drainer) Lend(ctx context.Context, self steering.Peer, notes Notebook) 
 
 // delayRefusals keeps new clients waiting only if they have something to wait for. A service that is down everywhere refuses them.
 func (d *Drainer) delayRefusals(ctx context.Context) {
-	until := time.Now().Add(balance.LentWithin)
-	if len(d.borrowers(ctx)) == 0 {
-		return
+	err := d.gateway.DelayRefusals(balance.LentWithin) // first, since the search may outlast the gate's own delay
+	if err == nil && len(d.borrowers(ctx)) == 0 {
+		err = d.gateway.DelayRefusals(0)
 	}
-	if err := d.gateway.DelayRefusals(time.Until(until)); err != nil {
-		d.log.Warn("new clients will be refused until another gateway has the buckets", "error", err)
+	if err != nil {
+		d.log.Warn("cannot set how long new clients wait for another gateway", "error", err)
 	}
 }
 
@@ -76,11 +79,11 @@ func (d *Drainer) borrowers(ctx context.Context) []placement.Target {
 	return slices.DeleteFunc(found.targets, func(t placement.Target) bool { return t.Trouble.Given() })
 }
 
-// lend notes the buckets before it tries to give them away.
-func (d *Drainer) lend(ctx context.Context, notes Notebook) {
+// lend notes the buckets before it tries to give them away. It reports whether it found a borrower.
+func (d *Drainer) lend(ctx context.Context, notes Notebook) bool {
 	well := d.borrowers(ctx)
 	if len(well) == 0 {
-		return
+		return false
 	}
 	var shares []balance.Share
 	lent := notes.Lent()
@@ -94,6 +97,7 @@ func (d *Drainer) lend(ctx context.Context, notes Notebook) {
 		defer cancel()
 		_, _ = d.ShedIfIdle(ctx, "the agent, which has no worker", shares) // it logs any failure
 	}
+	return true
 }
 
 // reclaim returns the buckets that are still away.

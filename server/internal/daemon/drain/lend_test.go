@@ -25,9 +25,10 @@ func (*workerlessGateway) Health(bool) (balance.Health, int) { return balance.No
 func (*workerlessGateway) Lent() []steering.Bucket           { return nil }
 func (*workerlessGateway) SetLent([]steering.Bucket)         {}
 func (*workerlessGateway) Loads() []steering.Load            { return nil }
+func (*workerlessGateway) Known() []fleet.Gateway            { return nil }
 
 func (g *workerlessGateway) DelayRefusals(d time.Duration) error {
-	g.delayed += d
+	g.delayed = d
 	return nil
 }
 
@@ -49,4 +50,29 @@ func TestNewClientsWaitOnlyWhileAnotherGatewayMayTakeThem(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A briefWorker starts when the others do, and crashes before the agent's next look.
+type briefWorker struct {
+	workerlessGateway
+	looks int
+}
+
+func (g *briefWorker) Health(bool) (balance.Health, int) {
+	if g.looks++; g.looks == 1 {
+		return balance.NoWorker, 1
+	}
+	g.alone = true
+	return balance.Lost, 1
+}
+
+func TestNewClientsWaitThoughTheWorkerCrashedBeforeItWasSeen(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := &briefWorker{}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		if (&Drainer{gateway: g}).Lend(ctx, steering.Peer{}, g); g.delayed != balance.LentWithin {
+			t.Errorf("they wait for %v", g.delayed)
+		}
+	})
 }

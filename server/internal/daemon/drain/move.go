@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tidewater/relay/server/internal/core/pace"
 	"github.com/tidewater/relay/server/internal/core/placement"
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
@@ -20,7 +21,7 @@ func (op *Operation) move(ctx context.Context) error {
 	var trouble error
 	watch := newWatchdog()
 	op.watch = watch
-	wanted, pace := op.count, toRelieve(op.begun, op.count)
+	wanted, pacer := op.count, pace.ToRelieve(op.begun, op.count)
 	for patience := 0; wanted > 0; {
 		s := op.gateway.State()
 		if err := op.checkAbandoned(s); err != nil {
@@ -44,7 +45,7 @@ func (op *Operation) move(ctx context.Context) error {
 		if len(picked) == 0 && !short {
 			break // it has no more
 		}
-		r := op.round(ctx, picked, pace, patience)
+		r := op.round(ctx, picked, pacer, patience)
 		if r.conns == conns(picked) && !short {
 			wanted = 0 // as near as whole buckets allow
 		}
@@ -83,9 +84,11 @@ func (op *Operation) settle(ctx context.Context) error {
 }
 
 func (op *Operation) countLeftBehind(s State) (left int) {
+	handshakes := 0
 	for _, b := range op.sent {
-		left += s.LeftBehind[b]
+		left, handshakes = left+s.LeftBehind[b], handshakes+s.Handshakes[b]
 	}
+	op.handshakes.Store(int64(handshakes))
 	op.leftBehind.Store(int64(left))
 	return left
 }

@@ -1,8 +1,10 @@
 package drain
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,9 +19,13 @@ type Operation struct {
 	gateway Gateway
 	by      string // who asked
 	isDrain bool
-	within  time.Duration // a drain's
-	count   int           // a move's
-	to      []string      // the only targets, if any
+	count   int      // a move's
+	to      []string // the only targets, if any
+
+	// A drain's, as in its Request.
+	self             netip.Addr
+	within, deadline time.Duration
+	with             []string
 
 	chosen    map[steering.Bucket]steering.Peer // a move's buckets and their targets, if they were chosen for it
 	automatic bool                              // nobody asked for it
@@ -31,17 +37,22 @@ type Operation struct {
 	story
 
 	goingDown atomic.Bool // the host is, whatever comes of this drain
+	hurried   atomic.Bool // a later request has a deadline
+	evicted   atomic.Int64
 	bursting  atomic.Bool
 	record    placement.Record // only its own goroutine writes this, and never during a probe
 
 	watch      *watchdog         // only its own goroutine writes this
+	foundNone  bool              // at its last look for targets; only its own goroutine uses this
 	trial      trial             // only its own goroutine uses this
 	sent       []steering.Bucket // those that it has committed; only its own goroutine uses this
 	leftBehind atomic.Int64      // their connections that are still here, once all have gone
+	handshakes atomic.Int64      // likewise
 
-	mu    sync.Mutex
-	final *Progress
-	err   error
+	mu         sync.Mutex
+	evictTerms evictTerms
+	final      *Progress
+	err        error
 }
 
 // A Phase is what an Operation is doing.
@@ -63,6 +74,8 @@ type Progress struct {
 	Moved      int // connections
 	Remaining  int // connections
 	Ended      int // connections that stayed behind, and ended here
+	Evicted    int // connections that it ended
+	Handshakes int // that a move left unfinished, and that follow their buckets if they finish
 	Aborted    int // handoffs
 	Elapsed    time.Duration
 	WaitingFor []reason.Reason // what holds it up just now
@@ -83,8 +96,8 @@ func (op *Operation) start(d *Drainer) {
 	go func() {
 		defer cancel(nil)
 		err := op.run(ctx)
-		if err == nil {
-			err = context.Cause(d.ctx) // what a stopping agent says proves nothing
+		if d.ctx.Err() != nil {
+			err = ErrStopping // what a stopping agent says proves nothing
 		}
 		op.gateway.Intend(nil)
 		if err == nil {
@@ -106,13 +119,16 @@ func (op *Operation) run(ctx context.Context) error {
 	if !op.isDrain {
 		return op.move(ctx)
 	}
-	if op.within > 0 {
+	if limit := op.limit(); limit > 0 {
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeoutCause(ctx, op.within, fmt.Errorf("it was not done within %v", op.within))
+		ctx, cancel = context.WithTimeoutCause(ctx, limit, fmt.Errorf("it was not done within %v", limit.Round(time.Millisecond)))
 		defer cancel()
 	}
 	return op.drain(ctx)
 }
+
+// limit is how long a drain may take, or zero.
+func (op *Operation) limit() time.Duration { return cmp.Or(op.deadline, op.within) }
 
 // Done is closed when the operation has ended.
 func (op *Operation) Done() <-chan struct{} { return op.done }
@@ -142,7 +158,8 @@ func (op *Operation) Progress() Progress {
 	}
 	s := op.gateway.State()
 	p := op.soFar()
-	p.Ended = s.Ended - op.before.Ended
+	p.Evicted = int(op.evicted.Load())
+	p.Ended, p.Handshakes = max(s.Ended-op.before.Ended-p.Evicted, 0), int(op.handshakes.Load())
 	p.Moved, p.Aborted, p.Elapsed = s.Moved-op.before.Moved, s.Aborted-op.before.Aborted, time.Since(op.begun)
 	switch {
 	case op.isDrain:

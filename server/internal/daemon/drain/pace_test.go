@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater/relay/server/internal/core/pace"
 	"github.com/tidewater/relay/server/internal/core/placement"
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
@@ -39,12 +40,12 @@ func play(within time.Duration, total int, bursting func(at time.Duration) bool)
 	for left := total; left > 0; left -= 60 {
 		loads = append(loads, steering.Load{Bucket: steering.Bucket(len(loads)), Conns: min(left, 60)})
 	}
-	plan, pace := newPlan(placement.Spread(loads, targets, grain)), flatOut(epoch, drainSlack, total)
+	plan, pacer := newPlan(placement.Spread(loads, targets, grain)), pace.FlatOut(epoch, pace.DrainSlack, total)
 	if within > 0 {
-		pace = spreadOver(epoch, within, workOf(total, len(loads)))
+		pacer = pace.SpreadOver(epoch, within, pace.Work(total, len(loads)))
 	}
 	for at := time.Duration(0); plan.remains(); at += time.Millisecond {
-		if b, rest, _ := choose(epoch.Add(at), plan, pace, bursting(at)); rest == 0 {
+		if b, rest, _ := choose(epoch.Add(at), plan, pacer, bursting(at)); rest == 0 {
 			all = append(all, start{at, b})
 		}
 	}
@@ -79,7 +80,7 @@ func TestHostsThatStayBusyAreStillDrainedIn30Seconds(t *testing.T) {
 		t.Errorf("the last handoff started after %v", all.last())
 	}
 	for at := time.Duration(0); at < all.last(); at += time.Second {
-		if moved := all.moved(at, at+time.Second); moved > steadyRate*11/10 {
+		if moved := all.moved(at, at+time.Second); moved > pace.SteadyRate*11/10 {
 			t.Errorf("%d moved in the second from %v", moved, at)
 		}
 	}
@@ -110,20 +111,6 @@ func TestAShortDrainLeavesTimeToFindThatAFrontIsDead(t *testing.T) {
 	}
 }
 
-func TestFewerAreFrozenAtOnceWhileFreezesAreLong(t *testing.T) {
-	p, now := flatOut(epoch, time.Hour, 1e9), epoch
-	after := func(frozen time.Duration) int {
-		for range 200 {
-			now = now.Add(frozen)
-			p.end(now, 1, frozen, true)
-		}
-		return p.atOnce(now)
-	}
-	if quick, slow, again := after(time.Millisecond), after(3*freezeBudget), after(time.Millisecond); quick != mostAtOnce || slow != 1 || again != mostAtOnce {
-		t.Errorf("%d ran at once, then %d, and then %d", quick, slow, again)
-	}
-}
-
 func TestASlowDrainOfFewConnectionsMovesSomeEarly(t *testing.T) {
 	const within, conns = 5 * time.Minute, 100
 	loads := make([]steering.Load, 1365)
@@ -132,10 +119,10 @@ func TestASlowDrainOfFewConnectionsMovesSomeEarly(t *testing.T) {
 			loads[i].Conns, loads[i].Worker = 1, 1
 		}
 	}
-	plan, pace := newPlan(placement.Spread(loads, targets[:1], grain)), spreadOver(epoch, within, workOf(conns, len(loads)))
+	plan, pacer := newPlan(placement.Spread(loads, targets[:1], grain)), pace.SpreadOver(epoch, within, pace.Work(conns, len(loads)))
 	var all starts
 	for at := time.Duration(0); plan.remains(); at += 10 * time.Millisecond {
-		if b, rest, _ := choose(epoch.Add(at), plan, pace, false); rest == 0 {
+		if b, rest, _ := choose(epoch.Add(at), plan, pacer, false); rest == 0 {
 			all = append(all, start{at, b})
 		}
 	}

@@ -1,11 +1,15 @@
 package drain
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tidewater/relay/server/internal/core/placement"
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
+
+// grain is the weight of the pieces from which handoffs are put together.
+const grain = 16
 
 // A plan is the batches that a round has yet to try, by target.
 type plan struct{ shares []*share }
@@ -13,6 +17,7 @@ type plan struct{ shares []*share }
 type share struct {
 	target   steering.Peer
 	batches  []placement.Batch
+	running  int
 	failures int  // in a row
 	took     bool // some connections
 }
@@ -38,10 +43,14 @@ func (p *plan) share(target steering.Peer) *share {
 	return s
 }
 
-// next returns the share with the most still to come.
+// next returns the share with the fewest handoffs under way, and then the most still
+// to come. So a target that is slow or dead holds no more than its part of the window.
 func (p *plan) next() (next *share) {
 	for _, s := range p.shares {
-		if len(s.batches) > 0 && s.failures < maxFailures && (next == nil || len(s.batches) > len(next.batches)) {
+		if len(s.batches) == 0 || s.failures >= maxFailures {
+			continue
+		}
+		if next == nil || cmp.Or(next.running-s.running, len(s.batches)-len(next.batches)) > 0 {
 			next = s
 		}
 	}
@@ -77,9 +86,3 @@ func (p *plan) report(target steering.Peer, committed bool) {
 		s.failures, s.took = 0, true
 	}
 }
-
-// work is what a batch costs the hosts, in connections. An empty bucket is
-// nearly free, but a paced drain must still take its time over them.
-func work(b placement.Batch) int { return workOf(b.Conns, len(b.Buckets)) }
-
-func workOf(conns, buckets int) int { return conns + (buckets+7)/8 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tidewater/relay/server/internal/core/pace"
 	"github.com/tidewater/relay/server/internal/core/placement"
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
@@ -31,7 +32,7 @@ func TestAFloodMakesHandoffsSmaller(t *testing.T) {
 	for i := range loads {
 		loads[i] = steering.Load{Bucket: steering.Bucket(i), Strays: each}
 	}
-	joined, _ := newPlan(placement.Spread(loads, []placement.Target{{}}, grain)).next().join(batch)
+	joined, _ := newPlan(placement.Spread(loads, []placement.Target{{}}, grain)).next().join(pace.Batch)
 	if routes := len(joined.Buckets) * each; routes > 1500 {
 		t.Errorf("one handoff has %d routes to write", routes)
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tidewater/relay/server/internal/core/handoff"
+	"github.com/tidewater/relay/server/internal/core/pace"
 	"github.com/tidewater/relay/server/internal/core/placement"
 	"github.com/tidewater/relay/server/internal/core/reason"
 	"github.com/tidewater/relay/server/internal/core/steering"
@@ -24,21 +25,21 @@ type result struct {
 }
 
 // round plans a move for each of loads, stores the plan, and tries each once.
-func (op *Operation) round(ctx context.Context, loads []steering.Load, pace *pace, patience int) result {
+func (op *Operation) round(ctx context.Context, loads []steering.Load, pacer *pace.Pace, patience int) result {
 	targets, err := op.targets(ctx)
 	if err != nil {
 		return result{trouble: err}
 	}
-	return op.attempt(ctx, placement.Spread(loads, targets, grain), pace, patience)
+	return op.attempt(ctx, placement.Spread(loads, targets, grain), pacer, patience)
 }
 
-func (op *Operation) attempt(ctx context.Context, batches []placement.Batch, pace *pace, patience int) result {
+func (op *Operation) attempt(ctx context.Context, batches []placement.Batch, pacer *pace.Pace, patience int) result {
 	if err := op.intend(ctx, batches); err != nil {
 		return result{trouble: err}
 	}
 	op.enter(Moving)
 	plan := newPlan(batches)
-	r := op.execute(ctx, plan, pace, patience)
+	r := op.execute(ctx, plan, pacer, patience)
 	for _, s := range plan.shares {
 		op.record.Note(s.target, s.failed())
 	}
@@ -46,7 +47,7 @@ func (op *Operation) attempt(ctx context.Context, batches []placement.Batch, pac
 }
 
 // execute owns plan and pace. The handoffs that it starts answer on a channel.
-func (op *Operation) execute(ctx context.Context, plan *plan, pace *pace, patience int) (r result) {
+func (op *Operation) execute(ctx context.Context, plan *plan, pacer *pace.Pace, patience int) (r result) {
 	type outcome struct {
 		placement.Batch
 		handoff.Decided
@@ -58,9 +59,9 @@ func (op *Operation) execute(ctx context.Context, plan *plan, pace *pace, patien
 		var stop <-chan struct{}
 		if more := ctx.Err() == nil && plan.remains(); !more && running == 0 {
 			return r
-		} else if more && running < pace.atOnce(time.Now()) && op.trial.allows() {
+		} else if more && pacer.HasRoom(time.Now()) && op.trial.allows() {
 			now := time.Now()
-			b, rest, why := choose(now, plan, pace, op.bursting.Load())
+			b, rest, why := choose(now, plan, pacer, op.bursting.Load() && !op.hurried.Load())
 			if rest == 0 {
 				running, gaveWayAt = running+1, time.Time{}
 				op.trial.begin(b)
@@ -78,6 +79,7 @@ func (op *Operation) execute(ctx context.Context, plan *plan, pace *pace, patien
 		case <-stop:
 		case o := <-done:
 			running--
+			plan.share(o.Batch.Target).running--
 			op.trial.end(o.Batch, o.Decided)
 			committed := r.add(o.Batch, o.Decided)
 			if committed && !op.isDrain {
@@ -86,7 +88,7 @@ func (op *Operation) execute(ctx context.Context, plan *plan, pace *pace, patien
 			if !committed || o.Conns > 0 { // a target that can take no connection may still take empty buckets
 				plan.report(o.Batch.Target, committed)
 			}
-			pace.end(time.Now(), work(o.Batch), o.Frozen, committed)
+			pacer.End(time.Now(), o.Batch, o.Decided)
 			op.awaitAnswer(ctx)
 		}
 	}
@@ -96,17 +98,18 @@ func (op *Operation) execute(ctx context.Context, plan *plan, pace *pace, patien
 const lookAgain = 4 * time.Millisecond
 
 // choose takes the next handoff from the plan, or else says how long to rest, and why if it is giving way.
-func choose(now time.Time, plan *plan, pace *pace, bursting bool) (b placement.Batch, rest time.Duration, why []obstacle) {
-	if bursting && !pace.late(now) {
+func choose(now time.Time, plan *plan, pacer *pace.Pace, bursting bool) (b placement.Batch, rest time.Duration, why []obstacle) {
+	if bursting && !pacer.Late(now) {
 		return b, lookAgain, []obstacle{{why: inABurst}}
 	}
 	next := plan.next()
-	b, pieces := next.join(pace.size(now))
-	if rest = pace.due(work(b)).Sub(now); rest > 0 {
+	b, pieces := next.join(pacer.Size(now, next.batches[0]))
+	if rest = pacer.Due(b).Sub(now); rest > 0 {
 		return b, rest, nil
 	}
 	next.take(pieces)
-	pace.begin(now, work(b))
+	next.running++
+	pacer.Begin(now, b)
 	return b, 0, nil
 }
 

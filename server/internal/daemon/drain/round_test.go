@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/core/handoff"
+	"github.com/tidewater/relay/server/internal/core/pace"
 	"github.com/tidewater/relay/server/internal/core/placement"
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
@@ -50,7 +51,7 @@ func TestADrainWaitsForASlowStoreAsLongAsForAnythingElse(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			op, begun := &Operation{gateway: &planningGateway{takes: takes}, isDrain: true, record: placement.Record{}}, time.Now()
 			op.logStart(slog.New(slog.DiscardHandler))
-			err := op.empty(t.Context(), flatOut(begun, 0, 1))
+			err := op.empty(t.Context(), pace.FlatOut(begun, 0, 1))
 			if took := time.Since(begun); (err == nil) != succeeds || took > stallTimeout+time.Second || err != nil && !strings.Contains(err.Error(), slowPlan.Text) {
 				t.Errorf("with a store that takes %v, it ended after %v: %v", takes, took, err)
 			}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidewater/relay/server/internal/core/balance"
 	"github.com/tidewater/relay/server/internal/core/fleet"
+	"github.com/tidewater/relay/server/internal/core/pace"
 	"github.com/tidewater/relay/server/internal/core/placement"
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
@@ -51,9 +52,9 @@ func newShed(by string, shares []balance.Share) *Operation {
 
 func (op *Operation) shed(ctx context.Context) error {
 	var trouble error
-	watch, pace := newWatchdog(), flatOut(op.begun, moveSlack, op.count)
+	watch, pacer := newWatchdog(), pace.FlatOut(op.begun, pace.MoveSlack, op.count)
 	if op.watch = watch; op.automatic {
-		pace = flatOut(op.begun, 0, op.count) // the balancer has seen already that this is no burst
+		pacer = pace.FlatOut(op.begun, 0, op.count) // the balancer has seen already that this is no burst
 	}
 	for patience, left := 0, len(op.chosen); left > 0; {
 		if err := op.checkAbandoned(op.gateway.State()); err != nil {
@@ -71,7 +72,7 @@ func (op *Operation) shed(ctx context.Context) error {
 			sleep(ctx, 2*time.Millisecond)
 			continue
 		}
-		r := op.attemptChosen(ctx, batches, pace, patience)
+		r := op.attemptChosen(ctx, batches, pacer, patience)
 		left -= r.buckets
 		if r.buckets == 0 && ctx.Err() == nil {
 			if err := op.checkChosen(ctx, batches); err != nil {
@@ -84,13 +85,13 @@ func (op *Operation) shed(ctx context.Context) error {
 }
 
 // attemptChosen takes an automatic move's targets as they are, since whoever chose them has asked them.
-func (op *Operation) attemptChosen(ctx context.Context, batches []placement.Batch, pace *pace, patience int) (r result) {
+func (op *Operation) attemptChosen(ctx context.Context, batches []placement.Batch, pacer *pace.Pace, patience int) (r result) {
 	var lacks error
 	if !op.automatic {
 		batches, lacks = op.withoutPartial(ctx, batches)
 	}
 	if len(batches) > 0 {
-		r = op.attempt(ctx, batches, pace, patience)
+		r = op.attempt(ctx, batches, pacer, patience)
 	}
 	r.trouble = cmp.Or(lacks, r.trouble)
 	return r

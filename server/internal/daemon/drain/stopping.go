@@ -2,8 +2,12 @@ package drain
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 )
+
+// ErrStopping ends an operation whose agent is stopping. The next agent may be asked again.
+var ErrStopping = errors.New("the agent is stopping")
 
 // A stoppable keeps its Gateway's last State. An agent that is stopping answers
 // every question with zero, which would read as an empty gateway.

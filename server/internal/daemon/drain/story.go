@@ -55,6 +55,9 @@ func (op *Operation) logStart(log *slog.Logger) {
 	if op.within > 0 {
 		attrs = append(attrs, "within", op.within)
 	}
+	if op.deadline > 0 {
+		attrs = append(attrs, "deadline", op.deadline)
+	}
 	if len(op.to) > 0 {
 		attrs = append(attrs, "to", strings.Join(op.to, ","))
 	}
@@ -63,7 +66,7 @@ func (op *Operation) logStart(log *slog.Logger) {
 }
 
 func (s *story) logEnd(p Progress, err error) {
-	log := s.log.With("moved", p.Moved, "remaining", p.Remaining, "aborted", p.Aborted, "ended", p.Ended, "took", p.Elapsed)
+	log := s.log.With("moved", p.Moved, "remaining", p.Remaining, "aborted", p.Aborted, "ended", p.Ended, "evicted", p.Evicted, "took", p.Elapsed)
 	if err != nil {
 		log.Warn("the "+s.kind+" failed", "error", err)
 	} else {

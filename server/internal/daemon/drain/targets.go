@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"strings"
 	"sync"
@@ -17,8 +18,6 @@ import (
 )
 
 const (
-	// maxTargets is how many gateways share one round.
-	maxTargets = 16
 	// probePatience is how long a peer has that is busy, restarting, or between two members of the store.
 	probePatience = 6 * time.Second
 	// checkPatience outlasts the time that a peer's worker has to answer a poll.
@@ -53,6 +52,7 @@ func (op *Operation) targets(ctx context.Context) ([]placement.Target, error) {
 		return nil, err
 	}
 	best, rest := op.record.Choose(found.targets)
+	op.foundNone = len(best) == 0
 	for _, t := range rest {
 		found.unfit = append(found.unfit, about(found.gateway(t), t.Objection()))
 	}
@@ -72,6 +72,9 @@ type survey struct {
 }
 
 func (op *Operation) survey(ctx context.Context) (s survey, err error) {
+	if op.deadline > 0 && !op.foundNone {
+		return op.ask(ctx, op.gateway.Known()), nil
+	}
 	var others []fleet.Gateway
 	if err := op.waitWhile(slowStore, func() (err error) { others, err = op.gateway.Others(ctx); return err }); err != nil {
 		return s, err
@@ -81,21 +84,62 @@ func (op *Operation) survey(ctx context.Context) (s survey, err error) {
 
 func (op *Operation) ask(ctx context.Context, others []fleet.Gateway) (s survey) {
 	s.candidates, s.notServing = op.candidates(others)
+	sharers := op.narrow(&s, others)
 	s.targets, s.unfit = op.probe(ctx, s.candidates)
+	for i, t := range s.targets {
+		s.targets[i].Sharers = sharers[t.Peer.Addr]
+	}
 	s.partial = op.dropPartial(&s)
 	return s
+}
+
+// narrow leaves a few candidates, and says how many sources will use each. Drains share the fleet out
+// among themselves. A move, and a drain whose share has let it down, takes some at random.
+func (op *Operation) narrow(s *survey, others []fleet.Gateway) (sharers map[netip.Addr]int) {
+	failed := func(g fleet.Gateway) bool { return op.record[g.Peer] > 0 } // one that was warned since is no candidate
+	if !op.isDrain || len(op.to) > 0 || op.foundNone || slices.ContainsFunc(s.candidates, failed) {
+		s.candidates = s.candidates[:min(len(s.candidates), placement.MaxTargets)]
+		return nil
+	}
+	var addrs []netip.Addr
+	for _, g := range s.candidates {
+		addrs = append(addrs, g.Addr)
+	}
+	sharers = placement.Share(op.self, op.sources(others), addrs)
+	s.candidates = slices.DeleteFunc(s.candidates, func(g fleet.Gateway) bool { return sharers[g.Addr] == 0 })
+	return sharers
+}
+
+// sources returns the gateways that are being drained, this one included.
+func (op *Operation) sources(others []fleet.Gateway) []netip.Addr {
+	sources := []netip.Addr{op.self}
+	for _, g := range others {
+		if !g.Down() && (g.Mode == fleet.Draining || g.Mode == fleet.Serving && slices.Contains(op.with, g.Name)) {
+			sources = append(sources, g.Addr)
+		}
+	}
+	return sources
 }
 
 func (s survey) gateway(t placement.Target) fleet.Gateway {
 	return s.candidates[slices.IndexFunc(s.candidates, func(g fleet.Gateway) bool { return g.Peer == t.Peer })]
 }
 
+// mayUse goes by the targets that it was given. But a roll's are only its first choice, and a deadline leaves it no time for a second try.
+func (op *Operation) mayUse(g fleet.Gateway) bool {
+	return len(op.to) == 0 || slices.Contains(op.to, g.Name) || op.deadline > 0 && !op.goingDown.Load() && op.wasLetDown()
+}
+
+func (op *Operation) wasLetDown() bool { return op.foundNone || len(op.record) > 0 }
+
 // candidates picks the gateways to ask, and says why others are not worth asking.
 func (op *Operation) candidates(others []fleet.Gateway) (candidates []fleet.Gateway, notServing []reason.Reason) {
 	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 	for _, g := range others {
 		switch {
-		case len(op.to) > 0 && !slices.Contains(op.to, g.Name):
+		case !op.mayUse(g):
+		case slices.Contains(op.with, g.Name):
+			notServing = append(notServing, reason.NotServing.Because(g.Name+": it is being drained too"))
 		case g.TakesBuckets():
 			candidates = append(candidates, g)
 		case !g.Down() && g.Mode != fleet.Serving:
@@ -104,7 +148,7 @@ func (op *Operation) candidates(others []fleet.Gateway) (candidates []fleet.Gate
 			notServing = append(notServing, reason.Unreachable.Because(g.Name+": it is down"))
 		}
 	}
-	return candidates[:min(len(candidates), maxTargets)], notServing
+	return candidates, notServing
 }
 
 func summary(reasons []reason.Reason) string {
@@ -136,6 +180,10 @@ func (op *Operation) probe(ctx context.Context, gateways []fleet.Gateway) (targe
 	defer cancel()
 	soon, enough := context.WithCancel(ctx)
 	defer enough()
+	grace := probeGrace
+	if len(gateways) > placement.MaxTargets { // many drains are dialling at once, and their shares count on all of these
+		grace = longGrace
+	}
 	found, errs := make([]placement.Target, len(gateways)), make([]error, len(gateways))
 	var probing sync.WaitGroup
 	for i, g := range gateways {
@@ -144,7 +192,7 @@ func (op *Operation) probe(ctx context.Context, gateways []fleet.Gateway) (targe
 				found[i] = op.awaitWorkers(ctx, g, found[i])
 			}
 			if errs[i] == nil && op.record.Rank(found[i]) == 0 {
-				time.AfterFunc(probeGrace, enough)
+				time.AfterFunc(grace, enough)
 			} else if errs[i] == nil {
 				time.AfterFunc(longGrace, enough)
 			}

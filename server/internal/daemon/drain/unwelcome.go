@@ -19,6 +19,8 @@ const (
 	detourAfter = 5 * time.Second
 	// busyDetourAfter takes its place for an owner that is only late, and whose workers answer. It leaves time for a detour or two.
 	busyDetourAfter = 20 * time.Second
+	// They take no more than these shares of a deadline.
+	detourShare, busyDetourShare = 0.1, 0.25
 	// passOnPatience is how long an owner has to pass buckets on, before another target is tried.
 	passOnPatience = 3 * time.Second
 	// passOnPause lets the stragglers hear of their new owner.
@@ -39,13 +41,13 @@ func (op *Operation) reroute(ctx context.Context, d *detour, unwelcome map[netip
 	// Idleness is not enough to go by, since stragglers that close count as progress.
 	stuck := func(u handoff.Unwelcome) time.Duration { return max(idle, min(u.For, time.Since(op.begun))) }
 	due := maps.Clone(unwelcome)
-	maps.DeleteFunc(due, func(_ netip.Addr, u handoff.Unwelcome) bool { return stuck(u) <= detourAfter })
+	maps.DeleteFunc(due, func(_ netip.Addr, u handoff.Unwelcome) bool { return stuck(u) <= op.atMost(detourAfter, detourShare) })
 	if len(due) == 0 || time.Now().Before(d.next) {
 		return
 	}
 	defer func() { d.next = time.Now().Add(passOnPause) }()
 	for owner, u := range due {
-		if !u.Outright && stuck(u) < busyDetourAfter && !op.isSick(ctx, owner) {
+		if !u.Outright && stuck(u) < op.atMost(busyDetourAfter, busyDetourShare) && !op.isSick(ctx, owner) {
 			continue
 		}
 		found, _ := op.survey(ctx) // with none, the stragglers' own reason is the one to report

@@ -64,6 +64,23 @@ func TestAnOwnerThatIsOnlyBusyKeepsItsBucketsForAsLongAsTheDrainCanWait(t *testi
 	}
 }
 
+func (g *refusedGateway) Known() []fleet.Gateway {
+	others, _ := g.Others(context.Background())
+	return others
+}
+
+func TestAnOwnerThatRefusesStragglersDoesNotUseUpADeadline(t *testing.T) {
+	for _, g := range []*refusedGateway{{}, {hung: true}, {outright: true}} {
+		synctest.Test(t, func(t *testing.T) {
+			op := &Operation{gateway: g, isDrain: true, begun: time.Now(), deadline: 5 * time.Second, record: placement.Record{}}
+			op.logStart(slog.New(slog.DiscardHandler))
+			if err := op.empty(t.Context(), nil); err != nil || time.Since(op.begun) > op.deadline/2 {
+				t.Errorf("outright %t, hung %t: it ended after %v: %v", g.outright, g.hung, time.Since(op.begun), err)
+			}
+		})
+	}
+}
+
 // A lateRefusal takes 25 s over its one round, and only then is its straggler refused.
 type lateRefusal struct {
 	refusedGateway

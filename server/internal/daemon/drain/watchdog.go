@@ -17,6 +17,8 @@ import (
 type watchdog struct {
 	left  []int
 	since time.Time
+	// patient says that the operator has set a bound of their own.
+	patient bool
 	// unheard says that the work is waiting for a gateway that may be dead.
 	unheard bool
 	heard   time.Time // when it last ceased to
@@ -65,7 +67,7 @@ func (w *watchdog) outstayed(s State) bool {
 }
 
 func (w *watchdog) expired() bool {
-	return min(w.idle(), time.Since(w.heard)) > stallTimeout && !w.unheard || w.idle() > deathTimeout
+	return !w.patient && (min(w.idle(), time.Since(w.heard)) > stallTimeout && !w.unheard || w.idle() > deathTimeout)
 }
 
 // await notes whether the work waits for an unheard gateway. That is no progress, however often it changes.
@@ -120,6 +122,15 @@ func obstacles(s State, trouble error) (all []obstacle) {
 	for _, worker := range s.Absent {
 		all = append(all, obstacle{why: reason.NoWorker.Because("worker " + worker + " does not answer the agent, and may have bytes yet to read (resume it, or end it)")})
 	}
+	for _, queue := range s.Unaccepted {
+		all = append(all, obstacle{why: reason.NoWorker.Because(queue + " (" + remedyForUnaccepted + ")")})
+	}
+	for _, sockets := range s.Unclosed {
+		all = append(all, obstacle{why: reason.NoWorker.Because(sockets + " (" + remedyForUnclosed + ")")})
+	}
+	if len(s.Awaited) > 0 {
+		all = append(all, obstacle{why: waitingForMissing(s.Awaited)})
+	}
 	if !s.Stored {
 		all = append(all, obstacle{why: reason.NoStore.Because("the store has not taken its claims")})
 	}
@@ -132,6 +143,11 @@ func waitingForPeers(s State) reason.Reason {
 			"so if its host is off, say so with 'relay dead'", strings.Join(s.Peers, ", "))
 	}
 	return reason.Busy.Becausef("check that the agent of %s runs, and can reach this gateway and the store", strings.Join(s.Peers, ", "))
+}
+
+func waitingForMissing(names []string) reason.Reason {
+	return reason.NoStore.Becausef("the store lost its contents, and waits for %s to return or be declared dead; "+
+		"run 'relay dead' for each host that is off", strings.Join(names, ", "))
 }
 
 func explain(s State, trouble error) error {
@@ -147,6 +163,9 @@ func (op *Operation) explain(s State, trouble error) error {
 	err := explain(s, trouble)
 	if passed := op.soFar().PassedOver; s.Buckets > 0 && len(passed) > 0 {
 		return fmt.Errorf("%w; it passed over others (%s)", err, summary(passed))
+	}
+	if op.isDrain && slices.ContainsFunc(sorted(s.Blockers), func(why reason.Reason) bool { return why.Code == reason.NotOptedIn }) {
+		return fmt.Errorf("%w; %s, or end them with --evict", err, remedyForNotOptedIn)
 	}
 	return err
 }

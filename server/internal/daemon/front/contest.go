@@ -19,7 +19,7 @@ const yieldAhead = 2 * time.Second
 
 // contest carries out a [routing.Contest] whenever this front is a master that cannot hear a peer.
 func (f *front) contest(ctx context.Context, pinger *datapath.Pinger) {
-	a, vips := f.announcer, f.memo.Load().Layout.VIPs
+	a, vips := f.announcer, f.memo.Load().Layout.Singles()
 	i := slices.IndexFunc(vips, netip.Addr.Is4)
 	if i < 0 {
 		return

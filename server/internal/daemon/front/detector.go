@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tidewater/relay/server/internal/control/store"
 	"github.com/tidewater/relay/server/internal/core/failover"
@@ -17,28 +18,32 @@ import (
 // detect runs the failure detector until ctx ends. The heartbeats never wait for the
 // store, nor for the announcer, which may be stuck on the kernel's lock on routes.
 func (f *front) detect(ctx context.Context, pinger *datapath.Pinger) {
-	reports := make(chan failover.Report, 1)
+	reports, terms := make(chan failover.Report, 1), make(chan store.Term, 1)
 	var running sync.WaitGroup
 	defer running.Wait()
 	running.Go(func() {
 		select {
 		case <-ctx.Done():
 		case <-f.registered: // until then the name may be another front's
-			f.Store.KeepReporting(ctx, f.Name, reports)
+			f.Store.KeepReporting(ctx, f.Name, reports, func(t store.Term) { replace(terms, t) })
 		}
 	})
-	running.Go(func() { every(ctx, failover.Round/2, func() { f.judge(ctx) }) })
+	running.Go(func() { f.keepStanding(ctx, terms) })
+	var evidence atomic.Pointer[failover.Evidence]
+	evidence.Store(new(failover.Evidence))
+	running.Go(func() { every(ctx, failover.Round/2, func() { evidence.Store(new(f.judge(ctx))) }) })
 	running.Go(func() { every(ctx, failover.Round/2, func() { f.heard(*f.hearing.Load()) }) })
 
 	detector := newDetector(f.Grace)
 	rounds := 0
 	round := func() {
-		h := detector.Round(f.members(), f.answers(), f.vacant)
+		digest := f.path.Digests()
+		detector.MissFronts(*f.silentPeers.Load())
+		h := detector.Round(f.members(), f.answers(), *evidence.Load(), f.wasDead, digest)
 		vouches, err := f.path.Vouching()
 		if err != nil {
 			f.fail(err)
 		}
-		digest := f.path.Digests()
 		for _, g := range h.Ping {
 			if slices.Contains(h.Silent, g) {
 				pinger.HeartbeatToSilent(g.Addr, vouches(g.Addr), digest(g.Addr))
@@ -48,15 +53,20 @@ func (f *front) detect(ctx context.Context, pinger *datapath.Pinger) {
 		}
 		rounds++ // the first has asked nobody yet, and so has nothing to report
 		if was := f.hearing.Swap(&h); rounds == 2 || rounds > 2 && !was.Equal(h.Report) {
-			select {
-			case <-reports:
-			default:
-			}
-			reports <- h.Report
+			replace(reports, h.Report)
 		}
 	}
 	round()
 	every(ctx, failover.Round, func() { round(); f.fallBack() })
+}
+
+// replace puts v in place of whatever waits in c, which has room for one and no other sender.
+func replace[T any](c chan T, v T) {
+	select {
+	case <-c:
+	default:
+	}
+	c <- v
 }
 
 func (f *front) answers() (answers []failover.Answer) {
@@ -64,38 +74,36 @@ func (f *front) answers() (answers []failover.Answer) {
 	if err != nil {
 		f.fail(err)
 	}
-	restoring := len(f.members().Missing()) > 0
+	restoring, barred := len(f.members().Missing()) > 0, f.members().Barred()
 	for _, a := range heard {
 		// The gate of a dead gateway may still answer. Taken for a missing one, it would be awaited for ever.
-		if !restoring || !f.refused(a.Peer) && !slices.Contains(f.members().Gone, a.Peer) {
+		if !restoring || !f.refused(a.Peer) && !slices.Contains(barred, a.Peer) {
 			answers = append(answers, failover.Answer(a))
 		}
 	}
 	return answers
 }
 
-// judge costs the store nothing while every gate answers. The follower reports trouble with it.
-func (f *front) judge(ctx context.Context) {
+// judge returns the evidence that it read, which is none while every gate answers. The follower reports trouble with the store.
+func (f *front) judge(ctx context.Context) failover.Evidence {
 	members, h := f.members(), *f.hearing.Load()
 	accused := failover.Accused(members, h)
 	if self, _ := members.FrontNamed(f.Name); len(accused) == 0 || self.Mode == fleet.Drained {
-		return
+		return failover.Evidence{}
 	}
 	e, err := f.Store.Evidence(ctx, accused...)
-	if err != nil {
-		return
-	}
 	// Unless the store has this front's latest report, another could undo its verdict at once.
-	if own := e.Fronts[f.Name]; own == nil || !own.Equal(h.Report) {
-		return
+	if own := e.Fronts[f.Name]; err != nil || own == nil || !own.Equal(h.Report) {
+		return e
 	}
 	for _, v := range failover.Verdicts(accused, h, e) {
 		if err := f.Store.Record(ctx, v, e); err == nil {
 			f.Log.Warn(describe(v.To), "gateway", v.To.Name, "incarnation", v.To.Incarnation)
 		} else if !errors.Is(err, store.ErrConflict) {
-			return
+			break
 		}
 	}
+	return e
 }
 
 func describe(g fleet.Gateway) string {
@@ -110,19 +118,7 @@ func describe(g fleet.Gateway) string {
 	return "a gateway is heard again"
 }
 
-// vacant reports whether this front knows that a missing gateway has no clients:
-// it was dead before the store lost that, or is drained and gets no packets from here.
-func (f *front) vacant(g fleet.Gateway) bool {
-	if refused := f.refusesLatest(g.Addr, f.members()); refused || g.Mode != fleet.Drained {
-		return refused
-	}
-	for b := range steering.Bucket(f.memo.Load().Layout.Buckets) {
-		if owner, _ := f.path.Steering(b); owner == g.Addr {
-			return false
-		}
-	}
-	return true
-}
+func (f *front) wasDead(g fleet.Gateway) bool { return f.refusesLatest(g.Addr, f.members()) }
 
 // reviewVouching leaves alone a gateway whose record the store has lost, and never
 // vouches again for an incarnation that it has refused.
@@ -141,8 +137,8 @@ func (f *front) reviewVouching(m fleet.Members) error {
 		}
 		err = errors.Join(err, f.path.PruneRefusals(keep))
 	}
-	if !slices.Equal(m.Gone, f.members().Gone) || f.table.position().Number == 0 { // the last daemon may have been of 0.1.0
-		err = errors.Join(err, f.path.RefuseGone(slices.Concat(gone, m.Gone)))
+	if !slices.Equal(m.Barred(), f.members().Barred()) {
+		err = errors.Join(err, f.path.RefuseGone(slices.Concat(gone, m.Barred())))
 	}
 	// A later gateway at such an address still has its stamps echoed.
 	for _, p := range gone {

@@ -24,6 +24,7 @@ import (
 	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/core/routing"
 	"github.com/tidewater/relay/server/internal/daemon/monitor"
+	"github.com/tidewater/relay/server/internal/daemon/orders"
 	"github.com/tidewater/relay/server/internal/kernel/announce"
 	"github.com/tidewater/relay/server/internal/kernel/datapath"
 )
@@ -31,10 +32,12 @@ import (
 // Config is what a front needs to know.
 type Config struct {
 	Name     string
+	Zone     string
 	Addr     netip.Addr
 	Link     string
 	PinDir   string
-	MTU      int // as in [datapath.Config]
+	StateDir string // outlasts a boot
+	MTU      int    // as in [datapath.Config]
 	Identity *pki.Identity
 	Store    *store.Store
 	Log      *slog.Logger
@@ -44,26 +47,30 @@ type Config struct {
 	Grace time.Duration
 	// Delay, if set, says how late to apply each update. The lab tests gates with it.
 	Delay func() time.Duration
+
+	System func() orders.System // as in [orders.Node]
 }
 
 type front struct {
 	Config
-	path                *datapath.Front
-	table               *table
-	history             *history
-	progress            *progress
-	announcer           *announcer
-	seen                atomic.Pointer[store.Revision]
-	changed             atomic.Int64 // the revision of the last change that it has received
-	ready               atomic.Bool
-	hearing             atomic.Pointer[failover.Hearing] // of the last round
-	gates, unheardGates atomic.Int64                     // of those that are not drained
-	unwelcome           atomic.Bool                      // one of them refuses its packets
-	missesPeer          atomic.Bool                      // some front's kernel does not answer its pings
-	fail                context.CancelCauseFunc
-	registered          chan struct{} // closed once the store has it under its name
-	noteRegistered      func()
-	keys                keyring
+	path           *datapath.Front
+	table          *table
+	history        *history
+	progress       *progress
+	announcer      *announcer
+	seen           atomic.Pointer[store.Revision]
+	changed        atomic.Int64 // the revision of the last change that it has received
+	ready          atomic.Bool
+	hearing        atomic.Pointer[failover.Hearing] // of the last round
+	gates          atomic.Int64                     // that are not drained
+	unheardGates   atomic.Value                     // the names of some of those
+	unwelcome      atomic.Bool                      // one of them refuses its packets
+	missesPeer     atomic.Bool                      // some front's kernel does not answer its pings
+	silentPeers    atomic.Pointer[[]string]         // those that it does not hear by way of the routers either
+	fail           context.CancelCauseFunc
+	registered     chan struct{} // closed once the store has it under its name
+	noteRegistered func()
+	keys           keyring
 
 	remembering sync.Mutex
 	memo        atomic.Pointer[memo]
@@ -71,15 +78,27 @@ type front struct {
 
 // Run runs a front until ctx ends.
 func Run(ctx context.Context, c Config) error {
+	lag := newLagMeter(c.Monitor, c.Log)
+	for {
+		if err := live(ctx, c, lag); !errors.Is(err, store.ErrNewEgress) {
+			return err
+		}
+		c.Log.Info("starting afresh", "because", store.ErrNewEgress)
+	}
+}
+
+// live runs a front for as long as its layout lasts.
+func live(ctx context.Context, c Config, lag *lagMeter) error {
 	f := &front{Config: c, progress: newProgress(), registered: make(chan struct{})}
 	f.noteRegistered = sync.OnceFunc(func() { close(f.registered) })
 	f.seen.Store(&store.Revision{})
+	f.silentPeers.Store(new([]string))
 	f.hearing.Store(&failover.Hearing{})
 	ctx, f.fail = context.WithCancelCause(ctx)
-	f.fail(f.run(ctx))
+	f.fail(f.run(ctx, lag))
 	if err := context.Cause(ctx); errors.Is(err, datapath.ErrDetached) {
 		// Nothing steers here now, and the next daemon may have to wait for the store.
-		return errors.Join(err, announce.Set(routing.Withdrawn, f.memo.Load().Layout.VIPs))
+		return errors.Join(err, announce.Set(routing.Withdrawn, f.memo.Load().Layout.Prefixes()))
 	}
 	if err := context.Cause(ctx); !errors.Is(err, context.Canceled) {
 		return err
@@ -87,7 +106,7 @@ func Run(ctx context.Context, c Config) error {
 	return nil
 }
 
-func (f *front) run(ctx context.Context) (err error) {
+func (f *front) run(ctx context.Context, lag *lagMeter) (err error) {
 	ln, err := net.Listen("tcp", netip.AddrPortFrom(f.Addr, wire.FrontPort).String())
 	if err != nil {
 		return fmt.Errorf("listen for operators and other fronts: %w", err)
@@ -107,6 +126,7 @@ func (f *front) run(ctx context.Context) (err error) {
 		return err
 	}
 	defer pinger.Close()
+	pinger.UseClockOf(f.path)
 	peerPinger, err := datapath.OpenPinger(f.Addr, layout)
 	if err != nil {
 		return err
@@ -118,12 +138,12 @@ func (f *front) run(ctx context.Context) (err error) {
 	defer running.Wait()
 	defer cancel()
 	f.history = newHistory(f.path)
-	f.table = newTable(f.history, f.Delay, f.progress.setReached, newLagMeter(f.Monitor, f.Log))
+	f.table = newTable(f.history, f.Delay, f.progress.setReached, lag)
 	defer f.table.close()
 	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // without it, a roll goes by the datapath's incarnation
 	f.announcer = &announcer{
 		name: f.Name, boot: fmt.Sprintf("%s/%x", bytes.TrimSpace(boot), f.path.Incarnation()), path: f.path, table: f.table, view: f.view, log: f.Log,
-		setLinks:  func(a routing.Announcement) error { return announce.Set(a, layout.VIPs) },
+		setLinks:  func(a routing.Announcement) error { return announce.Set(a, layout.Prefixes()) },
 		probe:     func() { announce.Probe(f.Link, f.Addr, layout.VIPs) },
 		holdsVIP:  func() bool { return announce.Holds(f.Link, layout.VIPs) },
 		announced: f.path.Announcement(), idleSince: time.Now(), complete: func() bool { return f.memo.Load().Loaded },
@@ -151,6 +171,7 @@ func (f *front) run(ctx context.Context) (err error) {
 	}
 	running.Go(func() { f.announcer.run(ctx) })
 	running.Go(func() { f.compare(ctx) })
+	running.Go(func() { f.findRouter(ctx) })
 	running.Go(func() { f.watchMasters(ctx) })
 	running.Go(func() { f.contest(ctx, peerPinger) })
 	running.Go(func() { f.pingPeers(ctx, peerPinger) })
@@ -172,7 +193,7 @@ func (f *front) receive(u store.Update) {
 	if u.MembersChanged {
 		err := f.reviewVouching(u.Members)
 		if err == nil {
-			err = f.remember(func(m *memo) { m.Generation, m.Revision, m.Members = u.Generation, u.Revision, u.Members })
+			err = f.rememberMembers(u)
 		}
 		if err != nil {
 			f.table.close()

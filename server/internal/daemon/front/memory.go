@@ -11,6 +11,8 @@ import (
 	"github.com/tidewater/relay/server/internal/control/store"
 	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/core/routing"
+	"github.com/tidewater/relay/server/internal/core/steering"
+	"github.com/tidewater/relay/server/internal/daemon/join"
 	"github.com/tidewater/relay/server/internal/kernel/announce"
 	"github.com/tidewater/relay/server/internal/kernel/datapath"
 )
@@ -29,7 +31,7 @@ func (f *front) recall(ctx context.Context) (err error) {
 		return err
 	}
 	if m.Layout.Buckets == 0 {
-		m.Layout, err = f.Store.AwaitLayout(ctx, f.Log)
+		m.Layout, err = join.Await(ctx, f.Store, f.Identity, f.Addr, f.Log)
 	}
 	f.memo.Store(&m)
 	return cmp.Or(err, m.Members.Versions.Check())
@@ -61,6 +63,17 @@ func (f *front) remember(change func(*memo)) error {
 	return nil
 }
 
+// rememberMembers ends the run if the fleet has gained egress addresses, since the datapath has them as constants.
+func (f *front) rememberMembers(u store.Update) error {
+	var outdated error
+	err := f.remember(func(m *memo) {
+		if m.Generation, m.Revision, m.Members = u.Generation, u.Revision, u.Members; m.TakeEgress() {
+			outdated = store.ErrNewEgress
+		}
+	})
+	return cmp.Or(err, outdated)
+}
+
 func (f *front) members() fleet.Members { return f.memo.Load().Members }
 
 // register comes before the front reads any claim, and so before it passes any barrier.
@@ -71,6 +84,7 @@ func (f *front) register(ctx context.Context) (store.Generation, error) {
 		return generation, err
 	}
 	if self, _ := m.Members.FrontNamed(f.Name); self.Addr == f.Addr && generation != m.Generation {
+		self.Zone = f.Zone
 		err = f.Store.In(generation).RestoreFront(ctx, self)
 	} else {
 		err = f.join(ctx, f.Store.In(generation))
@@ -84,7 +98,7 @@ func (f *front) register(ctx context.Context) (store.Generation, error) {
 
 // join ends the daemon if it has another front's name or address.
 func (f *front) join(ctx context.Context, s *store.Store) error {
-	err := s.AddFront(ctx, fleet.Front{Name: f.Name, Addr: f.Addr, Mode: fleet.Serving})
+	err := s.AddFront(ctx, fleet.Front{Name: f.Name, Addr: f.Addr, Mode: fleet.Serving, Zone: f.Zone})
 	if errors.Is(err, store.ErrFrontTaken) {
 		f.fail(err)
 	}
@@ -97,7 +111,7 @@ func (f *front) withdrawIfReplaced(ctx context.Context) {
 	if !errors.Is(context.Cause(ctx), store.ErrFrontReplaced) || f.path.Announcement() == routing.Withdrawn {
 		return
 	}
-	if err := errors.Join(announce.Set(routing.Withdrawn, f.memo.Load().Layout.VIPs), f.path.SetAnnouncement(routing.Withdrawn)); err != nil {
+	if err := errors.Join(announce.Set(routing.Withdrawn, f.memo.Load().Layout.Prefixes()), f.path.SetAnnouncement(routing.Withdrawn)); err != nil {
 		f.Log.Error("could not withdraw the VIPs", "error", err)
 	}
 }
@@ -105,18 +119,18 @@ func (f *front) withdrawIfReplaced(ctx context.Context) {
 // helpRestore does the fronts' part after the store has lost its contents.
 // Whatever fails is tried again in the next round.
 func (f *front) helpRestore(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(200 * time.Millisecond):
-		}
+	var seen *memo
+	var revived []fleet.Gateway
+	every(ctx, 200*time.Millisecond, func() {
 		at := f.table.position()
 		s := f.Store.In(at.Generation)
-		for _, g := range f.members().Gateways {
-			if g.Life == fleet.Alive && g.Incarnation != fleet.Missing && f.refused(g.Peer) {
-				_ = s.MarkDyingAgain(ctx, g)
-			}
+		if m := f.memo.Load(); m != seen { // it takes a system call for each gateway
+			seen, revived = m, slices.DeleteFunc(slices.Clone(m.Members.Gateways), func(g fleet.Gateway) bool {
+				return g.Life != fleet.Alive || g.Incarnation == fleet.Missing || !f.refused(g.Peer)
+			})
+		}
+		for _, g := range revived {
+			_ = s.MarkDyingAgain(ctx, g)
 		}
 		for _, g := range f.members().Displaced() {
 			_ = s.ForgetMissing(ctx, g)
@@ -132,7 +146,21 @@ func (f *front) helpRestore(ctx context.Context) {
 		if at.stage == fleet.Restoring && len(f.members().Missing()) == 0 {
 			_ = s.BeginAdoption(ctx)
 		} else if m := f.members(); at.stage == fleet.Restoring && len(m.Skippable()) > len(m.Skipped()) {
-			_ = s.Skip(ctx)
+			_ = s.Skip(ctx, f.steered())
 		}
+	})
+}
+
+// steered returns each gateway's buckets by this front's table, or nil if that has never been complete.
+func (f *front) steered() map[netip.Addr][]steering.Bucket {
+	m := f.memo.Load()
+	if !m.Loaded {
+		return nil
 	}
+	steered := map[netip.Addr][]steering.Bucket{}
+	for b := range steering.Bucket(m.Layout.Buckets) {
+		owner, _ := f.path.Steering(b)
+		steered[owner] = append(steered[owner], b)
+	}
+	return steered
 }

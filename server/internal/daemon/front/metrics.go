@@ -3,6 +3,7 @@ package front
 import (
 	"slices"
 
+	"github.com/tidewater/relay/server/internal/core/failover"
 	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/core/routing"
 	"github.com/tidewater/relay/server/internal/daemon/monitor"
@@ -15,7 +16,7 @@ var (
 	announcedMetric = monitor.Describe("relay_front_announcement", "What this front tells the network: 1 for the one that holds.", "announcement")
 	unheardMetric   = monitor.Describe("relay_gateways_unheard", "Gateways that no front hears, and that are neither drained nor dead.")
 	overdueMetric   = monitor.Describe("relay_gateways_overdue", "Those of them whose grace period is over, by this front's count.")
-	manyMetric      = monitor.Describe("relay_grace_suspended", "Whether this front misses so many gateways that it lets no grace period run.")
+	manyMetric      = monitor.Describe("relay_grace_suspended", "Whether this front misses so many gateways that it slows or stops their grace periods.")
 	silentMetric    = monitor.Describe("relay_gateways_silent", "Living gateways that have not answered this front's heartbeats for a second.")
 )
 
@@ -56,7 +57,7 @@ func (f *front) sampleHearing(s *monitor.Sample) {
 	s.Gauge(silentMetric, float64(len(h.Suspects)))
 	s.Gauge(unheardMetric, unheard)
 	s.Gauge(overdueMetric, overdue)
-	s.Flag(manyMetric, h.Many)
+	s.Flag(manyMetric, h.Pace != failover.Usual)
 }
 
 func countGateways(s *monitor.Sample, gateways []fleet.Gateway) {

@@ -26,21 +26,27 @@ const (
 
 // view returns what this front can reach.
 func (f *front) view() routing.View {
-	seen := f.seen.Load()
+	seen, unheard := f.seen.Load(), f.unheardNames()
 	return routing.View{
 		HasStore: f.Store.Reachable(), Generation: string(seen.Generation), Changed: f.changed.Load(),
-		Gates: int(f.gates.Load()), Unheard: int(f.unheardGates.Load()),
+		Gates: int(f.gates.Load()), Unheard: len(unheard), Names: unheard,
 	}
+}
+
+func (f *front) unheardNames() []string {
+	names, _ := f.unheardGates.Load().([]string)
+	return names
 }
 
 // countGates leaves out drained gateways, which may be off on purpose.
 func (f *front) countGates(h failover.Hearing) {
-	var all, missing int64
+	var all int64
+	var missing []string
 	var refused bool
 	for _, g := range f.members().Gateways {
 		if g.Life == fleet.Alive && g.Mode != fleet.Drained && g.Incarnation != fleet.NeverBooted {
 			if all++; slices.Contains(h.Suspects, g.Peer) {
-				missing++
+				missing = append(missing, g.Name)
 			}
 			refused = refused || slices.Contains(h.Refusing, g.Peer)
 		}
@@ -90,30 +96,43 @@ func askViews(ctx context.Context, pool *wire.Pool, peers []fleet.Front) (views 
 	for _, s := range answers {
 		if s != nil {
 			views = append(views, routing.View{
-				HasStore: s.HasStore, Generation: s.Generation, Changed: s.Changed, Gates: int(s.Gates), Unheard: int(s.UnheardGates),
+				HasStore: s.HasStore, Generation: s.Generation, Changed: s.Changed, Gates: int(s.Gates), Unheard: int(s.UnheardGates), Names: s.UnheardNames,
 			})
 		}
 	}
 	return views
 }
 
-// pingPeers tells barriers which fronts' kernels this one cannot hear.
+// pingPeers tells barriers and the detector which fronts' kernels this one cannot hear.
 func (f *front) pingPeers(ctx context.Context, pinger *datapath.Pinger) {
-	missed := map[fleet.Front]int{}
+	type silence struct{ answers, questions int } // in pings
+	missed := map[fleet.Front]silence{}
 	every(ctx, pingEvery, func() {
+		askers, err := f.path.Askers()
+		if err != nil {
+			f.fail(err)
+		}
 		answers, before := pinger.Answers(), missed
-		missed = map[fleet.Front]int{}
-		var unheard []string
+		missed = map[fleet.Front]silence{}
+		var unheard, silent []string
 		for _, p := range f.peers() {
+			var s silence
 			if !slices.ContainsFunc(answers, func(a datapath.Answer) bool { return a.Addr == p.Addr }) {
-				missed[p] = before[p] + 1
+				s.answers = before[p].answers + 1
 			}
-			if missed[p] > unheardAfter {
+			if !slices.Contains(askers, p.Addr) {
+				s.questions = before[p].questions + 1
+			}
+			if missed[p] = s; s.answers > unheardAfter {
 				unheard = append(unheard, p.Name)
+			}
+			if min(s.answers, s.questions) > int(failover.UnheardAfter/pingEvery) {
+				silent = append(silent, p.Name)
 			}
 			pinger.Ping(p.Addr)
 		}
 		f.missesPeer.Store(len(unheard) > 0)
+		f.silentPeers.Store(&silent)
 		f.progress.setUnheard(unheard)
 	})
 }

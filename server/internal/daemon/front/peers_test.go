@@ -25,10 +25,10 @@ func TestAFrontTellsARefusalFromSilence(t *testing.T) {
 	check := func(when string, rounds int, refused bool, unheard int64, answers ...failover.Answer) {
 		t.Helper()
 		for range rounds {
-			f.heard(detector.Round(m, answers, nil))
+			f.heard(detector.Round(m, answers, failover.Evidence{}, nil, func(netip.Addr) uint64 { return 0 }))
 		}
-		if f.unwelcome.Load() != refused || f.unheardGates.Load() != unheard {
-			t.Errorf("%s: it is refused: %t, and tells its peers of %d unheard", when, f.unwelcome.Load(), f.unheardGates.Load())
+		if f.unwelcome.Load() != refused || int64(len(f.unheardNames())) != unheard {
+			t.Errorf("%s: it is refused: %t, and tells its peers of %d unheard", when, f.unwelcome.Load(), int64(len(f.unheardNames())))
 		}
 	}
 	one, two := failover.Answer{Peer: m.Gateways[0].Peer}, failover.Answer{Peer: m.Gateways[1].Peer}

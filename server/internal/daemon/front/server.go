@@ -3,11 +3,15 @@ package front
 import (
 	"context"
 	"net"
+	"path/filepath"
 	"time"
 
 	"github.com/tidewater/relay/server/internal/control/store"
 	"github.com/tidewater/relay/server/internal/control/wire"
+	"github.com/tidewater/relay/server/internal/core/failover"
 	"github.com/tidewater/relay/server/internal/core/fleet"
+	"github.com/tidewater/relay/server/internal/core/routing"
+	"github.com/tidewater/relay/server/internal/daemon/orders"
 )
 
 // A server answers operators and other fronts.
@@ -15,6 +19,7 @@ type server struct {
 	wire.UnimplementedFrontServer
 	announcer *announcer
 	members   func() fleet.Members
+	hearing   func() *failover.Hearing
 }
 
 func (s server) Status(context.Context, *wire.Empty) (*wire.FrontStatus, error) {
@@ -22,8 +27,9 @@ func (s server) Status(context.Context, *wire.Empty) (*wire.FrontStatus, error) 
 	return &wire.FrontStatus{
 		Announcement: uint32(a.Announced), Trouble: s.announcer.trouble(), IdleNs: int64(a.Idle), Loaded: a.Loaded, Boot: s.announcer.boot,
 		HasStore: view.HasStore, Generation: view.Generation, Changed: view.Changed,
-		Gates: uint32(view.Gates), UnheardGates: uint32(view.Unheard), ClockNs: time.Now().UnixNano(),
+		Gates: uint32(view.Gates), UnheardGates: uint32(view.Unheard), UnheardNames: view.Names, ClockNs: time.Now().UnixNano(),
 		Build: wire.ThisBuild(s.members().Versions), Master: s.announcer.master.Load() && !s.announcer.yielding.Load(),
+		Unconfirmed: s.hearing().Unconfirmed,
 	}, nil
 }
 
@@ -34,10 +40,31 @@ func (s server) Leave(ctx context.Context, r *wire.LeaveRequest) (*wire.FrontSta
 
 func (f *front) serve(ctx context.Context, ln net.Listener) error {
 	s := wire.NewServer(f.Identity.Server())
-	wire.RegisterFrontServer(s, server{announcer: f.announcer, members: f.members})
+	wire.RegisterFrontServer(s, server{announcer: f.announcer, members: f.members, hearing: f.hearing.Load})
+	node := orders.Node{Boot: f.announcer.boot, Mode: f.mode, Serve: f.undrain, System: f.System}
+	wire.RegisterHostServer(s, orders.Open(filepath.Join(f.StateDir, "front-orders.json"), node, f.Log))
 	defer context.AfterFunc(ctx, s.Stop)()
 	if err := s.Serve(ln); ctx.Err() == nil {
 		return err
 	}
 	return ctx.Err()
+}
+
+// mode goes by its announcement if it has restarted without the store, since it can be drained all the same.
+func (f *front) mode() fleet.Mode {
+	s := f.announcer.state()
+	if s.Mode == "" && s.Announced >= routing.Standby {
+		return fleet.Serving
+	} else if s.Mode == "" && f.memo.Load().Loaded {
+		return fleet.Draining
+	}
+	return s.Mode
+}
+
+func (f *front) undrain(ctx context.Context) error {
+	all, err := f.Store.Fronts(ctx)
+	if err != nil {
+		return err
+	}
+	return all.Undrain(ctx, f.Name)
 }

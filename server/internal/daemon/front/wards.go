@@ -16,17 +16,18 @@ const (
 	tellEvery = time.Second
 	// tellAfter is how many times a daemon must fail to answer. One that is only restarting will read the store.
 	tellAfter = 3
-	// Claims go in small bursts, 25,000 a second.
-	claimBurst, claimPause = 128, 5 * time.Millisecond
+	// Claims go in small bursts, about 100,000 a second.
+	claimBurst, claimPause = 128, time.Millisecond
 )
 
-// tellWards sends this front's claims to the fronts that have no daemon or no store, from when a gateway is lost until
+// tellWards sends this front's claims to the fronts that have no daemon or no store, from when a gateway is lost or draining until
 // they have both. Nothing acknowledges them, so it sends them all, again and again. members are those that it last knew.
 func (f *front) tellWards(ctx context.Context, pinger *datapath.Pinger, members fleet.Members) {
 	pool := wire.NewFrontPool(f.Identity.Client, nil)
 	defer pool.Close()
 	var missed map[fleet.Front]int // it has every ward
 	begun := false                 // until then, a gateway may have been lost that it has not heard of
+	var telling routing.Telling
 	every(ctx, tellEvery, func() {
 		before, was := missed, members
 		if members = f.members(); begun && len(before) == 0 && !routing.NeedsClaims(was, members) {
@@ -51,13 +52,19 @@ func (f *front) tellWards(ctx context.Context, pinger *datapath.Pinger, members 
 				missed[p] = 0 // it may come back as it was, and is told then
 			}
 		}
-		f.sendClaims(ctx, pinger, slices.DeleteFunc(wards, func(p fleet.Front) bool { return missed[p] < tellAfter || p.ClaimKey == [16]byte{} }))
+		telling.Look(time.Now(), f.memo.Load().Layout.Buckets, func(b steering.Bucket) steering.Epoch {
+			_, epoch := f.path.Steering(b)
+			return epoch
+		})
+		if wards = slices.DeleteFunc(wards, func(p fleet.Front) bool { return missed[p] < tellAfter }); len(wards) > 0 {
+			f.sendClaims(ctx, pinger, telling.Next(), wards)
+		}
 	})
 }
 
-func (f *front) sendClaims(ctx context.Context, pinger *datapath.Pinger, to []fleet.Front) {
-	for b := range steering.Bucket(f.memo.Load().Layout.Buckets) {
-		if len(to) == 0 || ctx.Err() != nil {
+func (f *front) sendClaims(ctx context.Context, pinger *datapath.Pinger, buckets []steering.Bucket, to []fleet.Front) {
+	for i, b := range buckets {
+		if ctx.Err() != nil {
 			return
 		}
 		if owner, epoch := f.path.Steering(b); owner.IsValid() {
@@ -65,7 +72,7 @@ func (f *front) sendClaims(ctx context.Context, pinger *datapath.Pinger, to []fl
 				pinger.Claim(p.Addr, p.ClaimKey, b, owner, epoch)
 			}
 		}
-		if b%claimBurst == 0 {
+		if i%claimBurst == 0 {
 			time.Sleep(claimPause)
 		}
 	}

@@ -16,6 +16,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/tidewater/relay/server/internal/kernel/tick"
 )
 
 const (
@@ -28,6 +30,9 @@ const (
 type Monitor struct {
 	// Factory makes the metrics that the daemon updates as things happen.
 	promauto.Factory
+	// Warning is for the health pages, which it does not fail: it is no reason to restart the daemon, or to withhold traffic. Set it before Serve.
+	Warning func() error
+
 	registry *prometheus.Registry
 	latest   atomic.Pointer[Sample]
 }
@@ -35,7 +40,7 @@ type Monitor struct {
 // New returns the monitor of a daemon that is still starting.
 func New() *Monitor {
 	registry := prometheus.NewRegistry()
-	m := &Monitor{Factory: promauto.With(registry), registry: registry}
+	m := &Monitor{Factory: promauto.With(registry), registry: registry, Warning: func() error { return nil }}
 	m.latest.Store(starting)
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	m.OnScrape(func(s *Sample) {
@@ -67,10 +72,7 @@ func (m *Monitor) Watch(ctx context.Context, take func(*Sample)) {
 		if ctx.Err() == nil { // or else it may be incomplete
 			m.latest.Store(s)
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(sampleInterval):
-		}
+		tick.Wait(ctx, sampleInterval)
 	}
 }
 

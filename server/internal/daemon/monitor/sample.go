@@ -73,4 +73,4 @@ var Packets = Describe("relay_packets_total", "Packets at a front or a gate, by 
 
 // Delays are the buckets of every histogram of time. They have an edge at each
 // of the pace's, the stall's and the steering's limits: 30, 200 and 250 ms.
-var Delays = []float64{.001, .0025, .005, .01, .02, .03, .05, .075, .1, .15, .2, .25, .35, .5, 1, 2.5, 5, 10}
+var Delays = []float64{.001, .0025, .005, .0075, .01, .015, .02, .025, .03, .04, .05, .075, .1, .15, .2, .25, .35, .5, 1, 2.5, 5, 10}

@@ -14,7 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/time/rate"
 
-	"github.com/tidewater/relay/internal/lobby"
+	"github.com/tidewater/relay/fanout/lobby"
 )
 
 // Each daemon has its own port, so that several can share a host.
@@ -70,8 +70,8 @@ func (m *Monitor) handler() http.Handler {
 	mux.Handle("GET /metrics", promhttp.HandlerFor(m.registry, promhttp.HandlerOpts{
 		DisableCompression: true, ErrorHandling: promhttp.ContinueOnError,
 	}))
-	mux.Handle("GET /healthz", verdict(m.health))
-	mux.Handle("GET /readyz", verdict(m.readiness))
+	mux.Handle("GET /healthz", m.verdict(m.health))
+	mux.Handle("GET /readyz", m.verdict(m.readiness))
 	return mux
 }
 
@@ -97,12 +97,15 @@ func paced(next http.Handler) http.Handler {
 	})
 }
 
-func verdict(check func() error) http.HandlerFunc {
+func (m *Monitor) verdict(check func() error) http.HandlerFunc {
 	return func(w http.ResponseWriter, _ *http.Request) {
 		if err := check(); err != nil {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 			return
 		}
 		fmt.Fprintln(w, "ok")
+		if err := m.Warning(); err != nil {
+			fmt.Fprintln(w, "warning:", err)
+		}
 	}
 }

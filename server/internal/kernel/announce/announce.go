@@ -1,6 +1,6 @@
 // Package announce puts a front's announcement where routing daemons can see it.
 //
-// It has two links that carry nothing, and routes the VIPs to each while that is up.
+// It has two links that carry nothing, and routes the VIPs and egress addresses to each while that is up.
 // BIRD and FRR export those routes, and keepalived tracks the links. They are the
 // kernel's, so they outlive Relay's daemon, and end with the host.
 //
@@ -26,9 +26,9 @@ const (
 )
 
 // Set makes the calling thread's network namespace announce a. It leaves alone what is right already.
-func Set(a routing.Announcement, vips []netip.Addr) error {
-	err := setLink(PreferredLink, a == routing.Preferred, vips, 7400)
-	if err = errors.Join(err, setLink(AnnouncedLink, a != routing.Withdrawn, vips, 7401)); err != nil {
+func Set(a routing.Announcement, steered []netip.Prefix) error {
+	err := setLink(PreferredLink, a == routing.Preferred, steered, 7400)
+	if err = errors.Join(err, setLink(AnnouncedLink, a != routing.Withdrawn, steered, 7401)); err != nil {
 		return fmt.Errorf("announce the VIPs as %v: %w", a, err)
 	}
 	return nil
@@ -42,14 +42,14 @@ func IsUp(name string) bool {
 
 func isUp(link netlink.Link) bool { return link.Attrs().Flags&net.FlagUp != 0 }
 
-func setLink(name string, up bool, vips []netip.Addr, metric int) error {
+func setLink(name string, up bool, steered []netip.Prefix, metric int) error {
 	link, err := findOrAdd(name)
 	if err == nil && up && !isUp(link) {
 		err = netlink.LinkSetUp(link)
 	}
 	if err == nil && (up || isUp(link)) {
 		// A link that went down would drop its routes too, but BIRD would hear of that only at its next scan.
-		err = setRoutes(link, up, vips, metric)
+		err = setRoutes(link, up, steered, metric)
 	}
 	if err == nil && !up && isUp(link) {
 		err = netlink.LinkSetDown(link)
@@ -73,20 +73,20 @@ func findOrAdd(name string) (netlink.Link, error) {
 	return netlink.LinkByName(name)
 }
 
-func setRoutes(link netlink.Link, wanted bool, vips []netip.Addr, metric int) error {
-	for _, vip := range vips {
-		route := &netlink.Route{LinkIndex: link.Attrs().Index, Dst: single(vip), Priority: metric, Protocol: unix.RTPROT_STATIC}
+func setRoutes(link netlink.Link, wanted bool, steered []netip.Prefix, metric int) error {
+	for _, prefix := range steered {
+		route := &netlink.Route{LinkIndex: link.Attrs().Index, Dst: ipNet(prefix), Priority: metric, Protocol: unix.RTPROT_STATIC}
 		change, done := netlink.RouteAdd, unix.EEXIST
 		if !wanted {
 			change, done = netlink.RouteDel, unix.ESRCH
 		}
 		if err := change(route); err != nil && !errors.Is(err, done) {
-			return fmt.Errorf("the route of %v to %s: %w", vip, link.Attrs().Name, err)
+			return fmt.Errorf("the route of %v to %s: %w", prefix, link.Attrs().Name, err)
 		}
 	}
 	return nil
 }
 
-func single(addr netip.Addr) *net.IPNet {
-	return &net.IPNet{IP: addr.AsSlice(), Mask: net.CIDRMask(addr.BitLen(), addr.BitLen())}
+func ipNet(p netip.Prefix) *net.IPNet {
+	return &net.IPNet{IP: p.Addr().AsSlice(), Mask: net.CIDRMask(p.Bits(), p.Addr().BitLen())}
 }

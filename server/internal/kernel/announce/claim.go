@@ -32,12 +32,14 @@ func Router(link string, vip netip.Addr) (router netip.Addr, known bool) {
 }
 
 // Claim tells link's subnet that those of the VIPs which keepalived has put on it are here, as keepalived does every few seconds.
+// The first IPv4 one goes last. A rival watches that one, and would otherwise answer before the rest had been claimed, and lose them.
 func Claim(link string, vips []netip.Addr) error {
 	l, err := net.InterfaceByName(link)
 	if err != nil || !Holds(link, vips) {
 		return err
 	}
-	for _, vip := range vips {
+	after := slices.IndexFunc(vips, netip.Addr.Is4) + 1
+	for _, vip := range slices.Concat(vips[after:], vips[:after]) {
 		if vip.Is4() {
 			err = errors.Join(err, sendGratuitousARP(l, vip))
 		} else {

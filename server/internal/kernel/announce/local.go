@@ -11,14 +11,16 @@ import (
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
+
+	"github.com/tidewater/relay/server/internal/kernel/tick"
 )
 
-// MakeLocal puts the VIPs on the loopback link, so that a gateway's sockets can have them.
+// MakeLocal puts the VIPs and egress addresses on the loopback link, so that a gateway's sockets can have them.
 // Its gate must be attached first, or its kernel would reset any client's packet that came.
-func MakeLocal(vips []netip.Addr) error {
+func MakeLocal(vips []netip.Addr, egress ...netip.Prefix) error {
 	loopback := &netlink.Device{LinkAttrs: netlink.LinkAttrs{Index: 1, Name: "lo"}}
 	for _, vip := range vips {
-		err := netlink.AddrAdd(loopback, &netlink.Addr{IPNet: single(vip), Flags: unix.IFA_F_NODAD})
+		err := netlink.AddrAdd(loopback, &netlink.Addr{IPNet: ipNet(netip.PrefixFrom(vip, vip.BitLen())), Flags: unix.IFA_F_NODAD})
 		if err != nil && !errors.Is(err, unix.EEXIST) {
 			return fmt.Errorf("put %v on lo: %w", vip, err)
 		}
@@ -26,20 +28,18 @@ func MakeLocal(vips []netip.Addr) error {
 			return err
 		}
 	}
-	return nil
+	return routeLocally(egress)
 }
 
-// KeepLocal puts back any VIP that goes, until ctx ends. A network manager that
+// KeepLocal puts back any that goes, until ctx ends. A network manager that
 // reloads removes the addresses that it does not know, and every client would hang.
-func KeepLocal(ctx context.Context, vips []netip.Addr, log *slog.Logger) {
-	for tick := time.Tick(time.Second); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-tick:
-		}
+func KeepLocal(ctx context.Context, vips []netip.Addr, egress []netip.Prefix, log *slog.Logger) {
+	for tick.Wait(ctx, time.Second) {
 		if gone := slices.DeleteFunc(slices.Clone(vips), isLocal); len(gone) > 0 {
 			log.Warn("something removed a VIP from lo, so putting it back", "vips", gone, "error", MakeLocal(gone))
+		}
+		if slices.ContainsFunc(egress, func(p netip.Prefix) bool { return !isLocal(p.Addr()) }) {
+			log.Warn("something removed the route of the egress addresses to lo, so putting it back", "error", routeLocally(egress))
 		}
 	}
 }

@@ -1,11 +1,13 @@
 package announce
 
 import (
-	"net"
 	"net/netip"
 	"slices"
 
+	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
+
+	"github.com/tidewater/relay/server/internal/kernel/nic"
 )
 
 // discardPort is that of the service which ignores what it is sent. A front drops the packet anyway.
@@ -25,14 +27,14 @@ func Probe(link string, addr netip.Addr, vips []netip.Addr) {
 
 // Holds reports whether a VIP is an address of link, as it is while keepalived has chosen this host.
 func Holds(link string, vips []netip.Addr) bool {
-	l, err := net.InterfaceByName(link)
+	index, err := nic.Index(link)
 	if err != nil {
 		return false
 	}
-	addrs, _ := l.Addrs()
-	return slices.ContainsFunc(addrs, func(a net.Addr) bool {
-		prefix, err := netip.ParsePrefix(a.String())
-		return err == nil && slices.Contains(vips, prefix.Addr())
+	addrs, _ := nic.Addrs()
+	return slices.ContainsFunc(addrs, func(a netlink.Addr) bool {
+		addr, _ := netip.AddrFromSlice(a.IP)
+		return a.LinkIndex == index && slices.Contains(vips, addr.Unmap())
 	})
 }
 

@@ -3,6 +3,7 @@ package datapath
 import (
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"testing"
 	"time"
@@ -70,4 +71,29 @@ func BenchmarkGateEgress(b *testing.B) {
 		b.Fatalf("verdict %d, error %v", v, err)
 	}
 	b.ReportMetric(float64(took.Nanoseconds()), "ns/op")
+}
+
+// BenchmarkManyFlowRoutes is the cost of a full gateway's worth: to set each, to list them, and to a segment.
+func BenchmarkManyFlowRoutes(b *testing.B) {
+	g, r := detachedGate(b), rand.New(rand.NewPCG(1, 2))
+	flows := make([]steering.Flow, 200_000)
+	begun := time.Now()
+	for i := range flows {
+		flows[i] = randomFlow(r)
+		must(b, g.SetFlow(flows[i], local))
+	}
+	setting := time.Since(begun)
+	_, err := g.Flows()
+	must(b, err)
+	listing := time.Since(begun) - setting
+
+	var sending time.Duration
+	for b.Loop() {
+		_, took, err := g.objects.GateEgress.Benchmark(leaving(reply(flows[r.IntN(len(flows))], ack)), 1, nil)
+		must(b, err)
+		sending += took
+	}
+	b.ReportMetric(float64(sending)/float64(b.N), "ns/op")
+	b.ReportMetric(float64(setting)/float64(len(flows)), "ns/set")
+	b.ReportMetric(float64(listing)/float64(len(flows)), "ns/listed")
 }

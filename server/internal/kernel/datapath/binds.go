@@ -28,6 +28,9 @@ func (g *Gate) GuardBinds(cgroup string) error {
 	for _, m := range spec.Maps {
 		m.Pinning = ebpf.PinByName
 	}
+	if g.settings.HasOpenPorts == 0 {
+		delete(spec.Programs, "on_close") // an earlier agent's stays, for the notes that are left
+	}
 	loaded, err := ebpf.NewCollectionWithOptions(spec, ebpf.CollectionOptions{Maps: ebpf.MapOptions{PinPath: g.dir}})
 	if err != nil {
 		return fmt.Errorf("load the programs that watch binds (they need CONFIG_CGROUP_BPF): %w", err)
@@ -41,10 +44,25 @@ func (g *Gate) GuardBinds(cgroup string) error {
 			err = errors.Join(pinOver(l, filepath.Join(g.dir, name)), l.Close())
 		}
 		if err != nil {
+			g.lent = nil // some of the programs are no guard
 			return fmt.Errorf("attach %s to %s: %w", name, cgroup, err)
 		}
 	}
-	return nil
+	return g.proveOwnSockets(cgroup)
+}
+
+// proveOwnSockets fails unless the agent is in the cgroup. The sockets that it rebuilds are of its own, and must move again.
+func (g *Gate) proveOwnSockets(cgroup string) error {
+	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return os.NewSyscallError("socket", err)
+	}
+	defer unix.Close(fd)
+	if err = g.ProveNoBind(fd); errors.Is(err, ErrUnguarded) {
+		g.lent = nil
+		return fmt.Errorf("the agent is not in %s", cgroup)
+	}
+	return err
 }
 
 // FindCgroup2 also looks where systemd mounts it on a host that still uses version 1.
@@ -78,4 +96,27 @@ func (g *Gate) ForbidBind(fd int) error {
 		return fmt.Errorf("keep it from being bound again: %w", err)
 	}
 	return nil
+}
+
+// ErrUnguarded is the error for a socket whose binds the gate does not see.
+var ErrUnguarded = errors.New("it was made outside the agent's --cgroup, or the agent has none: " +
+	"mount cgroup v2 and give the agent a cgroup that has it and every worker, or run the worker as root")
+
+// ProveNoBind is [Gate.ForbidBind], but fails unless the kernel then refuses a bind. It takes the socket's lock.
+func (g *Gate) ProveNoBind(fd int) error {
+	if err := g.ForbidBind(fd); err != nil {
+		return err
+	}
+	// No TCP socket can have a multicast address, but the programs are asked first.
+	if g.lent != nil && (errors.Is(unix.Bind(fd, &unix.SockaddrInet6{Addr: [16]byte{0xff, 0x0e, 15: 1}}), unix.EPERM) || listensForMPTCP(fd)) {
+		return nil
+	}
+	return ErrUnguarded
+}
+
+// listensForMPTCP tells of a socket that refuses a bind without asking the programs. Those that it accepts are proved as they are lent.
+func listensForMPTCP(fd int) bool {
+	protocol, _ := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_PROTOCOL)
+	listening, _ := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_ACCEPTCONN)
+	return protocol == unix.IPPROTO_MPTCP && listening == 1
 }

@@ -19,10 +19,13 @@ const (
 	bindsMapLent          = "lent"
 	bindsMapListenerUsers = "listener_users"
 	bindsMapPorts         = "ports"
+	bindsMapStages        = "stages"
+	bindsMapUnclosed      = "unclosed"
 	bindsProgAfterBind4   = "after_bind4"
 	bindsProgAfterBind6   = "after_bind6"
 	bindsProgBeforeBind4  = "before_bind4"
 	bindsProgBeforeBind6  = "before_bind6"
+	bindsProgOnClose      = "on_close"
 )
 
 // loadBinds returns the embedded CollectionSpec for binds.
@@ -71,6 +74,7 @@ type bindsProgramSpecs struct {
 	AfterBind6  *ebpf.ProgramSpec `ebpf:"after_bind6"`
 	BeforeBind4 *ebpf.ProgramSpec `ebpf:"before_bind4"`
 	BeforeBind6 *ebpf.ProgramSpec `ebpf:"before_bind6"`
+	OnClose     *ebpf.ProgramSpec `ebpf:"on_close"`
 }
 
 // bindsMapSpecs contains maps before they are loaded into the kernel.
@@ -80,6 +84,8 @@ type bindsMapSpecs struct {
 	Lent          *ebpf.MapSpec `ebpf:"lent"`
 	ListenerUsers *ebpf.MapSpec `ebpf:"listener_users"`
 	Ports         *ebpf.MapSpec `ebpf:"ports"`
+	Stages        *ebpf.MapSpec `ebpf:"stages"`
+	Unclosed      *ebpf.MapSpec `ebpf:"unclosed"`
 }
 
 // bindsVariableSpecs contains global variables before they are loaded into the kernel.
@@ -111,6 +117,8 @@ type bindsMaps struct {
 	Lent          *ebpf.Map `ebpf:"lent"`
 	ListenerUsers *ebpf.Map `ebpf:"listener_users"`
 	Ports         *ebpf.Map `ebpf:"ports"`
+	Stages        *ebpf.Map `ebpf:"stages"`
+	Unclosed      *ebpf.Map `ebpf:"unclosed"`
 }
 
 func (m *bindsMaps) Close() error {
@@ -118,6 +126,8 @@ func (m *bindsMaps) Close() error {
 		m.Lent,
 		m.ListenerUsers,
 		m.Ports,
+		m.Stages,
+		m.Unclosed,
 	)
 }
 
@@ -135,6 +145,7 @@ type bindsPrograms struct {
 	AfterBind6  *ebpf.Program `ebpf:"after_bind6"`
 	BeforeBind4 *ebpf.Program `ebpf:"before_bind4"`
 	BeforeBind6 *ebpf.Program `ebpf:"before_bind6"`
+	OnClose     *ebpf.Program `ebpf:"on_close"`
 }
 
 func (p *bindsPrograms) Close() error {
@@ -143,6 +154,7 @@ func (p *bindsPrograms) Close() error {
 		p.AfterBind6,
 		p.BeforeBind4,
 		p.BeforeBind6,
+		p.OnClose,
 	)
 }
 

@@ -204,3 +204,30 @@ func TestABindTellsTheGateWhoseCookiesAListenerSends(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyASocketOfTheCgroupIsProvedUnbindable(t *testing.T) {
+	t.Parallel()
+	cgroup := inOwnCgroup(t)
+	if cgroup == "" {
+		return
+	}
+	elsewhere := filepath.Join(cgroup, "elsewhere")
+	must(t, os.Mkdir(elsewhere, 0o755))
+	defer await(t, "an empty cgroup", func() bool { return os.Remove(elsewhere) == nil })
+	for _, domain := range []int{unix.AF_INET, unix.AF_INET6} {
+		for dir, guarded := range map[string]bool{cgroup: true, elsewhere: false, "": false} {
+			h := loneHost(t, gateAddr)
+			g := h.openGate()
+			if err := g.GuardBinds(dir); (err != nil) != (dir == elsewhere) {
+				t.Errorf("guarding %q: %v", dir, err)
+			}
+			fd := h.acceptAndDisconnect(domain)
+			if err := g.ProveNoBind(fd); guarded && err != nil || !guarded && !errors.Is(err, ErrUnguarded) {
+				t.Errorf("with %q guarded: %v", dir, err)
+			}
+			if _, port := anyAddress(map[int]steering.Flow{unix.AF_INET: flow4, unix.AF_INET6: flow6}[domain], 0); dir == "" {
+				must(t, unix.Bind(fd, port)) // the proof has not bound it
+			}
+		}
+	}
+}

@@ -2,7 +2,7 @@ package datapath
 
 import "fmt"
 
-// ClaimKeys returns the keys with which the front takes claims: see bpf/claim.h.
+// ClaimKeys returns the keys with which the front takes claims: see bpf/failover/claim.h.
 func (f *Front) ClaimKeys() (stored, next [16]byte) {
 	_ = f.objects.ClaimKeys.Lookup(uint32(0), &stored) // an array always has them
 	_ = f.objects.ClaimKeys.Lookup(uint32(1), &next)

@@ -39,6 +39,32 @@ func TestAFrontTakesOnlyASignedClaimWithAHigherEpoch(t *testing.T) {
 	}
 }
 
+func TestADigestDependsOnlyOnTheSteering(t *testing.T) {
+	front, key := detachedFront(t, layout.Buckets), [16]byte{0: 1, 15: 2}
+	must(t, front.OfferClaimKey(key))
+	claim := func(b steering.Bucket, e steering.Epoch) {
+		frame := signalFrame(claimSignal(b, peerAddr, e), key, gateAddr, frontAddr)
+		fate{verdict: drop, counter: "claims_heard"}.check(t, front, front.objects.FrontIngress, frame)
+	}
+	last := front.Digests()
+	for i, change := range []func(){
+		func() { front.Steer(1, gateAddr, 1); front.Steer(2, gateAddr, 1); front.Steer(3, gateAddr, 1) },
+		func() { front.Steer(1, gateAddr, 2) },
+		func() { front.Steer(1, peerAddr, 3) },
+		func() { claim(2, 4) },
+		func() { claim(3, 5); front.Steer(3, gateAddr, 6) },
+		func() { front.Steer(3, netip.Addr{}, 7) },
+	} {
+		change()
+		kept := front.Digests()
+		front.digests.sums = nil
+		if scanned := front.Digests(); kept(gateAddr) != scanned(gateAddr) || kept(peerAddr) != scanned(peerAddr) || kept(gateAddr) == last(gateAddr) {
+			t.Fatalf("after change %d the digest went from %x to %x, and a scan gives %x", i, last(gateAddr), kept(gateAddr), scanned(gateAddr))
+		}
+		last = kept
+	}
+}
+
 func TestAFrontsOldKeyEndsOnlyOnceTheStoreHasTheNew(t *testing.T) {
 	front := detachedFront(t, layout.Buckets)
 	expect := func(key [16]byte, counter string) {

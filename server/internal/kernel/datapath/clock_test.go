@@ -11,9 +11,11 @@ import (
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
+var testsBooted = readBooted()
+
 // clockReading is what a node would put in the tunnel, if its clock were so far ahead of this one.
 func clockReading(ahead time.Duration) uint16 {
-	return max(uint16((readClock(unix.CLOCK_BOOTTIME)+int64(ahead))>>25&0x3fff), 1)
+	return ticks(testsBooted + readClock(unix.CLOCK_BOOTTIME) + int64(ahead))
 }
 
 // A hypervisor that hides a pause leaves the proof looking fresh. Only other nodes' clocks have gone on.

@@ -48,7 +48,9 @@ func (f *fleet) lookForCookies(t *testing.T, flow steering.Flow) {
 func TestNothingMakesAnOwnerTakeALatecomerThatItsSourceHas(t *testing.T) {
 	t.Parallel()
 	repeatSYN := func(t *testing.T, f *fleet) {
-		seq, _ := f.gate.FirstSeq(flow4)
+		var syn wholeHeader
+		must(t, f.gate.objects.LastSyns.Lookup(uint32(layout.Hash(flow4)>>32)%f.gate.objects.LastSyns.MaxEntries(), &syn))
+		seq := syn.seq()
 		sent := counters(t, f.peer)["sent"]
 		f.client.sendRaw(segment(flow4.Client, flow4.Service, layers.TCP{SYN: true, Seq: seq, Options: []layers.TCPOption{mss1460}}, nil))
 		await(t, "the owner's SYN-ACK", func() bool { return counters(t, f.peer)["sent"] > sent })
@@ -135,7 +137,7 @@ func TestALatecomerReachesItsSourceBetweenHostsWithKernelsOfTheirOwn(t *testing.
 	t.Parallel()
 	eachFamily(t, func(t *testing.T, flow steering.Flow) {
 		f, late, noted := awaitLatecomerOf(t, flow, func(h *host) {
-			h.config.ownKernel = true
+			h.config.OwnKernel = true
 			h.Sysctl("net.ipv4.tcp_syncookies", "0") // the source turns them on
 		})
 		echo(t, late, 100, func() {

@@ -8,7 +8,7 @@
 // concurrent use, and none may be called after Close.
 package datapath
 
-//go:generate go tool bpf2go -cc clang-14 -strip llvm-strip-14 -target bpfel -no-global-types -type constants front bpf/front.c -- -mcpu=v3 -Wall -Werror -idirafter /usr/include/x86_64-linux-gnu -idirafter /usr/include/aarch64-linux-gnu
+//go:generate go tool bpf2go -cc clang-14 -strip llvm-strip-14 -target bpfel -no-global-types -type constants -type counter front bpf/front.c -- -mcpu=v3 -Wall -Werror -idirafter /usr/include/x86_64-linux-gnu -idirafter /usr/include/aarch64-linux-gnu
 //go:generate go tool bpf2go -cc clang-14 -strip llvm-strip-14 -target bpfel -no-global-types gate bpf/gate.c -- -mcpu=v3 -Wall -Werror -idirafter /usr/include/x86_64-linux-gnu -idirafter /usr/include/aarch64-linux-gnu
 //go:generate go tool bpf2go -cc clang-14 -strip llvm-strip-14 -target bpfel -no-global-types binds bpf/binds.c -- -mcpu=v3 -Wall -Werror -idirafter /usr/include/x86_64-linux-gnu -idirafter /usr/include/aarch64-linux-gnu
 
@@ -48,7 +48,9 @@ type Config struct {
 	KeptHold *os.File // the last gate's [Gate.HoldDevice], or nil. It stays the caller's to close.
 	Firewall *os.File // a gate's [firewall.Holder.Lasting]
 
-	ownKernel bool // for tests, whose hosts are all namespaces
+	OpenPorts []uint16 // a gate's, on which anybody's listener may answer
+
+	OwnKernel bool // for tests, whose hosts are all namespaces: act as in a host's first
 }
 
 func (c Config) validate() error {
@@ -62,7 +64,7 @@ func (c Config) validate() error {
 	case c.PinDir == "":
 		return errors.New("no directory was given for pinned maps")
 	}
-	return nil
+	return c.Layout.CheckEgress([]netip.Addr{c.Addr})
 }
 
 // settings are the programs' constants. Both declare the same struct.
@@ -92,5 +94,6 @@ func (c Config) settings() (settings, error) {
 	for i, vip := range c.Layout.VIPs {
 		s.Vips[i] = vip.As16()
 	}
+	s.setEgress(c.Layout)
 	return s, nil
 }

@@ -1,6 +1,7 @@
 package datapath
 
 import (
+	"net/netip"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -77,4 +78,22 @@ func TestAStragglersRepeatStaysInWithoutTheOwnersWord(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The owner has no route for a half-open tuple while it awaits another holder, on which the client may have connected since.
+func TestNoRepeatLeavesWhileAnotherHolderMayHaveItsClient(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t)
+	greeted, beat := f.loseBucketAfterACut(t, flow4, true)
+	routeAll(f.peer, steering.Route{Kind: steering.Local, Epoch: 3, Quiet: true, Peer: gateAddr})
+	must(t, f.peer.CopyTo(layout.Bucket(flow4), 3, []netip.Addr{gateAddr, peerAddr.Next()}))
+	f.steerAll(peerAddr, 3)
+	cameBack := func() bool { return counters(t, f.gate)["repeats_heard"] > 0 }
+	next := counters(t, f.front)["repeats_steered"] + 1 // its fate is known once another has followed it
+	await(t, "a repeat's fate", func() bool { beat(); return counters(t, f.front)["repeats_steered"] > next || cameBack() })
+	if cameBack() {
+		t.Fatal("the owner passed it back, so a client of that holder gets a second gateway's SYN-ACK")
+	}
+	must(t, f.peer.CopyTo(layout.Bucket(flow4), 3, nil))
+	await(t, "the greeting, once the other holder has answered", func() bool { beat(); return greeted.Load() })
 }

@@ -18,7 +18,7 @@ import (
 const leastTunnelled = 40
 
 // guardOtherLinks keeps forged packets, and those of a gate with no lease, from leaving by
-// the host's other links: see bpf/forgery.h and bpf/direct.h.
+// the host's other links: see bpf/host/forgery.h and bpf/host/direct.h.
 // It uses filters on every kernel, since links come and go, and a filter leaves no pin behind.
 func (n *node) guardOtherLinks(program *ebpf.Program) (changed bool, _ error) {
 	info, err := program.Info()
@@ -45,9 +45,11 @@ func (n *node) guardOtherLinks(program *ebpf.Program) (changed bool, _ error) {
 			continue
 		}
 		failed := n.guard(device, program)
-		if failed != nil && hasTCX() { // other software has the filter's place
+		if failed == nil { // an earlier daemon's program would go by an old lease
+			failed = detachTCX(n.guardPin(device))
+		} else if hasTCX() { // other software has the filter's place
 			failed = n.attachTCX(n.guardPin(device), program, device, ebpf.AttachTCXEgress)
-		} else if failed != nil { // the error stands, for a firewall's rule is no fence
+		} else { // the error stands, for a firewall's rule is no fence
 			bare = append(bare, net.Interface{Index: int(device), Name: link.Attrs().Name})
 		}
 		if failed != nil {

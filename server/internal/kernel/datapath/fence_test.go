@@ -2,6 +2,7 @@ package datapath
 
 import (
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -21,6 +22,23 @@ func TestAProgramThatTakesFirstPlaceLetsNothingPastTheFence(t *testing.T) {
 	_, err := server.Write([]byte{1})
 	must(t, err)
 	await(t, "the byte to be fenced", func() bool { return counters(t, f.gate)["fenced"] > 0 })
+}
+
+// Its agent must look for those connections, or their buckets would move without them.
+func TestAGateThatWasOvertakenSaysThatItMayHaveMissedHandshakes(t *testing.T) {
+	needTCX(t)
+	t.Parallel()
+	h := loneHost(t, gateAddr)
+	g := h.openGate()
+	missed := func() bool {
+		h.Do(g.CheckFence)
+		return g.Handshakes(func(steering.Flow, bool, time.Duration) {})
+	}
+	before := missed()
+	h.addStranger()
+	if after, again := missed(), missed(); before || !after || again {
+		t.Errorf("it said %v before, %v after, and then %v", before, after, again)
+	}
 }
 
 // Otherwise every handoff would wait for RTNL.

@@ -152,10 +152,12 @@ func newFleetOf(t testing.TB, prepare func(*host)) *fleet {
 func newGateway(t testing.TB, router *netnstest.Namespace, addr netip.Addr, prepare func(*host)) (*host, *Gate) {
 	h := newHost(t, router, addr, underlayMTU)
 	prepare(h)
-	h.IP("addr add "+vip4.String()+" dev lo", "addr add "+vip6.String()+" dev lo nodad")
+	h.IP("addr add " + vip4.String() + " dev lo")
+	h.AddAddr("lo", vip6.String())
 	g := h.openGate()
 	must(t, g.SetMember(frontAddr, true))
 	must(t, g.SetMember(gateAddr, true))
+	must(t, g.AddFront(frontAddr, false))
 	return h, g
 }
 

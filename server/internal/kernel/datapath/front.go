@@ -14,7 +14,9 @@ import (
 // A Front tunnels each packet for a VIP to the owner of its bucket.
 type Front struct {
 	node
-	objects frontObjects
+	objects  frontObjects
+	digests  digests
+	standing *standing
 }
 
 // OpenFront loads a front, with the steering that is pinned if there is any.
@@ -36,6 +38,11 @@ func (f *Front) open(c Config) (err error) {
 		return err
 	}
 	f.counters = f.objects.Counters
+	shared, err := share[standing](&f.node, f.objects.Standing)
+	if err != nil {
+		return err
+	}
+	f.standing = &shared[0]
 	f.buckets, err = share[atomic.Uint64](&f.node, f.objects.Buckets)
 	return err
 }
@@ -65,25 +72,11 @@ func (f *Front) Steer(b steering.Bucket, owner netip.Addr, e steering.Epoch) {
 	if !owner.IsValid() {
 		route.Kind = steering.Unknown
 	}
-	f.buckets[b].Store(packRoute(route))
+	f.digests.replace(f.buckets, b, packRoute(route))
 }
 
 // Steering returns what Steer last set for b.
 func (f *Front) Steering(b steering.Bucket) (owner netip.Addr, e steering.Epoch) {
 	route := unpackRoute(f.buckets[b].Load())
 	return route.Peer, route.Epoch
-}
-
-// Digests returns a function that sums up the claims by which this front now steers
-// to a gateway, or gives zero if there are none. A gate learns from it that it has no successor.
-func (f *Front) Digests() func(gateway netip.Addr) uint64 {
-	sums := map[uint32]uint64{} // by a route's peer
-	for b := range f.buckets {
-		route := f.buckets[b].Load()
-		mixed := (route>>32<<32 | uint64(b)) * 0x9e3779b97f4a7c15
-		sums[uint32(route)] += (mixed ^ mixed>>32) * 0x9e3779b97f4a7c15
-	}
-	return func(gateway netip.Addr) uint64 {
-		return sums[uint32(packRoute(steering.Route{Kind: steering.Forward, Peer: gateway}))]
-	}
 }

@@ -24,8 +24,44 @@ type frontConstants struct {
 	Link         uint32
 	Mtu          uint32
 	Tap          uint32
-	SharesKernel uint64
+	SharesKernel uint32
+	HasOpenPorts uint32
+	Booted       uint64
+	Egress       [2]struct {
+		_      structs.HostLayout
+		First  [2]uint64
+		Mask   [2]uint64
+		Column uint64
+	}
 }
+
+type frontCounter uint32
+
+const (
+	frontCounterSTEERED_TO_OWNER     frontCounter = 0
+	frontCounterPASSED               frontCounter = 1
+	frontCounterDROP_FRAGMENT        frontCounter = 2
+	frontCounterDROP_MALFORMED       frontCounter = 3
+	frontCounterDROP_NO_OWNER        frontCounter = 4
+	frontCounterDROP_OVER_MTU        frontCounter = 5
+	frontCounterDROP_REWRITE_FAILED  frontCounter = 6
+	frontCounterGATES_HEARD          frontCounter = 7
+	frontCounterSTAMPS_ECHOED        frontCounter = 8
+	frontCounterSTAMPS_REFUSED       frontCounter = 9
+	frontCounterPINGS_ANSWERED       frontCounter = 10
+	frontCounterDROP_BAD_SIGNAL      frontCounter = 11
+	frontCounterHEALTH_CHECKED       frontCounter = 12
+	frontCounterDROP_UNSTEERED       frontCounter = 13
+	frontCounterDROP_FORGED          frontCounter = 14
+	frontCounterCLAIMS_HEARD         frontCounter = 15
+	frontCounterREPEATS_STEERED      frontCounter = 16
+	frontCounterQUESTIONS_RETURNED   frontCounter = 17
+	frontCounterDROP_YIELDED         frontCounter = 18
+	frontCounterCOPIED_TO_LAST_OWNER frontCounter = 19
+	frontCounterQUESTIONS_SENT       frontCounter = 20
+	frontCounterQUESTIONS_HEARD      frontCounter = 21
+	frontCounterOWNERS_ASKED         frontCounter = 22
+)
 
 // Names of all BPF objects in the ELF.
 //
@@ -34,12 +70,14 @@ const (
 	frontMapAbstaining      = "abstaining"
 	frontMapAnnouncement    = "announcement"
 	frontMapAnswers         = "answers"
+	frontMapAskers          = "askers"
 	frontMapBuckets         = "buckets"
 	frontMapClaimKeys       = "claim_keys"
 	frontMapCounters        = "counters"
 	frontMapFallbacks       = "fallbacks"
 	frontMapGone            = "gone"
 	frontMapRefused         = "refused"
+	frontMapStanding        = "standing"
 	frontMapYielding        = "yielding"
 	frontProgFrontBackstop  = "front_backstop"
 	frontProgFrontEgress    = "front_egress"
@@ -106,12 +144,14 @@ type frontMapSpecs struct {
 	Abstaining   *ebpf.MapSpec `ebpf:"abstaining"`
 	Announcement *ebpf.MapSpec `ebpf:"announcement"`
 	Answers      *ebpf.MapSpec `ebpf:"answers"`
+	Askers       *ebpf.MapSpec `ebpf:"askers"`
 	Buckets      *ebpf.MapSpec `ebpf:"buckets"`
 	ClaimKeys    *ebpf.MapSpec `ebpf:"claim_keys"`
 	Counters     *ebpf.MapSpec `ebpf:"counters"`
 	Fallbacks    *ebpf.MapSpec `ebpf:"fallbacks"`
 	Gone         *ebpf.MapSpec `ebpf:"gone"`
 	Refused      *ebpf.MapSpec `ebpf:"refused"`
+	Standing     *ebpf.MapSpec `ebpf:"standing"`
 	Yielding     *ebpf.MapSpec `ebpf:"yielding"`
 }
 
@@ -146,12 +186,14 @@ type frontMaps struct {
 	Abstaining   *ebpf.Map `ebpf:"abstaining"`
 	Announcement *ebpf.Map `ebpf:"announcement"`
 	Answers      *ebpf.Map `ebpf:"answers"`
+	Askers       *ebpf.Map `ebpf:"askers"`
 	Buckets      *ebpf.Map `ebpf:"buckets"`
 	ClaimKeys    *ebpf.Map `ebpf:"claim_keys"`
 	Counters     *ebpf.Map `ebpf:"counters"`
 	Fallbacks    *ebpf.Map `ebpf:"fallbacks"`
 	Gone         *ebpf.Map `ebpf:"gone"`
 	Refused      *ebpf.Map `ebpf:"refused"`
+	Standing     *ebpf.Map `ebpf:"standing"`
 	Yielding     *ebpf.Map `ebpf:"yielding"`
 }
 
@@ -160,12 +202,14 @@ func (m *frontMaps) Close() error {
 		m.Abstaining,
 		m.Announcement,
 		m.Answers,
+		m.Askers,
 		m.Buckets,
 		m.ClaimKeys,
 		m.Counters,
 		m.Fallbacks,
 		m.Gone,
 		m.Refused,
+		m.Standing,
 		m.Yielding,
 	)
 }

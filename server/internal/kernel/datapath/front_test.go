@@ -16,9 +16,9 @@ import (
 )
 
 // detachedFront sees no packets but the test's own. Its epochs are its buckets' numbers.
-func detachedFront(t testing.TB, buckets uint32) (f *Front) {
+func detachedFront(t testing.TB, buckets uint32, egress ...netip.Prefix) (f *Front) {
 	h := loneHost(t, frontAddr)
-	h.config.Layout.Buckets = buckets
+	h.config.Layout.Buckets, h.config.Layout.Egress = buckets, egress
 	h.Do(func() (err error) {
 		f, err = OpenFront(h.config)
 		return err
@@ -47,7 +47,7 @@ func TestFront(t *testing.T) {
 
 		tcp4, tcp6 = request(flow4), request(flow6)
 		big4, big6 = tooBig(vip4, reply(flow4, ack)), tooBig(vip6, reply(flow6, ack))
-		options    = patched(bytes.Join([][]byte{tcp4[:20], {1, 1, 1, 1}, tcp4[20:]}, nil), 0, 0x46)
+		options    = patched(bytes.Join([][]byte{tcp4[:20], {1, 1, 1, 1}, tcp4[20:]}, nil), 0, 0x46, 0, 0, byte(len(tcp4)+4))
 		full       = segment(flow4.Client, flow4.Service, ack, make([]byte, 1460))
 		mappedVIP  = vip4.As16()
 	)

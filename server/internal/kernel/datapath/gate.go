@@ -16,12 +16,13 @@ type Gate struct {
 	node
 	objects    gateObjects
 	layout     steering.Layout
-	births     []atomic.Uint64
-	keptBirths []atomic.Uint64
-	firstSeqs  []atomic.Uint64
+	taken      map[steering.Bucket][]flowTrieKey // as in the map of that name
+	moved      movedIndex
 	sackless   []atomic.Uint64
+	traffic    []atomic.Uint64
 	departures []atomic.Int64
 	records    []record
+	undecided  []flowTrieKey
 	trial      trial
 	lease      *lease
 	hold       *hold
@@ -55,8 +56,11 @@ func (g *Gate) open(c Config) error {
 	}
 	g.onClose(tap.close)
 	g.settings.Tap = uint32(tap.index)
-	if !c.ownKernel && mayShareKernel() {
+	if !c.OwnKernel && mayShareKernel() {
 		g.settings.SharesKernel = 1
+	}
+	if len(c.OpenPorts) > 0 {
+		g.settings.HasOpenPorts = 1
 	}
 
 	if err := g.load(loadGate, &g.objects); err != nil {
@@ -64,6 +68,9 @@ func (g *Gate) open(c Config) error {
 	}
 	if err := g.openMaps(); err != nil {
 		return err
+	}
+	if err := g.ListPorts(c.OpenPorts); err != nil {
+		return fmt.Errorf("list the open ports: %w", err)
 	}
 	if err := g.openTrial(c.Addr); err != nil {
 		return err
@@ -90,16 +97,11 @@ func (g *Gate) openMaps() (err error) {
 	if g.records, err = share[record](&g.node, g.objects.Records); err != nil {
 		return err
 	}
-	if g.births, err = share[atomic.Uint64](&g.node, g.objects.Births); err != nil {
-		return err
-	}
-	if g.keptBirths, err = share[atomic.Uint64](&g.node, g.objects.KeptBirths); err != nil {
-		return err
-	}
-	if g.firstSeqs, err = share[atomic.Uint64](&g.node, g.objects.FirstSeqs); err != nil {
-		return err
-	}
+	g.taken = map[steering.Bucket][]flowTrieKey{}
 	if g.sackless, err = share[atomic.Uint64](&g.node, g.objects.Sackless); err != nil {
+		return err
+	}
+	if g.traffic, err = share[atomic.Uint64](&g.node, g.objects.Traffic); err != nil {
 		return err
 	}
 	if g.departures, err = share[atomic.Int64](&g.node, g.objects.Departures); err != nil {
@@ -109,11 +111,14 @@ func (g *Gate) openMaps() (err error) {
 	return err
 }
 
+// SecureUntracking fails if a reload of the firewall could cut the gate's clients off while no agent runs.
+func (g *Gate) SecureUntracking() error { return g.untracking.Secure(g.layout.Prefixes()) }
+
 // Attach puts the gate on its link, in place of any earlier one. The fence
 // goes up before anything can be delivered.
 func (g *Gate) Attach() error {
-	_ = firewall.Untrack(g.layout.VIPs)               // a kernel without nftables may need none; Maintain tries again, and warns
-	_, _ = g.untracking.Hold(g.layout.VIPs)           // so too
+	_ = firewall.Untrack(g.layout.Prefixes())         // a kernel without nftables may need none; Maintain tries again, and warns
+	_, _ = g.untracking.Hold(g.layout.Prefixes())     // so too
 	_, _ = g.guardOtherLinks(g.objects.GateElsewhere) // so too
 	if err := g.attach("replay", g.objects.GateReplay, g.settings.Tap, ebpf.AttachTCXIngress); err != nil {
 		return err

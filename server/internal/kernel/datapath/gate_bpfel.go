@@ -16,9 +16,8 @@ import (
 //
 // Used for safe lookups in a Collection or CollectionSpec.
 const (
-	gateMapActiveHolders  = "active_holders"
+	gateMapAcknowledged   = "acknowledged"
 	gateMapAwaited        = "awaited"
-	gateMapBirths         = "births"
 	gateMapBuckets        = "buckets"
 	gateMapChallenged     = "challenged"
 	gateMapCopiedFlows    = "copied_flows"
@@ -28,44 +27,55 @@ const (
 	gateMapDirect         = "direct"
 	gateMapDoubt          = "doubt"
 	gateMapDueAnswers     = "due_answers"
-	gateMapFins           = "fins"
-	gateMapFirstSeqs      = "first_seqs"
+	gateMapEnded          = "ended"
+	gateMapEndedOverflow  = "ended_overflow"
 	gateMapFirstTries     = "first_tries"
 	gateMapFlows          = "flows"
-	gateMapGreetings      = "greetings"
 	gateMapHandshakes     = "handshakes"
+	gateMapHearings       = "hearings"
 	gateMapHolders        = "holders"
-	gateMapIdentity       = "identity"
-	gateMapKeptBirths     = "kept_births"
 	gateMapKeptProbes     = "kept_probes"
 	gateMapKeptResets     = "kept_resets"
 	gateMapLastAcks       = "last_acks"
+	gateMapLastSent       = "last_sent"
+	gateMapLastSyns       = "last_syns"
 	gateMapLease          = "lease"
 	gateMapListedPorts    = "listed_ports"
 	gateMapListenerUsers  = "listener_users"
 	gateMapMembers        = "members"
+	gateMapMovedByClient  = "moved_by_client"
+	gateMapMovedOpenings  = "moved_openings"
 	gateMapNews           = "news"
 	gateMapNominees       = "nominees"
 	gateMapNudging        = "nudging"
+	gateMapOpenings       = "openings"
 	gateMapOverflow       = "overflow"
 	gateMapPorts          = "ports"
-	gateMapProvenHolders  = "proven_holders"
 	gateMapRecords        = "records"
 	gateMapRefusals       = "refusals"
 	gateMapRefusing       = "refusing"
 	gateMapRelief         = "relief"
+	gateMapReserved       = "reserved"
+	gateMapResetOpenings  = "reset_openings"
+	gateMapResetsPaced    = "resets_paced"
 	gateMapSackless       = "sackless"
 	gateMapScores         = "scores"
 	gateMapShutWindows    = "shut_windows"
-	gateMapSocketBirths   = "socket_births"
+	gateMapSigns          = "signs"
+	gateMapStages         = "stages"
 	gateMapSyns           = "syns"
+	gateMapTaken          = "taken"
 	gateMapTallied        = "tallied"
 	gateMapTraffic        = "traffic"
 	gateMapTrials         = "trials"
+	gateMapUnclosed       = "unclosed"
+	gateMapUndecided      = "undecided"
+	gateMapUnnoted        = "unnoted"
+	gateMapWaiters        = "waiters"
 	gateMapWitnesses      = "witnesses"
-	gateProgGateBirth     = "gate_birth"
 	gateProgGateEgress    = "gate_egress"
 	gateProgGateElsewhere = "gate_elsewhere"
+	gateProgGateHearing   = "gate_hearing"
 	gateProgGateIngress   = "gate_ingress"
 	gateProgGateReplay    = "gate_replay"
 	gateVarCounterNames   = "counter_names"
@@ -114,9 +124,9 @@ type gateSpecs struct {
 //
 // It can be passed ebpf.CollectionSpec.Assign.
 type gateProgramSpecs struct {
-	GateBirth     *ebpf.ProgramSpec `ebpf:"gate_birth"`
 	GateEgress    *ebpf.ProgramSpec `ebpf:"gate_egress"`
 	GateElsewhere *ebpf.ProgramSpec `ebpf:"gate_elsewhere"`
+	GateHearing   *ebpf.ProgramSpec `ebpf:"gate_hearing"`
 	GateIngress   *ebpf.ProgramSpec `ebpf:"gate_ingress"`
 	GateReplay    *ebpf.ProgramSpec `ebpf:"gate_replay"`
 }
@@ -125,9 +135,8 @@ type gateProgramSpecs struct {
 //
 // It can be passed ebpf.CollectionSpec.Assign.
 type gateMapSpecs struct {
-	ActiveHolders *ebpf.MapSpec `ebpf:"active_holders"`
+	Acknowledged  *ebpf.MapSpec `ebpf:"acknowledged"`
 	Awaited       *ebpf.MapSpec `ebpf:"awaited"`
-	Births        *ebpf.MapSpec `ebpf:"births"`
 	Buckets       *ebpf.MapSpec `ebpf:"buckets"`
 	Challenged    *ebpf.MapSpec `ebpf:"challenged"`
 	CopiedFlows   *ebpf.MapSpec `ebpf:"copied_flows"`
@@ -137,40 +146,51 @@ type gateMapSpecs struct {
 	Direct        *ebpf.MapSpec `ebpf:"direct"`
 	Doubt         *ebpf.MapSpec `ebpf:"doubt"`
 	DueAnswers    *ebpf.MapSpec `ebpf:"due_answers"`
-	Fins          *ebpf.MapSpec `ebpf:"fins"`
-	FirstSeqs     *ebpf.MapSpec `ebpf:"first_seqs"`
+	Ended         *ebpf.MapSpec `ebpf:"ended"`
+	EndedOverflow *ebpf.MapSpec `ebpf:"ended_overflow"`
 	FirstTries    *ebpf.MapSpec `ebpf:"first_tries"`
 	Flows         *ebpf.MapSpec `ebpf:"flows"`
-	Greetings     *ebpf.MapSpec `ebpf:"greetings"`
 	Handshakes    *ebpf.MapSpec `ebpf:"handshakes"`
+	Hearings      *ebpf.MapSpec `ebpf:"hearings"`
 	Holders       *ebpf.MapSpec `ebpf:"holders"`
-	Identity      *ebpf.MapSpec `ebpf:"identity"`
-	KeptBirths    *ebpf.MapSpec `ebpf:"kept_births"`
 	KeptProbes    *ebpf.MapSpec `ebpf:"kept_probes"`
 	KeptResets    *ebpf.MapSpec `ebpf:"kept_resets"`
 	LastAcks      *ebpf.MapSpec `ebpf:"last_acks"`
+	LastSent      *ebpf.MapSpec `ebpf:"last_sent"`
+	LastSyns      *ebpf.MapSpec `ebpf:"last_syns"`
 	Lease         *ebpf.MapSpec `ebpf:"lease"`
 	ListedPorts   *ebpf.MapSpec `ebpf:"listed_ports"`
 	ListenerUsers *ebpf.MapSpec `ebpf:"listener_users"`
 	Members       *ebpf.MapSpec `ebpf:"members"`
+	MovedByClient *ebpf.MapSpec `ebpf:"moved_by_client"`
+	MovedOpenings *ebpf.MapSpec `ebpf:"moved_openings"`
 	News          *ebpf.MapSpec `ebpf:"news"`
 	Nominees      *ebpf.MapSpec `ebpf:"nominees"`
 	Nudging       *ebpf.MapSpec `ebpf:"nudging"`
+	Openings      *ebpf.MapSpec `ebpf:"openings"`
 	Overflow      *ebpf.MapSpec `ebpf:"overflow"`
 	Ports         *ebpf.MapSpec `ebpf:"ports"`
-	ProvenHolders *ebpf.MapSpec `ebpf:"proven_holders"`
 	Records       *ebpf.MapSpec `ebpf:"records"`
 	Refusals      *ebpf.MapSpec `ebpf:"refusals"`
 	Refusing      *ebpf.MapSpec `ebpf:"refusing"`
 	Relief        *ebpf.MapSpec `ebpf:"relief"`
+	Reserved      *ebpf.MapSpec `ebpf:"reserved"`
+	ResetOpenings *ebpf.MapSpec `ebpf:"reset_openings"`
+	ResetsPaced   *ebpf.MapSpec `ebpf:"resets_paced"`
 	Sackless      *ebpf.MapSpec `ebpf:"sackless"`
 	Scores        *ebpf.MapSpec `ebpf:"scores"`
 	ShutWindows   *ebpf.MapSpec `ebpf:"shut_windows"`
-	SocketBirths  *ebpf.MapSpec `ebpf:"socket_births"`
+	Signs         *ebpf.MapSpec `ebpf:"signs"`
+	Stages        *ebpf.MapSpec `ebpf:"stages"`
 	Syns          *ebpf.MapSpec `ebpf:"syns"`
+	Taken         *ebpf.MapSpec `ebpf:"taken"`
 	Tallied       *ebpf.MapSpec `ebpf:"tallied"`
 	Traffic       *ebpf.MapSpec `ebpf:"traffic"`
 	Trials        *ebpf.MapSpec `ebpf:"trials"`
+	Unclosed      *ebpf.MapSpec `ebpf:"unclosed"`
+	Undecided     *ebpf.MapSpec `ebpf:"undecided"`
+	Unnoted       *ebpf.MapSpec `ebpf:"unnoted"`
+	Waiters       *ebpf.MapSpec `ebpf:"waiters"`
 	Witnesses     *ebpf.MapSpec `ebpf:"witnesses"`
 }
 
@@ -202,9 +222,8 @@ func (o *gateObjects) Close() error {
 //
 // It can be passed to loadGateObjects or ebpf.CollectionSpec.LoadAndAssign.
 type gateMaps struct {
-	ActiveHolders *ebpf.Map `ebpf:"active_holders"`
+	Acknowledged  *ebpf.Map `ebpf:"acknowledged"`
 	Awaited       *ebpf.Map `ebpf:"awaited"`
-	Births        *ebpf.Map `ebpf:"births"`
 	Buckets       *ebpf.Map `ebpf:"buckets"`
 	Challenged    *ebpf.Map `ebpf:"challenged"`
 	CopiedFlows   *ebpf.Map `ebpf:"copied_flows"`
@@ -214,48 +233,58 @@ type gateMaps struct {
 	Direct        *ebpf.Map `ebpf:"direct"`
 	Doubt         *ebpf.Map `ebpf:"doubt"`
 	DueAnswers    *ebpf.Map `ebpf:"due_answers"`
-	Fins          *ebpf.Map `ebpf:"fins"`
-	FirstSeqs     *ebpf.Map `ebpf:"first_seqs"`
+	Ended         *ebpf.Map `ebpf:"ended"`
+	EndedOverflow *ebpf.Map `ebpf:"ended_overflow"`
 	FirstTries    *ebpf.Map `ebpf:"first_tries"`
 	Flows         *ebpf.Map `ebpf:"flows"`
-	Greetings     *ebpf.Map `ebpf:"greetings"`
 	Handshakes    *ebpf.Map `ebpf:"handshakes"`
+	Hearings      *ebpf.Map `ebpf:"hearings"`
 	Holders       *ebpf.Map `ebpf:"holders"`
-	Identity      *ebpf.Map `ebpf:"identity"`
-	KeptBirths    *ebpf.Map `ebpf:"kept_births"`
 	KeptProbes    *ebpf.Map `ebpf:"kept_probes"`
 	KeptResets    *ebpf.Map `ebpf:"kept_resets"`
 	LastAcks      *ebpf.Map `ebpf:"last_acks"`
+	LastSent      *ebpf.Map `ebpf:"last_sent"`
+	LastSyns      *ebpf.Map `ebpf:"last_syns"`
 	Lease         *ebpf.Map `ebpf:"lease"`
 	ListedPorts   *ebpf.Map `ebpf:"listed_ports"`
 	ListenerUsers *ebpf.Map `ebpf:"listener_users"`
 	Members       *ebpf.Map `ebpf:"members"`
+	MovedByClient *ebpf.Map `ebpf:"moved_by_client"`
+	MovedOpenings *ebpf.Map `ebpf:"moved_openings"`
 	News          *ebpf.Map `ebpf:"news"`
 	Nominees      *ebpf.Map `ebpf:"nominees"`
 	Nudging       *ebpf.Map `ebpf:"nudging"`
+	Openings      *ebpf.Map `ebpf:"openings"`
 	Overflow      *ebpf.Map `ebpf:"overflow"`
 	Ports         *ebpf.Map `ebpf:"ports"`
-	ProvenHolders *ebpf.Map `ebpf:"proven_holders"`
 	Records       *ebpf.Map `ebpf:"records"`
 	Refusals      *ebpf.Map `ebpf:"refusals"`
 	Refusing      *ebpf.Map `ebpf:"refusing"`
 	Relief        *ebpf.Map `ebpf:"relief"`
+	Reserved      *ebpf.Map `ebpf:"reserved"`
+	ResetOpenings *ebpf.Map `ebpf:"reset_openings"`
+	ResetsPaced   *ebpf.Map `ebpf:"resets_paced"`
 	Sackless      *ebpf.Map `ebpf:"sackless"`
 	Scores        *ebpf.Map `ebpf:"scores"`
 	ShutWindows   *ebpf.Map `ebpf:"shut_windows"`
-	SocketBirths  *ebpf.Map `ebpf:"socket_births"`
+	Signs         *ebpf.Map `ebpf:"signs"`
+	Stages        *ebpf.Map `ebpf:"stages"`
 	Syns          *ebpf.Map `ebpf:"syns"`
+	Taken         *ebpf.Map `ebpf:"taken"`
 	Tallied       *ebpf.Map `ebpf:"tallied"`
 	Traffic       *ebpf.Map `ebpf:"traffic"`
 	Trials        *ebpf.Map `ebpf:"trials"`
+	Unclosed      *ebpf.Map `ebpf:"unclosed"`
+	Undecided     *ebpf.Map `ebpf:"undecided"`
+	Unnoted       *ebpf.Map `ebpf:"unnoted"`
+	Waiters       *ebpf.Map `ebpf:"waiters"`
 	Witnesses     *ebpf.Map `ebpf:"witnesses"`
 }
 
 func (m *gateMaps) Close() error {
 	return _GateClose(
-		m.ActiveHolders,
+		m.Acknowledged,
 		m.Awaited,
-		m.Births,
 		m.Buckets,
 		m.Challenged,
 		m.CopiedFlows,
@@ -265,40 +294,51 @@ func (m *gateMaps) Close() error {
 		m.Direct,
 		m.Doubt,
 		m.DueAnswers,
-		m.Fins,
-		m.FirstSeqs,
+		m.Ended,
+		m.EndedOverflow,
 		m.FirstTries,
 		m.Flows,
-		m.Greetings,
 		m.Handshakes,
+		m.Hearings,
 		m.Holders,
-		m.Identity,
-		m.KeptBirths,
 		m.KeptProbes,
 		m.KeptResets,
 		m.LastAcks,
+		m.LastSent,
+		m.LastSyns,
 		m.Lease,
 		m.ListedPorts,
 		m.ListenerUsers,
 		m.Members,
+		m.MovedByClient,
+		m.MovedOpenings,
 		m.News,
 		m.Nominees,
 		m.Nudging,
+		m.Openings,
 		m.Overflow,
 		m.Ports,
-		m.ProvenHolders,
 		m.Records,
 		m.Refusals,
 		m.Refusing,
 		m.Relief,
+		m.Reserved,
+		m.ResetOpenings,
+		m.ResetsPaced,
 		m.Sackless,
 		m.Scores,
 		m.ShutWindows,
-		m.SocketBirths,
+		m.Signs,
+		m.Stages,
 		m.Syns,
+		m.Taken,
 		m.Tallied,
 		m.Traffic,
 		m.Trials,
+		m.Unclosed,
+		m.Undecided,
+		m.Unnoted,
+		m.Waiters,
 		m.Witnesses,
 	)
 }
@@ -315,18 +355,18 @@ type gateVariables struct {
 //
 // It can be passed to loadGateObjects or ebpf.CollectionSpec.LoadAndAssign.
 type gatePrograms struct {
-	GateBirth     *ebpf.Program `ebpf:"gate_birth"`
 	GateEgress    *ebpf.Program `ebpf:"gate_egress"`
 	GateElsewhere *ebpf.Program `ebpf:"gate_elsewhere"`
+	GateHearing   *ebpf.Program `ebpf:"gate_hearing"`
 	GateIngress   *ebpf.Program `ebpf:"gate_ingress"`
 	GateReplay    *ebpf.Program `ebpf:"gate_replay"`
 }
 
 func (p *gatePrograms) Close() error {
 	return _GateClose(
-		p.GateBirth,
 		p.GateEgress,
 		p.GateElsewhere,
+		p.GateHearing,
 		p.GateIngress,
 		p.GateReplay,
 	)

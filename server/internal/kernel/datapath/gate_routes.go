@@ -18,8 +18,8 @@ func (g *Gate) SetBucket(b steering.Bucket, r steering.Route) { g.buckets[b].Sto
 
 // SetFlow gives f a route of its own, which overrides its bucket's.
 func (g *Gate) SetFlow(f steering.Flow, r steering.Route) error {
-	key, word := f.Key(), packRoute(r)
-	if err := g.objects.Flows.Put(&key, &word); err != nil {
+	word := packRoute(r)
+	if err := g.objects.Flows.Put(keyOf(f.Key()), &word); err != nil {
 		return fmt.Errorf("route %v: %w", f, err)
 	}
 	return nil
@@ -27,14 +27,13 @@ func (g *Gate) SetFlow(f steering.Flow, r steering.Route) error {
 
 // DeleteFlow returns f to its bucket's route. It need not have one of its own.
 func (g *Gate) DeleteFlow(f steering.Flow) error {
-	key := f.Key()
-	return deleteIfPresent(g.objects.Flows, &key)
+	return deleteIfPresent(g.objects.Flows, keyOf(f.Key()))
 }
 
 // Flows returns every flow that has a route of its own.
 func (g *Gate) Flows() (map[steering.Flow]steering.Route, error) {
 	routes := make(map[steering.Flow]steering.Route)
-	err := forEach(g.objects.Flows, func(key steering.FlowKey, word uint64) {
+	err := forEachInTrie(g.objects.Flows, func(key steering.FlowKey, word uint64) {
 		routes[key.Flow()] = unpackRoute(word)
 	})
 	return routes, err
@@ -46,6 +45,7 @@ func (g *Gate) SetMember(addr netip.Addr, member bool) error {
 		return fmt.Errorf("a member's address must be IPv4, not %v", addr)
 	}
 	if !member {
+		g.removeFront(addr)
 		return deleteIfPresent(g.objects.Members, addr.As4())
 	}
 	// Replacing an entry could hide it from a packet that is looking for it.

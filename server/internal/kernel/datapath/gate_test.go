@@ -11,8 +11,9 @@ import (
 )
 
 // detachedGate sees no packets but the test's own.
-func detachedGate(t testing.TB) (g *Gate) {
+func detachedGate(t testing.TB, egress ...netip.Prefix) (g *Gate) {
 	h := loneHost(t, gateAddr)
+	h.config.Layout.Egress = egress
 	h.Do(func() (err error) {
 		g, err = OpenGate(h.config)
 		return err
@@ -33,7 +34,6 @@ var (
 	copying   = steering.Route{Kind: steering.Local, Epoch: 2, Quiet: true, Peer: otherPeer}
 	stale     = steering.Route{Kind: steering.Local, Epoch: 1}
 	forward   = steering.Route{Kind: steering.Forward, Epoch: steering.MaxEpoch, Peer: otherPeer}
-	quiet     = steering.Route{Kind: steering.Quiet}
 )
 
 // A setting is the state of a gate, as far as one flow is concerned.
@@ -80,8 +80,6 @@ func TestGateIngress(t *testing.T) {
 				"straggler elsewhere":      {setting{bucket: local, flow: &forward}, forwardedTo(otherPeer, steering.MaxEpoch)},
 				"straggler in a handoff":   {setting{local, &inHandoff, steering.Frozen}, held},
 				"flow with no known route": {setting{bucket: local, flow: &steering.Route{}}, noRoute},
-				"quiet, local":             {setting{bucket: local, flow: &quiet}, delivered},
-				"quiet, forward":           {setting{bucket: forward, flow: &quiet}, forwardedTo(otherPeer, steering.MaxEpoch)},
 				"free":                     {handoffIn(steering.Free), held},
 				"holding":                  {handoffIn(steering.Holding), held},
 				"frozen":                   {handoffIn(steering.Frozen), held},
@@ -154,8 +152,6 @@ func TestGateEgress(t *testing.T) {
 			"straggler here":          {setting{bucket: forward, flow: &local}, ack, sent},
 			"straggler elsewhere":     {setting{bucket: local, flow: &forward}, ack, vanished},
 			"straggler in a handoff":  {setting{local, &inHandoff, steering.Frozen}, ack, vanished},
-			"quiet":                   {setting{bucket: local, flow: &quiet}, synAck, sent},
-			"quiet, reset":            {setting{bucket: local, flow: &quiet}, reset, fate{verdict: drop, counter: "fenced_reset"}},
 			"quiet bucket":            {setting{bucket: inherited}, synAck, sent},
 			"quiet bucket, reset":     {setting{bucket: inherited}, reset, fate{verdict: drop, counter: "fenced_unproven_reset"}},
 			"copying bucket, reset":   {setting{bucket: copying}, reset, fate{verdict: drop, counter: "fenced_unproven_reset"}},
@@ -165,7 +161,6 @@ func TestGateEgress(t *testing.T) {
 			"stayed here, reset":      {handoffIn(steering.Aborted), reset, sent},
 			"moved here quiet, reset": {setting{bucket: steering.Route{Kind: steering.InHandoff, Slot: slot, Quiet: true}, phase: steering.Active}, reset, fate{verdict: drop, counter: "fenced_unproven_reset"}},
 			"straggler here, reset":   {setting{bucket: forward, flow: &local}, reset, fate{verdict: drop, counter: "fenced_unproven_reset"}},
-			"quiet, forward":          {setting{bucket: forward, flow: &quiet}, ack, vanished},
 			"free":                    {handoffIn(steering.Free), ack, vanished},
 			"holding":                 {handoffIn(steering.Holding), ack, sent},
 			"holding, SYN-ACK":        {handoffIn(steering.Holding), synAck, fate{verdict: redirect, counter: "fenced_syn_ack"}},

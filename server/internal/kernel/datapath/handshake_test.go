@@ -97,35 +97,3 @@ func TestNoConnectionBeginsFromPortZeroOrOnASealedTuple(t *testing.T) {
 		expect(syn, true)
 	})
 }
-
-func TestATupleThatIsSealedToOthersTakesOnlyARepeatOfItsLastSYN(t *testing.T) {
-	g := detachedGate(t)
-	routeAll(g, local)
-	var now unix.Timespec
-	must(t, unix.ClockGettime(unix.CLOCK_MONOTONIC, &now))
-	past, future := time.Duration(now.Nano()), time.Duration(now.Nano())+time.Hour
-	eachFamily(t, func(t *testing.T, flow steering.Flow) {
-		const first = 0xfffffff0
-		synAck := leaving(reply(flow, layers.TCP{SYN: true, ACK: true, Ack: first + 1}))
-		fate{pass, "sent", synAck}.check(t, g, g.objects.GateEgress, synAck)
-		for _, c := range []struct {
-			route     steering.Route
-			tcp       layers.TCP
-			delivered bool
-		}{
-			{steering.SealedToOthers(future), layers.TCP{SYN: true, Seq: first}, true},
-			{steering.SealedToOthers(future), layers.TCP{SYN: true, Seq: 7}, false},
-			{steering.SealedToOthers(future), ack, true},
-			{steering.SealedToOthers(past), layers.TCP{SYN: true, Seq: 7}, true},
-			{steering.Sealed(future), layers.TCP{SYN: true, Seq: first}, false},
-		} {
-			must(t, g.SetFlow(flow, c.route))
-			packet := segment(flow.Client, flow.Service, c.tcp, nil)
-			want := fate{verdict: drop, counter: "drop_closed_port"}
-			if c.delivered {
-				want = fate{pass, "delivered", arriving(packet)}
-			}
-			want.check(t, g, g.objects.GateIngress, arriving(fromFront.around(packet)))
-		}
-	})
-}

@@ -2,6 +2,7 @@ package datapath
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -61,12 +62,42 @@ func (g *Gate) Handshakes(visit func(f steering.Flow, cookie bool, at time.Durat
 		key, at := l.note.RawSample[:flowKeySize], binary.LittleEndian.Uint64(l.note.RawSample[flowKeySize:])
 		visit(steering.FlowKey(key).Flow(), at&1 != 0, time.Duration(at))
 	}
-	return l.overflow.Swap(0) != 0
+	bypassed := g.bypassed.Swap(false)
+	return l.overflow.Swap(0) != 0 || bypassed
 }
 
-// FirstSeq returns the number of the last SYN that was answered for f, unless a later flow has taken its place.
-func (g *Gate) FirstSeq(f steering.Flow) (seq uint32, known bool) {
-	hash := g.layout.Hash(f)
-	noted := g.firstSeqs[hash>>32%uint64(len(g.firstSeqs))].Load()
-	return uint32(noted), uint32(noted>>32) == uint32(hash)
+// FenceSynAcks lets no SYN-ACK out for flows, in place of those of the last call, by this process or an earlier one.
+func (g *Gate) FenceSynAcks(flows []steering.Flow) error {
+	var err error
+	if g.undecided == nil {
+		err = emptyTrie[steering.FlowKey, uint32](g.objects.Undecided)
+	} else {
+		err = deleteAll(g.objects.Undecided, g.undecided)
+	}
+	g.undecided = flowKeys(flows)
+	if err == nil && len(flows) > 0 {
+		_, err = g.objects.Undecided.BatchUpdate(g.undecided, make([]uint32, len(flows)), nil)
+	}
+	if err != nil {
+		return fmt.Errorf("fence the SYN-ACKs of %d flows: %w", len(flows), err)
+	}
+	return nil
+}
+
+// Reserve drops every SYN for f but a repeat of the last, until a time on CLOCK_MONOTONIC or until a handshake finishes there. Zero ends that.
+func (g *Gate) Reserve(f steering.Flow, until time.Duration) (err error) {
+	if key := keyOf(f.Key()); until == 0 {
+		err = g.objects.Reserved.Delete(key)
+	} else {
+		err = g.objects.Reserved.Put(key, &until)
+	}
+	if err != nil && !errors.Is(err, ebpf.ErrKeyNotExist) {
+		return fmt.Errorf("reserve %v: %w", f, err)
+	}
+	return nil
+}
+
+// ReserveNone undoes every [Gate.Reserve], by this process or an earlier one.
+func (g *Gate) ReserveNone() error {
+	return emptyTrie[steering.FlowKey, time.Duration](g.objects.Reserved)
 }

@@ -6,7 +6,7 @@ import (
 	"github.com/tidewater/relay/server/internal/core/routing"
 )
 
-// The TCP ports of a front's health check, which its datapath answers. See bpf/health.h.
+// The TCP ports of a front's health check, which its datapath answers. See bpf/routers/health.h.
 const (
 	HealthPort          = 7403 // open while it is announced, and not leaving
 	PreferredHealthPort = 7404 // open while it is preferred

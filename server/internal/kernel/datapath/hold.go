@@ -27,7 +27,7 @@ const (
 	maxCatchUp = 1024
 
 	maxFrame = 1 << 17
-	// Where struct tunnel of bpf/tunnel.h has its slot, and SLOT_HELD.
+	// Where struct tunnel of bpf/packet/tunnel.h has its slot, and SLOT_HELD.
 	slotOffset = 14 + 20 + 8 + 2
 	slotHeld   = 0x8000
 )

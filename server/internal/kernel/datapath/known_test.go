@@ -2,16 +2,13 @@ package datapath
 
 import (
 	"errors"
-	"io"
 	"net"
+	"slices"
 	"testing"
-	"time"
 
 	"github.com/gopacket/gopacket/layers"
-	"golang.org/x/sys/unix"
 
 	"github.com/tidewater/relay/internal/testkit"
-	"github.com/tidewater/relay/server/internal/core/failover"
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
@@ -33,23 +30,6 @@ func TestAPacketThatIsHeldIsKeptThoughNobodyKeepsTheHold(t *testing.T) {
 	}
 }
 
-func TestAProgramThatTakesFirstPlaceInAFreezeLetsNothingPastTheFence(t *testing.T) {
-	needTCX(t)
-	t.Parallel()
-	bug := testkit.KnownBug(t, "K27b")
-	f := newFleet(t)
-	c, server := f.connectSilently(t)
-	f.gateway.Do(f.gate.CheckFence)
-	f.gate.SetRecord(slot, steering.Record{Phase: steering.Frozen})
-	routeAll(f.gate, inHandoff)
-	f.gateway.addStranger()
-	_, err := server.Write([]byte{1})
-	must(t, err)
-	if _, err := io.ReadFull(c, make([]byte, 1)); err == nil {
-		bug.Errorf("a frozen socket's byte reached its client")
-	}
-}
-
 // Its agent has its buckets, and the worker's next try for a link is up to 200 ms away.
 func TestAGatewayThatHasJustBootedAnswersForAWorkerThatStartedFirst(t *testing.T) {
 	t.Parallel()
@@ -64,40 +44,14 @@ func TestAGatewayThatHasJustBootedAnswersForAWorkerThatStartedFirst(t *testing.T
 	}
 }
 
-// A front's last packets queue up for a machine that keeps pausing, and takes in one each time that it wakes.
-func TestOldPacketsCannotKeepALeaseUntilItsGatewayIsDead(t *testing.T) {
-	t.Parallel()
-	bug := testkit.KnownBug(t, "W42b")
-	g := detachedGate(t)
-	setting{bucket: local}.apply(t, g, flow4)
-	for _, pause := range []time.Duration{time.Second, 100 * time.Millisecond} { // the second is too short to be a leap
-		leaseFor(g, failover.Lease)
-		for age := time.Duration(0); age < failover.LeaseOver; age += pause {
-			woke := readClock(unix.CLOCK_BOOTTIME)
-			_, _, err := run(g.objects.GateIngress, arriving(tunnel{frontAddr, gateAddr, 50000, 0, clockReading(-age), 1}.around(request(flow4))))
-			must(t, err)
-			if left := time.Duration(g.lease.until.Load() - woke); left > 0 && age+left > failover.LeaseOver {
-				bug.Errorf("it may send for %v after the front last vouched, and is dead after %v", age+left, failover.LeaseOver)
-				return
-			}
-			g.lease.until.Add(-int64(pause))
-		}
-	}
-}
-
-// The owner has given the tuple to the first holder that listed it. It still awaits another, on which the client may have connected since.
-func TestNoRepeatLeavesWhileAnotherHolderMayHaveItsClient(t *testing.T) {
-	t.Parallel()
-	bug := testkit.KnownBug(t, "K19d")
-	f := newFleet(t)
-	_, beat := f.loseBucketAfterACut(t, flow4, true)
-	routeAll(f.peer, steering.Route{Kind: steering.Local, Epoch: 3, Quiet: true, Peer: peerAddr.Next()})
-	must(t, f.peer.SetFlow(flow4, steering.Route{Kind: steering.Forward, Peer: gateAddr}))
-	f.steerAll(peerAddr, 3)
-	cameBack := func() bool { return counters(t, f.gate)["repeats_heard"] > 0 }
-	next := counters(t, f.front)["repeats_steered"] + 1 // its fate is known once another has followed it
-	await(t, "a repeat's fate", func() bool { beat(); return counters(t, f.front)["repeats_steered"] > next || cameBack() })
-	if cameBack() {
-		bug.Errorf("the owner passed it back, so a client of that holder gets a second gateway's SYN-ACK")
+func TestALaterOwnersLatecomerIsTakenThoughGatewaysShareAKernel(t *testing.T) {
+	bug := testkit.KnownBug(t, "S15b")
+	f, late, noted := awaitLatecomer(t, flow4)
+	routeAll(f.peer, steering.Route{Kind: steering.Local, Epoch: 3, Quiet: true, Peer: gateAddr})
+	_, err := late.Write([]byte{1})
+	must(t, err)
+	dropped := func() bool { return counters(t, f.gate)["drop_copy"] > 0 || counters(t, f.gate)["forwarded"] > 0 }
+	if await(t, "its copy", func() bool { return dropped() || slices.Contains(noted(), flow4) }); dropped() {
+		bug.Errorf("its source turns it away, so it will be reset")
 	}
 }

@@ -1,31 +1,59 @@
 package datapath
 
 import (
+	"errors"
 	"fmt"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
-// AwaitLatecomers lets handshakes of b finish here after it has left at an epoch, until a time on
-// CLOCK_MONOTONIC. [Gate.Handshakes] reports each that does as a cookie. It is fenced until it has a route.
-func (g *Gate) AwaitLatecomers(b steering.Bucket, epoch steering.Epoch, until time.Duration) error {
-	if err := g.objects.Awaited.Put(uint32(b), [2]uint64{uint64(epoch), uint64(until)}); err != nil {
+// A latecomerWait is struct wait of bpf/handshake/latecomers.h.
+type latecomerWait struct {
+	Epoch uint64
+	Until time.Duration
+}
+
+// AwaitLatecomers lets handshakes of b finish here after it has left for the owner of an epoch, until a time on CLOCK_MONOTONIC, but none on
+// a tuple that is taken. [Gate.Handshakes] reports each that does as a cookie. It is fenced until it has a route.
+// If there is no room for the tuples that are taken, none may finish.
+func (g *Gate) AwaitLatecomers(b steering.Bucket, epoch steering.Epoch, until time.Duration, taken []steering.Flow) (err error) {
+	if keys := flowKeys(taken); len(keys) > 0 {
+		g.taken[b] = append(g.taken[b], keys...)
+		_, err = g.objects.Taken.BatchUpdate(keys, make([]uint32, len(keys)), nil)
+	}
+	if errors.Is(err, unix.ENOSPC) {
+		until, err = 0, nil
+	}
+	if err == nil {
+		err = g.objects.Awaited.Put(keyOf(b), latecomerWait{uint64(epoch), until})
+	}
+	if err != nil {
 		return fmt.Errorf("await the latecomers of bucket %d: %w", b, err)
 	}
 	return nil
 }
 
-// Awaited calls visit for each bucket's last [Gate.AwaitLatecomers], by this process or an earlier one.
-func (g *Gate) Awaited(visit func(b steering.Bucket, epoch steering.Epoch, until time.Duration)) error {
-	var b uint32
-	var wait [2]uint64
-	all := g.objects.Awaited.Iterate()
-	for all.Next(&b, &wait) {
-		visit(steering.Bucket(b), steering.Epoch(wait[0]), time.Duration(wait[1]))
+// StopAwaiting undoes [Gate.AwaitLatecomers]. If an earlier process called that, [Gate.Awaited] must come first.
+func (g *Gate) StopAwaiting(b steering.Bucket) error {
+	if err := deleteIfPresent(g.objects.Awaited, keyOf(b)); err != nil {
+		return fmt.Errorf("stop awaiting the latecomers of bucket %d: %w", b, err)
 	}
-	if err := all.Err(); err != nil {
-		return fmt.Errorf("read the buckets that await latecomers: %w", err)
-	}
-	return nil
+	defer delete(g.taken, b)
+	return deleteAll(g.objects.Taken, g.taken[b])
+}
+
+// Awaited returns when each wait for latecomers ends or has ended, unless it was stopped.
+func (g *Gate) Awaited() (map[steering.Bucket]time.Duration, error) {
+	all := map[steering.Bucket]time.Duration{}
+	clear(g.taken)
+	return all, errors.Join(
+		forEachInTrie(g.objects.Awaited, func(b steering.Bucket, w latecomerWait) { all[b] = w.Until }),
+		forEachInTrie(g.objects.Taken, func(key steering.FlowKey, _ uint32) {
+			b := g.layout.Bucket(key.Flow())
+			g.taken[b] = append(g.taken[b], *keyOf(key))
+		}),
+	)
 }

@@ -1,7 +1,11 @@
 package datapath
 
 import (
+	"encoding/binary"
 	"errors"
+	"fmt"
+	"math"
+	"net/netip"
 	"sync/atomic"
 	"time"
 
@@ -10,7 +14,7 @@ import (
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
-// A lease is struct lease of bpf/lease.h, in memory shared with the gate.
+// A lease is struct lease of bpf/liveness/lease.h, in memory shared with the gate.
 type lease struct {
 	until        atomic.Int64
 	_            int64
@@ -18,7 +22,8 @@ type lease struct {
 	resetsUntil  atomic.Int64
 	reachedUntil atomic.Int64
 	leapt        int64
-	fronts       [16]uint32
+	fronts       [64]atomic.Uint32
+	vouched      [64]atomic.Int64
 }
 
 func (g *Gate) openLease() error {
@@ -34,6 +39,39 @@ func (g *Gate) Leased() bool {
 	return readClock(unix.CLOCK_BOOTTIME) < g.lease.until.Load() && !g.Retired()
 }
 
+// AddFront has the gate ask the front at addr for leases, until [Gate.SetMember] takes that address out.
+// The two must not be called at the same time. No lease waits for the word of a drained front.
+func (g *Gate) AddFront(addr netip.Addr, drained bool) error {
+	for i := range g.lease.fronts {
+		if place := &g.lease.fronts[i]; place.Load() == frontWord(addr) || place.CompareAndSwap(0, frontWord(addr)) {
+			if drained {
+				g.lease.vouched[i].Store(math.MaxInt64)
+			} else {
+				g.lease.vouched[i].CompareAndSwap(math.MaxInt64, 0)
+			}
+			return nil
+		}
+	}
+	return fmt.Errorf("a gate asks %d fronts for leases at most, so not %v", len(g.lease.fronts), addr)
+}
+
+// removeFront moves the last into its place, since the gate stops at a gap.
+func (g *Gate) removeFront(addr netip.Addr) {
+	fronts := g.lease.fronts[:]
+	for len(fronts) > 0 && fronts[len(fronts)-1].Load() == 0 {
+		fronts = fronts[:len(fronts)-1]
+	}
+	for i := len(fronts) - 1; i >= 0; i-- {
+		if last := len(fronts) - 1; fronts[i].CompareAndSwap(frontWord(addr), fronts[last].Load()) {
+			g.lease.vouched[i].Store(g.lease.vouched[last].Load())
+			fronts[last].Store(0)
+			fronts = fronts[:last]
+		}
+	}
+}
+
+func frontWord(addr netip.Addr) uint32 { return binary.NativeEndian.Uint32(addr.Unmap().AsSlice()) }
+
 // AllowResets lets the gate reset unknown tuples until a time on CLOCK_MONOTONIC.
 func (g *Gate) AllowResets(until time.Duration) {
 	// In this order, a pause between the two makes it end sooner.
@@ -41,16 +79,13 @@ func (g *Gate) AllowResets(until time.Duration) {
 	g.lease.resetsUntil.Store(max(sinceBoot+int64(until)-readClock(unix.CLOCK_MONOTONIC), 0))
 }
 
-func readClock(clock int32) int64 {
-	var now unix.Timespec
-	_ = unix.ClockGettime(clock, &now) // it fails only for an unknown clock
-	return now.Nano()
-}
+// MayReset reports whether the time that [Gate.AllowResets] gave has yet to come, so that this gateway has no successor.
+func (g *Gate) MayReset() bool { return readClock(unix.CLOCK_BOOTTIME) < g.lease.resetsUntil.Load() }
 
 // Retire gives up this incarnation's lease for good.
 func (g *Gate) Retire() { g.lease.retired.Store(g.Incarnation()) }
 
-// Retired reports whether this process or an earlier one has called Retire.
+// Retired reports whether this process or an earlier one has called Retire, or a front has told the gate that it is dying.
 func (g *Gate) Retired() bool { return g.lease.retired.Load() == g.Incarnation() }
 
 // Clear removes every route and record.

@@ -1,7 +1,6 @@
 package datapath
 
 import (
-	"encoding/binary"
 	"errors"
 	"io"
 	"net"
@@ -15,6 +14,7 @@ import (
 	"github.com/gopacket/gopacket/layers"
 	"golang.org/x/sys/unix"
 
+	"github.com/tidewater/relay/server/internal/core/failover"
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
@@ -70,10 +70,8 @@ func (h *host) openPinger(l steering.Layout) (p *Pinger) {
 func TestAFrontVouchesForAllButThoseThatItRefuses(t *testing.T) {
 	f := newFleet(t)
 	lapse(f.gate)
-	for _, p := range []steering.Peer{f.self(), {Addr: gateAddr}} {
-		must(t, f.front.Refuse(p))
-		f.expectRefusal(t)
-	}
+	must(t, f.front.Refuse(steering.Peer{Addr: gateAddr}))
+	f.expectRefusal(t)
 	must(t, f.front.VouchAgain(gateAddr))
 	must(t, f.front.Abstain(true))
 	f.expectRefusal(t)
@@ -82,6 +80,13 @@ func TestAFrontVouchesForAllButThoseThatItRefuses(t *testing.T) {
 	beat := f.heartbeat()
 	must(t, f.front.Refuse(steering.Peer{Addr: gateAddr, Incarnation: f.gate.Incarnation() ^ 1}))
 	await(t, "a lease for a later incarnation", func() bool { beat(); return f.gate.Leased() })
+
+	must(t, f.front.Refuse(f.self()))
+	await(t, "the gate to hear of its death", func() bool { beat(); return f.gate.Retired() })
+	distantFront{t, f.gate, 0}.echo(0) // from one that has missed it
+	if f.gate.Leased() {
+		t.Error("the gate has a lease")
+	}
 }
 
 func TestAFrontRefusesEveryIncarnationThatIsGone(t *testing.T) {
@@ -126,6 +131,7 @@ func TestWhatComesStraightFromAFrontKeepsALeaseButCannotReviveIt(t *testing.T) {
 	f := newFleet(t)
 	f.gateway.serveEcho(flow4.Service)
 	c, beat := f.client.dial(flow4), f.heartbeat()
+	await(t, "a round trip", func() bool { beat(); return counters(t, f.gate)["lease_renewed"] > 0 })
 	f.deafenFront()
 	send := func() { _, _ = c.Write([]byte{1}) } // only its arrival matters
 	for name, poke := range map[string]func(){"traffic": send, "a heartbeat": beat} {
@@ -149,7 +155,7 @@ func TestWhatComesStraightFromAFrontKeepsALeaseButCannotReviveIt(t *testing.T) {
 	}
 	must(t, f.front.Refuse(f.self()))
 	pokeBoth() // and whatever was on its way
-	leaseFor(f.gate, 2*time.Second)
+	leaseFor(f.gate, failover.Lease*2/3)
 	was := f.gate.lease.until.Load()
 	if pokeBoth(); f.gate.lease.until.Load() != was {
 		t.Error("a front that has refused the gateway kept its lease alive")
@@ -185,9 +191,11 @@ func TestAPushGetsThroughAfterACutThoughOtherFrontsAreOff(t *testing.T) {
 	f := newFleet(t)
 	f.gateway.Sysctl("net.ipv4.tcp_retries2", "12") // too few to count each refusal
 	lapse(f.gate)
-	for n := range uint32(15) {
-		f.gate.lease.fronts[n] = binary.NativeEndian.Uint32([]byte{10, 0, 2, byte(100 + n)})
+	must(t, f.gate.SetMember(frontAddr, false))
+	for n := range byte(39) {
+		must(t, f.gate.AddFront(netip.AddrFrom4([4]byte{10, 0, 2, 100 + n}), false))
 	}
+	must(t, errors.Join(f.gate.SetMember(frontAddr, true), f.gate.AddFront(frontAddr, false)))
 	accepted := make(chan net.Conn)
 	f.gateway.serve(flow4.Service, func(c net.Conn) { accepted <- c; <-t.Context().Done() })
 	c, server := f.client.dial(flow4), <-accepted
@@ -252,7 +260,7 @@ func TestTrafficAloneRenewsTheLeaseAndIsNoneTheWorse(t *testing.T) {
 		c := f.client.dial(flow)
 		before := retransmissions(t, c)
 		for range 4 {
-			leaseFor(f.gate, 2*time.Second)
+			leaseFor(f.gate, failover.Lease*2/3)
 			was := f.gate.lease.until.Load()
 			await(t, "a longer lease", func() bool {
 				echo(t, c, 1000, func() {})

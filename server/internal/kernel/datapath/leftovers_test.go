@@ -5,8 +5,6 @@ import (
 
 	"github.com/cilium/ebpf"
 	"github.com/vishvananda/netlink"
-
-	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
 func TestAFrontThatMovesUpALinkLeavesNothingInItsWay(t *testing.T) {
@@ -39,30 +37,5 @@ func TestALinkThatBecomesAMemberLosesItsPinnedGuard(t *testing.T) {
 			t.Errorf("programs %v are left on eth1", left)
 		}
 		return err
-	})
-}
-
-// As after going back to 0.1.0, which does not know the filter.
-func TestTheGuardOfAnEarlierIncarnationStopsNothing(t *testing.T) {
-	eachFamily(t, func(t *testing.T, flow steering.Flow) {
-		f := newFleet(t)
-		earlier, err := f.gate.objects.GateElsewhere.Clone()
-		must(t, err)
-		defer earlier.Close()
-		passes := func() bool {
-			v, _, err := run(earlier, leaving(reply(flow, ack)))
-			must(t, err)
-			return v == pass
-		}
-		f.gate.Retire()
-		if passes() {
-			t.Error("a retired gate may send")
-		}
-		must(t, f.gate.Reincarnate())
-		must(t, f.gate.Close())
-		f.gateway.openGate()
-		if !passes() {
-			t.Error("the next incarnation may not send")
-		}
 	})
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/gopacket/gopacket/layers"
 	"golang.org/x/sys/unix"
 
-	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
@@ -84,11 +83,14 @@ func TestOnlyTheListenerOfAPortsOwnerFinishesAHandshake(t *testing.T) {
 func TestAWorkerThatSharesItsPortAndSendsOnlyCookiesNeedsNoAgent(t *testing.T) {
 	t.Parallel()
 	const alice = 40001
-	fail := t.Errorf
-	if !hasTCX() { // which came with Linux 6.6 too
-		fail = testkit.KnownBug(t, "S8").Errorf // nothing guards this gate's binds
+	cgroup := ""
+	if !hasTCX() { // which came with Linux 6.6 too. Before it the gate learns of the user from the bind, as every such worker's must let it
+		if cgroup = inOwnCgroup(t); cgroup == "" {
+			return
+		}
 	}
 	f := newFleet(t)
+	must(t, f.gate.GuardBinds(cgroup))
 	f.gateway.Sysctl("net.ipv4.tcp_syncookies", "2")
 	must(t, f.gate.OpenPort(flow4.Service.Port(), alice))
 	f.gateway.Do(func() error {
@@ -106,6 +108,6 @@ func TestAWorkerThatSharesItsPortAndSendsOnlyCookiesNeedsNoAgent(t *testing.T) {
 		return now["sent"] > 0 || now["drop_other_user"] > 20
 	})
 	if counters(t, f.gate)["sent"] == 0 {
-		fail("the gate takes it for another user's")
+		t.Error("the gate takes it for another user's")
 	}
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tidewater/relay/server/internal/kernel/firewall"
 	"github.com/tidewater/relay/server/internal/kernel/nic"
+	"github.com/tidewater/relay/server/internal/kernel/tick"
 )
 
 const maintainEvery = time.Second
@@ -46,8 +47,8 @@ func (f *Front) Maintain(ctx context.Context, log *slog.Logger) error {
 // Maintain is like [Front.Maintain].
 func (g *Gate) Maintain(ctx context.Context, log *slog.Logger) error {
 	return g.maintain(ctx, log, g.guardingChore(g.objects.GateElsewhere),
-		chore{"put back the firewall's table inet " + firewall.Table, func() (bool, error) { return firewall.Restore(g.layout.VIPs) }},
-		chore{"added a copy of Relay's firewall rules that a flush spares", func() (bool, error) { return g.untracking.Hold(g.layout.VIPs) }},
+		chore{"put back the firewall's table inet " + firewall.Table, func() (bool, error) { return firewall.Restore(g.layout.Prefixes()) }},
+		chore{"added a copy of Relay's firewall rules that a flush spares", func() (bool, error) { return g.untracking.Hold(g.layout.Prefixes()) }},
 		chore{"gave the link's rate limit a queue with priorities, so that a drain need not wait behind the clients",
 			func() (bool, error) { return nic.HeedPriorities(int(g.settings.Link)) }})
 }
@@ -55,14 +56,7 @@ func (g *Gate) Maintain(ctx context.Context, log *slog.Logger) error {
 func (n *node) maintain(ctx context.Context, log *slog.Logger, chores ...chore) error {
 	chores = append([]chore{{"another eBPF program was attached ahead of Relay's, which now runs first again", n.placingChore}}, chores...)
 	said := make([]string, len(chores))
-	ticker := time.NewTicker(maintainEvery)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-ticker.C:
-		}
+	for tick.Wait(ctx, maintainEvery) {
 		for i, c := range chores {
 			changed, err := c.do()
 			if changed {
@@ -76,6 +70,7 @@ func (n *node) maintain(ctx context.Context, log *slog.Logger, chores ...chore) 
 			}
 		}
 	}
+	return nil
 }
 
 func (n *node) placingChore() (changed bool, err error) {
@@ -98,6 +93,7 @@ func (n *node) keepPlaces() (changed bool, err error) {
 		if err == nil && !inPlace {
 			err = n.attachAgain(name, a)
 			changed = changed || err == nil
+			n.bypassed.Store(true)
 		}
 		if err != nil {
 			return changed, err
@@ -111,7 +107,10 @@ func (n *node) attachAgain(name string, a attachment) error {
 	if pins, err := pinsID(n.dir); pins == 0 { // a filter outlives them, and a copy would get empty maps
 		return cmp.Or(err, fmt.Errorf("the pins in %s have gone", n.dir))
 	}
-	spec := n.spec.Copy()
+	spec, _, err := n.spec()
+	if err != nil {
+		return err
+	}
 	spec.Programs = map[string]*ebpf.ProgramSpec{a.program: spec.Programs[a.program]}
 	loaded, err := ebpf.NewCollectionWithOptions(spec, ebpf.CollectionOptions{Maps: ebpf.MapOptions{PinPath: n.dir}})
 	if err != nil {

@@ -11,6 +11,8 @@ import (
 func TestNoTwoMarksAreTheSame(t *testing.T) {
 	definition, names := regexp.MustCompile(`#define (MARK_\w+) (\w+)`), map[string]string{}
 	files, _ := filepath.Glob("bpf/*.[ch]")
+	inFolders, _ := filepath.Glob("bpf/*/*.h")
+	files = append(files, inFolders...)
 	for _, file := range files {
 		text, err := os.ReadFile(file)
 		must(t, err)
@@ -21,16 +23,4 @@ func TestNoTwoMarksAreTheSame(t *testing.T) {
 			names[m[2]] = m[1]
 		}
 	}
-}
-
-func TestASocketKnowsItsBirthOnAHostThatIsAFrontToo(t *testing.T) {
-	t.Parallel()
-	f := newFleet(t)
-	f.gateway.openFront()
-	f.gateway.serveEcho(flow4.Service)
-	echo(t, f.client.dial(flow4), 1, func() {})
-	await(t, "its birth to be noted", func() (noted bool) {
-		f.gateway.Do(func() error { noted = f.gate.socketBirth(flow4) != 0; return nil })
-		return noted
-	})
 }

@@ -29,10 +29,11 @@ type node struct {
 	closing  sync.RWMutex
 	releases []func() error // nil once it is closed
 
-	spec        *ebpf.CollectionSpec // with its settings
+	read        func() (*ebpf.CollectionSpec, error) // a spec is too large to keep
 	attaching   sync.Mutex
 	attachments map[string]attachment
 	overtaken   atomic.Bool // it has retaken its place, and the log has yet to say so
+	bypassed    atomic.Bool // so too, and [Gate.Handshakes] has yet to
 }
 
 // prepare checks the configuration against the host and what is pinned for this role.
@@ -56,8 +57,12 @@ func (n *node) prepare(c Config, role string) (err error) {
 	if err := os.MkdirAll(n.dir, 0o700); err != nil {
 		return err
 	}
+	booted, err := pinBooted(c.PinDir, role)
+	if err != nil {
+		return err
+	}
 	n.identity, err = pinIdentity(n.dir, c.Layout)
-	n.settings.Incarnation = n.identity.Incarnation
+	n.settings.Incarnation, n.settings.Booted = n.identity.Incarnation, uint64(booted)
 	return err
 }
 
@@ -65,7 +70,8 @@ func (n *node) role() string { return filepath.Base(n.dir) }
 
 // load loads new programs into objects, around the pinned maps.
 func (n *node) load(read func() (*ebpf.CollectionSpec, error), objects interface{ Close() error }) error {
-	spec, err := read()
+	n.read = read
+	spec, pinned, err := n.spec()
 	if err != nil {
 		return err
 	}
@@ -75,18 +81,24 @@ func (n *node) load(read func() (*ebpf.CollectionSpec, error), objects interface
 	}
 	n.counterNames = names.Values
 
-	if err := spec.Variables["settings"].Set(n.settings); err != nil {
-		return err
-	}
-	if err := checkShapes(n.dir, pinnedMaps(spec, n.identity.Buckets)); err != nil {
+	if err := checkShapes(n.dir, pinned); err != nil {
 		return err
 	}
 	if err := spec.LoadAndAssign(objects, &ebpf.CollectionOptions{Maps: ebpf.MapOptions{PinPath: n.dir}}); err != nil {
 		return fmt.Errorf("load eBPF programs: %w", err)
 	}
 	n.onClose(objects.Close)
-	n.spec, n.attachments = spec, map[string]attachment{}
+	n.attachments = map[string]attachment{}
 	return nil
+}
+
+// spec returns the programs with this node's settings, and their maps.
+func (n *node) spec() (*ebpf.CollectionSpec, map[string]*ebpf.MapSpec, error) {
+	spec, err := n.read()
+	if err != nil {
+		return nil, nil, err
+	}
+	return spec, pinnedMaps(spec, n.identity.Buckets, n.settings.SharesKernel != 0), spec.Variables["settings"].Set(n.settings)
 }
 
 // share maps an array into memory until n is closed.
@@ -102,19 +114,29 @@ func share[T any](n *node, array *ebpf.Map) ([]T, error) {
 
 // Counters returns how many packets have met each fate, by name.
 func (n *node) Counters() (map[string]uint64, error) {
+	indexes, cpus := make([]uint32, n.counters.MaxEntries()), ebpf.MustPossibleCPU()
+	counts := make([]uint64, len(indexes)*cpus)
+	if _, err := n.counters.BatchLookup(new(ebpf.MapBatchCursor), indexes, counts, nil); err != nil && !errors.Is(err, ebpf.ErrKeyNotExist) {
+		return nil, fmt.Errorf("read counters: %w", err)
+	}
 	totals := make(map[string]uint64, len(n.counterNames))
 	for _, counter := range n.counterNames {
-		var perCPU []uint64
-		if err := n.counters.Lookup(uint32(counter.Value), &perCPU); err != nil {
-			return nil, fmt.Errorf("read counters: %w", err)
-		}
 		var total uint64
-		for _, count := range perCPU {
+		for _, count := range counts[int(counter.Value)*cpus:][:cpus] {
 			total += count
 		}
 		totals[strings.ToLower(counter.Name)] = total
 	}
 	return totals, nil
+}
+
+func (n *node) counter(index uint32) (total uint64, err error) {
+	var perCPU []uint64
+	err = n.counters.Lookup(index, &perCPU)
+	for _, count := range perCPU {
+		total += count
+	}
+	return total, err
 }
 
 func (n *node) onClose(release func() error) { n.releases = append(n.releases, release) }

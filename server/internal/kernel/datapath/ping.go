@@ -12,7 +12,7 @@ import (
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
-// A signal is the payload of struct signal in bpf/signal.h.
+// A signal is the payload of struct signal in bpf/liveness/signal.h. That names its two words for each kind.
 type signal struct {
 	Kind                   uint32
 	Incarnation, Time, Tag uint64
@@ -25,6 +25,13 @@ const (
 	kindHeartbeat
 	kindClaim     = kindHeartbeat + 5
 	kindWhoServes = kindClaim + 3
+)
+
+// What a heartbeat says, if its front vouches for the gate.
+const (
+	vouchedUnheard = 2
+	vouchedHeard   = 3
+	unsure         = 0x8000 // beside its clock
 )
 
 func (s signal) encode() []byte {
@@ -51,17 +58,19 @@ func signalSocket() (int, error) {
 }
 
 // sendSignal takes a signal that cannot be sent for one that was lost.
-func sendSignal(fd int, s signal, to netip.Addr) {
-	_ = unix.Sendto(fd, s.encode(), 0, &unix.SockaddrInet4{Addr: to.As4(), Port: TunnelPort})
+func sendSignal(fd int, s signal, to netip.Addr, behind ...byte) {
+	_ = unix.Sendto(fd, append(s.encode(), behind...), 0, &unix.SockaddrInet4{Addr: to.As4(), Port: TunnelPort})
 }
 
 // A Pinger asks fronts and gates whether they are there. Their kernels answer,
 // so neither a stopped daemon nor a busy one looks dead. It never blocks.
 type Pinger struct {
-	fd   int
-	addr netip.Addr
-	key  [16]byte
-	ping signal
+	fd     int
+	addr   netip.Addr
+	key    [16]byte
+	ping   signal
+	booted int64
+	front  *Front // whose heartbeats it sends
 }
 
 // An Answer is a datapath's reply to a ping.
@@ -86,8 +95,11 @@ func OpenPinger(addr netip.Addr, layout steering.Layout) (*Pinger, error) {
 	); err != nil {
 		return nil, errors.Join(fmt.Errorf("ping from %v: %w", addr, err), unix.Close(fd))
 	}
-	return &Pinger{fd: fd, addr: addr, key: layout.HashKey, ping: signal{Kind: kindPing}.signed(layout.HashKey, addr)}, nil
+	return &Pinger{fd: fd, addr: addr, key: layout.HashKey, ping: signal{Kind: kindPing}.signed(layout.HashKey, addr), booted: readBooted()}, nil
 }
+
+// UseClockOf has heartbeats carry the same clock as f's packets, and say whether f is [Front.Sure].
+func (p *Pinger) UseClockOf(f *Front) { p.booted, p.front = int64(f.settings.Booted), f }
 
 // Ping asks the datapath at addr.
 func (p *Pinger) Ping(addr netip.Addr) { sendSignal(p.fd, p.ping, addr) }
@@ -96,13 +108,11 @@ func (p *Pinger) Ping(addr netip.Addr) { sendSignal(p.fd, p.ping, addr) }
 // If the front vouches for it, that also keeps its lease alive.
 // digest is the gateway's, from [Front.Digests].
 func (p *Pinger) Heartbeat(addr netip.Addr, vouches bool, digest uint64) {
-	const vouchedHeard = 3
 	p.heartbeat(addr, vouches, vouchedHeard, digest)
 }
 
 // HeartbeatToSilent is a [Pinger.Heartbeat] that also tells the gate that its answers are not arriving.
 func (p *Pinger) HeartbeatToSilent(addr netip.Addr, vouches bool, digest uint64) {
-	const vouchedUnheard = 2
 	p.heartbeat(addr, vouches, vouchedUnheard, digest)
 }
 
@@ -111,7 +121,11 @@ func (p *Pinger) heartbeat(addr netip.Addr, vouches bool, word, digest uint64) {
 	if vouches {
 		s.Time = word
 	}
-	sendSignal(p.fd, s.signed(p.key, p.addr), addr)
+	trailer := ticks(p.booted + readClock(unix.CLOCK_BOOTTIME))
+	if p.front != nil && !p.front.Sure() {
+		trailer |= unsure
+	}
+	sendSignal(p.fd, s.signed(p.key, p.addr), addr, binary.LittleEndian.AppendUint16(nil, trailer)...)
 }
 
 // Claim has the front at addr, whose key it takes, send b's packets to owner, unless it knows of a higher epoch. It needs no daemon there.
@@ -121,8 +135,7 @@ func (p *Pinger) Claim(addr netip.Addr, key [16]byte, b steering.Bucket, owner n
 
 // AskWhoServes has this host's front send a signal to vip by way of router. If that comes back, it counts it as questions_returned.
 func (p *Pinger) AskWhoServes(vip, router netip.Addr) {
-	where := binary.BigEndian.Uint64(append(router.AsSlice(), vip.AsSlice()...))
-	sendSignal(p.fd, signal{Kind: kindWhoServes, Time: where}.signed(p.key, p.addr), p.addr)
+	sendSignal(p.fd, signal{Kind: kindWhoServes, Time: routerAndVIP(router, vip)}.signed(p.key, p.addr), p.addr)
 }
 
 func claimSignal(b steering.Bucket, owner netip.Addr, e steering.Epoch) signal {

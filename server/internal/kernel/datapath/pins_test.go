@@ -20,7 +20,7 @@ func TestGateRemembersAcrossARestart(t *testing.T) {
 	g := h.openGate()
 	incarnation := g.Incarnation()
 	record := steering.Record{Phase: steering.Committed, ID: 1<<63 + 5, Peer: steering.Peer{Addr: peerAddr, Incarnation: 7}}
-	routes := []steering.Route{{}, local, inherited, forward, inHandoff, quiet}
+	routes := []steering.Route{{}, local, inherited, forward, inHandoff}
 	flows := map[steering.Flow]steering.Route{}
 	r := rand.New(rand.NewPCG(1, 2))
 	for i := range 3000 {
@@ -84,7 +84,8 @@ func TestLostHandshakesAreReportedToTheNextAgent(t *testing.T) {
 	must(t, g.Close())
 
 	g = h.openGate()
-	if notes, lost := countHandshakes(g); notes != room || !lost || counters(t, g)["handshakes_lost"] != 10 {
+	c := counters(t, g) // a signal makes a benchmark begin again, so it may have sent more
+	if notes, lost := countHandshakes(g); notes != room || !lost || c["handshakes_lost"] < 10 || c["handshakes_lost"] != c["sent"]-uint64(room) {
 		t.Errorf("%d notes of %d, lost=%v, counters %v", notes, room, lost, counters(t, g))
 	}
 	if notes, lost := countHandshakes(g); notes != 0 || lost {

@@ -1,7 +1,6 @@
 package datapath
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
@@ -33,16 +32,16 @@ func (g *Gate) ClosePort(port uint16) error { return deleteIfPresent(g.objects.P
 // Ports returns the owner of each port that is open.
 func (g *Gate) Ports() (map[uint16]uint32, error) {
 	owners := map[uint16]uint32{}
-	err := forEach(g.objects.Ports, func(key [2]byte, owner uint32) { owners[binary.BigEndian.Uint16(key[:])] = owner })
+	err := forEachInTrie(g.objects.Ports, func(port, owner uint32) { owners[uint16(port)] = owner })
 	return owners, err
 }
 
-func portKey(port uint16) [2]byte { return [2]byte{byte(port >> 8), byte(port)} }
+func portKey(port uint16) *trieKey[uint32] { return keyOf(uint32(port)) }
 
 // ListPorts says on which ports anybody's listener may answer. On any other that has an owner, only that user's and root's may.
 func (g *Gate) ListPorts(ports []uint16) error {
 	var before []uint16
-	err := forEach(g.objects.ListedPorts, func(key [2]byte, _ uint8) { before = append(before, binary.BigEndian.Uint16(key[:])) })
+	err := forEachInTrie(g.objects.ListedPorts, func(port uint32, _ uint8) { before = append(before, uint16(port)) })
 	for _, port := range before {
 		if !slices.Contains(ports, port) {
 			err = errors.Join(err, deleteIfPresent(g.objects.ListedPorts, portKey(port)))

@@ -5,11 +5,14 @@ import (
 	"fmt"
 	"io/fs"
 	"net"
+	"net/netip"
 	"path/filepath"
 
 	"github.com/cilium/ebpf"
 	"github.com/cilium/ebpf/features"
 	"golang.org/x/sys/unix"
+
+	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
 const needsNewerKernel = "run Linux 6.1 or later, built with CONFIG_BPF_SYSCALL"
@@ -37,7 +40,9 @@ func probePrograms(read func() (*ebpf.CollectionSpec, error)) error {
 		return err
 	}
 	// The verifier skips what is dead, and with no VIP nearly everything is.
-	if err := spec.Variables["settings"].Set(settings{VipCount: uint32(maxVIPs), Mtu: 1500, SharesKernel: 1}); err != nil {
+	all := settings{VipCount: uint32(maxVIPs), Mtu: 1500, SharesKernel: 1, HasOpenPorts: 1}
+	all.setEgress(steering.Layout{Buckets: 1 << 16, Egress: []netip.Prefix{netip.MustParsePrefix("192.0.2.0/24")}})
+	if err := spec.Variables["settings"].Set(all); err != nil {
 		return err
 	}
 	loaded, err := ebpf.NewCollection(spec)

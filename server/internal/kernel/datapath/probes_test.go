@@ -2,7 +2,6 @@ package datapath
 
 import (
 	"net"
-	"net/netip"
 	"strings"
 	"testing"
 
@@ -80,15 +79,20 @@ func TestEveryProbeThatWaitedForALeaseIsSent(t *testing.T) {
 	eachFamily(t, func(t *testing.T, flow steering.Flow) {
 		f := newFleet(t)
 		const clients = 8
+		flows, sockets := f.connectMany(flow, clients)
+		for _, socket := range sockets {
+			raw, err := socket.SyscallConn()
+			must(t, err)
+			must(t, raw.Control(func(fd uintptr) { must(t, f.gate.NoteShutWindow(int(fd), 100)) }))
+		}
 		heard := f.client.watchSegments()
 		stamp := layers.TCPOption{OptionType: layers.TCPOptionKindTimestamps, OptionData: []byte{0, 0, 0, 7, 0, 0, 0, 1}}
 		nop := layers.TCPOption{OptionType: layers.TCPOptionKindNop}
 		probe := func(i uint16) {
-			each := flow
-			each.Client = netip.AddrPortFrom(flow.Client.Addr(), flow.Client.Port()+i)
-			must(t, f.gate.NoteShutWindow(each, 100))
-			_, _, err := run(f.gate.objects.GateEgress, leaving(reply(each, layers.TCP{ACK: true, Seq: 99, Options: []layers.TCPOption{nop, nop, stamp}})))
-			must(t, err)
+			f.gateway.Do(func() error {
+				_, _, err := run(f.gate.objects.GateEgress, leaving(reply(flows[i], layers.TCP{ACK: true, Seq: 99, Options: []layers.TCPOption{nop, nop, stamp}})))
+				return err
+			})
 		}
 		beat := f.heartbeat()
 		ports := map[layers.TCPPort]bool{}

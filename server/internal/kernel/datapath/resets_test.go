@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cilium/ebpf"
 	"github.com/gopacket/gopacket/layers"
 	"golang.org/x/sys/unix"
 
@@ -181,8 +182,8 @@ func TestADeadGatewaysClientLosesNoTryThoughManyFollowIt(t *testing.T) {
 	f, last := newFleet(t), neighbourOf(flow4)
 	heard, beat := f.client.watchSegments(), f.heartbeat()
 	f.keepReset(flow4)
-	for range 1 << 13 {
-		f.keepReset(last)
+	for range f.gate.objects.KeptResets.MaxEntries() {
+		must(t, f.gate.objects.KeptResets.Update(nil, &keptReset{}, ebpf.UpdateExist))
 	}
 	await(t, "a reset that was kept after it", func() bool { f.keepReset(last); endLeap(f.gate); beat(); return wasReset(heard(), last) })
 	if !wasReset(heard(), flow4) {

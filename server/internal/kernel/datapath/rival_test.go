@@ -20,7 +20,7 @@ func TestAFrontCountsOnlyItsOwnQuestionAsReturned(t *testing.T) {
 		key     [16]byte
 		from    netip.Addr
 		counter string
-	}{{[16]byte{}, frontAddr, "drop_unsteered"}, {layout.HashKey, peerAddr, "drop_unsteered"}, {layout.HashKey, frontAddr, "questions_returned"}} {
+	}{{[16]byte{}, frontAddr, "drop_unsteered"}, {layout.HashKey, peerAddr, "questions_heard"}, {layout.HashKey, frontAddr, "questions_returned"}} {
 		frame := signalFrame(signal{Kind: kindWhoServes}, c.key, c.from, flow4.Service.Addr())
 		fate{verdict: drop, counter: c.counter}.check(t, front, front.objects.FrontIngress, frame)
 	}

@@ -11,15 +11,19 @@ import (
 const (
 	kindShift    = 61
 	epochShift   = 32
-	ceded        = steering.Quiet + 1 // the kind of a Forward route that is Ceded
-	nobody       = 1                  // the peer of a quiet route that has none
-	quietHandoff = 1 << 16            // beside the slot
+	ceded        = 5       // the kind of a Forward route that is Ceded
+	sealed       = 6       // that of a Local route with a SealedUntil
+	nobody       = 1       // the peer of a quiet route that has none
+	quietHandoff = 1 << 16 // beside the slot
 )
 
 func packRoute(r steering.Route) uint64 {
 	word := uint64(r.Kind)<<kindShift | uint64(r.Epoch&steering.MaxEpoch)<<epochShift
 	switch r.Kind {
 	case steering.Local:
+		if r.SealedUntil != 0 {
+			return sealed<<kindShift | uint64(r.SealedUntil)
+		}
 		if r.Quiet {
 			word |= uint64(max(packAddr(r.Peer), nobody))
 		}
@@ -45,6 +49,8 @@ func unpackRoute(word uint64) steering.Route {
 		if r.Quiet = uint32(word) != 0; uint32(word) > nobody {
 			r.Peer = unpackAddr(uint32(word))
 		}
+	case sealed:
+		r.Kind, r.SealedUntil = steering.Local, steering.SealTime(word)
 	case steering.Forward, ceded:
 		r.Kind, r.Ceded, r.Peer = steering.Forward, r.Kind == ceded, unpackAddr(uint32(word))
 	case steering.InHandoff:

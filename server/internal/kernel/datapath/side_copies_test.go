@@ -1,8 +1,11 @@
 package datapath
 
 import (
+	"errors"
 	"net/netip"
 	"testing"
+
+	"github.com/gopacket/gopacket/layers"
 
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
@@ -31,4 +34,32 @@ func TestASecondHolderGetsCopiesForItsConnectionsOnly(t *testing.T) {
 			t.Errorf("a side copy went on: %v", n)
 		}
 	})
+}
+
+// Each gateway takes the other for a second holder, and has a socket on the tuple that the segment does not fit.
+// It runs alone, since the child of another test could keep the first socket, and its port, until it execs.
+func TestASideCopyIsNotCopiedAgain(t *testing.T) {
+	f := newFleet(t)
+	first, _ := f.connectSilently(t)
+	f.steerAll(peerAddr, 3)
+	routeAll(f.peer, steering.Route{Kind: steering.Local, Epoch: 3})
+	must(t, errors.Join(first.SetLinger(0), first.Close())) // its own gateway does not get that reset
+	f.peerHost.serveEcho(flow4.Service)
+	echo(t, f.client.dial(flow4), 1, func() {})
+
+	succeed := func(g *Gate, epoch steering.Epoch, other netip.Addr) {
+		must(t, g.SetMember(other, true))
+		routeAll(g, steering.Route{Kind: steering.Local, Epoch: epoch, Quiet: true, Peer: otherPeer})
+		must(t, g.CopyTo(layout.Bucket(flow4), epoch, []netip.Addr{other}))
+	}
+	succeed(f.gate, 2, peerAddr)
+	succeed(f.peer, 3, gateAddr)
+	before := counters(t, f.gate)["delivered"]
+	for _, seq := range []uint32{0, 1 << 31} { // they cannot both fit
+		f.client.sendRaw(segment(flow4.Client, flow4.Service, layers.TCP{RST: true, Seq: seq}, nil))
+	}
+	await(t, "a side copy", func() bool { return counters(t, f.gate)["delivered"] > before })
+	if n := counters(t, f.gate); n["copied"]+n["drop_hop_limit"] > 0 {
+		t.Errorf("it was copied again: %v", n)
+	}
 }

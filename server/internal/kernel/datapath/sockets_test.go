@@ -80,6 +80,28 @@ func (h *host) dial(f steering.Flow) *net.TCPConn {
 	return c.(*net.TCPConn)
 }
 
+// connectMany makes n connections, from the ports that begin with first's. It returns the gateway's ends.
+func (f *fleet) connectMany(first steering.Flow, n uint16) (flows []steering.Flow, sockets []*net.TCPConn) {
+	var ln *net.TCPListener
+	f.gateway.Do(func() error {
+		var config net.ListenConfig
+		config.SetMultipathTCP(false)
+		l, err := config.Listen(f.gateway.t.Context(), "tcp", first.Service.String())
+		ln, _ = l.(*net.TCPListener)
+		return err
+	})
+	defer ln.Close()
+	for i := range n {
+		flow := steering.NewFlow(netip.AddrPortFrom(first.Client.Addr(), first.Client.Port()+i), first.Service)
+		f.client.dial(flow)
+		socket, err := ln.AcceptTCP()
+		must(f.gateway.t, err)
+		f.gateway.t.Cleanup(func() { socket.Close() })
+		flows, sockets = append(flows, flow), append(sockets, socket)
+	}
+	return flows, sockets
+}
+
 // echo sends random bytes, calls meanwhile, and checks that they come back.
 func echo(t *testing.T, c net.Conn, size int, meanwhile func()) {
 	t.Helper()
@@ -140,6 +162,10 @@ func TestBulkDataSurvivesHoldsAndForwarding(t *testing.T) {
 	eachFamily(t, func(t *testing.T, flow steering.Flow) {
 		f := newFleet(t)
 		f.client.retransmitOnlyOnLoss()
+		// TCP drops a segment that is overtaken by a whole window, and resends after an overtaken ACK.
+		// Either would look like a loss of ours.
+		f.router.KeepOrder("port1")
+		f.router.KeepOrder("port4")
 		f.peerHost.serveEcho(flow.Service)
 		f.gate.SetRecord(slot, steering.Record{Phase: steering.Committed, Peer: steering.Peer{Addr: peerAddr, Incarnation: 7}})
 		f.peer.SetRecord(slot, steering.Record{Phase: steering.Active})

@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gopacket/gopacket/layers"
+
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
@@ -122,9 +124,7 @@ func TestASuccessorSeesWhetherTheOldOwnerStillSends(t *testing.T) {
 		}
 		must(t, c.Close())
 		time.Sleep(100 * time.Millisecond)
-		holders, err := f.peer.ActiveHolders()
-		must(t, err)
-		return slices.Contains(holders, gateAddr)
+		return f.sign(t) != 0
 	}
 	if activeAfter(f.client.dial(neighbourOf(flow4))) {
 		t.Error("it took its own connection for the old owner's")
@@ -152,7 +152,7 @@ func awaitLatecomerOf(t *testing.T, flow steering.Flow, prepare func(*host)) (f 
 	routeAll(f.peer, steering.Route{Kind: steering.Local, Epoch: 2, Quiet: true, Peer: gateAddr})
 	f.steerAll(peerAddr, 2)
 	for b := range steering.Bucket(layout.Buckets) {
-		must(t, f.gate.AwaitLatecomers(b, 2, math.MaxInt64))
+		must(t, f.gate.AwaitLatecomers(b, 2, math.MaxInt64, nil))
 	}
 	noted = func() (flows []steering.Flow) {
 		f.gate.Handshakes(func(f steering.Flow, _ bool, _ time.Duration) { flows = append(flows, f) })
@@ -235,4 +235,48 @@ func TestAnOwnerTakesNoneOfALatecomersSegments(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestNoSynAckLeavesForATupleThatIsBeingDecided(t *testing.T) {
+	g := detachedGate(t)
+	sent, fenced := fate{verdict: pass, counter: "sent"}, fate{verdict: redirect, counter: "fenced_syn_ack"}
+	check := func(want fate, flow steering.Flow, tcp layers.TCP) {
+		t.Helper()
+		want.check(t, g, g.objects.GateEgress, leaving(reply(flow, tcp)))
+	}
+	routeAll(g, copying)
+	must(t, g.FenceSynAcks([]steering.Flow{flow4}))
+	check(fenced, flow4, synAck)
+	check(sent, flow4, ack)
+	check(sent, flow6, synAck)
+
+	must(t, g.FenceSynAcks([]steering.Flow{flow6}))
+	check(sent, flow4, synAck)
+	g.undecided = nil // as for a new agent
+	must(t, g.FenceSynAcks(nil))
+	check(sent, flow6, synAck)
+}
+
+// The peer is a successor by now. It also refuses the first segment of a connection that had moved to the owner in between.
+func TestAnyOwnersLatecomerIsTakenUnlessItsTupleHasAConnection(t *testing.T) {
+	eachFamily(t, func(t *testing.T, flow steering.Flow) {
+		f, late, noted := awaitLatecomerOf(t, flow, func(h *host) { h.config.OwnKernel = true })
+		b := layout.Bucket(flow)
+		routeAll(f.peer, steering.Route{Kind: steering.Local, Epoch: 3, Quiet: true, Peer: gateAddr})
+		routeAll(f.gate, steering.Route{Kind: steering.Forward, Epoch: 3, Peer: peerAddr, Ceded: true})
+		must(t, f.gate.AwaitLatecomers(b, 2, math.MaxInt64, []steering.Flow{flow}))
+		echo(t, late, 1, func() {
+			await(t, "its copy to be dropped", func() bool { return counters(t, f.gate)["drop_copy"] > 0 })
+			if len(noted()) > 0 {
+				t.Fatal("its cookie was taken again")
+			}
+			must(t, f.gate.StopAwaiting(b))
+			must(t, f.gate.AwaitLatecomers(b, 2, math.MaxInt64, nil))
+			await(t, "the latecomer to be noted", func() bool { return slices.Contains(noted(), flow) })
+			must(t, f.gate.SetFlow(flow, steering.Route{Kind: steering.Local}))
+		})
+		if _, known := f.gate.Opening(flow); known {
+			t.Error("its handshake has finished, and could still move")
+		}
+	})
 }

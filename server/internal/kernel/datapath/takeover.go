@@ -43,7 +43,7 @@ func checkPinned(dir string, read func() (*ebpf.CollectionSpec, error)) error {
 	if err != nil {
 		return err
 	}
-	return checkShapes(dir, pinnedMaps(spec, pinned.Buckets))
+	return checkShapes(dir, pinnedMaps(spec, pinned.Buckets, true))
 }
 
 // checkShapes allows maps that are not pinned yet, and pinned ones that are no longer used.
@@ -60,11 +60,16 @@ func checkShapes(dir string, maps map[string]*ebpf.MapSpec) error {
 }
 
 // pinnedMaps makes spec's maps outlive the process, and returns them.
-func pinnedMaps(spec *ebpf.CollectionSpec, buckets uint32) map[string]*ebpf.MapSpec {
+func pinnedMaps(spec *ebpf.CollectionSpec, buckets uint32, sharesKernel bool) map[string]*ebpf.MapSpec {
 	spec.Maps["buckets"].MaxEntries = buckets
+	if traffic := spec.Maps["traffic"]; traffic != nil {
+		traffic.MaxEntries = min(traffic.MaxEntries, buckets) // the agent walks all that it could hold
+	}
 	maps := map[string]*ebpf.MapSpec{}
 	for name, m := range spec.Maps {
-		if isSection := strings.HasPrefix(name, "."); !isSection {
+		if name == "due_answers" && !sharesKernel {
+			m.MaxEntries = 1 // nothing uses it
+		} else if isSection := strings.HasPrefix(name, "."); !isSection {
 			m.Pinning, maps[name] = ebpf.PinByName, m
 		}
 	}

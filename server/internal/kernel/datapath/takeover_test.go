@@ -23,7 +23,6 @@ var routesOfEachKind = map[string]steering.Route{
 	"forward":        {Kind: steering.Forward, Epoch: steering.MaxEpoch, Peer: netip.MustParseAddr("10.0.3.4")},
 	"forward, ceded": {Kind: steering.Forward, Epoch: 3, Peer: netip.MustParseAddr("10.0.3.4"), Ceded: true},
 	"in a handoff":   {Kind: steering.InHandoff, Epoch: 2, Slot: 5},
-	"quiet, ending":  {Kind: steering.Quiet, Epoch: 61},
 }
 
 // The kernel compares only sizes. This notices a field, a counter or a route's bit that has moved.
@@ -32,7 +31,7 @@ func TestTheMapsAreAsTheirVersionRecords(t *testing.T) {
 	for role, read := range map[string]func() (*ebpf.CollectionSpec, error){"front": loadFront, "gate": loadGate} {
 		spec, err := read()
 		must(t, err)
-		for name, m := range pinnedMaps(spec, 1) {
+		for name, m := range pinnedMaps(spec, 1, true) {
 			built = append(built, fmt.Sprintf("%s %s: %v of %d, flags %d, %s to %s", role, name, m.Type, m.MaxEntries, m.Flags, shape(m.Key), shape(m.Value)))
 		}
 		var counters *btf.Enum

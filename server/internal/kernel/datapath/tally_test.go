@@ -10,6 +10,7 @@ import (
 	"github.com/gopacket/gopacket/layers"
 
 	"github.com/tidewater/relay/internal/testkit"
+	"github.com/tidewater/relay/server/internal/core/failover"
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
@@ -23,8 +24,7 @@ func TestASuccessorSeesThatTheOldOwnerServesAnIdleClientWithoutSACK(t *testing.T
 	before, beat := counters(t, f.gate)["sent"], f.unansweredHeartbeat()
 	must(t, c.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: 100}))
 	await(t, "answers to keepalives", func() bool { beat(); return counters(t, f.gate)["sent"] >= before+5 })
-	active, err := f.peer.ActiveHolders()
-	if must(t, err); len(active) == 0 && !f.seenServing(t) {
+	if f.sign(t) == 0 {
 		t.Errorf("the old owner answers its client, and the successor has not noticed")
 	}
 }
@@ -189,19 +189,52 @@ func TestAClientWithoutSACKIsAWitnessThoughHalfOfItsACKsAreLost(t *testing.T) {
 	}
 }
 
-// It answers a challenge with a plain ACK, and is given no tally, since its handshake agreed on SACK.
+// Its handshake agrees on SACK, but it answers a challenge with a plain ACK.
 func TestAClientWithSACKThatReportsNoDuplicatesIsAWitness(t *testing.T) {
 	t.Parallel()
-	bug := testkit.KnownBug(t, "K14")
+	for name, size := range map[string]int{"idle": 0, "busy": 10_000} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFleet(t)
+			f.client.Sysctl("net.ipv4.tcp_dsack", "0")
+			f.gateway.serveEcho(flow4.Service)
+			c := f.client.dial(flow4)
+			echo(t, c, 1, func() {})
+			f.succeed(t)
+			beat := f.unansweredHeartbeat()
+			f.awaitProof(t, func() {
+				must(t, c.SetDeadline(time.Now().Add(time.Minute)))
+				beat()
+				echo(t, c, size, func() { time.Sleep(20 * time.Millisecond) })
+			})
+		})
+	}
+}
+
+// Its tally takes longer than the shortest grace period. So the first answer must count, which one heartbeat brings about.
+func TestAClientThatReportsNoDuplicatesIsAWitnessWithinTheShortestGracePeriod(t *testing.T) {
+	t.Parallel()
 	f := newFleet(t)
 	f.client.Sysctl("net.ipv4.tcp_dsack", "0")
-	f.connect(t, flow4)
+	f.connectSilently(t)
+	must(t, f.gate.Nominate([]steering.Flow{flow4}))
 	f.succeed(t)
 	beat := f.unansweredHeartbeat()
-	for end := time.Now().Add(10 * time.Second); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
-		beat()
+	await(t, "the first challenge", func() bool { beat(); return counters(t, f.gate)["challenges_sent"] > 0 })
+	await(t, "a sign that counts for any gateway", func() bool { return f.sign(t) >= failover.Answered })
+}
+
+func TestAClientThatOnlyOpensItsWindowIsNoSignOfLife(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t)
+	f.succeed(t)
+	f.gate.Retire()
+	const updates = 20
+	for window := range uint16(updates) {
+		f.client.sendRaw(segment(flow4.Client, flow4.Service, layers.TCP{ACK: true, Ack: 1, Window: 100 + window}, nil))
 	}
-	if !f.seenServing(t) {
-		bug.Errorf("the old owner answers its client, and the successor has no proof")
+	await(t, "their copies", func() bool { return counters(t, f.peer)["copied"] >= updates })
+	if sign := f.sign(t); sign != 0 {
+		t.Errorf("the successor saw sign %d", sign)
 	}
 }

@@ -38,7 +38,7 @@ type tap struct {
 // openTAP goes on with the last agent's descriptor, and so with its queue, if that was kept and is still good.
 func openTAP(kept *os.File) (*tap, error) {
 	if fd, ok := duplicateTAP(kept); ok {
-		return newTAP(fd)
+		return newTAP(fd, true)
 	}
 	fd, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
 	if err != nil {
@@ -48,7 +48,7 @@ func openTAP(kept *os.File) (*tap, error) {
 		unix.Close(fd)
 		return nil, fmt.Errorf("make %s: %w", tapName, err)
 	}
-	return newTAP(fd)
+	return newTAP(fd, false)
 }
 
 // duplicateTAP fails if the device has been deleted or renamed.
@@ -67,9 +67,9 @@ func duplicateTAP(kept *os.File) (fd int, ok bool) {
 	return fd, ok
 }
 
-func newTAP(fd int) (*tap, error) {
+func newTAP(fd int, kept bool) (*tap, error) {
 	t := &tap{fd: fd, file: os.NewFile(uintptr(fd), tapName)}
-	if err := t.configure(); err != nil {
+	if err := t.configure(kept); err != nil {
 		t.close()
 		return nil, fmt.Errorf("set up %s: %w", tapName, err)
 	}
@@ -90,7 +90,7 @@ func bindTAP(fd int) error {
 	return unix.IoctlSetInt(fd, unix.TUNSETPERSIST, 1)
 }
 
-func (t *tap) configure() (err error) {
+func (t *tap) configure(kept bool) (err error) {
 	if t.poller, err = t.file.SyscallConn(); err != nil {
 		return err
 	}
@@ -102,6 +102,9 @@ func (t *tap) configure() (err error) {
 		return err
 	}
 	t.index = device.Attrs().Index
+	if kept { // it is set up, and to do that again would drop the frames that come meanwhile
+		return netlink.LinkSetUp(device)
+	}
 	noQueue := &netlink.GenericQdisc{
 		QdiscAttrs: netlink.QdiscAttrs{LinkIndex: t.index, Parent: netlink.HANDLE_ROOT},
 		QdiscType:  "noqueue",

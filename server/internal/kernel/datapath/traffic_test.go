@@ -2,6 +2,7 @@ package datapath
 
 import (
 	"maps"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/tidewater/relay/server/internal/core/steering"
@@ -33,12 +34,41 @@ func TestABucketIsChargedOnlyForWhatItsSocketsReceiveAndSend(t *testing.T) {
 	})
 }
 
+// gateOfAllBuckets owns the most that a fleet can have.
+func gateOfAllBuckets(t testing.TB) *Gate {
+	h := loneHost(t, gateAddr)
+	h.config.Layout.Buckets = 1 << 20
+	g := h.openGate()
+	for b := range steering.Bucket(g.layout.Buckets) {
+		g.SetBucket(b, local)
+	}
+	return g
+}
+
+func TestBucketsThatShareARowAreChargedApart(t *testing.T) {
+	g, r := gateOfAllBuckets(t), rand.New(rand.NewPCG(1, 2))
+	want := map[steering.Bucket]steering.Usage{}
+	for len(want) < trafficRow {
+		flow := randomFlow(r)
+		if b := g.layout.Bucket(flow); b%(1<<trafficBits)/trafficRow == 77 {
+			out := leaving(reply(flow, ack))
+			for range 2 {
+				fate{verdict: pass, counter: "sent"}.check(t, g, g.objects.GateEgress, out)
+				want[b] = steering.Usage{Bytes: want[b].Bytes + uint64(len(out)), Packets: want[b].Packets + 1}
+			}
+		}
+	}
+	if got, err := g.Traffic(); err != nil || !maps.Equal(got, want) {
+		t.Errorf("got %v and error %v, want %v", got, err, want)
+	}
+}
+
 func BenchmarkReadingTheTrafficOf2000Buckets(b *testing.B) {
-	g := detachedGate(b)
+	g := gateOfAllBuckets(b)
 	for b.Loop() {
 		b.StopTimer()
-		for bucket := range uint32(2000) {
-			must(b, g.objects.Traffic.Put(bucket, steering.Usage{Bytes: 1, Packets: 1}))
+		for bucket := range 2000 {
+			g.traffic[bucket].Store(1<<30 | 1<<8 | uint64(bucket%trafficRow))
 		}
 		b.StartTimer()
 		_, err := g.Traffic()

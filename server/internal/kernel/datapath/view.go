@@ -22,6 +22,7 @@ type View struct {
 	Buckets     map[steering.Bucket]steering.Route
 	Flows       map[steering.Flow]steering.Route
 	Records     map[steering.Slot]steering.Record
+	Ended       []steering.Ended
 
 	// Since boot: when its right to reset ends, and when its clock last leapt against a node's, or first met one.
 	ResetsUntil, Leapt time.Duration
@@ -45,7 +46,8 @@ func ViewGate(pinDir string) (View, error) {
 			v.MayReset = readClock(unix.CLOCK_BOOTTIME) < int64(v.ResetsUntil)
 		}),
 		readPinned(dir, "buckets", func(b steering.Bucket, word uint64) { v.Buckets[b] = unpackRoute(word) }),
-		readPinned(dir, "flows", func(key steering.FlowKey, word uint64) { v.Flows[key.Flow()] = unpackRoute(word) }),
+		readPinned(dir, "flows", func(key flowTrieKey, word uint64) { v.Flows[key.Whole.Flow()] = unpackRoute(word) }),
+		readPinned(dir, "ended", func(key flowTrieKey, a lastAck) { v.Ended = append(v.Ended, a.ended(key.Whole)) }),
 		readPinned(dir, "records", func(slot uint32, r recordCopy) {
 			peer := steering.Peer{Addr: unpackAddr(r.Peer), Incarnation: r.Incarnation}
 			v.Records[steering.Slot(slot)] = steering.Record{Phase: steering.Phase(r.Phase), ID: r.ID, Peer: peer}

@@ -2,8 +2,12 @@ package datapath
 
 import (
 	"fmt"
+	"net/netip"
 	"unsafe"
 
+	"github.com/cilium/ebpf"
+
+	"github.com/tidewater/relay/server/internal/core/failover"
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
@@ -20,7 +24,7 @@ func (g *Gate) NoteSACK(f steering.Flow) {
 	g.sackless[hash>>32%uint64(len(g.sackless))].Store(^hash)
 }
 
-// Nominate tells the gate which connections to wake if no front hears it. See bpf/nudge.h.
+// Nominate tells the gate which connections to wake if no front hears it. See bpf/liveness/nudge.h.
 func (g *Gate) Nominate(flows []steering.Flow) error {
 	var all struct {
 		count uint64
@@ -33,4 +37,18 @@ func (g *Gate) Nominate(flows []steering.Flow) error {
 		return fmt.Errorf("nominate witnesses: %w", err)
 	}
 	return nil
+}
+
+// Signs returns the strongest sign, since the last call, that each gateway which gets copies is still serving.
+func (g *Gate) Signs() (map[netip.Addr]failover.Sign, error) {
+	type sighting struct {
+		Holder [4]byte
+		Sign   failover.Sign
+	}
+	signs := map[netip.Addr]failover.Sign{}
+	err := inBatches(g.objects.Signs, (*ebpf.Map).BatchLookupAndDelete, func(s sighting, _ uint8) {
+		holder := netip.AddrFrom4(s.Holder)
+		signs[holder] = max(signs[holder], s.Sign)
+	})
+	return signs, err
 }

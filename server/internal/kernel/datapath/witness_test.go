@@ -5,12 +5,12 @@ import (
 	"errors"
 	"net"
 	"reflect"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/gopacket/gopacket/layers"
 
+	"github.com/tidewater/relay/server/internal/core/failover"
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
@@ -27,11 +27,13 @@ func (f *fleet) unansweredHeartbeat() func() {
 	return func() { pinger.HeartbeatToSilent(gateAddr, true, 0) }
 }
 
-func (f *fleet) seenServing(t *testing.T) bool {
-	holders, err := f.peer.ProvenHolders()
+func (f *fleet) sign(t *testing.T) failover.Sign {
+	signs, err := f.peer.Signs()
 	must(t, err)
-	return slices.Contains(holders, gateAddr)
+	return signs[gateAddr]
 }
+
+func (f *fleet) seenServing(t *testing.T) bool { return f.sign(t) == failover.Proof }
 
 func TestASuccessorSeesThatTheOldOwnerServesAnIdleClient(t *testing.T) {
 	t.Parallel()

@@ -1,4 +1,4 @@
-// Package firewall keeps connection tracking away from the VIPs on a gateway.
+// Package firewall keeps connection tracking away from the VIPs and egress addresses on a gateway.
 //
 // A connection that moves here has had no handshake here, and is rebuilt from
 // forged segments. To conntrack both are invalid, and most firewalls drop that.
@@ -8,6 +8,7 @@ package firewall
 import (
 	"errors"
 	"fmt"
+	"net"
 	"net/netip"
 
 	"github.com/google/nftables"
@@ -22,23 +23,23 @@ const Table = "relay"
 const beforeTracking nftables.ChainPriority = -310
 
 // Untrack installs the table, in place of an earlier one and with no gap.
-func Untrack(vips []netip.Addr) error {
+func Untrack(steered []netip.Prefix) error {
 	var c nftables.Conn
 	table := c.AddTable(&nftables.Table{Name: Table, Family: nftables.TableFamilyINet})
 	c.DelTable(table)
 	c.AddTable(table)
-	return addRules(&c, table, vips)
+	return addRules(&c, table, steered)
 }
 
-func addRules(c *nftables.Conn, table *nftables.Table, vips []netip.Addr) error {
+func addRules(c *nftables.Conn, table *nftables.Table, steered []netip.Prefix) error {
 	chain := func(name string, hook *nftables.ChainHook) *nftables.Chain {
 		return c.AddChain(&nftables.Chain{Table: table, Name: name, Type: nftables.ChainTypeFilter, Hooknum: hook, Priority: nftables.ChainPriorityRef(beforeTracking)})
 	}
 	in, out := chain("prerouting", nftables.ChainHookPrerouting), chain("output", nftables.ChainHookOutput)
-	for _, vip := range vips {
-		c.AddRule(&nftables.Rule{Table: table, Chain: in, Exprs: notrack(destination, vip)})
-		c.AddRule(&nftables.Rule{Table: table, Chain: out, Exprs: notrack(source, vip)})
-		c.AddRule(&nftables.Rule{Table: table, Chain: out, Exprs: notrack(destination, vip)}) // the forged ones
+	for _, prefix := range steered {
+		c.AddRule(&nftables.Rule{Table: table, Chain: in, Exprs: notrack(destination, prefix)})
+		c.AddRule(&nftables.Rule{Table: table, Chain: out, Exprs: notrack(source, prefix)})
+		c.AddRule(&nftables.Rule{Table: table, Chain: out, Exprs: notrack(destination, prefix)}) // the forged ones
 	}
 	if err := c.Flush(); err != nil {
 		return fmt.Errorf("exempt the VIPs from connection tracking (it needs the modules nf_tables and nft_ct): %w", err)
@@ -59,11 +60,11 @@ func Installed() (bool, error) {
 
 // Restore installs the table if it has gone, as it does when a firewall is
 // reloaded with "flush ruleset", and reports whether it had.
-func Restore(vips []netip.Addr) (changed bool, err error) {
+func Restore(steered []netip.Prefix) (changed bool, err error) {
 	if installed, err := Installed(); installed || err != nil {
 		return false, err
 	}
-	err = Untrack(vips)
+	err = Untrack(steered)
 	return err == nil, err
 }
 
@@ -73,17 +74,23 @@ const (
 	destination = 1
 )
 
-func notrack(which uint32, vip netip.Addr) []expr.Any {
+func notrack(which uint32, prefix netip.Prefix) []expr.Any {
 	family, first := byte(unix.NFPROTO_IPV4), uint32(12)
-	if vip.Is6() {
+	if prefix.Addr().Is6() {
 		family, first = unix.NFPROTO_IPV6, 8
 	}
-	size := uint32(vip.BitLen() / 8)
-	return []expr.Any{
+	size := uint32(prefix.Addr().BitLen() / 8)
+	rule := []expr.Any{
 		&expr.Meta{Key: expr.MetaKeyNFPROTO, Register: 1},
 		&expr.Cmp{Register: 1, Data: []byte{family}},
 		&expr.Payload{Base: expr.PayloadBaseNetworkHeader, Offset: first + which*size, Len: size, DestRegister: 1},
-		&expr.Cmp{Register: 1, Data: vip.AsSlice()},
-		&expr.Notrack{},
 	}
+	if !prefix.IsSingleIP() {
+		rule = append(rule, &expr.Bitwise{SourceRegister: 1, DestRegister: 1, Len: size, Mask: maskOf(prefix), Xor: make([]byte, size)})
+	}
+	return append(rule, &expr.Cmp{Register: 1, Data: prefix.Addr().AsSlice()}, &expr.Notrack{})
+}
+
+func maskOf(prefix netip.Prefix) []byte {
+	return net.CIDRMask(prefix.Bits(), prefix.Addr().BitLen())
 }

@@ -30,24 +30,33 @@ type Holder struct {
 	free bool // Lasting is known to own no table
 }
 
+// Secure fails unless the host has a place for the copy that outlives this process.
+func (h *Holder) Secure(steered []netip.Prefix) error {
+	if flushable := Untrack(steered) == nil; !flushable || h.Lasting != nil {
+		return nil
+	}
+	// A lock that is only taken will be free for the next Hold.
+	if _, err := untrackInLegacy(steered); err != nil && !errors.Is(err, unix.EWOULDBLOCK) {
+		return fmt.Errorf("a reload of the firewall would cut clients off while the agent is stopped. "+
+			"Run 'modprobe -a ip_tables ip6_tables', or start relay-agent.socket: %w", err)
+	}
+	return nil
+}
+
 // Hold installs the copy unless it is there, and reports whether it had to.
 // It returns an error too if that is only [HeldTable].
-func (h *Holder) Hold(vips []netip.Addr) (changed bool, _ error) {
+func (h *Holder) Hold(steered []netip.Prefix) (changed bool, _ error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	changed, err := untrackInLegacy(vips)
+	changed, err := untrackInLegacy(steered)
 	if err == nil {
 		return changed, errors.Join(h.release(), h.freeLasting())
 	}
-	advice := "do not flush the firewall's ruleset while the agent is stopped"
-	if h.Lasting != nil {
-		advice = "leave the table relay-held out of a ruleset that you save as JSON"
-	}
-	held, failure := h.holdTable(vips)
-	return held, errors.Join(fmt.Errorf("%s: %w", advice, err), failure)
+	held, failure := h.holdTable(steered)
+	return held, errors.Join(fmt.Errorf("leave the table relay-held out of a ruleset that you save as JSON: %w", err), failure)
 }
 
-func (h *Holder) holdTable(vips []netip.Addr) (changed bool, _ error) {
+func (h *Holder) holdTable(steered []netip.Prefix) (changed bool, _ error) {
 	if h.conn != nil {
 		return false, nil
 	}
@@ -59,7 +68,7 @@ func (h *Holder) holdTable(vips []netip.Addr) (changed bool, _ error) {
 	if err = addOwnedTable(socket); err == nil {
 		table := &nftables.Table{Name: HeldTable, Family: nftables.TableFamilyINet}
 		c.FlushTable(table) // of the last agent's rules, in the same batch as the new ones
-		err = addRules(c, table, vips)
+		err = addRules(c, table, steered)
 	}
 	if err != nil {
 		return false, errors.Join(fmt.Errorf("hold the table inet %s: %w", HeldTable, err), c.CloseLasting())

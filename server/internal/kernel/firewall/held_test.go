@@ -8,11 +8,10 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/server/internal/testkit/netnstest"
 )
 
-var vips = []netip.Addr{netip.MustParseAddr("192.0.2.1"), netip.MustParseAddr("2001:db8::1")}
+var vips = []netip.Prefix{netip.MustParsePrefix("192.0.2.1/32"), netip.MustParsePrefix("2001:db8::1/128")}
 
 // The kernel does not load these by itself. They may be built in.
 func TestMain(m *testing.M) {
@@ -21,9 +20,9 @@ func TestMain(m *testing.M) {
 }
 
 func TestTheLegacyTableIsWrittenOnlyWhenTheVIPsChange(t *testing.T) {
-	ns, other := netnstest.New(t), []netip.Addr{vips[0].Next(), vips[1].Next()}
+	ns, other := netnstest.New(t), []netip.Prefix{next(vips[0]), next(vips[1])}
 	for i, c := range []struct {
-		vips    []netip.Addr
+		vips    []netip.Prefix
 		changes bool
 	}{{vips, true}, {vips, false}, {other, true}, {vips, true}} {
 		ns.Do(func() error {
@@ -61,18 +60,31 @@ func TestASavedRulesetLoadsBesideTheHeldTable(t *testing.T) {
 }
 
 // JSON keeps the name exactly, and the kernel refuses a file that names a table which another socket owns.
-func TestARulesetSavedAsJSONLoadsBesideTheHeldTable(t *testing.T) {
+// So docs/reference/hosts.md says to leave that table out.
+func TestARulesetSavedAsJSONLoadsWithoutTheHeldTable(t *testing.T) {
 	ns, saved := withHeldTable(t), filepath.Join(t.TempDir(), "ruleset.json")
-	bug := testkit.KnownBug(t, "W3c")
-	if err := os.WriteFile(saved, []byte(ns.Run("nft", "-j", "list ruleset")), 0o600); err != nil {
-		t.Fatal(err)
+	load := func(listing string) error {
+		if err := os.WriteFile(saved, []byte(ns.Run("nft", "-j", listing)), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		return ns.Enter(exec.Command("nft", "-j", "-f", saved).Run)
 	}
-	ns.Run("nft", "flush ruleset")
-	var said []byte
-	err := ns.Enter(func() (err error) { said, err = exec.Command("nft", "-j", "-f", saved).CombinedOutput(); return err })
-	if strings.Contains(string(said), "not permitted") {
-		bug.Errorf("nft refused it: %.100s", said)
-	} else if err != nil {
-		t.Errorf("%v: %s", err, said)
+	if err := load("list table inet filter"); err != nil {
+		t.Errorf("without it: %v", err)
+	}
+	if load("list ruleset") == nil {
+		t.Error("the whole ruleset loads, so that limit can go")
+	}
+}
+
+func next(vip netip.Prefix) netip.Prefix { return netip.PrefixFrom(vip.Addr().Next(), vip.Bits()) }
+
+func TestAWholePrefixIsUntracked(t *testing.T) {
+	ns, egress := netnstest.New(t), []netip.Prefix{netip.MustParsePrefix("192.0.2.128/25")}
+	ns.Do(func() error { return new(Holder).Secure(egress) })
+	for _, rules := range []string{ns.Run("nft", "list ruleset"), ns.Run("iptables-legacy", "-t", "raw", "-S")} {
+		if strings.Count(rules, egress[0].String()) != 3 {
+			t.Errorf("the rules are:\n%s", rules)
+		}
 	}
 }

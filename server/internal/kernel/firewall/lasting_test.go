@@ -3,13 +3,13 @@ package firewall
 import (
 	"net/netip"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/google/nftables"
 	"golang.org/x/sys/unix"
 
-	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/server/internal/testkit/netnstest"
 )
 
@@ -26,7 +26,7 @@ func withLastingSocket(t *testing.T) (ns *netnstest.Namespace, lasting *os.File)
 }
 
 // holdAndStop is the life of an agent that has no legacy raw table.
-func holdAndStop(ns *netnstest.Namespace, lasting *os.File, vips []netip.Addr) {
+func holdAndStop(ns *netnstest.Namespace, lasting *os.File, vips []netip.Prefix) {
 	h := &Holder{Lasting: lasting}
 	ns.Do(func() error { _, err := h.holdTable(vips); return err })
 	ns.Do(h.Close)
@@ -35,12 +35,12 @@ func holdAndStop(ns *netnstest.Namespace, lasting *os.File, vips []netip.Addr) {
 func TestTheHeldTableOutlivesItsAgentAndAFlush(t *testing.T) {
 	t.Parallel()
 	ns, lasting := withLastingSocket(t)
-	other := []netip.Addr{vips[0].Next(), vips[1].Next()}
-	for life, vips := range [][]netip.Addr{vips, vips, other} {
+	other := []netip.Prefix{next(vips[0]), next(vips[1])}
+	for life, vips := range [][]netip.Prefix{vips, vips, other} {
 		holdAndStop(ns, lasting, vips)
 		ns.Run("nft", "flush ruleset")
 		rules := ns.Run("nft", "list ruleset")
-		if strings.Count(rules, "notrack") != 6 || strings.Count(rules, vips[0].String()) != 3 || strings.Count(rules, vips[1].String()) != 3 {
+		if strings.Count(rules, "notrack") != 6 || strings.Count(rules, vips[0].Addr().String()) != 3 || strings.Count(rules, vips[1].Addr().String()) != 3 {
 			t.Errorf("after agent %d the ruleset is:\n%s", life, rules)
 		}
 	}
@@ -77,12 +77,32 @@ func TestAnEarlierAgentsHeldTableGoesOnceTheLegacyOneServes(t *testing.T) {
 	}
 }
 
-// Nobody keeps a socket for an agent that runs outside the package's units.
-// It is not parallel, since another test's child could keep this one open.
-func TestTheHeldTableOutlivesAnAgentThatWasGivenNoSocket(t *testing.T) {
-	ns, bug := netnstest.New(t), testkit.KnownBug(t, "W3c")
-	holdAndStop(ns, nil, vips)
-	if ns.Run("nft", "flush ruleset"); !strings.Contains(ns.Run("nft", "list ruleset"), "notrack") {
-		bug.Errorf("the VIPs are tracked")
+// An agent that cannot have the lock is as one with no legacy table.
+func TestAHostIsRefusedUnlessItsCopyCanOutliveTheAgent(t *testing.T) {
+	ns, lasting := withLastingSocket(t)
+	secure := func(h *Holder) error { return ns.Enter(func() error { return h.Secure(vips) }) }
+
+	t.Setenv("XTABLES_LOCKFILE", "/dev/null/none")
+	if err := secure(new(Holder)); err == nil || !strings.Contains(err.Error(), "relay-agent.socket") {
+		t.Errorf("with no legacy table and no socket: %v", err)
+	}
+	if err := secure(&Holder{Lasting: lasting}); err != nil {
+		t.Errorf("with a socket: %v", err)
+	}
+
+	t.Setenv("XTABLES_LOCKFILE", filepath.Join(t.TempDir(), "lock"))
+	lock, err := lockTables()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := secure(new(Holder)); err != nil {
+		t.Errorf("while iptables has the lock: %v", err)
+	}
+	lock.Close()
+	if err := secure(new(Holder)); err != nil {
+		t.Errorf("with a legacy table: %v", err)
+	}
+	if ns.Run("nft", "flush ruleset"); !strings.Contains(ns.Run("iptables-legacy", "-t", "raw", "-S"), vips[0].Addr().String()) {
+		t.Error("the VIPs are tracked")
 	}
 }

@@ -18,13 +18,13 @@ import (
 type chains [hooks][][]byte
 
 // untrackInLegacy installs the rules unless they are there, and reports whether it had to.
-func untrackInLegacy(vips []netip.Addr) (changed bool, _ error) {
+func untrackInLegacy(steered []netip.Prefix) (changed bool, _ error) {
 	for _, f := range []family{ipv4, ipv6} {
 		var want chains
-		for _, vip := range vips {
-			if vip.BitLen() == 8*f.addrSize {
-				want[prerouting] = append(want[prerouting], f.notrack(destination, vip))
-				want[output] = append(want[output], f.notrack(source, vip), f.notrack(destination, vip))
+		for _, prefix := range steered {
+			if prefix.Addr().BitLen() == 8*f.addrSize {
+				want[prerouting] = append(want[prerouting], f.notrack(destination, prefix))
+				want[output] = append(want[output], f.notrack(source, prefix), f.notrack(destination, prefix))
 			}
 		}
 		if len(want[output]) == 0 {

@@ -36,10 +36,10 @@ func (f family) isNotrack(entry []byte) bool {
 		bytes.HasPrefix(target[2:], []byte("CT\x00")) && binary.NativeEndian.Uint16(target[extensionHeader:])&1 != 0
 }
 
-func (f family) notrack(which int, vip netip.Addr) []byte {
+func (f family) notrack(which int, prefix netip.Prefix) []byte {
 	e := f.entry(signature, extension("NOTRACK", nil, 0))
-	copy(e[which*f.addrSize:], vip.AsSlice())
-	copy(e[(2+which)*f.addrSize:], bytes.Repeat([]byte{0xff}, f.addrSize))
+	copy(e[which*f.addrSize:], prefix.Addr().AsSlice())
+	copy(e[(2+which)*f.addrSize:], maskOf(prefix))
 	return e
 }
 

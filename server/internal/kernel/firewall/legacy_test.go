@@ -67,8 +67,8 @@ func legacyRules(ns *netnstest.Namespace, tool string) (ours int, others string)
 // The comment alone is no proof: a mail relay's rule may have it too.
 func TestAnOperatorsLegacyRulesStayAsTheyWere(t *testing.T) {
 	ns := besideLegacyRules(t)
-	more := slices.Concat(vips, []netip.Addr{vips[0].Next(), vips[1].Next()})
-	for _, now := range [][]netip.Addr{vips, more, vips} {
+	more := slices.Concat(vips, []netip.Prefix{next(vips[0]), next(vips[1])})
+	for _, now := range [][]netip.Prefix{vips, more, vips} {
 		ns.Run("sh", "-c", "iptables-legacy-save --counters | iptables-legacy-restore --wait --counters")
 		ns.Do(func() error { _, err := new(Holder).Hold(now); return err })
 		for _, tool := range []string{"iptables", "ip6tables"} {
@@ -89,8 +89,8 @@ func TestAnOperatorsEditIsNotUndoneThoughItKeepsTheNumberOfRules(t *testing.T) {
 	defer stop.Store(true)
 	agent.Go(func() {
 		_ = ns.Enter(func() error {
-			for vip := vips[0]; !stop.Load(); vip = vip.Next() {
-				_, _ = untrackInLegacy([]netip.Addr{vip})
+			for vip := vips[0]; !stop.Load(); vip = next(vip) {
+				_, _ = untrackInLegacy([]netip.Prefix{vip})
 				time.Sleep(200 * time.Microsecond) // so that iptables gets the lock too
 			}
 			return nil

@@ -1,6 +1,7 @@
 package nic
 
 import (
+	"errors"
 	"maps"
 	"net"
 	"strings"
@@ -85,4 +86,23 @@ func TestOnlyAFIFOThatNobodyChoseIsReplaced(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAddrsHasBothFamiliesAndOnlyThisEndOfALink(t *testing.T) {
+	ns, top := stack(t)
+	ns.IP("address add 192.0.2.1 peer 192.0.2.2 dev top", "address add 2001:db8::1/64 dev top")
+	ns.Do(func() error {
+		index, noLink := Index("top")
+		addrs, err := Addrs()
+		got := map[string]int{}
+		for _, a := range addrs {
+			if a.IP.IsGlobalUnicast() {
+				got[a.IP.String()] = a.LinkIndex
+			}
+		}
+		if want := map[string]int{"192.0.2.1": top, "2001:db8::1": top}; index != top || !maps.Equal(got, want) {
+			t.Errorf("link %d, and %v; want %v", index, got, want)
+		}
+		return errors.Join(noLink, err)
+	})
 }

@@ -15,7 +15,18 @@ func (h *Host) Activate(fd int, snap *Snapshot) error {
 	if err := snap.validate(); err != nil {
 		return err
 	}
+	if snap.Ended {
+		return h.activateEnded(fd, snap)
+	}
 	s := &socket{fd: fd}
+	muted := snap.hasUnsent()
+	if muted {
+		s.unmute()
+	}
+	if muted && snap.Send.Flight > 0 {
+		// Held ACKs may have shown a loss that it could not mend. This sends a probe, which draws another.
+		s.set(tcpRepair, unix.TCP_REPAIR_OFF)
+	}
 	s.leaveRepair()
 	s.applyOptions(s.survivable(snap.Options), true)
 	if snap.Path.Bandwidth > 0 {
@@ -25,10 +36,11 @@ func (h *Host) Activate(fd int, snap *Snapshot) error {
 	if !h.revive(s, &now) && snap.Send.Overdue && willRemain(now.state()) {
 		h.nudge(s, snap)
 	}
-	if int(snap.Send.Flight) < len(snap.Send.Data) || snap.State.writeClosed() {
+	if muted || snap.State.writeClosed() {
 		s.push()
 	}
-	if snap.Receive.AckOwed && s.err == nil && willRemain(now.state()) {
+	// A muted socket could not answer the packets that were held.
+	if (snap.Receive.AckOwed || muted) && s.err == nil && willRemain(now.state()) {
 		local, remote := snap.Ends()
 		h.provokeACK(local, remote, snap.receiveNext())
 	}
@@ -39,6 +51,7 @@ func (h *Host) Activate(fd int, snap *Snapshot) error {
 // open. It may be repeated, and the socket need not have been dumped.
 func (h *Host) Thaw(fd int) error {
 	s := &socket{fd: fd}
+	s.unmute()
 	s.undoPeek()
 	s.enterRepair()
 	receiveNext := s.queueEnd(receiveQueue)

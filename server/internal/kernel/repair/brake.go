@@ -30,7 +30,7 @@ const (
 func maxBrakes() int { return min(1024, workerlink.DescriptorLimit()/16) }
 
 func (o *Option) isBrake() bool {
-	return socketOptions[o.index()].sockopt == soMaxPacingRate && brake.Is(binary.NativeEndian.Uint64(o.Value))
+	return o.known().sockopt == soMaxPacingRate && brake.Is(binary.NativeEndian.Uint64(o.Value))
 }
 
 func brakeTime(p *Path) time.Duration {

@@ -46,12 +46,12 @@ var soPeerName = sockopt{unix.SOL_SOCKET, unix.SO_PEERNAME, "SO_PEERNAME"}
 // It fails for one that was disconnected, or never had a peer.
 func Ends(fd int) (local, remote netip.AddrPort, err error) {
 	s := &socket{fd: fd}
-	local = s.address(unix.SYS_GETSOCKNAME, "reading the local address")
+	own := s.address(unix.SYS_GETSOCKNAME, "reading the local address")
 	size := unix.SizeofSockaddrInet6 // the kernel wants just the family's
-	if s.get(sockopt{unix.SOL_SOCKET, unix.SO_DOMAIN, "SO_DOMAIN"}) == unix.AF_INET {
+	if own.Family == unix.AF_INET {
 		size = unix.SizeofSockaddrInet4
 	}
 	var peer unix.RawSockaddrInet6
 	s.read(soPeerName, bytesOf(&peer)[:size]) // getpeername forgets a peer that has left
-	return local, fromSockaddr(&peer), s.err
+	return fromSockaddr(&own), fromSockaddr(&peer), s.err
 }

@@ -1,13 +1,10 @@
 package repair
 
 import (
-	"errors"
 	"net/netip"
 	"testing"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/tidewater/relay/internal/testkit"
 )
 
 // keep returns a descriptor such as a worker has, which outlives the agent's.
@@ -77,25 +74,4 @@ func TestEndsOutliveAConnection(t *testing.T) {
 		_, err = unix.Read(c.server.fd, make([]byte, 1))
 		c.expect("its error", err, unix.ECONNRESET)
 	})
-}
-
-// Nothing guards binds here. See TestALentSocketCannotKeepAListenerOffItsPort, in datapath.
-func TestAReshapedSocketDoesNotKeepAListenerOffItsPort(t *testing.T) {
-	t.Parallel()
-	bug := testkit.KnownBug(t, "S8")
-	f := newFleet(t, ipv4)
-	theirs := toSockaddr(netip.AddrPortFrom(f.vip, 7100))
-	c := f.dial()
-	kept := &socket{fd: c.keep()}
-	c.dump()
-	kept.disconnect()
-	c.must(unix.Bind(kept.fd, theirs))
-	c.must(Discard(c.server.fd))
-	kept.set(soReuseAddr, 0)
-
-	listener := f.openSocket(f.source.node, unix.AF_INET, 0)
-	f.must(unix.SetsockoptInt(listener, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1))
-	if err := errors.Join(unix.Bind(listener, theirs), unix.Listen(listener, 16)); err != nil {
-		bug.Errorf("the port's service cannot start another listener: %v", err)
-	}
 }

@@ -16,7 +16,7 @@
 // Repair mode is not a freeze: a socket in it still acknowledges and
 // retransmits. The caller must fence the connection's egress and hold its
 // ingress, on every link but loopback, which this package uses to talk to its
-// own sockets.
+// own sockets. Should the fence fail, a socket still sends nothing new: see mute.go.
 //
 // Descriptors are non-blocking, and the caller closes them. Other processes
 // may hold duplicates, but must leave them alone until Thaw or Activate has

@@ -36,6 +36,8 @@ type DumpOptions struct {
 	// LastDeparture is the latest time with which the socket has stamped a segment, as
 	// measured on the way out. It is zero if that is not known.
 	LastDeparture time.Time
+	// OrEnded accepts a connection that has ended, once all its input and its error have been read.
+	OrEnded bool
 }
 
 // Dump reads the state of a socket that [Host.Inspect] accepted and that is fenced
@@ -47,12 +49,16 @@ type DumpOptions struct {
 func (h *Host) Dump(fd int, o DumpOptions) (*Snapshot, error) {
 	s := &socket{fd: fd}
 	local, remote := s.ends()
+	if o.OrEnded && errors.Is(s.err, ErrClosed) {
+		return h.dumpEnded(fd)
+	}
 	snap := &Snapshot{Local: newEndpoint(local), Remote: newEndpoint(remote)}
 	snap.Options = h.dumpOptions(s, domainOf(local.Addr()), o.Inherited)
 	if s.enterRepair(); s.err != nil {
 		return nil, s.err
 	}
 	if err := h.dumpSettled(fd, snap, o); err != nil {
+		s.unmute()
 		s.leaveRepair()
 		return nil, errors.Join(err, s.err)
 	}
@@ -64,7 +70,7 @@ func (h *Host) Dump(fd int, o DumpOptions) (*Snapshot, error) {
 // that arrives later does no harm: the fence keeps it unacknowledged.
 func (h *Host) dumpSettled(fd int, snap *Snapshot, o DumpOptions) error {
 	meter := &socket{fd: fd}
-	before := meter.info()
+	before, muted := meter.info(), false
 	for range dumpAttempts {
 		if meter.err != nil {
 			return meter.err
@@ -73,6 +79,11 @@ func (h *Host) dumpSettled(fd int, snap *Snapshot, o DumpOptions) error {
 			return ErrClosed
 		}
 		s := &socket{fd: fd}
+		if before.Notsent_bytes > 0 && !muted {
+			local, _ := snap.Ends()
+			s.mute(local.Addr())
+			before, muted = meter.info(), true // some may have left meanwhile
+		}
 		h.dumpState(s, snap, &before, o)
 		after := meter.info()
 		if after.sameInput(&before) {

@@ -3,6 +3,7 @@ package repair
 import (
 	"errors"
 	"fmt"
+	"net/netip"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -13,6 +14,9 @@ import (
 // A Host moves sockets in and out of one network namespace, in which all calls
 // must be made. It is safe for concurrent use.
 type Host struct {
+	// Routed has IPv6 addresses that only a route makes this host's own, which is not enough for a bind. Set it before any call.
+	Routed netip.Prefix
+
 	ipv4, ipv6 family
 	diag       *sockdiag.Conn
 	inspectors inspectors
@@ -94,7 +98,7 @@ func probe() error {
 			return fmt.Errorf("moving sockets needs %s: %w", p.needs, s.err)
 		}
 	}
-	return nil
+	return s.probeMute()
 }
 
 // rawBuffer lets a whole handoff's segments wait for a busy link.

@@ -4,7 +4,12 @@ import "golang.org/x/sys/unix"
 
 // Inherited holds the options that a listener passes on to its sockets. Reading
 // some thirty options is half of a dump, and most sockets have just these.
-type Inherited struct{ ipv4, ipv6 []*Option }
+type Inherited struct {
+	ipv4, ipv6 []*Option
+
+	sendBuffer, receiveBuffer uint32
+	congestionControl         string
+}
 
 // ReadInherited returns nil if it cannot tell what a listener's sockets get.
 func (h *Host) ReadInherited(listener int) *Inherited {
@@ -13,6 +18,7 @@ func (h *Host) ReadInherited(listener int) *Inherited {
 		return nil // MPTCP shows only some of its options
 	}
 	in := &Inherited{ipv4: s.changedOptions(h.ipv4.defaults), ipv6: s.changedOptions(h.ipv6.defaults)}
+	in.sendBuffer, in.receiveBuffer, in.congestionControl = s.get(soSndBuf), s.get(soRcvBuf), s.getString(tcpCongestion)
 	if s.err != nil {
 		return nil
 	}
@@ -20,10 +26,14 @@ func (h *Host) ReadInherited(listener int) *Inherited {
 }
 
 func (h *Host) dumpOptions(s *socket, domain int, in *Inherited) []*Option {
-	switch {
-	case in == nil:
+	if in == nil {
 		return ownOptions(s.changedOptions(h.family(domain).defaults))
-	case domain == unix.AF_INET:
+	}
+	return in.options(domain)
+}
+
+func (in *Inherited) options(domain int) []*Option {
+	if domain == unix.AF_INET {
 		return in.ipv4
 	}
 	return in.ipv6

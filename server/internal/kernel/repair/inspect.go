@@ -47,6 +47,24 @@ func (h *Host) Inspect(fd int) (Identity, error) {
 	return id, nil
 }
 
+// ListUnmovable visits the connections that Inspect would refuse, with no need of their descriptors. It cannot see TCP-AO.
+func (h *Host) ListUnmovable(visit func(s sockdiag.Socket, why error)) error {
+	diag, done, err := h.inspectors.borrow()
+	if err != nil {
+		return err
+	}
+	defer done()
+	return diag.ListExtended(func(s sockdiag.Socket, md5 bool) {
+		what := "it uses kTLS, MPTCP or another upper-layer protocol"
+		if md5 {
+			what = usesMD5
+		}
+		visit(s, fmt.Errorf("%w: %s", ErrUnmovable, what))
+	})
+}
+
+const usesMD5 = "it uses TCP MD5 signatures"
+
 func (s *socket) refuse(what string) {
 	if s.err == nil {
 		s.err = fmt.Errorf("%w: %s", ErrUnmovable, what)
@@ -90,7 +108,7 @@ func (h *Host) refuseSigned(s *socket, id Identity) {
 	diag.SetDevice(s.get(soBoundDevice))
 	signed, err := diag.SignedWithMD5(id.Local, id.Remote)
 	if s.check("looking for MD5 keys", err); signed {
-		s.refuse("it uses TCP MD5 signatures")
+		s.refuse(usesMD5)
 	}
 }
 

@@ -43,8 +43,6 @@ type packet struct {
 	due  time.Time
 }
 
-const flagRST = 0x04
-
 // forged tells a segment of this package's making from a socket's own.
 func (p packet) forged() bool {
 	if p.to.Addr().Is4() {

@@ -2,7 +2,6 @@ package repair
 
 import (
 	"bytes"
-	"slices"
 
 	"golang.org/x/sys/unix"
 )
@@ -119,7 +118,7 @@ func (s *socket) changedOptions(defaults []optionDefault) []*Option {
 // applyOptions sets either the deadly options or the others.
 func (s *socket) applyOptions(options []*Option, deadly bool) {
 	for _, o := range options {
-		switch known := socketOptions[o.index()]; {
+		switch known := o.known(); {
 		case known.deadly != deadly:
 		case known.tunes:
 			s.tryWrite(known.sockopt, o.Value)
@@ -129,10 +128,20 @@ func (s *socket) applyOptions(options []*Option, deadly bool) {
 	}
 }
 
-func (o *Option) index() int {
-	return slices.IndexFunc(socketOptions, func(known socketOption) bool {
-		return known.level == int(o.GetLevel()) && known.name == int(o.GetName()) && known.size == len(o.GetValue())
-	})
+// An optionKey is a level, a name and a size.
+type optionKey [3]int
+
+var knownOptions = func() map[optionKey]*socketOption {
+	known := map[optionKey]*socketOption{}
+	for i, o := range socketOptions {
+		known[optionKey{o.level, o.name, o.size}] = &socketOptions[i]
+	}
+	return known
+}()
+
+// known returns nil unless o is one of socketOptions.
+func (o *Option) known() *socketOption {
+	return knownOptions[optionKey{int(o.GetLevel()), int(o.GetName()), len(o.GetValue())}]
 }
 
-func (o *Option) unknown() bool { return o.index() < 0 }
+func (o *Option) unknown() bool { return o.known() == nil }

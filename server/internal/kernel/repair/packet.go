@@ -9,6 +9,7 @@ import (
 
 const (
 	flagFIN = 0x01
+	flagRST = 0x04
 	flagSYN = 0x02
 	flagACK = 0x10
 	flagURG = 0x20

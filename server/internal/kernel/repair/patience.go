@@ -36,7 +36,9 @@ func unsuspended(timeout uint32) uint32 {
 // Suspend keeps a socket's timeouts from ending it, until [Unsuspend].
 func Suspend(fd int) error {
 	s := &socket{fd: fd}
-	s.set(tcpUserTimeout, suspended(s.get(tcpUserTimeout), s.info().Options&hasMicroseconds != 0))
+	if timeout := s.get(tcpUserTimeout); timeout&patience == 0 {
+		s.set(tcpUserTimeout, suspended(timeout, s.info().Options&hasMicroseconds != 0))
+	}
 	return s.err
 }
 
@@ -62,7 +64,7 @@ func Endangered(fd int) bool {
 
 // survivable returns options, with the user timeout suspended if a dormant socket's retransmissions or probes may have used it up.
 func (s *socket) survivable(options []*Option) []*Option {
-	at := slices.IndexFunc(options, func(o *Option) bool { return socketOptions[o.index()].sockopt == tcpUserTimeout })
+	at := slices.IndexFunc(options, func(o *Option) bool { return o.known().sockopt == tcpUserTimeout })
 	if at < 0 {
 		return options
 	}
@@ -78,7 +80,7 @@ func (s *socket) survivable(options []*Option) []*Option {
 // ownOptions takes out of options what this package has set.
 func ownOptions(options []*Option) (own []*Option) {
 	for _, o := range options {
-		if socketOptions[o.index()].sockopt == tcpUserTimeout {
+		if o.known().sockopt == tcpUserTimeout {
 			timeout := unsuspended(binary.NativeEndian.Uint32(o.Value))
 			if o.Value = bytesOf(&timeout); timeout == 0 {
 				continue

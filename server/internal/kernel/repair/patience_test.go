@@ -51,6 +51,7 @@ func TestALongFreezeOutlastsTheSocketsTimeouts(t *testing.T) {
 				} else {
 					c.abort()
 				}
+				c.eventually("its answer", func() bool { return !Endangered(c.server.fd) }) // as an agent waits
 				Unsuspend(c.server.fd)
 				c.expect("the user timeout", c.server.socket().get(tcpUserTimeout), timeout)
 				c.finish()

@@ -5,12 +5,11 @@ import "golang.org/x/sys/unix"
 // Queued reports whether segments of fd's connection may still be on their way out
 // of this host, in a qdisc or a device. The fence comes before those, so the caller
 // must see this false once after fencing, or the peer could hear from two senders.
-func (h *Host) Queued(fd int) bool {
-	s := &socket{fd: fd}
-	if s.memory().sending > 0 {
-		return true
-	}
-	// A segment that was forged for it is charged to the raw socket, with everybody else's.
+func (h *Host) Queued(fd int) bool { return (&socket{fd: fd}).memory().sending > 0 }
+
+// ForgedQueued is [Host.Queued] for the segments that were forged for any connection, which
+// are charged to the raw sockets. The caller must see this false too, once for all that it has fenced.
+func (h *Host) ForgedQueued() bool {
 	for _, domain := range []int{unix.AF_INET, unix.AF_INET6} {
 		if raw := (&socket{fd: h.family(domain).raw}); raw.fd >= 0 && raw.memory().sending > 0 {
 			return true

@@ -32,11 +32,25 @@ func (h *Host) Restore(s *Snapshot, age time.Duration) (fd int, err error) {
 	if err := s.validate(); err != nil {
 		return -1, err
 	}
-	r := &restorer{host: h, snap: s, primer: planPrimer(s)}
+	r := &restorer{host: h, snap: s}
 	r.local, r.remote = s.Ends()
 	if r.socket = newSocket(domainOf(r.local.Addr())); r.err != nil {
 		return -1, r.err
 	}
+	if s.Ended {
+		r.restoreEnded()
+	} else {
+		r.restoreLive(dumped)
+	}
+	if r.err != nil {
+		err := errors.Join(r.err, Discard(r.fd), unix.Close(r.fd))
+		return -1, fmt.Errorf("restoring %v-%v: %w", r.local, r.remote, err)
+	}
+	return r.fd, nil
+}
+
+func (r *restorer) restoreLive(dumped time.Time) {
+	r.primer = planPrimer(r.snap)
 	r.connect()
 	r.negotiate()
 	r.startClock(dumped)
@@ -44,11 +58,6 @@ func (h *Host) Restore(s *Snapshot, age time.Duration) (fd int, err error) {
 	r.narrowPath()
 	r.fillQueues()
 	r.settle()
-	if r.err != nil {
-		err := errors.Join(r.err, Discard(r.fd), unix.Close(r.fd))
-		return -1, fmt.Errorf("restoring %v-%v: %w", r.local, r.remote, err)
-	}
-	return r.fd, nil
 }
 
 // connect makes the socket established, with empty queues. It sends nothing.
@@ -63,27 +72,25 @@ func (r *restorer) connect() {
 	// Connecting guesses the peer's segment size from this window. With none it would guess 88 bytes, take
 	// a tiny segment for typical, and judge from its overhead that the buffer holds little.
 	r.setWindows(windows{sendSeq: r.receiveStart(), receive: math.MaxUint16, receiveStart: r.receiveStart()})
+	r.host.bind(r.socket, r.local)
 	if r.err == nil {
-		r.check("binding", unix.Bind(r.fd, toSockaddr(r.local)))
-	}
-	if r.err == nil {
-		r.check("connecting", r.takeTuple())
+		r.check("connecting", r.host.takeTuple(r.fd, r.local, r.remote))
 	}
 }
 
 // takeTuple connects, if need be over the TIME_WAIT of an older connection.
-func (r *restorer) takeTuple() error {
-	err := unix.Connect(r.fd, toSockaddr(r.remote))
+func (h *Host) takeTuple(fd int, local, remote netip.AddrPort) error {
+	err := unix.Connect(fd, toSockaddr(remote))
 	if !errors.Is(err, unix.EADDRNOTAVAIL) {
 		return err
 	}
-	if state, lookupErr := r.host.diag.Lookup(r.local, r.remote); state != sockdiag.TimeWait {
-		return errors.Join(fmt.Errorf("another socket has these addresses: %w", err), lookupErr)
+	if state, lookupErr := h.diag.Lookup(local, remote); state != sockdiag.TimeWait {
+		return errors.Join(fmt.Errorf("%w: %w", ErrTaken, err), lookupErr)
 	}
-	if err := r.host.diag.Destroy(r.local, r.remote); err != nil {
+	if err := h.diag.Destroy(local, remote); err != nil {
 		return err
 	}
-	return unix.Connect(r.fd, toSockaddr(r.remote))
+	return unix.Connect(fd, toSockaddr(remote))
 }
 
 func (r *restorer) negotiate() {
@@ -113,6 +120,9 @@ func (r *restorer) settle() {
 	r.applyBrake(r.snap.Path.Bandwidth) // a limit of the application's own replaces it
 	// Setting some options pushes, so the send window opens after them.
 	r.applyOptions(r.snap.Options, false)
+	if r.snap.hasUnsent() {
+		r.mute(r.local.Addr())
+	}
 	r.setWindows(windows{
 		sendSeq: r.snap.windowSeq(), send: send.Window, maxSend: send.MaxWindow,
 		receive: receive.Window, receiveStart: receive.WindowStart,

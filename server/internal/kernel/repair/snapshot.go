@@ -61,14 +61,18 @@ func count(b bool) uint32 {
 }
 
 func (s *Snapshot) validate() error {
-	if s.GetNegotiated() == nil || s.Send == nil || s.Receive == nil || s.Path == nil {
+	switch {
+	case s.GetSend() == nil || s.Receive == nil || !s.Ended && (s.Negotiated == nil || s.Path == nil):
 		return fmt.Errorf("%w: a part is missing", ErrMalformed)
+	case !s.Local.valid() || !s.Remote.valid() || len(s.Local.Addr) != len(s.Remote.Addr):
+		return fmt.Errorf("%w: impossible addresses", ErrMalformed)
+	case s.Ended:
+		return nil
 	}
 	for _, part := range []struct {
 		name  string
 		valid bool
 	}{
-		{"addresses", s.Local.valid() && s.Remote.valid() && len(s.Local.Addr) == len(s.Remote.Addr)},
 		{"state", s.State.movable()},
 		{"negotiated options", s.Negotiated.valid()},
 		{"send state", s.Send.valid() && s.Send.fits(s.State)},

@@ -97,7 +97,10 @@ type Snapshot struct {
 	// The timestamp clock. It counts microseconds if odd, milliseconds if even.
 	Clock uint32 `protobuf:"fixed32,8,opt,name=clock,proto3" json:"clock,omitempty"`
 	// The socket options that differ from a new socket's.
-	Options       []*Option `protobuf:"bytes,9,rep,name=options,proto3" json:"options,omitempty"`
+	Options []*Option `protobuf:"bytes,9,rep,name=options,proto3" json:"options,omitempty"`
+	// The connection has ended. Only the addresses and the two sequence numbers are given.
+	Ended         bool `protobuf:"varint,10,opt,name=ended,proto3" json:"ended,omitempty"`
+	TimeWait      bool `protobuf:"varint,11,opt,name=time_wait,json=timeWait,proto3" json:"time_wait,omitempty"` // and has left a TIME_WAIT
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -193,6 +196,20 @@ func (x *Snapshot) GetOptions() []*Option {
 		return x.Options
 	}
 	return nil
+}
+
+func (x *Snapshot) GetEnded() bool {
+	if x != nil {
+		return x.Ended
+	}
+	return false
+}
+
+func (x *Snapshot) GetTimeWait() bool {
+	if x != nil {
+		return x.TimeWait
+	}
+	return false
 }
 
 type Endpoint struct {
@@ -742,7 +759,7 @@ var File_snapshot_proto protoreflect.FileDescriptor
 
 const file_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x0esnapshot.proto\x12\frelay.repair\"\x97\x03\n" +
+	"\x0esnapshot.proto\x12\frelay.repair\"\xca\x03\n" +
 	"\bSnapshot\x12,\n" +
 	"\x05local\x18\x01 \x01(\v2\x16.relay.repair.EndpointR\x05local\x12.\n" +
 	"\x06remote\x18\x02 \x01(\v2\x16.relay.repair.EndpointR\x06remote\x12)\n" +
@@ -754,7 +771,10 @@ const file_snapshot_proto_rawDesc = "" +
 	"\areceive\x18\x06 \x01(\v2\x16.relay.repair.ReceiverR\areceive\x12&\n" +
 	"\x04path\x18\a \x01(\v2\x12.relay.repair.PathR\x04path\x12\x14\n" +
 	"\x05clock\x18\b \x01(\aR\x05clock\x12.\n" +
-	"\aoptions\x18\t \x03(\v2\x14.relay.repair.OptionR\aoptions\"2\n" +
+	"\aoptions\x18\t \x03(\v2\x14.relay.repair.OptionR\aoptions\x12\x14\n" +
+	"\x05ended\x18\n" +
+	" \x01(\bR\x05ended\x12\x1b\n" +
+	"\ttime_wait\x18\v \x01(\bR\btimeWait\"2\n" +
 	"\bEndpoint\x12\x12\n" +
 	"\x04addr\x18\x01 \x01(\fR\x04addr\x12\x12\n" +
 	"\x04port\x18\x02 \x01(\rR\x04port\"\x96\x01\n" +

@@ -55,6 +55,7 @@ var (
 	tcpUserTimeout   = sockopt{unix.SOL_TCP, unix.TCP_USER_TIMEOUT, "TCP_USER_TIMEOUT"}
 	soKeepAlive      = sockopt{unix.SOL_SOCKET, unix.SO_KEEPALIVE, "SO_KEEPALIVE"}
 	soProtocol       = sockopt{unix.SOL_SOCKET, unix.SO_PROTOCOL, "SO_PROTOCOL"}
+	soDomain         = sockopt{unix.SOL_SOCKET, unix.SO_DOMAIN, "SO_DOMAIN"}
 	soCookie         = sockopt{unix.SOL_SOCKET, unix.SO_COOKIE, "SO_COOKIE"}
 	soMemInfo        = sockopt{unix.SOL_SOCKET, unix.SO_MEMINFO, "SO_MEMINFO"}
 	soReuseAddr      = sockopt{unix.SOL_SOCKET, unix.SO_REUSEADDR, "SO_REUSEADDR"}
@@ -64,6 +65,8 @@ var (
 	soBoundDevice    = sockopt{unix.SOL_SOCKET, unix.SO_BINDTOIFINDEX, "SO_BINDTOIFINDEX"}
 	soMaxPacingRate  = sockopt{unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, "SO_MAX_PACING_RATE"}
 	soBufLock        = sockopt{unix.SOL_SOCKET, unix.SO_BUF_LOCK, "SO_BUF_LOCK"}
+	soSndBuf         = sockopt{unix.SOL_SOCKET, unix.SO_SNDBUF, "SO_SNDBUF"}
+	soRcvBuf         = sockopt{unix.SOL_SOCKET, unix.SO_RCVBUF, "SO_RCVBUF"}
 	soSndBufForce    = sockopt{unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, "SO_SNDBUFFORCE"}
 	soRcvBufForce    = sockopt{unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, "SO_RCVBUFFORCE"}
 )
@@ -163,15 +166,15 @@ func (s *socket) queueEnd(queue uint32) uint32 {
 }
 
 func (s *socket) ends() (local, remote netip.AddrPort) {
-	return s.address(unix.SYS_GETSOCKNAME, "reading the local address"), s.address(unix.SYS_GETPEERNAME, "reading the peer's address")
+	own, peer := s.address(unix.SYS_GETSOCKNAME, "reading the local address"), s.address(unix.SYS_GETPEERNAME, "reading the peer's address")
+	return fromSockaddr(&own), fromSockaddr(&peer)
 }
 
 // address makes one system call where package unix would make two.
-func (s *socket) address(call uintptr, doing string) netip.AddrPort {
+func (s *socket) address(call uintptr, doing string) (sa unix.RawSockaddrInet6) {
 	if s.err != nil {
-		return netip.AddrPort{}
+		return sa
 	}
-	var sa unix.RawSockaddrInet6
 	size := uint32(unix.SizeofSockaddrInet6)
 	switch _, _, errno := unix.Syscall(call, uintptr(s.fd), uintptr(unsafe.Pointer(&sa)), uintptr(unsafe.Pointer(&size))); errno {
 	case 0:
@@ -180,7 +183,7 @@ func (s *socket) address(call uintptr, doing string) netip.AddrPort {
 	default:
 		s.check(doing, errno)
 	}
-	return fromSockaddr(&sa)
+	return sa
 }
 
 // fromSockaddr reads either family's.

@@ -37,8 +37,7 @@ func (c *Conn) Pick(local, remote netip.AddrPort) (Victim, error) {
 	case found.inode == 0:
 		return Victim{Destroy: func() error { return c.destroy(req) }}, nil
 	}
-	cookie := uint64(found.cookie[1])<<32 | uint64(found.cookie[0])
-	return Victim{Cookie: cookie, UID: found.UID, Destroy: func() error { return c.destroyApart(req) }}, nil
+	return Victim{Cookie: found.soCookie(), UID: found.UID, Destroy: func() error { return c.destroyApart(req) }}, nil
 }
 
 // aim returns a request for just this socket. If that ends first, the 4-tuple

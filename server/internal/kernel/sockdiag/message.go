@@ -4,8 +4,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"net/netip"
+	"slices"
+	"syscall"
 	"unsafe"
 
+	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
 )
 
@@ -13,10 +16,14 @@ import (
 const (
 	withDetails  = 1 << 1 // INET_DIAG_INFO, which brings the MD5 keys
 	md5Attribute = 18     // INET_DIAG_MD5SIG
+	ulpAttribute = 19     // INET_DIAG_ULP_INFO
 )
 
 // connected selects every TCP state that has a peer.
 const connected = (1<<(unix.BPF_TCP_NEW_SYN_RECV+1) - 1) &^ (1<<unix.BPF_TCP_LISTEN | 1<<unix.BPF_TCP_CLOSE)
+
+// established leaves out the handshakes.
+const established = connected &^ (1<<unix.BPF_TCP_SYN_SENT | 1<<unix.BPF_TCP_SYN_RECV | 1<<unix.BPF_TCP_NEW_SYN_RECV)
 
 var anyCookie = [2]uint32{^uint32(0), ^uint32(0)}
 
@@ -28,9 +35,8 @@ type socketID struct {
 	Cookie                [2]uint32
 }
 
-// request is a netlink header and struct inet_diag_req_v2.
+// request is struct inet_diag_req_v2.
 type request struct {
-	Header                          unix.NlMsghdr
 	Family, Protocol, Extensions, _ uint8
 	States                          uint32
 	ID                              socketID
@@ -64,8 +70,10 @@ type reply struct {
 	inode       uint32
 	unread      uint32
 	undelivered uint32
-	md5         bool
+	attributes  []byte
 }
+
+func (r reply) soCookie() uint64 { return uint64(r.cookie[1])<<32 | uint64(r.cookie[0]) }
 
 func newRequest(family uint8) request {
 	return request{Family: family, Protocol: unix.IPPROTO_TCP, States: connected, ID: socketID{Cookie: anyCookie}}
@@ -84,11 +92,7 @@ func (c *Conn) requestFor(local, remote netip.AddrPort) request {
 	return req
 }
 
-func (r *request) marshal(kind, flags uint16, seq uint32) []byte {
-	const size = unsafe.Sizeof(*r)
-	r.Header = unix.NlMsghdr{Len: uint32(size), Type: kind, Flags: unix.NLM_F_REQUEST | flags, Seq: seq}
-	return (*[size]byte)(unsafe.Pointer(r))[:]
-}
+func (r *request) marshal() []byte { return (*[unsafe.Sizeof(*r)]byte)(unsafe.Pointer(r))[:] }
 
 func parseReply(data []byte) (reply, error) {
 	var d description
@@ -107,7 +111,7 @@ func parseReply(data []byte) (reply, error) {
 		unread:      d.Unread,
 		undelivered: d.undelivered(),
 		cookie:      d.ID.Cookie,
-		md5:         hasAttribute(data[size:], md5Attribute),
+		attributes:  data[size:],
 	}, nil
 }
 
@@ -123,7 +127,7 @@ func (d description) state() State {
 	switch d.State {
 	case unix.BPF_TCP_LISTEN, unix.BPF_TCP_CLOSE:
 		return None
-	case unix.BPF_TCP_SYN_RECV, unix.BPF_TCP_NEW_SYN_RECV:
+	case unix.BPF_TCP_SYN_RECV, unix.BPF_TCP_NEW_SYN_RECV, unix.BPF_TCP_SYN_SENT: // a dial must win no contest for its tuple
 		return SynRecv
 	case unix.BPF_TCP_TIME_WAIT:
 		return TimeWait
@@ -135,13 +139,7 @@ func (d description) state() State {
 	return Connected
 }
 
-func hasAttribute(attributes []byte, kind uint16) bool {
-	for len(attributes) >= unix.SizeofRtAttr {
-		if binary.NativeEndian.Uint16(attributes[2:]) == kind {
-			return true
-		}
-		size := max(int(binary.NativeEndian.Uint16(attributes)), unix.SizeofRtAttr)
-		attributes = attributes[min((size+3)&^3, len(attributes)):]
-	}
-	return false
+func (r reply) hasAny(kinds ...uint16) bool {
+	all, _ := nl.ParseRouteAttr(r.attributes) // the kernel's are well formed
+	return slices.ContainsFunc(all, func(a syscall.NetlinkRouteAttr) bool { return slices.Contains(kinds, a.Attr.Type) })
 }

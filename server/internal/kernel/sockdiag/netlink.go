@@ -1,33 +1,29 @@
 package sockdiag
 
 import (
-	"encoding/binary"
-	"errors"
+	"cmp"
 	"fmt"
-	"os"
-	"sync"
-	"syscall"
+	"sync/atomic"
 
+	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
 )
 
 // A Conn sees the network namespace in which it was opened. It is safe for
 // concurrent use, and serves one call at a time.
 type Conn struct {
-	mu     sync.Mutex
-	fd     int // -1 once closed
-	seq    uint32
-	device uint32
-	buf    [32 << 10]byte // the kernel's largest batch of replies
+	sockets map[int]*nl.SocketHandle // just the one, as package nl wants it
+	device  uint32
+	listed  atomic.Int64 // how long the last list was
 }
 
 // Open connects to the kernel.
 func Open() (*Conn, error) {
-	fd, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_CLOEXEC, unix.NETLINK_SOCK_DIAG)
+	socket, err := nl.Subscribe(unix.NETLINK_SOCK_DIAG) // to no group
 	if err != nil {
 		return nil, fmt.Errorf("opening sock_diag (the kernel needs CONFIG_INET_DIAG): %w", err)
 	}
-	return &Conn{fd: fd}, nil
+	return &Conn{sockets: map[int]*nl.SocketHandle{unix.NETLINK_SOCK_DIAG: {Socket: socket}}}, nil
 }
 
 // SetDevice has it find, by their addresses, the sockets that are bound to one
@@ -36,68 +32,26 @@ func (c *Conn) SetDevice(index uint32) { c.device = index }
 
 // Close releases the connection.
 func (c *Conn) Close() error {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	fd := c.fd
-	c.fd = -1
-	return os.NewSyscallError("close", unix.Close(fd))
+	c.sockets[unix.NETLINK_SOCK_DIAG].Socket.Close()
+	return nil
 }
 
 // exchange sends one request and passes each socket in the answer to visit.
-func (c *Conn) exchange(kind, flags uint16, req request, visit func(reply)) error {
-	return c.exchangeRaw(func(seq uint32) []byte { return req.marshal(kind, flags, seq) }, func(data []byte) error {
-		r, err := parseReply(data)
-		if err == nil {
+func (c *Conn) exchange(kind, flags int, req request, visit func(reply)) error {
+	var short error
+	err := c.exchangeRaw(kind, flags, req.marshal(), func(data []byte) bool {
+		var r reply
+		if r, short = parseReply(data); short == nil {
 			visit(r)
 		}
-		return err
+		return short == nil
 	})
+	return cmp.Or(err, short)
 }
 
-func (c *Conn) exchangeRaw(request func(seq uint32) []byte, visit func(reply []byte) error) error {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.seq++
-	if _, err := unix.Write(c.fd, request(c.seq)); err != nil {
-		return err
-	}
-	for {
-		n, err := unix.Read(c.fd, c.buf[:])
-		if errors.Is(err, unix.EINTR) {
-			continue
-		}
-		if err != nil {
-			return err
-		}
-		if done, err := c.deliver(c.buf[:n], visit); done || err != nil {
-			return err
-		}
-	}
-}
-
-func (c *Conn) deliver(batch []byte, visit func(reply []byte) error) (done bool, err error) {
-	messages, err := syscall.ParseNetlinkMessage(batch)
-	if err != nil {
-		return false, err
-	}
-	for _, m := range messages {
-		if m.Header.Seq != c.seq {
-			continue // left over from an exchange that failed
-		}
-		if m.Header.Type == unix.NLMSG_DONE || m.Header.Type == unix.NLMSG_ERROR {
-			return true, status(m.Data)
-		}
-		if err := visit(m.Data); err != nil {
-			return false, err
-		}
-		done = m.Header.Flags&unix.NLM_F_MULTI == 0
-	}
-	return done, nil
-}
-
-func status(data []byte) error {
-	if code := int32(binary.NativeEndian.Uint32(data)); code < 0 {
-		return unix.Errno(-code)
-	}
-	return nil
+func (c *Conn) exchangeRaw(kind, flags int, body []byte, visit func(reply []byte) (more bool)) error {
+	req := nl.NewNetlinkRequest(kind, flags)
+	req.Sockets = c.sockets
+	req.AddRawData(body)
+	return req.ExecuteIter(unix.NETLINK_SOCK_DIAG, 0, visit)
 }

@@ -18,7 +18,7 @@ type State uint8
 
 const (
 	None      State = iota // no socket, or only a listener
-	SynRecv                // a handshake that awaits its last ACK
+	SynRecv                // a handshake that awaits its last ACK, or a dial that awaits its answer
 	TimeWait               // both ends have closed
 	Spent                  // it has no descriptor and its FIN is acknowledged, but the peer has not closed
 	Connected              // any other state, with or without a descriptor
@@ -41,11 +41,11 @@ func (c *Conn) Lookup(local, remote netip.AddrPort) (State, error) {
 	return found.State, err
 }
 
-// Undelivered returns how much a connection that has been closed has yet to deliver. That can only fall.
+// Observe is Lookup, but also returns how much a connection that has been closed has yet to deliver. That can only fall.
 // It is zero if some process has a descriptor, or nobody has accepted it.
-func (c *Conn) Undelivered(local, remote netip.AddrPort) (uint32, error) {
+func (c *Conn) Observe(local, remote netip.AddrPort) (_ State, undelivered uint32, _ error) {
 	found, err := c.find(c.requestFor(local, remote))
-	return found.undelivered, err
+	return found.State, found.undelivered, err
 }
 
 // SignedWithMD5 reports whether a connection's socket has a TCP MD5 key. The
@@ -54,7 +54,7 @@ func (c *Conn) SignedWithMD5(local, remote netip.AddrPort) (bool, error) {
 	req := c.requestFor(local, remote)
 	req.Extensions = withDetails
 	found, err := c.find(req)
-	return found.md5, err
+	return found.hasAny(md5Attribute), err
 }
 
 // Unread returns how many sequence numbers a connection has received in order
@@ -72,30 +72,45 @@ func (c *Conn) Unread(local, remote netip.AddrPort, device uint32) (uint32, erro
 
 // List returns every socket but the listeners. One that opens or closes
 // meanwhile may be missed.
-func (c *Conn) List() ([]Socket, error) {
-	var sockets []Socket
-	if err := c.dump(connected, func(r reply) { sockets = append(sockets, r.Socket) }); err != nil {
+func (c *Conn) List() ([]Socket, error) { return c.list(connected) }
+
+// Connections is List without the handshakes, of which a flood leaves many.
+func (c *Conn) Connections() ([]Socket, error) { return c.list(established) }
+
+func (c *Conn) list(states uint32) ([]Socket, error) {
+	sockets := make([]Socket, 0, c.listed.Load()*9/8)
+	if err := c.dump(states, func(r reply) { sockets = append(sockets, r.Socket) }); err != nil {
 		return nil, err
 	}
+	c.listed.Store(int64(len(sockets)))
 	return sockets, nil
 }
 
-// Connections is List without the handshakes, of which a flood leaves many.
-func (c *Conn) Connections() ([]Socket, error) {
-	const states = connected &^ (1<<unix.BPF_TCP_SYN_RECV | 1<<unix.BPF_TCP_NEW_SYN_RECV)
-	var sockets []Socket
-	err := c.dump(states, func(r reply) { sockets = append(sockets, r.Socket) })
-	return sockets, err
-}
-
-// AwaitingAccept returns the inodes of the listeners that have a connection in their accept queues.
-func (c *Conn) AwaitingAccept() (inodes []uint32, err error) {
-	err = c.dump(1<<unix.BPF_TCP_LISTEN, func(r reply) {
-		if r.unread > 0 {
-			inodes = append(inodes, r.inode)
+// ListExtended visits the connections that have TCP MD5 keys, or an upper-layer protocol such as kTLS.
+// The kernel tells only callers with CAP_NET_ADMIN, and takes each socket's lock.
+func (c *Conn) ListExtended(visit func(s Socket, md5 bool)) error {
+	return c.dumpWith(withDetails, established, func(r reply) {
+		if r.hasAny(md5Attribute, ulpAttribute) {
+			visit(r.Socket, r.hasAny(md5Attribute))
 		}
 	})
-	return inodes, err
+}
+
+// An AcceptQueue is that of one listener.
+type AcceptQueue struct {
+	Inode   uint32
+	Local   netip.AddrPort
+	Clients int
+}
+
+// AwaitingAccept returns the accept queues that are not empty.
+func (c *Conn) AwaitingAccept() (queues []AcceptQueue, err error) {
+	err = c.dump(1<<unix.BPF_TCP_LISTEN, func(r reply) {
+		if r.unread > 0 {
+			queues = append(queues, AcceptQueue{r.inode, r.Local, int(r.unread)})
+		}
+	})
+	return queues, err
 }
 
 // Listeners returns the port of each listening socket, by its inode.
@@ -104,10 +119,12 @@ func (c *Conn) Listeners() (map[uint32]uint16, error) {
 	return ports, c.dump(1<<unix.BPF_TCP_LISTEN, func(r reply) { ports[r.inode] = r.Local.Port() })
 }
 
-func (c *Conn) dump(states uint32, visit func(reply)) error {
+func (c *Conn) dump(states uint32, visit func(reply)) error { return c.dumpWith(0, states, visit) }
+
+func (c *Conn) dumpWith(extensions uint8, states uint32, visit func(reply)) error {
 	for _, family := range []uint8{unix.AF_INET, unix.AF_INET6} {
 		req := newRequest(family)
-		req.States = states
+		req.States, req.Extensions = states, extensions
 		if err := c.exchange(unix.SOCK_DIAG_BY_FAMILY, unix.NLM_F_DUMP, req, visit); err != nil {
 			return fmt.Errorf("listing sockets: %w", err)
 		}

@@ -231,11 +231,11 @@ func TestOnlyASocketWithNoDescriptorHasUndeliveredBytes(t *testing.T) {
 		h.must(client.(*net.TCPConn).SetReadBuffer(64 << 10))
 		h.must(server.SetWriteBuffer(200 << 10))
 		h.fill(server)
-		if n, err := h.diag.Undelivered(h.service, addr); n != 0 || err != nil {
+		if _, n, err := h.diag.Observe(h.service, addr); n != 0 || err != nil {
 			h.Errorf("while it could write more: %d, %v", n, err)
 		}
 		h.must(server.Close())
-		if n, err := h.diag.Undelivered(h.service, addr); n == 0 || err != nil {
+		if _, n, err := h.diag.Observe(h.service, addr); n == 0 || err != nil {
 			h.Errorf("once it was closed: %d, %v", n, err)
 		}
 	})

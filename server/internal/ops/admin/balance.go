@@ -81,9 +81,6 @@ func (c *Client) survey(ctx context.Context, r *wire.SurveyRequest) (s survey, e
 	}
 	asking.Wait()
 	for i, g := range s.members.Gateways {
-		if status.Code(failures[i]) == codes.Unimplemented {
-			return s, fmt.Errorf("the agent of %s is too old to measure traffic; upgrade it", g.Name)
-		}
 		if failure := status.Convert(failures[i]); failure.Code() == codes.FailedPrecondition {
 			s.uncounted = errors.Join(s.uncounted, fmt.Errorf("it left out %s: %s", g.Name, failure.Message()))
 		} else if failures[i] != nil {

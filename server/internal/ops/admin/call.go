@@ -17,17 +17,20 @@ import (
 	"github.com/tidewater/relay/server/internal/core/fleet"
 )
 
-func (c *Client) call(ctx context.Context, name string, call func(context.Context, wire.AgentClient) error) error {
-	return c.callOn(ctx, name, func(ctx context.Context, conn grpc.ClientConnInterface) error {
+var errCannotReach = errors.New("cannot reach")
+
+// call calls a gateway's agent, if the fleet has those targets.
+func (c *Client) call(ctx context.Context, name string, call func(context.Context, wire.AgentClient) error, targets ...string) error {
+	g, err := c.find(ctx, name, targets...)
+	if err != nil {
+		return err
+	}
+	return c.callAt(ctx, g, func(ctx context.Context, conn grpc.ClientConnInterface) error {
 		return call(ctx, wire.NewAgentClient(conn))
 	})
 }
 
-func (c *Client) callOn(ctx context.Context, name string, call func(context.Context, grpc.ClientConnInterface) error) error {
-	g, err := c.find(ctx, name)
-	if err != nil {
-		return err
-	}
+func (c *Client) callAt(ctx context.Context, g fleet.Gateway, call func(context.Context, grpc.ClientConnInterface) error) (err error) {
 	reach, cancel := context.WithTimeout(ctx, reachTimeout)
 	defer cancel()
 	if err = store.Retry(reach, func() error { _, err := c.askOnce(reach, g); return err }); err == nil {
@@ -36,13 +39,15 @@ func (c *Client) callOn(ctx context.Context, name string, call func(context.Cont
 	switch why := wire.DecodeFailure(err); {
 	case err == nil:
 		return nil
+	case errors.Is(ctx.Err(), context.DeadlineExceeded):
+		return fmt.Errorf("the agent of %s had not finished, or did not answer: %w", g.Name, ctx.Err())
 	case ctx.Err() != nil:
 		return ctx.Err()
 	case why.Given():
-		return fmt.Errorf("%s: %w", name, why)
+		return fmt.Errorf("%s: %w", g.Name, why)
 	default:
-		return fmt.Errorf("cannot reach the agent of %s at %v (%s); check that the host is up and runs 'relay agent', then try again",
-			name, g.Addr, status.Convert(err).Message())
+		return fmt.Errorf("%w the agent of %s at %v (%s); check that the host is up and runs 'relay agent', then try again",
+			errCannotReach, g.Name, g.Addr, status.Convert(err).Message())
 	}
 }
 

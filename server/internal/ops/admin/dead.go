@@ -14,15 +14,17 @@ import (
 // deadPatience outlasts the time that the fleet takes to miss a host that has just been turned off.
 const deadPatience = 15 * time.Second
 
-// DeclareDead takes the operator's word that a gateway's host is off, unless the fleet knows better.
-func (c *Client) DeclareDead(ctx context.Context, name string) error {
-	if _, err := c.find(ctx, name); err != nil {
+// DeclareDead takes the operator's word that some gateways' hosts are off, but for those of which the fleet knows better.
+func (c *Client) DeclareDead(ctx context.Context, names ...string) error {
+	if _, err := c.find(ctx, names[0], names...); err != nil {
 		return err
 	}
-	if err := insist(ctx, deadPatience, func(ctx context.Context) error { return c.tryDead(ctx, name) }); err != nil {
-		return fmt.Errorf("%s was not declared dead: %w", name, err)
-	}
-	return nil
+	return Each(names, func(_ int, name string) error {
+		if err := insist(ctx, deadPatience, func(ctx context.Context) error { return c.tryDead(ctx, name) }); err != nil {
+			return fmt.Errorf("%s was not declared dead: %w", name, err)
+		}
+		return nil
+	})
 }
 
 func (c *Client) tryDead(ctx context.Context, name string) error {
@@ -39,9 +41,7 @@ func (c *Client) tryDead(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	if on, err := c.store.SurelyOn(ctx, name); err != nil {
-		return err
-	} else if on {
+	if slices.Contains(e.Present, name) {
 		return errors.New("its agent is in touch with the store, or its clients are being served, so its host is not off")
 	}
 	// The fronts are slow to report a drained gateway, which has no clients to lose.
@@ -76,19 +76,22 @@ func (c *Client) problems(ctx context.Context, m fleet.Members) (problems []stri
 		problems = append(problems, fmt.Sprintf("The store lost its contents, and drains and failover are waiting for %s to put theirs back. "+
 			"Start those agents, or run 'relay dead' for each host that is off.", Abridge(missing)))
 	}
-	if failover.TooMany(m, fleet.Gateway.Down) {
+	if pace := failover.PaceOf(m, fleet.Gateway.Down); pace == failover.Slow {
+		problems = append(problems, fmt.Sprintf("%d gateways are unheard at once, so each has three grace periods. "+
+			"Check the network, or run 'relay dead' for each host that is off.", len(down)))
+	} else if pace == failover.Stopped {
 		problems = append(problems, fmt.Sprintf("%d gateways are unheard at once, so none is declared dead by a timer. "+
 			"Check the network, or run 'relay dead' for each host that is off.", len(down)))
 	}
 	if absent := e.Unready(); len(absent) > 0 && len(down) > 0 {
 		problems = append(problems, fmt.Sprintf("No gateway is declared dead by a timer, since %s cannot confirm it. "+
-			"Give each front its daemon and the store, or drain it, or remove it if its host is off; or run 'relay dead'.", Abridge(absent)))
+			"Give each front its daemon and the store, or drain it; or run 'relay dead'.", Abridge(absent)))
 	}
 	for _, g := range down {
-		if g.Life == fleet.Alive && slices.Contains(e.Present, g.Name) {
+		if present := slices.Contains(e.Present, g.Name); g.Life == fleet.Alive && (present || slices.Contains(e.Hearsay, g.Name)) {
 			problem := fmt.Sprintf("%s reaches the store or its clients, but no front. Let UDP 7401 through between them, both ways.", g.Name)
-			if on, err := c.store.SurelyOn(ctx, g.Name); err == nil && !on {
-				problem += " Anybody can forge the only sign of that, so if its host is off, run 'relay dead'."
+			if !present {
+				problem += " Anybody can forge the only sign of that, so it gets just one more grace period. If its host is off, run 'relay dead'."
 			}
 			problems = append(problems, problem)
 		}

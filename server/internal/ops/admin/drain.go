@@ -1,21 +1,52 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
 
+	"google.golang.org/grpc"
+
+	"github.com/tidewater/relay/server/internal/control/store"
 	"github.com/tidewater/relay/server/internal/control/wire"
+	"github.com/tidewater/relay/server/internal/core/fleet"
+	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
 // DrainOptions are what an operator may ask of a drain. One that is already running keeps its own, unless the host is going down.
 type DrainOptions struct {
 	Within time.Duration // its pace and its deadline; zero means as fast as is safe
-	To     []string      // its only targets; none means any
-	// GoingDown says that the host will go whatever happens, so a target that lacks some of its ports is better than none.
-	GoingDown bool
-	// ByHook says that a roll's hook asks, for its own host. So that roll will not undrain it meanwhile.
-	ByHook bool
+	// Deadline is when the power goes off; or for a roll, when to give up. It sets no pace.
+	Deadline time.Time
+	Evict    int      // how many connections that cannot move each gateway may end each second
+	To       []string // its only targets; none means any
+	// By is who orders it; an operator by default. A shutdown goes on whatever happens, so it takes a target that lacks some of its ports.
+	By   fleet.Party
+	Zone string // its members of the store go off too
+
+	with []string // the gateways that are drained together
+}
+
+// bound ends a context at the deadline, if there is one.
+func (o DrainOptions) bound(ctx context.Context) (context.Context, context.CancelFunc) {
+	if o.Deadline.IsZero() {
+		return context.WithCancel(ctx)
+	}
+	return context.WithDeadline(ctx, o.Deadline)
+}
+
+// JustUnder leaves time to report before a deadline.
+func JustUnder(deadline time.Duration) time.Duration {
+	return deadline - min(deadline/10, 150*time.Millisecond)
+}
+
+func (o DrainOptions) request() *wire.DrainRequest {
+	r := &wire.DrainRequest{WithinNs: int64(o.Within), To: o.To, With: o.with, GoingDown: o.By == fleet.ByShutdown, EvictPerSecond: uint32(o.Evict)}
+	if !o.Deadline.IsZero() {
+		r.DeadlineNs, r.GoingDown = max(int64(JustUnder(time.Until(o.Deadline))), 1), o.By != fleet.ByRoll
+	}
+	return r
 }
 
 // Drain empties a gateway, and returns nil only if it can be powered off.
@@ -25,11 +56,32 @@ func (c *Client) Drain(ctx context.Context, name string, within time.Duration, w
 
 // DrainWith is Drain with every option.
 func (c *Client) DrainWith(ctx context.Context, name string, o DrainOptions, watch func(Progress)) error {
-	if err := c.findAll(ctx, o.To); err != nil {
+	g, err := c.find(ctx, name, o.To...)
+	if err != nil {
 		return err
 	}
-	return c.call(ctx, name, func(ctx context.Context, agent wire.AgentClient) error {
-		stream, err := agent.Drain(ctx, &wire.DrainRequest{WithinNs: int64(o.Within), To: o.To, GoingDown: o.GoingDown})
+	return c.drainGateway(ctx, Roles{GatewayName: name, Addr: g.Addr}, o, watch)
+}
+
+// drainGateway outwaits a restart of the agent, if there is a deadline. A shutdown has its own rules for that.
+func (c *Client) drainGateway(ctx context.Context, roles Roles, o DrainOptions, watch func(Progress)) (err error) {
+	watch = asOne(watch)
+	_ = store.Retry(ctx, func() error {
+		if err = c.tryDrain(ctx, roles, o, watch); errors.Is(err, errCannotReach) && !o.Deadline.IsZero() && o.By != fleet.ByShutdown {
+			return err
+		}
+		return nil
+	})
+	return err
+}
+
+func (c *Client) tryDrain(ctx context.Context, roles Roles, o DrainOptions, watch func(Progress)) error {
+	if _, err := c.order(ctx, roles, false, o.By); err != nil {
+		return err
+	}
+	g := fleet.Gateway{Name: roles.GatewayName, Peer: steering.Peer{Addr: roles.Addr}}
+	return c.callAt(ctx, g, func(ctx context.Context, conn grpc.ClientConnInterface) error {
+		stream, err := wire.NewAgentClient(conn).Drain(ctx, o.request())
 		return follow(stream, err, watch)
 	})
 }
@@ -73,13 +125,8 @@ func (c *Client) Undrain(ctx context.Context, name string) error {
 
 // Move moves about count connections. If to is empty, they go to any gateways.
 func (c *Client) Move(ctx context.Context, from, to string, count int, watch func(Progress)) error {
-	if to != "" {
-		if _, err := c.find(ctx, to); err != nil {
-			return err
-		}
-	}
 	return c.call(ctx, from, func(ctx context.Context, agent wire.AgentClient) error {
 		stream, err := agent.Move(ctx, &wire.MoveRequest{To: to, Count: uint32(count)})
 		return follow(stream, err, watch)
-	})
+	}, cmp.Or(to, from))
 }

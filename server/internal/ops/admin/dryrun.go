@@ -22,14 +22,11 @@ type Blocker struct {
 
 // DryRun asks a gateway what stands in the way of its drain.
 func (c *Client) DryRun(ctx context.Context, name string, to []string) (DryRunReport, error) {
-	if err := c.findAll(ctx, to); err != nil {
-		return DryRunReport{}, err
-	}
 	var answer *wire.DryRunReport
 	err := c.call(ctx, name, func(ctx context.Context, agent wire.AgentClient) (err error) {
 		answer, err = agent.DryRun(ctx, &wire.DrainRequest{To: to})
 		return err
-	})
+	}, to...)
 	f := DryRunReport{int(answer.GetConnections()), int(answer.GetBuckets()), append([]string{}, answer.GetTargets()...), []Blocker{}}
 	for _, b := range answer.GetBlockers() {
 		f.Blockers = append(f.Blockers, Blocker{b.What, b.Remedy})

@@ -25,19 +25,23 @@ var errLastFront = errors.New("no other front is announced and preferred; see 'r
 
 // DrainFront withdraws a front. It returns nil once clients' packets have stopped
 // arriving there and another front is announced, so that it can be powered off.
-func (c *Client) DrainFront(ctx context.Context, name string) error {
-	err := c.changeFront(ctx, name, reachTimeout, c.beginFrontDrain)
+func (c *Client) DrainFront(ctx context.Context, name string, by fleet.Party) error {
+	err := c.changeFront(ctx, name, reachTimeout, func(ctx context.Context, f fleet.Front, all store.Fronts) error {
+		return c.beginFrontDrain(ctx, f, all, by)
+	})
 	if err == nil {
 		err = c.changeFront(ctx, name, routersTimeout, c.finishFrontDrain)
 	}
 	return err
 }
 
-func (c *Client) beginFrontDrain(ctx context.Context, f fleet.Front, all store.Fronts) error {
-	if f.Mode != fleet.Serving {
-		return nil
+func (c *Client) beginFrontDrain(ctx context.Context, f fleet.Front, all store.Fronts, by fleet.Party) error {
+	if f.Mode == fleet.Serving {
+		if err := c.checkFrontCanGo(ctx, all.Members, f); err != nil {
+			return err
+		}
 	}
-	if err := c.checkFrontCanGo(ctx, all.Members, f); err != nil {
+	if _, err := c.order(ctx, Roles{FrontName: f.Name, FrontAddr: f.Addr}, true, by); err != nil || f.Mode != fleet.Serving {
 		return err
 	}
 	f.Mode = fleet.Draining
@@ -81,19 +85,34 @@ func (c *Client) checkFrontCanGo(ctx context.Context, m fleet.Members, f fleet.F
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	preferred := make(chan bool, len(others))
+	answers := make(chan error, len(others))
 	for _, other := range others {
-		go func() {
-			s, _ := c.AskFront(ctx, other)
-			preferred <- routing.Announcement(s.GetAnnouncement()) == routing.Preferred
-		}()
+		go func() { answers <- c.checkFrontCanStay(ctx, other) }()
 	}
+	trouble := errLastFront
 	for range others {
-		if <-preferred {
+		if err := <-answers; err == nil {
 			return nil
+		} else if !errors.Is(err, errLastFront) {
+			trouble = err
 		}
 	}
-	return errLastFront
+	return trouble
+}
+
+// checkFrontCanStay returns nil if f could carry all the traffic. A gate drops the packets of a front that its agent has not read of.
+func (c *Client) checkFrontCanStay(ctx context.Context, f fleet.Front) error {
+	s, _ := c.AskFront(ctx, f)
+	switch {
+	case routing.Announcement(s.GetAnnouncement()) != routing.Preferred:
+		return errLastFront
+	case len(s.Unconfirmed) > 0:
+		return fmt.Errorf("%s would have to take its traffic, and is not known to be accepted by %s; "+
+			"give each such gateway its network, its agent and the store, or if its host is off, run 'relay dead'", f.Name, Abridge(s.Unconfirmed))
+	case !s.Loaded: // a daemon that has just started has asked no gate
+		return errLastFront
+	}
+	return nil
 }
 
 func (c *Client) tellToLeave(ctx context.Context, f fleet.Front, r store.Revision) (s *wire.FrontStatus, err error) {
@@ -108,19 +127,25 @@ func (c *Client) tellToLeave(ctx context.Context, f fleet.Front, r store.Revisio
 
 // UndrainFront returns once a front is announced again.
 func (c *Client) UndrainFront(ctx context.Context, name string) error {
+	return c.undrainFront(ctx, name, time.Time{})
+}
+
+// undrainFront does not wait for the announcement past due, if that is set. It always waits for the store.
+func (c *Client) undrainFront(ctx context.Context, name string, due time.Time) error {
 	return c.changeFront(ctx, name, reachTimeout, func(ctx context.Context, f fleet.Front, all store.Fronts) error {
-		if f.Mode != fleet.Serving {
-			f.Mode = fleet.Serving
-			if err := all.Put(ctx, f); err != nil {
-				return err
-			}
+		if err := all.Undrain(ctx, name); err != nil || !due.IsZero() && time.Now().After(due) {
+			return err
 		}
-		s, err := c.AskFront(ctx, f)
-		if err == nil && routing.Announcement(s.Announcement) < routing.Standby {
-			err = errors.New("it will be announced once it has its table from the store, and every gate accepts it")
-		}
-		return err
+		return c.checkAnnounced(ctx, f, all)
 	})
+}
+
+func (c *Client) checkAnnounced(ctx context.Context, f fleet.Front, _ store.Fronts) error {
+	s, err := c.AskFront(ctx, f)
+	if err == nil && routing.Announcement(s.Announcement) < routing.Standby {
+		err = errors.New("it will be announced once it has its table from the store, and every gate accepts it")
+	}
+	return err
 }
 
 // changeFront calls change with the fronts as they are now, until it succeeds or is refused.
@@ -130,9 +155,9 @@ func (c *Client) changeFront(ctx context.Context, name string, patience time.Dur
 		if err != nil {
 			return err
 		}
-		f, err := FindFront(all.Members, name)
-		if err != nil {
-			return refusal{err}
+		f, known := all.FrontNamed(name)
+		if !known {
+			return refusal{errors.New("the fleet has no such front; see 'relay status'")}
 		}
 		return change(ctx, f, all)
 	})
@@ -151,7 +176,7 @@ func insist(ctx context.Context, patience time.Duration, try func(context.Contex
 		if err == nil || trouble == nil || ctx.Err() == nil {
 			trouble = err // and not that of a try which the deadline cut short
 		}
-		if errors.As(err, new(refusal)) || errors.Is(err, store.ErrLockedOut) {
+		if errors.As(err, new(refusal)) || errors.Is(err, store.ErrLockedOut) || errors.Is(err, store.ErrFull) {
 			return nil
 		}
 		return err
@@ -172,13 +197,4 @@ func silentDaemon(err error) error {
 		return nil
 	}
 	return fmt.Errorf("its daemon does not answer (%s)", status.Convert(err).Message())
-}
-
-// FindFront returns the named front.
-func FindFront(m fleet.Members, name string) (fleet.Front, error) {
-	f, known := m.FrontNamed(name)
-	if !known {
-		return f, fmt.Errorf("the fleet has no front %q; see 'relay status'", name)
-	}
-	return f, nil
 }

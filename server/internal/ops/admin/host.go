@@ -1,110 +1,110 @@
 package admin
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tidewater/relay/server/internal/core/fleet"
 )
 
-// ErrFrontStays says that a drain went no further than the host's front.
+// ErrFrontStays says that a host's front could not be withdrawn.
 var ErrFrontStays = errors.New("it is not safe to power off")
-
-// OrderDrain is what an operator's drain of a host begins with, so that the host's boot does not undo it.
-func (c *Client) OrderDrain(ctx context.Context, name string) (Roles, error) {
-	roles, err := c.Roles(ctx, name)
-	if err != nil {
-		return roles, err
-	}
-	return roles, c.setDrainOrdered(ctx, roles)
-}
-
-func (c *Client) setDrainOrdered(ctx context.Context, roles Roles) error {
-	return insist(ctx, reachTimeout, func(ctx context.Context) error { return c.store.SetDrainOrdered(ctx, roles.Addr) })
-}
-
-// repeatOrder ends an operator's drain. A shutdown that began while the gateway still served has deleted the order.
-func (c *Client) repeatOrder(ctx context.Context, roles Roles) {
-	ctx, cancel := context.WithTimeout(ctx, 5*time.Second) // a drain can finish without the store
-	defer cancel()
-	_ = c.setDrainOrdered(ctx, roles)
-}
-
-// forgetOrder deletes the order of a host that serves. The mode is read after the order, so that one which repeatOrder wrote stays.
-func (c *Client) forgetOrder(ctx context.Context, roles Roles) error {
-	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
-	defer cancel()
-	return insist(ctx, reachTimeout, func(ctx context.Context) error {
-		return c.store.ForgetDrainOrder(ctx, roles.Addr, func() (bool, error) {
-			now, err := c.Roles(ctx, cmp.Or(roles.GatewayName, roles.FrontName))
-			return now.Mode == fleet.Serving, err
-		})
-	})
-}
 
 // DrainHost drains a gateway, a front, or a host that is both. It returns nil only
 // if no client would notice it go off. [Client.DrainToPowerOff] asks the store too.
 func (c *Client) DrainHost(ctx context.Context, name string, o DrainOptions, watch func(Progress)) error {
-	roles, err := c.OrderDrain(ctx, name)
+	ctx, cancel := o.bound(ctx)
+	defer cancel()
+	hosts, err := c.lookUp(ctx, []string{name}, &o)
 	if err != nil {
 		return err
 	}
-	return c.drainRoles(ctx, roles, o, watch)
-}
-
-// StartHostDrain is like DrainHost, but returns once its gateway's drain has begun.
-func (c *Client) StartHostDrain(ctx context.Context, name string, o DrainOptions, watch func(Progress)) error {
-	roles, err := c.OrderDrain(ctx, name)
-	if err == nil && roles.Front {
-		err = c.DrainFront(ctx, roles.FrontName) // which is too short to detach from
-	}
-	if err == nil && roles.Gateway {
-		err = c.StartDrain(ctx, roles.GatewayName, o, watch)
-	}
-	if err == nil {
-		c.repeatOrder(ctx, roles)
+	roles := hosts[0].Roles
+	if err = c.drainRoles(ctx, roles, o, watch); err == nil {
+		_, err = c.confirm(ctx, roles, o.By)
 	}
 	return err
+}
+
+// StartHostDrain is like DrainHost, but returns once its gateway's drain has begun. The others are drained with it.
+func (c *Client) StartHostDrain(ctx context.Context, name string, o DrainOptions, watch func(Progress), others ...string) error {
+	ctx, cancel := o.bound(ctx)
+	defer cancel()
+	hosts, err := c.lookUp(ctx, append([]string{name}, others...), &o)
+	if err != nil {
+		return err
+	}
+	return c.together(ctx, hosts, watch, func(h *host, watch func(Progress)) (err error) {
+		var front errgroup.Group
+		if h.Front {
+			front.Go(func() error { return c.DrainFront(ctx, h.FrontName, o.By) }) // which is too short to detach from
+		}
+		if h.Gateway && (!o.Deadline.IsZero() || front.Wait() == nil) {
+			err = c.StartDrain(ctx, h.GatewayName, o, watch)
+		}
+		if err = errors.Join(err, front.Wait()); err == nil {
+			_, err = c.confirm(ctx, h.Roles, o.By)
+		}
+		return err
+	})
 }
 
 func (c *Client) drainRoles(ctx context.Context, roles Roles, o DrainOptions, watch func(Progress)) error {
 	begun := time.Now()
 	if !roles.Front {
-		return c.DrainWith(ctx, roles.GatewayName, o, watch)
+		return c.drainGateway(ctx, roles, o, watch)
+	} else if roles.Gateway && !o.Deadline.IsZero() {
+		return c.drainSideBySide(ctx, roles, o, watch)
 	}
 
 	// The front goes first, so that the gateway's drain need not wait for its table.
-	watch(Progress{Phase: "withdrawing the front"})
-	withdrawing := ctx
+	watch(Progress{Phase: "withdrawing the front", Uncounted: roles.Gateway})
+	var due time.Time
 	if o.Within > 0 {
-		var cancel context.CancelFunc
-		withdrawing, cancel = context.WithTimeout(ctx, o.Within)
-		defer cancel()
+		due = begun.Add(o.Within)
 	}
-	if err := c.DrainFront(withdrawing, roles.FrontName); err != nil {
+	withdrawing, cancel := DrainOptions{Deadline: due}.bound(ctx)
+	defer cancel()
+	if err := c.DrainFront(withdrawing, roles.FrontName, o.By); err != nil {
 		return fmt.Errorf("%w: %w", ErrFrontStays, err)
 	}
 	spent := time.Since(begun)
 	if !roles.Gateway {
-		watch(Progress{Phase: "done", Seconds: spent.Seconds()})
+		watch(Progress{Phase: Done, Seconds: spent.Seconds()})
 		return nil
 	}
 	if o.Within > 0 {
 		o.Within = max(o.Within-spent, time.Nanosecond)
 	}
-	err := c.DrainWith(ctx, roles.GatewayName, o, func(p Progress) { p.Seconds += spent.Seconds(); watch(p) })
+	err := c.drainGateway(ctx, roles, o, func(p Progress) { p.Seconds += spent.Seconds(); watch(p) })
 	if err == nil {
-		return c.DrainFront(ctx, roles.FrontName) // the front that it relied on may have gone meanwhile
+		return c.DrainFront(ctx, roles.FrontName, o.By) // the front that it relied on may have gone meanwhile
 	} else if g, failure := c.find(ctx, roles.GatewayName); failure == nil && g.Mode == fleet.Serving {
-		err = errors.Join(err, c.UndrainFront(ctx, roles.FrontName)) // the gateway refused, so the host stays as it was
+		err = errors.Join(err, c.undrainFront(ctx, roles.FrontName, due)) // the gateway refused, so the host stays as it was
 	}
 	return err
 }
 
-// UndrainHost undoes DrainHost.
+// drainSideBySide does not let the routers use up the gateway's time.
+func (c *Client) drainSideBySide(ctx context.Context, roles Roles, o DrainOptions, watch func(Progress)) error {
+	withdrawn := make(chan error, 1)
+	go func() { withdrawn <- c.DrainFront(ctx, roles.FrontName, o.By) }()
+	err := c.drainGateway(ctx, roles, o, watch)
+	stays := <-withdrawn
+	if stays == nil && err == nil {
+		stays = c.DrainFront(ctx, roles.FrontName, o.By) // the front that it relied on may have gone meanwhile
+	}
+	if stays != nil {
+		return errors.Join(err, fmt.Errorf("%w: %w", ErrFrontStays, stays))
+	}
+	return err
+}
+
+// UndrainHost is an operator's undrain, which ends every party's order.
 func (c *Client) UndrainHost(ctx context.Context, name string) error {
 	roles, err := c.Roles(ctx, name)
 	if err == nil && roles.Gateway {
@@ -157,10 +157,15 @@ func (c *Client) DryRunHost(ctx context.Context, name string, to []string) (DryR
 			forecast.Blockers = append(forecast.Blockers, Blocker{"its front cannot be withdrawn", err.Error()})
 		}
 	}
-	if err == nil && c.hasVoter(ctx, roles) {
-		if _, err := c.checkStoreCanSpare(ctx, roles, 0); err != nil {
+	if err != nil {
+		return forecast, err
+	}
+	host, _ := c.Describe(ctx, roles) // a silent daemon is a blocker already
+	voters, unlisted := c.listVoters(ctx)
+	if _, hasVoter := voters.At(host.Addrs...); hasVoter || unlisted != nil {
+		if _, err := c.checkStoreCanSpare(ctx, host.Addrs, 0); err != nil {
 			forecast.Blockers = append(forecast.Blockers, Blocker{"the store needs its member", err.Error()})
 		}
 	}
-	return forecast, err
+	return forecast, nil
 }

@@ -1,10 +1,13 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"net/netip"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tidewater/relay/server/internal/control/store"
@@ -16,45 +19,80 @@ const majorityPatience = 15 * time.Second
 
 const withoutAMajority = "Connections would be served, but nothing could be drained or undrained, and no gateway that died replaced, until all its members are back"
 
-// DrainToPowerOff is DrainHost, but also fails if the store would lose its majority with the host, or a roll will undrain it.
-// The host stays drained then. If it only may lose that, the caveat says so.
-func (c *Client) DrainToPowerOff(ctx context.Context, name string, o DrainOptions, watch func(Progress)) (caveat string, err error) {
-	roles, err := c.OrderDrain(ctx, name)
+// DrainToPowerOff is DrainHost, but also fails if the store would lose its majority with the host, or a roll has it out.
+// The host stays drained then. If it only may lose that, the caveat says so. The others are drained with it, and go off with it.
+func (c *Client) DrainToPowerOff(ctx context.Context, name string, o DrainOptions, watch func(Progress), others ...string) (caveat string, err error) {
+	ctx, cancel := o.bound(ctx)
+	defer cancel()
+	names := append([]string{name}, others...)
+	hosts, err := c.lookUp(ctx, names, &o)
 	if err != nil {
 		return "", err
 	}
-	hasVoter := c.hasVoter(ctx, roles) // now, since a drain can finish without the store
-	roll := c.readRoll(ctx, reachTimeout)
-	if err := c.drainRoles(ctx, roles, o, watch); err != nil {
+	// Now, since a drain can finish without the store.
+	listVoters := sync.OnceValues(func() (store.Voters, error) { return c.listVoters(ctx) })
+	go listVoters() //nolint:errcheck // it is called again below
+	if o.Deadline.IsZero() {
+		_, _ = listVoters()
+	}
+	if err := c.together(ctx, hosts, watch, func(h *host, watch func(Progress)) error { return c.drainRoles(ctx, h.Roles, o, watch) }); err != nil {
 		return "", err
 	}
-	c.repeatOrder(ctx, roles)
-	if hasVoter {
-		caveat, err = c.checkStoreCanSpare(ctx, roles, majorityPatience)
-	}
-	if err == nil && !o.ByHook {
-		err = c.checkNotRolled(ctx, name, roles, roll)
+	// Only now, or one that was done early could have been undrained since.
+	err = Each(hosts, func(_ int, h *host) error { return c.checkCanGo(ctx, h, o.By) })
+	var addrs []netip.Addr
+	if err == nil && o.Zone != "" {
+		err = insist(ctx, majorityPatience, func(ctx context.Context) (err error) { addrs, err = c.store.VotersIn(ctx, o.Zone); return err })
 	}
 	if err != nil {
-		return "", fmt.Errorf("%s is drained, but is not safe to power off: %w", name, err)
+		return "", err
+	}
+	for _, h := range hosts {
+		addrs = append(addrs, h.Addrs...)
+	}
+	voters, unlisted := listVoters()
+	if _, hasVoter := voters.At(addrs...); hasVoter || unlisted != nil {
+		if caveat, err = c.checkStoreCanSpare(ctx, addrs, majorityPatience); err != nil {
+			return "", fmt.Errorf("%s is drained, but is not safe to power off: %w", Subject(names), err)
+		}
 	}
 	return caveat, nil
 }
 
-// hasVoter is true if there is no telling.
-func (c *Client) hasVoter(ctx context.Context, roles Roles) bool {
-	var voters store.Voters
-	err := insist(ctx, reachTimeout, func(ctx context.Context) (err error) { voters, err = c.store.ListVoters(ctx); return err })
-	_, has := voters.At(roles.Addr)
-	return has || err != nil
+func (c *Client) checkCanGo(ctx context.Context, h *host, by fleet.Party) error {
+	if h.mayBeOff { // a daemon that was skipped may have come back
+		if m, err := c.membersFor(ctx, h.GatewayName); err != nil || !isSpare(m, h.Roles) {
+			return fmt.Errorf("%s is not safe to power off: %w", h.name, cmp.Or(err, errUndrained))
+		}
+	}
+	var orders fleet.Orders
+	err := insist(ctx, reachTimeout, func(ctx context.Context) (err error) { h.Description, err = c.Describe(ctx, h.Roles); return err })
+	if err == nil {
+		orders, err = c.confirm(ctx, h.Roles, by)
+	}
+	if err != nil {
+		return fmt.Errorf("%s is not safe to power off: %w", h.name, err)
+	}
+	if by != fleet.ByRoll && orders.Has(fleet.ByRoll, fleet.ByUnknown) {
+		err = c.checkNoRoll(ctx, h.name, h.Roles)
+	}
+	if err != nil {
+		return fmt.Errorf("%s is drained, but is not safe to power off: %w", h.name, err)
+	}
+	return nil
 }
 
-func (c *Client) checkStoreCanSpare(ctx context.Context, roles Roles, patience time.Duration) (caveat string, err error) {
+func (c *Client) listVoters(ctx context.Context) (voters store.Voters, err error) {
+	err = insist(ctx, reachTimeout, func(ctx context.Context) (err error) { voters, err = c.store.ListVoters(ctx); return err })
+	return voters, err
+}
+
+func (c *Client) checkStoreCanSpare(ctx context.Context, host []netip.Addr, patience time.Duration) (caveat string, err error) {
 	var voters store.Voters
 	err = insist(ctx, patience, func(ctx context.Context) (err error) {
 		// A store of one or two can never spare a member, and whoever made it so must still patch its hosts.
 		// But a larger one has fewer voters while a member rejoins.
-		if voters, err = c.store.Voters(ctx); err == nil && max(len(voters), c.store.Endpoints()) > 2 && !voters.CanSpare(roles.Addr) {
+		if voters, err = c.store.Voters(ctx); err == nil && max(len(voters), c.store.Endpoints()) > 2 && !voters.CanSpare(host...) {
 			err = errors.New("without its member, too few of those that --store names are up for a majority. " + withoutAMajority +
 				". Start the others first, unless you accept that")
 		}
@@ -62,10 +100,10 @@ func (c *Client) checkStoreCanSpare(ctx context.Context, roles Roles, patience t
 	})
 	if err != nil {
 		return "", err
-	} else if !voters.CanSpare(roles.Addr) {
+	} else if !voters.CanSpare(host...) {
 		return "The store has no majority without this host. " + withoutAMajority + ".", nil
 	}
-	if m, err := c.Members(ctx); err != nil || !withoutTheDrained(voters, m).CanSpare(roles.Addr) {
+	if m, err := c.Members(ctx); err != nil || !withoutTheDrained(voters, m).CanSpare(host...) {
 		return "If the other drained hosts go off too, the store loses its majority. " + withoutAMajority + ".", nil //nolint:nilerr // it may be so
 	}
 	return "", nil
@@ -75,7 +113,7 @@ func (c *Client) checkStoreCanSpare(ctx context.Context, roles Roles, patience t
 func withoutTheDrained(voters store.Voters, m fleet.Members) store.Voters {
 	voters = slices.Clone(voters)
 	for i, v := range voters {
-		if roles, err := RolesOf(m, NameAt(m, v.Addrs)); err == nil && roles.Mode != fleet.Serving {
+		if roles, err := RolesAt(m, v.Addrs); err == nil && roles.Mode != fleet.Serving {
 			voters[i].Healthy = false
 		}
 	}

@@ -12,16 +12,20 @@ import (
 )
 
 // Members reads who is in the fleet. If it cannot, it says what to do.
-func (c *Client) Members(ctx context.Context) (m fleet.Members, err error) {
+func (c *Client) Members(ctx context.Context) (fleet.Members, error) { return c.membersFor(ctx, "") }
+
+// membersFor leaves the other gateways out if name is a gateway's, since a roll or a large drain looks each one up.
+func (c *Client) membersFor(ctx context.Context, name string) (m fleet.Members, err error) {
 	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
 	defer cancel()
-	err = store.Retry(ctx, func() error {
-		var failure error
-		if m, failure = c.store.Members(ctx); failure == nil && len(m.Gateways) == 0 {
-			failure = store.ErrNoFleet // it was wiped, and is only half restored
+	err = insist(ctx, reachTimeout, func(ctx context.Context) (err error) {
+		if name != "" {
+			if m, err = c.store.Named(ctx, name); err != nil || len(m.Gateways) > 0 {
+				return err
+			}
 		}
-		if failure == nil || err == nil || ctx.Err() == nil {
-			err = failure // and not that of a try which the deadline cut short
+		if m, err = c.store.Members(ctx); err == nil && len(m.Gateways) == 0 {
+			return store.ErrNoFleet // it was wiped, and is only half restored
 		}
 		return err
 	})
@@ -35,25 +39,18 @@ func (c *Client) Members(ctx context.Context) (m fleet.Members, err error) {
 	return m, nil
 }
 
-func (c *Client) find(ctx context.Context, name string) (fleet.Gateway, error) {
-	m, err := c.Members(ctx)
+// find returns the named gateway, if the fleet has the others too.
+func (c *Client) find(ctx context.Context, name string, others ...string) (fleet.Gateway, error) {
+	for _, other := range others {
+		if g, err := c.find(ctx, other); err != nil {
+			return g, err
+		}
+	}
+	m, err := c.membersFor(ctx, name)
 	if err != nil {
 		return fleet.Gateway{}, err
 	}
 	return Find(m, name)
-}
-
-func (c *Client) findAll(ctx context.Context, names []string) error {
-	if len(names) == 0 {
-		return nil
-	}
-	m, err := c.Members(ctx)
-	for _, name := range names {
-		if err == nil {
-			_, err = Find(m, name)
-		}
-	}
-	return err
 }
 
 // Find returns the named gateway, or an error that names others.
@@ -76,6 +73,14 @@ func Abridge(names []string) string {
 		return fmt.Sprintf("%s and %d more", strings.Join(names[:few], ", "), len(names)-few)
 	}
 	return strings.Join(names, ", ")
+}
+
+// Subject names one host or several, for a verb in the singular.
+func Subject(names []string) string {
+	if len(names) == 1 {
+		return names[0]
+	}
+	return "each of " + Abridge(names)
 }
 
 // shorterFirst is for a stable sort of names that are already in order, so that gw2 comes before gw10.

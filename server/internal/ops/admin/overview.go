@@ -27,6 +27,7 @@ type Overview struct {
 type FrontStatus struct {
 	Name         string     `json:"name"`
 	Addr         netip.Addr `json:"addr"`
+	Zone         string     `json:"zone,omitempty"`
 	State        string     `json:"state"` // a fleet.Mode; "standby"; or "down" if its daemon does not answer
 	Announcement string     `json:"announcement,omitempty"`
 	Trouble      string     `json:"trouble,omitempty"`
@@ -57,6 +58,10 @@ func (c *Client) Overview(ctx context.Context) (o Overview, err error) {
 		return o, err
 	}
 
+	if err := insist(ctx, reachTimeout/2, c.store.TryWrite); err != nil {
+		o.Problems = append(o.Problems, fmt.Sprintf("Nothing can be drained, undrained or failed over, since a write failed: %v.", err))
+	}
+
 	o.Fronts = make([]FrontStatus, len(m.Fronts))
 	var asking sync.WaitGroup
 	for i, f := range m.Fronts {
@@ -74,7 +79,7 @@ func (c *Client) Overview(ctx context.Context) (o Overview, err error) {
 }
 
 func frontStatus(f fleet.Front, said *wire.FrontStatus) FrontStatus {
-	s := FrontStatus{Name: f.Name, Addr: f.Addr, State: string(f.Mode)}
+	s := FrontStatus{Name: f.Name, Addr: f.Addr, Zone: f.Zone, State: string(f.Mode)}
 	if said == nil {
 		if s.State = "down"; f.Mode != fleet.Drained {
 			s.Trouble = "its daemon does not answer; if the host is up it still steers, and drains wait for it"

@@ -31,12 +31,17 @@ var phases = map[wire.Progress_Phase]Phase{
 
 // Progress is how far a drain or a move has come.
 type Progress struct {
-	Phase     Phase   `json:"phase"`
-	Moved     int     `json:"moved"`     // connections
-	Remaining int     `json:"remaining"` // connections
-	Ended     int     `json:"ended"`     // connections that stayed behind, and ended instead of moving
-	Aborted   int     `json:"aborted"`   // handoffs
-	Seconds   float64 `json:"seconds"`
+	Phase      Phase   `json:"phase"`
+	Moved      int     `json:"moved"`      // connections
+	Remaining  int     `json:"remaining"`  // connections
+	Ended      int     `json:"ended"`      // connections that stayed behind, and ended instead of moving
+	Evicted    int     `json:"evicted"`    // connections that could not move, and that the drain ended
+	Handshakes int     `json:"handshakes"` // that a move left unfinished; each follows its bucket if it finishes
+	Aborted    int     `json:"aborted"`    // handoffs
+	Seconds    float64 `json:"seconds"`
+
+	// Uncounted says that some gateway has not said how many connections it has, so Remaining leaves those out.
+	Uncounted bool `json:"-"`
 
 	ID         string   `json:"id,omitempty"` // the operation, in the agent's log
 	WaitingFor []string `json:"waiting_for,omitempty"`
@@ -46,8 +51,31 @@ type Progress struct {
 func progressOf(p *wire.Progress) Progress {
 	return Progress{
 		Phase: phases[p.Phase], Moved: int(p.Moved), Remaining: int(p.Remaining), Aborted: int(p.Aborted), Seconds: p.Seconds,
-		Ended: int(p.Ended),
-		ID:    p.Id, WaitingFor: texts(p.WaitingFor), PassedOver: texts(p.PassedOver),
+		Ended: int(p.Ended), Handshakes: int(p.Handshakes), Evicted: int(p.Evicted),
+		ID: p.Id, WaitingFor: texts(p.WaitingFor), PassedOver: texts(p.PassedOver),
+	}
+}
+
+// plus adds another's counts.
+func (p Progress) plus(o Progress) Progress {
+	p.Moved, p.Remaining, p.Aborted = p.Moved+o.Moved, p.Remaining+o.Remaining, p.Aborted+o.Aborted
+	p.Ended, p.Evicted, p.Handshakes = p.Ended+o.Ended, p.Evicted+o.Evicted, p.Handshakes+o.Handshakes
+	p.Uncounted = p.Uncounted || o.Uncounted
+	return p
+}
+
+// asOne shows operations that follow each other as one. One that is found again, after a break, is not counted twice.
+func asOne(watch func(Progress)) func(Progress) {
+	var earlier, last Progress
+	var heard time.Time
+	return func(p Progress) {
+		if last.ID != "" && p.ID != last.ID {
+			earlier = last
+			earlier.Remaining, earlier.Seconds = 0, last.Seconds+time.Since(heard).Seconds()-p.Seconds
+		}
+		last, heard = p.plus(earlier), time.Now()
+		last.Seconds += earlier.Seconds
+		watch(last)
 	}
 }
 
@@ -91,8 +119,7 @@ func (t *tally) update(i int, p Progress) {
 func (t *tally) show(phase Phase) {
 	sum := Progress{Phase: phase, Seconds: time.Since(t.begun).Seconds(), PassedOver: t.passedOver}
 	for _, p := range t.parts {
-		sum.Ended += p.Ended
-		sum.Moved, sum.Remaining, sum.Aborted = sum.Moved+p.Moved, sum.Remaining+p.Remaining, sum.Aborted+p.Aborted
+		sum = sum.plus(p)
 	}
 	t.watch(sum)
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidewater/relay/server/internal/control/wire"
 	"github.com/tidewater/relay/server/internal/core/balance"
+	"github.com/tidewater/relay/server/internal/core/fleet"
 )
 
 const (
@@ -73,7 +74,7 @@ func (c *Client) carryOut(ctx context.Context, s survey, plan [][]balance.Share,
 	for i, shares := range plan {
 		if len(shares) > 0 {
 			shedding.Go(func() error {
-				failures[i] = c.shed(ctx, s.gateways[i].Name, shares, func(p Progress) { total.update(first+i, p) })
+				failures[i] = c.shed(ctx, s.gateways[i], shares, func(p Progress) { total.update(first+i, p) })
 				return nil
 			})
 		}
@@ -113,8 +114,8 @@ func (c *Client) fullSurvey(ctx context.Context, begun time.Time, counted bool) 
 	}
 }
 
-func (c *Client) shed(ctx context.Context, name string, shares []balance.Share, watch func(Progress)) error {
-	return c.callOn(ctx, name, func(ctx context.Context, conn grpc.ClientConnInterface) error {
+func (c *Client) shed(ctx context.Context, g fleet.Gateway, shares []balance.Share, watch func(Progress)) error {
+	return c.callAt(ctx, g, func(ctx context.Context, conn grpc.ClientConnInterface) error {
 		stream, err := wire.NewBalancerClient(conn).Shed(ctx, wire.EncodeShares(shares))
 		return follow(stream, err, watch)
 	})

@@ -1,27 +1,30 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"net/netip"
 	"slices"
 	"time"
 
 	"github.com/tidewater/relay/server/internal/core/fleet"
+	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
 const (
-	// shutdownPatience is as long as relay-drain.service holds up a shutdown.
-	shutdownPatience = 5 * time.Minute
+	// ShutdownPatience is as long as relay-drain.service holds up a shutdown, unless it is changed.
+	ShutdownPatience = 5 * time.Minute
 	// absencePatience is how long it is held up for an agent that has never said what it has, on a host that seems to have no clients.
 	absencePatience = 30 * time.Second
 )
 
 // A Shutdown is the drain of a host that will go down whatever comes of it.
 type Shutdown struct {
-	Addrs   []netip.Addr               // at which its agent may be, for when the store cannot say
-	Name    func(fleet.Members) string // finds the host
-	Serving func()                     // is called if the drain is the shutdown's own
+	Addrs    []netip.Addr  // the host's, by which it is found, since its name may have changed
+	Deadline time.Duration // by default ShutdownPatience
+	Serving  func()        // is called if the host serves when it begins
 	// HasClients asks the host's kernel. It is given the VIPs, or nil if the store has not said what they are.
 	HasClients func(vips []netip.Addr) bool
 	Watch      func(Progress)
@@ -31,23 +34,27 @@ type Shutdown struct {
 // DrainForShutdown keeps trying until neither the agent nor the kernel has a client, or no gateway could take them.
 func (c *Client) DrainForShutdown(ctx context.Context, s Shutdown) error {
 	var roles Roles
-	var alone bool
+	var alone, drained bool
 	var vips []netip.Addr
+	limit := cmp.Or(s.Deadline, ShutdownPatience)
+	o := DrainOptions{By: fleet.ByShutdown, Deadline: time.Now().Add(JustUnder(limit))}
+	ctx, cancel := o.bound(ctx)
+	defer cancel()
 	try := func() error {
 		m, err := c.Members(ctx)
 		if err != nil {
 			return err
-		} else if roles, err = RolesOf(m, s.Name(m)); err != nil {
+		} else if roles, err = RolesAt(m, s.Addrs); err != nil {
 			return err
 		}
 		s.Addrs = []netip.Addr{roles.Addr}
-		alone = isAlone(m, roles.GatewayName)
+		front, _ := m.FrontNamed(roles.FrontName)
+		alone, drained = isAlone(m, roles.GatewayName), roles.Mode == fleet.Drained && (!roles.Front || front.Mode == fleet.Drained)
 		if roles.Mode == fleet.Serving {
-			_ = c.forgetOrder(ctx, roles) // or else it stays drained, which is better than not draining
 			s.Serving()
 		}
-		if err = c.drainRoles(ctx, roles, DrainOptions{GoingDown: true}, s.Watch); errors.Is(err, ErrFrontStays) && roles.Gateway {
-			err = errors.Join(err, c.DrainWith(ctx, roles.GatewayName, DrainOptions{GoingDown: true}, s.Watch))
+		if err = c.drainRoles(ctx, roles, o, s.Watch); err == nil {
+			_, err = c.confirm(ctx, roles, o.By)
 		}
 		return err
 	}
@@ -62,7 +69,9 @@ func (c *Client) DrainForShutdown(ctx context.Context, s Shutdown) error {
 		}
 		// An agent may be slow to start, and then counts no connections until its workers have linked to it.
 		if connections, answered := c.connectionsAt(ctx, s.Addrs); connections > 0 || s.HasClients(vips) {
-			patience = shutdownPatience
+			patience = limit
+		} else if errors.Is(err, ErrNoNode) || !answered && drained {
+			return nil // it has left the fleet, or was drained before its daemon stopped
 		} else if answered {
 			return err
 		} else if roles.Gateway {
@@ -75,11 +84,9 @@ func (c *Client) DrainForShutdown(ctx context.Context, s Shutdown) error {
 	}
 }
 
-// isAlone reports whether no other gateway is worth waiting for. One that is unheard, or missing from a wiped store, may be back in a moment.
+// isAlone reports whether no other gateway is worth waiting for.
 func isAlone(m fleet.Members, name string) bool {
-	return !slices.ContainsFunc(m.Gateways, func(g fleet.Gateway) bool {
-		return g.Name != name && g.Life == fleet.Alive && g.Mode == fleet.Serving && g.Incarnation != fleet.NeverBooted
-	})
+	return !slices.ContainsFunc(m.Gateways, func(g fleet.Gateway) bool { return g.Name != name && g.MayTakeBuckets() })
 }
 
 func (c *Client) vips(ctx context.Context) []netip.Addr {
@@ -95,27 +102,47 @@ func (c *Client) connectionsAt(ctx context.Context, addrs []netip.Addr) (connect
 		ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
 		s, err := c.agents.Status(ctx, addr)
 		if cancel(); err == nil {
-			return int(s.Connections + s.Stragglers), true
+			return int(s.Connections + s.Unattended + s.Stragglers), true
 		}
 	}
 	return 0, false
 }
 
-// UndoShutdown undrains a host, unless an operator has asked for its drain since it shut down.
-func (c *Client) UndoShutdown(ctx context.Context, name string) (undone bool, err error) {
-	roles, err := c.Roles(ctx, name)
+// workerPatience is how long a boot waits for a worker, before it says so and is run again.
+const workerPatience = time.Minute
+
+// UndoShutdown lifts the orders that a host's shutdown placed, and returns those of others. If there are none, it has its gateway's
+// share given back. It runs after every boot, since a gateway that lost power comes back empty too.
+func (c *Client) UndoShutdown(ctx context.Context, addrs []netip.Addr, own fleet.Orders, watch func(Progress)) (left fleet.Orders, err error) {
+	m, err := c.Members(ctx)
 	if err != nil {
-		return false, err
+		return nil, err
 	}
-	if ordered, err := c.store.DrainOrdered(ctx, roles.Addr); err != nil || ordered {
-		return false, err
+	roles, err := RolesAt(m, addrs)
+	if err != nil {
+		return nil, err
 	}
-	if err := c.UndrainHost(ctx, name); err != nil {
-		return false, err
+	own = own.With(fleet.ByShutdown, fleet.ByLastShutdown)
+	if roles.Gateway {
+		if err := c.awaitWorker(ctx, roles, own); err != nil {
+			return nil, err
+		}
 	}
-	ordered, err := c.store.DrainOrdered(ctx, roles.Addr)
-	if ordered { // at this very moment
-		err = c.drainRoles(ctx, roles, DrainOptions{}, func(Progress) {})
+	if left, err = c.Lift(ctx, cmp.Or(roles.GatewayName, roles.FrontName), own...); err != nil || len(left) > 0 {
+		return left, err
 	}
-	return err == nil && !ordered, err
+	return nil, c.Refill(ctx, []string{roles.GatewayName}, watch)
+}
+
+// awaitWorker needs none for a gateway that is to stay drained.
+func (c *Client) awaitWorker(ctx context.Context, roles Roles, own fleet.Orders) error {
+	return insist(ctx, workerPatience, func(ctx context.Context) error {
+		if host, _ := c.Describe(ctx, Roles{Gateway: true, Addr: roles.Addr}); len(host.Orders.Without(own...)) > 0 {
+			return nil
+		}
+		if s, _ := c.askOnce(ctx, fleet.Gateway{Peer: steering.Peer{Addr: roles.Addr}}); s.GetListeners() == 0 {
+			return fmt.Errorf("no worker has reached the agent of %s", roles.GatewayName)
+		}
+		return nil
+	})
 }

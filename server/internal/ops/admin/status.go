@@ -5,7 +5,6 @@ import (
 	"context"
 	"net/netip"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/tidewater/relay/server/internal/control/wire"
@@ -22,10 +21,12 @@ type Status struct {
 type GatewayStatus struct {
 	Name        string            `json:"name"`
 	Addr        netip.Addr        `json:"addr"`
+	Zone        string            `json:"zone,omitempty"`
 	State       string            `json:"state"`          // a fleet.Mode, or "down" if no front hears it or its agent does not answer
 	Dead        bool              `json:"dead,omitempty"` // it was declared so, which is no trouble if it was drained
 	Trouble     string            `json:"trouble,omitempty"`
 	Connections int               `json:"connections"`
+	Unattended  int               `json:"unattended"` // those of the connections that no worker answers for
 	Buckets     int               `json:"buckets"`
 	Stragglers  int               `json:"stragglers"`
 	Handoffs    int               `json:"handoffs"`
@@ -37,11 +38,7 @@ type GatewayStatus struct {
 
 func (c *Client) statusOf(ctx context.Context, m fleet.Members) Status {
 	all := make([]GatewayStatus, len(m.Gateways))
-	var asking sync.WaitGroup
-	for i, g := range m.Gateways {
-		asking.Go(func() { all[i] = c.gatewayStatus(ctx, g) })
-	}
-	asking.Wait()
+	_ = Each(m.Gateways, func(i int, g fleet.Gateway) error { all[i] = c.gatewayStatus(ctx, g); return nil })
 	noteNeighbours(all)
 	slices.SortStableFunc(all, func(a, b GatewayStatus) int { return shorterFirst(a.Name, b.Name) })
 	return Status{all}
@@ -57,7 +54,7 @@ func (c *Client) Gateway(ctx context.Context, name string) (GatewayStatus, error
 }
 
 func (c *Client) gatewayStatus(ctx context.Context, g fleet.Gateway) GatewayStatus {
-	out := GatewayStatus{Name: g.Name, Addr: g.Addr, State: "down"}
+	out := GatewayStatus{Name: g.Name, Addr: g.Addr, Zone: g.Zone, State: "down"}
 	if g.Down() {
 		out.Dead, out.Trouble = g.Life == fleet.Dead, whyDown(g)
 		return out
@@ -71,7 +68,8 @@ func (c *Client) gatewayStatus(ctx context.Context, g fleet.Gateway) GatewayStat
 		return out
 	}
 	out.State, out.cannotReach = cmp.Or(s.Mode, out.State), s.UnreachableNeighbour
-	out.Connections, out.Buckets, out.Stragglers = int(s.Connections), int(s.Buckets), int(s.Stragglers)
+	out.Connections, out.Buckets, out.Stragglers = int(s.Connections+s.Unattended), int(s.Buckets), int(s.Stragglers)
+	out.Unattended = int(s.Unattended)
 	out.Handoffs, out.Listeners, out.Counters = int(s.Handoffs), int(s.Listeners), s.Counters
 	if why := wire.DecodeReason(s.Closed); why.Given() && why.Code != reason.NotServing {
 		out.Trouble = why.Text + ", so it is given no connections to take over"
@@ -81,6 +79,6 @@ func (c *Client) gatewayStatus(ctx context.Context, g fleet.Gateway) GatewayStat
 	} else if s.Listeners == 0 && s.Mode == string(fleet.Serving) {
 		out.Trouble = troubles(out.Trouble, "no worker is linked to its agent, so it is given no clients; start the application, or drain it")
 	}
-	out.Trouble = troubles(out.Trouble, clockTrouble(s.ClockNs, asked))
+	out.Trouble = troubles(out.Trouble, s.DrainTrouble, clockTrouble(s.ClockNs, asked))
 	return out
 }

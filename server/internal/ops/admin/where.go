@@ -39,7 +39,7 @@ type Location struct {
 const settlePatience = 5 * time.Second
 
 // Where locates a client's flow to service. If that is zero, it locates one
-// for each VIP and port that the client could have connected to.
+// for each VIP and port that the client could have connected to. A client's port of zero stands for all.
 func (c *Client) Where(ctx context.Context, client, service netip.AddrPort) (found []Location, err error) {
 	m, err := c.Members(ctx)
 	if err != nil {
@@ -50,10 +50,16 @@ func (c *Client) Where(ctx context.Context, client, service netip.AddrPort) (fou
 		return nil, err
 	}
 	flows := []steering.Flow{steering.NewFlow(client, service)}
-	if !service.IsValid() {
-		flows, err = c.possibleFlows(ctx, m, layout, flows[0].Client)
-	} else if !layout.Steers(flows[0]) {
+	var unasked error
+	if service.IsValid() && !layout.Steers(flows[0]) {
 		err = fmt.Errorf("%v is not one of the fleet's VIPs, which are %v", service.Addr(), layout.VIPs)
+	} else if client.Port() == 0 {
+		// Twice, since one that moves can be missed at both ends.
+		first, _ := c.flowsOf(ctx, m, client.Addr().Unmap())
+		flows, unasked = c.flowsOf(ctx, m, client.Addr().Unmap())
+		flows = slices.DeleteFunc(append(flows, first...), func(f steering.Flow) bool { return service.IsValid() && f != steering.NewFlow(f.Client, service) })
+	} else if !service.IsValid() {
+		flows, err = c.possibleFlows(ctx, m, layout, flows[0].Client)
 	}
 	if err != nil {
 		return nil, err
@@ -65,7 +71,35 @@ func (c *Client) Where(ctx context.Context, client, service netip.AddrPort) (fou
 	for _, f := range slices.SortedFunc(maps.Keys(located), steering.Flow.Compare) {
 		found = append(found, located[f])
 	}
-	return found, err
+	return found, errors.Join(err, unasked)
+}
+
+// flowsOf asks every gateway that may have clients, since each port of an address has a bucket of its own.
+func (c *Client) flowsOf(ctx context.Context, m fleet.Members, client netip.Addr) ([]steering.Flow, error) {
+	flows := make([][]steering.Flow, len(m.Gateways))
+	err := Each(m.Gateways, func(i int, g fleet.Gateway) error {
+		if g.Life == fleet.Dead || g.SurelyDrained() || g.Incarnation == fleet.NeverBooted {
+			return nil
+		}
+		ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+		defer cancel()
+		err := c.agents.Call(g.Addr, func(conn grpc.ClientConnInterface) error {
+			found, err := wire.NewAgentClient(conn).Find(ctx, &wire.WhereRequest{Client: client.String()})
+			for _, f := range found.GetFlows() {
+				from, badClient := netip.ParseAddrPort(f.Client)
+				to, badService := netip.ParseAddrPort(f.Service)
+				if err = errors.Join(err, badClient, badService); err == nil {
+					flows[i] = append(flows[i], steering.NewFlow(from, to))
+				}
+			}
+			return err
+		})
+		if err != nil {
+			return fmt.Errorf("the agent of %s could not be asked (%s)", g.Name, status.Convert(err).Message())
+		}
+		return nil
+	})
+	return slices.Concat(flows...), err
 }
 
 // possibleFlows takes the ports from a few gateways, since all run the same application.

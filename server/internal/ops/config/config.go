@@ -25,6 +25,9 @@ func Variable(flag string) string {
 	return "RELAY_" + strings.ToUpper(strings.ReplaceAll(flag, "-", "_"))
 }
 
+// Getenv reads that variable. A file from Windows leaves a carriage return at its end.
+func Getenv(flag string) string { return strings.TrimSpace(os.Getenv(Variable(flag))) }
+
 // Fill sets each flag that has not been set yet: from its variable, or else
 // from that section of the file, or else from the top of the file.
 func (f *File) Fill(section string, flags []*pflag.Flag) error {
@@ -39,7 +42,7 @@ func (f *File) Fill(section string, flags []*pflag.Flag) error {
 }
 
 func (f *File) lookUp(section, key string) (setting, bool) {
-	if value := os.Getenv(Variable(key)); value != "" {
+	if value := Getenv(key); value != "" {
 		return setting{key: key, value: value, origin: "$" + Variable(key)}, true
 	}
 	for _, settings := range [][]setting{f.sections[section], f.top} {
@@ -54,9 +57,28 @@ func (s setting) applyTo(flag *pflag.Flag) error {
 	if kind := flag.Value.Type(); s.list && kind != "func" && !strings.HasSuffix(kind, "Slice") {
 		return fmt.Errorf("%s: %s takes one value, not a list", s.origin, s.key)
 	}
+	if strings.ContainsAny(s.value, "\"“”‘’\ufffd") {
+		return fmt.Errorf("%s: the value %q for %s has quotation marks in it, or is not UTF-8", s.origin, s.value, s.key)
+	}
 	if err := flag.Value.Set(s.value); err != nil {
 		return fmt.Errorf("%s: bad value %q for %s: %w", s.origin, s.value, s.key, err)
 	}
-	flag.Changed = true
+	if flag.Changed = true; flag.Annotations == nil {
+		flag.Annotations = map[string][]string{}
+	}
+	flag.Annotations[filledWith] = []string{s.value}
 	return nil
+}
+
+const filledWith = "filled-with"
+
+// Filled returns the values that Fill gave to any of the flags, by name.
+func Filled(flags []*pflag.Flag) map[string]string {
+	values := map[string]string{}
+	for _, flag := range flags {
+		for _, value := range flag.Annotations[filledWith] {
+			values[flag.Name] = value
+		}
+	}
+	return values
 }

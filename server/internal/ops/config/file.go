@@ -5,10 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"regexp"
 	"strings"
 
 	"go.yaml.in/yaml/v3"
+
+	"github.com/tidewater/relay/server/internal/control/textfile"
 )
 
 // A File holds the settings of one configuration file. The zero File has none.
@@ -16,7 +17,6 @@ type File struct {
 	path     string
 	top      []setting
 	sections map[string][]setting
-	lenient  bool // a bad key is skipped
 }
 
 // Parse reads text, which came from path. It checks every section, whoever
@@ -26,26 +26,13 @@ func Parse(path string, text []byte, schema Schema) (*File, error) {
 	return f, f.parse(text, schema)
 }
 
-// blockStart matches a line that begins a key of the top level, or a document.
-var blockStart = regexp.MustCompile(`(?m)^([^\s#\]}-]|---)`)
-
-// Salvage returns what is good in a text that Parse has refused. Each key of
-// the top level is read alone, so that bad YAML costs only the key that it is under.
-func Salvage(path string, text []byte, schema Schema) *File {
-	f := &File{path: path, sections: map[string][]setting{}, lenient: true}
-	start := 0
-	for _, next := range append(blockStart.FindAllIndex(text, -1), []int{len(text)}) {
-		_ = f.parse(text[start:next[0]], schema)
-		start = next[0]
-	}
-	return f
-}
-
 func (f *File) parse(text []byte, schema Schema) error {
 	var document yaml.Node
-	decoder := yaml.NewDecoder(bytes.NewReader(text))
+	decoder := yaml.NewDecoder(bytes.NewReader(textfile.Decode(text)))
 	if err := decoder.Decode(&document); errors.Is(err, io.EOF) {
 		return nil
+	} else if err != nil && bytes.Contains(text, []byte("\t")) {
+		return fmt.Errorf("%s: %w; it has tabs, and YAML is indented with spaces", f.path, err)
 	} else if err != nil {
 		return fmt.Errorf("%s: %w", f.path, err)
 	}
@@ -90,7 +77,7 @@ func (f *File) parseSetting(key, value *yaml.Node, schema Schema, sections ...st
 		if item.Kind != yaml.ScalarNode || isNull(item) {
 			return s, fmt.Errorf("%s: %s needs a value, or a list of values", s.origin, s.key)
 		}
-		values = append(values, item.Value)
+		values = append(values, strings.TrimSpace(item.Value))
 	}
 	s.value = strings.Join(values, ",")
 	for _, flag := range flags {
@@ -108,11 +95,11 @@ func (f *File) eachKey(mapping *yaml.Node, visit func(key, value *yaml.Node) err
 	seen := map[string]bool{}
 	for i := 0; i < len(mapping.Content); i += 2 {
 		key := mapping.Content[i]
-		if seen[key.Value] && !f.lenient {
+		if seen[key.Value] {
 			return fmt.Errorf("%s: %s is given twice", f.at(key), key.Value)
 		}
 		seen[key.Value] = true
-		if err := visit(key, mapping.Content[i+1]); err != nil && !f.lenient {
+		if err := visit(key, mapping.Content[i+1]); err != nil {
 			return err
 		}
 	}

@@ -10,6 +10,7 @@ import (
 // environment and the file. It passes that to relay-store, as JSON.
 type StoreMember struct {
 	Name       string
+	Zone       string
 	Addr       netip.Addr
 	Members    map[string]netip.Addr
 	CertDir    string

@@ -35,13 +35,15 @@ func (r Role) Daemon() string {
 
 // Config is the host's role, and the settings of its daemon.
 type Config struct {
-	Role    Role
-	Stores  []string
-	CertDir string
-	Addr    netip.Addr
-	Link    string
-	PinDir  string
-	MTU     int
+	Role     Role
+	Stores   []string
+	CertDir  string
+	Addr     netip.Addr
+	Link     string
+	PinDir   string
+	Cgroup   string
+	MTU      int
+	Backends []netip.AddrPort // that must be able to reach the egress addresses
 }
 
 // A Status is how a check came out.
@@ -99,6 +101,7 @@ var checks = []check{
 	{"bpffs", datapaths, []string{"privileges"}, (*exam).checkBPFFS},
 	{"tun", gateways, []string{"privileges"}, (*exam).checkTUN},
 	{"repair", gateways, []string{"privileges"}, (*exam).checkRepair},
+	{"cgroup", gateways, []string{"ebpf"}, (*exam).checkCgroup},
 	{"sysctls", gateways, nil, (*exam).checkSysctls},
 	{"address", datapaths, nil, (*exam).checkAddress},
 	{"link", datapaths, nil, (*exam).checkLink},
@@ -107,6 +110,7 @@ var checks = []check{
 	{"queue", gateways, []string{"link"}, (*exam).checkQueue},
 	{"firewall", gateways, []string{"ebpf"}, (*exam).checkFirewall},
 	{"certificate", all, nil, (*exam).checkCertificate},
+	{"renewal", all, []string{"certificate"}, (*exam).checkRenewal},
 	{"store", all, []string{"certificate"}, (*exam).checkStore},
 	{"fleet", all, []string{"store"}, (*exam).checkFleet},
 	{"vips", gateways, []string{"fleet"}, (*exam).checkVIPs},
@@ -115,6 +119,7 @@ var checks = []check{
 	{"pings", datapaths, []string{"fleet", "address", "privileges"}, (*exam).checkPings},
 	{"mtu", datapaths, []string{"pings", "link"}, (*exam).checkMTU},
 	{"lease", gateways, []string{"fleet"}, (*exam).checkLease},
+	{"egress", gateways, []string{"fleet", "repair"}, (*exam).checkEgress},
 	{"clock", all, []string{"fleet"}, (*exam).checkClock},
 }
 

@@ -3,6 +3,8 @@ package doctor
 import (
 	"fmt"
 	"net"
+	"os"
+	"path/filepath"
 	"strings"
 
 	"github.com/vishvananda/netlink"
@@ -68,6 +70,12 @@ func (e *exam) checkFirewall() Finding {
 		return fail("the table inet "+firewall.Table+" has gone, so a stateful firewall will stop connections from moving here",
 			"start the agent, which puts it back; if it runs, its log says why it cannot")
 	}
+	// Asking the kernel for a legacy table would make one.
+	if _, err := os.Stat("/proc/net/ip_tables_names"); err != nil {
+		if units, _ := filepath.Glob("/*/systemd/system/relay-agent.socket"); len(units) == 0 {
+			return fail("the agent will not start with neither legacy iptables nor relay-agent.socket", "modprobe -a ip_tables ip6_tables, or install the package")
+		}
+	}
 	strict, err := firewall.Strict()
 	switch {
 	case err != nil:
@@ -81,7 +89,8 @@ func (e *exam) checkFirewall() Finding {
 
 // checkReplies asks which way a packet from each VIP would go, to an address that no special route should cover.
 func (e *exam) checkReplies() Finding {
-	for _, vip := range e.layout.VIPs {
+	for _, prefix := range e.layout.Prefixes() {
+		vip := prefix.Addr()
 		stranger := net.ParseIP("203.0.113.1")
 		if vip.Is6() {
 			stranger = net.ParseIP("3fff::1")

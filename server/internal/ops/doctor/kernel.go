@@ -1,7 +1,10 @@
 package doctor
 
 import (
+	"io/fs"
 	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -37,6 +40,26 @@ func (e *exam) checkBPFFS() Finding {
 	return ok("%s is on bpffs", e.PinDir)
 }
 
+func (e *exam) checkCgroup() Finding {
+	const refused = ", so the agent refuses every worker but root's"
+	dir, err := datapath.FindCgroup2(e.Cgroup)
+	if err != nil {
+		return warn(err.Error()+refused, "mount cgroup v2, set cgroup to its directory, and restart the agent")
+	}
+	found := e.process == self
+	_ = fs.WalkDir(os.DirFS(dir), ".", func(path string, _ fs.DirEntry, _ error) error {
+		if !found && filepath.Base(path) == "cgroup.procs" {
+			pids, _ := os.ReadFile(filepath.Join(dir, path))
+			found = slices.Contains(strings.Fields(string(pids)), filepath.Base(e.process.dir))
+		}
+		return nil
+	})
+	if !found {
+		return warn(e.process.name+" is not in "+dir+refused, "set cgroup to one that has the agent and its workers, and restart the agent")
+	}
+	return ok("a worker must be root's, or else run in %s as a service's user or a worker-user", dir)
+}
+
 func (e *exam) checkTUN() Finding {
 	const path = "/dev/net/tun"
 	tun, err := os.OpenFile(path, os.O_RDWR, 0)
@@ -53,7 +76,7 @@ func (e *exam) checkTUN() Finding {
 func (e *exam) checkRepair() Finding {
 	host, err := repair.Open()
 	if err != nil {
-		return fail(err.Error(), "run Linux 6.1 or later, built with CONFIG_INET_DIAG, outside any user namespace")
+		return fail(err.Error(), "run Linux 6.1 or later, built with CONFIG_INET_DIAG and CONFIG_XFRM_USER, outside any user namespace")
 	}
 	defer host.Close()
 	diag, err := sockdiag.Open()

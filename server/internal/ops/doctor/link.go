@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater/relay/server/internal/kernel/datapath"
 	"github.com/tidewater/relay/server/internal/kernel/nic"
+	"github.com/tidewater/relay/server/internal/ops/setup"
 )
 
 func (e *exam) checkAddress() Finding {
@@ -54,10 +55,4 @@ func (e *exam) checkVIPs() Finding {
 	return ok("this host has %v", e.layout.VIPs)
 }
 
-func isLocal(addr netip.Addr) bool {
-	addrs, _ := net.InterfaceAddrs()
-	return slices.ContainsFunc(addrs, func(a net.Addr) bool {
-		prefix, err := netip.ParsePrefix(a.String())
-		return err == nil && prefix.Addr() == addr
-	})
-}
+func isLocal(addr netip.Addr) bool { return setup.LinkOf(addr) != "" }

@@ -5,15 +5,14 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/status"
 
 	"github.com/tidewater/relay/server/internal/control/wire"
 	"github.com/tidewater/relay/server/internal/core/fleet"
+	"github.com/tidewater/relay/server/internal/ops/admin"
 )
 
 type peer struct {
@@ -75,16 +74,13 @@ func (e *exam) call(pool *wire.Pool, p peer) reply {
 	defer cancel()
 	r, begun := reply{peer: p}, time.Now()
 	var clock int64
-	r.err = pool.Call(p.addr, func(c grpc.ClientConnInterface) error {
-		if p.role == Front {
-			h, err := wire.NewFrontClient(c).Status(ctx, &wire.Empty{})
-			clock = h.GetClockNs()
-			return err
-		}
-		s, err := wire.NewAgentClient(c).Status(ctx, &wire.Empty{})
-		clock, r.leased = s.GetClockNs(), s.GetLeased()
-		return err
-	})
+	if p.role == Front {
+		s, err := pool.FrontStatus(ctx, p.addr)
+		clock, r.err = s.GetClockNs(), err
+	} else {
+		s, err := pool.Status(ctx, p.addr)
+		clock, r.leased, r.err = s.GetClockNs(), s.GetLeased(), err
+	}
 	r.doubt = time.Since(begun) / 2
 	r.offset, r.timed = time.Unix(0, clock).Sub(begun.Add(r.doubt)), clock != 0
 	return r
@@ -128,15 +124,11 @@ func (e *exam) checkLease() Finding {
 
 // names lists the first few.
 func names(peers []peer) string {
-	const most = 5
 	var list []string
 	for _, p := range peers {
 		if !slices.Contains(list, p.name) { // a host may be both a gateway and a front
 			list = append(list, p.name)
 		}
 	}
-	if len(list) > most {
-		return fmt.Sprintf("%s and %d more", strings.Join(list[:most], ", "), len(list)-most)
-	}
-	return strings.Join(list, ", ")
+	return admin.Abridge(list)
 }

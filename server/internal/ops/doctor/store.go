@@ -30,7 +30,7 @@ func (e *exam) checkStore() Finding {
 		}
 	}
 	if len(details) == 0 {
-		return ok("all %d members answer", len(e.Stores))
+		return ok("all %d members answer, and take writes", len(e.Stores))
 	}
 	slices.Sort(remedies)
 	f := fail(strings.Join(details, "; "), strings.Join(slices.Compact(remedies), "; "))
@@ -52,9 +52,11 @@ func (e *exam) askMember(addr string) Finding {
 	}
 	conn.Close()
 
-	err = e.withStore([]string{addr}, func(ctx context.Context, s *store.Store) error { _, err := s.Layout(ctx); return err })
-	if errors.Is(err, store.ErrUnreachable) {
-		return fail(addr+" listens, but gives no answer", "bring back a majority of the stores, and see that their ca.pem has this host's authority")
+	err = e.withStore([]string{addr}, func(ctx context.Context, s *store.Store) error { return s.TryWrite(ctx) })
+	if errors.Is(err, store.ErrFull) {
+		return fail(addr+" is out of space, and takes no writes", "'relay store' clears that once it has room; with your own etcd, compact and defragment it, and run 'etcdctl alarm disarm'")
+	} else if errors.Is(err, store.ErrUnreachable) {
+		return fail(addr+" listens, but gives no answer to a write", "bring back a majority of the stores, and see that their ca.pem has this host's authority")
 	}
 	return ok("")
 }

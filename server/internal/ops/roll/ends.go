@@ -19,6 +19,7 @@ type Result struct {
 	Skipped  map[string]string `json:"skipped"`  // those of them that were not serving, and why
 	Moved    int               `json:"moved"`    // connections, by this run's drains
 	Refilled int               `json:"refilled"` // connections that moved at its end, to the gateways that it left empty
+	Evicted  int               `json:"evicted"`  // connections
 	Aborted  int               `json:"aborted"`  // handoffs
 	Seconds  float64           `json:"seconds"`
 }
@@ -51,6 +52,9 @@ func (r *roll) choose(members fleet.Members) (chosen []string, err error) {
 		if roles, _ := admin.RolesOf(members, name); roles.Gateway && roles.Front && roles.GatewayName != roles.FrontName {
 			return nil, fmt.Errorf("the gateway %s and the front %s are one host, %v, and a roll needs them to have one name; leave both out with --except, and use 'relay drain' for that host",
 				roles.GatewayName, roles.FrontName, roles.Addr)
+		} else if roles.Front && roles.FrontAddr != roles.Addr {
+			return nil, fmt.Errorf("%s is a gateway at %v and a front at %v, and a roll cannot tell whether those are one host; leave it out with --except, or rename the front",
+				name, roles.Addr, roles.FrontAddr)
 		}
 	}
 	return chosen, nil

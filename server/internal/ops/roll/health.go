@@ -7,16 +7,19 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tidewater/relay/server/internal/control/wire"
+	"github.com/tidewater/relay/server/internal/core/fleet"
+	"github.com/tidewater/relay/server/internal/ops/admin"
 )
 
 const (
 	healthInterval = 200 * time.Millisecond
 	// askTimeout is generous, because a gateway that misses it is passed over.
 	askTimeout = 5 * time.Second
-	// shutdownTime is how long a host may look healthy after it was told to reboot. systemd gives a unit 90 s to stop.
+	// shutdownTime is how long a host that is likely to reboot again is left empty, though its shutdown would drain it.
 	shutdownTime = 2 * time.Minute
 )
 
@@ -46,42 +49,66 @@ type life struct {
 	frontBoot   string
 }
 
-func (t *turn) examine(ctx context.Context) (l life, err error) {
+func (t *turn) examine(ctx context.Context) (l life, host admin.Description, err error) {
 	if !t.OnlyFront {
 		r, err := t.ask(ctx, t.name)
 		if err == nil {
 			err = t.checkHealth(r)
 		}
 		if l.incarnation, l.listeners, l.boot = r.GetPeer().GetIncarnation(), r.GetListeners(), r.GetBoot(); err != nil {
-			return l, err
+			return l, host, err
 		}
 	}
 	front, err := t.checkOtherParts(ctx)
 	if l.frontBoot = front.GetBoot(); err == nil && t.OnlyFront && t.Reboots && l.frontBoot == t.Boot {
 		err = errors.New("it has not rebooted")
 	}
-	return l, err
+	if err != nil {
+		return l, host, err
+	}
+	roles, _ := admin.RolesOf(*t.members.Load(), t.name)
+	host, err = t.fleet.Describe(ctx, roles)
+	if host.Orders.Has(fleet.ByShutdown) {
+		err = errors.New("it is shutting down, or its relay-drain.service was stopped and 'relay host undrain' has not run since")
+	}
+	return l, host, err
 }
+
+var errMayReboot = errors.New("it booted before its hook ended, so the hook may have asked for another reboot, and no shutdown would drain it. " +
+	"Reboot it, or start its relay-drain.service; or, if the hook waits for its own reboot, leave out --reboots")
 
 // awaitHealth returns once the host has been healthy, in one life and with the same workers, for HealthyFor.
 func (t *turn) awaitHealth(ctx context.Context) error {
 	var last life
 	var since time.Time
-	var first string // of the boots that have answered, the only one that the hook can have reached
-	for begun := time.Now(); ; {
-		now, err := t.examine(ctx)
+	begun, warn := time.Now(), sync.OnceFunc(func() { t.say("it is given up to %v to reboot once more: %v", t.HealthTimeout, errMayReboot) })
+	for giveUp := begun.Add(t.HealthTimeout); ; {
+		now, host, err := t.examine(ctx)
 		boot := cmp.Or(now.boot, now.frontBoot)
-		first = cmp.Or(first, boot)
+		if t.Reboots && t.Reached == "" && boot != "" {
+			t.Reached = boot
+			if err := t.record.setTurn(ctx, t.name, t.Turn); err != nil {
+				return err
+			}
+		}
+		// Such a boot may be a crash's, with the hook's reboot still to come.
+		reached := t.Reboots && boot == t.Reached && !host.BootedAfter.After(cmp.Or(t.hookEnded, begun))
 		switch {
 		case err != nil:
 			last = life{}
 		case now != last:
 			last, since, err = now, time.Now(), errors.New("its workers keep changing")
-		case t.MayReboot && boot == first && time.Since(begun) < shutdownTime:
+		case reached && !host.DrainsAtShutdown && time.Since(begun) > t.HealthTimeout:
+			return fmt.Errorf("it stays drained: %w", errMayReboot)
+		case reached && !host.DrainsAtShutdown:
+			warn()
+			fallthrough
+		case reached && t.MayReboot && time.Since(begun) < shutdownTime:
+			giveUp = time.Now().Add(t.HealthTimeout) // that reboot gets as long as the first
 		case time.Since(since) >= t.HealthyFor:
 			return nil
 		}
-		if err != nil && time.Since(begun) > t.HealthTimeout {
+		if err != nil && time.Now().After(giveUp) {
 			return fmt.Errorf("it was not healthy within %v, and stays drained: %w", t.HealthTimeout, err)
 		}
 		if err := sleep(ctx, healthInterval); err != nil {

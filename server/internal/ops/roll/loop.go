@@ -77,12 +77,13 @@ func (r *roll) startTurns(ctx context.Context) {
 func (r *roll) start(ctx context.Context, name string, from fleet.Turn) {
 	r.out[name] = true
 	go func() {
-		err := (&turn{roll: r, name: name, Turn: from}).take(ctx)
-		if err == nil {
+		t := &turn{roll: r, name: name, Turn: from}
+		err := t.take(ctx)
+		if err == nil && !t.kept {
 			r.awaitMembers(ctx, name)
 			r.survey(ctx, []string{name})
 		}
-		r.do(func() { r.finish(name, err) })
+		r.do(func() { r.finish(t, err) })
 	}()
 }
 
@@ -105,13 +106,14 @@ func (r *roll) emptied(name string, targets []string) {
 	})
 }
 
-func (r *roll) finish(name string, err error) {
+func (r *roll) finish(t *turn, err error) {
+	name := t.name
 	delete(r.out, name)
 	r.lastTurn = time.Now()
 	r.plan.Returned(name)
 	if err == nil {
 		r.patched++
-		r.Say(fmt.Sprintf("%s: patched and serving (%d of %d)", name, r.patched, r.total))
+		r.Say(fmt.Sprintf("%s: patched%s (%d of %d)", name, t.serving(" and serving"), r.patched, r.total))
 	} else if !errors.Is(err, errStopped) {
 		r.stop(fmt.Errorf("%s failed", name))
 		r.result.Failed[name] = err.Error()

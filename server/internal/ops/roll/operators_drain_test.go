@@ -5,6 +5,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/ops/admin"
 )
 
@@ -21,11 +22,57 @@ func TestADrainDoesNotCallAHostSafeThatARollWillPutBack(t *testing.T) {
 	if err := drain("gw1", admin.DrainOptions{}); err == nil || !strings.Contains(err.Error(), "a roll") {
 		t.Errorf("a drain in its turn ended with: %v", err)
 	}
-	r.check(drain("gw1", admin.DrainOptions{ByHook: true}))
+	r.check(drain("gw1", admin.DrainOptions{By: fleet.ByRoll}))
 	r.check(drain("gw2", admin.DrainOptions{}))
 	r.touch("gw1")
 	r.check(<-done)
+	if state := r.state("gw1"); state != "drained" {
+		t.Errorf("the roll has left it %s", state)
+	}
 	r.check(drain("gw1", admin.DrainOptions{}))
+}
+
+func TestARollLiftsItsHooksDrainAndOneThatANewDiskKnowsNothingOf(t *testing.T) {
+	for name, hook := range map[string]func(*rig){
+		"a drain": func(r *rig) {
+			_, err := r.Admin().DrainToPowerOff(r.t.Context(), "gw1", admin.DrainOptions{By: fleet.ByRoll}, func(admin.Progress) {})
+			r.check(err)
+		},
+		"a new disk": func(r *rig) { r.Gateways[0].Disk = r.t.TempDir(); r.Gateways[0].Boot() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := start(t, waitForFile)
+			r.Names = []string{"gw1"}
+			done := make(chan error, 1)
+			go func() { _, err := r.run(); done <- err }()
+			r.awaitHook(0)
+			hook(r)
+			r.touch("gw1")
+			if r.check(<-done); r.state("gw1") != "serving" {
+				t.Errorf("it is left %s", r.state("gw1"))
+			}
+		})
+	}
+}
+
+func TestAnOperatorsDrainBeforeAResumedHookOutlivesANewDisk(t *testing.T) {
+	r := start(t, `[ $(wc -l < hooks) != 1 ] && `+waitForFile)
+	r.Names = []string{"gw1"}
+	if _, err := r.run(); err == nil {
+		t.Fatal("its hook did not stop the roll")
+	}
+	r.check(r.Admin().UndrainHost(t.Context(), "gw1"))
+	_, err := r.Admin().DrainToPowerOff(t.Context(), "gw1", admin.DrainOptions{}, func(admin.Progress) {})
+	r.check(err)
+	done := make(chan error, 1)
+	go func() { _, err := r.run(); done <- err }()
+	g := r.awaitHook(1)
+	g.Disk = t.TempDir()
+	g.Boot()
+	r.touch("gw1")
+	if r.check(<-done); r.state("gw1") != "drained" {
+		t.Errorf("the roll has left it %s", r.state("gw1"))
+	}
 }
 
 func TestNorIfTheRollBeginsDuringThatDrain(t *testing.T) {

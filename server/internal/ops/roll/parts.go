@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater/relay/server/internal/control/store"
 	"github.com/tidewater/relay/server/internal/control/wire"
 	"github.com/tidewater/relay/server/internal/core/fleet"
+	"github.com/tidewater/relay/server/internal/ops/admin"
 )
 
 // A host may be a gateway, a front and a member of the store, in any mix. This is what a turn does about the last two.
@@ -43,8 +44,29 @@ func (r *roll) readVoters(ctx context.Context) (v store.Voters, err error) {
 	return v, err
 }
 
+// learnAddrs asks a host once, since its member of the store may be at any of its addresses.
+func (r *roll) learnAddrs(ctx context.Context, name string) error {
+	if _, known := r.addrs.Load(name); known {
+		return nil
+	}
+	roles, _ := admin.RolesOf(*r.members.Load(), name)
+	roles.Front = roles.Front && !roles.Gateway // one daemon is enough
+	host, err := r.fleet.Describe(ctx, roles)
+	if err == nil {
+		r.addrs.Store(name, host.Addrs)
+	}
+	return err
+}
+
+func (r *roll) addrsOf(name string) []netip.Addr {
+	if addrs, known := r.addrs.Load(name); known {
+		return addrs.([]netip.Addr)
+	}
+	return []netip.Addr{addrOf(r.members.Load(), name)}
+}
+
 func (r *roll) hasStore(name string) bool {
-	_, has := r.voters.At(addrOf(r.members.Load(), name))
+	_, has := r.voters.At(r.addrsOf(name)...)
 	return has
 }
 
@@ -55,7 +77,7 @@ func (t *turn) checkMajority(ctx context.Context) error {
 	}
 	for begun := time.Now(); ; {
 		voters, err := t.readVoters(ctx)
-		if err != nil || voters.CanSpare(addrOf(t.members.Load(), t.name)) {
+		if err != nil || voters.CanSpare(t.addrsOf(t.name)...) {
 			return err
 		} else if time.Since(begun) > majorityPatience {
 			return fmt.Errorf("without its member, fewer than a majority of the store's %d would be up; start the others, or add members", len(voters))
@@ -70,7 +92,7 @@ func (t *turn) checkMajority(ctx context.Context) error {
 func (t *turn) checkOtherParts(ctx context.Context) (s *wire.FrontStatus, err error) {
 	if t.hasStore(t.name) {
 		voters, _ := t.fleet.Store().Voters(ctx)
-		if member, _ := voters.At(addrOf(t.members.Load(), t.name)); !member.Healthy {
+		if member, _ := voters.At(t.addrsOf(t.name)...); !member.Healthy {
 			return nil, errors.New("its member of the store is not back")
 		}
 	}

@@ -36,7 +36,10 @@ type Config struct {
 
 	Parallel int
 	Reserve  func(gateways int) int // how many must be left serving, in a fleet of that size
-	Within   time.Duration          // for each drain
+
+	// These are for each drain.
+	Within, Deadline time.Duration
+	Evict            int
 
 	HookTimeout, HealthTimeout, LockTimeout time.Duration
 	HealthyFor                              time.Duration
@@ -53,6 +56,7 @@ type roll struct {
 	record  *record
 	members atomic.Pointer[fleet.Members]
 	voters  store.Voters  // as they were when it began
+	addrs   sync.Map      // all the []netip.Addr of each host that has answered, by name
 	changed chan struct{} // the members have
 
 	running context.Context // ends when no more hooks may begin

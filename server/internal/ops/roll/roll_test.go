@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -32,6 +33,9 @@ type rig struct {
 	t     *testing.T
 	dir   string
 	conns map[steering.Flow]string
+
+	mu    sync.Mutex
+	lines []string
 }
 
 func start(t *testing.T, command string) *rig {
@@ -43,12 +47,34 @@ func start(t *testing.T, command string) *rig {
 	r.conns = r.Connections()
 	r.Config = roll.Config{
 		Hook: "cd " + r.dir + "; echo $RELAY_GATEWAY >> hooks; " + command, Parallel: 1, Reserve: func(int) int { return 1 },
-		HookTimeout: time.Minute, HealthTimeout: time.Minute, LockTimeout: time.Minute, Say: func(line string) { t.Log(line) },
+		HookTimeout: time.Minute, HealthTimeout: time.Minute, LockTimeout: time.Minute, Say: r.say,
 	}
 	return r
 }
 
 func (r *rig) run() (roll.Result, error) { return roll.Run(r.t.Context(), r.Admin(), r.Config) }
+
+func (r *rig) say(line string) {
+	r.t.Log(line)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.lines = append(r.lines, line)
+}
+
+func (r *rig) said() string {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return strings.Join(r.lines, "\n")
+}
+
+func (r *rig) awaitWords(words string) {
+	r.Eventually(func() error {
+		if !strings.Contains(r.said(), words) {
+			return fmt.Errorf("the roll has not said %q", words)
+		}
+		return nil
+	})
+}
 
 // hooks returns the gateways whose hooks have begun, in order.
 func (r *rig) hooks() []string {

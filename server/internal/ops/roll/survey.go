@@ -46,12 +46,16 @@ func (r *roll) observe(ctx context.Context, names []string) map[string]observati
 	return all
 }
 
-func (r *roll) observeOne(ctx context.Context, name string) observation {
+func (r *roll) observeOne(ctx context.Context, name string) (seen observation) {
 	if _, isGateway := r.members.Load().Named(name); isGateway {
-		return observationOf(r.ask(ctx, name))
+		seen = observationOf(r.ask(ctx, name))
+	} else {
+		_, seen.unfit = r.askFront(ctx, name)
 	}
-	_, err := r.askFront(ctx, name)
-	return observation{unfit: err}
+	if seen.unfit == nil {
+		seen.unfit = r.learnAddrs(ctx, name)
+	}
+	return seen
 }
 
 func observationOf(r report, err error) observation {
@@ -118,13 +122,11 @@ func (r *roll) updatePlan() {
 	m := r.members.Load()
 	for _, g := range m.Gateways {
 		f, _ := m.FrontNamed(g.Name)
-		_, hasStore := r.voters.At(g.Addr)
 		fit := r.unfitGateway(g) == nil
-		r.plan.Observe(rollplan.Gateway{Name: g.Name, Load: r.seen[g.Name].load, Serving: fit, Front: fit && f.Mode == fleet.Serving, Store: hasStore})
+		r.plan.Observe(rollplan.Gateway{Name: g.Name, Load: r.seen[g.Name].load, Serving: fit, Front: fit && f.Mode == fleet.Serving, Store: r.hasStore(g.Name)})
 	}
 	for _, f := range onlyFronts(m) {
-		_, hasStore := r.voters.At(f.Addr)
 		serves := r.unfitFront(f) == nil || r.Only == "gateways" && f.Mode == fleet.Serving
-		r.plan.Observe(rollplan.Gateway{Name: f.Name, Front: serves, OnlyFront: true, Store: hasStore})
+		r.plan.Observe(rollplan.Gateway{Name: f.Name, Front: serves, OnlyFront: true, Store: r.hasStore(f.Name)})
 	}
 }

@@ -18,13 +18,19 @@ type turn struct {
 	*roll
 	name string
 	fleet.Turn
+	kept  bool // another party has ordered its drain too
 	upset bool // something else may have told the host to reboot: an earlier hook, or whatever withdrew its front or ended a drain
+
+	hookEnded time.Time // zero if an earlier roll ran it
 }
 
 // errStopped is what becomes of a turn whose hook had not begun when the roll stopped.
 var errStopped = errors.New("the roll stopped")
 
 func (t *turn) take(ctx context.Context) error {
+	if t.Step != "" {
+		_ = t.learnAddrs(ctx, t.name) // a turn that is resumed finds it drained, and so not surveyed. It may be off
+	}
 	if t.Step != fleet.Returning {
 		if err := t.empty(); err != nil {
 			return t.giveBack(ctx, err)
@@ -48,16 +54,30 @@ func (t *turn) take(ctx context.Context) error {
 	return t.record.setTurn(ctx, t.name, fleet.Turn{Step: fleet.Patched})
 }
 
-// undrain is refused if the store has just lost the record. A lift waits until that is back.
+// undrain lifts the roll's order. That is unknown if the hook has replaced the disk, and a shutdown that is over needs its own no more.
 func (t *turn) undrain(ctx context.Context) error {
-	err := t.fleet.UndrainHost(ctx, t.name)
-	if reason.Of(err) != reason.LockedOut {
-		return err
+	own := fleet.Orders{fleet.ByRoll, fleet.ByUnknown, fleet.ByLastShutdown}
+	if t.Ordered {
+		own = own.Without(fleet.ByUnknown)
 	}
-	if err := t.record.lift(ctx, t.name); err != nil {
-		return err
+	left, err := t.fleet.Lift(ctx, t.name, own...)
+	if reason.Of(err) == reason.LockedOut { // the store has just lost the record, and this waits until that is back
+		if err = t.record.lift(ctx, t.name); err == nil {
+			left, err = t.fleet.Lift(ctx, t.name, own...)
+		}
 	}
-	return t.fleet.UndrainHost(ctx, t.name)
+	if t.kept = len(left) > 0; t.kept {
+		t.say("it stays drained for %v", left)
+	}
+	return err
+}
+
+// serving returns those words, if they are true.
+func (t *turn) serving(words string) string {
+	if t.kept {
+		return ""
+	}
+	return words
 }
 
 func (t *turn) say(format string, args ...any) { t.Say(t.name + ": " + fmt.Sprintf(format, args...)) }
@@ -108,21 +128,31 @@ func (t *turn) stopped(err error) error {
 // drain tries the planned targets, and then any.
 func (t *turn) drain(ctx context.Context) error {
 	t.say("draining%s", describeTargets(t.Targets))
-	begun := time.Now()
-	err := t.drainTo(ctx, admin.DrainOptions{Within: t.Within, To: t.Targets})
-	left := max(t.Within-time.Since(begun), 0)
-	if err == nil || ctx.Err() != nil || t.OnlyFront || t.Within > 0 && left == 0 {
+	begun, o := time.Now(), admin.DrainOptions{Within: t.Within, To: t.Targets, Evict: t.Evict}
+	if t.Deadline > 0 {
+		o.Deadline = begun.Add(t.Deadline)
+	}
+	err := t.drainTo(ctx, o)
+	limit := cmp.Or(t.Within, admin.JustUnder(t.Deadline))
+	left := limit - time.Since(begun)
+	if err == nil || ctx.Err() != nil || t.OnlyFront || limit > 0 && left <= 0 {
 		return err
+	}
+	if o.To = nil; t.Within > 0 {
+		o.Within = left
 	}
 	t.upset = true
 	t.say("trying any target, since the drain failed: %v", err)
-	return t.drainTo(ctx, admin.DrainOptions{Within: left})
+	return t.drainTo(ctx, o)
 }
 
 func (t *turn) drainTo(ctx context.Context, o admin.DrainOptions) error {
 	var last admin.Progress
+	o.By = fleet.ByRoll
 	err := t.fleet.DrainHost(ctx, t.name, o, func(p admin.Progress) { last = p })
-	t.do(func() { t.result.Moved, t.result.Aborted = t.result.Moved+last.Moved, t.result.Aborted+last.Aborted })
+	t.do(func() {
+		t.result.Moved, t.result.Aborted, t.result.Evicted = t.result.Moved+last.Moved, t.result.Aborted+last.Aborted, t.result.Evicted+last.Evicted
+	})
 	if err == nil {
 		t.say("drained; %d connections moved in %.1f s", last.Moved, last.Seconds)
 	}
@@ -139,7 +169,7 @@ func (t *turn) giveBack(ctx context.Context, why error) error {
 	}
 	err := t.undrain(ctx)
 	if err == nil {
-		t.say("serving again, unpatched")
+		t.say("%sunpatched", t.serving("serving again, "))
 		err = t.record.setTurn(ctx, t.name, fleet.Turn{})
 	}
 	if err != nil {
@@ -151,6 +181,9 @@ func (t *turn) giveBack(ctx context.Context, why error) error {
 func (t *turn) patch(ctx context.Context) error {
 	t.upset = t.upset || t.Step == fleet.Patching
 	t.Step, t.Targets = fleet.Patching, nil
+	roles, _ := admin.RolesOf(*t.members.Load(), t.name)
+	host, _ := t.fleet.Describe(ctx, roles) // the last hook may have left it off
+	t.Ordered = t.Ordered || host.Orders.Has(fleet.ByOperator)
 	g, err := t.record.lockOut(ctx, t.name, t.Turn)
 	if err != nil {
 		return fmt.Errorf("its hook was not run: %w", err)
@@ -160,7 +193,7 @@ func (t *turn) patch(ctx context.Context) error {
 	if err := t.runHook(ctx); err != nil {
 		return fmt.Errorf("its hook failed, and it stays drained: %w", err)
 	}
-	if t.upset && t.Reboots {
+	if t.hookEnded = time.Now(); t.upset && t.Reboots {
 		// That reboot may have come first, and the hook have reached the new boot.
 		boot, _, _ := t.identify(ctx)
 		t.MayReboot = boot == "" || boot != t.Boot

@@ -13,13 +13,14 @@ import (
 	"strconv"
 
 	"github.com/tidewater/relay/server/internal/control/pki"
+	"github.com/tidewater/relay/server/internal/control/textfile"
 )
 
 // checkAuthority refuses an authority that the host with its certificates in dir does not
 // trust: that would cut it off from its fleet. A host that trusts none yet takes any.
 func checkAuthority(dir string, authority []byte) error {
 	path := filepath.Join(dir, pki.CAFile)
-	trusted, err := os.ReadFile(path)
+	trusted, err := textfile.Read(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	} else if len(trusted) == 0 {

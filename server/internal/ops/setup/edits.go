@@ -8,6 +8,8 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+
+	"github.com/tidewater/relay/server/internal/control/textfile"
 )
 
 // mark begins every file that Install has written.
@@ -28,7 +30,7 @@ func isUnedited(text string) bool {
 
 // checkReplaceable refuses a file that somebody else wrote.
 func checkReplaceable(path string) error {
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	} else if isUnedited(string(text)) || strings.Contains(string(text), mark) {
@@ -39,7 +41,7 @@ func checkReplaceable(path string) error {
 
 // writeUnlessEdited puts body beside an edited file instead, if that began as something else.
 func writeUnlessEdited(path, body string, say func(string)) error {
-	old, err := os.ReadFile(path)
+	old, err := textfile.Read(path)
 	switch text := string(old); {
 	case err != nil && !errors.Is(err, fs.ErrNotExist):
 		return err

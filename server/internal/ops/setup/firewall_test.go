@@ -20,7 +20,8 @@ table inet filter {
 }
 `
 	ns := netnstest.New(t)
-	ns.IP("addr add 192.0.2.1 dev lo", "addr add 2001:db8::1 dev lo nodad")
+	ns.IP("addr add 192.0.2.1 dev lo")
+	ns.AddAddr("lo", "2001:db8::1")
 	ns.Run("nft", own+fleet.Firewall())
 	ns.Run("nft", fleet.Firewall()) // as a second setup does
 	for _, vip := range vips {

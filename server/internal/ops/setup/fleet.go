@@ -9,8 +9,10 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/tidewater/relay/server/internal/control/pki"
+	"github.com/tidewater/relay/server/internal/control/textfile"
 )
 
 // storeMembers is how many of the hosts run the store.
@@ -20,7 +22,8 @@ const storeMembers = 3
 type Fleet struct {
 	Hosts map[string]netip.Addr
 	Network
-	Example bool // run the echo service, on port 7000
+	Grace   time.Duration `json:",omitempty"` // or zero for the default
+	Example bool          // run the echo service, on port 7000
 }
 
 // A Ticket is all that one host needs to join. It has that host's private key.
@@ -42,7 +45,7 @@ func TicketFile(dir, name string) string { return filepath.Join(dir, name+".json
 // WriteTickets writes one for each host into dir, under the authority that is there or else a new one.
 // On a host that is already in a fleet, it must be that fleet's.
 func (f Fleet) WriteTickets(dir string) error {
-	kept, _ := os.ReadFile(filepath.Join(dir, "ca", pki.CAFile))
+	kept, _ := textfile.Read(filepath.Join(dir, "ca", pki.CAFile))
 	if err := checkAuthority(configDir, kept); err != nil {
 		return err
 	}
@@ -92,7 +95,7 @@ var certFiles = []string{pki.CAFile, pki.CertFile, pki.KeyFile}
 
 // ParseTicket reads what WriteTickets wrote.
 func ParseTicket(text []byte) (t Ticket, err error) {
-	if err := json.Unmarshal(text, &t); err != nil || !t.Hosts[t.Name].IsValid() {
+	if err := json.Unmarshal(textfile.Decode(text), &t); err != nil || !t.Hosts[t.Name].IsValid() {
 		return t, errors.Join(errors.New("this is not a file that 'relay setup' wrote"), err)
 	}
 	return t, nil

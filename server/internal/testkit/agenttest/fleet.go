@@ -104,7 +104,7 @@ func (f *Fleet) Join() *Gateway {
 
 func (f *Fleet) addGateway() *Gateway {
 	n := len(f.Gateways) + 1
-	g := &Gateway{Name: fmt.Sprint("gw", n), Addr: netip.AddrFrom4([4]byte{10, 0, 0, byte(n)}), fleet: f}
+	g := &Gateway{Name: fmt.Sprint("gw", n), Addr: netip.AddrFrom4([4]byte{10, 0, 0, byte(n)}), Disk: f.t.TempDir(), fleet: f}
 	f.Gateways = append(f.Gateways, g)
 	return g
 }

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tidewater/relay/server/internal/core/failover"
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
@@ -25,7 +26,6 @@ type gate struct {
 	unleased    bool
 	buckets     map[steering.Bucket]steering.Route
 	flows       map[steering.Flow]steering.Route
-	births      map[steering.Flow]time.Duration
 	records     [steering.Slots]steering.Record
 	ports       map[uint16]uint32
 	members     map[netip.Addr]bool
@@ -35,7 +35,7 @@ type gate struct {
 }
 
 func newGate(layout steering.Layout) *gate {
-	g := &gate{layout: layout, births: map[steering.Flow]time.Duration{}, ports: map[uint16]uint32{}, members: map[netip.Addr]bool{}}
+	g := &gate{layout: layout, ports: map[uint16]uint32{}, members: map[netip.Addr]bool{}}
 	_, _ = g.Clear(), g.Reincarnate()
 	return g
 }
@@ -66,15 +66,18 @@ func (g *gate) Record(s steering.Slot) steering.Record        { defer g.lock()()
 func (g *gate) SetRecord(s steering.Slot, r steering.Record)  { defer g.lock()(); g.records[s] = r }
 func (g *gate) SetPhase(s steering.Slot, p steering.Phase)    { defer g.lock()(); g.records[s].Phase = p }
 
-func (g *gate) Birth(f steering.Flow) time.Duration         { defer g.lock()(); return g.births[f] }
-func (g *gate) KeepBirth(f steering.Flow, at time.Duration) { g.SetBirth(f, at) }
-func (g *gate) SetBirth(f steering.Flow, at time.Duration)  { defer g.lock()(); g.births[f] = at }
+func (g *gate) NoteShutWindow(int, uint32) error      { return nil }
+func (g *gate) LastDeparture(steering.Flow) time.Time { return time.Time{} }
 
-func (g *gate) NoteShutWindow(steering.Flow, uint32) error { return nil }
-func (g *gate) LastDeparture(steering.Flow) time.Time      { return time.Time{} }
-
-func (g *gate) AfterFIN(steering.Flow) (next, clock uint32) { return 0, 0 }
-func (g *gate) SetAfterFIN(steering.Flow, uint32, uint32)   {}
+func (*gate) LastAck(steering.Flow) steering.LastAck          { return steering.LastAck{} }
+func (*gate) Ended() ([]steering.Ended, error)                { return nil, nil }
+func (*gate) KeepEnded([]steering.Ended, time.Duration) error { return nil }
+func (*gate) Reserve(steering.Flow, time.Duration) error      { return nil }
+func (*gate) ReserveNone() error                              { return nil }
+func (*gate) FenceSynAcks([]steering.Flow) error              { return nil }
+func (*gate) Hearing(steering.Flow) uint32                    { return 0 }
+func (*gate) PlanKeepalive(steering.Flow) bool                { return false }
+func (*gate) ForgetEnded([]steering.EndedKey) error           { return nil }
 
 func (g *gate) CheckFence() error {
 	defer g.lock()()
@@ -110,6 +113,10 @@ func (g *gate) DeleteFlow(f steering.Flow) error {
 
 func (g *gate) Ports() (map[uint16]uint32, error) { defer g.lock()(); return maps.Clone(g.ports), nil }
 func (g *gate) ClosePort(port uint16) error       { defer g.lock()(); delete(g.ports, port); return nil }
+
+func (*gate) Unclosed() (map[uint64]uint16, error) { return nil, nil }
+func (*gate) NoteClosed(uint64) error              { return nil }
+func (*gate) GiveUpUnclosed() error                { return nil }
 
 func (*gate) DelayRefusals(time.Duration) error { return nil }
 
@@ -174,21 +181,33 @@ func (g *gate) SetMember(addr netip.Addr, member bool) error {
 
 // The rest concern only packets.
 
-func (*gate) Maintain(context.Context, *slog.Logger) error                       { return nil }
-func (*gate) Awaited(func(steering.Bucket, steering.Epoch, time.Duration)) error { return nil }
-func (*gate) CopyTo(steering.Bucket, steering.Epoch, []netip.Addr) error         { return nil }
+func (*gate) Maintain(context.Context, *slog.Logger) error               { return nil }
+func (*gate) CopyTo(steering.Bucket, steering.Epoch, []netip.Addr) error { return nil }
 
-func (*gate) AwaitLatecomers(steering.Bucket, steering.Epoch, time.Duration) error { return nil }
-func (*gate) SetSocketBirth(int, time.Duration)                                    {}
-func (*gate) FirstSeq(steering.Flow) (uint32, bool)                                { return 0, false }
-func (*gate) AllowResets(time.Duration)                                            {}
-func (*gate) LacksSACK(steering.Flow) bool                                         { return false }
-func (*gate) ProvenHolders() ([]netip.Addr, error)                                 { return nil, nil }
-func (*gate) ActiveHolders() ([]netip.Addr, error)                                 { return nil, nil }
-func (*gate) Handshakes(func(steering.Flow, bool, time.Duration)) (lost bool)      { return false }
-func (*gate) Traffic() (map[steering.Bucket]steering.Usage, error)                 { return nil, nil }
-func (*gate) NoteSACK(steering.Flow)                                               {}
-func (*gate) Nominate([]steering.Flow) error                                       { return nil }
+func (*gate) AwaitLatecomers(steering.Bucket, steering.Epoch, time.Duration, []steering.Flow) error {
+	return nil
+}
+func (*gate) StopAwaiting(steering.Bucket) error                     { return nil }
+func (*gate) Awaited() (map[steering.Bucket]time.Duration, error)    { return nil, nil }
+func (*gate) Opening(steering.Flow) (o steering.Opening, known bool) { return o, false }
+func (*gate) KeepOpening(steering.Opening) error                     { return nil }
+func (*gate) RoomForOpenings(time.Duration) int                      { return 0 }
+func (*gate) ForgetOpening(steering.OpeningKey, time.Duration) error { return nil }
+func (*gate) KeptOpenings() ([]steering.Opening, error)              { return nil, nil }
+func (*gate) ResetOpenings() []steering.OpeningKey                   { return nil }
+func (*gate) Acknowledged() []steering.OpeningKey                    { return nil }
+
+func (*gate) MayReset() bool                                                  { return true }
+func (*gate) AllowResets(time.Duration)                                       {}
+func (*gate) LacksSACK(steering.Flow) bool                                    { return false }
+func (*gate) AddFront(netip.Addr, bool) error                                 { return nil }
+func (*gate) Waiters() ([]failover.Waiter, error)                             { return nil, nil }
+func (*gate) Reset(failover.Resets) error                                     { return nil }
+func (*gate) Signs() (map[netip.Addr]failover.Sign, error)                    { return nil, nil }
+func (*gate) Handshakes(func(steering.Flow, bool, time.Duration)) (lost bool) { return false }
+func (*gate) Traffic() (map[steering.Bucket]steering.Usage, error)            { return nil, nil }
+func (*gate) NoteSACK(steering.Flow)                                          {}
+func (*gate) Nominate([]steering.Flow) error                                  { return nil }
 
 func (g *gate) Counters() (map[string]uint64, error) {
 	defer g.lock()()

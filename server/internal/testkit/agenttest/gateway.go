@@ -17,6 +17,7 @@ import (
 	"github.com/tidewater/relay/server/internal/core/steering"
 	"github.com/tidewater/relay/server/internal/daemon/agent"
 	"github.com/tidewater/relay/server/internal/daemon/monitor"
+	"github.com/tidewater/relay/server/internal/daemon/orders"
 	"github.com/tidewater/relay/server/internal/testkit/storetest"
 )
 
@@ -24,6 +25,10 @@ import (
 type Gateway struct {
 	Name string
 	Addr netip.Addr
+	Disk string // a directory
+
+	WithoutUnits bool   // its next agent says that no shutdown drains it
+	Describing   func() // its next agent calls this before it describes its host
 
 	fleet   *Fleet
 	log     logBuffer
@@ -38,6 +43,7 @@ type machine struct {
 	gate    *gate
 	kernel  *kernel
 	worker  *Worker
+	booted  time.Time
 }
 
 func (m *machine) ReadMemo(v any) error { return m.gate.readMemo(v) }
@@ -55,7 +61,7 @@ func (m *machine) Open(steering.Layout) (*agent.Host, error) {
 // Boot cuts the power if it is on, and starts a fresh machine.
 func (g *Gateway) Boot() {
 	g.StopAgent()
-	m := &machine{gateway: g, gate: newGate(g.fleet.layout)}
+	m := &machine{gateway: g, gate: newGate(g.fleet.layout), booted: time.Now()}
 	m.kernel = newKernel(m)
 	m.worker = newWorker(m.kernel)
 	g.machine.Store(m)
@@ -68,10 +74,18 @@ func (g *Gateway) StartAgent() {
 	id := f.identity(g.Name, g.Addr)
 	s, err := store.Connect([]string{storetest.Endpoint}, id.Client, f.network.dialer(g.Addr))
 	f.check(err)
+	booted, drains, describing := g.machine.Load().booted, !g.WithoutUnits, g.Describing
+	system := func() orders.System {
+		if describing != nil {
+			describing()
+		}
+		return orders.System{Uptime: time.Since(booted), DrainsAtShutdown: drains}
+	}
 	c := agent.Config{
-		Name: g.Name, Addr: g.Addr, Identity: id, Store: s, Monitor: monitor.New(), Leeway: f.leeway,
-		Log:   slog.New(slog.NewTextHandler(&g.log, &slog.HandlerOptions{Level: slog.LevelDebug})),
-		Ready: sync.OnceFunc(func() { close(ready) }),
+		Name: g.Name, Addr: g.Addr, StateDir: g.Disk, Identity: id, Store: s, Monitor: monitor.New(), Leeway: f.leeway,
+		System: system,
+		Log:    slog.New(slog.NewTextHandler(&g.log, &slog.HandlerOptions{Level: slog.LevelDebug})),
+		Ready:  sync.OnceFunc(func() { close(ready) }),
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup

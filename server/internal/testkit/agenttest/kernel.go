@@ -92,10 +92,12 @@ func (k *kernel) fail(format string, args ...any) {
 	g.fleet.t.Errorf("on %s, %s", g.Name, fmt.Sprintf(format, args...))
 }
 
-func (k *kernel) Close(fd int) {
+func (k *kernel) Close(fds ...int) {
 	defer k.lock()()
-	k.at(fd)
-	delete(k.fds, fd)
+	for _, fd := range fds {
+		k.at(fd)
+		delete(k.fds, fd)
+	}
 }
 
 func (k *kernel) ForbidBind(fd int) error {
@@ -104,6 +106,7 @@ func (k *kernel) ForbidBind(fd int) error {
 	return nil
 }
 
+func (k *kernel) ProveNoBind(fd int) error                     { return k.ForbidBind(fd) }
 func (k *kernel) Cookie(fd int) (uint64, error)                { return k.peek(fd).cookie, nil }
 func (k *kernel) GivenUp(fd int, _ handoff.ID) bool            { return k.peek(fd).state == destroyed }
 func (*kernel) NoteCommitted(handoff.ID) error                 { return nil }
@@ -130,7 +133,7 @@ func (k *kernel) List() (all []sockdiag.Socket, _ error) {
 
 func (k *kernel) Connections() ([]sockdiag.Socket, error) { return k.List() }
 
-func (*kernel) AwaitingAccept() ([]uint32, error) { return nil, nil }
+func (*kernel) AwaitingAccept() ([]sockdiag.AcceptQueue, error) { return nil, nil }
 
 func (k *kernel) Lookup(local, remote netip.AddrPort) (sockdiag.State, error) {
 	defer k.lock()()
@@ -140,7 +143,10 @@ func (k *kernel) Lookup(local, remote netip.AddrPort) (sockdiag.State, error) {
 	return sockdiag.Connected, nil
 }
 
-func (*kernel) Undelivered(_, _ netip.AddrPort) (uint32, error) { return 0, nil }
+func (k *kernel) Observe(local, remote netip.AddrPort) (sockdiag.State, uint32, error) {
+	state, err := k.Lookup(local, remote)
+	return state, 0, err
+}
 
 func (k *kernel) Pick(local, remote netip.AddrPort) (sockdiag.Victim, error) {
 	defer k.lock()()
@@ -151,6 +157,10 @@ func (k *kernel) Pick(local, remote netip.AddrPort) (sockdiag.Victim, error) {
 		s.state = destroyed
 		return nil
 	}}, nil
+}
+
+func (k *kernel) PickUnfenced(local, remote netip.AddrPort) (sockdiag.Victim, error) {
+	return k.Pick(local, remote)
 }
 
 // find needs the lock.

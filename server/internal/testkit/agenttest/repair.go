@@ -29,10 +29,15 @@ func (k *kernel) Ends(fd int) (local, remote netip.AddrPort, _ error) {
 	return flow.Service, flow.Client, nil
 }
 
+func (*kernel) ListUnmovable(func(sockdiag.Socket, error)) error { return nil }
+
 func (*kernel) ReadInherited(int) *repair.Inherited { return nil }
 
 func (k *kernel) Dump(fd int, _ repair.DumpOptions) (*repair.Snapshot, error) {
 	s := k.peek(fd)
+	if s.state == destroyed {
+		return nil, repair.ErrClosed
+	}
 	if k.machine.gate.canSend(s.flow) {
 		k.fail("%v is dumped before it is fenced", s.flow)
 	}
@@ -73,8 +78,11 @@ func (k *kernel) Activate(fd int, _ *repair.Snapshot) error {
 func (k *kernel) Thaw(fd int) error    { return k.become(fd, running) }
 func (k *kernel) Frozen(fd int) bool   { return k.peek(fd).state == frozen }
 func (k *kernel) Queued(fd int) bool   { return time.Now().Before(k.peek(fd).departs) }
+func (*kernel) ForgedQueued() bool     { return false }
 func (k *kernel) Suspend(fd int) error { k.setPatient(fd, true); return nil }
 func (k *kernel) Unsuspend(fd int)     { k.setPatient(fd, false) }
+
+func (*kernel) Prompt(steering.Opening, time.Duration) {}
 
 func (*kernel) RepeatSYN(_, _ netip.AddrPort, _ uint32) error { return nil }
 

@@ -119,3 +119,12 @@ func (ns *Namespace) Sysctl(key, value string) {
 		return os.WriteFile("/proc/sys/"+strings.ReplaceAll(key, ".", "/"), []byte(value), 0)
 	})
 }
+
+// KeepOrder has one processor receive each flow that a link brings, as a network card does.
+// A veth leaves each frame with its sender's processor, so frames overtake those on one that stalls.
+func (ns *Namespace) KeepOrder(link string) {
+	ns.t.Helper()
+	// The kernel picks one of this process's processors for each flow. Only a new sysfs shows the namespace's links.
+	ns.Run("unshare", "--mount", "sh", "-ec",
+		`mount -t sysfs sysfs /sys; sed -n 's/^Cpus_allowed:\s*//p' /proc/self/status >"/sys/class/net/$0/queues/rx-0/rps_cpus"`, link)
+}

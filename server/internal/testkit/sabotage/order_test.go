@@ -32,7 +32,7 @@ func TestATrapThatNobodyLiftsOutlastsTheCollector(t *testing.T) {
 	}
 	defer agent.Close()
 	_, _ = bufio.NewReader(agent).ReadString('\n')
-	_, _ = agent.Write([]byte{0, 0}) // it has the order, and has reached the point
+	_, _ = agent.Write([]byte("\x00[]")) // it has the order, and has reached the point
 	if err := <-sprung; err != nil {
 		t.Fatal(err)
 	}

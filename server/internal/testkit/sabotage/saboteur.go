@@ -5,8 +5,12 @@ import (
 	"io"
 	"net"
 	"os"
+	"slices"
 	"sync"
 	"syscall"
+
+	"github.com/tidewater/relay/server/internal/core/handoff"
+	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
 // A Saboteur carries out orders inside an agent. It is safe for concurrent use.
@@ -15,6 +19,10 @@ type Saboteur struct {
 	order  Order
 	giver  net.Conn
 	lifted chan struct{}
+
+	loans   loans
+	carried []steering.Flow // by the handoff of the latest action
+	caught  []steering.Flow // by the handoff that had the order's Port
 }
 
 // Listen takes orders for the rest of the process's life.
@@ -39,7 +47,7 @@ func (s *Saboteur) obey(giver net.Conn) {
 		return
 	}
 	s.mu.Lock()
-	s.order, s.giver, s.lifted = o, giver, make(chan struct{})
+	s.order, s.giver, s.lifted, s.caught = o, giver, make(chan struct{}), nil
 	_, _ = giver.Write([]byte{0})
 	s.mu.Unlock()
 
@@ -60,11 +68,22 @@ func (s *Saboteur) Loses(step Step) bool {
 	return step == s.order.Lose
 }
 
+// Note must be told of each action, before its first point is passed.
+func (s *Saboteur) Note(action handoff.Action) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.carried = s.loans.note(action)
+}
+
+func (s *Saboteur) hasPort() bool {
+	return s.order.Port == 0 || slices.ContainsFunc(s.carried, func(f steering.Flow) bool { return f.Service.Port() == s.order.Port })
+}
+
 // Awaits reports whether passing p would stop the agent.
 func (s *Saboteur) Awaits(p Point) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.order.Begin == "" && p == s.order.At
+	return s.order.Begin == "" && p == s.order.At && s.hasPort()
 }
 
 // Pass stops the agent if that is the order for p. A hang keeps the lock, so
@@ -72,14 +91,20 @@ func (s *Saboteur) Awaits(p Point) bool {
 func (s *Saboteur) Pass(p Point) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if !s.hasPort() {
+		return
+	}
+	if s.order.Port != 0 {
+		s.caught = s.carried
+	}
 	if p == s.order.Begin.After() {
-		s.order.Begin = ""
+		s.order.Begin, s.order.Port = "", 0
 		return
 	}
 	if s.order.Begin != "" || p != s.order.At {
 		return
 	}
-	_, _ = s.giver.Write([]byte{0})
+	_ = json.NewEncoder(s.giver).Encode(s.caught)
 	if !s.order.Hang {
 		_ = syscall.Kill(os.Getpid(), syscall.SIGKILL)
 		select {}

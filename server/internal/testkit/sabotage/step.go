@@ -33,7 +33,7 @@ var (
 	}
 	routeVerbs = map[steering.RouteKind]Step{
 		steering.Unknown: "unroute", steering.Local: "keep", steering.Forward: "forward",
-		steering.InHandoff: "hold", steering.Quiet: "quieten",
+		steering.InHandoff: "hold",
 	}
 )
 
@@ -42,6 +42,8 @@ func StepOf(action handoff.Action) Step {
 	switch a := action.(type) {
 	case handoff.SetRecord:
 		return "record"
+	case handoff.KeepEnded:
+		return "keep-ended"
 	case handoff.SetPhase:
 		return phaseSteps[a.Phase]
 	case handoff.SetBucket:

@@ -9,8 +9,10 @@ import (
 	"os"
 	"path/filepath"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/embed"
 
@@ -25,8 +27,9 @@ type Server struct {
 	Certs string // its identity, which a client may use too
 	Dir   string // its disk
 
-	t    testing.TB
-	etcd atomic.Pointer[embed.Etcd]
+	t       testing.TB
+	etcd    atomic.Pointer[embed.Etcd]
+	stopped atomic.Bool
 }
 
 // Start starts an empty server, with a certificate from authority.
@@ -41,6 +44,9 @@ func Start(t testing.TB, authority *pki.Authority) *Server {
 // Dial finds the server, on whichever port it has now, at the default port.
 func (s *Server) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	if addr == Endpoint+":2379" {
+		if s.stopped.Load() { // its port may be another test's by now
+			return nil, syscall.ECONNREFUSED
+		}
 		addr = s.etcd.Load().Clients[0].Addr().String()
 	}
 	return new(net.Dialer).DialContext(ctx, "tcp", addr)
@@ -58,10 +64,12 @@ func (s *Server) Start() {
 	s.check(err)
 	<-etcd.Server.ReadyNotify()
 	s.etcd.Store(etcd)
+	s.stopped.Store(false)
 }
 
 // Stop stops the server, and keeps its disk.
 func (s *Server) Stop() {
+	s.stopped.Store(true)
 	etcd := s.etcd.Load()
 	etcd.Server.HardStop() // or Close would wait for the watches
 	etcd.Close()
@@ -73,6 +81,16 @@ func (s *Server) ReplaceDisk(dir string) {
 	s.Dir = s.t.TempDir()
 	s.check(os.CopyFS(s.Dir, os.DirFS(dir)))
 	s.Start()
+}
+
+// SetFull raises or clears the alarm of a server that has passed its quota.
+func (s *Server) SetFull(full bool) {
+	r := &pb.AlarmRequest{Action: pb.AlarmRequest_DEACTIVATE, MemberID: 1, Alarm: pb.AlarmType_NOSPACE}
+	if full {
+		r.Action = pb.AlarmRequest_ACTIVATE
+	}
+	_, err := s.etcd.Load().Server.Alarm(s.t.Context(), r)
+	s.check(err)
 }
 
 // Wipe restarts the server with an empty disk.

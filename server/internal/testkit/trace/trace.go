@@ -112,8 +112,9 @@ func route(r steering.Route) string {
 		if kind = "follow:" + value(r.Slot); r.Quiet {
 			kind = "quietly-" + kind
 		}
-	case steering.Quiet:
-		kind = "quiet"
+	}
+	if r.SealedUntil != 0 {
+		return fmt.Sprintf("%s@%d", kind, r.SealedUntil)
 	}
 	if r.Epoch != 0 {
 		return fmt.Sprintf("%s@%d", kind, r.Epoch)

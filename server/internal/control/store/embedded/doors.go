@@ -8,7 +8,7 @@ import (
 	"net/netip"
 	"net/url"
 
-	"github.com/tidewater/relay/internal/lobby"
+	"github.com/tidewater/relay/fanout/lobby"
 	"github.com/tidewater/relay/server/internal/control/store"
 )
 

@@ -44,6 +44,7 @@ const (
 
 // Config describes one member.
 type Config struct {
+	Zone    string
 	Name    string
 	Addr    netip.Addr
 	DataDir string
@@ -168,6 +169,8 @@ func (m *member) live(ctx context.Context) error {
 	defer offering.Wait()
 	defer cancel()
 	offering.Go(func() { m.offerSalvage(ctx) })
+	offering.Go(func() { tendSpace(ctx, etcd.Server, m.Log) })
+	offering.Go(func() { m.noteZone(ctx, etcd.Server) })
 	return m.tend(ctx, etcd)
 }
 
@@ -190,6 +193,8 @@ func (c Config) etcd() *embed.Config {
 	// Holdings are rewritten whole and often, and nobody needs their history.
 	cfg.AutoCompactionMode, cfg.AutoCompactionRetention = embed.CompactorModePeriodic, "1m"
 	cfg.MaxRequestBytes = store.MaxRequestSize
+	// A member that is short of CPU would spend it on a warning for each request.
+	cfg.WarningApplyDuration, cfg.WarningUnaryRequestDuration = time.Second, 5*time.Second
 	return cfg
 }
 

@@ -3,7 +3,8 @@
 //
 // These programs see every bind in their cgroup, and allow all the others.
 
-#include "ports.h"
+#include "host/ports.h"
+#include "host/unclosed_maps.h"
 
 #include <bpf/bpf_endian.h>
 
@@ -29,7 +30,7 @@ static __always_inline int after_bind(struct bpf_sock *sk)
 
 	if (judge(sk) == REFUSE)
 		return REFUSE;
-	if (sk->protocol == TCP && bpf_map_lookup_elem(&ports, &port))
+	if (sk->protocol == TCP && trie_find(&ports, port_number(port)))
 		bpf_sk_storage_get(&listener_users, sk, &user, BPF_SK_STORAGE_GET_F_CREATE);
 	return ALLOW;
 }
@@ -46,3 +47,17 @@ int before_bind4(struct bpf_sock_addr *call) { return judge(call->sk); }
 
 SEC("cgroup/bind6")
 int before_bind6(struct bpf_sock_addr *call) { return judge(call->sk); }
+
+// on_close ends a note of host/unclosed.h. It is attached only on a host that has open ports, and is not told a socket's own port.
+SEC("cgroup/sock_release")
+int on_close(struct bpf_sock *sk)
+{
+	if (sk->protocol != TCP)
+		return ALLOW;
+	__u32 *stage = bpf_sk_storage_get(&stages, sk, 0, BPF_SK_STORAGE_GET_F_CREATE);
+	if (stage && __sync_lock_test_and_set(stage, CLOSED) == NOTED) {
+		__u64 cookie = bpf_get_socket_cookie(sk);
+		trie_delete(&unclosed, cookie);
+	}
+	return ALLOW;
+}

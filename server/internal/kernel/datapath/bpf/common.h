@@ -9,6 +9,9 @@
 #include <bpf/bpf_endian.h>
 #include <bpf/bpf_helpers.h>
 
+#include "marks.h"
+#include "trie.h"
+
 #define INLINE static __always_inline
 #define READ_ONCE(x) (*(volatile typeof(x) *)&(x))
 
@@ -16,12 +19,22 @@
 #define PASS TC_ACT_UNSPEC
 #define DROP TC_ACT_SHOT
 
+// A STEP is not inlined, so it has a stack of its own. It returns a verdict, or leaves the packet to the next.
+#define STEP __noinline int
+#define NOT_TAKEN -2
+
 #define MAX_VIPS 16
 
 // An IPv6 address, or an IPv4 address mapped into IPv6.
 union address {
 	__u64 half[2];
 	__u32 word[4];
+};
+
+// An egress prefix: see egress/addresses.h.
+struct egress {
+	__u64 first[2], mask[2];
+	__u64 column;
 };
 
 // The loader fills these in, so they may differ each time the programs are replaced.
@@ -35,7 +48,10 @@ struct constants {
 	__u32 link;
 	__u32 mtu;
 	__u32 tap; // gates only
-	__u64 shares_kernel; // or may: see cookies.h
+	__u32 shares_kernel; // or may: see cookies.h
+	__u32 has_open_ports;
+	__u64 booted; // the time of day at which this host did: see clock_reading
+	struct egress egress[2];
 };
 
 const volatile struct constants settings;
@@ -51,19 +67,24 @@ INLINE bool is_vip(const union address *a)
 }
 
 // A route is one word, so that it changes atomically: 3 bits of kind, 29 of
-// epoch, and 32 of peer (in host order) or slot. A LOCAL route has a peer only
-// while it is quiet: the holder that gets copies, or NOBODY. On a flow's, see is_unwanted_syn.
+// epoch, and 32 of peer (in host order), slot or time. A LOCAL route has a peer only
+// while it is quiet: the holder that gets copies, or NOBODY.
 typedef __u64 route_t;
 
 #define NOBODY 1
 #define QUIET_HANDOFF (1 << 16) // beside the slot
 
 // steering.RouteKind
-enum kind { UNKNOWN, LOCAL, FORWARD, IN_HANDOFF, QUIET, CEDED /* FORWARD, and a note for the next agent */ };
+enum kind {
+	UNKNOWN, LOCAL, FORWARD, IN_HANDOFF,
+	CEDED = 5, // FORWARD, and a note for the next agent
+	SEALED, // LOCAL, for a flow that takes no SYN until a time
+};
 
 INLINE enum kind route_kind(route_t r) { return r >> 61; }
 INLINE __u32 route_epoch(route_t r) { return r >> 32 & ((1 << 29) - 1); }
 INLINE __u32 route_peer(route_t r) { return r; }
+INLINE __u32 route_sealed_until(route_t r) { return r; }
 INLINE __u16 route_slot(route_t r) { return r; }
 
 struct {

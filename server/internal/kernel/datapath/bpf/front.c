@@ -3,14 +3,17 @@
 
 #include <linux/if_packet.h>
 
-#include "claim.h"
-#include "delivered.h"
-#include "fallback.h"
-#include "forgery.h"
-#include "health.h"
-#include "rival.h"
-#include "too_big.h"
-#include "vouch.h"
+#include "failover/claim.h"
+#include "packet/delivered.h"
+#include "packet/plain.h"
+#include "failover/fallback.h"
+#include "host/forgery.h"
+#include "routers/health.h"
+#include "routers/rival.h"
+#include "packet/too_big.h"
+#include "liveness/clocks.h"
+#include "liveness/standing.h"
+#include "liveness/vouch.h"
 
 enum counter {
 	STEERED_TO_OWNER,
@@ -33,6 +36,9 @@ enum counter {
 	QUESTIONS_RETURNED,
 	DROP_YIELDED,
 	COPIED_TO_LAST_OWNER,
+	QUESTIONS_SENT,
+	QUESTIONS_HEARD,
+	OWNERS_ASKED,
 };
 
 const enum counter *counter_names; // keeps the enum in the object's type information
@@ -70,6 +76,9 @@ INLINE int steer(struct __sk_buff *skb, const struct flow *flow)
 	t.hops = !vouches(bpf_htonl(route_peer(route)), 0); // only a packet with none keeps a lease alive
 	if (!address_to(skb, &t, route_peer(route), route_epoch(route), 0))
 		return counted(DROP_REWRITE_FAILED, DROP);
+	__u64 now = bpf_ktime_get_boot_ns();
+	note_routed(now);
+	plan_question(skb, now);
 	// If this host is the owner, its gate is the link's next program.
 	return counted(STEERED_TO_OWNER, route_peer(route) == settings.addr ? PASS : send_out(t.ip.daddr));
 }
@@ -79,22 +88,37 @@ INLINE int hear_stamp(struct __sk_buff *skb, struct signal *s)
 	// A stamp alone would not show that the gate can hear.
 	if (s->kind != STAMP)
 		note_answer(s);
+	plan_question(skb, bpf_ktime_get_boot_ns());
 	if (!s->time)
 		return counted(GATES_HEARD, DROP);
-	if (!vouches(s->ip.saddr, s->incarnation))
-		return counted(STAMPS_REFUSED, DROP);
+	if (!vouches(s->ip.saddr, s->incarnation)) {
+		s->time = 0;
+		return counted(STAMPS_REFUSED, is_dying(s->ip.saddr, s->incarnation) ? send_signal(skb, s, ECHO, s->ip.saddr) : DROP);
+	}
+	write_clock(skb, clock_reading() | (is_sure() ? 0 : UNSURE));
 	return counted(STAMPS_ECHOED, send_signal(skb, s, ECHO, s->ip.saddr));
 }
 
 // A front that still takes the asker for the owner may be stale, so it says nothing.
 INLINE int steer_repeat(struct __sk_buff *skb, struct signal *s)
 {
-	route_t route = bucket_route(s->incarnation);
+	route_t route = bucket_route(s->detour.hash);
 	__u32 asker = bpf_ntohl(s->ip.saddr);
 	if (route_kind(route) != FORWARD || route_peer(route) == asker)
 		return DROP;
-	s->time = (__u64)asker << 32;
+	s->detour.asker = asker;
+	s->detour.hops = 0;
 	return send_signal(skb, s, REPEAT, bpf_htonl(route_peer(route)));
+}
+
+// A front without the store says nothing, since it might name a gateway that has been removed.
+INLINE int name_owner(struct __sk_buff *skb, struct signal *s)
+{
+	route_t route = bucket_route(s->who.hash);
+	if (route_kind(route) != FORWARD || !is_reported())
+		return DROP;
+	s->owner.addr = route_peer(route);
+	return send_signal(skb, s, OWNER, s->ip.saddr);
 }
 
 // Under keepalived a VIP is this host's own address, and the stack would offer its services there.
@@ -103,19 +127,25 @@ INLINE int screen_unsteered(struct __sk_buff *skb)
 	struct network n = {};
 	if (read_network(skb, ETH_HLEN, skb->protocol, &n) && is_neighbour_discovery(skb, &n))
 		return counted(PASSED, PASS);
-	return counted(is_own_question(skb) ? QUESTIONS_RETURNED : DROP_UNSTEERED, DROP);
+	struct signal s = {};
+	if (!read_question(skb, &s))
+		return counted(DROP_UNSTEERED, DROP);
+	hear_question(&s);
+	return counted(s.ip.saddr == bpf_htonl(settings.addr) ? QUESTIONS_RETURNED : QUESTIONS_HEARD, DROP);
 }
 
 INLINE int screen_foreign(struct __sk_buff *skb)
 {
 	struct signal s = {};
 	// The other kinds are for a gate, which may share the link.
-	if (!read_signal(skb, &s) || s.kind == HEARTBEAT || s.kind == ECHO || s.kind == REPEAT)
+	if (!read_signal(skb, &s) || s.kind == HEARTBEAT || s.kind == ECHO || s.kind == REPEAT || s.kind == OWNER)
 		return counted(PASSED, PASS);
 	if (s.kind == CLAIM)
 		return counted(take_claim(&s) ? CLAIMS_HEARD : DROP_BAD_SIGNAL, DROP);
-	if (!is_authentic(&s) || s.kind == PONG || s.kind == WHO)
+	if (!is_authentic(&s) || s.kind == PONG)
 		return counted(DROP_BAD_SIGNAL, DROP);
+	if (s.kind == WHO)
+		return counted(OWNERS_ASKED, name_owner(skb, &s));
 	if (s.kind == ASK)
 		return counted(REPEATS_STEERED, steer_repeat(skb, &s));
 	if (s.kind == WHO_SERVES)
@@ -130,8 +160,7 @@ INLINE bool take_own_signal(struct __sk_buff *skb)
 	return read_signal(skb, &s) && s.ip.saddr == s.ip.daddr && !bpf_skb_change_type(skb, PACKET_HOST);
 }
 
-SEC("tc")
-int front_ingress(struct __sk_buff *skb)
+STEP take_any(struct __sk_buff *skb)
 {
 	struct flow flow = {};
 	struct tcp_header tcp = {};
@@ -139,6 +168,8 @@ int front_ingress(struct __sk_buff *skb)
 
 	if (is_fallback(skb->mark))
 		return counted(COPIED_TO_LAST_OWNER, send_fallback(skb));
+	if (skb->mark == MARK_QUESTION)
+		return counted(QUESTIONS_SENT, send_question(skb));
 	// A switch may flood another front's frame. Steering it too would duplicate it.
 	if (skb->pkt_type != PACKET_HOST && !take_own_signal(skb))
 		return counted(PASSED, PASS);
@@ -148,8 +179,11 @@ int front_ingress(struct __sk_buff *skb)
 	switch (parse_inbound(skb, ETH_HLEN, skb->protocol, &flow, &tcp)) {
 	case STEERED:
 		// It is no probe, as with IP options, and a gate would not fence its connection.
-		if (skb->protocol == ETH_IPV4 && is_health_port(flow.service_port))
+		if (is_health_flow(skb, &flow))
 			return counted(DROP_UNSTEERED, DROP);
+		// That connection would be left on the wrong side of the cut.
+		if (tcp.flags & TCP_SYN && is_trying() && !is_sure())
+			return counted(DROP_YIELDED, DROP);
 		return steer(skb, &flow);
 	case FRAGMENT:
 		return counted(DROP_FRAGMENT, DROP);
@@ -162,6 +196,25 @@ int front_ingress(struct __sk_buff *skb)
 	}
 }
 
+// steer_plain is a short way for most segments, past code that is seldom in the cache.
+STEP steer_plain(struct __sk_buff *skb)
+{
+	union plain h;
+	struct segment s;
+
+	if (skb->mark >> 16 == MARKS_HIGH_HALF || skb->pkt_type != PACKET_HOST || !load_plain(skb, &h, 0) || !parse_plain(&h, true, &s) ||
+	    s.type != skb->protocol || is_health_port(s.flow.service_port))
+		return NOT_TAKEN;
+	return steer(skb, &s.flow);
+}
+
+SEC("tc")
+int front_ingress(struct __sk_buff *skb)
+{
+	int verdict = steer_plain(skb);
+	return verdict == NOT_TAKEN ? take_any(skb) : verdict;
+}
+
 // front_backstop runs after all the link's programs. A segment for a VIP that gets this
 // far, and that no gate has delivered, shows that they have gone.
 SEC("tc")
@@ -171,7 +224,7 @@ int front_backstop(struct __sk_buff *skb)
 
 	if (skb->pkt_type != PACKET_HOST || was_delivered(skb) || !read_network(skb, ETH_HLEN, skb->protocol, &n))
 		return PASS;
-	return n.protocol == IPPROTO_TCP && is_vip(&n.dst) ? counted(DROP_UNSTEERED, DROP) : PASS;
+	return n.protocol == IPPROTO_TCP && is_steered(&n.dst) ? counted(DROP_UNSTEERED, DROP) : PASS;
 }
 
 SEC("tc")

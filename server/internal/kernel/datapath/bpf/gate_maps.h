@@ -1,7 +1,7 @@
 // The gate's state. Changing its shape means a new version.Maps.
 #pragma once
 
-#include "flow.h"
+#include "packet/flow.h"
 
 // steering.Slots
 #define SLOTS 4096
@@ -26,13 +26,7 @@ struct handshake {
 };
 
 // Routes that override a bucket's for one flow.
-struct {
-	__uint(type, BPF_MAP_TYPE_HASH);
-	__uint(map_flags, BPF_F_NO_PREALLOC);
-	__uint(max_entries, 1 << 19);
-	__type(key, struct flow);
-	__type(value, route_t);
-} flows SEC(".maps");
+TRIE(struct flow, route_t, 1 << 19) flows SEC(".maps");
 
 struct {
 	__uint(type, BPF_MAP_TYPE_ARRAY);
@@ -48,7 +42,7 @@ struct {
 	__uint(map_flags, BPF_F_NO_PREALLOC);
 	__uint(max_entries, 1 << 13);
 	__type(key, __be32);
-	__type(value, __u32); // its clock less ours: see compare_clocks
+	__type(value, __u32); // struct clocks
 } members SEC(".maps");
 
 struct {
@@ -64,37 +58,3 @@ struct {
 	__type(key, __u32);
 	__type(value, __u64);
 } overflow SEC(".maps");
-
-// When connections began. Only agents use it: see births.go.
-struct {
-	__uint(type, BPF_MAP_TYPE_ARRAY);
-	__uint(map_flags, BPF_F_MMAPABLE);
-	__uint(max_entries, 1 << 16);
-	__type(key, __u32);
-	__type(value, __u64);
-} births SEC(".maps");
-
-// The same for those that have finished their handshakes, which no flood of SYNs can overwrite.
-struct {
-	__uint(type, BPF_MAP_TYPE_ARRAY);
-	__uint(map_flags, BPF_F_MMAPABLE);
-	__uint(max_entries, 1 << 18);
-	__type(key, __u32);
-	__type(value, __u64);
-} kept_births SEC(".maps");
-
-// steering.Usage
-struct usage {
-	__u64 bytes;
-	__u64 packets;
-};
-
-// What each bucket has carried since the agent last emptied this. Only those
-// with traffic are in it, which are few of the fleet's.
-struct {
-	__uint(type, BPF_MAP_TYPE_HASH);
-	__uint(map_flags, BPF_F_NO_PREALLOC);
-	__uint(max_entries, 1 << 16);
-	__type(key, __u32);
-	__type(value, struct usage);
-} traffic SEC(".maps");

@@ -6,6 +6,10 @@ store:
 {{- range .Stores}}
   - {{index $.Hosts .}}
 {{- end}}
+{{- with .Grace}}
+front:
+  grace: {{.}}
+{{- end}}
 store-member:
   member:
 {{- range .Stores}}

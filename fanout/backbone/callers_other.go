@@ -1,6 +1,0 @@
-//go:build !linux
-
-package backbone
-
-// maxCallers leaves it to NATS here.
-func maxCallers() int { return 0 }

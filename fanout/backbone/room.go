@@ -1,0 +1,118 @@
+package backbone
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"strconv"
+	"time"
+
+	"github.com/nats-io/nats.go/jetstream"
+)
+
+// NATS knows a repeated ID, after a restart, only by the message that has it. So no message is discarded within the duplicate window.
+// NATS would discard by size alone, and so is given no max_bytes: only routers discard. Publishers wait near a ceiling, which spares the disk; to pass it loses nothing.
+// To have NATS refuse instead would not do: it could refuse one message of a pipeline and take the next, and 2.11's replicas then differ after a restart.
+
+const (
+	// retentionKey, in the stream's metadata, is how many bytes routers leave, however old.
+	retentionKey = "fanout.retention"
+	// ceilingKey is how many the log may take in all.
+	ceilingKey = "fanout.ceiling"
+
+	// roomInterval is how many bytes a link sends between looks at the log's size. An eighth of the ceiling is left for what all links send unseen.
+	roomInterval = 32 << 10
+	trimInterval = 250 * time.Millisecond
+)
+
+var errFull = errors.New("the log is full of messages that are under five minutes old; give it a larger retention")
+
+// retentionOf is max_bytes for a stream that no router of this release has set up.
+func retentionOf(c jetstream.StreamConfig) int64 {
+	if n, err := strconv.ParseInt(c.Metadata[retentionKey], 10, 64); err == nil {
+		return n
+	}
+	return c.MaxBytes
+}
+
+// ceilingOf is zero for such a stream.
+func ceilingOf(c jetstream.StreamConfig) int64 {
+	n, _ := strconv.ParseInt(c.Metadata[ceilingKey], 10, 64)
+	return n
+}
+
+func full(info *jetstream.StreamInfo) bool {
+	most := ceilingOf(info.Config)
+	return most > 0 && info.State.Bytes > uint64(most-most/8)
+}
+
+// checkRoom fails with errFull unless pubs may be sent.
+func (l *link) checkRoom(pubs []Publication) error {
+	var size int64
+	for _, p := range pubs {
+		size += int64(p.size())
+	}
+	sent := l.sent.Add(size)
+	if sent-l.sentAtLook.Load() < roomInterval && !l.full.Load() {
+		return nil
+	}
+	err := l.try(func() error {
+		info, err := l.info()
+		if err == nil {
+			l.full.Store(full(info))
+			l.sentAtLook.Store(sent)
+		}
+		return err
+	})
+	if err == nil && l.full.Load() {
+		return errFull
+	}
+	return err
+}
+
+// keepTrimming runs until the client ends.
+func (c *Client) keepTrimming() {
+	for ticks := time.Tick(trimInterval); ; {
+		select {
+		case <-ticks:
+		case <-c.ctx.Done():
+			return
+		}
+		if l := c.current(); l != nil { // a failure must not break the link that feeds the hubs
+			if err := l.trim(); err != nil {
+				slog.Debug("cannot discard the log's oldest messages", "err", explain(l.nc, err))
+			}
+		}
+	}
+}
+
+// trim discards what is both beyond the retention and outside the duplicate window.
+func (l *link) trim() error {
+	ctx, cancel := context.WithTimeout(l.ctx, checkTimeout) // a cluster that changes its leader may drop a question
+	defer cancel()
+	l = &link{ctx: ctx, nc: l.nc, js: l.js, stream: l.stream, log: l.log}
+	for {
+		info, err := l.info()
+		if err != nil {
+			return err
+		}
+		s, keep := info.State, uint64(retentionOf(info.Config))
+		if s.Bytes <= keep+keep/64 {
+			return nil
+		}
+		// Sizes differ, so the estimate is followed only a little way at a time.
+		surplus := min(float64(s.Bytes-keep)/float64(s.Bytes), 1.0/16)
+		first := min(s.FirstSeq+max(1, uint64(surplus*float64(s.Msgs))), s.LastSeq)
+		young, found, err := l.askLeader(fmt.Sprintf(`{"start_time":%q}`, info.TimeStamp.Add(-info.Config.Duplicates).Format(time.RFC3339Nano)))
+		if found {
+			first = min(first, young.Seq)
+		}
+		if err != nil || first <= max(s.FirstSeq, 1) {
+			return err
+		}
+		if err := l.stream.Purge(ctx, jetstream.WithPurgeSequence(first)); err != nil {
+			return err
+		}
+	}
+}

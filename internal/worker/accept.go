@@ -1,0 +1,119 @@
+//go:build linux
+
+package worker
+
+import (
+	"errors"
+	"net/netip"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// maxQueue is how far accepting runs ahead of the application. A connection
+	// can only move once it has left the kernel's queue and has a descriptor.
+	maxQueue = 4096
+	// acceptPause is the wait after running out of descriptors or memory.
+	acceptPause = 20 * time.Millisecond
+)
+
+var errFull = errors.New("the worker holds all the connections that it can")
+
+// acceptClients runs until stopAccepting, and then retires the listener.
+func (l *Listener) acceptClients() {
+	raw, _ := l.file.SyscallConn() // fails only for a nil file
+	for failing := false; l.awaitRoom(); {
+		var err error
+		waitErr := raw.Read(func(fd uintptr) bool {
+			err = l.acceptOne(int(fd))
+			return !errors.Is(err, unix.EAGAIN)
+		})
+		if errors.Is(waitErr, os.ErrDeadlineExceeded) {
+			break
+		}
+		if err = errors.Join(err, waitErr); err != nil {
+			if !failing {
+				l.config.Logger.Warn("relay: cannot accept clients for now", "error", err)
+			}
+			time.Sleep(acceptPause)
+		}
+		failing = err != nil
+	}
+	// Closing the socket would reset what the kernel has queued on it.
+	_ = raw.Control(func(fd uintptr) {
+		for l.acceptOne(int(fd)) == nil {
+		}
+		// A duplicate may be on its way to an agent that is not reading.
+		_ = unix.Shutdown(int(fd), unix.SHUT_RD)
+	})
+	_ = l.file.Close()
+
+	l.mu.Lock()
+	close(l.listenClosed)
+	l.sendLocked(retireMessage())
+	l.mu.Unlock()
+	l.descriptorClosed()
+}
+
+// stopAccepting returns once the listening socket is closed.
+func (l *Listener) stopAccepting() {
+	l.advance(stopping)
+	_ = l.file.SetReadDeadline(longAgo)
+	l.Start()
+	<-l.listenClosed
+}
+
+// awaitRoom waits for room in the queue, and reports whether to go on.
+func (l *Listener) awaitRoom() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for l.queue.Len() >= maxQueue && l.phase == listening {
+		l.changed.Wait()
+	}
+	return l.phase == listening
+}
+
+func (l *Listener) acceptOne(from int) error {
+	if processIsFull() {
+		return errFull
+	}
+	l.spares.refill()
+	l.acceptTurn.Lock()
+	defer l.acceptTurn.Unlock()
+	fd, client, err := unix.Accept4(from, unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC)
+	if errors.Is(err, unix.ECONNABORTED) || errors.Is(err, unix.EINTR) {
+		return nil
+	}
+	if err != nil {
+		return os.NewSyscallError("accept4", err)
+	}
+	cookie, cookieErr := unix.GetsockoptUint64(fd, unix.SOL_SOCKET, unix.SO_COOKIE)
+	service, nameErr := unix.Getsockname(fd)
+	if err := errors.Join(cookieErr, nameErr); err != nil {
+		_ = unix.Close(fd)
+		return err
+	}
+	s := newSocket(l, fd, cookie, addrPort(client), addrPort(service))
+	s.state = queued // which the agent may hear of before rest has found it a place
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	l.mu.Lock()
+	l.addLocked(s)
+	l.sendLocked(openedMessage(s))
+	l.mu.Unlock()
+	s.rest()
+	return nil
+}
+
+func addrPort(sa unix.Sockaddr) netip.AddrPort {
+	switch sa := sa.(type) {
+	case *unix.SockaddrInet4:
+		return netip.AddrPortFrom(netip.AddrFrom4(sa.Addr), uint16(sa.Port))
+	case *unix.SockaddrInet6:
+		return netip.AddrPortFrom(netip.AddrFrom16(sa.Addr).Unmap(), uint16(sa.Port))
+	}
+	return netip.AddrPort{}
+}

@@ -1,0 +1,186 @@
+//go:build linux
+
+package worker
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tidewater/relay/internal/workerlink"
+)
+
+const (
+	// A client that is about to move dials where it arrives. Nothing says that its move
+	// was given up, so it asks again, and after maxMoveWait it dials from the host.
+	minDialPause, maxDialPause = 2 * time.Millisecond, 100 * time.Millisecond
+	maxMoveWait                = 10 * time.Second
+	// maxStayingWait takes its place for a client that cannot move before the dial has ended.
+	maxStayingWait = 250 * time.Millisecond
+)
+
+// A dial is one attempt to give a client a leg. The client's lock guards it.
+type dial struct {
+	client   *Conn
+	backend  netip.AddrPort
+	fromHost string // why, if it is
+
+	givenUp bool
+	leg     *Conn
+	err     error
+}
+
+// Dial is relay.Dial, for one address.
+func (c *Conn) Dial(ctx context.Context, backend netip.AddrPort) (*Conn, error) {
+	began := time.Now()
+	for pause := minDialPause; ; pause = min(2*pause, maxDialPause) {
+		leg, err := (&dial{client: c, backend: backend}).throughAgent(ctx)
+		var r refusal
+		switch {
+		case !errors.As(err, &r):
+			return leg, err
+		case r.kind == workerlink.Dialed_FAILED:
+			return nil, &net.OpError{Op: "dial", Net: "tcp", Addr: net.TCPAddrFromAddrPort(backend), Err: err}
+		case r.kind != workerlink.Dialed_MOVING || time.Since(began) >= c.moveWait():
+			return (&dial{client: c, backend: backend, fromHost: cmp.Or(r.reason, "the agent refused")}).throughHost(ctx)
+		}
+		if _, err := (&dial{client: c}).await(ctx, pause, func() error { return r }); !errors.Is(err, r) {
+			return nil, err
+		}
+	}
+}
+
+func (c *Conn) moveWait() time.Duration {
+	c.socket.mu.Lock()
+	defer c.socket.mu.Unlock()
+	if c.stays > 0 || c.socket.pinnedBecause() != "" {
+		return maxStayingWait
+	}
+	return maxMoveWait
+}
+
+func (d *dial) throughAgent(ctx context.Context) (*Conn, error) {
+	s := d.client.socket
+	s.mu.Lock()
+	err := d.obstacle(ctx)
+	if err == nil && processIsFull() {
+		err = d.client.opError("dial", errFull)
+	}
+	if err == nil {
+		err = s.listener.sendDial(d)
+	}
+	s.mu.Unlock()
+	if err != nil {
+		return nil, err
+	}
+	return d.await(ctx, probeInterval, func() error { return s.listener.probeAgent(d.backend) })
+}
+
+func (d *dial) throughHost(ctx context.Context) (*Conn, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() { d.finish(d.client.socket.listener.connect(ctx, d.backend)) }()
+	return d.await(ctx, forever, nil)
+}
+
+// connect opens a socket from the host's own address.
+func (l *Listener) connect(ctx context.Context, backend netip.AddrPort) (leg *socket, err error) {
+	c, err := (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", backend.String())
+	if err != nil {
+		return nil, err
+	}
+	defer c.Close()
+	raw, _ := c.(*net.TCPConn).SyscallConn() // this and Control fail only once it is closed
+	_ = raw.Control(func(original uintptr) {
+		var fd int
+		if fd, err = workerlink.Duplicate(int(original)); err == nil {
+			cookie, _ := unix.GetsockoptUint64(fd, unix.SOL_SOCKET, unix.SO_COOKIE) // its client had one
+			leg = newSocket(l, fd, cookie, backend, c.LocalAddr().(*net.TCPAddr).AddrPort())
+			leg.fromHost = true
+		}
+	})
+	return leg, err
+}
+
+// obstacle returns why the client has no use for a leg here.
+func (d *dial) obstacle(ctx context.Context) error {
+	switch {
+	case d.client.handedOff:
+		return ErrMoving
+	case d.client.spent():
+		return d.client.opError("dial", net.ErrClosed)
+	case d.client.client() != d.client:
+		return errors.New("relay: only a client can dial, and this is a connection to a backend")
+	case d.client.reportsMove():
+		return ErrMoving
+	}
+	return ctx.Err()
+}
+
+// await waits for finish, or an obstacle, or an error of check, which it calls at intervals. It takes mu.
+func (d *dial) await(ctx context.Context, interval time.Duration, check func() error) (_ *Conn, err error) {
+	s := d.client.socket
+	ticker := time.NewTicker(interval)
+	defer ticker.Stop()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for d.leg == nil {
+		if err = cmp.Or(d.obstacle(ctx), d.err, err); err != nil {
+			d.givenUp = true
+			return nil, err
+		}
+		changed := s.group.nextChange()
+		s.mu.Unlock()
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		case <-ticker.C:
+			err = check()
+		}
+		s.mu.Lock()
+	}
+	return d.leg, nil
+}
+
+// finish ends the dial with a new socket, or an error. A leg that is no longer wanted
+// joins the group all the same, since the agent counts it, and is closed there. It takes mu.
+func (d *dial) finish(leg *socket, err error) {
+	s, l := d.client.socket, d.client.socket.listener
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	defer s.group.interruptDials()
+	if d.err = err; err != nil {
+		return
+	}
+	wanted := !d.givenUp && !d.client.spent()
+	if !s.usable() || leg.fromHost && !wanted {
+		leg.giveUp(1)
+		leg.closeDescriptor()
+		l.send(closedMessage(leg))
+		return
+	}
+	l.config.tune(func(level, option, value int) { _ = unix.SetsockoptInt(leg.fd, level, option, value) }) // the listener took them
+	l.mu.Lock()
+	s.addLeg(leg)
+	l.addLocked(leg)
+	leg.state = following
+	if leg.fromHost {
+		l.sendLocked(openedMessage(leg)) // it takes up room
+	}
+	l.mu.Unlock()
+	if leg.fromHost {
+		leg.pin(fmt.Sprintf("a backend was dialled from the host's own address, because %s", d.fromHost))
+	}
+	if !wanted {
+		leg.close()
+		return
+	}
+	leg.enter(served)
+	d.leg = leg.conn
+}

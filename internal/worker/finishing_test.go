@@ -1,0 +1,65 @@
+//go:build linux
+
+package worker_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/tidewater/relay"
+	"github.com/tidewater/relay/internal/testkit"
+	"github.com/tidewater/relay/internal/worker"
+	"github.com/tidewater/relay/relaytest"
+)
+
+// blamed asks for three connections whose handlers have just found Moving open. Each then
+// does last and closes. It reports whether that would have stopped a drain.
+func blamed(t *testing.T, p pile, last func(relay.Conn)) bool {
+	t.Helper()
+	f := relaytest.New(t)
+	raw := f.Listen()
+	ln := p.over(raw)
+	servers := map[relay.Conn]<-chan struct{}{}
+	for range 3 {
+		_, server := p.connect(t, f, ln)
+		servers[server] = server.Moving()
+	}
+	h := f.Ask(raw)
+	for server, asked := range servers {
+		<-asked
+		last(server)
+		check(t, server.Close())
+	}
+	err := h.Abort()
+	return err != nil && strings.Contains(err.Error(), "would stop a drain")
+}
+
+func TestAHandlerThatMovingWakesIsBlamedThoughItSaysGoodbye(t *testing.T) {
+	eachPile(t, func(t *testing.T, p pile) {
+		if !blamed(t, p, func(c relay.Conn) { check(t, write(c, []byte("bye"))) }) || !blamed(t, p, func(relay.Conn) {}) {
+			t.Error("a drain would cut off all its clients")
+		}
+	})
+}
+
+// Its handler makes the same calls as that one, but never receives from Moving.
+func TestADownloadThatEndsBeforeItLooksAgainIsNotAbandoned(t *testing.T) {
+	bug := testkit.KnownBug(t, "H50")
+	f := relaytest.New(t)
+	ln := f.Listen()
+	var servers []relay.Conn
+	for range 4 {
+		_, server := pile{}.connect(t, f, ln)
+		server.Moving()
+		servers = append(servers, server)
+	}
+	h := f.Ask(ln)
+	for _, server := range servers {
+		eventually(t, "the move to ask", func() bool { return worker.Told(server) })
+		check(t, write(server, []byte("the last piece")))
+		check(t, server.Close())
+	}
+	if err := h.Abort(); err != nil && strings.Contains(err.Error(), "would stop a drain") {
+		bug.Errorf("it is blamed for writing its last piece and closing")
+	}
+}

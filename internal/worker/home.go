@@ -1,0 +1,208 @@
+//go:build linux
+
+package worker
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// A process may exit as soon as Close has returned, or Accept has failed. So both wait until each socket
+// that no application is serving has a home. There is one way to find it one: the agent gets a moment to give
+// it to another worker, on this gateway or the next, and then it joins the queue, from which Accept or the agent takes it,
+// whichever is first. No timer ends that wait, since a worker may start at any time. What no other worker could have is not waited for.
+
+// headStart is that moment. Another worker is the better home, since this one is about to exit.
+const headStart = time.Second
+
+// A wait is what a socket of a closed listener is waiting for.
+type wait uint8
+
+const (
+	forNothing    wait = iota
+	forVerdict         // Close and Accept wait
+	forAnyWorker       // so they do for this
+	forThisWorker      // only Accept waits: no other could have it, or the application has yet to hand it off
+	waitKinds
+)
+
+// A search is a socket's time without a home.
+type search struct {
+	wait    wait
+	offered bool // it has had its head start
+}
+
+// review must be called when anything that waitsFor looks at has changed.
+func (s *socket) review() {
+	if !s.listener.isClosed() {
+		return
+	}
+	h := s.searching()
+	next := s.waitsFor()
+	s.listener.recount(h.wait, next)
+	h.wait = next
+	s.vacated.Broadcast()
+	switch c := s.conn; {
+	case s.timer != nil:
+	case s.state == queued:
+		s.after(s.listener.config.Linger, s.closeIfLeft)
+	case c != nil && c.told && !c.dawdles:
+		s.after(s.listener.config.Linger, func() {
+			c.dawdles = true // nothing is lost by that: its Handoff will wait
+			s.review()
+		})
+	}
+}
+
+func (s *socket) searching() *search {
+	if s.search == nil {
+		s.search = new(search)
+	}
+	return s.search
+}
+
+func (s *socket) waitsFor() wait {
+	held := s.state == queued || s.state == wanted || s.state == served && s.conn.withheld > 0
+	switch {
+	case s.suspended():
+		return forVerdict
+	case held && s.passable():
+		return forAnyWorker
+	case held || s.state == served && s.conn.told && !s.conn.dawdles:
+		return forThisWorker
+	}
+	return forNothing
+}
+
+// restartSearch is for a socket that the application has served since the last.
+func (s *socket) restartSearch() {
+	if h := s.search; h != nil {
+		h.offered = false
+	}
+}
+
+// reviewAll is for news of the agent.
+func (l *Listener) reviewAll() {
+	if l.isClosed() {
+		for _, s := range l.held() {
+			s.mu.Lock()
+			s.review()
+			s.mu.Unlock()
+		}
+	}
+}
+
+func (l *Listener) recount(from, to wait) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.waits[from]--
+	l.waits[to]++
+	l.changed.Broadcast()
+}
+
+// expectsLocked reports whether a closed listener's Accept has a socket to return, or to wait for.
+func (l *Listener) expectsLocked() bool {
+	return l.queue.Len()+l.waits[forVerdict]+l.waits[forAnyWorker]+l.waits[forThisWorker] > 0
+}
+
+// AwaitReturn is part of [Stoppable].
+func (l *Listener) AwaitReturn(ctx context.Context) bool {
+	defer context.AfterFunc(ctx, func() { l.recount(forNothing, forNothing) })()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for l.open > 0 && ctx.Err() == nil && !l.expectsLocked() {
+		l.changed.Wait()
+	}
+	return l.open > 0
+}
+
+// awaitHome is Close's wait, for one socket. During Retire, it is Retire that says when to exit.
+func (s *socket) awaitHome() {
+	for h := s.search; s.listener.keepsServed() && h != nil && (h.wait == forVerdict || h.wait == forAnyWorker); {
+		s.vacated.Wait()
+	}
+}
+
+// offerFirst reports whether the agent has yet to have its head start.
+func (s *socket) offerFirst() bool {
+	return s.listener.isClosed() && s.passable() && !s.searching().offered
+}
+
+// expectYield returns how long the socket is to be kept from Accept.
+func (s *socket) expectYield() time.Duration {
+	if s.listener.isClosed() {
+		s.searching().offered = true
+		return headStart
+	}
+	return maxYieldWait
+}
+
+// passable reports whether an agent could find the socket another worker, as it cannot for a health check.
+// It is true until the first attempt to reach one has shown otherwise.
+func (s *socket) passable() bool {
+	l := s.listener
+	vips := l.vips.Load()
+	return !l.noAgent.Load() && !l.stationary.Load() && (vips == nil || slices.Contains(*vips, s.service.Value().Addr().Unmap().String()))
+}
+
+func (s *socket) hasUnread() bool {
+	n, _ := unix.IoctlGetInt(s.fd, unix.SIOCINQ)
+	return n+len(s.unread) > 0
+}
+
+// closeIfLeft closes a socket that stays in a closed listener's queue for Linger,
+// unless it has something that another worker could take up.
+func (s *socket) closeIfLeft() {
+	unread := s.hasUnread()
+	if (unread || s.resumed || len(s.saved) > 0) && s.passable() {
+		s.listener.config.Logger.Error("relay: Close is waiting for a worker to take a connection, and an exit will lose it; start one, or go on calling Accept", "client", s.client)
+		return
+	}
+	if unread && s.undelivered() == 0 {
+		s.broken = unix.ECONNABORTED // a FIN would let the client think that its input was read
+	}
+	s.close()
+}
+
+// The rest is part of [Base].
+
+func (c *Conn) Withhold() (closing <-chan struct{}, release func()) {
+	add := func(n int8) {
+		_ = c.do("withhold", func(s *socket) {
+			c.withheld += n
+			s.review()
+		})
+	}
+	add(1)
+	return c.socket.listener.closing.Done(), func() { add(-1) }
+}
+
+func (c *Conn) Unclaim() { _ = c.do("handoff", func(s *socket) { s.resumed = false }) }
+
+func (c *Conn) Silent() (silent bool) {
+	_ = c.do("read", func(s *socket) { silent = s.tcpInfo().Bytes_received == 0 })
+	return silent
+}
+
+func (c *Conn) GiveBackIfSilent() (given bool) {
+	_ = c.do("handoff", func(s *socket) {
+		if given = s.tcpInfo().Bytes_received == 0 && s.offerFirst(); given {
+			s.resumed = false
+			c.handOff(nil)
+		}
+	})
+	return given
+}
+
+func (c *Conn) HasInput() (has bool) {
+	_ = c.do("read", func(s *socket) { has = s.hasUnread() })
+	return has
+}
+
+var (
+	_ Base      = (*Conn)(nil)
+	_ Stoppable = (*Listener)(nil)
+)

@@ -1,0 +1,68 @@
+package worker
+
+import (
+	"context"
+	"net"
+	"time"
+)
+
+// A Base is what a Conn offers the layers above it, besides the methods of a relay.Conn.
+type Base interface {
+	// MaxState is the size of the largest state that may travel, counting that of every layer.
+	MaxState() int
+	// InputCapacity is the most input that can be acknowledged if nothing more is read.
+	InputCapacity() int
+	// Hurry is for a layer that is about to close: see backlog.go.
+	Hurry()
+
+	// These are in stay.go.
+	StayForHandshake() (release func())
+	StayForRequest() (release func())
+	HeldUp() time.Duration
+	Excuse(time.Duration)
+
+	// Withhold says that the application does not have the connection, until release is called.
+	// Meanwhile the listener's Close waits for it, and Handoff does not. closing is closed at that Close.
+	Withhold() (closing <-chan struct{}, release func())
+	// Unclaim has the connection be new after its Handoff, though it has a layer's state.
+	Unclaim()
+	// HasInput reports whether input is waiting.
+	HasInput() bool
+	// Silent reports whether the client has yet to send a byte.
+	Silent() bool
+	// GiveBackIfSilent hands such a connection off as a new one, unless no other worker could take it,
+	// or none did. That is one step with the look, so that the layer cannot read a byte in between.
+	GiveBackIfSilent() (given bool)
+}
+
+// A Stoppable is what a Listener offers to those who see a server to its end.
+type Stoppable interface {
+	// AwaitReturn is called when Accept has failed. It waits until Accept is worth calling again, or
+	// ctx ends. It returns false once the last socket has gone.
+	AwaitReturn(ctx context.Context) bool
+	// AwaitDelivery waits while the clients of closed connections are taking their last bytes.
+	// It gives up on a client when TCP does, or after Linger.
+	AwaitDelivery()
+}
+
+// A Starter is what a Listener offers to package relaytest, whose user may not have called Accept yet.
+type Starter interface{ Start() }
+
+// A Wrapper is a layer's listener.
+type Wrapper interface{ Inner() net.Listener }
+
+// Beneath looks beneath every layer of ln. For a listener of another kind, nothing is ever awaited.
+func Beneath(ln net.Listener) Stoppable {
+	switch ln := ln.(type) {
+	case Wrapper:
+		return Beneath(ln.Inner())
+	case Stoppable:
+		return ln
+	}
+	return foreign{}
+}
+
+type foreign struct{}
+
+func (foreign) AwaitReturn(context.Context) bool { return false }
+func (foreign) AwaitDelivery()                   {}

@@ -1,0 +1,111 @@
+//go:build linux
+
+package worker
+
+import (
+	"errors"
+	"net/netip"
+	"strings"
+	"syscall"
+
+	"github.com/tidewater/relay/internal/workerlink"
+)
+
+// maxReason bounds a reason, which may quote the application's error.
+const maxReason = 512
+
+func helloMessage(l *Listener, listening bool) *workerlink.Message {
+	return &workerlink.Message{Body: &workerlink.Message_Hello{Hello: &workerlink.Hello{
+		Version: workerlink.Version, Port: uint32(l.addr.Port), Capacity: uint32(capacity()), Listening: listening, Beacon: l.beacon.Name,
+		Stationary: l.stationary.Load(), WantsVips: true, Groups: true,
+	}}}
+}
+
+func readyMessage() *workerlink.Message {
+	return &workerlink.Message{Body: &workerlink.Message_Ready{Ready: &workerlink.Ready{}}}
+}
+
+func retireMessage() *workerlink.Message {
+	return &workerlink.Message{Body: &workerlink.Message_Retire{Retire: &workerlink.Retire{}}}
+}
+
+func openedMessage(s *socket) *workerlink.Message {
+	o := &workerlink.Opened{Socket: s.cookie, Client: s.client.String(), Service: s.service.Value().String(), Epoch: s.epoch}
+	if g := s.group; g != nil && !s.fromHost {
+		for _, leg := range g.steered()[1:] {
+			o.Legs = append(o.Legs, &workerlink.Leg{Socket: leg.cookie, Backend: leg.client.String(), Egress: leg.service.Value().String()})
+		}
+		if g.service != s.service.Value() {
+			o.GroupService = g.service.String()
+		}
+	}
+	return &workerlink.Message{Body: &workerlink.Message_Opened{Opened: o}}
+}
+
+func legMessage(s *socket, cargo *workerlink.Cargo) *workerlink.Message {
+	return &workerlink.Message{Body: &workerlink.Message_Leg{Leg: &workerlink.Leg{Socket: s.cookie, Cargo: cargo, Ticket: s.ticket}}}
+}
+
+func dialMessage(request, cookie uint64, backend netip.AddrPort) *workerlink.Message {
+	return &workerlink.Message{Body: &workerlink.Message_Dial{Dial: &workerlink.Dial{
+		Request: request, Socket: cookie, Backend: backend.String(),
+	}}}
+}
+
+func closedMessage(s *socket) *workerlink.Message {
+	return &workerlink.Message{Body: &workerlink.Message_Closed{Closed: &workerlink.Closed{Socket: s.cookie}}}
+}
+
+func availableMessage(s *socket) *workerlink.Message {
+	return &workerlink.Message{Body: &workerlink.Message_Available{Available: &workerlink.Available{Socket: s.cookie}}}
+}
+
+func abandonedMessage(s *socket) *workerlink.Message {
+	return &workerlink.Message{Body: &workerlink.Message_Abandoned{Abandoned: &workerlink.Abandoned{Socket: s.cookie}}}
+}
+
+func suspendedMessage(s *socket) *workerlink.Message {
+	return &workerlink.Message{Body: &workerlink.Message_Suspended{Suspended: &workerlink.Suspended{
+		Handoff: s.handoff, Socket: s.cookie, Ticket: s.ticket,
+	}}}
+}
+
+func cargoOf(s *socket) *workerlink.Cargo {
+	cargo := &workerlink.Cargo{
+		State: s.saved, Unread: s.unread, Unflushed: s.unflushed,
+		Resumed: s.resumed, WriteClosed: s.writeClosed, Closed: s.closed, Untouched: !s.touched,
+		Patience: int64(s.patience), Ahead: s.ahead, Failure: uint32(s.errno()),
+	}
+	if own := s.ownLinger; own != nil && own.Onoff != 0 {
+		cargo.Linger = &own.Linger
+	}
+	return cargo
+}
+
+func (s *socket) errno() (errno syscall.Errno) {
+	errors.As(s.broken, &errno)
+	return errno
+}
+
+func yieldedMessage(s *socket) *workerlink.Message {
+	return &workerlink.Message{Body: &workerlink.Message_Yielded{Yielded: &workerlink.Yielded{
+		Handoff: s.handoff, Socket: s.cookie, Cargo: cargoOf(s),
+	}}}
+}
+
+func adoptedMessage(s *socket) *workerlink.Message {
+	return &workerlink.Message{Body: &workerlink.Message_Adopted{Adopted: &workerlink.Adopted{
+		Handoff: s.handoff, Socket: s.cookie,
+	}}}
+}
+
+func declinedMessage(handoff, cookie uint64, reason string) *workerlink.Message {
+	return &workerlink.Message{Body: &workerlink.Message_Declined{Declined: &workerlink.Declined{
+		Handoff: handoff, Socket: cookie, Reason: sendable(reason),
+	}}}
+}
+
+// sendable is needed because a string that is not UTF-8 cannot be encoded, and would end the link.
+func sendable(reason string) string {
+	return strings.ToValidUTF8(reason[:min(len(reason), maxReason)], "?")
+}

@@ -1,0 +1,48 @@
+//go:build linux
+
+package worker
+
+import "golang.org/x/sys/unix"
+
+// These methods are for relay-edge, which passes one parked connection's stream, and its end, to another.
+
+// TrustPoller lets a parked Read return ErrWouldBlock without asking the kernel, if the last one took all that
+// there was. A message then costs one system call to read. The poller may be late, so this is
+// only for a handler that concludes nothing from ErrWouldBlock, and waits to be woken.
+func (c *Conn) TrustPoller() {
+	_ = c.do("park", func(*socket) { c.trusting = true })
+}
+
+// ParkWithClient parks a leg whose client is parked. They share one wake function, and may set no read deadline.
+func (c *Conn) ParkWithClient() {
+	_ = c.do("park", func(*socket) { c.park(c.client().waker) })
+}
+
+// Failed reports whether a parked connection was reset or has timed out. Read says
+// so only after the last input, and not at all after the peer's FIN.
+func (c *Conn) Failed() (failed bool) {
+	_ = c.do("read", func(s *socket) { failed = s.broken != nil || s.irregular && !s.writeClosed && s.ended() })
+	return failed
+}
+
+// Undelivered counts the bytes, and the FIN, that the peer has yet to acknowledge, and still may.
+func (c *Conn) Undelivered() (n int) {
+	_ = c.do("write", func(s *socket) {
+		if !s.isOver() {
+			n = s.undelivered()
+		}
+	})
+	return n
+}
+
+// Reset closes a client and its legs with resets, even if they are asked to move.
+func (c *Conn) Reset() {
+	defer c.Stay()()
+	_ = c.do("close", func(s *socket) {
+		for _, m := range s.members() {
+			m.restoreLinger()
+			m.setLingerOption(&unix.Linger{Onoff: 1})
+		}
+	})
+	_ = c.Close()
+}

@@ -1,0 +1,78 @@
+//go:build linux
+
+package worker
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tidewater/relay/internal/workerlink"
+)
+
+// socketsInProcess counts the sockets of all listeners, which share one limit.
+var socketsInProcess atomic.Int64
+
+// capacity is how many sockets the process may hold. The slack is for the
+// application's files and for descriptors on their way to or from the agent:
+// a worker with none to spare could not be drained.
+var capacity = sync.OnceValue(func() int {
+	limit := workerlink.DescriptorLimit()
+	return limit - min(max(limit/16, 256), limit/2)
+})
+
+func processIsFull() bool { return socketsInProcess.Load() >= int64(capacity()) }
+
+func (l *Listener) addLocked(s *socket) {
+	l.sockets[s.cookie] = s
+	l.open++
+	socketsInProcess.Add(1)
+}
+
+// record is the listener's part of enter.
+func (l *Listener) record(s *socket, next state) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.dequeueLocked(s)
+	switch s.state = next; next {
+	case queued:
+		s.place = l.queue.PushBack(s)
+		l.changed.Broadcast()
+	case gone:
+		delete(l.sockets, s.cookie)
+		s.quitLocked()
+	}
+}
+
+// descriptorClosed notes that a socket, or the listening socket, is closed.
+func (l *Listener) descriptorClosed() {
+	l.mu.Lock()
+	l.open--
+	last, link := l.open == 0, l.link
+	if last {
+		_ = l.beacon.Close()
+		l.spares.close()
+		close(l.emptied)
+		l.changed.Broadcast()
+	}
+	l.mu.Unlock()
+	if last {
+		l.poller.Close()
+	}
+	if last && link != nil {
+		_ = link.Close()
+	}
+}
+
+func (l *Listener) lookup(cookie uint64) *socket {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.sockets[cookie]
+}
+
+func (l *Listener) held() []*socket {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.Collect(maps.Values(l.sockets))
+}

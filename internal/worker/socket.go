@@ -1,0 +1,257 @@
+//go:build linux
+
+package worker
+
+import (
+	"container/list"
+	"net/netip"
+	"os"
+	"sync"
+	"syscall"
+	"time"
+	"unique"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tidewater/relay/internal/workerlink"
+)
+
+// A state says who owns a socket. Only the owner touches its descriptor, and only enter changes it.
+//
+//	state     owner            leaves for
+//	offered   the agent        lent (this worker votes for it), gone (it refuses)
+//	lent      the agent        queued, wanted or closing (Resume), gone (Release)
+//	queued    the listener     served (Accept), lent (Yield), wanted (its listener is closed), closing (Linger after that)
+//	wanted    the listener     lent (Yield), queued (none came)
+//	served    the application  lent, wanted or queued (Handoff), lent or closing (Close)
+//	closing   the library      lent (Yield), gone (the FIN exchange has ended)
+//	following the listener     whatever its client does: only a leg is ever in it (group.go)
+//
+// A new client begins as queued, and one that is moving here as offered. While
+// it is lent it may be live elsewhere, so only a verdict ends that, however late.
+// A closed listener still owns its queued and wanted sockets, and its Close waits for them to leave (home.go).
+type state uint8
+
+const (
+	offered   state = iota // its state is being checked (adopt.go)
+	lent                   // until a verdict (yield.go)
+	queued                 // for Accept
+	wanted                 // kept from Accept for a moment, since a Yield is expected
+	served                 // by a Conn; each Accept makes a new one
+	following              // a leg, until its client is served again
+	closing                // close.go
+	gone                   // the descriptor is closed, or about to be
+)
+
+// A socket is a connection for as long as this worker holds its descriptor.
+//
+// Every system call on the descriptor is made under mu and cannot block, so
+// whoever holds mu may lend the socket, and knows that nothing is in progress.
+// Methods without a note to the contrary are called with mu held.
+type socket struct {
+	listener *Listener
+	cookie   uint64
+	client   netip.AddrPort
+	service  unique.Handle[netip.AddrPort] // shared, since an idle connection has under 1 KiB
+	fd       int
+	file     *os.File // puts fd in the runtime's poller, once somebody has to wait
+	raw      syscall.RawConn
+
+	place *list.Element // in the listener's queue, and under its lock
+
+	mu      *sync.Mutex // ownMu, or for a leg its client's
+	ownMu   sync.Mutex
+	group   *group // nil until it dials; written under the listener's lock too
+	in, out direction
+	vacated sync.Cond   // a waiter has left one of them, or the search has changed
+	conn    *Conn       // set while served
+	timer   *time.Timer // ends with the state
+	search  *search     // for a home, once its listener is closed (home.go)
+	state   state       // written under the listener's lock too, so either will do for reading
+
+	fromHost bool // it is a leg that left from the host's own address, and is pinned for good
+
+	// What travels.
+	resumed     bool
+	writeClosed bool
+	touched     bool   // an application has had its descriptor
+	closed      bool   // an application is done with it
+	ahead       bool   // the next Read would have waited for a Write that a move took over (backlog.go)
+	ownsSaved   bool   // no application has seen that buffer
+	saved       []byte // what Handoff was given
+	unread      []byte
+	unflushed   []byte
+	patience    time.Duration // zero unless a move has left unflushed (backlog.go)
+	ownLinger   *unix.Linger  // the application's SO_LINGER, while unflushed overrides it
+
+	// The latest handoff.
+	handoff   uint64
+	ticket    []byte
+	pinned    string // why it does not move, until a while after its Close
+	epoch     uint32
+	asked     bool // its Yield awaits an answer
+	unhurried bool // and no drain waits for that
+
+	// For parked conns.
+	watched   bool // by the listener's poller
+	hasInput  bool // perhaps
+	irregular bool // its stream has an end, an error or an urgent byte
+
+	// Input and output in progress.
+	flushing  bool // flushInBackground is running
+	lingering bool // linger is running
+	finSent   bool
+	reading   readCall
+	writing   []byte        // what is left of the current Write
+	flushedAt time.Duration // when the backlog that a move has left last shrank, since processStart
+	broken    error         // why output was lost
+}
+
+// newSocket takes over fd, which is non-blocking. The socket begins as offered.
+func newSocket(l *Listener, fd int, cookie uint64, client, service netip.AddrPort) *socket {
+	s := &socket{listener: l, cookie: cookie, client: client, service: unique.Make(service), fd: fd}
+	s.mu, s.vacated.L = &s.ownMu, &s.ownMu
+	s.in.init(s, &wayIn)
+	s.out.init(s, &wayOut)
+	return s
+}
+
+// prepareToWait uses os.NewFile, which unlike net.FileConn neither duplicates fd nor overwrites its options.
+func (s *socket) prepareToWait() {
+	if s.file == nil {
+		s.file = os.NewFile(uintptr(s.fd), "tcp")
+		s.raw, _ = s.file.SyscallConn() // fails only for a nil file
+	}
+}
+
+// stopWaiting takes the socket out of the runtime's poller, which would wake a thread
+// for every packet though nobody waits. Only closing the file does that.
+func (s *socket) stopWaiting() {
+	if s.file == nil || !s.in.idle() || !s.out.idle() {
+		return
+	}
+	if fd, err := workerlink.Duplicate(s.fd); err == nil {
+		_ = s.file.Close()
+		s.fd, s.file, s.raw, s.in.armed, s.out.armed = fd, nil, nil, 0, 0
+	}
+}
+
+// closeDescriptor is for a socket that is gone, and needs no lock.
+func (s *socket) closeDescriptor() {
+	if s.watched {
+		s.listener.poller.Forget(s.fd)
+	}
+	if s.file != nil {
+		_ = s.file.Close()
+	} else {
+		workerlink.CloseDescriptor(s.fd)
+	}
+}
+
+// enter changes the state, ends what belonged to the last one, and starts what the next calls for.
+func (s *socket) enter(next state) {
+	if s.state == served {
+		s.dismiss()
+	}
+	if s.timer != nil {
+		s.timer.Stop()
+		s.timer = nil
+	}
+	s.listener.record(s, next)
+	switch next {
+	case served:
+		s.conn = &Conn{socket: s, state: s.saved, resumed: s.resumed}
+		s.saved, s.ownsSaved, s.resumed = nil, false, true
+	case wanted:
+		s.after(s.expectYield(), func() { s.enter(queued) })
+		s.listener.send(availableMessage(s))
+	case lent, gone:
+		s.asked = false
+	}
+	s.review()
+	if next != served { // a background flush goes on until the first Write
+		s.interrupt()
+	}
+	s.proceed()
+	for _, leg := range s.legs() {
+		leg.follow(next)
+	}
+}
+
+// after calls f, under mu, if the state lasts so long.
+func (s *socket) after(d time.Duration, f func()) {
+	var timer *time.Timer
+	timer = time.AfterFunc(d, func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if s.timer == timer {
+			s.timer = nil
+			f()
+		}
+	})
+	s.timer = timer
+}
+
+// usable reports whether the descriptor may be touched.
+func (s *socket) usable() bool { return !s.suspended() && s.state != gone }
+
+func (s *socket) suspended() bool { return s.state == offered || s.state == lent }
+
+// rest is for a socket that is this worker's, and that no application is serving.
+func (s *socket) rest() {
+	switch {
+	case s.closed:
+		s.enter(closing)
+	case s.listener.keepsServed() && s.offerFirst():
+		s.enter(wanted)
+	default:
+		s.enter(queued)
+	}
+}
+
+// claim starts serving the socket, or returns nil if it has been taken away
+// since it left the queue. It takes mu.
+func (s *socket) claim() *Conn {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.state != queued {
+		return nil
+	}
+	s.enter(served)
+	return s.conn
+}
+
+// proceed starts whatever the socket's state calls for.
+func (s *socket) proceed() {
+	if s.owesOutput() && !s.flushing {
+		s.flushing = true
+		go s.flushInBackground()
+	}
+	if s.state == closing && !s.lingering {
+		s.lingering = true
+		go s.linger()
+	}
+}
+
+// interrupt makes every goroutine that waits for the socket, or for one of its legs, look at it again.
+func (s *socket) interrupt() {
+	s.in.interrupt()
+	s.out.interrupt()
+	s.wake()
+	s.group.interruptDials()
+	for _, leg := range s.legs() {
+		leg.interrupt()
+	}
+}
+
+// dispose closes the descriptor of a socket that is gone, and then calls report, if any.
+// It is called without mu, because it waits for the goroutines that enter has interrupted.
+func (s *socket) dispose(report func()) {
+	s.closeDescriptor()
+	s.listener.spares.refill()
+	socketsInProcess.Add(-1)
+	if report != nil {
+		report()
+	}
+	s.listener.descriptorClosed()
+}

@@ -1,0 +1,60 @@
+//go:build linux
+
+package worker
+
+import (
+	"errors"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tidewater/relay/internal/workerlink"
+)
+
+// maxSpares need not be many, since each connection that leaves frees another descriptor.
+const maxSpares = 16
+
+// spares are descriptors that are kept for lending sockets, so that a process which has
+// run out can still be drained. They are refilled before a client can take their place.
+type spares struct {
+	mu     sync.Mutex
+	fds    []int
+	closed bool
+}
+
+func (s *spares) refill() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for len(s.fds) < maxSpares && !s.closed {
+		fd, err := unix.Eventfd(0, unix.EFD_CLOEXEC)
+		if err != nil {
+			return
+		}
+		s.fds = append(s.fds, fd)
+	}
+}
+
+// duplicate returns a second descriptor for fd, in the place of a spare if there is no other.
+func (s *spares) duplicate(fd int) (int, error) {
+	dup, err := workerlink.Duplicate(fd)
+	if !errors.Is(err, unix.EMFILE) {
+		return dup, err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	last := len(s.fds) - 1
+	if last < 0 || unix.Dup3(fd, s.fds[last], unix.O_CLOEXEC) != nil {
+		return dup, err
+	}
+	dup, s.fds = s.fds[last], s.fds[:last]
+	return dup, nil
+}
+
+func (s *spares) close() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, fd := range s.fds {
+		_ = unix.Close(fd)
+	}
+	s.fds, s.closed = nil, true
+}

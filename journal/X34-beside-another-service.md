@@ -1,0 +1,15 @@
+# X34: a last worker beside another service
+
+**Problem.** A port's last worker retires, as `relay-edge` does on SIGTERM, while another process still listens on another port. No worker here can take its clients, and the gateway lends nothing.
+The edge serves its pairs until `stop-timeout`, then resets them and exits 1.
+
+**Cause.** A bucket has clients of every port. `Node.Leaving` lets the buckets go only if no process stays.
+
+**Options.** Neither was built.
+
+- Lend the buckets all the same. That is one line, but to stop one service would then move all of another's clients, with no command.
+  And a gateway that had given up a service on purpose would be emptied of the rest.
+- Move only that port's connections, and keep the buckets. The protocol moves a connection only with its bucket or to its bucket's owner, so this needs a new kind of handoff,
+  and it leaves the [split buckets](H1-a-sick-target.md) that were tried and not kept.
+
+**Test.** `TestAPortsLastWorkerCanLeaveBesideAnotherService` is expected to fail. It checks the core's decision, not the edge's reset.

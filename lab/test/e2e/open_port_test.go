@@ -1,0 +1,70 @@
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"strings"
+	"testing"
+
+	"github.com/tidewater/relay/server/lab/test/crowd"
+)
+
+// withUnreadInput returns both ends of a connection whose server has acknowledged a byte, and has not read it.
+func (f fleet) withUnreadInput(ln *net.TCPListener, family int) (client, server *net.TCPConn) {
+	client = f.dialApp(family, net.Dialer{})
+	server = f.acceptAs(alice, ln)
+	must(io.WriteString(client, "ab"))
+	must(server.Read(make([]byte, 1)))
+	must(io.WriteString(server, "c")) // which acknowledges both
+	must(client.Read(make([]byte, 1)))
+	return client, server
+}
+
+func TestADrainWaitsForInputThatAServerOnAnOpenPortHasYetToRead(t *testing.T) {
+	f := startOnOne(t, appPort)
+	ln := f.listenAs(alice, "gw1", fmt.Sprint(":", appPort))
+	var servers []net.Conn
+	for family := range 2 {
+		client, server := f.withUnreadInput(ln, family)
+		check(t, crowd.Reset(client))
+		servers = append(servers, server)
+	}
+	client, server := f.withUnreadInput(ln, 0) // two FINs take a socket out of the kernel's tables too
+	check(t, errors.Join(server.CloseWrite(), client.Close()))
+	servers = append(servers, server)
+
+	checker := f.dialApp(0, net.Dialer{}) // it sends nothing, so it is not waited for
+	defer f.acceptAs(alice, ln).Close()
+	check(t, crowd.Reset(checker))
+	sendAndReset(t, f.dialApp(0, net.Dialer{}), []byte("a"), false) // nor is one that goes with its accept queue
+	check(t, ln.Close())
+
+	f.MustRelay("drain", "gw1", "--detach")
+	for i, server := range servers {
+		want := fmt.Sprintf("the server on port %d has yet to close %d connections", appPort, len(servers)-i)
+		eventually(t, want, func() bool { return strings.Contains(f.gateway("gw1").Trouble, want) })
+		must(server.Read(make([]byte, 1)))
+		check(t, server.Close())
+	}
+	f.MustRelay("drain", "gw1")
+}
+
+func TestAnOpenPortsSocketsAreFollowedWhileNoAgentRuns(t *testing.T) {
+	f := startOnOne(t, appPort)
+	ln := f.listenAs(alice, "gw1", fmt.Sprint(":", appPort))
+	f.MustRelay("lab", "fault", "kill-agent", "gw1")
+	client, closed := f.withUnreadInput(ln, 0)
+	check(t, errors.Join(crowd.Reset(client), closed.Close()))
+	client, kept := f.withUnreadInput(ln, 1)
+	defer kept.Close()
+	check(t, crowd.Reset(client))
+	f.MustRelay("lab", "fault", "restart-agent", "gw1")
+
+	want := fmt.Sprintf("the server on port %d has yet to close 1 connections", appPort)
+	f.expectBlockers(want)
+	f.MustRelay("drain", "gw1", "--detach")
+	eventually(t, want, func() bool { return strings.Contains(f.gateway("gw1").Trouble, want) })
+	f.MustRelay("drain", "gw1", "--evict", "100")
+}

@@ -1,0 +1,2 @@
+// Package egress tests a fleet's egress addresses, and the pairs that use them.
+package egress

@@ -1,0 +1,74 @@
+package kernels
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"net/netip"
+	"strconv"
+	"testing"
+
+	"github.com/tidewater/relay/server/lab"
+	"github.com/tidewater/relay/server/lab/fabric"
+	"github.com/tidewater/relay/server/lab/labtest"
+	"github.com/tidewater/relay/server/lab/test/crowd"
+)
+
+// startEdge follows docs/guides/edge.md. Its legs are IPv6, and those that come from the lab's edge are IPv4.
+const startEdge = `echo '  allow-backend: [%[1]v, "%[2]v"]' >>/etc/relay/relay.yaml
+systemctl restart relay-agent
+printf 'backend: "[%[2]v]:7001"\nlisteners: [{listen: ":7020"}, {listen: ":7021"}, {listen: ":7022"}]\n' >/etc/relay/edge.yaml
+cp -r /etc/systemd/system/relay-echo@.service.d /etc/systemd/system/relay-edge@.service.d
+systemctl daemon-reload
+systemctl start relay-edge@1
+until ss -Hltn sport = :7022 | grep -q .; do sleep 1; done
+`
+
+func TestPairsMoveToAndFromTheOldestKernel(t *testing.T) {
+	t.Parallel()
+	u := &upgrade{Fleet: labtest.Start(t, lab.Options{Gateways: 2, Fronts: 1, Workers: 1, EchoOnly: true, Edge: true}), t: t}
+	u.startEchoBackend()
+	u.MustRelay("drain", inGuest)
+	u.guest = replaceWithGuest(t, u.Fleet, inGuest, fetch(t, oldest))
+	backbone := fabric.Port{Zone: fabric.Services, Number: 1}.Addrs()
+	u.guest.run(asNobody + fmt.Sprintf(startEdge, backbone[0], backbone[1]))
+	u.awaitGuest("drained")
+
+	const each = 6
+	vips := crowd.EchoAddrs(u.Fleet)
+	join := func(i int) (net.Conn, func(io.Reader, int) error) {
+		c := crowd.Dial(t, u.Fleet, netip.AddrPortFrom(vips[i%2].Addr(), 7021))
+		return c, func(random io.Reader, size int) error { return crowd.Echo(c, random, size) }
+	}
+	fromHost := crowd.Of(t, each, join)
+	u.MustRelay("undrain", inGuest)
+	u.awaitGuest("serving")
+	for ctx := within(t); u.Relay("drain", onHostKernel, "--dry-run").Code != 0; { // until its workers have linked
+		check(t, ctx.Err())
+	}
+	u.MustRelay("drain", onHostKernel)
+	fromGuest := crowd.Of(t, each, join)
+	fromHost.Check()
+	if legs := u.guest.run("ss -Htn state established dport = :7001 | wc -l"); legs != strconv.Itoa(2*each) {
+		t.Fatalf("the guest has %s legs, want %d", legs, 2*each)
+	}
+	u.MustRelay("undrain", onHostKernel)
+	u.MustRelay("drain", inGuest)
+	u.guest.PowerOff()
+	fromHost.Check()
+	fromGuest.Check()
+}
+
+func (u *upgrade) startEchoBackend() {
+	var ln net.Listener
+	check(u.t, u.Enter("backbone", func() (err error) {
+		ln, err = net.Listen("tcp", ":7001")
+		return err
+	}))
+	u.t.Cleanup(func() { _ = ln.Close() })
+	go func() {
+		for c, err := ln.Accept(); err == nil; c, err = ln.Accept() {
+			go func() { _, _ = io.Copy(c, c); _ = c.Close() }()
+		}
+	}()
+}

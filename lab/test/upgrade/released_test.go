@@ -1,0 +1,122 @@
+package upgrade
+
+import (
+	"encoding/json"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/tidewater/relay/server/lab"
+	"github.com/tidewater/relay/server/lab/labtest"
+	"github.com/tidewater/relay/server/lab/test/crowd"
+)
+
+// These are the steps of docs/guides/upgrading.md.
+func TestAFleetOfTheLastReleaseIsUpgradedUnderLoad(t *testing.T) {
+	t.Parallel()
+	f := startReleased(t, lastRelease, lab.Options{Gateways: 3, Fronts: 2, Stores: 3, Workers: 1, Proxy: true})
+	crowds := []*crowd.Crowd{crowd.Gather(t, f.Fleet, 60), crowd.GatherFans(t, f.Fleet, 30), gatherReaders(t, f.Fleet, 30)}
+	checkClients := func() {
+		t.Helper()
+		for _, c := range crowds {
+			c.Check()
+		}
+	}
+	wantState := func(node, want string) {
+		t.Helper()
+		if got := f.states()[node]; got != want {
+			t.Fatalf("%s is %s, want %s", node, got, want)
+		}
+		checkClients()
+	}
+	moveAll := func(from, to string) {
+		t.Helper()
+		var outcome struct{ Moved int }
+		check(t, json.Unmarshal([]byte(f.do("drain", from, "--to", to, "--json")), &outcome))
+		if f.do("undrain", from); outcome.Moved == 0 {
+			t.Errorf("nothing moved from %s to %s", from, to)
+		}
+		checkClients()
+	}
+
+	// Without a reboot this build is refused, and leaves the node to the old one.
+	for _, node := range []string{"gw1", "front1"} {
+		pins, err := f.PinDir(node)
+		check(t, err)
+		refused(t, f.try("version", "--can-replace", pins), "version 1, not 2", "reboot this node")
+		f.install(thisBuild, "relay")
+		wantError(t, f.Fault(t.Context(), "restart-agent", node, ""), "version 1, not 2")
+		checkClients()
+		f.install(lastRelease, "relay")
+		f.fault("restart-agent", node)
+	}
+
+	f.install(thisBuild, daemons...)
+	f.fault("restart-agent", "store1", "store2", "store3")
+	f.roll("--only", "fronts")
+	checkClients()
+
+	// An operator drains gw1, which keeps its old workers. Nobody but its shutdown drains gw2.
+	f.do("drain", "gw1")
+	f.rebootUnderUnits("gw1")
+	wantState("gw1", "drained")
+	f.do("undrain", "gw1")
+	f.install(thisBuild, workers...)
+	f.rebootUnderUnits("gw2")
+	wantState("gw2", "serving")
+	for _, pair := range [][2]string{{"gw3", "gw2"}, {"gw2", "gw1"}, {"gw1", "gw3"}, {"gw3", "gw1"}, {"gw1", "gw2"}, {"gw2", "gw3"}} {
+		moveAll(pair[0], pair[1])
+	}
+	refused(t, f.try("raise-version"), "the agent of gw3 runs relay")
+
+	check(t, f.RestartBackbone(t.Context()))
+	checkClients()
+	moveAll("gw3", "gw1")
+	f.fault("restart-workers", "gw1", "gw3") // which leaves new workers under an old agent
+	moveAll("gw1", "gw3")
+	f.roll("gw3")
+	f.do("raise-version")
+	moveAll("gw1", "gw3")
+	old := exec.Command(f.dir+"/"+lastRelease+"/relay", "drain", "gw3", "--name", f.Options().Name)
+	refused(t, labtest.Run(t, old), "the fleet has version 3 of the wire protocol", "upgrade Relay here")
+}
+
+func TestAFleetOfTheFirstReleaseIsRefusedUntilItsDaemonsHaveStopped(t *testing.T) {
+	t.Parallel()
+	f := startReleased(t, firstRelease, lab.Options{Gateways: 2, Fronts: 2, Workers: 1, EchoOnly: true})
+	echoes := crowd.Gather(t, f.Fleet, 20)
+	f.install(thisBuild, daemons...)
+	f.install(thisBuild, "echo")
+	for _, node := range []string{"gw1", "front1"} {
+		f.MustRelay("drain", node)
+		wantError(t, f.reboot(node), "runs Relay 0.1.0")
+	}
+	f.fault("kill-agent", "gw2")
+	wantError(t, f.reboot("gw1"), "the front front2 runs Relay 0.1.0")
+	f.install(firstRelease, "relay")
+	f.fault("restart-agent", "gw2")
+	f.fault("kill-agent", "front2")
+	f.install(thisBuild, "relay")
+	wantError(t, f.reboot("gw1"), "the agent of gw2 runs Relay 0.1.0")
+	echoes.Check()
+	echoes.Disperse()
+
+	// What it has stored is still of use.
+	f.fault("kill", "gw1", "gw2", "front1", "front2")
+	check(t, f.reboot("store1"))
+	f.fault("restart", "front2", "gw2", "front1", "gw1")
+	if got := f.states(); len(got) != 4 || got["gw1"] != "drained" || got["gw2"] != "serving" || got["front1"] == got["front2"] {
+		t.Errorf("the fleet is %v", got)
+	}
+	echoes = crowd.Gather(t, f.Fleet, 20)
+	f.do("undrain", "gw1")
+	f.do("drain", "gw2")
+	echoes.Check()
+}
+
+func wantError(t *testing.T, err error, phrase string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), phrase) {
+		t.Fatalf("got %v, want %q", err, phrase)
+	}
+}

@@ -1,0 +1,170 @@
+package main
+
+import (
+	"cmp"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/tidewater/relay/proxy/edge"
+	"github.com/tidewater/relay/proxy/internal/servertls"
+)
+
+// leastSecret is the length of the shortest ticket-secret.
+const leastSecret = 32
+
+// A listener is the settings of one port.
+type listener struct {
+	origin string // what its errors begin with
+
+	listen        string
+	backends      []string
+	checkInterval time.Duration
+	proxyProtocol bool
+
+	certs, privateKeys, alpn []string
+	ticketSecret             string
+
+	backendTLS                                      bool
+	backendCA, backendName, backendCert, backendKey string
+}
+
+// keys returns flags that set l, and have its present values as defaults.
+func (l *listener) keys() *flag.FlagSet {
+	flags := flag.NewFlagSet("relay-edge", flag.ContinueOnError)
+	flags.SetOutput(io.Discard)
+	text := func(p *string, name, usage string) { flags.StringVar(p, name, *p, usage) }
+	text(&l.listen, "listen", "the `address` for clients, such as :443")
+	flags.Var(&list{items: &l.backends}, "backend", "the backends' `addresses`, with commas between; a client goes to the one with the fewest")
+	flags.DurationVar(&l.checkInterval, "check-interval", l.checkInterval, "how often each of several backends is checked; 0s for never")
+
+	flags.Var(&list{items: &l.certs}, "cert", "end TLS with the certificate chains in these PEM `files`, chosen by SNI; they are read again when they change")
+	flags.Var(&list{items: &l.privateKeys}, "key", "the PEM `files` of their private keys, in the same order (default: the certificates' own)")
+	flags.Var(&list{items: &l.alpn}, "alpn", "the `protocols` that the backends speak, best first, such as h2,http/1.1")
+	text(&l.ticketSecret, "ticket-secret", "a `file` of random text, the same on every gateway, with which they resume each other's TLS 1.2 sessions as well as 1.3's")
+
+	// These two are off since a backend that does not expect them cannot be spoken to. Turn each on for one that does. There is no gain to
+	// measure. See journal/edge.md.
+	flags.BoolVar(&l.proxyProtocol, "proxy-protocol", l.proxyProtocol, "tell the backend the client's address, in the PROXY protocol's version 2")
+	flags.BoolVar(&l.backendTLS, "backend-tls", l.backendTLS, "speak TLS to the backends")
+	text(&l.backendCA, "backend-ca", "the PEM `file` of the authority for their certificates (default: the system's)")
+	text(&l.backendName, "backend-name", "the `name` that their certificates must have (default: each one's host)")
+	text(&l.backendCert, "backend-cert", "the PEM `file` of a certificate to show them")
+	text(&l.backendKey, "backend-key", "the PEM `file` of its private key (default: the certificate's own)")
+	return flags
+}
+
+func (l *listener) route() (r edge.Route, err error) {
+	r = edge.Route{Listen: l.listen, Backends: l.backends, ProxyProtocol: l.proxyProtocol, CheckInterval: l.checkInterval}
+	if l.checkInterval != 0 && l.checkInterval < 10*time.Millisecond {
+		return r, errors.New("check-interval must be 10ms or more, or 0s for no checks")
+	}
+	if err := l.checkAddresses(); err != nil {
+		return r, err
+	}
+	if r.TLS, err = l.tlsForClients(); err != nil {
+		return r, err
+	}
+	r.BackendTLS, err = l.tlsForBackends()
+	return r, err
+}
+
+func (l *listener) checkAddresses() error {
+	if l.listen == "" || len(l.backends) == 0 {
+		return errors.New("both listen and backend are needed, as in --listen :443 --backend 10.0.0.5:8080")
+	}
+	ownHost, ownPort, err := splitAddress(l.listen)
+	if err != nil {
+		return fmt.Errorf("listen: %w", err)
+	}
+	for i, backend := range l.backends {
+		switch host, port, err := splitAddress(backend); {
+		case err != nil:
+			return fmt.Errorf("backend: %w", err)
+		case isAnyHost(host):
+			return fmt.Errorf("backend: %q names no host", backend)
+		case backend == l.listen || port == ownPort && isLoopback(host) && isAnyHost(ownHost):
+			return fmt.Errorf("backend: %s is this listener itself", backend)
+		case slices.Contains(l.backends[:i], backend):
+			return fmt.Errorf("backend: %s is given twice", backend)
+		}
+	}
+	return nil
+}
+
+func (l *listener) tlsForClients() (*tls.Config, error) {
+	keys := l.privateKeys
+	if len(keys) == 0 {
+		keys = l.certs
+	}
+	switch {
+	case len(l.certs) == 0 && len(keys)+len(l.alpn)+len(l.ticketSecret) > 0:
+		return nil, errors.New("key, alpn and ticket-secret need cert; without it, TLS is passed through to the backend")
+	case len(l.certs) == 0:
+		return nil, nil
+	case len(keys) != len(l.certs):
+		return nil, fmt.Errorf("cert names %d files, and key names %d", len(l.certs), len(keys))
+	case slices.ContainsFunc(l.alpn, func(protocol string) bool { return !protocolName.MatchString(protocol) }):
+		return nil, fmt.Errorf("alpn: %q is not a list of protocols, such as h2,http/1.1", l.alpn)
+	}
+	secret, err := l.readSecret()
+	if err != nil {
+		return nil, fmt.Errorf("ticket-secret: %w", err)
+	}
+	var files []servertls.Files
+	for i, cert := range l.certs {
+		files = append(files, servertls.Files{Cert: cert, Key: keys[i]})
+	}
+	config, err := servertls.New(files, l.alpn, secret)
+	if err != nil && len(l.privateKeys) == 0 {
+		return nil, fmt.Errorf("cert, with no key given: %w", err)
+	} else if err != nil {
+		return nil, fmt.Errorf("cert and key: %w", err)
+	}
+	return config, nil
+}
+
+func (l *listener) readSecret() ([]byte, error) {
+	if l.ticketSecret == "" {
+		return nil, nil
+	}
+	secret, err := servertls.ReadText(l.ticketSecret)
+	if err == nil && len(secret) < leastSecret {
+		err = fmt.Errorf("%s has under %d characters; make it with 'openssl rand -hex 32'", l.ticketSecret, leastSecret)
+	}
+	return secret, err
+}
+
+func (l *listener) tlsForBackends() (*tls.Config, error) {
+	switch {
+	case !l.backendTLS && l.backendCA+l.backendName+l.backendCert+l.backendKey != "":
+		return nil, errors.New("backend-ca, backend-name, backend-cert and backend-key need backend-tls")
+	case !l.backendTLS:
+		return nil, nil
+	case l.backendCert == "" && l.backendKey != "":
+		return nil, errors.New("backend-key needs backend-cert")
+	}
+	config := &tls.Config{ServerName: l.backendName}
+	if l.backendCA != "" {
+		text, err := servertls.ReadText(l.backendCA)
+		if err != nil {
+			return nil, fmt.Errorf("backend-ca: %w", err)
+		}
+		if config.RootCAs = x509.NewCertPool(); !config.RootCAs.AppendCertsFromPEM(text) {
+			return nil, fmt.Errorf("backend-ca: %s has no certificate in PEM", l.backendCA)
+		}
+	}
+	if l.backendCert != "" {
+		own, err := servertls.Load(servertls.Files{Cert: l.backendCert, Key: cmp.Or(l.backendKey, l.backendCert)})
+		if err != nil {
+			return nil, fmt.Errorf("backend-cert: %w", err)
+		}
+		config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return own.Current(), nil }
+	}
+	return config, nil
+}

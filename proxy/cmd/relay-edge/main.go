@@ -1,0 +1,113 @@
+// Relay-edge is a TCP and TLS proxy whose connections survive a drain, in front of
+// backends that know nothing of Relay. See docs/guides/edge.md.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/signal"
+	"runtime"
+	"syscall"
+
+	"github.com/tidewater/relay"
+	"github.com/tidewater/relay/proxy/edge"
+)
+
+func main() {
+	// From the start, since SIGHUP would otherwise end the process.
+	reloads := make(chan os.Signal, 1)
+	signal.Notify(reloads, syscall.SIGHUP)
+	switch s, err := load(os.Args[1:]); {
+	case errors.Is(err, flag.ErrHelp):
+		usage(os.Stdout)
+	case err != nil:
+		exit(2, err)
+	case s.onlyCheck:
+		s.describe(os.Stdout)
+	case runtime.GOOS != "linux":
+		exit(1, errors.New("it serves only on Linux"))
+	default:
+		if err := run(s, reloads); err != nil {
+			exit(1, err)
+		}
+	}
+}
+
+func exit(status int, err error) {
+	fmt.Fprintln(os.Stderr, "relay-edge:", err)
+	os.Exit(status)
+}
+
+// A process is what the settings are applied to.
+type process struct {
+	settings *settings
+	edge     *edge.Edge
+	metrics  *metricsServer
+}
+
+func run(s *settings, reloads <-chan os.Signal) error {
+	stops := make(chan os.Signal, 1)
+	signal.Notify(stops, syscall.SIGTERM, os.Interrupt)
+	signal.Ignore(syscall.SIGPIPE) // connections outlive whoever reads the log
+	p := &process{edge: edge.New(edge.Listening.Listen), metrics: new(metricsServer)}
+	if err := p.apply(s); err != nil {
+		return err
+	}
+	serving, stopping := context.WithCancel(context.Background())
+	go relay.SaveWakeups(serving)
+	go trimMemory(serving)
+	for {
+		select {
+		case <-reloads:
+			p.reload()
+		case <-stops:
+			stopping()
+			return p.stop()
+		}
+	}
+}
+
+// apply changes everything or nothing.
+func (p *process) apply(s *settings) (err error) {
+	metrics := p.metrics
+	if s.metrics != metrics.address {
+		if metrics, err = serveMetrics(s.metrics); err != nil {
+			return err
+		}
+	}
+	unused := metrics
+	if err = p.edge.Apply(s.routes); err == nil {
+		p.settings, p.metrics, unused = s, metrics, p.metrics
+	}
+	if unused != p.metrics {
+		unused.close()
+	}
+	return err
+}
+
+func (p *process) reload() {
+	s, err := load(os.Args[1:])
+	if err == nil {
+		err = p.apply(s)
+	}
+	if err != nil {
+		slog.Error("not reloaded; the last settings still serve", "error", err)
+		return
+	}
+	slog.Info("reloaded")
+}
+
+// stop gives up early at a Ctrl-C. A supervisor may repeat its SIGTERM, and that must cost no connection.
+func (p *process) stop() error {
+	slog.Info("handing the connections to other workers", "timeout", p.settings.stopTimeout)
+	p.metrics.close() // the worker that takes over may want the address
+	ctx, cancel := context.WithTimeout(context.Background(), p.settings.stopTimeout)
+	defer cancel()
+	ctx, release := signal.NotifyContext(ctx, os.Interrupt)
+	defer release()
+	return p.edge.Stop(ctx)
+}

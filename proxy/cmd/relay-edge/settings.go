@@ -1,0 +1,119 @@
+package main
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/tidewater/relay/proxy/edge"
+)
+
+// settings come from flags, and from a file whose keys are the flags' names.
+type settings struct {
+	config      string
+	onlyCheck   bool
+	metrics     string
+	stopTimeout time.Duration
+
+	common    listener // the only one, or what those in the file's list begin with
+	listeners []listener
+	routes    []edge.Route
+}
+
+func newSettings() *settings {
+	return &settings{stopTimeout: time.Minute, common: listener{checkInterval: 2 * time.Second}}
+}
+
+// keys returns the settings that the top of the file may have.
+func (s *settings) keys() *flag.FlagSet {
+	flags := s.common.keys()
+	// Metrics are off since each worker on a host needs a port of its own for them. Give one wherever workers are monitored. There is no gain
+	// to measure. See journal/edge.md.
+	flags.StringVar(&s.metrics, "metrics", s.metrics, "the `address` for /metrics")
+	flags.DurationVar(&s.stopTimeout, "stop-timeout", s.stopTimeout, "how long after SIGTERM connections may wait for another worker, before they are reset")
+	return flags
+}
+
+func (s *settings) flags() *flag.FlagSet {
+	flags := s.keys()
+	flags.StringVar(&s.config, "config", "", "a YAML `file` whose keys are these flags' names; SIGHUP reads it again")
+	flags.BoolVar(&s.onlyCheck, "check", false, "check the settings and their files, print what would be served, and exit")
+	return flags
+}
+
+func usage(w io.Writer) {
+	fmt.Fprint(w, "Usage: relay-edge --listen :PORT --backend HOST:PORT[,HOST:PORT...] [flags]\n       relay-edge --config FILE [flags]\n\n")
+	flags := newSettings().flags()
+	flags.SetOutput(w)
+	flags.PrintDefaults()
+}
+
+func (s *settings) parseFlags(args []string) error {
+	flags := s.flags()
+	if err := flags.Parse(args); err != nil {
+		return fmt.Errorf("%w; see --help", err)
+	} else if flags.NArg() > 0 {
+		return fmt.Errorf("%q is not a flag; see --help", flags.Arg(0))
+	}
+	return nil
+}
+
+// load reads and checks every setting, and every file that they name. It opens no port.
+func load(args []string) (*settings, error) {
+	s := newSettings()
+	if err := s.parseFlags(args); err != nil {
+		return nil, err
+	}
+	if s.config != "" {
+		if err := s.readFile(args); err != nil {
+			return nil, err
+		}
+	}
+	if len(s.listeners) == 0 {
+		s.listeners = []listener{s.common}
+	} else if s.common.listen != "" {
+		return nil, fmt.Errorf("%s has a list of listeners, so listen belongs in each of those, and nowhere else", s.config)
+	}
+	if s.stopTimeout <= 0 {
+		return nil, errors.New("stop-timeout must be positive")
+	}
+	return s, s.makeRoutes()
+}
+
+func (s *settings) makeRoutes() error {
+	taken := map[uint16]bool{}
+	for _, l := range s.listeners {
+		route, err := l.route()
+		_, port, _ := splitAddress(l.listen) // route has checked it
+		if err == nil && taken[port] {
+			err = fmt.Errorf("two listeners have port %d, and a connection that moves is known by its port alone", port)
+		}
+		if err != nil {
+			return fmt.Errorf("%s%w", l.origin, err)
+		}
+		taken[port], s.routes = true, append(s.routes, route)
+	}
+	if s.metrics == "" {
+		return nil
+	}
+	if _, port, err := splitAddress(s.metrics); err != nil {
+		return fmt.Errorf("metrics: %w", err)
+	} else if taken[port] {
+		return fmt.Errorf("metrics: port %d is a listener's", port)
+	}
+	return nil
+}
+
+func (s *settings) describe(w io.Writer) {
+	for _, l := range s.listeners {
+		fmt.Fprintf(w, "%s -> %s\n", l.listen, strings.Join(l.backends, ", "))
+		l.keys().VisitAll(func(f *flag.Flag) {
+			if value := f.Value.String(); value != "" && value != "false" && f.Name != "listen" && f.Name != "backend" {
+				fmt.Fprintf(w, "  %s: %s\n", f.Name, value)
+			}
+		})
+	}
+}

@@ -1,0 +1,104 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"golang.org/x/text/encoding/unicode"
+
+	"github.com/tidewater/relay/proxy/internal/testcert"
+)
+
+func check(t *testing.T, err error) {
+	if t.Helper(); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// described returns what --check prints for a file and some flags, or the error.
+func described(t *testing.T, text string, args ...string) string {
+	path := filepath.Join(t.TempDir(), "edge.yaml")
+	check(t, os.WriteFile(path, []byte(text), 0o600))
+	s, err := load(append([]string{"--config", path}, args...))
+	if err != nil {
+		return err.Error()
+	}
+	var out strings.Builder
+	s.describe(&out)
+	return out.String()
+}
+
+const twoListeners = `proxy-protocol: true
+check-interval: 5s
+backend: a:1
+listeners:
+  - listen: :80
+  - listen: :81
+    backend: [c:1, "[::1]:2"]
+    proxy-protocol: false
+`
+
+func TestAListenersOwnSettingBeatsAFlagAndThatBeatsTheTopOfTheFile(t *testing.T) {
+	const want = ":80 -> b:1, b:2\n  check-interval: 5s\n  proxy-protocol: true\n:81 -> c:1, [::1]:2\n  check-interval: 5s\n"
+	if got := described(t, twoListeners, "--backend", "b:1", "--backend", "b:2"); got != want {
+		t.Fatal(got)
+	}
+}
+
+func TestAFileThatWindowsSavedMeansTheSame(t *testing.T) {
+	crlf := strings.ReplaceAll(twoListeners, "\n", " \r\n")
+	wide, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(crlf)
+	check(t, err)
+	for _, text := range []string{crlf, "\ufeff" + crlf, wide} {
+		if got := described(t, text); got != described(t, twoListeners) {
+			t.Error(got)
+		}
+	}
+}
+
+func TestAWrongSettingIsNamed(t *testing.T) {
+	const good = "listen: :80\nbackend: a:1\n"
+	cert := testcert.New(t, "a.test").File
+	for text, want := range map[string]string{
+		"":                                    "both listen and backend are needed",
+		"listen: 80\nbackend: a:1":            `listen: "80" is not an address`,
+		"listen: :65536\nbackend: a:1":        "needs a port from 1 to 65535",
+		"listen: [::]:80":                     "needs quotes",
+		"listen: *:80":                        "leave the * out",
+		"listen: [a:1, b:2]":                  "edge.yaml:1: listen needs one address",
+		"listen: :80\nbackend: http://a":      `backend: "http://a" is not an address`,
+		"listen: :80\nbackend: 10.0.0.256:1":  "neither an IP address nor",
+		"listen: :80\nbackend: :81":           "names no host",
+		"listen: :80\nbackend: localhost:80":  "is this listener itself",
+		"listen: :80\nbackend: a:1, a:1":      "a:1 is given twice",
+		good + "backend: b:1":                 "edge.yaml:3: backend is given twice",
+		good + "backends: b:1":                `edge.yaml:3: unknown key "backends"`,
+		good + "cert:":                        "cert needs one or more files",
+		good + "cert: /none":                  "/none: no such file",
+		good + "alpn: h2":                     "need cert",
+		good + "backend-ca: x":                "need backend-tls",
+		good + "check-interval: 5":            "a time with its unit",
+		good + "proxy-protocol: v2":           `needs true or false, not "v2"`,
+		good + "metrics: :80":                 "port 80 is a listener's",
+		good + "listeners:\n\t- listen: :1":   "it has tabs",
+		good + "listeners: [{listen: ':1'}]":  "listen belongs in each of those",
+		good + "---\n" + good:                 "more than one YAML document",
+		good + "alpn: h2 mqtt\ncert: " + cert: "not a list of protocols",
+		good + "key: [a, b]\ncert: " + cert:   "cert names 1 files, and key names 2",
+		good + "cert: " + cert + "\nkey: " + testcert.New(t, "b.test").File: "does not match",
+		good + "cert: " + cert + "\nticket-secret: " + os.DevNull:           "under 32 characters",
+		"backend: a:1\nlisteners:\n- listen: :1\n- listen: 0.0.0.0:1":       "edge.yaml:4: two listeners have port 1",
+		"listen: 0.0.0.0:1\nbackend: localhost:1":                           "is this listener itself",
+	} {
+		if got := described(t, text); !strings.Contains(got, want) {
+			t.Errorf("%q gave %q, which lacks %q", text, got, want)
+		}
+	}
+}
+
+func TestThePackagesExampleIsGood(t *testing.T) {
+	_, err := load([]string{"--config", "../../../deploy/edge.yaml"})
+	check(t, err)
+}

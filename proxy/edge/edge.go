@@ -1,0 +1,193 @@
+// Package edge is relay-edge: a TCP and TLS proxy whose clients move between gateways together with
+// their connections to backends. Each such pair is parked, so an idle one has no goroutine and no buffer.
+//
+//	edge.go      listeners, reloads and the stop
+//	route.go     one listener's settings
+//	backends.go  the choice of a backend; check.go has the health checks
+//	connect.go   a pair's dial, PROXY header and TLS to the backend
+//	pair.go      its bytes and half-closes; failure.go has its resets
+//	state.go     what travels with it
+package edge
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidewater/relay"
+	"github.com/tidewater/relay/relaytls"
+)
+
+// Listening is how an Edge's listeners should be opened. A pair is closed once both peers have sent
+// their FINs, and then one of them may be slow to take its last bytes.
+var Listening = relay.ListenConfig{Linger: time.Hour}
+
+// An Edge serves a set of listeners. Its methods are for one goroutine.
+type Edge struct {
+	listen    func(network, address string) (relay.Listener, error)
+	listeners map[string]*listener // by Route.Listen
+	backends  backends
+	pairs     pairs
+
+	retiring errgroup.Group
+	patience context.Context // of the listeners that are retiring
+	giveUp   context.CancelFunc
+}
+
+type listener struct {
+	relay.Listener
+	edge    *Edge
+	route   atomic.Pointer[route]
+	metrics listenerMetrics
+}
+
+// New returns an Edge with no listeners. It will open them with listen, which is Listening.Listen outside tests.
+func New(listen func(network, address string) (relay.Listener, error)) *Edge {
+	e := &Edge{listen: listen}
+	e.patience, e.giveUp = context.WithCancel(context.Background())
+	return e
+}
+
+// Apply serves new clients by these routes, or returns an error and changes nothing. Pairs keep their backends.
+func (e *Edge) Apply(routes []Route) error {
+	next, err := e.open(routes)
+	if err != nil {
+		return err
+	}
+	for _, r := range routes {
+		l := next[r.Listen]
+		if last := l.route.Swap(e.start(r, l.route.Load())); last != nil {
+			last.stopChecks()
+		} else {
+			go l.serve()
+		}
+		delete(e.listeners, r.Listen)
+	}
+	for address, l := range e.listeners {
+		if slices.ContainsFunc(routes, func(r Route) bool { return next[r.Listen].port() == l.port() }) {
+			e.retire(l)
+			continue
+		}
+		// A listener with no route stays open, and resets new clients. Its pairs can then still move, here too.
+		// If it retired, the agent would take the process to be stopping, and send the pairs of every port away.
+		l.route.Swap(e.start(Route{Listen: address, TLS: l.route.Load().TLS}, nil)).stopChecks()
+		next[address] = l
+	}
+	e.listeners = next
+	return nil
+}
+
+func (l *listener) port() int { return l.Addr().(*net.TCPAddr).Port }
+
+// open returns a listener for each route. The new ones accept nothing yet.
+func (e *Edge) open(routes []Route) (map[string]*listener, error) {
+	for _, r := range routes {
+		if l := e.listeners[r.Listen]; l != nil && (l.route.Load().TLS == nil) != (r.TLS == nil) {
+			return nil, fmt.Errorf("%s cannot begin or cease to end TLS, since its connections could not move between the two kinds; use another port", r.Listen)
+		}
+	}
+	next := map[string]*listener{}
+	var opened []*listener
+	for _, r := range routes {
+		if next[r.Listen] = e.listeners[r.Listen]; next[r.Listen] != nil {
+			continue
+		}
+		l, err := e.newListener(r)
+		if err != nil {
+			for _, l := range opened {
+				_ = l.Close()
+			}
+			return nil, err
+		}
+		next[r.Listen], opened = l, append(opened, l)
+	}
+	return next, nil
+}
+
+func (e *Edge) newListener(r Route) (*listener, error) {
+	ln, err := e.listen("tcp", r.Listen)
+	if err != nil {
+		return nil, err
+	}
+	l := &listener{Listener: ln, edge: e, metrics: metricsOf(r.Listen)}
+	if r.TLS != nil {
+		latest := func(*tls.ClientHelloInfo) (*tls.Config, error) { return l.route.Load().TLS, nil }
+		l.Listener = relaytls.NewListener(ln, &tls.Config{GetConfigForClient: latest})
+	}
+	l.CheckState(func(saved []byte) error {
+		_, err := decodeState(saved)
+		return err
+	})
+	return l, nil
+}
+
+func (l *listener) serve() {
+	slog.Info("serving", "listen", l.Addr())
+	if err := relay.ServeParked(l.Listener, l.openPair); err != nil {
+		slog.Error("a listener has failed", "listen", l.Addr(), "error", err)
+	}
+}
+
+// retire does not wait, since a bucket leaves only with the connections of all ports.
+func (e *Edge) retire(l *listener) {
+	e.retiring.Go(func() error {
+		defer l.route.Load().stopChecks()
+		return l.Retire(e.patience)
+	})
+}
+
+// Stop hands every pair to this host's other workers, or to other gateways if it has none. It serves them meanwhile.
+// If ctx ends first it resets the rest, so that no peer takes part of a stream for the whole.
+func (e *Edge) Stop(ctx context.Context) error {
+	defer context.AfterFunc(ctx, e.giveUp)()
+	for _, l := range e.listeners {
+		e.retire(l)
+	}
+	err := e.retiring.Wait()
+	left := e.pairs.all()
+	for _, p := range left {
+		p.client.socket.Reset()
+	}
+	if len(left) > 0 {
+		return fmt.Errorf("reset %d connections that no other worker took in time", len(left))
+	}
+	return err
+}
+
+// pairs are those that are being served.
+type pairs struct {
+	mu  sync.Mutex
+	set map[*pair]struct{}
+}
+
+func (ps *pairs) add(p *pair) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	if ps.set == nil {
+		ps.set = map[*pair]struct{}{}
+	}
+	ps.set[p] = struct{}{}
+}
+
+func (ps *pairs) remove(p *pair) (had bool) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	_, had = ps.set[p]
+	delete(ps.set, p)
+	return had
+}
+
+func (ps *pairs) all() []*pair {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	return slices.Collect(maps.Keys(ps.set))
+}

@@ -1,0 +1,149 @@
+package edge
+
+import (
+	"errors"
+	"io"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/tidewater/relay"
+	"github.com/tidewater/relay/internal/layer"
+)
+
+const (
+	// bufferSize is the most that is read at once. Nothing is read for a peer
+	// that has a backlog, so this also bounds what a pair holds in each direction.
+	bufferSize = 64 << 10
+	// buffersPerTurn is how many a busy pair passes on before it lets the others have a turn.
+	buffersPerTurn = 4
+)
+
+var buffers = sync.Pool{New: func() any { return new([bufferSize]byte) }}
+
+// A socket is the library's connection beneath any TLS: see internal/worker/proxied.go.
+type socket interface {
+	TrustPoller()
+	ParkWithClient()
+	Failed() bool
+	Undelivered() int
+	Reset()
+}
+
+// A side is a pair's connection to its client, or to its backend.
+type side struct {
+	conn   relay.Conn
+	socket socket
+	progress
+}
+
+// progress is how near a side is to its end.
+type progress struct {
+	ended  bool // all its input has been passed on, with its FIN if it sent one
+	failed bool // it was reset, timed out or broke the rules of TLS, so it takes no more output
+}
+
+func (s *side) take(conn relay.Conn) {
+	s.conn, s.socket = conn, layer.Base(conn).(socket)
+	s.socket.TrustPoller()
+}
+
+// A pair is a client and its leg. It is a relay.Handler, so one call runs at a time.
+type pair struct {
+	listener    *listener
+	backend     *backend // nil until it has a leg
+	client, leg side
+	failure     *failure // nil until a side has failed
+}
+
+func (l *listener) openPair(client relay.Conn) (relay.Handler, error) {
+	p := &pair{listener: l}
+	p.client.take(client)
+	if !client.Resumed() {
+		l.metrics.accepted.Inc()
+	} else if err := p.restore(client.State()); err != nil {
+		p.client.socket.Reset()
+		return nil, err
+	}
+	l.edge.pairs.add(p)
+	l.metrics.pairs.Inc()
+	return p, nil
+}
+
+// attach takes a leg that has been counted for its backend.
+func (p *pair) attach(leg relay.Conn, b *backend) {
+	p.backend = b
+	p.leg.take(leg)
+	p.leg.socket.ParkWithClient()
+}
+
+func (p *pair) Ready() error {
+	if p.backend == nil {
+		if err := p.connect(); err != nil {
+			return err
+		}
+	}
+	buffer := buffers.Get().(*[bufferSize]byte)
+	defer buffers.Put(buffer)
+	metrics := &p.listener.metrics
+	switch {
+	case p.pass(&p.client, &p.leg, buffer[:], metrics.fromClients), p.pass(&p.leg, &p.client, buffer[:], metrics.fromBackends):
+		return relay.ErrMoving
+	case p.client.failed || p.leg.failed:
+		return p.passFailure()
+	case p.client.ended && p.leg.ended:
+		return io.EOF // the library delivers what is left
+	}
+	return nil
+}
+
+// pass gives one side's input to the other, for as long as that keeps up. All that it reads it writes, so the pair can move after any call.
+func (p *pair) pass(from, to *side, buffer []byte, passed prometheus.Counter) (moving bool) {
+	for range buffersPerTurn {
+		if from.ended || !to.failed && to.conn.Backlog() > 0 {
+			from.failed = from.failed || from.socket.Failed()
+			return false
+		}
+		n, err := fill(buffer, from.conn)
+		if n > 0 && !to.failed {
+			_, failure := to.conn.Write(buffer[:n])
+			to.failed = failure != nil
+			passed.Add(float64(n))
+		}
+		switch {
+		case err == nil:
+		case errors.Is(err, relay.ErrWouldBlock):
+			return false
+		case errors.Is(err, relay.ErrMoving):
+			return true
+		case errors.Is(err, io.EOF):
+			from.ended, to.failed = true, to.failed || to.conn.CloseWrite() != nil
+		default:
+			from.ended, from.failed = true, true
+		}
+	}
+	p.client.conn.Wake()
+	return false
+}
+
+// fill reads until the buffer is full or there is an error, so that several TLS records leave in one write.
+// After a short read, the one that ends with ErrWouldBlock makes no system call.
+func fill(buffer []byte, from relay.Conn) (n int, err error) {
+	for n < len(buffer) && err == nil {
+		var more int
+		more, err = from.Read(buffer[n:])
+		n += more
+	}
+	return n, err
+}
+
+// Close stops counting a pair that has ended or is leaving. The library closes its connections.
+func (p *pair) Close() error {
+	if !p.listener.edge.pairs.remove(p) {
+		return nil
+	}
+	if p.listener.metrics.pairs.Dec(); p.backend != nil {
+		p.backend.count(-1)
+	}
+	return nil
+}

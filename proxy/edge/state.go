@@ -1,0 +1,87 @@
+package edge
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/tidewater/relay"
+	"github.com/tidewater/relay/internal/layer"
+	"github.com/tidewater/relay/relaytls"
+)
+
+// format's version must change with any change to encode that another build could misread.
+var format = layer.Format{Name: "relay-edge", Version: 1}
+
+// A state is a pair between workers. Its bytes travel with its sockets. It depends
+// on no setting, so a worker serves a pair whose backend it has never heard of.
+type state struct {
+	backend     string // empty if it has yet to dial
+	legTLS      byte   // the version of the leg's own state, or zero if it has no TLS
+	client, leg progress
+}
+
+func (p *pair) Save() ([]byte, error) {
+	defer p.Close()
+	s := state{client: p.client.progress, leg: p.leg.progress}
+	if p.backend != nil {
+		s.backend = p.backend.address
+	}
+	if secure, ok := p.leg.conn.(*relaytls.Conn); ok {
+		s.legTLS = relaytls.StateVersion()
+		// With no state at all, a leg that has failed would be closed instead.
+		if err := secure.Handoff([]byte{0}); err != nil {
+			p.client.socket.Reset()
+			return nil, err
+		}
+	}
+	return s.encode(), nil
+}
+
+func (p *pair) restore(saved []byte) error {
+	p.listener.metrics.resumed.Inc()
+	s, err := decodeState(saved)
+	if err != nil || s.backend == "" {
+		return err
+	}
+	legs := relay.Legs(p.client.conn)
+	if len(legs) != 1 {
+		return fmt.Errorf("it came with %d connections to backends", len(legs))
+	}
+	leg := legs[0]
+	if s.legTLS != 0 {
+		if leg, err = relaytls.ResumeClient(leg); err != nil {
+			return err
+		}
+	}
+	p.client.progress, p.leg.progress = s.client, s.leg
+	p.attach(leg, p.listener.edge.backends.named(s.backend))
+	p.backend.count(1)
+	return nil
+}
+
+func (s state) encode() []byte {
+	e := make(layer.Encoder, 0, 64)
+	e.Bytes([]byte(s.backend))
+	e.Uint(uint64(s.legTLS))
+	for _, side := range []progress{s.client, s.leg} {
+		e.Bool(side.ended)
+		e.Bool(side.failed)
+	}
+	return format.Wrap(e, nil)
+}
+
+func decodeState(saved []byte) (state, error) {
+	own, _, err := format.Unwrap(saved)
+	if err != nil {
+		return state{}, err
+	}
+	d := layer.NewDecoder(own)
+	s := state{backend: string(d.Bytes()), legTLS: byte(d.Uint(255)), client: progress{d.Bool(), d.Bool()}, leg: progress{d.Bool(), d.Bool()}}
+	switch {
+	case !d.Done():
+		return s, errors.New("relay-edge: the state is malformed")
+	case s.legTLS != 0 && s.legTLS != relaytls.StateVersion():
+		return s, fmt.Errorf("relay-edge: the state of the backend's TLS has version %d, and this build reads version %d", s.legTLS, relaytls.StateVersion())
+	}
+	return s, nil
+}

@@ -1,5 +1,0 @@
-//go:build !linux
-
-package hold
-
-func (wire) acknowledged() uint64 { return 0 }

@@ -1,0 +1,85 @@
+package servertls
+
+import (
+	"crypto/hkdf"
+	"crypto/sha256"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"sync"
+	"time"
+)
+
+// ticketDays is how long crypto/tls accepts a ticket.
+const ticketDays = 7
+
+// tickets seals sessions with a key for each day, which every worker derives from what they already share.
+//
+// A ticket of TLS 1.2 crosses the network in the clear, and holds its session's keys. If the private key alone could open
+// it, whoever stole that could read every recorded session. So with no secret, those have keys that never leave the process.
+// TLS 1.3 has no such weakness, since a resumed session makes a new key exchange.
+type tickets struct {
+	certificate *Certificate
+	secret      []byte
+	now         func() time.Time
+	own         tls.Config // only for its ticket keys, as is shared
+
+	mu     sync.Mutex
+	shared *tls.Config
+	from   *tls.Certificate
+	day    int64
+}
+
+func (t *tickets) wrap(state tls.ConnectionState, session *tls.SessionState) ([]byte, error) {
+	keys, err := t.keys(state.Version)
+	if err != nil {
+		return nil, err
+	}
+	return keys.EncryptTicket(state, session)
+}
+
+func (t *tickets) unwrap(ticket []byte, state tls.ConnectionState) (*tls.SessionState, error) {
+	keys, err := t.keys(state.Version)
+	if err != nil {
+		return nil, err
+	}
+	return keys.DecryptTicket(ticket, state)
+}
+
+func (t *tickets) keys(version uint16) (*tls.Config, error) {
+	if version < tls.VersionTLS13 && len(t.secret) == 0 {
+		return &t.own, nil
+	}
+	certificate, today := t.certificate.Current(), t.now().Unix()/(24*60*60)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if certificate != t.from || today != t.day {
+		keys, err := derive(certificate, t.secret, today)
+		if err != nil {
+			return nil, err
+		}
+		t.shared, t.from, t.day = new(tls.Config), certificate, today
+		t.shared.SetSessionTicketKeys(keys)
+	}
+	return t.shared, nil
+}
+
+// derive returns today's key, which seals, and then the others that open. Another host's clock may say that it is tomorrow.
+func derive(certificate *tls.Certificate, secret []byte, today int64) (keys [][32]byte, _ error) {
+	private, err := x509.MarshalPKCS8PrivateKey(certificate.PrivateKey)
+	if err != nil {
+		return nil, err
+	}
+	days := []int64{today, today + 1}
+	for day := today - 1; day >= today-ticketDays; day-- {
+		days = append(days, day)
+	}
+	for _, day := range days {
+		key, err := hkdf.Key(sha256.New, private, secret, fmt.Sprint("relay session tickets, day ", day), 32)
+		if err != nil {
+			return nil, err
+		}
+		keys = append(keys, [32]byte(key))
+	}
+	return keys, nil
+}

@@ -1,0 +1,83 @@
+package failover
+
+import (
+	"net/netip"
+	"time"
+
+	"github.com/tidewater/relay/server/internal/core/fleet"
+	"github.com/tidewater/relay/server/internal/core/steering"
+)
+
+// DefaultResetRate is how many clients a fleet resets in a second, when it has lost several gateways at once.
+const DefaultResetRate = 10_000
+
+// A Waiter is a client that has sent to a quiet bucket, and has no socket on the successor.
+type Waiter struct {
+	Flow   steering.Flow
+	Ack    uint32     // its last, which is the sequence number that it takes a reset with
+	Holder netip.Addr // that got the copy
+	Quiet  bool       // its bucket still is, or is moving
+}
+
+// A Resetter decides when a successor resets its waiters. They have backed off
+// by the time of a death, and might not send again for two minutes.
+type Resetter struct {
+	rate    float64
+	members fleet.Members
+	died    map[netip.Addr]bool // and may have booted since
+	paced   bool
+	credit  float64
+	at      time.Duration
+}
+
+// NewResetter takes the whole fleet's rate, of which each serving gateway has an equal share.
+func NewResetter(rate int) *Resetter {
+	return &Resetter{rate: float64(rate), died: map[netip.Addr]bool{}}
+}
+
+// See takes the latest members.
+func (r *Resetter) See(m fleet.Members) {
+	for _, p := range m.DeadSince(r.members) {
+		r.died[p.Addr] = true
+	}
+	for _, g := range m.Gateways {
+		if g.Down() {
+			r.died[g.Addr] = g.Life == fleet.Dead
+		}
+	}
+	r.members = m
+}
+
+// Resets are what to do with the waiters now.
+type Resets struct {
+	Send, Forget []Waiter
+	Paced        bool // the rest must not be reset out of turn, though they send
+	More         bool // some of the rest will be due in a moment
+}
+
+// Due takes every waiter. One gateway's are reset at once. Those of several are paced, until none is left.
+func (r *Resetter) Due(now time.Duration, waiters []Waiter) (due Resets) {
+	down, lost, serving := map[netip.Addr]bool{}, map[netip.Addr]bool{}, 0
+	for _, g := range r.members.Gateways {
+		if down[g.Addr] = g.Down(); g.TakesBuckets() {
+			serving++
+		}
+	}
+	for _, w := range waiters {
+		if !r.died[w.Holder] && !down[w.Holder] {
+			due.Forget = append(due.Forget, w)
+		} else if lost[w.Holder] = true; r.died[w.Holder] && w.Quiet {
+			due.More = true
+		} else if r.died[w.Holder] {
+			due.Send = append(due.Send, w)
+		}
+	}
+	share := r.rate / float64(max(serving, 1))
+	r.credit, r.at = min(r.credit+share*(now-r.at).Seconds(), 1+share*Round.Seconds()), now
+	if r.paced = len(lost) > 1 || r.paced && len(lost) > 0; r.paced {
+		n := min(len(due.Send), int(r.credit))
+		r.credit -= float64(n)
+		due.Send, due.Paced, due.More = due.Send[:n], true, due.More || n < len(due.Send)
+	}
+	return due
+}

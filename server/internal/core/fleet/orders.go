@@ -1,0 +1,61 @@
+package fleet
+
+import (
+	"slices"
+	"strings"
+)
+
+// A Party is somebody who may order a node's drain.
+type Party string
+
+// The parties.
+const (
+	ByOperator     Party = "an operator"
+	ByRoll         Party = "a roll"
+	ByShutdown     Party = "a shutdown"        // of this boot, so the host may be going down
+	ByLastShutdown Party = "the last shutdown" // from which it has booted
+	ByUnknown      Party = "an unknown party"  // the node has lost its disk, or its last daemon kept no orders
+)
+
+// Orders are the parties for whom a node is drained. It serves again when each has lifted its own.
+type Orders []Party
+
+// Has reports whether any of the parties is among them.
+func (o Orders) Has(parties ...Party) bool { return len(o.Without(parties...)) < len(o) }
+
+// With adds parties.
+func (o Orders) With(parties ...Party) Orders {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(o, parties))))
+}
+
+// Without removes parties.
+func (o Orders) Without(parties ...Party) Orders {
+	return slices.DeleteFunc(slices.Clone(o), func(p Party) bool { return slices.Contains(parties, p) })
+}
+
+// Standing returns the orders in force on a node that has noted o. An undrain ends them all, and no drain is nobody's.
+func (o Orders) Standing(mode Mode) Orders {
+	switch {
+	case mode == Serving:
+		return nil
+	case len(o) == 0:
+		return Orders{ByUnknown}
+	}
+	return o
+}
+
+// AfterBoot returns what they are once the host has booted.
+func (o Orders) AfterBoot() Orders {
+	if !o.Has(ByShutdown) {
+		return o
+	}
+	return o.Without(ByShutdown).With(ByLastShutdown)
+}
+
+func (o Orders) String() string {
+	var names []string
+	for _, p := range o {
+		names = append(names, string(p))
+	}
+	return strings.Join(names, " and ")
+}

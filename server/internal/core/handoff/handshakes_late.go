@@ -1,0 +1,76 @@
+package handoff
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidewater/relay/server/internal/core/steering"
+)
+
+// A handshake that the ledger has forgotten may finish after its bucket has left, and only this
+// kernel can finish it. So the source names itself as a holder that has yet to list its stragglers.
+// The owner then keeps the bucket quiet (failover_quiet.go), and sends it what it would have reset.
+// Each latecomer that the kernel accepts becomes a straggler. The source answers the owner's
+// List once the last forgotten handshake has had its time.
+//
+// The wait is the same whoever owns the bucket, and however it left. The gate remembers it, so a new agent goes on with it.
+
+// awaitLatecomers is for a bucket that is held, once its stragglers are pinned. A cession has no target.
+func (n *Node) awaitLatecomers(b *bucket, target steering.Peer, epoch steering.Epoch) {
+	if b.lateUntil = max(b.lateUntil, n.missedLateUntil); n.now >= b.lateUntil {
+		return
+	}
+	b.awaiting, b.leftTo = true, target
+	n.markSplit(b)
+	wait := AwaitLatecomers{Bucket: b.id, Epoch: epoch, Until: b.lateUntil}
+	for _, e := range b.entries {
+		if !e.pinned() && (e.live() || e.state == away) {
+			wait.Taken = append(wait.Taken, e.flow)
+		}
+	}
+	n.do(wait)
+}
+
+// resumeAwaiting goes on even with a wait that is over, for no list has named its latecomers. A handoff that is rolled back ends its own.
+func (n *Node) resumeAwaiting(awaited map[steering.Bucket]time.Duration) {
+	for _, b := range n.met {
+		if b.lateUntil, b.awaiting = awaited[b.id]; b.awaiting {
+			n.markSplit(b)
+		}
+	}
+}
+
+// takesLatecomers is false until the handoff is over, since a socket that it gave up must get no route.
+func (b *bucket) takesLatecomers() bool { return b.awaiting && b.route.Kind == steering.Forward }
+
+// addLatecomer is for a flow that has a connection here, by the kernel's word.
+func (n *Node) addLatecomer(f steering.Flow) {
+	if b := n.bucketOf(f); b.takesLatecomers() && b.entry(f) == nil {
+		e := b.add(f)
+		e.born, e.latecomer = n.now, true
+		n.become(e, unattended)
+		e.passing = n.now + acceptingFor
+		n.pin(e)
+	}
+}
+
+// toList leaves out what the owner had in the Prepare. A flood's are so many that the answers would come too late to count.
+func (b *bucket) toList(owner steering.Peer) []*entry {
+	if owner != b.leftTo {
+		return b.entries
+	}
+	return slices.DeleteFunc(slices.Clone(b.entries), func(e *entry) bool { return !e.latecomer })
+}
+
+// changesOwner reports whether r is more than the rest of the handoff that began the wait.
+func (b *bucket) changesOwner(r steering.Route) bool {
+	return r.Kind != steering.Forward || r.Epoch != b.route.Epoch || b.route.Kind == steering.Forward && r.Peer != b.route.Peer
+}
+
+func (n *Node) stopAwaiting(b *bucket) {
+	if b.awaiting {
+		b.awaiting = false
+		n.do(StopAwaiting{b.id})
+		n.publishing.change()
+	}
+}

@@ -1,0 +1,45 @@
+package handoff
+
+import "github.com/tidewater/relay/server/internal/core/steering"
+
+// A tally counts a bucket's entries. A flood leaves far too many to go through whenever somebody asks.
+type tally struct {
+	pinned     int
+	unfinished int // of those, the handshakes
+	over       int // and those that are gone
+	held       int // by a handoff, one by one
+}
+
+func (t *tally) count(e *entry, by int) {
+	if e.route.Kind == steering.InHandoff {
+		t.held += by
+	}
+	if !e.pinned() {
+		return
+	}
+	switch t.pinned += by; e.state {
+	case handshaking:
+		t.unfinished += by
+	case gone:
+		t.over += by
+	}
+}
+
+// onlyOfAFlood reports whether no straggler is more than a handshake, or what is left of one.
+func (t tally) onlyOfAFlood() bool { return t.pinned+t.held == t.unfinished+t.over }
+
+// set is the only way to change an entry's state or route, since it keeps the counts and the line of handshakes.
+func (l *ledger) set(e *entry, state entryState, route steering.Route) {
+	e.bucket.tally.count(e, -1)
+	e.state, e.route = state, route
+	e.bucket.tally.count(e, +1)
+	l.dropOpenings(e)
+
+	if e.inLine != nil {
+		l.line.Remove(e.inLine)
+		e.inLine = nil
+	}
+	if state == handshaking && route.Kind == steering.Unknown && len(e.openings) == 0 {
+		e.inLine = l.line.PushBack(e)
+	}
+}

@@ -1,0 +1,162 @@
+package handoff
+
+import "github.com/tidewater/relay/server/internal/core/steering"
+
+// sweep asks the kernel about the flows whose end no worker will report.
+func (n *Node) sweep() {
+	if n.now < n.nextSweep {
+		return
+	}
+	n.nextSweep = n.now + sweepInterval
+	n.expireEnded()
+	n.expireReservations()
+
+	waiting := n.watched[:0]
+	var looked []*entry
+	var flows []steering.Flow
+	due, mostDue := 0, maxLooks
+	if n.ownedCount == 0 {
+		mostDue *= 4 // few are left whom a long sweep could keep frozen
+	}
+	for _, e := range n.watched {
+		switch {
+		case e.state == ended && n.now >= e.until && !e.bucket.busy:
+			n.drop(e)
+			e.isWatched = false
+		case e.state != handshaking && e.state != unattended && e.state != ended:
+			e.isWatched = false
+		case n.isDue(e) && due < mostDue: // a drain must not wait for their turn
+			due++
+			looked = append(looked, e)
+			flows = append(flows, e.flow)
+		case e.state == ended || len(flows)-due == maxLooks:
+			waiting = append(waiting, e)
+		default:
+			looked = append(looked, e)
+			flows = append(flows, e.flow)
+		}
+	}
+	all := n.watched
+	n.watched = append(waiting, looked...) // the others go first next time
+	clear(all[len(n.watched):])
+	if n.hurried = due == mostDue; n.hurried {
+		n.nextSweep = n.now + hurriedSweep
+	}
+	if len(flows) > 0 {
+		n.askKernel(flows...)
+	}
+}
+
+// isDue reports whether e is a handshake that a drain would end, if the kernel says that it is still unfinished.
+func (n *Node) isDue(e *entry) bool {
+	return e.state == handshaking && e.route.Kind == steering.Local && n.holdsUpDrain(e) &&
+		n.now <= e.bucket.heardUntil && (e.cookie != 0 && n.now >= e.cookie || n.overdue(e))
+}
+
+func (l *ledger) askKernel(flows ...steering.Flow) {
+	l.lookedAt = l.now
+	l.do(Look{flows})
+}
+
+func (s Observed) apply(n *Node) {
+	// If the agent was paused since it looked, a handshake may have finished meanwhile.
+	stale := n.lookedAt != 0 && n.now > n.lookedAt+staleLook
+	for _, seen := range s.Observations {
+		if seen.State == Open {
+			n.addLatecomer(seen.Flow) // its note was lost
+		}
+		e := n.entryFor(seen.Flow)
+		if e == nil || e.state == served || e.state == dialing || e.lent {
+			continue
+		}
+		if e.state == handshaking && seen.State != Open && n.tendOpenings(e, seen.State) {
+			continue
+		}
+		switch seen.State {
+		case Open:
+			if seen.Spent && e.state == ended {
+				continue
+			}
+			was := e.state
+			if !seen.Spent || e.state != unattended {
+				n.become(e, unattended)
+				e.cookie = 0
+			} else if n.outstays(e) {
+				n.end(e)
+				continue
+			}
+			n.noteDelivery(e, seen.Undelivered)
+			if e.spent = seen.Spent; was == handshaking {
+				e.passing = n.now + acceptingFor
+			}
+		case TimeWait:
+			if e.state != ended && !n.mayYetBeReported(e) {
+				n.end(e)
+			}
+		case HalfOpen:
+			if e.state != handshaking {
+				Handshake{Flow: e.flow}.apply(n)
+			} else if !stale && n.overdue(e) {
+				n.dropped.SlowHandshakes++
+				n.writeOff(e)
+			}
+		case NoSocket:
+			if !stale && n.now >= e.cookie {
+				n.expire(e)
+			}
+		}
+	}
+	if then := n.afterLook; then != nil {
+		seen := make(kernelStates, len(s.Observations))
+		for _, observation := range s.Observations {
+			seen[observation.Flow] = observation.State
+		}
+		if n.afterLook = nil; !stale {
+			then(seen)
+		}
+		n.answerSynsAgain()
+	}
+}
+
+// mayYetBeReported is true of a straggler that a new agent has taken for a handshake, while its workers are linking.
+// Ending it would leave its whole group with no place.
+func (n *Node) mayYetBeReported(e *entry) bool {
+	return n.now < n.relinkBy && e.state == handshaking && e.pinned()
+}
+
+// noteDelivery is for a crashed worker's socket. That cannot move, but is on its way out while its client takes its bytes.
+func (l *ledger) noteDelivery(e *entry, undelivered uint32) {
+	if undelivered/deliveryStep < e.undelivered/deliveryStep && e.pinned() {
+		l.deliveries++
+	}
+	e.undelivered = undelivered
+}
+
+// outstays reports whether a spent straggler has had its time. Its client has every byte and the FIN,
+// and need never close. If it does, the bucket's owner can acknowledge that.
+func (l *ledger) outstays(e *entry) bool {
+	return e.pinned() && e.bucket.route.Kind == steering.Forward && l.now >= e.until
+}
+
+// expire is for a flow that has no socket, and no cookie that is still waited for.
+func (n *Node) expire(e *entry) {
+	if e.state == handshaking && e.cookie != 0 {
+		n.dropped.Cookies++
+		n.mayFinishUnseen(e.bucket)
+		if n.holdsUpDrain(e) {
+			n.writeOff(e)
+			return
+		}
+	}
+	n.drop(e)
+}
+
+// drop records that e is over. If its bucket's owner may be forwarding it
+// here, the entry has to stay until a follow-up has said so.
+func (l *ledger) drop(e *entry) {
+	if e.bucket.owned() && !e.bucket.busy {
+		l.forget(e.bucket, func(other *entry) bool { return other == e })
+	} else {
+		l.become(e, gone)
+	}
+}

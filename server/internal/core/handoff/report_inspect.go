@@ -1,0 +1,174 @@
+package handoff
+
+import (
+	"cmp"
+	"net/netip"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tidewater/relay/server/internal/core/reason"
+	"github.com/tidewater/relay/server/internal/core/steering"
+)
+
+// Room returns how many more connections the workers can take, for each port
+// that they serve. Ports that share a process share its room.
+func (n *Node) Room() map[uint16]int {
+	room := map[uint16]int{}
+	for _, w := range n.workers {
+		if w.takes(w.port) {
+			room[w.port] += max(w.process.room, 0)
+		}
+	}
+	return room
+}
+
+// An Inventory is what a drain would have to move.
+type Inventory struct {
+	ByPort    map[uint16]int // the sockets that workers would hand off, legs too, for each takes room
+	Obstacles map[steering.Flow]Obstacle
+}
+
+// An Obstacle says why a drain would wait for a connection.
+type Obstacle struct {
+	Why   reason.Reason
+	Tried bool // it may be able to move, but did not last time
+	// Declined says that it was tried, and that its own application would not hand it off.
+	Declined bool
+}
+
+var lateToYield = reason.Application.Because("its application did not yield in time")
+
+// keepsDeclining needs a recent try. While the bucket's owner is away there is none, and an old answer proves nothing.
+func (n *Node) keepsDeclining(e *entry) bool {
+	byTarget := strings.HasPrefix(e.stays.Text, refusedByTarget(reason.Reason{}).Text)
+	return e.stays.Code == reason.Application && e.stays != lateToYield && e.late == 0 && !byTarget && n.now < e.retry+time.Second
+}
+
+var sharesTuple = reason.Closed.Because("an earlier connection from its address and port has ended, and its application has yet to close that")
+
+// Inventory goes through every connection. It is told which ones the workers and the kernel would keep from moving.
+func (n *Node) Inventory(byWorkers map[SocketID]reason.Reason, byKernel map[steering.Flow]reason.Reason) Inventory {
+	inv := Inventory{map[uint16]int{}, map[steering.Flow]Obstacle{}}
+	for _, e := range n.sockets {
+		if !e.isFirst() {
+			continue
+		}
+		why := e.worker.immovable()
+		for _, m := range e.group.members {
+			why = cmp.Or(why, byWorkers[m.socket], byKernel[m.flow])
+		}
+		if why.Given() {
+			inv.Obstacles[e.flow] = Obstacle{Why: why}
+			continue
+		}
+		inv.ByPort[e.service().Port()] += len(e.group.members)
+		if e.stays.Given() {
+			inv.Obstacles[e.flow] = Obstacle{e.stays, true, n.keepsDeclining(e)}
+		}
+	}
+	for _, o := range n.unplaced {
+		if n.isUnread(o) {
+			inv.Obstacles[o.Flow] = Obstacle{Why: notRead}
+		} else if n.sockets[o.Socket] == nil {
+			inv.Obstacles[o.Flow] = Obstacle{Why: sharesTuple}
+		}
+	}
+	for _, f := range n.Unattended() {
+		inv.Obstacles[f] = Obstacle{Why: Unattended}
+	}
+	return inv
+}
+
+// Unattended returns the sockets that no worker answers for, and that a drain would wait for.
+// Where there is a worker, it leaves out those that are about to be accepted, or have just been closed.
+func (n *Node) Unattended() (flows []steering.Flow) {
+	for _, e := range n.watched {
+		if e.state == unattended && !e.spent && (n.now >= e.passing || !n.hasWorker(e.service().Port())) {
+			flows = append(flows, e.flow)
+		}
+	}
+	return flows
+}
+
+func (n *Node) hasWorker(port uint16) bool {
+	return slices.ContainsFunc(n.workers, func(w *worker) bool { return w.port == port })
+}
+
+// A FlowState is what one gateway knows of a flow.
+type FlowState struct {
+	OwnsBucket   bool
+	Epoch        steering.Epoch // of the bucket
+	Moving       bool           // the bucket is in a handoff
+	ForwardsTo   netip.Addr     // if the flow's packets go on to another gateway
+	Process      int            // of the worker that holds it here, if one does
+	StaysBecause reason.Reason  // if it is a straggler here
+}
+
+// FlowsOf returns those of a client's address that have a socket here.
+func (n *Node) FlowsOf(client netip.Addr) (flows []steering.Flow) {
+	for _, b := range n.met {
+		for _, e := range b.entries {
+			if e.flow.Client.Addr() == client && e.live() {
+				flows = append(flows, e.flow)
+			}
+		}
+	}
+	return flows
+}
+
+// Where says what this gateway does with the packets of f.
+func (n *Node) Where(f steering.Flow) FlowState {
+	i, known := n.search(n.layout.Bucket(f))
+	if !known {
+		return FlowState{}
+	}
+	b := n.met[i]
+	w := FlowState{OwnsBucket: b.owned(), Epoch: b.route.Epoch, Moving: b.route.Kind == steering.InHandoff}
+	route := b.route
+	if e := b.entry(f); e != nil {
+		if e.route.Kind != steering.Unknown {
+			route = e.route
+		}
+		if e.state == served {
+			w.Process = e.worker.process.id
+		}
+		if e.pinned() && !b.owned() {
+			w.StaysBecause = n.blocker(e)
+		}
+	}
+	w.Moving = w.Moving || route.Kind == steering.InHandoff
+	if route.Kind == steering.Forward {
+		w.ForwardsTo = route.Peer
+	}
+	return w
+}
+
+// Unfinished returns the other party of each handoff that is not over, once each. It leaves out follow-ups
+// to an owner that is answering: they come and go for as long as a straggler is stuck, through no fault of that owner's.
+func (n *Node) Unfinished() (peers []netip.Addr) {
+	for _, s := range n.sources {
+		if s.relieved {
+			continue
+		}
+		if s.turn == ordered || s.state == committed && s.repeated || s.state != closing && n.now > s.parts[0].heardUntil {
+			peers = append(peers, s.peer.Addr)
+		}
+	}
+	for _, t := range n.targets {
+		peers = append(peers, t.peer.Addr)
+	}
+	slices.SortFunc(peers, netip.Addr.Compare)
+	return slices.Compact(peers)
+}
+
+// Away sorts those of the buckets that this gateway forwards by where they go.
+func (n *Node) Away(ids []steering.Bucket) map[netip.Addr][]steering.Bucket {
+	away := map[netip.Addr][]steering.Bucket{}
+	for _, id := range ids {
+		if r := n.bucket(id).route; r.Kind == steering.Forward {
+			away[r.Peer] = append(away[r.Peer], id)
+		}
+	}
+	return away
+}

@@ -1,0 +1,76 @@
+package handoff
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidewater/relay/internal/testkit"
+)
+
+func TestAConnectionThatWasJustClosedIsNoBlockerInADryRun(t *testing.T) {
+	n, _ := owner()
+	n.Step(0, Opened{Worker: 1, Socket: 1, Flow: theFlow})
+	if inv := n.Inventory(nil, nil); inv.ByPort[theFlow.Service.Port()] != 1 || len(inv.Obstacles) != 0 {
+		t.Fatalf("while it is served: %+v", inv)
+	}
+	n.Step(0, Closed{Worker: 1, Socket: 1})
+	if len(n.Unattended()) > 0 {
+		t.Errorf("it counts as a socket that no worker answers for")
+	}
+}
+
+func TestADryRunNamesOnlyTheSocketsThatWouldHoldUpADrain(t *testing.T) {
+	opened, closed := Opened{Worker: 1, Socket: 1, Flow: theFlow}, Closed{Worker: 1, Socket: 1}
+	open, spent := Observed{[]Observation{{Flow: theFlow, State: Open}}}, Observed{[]Observation{{Flow: theFlow, State: Open, Spent: true}}}
+	for name, c := range map[string]struct {
+		events       []Event
+		atOnce, then int
+	}{
+		"closed, with bytes to deliver":        {[]Event{opened, closed, open}, 0, 1},
+		"closed, and its client has not":       {[]Event{opened, closed, spent}, 0, 0},
+		"waiting to be accepted":               {[]Event{Handshake{Flow: theFlow}, open}, 0, 1},
+		"its worker has lost its link":         {[]Event{Handshake{Flow: theFlow}, open, opened, Left{Worker: 1}}, 1, 1},
+		"its worker died with nothing to send": {[]Event{opened, Left{Worker: 1}, spent}, 0, 0},
+		"on a port that has no worker":         {[]Event{Left{Worker: 1}, Handshake{Flow: theFlow}, open}, 1, 1},
+		"found by a new agent":                 {[]Event{open}, 1, 1},
+	} {
+		n, _ := owner()
+		for _, ev := range c.events {
+			n.Step(0, ev)
+		}
+		atOnce := len(n.Unattended())
+		n.Step(time.Minute, Tick{})
+		if then := len(n.Unattended()); atOnce != c.atOnce || then != c.then {
+			t.Errorf("%s: it counts %d at once, and %d after a minute", name, atOnce, then)
+		}
+	}
+}
+
+func TestAClientThatWaitsToBeAcceptedIsCountedWithinASecond(t *testing.T) {
+	n, _ := owner()
+	n.Step(0, Handshake{Flow: theFlow})
+	n.Step(0, Observed{[]Observation{{Flow: theFlow, State: Open}}})
+	if n.Step(time.Second-sweepInterval, Tick{}); len(n.Unattended()) != 1 {
+		t.Error("status leaves it out")
+	}
+}
+
+// Its client reset in the accept queue, so its bucket left without it.
+func TestAConnectionThatIsReportedAfterItsBucketHasLeftIsCountedAndNamed(t *testing.T) {
+	n, b := owner()
+	n.forward(b, there.Addr, b.route.Epoch+1)
+	n.Step(0, Opened{Worker: 1, Socket: 1, Flow: theFlow})
+	if s, inv := n.Status(), n.Inventory(nil, nil); s.Connections != 1 || s.Stragglers != 1 || inv.Obstacles[theFlow].Why != notRead {
+		t.Errorf("its status is %+v, and a dry run finds %+v", s, inv)
+	}
+}
+
+func TestAConnectionThatIsReportedAfterItsBucketHasLeftFollowsIt(t *testing.T) {
+	bug := testkit.KnownBug(t, "L35c")
+	n, b := owner()
+	n.forward(b, there.Addr, b.route.Epoch+1)
+	n.Step(0, Opened{Worker: 1, Socket: 1, Flow: theFlow})
+	if n.Step(time.Second, Tick{}); len(n.sources) == 0 {
+		bug.Errorf("no follow-up offers it, so a drain waits for its application")
+	}
+}

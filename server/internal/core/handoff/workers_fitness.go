@@ -1,0 +1,153 @@
+package handoff
+
+import (
+	"cmp"
+	"net/netip"
+	"slices"
+
+	"github.com/tidewater/relay/server/internal/core/reason"
+)
+
+// A bucket brings new clients, even if it has no connection. So a gateway refuses it if its workers
+// for one of the source's services are hung or full, or if it has none of those services. One that
+// lacks only some is for the source to avoid ([Fitness.Partial]), since it may be all that a host has which is going down.
+// What the source lacks too is not asked for, so a fault that all gateways share changes nothing.
+
+// Services returns what this gateway's workers listen for, in order of port. Those that are leaving port by port still count for all.
+func (n *Node) Services() (services []Demand) {
+	partlyLeft := n.Leaving() && slices.ContainsFunc(n.workers, (*worker).listens)
+	for _, w := range n.workers {
+		vips := w.vips
+		if vips == nil {
+			vips = []netip.Addr{{}}
+		}
+		for _, vip := range vips {
+			if w.listens() || partlyLeft {
+				services = appendNew(services, Demand{Port: w.port, VIP: vip, User: w.user})
+			}
+		}
+	}
+	slices.SortStableFunc(services, func(a, b Demand) int { return cmp.Compare(a.Port, b.Port) })
+	return services
+}
+
+// Leaving reports whether the gateway's last workers are stopping, and only another gateway can take their connections.
+// A process is stopping once it has retired a port for which nobody else listens: it may wait for that before it retires the next.
+func (n *Node) Leaving() bool {
+	var stopping []*process
+	for _, w := range n.workers {
+		if w.retiring && !slices.ContainsFunc(n.workers, func(o *worker) bool { return o.port == w.port && !o.retiring }) {
+			stopping = append(stopping, w.process)
+		}
+	}
+	stays := func(w *worker) bool { return !w.retiring && !slices.Contains(stopping, w.process) }
+	return len(stopping) > 0 && len(n.sockets)+len(n.unplaced) > 0 && !slices.ContainsFunc(n.workers, stays)
+}
+
+func (w *worker) listens() bool { return w.ready && !w.retiring }
+
+func (CheckWorkers) apply(n *Node) {
+	for _, w := range n.workers {
+		if w.listens() && w.check == nil && n.now >= w.trustedUntil {
+			w.check = &barrier{}
+			n.ask(w.check, w)
+		}
+	}
+}
+
+func (n *Node) isHung(w *worker) bool {
+	return w.check != nil && n.now >= w.check.at+hungAfter+n.leeway
+}
+
+// Fitness says how well a gateway would serve the new clients of some services.
+type Fitness struct {
+	// Trouble is the worst that is wrong with its workers, if anything.
+	Trouble reason.Reason
+	// Unserved counts the services whose clients it could not serve.
+	Unserved int
+	// Unfit says that it would refuse even an empty bucket. One that lacks only some services never says so.
+	Unfit bool
+	// Room is for the service that has the least, of those that it serves.
+	Room int
+	// Checking says that a worker has yet to answer [CheckWorkers], and still has time.
+	Checking bool
+}
+
+// Partial reports whether it might take buckets, and then refuse some of their new clients.
+func (f Fitness) Partial() bool { return f.Unserved > 0 && !f.Unfit }
+
+// Fitness goes by the last [CheckWorkers].
+func (n *Node) Fitness(services []Demand) (f Fitness) {
+	if !slices.ContainsFunc(n.workers, (*worker).listens) {
+		f.Trouble = reason.NoWorker.Because("it has no worker")
+	}
+	for _, w := range n.workers {
+		f.Checking = f.Checking || w.listens() && w.check != nil && !n.isHung(w)
+		if w.listens() && n.isHung(w) {
+			f.Trouble = w.hang()
+		}
+	}
+	for _, d := range slices.Backward(services) {
+		if room, why := n.roomFor(d, false); why.Given() {
+			f.Trouble, f.Unserved = why, f.Unserved+1
+		} else if f.Room == 0 || room < f.Room {
+			f.Room = room
+		}
+	}
+	lacked := slices.IndexFunc(services, func(d Demand) bool { return !n.has(d) })
+	if lacked >= 0 && slices.ContainsFunc(services, n.has) {
+		_, f.Trouble = n.roomFor(services[lacked], false)
+	} else if why := n.unfit(Offer{Services: services}); why.Given() {
+		f.Trouble, f.Unfit = why, true
+	}
+	return f
+}
+
+// unfit says why an offer's buckets may not come here. A worker that is offered connections
+// gets its chance though it seems hung: it may be only slow, and the vote will tell.
+func (n *Node) unfit(o Offer) reason.Reason {
+	hasAny := slices.ContainsFunc(o.Services, n.has)
+	for _, d := range o.Services {
+		tried := slices.ContainsFunc(o.Demand, func(other Demand) bool { return other.Port == d.Port })
+		if _, why := n.roomFor(d, tried); why.Given() && (n.has(d) || !hasAny) {
+			return why
+		}
+	}
+	return reason.Reason{}
+}
+
+func (n *Node) has(service Demand) bool {
+	return slices.ContainsFunc(n.workers, func(w *worker) bool { return w.listens() && w.matches(service) })
+}
+
+// roomFor returns how many new clients of a service could be served, or else why none could.
+func (n *Node) roomFor(d Demand, evenIfHung bool) (room int, why reason.Reason) {
+	why = cmp.Or(n.mismatch(d), noWorkerFor(d.Port))
+	for _, w := range n.workers {
+		switch {
+		case !w.listens() || !w.matches(d):
+		case n.isHung(w) && !evenIfHung:
+			why = w.hang()
+		case w.process.room <= 0:
+			why = noRoomFor(d.Port)
+		default:
+			room += w.process.room
+		}
+	}
+	if room > 0 {
+		return room, reason.Reason{}
+	}
+	return 0, why
+}
+
+func (w *worker) hang() reason.Reason {
+	return reason.NoWorker.Becausef("its server on port %d (process %d) does not answer", w.port, w.process.id)
+}
+
+func noWorkerFor(port uint16) reason.Reason {
+	return reason.NoWorker.Becausef("it has no worker for port %d", port)
+}
+
+func noRoomFor(port uint16) reason.Reason {
+	return reason.Overload.Becausef("its workers for port %d are out of descriptors", port)
+}

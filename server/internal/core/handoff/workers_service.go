@@ -1,0 +1,60 @@
+package handoff
+
+import (
+	"net/netip"
+	"slices"
+
+	"github.com/tidewater/relay/server/internal/core/reason"
+)
+
+// A connection goes only to a worker of its own service: one that listens on
+// its port and at its VIP, and whose user is that of the worker which it leaves.
+
+// demand is what e's group asks of the worker that is to take it. It is no more exact than its own worker was.
+func (e *entry) demand() Demand {
+	d := Demand{Port: e.service().Port(), Conns: 1}
+	if w := e.worker; w != nil {
+		d.Conns = len(e.group.members)
+		if d.User = w.user; w.vips != nil {
+			d.VIP = e.service().Addr()
+		}
+	}
+	return d
+}
+
+func addDemand(demand []Demand, e *entry) []Demand {
+	more := e.demand()
+	for i, d := range demand {
+		if d.Port == more.Port && d.VIP == more.VIP && d.User == more.User {
+			demand[i].Conns += more.Conns
+			return demand
+		}
+	}
+	return append(demand, more)
+}
+
+func (w *worker) listensAt(vip netip.Addr) bool { return w.vips == nil || slices.Contains(w.vips, vip) }
+
+func (w *worker) meets(d Demand) bool { return w.takes(d.Port) && w.matches(d) }
+
+func (w *worker) matches(d Demand) bool {
+	return w.port == d.Port && (!d.VIP.IsValid() || w.listensAt(d.VIP)) && (d.User == "" || w.user == "" || d.User == w.user)
+}
+
+// serves chooses as the kernel does for a new client: a listener that is bound to the VIP hides one that is not.
+func (n *Node) serves(w *worker, service netip.AddrPort) bool {
+	hides := func(o *worker) bool { return o.bound && o.port == w.port && !o.retiring && o.listensAt(service.Addr()) }
+	return w.takes(service.Port()) && w.listensAt(service.Addr()) && (w.bound || !slices.ContainsFunc(n.workers, hides))
+}
+
+// mismatch says why none of the workers that take d's port meets it.
+func (n *Node) mismatch(d Demand) reason.Reason {
+	w := find(n.workers, func(w *worker) bool { return w.takes(d.Port) })
+	switch {
+	case w == nil || slices.ContainsFunc(n.workers, func(w *worker) bool { return w.meets(d) }):
+		return reason.Reason{}
+	case d.User != "" && w.user != "" && d.User != w.user:
+		return reason.NoWorker.Becausef("its worker for port %d is run by %s, not by %s", d.Port, w.user, d.User)
+	}
+	return reason.NoWorker.Becausef("it has no worker for %v", netip.AddrPortFrom(d.VIP, d.Port))
+}

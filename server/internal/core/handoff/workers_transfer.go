@@ -1,0 +1,221 @@
+package handoff
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidewater/relay/server/internal/core/steering"
+)
+
+const (
+	maxTransferSize = 128
+	maxTransfers    = 4
+)
+
+type transferState uint8
+
+const (
+	collecting transferState = iota
+	distributing
+	polling   // decided, until its workers are known to have their verdicts (workers_outcomes.go)
+	searching // decided, and a worker may have missed its verdict
+)
+
+// A transfer passes sockets from a retiring worker to others on this host.
+// They keep running, so there is no fence, no snapshot and no steering. For a
+// moment two workers have the same socket suspended, and a record in the gate
+// tells an agent that restarts which of them is to have it.
+type transfer struct {
+	*Node
+	id       ID
+	slot     steering.Slot
+	state    transferState
+	deadline time.Duration
+	askedAt  time.Duration // when the adopters were
+	took     bool          // the adopters have the sockets
+	from, to loans         // once distributing, in the same order
+	poll     *barrier
+}
+
+func (n *Node) transfer(id ID) *transfer {
+	return find(n.transfers, func(t *transfer) bool { return t.id == id })
+}
+
+func (t *transfer) undecided() bool { return t.state < polling }
+
+func (n *Node) transferring() bool {
+	return slices.ContainsFunc(n.workers, func(w *worker) bool { return w.retiring && w.yields() && w.conns > 0 })
+}
+
+func (r Retiring) apply(n *Node) {
+	if w := n.worker(r.Worker); w != nil {
+		w.retiring = true
+	}
+}
+
+// retireWorkers starts transfers while there are sockets to pass on.
+func (n *Node) retireWorkers() {
+	running := 0
+	for _, t := range n.transfers {
+		if t.undecided() {
+			running++
+		}
+	}
+	if running >= maxTransfers || !n.transferring() {
+		return
+	}
+	var batch []*entry
+	for _, b := range n.met {
+		if b.busy {
+			continue
+		}
+		for _, e := range b.entries {
+			if !n.movable(e) || !e.worker.retiring || n.roomiest(e.kind()) == nil {
+				continue
+			}
+			if e.alone {
+				n.startTransfer([]*entry{e}, min(e.tries, maxPatience))
+			} else if batch = append(batch, e); len(batch) == maxTransferSize {
+				n.startTransfer(batch, 0)
+				batch = nil
+			} else {
+				continue
+			}
+			if running++; running >= maxTransfers {
+				return
+			}
+		}
+	}
+	if len(batch) > 0 {
+		n.startTransfer(batch, 0)
+	}
+}
+
+func (n *Node) startTransfer(entries []*entry, patience int) {
+	if len(n.transfers) >= steering.Slots/2 {
+		return
+	}
+	slot, ok := n.takeSlot()
+	if !ok {
+		return
+	}
+	t := &transfer{Node: n, id: n.newID(), slot: slot, deadline: n.now + yieldTimeout<<patience}
+	n.transfers = append(n.transfers, t)
+	for _, e := range entries {
+		t.from = append(t.from, n.borrow(t.id, e, true))
+	}
+}
+
+func (t *transfer) answered(a Answered) {
+	waiting := t.from
+	if t.state == distributing {
+		waiting = t.to
+	}
+	l := waiting.unanswered(a)
+	if l == nil {
+		return
+	}
+	l.answered, l.entry.stays = true, a.Declined
+	if waiting.allAnswered() {
+		t.advance()
+	}
+}
+
+func (t *transfer) tick() {
+	if t.undecided() && t.now >= t.deadline {
+		t.advance()
+	}
+}
+
+func (t *transfer) advance() {
+	switch t.state {
+	case collecting:
+		t.distribute()
+	case distributing:
+		t.missed(t.to, t.askedAt)
+		t.decide(t.to.where(failed))
+	}
+}
+
+func failed(l *loan) bool { return !l.answered || l.entry.stays.Given() || !l.whole() }
+
+func (t *transfer) distribute() {
+	var demand []Demand
+	for _, l := range t.from {
+		demand = addDemand(demand, l.entry)
+	}
+	t.state, t.askedAt, t.deadline = distributing, t.now, t.now+adoptTimeout+t.extraTime(demand)
+	t.do(SetRecord{t.slot, steering.Record{Phase: steering.Frozen, ID: uint64(t.id), Peer: t.self}})
+	if failures := t.from.where(failed); len(failures) > 0 {
+		t.decide(failures)
+		return
+	}
+	for i, l := range t.from {
+		w := t.roomiest(l.report.kind())
+		if w == nil || w.process.room < len(l.members) {
+			t.decide(t.from[i:])
+			return
+		}
+		t.to = append(t.to, t.offerTo(w, l))
+	}
+}
+
+// decide is all or nothing, because one record speaks for every socket that
+// was asked for. Those that spoil it wait, and the others try again at once.
+func (t *transfer) decide(failures loans) {
+	if t.took = len(failures) == 0; t.took {
+		t.do(SetPhase{t.slot, steering.Committed})
+		t.release(t.id, t.from.names(), false)
+		t.resume(t.id, t.to.giveBack())
+	} else {
+		t.undo()
+		t.postpone(failures)
+	}
+	if len(t.to) == 0 {
+		t.remember(nil) // no socket ever had two workers
+	} else {
+		t.remember(slices.Concat(t.from, t.to))
+	}
+	t.from, t.to = nil, nil
+}
+
+func (t *transfer) undo() {
+	t.release(t.id, t.to.names(), false)
+	for i, adopter := range t.to {
+		t.closeGroup(adopter.Worker, adopter.Socket)
+		t.from[i].report.apply(t.Node)
+	}
+	t.resume(t.id, t.from.giveBack())
+}
+
+func (t *transfer) postpone(ls loans) {
+	for _, l := range ls {
+		e := l.entry
+		e.alone, e.retry = e.tries > 0, t.now+backoff(e.tries)
+		e.tries++
+	}
+}
+
+func (n *Node) resumeTransfer(slot steering.Slot, r steering.Record) {
+	n.transfers = append(n.transfers, &transfer{
+		Node: n, id: ID(r.ID), slot: slot,
+		state: searching, deadline: n.now + transferMemory, took: r.Phase == steering.Committed,
+	})
+}
+
+// hasUnprovenRival reports whether another process has reported p's socket, and may yet
+// say that its own copy is suspended. It would then be the one that lost a transfer.
+func (n *Node) hasUnprovenRival(p Suspended) bool {
+	e := n.sockets[p.Socket]
+	return e != nil && n.transfer(p.Handoff) == nil && !e.worker.ready && e.worker.process != n.worker(p.Worker).process
+}
+
+// lostTransfer reports whether p is the copy of a socket that a transfer left with the other worker.
+func (n *Node) lostTransfer(p Suspended) bool {
+	if t := n.transfer(p.Handoff); t != nil {
+		return p.Adopted != t.took
+	}
+	// Only a worker without a beacon can have been away for longer than a transfer is remembered.
+	e := n.sockets[p.Socket]
+	return e != nil && e.worker.id != p.Worker && e.worker.process != n.worker(p.Worker).process
+}

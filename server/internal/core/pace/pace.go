@@ -1,0 +1,150 @@
+// Package pace says when each handoff of a drain or a move may begin, and how many may run at once. It does no I/O, and has no clock.
+package pace
+
+import (
+	"math"
+	"time"
+
+	"github.com/tidewater/relay/server/internal/core/handoff"
+	"github.com/tidewater/relay/server/internal/core/placement"
+)
+
+const (
+	// However busy the hosts stay, a drain with no deadline falls no more than
+	// DrainSlack behind SteadyRate, in connections a second. That moves 60,000 in 24 s.
+	SteadyRate = 3_300
+	DrainSlack = 5 * time.Second
+	// MoveSlack outlasts a burst, and still relieves a hot gateway within seconds.
+	MoveSlack = 2500 * time.Millisecond
+
+	// slackEach bounds both, for each connection. A few cost the workers too little to be worth a wait.
+	slackEach = 500 * time.Microsecond
+
+	// A drain with a deadline spreads its handoffs over pacedShare of it, and may
+	// be late by slackShare. The rest is for stragglers and fronts.
+	pacedShare = 0.55
+	slackShare = 0.2
+	// ForFronts is the least that it leaves them, if it can. One that dies is reported
+	// by the others after 1.75 s, and this gateway then listens for it for a second more.
+	ForFronts = 2750 * time.Millisecond
+	// catchUp is how much faster it goes to make up for the time that it gave way.
+	catchUp = 1.5
+	// lookAhead is the work by which an operation keeps ahead of its latest.
+	lookAhead = 128
+)
+
+// A Pace says when each handoff may begin, and when it must. In between, an
+// operation gives way to bursts.
+type Pace struct {
+	begun            time.Time
+	earliest, latest schedule
+	overdue          schedule // behind this one, it puts time before stall
+
+	spent   int
+	next    time.Time // by the rate of catching up
+	window  window
+	hurried bool
+}
+
+// A schedule says when a given amount of work is due, from the beginning.
+type schedule struct {
+	delay time.Duration
+	rate  float64 // zero for no limit
+	end   time.Duration
+}
+
+func (s schedule) due(work int) time.Duration {
+	if s.rate == 0 {
+		return s.delay
+	}
+	return min(s.delay+seconds(float64(work)/s.rate), s.end)
+}
+
+func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
+
+// FlatOut goes as fast as freezes allow, and waits out bursts for up to slack.
+func FlatOut(begun time.Time, slack time.Duration, total int) *Pace {
+	slack = min(slack, time.Duration(total)*slackEach)
+	return &Pace{begun: begun, latest: schedule{slack, SteadyRate, math.MaxInt64}, overdue: schedule{DrainSlack + time.Second, SteadyRate, math.MaxInt64}}
+}
+
+// ToRelieve is FlatOut for a move, which accepts longer freezes to be over sooner.
+func ToRelieve(begun time.Time, total int) *Pace {
+	p := FlatOut(begun, MoveSlack, total)
+	p.hurried = true
+	return p
+}
+
+// ToMeet is FlatOut for a drain that has only so long. It gives way for no longer than lets it be done in half of that,
+// and is overdue once it would need three quarters.
+func ToMeet(begun time.Time, deadline time.Duration, total int) *Pace {
+	p := FlatOut(begun, max(min(DrainSlack, (deadline-ForFronts)/5), 0), total)
+	p.latest.rate = max(SteadyRate, float64(total)/(deadline/2-p.latest.delay).Seconds())
+	p.overdue = schedule{deadline / 4, float64(max(total, 1)) / (deadline / 2).Seconds(), 3 * deadline / 4}
+	return p
+}
+
+// SpreadOver spreads total work over a time.
+func SpreadOver(begun time.Time, within time.Duration, total int) *Pace {
+	span, late := seconds(within.Seconds()*pacedShare), seconds(within.Seconds()*slackShare)
+	late = max(min(late, within-span-longestBudget-ForFronts), 0)
+	rate := float64(max(total, 1)) / span.Seconds()
+	after := func(delay time.Duration) schedule { return schedule{delay, rate, delay + span} }
+	return &Pace{begun: begun, earliest: after(0), latest: after(late), overdue: after(late + within/20)}
+}
+
+// Size is how much the next handoff should weigh, if its pieces are like this one.
+func (p *Pace) Size(now time.Time, piece placement.Batch) int {
+	size := p.terms(now).size * piece.Weight() / p.window.cost(piece)
+	if p.earliest.rate > 0 { // a second's worth, or a slow drain would seem stuck for minutes between handoffs
+		return min(int(p.earliest.rate), size)
+	}
+	return size
+}
+
+// Late reports whether the operation can give way no longer.
+func (p *Pace) Late(now time.Time) bool { return now.Sub(p.begun) >= p.latest.due(p.spent+lookAhead) }
+
+// Due returns when a handoff may begin.
+func (p *Pace) Due(b placement.Batch) time.Time {
+	catchingUp := min(p.next.Sub(p.begun), p.latest.due(p.spent+lookAhead))
+	return p.begun.Add(max(p.earliest.due(p.spent+work(b)), catchingUp))
+}
+
+// Begin notes that a handoff has begun.
+func (p *Pace) Begin(now time.Time, b placement.Batch) {
+	p.window.begin(b)
+	if p.spent += work(b); p.earliest.rate > 0 {
+		p.next = now.Add(seconds(float64(work(b)) / p.earliest.rate / catchUp))
+	}
+}
+
+// HasRoom reports whether another handoff may join those under way.
+func (p *Pace) HasRoom(now time.Time) bool { return p.window.hasRoom(p.terms(now)) }
+
+// End learns from a handoff that has been decided.
+func (p *Pace) End(now time.Time, b placement.Batch, d handoff.Decided) {
+	if d.Outcome != handoff.Committed {
+		p.spent -= work(b) // it will have to be done again
+	}
+	p.window.end(b, d, p.terms(now))
+}
+
+func (p *Pace) terms(now time.Time) terms {
+	switch {
+	case now.Sub(p.begun) >= p.overdue.due(p.spent):
+		return overdue
+	case p.hurried || p.Late(now):
+		return hurried
+	}
+	return usual
+}
+
+// work is what a batch costs the hosts, in connections.
+func work(b placement.Batch) int { return Work(b.Conns, len(b.Buckets)) }
+
+// Work counts an empty bucket as nearly free, but a paced drain must still take its time over them.
+func Work(conns, buckets int) int { return conns + (buckets+7)/8 }
+
+// Longest is how long so much work may take a busy host, and the fronts.
+func Longest(work int) time.Duration { return seconds(float64(work)/SteadyRate) + ForFronts }

@@ -1,0 +1,78 @@
+package agent
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+
+	"github.com/tidewater/relay/internal/workerlink"
+	"github.com/tidewater/relay/server/internal/core/handoff"
+	"github.com/tidewater/relay/server/internal/core/reason"
+	"github.com/tidewater/relay/server/internal/core/steering"
+)
+
+func (s *reader) hearDial(w *worker, d *workerlink.Dial) error {
+	backend, err := netip.ParseAddrPort(d.Backend)
+	if err != nil {
+		return fmt.Errorf("malformed Dial: %w", err)
+	}
+	backend = netip.AddrPortFrom(backend.Addr().Unmap().WithZone(""), backend.Port())
+	s.post(handoff.Dial{Worker: w.id, Request: d.Request, Socket: socketID(w.port, d.Socket), Backend: backend})
+	return nil
+}
+
+func (s *reader) hearLeg(w *worker, leg *workerlink.Leg, fd int) error {
+	s.legs = append(s.legs, &socket{id: socketID(w.port, leg.Socket), fd: fd, user: w.uid, cargo: leg.Cargo, ticket: leg.Ticket})
+	if len(s.legs) > handoff.MaxLegs {
+		return fmt.Errorf("a group may have only %d legs", handoff.MaxLegs)
+	}
+	return nil
+}
+
+// withLegs gives first the legs that came before it.
+func (s *reader) withLegs(first *socket) *socket {
+	first.legs, s.legs = s.legs, nil
+	return first
+}
+
+// addLegs completes the report of a group. Only a leg may have a port that is not its worker's.
+func (s *reader) addLegs(report *handoff.Opened, w *worker, o *workerlink.Opened) (err error) {
+	for _, leg := range o.Legs {
+		flow, err := parseFlow(leg.Backend, leg.Egress)
+		if err != nil || !s.layout.IsLeg(flow) {
+			return fmt.Errorf("%q to %q is not from an egress address", leg.Egress, leg.Backend)
+		}
+		report.Legs = append(report.Legs, handoff.Leg{Socket: socketID(w.port, leg.Socket), Flow: flow})
+	}
+	if o.GroupService != "" && s.layout.IsLeg(report.Flow) {
+		report.Service, err = netip.ParseAddrPort(o.GroupService)
+	}
+	return err
+}
+
+// mayServe reports whether f could be a connection of a worker for port.
+func (s *workerServer) mayServe(port uint16, f steering.Flow) bool {
+	return f.Service.Port() == port || s.layout.IsLeg(f)
+}
+
+// compareGroups returns why what a worker has lent is not what it was asked for.
+func compareGroups(asked, lent []*socket) error {
+	switch {
+	case len(lent) < len(asked): // its Closed is on its way
+		return reason.Closed.Because("a connection to a backend was closed")
+	case !slices.EqualFunc(asked, lent, func(a, b *socket) bool { return a.id == b.id && a.flow == b.flow }):
+		return errAnotherSocket
+	}
+	return nil
+}
+
+func parseFlow(remote, local string) (steering.Flow, error) {
+	client, clientErr := netip.ParseAddrPort(remote)
+	service, serviceErr := netip.ParseAddrPort(local)
+	return steering.NewFlow(client, service), errors.Join(clientErr, serviceErr)
+}
+
+func legMessage(id handoff.SocketID, f steering.Flow) *workerlink.Leg {
+	return &workerlink.Leg{Socket: cookieOf(id), Backend: f.Client.String(), Egress: f.Service.String()}
+}

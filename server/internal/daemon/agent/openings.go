@@ -1,0 +1,27 @@
+package agent
+
+import (
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidewater/relay/server/internal/control/wire"
+	"github.com/tidewater/relay/server/internal/core/handoff"
+	"github.com/tidewater/relay/server/internal/kernel/repair"
+)
+
+// prompt is silent while this gateway may have a successor, to which that client may have connected.
+func (l *loop) prompt(a handoff.Prompt) {
+	if l.lease.MayReset() {
+		l.ops.repair.Prompt(a.Opening, now())
+	}
+}
+
+// establish restores a handshake as a connection that no application has seen.
+func (l *loop) establish(a handoff.Establish) {
+	conn := handoff.Conn{Flow: a.Opening.Flow}
+	if w := l.workers[a.Like]; w != nil {
+		// An error leaves no snapshot, and then the restore fails.
+		state, _ := proto.Marshal(repair.Opened(a.Opening, now(), w.inherited))
+		conn.Snapshot, _ = proto.Marshal(&wire.Frozen{User: w.user, Socket: state})
+	}
+	l.restore(handoff.Restore{Handoff: a.Handoff, Conns: []handoff.Conn{conn}})
+}

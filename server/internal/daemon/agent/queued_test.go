@@ -1,0 +1,24 @@
+package agent
+
+import (
+	"slices"
+	"testing"
+)
+
+type busyLink struct {
+	Repair
+	fd     int // has segments queued
+	forged bool
+}
+
+func (l busyLink) Queued(fd int) bool { return fd == l.fd }
+func (l busyLink) ForgedQueued() bool { return l.forged }
+
+func TestAForgedSegmentInTheQueueHoldsBackEverySocket(t *testing.T) {
+	sockets := []*socket{{fd: 1}, {fd: 2, legs: []*socket{{fd: 3}}}}
+	for link, want := range map[busyLink][]bool{{}: {false, false}, {fd: 3}: {false, true}, {forged: true}: {true, true}} {
+		if queued, _ := (socketOps{repair: link}).awaitDeparture(sockets, 0); !slices.Equal(queued, want) {
+			t.Errorf("with %+v, queued is %v, not %v", link, queued, want)
+		}
+	}
+}

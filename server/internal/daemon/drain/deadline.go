@@ -1,0 +1,62 @@
+package drain
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/tidewater/relay/server/internal/core/fleet"
+	"github.com/tidewater/relay/server/internal/core/pace"
+)
+
+const (
+	// Hosts are often warned together, each by a command of its own. A drain that has time to
+	// spare waits until none has begun for warningGap, so as to send nothing to one of the others.
+	warningGap, longestWarning = 500 * time.Millisecond, 2 * time.Second
+	// warningShare of its time is the most that it spends on that.
+	warningShare = 0.14
+)
+
+// isLastChance reports whether what this drain leaves will be lost.
+func (op *Operation) isLastChance() bool { return op.deadline > 0 && op.goingDown.Load() }
+
+// isShortOfTime reports whether so much work might take a busy host past its deadline.
+func (op *Operation) isShortOfTime(work int) bool {
+	return op.deadline > 0 && pace.Longest(work) > op.timeLeft()
+}
+
+// hopesForTarget reports whether the rest of a deadline is worth spending on a gateway that takes nothing just now.
+func (op *Operation) hopesForTarget() bool {
+	return op.deadline > 0 && slices.ContainsFunc(op.gateway.Known(), func(g fleet.Gateway) bool {
+		return g.MayTakeBuckets() && op.mayUse(g) && !slices.Contains(op.with, g.Name)
+	})
+}
+
+// atMost cuts a wait to a share of the deadline, if there is one.
+func (op *Operation) atMost(wait time.Duration, share float64) time.Duration {
+	if op.deadline == 0 {
+		return wait
+	}
+	return min(wait, time.Duration(share*float64(op.deadline)))
+}
+
+// timeLeft is how long the drain will go on if nothing more happens.
+func (op *Operation) timeLeft() time.Duration {
+	if op.limit() == 0 {
+		return stallTimeout - op.watch.idle()
+	}
+	return op.limit() - time.Since(op.begun)
+}
+
+func (op *Operation) awaitOthersWarned(ctx context.Context, work int) {
+	if !op.isLastChance() || op.before.Connections == 0 || op.isShortOfTime(work) {
+		return
+	}
+	ctx, cancel := context.WithDeadline(ctx, op.begun.Add(op.atMost(longestWarning, warningShare)))
+	defer cancel()
+	for before, latest := 0, time.Now(); ctx.Err() == nil && time.Since(latest) < warningGap; sleep(ctx, warningGap/10) {
+		if sources := len(op.sources(op.gateway.Known())); sources > before {
+			before, latest = sources, time.Now()
+		}
+	}
+}

@@ -1,0 +1,48 @@
+// A successor notes the clients whose packets it copies. If their holder dies,
+// the agent has each sent a reset (resets.h), so that none sleeps until its next retransmission.
+#pragma once
+
+#include "successor.h"
+
+struct waiter {
+	__u32 ack;
+	__u32 holder;
+};
+
+// The agent empties this. A client that finds no room is reset when it next sends.
+struct {
+	__uint(type, BPF_MAP_TYPE_HASH);
+	__uint(map_flags, BPF_F_NO_PREALLOC);
+	__uint(max_entries, 1 << 17);
+	__type(key, struct flow);
+	__type(value, struct waiter);
+} waiters SEC(".maps");
+
+// One word: whether the waiters are reset only in their turns.
+struct {
+	__uint(type, BPF_MAP_TYPE_ARRAY);
+	__uint(max_entries, 1);
+	__type(key, __u32);
+	__type(value, __u32);
+} resets_paced SEC(".maps");
+
+// note_waiter takes a copy. That was queued behind its original, so a handshake which that finished has a socket.
+INLINE void note_waiter(struct __sk_buff *skb, const struct flow *flow, __be16 type, const struct tcp_header *in, route_t route)
+{
+	if (in->flags & TCP_RST || !(in->flags & TCP_ACK))
+		return;
+	__u32 state = socket_state(skb, flow, type);
+	if (state != BPF_TCP_CLOSE && state != BPF_TCP_LISTEN)
+		return;
+	struct waiter now = {bpf_ntohl(in->ack), route_peer(route)}, *noted = bpf_map_lookup_elem(&waiters, flow);
+	if (noted)
+		*noted = now;
+	else
+		bpf_map_update_elem(&waiters, flow, &now, BPF_NOEXIST);
+}
+
+INLINE bool awaits_its_turn(const struct flow *flow)
+{
+	__u32 only = 0, *paced = bpf_map_lookup_elem(&resets_paced, &only);
+	return paced && *paced && bpf_map_lookup_elem(&waiters, flow);
+}

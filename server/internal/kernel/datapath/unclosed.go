@@ -1,0 +1,35 @@
+package datapath
+
+import (
+	"encoding/binary"
+	"errors"
+)
+
+// The notes of bpf/host/unclosed.h end in two ways. A program on the cgroup sees a server close a socket, even while no agent runs.
+// It misses one that nobody accepted, or that is outside the cgroup. The kernel tells the agent of those.
+
+// Unclosed returns, by SO_COOKIE, the port of each socket on the open ports that has acknowledged
+// input and is not known to have been closed. Cookie zero stands for any that the gate had no room to note.
+func (g *Gate) Unclosed() (map[uint64]uint16, error) {
+	ports := map[uint64]uint16{}
+	add := func(cookie [8]byte, port [2]byte) {
+		ports[binary.NativeEndian.Uint64(cookie[:])] = binary.BigEndian.Uint16(port[:])
+	}
+	var unnoted [2]byte
+	err := errors.Join(forEachInTrie(g.objects.Unclosed, add), g.objects.Unnoted.Lookup(uint32(0), &unnoted))
+	if unnoted != [2]byte{} {
+		add([8]byte{}, unnoted)
+	}
+	return ports, err
+}
+
+// NoteClosed takes a socket out of [Gate.Unclosed].
+func (g *Gate) NoteClosed(cookie uint64) error {
+	return deleteIfPresent(g.objects.Unclosed, cookieKey(cookie))
+}
+
+// GiveUpUnclosed empties [Gate.Unclosed].
+func (g *Gate) GiveUpUnclosed() error {
+	err := emptyTrie[[8]byte, uint16](g.objects.Unclosed)
+	return errors.Join(err, g.objects.Unnoted.Put(uint32(0), uint16(0)))
+}

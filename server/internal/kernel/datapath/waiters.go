@@ -1,0 +1,63 @@
+package datapath
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cilium/ebpf"
+	"golang.org/x/sys/unix"
+
+	"github.com/tidewater/relay/server/internal/core/failover"
+	"github.com/tidewater/relay/server/internal/core/steering"
+)
+
+// Waiters returns the clients whose packets the gate has copied to a holder. See bpf/failover/waiters.h.
+func (g *Gate) Waiters() (all []failover.Waiter, err error) {
+	err = forEach(g.objects.Waiters, func(key steering.FlowKey, w struct{ Ack, Holder uint32 }) {
+		flow := key.Flow()
+		route := g.Bucket(g.layout.Bucket(flow))
+		all = append(all, failover.Waiter{Flow: flow, Ack: w.Ack, Holder: unpackAddr(w.Holder), Quiet: route.Quiet || route.Kind == steering.InHandoff})
+	})
+	return all, err
+}
+
+// Reset has the next heartbeat send r's resets. The gate still sends none for a tuple that may have a socket anywhere.
+func (g *Gate) Reset(r failover.Resets) error {
+	var paced uint32
+	if r.Paced {
+		paced = 1
+	}
+	if err := g.objects.ResetsPaced.Put(uint32(0), paced); err != nil {
+		return fmt.Errorf("pace resets: %w", err)
+	}
+	for i, w := range slices.Concat(r.Send, r.Forget) {
+		key := w.Flow.Key()
+		err := deleteIfPresent(g.objects.Waiters, &key)
+		if err == nil && i < len(r.Send) {
+			err = g.objects.KeptResets.Update(nil, keptResetFor(w), ebpf.UpdateExist)
+		}
+		if err != nil {
+			return fmt.Errorf("reset %v: %w", w.Flow, err)
+		}
+	}
+	return nil
+}
+
+// A keptReset is what queue_reset of bpf/failover/resets.h makes.
+type keptReset struct {
+	Flow   steering.FlowKey
+	Header [32]byte
+	Until  int64
+}
+
+func keptResetFor(w failover.Waiter) *keptReset {
+	const keptFor, fiveWords, rst = 2 * time.Second, 5 << 4, 4
+	r := &keptReset{Flow: w.Flow.Key(), Until: readClock(unix.CLOCK_BOOTTIME) + int64(keptFor)}
+	binary.BigEndian.PutUint16(r.Header[0:], w.Flow.Service.Port())
+	binary.BigEndian.PutUint16(r.Header[2:], w.Flow.Client.Port())
+	binary.BigEndian.PutUint32(r.Header[4:], w.Ack)
+	r.Header[12], r.Header[13] = fiveWords, rst
+	return r
+}
