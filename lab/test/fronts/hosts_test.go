@@ -68,11 +68,13 @@ func TestARollLeavesTheStoreItsMajority(t *testing.T) {
 	s.rollAll()
 }
 
+const deafToVRRP = "table ip deaf { chain input { type filter hook input priority 0; ip protocol vrrp drop; }; }"
+
 func TestTwoKeepalivedMastersAreHarmless(t *testing.T) {
 	s := start(t, threeHosts(lab.Options{Keepalived: true}))
 	senders := s.watchSenders(hosts...)
 	for _, name := range hosts {
-		s.nft(name, "table ip deaf { chain input { type filter hook input priority 0; ip protocol vrrp drop; }; }")
+		s.nft(name, deafToVRRP)
 	}
 	s.awaitRoute(hosts...)
 	s.staysRouted(hosts...) // meanwhile each tells the router, again and again, that the VIPs are its own

@@ -17,3 +17,6 @@ func (a Announcement) String() string {
 	}
 	return [...]string{"withdrawn", "leaving", "standby", "preferred"}[a]
 }
+
+// Relieves reports whether a keepalived master that announces a takes the VIPs from one that announces other.
+func (a Announcement) Relieves(other Announcement) bool { return a > Leaving && other == Leaving }
