@@ -7,7 +7,7 @@ PROGRAMS := $(sort $(dir $(wildcard ./*/cmd/*/main.go ./examples/*/main.go)))
 AS_ROOT := $(if $(filter 0,$(shell id -u)),,sudo --preserve-env env "PATH=$(PATH)")
 
 .PHONY: build deb rivals compare demo test test-deps test-units test-one-fleet test-all test-race test-fleets test-quiet-fleets test-busy-fleets
-.PHONY: test-kernels kernel-deps test-kernel-suites test-kernel-fleets audit sim mutate lint generate-deps generate check-generated
+.PHONY: test-kernels kernel-deps test-kernel-suites test-kernel-fleets test-oldest-go compile-tests audit sim mutate lint generate-deps generate check-generated
 
 build:
 	CGO_ENABLED=0 $(GO) build -o bin/ $(PROGRAMS)
@@ -47,19 +47,29 @@ test-units:
 test-one-fleet:
 	$(AS_ROOT) $(GO) test -count 1 ./lab/test/e2e -run EveryGatewayInTurn
 
-test-all: test mutate test-race test-fleets
+test-all: test mutate test-race test-oldest-go test-fleets
 
 test-race:
 	$(AS_ROOT) $(GO) test -race -timeout 30m ./... ./fanout/... ./proxy/... ./server/... ./examples/...
 
+test-oldest-go:
+	$(AS_ROOT) $(GO) test -count 1 -timeout 30m ./lab/test/oldest
+
+# Fills the build cache, so that no compiler runs beside a test that judges time.
+compile-tests:
+	$(GO) test -exec true work >/dev/null
+	for tags in sabotage sabotage,skew drop drop,skew; do CGO_ENABLED=0 $(GO) build -tags $$tags $(PROGRAMS) || exit; done
+
 test-fleets: test-quiet-fleets test-busy-fleets
 
 # A package's time includes its wait for a lab: see lab/labtest/slot.go. Go's cache of results would miss a change to the programs in bin/
+TEST_FLEETS := $(AS_ROOT) $(GO) test -count 1 -timeout 6h -exec '"$(CURDIR)/scripts/own-share.sh"'
+
 test-quiet-fleets: build test-deps
-	$(AS_ROOT) $(GO) test -count 1 -timeout 6h $$($(GO) list work | grep -E '$(LONG)' | grep -vE '$(BUSY)|/kernels$$')
+	$(TEST_FLEETS) $$($(GO) list work | grep -E '$(LONG)' | grep -vE '$(BUSY)|/(kernels|oldest)$$')
 
 test-busy-fleets: build test-deps
-	$(AS_ROOT) $(GO) test -count 1 -timeout 6h $$($(GO) list work | grep -E '$(BUSY)')
+	$(TEST_FLEETS) $$($(GO) list work | grep -E '$(BUSY)')
 
 # Debian's Linux 6.1 and 6.12, in emulated guests. See docs/reference/kernels.md.
 test-kernels: test-kernel-suites test-kernel-fleets

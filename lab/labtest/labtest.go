@@ -11,7 +11,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
 
 	"github.com/tidewater/relay/server/internal/ops/admin"
@@ -51,12 +50,15 @@ func Reserve(t testing.TB) string {
 	t.Helper()
 	quiet.takeSlot(t)
 	name := "test-" + strings.ToLower(rand.Text()[:10])
+	own(t, name)
 	watchOver(t, name)
 	t.Cleanup(func() {
+		keepLogs(t, name)
 		if err := down(name); err != nil {
 			t.Errorf("take down lab %s: %v", name, err)
 		}
 	})
+	reportLateness(t)
 	return name
 }
 
@@ -65,24 +67,6 @@ func ReserveBusy(t testing.TB) string {
 	t.Helper()
 	busy.takeSlot(t)
 	return Reserve(t)
-}
-
-// watchOver takes the lab down if this process dies without cleaning up, as
-// it does on a timeout or Ctrl-C. That closes the pipe that the shell reads.
-func watchOver(t testing.TB, name string) {
-	t.Helper()
-	watcher := exec.Command("sh", "-c", `read _; exec "$0" lab down --name "$1"`, filepath.Join(BinDir(t), "relay"), name)
-	watcher.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
-	if _, err := watcher.StdinPipe(); err != nil {
-		t.Fatal(err)
-	}
-	if err := watcher.Start(); err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() {
-		_ = watcher.Process.Kill()
-		_ = watcher.Wait()
-	})
 }
 
 // A Result is how a command ended.

@@ -1,4 +1,4 @@
-package conformance
+package oldest
 
 import (
 	"os"
@@ -86,4 +86,11 @@ func TestImportingTheLibraryChangesNoVersion(t *testing.T) {
 // The workspace builds the library with the latest of everything, so only this tries the least.
 func TestTheLibraryPassesItsTestsOnItsOldestVersions(t *testing.T) {
 	goCommand(t, "../../..", "linux", "test", "./...")
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
 }
