@@ -50,6 +50,7 @@ const (
 	Reason_LOCKED_OUT          Reason_Code = 20
 	Reason_MOVING              Reason_Code = 21
 	Reason_NO_ADDRESS          Reason_Code = 22
+	Reason_CUT_OFF             Reason_Code = 23
 )
 
 // Enum value maps for Reason_Code.
@@ -78,6 +79,7 @@ var (
 		20: "LOCKED_OUT",
 		21: "MOVING",
 		22: "NO_ADDRESS",
+		23: "CUT_OFF",
 	}
 	Reason_Code_value = map[string]int32{
 		"NONE":                0,
@@ -103,6 +105,7 @@ var (
 		"LOCKED_OUT":          20,
 		"MOVING":              21,
 		"NO_ADDRESS":          22,
+		"CUT_OFF":             23,
 	}
 )
 
@@ -3167,10 +3170,10 @@ var File_relay_proto protoreflect.FileDescriptor
 const file_relay_proto_rawDesc = "" +
 	"\n" +
 	"\vrelay.proto\x12\vrelay.fleet\x1a\fworker.proto\"\a\n" +
-	"\x05Empty\"\x9e\x03\n" +
+	"\x05Empty\"\xab\x03\n" +
 	"\x06Reason\x12,\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x18.relay.fleet.Reason.CodeR\x04code\x12\x12\n" +
-	"\x04text\x18\x02 \x01(\tR\x04text\"\xd1\x02\n" +
+	"\x04text\x18\x02 \x01(\tR\x04text\"\xde\x02\n" +
 	"\x04Code\x12\b\n" +
 	"\x04NONE\x10\x00\x12\t\n" +
 	"\x05OTHER\x10\x01\x12\f\n" +
@@ -3200,7 +3203,8 @@ const file_relay_proto_rawDesc = "" +
 	"\n" +
 	"\x06MOVING\x10\x15\x12\x0e\n" +
 	"\n" +
-	"NO_ADDRESS\x10\x16\"\xc6\x03\n" +
+	"NO_ADDRESS\x10\x16\x12\v\n" +
+	"\aCUT_OFF\x10\x17\"\xc6\x03\n" +
 	"\vFrontStatus\x12\"\n" +
 	"\fannouncement\x18\x01 \x01(\rR\fannouncement\x12\x18\n" +
 	"\atrouble\x18\x02 \x01(\tR\atrouble\x12\x17\n" +

@@ -35,6 +35,7 @@ const (
 	LockedOut               // a roll may be running its hook on the gateway
 	Moving                  // the connection is on its way to another gateway
 	NoAddress               // there is no egress address and port for a leg
+	CutOff                  // a move has ended connections, and another try may end more
 	count
 )
 
@@ -43,7 +44,7 @@ var names = [count]string{
 	NoWorker: "no_worker", NotServing: "not_serving", Starting: "starting", NoStore: "no_store", NoLease: "no_lease",
 	Restart: "restart", Busy: "busy", Stale: "stale", Malformed: "malformed", ConnectionsRefused: "connections_refused",
 	Application: "application", NotOptedIn: "not_opted_in", Socket: "socket", Handshake: "handshake", Closed: "closed",
-	LockedOut: "locked_out", Moving: "moving", NoAddress: "no_address",
+	LockedOut: "locked_out", Moving: "moving", NoAddress: "no_address", CutOff: "cut_off",
 }
 
 // String is the code's name in metrics, logs and JSON.

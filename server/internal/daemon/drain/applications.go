@@ -40,7 +40,7 @@ func remedyFor(immovable reason.Reason) string {
 // checkAbandoned fails once the operation may have cost a client its connection.
 func (op *Operation) checkAbandoned(s State) error {
 	if lost := s.Abandoned.Count - op.before.Abandoned.Count; lost > 0 {
-		return fmt.Errorf("it was stopped after %d connections ended when asked to move. Unless they had just finished, their clients were cut off: %w; %s",
+		return reason.CutOff.Becausef("it was stopped after %d connections ended when asked to move. Their clients were cut off: %v; %s",
 			lost, s.Abandoned.Latest, remedyForAbandoning)
 	}
 	return nil
