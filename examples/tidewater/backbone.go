@@ -21,7 +21,7 @@ func runBackbone(ctx context.Context, args []string) error {
 	flags := flag.NewFlagSet("backbone", flag.ExitOnError)
 	flags.TextVar(&addr, "addr", addr, "the `IP` address to listen on")
 	dataDir := flags.String("data-dir", "", "the `directory` that messages are kept in")
-	retention := flags.Int64("retention", backbone.DefaultRetention, "how many `bytes` of messages to keep")
+	retention := flags.Int64("retention", 0, "how many `bytes` of messages to keep (default 1 GiB, or what the log has)")
 	parseFlags(flags, args, "addr", "data-dir")
 
 	server, err := backbone.Start(ctx, netip.AddrPortFrom(addr, backbone.Port), *dataDir, *retention, backbone.RequireSecret(logSecret))

@@ -55,10 +55,11 @@ func NewClient(ctx context.Context, addr string, options ...nats.Option) *Client
 	return &Client{ctx: ctx, addr: addr, options: options, turn: make(chan struct{}, 1)}
 }
 
-// Publish sequences pubs in order, and returns their numbers once they are on disk. After an error, the first few may have been
+// Publish sequences publications in order, and returns their numbers once they are on disk. After an error, the first few may have been
 // sequenced all the same. On a NATS of your own it waits for proof of that, and fails with [ErrNoSync] if a server says that it does not sync,
 // or has one of the IDs from before it restarted.
-func (c *Client) Publish(ctx context.Context, pubs ...Publication) (seqs []uint64, err error) {
+func (c *Client) Publish(ctx context.Context, publications ...Publication) (seqs []uint64, err error) {
+	pubs := withKeys(publications)
 	ctx, cancel := context.WithTimeout(ctx, PublishTimeout)
 	defer cancel()
 	var log uint64
@@ -72,7 +73,7 @@ func (c *Client) Publish(ctx context.Context, pubs ...Publication) (seqs []uint6
 		if log != l.log { // the first link, or the first to a log that has lost what this call has sent
 			log, seqs = l.log, nil
 		}
-		if limit := l.maxPublication(); slices.ContainsFunc(pubs[len(seqs):], func(p Publication) bool { return p.exceeds(limit) }) {
+		if limit := l.maxPublication(); slices.ContainsFunc(pubs[len(seqs):], func(p keyed) bool { return p.exceeds(limit) }) {
 			return nil, fmt.Errorf("%w: this log takes %d bytes", ErrTooLarge, limit)
 		}
 		if len(seqs) == 0 {
@@ -82,7 +83,7 @@ func (c *Client) Publish(ctx context.Context, pubs ...Publication) (seqs []uint6
 			var more []*jetstream.PubAck
 			more, err = l.publish(ctx, pubs[len(seqs):])
 			for _, ack := range more {
-				c.confirm(receipt{log, ack.Sequence, pubs[len(seqs)].ID})
+				c.confirm(receipt{log, ack.Sequence, pubs[len(seqs)].key})
 				seqs = append(seqs, ack.Sequence)
 				if ack.Duplicate {
 					sent = time.Time{}

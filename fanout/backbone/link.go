@@ -200,7 +200,7 @@ func (l *link) maxPublication() int {
 
 // publish sequences one or more of pubs, from the first. Only the embedded server gets a pipeline.
 // Another may lose a message from the middle of one, when it is busy or changes its leader, and take the next.
-func (l *link) publish(ctx context.Context, pubs []Publication) (stored []*jetstream.PubAck, err error) {
+func (l *link) publish(ctx context.Context, pubs []keyed) (stored []*jetstream.PubAck, err error) {
 	if pubs = pubs[:min(len(pubs), maxPipeline)]; !l.embedded {
 		pubs = pubs[:1]
 	}

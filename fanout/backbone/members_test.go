@@ -18,6 +18,7 @@ import (
 
 	"github.com/nats-io/nats-server/v2/server"
 	"github.com/nats-io/nats.go"
+	"github.com/nats-io/nats.go/jetstream"
 
 	"github.com/tidewater/relay/fanout/backbone"
 	"github.com/tidewater/relay/fanout/backbone/backbonetest"
@@ -97,6 +98,7 @@ func TestAPublisherNeedsAMajorityOfTheReplicasThatThereAreNow(t *testing.T) {
 
 	client = backbone.NewClient(t.Context(), url)
 	check(t, publishOne(t, client))
+	change(t, url, func(c *jetstream.StreamConfig) { c.Replicas = 1 })
 	replicate(t, url, 1)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()

@@ -1,9 +1,14 @@
 package backbone
 
 import (
+	"crypto/rand"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"fmt"
+	"net/textproto"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/nats-io/nats.go"
@@ -14,7 +19,7 @@ import (
 // A Publication is a message on its way to the backbone. However often one ID
 // is published, and from whichever gateway, it makes one message.
 type Publication struct {
-	ID      string
+	ID      string // any bytes. With none, each call of Publish makes a new message
 	Topic   string
 	Payload []byte
 }
@@ -37,10 +42,34 @@ func (p Publication) exceeds(limit int) bool {
 	return len(p.ID) > maxID || p.size() > limit
 }
 
-func (p Publication) encode() *nats.Msg {
+// A keyed is a publication with the name that NATS knows it by.
+type keyed struct {
+	Publication
+	key string
+}
+
+const digestPrefix = "fanout.sha256:"
+
+// withKeys digests the IDs that a header cannot carry: NATS trims its ends, and makes spaces of its line breaks.
+// The others stay as they are, as in the messages that a log already has.
+func withKeys(pubs []Publication) []keyed {
+	all := make([]keyed, len(pubs))
+	for i, p := range pubs {
+		key := p.ID
+		if key == "" {
+			key = rand.Text()
+		} else if key != textproto.TrimString(key) || strings.ContainsAny(key, "\r\n") || strings.HasPrefix(key, digestPrefix) {
+			key = fmt.Sprintf("%s%x", digestPrefix, sha256.Sum256([]byte(key)))
+		}
+		all[i] = keyed{p, key}
+	}
+	return all
+}
+
+func (p keyed) encode() *nats.Msg {
 	return &nats.Msg{
 		Subject: publishSubject,
-		Header:  nats.Header{nats.MsgIdHdr: {p.ID}},
+		Header:  nats.Header{nats.MsgIdHdr: {p.key}},
 		Data:    append(append(binary.AppendUvarint(nil, uint64(len(p.Topic))), p.Topic...), p.Payload...),
 	}
 }

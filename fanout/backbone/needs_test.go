@@ -223,6 +223,7 @@ func TestASmallerRetentionDiscardsNothingYoung(t *testing.T) {
 		pubs[i].Payload = make([]byte, 500_000)
 	}
 	publish(t, client, pubs...)
+	change(t, url, func(c *jetstream.StreamConfig) { c.Metadata["fanout.retention"] = "1048576" })
 	check(t, create(t, url))
 	if page, err := client.Fetch(t.Context(), 0); err != nil || page[0].Seq != 1 {
 		t.Fatal("the first message has gone:", err)
@@ -236,7 +237,6 @@ func TestARouterTakesMaxBytesOffAnEarlierStream(t *testing.T) {
 		"63ae1b46": func(c *jetstream.StreamConfig) {
 			c.MaxBytes, c.Metadata = 1<<20, map[string]string{"fanout.identity": "7"}
 		},
-		"with ceiling": func(c *jetstream.StreamConfig) { c.MaxBytes = 2 << 20 },
 	} {
 		url, _ := runStock(t, stock(t, true))
 		check(t, create(t, url))

@@ -28,7 +28,7 @@ const (
 
 var errFull = errors.New("the log is full of messages that are under five minutes old; give it a larger retention")
 
-// retentionOf is max_bytes for a stream that no router of this release has set up.
+// retentionOf is max_bytes for a stream that no router of this release has set up. It is negative if there is no limit.
 func retentionOf(c jetstream.StreamConfig) int64 {
 	if n, err := strconv.ParseInt(c.Metadata[retentionKey], 10, 64); err == nil {
 		return n
@@ -36,10 +36,14 @@ func retentionOf(c jetstream.StreamConfig) int64 {
 	return c.MaxBytes
 }
 
-// ceilingOf is zero for such a stream.
+// ceilingOf is not positive for either of those.
 func ceilingOf(c jetstream.StreamConfig) int64 {
 	n, _ := strconv.ParseInt(c.Metadata[ceilingKey], 10, 64)
 	return n
+}
+
+func setRoom(c *jetstream.StreamConfig, retention, ceiling int64) {
+	c.MaxBytes, c.Metadata[retentionKey], c.Metadata[ceilingKey] = -1, strconv.FormatInt(retention, 10), strconv.FormatInt(ceiling, 10)
 }
 
 func full(info *jetstream.StreamInfo) bool {
@@ -48,7 +52,7 @@ func full(info *jetstream.StreamInfo) bool {
 }
 
 // checkRoom fails with errFull unless pubs may be sent.
-func (l *link) checkRoom(pubs []Publication) error {
+func (l *link) checkRoom(pubs []keyed) error {
 	var size int64
 	for _, p := range pubs {
 		size += int64(p.size())
@@ -97,8 +101,9 @@ func (l *link) trim() error {
 		if err != nil {
 			return err
 		}
-		s, keep := info.State, uint64(retentionOf(info.Config))
-		if s.Bytes <= keep+keep/64 {
+		s, retention := info.State, retentionOf(info.Config)
+		keep := uint64(retention)
+		if retention <= 0 || s.Bytes <= keep+keep/64 {
 			return nil
 		}
 		// Sizes differ, so the estimate is followed only a little way at a time.

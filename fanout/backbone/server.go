@@ -6,6 +6,7 @@
 package backbone
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,6 +20,7 @@ import (
 
 	"github.com/nats-io/nats-server/v2/server"
 	"github.com/nats-io/nats.go"
+	"github.com/nats-io/nats.go/jetstream"
 
 	"github.com/tidewater/relay/fanout/door"
 )
@@ -61,7 +63,7 @@ type Option func(*Server)
 
 // Start runs a backbone that keeps the latest retention bytes of messages in dataDir, and all of the last
 // five minutes. It syncs each before it is confirmed or delivered. Port 0 picks a free port.
-// It fails if it cannot lock dataDir against another.
+// With a retention of 0 it keeps the one that it has, or [DefaultRetention]. It fails if it cannot lock dataDir against another.
 //
 // It admits only clients that prove its secret: that of [RequireSecret], or else $RELAY_LOG_SECRET, or else
 // one that it makes at its first start, and keeps in the file log-secret in dataDir.
@@ -127,9 +129,8 @@ func (s *Server) start(ctx context.Context) (*instance, error) {
 		// Publish relies on the server not shedding from the middle of a pipeline.
 		StreamMaxBufferedMsgs: 1 << 22,
 		StreamMaxBufferedSize: 1 << 32,
-		// The default is a share of the disk that is free, which refuses a
-		// stream that may never grow that large.
-		JetStreamMaxStore:  2 * s.mostBytes(),
+		// NATS would not load a stream that was given more than this, or has more. The ceiling spares the disk.
+		JetStreamMaxStore:  1 << 60,
 		JetStreamMaxMemory: 1 << 20,
 	}
 	// A process that was killed may have written a message and not synced it, which a retry would now confirm.
@@ -157,15 +158,19 @@ func (s *Server) setUp(ctx context.Context, in *instance) (err error) {
 	if in.local, err = nats.Connect("", nats.InProcessServer(in.nats)); err != nil {
 		return err
 	}
-	metadata := map[string]string{embeddedKey: "true"}
 	var doubt string
 	if in.memory, doubt, err = s.recall(ctx, in.local); err != nil {
 		return err
 	} else if doubt != "" {
 		slog.Error("the log "+doubt+". It may lack messages, so every subscriber will be ended", "dir", s.dataDir)
-		metadata[identityKey] = newIdentity()
 	}
-	if err := createStream(ctx, in.local, streamConfig(s.retention, s.ceiling(in.nats), 1, metadata)); err != nil {
+	if err := createStream(ctx, in.local, func(c *jetstream.StreamConfig) {
+		retention := cmp.Or(s.retention, storedRetention(*c), DefaultRetention)
+		setRoom(c, retention, s.ceiling(in.nats, retention))
+		if c.Metadata[embeddedKey] = "true"; doubt != "" {
+			c.Metadata[identityKey] = newIdentity()
+		}
+	}); err != nil {
 		return err
 	}
 	if err := syncTree(s.dataDir); err != nil { // NATS does not sync the directories that it makes
@@ -183,17 +188,18 @@ func (s *Server) setUp(ctx context.Context, in *instance) (err error) {
 	return NewClient(running, s.addr.String(), nats.SetCustomDialer(inProcess{in.nats})).Route(ctx)
 }
 
-// mostBytes is what the messages of five minutes may take, on a disk that is large enough.
-func (s *Server) mostBytes() int64 { return 4 * max(s.retention, DefaultRetention) }
-
 // ceiling keeps a busy five minutes from filling the disk, on which NATS could then discard nothing.
-func (s *Server) ceiling(ns *server.Server) int64 {
+func (s *Server) ceiling(ns *server.Server, retention int64) int64 {
+	if retention < 0 {
+		return 0
+	}
+	most := 4 * max(retention, DefaultRetention)
 	free, known := freeBytes(s.dataDir)
 	usage, err := ns.Jsz(nil)
 	if !known || err != nil {
-		return s.mostBytes()
+		return most
 	}
-	return min(s.mostBytes(), max(s.retention/4*5, (free+int64(usage.Store))/4*3))
+	return min(most, max(retention/4*5, (free+int64(usage.Store))/4*3))
 }
 
 func (in *instance) close() {

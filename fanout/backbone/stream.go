@@ -5,7 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
+	"maps"
 	"math/rand/v2"
+	"reflect"
 	"strconv"
 
 	"github.com/nats-io/nats-server/v2/server"
@@ -14,7 +17,8 @@ import (
 )
 
 // CreateStream prepares a NATS cluster of your own to be the backbone. It then needs at least one [Client.Route].
-// The log keeps the latest retention bytes, and needs room for as much again for a busy five minutes. With 0 replicas, one that exists keeps its own, and a new one has 1.
+// The log keeps the latest retention bytes, and needs room for as much again for a busy five minutes.
+// A log that exists keeps its settings, except that its retention and replicas may grow. With 0, a new one has [DefaultRetention], and 1 replica.
 //
 // It fails with [ErrUnfit], and names the cause, unless NATS has all that the log needs. Above all, its servers must
 // show at their [MonitorPort] that they have sync_interval: always, or it also wraps [ErrNoSync].
@@ -30,16 +34,19 @@ func CreateStream(ctx context.Context, nc *nats.Conn, retention int64, replicas 
 	if err != nil {
 		return err
 	}
-	ceiling, copies := 2*retention, max(replicas, 1)
+	config := newConfig()
 	stream, err := awaitStream(ctx, js)
 	if err == nil {
-		has := stream.CachedInfo().Config
-		if has.MaxBytes == ceilingOf(has) { // an earlier build set that, and it is about to go
-			has.MaxBytes = 0
-		}
-		copies, err = cmp.Or(replicas, has.Replicas), checkSettings(has)
+		config = configOf(stream.CachedInfo())
+		err = checkSettings(config)
 	} else if errors.Is(err, jetstream.ErrStreamNotFound) {
 		err = checkPermissions(ctx, nc, "STREAM.CREATE")
+	}
+	adjust := func(c *jetstream.StreamConfig) { grow(c, retention, replicas) }
+	adjust(&config)
+	ceiling, copies := ceilingOf(config), config.Replicas
+	if kept := retentionOf(config); cmp.Or(retention, kept) != kept || cmp.Or(replicas, copies) != copies {
+		slog.Warn("the log keeps more than this router was given; to shrink it, edit its stream in NATS", "replicas", copies, retentionKey, kept)
 	}
 	servers := newMonitors(ctx, nc, 0)
 	servers.room = ceiling
@@ -51,7 +58,7 @@ func CreateStream(ctx context.Context, nc *nats.Conn, retention int64, replicas 
 		return err
 	}
 	var refusal *jetstream.APIError
-	if err := createStream(ctx, nc, streamConfig(retention, ceiling, replicas, map[string]string{})); errors.As(err, &refusal) {
+	if err := createStream(ctx, nc, adjust); errors.As(err, &refusal) {
 		return unfit("it refuses a stream with %d replicas and no max_bytes; see the account's limits: %w", copies, err)
 	} else if err != nil {
 		return err
@@ -60,6 +67,25 @@ func CreateStream(ctx context.Context, nc *nats.Conn, retention int64, replicas 
 		return fmt.Errorf("look for the new stream: %w", err)
 	}
 	return servers.check(ctx, stream.CachedInfo())
+}
+
+// grow takes nothing from a log that others share.
+func grow(c *jetstream.StreamConfig, retention int64, replicas int) {
+	if has := storedRetention(*c); has < 0 || retention >= 0 && has > retention {
+		retention = has
+	}
+	retention = cmp.Or(retention, DefaultRetention)
+	setRoom(c, retention, 2*retention)
+	c.Replicas = max(c.Replicas, replicas)
+	delete(c.Metadata, embeddedKey)
+}
+
+// storedRetention is zero for a stream that has never been given one.
+func storedRetention(c jetstream.StreamConfig) int64 {
+	if c.Metadata[identityKey] == "" {
+		return max(retentionOf(c), 0)
+	}
+	return retentionOf(c)
 }
 
 // awaitStream asks until the cluster has a leader, before which it drops a question or refuses it.
@@ -83,49 +109,52 @@ var errNoLeader = &jetstream.APIError{ErrorCode: jetstream.ErrorCode(server.JSCl
 
 func newIdentity() string { return strconv.FormatUint(rand.Uint64()|1, 10) }
 
-func streamConfig(retention, ceiling int64, replicas int, metadata map[string]string) jetstream.StreamConfig {
-	metadata[retentionKey], metadata[ceilingKey] = strconv.FormatInt(retention, 10), strconv.FormatInt(ceiling, 10)
+func newConfig() jetstream.StreamConfig {
 	return jetstream.StreamConfig{
 		Name:        streamName,
 		Subjects:    []string{publishSubject},
-		Replicas:    replicas,
-		MaxBytes:    -1, // see room.go
+		Replicas:    1,
 		Duplicates:  duplicateWindow,
 		AllowDirect: true,
-		Metadata:    metadata,
+		Metadata:    map[string]string{identityKey: newIdentity()},
 		RePublish:   &jetstream.RePublish{Source: publishSubject, Destination: storedSubject},
 	}
 }
 
-// createStream keeps the identity of a stream that exists, unless config has another.
-func createStream(ctx context.Context, nc *nats.Conn, config jetstream.StreamConfig) error {
+// configOf returns a copy whose metadata may be changed.
+func configOf(info *jetstream.StreamInfo) jetstream.StreamConfig {
+	config := info.Config
+	config.Metadata = maps.Collect(maps.All(config.Metadata)) // which may be nil
+	return config
+}
+
+// createStream changes nothing of a stream that exists but what adjust does.
+func createStream(ctx context.Context, nc *nats.Conn, adjust func(*jetstream.StreamConfig)) error {
 	js, err := jetstream.New(nc)
 	if err != nil {
 		return err
 	}
-	metadata := config.Metadata
 	stream, err := js.Stream(ctx, streamName)
 	if errors.Is(err, jetstream.ErrStreamNotFound) {
-		metadata[identityKey] = newIdentity()
+		config := newConfig()
+		adjust(&config)
 		if _, err = js.CreateStream(ctx, config); !errors.Is(err, jetstream.ErrStreamNameAlreadyInUse) {
 			return err
 		}
-		delete(metadata, identityKey)
 		stream, err = js.Stream(ctx, streamName) // another router was first
 	}
 	if err != nil {
 		return err
 	}
-	has := stream.CachedInfo().Config
-	config.Replicas = cmp.Or(config.Replicas, has.Replicas)
-	same := metadata[identityKey] == "" && has.Metadata[identityKey] != "" && has.Metadata[embeddedKey] == metadata[embeddedKey] &&
-		retentionOf(has) == retentionOf(config) && has.MaxBytes == config.MaxBytes && has.Replicas == config.Replicas
-	if same && ceilingOf(has) == ceilingOf(config) {
+	has, config := configOf(stream.CachedInfo()), configOf(stream.CachedInfo())
+	adjust(&config)
+	config.Metadata[identityKey] = cmp.Or(config.Metadata[identityKey], strconv.FormatUint(identity(stream.CachedInfo()), 10))
+	if reflect.DeepEqual(has, config) {
 		return nil // to write the identity back could undo a change to it
 	}
-	metadata[identityKey] = cmp.Or(metadata[identityKey], strconv.FormatUint(identity(stream.CachedInfo()), 10))
-	if _, err = js.UpdateStream(ctx, config); same { // a full disk must not stop a start for the sake of the ceiling
-		return nil
+	_, err = js.UpdateStream(ctx, config)
+	if has.Metadata[ceilingKey] = config.Metadata[ceilingKey]; reflect.DeepEqual(has, config) {
+		return nil // a full disk must not stop a start for the sake of the ceiling
 	}
 	return err
 }

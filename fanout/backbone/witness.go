@@ -5,9 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"log/slog"
-	"maps"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/nats-io/nats.go"
@@ -80,7 +78,7 @@ func (l *link) find(seq uint64, expected func(storedMessage) bool) (held bool, i
 		return false, nil, errOldLeader // two have answered
 	}
 	if held = found && expected(stored) || !found && seq < info.State.FirstSeq; !held {
-		l.disown(info.Config)
+		l.disown(configOf(info))
 	}
 	return held, info, nil
 }
@@ -88,7 +86,6 @@ func (l *link) find(seq uint64, expected func(storedMessage) bool) (held bool, i
 // disown gives the log its next identity. All who find the same loss choose the same one.
 func (l *link) disown(config jetstream.StreamConfig) {
 	slog.Error("the log has lost messages, so every subscriber will be ended")
-	config.Metadata = maps.Collect(maps.All(config.Metadata)) // which may be nil
 	config.Metadata[identityKey] = strconv.FormatUint(l.log+2, 10)
 	ctx, cancel := context.WithTimeout(l.ctx, linkTimeout/2)
 	defer cancel()
@@ -128,7 +125,7 @@ func (l *link) askLeader(request string) (m storedMessage, found bool, err error
 // A receipt is a publisher's mark.
 type receipt struct {
 	log, seq uint64
-	id       string
+	key      string
 }
 
 func (c *Client) confirm(r receipt) {
@@ -159,8 +156,7 @@ func (c *Client) testify(l *link) error {
 	}
 	held, _, err := l.find(r.seq, func(stored storedMessage) bool {
 		header, err := nats.DecodeHeadersMsg(stored.Header)
-		// Only the words are compared, since NATS changes white space.
-		return err == nil && strings.Join(strings.Fields(header.Get(nats.MsgIdHdr)), "") == strings.Join(strings.Fields(r.id), "")
+		return err == nil && header.Get(nats.MsgIdHdr) == r.key
 	})
 	if err != nil || held {
 		return err

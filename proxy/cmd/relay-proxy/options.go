@@ -10,7 +10,6 @@ import (
 	"net/url"
 	"os"
 
-	"github.com/tidewater/relay/fanout/backbone"
 	"github.com/tidewater/relay/fanout/door"
 	"github.com/tidewater/relay/proxy/internal/hold"
 )
@@ -64,8 +63,8 @@ func parseOptions(args []string) (o options, err error) {
 	// router, and with a cluster most proxies are fed by one. Turn it on in the few that are to feed the rest. No gain in speed was measured.
 	// See journal/proxy-at-scale.md.
 	flags.BoolVar(&o.route, "route", false, "create the log's stream in a NATS of your own, and feed other proxies from it")
-	flags.Int64Var(&o.retention, "log-retention", backbone.DefaultRetention, "how many `bytes` of messages the log keeps, besides all of the last five minutes")
-	flags.IntVar(&o.replicas, "replicas", 0, "of the stream that --route sets up (default 1, or as many as it has)")
+	flags.Int64Var(&o.retention, "log-retention", 0, "how many `bytes` of messages the log keeps, besides all of the last five minutes (default 1 GiB, or what it has); --route never lowers it")
+	flags.IntVar(&o.replicas, "replicas", 0, "of the stream that --route sets up (default 1); one that has more keeps them")
 	flags.TextVar(&o.logListen, "log-listen", netip.MustParseAddrPort("127.0.0.1:4222"), "the `address` at which other proxies reach this one's log, if they have the same secret")
 	flags.StringVar(&o.dataDir, "data-dir", cmp.Or(os.Getenv("STATE_DIRECTORY"), "relay-proxy-data"), "the `directory` for this one's log")
 	_ = flags.Parse(args) // it exits
@@ -83,7 +82,7 @@ func parseOptions(args []string) (o options, err error) {
 		return o, errors.New("--backend-timeout, --backend-outage and --backend-calls must be positive")
 	case o.publish != "" && len(o.Secret) == 0 && !o.publishWithoutKey && !isLoopback(o.publish):
 		return o, fmt.Errorf("publishing on %s needs a key: set $%s", o.publish, secretVariable)
-	case o.retention < 1<<20:
+	case o.retention != 0 && o.retention < 1<<20:
 		return o, errors.New("--log-retention must be 1048576 or more")
 	}
 	return o, nil
