@@ -35,6 +35,7 @@ type conn struct {
 	passing  sync.Once
 	lingers  bool       // passing has left it to a goroutine, which will end it
 	reading  sync.Mutex // held by a Read of a request, and taken before mu
+	sending  sync.Mutex // likewise by a Write, so that a stream moves only when all that its wire has passed is on its way
 
 	mu       sync.Mutex
 	framing  framing
@@ -246,6 +247,8 @@ func (c *conn) end() error {
 
 func (c *conn) Write(p []byte) (int, error) {
 	c.pinIfHijacked()
+	c.sending.Lock()
+	defer c.sending.Unlock()
 	c.mu.Lock()
 	pass, err := p, error(nil)
 	c.spoilt = true
@@ -261,6 +264,7 @@ func (c *conn) Write(p []byte) (int, error) {
 	}
 	c.mu.Unlock()
 	if err != nil {
+		c.keepStream()
 		return 0, errors.Join(err, c.Close())
 	} else if len(pass) == 0 {
 		return len(p), nil
@@ -268,5 +272,8 @@ func (c *conn) Write(p []byte) (int, error) {
 	c.writing.Store(true)
 	defer c.writing.Store(false)
 	n, err := c.inner.Write(pass)
+	if err != nil {
+		c.keepStream()
+	}
 	return max(0, n+len(p)-len(pass)), err
 }

@@ -1,9 +1,9 @@
 package relayhttp
 
 import (
-	"bytes"
 	"net"
 	"net/http"
+	"regexp"
 	"strings"
 	"sync"
 )
@@ -18,8 +18,8 @@ const lastEventID = "Last-Event-ID"
 // through the server's middleware again, with Last-Event-ID set: see [Resumed]. If the
 // answer is then anything but the stream, the connection is closed.
 //
-// A stream moves only when its last event had an ID, or it has had none and the request named
-// one. So begin with an ID: "id: 41\n\n" is no event to the client. It cannot move if it is compressed,
+// A stream moves only when the last event that was sent had an ID, or none was and the request named
+// one. So begin with an ID, and flush it: "id: 41\n\n" is no event to the client. It cannot move if it is compressed,
 // so a GET that accepts text/event-stream, as a browser's does, reaches the middleware with "Accept-Encoding: identity".
 // To any other, middleware sees the stream answered with "Content-Encoding: identity".
 // Lines must end in "\n" or "\r\n".
@@ -31,7 +31,7 @@ func Resumable(h http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if s := exchangeOf(r.Context()).beginStream(w, r); s != nil {
 			defer s.end()
-			w = s
+			w = s.x.newWriter(r.Context(), s)
 		}
 		h.ServeHTTP(w, r)
 	})
@@ -44,7 +44,7 @@ func Resumed(r *http.Request) bool {
 	return x != nil && x.resumed != nil
 }
 
-// An eventStream passes on whole events only, so that it can be cut after any write.
+// An eventStream is what a Resumable handler writes to. It judges whether the response is a stream that can move.
 type eventStream struct {
 	http.ResponseWriter
 	x          *exchange
@@ -54,10 +54,8 @@ type eventStream struct {
 
 	mu      sync.Mutex
 	saved   savedStream
-	started bool   // the status is written
-	events  bool   // and the response is an event stream that can be cut
-	partial []byte // of the next event
-	placed  bool   // lastID says exactly what the client has
+	started bool // the status is written
+	events  bool // and the response is an event stream that can be cut
 	over    bool
 }
 
@@ -67,12 +65,12 @@ func (x *exchange) beginStream(w http.ResponseWriter, r *http.Request) *eventStr
 		return nil
 	}
 	x.conn.mu.Lock()
-	if x.stream != nil || x.over {
+	if x.streaming || x.over {
 		x.conn.mu.Unlock()
 		return nil
 	}
 	lastID := r.Header.Get(lastEventID)
-	s := &eventStream{ResponseWriter: w, x: x, saved: savedStream{x.head, lastID}, placed: lastID != ""}
+	s := &eventStream{ResponseWriter: w, x: x, saved: savedStream{x.head, lastID}}
 	s.portable = x.resumed != nil || x.repeatable && len(x.head)+len(lastID) <= x.conn.room
 	s.mayBeCoded = x.resumed == nil && !isPlain(r.Header.Get("Accept-Encoding"))
 	switch {
@@ -85,7 +83,7 @@ func (x *exchange) beginStream(w http.ResponseWriter, r *http.Request) *eventStr
 	case x.repeatable:
 		s.instead = http.StatusRequestHeaderFieldsTooLarge
 	}
-	x.stream = s
+	x.streaming = true
 	x.conn.mu.Unlock()
 	if x.resumed != nil {
 		s.resume()
@@ -93,52 +91,36 @@ func (x *exchange) beginStream(w http.ResponseWriter, r *http.Request) *eventStr
 	return s
 }
 
-// resume has the head written at once, so that net/http frames the body as it did before, however short it is.
 func (s *eventStream) resume() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.Header().Set("Content-Type", "text/event-stream")
-	if s.start(http.StatusOK); s.x.accept() {
-		s.review()
-	} else {
-		s.abort()
+	if !s.x.accepted.Load() {
+		_ = s.flush() // so that a greeting which middleware is holding is dropped too
 	}
-}
-
-func (s *eventStream) abort() {
-	s.x.keep(true)
-	s.over = true
-	_ = s.x.conn.Close()
+	s.x.accepted.Store(true)
+	s.x.beginEvents(s.saved)
 }
 
 func (s *eventStream) end() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.x.keep(true)
-	if !s.over && len(s.partial) > 0 {
-		_, _ = s.ResponseWriter.Write(s.partial)
+	if s.x.resumed != nil && !s.events && (s.started || !isEventStream(s.Header())) {
+		s.x.refuse()
 	}
 	s.over = true
+	s.x.endEvents()
 	s.x.conn.mu.Lock()
 	defer s.x.conn.mu.Unlock()
-	s.x.stream = nil
+	s.x.streaming = false
 }
 
-// review has the connection stay unless the stream could move now, and reports whether it could.
-func (s *eventStream) review() bool {
-	return s.x.keep(s.over || !s.events || !s.placed || !s.portable)
-}
-
-// Unwrap lets an http.ResponseController set deadlines.
 func (s *eventStream) Unwrap() http.ResponseWriter { return s.ResponseWriter }
 
 func (s *eventStream) WriteHeader(status int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch resumed := s.x.resumed != nil; {
-	case resumed && status/100 == 1 && status != http.StatusSwitchingProtocols: // its client is past such hints
-	case resumed && status != http.StatusOK && !s.over:
-		s.abort()
+	case s.over, resumed && isHint(status): // its client is past such hints
+	case resumed && status != http.StatusOK:
+		s.x.refuse()
 	case status < http.StatusOK:
 		s.ResponseWriter.WriteHeader(status)
 	default:
@@ -146,41 +128,42 @@ func (s *eventStream) WriteHeader(status int) {
 	}
 }
 
+func isEventStream(h http.Header) bool {
+	return strings.HasPrefix(strings.ToLower(h.Get("Content-Type")), "text/event-stream")
+}
+
 func (s *eventStream) start(status int) {
 	if s.started {
 		return
 	}
 	h := s.Header()
-	stream := status == http.StatusOK && strings.HasPrefix(h.Get("Content-Type"), "text/event-stream")
-	if stream && s.instead != 0 { // or its client could keep it here for ever
+	stream := status == http.StatusOK && isEventStream(h)
+	if s.started = true; s.x.resumed != nil && !stream && h.Get("Content-Type") != "" {
+		s.x.refuse()
+		return
+	} else if stream && s.instead != 0 { // or its client could keep it here for ever
 		status, s.over = s.instead, true
 		s.x.cancel()
 	}
-	movable := stream && s.portable && h.Get("Content-Length")+h.Get("Transfer-Encoding") == ""
-	if s.started = true; !s.x.hasBegunResponse() {
-		if movable {
+	coding := h.Get("Transfer-Encoding")
+	s.events = stream && s.portable && h.Get("Content-Length") == "" && (coding == "" || coding == "chunked")
+	if !s.x.hasBegunResponse() {
+		if s.events {
 			s.forbidCoding()
 		}
 		s.ResponseWriter.WriteHeader(status)
 	}
-	if movable && h.Get("Content-Length")+h.Get("Transfer-Encoding") == "" {
-		s.events = s.flush() == nil && isPlain(h.Get("Content-Encoding")) // a compressor may decide only now
-	}
-	s.review()
 }
 
 // open begins the response, and reports whether more may be written.
 func (s *eventStream) open() bool {
-	if s.over || s.x.deaf.Load() {
-		return false
+	if !s.over && !s.x.stopped.Load() {
+		s.start(http.StatusOK)
 	}
-	s.start(http.StatusOK)
-	return !s.over
+	return !s.over && !s.x.stopped.Load()
 }
 
 func (s *eventStream) flush() error { return http.NewResponseController(s.ResponseWriter).Flush() }
-
-func (s *eventStream) Flush() { _ = s.FlushError() }
 
 func (s *eventStream) FlushError() error {
 	s.mu.Lock()
@@ -188,66 +171,30 @@ func (s *eventStream) FlushError() error {
 	if !s.open() {
 		return net.ErrClosed
 	}
-	defer s.review() // middleware may have held the head back until now
-	return s.flush()
+	err := s.flush()
+	if err == nil && s.events { // only now, so that middleware's greeting is no event of the stream
+		s.x.beginEvents(s.saved)
+	}
+	return err
 }
+
+// eventStart tells a resumed stream from a page if its handler has named no type, as one may that knows the head has been sent.
+var eventStart = regexp.MustCompile(`^[\r\n]*(id|data|event|retry)?(:|$)`)
 
 func (s *eventStream) Write(p []byte) (int, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !s.open() {
 		return 0, net.ErrClosed
-	} else if !s.events {
-		return s.ResponseWriter.Write(p)
 	}
-	s.partial = append(s.partial, p...)
-	whole := s.scan()
-	s.review()
-	_, err := s.ResponseWriter.Write(s.partial[:whole])
-	if s.partial = s.partial[whole:]; len(s.partial) == 0 {
-		s.partial = nil
-	}
-	return len(p), err
-}
-
-// scan notes the IDs of the whole events in partial, and returns their length.
-func (s *eventStream) scan() (whole int) {
-	var id []byte
-	var hasID, hasData bool
-	at := 0
-	for line := range bytes.Lines(s.partial) {
-		at += len(line)
-		text := bytes.TrimRight(line, "\r\n")
-		switch field, value, _ := bytes.Cut(text, []byte(":")); {
-		case line[len(line)-1] != '\n':
-		case line[0] == ':' && at-len(line) == whole: // a comment between events
-			whole = at
-		case string(field) == "id":
-			id, hasID = bytes.TrimPrefix(value, []byte(" ")), true
-		case string(field) == "data":
-			hasData = true
-		case len(text) == 0:
-			if hasID {
-				s.saved.lastID = string(id)
-			}
-			s.placed = hasID && len(id) > 0 || s.placed && !hasID && !hasData
-			whole, hasID, hasData = at, false, false
+	if s.x.resumed != nil && !s.events && len(p) > 0 {
+		if s.events = eventStart.Match(p); !s.events {
+			s.x.refuse()
+			return 0, errNotResumed
 		}
 	}
-	return whole
-}
-
-// move reports whether the connection has gone. If not, it is staying.
-func (s *eventStream) move() (gone bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if !s.review() {
-		return false
+	if s.events {
+		s.x.beginEvents(s.saved)
 	}
-	if s.over = true; s.flush() != nil {
-		s.x.keep(true) // it is the failed write that ends it, and not the move
-		return true
-	}
-	_ = s.x.conn.inner.Handoff(s.saved.marshal())
-	return true
+	return s.ResponseWriter.Write(p)
 }

@@ -23,19 +23,22 @@ type exchange struct {
 	request *http.Request // as read from head; nil if that is malformed
 	resumed *savedStream  // if it is a stream that has moved here
 	stirred chan struct{} // has rest look again
-	deaf    atomic.Bool   // its input is broken, so no move would be heard of, and a stream must end
+
+	accepted atomic.Bool // a Resumable handler has taken up the resumed stream
+	stopped  atomic.Bool // a stream must end: it has moved or been refused, or its input is broken, so no move would be heard of
 
 	// Set before the handler runs.
 	cancel     context.CancelFunc
 	repeatable bool // head would give another host this very request, and it is safe to repeat
 
 	// Guarded by conn.mu.
-	claimed  bool
-	over     bool         // the handler has returned, or net/http has answered by itself
-	last     bool         // the server is stopping, and the response says that the connection ends
-	stream   *eventStream // while a Resumable handler runs
-	settle   func()       // ends awaitIdle
-	response response
+	claimed   bool
+	over      bool        // the handler has returned, or net/http has answered by itself
+	last      bool        // the server is stopping, and the response says that the connection ends
+	streaming bool        // a Resumable handler is running
+	first     savedStream // where its stream began here
+	settle    func()      // ends awaitIdle
+	response  response
 }
 
 type exchangeKey struct{}
@@ -62,13 +65,16 @@ func (c *conn) claim(r *http.Request) (x *exchange, ok bool) {
 	return x, x.repeatable || x.resumed == nil
 }
 
-// prepare changes r in place, since net/http cleans up after that one.
-func (x *exchange) prepare(r *http.Request) {
+// prepare changes r in place, since net/http cleans up after that one. It returns what the handler is to write to.
+func (x *exchange) prepare(w http.ResponseWriter, r *http.Request) http.ResponseWriter {
 	var ctx context.Context
 	ctx, x.cancel = context.WithCancel(context.WithValue(r.Context(), exchangeKey{}, x))
-	if *r = *r.WithContext(ctx); x.resumed != nil {
-		r.Header.Set(lastEventID, x.resumed.lastID)
+	if *r = *r.WithContext(ctx); x.resumed == nil {
+		return w
 	}
+	r.Header.Set(lastEventID, x.resumed.lastID)
+	w.Header().Set("Transfer-Encoding", "chunked") // so that net/http frames the rest as it did the start, however short that is
+	return x.newWriter(ctx, muted{w, x})
 }
 
 // finish is called when the handler has returned.
@@ -80,10 +86,9 @@ func (x *exchange) finish() {
 		c.stay()
 	}
 	x.stir()
-	refused := x.resumed != nil && !x.response.accepted
 	c.mu.Unlock()
-	if refused {
-		_ = c.Close()
+	if x.resumed != nil && !x.accepted.Load() {
+		x.refuse()
 	}
 }
 
@@ -104,7 +109,7 @@ func (x *exchange) watch() error {
 			}
 		} else if err != nil {
 			if !errors.Is(err, io.EOF) && !errors.Is(err, os.ErrDeadlineExceeded) {
-				x.deaf.Store(true)
+				x.stopped.Store(true)
 			} else if errors.Is(err, io.EOF) && x.isOn() {
 				go x.outlastInput()
 			}
@@ -158,29 +163,4 @@ func (x *exchange) stir() {
 		default:
 		}
 	}
-}
-
-func (x *exchange) moveStream() (gone bool) {
-	x.conn.mu.Lock()
-	s := x.stream
-	x.conn.mu.Unlock()
-	return s != nil && s.move()
-}
-
-// keep has the connection stay, or lets it go if the response so far can be carried on elsewhere.
-// It reports whether it is free to go.
-func (x *exchange) keep(stay bool) (free bool) {
-	c := x.conn
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	switch {
-	case x.over || c.raw:
-		return false
-	case stay || !x.response.fit:
-		c.stay()
-	case c.release != nil:
-		c.free()
-		x.stir()
-	}
-	return c.release == nil
 }

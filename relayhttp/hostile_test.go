@@ -62,7 +62,10 @@ func TestOnlyOneWholeRequestCanBeResumed(t *testing.T) {
 func TestResumedIsTrueOfOneRequestAlone(t *testing.T) {
 	first := make(chan *http.Request, 1)
 	mux := http.NewServeMux()
-	stream := idle(nil, "id: 1\n\n", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, relayhttp.Resumed(<-first)) })
+	stream := idle(nil, "id: 1\n\n", func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Type", "text/event-stream")
+		fmt.Fprint(w, relayhttp.Resumed(<-first))
+	})
 	mux.Handle("/events", stream)
 	mux.HandleFunc("/first", func(_ http.ResponseWriter, r *http.Request) { first <- r })
 	mux.HandleFunc("/last", func(w http.ResponseWriter, r *http.Request) { fmt.Fprint(w, relayhttp.Resumed(r)) })

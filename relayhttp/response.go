@@ -6,44 +6,43 @@ import (
 	"slices"
 )
 
-// maxWithheld bounds what middleware may write again before a stream that has moved carries on.
-const maxWithheld = 1 << 20
-
 var errNotResumed = errors.New("relayhttp: a stream that had moved here got another response")
 
 // A response is what a conn has seen of one. Middleware may have sent the head
 // before a Resumable handler runs, so only the bytes can say what the client has.
 type response struct {
-	start    []byte // until the head is complete; of a resumed stream, until it is accepted too
-	begun    bool   // the head is complete
-	fit      bool   // and is one that a stream can be carried on behind
-	uncoded  bool   // its head has a field that was meant only for middleware
-	accepted bool   // a Resumable handler has taken up the resumed stream
+	start   []byte // until the head is complete
+	begun   bool   // the head is complete
+	fit     bool   // and is one that a stream can be carried on behind
+	uncoded bool   // its head has a field that was meant only for middleware
+	body    wire
 }
 
-// filter returns what of a write the client should get. It is called with conn.mu held.
-// A resumed stream's client has had the head, and whatever middleware wrote behind it.
+// filter returns what the client should get for a write. It is called with conn.mu held.
 func (x *exchange) filter(p []byte) ([]byte, error) {
-	r := &x.response
-	switch {
-	case x.resumed == nil:
-		if r.uncoded && !r.begun && len(r.start) == 0 {
-			p = withoutIdentity(p)
-		}
-		if x.repeatable && !r.begun && !x.conn.raw { // a hijacker may never end a head
-			r.readHead(p)
-		}
-		return p, nil
-	case !r.accepted:
-		if r.start = append(r.start, p...); len(r.start) > maxWithheld {
-			return nil, errNotResumed
-		}
-		return nil, nil
-	case !r.begun:
-		p = r.readHead(p)
-	}
-	if r.begun && !r.fit {
+	r, resumed := &x.response, x.resumed != nil
+	if resumed && !x.accepted.Load() {
 		return nil, errNotResumed
+	} else if !x.repeatable || x.conn.raw { // a hijacker may never end a head
+		return p, nil
+	}
+	if r.uncoded && !r.begun && len(r.start) == 0 {
+		p = withoutIdentity(p)
+	}
+	body := p
+	if !r.begun {
+		body = r.readHead(p)
+	}
+	if resumed && r.begun && !r.fit {
+		return nil, errNotResumed
+	}
+	head := p[:len(p)-len(body)]
+	body = r.body.pass(body)
+	switch x.review(); {
+	case resumed || len(head) == 0: // a resumed stream's client has had a head
+		return body, nil
+	case r.body.reframed:
+		return slices.Concat(head, body), nil
 	}
 	return p, nil
 }
@@ -57,18 +56,6 @@ func withoutIdentity(p []byte) []byte {
 		return slices.Concat(p[:at], p[at+len(identity):])
 	}
 	return p
-}
-
-// accept drops what has been written of a resumed stream's response, and reports whether it can go on.
-func (x *exchange) accept() bool {
-	x.conn.mu.Lock()
-	defer x.conn.mu.Unlock()
-	r := &x.response
-	if !r.accepted {
-		r.accepted = true
-		r.readHead(nil)
-	}
-	return r.fit || !r.begun
 }
 
 // readHead adds p to the start of the response, and returns what follows the final head.
@@ -91,6 +78,9 @@ func (r *response) readHead(p []byte) (body []byte) {
 		r.start, r.begun = nil, true
 		r.fit = bytes.HasPrefix(status, []byte("200")) && !has("Content-Encoding:") && !has("Content-Length:") &&
 			(string(version) == "HTTP/1.0" || has("Transfer-Encoding: chunked"))
+		if r.fit {
+			r.body.begin(string(version) != "HTTP/1.0")
+		}
 		return rest
 	}
 }

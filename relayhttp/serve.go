@@ -140,7 +140,7 @@ func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			panic(http.ErrAbortHandler) // closes the connection, and logs nothing
 		}
 		if x != nil {
-			x.prepare(r)
+			w = x.prepare(w, r)
 			keepStreamsPlain(r)
 			defer x.finish()
 		}
