@@ -28,6 +28,7 @@ type host struct {
 	// note is a file that stands for the shutdown's order, in case the daemon is of a release that keeps none.
 	note                    string
 	keepsOrders, onLastGood bool
+	staysUp                 bool
 	deadline                time.Duration
 }
 
@@ -49,6 +50,9 @@ func newHostVerb(use, short string, verb func(*host, context.Context) error) *co
 	}
 	if h.fleet.register(cmd); use == "drain" {
 		deadlineFlag(cmd, &h.deadline, "the host goes down this `time` after the command starts; by default relay-drain.service's timeout, or 5m")
+		// This spares the clients of a server that closes what it is asked to move. It is off since a shutdown cannot be called off, and would
+		// cut them off anyway. The package's removal turns it on. See journal/O5-a-drain-that-is-repeated.md.
+		cmd.Flags().BoolVar(&h.staysUp, "stays-up", false, "the host stays up if this fails, so stop rather than cut clients off")
 	}
 	cmd.Flags().String("name", "", "has no effect: the host is found by its addresses")
 	cmd.Flags().StringVar(&h.note, "note", filepath.Join(stateDir(), "drained-for-shutdown"), "the `file` that notes the shutdown's order, if no daemon here keeps one")
@@ -98,7 +102,7 @@ func (h *host) drain(ctx context.Context) error {
 	return h.operate(func(c *admin.Client, watch func(admin.Progress)) error {
 		var noting error // without the note it stays drained, which is better than not draining
 		err := c.DrainForShutdown(ctx, admin.Shutdown{
-			Deadline: max(h.timeAllowed()-time.Since(started), 1), Addrs: localAddrs(), HasClients: hasClients, Watch: watch,
+			Deadline: max(h.timeAllowed()-time.Since(started), 1), Addrs: localAddrs(), HasClients: hasClients, Watch: watch, StaysUp: h.staysUp,
 			Serving: func() {
 				if !h.keepsOrders {
 					noting = os.WriteFile(h.note, nil, 0o644)

@@ -362,6 +362,7 @@ func (x *Grant) GetGranted() bool {
 type ShedRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shares        []*Share               `protobuf:"bytes,1,rep,name=shares,proto3" json:"shares,omitempty"`
+	Refill        bool                   `protobuf:"varint,2,opt,name=refill,proto3" json:"refill,omitempty"` // no operator has asked for it, so it repeats nothing that cut clients off
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -401,6 +402,13 @@ func (x *ShedRequest) GetShares() []*Share {
 		return x.Shares
 	}
 	return nil
+}
+
+func (x *ShedRequest) GetRefill() bool {
+	if x != nil {
+		return x.Refill
+	}
+	return false
 }
 
 type Share struct {
@@ -490,9 +498,10 @@ const file_balance_proto_rawDesc = "" +
 	"\x04more\x18\x01 \x01(\v2\x11.relay.fleet.LoadR\x04more\x12'\n" +
 	"\x05limit\x18\x02 \x01(\v2\x11.relay.fleet.LoadR\x05limit\"!\n" +
 	"\x05Grant\x12\x18\n" +
-	"\agranted\x18\x01 \x01(\bR\agranted\"9\n" +
+	"\agranted\x18\x01 \x01(\bR\agranted\"Q\n" +
 	"\vShedRequest\x12*\n" +
-	"\x06shares\x18\x01 \x03(\v2\x12.relay.fleet.ShareR\x06shares\"k\n" +
+	"\x06shares\x18\x01 \x03(\v2\x12.relay.fleet.ShareR\x06shares\x12\x16\n" +
+	"\x06refill\x18\x02 \x01(\bR\x06refill\"k\n" +
 	"\x05Share\x12!\n" +
 	"\x02to\x18\x01 \x01(\v2\x11.relay.fleet.PeerR\x02to\x12\x18\n" +
 	"\abuckets\x18\x02 \x03(\rR\abuckets\x12%\n" +

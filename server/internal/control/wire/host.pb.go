@@ -68,13 +68,14 @@ func (x *Parties) GetNames() []string {
 }
 
 type HostState struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	OrderedBy        *Parties               `protobuf:"bytes,1,opt,name=ordered_by,json=orderedBy,proto3" json:"ordered_by,omitempty"` // none if it serves
-	Addrs            []string               `protobuf:"bytes,2,rep,name=addrs,proto3" json:"addrs,omitempty"`                          // all that the host has
-	DrainsAtShutdown bool                   `protobuf:"varint,3,opt,name=drains_at_shutdown,json=drainsAtShutdown,proto3" json:"drains_at_shutdown,omitempty"`
-	UptimeNs         int64                  `protobuf:"varint,4,opt,name=uptime_ns,json=uptimeNs,proto3" json:"uptime_ns,omitempty"` // zero if unknown
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	OrderedBy         *Parties               `protobuf:"bytes,1,opt,name=ordered_by,json=orderedBy,proto3" json:"ordered_by,omitempty"` // none if it serves
+	Addrs             []string               `protobuf:"bytes,2,rep,name=addrs,proto3" json:"addrs,omitempty"`                          // all that the host has
+	DrainsAtShutdown  bool                   `protobuf:"varint,3,opt,name=drains_at_shutdown,json=drainsAtShutdown,proto3" json:"drains_at_shutdown,omitempty"`
+	UptimeNs          int64                  `protobuf:"varint,4,opt,name=uptime_ns,json=uptimeNs,proto3" json:"uptime_ns,omitempty"` // zero if unknown
+	ShutdownScheduled bool                   `protobuf:"varint,5,opt,name=shutdown_scheduled,json=shutdownScheduled,proto3" json:"shutdown_scheduled,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *HostState) Reset() {
@@ -135,6 +136,13 @@ func (x *HostState) GetUptimeNs() int64 {
 	return 0
 }
 
+func (x *HostState) GetShutdownScheduled() bool {
+	if x != nil {
+		return x.ShutdownScheduled
+	}
+	return false
+}
+
 var File_host_proto protoreflect.FileDescriptor
 
 const file_host_proto_rawDesc = "" +
@@ -142,13 +150,14 @@ const file_host_proto_rawDesc = "" +
 	"\n" +
 	"host.proto\x12\vrelay.fleet\"\x1f\n" +
 	"\aParties\x12\x14\n" +
-	"\x05names\x18\x01 \x03(\tR\x05names\"\xa1\x01\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\"\xd0\x01\n" +
 	"\tHostState\x123\n" +
 	"\n" +
 	"ordered_by\x18\x01 \x01(\v2\x14.relay.fleet.PartiesR\torderedBy\x12\x14\n" +
 	"\x05addrs\x18\x02 \x03(\tR\x05addrs\x12,\n" +
 	"\x12drains_at_shutdown\x18\x03 \x01(\bR\x10drainsAtShutdown\x12\x1b\n" +
-	"\tuptime_ns\x18\x04 \x01(\x03R\buptimeNs2\xad\x01\n" +
+	"\tuptime_ns\x18\x04 \x01(\x03R\buptimeNs\x12-\n" +
+	"\x12shutdown_scheduled\x18\x05 \x01(\bR\x11shutdownScheduled2\xad\x01\n" +
 	"\x04Host\x125\n" +
 	"\x05Order\x12\x14.relay.fleet.Parties\x1a\x16.relay.fleet.HostState\x124\n" +
 	"\x04Lift\x12\x14.relay.fleet.Parties\x1a\x16.relay.fleet.HostState\x128\n" +

@@ -51,6 +51,7 @@ const (
 	Reason_MOVING              Reason_Code = 21
 	Reason_NO_ADDRESS          Reason_Code = 22
 	Reason_CUT_OFF             Reason_Code = 23
+	Reason_CANCELLED           Reason_Code = 24
 )
 
 // Enum value maps for Reason_Code.
@@ -80,6 +81,7 @@ var (
 		21: "MOVING",
 		22: "NO_ADDRESS",
 		23: "CUT_OFF",
+		24: "CANCELLED",
 	}
 	Reason_Code_value = map[string]int32{
 		"NONE":                0,
@@ -106,6 +108,7 @@ var (
 		"MOVING":              21,
 		"NO_ADDRESS":          22,
 		"CUT_OFF":             23,
+		"CANCELLED":           24,
 	}
 )
 
@@ -3170,10 +3173,10 @@ var File_relay_proto protoreflect.FileDescriptor
 const file_relay_proto_rawDesc = "" +
 	"\n" +
 	"\vrelay.proto\x12\vrelay.fleet\x1a\fworker.proto\"\a\n" +
-	"\x05Empty\"\xab\x03\n" +
+	"\x05Empty\"\xba\x03\n" +
 	"\x06Reason\x12,\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x18.relay.fleet.Reason.CodeR\x04code\x12\x12\n" +
-	"\x04text\x18\x02 \x01(\tR\x04text\"\xde\x02\n" +
+	"\x04text\x18\x02 \x01(\tR\x04text\"\xed\x02\n" +
 	"\x04Code\x12\b\n" +
 	"\x04NONE\x10\x00\x12\t\n" +
 	"\x05OTHER\x10\x01\x12\f\n" +
@@ -3204,7 +3207,8 @@ const file_relay_proto_rawDesc = "" +
 	"\x06MOVING\x10\x15\x12\x0e\n" +
 	"\n" +
 	"NO_ADDRESS\x10\x16\x12\v\n" +
-	"\aCUT_OFF\x10\x17\"\xc6\x03\n" +
+	"\aCUT_OFF\x10\x17\x12\r\n" +
+	"\tCANCELLED\x10\x18\"\xc6\x03\n" +
 	"\vFrontStatus\x12\"\n" +
 	"\fannouncement\x18\x01 \x01(\rR\fannouncement\x12\x18\n" +
 	"\atrouble\x18\x02 \x01(\tR\atrouble\x12\x17\n" +

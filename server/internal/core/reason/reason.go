@@ -35,7 +35,8 @@ const (
 	LockedOut               // a roll may be running its hook on the gateway
 	Moving                  // the connection is on its way to another gateway
 	NoAddress               // there is no egress address and port for a leg
-	CutOff                  // a move has ended connections, and another try may end more
+	CutOff                  // a drain or a move has ended connections, and another might end more
+	Cancelled               // somebody has stopped the drain or the move
 	count
 )
 
@@ -44,7 +45,7 @@ var names = [count]string{
 	NoWorker: "no_worker", NotServing: "not_serving", Starting: "starting", NoStore: "no_store", NoLease: "no_lease",
 	Restart: "restart", Busy: "busy", Stale: "stale", Malformed: "malformed", ConnectionsRefused: "connections_refused",
 	Application: "application", NotOptedIn: "not_opted_in", Socket: "socket", Handshake: "handshake", Closed: "closed",
-	LockedOut: "locked_out", Moving: "moving", NoAddress: "no_address", CutOff: "cut_off",
+	LockedOut: "locked_out", Moving: "moving", NoAddress: "no_address", CutOff: "cut_off", Cancelled: "cancelled",
 }
 
 // String is the code's name in metrics, logs and JSON.
@@ -98,3 +99,9 @@ func Of(err error) Code { return Other.For(err).Code }
 func (r Reason) Given() bool { return r.Code != None }
 
 func (r Reason) Error() string { return r.Text }
+
+// In reports whether any of the errors that err wraps or joins is a reason of this kind.
+func (c Code) In(err error) bool { return errors.Is(err, Reason{Code: c}) }
+
+// Is lets a Reason with no text stand for all of its kind.
+func (r Reason) Is(target error) bool { return target == Reason{Code: r.Code} }

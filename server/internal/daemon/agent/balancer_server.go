@@ -48,7 +48,11 @@ func (b *balancer) Shed(r *wire.ShedRequest, stream grpc.ServerStreamingServer[w
 	if err != nil {
 		return status.Error(codes.InvalidArgument, err.Error())
 	}
-	op, err := b.drainer.Shed(stream.Context(), wire.Caller(stream.Context()), shares)
+	shed := b.drainer.Shed
+	if r.Refill {
+		shed = b.drainer.Refill
+	}
+	op, err := shed(stream.Context(), wire.Caller(stream.Context()), shares)
 	return report(op, err, stream)
 }
 

@@ -6,7 +6,6 @@ package drain
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net/netip"
 	"strings"
@@ -105,8 +104,9 @@ type Drainer struct {
 	drainBegun atomic.Bool // since Lend last looked
 	lastDrain  atomic.Pointer[Operation]
 
-	mu      sync.Mutex
-	current *Operation
+	mu       sync.Mutex
+	current  *Operation
+	forgiven int // how many connections moves had ended when an operator last asked for one
 }
 
 // New returns a Drainer whose operations last no longer than ctx.
@@ -206,7 +206,7 @@ func (d *Drainer) Undrain(ctx context.Context, by string) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if op := d.current; op != nil && op.isDrain {
-		op.cancel(fmt.Errorf("the drain was cancelled by an undrain from %s", by))
+		op.cancel(reason.Cancelled.Becausef("the drain was cancelled by an undrain from %s", by))
 		<-op.Done()
 	}
 	return d.serve(ctx, by)
@@ -221,7 +221,7 @@ func (d *Drainer) Cancel(ctx context.Context, by string) (p Progress, err error)
 	op := d.current
 	running := op != nil && !op.finished()
 	if running {
-		op.cancel(fmt.Errorf("it was cancelled by %s", by))
+		op.cancel(reason.Cancelled.Becausef("it was cancelled by %s", by))
 		<-op.Done()
 		p = op.withStragglers(ctx)
 	}

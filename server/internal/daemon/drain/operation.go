@@ -3,6 +3,7 @@ package drain
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/netip"
 	"sync"
@@ -29,6 +30,8 @@ type Operation struct {
 
 	chosen    map[steering.Bucket]steering.Peer // a move's buckets and their targets, if they were chosen for it
 	automatic bool                              // nobody asked for it
+	refill    bool                              // a boot or a roll did
+	barred    bool                              // it is such a refill, and would repeat what cut clients off
 
 	cancel context.CancelCauseFunc
 	done   chan struct{}
@@ -85,10 +88,14 @@ type Progress struct {
 func (op *Operation) start(d *Drainer) {
 	op.gateway, op.begun, op.done = d.gateway, time.Now(), make(chan struct{})
 	op.record = placement.Record{}
-	if !op.automatic {
+	asked := !op.automatic && !op.refill
+	if asked {
 		d.gateway.Retry()
 	}
-	op.before = d.gateway.State()
+	if op.before = d.gateway.State(); asked {
+		d.forgiven = op.before.Abandoned.Count
+	}
+	op.barred = op.refill && op.before.Abandoned.Count > d.forgiven
 	ctx, cancel := context.WithCancelCause(d.ctx)
 	op.cancel = cancel
 	op.logStart(d.log)
@@ -99,6 +106,7 @@ func (op *Operation) start(d *Drainer) {
 		if d.ctx.Err() != nil {
 			err = ErrStopping // what a stopping agent says proves nothing
 		}
+		err = op.withReasonsNotToRepeat(ctx, err)
 		op.gateway.Intend(nil)
 		if err == nil {
 			op.enter(Done)
@@ -113,6 +121,10 @@ func (op *Operation) start(d *Drainer) {
 }
 
 func (op *Operation) run(ctx context.Context) error {
+	if op.barred {
+		op.passOver([]reason.Reason{reason.CutOff.Becausef("a gateway on which %v", op.before.Abandoned.Latest)})
+		return nil
+	}
 	if op.chosen != nil {
 		return op.shed(ctx)
 	}
@@ -125,6 +137,17 @@ func (op *Operation) run(ctx context.Context) error {
 		defer cancel()
 	}
 	return op.drain(ctx)
+}
+
+// withReasonsNotToRepeat keeps another failure from hiding those by which a roll or a script knows not to try again.
+func (op *Operation) withReasonsNotToRepeat(ctx context.Context, err error) error {
+	if cause := context.Cause(ctx); err != nil && reason.Cancelled.In(cause) && !reason.Cancelled.In(err) {
+		err = fmt.Errorf("%w: %w", cause, err)
+	}
+	if cut := op.checkAbandoned(op.gateway.State()); cut != nil && !reason.CutOff.In(err) {
+		return errors.Join(cut, err)
+	}
+	return err
 }
 
 // limit is how long a drain may take, or zero.

@@ -22,6 +22,13 @@ func (d *Drainer) Shed(ctx context.Context, by string, shares []balance.Share) (
 	return d.beginMove(ctx, newShed(by, shares))
 }
 
+// Refill is Shed for a boot or the end of a roll. Once a move has cut clients off, it moves nothing until an operator has tried again.
+func (d *Drainer) Refill(ctx context.Context, by string, shares []balance.Share) (*Operation, error) {
+	op := newShed(by, shares)
+	op.refill = true
+	return d.beginMove(ctx, op)
+}
+
 // ShedIfIdle is Shed for when no operator has asked. It lasts no longer than ctx, gives
 // way to any other operation, and does nothing if one is running.
 func (d *Drainer) ShedIfIdle(ctx context.Context, by string, shares []balance.Share) (Progress, error) {

@@ -11,6 +11,7 @@ import (
 	"github.com/tidewater/relay/server/internal/control/store"
 	"github.com/tidewater/relay/server/internal/control/wire"
 	"github.com/tidewater/relay/server/internal/core/fleet"
+	"github.com/tidewater/relay/server/internal/core/reason"
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
@@ -25,7 +26,14 @@ type DrainOptions struct {
 	By   fleet.Party
 	Zone string // its members of the store go off too
 
-	with []string // the gateways that are drained together
+	with    []string // the gateways that are drained together
+	staysUp bool     // though it is a shutdown's, its host goes down only if it succeeds
+}
+
+// MayRepeat reports whether a drain that failed so may be run again with no operator's word.
+func MayRepeat(err error) bool {
+	// An agent of 63ae1b46 blames the application when clients were cut off.
+	return !reason.CutOff.In(err) && !reason.Application.In(err) && !reason.Cancelled.In(err)
 }
 
 // bound ends a context at the deadline, if there is one.
@@ -46,6 +54,7 @@ func (o DrainOptions) request() *wire.DrainRequest {
 	if !o.Deadline.IsZero() {
 		r.DeadlineNs, r.GoingDown = max(int64(JustUnder(time.Until(o.Deadline))), 1), o.By != fleet.ByRoll
 	}
+	r.GoingDown = r.GoingDown && !o.staysUp
 	return r
 }
 

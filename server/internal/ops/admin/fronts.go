@@ -14,6 +14,7 @@ import (
 	"github.com/tidewater/relay/server/internal/control/wire"
 	"github.com/tidewater/relay/server/internal/core/failover"
 	"github.com/tidewater/relay/server/internal/core/fleet"
+	"github.com/tidewater/relay/server/internal/core/reason"
 	"github.com/tidewater/relay/server/internal/core/routing"
 )
 
@@ -50,7 +51,7 @@ func (c *Client) beginFrontDrain(ctx context.Context, f fleet.Front, all store.F
 
 func (c *Client) finishFrontDrain(ctx context.Context, f fleet.Front, all store.Fronts) error {
 	if f.Mode == fleet.Serving {
-		return refusal{errors.New("the drain was cancelled by an undrain")}
+		return refusal{reason.Cancelled.Because("the drain was cancelled by an undrain")}
 	}
 	s, err := c.tellToLeave(ctx, f, all.Revision)
 	if err != nil {

@@ -67,7 +67,7 @@ func (c *Client) order(ctx context.Context, roles Roles, front bool, by fleet.Pa
 	return all, err
 }
 
-var errUndrained = errors.New("it has just been put back in service; drain it again")
+var errUndrained error = reason.Cancelled.Because("it has just been put back in service; drain it again")
 
 // confirm ends a drain. From then on, only an operator's undrain overrides that party's order.
 func (c *Client) confirm(ctx context.Context, roles Roles, by fleet.Party) (all fleet.Orders, err error) {

@@ -3,6 +3,7 @@ package admin
 import (
 	"errors"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -104,6 +105,7 @@ type tally struct {
 	begun      time.Time
 	watch      func(Progress)
 	passedOver []string
+	refill     bool
 
 	mu    sync.Mutex
 	parts []Progress
@@ -120,6 +122,11 @@ func (t *tally) show(phase Phase) {
 	sum := Progress{Phase: phase, Seconds: time.Since(t.begun).Seconds(), PassedOver: t.passedOver}
 	for _, p := range t.parts {
 		sum = sum.plus(p)
+		for _, why := range p.PassedOver {
+			if t.refill && !slices.Contains(sum.PassedOver, why) {
+				sum.PassedOver = append(slices.Clip(sum.PassedOver), why)
+			}
+		}
 	}
 	t.watch(sum)
 }

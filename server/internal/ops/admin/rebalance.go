@@ -37,7 +37,7 @@ func (c *Client) Rebalance(ctx context.Context, watch func(Progress)) error {
 
 // Refill gives gateways that have returned empty their share of the buckets, and moves nothing to any other.
 func (c *Client) Refill(ctx context.Context, names []string, watch func(Progress)) error {
-	total := tally{begun: time.Now(), watch: watch}
+	total := tally{begun: time.Now(), watch: watch, refill: true}
 	total.show(Planning)
 	// A second look finds what another command, run at the same time, took first.
 	for range 3 {
@@ -74,7 +74,7 @@ func (c *Client) carryOut(ctx context.Context, s survey, plan [][]balance.Share,
 	for i, shares := range plan {
 		if len(shares) > 0 {
 			shedding.Go(func() error {
-				failures[i] = c.shed(ctx, s.gateways[i], shares, func(p Progress) { total.update(first+i, p) })
+				failures[i] = c.shed(ctx, s.gateways[i], shares, total.refill, func(p Progress) { total.update(first+i, p) })
 				return nil
 			})
 		}
@@ -114,9 +114,11 @@ func (c *Client) fullSurvey(ctx context.Context, begun time.Time, counted bool) 
 	}
 }
 
-func (c *Client) shed(ctx context.Context, g fleet.Gateway, shares []balance.Share, watch func(Progress)) error {
+func (c *Client) shed(ctx context.Context, g fleet.Gateway, shares []balance.Share, refill bool, watch func(Progress)) error {
+	request := wire.EncodeShares(shares)
+	request.Refill = refill
 	return c.callAt(ctx, g, func(ctx context.Context, conn grpc.ClientConnInterface) error {
-		stream, err := wire.NewBalancerClient(conn).Shed(ctx, wire.EncodeShares(shares))
+		stream, err := wire.NewBalancerClient(conn).Shed(ctx, request)
 		return follow(stream, err, watch)
 	})
 }

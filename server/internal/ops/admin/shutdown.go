@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tidewater/relay/server/internal/core/fleet"
+	"github.com/tidewater/relay/server/internal/core/reason"
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
@@ -20,10 +21,11 @@ const (
 	absencePatience = 30 * time.Second
 )
 
-// A Shutdown is the drain of a host that will go down whatever comes of it.
+// A Shutdown is the drain of a host that is about to go down.
 type Shutdown struct {
 	Addrs    []netip.Addr  // the host's, by which it is found, since its name may have changed
 	Deadline time.Duration // by default ShutdownPatience
+	StaysUp  bool          // unless the drain succeeds, so it takes no risk with a client
 	Serving  func()        // is called if the host serves when it begins
 	// HasClients asks the host's kernel. It is given the VIPs, or nil if the store has not said what they are.
 	HasClients func(vips []netip.Addr) bool
@@ -32,12 +34,19 @@ type Shutdown struct {
 }
 
 // DrainForShutdown keeps trying until neither the agent nor the kernel has a client, or no gateway could take them.
-func (c *Client) DrainForShutdown(ctx context.Context, s Shutdown) error {
+// It fails if any try cut clients off.
+func (c *Client) DrainForShutdown(ctx context.Context, s Shutdown) (failure error) {
+	var cutOff error
+	defer func() {
+		if cutOff != nil && !errors.Is(failure, cutOff) {
+			failure = errors.Join(cutOff, failure)
+		}
+	}()
 	var roles Roles
 	var alone, drained bool
 	var vips []netip.Addr
 	limit := cmp.Or(s.Deadline, ShutdownPatience)
-	o := DrainOptions{By: fleet.ByShutdown, Deadline: time.Now().Add(JustUnder(limit))}
+	o := DrainOptions{By: fleet.ByShutdown, Deadline: time.Now().Add(JustUnder(limit)), staysUp: s.StaysUp}
 	ctx, cancel := o.bound(ctx)
 	defer cancel()
 	try := func() error {
@@ -63,6 +72,10 @@ func (c *Client) DrainForShutdown(ctx context.Context, s Shutdown) error {
 		err := try()
 		if err == nil {
 			return nil
+		} else if s.StaysUp && !MayRepeat(err) {
+			return err
+		} else if reason.CutOff.In(err) {
+			cutOff = err
 		}
 		if vips == nil && roles.Addr.IsValid() {
 			vips = c.vips(ctx)

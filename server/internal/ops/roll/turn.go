@@ -125,7 +125,7 @@ func (t *turn) stopped(err error) error {
 	return err
 }
 
-// drain tries the planned targets, and then any.
+// drain tries the planned targets, and then any, unless that could harm a client or overrule an operator.
 func (t *turn) drain(ctx context.Context) error {
 	t.say("draining%s", describeTargets(t.Targets))
 	begun, o := time.Now(), admin.DrainOptions{Within: t.Within, To: t.Targets, Evict: t.Evict}
@@ -135,7 +135,7 @@ func (t *turn) drain(ctx context.Context) error {
 	err := t.drainTo(ctx, o)
 	limit := cmp.Or(t.Within, admin.JustUnder(t.Deadline))
 	left := limit - time.Since(begun)
-	if err == nil || ctx.Err() != nil || t.OnlyFront || limit > 0 && left <= 0 {
+	if err == nil || !admin.MayRepeat(err) || ctx.Err() != nil || t.OnlyFront || limit > 0 && left <= 0 {
 		return err
 	}
 	if o.To = nil; t.Within > 0 {

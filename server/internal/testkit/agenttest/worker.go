@@ -29,6 +29,7 @@ type Policy struct {
 	Hung    bool          // it answers nothing
 	Keeps   string        // why it declines to yield
 	Rejects string        // why it declines to adopt
+	Closes  int           // how many connections it closes when asked for them, before it yields any
 	Delay   time.Duration // how long it takes to answer a poll
 	Late    time.Duration // how long it takes to yield
 	Paced   time.Duration // how far ahead its sockets always have segments in the link's queue, as under fq
@@ -180,6 +181,13 @@ func (w *Worker) yield(y *wl.Yield) {
 		w.decline(y.Handoff, y.Socket, "it is part of another handoff")
 		return
 	}
+	if w.policy.Closes > 0 {
+		w.policy.Closes--
+		w.link.tell(&wl.Message{Body: &wl.Message_Abandoned{Abandoned: &wl.Abandoned{Socket: y.Socket}}}, wl.NoFD)
+		w.decline(y.Handoff, y.Socket, "it was closed")
+		w.close(y.Socket)
+		return
+	}
 	c.suspended = y.Handoff
 	unlock := w.kernel.lock()
 	w.kernel.at(c.fd).departs = time.Now().Add(w.policy.Paced)
@@ -227,10 +235,14 @@ func (w *Worker) CloseOne() {
 	defer w.lock()()
 	for cookie, c := range w.conns {
 		if c.suspended == 0 {
-			delete(w.conns, cookie)
-			w.kernel.Close(c.fd)
-			w.link.tell(&wl.Message{Body: &wl.Message_Closed{Closed: &wl.Closed{Socket: cookie}}}, wl.NoFD)
+			w.close(cookie)
 			return
 		}
 	}
+}
+
+func (w *Worker) close(cookie uint64) {
+	w.kernel.Close(w.conns[cookie].fd)
+	delete(w.conns, cookie)
+	w.link.tell(&wl.Message{Body: &wl.Message_Closed{Closed: &wl.Closed{Socket: cookie}}}, wl.NoFD)
 }
