@@ -59,6 +59,11 @@ func NewClient(ctx context.Context, addr string, options ...nats.Option) *Client
 // sequenced all the same. On a NATS of your own it waits for proof of that, and fails with [ErrNoSync] if a server says that it does not sync,
 // or has one of the IDs from before it restarted.
 func (c *Client) Publish(ctx context.Context, publications ...Publication) (seqs []uint64, err error) {
+	return c.PublishWatched(ctx, func() {}, publications...)
+}
+
+// PublishWatched is Publish, and calls progress each time that the log has taken one.
+func (c *Client) PublishWatched(ctx context.Context, progress func(), publications ...Publication) (seqs []uint64, err error) {
 	pubs := withKeys(publications)
 	ctx, cancel := context.WithTimeout(ctx, PublishTimeout)
 	defer cancel()
@@ -85,6 +90,7 @@ func (c *Client) Publish(ctx context.Context, publications ...Publication) (seqs
 			for _, ack := range more {
 				c.confirm(receipt{log, ack.Sequence, pubs[len(seqs)].key})
 				seqs = append(seqs, ack.Sequence)
+				progress()
 				if ack.Duplicate {
 					sent = time.Time{}
 				}

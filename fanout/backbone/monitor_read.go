@@ -17,7 +17,7 @@ import (
 	"github.com/nats-io/nats.go"
 	"github.com/nats-io/nats.go/jetstream"
 
-	"github.com/tidewater/relay/fanout/internal/owner"
+	"github.com/tidewater/relay/fanout/owner"
 )
 
 // MonitorPort is where each server of a NATS of your own is asked whether it syncs. Servers that share a host

@@ -14,7 +14,7 @@ import (
 
 	"github.com/nats-io/nats.go"
 
-	"github.com/tidewater/relay/fanout/internal/owner"
+	"github.com/tidewater/relay/fanout/owner"
 )
 
 const (

@@ -77,13 +77,15 @@ func serveAPIs(o options, log *backbone.Client) (stop func(), err error) {
 	}
 	hasKey := func(r *http.Request) bool { return len(secret) > 0 && publish.Authorize(secret, r) == nil }
 	prometheus.MustRegister(logUp(log))
-	servePublishing := func(ln net.Listener) *http.Server { return api.Serve(ln, seats, hasKey, publish.Handler(log, secret)) }
+	publishing := publish.Handler(log, secret)
+	if len(secret) == 0 && !o.publishWithoutKey {
+		publishing = api.OwnUsers(publishing)
+	}
+	servePublishing := func(ln net.Listener) *http.Server { return api.Serve(ln, seats, hasKey, publishing) }
 	err = errors.Join(start(shared, o.publish, servePublishing), start(net.ListenConfig{}, o.metrics, api.ServeMetrics))
 	return func() {
-		ctx, cancel := context.WithTimeout(context.Background(), exitTimeout)
-		defer cancel()
 		for _, server := range servers {
-			_ = server.Shutdown(ctx)
+			_ = server.Shutdown(context.Background()) // each call has limits of its own
 		}
 	}, err
 }

@@ -30,6 +30,8 @@ const (
 var retireTimeout = 30 * time.Second
 
 func main() {
+	// Hooks send SIGHUP after a renewal, which the proxy sees by itself. And connections outlive whoever reads its stderr.
+	signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE)
 	o, err := parseOptions(os.Args[1:])
 	if err != nil {
 		exit(2, err)

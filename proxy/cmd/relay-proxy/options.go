@@ -76,6 +76,8 @@ func parseOptions(args []string) (o options, err error) {
 		return o, fmt.Errorf("%q is not a flag; see --help", flags.Arg(0))
 	case o.servesClients() && (err != nil || o.Backend.Host == "" || o.Backend.RawQuery != "" || o.Backend.Scheme != "http" && o.Backend.Scheme != "https"):
 		return o, errors.New("--backend needs a URL such as http://127.0.0.1:3000")
+	case o.servesClients() && o.Backend.User != nil:
+		return o, errors.New("--backend takes no user or password, since Authorization is the client's; have the backend check Grip-Sig")
 	case o.listenTLS != "" && (o.cert == "" || o.key == ""):
 		return o, errors.New("--listen-tls needs --cert and --key")
 	case o.Timeout < 0 || o.Outage <= 0 || o.Calls <= 0:

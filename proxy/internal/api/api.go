@@ -15,10 +15,18 @@ import (
 // MetricsSeats is how many callers may be connected for metrics. They take the same descriptors as clients do.
 const MetricsSeats = 32
 
-type strangerKey struct{}
+// ReadTimeout is the time for a request, unless its handler extends that.
+const ReadTimeout = 30 * time.Second
 
-// A stranger is a connection that has a seat. It is nil once it has been trusted.
-type stranger struct{ conn net.Conn }
+type callerKey struct{}
+
+// A caller has a seat until it is trusted.
+type caller struct {
+	conn    net.Conn
+	trusted bool
+}
+
+func callerOf(r *http.Request) *caller { return r.Context().Value(callerKey{}).(*caller) }
 
 // ServeMetrics serves the process's metrics in the background.
 func ServeMetrics(ln net.Listener) *http.Server {
@@ -29,9 +37,9 @@ func ServeMetrics(ln net.Listener) *http.Server {
 func Serve(ln net.Listener, seats int, trusts func(*http.Request) bool, handler http.Handler) *http.Server {
 	callers := lobby.New(seats)
 	server := &http.Server{
-		ReadTimeout: 30 * time.Second, WriteTimeout: time.Minute, IdleTimeout: 10 * time.Minute, MaxHeaderBytes: 16 << 10,
+		ReadTimeout: ReadTimeout, IdleTimeout: 10 * time.Minute, MaxHeaderBytes: 16 << 10,
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
-			return context.WithValue(ctx, strangerKey{}, &stranger{conn})
+			return context.WithValue(ctx, callerKey{}, &caller{conn: conn})
 		},
 		ConnState: func(conn net.Conn, state http.ConnState) {
 			if state == http.StateClosed {
@@ -39,13 +47,21 @@ func Serve(ln net.Listener, seats int, trusts func(*http.Request) bool, handler 
 			}
 		},
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if s := r.Context().Value(strangerKey{}).(*stranger); s.conn != nil && trusts(r) {
-				callers.Admit(s.conn)
-				s.conn = nil
+			if c := callerOf(r); !c.trusted && trusts(r) {
+				callers.Admit(c.conn)
+				c.trusted = true
 			}
 			handler.ServeHTTP(w, r)
 		}),
 	}
-	go func() { _ = server.Serve(callers.Listen(ln)) }()
+	go func() { _ = server.Serve(gentleListener{callers.Listen(patientListener{ln}), ln}) }()
 	return server
 }
+
+// A gentleListener's Close leaves the lobby's callers to the server, whose Shutdown finishes their calls.
+type gentleListener struct {
+	net.Listener
+	port net.Listener
+}
+
+func (l gentleListener) Close() error { return l.port.Close() }

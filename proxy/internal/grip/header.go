@@ -145,13 +145,15 @@ func Extension(h http.Header) (messagePrefix string, enabled bool) {
 
 // DropHeaders removes from a response what the backend meant for the proxy alone.
 func DropHeaders(h http.Header) {
-	maps.DeleteFunc(h, func(name string, _ []string) bool { return strings.HasPrefix(name, "Grip-") })
+	maps.DeleteFunc(h, func(name string, _ []string) bool {
+		return strings.HasPrefix(name, "Grip-") || strings.HasPrefix(name, "Set-Meta-")
+	})
 }
 
 // DropSocketHeaders is DropHeaders for an answer to OPEN.
 func DropSocketHeaders(h http.Header) {
 	DropHeaders(h)
 	maps.DeleteFunc(h, func(name string, _ []string) bool {
-		return strings.HasPrefix(name, "Set-Meta-") || name == "Keep-Alive-Interval" || name == "Content-Bytes-Accepted"
+		return name == "Keep-Alive-Interval" || name == "Content-Bytes-Accepted"
 	})
 }

@@ -118,7 +118,7 @@ func (p *Proxy) Serve(ln relay.Listener) error {
 }
 
 func (p *Proxy) route(w http.ResponseWriter, r *http.Request) {
-	if err := pass.Filter(r); err != nil {
+	if err := pass.Filter(r, p.Backend); err != nil {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 	} else if strings.EqualFold(r.Header.Get("Upgrade"), "websocket") {
 		p.openSocket(w, r)

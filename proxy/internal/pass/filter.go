@@ -3,6 +3,7 @@ package pass
 import (
 	"errors"
 	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 
@@ -13,9 +14,11 @@ import (
 var proxysOwn = []string{"connection-id", "forwarded", "x-forwarded-for", "x-forwarded-host", "x-forwarded-proto"}
 
 // Filter keeps a client from speaking for the proxy: the backend trusts whatever is signed.
-func Filter(r *http.Request) error {
+func Filter(r *http.Request, backend *url.URL) error {
 	if r.Method == http.MethodConnect {
 		return errors.New("relay-proxy makes no tunnels")
+	} else if err := checkTarget(r, backend); err != nil {
+		return err
 	}
 	return filterFields(r.Header)
 }

@@ -67,6 +67,7 @@ func (p *Proxy) Serve(w http.ResponseWriter, r *http.Request, review Review) {
 				response.Header.Set("Connection", "close") // it may have to be, and only the head can say so
 			}
 			response.Body = pacedBody{response.Body, paced}
+			hideTrailers(response)
 			reply.begin(response)
 			return nil
 		},

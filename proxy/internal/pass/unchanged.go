@@ -1,6 +1,7 @@
 package pass
 
 import (
+	"io"
 	"net/http"
 	"net/http/httputil"
 	"net/url"
@@ -74,4 +75,22 @@ func (w unchanged) WriteHeader(status int) {
 	if status >= http.StatusOK || w.interim {
 		w.ResponseWriter.WriteHeader(status)
 	}
+}
+
+// hideTrailers takes GRIP's fields out of those that a response announces, and of those that it ends with.
+func hideTrailers(response *http.Response) {
+	grip.DropHeaders(response.Trailer)
+	response.Body = trailedBody{response.Body, response}
+}
+
+type trailedBody struct {
+	io.ReadCloser
+	response *http.Response
+}
+
+// Close is where ReverseProxy takes the trailers to be complete.
+func (b trailedBody) Close() error {
+	err := b.ReadCloser.Close()
+	grip.DropHeaders(b.response.Trailer)
+	return err
 }

@@ -18,21 +18,27 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/tidewater/relay/fanout/backbone"
+	"github.com/tidewater/relay/proxy/internal/api"
 	"github.com/tidewater/relay/proxy/internal/awake"
 	"github.com/tidewater/relay/proxy/internal/grip"
 )
 
 const (
 	maxBody    = 4 << 20
-	logTimeout = 10 * time.Second
+	logTimeout = 10 * time.Second // for the log to take the next item
 )
 
 var calls = promauto.NewCounterVec(prometheus.CounterOpts{Name: "relay_proxy_publish_calls_total", Help: "Publish calls, by status."}, []string{"code"})
 
+// A Log is a [backbone.Client].
+type Log interface {
+	PublishWatched(ctx context.Context, progress func(), pubs ...backbone.Publication) ([]uint64, error)
+}
+
 // Handler answers 200 once the items have their places in the log. With no secret, anyone may publish.
-func Handler(log *backbone.Client, secret grip.Secret) http.Handler {
+func Handler(log Log, secret grip.Secret) http.Handler {
 	handler := promhttp.InstrumentHandlerCounter(calls, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if status, err := publish(log, secret, r); err != nil {
+		if status, err := publish(log, secret, w, r); err != nil {
 			http.Error(w, err.Error(), status)
 			return
 		}
@@ -53,11 +59,11 @@ func Authorize(secret grip.Secret, r *http.Request) error {
 	return secret.CheckPublisher(strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer "))
 }
 
-func publish(log *backbone.Client, secret grip.Secret, r *http.Request) (status int, err error) {
+func publish(log Log, secret grip.Secret, w http.ResponseWriter, r *http.Request) (status int, err error) {
 	if err := Authorize(secret, r); err != nil {
 		return http.StatusUnauthorized, fmt.Errorf("publishing needs a bearer token that the proxy's secret has signed: %w", err)
 	}
-	body, err := io.ReadAll(io.LimitReader(r.Body, maxBody+1))
+	body, err := io.ReadAll(io.LimitReader(steadyBody{r.Body, http.NewResponseController(w)}, maxBody+1))
 	if err != nil {
 		return http.StatusBadRequest, err
 	} else if len(body) > maxBody {
@@ -73,9 +79,12 @@ func publish(log *backbone.Client, secret grip.Secret, r *http.Request) (status 
 	for i, item := range items {
 		publications[i] = backbone.Publication{ID: identify(item), Topic: item.Topic, Payload: item.Record()}
 	}
-	ctx, cancel := awake.WithTimeout(r.Context(), logTimeout)
-	defer cancel()
-	if _, err := log.Publish(ctx, publications...); errors.Is(err, backbone.ErrTooLarge) {
+	// A call that has begun is finished. Its caller's FIN may only mean that it has no more to say.
+	ctx, cancel := context.WithCancelCause(context.Background())
+	defer cancel(nil)
+	silent := awake.AfterFunc(logTimeout, func() { cancel(context.DeadlineExceeded) })
+	defer silent.Stop()
+	if _, err := log.PublishWatched(ctx, func() { silent.Reset(logTimeout) }, publications...); errors.Is(err, backbone.ErrTooLarge) {
 		return http.StatusRequestEntityTooLarge, err
 	} else if err != nil {
 		if errors.Is(err, context.Canceled) {
@@ -84,6 +93,17 @@ func publish(log *backbone.Client, secret grip.Secret, r *http.Request) (status 
 		return http.StatusServiceUnavailable, fmt.Errorf("the log has not answered, and may have some of the items: %w", err)
 	}
 	return http.StatusOK, nil
+}
+
+// A steadyBody may take any time, as long as it keeps coming.
+type steadyBody struct {
+	io.Reader
+	control *http.ResponseController
+}
+
+func (b steadyBody) Read(p []byte) (int, error) {
+	_ = b.control.SetReadDeadline(time.Now().Add(api.ReadTimeout))
+	return b.Reader.Read(p)
 }
 
 // identify makes an item with an ID safe to publish again. Its content counts too, since a backend that restarts may reuse IDs.

@@ -1,4 +1,4 @@
-// Package owner asks the kernel who runs a server on this host. Any user may listen at a port while its server is stopped.
+// Package owner asks the kernel who has the other end of a connection on this host. Any user may call a port, or listen at it while its server is stopped.
 package owner
 
 import (
@@ -19,7 +19,7 @@ const loopback = 1
 var diagProtocol = unix.NETLINK_SOCK_DIAG // a test takes it away
 
 // Check fails unless the other end of conn is on this host, and belongs to this user, root or a service.
-// A socket has its user only once it has been accepted, so call it after the server's first bytes.
+// A socket has its user only once it has been accepted, so a client calls it after the server's first bytes.
 func Check(conn net.Conn) error {
 	uid, err := of(conn.RemoteAddr(), conn.LocalAddr())
 	if err != nil {
