@@ -13,7 +13,7 @@ import (
 const (
 	// flushInterval is the least time between two batches to a worker, unless one is full.
 	// Waking every worker for every message would cost more than serving clients.
-	flushInterval = 10 * time.Millisecond
+	flushInterval = 5 * time.Millisecond
 	// sessionTimeout ends the session of a worker that has gone silent.
 	sessionTimeout = 10 * time.Second
 	// preloaded is how many messages a new router starts with, so that workers

@@ -16,7 +16,7 @@ import (
 const maxUnsent = 128 << 10
 
 // Listening is how a listener for Serve must be made, whatever layers go on top.
-var Listening = relay.ListenConfig{Control: limitUnsent, Gather: 10 * time.Millisecond}
+var Listening = relay.ListenConfig{Control: limitUnsent, Gather: 4 * time.Millisecond}
 
 func limitUnsent(_, _ string, listener syscall.RawConn) error {
 	var failed error
