@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"errors"
+	"log"
 	"net/http"
 	"time"
 
@@ -23,10 +24,11 @@ type room struct {
 	log      *backbone.Client
 	hub      *fanout.Hub
 	upgrader relayws.Upgrader
+	patience time.Duration // with one call of Publish
 }
 
 func newRoom(ctx context.Context, logAddr string) (r *room, err error) {
-	r = &room{log: backbone.NewClient(ctx, logAddr, backbone.Secret(logSecret))}
+	r = &room{log: backbone.NewClient(ctx, logAddr, backbone.Secret(logSecret)), patience: time.Minute}
 	r.upgrader.MaxMessageSize = 512
 	r.upgrader.MovedIn = r.movedIn
 	r.upgrader.CheckState = func(state []byte) error { return json.Unmarshal(state, new([]fanout.Position)) }
@@ -109,10 +111,24 @@ func (r *room) read(c *relayws.Conn) error {
 			return err
 		}
 		// A move begins only at a read, so no message is half published.
-		ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
-		text = bytes.ToValidUTF8(bytes.ReplaceAll(text, []byte("\n"), []byte(" ")), []byte("?"))
-		_, err = r.log.Publish(ctx, backbone.Publication{ID: rand.Text(), Topic: topic, Payload: text})
-		if cancel(); err != nil {
+		if err := r.say(bytes.ToValidUTF8(bytes.ReplaceAll(text, []byte("\n"), []byte(" ")), []byte("?"))); err != nil {
+			log.Print("a line may have been lost: ", err)
+			_ = c.WriteMessage(relayws.Text, []byte("(the room may have missed a line of yours)\n")) // the next are still read
+		}
+	}
+}
+
+// say waits for the log, however long that takes.
+func (r *room) say(text []byte) error {
+	line, before := backbone.Publication{ID: rand.Text(), Topic: topic, Payload: text}, r.hub.Latest().After
+	for {
+		ctx, cancel := context.WithTimeout(context.Background(), r.patience)
+		_, err := r.log.Publish(ctx, line)
+		if cancel(); !errors.Is(err, context.DeadlineExceeded) {
+			return err
+		}
+		// The log may have taken it, and will not know a retry for ever.
+		if has, err := r.log.Has(context.Background(), line.ID, before); has || err != nil {
 			return err
 		}
 	}

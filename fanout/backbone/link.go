@@ -252,7 +252,16 @@ func (l *link) publish(ctx context.Context, pubs []keyed) (stored []*jetstream.P
 
 // fetch returns some of the oldest messages after the given one, which must
 // not be the latest.
-func (l *link) fetch(after uint64) (page []fanout.Message, err error) {
+func (l *link) fetch(after uint64) ([]fanout.Message, error) {
+	raw, err := l.fetchRaw(after)
+	page := make([]fanout.Message, len(raw))
+	for i := 0; i < len(raw) && err == nil; i++ {
+		page[i], err = decode(raw[i])
+	}
+	return page, err
+}
+
+func (l *link) fetchRaw(after uint64) (page []*nats.Msg, err error) {
 	inbox, err := l.nc.SubscribeSync(l.nc.NewInbox())
 	if err != nil {
 		return nil, err
@@ -268,17 +277,18 @@ func (l *link) fetch(after uint64) (page []fanout.Message, err error) {
 		if err != nil {
 			return nil, err
 		}
-		if status := reply.Header.Get("Status"); len(page) > 0 && status == "204" { // end of batch
+		switch status := reply.Header.Get("Status"); {
+		case reply.Header.Get(nats.JSSequence) != "":
+			page = append(page, reply)
+		case status == "204" && len(page) > 0: // end of batch
 			return page, nil
-		} else if status == "404" { // a member is behind. Breaking the link would end every hub's session
-			if time.Sleep(memberLag); ask() == nil {
-				continue
+		case status == "404": // a member is behind. Breaking the link would end every hub's session
+			time.Sleep(memberLag)
+			if err := ask(); err != nil {
+				return nil, err
 			}
+		default:
+			return nil, fmt.Errorf("NATS answers a fetch with status %q", status)
 		}
-		m, err := decode(reply)
-		if err != nil {
-			return nil, err
-		}
-		page = append(page, m)
 	}
 }
