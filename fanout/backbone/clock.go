@@ -83,6 +83,9 @@ type Moment struct {
 // Now does not wait for the log.
 func (k *Clock) Now() Moment { return Moment{time.Now(), k.last.Load()} }
 
+// InLog returns m by the log's clock, which means the same on every host.
+func (m Moment) InLog() time.Time { return m.before.at(m.Time) }
+
 // stamps returns the earliest and the latest stamp that m may have. They are equal unless the clock was set.
 func (m Moment) stamps(after *reading) (early, late time.Time) {
 	behind, ahead := m.before, after

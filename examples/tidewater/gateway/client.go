@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"os"
 	"time"
 
 	"github.com/tidewater/relay"
@@ -14,6 +15,8 @@ import (
 const (
 	// loginTimeout is how long a connection may stay without logging in.
 	loginTimeout = 2 * time.Minute
+	// loginSteps is in how many deadlines that is counted, so that a pause of this process uses up only one.
+	loginSteps = 12
 	// lingerTimeout is how long a dismissed client has to read why.
 	lingerTimeout = 2 * time.Minute
 )
@@ -38,6 +41,7 @@ type client struct {
 	closing   bool
 	lingering bool
 	finishing bool
+	waited    int // steps, for its login
 	// synced says that the hub has every message that was sequenced before the
 	// buffered requests were sent.
 	synced bool
@@ -51,6 +55,13 @@ func (c *client) Ready() error {
 		return c.linger()
 	}
 	err := c.serve()
+	for errors.Is(err, os.ErrDeadlineExceeded) && c.session == "" && c.waited < loginSteps {
+		c.waited++
+		err = cmp.Or(c.awaitLogin(), c.serve()) // a LOGIN may have come in time, and not been read
+	}
+	if errors.Is(err, relay.ErrWouldBlock) && c.session == "" && c.waited == loginSteps {
+		err = os.ErrDeadlineExceeded
+	}
 	if errors.Is(err, io.EOF) {
 		err = c.finish()
 	}
@@ -63,6 +74,10 @@ func (c *client) Ready() error {
 		return cmp.Or(c.out.flush(), err)
 	}
 	return c.linger()
+}
+
+func (c *client) awaitLogin() error {
+	return c.conn.SetReadDeadline(time.Now().Add(c.server.loginTimeout / loginSteps))
 }
 
 // Close is called if the connection ends here.

@@ -12,6 +12,7 @@ import (
 	"bytes"
 	"context"
 	"strconv"
+	"time"
 
 	"github.com/nats-io/nats.go"
 
@@ -23,22 +24,28 @@ import (
 
 // A Server is one worker's share of a gateway.
 type Server struct {
-	name     string
-	auth     *auth.Client
-	logins   chan struct{} // one slot per call to auth
-	backbone *backbone.Client
-	hub      *fanout.Hub
+	name         string
+	auth         *auth.Client
+	logins       chan struct{} // one slot per call to auth
+	backbone     *backbone.Client
+	clock        *backbone.Clock
+	hub          *fanout.Hub
+	loginTimeout time.Duration
 }
 
 // New waits for the backbone, and returns a server that follows it until ctx ends.
 func New(ctx context.Context, name, backboneAddr, authAddr string, options ...nats.Option) (*Server, error) {
 	s := &Server{
-		name:     name,
-		auth:     auth.NewClient(authAddr),
-		logins:   make(chan struct{}, auth.MaxCalls),
-		backbone: backbone.NewClient(ctx, backboneAddr, options...),
+		name:         name,
+		loginTimeout: loginTimeout,
+		auth:         auth.NewClient(authAddr),
+		logins:       make(chan struct{}, auth.MaxCalls),
+		backbone:     backbone.NewClient(ctx, backboneAddr, options...),
 	}
 	var err error
+	if s.clock, err = s.backbone.NewClock(ctx); err != nil {
+		return nil, err
+	}
 	s.hub, err = s.backbone.NewHub(ctx, messageLine)
 	return s, err
 }

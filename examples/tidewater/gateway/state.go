@@ -65,10 +65,14 @@ func (s *Server) open(conn relay.Conn) (relay.Handler, error) {
 		id: state.Id, session: state.Session, closing: state.Closing,
 	}
 	if c.session == "" {
-		_ = conn.SetReadDeadline(time.Now().Add(loginTimeout)) // it fails only if the next Read will
+		_ = c.awaitLogin() // it fails only if the next Read will
 	}
 	if state.PublishingMs > 0 {
-		c.publishingSince = time.Now().Add(-time.Duration(state.PublishingMs) * time.Millisecond)
+		now, tried := s.clock.Now(), time.Duration(state.PublishingMs)*time.Millisecond
+		if state.PublishingSinceMs != 0 { // which also counts the time between two workers
+			tried = max(tried, now.InLog().Sub(time.UnixMilli(state.PublishingSinceMs)))
+		}
+		c.publishingSince = now.Add(-tried)
 	}
 	c.out.mu.Lock() // the hub may call at once
 	defer c.out.mu.Unlock()
@@ -87,7 +91,9 @@ func (c *client) Save() ([]byte, error) {
 	err := c.out.stop()
 	state := &State{Version: stateVersion, Id: c.id, Session: c.session, Count: c.in.count, Crc: c.in.crc}
 	if !c.publishingSince.IsZero() {
-		state.PublishingMs = 1 + time.Since(c.publishingSince).Milliseconds()
+		now := c.server.clock.Now()
+		state.PublishingMs = 1 + now.Sub(c.publishingSince).Milliseconds()
+		state.PublishingSinceMs = now.InLog().UnixMilli() - state.PublishingMs
 	}
 	for _, p := range c.topics.Leave() {
 		mark, _ := p.Mark.AppendBinary(make([]byte, 0, 32))

@@ -23,18 +23,19 @@ const (
 
 // State is all of Tidewater that travels with a connection.
 type State struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Id            string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`           // random; names this connection's requests to other services
-	Session       string                 `protobuf:"bytes,3,opt,name=session,proto3" json:"session,omitempty"` // empty before LOGIN
-	Count         uint64                 `protobuf:"varint,4,opt,name=count,proto3" json:"count,omitempty"`    // bytes of requests that have been carried out
-	Crc           uint32                 `protobuf:"fixed32,5,opt,name=crc,proto3" json:"crc,omitempty"`       // of those bytes
-	Topics        []*Place               `protobuf:"bytes,6,rep,name=topics,proto3" json:"topics,omitempty"`
-	Closing       bool                   `protobuf:"varint,7,opt,name=closing,proto3" json:"closing,omitempty"`                               // the last reply has been written
-	Marks         []*Mark                `protobuf:"bytes,8,rep,name=marks,proto3" json:"marks,omitempty"`                                    // in any order
-	PublishingMs  int64                  `protobuf:"varint,9,opt,name=publishing_ms,json=publishingMs,proto3" json:"publishing_ms,omitempty"` // for how long the next PUB has been tried
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Version           uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Id                string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`           // random; names this connection's requests to other services
+	Session           string                 `protobuf:"bytes,3,opt,name=session,proto3" json:"session,omitempty"` // empty before LOGIN
+	Count             uint64                 `protobuf:"varint,4,opt,name=count,proto3" json:"count,omitempty"`    // bytes of requests that have been carried out
+	Crc               uint32                 `protobuf:"fixed32,5,opt,name=crc,proto3" json:"crc,omitempty"`       // of those bytes
+	Topics            []*Place               `protobuf:"bytes,6,rep,name=topics,proto3" json:"topics,omitempty"`
+	Closing           bool                   `protobuf:"varint,7,opt,name=closing,proto3" json:"closing,omitempty"`                                                 // the last reply has been written
+	Marks             []*Mark                `protobuf:"bytes,8,rep,name=marks,proto3" json:"marks,omitempty"`                                                      // in any order
+	PublishingMs      int64                  `protobuf:"varint,9,opt,name=publishing_ms,json=publishingMs,proto3" json:"publishing_ms,omitempty"`                   // for how long the next PUB has been tried
+	PublishingSinceMs int64                  `protobuf:"varint,10,opt,name=publishing_since_ms,json=publishingSinceMs,proto3" json:"publishing_since_ms,omitempty"` // when that began, in Unix time by the log's clock
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -126,6 +127,13 @@ func (x *State) GetMarks() []*Mark {
 func (x *State) GetPublishingMs() int64 {
 	if x != nil {
 		return x.PublishingMs
+	}
+	return 0
+}
+
+func (x *State) GetPublishingSinceMs() int64 {
+	if x != nil {
+		return x.PublishingSinceMs
 	}
 	return 0
 }
@@ -239,7 +247,7 @@ var File_state_proto protoreflect.FileDescriptor
 
 const file_state_proto_rawDesc = "" +
 	"\n" +
-	"\vstate.proto\x12\ttidewater\"\x83\x02\n" +
+	"\vstate.proto\x12\ttidewater\"\xb3\x02\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x18\n" +
@@ -249,7 +257,9 @@ const file_state_proto_rawDesc = "" +
 	"\x06topics\x18\x06 \x03(\v2\x10.tidewater.PlaceR\x06topics\x12\x18\n" +
 	"\aclosing\x18\a \x01(\bR\aclosing\x12%\n" +
 	"\x05marks\x18\b \x03(\v2\x0f.tidewater.MarkR\x05marks\x12#\n" +
-	"\rpublishing_ms\x18\t \x01(\x03R\fpublishingMs\"3\n" +
+	"\rpublishing_ms\x18\t \x01(\x03R\fpublishingMs\x12.\n" +
+	"\x13publishing_since_ms\x18\n" +
+	" \x01(\x03R\x11publishingSinceMs\"3\n" +
 	"\x05Place\x12\x14\n" +
 	"\x05topic\x18\x01 \x01(\tR\x05topic\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\"0\n" +
