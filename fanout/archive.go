@@ -104,7 +104,7 @@ func (h *Hub) replay(after uint64, page []Message) {
 				if formatted == nil {
 					formatted = h.newMessage(m)
 				}
-				sub.offer(formatted)
+				sub.owner.pushMissed(formatted)
 			}
 		}
 	}

@@ -16,7 +16,7 @@ func (s *Subscriber) pause() {
 // If not, it asks the router, and failing that the archive, and is called again with the answer.
 func (s *Subscriber) catchUp() {
 	h := s.hub
-	if s.live || h.behind.has(s) || h.doubted.has(s) || s.Slow() {
+	if s.live || s.full || h.behind.has(s) || h.doubted.has(s) || s.Slow() {
 		return
 	}
 	var waiting, tooOld bool
@@ -55,8 +55,11 @@ func (s *Subscriber) goLive() {
 	}
 	slices.SortFunc(missed, func(a, b *message) int { return cmp.Compare(a.seq, b.seq) })
 	for _, m := range missed {
-		s.push(m)
+		if !s.pushMissed(m) {
+			return
+		}
 	}
+	s.stopPacing()
 	s.live = true
 	if len(missed) > 0 || slices.ContainsFunc(s.subs, (*subscription).ended) {
 		s.wake()
@@ -71,6 +74,7 @@ func (s *Subscriber) fail(why failure) {
 }
 
 func (s *Subscriber) stopWaiting() {
+	s.full = false
 	s.hub.behind.remove(s)
 	s.hub.doubted.remove(s)
 }

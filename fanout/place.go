@@ -41,8 +41,10 @@ func (s *Subscriber) Drop(topic string) {
 func (q *queue) discard(unwanted func(*message) bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.messages, q.bytes = slices.DeleteFunc(q.messages, unwanted), 0
 	for _, m := range q.messages {
-		q.bytes += len(m.data)
+		if unwanted(m) {
+			q.shrink(len(m.data))
+		}
 	}
+	q.messages = slices.DeleteFunc(q.messages, unwanted)
 }

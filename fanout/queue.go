@@ -16,6 +16,7 @@ type queue struct {
 	mu       sync.Mutex
 	messages []*message
 	bytes    int
+	pace     *pace // nil unless it is paced
 	failure  failure
 }
 
@@ -56,7 +57,7 @@ func (q *queue) TakeThrough(buf []byte, limit int, seq uint64) (_ []byte, last u
 	n := 0
 	for ; n < len(q.messages) && len(buf) < limit && q.messages[n].seq <= seq; n++ {
 		buf, last = append(buf, q.messages[n].data...), q.messages[n].seq
-		q.bytes -= len(q.messages[n].data)
+		q.shrink(len(q.messages[n].data))
 		q.messages[n] = nil
 	}
 	switch {

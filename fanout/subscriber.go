@@ -25,6 +25,7 @@ type Subscriber struct {
 	// Guarded by hub.mu.
 	subs    []*subscription // sorted by topic
 	live    bool            // messages are queued as they arrive
+	full    bool            // it waits for room in its queue
 	offered uint64          // nothing up to this message remains to be queued
 }
 

@@ -54,8 +54,11 @@ func (t *topic) deliver(m *message) {
 	for _, sub := range t.subs {
 		if sub.owner.live {
 			sub.offer(m)
-		} else {
-			keep = MaxBacklog // or it might never find all its topics ready at once
+			continue
+		}
+		keep = MaxBacklog // or it might never find all its topics ready at once
+		if sub.wants(m.seq) && sub.owner.losesGround(len(m.data)) {
+			sub.owner.fail(tooSlow)
 		}
 	}
 	for t.bytes > keep {

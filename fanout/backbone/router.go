@@ -46,8 +46,13 @@ func (c *Client) newRouter(ctx context.Context) (serve func(), err error) {
 	for {
 		var start fanout.Mark
 		err := c.call(ctx, func(l *link) error {
+			info, err := l.info()
+			if err != nil {
+				return err
+			}
 			head, err := l.head()
-			start = fanout.Mark{Log: l.log, Seq: head - min(head, preloaded)}
+			gone := max(info.State.FirstSeq, 1) - 1 // a log that has lost all its messages goes on from their numbers
+			start = fanout.Mark{Log: l.log, Seq: max(gone, head-min(head, preloaded))}
 			return err
 		})
 		if err != nil {
@@ -121,6 +126,13 @@ type hubSession struct {
 // listens. Its first request goes to any router, and the answer says where the rest go.
 func (l *link) serveHubs(feed *Feed, router *fanout.Router) error {
 	ctx := feed.ctx
+	select {
+	case <-feed.Sync(): // or what a cut has kept from the router would reach subscribers all at once, and make them slow
+	case <-l.ctx.Done():
+		return l.ctx.Err()
+	case <-ctx.Done():
+		return nil
+	}
 	requests, own := make(chan *nats.Msg, 1<<16), l.nc.NewInbox()
 	inbox, err := l.nc.ChanSubscribe(own, requests)
 	if err != nil {

@@ -61,7 +61,7 @@ func (l *link) holds(m fanout.Mark) (held bool, info *jetstream.StreamInfo, err 
 }
 
 // find reports whether message seq is the expected one, and if not, gives the log a new identity. One that
-// was discarded for its age passes: whoever needs what followed it will find that gone too.
+// was discarded for its age passes: whoever needs what followed it will find that gone too. The latest is never discarded.
 func (l *link) find(seq uint64, expected func(storedMessage) bool) (held bool, info *jetstream.StreamInfo, err error) {
 	stored, found, err := l.askLeader(`{"seq":` + strconv.FormatUint(seq, 10) + `}`)
 	if err != nil {
@@ -77,7 +77,7 @@ func (l *link) find(seq uint64, expected func(storedMessage) bool) (held bool, i
 	if s := info.State; !found && info.Config.Replicas > 1 && s.NumDeleted == 0 && s.FirstSeq <= seq && seq <= s.LastSeq {
 		return false, nil, errOldLeader // two have answered
 	}
-	if held = found && expected(stored) || !found && seq < info.State.FirstSeq; !held {
+	if held = found && expected(stored) || !found && seq < info.State.FirstSeq && info.State.Msgs > 0; !held {
 		l.disown(configOf(info))
 	}
 	return held, info, nil
