@@ -55,6 +55,7 @@ type parkedConn struct {
 	conn    Conn
 	handler Handler
 	opening sync.Mutex // open may write or wake, and so have wake called before there is a handler
+	begun   bool       // Ready has been called
 	over    bool
 }
 
@@ -80,15 +81,26 @@ func (p *parkedConn) wake() {
 		return
 	}
 	defer p.endIfPanicking()
+	// The next worker is told that this one has served the connection, so no move may come before the first Ready.
+	first := !p.begun
+	if p.begun = true; first {
+		if p.ready(); p.over {
+			return
+		}
+	}
 	switch _, err := p.conn.Read(nil); {
 	case errors.Is(err, ErrMoving):
 		p.move()
 	case errors.Is(err, net.ErrClosed):
 		p.end()
-	default:
-		if err := p.handler.Ready(); err != nil && !errors.Is(err, ErrWouldBlock) && !errors.Is(err, ErrMoving) {
-			p.end()
-		}
+	case !first:
+		p.ready()
+	}
+}
+
+func (p *parkedConn) ready() {
+	if err := p.handler.Ready(); err != nil && !errors.Is(err, ErrWouldBlock) && !errors.Is(err, ErrMoving) {
+		p.end()
 	}
 }
 
