@@ -67,6 +67,7 @@ func (p *parkedConn) open(open func(Conn) (Handler, error)) (opened bool) {
 	handler, err := open(p.conn)
 	if err != nil {
 		slog.Warn("relay: closing a connection that could not be opened", "client", p.conn.RemoteAddr(), "error", err)
+		failedToResume(p.conn, err)
 		p.end()
 		return false
 	}

@@ -63,6 +63,8 @@ type Conn interface {
 
 	// Moving returns a channel that is closed when Read starts to return
 	// ErrMoving, for handlers that may be busy with something other than Read.
+	// To close the connection after receiving from it is to close it on ErrMoving.
+	// Do not go by a receive's second result, which is true once.
 	Moving() <-chan struct{}
 
 	// Unread puts back bytes that were read but not consumed. The next Read

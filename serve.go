@@ -53,4 +53,12 @@ func serveConn(c Conn, handle func(Conn)) {
 
 func logPanic(c Conn, v any) {
 	slog.Error("relay: a handler panicked", "client", c.RemoteAddr(), "panic", v, "stack", string(debug.Stack()))
+	failedToResume(c, errors.New("its handler panicked"))
+}
+
+// failedToResume fails the drain that has just moved c, if one has.
+func failedToResume(c Conn, why error) {
+	if base := baseOf(c); base != nil {
+		base.AbandonIfResuming(why)
+	}
 }

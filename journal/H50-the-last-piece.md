@@ -1,4 +1,4 @@
-# H50: a drain failed because downloads were in their last piece (open)
+# H50: a drain failed because downloads were in their last piece
 
 **Found by:** a tester of the library.
 
@@ -18,4 +18,6 @@ The two handlers make the very same calls. These other ways to tell them apart l
 | count only a close that follows at once | it misses a handler that cleans up first, or is on a busy host |
 | count excused closes too, but only 64 in a row | a faulty server with fewer clients loses them all, and the drain exits 0 |
 
-**Tests.** `TestADownloadThatEndsBeforeItLooksAgainIsNotAbandoned` is expected to fail. `TestAHandlerThatMovingWakesIsBlamedThoughItSaysGoodbye` fails with the fix that was undone.
+**Fix.** The second of those, after all: see [V5](V5-closes-that-were-not-counted.md).
+
+**Tests.** `TestADownloadThatEndsBeforeItLooksAgainIsNotAbandoned`. `TestAHandlerThatMovingWakesIsBlamedThoughItSaysGoodbye` fails with the fix that was undone.

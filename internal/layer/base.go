@@ -42,3 +42,5 @@ func (Foreign) Unclaim()                            {}
 func (Foreign) HasInput() bool                      { return false }
 func (Foreign) Silent() bool                        { return true }
 func (Foreign) GiveBackIfSilent() bool              { return false }
+func (Foreign) Abandon(error)                       {}
+func (Foreign) Resuming() func()                    { return func() {} }

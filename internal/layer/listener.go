@@ -163,6 +163,7 @@ func (l *listener) resume(inner relay.Conn) relay.Conn {
 	conn, err := l.restore(inner)
 	if err != nil {
 		l.protocol.Logger.Error("closing a connection that could not be restored", "client", inner.RemoteAddr(), "error", err)
+		Base(inner).Abandon(err)
 		_ = inner.Close()
 		return nil
 	}

@@ -87,7 +87,7 @@ func (l *Listener) unpack(m *workerlink.Adopt, fd int) (*socket, error) {
 		return nil, err
 	}
 	s := newSocket(l, fd, m.GetSocket(), client, service)
-	s.handoff, s.ticket = m.GetHandoff(), m.GetTicket()
+	s.handoff, s.ticket, s.adopted = m.GetHandoff(), m.GetTicket(), true
 	cargo := m.GetCargo()
 	s.saved, s.unread, s.unflushed = cargo.GetState(), cargo.GetUnread(), cargo.GetUnflushed()
 	s.resumed, s.closed = cargo.GetResumed(), cargo.GetClosed()

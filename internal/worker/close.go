@@ -4,7 +4,6 @@ package worker
 
 import (
 	"net"
-	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -23,30 +22,11 @@ func (c *Conn) Close() error {
 	case c.spent():
 		return c.opError("close", net.ErrClosed)
 	}
-	if c.abandons() {
-		s.listener.config.Logger.Error("relay: a connection that was asked to move was closed instead; answer ErrMoving with Handoff", "client", s.client)
-		s.listener.send(abandonedMessage(s))
-		s.decline(reasonAbandoned)
+	if c.closesForMove() {
+		c.abandon(errClosedInstead)
 	}
 	s.close()
 	return nil
-}
-
-// suspiciousCloses is how many closes in a row after Moving are no coincidence.
-const suspiciousCloses = 3
-
-// abandons reports whether it is a move that makes the application close c.
-// After ErrMoving that is certain. One that only watches Moving may have
-// finished with c just then, above all if the move has completed its last Write.
-func (c *Conn) abandons() bool {
-	s := c.socket
-	switch {
-	case !c.told || c.stays > 0 || slices.ContainsFunc(s.members(), (*socket).isOver):
-		return false
-	case c.readMoving:
-		return true
-	}
-	return !c.unblocked && !c.keptWaiting() && s.tcpInfo().State == unix.BPF_TCP_ESTABLISHED && s.listener.unanswered.Add(1) >= suspiciousCloses
 }
 
 func (s *socket) isOver() bool { return s.broken != nil || s.ended() }

@@ -29,7 +29,8 @@ type Conn struct {
 	told       bool // the application knows of a move, which cannot be taken back
 	readMoving bool // and it was Read that said so
 	dawdles    bool // it has known for Linger, so a closed listener's Accept waits no more
-	unblocked  bool // the move has completed a Write, and Moving has not been called since
+	readLast   bool // a Read has returned since the last Write
+	abandoned  bool // the agent knows that a move has ended it
 	hurried    bool // a layer is closing it
 	tookOver   bool // a Write has joined the backlog, since the last StayForRequest
 	renewed    bool // and the write deadline has been set since
@@ -37,6 +38,7 @@ type Conn struct {
 	answering  bool // or an HTTP request: see StayForRequest
 	trusting   bool // see TrustPoller
 	withheld   int8 // by so many layers: see Withhold
+	resuming   int8 // likewise: see Resuming
 	stays      int32
 
 	moving      chan struct{} // made when first asked for
@@ -78,11 +80,11 @@ func (c *Conn) Moving() <-chan struct{} {
 	c.socket.mu.Lock()
 	defer c.socket.mu.Unlock()
 	c = c.client()
-	c.unblocked = false
+	c.socket.resumedAt = 0
 	if c.moving == nil {
-		c.moving = make(chan struct{})
+		c.moving = make(chan struct{}, 1)
 		if c.told {
-			close(c.moving)
+			c.closeMoving()
 		} else if c.socket.asked && !c.spent() {
 			c.tell()
 		}
@@ -93,7 +95,7 @@ func (c *Conn) Moving() <-chan struct{} {
 // tell notes that the application has learnt of a move.
 func (c *Conn) tell() {
 	if !c.told && c.moving != nil {
-		close(c.moving)
+		c.closeMoving()
 	}
 	c.told = true
 	c.socket.review()

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/tidewater/relay"
-	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/internal/worker"
 	"github.com/tidewater/relay/relaytest"
 )
@@ -44,7 +43,6 @@ func TestAHandlerThatMovingWakesIsBlamedThoughItSaysGoodbye(t *testing.T) {
 
 // Its handler makes the same calls as that one, but never receives from Moving.
 func TestADownloadThatEndsBeforeItLooksAgainIsNotAbandoned(t *testing.T) {
-	bug := testkit.KnownBug(t, "H50")
 	f := relaytest.New(t)
 	ln := f.Listen()
 	var servers []relay.Conn
@@ -60,6 +58,6 @@ func TestADownloadThatEndsBeforeItLooksAgainIsNotAbandoned(t *testing.T) {
 		check(t, server.Close())
 	}
 	if err := h.Abort(); err != nil && strings.Contains(err.Error(), "would stop a drain") {
-		bug.Errorf("it is blamed for writing its last piece and closing")
+		t.Errorf("it is blamed for writing its last piece and closing")
 	}
 }

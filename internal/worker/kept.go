@@ -8,7 +8,7 @@ import (
 	"github.com/tidewater/relay/internal/workerlink"
 )
 
-// reportKept answers a dry run's Yield. It lists the sockets that would decline a real one, and disturbs none.
+// reportKept answers the Yield of a dry run, or of a drain that has moved sockets here. It lists the sockets that would decline a real one, and disturbs none.
 func (l *Listener) reportKept(y *workerlink.Yield) {
 	stayedSince := time.Since(processStart) - time.Duration(y.GetStayedFor())
 	m := declinedMessage(y.GetHandoff(), y.GetSocket(), reasonUnknown)
@@ -16,6 +16,9 @@ func (l *Listener) reportKept(y *workerlink.Yield) {
 	for _, s := range l.held() {
 		s.mu.Lock()
 		reason := s.keptBecause(stayedSince)
+		if s.isResuming() {
+			m.GetDeclined().Resuming++
+		}
 		s.mu.Unlock()
 		if reason == "" {
 			continue

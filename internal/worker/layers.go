@@ -15,6 +15,11 @@ type Base interface {
 	// Hurry is for a layer that is about to close: see backlog.go.
 	Hurry()
 
+	// Abandon says that a move is why the connection is about to be closed, here or on its last worker. That fails the drain.
+	Abandon(why error)
+	// Resuming has the drain that moved the connection here wait until done is called, since Abandon may be.
+	Resuming() (done func())
+
 	// These are in stay.go.
 	StayForHandshake() (release func())
 	StayForRequest() (release func())

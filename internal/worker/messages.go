@@ -60,8 +60,8 @@ func availableMessage(s *socket) *workerlink.Message {
 	return &workerlink.Message{Body: &workerlink.Message_Available{Available: &workerlink.Available{Socket: s.cookie}}}
 }
 
-func abandonedMessage(s *socket) *workerlink.Message {
-	return &workerlink.Message{Body: &workerlink.Message_Abandoned{Abandoned: &workerlink.Abandoned{Socket: s.cookie}}}
+func abandonedMessage(s *socket, arrived bool) *workerlink.Message {
+	return &workerlink.Message{Body: &workerlink.Message_Abandoned{Abandoned: &workerlink.Abandoned{Socket: s.cookie, Arrived: arrived}}}
 }
 
 func suspendedMessage(s *socket) *workerlink.Message {

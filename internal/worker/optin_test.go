@@ -102,7 +102,7 @@ func TestClosingInsteadOfHandingOffIsReported(t *testing.T) {
 func TestClosesThatAMoveDidNotCauseAreNotReported(t *testing.T) {
 	for name, before := range map[string]func(scene){
 		"unaware of the move": func(scene) {},
-		"once, after Moving":  func(s scene) { <-s.server.Moving() },
+		"deaf to Moving":      func(s scene) { s.server.Moving() },
 		"on purpose":          func(s scene) { _ = readError(s.server); s.server.Stay() },
 	} {
 		t.Run(name, func(t *testing.T) {

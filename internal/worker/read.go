@@ -27,6 +27,10 @@ func (c *Conn) Read(p []byte) (int, error) {
 	defer c.readTurn.Unlock()
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if len(p) > 0 {
+		s.resumedAt = 0
+		defer func() { c.readLast = true }()
+	}
 	for {
 		switch {
 		case c.spent():

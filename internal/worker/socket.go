@@ -87,8 +87,10 @@ type socket struct {
 	// The latest handoff.
 	handoff   uint64
 	ticket    []byte
-	pinned    string // why it does not move, until a while after its Close
+	pinned    string        // why it does not move, until a while after its Close
+	resumedAt time.Duration // since processStart; zero once the application has taken it up (abandon.go)
 	epoch     uint32
+	adopted   bool // it was another worker's before
 	asked     bool // its Yield awaits an answer
 	unhurried bool // and no drain waits for that
 

@@ -19,6 +19,7 @@ func (c *Conn) Write(p []byte) (int, error) {
 	defer c.writeTurn.Unlock()
 	c.socket.mu.Lock()
 	defer c.socket.mu.Unlock()
+	c.readLast, c.socket.resumedAt = c.readLast && c.hurried, 0 // last words are no answer
 	if c.waker != nil {
 		if err := c.writeNow(p); err != nil {
 			return 0, c.opError("write", err)
@@ -95,7 +96,6 @@ func (s *socket) send() bool {
 		s.writing = nil
 	case c.client().isMoving():
 		// Even if the Yield has been withdrawn: the application is on its way to Handoff.
-		c.unblocked = true
 		c.takeOverWrite()
 	case c.holdsUpAMove():
 		c.keptForStay += len(s.writing)

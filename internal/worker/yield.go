@@ -84,6 +84,7 @@ func (s *socket) lend() bool {
 		s.decline(err.Error())
 		return false
 	}
+	s.adopted = false
 	s.enter(lent)
 	s.listener.give(s, loans)
 	return true
@@ -156,6 +157,9 @@ func (s *socket) resume(handoff uint64, latest uint32) {
 		}
 	}
 	if s.state == lent {
+		if s.resumed {
+			s.resumedAt = time.Since(processStart)
+		}
 		s.listener.spares.refill() // its loan may have taken one
 		s.rest()
 	}

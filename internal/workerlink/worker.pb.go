@@ -1070,7 +1070,7 @@ type Yield struct {
 	Socket  uint64                 `protobuf:"varint,2,opt,name=socket,proto3" json:"socket,omitempty"`
 	// No drain and no worker's exit waits for it, so a slow handshake need not be given up.
 	Unhurried bool `protobuf:"varint,3,opt,name=unhurried,proto3" json:"unhurried,omitempty"`
-	// A dry run asks, with socket 0, for Declined.kept. A socket that is kept only for now
+	// The agent asks, with socket 0, for Declined.kept. A socket that is kept only for now
 	// is left out unless it has been so for stayed_for nanoseconds.
 	ListKept      bool  `protobuf:"varint,4,opt,name=list_kept,json=listKept,proto3" json:"list_kept,omitempty"`
 	StayedFor     int64 `protobuf:"varint,5,opt,name=stayed_for,json=stayedFor,proto3" json:"stayed_for,omitempty"`
@@ -1360,6 +1360,7 @@ type Declined struct {
 	Socket        uint64                 `protobuf:"varint,2,opt,name=socket,proto3" json:"socket,omitempty"`
 	Reason        string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
 	Kept          []*Kept                `protobuf:"bytes,4,rep,name=kept,proto3" json:"kept,omitempty"`
+	Resuming      uint32                 `protobuf:"varint,5,opt,name=resuming,proto3" json:"resuming,omitempty"` // with kept: how many sockets have just been resumed, and may yet be Abandoned
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1420,6 +1421,13 @@ func (x *Declined) GetKept() []*Kept {
 		return x.Kept
 	}
 	return nil
+}
+
+func (x *Declined) GetResuming() uint32 {
+	if x != nil {
+		return x.Resuming
+	}
+	return 0
 }
 
 // Kept lists the sockets whose Yield would be declined, for one reason.
@@ -1529,11 +1537,13 @@ func (x *Available) GetSocket() uint64 {
 	return 0
 }
 
-// Abandoned says that the application was asked to move a connection, and closed
-// it instead. The agent stops moving this worker's, and a drain fails.
+// Abandoned says that a move has ended a connection: the application closed it when asked
+// for it, or could not carry on with it afterwards. The drain that moved it fails.
 type Abandoned struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Socket        uint64                 `protobuf:"varint,1,opt,name=socket,proto3" json:"socket,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Socket uint64                 `protobuf:"varint,1,opt,name=socket,proto3" json:"socket,omitempty"`
+	// It had just come from another worker. If not, the agent stops moving this one's.
+	Arrived       bool `protobuf:"varint,2,opt,name=arrived,proto3" json:"arrived,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1573,6 +1583,13 @@ func (x *Abandoned) GetSocket() uint64 {
 		return x.Socket
 	}
 	return 0
+}
+
+func (x *Abandoned) GetArrived() bool {
+	if x != nil {
+		return x.Arrived
+	}
+	return false
 }
 
 // Suspended lends a socket again whose verdict was lost with the last link.
@@ -2059,20 +2076,22 @@ const file_worker_proto_rawDesc = "" +
 	"\rgroup_service\x18\a \x01(\tR\fgroupService\";\n" +
 	"\aAdopted\x12\x18\n" +
 	"\ahandoff\x18\x01 \x01(\x04R\ahandoff\x12\x16\n" +
-	"\x06socket\x18\x02 \x01(\x04R\x06socket\"|\n" +
+	"\x06socket\x18\x02 \x01(\x04R\x06socket\"\x98\x01\n" +
 	"\bDeclined\x12\x18\n" +
 	"\ahandoff\x18\x01 \x01(\x04R\ahandoff\x12\x16\n" +
 	"\x06socket\x18\x02 \x01(\x04R\x06socket\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12&\n" +
-	"\x04kept\x18\x04 \x03(\v2\x12.relay.worker.KeptR\x04kept\"Q\n" +
+	"\x04kept\x18\x04 \x03(\v2\x12.relay.worker.KeptR\x04kept\x12\x1a\n" +
+	"\bresuming\x18\x05 \x01(\rR\bresuming\"Q\n" +
 	"\x04Kept\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x17\n" +
 	"\afor_now\x18\x02 \x01(\bR\x06forNow\x12\x18\n" +
 	"\asockets\x18\x03 \x03(\x04R\asockets\"#\n" +
 	"\tAvailable\x12\x16\n" +
-	"\x06socket\x18\x01 \x01(\x04R\x06socket\"#\n" +
+	"\x06socket\x18\x01 \x01(\x04R\x06socket\"=\n" +
 	"\tAbandoned\x12\x16\n" +
-	"\x06socket\x18\x01 \x01(\x04R\x06socket\"U\n" +
+	"\x06socket\x18\x01 \x01(\x04R\x06socket\x12\x18\n" +
+	"\aarrived\x18\x02 \x01(\bR\aarrived\"U\n" +
 	"\tSuspended\x12\x18\n" +
 	"\ahandoff\x18\x01 \x01(\x04R\ahandoff\x12\x16\n" +
 	"\x06socket\x18\x02 \x01(\x04R\x06socket\x12\x16\n" +

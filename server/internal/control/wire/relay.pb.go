@@ -191,7 +191,7 @@ func (x Progress_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Progress_Phase.Descriptor instead.
 func (Progress_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{16, 0}
+	return file_relay_proto_rawDescGZIP(), []int{17, 0}
 }
 
 type Empty struct {
@@ -727,6 +727,66 @@ func (x *Fitness) GetUnserved() uint32 {
 	return 0
 }
 
+type ArrivalsReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Resuming      uint32                 `protobuf:"varint,1,opt,name=resuming,proto3" json:"resuming,omitempty"`          // from any source: servers have yet to take them up
+	CutOff        *Reason                `protobuf:"bytes,2,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"` // why a server last ended one of this source's, if any has
+	AgeNs         int64                  `protobuf:"varint,3,opt,name=age_ns,json=ageNs,proto3" json:"age_ns,omitempty"`   // of that
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArrivalsReport) Reset() {
+	*x = ArrivalsReport{}
+	mi := &file_relay_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArrivalsReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArrivalsReport) ProtoMessage() {}
+
+func (x *ArrivalsReport) ProtoReflect() protoreflect.Message {
+	mi := &file_relay_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArrivalsReport.ProtoReflect.Descriptor instead.
+func (*ArrivalsReport) Descriptor() ([]byte, []int) {
+	return file_relay_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ArrivalsReport) GetResuming() uint32 {
+	if x != nil {
+		return x.Resuming
+	}
+	return 0
+}
+
+func (x *ArrivalsReport) GetCutOff() *Reason {
+	if x != nil {
+		return x.CutOff
+	}
+	return nil
+}
+
+func (x *ArrivalsReport) GetAgeNs() int64 {
+	if x != nil {
+		return x.AgeNs
+	}
+	return 0
+}
+
 type GatewayStatus struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
 	Mode                 string                 `protobuf:"bytes,1,opt,name=mode,proto3" json:"mode,omitempty"`
@@ -753,7 +813,7 @@ type GatewayStatus struct {
 
 func (x *GatewayStatus) Reset() {
 	*x = GatewayStatus{}
-	mi := &file_relay_proto_msgTypes[8]
+	mi := &file_relay_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -765,7 +825,7 @@ func (x *GatewayStatus) String() string {
 func (*GatewayStatus) ProtoMessage() {}
 
 func (x *GatewayStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[8]
+	mi := &file_relay_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -778,7 +838,7 @@ func (x *GatewayStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayStatus.ProtoReflect.Descriptor instead.
 func (*GatewayStatus) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{8}
+	return file_relay_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GatewayStatus) GetMode() string {
@@ -921,7 +981,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_relay_proto_msgTypes[9]
+	mi := &file_relay_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -933,7 +993,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[9]
+	mi := &file_relay_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -946,7 +1006,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{9}
+	return file_relay_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DrainRequest) GetWithinNs() int64 {
@@ -1003,7 +1063,7 @@ type DryRunReport struct {
 
 func (x *DryRunReport) Reset() {
 	*x = DryRunReport{}
-	mi := &file_relay_proto_msgTypes[10]
+	mi := &file_relay_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1015,7 +1075,7 @@ func (x *DryRunReport) String() string {
 func (*DryRunReport) ProtoMessage() {}
 
 func (x *DryRunReport) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[10]
+	mi := &file_relay_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1028,7 +1088,7 @@ func (x *DryRunReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DryRunReport.ProtoReflect.Descriptor instead.
 func (*DryRunReport) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{10}
+	return file_relay_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DryRunReport) GetConnections() uint32 {
@@ -1069,7 +1129,7 @@ type Blocker struct {
 
 func (x *Blocker) Reset() {
 	*x = Blocker{}
-	mi := &file_relay_proto_msgTypes[11]
+	mi := &file_relay_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1081,7 +1141,7 @@ func (x *Blocker) String() string {
 func (*Blocker) ProtoMessage() {}
 
 func (x *Blocker) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[11]
+	mi := &file_relay_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1094,7 +1154,7 @@ func (x *Blocker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blocker.ProtoReflect.Descriptor instead.
 func (*Blocker) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{11}
+	return file_relay_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Blocker) GetWhat() string {
@@ -1121,7 +1181,7 @@ type WhereRequest struct {
 
 func (x *WhereRequest) Reset() {
 	*x = WhereRequest{}
-	mi := &file_relay_proto_msgTypes[12]
+	mi := &file_relay_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1133,7 +1193,7 @@ func (x *WhereRequest) String() string {
 func (*WhereRequest) ProtoMessage() {}
 
 func (x *WhereRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[12]
+	mi := &file_relay_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1146,7 +1206,7 @@ func (x *WhereRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhereRequest.ProtoReflect.Descriptor instead.
 func (*WhereRequest) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{12}
+	return file_relay_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *WhereRequest) GetClient() string {
@@ -1172,7 +1232,7 @@ type Flows struct {
 
 func (x *Flows) Reset() {
 	*x = Flows{}
-	mi := &file_relay_proto_msgTypes[13]
+	mi := &file_relay_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1184,7 +1244,7 @@ func (x *Flows) String() string {
 func (*Flows) ProtoMessage() {}
 
 func (x *Flows) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[13]
+	mi := &file_relay_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1197,7 +1257,7 @@ func (x *Flows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Flows.ProtoReflect.Descriptor instead.
 func (*Flows) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{13}
+	return file_relay_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Flows) GetFlows() []*WhereRequest {
@@ -1223,7 +1283,7 @@ type FlowState struct {
 
 func (x *FlowState) Reset() {
 	*x = FlowState{}
-	mi := &file_relay_proto_msgTypes[14]
+	mi := &file_relay_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1235,7 +1295,7 @@ func (x *FlowState) String() string {
 func (*FlowState) ProtoMessage() {}
 
 func (x *FlowState) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[14]
+	mi := &file_relay_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1248,7 +1308,7 @@ func (x *FlowState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlowState.ProtoReflect.Descriptor instead.
 func (*FlowState) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{14}
+	return file_relay_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FlowState) GetOwnsBucket() bool {
@@ -1317,7 +1377,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_relay_proto_msgTypes[15]
+	mi := &file_relay_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1329,7 +1389,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[15]
+	mi := &file_relay_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1342,7 +1402,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{15}
+	return file_relay_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MoveRequest) GetTo() string {
@@ -1378,7 +1438,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_relay_proto_msgTypes[16]
+	mi := &file_relay_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1390,7 +1450,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[16]
+	mi := &file_relay_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1403,7 +1463,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{16}
+	return file_relay_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Progress) GetPhase() Progress_Phase {
@@ -1511,7 +1571,7 @@ type Envelope struct {
 
 func (x *Envelope) Reset() {
 	*x = Envelope{}
-	mi := &file_relay_proto_msgTypes[17]
+	mi := &file_relay_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1523,7 +1583,7 @@ func (x *Envelope) String() string {
 func (*Envelope) ProtoMessage() {}
 
 func (x *Envelope) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[17]
+	mi := &file_relay_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1536,7 +1596,7 @@ func (x *Envelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
 func (*Envelope) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{17}
+	return file_relay_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Envelope) GetFrom() *Peer {
@@ -1767,7 +1827,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_relay_proto_msgTypes[18]
+	mi := &file_relay_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1779,7 +1839,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[18]
+	mi := &file_relay_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1792,7 +1852,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{18}
+	return file_relay_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Peer) GetAddr() []byte {
@@ -1820,7 +1880,7 @@ type Claims struct {
 
 func (x *Claims) Reset() {
 	*x = Claims{}
-	mi := &file_relay_proto_msgTypes[19]
+	mi := &file_relay_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1832,7 +1892,7 @@ func (x *Claims) String() string {
 func (*Claims) ProtoMessage() {}
 
 func (x *Claims) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[19]
+	mi := &file_relay_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1845,7 +1905,7 @@ func (x *Claims) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claims.ProtoReflect.Descriptor instead.
 func (*Claims) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{19}
+	return file_relay_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Claims) GetBuckets() []uint32 {
@@ -1875,7 +1935,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_relay_proto_msgTypes[20]
+	mi := &file_relay_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1887,7 +1947,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[20]
+	mi := &file_relay_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1900,7 +1960,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{20}
+	return file_relay_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Offer) GetClaims() *Claims {
@@ -1950,7 +2010,7 @@ type Demand struct {
 
 func (x *Demand) Reset() {
 	*x = Demand{}
-	mi := &file_relay_proto_msgTypes[21]
+	mi := &file_relay_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1962,7 +2022,7 @@ func (x *Demand) String() string {
 func (*Demand) ProtoMessage() {}
 
 func (x *Demand) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[21]
+	mi := &file_relay_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1975,7 +2035,7 @@ func (x *Demand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Demand.ProtoReflect.Descriptor instead.
 func (*Demand) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{21}
+	return file_relay_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Demand) GetPort() uint32 {
@@ -2018,7 +2078,7 @@ type Refuse struct {
 
 func (x *Refuse) Reset() {
 	*x = Refuse{}
-	mi := &file_relay_proto_msgTypes[22]
+	mi := &file_relay_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2030,7 +2090,7 @@ func (x *Refuse) String() string {
 func (*Refuse) ProtoMessage() {}
 
 func (x *Refuse) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[22]
+	mi := &file_relay_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2043,7 +2103,7 @@ func (x *Refuse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refuse.ProtoReflect.Descriptor instead.
 func (*Refuse) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{22}
+	return file_relay_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Refuse) GetReason() *Reason {
@@ -2089,7 +2149,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_relay_proto_msgTypes[23]
+	mi := &file_relay_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2101,7 +2161,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[23]
+	mi := &file_relay_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2114,7 +2174,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{23}
+	return file_relay_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Prepare) GetConns() []*Conn {
@@ -2176,7 +2236,7 @@ type Opening struct {
 
 func (x *Opening) Reset() {
 	*x = Opening{}
-	mi := &file_relay_proto_msgTypes[24]
+	mi := &file_relay_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2188,7 +2248,7 @@ func (x *Opening) String() string {
 func (*Opening) ProtoMessage() {}
 
 func (x *Opening) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[24]
+	mi := &file_relay_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2201,7 +2261,7 @@ func (x *Opening) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Opening.ProtoReflect.Descriptor instead.
 func (*Opening) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{24}
+	return file_relay_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Opening) GetFlow() []byte {
@@ -2231,7 +2291,7 @@ type Conn struct {
 
 func (x *Conn) Reset() {
 	*x = Conn{}
-	mi := &file_relay_proto_msgTypes[25]
+	mi := &file_relay_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2243,7 +2303,7 @@ func (x *Conn) String() string {
 func (*Conn) ProtoMessage() {}
 
 func (x *Conn) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[25]
+	mi := &file_relay_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2256,7 +2316,7 @@ func (x *Conn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conn.ProtoReflect.Descriptor instead.
 func (*Conn) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{25}
+	return file_relay_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Conn) GetFlows() []byte {
@@ -2298,7 +2358,7 @@ type Straggler struct {
 
 func (x *Straggler) Reset() {
 	*x = Straggler{}
-	mi := &file_relay_proto_msgTypes[26]
+	mi := &file_relay_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2310,7 +2370,7 @@ func (x *Straggler) String() string {
 func (*Straggler) ProtoMessage() {}
 
 func (x *Straggler) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[26]
+	mi := &file_relay_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2323,7 +2383,7 @@ func (x *Straggler) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Straggler.ProtoReflect.Descriptor instead.
 func (*Straggler) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{26}
+	return file_relay_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Straggler) GetFlow() []byte {
@@ -2357,7 +2417,7 @@ type Quiet struct {
 
 func (x *Quiet) Reset() {
 	*x = Quiet{}
-	mi := &file_relay_proto_msgTypes[27]
+	mi := &file_relay_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2369,7 +2429,7 @@ func (x *Quiet) String() string {
 func (*Quiet) ProtoMessage() {}
 
 func (x *Quiet) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[27]
+	mi := &file_relay_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2382,7 +2442,7 @@ func (x *Quiet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quiet.ProtoReflect.Descriptor instead.
 func (*Quiet) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{27}
+	return file_relay_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Quiet) GetBucket() uint32 {
@@ -2410,7 +2470,7 @@ type List struct {
 
 func (x *List) Reset() {
 	*x = List{}
-	mi := &file_relay_proto_msgTypes[28]
+	mi := &file_relay_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2422,7 +2482,7 @@ func (x *List) String() string {
 func (*List) ProtoMessage() {}
 
 func (x *List) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[28]
+	mi := &file_relay_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2435,7 +2495,7 @@ func (x *List) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use List.ProtoReflect.Descriptor instead.
 func (*List) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{28}
+	return file_relay_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *List) GetClaim() *Claims {
@@ -2471,7 +2531,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_relay_proto_msgTypes[29]
+	mi := &file_relay_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2483,7 +2543,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[29]
+	mi := &file_relay_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2496,7 +2556,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{29}
+	return file_relay_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Held) GetClaim() *Claims {
@@ -2540,7 +2600,7 @@ type HeldFlow struct {
 
 func (x *HeldFlow) Reset() {
 	*x = HeldFlow{}
-	mi := &file_relay_proto_msgTypes[30]
+	mi := &file_relay_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2552,7 +2612,7 @@ func (x *HeldFlow) String() string {
 func (*HeldFlow) ProtoMessage() {}
 
 func (x *HeldFlow) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[30]
+	mi := &file_relay_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2565,7 +2625,7 @@ func (x *HeldFlow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldFlow.ProtoReflect.Descriptor instead.
 func (*HeldFlow) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{30}
+	return file_relay_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *HeldFlow) GetFlow() []byte {
@@ -2616,7 +2676,7 @@ type Ended struct {
 
 func (x *Ended) Reset() {
 	*x = Ended{}
-	mi := &file_relay_proto_msgTypes[31]
+	mi := &file_relay_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2628,7 +2688,7 @@ func (x *Ended) String() string {
 func (*Ended) ProtoMessage() {}
 
 func (x *Ended) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[31]
+	mi := &file_relay_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2641,7 +2701,7 @@ func (x *Ended) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ended.ProtoReflect.Descriptor instead.
 func (*Ended) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{31}
+	return file_relay_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Ended) GetFlow() []byte {
@@ -2688,7 +2748,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_relay_proto_msgTypes[32]
+	mi := &file_relay_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2700,7 +2760,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[32]
+	mi := &file_relay_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2713,7 +2773,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{32}
+	return file_relay_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Vote) GetRefused() []*Refusal {
@@ -2733,7 +2793,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_relay_proto_msgTypes[33]
+	mi := &file_relay_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2745,7 +2805,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[33]
+	mi := &file_relay_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2758,7 +2818,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{33}
+	return file_relay_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Refusal) GetFlow() []byte {
@@ -2787,7 +2847,7 @@ type Frozen struct {
 
 func (x *Frozen) Reset() {
 	*x = Frozen{}
-	mi := &file_relay_proto_msgTypes[34]
+	mi := &file_relay_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2799,7 +2859,7 @@ func (x *Frozen) String() string {
 func (*Frozen) ProtoMessage() {}
 
 func (x *Frozen) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[34]
+	mi := &file_relay_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2812,7 +2872,7 @@ func (x *Frozen) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Frozen.ProtoReflect.Descriptor instead.
 func (*Frozen) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{34}
+	return file_relay_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Frozen) GetSocket() []byte {
@@ -2854,7 +2914,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_relay_proto_msgTypes[35]
+	mi := &file_relay_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2866,7 +2926,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[35]
+	mi := &file_relay_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2879,7 +2939,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{35}
+	return file_relay_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Ticket) GetAdopted() bool {
@@ -2913,7 +2973,7 @@ type Holdings struct {
 
 func (x *Holdings) Reset() {
 	*x = Holdings{}
-	mi := &file_relay_proto_msgTypes[36]
+	mi := &file_relay_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2925,7 +2985,7 @@ func (x *Holdings) String() string {
 func (*Holdings) ProtoMessage() {}
 
 func (x *Holdings) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[36]
+	mi := &file_relay_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2938,7 +2998,7 @@ func (x *Holdings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holdings.ProtoReflect.Descriptor instead.
 func (*Holdings) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{36}
+	return file_relay_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Holdings) GetOwner() *Peer {
@@ -3014,7 +3074,7 @@ type StoredCommit struct {
 
 func (x *StoredCommit) Reset() {
 	*x = StoredCommit{}
-	mi := &file_relay_proto_msgTypes[37]
+	mi := &file_relay_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3026,7 +3086,7 @@ func (x *StoredCommit) String() string {
 func (*StoredCommit) ProtoMessage() {}
 
 func (x *StoredCommit) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[37]
+	mi := &file_relay_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3039,7 +3099,7 @@ func (x *StoredCommit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredCommit.ProtoReflect.Descriptor instead.
 func (*StoredCommit) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{37}
+	return file_relay_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *StoredCommit) GetTarget() *Peer {
@@ -3066,7 +3126,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_relay_proto_msgTypes[38]
+	mi := &file_relay_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3078,7 +3138,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[38]
+	mi := &file_relay_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3091,7 +3151,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{38}
+	return file_relay_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Change) GetRemoved() *Holdings {
@@ -3119,7 +3179,7 @@ type Intents struct {
 
 func (x *Intents) Reset() {
 	*x = Intents{}
-	mi := &file_relay_proto_msgTypes[39]
+	mi := &file_relay_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3131,7 +3191,7 @@ func (x *Intents) String() string {
 func (*Intents) ProtoMessage() {}
 
 func (x *Intents) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[39]
+	mi := &file_relay_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3144,7 +3204,7 @@ func (x *Intents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intents.ProtoReflect.Descriptor instead.
 func (*Intents) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{39}
+	return file_relay_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Intents) GetTarget() *Peer {
@@ -3247,7 +3307,11 @@ const file_relay_proto_rawDesc = "" +
 	"\x05unfit\x18\x02 \x01(\bR\x05unfit\x12\x12\n" +
 	"\x04room\x18\x03 \x01(\rR\x04room\x12\x1a\n" +
 	"\bchecking\x18\x04 \x01(\bR\bchecking\x12\x1a\n" +
-	"\bunserved\x18\x05 \x01(\rR\bunserved\"\x9e\x06\n" +
+	"\bunserved\x18\x05 \x01(\rR\bunserved\"q\n" +
+	"\x0eArrivalsReport\x12\x1a\n" +
+	"\bresuming\x18\x01 \x01(\rR\bresuming\x12,\n" +
+	"\acut_off\x18\x02 \x01(\v2\x13.relay.fleet.ReasonR\x06cutOff\x12\x15\n" +
+	"\x06age_ns\x18\x03 \x01(\x03R\x05ageNs\"\x9e\x06\n" +
 	"\rGatewayStatus\x12\x12\n" +
 	"\x04mode\x18\x01 \x01(\tR\x04mode\x12%\n" +
 	"\x04peer\x18\x02 \x01(\v2\x11.relay.fleet.PeerR\x04peer\x12 \n" +
@@ -3460,11 +3524,12 @@ const file_relay_proto_rawDesc = "" +
 	"\aIntents\x12)\n" +
 	"\x06target\x18\x01 \x01(\v2\x11.relay.fleet.PeerR\x06target\x12+\n" +
 	"\x06claims\x18\x02 \x01(\v2\x13.relay.fleet.ClaimsR\x06claims\x12\x1c\n" +
-	"\tcommitted\x18\x03 \x01(\bR\tcommitted2\xcc\x04\n" +
+	"\tcommitted\x18\x03 \x01(\bR\tcommitted2\x88\x05\n" +
 	"\x05Agent\x126\n" +
 	"\aDeliver\x12\x15.relay.fleet.Envelope\x1a\x12.relay.fleet.Empty(\x01\x128\n" +
 	"\x06Status\x12\x12.relay.fleet.Empty\x1a\x1a.relay.fleet.GatewayStatus\x12>\n" +
-	"\x05Probe\x12\x19.relay.fleet.ProbeRequest\x1a\x1a.relay.fleet.GatewayStatus\x12;\n" +
+	"\x05Probe\x12\x19.relay.fleet.ProbeRequest\x1a\x1a.relay.fleet.GatewayStatus\x12:\n" +
+	"\bArrivals\x12\x11.relay.fleet.Peer\x1a\x1b.relay.fleet.ArrivalsReport\x12;\n" +
 	"\x05Drain\x12\x19.relay.fleet.DrainRequest\x1a\x15.relay.fleet.Progress0\x01\x129\n" +
 	"\x04Move\x12\x18.relay.fleet.MoveRequest\x1a\x15.relay.fleet.Progress0\x01\x121\n" +
 	"\aUndrain\x12\x12.relay.fleet.Empty\x1a\x12.relay.fleet.Empty\x123\n" +
@@ -3489,7 +3554,7 @@ func file_relay_proto_rawDescGZIP() []byte {
 }
 
 var file_relay_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_relay_proto_goTypes = []any{
 	(Reason_Code)(0),         // 0: relay.fleet.Reason.Code
 	(Progress_Phase)(0),      // 1: relay.fleet.Progress.Phase
@@ -3501,131 +3566,135 @@ var file_relay_proto_goTypes = []any{
 	(*LeaveRequest)(nil),     // 7: relay.fleet.LeaveRequest
 	(*ProbeRequest)(nil),     // 8: relay.fleet.ProbeRequest
 	(*Fitness)(nil),          // 9: relay.fleet.Fitness
-	(*GatewayStatus)(nil),    // 10: relay.fleet.GatewayStatus
-	(*DrainRequest)(nil),     // 11: relay.fleet.DrainRequest
-	(*DryRunReport)(nil),     // 12: relay.fleet.DryRunReport
-	(*Blocker)(nil),          // 13: relay.fleet.Blocker
-	(*WhereRequest)(nil),     // 14: relay.fleet.WhereRequest
-	(*Flows)(nil),            // 15: relay.fleet.Flows
-	(*FlowState)(nil),        // 16: relay.fleet.FlowState
-	(*MoveRequest)(nil),      // 17: relay.fleet.MoveRequest
-	(*Progress)(nil),         // 18: relay.fleet.Progress
-	(*Envelope)(nil),         // 19: relay.fleet.Envelope
-	(*Peer)(nil),             // 20: relay.fleet.Peer
-	(*Claims)(nil),           // 21: relay.fleet.Claims
-	(*Offer)(nil),            // 22: relay.fleet.Offer
-	(*Demand)(nil),           // 23: relay.fleet.Demand
-	(*Refuse)(nil),           // 24: relay.fleet.Refuse
-	(*Prepare)(nil),          // 25: relay.fleet.Prepare
-	(*Opening)(nil),          // 26: relay.fleet.Opening
-	(*Conn)(nil),             // 27: relay.fleet.Conn
-	(*Straggler)(nil),        // 28: relay.fleet.Straggler
-	(*Quiet)(nil),            // 29: relay.fleet.Quiet
-	(*List)(nil),             // 30: relay.fleet.List
-	(*Held)(nil),             // 31: relay.fleet.Held
-	(*HeldFlow)(nil),         // 32: relay.fleet.HeldFlow
-	(*Ended)(nil),            // 33: relay.fleet.Ended
-	(*Vote)(nil),             // 34: relay.fleet.Vote
-	(*Refusal)(nil),          // 35: relay.fleet.Refusal
-	(*Frozen)(nil),           // 36: relay.fleet.Frozen
-	(*Ticket)(nil),           // 37: relay.fleet.Ticket
-	(*Holdings)(nil),         // 38: relay.fleet.Holdings
-	(*StoredCommit)(nil),     // 39: relay.fleet.StoredCommit
-	(*Change)(nil),           // 40: relay.fleet.Change
-	(*Intents)(nil),          // 41: relay.fleet.Intents
-	nil,                      // 42: relay.fleet.GatewayStatus.CountersEntry
-	nil,                      // 43: relay.fleet.GatewayStatus.RoomEntry
-	(*workerlink.Cargo)(nil), // 44: relay.worker.Cargo
+	(*ArrivalsReport)(nil),   // 10: relay.fleet.ArrivalsReport
+	(*GatewayStatus)(nil),    // 11: relay.fleet.GatewayStatus
+	(*DrainRequest)(nil),     // 12: relay.fleet.DrainRequest
+	(*DryRunReport)(nil),     // 13: relay.fleet.DryRunReport
+	(*Blocker)(nil),          // 14: relay.fleet.Blocker
+	(*WhereRequest)(nil),     // 15: relay.fleet.WhereRequest
+	(*Flows)(nil),            // 16: relay.fleet.Flows
+	(*FlowState)(nil),        // 17: relay.fleet.FlowState
+	(*MoveRequest)(nil),      // 18: relay.fleet.MoveRequest
+	(*Progress)(nil),         // 19: relay.fleet.Progress
+	(*Envelope)(nil),         // 20: relay.fleet.Envelope
+	(*Peer)(nil),             // 21: relay.fleet.Peer
+	(*Claims)(nil),           // 22: relay.fleet.Claims
+	(*Offer)(nil),            // 23: relay.fleet.Offer
+	(*Demand)(nil),           // 24: relay.fleet.Demand
+	(*Refuse)(nil),           // 25: relay.fleet.Refuse
+	(*Prepare)(nil),          // 26: relay.fleet.Prepare
+	(*Opening)(nil),          // 27: relay.fleet.Opening
+	(*Conn)(nil),             // 28: relay.fleet.Conn
+	(*Straggler)(nil),        // 29: relay.fleet.Straggler
+	(*Quiet)(nil),            // 30: relay.fleet.Quiet
+	(*List)(nil),             // 31: relay.fleet.List
+	(*Held)(nil),             // 32: relay.fleet.Held
+	(*HeldFlow)(nil),         // 33: relay.fleet.HeldFlow
+	(*Ended)(nil),            // 34: relay.fleet.Ended
+	(*Vote)(nil),             // 35: relay.fleet.Vote
+	(*Refusal)(nil),          // 36: relay.fleet.Refusal
+	(*Frozen)(nil),           // 37: relay.fleet.Frozen
+	(*Ticket)(nil),           // 38: relay.fleet.Ticket
+	(*Holdings)(nil),         // 39: relay.fleet.Holdings
+	(*StoredCommit)(nil),     // 40: relay.fleet.StoredCommit
+	(*Change)(nil),           // 41: relay.fleet.Change
+	(*Intents)(nil),          // 42: relay.fleet.Intents
+	nil,                      // 43: relay.fleet.GatewayStatus.CountersEntry
+	nil,                      // 44: relay.fleet.GatewayStatus.RoomEntry
+	(*workerlink.Cargo)(nil), // 45: relay.worker.Cargo
 }
 var file_relay_proto_depIdxs = []int32{
 	0,  // 0: relay.fleet.Reason.code:type_name -> relay.fleet.Reason.Code
 	5,  // 1: relay.fleet.FrontStatus.build:type_name -> relay.fleet.Build
 	6,  // 2: relay.fleet.Build.newest:type_name -> relay.fleet.Versions
 	6,  // 3: relay.fleet.Build.pinned:type_name -> relay.fleet.Versions
-	23, // 4: relay.fleet.ProbeRequest.services:type_name -> relay.fleet.Demand
+	24, // 4: relay.fleet.ProbeRequest.services:type_name -> relay.fleet.Demand
 	3,  // 5: relay.fleet.Fitness.trouble:type_name -> relay.fleet.Reason
-	20, // 6: relay.fleet.GatewayStatus.peer:type_name -> relay.fleet.Peer
-	3,  // 7: relay.fleet.GatewayStatus.closed:type_name -> relay.fleet.Reason
-	42, // 8: relay.fleet.GatewayStatus.counters:type_name -> relay.fleet.GatewayStatus.CountersEntry
-	43, // 9: relay.fleet.GatewayStatus.room:type_name -> relay.fleet.GatewayStatus.RoomEntry
-	9,  // 10: relay.fleet.GatewayStatus.fitness:type_name -> relay.fleet.Fitness
-	5,  // 11: relay.fleet.GatewayStatus.build:type_name -> relay.fleet.Build
-	13, // 12: relay.fleet.DryRunReport.blockers:type_name -> relay.fleet.Blocker
-	14, // 13: relay.fleet.Flows.flows:type_name -> relay.fleet.WhereRequest
-	3,  // 14: relay.fleet.FlowState.stays_because:type_name -> relay.fleet.Reason
-	1,  // 15: relay.fleet.Progress.phase:type_name -> relay.fleet.Progress.Phase
-	3,  // 16: relay.fleet.Progress.waiting_for:type_name -> relay.fleet.Reason
-	3,  // 17: relay.fleet.Progress.passed_over:type_name -> relay.fleet.Reason
-	20, // 18: relay.fleet.Envelope.from:type_name -> relay.fleet.Peer
-	20, // 19: relay.fleet.Envelope.to:type_name -> relay.fleet.Peer
-	22, // 20: relay.fleet.Envelope.offer:type_name -> relay.fleet.Offer
-	24, // 21: relay.fleet.Envelope.refuse:type_name -> relay.fleet.Refuse
-	25, // 22: relay.fleet.Envelope.prepare:type_name -> relay.fleet.Prepare
-	34, // 23: relay.fleet.Envelope.vote:type_name -> relay.fleet.Vote
-	2,  // 24: relay.fleet.Envelope.ack:type_name -> relay.fleet.Empty
-	2,  // 25: relay.fleet.Envelope.query:type_name -> relay.fleet.Empty
-	21, // 26: relay.fleet.Envelope.recall:type_name -> relay.fleet.Claims
-	30, // 27: relay.fleet.Envelope.list:type_name -> relay.fleet.List
-	31, // 28: relay.fleet.Envelope.held:type_name -> relay.fleet.Held
-	21, // 29: relay.fleet.Offer.claims:type_name -> relay.fleet.Claims
-	23, // 30: relay.fleet.Offer.demand:type_name -> relay.fleet.Demand
-	23, // 31: relay.fleet.Offer.services:type_name -> relay.fleet.Demand
-	3,  // 32: relay.fleet.Refuse.reason:type_name -> relay.fleet.Reason
-	27, // 33: relay.fleet.Prepare.conns:type_name -> relay.fleet.Conn
-	28, // 34: relay.fleet.Prepare.stragglers:type_name -> relay.fleet.Straggler
-	33, // 35: relay.fleet.Prepare.ended:type_name -> relay.fleet.Ended
-	29, // 36: relay.fleet.Prepare.quiet:type_name -> relay.fleet.Quiet
-	33, // 37: relay.fleet.Prepare.earlier:type_name -> relay.fleet.Ended
-	26, // 38: relay.fleet.Prepare.openings:type_name -> relay.fleet.Opening
-	20, // 39: relay.fleet.Quiet.holders:type_name -> relay.fleet.Peer
-	21, // 40: relay.fleet.List.claim:type_name -> relay.fleet.Claims
-	21, // 41: relay.fleet.Held.claim:type_name -> relay.fleet.Claims
-	32, // 42: relay.fleet.Held.flows:type_name -> relay.fleet.HeldFlow
-	33, // 43: relay.fleet.Held.ended:type_name -> relay.fleet.Ended
-	35, // 44: relay.fleet.Vote.refused:type_name -> relay.fleet.Refusal
-	3,  // 45: relay.fleet.Refusal.reason:type_name -> relay.fleet.Reason
-	44, // 46: relay.fleet.Frozen.cargo:type_name -> relay.worker.Cargo
-	36, // 47: relay.fleet.Frozen.legs:type_name -> relay.fleet.Frozen
-	20, // 48: relay.fleet.Holdings.owner:type_name -> relay.fleet.Peer
-	21, // 49: relay.fleet.Holdings.claims:type_name -> relay.fleet.Claims
-	41, // 50: relay.fleet.Holdings.intents:type_name -> relay.fleet.Intents
-	21, // 51: relay.fleet.Holdings.expected:type_name -> relay.fleet.Claims
-	21, // 52: relay.fleet.Holdings.inherited:type_name -> relay.fleet.Claims
-	39, // 53: relay.fleet.Holdings.commits:type_name -> relay.fleet.StoredCommit
-	20, // 54: relay.fleet.StoredCommit.target:type_name -> relay.fleet.Peer
-	38, // 55: relay.fleet.Change.removed:type_name -> relay.fleet.Holdings
-	38, // 56: relay.fleet.Change.added:type_name -> relay.fleet.Holdings
-	20, // 57: relay.fleet.Intents.target:type_name -> relay.fleet.Peer
-	21, // 58: relay.fleet.Intents.claims:type_name -> relay.fleet.Claims
-	19, // 59: relay.fleet.Agent.Deliver:input_type -> relay.fleet.Envelope
-	2,  // 60: relay.fleet.Agent.Status:input_type -> relay.fleet.Empty
-	8,  // 61: relay.fleet.Agent.Probe:input_type -> relay.fleet.ProbeRequest
-	11, // 62: relay.fleet.Agent.Drain:input_type -> relay.fleet.DrainRequest
-	17, // 63: relay.fleet.Agent.Move:input_type -> relay.fleet.MoveRequest
-	2,  // 64: relay.fleet.Agent.Undrain:input_type -> relay.fleet.Empty
-	2,  // 65: relay.fleet.Agent.Cancel:input_type -> relay.fleet.Empty
-	11, // 66: relay.fleet.Agent.DryRun:input_type -> relay.fleet.DrainRequest
-	14, // 67: relay.fleet.Agent.Where:input_type -> relay.fleet.WhereRequest
-	14, // 68: relay.fleet.Agent.Find:input_type -> relay.fleet.WhereRequest
-	2,  // 69: relay.fleet.Front.Status:input_type -> relay.fleet.Empty
-	7,  // 70: relay.fleet.Front.Leave:input_type -> relay.fleet.LeaveRequest
-	2,  // 71: relay.fleet.Agent.Deliver:output_type -> relay.fleet.Empty
-	10, // 72: relay.fleet.Agent.Status:output_type -> relay.fleet.GatewayStatus
-	10, // 73: relay.fleet.Agent.Probe:output_type -> relay.fleet.GatewayStatus
-	18, // 74: relay.fleet.Agent.Drain:output_type -> relay.fleet.Progress
-	18, // 75: relay.fleet.Agent.Move:output_type -> relay.fleet.Progress
-	2,  // 76: relay.fleet.Agent.Undrain:output_type -> relay.fleet.Empty
-	18, // 77: relay.fleet.Agent.Cancel:output_type -> relay.fleet.Progress
-	12, // 78: relay.fleet.Agent.DryRun:output_type -> relay.fleet.DryRunReport
-	16, // 79: relay.fleet.Agent.Where:output_type -> relay.fleet.FlowState
-	15, // 80: relay.fleet.Agent.Find:output_type -> relay.fleet.Flows
-	4,  // 81: relay.fleet.Front.Status:output_type -> relay.fleet.FrontStatus
-	4,  // 82: relay.fleet.Front.Leave:output_type -> relay.fleet.FrontStatus
-	71, // [71:83] is the sub-list for method output_type
-	59, // [59:71] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	3,  // 6: relay.fleet.ArrivalsReport.cut_off:type_name -> relay.fleet.Reason
+	21, // 7: relay.fleet.GatewayStatus.peer:type_name -> relay.fleet.Peer
+	3,  // 8: relay.fleet.GatewayStatus.closed:type_name -> relay.fleet.Reason
+	43, // 9: relay.fleet.GatewayStatus.counters:type_name -> relay.fleet.GatewayStatus.CountersEntry
+	44, // 10: relay.fleet.GatewayStatus.room:type_name -> relay.fleet.GatewayStatus.RoomEntry
+	9,  // 11: relay.fleet.GatewayStatus.fitness:type_name -> relay.fleet.Fitness
+	5,  // 12: relay.fleet.GatewayStatus.build:type_name -> relay.fleet.Build
+	14, // 13: relay.fleet.DryRunReport.blockers:type_name -> relay.fleet.Blocker
+	15, // 14: relay.fleet.Flows.flows:type_name -> relay.fleet.WhereRequest
+	3,  // 15: relay.fleet.FlowState.stays_because:type_name -> relay.fleet.Reason
+	1,  // 16: relay.fleet.Progress.phase:type_name -> relay.fleet.Progress.Phase
+	3,  // 17: relay.fleet.Progress.waiting_for:type_name -> relay.fleet.Reason
+	3,  // 18: relay.fleet.Progress.passed_over:type_name -> relay.fleet.Reason
+	21, // 19: relay.fleet.Envelope.from:type_name -> relay.fleet.Peer
+	21, // 20: relay.fleet.Envelope.to:type_name -> relay.fleet.Peer
+	23, // 21: relay.fleet.Envelope.offer:type_name -> relay.fleet.Offer
+	25, // 22: relay.fleet.Envelope.refuse:type_name -> relay.fleet.Refuse
+	26, // 23: relay.fleet.Envelope.prepare:type_name -> relay.fleet.Prepare
+	35, // 24: relay.fleet.Envelope.vote:type_name -> relay.fleet.Vote
+	2,  // 25: relay.fleet.Envelope.ack:type_name -> relay.fleet.Empty
+	2,  // 26: relay.fleet.Envelope.query:type_name -> relay.fleet.Empty
+	22, // 27: relay.fleet.Envelope.recall:type_name -> relay.fleet.Claims
+	31, // 28: relay.fleet.Envelope.list:type_name -> relay.fleet.List
+	32, // 29: relay.fleet.Envelope.held:type_name -> relay.fleet.Held
+	22, // 30: relay.fleet.Offer.claims:type_name -> relay.fleet.Claims
+	24, // 31: relay.fleet.Offer.demand:type_name -> relay.fleet.Demand
+	24, // 32: relay.fleet.Offer.services:type_name -> relay.fleet.Demand
+	3,  // 33: relay.fleet.Refuse.reason:type_name -> relay.fleet.Reason
+	28, // 34: relay.fleet.Prepare.conns:type_name -> relay.fleet.Conn
+	29, // 35: relay.fleet.Prepare.stragglers:type_name -> relay.fleet.Straggler
+	34, // 36: relay.fleet.Prepare.ended:type_name -> relay.fleet.Ended
+	30, // 37: relay.fleet.Prepare.quiet:type_name -> relay.fleet.Quiet
+	34, // 38: relay.fleet.Prepare.earlier:type_name -> relay.fleet.Ended
+	27, // 39: relay.fleet.Prepare.openings:type_name -> relay.fleet.Opening
+	21, // 40: relay.fleet.Quiet.holders:type_name -> relay.fleet.Peer
+	22, // 41: relay.fleet.List.claim:type_name -> relay.fleet.Claims
+	22, // 42: relay.fleet.Held.claim:type_name -> relay.fleet.Claims
+	33, // 43: relay.fleet.Held.flows:type_name -> relay.fleet.HeldFlow
+	34, // 44: relay.fleet.Held.ended:type_name -> relay.fleet.Ended
+	36, // 45: relay.fleet.Vote.refused:type_name -> relay.fleet.Refusal
+	3,  // 46: relay.fleet.Refusal.reason:type_name -> relay.fleet.Reason
+	45, // 47: relay.fleet.Frozen.cargo:type_name -> relay.worker.Cargo
+	37, // 48: relay.fleet.Frozen.legs:type_name -> relay.fleet.Frozen
+	21, // 49: relay.fleet.Holdings.owner:type_name -> relay.fleet.Peer
+	22, // 50: relay.fleet.Holdings.claims:type_name -> relay.fleet.Claims
+	42, // 51: relay.fleet.Holdings.intents:type_name -> relay.fleet.Intents
+	22, // 52: relay.fleet.Holdings.expected:type_name -> relay.fleet.Claims
+	22, // 53: relay.fleet.Holdings.inherited:type_name -> relay.fleet.Claims
+	40, // 54: relay.fleet.Holdings.commits:type_name -> relay.fleet.StoredCommit
+	21, // 55: relay.fleet.StoredCommit.target:type_name -> relay.fleet.Peer
+	39, // 56: relay.fleet.Change.removed:type_name -> relay.fleet.Holdings
+	39, // 57: relay.fleet.Change.added:type_name -> relay.fleet.Holdings
+	21, // 58: relay.fleet.Intents.target:type_name -> relay.fleet.Peer
+	22, // 59: relay.fleet.Intents.claims:type_name -> relay.fleet.Claims
+	20, // 60: relay.fleet.Agent.Deliver:input_type -> relay.fleet.Envelope
+	2,  // 61: relay.fleet.Agent.Status:input_type -> relay.fleet.Empty
+	8,  // 62: relay.fleet.Agent.Probe:input_type -> relay.fleet.ProbeRequest
+	21, // 63: relay.fleet.Agent.Arrivals:input_type -> relay.fleet.Peer
+	12, // 64: relay.fleet.Agent.Drain:input_type -> relay.fleet.DrainRequest
+	18, // 65: relay.fleet.Agent.Move:input_type -> relay.fleet.MoveRequest
+	2,  // 66: relay.fleet.Agent.Undrain:input_type -> relay.fleet.Empty
+	2,  // 67: relay.fleet.Agent.Cancel:input_type -> relay.fleet.Empty
+	12, // 68: relay.fleet.Agent.DryRun:input_type -> relay.fleet.DrainRequest
+	15, // 69: relay.fleet.Agent.Where:input_type -> relay.fleet.WhereRequest
+	15, // 70: relay.fleet.Agent.Find:input_type -> relay.fleet.WhereRequest
+	2,  // 71: relay.fleet.Front.Status:input_type -> relay.fleet.Empty
+	7,  // 72: relay.fleet.Front.Leave:input_type -> relay.fleet.LeaveRequest
+	2,  // 73: relay.fleet.Agent.Deliver:output_type -> relay.fleet.Empty
+	11, // 74: relay.fleet.Agent.Status:output_type -> relay.fleet.GatewayStatus
+	11, // 75: relay.fleet.Agent.Probe:output_type -> relay.fleet.GatewayStatus
+	10, // 76: relay.fleet.Agent.Arrivals:output_type -> relay.fleet.ArrivalsReport
+	19, // 77: relay.fleet.Agent.Drain:output_type -> relay.fleet.Progress
+	19, // 78: relay.fleet.Agent.Move:output_type -> relay.fleet.Progress
+	2,  // 79: relay.fleet.Agent.Undrain:output_type -> relay.fleet.Empty
+	19, // 80: relay.fleet.Agent.Cancel:output_type -> relay.fleet.Progress
+	13, // 81: relay.fleet.Agent.DryRun:output_type -> relay.fleet.DryRunReport
+	17, // 82: relay.fleet.Agent.Where:output_type -> relay.fleet.FlowState
+	16, // 83: relay.fleet.Agent.Find:output_type -> relay.fleet.Flows
+	4,  // 84: relay.fleet.Front.Status:output_type -> relay.fleet.FrontStatus
+	4,  // 85: relay.fleet.Front.Leave:output_type -> relay.fleet.FrontStatus
+	73, // [73:86] is the sub-list for method output_type
+	60, // [60:73] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_relay_proto_init() }
@@ -3633,7 +3702,7 @@ func file_relay_proto_init() {
 	if File_relay_proto != nil {
 		return
 	}
-	file_relay_proto_msgTypes[17].OneofWrappers = []any{
+	file_relay_proto_msgTypes[18].OneofWrappers = []any{
 		(*Envelope_Offer)(nil),
 		(*Envelope_Admit)(nil),
 		(*Envelope_Refuse)(nil),
@@ -3652,7 +3721,7 @@ func file_relay_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_relay_proto_rawDesc), len(file_relay_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   42,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -21,16 +21,17 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Agent_Deliver_FullMethodName = "/relay.fleet.Agent/Deliver"
-	Agent_Status_FullMethodName  = "/relay.fleet.Agent/Status"
-	Agent_Probe_FullMethodName   = "/relay.fleet.Agent/Probe"
-	Agent_Drain_FullMethodName   = "/relay.fleet.Agent/Drain"
-	Agent_Move_FullMethodName    = "/relay.fleet.Agent/Move"
-	Agent_Undrain_FullMethodName = "/relay.fleet.Agent/Undrain"
-	Agent_Cancel_FullMethodName  = "/relay.fleet.Agent/Cancel"
-	Agent_DryRun_FullMethodName  = "/relay.fleet.Agent/DryRun"
-	Agent_Where_FullMethodName   = "/relay.fleet.Agent/Where"
-	Agent_Find_FullMethodName    = "/relay.fleet.Agent/Find"
+	Agent_Deliver_FullMethodName  = "/relay.fleet.Agent/Deliver"
+	Agent_Status_FullMethodName   = "/relay.fleet.Agent/Status"
+	Agent_Probe_FullMethodName    = "/relay.fleet.Agent/Probe"
+	Agent_Arrivals_FullMethodName = "/relay.fleet.Agent/Arrivals"
+	Agent_Drain_FullMethodName    = "/relay.fleet.Agent/Drain"
+	Agent_Move_FullMethodName     = "/relay.fleet.Agent/Move"
+	Agent_Undrain_FullMethodName  = "/relay.fleet.Agent/Undrain"
+	Agent_Cancel_FullMethodName   = "/relay.fleet.Agent/Cancel"
+	Agent_DryRun_FullMethodName   = "/relay.fleet.Agent/DryRun"
+	Agent_Where_FullMethodName    = "/relay.fleet.Agent/Where"
+	Agent_Find_FullMethodName     = "/relay.fleet.Agent/Find"
 )
 
 // AgentClient is the client API for Agent service.
@@ -42,6 +43,8 @@ type AgentClient interface {
 	Status(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*GatewayStatus, error)
 	// Probe is Status for a source that is choosing targets: the agent first checks that it can reach the store, and polls its workers.
 	Probe(ctx context.Context, in *ProbeRequest, opts ...grpc.CallOption) (*GatewayStatus, error)
+	// Arrivals says what has become of the connections that a source has moved here.
+	Arrivals(ctx context.Context, in *Peer, opts ...grpc.CallOption) (*ArrivalsReport, error)
 	// Drain and Move run in the agent, and go on if the caller leaves.
 	Drain(ctx context.Context, in *DrainRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Progress], error)
 	Move(ctx context.Context, in *MoveRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Progress], error)
@@ -92,6 +95,16 @@ func (c *agentClient) Probe(ctx context.Context, in *ProbeRequest, opts ...grpc.
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(GatewayStatus)
 	err := c.cc.Invoke(ctx, Agent_Probe_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *agentClient) Arrivals(ctx context.Context, in *Peer, opts ...grpc.CallOption) (*ArrivalsReport, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ArrivalsReport)
+	err := c.cc.Invoke(ctx, Agent_Arrivals_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -195,6 +208,8 @@ type AgentServer interface {
 	Status(context.Context, *Empty) (*GatewayStatus, error)
 	// Probe is Status for a source that is choosing targets: the agent first checks that it can reach the store, and polls its workers.
 	Probe(context.Context, *ProbeRequest) (*GatewayStatus, error)
+	// Arrivals says what has become of the connections that a source has moved here.
+	Arrivals(context.Context, *Peer) (*ArrivalsReport, error)
 	// Drain and Move run in the agent, and go on if the caller leaves.
 	Drain(*DrainRequest, grpc.ServerStreamingServer[Progress]) error
 	Move(*MoveRequest, grpc.ServerStreamingServer[Progress]) error
@@ -226,6 +241,9 @@ func (UnimplementedAgentServer) Status(context.Context, *Empty) (*GatewayStatus,
 }
 func (UnimplementedAgentServer) Probe(context.Context, *ProbeRequest) (*GatewayStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method Probe not implemented")
+}
+func (UnimplementedAgentServer) Arrivals(context.Context, *Peer) (*ArrivalsReport, error) {
+	return nil, status.Error(codes.Unimplemented, "method Arrivals not implemented")
 }
 func (UnimplementedAgentServer) Drain(*DrainRequest, grpc.ServerStreamingServer[Progress]) error {
 	return status.Error(codes.Unimplemented, "method Drain not implemented")
@@ -308,6 +326,24 @@ func _Agent_Probe_Handler(srv interface{}, ctx context.Context, dec func(interfa
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AgentServer).Probe(ctx, req.(*ProbeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Agent_Arrivals_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Peer)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AgentServer).Arrivals(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Agent_Arrivals_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AgentServer).Arrivals(ctx, req.(*Peer))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -438,6 +474,10 @@ var Agent_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Probe",
 			Handler:    _Agent_Probe_Handler,
+		},
+		{
+			MethodName: "Arrivals",
+			Handler:    _Agent_Arrivals_Handler,
 		},
 		{
 			MethodName: "Undrain",

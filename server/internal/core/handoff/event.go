@@ -208,6 +208,7 @@ type (
 		Declined reason.Reason              // why not, if not
 		Size     int                        // of a yielded socket's queues and cargo
 		Kept     map[SocketID]reason.Reason // those that it would not yield, if a Poll asked
+		Resuming int                        // and how many have just been resumed, and may yet be Abandoned
 	}
 
 	// Available says that a socket whose Yield was declined can be yielded for a moment.
@@ -216,10 +217,11 @@ type (
 		Socket SocketID
 	}
 
-	// Abandoned says that an application closed a connection instead of handing it off.
+	// Abandoned says that an application closed a connection instead of handing it off, or of taking it up.
 	Abandoned struct {
-		Worker WorkerID
-		Socket SocketID
+		Worker  WorkerID
+		Socket  SocketID
+		Arrived bool // it had just come from another worker
 	}
 
 	// Suspended reports a socket whose verdict was lost with a link or an agent.

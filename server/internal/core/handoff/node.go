@@ -52,6 +52,7 @@ type Node struct {
 	eagerUntil    time.Duration // till then, a socket is waiting to be asked for
 	endedHere     int           // stragglers
 	abandoned     Abandonments
+	cutOffs       []*cutOff
 	sinceCommit   *barrier                    // a new one with each commit from here
 	hearing       func(steering.Flow) Hearing // from the Leftovers
 	afterLook     func(kernelStates)          // for the next Observed

@@ -217,6 +217,7 @@ func (t *target) takeOver() {
 	}
 	for _, b := range t.parts {
 		t.own(b, b.route.Epoch)
+		b.cameFrom = t.peer.Addr
 	}
 	for _, c := range t.claims {
 		b := t.bucket(c.Bucket)

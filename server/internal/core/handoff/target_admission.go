@@ -93,7 +93,7 @@ func (n *Node) checkOffer(from steering.Peer, o Offer) Refuse {
 			return refuse
 		}
 	}
-	return Refuse{Reason: cmp.Or(n.shortage(o.Demand), n.unfit(o))}
+	return Refuse{Reason: cmp.Or(n.untoldCutOff(from.Addr, o), n.shortage(o.Demand), n.unfit(o))}
 }
 
 func sameBucket(c steering.Claim) func(steering.Claim) bool {

@@ -31,9 +31,13 @@ func (w *worker) abandonment() reason.Reason {
 }
 
 func (a Abandoned) apply(n *Node) {
-	if e := n.sockets[a.Socket]; e != nil && e.worker.id == a.Worker {
-		e.worker.abandons = true
-		n.abandoned = Abandonments{n.abandoned.Count + 1, e.worker.abandonment()}
+	switch w, e := n.worker(a.Worker), n.sockets[a.Socket]; {
+	case w == nil:
+	case !a.Arrived:
+		w.abandons = true
+		n.abandoned = Abandonments{n.abandoned.Count + 1, w.abandonment()}
+	case e != nil && e.worker == w:
+		n.noteCutOff(e.bucket.cameFrom, w)
 	}
 }
 

@@ -49,12 +49,16 @@ func (b *barrier) passedBy(w *worker) bool {
 type Inquiry struct {
 	StayedFor time.Duration // as in Poll
 	Kept      map[SocketID]reason.Reason
+	Resuming  int
 	barrier   barrier
 }
 
 func (q *Inquiry) apply(n *Node) {
 	q.Kept = map[SocketID]reason.Reason{}
-	q.barrier = barrier{poll: Poll{ListKept: true, StayedFor: q.StayedFor}, heard: func(a Answered) { maps.Copy(q.Kept, a.Kept) }}
+	q.barrier = barrier{poll: Poll{ListKept: true, StayedFor: q.StayedFor}, heard: func(a Answered) {
+		maps.Copy(q.Kept, a.Kept)
+		q.Resuming += a.Resuming
+	}}
 	n.ask(&q.barrier, n.workers...)
 }
 

@@ -157,7 +157,7 @@ func serve(ctx context.Context, c Config, h *Host, memo memo, metrics *metrics) 
 	}
 	workers := &workerServer{policy: c.Workers, own: own, layout: layout, table: h.Table, ops: ops, mail: mail, counters: counters, log: c.Log}
 	drainer = drain.New(ctx, drainGateway{
-		gate:   h.Gate,
+		self: self, gate: h.Gate,
 		repair: h.Repair,
 		fronts: frontBarrier{store: c.Store, ping: h.Ping, counters: h.Gate.Counters},
 		name:   c.Name, store: c.Store, peers: peers, mail: mail, members: members, counters: counters,

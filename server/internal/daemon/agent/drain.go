@@ -26,6 +26,7 @@ import (
 // drainGateway is the agent as a [drain.Gateway].
 type drainGateway struct {
 	name     string
+	self     steering.Peer
 	store    *store.Store
 	peers    *wire.Pool
 	mail     mailbox

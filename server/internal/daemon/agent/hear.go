@@ -80,8 +80,8 @@ func (s *reader) hear(w *worker) error {
 		s.post(handoff.Available{Worker: w.id, Socket: socketID(w.port, body.Available.Socket)})
 	case *workerlink.Message_Abandoned:
 		s.counters.add(connectionsAbandoned, 1)
-		s.log.Error("a server closed a connection instead of handing it off", "port", w.port, "pid", w.pid)
-		s.post(handoff.Abandoned{Worker: w.id, Socket: socketID(w.port, body.Abandoned.Socket)})
+		s.log.Error("a server closed a connection instead of handing it off", "port", w.port, "pid", w.pid, "on_arrival", body.Abandoned.Arrived)
+		s.post(handoff.Abandoned{Worker: w.id, Socket: socketID(w.port, body.Abandoned.Socket), Arrived: body.Abandoned.Arrived})
 	case *workerlink.Message_Adopted:
 		s.post(handoff.Answered{Loan: w.loan(body.Adopted.Handoff, body.Adopted.Socket)})
 	case *workerlink.Message_Declined:

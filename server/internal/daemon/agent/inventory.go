@@ -69,7 +69,7 @@ func (l *loop) hearDeclined(w *worker, d *workerlink.Declined) {
 			kept[socketID(w.port, cookie)] = why
 		}
 	}
-	l.step(handoff.Answered{Loan: w.loan(d.Handoff, d.Socket), Declined: declinedBecause(d.Reason), Kept: kept})
+	l.step(handoff.Answered{Loan: w.loan(d.Handoff, d.Socket), Declined: declinedBecause(d.Reason), Kept: kept, Resuming: int(d.Resuming)})
 }
 
 // silentWorkers names those that have no link, or have not answered q.

@@ -43,7 +43,7 @@ func (op *Operation) checkAbandoned(s State) error {
 		return reason.CutOff.Becausef("it was stopped after %d connections ended when asked to move. Their clients were cut off: %v; %s",
 			lost, s.Abandoned.Latest, remedyForAbandoning)
 	}
-	return nil
+	return op.cutOff
 }
 
 // A trial keeps an operation from asking for many connections before one has moved, since the server

@@ -89,3 +89,5 @@ func TestADrainThatGivesWayToABurstStillEndsInTime(t *testing.T) {
 		}
 	})
 }
+
+func (*swellingGateway) Known() []fleet.Gateway { return nil }

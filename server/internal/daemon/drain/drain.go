@@ -74,6 +74,9 @@ func (op *Operation) drain(ctx context.Context) error {
 		if err := op.awaitFronts(ctx, emptied.Awaited); err != nil {
 			return err
 		}
+		if op.askTargets(ctx); op.cutOff != nil {
+			return op.cutOff
+		}
 		if err := op.setMode(ctx, fleet.Drained); err != nil {
 			return err
 		}

@@ -51,6 +51,8 @@ type Gateway interface {
 	Known() []fleet.Gateway
 	// Probe asks another gateway how loaded and how fit it is, or why it takes nothing.
 	Probe(context.Context, fleet.Gateway) (placement.Target, error)
+	// Arrivals asks another gateway what has become of the connections that this one has moved to it.
+	Arrivals(ctx context.Context, target netip.Addr) (Arrivals, error)
 	// Room asks another gateway how many more connections it can take on each port.
 	Room(context.Context, fleet.Gateway) (map[uint16]int, error)
 	// PassOn asks the owner of some buckets to move them.

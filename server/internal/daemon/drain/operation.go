@@ -49,6 +49,8 @@ type Operation struct {
 	foundNone  bool              // at its last look for targets; only its own goroutine uses this
 	trial      trial             // only its own goroutine uses this
 	sent       []steering.Bucket // those that it has committed; only its own goroutine uses this
+	filled     []netip.Addr      // the gateways that it has given buckets; likewise
+	cutOff     error             // one of them has ended connections; likewise
 	leftBehind atomic.Int64      // their connections that are still here, once all have gone
 	handshakes atomic.Int64      // likewise
 
@@ -143,6 +145,9 @@ func (op *Operation) run(ctx context.Context) error {
 func (op *Operation) withReasonsNotToRepeat(ctx context.Context, err error) error {
 	if cause := context.Cause(ctx); err != nil && reason.Cancelled.In(cause) && !reason.Cancelled.In(err) {
 		err = fmt.Errorf("%w: %w", cause, err)
+	}
+	if err != nil && ctx.Err() == nil && !reason.CutOff.In(err) {
+		op.askTargets(ctx)
 	}
 	if cut := op.checkAbandoned(op.gateway.State()); cut != nil && !reason.CutOff.In(err) {
 		return errors.Join(cut, err)

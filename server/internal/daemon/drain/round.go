@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tidewater/relay/server/internal/core/handoff"
@@ -57,7 +58,7 @@ func (op *Operation) execute(ctx context.Context, plan *plan, pacer *pace.Pace, 
 	for {
 		var again <-chan time.Time
 		var stop <-chan struct{}
-		if more := ctx.Err() == nil && plan.remains(); !more && running == 0 {
+		if more := ctx.Err() == nil && plan.remains() && (op.cutOff == nil || op.isLastChance()); !more && running == 0 {
 			return r
 		} else if more && pacer.HasRoom(time.Now()) && op.trial.allows() {
 			now := time.Now()
@@ -82,6 +83,9 @@ func (op *Operation) execute(ctx context.Context, plan *plan, pacer *pace.Pace, 
 			plan.share(o.Batch.Target).running--
 			op.trial.end(o.Batch, o.Decided)
 			committed := r.add(o.Batch, o.Decided)
+			if addr := o.Batch.Target.Addr; committed && !slices.Contains(op.filled, addr) {
+				op.filled = append(op.filled, addr)
+			}
 			if committed && !op.isDrain {
 				op.sent = append(op.sent, o.Buckets...)
 			}
@@ -90,6 +94,9 @@ func (op *Operation) execute(ctx context.Context, plan *plan, pacer *pace.Pace, 
 			}
 			pacer.End(time.Now(), o.Batch, o.Decided)
 			op.awaitAnswer(ctx)
+			if o.Reason.Code == reason.CutOff {
+				op.askTargets(ctx)
+			}
 		}
 	}
 }
@@ -118,6 +125,9 @@ func (r *result) add(b placement.Batch, d handoff.Decided) (committed bool) {
 		r.conns += b.Conns
 		r.buckets += len(b.Buckets)
 		return true
+	}
+	if d.Reason.Code == reason.CutOff {
+		return false // that may be an earlier operation's loss, which askTargets finds out
 	}
 	if d.Outcome == handoff.Aborted || !r.aborted { // an abort has the more telling reason
 		r.trouble = fmt.Errorf("a handoff to %v was %s: %w", b.Target.Addr, d.Outcome, d.Reason)

@@ -1,0 +1,80 @@
+//go:build linux
+
+package worker
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// A move can end a connection in two places: where the application closes it instead of handing it off,
+// and where it cannot carry on from the state. Either way the agent is told, and the drain fails.
+
+var errClosedInstead = errors.New("it was closed when asked to move; answer ErrMoving with Handoff")
+
+// aMoment is how long an application is taken to need to act on a client's end, or on a connection that has just resumed.
+const aMoment = time.Second
+
+// closeMoving leaves a token in the channel, which shows whether anybody has received from it. A download that
+// ends just as a move asks for it makes the very same calls as a handler that gives up because of the move.
+func (c *Conn) closeMoving() {
+	c.moving <- struct{}{}
+	close(c.moving)
+}
+
+func (c *Conn) sawMoving() bool { return c.told && c.moving != nil && len(c.moving) == 0 }
+
+// closesForMove reports whether it is a move that makes the application close c.
+func (c *Conn) closesForMove() bool {
+	return c.told && c.stays == 0 && (c.readMoving || c.sawMoving() && !c.followsClientsEnd())
+}
+
+// followsClientsEnd reports whether the client has just ended its stream, and has been sent nothing since that was read.
+func (c *Conn) followsClientsEnd() bool {
+	info := c.socket.tcpInfo()
+	return c.readLast && info.State == unix.BPF_TCP_CLOSE_WAIT && time.Duration(info.Last_ack_recv)*time.Millisecond < aMoment
+}
+
+// Abandon is part of [Base].
+func (c *Conn) Abandon(why error) { _ = c.do("close", func(*socket) { c.client().abandon(why) }) }
+
+// AbandonIfResuming is Abandon for a failure that is the move's only if the application has yet to take c up.
+func (c *Conn) AbandonIfResuming(why error) {
+	_ = c.do("close", func(s *socket) {
+		if s.resumedAt != 0 {
+			c.abandon(why)
+		}
+	})
+}
+
+func (c *Conn) abandon(why error) {
+	s := c.socket
+	if c.abandoned || slices.ContainsFunc(s.members(), (*socket).isOver) {
+		return
+	}
+	c.abandoned = true
+	s.listener.config.Logger.Error("relay: a move has ended a connection", "client", s.client, "reason", why)
+	s.listener.send(abandonedMessage(s, s.adopted && !c.told))
+	s.decline(reasonAbandoned)
+}
+
+// Resuming is part of [Base].
+func (c *Conn) Resuming() (done func()) {
+	_ = c.do("resume", func(*socket) { c.resuming++ })
+	return sync.OnceFunc(func() {
+		_ = c.do("resume", func(s *socket) { c.resuming, s.resumedAt = c.resuming-1, 0 })
+	})
+}
+
+// isResuming reports whether a move has brought the socket, and may yet turn out to have ended it.
+// The application's first Read, Write or Moving says that it has not.
+func (s *socket) isResuming() bool {
+	if c := s.conn; c != nil && c.resuming > 0 {
+		return true
+	}
+	return s.usable() && !s.closed && s.resumedAt != 0 && time.Since(processStart)-s.resumedAt < aMoment
+}

@@ -1,0 +1,59 @@
+//go:build linux
+
+package worker_test
+
+import (
+	"errors"
+	"io"
+	"testing"
+
+	"github.com/tidewater/relay"
+	"github.com/tidewater/relay/internal/layer"
+)
+
+func TestTheFirstCloseOnMovingStopsTheDrain(t *testing.T) {
+	for name, before := range map[string]func(*testing.T, scene) <-chan error{
+		"idle":       func(*testing.T, scene) <-chan error { return nil },
+		"in a Write": func(t *testing.T, s scene) <-chan error { return s.narrow(t).startBlockedWrite(t, random(2<<20)) },
+		"answering a half-closed client": func(t *testing.T, s scene) <-chan error {
+			check(t, s.client.CloseWrite())
+			wantError(t, readError(s.server), io.EOF)
+			check(t, write(s.server, []byte("part")))
+			return nil
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScene(t, relay.ListenConfig{})
+			moving, written := s.server.Moving(), before(t, s)
+			h := s.Ask(s.a)
+			if <-moving; written != nil {
+				check(t, <-written)
+			}
+			check(t, s.server.Close())
+			wantReason(t, h.Abort(), "would stop a drain")
+		})
+	}
+}
+
+func TestAConnectionThatCannotResumeStopsTheDrain(t *testing.T) {
+	for name, handle := range map[string]func(relay.Listener){
+		"open fails": func(ln relay.Listener) {
+			_ = relay.ServeParked(ln, func(relay.Conn) (relay.Handler, error) { return nil, errors.New("unknown state") })
+		},
+		"a panic": func(ln relay.Listener) { _ = relay.Serve(ln, func(relay.Conn) { panic("unknown state") }) },
+		"a layer says so": func(ln relay.Listener) {
+			_ = relay.Serve(ln, func(c relay.Conn) { c.Stay(); layer.Base(c).Abandon(errors.New("refused")) })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScene(t, relay.ListenConfig{})
+			go echo(s.server)
+			s.Move(s.a, s.b)
+			go handle(s.b)
+			if readError(s.client) == nil {
+				t.Fatal("the connection has not ended")
+			}
+			wantReason(t, s.Ask(s.b).Abort(), "would stop a drain")
+		})
+	}
+}
