@@ -32,7 +32,7 @@ var (
 )
 
 // awaitTargets fails if there is nowhere to go. A gateway that has come back serves
-// its clients before the store knows, so one that is down is given a moment.
+// its clients before the store knows, so one that is down is given a moment. So is one whose lease has lapsed.
 func (op *Operation) awaitTargets(ctx context.Context) error {
 	for begun := time.Now(); ; sleep(ctx, 100*time.Millisecond) {
 		_, err := op.targets(ctx)
@@ -161,7 +161,7 @@ func summary(reasons []reason.Reason) string {
 
 func nowhere(reasons []reason.Reason) error {
 	err := errNowhere
-	if slices.ContainsFunc(reasons, func(why reason.Reason) bool { return why.Code == reason.Unreachable }) {
+	if slices.ContainsFunc(reasons, func(why reason.Reason) bool { return why.Code == reason.Unreachable || why.Code == reason.NoLease }) {
 		err = errNowhereYet
 	}
 	return fmt.Errorf("%w (%s)", err, cmp.Or(summary(reasons), "there is no other gateway"))
