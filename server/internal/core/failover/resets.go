@@ -24,7 +24,8 @@ type Waiter struct {
 type Resetter struct {
 	rate    float64
 	members fleet.Members
-	died    map[netip.Addr]bool // and may have booted since
+	died    map[netip.Addr]bool          // and may have booted since
+	needed  map[netip.Addr]time.Duration // when each of those was last down, or had a waiter
 	paced   bool
 	credit  float64
 	at      time.Duration
@@ -32,13 +33,14 @@ type Resetter struct {
 
 // NewResetter takes the whole fleet's rate, of which each serving gateway has an equal share.
 func NewResetter(rate int) *Resetter {
-	return &Resetter{rate: float64(rate), died: map[netip.Addr]bool{}}
+	return &Resetter{rate: float64(rate), died: map[netip.Addr]bool{}, needed: map[netip.Addr]time.Duration{}}
 }
 
 // See takes the latest members.
 func (r *Resetter) See(m fleet.Members) {
 	for _, p := range m.DeadSince(r.members) {
 		r.died[p.Addr] = true
+		delete(r.needed, p.Addr)
 	}
 	for _, g := range m.Gateways {
 		if g.Down() {
@@ -72,6 +74,7 @@ func (r *Resetter) Due(now time.Duration, waiters []Waiter) (due Resets) {
 			due.Send = append(due.Send, w)
 		}
 	}
+	r.forgetDeaths(now, func(addr netip.Addr) bool { return down[addr] || lost[addr] })
 	share := r.rate / float64(max(serving, 1))
 	r.credit, r.at = min(r.credit+share*(now-r.at).Seconds(), 1+share*Round.Seconds()), now
 	if r.paced = len(lost) > 1 || r.paced && len(lost) > 0; r.paced {
@@ -80,4 +83,19 @@ func (r *Resetter) Due(now time.Duration, waiters []Waiter) (due Resets) {
 		due.Send, due.Paced, due.More = due.Send[:n], true, due.More || n < len(due.Send)
 	}
 	return due
+}
+
+// lastCopies outlasts the copies that a successor makes for a gateway after it has read of that one's death.
+const lastCopies = 2 * time.Second
+
+// forgetDeaths is for gateways that have booted. A waiter names only an address, and later ones are the new incarnation's clients.
+func (r *Resetter) forgetDeaths(now time.Duration, isNeeded func(netip.Addr) bool) {
+	for addr := range r.died {
+		if last, known := r.needed[addr]; !known || isNeeded(addr) {
+			r.needed[addr] = now
+		} else if now-last > lastCopies {
+			delete(r.died, addr)
+			delete(r.needed, addr)
+		}
+	}
 }

@@ -22,6 +22,9 @@ func (g *Gate) SetFlow(f steering.Flow, r steering.Route) error {
 	if err := g.objects.Flows.Put(keyOf(f.Key()), &word); err != nil {
 		return fmt.Errorf("route %v: %w", f, err)
 	}
+	if r.Kind == steering.Forward && g.Bucket(g.layout.Bucket(f)).Quiet {
+		return deleteIfPresent(g.objects.Waiters, f.Key()) // a holder has listed it
+	}
 	return nil
 }
 

@@ -4,6 +4,7 @@
 #include "../gate/arrival.h"
 #include "../handshake/latecomers.h"
 #include "../liveness/tally.h"
+#include "resets.h"
 #include "rivals.h"
 #include "side_copies.h"
 #include "waiters.h"
@@ -12,6 +13,12 @@ INLINE bool came_as_copy(const struct arrival *a) { return (bpf_ntohs(a->tunnel.
 
 INLINE bool is_copy(const struct arrival *a) { return came_as_copy(a) && !a->by.by_flow; }
 
+// can_only_be_holders is false if a third gateway may have the connection: another holder, or this one's own successor.
+INLINE bool can_only_be_holders(const struct arrival *a)
+{
+	return !came_as_copy(a) && !holder_at(a->by.bucket, a->by.route, 0) && had_proof_lately();
+}
+
 INLINE int send_copy(struct __sk_buff *skb, struct arrival *a, bool refused)
 {
 	if (!has_holder(a->by.route))
@@ -19,7 +26,8 @@ INLINE int send_copy(struct __sk_buff *skb, struct arrival *a, bool refused)
 	mark_if_refused(&a->tunnel, a->by.hash, &a->tcp, refused);
 	if (write_tunnel(skb, &a->tunnel)) // so that side copies have that mark too
 		plan_side_copy(skb, a->by.bucket, a->by.route, 0);
-	note_waiter(skb, &a->flow, a->type, &a->tcp, a->by.route);
+	if (can_only_be_holders(a))
+		note_waiter(skb, &a->flow, a->type, &a->tcp, a->by.route);
 	bool repeats = note_progress(&a->flow, &a->tcp, a->by.route);
 	struct network n = {};
 	__u32 seq = 0;
@@ -67,6 +75,8 @@ INLINE bool may_catch_up(struct __sk_buff *skb, struct arrival *a)
 INLINE void plan_copy(struct __sk_buff *skb, struct arrival *a, __u32 state, bool refused)
 {
 	bool is_ours = is_connected(state) && (!may_have_rival(a->by.route, a->by.by_flow) || note_hearing(skb, &a->flow, a->type, &a->tcp));
+	if (is_ours && !(a->tcp.flags & TCP_SYN))
+		forget_waiter(&a->flow);
 	if (has_holder(a->by.route) && !(a->tcp.flags & TCP_SYN) && !is_ours && a->tunnel.hops < MAX_HOPS)
 		spin_off(skb, refused && !is_unrefused_copy(a) ? MARK_REFUSED : MARK_COPY);
 }

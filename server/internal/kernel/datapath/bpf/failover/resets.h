@@ -4,6 +4,7 @@
 #pragma once
 
 #include "../liveness/lease.h"
+#include "../handoff/ended.h"
 #include "../handoff/probes.h"
 #include "successor.h"
 
@@ -27,11 +28,16 @@ INLINE void queue_reset(const struct flow *flow, __be32 seq, __u64 life)
 	bpf_map_push_elem(&kept_resets, &kept, BPF_EXIST);
 }
 
+INLINE bool had_proof_lately(void)
+{
+	struct lease *l = own_lease();
+	return l && bpf_ktime_get_boot_ns() < READ_ONCE(l->resets_until) + RESET_KEPT_FOR;
+}
+
 // keep_reset takes a bare reset that was unproven, and keeps it if only a leap, or a slow store, was in its way.
 INLINE void keep_reset(const struct flow *flow, const struct tcp_header *tcp, route_t bucket)
 {
-	struct lease *l = own_lease();
-	if (l && bpf_ktime_get_boot_ns() < READ_ONCE(l->resets_until) + RESET_KEPT_FOR && knows_every_tuple(bucket))
+	if (had_proof_lately() && knows_every_tuple(bucket))
 		queue_reset(flow, tcp->seq, RESET_KEPT_FOR);
 }
 
@@ -105,7 +111,7 @@ STEP send_kept_reset(struct __sk_buff *skb)
 	if (route_kind(bucket) == FORWARD || route_kind(bucket) == CEDED)
 		return pass_reset(skb, &kept, left, route_peer(bucket));
 	// The route comes before the socket, as for a client's packet. The fences may be much later, after a wait for a neighbour.
-	if (!knows_every_tuple(bucket) || trie_find(&flows, kept.flow))
+	if (!knows_every_tuple(bucket) || trie_find(&flows, kept.flow) || ended_at(&kept.flow, bpf_ntohl(kept.header.tcp.seq)))
 		return DROP;
 	__u32 state = socket_state(skb, &kept.flow, is_mapped(&kept.flow.service) ? ETH_IPV4 : ETH_IPV6);
 	return state == BPF_TCP_CLOSE || state == BPF_TCP_LISTEN ? send_segment(skb, &kept.flow, &kept.header) : DROP;

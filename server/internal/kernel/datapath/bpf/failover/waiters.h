@@ -1,7 +1,9 @@
 // A successor notes the clients whose packets it copies. If their holder dies,
 // the agent has each sent a reset (resets.h), so that none sleeps until its next retransmission.
+// That may be a minute later, so a note must go once its client turns out to have a connection that lives.
 #pragma once
 
+#include "../handoff/closing.h"
 #include "successor.h"
 
 struct waiter {
@@ -32,13 +34,19 @@ INLINE void note_waiter(struct __sk_buff *skb, const struct flow *flow, __be16 t
 	if (in->flags & TCP_RST || !(in->flags & TCP_ACK))
 		return;
 	__u32 state = socket_state(skb, flow, type);
-	if (state != BPF_TCP_CLOSE && state != BPF_TCP_LISTEN)
+	if ((state != BPF_TCP_CLOSE && state != BPF_TCP_LISTEN) || has_just_closed(flow))
 		return;
 	struct waiter now = {bpf_ntohl(in->ack), route_peer(route)}, *noted = bpf_map_lookup_elem(&waiters, flow);
 	if (noted)
 		*noted = now;
 	else
 		bpf_map_update_elem(&waiters, flow, &now, BPF_NOEXIST);
+}
+
+INLINE void forget_waiter(const struct flow *flow)
+{
+	if (bpf_map_lookup_elem(&waiters, flow)) // which takes no lock
+		bpf_map_delete_elem(&waiters, flow);
 }
 
 INLINE bool awaits_its_turn(const struct flow *flow)

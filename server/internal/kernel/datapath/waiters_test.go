@@ -1,0 +1,107 @@
+package datapath
+
+import (
+	"io"
+	"net/netip"
+	"testing"
+
+	"github.com/tidewater/relay/server/internal/core/failover"
+	"github.com/tidewater/relay/server/internal/core/steering"
+)
+
+// newSuccessor returns a fleet whose gate has inherited every bucket from its peer.
+func newSuccessor(t *testing.T) *fleet {
+	f := newFleet(t)
+	f.gateway.serveEcho(flow4.Service)
+	routeAll(f.gate, steering.Route{Kind: steering.Local, Epoch: 3, Quiet: true, Peer: peerAddr})
+	f.steerAll(gateAddr, 3)
+	return f
+}
+
+// copyRequest has the gate copy a segment that it has no socket for.
+func (f *fleet) copyRequest(t *testing.T, flow steering.Flow) {
+	f.copyFrom(t, tunnel{frontAddr, gateAddr, 50000, 0, 0, 3}, flow)
+}
+
+func (f *fleet) copyFrom(t *testing.T, via tunnel, flow steering.Flow) {
+	before := counters(t, f.gate)["copied"]
+	f.gateway.Do(func() error {
+		_, _, err := run(f.gate.objects.GateIngress, arriving(via.around(request(flow))))
+		return err
+	})
+	await(t, "a copy", func() bool { return counters(t, f.gate)["copied"] > before })
+}
+
+func (f *fleet) connectAndClose(t *testing.T, flow steering.Flow) {
+	c := f.client.dial(flow)
+	echo(t, c, 1, func() {})
+	must(t, c.CloseWrite())
+	_, err := io.ReadAll(c)
+	must(t, err)
+	await(t, "the socket to go", func() bool { return f.gateway.Run("ss", "-Htn", "state", "connected") == "" })
+}
+
+func TestAClientThatALivingGatewayServedIsNoWaiter(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		then    func(*testing.T, *fleet)
+		waiters int
+	}{
+		"nobody served it":      {func(*testing.T, *fleet) {}, 1},
+		"a holder lists it":     {func(t *testing.T, f *fleet) { must(t, f.gate.SetFlow(flow4, forward)) }, 0},
+		"it is served here":     {func(t *testing.T, f *fleet) { f.connectAndClose(t, flow4) }, 0},
+		"it sends after it has": {func(t *testing.T, f *fleet) { f.connectAndClose(t, flow4); f.copyRequest(t, flow4) }, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newSuccessor(t)
+			f.copyRequest(t, flow4)
+			c.then(t, f)
+			waiters, err := f.gate.Waiters()
+			if must(t, err); len(waiters) != c.waiters {
+				t.Errorf("the waiters are %v, want %d", waiters, c.waiters)
+			}
+		})
+	}
+}
+
+func TestAClientThatAThirdGatewayMayHaveIsNoWaiter(t *testing.T) {
+	t.Parallel()
+	for name, send := range map[string]func(*testing.T, *fleet){
+		"a later owner copied it": func(t *testing.T, f *fleet) {
+			const copied = 0x4000
+			f.copyFrom(t, tunnel{frontAddr, gateAddr, 50000, 1, copied, 4}, flow4)
+		},
+		"there may be a later owner": func(t *testing.T, f *fleet) {
+			f.gate.lease.resetsUntil.Store(0)
+			f.copyRequest(t, flow4)
+		},
+		"there is another holder": func(t *testing.T, f *fleet) {
+			must(t, f.gate.CopyTo(layout.Bucket(flow4), 3, []netip.Addr{peerAddr, otherPeer}))
+			f.copyRequest(t, flow4)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newSuccessor(t)
+			send(t, f)
+			waiters, err := f.gate.Waiters()
+			if must(t, err); len(waiters) > 0 {
+				t.Errorf("the waiters are %v", waiters)
+			}
+		})
+	}
+}
+
+func TestAWaiterWhoseConnectionHasEndedIsNotReset(t *testing.T) {
+	t.Parallel()
+	f, last := newFleet(t), neighbourOf(flow4)
+	heard, beat := f.client.watchSegments(), f.heartbeat()
+	keepEnded(t, f.gate, flow4, steering.LastAck{Seq: 1000, Ack: 2000})
+	await(t, "the reset that follows it", func() bool {
+		must(t, f.gate.Reset(failover.Resets{Send: []failover.Waiter{{Flow: flow4, Ack: 900}, {Flow: last, Ack: 900}}}))
+		beat()
+		return wasReset(heard(), last)
+	})
+	if wasReset(heard(), flow4) {
+		t.Error("it was reset")
+	}
+}
