@@ -40,7 +40,7 @@ func DecodeMessage(env *Envelope, buckets uint32) (handoff.Message, error) {
 	switch b := env.GetBody().(type) {
 	case *Envelope_Offer:
 		m.Body = handoff.Offer{
-			Claims: d.claims(b.Offer.GetClaims()), FollowUp: b.Offer.GetFollowUp(), Patient: b.Offer.GetPatient(),
+			Claims: d.claims(b.Offer.GetClaims()), FollowUp: b.Offer.GetFollowUp(), Patient: b.Offer.GetPatient(), AllServices: b.Offer.GetAllServices(),
 			Demand: each(b.Offer.GetDemand(), d.demand), Services: each(b.Offer.GetServices(), d.demand),
 		}
 	case *Envelope_Admit:

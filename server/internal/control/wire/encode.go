@@ -14,7 +14,7 @@ func EncodeMessage(m handoff.Message) *Envelope {
 	switch b := m.Body.(type) {
 	case handoff.Offer:
 		env.Body = &Envelope_Offer{&Offer{
-			Claims: encodeClaims(b.Claims), FollowUp: b.FollowUp, Patient: b.Patient,
+			Claims: encodeClaims(b.Claims), FollowUp: b.FollowUp, Patient: b.Patient, AllServices: b.AllServices,
 			Demand: each(b.Demand, encodeDemand), Services: each(b.Services, encodeDemand),
 		}}
 	case handoff.Admit:

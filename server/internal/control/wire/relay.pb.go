@@ -1929,6 +1929,7 @@ type Offer struct {
 	Demand        []*Demand              `protobuf:"bytes,3,rep,name=demand,proto3" json:"demand,omitempty"`
 	Patient       bool                   `protobuf:"varint,4,opt,name=patient,proto3" json:"patient,omitempty"`
 	Services      []*Demand              `protobuf:"bytes,5,rep,name=services,proto3" json:"services,omitempty"`
+	AllServices   bool                   `protobuf:"varint,6,opt,name=all_services,json=allServices,proto3" json:"all_services,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1996,6 +1997,13 @@ func (x *Offer) GetServices() []*Demand {
 		return x.Services
 	}
 	return nil
+}
+
+func (x *Offer) GetAllServices() bool {
+	if x != nil {
+		return x.AllServices
+	}
+	return false
 }
 
 type Demand struct {
@@ -3427,13 +3435,14 @@ const file_relay_proto_rawDesc = "" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\":\n" +
 	"\x06Claims\x12\x18\n" +
 	"\abuckets\x18\x01 \x03(\rR\abuckets\x12\x16\n" +
-	"\x06epochs\x18\x02 \x03(\rR\x06epochs\"\xc9\x01\n" +
+	"\x06epochs\x18\x02 \x03(\rR\x06epochs\"\xec\x01\n" +
 	"\x05Offer\x12+\n" +
 	"\x06claims\x18\x01 \x01(\v2\x13.relay.fleet.ClaimsR\x06claims\x12\x1b\n" +
 	"\tfollow_up\x18\x02 \x01(\bR\bfollowUp\x12+\n" +
 	"\x06demand\x18\x03 \x03(\v2\x13.relay.fleet.DemandR\x06demand\x12\x18\n" +
 	"\apatient\x18\x04 \x01(\bR\apatient\x12/\n" +
-	"\bservices\x18\x05 \x03(\v2\x13.relay.fleet.DemandR\bservices\"X\n" +
+	"\bservices\x18\x05 \x03(\v2\x13.relay.fleet.DemandR\bservices\x12!\n" +
+	"\fall_services\x18\x06 \x01(\bR\vallServices\"X\n" +
 	"\x06Demand\x12\x12\n" +
 	"\x04port\x18\x01 \x01(\rR\x04port\x12\x14\n" +
 	"\x05conns\x18\x02 \x01(\rR\x05conns\x12\x10\n" +

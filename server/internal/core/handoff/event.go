@@ -32,7 +32,10 @@ type (
 	}
 
 	// Intend replaces the planned moves. Each can start once it is stored.
-	Intend struct{ Moves []Move }
+	Intend struct {
+		Moves       []Move
+		AllServices bool // as in an [Offer]
+	}
 
 	// Start begins a handoff of buckets that are intended for one target. It is
 	// answered by one Decided with the same Request, which must not be zero.

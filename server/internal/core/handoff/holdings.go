@@ -116,6 +116,7 @@ func (in Intend) apply(n *Node) {
 	}
 	for _, m := range in.Moves {
 		n.intend(n.bucket(m.Bucket), m.Target)
+		n.bucket(m.Bucket).needsAll = in.AllServices
 	}
 	n.publishing.planned = n.publishing.version
 	n.publish()
@@ -125,6 +126,7 @@ func (n *Node) intend(b *bucket, target steering.Peer) {
 	// A bucket moves again only once its claim is stored, which busy implies.
 	if b.free() && b.route.Epoch < steering.MaxEpoch {
 		b.intent = steering.Intent{Claim: steering.Claim{Bucket: b.id, Epoch: b.route.Epoch + 1}, Target: target}
+		b.needsAll = false
 		n.touch(b)
 	}
 }

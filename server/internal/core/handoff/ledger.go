@@ -77,6 +77,7 @@ type bucket struct {
 	inherited steering.Epoch  // of an Inherit that the route has yet to reach, or zero
 	intent    steering.Intent // zero if none
 	storedAt  uint64          // the version of the holdings that has the latest claim and intent
+	needsAll  bool            // that intent's target must have every service
 
 	isSplit  bool
 	aborts   int           // of its follow-ups, in a row

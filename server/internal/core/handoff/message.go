@@ -29,6 +29,8 @@ type Offer struct {
 	Demand   []Demand
 	Services []Demand // whose new clients come with the buckets; their Conns are zero
 	Patient  bool     // an earlier attempt failed, so a longer freeze is better than no move
+
+	AllServices bool // a target that lacks any of them is to refuse
 }
 
 // Demand is how many sockets of one service an Offer may bring.

@@ -26,7 +26,9 @@ func (buckets) obstacle(s *source) reason.Reason {
 	return s.abandoning()
 }
 
-func (buckets) offer(s *source) Offer { return Offer{Services: s.Services()} }
+func (buckets) offer(s *source) Offer {
+	return Offer{Services: s.Services(), AllServices: s.parts[0].needsAll}
+}
 
 func (buckets) refused(*source, Refuse) {}
 

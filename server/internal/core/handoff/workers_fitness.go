@@ -10,7 +10,7 @@ import (
 
 // A bucket brings new clients, even if it has no connection. So a gateway refuses it if its workers
 // for one of the source's services are hung or full, or if it has none of those services. One that
-// lacks only some is for the source to avoid ([Fitness.Partial]), since it may be all that a host has which is going down.
+// lacks only some ([Fitness.Partial]) refuses if the source asks it to: it may be all that a host has which is going down.
 // What the source lacks too is not asked for, so a fault that all gateways share changes nothing.
 
 // Services returns what this gateway's workers listen for, in order of port. Those that are leaving port by port still count for all.
@@ -78,6 +78,7 @@ func (f Fitness) Partial() bool { return f.Unserved > 0 && !f.Unfit }
 
 // Fitness goes by the last [CheckWorkers].
 func (n *Node) Fitness(services []Demand) (f Fitness) {
+	services = n.byVIP(services)
 	if !slices.ContainsFunc(n.workers, (*worker).listens) {
 		f.Trouble = reason.NoWorker.Because("it has no worker")
 	}
@@ -106,14 +107,29 @@ func (n *Node) Fitness(services []Demand) (f Fitness) {
 // unfit says why an offer's buckets may not come here. A worker that is offered connections
 // gets its chance though it seems hung: it may be only slow, and the vote will tell.
 func (n *Node) unfit(o Offer) reason.Reason {
-	hasAny := slices.ContainsFunc(o.Services, n.has)
-	for _, d := range o.Services {
+	services := n.byVIP(o.Services)
+	hasAny := slices.ContainsFunc(services, n.has)
+	for _, d := range services {
 		tried := slices.ContainsFunc(o.Demand, func(other Demand) bool { return other.Port == d.Port })
-		if _, why := n.roomFor(d, tried); why.Given() && (n.has(d) || !hasAny) {
+		if _, why := n.roomFor(d, tried); why.Given() && (o.AllServices || n.has(d) || !hasAny) {
 			return why
 		}
 	}
 	return reason.Reason{}
+}
+
+// byVIP splits a service that listens at every VIP, if a worker here listens for it at only some.
+func (n *Node) byVIP(services []Demand) (split []Demand) {
+	for _, d := range services {
+		if d.VIP.IsValid() || !slices.ContainsFunc(n.workers, func(w *worker) bool { return w.port == d.Port && w.vips != nil }) {
+			split = append(split, d)
+			continue
+		}
+		for _, d.VIP = range n.layout.VIPs {
+			split = append(split, d)
+		}
+	}
+	return split
 }
 
 func (n *Node) has(service Demand) bool {

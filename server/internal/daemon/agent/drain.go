@@ -92,7 +92,7 @@ func (g drainGateway) Announce() {
 
 func (g drainGateway) Retry() { g.mail.post(handoff.Retry{}) }
 
-func (g drainGateway) Intend(moves []handoff.Move) { g.mail.post(handoff.Intend{Moves: moves}) }
+func (g drainGateway) Intend(plan handoff.Intend) { g.mail.post(plan) }
 
 func (g drainGateway) Handoff(buckets []steering.Bucket, patience int) handoff.Decided {
 	answer := make(chan handoff.Decided, 1)

@@ -65,7 +65,7 @@ func (*swellingGateway) Probe(_ context.Context, g fleet.Gateway) (placement.Tar
 }
 
 func (*swellingGateway) Retry()                                    {}
-func (*swellingGateway) Intend([]handoff.Move)                     {}
+func (*swellingGateway) Intend(handoff.Intend)                     {}
 func (*swellingGateway) Mode() fleet.Mode                          { return fleet.Serving }
 func (*swellingGateway) SetMode(context.Context, fleet.Mode) error { return nil }
 func (*swellingGateway) AwaitFronts(context.Context) error         { return nil }

@@ -36,7 +36,7 @@ type Gateway interface {
 	// GiveUpUnclosed empties State.Unclosed.
 	GiveUpUnclosed() error
 	// Intend replaces the planned moves. They are stored once State says so.
-	Intend([]handoff.Move)
+	Intend(handoff.Intend)
 	// Handoff runs one handoff as far as its decision.
 	Handoff(buckets []steering.Bucket, patience int) handoff.Decided
 

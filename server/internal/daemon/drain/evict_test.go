@@ -67,7 +67,7 @@ func (g *pinnedGateway) Known() []fleet.Gateway                       { return g
 func (*pinnedGateway) Loads() []steering.Load                         { return nil }
 func (*pinnedGateway) Announce()                                      {}
 func (*pinnedGateway) Retry()                                         {}
-func (*pinnedGateway) Intend([]handoff.Move)                          {}
+func (*pinnedGateway) Intend(handoff.Intend)                          {}
 func (*pinnedGateway) Traffic() Traffic                               { return Traffic{} }
 func (*pinnedGateway) Mode() fleet.Mode                               { return fleet.Draining }
 func (*pinnedGateway) SetMode(context.Context, fleet.Mode) error      { return nil }

@@ -47,6 +47,7 @@ type Operation struct {
 
 	watch      *watchdog         // only its own goroutine writes this
 	foundNone  bool              // at its last look for targets; only its own goroutine uses this
+	tookPartial bool              // likewise
 	trial      trial             // only its own goroutine uses this
 	sent       []steering.Bucket // those that it has committed; only its own goroutine uses this
 	filled     []netip.Addr      // the gateways that it has given buckets; likewise
@@ -109,7 +110,7 @@ func (op *Operation) start(d *Drainer) {
 			err = ErrStopping // what a stopping agent says proves nothing
 		}
 		err = op.withReasonsNotToRepeat(ctx, err)
-		op.gateway.Intend(nil)
+		op.gateway.Intend(handoff.Intend{})
 		if err == nil {
 			op.enter(Done)
 		}

@@ -156,7 +156,7 @@ func (op *Operation) intend(ctx context.Context, batches []placement.Batch) erro
 			moves = append(moves, handoff.Move{Bucket: bucket, Target: b.Target})
 		}
 	}
-	op.gateway.Intend(moves)
+	op.gateway.Intend(handoff.Intend{Moves: moves, AllServices: !op.automatic && !op.tookPartial})
 	// To give up sooner would only put another plan behind this one, and a slow store would never have the latest.
 	return op.waitWhile(slowPlan, func() error {
 		for ; !op.gateway.State().Planned; sleep(ctx, time.Millisecond) {

@@ -39,7 +39,7 @@ func (*planningGateway) Probe(_ context.Context, g fleet.Gateway) (placement.Tar
 	return placement.Target{Peer: g.Peer}, nil
 }
 
-func (g *planningGateway) Intend([]handoff.Move) { g.storedAt = time.Now().Add(g.takes) }
+func (g *planningGateway) Intend(handoff.Intend) { g.storedAt = time.Now().Add(g.takes) }
 
 func (g *planningGateway) Handoff([]steering.Bucket, int) handoff.Decided {
 	g.moved = true

@@ -52,7 +52,7 @@ func (op *Operation) targets(ctx context.Context) ([]placement.Target, error) {
 		return nil, err
 	}
 	best, rest := op.record.Choose(found.targets)
-	op.foundNone = len(best) == 0
+	op.foundNone, op.tookPartial = len(best) == 0, slices.ContainsFunc(best, placement.Target.Partial)
 	for _, t := range rest {
 		found.unfit = append(found.unfit, about(found.gateway(t), t.Objection()))
 	}
