@@ -86,7 +86,7 @@ A host without which the store has no majority is drained all the same, but the 
 func (f *drainFlags) drain(ctx context.Context, names []string) error {
 	var caveat string
 	err := f.operate(func(c *admin.Client, watch func(admin.Progress)) (err error) {
-		if names, err = f.hosts(ctx, c, names); err == nil {
+		if names, err = f.hosts(ctx, c, names, f.Deadline); err == nil {
 			caveat, err = c.DrainToPowerOff(ctx, names[0], f.DrainOptions, watch, names[1:]...)
 		}
 		return err
@@ -102,7 +102,7 @@ func (f *drainFlags) drain(ctx context.Context, names []string) error {
 
 func (f *drainFlags) start(ctx context.Context, c *admin.Client, names []string) error {
 	var last admin.Progress
-	names, err := f.hosts(ctx, c, names)
+	names, err := f.hosts(ctx, c, names, f.Deadline)
 	if err == nil {
 		err = c.StartHostDrain(ctx, names[0], f.DrainOptions, func(p admin.Progress) { last = p }, names[1:]...)
 	}

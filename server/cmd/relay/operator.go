@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -69,11 +70,11 @@ func (f *hostsFlags) register(cmd *cobra.Command) {
 	}
 }
 
-func (f *hostsFlags) hosts(ctx context.Context, c *admin.Client, names []string) ([]string, error) {
+func (f *hostsFlags) hosts(ctx context.Context, c *admin.Client, names []string, deadline time.Time) ([]string, error) {
 	if f.zone == "" {
 		return names, nil
 	}
-	return c.Zone(ctx, f.zone)
+	return c.Zone(ctx, f.zone, deadline)
 }
 
 // reportState is the result of a command that puts hosts in a state.

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"time"
+
 	"github.com/spf13/cobra"
 
 	"github.com/tidewater/relay/server/internal/ops/admin"
@@ -13,7 +15,7 @@ func newUndrainCommand() *cobra.Command {
 		Short: "Cancel any drain, and let a gateway take connections again, or announce a front",
 		RunE: func(cmd *cobra.Command, args []string) error {
 			return flags.withFleet(func(c *admin.Client) error {
-				names, err := flags.hosts(cmd.Context(), c, args)
+				names, err := flags.hosts(cmd.Context(), c, args, time.Time{})
 				if err == nil {
 					err = admin.Each(names, func(_ int, name string) error { return c.UndrainHost(cmd.Context(), name) })
 				}

@@ -17,6 +17,25 @@ const (
 	warningShare = 0.14
 )
 
+// giveDeadline has a drain with no limit begin again with r's. Whoever is watching it goes on watching.
+func (op *Operation) giveDeadline(r Request) {
+	op.mu.Lock()
+	defer op.mu.Unlock()
+	r.Deadline += time.Since(op.begun)
+	op.later = r
+	op.endUntimed()
+}
+
+func (op *Operation) takeDeadline() bool {
+	op.mu.Lock()
+	defer op.mu.Unlock()
+	if op.deadline > 0 || op.later.Deadline == 0 {
+		return false
+	}
+	op.deadline, op.with = op.later.Deadline, slices.Concat(op.with, op.later.With)
+	return true
+}
+
 // isLastChance reports whether what this drain leaves will be lost.
 func (op *Operation) isLastChance() bool { return op.deadline > 0 && op.goingDown.Load() }
 

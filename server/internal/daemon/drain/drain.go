@@ -142,13 +142,14 @@ func (op *Operation) empty(ctx context.Context, pacer *pace.Pace) error {
 }
 
 // awaitFronts goes on past storeTimeout while a wiped store awaits some gateways, since no barrier passes until that is over.
+// It does so with a deadline too, but not for all of a shutdown's: one stopped front would hold up every reboot for minutes.
 func (op *Operation) awaitFronts(ctx context.Context, awaited []string) error {
 	for begun := time.Now(); ; {
 		why := reason.Stale.Because("some front may still send packets here; 'relay status' shows which")
 		if len(awaited) > 0 {
 			why = waitingForMissing(awaited)
 		}
-		wait, cancel := context.WithTimeout(ctx, storeTimeout)
+		wait, cancel := context.WithTimeout(ctx, max(storeTimeout, min(op.deadline, deathTimeout)))
 		err := op.waitWhile(why, func() error { return op.gateway.AwaitFronts(wait) })
 		outOfTime := wait.Err() != nil
 		if cancel(); err == nil {

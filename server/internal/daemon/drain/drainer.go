@@ -8,6 +8,7 @@ import (
 	"errors"
 	"log/slog"
 	"net/netip"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -136,6 +137,7 @@ func (d *Drainer) Drain(ctx context.Context, r Request) (*Operation, error) {
 	d.drainBegun.Store(true)
 	op := &Operation{by: r.By, self: r.Self, isDrain: true, within: r.Within, deadline: r.Deadline, to: r.To, with: r.With}
 	op.goingDown.Store(r.GoingDown)
+	op.hurried.Store(r.Deadline > 0)
 	op, begun, err := d.begin(ctx, op)
 	if err != nil {
 		return nil, err
@@ -143,8 +145,12 @@ func (d *Drainer) Drain(ctx context.Context, r Request) (*Operation, error) {
 	op.goingDown.CompareAndSwap(false, r.GoingDown)
 	if !begun {
 		r.Within = 0 // it sets no pace now, and so no limit
-		op.hurried.CompareAndSwap(false, r.Deadline > 0)
+		if r.Deadline > 0 && !op.hurried.Swap(true) {
+			op.log.Info("the drain was given a deadline", "by", r.By, "deadline", r.Deadline)
+			op.giveDeadline(r)
+		} else {
 		op.log.Info("the drain was asked for again, and goes on as it was", "by", r.By)
+	}
 	}
 	op.mu.Lock()
 	defer op.mu.Unlock()
@@ -155,7 +161,7 @@ func (d *Drainer) Drain(ctx context.Context, r Request) (*Operation, error) {
 // Hurried reports whether a drain with a deadline is under way. It never waits.
 func (d *Drainer) Hurried() bool {
 	op := d.lastDrain.Load()
-	return op != nil && !op.finished() && (op.deadline > 0 || op.hurried.Load())
+	return op != nil && !op.finished() && op.hurried.Load()
 }
 
 // Move starts moving about count connections to the named gateway, or to any.
@@ -171,10 +177,11 @@ func (d *Drainer) beginMove(ctx context.Context, op *Operation) (*Operation, err
 	return op, err
 }
 
-var errShutdown = errors.New("its host is shutting down, or has a deadline, so a drain with no pace and to any gateway has taken its place; run 'relay drain' again to follow that")
+var errShutdown = errors.New("its host is shutting down, or has a deadline, so a drain with no pace has taken its place; run 'relay drain' again to follow that")
 
-// begin waits out a move, which is short, but returns a drain in place of op, unless that would hold up a shutdown or a deadline.
+// begin waits out a move, and returns a drain in place of op, unless either would hold up a shutdown or a deadline.
 func (d *Drainer) begin(ctx context.Context, op *Operation) (_ *Operation, begun bool, _ error) {
+	urgent := op.goingDown.Load() || op.deadline > 0
 	for {
 		d.mu.Lock()
 		other := d.current
@@ -188,7 +195,7 @@ func (d *Drainer) begin(ctx context.Context, op *Operation) (_ *Operation, begun
 		}
 		d.mu.Unlock()
 		switch {
-		case other.isDrain && (op.goingDown.Load() || op.deadline > 0) && (other.within > 0 || len(other.to) > 0 && len(op.to) == 0):
+		case urgent && (!other.isDrain || other.within > 0 || len(other.to) > 0 && !slices.Equal(other.to, op.to)):
 			other.cancel(errShutdown)
 		case other.isDrain:
 			return other, false, nil

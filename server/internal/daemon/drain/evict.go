@@ -50,7 +50,6 @@ type evictor struct {
 	looked, next  time.Time
 	unclosedSince time.Time
 	sharers, turn int64 // how many gateways share the rate, and this one's place among them
-	pressed       bool  // the time left is only just enough
 }
 
 // evict does what is due. It waits until no bucket is left, so that no client can come back here.
@@ -143,10 +142,9 @@ func (e *evictor) graces() (pinned, kept time.Duration) {
 	if e.limit == 0 {
 		return stationaryGrace, keptGrace
 	}
-	short := min(stationaryGrace, e.limit/5)
 	needed := time.Duration(int64(len(e.since))*e.sharers)*e.gap + min(2*pace.ForFronts, e.limit/4)
-	if e.pressed = e.pressed || needed > time.Until(e.end)*9/10; e.pressed {
-		return 0, short / 2
+	if needed > time.Until(e.end)*9/10 { // for now: most of those may be requests that are about to end
+		return 0, min(keptGrace, e.limit/5)
 	}
-	return short, e.limit
+	return min(stationaryGrace, e.limit/5), e.limit
 }

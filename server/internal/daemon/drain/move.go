@@ -3,6 +3,7 @@ package drain
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -77,7 +78,7 @@ func (op *Operation) settle(ctx context.Context) error {
 			return fmt.Errorf("%w: %w; those connections still work, and follow their buckets when they can",
 				cmp.Or(context.Cause(ctx), errStalled), explain(s, nil))
 		case waited > stallTimeout || ctx.Err() != nil:
-			return fmt.Errorf("%d handoffs are committed, but their targets have not acknowledged them; %w", s.Unacknowledged, waitingForPeers(s))
+			return errors.Join(context.Cause(ctx), fmt.Errorf("%d handoffs are committed, but their targets have not acknowledged them; %w", s.Unacknowledged, waitingForPeers(s)))
 		case waited > noticeable:
 			op.waitFor(obstacles(s, nil)...)
 		}

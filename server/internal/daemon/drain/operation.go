@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/placement"
 	"github.com/tidewater/relay/server/internal/core/reason"
 	"github.com/tidewater/relay/server/internal/core/steering"
@@ -33,6 +34,9 @@ type Operation struct {
 	refill    bool                              // a boot or a roll did
 	barred    bool                              // it is such a refill, and would repeat what cut clients off
 
+	untimed    context.Context // ends when a later request gives it a deadline
+	endUntimed context.CancelFunc
+
 	cancel context.CancelCauseFunc
 	done   chan struct{}
 	begun  time.Time
@@ -40,7 +44,7 @@ type Operation struct {
 	story
 
 	goingDown atomic.Bool // the host is, whatever comes of this drain
-	hurried   atomic.Bool // a later request has a deadline
+	hurried   atomic.Bool // some request for it has a deadline
 	evicted   atomic.Int64
 	bursting  atomic.Bool
 	record    placement.Record // only its own goroutine writes this, and never during a probe
@@ -57,6 +61,7 @@ type Operation struct {
 
 	mu         sync.Mutex
 	evictTerms evictTerms
+	later      Request // the one that gave it a deadline, which here counts from begun
 	final      *Progress
 	err        error
 }
@@ -101,6 +106,7 @@ func (op *Operation) start(d *Drainer) {
 	op.barred = op.refill && op.before.Abandoned.Count > d.forgiven
 	ctx, cancel := context.WithCancelCause(d.ctx)
 	op.cancel = cancel
+	op.untimed, op.endUntimed = context.WithCancel(context.Background())
 	op.logStart(d.log)
 	go d.usual.watchBursts(ctx, d.gateway, &op.bursting)
 	go func() {
@@ -134,8 +140,20 @@ func (op *Operation) run(ctx context.Context) error {
 	if !op.isDrain {
 		return op.move(ctx)
 	}
-	if limit := op.limit(); limit > 0 {
-		var cancel context.CancelFunc
+	for {
+		err := op.drainInTime(ctx)
+		if err == nil || ctx.Err() != nil || !op.takeDeadline() {
+			return err
+		}
+	}
+}
+
+func (op *Operation) drainInTime(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if limit := op.limit(); limit == 0 {
+		defer context.AfterFunc(op.untimed, cancel)()
+	} else {
 		ctx, cancel = context.WithTimeoutCause(ctx, limit, fmt.Errorf("it was not done within %v", limit.Round(time.Millisecond)))
 		defer cancel()
 	}

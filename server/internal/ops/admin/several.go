@@ -32,9 +32,20 @@ func each[T any](items []T, atOnce int, do func(i int, item T) error) error {
 	return errors.Join(errs...)
 }
 
-// Zone names the gateways and fronts of a zone.
-func (c *Client) Zone(ctx context.Context, zone string) (names []string, err error) {
+// membersBy outwaits the store, if there is a deadline.
+func (c *Client) membersBy(ctx context.Context, deadline time.Time) (fleet.Members, error) {
+	ctx, cancel := DrainOptions{Deadline: deadline}.bound(ctx)
+	defer cancel()
 	m, err := c.Members(ctx)
+	for errors.Is(err, store.ErrUnreachable) && !deadline.IsZero() && ctx.Err() == nil {
+		m, err = c.Members(ctx)
+	}
+	return m, err
+}
+
+// Zone names the gateways and fronts of a zone.
+func (c *Client) Zone(ctx context.Context, zone string, deadline time.Time) (names []string, err error) {
+	m, err := c.membersBy(ctx, deadline)
 	var zones []string
 	note := func(name, in string) {
 		if in == zone && !slices.Contains(names, name) {
@@ -85,10 +96,7 @@ func (c *Client) skipWhatIsOff(ctx context.Context, h *host) {
 
 // lookUp finds each host once, though it may have two names, and notes in o that they are drained together.
 func (c *Client) lookUp(ctx context.Context, names []string, o *DrainOptions) (hosts []*host, _ error) {
-	m, err := c.Members(ctx)
-	for errors.Is(err, store.ErrUnreachable) && !o.Deadline.IsZero() && ctx.Err() == nil {
-		m, err = c.Members(ctx)
-	}
+	m, err := c.membersBy(ctx, o.Deadline)
 	for _, target := range o.To {
 		if err == nil {
 			_, err = Find(m, target)
