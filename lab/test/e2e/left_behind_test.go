@@ -47,12 +47,13 @@ func TestAMoveReportsTheHandshakesThatMayFollowIt(t *testing.T) {
 	f := startOnOne(t)
 	_, secure := f.vips(7002)
 	slow := tls.Client(crowd.Dial(t, f.Fleet, secure), &tls.Config{InsecureSkipVerify: true})
-	eventually(t, "it was reported", func() bool { return f.gateway("gw1").Connections == 1 })
+	f.dialMany(20)()
+	eventually(t, "it was reported", func() bool { return f.gateway("gw1").Connections == 21 })
 
 	move := f.operate("move", "--from", "gw1", "--count", "100")
 	check(t, slow.Handshake())
-	eventually(t, "it followed its bucket", func() bool { return f.gateway("gw2").Connections == 1 })
-	if move.Moved+move.Remaining != 0 || move.Handshakes != 1 {
+	eventually(t, "it followed its bucket", func() bool { return f.gateway("gw2").Connections == 21 })
+	if move.Moved != 20 || move.Remaining != 0 || move.Handshakes != 1 {
 		t.Errorf("a connection moved after %+v", move)
 	}
 }

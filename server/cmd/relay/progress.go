@@ -47,15 +47,12 @@ func (f *operatorFlags) operate(run func(*admin.Client, func(admin.Progress)) er
 // An outcome says why it is incomplete, so that its zeros cannot pass for success.
 type outcome struct {
 	admin.Progress
-	Remaining *int   `json:"remaining"` // null in place of a zero that nobody has counted
-	Error     string `json:"error,omitempty"`
+	Error string `json:"error,omitempty"`
 }
 
 func outcomeOf(p admin.Progress, err error) outcome {
 	result := outcome{Progress: p}
-	if err == nil || p.Remaining > 0 || !p.Uncounted {
-		result.Remaining = &p.Remaining
-	}
+	result.Uncounted = p.Uncounted && err != nil
 	if err != nil {
 		result.Error = err.Error()
 	}

@@ -83,6 +83,8 @@ type LoadReport struct {
 	Settled       bool                   `protobuf:"varint,4,opt,name=settled,proto3" json:"settled,omitempty"`
 	Open          bool                   `protobuf:"varint,5,opt,name=open,proto3" json:"open,omitempty"`
 	Buckets       []*BucketLoad          `protobuf:"bytes,6,rep,name=buckets,proto3" json:"buckets,omitempty"`
+	Moved         uint64                 `protobuf:"varint,7,opt,name=moved,proto3" json:"moved,omitempty"`                             // with those: how many connections have left it since its agent started
+	LeftBehind    uint32                 `protobuf:"varint,8,opt,name=left_behind,json=leftBehind,proto3" json:"left_behind,omitempty"` // and how many have yet to follow their buckets
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -157,6 +159,20 @@ func (x *LoadReport) GetBuckets() []*BucketLoad {
 		return x.Buckets
 	}
 	return nil
+}
+
+func (x *LoadReport) GetMoved() uint64 {
+	if x != nil {
+		return x.Moved
+	}
+	return 0
+}
+
+func (x *LoadReport) GetLeftBehind() uint32 {
+	if x != nil {
+		return x.LeftBehind
+	}
+	return 0
 }
 
 type BucketLoad struct {
@@ -362,7 +378,8 @@ func (x *Grant) GetGranted() bool {
 type ShedRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shares        []*Share               `protobuf:"bytes,1,rep,name=shares,proto3" json:"shares,omitempty"`
-	Refill        bool                   `protobuf:"varint,2,opt,name=refill,proto3" json:"refill,omitempty"` // no operator has asked for it, so it repeats nothing that cut clients off
+	Refill        bool                   `protobuf:"varint,2,opt,name=refill,proto3" json:"refill,omitempty"`                              // no operator has asked for it, so it repeats nothing that cut clients off
+	PlannedAt     *uint64                `protobuf:"varint,3,opt,name=planned_at,json=plannedAt,proto3,oneof" json:"planned_at,omitempty"` // LoadReport.moved, as the shares were chosen
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -409,6 +426,13 @@ func (x *ShedRequest) GetRefill() bool {
 		return x.Refill
 	}
 	return false
+}
+
+func (x *ShedRequest) GetPlannedAt() uint64 {
+	if x != nil && x.PlannedAt != nil {
+		return *x.PlannedAt
+	}
+	return 0
 }
 
 type Share struct {
@@ -478,7 +502,7 @@ const file_balance_proto_rawDesc = "" +
 	"\rbalance.proto\x12\vrelay.fleet\x1a\vrelay.proto\"6\n" +
 	"\x04Load\x12\x14\n" +
 	"\x05conns\x18\x01 \x01(\rR\x05conns\x12\x18\n" +
-	"\atraffic\x18\x02 \x01(\x04R\atraffic\"\xd1\x01\n" +
+	"\atraffic\x18\x02 \x01(\x04R\atraffic\"\x88\x02\n" +
 	"\n" +
 	"LoadReport\x12%\n" +
 	"\x04peer\x18\x01 \x01(\v2\x11.relay.fleet.PeerR\x04peer\x12%\n" +
@@ -486,7 +510,10 @@ const file_balance_proto_rawDesc = "" +
 	"\x05swing\x18\x03 \x01(\x04R\x05swing\x12\x18\n" +
 	"\asettled\x18\x04 \x01(\bR\asettled\x12\x12\n" +
 	"\x04open\x18\x05 \x01(\bR\x04open\x121\n" +
-	"\abuckets\x18\x06 \x03(\v2\x17.relay.fleet.BucketLoadR\abuckets\"K\n" +
+	"\abuckets\x18\x06 \x03(\v2\x17.relay.fleet.BucketLoadR\abuckets\x12\x14\n" +
+	"\x05moved\x18\a \x01(\x04R\x05moved\x12\x1f\n" +
+	"\vleft_behind\x18\b \x01(\rR\n" +
+	"leftBehind\"K\n" +
 	"\n" +
 	"BucketLoad\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\rR\x06bucket\x12%\n" +
@@ -498,10 +525,13 @@ const file_balance_proto_rawDesc = "" +
 	"\x04more\x18\x01 \x01(\v2\x11.relay.fleet.LoadR\x04more\x12'\n" +
 	"\x05limit\x18\x02 \x01(\v2\x11.relay.fleet.LoadR\x05limit\"!\n" +
 	"\x05Grant\x12\x18\n" +
-	"\agranted\x18\x01 \x01(\bR\agranted\"Q\n" +
+	"\agranted\x18\x01 \x01(\bR\agranted\"\x84\x01\n" +
 	"\vShedRequest\x12*\n" +
 	"\x06shares\x18\x01 \x03(\v2\x12.relay.fleet.ShareR\x06shares\x12\x16\n" +
-	"\x06refill\x18\x02 \x01(\bR\x06refill\"k\n" +
+	"\x06refill\x18\x02 \x01(\bR\x06refill\x12\"\n" +
+	"\n" +
+	"planned_at\x18\x03 \x01(\x04H\x00R\tplannedAt\x88\x01\x01B\r\n" +
+	"\v_planned_at\"k\n" +
 	"\x05Share\x12!\n" +
 	"\x02to\x18\x01 \x01(\v2\x11.relay.fleet.PeerR\x02to\x12\x18\n" +
 	"\abuckets\x18\x02 \x03(\rR\abuckets\x12%\n" +
@@ -573,6 +603,7 @@ func file_balance_proto_init() {
 		return
 	}
 	file_relay_proto_init()
+	file_balance_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -108,8 +108,9 @@ func (n *Node) stragglers() (count int) {
 
 // LeftBehind counts, by bucket, the stragglers that will follow it when they can: the connections that an
 // application has and could hand off, and apart from those the handshakes, which anybody can leave unfinished.
-func (n *Node) LeftBehind() (conns, handshakes map[steering.Bucket]int) {
-	conns, handshakes = map[steering.Bucket]int{}, map[steering.Bucket]int{}
+// Those of them that a worker has, as for TLS, are in accepted too.
+func (n *Node) LeftBehind() (conns, handshakes, accepted map[steering.Bucket]int) {
+	conns, handshakes, accepted = map[steering.Bucket]int{}, map[steering.Bucket]int{}, map[steering.Bucket]int{}
 	for _, b := range n.split {
 		if b.owned() {
 			continue
@@ -122,12 +123,15 @@ func (n *Node) LeftBehind() (conns, handshakes map[steering.Bucket]int) {
 			case !e.straggles(), e.countsWithFirst(), e.state == served && e.worker.stationary:
 			case n.hasYetToBegin(e):
 				handshakes[b.id]++
+				if e.state == served {
+					accepted[b.id]++
+				}
 			case e.state == served || e.unlinked:
 				conns[b.id]++
 			}
 		}
 	}
-	return conns, handshakes
+	return conns, handshakes, accepted
 }
 
 // hasYetToBegin reports whether e is in a layer's handshake, or waits for a worker to accept it.

@@ -36,7 +36,7 @@ func TestAConnectionIsLeftBehindEvenIfItsWorkerLosesItsLink(t *testing.T) {
 	n, b := stuck()
 	expect := func(want int, when string) {
 		t.Helper()
-		if got, _ := n.LeftBehind(); got[b.id] != want {
+		if got, _, _ := n.LeftBehind(); got[b.id] != want {
 			t.Errorf("%s, %d are left behind", when, got[b.id])
 		}
 	}
@@ -52,7 +52,7 @@ func TestAHandshakeIsCountedApartFromTheConnectionsThatAreLeftBehind(t *testing.
 	for code, want := range map[reason.Code][2]int{reason.Closed: {1, 0}, reason.Handshake: {0, 1}} {
 		n, b := stuck()
 		b.entry(theFlow).stays = code.Because("it stays")
-		if conns, handshakes := n.LeftBehind(); [2]int{conns[b.id], handshakes[b.id]} != want || n.Status().Stragglers != 1 {
+		if conns, handshakes, _ := n.LeftBehind(); [2]int{conns[b.id], handshakes[b.id]} != want || n.Status().Stragglers != 1 {
 			t.Errorf("%v: a move counts %v and %v, and a drain %d", code, conns, handshakes, n.Status().Stragglers)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidewater/relay/server/internal/control/wire"
 	"github.com/tidewater/relay/server/internal/core/balance"
+	"github.com/tidewater/relay/server/internal/daemon/drain"
 )
 
 // What neighbours and 'relay rebalance' ask of a balancer.
@@ -33,14 +34,21 @@ func (b *balancer) Reserve(ctx context.Context, r *wire.Reservation) (*wire.Gran
 
 func (b *balancer) Survey(ctx context.Context, r *wire.SurveyRequest) (*wire.LoadReport, error) {
 	var buckets []balance.Bucket
+	var state drain.State
 	if r.Buckets {
 		b.load.mail.awaitFitness(ctx, nil, time.Second) // moves will follow, which it must refuse if a worker is hung
 		if unlinked := (drainGateway{mail: b.load.mail}).Unlinked(); r.Counted && len(unlinked) > 0 {
 			return nil, status.Errorf(codes.FailedPrecondition, "worker %s has no link to the agent, so its connections are not counted", unlinked[0])
 		}
+		state = b.drainer.State() // first, so that it is no newer than the counts
 		buckets = b.load.buckets()
 	}
-	return wire.EncodeLoadReport(b.load.measured(), buckets), nil
+	report := wire.EncodeLoadReport(b.load.measured(), buckets)
+	report.Moved = uint64(state.Moved)
+	for _, n := range state.LeftBehind {
+		report.LeftBehind += uint32(n)
+	}
+	return report, nil
 }
 
 func (b *balancer) Shed(r *wire.ShedRequest, stream grpc.ServerStreamingServer[wire.Progress]) error {
@@ -48,11 +56,16 @@ func (b *balancer) Shed(r *wire.ShedRequest, stream grpc.ServerStreamingServer[w
 	if err != nil {
 		return status.Error(codes.InvalidArgument, err.Error())
 	}
-	shed := b.drainer.Shed
+	ctx := stream.Context()
 	if r.Refill {
-		shed = b.drainer.Refill
+		op, err := b.drainer.Refill(ctx, wire.Caller(ctx), shares)
+		return report(op, err, stream)
 	}
-	op, err := shed(stream.Context(), wire.Caller(stream.Context()), shares)
+	var plannedAt *int
+	if r.PlannedAt != nil {
+		plannedAt = new(int(r.GetPlannedAt()))
+	}
+	op, err := b.drainer.Shed(ctx, wire.Caller(ctx), shares, plannedAt)
 	return report(op, err, stream)
 }
 

@@ -44,7 +44,7 @@ func (g drainGateway) State() drain.State {
 			Status: n.Status(), Unwelcome: n.Unwelcome(), Awaited: failover.Awaited(*g.members.all()),
 			Moved: int(g.counters[connectionsMoved].Load()), Aborted: int(g.counters[handoffsAborted].Load()),
 		}
-		s.LeftBehind, s.Handshakes = n.LeftBehind()
+		s.LeftBehind, s.Handshakes, s.Accepted = n.LeftBehind()
 		s.Blockers, s.Examples = n.Blockers()
 		for _, addr := range n.Unfinished() {
 			peer, _ := g.members.all().At(addr)

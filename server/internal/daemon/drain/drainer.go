@@ -76,6 +76,8 @@ type State struct {
 	Examples map[reason.Reason]handoff.Example // of each of those
 	// LeftBehind counts, by bucket, the stragglers that are a server's connections, and Handshakes those that have yet to be.
 	LeftBehind, Handshakes map[steering.Bucket]int
+	// Accepted counts those of the Handshakes that a worker has, and that Loads took for connections.
+	Accepted map[steering.Bucket]int
 	// Unwelcome has, by owner, the buckets whose stragglers it keeps refusing.
 	Unwelcome map[netip.Addr]handoff.Unwelcome
 	// Connections moved and handoffs aborted since the agent started.
@@ -149,14 +151,17 @@ func (d *Drainer) Drain(ctx context.Context, r Request) (*Operation, error) {
 			op.log.Info("the drain was given a deadline", "by", r.By, "deadline", r.Deadline)
 			op.giveDeadline(r)
 		} else {
-		op.log.Info("the drain was asked for again, and goes on as it was", "by", r.By)
-	}
+			op.log.Info("the drain was asked for again, and goes on as it was", "by", r.By)
+		}
 	}
 	op.mu.Lock()
 	defer op.mu.Unlock()
 	op.evictTerms = op.evictTerms.and(r)
 	return op, nil
 }
+
+// State is its gateway's.
+func (d *Drainer) State() State { return d.gateway.State() }
 
 // Hurried reports whether a drain with a deadline is under way. It never waits.
 func (d *Drainer) Hurried() bool {

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/tidewater/relay/server/internal/core/pace"
@@ -53,6 +55,7 @@ func (op *Operation) move(ctx context.Context) error {
 		wanted = max(wanted-r.conns, 0)
 		trouble, patience = cmp.Or(r.trouble, trouble), r.nextPatience(ctx, patience)
 	}
+	op.owesEarlier = op.count-op.sentConns > op.count/10 && conns(op.gateway.Loads()) == 0
 	return op.settle(ctx)
 }
 
@@ -85,10 +88,21 @@ func (op *Operation) settle(ctx context.Context) error {
 	}
 }
 
+// countLeftBehind lets a few slow handshakes go, since a public port always has some. More would spoil the move's count.
 func (op *Operation) countLeftBehind(s State) (left int) {
-	handshakes := 0
-	for _, b := range op.sent {
-		left, handshakes = left+s.LeftBehind[b], handshakes+s.Handshakes[b]
+	sum := func(byBucket map[steering.Bucket]int) (n int) {
+		buckets := slices.Values(op.sent)
+		if op.owesEarlier {
+			buckets = maps.Keys(byBucket)
+		}
+		for b := range buckets {
+			n += byBucket[b]
+		}
+		return n
+	}
+	left, handshakes := sum(s.LeftBehind), sum(s.Handshakes)
+	if accepted := sum(s.Accepted); accepted > op.sentConns/10 {
+		left, handshakes = left+accepted, handshakes-accepted
 	}
 	op.handshakes.Store(int64(handshakes))
 	op.leftBehind.Store(int64(left))

@@ -30,6 +30,7 @@ type Operation struct {
 	with             []string
 
 	chosen    map[steering.Bucket]steering.Peer // a move's buckets and their targets, if they were chosen for it
+	plannedAt *int                              // State.Moved as they were chosen, if any other move would outdate that
 	automatic bool                              // nobody asked for it
 	refill    bool                              // a boot or a roll did
 	barred    bool                              // it is such a refill, and would repeat what cut clients off
@@ -49,15 +50,17 @@ type Operation struct {
 	bursting  atomic.Bool
 	record    placement.Record // only its own goroutine writes this, and never during a probe
 
-	watch      *watchdog         // only its own goroutine writes this
-	foundNone  bool              // at its last look for targets; only its own goroutine uses this
+	watch       *watchdog         // only its own goroutine writes this
+	foundNone   bool              // at its last look for targets; only its own goroutine uses this
 	tookPartial bool              // likewise
-	trial      trial             // only its own goroutine uses this
-	sent       []steering.Bucket // those that it has committed; only its own goroutine uses this
-	filled     []netip.Addr      // the gateways that it has given buckets; likewise
-	cutOff     error             // one of them has ended connections; likewise
-	leftBehind atomic.Int64      // their connections that are still here, once all have gone
-	handshakes atomic.Int64      // likewise
+	trial       trial             // only its own goroutine uses this
+	sent        []steering.Bucket // those that it has committed; only its own goroutine uses this
+	filled      []netip.Addr      // the gateways that it has given buckets; likewise
+	cutOff      error             // one of them has ended connections; likewise
+	sentConns   int               // in those
+	owesEarlier bool              // it is to move what earlier moves left behind, too
+	leftBehind  atomic.Int64      // their connections that are still here, once all have gone
+	handshakes  atomic.Int64      // likewise
 
 	mu         sync.Mutex
 	evictTerms evictTerms
@@ -154,7 +157,7 @@ func (op *Operation) drainInTime(ctx context.Context) error {
 	if limit := op.limit(); limit == 0 {
 		defer context.AfterFunc(op.untimed, cancel)()
 	} else {
-		ctx, cancel = context.WithTimeoutCause(ctx, limit, fmt.Errorf("it was not done within %v", limit.Round(time.Millisecond)))
+		ctx, cancel = context.WithDeadlineCause(ctx, op.begun.Add(limit), fmt.Errorf("it was not done within %v", limit.Round(time.Millisecond)))
 		defer cancel()
 	}
 	return op.drain(ctx)
@@ -214,7 +217,7 @@ func (op *Operation) Progress() Progress {
 	case p.Phase == WaitingForStragglers:
 		p.Remaining = int(op.leftBehind.Load())
 	case p.Phase != Done:
-		p.Remaining = max(op.count-p.Moved, 0)
+		p.Remaining = min(max(op.count-p.Moved, 0), s.Connections)
 	}
 	return p
 }

@@ -87,7 +87,7 @@ func (op *Operation) execute(ctx context.Context, plan *plan, pacer *pace.Pace, 
 				op.filled = append(op.filled, addr)
 			}
 			if committed && !op.isDrain {
-				op.sent = append(op.sent, o.Buckets...)
+				op.sent, op.sentConns = append(op.sent, o.Buckets...), op.sentConns+o.Conns
 			}
 			if !committed || o.Conns > 0 { // a target that can take no connection may still take empty buckets
 				plan.report(o.Batch.Target, committed)

@@ -12,14 +12,18 @@ import (
 	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/core/pace"
 	"github.com/tidewater/relay/server/internal/core/placement"
+	"github.com/tidewater/relay/server/internal/core/reason"
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
 var errGaveWay = errors.New("it gave way to an operator's command")
 
-// Shed is like Move, with the buckets and their targets already chosen.
-func (d *Drainer) Shed(ctx context.Context, by string, shares []balance.Share) (*Operation, error) {
-	return d.beginMove(ctx, newShed(by, shares))
+// Shed is like Move, with the buckets and their targets already chosen. With none, it waits for what earlier moves left behind.
+// If it is told what State.Moved was when they were chosen, it fails with [reason.Moving] if another command has moved many since.
+func (d *Drainer) Shed(ctx context.Context, by string, shares []balance.Share, plannedAt *int) (*Operation, error) {
+	op := newShed(by, shares)
+	op.plannedAt, op.owesEarlier = plannedAt, len(shares) == 0
+	return d.beginMove(ctx, op)
 }
 
 // Refill is Shed for a boot or the end of a roll. Once a move has cut clients off, it moves nothing until an operator has tried again.
@@ -58,6 +62,9 @@ func newShed(by string, shares []balance.Share) *Operation {
 }
 
 func (op *Operation) shed(ctx context.Context) error {
+	if op.plannedAt != nil && op.before.Moved-*op.plannedAt > op.count/50 {
+		return reason.Moving.Because("other commands keep moving its connections; run this one again when they are done")
+	}
 	var trouble error
 	watch, pacer := newWatchdog(), pace.FlatOut(op.begun, pace.MoveSlack, op.count)
 	if op.watch = watch; op.automatic {

@@ -63,6 +63,7 @@ type survey struct {
 	gateways []fleet.Gateway
 	loads    []balance.Gateway
 	buckets  [][]balance.Bucket
+	reports  []*wire.LoadReport
 	// Why each of the others did not: its agent is unreachable, so it is down, or it could not count.
 	unreached []string
 	uncounted error
@@ -88,6 +89,7 @@ func (c *Client) survey(ctx context.Context, r *wire.SurveyRequest) (s survey, e
 		} else if load, buckets, err := wire.DecodeLoadReport(reports[i]); err == nil {
 			load.Open = true // an operator would sooner hear why it refuses, than have it passed over
 			s.gateways, s.loads, s.buckets = append(s.gateways, g), append(s.loads, load), append(s.buckets, buckets)
+			s.reports = append(s.reports, reports[i])
 		}
 	}
 	return s, ctx.Err()

@@ -40,6 +40,9 @@ func (c *Client) DrainToPowerOff(ctx context.Context, name string, o DrainOption
 	}
 	// Only now, or one that was done early could have been undrained since.
 	err = Each(hosts, func(_ int, h *host) error { return c.checkCanGo(ctx, h, o.By) })
+	if err == nil && len(hosts) > 1 {
+		err = c.checkStillDrained(ctx, hosts)
+	}
 	var addrs []netip.Addr
 	if err == nil && o.Zone != "" {
 		err = insist(ctx, majorityPatience, func(ctx context.Context) (err error) { addrs, err = c.store.VotersIn(ctx, o.Zone); return err })

@@ -42,7 +42,7 @@ type Progress struct {
 	Seconds    float64 `json:"seconds"`
 
 	// Uncounted says that some gateway has not said how many connections it has, so Remaining leaves those out.
-	Uncounted bool `json:"-"`
+	Uncounted bool `json:"uncounted,omitempty"`
 
 	ID         string   `json:"id,omitempty"` // the operation, in the agent's log
 	WaitingFor []string `json:"waiting_for,omitempty"`

@@ -1,22 +1,25 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
 	"github.com/tidewater/relay/server/internal/control/wire"
 	"github.com/tidewater/relay/server/internal/core/balance"
 	"github.com/tidewater/relay/server/internal/core/fleet"
+	"github.com/tidewater/relay/server/internal/core/reason"
 )
 
 const (
 	// maxShedding is how many gateways give buckets away at once. They may all have the same target.
 	maxShedding = 4
+	// maxPlans is how often a rebalance plans, if other commands outdate its plans.
+	maxPlans = 5
 	// settlingTime is how long to wait for traffic to be measured after buckets have moved.
 	settlingTime = 2 * balance.Window
 	// restartTime is how long to wait for a serving gateway that cannot be counted, as when its agent restarts.
@@ -27,12 +30,54 @@ const (
 func (c *Client) Rebalance(ctx context.Context, watch func(Progress)) error {
 	total := tally{begun: time.Now(), watch: watch}
 	total.show(Planning)
-	s, err := c.settledSurvey(ctx)
-	if err != nil {
-		return err
+	for plans := 1; ; plans++ {
+		s, err := c.settledSurvey(ctx)
+		if err != nil {
+			return err
+		}
+		total.passedOver = s.unreached
+		requests, again := requestsFor(balance.Plan(s.loads, s.buckets)), false
+		for i, r := range requests {
+			if s.isHeldUp(i) {
+				requests[i], again = &wire.ShedRequest{}, true
+			} else if r != nil {
+				r.PlannedAt = &s.reports[i].Moved
+			}
+		}
+		failures := c.carryOut(ctx, s, requests, &total)
+		failed := slices.ContainsFunc(failures, func(err error) bool { return !reason.Moving.In(err) })
+		if len(failures) == 0 && !again {
+			total.show(Done)
+			return s.uncounted
+		} else if failed || plans == maxPlans {
+			total.show(Moving)
+			return errors.Join(cmp.Or(errors.Join(failures...), errUnsettled), s.uncounted)
+		}
 	}
-	total.passedOver = s.unreached
-	return errors.Join(c.carryOut(ctx, s, balance.Plan(s.loads, s.buckets), &total), s.uncounted)
+}
+
+var errUnsettled = errors.New("other commands keep leaving connections behind; run this one again when they are done")
+
+// isHeldUp reports whether a gateway has too many connections, of which a good few have yet to follow their buckets.
+// No plan is right for it until they have.
+func (s survey) isHeldUp(i int) bool {
+	all := 0
+	for _, g := range s.loads {
+		all += g.Conns
+	}
+	mean := all / len(s.loads)
+	return min(int(s.reports[i].LeftBehind), s.loads[i].Conns-mean) > max(mean/50, 2)
+}
+
+// requestsFor returns nil for each gateway that is to give nothing.
+func requestsFor(plan [][]balance.Share) []*wire.ShedRequest {
+	requests := make([]*wire.ShedRequest, len(plan))
+	for i, shares := range plan {
+		if len(shares) > 0 {
+			requests[i] = wire.EncodeShares(shares)
+		}
+	}
+	return requests
 }
 
 // Refill gives gateways that have returned empty their share of the buckets, and moves nothing to any other.
@@ -51,7 +96,8 @@ func (c *Client) Refill(ctx context.Context, names []string, watch func(Progress
 		if len(slices.Concat(plan...)) == 0 {
 			break
 		}
-		if err := c.carryOut(ctx, s, plan, &total); err != nil {
+		if err := errors.Join(c.carryOut(ctx, s, requestsFor(plan), &total)...); err != nil {
+			total.show(Moving)
 			return err
 		}
 	}
@@ -59,32 +105,28 @@ func (c *Client) Refill(ctx context.Context, names []string, watch func(Progress
 	return nil
 }
 
-func (c *Client) carryOut(ctx context.Context, s survey, plan [][]balance.Share, total *tally) error {
+// carryOut returns the failures. What remained of any earlier plan is part of this one.
+func (c *Client) carryOut(ctx context.Context, s survey, requests []*wire.ShedRequest, total *tally) []error {
 	first := len(total.parts)
-	total.parts = append(total.parts, make([]Progress, len(plan))...)
-	for i, shares := range plan {
-		for _, share := range shares {
-			total.parts[first+i].Remaining += share.Conns
+	for i := range total.parts {
+		total.parts[i].Remaining = 0
+	}
+	total.parts = append(total.parts, make([]Progress, len(requests))...)
+	for i, r := range requests {
+		for _, share := range r.GetShares() {
+			total.parts[first+i].Remaining += wire.DecodeLoad(share.Load).Conns
 		}
 	}
 
-	var shedding errgroup.Group
-	shedding.SetLimit(maxShedding)
-	failures := make([]error, len(plan))
-	for i, shares := range plan {
-		if len(shares) > 0 {
-			shedding.Go(func() error {
-				failures[i] = c.shed(ctx, s.gateways[i], shares, total.refill, func(p Progress) { total.update(first+i, p) })
-				return nil
-			})
+	failures := make([]error, len(requests))
+	_ = each(requests, maxShedding, func(i int, r *wire.ShedRequest) error {
+		if r != nil {
+			r.Refill = total.refill
+			failures[i] = c.shed(ctx, s.gateways[i], r, func(p Progress) { total.update(first+i, p) })
 		}
-	}
-	if err := errors.Join(append(failures, shedding.Wait())...); err != nil {
-		total.show(Moving)
-		return err
-	}
-	total.show(Done)
-	return nil
+		return nil
+	})
+	return slices.DeleteFunc(failures, func(err error) bool { return err == nil })
 }
 
 // settledSurvey forgets all traffic if buckets keep moving, and so leaves only counts to go by.
@@ -114,9 +156,7 @@ func (c *Client) fullSurvey(ctx context.Context, begun time.Time, counted bool) 
 	}
 }
 
-func (c *Client) shed(ctx context.Context, g fleet.Gateway, shares []balance.Share, refill bool, watch func(Progress)) error {
-	request := wire.EncodeShares(shares)
-	request.Refill = refill
+func (c *Client) shed(ctx context.Context, g fleet.Gateway, request *wire.ShedRequest, watch func(Progress)) error {
 	return c.callAt(ctx, g, func(ctx context.Context, conn grpc.ClientConnInterface) error {
 		stream, err := wire.NewBalancerClient(conn).Shed(ctx, request)
 		return follow(stream, err, watch)

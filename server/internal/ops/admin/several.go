@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -129,7 +130,15 @@ func (c *Client) together(ctx context.Context, hosts []*host, watch func(Progres
 			watch(Progress{Phase: Done})
 			return nil
 		}
-		return drainOne(h, watch)
+		last := Progress{Phase: Planning, Uncounted: h.Gateway}
+		err := drainOne(h, func(p Progress) { last = p; watch(p) })
+		if err != nil && last.Uncounted { // it failed before its gateway's drain began
+			if s, silent := c.askOnce(ctx, fleet.Gateway{Peer: steering.Peer{Addr: h.Addr}}); silent == nil {
+				last.Remaining, last.Uncounted = int(max(s.Connections, s.Stragglers)), false
+				watch(last)
+			}
+		}
+		return err
 	}
 	if len(hosts) == 1 {
 		return drain(hosts[0], watch)
@@ -158,5 +167,31 @@ func (c *Client) together(ctx context.Context, hosts []*host, watch func(Progres
 			sum.PassedOver = slices.Compact(sum.PassedOver)
 			watch(sum)
 		})
+	})
+}
+
+// checkStillDrained is for hosts that may have been done early. Orders do not tell: one may have served since, and be in another drain.
+func (c *Client) checkStillDrained(ctx context.Context, hosts []*host) error {
+	members := sync.OnceValues(func() (fleet.Members, error) { return c.Members(ctx) })
+	return Each(hosts, func(_ int, h *host) (err error) {
+		mode := fleet.Drained
+		if h.Gateway {
+			err = insist(ctx, reachTimeout, func(ctx context.Context) error {
+				s, err := c.askOnce(ctx, fleet.Gateway{Peer: steering.Peer{Addr: h.Addr}})
+				if mode = fleet.Mode(s.GetMode()); err == nil && mode == "" {
+					return errors.New("its agent has yet to join the fleet")
+				}
+				return err
+			})
+		}
+		if h.Front && err == nil && mode == fleet.Drained {
+			m, failure := members()
+			f, _ := m.FrontNamed(h.FrontName)
+			mode, err = f.Mode, failure
+		}
+		if err != nil || mode != fleet.Drained {
+			return fmt.Errorf("%s is not safe to power off: %w", h.name, cmp.Or(err, errUndrained))
+		}
+		return nil
 	})
 }
