@@ -49,7 +49,8 @@ func TestABacklogDoesNotLetAnUnfinishedBodyOutlastReadTimeout(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			uploading := make(chan struct{})
-			s := newSiteWith(t, false, smallBuffer, nil, &http.Server{ReadTimeout: short, IdleTimeout: time.Hour, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			s := newSiteWith(t, false, smallBuffer, nil, &http.Server{ReadTimeout: short, WriteTimeout: short, IdleTimeout: time.Hour, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				_ = http.NewResponseController(w).SetWriteDeadline(time.Time{}) // so WriteTimeout only lets the request begin behind the backlog
 				if r.Method == http.MethodGet {
 					_, _ = io.WriteString(w, longPage)
 					return

@@ -9,11 +9,11 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/tidewater/relay"
 	"github.com/tidewater/relay/internal/layer"
-	"github.com/tidewater/relay/relaytls"
 )
 
 var errMalformed = errors.New("relayhttp: the request is malformed")
@@ -67,23 +67,6 @@ func newConn(l *listener, inner relay.Conn) *conn {
 	return c
 }
 
-// A secureConn is a connection of relaytls, or the application's wrapper around one.
-type secureConn interface {
-	ConnectionState() relaytls.ConnectionState
-}
-
-func tlsState(c relay.Conn) *tls.ConnectionState {
-	secure, ok := c.(secureConn)
-	if !ok {
-		return nil
-	}
-	s := secure.ConnectionState()
-	return &tls.ConnectionState{
-		Version: s.Version, HandshakeComplete: true, DidResume: s.DidResume, CipherSuite: s.CipherSuite, ServerName: s.ServerName,
-		NegotiatedProtocol: s.NegotiatedProtocol, PeerCertificates: s.PeerCertificates, VerifiedChains: s.VerifiedChains,
-	}
-}
-
 // stay is called with mu held, and so is free.
 func (c *conn) stay() {
 	if c.release == nil {
@@ -129,7 +112,7 @@ func (c *conn) Read(p []byte) (int, error) {
 func (c *conn) readRequest(p []byte) (int, error) {
 	c.reading.Lock()
 	defer c.reading.Unlock()
-	switch n, err := c.inner.Read(p); {
+	switch n, err := c.readInTurn(p); {
 	case n > 0:
 		return c.admit(p[:n]), nil
 	case !errors.Is(err, relay.ErrMoving):
@@ -224,6 +207,21 @@ func (c *conn) Movable() (inner relay.Conn, release func()) {
 		defer c.mu.Unlock()
 		c.free()
 	}
+}
+
+// Listener is for relayws too.
+func (c *conn) Listener() net.Listener { return c.listener.Listener }
+
+// SyscallConn lets the server's hooks set socket options, as on a TCP connection.
+func (c *conn) SyscallConn() (syscall.RawConn, error) {
+	var beneath any = layer.Base(c.inner)
+	if wrapped, ok := beneath.(layer.Foreign); ok {
+		beneath = wrapped.Conn
+	}
+	if socket, ok := beneath.(syscall.Conn); ok {
+		return socket.SyscallConn()
+	}
+	return nil, errors.ErrUnsupported
 }
 
 // CloseWrite lets net/http end its last response cleanly.

@@ -1,6 +1,7 @@
 package relaytls
 
 import (
+	"crypto/tls"
 	"fmt"
 	"net"
 	"sync/atomic"
@@ -19,6 +20,8 @@ type Conn struct {
 	facts facts
 	upper []byte // the state of the layer above, if resumed
 	guard layer.Guard
+
+	exporter *tls.ConnectionState // of the handshake; it does not move
 
 	// Guarded by guard.Reading.
 	in         *direction

@@ -5,3 +5,5 @@ package relaytls
 import "crypto/tls"
 
 func curveOf(state tls.ConnectionState) tls.CurveID { return state.CurveID }
+
+func setCurve(state *tls.ConnectionState, curve tls.CurveID) { state.CurveID = curve }

@@ -29,7 +29,7 @@ func serverHandshake(ctx context.Context, inner relay.Conn, config *tls.Config) 
 
 // takeOver goes on from a handshake that has succeeded.
 func (c *Conn) takeOver(state tls.ConnectionState, secrets *secrets, wire *tap) error {
-	c.facts = factsOf(state)
+	c.facts, c.exporter = factsOf(state), exporterOf(state)
 	suite, ok := suites[c.facts.suite]
 	if !ok {
 		return fmt.Errorf("relaytls: cipher suite %s cannot move", tls.CipherSuiteName(c.facts.suite))

@@ -17,7 +17,7 @@ func (c *Conn) WriteMessages(typ MessageType, messages ...[]byte) error {
 			return err
 		}
 	}
-	c.guard.Writing.Lock()
+	c.lockWriting()
 	defer c.guard.Writing.Unlock()
 	if c.guard.Spent() {
 		return net.ErrClosed

@@ -126,7 +126,7 @@ func (c *Conn) CloseWriteWithStatus(status Status, reason string) error {
 	if !validClose(status, reason) {
 		return errors.Join(errInvalidClose, c.CloseWriteWithStatus(StatusInternalError, ""))
 	}
-	c.guard.Writing.Lock()
+	c.lockWriting()
 	defer c.guard.Writing.Unlock()
 	if c.guard.Spent() {
 		return net.ErrClosed

@@ -15,9 +15,6 @@ const (
 	maxBacklogForPongs = 64 << 10
 	// pongRetry is how often a pong looks whether such a backlog has been sent.
 	pongRetry = 100 * time.Millisecond
-	// pongTimeout is the least time that a pong gets, whatever write deadline
-	// the application has left behind.
-	pongTimeout = 10 * time.Second
 )
 
 // control is what reading and writing share. Its lock is never held across I/O,
@@ -29,6 +26,8 @@ type control struct {
 	lastPong      []byte
 	closed        *CloseError // the client's close frame
 	writeDeadline time.Time   // the application's
+	ponging       bool        // pongs are being sent between its writes
+	waiting       int         // of its writes, for guard.Writing
 }
 
 // Ping sends a ping of at most 125 bytes. The answer, which may arrive on
@@ -63,10 +62,7 @@ func (c *Conn) SetDeadline(t time.Time) error {
 // SetWriteDeadline sets the deadline for the application's writes.
 // One that has passed does not keep pings from being answered.
 func (c *Conn) SetWriteDeadline(t time.Time) error {
-	c.control.mu.Lock()
-	defer c.control.mu.Unlock()
-	c.control.writeDeadline = t
-	return c.inner.SetWriteDeadline(t)
+	return c.reviseDeadline(func() { c.control.writeDeadline = t })
 }
 
 func (c *Conn) receiveControl(op opcode, payload []byte) (err error) {
@@ -114,23 +110,39 @@ func (c *Conn) answerPings() {
 	c.sendPongsPatiently()
 }
 
-// sendPongsPatiently is sendPongs for when the application is not writing, and
-// so its deadline may be one that it set long ago.
+// sendPongsPatiently is sendPongs for when the application is not writing. They have no deadline until
+// a write waits behind them, since to time out would break a connection whose client is only slow.
 func (c *Conn) sendPongsPatiently() {
-	c.applyWriteDeadline(time.Now().Add(pongTimeout))
-	defer c.applyWriteDeadline(time.Time{})
+	_ = c.reviseDeadline(func() { c.control.ponging = true })
 	c.sendPongs()
+	_ = c.reviseDeadline(func() { c.control.ponging = false })
 }
 
-// applyWriteDeadline sets the application's deadline, or least if that is later.
-func (c *Conn) applyWriteDeadline(least time.Time) {
+// lockWriting takes guard.Writing for a write of the application's.
+func (c *Conn) lockWriting() {
+	if !c.guard.Writing.TryLock() {
+		c.noteWaiting(1)
+		c.guard.Writing.Lock()
+		c.noteWaiting(-1)
+	}
+}
+
+func (c *Conn) noteWaiting(more int) {
 	c.control.mu.Lock()
 	defer c.control.mu.Unlock()
-	deadline := c.control.writeDeadline
-	if !deadline.IsZero() && deadline.Before(least) {
-		deadline = least
+	if c.control.waiting += more; c.control.ponging && !c.control.writeDeadline.IsZero() {
+		_ = c.inner.SetWriteDeadline(c.control.writeDeadline) // it fails only if the write will
 	}
-	_ = c.inner.SetWriteDeadline(deadline)
+}
+
+// reviseDeadline makes a change to control, and sets the deadline that then holds.
+func (c *Conn) reviseDeadline(change func()) error {
+	c.control.mu.Lock()
+	defer c.control.mu.Unlock()
+	if change(); c.control.ponging && c.control.waiting == 0 {
+		return c.inner.SetWriteDeadline(time.Time{})
+	}
+	return c.inner.SetWriteDeadline(c.control.writeDeadline)
 }
 
 // sendPongs runs with guard.Writing held. A failure shows in writeErr.

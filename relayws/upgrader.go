@@ -81,7 +81,9 @@ func (u *Upgrader) Upgrade(w http.ResponseWriter, r *http.Request) (*Conn, error
 		_, err := io.WriteString(inner, "HTTP/1.1 414 URI Too Long\r\nConnection: close\r\nContent-Length: 0\r\n\r\n")
 		return nil, errors.Join(errors.New("relayws: the upgrade was refused: its URI is too long to travel"), err, inner.Close())
 	}
-	if u.MovedIn == nil || !u.listening.Load() {
+	if taker := upgraderOf(served.Listener()); taker != nil && taker != u {
+		inner.Pin("its listener belongs to another relayws.Upgrader; " + shareOne)
+	} else if u.MovedIn == nil || !u.listening.Load() {
 		inner.Pin("its relayws.Upgrader has no MovedIn, or no Listener")
 	}
 	early, _ := buffered.Peek(buffered.Reader.Buffered())
@@ -93,12 +95,32 @@ func (u *Upgrader) Upgrade(w http.ResponseWriter, r *http.Request) (*Conn, error
 }
 
 // Listener returns one that takes the WebSockets that move here out of inner, for
-// MovedIn, and passes every other connection on. A listener can have one Upgrader.
+// MovedIn, and passes every other connection on.
+//
+// A listener can have one Upgrader, since nothing says which has made a connection that arrives. The WebSockets
+// of any other stay where they are, and a drain names them. For several routes, have MovedIn look at [Conn.RequestURI].
 func (u *Upgrader) Listener(inner relay.Listener) relay.Listener {
+	if taker := upgraderOf(inner); taker != nil && taker != u {
+		u.config().Logger.Error("relayws: this listener has an Upgrader already, so the WebSockets of a second cannot move; "+shareOne, "listener", inner.Addr())
+		return inner
+	}
 	u.listening.Store(true)
 	l := &sharedListener{inner, u}
 	l.CheckState(nil)
 	return l
+}
+
+const shareOne = "let the routes share one, and tell them apart by RequestURI in its MovedIn"
+
+// upgraderOf returns the one that takes ln's WebSockets, or nil if there is none, or the application's wrapper hides it.
+func upgraderOf(ln net.Listener) *Upgrader {
+	switch ln := ln.(type) {
+	case *sharedListener:
+		return ln.upgrader
+	case worker.Wrapper:
+		return upgraderOf(ln.Inner())
+	}
+	return nil
 }
 
 type sharedListener struct {

@@ -43,7 +43,7 @@ func (c *Conn) Write(p []byte) (int, error) {
 }
 
 func (c *Conn) write(op opcode, payload []byte) error {
-	c.guard.Writing.Lock()
+	c.lockWriting()
 	defer c.guard.Writing.Unlock()
 	if c.guard.Spent() {
 		return net.ErrClosed

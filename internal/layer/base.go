@@ -1,6 +1,7 @@
 package layer
 
 import (
+	"net"
 	"time"
 
 	"github.com/tidewater/relay"
@@ -14,6 +15,7 @@ type Upper interface{ NetConn() relay.Conn }
 // its own state takes the connection beneath, and calls release when that may move.
 type Hijacked interface {
 	Movable() (inner relay.Conn, release func())
+	Listener() net.Listener // that relayhttp was given
 }
 
 // Base looks beneath every layer of c.
