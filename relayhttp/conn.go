@@ -27,7 +27,8 @@ type conn struct {
 	inner    relay.Conn
 	listener *listener
 	tls      *tls.ConnectionState
-	room     int // for the client's bytes in the saved state
+	room     int    // for the client's bytes in the saved state
+	takenUp  func() // tells the drain that the stream which has moved here goes on
 
 	hijacked atomic.Bool // and not yet used
 	writing  atomic.Bool
@@ -61,6 +62,7 @@ func newConn(l *listener, inner relay.Conn) *conn {
 	if c.saved != nil {
 		c.stay() // its head is not the client's to be read again elsewhere
 		inner.Unread(c.saved.head)
+		c.takenUp = layer.Base(inner).Resuming()
 	} else {
 		c.idle.waiting = c.used
 	}
@@ -263,6 +265,7 @@ func (c *conn) Write(p []byte) (int, error) {
 	c.mu.Unlock()
 	if err != nil {
 		c.keepStream()
+		c.blameMove()
 		return 0, errors.Join(err, c.Close())
 	} else if len(pass) == 0 {
 		return len(p), nil

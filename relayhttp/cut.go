@@ -68,13 +68,6 @@ func (x *exchange) place() (saved savedStream, free bool) {
 	return savedStream{x.first.head, x.response.body.lastID}, x.review()
 }
 
-// refuse closes a stream that has moved here, and is answered with anything else.
-func (x *exchange) refuse() {
-	if x.endEvents(); !x.stopped.Swap(true) {
-		_ = x.conn.Close()
-	}
-}
-
 // keepStream is called when a write has failed, so that the client may lack some of what the wire has passed.
 func (c *conn) keepStream() {
 	c.mu.Lock()

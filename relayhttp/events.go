@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"strings"
 	"sync"
+	"time"
 )
 
 const lastEventID = "Last-Event-ID"
@@ -16,7 +17,7 @@ const lastEventID = "Last-Event-ID"
 //
 // The request's context ends, and writes fail. On the next host the same request goes
 // through the server's middleware again, with Last-Event-ID set: see [Resumed]. If the
-// answer is then anything but the stream, the connection is closed.
+// answer is then anything but the stream, the connection is closed, and the drain fails.
 //
 // A stream moves only when the last event that was sent had an ID, or none was and the request named
 // one. So begin with an ID, and flush it: "id: 41\n\n" is no event to the client. It cannot move if it is compressed,
@@ -97,6 +98,16 @@ func (s *eventStream) resume() {
 	}
 	s.x.accepted.Store(true)
 	s.x.beginEvents(s.saved)
+	time.AfterFunc(handlerLag, s.x.conn.takenUp)
+}
+
+// flow is called once the response is known to be a stream.
+func (s *eventStream) flow() {
+	if s.x.resumed != nil {
+		s.x.conn.takenUp()
+	} else {
+		s.x.beginEvents(s.saved)
+	}
 }
 
 func (s *eventStream) end() {
@@ -173,7 +184,7 @@ func (s *eventStream) FlushError() error {
 	}
 	err := s.flush()
 	if err == nil && s.events { // only now, so that middleware's greeting is no event of the stream
-		s.x.beginEvents(s.saved)
+		s.flow()
 	}
 	return err
 }
@@ -194,7 +205,7 @@ func (s *eventStream) Write(p []byte) (int, error) {
 		}
 	}
 	if s.events {
-		s.x.beginEvents(s.saved)
+		s.flow()
 	}
 	return s.ResponseWriter.Write(p)
 }

@@ -138,8 +138,7 @@ func TestARefusalAfterAMoveEndsTheStreamAndIsNoPartOfIt(t *testing.T) {
 			c := s.dial()
 			c.send(get("/"))
 			expectText(t, c.response(), "id: 1\n\n")
-			s.move()
-			if rest, err := io.ReadAll(c.r); strings.TrimSpace(string(rest)) != "" || err != nil {
+			if rest, err := s.moveToARefusal(c.r); strings.TrimSpace(string(rest)) != "" || err != nil {
 				t.Fatalf("the client got %q, %v", rest, err)
 			}
 		})
@@ -187,8 +186,7 @@ func TestMiddlewareThatSendsTheHeadAndThenRefusesAddsNothingToAStream(t *testing
 	c := s.dial()
 	c.send(get("/"))
 	expectText(t, c.response(), "id: 1\n\n")
-	s.move()
-	if rest, err := io.ReadAll(c.r); strings.TrimSpace(string(rest)) != "" || err != nil {
+	if rest, err := s.moveToARefusal(c.r); strings.TrimSpace(string(rest)) != "" || err != nil {
 		t.Fatalf("the client got %q, %v", rest, err)
 	}
 }

@@ -24,8 +24,9 @@ type exchange struct {
 	resumed *savedStream  // if it is a stream that has moved here
 	stirred chan struct{} // has rest look again
 
-	accepted atomic.Bool // a Resumable handler has taken up the resumed stream
-	stopped  atomic.Bool // a stream must end: it has moved or been refused, or its input is broken, so no move would be heard of
+	accepted   atomic.Bool // a Resumable handler has taken up the resumed stream
+	inputEnded atomic.Bool
+	stopped    atomic.Bool // a stream must end: it has moved or been refused, or its input is broken, so no move would be heard of
 
 	// Set before the handler runs.
 	cancel     context.CancelFunc
@@ -108,6 +109,9 @@ func (x *exchange) watch() error {
 				return io.EOF
 			}
 		} else if err != nil {
+			if errors.Is(err, io.EOF) {
+				x.inputEnded.Store(true)
+			}
 			if !errors.Is(err, io.EOF) && !errors.Is(err, os.ErrDeadlineExceeded) {
 				x.stopped.Store(true)
 			} else if errors.Is(err, io.EOF) && x.isOn() {

@@ -123,8 +123,7 @@ func TestAPageIsNoPartOfAStreamThatHasMoved(t *testing.T) {
 			c.send(get("/"))
 			body := c.response()
 			expectText(t, body, "id: 1\n\n")
-			s.move()
-			if rest, err := io.ReadAll(body); len(rest) > 0 || err == nil {
+			if rest, err := s.moveToARefusal(body); len(rest) > 0 || err == nil {
 				t.Fatalf("the client got %q, %v", rest, err)
 			}
 		})

@@ -1,0 +1,18 @@
+# V36: a drain cut streams and pipelined requests, and exited 0
+
+**Found by:** a reader of the guide, and then a tester of the library.
+
+**How it showed.** Middleware admitted streams by a token that lasted 5 s. A later drain closed all 50, and exited 0.
+And a request that was pipelined behind a response which a move had completed met `ReadTimeout` while its client was still reading that response.
+
+**Cause.** A stream meets the next host's middleware only after the commit, and nothing counted its end there. The pipelined request began as soon as the move had taken over the last write, with its timeouts.
+
+**Fix.** `relayhttp` tells the library while a stream is being taken up, and if it is refused. So the drain [waits, stops and fails](V5-closes-that-were-not-counted.md).
+A pipelined request waits until the backlog has gone, for at most the `WriteTimeout` that the last response would have had. Its connection can move meanwhile.
+
+**What lost.** To ask the middleware before the commit would cut nobody off. But the target has no connection to show it yet, and on the source it would see a second request while the first is running, which a limit of one stream for each user would refuse.
+
+**Tests.** `relayhttp/refusal_test.go`, `TestAPipelinedRequestIsNotChargedWithWhatAMoveLeftOfTheLastResponse`.
+
+**Cost.** The streams that have moved by the first refusal are still closed. Middleware avoids that with `Resumed`. A drain waits up to a second for a handler that says nothing at first.
+The refusal of a client that has half-closed is not counted, nor is that of a connection which the application has wrapped.
