@@ -121,11 +121,18 @@ func (f *datapathFlags) register(cmd *cobra.Command, monitorPort uint16) {
 // drainUnitDir is relay-drain.service's RuntimeDirectory, which systemd keeps for just as long as that unit is active.
 const drainUnitDir = "/run/relay-drain"
 
+// scheduledShutdown is where systemd notes a "shutdown -r +5" until its time.
+const scheduledShutdown = "/run/systemd/shutdown/scheduled"
+
 func (f *datapathFlags) system() orders.System {
 	var up unix.Timespec
 	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &up) // zero is unknown
-	_, err := os.Stat(drainUnitDir)
-	return orders.System{Uptime: time.Duration(up.Nano()), DrainsAtShutdown: err == nil || f.drainsAtShutdown}
+	return orders.System{Uptime: time.Duration(up.Nano()), DrainsAtShutdown: exists(drainUnitDir) || f.drainsAtShutdown, ShutdownScheduled: exists(scheduledShutdown)}
+}
+
+func exists(path string) bool {
+	_, err := os.Stat(path)
+	return err == nil
 }
 
 // keepName undoes a change of the host's name under a node that is in service. The

@@ -33,7 +33,8 @@ healthy, and undrain it. The last front never goes out, nor the store's majority
 the gateways that were patched last get their share of the connections back.
 
 The hook runs here, in sh, with $RELAY_HOST and $RELAY_HOST_ADDR set. It must be safe
-to run twice. If it can return before the host has gone down to reboot, add --reboots.
+to run twice. If it can return before the host has gone down to reboot, add --reboots. If it
+cannot, --reboots=false spares each host a wait to see whether it does go down.
 
 A failure or Ctrl-C stops the roll, and the same command resumes it.`,
 		Example: `  relay roll --parallel 25 --reboots --exec 'ssh $RELAY_HOST_ADDR "apt-get -y upgrade && shutdown -r +0"'`,
@@ -41,7 +42,7 @@ A failure or Ctrl-C stops the roll, and the same command resumes it.`,
 			if abandon {
 				return flags.withFleet(func(client *admin.Client) error { return abandonRoll(cmd.Context(), client, flags.json) })
 			}
-			c.Names = args
+			c.Names, c.HealthyFor = args, healthyFor(cmd)
 			c.Reserve, err = parseReserve(reserve)
 			if err = errors.Join(err, checkRoll(c)); err != nil {
 				return cli.BadUsage(err)
@@ -61,8 +62,8 @@ A failure or Ctrl-C stops the roll, and the same command resumes it.`,
 	evictFlag(cmd, &c.Evict)
 	f.DurationVar(&c.HookTimeout, "hook-timeout", 30*time.Minute, "end a hook after this long, and stop")
 	f.DurationVar(&c.HealthTimeout, "health-timeout", 10*time.Minute, "stop if a gateway is not healthy this long after its hook")
-	f.DurationVar(&c.HealthyFor, "healthy-for", time.Second, "how long a gateway must stay healthy before it is undrained")
-	// This keeps a host that is about to go down from being undrained. It is off since a roll whose hook does not reboot would wait in vain.
+	f.Duration("healthy-for", rebootWatch, "how long a host must stay healthy before it is undrained; 1s if --reboots says whether it reboots")
+	// This waits for a reboot however long that takes to begin. It is off since a roll whose hook does not reboot would wait in vain.
 	// Turn it on whenever the hook reboots. There is no gain to measure. See journal/roll.md.
 	f.BoolVar(&c.Reboots, "reboots", false, "the hook reboots the gateway, so it is not healthy until it has booted")
 	f.DurationVar(&c.LockTimeout, "lock-timeout", roll.DefaultLockTimeout, "how long the next roll waits if this one is killed, at least 10s; without the store, hooks are ended sooner than that")
@@ -73,6 +74,17 @@ A failure or Ctrl-C stops the roll, and the same command resumes it.`,
 	cmd.MarkFlagsMutuallyExclusive("exec", "abandon")
 	cmd.MarkFlagsMutuallyExclusive("within", "deadline")
 	return cmd
+}
+
+// rebootWatch is how long a host is left empty, if nobody has said whether its hook reboots it. By then a reboot has begun, or is scheduled.
+const rebootWatch = 15 * time.Second
+
+func healthyFor(cmd *cobra.Command) time.Duration {
+	if cmd.Flags().Changed("reboots") && !cmd.Flags().Changed("healthy-for") {
+		return time.Second
+	}
+	d, _ := cmd.Flags().GetDuration("healthy-for") // it is one
+	return d
 }
 
 func checkRoll(c roll.Config) error {
@@ -87,8 +99,8 @@ func checkRoll(c roll.Config) error {
 		return errors.New("a time cannot be negative, nor a timeout zero")
 	case c.LockTimeout < roll.MinLockTimeout:
 		return fmt.Errorf("--lock-timeout must be at least %v", roll.MinLockTimeout)
-	case c.Resume && len(c.Names)+len(c.Except) > 0:
-		return errors.New("--resume keeps the gateways of the unfinished roll, so name none")
+	case c.Resume && len(c.Names)+len(c.Except)+len(c.Only) > 0:
+		return errors.New("--resume keeps the hosts of the unfinished roll, so name none, and leave out --only and --except")
 	}
 	return nil
 }

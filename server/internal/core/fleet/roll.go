@@ -5,6 +5,8 @@ type Roll struct {
 	Hook     string
 	Gateways []string        // and fronts
 	Turns    map[string]Turn `json:"-"` // of those that have begun one
+	// AfterLoss says that it follows a roll whose record was lost, and which may have left hosts out.
+	AfterLoss bool `json:",omitempty"`
 }
 
 // A Turn is how far one gateway has come in a roll.

@@ -161,11 +161,6 @@ func (p *Plan) Waiting() (serving, absent []string) {
 
 func (g *gateway) fit() bool { return g.Serving || g.OnlyFront && g.Front }
 
-// InReserve reports whether a gateway is serving, and too few would be without it.
-func (p *Plan) InReserve(name string) bool {
-	return p.gateway(name).serves() && len(p.where((*gateway).serves)) <= p.limits.Reserve
-}
-
 func (g *gateway) serves() bool { return g.Serving && !g.out }
 
 func (p *Plan) where(holds func(*gateway) bool) (found []*gateway) {

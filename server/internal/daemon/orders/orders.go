@@ -19,8 +19,9 @@ import (
 
 // A System is what a roll needs to know of a host, to be sure that no reboot will cut its clients off.
 type System struct {
-	Uptime           time.Duration
-	DrainsAtShutdown bool
+	Uptime            time.Duration
+	DrainsAtShutdown  bool
+	ShutdownScheduled bool
 }
 
 // A Node is a gateway or a front.
@@ -97,7 +98,7 @@ func (s *Server) Describe(context.Context, *wire.Parties) (*wire.HostState, erro
 	state := &wire.HostState{OrderedBy: wire.EncodeOrders(s.noted.Standing(s.node.Mode()))}
 	if s.node.System != nil {
 		system := s.node.System()
-		state.UptimeNs, state.DrainsAtShutdown = int64(system.Uptime), system.DrainsAtShutdown
+		state.UptimeNs, state.DrainsAtShutdown, state.ShutdownScheduled = int64(system.Uptime), system.DrainsAtShutdown, system.ShutdownScheduled
 	}
 	for _, a := range addrs {
 		if a.IP.IsGlobalUnicast() {

@@ -85,10 +85,11 @@ func (c *Client) confirm(ctx context.Context, roles Roles, by fleet.Party) (all 
 
 // A Description is what a host's daemons say of it.
 type Description struct {
-	Orders           fleet.Orders // for whom it is drained
-	Addrs            []netip.Addr
-	DrainsAtShutdown bool
-	BootedAfter      time.Time // by this host's clock; zero if unknown
+	Orders            fleet.Orders // for whom it is drained
+	Addrs             []netip.Addr
+	DrainsAtShutdown  bool
+	ShutdownScheduled bool
+	BootedAfter       time.Time // by this host's clock; zero if unknown
 }
 
 // Describe returns as much as it was told, also with an error.
@@ -106,6 +107,7 @@ func (c *Client) Describe(ctx context.Context, roles Roles) (d Description, err 
 			err = errors.Join(err, failure)
 		}
 		d.Orders, d.DrainsAtShutdown = d.Orders.With(wire.DecodeOrders(s.GetOrderedBy())...), d.DrainsAtShutdown || s.GetDrainsAtShutdown()
+		d.ShutdownScheduled = d.ShutdownScheduled || s.GetShutdownScheduled()
 		for _, text := range s.GetAddrs() {
 			addr, _ := netip.ParseAddr(text) // no member is at the zero one
 			d.Addrs = append(d.Addrs, addr)

@@ -66,19 +66,21 @@ func (r *roll) beginOrResume(ctx context.Context, chosen []string) error {
 	removed := func(name string) bool { return !addrOf(r.members.Load(), name).IsValid() }
 	last.Gateways = slices.DeleteFunc(slices.Clone(last.Gateways), removed)
 	switch {
+	case len(last.Gateways) == 0 && r.Resume && last.AfterLoss:
+		return errors.New("the store has lost which hosts that roll was for; name them again, without --resume")
 	case len(last.Gateways) == 0 && r.Resume:
 		return errors.New("there is no roll to resume")
 	case len(last.Gateways) == 0:
 		if err := r.record.end(ctx); err != nil { // a save that was cut short may have left turns
 			return err
 		}
-		return r.record.set(ctx, r.Hook, chosen)
+		return r.record.set(ctx, r.Hook, chosen, last.AfterLoss)
 	case !r.Resume && (last.Hook != r.Hook || !slices.Equal(last.Gateways, chosen)):
 		return fmt.Errorf("a roll of %s with the hook %q is unfinished; carry it on with --resume, or forget it with 'relay roll --abandon'",
 			admin.Abridge(last.Gateways), last.Hook)
 	}
 	r.Say("resuming the roll that was left unfinished")
-	return r.record.set(ctx, r.Hook, last.Gateways)
+	return r.record.set(ctx, r.Hook, last.Gateways, last.AfterLoss)
 }
 
 // conclude keeps the record unless every gateway has been patched or skipped.

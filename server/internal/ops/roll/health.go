@@ -70,6 +70,8 @@ func (t *turn) examine(ctx context.Context) (l life, host admin.Description, err
 	host, err = t.fleet.Describe(ctx, roles)
 	if host.Orders.Has(fleet.ByShutdown) {
 		err = errors.New("it is shutting down, or its relay-drain.service was stopped and 'relay host undrain' has not run since")
+	} else if host.ShutdownScheduled {
+		err = errors.New("it has a shutdown scheduled; wait for that, or call it off with 'shutdown -c'")
 	}
 	return l, host, err
 }

@@ -52,15 +52,20 @@ func (r *roll) loop(ctx context.Context) {
 // do has the loop run f.
 func (r *roll) do(f func()) { r.inbox <- f }
 
-// resume takes up the turns that the last roll had begun. A gateway that is serving again, and cannot be spared, waits for a new one.
+// resume takes up the turns that the last roll had begun. A host that is in service again waits until the plan can spare it.
 func (r *roll) resume(ctx context.Context, turns map[string]fleet.Turn) {
 	r.updatePlan()
 	for _, name := range slices.Sorted(maps.Keys(turns)) {
-		if t := turns[name]; t.Step == fleet.Returning || t.Step != fleet.Patched && !r.plan.InReserve(name) {
+		if t := turns[name]; t.Step == fleet.Returning || t.Step != fleet.Patched && !r.inService(name) {
 			r.plan.Resume(rollplan.Turn{Gateway: name, Targets: t.Targets})
 			r.start(ctx, name, t)
 		}
 	}
+}
+
+func (r *roll) inService(name string) bool {
+	roles, _ := admin.RolesOf(*r.members.Load(), name)
+	return roles.Mode == fleet.Serving
 }
 
 func (r *roll) startTurns(ctx context.Context) {
@@ -70,7 +75,9 @@ func (r *roll) startTurns(ctx context.Context) {
 			return
 		}
 		roles, _ := admin.RolesOf(*r.members.Load(), next.Gateway)
-		r.start(ctx, next.Gateway, fleet.Turn{Targets: next.Targets, Front: roles.Front, OnlyFront: !roles.Gateway})
+		t := r.record.snapshot().Turns[next.Gateway] // an earlier hook may have touched it
+		t.Targets, t.Front, t.OnlyFront = next.Targets, roles.Front, !roles.Gateway
+		r.start(ctx, next.Gateway, t)
 	}
 }
 

@@ -119,6 +119,9 @@ func (r *roll) run(ctx context.Context) error {
 	if err := r.beginOrResume(ctx, chosen); err != nil {
 		return err
 	}
+	if err := r.findLostTurns(ctx); err != nil {
+		return err
+	}
 	r.prepare(ctx, members)
 	r.loop(ctx)
 	return r.conclude(ctx)

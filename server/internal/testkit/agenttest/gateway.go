@@ -27,8 +27,9 @@ type Gateway struct {
 	Addr netip.Addr
 	Disk string // a directory
 
-	WithoutUnits bool   // its next agent says that no shutdown drains it
-	Describing   func() // its next agent calls this before it describes its host
+	WithoutUnits      bool   // its next agent says that no shutdown drains it
+	Describing        func() // its next agent calls this before it describes its host
+	ShutdownScheduled atomic.Bool
 
 	fleet   *Fleet
 	log     logBuffer
@@ -79,7 +80,7 @@ func (g *Gateway) StartAgent() {
 		if describing != nil {
 			describing()
 		}
-		return orders.System{Uptime: time.Since(booted), DrainsAtShutdown: drains}
+		return orders.System{Uptime: time.Since(booted), DrainsAtShutdown: drains, ShutdownScheduled: g.ShutdownScheduled.Load()}
 	}
 	c := agent.Config{
 		Name: g.Name, Addr: g.Addr, StateDir: g.Disk, Identity: id, Store: s, Monitor: monitor.New(), Leeway: f.leeway,
