@@ -15,6 +15,8 @@ import (
 	"os"
 	"path/filepath"
 	"time"
+
+	"github.com/tidewater/relay/server/internal/control/durable"
 )
 
 // The files in a member's certificate directory.
@@ -76,7 +78,7 @@ func (a *Authority) IssueFor(lifetime time.Duration, dir, name string, addrs ...
 	if err != nil {
 		return fmt.Errorf("sign a certificate for %s: %w", name, err)
 	}
-	if err := os.MkdirAll(dir, 0o755); err != nil {
+	if err := durable.MkdirAll(dir, 0o755); err != nil {
 		return err
 	}
 	return errors.Join(
@@ -109,9 +111,5 @@ func template(name string, lifetime time.Duration) *x509.Certificate {
 
 // writePEM replaces path in one step, since a running daemon may be reading it.
 func writePEM(path, kind string, der []byte, mode os.FileMode) error {
-	draft := path + ".new"
-	if err := os.WriteFile(draft, pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der}), mode); err != nil {
-		return err
-	}
-	return os.Rename(draft, path)
+	return durable.Write(path, pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der}), mode)
 }

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+
+	"github.com/tidewater/relay/server/internal/control/durable"
 )
 
 // authorityKeyFile stays with the operator. No node needs it.
@@ -20,6 +22,9 @@ func (a *Authority) Save(dir string) error {
 		return err
 	}
 	if err := os.Mkdir(dir, 0o700); err != nil {
+		return err
+	}
+	if err := durable.Sync(filepath.Dir(filepath.Clean(dir))); err != nil {
 		return err
 	}
 	if err := writePEM(filepath.Join(dir, authorityKeyFile), "PRIVATE KEY", key, 0o600); err != nil {

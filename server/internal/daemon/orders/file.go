@@ -2,14 +2,13 @@ package orders
 
 import (
 	"encoding/json"
-	"errors"
 	"log/slog"
 	"os"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/tidewater/relay/server/internal/control/durable"
 	"github.com/tidewater/relay/server/internal/core/fleet"
 )
 
@@ -81,20 +80,5 @@ func (f *file) blamesShutdown() bool {
 
 func (f *file) write(c contents) error {
 	text, _ := json.Marshal(c) // it has only strings
-	draft := f.path + ".new"
-	if err := os.WriteFile(draft, text, 0o600); err != nil {
-		return err
-	}
-	if err := flush(draft); err != nil {
-		return err
-	}
-	return errors.Join(os.Rename(draft, f.path), flush(filepath.Dir(f.path)))
-}
-
-func flush(path string) error {
-	f, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(f.Sync(), f.Close())
+	return durable.Write(f.path, text, 0o600)
 }

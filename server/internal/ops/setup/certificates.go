@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"strconv"
 
+	"github.com/tidewater/relay/server/internal/control/durable"
 	"github.com/tidewater/relay/server/internal/control/pki"
 	"github.com/tidewater/relay/server/internal/control/textfile"
 )
@@ -48,7 +49,7 @@ func (t Ticket) installCertificates(say func(string)) error {
 	return t.writeCertificates(configDir, uid, say)
 }
 
-func (t Ticket) writeCertificates(dir string, uid int, say func(string)) (err error) {
+func (t Ticket) writeCertificates(dir string, uid int, say func(string)) error {
 	if err := checkAuthority(dir, t.Certs[pki.CAFile]); err != nil {
 		return err
 	}
@@ -62,9 +63,11 @@ func (t Ticket) writeCertificates(dir string, uid int, say func(string)) (err er
 	}
 	for _, name := range names {
 		path := filepath.Join(dir, name)
-		err = errors.Join(err, os.WriteFile(path, t.Certs[name], 0o600), os.Chown(path, uid, -1))
+		if err := errors.Join(durable.Edit(path, t.Certs[name], 0o600), os.Chown(path, uid, -1), durable.Sync(path)); err != nil {
+			return err
+		}
 	}
-	return err
+	return nil
 }
 
 // isOutlastedBy reports whether dir has a sound certificate for the same host, that is newer than the ticket's.

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 
+	"github.com/tidewater/relay/server/internal/control/durable"
 	"github.com/tidewater/relay/server/internal/control/textfile"
 )
 
@@ -54,5 +55,5 @@ func writeUnlessEdited(path, body string, say func(string)) error {
 		say(fmt.Sprintf("WARNING: keeping %s, which may have been edited. What setup would write is in %[1]s.new, and has no effect until you merge it", path))
 		path += ".new"
 	}
-	return errors.Join(os.MkdirAll(filepath.Dir(path), 0o755), os.WriteFile(path, []byte(heading(body)+body), 0o644))
+	return errors.Join(durable.MkdirAll(filepath.Dir(path), 0o755), durable.Edit(path, []byte(heading(body)+body), 0o644))
 }

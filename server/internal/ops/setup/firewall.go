@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"os"
 	"os/exec"
+
+	"github.com/tidewater/relay/server/internal/control/durable"
 )
 
 const (
@@ -22,7 +24,7 @@ func openFirewall(say func(string)) error {
 	}
 	if !bytes.Contains(conf, include) {
 		say("adding " + firewallFile + " to " + nftablesConf)
-		if err := os.WriteFile(nftablesConf, append(append(conf, '\n'), include...), 0o755); err != nil {
+		if err := durable.Edit(nftablesConf, append(append(conf, '\n'), include...), 0o755); err != nil {
 			return err
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater/relay/server/internal/control/durable"
 	"github.com/tidewater/relay/server/internal/control/pki"
 	"github.com/tidewater/relay/server/internal/control/textfile"
 )
@@ -52,7 +53,7 @@ func (f Fleet) WriteTickets(dir string) error {
 	if err := f.checkMembers(dir); err != nil {
 		return err
 	}
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := durable.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
 	authority, err := pki.OpenAuthority(filepath.Join(dir, "ca"))
@@ -88,7 +89,7 @@ func (f Fleet) writeTicket(dir, name string, authority *pki.Authority) error {
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(TicketFile(dir, name), text, 0o600)
+	return durable.Write(TicketFile(dir, name), text, 0o600)
 }
 
 var certFiles = []string{pki.CAFile, pki.CertFile, pki.KeyFile}

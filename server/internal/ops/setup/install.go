@@ -2,13 +2,17 @@ package setup
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"net"
 	"net/netip"
 	"os/exec"
 	"slices"
 	"strings"
+
+	"github.com/tidewater/relay/server/internal/control/durable"
 )
 
 const configDir = "/etc/relay"
@@ -43,6 +47,14 @@ func (t Ticket) Install(say func(string)) (err error) {
 		if err := run(say, "systemctl", args...); err != nil {
 			return err
 		}
+	}
+	return syncEnabledUnits()
+}
+
+// syncEnabledUnits does what systemctl leaves undone.
+func syncEnabledUnits() error {
+	if err := durable.Sync("/etc/systemd/system/multi-user.target.wants"); !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
 	return nil
 }

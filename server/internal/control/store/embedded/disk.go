@@ -6,7 +6,11 @@ import (
 	"path/filepath"
 
 	"go.etcd.io/etcd/server/v3/storage/wal"
+
+	"github.com/tidewater/relay/server/internal/control/durable"
 )
+
+const databaseFile = "member/snap/db"
 
 // A disk is a member's data directory.
 type disk string
@@ -25,10 +29,12 @@ func (d disk) usable() bool { return wal.Exist(d.path("member/wal")) && !d.learn
 func (d disk) learning() bool { return d.has("learning") }
 
 func (d disk) beginLearning() error {
-	return errors.Join(os.MkdirAll(string(d), 0o700), os.WriteFile(d.path("learning"), nil, 0o600))
+	return durable.Write(d.path("learning"), nil, 0o600)
 }
 
-func (d disk) endLearning() error { return os.RemoveAll(d.path("learning")) }
+func (d disk) endLearning() error {
+	return errors.Join(os.RemoveAll(d.path("learning")), durable.Sync(string(d)))
+}
 
 // discard keeps the last data that it was given, for an operator to look at.
 func (d disk) discard() error {

@@ -84,6 +84,11 @@ func Run(ctx context.Context, c Config) error {
 	if err != nil {
 		return err
 	}
+	claim, err := disk(c.DataDir).claim()
+	if err != nil {
+		return err
+	}
+	defer claim.Close()
 	c.Ready = sync.OnceFunc(c.Ready)
 	m := &member{Config: c, identity: id, disk: disk(c.DataDir), asker: newAsker(id), sealFailures: rate.Sometimes{Interval: time.Minute}}
 	defer m.asker.CloseIdleConnections()
@@ -129,7 +134,9 @@ func (m *member) run(ctx context.Context) error {
 			return err
 		}
 		m.Log.Warn("setting this member's data aside", "error", err)
-		if err := m.disk.salvage(); err != nil {
+		if err := m.disk.salvage(); errors.Is(err, errUnkept) {
+			return err
+		} else if err != nil {
 			m.Log.Warn("could not read the fleet from that data", "error", err)
 		}
 		if err := m.disk.discard(); err != nil {

@@ -21,7 +21,7 @@ func (c Config) socketDir() string { return filepath.Join(c.RunDir, "store-"+c.N
 // enterRunDir makes the directory for the sockets anew. It is this process's until it is closed.
 func (c Config) enterRunDir() (*os.File, error) {
 	dir := c.socketDir()
-	old, err := lockDir(dir)
+	old, err := lockPath(dir)
 	if errors.Is(err, unix.EWOULDBLOCK) {
 		return nil, fmt.Errorf("the member %s is already running on this host, with its sockets in %s", c.Name, dir)
 	}
@@ -30,10 +30,10 @@ func (c Config) enterRunDir() (*os.File, error) {
 	if err := errors.Join(os.MkdirAll(c.RunDir, 0o755), os.RemoveAll(dir), os.Mkdir(dir, 0o700), os.Chdir(dir)); err != nil {
 		return nil, fmt.Errorf("make a directory for the member's sockets: %w", err)
 	}
-	return lockDir(dir)
+	return lockPath(dir)
 }
 
-func lockDir(path string) (*os.File, error) {
+func lockPath(path string) (*os.File, error) {
 	dir, err := os.Open(path)
 	if err != nil {
 		return nil, err

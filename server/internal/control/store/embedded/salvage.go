@@ -16,6 +16,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tidewater/relay/server/internal/control/durable"
 	"github.com/tidewater/relay/server/internal/control/store"
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
@@ -27,6 +28,8 @@ const salvageFile = "salvage.json"
 
 // daemonsFirst leaves an empty store to the daemons, whose memories are fresher.
 const daemonsFirst = 5 * time.Second
+
+var errUnkept = errors.New("this data may be the last that knows the fleet, and stays until that can be saved")
 
 // salvage comes before discard, with etcd stopped.
 func (d disk) salvage() error {
@@ -43,36 +46,20 @@ func (d disk) salvage() error {
 	} else if err != nil {
 		return err
 	}
-	f, err := os.OpenFile(d.path(salvageFile+".new"), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	text, err := json.Marshal(s)
+	if err == nil {
+		err = durable.Write(d.path(salvageFile), text, 0o600)
+	}
 	if err != nil {
-		return err
+		return fmt.Errorf("%w: %w", errUnkept, err)
 	}
-	if err := errors.Join(json.NewEncoder(f).Encode(s), f.Sync(), f.Close()); err != nil {
-		return err
-	}
-	return os.Rename(f.Name(), d.path(salvageFile))
+	return nil
 }
 
 // keys returns the last value of each, in order.
 func (d disk) keys() (kvs []*mvccpb.KeyValue, err error) {
-	// The file may be a torn copy, and then bbolt panics, or reads past its end.
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	defer func() {
-		if cause := recover(); cause != nil {
-			err = fmt.Errorf("the database is damaged: %v", cause)
-		}
-	}()
-	db, err := bbolt.Open(d.path("member/snap/db"), 0o600, &bbolt.Options{ReadOnly: true, Timeout: time.Second})
-	if err != nil {
-		return nil, err
-	}
-	defer db.Close()
 	last := map[string]*mvccpb.KeyValue{}
-	err = db.View(func(tx *bbolt.Tx) error {
-		history := tx.Bucket([]byte("key"))
-		if history == nil {
-			return nil
-		}
+	err = d.view("key", func(history *bbolt.Bucket) error {
 		return history.ForEach(func(revision, value []byte) error {
 			kv := new(mvccpb.KeyValue)
 			err := proto.Unmarshal(value, kv)
@@ -86,6 +73,28 @@ func (d disk) keys() (kvs []*mvccpb.KeyValue, err error) {
 		kvs = append(kvs, last[key])
 	}
 	return kvs, err
+}
+
+// view reads one of the database's buckets, if it has that.
+func (d disk) view(bucket string, read func(*bbolt.Bucket) error) (err error) {
+	// The file may be a torn copy, and then bbolt panics, or reads past its end.
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("the database is damaged: %v", cause)
+		}
+	}()
+	db, err := bbolt.Open(d.path(databaseFile), 0o600, &bbolt.Options{ReadOnly: true, Timeout: time.Second})
+	if err != nil {
+		return err
+	}
+	defer db.Close()
+	return db.View(func(tx *bbolt.Tx) error {
+		if b := tx.Bucket([]byte(bucket)); b != nil {
+			return read(b)
+		}
+		return nil
+	})
 }
 
 // offerSalvage runs beside etcd, until the store holds a fleet or ctx ends.

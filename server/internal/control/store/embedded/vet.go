@@ -18,6 +18,9 @@ func (m *member) vet(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("read the log in %s (if it is damaged, empty that directory): %w", m.DataDir, err)
 	}
+	if err := m.checkOwner(own); err != nil {
+		return err
+	}
 	m.tell(report{Cluster: own.Cluster, Waiting: &own})
 	began, electing := time.Now(), time.Now()
 	for said := ""; ; {
