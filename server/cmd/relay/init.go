@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -20,7 +21,9 @@ import (
 	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/core/placement"
 	"github.com/tidewater/relay/server/internal/core/steering"
+	"github.com/tidewater/relay/server/internal/kernel/datapath"
 	"github.com/tidewater/relay/server/internal/ops/cli"
+	"github.com/tidewater/relay/server/internal/ops/setup"
 )
 
 func newInitCommand() *cobra.Command {
@@ -41,7 +44,8 @@ func newInitCommand() *cobra.Command {
 			if n := layout.Buckets; n == 0 || n&(n-1) != 0 || n > maxBuckets {
 				return cli.BadUsage(fmt.Errorf("--buckets is %d, not a power of two up to 2^20", n))
 			}
-			if err := layout.CheckEgress(slices.Collect(maps.Values(gateways))); err != nil {
+			hosts := slices.Collect(maps.Values(gateways))
+			if err := cmp.Or(checkAddresses(layout, hosts), setup.CheckGuarded(layout, hosts)); err != nil {
 				return cli.BadUsage(err)
 			}
 			s, id, err := flags.connect()
@@ -69,6 +73,19 @@ func newInitCommand() *cobra.Command {
 	gateways = namedAddrs(cmd, "gateway", "a gateway that starts out with buckets")
 	require(cmd, "vip", "gateway")
 	return cmd
+}
+
+// checkAddresses refuses those with which no daemon would start, or no client be served. They cannot be changed afterwards.
+func checkAddresses(layout steering.Layout, hosts []netip.Addr) error {
+	if len(layout.VIPs) > datapath.MaxVIPs {
+		return fmt.Errorf("a fleet has at most %d VIPs, not %d", datapath.MaxVIPs, len(layout.VIPs))
+	}
+	for _, vip := range layout.VIPs {
+		if vip.IsUnspecified() || vip.IsMulticast() || slices.Contains(hosts, vip) {
+			return fmt.Errorf("a VIP must be a spare address, which %v is not", vip)
+		}
+	}
+	return layout.CheckEgress(hosts)
 }
 
 const maxBuckets = 1 << 20

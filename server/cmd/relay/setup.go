@@ -46,7 +46,7 @@ It makes the fleet's certificates, and a file for each host, in a new directory.
 			} else if f.Grace != 0 && f.Grace < failover.LeastGrace {
 				return cli.BadUsage(fmt.Errorf("the grace period must be at least %v", failover.LeastGrace))
 			}
-			if err := (steering.Layout{VIPs: f.VIPs, Egress: f.Egress, Buckets: 1}).CheckEgress(slices.Collect(maps.Values(f.Hosts))); err != nil {
+			if err := checkAddresses(steering.Layout{VIPs: f.VIPs, Egress: f.Egress, Buckets: 1}, slices.Collect(maps.Values(f.Hosts))); err != nil {
 				return cli.BadUsage(err)
 			}
 			if err := f.WriteTickets(dir); err != nil {

@@ -34,7 +34,7 @@ const (
 	// MinMTU carries, in the tunnel, the size below which no IPv6 client will go.
 	MinMTU = 1280 + TunnelOverhead
 
-	maxVIPs = len(settings{}.Vips)
+	MaxVIPs = len(settings{}.Vips)
 )
 
 // Config describes the node on which a front or a gate runs.
@@ -59,8 +59,8 @@ func (c Config) validate() error {
 		return fmt.Errorf("the node's address must be IPv4, not %v", c.Addr)
 	case bits.OnesCount32(c.Layout.Buckets) != 1:
 		return fmt.Errorf("the number of buckets must be a power of two, not %d", c.Layout.Buckets)
-	case len(c.Layout.VIPs) == 0 || len(c.Layout.VIPs) > maxVIPs:
-		return fmt.Errorf("there must be 1 to %d VIPs, not %d", maxVIPs, len(c.Layout.VIPs))
+	case len(c.Layout.VIPs) == 0 || len(c.Layout.VIPs) > MaxVIPs:
+		return fmt.Errorf("there must be 1 to %d VIPs, not %d", MaxVIPs, len(c.Layout.VIPs))
 	case c.PinDir == "":
 		return errors.New("no directory was given for pinned maps")
 	}

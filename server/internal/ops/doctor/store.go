@@ -9,7 +9,9 @@ import (
 	"sync"
 
 	"github.com/tidewater/relay/server/internal/control/store"
+	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/core/version"
+	"github.com/tidewater/relay/server/internal/ops/setup"
 )
 
 // checkStore asks each member by itself, since the daemons' client hides the loss of one.
@@ -88,5 +90,8 @@ func (e *exam) checkFleet() Finding {
 		return fail(err.Error(), "bring back a majority of the stores")
 	}
 	e.replies = e.callPeers()
+	if err := setup.CheckGuarded(e.layout, e.members.AddrsBeyond(fleet.Members{})); err != nil {
+		return fail(err.Error(), "run 'relay setup' and 'relay join' again, with only the fleet's addresses")
+	}
 	return ok("%d gateways, %d fronts and %d buckets", len(e.members.Gateways), len(e.members.Fronts), e.layout.Buckets)
 }

@@ -50,7 +50,7 @@ func (f Fleet) WriteTickets(dir string) error {
 	if err := checkAuthority(configDir, kept); err != nil {
 		return err
 	}
-	if err := f.checkMembers(dir); err != nil {
+	if err := f.checkRepeat(dir, readMachine("/")); err != nil {
 		return err
 	}
 	if err := durable.MkdirAll(dir, 0o700); err != nil {

@@ -2,6 +2,7 @@ package setup
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -13,6 +14,7 @@ import (
 	"strings"
 
 	"github.com/tidewater/relay/server/internal/control/durable"
+	"github.com/tidewater/relay/server/internal/control/pki"
 )
 
 const configDir = "/etc/relay"
@@ -23,7 +25,7 @@ func (t Ticket) Install(say func(string)) (err error) {
 		return fmt.Errorf("this is for %s, and this host does not have its address, %v", t.Name, t.Addr)
 	}
 	t.Link = LinkOf(t.Addr)
-	files, routing := t.files()
+	files, routing, before := t.files(), t.routing(), readMachine("/")
 	if _, err := exec.LookPath(routing); err != nil {
 		return fmt.Errorf("install %s first: %w", map[string]string{"bird": "bird2", "keepalived": "keepalived"}[routing], err)
 	}
@@ -31,6 +33,9 @@ func (t Ticket) Install(say func(string)) (err error) {
 		if err := checkReplaceable(path); err != nil {
 			return err
 		}
+	}
+	if err := cmp.Or(checkAuthority(configDir, t.Certs[pki.CAFile]), t.checkMachine(before)); err != nil {
+		return err
 	}
 	if err := t.installCertificates(say); err != nil {
 		return err
@@ -43,7 +48,11 @@ func (t Ticket) Install(say func(string)) (err error) {
 	if err := openFirewall(say); err != nil {
 		return err
 	}
-	for _, args := range [][]string{{"restart", "systemd-sysctl"}, append([]string{"enable", "--now", routing}, t.units()...), {"restart", routing}} {
+	commands := [][]string{{"restart", "systemd-sysctl"}, append([]string{"enable", "--now", routing}, t.units()...), {"restart", routing}}
+	if before.name != "" && readMachine("/").grace != before.grace {
+		commands = append(commands, []string{"restart", "relay-front"})
+	}
+	for _, args := range commands {
 		if err := run(say, "systemctl", args...); err != nil {
 			return err
 		}
@@ -59,19 +68,14 @@ func syncEnabledUnits() error {
 	return nil
 }
 
-// files returns the contents of each, and the routing daemon that they are for.
-func (t Ticket) files() (files map[string]string, routing string) {
-	files = map[string]string{
-		configDir + "/relay.yaml":     render("relay.yaml", t),
+// files returns the contents of each.
+func (t Ticket) files() map[string]string {
+	return map[string]string{
+		settingsFile:                  render("relay.yaml", t),
 		firewallFile:                  t.Firewall(),
 		"/etc/sysctl.d/60-relay.conf": render("sysctl.conf", t),
+		routingFiles[t.routing()]:     render(t.routing()+".conf", t.Network),
 	}
-	if len(t.Routers) > 0 {
-		files["/etc/bird/bird.conf"] = t.BIRD()
-		return files, "bird"
-	}
-	files["/etc/keepalived/keepalived.conf"] = t.Keepalived()
-	return files, "keepalived"
 }
 
 func (t Ticket) units() []string {

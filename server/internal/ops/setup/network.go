@@ -27,6 +27,16 @@ type Network struct {
 	VRID          uint8 // no other VRRP group on the subnet may have it
 }
 
+var routingFiles = map[string]string{"bird": "/etc/bird/bird.conf", "keepalived": "/etc/keepalived/keepalived.conf"}
+
+// routing names the daemon that it needs.
+func (n Network) routing() string {
+	if len(n.Routers) > 0 {
+		return "bird"
+	}
+	return "keepalived"
+}
+
 // HasIPv6 reports whether any VIP or egress address is IPv6.
 func (n Network) HasIPv6() bool {
 	return slices.ContainsFunc(n.layout().Prefixes(), func(p netip.Prefix) bool { return p.Addr().Is6() })
