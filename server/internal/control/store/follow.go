@@ -22,6 +22,7 @@ type Update struct {
 	Stage          fleet.Stage
 	Changed        int64 // the revision of its last change, which may be long before
 	Members        fleet.Members
+	Stamp          Stamp               // of their last change
 	MembersChanged bool                // or the stage or the generation
 	Holdings       []steering.Holdings // all of them at first, and then mostly just the claims that are new
 	Barrier        bool                // somebody waits to hear that this is applied
@@ -56,12 +57,13 @@ type follower struct {
 	buckets         uint32
 	pausePerGateway time.Duration // after each update
 
-	members  fleet.Members
-	stage    fleet.Stage
-	revision int64 // up to which it has missed nothing
-	changed  int64
-	stamp    *mvccpb.KeyValue // the last
-	keys     int64            // under prefix
+	members      fleet.Members
+	membersStamp Stamp
+	stage        fleet.Stage
+	revision     int64 // up to which it has missed nothing
+	changed      int64
+	stamp        *mvccpb.KeyValue // the last
+	keys         int64            // under prefix
 }
 
 func (f *follower) run(ctx context.Context) {
@@ -122,7 +124,7 @@ func (f *follower) load(ctx context.Context) (err error) {
 		changes = results(resp, 1)
 	}
 	f.Store, f.members, f.stage, f.changed = f.In(resp.generation), fleet.Members{}, fleet.Whole, 0
-	f.keys = int64(len(results(resp, 0)))
+	f.membersStamp, f.keys = Stamp{}, int64(len(results(resp, 0)))
 	return f.deliver(resp.Header.Revision, results(resp, 0), changes...)
 }
 
@@ -175,7 +177,11 @@ func (f *follower) deliver(revision int64, kvs []*mvccpb.KeyValue, changes ...*m
 		if isStamp(kv) && kv.ModRevision == u.Changed {
 			f.stamp = kv
 		}
+		if string(kv.Key) == membersStampKey {
+			f.membersStamp = stampOf(kv)
+		}
 	}
+	u.Stamp = f.membersStamp
 	f.Apply(u)
 	return nil
 }

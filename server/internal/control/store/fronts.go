@@ -40,6 +40,7 @@ func (all Fronts) Put(ctx context.Context, f fleet.Front) error {
 		}
 		conditions = append(conditions, free)
 	}
+	f.WasDrained = f.WasDrained && f.Mode == fleet.Draining
 	_, err := all.store.txn(ctx, conditions, putFront(f)...)
 	return err
 }
@@ -95,7 +96,7 @@ func (s *Store) AddFront(ctx context.Context, f fleet.Front) error {
 		} else if known && g.Addr != f.Addr && g.Incarnation != fleet.Missing {
 			return fmt.Errorf("%w: %s is a gateway at %v; give this front another name, or that address", ErrFrontReplaced, f.Name, g.Addr)
 		}
-		if err := all.Put(ctx, f); !errors.Is(err, ErrConflict) {
+		if err := all.Put(ctx, returned(f, members)); !errors.Is(err, ErrConflict) {
 			return err
 		}
 	}
@@ -143,7 +144,11 @@ func (s *Store) keepNewerKeys(ctx context.Context, remembered []fleet.Front) err
 // RestoreFront puts back a front's own memory of itself, after the store has lost that.
 // It outranks the others' memories of who had its name or its address.
 func (s *Store) RestoreFront(ctx context.Context, f fleet.Front) error {
-	if _, err := s.txn(ctx, nil, putFront(f)...); err != nil {
+	members, err := s.Members(ctx)
+	if err != nil {
+		return err
+	}
+	if _, err := s.txn(ctx, nil, putFront(returned(f, members))...); err != nil {
 		return err
 	}
 	return s.ForgetOtherNames(ctx, f)
@@ -164,15 +169,20 @@ func (s *Store) ForgetOtherNames(ctx context.Context, f fleet.Front) error {
 // undrained since, so barriers must wait for it until it has spoken for itself.
 func putRememberedFront(f fleet.Front) clientv3.Op {
 	if f.Mode == fleet.Drained {
-		f.Mode = fleet.Draining
+		f.Mode, f.WasDrained = fleet.Draining, true
 	}
-	return clientv3.OpTxn([]clientv3.Cmp{unchanged(frontsPrefix+f.Name, 0)}, putFront(f), nil)
+	return clientv3.OpTxn([]clientv3.Cmp{unchanged(frontsPrefix+f.Name, 0), unchanged(formerPrefix+formerName(f), 0)}, putFront(f), nil)
 }
 
 // Remove forgets a front, or returns ErrConflict. No barrier waits for it until it registers again.
 func (all Fronts) Remove(ctx context.Context, name string) error {
-	_, err := all.store.txn(ctx, []clientv3.Cmp{unchangedSince(frontsPrefix, all.Revision.Number)},
-		clientv3.OpDelete(frontsPrefix+name), clientv3.OpDelete(progressPrefix+name),
-		clientv3.OpDelete(reportsPrefix+name))
+	ops := []clientv3.Op{clientv3.OpDelete(frontsPrefix + name), clientv3.OpDelete(progressPrefix + name), clientv3.OpDelete(reportsPrefix + name)}
+	if f, _ := all.FrontNamed(name); f.KeySerial > 0 {
+		ops = append(ops, putFormer(f)...)
+	}
+	_, err := all.store.txn(ctx, []clientv3.Cmp{unchangedSince(frontsPrefix, all.Revision.Number)}, ops...)
+	if err == nil {
+		_ = all.store.expireFormerFronts(ctx) // or the next removal will
+	}
 	return err
 }

@@ -45,6 +45,7 @@ func withMembers(m fleet.Members, kvs []*mvccpb.KeyValue) (_ fleet.Members, err 
 	}
 	m.Gateways, m.Fronts, m.Removed = slices.Clone(m.Gateways), slices.Clone(m.Fronts), slices.Clone(m.Removed)
 	m.Gone, m.Buried, m.Commits = slices.Clone(m.Gone), slices.Clone(m.Buried), slices.Clone(m.Commits)
+	m.FormerFronts, m.Ended = slices.Clone(m.FormerFronts), slices.Clone(m.Ended)
 	for _, kv := range kvs {
 		if name, ok := strings.CutPrefix(string(kv.Key), gatewaysPrefix); ok {
 			m.Gateways, err = withRecord(m.Gateways, fleet.Gateway{Name: name}, kv.Value, func(g fleet.Gateway) string { return g.Name })
@@ -57,6 +58,10 @@ func withMembers(m fleet.Members, kvs []*mvccpb.KeyValue) (_ fleet.Members, err 
 			m.Gone, err = withPeer(m.Gone, kv.Value)
 		} else if strings.HasPrefix(string(kv.Key), buriedPrefix) {
 			m.Buried, err = withPeer(m.Buried, kv.Value)
+		} else if name, ok := strings.CutPrefix(string(kv.Key), formerPrefix); ok {
+			m.FormerFronts, err = withRecord(m.FormerFronts, parseFormer(name), kv.Value, formerName)
+		} else if name, ok := strings.CutPrefix(string(kv.Key), endedPrefix); ok {
+			m.Ended, err = withRecord(m.Ended, name, kv.Value, func(name string) string { return name })
 		} else if strings.HasPrefix(string(kv.Key), commitsPrefix) {
 			m.Commits, err = withCommit(m.Commits, kv)
 		} else if strings.HasPrefix(string(kv.Key), egressPrefix) {

@@ -29,8 +29,14 @@ const epochMargin = 1024
 type Memory struct {
 	Generation Generation
 	Revision   int64 `json:",omitempty"` // at which it had these Members
+	Stamp      Stamp `json:",omitzero"`
 	Layout     steering.Layout
 	Members    fleet.Members
+}
+
+// Take brings m up to date.
+func (m *Memory) Take(u Update) {
+	m.Generation, m.Revision, m.Stamp, m.Members = u.Generation, u.Revision, u.Stamp, u.Members
 }
 
 // Remind returns the store's generation. If m is of another, it first gives the
@@ -49,13 +55,15 @@ func (s *Store) Remind(ctx context.Context, m Memory, highest func() steering.Ep
 		return "", err
 	case layout.HashKey != m.Layout.HashKey:
 		return "", ErrOtherFleet
+	case slices.Contains(m.Members.Ended, string(g)):
+		return g, errors.Join(ErrLost, s.discard(ctx, g))
 	case g == m.Generation:
 		if err := s.In(g).discardIfBackup(ctx, m); err != nil {
 			return g, err
 		}
 		return g, s.In(g).repeatVerdicts(ctx, m.Members)
 	}
-	return g, s.In(g).addMissing(ctx, m.Members, highest())
+	return g, s.In(g).addMissing(ctx, m, highest())
 }
 
 // repeatVerdicts marks as dying again whoever a backup has brought back to life. If
@@ -90,7 +98,7 @@ func (s *Store) discardIfUnburied(ctx context.Context, g fleet.Gateway) error {
 
 // recreate writes the fronts first, so that no barrier can pass without them, and the dead, so that no front reads the fleet without those.
 func (s *Store) recreate(ctx context.Context, m Memory) error {
-	var first []clientv3.Op
+	first := append(putEnded(m, fleet.Members{}), putFormer(m.Members.FormerFronts...)...)
 	for _, f := range m.Members.Fronts {
 		first = append(first, putRememberedFront(f))
 	}
@@ -108,18 +116,20 @@ func (s *Store) recreate(ctx context.Context, m Memory) error {
 	return s.found(ctx, m.Layout, first, last...)
 }
 
-func (s *Store) addMissing(ctx context.Context, remembered fleet.Members, highest steering.Epoch) error {
+func (s *Store) addMissing(ctx context.Context, m Memory, highest steering.Epoch) error {
+	remembered := m.Members
 	removed, err := s.keepRemoved(ctx, remembered)
 	if err != nil {
 		return err
 	}
-	stored, err := s.Members(ctx)
+	stored, err := s.keepFormerFronts(ctx, remembered)
 	if err != nil {
 		return err
 	}
 	remembered.Gateways = slices.DeleteFunc(slices.Clone(remembered.Gateways), func(g fleet.Gateway) bool { return removed.has(g.AsMissing()) })
 	floor := clientv3.OpPut(fmt.Sprintf("%s%010d", floorPrefix, min(highest+epochMargin, steering.MaxEpoch-1)), "")
 	ops := []clientv3.Op{clientv3.OpTxn([]clientv3.Cmp{unchanged(stageKey, 0)}, nil, []clientv3.Op{floor})}
+	ops = append(ops, putEnded(m, stored)...)
 	ops = append(ops, putCommits(remembered.Commits)...)
 	ops = append(ops, putEgress(remembered.Egress)...)
 	if remembered.Rolling {
@@ -129,7 +139,7 @@ func (s *Store) addMissing(ctx context.Context, remembered fleet.Members, highes
 		ops = append(ops, putVersions(remembered.Versions))
 	}
 	for _, f := range remembered.Fronts {
-		if !slices.ContainsFunc(stored.Fronts, func(o fleet.Front) bool { return o.Name == f.Name || o.Addr == f.Addr }) {
+		if !stored.IsFormer(f) && !slices.ContainsFunc(stored.Fronts, func(o fleet.Front) bool { return o.Name == f.Name || o.Addr == f.Addr }) {
 			ops = append(ops, putRememberedFront(f))
 		}
 	}

@@ -17,6 +17,8 @@
 //	/relay/steering/members/removed/ADDR       the dead gateway that was removed from there
 //	/relay/steering/members/gone/ADDR/N        incarnation N was removed before a loss: no memory may bring it back
 //	/relay/steering/members/buried/ADDR/N      incarnation N died before a loss: no front may vouch for it
+//	/relay/steering/members/former/ADDR/N      the front there was removed when its key had serial N
+//	/relay/steering/members/ended/GENERATION   it came before this one
 //	/relay/steering/holdings/ADDR/INCARNATION  their base, written by that incarnation alone
 //	/relay/changes/ADDR/INCARNATION/N          what it has changed since
 //	/relay/steering/claims/ADDR                the claims that its last change added, for the fronts
@@ -63,6 +65,8 @@ const (
 	removedPrefix    = membersPrefix + "removed/"
 	gonePrefix       = membersPrefix + "gone/"
 	buriedPrefix     = membersPrefix + "buried/"
+	formerPrefix     = membersPrefix + "former/"
+	endedPrefix      = membersPrefix + "ended/"
 	commitsPrefix    = membersPrefix + "commits/"
 	rollTimeoutKey   = membersPrefix + "roll-timeout"
 	newClaimsPrefix  = steeringPrefix + "claims/"

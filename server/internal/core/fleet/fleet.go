@@ -91,6 +91,10 @@ type Members struct {
 	Gone []steering.Peer `json:",omitempty"`
 	// Buried are incarnations that were dying or dead when the store lost its contents. No death is undone, so no such memory is stale.
 	Buried []steering.Peer `json:",omitempty"`
+	// FormerFronts were removed. Each has only its address and its last KeySerial, for a later front there has a higher one.
+	FormerFronts []Front `json:",omitempty"`
+	// Ended are the store's earlier generations. A store that has one of them has been put back from a backup.
+	Ended []string `json:",omitempty"`
 	// Commits were left by drains for targets that were away. They are here since
 	// every daemon remembers the members, and gives them back to a store that has lost them.
 	Commits []steering.Commit `json:",omitempty"`
@@ -198,6 +202,7 @@ func (m Members) RoutineSince(before Members, self string) bool {
 	}
 	return m.Balancing == before.Balancing && m.Rolling == before.Rolling && m.Versions == before.Versions &&
 		m.RollTimeout == before.RollTimeout && slices.Equal(m.Barred(), before.Barred()) && slices.EqualFunc(m.Fronts, before.Fronts, sameHost) &&
+		slices.Equal(m.Ended, before.Ended) && slices.Equal(m.FormerFronts, before.FormerFronts) &&
 		slices.Equal(m.Commits, before.Commits) && slices.Equal(m.Removed, before.Removed) && slices.EqualFunc(m.Gateways, before.Gateways, routine)
 }
 

@@ -18,6 +18,23 @@ type Front struct {
 	ClaimKey [16]byte `json:",omitzero"`
 	// KeySerial is higher for a later key, so that a stale memory cannot keep an earlier one in the store.
 	KeySerial int64 `json:",omitzero"`
+	// WasDrained says that it is Draining only because the store has lost its record, and waits for its own word.
+	WasDrained bool `json:",omitempty"`
+}
+
+// LastRemovedAt returns the highest KeySerial of the fronts that were removed from an address, or zero.
+func (m Members) LastRemovedAt(addr netip.Addr) (serial int64) {
+	for _, f := range m.FormerFronts {
+		if f.Addr == addr {
+			serial = max(serial, f.KeySerial)
+		}
+	}
+	return serial
+}
+
+// IsFormer reports whether f is a memory of a front from before its removal.
+func (m Members) IsFormer(f Front) bool {
+	return f.KeySerial > 0 && f.KeySerial <= m.LastRemovedAt(f.Addr)
 }
 
 func sameHost(a, b Front) bool { return a.Name == b.Name && a.Addr == b.Addr }

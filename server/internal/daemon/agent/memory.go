@@ -114,7 +114,8 @@ func (m *memory) setMembers(u store.Update, self string) error {
 	if m.memo.Generation != u.Generation || !slices.Equal(m.memo.Members.Gateways, u.Members.Gateways) {
 		m.memo.SeenAt = sinceBoot()
 	}
-	m.memo.Generation, m.memo.Revision, m.memo.Members, m.unpinned = u.Generation, u.Revision, u.Members, true
+	m.memo.Take(u)
+	m.unpinned = true
 	if m.memo.TakeEgress() {
 		defer func() { m.outdated <- struct{}{} }()
 	} else if routine {

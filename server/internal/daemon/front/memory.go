@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tidewater/relay/server/internal/control/store"
+	"github.com/tidewater/relay/server/internal/core/failover"
 	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/core/routing"
 	"github.com/tidewater/relay/server/internal/core/steering"
@@ -67,7 +68,7 @@ func (f *front) remember(change func(*memo)) error {
 func (f *front) rememberMembers(u store.Update) error {
 	var outdated error
 	err := f.remember(func(m *memo) {
-		if m.Generation, m.Revision, m.Members = u.Generation, u.Revision, u.Members; m.TakeEgress() {
+		if m.Take(u); m.TakeEgress() {
 			outdated = store.ErrNewEgress
 		}
 	})
@@ -142,6 +143,7 @@ func (f *front) helpRestore(ctx context.Context) {
 		}
 		if self, _ := f.members().FrontNamed(f.Name); at.Number > 0 && self.Addr == f.Addr {
 			f.tendKey(ctx, s, self)
+			f.confirmDrained(ctx, s, self)
 		}
 		if at.stage == fleet.Restoring && len(f.members().Missing()) == 0 {
 			_ = s.BeginAdoption(ctx)
@@ -149,6 +151,19 @@ func (f *front) helpRestore(ctx context.Context) {
 			_ = s.Skip(ctx, f.steered())
 		}
 	})
+}
+
+// confirmDrained speaks for a front that others remember as drained, and that has booted since. A death waits for no drained front, so its last lease must be over.
+func (f *front) confirmDrained(ctx context.Context, s *store.Store, self fleet.Front) {
+	if !self.WasDrained {
+		return
+	}
+	all, err := s.Fronts(ctx)
+	stored, _ := all.FrontNamed(f.Name)
+	if a := f.announcer.state(); err == nil && stored == self && a.Announced == routing.Withdrawn && a.Idle >= failover.LeaseOver {
+		stored.Mode = fleet.Drained
+		_ = all.Put(ctx, stored)
+	}
 }
 
 // steered returns each gateway's buckets by this front's table, or nil if that has never been complete.
