@@ -33,10 +33,11 @@ var ErrUnreachable = errors.New("the store did not answer")
 var ErrFull error = causedError{ErrUnreachable, "the store is out of space, and takes no writes. 'relay store' clears that once it has room; " +
 	"with your own etcd, compact and defragment it, and run 'etcdctl alarm disarm'"}
 
-// A connection uses one member until that fails it, and then whichever answers
-// first. etcd's own client takes them in turn, the paused and the cut off too.
+// A connection uses one member until that fails it, and then whichever of the fleet's store
+// answers first. etcd's own client takes them in turn, the paused and the cut off too.
 type connection struct {
 	members  []*clientv3.Client
+	cluster  atomic.Uint64 // the one that most of them are known to be in
 	choosing chan struct{} // held by the one request that is asking them all
 	trusted  atomic.Pointer[clientv3.Client]
 	latest   atomic.Pointer[Revision] // that any answer has shown
@@ -131,34 +132,5 @@ func (c *connection) member(ctx context.Context) (*clientv3.Client, error) {
 	if member := c.trusted.Load(); member != nil {
 		return member, nil
 	}
-	failures := make(chan error, len(c.members))
-	first := make(chan *clientv3.Client, len(c.members))
-	for _, member := range c.members {
-		go func() {
-			// A read needs a majority.
-			if err := withCause(ctx, func(ctx context.Context) error {
-				_, err := member.Txn(ctx).Then(clientv3.OpGet(generationKey)).Commit()
-				return err
-			}); err != nil {
-				failures <- err
-			} else {
-				first <- member
-			}
-		}()
-	}
-	var err error
-	for range c.members {
-		select {
-		case member := <-first:
-			c.trusted.Store(member)
-			return member, nil
-		case failure := <-failures:
-			if err == nil {
-				// One refusal may be an election. Do not wait that out on a member that is silent.
-				err = failure
-				defer time.AfterFunc(requestTimeout/4, cancel).Stop()
-			}
-		}
-	}
-	return nil, fmt.Errorf("%w: %w", ErrUnreachable, err)
+	return c.choose(ctx)
 }

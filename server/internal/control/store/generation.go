@@ -65,7 +65,10 @@ func (s *Store) commit(ctx context.Context, conditions []clientv3.Cmp, ops []cli
 	get := clientv3.OpGet(generationKey)
 	err = s.request(ctx, func(ctx context.Context, member *clientv3.Client) (err error) {
 		a.TxnResponse, err = member.Txn(ctx).If(conditions...).Then(stamped(append([]clientv3.Op{get}, ops...))...).Else(get).Commit()
-		return err
+		if err != nil {
+			return err
+		}
+		return s.checkCluster(a.Header.ClusterId)
 	})
 	if err != nil {
 		return a, err

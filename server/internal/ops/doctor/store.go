@@ -4,6 +4,8 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -19,12 +21,20 @@ func (e *exam) checkStore() Finding {
 	if len(e.Stores) == 0 {
 		return fail("no store is named", "set store in the configuration")
 	}
-	findings := make([]Finding, len(e.Stores))
+	findings, clusters := make([]Finding, len(e.Stores)), make([]uint64, len(e.Stores))
 	var asking sync.WaitGroup
 	for i, endpoint := range e.Stores {
-		asking.Go(func() { findings[i] = e.askMember(store.HostPort(endpoint)) })
+		asking.Go(func() { findings[i] = e.askMember(store.HostPort(endpoint), &clusters[i]) })
 	}
 	asking.Wait()
+	stores := map[uint64][]string{}
+	for i, cluster := range clusters {
+		stores[cluster] = append(stores[cluster], e.Stores[i])
+	}
+	if delete(stores, 0); len(stores) > 1 {
+		return fail(fmt.Sprintf("%v: %v", store.ErrTwoStores, slices.SortedFunc(maps.Values(stores), slices.Compare)),
+			"correct that list, or empty the stray member and start it with all the others in 'member'")
+	}
 	var details, remedies []string
 	for _, f := range findings {
 		if f.Status != OK {
@@ -42,7 +52,7 @@ func (e *exam) checkStore() Finding {
 	return f
 }
 
-func (e *exam) askMember(addr string) Finding {
+func (e *exam) askMember(addr string, cluster *uint64) Finding {
 	ctx, cancel := context.WithTimeout(e.ctx, patience)
 	defer cancel()
 	// etcd's client would call either of these a timeout.
@@ -54,7 +64,10 @@ func (e *exam) askMember(addr string) Finding {
 	}
 	conn.Close()
 
-	err = e.withStore([]string{addr}, func(ctx context.Context, s *store.Store) error { return s.TryWrite(ctx) })
+	err = e.withStore([]string{addr}, func(ctx context.Context, s *store.Store) error {
+		defer func() { *cluster = s.Cluster() }()
+		return s.TryWrite(ctx)
+	})
 	if errors.Is(err, store.ErrFull) {
 		return fail(addr+" is out of space, and takes no writes", "'relay store' clears that once it has room; with your own etcd, compact and defragment it, and run 'etcdctl alarm disarm'")
 	} else if errors.Is(err, store.ErrUnreachable) {

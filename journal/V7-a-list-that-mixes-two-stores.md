@@ -1,0 +1,15 @@
+# V7: daemons believed whichever of two stores answered first
+
+**Found by:** a reading of the entry for W65, which admitted it. A tester then reproduced it.
+
+**How it showed.** A member was rebuilt with no list, and founded a store of its own. A gateway that lost the other two for 6 s restored the fleet into it, and stayed there. Its drain never ended. That breaks P133.
+
+**Cause.** Nothing checked that the addresses in `store` are one cluster.
+
+**Fix.** A connection believes only the cluster that has most of them. It learns that from their answers, or from one member's list, so one reachable member is still enough. Every transaction's answer is checked too, since a member may be rebuilt between two. `doctor` names the stray.
+
+**What lost.** To refuse the whole list would let one stray member stop the store. To keep to the first cluster for good would refuse a store that was wiped, which has a new identity.
+
+**Test.** `TestOnlyTheStoreThatHasMostOfTheListIsBelieved`.
+
+**Cost.** A list that is mostly of dead addresses is refused. If it has exactly two halves, it is refused when both answer, and either is believed while the other is silent.
