@@ -12,3 +12,5 @@ scrape_configs:
   - job_name: relay # the alerts know it by this name
     file_sd_configs:
       - files: [relay-targets.yml]
+    relabel_configs: # or a host's agent and its front would share their series
+      - {source_labels: [__address__], regex: '.*:(\d+)', target_label: port}

@@ -23,6 +23,9 @@ import (
 
 const addr = "127.0.0.1:9090"
 
+// alsoFront follows the name of a gateway, for the front on that host.
+const alsoFront = "/front"
+
 // A Watcher is a Prometheus on a lab's backbone.
 type Watcher struct {
 	Daemons map[string]string // where each node serves its metrics
@@ -38,6 +41,9 @@ func Watch(t testing.TB, f *labtest.Fleet) *Watcher {
 	for _, n := range f.MustStatus().Nodes {
 		if port, ok := map[lab.Role]int{lab.Gateway: monitor.AgentPort, lab.Front: monitor.FrontPort}[n.Role]; ok {
 			w.Daemons[n.Name] = fmt.Sprint(n.Addrs[0], ":", port)
+		}
+		if n.Role == lab.Gateway && f.Options().Fronts == lab.OnGateways {
+			w.Daemons[n.Name+alsoFront] = fmt.Sprint(n.Addrs[0], ":", monitor.FrontPort)
 		}
 	}
 	dir := t.TempDir()
@@ -67,7 +73,7 @@ func (w *Watcher) configure(dir string) {
 	}
 	var targets strings.Builder
 	for name, addr := range w.Daemons {
-		fmt.Fprintf(&targets, "- {targets: [%q], labels: {instance: %s}}\n", addr, name)
+		fmt.Fprintf(&targets, "- {targets: [%q], labels: {instance: %s}}\n", addr, strings.TrimSuffix(name, alsoFront))
 	}
 	for name, text := range map[string]string{
 		"prometheus.yml":    strings.ReplaceAll(shipped("prometheus.yml"), "15s", "1s"),

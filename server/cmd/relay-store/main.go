@@ -28,6 +28,7 @@ func main() {
 }
 
 func run(m config.StoreMember) error {
+	cli.OutliveTerminal()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	return embedded.Run(ctx, embedded.Config{

@@ -36,6 +36,7 @@ func (f *daemonFlags) register(cmd *cobra.Command, monitorPort uint16) {
 
 // configure reads no file while a shutdown's drain is waiting for this daemon.
 func (f *daemonFlags) configure(cmd *cobra.Command, args []string) (err error) {
+	cli.OutliveTerminal()
 	last, id := readLastGood(cmd.Name())
 	if id == nil || !lastGoodIsAskedFor() {
 		return configure(cmd, args)

@@ -20,6 +20,7 @@ import (
 	"github.com/tidewater/relay/server/internal/core/steering"
 	"github.com/tidewater/relay/server/internal/kernel/sockdiag"
 	"github.com/tidewater/relay/server/internal/ops/admin"
+	"github.com/tidewater/relay/server/internal/ops/cli"
 )
 
 // A host is the gateway or front that a command runs on.
@@ -61,6 +62,7 @@ func newHostVerb(use, short string, verb func(*host, context.Context) error) *co
 
 // findFleet goes by what last worked. The files count only if nothing has, or if the fleet has moved on while the daemon was stopped.
 func (h *host) findFleet(cmd *cobra.Command, args []string) error {
+	cli.OutliveTerminal()
 	last, id := readLastGood("agent", "front")
 	worked := fleetFlags{stores: last.Stores, id: id}
 	if h.keepsOrders = id != nil; id == nil || !worked.reachStore(cmd.Context()) {

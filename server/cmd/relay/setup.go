@@ -131,5 +131,6 @@ func join(path string) (err error) {
 	if err != nil {
 		return err
 	}
+	cli.OutliveTerminal()
 	return ticket.Install(func(line string) { fmt.Fprintln(os.Stderr, line) })
 }

@@ -23,6 +23,7 @@ func newStoreCommand() *cobra.Command {
 
 		Annotations: inSection("store-member"),
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			cli.OutliveTerminal()
 			member.Name, member.Zone, member.Addr = node.name, node.zone, node.addr
 			if len(member.Members) == 0 {
 				// The daemons would believe whichever of two stores answered first.

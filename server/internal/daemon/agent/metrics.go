@@ -59,6 +59,9 @@ var (
 
 func (s *server) sample(out *monitor.Sample) {
 	st, mode, leased := call(s.mail, (*loop).status), s.members.mode(), s.gate.Leased()
+	if m := s.memory.read(); mode == "" && m.Joined == s.self {
+		mode = m.Mode // the gate serves on, though this agent has yet to reach the store
+	}
 	st.Connections += s.unattended()
 	out.Gauge(connectionsMetric, float64(st.Connections))
 	out.Gauge(bucketsMetric, float64(st.Buckets))

@@ -20,6 +20,9 @@ func Main(root *cobra.Command, args []string) {
 	os.Exit(code)
 }
 
+// OutliveTerminal is for a program that must go on though its terminal hangs up, or its log's reader has gone.
+func OutliveTerminal() { signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE) }
+
 // Run returns the exit status: 0 done, 1 failed or incomplete, 2 bad usage.
 func Run(ctx context.Context, root *cobra.Command, args []string) int {
 	root.SetArgs(args)

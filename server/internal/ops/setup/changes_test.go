@@ -2,7 +2,6 @@ package setup
 
 import (
 	"net/netip"
-	"os"
 	"path/filepath"
 	"strings"
 	"testing"
