@@ -47,10 +47,10 @@ func TestTheSameCommandFinishesAStoppedRollThatTheStoreLost(t *testing.T) {
 	client := r.NewAdmin()
 	r.Eventually(func() error {
 		m, err := client.Store().Members(t.Context())
-		if err == nil && (len(m.Gateways) < 3 || len(m.Missing()) > 0) {
-			return errors.New("some gateway has yet to join again")
+		if len(m.Gateways) < 3 {
+			return errors.Join(errors.New("some gateway has yet to be remembered"), err)
 		}
-		return err
+		return client.Store().BeginAdoption(t.Context()) // as a front would
 	})
 	r.touch("mended")
 	if result, err := roll.Run(t.Context(), client, r.Config); err != nil || len(result.Patched) != 3 || r.state(r.hooks()[0]) != "serving" {

@@ -57,6 +57,7 @@ func (s *Server) Start() {
 	cfg := embed.NewConfig()
 	cfg.Dir, cfg.LogLevel, cfg.UnsafeNoFsync, cfg.EnableGRPCGateway = s.Dir, "fatal", true, false
 	cfg.TickMs, cfg.ElectionMs = 10, 100
+	cfg.InitialClusterToken = s.Dir // so that no two have one identity
 	cfg.ListenClientUrls = []url.URL{{Scheme: "https", Host: Endpoint + ":0"}}
 	cfg.ListenPeerUrls = []url.URL{{Scheme: "http", Host: Endpoint + ":0"}}
 	cfg.ClientTLSInfo = transport.TLSInfo{CertFile: filepath.Join(s.Certs, pki.CertFile), KeyFile: filepath.Join(s.Certs, pki.KeyFile)}
