@@ -6,7 +6,7 @@
 
 **Cause.** A turn that was taken up again had a check of its own, for the reserve alone.
 
-**Fix.** That check is gone. A host that is in service again waits for the plan like any other, which keeps every limit. `--resume` also refuses `--only`, which it used to ignore.
+**Fix.** That check is gone. A host that is in service again waits for the plan like any other, which keeps every limit. `--resume` also refuses an `--only` that leaves out some of its hosts, which it used to ignore.
 
 **Tests.** `TestAResumedRollTakesHostsThatServeAgainWithinItsLimits` and `TestAResumedRollRefusesToBeNarrowed`.
 

@@ -99,8 +99,8 @@ func checkRoll(c roll.Config) error {
 		return errors.New("a time cannot be negative, nor a timeout zero")
 	case c.LockTimeout < roll.MinLockTimeout:
 		return fmt.Errorf("--lock-timeout must be at least %v", roll.MinLockTimeout)
-	case c.Resume && len(c.Names)+len(c.Except)+len(c.Only) > 0:
-		return errors.New("--resume keeps the hosts of the unfinished roll, so name none, and leave out --only and --except")
+	case c.Resume && len(c.Names)+len(c.Except) > 0:
+		return errors.New("--resume keeps the gateways of the unfinished roll, so name none")
 	}
 	return nil
 }
