@@ -53,6 +53,7 @@ type Plan struct {
 type gateway struct {
 	Gateway
 	waiting bool       // for its turn
+	begun   bool       // an earlier roll began it
 	out     bool       // in its turn
 	targets []*gateway // of its drain, while that runs
 	filling bool       // it is among somebody's targets
@@ -92,7 +93,7 @@ func (p *Plan) Next() (Turn, bool) {
 	free := slices.DeleteFunc(slices.Clone(serving), func(g *gateway) bool { return g.filling })
 	slices.SortStableFunc(free, func(a, b *gateway) int { return cmp.Compare(a.Load, b.Load) })
 	// The lightest go first, since the first to go are the ones whose connections move twice.
-	i := slices.IndexFunc(free, func(g *gateway) bool { return g.waiting && p.canSpare(g, 1) })
+	i := firstInLine(free, func(g *gateway) bool { return p.canSpare(g, 1) })
 	if i < 0 {
 		return Turn{}, false
 	}
@@ -115,13 +116,23 @@ func (p *Plan) nextFront() (Turn, bool) {
 		return Turn{}, false
 	}
 	reserve := (len(all) + 1) / 2
-	for _, g := range p.gateways {
-		if g.waiting && g.OnlyFront && g.Front && p.canSpare(g, reserve) {
-			p.Resume(Turn{Gateway: g.Name})
-			return Turn{Gateway: g.Name}, true
-		}
+	i := firstInLine(p.gateways, func(g *gateway) bool { return g.OnlyFront && g.Front && p.canSpare(g, reserve) })
+	if i < 0 {
+		return Turn{}, false
 	}
-	return Turn{}, false
+	turn := Turn{Gateway: p.gateways[i].Name}
+	p.Resume(turn)
+	return turn, true
+}
+
+// Again puts a host first in line, since a hook that failed there should not be tried on another.
+func (p *Plan) Again(name string) { p.gateway(name).begun = true }
+
+func firstInLine(line []*gateway, canGo func(*gateway) bool) int {
+	if i := slices.IndexFunc(line, func(g *gateway) bool { return g.waiting && g.begun && canGo(g) }); i >= 0 {
+		return i
+	}
+	return slices.IndexFunc(line, func(g *gateway) bool { return g.waiting && canGo(g) })
 }
 
 // canSpare reports whether enough fronts, and the store, would be left without g.

@@ -78,7 +78,9 @@ func (r *roll) beginOrResume(ctx context.Context, chosen []string) error {
 	case !r.Resume && (last.Hook != r.Hook || !slices.Equal(last.Gateways, chosen)):
 		return fmt.Errorf("a roll of %s with the hook %q is unfinished; carry it on with --resume, or forget it with 'relay roll --abandon'",
 			admin.Abridge(last.Gateways), last.Hook)
-	case slices.ContainsFunc(last.Gateways, func(name string) bool { return !slices.Contains(chosen, name) && last.Turns[name].Step != fleet.Patched }):
+	case slices.ContainsFunc(last.Gateways, func(name string) bool {
+		return !slices.Contains(chosen, name) && last.Turns[name].Step != fleet.Patched
+	}):
 		return fmt.Errorf("the unfinished roll, of %s, has hosts that --only leaves out; resume it without that, or forget it with 'relay roll --abandon'",
 			admin.Abridge(last.Gateways))
 	}

@@ -59,6 +59,8 @@ func (r *roll) resume(ctx context.Context, turns map[string]fleet.Turn) {
 		if t := turns[name]; t.Step == fleet.Returning || t.Step != fleet.Patched && !r.inService(name) {
 			r.plan.Resume(rollplan.Turn{Gateway: name, Targets: t.Targets})
 			r.start(ctx, name, t)
+		} else if t.Step != fleet.Patched {
+			r.plan.Again(name)
 		}
 	}
 }
