@@ -1,7 +1,8 @@
 # X34: a last worker beside another service
 
 **Problem.** A port's last worker retires, as `relay-edge` does on SIGTERM, while another process still listens on another port. No worker here can take its clients, and the gateway lends nothing.
-The edge serves its pairs until `stop-timeout`, then resets them and exits 1.
+The edge used to reset its pairs after a minute. It now serves them until they end, unless `stop-timeout` is set, and its unit waits (`TestAStopResetsNobodyUnlessItIsGivenALimit`).
+The cost is that the port takes no new client until another worker starts.
 
 **Cause.** A bucket has clients of every port. `Node.Leaving` lets the buckets go only if no process stays.
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tidewater/relay"
+	"github.com/tidewater/relay/proxy/internal/awake"
 	"github.com/tidewater/relay/relaytls"
 )
 
@@ -49,7 +50,7 @@ func (p *pair) connect() error {
 
 // dial returns a leg that is ready for the client's bytes. No move comes between its steps.
 func (r *route) dial(ctx context.Context, client relay.Conn, c *candidate) (relay.Conn, error) {
-	dialing, cancel := context.WithTimeout(ctx, dialTimeout)
+	dialing, cancel := awake.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	plain, err := relay.Dial(dialing, client, c.address)
 	if err != nil {
@@ -60,7 +61,7 @@ func (r *route) dial(ctx context.Context, client relay.Conn, c *candidate) (rela
 		_, err = plain.Write(proxyHeader(client))
 	}
 	if err == nil && c.tls != nil {
-		greeting, cancel := context.WithTimeout(ctx, handshakeTimeout)
+		greeting, cancel := awake.WithTimeout(ctx, handshakeTimeout)
 		defer cancel()
 		leg, err = relaytls.Client(greeting, plain, withProtocolOf(client, c.tls))
 	}

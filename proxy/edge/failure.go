@@ -3,6 +3,8 @@ package edge
 import (
 	"errors"
 	"time"
+
+	"github.com/tidewater/relay/proxy/internal/awake"
 )
 
 // When one side fails the other is reset, but only once it has acknowledged all that the first sent.
@@ -21,7 +23,7 @@ var errReset = errors.New("one side has failed")
 type failure struct {
 	timer       *time.Timer
 	undelivered int
-	progressed  time.Time
+	giveUp      awake.Limit
 }
 
 func (p *pair) passFailure() error {
@@ -46,9 +48,9 @@ func (p *pair) awaitDelivery(undelivered int) bool {
 	}
 	f := p.failure
 	if undelivered != f.undelivered {
-		f.undelivered, f.progressed = undelivered, time.Now()
+		f.undelivered, f.giveUp = undelivered, awake.After(maxStall)
 	}
-	stall := time.Since(f.progressed)
+	stall := maxStall - f.giveUp.Left()
 	f.timer.Reset(min(max(stall, firstLook), rarestLook))
 	return stall < maxStall
 }

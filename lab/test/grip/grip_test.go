@@ -49,7 +49,7 @@ var cases = map[string]interface {
 	"bad status":              request{headers: "Grip-Status: soon", outcome: same(badGateway)},
 	"exposed headers":         request{headers: "Grip-Expose-Headers: a\nA: 1\nB: 2", outcome: same(`200 OK, A: 1, "hi"`)},
 	"exposed by a stream":     request{held + "Grip-Expose-Headers: b, c\nA: 1\nB: 2", x, same(`200 OK, B: 2, "hix."`)},
-	"a socket's header":       request{headers: "Set-Meta-A: 1", outcome: same(`200 OK, Set-Meta-A: 1, "hi"`)},
+	"a socket's header":       request{headers: "Set-Meta-A: 1", outcome: outcome{`200 OK, "hi"`, `200 OK, Set-Meta-A: 1, "hi"`}},
 	"a channel with no hold":  request{headers: "Grip-Channel: $; prev-id=1", outcome: same(`200 OK, "hi"`)},
 	"headers with no effect":  request{held + "Grip-Timeout: 1\nGrip-Set-Meta: user=a\nGrip-Session-Id: s\nGrip-Last: a; last-id=1", x, same(`200 OK, "hix."`)},
 	"a list of channels":      request{"Grip-Hold: stream\nGrip-Channel: a; note=\",b;filter=c\", $", x, same(`200 OK, "hix."`)},

@@ -15,6 +15,7 @@ import (
 
 	"github.com/tidewater/relay"
 	"github.com/tidewater/relay/proxy/edge"
+	"github.com/tidewater/relay/proxy/internal/awake"
 )
 
 func main() {
@@ -103,10 +104,13 @@ func (p *process) reload() {
 
 // stop gives up early at a Ctrl-C. A supervisor may repeat its SIGTERM, and that must cost no connection.
 func (p *process) stop() error {
-	slog.Info("handing the connections to other workers", "timeout", p.settings.stopTimeout)
+	slog.Info("serving the connections until they have ended, or other workers have taken them; SIGINT resets them")
 	p.metrics.close() // the worker that takes over may want the address
-	ctx, cancel := context.WithTimeout(context.Background(), p.settings.stopTimeout)
+	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
+	if limit := p.settings.stopTimeout; limit > 0 {
+		defer awake.AfterFunc(limit, cancel).Stop()
+	}
 	ctx, release := signal.NotifyContext(ctx, os.Interrupt)
 	defer release()
 	return p.edge.Stop(ctx)

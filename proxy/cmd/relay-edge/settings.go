@@ -24,7 +24,7 @@ type settings struct {
 }
 
 func newSettings() *settings {
-	return &settings{stopTimeout: time.Minute, common: listener{checkInterval: 2 * time.Second}}
+	return &settings{common: listener{checkInterval: 2 * time.Second}}
 }
 
 // keys returns the settings that the top of the file may have.
@@ -33,7 +33,8 @@ func (s *settings) keys() *flag.FlagSet {
 	// Metrics are off since each worker on a host needs a port of its own for them. Give one wherever workers are monitored. There is no gain
 	// to measure. See journal/edge.md.
 	flags.StringVar(&s.metrics, "metrics", s.metrics, "the `address` for /metrics")
-	flags.DurationVar(&s.stopTimeout, "stop-timeout", s.stopTimeout, "how long after SIGTERM connections may wait for another worker, before they are reset")
+	// This bounds a stop, and is off since it resets connections that are well. Set it if a restart matters more. See journal/X34-beside-another-service.md.
+	flags.DurationVar(&s.stopTimeout, "stop-timeout", s.stopTimeout, "how long after SIGTERM connections may wait for another worker, before they are reset (default: no limit)")
 	return flags
 }
 
@@ -77,8 +78,8 @@ func load(args []string) (*settings, error) {
 	} else if s.common.listen != "" {
 		return nil, fmt.Errorf("%s has a list of listeners, so listen belongs in each of those, and nowhere else", s.config)
 	}
-	if s.stopTimeout <= 0 {
-		return nil, errors.New("stop-timeout must be positive")
+	if s.stopTimeout < 0 {
+		return nil, errors.New("stop-timeout cannot be negative")
 	}
 	return s, s.makeRoutes()
 }

@@ -26,7 +26,7 @@ const (
 )
 
 // Clients' messages are read in batches, which wakes fewer threads.
-// The state of one that is far behind may hold a whole answer of the backend's.
+// The state of one that is far behind may hold a whole answer of the backend's, and a megabyte of its own messages.
 var listening = relay.ListenConfig{Gather: 4 * time.Millisecond, MaxState: 7 << 20}
 
 // listen opens the clients' ports.

@@ -108,7 +108,7 @@ var errLogReplaced = errors.New("the log has been replaced by an empty one, so c
 
 // watchLog calls replaced if the log has gone, or is a new one, whose proxies would refuse this one's connections.
 // It is the hub that ends the subscribers, as it does when the log is only older.
-func watchLog(starting context.Context, log *backbone.Client, replaced func()) error {
+func watchLog(starting context.Context, log *backbone.Client, replaced func(created time.Time)) error {
 	ours, err := log.Created(starting)
 	if err != nil {
 		return err
@@ -117,7 +117,9 @@ func watchLog(starting context.Context, log *backbone.Client, replaced func()) e
 		for range time.Tick(time.Second) {
 			if created, err := log.Created(context.Background()); errors.Is(err, backbone.ErrNoStream) || err == nil && !created.Equal(ours) {
 				time.Sleep(time.Second) // for the clients to be told why
-				replaced()
+				if replaced(created); err == nil {
+					ours = created
+				}
 			}
 		}
 	}()

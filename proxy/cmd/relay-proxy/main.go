@@ -18,12 +18,16 @@ import (
 
 	"github.com/tidewater/relay"
 	"github.com/tidewater/relay/internal/worker"
+	"github.com/tidewater/relay/proxy/internal/awake"
 	"github.com/tidewater/relay/proxy/internal/hold"
 )
 
 const (
 	startTimeout = 30 * time.Second
-	exitTimeout  = 5 * time.Second
+	// moveTimeout is for the clients whose responses have outlasted retireTimeout to reach another proxy.
+	moveTimeout = 2 * time.Second
+	// replacedTimeout is how long a proxy whose log has been replaced refuses WebSockets, in the hope of a restart.
+	replacedTimeout = 15 * time.Second
 )
 
 // Tests shorten this.
@@ -63,12 +67,11 @@ func run(o options) error {
 	}
 	defer closeAPIs()
 	var serving atomic.Pointer[hold.Proxy]
-	replaced := func() {
-		if proxy := serving.Load(); proxy != nil {
-			proxy.Stop()
-			proxy.Wait(exitTimeout)
+	replaced := func(created time.Time) {
+		if proxy := serving.Load(); proxy == nil || stopOrResume(proxy, created) {
+			closeAPIs()
+			exit(1, errLogReplaced)
 		}
-		exit(1, errLogReplaced)
 	}
 	if err := watchLog(starting, log, replaced); err != nil {
 		return noLog(o, err)
@@ -90,6 +93,18 @@ func run(o options) error {
 	return serve(stopped, proxy, listeners)
 }
 
+// stopOrResume reports whether the proxy has come to owe nothing. If not, it goes on with the new log, if there is one.
+func stopOrResume(proxy *hold.Proxy, created time.Time) bool {
+	ctx, cancel := awake.WithTimeout(context.Background(), replacedTimeout)
+	defer cancel()
+	_, err := proxy.Stop(ctx)
+	if err != nil && !created.IsZero() {
+		slog.Error("going on with the new log, since an exit would lose what clients have sent", "error", errLogReplaced)
+		proxy.Resume(created)
+	}
+	return err == nil
+}
+
 // serve runs until it is stopped, and has then handed its connections to this host's other proxies.
 func serve(stopped context.Context, proxy *hold.Proxy, listeners []relay.Listener) error {
 	group, ended := errgroup.WithContext(stopped)
@@ -103,18 +118,35 @@ func serve(stopped context.Context, proxy *hold.Proxy, listeners []relay.Listene
 		group.Go(func() error {
 			<-ended.Done()
 			defer ln.Close()
-			ctx, cancel := context.WithTimeout(context.Background(), retireTimeout)
-			defer cancel()
-			err := ln.Retire(ctx)
-			if err != nil {
-				slog.Warn("closing the clients that no other proxy has taken, and waiting until the backend has their messages", "error", err)
-				proxy.Stop()
-				worker.Beneath(ln).AwaitDelivery() // after the exit, the kernel would answer a ping with a reset, and drop the rest
-			}
-			return err
+			return retire(proxy, ln)
 		})
 	}
 	err := group.Wait()
-	proxy.Wait(exitTimeout)
+	_, _ = proxy.Stop(context.Background()) // for the calls that have no connection
+	return err
+}
+
+// retire returns once nothing is owed to ln's clients, or to the backend for them. It fails if it has had to close any.
+func retire(proxy *hold.Proxy, ln relay.Listener) error {
+	within := func(limit time.Duration) error {
+		ctx, cancel := awake.WithTimeout(context.Background(), limit)
+		defer cancel()
+		return ln.Retire(ctx)
+	}
+	err := within(retireTimeout)
+	if err == nil {
+		return nil
+	}
+	slog.Warn("closing the WebSockets that no other proxy has taken, and finishing the requests in progress", "error", err)
+	offering, stopOffering := context.WithCancel(context.Background())
+	defer stopOffering()
+	go func() { _ = ln.Retire(offering) }() // a proxy that starts meanwhile takes over what is owed
+	if closed, _ := proxy.Stop(context.Background()); !closed {
+		err = within(moveTimeout)
+	}
+	if err != nil {
+		proxy.CloseIdle()
+		worker.Beneath(ln).AwaitDelivery() // after the exit, the kernel would answer a ping with a reset, and drop the rest
+	}
 	return err
 }

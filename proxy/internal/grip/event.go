@@ -49,20 +49,39 @@ func (e Event) Append(body []byte) []byte {
 // ParseEvents returns all the events of a body, or none.
 func ParseEvents(body []byte) (events []Event, err error) {
 	for len(body) > 0 {
-		line, rest, whole := bytes.Cut(body, crlf)
-		name, digits, sized := bytes.Cut(line, []byte(" "))
-		if !whole || len(name) == 0 || len(bytes.Trim(name, "ABCDEFGHIJKLMNOPQRSTUVWXYZ")) > 0 {
-			return nil, fmt.Errorf("%.40q does not begin an event", line)
+		var e Event
+		if e, body, err = cutEvent(body); err != nil {
+			return nil, err
 		}
-		e := Event{Type: string(name)}
-		if sized {
-			size, err := strconv.ParseUint(string(digits), 16, 31)
-			if err != nil || int(size) > len(rest) || !bytes.HasPrefix(rest[size:], crlf) {
-				return nil, fmt.Errorf("the content of the event %.40q is not of that length", line)
-			}
-			e.Content, rest = rest[:size:size], rest[int(size)+len(crlf):]
-		}
-		events, body = append(events, e), rest
+		events = append(events, e)
 	}
 	return events, nil
+}
+
+// FirstEvents returns the start of a body: whole events, until they come to size.
+func FirstEvents(body []byte, size int) []byte {
+	if len(body) <= size {
+		return body
+	}
+	rest := body
+	for len(body)-len(rest) < size {
+		_, rest, _ = cutEvent(rest) // a failure leaves no rest
+	}
+	return body[:len(body)-len(rest)]
+}
+
+func cutEvent(body []byte) (e Event, rest []byte, err error) {
+	line, rest, whole := bytes.Cut(body, crlf)
+	name, digits, sized := bytes.Cut(line, []byte(" "))
+	if !whole || len(name) == 0 || len(bytes.Trim(name, "ABCDEFGHIJKLMNOPQRSTUVWXYZ")) > 0 {
+		return e, nil, fmt.Errorf("%.40q does not begin an event", line)
+	}
+	if e.Type = string(name); sized {
+		size, err := strconv.ParseUint(string(digits), 16, 31)
+		if err != nil || int(size) > len(rest) || !bytes.HasPrefix(rest[size:], crlf) {
+			return e, nil, fmt.Errorf("the content of the event %.40q is not of that length", line)
+		}
+		e.Content, rest = rest[:size:size], rest[int(size)+len(crlf):]
+	}
+	return e, rest, nil
 }

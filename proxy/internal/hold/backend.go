@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidewater/relay"
 	"github.com/tidewater/relay/proxy/internal/awake"
+	"github.com/tidewater/relay/proxy/internal/pass"
 )
 
 const (
@@ -24,7 +25,7 @@ const (
 // It has no limit on an answer, since its own would count a pause; see package pass.
 func newTransport(config Config) *http.Transport {
 	return &http.Transport{
-		DialContext: dialBackend, DialTLSContext: config.dialTLS,
+		DialContext: pass.Linked(dialBackend), DialTLSContext: pass.Linked(config.dialTLS),
 		MaxIdleConnsPerHost: config.Calls, IdleConnTimeout: idleTimeout, MaxResponseHeaderBytes: maxHeader, DisableCompression: true,
 		ExpectContinueTimeout: probeTimeout,
 	}

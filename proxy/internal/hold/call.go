@@ -32,7 +32,7 @@ type request struct {
 	events     []byte
 	expect     bool
 	expendable bool          // the events are an OPEN or a probe, whose loss costs no client a message
-	wait       time.Duration // after which those go without "100 Continue"; zero means probeTimeout
+	wait       time.Duration // after which they go without "100 Continue"; zero is never
 	patience   time.Duration // for the answer
 	grace      time.Duration // on top, once the events have left
 }
@@ -43,6 +43,7 @@ type answer struct {
 	header    http.Header
 	body      []byte
 	continued bool // it followed "100 Continue"
+	unsent    bool // the events never left
 	premature bool // it is a bare 200 to events that never left. The backend may have meant to read them next
 }
 
@@ -62,10 +63,13 @@ func (p *Proxy) callInTurn(s *socketState, events []byte) (a answer, err error) 
 			p.endTurn(err)
 		}
 	}()
-	r := request{socket: s, events: events, expect: len(events) > 0 && p.expects(s), patience: p.Timeout, grace: time.Duration(p.grace.Load())}
+	r := request{socket: s, events: events, patience: p.Timeout, grace: time.Duration(p.grace.Load())}
+	if len(events) > 0 {
+		r.expect, r.wait = p.expects(s)
+	}
 	opens := bytes.Equal(events, opening)
 	if opens { // its loss only refuses a client that has said nothing, so it goes unasked
-		r.expendable, r.grace = true, 0
+		r.expendable, r.wait, r.grace = true, probeTimeout, p.Timeout // see callOpen
 	} else if p.isAway(*s) {
 		return answer{}, errUnreachable.because(errors.New("its balancer still fails"))
 	}
@@ -76,17 +80,28 @@ func (p *Proxy) callInTurn(s *socketState, events []byte) (a answer, err error) 
 		r.expect = false
 		a, err = p.post(r)
 	}
-	unread := r.expect && !a.continued
 	if r.expect {
-		s.doubted = unread && p.expectation.everDoubted.Load()
+		s.doubted = !a.continued && p.expectation.everDoubted.Load()
+		if !opens && r.wait > 0 && a.status == http.StatusOK && !a.continued {
+			p.expectation.ignore()
+		}
 	}
-	if !opens && (a.status == http.StatusServiceUnavailable || unread && a.isBalancers()) {
+	if !opens && (a.status == http.StatusServiceUnavailable || a.unsent && a.mayPass()) {
 		return answer{}, errUnreachable.because(fmt.Errorf("status %d", a.status))
 	} else if a.isBalancers() {
 		p.wary.Store(new(awake.After(waryTime)))
 	}
 	return a, err
 }
+
+// mayPass reports whether a is a refusal that a later try may not meet.
+func (a answer) mayPass() bool {
+	return a.status >= http.StatusInternalServerError ||
+		a.status == http.StatusRequestTimeout || a.status == http.StatusTooEarly || a.status == http.StatusTooManyRequests
+}
+
+// inDoubt reports whether nobody can know if the backend has had the events.
+func (a answer) inDoubt() bool { return a.status == 0 || a.isBalancers() }
 
 func (a answer) isBalancers() bool {
 	return a.status == http.StatusBadGateway || a.status == http.StatusGatewayTimeout

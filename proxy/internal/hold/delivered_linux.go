@@ -25,3 +25,11 @@ func delivered(c *net.TCPConn) (done bool, err error) {
 	})
 	return done, cmp.Or(closed, err)
 }
+
+// unacknowledged counts the bytes written that the peer has not acknowledged, even if it has since sent a reset.
+func unacknowledged(c *net.TCPConn) (n int) {
+	if raw, err := c.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { n, _ = unix.IoctlGetInt(int(fd), unix.SIOCOUTQ) })
+	}
+	return n
+}

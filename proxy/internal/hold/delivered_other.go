@@ -9,3 +9,5 @@ func delivered(c *net.TCPConn) (bool, error) {
 	_ = c.SetLinger(-1)
 	return true, nil
 }
+
+func unacknowledged(*net.TCPConn) int { return 0 }

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"log/slog"
-	"math"
 	"net/http"
 	"slices"
 	"time"
@@ -13,6 +12,7 @@ import (
 	"github.com/tidewater/relay/internal/layer"
 	"github.com/tidewater/relay/proxy/internal/awake"
 	"github.com/tidewater/relay/proxy/internal/grip"
+	"github.com/tidewater/relay/proxy/internal/pass"
 	"github.com/tidewater/relay/relayws"
 )
 
@@ -20,14 +20,14 @@ import (
 // the backend has had all the input and been told of the end, so a drain moves it or waits for it.
 
 const (
-	// hangUpTimeout is how long a client has to answer the proxy's close frame.
+	// hangUpTimeout is how long a client has to answer the proxy's close frame, once its TCP has taken that.
 	hangUpTimeout = 5 * time.Second
+	// closeStall is how long it may take nothing of what comes before.
+	closeStall = time.Minute
 	// replyTimeout is how long a client that closes waits for the backend's reply. Some wait only 5 s themselves.
 	replyTimeout = 3 * time.Second
-	// maxLate is the most that is read after that, beyond what its socket could hold by then. It covers the layers' buffers too.
+	// maxLate is the most that is acknowledged after hangUpTimeout, beyond what its socket could hold by then.
 	maxLate = 8 << 20
-	// endsTimeout is how long Stop waits when only ends are owed. One route that never comes back must not keep a proxy from restarting.
-	endsTimeout = 30 * time.Second
 )
 
 var disconnect = grip.Event{Type: "DISCONNECT"}
@@ -99,11 +99,30 @@ func (s *socket) sendClose() {
 	}
 }
 
-// creditLate keeps what the socket may have acknowledged in the client's time from counting against maxLate.
-func (s *socket) creditLate() {
-	if s.HangUpAt.passed() && !s.Ended && !s.LastCall {
+// timeClose starts the client's time once it has the close frame, and sets LastCall when that is up.
+func (s *socket) timeClose() {
+	if s.HangUpAt.IsZero() || s.Ended || s.LastCall {
+		return
+	}
+	was := s.undelivered
+	if s.undelivered = pass.WireOf(s.ws).Undelivered(); s.undelivered != was {
+		s.stalled = awake.After(closeStall)
+	}
+	if was+s.undelivered > 0 && !s.stalled.Passed() {
+		s.HangUpAt = after(hangUpTimeout)
+	} else if s.HangUpAt.passed() {
 		s.LastCall, s.Late = true, -layer.Base(s.ws).InputCapacity()
 	}
+}
+
+// seal ends the input of a client that does not answer the close frame. Nothing more is acknowledged, so nothing is dropped unknown to it.
+func (s *socket) seal() {
+	if !s.Sealed {
+		failures.WithLabelValues(string(errUnanswered)).Inc()
+	}
+	s.Sealed = true
+	_ = s.ws.NetConn().CloseWrite()
+	pass.WireOf(s.ws).Seal()
 }
 
 // hangUp stops listening to a client that has been sent a close frame.
@@ -115,15 +134,14 @@ func (s *socket) hangUp() {
 
 // tell gives the backend the farewell. It returns false if it should be tried again later.
 func (s *socket) tell() bool {
-	s.telling.Store(true)
 	if status := statusOnly(s.Farewell.Content); len(s.orders) == 0 {
 		defer awake.AfterFunc(replyTimeout, func() { s.echoClose(status) }).Stop()
 	}
-	leave, err := s.awaitShare()
+	leave, err := s.awaitShare(s.outageIsOver())
 	if err != nil {
 		return false
 	}
-	defer leave()
+	defer func() { leave(err) }()
 	release, err := s.awaitTurn()
 	defer release()
 	var a answer
@@ -143,7 +161,7 @@ func (s *socket) tell() bool {
 
 // checkTold reports an end that the backend may or may not have had. It is not sent again.
 func checkTold(a answer, err error) {
-	if a.status == 0 || a.status >= http.StatusInternalServerError {
+	if a.status == 0 || a.unsent || a.mayPass() {
 		if failures.WithLabelValues(string(errUntold)).Inc(); warnings.Allow() {
 			slog.Warn("the backend may not have been told that a WebSocket has ended", "status", a.status, "error", err)
 		}
@@ -164,9 +182,9 @@ func (p *Proxy) sayFarewell(s socketState, last grip.Event) {
 	if s.Detached {
 		return
 	}
-	p.farewells.Add(1)
+	p.errands.Add(1)
 	go func() {
-		defer p.farewells.Add(-1)
+		defer p.errands.Add(-1)
 		events := last.Append(s.Unsent)
 		for pause := retryDelay; ; pause = min(2*pause, 10*retryDelay) {
 			if a, err := p.call(&s, events); !errors.Is(err, errUnreachable) {
@@ -176,56 +194,4 @@ func (p *Proxy) sayFarewell(s socketState, last grip.Event) {
 			time.Sleep(pause)
 		}
 	}()
-}
-
-// Wait gives the backend some time to be told of the WebSockets that failed to open. The caller should then exit.
-func (p *Proxy) Wait(patience time.Duration) {
-	for giveUp := awake.After(patience); p.farewells.Load() > 0; time.Sleep(owedDelay) {
-		if giveUp.Passed() {
-			reportUntold(int(p.farewells.Load()), patience)
-			return
-		}
-	}
-}
-
-func reportUntold(count int, waited time.Duration) {
-	failures.WithLabelValues(string(errUntold)).Add(float64(count))
-	slog.Error("giving up on telling the backend that these WebSockets have ended", "count", count, "waited", waited)
-}
-
-// Stop closes the WebSockets that no other proxy has taken, and returns once the backend has all their messages and ends.
-// When only ends are owed, and none has been taken for endsTimeout, it gives them up, and the caller should exit.
-func (p *Proxy) Stop() { p.stopWithin(endsTimeout) }
-
-func (p *Proxy) stopWithin(patience time.Duration) (untold int) {
-	if !p.stopped.Swap(true) {
-		close(p.stopping)
-	}
-	giveUp, fewest := awake.After(patience), math.MaxInt
-	for idle := 0; idle < 2; time.Sleep(retryDelay) { // twice, for one that is on its way back from a handoff
-		left, ends := p.closeAll()
-		switch idle++; {
-		case left == 0:
-			continue
-		case left > ends || left < fewest:
-			giveUp, fewest = awake.After(patience), min(fewest, left)
-		case giveUp.Passed():
-			p.gaveUp.Do(func() { reportUntold(ends, patience) })
-			return ends
-		}
-		idle = 0
-	}
-	return 0
-}
-
-// closeAll returns how many WebSockets are left, and how many of them owe the backend nothing but their end.
-func (p *Proxy) closeAll() (left, ends int) {
-	for _, value := range p.sockets.Range {
-		s := value.(*socket)
-		s.abandon(grip.Closing(uint16(relayws.StatusGoingAway), ""))
-		if left++; s.telling.Load() {
-			ends++
-		}
-	}
-	return left, ends
 }

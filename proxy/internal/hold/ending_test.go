@@ -135,7 +135,7 @@ func TestAProxyThatStopsWaitsUntilTheBackendHasEveryMessage(t *testing.T) {
 	dropped := w.takeBackendAway()
 	c.send("buy 100")
 	stopped := make(chan struct{})
-	go func() { proxy.Stop(); close(stopped) }()
+	go func() { _, _ = proxy.Stop(w.ctx); close(stopped) }()
 	c.expectClose(1001, "")
 	w.eventually(func() bool { return dropped.Load() >= 4 })
 	w.first.Store(nil)

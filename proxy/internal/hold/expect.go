@@ -19,6 +19,9 @@ import (
 // probeTimeout is how long an OPEN, or the first probe, waits for "100 Continue".
 const probeTimeout = 200 * time.Millisecond
 
+// dismissedWait is far longer, since a client's events are then at stake.
+const dismissedWait = time.Second
+
 const probeID = "relay-proxy-probe"
 
 var probeEvents = grip.Event{Type: "PONG"}.Append(nil)
@@ -46,22 +49,21 @@ func (a answer) refusesExpect() bool {
 	return a.status == http.StatusExpectationFailed && !a.continued
 }
 
-// expects reports whether a request for s should carry Expect.
-func (p *Proxy) expects(s *socketState) bool {
-	if e := &p.expectation; s.doubted && !e.ignored.Load() {
-		_, _, _ = e.probing.Do(string(s.Target), func() (any, error) {
-			if p.probe(*s) {
-				e.ignore()
-			}
-			return nil, nil
-		})
+// expects reports whether a request for s should carry Expect. If wait is not zero, its events go unasked after that.
+func (p *Proxy) expects(s *socketState) (expect bool, wait time.Duration) {
+	e := &p.expectation
+	if s.doubted && !e.ignored.Load() {
+		found, _, _ := e.probing.Do(string(s.Target), func() (any, error) { return p.probe(*s), nil })
+		wait = found.(time.Duration)
 	}
-	return !p.expectation.ignored.Load()
+	return !e.ignored.Load(), wait
 }
 
-// probe reports whether the backend ignores Expect at s's route. The first request shows that it is
+// probe finds out whether the backend ignores Expect at s's route. The first request shows that it is
 // running, and how slow it is. The second waits twice as long as that, and must still be answered unasked.
-func (p *Proxy) probe(s socketState) bool {
+//
+// A backend that dismisses a probe unread shows only the former. Then a client's own call is the second, and probe returns its wait.
+func (p *Proxy) probe(s socketState) time.Duration {
 	wait := probeTimeout
 	for range 2 {
 		began := time.Now()
@@ -70,12 +72,15 @@ func (p *Proxy) probe(s socketState) bool {
 		crashed := errors.Is(err, errFailed) && took < wait+probeTimeout // as soon as it had the body, as on an unknown ID
 		if a.refusesExpect() {
 			break
-		} else if a.status == 0 && !crashed || a.continued || took < wait { // the last needed no body, as a page does not
-			return false
+		} else if a.status == 0 && !crashed || a.continued || took < wait && (a.isBalancers() || a.status == http.StatusServiceUnavailable) {
+			return 0
+		} else if took < wait {
+			return min(2*took+dismissedWait, p.Timeout/2)
 		}
 		wait = 2 * took
 	}
-	return true
+	p.expectation.ignore()
+	return 0
 }
 
 // anonymous returns the route and headers of s, for a probe.

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/tidewater/relay/proxy/internal/pass"
 )
 
 // A cause is all that a client is told of a failure.
@@ -24,6 +26,9 @@ const (
 	errNoLog       cause = "the message log cannot be reached"
 	errLost        cause = "the message log has lost messages"
 	errSlow        cause = "the client is too far behind"
+	errStalled     cause = "the client has stalled"
+	errUnanswered  cause = "the client has not answered a close frame"
+	errUnheard     cause = "the backend may lack a client's messages"
 	errUntold      cause = "the backend was not told of an end"
 )
 
@@ -33,6 +38,8 @@ func (c cause) because(err error) error { return fmt.Errorf("%w: %w", c, err) }
 func classify(err error) error {
 	if _, ok := errors.AsType[cause](err); ok {
 		return err
+	} else if errors.Is(err, pass.ErrStalled) {
+		return errStalled.because(err)
 	} else if op, ok := errors.AsType[*net.OpError](err); ok && op.Op == "dial" {
 		return errUnreachable.because(err)
 	} else if e, ok := errors.AsType[net.Error](err); ok && e.Timeout() {

@@ -1,10 +1,10 @@
 package hold_test
 
 import (
+	"context"
 	"io"
 	"net"
 	"net/http"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -50,7 +50,7 @@ func TestAProxyThatStopsWaitsUntilTheBackendIsToldOfEveryEnd(t *testing.T) {
 	c, _ := w.dialRaw()
 	dropped := w.takeBackendAway()
 	stopped := make(chan struct{})
-	go func() { w.proxies[0].Stop(); close(stopped) }()
+	go func() { _, _ = w.proxies[0].Stop(w.ctx); close(stopped) }()
 	c.expectClose(1001, "")
 	w.outlast(dropped)
 	w.first.Store(nil)
@@ -76,63 +76,28 @@ func TestTheBackendIsToldOfAWebSocketThatFailedToOpenHoweverLongItWasAway(t *tes
 	w.expectHeard("DISCONNECT  ")
 }
 
-// stopWithin stops the first proxy in the background, and gives the number of ends that it gave up.
-func (w *world) stopWithin(patience time.Duration) <-chan int {
-	untold := make(chan int, 1)
-	go func() { untold <- w.proxies[0].StopWithin(patience) }()
-	return untold
-}
-
-func TestAProxyStopsThoughAnEndCanNeverBeTold(t *testing.T) {
+func TestAStopThatIsCalledOffHasGivenUpNothing(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, hold.Config{})
-	c, _ := w.dialRaw()
-	w.takeBackendAway()
-	untold := w.stopWithin(time.Millisecond)
-	c.expectClose(1001, "")
-	w.eventually(func() bool { return len(untold) > 0 })
-	w.equal(<-untold, 1)
-}
-
-func TestAProxyThatStopsGivesUpNothingWhileAMessageIsOwed(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, hold.Config{})
-	idle, _ := w.dialRaw()
-	c, _ := w.dialRaw()
-	dropped := w.takeBackendAway()
-	c.send("buy 100")
-	w.outlast(dropped)
-	untold := w.stopWithin(time.Millisecond)
-	idle.expectClose(1001, "")
-	c.expectClose(1001, "")
-	w.outlast(dropped)
-	w.outlast(dropped)
-	w.equal(len(untold), 0)
-	w.first.Store(nil)
-	w.eventually(func() bool { return len(untold) > 0 })
-}
-
-func TestAProxyThatStopsWaitsWhileTheBackendKeepsTakingEnds(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, hold.Config{Timeout: patience})
-	var clients []client
-	for range 20 {
+	for _, owed := range [][]string{nil, {"buy 100"}} {
+		w := newWorld(t, hold.Config{})
 		c, _ := w.dialRaw()
-		clients = append(clients, c)
-	}
-	var one sync.Mutex
-	w.intercept(func(_ http.ResponseWriter, r *http.Request) bool {
-		one.Lock()
-		defer one.Unlock()
-		time.Sleep(time.Second / 2)
-		_, _ = io.Copy(io.Discard, r.Body)
-		return true
-	})
-	untold := w.stopWithin(4 * time.Second)
-	for _, c := range clients {
+		dropped := w.takeBackendAway()
+		for _, message := range owed {
+			c.send(message)
+		}
+		ctx, callOff := context.WithCancel(w.ctx)
+		stopped := make(chan error, 1)
+		go func() { _, err := w.proxies[0].Stop(ctx); stopped <- err }()
 		c.expectClose(1001, "")
+		w.outlast(dropped)
+		callOff()
+		w.equal(<-stopped, context.Canceled)
+		w.first.Store(nil)
+		for _, message := range owed {
+			w.expectHeard("TEXT " + message + " ada")
+		}
+		w.expectHeard("CLOSE \x03\xe9 ada")
 	}
-	w.equal(<-untold, 0)
 }
 
 func TestAResetClientOfARouteThatStaysAwayHoldsNoDrain(t *testing.T) {

@@ -36,6 +36,8 @@ func sayNothing(out http.ResponseWriter) {
 }
 
 var faults = []fault{
+	{"429 unread", false, status(429), true},
+	{"500 unread", false, status(500), true},
 	{"502 unread", false, status(502), true},
 	{"503 unread", false, status(503), true},
 	{"504 unread", false, status(504), true},
@@ -81,6 +83,9 @@ func TestAMessageIsSentAgainOrItsClientIsTold(t *testing.T) {
 		})
 		if c.send("second"); !f.safe {
 			c.expectClose(1011, "the backend")
+			if f.name == "429" || f.name == "500" { // the backend's own answer, so it knows what it has had
+				w.expectHeard("TEXT third ada")
+			}
 			w.expectHeard("DISCONNECT  ada") // with no repeat, and nothing after a gap
 			return
 		}

@@ -1,6 +1,7 @@
 package hold
 
 import (
+	"bytes"
 	"crypto/rand"
 	"errors"
 	"maps"
@@ -9,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/tidewater/relay"
+	"github.com/tidewater/relay/proxy/internal/awake"
 	"github.com/tidewater/relay/proxy/internal/grip"
 	"github.com/tidewater/relay/proxy/internal/pass"
 	"github.com/tidewater/relay/relayws"
@@ -35,7 +37,7 @@ func (p *Proxy) openSocket(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	before := p.look(longPatience, nil) // only now, since a turn may take seconds to come
-	a, err := p.callInTurn(&saved.Socket, opening)
+	a, err := p.callOpen(saved.Socket)
 	if err != nil {
 		refuse(w, r, err)
 		return
@@ -50,6 +52,9 @@ func (p *Proxy) openSocket(w http.ResponseWriter, r *http.Request) {
 		err = errMalformed.because(errors.New("it does not begin with OPEN"))
 	}
 	if err != nil {
+		if a.opens() {
+			p.sayFarewell(saved.Socket, disconnect)
+		}
 		refuse(w, r, err)
 		return
 	}
@@ -80,6 +85,32 @@ func (p *Proxy) openSocket(w http.ResponseWriter, r *http.Request) {
 		s.serve(p, c, saved)
 		return s, nil
 	})
+}
+
+func (a answer) opens() bool { return a.status == http.StatusOK && bytes.HasPrefix(a.body, opening) }
+
+// callOpen gives up after Timeout. The call goes on for as long again, so that a slow backend has the DISCONNECT after its own answer.
+func (p *Proxy) callOpen(s socketState) (answer, error) {
+	type result struct {
+		answer
+		err error
+	}
+	done := make(chan result, 1)
+	late := awake.AfterFunc(p.Timeout, func() { done <- result{err: errLate} })
+	p.errands.Add(1)
+	go func() {
+		defer p.errands.Add(-1)
+		a, err := p.callInTurn(&s, opening)
+		inTime := late.Stop()
+		if inTime {
+			done <- result{a, err}
+		}
+		if err != nil && a.status == http.StatusOK || !inTime && (a.opens() || errors.Is(err, errLate)) {
+			p.sayFarewell(s, disconnect)
+		}
+	}()
+	r := <-done
+	return r.answer, r.err
 }
 
 // describe makes what every request for this WebSocket will repeat.

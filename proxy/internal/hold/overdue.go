@@ -1,6 +1,7 @@
 package hold
 
 import (
+	"errors"
 	"log/slog"
 	"strings"
 	"time"
@@ -8,32 +9,30 @@ import (
 	"github.com/tidewater/relay"
 )
 
-// An end that has waited for longer than Outage may be for a route that will never come back, and is still not given up.
-// So that such ends cannot crowd out the living, they queue for a small share of the turns.
+// A call that has waited for longer than Outage may be for a route that will never come back, and is still not given up.
+// So that such calls cannot crowd out the living, they queue for a small share of the turns.
 
 // overdueShare is the number of turns for each one that they may have.
 const overdueShare = 16
 
-// awaitShare returns at once if the end is not overdue, or the proxy is stopping. Call leave after the try.
-func (s *socket) awaitShare() (leave func(), err error) {
-	if !s.outageIsOver() {
-		return func() {}, nil
+// awaitShare returns at once unless the call is overdue. Call leave with the result of the try.
+func (s *socket) awaitShare(overdue bool) (leave func(error), err error) {
+	if !overdue {
+		return func(error) {}, nil
 	}
 	if !s.warned && warnings.Allow() {
 		path, _, _ := strings.Cut(string(s.Target), "?") // a query may hold a token
-		slog.Warn("the backend has yet to be told that a WebSocket has ended; still trying", "path", path)
+		slog.Warn("the backend has yet to take the last events of a WebSocket; still trying", "path", path)
 	}
 	s.warned = true
 	share := s.proxy.share
 	select {
 	case share <- struct{}{}:
-	case <-s.proxy.stopping:
-		return func() {}, nil
 	case <-s.ws.Moving():
 		return nil, relay.ErrMoving
 	}
-	return func() {
-		if s.Told {
+	return func(err error) {
+		if !errors.Is(err, errUnreachable) {
 			<-share
 		} else {
 			time.AfterFunc(retryDelay, func() { <-share }) // as its turn is; see endTurn

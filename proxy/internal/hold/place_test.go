@@ -178,7 +178,7 @@ func TestAChannelThatIsLeftAndJoinedAgainRepeatsNothing(t *testing.T) {
 	t.Parallel()
 	newWorld(t, hold.Config{Timeout: patience}).
 		switchChannels(command("subscribe", "lobby")+command("unsubscribe", "lobby")+event("TEXT", "m:done")+command("subscribe", "lobby")).
-		expect("joined", "done", "left", "next")
+		expect("done", "joined", "left", "next")
 }
 
 // The answer comes only once the client has been sent a later message of its old channel.

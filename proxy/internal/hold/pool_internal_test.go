@@ -2,10 +2,12 @@ package hold
 
 import (
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
 	"os"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -55,4 +57,19 @@ func withIdleConnection(t *testing.T, backend *httptest.Server, left time.Durati
 	c.expires, p.pool.idle = time.Now().Add(left), []*backendConn{c}
 	c.idled <- os.ErrDeadlineExceeded
 	return p
+}
+
+func TestEventsThatWentUnaskedToAClosedConnectionAreSentAgain(t *testing.T) {
+	t.Parallel()
+	backend := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { _, _ = io.Copy(w, r.Body) }))
+	var first sync.Once
+	backend.Config.ConnState = func(c net.Conn, _ http.ConnState) { first.Do(func() { c.Close() }) }
+	backend.Start()
+	defer backend.Close()
+	p := withIdleConnection(t, backend, time.Hour)
+	_, _ = io.Copy(io.Discard, p.pool.idle[0].tcp) // until the FIN
+	a, err := p.post(request{socket: &socketState{Host: "site", Target: []byte("/")}, events: probeEvents, patience: time.Minute})
+	if err != nil || string(a.body) != string(probeEvents) {
+		t.Errorf("got %q and %v", a.body, err)
+	}
 }

@@ -2,7 +2,6 @@ package hold
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/tidewater/relay/proxy/internal/awake"
@@ -23,9 +23,11 @@ import (
 // A posting is a request in progress. Its events either leave or are withdrawn, never both.
 type posting struct {
 	request
-	conn    *backendConn
-	state   atomic.Int32
-	written chan error // once they have left
+	conn     *backendConn
+	state    atomic.Int32
+	wrote    int        // bytes; set before written
+	answered bool       // the backend has sent something
+	written  chan error // once they have left
 }
 
 const (
@@ -38,7 +40,8 @@ const (
 func (o *posting) send(rest []byte) {
 	if o.state.CompareAndSwap(untouched, left) {
 		go func() {
-			_, err := o.conn.Write(rest)
+			var err error
+			o.wrote, err = o.conn.Write(rest)
 			o.written <- err
 		}()
 	}
@@ -112,7 +115,7 @@ func (p *Proxy) format(r request) ([]byte, error) {
 
 func (o *posting) exchange(ctx context.Context, text []byte) (a answer, reusable bool, err error) {
 	response, continued, err := o.ask(text) //nolint:bodyclose // Close would read the rest of one that is too long
-	if err != nil && o.withdraw() {
+	if err != nil && (o.withdraw() || o.droppedUnread(err)) {
 		return answer{}, false, errUnreachable.because(err)
 	} else if err != nil {
 		return answer{continued: continued}, false, classify(err)
@@ -128,7 +131,7 @@ func (o *posting) exchange(ctx context.Context, text []byte) (a answer, reusable
 	case unsent && accepted && len(a.body) > 0 && !o.expendable: // it crossed their withdrawal
 		return answer{}, false, errLate
 	case unsent:
-		a.premature = accepted
+		a.unsent, a.premature = true, accepted
 		return a, false, err
 	case accepted && !o.expendable:
 		if err := o.awaitDelivery(ctx); err != nil {
@@ -140,17 +143,34 @@ func (o *posting) exchange(ctx context.Context, text []byte) (a answer, reusable
 	return a, err == nil && !response.Close && a.status >= http.StatusOK, err
 }
 
+// droppedUnread is for a request that went without "100 Continue". If the backend's FIN has acknowledged none of it, it had closed before.
+// A reset nearly always means that it closed on unread input. That will do for a keep-alive, which is not sent again.
+func (o *posting) droppedUnread(err error) bool {
+	if o.answered {
+		return false
+	}
+	_ = o.conn.SetWriteDeadline(time.Unix(1, 0))
+	reset := errors.Is(errors.Join(err, <-o.written), syscall.ECONNRESET) // the kernel tells only one of them
+	switch {
+	case o.wrote == 0:
+		return true
+	case reset:
+		return len(o.events) == 0
+	}
+	return errors.Is(err, io.ErrUnexpectedEOF) && unacknowledged(o.conn.tcp) >= o.wrote
+}
+
 // ask returns the head of the final response.
 func (o *posting) ask(text []byte) (response *http.Response, continued bool, err error) {
 	if !o.expect {
 		o.send(text)
 	} else if _, err := o.conn.Write(text[:len(text)-len(o.events)]); err != nil {
 		return nil, false, err
-	} else if o.expendable {
-		defer time.AfterFunc(cmp.Or(o.wait, probeTimeout), func() { o.send(o.events) }).Stop()
+	} else if o.wait > 0 {
+		defer awake.AfterFunc(o.wait, func() { o.send(o.events) }).Stop()
 	}
 	o.conn.limited.N = maxHeader
-	defer func() { o.conn.limited.N = math.MaxInt64 }()
+	defer func() { o.answered, o.conn.limited.N = o.conn.limited.N < maxHeader, math.MaxInt64 }()
 	for {
 		response, err = http.ReadResponse(o.conn.in, nil)
 		if err != nil && o.conn.limited.N == 0 {

@@ -29,7 +29,7 @@ const (
 	DefaultTimeout = 15 * time.Second
 	DefaultOutage  = 30 * time.Second
 	DefaultCalls   = 512
-	// DefaultRequestTimeout takes DefaultTimeout's place for plain requests. It outlasts a long poll of 25 s, and a proxy that stops waits for 30.
+	// DefaultRequestTimeout takes DefaultTimeout's place for plain requests. It outlasts a long poll of 25 s.
 	DefaultRequestTimeout = 29 * time.Second
 )
 
@@ -56,21 +56,19 @@ type Proxy struct {
 	question          atomic.Pointer[question] // see look
 	joins             atomic.Bool              // the backend has subscribed a WebSocket after its OPEN
 	holdsUnrepeatable atomic.Bool              // it has made a stream of a request that is not a bare GET
-	log               int64                    // tells the hub's log from any other
+	log               atomic.Int64             // tells the hub's log from any other
 	plain             pass.Proxy
 	upgrader          relayws.Upgrader
 	pool              pool          // for WebSockets' events
 	turns             chan struct{} // one for each call in progress
-	share             chan struct{} // one for each of them that tells an overdue end
+	share             chan struct{} // one for each of them that is overdue
 	expectation       expectation
 	wary              atomic.Pointer[awake.Limit] // see isAway
 	grace             atomic.Int64                // answerGrace, except in tests
 	signed            atomic.Pointer[signature]
-	farewells         atomic.Int32 // that sayFarewell has yet to give
-	gaveUp            sync.Once    // each listener may call Stop
+	errands           atomic.Int32 // handlers, and calls that have no connection; for Stop
 	sockets           sync.Map     // of *socket, by its ws
 	stopped           atomic.Bool
-	stopping          chan struct{} // closed when that is set
 }
 
 // New returns a proxy once it has reached the log.
@@ -89,13 +87,15 @@ func New(ctx context.Context, log *backbone.Client, config Config) (*Proxy, erro
 	if err != nil {
 		return nil, err
 	}
-	p := &Proxy{Config: config, clock: clock, log: created.UnixNano()}
+	p := &Proxy{Config: config, clock: clock}
+	p.log.Store(created.UnixNano())
 	p.grace.Store(int64(answerGrace))
 	p.turns = make(chan struct{}, config.Calls)
-	p.share, p.stopping = make(chan struct{}, max(1, config.Calls/overdueShare)), make(chan struct{})
-	p.upgrader.CheckOrigin = func(*http.Request) bool { return true } // the backend has
+	p.share = make(chan struct{}, max(1, config.Calls/overdueShare))
+	p.upgrader.CheckOrigin = func(*http.Request) bool { return true } // the backend gets Origin with the OPEN, and may refuse it
 	p.upgrader.MovedIn, p.upgrader.Parked, p.upgrader.CheckState, p.upgrader.OnPong = p.resumeSocket, true, p.checkState, p.gatherPong
 	p.plain = pass.Proxy{Backend: p.Backend, Transport: newTransport(config), Timeout: requestTimeout, Sign: p.sign, Refuse: refuse}
+	p.plain.Report = func(err error, client string) { _ = report(err, client) }
 	p.hub, err = log.NewHub(ctx, wholeRecord)
 	return p, err
 }
@@ -110,14 +110,15 @@ func wholeRecord(m fanout.Message) []byte {
 
 // Serve returns [http.ErrServerClosed] once ln has retired.
 func (p *Proxy) Serve(ln relay.Listener) error {
-	server := &http.Server{
-		Handler: http.HandlerFunc(p.route), MaxHeaderBytes: maxHeader, ConnContext: pass.WithWire, DisableGeneralOptionsHandler: true,
-		ReadHeaderTimeout: 30 * time.Second, ReadTimeout: pass.UploadTimeout, IdleTimeout: 10 * time.Minute,
-	}
+	server := &http.Server{Handler: http.HandlerFunc(p.route), MaxHeaderBytes: maxHeader, DisableGeneralOptionsHandler: true}
+	p.plain.Attend(server)
 	return relayhttp.Serve(server, streamListener{p.upgrader.Listener(ln), p})
 }
 
 func (p *Proxy) route(w http.ResponseWriter, r *http.Request) {
+	p.errands.Add(1)
+	defer p.errands.Add(-1)
+	p.lastIfStopped(w)
 	if err := pass.Filter(r, p.Backend); err != nil {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 	} else if strings.EqualFold(r.Header.Get("Upgrade"), "websocket") {

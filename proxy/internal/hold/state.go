@@ -38,7 +38,7 @@ func (p *Proxy) parseState(saved []byte) (s state, err error) {
 	if err == nil {
 		err = json.Unmarshal(text, &s)
 	}
-	if err == nil && s.Log != p.log {
+	if err == nil && s.Log != p.log.Load() {
 		err = errors.New("relay-proxy: the connection comes from a proxy with another log; give them all the same --nats")
 	}
 	return s, err
@@ -78,6 +78,7 @@ type socketState struct {
 	HangUpAt moment      `json:",omitzero"`  // set when the output has been closed
 	Late     int         `json:",omitempty"` // bytes of input since LastCall, less what the socket could hold then
 	LastCall bool        `json:",omitempty"` // HangUpAt has passed
+	Sealed   bool        `json:",omitempty"` // no more input is acknowledged
 }
 
 // A moment travels as the time left until it, since hosts' clocks differ. Zero is never.

@@ -30,7 +30,7 @@ func TestAProxyStopsThoughItsClientsReconnect(t *testing.T) {
 			}
 		})
 	}
-	if proxy.Stop(); ctx.Err() != nil {
+	if _, _ = proxy.Stop(ctx); ctx.Err() != nil {
 		t.Error("it stopped only when they gave up")
 	}
 	cancel()

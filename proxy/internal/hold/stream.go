@@ -42,6 +42,7 @@ func (p *Proxy) serveRequest(w http.ResponseWriter, r *http.Request) {
 		if err != nil {
 			return errMalformed.because(err)
 		} else if hold == nil {
+			p.lastIfStopped(w) // again, since a 1xx clears the header
 			return nil
 		}
 		if err = p.openStream(w, r, response, hold, before, endUpload); !canRepeat(r) {
@@ -142,7 +143,6 @@ func (s *stream) Ready() error {
 		s.expectCut(false)
 		return s.leave()
 	}
-	s.rest(moment{})
 	for ignored := make([]byte, 512); ; {
 		if _, err := s.conn.Read(ignored); isPause(err) {
 			return nil

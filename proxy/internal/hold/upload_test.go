@@ -11,7 +11,7 @@ import (
 	"github.com/tidewater/relay/proxy/internal/hold"
 )
 
-// The proxy allows an upload five minutes, and a drain waits for 35 s.
+// The proxy lets an upload pause for five minutes, and a drain waits for 35 s.
 func TestAnUploadThatPausesHoldsUpNoDrain(t *testing.T) {
 	bug := testkit.KnownBug(t, "S10a")
 	w := newWorld(t, hold.Config{})

@@ -20,8 +20,6 @@ const (
 	flushDelay = time.Second
 	// resetDelay is the time between looks at a client that has sent a FIN.
 	resetDelay = 250 * time.Millisecond
-	// finShare divides stallTimeout for a client that has sent a FIN. It has probably gone, and a drain gives up after 35 s.
-	finShare = 4
 )
 
 // A Wire is a client's connection, beneath TLS.
@@ -35,20 +33,9 @@ func WireOf(c relay.Conn) Wire {
 	return Wire{c}
 }
 
-type wireKey struct{}
-
-// WithWire is the server's ConnContext.
-func WithWire(ctx context.Context, c net.Conn) context.Context {
-	if m, ok := c.(layer.Hijacked); ok {
-		inner, _ := m.Movable() // it is not released, so it stays for each request
-		return context.WithValue(ctx, wireKey{}, WireOf(inner))
-	}
-	return ctx
-}
-
 // control reports whether f was called, and succeeded.
-func (w Wire) control(f func(fd int) error) (ok bool) {
-	if c, is := w.conn.(syscall.Conn); is {
+func control(conn net.Conn, f func(fd int) error) (ok bool) {
+	if c, is := conn.(syscall.Conn); is {
 		if raw, err := c.SyscallConn(); err == nil {
 			_ = raw.Control(func(fd uintptr) { ok = f(int(fd)) == nil })
 		}
@@ -56,12 +43,27 @@ func (w Wire) control(f func(fd int) error) (ok bool) {
 	return ok
 }
 
-// isConnected is true after the client's FIN, and false after its reset.
-func (w Wire) isConnected() bool {
-	return w.control(func(fd int) error {
+// isConnected is true after the peer's FIN, and false after its reset.
+func isConnected(c net.Conn) bool {
+	return control(c, func(fd int) error {
 		_, err := syscall.Getpeername(fd)
 		return err
 	})
+}
+
+func (w Wire) traffic() uint64 { return traffic(w.conn) }
+
+// Undelivered counts the bytes that the client has yet to acknowledge. It is zero where the kernel cannot be asked.
+func (w Wire) Undelivered() int {
+	if c, ok := w.conn.(interface{ Undelivered() int }); ok {
+		return c.Undelivered()
+	}
+	return 0
+}
+
+// Seal has the kernel answer any more input with a reset. What it has acknowledged can still be read.
+func (w Wire) Seal() {
+	control(w.conn, func(fd int) error { return syscall.Shutdown(fd, syscall.SHUT_RDWR) })
 }
 
 // ResetOnClose chooses between a reset and a FIN. That also holds if the proxy is killed.
@@ -70,7 +72,7 @@ func (w Wire) ResetOnClose(reset bool) {
 	if reset {
 		linger.Onoff = 1
 	}
-	w.control(func(fd int) error {
+	control(w.conn, func(fd int) error {
 		return syscall.SetsockoptLinger(fd, syscall.SOL_SOCKET, syscall.SO_LINGER, &linger)
 	})
 }
@@ -83,30 +85,24 @@ func (w Wire) Cut() {
 
 // A delivery sees one passed-through response to its end.
 type delivery struct {
-	Wire
+	*client
 	r        *http.Request
 	unframed bool // only the connection's end will show where it ends, and it is not yet whole
 	sized    bool // it has a length, so its last part may be left in a buffer
 }
 
-func newDelivery(r *http.Request) *delivery {
-	w, _ := r.Context().Value(wireKey{}).(Wire)
-	return &delivery{Wire: w, r: r}
-}
-
 // cancelIfGone ends ctx, the backend's request, at a reset. A client that has closed both halves answers the next part with one.
-// There may be no next part, or no answer, so the response is also cut once the client has taken nothing for a time.
-func (d *delivery) cancelIfGone(ctx context.Context, cancel func(), patience time.Duration) {
+// Its host may not answer at all, so the response is also cut once the client has left a part untaken for a time.
+func (d *delivery) cancelIfGone(ctx context.Context, cancel func()) {
 	context.AfterFunc(d.r.Context(), func() {
 		defer cancel()
 		var taken uint64
 		var limit awake.Limit
-		for ; ctx.Err() == nil && d.isConnected(); time.Sleep(resetDelay) {
-			if n := d.acknowledged(); n > taken || limit.IsZero() {
-				taken, limit = n, awake.After(patience)
-			} else if limit.Passed() {
-				d.ResetOnClose(true)
-				d.Cut() // cancel would not end a write that is blocked
+		for ; ctx.Err() == nil && isConnected(d.conn); time.Sleep(resetDelay) {
+			if n := d.traffic(); n > taken || limit.IsZero() || d.Undelivered() == 0 {
+				taken, limit = n, awake.After(d.proxy.stall())
+			} else if limit.Passed() && d.taking.Stop() {
+				d.cutStalled() // cancel would not end a write that is blocked
 				return
 			}
 		}
@@ -120,8 +116,7 @@ func (d *delivery) begin(response *http.Response) {
 	}
 }
 
-// finish is called unless the response is aborted. It flushes, since ReverseProxy ignores a failure to send the last part,
-// and nothing renews the deadline once the handler has returned.
+// finish is called unless the response is aborted. It flushes, since ReverseProxy ignores a failure to send the last part.
 func (d *delivery) finish(control *http.ResponseController) {
 	if d.sized {
 		_ = control.Flush()

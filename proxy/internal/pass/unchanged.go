@@ -55,11 +55,12 @@ func Address(out *http.Request, backend *url.URL, target string) {
 
 // Unchanged returns a writer for the backend's response to r. It takes out GRIP's headers, and adds none.
 func Unchanged(w http.ResponseWriter, r *http.Request) http.ResponseWriter {
-	return unchanged{w, r.ProtoAtLeast(1, 1)}
+	return unchanged{w, clientOf(r), r.ProtoAtLeast(1, 1)}
 }
 
 type unchanged struct {
 	http.ResponseWriter
+	client  *client
 	interim bool // the client knows of 1xx; another would take that for the response
 }
 
@@ -71,6 +72,9 @@ func (w unchanged) WriteHeader(status int) {
 	h["Content-Type"], h["Date"] = h.Values("Content-Type"), h.Values("Date") // a key with no value stops net/http's own
 	if status == http.StatusNotModified {
 		h["content-type"], h["content-length"] = h["Content-Type"], h["Content-Length"] // it drops them under their usual names
+	}
+	if w.client.await(); status < http.StatusOK {
+		defer w.client.taking.Stop()
 	}
 	if status >= http.StatusOK || w.interim {
 		w.ResponseWriter.WriteHeader(status)

@@ -14,8 +14,8 @@ import (
 	"github.com/tidewater/relay/proxy/internal/awake"
 )
 
-// UploadTimeout is the time for a whole request.
-const UploadTimeout = 5 * time.Minute
+// uploadTimeout is the longest that a client may pause in a request's body.
+const uploadTimeout = 5 * time.Minute
 
 // What the backend has left of an upload is discarded, so that the connection can be used again, within these limits.
 const (
@@ -28,19 +28,24 @@ var errCut = errors.New("the upload has outlasted its response")
 // An upload is a request's body, which may go on while the response does. It has one reader at a time:
 // first the transport, and then whatever discards the rest. The transport never gets it back, so the backend sees no hole.
 type upload struct {
-	w       http.ResponseWriter
-	r       *http.Request
-	trailer http.Header // for the backend; filled in at the end
-	taken   atomic.Int64
-	whole   atomic.Bool // its end has been read
-	cut     atomic.Bool // the transport gets no more
+	w        http.ResponseWriter
+	r        *http.Request
+	trailer  http.Header // for the backend; filled in at the end
+	patience time.Duration
+	sending  *awake.Stall
+	taken    atomic.Int64
+	awaited  atomic.Bool // the transport is waiting for the client
+	broken   atomic.Bool // the client has failed it
+	whole    atomic.Bool // its end has been read
+	cut      atomic.Bool // the transport gets no more
 
 	reading sync.Mutex
 	err     error // net/http may follow a failure with a clean end
 }
 
-func newUpload(w http.ResponseWriter, r *http.Request) *upload {
-	u := &upload{w: w, r: r, trailer: http.Header{}}
+func newUpload(w http.ResponseWriter, r *http.Request, patience time.Duration) *upload {
+	c := clientOf(r)
+	u := &upload{w: w, r: r, trailer: http.Header{}, patience: patience, sending: awake.NewStall(c.traffic, c.cutStalled)}
 	_ = u.takeTrailer() // so far, only names
 	u.whole.Store(r.ContentLength == 0)
 	// Or net/http would discard some of the body as it sent the response's head.
@@ -55,11 +60,25 @@ func (u *upload) Read(p []byte) (int, error) {
 	if u.cut.Load() {
 		return 0, errCut
 	}
+	u.sending.Start(u.patience)
+	defer u.sending.Stop()
+	u.awaited.Store(true)
+	defer u.awaited.Store(false)
 	n, err := u.read(p)
 	if errors.Is(err, io.EOF) {
 		err = cmp.Or(u.takeTrailer(), err)
+	} else if err != nil && u.r.Context().Err() != nil {
+		u.broken.Store(true)
 	}
 	return n, err
+}
+
+// progress keeps changing while the client is awaited, since that time is not the backend's.
+func (u *upload) progress() uint64 {
+	if u.awaited.Load() {
+		return uint64(time.Now().UnixNano())
+	}
+	return uint64(u.taken.Load())
 }
 
 func (u *upload) takeTrailer() error {
@@ -101,19 +120,18 @@ func (u *upload) setDeadline(t time.Time) { _ = http.NewResponseController(u.w).
 
 // finish reads the body to its end, or has the connection closed after the response. In full duplex,
 // net/http would panic if it came to that end itself, and would look for a request in a body that had failed.
-func (u *upload) finish() (waited bool) {
+func (u *upload) finish() {
 	if u.cut.Swap(true) || u.whole.Load() {
-		return false
+		return
 	}
 	// A client that expects 100 Continue may never send its body.
 	if u.r.Header.Get("Expect") == "" && !u.isLong() && u.discard() {
-		return true
+		return
 	}
 	u.interrupt()
 	u.setDeadline(time.Now().Add(discardPause)) // net/http reads on for a little, so that no reset overtakes the response
 	// Only a limit that is exceeded makes net/http close after a response whose head has gone.
 	_, _ = http.MaxBytesReader(u.w, io.NopCloser(strings.NewReader("x")), 0).Read(make([]byte, 1))
-	return true
 }
 
 // discard reports whether it has come to the end.

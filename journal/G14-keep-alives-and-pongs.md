@@ -1,0 +1,13 @@
+# G14: a client that was waiting for the backend got no keep-alives, and no pongs (G15)
+
+**Found by:** a tester of the proxy.
+
+**How it showed.** A client that outpaced its backend got no keep-alive. With the backend away and 64 KiB waiting, its pings went unanswered.
+
+**Cause.** Both needed the connection's handler, which was in a call, or had read all that one call carries.
+
+**Fix.** A timer sends the keep-alives. While the backend is away, or a call takes over a second, the proxy reads up to 1 MiB ahead. Calls still carry about 64 KiB.
+
+**Tests.** `TestAKeepAliveIsSentWhileTheBackendIsAwaited`, `TestAPingIsAnsweredThoughMessagesAreWaitingBeforeIt`.
+
+**Cost.** Up to 1 MiB for each such client, which moves with it. A ping behind more than that still waits: TCP has one queue.

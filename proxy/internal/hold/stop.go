@@ -1,0 +1,58 @@
+package hold
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/tidewater/relay/proxy/internal/grip"
+	"github.com/tidewater/relay/relayws"
+)
+
+// Stop closes the WebSockets that no other proxy has taken, and reports whether there were any. It returns once the backend has all their
+// messages and ends, and every request in progress has its response. Only ctx limits that, and its end gives nothing up.
+func (p *Proxy) Stop(ctx context.Context) (closed bool, err error) {
+	p.stopped.Store(true)
+	reminder := rate.Sometimes{Interval: 10 * time.Second}
+	reminder.Do(func() {})
+	for idle := 0; idle < 2; time.Sleep(retryDelay) { // twice, for one that is on its way back from a handoff
+		sockets, requests := p.closeAll(), max(p.plain.Requests(), int(p.errands.Load()))
+		if idle++; sockets+requests == 0 {
+			continue
+		} else if idle, closed = 0, closed || sockets > 0; ctx.Err() != nil {
+			return closed, context.Cause(ctx)
+		}
+		reminder.Do(func() {
+			slog.Warn("waiting for transfers to end, and for the backend to take the last events; to kill the proxy would lose them", "websockets", sockets, "requests", requests)
+		})
+	}
+	return closed, nil
+}
+
+// closeAll returns how many WebSockets are left.
+func (p *Proxy) closeAll() (left int) {
+	for _, s := range p.sockets.Range {
+		s.(*socket).abandon(grip.Closing(uint16(relayws.StatusGoingAway), ""))
+		left++
+	}
+	return left
+}
+
+// lastIfStopped keeps a busy client from holding Stop up for ever.
+func (p *Proxy) lastIfStopped(w http.ResponseWriter) {
+	if p.stopped.Load() {
+		w.Header().Set("Connection", "close")
+	}
+}
+
+// CloseIdle follows Stop. It ends the connections that are between requests.
+func (p *Proxy) CloseIdle() { p.plain.Close() }
+
+// Resume undoes Stop, for a proxy whose log has been replaced by one that was made at created.
+func (p *Proxy) Resume(created time.Time) {
+	p.log.Store(created.UnixNano())
+	p.stopped.Store(false)
+}

@@ -1,5 +1,0 @@
-//go:build !linux
-
-package pass
-
-func (Wire) acknowledged() uint64 { return 0 }
