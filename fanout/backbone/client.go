@@ -68,15 +68,18 @@ func (c *Client) PublishWatched(ctx context.Context, progress func(), publicatio
 	ctx, cancel := context.WithTimeout(ctx, PublishTimeout)
 	defer cancel()
 	var log uint64
-	var sent time.Time // the try that got the first of seqs, or zero if NATS already had any
-	var obstacle error // why it is waiting, though the log answers
+	var began time.Time // by that log's clock, which is what expires an ID
+	var sent time.Time  // the try that got the first of seqs, or zero if NATS already had any
+	var obstacle error  // why it is waiting, though the log answers
 	for done := len(pubs) == 0; !done; {
 		l, err := c.connect(ctx)
 		if err != nil {
 			return nil, errors.Join(err, obstacle)
 		}
 		if log != l.log { // the first link, or the first to a log that has lost what this call has sent
-			log, seqs = l.log, nil
+			log, seqs, began = l.log, nil, l.clock.at(time.Now())
+		} else if l.clock.at(time.Now()).Sub(began) > PublishTimeout {
+			return nil, fmt.Errorf("%w: the log's clock has gone forward, so it may no longer know a retry", context.DeadlineExceeded)
 		}
 		if limit := l.maxPublication(); slices.ContainsFunc(pubs[len(seqs):], func(p keyed) bool { return p.exceeds(limit) }) {
 			return nil, fmt.Errorf("%w: this log takes %d bytes", ErrTooLarge, limit)

@@ -8,3 +8,9 @@ func (m *Moment) SupposeStep(d time.Duration) {
 	r.said = r.said.Add(-d)
 	m.before = &r
 }
+
+// SupposeStep makes it seem that the log's clock has been put forward by d since c's link was made.
+func (c *Client) SupposeStep(d time.Duration) {
+	l := c.current()
+	l.clock.said = l.clock.said.Add(-d)
+}

@@ -46,7 +46,8 @@ type link struct {
 	tenure tenure
 	js     jetstream.JetStream
 	stream jetstream.Stream
-	log    uint64 // the stream's identity when the link was made
+	log    uint64  // the stream's identity when the link was made
+	clock  reading // and the log's time
 
 	embedded bool      // it has proved the secret, so Start runs it: on one server, which syncs, and sheds nothing
 	monitors *monitors // of any other
@@ -70,6 +71,7 @@ func dial(ctx context.Context, addr string, options []nats.Option) (*link, error
 		}
 		if l.stream, err = l.js.Stream(l.ctx, streamName); err == nil {
 			l.log = identity(l.stream.CachedInfo())
+			l.clock = reading{said: l.stream.CachedInfo().TimeStamp, sent: time.Now()}
 			l.monitors = newMonitors(l.ctx, l.nc, l.log)
 			l.full.Store(full(l.stream.CachedInfo()))
 		}
