@@ -5,7 +5,6 @@ import (
 	"flag"
 	"net"
 	"strconv"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -14,8 +13,6 @@ import (
 	"github.com/tidewater/relay/examples/tidewater/gateway"
 	"github.com/tidewater/relay/fanout/backbone"
 )
-
-const retireTimeout = 30 * time.Second
 
 func runGateway(stopping context.Context, args []string) error {
 	flags := flag.NewFlagSet("gateway", flag.ExitOnError)
@@ -44,7 +41,7 @@ func runGateway(stopping context.Context, args []string) error {
 }
 
 // serve runs until stopping ends, and then hands every connection to this
-// host's other workers.
+// host's other workers, however long that takes.
 func serve(stopping context.Context, server *gateway.Server, listeners []relay.Listener) error {
 	group, stopping := errgroup.WithContext(stopping)
 	for _, ln := range listeners {
@@ -52,9 +49,7 @@ func serve(stopping context.Context, server *gateway.Server, listeners []relay.L
 		group.Go(func() error {
 			defer ln.Close()
 			<-stopping.Done()
-			ctx, cancel := context.WithTimeout(context.Background(), retireTimeout)
-			defer cancel()
-			return ln.Retire(ctx)
+			return ln.Retire(context.Background())
 		})
 	}
 	return group.Wait()

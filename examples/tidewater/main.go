@@ -28,6 +28,7 @@ func main() {
 		os.Exit(2)
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop) // a second signal ends it at once
 	err := commands[os.Args[1]](ctx, os.Args[2:])
 	stop()
 	if err != nil {
