@@ -6,7 +6,7 @@
 
 **Cause.** [L30c](L30c-ends-that-crowd.md)'s share covered only ends.
 
-**Fix.** The messages of a client that has been closed for an outage keep to that share too.
+**Fix.** The messages of a client that has been closed for an outage keep to that share too. So do the ends of WebSockets that failed to open.
 
 **Tests.** `TestOverdueMessagesKeepToTheirShareOfTheBackend`.
 

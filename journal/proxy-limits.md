@@ -51,7 +51,7 @@ No time below counts a pause of the process, unless its row says so. "Stall" mea
 
 | limit | on | ends with | counted |
 |---|---|---|---|
-| 20 s; 5 s; 8 tries | a dial; TLS with a backend | the next backend, and then a reset | yes |
+| 20 s; 5 s; 8 tries; 90 s | a dial; TLS with a backend; one round; rounds in which a backend is silent | the next backend, and then a reset | yes |
 | 1 min stall | the peer of a side that has failed | a reset | yes |
 | 1 h stall, the library's | a peer's last bytes | a reset | no |
 | 2 s, which counts a pause | a health check | two in a row send new clients elsewhere | yes |

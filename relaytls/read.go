@@ -43,6 +43,13 @@ func (c *Conn) Read(p []byte) (int, error) {
 	return n, nil
 }
 
+// CloseNotified reports whether Read has met close_notify. After io.EOF, that tells the peer's own end from a bare FIN.
+func (c *Conn) CloseNotified() bool {
+	c.guard.Reading.Lock()
+	defer c.guard.Reading.Unlock()
+	return c.peerClosed
+}
+
 // Unread puts back bytes that were read but not consumed.
 func (c *Conn) Unread(p []byte) {
 	c.guard.Reading.Lock()

@@ -17,15 +17,34 @@ const (
 	dialTimeout = 20 * time.Second
 	// handshakeTimeout is also how long a backend's TLS can hold up a drain.
 	handshakeTimeout = 5 * time.Second
-	// maxAttempts bounds the backends that one client tries.
+	// leastSilence tells a timeout, of any layer, from a refusal.
+	leastSilence = 2 * time.Second
+	// silenceTimeout is how long backends that say nothing are tried again. It may be this gateway that is cut off, so it outlasts the usual grace period.
+	silenceTimeout = 90 * time.Second
+	// maxAttempts bounds the backends that one client tries in a round.
 	maxAttempts = 8
 )
 
-var errNoBackend = errors.New("no backend could be reached")
+var (
+	errNoBackend = errors.New("no backend could be reached")
+	errSilence   = errors.New("a backend has not answered")
+)
 
 // connect gives the pair its leg. Nothing has been read from the client yet, so after a failure another backend may be tried.
 func (p *pair) connect() error {
-	r := p.listener.route.Load()
+	giveUp, err := awake.After(silenceTimeout), p.tryBackends()
+	for errors.Is(err, errSilence) && !giveUp.Passed() && !p.client.socket.Failed() {
+		err = p.tryBackends()
+	}
+	if errors.Is(err, errSilence) || errors.Is(err, errNoBackend) {
+		p.listener.metrics.unserved.Inc()
+		p.client.socket.Reset()
+	}
+	return err
+}
+
+func (p *pair) tryBackends() error {
+	r, failure := p.listener.route.Load(), errNoBackend
 	for tried := make([]*candidate, 0, maxAttempts); len(tried) < maxAttempts; {
 		c, worthwhile := r.choose(tried)
 		if c == nil {
@@ -40,12 +59,13 @@ func (p *pair) connect() error {
 		if c.count(-1); errors.Is(err, relay.ErrMoving) || errors.Is(err, net.ErrClosed) {
 			return err
 		}
-		r.noteFailedDial(c, time.Since(began), err)
+		took := time.Since(began)
+		if r.noteFailedDial(c, took, err); took >= leastSilence {
+			failure = errSilence
+		}
 		tried = append(tried, c)
 	}
-	p.listener.metrics.unserved.Inc()
-	p.client.socket.Reset()
-	return errNoBackend
+	return failure
 }
 
 // dial returns a leg that is ready for the client's bytes. No move comes between its steps.

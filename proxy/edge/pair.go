@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewater/relay"
 	"github.com/tidewater/relay/internal/layer"
+	"github.com/tidewater/relay/relaytls"
 )
 
 const (
@@ -27,6 +28,7 @@ type socket interface {
 	ParkWithClient()
 	Failed() bool
 	Undelivered() int
+	CloseWrite() error
 	Reset()
 }
 
@@ -117,13 +119,21 @@ func (p *pair) pass(from, to *side, buffer []byte, passed prometheus.Counter) (m
 		case errors.Is(err, relay.ErrMoving):
 			return true
 		case errors.Is(err, io.EOF):
-			from.ended, to.failed = true, to.failed || to.conn.CloseWrite() != nil
+			from.ended, to.failed = true, to.failed || passEnd(from, to) != nil
 		default:
 			from.ended, from.failed = true, true
 		}
 	}
 	p.client.conn.Wake()
 	return false
+}
+
+// passEnd passes a FIN that cuts TLS short as just that, since close_notify would say that the stream is whole.
+func passEnd(from, to *side) error {
+	if secure, ok := from.conn.(*relaytls.Conn); ok && !secure.CloseNotified() {
+		return to.socket.CloseWrite()
+	}
+	return to.conn.CloseWrite()
 }
 
 // fill reads until the buffer is full or there is an error, so that several TLS records leave in one write.

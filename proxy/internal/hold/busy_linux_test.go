@@ -236,3 +236,26 @@ func TestNoUpdatePrecedesTheSnapshotOfAChannelThatOneAnswerJoinsTwice(t *testing
 	c.send("say " + join + command("unsubscribe", "lobby") + join)
 	c.expect("snapshot", "snapshot", "update")
 }
+
+func TestTheEndsOfWebSocketsThatFailedToOpenKeepToThatShareToo(t *testing.T) {
+	t.Parallel()
+	const clients = 12
+	w := newWorld(t, hold.Config{Timeout: patience, Calls: 16})
+	var refused atomic.Int32
+	w.intercept(func(out http.ResponseWriter, r *http.Request) bool {
+		if r.ContentLength == int64(len("OPEN\r\n")) {
+			return false
+		}
+		refused.Add(1)
+		out.WriteHeader(http.StatusServiceUnavailable)
+		return true
+	})
+	began := time.Now()
+	for range clients {
+		_, _ = io.WriteString(w.fleet.Dial(w.here), "GET / HTTP/1.1\r\nHost: x\r\nUpgrade: websocket\r\nSec-WebSocket-Key: x\r\n\r\n") // which lacks a version
+	}
+	w.eventually(func() bool { return refused.Load() >= 2*clients })
+	if tries, most := int(refused.Load()), clients+1+int(time.Since(began)/(200*time.Millisecond)); tries > most {
+		t.Errorf("the backend had %d tries, and should have at most %d", tries, most)
+	}
+}

@@ -186,12 +186,13 @@ func (p *Proxy) sayFarewell(s socketState, last grip.Event) {
 	go func() {
 		defer p.errands.Add(-1)
 		events := last.Append(s.Unsent)
-		for pause := retryDelay; ; pause = min(2*pause, 10*retryDelay) {
-			if a, err := p.call(&s, events); !errors.Is(err, errUnreachable) {
-				checkTold(a, err)
-				return
-			}
+		a, err := p.call(&s, events)
+		for pause := retryDelay; errors.Is(err, errUnreachable); pause = min(2*pause, 10*retryDelay) {
 			time.Sleep(pause)
+			leave, _ := p.awaitShare(nil) // only a move makes it fail
+			a, err = p.call(&s, events)
+			leave(err)
 		}
+		checkTold(a, err)
 	}()
 }

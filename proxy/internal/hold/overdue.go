@@ -25,10 +25,14 @@ func (s *socket) awaitShare(overdue bool) (leave func(error), err error) {
 		slog.Warn("the backend has yet to take the last events of a WebSocket; still trying", "path", path)
 	}
 	s.warned = true
-	share := s.proxy.share
+	return s.proxy.awaitShare(s.ws.Moving())
+}
+
+func (p *Proxy) awaitShare(moving <-chan struct{}) (leave func(error), err error) {
+	share := p.share
 	select {
 	case share <- struct{}{}:
-	case <-s.ws.Moving():
+	case <-moving:
 		return nil, relay.ErrMoving
 	}
 	return func(err error) {
