@@ -95,14 +95,15 @@ func (t *turn) awaitHealth(ctx context.Context) error {
 		}
 		// Such a boot may be a crash's, with the hook's reboot still to come.
 		reached := t.Reboots && boot == t.Reached && !host.BootedAfter.After(cmp.Or(t.hookEnded, begun))
+		exposed := !host.DrainsAtShutdown && !host.BootedAfter.IsZero() // an older daemon says neither
 		switch {
 		case err != nil:
 			last = life{}
 		case now != last:
 			last, since, err = now, time.Now(), errors.New("its workers keep changing")
-		case reached && !host.DrainsAtShutdown && time.Since(begun) > t.HealthTimeout:
+		case reached && exposed && time.Since(begun) > t.HealthTimeout:
 			return fmt.Errorf("it stays drained: %w", errMayReboot)
-		case reached && !host.DrainsAtShutdown:
+		case reached && exposed:
 			warn()
 			fallthrough
 		case reached && t.MayReboot && time.Since(begun) < shutdownTime:
