@@ -31,6 +31,7 @@
 //	/relay/succession                          written with every inheritance
 //	/relay/stand-in                            and with each that is not just its gateway's own share
 //	/relay/steered/ADDR                        after a loss: the buckets that a front steered to that skipped gateway
+//	/relay/missed/ADDR                         an operator has drained its zone while that host may have been off
 //	/relay/roll/record                         the hook and the gateways of a roll that has not ended
 //	/relay/roll/turns/NAME                     how far that gateway has come
 //	/relay/roll/lock                           who runs it; rewritten every second
@@ -82,6 +83,7 @@ const (
 	successionKey    = root + "succession"
 	standInKey       = root + "stand-in"
 	steeredPrefix    = root + "steered/"
+	missedPrefix     = root + "missed/"
 	rollKey          = root + "roll/record"
 	turnsPrefix      = root + "roll/turns/"
 	rollLockKey      = root + "roll/lock"

@@ -107,6 +107,9 @@ func (c *Client) drainSideBySide(ctx context.Context, roles Roles, o DrainOption
 // UndrainHost is an operator's undrain, which ends every party's order.
 func (c *Client) UndrainHost(ctx context.Context, name string) error {
 	roles, err := c.Roles(ctx, name)
+	if err == nil {
+		err = c.deliverOrder(ctx, roles)
+	}
 	if err == nil && roles.Gateway {
 		err = c.Undrain(ctx, roles.GatewayName)
 	}

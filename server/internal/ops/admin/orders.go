@@ -119,6 +119,9 @@ func (c *Client) Describe(ctx context.Context, roles Roles) (d Description, err 
 // Lift ends those parties' orders, and returns the others. If there are none, the host serves.
 func (c *Client) Lift(ctx context.Context, name string, by ...fleet.Party) (left fleet.Orders, err error) {
 	roles, err := c.Roles(ctx, name)
+	if err == nil {
+		err = c.deliverOrder(ctx, roles)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -124,6 +124,9 @@ func (c *Client) lookUp(ctx context.Context, names []string, o *DrainOptions) (h
 func (c *Client) together(ctx context.Context, hosts []*host, watch func(Progress), drainOne func(*host, func(Progress)) error) error {
 	drain := func(h *host, watch func(Progress)) error {
 		if h.mayBeOff {
+			if err := c.leaveOrder(ctx, h); err != nil {
+				return err
+			}
 			c.skipWhatIsOff(ctx, h)
 		}
 		if !h.Gateway && !h.Front {
