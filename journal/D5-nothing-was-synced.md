@@ -8,6 +8,7 @@
 **Cause.** Each place wrote its files in its own way.
 
 **Fix.** Package `durable` writes a draft, syncs it, renames it and syncs the directory. Those commands, the daemons' orders and the store's own files all use it. An operator's file keeps its owner, its mode and its symbolic link.
+An authority that could not be saved, as on a full disk, no longer leaves a directory that fails the next try.
 
 **Tests.** `TestAnAuthorityAndItsCertificatesAreOnTheDiskOnceSaved` asks the file system, so it can fail only on one that delays allocation, such as ext4 or XFS. See also `TestAnEditChangesOnlyTheContentsAndAllAtOnce`. No real power loss was tried.
 

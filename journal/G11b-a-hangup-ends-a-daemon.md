@@ -8,6 +8,7 @@
 
 **Fix.** The three daemons, `relay host` and `join` ignore both. The operator's other commands still end with their terminal: a drain goes on in its agent, and a roll's hooks end with it.
 `relay-drain.service` also stops before a local etcd or resolver does, since its drain may need them.
+A closed stderr did no harm. On a full disk `relay store` exits 1, so its unit starts it again, and it has its data once there is room.
 
 **Tests.** `TestTheDaemonsOutliveAHangup` and `TestADaemonOutlivesItsLogsReader`.
 

@@ -75,7 +75,7 @@ func (r *round) rollUntil(ctx context.Context, signal os.Signal, flags string, h
 			hooks.Go(func() { r.serveHook(c, h, &o.hooks) })
 		}
 	})
-	argv := []string{*relayPath, "roll", "--json", "--exec", self + " -hook " + socket}
+	argv := []string{*relayPath, "roll", "--json", "--reboots=false", "--exec", self + " -hook " + socket}
 	if !r.rollsFronts {
 		argv = append(argv, "--only", "gateways")
 	}

@@ -4,6 +4,7 @@ import (
 	"crypto/ecdsa"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -24,13 +25,14 @@ func (a *Authority) Save(dir string) error {
 	if err := os.Mkdir(dir, 0o700); err != nil {
 		return err
 	}
-	if err := durable.Sync(filepath.Dir(filepath.Clean(dir))); err != nil {
-		return err
+	if err := errors.Join(
+		durable.Sync(filepath.Dir(filepath.Clean(dir))),
+		writePEM(filepath.Join(dir, authorityKeyFile), "PRIVATE KEY", key, 0o600),
+		writePEM(filepath.Join(dir, CAFile), "CERTIFICATE", a.cert.Raw, 0o644),
+	); err != nil {
+		return errors.Join(err, os.RemoveAll(dir)) // it has signed nothing, and would be in the next try's way
 	}
-	if err := writePEM(filepath.Join(dir, authorityKeyFile), "PRIVATE KEY", key, 0o600); err != nil {
-		return err
-	}
-	return writePEM(filepath.Join(dir, CAFile), "CERTIFICATE", a.cert.Raw, 0o644)
+	return nil
 }
 
 // OpenAuthority reads what Save wrote.

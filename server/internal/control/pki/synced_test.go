@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"unsafe"
 
@@ -42,5 +43,21 @@ func TestAnAuthorityAndItsCertificatesAreOnTheDiskOnceSaved(t *testing.T) {
 			t.Errorf("%s is not on the disk: %v", path, err)
 		}
 		f.Close()
+	}
+}
+
+func TestAnAuthorityThatCouldNotBeSavedIsNotInTheNextOnesWay(t *testing.T) {
+	dir := t.TempDir()
+	for len(dir) < unix.PathMax-10 { // which leaves room for a directory, and for no file in it
+		dir += "/" + strings.Repeat("d", min(200, unix.PathMax-10-len(dir)))
+	}
+	a, err := pki.NewAuthority()
+	if err := errors.Join(err, os.MkdirAll(dir, 0o700)); err != nil {
+		t.Fatal(err)
+	}
+	for range 2 {
+		if err := a.Save(dir + "/ca"); !errors.Is(err, unix.ENAMETOOLONG) {
+			t.Fatalf("it ended with: %v", errors.Unwrap(err))
+		}
 	}
 }
