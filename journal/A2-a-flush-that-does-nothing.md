@@ -7,10 +7,10 @@
 **Cause.** `Resumable` noted each ID as the handler wrote it, and trusted one `Flush` to send all of that. It also trusted one to mark the end of a greeting on the next host.
 
 **Fix.** IDs are read beneath `net/http`, from the bytes that go to the client (`relayhttp/wire.go`). Only whole events pass, in chunks of our own, so a move needs no flush: the next handler repeats what was still in a buffer.
-A resumed stream's greeting is dropped as middleware writes it.
+A resumed stream's greeting is dropped as middleware writes it. If a `Flush` does not come through, a comment is sent behind the greeting to mark its end, and is dropped too.
 
 **What lost.** To flush `net/http`'s own writer would miss middleware's buffers, and race with one that flushes from a timer. To stay until the bytes add up would fail every drain, since a full buffer seldom ends with an event.
 
 **Tests.** `TestAStreamHasNoHoleWhateverMiddlewareHoldsBack`. `TestAStreamThatSaysItIsChunkedMovesAndKeepsItsTrailer` shows that a resumed stream now keeps its trailers.
 
-**Cost.** A stream moves only once an ID has been sent, so a handler that never flushes its first stays. A greeting is still repeated if it waits in the buffer of middleware that also ignores `Flush`. The saved state is unchanged.
+**Cost.** A stream moves only once an ID has been sent, so a handler that never flushes its first stays. The saved state is unchanged.

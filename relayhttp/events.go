@@ -94,9 +94,8 @@ func (x *exchange) beginStream(w http.ResponseWriter, r *http.Request) *eventStr
 
 func (s *eventStream) resume() {
 	if !s.x.accepted.Load() {
-		_ = s.flush() // so that a greeting which middleware is holding is dropped too
+		s.x.muted.endGreeting(s.ResponseWriter)
 	}
-	s.x.accepted.Store(true)
 	s.x.beginEvents(s.saved)
 	time.AfterFunc(handlerLag, s.x.conn.takenUp)
 }

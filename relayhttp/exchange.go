@@ -30,7 +30,8 @@ type exchange struct {
 
 	// Set before the handler runs.
 	cancel     context.CancelFunc
-	repeatable bool // head would give another host this very request, and it is safe to repeat
+	muted      *muted // if it is resumed
+	repeatable bool   // head would give another host this very request, and it is safe to repeat
 
 	// Guarded by conn.mu.
 	claimed   bool
@@ -75,7 +76,8 @@ func (x *exchange) prepare(w http.ResponseWriter, r *http.Request) http.Response
 	}
 	r.Header.Set(lastEventID, x.resumed.lastID)
 	w.Header().Set("Transfer-Encoding", "chunked") // so that net/http frames the rest as it did the start, however short that is
-	return x.newWriter(ctx, muted{w, x})
+	x.muted = &muted{ResponseWriter: w, x: x}
+	return x.newWriter(ctx, x.muted)
 }
 
 // finish is called when the handler has returned.
@@ -88,7 +90,7 @@ func (x *exchange) finish() {
 	}
 	x.stir()
 	c.mu.Unlock()
-	if x.resumed != nil && !x.accepted.Load() {
+	if x.resumed != nil && (!x.accepted.Load() || x.muted.marked.Load()) {
 		x.refuse()
 	}
 }

@@ -60,8 +60,9 @@ func TestAStreamHasNoHoleWhateverMiddlewareHoldsBack(t *testing.T) {
 				eachStack(t, func(t *testing.T, secure bool) {
 					s := newSite(t, secure, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 						w.Header().Set("Content-Type", "text/event-stream")
+						w = lazy{w, buffer(w)}
 						fmt.Fprint(w, "data: hello\n\n")
-						thousand.ServeHTTP(lazy{w, buffer(w)}, r)
+						thousand.ServeHTTP(w, r)
 					}))
 					c := s.dial()
 					c.send("GET / HTTP/" + version + "\r\nHost: a\r\n\r\n")

@@ -52,36 +52,3 @@ func (w *writer) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 	}
 	return c, buffered, err
 }
-
-// A muted is what middleware writes to when a stream has moved here. Its client has
-// had the head, and whatever came before the Resumable handler, so those are dropped.
-type muted struct {
-	http.ResponseWriter
-	x *exchange
-}
-
-func (m muted) Unwrap() http.ResponseWriter { return m.ResponseWriter }
-
-func (m muted) WriteHeader(status int) {
-	if m.x.accepted.Load() {
-		m.ResponseWriter.WriteHeader(status)
-	} else if status != http.StatusOK && !isHint(status) {
-		m.x.refuse()
-	}
-}
-
-func (m muted) Write(p []byte) (int, error) {
-	if !m.x.accepted.Load() {
-		return len(p), nil
-	}
-	return m.ResponseWriter.Write(p)
-}
-
-func (m muted) FlushError() error {
-	if !m.x.accepted.Load() {
-		return nil
-	}
-	return http.NewResponseController(m.ResponseWriter).Flush()
-}
-
-func isHint(status int) bool { return status/100 == 1 && status != http.StatusSwitchingProtocols }
