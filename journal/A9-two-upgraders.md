@@ -8,8 +8,8 @@
 
 **Fix.** `Upgrade` looks at who would take its connection, and pins it if that is another. So it works, and a drain names it and the remedy. A second `Listener` logs that at the start.
 
-**What lost.** To name an `Upgrader` by its place in the stack would cross them again on a host that stacks them in another order. A panic would stop a site that works.
+**What lost.** To name an `Upgrader` by its place in the stack would cross them again on a host that stacks them in another order. To walk down the listeners stopped at the first of the application's own. A panic would stop a site that works.
 
 **Test.** `TestAWebSocketNeverReachesAnotherUpgradersHandler`.
 
-**Cost.** Such a site cannot be drained until its routes share one `Upgrader`. A listener of the application's own between the two hides the first, so they can still cross.
+**Cost.** Such a site cannot be drained until its routes share one `Upgrader`.

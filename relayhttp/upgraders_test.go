@@ -16,7 +16,7 @@ func TestAWebSocketNeverReachesAnotherUpgradersHandler(t *testing.T) {
 			return second.Listener(first.Listener(ln))
 		},
 		"on one that is wrapped": func(first, second *relayws.Upgrader, ln, _ relay.Listener) relay.Listener {
-			return struct{ relay.Listener }{second.Listener(first.Listener(ln))}
+			return struct{ relay.Listener }{second.Listener(struct{ relay.Listener }{first.Listener(ln)})}
 		},
 		"on another port": func(first, second *relayws.Upgrader, ln, other relay.Listener) relay.Listener {
 			second.Listener(other)

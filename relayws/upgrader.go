@@ -47,6 +47,7 @@ type Upgrader struct {
 
 	defaults  sync.Once
 	listening atomic.Bool
+	token     atomic.Pointer[byte]
 }
 
 func (u *Upgrader) config() *Config {
@@ -81,7 +82,7 @@ func (u *Upgrader) Upgrade(w http.ResponseWriter, r *http.Request) (*Conn, error
 		_, err := io.WriteString(inner, "HTTP/1.1 414 URI Too Long\r\nConnection: close\r\nContent-Length: 0\r\n\r\n")
 		return nil, errors.Join(errors.New("relayws: the upgrade was refused: its URI is too long to travel"), err, inner.Close())
 	}
-	if taker := upgraderOf(served.Listener()); taker != nil && taker != u {
+	if u.isShadowedOn(served.Listener()) {
 		inner.Pin("its listener belongs to another relayws.Upgrader; " + shareOne)
 	} else if u.MovedIn == nil || !u.listening.Load() {
 		inner.Pin("its relayws.Upgrader has no MovedIn, or no Listener")
@@ -100,7 +101,7 @@ func (u *Upgrader) Upgrade(w http.ResponseWriter, r *http.Request) (*Conn, error
 // A listener can have one Upgrader, since nothing says which has made a connection that arrives. The WebSockets
 // of any other stay where they are, and a drain names them. For several routes, have MovedIn look at [Conn.RequestURI].
 func (u *Upgrader) Listener(inner relay.Listener) relay.Listener {
-	if taker := upgraderOf(inner); taker != nil && taker != u {
+	if !u.claim(inner) {
 		u.config().Logger.Error("relayws: this listener has an Upgrader already, so the WebSockets of a second cannot move; "+shareOne, "listener", inner.Addr())
 		return inner
 	}
@@ -108,19 +109,6 @@ func (u *Upgrader) Listener(inner relay.Listener) relay.Listener {
 	l := &sharedListener{inner, u}
 	l.CheckState(nil)
 	return l
-}
-
-const shareOne = "let the routes share one, and tell them apart by RequestURI in its MovedIn"
-
-// upgraderOf returns the one that takes ln's WebSockets, or nil if there is none, or the application's wrapper hides it.
-func upgraderOf(ln net.Listener) *Upgrader {
-	switch ln := ln.(type) {
-	case *sharedListener:
-		return ln.upgrader
-	case worker.Wrapper:
-		return upgraderOf(ln.Inner())
-	}
-	return nil
 }
 
 type sharedListener struct {
