@@ -11,6 +11,8 @@ A router takes no hubs on a new link until it has caught up.
 
 **What lost.** Not to count the missed messages would let one cut put the whole log in every worker's memory.
 
-**Tests.** `fanout/pace_test.go`, `TestWhatTheOnlyRouterMissedDoesNotMakeASubscriberSlow`.
+**What failed.** A tester found that a proxy which was its own only router then never started. Its hub found no router, and broke the link on which that was catching up. Such a hub now asks again on the same link.
+
+**Tests.** `TestAHubFindsTheRouterThatSharesItsLink`, `fanout/pace_test.go`, `TestWhatTheOnlyRouterMissedDoesNotMakeASubscriberSlow`.
 
 **Cost.** Paced subscribers at different places each read the log. One that has stopped reading is ended up to 4 MiB later than before.

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/nats-io/nats.go"
@@ -35,6 +36,7 @@ type Client struct {
 	addr    string
 	options []nats.Option
 	started struct{ log, start uint64 } // the latest that it has seen; guarded by turn
+	routes  atomic.Bool                 // Route has been called
 
 	mu         sync.Mutex
 	link       *link

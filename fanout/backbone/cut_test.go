@@ -1,6 +1,7 @@
 package backbone_test
 
 import (
+	"context"
 	"net/netip"
 	"testing"
 	"time"
@@ -38,5 +39,26 @@ func TestWhatTheOnlyRouterMissedDoesNotMakeASubscriberSlow(t *testing.T) {
 	})
 	if subscriber.Slow() {
 		t.Errorf("it is slow after %d bytes", got)
+	}
+}
+
+func TestAHubFindsTheRouterThatSharesItsLink(t *testing.T) {
+	t.Parallel()
+	s := &site{t: t, own: true, addr: netip.AddrPortFrom(backbonetest.Host(), 0), dir: t.TempDir()}
+	s.start()
+	defer s.stop()
+	path := backbonetest.NewPath(t, s.addr.String())
+	path.Delay(20 * time.Millisecond) // so that the hub asks before the router has caught up
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	client := backbone.NewClient(ctx, path.Addr())
+	check(t, client.Route(ctx))
+	hub, err := client.NewHub(ctx, func(fanout.Message) []byte { return nil })
+	check(t, err)
+	path.Break()
+	select {
+	case <-hub.Sync():
+	case <-ctx.Done():
+		t.Error("it has not found the router again")
 	}
 }

@@ -19,7 +19,7 @@ var errSessionLost = errors.New("the router's session has ended")
 // reached a router. See [fanout.NewHub] for format.
 func (c *Client) NewHub(ctx context.Context, format func(fanout.Message) []byte) (*fanout.Hub, error) {
 	hub := fanout.NewHub(c, format)
-	go c.retry(c.ctx, func(l *link) error { return l.feed(hub) }) //nolint:errcheck // ends with the client
+	go c.retry(c.ctx, func(l *link) error { return c.feed(l, hub) }) //nolint:errcheck // ends with the client
 	select {
 	case <-hub.Sync():
 		return hub, nil
@@ -28,13 +28,24 @@ func (c *Client) NewHub(ctx context.Context, format func(fanout.Message) []byte)
 	}
 }
 
+// findRouter breaks a link that leads to none, unless the client's own may be catching up on that very link.
+func (c *Client) findRouter(l *link) (found *nats.Msg, err error) {
+	for found == nil && err == nil {
+		err = l.try(func() (err error) {
+			found, err = l.nc.RequestWithContext(l.ctx, findSubject, nil)
+			if errors.Is(err, nats.ErrNoResponders) && c.routes.Load() {
+				time.Sleep(redialDelay)
+				return nil
+			}
+			return err
+		})
+	}
+	return found, err
+}
+
 // feed carries one session between a hub and a router, and returns what ended it.
-func (l *link) feed(hub *fanout.Hub) error {
-	var found *nats.Msg
-	err := l.try(func() (err error) {
-		found, err = l.nc.RequestWithContext(l.ctx, findSubject, nil)
-		return err
-	})
+func (c *Client) feed(l *link, hub *fanout.Hub) error {
+	found, err := c.findRouter(l)
 	if err != nil {
 		return err
 	}

@@ -28,8 +28,10 @@ const (
 // caught up. A server runs one itself. Each reads every message, and a worker uses any one.
 // Routers also discard the log's oldest messages.
 func (c *Client) Route(ctx context.Context) error {
+	c.routes.Store(true)
 	serve, err := c.newRouter(ctx)
 	if err != nil {
+		c.routes.Store(false)
 		return err
 	}
 	go c.keepTrimming()
