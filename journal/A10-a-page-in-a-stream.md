@@ -11,4 +11,6 @@ A handler may name none if it knows that the head has been sent, which worked be
 
 **Test.** `TestAPageIsNoPartOfAStreamThatHasMoved`.
 
-**Cost.** A resumed handler that names no type and writes nothing cuts the stream, where it used to end it cleanly.
+**What failed.** At first a handler that named no type and wrote nothing was refused too. That is how a stream of Gin's ends, so it is allowed.
+
+**Cost.** None known.

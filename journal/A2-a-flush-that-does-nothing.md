@@ -11,6 +11,9 @@ A resumed stream's greeting is dropped as middleware writes it. If a `Flush` doe
 
 **What lost.** To flush `net/http`'s own writer would miss middleware's buffers, and race with one that flushes from a timer. To stay until the bytes add up would fail every drain, since a full buffer seldom ends with an event.
 
+**What failed.** A tester broke the first fix. It dropped unflushed events that had no ID, which nobody can repeat, and took an unflushed greeting for such an event, which pinned the stream.
+So the handler's writes are read too, and only its own events keep a stream here (`relayhttp/unsent_test.go`).
+
 **Tests.** `TestAStreamHasNoHoleWhateverMiddlewareHoldsBack`. `TestAStreamThatSaysItIsChunkedMovesAndKeepsItsTrailer` shows that a resumed stream now keeps its trailers.
 
 **Cost.** A stream moves only once an ID has been sent, so a handler that never flushes its first stays. The saved state is unchanged.

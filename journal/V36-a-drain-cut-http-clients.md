@@ -12,6 +12,8 @@ A pipelined request waits until the backlog has gone, for at most the `WriteTime
 
 **What lost.** To ask the middleware before the commit would cut nobody off. But the target has no connection to show it yet, and on the source it would see a second request while the first is running, which a limit of one stream for each user would refuse.
 
+A tester then found that a panic in a resumed handler, or in an `Upgrader`'s `MovedIn`, was not counted. Both are now.
+
 **Tests.** `relayhttp/refusal_test.go`, `TestAPipelinedRequestIsNotChargedWithWhatAMoveLeftOfTheLastResponse`.
 
 **Cost.** The streams that have moved by the first refusal are still closed. Middleware avoids that with `Resumed`. A drain waits up to a second for a handler that says nothing at first.

@@ -19,8 +19,8 @@ const lastEventID = "Last-Event-ID"
 // through the server's middleware again, with Last-Event-ID set: see [Resumed]. If the
 // answer is then anything but the stream, the connection is closed, and the drain fails.
 //
-// A stream moves only when the last event that was sent had an ID, or none was and the request named
-// one. So begin with an ID, and flush it: "id: 41\n\n" is no event to the client. It cannot move if it is compressed,
+// A stream moves only once an ID has been sent, or the request named one. After an event with no ID, it waits
+// for the next ID to be sent. So begin with an ID, and flush it: "id: 41\n\n" is no event to the client. It cannot move if it is compressed,
 // so a GET that accepts text/event-stream, as a browser's does, reaches the middleware with "Accept-Encoding: identity".
 // To any other, middleware sees the stream answered with "Content-Encoding: identity".
 // Lines must end in "\n" or "\r\n".
@@ -30,11 +30,13 @@ const lastEventID = "Last-Event-ID"
 // does not fit in the saved state. A HEAD request ends with the response's head.
 func Resumable(h http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		returned := false
 		if s := exchangeOf(r.Context()).beginStream(w, r); s != nil {
-			defer s.end()
+			defer func() { s.end(!returned) }()
 			w = s.x.newWriter(r.Context(), s)
 		}
 		h.ServeHTTP(w, r)
+		returned = true
 	})
 }
 
@@ -53,11 +55,13 @@ type eventStream struct {
 	mayBeCoded bool // its client accepts compression
 	instead    int  // if not zero, the status that ends the response if it would be a stream
 
-	mu      sync.Mutex
-	saved   savedStream
-	started bool // the status is written
-	events  bool // and the response is an event stream that can be cut
-	over    bool
+	mu        sync.Mutex
+	saved     savedStream
+	written   scanner
+	resumedAt time.Time
+	started   bool // the status is written
+	events    bool // and the response is an event stream that can be cut
+	over      bool
 }
 
 // beginStream returns nil if there is no request to stream for, or it has a stream already.
@@ -96,23 +100,24 @@ func (s *eventStream) resume() {
 	if !s.x.accepted.Load() {
 		s.x.muted.endGreeting(s.ResponseWriter)
 	}
-	s.x.beginEvents(s.saved)
+	s.x.beginEvents(s.saved, true)
+	s.resumedAt = time.Now()
 	time.AfterFunc(handlerLag, s.x.conn.takenUp)
 }
 
 // flow is called once the response is known to be a stream.
-func (s *eventStream) flow() {
+func (s *eventStream) flow(flushed bool) {
 	if s.x.resumed != nil {
 		s.x.conn.takenUp()
 	} else {
-		s.x.beginEvents(s.saved)
+		s.x.beginEvents(s.saved, flushed)
 	}
 }
 
-func (s *eventStream) end() {
+func (s *eventStream) end(panicked bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.x.resumed != nil && !s.events && (s.started || !isEventStream(s.Header())) {
+	if s.x.resumed != nil && (!s.events && (panicked || isPage(s.Header())) || panicked && time.Since(s.resumedAt) < handlerLag) {
 		s.x.refuse()
 	}
 	s.over = true
@@ -142,13 +147,15 @@ func isEventStream(h http.Header) bool {
 	return strings.HasPrefix(strings.ToLower(h.Get("Content-Type")), "text/event-stream")
 }
 
+func isPage(h http.Header) bool { return h.Get("Content-Type") != "" && !isEventStream(h) }
+
 func (s *eventStream) start(status int) {
 	if s.started {
 		return
 	}
 	h := s.Header()
 	stream := status == http.StatusOK && isEventStream(h)
-	if s.started = true; s.x.resumed != nil && !stream && h.Get("Content-Type") != "" {
+	if s.started = true; s.x.resumed != nil && isPage(h) {
 		s.x.refuse()
 		return
 	} else if stream && s.instead != 0 { // or its client could keep it here for ever
@@ -182,8 +189,8 @@ func (s *eventStream) FlushError() error {
 		return net.ErrClosed
 	}
 	err := s.flush()
-	if err == nil && s.events { // only now, so that middleware's greeting is no event of the stream
-		s.flow()
+	if err == nil && s.events {
+		s.flow(true)
 	}
 	return err
 }
@@ -204,7 +211,9 @@ func (s *eventStream) Write(p []byte) (int, error) {
 		}
 	}
 	if s.events {
-		s.flow()
+		if s.flow(false); !s.x.announce(&s.written, p) {
+			return 0, net.ErrClosed
+		}
 	}
 	return s.ResponseWriter.Write(p)
 }

@@ -27,6 +27,10 @@ func TestMiddlewareThatEndsAMovedStreamFailsTheDrain(t *testing.T) {
 	for name, moved := range map[string]http.HandlerFunc{
 		"says nothing": func(http.ResponseWriter, *http.Request) {},
 		"panics":       func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) },
+		"has a handler that panics": relayhttp.Resumable(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Content-Type", "text/event-stream")
+			panic(http.ErrAbortHandler)
+		})).ServeHTTP,
 		"compresses": func(w http.ResponseWriter, r *http.Request) {
 			w.Header().Set("Content-Encoding", "br")
 			ticker.ServeHTTP(w, r)

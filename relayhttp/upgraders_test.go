@@ -27,22 +27,14 @@ func TestAWebSocketNeverReachesAnotherUpgradersHandler(t *testing.T) {
 			mux := http.NewServeMux()
 			first, second, other := route(mux, "/a"), route(mux, "/b"), newSite(t, false, nil).Listen()
 			s := newSiteWith(t, false, relay.ListenConfig{}, func(ln relay.Listener) relay.Listener { return listen(first, second, ln, other) }, &http.Server{Handler: mux})
-			open := func(path string) (ask func()) {
-				c := s.dial()
-				c.send("GET " + path + " HTTP/1.1\r\nHost: a\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n" +
-					"Sec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\nSec-WebSocket-Version: 13\r\n\r\n")
-				c.expect("")
-				return func() {
-					c.send("\x82\x80\x00\x00\x00\x00")
-					expectText(t, c.r, "\x81\x02"+path)
-				}
-			}
-			ask := open("/a")
+			a := s.dial()
+			a.upgrade("/a")
 			s.move()
-			ask()
-			ask = open("/b")
+			a.expectRoute("/a")
+			b := s.dial()
+			b.upgrade("/b")
 			s.expectToStay("Upgrader")
-			ask()
+			b.expectRoute("/b")
 		})
 	}
 }
@@ -65,4 +57,33 @@ func route(mux *http.ServeMux, path string) *relayws.Upgrader {
 		}
 	})
 	return upgrader
+}
+
+func TestAPanicInMovedInFailsTheDrain(t *testing.T) {
+	mux := http.NewServeMux()
+	upgrader := route(mux, "/")
+	talk := upgrader.MovedIn
+	upgrader.MovedIn = func(c *relayws.Conn) {
+		if c.Resumed() {
+			panic("unknown state")
+		}
+		talk(c)
+	}
+	s := newSiteWith(t, false, relay.ListenConfig{}, upgrader.Listener, &http.Server{Handler: mux})
+	c := s.dial()
+	c.upgrade("/")
+	_, _ = s.moveToARefusal(c.r)
+}
+
+// upgrade returns once the route is reading.
+func (c client) upgrade(path string) {
+	c.send("GET " + path + " HTTP/1.1\r\nHost: a\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n" +
+		"Sec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\nSec-WebSocket-Version: 13\r\n\r\n")
+	c.expect("")
+	c.expectRoute(path)
+}
+
+func (c client) expectRoute(path string) {
+	c.send("\x82\x80\x00\x00\x00\x00")
+	expectText(c.t, c.r, string([]byte{0x81, byte(len(path))})+path)
 }

@@ -1,7 +1,6 @@
 package relayhttp
 
 import (
-	"bytes"
 	"fmt"
 	"math"
 )
@@ -15,6 +14,7 @@ type wire struct {
 	reframed bool    // and the chunk that was then under way is over
 	ended    bool    // nothing more is held back, and it cannot move
 	scanner
+	ledger
 }
 
 func (w *wire) begin(chunked bool) {
@@ -33,7 +33,7 @@ func (w *wire) reframes() bool {
 	return w.reframed
 }
 
-func (w *wire) canBeCut() bool { return w.reframes() && w.placed && !w.ended }
+func (w *wire) canBeCut() bool { return w.reframes() && w.settled() && !w.ended }
 
 // pass returns what the client gets for the body's next bytes.
 func (w *wire) pass(p []byte) []byte {
@@ -64,57 +64,37 @@ func (w *wire) unframe(p []byte) []byte {
 	for len(p) > 0 && w.inBody() {
 		data := max(w.input.left-int64(len("\r\n")), 0) // none is left between chunks
 		n, _ := w.input.take(p)
-		w.scan(p[:min(int64(n), data)])
+		w.scan(p[:min(int64(n), data)], w.noteSent)
 		p = p[n:]
 	}
 	return p
 }
 
-// A scanner finds the ends and the IDs of events.
-type scanner struct {
-	lastID string // of the whole events
-	placed bool   // lastID says exactly which those are
-
-	held           []byte
-	whole, scanned int    // how much of held is whole events, and whole lines
-	id             string // of the next event
-	hasID, hasData bool
+// A ledger compares the events that a handler has written with those that have been sent. The next host
+// repeats only those with IDs. So one that has none keeps the stream here until the next ID has been sent.
+type ledger struct {
+	lastID        string // that has been sent
+	written, sent int    // how many IDs
+	loose         bool   // an event has been written since the last ID
+	awaited       int    // the count at the ID that followed such an event, or zero once that has been sent
+	awaitedID     string // since middleware's greeting may add to the count
 }
 
-func (s *scanner) scan(p []byte) {
-	for piece := range bytes.Lines(p) {
-		if s.held = append(s.held, piece...); piece[len(piece)-1] == '\n' {
-			s.endLine(bytes.TrimRight(s.held[s.scanned:], "\r\n"))
-			s.scanned = len(s.held)
-		}
-	}
-}
+func (l *ledger) settled() bool { return l.lastID != "" && !l.loose && l.awaited == 0 }
 
-func (s *scanner) endLine(line []byte) {
-	switch field, value, _ := bytes.Cut(line, []byte(":")); {
-	case len(line) == 0:
-		if s.hasID {
-			s.lastID = s.id
-		}
-		s.placed = s.hasID && s.id != "" || s.placed && !s.hasID && !s.hasData
-		s.whole, s.hasID, s.hasData = len(s.held), false, false
-	case len(field) == 0 && s.scanned == s.whole: // a comment between events
-		s.whole = len(s.held)
-	case string(field) == "id":
-		s.id, s.hasID = string(bytes.TrimPrefix(value, []byte(" "))), true
-	case string(field) == "data":
-		s.hasData = true
+func (l *ledger) noteWritten(e fields) {
+	if !e.hasID {
+		l.loose = l.loose || e.hasData
+	} else if l.written++; l.loose {
+		l.loose, l.awaited, l.awaitedID = false, l.written, e.id
 	}
 }
 
-// release gives up the whole events that it holds, or all that it does.
-func (s *scanner) release(all bool) []byte {
-	if all {
-		s.whole, s.scanned = len(s.held), len(s.held)
+func (l *ledger) noteSent(e fields) {
+	if !e.hasID {
+		return
 	}
-	events := s.held[:s.whole]
-	if s.held, s.scanned, s.whole = s.held[s.whole:], s.scanned-s.whole, 0; len(s.held) == 0 {
-		s.held = nil
+	if l.lastID, l.sent = e.id, l.sent+1; l.sent >= l.awaited && e.id == l.awaitedID {
+		l.awaited = 0
 	}
-	return events
 }

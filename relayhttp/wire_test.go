@@ -108,7 +108,6 @@ func TestAPageIsNoPartOfAStreamThatHasMoved(t *testing.T) {
 		"text":    {"text/plain", "data: unavailable\n\n"},
 		"no type": {"", "status: maintenance\ndata: unavailable\n\n"},
 		"empty":   {"text/html", ""},
-		"nothing": {},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSite(t, false, idle(nil, "id: 1\n\n", func(w http.ResponseWriter, _ *http.Request) {
