@@ -10,4 +10,6 @@
 
 **Tests.** `TestAKeepAliveIsSentWhileTheBackendIsAwaited`, `TestAPingIsAnsweredThoughMessagesAreWaitingBeforeIt`.
 
+**What failed.** At first that read also acted on a FIN, which dropped the call's answer. The fix's tester found it (`TestAFINDuringASlowCallCostsNoAnswer`).
+
 **Cost.** Up to 1 MiB for each such client, which moves with it. A ping behind more than that still waits: TCP has one queue.

@@ -12,4 +12,4 @@
 
 **What lost.** Making a secret by default, which would stop every backend that follows the guide.
 
-**Cost.** One netlink query for each call with no secret, not measured. A backend that runs as another login user needs a secret. So does one that closes its socket without waiting for the answer, since that socket is then nobody's.
+**Cost.** One netlink query for each call with no secret, not measured. A backend that runs as another login user needs a secret. So does one that closes its socket without waiting for the answer, since that socket is then nobody's. The fix's tester lost 90 of 100 such calls in silence, so each refusal is now counted and logged.

@@ -79,7 +79,7 @@ func serveAPIs(o options, log *backbone.Client) (stop func(), err error) {
 	prometheus.MustRegister(logUp(log))
 	publishing := publish.Handler(log, secret)
 	if len(secret) == 0 && !o.publishWithoutKey {
-		publishing = api.OwnUsers(publishing)
+		publishing = publish.OwnUsers(publishing)
 	}
 	servePublishing := func(ln net.Listener) *http.Server { return api.Serve(ln, seats, hasKey, publishing) }
 	err = errors.Join(start(shared, o.publish, servePublishing), start(net.ListenConfig{}, o.metrics, api.ServeMetrics))

@@ -19,8 +19,9 @@ func TestWithNoSecretNoOtherLoginUserPublishes(t *testing.T) {
 		t.Fatal("only root can call as another user")
 	}
 	const item = `{"items":[{"channel":"news","ws-message":{"content":"goal"}}]}`
-	publishing := logAddress().Addr().String() + ":15561"
-	relaytest.New(t).Start(program(t, "--publish", publishing))
+	host := logAddress().Addr().String()
+	publishing, metrics := host+":15561", host+":19001"
+	relaytest.New(t).Start(program(t, "--publish", publishing, "--metrics", metrics))
 	for uid, want := range map[int]int{0: http.StatusOK, 33: http.StatusOK, 4321: http.StatusForbidden} {
 		runtime.LockOSThread()
 		check(t, unix.Setfsuid(uid)) // which is whose a new socket is
@@ -36,4 +37,5 @@ func TestWithNoSecretNoOtherLoginUserPublishes(t *testing.T) {
 			t.Errorf("user %d got %s", uid, response.Status)
 		}
 	}
+	awaitMetrics(t, metrics, `publish_calls_total{code="403"} 1`)
 }

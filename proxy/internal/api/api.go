@@ -28,6 +28,9 @@ type caller struct {
 
 func callerOf(r *http.Request) *caller { return r.Context().Value(callerKey{}).(*caller) }
 
+// Conn returns the connection of a request that came through Serve.
+func Conn(r *http.Request) net.Conn { return callerOf(r).conn }
+
 // ServeMetrics serves the process's metrics in the background.
 func ServeMetrics(ln net.Listener) *http.Server {
 	return Serve(ln, MetricsSeats, func(*http.Request) bool { return false }, promhttp.Handler())

@@ -278,3 +278,19 @@ func TestNoUpdatePrecedesTheSnapshotOfAChannelThatTheClientHad(t *testing.T) {
 		c.expect("snapshot")
 	}
 }
+
+func TestAFINDuringASlowCallCostsNoAnswer(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, hold.Config{Timeout: patience})
+	c, conn := w.dialRaw()
+	w.onceRead(func() { w.heard <- "read"; <-w.gate })
+	c.send("query")
+	w.expectHeard("read")
+	w.check(conn.SetDeadline(time.Now().Add(patience)))
+	_, _ = io.WriteString(conn, "\x89\x80\x00\x00\x00\x00")
+	w.check(conn.CloseWrite())
+	_, err := io.ReadFull(conn, make([]byte, 2)) // the pong shows that the proxy has read on
+	w.check(err)
+	close(w.gate)
+	c.expect("query")
+}
