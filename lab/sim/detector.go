@@ -42,6 +42,7 @@ func (f *front) round() {
 		}
 	}
 	if f.now < max(f.storeBackAt(), f.store.downUntil) || f.generation != f.store.generation {
+		f.last = failover.Evidence{}
 		return
 	}
 	f.store.reports[f.index] = report{h.Report, f.now + presenceTTL}
@@ -85,12 +86,30 @@ func (f *front) evidence(h failover.Hearing) failover.Evidence {
 		return failover.Evidence{}
 	}
 	e := failover.Evidence{Revision: f.store.revision, Fronts: map[string]*failover.Report{}, Present: f.store.present()}
+	for _, m := range f.machines {
+		if f.now >= m.presentUntil {
+			e.Away = append(e.Away, m.label)
+		}
+		if s := m.sighted; s.mark == f.store.gateway(m).Unheard {
+			e.Sightings = append(e.Sightings, failover.Sighting{Of: m.label, By: m.label, Revision: s.mark + s.writes})
+		}
+	}
 	for i, r := range f.store.reports {
 		if e.Fronts[f.fronts[i].String()] = nil; f.now < r.until {
 			e.Fronts[f.fronts[i].String()] = &r.Report
 		}
 	}
 	return e
+}
+
+// A sighting counts an agent's writes since its gateway was marked as unheard.
+type sighting struct{ mark, writes int64 }
+
+func (m *machine) speakForItself() {
+	if mark := m.store.gateway(m).Unheard; mark != m.sighted.mark {
+		m.sighted = sighting{mark: mark}
+	}
+	m.sighted.writes++
 }
 
 // judge returns the write that stores a verdict, unless the record has changed.

@@ -17,6 +17,7 @@ type machine struct {
 	boots        uint64
 	agentUntil   time.Duration // no agent starts before
 	presentUntil time.Duration // the store counts its agent as in touch
+	sighted      sighting
 	paths
 	silence
 }

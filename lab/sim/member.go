@@ -37,6 +37,7 @@ func (m *member) mode() fleet.Mode { return m.registration.gateway.Mode }
 func (m *member) tick() {
 	if m.reachesStore() {
 		m.presentUntil = m.now + presenceTTL
+		m.speakForItself()
 	}
 	m.nudge()
 	m.later(min(100*ms+m.slack(), time.Second), m.tick)

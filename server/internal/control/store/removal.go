@@ -65,7 +65,7 @@ func (s *Store) RemoveGateway(ctx context.Context, g fleet.Gateway) error {
 		}
 	}
 	_, err = s.In(resp.generation).txn(ctx, []clientv3.Cmp{unchanged(key, results(resp, 0)[0].ModRevision), free},
-		clientv3.OpDelete(key), clientv3.OpDelete(witnessedPrefix+g.Name), deletePrefix(bases), deletePrefix(changes), clientv3.OpDelete(newClaimsKey(g.Addr)), putJSON(removedKey(g), g))
+		clientv3.OpDelete(key), clientv3.OpDelete(witnessedPrefix+g.Name), deletePrefix(sightingsOf(g.Name)), deletePrefix(bases), deletePrefix(changes), clientv3.OpDelete(newClaimsKey(g.Addr)), putJSON(removedKey(g), g))
 	if err == nil {
 		_ = s.In(resp.generation).expireRemovals(ctx) // or the next removal will
 	}

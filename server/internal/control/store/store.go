@@ -27,6 +27,7 @@
 //	/relay/fronts/progress/NAME                the last barrier that it applied, and the fronts that it cannot hear
 //	/relay/fronts/reports/NAME                 leased: the gates that it finds silent, and for how long
 //	/relay/present/NAME                        leased: the gateway's agent is in touch, or a client has proved that it serves
+//	/relay/sightings/NAME/BY                   written each time that BY's agent knows that NAME lives, though unheard
 //	/relay/hearsay/NAME                        leased: it seems to serve, by a sign that anybody can forge
 //	/relay/succession                          written with every inheritance
 //	/relay/stand-in                            and with each that is not just its gateway's own share
@@ -79,6 +80,7 @@ const (
 	reportsPrefix    = root + "fronts/reports/"
 	presentPrefix    = root + "present/"
 	hearsayPrefix    = root + "hearsay/"
+	sightingsPrefix  = root + "sightings/"
 	witnessedPrefix  = root + "witnessed/"
 	successionKey    = root + "succession"
 	standInKey       = root + "stand-in"

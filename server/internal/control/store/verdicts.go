@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -13,18 +14,27 @@ import (
 	"github.com/tidewater/relay/server/internal/core/fleet"
 )
 
-// Evidence reads what the fronts report, and whether the agents of the accused are in
-// touch. Every front may ask for as long as a gateway is off, so it says nothing of the others.
-func (s *Store) Evidence(ctx context.Context, accused ...fleet.Gateway) (failover.Evidence, error) {
+// Evidence reads what the fronts report, and who has had a sign of the gateways that it is asked
+// about. Every front may ask for as long as a gateway is off, so it says nothing of the others.
+func (s *Store) Evidence(ctx context.Context, asked ...fleet.Gateway) (failover.Evidence, error) {
 	reads := []clientv3.Op{getPrefix(frontsPrefix), getPrefix(reportsPrefix), getPrefix(hearsayPrefix)}
-	resp, err := s.txn(ctx, nil, append(reads, getPresence(accused)...)...)
+	presence := getPresence(asked)
+	resp, err := s.txn(ctx, nil, slices.Concat(reads, presence, getSightings(asked))...)
 	if err != nil {
 		return failover.Evidence{}, err
 	}
 	e := failover.Evidence{Generation: string(resp.generation), Revision: resp.Header.Revision, Fronts: map[string]*failover.Report{}}
 	e.Hearsay = names(results(resp, 2), hearsayPrefix)
-	for op := len(reads); op < len(resp.Responses); op++ {
+	for op := len(reads); op < len(reads)+len(presence); op++ {
 		e.Present = append(e.Present, names(results(resp, op), presentPrefix)...)
+	}
+	for op := len(reads) + len(presence); op < len(resp.Responses); op++ {
+		e.Sightings = append(e.Sightings, sightingsIn(results(resp, op))...)
+	}
+	for _, g := range asked {
+		if !slices.Contains(e.Present, g.Name) {
+			e.Away = append(e.Away, g.Name)
+		}
 	}
 	members, err := withMembers(fleet.Members{}, results(resp, 0))
 	if err != nil {
@@ -48,7 +58,7 @@ func (s *Store) Evidence(ctx context.Context, accused ...fleet.Gateway) (failove
 }
 
 func getPresence(gateways []fleet.Gateway) (reads []clientv3.Op) {
-	if len(gateways) > maxOps {
+	if len(gateways) > maxOps/2 {
 		return []clientv3.Op{getPrefix(presentPrefix)}
 	}
 	for _, g := range gateways {

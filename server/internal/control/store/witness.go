@@ -3,7 +3,9 @@ package store
 import (
 	"context"
 	"fmt"
+	"strings"
 
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/tidewater/relay/server/internal/core/failover"
@@ -51,4 +53,33 @@ func (s *Store) SawSign(ctx context.Context, g fleet.Gateway, sign failover.Sign
 		}
 		return err
 	})
+}
+
+// Sighted stores an agent's word that a gateway lives just now, which starts its grace period again.
+// It has no lease, so a front that could not read it at the time still does.
+func (s *Store) Sighted(ctx context.Context, gateway, by string) error {
+	_, err := s.txn(ctx, nil, clientv3.OpPut(sightingsOf(gateway)+by, ""))
+	return err
+}
+
+func sightingsOf(gateway string) string { return sightingsPrefix + gateway + "/" }
+
+func getSightings(gateways []fleet.Gateway) (reads []clientv3.Op) {
+	for _, g := range gateways {
+		if g.Unheard != 0 {
+			reads = append(reads, getPrefix(sightingsOf(g.Name)))
+		}
+	}
+	if len(reads) > maxOps/2 {
+		return []clientv3.Op{getPrefix(sightingsPrefix)}
+	}
+	return reads
+}
+
+func sightingsIn(kvs []*mvccpb.KeyValue) (all []failover.Sighting) {
+	for i, name := range names(kvs, sightingsPrefix) {
+		of, by, _ := strings.Cut(name, "/")
+		all = append(all, failover.Sighting{Of: of, By: by, Revision: kvs[i].ModRevision})
+	}
+	return all
 }

@@ -18,14 +18,16 @@ type Detector struct {
 }
 
 type gate struct {
-	missed       int    // rounds in a row
-	graced       int    // how much of its grace period has passed: the sum of each round's Pace
-	putOff       int    // rounds for which hearsay alone has kept it alive, since the last proof
-	refused      int    // rounds since this front, and those that it has lost, stopped vouching for it
-	mark         int64  // the store's, if that has it as unheard
-	marked       int    // rounds since that mark appeared
-	steered      uint64 // the digest of its buckets then
-	unsucceeded  int    // of those rounds, the ones before any bucket had a successor
+	missed       int            // rounds in a row
+	graced       int            // how much of its grace period has passed: the sum of each round's Pace
+	putOff       int            // rounds for which hearsay alone has kept it alive, since the last proof
+	refused      int            // rounds since this front, and those that it has lost, stopped vouching for it
+	mark         int64          // the store's, if that has it as unheard
+	marked       int            // rounds since that mark appeared
+	steered      uint64         // the digest of its buckets then
+	unsucceeded  int            // of those rounds, the ones before any bucket had a successor
+	sighted      int64          // the revision of the latest sighting since that mark
+	heardBy      map[string]int // what graced was when each other front may last have heard it
 	answered     bool
 	accepts      bool
 	everAnswered bool
@@ -59,12 +61,16 @@ type Hearing struct {
 	Heard       []steering.Peer // those that answered the last
 	Suspects    []steering.Peer // the silent, drained or not
 	Refusing    []steering.Peer // those that answer, but would drop what this front tunnels
-	Recent      []steering.Peer // the overdue that no successor has had time to speak for
+	Recent      []steering.Peer // the overdue that no successor has had time to speak for, as far as this front has read
+	Spared      []steering.Peer // those that have been silent for a grace period, and are known to have lived in it
 	Disbelieved []steering.Peer // those to which hearsay gives no second grace period, or no more of it
 	Unconfirmed []string        // by name, those that may have clients, and have not said that they accept it
 	JustLost    []string        // the lost fronts whose reports may be left over
 	Pace        Pace            // of the grace periods
 	Welcome     bool            // every gate that answers accepts this front's tunnel
+
+	witnesses []string                   // the gateways that have spoken for an unheard one
+	counting  map[steering.Peer][]string // for the overdue, the fronts that may have heard them within a grace period
 }
 
 func rounds(d time.Duration) int { return int((d + Round - 1) / Round) }
@@ -93,15 +99,27 @@ func (d *Detector) Round(m fleet.Members, answers []Answer, last Evidence, wasDe
 	h := Hearing{Report: Report{Lost: d.fronts.lost}, JustLost: d.fronts.count(), Welcome: true, Pace: PaceOf(m, lost)}
 	// One that has only just come to its notice may turn out to be silent too.
 	unsure := h.Pace != PaceOf(m, func(g fleet.Gateway) bool { return lost(g) || !d.silent(g) && !d.gates[g.Peer].everAnswered })
+	h.counting = map[steering.Peer][]string{}
+	deserted := last.nobodyCanSpeak(m)
 	for _, g := range m.Gateways {
 		state, watched := d.gates[g.Peer]
 		switch {
 		case !watched:
 		case g.Life == fleet.Alive:
 			if state.graced += int(h.Pace); h.Pace == Stopped || state.missed == 0 {
-				state.graced = 0
+				state.startGrace()
+			}
+			h.witnesses = append(h.witnesses, state.heedSightings(g, m, last)...)
+			state.heedFronts(g, m, h, last)
+			if deserted {
+				state.marked, state.unsucceeded = 0, 0
 			}
 			overdue := d.silent(g) && state.graced > d.grace*int(Usual)
+			if overdue {
+				h.counting[g.Peer] = state.stillCounting(d.grace)
+			} else if state.sighted != 0 && state.missed > d.grace {
+				h.Spared = append(h.Spared, g.Peer)
+			}
 			if !overdue || slices.Contains(last.Present, g.Name) {
 				state.putOff = 0
 			} else if slices.Contains(last.Hearsay, g.Name) {
@@ -112,7 +130,7 @@ func (d *Detector) Round(m fleet.Members, answers []Answer, last Evidence, wasDe
 				h.Disbelieved = append(h.Disbelieved, g.Peer)
 			}
 			d.gates[g.Peer] = state
-			h.note(g, state, overdue && !unsure, state.unseen(m))
+			h.note(g, state, overdue && !unsure, state.unseen(m) || last.Fronts == nil)
 		case state.refused > rounds(leaseOver(m)):
 			h.Fenced = append(h.Fenced, g.Peer)
 		}
@@ -145,7 +163,7 @@ func (d *Detector) count(m fleet.Members, answers []Answer, steered func(netip.A
 			state.missed++
 		}
 		if state.marked++; g.Unheard == 0 || g.Unheard != state.mark {
-			state.mark, state.marked, state.steered, state.unsucceeded = g.Unheard, 0, steered(g.Addr), 0
+			state.mark, state.marked, state.steered, state.unsucceeded, state.sighted = g.Unheard, 0, steered(g.Addr), 0, 0
 		}
 		if state.steered != 0 && state.steered == steered(g.Addr) {
 			state.unsucceeded++

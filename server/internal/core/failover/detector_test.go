@@ -41,6 +41,8 @@ type site struct {
 	off     []int // gateways that answer no front
 	present []string
 	hearsay []string
+	away    []string
+	sighted []failover.Sighting
 	wasDead bool
 	buckets uint64 // that the fronts steer to each gateway
 	last    failover.Evidence
@@ -60,7 +62,7 @@ func newSite(t *testing.T) *site {
 
 func (s *site) run(d time.Duration) {
 	for range d / failover.Round {
-		e := failover.Evidence{Revision: 1, Fronts: map[string]*failover.Report{}, Present: s.present, Hearsay: s.hearsay}
+		e := failover.Evidence{Revision: 1, Fronts: map[string]*failover.Report{}, Present: s.present, Hearsay: s.hearsay, Away: s.away, Sightings: s.sighted}
 		var hearings []failover.Hearing
 		for i, f := range s.fronts {
 			h := f.Round(s.Members, s.answers(f), s.last, func(fleet.Gateway) bool { return s.wasDead }, s.steered)

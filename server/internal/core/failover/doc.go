@@ -24,7 +24,7 @@ const (
 	Round = 250 * time.Millisecond
 	// UnheardAfter is how long a gate must miss them.
 	UnheardAfter = time.Second
-	// DefaultGrace is how long a gateway keeps its connections after its last answer.
+	// DefaultGrace is how long a gateway keeps its connections after the last sign of it.
 	DefaultGrace = time.Minute
 	// LeastGrace is the shortest that is worth choosing: a death takes that long anyway.
 	LeastGrace = 5 * time.Second
@@ -35,7 +35,7 @@ const (
 	LeastSeen = 2500 * time.Millisecond
 	// takeover is how much of that it may spend on taking over. If it is later still, the death waits for it.
 	takeover = 500 * time.Millisecond
-	// latestSuccessor is how long after the mark that wait ends. There may be no agent left to take over.
+	// latestSuccessor is how long after the mark that wait ends. No agent may be fit to take over.
 	latestSuccessor = 10 * time.Second
 	// leastHearsay is how long hearsay counts, however short the grace period. A tally needs that to become a proof.
 	leastHearsay = 10 * time.Second

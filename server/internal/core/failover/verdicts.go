@@ -13,9 +13,11 @@ type Evidence struct {
 	Revision   int64
 	// Fronts has an entry for each front that is not drained. It is nil unless
 	// that front's daemon is in touch with the store.
-	Fronts  map[string]*Report
-	Present []string // of the gateways asked about, those whose agents are in touch with the store, or that a client has proved to be serving
-	Hearsay []string // those that seem to be serving, by a sign that anybody can forge
+	Fronts    map[string]*Report
+	Present   []string   // of the gateways asked about, those whose agents are in touch with the store, or that a client has proved to be serving
+	Hearsay   []string   // those that seem to be serving, by a sign that anybody can forge
+	Away      []string   // those asked about that are not Present
+	Sightings []Sighting // of the unheard among them
 }
 
 // A Sign is what a successor sees of an unheard gateway's still serving its clients.
@@ -31,13 +33,13 @@ const (
 // A Verdict changes a gateway's record, provided that it is still From.
 type Verdict struct{ From, To fleet.Gateway }
 
-// Accused returns the gateways on which this front may have a verdict. While there
-// are none, it need not read the evidence.
+// Accused returns the gateways on which this front may have a verdict, now or when a grace period ends.
+// While there are none, it need not read the evidence.
 func Accused(m fleet.Members, h Hearing) []fleet.Gateway {
 	alone := Evidence{Revision: 1, Fronts: map[string]*Report{"": &h.Report}}
 	var accused []fleet.Gateway
 	for i, g := range m.Gateways {
-		if g.Life == fleet.Dying || len(Verdicts(m.Gateways[i:i+1], h, alone)) > 0 {
+		if g.Life == fleet.Dying || g.Life == fleet.Alive && g.Unheard != 0 || len(Verdicts(m.Gateways[i:i+1], h, alone)) > 0 {
 			accused = append(accused, g)
 		}
 	}
@@ -59,6 +61,7 @@ func Verdicts(gateways []fleet.Gateway, h Hearing, e Evidence) (verdicts []Verdi
 		case slices.Contains(h.Heard, g.Peer):
 			next.Unheard, next.Returning = 0, true
 		case slices.Contains(h.Recent, g.Peer):
+		case e.lacksAny(h.counting[g.Peer]):
 		case slices.Contains(e.Hearsay, g.Name) && !slices.Contains(h.Disbelieved, g.Peer):
 		case slices.Contains(h.Overdue, g.Peer) && e.confirmed(g.Peer, overdue) && !slices.Contains(e.Present, g.Name):
 			next.Life = fleet.Dying

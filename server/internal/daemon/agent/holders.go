@@ -45,12 +45,28 @@ func (p *publisher) speakForHolders(ctx context.Context) {
 		for addr, sign := range signs {
 			if g, _ := seen.At(addr); g.Unheard != 0 {
 				_ = p.store.SawSign(ctx, g, sign) // it will be seen again, and the follower reports trouble
+				if sign == failover.Proof {
+					_ = p.store.Sighted(ctx, g.Name, p.name)
+				}
 			}
 		}
 		// A short grace period leaves little time for the first sign.
 		inGrace := func(g fleet.Gateway) bool { return g.Unheard != 0 && g.Life == fleet.Alive }
 		if pause = seldom; len(signs) == 0 && slices.ContainsFunc(seen.Gateways, inGrace) {
 			pause = failover.Round
+		}
+	}
+}
+
+// speakForItself keeps telling the store that this gateway lives, while it is unheard.
+func (p *publisher) speakForItself(ctx context.Context) {
+	var seen *fleet.Members
+	for p.members.await(ctx, seen, seldom) {
+		seen = p.members.all()
+		if g, _ := seen.Named(p.name); g.Peer == p.self && g.Unheard != 0 && g.Life == fleet.Alive {
+			_ = p.store.Sighted(ctx, p.name, p.name) // the follower reports trouble
+			tick.Wait(ctx, seldom)                   // the members may change far more often
+			seen = nil
 		}
 	}
 }

@@ -91,7 +91,7 @@ func (f *front) judge(ctx context.Context) failover.Evidence {
 	if self, _ := members.FrontNamed(f.Name); len(accused) == 0 || self.Mode == fleet.Drained {
 		return failover.Evidence{}
 	}
-	e, err := f.Store.Evidence(ctx, accused...)
+	e, err := f.Store.Evidence(ctx, h.AskAbout(members, accused)...)
 	// Unless the store has this front's latest report, another could undo its verdict at once.
 	if own := e.Fronts[f.Name]; err != nil || own == nil || !own.Equal(h.Report) {
 		return e

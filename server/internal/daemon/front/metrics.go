@@ -49,7 +49,7 @@ func (f *front) sampleHearing(s *monitor.Sample) {
 	var unheard, overdue float64
 	for _, g := range f.members().Gateways {
 		if g.Unheard != 0 && g.Life != fleet.Dead && g.Mode != fleet.Drained {
-			if unheard++; g.Life == fleet.Dying || slices.Contains(h.Overdue, g.Peer) {
+			if unheard++; g.Life == fleet.Dying || slices.Contains(h.Overdue, g.Peer) || slices.Contains(h.Spared, g.Peer) {
 				overdue++
 			}
 		}
