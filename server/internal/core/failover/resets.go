@@ -11,12 +11,12 @@ import (
 // DefaultResetRate is how many clients a fleet resets in a second, when it has lost several gateways at once.
 const DefaultResetRate = 10_000
 
-// A Waiter is a client that has sent to a quiet bucket, and has no socket on the successor.
+// A Waiter is a client that has sent to a quiet bucket, and has no socket on the successor; or that is a straggler's.
 type Waiter struct {
 	Flow   steering.Flow
 	Ack    uint32     // its last, which is the sequence number that it takes a reset with
 	Holder netip.Addr // that got the copy
-	Quiet  bool       // its bucket still is, or is moving
+	Quiet  bool       // its bucket still is, or is moving, or it still has a straggler's route
 }
 
 // A Resetter decides when a successor resets its waiters. They have backed off

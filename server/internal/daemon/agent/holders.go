@@ -33,17 +33,20 @@ func (p *publisher) resetWaiters(ctx context.Context, resetter *failover.Resette
 }
 
 // speakForHolders tells the store of unheard gateways that this one, as their
-// successor, sees serving their clients. That puts their deaths off.
+// successor or the owner of their stragglers' buckets, sees serving their clients. That puts their deaths off.
 func (p *publisher) speakForHolders(ctx context.Context) {
-	var seen *fleet.Members
+	seen := new(fleet.Members)
 	for pause := seldom; p.members.await(ctx, seen, pause); {
+		before := seen
 		seen = p.members.all()
 		signs, err := p.gate.Signs()
 		if err != nil {
 			p.log.Error("could not read which holders are serving", "error", err)
 		}
 		for addr, sign := range signs {
-			if g, _ := seen.At(addr); g.Unheard != 0 {
+			// A straggler gives signs all the time. Those from before the mark may be from before a crash.
+			was, _ := before.At(addr)
+			if g, _ := seen.At(addr); g.Unheard != 0 && was.Unheard != 0 {
 				_ = p.store.SawSign(ctx, g, sign) // it will be seen again, and the follower reports trouble
 				if sign == failover.Proof {
 					_ = p.store.Sighted(ctx, g.Name, p.name)

@@ -56,6 +56,7 @@ func (s setting) apply(t *testing.T, g *Gate, f steering.Flow) {
 
 func TestGateIngress(t *testing.T) {
 	g := detachedGate(t)
+	askNoQuestionsOf(t, g, otherPeer)
 	eachFamily(t, func(t *testing.T, flow steering.Flow) {
 		for kind, packet := range map[string][]byte{"TCP": request(flow), "too big": tooBig(flow.Service.Addr(), reply(flow, ack))} {
 			forwardedTo := func(peer netip.Addr, e steering.Epoch) fate {

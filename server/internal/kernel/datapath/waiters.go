@@ -18,7 +18,8 @@ func (g *Gate) Waiters() (all []failover.Waiter, err error) {
 	err = forEach(g.objects.Waiters, func(key steering.FlowKey, w struct{ Ack, Holder uint32 }) {
 		flow := key.Flow()
 		route := g.Bucket(g.layout.Bucket(flow))
-		all = append(all, failover.Waiter{Flow: flow, Ack: w.Ack, Holder: unpackAddr(w.Holder), Quiet: route.Quiet || route.Kind == steering.InHandoff})
+		straggles := g.objects.Flows.Lookup(keyOf(key), new(uint64)) == nil
+		all = append(all, failover.Waiter{Flow: flow, Ack: w.Ack, Holder: unpackAddr(w.Holder), Quiet: route.Quiet || route.Kind == steering.InHandoff || straggles})
 	})
 	return all, err
 }

@@ -150,6 +150,8 @@ STEP take_arrival(struct __sk_buff *skb)
 		return deliver(skb, &a);
 	case FORWARD:
 	case CEDED:
+		if (a.by.by_flow)
+			watch_straggler(skb, &a);
 		return forward(skb, &a, route_peer(a.by.route));
 	case IN_HANDOFF:
 		return follow_handoff(skb, &a);

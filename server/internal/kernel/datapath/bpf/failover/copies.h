@@ -19,15 +19,9 @@ INLINE bool can_only_be_holders(const struct arrival *a)
 	return !came_as_copy(a) && !holder_at(a->by.bucket, a->by.route, 0) && had_proof_lately();
 }
 
-INLINE int send_copy(struct __sk_buff *skb, struct arrival *a, bool refused)
+// seek_signs looks for a client's answer to the last question, and puts the next in the tunnel.
+INLINE void seek_signs(struct __sk_buff *skb, struct arrival *a)
 {
-	if (!has_holder(a->by.route))
-		return DROP; // the route has changed since
-	mark_if_refused(&a->tunnel, a->by.hash, &a->tcp, refused);
-	if (write_tunnel(skb, &a->tunnel)) // so that side copies have that mark too
-		plan_side_copy(skb, a->by.bucket, a->by.route, 0);
-	if (can_only_be_holders(a))
-		note_waiter(skb, &a->flow, a->type, &a->tcp, a->by.route);
 	bool repeats = note_progress(&a->flow, &a->tcp, a->by.route);
 	struct network n = {};
 	__u32 seq = 0;
@@ -37,6 +31,29 @@ INLINE int send_copy(struct __sk_buff *skb, struct arrival *a, bool refused)
 	else if (repeats && !seq && is_bare_ack(skb, a->type, &a->tcp, &n)) // any SACK block sets seq
 		tally = note_repeat(&a->flow, a->tcp.window, a->by.route);
 	a->tunnel.question = tally ? tally : nonce_for(a->by.route);
+}
+
+// watch_straggler takes a packet that is about to follow its flow's route. A gateway
+// that has only stragglers gets no successor, so their buckets' owners do that work.
+INLINE void watch_straggler(struct __sk_buff *skb, struct arrival *a)
+{
+	if (came_as_copy(a))
+		return;
+	if (had_proof_lately())
+		note_waiter(skb, &a->flow, a->type, &a->tcp, a->by.route);
+	seek_signs(skb, a);
+}
+
+INLINE int send_copy(struct __sk_buff *skb, struct arrival *a, bool refused)
+{
+	if (!has_holder(a->by.route))
+		return DROP; // the route has changed since
+	mark_if_refused(&a->tunnel, a->by.hash, &a->tcp, refused);
+	if (write_tunnel(skb, &a->tunnel)) // so that side copies have that mark too
+		plan_side_copy(skb, a->by.bucket, a->by.route, 0);
+	if (can_only_be_holders(a))
+		note_waiter(skb, &a->flow, a->type, &a->tcp, a->by.route);
+	seek_signs(skb, a);
 	return send_on(skb, a, route_peer(a->by.route), route_epoch(a->by.route), SLOT_COPY, COPIED);
 }
 
