@@ -15,7 +15,7 @@ Before Linux 6.6 there is no second line: the programs are filters themselves, a
 **Review.** The fix could stop all traffic. When a front moved to a bridge on top of its link, the filter stayed beneath it and dropped every client.
 A front now removes it from its other links (`TestAFrontThatMovesUpALinkLeavesNothingInItsWay`).
 
-## W10b, open: a gateway that loses its pins loses its clients
+## W10b, narrowed: a gateway that loses its pins loses its clients
 
 **How it showed.** The pins of a host that was both gateway and front were removed, and its daemons restarted 1.5 s later. That gateway's clients, 34 to 38 of 100, were reset in five runs of five. Nobody else's were.
 63ae1b46 kept them in three runs of three. With a restart after 5 s it reset them too. The machine was short of CPU throughout.
@@ -23,6 +23,11 @@ A front now removes it from its other links (`TestAFrontThatMovesUpALinkLeavesNo
 **Cause.** The incarnation is pinned, so an agent that finds no pins joins as a new one, and that proves the last one dead. A successor that has taken its buckets meanwhile asks no dead gateway for a list, and resets their clients.
 The sockets are still there, and the new agent counts them as stragglers. The bug is old, but a gateway is now [unheard after 1 s](one-clock.md), which is too soon for a restart.
 
-**Not built.** A successor could ask the new incarnation for the old one's list. Or the incarnation could be kept for the boot, outside the pins, but the gate would still have lost its routes and fences. Each changes what a death proves, and needs the simulation.
+**Fix.** The agent also notes its incarnation and its boot on disk. With new pins in the same boot, it goes on as that incarnation, takes its claims from the store, and returns like any unheard gateway.
+So it has the whole grace period, and one that was declared dead meanwhile is not resumed.
 
-**Test.** `TestAGatewayThatLosesItsPinsKeepsItsClientsThoughItWasUnheard` is expected to fail.
+**Not chosen:** a successor asks the new incarnation for the old one's list. The new agent would have to let every socket send, with no record of which had been handed off.
+
+**What stays open.** Only the gate knew how a handoff had ended. So a gateway that the store shows as party to a move, or to stragglers, still joins as new. Guessing could give a connection two senders.
+
+**Tests.** `TestAGatewayThatLosesItsPinsKeepsItsClientsThoughItHadASuccessor`, `TestWhoMayResumeWithoutItsGate`. `TestAGatewayThatLosesItsPinsInAMoveKeepsItsClients` is expected to fail.

@@ -50,6 +50,9 @@ The last case needs no wait. An agent that has just read that its gateway is hea
 The rest stays a known issue. With the questions dropped, an idle gate cannot tell this from a partition, so some wait is the price of a death that passes over a front.
 But nothing shows that it must be 1.25 s.
 
+We weighed undoing this change, since 63ae1b46 had no such wait, and kept it. The wait takes three faults at once, and loses nothing. Without the change, one host of three that loses power leaves its clients hanging for ever.
+Asking all through a lull would end the wait, but with no daemon and no traffic a front has no packet to make a question of.
+
 **The sender after its death** showed too: three hosts, one cut from its peers, its front's daemon killed, and the questions dropped. The reader agrees that no rule avoids it, if a host that is its own front
 may be declared dead and the last host must serve with no daemon. It is a price of the first: before, nobody was declared dead there, and those clients waited.
 

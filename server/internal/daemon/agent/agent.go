@@ -30,6 +30,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/netip"
+	"os"
 	"path/filepath"
 	"time"
 
@@ -109,10 +110,13 @@ func live(ctx context.Context, c Config, m Machine, metrics *metrics) error {
 	defer h.Close()
 
 	if !h.Gate.Retired() {
-		err = serve(ctx, c, h, memo, metrics)
+		if err = resume(ctx, c, h, memo); err == nil {
+			err = serve(ctx, c, h, memo, metrics)
+		}
 	}
 	switch {
 	case h.Gate.Retired():
+		_ = os.Remove(c.lifePath()) // the store may have lost the death; if the note stays, a front retires the gate again
 		return reincarnate(h.Gate, h.Table, memo.Layout, c.Log)
 	case errors.Is(err, context.Canceled):
 		return nil

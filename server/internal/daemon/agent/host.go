@@ -116,6 +116,7 @@ type Lease interface {
 	Retired() bool
 	Clear() error
 	Reincarnate() error
+	Resume(incarnation uint64) error
 }
 
 // Ports is the part of the gate that says where connections may begin. Only the loop uses it.

@@ -105,10 +105,13 @@ func (g *Gate) Clear() error {
 
 // Reincarnate pins a new incarnation, with no lease, for the next OpenGate to
 // find. This gate must be retired, and stays so.
-func (g *Gate) Reincarnate() error {
+func (g *Gate) Reincarnate() error { return g.Resume(newIncarnation()) }
+
+// Resume pins an earlier incarnation likewise, in a gate that has had no route.
+func (g *Gate) Resume(incarnation uint64) error {
 	g.lease.until.Store(0)
 	g.lease.resetsUntil.Store(0)
 	next := g.identity
-	next.Incarnation = newIncarnation()
+	next.Incarnation = incarnation
 	return next.repin(g.dir)
 }

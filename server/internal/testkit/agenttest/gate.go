@@ -146,9 +146,11 @@ func (g *gate) Clear() error {
 	return nil
 }
 
-func (g *gate) Reincarnate() error {
+func (g *gate) Reincarnate() error { return g.Resume(rand.Uint64() | 2) }
+
+func (g *gate) Resume(incarnation uint64) error {
 	defer g.lock()()
-	g.incarnation, g.retired = rand.Uint64()|2, false
+	g.incarnation, g.retired = incarnation, false
 	return nil
 }
 
