@@ -44,7 +44,8 @@ type ListenConfig struct {
 	MaxState int
 
 	// Linger is how long a closed connection may wait for a client that answers,
-	// but neither takes more of its data nor closes. The default is one minute.
+	// but neither takes more of its data nor closes. By default it waits 15 minutes for one
+	// to take more, and one minute for one that has had everything, or is still sending.
 	// If a move has completed a Write early, the time that it would have waited comes on top.
 	Linger time.Duration
 }
@@ -68,7 +69,6 @@ func (c ListenConfig) Listen(network, address string) (Listener, error) {
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 	c.KeepAlive = cmp.Or(c.KeepAlive, 15*time.Second)
 	c.MaxState = cmp.Or(c.MaxState, 1<<20)
-	c.Linger = cmp.Or(c.Linger, time.Minute)
 	return c.listen(network, address)
 }
 

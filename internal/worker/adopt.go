@@ -90,7 +90,7 @@ func (l *Listener) unpack(m *workerlink.Adopt, fd int) (*socket, error) {
 	s.handoff, s.ticket, s.adopted = m.GetHandoff(), m.GetTicket(), true
 	cargo := m.GetCargo()
 	s.saved, s.unread, s.unflushed = cargo.GetState(), cargo.GetUnread(), cargo.GetUnflushed()
-	s.resumed, s.closed = cargo.GetResumed(), cargo.GetClosed()
+	s.resumed, s.closed, s.discarded = cargo.GetResumed(), cargo.GetClosed(), cargo.GetDiscarded()
 	s.touched = !cargo.GetUntouched()
 	s.writeClosed = cargo.GetWriteClosed() || s.closed
 	if errno := cargo.GetFailure(); errno != 0 {

@@ -48,7 +48,6 @@ func TestAClosingConnectionMovesAndDeliversEverything(t *testing.T) {
 	data := s.hoard(t)
 	check(t, s.server.Close())
 	s.Move(s.a, s.b)
-	check(t, write(s.client, random(16<<20))) // more than any buffer holds, and no reset follows
 	s.Abort(s.b)
 	expect(t, s.client, data)
 	wantError(t, readError(s.client), io.EOF)

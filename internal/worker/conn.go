@@ -130,7 +130,6 @@ func (c *Conn) handOff(state []byte) {
 	if c.withheld == 0 {
 		s.restartSearch()
 	}
-	s.listener.unanswered.Store(0)
 	switch {
 	case s.lend():
 	case c.keptWaiting():

@@ -1,6 +1,9 @@
 package worker
 
-import "net"
+import (
+	"net"
+	"time"
+)
 
 // inner returns the Listener that package relay has wrapped.
 func inner(ln net.Listener) *Listener { return Beneath(ln).(interface{ self() *Listener }).self() }
@@ -58,4 +61,12 @@ func Told(c net.Conn) (told bool) {
 // HideFromPoller keeps the poller from ever hearing of c, as if it were late. Call it before Park.
 func HideFromPoller(c net.Conn) {
 	_ = c.(*Conn).do("park", func(s *socket) { s.watched = true })
+}
+
+// IdleLimit returns how long a closed connection may now go without progress.
+func IdleLimit(c net.Conn) time.Duration {
+	s := c.(*Conn).socket
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.idleLimit(s.undelivered())
 }

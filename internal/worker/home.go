@@ -48,9 +48,9 @@ func (s *socket) review() {
 	switch c := s.conn; {
 	case s.timer != nil:
 	case s.state == queued:
-		s.after(s.listener.config.Linger, s.closeIfLeft)
+		s.after(s.listener.config.linger(), s.closeIfLeft)
 	case c != nil && c.told && !c.dawdles:
-		s.after(s.listener.config.Linger, func() {
+		s.after(s.listener.config.linger(), func() {
 			c.dawdles = true // nothing is lost by that: its Handoff will wait
 			s.review()
 		})

@@ -44,10 +44,10 @@ type Listener struct {
 
 	vips atomic.Pointer[[]string] // nil until an agent has said
 
-	unanswered atomic.Int32 // closes after Moving, since the last Handoff
-	linked     atomic.Bool  // it has reached an agent
-	noAgent    atomic.Bool  // it has tried, and never has
-	retiring   atomic.Int32 // calls of Retire in progress
+	givenUp  atomic.Uint64 // closed connections that were reset with output undelivered
+	linked   atomic.Bool   // it has reached an agent
+	noAgent  atomic.Bool   // it has tried, and never has
+	retiring atomic.Int32  // calls of Retire in progress
 
 	closing    context.Context // ends at Close
 	markClosed context.CancelFunc

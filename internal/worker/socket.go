@@ -63,7 +63,7 @@ type socket struct {
 	ownMu   sync.Mutex
 	group   *group // nil until it dials; written under the listener's lock too
 	in, out direction
-	vacated sync.Cond   // a waiter has left one of them, or the search has changed
+	vacated sync.Cond   // a waiter has left one of them, or the search or the delivery has changed
 	conn    *Conn       // set while served
 	timer   *time.Timer // ends with the state
 	search  *search     // for a home, once its listener is closed (home.go)
@@ -76,6 +76,7 @@ type socket struct {
 	writeClosed bool
 	touched     bool   // an application has had its descriptor
 	closed      bool   // an application is done with it
+	discarded   bool   // and has left input unread (linger.go)
 	ahead       bool   // the next Read would have waited for a Write that a move took over (backlog.go)
 	ownsSaved   bool   // no application has seen that buffer
 	saved       []byte // what Handoff was given

@@ -13,7 +13,7 @@ import (
 // ErrMoving is relay.ErrMoving.
 var ErrMoving = errors.New("relay: connection is moving")
 
-// A Config is a relay.ListenConfig with its defaults filled in.
+// A Config is a relay.ListenConfig with its defaults filled in, but for Linger, which has two.
 type Config struct {
 	Agent     string
 	Logger    *slog.Logger

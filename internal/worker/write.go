@@ -121,8 +121,11 @@ func (s *socket) writeSome(p []byte) []byte {
 
 // owesOutput reports whether bytes, or a FIN, wait to be given to the kernel.
 func (s *socket) owesOutput() bool {
-	return (len(s.unflushed) > 0 || s.writeClosed && !s.finSent) && s.usable() && s.broken == nil
+	return (len(s.unflushed) > 0 || s.owesFIN()) && s.usable() && s.broken == nil
 }
+
+// owesFIN is false if the stream is to end with a reset.
+func (s *socket) owesFIN() bool { return s.writeClosed && !s.finSent && !s.discarded }
 
 // flush gives the kernel what it has room for, and reports whether nothing is owed.
 func (s *socket) flush() bool {
@@ -137,7 +140,7 @@ func (s *socket) flush() bool {
 		s.patience, s.ahead = 0, false
 		s.restoreLinger()
 	}
-	if len(s.unflushed) == 0 && s.writeClosed {
+	if len(s.unflushed) == 0 && s.owesFIN() {
 		_ = unix.Shutdown(s.fd, unix.SHUT_WR) // fails only if the connection has ended
 		s.finSent = true
 	}

@@ -1863,8 +1863,9 @@ type Cargo struct {
 	// While there is unflushed, SO_LINGER may be zero, so that an exit resets the
 	// client. This is the application's own setting, in seconds, if it has one.
 	Linger        *int32 `protobuf:"varint,9,opt,name=linger,proto3,oneof" json:"linger,omitempty"`
-	Ahead         bool   `protobuf:"varint,10,opt,name=ahead,proto3" json:"ahead,omitempty"`     // nobody was reading during those writes, so a later read would have waited for them
-	Failure       uint32 `protobuf:"varint,11,opt,name=failure,proto3" json:"failure,omitempty"` // the errno that has ended the connection, which the kernel reports only once
+	Ahead         bool   `protobuf:"varint,10,opt,name=ahead,proto3" json:"ahead,omitempty"`         // nobody was reading during those writes, so a later read would have waited for them
+	Failure       uint32 `protobuf:"varint,11,opt,name=failure,proto3" json:"failure,omitempty"`     // the errno that has ended the connection, which the kernel reports only once
+	Discarded     bool   `protobuf:"varint,12,opt,name=discarded,proto3" json:"discarded,omitempty"` // it is closed with input unread, so it ends with a reset once its output has been delivered
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1974,6 +1975,13 @@ func (x *Cargo) GetFailure() uint32 {
 		return x.Failure
 	}
 	return 0
+}
+
+func (x *Cargo) GetDiscarded() bool {
+	if x != nil {
+		return x.Discarded
+	}
+	return false
 }
 
 var File_worker_proto protoreflect.FileDescriptor
@@ -2105,7 +2113,7 @@ const file_worker_proto_rawDesc = "" +
 	"\x06socket\x18\x02 \x01(\x04R\x06socket\"\n" +
 	"\n" +
 	"\bDraining\"\b\n" +
-	"\x06Retire\"\xba\x02\n" +
+	"\x06Retire\"\xd8\x02\n" +
 	"\x05Cargo\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\fR\x05state\x12\x16\n" +
 	"\x06unread\x18\x02 \x01(\fR\x06unread\x12\x1c\n" +
@@ -2118,7 +2126,8 @@ const file_worker_proto_rawDesc = "" +
 	"\x06linger\x18\t \x01(\x05H\x00R\x06linger\x88\x01\x01\x12\x14\n" +
 	"\x05ahead\x18\n" +
 	" \x01(\bR\x05ahead\x12\x18\n" +
-	"\afailure\x18\v \x01(\rR\afailureB\t\n" +
+	"\afailure\x18\v \x01(\rR\afailure\x12\x1c\n" +
+	"\tdiscarded\x18\f \x01(\bR\tdiscardedB\t\n" +
 	"\a_lingerB0Z.github.com/tidewater/relay/internal/workerlinkb\x06proto3"
 
 var (
