@@ -104,6 +104,9 @@ func (f *fault) resume(context.Context) error {
 func (f *fault) cut(context.Context) error  { return f.router.Cut(f.node.port, f.peers...) }
 func (f *fault) heal(context.Context) error { return f.router.Heal(f.node.port, f.peers...) }
 
+func (f *fault) unplug(context.Context) error { return f.router.SetCarrier(f.node.port, false) }
+func (f *fault) plug(context.Context) error   { return f.router.SetCarrier(f.node.port, true) }
+
 // freeze cuts first and thaw heals last, so that a node never looks merely paused.
 func (f *fault) freeze(ctx context.Context) error { return errors.Join(f.cut(ctx), f.pause(ctx)) }
 func (f *fault) thaw(ctx context.Context) error   { return errors.Join(f.resume(ctx), f.heal(ctx)) }

@@ -78,6 +78,8 @@ var actions = map[string]action{
 	"cut":             {apply: (*fault).cut, argument: aPeer},
 	"heal":            {apply: (*fault).heal, argument: aPeer},
 	"heal-except":     {apply: (*fault).heal, argument: allButSome},
+	"unplug":          {apply: (*fault).unplug, needsPower: true},
+	"plug":            {apply: (*fault).plug, needsPower: true},
 	"filter":          {apply: (*fault).filter, argument: someTraffic},
 	"unfilter":        {apply: (*fault).unfilter},
 	"expire-cert":     {apply: (*fault).expireCertificate, roles: withDaemon},

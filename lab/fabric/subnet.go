@@ -95,3 +95,15 @@ func (p Port) FixAsNeighbour() error {
 	}
 	return netlink.NeighSet(&netlink.Neigh{LinkIndex: link.Attrs().Index, IP: p.Addr().AsSlice(), HardwareAddr: p.mac(), State: netlink.NUD_PERMANENT})
 }
+
+// SetCarrier pulls the cable of a port on the subnet, or puts it back. Any other link would lose its routes.
+func (r Router) SetCarrier(p Port, on bool) error {
+	if !r.onSubnet(p) {
+		return fmt.Errorf("%s is not on a flat subnet, as the fleet of a lab with --keepalived is", p.Name)
+	}
+	set := netlink.LinkSetDown
+	if on {
+		set = netlink.LinkSetUp
+	}
+	return r.Enter(func() error { return set(linkAt(p.index())) })
+}

@@ -23,6 +23,7 @@ const labFaultHelp = `Break a node, or mend it. The actions:
   cut, heal        drop, or stop dropping, all between NODE and PEER (no PEER: everyone)
   heal-except NODE A,B
                    heal, but leave its cuts from those nodes
+  unplug, plug     take the carrier from the node's link, or give it back; needs --keepalived
   freeze, thaw     cut and pause together, as a paused virtual machine looks from outside
   filter NODE [tcp|udp|tcp/PORT|udp/PORT]
                    drop that traffic of the node's; by default, all of Relay's but the tunnel

@@ -1,0 +1,34 @@
+package failstatic
+
+import (
+	"net"
+	"testing"
+	"time"
+
+	"github.com/tidewater/relay/server/lab"
+	"github.com/tidewater/relay/server/lab/labtest"
+	"github.com/tidewater/relay/server/lab/test/crowd"
+)
+
+func TestAPulledCableEndsNoConnection(t *testing.T) {
+	s := newScene(t, lab.Options{Gateways: 1, Fronts: 1, EchoOnly: true, Keepalived: true, Grace: time.Hour})
+	s.Eventually("the agent set up its link", func() bool {
+		return labtest.Run(t, s.Command("gw1", "cat", "/proc/sys/net/ipv6/neigh/eth0/mcast_resolicit")).Stdout != "0\n"
+	})
+	var conns []net.Conn
+	dial := func() {
+		for i := range 8 {
+			conns = append(conns, crowd.Dial(t, s.Fleet, crowd.EchoAddrs(s.Fleet)[i%2]))
+		}
+	}
+	dial()
+	s.ExpectEchoes(conns)
+	s.filterClient(loseFinalAcks)
+	dial()
+
+	s.Do("unplug", "gw1")
+	s.filterClient("delete table inet lossy")
+	time.Sleep(12 * time.Second) // in which SYN-ACKs are repeated, and ARP would give up
+	s.Do("plug", "gw1")
+	s.ExpectEchoes(conns)
+}
