@@ -81,6 +81,9 @@ func (s *workerServer) checkListener(w *worker, joined *handoff.Joined, fd int) 
 	if w.proven && len(vips) < len(s.layout.VIPs) {
 		joined.VIPs = vips
 	}
+	if w.proven {
+		s.ops.fds.DeclineFastOpen(fd)
+	}
 	if w.proven && !joined.Stationary {
 		_ = s.table.ChooseByBucket(fd, w.port) // it only makes moves cheaper
 	}

@@ -187,6 +187,8 @@ type Descriptors interface {
 	ListenerAddr(fd int) (addr netip.AddrPort, dualStack bool, err error)
 	// NoteListener tells the gate whose a listening socket is.
 	NoteListener(fd int)
+	// DeclineFastOpen keeps a listener from taking the bytes in a SYN. Two gateways may each be given that SYN.
+	DeclineFastOpen(fd int)
 	// Owner is the user who made or accepted the socket, or was given it by Chown.
 	Owner(fd int) (uid uint32)
 	// GivenUp reports whether an agent has discarded the socket, destroyed it while it was frozen, or committed it

@@ -114,6 +114,10 @@ func (linuxDescriptors) ListenerAddr(fd int) (_ netip.AddrPort, dualStack bool, 
 // NoteListener may fail, since the gate learns the same from any SYN-ACK that is not a cookie.
 func (d linuxDescriptors) NoteListener(fd int) { _ = d.gate.NoteListener(fd, d.Owner(fd)) }
 
+func (linuxDescriptors) DeclineFastOpen(fd int) {
+	_ = unix.SetsockoptInt(fd, unix.SOL_TCP, unix.TCP_FASTOPEN, 0) // which fails only where there is none
+}
+
 func (linuxDescriptors) Owner(fd int) uint32 {
 	var stat unix.Stat_t
 	_ = unix.Fstat(fd, &stat) // root, who trusts the fewest

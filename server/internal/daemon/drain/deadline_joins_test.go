@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tidewater/relay/server/internal/core/balance"
+	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/reason"
 	"github.com/tidewater/relay/server/internal/core/steering"
@@ -93,6 +94,33 @@ func TestManyShortRequestsGetNoLongerOneEvicted(t *testing.T) {
 			})
 			if p, err := g.drain(t, Request{Deadline: time.Minute, Evict: 2}); err != nil || p.Evicted > 0 {
 				t.Errorf("beside requests of %v: %+v, %v", short, p, err)
+			}
+		})
+	}
+}
+
+// A lastGateway is stranded, and keeps its mode.
+type lastGateway struct {
+	strandedGateway
+	mode fleet.Mode
+}
+
+func (g *lastGateway) Mode() fleet.Mode { return g.mode }
+
+func (g *lastGateway) SetMode(ctx context.Context, mode fleet.Mode) error {
+	if ctx.Err() == nil {
+		g.mode = mode
+	}
+	return ctx.Err()
+}
+
+func TestTheLastGatewayServesAgainHoweverShortItsDeadline(t *testing.T) {
+	for _, deadline := range []time.Duration{time.Second, time.Minute} {
+		synctest.Test(t, func(t *testing.T) {
+			g := &lastGateway{strandedGateway{other: fleet.Gateway{Mode: fleet.Draining, Life: fleet.Alive}}, fleet.Serving}
+			op, _ := New(t.Context(), g, slog.New(slog.DiscardHandler)).Drain(t.Context(), Request{Deadline: deadline, GoingDown: true})
+			if err := op.Err(); err == nil || g.mode != fleet.Serving {
+				t.Errorf("with a deadline of %v it is %s: %v", deadline, g.mode, err)
 			}
 		})
 	}

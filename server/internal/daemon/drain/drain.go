@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/tidewater/relay/server/internal/core/failover"
@@ -40,14 +41,14 @@ var slowStore = reason.NoStore.Because("the store has not answered")
 
 func (op *Operation) drain(ctx context.Context) error {
 	g := op.gateway
-	was := g.Mode()
+	op.was = cmp.Or(op.was, g.Mode())
 	// Fail before anything has changed, if that is possible. A deadline leaves no time to look first.
 	if op.before.Buckets > 0 && op.deadline == 0 {
 		if err := op.awaitTargets(ctx); err != nil {
 			return err
 		}
 	}
-	if was != fleet.Drained {
+	if op.was != fleet.Drained {
 		if err := op.setMode(ctx, fleet.Draining); err != nil {
 			return err
 		}
@@ -63,11 +64,7 @@ func (op *Operation) drain(ctx context.Context) error {
 	}
 	for {
 		if err := op.empty(ctx, pacer); err != nil {
-			if errors.Is(err, errNowhere) && was == fleet.Serving {
-				// Another drain has taken our last target, and is looking for one itself.
-				err = errors.Join(err, op.setMode(ctx, fleet.Serving))
-			}
-			return err
+			return op.serveIfLast(ctx, err)
 		}
 		op.enter(WaitingForFronts)
 		emptied := g.State()
@@ -88,6 +85,22 @@ func (op *Operation) drain(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+// serveIfLast takes a drain's failure. Another drain may have taken its last target, and be looking for one itself.
+func (op *Operation) serveIfLast(ctx context.Context, err error) error {
+	serving := func(g fleet.Gateway) bool { return g.Mode == fleet.Serving }
+	switch {
+	case op.was != fleet.Serving:
+		return err
+	case errors.Is(ctx.Err(), context.DeadlineExceeded) && op.foundNone && !slices.ContainsFunc(op.gateway.Known(), serving):
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), probePatience)
+		defer cancel()
+	case !errors.Is(err, errNowhere):
+		return err
+	}
+	return errors.Join(err, op.setMode(ctx, fleet.Serving))
 }
 
 // empty returns once the gateway has no bucket, straggler or handoff.

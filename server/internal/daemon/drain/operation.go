@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/placement"
 	"github.com/tidewater/relay/server/internal/core/reason"
@@ -52,6 +53,7 @@ type Operation struct {
 
 	watch       *watchdog         // only its own goroutine writes this
 	foundNone   bool              // at its last look for targets; only its own goroutine uses this
+	was         fleet.Mode        // as a drain began; likewise
 	tookPartial bool              // likewise
 	trial       trial             // only its own goroutine uses this
 	sent        []steering.Bucket // those that it has committed; only its own goroutine uses this

@@ -52,8 +52,10 @@ func (s *socket) dumpBBR(p *Path, i *info) {
 func provenMSS(snap *Snapshot, i *info, win windows) uint32 {
 	local, _ := snap.Ends()
 	limit, used := snap.Negotiated.Mss, i.Snd_mss+timestampOptionSize*count(snap.Negotiated.Timestamps)
+	// A restored socket leaves room for timestamps though it has none.
+	most := i.Snd_mss + timestampOptionSize
 	// The other reasons for a small segment: the path's MTU, a small window, or a search that has only begun.
-	if used+headersSize(local.Addr()) >= i.Pmtu || win.maxSend <= 3*i.Snd_mss || i.Total_retrans == 0 {
+	if most >= limit || most+headersSize(local.Addr()) >= i.Pmtu || win.maxSend <= 3*i.Snd_mss || i.Total_retrans == 0 {
 		return limit
 	}
 	// An outage looks the same, and leaves a size as low as 48, from which only a live search recovers.

@@ -114,6 +114,7 @@ func (*kernel) NoteLeftBehind(handoff.Loan) error              { return nil }
 func (*kernel) ListenerAddr(int) (netip.AddrPort, bool, error) { return Service, false, nil }
 func (*kernel) Owner(int) uint32                               { return 0 }
 func (*kernel) NoteListener(int)                               {}
+func (*kernel) DeclineFastOpen(int)                            {}
 func (*kernel) CheckNamespace(int) error                       { return nil }
 func (*kernel) Chown(int, uint32)                              {}
 func (*kernel) SentCookies() (bool, error)                     { return false, nil }
