@@ -15,6 +15,11 @@ func TestAPulledCableEndsNoConnection(t *testing.T) {
 	s.Eventually("the agent set up its link", func() bool {
 		return labtest.Run(t, s.Command("gw1", "cat", "/proc/sys/net/ipv6/neigh/eth0/mcast_resolicit")).Stdout != "0\n"
 	})
+	for _, ip := range []string{"ipv4", "ipv6"} { // so that a short cut stands for a long one
+		s.MustRelay("lab", "exec", "gw1", "--", "sysctl", "-w", "net."+ip+".neigh.eth0.base_reachable_time_ms=500", "net."+ip+".neigh.eth0.delay_first_probe_time=1",
+			"net."+ip+".neigh.eth0.retrans_time_ms=200")
+	}
+	s.MustRelay("lab", "exec", "gw1", "--", "ip", "neigh", "flush", "dev", "eth0")
 	var conns []net.Conn
 	dial := func() {
 		for i := range 8 {

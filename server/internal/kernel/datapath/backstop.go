@@ -7,6 +7,8 @@ import (
 	"github.com/cilium/ebpf"
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
+
+	"github.com/tidewater/relay/server/internal/kernel/nic"
 )
 
 const backstopName = "relay-front-backstop"
@@ -41,7 +43,7 @@ func (f *Front) keepBackstop() (changed bool, _ error) {
 
 // removeBackstops is for a front whose link has changed. The old one may now lie beneath it, and would drop every client.
 func removeBackstops(except uint32) error {
-	links, err := netlink.LinkList()
+	links, err := nic.Whole(netlink.LinkList)
 	for _, link := range links {
 		if device := uint32(link.Attrs().Index); device != except {
 			err = errors.Join(err, removeFilter(device, ebpf.AttachTCXIngress, backstopName))

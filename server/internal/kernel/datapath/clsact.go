@@ -12,6 +12,8 @@ import (
 	"github.com/cilium/ebpf"
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
+
+	"github.com/tidewater/relay/server/internal/kernel/nic"
 )
 
 // notBPF stands for a filter of another kind in a list of programs.
@@ -116,7 +118,7 @@ func addClsact(device uint32) error {
 
 // The older ingress qdisc has clsact's place, and would take the fence for an ingress filter.
 func checkNoIngressQdisc(device uint32) error {
-	qdiscs, err := netlink.QdiscList(deviceAt(device))
+	qdiscs, err := nic.Whole(func() ([]netlink.Qdisc, error) { return netlink.QdiscList(deviceAt(device)) })
 	if slices.ContainsFunc(qdiscs, func(q netlink.Qdisc) bool { return q.Type() == "ingress" }) {
 		return errors.New("the link has an ingress qdisc: replace it with clsact, which takes the same filters")
 	}

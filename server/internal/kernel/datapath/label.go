@@ -10,6 +10,8 @@ import (
 	"github.com/cilium/ebpf"
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
+
+	"github.com/tidewater/relay/server/internal/kernel/nic"
 )
 
 // A label says that a program on a device is Relay's, and which pins it uses.
@@ -28,10 +30,7 @@ func (l label) String() string {
 
 // readLabels returns those of every device. Some may have outlived their programs.
 func readLabels() (labels []label, err error) {
-	devices, err := netlink.LinkList()
-	for errors.Is(err, netlink.ErrDumpInterrupted) {
-		devices, err = netlink.LinkList()
-	}
+	devices, err := nic.Whole(netlink.LinkList)
 	if err != nil {
 		return nil, fmt.Errorf("list links: %w", err)
 	}

@@ -8,6 +8,8 @@ import (
 	"slices"
 
 	"github.com/vishvananda/netlink"
+
+	"github.com/tidewater/relay/server/internal/kernel/nic"
 )
 
 // ErrWrongSetting marks a refusal that trying again will not mend.
@@ -46,7 +48,7 @@ func (n *node) checkPlace(c Config) error {
 }
 
 func linksWith(addr netip.Addr) (indexes []int, _ error) {
-	all, err := netlink.AddrList(nil, netlink.FAMILY_V4)
+	all, err := nic.Whole(func() ([]netlink.Addr, error) { return netlink.AddrList(nil, netlink.FAMILY_V4) })
 	if err != nil {
 		return nil, fmt.Errorf("list addresses: %w", err)
 	}

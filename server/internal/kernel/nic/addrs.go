@@ -1,7 +1,6 @@
 package nic
 
 import (
-	"errors"
 	"fmt"
 
 	"github.com/vishvananda/netlink"
@@ -14,10 +13,7 @@ import (
 // Addrs lists the addresses of every link.
 func Addrs() (all []netlink.Addr, _ error) {
 	for _, family := range []int{netlink.FAMILY_V4, netlink.FAMILY_V6} { // one list of both would take the lock
-		addrs, err := netlink.AddrList(nil, family)
-		for try := 0; try < 10 && errors.Is(err, netlink.ErrDumpInterrupted); try++ {
-			addrs, err = netlink.AddrList(nil, family)
-		}
+		addrs, err := Whole(func() ([]netlink.Addr, error) { return netlink.AddrList(nil, family) })
 		if err != nil {
 			return nil, fmt.Errorf("list the host's addresses: %w", err)
 		}
