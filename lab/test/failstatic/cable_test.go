@@ -6,15 +6,11 @@ import (
 	"time"
 
 	"github.com/tidewater/relay/server/lab"
-	"github.com/tidewater/relay/server/lab/labtest"
 	"github.com/tidewater/relay/server/lab/test/crowd"
 )
 
 func TestAPulledCableEndsNoConnection(t *testing.T) {
 	s := newScene(t, lab.Options{Gateways: 1, Fronts: 1, EchoOnly: true, Keepalived: true, Grace: time.Hour})
-	s.Eventually("the agent set up its link", func() bool {
-		return labtest.Run(t, s.Command("gw1", "cat", "/proc/sys/net/ipv6/neigh/eth0/mcast_resolicit")).Stdout != "0\n"
-	})
 	for _, ip := range []string{"ipv4", "ipv6"} { // so that a short cut stands for a long one
 		s.MustRelay("lab", "exec", "gw1", "--", "sysctl", "-w", "net."+ip+".neigh.eth0.base_reachable_time_ms=500", "net."+ip+".neigh.eth0.delay_first_probe_time=1",
 			"net."+ip+".neigh.eth0.retrans_time_ms=200")

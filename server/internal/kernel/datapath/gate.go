@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewater/relay/server/internal/core/steering"
 	"github.com/tidewater/relay/server/internal/kernel/firewall"
+	"github.com/tidewater/relay/server/internal/kernel/nic"
 )
 
 // A Gate stands between a gateway's link and its sockets, in both directions.
@@ -120,6 +121,7 @@ func (g *Gate) Attach() error {
 	_ = firewall.Untrack(g.layout.Prefixes())         // a kernel without nftables may need none; Maintain tries again, and warns
 	_, _ = g.untracking.Hold(g.layout.Prefixes())     // so too
 	_, _ = g.guardOtherLinks(g.objects.GateElsewhere) // so too
+	_ = nic.KeepNeighbours(int(g.settings.Link))      // so too
 	if err := g.attach("replay", g.objects.GateReplay, g.settings.Tap, ebpf.AttachTCXIngress); err != nil {
 		return err
 	}

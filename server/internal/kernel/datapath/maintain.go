@@ -55,7 +55,7 @@ func (g *Gate) Maintain(ctx context.Context, log *slog.Logger) error {
 
 // neighboursChore is done seldom, since it lists the host's routes.
 func (g *Gate) neighboursChore() chore {
-	var last time.Time
+	last := time.Now()
 	return chore{do: func() (bool, error) {
 		if time.Since(last) < time.Minute {
 			return false, nil
