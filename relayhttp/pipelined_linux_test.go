@@ -32,3 +32,25 @@ func TestAPipelinedRequestIsNotChargedWithWhatAMoveLeftOfTheLastResponse(t *test
 		c.expect("body")
 	})
 }
+
+func TestAnUnfinishedBodyBehindABacklogHoldsUpNoDrainWithReadTimeoutAlone(t *testing.T) {
+	for name, field := range map[string]string{"sent at once": "", "asked for": "Expect: 100-continue\r\n"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newSiteWith(t, false, smallBuffer, nil, &http.Server{ReadTimeout: short, IdleTimeout: time.Hour, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				_, _ = io.Copy(io.Discard, r.Body)
+				if r.Method == http.MethodGet {
+					_, _ = io.WriteString(w, longPage)
+				}
+			})})
+			c := s.dial()
+			c.send(get("/") + "POST / HTTP/1.1\r\nHost: a\r\nContent-Length: 4\r\n" + field + "\r\n")
+			c.response()
+			for range 3 {
+				s.drain()
+				s.workers[0], s.workers[1] = s.workers[1], s.workers[0]
+				time.Sleep(100 * time.Millisecond) // usually enough for the POST to be read
+			}
+		})
+	}
+}
