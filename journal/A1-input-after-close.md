@@ -14,6 +14,9 @@ If input was waiting at `Close`, or comes while output is still on its way, the 
 | reset at once, exactly as Linux does | it drops what was written, against P71: a slow reader that pings would lose the rest ([L36](L36-the-last-proxy-and-a-slow-reader.md)) |
 | leave that input in the socket, or strip it with a filter | a client that sends everything before it reads would wait for good. Neither was built |
 
+**What failed.** The first fix treated WebSockets so too. Its tester ran Chromium, which answered each message. When such a write failed it dropped what it had yet to read: a third of 300 messages, or more.
+A close frame tells the client itself that no more is read, so a WebSocket that has sent one still lingers (`TestAWebSocketsClientMaySendUntilItHasReadTheClose`). Beneath a wrapper with no `NetConn` it cannot say so, and ends as on Linux.
+
 **Tests.** `linger_test.go`. `TestTheLibraryIsNetListenWithAMoveAtAnyStep` runs 13 plays on `net.Listen`, and on the library with a move before each step in turn, and compares what both ends see.
 `TestAClosingConnectionMovesAndDeliversEverything` had demanded a clean end after 16 MiB of such input. That part is now a test of its own, which demands every byte and then the reset.
 

@@ -9,6 +9,8 @@ import (
 	"unicode/utf8"
 
 	"github.com/tidewater/relay"
+
+	"github.com/tidewater/relay/internal/layer"
 )
 
 // A Status is the code in a close frame (RFC 6455, section 7.4).
@@ -113,7 +115,9 @@ func (c *Conn) CloseWithStatus(status Status, reason string) error {
 		return errors.Join(errInvalidClose, c.CloseWithStatus(StatusInternalError, ""))
 	}
 	return c.guard.Close(c.inner, func() bool {
-		_ = c.sendClose(status, reason)
+		if _ = c.sendClose(status, reason); c.closeSent && c.writeErr == nil {
+			layer.Base(c.inner).ExpectFarewell()
+		}
 		return c.violated
 	})
 }

@@ -46,3 +46,4 @@ func (Foreign) Silent() bool                        { return true }
 func (Foreign) GiveBackIfSilent() bool              { return false }
 func (Foreign) Abandon(error)                       {}
 func (Foreign) Resuming() func()                    { return func() {} }
+func (Foreign) ExpectFarewell()                     {}

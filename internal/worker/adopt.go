@@ -91,7 +91,7 @@ func (l *Listener) unpack(m *workerlink.Adopt, fd int) (*socket, error) {
 	cargo := m.GetCargo()
 	s.saved, s.unread, s.unflushed = cargo.GetState(), cargo.GetUnread(), cargo.GetUnflushed()
 	s.resumed, s.closed, s.discarded = cargo.GetResumed(), cargo.GetClosed(), cargo.GetDiscarded()
-	s.touched = !cargo.GetUntouched()
+	s.touched, s.warned = !cargo.GetUntouched(), cargo.GetWarned()
 	s.writeClosed = cargo.GetWriteClosed() || s.closed
 	if errno := cargo.GetFailure(); errno != 0 {
 		s.broken = unix.Errno(errno)

@@ -47,7 +47,7 @@ func (s *socket) close() {
 func (s *socket) markClosed() {
 	s.saved, s.unread = nil, nil
 	s.closed, s.writeClosed = true, true
-	s.discarded = s.discarded || s.hasUnread()
+	s.discarded = s.discarded || !s.warned && s.hasUnread()
 	s.unpinLater()
 	// With SO_LINGER at zero, the application has asked for a reset.
 	if o := s.lingerOption(); o.Onoff != 0 && o.Linger == 0 {

@@ -14,6 +14,9 @@ type Base interface {
 	InputCapacity() int
 	// Hurry is for a layer that is about to close: see backlog.go.
 	Hurry()
+	// ExpectFarewell is for one whose protocol has told the client that it closes, and lets the client send until it
+	// has read that. Input after Close then draws no reset, on which a browser would drop what it has yet to read.
+	ExpectFarewell()
 
 	// Abandon says that a move is why the connection is about to be closed, here or on its last worker. That fails the drain.
 	Abandon(why error)

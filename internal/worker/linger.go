@@ -82,13 +82,16 @@ var sink [1 << 20]byte
 // discard drops some input, since the client may not read until it has sent that. It reports whether to look at the socket again.
 func (s *socket) discard() bool {
 	n, _, _ := unix.Recvfrom(s.fd, sink[:], unix.MSG_TRUNC)
-	s.discarded = s.discarded || n > 0
+	s.discarded = s.discarded || n > 0 && !s.warned
 	return n > 0 || s.ended()
 }
 
+// ExpectFarewell is part of [Base].
+func (c *Conn) ExpectFarewell() { _ = c.do("close", func(s *socket) { s.warned = true }) }
+
 // refuseInput has the kernel answer any more input with a reset, if that would cost no output.
 func (s *socket) refuseInput() {
-	if s.finSent && s.undelivered() <= 1 {
+	if s.finSent && !s.warned && s.undelivered() <= 1 {
 		_ = unix.Shutdown(s.fd, unix.SHUT_RD) // fails only if the connection has ended
 	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidewater/relay"
 	"github.com/tidewater/relay/internal/worker"
+	"github.com/tidewater/relay/relaytest"
 )
 
 func TestInputAfterCloseDrawsAResetAndNoAcknowledgement(t *testing.T) {
@@ -52,4 +53,23 @@ func TestByDefaultASlowReaderHasLongerThanLinuxWouldGiveIt(t *testing.T) {
 	if limit := worker.IdleLimit(s.server); limit < 10*time.Minute {
 		t.Errorf("it is reset after %v", limit)
 	}
+}
+
+func TestAWebSocketsClientMaySendUntilItHasReadTheClose(t *testing.T) {
+	f, p := relaytest.New(t), pile{ws: true}
+	a, b := f.Listen(), f.Listen()
+	client, server := p.connect(t, f, p.over(a))
+	ping := []byte("\x89\x80mask")
+	send := func() {
+		check(t, write(client.tcp, ping))
+		eventually(t, "an answer", func() bool { return tcpInfo(t, client.tcp).Unacked == 0 })
+	}
+	send()
+	check(t, server.Close())
+	send()
+	f.Move(a, b)
+	send()
+	send()
+	_, err := io.ReadAll(client)
+	check(t, err)
 }

@@ -74,7 +74,7 @@ func cargoOf(s *socket) *workerlink.Cargo {
 	cargo := &workerlink.Cargo{
 		State: s.saved, Unread: s.unread, Unflushed: s.unflushed,
 		Resumed: s.resumed, WriteClosed: s.writeClosed, Closed: s.closed, Untouched: !s.touched,
-		Patience: int64(s.patience), Ahead: s.ahead, Failure: uint32(s.errno()), Discarded: s.discarded,
+		Patience: int64(s.patience), Ahead: s.ahead, Failure: uint32(s.errno()), Discarded: s.discarded, Warned: s.warned,
 	}
 	if own := s.ownLinger; own != nil && own.Onoff != 0 {
 		cargo.Linger = &own.Linger

@@ -77,6 +77,7 @@ type socket struct {
 	touched     bool   // an application has had its descriptor
 	closed      bool   // an application is done with it
 	discarded   bool   // and has left input unread (linger.go)
+	warned      bool   // or has told the client that it will: see ExpectFarewell
 	ahead       bool   // the next Read would have waited for a Write that a move took over (backlog.go)
 	ownsSaved   bool   // no application has seen that buffer
 	saved       []byte // what Handoff was given

@@ -1866,6 +1866,7 @@ type Cargo struct {
 	Ahead         bool   `protobuf:"varint,10,opt,name=ahead,proto3" json:"ahead,omitempty"`         // nobody was reading during those writes, so a later read would have waited for them
 	Failure       uint32 `protobuf:"varint,11,opt,name=failure,proto3" json:"failure,omitempty"`     // the errno that has ended the connection, which the kernel reports only once
 	Discarded     bool   `protobuf:"varint,12,opt,name=discarded,proto3" json:"discarded,omitempty"` // it is closed with input unread, so it ends with a reset once its output has been delivered
+	Warned        bool   `protobuf:"varint,13,opt,name=warned,proto3" json:"warned,omitempty"`       // it is closed, and its protocol has told the client so: input is dropped, with no reset
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1980,6 +1981,13 @@ func (x *Cargo) GetFailure() uint32 {
 func (x *Cargo) GetDiscarded() bool {
 	if x != nil {
 		return x.Discarded
+	}
+	return false
+}
+
+func (x *Cargo) GetWarned() bool {
+	if x != nil {
+		return x.Warned
 	}
 	return false
 }
@@ -2113,7 +2121,7 @@ const file_worker_proto_rawDesc = "" +
 	"\x06socket\x18\x02 \x01(\x04R\x06socket\"\n" +
 	"\n" +
 	"\bDraining\"\b\n" +
-	"\x06Retire\"\xd8\x02\n" +
+	"\x06Retire\"\xf0\x02\n" +
 	"\x05Cargo\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\fR\x05state\x12\x16\n" +
 	"\x06unread\x18\x02 \x01(\fR\x06unread\x12\x1c\n" +
@@ -2127,7 +2135,8 @@ const file_worker_proto_rawDesc = "" +
 	"\x05ahead\x18\n" +
 	" \x01(\bR\x05ahead\x12\x18\n" +
 	"\afailure\x18\v \x01(\rR\afailure\x12\x1c\n" +
-	"\tdiscarded\x18\f \x01(\bR\tdiscardedB\t\n" +
+	"\tdiscarded\x18\f \x01(\bR\tdiscarded\x12\x16\n" +
+	"\x06warned\x18\r \x01(\bR\x06warnedB\t\n" +
 	"\a_lingerB0Z.github.com/tidewater/relay/internal/workerlinkb\x06proto3"
 
 var (
