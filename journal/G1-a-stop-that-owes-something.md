@@ -10,6 +10,8 @@
 
 **Tests.** `TestAProxyThatStopsFinishesItsTransfers`, `TestAStopThatIsCalledOffHasGivenUpNothing`, `TestNoUnitKillsAWorkerThatOwesSomething`.
 
+**What failed.** The first fix forgot GRIP streams, and its tester saw a steady reader reset at 1.4 MB of 3 (`TestAProxyThatStopsWaitsForAStreamThatIsBehind`).
+
 **What lost.** [L30b](L30b-a-proxy-that-never-exits.md)'s limit on ends. No limit tells a dead route from a long outage. The worse half of that bug has [another fix](V28-a-new-log-and-a-message-owed.md).
 
 **Cost.** An endless plain response, or a backend that never returns, holds a stop until a second signal. A lone proxy takes no new client meanwhile.

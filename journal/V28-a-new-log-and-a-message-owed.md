@@ -10,4 +10,6 @@
 
 **Tests.** `TestAProxyThatOwesAMessageGoesOnWithANewLog`.
 
+**What failed.** The fix's tester found that the only router, if it was busy, neither exited nor made the stream again. It now makes it. No test in the repository covers that.
+
 **Cost.** New WebSockets still get 503 for those 15 s.

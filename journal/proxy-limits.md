@@ -40,7 +40,7 @@ No time below counts a pause of the process, unless its row says so. "Stall" mea
 
 | limit | on | ends with | counted |
 |---|---|---|---|
-| 30 s | a stop's search for another proxy | 1001 for WebSockets. Streams and idle connections end at the exit, which has no limit | exit 1 |
+| 30 s | a stop's search for another proxy | 1001 for WebSockets. A stream is cut once it has caught up, or stalled for 1 min. Idle connections end at the exit, which has no limit | exit 1 |
 | 15 s | a stop for a replaced log | it goes on serving | logged |
 | 30 s; 30 s stall; 1 min; 10 min | a publish call's head; its body; a write; an idle caller | a close or 400. Before the write, nothing is published | the 400 |
 | 10 s stall; 4 min | the log's taking the items. The 4 min count a pause, as the log's memory of IDs does | 503 | yes |

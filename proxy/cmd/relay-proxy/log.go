@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"log/slog"
 	"syscall"
 	"time"
 
@@ -47,6 +48,19 @@ func createStream(starting context.Context, o options, credentials []nats.Option
 	}
 	defer nc.Close()
 	return backbone.CreateStream(starting, nc, o.retention, o.replicas)
+}
+
+// remakeStream does what a restart would, for a router that cannot exit.
+func remakeStream(o options) {
+	ctx, cancel := context.WithTimeout(context.Background(), startTimeout)
+	defer cancel()
+	credentials, err := o.credentials()
+	if err == nil {
+		err = createStream(ctx, o, credentials)
+	}
+	if err != nil {
+		slog.Error("cannot make the log's stream again; still trying", "error", err)
+	}
 }
 
 func runLog(starting context.Context, o options) (log *backbone.Client, stop func(), err error) {

@@ -71,6 +71,8 @@ func run(o options) error {
 		if proxy := serving.Load(); proxy == nil || stopOrResume(proxy, created) {
 			closeAPIs()
 			exit(1, errLogReplaced)
+		} else if created.IsZero() && o.route {
+			remakeStream(o)
 		}
 	}
 	if err := watchLog(starting, log, replaced); err != nil {
@@ -137,7 +139,7 @@ func retire(proxy *hold.Proxy, ln relay.Listener) error {
 	if err == nil {
 		return nil
 	}
-	slog.Warn("closing the WebSockets that no other proxy has taken, and finishing the requests in progress", "error", err)
+	slog.Warn("closing the WebSockets and streams that no other proxy has taken, and finishing the requests in progress", "error", err)
 	offering, stopOffering := context.WithCancel(context.Background())
 	defer stopOffering()
 	go func() { _ = ln.Retire(offering) }() // a proxy that starts meanwhile takes over what is owed

@@ -1,6 +1,7 @@
 package hold_test
 
 import (
+	"context"
 	"io"
 	"net"
 	"net/http"
@@ -69,14 +70,9 @@ func TestNoOlderUpdateFollowsTheSnapshotOfAClientThatSubscribesAgain(t *testing.
 	t.Parallel()
 	const count = 12
 	w := newWorld(t, hold.Config{Timeout: patience})
-	ln := &tap{Listener: w.fleet.Listen()}
-	go func() { _ = w.proxies[0].Serve(ln) }()
-	w.here = ln
+	narrow := w.narrowPath()
 	c, conn := w.dialRaw()
-	w.check(conn.SetReadBuffer(64 << 10))
-	raw, err := ln.last.Load().Conn.(syscall.Conn).SyscallConn()
-	w.check(err)
-	w.check(raw.Control(func(fd uintptr) { _ = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_SNDBUF, 128<<10) }))
+	narrow(conn)
 	for range count {
 		w.publish("news", strings.Repeat("x", 256<<10))
 	}
@@ -293,4 +289,40 @@ func TestAFINDuringASlowCallCostsNoAnswer(t *testing.T) {
 	w.check(err)
 	close(w.gate)
 	c.expect("query")
+}
+
+// narrowPath returns a function that leaves the latest client's connection little room in the kernel.
+func (w *world) narrowPath() func(*net.TCPConn) {
+	ln := &tap{Listener: w.fleet.Listen()}
+	go func() { _ = w.proxies[0].Serve(ln) }()
+	w.here = ln
+	return func(conn *net.TCPConn) {
+		w.check(conn.SetReadBuffer(64 << 10))
+		raw, err := ln.last.Load().Conn.(syscall.Conn).SyscallConn()
+		w.check(err)
+		w.check(raw.Control(func(fd uintptr) { _ = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_SNDBUF, 128<<10) }))
+	}
+}
+
+func TestAProxyThatStopsWaitsForAStreamThatIsBehind(t *testing.T) {
+	t.Parallel()
+	const count, size = 8, 256 << 10
+	w := newWorld(t, hold.Config{Timeout: patience})
+	narrow := w.narrowPath()
+	conn := w.fleet.Dial(w.here)
+	body := w.askRaw(conn, "/?Grip-Hold=stream&Grip-Channel=news", "1.1")
+	narrow(conn)
+	for range count {
+		w.publish("news", strings.Repeat("x", size-1))
+	}
+	_ = w.dial("").ws.CloseNow() // for which the proxy has caught up with the log
+	ctx, cancel := context.WithTimeout(w.ctx, time.Second)
+	defer cancel()
+	if _, err := w.proxies[0].Stop(ctx); err == nil {
+		t.Fatal("it has not waited")
+	}
+	go func() { _, _ = w.proxies[0].Stop(w.ctx) }()
+	got, err := io.ReadAll(body)
+	w.equal(len(got), count*size)
+	w.equal(err, io.ErrUnexpectedEOF)
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater/relay"
 	"github.com/tidewater/relay/internal/layer"
 	"github.com/tidewater/relay/proxy/internal/awake"
 	"github.com/tidewater/relay/proxy/internal/grip"
@@ -99,16 +100,26 @@ func (s *socket) sendClose() {
 	}
 }
 
+// An output is what a client that is being closed has yet to take.
+type output struct {
+	undelivered int         // at the last look
+	giveUp      awake.Limit // unless that changes
+}
+
+func (o *output) hasStalled(c relay.Conn) bool {
+	if n := pass.WireOf(c).Undelivered(); n != o.undelivered || o.giveUp.IsZero() {
+		o.undelivered, o.giveUp = n, awake.After(closeStall)
+	}
+	return o.giveUp.Passed()
+}
+
 // timeClose starts the client's time once it has the close frame, and sets LastCall when that is up.
 func (s *socket) timeClose() {
 	if s.HangUpAt.IsZero() || s.Ended || s.LastCall {
 		return
 	}
-	was := s.undelivered
-	if s.undelivered = pass.WireOf(s.ws).Undelivered(); s.undelivered != was {
-		s.stalled = awake.After(closeStall)
-	}
-	if was+s.undelivered > 0 && !s.stalled.Passed() {
+	was := s.output.undelivered
+	if !s.output.hasStalled(s.ws) && was+s.output.undelivered > 0 {
 		s.HangUpAt = after(hangUpTimeout)
 	} else if s.HangUpAt.passed() {
 		s.LastCall, s.Late = true, -layer.Base(s.ws).InputCapacity()

@@ -12,21 +12,22 @@ import (
 	"github.com/tidewater/relay/relayws"
 )
 
-// Stop closes the WebSockets that no other proxy has taken, and reports whether there were any. It returns once the backend has all their
+// Stop closes the WebSockets and streams that no other proxy has taken, and reports whether there were any. It returns once the backend has all their
 // messages and ends, and every request in progress has its response. Only ctx limits that, and its end gives nothing up.
 func (p *Proxy) Stop(ctx context.Context) (closed bool, err error) {
 	p.stopped.Store(true)
+	last := p.hub.Latest().After
 	reminder := rate.Sometimes{Interval: 10 * time.Second}
 	reminder.Do(func() {})
 	for idle := 0; idle < 2; time.Sleep(retryDelay) { // twice, for one that is on its way back from a handoff
-		sockets, requests := p.closeAll(), max(p.plain.Requests(), int(p.errands.Load()))
+		sockets, requests := p.closeAll()+p.cutStreams(last), max(p.plain.Requests(), int(p.errands.Load()))
 		if idle++; sockets+requests == 0 {
 			continue
 		} else if idle, closed = 0, closed || sockets > 0; ctx.Err() != nil {
 			return closed, context.Cause(ctx)
 		}
 		reminder.Do(func() {
-			slog.Warn("waiting for transfers to end, and for the backend to take the last events; to kill the proxy would lose them", "websockets", sockets, "requests", requests)
+			slog.Warn("waiting for transfers to end, and for the backend to take the last events; to kill the proxy would lose them", "held", sockets, "requests", requests)
 		})
 	}
 	return closed, nil
@@ -36,6 +37,20 @@ func (p *Proxy) Stop(ctx context.Context) (closed bool, err error) {
 func (p *Proxy) closeAll() (left int) {
 	for _, s := range p.sockets.Range {
 		s.(*socket).abandon(grip.Closing(uint16(relayws.StatusGoingAway), ""))
+		left++
+	}
+	return left
+}
+
+// cutStreams ends each stream once it has been given the messages up to last, and returns how many are left.
+func (p *Proxy) cutStreams(last uint64) (left int) {
+	for key := range p.streams.Range {
+		s := key.(*stream)
+		s.mu.Lock()
+		if s.topics != nil && (!s.owes(last) || s.output.hasStalled(s.conn)) && s.Closing == nil {
+			s.end(grip.Closing(uint16(relayws.StatusGoingAway), ""))
+		}
+		s.mu.Unlock()
 		left++
 	}
 	return left

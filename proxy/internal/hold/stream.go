@@ -20,6 +20,7 @@ import (
 type stream struct {
 	outbox
 	chunked bool
+	output  output // under the lock; for Stop
 }
 
 // lookBefore waits long only for a request that asks for a stream, or that may become one and cannot be made again.
@@ -85,6 +86,7 @@ func (p *Proxy) openStream(w http.ResponseWriter, r *http.Request, response *htt
 		bodiless := r.Method == http.MethodHead || grip.IsBodiless(response.StatusCode)
 		s := &stream{chunked: r.ProtoAtLeast(1, 1) && !bodiless}
 		defer s.start(p, c, grip.StreamFormat, state{}, s.writeChunk)()
+		p.streams.Store(s, nil)
 		s.expectCut(true)
 		for _, channel := range hold.Channels {
 			err = cmp.Or(err, s.subscribe(channel, place))
@@ -157,12 +159,14 @@ func isPause(err error) bool {
 }
 
 func (s *stream) Save() ([]byte, error) {
+	s.proxy.streams.Delete(s)
 	saved := s.stop()
 	saved.Chunked = s.chunked
 	return saved.marshal()
 }
 
 func (s *stream) Close() error {
+	s.proxy.streams.Delete(s)
 	s.stop()
 	return nil
 }
@@ -198,6 +202,7 @@ func (l streamListener) AcceptConn() (relay.Conn, error) {
 			}
 			s := &stream{chunked: saved.Chunked}
 			defer s.start(l.proxy, c, grip.StreamFormat, saved, s.writeChunk)()
+			l.proxy.streams.Store(s, nil)
 			s.expectCut(true)
 			return s, nil
 		})
