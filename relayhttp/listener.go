@@ -122,6 +122,7 @@ func (l *listener) pump() {
 		switch {
 		case l.acceptAll() > 0:
 		case idle && l.shut.happened():
+			worker.Beneath(l.Listener).AwaitBacklogs(l.cut) // of responses that a move completed early
 			return
 		case worker.Beneath(l.Listener).AwaitReturn(stirred):
 		case idle:

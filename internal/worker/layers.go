@@ -51,6 +51,8 @@ type Stoppable interface {
 	// AwaitDelivery waits while the clients of closed connections are taking their last bytes.
 	// It gives up on a client when TCP does, or after Linger.
 	AwaitDelivery()
+	// AwaitBacklogs is called after Close. It waits, until ctx ends, while a closed connection has output that an exit would lose.
+	AwaitBacklogs(ctx context.Context)
 }
 
 // A Starter is what a Listener offers to package relaytest, whose user may not have called Accept yet.
@@ -74,3 +76,4 @@ type foreign struct{}
 
 func (foreign) AwaitReturn(context.Context) bool { return false }
 func (foreign) AwaitDelivery()                   {}
+func (foreign) AwaitBacklogs(context.Context)    {}

@@ -4,6 +4,7 @@ package worker
 
 import (
 	"cmp"
+	"context"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -100,6 +101,23 @@ func (s *socket) refuseInput() {
 func (l *Listener) AwaitDelivery() {
 	for _, s := range l.held() {
 		s.awaitDelivery()
+	}
+}
+
+// AwaitBacklogs is part of [Stoppable].
+func (l *Listener) AwaitBacklogs(ctx context.Context) {
+	for _, s := range l.held() {
+		stop := context.AfterFunc(ctx, func() {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.vacated.Broadcast()
+		})
+		s.mu.Lock()
+		for ctx.Err() == nil && s.closed && s.state != gone && len(s.unflushed) > 0 {
+			s.vacated.Wait()
+		}
+		s.mu.Unlock()
+		stop()
 	}
 }
 

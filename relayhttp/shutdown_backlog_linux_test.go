@@ -1,0 +1,56 @@
+package relayhttp_test
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/tidewater/relay"
+	"github.com/tidewater/relay/relayhttp"
+	"github.com/tidewater/relay/relaytest"
+)
+
+func TestShutdownWaitsForAResponseThatAMoveCompleted(t *testing.T) {
+	const size = 240_000
+	narrow := relay.ListenConfig{Control: func(_, _ string, c syscall.RawConn) error {
+		return c.Control(func(fd uintptr) { _ = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_SNDBUF, 16<<10) })
+	}}
+	f := relaytest.New(t)
+	a, b := f.ListenWith(narrow), f.ListenWith(narrow)
+	handler := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(make([]byte, size)) })
+	source, target := &http.Server{Handler: handler}, &http.Server{Handler: handler}
+	t.Cleanup(func() { _, _ = source.Close(), target.Close() })
+	go func() { _ = relayhttp.Serve(source, a) }()
+	go func() { _ = relayhttp.Serve(target, b) }()
+	get := func(ln relay.Listener) io.Reader {
+		client := f.Dial(ln)
+		_, _ = client.SetReadBuffer(64<<10), client.SetDeadline(time.Now().Add(time.Minute))
+		_, _ = io.WriteString(client, "GET / HTTP/1.1\r\nHost: a\r\n\r\n")
+		response, err := http.ReadResponse(bufio.NewReader(client), nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = response.Body.Close() })
+		return response.Body
+	}
+	_, _ = io.Copy(io.Discard, get(b)) // so it is serving
+	body := get(a)
+	f.Move(a, b)
+
+	brief, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if err := target.Shutdown(brief); !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("with a response unsent, Shutdown returned %v", err)
+	}
+	if n, err := io.Copy(io.Discard, body); n != size || err != nil {
+		t.Errorf("the client got %d bytes, and %v", n, err)
+	}
+	if err := target.Shutdown(t.Context()); err != nil {
+		t.Error(err)
+	}
+}
