@@ -160,7 +160,8 @@ func (s *reader) hearYielded(w *worker, y *workerlink.Yielded, fd int) {
 		}
 		for i, m := range asked {
 			m.fd, m.user, m.owner, m.cargo = group[i].fd, w.uid, owner, group[i].cargo
-			if m.cargo.GetUntouched() && !s.layout.IsLeg(m.flow) {
+			// With a backlog its SO_LINGER is its worker's, and must be there even if the next dies before it can set that.
+			if m.cargo.GetUntouched() && len(m.cargo.GetUnflushed()) == 0 && !s.layout.IsLeg(m.flow) {
 				m.inherited = w.inherited
 			}
 		}

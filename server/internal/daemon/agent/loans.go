@@ -66,7 +66,9 @@ func (l *loop) adopt(a handoff.Adopt) {
 		l.queued = append(l.queued, handoff.Answered{Loan: a.Loan, Declined: why})
 	} else if w != nil {
 		for _, m := range group {
-			m.user = w.uid
+			if m.user = w.uid; m.cargo.GetUntouched() { // or its next move would give it this listener's options
+				m.cargo.Untouched = w.inherited.Explains(m.dormant) || w.inherited.Equal(m.inherited)
+			}
 			l.ops.fds.Chown(m.fd, cmp.Or(w.uid, s.owner.uid)) // with root it stays its owner's, so that it can go back
 		}
 		l.cork(w).adopt(a, s)

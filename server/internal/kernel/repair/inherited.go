@@ -1,6 +1,11 @@
 package repair
 
-import "golang.org/x/sys/unix"
+import (
+	"bytes"
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
 
 // Inherited holds the options that a listener passes on to its sockets. Reading
 // some thirty options is half of a dump, and most sockets have just these.
@@ -37,4 +42,24 @@ func (in *Inherited) options(domain int) []*Option {
 		return in.ipv4
 	}
 	return in.ipv6
+}
+
+// Explains reports whether a snapshot has just these options. It is false if either is nil.
+func (in *Inherited) Explains(s *Snapshot) bool {
+	if in == nil || s == nil {
+		return false
+	}
+	local, _ := s.Ends()
+	return sameOptions(in.options(domainOf(local.Addr())), s.Options)
+}
+
+// Equal reports whether two listeners pass on the same options. It is false if either is nil.
+func (in *Inherited) Equal(other *Inherited) bool {
+	return in != nil && other != nil && sameOptions(in.ipv4, other.ipv4) && sameOptions(in.ipv6, other.ipv6)
+}
+
+func sameOptions(a, b []*Option) bool {
+	return slices.EqualFunc(a, b, func(a, b *Option) bool {
+		return a.Level == b.Level && a.Name == b.Name && bytes.Equal(a.Value, b.Value)
+	})
 }
