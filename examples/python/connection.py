@@ -17,7 +17,7 @@ class Connection:
         self.sock, self.cookie, self.client, self.service = sock, cookie, client, service
         self.session = session  # None once the application is done
         self.unread = self.unflushed = b""
-        self.at_eof = self.failed = False
+        self.at_eof = self.failed = self.guarded = False
         self.progressed = time.monotonic()
         self.queued = None  # what the client had yet to acknowledge, at the last look
         self.handoff, self.epoch, self.ticket, self.suspended = 0, 0, b"", False
@@ -72,13 +72,21 @@ class Connection:
         if rest is None:
             self.session = None
 
+    def guard(self):
+        """While there is output that only this process has, its exit must reset the client."""
+        if self.guarded != bool(self.unflushed):
+            self.guarded = not self.guarded
+            self.sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", self.guarded, 0))
+
     def write(self):
+        self.guard()
         if self.unflushed:
             try:
                 self.unflushed = self.unflushed[self.sock.send(self.unflushed) :]
             except (ConnectionError, TimeoutError):
                 self.unflushed = b""  # the client has gone, and its last input is still to be read
             self.progressed = time.monotonic()
+        self.guard()
         if self.session is None and not self.unflushed:
             self.sock.shutdown(socket.SHUT_WR)
 

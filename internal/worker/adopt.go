@@ -97,10 +97,12 @@ func (l *Listener) unpack(m *workerlink.Adopt, fd int) (*socket, error) {
 		s.broken = unix.Errno(errno)
 	}
 	if len(s.unflushed) > 0 {
-		s.patience, s.ahead, s.ownLinger = max(time.Duration(cargo.GetPatience()), 0), cargo.GetAhead(), &unix.Linger{}
-		if cargo.Linger != nil {
-			s.ownLinger = &unix.Linger{Onoff: 1, Linger: cargo.GetLinger()}
-		}
+		s.patience, s.ahead = max(time.Duration(cargo.GetPatience()), 0), cargo.GetAhead()
+	}
+	if cargo != nil && cargo.Linger != nil {
+		s.ownLinger = &unix.Linger{Onoff: 1, Linger: cargo.GetLinger()}
+	} else if len(s.unflushed) > 0 {
+		s.ownLinger = &unix.Linger{}
 	}
 	return s, nil
 }

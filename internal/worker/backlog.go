@@ -125,6 +125,19 @@ func (s *socket) restoreLinger() {
 	}
 }
 
+// settleLinger is for a socket that has just been resumed. A zero that no cargo has called the application's
+// is resetOnExit's: a worker in another language may have sent the backlog, and left that as it was.
+func (s *socket) settleLinger() {
+	if s.ownLinger == nil && s.adopted && s.touched && *s.lingerOption() == (unix.Linger{Onoff: 1}) {
+		s.ownLinger = &unix.Linger{}
+	}
+	if len(s.unflushed) == 0 {
+		s.restoreLinger()
+	} else if s.ownLinger != nil {
+		s.setLingerOption(&unix.Linger{Onoff: 1}) // an older agent may have rebuilt it with only its listener's options
+	}
+}
+
 // lingerOption returns SO_LINGER as the application left it.
 func (s *socket) lingerOption() *unix.Linger {
 	if s.ownLinger != nil {

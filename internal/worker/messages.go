@@ -76,8 +76,10 @@ func cargoOf(s *socket) *workerlink.Cargo {
 		Resumed: s.resumed, WriteClosed: s.writeClosed, Closed: s.closed, Untouched: !s.touched,
 		Patience: int64(s.patience), Ahead: s.ahead, Failure: uint32(s.errno()), Discarded: s.discarded, Warned: s.warned,
 	}
-	if own := s.ownLinger; own != nil && own.Onoff != 0 {
-		cargo.Linger = &own.Linger
+	if s.touched || s.ownLinger != nil || s.listener.config.Control != nil {
+		if own := s.lingerOption(); own.Onoff != 0 {
+			cargo.Linger = &own.Linger
+		}
 	}
 	return cargo
 }

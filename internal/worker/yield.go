@@ -152,9 +152,7 @@ func (s *socket) resume(handoff uint64, latest uint32) {
 			continue
 		}
 		m.ticket, m.flushedAt = nil, time.Since(processStart)
-		if m.ownLinger != nil {
-			m.setLingerOption(&unix.Linger{Onoff: 1}) // a socket that was rebuilt may have only its listener's options
-		}
+		m.settleLinger()
 	}
 	if s.state == lent {
 		if s.resumed {

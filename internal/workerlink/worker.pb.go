@@ -1861,7 +1861,7 @@ type Cargo struct {
 	// for a client that takes nothing, in nanoseconds. The largest value is for ever.
 	Patience int64 `protobuf:"varint,8,opt,name=patience,proto3" json:"patience,omitempty"`
 	// While there is unflushed, SO_LINGER may be zero, so that an exit resets the
-	// client. This is the application's own setting, in seconds, if it has one.
+	// client. This is the application's own setting, in seconds, if it has one: any other zero is undone.
 	Linger        *int32 `protobuf:"varint,9,opt,name=linger,proto3,oneof" json:"linger,omitempty"`
 	Ahead         bool   `protobuf:"varint,10,opt,name=ahead,proto3" json:"ahead,omitempty"`         // nobody was reading during those writes, so a later read would have waited for them
 	Failure       uint32 `protobuf:"varint,11,opt,name=failure,proto3" json:"failure,omitempty"`     // the errno that has ended the connection, which the kernel reports only once
