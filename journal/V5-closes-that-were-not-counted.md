@@ -24,4 +24,9 @@ The source then asks, as it does in any case before it says that it is done. The
 **Cost.** A drain or move ends with one call to each target, and waits up to a second for a handler that does nothing with what it was given. The first receive from `Moving` reports `ok` as true,
 and for the instant between the token and the close, a goroutine that took the token could find the channel open.
 
-**What is left.** A handler that simply returns on a state that it dislikes looks like one that has finished: `CheckState` is for that. A target that does not answer, or has an older agent, fails nothing.
+**What its tester found.** A panic after `Moving` or in `MovedIn`, and a `CloseWrite` before the `Close`, were not counted. They are now.
+
+**What is left.** A target that does not answer, or has an older agent, fails nothing.
+
+- **V5b.** A handler that returns on a state that it dislikes, or whose first `Ready` fails, looks like one that has finished. `CheckState` is for that. Nor is a worker counted that dies of what arrives; that could be done, and was not tried.
+- **H50b,** which this fix caused. A goroutine that turns `Moving` into a context takes the token, so a download that then ends by itself is blamed. It does all that the faulty feed does, and a drain that fails in vain is the lesser harm.

@@ -47,3 +47,4 @@ func (Foreign) GiveBackIfSilent() bool              { return false }
 func (Foreign) Abandon(error)                       {}
 func (Foreign) Resuming() func()                    { return func() {} }
 func (Foreign) ExpectFarewell()                     {}
+func (Foreign) AbandonIfResuming(error)             {}

@@ -30,7 +30,7 @@ func (c *Conn) sawMoving() bool { return c.told && c.moving != nil && len(c.movi
 
 // closesForMove reports whether it is a move that makes the application close c.
 func (c *Conn) closesForMove() bool {
-	return c.told && c.stays == 0 && (c.readMoving || c.sawMoving() && !c.followsClientsEnd())
+	return c.told && c.stays == 0 && (c.readMoving || c.quit || c.sawMoving() && !c.followsClientsEnd())
 }
 
 // followsClientsEnd reports whether the client has just ended its stream, and has been sent nothing since that was read.
@@ -53,7 +53,7 @@ func (c *Conn) AbandonIfResuming(why error) {
 
 func (c *Conn) abandon(why error) {
 	s := c.socket
-	if c.abandoned || slices.ContainsFunc(s.members(), (*socket).isOver) {
+	if c.abandoned || !c.quit && slices.ContainsFunc(s.members(), (*socket).isOver) {
 		return
 	}
 	c.abandoned = true
@@ -71,7 +71,7 @@ func (c *Conn) Resuming() (done func()) {
 }
 
 // isResuming reports whether a move has brought the socket, and may yet turn out to have ended it.
-// The application's first Read, Write or Moving says that it has not.
+// The application's first Read or Write says that it has not.
 func (s *socket) isResuming() bool {
 	if c := s.conn; c != nil && c.resuming > 0 {
 		return true

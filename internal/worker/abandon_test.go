@@ -5,10 +5,12 @@ package worker_test
 import (
 	"errors"
 	"io"
+	"strings"
 	"testing"
 
 	"github.com/tidewater/relay"
 	"github.com/tidewater/relay/internal/layer"
+	"github.com/tidewater/relay/internal/testkit"
 )
 
 func TestTheFirstCloseOnMovingStopsTheDrain(t *testing.T) {
@@ -41,6 +43,9 @@ func TestAConnectionThatCannotResumeStopsTheDrain(t *testing.T) {
 			_ = relay.ServeParked(ln, func(relay.Conn) (relay.Handler, error) { return nil, errors.New("unknown state") })
 		},
 		"a panic": func(ln relay.Listener) { _ = relay.Serve(ln, func(relay.Conn) { panic("unknown state") }) },
+		"a panic after Moving": func(ln relay.Listener) {
+			_ = relay.Serve(ln, func(c relay.Conn) { c.Moving(); panic("unknown state") })
+		},
 		"a layer says so": func(ln relay.Listener) {
 			_ = relay.Serve(ln, func(c relay.Conn) { c.Stay(); layer.Base(c).Abandon(errors.New("refused")) })
 		},
@@ -55,5 +60,44 @@ func TestAConnectionThatCannotResumeStopsTheDrain(t *testing.T) {
 			}
 			wantReason(t, s.Ask(s.b).Abort(), "would stop a drain")
 		})
+	}
+}
+
+func TestAPoliteCloseOnErrMovingStopsTheDrain(t *testing.T) {
+	s := newScene(t, relay.ListenConfig{})
+	h := s.Ask(s.a)
+	wantError(t, readError(s.server), relay.ErrMoving)
+	check(t, s.server.CloseWrite())
+	wantError(t, readError(s.client), io.EOF)
+	check(t, s.client.Close())
+	awaitReset(t, s.server) // or any other end
+	check(t, s.server.Close())
+	wantReason(t, h.Abort(), "would stop a drain")
+}
+
+func stopsADrain(err error) bool {
+	return err != nil && strings.Contains(err.Error(), "would stop a drain")
+}
+
+func TestAFinishedDownloadIsNotBlamedForItsWatcher(t *testing.T) {
+	bug := testkit.KnownBug(t, "H50b")
+	s := newScene(t, relay.ListenConfig{})
+	watched := background(func() error { <-s.server.Moving(); return nil })
+	written := s.narrow(t).startBlockedWrite(t, random(2<<20))
+	h := s.Ask(s.a)
+	check(t, errors.Join(<-watched, <-written, s.server.Close()))
+	if stopsADrain(h.Abort()) {
+		bug.Errorf("it is blamed for closing after its last piece")
+	}
+}
+
+func TestAHandlerThatEndsOnItsStateStopsTheDrain(t *testing.T) {
+	bug := testkit.KnownBug(t, "V5b")
+	s := newScene(t, relay.ListenConfig{})
+	go echo(s.server)
+	s.Move(s.a, s.b)
+	check(t, accept(t, s.b).Close())
+	if !stopsADrain(s.Ask(s.b).Abort()) {
+		bug.Errorf("its client was cut off, and nobody counted that")
 	}
 }

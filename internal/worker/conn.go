@@ -30,6 +30,7 @@ type Conn struct {
 	readMoving bool // and it was Read that said so
 	dawdles    bool // it has known for Linger, so a closed listener's Accept waits no more
 	readLast   bool // a Read has returned since the last Write
+	quit       bool // it has answered a move with CloseWrite, so the client's end is no excuse
 	abandoned  bool // the agent knows that a move has ended it
 	hurried    bool // a layer is closing it
 	tookOver   bool // a Write has joined the backlog, since the last StayForRequest
@@ -80,7 +81,6 @@ func (c *Conn) Moving() <-chan struct{} {
 	c.socket.mu.Lock()
 	defer c.socket.mu.Unlock()
 	c = c.client()
-	c.socket.resumedAt = 0
 	if c.moving == nil {
 		c.moving = make(chan struct{}, 1)
 		if c.told {

@@ -20,6 +20,8 @@ type Base interface {
 
 	// Abandon says that a move is why the connection is about to be closed, here or on its last worker. That fails the drain.
 	Abandon(why error)
+	// AbandonIfResuming does so only if it has moved here, and has been neither read nor written since.
+	AbandonIfResuming(why error)
 	// Resuming has the drain that moved the connection here wait until done is called, since Abandon may be.
 	Resuming() (done func())
 

@@ -162,6 +162,7 @@ func (s *socket) flushInBackground() {
 
 func (c *Conn) CloseWrite() error {
 	return c.do("close", func(s *socket) {
+		c.quit = c.quit || c.closesForMove() && s.tcpInfo().State == unix.BPF_TCP_ESTABLISHED
 		s.writeClosed = true
 		s.out.interrupt()
 		s.flush()
