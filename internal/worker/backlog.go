@@ -128,7 +128,7 @@ func (s *socket) restoreLinger() {
 // settleLinger is for a socket that has just been resumed. A zero that no cargo has called the application's
 // is resetOnExit's: a worker in another language may have sent the backlog, and left that as it was.
 func (s *socket) settleLinger() {
-	if s.ownLinger == nil && s.adopted && s.touched && *s.lingerOption() == (unix.Linger{Onoff: 1}) {
+	if s.ownLinger == nil && s.adopted && s.resumed && s.touched && *s.lingerOption() == (unix.Linger{Onoff: 1}) {
 		s.ownLinger = &unix.Linger{}
 	}
 	if len(s.unflushed) == 0 {
