@@ -8,6 +8,7 @@
 
 **Fix.** Once the output has been acknowledged, it shuts the socket down for reading too. The kernel then answers input with a reset, and no acknowledgement, as it does after `close`.
 If input was waiting at `Close`, or comes while output is still on its way, the stream ends with a reset as soon as that output has arrived. The cargo's new `discarded` carries this through a move.
+The Python worker now resets such a client too, though its kernel acknowledges the first input.
 
 | what lost | why |
 |---|---|

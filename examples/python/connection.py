@@ -7,7 +7,8 @@ import struct
 import termios
 import time
 
-LINGER = 60  # seconds for which a closing connection waits for a client that takes nothing
+LINGER = 900  # seconds for which a closing connection waits for a client that seems to take nothing
+LAST_WAIT = 60  # and for one that has had everything, or is still sending
 TCP_CLOSE = 7
 
 
@@ -17,7 +18,7 @@ class Connection:
         self.sock, self.cookie, self.client, self.service = sock, cookie, client, service
         self.session = session  # None once the application is done
         self.unread = self.unflushed = b""
-        self.at_eof = self.failed = self.guarded = False
+        self.at_eof = self.failed = self.guarded = self.discarded = False
         self.progressed = time.monotonic()
         self.queued = None  # what the client had yet to acknowledge, at the last look
         self.handoff, self.epoch, self.ticket, self.suspended = 0, 0, b"", False
@@ -64,6 +65,7 @@ class Connection:
 
     def consume(self, data):
         if self.session is None:
+            self.discarded = self.discarded or bool(data)
             return
         reply, rest = self.session.feed(self.unread + data)
         self.unflushed += reply
@@ -99,7 +101,9 @@ class Connection:
         silent = retransmits or probes  # it may be this host that is cut off, and TCP has its own timeout
         if silent or queued != self.queued:
             self.queued, self.progressed = queued, time.monotonic()
-        return self.failed or state == TCP_CLOSE or time.monotonic() - self.progressed > LINGER
+        if self.failed or state == TCP_CLOSE or self.discarded and not queued:  # a reset says that it was not read
+            return True
+        return time.monotonic() - self.progressed > (LINGER if queued and not self.discarded else LAST_WAIT)
 
     def end(self):
         """Closes with a reset, which does nothing to a connection that has ended."""

@@ -55,6 +55,24 @@ class Closing(unittest.TestCase):
             time.sleep(0.01)
         self.fail("it is kept for ever")
 
+    def test_a_slow_reader_has_minutes(self):
+        for _ in range(20):
+            self.now += 30
+            self.assertFalse(self.c.is_over())
+
+    def test_input_that_nobody_reads_ends_it_once_the_output_has_arrived(self):
+        self.client.sendall(b"an order")
+        select.select([self.c.sock], [], [], 60)
+        self.c.advance()
+        self.assertFalse(self.c.is_over())
+        while self.client.recv(1 << 16):
+            pass
+        for _ in range(3000):
+            if self.c.is_over():
+                return
+            time.sleep(0.01)
+        self.fail("its client is never told")
+
     def test_a_suspension_is_not_held_against_the_client(self):
         worker = Worker(0, None)
         for resource in (worker.listener, worker.beacon, worker.selector):
