@@ -190,10 +190,11 @@ func (l *listener) admit(inner relay.Conn, a arrival) {
 		return
 	}
 	l.handshakes.Add(1)
+	began := time.Now()
 	release := Base(inner).StayForHandshake()
 	go func() {
 		defer l.handshakes.Add(-1)
-		if a.conn = l.handshake(inner, a.closing); a.conn == nil {
+		if a.conn = l.handshake(inner, began, a.closing); a.conn == nil {
 			_ = inner.Close()
 			a.release()
 		}
@@ -205,12 +206,12 @@ func (l *listener) admit(inner relay.Conn, a arrival) {
 }
 
 // handshake returns nil if there is no connection for the application.
-func (l *listener) handshake(inner relay.Conn, closing <-chan struct{}) relay.Conn {
+func (l *listener) handshake(inner relay.Conn, began time.Time, closing <-chan struct{}) relay.Conn {
 	ctx, cancel := context.WithCancelCause(context.Background())
 	defer cancel(nil)
 	tab := new(Tab)
 	ctx = context.WithValue(ctx, tabKey{}, tab)
-	go func() { cancel(l.await(inner, tab, closing, ctx.Done())) }()
+	go func() { cancel(l.await(inner, tab, began, closing, ctx.Done())) }()
 	// Closing, unlike a deadline, also frees a drain from a hook that is stuck.
 	closed := make(chan struct{})
 	keep := context.AfterFunc(ctx, func() {

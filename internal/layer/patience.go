@@ -65,14 +65,14 @@ func (t *Tab) settled() bool {
 }
 
 // await returns nil once done is closed, or else why to give up on c's handshake.
-func (l *listener) await(c relay.Conn, tab *Tab, closing, done <-chan struct{}) error {
+// Each look is timed from the last, and the first from looked, so that no pause falls between two.
+func (l *listener) await(c relay.Conn, tab *Tab, looked time.Time, closing, done <-chan struct{}) error {
 	if closing == nil {
 		closing = l.closing.Done()
 	}
 	base, interval := Base(c), min(lookInterval, l.protocol.Timeout)
 	var age, sinceClose, excused time.Duration
 	for {
-		asleep := time.Now()
 		select {
 		case <-done:
 			return nil
@@ -86,7 +86,8 @@ func (l *listener) await(c relay.Conn, tab *Tab, closing, done <-chan struct{}) 
 		if age += interval; closing == nil {
 			sinceClose += interval
 		}
-		if slept := time.Since(asleep); slept > interval+lookInterval {
+		slept := time.Since(looked)
+		if looked = looked.Add(slept); slept > interval+lookInterval {
 			base.Excuse(slept) // the process was paused, and perhaps its host
 		}
 		heldUp, settled := base.HeldUp(), tab.settled()
