@@ -413,6 +413,10 @@ func TestAStreamIsSavedAsOneThatTakesNoCompression(t *testing.T) {
 	c.send("GET / HTTP/1.1\r\nHost: a\r\naccept-encoding: gzip,\r\n br\r\nAccept: */*\r\nAccept-Encoding:zstd\n\r\n")
 	expectText(t, c.response(), "id: 1\n\n")
 	next := s.Listen()
+	next.CheckState(func(state []byte) error {
+		_, _, err := layer.Format{Name: "relayhttp", Version: 1}.Unwrap(state)
+		return err
+	})
 	s.Move(s.workers[0], next)
 	moved, err := next.AcceptConn()
 	must(t, err)

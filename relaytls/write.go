@@ -20,11 +20,15 @@ const recordsPerWrite = layer.BufferSize / maxRecord
 
 // Write sends application data. As in crypto/tls, a Write that fails or times
 // out may leave half a record on the wire, so every later one fails too.
+// But one that a parked connection has no room for writes nothing, and does no harm.
 func (c *Conn) Write(p []byte) (int, error) {
 	c.guard.Writing.Lock()
 	defer c.guard.Writing.Unlock()
 	if c.guard.Spent() {
 		return 0, net.ErrClosed
+	}
+	if err := layer.CheckRoom(c, len(p)); err != nil {
+		return 0, err
 	}
 	c.idleRecords.Store(0)
 	written := 0

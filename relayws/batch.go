@@ -12,7 +12,9 @@ const longestHeader = 10
 // WriteMessages is WriteMessage for several messages, in as few writes to the
 // inner connection as it can. If any is invalid, none is sent.
 func (c *Conn) WriteMessages(typ MessageType, messages ...[]byte) error {
+	size := 0
 	for _, p := range messages {
+		size += longestHeader + len(p)
 		if err := checkOutgoing(typ, p); err != nil {
 			return err
 		}
@@ -23,6 +25,9 @@ func (c *Conn) WriteMessages(typ MessageType, messages ...[]byte) error {
 		return net.ErrClosed
 	}
 	c.sendPongs()
+	if err := layer.CheckRoom(c, size); err != nil {
+		return err
+	}
 	for len(messages) > 0 {
 		sent, err := c.sendFrames(opcode(typ), messages)
 		if err != nil {

@@ -17,6 +17,7 @@ var errCloseSent = fmt.Errorf("relayws: write after the close frame: %w", net.Er
 
 // WriteMessage sends one message. A write that fails or times out may leave
 // half a frame on the wire, so every later one fails too.
+// But one that a parked connection has no room for writes nothing, and does no harm.
 func (c *Conn) WriteMessage(typ MessageType, p []byte) error {
 	if err := checkOutgoing(typ, p); err != nil {
 		return err
@@ -49,6 +50,9 @@ func (c *Conn) write(op opcode, payload []byte) error {
 		return net.ErrClosed
 	}
 	c.sendPongs()
+	if err := layer.CheckRoom(c, len(payload)); err != nil {
+		return err
+	}
 	return c.sendFrame(op, payload)
 }
 

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/tidewater/relay"
+	"github.com/tidewater/relay/internal/worker"
 )
 
 // maxHandshakes bounds the handshakes in progress. Beyond it new connections
@@ -75,10 +76,14 @@ func (l *listener) check(state []byte) error {
 	if err := l.protocol.Check(own); err != nil {
 		return err
 	}
-	if check := l.checkUpper.Load(); check != nil && *check != nil {
-		return (*check)(upper)
+	var check func([]byte) error
+	if set := l.checkUpper.Load(); set != nil {
+		check = *set
 	}
-	return nil
+	if err := worker.CheckLayer(check, upper); err != nil || check == nil {
+		return err
+	}
+	return check(upper)
 }
 
 // Accept must not opt in on behalf of an application that knows nothing of moves.

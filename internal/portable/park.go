@@ -66,13 +66,25 @@ func (c *Conn) noInput() error {
 	return poll.ErrWouldBlock
 }
 
+// CheckRoom fails if a Write of n bytes would, for the backlog's sake.
+func (c *Conn) CheckRoom(n int) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.waker != nil && !c.hasRoom(n) {
+		return poll.ErrBacklog
+	}
+	return nil
+}
+
+func (c *Conn) hasRoom(n int) bool { return len(c.backlog)+n <= poll.MaxBacklog }
+
 func (c *Conn) writeNow(p []byte) (int, error) {
 	switch {
 	case c.ending != nil:
 		return 0, net.ErrClosed
 	case c.writeErr != nil:
 		return 0, c.writeErr
-	case len(c.backlog)+len(p) > poll.MaxBacklog:
+	case !c.hasRoom(len(p)):
 		return 0, poll.ErrBacklog
 	case len(c.backlog) == 0 && len(p) > 0:
 		go c.flush()

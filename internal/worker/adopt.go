@@ -38,14 +38,15 @@ func (l *Listener) adopt(m *workerlink.Adopt, fd int, with arrival) {
 		l.refuse(m, err)
 		return
 	}
-	if check == nil || !s.resumed || s.closed {
+	if !s.resumed && len(s.saved) == 0 || s.closed || check == nil && CheckLayer(nil, s.saved) == nil {
 		s.vote()
 		return
 	}
+	resumed := s.resumed
 	l.checks.Add(1)
 	l.pool.Go(func() {
 		defer l.checks.Add(-1)
-		if err := runCheck(check, m.GetCargo().GetState()); err != nil {
+		if err := runCheck(check, m.GetCargo().GetState(), resumed); err != nil {
 			s.dropIf(func() bool { return s.state == offered }, func() { l.refuse(m, err) })
 		} else if !s.vote() {
 			// From this the agent learns how long the check takes.
@@ -129,12 +130,16 @@ func (l *Listener) admit(s *socket) (func([]byte) error, error) {
 	return l.check, nil
 }
 
-func runCheck(check func([]byte) error, state []byte) (err error) {
+// runCheck vets only the layer of a connection that no application has served, since that has no state of an application.
+func runCheck(check func([]byte) error, state []byte, resumed bool) (err error) {
 	defer func() {
 		if p := recover(); p != nil {
 			err = fmt.Errorf("the check of its state panicked: %v", p)
 		}
 	}()
+	if err := CheckLayer(check, state); err != nil || !resumed {
+		return err
+	}
 	return check(state)
 }
 

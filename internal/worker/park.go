@@ -111,14 +111,28 @@ func (c *Conn) readNow(p []byte) (n int, err error) {
 	return n, err
 }
 
+// CheckRoom fails if a Write of n bytes would, for the backlog's sake.
+func (c *Conn) CheckRoom(n int) error {
+	c.socket.mu.Lock()
+	defer c.socket.mu.Unlock()
+	return c.checkRoom(n)
+}
+
+func (c *Conn) checkRoom(n int) error {
+	if c.waker != nil && len(c.socket.unflushed)+n > poll.MaxBacklog {
+		return poll.ErrBacklog
+	}
+	return nil
+}
+
 // writeNow takes all of p, or none.
 func (c *Conn) writeNow(p []byte) error {
 	s := c.socket
 	if err := c.writeError(); err != nil {
 		return err
 	}
-	if len(s.unflushed)+len(p) > poll.MaxBacklog {
-		return poll.ErrBacklog
+	if err := c.checkRoom(len(p)); err != nil {
+		return err
 	}
 	if len(s.unflushed) == 0 {
 		p = s.writeSome(p)

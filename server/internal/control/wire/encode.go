@@ -51,7 +51,7 @@ func EncodeMessage(m handoff.Message) *Envelope {
 }
 
 func encodeDemand(d handoff.Demand) *Demand {
-	return &Demand{Port: uint32(d.Port), Conns: uint32(d.Conns), Vip: d.VIP.AsSlice(), User: d.User}
+	return &Demand{Port: uint32(d.Port), Conns: uint32(d.Conns), Vip: d.VIP.AsSlice(), User: d.User, Bound: d.Bound}
 }
 
 func encodeHeldFlow(h handoff.HeldFlow) *HeldFlow {

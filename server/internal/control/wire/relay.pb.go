@@ -2010,8 +2010,9 @@ type Demand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Port          uint32                 `protobuf:"varint,1,opt,name=port,proto3" json:"port,omitempty"`
 	Conns         uint32                 `protobuf:"varint,2,opt,name=conns,proto3" json:"conns,omitempty"`
-	Vip           []byte                 `protobuf:"bytes,3,opt,name=vip,proto3" json:"vip,omitempty"`   // empty if their worker listens at all
-	User          string                 `protobuf:"bytes,4,opt,name=user,proto3" json:"user,omitempty"` // empty if that is root
+	Vip           []byte                 `protobuf:"bytes,3,opt,name=vip,proto3" json:"vip,omitempty"`      // empty if their worker listens at all
+	User          string                 `protobuf:"bytes,4,opt,name=user,proto3" json:"user,omitempty"`    // empty if that is root
+	Bound         bool                   `protobuf:"varint,5,opt,name=bound,proto3" json:"bound,omitempty"` // their worker listens at that VIP alone
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2072,6 +2073,13 @@ func (x *Demand) GetUser() string {
 		return x.User
 	}
 	return ""
+}
+
+func (x *Demand) GetBound() bool {
+	if x != nil {
+		return x.Bound
+	}
+	return false
 }
 
 type Refuse struct {
@@ -3442,12 +3450,13 @@ const file_relay_proto_rawDesc = "" +
 	"\x06demand\x18\x03 \x03(\v2\x13.relay.fleet.DemandR\x06demand\x12\x18\n" +
 	"\apatient\x18\x04 \x01(\bR\apatient\x12/\n" +
 	"\bservices\x18\x05 \x03(\v2\x13.relay.fleet.DemandR\bservices\x12!\n" +
-	"\fall_services\x18\x06 \x01(\bR\vallServices\"X\n" +
+	"\fall_services\x18\x06 \x01(\bR\vallServices\"n\n" +
 	"\x06Demand\x12\x12\n" +
 	"\x04port\x18\x01 \x01(\rR\x04port\x12\x14\n" +
 	"\x05conns\x18\x02 \x01(\rR\x05conns\x12\x10\n" +
 	"\x03vip\x18\x03 \x01(\fR\x03vip\x12\x12\n" +
-	"\x04user\x18\x04 \x01(\tR\x04user\"}\n" +
+	"\x04user\x18\x04 \x01(\tR\x04user\x12\x14\n" +
+	"\x05bound\x18\x05 \x01(\bR\x05bound\"}\n" +
 	"\x06Refuse\x12+\n" +
 	"\x06reason\x18\x01 \x01(\v2\x13.relay.fleet.ReasonR\x06reason\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\fR\x05owner\x12\x14\n" +

@@ -55,7 +55,7 @@ func (e *entry) service() netip.AddrPort {
 }
 
 func (e *entry) kind() kind {
-	return kind{e.service(), e.service() != e.flow.Service || e.group != nil && len(e.group.members) > 1}
+	return kind{e.service(), e.service() != e.flow.Service || e.group != nil && len(e.group.members) > 1, e.worker != nil && e.worker.bound}
 }
 
 // report returns g as its worker would report it.
@@ -74,7 +74,7 @@ func (g *group) report() Opened {
 func (o Opened) service() netip.AddrPort { return cmp.Or(o.Service, o.Flow.Service) }
 
 func (o Opened) kind() kind {
-	return kind{o.service(), o.service() != o.Flow.Service || len(o.Legs) > 0}
+	return kind{service: o.service(), hasLegs: o.service() != o.Flow.Service || len(o.Legs) > 0}
 }
 
 func (o Opened) sockets() []Leg { return append([]Leg{{o.Socket, o.Flow}}, o.Legs...) }

@@ -39,6 +39,7 @@ type Demand struct {
 	Conns int
 	VIP   netip.Addr // zero if their worker listens at all
 	User  string     // as in their worker's Joined
+	Bound bool       // likewise
 }
 
 // Admit accepts an Offer, and names the handoff.

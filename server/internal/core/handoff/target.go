@@ -127,6 +127,7 @@ func (r Restored) apply(n *Node) {
 	if t == nil || t.state != restoring {
 		return
 	}
+	demand := t.demand
 	t.state, t.demand, t.askedAt = adopting, nil, n.now
 	picker := picker{Node: n}
 	for i, l := range t.arriving {
@@ -134,7 +135,7 @@ func (r Restored) apply(n *Node) {
 		for at, socket := range r.Results[i].Legs {
 			l.report.Legs = append(l.report.Legs, Leg{socket, l.members[1+at].flow})
 		}
-		w := picker.next(l.report.kind(), len(l.members))
+		w := picker.next(l.report.kind().within(demand), len(l.members))
 		switch {
 		case r.Results[i].Failed.Given():
 			t.refuse(l, r.Results[i].Failed)

@@ -55,6 +55,7 @@ func (n *Node) worker(id WorkerID) *worker {
 type kind struct {
 	service netip.AddrPort
 	hasLegs bool
+	bound   bool // as its worker is
 }
 
 // roomiest returns the worker for k with the most room, or nil if none has any.
@@ -63,7 +64,7 @@ func (n *Node) roomiest(k kind) *worker { return n.bestFor(k, nil) }
 // bestFor is roomiest, but favours one process, which may be nil.
 func (n *Node) bestFor(k kind, favoured *process) (best *worker) {
 	for _, w := range n.workers {
-		if n.serves(w, k.service) && (!k.hasLegs || !w.noLegs) && w.process.room > 0 && (best == nil || n.prefers(w, best, favoured)) {
+		if n.serves(w, k.service) && (w.bound || !k.bound) && (!k.hasLegs || !w.noLegs) && w.process.room > 0 && (best == nil || n.prefers(w, best, favoured)) {
 			best = w
 		}
 	}

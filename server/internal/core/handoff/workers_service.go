@@ -9,13 +9,14 @@ import (
 
 // A connection goes only to a worker of its own service: one that listens on
 // its port and at its VIP, and whose user is that of the worker which it leaves.
+// A listener that is bound to the VIP and one at every address are two services, as they are to the kernel.
 
 // demand is what e's group asks of the worker that is to take it. It is no more exact than its own worker was.
 func (e *entry) demand() Demand {
 	d := Demand{Port: e.service().Port(), Conns: 1}
 	if w := e.worker; w != nil {
 		d.Conns = len(e.group.members)
-		if d.User = w.user; w.vips != nil {
+		if d.User, d.Bound = w.user, w.bound; w.vips != nil {
 			d.VIP = e.service().Addr()
 		}
 	}
@@ -25,7 +26,7 @@ func (e *entry) demand() Demand {
 func addDemand(demand []Demand, e *entry) []Demand {
 	more := e.demand()
 	for i, d := range demand {
-		if d.Port == more.Port && d.VIP == more.VIP && d.User == more.User {
+		if d.Port == more.Port && d.VIP == more.VIP && d.User == more.User && d.Bound == more.Bound {
 			demand[i].Conns += more.Conns
 			return demand
 		}
@@ -33,12 +34,18 @@ func addDemand(demand []Demand, e *entry) []Demand {
 	return append(demand, more)
 }
 
+// within completes k from the demand that announced its group.
+func (k kind) within(demand []Demand) kind {
+	k.bound = slices.ContainsFunc(demand, func(d Demand) bool { return d.Bound && netip.AddrPortFrom(d.VIP, d.Port) == k.service })
+	return k
+}
+
 func (w *worker) listensAt(vip netip.Addr) bool { return w.vips == nil || slices.Contains(w.vips, vip) }
 
 func (w *worker) meets(d Demand) bool { return w.takes(d.Port) && w.matches(d) }
 
 func (w *worker) matches(d Demand) bool {
-	return w.port == d.Port && (!d.VIP.IsValid() || w.listensAt(d.VIP)) && (d.User == "" || w.user == "" || d.User == w.user)
+	return w.port == d.Port && (!d.VIP.IsValid() || w.listensAt(d.VIP)) && (w.bound || !d.Bound) && (d.User == "" || w.user == "" || d.User == w.user)
 }
 
 // serves chooses as the kernel does for a new client: a listener that is bound to the VIP hides one that is not.
@@ -55,6 +62,8 @@ func (n *Node) mismatch(d Demand) reason.Reason {
 		return reason.Reason{}
 	case d.User != "" && w.user != "" && d.User != w.user:
 		return reason.NoWorker.Becausef("its worker for port %d is run by %s, not by %s", d.Port, w.user, d.User)
+	case d.Bound && w.listensAt(d.VIP):
+		return reason.NoWorker.Becausef("it has no worker for %v, but only one for every address", netip.AddrPortFrom(d.VIP, d.Port))
 	}
 	return reason.NoWorker.Becausef("it has no worker for %v", netip.AddrPortFrom(d.VIP, d.Port))
 }

@@ -77,8 +77,8 @@ func (s *workerServer) checkListener(w *worker, joined *handoff.Joined, fd int) 
 	vips := slices.DeleteFunc(slices.Clone(s.layout.VIPs), func(vip netip.Addr) bool {
 		return vip != at && !dualStack && (!at.IsUnspecified() || at.Is4() != vip.Is4())
 	})
-	w.proven, joined.Bound = len(vips) > 0, !at.IsUnspecified()
-	if w.proven && len(vips) < len(s.layout.VIPs) {
+	w.proven, joined.Bound = len(vips) > 0, slices.Contains(vips, at)
+	if joined.Bound || w.proven && len(vips) < len(s.layout.VIPs) {
 		joined.VIPs = vips
 	}
 	if w.proven {

@@ -1,0 +1,15 @@
+# A8: a target with no TLS took TLS connections
+
+**Found by:** a tester of 63ae1b46.
+
+**How it showed.** An echo server was started without TLS on one gateway. The drain exited 0, every client broke, and the application was given their keys as its state.
+
+**Cause.** A layer refused a state that was not its own, but nothing refused a layer's state where that layer was missing. A connection that no application had yet served was not checked at all.
+
+**Fix.** The listener, and each layer for the one above it, refuses a state that begins with a layer's name, unless the check is that layer's. A layer's check is known by refusing version 0.
+
+**Rejected.** Each layer could tell the listener beneath that it is there. But an application's own wrapper would hide it, and all that application's moves would then be refused.
+
+**Test.** `TestATargetWithOtherLayersDeclinesWhateverItsApplicationChecks` tries all 16 pairs of piles.
+
+**Cost.** One more call of a layer's check for each move. An application's `CheckState` is called with a few bytes that it never saved, but only where the layers differ.
