@@ -163,9 +163,6 @@ func (u *Upgrader) resume(inner relay.Conn) {
 		if v := recover(); v != nil {
 			u.config().Logger.Error("relayws: MovedIn panicked", "client", inner.RemoteAddr(), "panic", v, "stack", string(debug.Stack()))
 			layer.Base(inner).AbandonIfResuming(errors.New("its MovedIn panicked"))
-			if base, ok := layer.Base(inner).(interface{ AbandonIfResuming(error) }); ok {
-				base.AbandonIfResuming(errors.New("relayws: MovedIn panicked"))
-			}
 		}
 		if !parked {
 			_ = c.Close()
@@ -175,7 +172,6 @@ func (u *Upgrader) resume(inner relay.Conn) {
 	restored, err := u.config().restore(inner, own, upper)
 	if err != nil {
 		u.config().Logger.Error("relayws: closing a connection that could not be restored", "client", inner.RemoteAddr(), "error", err)
-		layer.Base(inner).Abandon(err)
 		layer.Base(inner).Abandon(err)
 		return
 	}
