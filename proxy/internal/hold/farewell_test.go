@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -98,6 +99,29 @@ func TestAStopThatIsCalledOffHasGivenUpNothing(t *testing.T) {
 		}
 		w.expectHeard("CLOSE \x03\xe9 ada")
 	}
+}
+
+func TestAProxyThatStopsWaitsWhileTheBackendKeepsTakingEnds(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, hold.Config{Timeout: patience})
+	var clients []client
+	for range 20 {
+		c, _ := w.dialRaw()
+		clients = append(clients, c)
+	}
+	var one sync.Mutex
+	w.intercept(func(http.ResponseWriter, *http.Request) bool {
+		one.Lock()
+		defer one.Unlock()
+		time.Sleep(time.Second / 2)
+		return false
+	})
+	told := make(chan int, 1)
+	go func() { _, _ = w.proxies[0].Stop(w.ctx); told <- len(w.heard) }()
+	for _, c := range clients {
+		c.expectClose(1001, "")
+	}
+	w.equal(<-told, len(clients))
 }
 
 func TestAResetClientOfARouteThatStaysAwayHoldsNoDrain(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -14,7 +15,7 @@ import (
 // To the proxy, this client looks like one that has closed both halves and whose reset never comes.
 func TestAClientThatTakesNothingAfterItsFINIsCut(t *testing.T) {
 	t.Parallel()
-	for _, c := range []struct{ backend, version string }{{"silent", "1.0"}, {"silent", "1.1"}, {"flood", "1.1"}} {
+	for _, c := range []struct{ backend, version string }{{"silent", "1.0"}, {"silent", "1.1"}, {"flood", "1.1"}, {"trickle", "1.1"}} {
 		t.Run(c.backend+c.version, func(t *testing.T) {
 			t.Parallel()
 			w, freed := newWorld(t, hold.Config{Timeout: patience}), make(chan struct{})
@@ -23,11 +24,17 @@ func TestAClientThatTakesNothingAfterItsFINIsCut(t *testing.T) {
 			} else {
 				w.answerWith(func(out http.ResponseWriter, r *http.Request) {
 					sendPart(out, "hello\n")
+					if c.backend == "trickle" { // it is never silent and no write blocks, so only the limit after a FIN can free it
+						for sendPart(out, strings.Repeat("x", 256<<10)); r.Context().Err() == nil; time.Sleep(100 * time.Millisecond) {
+							sendPart(out, "x")
+						}
+					}
 					<-r.Context().Done()
 					close(freed)
 				})
 			}
 			conn := w.fleet.Dial(w.here)
+			w.check(conn.SetReadBuffer(64 << 10))
 			body := w.askRaw(conn, "/", c.version)
 			w.check(conn.CloseWrite())
 			select {
