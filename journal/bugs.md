@@ -20,6 +20,7 @@ These entries close most of what the later lists left open, and have the newest 
 - [A proxy that changed requests, and ignored instructions (N7, N8, N9, R2, R4)](cause-proxy-changes-and-ignores.md)
 - [N13: a store that answers reads, and takes no writes](N13-health-is-a-write.md)
 - [N14: files and lists as people save and type them](N14-files-as-they-are-saved.md)
+- [Every timer and size limit in `proxy/`](proxy-limits.md)
 
 ## Lost data
 
@@ -60,6 +61,35 @@ These entries close most of what the later lists left open, and have the newest 
 - [L15: a request that met `Shutdown` was dropped](L15-a-request-meets-shutdown.md)
 - [L16: `Shutdown` did not wait for HTTP/2](L16-shutdown-and-http2.md)
 - [L17: the Python worker reset a client that was still receiving](L17-python-resets-a-slow-client.md)
+- [A1: a closed connection swallowed its input for a minute](A1-input-after-close.md)
+- [A2: a move left holes in a stream behind middleware whose Flush does nothing](A2-a-flush-that-does-nothing.md)
+- [A3: cut downloads ended cleanly](A3-a-crash-after-the-vote.md)
+- [A4: the library's own `SO_LINGER` came back as the application's](A4-a-linger-that-came-back.md)
+- [A5: the chat dropped lines while its log was paused](A5-the-chat-gave-up-on-its-log.md)
+- [A13: a move's own flush closed streams](A13-a-moves-own-flush.md)
+- [D1: IDs that differed in white space made one message](D1-an-id-is-any-bytes.md)
+- [D2: a router's start shrank the log](D2-a-routers-start-shrank-the-log.md)
+- [D4: a second member moved a running one's data away](D4-two-members-in-one-directory.md)
+- [D5: `certs`, `setup` and `join` exited 0 with nothing synced](D5-nothing-was-synced.md)
+- [G1: a proxy that stopped cut transfers, gave up ends (V9), and was killed by its unit (V4)](G1-a-stop-that-owes-something.md)
+- [G3: deadlines counted the proxy's pause, and ended uploads that were moving (V20)](G3-deadlines-and-a-pause.md)
+- [K41: a drain with a deadline waited for a move, or gave up early](K41-a-deadline-that-waited-or-gave-up.md)
+- [K50: a gateway's grace period ran while a front heard it](K50-grace-used-up-while-heard.md)
+- [K51: a gateway's grace period ran while it was known to live](K51-grace-used-up-while-present.md)
+- [K52: a successor's silence was taken for its word](K52-witness-without-agent.md)
+- [K53: nobody watched over a gateway that had only stragglers](K53-stragglers-as-witnesses.md)
+- [O5, O6: a drain that had cut clients off was repeated](O5-a-drain-that-is-repeated.md)
+- [V1: one error from the backend dropped every later message, and an end counted as told (V9)](V1-the-backends-errors.md)
+- [V5: a drain cut off every client, and exited 0](V5-closes-that-were-not-counted.md)
+- [V10: a half-closed client's response was cut after 15 s](V10-a-fin-and-a-pause.md)
+- [V11: messages after a close frame were acknowledged and dropped](V11-after-the-close-frame.md)
+- [V12: a client that never stopped reading was reset](V12-a-steady-reader.md)
+- [V13: after a move, `Shutdown` returned with responses unsent](V13-shutdown-forgot-a-backlog.md)
+- [V15: a roll refilled a host that was about to reboot](V15-a-host-that-is-about-to-reboot.md)
+- [V19: restarting a backend that ignores `Expect` closes the clients that are speaking](V19-a-backend-that-ignores-expect.md)
+- [V36: a drain cut streams and pipelined requests, and exited 0](V36-a-drain-cut-http-clients.md)
+- [Two faults that the edge passed on wrongly](edge-a-cut-and-a-bare-fin.md)
+- [Tidewater's worker exited with its clients](tidewater-exited-with-its-clients.md)
 
 ## Security
 
@@ -83,6 +113,13 @@ These entries close most of what the later lists left open, and have the newest 
 - [S15e: gateways that share a kernel took each other's cookies](S15e-whose-cookie.md)
 - [S15d: a flood hid a TIME_WAIT](S15d-a-hidden-time-wait.md)
 - [S16: a flood kept real connections from moving](S16-counting-a-flood.md)
+- [A6: a client that nobody had served arrived as `Resumed`](A6-resumed-but-never-served.md)
+- [G9: a client could leave the path in `--backend`](G9-leaving-the-backends-path.md)
+- [G10: headers for the proxy reached the client](G10-private-headers.md)
+- [O1: one more `--vip` opened every port](O1-another-vip.md)
+- [V6: any local user could publish](V6-any-user-publishes.md)
+- [V21 and V22: two suspicions about the proxy that changed no code](V21-V22-not-changed.md)
+- [V49: workers' units allowed core files](V49-core-files.md)
 
 ## Wrong answers
 
@@ -144,6 +181,37 @@ These entries close most of what the later lists left open, and have the newest 
 - [W31e, and W31g: a SYN was answered as its tuple was yielded](W31e-a-syn-as-a-tuple-is-yielded.md)
 - [W42, and W42b: an old packet outlasted the wait for a lease](W42-an-old-packet-extends-a-lease.md)
 - [W40: a new WebSocket said that it was resumed](W40-a-new-websocket-said-resumed.md)
+- [A7: a connection moved into another service on its port](A7-another-service-on-the-port.md)
+- [A8: a target with no TLS took TLS connections](A8-a-target-without-the-layer.md)
+- [A9: a moved WebSocket got another route's handler](A9-two-upgraders.md)
+- [A10: the next host's page was written into a stream](A10-a-page-in-a-stream.md)
+- [A11: a parked write that failed had sent a part](A11-a-parked-write-in-part.md)
+- [A12: a PUB was sequenced twice after a long handoff](A12-a-pub-twice-after-a-long-handoff.md)
+- [D3: a backup was believed after an empty start](D3-a-backup-after-a-loss.md)
+- [D6: nobody was told when the log lost its only file of messages](D6-the-only-file-of-messages.md)
+- [D7: a removed front came back after a wipe](D7-a-removed-front-returns.md)
+- [D8: a drained front stayed `draining` after a wipe](D8-a-drained-front-after-a-wipe.md)
+- [E1: with Fast Open, two gateways served one request](E1-fast-open.md)
+- [E5: a move that was run again said that nothing remained](E5-a-move-that-is-run-again.md)
+- [E6: two rebalances at once overshot](E6-two-rebalances.md)
+- [E7: a target that listened at fewer VIPs passed for a whole one](E7-a-target-at-fewer-vips.md)
+- [G4: a stop hung up on publish calls](G4-a-stop-cuts-publish-calls.md)
+- [G5: a snapshot was out of order with its channel](G5-a-snapshot-out-of-place.md)
+- [G6: a publish call was given up while it was succeeding](G6-a-publish-call-given-up.md)
+- [G7: the backend's early 413 became a 502](G7-an-early-refusal.md)
+- [K40: a death reset connections that had closed on living gateways](K40-a-stale-waiter.md)
+- [K42: requests were evicted with time to spare](K42-evicted-with-time-to-spare.md)
+- [K43: a drain of several exited 0 while one host had clients again](K43-drained-and-draining-again.md)
+- [O2, O3, V18: a second `setup` split the store, or left it a member short](O2-setup-moves-the-store.md)
+- [O4: a dead daemon raised no alert](O4-two-daemons-one-series.md)
+- [O7: a roll overrode a cancel](O7-a-roll-overrides-a-cancel.md)
+- [O8: `/readyz` was 503 on a gateway that served](O8-ready-without-the-store.md)
+- [O11: a zone's drain missed a host that was rebooting](O11-a-zone-and-a-reboot.md)
+- [V7: daemons believed whichever of two stores answered first](V7-a-list-that-mixes-two-stores.md)
+- [V17: a resumed roll took out too many fronts](V17-a-resumed-roll-and-its-limits.md)
+- [V37: a target that lost a port in a drain was still given buckets](V37-a-port-lost-in-a-round.md)
+- [V52: a backup was believed if the daemons were stopped](V52-a-backup-under-stopped-daemons.md)
+- [A step of the log's clock could double a retry](a-step-of-the-clock-expired-ids.md)
 
 ## Hangs, crashes and drains that fail
 
@@ -195,6 +263,32 @@ These entries close most of what the later lists left open, and have the newest 
 - [H65: a backend that hung during a large upload was never timed out](H65-a-backend-that-hangs-in-an-upload.md)
 - [H61: a gate drops the copies of a successor that it has never heard of](H61-a-successor-that-is-a-stranger.md)
 - [H64: a new gateway asks no lease of a front that it has never heard from](H64-a-front-that-a-gate-never-met.md)
+- [A14: Gin's streams panicked under Resumable](A14-resumable-hid-methods.md)
+- [A15: a handler that said "chunked" pinned its stream](A15-a-chunked-header-pinned-a-stream.md)
+- [D9: the log did not start with a much smaller retention](D9-a-smaller-retention.md)
+- [E3 and E8: two of TCP's timers still end a connection that is made to wait (open)](E3-timers-that-the-gate-cannot-stop.md)
+- [E4 and V30: a pulled cable ended idle and new connections](E4-a-pulled-cable.md)
+- [E9: each move took 12 bytes off a client's segments](E9-moves-shrank-the-segment.md)
+- [E10: a connection got another listener's options at its second move](E10-options-at-the-second-move.md)
+- [E11: an interrupted list of links or addresses was an error](E11-an-interrupted-dump.md)
+- [ExportKeyingMaterial panicked under relayhttp](ExportKeyingMaterial-panicked.md)
+- [G11: SIGHUP killed the proxy](G11-sighup.md)
+- [G11b: SIGHUP, or the end of the log's reader, killed a daemon](G11b-a-hangup-ends-a-daemon.md)
+- [G12: SIGPIPE killed the proxy](G12-sigpipe.md)
+- [G14: a client that was waiting for the backend got no keep-alives, and no pongs (G15)](G14-keep-alives-and-pongs.md)
+- [H66: one of several keepalived masters could not be drained](H66-a-master-that-claims-last.md)
+- [O9, O10: going back to 63ae1b46 stopped a roll, and spoiled the next upgrade](O9-going-back-and-forth.md)
+- [V25: with one member down, a restart of a second stopped the store](V25-a-second-member-restarts.md)
+- [V27: messages for a dead route took every turn](V27-overdue-messages.md)
+- [V28: a proxy that could not exit refused every WebSocket](V28-a-new-log-and-a-message-owed.md)
+- [V29, open: deaths that wait without end](V29-deaths-that-wait.md)
+- [V41: after a wipe, a stopped roll failed for good](V41-a-stopped-roll-and-a-wipe.md)
+- [A cut from the log made fast readers slow](a-cut-made-fast-readers-slow.md)
+- [Two plain uses of the proxy that unreleased fixes had broken](a-dismissed-probe-and-a-dropped-keep-alive.md)
+- [A worker's pause could count against a handshake](a-pause-between-two-looks.md)
+- [A pause of Tidewater's worker used up the time to log in](a-pause-used-up-the-time-to-log-in.md)
+- [A pong's timeout broke a slow client's connection](a-pong-broke-a-slow-client.md)
+- [Longer batches halved a serial publisher's rate](longer-batches-halved-a-publisher.md)
 
 ## Known from the record, or from reading
 
@@ -264,3 +358,5 @@ These entries close most of what the later lists left open, and have the newest 
 - [W75: the proxy cut an answer short, and over HTTP/1.0 it looked whole](W75-a-cut-answer-that-looks-whole.md)
 - [W79: the proxy cut a slow download that was still moving](W79-a-slow-download.md)
 - [A storm of side copies](a-storm-of-side-copies.md)
+- [T20: CI's last lines named no test](T20-ci-names-what-failed.md)
+- [T21: six fleet tests failed in a starved run of CI (with H67, and X40, which is open)](T21-a-starved-run-of-ci.md)
