@@ -8,7 +8,7 @@
 
 **Fix.** `Shutdown` also waits until the kernel has the backlog of every closed connection, as it would have waited for those handlers. `Server.Close` does not.
 
-**Test.** `TestShutdownWaitsForAResponseThatAMoveCompleted`.
+**Test.** `TestShutdownWaitsForAResponseThatAMoveCompleted`. Its first version passed without the fix, since `Shutdown` gives 5 s to a connection on which it has seen no request.
 
 **Cost.** A slow client holds up `Shutdown`, until its context ends.
 

@@ -2,9 +2,8 @@ package relayhttp_test
 
 import (
 	"bufio"
-	"context"
-	"errors"
 	"io"
+	"net"
 	"net/http"
 	"syscall"
 	"testing"
@@ -24,6 +23,12 @@ func TestShutdownWaitsForAResponseThatAMoveCompleted(t *testing.T) {
 	a, b := f.ListenWith(narrow), f.ListenWith(narrow)
 	handler := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(make([]byte, size)) })
 	source, target := &http.Server{Handler: handler}, &http.Server{Handler: handler}
+	closed := make(chan struct{}, 2)
+	target.ConnState = func(_ net.Conn, state http.ConnState) {
+		if state == http.StateClosed {
+			closed <- struct{}{}
+		}
+	}
 	t.Cleanup(func() { _, _ = source.Close(), target.Close() })
 	go func() { _ = relayhttp.Serve(source, a) }()
 	go func() { _ = relayhttp.Serve(target, b) }()
@@ -41,16 +46,23 @@ func TestShutdownWaitsForAResponseThatAMoveCompleted(t *testing.T) {
 	_, _ = io.Copy(io.Discard, get(b)) // so it is serving
 	body := get(a)
 	f.Move(a, b)
+	if err := a.Retire(t.Context()); err != nil { // or it would take the closed connection back
+		t.Fatal(err)
+	}
 
-	brief, cancel := context.WithTimeout(t.Context(), time.Second)
-	defer cancel()
-	if err := target.Shutdown(brief); !errors.Is(err, context.DeadlineExceeded) {
-		t.Errorf("with a response unsent, Shutdown returned %v", err)
+	done := make(chan error, 1)
+	go func() { done <- target.Shutdown(t.Context()) }()
+	<-closed
+	<-closed
+	select {
+	case err := <-done:
+		t.Fatalf("with a response unsent, Shutdown returned %v", err)
+	case <-time.After(3 * time.Second):
 	}
 	if n, err := io.Copy(io.Discard, body); n != size || err != nil {
 		t.Errorf("the client got %d bytes, and %v", n, err)
 	}
-	if err := target.Shutdown(t.Context()); err != nil {
+	if err := <-done; err != nil {
 		t.Error(err)
 	}
 }
