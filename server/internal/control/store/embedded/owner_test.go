@@ -61,8 +61,8 @@ func TestAMemberLeavesAnothersDataAlone(t *testing.T) {
 	succeed(t, d.seal())
 	id, err := pki.Load(second.CertDir)
 	succeed(t, err)
-	refused((&member{Config: second, disk: d, asker: newAsker(id)}).vet(over, false), "the data of the member a")
-	succeed(t, (&member{Config: first, disk: d}).vet(over, false))
+	refused((&member{Config: second, disk: d, asker: newAsker(id)}).vet(over), "the data of the member a")
+	succeed(t, (&member{Config: first, disk: d}).vet(over))
 }
 
 func TestDataIsNotSetAsideUntilTheFleetInItIsSaved(t *testing.T) {

@@ -12,8 +12,8 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
-// vet returns when etcd may start on the disk, or with errStartOver if it never may. An unbroken log waits for no silent member.
-func (m *member) vet(ctx context.Context, unbroken bool) error {
+// vet returns when etcd may start on the disk, or with errStartOver if it never may.
+func (m *member) vet(ctx context.Context) error {
 	own, err := m.disk.read()
 	if err != nil {
 		return fmt.Errorf("read the log in %s (if it is damaged, empty that directory): %w", m.DataDir, err)
@@ -30,7 +30,7 @@ func (m *member) vet(ctx context.Context, unbroken bool) error {
 			return m.vetByMajority(ctx, voter, own)
 		})
 		if errors.Is(err, errWaiting) {
-			err = awaitTurn(m.Name, reports, !unbroken && (!m.GoOn || graced))
+			err = awaitTurn(m.Name, reports, !m.GoOn || graced)
 		}
 		if !errors.Is(err, errElecting) {
 			electing = time.Now()
