@@ -9,6 +9,7 @@
 **Fix.** An offer says whether its worker is bound to the VIP, and then only such a worker will do. That is asked at the admission, again when the socket is given to a worker, in a dry run, and when a worker retires.
 
 **Not fixed.** The other way round, a client of the listener at every address still goes to one at its VIP, if the target has one. So would a new client. A source of 63ae1b46 does not say how its worker is bound.
+Its tester found **A7b**: a worker that is retiring has no listener to show to an agent that restarts, so its clients can still go to the other service.
 
 **Test.** `TestAListenerAtEveryAddressIsNotGivenTheClientsOfOneAtTheVIP`.
 

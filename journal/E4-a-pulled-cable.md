@@ -20,3 +20,6 @@ And when ARP fails, Linux ends a half-open socket at once.
 **Cost.** A neighbour that is off is asked for once a second, for 16 minutes. A call to it times out, where it failed after 3 s.
 
 **Left.** A host with several default routers turns to the next only when it gives up on one, so it keeps Linux's 8 s.
+
+**E4b, which this fix caused.** Its tester dropped the carrier for 2 s, and gave the router another link address with no announcement. Clients waited 64 to 70 s, against 8 or 9 before, since the entry stays reachable.
+The fix is kept, since the old bug ended connections. Having the agent probe its neighbours when the carrier returns should mend it, and was not tried.

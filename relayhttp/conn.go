@@ -237,6 +237,12 @@ func (c *conn) Close() error {
 }
 
 func (c *conn) end() error {
+	c.mu.Lock()
+	early := c.current != nil && !c.raw && c.framing.part != atEnd
+	c.mu.Unlock()
+	if early { // many clients read the answer only when they have sent all of the request (RFC 9112, 9.6)
+		layer.Base(c.inner).ExpectFarewell()
+	}
 	err := c.inner.Close()
 	c.listener.forget(c)
 	c.mu.Lock()

@@ -17,8 +17,8 @@ const (
 	loginTimeout = 2 * time.Minute
 	// loginSteps is in how many deadlines that is counted, so that a pause of this process uses up only one.
 	loginSteps = 12
-	// lingerTimeout is how long a dismissed client has to read why.
-	lingerTimeout = 2 * time.Minute
+	// lingerTimeout is how long a dismissed client has to read why. It is slow, and may have megabytes to read first.
+	lingerTimeout = 15 * time.Minute
 )
 
 // These end a connection. Their text is what follows "ERR".
