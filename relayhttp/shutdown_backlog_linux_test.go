@@ -2,6 +2,8 @@ package relayhttp_test
 
 import (
 	"bufio"
+	"context"
+	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -58,6 +60,11 @@ func TestShutdownWaitsForAResponseThatAMoveCompleted(t *testing.T) {
 	case err := <-done:
 		t.Fatalf("with a response unsent, Shutdown returned %v", err)
 	case <-time.After(3 * time.Second):
+	}
+	brief, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if err := target.Shutdown(brief); !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("with a response unsent and its context ended, Shutdown returned %v", err)
 	}
 	if n, err := io.Copy(io.Discard, body); n != size || err != nil {
 		t.Errorf("the client got %d bytes, and %v", n, err)
