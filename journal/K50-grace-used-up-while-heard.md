@@ -12,4 +12,7 @@
 
 **Test.** `TestAGracePeriodRunsFromWhenALostFrontLastHeard`.
 
+**A regression,** found by another tester: a gateway lost power, the store restarted, and a front was drained. Resets came after 39.5 s with `--grace 20s`, because the guess made without the store stood.
+Now a drained front's own report ends the wait (`TestADrainedFrontSaysWhenItsOwnGracePeriodEnds`). If that front is lost instead, the guess still stands, for it may have been right.
+
 **Cost.** None for a host that loses power. The first 2 s of a silence are not noted, so the grace period can start up to 1 s early, out of the 1.25 s that are added to it.

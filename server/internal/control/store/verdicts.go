@@ -45,13 +45,21 @@ func (s *Store) Evidence(ctx context.Context, asked ...fleet.Gateway) (failover.
 			e.Fronts[f.Name] = nil
 		}
 	}
+	e.Drained = map[string]failover.Report{}
 	for _, kv := range results(resp, 1) {
 		front := strings.TrimPrefix(string(kv.Key), reportsPrefix)
-		if _, counts := e.Fronts[front]; counts {
-			e.Fronts[front] = new(failover.Report)
-			if err := json.Unmarshal(kv.Value, e.Fronts[front]); err != nil {
-				return e, fmt.Errorf("%s: %w", kv.Key, err)
-			}
+		f, known := members.FrontNamed(front)
+		if !known {
+			continue
+		}
+		var report failover.Report
+		if err := json.Unmarshal(kv.Value, &report); err != nil {
+			return e, fmt.Errorf("%s: %w", kv.Key, err)
+		}
+		if f.Mode == fleet.Drained {
+			e.Drained[front] = report
+		} else {
+			e.Fronts[front] = &report
 		}
 	}
 	return e, nil

@@ -52,8 +52,9 @@ func (s *site) steered(netip.Addr) uint64 { return s.buckets }
 
 type front struct {
 	*failover.Detector
-	deafTo []int
-	absent bool // from the store
+	deafTo  []int
+	absent  bool // from the store
+	drained bool
 }
 
 func newSite(t *testing.T) *site {
@@ -63,10 +64,13 @@ func newSite(t *testing.T) *site {
 func (s *site) run(d time.Duration) {
 	for range d / failover.Round {
 		e := failover.Evidence{Revision: 1, Fronts: map[string]*failover.Report{}, Present: s.present, Hearsay: s.hearsay, Away: s.away, Sightings: s.sighted}
+		e.Drained = map[string]failover.Report{}
 		var hearings []failover.Hearing
 		for i, f := range s.fronts {
 			h := f.Round(s.Members, s.answers(f), s.last, func(fleet.Gateway) bool { return s.wasDead }, s.steered)
-			if e.Fronts[fmt.Sprint(i)] = nil; !f.absent {
+			if f.drained {
+				e.Drained[fmt.Sprint(i)] = h.Report
+			} else if e.Fronts[fmt.Sprint(i)] = nil; !f.absent {
 				e.Fronts[fmt.Sprint(i)], hearings = &h.Report, append(hearings, h)
 			}
 		}

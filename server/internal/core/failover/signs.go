@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tidewater/relay/server/internal/core/fleet"
+	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
 // A grace period counts only time in which nobody had a sign of the gateway, and those who might have had one could have said so.
@@ -108,6 +109,9 @@ func (s *gate) stillCounting(grace int) (fronts []string) {
 }
 
 // lacksAny reports whether one of those fronts has no report, and so cannot speak for itself.
-func (e Evidence) lacksAny(fronts []string) bool {
-	return slices.ContainsFunc(fronts, func(name string) bool { return e.Fronts[name] == nil })
+// One that is drained keeps its own count, and its word that p is overdue is better than this front's guess.
+func (e Evidence) lacksAny(fronts []string, p steering.Peer) bool {
+	return slices.ContainsFunc(fronts, func(name string) bool {
+		return e.Fronts[name] == nil && !slices.Contains(e.Drained[name].Overdue, p)
+	})
 }

@@ -98,6 +98,25 @@ func TestAGracePeriodRunsFromWhenALostFrontLastHeard(t *testing.T) {
 	}
 }
 
+// Without the store, a front has to take it that the other hears the gateway.
+func TestADrainedFrontSaysWhenItsOwnGracePeriodEnds(t *testing.T) {
+	const outage = grace / 2
+	for _, heard := range []time.Duration{0, outage - 2*time.Second} {
+		s := newSite(t)
+		s.Fronts = []fleet.Front{{Name: "0"}, {Name: "1"}}
+		s.after(time.Second, "alive")
+		s.fronts[0].deafTo, s.fronts[0].absent, s.fronts[1].absent = []int{1}, true, true
+		s.after(heard, "alive")
+		s.off = []int{1}
+		s.after(outage-heard, "alive")
+		s.fronts[0].absent, s.fronts[1].absent = false, false
+		s.after(time.Second, "unheard")
+		s.fronts[1].drained, s.Fronts[1].Mode = true, fleet.Drained
+		s.after(heard+grace-outage-time.Second, "unheard")
+		s.after(2*failover.Round, "dying")
+	}
+}
+
 func TestAFrontAsksAboutEveryWitnessButNotTheWholeFleet(t *testing.T) {
 	m, d := gateways(200), waiting(grace)
 	m.Gateways[0].Unheard = 1

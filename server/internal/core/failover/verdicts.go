@@ -18,6 +18,8 @@ type Evidence struct {
 	Hearsay   []string   // those that seem to be serving, by a sign that anybody can forge
 	Away      []string   // those asked about that are not Present
 	Sightings []Sighting // of the unheard among them
+
+	Drained map[string]Report // of the drained fronts that are in touch with the store
 }
 
 // A Sign is what a successor sees of an unheard gateway's still serving its clients.
@@ -61,7 +63,7 @@ func Verdicts(gateways []fleet.Gateway, h Hearing, e Evidence) (verdicts []Verdi
 		case slices.Contains(h.Heard, g.Peer):
 			next.Unheard, next.Returning = 0, true
 		case slices.Contains(h.Recent, g.Peer):
-		case e.lacksAny(h.counting[g.Peer]):
+		case e.lacksAny(h.counting[g.Peer], g.Peer):
 		case slices.Contains(e.Hearsay, g.Name) && !slices.Contains(h.Disbelieved, g.Peer):
 		case slices.Contains(h.Overdue, g.Peer) && e.confirmed(g.Peer, overdue) && !slices.Contains(e.Present, g.Name):
 			next.Life = fleet.Dying
