@@ -18,3 +18,6 @@ Three more counts were wrong:
 | A failed `move --count` could say that more remained than the gateway had | It says no more than that |
 
 **Tests.** `move_again_test.go`, `TestARebalanceWaitsForWhatAnEarlierMoveLeftBehind`, `TestNoneRemainOnlyIfEveryGatewayHasSaidSo`.
+
+**A regression, found by a tester.** At first a rebalance waited before it moved anything, so 8 pinned connections kept 300 movable ones on their gateway.
+Now it plans as if they had gone, moves the rest, and waits last; they still count in `remaining`, and it fails. Test: `TestAFewPinnedConnectionsDoNotStopARebalance`.

@@ -106,6 +106,7 @@ type tally struct {
 	watch      func(Progress)
 	passedOver []string
 	refill     bool
+	owed       int // connections that remain, and are in no part
 
 	mu    sync.Mutex
 	parts []Progress
@@ -119,7 +120,7 @@ func (t *tally) update(i int, p Progress) {
 }
 
 func (t *tally) show(phase Phase) {
-	sum := Progress{Phase: phase, Seconds: time.Since(t.begun).Seconds(), PassedOver: t.passedOver}
+	sum := Progress{Phase: phase, Remaining: t.owed, Seconds: time.Since(t.begun).Seconds(), PassedOver: t.passedOver}
 	for _, p := range t.parts {
 		sum = sum.plus(p)
 		for _, why := range p.PassedOver {

@@ -36,20 +36,28 @@ func (c *Client) Rebalance(ctx context.Context, watch func(Progress)) error {
 			return err
 		}
 		total.passedOver = s.unreached
-		requests, again := requestsFor(balance.Plan(s.loads, s.buckets)), false
+		owed := s.owed()
+		requests := requestsFor(balance.Plan(afterFollowing(s.loads, owed), s.buckets))
+		waits := make([]*wire.ShedRequest, len(requests))
+		total.owed = 0
 		for i, r := range requests {
-			if s.isHeldUp(i) {
-				requests[i], again = &wire.ShedRequest{}, true
-			} else if r != nil {
+			if r != nil {
 				r.PlannedAt = &s.reports[i].Moved
 			}
+			if owed[i] > 0 {
+				waits[i] = &wire.ShedRequest{}
+				total.owed += owed[i]
+			}
 		}
-		failures := c.carryOut(ctx, s, requests, &total)
-		failed := slices.ContainsFunc(failures, func(err error) bool { return !reason.Moving.In(err) })
+		failures, again := c.carryOut(ctx, s, requests, &total), total.owed > 0
+		if again && !slices.ContainsFunc(failures, endsRebalance) {
+			total.owed = 0 // the gateways count them from here on
+			failures = c.carryOut(ctx, s, waits, &total)
+		}
 		if len(failures) == 0 && !again {
 			total.show(Done)
 			return s.uncounted
-		} else if failed || plans == maxPlans {
+		} else if slices.ContainsFunc(failures, endsRebalance) || plans == maxPlans {
 			total.show(Moving)
 			return errors.Join(cmp.Or(errors.Join(failures...), errUnsettled), s.uncounted)
 		}
@@ -58,15 +66,41 @@ func (c *Client) Rebalance(ctx context.Context, watch func(Progress)) error {
 
 var errUnsettled = errors.New("other commands keep leaving connections behind; run this one again when they are done")
 
-// isHeldUp reports whether a gateway has too many connections, of which a good few have yet to follow their buckets.
-// No plan is right for it until they have.
-func (s survey) isHeldUp(i int) bool {
+func endsRebalance(err error) bool { return !reason.Moving.In(err) }
+
+// owed is how many connections have yet to follow their buckets, on each gateway where a good few have, and it has too many.
+func (s survey) owed() []int {
 	all := 0
 	for _, g := range s.loads {
 		all += g.Conns
 	}
-	mean := all / len(s.loads)
-	return min(int(s.reports[i].LeftBehind), s.loads[i].Conns-mean) > max(mean/50, 2)
+	owed := make([]int, len(s.loads))
+	for i, g := range s.loads {
+		mean, left := all/len(s.loads), min(int(s.reports[i].LeftBehind), g.Conns)
+		if min(left, g.Conns-mean) > max(mean/50, 2) {
+			owed[i] = left
+		}
+	}
+	return owed
+}
+
+// afterFollowing is the loads once what is owed has gone. No report says where to, so each counts for the emptiest
+// other gateway. That keeps the mean true, so that their own gateway does not give too much.
+func afterFollowing(loads []balance.Gateway, owed []int) []balance.Gateway {
+	loads = slices.Clone(loads)
+	for from, n := range owed {
+		for range n {
+			to := (from + 1) % len(loads)
+			for i := range loads {
+				if i != from && loads[i].Conns < loads[to].Conns {
+					to = i
+				}
+			}
+			loads[from].Conns--
+			loads[to].Conns++
+		}
+	}
+	return loads
 }
 
 // requestsFor returns nil for each gateway that is to give nothing.
@@ -113,6 +147,9 @@ func (c *Client) carryOut(ctx context.Context, s survey, requests []*wire.ShedRe
 	}
 	total.parts = append(total.parts, make([]Progress, len(requests))...)
 	for i, r := range requests {
+		if r != nil && len(r.Shares) == 0 {
+			total.parts[first+i].Remaining = int(s.reports[i].LeftBehind)
+		}
 		for _, share := range r.GetShares() {
 			total.parts[first+i].Remaining += wire.DecodeLoad(share.Load).Conns
 		}

@@ -45,6 +45,7 @@ type conn struct {
 	suspended uint64 // for this handoff
 	reported  bool   // as suspended, to a new agent
 	ticket    []byte
+	pinned    bool
 }
 
 func newWorker(k *kernel) *Worker {
@@ -59,6 +60,14 @@ func (w *Worker) lock() (unlock func()) {
 
 // Follow replaces the worker's policy.
 func (w *Worker) Follow(p Policy) { defer w.lock()(); w.policy = p }
+
+// Pin has the worker keep for good the connections that it has now.
+func (w *Worker) Pin() {
+	defer w.lock()()
+	for _, c := range w.conns {
+		c.pinned = true
+	}
+}
 
 // Unhurried reports whether the agent's last request for a socket said that its client is not to be hurried.
 func (w *Worker) Unhurried() bool { defer w.lock()(); return w.unhurried }
@@ -175,6 +184,10 @@ func (w *Worker) yield(y *wl.Yield) {
 	}
 	if c == nil || w.policy.Keeps != "" {
 		w.decline(y.Handoff, y.Socket, cmp.Or(w.policy.Keeps, "no such socket"))
+		return
+	}
+	if c.pinned {
+		w.decline(y.Handoff, y.Socket, "a long request is under way")
 		return
 	}
 	if c.reported {
