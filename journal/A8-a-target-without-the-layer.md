@@ -10,6 +10,9 @@
 
 **Rejected.** Each layer could tell the listener beneath that it is there. But an application's own wrapper would hide it, and all that application's moves would then be refused.
 
+**What failed.** `TestAClientGetsWhatNetHTTPWouldGiveIt` then failed in CI. `relaytest` can move a connection before its target's `Serve` has run, and so before its layer is there. Users' tests would have met that too.
+A layer is now missing only once `Accept` has been called, as it always has before a real worker links (`TestATargetThatHasYetToAcceptMayStillAddItsLayers`).
+
 **Test.** `TestATargetWithOtherLayersDeclinesWhateverItsApplicationChecks` tries all 16 pairs of piles.
 
 **Cost.** One more call of a layer's check for each move. An application's `CheckState` is called with a few bytes that it never saved, but only where the layers differ.

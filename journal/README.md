@@ -159,6 +159,7 @@ Older entries say *coroner* for the failure detector, *heir* for successor, *bur
 | [Changed tests](changed-tests.md) | Each test that was changed after it failed, and whether it is as strict. |
 | [Changed tests, the second time](changed-tests-2.md) | After the grace period and the end of the router: four tests were lost, and some excuses are too wide. |
 | [Restored tests](restored-tests.md) | The audit, and the tests outside chaos and the simulation, made as strict as they had been. |
+| [The fifteenth check](promise-check-15.md) | What held after the fixes of 63ae1b46's bugs, and what their testers broke. |
 | [The check for 0.2.0](promise-check-14.md) | New rounds of the audit, what ran and what did not, and every failure. |
 | [The list of promises, with verdicts](promise-list-verdicts.md) | Each promise's source, and what the ninth check found. |
 | [The audit's runs](audit-runs.md) | Its numbered findings, and its first five runs. |

@@ -41,6 +41,7 @@ type listener struct {
 
 	checkUpper atomic.Pointer[func([]byte) error]
 	start      sync.Once
+	stacked    atomic.Bool // Accept has been called, so every layer above is in place
 	handshakes atomic.Int32
 	givenUp    atomic.Uint64 // handshakes that were closed for being in the way
 	ready      chan relay.Conn
@@ -77,10 +78,14 @@ func (l *listener) check(state []byte) error {
 		return err
 	}
 	var check func([]byte) error
+	stacked := l.stacked.Load() // first, or the check could be an earlier one
 	if set := l.checkUpper.Load(); set != nil {
 		check = *set
 	}
-	if err := worker.CheckLayer(check, upper); err != nil || check == nil {
+	if stacked {
+		err = worker.CheckLayer(check, upper)
+	}
+	if err != nil || check == nil {
 		return err
 	}
 	return check(upper)
@@ -111,6 +116,7 @@ func (l *listener) acceptStationary() (relay.Conn, error) {
 }
 
 func (l *listener) AcceptConn() (relay.Conn, error) {
+	l.stacked.Store(true)
 	// Not before now, because CheckState may be called until the first Accept.
 	l.start.Do(func() {
 		l.accept = l.Listener.AcceptConn

@@ -29,6 +29,7 @@ type arrival struct {
 // adopt handles an Adopt, and takes over the descriptors.
 func (l *Listener) adopt(m *workerlink.Adopt, fd int, with arrival) {
 	var check func([]byte) error
+	stacked := l.stacked.Load() // first, or the check could be an earlier one
 	s, err := l.unpackGroup(m, fd, with)
 	if err == nil {
 		check, err = l.admit(s)
@@ -46,7 +47,7 @@ func (l *Listener) adopt(m *workerlink.Adopt, fd int, with arrival) {
 	l.checks.Add(1)
 	l.pool.Go(func() {
 		defer l.checks.Add(-1)
-		if err := runCheck(check, m.GetCargo().GetState(), resumed); err != nil {
+		if err := runCheck(check, m.GetCargo().GetState(), stacked, resumed); err != nil {
 			s.dropIf(func() bool { return s.state == offered }, func() { l.refuse(m, err) })
 		} else if !s.vote() {
 			// From this the agent learns how long the check takes.
@@ -131,13 +132,16 @@ func (l *Listener) admit(s *socket) (func([]byte) error, error) {
 }
 
 // runCheck vets only the layer of a connection that no application has served, since that has no state of an application.
-func runCheck(check func([]byte) error, state []byte, resumed bool) (err error) {
+func runCheck(check func([]byte) error, state []byte, stacked, resumed bool) (err error) {
 	defer func() {
 		if p := recover(); p != nil {
 			err = fmt.Errorf("the check of its state panicked: %v", p)
 		}
 	}()
-	if err := CheckLayer(check, state); err != nil || !resumed {
+	if stacked {
+		err = CheckLayer(check, state)
+	}
+	if err != nil || !resumed || check == nil {
 		return err
 	}
 	return check(state)

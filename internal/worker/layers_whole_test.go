@@ -58,3 +58,17 @@ func TestAParkedWriteThatHasNoRoomSendsNothingAndDoesNoHarm(t *testing.T) {
 		}
 	})
 }
+
+// A test may move a connection before the goroutine that serves its target has run.
+func TestATargetThatHasYetToAcceptMayStillAddItsLayers(t *testing.T) {
+	for _, early := range []pile{{}, {tls: true}} {
+		f, whole := relaytest.New(t), pile{tls: true, ws: true}
+		a, b := whole.over(f.Listen()), early.over(f.Listen())
+		client, server := whole.connect(t, f, a)
+		h := f.Ask(a)
+		check(t, server.Handoff(nil))
+		check(t, h.MoveTo(b))
+		client.say(t, "hello")
+		expect(t, accept(t, pile{tls: !early.tls, ws: true}.over(b)), []byte("hello"))
+	}
+}

@@ -40,6 +40,7 @@ type Listener struct {
 	acceptTurn sync.Mutex // held from a client's accept until its report, and taken before a socket's mu
 
 	firstAccept sync.Once
+	stacked     atomic.Bool // Accept has been called, so every layer is in place
 	stationary  atomic.Bool // the application has not opted in, so nothing moves
 
 	vips atomic.Pointer[[]string] // nil until an agent has said
@@ -144,6 +145,7 @@ func (l *Listener) Accept() (net.Conn, error) {
 
 func (l *Listener) AcceptConn() (*Conn, error) {
 	l.firstAccept.Do(func() {})
+	l.stacked.Store(true)
 	l.Start()
 	for s := l.next(); s != nil; s = l.next() {
 		if c := s.claim(); c != nil {
