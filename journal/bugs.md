@@ -277,6 +277,7 @@ These entries close most of what the later lists left open, and have the newest 
 - [G12: SIGPIPE killed the proxy](G12-sigpipe.md)
 - [G14: a client that was waiting for the backend got no keep-alives, and no pongs (G15)](G14-keep-alives-and-pongs.md)
 - [H66: one of several keepalived masters could not be drained](H66-a-master-that-claims-last.md)
+- [H68: a drain gave up by a list of gateways that was 6 s old](H68-a-stale-list-of-targets.md)
 - [O9, O10: going back to 63ae1b46 stopped a roll, and spoiled the next upgrade](O9-going-back-and-forth.md)
 - [V25: with one member down, a restart of a second stopped the store](V25-a-second-member-restarts.md). It is open: its fix was undone
 - [V27: messages for a dead route took every turn](V27-overdue-messages.md)

@@ -79,7 +79,17 @@ func (op *Operation) survey(ctx context.Context) (s survey, err error) {
 	if err := op.waitWhile(slowStore, func() (err error) { others, err = op.gateway.Others(ctx); return err }); err != nil {
 		return s, err
 	}
-	return op.ask(ctx, others), nil
+	if s = op.ask(ctx, others); len(s.targets) > 0 || len(s.unfit) == 0 {
+		return s, nil
+	}
+	// Those may have taken seconds to fail, and another begun to serve meanwhile.
+	isNew := func(g fleet.Gateway) bool {
+		return g.TakesBuckets() && !slices.ContainsFunc(others, func(was fleet.Gateway) bool { return was.Peer == g.Peer && was.TakesBuckets() })
+	}
+	if now := op.gateway.Known(); slices.ContainsFunc(now, isNew) {
+		s = op.ask(ctx, now)
+	}
+	return s, nil
 }
 
 func (op *Operation) ask(ctx context.Context, others []fleet.Gateway) (s survey) {

@@ -41,9 +41,11 @@ func TestATargetWhoseWorkersAreOnlyBusyIsNotPassedOver(t *testing.T) {
 // A lonePeer is the only other gateway, and serves all the source's ports but one.
 type lonePeer struct{ Gateway }
 
-func (lonePeer) Others(context.Context) ([]fleet.Gateway, error) {
-	return []fleet.Gateway{{Name: "gw2", Peer: steering.Peer{Incarnation: 7}, Mode: fleet.Serving, Life: fleet.Alive}}, nil
+func (lonePeer) Known() []fleet.Gateway {
+	return []fleet.Gateway{{Name: "gw2", Peer: steering.Peer{Incarnation: 7}, Mode: fleet.Serving, Life: fleet.Alive}}
 }
+
+func (p lonePeer) Others(context.Context) ([]fleet.Gateway, error) { return p.Known(), nil }
 
 func (lonePeer) Probe(_ context.Context, g fleet.Gateway) (placement.Target, error) {
 	t := placement.Target{Peer: g.Peer}
