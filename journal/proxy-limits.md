@@ -27,7 +27,7 @@ No time below counts a pause of the process, unless its row says so. "Stall" mea
 | 15 s | an `OPEN`, or the body that begins a stream. Not a stall | 504 | yes |
 | 5 min 15 s | the answer to events that have left. Not a stall | 1011, and later messages are dropped | yes |
 | 30 s | a backend that is away | 1011. The messages are kept | yes |
-| 0.1 to 15 s | the log's head | the request goes ahead; 503 or 1011 if a place is then in doubt. After 0.1 s a client's own close is answered, so it may miss the last that was published | the errors |
+| 0.5 to 15 s | the log's head | the request goes ahead; 503 or 1011 if a place is then in doubt. A subscriber's own close is answered with 1011 | the errors |
 | 3 s | the backend's reply to a client's close | the client's own code | no |
 | 1 min stall, then 5 s, then 8 MiB | a client that does not answer a close frame. The 5 s count a pause | a FIN, and a reset if it sends. All that was acknowledged is passed on | yes |
 | 128 KiB | a client's message | 1009 | no |

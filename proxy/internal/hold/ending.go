@@ -50,25 +50,37 @@ func (s *socket) endInput(err error) {
 }
 
 // answerClose has the client's close frame answered with the backend's reply, after all that has been published.
-// If that has no CLOSE, or the backend is away, the client gets its own status back.
-func (s *socket) answerClose() {
+// If that has no CLOSE, or the backend is away, the client gets its own status back. It returns false if a move comes first.
+func (s *socket) answerClose() bool {
+	var end sighting
+	if len(s.channels()) > 0 {
+		if end = s.proxy.look(longPatience, s.ws.Moving()); end.stale && isClosed(s.ws.Moving()) {
+			return false
+		}
+	}
 	events, malformed := grip.ParseEvents(s.Reply)
 	orders, err := s.interpretAll(append(events, grip.Event{Type: "CLOSE", Content: statusOnly(s.Farewell.Content)}))
 	if s.Reply = nil; malformed != nil || err != nil {
 		s.fail(cmp.Or(err, errMalformed.because(malformed)))
-		return
+		return true
 	}
 	s.plan = plan{orders: slices.DeleteFunc(orders, func(o order) bool { return o.message.Kind == 0 })} // it is too late for controls
-	if len(s.channels()) > 0 {
-		s.Through = s.proxy.look(closePatience, nil).head.After // it is leaving, so it need not wait for a log that is away
+	if s.Through = end.head.After; end.stale {                                                          // the client must be able to tell that it may have missed something
+		closing := s.failure(errNoLog)
+		s.orders[slices.IndexFunc(s.orders, order.ends)] = order{event: grip.Event{Type: "CLOSE", Content: closing.Content}, message: closing}
 	}
+	return true
 }
 
 // echoClose answers the client's close frame while the handler is waiting for the backend, unless published messages are still on their way.
-func (s *socket) echoClose(status []byte) {
+func (s *socket) echoClose(status []byte, subscribed bool, answered <-chan struct{}) {
+	var end sighting
+	if subscribed {
+		end = s.proxy.look(longPatience, answered)
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.topics != nil && !s.owes(s.proxy.hub.Latest().After) && s.Closing == nil {
+	if !end.stale && !isClosed(answered) && s.topics != nil && !s.owes(end.head.After) && s.Closing == nil {
 		s.end(grip.Message{Content: status})
 		_ = s.ws.CloseWriteWithStatus(closeStatus(s.Closing))
 	}
@@ -146,7 +158,9 @@ func (s *socket) hangUp() {
 // tell gives the backend the farewell. It returns false if it should be tried again later.
 func (s *socket) tell() bool {
 	if status := statusOnly(s.Farewell.Content); len(s.orders) == 0 {
-		defer awake.AfterFunc(replyTimeout, func() { s.echoClose(status) }).Stop()
+		subscribed, answered := len(s.channels()) > 0, make(chan struct{})
+		defer close(answered)
+		defer awake.AfterFunc(replyTimeout, func() { s.echoClose(status, subscribed, answered) }).Stop()
 	}
 	leave, err := s.awaitShare(s.outageIsOver())
 	if err != nil {

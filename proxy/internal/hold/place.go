@@ -20,10 +20,9 @@ import (
 
 // How long the log may be silent before a request goes ahead without its head.
 const (
-	longPatience  = 15 * time.Second       // if its answer is likely to subscribe. That outlasts a cluster's election
+	longPatience  = 15 * time.Second       // if its answer is likely to subscribe, or a client is closing. That outlasts a cluster's election
 	shortPatience = 4 * time.Second        // if not. That outlasts a restart
 	plainPatience = 500 * time.Millisecond // for a plain request, which seldom needs the log, and can often be made again
-	closePatience = 100 * time.Millisecond // for the answer to a client's close frame
 )
 
 // prompt is how soon the log must give its head for that to be an answer's place.
