@@ -10,6 +10,19 @@
 
 **Tests.** `TestAHalfClosedClientOutlastsAPauseOfTheBackend`, `TestAHalfClosedClientIsToldThatTheBackendHasFailed`.
 
-**What lost.** Keeping a GRIP stream after its client's FIN, which was not built. That FIN is how every browser leaves, and nothing else would show it for over a minute. The stream is still cut, and its client can tell.
-
 **Cost.** A client that has gone while its backend is silent can fail a drain for a minute, as one that has stayed can (S10a).
+
+## A GRIP stream was still cut at its client's FIN
+
+**Cause.** That FIN is how every browser leaves. Only data tells a closed socket from a half-closed one, and a quiet stream has none to send.
+
+**Fix.** The stream goes on, and the proxy sends a leading zero of the next chunk's size, which HTTP allows. A closed socket answers with a reset.
+Python takes a zero and a FIN for a clean end, so a cut first makes the size 1, and a kill meanwhile sends a reset.
+
+**Tests.** `TestAStreamOutlastsItsClientsFIN`, `TestAQuietStreamEndsOnceItsClientHasGone`, `TestAHalfClosedClientsStreamIsNeverCutAtAZero`.
+`TestAnHTTP10StreamEndsCleanlyOnlyIfTheBackendClosesIt` cut its plain stream by a FIN, and now does so by a stop.
+
+**Cost.** One more segment for each stream. HTTP/1.0 has no chunks, so such a client is counted until the next message, or until TCP's keepalives find it gone.
+
+**What is left (V10b).** TLS's `close_notify` still cuts a stream. TLS 1.2 demands that. In 1.3 it may be a half-close, as Go's `CloseWrite` means it.
+But Python's asyncio sends the same bytes to close, waits for the answer, and fails if data comes first. Nothing tells the two apart, so the proxy serves the commoner. The other sees a cut, and never a clean end.

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -144,13 +145,23 @@ func TestAnHTTP10StreamEndsCleanlyOnlyIfTheBackendClosesIt(t *testing.T) {
 		dial := w.dialer(secure)
 		for _, moves := range []bool{false, true} {
 			conn := dial()
-			cut, whole := w.askRaw(conn, target, "1.0"), w.askRaw(dial(), target, "1.0")
+			cut := w.askRaw(conn, target, "1.0")
 			if moves {
 				w.move()
 			}
-			w.check(conn.(interface{ CloseWrite() error }).CloseWrite())
-			if _, err := io.ReadAll(cut); err == nil {
-				t.Errorf("with TLS %v and a move %v, a stream that was cut looks whole", secure, moves)
+			if secure {
+				w.check(conn.(interface{ CloseWrite() error }).CloseWrite())
+			} else {
+				for _, p := range w.proxies {
+					_, _ = p.Stop(w.ctx)
+				}
+			}
+			if _, err := io.ReadAll(cut); err == nil || os.IsTimeout(err) {
+				t.Errorf("with TLS %v and a move %v, a stream that was cut ended with %v", secure, moves, err)
+			}
+			whole := w.askRaw(dial(), target, "1.0")
+			if moves {
+				w.move()
 			}
 			w.equal(w.post(secret.Sign("test"), `{"items":[{"channel":"news","formats":{"http-stream":{"action":"close"}}}]}`), http.StatusOK)
 			_, err := io.ReadAll(whole)

@@ -19,7 +19,7 @@ type state struct {
 	Log       int64
 	Positions []fanout.Position `json:",omitempty"`
 	outboxState
-	Chunked bool        `json:",omitempty"` // of a stream
+	streamState
 	Socket  socketState `json:",omitzero"`
 	Ignores bool        `json:",omitempty"` // its last proxy had reason to think that the backend ignores Expect
 	Plan    savedPlan   `json:",omitzero"`
@@ -53,6 +53,12 @@ type outboxState struct {
 	KeepAlive   *grip.KeepAlive `json:",omitempty"`
 	KeepAliveAt moment          `json:",omitzero"`
 	Closing     *grip.Message   `json:",omitempty"` // nothing more is written, and the connection is to end
+}
+
+type streamState struct {
+	Chunked bool `json:",omitempty"`
+	Probed  bool `json:",omitempty"` // since the client's FIN
+	InSize  bool `json:",omitempty"` // and nothing has followed that zero
 }
 
 type socketState struct {

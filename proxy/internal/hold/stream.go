@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"strings"
@@ -14,13 +15,14 @@ import (
 	"github.com/tidewater/relay/proxy/internal/awake"
 	"github.com/tidewater/relay/proxy/internal/grip"
 	"github.com/tidewater/relay/proxy/internal/pass"
+	"github.com/tidewater/relay/relaytls"
 )
 
 // A stream is a response that stays open. It is its connection's last, so net/http has no more to do with it.
 type stream struct {
 	outbox
-	chunked bool
-	output  output // under the lock; for Stop
+	streamState        // under the lock
+	output      output // likewise; for Stop
 }
 
 // lookBefore waits long only for a request that asks for a stream, or that may become one and cannot be made again.
@@ -84,7 +86,7 @@ func (p *Proxy) openStream(w http.ResponseWriter, r *http.Request, response *htt
 	defer release()
 	relay.ServeParkedConn(conn, func(c relay.Conn) (relay.Handler, error) {
 		bodiless := r.Method == http.MethodHead || grip.IsBodiless(response.StatusCode)
-		s := &stream{chunked: r.ProtoAtLeast(1, 1) && !bodiless}
+		s := &stream{streamState: streamState{Chunked: r.ProtoAtLeast(1, 1) && !bodiless}}
 		defer s.start(p, c, grip.StreamFormat, state{}, s.writeChunk)()
 		p.streams.Store(s, nil)
 		s.expectCut(true)
@@ -109,7 +111,7 @@ func (p *Proxy) openStream(w http.ResponseWriter, r *http.Request, response *htt
 func (s *stream) head(status string, h http.Header) []byte {
 	grip.DropHeaders(h)
 	h.Del("Content-Length")
-	if h.Set("Connection", "close"); s.chunked {
+	if h.Set("Connection", "close"); s.Chunked {
 		h.Set("Transfer-Encoding", "chunked")
 	}
 	code, reason, _ := strings.Cut(status, " ")
@@ -125,10 +127,11 @@ func (s *stream) writeChunk(messages []grip.Message) error {
 	}
 	if len(chunk) == 0 {
 		return nil // an empty chunk would end the response
-	} else if s.chunked {
+	} else if s.Chunked {
 		chunk = fmt.Appendf(nil, "%x\r\n%s\r\n", len(chunk), chunk)
 	}
 	_, err := s.conn.Write(chunk)
+	s.endSize()
 	return err
 }
 
@@ -139,7 +142,7 @@ func (s *stream) Ready() error {
 		clean := bytes.Equal(closing.Content, grip.Closing(0, "").Content)
 		if !clean && len(closing.Content) > 0 { // it is empty after HEAD, or if no head was sent
 			return s.cut()
-		} else if clean && s.chunked {
+		} else if clean && s.Chunked {
 			_, _ = s.conn.Write([]byte("0\r\n\r\n"))
 		}
 		s.expectCut(false)
@@ -148,9 +151,38 @@ func (s *stream) Ready() error {
 	for ignored := make([]byte, 512); ; {
 		if _, err := s.conn.Read(ignored); isPause(err) {
 			return nil
+		} else if errors.Is(err, io.EOF) && s.mayBeListening() {
+			s.probe()
+			return nil
 		} else if err != nil {
 			return s.cut()
 		}
+	}
+}
+
+// mayBeListening is for a client whose input has ended. One that has ended TLS is waiting for the same, and may fail at anything else.
+func (s *stream) mayBeListening() bool {
+	secure, ok := s.conn.(*relaytls.Conn)
+	return (!ok || !secure.CloseNotified()) && pass.WireOf(s.conn).IsSound()
+}
+
+// probe draws a reset from a client that has closed both halves, whose FIN looks like that of one that has only no more to say.
+// It sends a leading zero for the next chunk's size. Without chunks, that is left to the next message, or to TCP's keepalives.
+func (s *stream) probe() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.Chunked && !s.Probed {
+		s.Probed, s.InSize = true, true
+		s.expectCut(true)
+		_, _ = s.conn.Write([]byte("0"))
+	}
+}
+
+// endSize follows any other digit.
+func (s *stream) endSize() {
+	if s.InSize {
+		s.expectCut(false)
+		s.InSize = false
 	}
 }
 
@@ -161,7 +193,7 @@ func isPause(err error) bool {
 func (s *stream) Save() ([]byte, error) {
 	s.proxy.streams.Delete(s)
 	saved := s.stop()
-	saved.Chunked = s.chunked
+	saved.streamState = s.streamState
 	return saved.marshal()
 }
 
@@ -200,7 +232,7 @@ func (l streamListener) AcceptConn() (relay.Conn, error) {
 			if err != nil {
 				return nil, err
 			}
-			s := &stream{chunked: saved.Chunked}
+			s := &stream{streamState: saved.streamState}
 			defer s.start(l.proxy, c, grip.StreamFormat, saved, s.writeChunk)()
 			l.proxy.streams.Store(s, nil)
 			s.expectCut(true)
@@ -209,17 +241,20 @@ func (l streamListener) AcceptConn() (relay.Conn, error) {
 	}
 }
 
-// expectCut has a stream that has no chunks end with a reset, unless that is undone for a clean end.
+// expectCut has a stream end with a reset if a FIN could pass for a clean end: it has no chunks, or a zero has been sent.
 func (s *stream) expectCut(reset bool) {
-	if !s.chunked {
+	if !s.Chunked || s.InSize {
 		pass.WireOf(s.conn).ResetOnClose(reset)
 	}
 }
 
 // cut ends a stream that the backend has not ended.
 func (s *stream) cut() error {
-	if !s.chunked {
+	if s.abandon(grip.Message{}); !s.Chunked { // so that nobody else writes
 		pass.WireOf(s.conn).Cut()
+	} else if s.InSize {
+		_, _ = s.conn.Write([]byte("1\r\n")) // a chunk that never comes
+		s.endSize()
 	}
 	return s.leave()
 }

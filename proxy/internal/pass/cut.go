@@ -61,6 +61,12 @@ func (w Wire) Undelivered() int {
 	return 0
 }
 
+// IsSound reports whether a parked connection is known not to have been reset, or to have timed out.
+func (w Wire) IsSound() bool {
+	c, ok := w.conn.(interface{ Failed() bool })
+	return ok && !c.Failed()
+}
+
 // Seal has the kernel answer any more input with a reset. What it has acknowledged can still be read.
 func (w Wire) Seal() {
 	control(w.conn, func(fd int) error { return syscall.Shutdown(fd, syscall.SHUT_RDWR) })
