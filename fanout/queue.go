@@ -8,6 +8,8 @@ import (
 // MaxBacklog is how many bytes a subscriber may fall behind.
 const MaxBacklog = 4 << 20
 
+const crowdedAbove = MaxBacklog / 4
+
 // keptSlots is the largest array that an empty queue holds on to.
 const keptSlots = 16
 
@@ -28,7 +30,7 @@ const (
 	logLost
 )
 
-// push reports whether the taker has news: a first message, or that it is slow.
+// push reports whether the taker has news: a first message, or that it is crowded or slow.
 func (q *queue) push(m *message) (news bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
@@ -40,7 +42,14 @@ func (q *queue) push(m *message) (news bool) {
 		return true
 	}
 	q.messages = append(q.messages, m)
-	return len(q.messages) == 1
+	return len(q.messages) == 1 || q.bytes > crowdedAbove && q.bytes-len(m.data) <= crowdedAbove
+}
+
+// Crowded reports whether a taker that is holding messages back should stop, lest it become Slow.
+func (q *queue) Crowded() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.bytes > crowdedAbove
 }
 
 // Take appends the oldest messages to buf, until buf holds limit

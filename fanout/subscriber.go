@@ -51,7 +51,7 @@ func (sub *subscription) offer(m *message) {
 // NewSubscriber returns a subscriber that carries on from positions that Leave
 // returned on any hub, or with none, a new one. It never waits.
 //
-// The hub calls write when there is news for Take, Slow or Owed. It does so for
+// The hub calls write when there is news for Take, Crowded, Slow or Owed. It does so for
 // one subscriber after another on a few goroutines, so write must not wait. If
 // write leaves messages untaken, it is not called for them again.
 func (h *Hub) NewSubscriber(positions []Position, write func()) *Subscriber {

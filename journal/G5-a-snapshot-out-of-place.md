@@ -12,6 +12,4 @@
 
 **Cost.** That client's next messages wait until it has caught up. If the log is silent at the request, the place is the last that the proxy knew of.
 
-**Still open (G5b).** A channel that the client already has flows during the request, so a newer update can come before the snapshot. `TestNoUpdatePrecedesTheSnapshotOfAChannelThatTheClientHad` is expected to fail.
-The proxy learns what a request was for only from its answer. The last release held every channel during every request, and so closed fast readers whenever the backend stalled (G2).
-To send the update again after the snapshot would deliver it twice.
+A newer update could still come before the snapshot. That was [G5b](G5b-an-update-before-its-snapshot.md).

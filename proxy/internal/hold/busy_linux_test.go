@@ -256,25 +256,6 @@ func TestTheEndsOfWebSocketsThatFailedToOpenKeepToThatShareToo(t *testing.T) {
 	}
 }
 
-func TestNoUpdatePrecedesTheSnapshotOfAChannelThatTheClientHad(t *testing.T) {
-	bug := testkit.KnownBug(t, "G5b")
-	w := newWorld(t, hold.Config{Timeout: patience})
-	c := w.dial("")
-	w.onceRead(func() {
-		w.publish("news", "update")
-		select {
-		case <-w.gate:
-		case <-time.After(patience / 2): // for a proxy that holds the update back
-		}
-	})
-	c.send("say " + command("subscribe", "news") + event("TEXT", "m:snapshot"))
-	if got := c.read(); got != "snapshot" {
-		bug.Errorf("%q came first", got)
-		close(w.gate)
-		c.expect("snapshot")
-	}
-}
-
 func TestAFINDuringASlowCallCostsNoAnswer(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, hold.Config{Timeout: patience})

@@ -35,6 +35,7 @@ type request struct {
 	wait       time.Duration // after which they go without "100 Continue"; zero is never
 	patience   time.Duration // for the answer
 	grace      time.Duration // on top, once the events have left
+	leaving    func()        // if not nil, it is called just before they do
 }
 
 // An answer is the backend's response to some events.
@@ -52,18 +53,19 @@ func (p *Proxy) call(s *socketState, events []byte) (answer, error) {
 	if err := p.awaitTurn(nil); err != nil {
 		return answer{}, err
 	}
-	return p.callInTurn(s, events)
+	return p.callInTurn(request{socket: s, events: events})
 }
 
 // callInTurn is call after awaitTurn.
-func (p *Proxy) callInTurn(s *socketState, events []byte) (a answer, err error) {
+func (p *Proxy) callInTurn(r request) (a answer, err error) {
 	overdue := awake.AfterFunc(p.Timeout, func() { p.endTurn(nil) }) // or a few calls that hang would take every turn
 	defer func() {
 		if overdue.Stop() {
 			p.endTurn(err)
 		}
 	}()
-	r := request{socket: s, events: events, patience: p.Timeout, grace: time.Duration(p.grace.Load())}
+	s, events := r.socket, r.events
+	r.patience, r.grace = p.Timeout, time.Duration(p.grace.Load())
 	if len(events) > 0 {
 		r.expect, r.wait = p.expects(s)
 	}

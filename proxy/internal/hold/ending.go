@@ -171,7 +171,7 @@ func (s *socket) tell() bool {
 	defer release()
 	var a answer
 	if err == nil {
-		a, err = s.proxy.callInTurn(&s.socketState, s.Farewell.Append(nil))
+		a, err = s.proxy.callInTurn(request{socket: &s.socketState, events: s.Farewell.Append(nil)})
 	}
 	if err == nil && a.status == http.StatusOK && s.closing() == nil {
 		s.Reply = a.body

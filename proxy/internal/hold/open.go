@@ -100,7 +100,7 @@ func (p *Proxy) callOpen(s socketState) (answer, error) {
 	p.errands.Add(1)
 	go func() {
 		defer p.errands.Add(-1)
-		a, err := p.callInTurn(&s, opening)
+		a, err := p.callInTurn(request{socket: &s, events: opening})
 		inTime := late.Stop()
 		if inTime {
 			done <- result{a, err}

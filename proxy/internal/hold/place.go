@@ -41,7 +41,8 @@ type logClock interface {
 // A sighting is the log's head as the hub knew it.
 type sighting struct {
 	head  fanout.Position
-	stale bool // the log may have had more
+	stale bool            // the log may have had more
+	asked fanout.Position // see wait
 }
 
 // A question is the oldest that the log may have yet to answer.
@@ -59,7 +60,7 @@ func (p *Proxy) look(patience time.Duration, moving <-chan struct{}) sighting {
 		}
 	}
 	stale := !isClosed(synced)
-	return sighting{p.hub.Latest(), stale}
+	return sighting{head: p.hub.Latest(), stale: stale}
 }
 
 // look comes before a socket's turn, so that it can move while it waits.

@@ -39,6 +39,9 @@ const (
 // send writes the rest of the request in the background, unless that has left or been withdrawn.
 func (o *posting) send(rest []byte) {
 	if o.state.CompareAndSwap(untouched, left) {
+		if o.leaving != nil {
+			o.leaving()
+		}
 		go func() {
 			var err error
 			o.wrote, err = o.conn.Write(rest)

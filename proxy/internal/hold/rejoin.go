@@ -1,0 +1,120 @@
+package hold
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/tidewater/relay/fanout"
+	"github.com/tidewater/relay/proxy/internal/awake"
+	"github.com/tidewater/relay/proxy/internal/grip"
+)
+
+// Any answer may rejoin a channel: subscribe to one that its client has, with a message that may be a snapshot. No newer update may
+// come before that. So what is published is held back once the backend has the events, unless the answer is slow, or much is waiting.
+
+const (
+	shortHold = 2 * time.Second
+	longHold  = 20 * time.Second // once the backend has rejoined a channel
+	// backlogDelay is how often to look for room in the kernel, while the handler cannot be told of it.
+	backlogDelay = 20 * time.Millisecond
+)
+
+var errOvertaken = errLate.because(errors.New("it subscribes again to a channel, and the client has been sent an update that may be newer than the answer"))
+
+// A wait is the handler's, for one answer. The outbox's lock guards it.
+type wait struct {
+	asked fanout.Position // the backend knew nothing of the events when this was published
+	hold  *awake.Timer // opens the gate
+	poll  *time.Timer
+}
+
+// beginWait returns a function for the moment before the events leave.
+func (o *outbox) beginWait() (holdBack func()) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	w := &wait{hold: awake.NewTimer(nil)}
+	o.wait = w
+	o.pollBacklog()
+	return func() {
+		o.during(w, func() {
+			w.asked = o.proxy.hub.Latest()
+			o.gate = gate{through: w.asked.After, yields: true}
+			w.hold.Stop() // of an earlier try
+			w.hold = awake.AfterFunc(o.proxy.holdTime(), func() {
+				o.during(w, func() { o.gate = openGate })
+				o.deliver()
+			})
+		})
+	}
+}
+
+func (o *outbox) during(w *wait, f func()) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.wait == w {
+		f()
+	}
+}
+
+// endWait stops deliveries until the next obey, so that none passes the place of an order.
+func (o *outbox) endWait() (asked fanout.Position) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	w := o.wait
+	w.hold.Stop()
+	o.wait, o.gate = nil, gate{}
+	return w.asked
+}
+
+// pollBacklog needs the lock.
+func (o *outbox) pollBacklog() {
+	switch w := o.wait; {
+	case w == nil || o.conn.Backlog() == 0:
+	case w.poll == nil:
+		w.poll = time.AfterFunc(backlogDelay, o.deliver)
+	default:
+		w.poll.Reset(backlogDelay)
+	}
+}
+
+func (p *Proxy) holdTime() time.Duration {
+	if p.rejoins.Load() {
+		return longHold
+	}
+	return shortHold
+}
+
+// placeRejoins follows place, while the gate is shut. It fails if an update has overtaken the answer.
+func (s *socket) placeRejoins(before sighting, topics []string) error {
+	if !slices.ContainsFunc(s.orders, order.speaks) {
+		return nil
+	}
+	var rejoined []string
+	again := map[string]uint64{}
+	for _, o := range s.orders {
+		if topic := grip.Topic(s.format, o.control.Channel); o.subscribes() && slices.Contains(topics, topic) {
+			rejoined, again[topic] = append(rejoined, topic), max(before.head.After, s.lastSent())
+		}
+	}
+	if len(rejoined) == 0 {
+		return nil
+	}
+	if s.proxy.rejoins.Store(true); s.Through > 0 && !before.stale { // or the end of another channel would bring these forward
+		s.Again = again
+	}
+	if s.lastSent() <= before.asked.After {
+		return nil
+	}
+	found, err := s.proxy.hasMessage(rejoined, before.asked, s.lastSent())
+	if found {
+		err = errOvertaken
+	}
+	return err
+}
+
+func (o *outbox) lastSent() uint64 {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.sent
+}
