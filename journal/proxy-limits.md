@@ -31,7 +31,8 @@ No time below counts a pause of the process, unless its row says so. "Stall" mea
 | 3 s | the backend's reply to a client's close | the client's own code | no |
 | 1 min stall, then 5 s, then 8 MiB | a client that does not answer a close frame. The 5 s count a pause | a FIN, and a reset if it sends. All that was acknowledged is passed on | yes |
 | 128 KiB | a client's message | 1009 | no |
-| 4 MiB; 128 KiB; 256 | an answer; headers and metadata; channels | 1011 or 502. One answer may be to 64 KiB of messages | yes |
+| 7 MiB; 4 MiB; 128 KiB; 256 | one event; the body that begins a stream; headers and metadata; channels | 1011 or 502 | yes |
+| 1 min stall; 5 min 15 s stall | a client, and a backend, in an answer of over 4 MiB | 1011 | yes |
 | 4 MiB | a client that is behind | 1008, or a cut stream | yes |
 | 1 MiB; 256 KiB | messages that wait; output that is unread | the client is not read. Pongs in a run that crosses the 1 MiB are dropped | no |
 | 7 MiB | the state of a connection that moves | the library's error | by the drain |

@@ -58,6 +58,17 @@ func ParseEvents(body []byte) (events []Event, err error) {
 	return events, nil
 }
 
+// CutEvents takes the whole events from the start of a body that goes on. The rest begins with one that is unfinished, or malformed.
+func CutEvents(body []byte) (events []Event, rest []byte) {
+	for {
+		e, rest, err := cutEvent(body)
+		if err != nil {
+			return events, body
+		}
+		events, body = append(events, e), rest
+	}
+}
+
 // FirstEvents returns the start of a body: whole events, until they come to size.
 func FirstEvents(body []byte, size int) []byte {
 	if len(body) <= size {

@@ -14,30 +14,38 @@ import (
 	"github.com/klauspost/compress/zstd"
 )
 
-// readBody reads a response that the proxy must have whole. It decompresses it, since events must be parsed, and a stream added to.
+var errTooLong = errMalformed.because(errors.New("it is over 4 MiB"))
+
+// readBody reads a response that the proxy must have whole.
 func readBody(response *http.Response) ([]byte, error) {
-	body, err := io.ReadAll(io.LimitReader(response.Body, maxResponse+1))
-	if err != nil {
-		return nil, classify(err)
-	} else if len(body) > 0 && len(body) <= maxResponse {
-		body, err = decompress(body, strings.Join(response.Header["Content-Encoding"], ", "))
+	body, rest, err := readStart(response)
+	if rest != nil {
+		return nil, errTooLong
 	}
-	if len(body) > maxResponse {
-		err = errors.New("it is over 4 MiB")
+	return body, err
+}
+
+// readStart returns a rest if the body is over maxResponse. It decompresses it, since events must be parsed, and a stream added to.
+func readStart(response *http.Response) (start []byte, rest io.Reader, err error) {
+	if start, err = io.ReadAll(io.LimitReader(response.Body, maxResponse+1)); err != nil {
+		return nil, nil, classify(err)
+	} else if len(start) > 0 {
+		start, rest, err = decompress(start, response.Body, strings.Join(response.Header["Content-Encoding"], ", "))
 	}
 	if err != nil {
-		return nil, errMalformed.because(err)
+		return nil, nil, errMalformed.because(err)
+	} else if len(start) <= maxResponse {
+		rest = nil
 	}
 	response.Header.Del("Content-Encoding")
-	return body, nil
+	return start, rest, nil
 }
 
 // decompress knows the codings that browsers accept.
-func decompress(body []byte, coding string) (_ []byte, err error) {
-	var plain io.Reader
-	switch packed := bytes.NewReader(body); strings.ToLower(coding) {
+func decompress(start []byte, rest io.Reader, coding string) (_ []byte, plain io.Reader, err error) {
+	switch packed := io.MultiReader(bytes.NewReader(start), rest); strings.ToLower(coding) {
 	case "", "identity":
-		return body, nil
+		return start, rest, nil
 	case "gzip":
 		plain, err = gzip.NewReader(packed)
 	case "deflate":
@@ -50,7 +58,8 @@ func decompress(body []byte, coding string) (_ []byte, err error) {
 		err = fmt.Errorf("the header Content-Encoding: %.40s is not supported", coding)
 	}
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return io.ReadAll(io.LimitReader(plain, maxResponse+1))
+	start, err = io.ReadAll(io.LimitReader(plain, maxResponse+1))
+	return start, plain, err
 }

@@ -36,6 +36,7 @@ type request struct {
 	patience   time.Duration // for the answer
 	grace      time.Duration // on top, once the events have left
 	leaving    func()        // if not nil, it is called just before they do
+	heeded     bool          // the answer is for a client, so it may have a sequel
 }
 
 // An answer is the backend's response to some events.
@@ -43,9 +44,10 @@ type answer struct {
 	status    int
 	header    http.Header
 	body      []byte
-	continued bool // it followed "100 Continue"
-	unsent    bool // the events never left
-	premature bool // it is a bare 200 to events that never left. The backend may have meant to read them next
+	sequel    *sequel // if that is only the start. The caller must close it
+	continued bool    // it followed "100 Continue"
+	unsent    bool    // the events never left
+	premature bool    // it is a bare 200 to events that never left. The backend may have meant to read them next
 }
 
 // call posts events for one WebSocket. Only after errUnreachable is it safe to post them again.
@@ -123,11 +125,18 @@ func (p *Proxy) isAway(s socketState) bool {
 	return false
 }
 
+// events returns all of them, or the first part of a long answer.
 func (a answer) events() ([]grip.Event, error) {
 	if a.status != http.StatusOK {
 		return nil, errFailed.because(fmt.Errorf("status %d", a.status))
+	} else if a.sequel != nil {
+		return a.sequel.next()
 	}
-	events, err := grip.ParseEvents(a.body)
+	return parseEvents(a.body)
+}
+
+func parseEvents(body []byte) ([]grip.Event, error) {
+	events, err := grip.ParseEvents(body)
 	if err != nil {
 		return nil, errMalformed.because(err)
 	}

@@ -64,8 +64,8 @@ func (s *socket) answerClose() bool {
 		s.fail(cmp.Or(err, errMalformed.because(malformed)))
 		return true
 	}
-	s.plan = plan{orders: slices.DeleteFunc(orders, func(o order) bool { return o.message.Kind == 0 })} // it is too late for controls
-	if s.Through = end.head.After; end.stale {                                                          // the client must be able to tell that it may have missed something
+	s.plan = plan{orders: slices.DeleteFunc(orders, order.isControl)} // it is too late for controls
+	if s.Through = end.head.After; end.stale {                        // the client must be able to tell that it may have missed something
 		closing := s.failure(errNoLog)
 		s.orders[slices.IndexFunc(s.orders, order.ends)] = order{event: grip.Event{Type: "CLOSE", Content: closing.Content}, message: closing}
 	}
@@ -171,9 +171,9 @@ func (s *socket) tell() bool {
 	defer release()
 	var a answer
 	if err == nil {
-		a, err = s.proxy.callInTurn(request{socket: &s.socketState, events: s.Farewell.Append(nil)})
+		a, err = s.proxy.callInTurn(request{socket: &s.socketState, events: s.Farewell.Append(nil), heeded: true})
 	}
-	if err == nil && a.status == http.StatusOK && s.closing() == nil {
+	if s.follow(a.sequel, sighting{}); err == nil && a.status == http.StatusOK && a.sequel == nil && s.closing() == nil {
 		s.Reply = a.body
 	}
 	s.tried = !isPause(err)
@@ -195,6 +195,7 @@ func checkTold(a answer, err error) {
 
 func (s *socket) Close() error {
 	s.stop()
+	s.dropSequel()
 	if s.hangUp(); !s.Told { // only after a panic, or a handoff that broke it
 		s.proxy.sayFarewell(s.socketState, *s.Farewell)
 	}

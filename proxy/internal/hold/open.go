@@ -38,6 +38,7 @@ func (p *Proxy) openSocket(w http.ResponseWriter, r *http.Request) {
 	}
 	before := p.look(longPatience, nil) // only now, since a turn may take seconds to come
 	a, err := p.callOpen(saved.Socket)
+	defer func() { a.sequel.close() }()
 	if err != nil {
 		refuse(w, r, err)
 		return
@@ -64,7 +65,10 @@ func (p *Proxy) openSocket(w http.ResponseWriter, r *http.Request) {
 	saved.Socket.Prefix, saved.Socket.Controlled = grip.Extension(a.header)
 
 	s := &socket{socketState: saved.Socket}
-	if s.plan, err = s.prepare(a.header, events[1:]); err == nil {
+	if s.plan, err = s.prepare(a.header, events[1:]); err == nil && a.sequel != nil {
+		s.orders, err = a.sequel.arrange(s.orders)
+	}
+	if err == nil {
 		err = s.place(p, before, nil)
 	}
 	if err != nil {
@@ -82,6 +86,8 @@ func (p *Proxy) openSocket(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	relay.ServeParkedConn(s.ws, func(c relay.Conn) (relay.Handler, error) {
+		s.follow(a.sequel, before)
+		a.sequel = nil
 		s.serve(p, c, saved)
 		return s, nil
 	})
@@ -100,10 +106,12 @@ func (p *Proxy) callOpen(s socketState) (answer, error) {
 	p.errands.Add(1)
 	go func() {
 		defer p.errands.Add(-1)
-		a, err := p.callInTurn(request{socket: &s, events: opening})
+		a, err := p.callInTurn(request{socket: &s, events: opening, heeded: true})
 		inTime := late.Stop()
 		if inTime {
 			done <- result{a, err}
+		} else {
+			a.sequel.close()
 		}
 		if err != nil && a.status == http.StatusOK || !inTime && (a.opens() || errors.Is(err, errLate)) {
 			p.sayFarewell(s, disconnect)

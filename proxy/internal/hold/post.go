@@ -89,13 +89,14 @@ func (p *Proxy) postOn(conn *backendConn, r request) (answer, error) {
 	a, reusable, err := o.exchange(ctx, text)
 	if inTime() && reusable {
 		p.pool.keep(o.conn)
-	} else {
+	} else if a.sequel == nil {
 		_ = o.conn.tcp.Close()
 	}
 	if a.status != 0 {
 		callSeconds.Observe(time.Since(began).Seconds())
 	}
 	if err == nil && a.status == http.StatusOK && !grip.AcceptsAll(a.header, r.events) {
+		a.sequel.close()
 		return answer{}, errMalformed.because(errors.New("Content-Bytes-Accepted leaves some of the events, and none is sent again"))
 	}
 	return a, err
@@ -129,7 +130,12 @@ func (o *posting) exchange(ctx context.Context, text []byte) (a answer, reusable
 		o.send(o.events)
 	}
 	unsent := o.withdraw()
-	a.body, err = readBody(response)
+	var rest io.Reader
+	if a.body, rest, err = readStart(response); rest != nil && accepted && o.heeded {
+		a.sequel = &sequel{conn: o.conn.tcp, body: rest, unparsed: a.body, patience: o.patience + o.grace}
+	} else if rest != nil {
+		a.body, err = nil, errTooLong
+	}
 	switch {
 	case unsent && accepted && len(a.body) > 0 && !o.expendable: // it crossed their withdrawal
 		return answer{}, false, errLate
@@ -143,7 +149,7 @@ func (o *posting) exchange(ctx context.Context, text []byte) (a answer, reusable
 	case len(o.written) == 0 || <-o.written != nil:
 		return a, false, err
 	}
-	return a, err == nil && !response.Close && a.status >= http.StatusOK, err
+	return a, err == nil && rest == nil && !response.Close && a.status >= http.StatusOK, err
 }
 
 // droppedUnread is for a request that went without "100 Continue". If the backend's FIN has acknowledged none of it, it had closed before.

@@ -25,7 +25,7 @@ var errOvertaken = errLate.because(errors.New("it subscribes again to a channel,
 // A wait is the handler's, for one answer. The outbox's lock guards it.
 type wait struct {
 	asked fanout.Position // the backend knew nothing of the events when this was published
-	hold  *awake.Timer // opens the gate
+	hold  *awake.Timer    // opens the gate
 	poll  *time.Timer
 }
 
@@ -87,7 +87,7 @@ func (p *Proxy) holdTime() time.Duration {
 
 // placeRejoins follows place, while the gate is shut. It fails if an update has overtaken the answer.
 func (s *socket) placeRejoins(before sighting, topics []string) error {
-	if !slices.ContainsFunc(s.orders, order.speaks) {
+	if s.sequel == nil && !slices.ContainsFunc(s.orders, order.speaks) {
 		return nil
 	}
 	var rejoined []string
