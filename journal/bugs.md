@@ -118,7 +118,8 @@ These entries close most of what the later lists left open, and have the newest 
 - [G10: headers for the proxy reached the client](G10-private-headers.md)
 - [O1: one more `--vip` opened every port](O1-another-vip.md)
 - [V6: any local user could publish](V6-any-user-publishes.md)
-- [V21 and V22: two suspicions about the proxy that changed no code](V21-V22-not-changed.md)
+- [V21: a publish call that gets 200 and delivers nothing is no bug](V21-a-200-that-delivers-nothing.md)
+- [V22: any site's page could open a WebSocket with its visitor's cookies](V22-any-origin.md)
 - [V49: workers' units allowed core files](V49-core-files.md)
 
 ## Wrong answers

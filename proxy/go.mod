@@ -13,6 +13,7 @@ require (
 	github.com/tidewater/relay v0.0.0
 	github.com/tidewater/relay/fanout v0.0.0
 	go.yaml.in/yaml/v3 v3.0.6
+	golang.org/x/net v0.65.0
 	golang.org/x/sync v0.25.0
 	golang.org/x/sys v0.51.0
 	golang.org/x/text v0.45.0

@@ -29,6 +29,7 @@ const (
 	errStalled     cause = "the client has stalled"
 	errUnanswered  cause = "the client has not answered a close frame"
 	errUnheard     cause = "the backend may lack a client's messages"
+	errOtherSite   cause = "the backend has not allowed this site's pages"
 	errUntold      cause = "the backend was not told of an end"
 )
 
@@ -64,6 +65,8 @@ func refuse(w http.ResponseWriter, r *http.Request, err error) {
 	switch c {
 	case errLate:
 		status = http.StatusGatewayTimeout
+	case errOtherSite:
+		status = http.StatusForbidden
 	case errNoLog:
 		status = http.StatusServiceUnavailable
 	}

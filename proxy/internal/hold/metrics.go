@@ -16,7 +16,7 @@ var (
 
 // A counter that first appears at 1 shows no rate, so no alert would see the first failure.
 func init() {
-	for _, c := range []cause{errUnreachable, errLate, errFailed, errMalformed, errNoLog, errLost, errSlow, errStalled, errUnanswered, errUnheard, errUntold} {
+	for _, c := range []cause{errUnreachable, errLate, errFailed, errMalformed, errNoLog, errLost, errSlow, errStalled, errUnanswered, errUnheard, errUntold, errOtherSite} {
 		failures.WithLabelValues(string(c))
 	}
 }

@@ -51,6 +51,8 @@ func (p *Proxy) openSocket(w http.ResponseWriter, r *http.Request) {
 	events, err := a.events()
 	if err == nil && (len(events) == 0 || events[0].Type != "OPEN") {
 		err = errMalformed.because(errors.New("it does not begin with OPEN"))
+	} else if err == nil {
+		err = checkOrigin(r, a.header)
 	}
 	if err != nil {
 		if a.opens() {

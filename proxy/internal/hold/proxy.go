@@ -94,7 +94,7 @@ func New(ctx context.Context, log *backbone.Client, config Config) (*Proxy, erro
 	p.grace.Store(int64(answerGrace))
 	p.turns = make(chan struct{}, config.Calls)
 	p.share = make(chan struct{}, max(1, config.Calls/overdueShare))
-	p.upgrader.CheckOrigin = func(*http.Request) bool { return true } // the backend gets Origin with the OPEN, and may refuse it
+	p.upgrader.CheckOrigin = func(*http.Request) bool { return true } // see checkOrigin
 	p.upgrader.MovedIn, p.upgrader.Parked, p.upgrader.CheckState, p.upgrader.OnPong = p.resumeSocket, true, p.checkState, p.gatherPong
 	p.plain = pass.Proxy{Backend: p.Backend, Transport: newTransport(config), Timeout: requestTimeout, Sign: p.sign, Refuse: refuse}
 	p.plain.Report = func(err error, client string) { _ = report(err, client) }
