@@ -36,7 +36,7 @@ var disconnect = grip.Event{Type: "DISCONNECT"}
 // endInput takes the error that followed the client's last message.
 func (s *socket) endInput(err error) {
 	farewell := disconnect
-	if closed, ok := errors.AsType[*relayws.CloseError](err); ok && !closed.Local {
+	if closed := clientsClose(err); closed != nil {
 		if farewell.Type = "CLOSE"; closed.Status != relayws.StatusNone {
 			farewell.Content = grip.Closing(uint16(closed.Status), closed.Reason).Content
 		}
@@ -47,6 +47,14 @@ func (s *socket) endInput(err error) {
 	if s.Ended = true; s.Farewell == nil || s.Farewell.Type == farewell.Type { // the client's own CLOSE, for the one that sendClose supposed
 		s.Farewell = &farewell
 	}
+}
+
+// clientsClose returns nil unless err is the client's close frame.
+func clientsClose(err error) *relayws.CloseError {
+	if closed, ok := errors.AsType[*relayws.CloseError](err); ok && !closed.Local {
+		return closed
+	}
+	return nil
 }
 
 // answerClose has the client's close frame answered with the backend's reply, after all that has been published.

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tidewater/relay"
 	"github.com/tidewater/relay/proxy/internal/hold"
 )
 
@@ -91,11 +92,15 @@ func TestTheAnswersToOpenAndCloseMayBeLongToo(t *testing.T) {
 // Each message has a call of its own, and the client reads nothing until it has moved.
 func TestAnswersWaitForAClientThatIsBehindAndHalfClosed(t *testing.T) {
 	t.Parallel()
-	const calls, size = 4, 1 << 20
+	const calls, size = 6, 1 << 20
 	w := newWorld(t, hold.Config{Timeout: patience, Outage: patience})
-	narrow := w.narrowPath()
+	for i, ln := range []*relay.Listener{&w.here, &w.there} {
+		roomy := w.fleet.ListenWith(relay.ListenConfig{MaxState: 7 << 20}) // as the program's are
+		*ln = roomy
+		go func() { _ = w.proxies[i].Serve(roomy) }()
+	}
 	c, conn := w.dialRaw()
-	narrow(conn)
+	w.check(conn.SetReadBuffer(256 << 10))
 	w.takeBackendAway()
 	for range calls {
 		c.send(page(0, 64<<10))
