@@ -8,6 +8,8 @@
 
 **Fix.** The messages of a client that has been closed for an outage keep to that share too. So do the ends of WebSockets that failed to open.
 
-**Tests.** `TestOverdueMessagesKeepToTheirShareOfTheBackend`.
+**Tests.** `TestOverdueMessagesKeepToTheirShareOfTheBackend`, and for a client that floods a stopping proxy, `TestAFloodDoesNotKeepAStoppingProxyListening`.
+
+**Review.** A call that hung kept its place in that share for over five minutes, so 32 of them stopped all the others. It now gives that up when it gives up its turn (`TestAnOverdueCallThatHangsGivesUpItsShare`).
 
 **Cost.** After a long outage, those clients' first calls have a sixteenth of the turns.

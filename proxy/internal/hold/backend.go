@@ -86,12 +86,19 @@ func (p *Proxy) awaitTurn(moving <-chan struct{}) error {
 	}
 }
 
-// endTurn is slow after a call that found no backend. That bounds the rate of tries, however many clients are waiting.
-func (p *Proxy) endTurn(err error) {
-	if errors.Is(err, errUnreachable) {
-		time.AfterFunc(retryDelay, func() { <-p.turns })
-	} else {
-		<-p.turns
+// occupy returns what gives back a place that has just been taken. That is slow after a call that found no backend, which
+// bounds the rate of tries, however many clients are waiting. It happens by itself after Timeout, or a few calls that hang would take every place.
+func (p *Proxy) occupy(places <-chan struct{}) (leave func(error)) {
+	free := func() { <-places }
+	hung := awake.AfterFunc(p.Timeout, free)
+	return func(err error) {
+		switch {
+		case !hung.Stop():
+		case errors.Is(err, errUnreachable):
+			time.AfterFunc(retryDelay, free)
+		default:
+			free()
+		}
 	}
 }
 

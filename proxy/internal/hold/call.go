@@ -60,12 +60,8 @@ func (p *Proxy) call(s *socketState, events []byte) (answer, error) {
 
 // callInTurn is call after awaitTurn.
 func (p *Proxy) callInTurn(r request) (a answer, err error) {
-	overdue := awake.AfterFunc(p.Timeout, func() { p.endTurn(nil) }) // or a few calls that hang would take every turn
-	defer func() {
-		if overdue.Stop() {
-			p.endTurn(err)
-		}
-	}()
+	endTurn := p.occupy(p.turns)
+	defer func() { endTurn(err) }()
 	s, events := r.socket, r.events
 	r.patience, r.grace = p.Timeout, time.Duration(p.grace.Load())
 	if len(events) > 0 {

@@ -1,10 +1,8 @@
 package hold
 
 import (
-	"errors"
 	"log/slog"
 	"strings"
-	"time"
 
 	"github.com/tidewater/relay"
 )
@@ -35,11 +33,5 @@ func (p *Proxy) awaitShare(moving <-chan struct{}) (leave func(error), err error
 	case <-moving:
 		return nil, relay.ErrMoving
 	}
-	return func(err error) {
-		if !errors.Is(err, errUnreachable) {
-			<-share
-		} else {
-			time.AfterFunc(retryDelay, func() { <-share }) // as its turn is; see endTurn
-		}
-	}, nil
+	return p.occupy(share), nil
 }
