@@ -19,7 +19,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -29,7 +28,7 @@ import (
 
 // Listening is how an Edge's listeners should be opened. A pair is closed once both peers have sent
 // their FINs, and then one of them may be slow to take its last bytes.
-var Listening = relay.ListenConfig{Linger: time.Hour}
+var Listening = relay.ListenConfig{Linger: maxStall}
 
 // An Edge serves a set of listeners. Its methods are for one goroutine.
 type Edge struct {

@@ -13,8 +13,9 @@ import (
 const (
 	// The kernel does not say when a socket's output has been acknowledged, so the pair looks, less and less often.
 	firstLook, rarestLook = time.Millisecond, time.Second
-	// maxStall is how long the reset waits for a peer that takes nothing.
-	maxStall = time.Minute
+	// maxStall is how long a peer may take nothing of the other's last bytes, however that one has ended.
+	// A clean close becomes a reset too, when a keepalive finds its socket gone.
+	maxStall = time.Hour
 )
 
 var errReset = errors.New("one side has failed")
