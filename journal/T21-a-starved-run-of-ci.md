@@ -22,5 +22,4 @@ It now waits 6 s for such a target, as it does for one that is down. `TestADrain
 
 A client whose bucket has left may not dial here, since it is about to follow. If its turn does not come in 10 s, `Dial` goes from the host's own address, and the pair can then never move. The drain fails, and names it.
 
-It is open. Without that timer, a client whose target keeps refusing it would never be served, and that is worse. The fix is to give a straggler a leg in a bucket that has left, which is a change to the protocol.
-`TestADialThatWaitsLongForItsClientsMoveLeavesItMovable` is expected to fail.
+It has [since been fixed](X40-a-dial-that-waits-for-a-move.md).

@@ -361,4 +361,4 @@ These entries close most of what the later lists left open, and have the newest 
 - [W79: the proxy cut a slow download that was still moving](W79-a-slow-download.md)
 - [A storm of side copies](a-storm-of-side-copies.md)
 - [T20: CI's last lines named no test](T20-ci-names-what-failed.md)
-- [T21: six fleet tests failed in a starved run of CI (with H67, and X40, which is open)](T21-a-starved-run-of-ci.md)
+- [T21: six fleet tests failed in a starved run of CI (with H67, and X40)](T21-a-starved-run-of-ci.md)

@@ -18,12 +18,16 @@ import (
 
 const (
 	// A client that is about to move dials where it arrives. Nothing says that its move
-	// was given up, so it asks again, and after maxMoveWait it dials from the host.
+	// was given up, so it asks again, until the agent tells it to dial from the host. maxMoveWait is more than any agent takes.
 	minDialPause, maxDialPause = 2 * time.Millisecond, 100 * time.Millisecond
-	maxMoveWait                = 10 * time.Second
+	maxMoveWait                = 70 * time.Second
 	// maxStayingWait takes its place for a client that cannot move before the dial has ended.
 	maxStayingWait = 250 * time.Millisecond
 )
+
+// HostLimit is the key, in a Dial's context, of a function like [context.WithCancel] for a dial from the host.
+// It lets relay-edge limit a backend's time, and not count the wait for a move. The agent limits its own dials.
+type HostLimit struct{}
 
 // A dial is one attempt to give a client a leg. The client's lock guards it.
 type dial struct {
@@ -83,7 +87,11 @@ func (d *dial) throughAgent(ctx context.Context) (*Conn, error) {
 }
 
 func (d *dial) throughHost(ctx context.Context) (*Conn, error) {
-	ctx, cancel := context.WithCancel(ctx)
+	limit, ok := ctx.Value(HostLimit{}).(func(context.Context) (context.Context, context.CancelFunc))
+	if !ok {
+		limit = context.WithCancel
+	}
+	ctx, cancel := limit(ctx)
 	defer cancel()
 	go func() { d.finish(d.client.socket.listener.connect(ctx, d.backend)) }()
 	return d.await(ctx, forever, nil)

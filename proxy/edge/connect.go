@@ -8,12 +8,13 @@ import (
 	"time"
 
 	"github.com/tidewater/relay"
+	"github.com/tidewater/relay/internal/worker"
 	"github.com/tidewater/relay/proxy/internal/awake"
 	"github.com/tidewater/relay/relaytls"
 )
 
 const (
-	// dialTimeout allows for the 10 s that relay.Dial may wait for a move, and then for as long to connect.
+	// dialTimeout is for a dial from the host. The wait for a move, which may come first, is no fault of the backend's.
 	dialTimeout = 20 * time.Second
 	// handshakeTimeout is also how long a backend's TLS can hold up a drain.
 	handshakeTimeout = 5 * time.Second
@@ -70,9 +71,7 @@ func (p *pair) tryBackends() error {
 
 // dial returns a leg that is ready for the client's bytes. No move comes between its steps.
 func (r *route) dial(ctx context.Context, client relay.Conn, c *candidate) (relay.Conn, error) {
-	dialing, cancel := awake.WithTimeout(ctx, dialTimeout)
-	defer cancel()
-	plain, err := relay.Dial(dialing, client, c.address)
+	plain, err := relay.Dial(context.WithValue(ctx, worker.HostLimit{}, limitDial), client, c.address)
 	if err != nil {
 		return nil, err
 	}
@@ -90,6 +89,10 @@ func (r *route) dial(ctx context.Context, client relay.Conn, c *candidate) (rela
 		return nil, err
 	}
 	return leg, nil
+}
+
+func limitDial(ctx context.Context) (context.Context, context.CancelFunc) {
+	return awake.WithTimeout(ctx, dialTimeout)
 }
 
 // withProtocolOf has config offer the backend what ALPN settled with the client.

@@ -14,6 +14,7 @@ type group struct {
 	members
 	service netip.AddrPort // its client's
 	dials   int            // that are under way
+	line    line
 }
 
 // members are in their worker's order. The slice is never written to, so a loan can keep it.

@@ -19,6 +19,9 @@ const (
 	maxTuples = 4
 	// reuseAfter is how long a TIME_WAIT keeps its tuple from a dial that has no other.
 	reuseAfter = 3 * time.Second
+	// A client that is to move dials where it arrives, since one that has dialled from the host can never leave.
+	// It waits so long for a move that something prevents, and so long for one that is only slow.
+	maxBlockedWait, maxMoveWait = 10 * time.Second, time.Minute
 )
 
 // A dial is a worker's request, while a Connect is under way.
@@ -50,19 +53,42 @@ func (n *Node) connect(d dial) {
 }
 
 func (n *Node) checkDial(e *entry, d Dial) reason.Reason {
-	switch {
-	case n.egress != nil && slices.ContainsFunc(n.unplaced, reports(Loan{Worker: d.Worker, Socket: d.Socket})):
-		return reason.Moving.Because("the connection has yet to take its place")
+	switch unplaced := find(n.unplaced, reports(Loan{Worker: d.Worker, Socket: d.Socket})); {
+	case n.egress != nil && unplaced != nil:
+		return unplaced.line.wait(n.now, true, "the connection has yet to take its place")
 	case n.egress == nil || e == nil || e.worker.id != d.Worker:
 		return reason.NoAddress.Because("no egress address is steered with this connection")
 	case e.lent || !e.bucket.owned():
-		return reason.Moving.Because("the connection is moving")
+		return e.group.line.wait(n.now, n.isBlocked(e), "the connection is moving")
 	case len(e.group.members)+e.group.dials > MaxLegs:
 		return reason.Overload.Becausef("a client may have only %d connections to backends", MaxLegs)
 	case len(n.dials) > n.maxLoans/2 || n.spareLoans() <= 0: // a backend that is down must leave some for a drain
 		return reason.Overload.Because("the agent is out of descriptors")
 	}
 	return reason.Reason{}
+}
+
+// A line is the wait of a client that keeps asking for a leg, and has yet to move.
+type line struct{ lapsesAt, endsAt, blockedSince time.Duration }
+
+func (l *line) wait(now time.Duration, blocked bool, why string) reason.Reason {
+	if now >= l.lapsesAt {
+		*l = line{endsAt: now + maxMoveWait, blockedSince: now}
+	}
+	if l.lapsesAt = now + maxBlockedWait; !blocked {
+		l.blockedSince = now
+	}
+	if now >= min(l.endsAt, l.blockedSince+maxBlockedWait) {
+		return reason.NoAddress.Because(why)
+	}
+	return reason.Moving.Because(why)
+}
+
+// isBlocked reports whether the owner of e's bucket is silent, or has just done more than miss a deadline.
+func (n *Node) isBlocked(e *entry) bool {
+	b := e.bucket
+	refused := slices.Contains([]reason.Code{reason.NoWorker, reason.NotOptedIn, reason.Overload, reason.ConnectionsRefused}, e.stays.Code)
+	return n.now > b.heardUntil || refused && n.now <= b.refusals.last+refusalMemory
 }
 
 // takeTuple goes round the rows, for the backend may have a TIME_WAIT on the last that was used.

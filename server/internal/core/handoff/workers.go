@@ -230,6 +230,7 @@ func (n *Node) isFlushing(b *bucket) bool {
 
 type unplacedReport struct {
 	Opened
+	line      line
 	destroyed []SocketID // that is done once
 	ousted    bool       // another gateway has claimed one of its tuples
 }
