@@ -3,16 +3,15 @@
 package backbone
 
 import (
-	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"sync"
-	"time"
 
 	"github.com/nats-io/nats-server/v2/server"
 	"golang.org/x/sys/unix"
 )
+
+var errLocked error = unix.EWOULDBLOCK
 
 // lockDir keeps a second log out of dir, where each would overwrite the other's messages. It locks the directory of
 // the messages, which cannot be removed as stale, and the file that the last release's logs lock.
@@ -43,17 +42,8 @@ func lockDir(dir string) (unlock func(), err error) {
 	if err == nil {
 		return unlock, nil
 	}
-	if unlock(); errors.Is(err, unix.EWOULDBLOCK) {
-		return nil, fmt.Errorf("another log is running in %s; give each a directory of its own", dir)
-	}
-	return nil, fmt.Errorf("cannot lock %s against a second log; all in it must belong to this user: %w", dir, err)
+	unlock()
+	return nil, lockFailure(dir, err)
 }
 
-// lockSoon waits a little, since a log that has just been signalled keeps its lock until it has exited.
-func lockSoon(f *os.File) error {
-	for giveUp := time.Now().Add(2 * time.Second); ; time.Sleep(10 * time.Millisecond) {
-		if err := unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB); !errors.Is(err, unix.EWOULDBLOCK) || time.Now().After(giveUp) {
-			return err
-		}
-	}
-}
+func tryLock(f *os.File) error { return unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB) }
