@@ -12,5 +12,5 @@
 
 **What lost.** To read any answer whole: one client could then make the proxy hold gigabytes. One message for each call: that costs every busy client a round trip for each.
 
-**Cost.** A client cannot move during such an answer, as in any download (S10a), and is closed if it takes nothing for a minute. If a later part is malformed, the earlier ones have been sent.
+**Cost.** A client cannot move during such an answer, as in any download (S10a), and is closed if it takes nothing for 15 minutes. If a later part is malformed, the earlier ones have been sent.
 One event is still limited, to 7 MiB, since a frame is written whole.

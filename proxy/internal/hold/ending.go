@@ -24,7 +24,7 @@ const (
 	// hangUpTimeout is how long a client has to answer the proxy's close frame, once its TCP has taken that.
 	hangUpTimeout = 5 * time.Second
 	// closeStall is how long it may take nothing of what comes before.
-	closeStall = time.Minute
+	closeStall = pass.StallTimeout
 	// replyTimeout is how long a client that closes waits for the backend's reply. Some wait only 5 s themselves.
 	replyTimeout = 3 * time.Second
 	// maxLate is the most that is acknowledged after hangUpTimeout, beyond what its socket could hold by then.

@@ -19,8 +19,9 @@ const (
 	headTimeout = 30 * time.Second
 	// idleTimeout is the same for each later one.
 	idleTimeout = 10 * time.Minute
-	// stallTimeout ends a response that the client has stopped taking, or the backend has stopped sending.
-	stallTimeout = time.Minute
+	// StallTimeout ends a response that the client has stopped taking, or the backend has stopped sending. A slow reader's
+	// window stays shut for minutes, and a cut that the gateway survives keeps its peers silent for as long.
+	StallTimeout = 15 * time.Minute
 )
 
 // ErrStalled is reported for a client that has been reset.
@@ -67,7 +68,7 @@ func (p *Proxy) Attend(server *http.Server) {
 	})
 }
 
-func (p *Proxy) stall() time.Duration { return cmp.Or(time.Duration(p.Stall.Load()), stallTimeout) }
+func (p *Proxy) stall() time.Duration { return cmp.Or(time.Duration(p.Stall.Load()), StallTimeout) }
 
 // Requests counts those in progress.
 func (p *Proxy) Requests() (n int) {
