@@ -61,7 +61,7 @@ func (p *pair) tryBackends() error {
 			return err
 		}
 		took := time.Since(began)
-		if r.noteFailedDial(c, took, err); took >= leastSilence {
+		if r.noteFailedDial(c, took, err); took >= leastSilence || worthwhile.Err() != nil { // one that was given up has not refused
 			failure = errSilence
 		}
 		tried = append(tried, c)

@@ -1,0 +1,33 @@
+package edge
+
+import (
+	"crypto/tls"
+	"os"
+	"testing"
+
+	"github.com/tidewater/relay/internal/testkit"
+)
+
+func TestAClientGoesBackToASilentBackendIfTheOthersRefuse(t *testing.T) {
+	w := newWorld(t, kind{backend: tls.VersionTLS13})
+	refusing, _ := reserve(t)
+	w.route.Backends = append(w.route.Backends, refusing)
+	r := w.start().here.route.Load()
+	r.turn(r.candidates[1], os.ErrClosed)
+	client := w.dial()
+	send(t, client, []byte("first"))
+	silent, err := w.backend.AcceptTCP()
+	check(t, err)
+	defer silent.Close()
+	r.turn(r.candidates[0], os.ErrDeadlineExceeded)
+	expect(t, w.accept(), []byte("first"))
+}
+
+// The agent asks a target for every port that has a listener here.
+func TestARemovedListenerThatHasNoPairsIsNoService(t *testing.T) {
+	bug := testkit.KnownBug(t, "X43")
+	w := newWorld(t, kind{}).start()
+	if check(t, w.here.edge.Apply(nil)); len(w.here.edge.listeners) > 0 {
+		bug.Errorf("it is still listening")
+	}
+}
