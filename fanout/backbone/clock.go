@@ -3,6 +3,7 @@ package backbone
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -105,30 +106,55 @@ func (k *Clock) HeadAt(ctx context.Context, m Moment, low, high uint64) (least, 
 	if err != nil {
 		return 0, 0, err
 	}
-	early, late := m.stamps(after)
-	if most, err = k.client.lastStampedBy(ctx, late, low, high); err != nil || early.Equal(late) {
-		return most, most, err
-	}
-	least, err = k.client.lastStampedBy(ctx, early, low, most)
-	return least, most, err
+	return m.head(after, low, high, func(seq uint64) (time.Time, error) { return k.client.stampOf(ctx, seq) })
 }
 
-// lastStampedBy searches from low to high. A message that has been discarded counts as old.
-func (c *Client) lastStampedBy(ctx context.Context, t time.Time, low, high uint64) (uint64, error) {
-	for low < high {
-		var m storedMessage
-		middle := high - (high-low)/2
-		if err := c.call(ctx, func(l *link) (err error) {
-			m, _, err = l.askLeader(fmt.Sprintf(`{"seq":%d}`, middle))
-			return err
-		}); err != nil {
-			return 0, err
+// A stamps gives a message's. That of one which has been discarded is zero, so it counts as old.
+type stamps func(seq uint64) (time.Time, error)
+
+func (m Moment) head(after *reading, low, high uint64, stampOf stamps) (least, most uint64, err error) {
+	early, late := m.stamps(after)
+	if most, err = stampOf.lastBy(late, low, high); err != nil {
+		return 0, 0, err
+	} else if !early.Equal(late) {
+		least, err = stampOf.lastBy(early, low, most)
+		return least, most, err
+	}
+	// The readings agree, but the clock may have been set and set back between them. Then the stamps around the answer may be out of order.
+	var around []time.Time
+	for _, seq := range slices.Compact([]uint64{max(low, 1), max(most, 1), max(min(most+1, high), 1)}) {
+		stamp, err := stampOf(seq)
+		if err != nil {
+			return 0, 0, err
 		}
-		if m.Time.After(t) {
+		around = append(around, stamp)
+	}
+	if !slices.IsSortedFunc(append(around, after.said.Add(maxDrift)), time.Time.Compare) {
+		return low, high, nil
+	}
+	return most, most, nil
+}
+
+// lastBy searches from low to high.
+func (stampOf stamps) lastBy(t time.Time, low, high uint64) (uint64, error) {
+	for low < high {
+		middle := high - (high-low)/2
+		if stamp, err := stampOf(middle); err != nil {
+			return 0, err
+		} else if stamp.After(t) {
 			high = middle - 1
 		} else {
 			low = middle
 		}
 	}
 	return low, nil
+}
+
+func (c *Client) stampOf(ctx context.Context, seq uint64) (time.Time, error) {
+	var m storedMessage
+	err := c.call(ctx, func(l *link) (err error) {
+		m, _, err = l.askLeader(fmt.Sprintf(`{"seq":%d}`, seq))
+		return err
+	})
+	return m.Time, err
 }
