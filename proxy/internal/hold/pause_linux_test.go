@@ -6,8 +6,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"os"
-	"os/exec"
 	"slices"
 	"sync/atomic"
 	"syscall"
@@ -17,28 +15,13 @@ import (
 	"github.com/coder/websocket"
 	"golang.org/x/sys/unix"
 
+	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/proxy/internal/hold"
 )
 
-// alone reports whether this process may be stopped. If not, it runs t in one that may.
-func alone(t *testing.T) bool {
-	if os.Getenv("RELAY_TEST_ALONE") != "" {
-		return true
-	}
-	t.Parallel()
-	child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$", "-test.timeout=5m")
-	child.Env, child.SysProcAttr = append(os.Environ(), "RELAY_TEST_ALONE=yes"), &syscall.SysProcAttr{Setsid: true}
-	if out, err := child.CombinedOutput(); err != nil {
-		t.Errorf("%v\n%s", err, out)
-	}
-	return false
-}
+var alone = testkit.Alone
 
-// pause stops this whole process.
-func (w *world) pause(d time.Duration) {
-	w.check(exec.Command("sh", "-c", fmt.Sprintf("kill -STOP $PPID; sleep %d; kill -CONT $PPID", d/time.Second)).Run())
-	time.Sleep(500 * time.Millisecond) // for timers that have counted it to fire
-}
+func (w *world) pause(d time.Duration) { testkit.Pause(w.T, d) }
 
 func (w *world) status(path string) <-chan int {
 	status := make(chan int, 1)
