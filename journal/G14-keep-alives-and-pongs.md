@@ -12,4 +12,7 @@
 
 **What failed.** At first that read also acted on a FIN, which dropped the call's answer. The fix's tester found it (`TestAFINDuringASlowCallCostsNoAnswer`).
 
-**Cost.** Up to 1 MiB for each such client, which moves with it. A ping behind more than that still waits: TCP has one queue.
+**Cost.** Up to 1 MiB for each such client, which moves with it.
+
+**What is left of G15: no fix is possible.** TCP has one queue, so a ping is reached only by keeping all that is before it, and none of that may be dropped. Any bound leaves a ping behind it, and with none, one client fills the proxy.
+A pong cannot be sent early, since it must repeat its ping's bytes. `TestAPingIsAnsweredHoweverMuchIsWaitingBeforeIt` is expected to fail.

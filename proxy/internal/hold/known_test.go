@@ -1,0 +1,46 @@
+package hold_test
+
+import (
+	"io"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/tidewater/relay/internal/testkit"
+	"github.com/tidewater/relay/proxy/internal/hold"
+)
+
+// Go's Shutdown closes a connection whose request it has just read, and calls no handler.
+func TestAKeepAliveThatAShutdownDropsClosesNobody(t *testing.T) {
+	t.Parallel()
+	bug := testkit.KnownBug(t, "G18")
+	w := newWorld(t, hold.Config{Timeout: patience})
+	c := w.dial("Keep-Alive-Interval=1")
+	w.intercept(func(http.ResponseWriter, *http.Request) bool {
+		w.answerNext(func() {}, event("TEXT", "m:back"))
+		panic(http.ErrAbortHandler)
+	})
+	if _, _, err := c.ws.Read(w.ctx); err != nil {
+		bug.Errorf("the client got %v", err)
+	}
+}
+
+func TestAPingIsAnsweredHoweverMuchIsWaitingBeforeIt(t *testing.T) {
+	t.Parallel()
+	bug := testkit.KnownBug(t, "G15")
+	w := newWorld(t, hold.Config{Timeout: patience, Outage: 3 * time.Second})
+	_, conn := w.dialRaw()
+	w.takeBackendAway()
+	w.check(conn.SetDeadline(time.Now().Add(patience)))
+	go func() {
+		for i := range 40 {
+			_, _ = io.WriteString(conn, bulkFrame(i))
+		}
+		_, _ = io.WriteString(conn, "\x89\x80\x00\x00\x00\x00")
+	}()
+	first := make([]byte, 1)
+	_, err := conn.Read(first)
+	if w.check(err); first[0] != 0x8a {
+		bug.Errorf("the outage ended with no pong")
+	}
+}
