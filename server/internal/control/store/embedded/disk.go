@@ -10,7 +10,7 @@ import (
 	"github.com/tidewater/relay/server/internal/control/durable"
 )
 
-const databaseFile = "member/snap/db"
+const databaseFile, logDir = "member/snap/db", "member/wal"
 
 // A disk is a member's data directory.
 type disk string
@@ -24,7 +24,7 @@ func (d disk) has(name string) bool {
 
 // usable is false for what a learner left before it had caught up, which may
 // not even say who the members are.
-func (d disk) usable() bool { return wal.Exist(d.path("member/wal")) && !d.learning() }
+func (d disk) usable() bool { return wal.Exist(d.path(logDir)) && !d.learning() }
 
 func (d disk) learning() bool { return d.has("learning") }
 

@@ -23,6 +23,7 @@ import (
 type doors struct {
 	listeners []net.Listener
 	callers   *lobby.Lobby
+	bookmark  *bookmark
 }
 
 // socket is relative, because every member must know another by the same URL.
@@ -31,7 +32,7 @@ func socket(addr netip.Addr, port uint16) *url.URL {
 }
 
 func (m *member) openDoors(ctx context.Context) (d doors, err error) {
-	d.callers = lobby.New(lobby.Seats)
+	d.callers, d.bookmark = lobby.New(lobby.Seats), m.bookmark
 	anybody := func(*tls.Conn) bool { return true }
 	err = errors.Join(
 		d.inwards(socket(m.Addr, store.ClientPort).Host, m.identity.Server("h2", "http/1.1"), anybody),
@@ -44,7 +45,7 @@ func (m *member) openDoors(ctx context.Context) (d doors, err error) {
 					return
 				}
 				if far, err := dialMember(ctx, m.identity, other); err == nil {
-					splice(conn, far)
+					splice(fromEtcd{conn, m.bookmark}, far)
 				}
 			}))
 		}
@@ -64,7 +65,7 @@ func (m *member) isPeer(caller *tls.Conn) bool {
 }
 
 func (d *doors) inwards(addr string, config *tls.Config, welcome func(*tls.Conn) bool) error {
-	callers := d.callers
+	callers, bookmark := d.callers, d.bookmark
 	return d.open("tcp", addr, func(conn net.Conn) {
 		var caller *tls.Conn
 		shake := func(conn net.Conn) error {
@@ -75,7 +76,7 @@ func (d *doors) inwards(addr string, config *tls.Config, welcome func(*tls.Conn)
 			return
 		}
 		if etcd, err := net.Dial("unix", addr); err == nil {
-			splice(caller, etcd)
+			splice(caller, fromEtcd{etcd, bookmark})
 		}
 	})
 }

@@ -9,7 +9,7 @@
 //	otherwise           ─> it waits
 //
 // A disk with data may be a copy from before the member's last vote or write, so
-// that is vetted before etcd runs on it (vet.go, turn.go, shun.go).
+// that is vetted before etcd runs on it (vet.go, turn.go, shun.go, bookmark.go).
 //
 // A member whose cluster has lost too many disks ever to have a leader again
 // gives up its own data. The fleet then restores the contents, or else that member does (salvage.go).
@@ -64,6 +64,7 @@ type member struct {
 	Config
 	identity *pki.Identity
 	disk     disk
+	bookmark *bookmark
 	asker    asker
 	report   atomic.Pointer[func() report]
 	shunned  atomic.Pointer[[]string] // by name; see shun.go
@@ -91,6 +92,7 @@ func Run(ctx context.Context, c Config) error {
 	defer claim.Close()
 	c.Ready = sync.OnceFunc(c.Ready)
 	m := &member{Config: c, identity: id, disk: disk(c.DataDir), asker: newAsker(id), sealFailures: rate.Sometimes{Interval: time.Minute}}
+	m.bookmark = &bookmark{path: c.socketDir() + ".bookmark", disk: m.disk}
 	defer m.asker.CloseIdleConnections()
 	for {
 		if err := m.run(ctx); ctx.Err() != nil {
@@ -157,12 +159,16 @@ func (m *member) live(ctx context.Context) error {
 			return err
 		}
 	} else {
-		if err := m.disk.discard(); err != nil {
+		if err := errors.Join(m.bookmark.forget(), m.disk.discard()); err != nil {
 			return err
 		}
 		if err := m.findCluster(ctx, cfg); err != nil {
 			return err
 		}
+	}
+	unbroken := m.bookmark.holds()
+	if err := m.bookmark.forget(); err != nil { // etcd may cut a torn record off the log
+		return err
 	}
 	etcd, err := embed.StartEtcd(cfg)
 	if err != nil && m.disk.learning() {
@@ -171,6 +177,11 @@ func (m *member) live(ctx context.Context) error {
 		return fmt.Errorf("start etcd: %w", err)
 	}
 	defer stop(etcd)
+	if unbroken {
+		if err := m.bookmark.keep(); err != nil {
+			return err
+		}
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	var offering sync.WaitGroup
 	defer offering.Wait()

@@ -74,6 +74,9 @@ func (m *member) advance(ctx context.Context, server *etcdserver.EtcdServer) err
 		return nil
 	}
 	if caughtUp(server) {
+		if err := m.bookmark.keep(); err != nil {
+			return err
+		}
 		// Without its seal, a disk is merely taken for a copy.
 		if err := m.disk.seal(); err != nil {
 			m.sealFailures.Do(func() { m.Log.Warn("cannot check or write the seal of this member's data", "error", err) })
