@@ -11,18 +11,32 @@ import (
 
 // SetMissedOrder keeps or drops an operator's order for a host that may be off.
 func (s *Store) SetMissedOrder(ctx context.Context, host netip.Addr, missed bool) error {
-	op := clientv3.OpDelete(missedPrefix + host.String())
+	ops := []clientv3.Op{clientv3.OpDelete(missedPrefix + host.String()), clientv3.OpDelete(oldMissedPrefix + host.String())}
 	if missed {
-		op = clientv3.OpPut(missedPrefix+host.String(), "yes")
+		ops = putMissed(host.String())
 	}
-	_, err := s.txn(ctx, nil, op)
+	_, err := s.txn(ctx, nil, ops...)
+	return err
+}
+
+// putMissed puts them among the members, which every daemon remembers.
+func putMissed(hosts ...string) (ops []clientv3.Op) {
+	for _, host := range hosts {
+		ops = append(ops, putJSON(missedPrefix+host, host))
+	}
+	return ops
+}
+
+// AwaitMemories fails while the store is being restored, and a front may yet remember an order.
+func (s *Store) AwaitMemories(ctx context.Context) error {
+	_, err := s.awaitFrontsMemories(ctx)
 	return err
 }
 
 // MissedOrder reports whether one is kept.
 func (s *Store) MissedOrder(ctx context.Context, host netip.Addr) (bool, error) {
-	resp, err := s.txn(ctx, nil, clientv3.OpGet(missedPrefix+host.String()))
-	return err == nil && len(results(resp, 0)) > 0, err
+	resp, err := s.txn(ctx, nil, clientv3.OpGet(missedPrefix+host.String()), clientv3.OpGet(oldMissedPrefix+host.String()))
+	return err == nil && len(results(resp, 0))+len(results(resp, 1)) > 0, err
 }
 
 // DrainDead keeps a dead gateway from serving after its next boot. It returns ErrConflict unless it is dead.

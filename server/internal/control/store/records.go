@@ -45,7 +45,7 @@ func withMembers(m fleet.Members, kvs []*mvccpb.KeyValue) (_ fleet.Members, err 
 	}
 	m.Gateways, m.Fronts, m.Removed = slices.Clone(m.Gateways), slices.Clone(m.Fronts), slices.Clone(m.Removed)
 	m.Gone, m.Buried, m.Commits = slices.Clone(m.Gone), slices.Clone(m.Buried), slices.Clone(m.Commits)
-	m.FormerFronts, m.Ended = slices.Clone(m.FormerFronts), slices.Clone(m.Ended)
+	m.FormerFronts, m.Ended, m.Missed = slices.Clone(m.FormerFronts), slices.Clone(m.Ended), slices.Clone(m.Missed)
 	for _, kv := range kvs {
 		if name, ok := strings.CutPrefix(string(kv.Key), gatewaysPrefix); ok {
 			m.Gateways, err = withRecord(m.Gateways, fleet.Gateway{Name: name}, kv.Value, func(g fleet.Gateway) string { return g.Name })
@@ -62,6 +62,8 @@ func withMembers(m fleet.Members, kvs []*mvccpb.KeyValue) (_ fleet.Members, err 
 			m.FormerFronts, err = withRecord(m.FormerFronts, parseFormer(name), kv.Value, formerName)
 		} else if name, ok := strings.CutPrefix(string(kv.Key), endedPrefix); ok {
 			m.Ended, err = withRecord(m.Ended, name, kv.Value, func(name string) string { return name })
+		} else if addr, ok := strings.CutPrefix(string(kv.Key), missedPrefix); ok {
+			m.Missed, err = withRecord(m.Missed, addr, kv.Value, func(addr string) string { return addr })
 		} else if strings.HasPrefix(string(kv.Key), commitsPrefix) {
 			m.Commits, err = withCommit(m.Commits, kv)
 		} else if strings.HasPrefix(string(kv.Key), egressPrefix) {

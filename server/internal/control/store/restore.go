@@ -98,7 +98,7 @@ func (s *Store) discardIfUnburied(ctx context.Context, g fleet.Gateway) error {
 
 // recreate writes the fronts first, so that no barrier can pass without them, and the dead, so that no front reads the fleet without those.
 func (s *Store) recreate(ctx context.Context, m Memory) error {
-	first := append(putEnded(m, fleet.Members{}), putFormer(m.Members.FormerFronts...)...)
+	first := slices.Concat(putEnded(m, fleet.Members{}), putFormer(m.Members.FormerFronts...), putMissed(m.Members.Missed...))
 	for _, f := range m.Members.Fronts {
 		first = append(first, putRememberedFront(f))
 	}
@@ -128,7 +128,10 @@ func (s *Store) addMissing(ctx context.Context, m Memory, highest steering.Epoch
 	}
 	remembered.Gateways = slices.DeleteFunc(slices.Clone(remembered.Gateways), func(g fleet.Gateway) bool { return removed.has(g.AsMissing()) })
 	floor := clientv3.OpPut(fmt.Sprintf("%s%010d", floorPrefix, min(highest+epochMargin, steering.MaxEpoch-1)), "")
-	ops := []clientv3.Op{clientv3.OpTxn([]clientv3.Cmp{unchanged(stageKey, 0)}, nil, []clientv3.Op{floor})}
+	var ops []clientv3.Op
+	for _, untilWhole := range append(putMissed(remembered.Missed...), floor) {
+		ops = append(ops, clientv3.OpTxn([]clientv3.Cmp{unchanged(stageKey, 0)}, nil, []clientv3.Op{untilWhole}))
+	}
 	ops = append(ops, putEnded(m, stored)...)
 	ops = append(ops, putCommits(remembered.Commits)...)
 	ops = append(ops, putEgress(remembered.Egress)...)

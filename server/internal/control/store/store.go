@@ -19,6 +19,7 @@
 //	/relay/steering/members/buried/ADDR/N      incarnation N died before a loss: no front may vouch for it
 //	/relay/steering/members/former/ADDR/N      the front there was removed when its key had serial N
 //	/relay/steering/members/ended/GENERATION   it came before this one
+//	/relay/steering/members/missed/ADDR        an operator has drained its zone while that host may have been off
 //	/relay/steering/holdings/ADDR/INCARNATION  their base, written by that incarnation alone
 //	/relay/changes/ADDR/INCARNATION/N          what it has changed since
 //	/relay/steering/claims/ADDR                the claims that its last change added, for the fronts
@@ -32,7 +33,7 @@
 //	/relay/succession                          written with every inheritance
 //	/relay/stand-in                            and with each that is not just its gateway's own share
 //	/relay/steered/ADDR                        after a loss: the buckets that a front steered to that skipped gateway
-//	/relay/missed/ADDR                         an operator has drained its zone while that host may have been off
+//	/relay/missed/ADDR                         like members/missed/ADDR; only read and deleted
 //	/relay/roll/record                         the hook and the gateways of a roll that has not ended
 //	/relay/roll/turns/NAME                     how far that gateway has come
 //	/relay/roll/lock                           who runs it; rewritten every second
@@ -85,7 +86,8 @@ const (
 	successionKey    = root + "succession"
 	standInKey       = root + "stand-in"
 	steeredPrefix    = root + "steered/"
-	missedPrefix     = root + "missed/"
+	missedPrefix     = membersPrefix + "missed/"
+	oldMissedPrefix  = root + "missed/"
 	rollKey          = root + "roll/record"
 	turnsPrefix      = root + "roll/turns/"
 	rollLockKey      = root + "roll/lock"

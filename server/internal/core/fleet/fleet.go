@@ -95,6 +95,8 @@ type Members struct {
 	FormerFronts []Front `json:",omitempty"`
 	// Ended are the store's earlier generations. A store that has one of them has been put back from a backup.
 	Ended []string `json:",omitempty"`
+	// Missed are the addresses of hosts that may have been off when an operator drained their zone, and have yet to be given that order.
+	Missed []string `json:",omitempty"`
 	// Commits were left by drains for targets that were away. They are here since
 	// every daemon remembers the members, and gives them back to a store that has lost them.
 	Commits []steering.Commit `json:",omitempty"`
@@ -202,7 +204,7 @@ func (m Members) RoutineSince(before Members, self string) bool {
 	}
 	return m.Balancing == before.Balancing && m.Rolling == before.Rolling && m.Versions == before.Versions &&
 		m.RollTimeout == before.RollTimeout && slices.Equal(m.Barred(), before.Barred()) && slices.EqualFunc(m.Fronts, before.Fronts, sameHost) &&
-		slices.Equal(m.Ended, before.Ended) && slices.Equal(m.FormerFronts, before.FormerFronts) &&
+		slices.Equal(m.Ended, before.Ended) && slices.Equal(m.Missed, before.Missed) && slices.Equal(m.FormerFronts, before.FormerFronts) &&
 		slices.Equal(m.Commits, before.Commits) && slices.Equal(m.Removed, before.Removed) && slices.EqualFunc(m.Gateways, before.Gateways, routine)
 }
 

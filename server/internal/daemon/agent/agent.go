@@ -47,6 +47,7 @@ import (
 	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/steering"
 	"github.com/tidewater/relay/server/internal/daemon/drain"
+	"github.com/tidewater/relay/server/internal/daemon/memofile"
 	"github.com/tidewater/relay/server/internal/daemon/monitor"
 	"github.com/tidewater/relay/server/internal/daemon/orders"
 )
@@ -136,7 +137,9 @@ func serve(ctx context.Context, c Config, h *Host, memo memo, metrics *metrics) 
 	errands := &errands{}
 	defer waitBriefly(&errands.running)
 	defer mail.abandonAll()
-	memory := &memory{pins: h.Gate, log: c.Log, memo: memo, outdated: make(chan struct{}, 2)}
+	file := memofile.At(filepath.Join(c.StateDir, "agent-memo.json"), c.Log)
+	defer file.Close()
+	memory := &memory{pins: h.Gate, file: file, log: c.Log, memo: memo, outdated: make(chan struct{}, 2)}
 	members := newMembership()
 	var drainer *drain.Drainer
 	admission := admission{members, h.Gate, c.Store, func() bool { return drainer.Hurried() }}
@@ -162,7 +165,7 @@ func serve(ctx context.Context, c Config, h *Host, memo memo, metrics *metrics) 
 	workers := &workerServer{policy: c.Workers, own: own, layout: layout, table: h.Table, ops: ops, mail: mail, counters: counters, log: c.Log}
 	drainer = drain.New(ctx, drainGateway{
 		self: self, gate: h.Gate,
-		repair: h.Repair,
+		repair: h.Repair, memory: memory,
 		fronts: frontBarrier{store: c.Store, ping: h.Ping, counters: h.Gate.Counters},
 		name:   c.Name, store: c.Store, peers: peers, mail: mail, members: members, counters: counters,
 	}, c.Log)

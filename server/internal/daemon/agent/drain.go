@@ -31,6 +31,7 @@ type drainGateway struct {
 	peers    *wire.Pool
 	mail     mailbox
 	members  *membership
+	memory   *memory
 	counters *counters
 	gate     Gate
 	repair   Repair
@@ -110,10 +111,6 @@ func (g drainGateway) Handoff(buckets []steering.Bucket, patience int) handoff.D
 }
 
 func (g drainGateway) Mode() fleet.Mode { return g.members.mode() }
-
-func (g drainGateway) SetMode(ctx context.Context, mode fleet.Mode) error {
-	return g.members.setMode(ctx, mode)
-}
 
 func (g drainGateway) AwaitFronts(ctx context.Context) error {
 	return g.fronts.await(ctx, ask(g.mail, (*handoff.Node).Commits)...)

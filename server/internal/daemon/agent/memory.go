@@ -17,6 +17,7 @@ import (
 	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/steering"
 	"github.com/tidewater/relay/server/internal/daemon/join"
+	"github.com/tidewater/relay/server/internal/daemon/memofile"
 	"github.com/tidewater/relay/server/internal/kernel/datapath"
 	"github.com/tidewater/relay/server/internal/kernel/tick"
 )
@@ -54,6 +55,7 @@ func sinceBoot() time.Duration {
 // memory holds the memo, for any goroutine.
 type memory struct {
 	pins     Pins
+	file     *memofile.File
 	log      *slog.Logger
 	outdated chan struct{} // the pinned layout is newer than the gate's, which happens at most once for each IP family
 
@@ -100,6 +102,7 @@ func (m *memory) change(edit func(*memo)) error {
 }
 
 func (m *memory) pin() error {
+	m.file.Save(m.memo.Memory)
 	err := m.pins.WriteMemo(m.memo)
 	m.unpinned = err != nil
 	return err

@@ -162,7 +162,14 @@ func (p *publisher) pruneGate(members fleet.Members) error {
 }
 
 func (p *publisher) remind(ctx context.Context) (store.Generation, error) {
-	return p.store.Remind(ctx, p.memory.read().Memory, p.gate.HighestEpoch)
+	m := p.memory.read().Memory
+	if last, found := p.memory.file.LastBoot(m); found {
+		self, _ := last.Members.Named(p.name)
+		if err := p.store.RemindAfterBoot(ctx, last, fleet.Members{Gateways: []fleet.Gateway{self}}); err != nil {
+			return "", err
+		}
+	}
+	return p.store.Remind(ctx, m, p.gate.HighestEpoch)
 }
 
 // see only ever adds to the gate's members, since v may be a memory.

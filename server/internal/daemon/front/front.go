@@ -13,6 +13,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,6 +24,7 @@ import (
 	"github.com/tidewater/relay/server/internal/core/failover"
 	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/core/routing"
+	"github.com/tidewater/relay/server/internal/daemon/memofile"
 	"github.com/tidewater/relay/server/internal/daemon/monitor"
 	"github.com/tidewater/relay/server/internal/daemon/orders"
 	"github.com/tidewater/relay/server/internal/kernel/announce"
@@ -72,6 +74,7 @@ type front struct {
 	noteRegistered func()
 	keys           keyring
 
+	file        *memofile.File
 	remembering sync.Mutex
 	memo        atomic.Pointer[memo]
 }
@@ -90,6 +93,8 @@ func Run(ctx context.Context, c Config) error {
 // live runs a front for as long as its layout lasts.
 func live(ctx context.Context, c Config, lag *lagMeter) error {
 	f := &front{Config: c, progress: newProgress(), registered: make(chan struct{})}
+	f.file = memofile.At(filepath.Join(c.StateDir, "front-memo.json"), c.Log)
+	defer f.file.Close()
 	f.noteRegistered = sync.OnceFunc(func() { close(f.registered) })
 	f.seen.Store(&store.Revision{})
 	f.silentPeers.Store(new([]string))

@@ -61,6 +61,7 @@ func (f *front) remember(change func(*memo)) error {
 		return err
 	}
 	f.memo.Store(&m)
+	f.file.Save(m.Memory)
 	return nil
 }
 
@@ -80,6 +81,12 @@ func (f *front) members() fleet.Members { return f.memo.Load().Members }
 // register comes before the front reads any claim, and so before it passes any barrier.
 func (f *front) register(ctx context.Context) (store.Generation, error) {
 	m := f.memo.Load()
+	if last, found := f.file.LastBoot(m.Memory); found {
+		self, _ := last.Members.FrontNamed(f.Name)
+		if err := f.Store.RemindAfterBoot(ctx, last, fleet.Members{Fronts: []fleet.Front{self}}); err != nil {
+			return "", err
+		}
+	}
 	generation, err := f.Store.Remind(ctx, m.Memory, f.path.HighestEpoch)
 	if err != nil {
 		return generation, err

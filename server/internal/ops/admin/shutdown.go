@@ -141,6 +141,9 @@ func (c *Client) UndoShutdown(ctx context.Context, addrs []netip.Addr, own fleet
 			return nil, err
 		}
 	}
+	if err := insist(ctx, reachTimeout, c.store.AwaitMemories); err != nil {
+		return nil, err
+	}
 	if left, err = c.Lift(ctx, cmp.Or(roles.GatewayName, roles.FrontName), own...); err != nil || len(left) > 0 {
 		return left, err
 	}

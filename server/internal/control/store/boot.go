@@ -1,0 +1,44 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/tidewater/relay/server/internal/core/fleet"
+	"github.com/tidewater/relay/server/internal/core/steering"
+)
+
+// RemindAfterBoot is Remind with what a node knew before it booted, of which own is its own record.
+// That may be months old, so it says nothing of others to a store that has been restored without it.
+func (s *Store) RemindAfterBoot(ctx context.Context, m Memory, own fleet.Members) error {
+	resp, err := s.txn(ctx, nil, clientv3.OpGet(stageKey))
+	g := resp.generation
+	if errors.Is(err, ErrNoFleet) ||
+		err == nil && (g == m.Generation || slices.Contains(m.Members.Ended, string(g)) || stageIn(results(resp, 0)) == fleet.Restoring) {
+		noEpoch := func() steering.Epoch { return 0 }
+		if g, err = s.Remind(ctx, m, noEpoch); errors.Is(err, ErrLost) {
+			// It has emptied a backup, and may be the only one that can put the fleet in its place.
+			g, err = s.Remind(context.WithoutCancel(ctx), m, noEpoch)
+		}
+	}
+	if err != nil || g == m.Generation {
+		return err
+	}
+	for _, f := range own.Fronts {
+		err = errors.Join(err, s.In(g).keepFrontDrained(ctx, f))
+	}
+	return errors.Join(err, s.In(g).keepDrained(ctx, own))
+}
+
+func (s *Store) keepFrontDrained(ctx context.Context, remembered fleet.Front) error {
+	all, err := s.Fronts(ctx)
+	stored, _ := all.FrontNamed(remembered.Name)
+	if err != nil || stored.Addr != remembered.Addr || stored.Mode != fleet.Serving || remembered.Mode == fleet.Serving {
+		return err
+	}
+	stored.Mode, stored.WasDrained = fleet.Draining, remembered.Mode == fleet.Drained || remembered.WasDrained
+	return all.Put(ctx, stored)
+}
