@@ -56,9 +56,6 @@ func (c *connection) choose(ctx context.Context) (*clientv3.Client, error) {
 		}
 	}
 	for _, said := range stores {
-		if len(stores) == 1 && 2*said.endpoints == len(c.members) {
-			return c.trust(said), nil // no other answers, and none could have more
-		}
 		failure = fmt.Errorf("%w: that of %s has only %d of the %d. Correct that list, or empty the stray member and start it with all the others in 'member'",
 			ErrTwoStores, said.member.Endpoints()[0], said.endpoints, len(c.members))
 	}
