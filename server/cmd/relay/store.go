@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidewater/relay/server/internal/ops/cli"
 	"github.com/tidewater/relay/server/internal/ops/config"
+	"github.com/tidewater/relay/server/internal/ops/setup"
 )
 
 func newStoreCommand() *cobra.Command {
@@ -36,6 +37,7 @@ func newStoreCommand() *cobra.Command {
 			if member.Members[node.name] != node.addr {
 				return cli.BadUsage(fmt.Errorf("--member must include this one, %s=%v", node.name, node.addr))
 			}
+			member.Exposed = setup.Exposed(node.addr)
 			settled, err := json.Marshal(member)
 			if err != nil {
 				return err

@@ -13,6 +13,7 @@ type StoreMember struct {
 	Zone       string
 	Addr       netip.Addr
 	Members    map[string]netip.Addr
+	Exposed    []netip.Prefix
 	CertDir    string
 	DataDir    string
 	RunDir     string

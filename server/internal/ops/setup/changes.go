@@ -68,8 +68,23 @@ func CheckGuarded(layout steering.Layout, hosts []netip.Addr) error {
 }
 
 func (m machine) checkGuarded(layout steering.Layout, hosts []netip.Addr) error {
-	if open := without(m.untracked, layout.Prefixes()); len(open) > 0 && slices.Contains(hosts, m.addr) {
-		return fmt.Errorf("'relay setup' was also given %v, and without the gate every port of this host is open there", open)
+	return CheckExposed(layout, m.exposed(hosts...))
+}
+
+// Exposed returns the addresses that this host's firewall leaves to the gate, if it was set up as addr.
+func Exposed(addr netip.Addr) []netip.Prefix { return readMachine("/").exposed(addr) }
+
+func (m machine) exposed(as ...netip.Addr) []netip.Prefix {
+	if !slices.Contains(as, m.addr) {
+		return nil
+	}
+	return m.untracked
+}
+
+// CheckExposed fails if the layout lacks one of a host's [Exposed] addresses.
+func CheckExposed(layout steering.Layout, exposed []netip.Prefix) error {
+	if open := without(exposed, layout.Prefixes()); len(open) > 0 {
+		return fmt.Errorf("'relay setup' was also given %v, and without the gate every port of its hosts is open there", open)
 	}
 	return nil
 }

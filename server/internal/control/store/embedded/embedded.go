@@ -17,9 +17,11 @@ package embedded
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/http"
 	"net/netip"
 	"net/url"
 	"path/filepath"
@@ -51,6 +53,7 @@ type Config struct {
 	CertDir string
 	RunDir  string                // for its sockets
 	Members map[string]netip.Addr // all of them, this one included
+	Exposed []netip.Prefix        // see [store.ExposedPath]
 	// GoOn is the operator's word that the disk has not been rolled back. See turn.go.
 	// It is --wait-for-all=false, and lets a majority start while a member is down. It is off since writes are lost if that word is wrong.
 	// Turn it on only to end such an outage, on a disk that you know. The gain, which is the rest of that outage, was not measured. See
@@ -207,6 +210,9 @@ func (c Config) etcd() *embed.Config {
 	cfg.ListenPeerUrls = []url.URL{*socket(c.Addr, peerPort)}
 	cfg.AdvertisePeerUrls, cfg.EnableGRPCGateway = cfg.ListenPeerUrls, false
 	cfg.InitialCluster = c.cluster(func(string) bool { return true })
+	cfg.UserHandlers = map[string]http.Handler{
+		store.ExposedPath: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(c.Exposed) }),
+	}
 
 	// Holdings are rewritten whole and often, and nobody needs their history.
 	cfg.AutoCompactionMode, cfg.AutoCompactionRetention = embed.CompactorModePeriodic, "1m"
