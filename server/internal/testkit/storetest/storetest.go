@@ -47,10 +47,13 @@ func (s *Server) Dial(ctx context.Context, addr string) (net.Conn, error) {
 		if s.stopped.Load() { // its port may be another test's by now
 			return nil, syscall.ECONNREFUSED
 		}
-		addr = s.etcd.Load().Clients[0].Addr().String()
+		addr = s.Addr()
 	}
 	return new(net.Dialer).DialContext(ctx, "tcp", addr)
 }
+
+// Addr is where it listens, until it is restarted.
+func (s *Server) Addr() string { return s.etcd.Load().Clients[0].Addr().String() }
 
 // Start starts a server that was stopped.
 func (s *Server) Start() {
