@@ -968,15 +968,16 @@ func (x *GatewayStatus) GetBuild() *Build {
 }
 
 type DrainRequest struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	WithinNs       int64                  `protobuf:"varint,1,opt,name=within_ns,json=withinNs,proto3" json:"within_ns,omitempty"`
-	To             []string               `protobuf:"bytes,2,rep,name=to,proto3" json:"to,omitempty"`                                    // the only targets; none means any
-	GoingDown      bool                   `protobuf:"varint,3,opt,name=going_down,json=goingDown,proto3" json:"going_down,omitempty"`    // the host will go whatever comes of it
-	DeadlineNs     int64                  `protobuf:"varint,4,opt,name=deadline_ns,json=deadlineNs,proto3" json:"deadline_ns,omitempty"` // from now; it sets no pace
-	EvictPerSecond uint32                 `protobuf:"varint,5,opt,name=evict_per_second,json=evictPerSecond,proto3" json:"evict_per_second,omitempty"`
-	With           []string               `protobuf:"bytes,6,rep,name=with,proto3" json:"with,omitempty"` // the gateways that are drained together
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	WithinNs        int64                  `protobuf:"varint,1,opt,name=within_ns,json=withinNs,proto3" json:"within_ns,omitempty"`
+	To              []string               `protobuf:"bytes,2,rep,name=to,proto3" json:"to,omitempty"`                                    // the only targets; none means any
+	GoingDown       bool                   `protobuf:"varint,3,opt,name=going_down,json=goingDown,proto3" json:"going_down,omitempty"`    // the host will go whatever comes of it
+	DeadlineNs      int64                  `protobuf:"varint,4,opt,name=deadline_ns,json=deadlineNs,proto3" json:"deadline_ns,omitempty"` // from now; it sets no pace
+	EvictPerSecond  uint32                 `protobuf:"varint,5,opt,name=evict_per_second,json=evictPerSecond,proto3" json:"evict_per_second,omitempty"`
+	With            []string               `protobuf:"bytes,6,rep,name=with,proto3" json:"with,omitempty"`                                                   // the gateways that are drained together
+	SinceFirstTryNs int64                  `protobuf:"varint,7,opt,name=since_first_try_ns,json=sinceFirstTryNs,proto3" json:"since_first_try_ns,omitempty"` // if it follows another unasked: how long ago that began
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *DrainRequest) Reset() {
@@ -1049,6 +1050,13 @@ func (x *DrainRequest) GetWith() []string {
 		return x.With
 	}
 	return nil
+}
+
+func (x *DrainRequest) GetSinceFirstTryNs() int64 {
+	if x != nil {
+		return x.SinceFirstTryNs
+	}
+	return 0
 }
 
 type DryRunReport struct {
@@ -3357,7 +3365,7 @@ const file_relay_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a7\n" +
 	"\tRoomEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xb9\x01\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xe6\x01\n" +
 	"\fDrainRequest\x12\x1b\n" +
 	"\twithin_ns\x18\x01 \x01(\x03R\bwithinNs\x12\x0e\n" +
 	"\x02to\x18\x02 \x03(\tR\x02to\x12\x1d\n" +
@@ -3366,7 +3374,8 @@ const file_relay_proto_rawDesc = "" +
 	"\vdeadline_ns\x18\x04 \x01(\x03R\n" +
 	"deadlineNs\x12(\n" +
 	"\x10evict_per_second\x18\x05 \x01(\rR\x0eevictPerSecond\x12\x12\n" +
-	"\x04with\x18\x06 \x03(\tR\x04with\"\x96\x01\n" +
+	"\x04with\x18\x06 \x03(\tR\x04with\x12+\n" +
+	"\x12since_first_try_ns\x18\a \x01(\x03R\x0fsinceFirstTryNs\"\x96\x01\n" +
 	"\fDryRunReport\x12 \n" +
 	"\vconnections\x18\x01 \x01(\rR\vconnections\x12\x18\n" +
 	"\abuckets\x18\x02 \x01(\rR\abuckets\x12\x18\n" +

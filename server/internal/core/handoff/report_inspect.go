@@ -91,6 +91,16 @@ func (n *Node) Unattended() (flows []steering.Flow) {
 	return flows
 }
 
+// Passing returns those that Unattended leaves out for now. Each will soon be served or gone, or else be one of those.
+func (n *Node) Passing() (flows []steering.Flow) {
+	for _, e := range n.watched {
+		if e.state == unattended && !e.spent && n.now < e.passing && n.hasWorker(e.service().Port()) {
+			flows = append(flows, e.flow)
+		}
+	}
+	return flows
+}
+
 func (n *Node) hasWorker(port uint16) bool {
 	return slices.ContainsFunc(n.workers, func(w *worker) bool { return w.port == port })
 }

@@ -160,7 +160,7 @@ func serve(ctx context.Context, c Config, h *Host, memo memo, metrics *metrics) 
 		dialer:    dialer{egress: h.Egress, allowed: c.Backends, made: map[handoff.ID]*socket{}},
 		sender:    newSender(peers, outgoing, mail, counters),
 		admission: admission.current, publish: members.wake, rerouted: load.noteReroute,
-		mail: mail, memory: memory, counters: counters, metrics: metrics, own: own, log: c.Log,
+		mail: mail, memory: memory, counters: counters, metrics: metrics, own: own, log: c.Log, loss: memo.Loss,
 	}
 	workers := &workerServer{policy: c.Workers, own: own, layout: layout, table: h.Table, ops: ops, mail: mail, counters: counters, log: c.Log}
 	drainer = drain.New(ctx, drainGateway{

@@ -47,6 +47,7 @@ func (g drainGateway) State() drain.State {
 		}
 		s.LeftBehind, s.Handshakes, s.Accepted = n.LeftBehind()
 		s.Blockers, s.Examples = n.Blockers()
+		s.LastLoss = l.lastLoss(s.Abandoned)
 		for _, addr := range n.Unfinished() {
 			peer, _ := g.members.all().At(addr)
 			s.Peers = append(s.Peers, cmp.Or(peer.Name, addr.String()))
@@ -90,8 +91,6 @@ func (g drainGateway) Announce() {
 		}
 	})
 }
-
-func (g drainGateway) Retry() { g.mail.post(handoff.Retry{}) }
 
 func (g drainGateway) Intend(plan handoff.Intend) { g.mail.post(plan) }
 

@@ -11,9 +11,12 @@ import (
 const diskPatience = time.Second
 
 func (g drainGateway) SetMode(ctx context.Context, mode fleet.Mode) error {
+	was := g.members.mode()
 	err := g.members.setMode(ctx, mode)
 	if err == nil && mode == fleet.Drained {
 		g.saveMark(ctx)
+	} else if mode == fleet.Drained && was == fleet.Draining {
+		g.members.retract(g.mail.ctx)
 	}
 	return err
 }

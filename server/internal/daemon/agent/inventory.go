@@ -25,8 +25,8 @@ func (g drainGateway) Inventories(ctx context.Context) func() drain.Inventory {
 		g.mail.await(ctx, probeTimeout, func(*loop) bool { return len(q.Unheard()) == 0 })
 		return call(g.mail, func(l *loop) drain.Inventory {
 			inv := drain.Inventory{
-				Inventory: l.node.Inventory(q.Kept, byKernel),
-				Absent:    l.silentWorkers(q), Unaccepted: l.unaccepted(&queues), Fence: fence, Unknown: unknown, OpenPorts: l.listedPorts,
+				Inventory: l.node.Inventory(q.Kept, byKernel), Passing: l.node.Passing(),
+				Absent: l.silentWorkers(q), Unaccepted: l.unaccepted(&queues), Fence: fence, Unknown: unknown, OpenPorts: l.listedPorts,
 			}
 			inv.Unclosed = unclosed(l, inv.Inventory, queues)
 			return inv

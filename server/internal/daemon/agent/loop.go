@@ -55,7 +55,10 @@ type loop struct {
 	unlinkedAt  time.Time
 	accepts     acceptQueues   // since the gateway became empty
 	lastSeen    handoff.Status // by a drain
-	waiters     []waiter
+
+	loss         loss
+	lossesPinned int // of those that the Node has counted
+	waiters      []waiter
 
 	waiting     map[uint64]chan<- handoff.Decided // by request
 	requests    uint64

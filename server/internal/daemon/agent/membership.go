@@ -20,6 +20,8 @@ type membership struct {
 	stored   atomic.Value                  // this gateway's fleet.Mode
 	wakeUp   chan struct{}
 	requests chan modeRequest
+
+	endRetraction atomic.Pointer[context.CancelFunc]
 }
 
 type modeRequest struct {
@@ -68,6 +70,23 @@ func (m *membership) wake() {
 }
 
 func (m *membership) setMode(ctx context.Context, mode fleet.Mode) error {
+	if end := m.endRetraction.Swap(nil); end != nil {
+		(*end)()
+	}
+	return m.write(ctx, mode)
+}
+
+// retract takes back a failed drain's mark, which may have been stored or be on its way. It goes on until that is done, or a mode is set.
+func (m *membership) retract(ctx context.Context) {
+	ctx, end := context.WithCancel(ctx)
+	m.endRetraction.Store(&end)
+	go func() {
+		defer end()
+		_ = m.write(ctx, fleet.Draining) // the publisher logs its trouble
+	}()
+}
+
+func (m *membership) write(ctx context.Context, mode fleet.Mode) error {
 	ctx, giveUp := context.WithCancel(ctx)
 	defer giveUp()
 	return store.Retry(ctx, func() error {

@@ -31,6 +31,7 @@ type memo struct {
 	store.Memory
 	Joined   steering.Peer // the last incarnation that did
 	Mode     fleet.Mode
+	Loss     loss              `json:",omitzero"`
 	SeenAt   time.Duration     `json:",omitempty"` // by [sinceBoot], when the gateways last changed
 	Lent     []steering.Bucket `json:",omitempty"` // given away while it had no worker
 	StandIns handoff.StandIns  `json:",omitempty"`

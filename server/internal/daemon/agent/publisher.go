@@ -89,6 +89,10 @@ func (p *publisher) wait(ctx context.Context) {
 	case <-time.After(tick.Within(lookEvery(p.announced && p.atRest.Load()))):
 	case <-p.members.wakeUp:
 	case r := <-requests:
+		if r.ctx.Err() != nil { // a later one may have come first
+			r.done <- r.ctx.Err()
+			return
+		}
 		p.asked = &r
 		p.mail.do(func(l *loop) { l.stepMember(failover.WantMode{Mode: r.mode}) })
 	}

@@ -97,7 +97,7 @@ func (s *server) Probe(ctx context.Context, r *wire.ProbeRequest) (*wire.Gateway
 func (s *server) Drain(r *wire.DrainRequest, stream grpc.ServerStreamingServer[wire.Progress]) error {
 	op, err := s.drainer.Drain(stream.Context(), drain.Request{
 		By: wire.Caller(stream.Context()), Self: s.self.Addr, Within: time.Duration(r.WithinNs), Deadline: time.Duration(r.DeadlineNs),
-		To: r.To, With: r.With, GoingDown: r.GoingDown, Evict: int(r.EvictPerSecond),
+		To: r.To, With: r.With, GoingDown: r.GoingDown, Evict: int(r.EvictPerSecond), SinceFirstTry: time.Duration(r.SinceFirstTryNs),
 	})
 	return report(op, err, stream)
 }

@@ -61,7 +61,7 @@ func (op *Operation) askTargets(ctx context.Context) {
 func (op *Operation) askTarget(ctx context.Context, g fleet.Gateway) error {
 	for pause := 5 * time.Millisecond; ; pause = min(2*pause, 200*time.Millisecond) {
 		a, err := op.gateway.Arrivals(ctx, g.Addr)
-		if a.CutOff.Given() && a.At.After(op.begun) {
+		if a.CutOff.Given() && a.At.After(op.begun.Add(-op.sinceFirstTry)) {
 			return reason.CutOff.Becausef("it was stopped after connections ended as they arrived on %s. Their clients were cut off: %v; %s", g.Name, a.CutOff, remedyForCutOff)
 		}
 		if err != nil || a.Resuming == 0 || ctx.Err() != nil {

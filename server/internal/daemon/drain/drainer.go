@@ -34,8 +34,8 @@ type Gateway interface {
 	Announce()
 	// Evict resets a straggler, and reports whether there was one.
 	Evict(steering.Flow) bool
-	// GiveUpUnclosed empties State.Unclosed.
-	GiveUpUnclosed() error
+	// GiveUpUnclosed empties State.Unclosed, and returns how many sockets that had.
+	GiveUpUnclosed() int
 	// Intend replaces the planned moves. They are stored once State says so.
 	Intend(handoff.Intend)
 	// Handoff runs one handoff as far as its decision.
@@ -92,6 +92,8 @@ type State struct {
 	Unaccepted []string
 	// Unclosed describes the sockets that servers on open ports still have, once nothing else at all is left.
 	Unclosed []string
+	// LastLoss is of Abandoned, but outlives the agent.
+	LastLoss Loss
 }
 
 // Empty reports whether nothing depends on the gateway but stale fronts.
@@ -111,12 +113,13 @@ type Drainer struct {
 
 	mu       sync.Mutex
 	current  *Operation
-	forgiven int // how many connections moves had ended when an operator last asked for one
+	queued   map[*Operation]context.CancelCauseFunc // those that wait for it
+	forgiven int                                    // how many connections moves had ended when an operator last asked for one
 }
 
 // New returns a Drainer whose operations last no longer than ctx.
 func New(ctx context.Context, g Gateway, log *slog.Logger) *Drainer {
-	d := &Drainer{ctx: ctx, gateway: &stoppable{Gateway: g, agent: ctx}, log: log}
+	d := &Drainer{ctx: ctx, gateway: &stoppable{Gateway: g, agent: ctx}, log: log, queued: map[*Operation]context.CancelCauseFunc{}}
 	go d.usual.follow(ctx, g)
 	return d
 }
@@ -132,12 +135,14 @@ type Request struct {
 	// GoingDown says that the host will go whatever comes of it, so a target that lacks some of its ports is better than none.
 	GoingDown bool
 	Evict     int // how many connections that cannot move it may end each second
+	// SinceFirstTry is not zero if it follows another unasked. It then answers for the clients that were cut off in that time.
+	SinceFirstTry time.Duration
 }
 
 // Drain starts emptying the gateway, or returns the drain that is under way.
 func (d *Drainer) Drain(ctx context.Context, r Request) (*Operation, error) {
 	d.drainBegun.Store(true)
-	op := &Operation{by: r.By, self: r.Self, isDrain: true, within: r.Within, deadline: r.Deadline, to: r.To, with: r.With}
+	op := &Operation{by: r.By, self: r.Self, isDrain: true, within: r.Within, deadline: r.Deadline, to: r.To, with: r.With, sinceFirstTry: r.SinceFirstTry}
 	op.goingDown.Store(r.GoingDown)
 	op.hurried.Store(r.Deadline > 0)
 	op, begun, err := d.begin(ctx, op)
@@ -187,11 +192,18 @@ var errShutdown = errors.New("its host is shutting down, or has a deadline, so a
 // begin waits out a move, and returns a drain in place of op, unless either would hold up a shutdown or a deadline.
 func (d *Drainer) begin(ctx context.Context, op *Operation) (_ *Operation, begun bool, _ error) {
 	urgent := op.goingDown.Load() || op.deadline > 0
+	ctx, leave := d.enqueue(ctx, op)
+	defer leave()
 	for {
 		d.mu.Lock()
+		if why := context.Cause(ctx); reason.Cancelled.In(why) {
+			d.mu.Unlock()
+			return nil, false, why
+		}
 		other := d.current
 		if other == nil || other.finished() {
 			d.current = op
+			delete(d.queued, op)
 			if op.start(d); op.isDrain {
 				d.lastDrain.Store(op)
 			}
@@ -210,8 +222,22 @@ func (d *Drainer) begin(ctx context.Context, op *Operation) (_ *Operation, begun
 		select {
 		case <-other.Done():
 		case <-ctx.Done():
-			return nil, false, ctx.Err()
+			return nil, false, context.Cause(ctx)
 		}
+	}
+}
+
+// enqueue lets a cancel or an undrain find an operation that has not begun.
+func (d *Drainer) enqueue(ctx context.Context, op *Operation) (_ context.Context, leave func()) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.queued[op] = cancel
+	return ctx, func() {
+		cancel(nil)
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		delete(d.queued, op)
 	}
 }
 
@@ -219,23 +245,33 @@ func (d *Drainer) begin(ctx context.Context, op *Operation) (_ *Operation, begun
 func (d *Drainer) Undrain(ctx context.Context, by string) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	why := reason.Cancelled.Becausef("the drain was cancelled by an undrain from %s", by)
+	for op, cancel := range d.queued {
+		if op.isDrain {
+			cancel(why)
+		}
+	}
 	if op := d.current; op != nil && op.isDrain {
-		op.cancel(reason.Cancelled.Becausef("the drain was cancelled by an undrain from %s", by))
+		op.cancel(why)
 		<-op.Done()
 	}
 	return d.serve(ctx, by)
 }
 
-// Cancel stops the drain or move that is running, and returns how far it came.
+// Cancel stops the drain or move that is running, and any that wait for it. It returns how far that came.
 // What has moved stays moved. A gateway that was draining serves again, but
 // one that is drained stays so: somebody may be powering it off.
 func (d *Drainer) Cancel(ctx context.Context, by string) (p Progress, err error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	why := reason.Cancelled.Becausef("it was cancelled by %s", by)
+	for _, cancel := range d.queued {
+		cancel(why)
+	}
 	op := d.current
 	running := op != nil && !op.finished()
 	if running {
-		op.cancel(reason.Cancelled.Becausef("it was cancelled by %s", by))
+		op.cancel(why)
 		<-op.Done()
 		p = op.withStragglers(ctx)
 	}

@@ -26,10 +26,11 @@ type DryRunReport struct {
 // An Inventory is what a drain would meet on its own gateway.
 type Inventory struct {
 	handoff.Inventory
-	Absent, Unaccepted, Unclosed []string // as in State
-	OpenPorts                    []uint16 // whose servers do not use Relay
-	Fence                        error    // why the gate cannot fence, if so
-	Unknown                      error    // why the kernel's sockets could not be examined, if so
+	Absent, Unaccepted, Unclosed []string        // as in State
+	Passing                      []steering.Flow // as in [handoff.Node.Passing]
+	OpenPorts                    []uint16        // whose servers do not use Relay
+	Fence                        error           // why the gate cannot fence, if so
+	Unknown                      error           // why the kernel's sockets could not be examined, if so
 }
 
 // A Blocker is one reason why a drain would not finish.
@@ -69,14 +70,21 @@ func (d *Drainer) DryRun(ctx context.Context, to []string) DryRunReport {
 // longestDryRun ends the watch over requests that go on ending, one after another.
 const longestDryRun = 2 * time.Minute
 
+// longestPassing outlasts the time that one socket is given. A flow that passes for longer is being used again and again.
+const longestPassing = 6 * time.Second
+
 // watch returns what has been in the way all along, since on a busy gateway something always is for a moment.
 // It gives requests as long as a drain would, unless something else is in the way too.
 func watch(ctx context.Context, look func() Inventory) Inventory {
 	var lasting map[steering.Flow]handoff.Obstacle
+	var passing map[steering.Flow]bool // all along, so nobody knows yet whether they are stuck
+	graceFrom := time.Now()
 	for begun, requests := time.Now(), newWatchdog(); ; sleep(ctx, 200*time.Millisecond) {
 		inv, long := look(), 0
 		for flow, o := range inv.Obstacles {
-			if _, was := lasting[flow]; !was && lasting != nil {
+			if passing[flow] && o.Why == handoff.Unattended {
+				graceFrom = time.Now()
+			} else if _, was := lasting[flow]; !was && lasting != nil {
 				delete(inv.Obstacles, flow)
 			} else if o.Why.Code == reason.Busy && !o.Tried {
 				long++
@@ -85,9 +93,12 @@ func watch(ctx context.Context, look func() Inventory) Inventory {
 		if len(inv.Absent) == 0 { // or it has yet to name its own
 			lasting = inv.Obstacles
 		}
+		if passing = stillAmong(passing, inv.Passing); len(passing) > 0 && time.Since(begun) < longestPassing && ctx.Err() == nil {
+			continue
+		}
 		patience := longestDryRun
 		if len(inv.Obstacles)+len(inv.Absent)+len(inv.Unaccepted)+len(inv.Unclosed) > long {
-			patience = stationaryGrace
+			patience = graceFrom.Sub(begun) + stationaryGrace
 		} else if long == 0 || requests.stalled(long) {
 			return inv
 		}
@@ -95,6 +106,17 @@ func watch(ctx context.Context, look func() Inventory) Inventory {
 			return inv
 		}
 	}
+}
+
+// stillAmong returns the flows that were there before, or all of them the first time.
+func stillAmong(before map[steering.Flow]bool, flows []steering.Flow) map[steering.Flow]bool {
+	still := map[steering.Flow]bool{}
+	for _, f := range flows {
+		if before == nil || before[f] {
+			still[f] = true
+		}
+	}
+	return still
 }
 
 func (f *DryRunReport) checkHost(inv Inventory) {

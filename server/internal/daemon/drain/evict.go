@@ -60,7 +60,7 @@ func (op *Operation) evict(ctx context.Context, e *evictor, s State) {
 	if e.gap > 0 && len(s.Unclosed) > 0 {
 		e.unclosedSince = cmp.Or(e.unclosedSince, time.Now())
 		if grace, _ := e.graces(); time.Since(e.unclosedSince) >= grace { // their clients have gone, so no rate applies
-			_ = op.gateway.GiveUpUnclosed() // or the drain goes on waiting, and names them
+			op.evicted.Add(int64(op.gateway.GiveUpUnclosed()))
 		}
 	}
 	if e.gap == 0 || s.Buckets > 0 || s.Stragglers == 0 {

@@ -29,6 +29,7 @@ type Operation struct {
 	self             netip.Addr
 	within, deadline time.Duration
 	with             []string
+	sinceFirstTry    time.Duration
 
 	chosen    map[steering.Bucket]steering.Peer // a move's buckets and their targets, if they were chosen for it
 	plannedAt *int                              // State.Moved as they were chosen, if any other move would outdate that
@@ -101,14 +102,15 @@ type Progress struct {
 func (op *Operation) start(d *Drainer) {
 	op.gateway, op.begun, op.done = d.gateway, time.Now(), make(chan struct{})
 	op.record = placement.Record{}
-	asked := !op.automatic && !op.refill
+	op.answerForFirstTry()
+	asked := !op.automatic && !op.refill && op.cutOff == nil
 	if asked {
 		d.gateway.Retry()
 	}
 	if op.before = d.gateway.State(); asked {
 		d.forgiven = op.before.Abandoned.Count
 	}
-	op.barred = op.refill && op.before.Abandoned.Count > d.forgiven
+	op.barred = op.refill && (op.before.Abandoned.Count > d.forgiven || op.before.LastLoss.Why.Given() && !op.before.LastLoss.Forgiven)
 	ctx, cancel := context.WithCancelCause(d.ctx)
 	op.cancel = cancel
 	op.untimed, op.endUntimed = context.WithCancel(context.Background())
@@ -136,7 +138,7 @@ func (op *Operation) start(d *Drainer) {
 
 func (op *Operation) run(ctx context.Context) error {
 	if op.barred {
-		op.passOver([]reason.Reason{reason.CutOff.Becausef("a gateway on which %v", op.before.Abandoned.Latest)})
+		op.passOver([]reason.Reason{reason.CutOff.Becausef("a gateway on which %v", op.before.LastLoss.Why)})
 		return nil
 	}
 	if op.chosen != nil {
@@ -144,6 +146,9 @@ func (op *Operation) run(ctx context.Context) error {
 	}
 	if !op.isDrain {
 		return op.move(ctx)
+	}
+	if err := op.askFirstTrysTargets(ctx); err != nil {
+		return err
 	}
 	for {
 		err := op.drainInTime(ctx)

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc"
@@ -25,6 +27,8 @@ type DrainOptions struct {
 	// By is who orders it; an operator by default. A shutdown goes on whatever happens, so it takes a target that lacks some of its ports.
 	By   fleet.Party
 	Zone string // its members of the store go off too
+	// FirstTry is when an earlier try began, which this one follows unasked. If that cut clients off, this one fails for it.
+	FirstTry time.Time
 
 	with    []string // the gateways that are drained together
 	staysUp bool     // though it is a shutdown's, its host goes down only if it succeeds
@@ -32,8 +36,8 @@ type DrainOptions struct {
 
 // MayRepeat reports whether a drain that failed so may be run again with no operator's word.
 func MayRepeat(err error) bool {
-	// An agent of 63ae1b46 blames the application when clients were cut off.
-	return !reason.CutOff.In(err) && !reason.Application.In(err) && !reason.Cancelled.In(err)
+	// An agent of 63ae1b46 blames the application when clients were cut off, and has no code for a cancel.
+	return !reason.CutOff.In(err) && !reason.Application.In(err) && !reason.Cancelled.In(err) && !strings.Contains(err.Error(), "was cancelled by ")
 }
 
 // bound ends a context at the deadline, if there is one.
@@ -53,6 +57,9 @@ func (o DrainOptions) request() *wire.DrainRequest {
 	r := &wire.DrainRequest{WithinNs: int64(o.Within), To: o.To, With: o.with, GoingDown: o.By == fleet.ByShutdown, EvictPerSecond: uint32(o.Evict)}
 	if !o.Deadline.IsZero() {
 		r.DeadlineNs, r.GoingDown = max(int64(JustUnder(time.Until(o.Deadline))), 1), o.By != fleet.ByRoll
+	}
+	if !o.FirstTry.IsZero() {
+		r.SinceFirstTryNs = int64(time.Since(o.FirstTry))
 	}
 	r.GoingDown = r.GoingDown && !o.staysUp
 	return r
@@ -74,13 +81,26 @@ func (c *Client) DrainWith(ctx context.Context, name string, o DrainOptions, wat
 
 // drainGateway outwaits a restart of the agent, if there is a deadline. A shutdown has its own rules for that.
 func (c *Client) drainGateway(ctx context.Context, roles Roles, o DrainOptions, watch func(Progress)) (err error) {
-	watch = asOne(watch)
+	heard, show := false, asOne(watch)
+	watch = func(p Progress) { heard = true; show(p) }
+	begun := time.Now()
 	_ = store.Retry(ctx, func() error {
 		if err = c.tryDrain(ctx, roles, o, watch); errors.Is(err, errCannotReach) && !o.Deadline.IsZero() && o.By != fleet.ByShutdown {
+			o.FirstTry = cmp.Or(o.FirstTry, begun)
 			return err
 		}
 		return nil
 	})
+	if !heard || !errors.Is(err, errCannotReach) || o.By == fleet.ByShutdown {
+		return err
+	}
+	// It may have finished just as its agent stopped. The next one can say so.
+	if g, _ := c.find(ctx, roles.GatewayName); g.SurelyDrained() {
+		o.FirstTry = cmp.Or(o.FirstTry, begun)
+		if err = c.tryDrain(ctx, roles, o, watch); errors.Is(err, errCannotReach) {
+			return fmt.Errorf("%s is marked as drained, but only its agent can confirm that: %w", g.Name, err)
+		}
+	}
 	return err
 }
 

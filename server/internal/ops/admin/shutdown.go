@@ -77,6 +77,9 @@ func (c *Client) DrainForShutdown(ctx context.Context, s Shutdown) (failure erro
 		} else if reason.CutOff.In(err) {
 			cutOff = err
 		}
+		if s.StaysUp {
+			o.FirstTry = begun
+		}
 		if vips == nil && roles.Addr.IsValid() {
 			vips = c.vips(ctx)
 		}

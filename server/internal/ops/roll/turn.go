@@ -141,7 +141,7 @@ func (t *turn) drain(ctx context.Context) error {
 	if o.To = nil; t.Within > 0 {
 		o.Within = left
 	}
-	t.upset = true
+	t.upset, o.FirstTry = true, begun
 	t.say("trying any target, since the drain failed: %v", err)
 	return t.drainTo(ctx, o)
 }

@@ -181,6 +181,9 @@ func (g *Gateway) SetLeased(leased bool) {
 // CutFromStore drops all between the gateway and the store, until heal is called.
 func (g *Gateway) CutFromStore() (heal func()) { return g.fleet.network.cut(g.Addr, storeAddr) }
 
+// CutFromOperators drops all between the gateway and every command, until heal is called.
+func (g *Gateway) CutFromOperators() (heal func()) { return g.fleet.network.cut(g.Addr, netip.Addr{}) }
+
 // CutFrom drops all between two gateways, until heal is called.
 func (g *Gateway) CutFrom(other *Gateway) (heal func()) {
 	return g.fleet.network.cut(g.Addr, other.Addr)

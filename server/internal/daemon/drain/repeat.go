@@ -1,0 +1,43 @@
+package drain
+
+import (
+	"context"
+	"time"
+
+	"github.com/tidewater/relay/server/internal/core/reason"
+)
+
+// Only an operator may repeat what cut clients off. A verdict that says so is lost if the agent stops, so the next one must know too.
+
+// A Loss is the last time that a server closed connections when it was asked to move them. It is zero if none has.
+type Loss struct {
+	Why      reason.Reason
+	Ago      time.Duration
+	Forgiven bool // by a Retry
+}
+
+// answerForFirstTry notes whether this gateway's servers cut clients off in an earlier try.
+func (op *Operation) answerForFirstTry() {
+	if op.sinceFirstTry == 0 {
+		return
+	}
+	if loss := op.gateway.State().LastLoss; loss.Why.Given() && loss.Ago < op.sinceFirstTry+time.Since(op.begun) {
+		op.cutOff = reason.CutOff.Becausef("an earlier try ended connections, whose clients were cut off: %v; %s", loss.Why, remedyForAbandoning)
+	}
+}
+
+// askFirstTrysTargets asks all, for nobody knows which they were. A last chance goes on whatever they say, and so asks at its end.
+func (op *Operation) askFirstTrysTargets(ctx context.Context) error {
+	if op.sinceFirstTry == 0 {
+		return nil
+	}
+	for _, g := range op.gateway.Known() {
+		op.filled = append(op.filled, g.Addr)
+	}
+	if op.isLastChance() {
+		return nil
+	}
+	op.askTargets(ctx)
+	op.filled = nil
+	return op.cutOff
+}
