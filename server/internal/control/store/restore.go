@@ -110,6 +110,9 @@ func (s *Store) recreate(ctx context.Context, m Memory) error {
 		// An Init may have got half way.
 		clientv3.OpDelete(gatewaysPrefix, clientv3.WithPrefix()), deletePrefix(basesPrefix),
 	}
+	if m.Members.Balancing {
+		last = append(last, clientv3.OpPut(balancingKey, rememberedOn))
+	}
 	if m.Members.Rolling {
 		last = append(last, putRollLost(m.Members.RollTimeout))
 	}
@@ -135,6 +138,9 @@ func (s *Store) addMissing(ctx context.Context, m Memory, highest steering.Epoch
 	ops = append(ops, putEnded(m, stored)...)
 	ops = append(ops, putCommits(remembered.Commits)...)
 	ops = append(ops, putEgress(remembered.Egress)...)
+	if !remembered.Balancing && m.Generation != "" {
+		ops = append(ops, dropRememberedBalancing())
+	}
 	if remembered.Rolling {
 		ops = append(ops, putRollLost(remembered.RollTimeout))
 	}

@@ -48,7 +48,7 @@ func (b *balancer) run(ctx context.Context) {
 			return
 		case <-time.After(wait):
 		}
-		if m := b.members.all(); m.Balancing && b.members.mode() == fleet.Serving {
+		if m := b.members.all(); m.Balancing && len(m.Missing()) == 0 && b.members.mode() == fleet.Serving {
 			b.balanceOnce(ctx, *m)
 		}
 	}

@@ -61,14 +61,15 @@ func (f *File) read() (m store.Memory) {
 	return m
 }
 
-// Save returns at once, and has m written unless a later one comes first.
+// Save returns at once, and has m written unless a later one comes first. A nil File keeps nothing.
 func (f *File) Save(m store.Memory) {
+	if f == nil || m.Generation == "" {
+		return
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if m.Generation != "" {
-		f.latest = m
-		f.startWrite()
-	}
+	f.latest = m
+	f.startWrite()
 }
 
 func (f *File) startWrite() {
