@@ -11,4 +11,7 @@
 
 **Tests.** `TestASecondRunIsRefusedWhatItCannotCarryOut`, `TestTheRunningFleetHasTheLastWord` and `TestNoFleetIsCreatedWithVIPsThatCannotWork`.
 
-**Cost.** A mistyped VIP now takes starting over. An `init` from a machine outside the fleet cannot see the hosts' files, so there only `doctor` finds the mistake.
+**Cost.** A mistyped VIP now takes starting over.
+
+**From outside the fleet,** `init` cannot see those files. It now asks the store's member, which `setup` put on such a host, at the clients' port (`TestInitFromOutsideTheFleetRefusesTooFewVIPs`).
+A key in the store would have raced with an `init` that was already waiting. Port 2381 is open only between members.

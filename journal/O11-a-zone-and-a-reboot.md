@@ -12,4 +12,4 @@
 
 **Test.** `TestAZonesDrainOutlivesTheBootOfAHostThatWasOff`.
 
-**Cost.** One more read in each undrain. The order is lost if the store is wiped before that boot.
+**Cost.** One more read in each undrain. The order [was lost](V53-a-memory-that-ends-with-the-boot.md) if the store was wiped before that boot.

@@ -16,3 +16,7 @@ A real shutdown still goes on, but exits 1 if any of its tries cut a client off.
 
 **Cost.** An agent of 63ae1b46 reports this as the application's failure, so a roll retries no failure of that kind. Such an agent, or one that has restarted since, still answers a refill.
 A removal is now refused if no target has all of the host's services.
+
+**The rest.** A verdict was lost with its agent, so a roll or a deadline tried again, and could exit 0. The agent now pins its last loss. A try that follows another unasked says when the first began,
+and fails if any client was cut off since, here or on a target. A cancel on an agent of 63ae1b46 is known by its words. Such a try costs one call to each gateway.
+Tests: `TestARestartedAgentRepeatsNothingThatCutClientsOff`, `TestACancelOnAnAgentOfTheLastReleaseIsNotRepeated`.

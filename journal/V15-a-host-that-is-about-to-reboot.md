@@ -13,3 +13,11 @@
 **Tests.** `TestARollWatchesForARebootUnlessItIsToldWhetherOneComes` and `TestAHostWhoseShutdownIsScheduledStaysDrained`.
 
 **Cost.** 15 s for each host, in a roll that does not say.
+
+**Still open, with V42.** A hook is any command. One that does nothing, and one that has some other machine cut the host's power in an hour, look the same to the roll and to the host until then.
+So no wait is long enough, and the only complete rule is to refill no host that has not booted, which is `--reboots`. As the default, that would stop every roll of 63ae1b46's guide whose hook does not reboot.
+
+V42 is the same with a hook that was ended: the far side of its `ssh` runs on. With `--reboots` the boot ends that before the host is refilled.
+Without it, to demand a boot would keep such a roll from being resumed (P57). The daemons' sandbox hides other users' processes, and one that lingers may be a server that the hook has started.
+
+Nothing was built for either. `known_late_reboot_test.go` shows both.

@@ -14,5 +14,8 @@
 
 **Cost.** One small read for each message that etcd sends, and one write to memory if the log has grown; not measured. The code knows how etcd frames its log, which the second test checks. After a reboot the member still waits.
 
-**Undone, so V25 is open.** Its tester lost a confirmed write with it, 2 runs of 2. A member on a rolled-back disk starts only because a third is waiting, and will stay out. With this fix the third started as soon as the best one went silent, and the two elected a leader.
-A loss is worse than a wait. [The patch](V25-a-second-member-restarts.patch) has the fix and its tests. The next try could have an unbroken member start at once, and never say that it waits.
+**The first fix was undone.** Its tester lost a confirmed write with it, 2 runs of 2. A member on a rolled-back disk starts only because a third is waiting, and will stay out. With this fix the third started as soon as the best one went silent, and the two elected a leader.
+
+**The second.** A member whose log is unbroken starts at once, and never says that it waits. To the others it is then one that was paused, which they already allow for. One that does say so first deletes its note. That tester's case now keeps its write.
+
+**What is left.** After a reboot the note is gone. A disk that was rolled back is then bit for bit one that was not, and only the silent member can tell them apart. So it waits (`TestAMemberWhoseHostHasRebootedStartsWithoutTheThird`).

@@ -10,4 +10,4 @@
 
 **Test.** `TestABackupIsNotBelievedThoughItHasCaughtUpInRevisions`.
 
-**Cost.** One more read at a daemon's start. If every node has rebooted too, nothing remembers better than the backup, and it stands.
+**Cost.** One more read at a daemon's start. It still stood if every node had rebooted too, [until memories went to disk](V53-a-memory-that-ends-with-the-boot.md).

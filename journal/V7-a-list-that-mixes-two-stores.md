@@ -12,4 +12,7 @@
 
 **Test.** `TestOnlyTheStoreThatHasMostOfTheListIsBelieved`.
 
-**Cost.** A list that is mostly of dead addresses is refused. If it has exactly two halves, it is refused when both answer, and either is believed while the other is silent.
+**Cost.** A list in which half the addresses are not members is refused.
+
+**Halves.** At first a half was believed while the rest was silent, for the sake of such a list. But a dead address cannot be told from another store that is down, so that exception is gone
+(`TestAStoreThatHasHalfOfTheListIsNotBelievedWhileTheRestIsSilent`). Two proxies in front of one etcd must now both answer when a daemon starts.

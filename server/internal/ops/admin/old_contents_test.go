@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/server/internal/control/store"
 	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/core/steering"
@@ -103,4 +104,25 @@ func TestADrainOutlivesARebootOfAllAndAStoreThatIsRestoredFromOldData(t *testing
 	f.Store.Wipe()
 	f.Eventually(func() error { _, err := s.Remind(t.Context(), old, func() steering.Epoch { return 0 }); return err })
 	expectDrainedAfter(t, f, (*agenttest.Gateway).Boot)
+}
+
+func TestADrainOutlivesEveryDiskGoingBack(t *testing.T) {
+	f, c := startIdle(t)
+	bug := testkit.KnownBug(t, "V52")
+	backup := t.TempDir()
+	f.Store.Stop()
+	check(t, os.CopyFS(backup, os.DirFS(f.Store.Dir)))
+	f.Store.Start()
+	f.Eventually(func() error { return c.Drain(t.Context(), "gw1", 0, ignore) })
+	for _, g := range f.Gateways {
+		g.StopAgent()
+		g.Disk = t.TempDir()
+	}
+	f.Store.ReplaceDisk(backup)
+	f.Gateways[0].Boot()
+	f.Gateways[0].AwaitReady()
+	g, err := f.NewAdmin().Gateway(t.Context(), "gw1")
+	if check(t, err); g.State == "serving" {
+		bug.Errorf("the backup stands")
+	}
 }

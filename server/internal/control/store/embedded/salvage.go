@@ -21,7 +21,7 @@ import (
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
-// If every gateway and front has rebooted, data that is set aside may be the last that knows the fleet.
+// A gateway or front that has rebooted founds no store. If all have, data that is set aside is the last that can.
 // So a member keeps what a daemon would remember, and offers that to a store that stays empty.
 
 const salvageFile = "salvage.json"
