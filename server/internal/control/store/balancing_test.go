@@ -9,7 +9,7 @@ import (
 )
 
 func TestBalancingOutlivesALossIfEveryMemoryHasItOn(t *testing.T) {
-	e := start(t)
+	e := startEtcd(t)
 	for _, step := range []struct {
 		generation store.Generation // none after a boot
 		on, want   bool

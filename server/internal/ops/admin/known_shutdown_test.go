@@ -13,6 +13,7 @@ func TestAShutdownWithoutTheStoreLeavesNoClientBehind(t *testing.T) {
 	f, c := start(t)
 	bug := testkit.KnownBug(t, "V14")
 	f.Store.Stop()
+	defer f.Store.Start()
 	expectError(t, c.DrainForShutdown(t.Context(), admin.Shutdown{
 		Addrs: gw1, Deadline: time.Second, Serving: func() {}, Watch: ignore, Again: func(error) {},
 		HasClients: func([]netip.Addr) bool { return true },

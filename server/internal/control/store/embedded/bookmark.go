@@ -41,6 +41,15 @@ var bootID = sync.OnceValue(func() string {
 	return string(id)
 })
 
+// isUnbroken reports whether the member needs no vetting.
+func (m *member) isUnbroken() bool {
+	if !m.disk.usable() || !m.bookmark.holds() {
+		return false
+	}
+	own, err := m.disk.read()
+	return err == nil && own.Original && m.checkOwner(own) == nil
+}
+
 // holds reports whether the disk has all that it had when etcd last spoke, in this boot.
 func (b *bookmark) holds() bool {
 	var p place

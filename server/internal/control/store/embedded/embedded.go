@@ -157,21 +157,24 @@ var errStartOver = errors.New("it is of no more use")
 func (m *member) live(ctx context.Context) error {
 	cfg := m.etcd()
 	defer m.shunned.Store(nil)
-	if m.disk.usable() {
+	unbroken := m.isUnbroken()
+	// etcd may cut a torn record off the log. And others start in the belief that one which waits will stay out, though it is restarted.
+	if err := m.bookmark.forget(); err != nil {
+		return err
+	}
+	switch {
+	case unbroken:
+	case m.disk.usable():
 		if err := m.vet(ctx); err != nil {
 			return err
 		}
-	} else {
-		if err := errors.Join(m.bookmark.forget(), m.disk.discard()); err != nil {
+	default:
+		if err := m.disk.discard(); err != nil {
 			return err
 		}
 		if err := m.findCluster(ctx, cfg); err != nil {
 			return err
 		}
-	}
-	unbroken := m.bookmark.holds()
-	if err := m.bookmark.forget(); err != nil { // etcd may cut a torn record off the log
-		return err
 	}
 	etcd, err := embed.StartEtcd(cfg)
 	if err != nil && m.disk.learning() {

@@ -21,13 +21,6 @@ func (m *member) vet(ctx context.Context) error {
 	if err := m.checkOwner(own); err != nil {
 		return err
 	}
-	if own.Original && m.bookmark.holds() {
-		return nil
-	}
-	// Others start in the belief that one which waits will stay out. So from here on it must, though it is restarted.
-	if err := m.bookmark.forget(); err != nil {
-		return err
-	}
 	m.tell(report{Cluster: own.Cluster, Waiting: &own})
 	began, electing := time.Now(), time.Now()
 	for said := ""; ; {
