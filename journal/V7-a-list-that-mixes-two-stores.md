@@ -12,7 +12,9 @@
 
 **Test.** `TestOnlyTheStoreThatHasMostOfTheListIsBelieved`.
 
-**Cost.** A list in which half the addresses are not members is refused.
+**Cost.** A list that is mostly of dead addresses is refused.
 
-**Halves.** At first a half was believed while the rest was silent, for the sake of such a list. But a dead address cannot be told from another store that is down, so that exception is gone
-(`TestAStoreThatHasHalfOfTheListIsNotBelievedWhileTheRestIsSilent`). Two proxies in front of one etcd must now both answer when a daemon starts.
+**Halves.** At first either half was believed while the other was silent. Now an empty one is not, so no stray is given the fleet (`TestAnEmptyStoreThatHasHalfOfTheListIsNotBelieved`).
+
+[To believe no half](V7-no-half-is-believed.patch) was built, and failed `TestASilentMemberFailsNoRequest` and `TestAFollowerLeavesASilentMemberThoughAnotherAnswersItsReads`: with two ways to one store, the loss of either stopped it.
+A silent address does not say what is behind it, and a command remembers nothing. So two halves that each hold a fleet stay open (`TestAnotherFleetsStoreThatHasHalfOfTheListIsNotBelieved`).

@@ -18,11 +18,12 @@ var ErrTwoStores = errors.New("the addresses in 'store' are not all members of o
 
 // A claim is a member's word that its store has so many of the endpoints.
 type claim struct {
-	member    *clientv3.Client
-	cluster   uint64
-	endpoints int
-	final     bool // that member will say no more
-	err       error
+	member     *clientv3.Client
+	cluster    uint64
+	endpoints  int
+	holdsFleet bool
+	final      bool // that member will say no more
+	err        error
 }
 
 // choose asks every member.
@@ -56,6 +57,9 @@ func (c *connection) choose(ctx context.Context) (*clientv3.Client, error) {
 		}
 	}
 	for _, said := range stores {
+		if len(stores) == 1 && 2*said.endpoints == len(c.members) && said.holdsFleet {
+			return c.trust(said), nil // none could have more, and no empty half is ever given the fleet
+		}
 		failure = fmt.Errorf("%w: that of %s has only %d of the %d. Correct that list, or empty the stray member and start it with all the others in 'member'",
 			ErrTwoStores, said.member.Endpoints()[0], said.endpoints, len(c.members))
 	}
@@ -73,7 +77,7 @@ func (c *connection) ask(ctx context.Context, member *clientv3.Client, claims ch
 	said.err = withCause(ctx, func(ctx context.Context) error {
 		resp, err := member.Txn(ctx).Then(clientv3.OpGet(generationKey)).Commit() // a read needs a majority
 		if err == nil {
-			said.cluster = resp.Header.ClusterId
+			said.cluster, said.holdsFleet = resp.Header.ClusterId, resp.Responses[0].GetResponseRange().GetCount() > 0
 		}
 		return err
 	})

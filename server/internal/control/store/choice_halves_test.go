@@ -4,15 +4,30 @@ import (
 	"context"
 	"errors"
 	"net"
+	"strings"
 	"syscall"
 	"testing"
 
+	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/server/internal/control/pki"
 	"github.com/tidewater/relay/server/internal/control/store"
 	"github.com/tidewater/relay/server/internal/testkit/storetest"
 )
 
-func TestAStoreThatHasHalfOfTheListIsNotBelievedWhileTheRestIsSilent(t *testing.T) {
+func TestAnEmptyStoreThatHasHalfOfTheListIsNotBelieved(t *testing.T) {
+	if believesHalf(t, false) {
+		t.Error("it would be given the fleet")
+	}
+}
+
+func TestAnotherFleetsStoreThatHasHalfOfTheListIsNotBelieved(t *testing.T) {
+	if bug := testkit.KnownBug(t, "V7"); believesHalf(t, true) {
+		bug.Errorf("a command would act on that fleet")
+	}
+}
+
+// believesHalf has a list of two, of which the other is silent.
+func believesHalf(t *testing.T, holdsFleet bool) (believed bool) {
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
@@ -23,21 +38,27 @@ func TestAStoreThatHasHalfOfTheListIsNotBelievedWhileTheRestIsSilent(t *testing.
 	id, err := pki.Load(stray.Certs)
 	e.check(err)
 	const silent = "127.0.0.2:2379"
-	s, err := store.Connect([]string{silent, storetest.Endpoint}, id.Client, func(ctx context.Context, addr string) (net.Conn, error) {
+	dial := func(ctx context.Context, addr string) (net.Conn, error) {
 		if addr == silent {
 			return nil, syscall.ECONNREFUSED
 		}
 		return stray.Dial(ctx, addr)
-	})
+	}
+	if holdsFleet {
+		e.Store, err = store.Connect([]string{storetest.Endpoint}, id.Client, dial)
+		e.check(err)
+		defer e.Close()
+		e.check(e.init(layout, 1))
+	}
+	s, err := store.Connect([]string{silent, storetest.Endpoint}, id.Client, dial)
 	e.check(err)
 	defer s.Close()
 	e.eventually(func() error {
 		_, err := s.Layout(ctx)
-		if errors.Is(err, store.ErrNoFleet) {
-			t.Fatal("it was believed")
-		} else if errors.Is(err, store.ErrTwoStores) {
+		if believed = err == nil || errors.Is(err, store.ErrNoFleet); believed || errors.Is(err, store.ErrTwoStores) && strings.Contains(err.Error(), "1 of the 2") {
 			return nil
 		}
 		return err
 	})
+	return believed
 }
