@@ -1,19 +1,24 @@
-# E3 and E8: two of TCP's timers still end a connection that is made to wait (open)
+# E3: a long freeze used up the probes of a shut window
 
 **Found by:** a tester of 63ae1b46.
 
-**E3.** With `tcp_retries2=5`, or a small `TCP_RTO_MAX_MS`, an agent that paused for 45 s in a handoff cost its slow readers their connections.
-Linux gives up after `tcp_retries2` unanswered probes of a shut window, whatever the user timeout by which a freeze suspends the other timers. A probe counts whether it is lost or refused.
+**How it showed.** With `tcp_retries2=5`, or a small `TCP_RTO_MAX_MS`, an agent that paused for 45 s in a handoff cost its slow readers their connections.
 
-**E8.** A server with a `TCP_USER_TIMEOUT` of 10 s wrote while its gateway had no lease, and its sockets timed out. Plain Linux does the same in a cut.
+**Cause.** Linux gives up after `tcp_retries2` unanswered probes, whatever the user timeout by which a freeze suspends the other timers. Only an ACK resets that count.
 
-**Options.** None was built.
+**Fix.** The gate answers each probe that it keeps in, in a freeze or without a lease: the window is still shut (`bpf/timers/stand_in.h`). It needs no agent. Two more inputs of the kind turned up:
 
-| for | option | what is in its way |
-|---|---|---|
-| E3 | The gate answers each probe that it keeps in, with a shut window | Only an ACK resets the count, so this is the likely fix. But a thaw reads that count to know which sockets to revive, and whose user timeouts to keep suspended. It needs another sign first |
-| E3 | Raise `tcp_retries2` in a freeze | That is the whole host's setting, and stays raised if the agent dies |
-| E8 | The gate acknowledges what it keeps in | Those bytes would be lost |
-| E8 | Suspend user timeouts while there is no lease | The agent has no socket outside a handoff, so each worker would have to be told, by an agent that may be stopped |
+- A socket with unsent data was [muted](K27-another-program-first.md), so its probes were counted and never reached the gate. That was so with an open window too, if nothing was in flight.
+  Such a socket now gets a shut window instead. A target opens it again from the snapshot, and a thaw asks the client.
+- A dormant socket had no user timeout, so `tcp_retries2` limited its retransmissions. It now has a suspended one.
 
-**Tests,** which are expected to fail: `TestALongFreezeOutlastsTheProbesOfAShutWindow`, `TestALapsedLeaseOutlastsAUserTimeout`.
+A thaw used to read the count to know which sockets to revive. It now reads the backoff too.
+
+| also weighed | why not |
+|---|---|
+| Raise `tcp_retries2` in a freeze | That is the whole host's setting, and stays raised if the agent dies |
+| Mark the unsent data as sent, so that no probe is due | Linux marks all of it or none, and an abort would have to retransmit it |
+
+**Tests.** `TestALongFreezeOutlastsTheProbesOfAShutWindow`, which moved to `datapath` since it needs a gate; `TestTheProbesOfAWaitingSocketReachItsFence`; `TestADormantSocketOutlastsTheRetriesOfItsHost`.
+
+**Cost.** After an abort, a socket that had something unsent and nothing in flight waits a round trip. After a freeze of over half a second, a slow reader with a user timeout waits up to 3 s for its verdict.

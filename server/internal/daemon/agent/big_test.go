@@ -31,7 +31,7 @@ func TestATicketFitsInAMessageHoweverMuchIsQueued(t *testing.T) {
 		Send:   &repair.Sender{Window: 1, Data: queue}, Receive: &repair.Receiver{Data: queue},
 	})
 	frozen, _ := proto.Marshal(&wire.Frozen{Socket: snapshot, User: "root"})
-	ops := socketOps{repair: idleKernel{}, fds: idleKernel{}, tickets: newTicketKey([16]byte{})}
+	ops := socketOps{repair: idleKernel{}, fds: idleKernel{}, windows: idleWindows{}, tickets: newTicketKey([16]byte{})}
 	s, err := ops.restore(handoff.Conn{Flow: flow, Snapshot: frozen}, 0, false)
 	if err != nil {
 		t.Fatal(err)
@@ -40,3 +40,7 @@ func TestATicketFitsInAMessageHoweverMuchIsQueued(t *testing.T) {
 		t.Errorf("the ticket has %d bytes", len(s.ticket))
 	}
 }
+
+type idleWindows struct{ Windows }
+
+func (idleWindows) NoteShutWindow(int, uint32) error { return nil }

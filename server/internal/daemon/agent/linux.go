@@ -98,7 +98,9 @@ func (m linux) Open(layout steering.Layout) (_ *Host, err error) {
 	if err := gate.Attach(); err != nil {
 		return nil, err
 	}
-	if err := gate.GuardBinds(m.Cgroup); err != nil {
+	if err := gate.GuardBinds(m.Cgroup); errors.Is(err, datapath.ErrTimeoutsRun) {
+		m.Log.Warn("a cut may end connections that have a short TCP_USER_TIMEOUT", "error", err)
+	} else if err != nil {
 		m.Log.Warn("only root may run workers here; for other users, mount cgroup v2 and restart the agent", "error", err)
 	}
 	if err := announce.MakeLocal(layout.VIPs, layout.Egress...); err != nil {

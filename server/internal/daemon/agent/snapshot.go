@@ -40,11 +40,22 @@ func (o socketOps) dumpOne(s *socket, options repair.DumpOptions) (_ *wire.Froze
 	}
 	options.Inherited, options.LastDeparture = s.inherited, o.windows.LastDeparture(s.flow)
 	snapshot, err := o.repair.Dump(s.fd, options)
+	if err == nil {
+		err = o.noteWindow(s.fd, snapshot)
+	}
 	if err != nil {
 		return nil, false, err
 	}
 	state, err := proto.Marshal(snapshot)
 	return &wire.Frozen{Socket: state, Cargo: s.cargo}, snapshot.TimeWait, err
+}
+
+// noteWindow has the gate answer a waiting socket's probes.
+func (o socketOps) noteWindow(fd int, snapshot *repair.Snapshot) error {
+	if !snapshot.WaitsShut() {
+		return nil
+	}
+	return o.windows.NoteShutWindow(fd, snapshot.GetSend().GetSeq())
 }
 
 func portOf(c handoff.Conn) uint16 { return cmp.Or(c.Service, c.Flow.Service).Port() }
@@ -95,10 +106,8 @@ func (o socketOps) restoreOne(s *socket, frozen *wire.Frozen, port uint16, age t
 		return err
 	}
 	s.fd = fd
-	if send := s.dormant.GetSend(); send.GetWindow() == 0 && !s.dormant.Ended {
-		if err := o.windows.NoteShutWindow(fd, send.GetSeq()); err != nil {
-			return err
-		}
+	if err := o.noteWindow(fd, s.dormant); err != nil {
+		return err
 	}
 	cookie, err := o.fds.Cookie(fd)
 	if err != nil {

@@ -111,6 +111,8 @@ func (s *socket) stopped() bool {
 	return s.any(func(m *socket) bool { return m.fenced || m.dormant != nil })
 }
 
+var errReshaped = errors.New("its worker has given it other addresses")
+
 // wake puts one socket back to work, if it was stopped.
 func (o socketOps) wake(s *socket) (err error) {
 	switch {
@@ -121,14 +123,11 @@ func (o socketOps) wake(s *socket) (err error) {
 	default:
 		err = o.repair.Thaw(s.fd)
 	}
-	if err != nil {
-		return err
-	}
-	// Only now, when it is out of repair mode, is the answer final.
+	// Only when it is out of repair mode, is the answer final.
 	if local, remote, err := o.repair.Ends(s.fd); err != nil || steering.NewFlow(remote, local) != s.flow {
-		return errors.New("its worker has given it other addresses")
+		return errReshaped
 	}
-	return nil
+	return err
 }
 
 // socketTrouble is the reason for an error of package repair, or zero if there was none.

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -17,8 +18,10 @@ type settlement struct {
 	worker    *worker // nil if it has left
 	suspended bool
 	discard   bool
-	earlier   *atomic.Bool // see [overdue]
-	spent     *[]*socket   // if it is one of a run, the sockets to close after that
+	earlier   *atomic.Bool  // see [overdue]
+	spent     *[]*socket    // if it is one of a run, the sockets to close after that
+	woken     int           // how many of its group
+	pause     time.Duration // before this try to wake it
 }
 
 func (l *loop) closeSettled(s settlement) {
@@ -142,22 +145,43 @@ func (l *loop) resume(a handoff.Resume) (err error) {
 	return err
 }
 
+const firstWakePause, longestWakePause = 10 * time.Millisecond, 2 * time.Second
+
+// wakeAndResume tries for as long as the kernel refuses, since a socket may have input that its client saw acknowledged.
 func (l *loop) wakeAndResume(s settlement) {
 	s.socket.dumping.Lock()
 	defer s.socket.dumping.Unlock()
-	for _, m := range s.socket.group() {
-		if err := l.ops.wake(m); err != nil {
-			// Its stream may have a hole now. A reset is the honest outcome.
+	for _, m := range s.socket.group()[s.woken:] {
+		if err := l.ops.wake(m); errors.Is(err, errReshaped) || err != nil && m.dormant.GetEnded() {
 			l.counters.add(dropUnwoken, 1)
 			l.log.Error("could not wake a socket, so ending it", "handoff", logID(s.Handoff), "flow", m.flow, "error", err)
 			l.discard(s.Handoff, m)
+		} else if err != nil {
+			if s.pause == 0 {
+				l.log.Error("could not wake a socket, so its client waits for the next try", "handoff", logID(s.Handoff), "flow", m.flow, "error", err)
+			}
+			l.wakeLater(s)
+			return
 		}
+		s.woken++
 	}
 	var until time.Duration
 	if s.socket.since == 0 || now()-s.socket.since > longFreeze {
 		until = now() + answerPatience
 	}
 	l.resumeOnceAnswered(s, until)
+}
+
+// wakeLater gives up once the link has gone. The worker then lends the socket again on its next.
+func (l *loop) wakeLater(s settlement) {
+	s.spent, s.pause = nil, min(max(2*s.pause, firstWakePause), longestWakePause)
+	l.ops.errands.later(s.pause, s.socket.user, func() {
+		if call(l.mail, func(l *loop) bool { return l.workers[s.Worker] != nil }) {
+			l.wakeAndResume(s)
+		} else {
+			l.ops.close(s.socket)
+		}
+	})
 }
 
 // After a longFreeze a socket's user timeout may be used up, and its next timer may come sooner than its client's

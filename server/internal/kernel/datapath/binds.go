@@ -1,6 +1,7 @@
 package datapath
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -38,18 +39,24 @@ func (g *Gate) GuardBinds(cgroup string) error {
 	defer loaded.Close()
 	g.lent = loaded.DetachMap("lent")
 	g.onClose(g.lent.Close)
+	var timeouts error
 	for name, program := range loaded.Programs {
 		l, err := link.AttachCgroup(link.CgroupOptions{Path: cgroup, Attach: spec.Programs[name].AttachType, Program: program})
 		if err == nil {
 			err = errors.Join(pinOver(l, filepath.Join(g.dir, name)), l.Close())
 		}
-		if err != nil {
+		if err != nil && name == "on_tcp" {
+			timeouts = fmt.Errorf("%w: attach %s to %s: %w", ErrTimeoutsRun, name, cgroup, err)
+		} else if err != nil {
 			g.lent = nil // some of the programs are no guard
 			return fmt.Errorf("attach %s to %s: %w", name, cgroup, err)
 		}
 	}
-	return g.proveOwnSockets(cgroup)
+	return cmp.Or(g.proveOwnSockets(cgroup), timeouts)
 }
+
+// ErrTimeoutsRun means that binds are guarded, but that the program of bpf/timers/timeouts.h is missing. Other software may have that hook to itself.
+var ErrTimeoutsRun = errors.New("TCP's timeouts will run on while the gate has no lease")
 
 // proveOwnSockets fails unless the agent is in the cgroup. The sockets that it rebuilds are of its own, and must move again.
 func (g *Gate) proveOwnSockets(cgroup string) error {

@@ -16,6 +16,7 @@ import (
 //
 // Used for safe lookups in a Collection or CollectionSpec.
 const (
+	bindsMapLeaseWaits    = "lease_waits"
 	bindsMapLent          = "lent"
 	bindsMapListenerUsers = "listener_users"
 	bindsMapPorts         = "ports"
@@ -26,6 +27,7 @@ const (
 	bindsProgBeforeBind4  = "before_bind4"
 	bindsProgBeforeBind6  = "before_bind6"
 	bindsProgOnClose      = "on_close"
+	bindsProgOnTcp        = "on_tcp"
 )
 
 // loadBinds returns the embedded CollectionSpec for binds.
@@ -75,12 +77,14 @@ type bindsProgramSpecs struct {
 	BeforeBind4 *ebpf.ProgramSpec `ebpf:"before_bind4"`
 	BeforeBind6 *ebpf.ProgramSpec `ebpf:"before_bind6"`
 	OnClose     *ebpf.ProgramSpec `ebpf:"on_close"`
+	OnTcp       *ebpf.ProgramSpec `ebpf:"on_tcp"`
 }
 
 // bindsMapSpecs contains maps before they are loaded into the kernel.
 //
 // It can be passed ebpf.CollectionSpec.Assign.
 type bindsMapSpecs struct {
+	LeaseWaits    *ebpf.MapSpec `ebpf:"lease_waits"`
 	Lent          *ebpf.MapSpec `ebpf:"lent"`
 	ListenerUsers *ebpf.MapSpec `ebpf:"listener_users"`
 	Ports         *ebpf.MapSpec `ebpf:"ports"`
@@ -114,6 +118,7 @@ func (o *bindsObjects) Close() error {
 //
 // It can be passed to loadBindsObjects or ebpf.CollectionSpec.LoadAndAssign.
 type bindsMaps struct {
+	LeaseWaits    *ebpf.Map `ebpf:"lease_waits"`
 	Lent          *ebpf.Map `ebpf:"lent"`
 	ListenerUsers *ebpf.Map `ebpf:"listener_users"`
 	Ports         *ebpf.Map `ebpf:"ports"`
@@ -123,6 +128,7 @@ type bindsMaps struct {
 
 func (m *bindsMaps) Close() error {
 	return _BindsClose(
+		m.LeaseWaits,
 		m.Lent,
 		m.ListenerUsers,
 		m.Ports,
@@ -146,6 +152,7 @@ type bindsPrograms struct {
 	BeforeBind4 *ebpf.Program `ebpf:"before_bind4"`
 	BeforeBind6 *ebpf.Program `ebpf:"before_bind6"`
 	OnClose     *ebpf.Program `ebpf:"on_close"`
+	OnTcp       *ebpf.Program `ebpf:"on_tcp"`
 }
 
 func (p *bindsPrograms) Close() error {
@@ -155,6 +162,7 @@ func (p *bindsPrograms) Close() error {
 		p.BeforeBind4,
 		p.BeforeBind6,
 		p.OnClose,
+		p.OnTcp,
 	)
 }
 

@@ -36,10 +36,12 @@ const (
 	gateMapHolders        = "holders"
 	gateMapKeptProbes     = "kept_probes"
 	gateMapKeptResets     = "kept_resets"
+	gateMapLapse          = "lapse"
 	gateMapLastAcks       = "last_acks"
 	gateMapLastSent       = "last_sent"
 	gateMapLastSyns       = "last_syns"
 	gateMapLease          = "lease"
+	gateMapLeaseWaits     = "lease_waits"
 	gateMapListedPorts    = "listed_ports"
 	gateMapListenerUsers  = "listener_users"
 	gateMapMembers        = "members"
@@ -155,10 +157,12 @@ type gateMapSpecs struct {
 	Holders       *ebpf.MapSpec `ebpf:"holders"`
 	KeptProbes    *ebpf.MapSpec `ebpf:"kept_probes"`
 	KeptResets    *ebpf.MapSpec `ebpf:"kept_resets"`
+	Lapse         *ebpf.MapSpec `ebpf:"lapse"`
 	LastAcks      *ebpf.MapSpec `ebpf:"last_acks"`
 	LastSent      *ebpf.MapSpec `ebpf:"last_sent"`
 	LastSyns      *ebpf.MapSpec `ebpf:"last_syns"`
 	Lease         *ebpf.MapSpec `ebpf:"lease"`
+	LeaseWaits    *ebpf.MapSpec `ebpf:"lease_waits"`
 	ListedPorts   *ebpf.MapSpec `ebpf:"listed_ports"`
 	ListenerUsers *ebpf.MapSpec `ebpf:"listener_users"`
 	Members       *ebpf.MapSpec `ebpf:"members"`
@@ -242,10 +246,12 @@ type gateMaps struct {
 	Holders       *ebpf.Map `ebpf:"holders"`
 	KeptProbes    *ebpf.Map `ebpf:"kept_probes"`
 	KeptResets    *ebpf.Map `ebpf:"kept_resets"`
+	Lapse         *ebpf.Map `ebpf:"lapse"`
 	LastAcks      *ebpf.Map `ebpf:"last_acks"`
 	LastSent      *ebpf.Map `ebpf:"last_sent"`
 	LastSyns      *ebpf.Map `ebpf:"last_syns"`
 	Lease         *ebpf.Map `ebpf:"lease"`
+	LeaseWaits    *ebpf.Map `ebpf:"lease_waits"`
 	ListedPorts   *ebpf.Map `ebpf:"listed_ports"`
 	ListenerUsers *ebpf.Map `ebpf:"listener_users"`
 	Members       *ebpf.Map `ebpf:"members"`
@@ -303,10 +309,12 @@ func (m *gateMaps) Close() error {
 		m.Holders,
 		m.KeptProbes,
 		m.KeptResets,
+		m.Lapse,
 		m.LastAcks,
 		m.LastSent,
 		m.LastSyns,
 		m.Lease,
+		m.LeaseWaits,
 		m.ListedPorts,
 		m.ListenerUsers,
 		m.Members,

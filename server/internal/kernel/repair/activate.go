@@ -28,12 +28,17 @@ func (h *Host) Activate(fd int, snap *Snapshot) error {
 		s.set(tcpRepair, unix.TCP_REPAIR_OFF)
 	}
 	s.leaveRepair()
-	s.applyOptions(s.survivable(snap.Options), true)
+	now := s.info()
+	shut := muted && snap.Send.Window > 0 && now.awaitsWindow()
+	if shut {
+		h.reopen(snap)
+		now = s.info()
+	}
+	s.applyOptions(survivable(snap.Options, &now), true)
 	if snap.Path.Bandwidth > 0 {
 		h.brakes.releaseLater(fd, brakeTime(snap.Path))
 	}
-	now := s.info()
-	if !h.revive(s, &now) && snap.Send.Overdue && willRemain(now.state()) {
+	if !h.revive(s, &now, shut) && snap.Send.Overdue && willRemain(now.state()) {
 		h.nudge(s, snap)
 	}
 	if muted || snap.State.writeClosed() {
@@ -57,7 +62,7 @@ func (h *Host) Thaw(fd int) error {
 	receiveNext := s.queueEnd(receiveQueue)
 	s.leaveRepair()
 	now := s.info()
-	h.revive(s, &now)
+	h.revive(s, &now, true)
 	s.push()
 	if local, remote := s.ends(); s.err == nil && willRemain(now.state()) {
 		h.provokeACK(local, remote, receiveNext)

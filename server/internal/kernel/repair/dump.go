@@ -87,6 +87,10 @@ func (h *Host) dumpSettled(fd int, snap *Snapshot, o DumpOptions) error {
 		h.dumpState(s, snap, &before, o)
 		after := meter.info()
 		if after.sameInput(&before) {
+			if muted && s.err == nil && snap.WaitsShut() {
+				s.setWindows(snap.waitingWindows())
+				s.unmute()
+			}
 			return s.err
 		}
 		before = after

@@ -19,8 +19,12 @@ func (s *socket) info() (i info) {
 
 func (i *info) state() State { return State(i.State) }
 
-// unanswered reports whether a timer has sent something, and the peer has yet to answer it.
-func (i *info) unanswered() bool { return i.Retransmits > 0 || i.Probes > 0 }
+// unanswered reports whether a timer has sent something, and the peer has yet to answer it. The answer to a window probe may have been the fence's.
+func (i *info) unanswered() bool {
+	return i.Retransmits > 0 || i.Probes > 0 || i.awaitsWindow() && i.Backoff > 0
+}
+
+func (i *info) awaitsWindow() bool { return i.Snd_wnd == 0 && (i.Unacked > 0 || i.Notsent_bytes > 0) }
 
 // scales reads two bit fields that unix.TCPInfo takes for padding.
 func (i *info) scales() (send, receive uint32) {

@@ -3,6 +3,7 @@ package repair
 import (
 	"encoding/binary"
 	"slices"
+	"time"
 )
 
 // A held socket hears nothing, so its keepalive or its user timeout would end
@@ -14,6 +15,7 @@ const patience = 1 << 30
 // For a socket that counts microseconds, Linux 6.12 multiplies the timeout by 1,000 in 32 signed
 // bits. That leaves nothing of patience, and holds 35 minutes at most. So a timeout of under
 // half that gets a margin too, and a bit that says so, of which nothing is left either.
+// A gate with no lease sets those two alone: see datapath/bpf/timers/timeouts.h.
 const (
 	margin    = 1 << 20
 	hasMargin = 1 << 29
@@ -55,26 +57,29 @@ func Unsuspend(fd int) {
 // and from the first probe of a shut window, until that is seen to be open.
 func Endangered(fd int) bool {
 	s := &socket{fd: fd}
-	if unsuspended(s.get(tcpUserTimeout)) == 0 {
-		return false
-	}
-	i := s.info()
-	return s.err == nil && i.unanswered() && i.state().movable()
+	timeout, i := unsuspended(s.get(tcpUserTimeout)), s.info()
+	return s.err == nil && i.endangeredBy(timeout)
 }
 
-// survivable returns options, with the user timeout suspended if a dormant socket's retransmissions or probes may have used it up.
-func (s *socket) survivable(options []*Option) []*Option {
-	at := slices.IndexFunc(options, func(o *Option) bool { return o.known().sockopt == tcpUserTimeout })
-	if at < 0 {
-		return options
+// leastRetries is less than TCP retransmits for with no user timeout, if tcp_retries2 is 5 or TCP_RTO_MAX_MS is at its least.
+const leastRetries = 10 * time.Second
+
+func (i *info) endangeredBy(timeout uint32) bool {
+	return i.unanswered() && i.state().movable() && (timeout != 0 || i.Retransmits > 0 && millis(i.Last_ack_recv) >= leastRetries)
+}
+
+// survivable returns options with a user timeout, if only of zero. It stays suspended if a dormant socket's retransmissions or probes may have used it up.
+func survivable(options []*Option, i *info) []*Option {
+	var timeout uint32
+	options = slices.Clone(options)
+	if at := slices.IndexFunc(options, func(o *Option) bool { return o.known().sockopt == tcpUserTimeout }); at >= 0 {
+		timeout = binary.NativeEndian.Uint32(options[at].Value)
+		options = slices.Delete(options, at, at+1)
 	}
-	if i := s.info(); i.unanswered() {
-		own := options[at]
-		timeout := suspended(binary.NativeEndian.Uint32(own.Value), i.Options&hasMicroseconds != 0)
-		options = slices.Clone(options)
-		options[at] = &Option{Level: own.Level, Name: own.Name, Value: bytesOf(&timeout)}
+	if i.endangeredBy(timeout) {
+		timeout = suspended(timeout, i.Options&hasMicroseconds != 0)
 	}
-	return options
+	return append(options, &Option{Level: int32(tcpUserTimeout.level), Name: int32(tcpUserTimeout.name), Value: bytesOf(&timeout)})
 }
 
 // ownOptions takes out of options what this package has set.
@@ -95,8 +100,9 @@ func ownOptions(options []*Option) (own []*Option) {
 
 // revive draws an ACK from the peer of a socket whose timers have been going
 // off. Otherwise the next might end it, and is as far away as the freeze was long.
-func (h *Host) revive(s *socket, before *info) (sent bool) {
-	if !before.unanswered() || !before.state().movable() {
+// It also asks for a window that this package may have shut.
+func (h *Host) revive(s *socket, before *info, mayHaveShut bool) (sent bool) {
+	if needed := before.unanswered() || mayHaveShut && before.awaitsWindow(); !needed || !before.state().movable() {
 		return false
 	}
 	if s.get(soKeepAlive) != 0 { // gives the answer time to arrive

@@ -120,13 +120,13 @@ func (r *restorer) settle() {
 	r.applyBrake(r.snap.Path.Bandwidth) // a limit of the application's own replaces it
 	// Setting some options pushes, so the send window opens after them.
 	r.applyOptions(r.snap.Options, false)
-	if r.snap.hasUnsent() {
+	if r.snap.hasUnsent() && !r.snap.WaitsShut() {
 		r.mute(r.local.Addr())
 	}
-	r.setWindows(windows{
-		sendSeq: r.snap.windowSeq(), send: send.Window, maxSend: send.MaxWindow,
-		receive: receive.Window, receiveStart: receive.WindowStart,
-	})
+	if send.Flight > 0 || send.FinSent { // tcp_retries2 would limit its wait
+		r.set(tcpUserTimeout, suspended(0, true))
+	}
+	r.setWindows(r.snap.waitingWindows())
 	if receive.WindowClamp > 0 {
 		r.set(tcpWindowClamp, receive.WindowClamp)
 	}

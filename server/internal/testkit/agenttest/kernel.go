@@ -23,6 +23,7 @@ type kernel struct {
 	beforeLocking    func()
 	beforeDumping    func()
 	beforeDiscarding func()
+	beforeWaking     func() error
 	endangered       func() bool
 	unanswered       map[int]bool // what Endangered last said of each descriptor
 	serial           int          // the last descriptor or cookie

@@ -72,10 +72,28 @@ func (k *kernel) Activate(fd int, _ *repair.Snapshot) error {
 			k.fail("%v is activated while %s can still send", flow, other.Name)
 		}
 	}
+	return k.wake(fd)
+}
+
+func (k *kernel) wake(fd int) error {
+	unlock := k.lock()
+	before := k.beforeWaking
+	if unlock(); before != nil {
+		if err := before(); err != nil {
+			return err
+		}
+	}
 	return k.become(fd, running)
 }
 
-func (k *kernel) Thaw(fd int) error    { return k.become(fd, running) }
+// BeforeWaking has f run before each activation or thaw, which fails if f does.
+func (g *Gateway) BeforeWaking(f func() error) {
+	k := g.machine.Load().kernel
+	defer k.lock()()
+	k.beforeWaking = f
+}
+
+func (k *kernel) Thaw(fd int) error    { return k.wake(fd) }
 func (k *kernel) Frozen(fd int) bool   { return k.peek(fd).state == frozen }
 func (k *kernel) Queued(fd int) bool   { return time.Now().Before(k.peek(fd).departs) }
 func (*kernel) ForgedQueued() bool     { return false }

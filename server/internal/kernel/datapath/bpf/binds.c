@@ -1,10 +1,11 @@
 // A socket in repair mode may be bound to any port, even one that another user listens on,
 // and nothing unbinds it. So no socket that a worker has lent may be bound again.
 //
-// These programs see every bind in their cgroup, and allow all the others.
+// These programs see every bind in their cgroup, and allow all the others. That of timers/timeouts.h is attached with them.
 
 #include "host/ports.h"
 #include "host/unclosed_maps.h"
+#include "timers/timeouts.h"
 
 #include <bpf/bpf_endian.h>
 

@@ -17,6 +17,8 @@
 #define MARK_REPORT 0x524c4008
 #define MARK_RESET 0x524c4009
 #define MARK_WHOSE 0x524c400a
+#define MARK_STILL_SHUT 0x524c4018
+#define MARK_WAIT 0x524c4019
 #define MARK_WHO 0x524c4020
 #define MARK_STAMP 0x524c4100 // and the place of a front
 #define MARK_NUDGE_TALLIED 0x524c4200 // and its place

@@ -7,6 +7,7 @@
 #include "../handshake/steps.h"
 #include "../host/listeners.h"
 #include "../liveness/steps.h"
+#include "../timers/stand_in.h"
 
 INLINE bool is_own_clone(struct __sk_buff *skb) { return (skb->mark & CLONE_MARKS_MASK) == CLONE_MARKS; }
 
@@ -50,6 +51,9 @@ INLINE int take_clone(struct __sk_buff *skb)
 		return send_kept_probe(skb);
 	case MARK_RESET:
 		return send_kept_reset(skb);
+	case MARK_STILL_SHUT:
+	case MARK_WAIT:
+		return stand_in(skb, mark);
 	case MARK_WHO:
 		return ask_who(skb);
 	case MARK_WHOSE:

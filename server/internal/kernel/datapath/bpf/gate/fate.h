@@ -8,6 +8,7 @@
 #include "../handshake/detour.h"
 #include "../handshake/latecomers.h"
 #include "../host/listeners.h"
+#include "../timers/stand_in.h"
 #include "counters.h"
 #include "route.h"
 
@@ -119,6 +120,12 @@ INLINE int fate_of(struct __sk_buff *skb, struct outgoing *o)
 INLINE int keep_in(struct __sk_buff *skb, struct outgoing *o, int fate)
 {
 	bool may_be_probe = o->tcp.flags == TCP_ACK && !o->has_data;
+	bool is_frozen = fate == OVERDUE || (fate == FENCED && route_kind(o->by.route) == IN_HANDOFF);
+	bool is_unleased = fate == FENCED_NO_LEASE && !(o->tcp.flags & TCP_RST) && note_wait(skb);
+
+	// The window may have opened before data was sent. Only a thaw would soon put that right.
+	if (may_be_probe ? is_frozen || is_unleased : o->has_data && fate == OVERDUE)
+		answer_window_probe(skb, o->tcp.seq, o->has_data);
 
 	switch (fate) {
 	case FENCED: // anything but a window probe should stay unsent, to go out the moment the fence is lifted
