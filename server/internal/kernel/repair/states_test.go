@@ -148,6 +148,10 @@ func TestMove(t *testing.T) {
 	inEachSituation(t, func(z frozen) {
 		z.restore()
 		again := z.dump()
+		if z.snap.WaitsShut() { // TestAnActivatedSocketSendsWithoutAskingForItsWindow sees it open again
+			z.expect("its window", again.snap.Send.Window, uint32(0))
+			again.snap.Send.Window = z.snap.Send.Window
+		}
 		z.expect("the dormant socket", essence(again.snap), essence(z.snap))
 		z.filter(nil)
 		z.activate()
