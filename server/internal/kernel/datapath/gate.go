@@ -29,6 +29,7 @@ type Gate struct {
 	hold       *hold
 	handshakes *handshakeLog
 	untracking firewall.Holder
+	neighbours nic.Neighbours
 	lent       *ebpf.Map // nil unless it guards binds
 }
 
@@ -48,7 +49,7 @@ func (g *Gate) open(c Config) error {
 	if err := g.prepare(c, "gate"); err != nil {
 		return err
 	}
-	g.layout = c.Layout
+	g.layout, g.neighbours.Link = c.Layout, int(g.settings.Link)
 	g.untracking.Lasting = c.Firewall
 	g.onClose(g.untracking.Close)
 	tap, err := openTAP(c.KeptHold)
@@ -121,7 +122,7 @@ func (g *Gate) Attach() error {
 	_ = firewall.Untrack(g.layout.Prefixes())         // a kernel without nftables may need none; Maintain tries again, and warns
 	_, _ = g.untracking.Hold(g.layout.Prefixes())     // so too
 	_, _ = g.guardOtherLinks(g.objects.GateElsewhere) // so too
-	_ = nic.KeepNeighbours(int(g.settings.Link))      // so too
+	_ = g.neighbours.Tend(false)                      // so too
 	if err := g.attach("replay", g.objects.GateReplay, g.settings.Tap, ebpf.AttachTCXIngress); err != nil {
 		return err
 	}

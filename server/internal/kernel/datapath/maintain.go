@@ -46,23 +46,15 @@ func (f *Front) Maintain(ctx context.Context, log *slog.Logger) error {
 
 // Maintain is like [Front.Maintain].
 func (g *Gate) Maintain(ctx context.Context, log *slog.Logger) error {
-	return g.maintain(ctx, log, g.guardingChore(g.objects.GateElsewhere), g.neighboursChore(),
+	return g.maintain(ctx, log, g.guardingChore(g.objects.GateElsewhere), chore{do: g.tendNeighbours},
 		chore{"put back the firewall's table inet " + firewall.Table, func() (bool, error) { return firewall.Restore(g.layout.Prefixes()) }},
 		chore{"added a copy of Relay's firewall rules that a flush spares", func() (bool, error) { return g.untracking.Hold(g.layout.Prefixes()) }},
 		chore{"gave the link's rate limit a queue with priorities, so that a drain need not wait behind the clients",
 			func() (bool, error) { return nic.HeedPriorities(int(g.settings.Link)) }})
 }
 
-// neighboursChore is done seldom, since it lists the host's routes.
-func (g *Gate) neighboursChore() chore {
-	last := time.Now()
-	return chore{do: func() (bool, error) {
-		if time.Since(last) < time.Minute {
-			return false, nil
-		}
-		last = time.Now()
-		return false, nic.KeepNeighbours(int(g.settings.Link))
-	}}
+func (g *Gate) tendNeighbours() (changed bool, _ error) {
+	return false, g.neighbours.Tend(!g.Leased() || readClock(unix.CLOCK_BOOTTIME) > g.lease.reachedUntil.Load())
 }
 
 func (n *node) maintain(ctx context.Context, log *slog.Logger, chores ...chore) error {

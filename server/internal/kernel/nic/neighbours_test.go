@@ -19,7 +19,7 @@ func TestAHostWithASecondRouterStillGivesUpOnTheFirst(t *testing.T) {
 			if err != nil {
 				return err
 			}
-			return KeepNeighbours(link.Index)
+			return (&Neighbours{Link: link.Index}).Tend(false)
 		})
 		got := ns.Run("cat", "/proc/sys/net/ipv4/neigh/eth0/mcast_resolicit", "/proc/sys/net/ipv6/neigh/eth0/mcast_resolicit")
 		if got = strings.Join(strings.Fields(got), " "); got != want {

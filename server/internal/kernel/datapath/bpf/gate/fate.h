@@ -116,8 +116,8 @@ INLINE int fate_of(struct __sk_buff *skb, struct outgoing *o)
 	return fate == SENT && flags == TCP_RST && awaits_its_turn(&o->flow) ? FENCED_RESET : fate;
 }
 
-// keep_in takes any fate but SENT.
-INLINE int keep_in(struct __sk_buff *skb, struct outgoing *o, int fate)
+// spare_from_timers takes a segment that is kept in.
+INLINE void spare_from_timers(struct __sk_buff *skb, struct outgoing *o, int fate)
 {
 	bool may_be_probe = o->tcp.flags == TCP_ACK && !o->has_data;
 	bool is_frozen = fate == OVERDUE || (fate == FENCED && route_kind(o->by.route) == IN_HANDOFF);
@@ -126,7 +126,14 @@ INLINE int keep_in(struct __sk_buff *skb, struct outgoing *o, int fate)
 	// The window may have opened before data was sent. Only a thaw would soon put that right.
 	if (may_be_probe ? is_frozen || is_unleased : o->has_data && fate == OVERDUE)
 		answer_window_probe(skb, o->tcp.seq, o->has_data);
+}
 
+// keep_in takes any fate but SENT.
+INLINE int keep_in(struct __sk_buff *skb, struct outgoing *o, int fate)
+{
+	bool may_be_probe = o->tcp.flags == TCP_ACK && !o->has_data;
+
+	spare_from_timers(skb, o, fate);
 	switch (fate) {
 	case FENCED: // anything but a window probe should stay unsent, to go out the moment the fence is lifted
 		return counted(FENCED, may_be_probe ? vanish() : DROP);

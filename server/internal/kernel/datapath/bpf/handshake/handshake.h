@@ -1,5 +1,5 @@
 // What a gate does to handshakes, so that every connection is one that Relay can
-// carry and move: it is for an open port, fits the tunnel, and has no ECN.
+// carry and move: it is for an open port, fits the tunnel, and has neither ECN nor data in its SYN.
 #pragma once
 
 #include "../host/ports.h"
@@ -23,6 +23,36 @@ INLINE bool decline_ecn(struct __sk_buff *skb, __u32 at, const struct tcp_header
 	return rewrite_tcp(skb, at, TCP_FLAGS_OFFSET, bpf_htons(flags), bpf_htons(flags & ~TCP_ECN_FLAGS));
 }
 
+// sum_of is a checksum's sum of some words of a frame, 15 at most. It is global so that the verifier goes through its loop only once.
+__noinline __u32 sum_of(struct __sk_buff *skb, __u32 at, __u32 length)
+{
+	__u32 sum = 0, word = 0;
+	for (__u32 i = 0; i < 60 && i < length && !bpf_skb_load_bytes(skb, at + i, &word, sizeof(word)); i += sizeof(word))
+		sum += (word & 0xffff) + (word >> 16);
+	return sum;
+}
+
+// leave_out_data shortens a tunnelled SYN to its header. Two gateways may each be given that SYN, and with
+// Fast Open both their applications would read its bytes. The client sends them again with its ACK.
+INLINE bool leave_out_data(struct __sk_buff *skb, __be16 type, const struct network *n, const struct tcp_header *syn)
+{
+	bool is_v4 = type == ETH_IPV4;
+	__u32 length = (syn->offset >> 4) * 4;
+	__u32 addresses = is_v4 ? __builtin_offsetof(struct iphdr, saddr) : __builtin_offsetof(struct ipv6hdr, saddr);
+	__u32 sum = sum_of(skb, INNER_OFFSET + addresses, is_v4 ? 8 : 32) + bpf_htons(IPPROTO_TCP + length);
+	sum += sum_of(skb, n->payload, length) - syn->checksum;
+	sum = (sum & 0xffff) + (sum >> 16);
+	__be16 word = ~(sum + (sum >> 16));
+	if (bpf_skb_store_bytes(skb, n->payload + __builtin_offsetof(struct tcp_header, checksum), &word, sizeof(word), BPF_F_RECOMPUTE_CSUM))
+		return false;
+
+	word = bpf_htons(is_v4 ? n->payload + length - INNER_OFFSET : length);
+	if (!is_v4)
+		return !bpf_skb_store_bytes(skb, INNER_OFFSET + __builtin_offsetof(struct ipv6hdr, payload_len), &word, sizeof(word), BPF_F_RECOMPUTE_CSUM);
+	return !bpf_skb_store_bytes(skb, INNER_OFFSET + __builtin_offsetof(struct iphdr, tot_len), &word, sizeof(word), 0) &&
+	       !bpf_l3_csum_replace(skb, INNER_OFFSET + __builtin_offsetof(struct iphdr, check), bpf_htons(n->end - INNER_OFFSET), word, sizeof(word));
+}
+
 enum admission { ADMITTED, PORT_CLOSED, NOT_REWRITTEN };
 
 // admit looks at a tunnelled packet that is about to be delivered. It stops only
@@ -40,6 +70,8 @@ INLINE enum admission admit(struct __sk_buff *skb, __u64 hash, __be16 type)
 		return tcp.flags & TCP_ACK ? ADMITTED : PORT_CLOSED;
 	if (!trie_find(&ports, port_number(tcp.dst)))
 		return PORT_CLOSED;
+	if (data_length(&n, &tcp) && !leave_out_data(skb, type, &n, &tcp))
+		return NOT_REWRITTEN;
 	read_whole_header(skb, n.payload, last_syn(hash));
 	return decline_ecn(skb, n.payload, &tcp) ? ADMITTED : NOT_REWRITTEN;
 }

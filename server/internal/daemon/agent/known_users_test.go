@@ -1,0 +1,42 @@
+package agent
+
+import (
+	"errors"
+	"net/netip"
+	"testing"
+
+	"github.com/tidewater/relay/internal/testkit"
+	"github.com/tidewater/relay/internal/workerlink"
+	"github.com/tidewater/relay/server/internal/core/handoff"
+	"github.com/tidewater/relay/server/internal/core/steering"
+)
+
+func TestAStoppedServiceKeepsItsPort(t *testing.T) {
+	bug := testkit.KnownBug(t, "V24")
+	const alice, bob = 1000, 1001
+	pins := pinnedPorts{7000: alice}
+	l := &loop{ports: pins, table: noBeacons{}}
+	l.node, _ = handoff.Recover(handoff.Config{Layout: steering.Layout{Buckets: 1}}, 0, handoff.Leftovers{})
+	if errors.Join(l.recallPorts(), l.claimPort(&worker{port: 7000, uid: bob, proven: true})) == nil && pins[7000] == bob {
+		bug.Errorf("another user has it, and gets its new clients")
+	}
+}
+
+func TestWhatOneUserCanMakeItsAgentRememberDoesNotGrowWithItsLinks(t *testing.T) {
+	bug := testkit.KnownBug(t, "V44")
+	server := &workerServer{layout: steering.Layout{VIPs: []netip.Addr{netip.MustParseAddr("192.0.2.1")}}}
+	remembered := 0
+	for _, reports := range []uint64{maxUnmovable, 1} {
+		r, w := reader{workerServer: server, unmovable: map[uint64]bool{}}, &worker{uid: 1000}
+		for socket := range reports {
+			if err := r.hearOpened(w, &workerlink.Opened{Socket: socket, Client: "10.0.0.1:1", Service: "10.0.0.2:7000"}); err != nil {
+				t.Fatal(err)
+			}
+			r.heard = r.heard[:0]
+		}
+		remembered += len(r.unmovable)
+	}
+	if remembered > maxUnmovable {
+		bug.Errorf("each of its %d links may make up %d sockets", maxLinksPerUser, maxUnmovable)
+	}
+}

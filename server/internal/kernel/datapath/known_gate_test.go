@@ -1,0 +1,73 @@
+package datapath
+
+import (
+	"testing"
+
+	"github.com/gopacket/gopacket/layers"
+	"golang.org/x/sys/unix"
+
+	"github.com/tidewater/relay/internal/testkit"
+	"github.com/tidewater/relay/server/internal/core/steering"
+)
+
+func TestAStrangerCannotTunnelInAFrontsName(t *testing.T) {
+	t.Parallel()
+	bug := testkit.KnownBug(t, "V47")
+	g := detachedGate(t)
+	routeAll(g, local)
+	_, _, err := run(g.objects.GateIngress, arriving(fromFront.around(request(flow4)))) // which takes no key to make
+	if must(t, err); counters(t, g)["delivered"] > 0 {
+		bug.Errorf("it was delivered")
+	}
+}
+
+func TestAProgramThatTakesFirstPlaceAfterTheCheckLetsNoRepeatPastTheFence(t *testing.T) {
+	needTCX(t)
+	t.Parallel()
+	bug := testkit.KnownBug(t, "K27")
+	f := newFleet(t)
+	client, server := f.connectSilently(t)
+	f.client.Run("nft", "add table inet lossy; add chain inet lossy in { type filter hook input priority 0; }; add rule inet lossy in tcp sport 7000 drop")
+	_, err := server.Write([]byte{1})
+	must(t, err)
+	f.gate.SetRecord(slot, steering.Record{Phase: steering.Frozen})
+	routeAll(f.gate, inHandoff)
+	f.gateway.Do(f.gate.CheckFence)
+	f.client.Run("nft", "delete table inet lossy")
+	f.gateway.addStranger()
+	if n, _ := client.Read(make([]byte, 1)); n > 0 {
+		bug.Errorf("a frozen socket's retransmission reached its client")
+	}
+}
+
+func TestATimeWaitThatMovedWithoutItsNumbersAcknowledgesItsClientsFIN(t *testing.T) {
+	t.Parallel()
+	bug := testkit.KnownBug(t, "V62")
+	f := newFleet(t)
+	c, _ := f.missLastAck(t, flow4, 0)
+	keepEnded(t, f.peer, flow4, steering.LastAck{})
+	closed := func() bool { return tcpState(t, c) == unix.BPF_TCP_CLOSE || counters(t, f.peer)["late_segments"] > 0 }
+	if await(t, "its next FIN", func() bool { return closed() || counters(t, f.peer)["fenced_reset"] > 0 }); !closed() {
+		bug.Errorf("it got no answer")
+	}
+}
+
+// The gateway is unheard, and has no agent to tell it that it has no successor.
+func TestAClientThatAwaitsAGreetingIsWokenByAGatewayInDoubt(t *testing.T) {
+	t.Parallel()
+	bug := testkit.KnownBug(t, "V40")
+	f := newFleet(t)
+	f.gate.AllowResets(0)
+	f.gateway.serveEcho(flow4.Service)
+	f.client.Run("nft", "add table inet deaf; add chain inet deaf in { type filter hook input priority 0; }; add rule inet deaf in tcp sport 7000 drop")
+	pinger := f.frontHost.openPinger(layout)
+	f.client.sendRaw(segment(flow4.Client, flow4.Service, layers.TCP{SYN: true}, nil))
+	keptIn := func() bool { return counters(t, f.gate)["fenced_syn_ack"] > 0 }
+	await(t, "some repeats", func() bool {
+		pinger.HeartbeatToSilent(gateAddr, true, f.front.Digests()(gateAddr))
+		return keptIn() || counters(t, f.gate)["sent"] > 4
+	})
+	if keptIn() {
+		bug.Errorf("the repeat of its SYN-ACK was kept in")
+	}
+}
