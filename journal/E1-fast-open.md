@@ -9,8 +9,8 @@
 **Fix.** The agent switches it off on a listener as its worker links. The kernel then ignores those bytes, and the client sends them again with its ACK.
 The gate could have dropped such SYNs, but a client with a cookie would lose a second. To hide the option would not stop a server that asks for no cookie.
 
-**Test.** `TestNoWorkerTakesTheBytesInASYN`.
+That left a listener before its first link, and a server on an open port. So the gate also shortens every SYN to its header, which costs its client no more.
+
+**Tests.** `TestNoWorkerTakesTheBytesInASYN`, `TestNoListenerIsGivenTheBytesInASYN`.
 
 **Cost.** The round trip that Fast Open saves.
-
-**Left.** A listener keeps it until its first link, and a server on an open port has no link.

@@ -19,7 +19,16 @@ And when ARP fails, Linux ends a half-open socket at once.
 
 **Cost.** A neighbour that is off is asked for once a second, for 16 minutes. A call to it times out, where it failed after 3 s.
 
-**Left.** A host with several default routers turns to the next only when it gives up on one, so it keeps Linux's 8 s.
+## Several default routers
 
-**E4b, which this fix caused.** Its tester dropped the carrier for 2 s, and gave the router another link address with no announcement. Clients waited 64 to 70 s, against 8 or 9 before, since the entry stays reachable.
-The fix is kept, since the old bug ended connections. Having the agent probe its neighbours when the carrier returns should mend it, and was not tried.
+Linux turns to the next router only when it gives up on one, so such a host cannot always be patient. At first it kept Linux's 8 s, and the bug.
+Now, while its gate hears nothing from the fleet, the agent asks every router once a second, and has Linux wait as long as none answers (`TestAHostWithTwoRoutersKeepsThemOnlyWhileNeitherAnswers`).
+A lapsed lease alone would not do as the sign: a dead first router causes one too.
+
+That takes a running agent, and only one that is stopped in a cut leaves the host patient. No setting of Linux's says "unless another answers".
+
+## E4b, which the first fix caused
+
+Its tester dropped the carrier for 2 s, and gave the router another link address with no announcement. Clients waited 64 to 70 s, against 8 or 9 before, since the entry stayed reachable.
+The agent now has Linux ask each reachable neighbour again when the carrier has changed (`TestARouterThatReturnsWithAnotherAddressIsFound`).
+To delete the entries would bring E4 back behind a switch that forwards nothing for a while after its carrier returns.

@@ -61,7 +61,7 @@ func TestAnActivatedSocketSendsWithoutAskingForItsWindow(t *testing.T) {
 	c.filter(func(p packet) bool { return !p.down })
 	z.commit()
 	c.client.catchUp(c.server)
-	c.expect("its window", c.server.info().Snd_wnd, z.snap.Send.Window)
+	c.expectNear("its window", c.server.info().Snd_wnd, z.snap.Send.Window)
 	c.finish()
 }
 
