@@ -125,9 +125,15 @@ func initFleet(ctx context.Context, s *store.Store, id *pki.Identity, layout ste
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
 	var exposed []netip.Prefix
-	err := store.Retry(ctx, func() (err error) { exposed, err = s.Exposed(ctx, id.Client); return err })
-	if open := setup.CheckExposed(layout, exposed); open != nil {
-		return cli.BadUsage(open)
+	var stores []netip.Addr
+	err := store.Retry(ctx, func() (err error) {
+		if stores, err = s.Hosts(ctx); err == nil {
+			exposed, err = s.Exposed(ctx, id.Client)
+		}
+		return err
+	})
+	if wrong := cmp.Or(checkAddresses(layout, stores), setup.CheckExposed(layout, exposed)); wrong != nil {
+		return cli.BadUsage(wrong)
 	} else if err == nil {
 		err = s.Init(ctx, layout, gateways, placement.Deal(layout.Buckets, owners))
 	}

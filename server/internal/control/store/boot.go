@@ -13,7 +13,8 @@ import (
 
 // RemindAfterBoot is Remind with what a node knew before it booted, of which own is its own record.
 // That may be months old, so it says nothing of others to a store that has been restored without it.
-func (s *Store) RemindAfterBoot(ctx context.Context, m Memory, own fleet.Members) error {
+// It calls outdated if the node has lived since.
+func (s *Store) RemindAfterBoot(ctx context.Context, m Memory, own fleet.Members, outdated func()) error {
 	resp, err := s.txn(ctx, nil, clientv3.OpGet(stageKey))
 	g := resp.generation
 	if errors.Is(err, ErrNoFleet) ||
@@ -23,6 +24,13 @@ func (s *Store) RemindAfterBoot(ctx context.Context, m Memory, own fleet.Members
 			// It has emptied a backup, and may be the only one that can put the fleet in its place.
 			g, err = s.Remind(context.WithoutCancel(ctx), m, noEpoch)
 		}
+	}
+	if err != nil {
+		return err
+	}
+	stored, err := s.In(g).Members(ctx)
+	if stored.Outdate(own) {
+		outdated()
 	}
 	if err != nil || g == m.Generation {
 		return err

@@ -101,6 +101,18 @@ func (m Voter) on(host []netip.Addr) bool {
 	return slices.ContainsFunc(host, func(a netip.Addr) bool { return slices.Contains(m.Addrs, a) })
 }
 
+// Hosts returns the addresses of its members, and those by which this connection reaches them.
+func (c *connection) Hosts(ctx context.Context) (addrs []netip.Addr, _ error) {
+	voters, err := c.ListVoters(ctx)
+	for _, v := range voters {
+		addrs = append(addrs, v.Addrs...)
+	}
+	for _, member := range c.members {
+		addrs = append(addrs, hostsOf(ctx, member.Endpoints())...)
+	}
+	return addrs, err
+}
+
 // At returns the member that runs on the host with those addresses.
 func (v Voters) At(host ...netip.Addr) (Voter, bool) {
 	if i := slices.IndexFunc(v, func(m Voter) bool { return m.on(host) }); i >= 0 {

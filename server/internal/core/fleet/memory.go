@@ -70,3 +70,14 @@ func (m Members) Deaths() []steering.Peer {
 
 // Barred returns the incarnations that must never have a lease again, whatever the gateways' records say.
 func (m Members) Barred() []steering.Peer { return slices.Concat(m.Buried, m.Gone) }
+
+// Outdate reports whether m has a later life of a node than own, which is from that node's disk. So that disk has been put back.
+func (m Members) Outdate(own Members) bool {
+	return slices.ContainsFunc(own.Gateways, func(was Gateway) bool {
+		g, _ := m.Named(was.Name)
+		return g.Incarnation > NeverBooted && g.Incarnation != was.AsMissing().Was
+	}) || slices.ContainsFunc(own.Fronts, func(was Front) bool {
+		f, _ := m.FrontNamed(was.Name)
+		return f.KeySerial > was.KeySerial
+	})
+}

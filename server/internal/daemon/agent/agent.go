@@ -183,6 +183,7 @@ func serve(ctx context.Context, c Config, h *Host, memo memo, metrics *metrics) 
 		Boot: h.Boot, System: c.System, Mode: func() fleet.Mode { return cmp.Or(members.mode(), memo.Mode) },
 		Serve: func(ctx context.Context) error { return drainer.Undrain(ctx, wire.Caller(ctx)) },
 	}, c.Log)
+	publisher.oldDisk = host.Doubt
 
 	if err := loop.recover(c.Leeway); err != nil {
 		return fmt.Errorf("recover from the last agent: %w", err)

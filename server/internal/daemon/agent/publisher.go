@@ -27,6 +27,7 @@ type publisher struct {
 	store   *store.Store
 	gate    Gate
 	ready   func()
+	oldDisk func() // called before it joins, if its disk has been put back
 	mail    mailbox
 	memory  *memory
 	members *membership
@@ -169,7 +170,7 @@ func (p *publisher) remind(ctx context.Context) (store.Generation, error) {
 	m := p.memory.read().Memory
 	if last, found := p.memory.file.LastBoot(m); found {
 		self, _ := last.Members.Named(p.name)
-		if err := p.store.RemindAfterBoot(ctx, last, fleet.Members{Gateways: []fleet.Gateway{self}}); err != nil {
+		if err := p.store.RemindAfterBoot(ctx, last, fleet.Members{Gateways: []fleet.Gateway{self}}, p.oldDisk); err != nil {
 			return "", err
 		}
 	}

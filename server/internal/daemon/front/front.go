@@ -58,6 +58,7 @@ type front struct {
 	path           *datapath.Front
 	table          *table
 	history        *history
+	orders         *orders.Server
 	progress       *progress
 	announcer      *announcer
 	seen           atomic.Pointer[store.Revision]
@@ -156,6 +157,8 @@ func (f *front) run(ctx context.Context, lag *lagMeter) (err error) {
 	if f.announcer.announced == routing.Standby {
 		f.announcer.setTrouble("it was on standby when its daemon started")
 	}
+	node := orders.Node{Boot: f.announcer.boot, Mode: f.mode, Serve: f.undrain, System: f.System}
+	f.orders = orders.Open(filepath.Join(f.StateDir, "front-orders.json"), node, f.Log)
 	running.Go(func() { f.fail(f.serve(ctx, ln)) })
 	running.Go(func() {
 		f.Store.FollowSteering(ctx, layout.Buckets, store.Follower{Log: f.Log, Prepare: f.register, Apply: f.receive})

@@ -83,7 +83,7 @@ func (f *front) register(ctx context.Context) (store.Generation, error) {
 	m := f.memo.Load()
 	if last, found := f.file.LastBoot(m.Memory); found {
 		self, _ := last.Members.FrontNamed(f.Name)
-		if err := f.Store.RemindAfterBoot(ctx, last, fleet.Members{Fronts: []fleet.Front{self}}); err != nil {
+		if err := f.Store.RemindAfterBoot(ctx, last, fleet.Members{Fronts: []fleet.Front{self}}, f.orders.Doubt); err != nil {
 			return "", err
 		}
 	}

@@ -3,7 +3,6 @@ package front
 import (
 	"context"
 	"net"
-	"path/filepath"
 	"time"
 
 	"github.com/tidewater/relay/server/internal/control/store"
@@ -11,7 +10,6 @@ import (
 	"github.com/tidewater/relay/server/internal/core/failover"
 	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/core/routing"
-	"github.com/tidewater/relay/server/internal/daemon/orders"
 )
 
 // A server answers operators and other fronts.
@@ -41,8 +39,7 @@ func (s server) Leave(ctx context.Context, r *wire.LeaveRequest) (*wire.FrontSta
 func (f *front) serve(ctx context.Context, ln net.Listener) error {
 	s := wire.NewServer(f.Identity.Server())
 	wire.RegisterFrontServer(s, server{announcer: f.announcer, members: f.members, hearing: f.hearing.Load})
-	node := orders.Node{Boot: f.announcer.boot, Mode: f.mode, Serve: f.undrain, System: f.System}
-	wire.RegisterHostServer(s, orders.Open(filepath.Join(f.StateDir, "front-orders.json"), node, f.Log))
+	wire.RegisterHostServer(s, f.orders)
 	defer context.AfterFunc(ctx, s.Stop)()
 	if err := s.Serve(ln); ctx.Err() == nil {
 		return err

@@ -90,6 +90,13 @@ func (s *Server) Lift(ctx context.Context, by *wire.Parties) (*wire.HostState, e
 	return &wire.HostState{OrderedBy: wire.EncodeOrders(left)}, nil
 }
 
+// Doubt is for a disk that has been put back to an earlier time. It may lack any order.
+func (s *Server) Doubt() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.note(s.noted.With(fleet.ByUnknown))
+}
+
 // Describe implements [wire.HostServer].
 func (s *Server) Describe(context.Context, *wire.Parties) (*wire.HostState, error) {
 	addrs, err := nic.Addrs()

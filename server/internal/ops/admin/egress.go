@@ -27,7 +27,8 @@ func (c *Client) AddEgress(ctx context.Context, egress []netip.Prefix) (layout s
 		return layout, nil
 	}
 	layout.Egress = append(layout.Egress, added...)
-	if err := layout.CheckEgress(m.AddrsBeyond(fleet.Members{})); err != nil {
+	stores, err := c.store.Hosts(ctx)
+	if err := errors.Join(err, layout.CheckEgress(append(m.AddrsBeyond(fleet.Members{}), stores...))); err != nil {
 		return layout, err
 	}
 	if m.Versions.Wire < version.WireWithEgress {

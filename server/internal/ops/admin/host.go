@@ -163,12 +163,8 @@ func (c *Client) DryRunHost(ctx context.Context, name string, to []string) (DryR
 	if err != nil {
 		return forecast, err
 	}
-	host, _ := c.Describe(ctx, roles) // a silent daemon is a blocker already
-	voters, unlisted := c.listVoters(ctx)
-	if _, hasVoter := voters.At(host.Addrs...); hasVoter || unlisted != nil {
-		if _, err := c.checkStoreCanSpare(ctx, host.Addrs, 0); err != nil {
-			forecast.Blockers = append(forecast.Blockers, Blocker{"the store needs its member", err.Error()})
-		}
+	if err := c.checkStoreCanSpareHost(ctx, roles, 0); err != nil {
+		forecast.Blockers = append(forecast.Blockers, Blocker{"the store needs its member", err.Error()})
 	}
 	return forecast, nil
 }

@@ -90,6 +90,15 @@ func (c *Client) listVoters(ctx context.Context) (voters store.Voters, err error
 	return voters, err
 }
 
+func (c *Client) checkStoreCanSpareHost(ctx context.Context, roles Roles, patience time.Duration) (err error) {
+	host, _ := c.Describe(ctx, roles) // a silent daemon fails the drain itself
+	voters, unlisted := c.listVoters(ctx)
+	if _, hasVoter := voters.At(host.Addrs...); hasVoter || unlisted != nil {
+		_, err = c.checkStoreCanSpare(ctx, host.Addrs, patience)
+	}
+	return err
+}
+
 func (c *Client) checkStoreCanSpare(ctx context.Context, host []netip.Addr, patience time.Duration) (caveat string, err error) {
 	var voters store.Voters
 	err = insist(ctx, patience, func(ctx context.Context) (err error) {

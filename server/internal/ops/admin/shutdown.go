@@ -70,7 +70,9 @@ func (c *Client) DrainForShutdown(ctx context.Context, s Shutdown) (failure erro
 	var patience time.Duration
 	for begun := time.Now(); ; time.Sleep(time.Second) {
 		err := try()
-		if err == nil {
+		if err == nil && s.StaysUp {
+			return c.checkStoreCanSpareHost(ctx, roles, majorityPatience)
+		} else if err == nil {
 			return nil
 		} else if s.StaysUp && !MayRepeat(err) {
 			return err

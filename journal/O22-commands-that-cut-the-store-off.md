@@ -1,0 +1,11 @@
+# O22: two commands that took the store away, and a host that stayed drained
+
+**Found by:** a tester of the operator's tools.
+
+| how it showed | cause | fix | test |
+|---|---|---|---|
+| `relay egress` took a prefix with the store's address, and no node reached the store again | Only gateways and fronts counted as in use | The store's addresses do too, also for `init` | `TestTheStoresAddressIsNoEgressAddress` |
+| Removing the package took the store's majority, and exited 0 | Its drain was a shutdown's, which cannot be refused | It ends with the check that `relay drain` makes | `TestARemovalIsRefusedIfTheStoreCannotSpareItsHost` |
+| A host that was removed, installed and joined again stayed drained | `relay-undrain.service` was still active, and so did not run | The removal stops it | `TestRemovingThePackageLetsItsUndrainRunAgain` |
+
+**Cost.** To take a fleet of three apart, the second host needs `systemctl stop relay-drain` first, as the last did already. A host that has only a store drains nothing, and is removed unchecked, as an etcd would be.
