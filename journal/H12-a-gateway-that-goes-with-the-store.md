@@ -64,10 +64,12 @@ Only the third seed still fails without H12e's fix, since the model has changed.
 
 By reading only: a skip declares nobody dead, and a gateway that joins gets a record without the mark. An agent of 0.1.0 lacks both refusals, so the bugs that they cure remain while it runs.
 
-**H12f, open.** One of 100,000 fresh schedules of `TestSkippedGateways` never settled (seed 1152921504847869753, with and without the changes for X12b). A gateway raised a claim to 1038 just as the store was lost again.
+**H12f.** One of 100,000 fresh schedules of `TestSkippedGateways` never settled (seed 1152921504847869753, with and without the changes for X12b). A gateway raised a claim to 1038 just as the store was lost again.
 No front saw that, but it told a holder, which had already joined the new store. Then it died. The holder adopted the bucket at 1037. Its own route is higher, so it never takes that claim, and the adoption never ends
 (`TestABucketIsAdoptedThoughItsLostOwnerToldOfAClaimAboveTheFloor`).
 
 We tried having a successor claim at least the epoch that a skipped gateway had told it of. That test and the seed passed, and so did 81,000 fresh schedules, but none of those reached the new code.
 It failed when the gateway died before the adoption. By reading, so it would if the word came after the claim was stored, or came to a holder that is not the successor.
 Outbidding whoever told it would cover the first, but could take a bucket from a living owner, which nothing would then make cede. So it is not used.
+
+It was [fixed at its cause](H12f-a-floor-below-a-lost-claim.md) instead.

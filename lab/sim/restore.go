@@ -2,12 +2,11 @@ package sim
 
 import (
 	"github.com/tidewater/relay/server/internal/core/fleet"
+	"github.com/tidewater/relay/server/internal/core/placement"
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
 // This is restore.go of server/internal/control/store.
-
-const epochMargin = 1024
 
 // wipe loses every record. The daemons at once remind it of the gateways' names and modes, and the fronts of the commits that drains have left.
 func (s *store) wipe() {
@@ -30,15 +29,19 @@ func (s *store) wipe() {
 func (w *world) frontsFloor() (floor steering.Epoch) {
 	for _, f := range w.fronts {
 		for b := range w.layout.Buckets {
-			floor = max(floor, f.table[b].epoch+epochMargin)
+			floor = max(floor, w.floorAbove(f.table[b].epoch))
 		}
 	}
 	return floor
 }
 
+func (w *world) floorAbove(e steering.Epoch) steering.Epoch {
+	return placement.Floor(e, max(w.activity[Wipes]-1, 0))
+}
+
 func (s *store) remind(h *host) {
 	for _, route := range h.gate.buckets {
-		s.floor = max(s.floor, route.Epoch+epochMargin)
+		s.floor = max(s.floor, s.floorAbove(route.Epoch))
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/tidewater/relay/server/internal/core/fleet"
+	"github.com/tidewater/relay/server/internal/core/placement"
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
@@ -21,9 +22,6 @@ var (
 	ErrRestoring  = errors.New("the store lost its contents, and the fleet is still restoring them")
 	ErrOtherFleet = errors.New("the store holds another fleet; if 'relay init' was run by mistake, empty the store again")
 )
-
-// epochMargin covers the epochs that a dead gateway used, and no survivor heard of.
-const epochMargin = 1024
 
 // A Memory is what a daemon knows that an empty store would need.
 type Memory struct {
@@ -130,7 +128,7 @@ func (s *Store) addMissing(ctx context.Context, m Memory, highest steering.Epoch
 		return err
 	}
 	remembered.Gateways = slices.DeleteFunc(slices.Clone(remembered.Gateways), func(g fleet.Gateway) bool { return removed.has(g.AsMissing()) })
-	floor := clientv3.OpPut(fmt.Sprintf("%s%010d", floorPrefix, min(highest+epochMargin, steering.MaxEpoch-1)), "")
+	floor := clientv3.OpPut(fmt.Sprintf("%s%010d", floorPrefix, placement.Floor(highest, len(remembered.Ended))), "")
 	var ops []clientv3.Op
 	for _, untilWhole := range append(putMissed(remembered.Missed...), floor) {
 		ops = append(ops, clientv3.OpTxn([]clientv3.Cmp{unchanged(stageKey, 0)}, nil, []clientv3.Op{untilWhole}))
