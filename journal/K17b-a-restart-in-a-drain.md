@@ -16,3 +16,6 @@ A lab had 2,000 checked clients and 50 short visits a second. The source's worke
 **Open.** In three runs of three, 12 to 17 stragglers then held the drain for 10 s, as unfinished handshakes. Two drains missed a deadline of 15 s. No client was harmed.
 We take them for visits that ended while no agent ran. Each leaves a route and no socket, as a SYN cookie does, so the new agent must give it a handshake's time.
 To tell them apart, the route would have to say that its connection had been open, and lose that at a new SYN. That was not tried.
+
+**Narrowed.** The agent already asks whether its kernel has ever sent a cookie. If it has not, such a route can be no handshake, and is kept only for the second in which workers link again
+(`TestAStragglerThatClosedWhileNoAgentRanHoldsUpNoDrain`). The kernel's count has no date, so one flood since the boot brings the wait back (`TestNorOnAGatewayThatHasSentSynCookies`).

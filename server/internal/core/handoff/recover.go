@@ -135,6 +135,9 @@ func (n *Node) readRoutes(r Leftovers) map[steering.Slot][]*bucket {
 		// It may be a SYN cookie, of which the kernel knows nothing.
 		n.become(e, handshaking)
 		e.cookie, e.until = n.now+handshakeTimeout, n.now+handshakeTimeout
+		if !r.SentCookies && !halfOpen[f] && e.route.Kind == steering.Local && e.bucket.route.Kind == steering.Forward {
+			e.cookie = n.now + relinkTimeout // a straggler with no socket has then ended, unless its worker says otherwise
+		}
 		e.unfinished = halfOpen[f] // a guess must not use up the next client's time
 	}
 	return parts
