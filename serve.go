@@ -60,5 +60,7 @@ func logPanic(c Conn, v any) {
 func failedToResume(c Conn, why error) {
 	if base := baseOf(c); base != nil {
 		base.AbandonIfResuming(why)
+	} else {
+		c.Pin(worker.PinAbandonIfResuming + why.Error())
 	}
 }

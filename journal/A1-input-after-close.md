@@ -19,7 +19,7 @@ The Python worker now resets such a client too, though its kernel acknowledges t
 A close frame tells the client itself that no more is read, so a WebSocket that has sent one still lingers (`TestAWebSocketsClientMaySendUntilItHasReadTheClose`). Beneath a wrapper with no `NetConn` it cannot say so, and ends as on Linux.
 
 A second tester found two more that had leaned on the old minute. A client that uploads before it reads met a reset in place of an early 413, so `relayhttp` now lingers too while a request is unfinished (`TestAnEarlyAnswerReachesAClientThatSendsFirst`).
-And Tidewater reset a slow subscriber that kept pinging just short of its `ERR slow`. It now waits 15 minutes for such a client, not two. That is still a timer, and has no test of its own.
+And Tidewater reset a slow subscriber that kept pinging just short of its `ERR slow`. It now [waits while such a client reads](A1c-a-dismissed-reader.md).
 
 **Tests.** `linger_test.go`. `TestTheLibraryIsNetListenWithAMoveAtAnyStep` runs 13 plays on `net.Listen`, and on the library with a move before each step in turn, and compares what both ends see.
 `TestAClosingConnectionMovesAndDeliversEverything` had demanded a clean end after 16 MiB of such input. That part is now a test of its own, which demands every byte and then the reset.

@@ -16,7 +16,24 @@ import (
 	"github.com/tidewater/relay/relaytest"
 )
 
+type renamedListener struct{ relay.Listener }
+
+func (renamedListener) Addr() net.Addr { return &net.UnixAddr{Name: "several"} }
+
 func TestShutdownWaitsForAResponseThatAMoveCompleted(t *testing.T) {
+	for name, wrap := range map[string]func(relay.Listener) relay.Listener{
+		"bare":    func(ln relay.Listener) relay.Listener { return ln },
+		"wrapped": func(ln relay.Listener) relay.Listener { return struct{ relay.Listener }{ln} },
+		"renamed": func(ln relay.Listener) relay.Listener { return renamedListener{ln} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			shutDownWithABacklog(t, wrap)
+		})
+	}
+}
+
+func shutDownWithABacklog(t *testing.T, wrap func(relay.Listener) relay.Listener) {
 	const size = 240_000
 	narrow := relay.ListenConfig{Control: func(_, _ string, c syscall.RawConn) error {
 		return c.Control(func(fd uintptr) { _ = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_SNDBUF, 16<<10) })
@@ -33,7 +50,7 @@ func TestShutdownWaitsForAResponseThatAMoveCompleted(t *testing.T) {
 	}
 	t.Cleanup(func() { _, _ = source.Close(), target.Close() })
 	go func() { _ = relayhttp.Serve(source, a) }()
-	go func() { _ = relayhttp.Serve(target, b) }()
+	go func() { _ = relayhttp.Serve(target, wrap(b)) }()
 	get := func(ln relay.Listener) io.Reader {
 		client := f.Dial(ln)
 		_, _ = client.SetReadBuffer(64<<10), client.SetDeadline(time.Now().Add(time.Minute))

@@ -9,11 +9,14 @@ package main
 import (
 	"context"
 	_ "embed"
+	"errors"
 	"flag"
 	"log"
 	"net/http"
 	"net/netip"
 	"os"
+	"os/signal"
+	"syscall"
 	"time"
 
 	"github.com/tidewater/relay"
@@ -43,7 +46,9 @@ func main() {
 	if err != nil {
 		log.Fatal(err)
 	}
-	log.Fatal(serve(ctx, ln, logAddr.String()))
+	if err := serve(ctx, ln, logAddr.String()); !errors.Is(err, http.ErrServerClosed) {
+		log.Fatal(err)
+	}
 }
 
 func serve(ctx context.Context, ln relay.Listener, logAddr string) error {
@@ -51,6 +56,9 @@ func serve(ctx context.Context, ln relay.Listener, logAddr string) error {
 	if err != nil {
 		return err
 	}
+	stopped, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
+	defer stop()
+	defer context.AfterFunc(stopped, func() { stop(); _ = ln.Retire(ctx) })()
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(page) })
 	mux.HandleFunc("GET /ws", r.enter)

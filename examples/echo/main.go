@@ -8,7 +8,6 @@ import (
 	"os/signal"
 	"sync"
 	"syscall"
-	"time"
 
 	"github.com/tidewater/relay"
 )
@@ -20,8 +19,11 @@ func main() {
 	if err != nil {
 		log.Fatal(err)
 	}
-	stopped, _ := signal.NotifyContext(context.Background(), syscall.SIGTERM)
-	context.AfterFunc(stopped, func() { retire(ln) })
+	stopped, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
+	context.AfterFunc(stopped, func() {
+		stop()                              // so a second signal ends it at once
+		_ = ln.Retire(context.Background()) // which ends ServeParked when other workers have every connection
+	})
 	go relay.SaveWakeups(context.Background())
 	if err := relay.ServeParked(ln, open); err != nil {
 		log.Fatal(err)
@@ -51,12 +53,3 @@ func (e echo) Ready() error {
 }
 
 func (echo) Save() ([]byte, error) { return nil, nil } // it has no state of its own
-
-// retire hands the connections to this host's other workers, which ends Serve.
-func retire(ln relay.Listener) {
-	ctx, cancel := context.WithTimeout(context.Background(), 30*time.Second)
-	defer cancel()
-	if err := ln.Retire(ctx); err != nil {
-		log.Fatal(err)
-	}
-}

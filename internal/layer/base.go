@@ -44,7 +44,8 @@ func (Foreign) Unclaim()                            {}
 func (Foreign) HasInput() bool                      { return false }
 func (Foreign) Silent() bool                        { return true }
 func (Foreign) GiveBackIfSilent() bool              { return false }
-func (Foreign) Abandon(error)                       {}
 func (Foreign) Resuming() func()                    { return func() {} }
-func (Foreign) ExpectFarewell()                     {}
-func (Foreign) AbandonIfResuming(error)             {}
+
+func (f Foreign) ExpectFarewell()             { f.Pin(worker.PinExpectFarewell) }
+func (f Foreign) Abandon(why error)           { f.Pin(worker.PinAbandon + why.Error()) }
+func (f Foreign) AbandonIfResuming(why error) { f.Pin(worker.PinAbandonIfResuming + why.Error()) }

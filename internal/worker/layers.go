@@ -63,7 +63,7 @@ type Starter interface{ Start() }
 // A Wrapper is a layer's listener.
 type Wrapper interface{ Inner() net.Listener }
 
-// Beneath looks beneath every layer of ln. For a listener of another kind, nothing is ever awaited.
+// Beneath looks beneath every layer of ln.
 func Beneath(ln net.Listener) Stoppable {
 	switch ln := ln.(type) {
 	case Wrapper:
@@ -71,11 +71,5 @@ func Beneath(ln net.Listener) Stoppable {
 	case Stoppable:
 		return ln
 	}
-	return foreign{}
+	return wrapped{ln.Addr()}
 }
-
-type foreign struct{}
-
-func (foreign) AwaitReturn(context.Context) bool { return false }
-func (foreign) AwaitDelivery()                   {}
-func (foreign) AwaitBacklogs(context.Context)    {}

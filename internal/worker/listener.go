@@ -96,6 +96,7 @@ func (l *Listener) Start() {
 		if err := l.beacon.Light(); err != nil {
 			l.config.Logger.Error("relay: the agent will not wait for this worker if it loses its link", "error", err)
 		}
+		holders.Store(l.addr, l)
 		go l.acceptClients()
 		go l.keepLinked()
 		go l.poller.Run(l.notify)

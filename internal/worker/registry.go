@@ -51,6 +51,7 @@ func (l *Listener) descriptorClosed() {
 	l.open--
 	last, link := l.open == 0, l.link
 	if last {
+		holders.Delete(l.addr)
 		_ = l.beacon.Close()
 		l.spares.close()
 		close(l.emptied)

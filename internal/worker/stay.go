@@ -4,8 +4,10 @@ package worker
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"sync"
 	"time"
 
@@ -74,10 +76,18 @@ func (c *Conn) StayForRequest() (release func()) {
 }
 
 func (c *Conn) Pin(reason string) {
-	_ = c.do("pin", func(s *socket) {
-		c.client().stays++
-		s.first().pin(reason)
-	})
+	if why, ok := strings.CutPrefix(reason, PinAbandon); ok {
+		c.Abandon(errors.New(why))
+	} else if why, ok := strings.CutPrefix(reason, PinAbandonIfResuming); ok {
+		c.AbandonIfResuming(errors.New(why))
+	} else if reason == PinExpectFarewell {
+		c.ExpectFarewell()
+	} else {
+		_ = c.do("pin", func(s *socket) {
+			c.client().stays++
+			s.first().pin(reason)
+		})
+	}
 }
 
 func (s *socket) pin(reason string) {

@@ -4,11 +4,15 @@ package main
 
 import (
 	"bufio"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"log"
+	"net"
 	"os"
+	"os/signal"
+	"syscall"
 
 	"github.com/tidewater/relay"
 )
@@ -19,9 +23,14 @@ func main() {
 		log.Fatal(err)
 	}
 	ln.CheckState(func(state []byte) error { return json.Unmarshal(state, new(session)) })
+	stopped, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
+	context.AfterFunc(stopped, func() { stop(); _ = ln.Retire(context.Background()) })
 	log.Print("listening on ", ln.Addr())
 	for {
 		c, err := ln.AcceptConn()
+		if errors.Is(err, net.ErrClosed) {
+			return // it has retired
+		}
 		if err != nil {
 			log.Fatal(err)
 		}

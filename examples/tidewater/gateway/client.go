@@ -15,10 +15,10 @@ import (
 const (
 	// loginTimeout is how long a connection may stay without logging in.
 	loginTimeout = 2 * time.Minute
-	// loginSteps is in how many deadlines that is counted, so that a pause of this process uses up only one.
-	loginSteps = 12
-	// lingerTimeout is how long a dismissed client has to read why. It is slow, and may have megabytes to read first.
+	// lingerTimeout is how long a dismissed client may take nothing. It is slow, and has much to read before it learns why.
 	lingerTimeout = 15 * time.Minute
+	// steps is in how many deadlines each is counted, so that a pause of this process uses up only one.
+	steps = 12
 )
 
 // These end a connection. Their text is what follows "ERR".
@@ -41,7 +41,8 @@ type client struct {
 	closing   bool
 	lingering bool
 	finishing bool
-	waited    int // steps, for its login
+	waited    int // steps, for its login or for it to take more
+	owed      int // bytes, at the last of those
 	// synced says that the hub has every message that was sequenced before the
 	// buffered requests were sent.
 	synced bool
@@ -55,11 +56,11 @@ func (c *client) Ready() error {
 		return c.linger()
 	}
 	err := c.serve()
-	for errors.Is(err, os.ErrDeadlineExceeded) && c.session == "" && c.waited < loginSteps {
+	for errors.Is(err, os.ErrDeadlineExceeded) && c.session == "" && c.waited < steps {
 		c.waited++
 		err = cmp.Or(c.awaitLogin(), c.serve()) // a LOGIN may have come in time, and not been read
 	}
-	if errors.Is(err, relay.ErrWouldBlock) && c.session == "" && c.waited == loginSteps {
+	if errors.Is(err, relay.ErrWouldBlock) && c.session == "" && c.waited == steps {
 		err = os.ErrDeadlineExceeded
 	}
 	if errors.Is(err, io.EOF) {
@@ -77,7 +78,7 @@ func (c *client) Ready() error {
 }
 
 func (c *client) awaitLogin() error {
-	return c.conn.SetReadDeadline(time.Now().Add(c.server.loginTimeout / loginSteps))
+	return c.conn.SetReadDeadline(time.Now().Add(c.server.loginTimeout / steps))
 }
 
 // Close is called if the connection ends here.
@@ -147,14 +148,32 @@ func (c *client) dismiss(reason error) {
 // would send a reset, which could overtake the reason.
 func (c *client) linger() error {
 	if !c.lingering {
-		c.lingering = true
+		c.lingering, c.waited = true, 0
 		c.in.discard()
-		if err := errors.Join(c.out.stop(), c.conn.CloseWrite(), c.conn.SetReadDeadline(time.Now().Add(lingerTimeout))); err != nil {
+		if err := errors.Join(c.out.stop(), c.conn.CloseWrite(), c.awaitProgress()); err != nil {
 			return err
 		}
 	}
-	_, err := io.Copy(io.Discard, c.conn)
-	return cmp.Or(err, io.EOF)
+	for {
+		_, err := io.Copy(io.Discard, c.conn)
+		if !errors.Is(err, os.ErrDeadlineExceeded) {
+			return cmp.Or(err, io.EOF)
+		}
+		c.waited++
+		if err := c.awaitProgress(); err != nil {
+			return err
+		}
+	}
+}
+
+// awaitProgress fails once a dismissed client has taken nothing for lingerTimeout.
+func (c *client) awaitProgress() error {
+	if owed := undelivered(c.conn); owed != c.owed {
+		c.owed, c.waited = owed, 0
+	} else if c.waited >= steps {
+		return os.ErrDeadlineExceeded
+	}
+	return c.conn.SetReadDeadline(time.Now().Add(lingerTimeout / steps))
 }
 
 // await waits for ready, unless the connection has to move first.

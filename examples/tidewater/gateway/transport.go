@@ -28,16 +28,27 @@ func limitUnsent(_, _ string, listener syscall.RawConn) error {
 
 // isReset reports whether the connection is over. Read says so only after the last input, and never after the client's FIN.
 func isReset(conn relay.Conn) (reset bool) {
+	control(conn, func(fd int) {
+		_, err := unix.Getpeername(fd)
+		reset = errors.Is(err, unix.ENOTCONN)
+	})
+	return reset
+}
+
+// undelivered counts the bytes that the client has yet to acknowledge.
+func undelivered(conn relay.Conn) (n int) {
+	control(conn, func(fd int) { n, _ = unix.IoctlGetInt(fd, unix.TIOCOUTQ) })
+	return n + conn.Backlog()
+}
+
+// control calls f with the socket beneath conn's layers, unless that is closed.
+func control(conn relay.Conn, f func(fd int)) {
 	switch c := conn.(type) {
 	case layer.Upper:
-		return isReset(c.NetConn())
+		control(c.NetConn(), f)
 	case syscall.Conn:
 		if raw, err := c.SyscallConn(); err == nil {
-			_ = raw.Control(func(fd uintptr) {
-				_, err := unix.Getpeername(int(fd))
-				reset = errors.Is(err, unix.ENOTCONN)
-			})
+			_ = raw.Control(func(fd uintptr) { f(int(fd)) })
 		}
 	}
-	return reset
 }

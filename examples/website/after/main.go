@@ -2,12 +2,15 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log"
 	"net/http"
 	"os"
+	"os/signal"
 	"strconv"
+	"syscall"
 	"time"
 
 	"github.com/tidewater/relay"
@@ -28,7 +31,11 @@ func main() {
 	if err != nil {
 		log.Fatal(err)
 	}
-	log.Fatal(relayhttp.Serve(server, upgrader.Listener(ln)))
+	stopped, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
+	context.AfterFunc(stopped, func() { stop(); _ = ln.Retire(context.Background()) })
+	if err := relayhttp.Serve(server, upgrader.Listener(ln)); !errors.Is(err, http.ErrServerClosed) {
+		log.Fatal(err)
+	}
 }
 
 func hello(w http.ResponseWriter, r *http.Request) {
