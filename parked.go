@@ -28,6 +28,7 @@ type Handler interface {
 	// It may wait, for another service for instance, and only its own connection
 	// waits with it. It returns nil, or Read's ErrWouldBlock or ErrMoving, to stay
 	// parked. Any other error closes the connection, once the backlog has been sent.
+	// If it has just moved here and has been neither read nor written, that fails the drain, unless it is io.EOF or net.ErrClosed.
 	Ready() error
 
 	// Save returns the state that travels, and the connection is then handed off.
@@ -85,7 +86,7 @@ func (p *parkedConn) wake() {
 	// The next worker is told that this one has served the connection, so no move may come before the first Ready.
 	first := !p.begun
 	if p.begun = true; first {
-		if p.ready(); p.over {
+		if p.ready(true); p.over {
 			return
 		}
 	}
@@ -95,14 +96,19 @@ func (p *parkedConn) wake() {
 	case errors.Is(err, net.ErrClosed):
 		p.end()
 	case !first:
-		p.ready()
+		p.ready(false)
 	}
 }
 
-func (p *parkedConn) ready() {
-	if err := p.handler.Ready(); err != nil && !errors.Is(err, ErrWouldBlock) && !errors.Is(err, ErrMoving) {
-		p.end()
+func (p *parkedConn) ready(first bool) {
+	err := p.handler.Ready()
+	if err == nil || errors.Is(err, ErrWouldBlock) || errors.Is(err, ErrMoving) {
+		return
 	}
+	if base := baseOf(p.conn); first && base != nil && !errors.Is(err, io.EOF) && !errors.Is(err, net.ErrClosed) {
+		base.AbandonIfUntried(err)
+	}
+	p.end()
 }
 
 func (p *parkedConn) move() {

@@ -8,9 +8,12 @@
 
 **Fix.** An offer says whether its worker is bound to the VIP, and then only such a worker will do. That is asked at the admission, again when the socket is given to a worker, in a dry run, and when a worker retires.
 
-**Not fixed.** The other way round, a client of the listener at every address still goes to one at its VIP, if the target has one. So would a new client. A source of 63ae1b46 does not say how its worker is bound.
-Its tester found **A7b**: a worker that is retiring has no listener to show to an agent that restarts, so its clients can still go to the other service.
+**The other way round,** a client of the listener at every address went to one at its VIP. The offer now says that too, and so does each connection, since one handoff may have clients of both.
 
-**Test.** `TestAListenerAtEveryAddressIsNotGivenTheClientsOfOneAtTheVIP`.
+**A7b,** which its tester found. A worker that is retiring has no listener to show to an agent that restarts, so its clients went to either service. `Hello` now names the address. That needs no proof, since it only narrows who gets the worker's own clients.
 
-**Cost.** A service that changes from listening at a VIP to listening at every address must listen at both until its old clients have gone.
+An agent or a retiring worker of 63ae1b46 says none of this, and the kernel's rule then applies, as it did in that release.
+
+**Tests.** `workers_service_test.go`, `workers_wildcard_test.go`, and on a fleet `TestTwoServicesOnAPortKeepTheirOwnClients`.
+
+**Cost.** A service that changes from listening at a VIP to listening at every address, or back, must listen at both until its old clients have gone.

@@ -26,7 +26,4 @@ and for the instant between the token and the close, a goroutine that took the t
 
 **What its tester found.** A panic after `Moving` or in `MovedIn`, and a `CloseWrite` before the `Close`, were not counted. They are now.
 
-**What is left.** A target that does not answer, or has an older agent, fails nothing.
-
-- **V5b.** A handler that returns on a state that it dislikes, or whose first `Ready` fails, looks like one that has finished. `CheckState` is for that. Nor is a worker counted that dies of what arrives; that could be done, and was not tried.
-- **H50b,** which this fix caused. A goroutine that turns `Moving` into a context takes the token, so a download that then ends by itself is blamed. It does all that the faulty feed does, and a drain that fails in vain is the lesser harm.
+**What was left:** [V5b and V5c](V5b-V5c-what-a-target-did-not-say.md), and [H50b](H50b-a-watcher-takes-the-token.md), which this fix caused.

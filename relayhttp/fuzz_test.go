@@ -16,6 +16,7 @@ import (
 
 	"github.com/tidewater/relay"
 	"github.com/tidewater/relay/internal/layer/layertest"
+	"github.com/tidewater/relay/internal/worker"
 	"github.com/tidewater/relay/relayhttp"
 )
 
@@ -158,7 +159,11 @@ func (l *watchedListener) AcceptConn() (relay.Conn, error) {
 	return watchedConn{c, l}, err
 }
 
-func (c watchedConn) Pin(reason string) { c.ln.t.Errorf("it was pinned: %s", reason) }
+func (c watchedConn) Pin(reason string) {
+	if reason != worker.PinExpectFarewell { // which pins nothing
+		c.ln.t.Errorf("it was pinned: %s", reason)
+	}
+}
 
 func (c watchedConn) Stay() func() {
 	c.ln.stays.Add(1)

@@ -16,9 +16,10 @@ MAX_QUEUED = 256 << 20  # bytes that may wait for an agent that is not reading
 
 # Each message's fields, in the order of their numbers, which start at 1.
 CARGO = dict(state=bytes, unread=bytes, unflushed=bytes, resumed=int, write_closed=int, closed=int)
+MORE_HELLO = dict(stationary=int, wants_vips=int, groups=int, address=bytes)
 NAMES = dict(handoff=int, socket=int)
 BODIES = {
-    "hello": (1, dict(version=int, port=int, capacity=int, listening=int, beacon=bytes)),
+    "hello": (1, dict(version=int, port=int, capacity=int, listening=int, beacon=bytes, **MORE_HELLO)),
     "opened": (2, dict(socket=int, client=bytes, service=bytes, epoch=int)),
     "closed": (3, dict(socket=int)),
     "suspended": (4, dict(NAMES, ticket=bytes)),
@@ -71,6 +72,7 @@ def encode(schema, values):
     return b"".join(
         field(number, encode(kind, values[name]) if isinstance(kind, dict) else values[name])
         for number, (name, kind) in enumerate(schema.items(), 1)
+        if values.get(name) is not None
     )
 
 

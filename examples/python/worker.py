@@ -125,7 +125,7 @@ class Worker:
         self.watch(self.link.sock, selectors.EVENT_READ, self.hear)
         proof = [self.listener] if self.listener else []
         facts = dict(port=self.port, capacity=self.capacity, listening=len(proof), beacon=self.name.encode())
-        self.send("hello", proof, version=VERSION, **facts)
+        self.send("hello", proof, version=VERSION, address=b"::", **facts)
         for c in self.connections.values():
             self.report(c)
         for c in self.connections.values():

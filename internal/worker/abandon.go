@@ -51,6 +51,15 @@ func (c *Conn) AbandonIfResuming(why error) {
 	})
 }
 
+// AbandonIfUntried is AbandonIfResuming for a failure that the client's input may have caused, if a layer had some buffered.
+func (c *Conn) AbandonIfUntried(why error) {
+	_ = c.do("close", func(s *socket) {
+		if s.resumedAt != 0 && !c.tried && c.stays == 0 {
+			c.abandon(why)
+		}
+	})
+}
+
 func (c *Conn) abandon(why error) {
 	s := c.socket
 	if c.abandoned || !c.quit && slices.ContainsFunc(s.members(), (*socket).isOver) {
@@ -58,8 +67,17 @@ func (c *Conn) abandon(why error) {
 	}
 	c.abandoned = true
 	s.listener.config.Logger.Error("relay: a move has ended a connection", "client", s.client, "reason", why)
-	s.listener.send(abandonedMessage(s, s.adopted && !c.told))
+	s.listener.reportAbandoned(s, s.adopted && !c.told)
 	s.decline(reasonAbandoned)
+}
+
+func (l *Listener) reportAbandoned(s *socket, arrived bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if arrived {
+		l.cutOffAt = time.Now()
+	}
+	l.sendLocked(abandonedMessage(s, arrived))
 }
 
 // Resuming is part of [Base].

@@ -42,6 +42,9 @@ func TestAConnectionThatCannotResumeStopsTheDrain(t *testing.T) {
 		"open fails": func(ln relay.Listener) {
 			_ = relay.ServeParked(ln, func(relay.Conn) (relay.Handler, error) { return nil, errors.New("unknown state") })
 		},
+		"its first Ready fails": func(ln relay.Listener) {
+			_ = relay.ServeParked(ln, func(relay.Conn) (relay.Handler, error) { return failing{err: errors.New("unknown state")}, nil })
+		},
 		"a panic": func(ln relay.Listener) { _ = relay.Serve(ln, func(relay.Conn) { panic("unknown state") }) },
 		"a panic after Moving": func(ln relay.Listener) {
 			_ = relay.Serve(ln, func(c relay.Conn) { c.Moving(); panic("unknown state") })

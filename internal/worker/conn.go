@@ -29,6 +29,7 @@ type Conn struct {
 	told       bool // the application knows of a move, which cannot be taken back
 	readMoving bool // and it was Read that said so
 	dawdles    bool // it has known for Linger, so a closed listener's Accept waits no more
+	tried      bool // Dial has been called, or Read, if only with no buffer, as a layer does before it returns what it holds
 	readLast   bool // a Read has returned since the last Write
 	quit       bool // it has answered a move with CloseWrite, so the client's end is no excuse
 	abandoned  bool // the agent knows that a move has ended it

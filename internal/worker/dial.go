@@ -42,6 +42,7 @@ type dial struct {
 
 // Dial is relay.Dial, for one address.
 func (c *Conn) Dial(ctx context.Context, backend netip.AddrPort) (*Conn, error) {
+	_ = c.do("dial", func(*socket) { c.tried = true })
 	began := time.Now()
 	for pause := minDialPause; ; pause = min(2*pause, maxDialPause) {
 		leg, err := (&dial{client: c, backend: backend}).throughAgent(ctx)

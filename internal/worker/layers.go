@@ -71,5 +71,5 @@ func Beneath(ln net.Listener) Stoppable {
 	case Stoppable:
 		return ln
 	}
-	return wrapped{ln.Addr()}
+	return wrapped{ln}
 }

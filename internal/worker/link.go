@@ -115,7 +115,7 @@ func (l *Listener) greet(link *workerlink.Link) {
 			_ = link.Show(suspendedMessage(s), s.fd)
 		}
 	}
-	l.sendLocked(readyMessage())
+	l.sendLocked(readyMessage(l))
 	select {
 	case <-l.listenClosed:
 		l.sendLocked(retireMessage())

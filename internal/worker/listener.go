@@ -9,6 +9,7 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/tidewater/relay/internal/poll"
 	"github.com/tidewater/relay/internal/workerlink"
@@ -68,6 +69,7 @@ type Listener struct {
 	draining chan struct{}    // made when asked for
 	dialer   dialer
 	phase    phase
+	cutOffAt time.Time      // when a connection last ended as it arrived
 	waits    [waitKinds]int // sockets that a closed listener has yet to find a home (home.go)
 }
 

@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/tidewater/relay/internal/workerlink"
 )
@@ -17,12 +18,16 @@ const maxReason = 512
 func helloMessage(l *Listener, listening bool) *workerlink.Message {
 	return &workerlink.Message{Body: &workerlink.Message_Hello{Hello: &workerlink.Hello{
 		Version: workerlink.Version, Port: uint32(l.addr.Port), Capacity: uint32(capacity()), Listening: listening, Beacon: l.beacon.Name,
-		Stationary: l.stationary.Load(), WantsVips: true, Groups: true,
+		Stationary: l.stationary.Load(), WantsVips: true, Groups: true, Address: l.addr.IP.String(),
 	}}}
 }
 
-func readyMessage() *workerlink.Message {
-	return &workerlink.Message{Body: &workerlink.Message_Ready{Ready: &workerlink.Ready{}}}
+func readyMessage(l *Listener) *workerlink.Message {
+	ready := &workerlink.Ready{}
+	if !l.cutOffAt.IsZero() {
+		ready.CutOffAgo = max(int64(time.Since(l.cutOffAt)), 1)
+	}
+	return &workerlink.Message{Body: &workerlink.Message_Ready{Ready: ready}}
 }
 
 func retireMessage() *workerlink.Message {

@@ -17,12 +17,13 @@ type holder interface {
 }
 
 // wrapped is the Stoppable of a listener of the application's.
-type wrapped struct{ addr net.Addr }
+type wrapped struct{ ln net.Listener }
 
 // beneath returns every closed Listener if the wrapper has an address of its own, as one that joins several may.
 func (w wrapped) beneath() (closed []holder) {
+	own := w.ln.Addr()
 	for addr, value := range holders.Range {
-		if l := value.(holder); addr == w.addr {
+		if l := value.(holder); addr == own {
 			return []holder{l}
 		} else if l.isClosed() {
 			closed = append(closed, l)

@@ -485,7 +485,10 @@ type Hello struct {
 	// The worker understands Vips.
 	WantsVips bool `protobuf:"varint,7,opt,name=wants_vips,json=wantsVips,proto3" json:"wants_vips,omitempty"`
 	// The worker understands Leg. No other is offered a group.
-	Groups        bool `protobuf:"varint,8,opt,name=groups,proto3" json:"groups,omitempty"`
+	Groups bool `protobuf:"varint,8,opt,name=groups,proto3" json:"groups,omitempty"`
+	// Without listening: the IP address to which the listener was bound, which may be the
+	// unspecified one. Its connections go only to a worker that listens in the same way.
+	Address       string `protobuf:"bytes,9,opt,name=address,proto3" json:"address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -576,6 +579,13 @@ func (x *Hello) GetGroups() bool {
 	return false
 }
 
+func (x *Hello) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
 // Vips answers a Hello that wants it. A connection to any other address never moves.
 type Vips struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -631,7 +641,10 @@ func (x *Vips) GetDials() bool {
 
 // Ready says that the agent knows every socket, and may send more.
 type Ready struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many nanoseconds ago the worker last said Abandoned with arrived, or would have; zero for never.
+	// No agent may have heard that, or it may have died since.
+	CutOffAgo     int64 `protobuf:"varint,1,opt,name=cut_off_ago,json=cutOffAgo,proto3" json:"cut_off_ago,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -664,6 +677,13 @@ func (x *Ready) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Ready.ProtoReflect.Descriptor instead.
 func (*Ready) Descriptor() ([]byte, []int) {
 	return file_worker_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Ready) GetCutOffAgo() int64 {
+	if x != nil {
+		return x.CutOffAgo
+	}
+	return 0
 }
 
 // Rejected says why the agent is about to close the link.
@@ -2020,7 +2040,7 @@ const file_worker_proto_rawDesc = "" +
 	"\x04vips\x18\x16 \x01(\v2\x12.relay.worker.VipsH\x00R\x04vips\x12.\n" +
 	"\x06dialed\x18\x17 \x01(\v2\x14.relay.worker.DialedH\x00R\x06dialed\x12%\n" +
 	"\x03leg\x18\x18 \x01(\v2\x11.relay.worker.LegH\x00R\x03legB\x06\n" +
-	"\x04bodyJ\x04\b\f\x10\x0f\"\xde\x01\n" +
+	"\x04bodyJ\x04\b\f\x10\x0f\"\xf8\x01\n" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04port\x18\x02 \x01(\rR\x04port\x12\x1a\n" +
@@ -2032,11 +2052,13 @@ const file_worker_proto_rawDesc = "" +
 	"stationary\x12\x1d\n" +
 	"\n" +
 	"wants_vips\x18\a \x01(\bR\twantsVips\x12\x16\n" +
-	"\x06groups\x18\b \x01(\bR\x06groups\":\n" +
+	"\x06groups\x18\b \x01(\bR\x06groups\x12\x18\n" +
+	"\aaddress\x18\t \x01(\tR\aaddress\":\n" +
 	"\x04Vips\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x14\n" +
-	"\x05dials\x18\x02 \x01(\bR\x05dials\"\a\n" +
-	"\x05Ready\"\"\n" +
+	"\x05dials\x18\x02 \x01(\bR\x05dials\"'\n" +
+	"\x05Ready\x12\x1e\n" +
+	"\vcut_off_ago\x18\x01 \x01(\x03R\tcutOffAgo\"\"\n" +
 	"\bRejected\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\"\xb4\x01\n" +
 	"\x06Opened\x12\x16\n" +

@@ -39,6 +39,7 @@ func (p *pair) connect() error {
 	}
 	if errors.Is(err, errSilence) || errors.Is(err, errNoBackend) {
 		p.listener.metrics.unserved.Inc()
+		p.client.conn.Stay() // no move is to blame
 		p.client.socket.Reset()
 	}
 	return err

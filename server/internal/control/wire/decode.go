@@ -103,7 +103,7 @@ func (d *decoder) conn(in *Conn) handoff.Conn {
 	if d.check(len(flows) >= size && len(flows) <= (1+handoff.MaxLegs)*size, "a flow of %d bytes", len(flows)); d.err != nil {
 		return handoff.Conn{}
 	}
-	c := handoff.Conn{Flow: d.flow(flows[:size]), Epoch: steering.Epoch(in.GetEpoch()), Snapshot: in.GetSnapshot()}
+	c := handoff.Conn{Flow: d.flow(flows[:size]), Epoch: steering.Epoch(in.GetEpoch()), Snapshot: in.GetSnapshot(), Wildcard: in.GetWildcard()}
 	for leg := range slices.Chunk(flows[size:], size) {
 		c.Legs = append(c.Legs, d.flow(leg))
 	}
@@ -169,7 +169,7 @@ func (d *decoder) demand(in *Demand) handoff.Demand {
 	d.check(in.GetPort() <= math.MaxUint16, "port %d", in.GetPort())
 	vip, ok := netip.AddrFromSlice(in.GetVip())
 	d.check(ok || len(in.GetVip()) == 0, "a VIP of %d bytes", len(in.GetVip()))
-	return handoff.Demand{Port: uint16(in.GetPort()), Conns: int(in.GetConns()), VIP: vip, User: in.GetUser(), Bound: in.GetBound()}
+	return handoff.Demand{Port: uint16(in.GetPort()), Conns: int(in.GetConns()), VIP: vip, User: in.GetUser(), Bound: in.GetBound(), Wildcard: in.GetWildcard()}
 }
 
 func (d *decoder) claims(in *Claims) []steering.Claim {

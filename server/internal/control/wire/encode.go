@@ -51,7 +51,7 @@ func EncodeMessage(m handoff.Message) *Envelope {
 }
 
 func encodeDemand(d handoff.Demand) *Demand {
-	return &Demand{Port: uint32(d.Port), Conns: uint32(d.Conns), Vip: d.VIP.AsSlice(), User: d.User, Bound: d.Bound}
+	return &Demand{Port: uint32(d.Port), Conns: uint32(d.Conns), Vip: d.VIP.AsSlice(), User: d.User, Bound: d.Bound, Wildcard: d.Wildcard}
 }
 
 func encodeHeldFlow(h handoff.HeldFlow) *HeldFlow {
@@ -59,7 +59,7 @@ func encodeHeldFlow(h handoff.HeldFlow) *HeldFlow {
 }
 
 func encodeConn(c handoff.Conn) *Conn {
-	out := &Conn{Flows: encodeFlow(c.Flow), Epoch: uint32(c.Epoch), Snapshot: c.Snapshot}
+	out := &Conn{Flows: encodeFlow(c.Flow), Epoch: uint32(c.Epoch), Snapshot: c.Snapshot, Wildcard: c.Wildcard}
 	for _, leg := range c.Legs {
 		out.Flows = append(out.Flows, encodeFlow(leg)...)
 	}

@@ -732,6 +732,8 @@ type ArrivalsReport struct {
 	Resuming      uint32                 `protobuf:"varint,1,opt,name=resuming,proto3" json:"resuming,omitempty"`          // from any source: servers have yet to take them up
 	CutOff        *Reason                `protobuf:"bytes,2,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"` // why a server last ended one of this source's, if any has
 	AgeNs         int64                  `protobuf:"varint,3,opt,name=age_ns,json=ageNs,proto3" json:"age_ns,omitempty"`   // of that
+	Doubt         *Reason                `protobuf:"bytes,4,opt,name=doubt,proto3" json:"doubt,omitempty"`                 // a server has not been heard since it was given some of this source's
+	DoubtAgeNs    int64                  `protobuf:"varint,5,opt,name=doubt_age_ns,json=doubtAgeNs,proto3" json:"doubt_age_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -783,6 +785,20 @@ func (x *ArrivalsReport) GetCutOff() *Reason {
 func (x *ArrivalsReport) GetAgeNs() int64 {
 	if x != nil {
 		return x.AgeNs
+	}
+	return 0
+}
+
+func (x *ArrivalsReport) GetDoubt() *Reason {
+	if x != nil {
+		return x.Doubt
+	}
+	return nil
+}
+
+func (x *ArrivalsReport) GetDoubtAgeNs() int64 {
+	if x != nil {
+		return x.DoubtAgeNs
 	}
 	return 0
 }
@@ -2018,9 +2034,10 @@ type Demand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Port          uint32                 `protobuf:"varint,1,opt,name=port,proto3" json:"port,omitempty"`
 	Conns         uint32                 `protobuf:"varint,2,opt,name=conns,proto3" json:"conns,omitempty"`
-	Vip           []byte                 `protobuf:"bytes,3,opt,name=vip,proto3" json:"vip,omitempty"`      // empty if their worker listens at all
-	User          string                 `protobuf:"bytes,4,opt,name=user,proto3" json:"user,omitempty"`    // empty if that is root
-	Bound         bool                   `protobuf:"varint,5,opt,name=bound,proto3" json:"bound,omitempty"` // their worker listens at that VIP alone
+	Vip           []byte                 `protobuf:"bytes,3,opt,name=vip,proto3" json:"vip,omitempty"`            // empty if their worker listens at all
+	User          string                 `protobuf:"bytes,4,opt,name=user,proto3" json:"user,omitempty"`          // empty if that is root
+	Bound         bool                   `protobuf:"varint,5,opt,name=bound,proto3" json:"bound,omitempty"`       // their worker listens at that VIP alone
+	Wildcard      bool                   `protobuf:"varint,6,opt,name=wildcard,proto3" json:"wildcard,omitempty"` // it listens at every address. With neither, that is unknown
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2086,6 +2103,13 @@ func (x *Demand) GetUser() string {
 func (x *Demand) GetBound() bool {
 	if x != nil {
 		return x.Bound
+	}
+	return false
+}
+
+func (x *Demand) GetWildcard() bool {
+	if x != nil {
+		return x.Wildcard
 	}
 	return false
 }
@@ -2307,8 +2331,9 @@ type Conn struct {
 	// Those of the whole group, end to end. An agent that knows no groups finds more than one malformed, and so takes no part of one.
 	Flows         []byte `protobuf:"bytes,1,opt,name=flows,proto3" json:"flows,omitempty"`
 	Epoch         uint32 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Snapshot      []byte `protobuf:"bytes,3,opt,name=snapshot,proto3" json:"snapshot,omitempty"` // a Frozen
-	Service       string `protobuf:"bytes,5,opt,name=service,proto3" json:"service,omitempty"`   // address:port, if the group's client has been closed
+	Snapshot      []byte `protobuf:"bytes,3,opt,name=snapshot,proto3" json:"snapshot,omitempty"`  // a Frozen
+	Service       string `protobuf:"bytes,5,opt,name=service,proto3" json:"service,omitempty"`    // address:port, if the group's client has been closed
+	Wildcard      bool   `protobuf:"varint,6,opt,name=wildcard,proto3" json:"wildcard,omitempty"` // as in Demand
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2369,6 +2394,13 @@ func (x *Conn) GetService() string {
 		return x.Service
 	}
 	return ""
+}
+
+func (x *Conn) GetWildcard() bool {
+	if x != nil {
+		return x.Wildcard
+	}
+	return false
 }
 
 type Straggler struct {
@@ -3331,11 +3363,14 @@ const file_relay_proto_rawDesc = "" +
 	"\x05unfit\x18\x02 \x01(\bR\x05unfit\x12\x12\n" +
 	"\x04room\x18\x03 \x01(\rR\x04room\x12\x1a\n" +
 	"\bchecking\x18\x04 \x01(\bR\bchecking\x12\x1a\n" +
-	"\bunserved\x18\x05 \x01(\rR\bunserved\"q\n" +
+	"\bunserved\x18\x05 \x01(\rR\bunserved\"\xbe\x01\n" +
 	"\x0eArrivalsReport\x12\x1a\n" +
 	"\bresuming\x18\x01 \x01(\rR\bresuming\x12,\n" +
 	"\acut_off\x18\x02 \x01(\v2\x13.relay.fleet.ReasonR\x06cutOff\x12\x15\n" +
-	"\x06age_ns\x18\x03 \x01(\x03R\x05ageNs\"\x9e\x06\n" +
+	"\x06age_ns\x18\x03 \x01(\x03R\x05ageNs\x12)\n" +
+	"\x05doubt\x18\x04 \x01(\v2\x13.relay.fleet.ReasonR\x05doubt\x12 \n" +
+	"\fdoubt_age_ns\x18\x05 \x01(\x03R\n" +
+	"doubtAgeNs\"\x9e\x06\n" +
 	"\rGatewayStatus\x12\x12\n" +
 	"\x04mode\x18\x01 \x01(\tR\x04mode\x12%\n" +
 	"\x04peer\x18\x02 \x01(\v2\x11.relay.fleet.PeerR\x04peer\x12 \n" +
@@ -3459,13 +3494,14 @@ const file_relay_proto_rawDesc = "" +
 	"\x06demand\x18\x03 \x03(\v2\x13.relay.fleet.DemandR\x06demand\x12\x18\n" +
 	"\apatient\x18\x04 \x01(\bR\apatient\x12/\n" +
 	"\bservices\x18\x05 \x03(\v2\x13.relay.fleet.DemandR\bservices\x12!\n" +
-	"\fall_services\x18\x06 \x01(\bR\vallServices\"n\n" +
+	"\fall_services\x18\x06 \x01(\bR\vallServices\"\x8a\x01\n" +
 	"\x06Demand\x12\x12\n" +
 	"\x04port\x18\x01 \x01(\rR\x04port\x12\x14\n" +
 	"\x05conns\x18\x02 \x01(\rR\x05conns\x12\x10\n" +
 	"\x03vip\x18\x03 \x01(\fR\x03vip\x12\x12\n" +
 	"\x04user\x18\x04 \x01(\tR\x04user\x12\x14\n" +
-	"\x05bound\x18\x05 \x01(\bR\x05bound\"}\n" +
+	"\x05bound\x18\x05 \x01(\bR\x05bound\x12\x1a\n" +
+	"\bwildcard\x18\x06 \x01(\bR\bwildcard\"}\n" +
 	"\x06Refuse\x12+\n" +
 	"\x06reason\x18\x01 \x01(\v2\x13.relay.fleet.ReasonR\x06reason\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\fR\x05owner\x12\x14\n" +
@@ -3483,12 +3519,13 @@ const file_relay_proto_rawDesc = "" +
 	"\bopenings\x18\a \x03(\v2\x14.relay.fleet.OpeningR\bopenings\"3\n" +
 	"\aOpening\x12\x12\n" +
 	"\x04flow\x18\x01 \x01(\fR\x04flow\x12\x14\n" +
-	"\x05terms\x18\x02 \x01(\fR\x05terms\"n\n" +
+	"\x05terms\x18\x02 \x01(\fR\x05terms\"\x8a\x01\n" +
 	"\x04Conn\x12\x14\n" +
 	"\x05flows\x18\x01 \x01(\fR\x05flows\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x1a\n" +
 	"\bsnapshot\x18\x03 \x01(\fR\bsnapshot\x12\x18\n" +
-	"\aservice\x18\x05 \x01(\tR\aserviceJ\x04\b\x04\x10\x05\"M\n" +
+	"\aservice\x18\x05 \x01(\tR\aservice\x12\x1a\n" +
+	"\bwildcard\x18\x06 \x01(\bR\bwildcardJ\x04\b\x04\x10\x05\"M\n" +
 	"\tStraggler\x12\x12\n" +
 	"\x04flow\x18\x01 \x01(\fR\x04flow\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x16\n" +
@@ -3638,90 +3675,91 @@ var file_relay_proto_depIdxs = []int32{
 	24, // 4: relay.fleet.ProbeRequest.services:type_name -> relay.fleet.Demand
 	3,  // 5: relay.fleet.Fitness.trouble:type_name -> relay.fleet.Reason
 	3,  // 6: relay.fleet.ArrivalsReport.cut_off:type_name -> relay.fleet.Reason
-	21, // 7: relay.fleet.GatewayStatus.peer:type_name -> relay.fleet.Peer
-	3,  // 8: relay.fleet.GatewayStatus.closed:type_name -> relay.fleet.Reason
-	43, // 9: relay.fleet.GatewayStatus.counters:type_name -> relay.fleet.GatewayStatus.CountersEntry
-	44, // 10: relay.fleet.GatewayStatus.room:type_name -> relay.fleet.GatewayStatus.RoomEntry
-	9,  // 11: relay.fleet.GatewayStatus.fitness:type_name -> relay.fleet.Fitness
-	5,  // 12: relay.fleet.GatewayStatus.build:type_name -> relay.fleet.Build
-	14, // 13: relay.fleet.DryRunReport.blockers:type_name -> relay.fleet.Blocker
-	15, // 14: relay.fleet.Flows.flows:type_name -> relay.fleet.WhereRequest
-	3,  // 15: relay.fleet.FlowState.stays_because:type_name -> relay.fleet.Reason
-	1,  // 16: relay.fleet.Progress.phase:type_name -> relay.fleet.Progress.Phase
-	3,  // 17: relay.fleet.Progress.waiting_for:type_name -> relay.fleet.Reason
-	3,  // 18: relay.fleet.Progress.passed_over:type_name -> relay.fleet.Reason
-	21, // 19: relay.fleet.Envelope.from:type_name -> relay.fleet.Peer
-	21, // 20: relay.fleet.Envelope.to:type_name -> relay.fleet.Peer
-	23, // 21: relay.fleet.Envelope.offer:type_name -> relay.fleet.Offer
-	25, // 22: relay.fleet.Envelope.refuse:type_name -> relay.fleet.Refuse
-	26, // 23: relay.fleet.Envelope.prepare:type_name -> relay.fleet.Prepare
-	35, // 24: relay.fleet.Envelope.vote:type_name -> relay.fleet.Vote
-	2,  // 25: relay.fleet.Envelope.ack:type_name -> relay.fleet.Empty
-	2,  // 26: relay.fleet.Envelope.query:type_name -> relay.fleet.Empty
-	22, // 27: relay.fleet.Envelope.recall:type_name -> relay.fleet.Claims
-	31, // 28: relay.fleet.Envelope.list:type_name -> relay.fleet.List
-	32, // 29: relay.fleet.Envelope.held:type_name -> relay.fleet.Held
-	22, // 30: relay.fleet.Offer.claims:type_name -> relay.fleet.Claims
-	24, // 31: relay.fleet.Offer.demand:type_name -> relay.fleet.Demand
-	24, // 32: relay.fleet.Offer.services:type_name -> relay.fleet.Demand
-	3,  // 33: relay.fleet.Refuse.reason:type_name -> relay.fleet.Reason
-	28, // 34: relay.fleet.Prepare.conns:type_name -> relay.fleet.Conn
-	29, // 35: relay.fleet.Prepare.stragglers:type_name -> relay.fleet.Straggler
-	34, // 36: relay.fleet.Prepare.ended:type_name -> relay.fleet.Ended
-	30, // 37: relay.fleet.Prepare.quiet:type_name -> relay.fleet.Quiet
-	34, // 38: relay.fleet.Prepare.earlier:type_name -> relay.fleet.Ended
-	27, // 39: relay.fleet.Prepare.openings:type_name -> relay.fleet.Opening
-	21, // 40: relay.fleet.Quiet.holders:type_name -> relay.fleet.Peer
-	22, // 41: relay.fleet.List.claim:type_name -> relay.fleet.Claims
-	22, // 42: relay.fleet.Held.claim:type_name -> relay.fleet.Claims
-	33, // 43: relay.fleet.Held.flows:type_name -> relay.fleet.HeldFlow
-	34, // 44: relay.fleet.Held.ended:type_name -> relay.fleet.Ended
-	36, // 45: relay.fleet.Vote.refused:type_name -> relay.fleet.Refusal
-	3,  // 46: relay.fleet.Refusal.reason:type_name -> relay.fleet.Reason
-	45, // 47: relay.fleet.Frozen.cargo:type_name -> relay.worker.Cargo
-	37, // 48: relay.fleet.Frozen.legs:type_name -> relay.fleet.Frozen
-	21, // 49: relay.fleet.Holdings.owner:type_name -> relay.fleet.Peer
-	22, // 50: relay.fleet.Holdings.claims:type_name -> relay.fleet.Claims
-	42, // 51: relay.fleet.Holdings.intents:type_name -> relay.fleet.Intents
-	22, // 52: relay.fleet.Holdings.expected:type_name -> relay.fleet.Claims
-	22, // 53: relay.fleet.Holdings.inherited:type_name -> relay.fleet.Claims
-	40, // 54: relay.fleet.Holdings.commits:type_name -> relay.fleet.StoredCommit
-	21, // 55: relay.fleet.StoredCommit.target:type_name -> relay.fleet.Peer
-	39, // 56: relay.fleet.Change.removed:type_name -> relay.fleet.Holdings
-	39, // 57: relay.fleet.Change.added:type_name -> relay.fleet.Holdings
-	21, // 58: relay.fleet.Intents.target:type_name -> relay.fleet.Peer
-	22, // 59: relay.fleet.Intents.claims:type_name -> relay.fleet.Claims
-	20, // 60: relay.fleet.Agent.Deliver:input_type -> relay.fleet.Envelope
-	2,  // 61: relay.fleet.Agent.Status:input_type -> relay.fleet.Empty
-	8,  // 62: relay.fleet.Agent.Probe:input_type -> relay.fleet.ProbeRequest
-	21, // 63: relay.fleet.Agent.Arrivals:input_type -> relay.fleet.Peer
-	12, // 64: relay.fleet.Agent.Drain:input_type -> relay.fleet.DrainRequest
-	18, // 65: relay.fleet.Agent.Move:input_type -> relay.fleet.MoveRequest
-	2,  // 66: relay.fleet.Agent.Undrain:input_type -> relay.fleet.Empty
-	2,  // 67: relay.fleet.Agent.Cancel:input_type -> relay.fleet.Empty
-	12, // 68: relay.fleet.Agent.DryRun:input_type -> relay.fleet.DrainRequest
-	15, // 69: relay.fleet.Agent.Where:input_type -> relay.fleet.WhereRequest
-	15, // 70: relay.fleet.Agent.Find:input_type -> relay.fleet.WhereRequest
-	2,  // 71: relay.fleet.Front.Status:input_type -> relay.fleet.Empty
-	7,  // 72: relay.fleet.Front.Leave:input_type -> relay.fleet.LeaveRequest
-	2,  // 73: relay.fleet.Agent.Deliver:output_type -> relay.fleet.Empty
-	11, // 74: relay.fleet.Agent.Status:output_type -> relay.fleet.GatewayStatus
-	11, // 75: relay.fleet.Agent.Probe:output_type -> relay.fleet.GatewayStatus
-	10, // 76: relay.fleet.Agent.Arrivals:output_type -> relay.fleet.ArrivalsReport
-	19, // 77: relay.fleet.Agent.Drain:output_type -> relay.fleet.Progress
-	19, // 78: relay.fleet.Agent.Move:output_type -> relay.fleet.Progress
-	2,  // 79: relay.fleet.Agent.Undrain:output_type -> relay.fleet.Empty
-	19, // 80: relay.fleet.Agent.Cancel:output_type -> relay.fleet.Progress
-	13, // 81: relay.fleet.Agent.DryRun:output_type -> relay.fleet.DryRunReport
-	17, // 82: relay.fleet.Agent.Where:output_type -> relay.fleet.FlowState
-	16, // 83: relay.fleet.Agent.Find:output_type -> relay.fleet.Flows
-	4,  // 84: relay.fleet.Front.Status:output_type -> relay.fleet.FrontStatus
-	4,  // 85: relay.fleet.Front.Leave:output_type -> relay.fleet.FrontStatus
-	73, // [73:86] is the sub-list for method output_type
-	60, // [60:73] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	3,  // 7: relay.fleet.ArrivalsReport.doubt:type_name -> relay.fleet.Reason
+	21, // 8: relay.fleet.GatewayStatus.peer:type_name -> relay.fleet.Peer
+	3,  // 9: relay.fleet.GatewayStatus.closed:type_name -> relay.fleet.Reason
+	43, // 10: relay.fleet.GatewayStatus.counters:type_name -> relay.fleet.GatewayStatus.CountersEntry
+	44, // 11: relay.fleet.GatewayStatus.room:type_name -> relay.fleet.GatewayStatus.RoomEntry
+	9,  // 12: relay.fleet.GatewayStatus.fitness:type_name -> relay.fleet.Fitness
+	5,  // 13: relay.fleet.GatewayStatus.build:type_name -> relay.fleet.Build
+	14, // 14: relay.fleet.DryRunReport.blockers:type_name -> relay.fleet.Blocker
+	15, // 15: relay.fleet.Flows.flows:type_name -> relay.fleet.WhereRequest
+	3,  // 16: relay.fleet.FlowState.stays_because:type_name -> relay.fleet.Reason
+	1,  // 17: relay.fleet.Progress.phase:type_name -> relay.fleet.Progress.Phase
+	3,  // 18: relay.fleet.Progress.waiting_for:type_name -> relay.fleet.Reason
+	3,  // 19: relay.fleet.Progress.passed_over:type_name -> relay.fleet.Reason
+	21, // 20: relay.fleet.Envelope.from:type_name -> relay.fleet.Peer
+	21, // 21: relay.fleet.Envelope.to:type_name -> relay.fleet.Peer
+	23, // 22: relay.fleet.Envelope.offer:type_name -> relay.fleet.Offer
+	25, // 23: relay.fleet.Envelope.refuse:type_name -> relay.fleet.Refuse
+	26, // 24: relay.fleet.Envelope.prepare:type_name -> relay.fleet.Prepare
+	35, // 25: relay.fleet.Envelope.vote:type_name -> relay.fleet.Vote
+	2,  // 26: relay.fleet.Envelope.ack:type_name -> relay.fleet.Empty
+	2,  // 27: relay.fleet.Envelope.query:type_name -> relay.fleet.Empty
+	22, // 28: relay.fleet.Envelope.recall:type_name -> relay.fleet.Claims
+	31, // 29: relay.fleet.Envelope.list:type_name -> relay.fleet.List
+	32, // 30: relay.fleet.Envelope.held:type_name -> relay.fleet.Held
+	22, // 31: relay.fleet.Offer.claims:type_name -> relay.fleet.Claims
+	24, // 32: relay.fleet.Offer.demand:type_name -> relay.fleet.Demand
+	24, // 33: relay.fleet.Offer.services:type_name -> relay.fleet.Demand
+	3,  // 34: relay.fleet.Refuse.reason:type_name -> relay.fleet.Reason
+	28, // 35: relay.fleet.Prepare.conns:type_name -> relay.fleet.Conn
+	29, // 36: relay.fleet.Prepare.stragglers:type_name -> relay.fleet.Straggler
+	34, // 37: relay.fleet.Prepare.ended:type_name -> relay.fleet.Ended
+	30, // 38: relay.fleet.Prepare.quiet:type_name -> relay.fleet.Quiet
+	34, // 39: relay.fleet.Prepare.earlier:type_name -> relay.fleet.Ended
+	27, // 40: relay.fleet.Prepare.openings:type_name -> relay.fleet.Opening
+	21, // 41: relay.fleet.Quiet.holders:type_name -> relay.fleet.Peer
+	22, // 42: relay.fleet.List.claim:type_name -> relay.fleet.Claims
+	22, // 43: relay.fleet.Held.claim:type_name -> relay.fleet.Claims
+	33, // 44: relay.fleet.Held.flows:type_name -> relay.fleet.HeldFlow
+	34, // 45: relay.fleet.Held.ended:type_name -> relay.fleet.Ended
+	36, // 46: relay.fleet.Vote.refused:type_name -> relay.fleet.Refusal
+	3,  // 47: relay.fleet.Refusal.reason:type_name -> relay.fleet.Reason
+	45, // 48: relay.fleet.Frozen.cargo:type_name -> relay.worker.Cargo
+	37, // 49: relay.fleet.Frozen.legs:type_name -> relay.fleet.Frozen
+	21, // 50: relay.fleet.Holdings.owner:type_name -> relay.fleet.Peer
+	22, // 51: relay.fleet.Holdings.claims:type_name -> relay.fleet.Claims
+	42, // 52: relay.fleet.Holdings.intents:type_name -> relay.fleet.Intents
+	22, // 53: relay.fleet.Holdings.expected:type_name -> relay.fleet.Claims
+	22, // 54: relay.fleet.Holdings.inherited:type_name -> relay.fleet.Claims
+	40, // 55: relay.fleet.Holdings.commits:type_name -> relay.fleet.StoredCommit
+	21, // 56: relay.fleet.StoredCommit.target:type_name -> relay.fleet.Peer
+	39, // 57: relay.fleet.Change.removed:type_name -> relay.fleet.Holdings
+	39, // 58: relay.fleet.Change.added:type_name -> relay.fleet.Holdings
+	21, // 59: relay.fleet.Intents.target:type_name -> relay.fleet.Peer
+	22, // 60: relay.fleet.Intents.claims:type_name -> relay.fleet.Claims
+	20, // 61: relay.fleet.Agent.Deliver:input_type -> relay.fleet.Envelope
+	2,  // 62: relay.fleet.Agent.Status:input_type -> relay.fleet.Empty
+	8,  // 63: relay.fleet.Agent.Probe:input_type -> relay.fleet.ProbeRequest
+	21, // 64: relay.fleet.Agent.Arrivals:input_type -> relay.fleet.Peer
+	12, // 65: relay.fleet.Agent.Drain:input_type -> relay.fleet.DrainRequest
+	18, // 66: relay.fleet.Agent.Move:input_type -> relay.fleet.MoveRequest
+	2,  // 67: relay.fleet.Agent.Undrain:input_type -> relay.fleet.Empty
+	2,  // 68: relay.fleet.Agent.Cancel:input_type -> relay.fleet.Empty
+	12, // 69: relay.fleet.Agent.DryRun:input_type -> relay.fleet.DrainRequest
+	15, // 70: relay.fleet.Agent.Where:input_type -> relay.fleet.WhereRequest
+	15, // 71: relay.fleet.Agent.Find:input_type -> relay.fleet.WhereRequest
+	2,  // 72: relay.fleet.Front.Status:input_type -> relay.fleet.Empty
+	7,  // 73: relay.fleet.Front.Leave:input_type -> relay.fleet.LeaveRequest
+	2,  // 74: relay.fleet.Agent.Deliver:output_type -> relay.fleet.Empty
+	11, // 75: relay.fleet.Agent.Status:output_type -> relay.fleet.GatewayStatus
+	11, // 76: relay.fleet.Agent.Probe:output_type -> relay.fleet.GatewayStatus
+	10, // 77: relay.fleet.Agent.Arrivals:output_type -> relay.fleet.ArrivalsReport
+	19, // 78: relay.fleet.Agent.Drain:output_type -> relay.fleet.Progress
+	19, // 79: relay.fleet.Agent.Move:output_type -> relay.fleet.Progress
+	2,  // 80: relay.fleet.Agent.Undrain:output_type -> relay.fleet.Empty
+	19, // 81: relay.fleet.Agent.Cancel:output_type -> relay.fleet.Progress
+	13, // 82: relay.fleet.Agent.DryRun:output_type -> relay.fleet.DryRunReport
+	17, // 83: relay.fleet.Agent.Where:output_type -> relay.fleet.FlowState
+	16, // 84: relay.fleet.Agent.Find:output_type -> relay.fleet.Flows
+	4,  // 85: relay.fleet.Front.Status:output_type -> relay.fleet.FrontStatus
+	4,  // 86: relay.fleet.Front.Leave:output_type -> relay.fleet.FrontStatus
+	74, // [74:87] is the sub-list for method output_type
+	61, // [61:74] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_relay_proto_init() }

@@ -160,10 +160,18 @@ type (
 		// VIPs are those at which it listens; nil means all. Bound says that its listener names one.
 		VIPs  []netip.Addr
 		Bound bool
+		// Wildcard says that it names no address. With neither, that is unknown.
+		Wildcard bool
 	}
 
 	// Ready says that the worker has reported all its sockets.
 	Ready struct{ Worker WorkerID }
+
+	// AbandonedEarlier says when, before this link, the worker last ended a connection that had just arrived.
+	AbandonedEarlier struct {
+		Worker WorkerID
+		Ago    time.Duration
+	}
 
 	// Retiring asks for the worker's sockets to go to others on this host.
 	Retiring struct{ Worker WorkerID }
@@ -265,6 +273,9 @@ type (
 
 	// Observed reports what the kernel has for some flows.
 	Observed struct{ Observations []Observation }
+
+	// Survivors lists the beacons of the workers that exist, for [Node.MissesWorkers].
+	Survivors struct{ Beacons []string }
 
 	// Surveyed answers Survey.
 	Surveyed struct{ Beacons []string }

@@ -56,7 +56,11 @@ func (e *entry) service() netip.AddrPort {
 }
 
 func (e *entry) kind() kind {
-	return kind{e.service(), e.service() != e.flow.Service || e.group != nil && len(e.group.members) > 1, e.worker != nil && e.worker.bound}
+	k := kind{service: e.service(), hasLegs: e.service() != e.flow.Service || e.group != nil && len(e.group.members) > 1}
+	if w := e.worker; w != nil {
+		k.bound, k.wildcard = w.bound, w.wildcard
+	}
+	return k
 }
 
 // report returns g as its worker would report it.

@@ -14,13 +14,14 @@ type loan struct {
 	entry     *entry // the first
 	report    Opened
 	answered  bool
+	wildcard  bool // its lender listens at every address
 	snapshot  []byte
 	timeWaits []steering.Flow // of its connections that have ended
 }
 
 // borrow asks for e's group.
 func (n *Node) borrow(id ID, e *entry, urgent bool) *loan {
-	l := &loan{Loan: Loan{id, e.worker.id, e.socket}, members: e.group.members, entry: e, report: e.group.report()}
+	l := &loan{Loan: Loan{id, e.worker.id, e.socket}, members: e.group.members, entry: e, report: e.group.report(), wildcard: e.worker.wildcard}
 	l.setLent(true)
 	n.do(Yield{Loan: l.Loan, Flow: e.flow, Urgent: urgent && !n.excused(e), Legs: l.report.Legs})
 	return l

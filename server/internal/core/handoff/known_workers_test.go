@@ -10,6 +10,7 @@ import (
 )
 
 // The agent died just after a transfer's commit. The worker that adopted the socket has since served it, and closed it.
+// The other has no beacon, and its process cannot be seen.
 func TestATransferIsRememberedForAWorkerWithNoBeacon(t *testing.T) {
 	bug := testkit.KnownBug(t, "V34")
 	releasedAfter := func(away time.Duration) bool {
@@ -26,19 +27,5 @@ func TestATransferIsRememberedForAWorkerWithNoBeacon(t *testing.T) {
 	}
 	if !releasedAfter(10 * time.Minute) {
 		bug.Errorf("the worker was not told to let go of what another has served")
-	}
-}
-
-func TestAListenerAtTheVIPIsNotGivenTheClientsOfOneAtEveryAddress(t *testing.T) {
-	bug := testkit.KnownBug(t, "A7")
-	source, b := owner()
-	source.Step(0, Opened{Worker: 1, Socket: 9, Flow: theFlow})
-	o := Offer{Claims: []steering.Claim{{Bucket: b.id, Epoch: 2}}, Demand: addDemand(nil, b.entry(theFlow))}
-
-	n := withBoundWorker()
-	id := answer(n, 1, o).(Admit).Handoff
-	hear(n, id, Prepare{Conns: []Conn{{Flow: theFlow, Epoch: 1}}})
-	if adopt := only[Adopt](t, n.Step(0, Restored{Handoff: id, Results: []Result{{Socket: 1}}})); adopt.Worker != 1 {
-		bug.Errorf("it goes to worker %d, though its own service is there", adopt.Worker)
 	}
 }

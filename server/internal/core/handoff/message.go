@@ -39,7 +39,8 @@ type Demand struct {
 	Conns int
 	VIP   netip.Addr // zero if their worker listens at all
 	User  string     // as in their worker's Joined
-	Bound bool       // likewise
+
+	Bound, Wildcard bool // likewise
 }
 
 // Admit accepts an Offer, and names the handoff.
@@ -85,6 +86,7 @@ type Conn struct {
 	Snapshot []byte // the sockets and their cargo; opaque here
 	Legs     []steering.Flow
 	Service  netip.AddrPort // as in Opened
+	Wildcard bool           // as in Demand
 }
 
 // A Straggler is a connection that lives on Holder instead of its bucket's owner.

@@ -53,6 +53,7 @@ type Node struct {
 	endedHere     int           // stragglers
 	abandoned     Abandonments
 	cutOffs       []*cutOff
+	missing       []*worker                   // they lost their links just as connections arrived
 	sinceCommit   *barrier                    // a new one with each commit from here
 	hearing       func(steering.Flow) Hearing // from the Leftovers
 	afterLook     func(kernelStates)          // for the next Observed

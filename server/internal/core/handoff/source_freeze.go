@@ -212,7 +212,7 @@ func (d Dumped) apply(n *Node) {
 func (s *source) prepare() Prepare {
 	p := Prepare{Waited: s.waited, Conns: make([]Conn, len(s.loans)), Openings: s.packOpenings()}
 	for i, l := range s.loans {
-		p.Conns[i] = Conn{Flow: l.entry.flow, Epoch: l.entry.epoch, Snapshot: l.snapshot, Service: l.report.Service}
+		p.Conns[i] = Conn{Flow: l.entry.flow, Epoch: l.entry.epoch, Snapshot: l.snapshot, Service: l.report.Service, Wildcard: l.wildcard}
 		for _, leg := range l.report.Legs {
 			p.Conns[i].Legs = append(p.Conns[i].Legs, leg.Flow)
 		}

@@ -93,7 +93,7 @@ func (t *target) install(p Prepare) {
 	t.scope.expect(t, p)
 
 	for _, c := range p.Conns {
-		l := &loan{Loan: Loan{Handoff: t.id}, report: Opened{Flow: c.Flow, Service: c.Service}}
+		l := &loan{Loan: Loan{Handoff: t.id}, report: Opened{Flow: c.Flow, Service: c.Service}, wildcard: c.Wildcard}
 		b := t.bucketOf(c.Flow)
 		for _, f := range c.Flows() {
 			e := b.entryOrNew(f)
@@ -135,7 +135,7 @@ func (r Restored) apply(n *Node) {
 		for at, socket := range r.Results[i].Legs {
 			l.report.Legs = append(l.report.Legs, Leg{socket, l.members[1+at].flow})
 		}
-		w := picker.next(l.report.kind().within(demand), len(l.members))
+		w := picker.next(l.kind(demand), len(l.members))
 		switch {
 		case r.Results[i].Failed.Given():
 			t.refuse(l, r.Results[i].Failed)
@@ -205,6 +205,7 @@ func (t *target) vote() {
 func (t *target) activate() {
 	t.state = active
 	t.do(SetPhase{t.slot, steering.Active})
+	t.noteArrivals()
 	t.resume(t.id, t.loans.giveBack())
 	t.loans = nil
 	t.takeOver()

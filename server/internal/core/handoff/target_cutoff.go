@@ -23,9 +23,21 @@ func (n *Node) cutOffFrom(source netip.Addr) *cutOff {
 	return find(n.cutOffs, func(c *cutOff) bool { return c.source == source })
 }
 
-func (n *Node) noteCutOff(source netip.Addr, w *worker) {
-	why := reason.CutOff.Becausef("the server on port %d (process %d) could not carry on with connections that had moved to it", w.port, w.process.id)
-	n.cutOffs = append(remove(n.cutOffs, n.cutOffFrom(source)), &cutOff{source: source, at: n.now, why: why})
+func (w *worker) failedToResume() reason.Reason {
+	return reason.CutOff.Becausef("the server on port %d (process %d) could not carry on with connections that had moved to it", w.port, w.process.id)
+}
+
+func (n *Node) noteCutOff(source netip.Addr, at time.Duration, why reason.Reason) {
+	if last := n.cutOffFrom(source); last == nil || last.at <= at {
+		n.cutOffs = append(remove(n.cutOffs, last), &cutOff{source: source, at: at, why: why})
+	}
+}
+
+// Its source is unknown, so it is noted as this gateway's own, and every source is told.
+func (a AbandonedEarlier) apply(n *Node) {
+	if w := n.worker(a.Worker); w != nil {
+		n.noteCutOff(n.self.Addr, n.now-a.Ago, w.failedToResume())
+	}
 }
 
 // untoldCutOff returns each loss once. No drain would hear the answer to a follow-up.
@@ -38,8 +50,10 @@ func (n *Node) untoldCutOff(source netip.Addr, o Offer) (why reason.Reason) {
 
 // LastCutOff says why a connection from that gateway last ended on arriving, if one has, and when.
 func (n *Node) LastCutOff(source netip.Addr) (why reason.Reason, at time.Duration) {
-	if c := n.cutOffFrom(source); c != nil {
-		return c.why, c.at
+	for _, c := range n.cutOffs {
+		if (c.source == source || c.source == n.self.Addr) && (!why.Given() || c.at > at) {
+			why, at = c.why, c.at
+		}
 	}
-	return why, 0
+	return why, at
 }

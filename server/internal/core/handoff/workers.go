@@ -16,6 +16,7 @@ type worker struct {
 	user     string
 	vips     []netip.Addr
 	bound    bool
+	wildcard bool
 	process  *process
 	conns    int
 	others   int // sockets that never move
@@ -26,6 +27,7 @@ type worker struct {
 	noLegs     bool
 	abandons   bool // it has since the last Retry
 	slowness   slowness
+	arrivals   []*arrival // one for each source
 
 	barriers     []*barrier    // that it has yet to pass
 	check        *barrier      // of its fitness, if it has answered nothing since
@@ -55,7 +57,8 @@ func (n *Node) worker(id WorkerID) *worker {
 type kind struct {
 	service netip.AddrPort
 	hasLegs bool
-	bound   bool // as its worker is
+
+	bound, wildcard bool // as its worker is
 }
 
 // roomiest returns the worker for k with the most room, or nil if none has any.
@@ -64,7 +67,7 @@ func (n *Node) roomiest(k kind) *worker { return n.bestFor(k, nil) }
 // bestFor is roomiest, but favours one process, which may be nil.
 func (n *Node) bestFor(k kind, favoured *process) (best *worker) {
 	for _, w := range n.workers {
-		if n.serves(w, k.service) && (w.bound || !k.bound) && (!k.hasLegs || !w.noLegs) && w.process.room > 0 && (best == nil || n.prefers(w, best, favoured)) {
+		if n.serves(w, k) && (!k.hasLegs || !w.noLegs) && w.process.room > 0 && (best == nil || n.prefers(w, best, favoured)) {
 			best = w
 		}
 	}
@@ -118,7 +121,7 @@ func (d *picker) next(k kind, sockets int) *worker {
 
 func (j Joined) apply(n *Node) {
 	w := &worker{id: j.Worker, port: j.Port, beacon: j.Beacon, stationary: j.Stationary, process: &process{id: j.Process, room: j.Capacity}}
-	w.user, w.vips, w.bound, w.noLegs = j.User, j.VIPs, j.Bound, j.NoLegs
+	w.user, w.vips, w.bound, w.wildcard, w.noLegs = j.User, j.VIPs, j.Bound, j.Wildcard, j.NoLegs
 	if sibling := find(n.workers, func(o *worker) bool { return o.process.id == j.Process }); sibling != nil {
 		w.process = sibling.process
 	}
@@ -151,6 +154,7 @@ func (l Left) apply(n *Node) {
 		n.relinkBy = n.now + relinkTimeout
 	}
 	n.workers = remove(n.workers, w)
+	n.miss(w)
 	n.distrustPolls()
 	w.process.room += w.others // its next link reports them again
 	n.suspended = slices.DeleteFunc(n.suspended, func(p Suspended) bool { return p.Worker == w.id })
@@ -330,6 +334,7 @@ func (a Answered) apply(n *Node) {
 			w.slowness.lagsUntil = n.now + slowFor
 		}
 		w.pass(a)
+		w.noteAnswer()
 	}
 	if s := n.source(a.Handoff); s != nil {
 		s.answered(a)

@@ -23,7 +23,7 @@ func (n *Node) Services() (services []Demand) {
 		}
 		for _, vip := range vips {
 			if w.listens() || partlyLeft {
-				services = appendNew(services, Demand{Port: w.port, VIP: vip, User: w.user, Bound: w.bound})
+				services = appendNew(services, Demand{Port: w.port, VIP: vip, User: w.user, Bound: w.bound, Wildcard: w.wildcard})
 			}
 		}
 	}

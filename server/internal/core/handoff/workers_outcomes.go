@@ -13,7 +13,7 @@ import (
 // first, or the agent dies, then all are, once none is absent.
 
 const (
-	// transferMemory is how long a worker that has no beacon is waited for.
+	// transferMemory is how long a worker that cannot be seen is waited for.
 	transferMemory = time.Minute
 	surveyInterval = time.Second
 )
@@ -68,4 +68,12 @@ func (s Surveyed) apply(n *Node) {
 			t.pollAll(n.workers)
 		}
 	}
+}
+
+// AtStake reports whether a worker may hold a socket, or have yet to read a transfer's verdict.
+func (n *Node) AtStake(id WorkerID) bool {
+	w := n.worker(id)
+	unheard := func(t *transfer) bool { return t.state != polling || slices.Contains(t.poll.unheard, w) }
+	return w != nil && (!w.ready || w.conns > 0 || slices.ContainsFunc(n.transfers, unheard) ||
+		slices.ContainsFunc(n.unplaced, func(s *unplacedReport) bool { return s.Worker == id }))
 }

@@ -16,7 +16,7 @@ func (e *entry) demand() Demand {
 	d := Demand{Port: e.service().Port(), Conns: 1}
 	if w := e.worker; w != nil {
 		d.Conns = len(e.group.members)
-		if d.User, d.Bound = w.user, w.bound; w.vips != nil {
+		if d.User, d.Bound, d.Wildcard = w.user, w.bound, w.wildcard; w.vips != nil {
 			d.VIP = e.service().Addr()
 		}
 	}
@@ -26,7 +26,7 @@ func (e *entry) demand() Demand {
 func addDemand(demand []Demand, e *entry) []Demand {
 	more := e.demand()
 	for i, d := range demand {
-		if d.Port == more.Port && d.VIP == more.VIP && d.User == more.User && d.Bound == more.Bound {
+		if d.Port == more.Port && d.VIP == more.VIP && d.User == more.User && d.Bound == more.Bound && d.Wildcard == more.Wildcard {
 			demand[i].Conns += more.Conns
 			return demand
 		}
@@ -34,9 +34,11 @@ func addDemand(demand []Demand, e *entry) []Demand {
 	return append(demand, more)
 }
 
-// within completes k from the demand that announced its group.
-func (k kind) within(demand []Demand) kind {
-	k.bound = slices.ContainsFunc(demand, func(d Demand) bool { return d.Bound && netip.AddrPortFrom(d.VIP, d.Port) == k.service })
+// kind takes the demand that announced l.
+func (l *loan) kind(demand []Demand) kind {
+	k := l.report.kind()
+	k.wildcard = l.wildcard
+	k.bound = !k.wildcard && slices.ContainsFunc(demand, func(d Demand) bool { return d.Bound && netip.AddrPortFrom(d.VIP, d.Port) == k.service })
 	return k
 }
 
@@ -45,13 +47,21 @@ func (w *worker) listensAt(vip netip.Addr) bool { return w.vips == nil || slices
 func (w *worker) meets(d Demand) bool { return w.takes(d.Port) && w.matches(d) }
 
 func (w *worker) matches(d Demand) bool {
-	return w.port == d.Port && (!d.VIP.IsValid() || w.listensAt(d.VIP)) && (w.bound || !d.Bound) && (d.User == "" || w.user == "" || d.User == w.user)
+	return w.port == d.Port && (!d.VIP.IsValid() || w.listensAt(d.VIP)) && (w.bound || !d.Bound) && (!w.bound || !d.Wildcard) &&
+		(d.User == "" || w.user == "" || d.User == w.user)
 }
 
-// serves chooses as the kernel does for a new client: a listener that is bound to the VIP hides one that is not.
-func (n *Node) serves(w *worker, service netip.AddrPort) bool {
-	hides := func(o *worker) bool { return o.bound && o.port == w.port && !o.retiring && o.listensAt(service.Addr()) }
-	return w.takes(service.Port()) && w.listensAt(service.Addr()) && (w.bound || !slices.ContainsFunc(n.workers, hides))
+// serves chooses as the kernel does for a new client, unless k says how its worker listens: a listener that is bound to the VIP hides one that is not.
+func (n *Node) serves(w *worker, k kind) bool {
+	if !w.takes(k.service.Port()) || !w.listensAt(k.service.Addr()) {
+		return false
+	} else if k.bound || k.wildcard {
+		return w.bound == k.bound
+	}
+	hides := func(o *worker) bool {
+		return o.bound && o.port == w.port && !o.retiring && o.listensAt(k.service.Addr())
+	}
+	return w.bound || !slices.ContainsFunc(n.workers, hides)
 }
 
 // mismatch says why none of the workers that take d's port meets it.
@@ -62,6 +72,8 @@ func (n *Node) mismatch(d Demand) reason.Reason {
 		return reason.Reason{}
 	case d.User != "" && w.user != "" && d.User != w.user:
 		return reason.NoWorker.Becausef("its worker for port %d is run by %s, not by %s", d.Port, w.user, d.User)
+	case d.Wildcard && w.bound && (!d.VIP.IsValid() || w.listensAt(d.VIP)):
+		return reason.NoWorker.Becausef("it has no worker for every address of port %d, but only one for %v", d.Port, w.vips[0])
 	case d.Bound && w.listensAt(d.VIP):
 		return reason.NoWorker.Becausef("it has no worker for %v, but only one for every address", netip.AddrPortFrom(d.VIP, d.Port))
 	}

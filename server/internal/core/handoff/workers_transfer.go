@@ -151,7 +151,7 @@ func (t *transfer) distribute() {
 		return
 	}
 	for i, l := range t.from {
-		w := t.roomiest(l.report.kind().within(demand))
+		w := t.roomiest(l.kind(demand))
 		if w == nil || w.process.room < len(l.members) {
 			t.decide(t.from[i:])
 			return

@@ -49,6 +49,9 @@ func (l *loop) beaconNames() (names []string, err error) {
 	for _, b := range beacons {
 		names = append(names, b.name)
 	}
+	for _, b := range l.livingBeaconless() {
+		names = append(names, b.name())
+	}
 	slices.Sort(names)
 	return names, err
 }

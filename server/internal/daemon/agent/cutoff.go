@@ -6,9 +6,12 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/tidewater/relay/server/internal/control/wire"
 	"github.com/tidewater/relay/server/internal/core/handoff"
+	"github.com/tidewater/relay/server/internal/core/reason"
 	"github.com/tidewater/relay/server/internal/daemon/drain"
 )
 
@@ -19,9 +22,33 @@ func (s *server) Arrivals(ctx context.Context, source *wire.Peer) (*wire.Arrival
 	s.mail.post(q)
 	s.mail.await(ctx, probeTimeout/2, func(*loop) bool { return len(q.Unheard()) == 0 })
 	return call(s.mail, func(l *loop) *wire.ArrivalsReport {
+		l.findSurvivors()
 		why, at := l.node.LastCutOff(from)
-		return &wire.ArrivalsReport{Resuming: uint32(q.Resuming), CutOff: wire.EncodeReason(why), AgeNs: int64(now() - at)}
+		doubt, since := l.node.LastInDoubt(from)
+		if l.node.JustStarted() && len(l.absentWorkers(l.node.Unlinked)) > 0 {
+			doubt, since = reason.Restart.Because("its agent has restarted, and has yet to hear from its servers"), now()
+		}
+		return &wire.ArrivalsReport{
+			Resuming: uint32(q.Resuming), CutOff: wire.EncodeReason(why), AgeNs: int64(now() - at),
+			Doubt: wire.EncodeReason(doubt), DoubtAgeNs: int64(now() - since),
+		}
 	}), s.mail.ctx.Err()
+}
+
+func (l *loop) findSurvivors() {
+	if !l.node.MissesWorkers() {
+		return
+	}
+	if beacons, err := l.beaconNames(); err == nil {
+		l.step(handoff.Survivors{Beacons: beacons})
+	}
+}
+
+// lookForDeaths stops a drain that would go on to feed the next worker. A process that exits may lose its link before its beacon.
+func (l *loop) lookForDeaths(pause time.Duration) {
+	if l.findSurvivors(); l.node.MissesWorkers() && pause < time.Minute {
+		time.AfterFunc(pause, func() { l.mail.do(func(l *loop) { l.lookForDeaths(2 * pause) }) })
+	}
 }
 
 func (g drainGateway) Arrivals(ctx context.Context, target netip.Addr) (drain.Arrivals, error) {
@@ -32,5 +59,12 @@ func (g drainGateway) Arrivals(ctx context.Context, target netip.Addr) (drain.Ar
 		r, err = wire.NewAgentClient(conn).Arrivals(ctx, wire.EncodePeer(g.self))
 		return err
 	})
-	return drain.Arrivals{Resuming: int(r.GetResuming()), CutOff: wire.DecodeReason(r.GetCutOff()), At: time.Now().Add(-time.Duration(r.GetAgeNs()))}, err
+	if status.Code(err) == codes.Unimplemented {
+		return drain.Arrivals{}, nil // an agent of the last release, whose drains an upgrade needs
+	}
+	ago := func(ns int64) time.Time { return time.Now().Add(-time.Duration(ns)) }
+	return drain.Arrivals{
+		Resuming: int(r.GetResuming()), CutOff: wire.DecodeReason(r.GetCutOff()), At: ago(r.GetAgeNs()),
+		Doubt: wire.DecodeReason(r.GetDoubt()), DoubtSince: ago(r.GetDoubtAgeNs()),
+	}, err
 }

@@ -47,11 +47,18 @@ func (s *workerServer) greet(w *worker, hello *workerlink.Hello, fd int) (_ hand
 		Worker: w.id, Process: w.pid, Port: w.port, Capacity: int(hello.Capacity), Beacon: hello.Beacon, Stationary: hello.Stationary,
 		NoLegs: !hello.Groups,
 	}
+	if w.beaconless = hello.Beacon == ""; w.beaconless {
+		joined.Beacon = w.asBeaconless().name()
+	}
 	if w.uid != root {
 		joined.User = w.user
 	}
 	if hello.Listening {
 		err = s.checkListener(w, &joined, fd)
+	} else if at, _ := netip.ParseAddr(hello.Address); slices.Contains(s.layout.VIPs, at) {
+		joined.Bound, joined.VIPs = true, []netip.Addr{at} // this only narrows who gets its own clients
+	} else {
+		joined.Wildcard = at.IsUnspecified()
 	}
 	return joined, err
 }
@@ -77,7 +84,7 @@ func (s *workerServer) checkListener(w *worker, joined *handoff.Joined, fd int) 
 	vips := slices.DeleteFunc(slices.Clone(s.layout.VIPs), func(vip netip.Addr) bool {
 		return vip != at && !dualStack && (!at.IsUnspecified() || at.Is4() != vip.Is4())
 	})
-	w.proven, joined.Bound = len(vips) > 0, slices.Contains(vips, at)
+	w.proven, joined.Bound, joined.Wildcard = len(vips) > 0, slices.Contains(vips, at), at.IsUnspecified()
 	if joined.Bound || w.proven && len(vips) < len(s.layout.VIPs) {
 		joined.VIPs = vips
 	}

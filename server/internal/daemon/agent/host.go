@@ -148,6 +148,8 @@ type SocketTable interface {
 	PickUnfenced(local, remote netip.AddrPort) (sockdiag.Victim, error)
 	SentCookies() (bool, error)
 	Abstracts() ([]sockdiag.Abstract, error)
+	// Runs reports whether a process may still hold sockets. It errs towards yes.
+	Runs(pid int) bool
 	// ChooseByBucket has all of a bucket's new connections go to one of the listeners that share fd's port.
 	ChooseByBucket(fd int, port uint16) error
 }

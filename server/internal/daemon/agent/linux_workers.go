@@ -63,3 +63,14 @@ func credentials(conn *net.UnixConn) (peer *unix.Ucred, err error) {
 	})
 	return peer, errors.Join(controlErr, err)
 }
+
+// Runs needs no sight of /proc, which the agent's unit hides.
+func (linuxTable) Runs(pid int) bool {
+	fd, err := unix.PidfdOpen(pid, 0)
+	if err != nil {
+		return pid > 0 && !errors.Is(unix.Kill(pid, 0), unix.ESRCH)
+	}
+	defer unix.Close(fd)
+	exited, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0)
+	return exited <= 0
+}

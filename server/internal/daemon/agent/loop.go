@@ -47,6 +47,7 @@ type loop struct {
 	portUsed    map[uint16]time.Duration // when each port that a worker opened last had a use
 	listedPorts []uint16                 // the operator's
 	corked      []*worker
+	beaconless  []beaconless // as in the memo
 	borrowed    map[socketKey]*socket
 	overdue     overdue
 	suspended   map[handoff.Loan]*socket

@@ -36,6 +36,8 @@ type memo struct {
 	Lent     []steering.Bucket `json:",omitempty"` // given away while it had no worker
 	StandIns handoff.StandIns  `json:",omitempty"`
 	Owed     handoff.Owed      `json:",omitempty"`
+
+	Beaconless []beaconless `json:",omitempty"`
 }
 
 // age spares an agent that keeps restarting from beginning a successor's wait again each time.

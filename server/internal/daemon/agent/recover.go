@@ -59,7 +59,7 @@ func (l *loop) recover(leeway time.Duration) (err error) {
 		return err
 	}
 	r.Sockets, r.StandIns = l.observations(sockets), l.memory.read().StandIns
-	r.Owed = l.memory.read().Owed
+	r.Owed, l.beaconless = l.memory.read().Owed, l.memory.read().Beaconless
 	if err := l.recallPorts(); err != nil {
 		return err
 	}

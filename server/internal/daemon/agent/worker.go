@@ -22,7 +22,8 @@ type worker struct {
 	port    uint16
 	proven  bool // it listens on port, for a VIP
 
-	inherited *repair.Inherited // its listener's options, or nil
+	beaconless bool
+	inherited  *repair.Inherited // its listener's options, or nil
 }
 
 // cookieBits is more than the kernel's counter of cookies will ever need.

@@ -108,6 +108,7 @@ func (l *loop) join(w *worker, joined handoff.Joined) error {
 }
 
 func (l *loop) forgetWorker(left handoff.Left) {
+	l.forgetBeaconless(l.workers[left.Worker])
 	delete(l.workers, left.Worker)
 	for loan, s := range l.suspended {
 		if loan.Worker == left.Worker {
@@ -116,6 +117,7 @@ func (l *loop) forgetWorker(left handoff.Left) {
 		}
 	}
 	l.step(left)
+	l.lookForDeaths(2 * time.Millisecond)
 }
 
 func (l *loop) status() handoff.Status { return l.node.Status() }

@@ -3,7 +3,9 @@ package drain
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -17,6 +19,9 @@ type Arrivals struct {
 	Resuming int           // its servers have yet to take up so many
 	CutOff   reason.Reason // why one of them last ended one, if any has
 	At       time.Time     // when, at the latest
+
+	Doubt      reason.Reason // why it cannot yet say, if so
+	DoubtSince time.Time     // when the last of the connections in doubt arrived
 }
 
 const (
@@ -27,46 +32,80 @@ const (
 )
 
 // askTargets notes whether a target has ended a connection that it got from this operation. It waits for
-// those that are being taken up, but a target that does not answer fails nothing: the connections have left.
-func (op *Operation) askTargets(ctx context.Context) {
+// those that are being taken up, but not for a target that cannot say.
+func (op *Operation) askTargets(ctx context.Context) { _ = op.hearTargets(ctx, false) }
+
+// confirmArrivals is askTargets for an operation that is about to report success. It gives a target's
+// agent time to restart, and fails if a server there stays silent.
+func (op *Operation) confirmArrivals(ctx context.Context) error {
+	return op.hearTargets(ctx, !op.automatic && !op.refill && op.gateway.State().Moved > op.before.Moved)
+}
+
+func (op *Operation) hearTargets(ctx context.Context, insist bool) error {
 	targets := op.filled
 	if left := op.before.LeftBehind; len(left) > 0 { // these follow buckets that an earlier operation moved
 		targets = slices.AppendSeq(slices.Clone(targets), maps.Keys(op.gateway.Away(slices.Collect(maps.Keys(left)))))
 	}
 	if len(targets) == 0 || op.cutOff != nil {
-		return
+		return op.cutOff
 	}
-	patience := resumePatience
-	if op.limit() > 0 {
+	patience := stallTimeout
+	if op.deadline > 0 {
 		patience = min(patience, op.timeLeft()/4)
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	known := op.gateway.Known()
-	found := make([]error, len(known))
+	lost, unknown := make([]error, len(known)), make([]error, len(known))
 	var asking sync.WaitGroup
 	for i, g := range known {
 		if slices.Contains(targets, g.Addr) && !g.Down() {
 			asking.Go(func() {
-				if found[i] = op.askTarget(ctx, g); found[i] != nil {
+				if unknown[i] = op.askTarget(ctx, g, insist); reason.CutOff.In(unknown[i]) {
+					lost[i] = unknown[i]
 					cancel()
 				}
 			})
 		}
 	}
-	asking.Wait()
-	op.cutOff = cmp.Or(found...)
+	_ = op.waitWhile(askingTargets, func() error { asking.Wait(); return nil })
+	op.cutOff = cmp.Or(lost...)
+	return cmp.Or(op.cutOff, cmp.Or(unknown...))
 }
 
-func (op *Operation) askTarget(ctx context.Context, g fleet.Gateway) error {
-	for pause := 5 * time.Millisecond; ; pause = min(2*pause, 200*time.Millisecond) {
+var askingTargets = reason.Busy.Because("its targets have yet to say that they serve what has moved")
+
+func (op *Operation) askTarget(ctx context.Context, g fleet.Gateway, insist bool) error {
+	begun, patience := time.Now(), resumePatience
+	if op.limit() > 0 {
+		patience = min(patience, op.timeLeft()/4)
+	}
+	var doubt reason.Reason
+	for pause := 5 * time.Millisecond; ctx.Err() == nil; pause = min(2*pause, 200*time.Millisecond) {
 		a, err := op.gateway.Arrivals(ctx, g.Addr)
-		if a.CutOff.Given() && a.At.After(op.begun.Add(-op.sinceFirstTry)) {
+		switch {
+		case a.CutOff.Given() && a.At.After(op.begun.Add(-op.sinceFirstTry)):
 			return reason.CutOff.Becausef("it was stopped after connections ended as they arrived on %s. Their clients were cut off: %v; %s", g.Name, a.CutOff, remedyForCutOff)
+		case err != nil && (!insist || !op.isUp(g.Addr)):
+			return nil // if it is down, its clients' fate is that host's
+		case err != nil: // its last answer stands
+		case insist && a.DoubtSince.After(op.begun):
+			doubt = a.Doubt
+		default:
+			doubt = reason.Reason{}
 		}
-		if err != nil || a.Resuming == 0 || ctx.Err() != nil {
-			return nil //nolint:nilerr // see askTargets
+		// A drain must be able to go round an agent that stays away.
+		if !doubt.Given() && (err == nil && a.Resuming == 0 || time.Since(begun) >= patience) {
+			return nil
 		}
 		sleep(ctx, pause)
 	}
+	if !doubt.Given() {
+		return nil
+	}
+	return fmt.Errorf("the connections have moved, but %s has not said that it serves them: %w", g.Name, doubt)
+}
+
+func (op *Operation) isUp(addr netip.Addr) bool {
+	return slices.ContainsFunc(op.gateway.Known(), func(g fleet.Gateway) bool { return g.Addr == addr && !g.Down() })
 }

@@ -71,8 +71,8 @@ func (op *Operation) drain(ctx context.Context) error {
 		if err := op.awaitFronts(ctx, emptied.Awaited); err != nil {
 			return err
 		}
-		if op.askTargets(ctx); op.cutOff != nil {
-			return op.cutOff
+		if err := op.confirmArrivals(ctx); err != nil {
+			return err
 		}
 		if err := op.setMode(ctx, fleet.Drained); err != nil {
 			return err

@@ -1,16 +1,12 @@
 package drain
 
 import (
-	"context"
-	"errors"
 	"log/slog"
-	"net/netip"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/tidewater/relay/internal/testkit"
-	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/core/pace"
 	"github.com/tidewater/relay/server/internal/core/placement"
 	"github.com/tidewater/relay/server/internal/core/steering"
@@ -29,25 +25,6 @@ func TestAServerThatClosesOnAMoveLosesOnlyOneClient(t *testing.T) {
 		op.execute(t.Context(), newPlan(placement.Spread(loads, targets, grain)), pace.FlatOut(time.Now(), pace.DrainSlack, crowded), 0)
 		if lost := g.lost.Load(); lost > 1 {
 			bug.Errorf("it cut off %d of %d", lost, crowded)
-		}
-	})
-}
-
-// A desertedGateway's targets have lost their agents.
-type desertedGateway struct{ Gateway }
-
-func (desertedGateway) Arrivals(context.Context, netip.Addr) (Arrivals, error) {
-	return Arrivals{}, errors.New("connection refused")
-}
-
-func TestADrainDoesNotTakeATargetsSilenceForSuccess(t *testing.T) {
-	bug := testkit.KnownBug(t, "V5c")
-	synctest.Test(t, func(t *testing.T) {
-		ctx, cancel := context.WithTimeout(t.Context(), resumePatience)
-		defer cancel()
-		op := &Operation{gateway: desertedGateway{}, isDrain: true}
-		if op.askTarget(ctx, fleet.Gateway{}) == nil {
-			bug.Errorf("it finds that no client was cut off, though the target could not be asked")
 		}
 	})
 }

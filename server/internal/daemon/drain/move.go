@@ -75,8 +75,7 @@ func (op *Operation) settle(ctx context.Context) error {
 		}
 		switch waited := time.Since(lastMoved); {
 		case s.Unacknowledged == 0 && (s.Stragglers == 0 || waited > stragglerGrace && (left == 0 || op.automatic)):
-			op.askTargets(ctx)
-			return op.cutOff
+			return op.confirmArrivals(ctx)
 		case (waited > stallTimeout || ctx.Err() != nil) && s.Unacknowledged == 0:
 			return fmt.Errorf("%w: %w; those connections still work, and follow their buckets when they can",
 				cmp.Or(context.Cause(ctx), errStalled), explain(s, nil))

@@ -120,6 +120,7 @@ func (*kernel) CheckNamespace(int) error                       { return nil }
 func (*kernel) Chown(int, uint32)                              {}
 func (*kernel) SentCookies() (bool, error)                     { return false, nil }
 func (*kernel) ChooseByBucket(int, uint16) error               { return nil }
+func (*kernel) Runs(int) bool                                  { return false }
 func (*kernel) Abstracts() ([]sockdiag.Abstract, error)        { return nil, nil }
 
 func (k *kernel) List() (all []sockdiag.Socket, _ error) {

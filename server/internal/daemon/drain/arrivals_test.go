@@ -1,0 +1,75 @@
+package drain
+
+import (
+	"context"
+	"errors"
+	"net/netip"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tidewater/relay/internal/testkit"
+	"github.com/tidewater/relay/server/internal/core/fleet"
+	"github.com/tidewater/relay/server/internal/core/reason"
+)
+
+// A mutedGateway's one target cannot say what became of its arrivals, for a while.
+type mutedGateway struct {
+	Gateway
+	until       time.Time
+	worker, off bool // only its worker is silent; its host is found to be off in the end
+	then        Arrivals
+}
+
+func (g mutedGateway) Known() []fleet.Gateway {
+	target := fleet.Gateway{Life: fleet.Alive}
+	if g.off && time.Now().After(g.until) {
+		target.Unheard = 1
+	}
+	return []fleet.Gateway{target}
+}
+
+func (g mutedGateway) Arrivals(context.Context, netip.Addr) (Arrivals, error) {
+	switch {
+	case time.Now().After(g.until) && !g.off:
+		return g.then, nil
+	case g.worker:
+		return Arrivals{Doubt: reason.NoWorker.Because("it is paused"), DoubtSince: time.Now()}, nil
+	}
+	return Arrivals{}, errors.New("connection refused")
+}
+
+func TestADrainDoesNotTakeATargetsSilenceForSuccess(t *testing.T) {
+	for name, c := range map[string]struct {
+		mutedGateway
+		silence time.Duration
+		want    reason.Code
+	}{
+		"its worker stays away":  {mutedGateway{worker: true}, time.Hour, reason.NoWorker},
+		"its agent returns":      {mutedGateway{}, 5 * time.Second, reason.None},
+		"it returns with a loss": {mutedGateway{then: Arrivals{CutOff: reason.CutOff.Because("a panic")}}, 5 * time.Second, reason.CutOff},
+		"its host is off":        {mutedGateway{off: true}, 3 * time.Second, reason.None},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), stallTimeout)
+			defer cancel()
+			c.until, c.then.At = time.Now().Add(c.silence), time.Now()
+			op := &Operation{gateway: c.mutedGateway, begun: time.Now().Add(-time.Second)}
+			if err := op.askTarget(ctx, fleet.Gateway{}, true); (err == nil) != (c.want == reason.None) || err != nil && !c.want.In(err) {
+				t.Errorf("%s: got %v, want %v", name, err, c.want)
+			}
+		})
+	}
+}
+
+func TestADrainDoesNotSucceedWhileATargetsAgentStaysAway(t *testing.T) {
+	bug := testkit.KnownBug(t, "V5c")
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), stallTimeout)
+		defer cancel()
+		op := &Operation{gateway: mutedGateway{until: time.Now().Add(time.Hour)}}
+		if op.askTarget(ctx, fleet.Gateway{}, true) == nil {
+			bug.Errorf("it finds that no client was cut off, though the target could not be asked")
+		}
+	})
+}
