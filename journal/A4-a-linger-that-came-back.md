@@ -10,4 +10,8 @@
 
 **Test.** `TestABacklogThatPassedThroughLeavesNoResetBehind`. `TestTheLibraryIsNetListenWithAMoveAtAnyStep` shows that the application's own zero still travels.
 
-**Cost.** An application's zero is lost in a move from a worker that does not name it, such as the Python one or one of an earlier release. That `Close` delivers, where it would have reset.
+**Cost.** That lost an application's own zero, in a move from a worker that does not name it. So the Python worker now passes `linger` on (`TestAnApplicationsOwnLingerPassesThrough`),
+and a zero is kept if the target's listener has it too (`TestAZeroLingerThatTheListenerHasTooIsKept`).
+
+**What is left cannot be fixed.** A worker of 63ae1b46 names nothing unless it has a backlog. Its socket and cargo are the same whether the application set the zero, or this bug left it there.
+To keep the second drops output, and to undo the first only turns a reset into a FIN. `TestAZeroLingerFromAnOlderWorkerIsKept` is expected to fail.

@@ -20,6 +20,7 @@ class Connection:
         self.unread = self.unflushed = b""
         self.at_eof = self.failed = self.guarded = self.discarded = False
         self.progressed = time.monotonic()
+        self.linger = None  # the SO_LINGER that an application has set, on another worker
         self.queued = None  # what the client had yet to acknowledge, at the last look
         self.handoff, self.epoch, self.ticket, self.suspended = 0, 0, b"", False
 
@@ -32,6 +33,7 @@ class Connection:
             resumed=True,
             write_closed=closed,
             closed=closed,
+            linger=self.linger,
         )
 
     def resume(self, epoch):
@@ -78,7 +80,8 @@ class Connection:
         """While there is output that only this process has, its exit must reset the client."""
         if self.guarded != bool(self.unflushed):
             self.guarded = not self.guarded
-            self.sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", self.guarded, 0))
+            linger = (1, 0) if self.guarded else (self.linger is not None, self.linger or 0)
+            self.sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("iI", linger[0], linger[1] & 0xFFFFFFFF))
 
     def write(self):
         self.guard()

@@ -16,6 +16,7 @@ MAX_QUEUED = 256 << 20  # bytes that may wait for an agent that is not reading
 
 # Each message's fields, in the order of their numbers, which start at 1.
 CARGO = dict(state=bytes, unread=bytes, unflushed=bytes, resumed=int, write_closed=int, closed=int)
+CARGO.update(untouched=int, patience=int, linger=type(None))  # an absent linger is not zero
 MORE_HELLO = dict(stationary=int, wants_vips=int, groups=int, address=bytes)
 NAMES = dict(handoff=int, socket=int)
 BODIES = {

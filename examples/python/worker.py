@@ -173,7 +173,7 @@ class Worker:
             self.decline(m, e)
             return
         c = self.connections[m.socket] = Connection(socket.socket(fileno=m.fd), m.socket, m.client, m.service, session)
-        c.unread, c.unflushed = m.cargo.unread, m.cargo.unflushed
+        c.unread, c.unflushed, c.linger = m.cargo.unread, m.cargo.unflushed, m.cargo.linger
         c.handoff, c.ticket, c.suspended = m.handoff, m.ticket, True
         self.send("adopted", handoff=m.handoff, socket=m.socket)
 

@@ -4,6 +4,7 @@ package worker
 
 import (
 	"math"
+	"os"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -128,7 +129,7 @@ func (s *socket) restoreLinger() {
 // settleLinger is for a socket that has just been resumed. A zero that no cargo has called the application's
 // is resetOnExit's: a worker in another language may have sent the backlog, and left that as it was.
 func (s *socket) settleLinger() {
-	if s.ownLinger == nil && s.adopted && s.resumed && s.touched && *s.lingerOption() == (unix.Linger{Onoff: 1}) {
+	if s.ownLinger == nil && s.adopted && s.resumed && s.touched && *s.lingerOption() == (unix.Linger{Onoff: 1}) && !s.listener.resets {
 		s.ownLinger = &unix.Linger{}
 	}
 	if len(s.unflushed) == 0 {
@@ -151,4 +152,13 @@ func (s *socket) lingerOption() *unix.Linger {
 
 func (s *socket) setLingerOption(o *unix.Linger) {
 	_ = unix.SetsockoptLinger(s.fd, unix.SOL_SOCKET, unix.SO_LINGER, o) // fails only for a bad descriptor
+}
+
+func resetsOnClose(listener *os.File) (resets bool) {
+	raw, _ := listener.SyscallConn() // fails only for a nil file
+	_ = raw.Control(func(fd uintptr) {
+		o, err := unix.GetsockoptLinger(int(fd), unix.SOL_SOCKET, unix.SO_LINGER)
+		resets = err == nil && *o == unix.Linger{Onoff: 1}
+	})
+	return resets
 }

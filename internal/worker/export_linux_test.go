@@ -70,3 +70,6 @@ func IdleLimit(c net.Conn) time.Duration {
 	defer s.mu.Unlock()
 	return s.idleLimit(s.undelivered())
 }
+
+// Descriptor lets a test set an option behind the library's back.
+func Descriptor(c net.Conn) int { return c.(*Conn).socket.fd }

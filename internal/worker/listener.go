@@ -32,6 +32,7 @@ type Listener struct {
 	config Config
 	file   *os.File
 	addr   *net.TCPAddr
+	resets bool               // its clients inherit a zero SO_LINGER
 	beacon *workerlink.Beacon // lit from Start until it is emptied
 
 	poller *poll.Poller
@@ -80,6 +81,7 @@ func newListener(config Config, file *os.File, addr *net.TCPAddr, beacon *worker
 		file:         file,
 		addr:         addr,
 		beacon:       beacon,
+		resets:       resetsOnClose(file),
 		poller:       poller,
 		listenClosed: make(chan struct{}),
 		emptied:      make(chan struct{}),
