@@ -20,7 +20,7 @@ type Config struct {
 	Path string
 
 	// Handler answers the requests that are not upgrades to Path. Each
-	// connection gets one response, which must end within HandshakeTimeout.
+	// connection gets one response.
 	Handler http.Handler
 
 	// Subprotocols are those that the server speaks, best first.
@@ -55,8 +55,8 @@ type Config struct {
 	// Zero means [Binary].
 	WriteType MessageType
 
-	// HandshakeTimeout is how long a client has to upgrade, or to fetch a page.
-	// Zero means two minutes. Whatever it is, a connection is closed once its
+	// HandshakeTimeout is how long a client has to upgrade, or to ask for a page, and then how long that
+	// may make no progress. Zero means two minutes, and then 15. Whatever it is, a connection is closed once its
 	// handshakes, that of TLS too, have held up a drain for 15 seconds.
 	// Once Handler has the request, only 15 seconds in which the client does nothing count.
 	HandshakeTimeout time.Duration

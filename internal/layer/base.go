@@ -34,6 +34,7 @@ type Foreign struct{ relay.Conn }
 
 func (Foreign) MaxState() int                       { return 1 << 20 } // ListenConfig's default
 func (Foreign) InputCapacity() int                  { return 0 }
+func (Foreign) Delivered() uint64                   { return 0 }
 func (Foreign) Hurry()                              {}
 func (f Foreign) StayForHandshake() func()          { return f.Stay() }
 func (f Foreign) StayForRequest() func()            { return f.Stay() }

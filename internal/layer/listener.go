@@ -38,6 +38,7 @@ type Protocol struct {
 type listener struct {
 	relay.Listener
 	protocol Protocol
+	stall    time.Duration // takes the place of its Timeout once a page is being served
 
 	checkUpper atomic.Pointer[func([]byte) error]
 	start      sync.Once
@@ -59,9 +60,10 @@ type listener struct {
 
 // NewListener returns a listener whose connections speak protocol over those of inner.
 func NewListener(inner relay.Listener, protocol Protocol) relay.Listener {
+	stall := cmp.Or(protocol.Timeout, defaultStall)
 	protocol.Timeout = cmp.Or(protocol.Timeout, DefaultTimeout)
 	protocol.Logger = cmp.Or(protocol.Logger, slog.Default()).With("layer", protocol.Format.Name)
-	l := &listener{Listener: inner, protocol: protocol, ready: make(chan relay.Conn), failures: make(chan error), foreignChanged: make(chan struct{}, 1)}
+	l := &listener{Listener: inner, protocol: protocol, stall: stall, ready: make(chan relay.Conn), failures: make(chan error), foreignChanged: make(chan struct{}, 1)}
 	l.closing, l.close = context.WithCancel(context.Background())
 	inner.CheckState(l.check)
 	return l

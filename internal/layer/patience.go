@@ -13,6 +13,8 @@ import (
 const (
 	// DefaultTimeout is how long a handshake may take while it is in nobody's way.
 	DefaultTimeout = 2 * time.Minute
+	// defaultStall is how long a page may make no progress. A steady reader shows none until it has freed much of its buffer.
+	defaultStall = 15 * time.Minute
 	// grace is how long it may be in the way: of a drain, of Close, or of other clients.
 	// After an outage of 6 s, TCP does not try again until 12.6 s have passed.
 	grace = 15 * time.Second
@@ -30,6 +32,7 @@ var (
 // of it, until the application answers a request by itself.
 type Tab struct {
 	serving, progressed atomic.Bool
+	steps               atomic.Uint64 // of a page; zero if there is none
 	waits               atomic.Int32
 }
 
@@ -40,6 +43,7 @@ func TabOf(ctx context.Context) *Tab { return ctx.Value(tabKey{}).(*Tab) }
 
 // Serve calls answer, whose time the client does not owe, except in Wait.
 func (t *Tab) Serve(answer func()) {
+	t.steps.Add(1)
 	t.serving.Store(true)
 	defer t.serving.Store(false)
 	defer t.progressed.Store(true)
@@ -56,6 +60,7 @@ func (t *Tab) Wait(f func()) {
 // Progress notes that the client has taken part of an answer.
 func (t *Tab) Progress() {
 	if t.serving.Load() {
+		t.steps.Add(1)
 		t.progressed.Store(true)
 	}
 }
@@ -71,7 +76,8 @@ func (l *listener) await(c relay.Conn, tab *Tab, looked time.Time, closing, done
 		closing = l.closing.Done()
 	}
 	base, interval := Base(c), min(lookInterval, l.protocol.Timeout)
-	var age, sinceClose, excused time.Duration
+	var age, stalled, sinceClose, excused time.Duration
+	var progress uint64
 	for {
 		select {
 		case <-done:
@@ -94,8 +100,14 @@ func (l *listener) await(c relay.Conn, tab *Tab, looked time.Time, closing, done
 		if settled {
 			excused = max(heldUp, 0)
 		}
+		stalled += interval
+		if steps := tab.steps.Load(); steps > 0 {
+			if now := steps + base.Delivered(); now != progress {
+				progress, stalled = now, 0
+			}
+		}
 		switch {
-		case age >= l.protocol.Timeout:
+		case progress == 0 && age >= l.protocol.Timeout, stalled >= l.stall:
 			return errTimeout
 		case sinceClose > 0 && base.Silent(): // any other may have had its first message acknowledged
 			return net.ErrClosed

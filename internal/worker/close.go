@@ -76,3 +76,9 @@ func (s *socket) undelivered() int {
 	queued, _ := unix.IoctlGetInt(s.fd, unix.SIOCOUTQ)
 	return queued + len(s.unflushed)
 }
+
+// Delivered is part of [Base].
+func (c *Conn) Delivered() (n uint64) {
+	_ = c.do("write", func(s *socket) { n = s.tcpInfo().Bytes_acked })
+	return n
+}

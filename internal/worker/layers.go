@@ -12,6 +12,8 @@ type Base interface {
 	MaxState() int
 	// InputCapacity is the most input that can be acknowledged if nothing more is read.
 	InputCapacity() int
+	// Delivered rises as the client acknowledges output.
+	Delivered() uint64
 	// Hurry is for a layer that is about to close: see backlog.go.
 	Hurry()
 	// ExpectFarewell is for one whose protocol has told the client that it closes, and lets the client send until it
