@@ -16,3 +16,5 @@ A layer is now missing only once `Accept` has been called, as it always has befo
 **Test.** `TestATargetWithOtherLayersDeclinesWhateverItsApplicationChecks` tries all 16 pairs of piles.
 
 **Cost.** One more call of a layer's check for each move. An application's `CheckState` is called with a few bytes that it never saved, but only where the layers differ.
+
+**Later,** a reader found that `relayws.Upgrader` did not ask this, so its `MovedIn` could be given the proxy's state. It now does (`TestAnUpgraderRefusesTheStateOfALayerThatItLacks`).

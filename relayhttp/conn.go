@@ -181,6 +181,8 @@ func (c *conn) enter(state http.ConnState) {
 		c.raw = true
 		c.hijacked.Store(true)
 		c.listener.forget(c)
+	case c.raw && c.listener.goAway:
+		layer.Base(c.inner).EndsAtDrain(state != http.StateActive)
 	case state != http.StateIdle || c.raw:
 	case c.framing.part == atEnd:
 		c.current.over = true

@@ -32,6 +32,7 @@ func TestAPageLastsWhileItsClientReads(t *testing.T) {
 	must(t, err)
 	defer response.Body.Close()
 	for began := time.Now(); time.Since(began) < timeout*3/2; time.Sleep(10 * time.Millisecond) {
+		client.SetWindow(80 << 10)
 		_, err := io.CopyN(io.Discard, response.Body, 64<<10)
 		must(t, err)
 	}

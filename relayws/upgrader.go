@@ -132,6 +132,9 @@ func (u *Upgrader) check(state []byte) error {
 	if err == nil {
 		err = u.config().checkState(own)
 	}
+	if err == nil {
+		err = worker.CheckLayer(u.CheckState, upper)
+	}
 	switch {
 	case err == nil && u.MovedIn == nil:
 		return errors.New("relayws: the Upgrader has no MovedIn")

@@ -38,6 +38,7 @@ func (Foreign) Delivered() uint64                   { return 0 }
 func (Foreign) Hurry()                              {}
 func (f Foreign) StayForHandshake() func()          { return f.Stay() }
 func (f Foreign) StayForRequest() func()            { return f.Stay() }
+func (Foreign) EndsAtDrain(bool)                    {}
 func (Foreign) HeldUp() time.Duration               { return 0 }
 func (Foreign) Excuse(time.Duration)                {}
 func (Foreign) Withhold() (<-chan struct{}, func()) { return nil, func() {} }

@@ -25,23 +25,24 @@ type Conn struct {
 	resumed bool
 
 	// The small fields are together, since an idle connection has under 1 KiB.
-	handedOff  bool
-	told       bool // the application knows of a move, which cannot be taken back
-	readMoving bool // and it was Read that said so
-	dawdles    bool // it has known for Linger, so a closed listener's Accept waits no more
-	tried      bool // Dial has been called, or Read, if only with no buffer, as a layer does before it returns what it holds
-	readLast   bool // a Read has returned since the last Write
-	quit       bool // it has answered a move with CloseWrite, so the client's end is no excuse
-	abandoned  bool // the agent knows that a move has ended it
-	hurried    bool // a layer is closing it
-	tookOver   bool // a Write has joined the backlog, since the last StayForRequest
-	renewed    bool // and the write deadline has been set since
-	greeting   bool // one of its stays is a layer's handshake
-	answering  bool // or an HTTP request: see StayForRequest
-	trusting   bool // see TrustPoller
-	withheld   int8 // by so many layers: see Withhold
-	resuming   int8 // likewise: see Resuming
-	stays      int32
+	handedOff   bool
+	told        bool // the application knows of a move, which cannot be taken back
+	readMoving  bool // and it was Read that said so
+	dawdles     bool // it has known for Linger, so a closed listener's Accept waits no more
+	tried       bool // Dial has been called, or Read, if only with no buffer, as a layer does before it returns what it holds
+	readLast    bool // a Read has returned since the last Write
+	quit        bool // it has answered a move with CloseWrite, so the client's end is no excuse
+	abandoned   bool // the agent knows that a move has ended it
+	hurried     bool // a layer is closing it
+	tookOver    bool // a Write has joined the backlog, since the last StayForRequest
+	renewed     bool // and the write deadline has been set since
+	greeting    bool // one of its stays is a layer's handshake
+	answering   bool // or an HTTP request: see StayForRequest
+	trusting    bool // see TrustPoller
+	dismissible bool // see EndsAtDrain
+	withheld    int8 // by so many layers: see Withhold
+	resuming    int8 // likewise: see Resuming
+	stays       int32
 
 	moving      chan struct{} // made when first asked for
 	waker       *poll.Waker   // nil unless it is parked

@@ -37,6 +37,8 @@ func (s *socket) keptBecause(stayedSince time.Duration) string {
 	switch c := s.conn; {
 	case c == nil || s != s.first():
 		return ""
+	case c.dismissible && s.group == nil && c.stayedAt > stayedSince:
+		return ""
 	case s.pinnedBecause() != "":
 		return s.pinnedBecause()
 	case !c.told && s.listener.keepsServed():

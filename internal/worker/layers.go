@@ -30,6 +30,7 @@ type Base interface {
 	// These are in stay.go.
 	StayForHandshake() (release func())
 	StayForRequest() (release func())
+	EndsAtDrain(idle bool)
 	HeldUp() time.Duration
 	Excuse(time.Duration)
 

@@ -90,6 +90,15 @@ func (c *Conn) Pin(reason string) {
 	}
 }
 
+// EndsAtDrain tells a dry run that a drain would end this pinned connection, once it is idle. It is called whenever that changes.
+func (c *Conn) EndsAtDrain(idle bool) {
+	_ = c.do("pin", func(*socket) {
+		if c.dismissible, c.stayedAt = true, forever; !idle {
+			c.stayedAt = time.Since(processStart)
+		}
+	})
+}
+
 func (s *socket) pin(reason string) {
 	s.pinned = fmt.Sprintf("%s, on port %d of process %d", reason, s.first().service.Value().Port(), os.Getpid())
 	s.first().decline(s.pinned)

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/tidewater/relay"
-	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/relayhttp"
 )
 
@@ -103,7 +102,6 @@ func TestConnectionsOnAnOpenPortAreCountedAndNamed(t *testing.T) {
 
 func TestADryRunPassesAnIdleHTTP2ConnectionThatTheDrainEnds(t *testing.T) {
 	f := startOnOne(t)
-	bug := testkit.KnownBug(t, "S10d")
 	protocols := new(http.Protocols)
 	protocols.SetUnencryptedHTTP2(true)
 	for _, gateway := range []string{"gw1", "gw2"} {
@@ -119,8 +117,8 @@ func TestADryRunPassesAnIdleHTTP2ConnectionThatTheDrainEnds(t *testing.T) {
 	check(t, answer.Body.Close())
 
 	r := f.Relay("drain", "gw1", "--dry-run")
-	if f.MustRelay("drain", "gw1"); r.Code != 0 && strings.Contains(r.Stdout, "HTTP/2") {
-		bug.Errorf("the drain succeeded, though its dry run said: %s", r.Stdout)
+	if f.MustRelay("drain", "gw1"); r.Code != 0 {
+		t.Errorf("the drain succeeded, though its dry run said: %s", r.Stdout)
 	}
 }
 
