@@ -17,4 +17,8 @@ A tester then found that a panic in a resumed handler, or in an `Upgrader`'s `Mo
 **Tests.** `relayhttp/refusal_test.go`, `TestAPipelinedRequestIsNotChargedWithWhatAMoveLeftOfTheLastResponse`.
 
 **Cost.** The streams that have moved by the first refusal are still closed. Middleware avoids that with `Resumed`. A drain waits up to a second for a handler that says nothing at first.
-The refusal of a client that has half-closed is not counted, nor is that of a connection which the application has wrapped.
+The refusal of a client that has half-closed is not counted.
+
+**That rest cannot be fixed.** A stream carries on only through its handler, and Relay can reach that only through the server's middleware, which puts the user in its context.
+So once the middleware refuses, no host can serve it, and an aborted move meets the same refusal on the source. The stream could only have stayed, if Relay had known before it stopped the handler.
+To know, it must run the middleware, which spends a token that is good once; and one that passes may still expire before the move. `TestAStreamOutlivesItsToken` is expected to fail.

@@ -50,7 +50,9 @@ func (c Config) Listen(network, address string) (*Listener, error) {
 	if err != nil {
 		return nil, errors.Join(err, file.Close(), beacon.Close())
 	}
-	return newListener(c, file, addr, beacon, poller), nil
+	l := newListener(c, file, addr, beacon, poller)
+	l.resets = resetsOnClose(file)
+	return l, nil
 }
 
 // forgetChoice removes the agent's program, which shares a port's clients among the listeners

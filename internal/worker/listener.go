@@ -81,7 +81,6 @@ func newListener(config Config, file *os.File, addr *net.TCPAddr, beacon *worker
 		file:         file,
 		addr:         addr,
 		beacon:       beacon,
-		resets:       resetsOnClose(file),
 		poller:       poller,
 		listenClosed: make(chan struct{}),
 		emptied:      make(chan struct{}),
