@@ -6,13 +6,18 @@
 |---|---|---|
 | the target's worker exited on each state | its agent notes when each worker was last given connections. If the link ends within a second, or before any answer, and the beacon goes out, that is a loss | `TestAWorkerThatDiesOfWhatArrivesFailsTheDrain` |
 | a parked handler's first `Ready` failed | that counts, if it had not tried to read, write or dial, and the error is neither `io.EOF` nor `net.ErrClosed` | `TestAConnectionThatCannotResumeStopsTheDrain` |
-| the target's agent did not answer, or a worker was paused with what it had been given | the drain asks for 35 s, and then fails and says that it does not know | `TestADrainDoesNotTakeATargetsSilenceForSuccess` |
+| a worker was paused with what it had been given | the drain asks for 35 s, and then fails and says that it does not know | `TestADrainDoesNotTakeATargetsSilenceForSuccess` |
+| the target's agent was restarting at the end | the drain asks for 10 s | the same |
 | that agent restarted, and forgot a loss or never heard of it | the worker says on each new link when it last had one | `TestADrainLearnsOfALossThoughItsTargetsAgentWasAway` |
 
-**Cost.** A worker that is killed for another reason, just as clients arrive, stops the drain too. A target whose agent or worker stays away fails it; a second try has moved nothing, and succeeds.
+**Cost.** A worker that is killed for another reason, just as clients arrive, stops the drain too. A target whose worker stays silent fails it; a second try has moved nothing, and succeeds.
 A loss that an agent learns of late is charged to every drain that was under way.
 
-**Two targets are not waited for.** One that the fronts no longer hear has failed as a host, and its clients' fate is the failover's.
+**Tried, and undone:** to fail for an agent that stays away, as for such a worker. That is one more case in `askTarget`. It failed six cases of `TestADrainGoesRoundATargetThatStaysAway` and `TestADrainGoesRoundAnOwnerThatLostItsAgentInAMove`.
+[A drain must go round such a target](H2c-a-target-that-stays-away.md), whose workers may not even have their verdicts yet. So the two promises conflict, and exit 0 keeps its meaning: this host can be powered off.
+`TestADrainDoesNotSucceedWhileATargetsAgentStaysAway` is expected to fail.
+
+**Two more targets are not waited for.** One that the fronts no longer hear has failed as a host, and its clients' fate is the failover's.
 An agent of 63ae1b46 has no answer to give, nor do its workers report such a loss. To fail for that would fail the first drain of every upgrade, so it is judged as that release judged it.
 
 **What is left of V5b cannot be fixed.** A handler that dislikes its state calls `State` and then `Close`. So does a download that was handed off after its last byte, and a session that has expired.
