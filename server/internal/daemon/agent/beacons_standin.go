@@ -17,10 +17,10 @@ func (w *worker) asBeaconless() beaconless { return beaconless{w.port, w.pid} }
 
 func (b beaconless) name() string { return fmt.Sprintf("%d/pid-%d", b.Port, b.PID) }
 
-// noteClient is called before the Node hears that w holds a socket.
-func (s *reader) noteClient(w *worker) {
-	if w.beaconless && !s.hadClient {
-		s.hadClient = true
+// standIn begins that once w has finished its greeting and has had a client, before the Node hears of either.
+func (s *reader) standIn(w *worker, hasClient bool) {
+	if s.hadClient = s.hadClient || hasClient; w.beaconless && s.ready && s.hadClient && !s.stoodIn {
+		s.stoodIn = true
 		s.heard = append(s.heard, task{run: func(l *loop) { l.noteBeaconless(w) }})
 	}
 }

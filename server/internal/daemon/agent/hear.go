@@ -27,11 +27,12 @@ var errAnotherSocket = errors.New("its worker lent another socket")
 // nothing on trust that the kernel can be asked.
 type reader struct {
 	*workerServer
-	ready     bool
-	retiring  bool
-	hadClient bool
-	heard     []task    // and not yet passed to the loop
-	legs      []*socket // of the next Yielded or Suspended
+	ready    bool
+	retiring bool
+	heard    []task    // and not yet passed to the loop
+	legs     []*socket // of the next Yielded or Suspended
+
+	hadClient, stoodIn bool // see standIn
 
 	unmovable map[uint64]bool // the worker's sockets that the ledger does not have
 }
@@ -74,6 +75,7 @@ func (s *reader) hear(w *worker) error {
 		s.post(handoff.Closed{Worker: w.id, Socket: socketID(w.port, body.Closed.Socket)})
 	case *workerlink.Message_Ready:
 		s.ready = true
+		s.standIn(w, false)
 		if ago := time.Duration(body.Ready.GetCutOffAgo()); ago > 0 {
 			s.post(handoff.AbandonedEarlier{Worker: w.id, Ago: ago})
 		}
@@ -88,7 +90,7 @@ func (s *reader) hear(w *worker) error {
 		s.log.Error("a server closed a connection instead of handing it off", "port", w.port, "pid", w.pid, "on_arrival", body.Abandoned.Arrived)
 		s.post(handoff.Abandoned{Worker: w.id, Socket: socketID(w.port, body.Abandoned.Socket), Arrived: body.Abandoned.Arrived})
 	case *workerlink.Message_Adopted:
-		s.noteClient(w)
+		s.standIn(w, true)
 		s.post(handoff.Answered{Loan: w.loan(body.Adopted.Handoff, body.Adopted.Socket)})
 	case *workerlink.Message_Declined:
 		s.heard = append(s.heard, task{run: func(l *loop) { l.hearDeclined(w, body.Declined) }})
@@ -121,7 +123,7 @@ func (s *reader) hearOpened(w *worker, o *workerlink.Opened) error {
 		return fmt.Errorf("malformed Opened: %w", err)
 	}
 	if s.movable(flow) {
-		s.noteClient(w)
+		s.standIn(w, true)
 		s.post(report)
 	} else if !s.unmovable[o.Socket] && len(s.unmovable) < maxUnmovable {
 		s.unmovable[o.Socket] = true
