@@ -63,15 +63,17 @@ func (f fleet) pins(node string) pins {
 	paths, err := filepath.Glob(f.pinDir(node) + "/*/*")
 	check(f.t, err)
 	for _, path := range paths {
-		switch name := filepath.Base(path); {
+		name := filepath.Base(path)
+		onCgroup := strings.Contains(name, "_bind") || name == "on_tcp"
+		switch {
 		case strings.HasPrefix(name, "memo"): // each write makes a new one
-		case name == "ingress" || name == "egress" || name == "replay" || name == "loopback" || strings.Contains(name, "_bind"):
+		case name == "ingress" || name == "egress" || name == "replay" || name == "loopback" || onCgroup:
 			l, err := link.LoadPinnedLink(path, nil)
 			check(f.t, err)
 			info, err := l.Info()
 			check(f.t, err)
 			p.programs[name] = info.Program
-			if !strings.Contains(name, "_bind") { // a cgroup gets its new link before it loses the old
+			if !onCgroup { // a cgroup gets its new link before it loses the old
 				p.links[name] = info.ID
 			}
 			l.Close()
