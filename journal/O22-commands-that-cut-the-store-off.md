@@ -9,3 +9,5 @@
 | A host that was removed, installed and joined again stayed drained | `relay-undrain.service` was still active, and so did not run | The removal stops it | `TestRemovingThePackageLetsItsUndrainRunAgain` |
 
 **Cost.** To take a fleet of three apart, the second host needs `systemctl stop relay-drain` first, as the last did already. A host that has only a store drains nothing, and is removed unchecked, as an etcd would be.
+
+**Its tester** found that the check was skipped on a host whose daemons had been stopped. It now follows every way in which that drain succeeds.

@@ -22,3 +22,5 @@ Where memories differ, a host that has rebooted stays drained, and needs `relay 
 **What is left of V52.** If every node's disk goes back with the store's, the fleet is bit for bit one that was powered off at that time, so no rule can tell (`TestADrainOutlivesEveryDiskGoingBack`).
 Relay cannot keep an etcd of your own from voting on an old disk, and `--wait-for-all=false` is the operator's word that none is old. The fleet then notices, and writes the contents again.
 No daemon follows a roll's turns, so those are lost: a stopped roll runs some hooks again, which they must allow.
+
+**A regression, found by a tester.** One flipped bit in that file made a healthy store look like a backup, and a boot emptied it. The file now has a checksum (`TestAMemoryIsRecalledOnlyIfItIsWholeAndOfThisFleet`).

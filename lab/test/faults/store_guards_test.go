@@ -3,6 +3,7 @@ package faults
 import (
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/tidewater/relay/server/lab"
@@ -21,8 +22,10 @@ func TestARemovalIsRefusedIfTheStoreCannotSpareItsHost(t *testing.T) {
 	options := small
 	options.Gateways, options.Stores = 3, lab.OnGateways
 	r := rig.Start(t, options)
+	r.MustRelay("drain", "gw1")
 	r.MustRelay("drain", "gw3")
 	r.Do("kill", "gw3")
+	r.Signal("gw1", "agent", syscall.SIGKILL) // as when a host is retired
 	stores, certs := r.Access()
 	removal := r.Command("gw1", filepath.Join(r.Options().BinDir, "relay"), "host", "drain", "--stays-up", "--note", filepath.Join(t.TempDir(), "note"),
 		"--store", stores[0].String(), "--store", stores[1].String(), "--store", stores[2].String(), "--certs", certs)

@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"hash/crc32"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -49,10 +50,33 @@ func (f *File) LastBoot(pinned store.Memory) (m store.Memory, found bool) {
 	return m, m.Generation != "" && m.Layout.HashKey == pinned.Layout.HashKey && m.Members.Versions.Check() == nil
 }
 
+// contents has a checksum, since a memory that differs from the store in one bit would show that to be a backup.
+type contents struct {
+	Checksum uint32
+	Memory   json.RawMessage
+}
+
+func encode(m store.Memory) ([]byte, error) {
+	text, err := json.Marshal(m)
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(contents{crc32.ChecksumIEEE(text), text})
+}
+
+func decode(text []byte) (m store.Memory, err error) {
+	var c contents
+	if json.Unmarshal(text, &c) != nil || c.Checksum != crc32.ChecksumIEEE(c.Memory) {
+		return m, errors.New("the file is damaged")
+	}
+	err = json.Unmarshal(c.Memory, &m)
+	return m, err
+}
+
 func (f *File) read() (m store.Memory) {
 	text, err := os.ReadFile(f.path)
 	if err == nil {
-		err = json.Unmarshal(text, &m)
+		m, err = decode(text)
 	}
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		f.log.Warn("cannot read what the last boot knew of the fleet, so the store is believed", "error", err)
@@ -91,7 +115,7 @@ func (f *File) startWrite() {
 
 // write leaves an older memory if it fails, which is worth as much as that of a host that was off.
 func (f *File) write(m store.Memory) {
-	text, err := json.Marshal(m)
+	text, err := encode(m)
 	if err == nil {
 		err = errors.Join(durable.MkdirAll(filepath.Dir(f.path), 0o755), durable.Write(f.path, text, 0o600))
 	}

@@ -163,7 +163,8 @@ func (c *Client) DryRunHost(ctx context.Context, name string, to []string) (DryR
 	if err != nil {
 		return forecast, err
 	}
-	if err := c.checkStoreCanSpareHost(ctx, roles, 0); err != nil {
+	host, _ := c.Describe(ctx, roles) // a silent daemon is a blocker already
+	if err := c.checkStoreCanSpareHost(ctx, host.Addrs, 0); err != nil {
 		forecast.Blockers = append(forecast.Blockers, Blocker{"the store needs its member", err.Error()})
 	}
 	return forecast, nil

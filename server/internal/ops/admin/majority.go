@@ -90,11 +90,10 @@ func (c *Client) listVoters(ctx context.Context) (voters store.Voters, err error
 	return voters, err
 }
 
-func (c *Client) checkStoreCanSpareHost(ctx context.Context, roles Roles, patience time.Duration) (err error) {
-	host, _ := c.Describe(ctx, roles) // a silent daemon fails the drain itself
+func (c *Client) checkStoreCanSpareHost(ctx context.Context, host []netip.Addr, patience time.Duration) (err error) {
 	voters, unlisted := c.listVoters(ctx)
-	if _, hasVoter := voters.At(host.Addrs...); hasVoter || unlisted != nil {
-		_, err = c.checkStoreCanSpare(ctx, host.Addrs, patience)
+	if _, hasVoter := voters.At(host...); hasVoter || unlisted != nil {
+		_, err = c.checkStoreCanSpare(ctx, host, patience)
 	}
 	return err
 }

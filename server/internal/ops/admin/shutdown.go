@@ -34,8 +34,15 @@ type Shutdown struct {
 }
 
 // DrainForShutdown keeps trying until neither the agent nor the kernel has a client, or no gateway could take them.
-// It fails if any try cut clients off.
-func (c *Client) DrainForShutdown(ctx context.Context, s Shutdown) (failure error) {
+// It fails if any try cut clients off. A host that can stay up also does so if the store needs it.
+func (c *Client) DrainForShutdown(ctx context.Context, s Shutdown) error {
+	if err := c.emptyHost(ctx, s); err != nil || !s.StaysUp {
+		return err
+	}
+	return c.checkStoreCanSpareHost(ctx, s.Addrs, majorityPatience)
+}
+
+func (c *Client) emptyHost(ctx context.Context, s Shutdown) (failure error) {
 	var cutOff error
 	defer func() {
 		if cutOff != nil && !errors.Is(failure, cutOff) {
@@ -70,9 +77,7 @@ func (c *Client) DrainForShutdown(ctx context.Context, s Shutdown) (failure erro
 	var patience time.Duration
 	for begun := time.Now(); ; time.Sleep(time.Second) {
 		err := try()
-		if err == nil && s.StaysUp {
-			return c.checkStoreCanSpareHost(ctx, roles, majorityPatience)
-		} else if err == nil {
+		if err == nil {
 			return nil
 		} else if s.StaysUp && !MayRepeat(err) {
 			return err
