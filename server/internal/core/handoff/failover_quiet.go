@@ -152,7 +152,7 @@ func (n *Node) list(owner steering.Peer, id ID, l List) {
 	var flows []steering.Flow
 	for _, e := range b.toList(owner) {
 		n.doubt(e)
-		flows, e.unforwarded = append(flows, e.flow), false
+		flows = append(flows, e.flow)
 	}
 	judged := func(e *entry) bool { return superseded(e) && q.follows(e.named) }
 	sealed := map[*entry]steering.Route{} // with the route that each had

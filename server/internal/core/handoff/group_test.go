@@ -299,7 +299,7 @@ func TestAGroupWithAnEndedLegIsPlacedThoughItsBucketLeftBeforeItWasReported(t *t
 	if n.Step(0, Tick{}); n.sockets[1] == nil {
 		t.Error("its client is never asked to move")
 	}
-	if !b.entry(legIn(0)).route.IsSealed(time.Hour) {
+	if b.entry(legIn(0)).route != (steering.Route{}) {
 		t.Error("a SYN could be answered here, for a tuple that the owner does not forward")
 	}
 	n.Step(0, Closed{Worker: 1, Socket: 2})

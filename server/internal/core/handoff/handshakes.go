@@ -12,7 +12,7 @@ import (
 
 func (h Handshake) apply(n *Node) {
 	b := n.bucketOf(h.Flow)
-	if h.Cookie && b.takesLatecomers() && b.entry(h.Flow) == nil {
+	if h.Cookie && b.takesLatecomers() && b.lacksRoute(h.Flow) {
 		n.addLatecomer(h.Flow)
 		return
 	}
@@ -23,7 +23,7 @@ func (h Handshake) apply(n *Node) {
 		n.do(Destroy{[]steering.Flow{h.Flow}}) // its SYN-ACK was fenced, and its socket would be in a follow-up's way
 	}
 	e := n.entryFor(h.Flow)
-	if e == nil || e.route.Kind == steering.Forward {
+	if e == nil || e.route.Kind == steering.Forward || e.unforwarded {
 		return
 	}
 	e.named, e.greeted = question{}, true

@@ -43,12 +43,20 @@ func (n *Node) resumeAwaiting(awaited map[steering.Bucket]time.Duration) {
 // takesLatecomers is false until the handoff is over, since a socket that it gave up must get no route.
 func (b *bucket) takesLatecomers() bool { return b.awaiting && b.route.Kind == steering.Forward }
 
+func (b *bucket) lacksRoute(f steering.Flow) bool {
+	e := b.entry(f)
+	return e == nil || e.unforwarded
+}
+
 // addLatecomer is for a flow that has a connection here, by the kernel's word.
 func (n *Node) addLatecomer(f steering.Flow) {
-	if b := n.bucketOf(f); b.takesLatecomers() && b.entry(f) == nil {
-		e := b.add(f)
+	if b := n.bucketOf(f); b.takesLatecomers() && b.lacksRoute(f) {
+		e := b.entryOrNew(f)
+		e.setUnforwarded(false)
 		e.born, e.latecomer = n.now, true
-		n.become(e, unattended)
+		if e.state != served {
+			n.become(e, unattended)
+		}
 		e.passing = n.now + acceptingFor
 		n.pin(e)
 	}
@@ -56,10 +64,7 @@ func (n *Node) addLatecomer(f steering.Flow) {
 
 // toList leaves out what the owner had in the Prepare. A flood's are so many that the answers would come too late to count.
 func (b *bucket) toList(owner steering.Peer) []*entry {
-	if owner != b.leftTo {
-		return b.entries
-	}
-	return slices.DeleteFunc(slices.Clone(b.entries), func(e *entry) bool { return !e.latecomer })
+	return slices.DeleteFunc(slices.Clone(b.entries), func(e *entry) bool { return e.unforwarded || owner == b.leftTo && !e.latecomer })
 }
 
 // changesOwner reports whether r is more than the rest of the handoff that began the wait.

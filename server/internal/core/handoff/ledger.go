@@ -150,7 +150,9 @@ type entry struct {
 	state  entryState
 	born   time.Duration // when its last SYN-ACK was sent, or it came here; zero if that is not known
 
-	unforwarded bool // it stays for its group's sake, and its bucket's owner answers for its tuple
+	// It has ended, and stays only for its group's sake. Its bucket's owner answers for its tuple, and is not told of it.
+	// So it gets no route, which a new agent would take for a straggler's.
+	unforwarded bool
 
 	handshakeFacts
 	failoverFacts
@@ -210,7 +212,7 @@ func (e *entry) live() bool { return e.state <= unattended }
 // pinned reports whether e stays here when its bucket goes. One that was written
 // off is fenced, and still counts until the bucket's owner has heard.
 func (e *entry) pinned() bool {
-	return e.route.Kind == steering.Local || e.route.Kind == steering.Forward && e.state == gone
+	return e.route.Kind == steering.Local || e.route.Kind == steering.Forward && e.state == gone || e.unforwarded
 }
 
 // search returns where a bucket is among those that were met, or would be.
@@ -303,11 +305,7 @@ func (l *ledger) sendAway(e *entry, holder netip.Addr) {
 
 // pin keeps e here, wherever its bucket goes.
 func (n *Node) pin(e *entry) {
-	switch {
-	case e.route.Kind == steering.Local: // it may be sealed
-	case e.unforwarded: // a stale front could begin a connection here, which the owner would reset
-		n.routeFlow(e, steering.Sealed(n.now+heldSeal))
-	default:
+	if e.route.Kind != steering.Local && !e.unforwarded { // a local one may be sealed
 		n.routeFlow(e, steering.Route{Kind: steering.Local})
 	}
 	n.reserveForDrain(e)
@@ -323,6 +321,7 @@ func (l *ledger) forget(b *bucket, drop func(*entry) bool) {
 			continue
 		}
 		l.routeFlow(e, steering.Route{})
+		e.setUnforwarded(false)
 		l.become(e, forgotten)
 	}
 	clear(b.entries[len(kept):])
@@ -394,7 +393,7 @@ func (n *Node) ownAs(b *bucket, epoch steering.Epoch, quiet bool) {
 		n.markSplit(b)
 	}
 	for _, e := range b.entries {
-		if e.unforwarded = false; e.pinned() {
+		if e.setUnforwarded(false); e.pinned() {
 			n.routeFlow(e, steering.Route{})
 		}
 	}

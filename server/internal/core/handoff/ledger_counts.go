@@ -28,6 +28,12 @@ func (t *tally) count(e *entry, by int) {
 // onlyOfAFlood reports whether no straggler is more than a handshake, or what is left of one.
 func (t tally) onlyOfAFlood() bool { return t.pinned+t.held == t.unfinished+t.over }
 
+func (e *entry) setUnforwarded(is bool) {
+	e.bucket.tally.count(e, -1)
+	e.unforwarded = is
+	e.bucket.tally.count(e, +1)
+}
+
 // set is the only way to change an entry's state or route, since it keeps the counts and the line of handshakes.
 func (l *ledger) set(e *entry, state entryState, route steering.Route) {
 	e.bucket.tally.count(e, -1)

@@ -153,10 +153,13 @@ func (n *Node) expire(e *entry) {
 
 // drop records that e is over. If its bucket's owner may be forwarding it
 // here, the entry has to stay until a follow-up has said so.
-func (l *ledger) drop(e *entry) {
-	if e.bucket.owned() && !e.bucket.busy {
-		l.forget(e.bucket, func(other *entry) bool { return other == e })
+func (n *Node) drop(e *entry) {
+	if e.unforwarded {
+		n.publishing.change() // it may have been the last that made this gateway a holder
+	}
+	if e.unforwarded || e.bucket.owned() && !e.bucket.busy {
+		n.forget(e.bucket, func(other *entry) bool { return other == e })
 	} else {
-		l.become(e, gone)
+		n.become(e, gone)
 	}
 }

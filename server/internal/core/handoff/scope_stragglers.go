@@ -36,7 +36,7 @@ func (sc *stragglers) hold(s *source) {
 		if e.state == gone && e.cookie != 0 && e.route.Kind == steering.Local {
 			sc.expired = append(sc.expired, e.flow)
 		}
-		if !e.live() || s.carries(e) {
+		if !e.unforwarded && (!e.live() || s.carries(e)) {
 			s.routeFlow(e, steering.Route{Kind: steering.InHandoff, Slot: s.slot})
 		}
 	}

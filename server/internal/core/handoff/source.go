@@ -260,7 +260,7 @@ func (s *source) commit() {
 	}
 	for _, l := range s.loans {
 		for _, e := range l.members {
-			if e.state != forgotten {
+			if e.setUnforwarded(false); e.state != forgotten {
 				s.become(e, gone)
 			}
 		}

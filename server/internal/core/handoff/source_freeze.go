@@ -233,6 +233,7 @@ func (s *source) prepare() Prepare {
 	for _, b := range s.parts {
 		for _, e := range b.entries {
 			switch {
+			case e.unforwarded:
 			case e.pinned():
 				p.Stragglers = append(p.Stragglers, Straggler{e.flow, e.epoch, s.self.Addr})
 			case e.state == away:

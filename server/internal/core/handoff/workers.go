@@ -217,6 +217,7 @@ func (n *Node) hasPlace(b *bucket, f steering.Flow) bool {
 		return false
 	case e.state == handshaking && len(e.openings) > 0:
 		return false // until the kernel says that it is open: it may be a socket that the last agent made, and this one destroyed
+	case e.unforwarded:
 	case !e.live() && e.route.Kind == steering.Local:
 		// Its worker is late, or a late SYN cookie has opened it. Its bucket's owner still forwards it here.
 	case e.state == gone && e.cookie != 0 && n.isFlushing(b):
@@ -282,7 +283,7 @@ func (n *Node) placeReports() {
 		}
 		for _, f := range missing { // the rest of the group can move only with them
 			e := b.add(f)
-			e.unforwarded = true
+			e.setUnforwarded(true)
 			n.pin(e)
 		}
 		return n.place(w, s.Opened)
