@@ -35,7 +35,15 @@ Both rounds held with seeds 183611, 7 and 4242. Floods 25773, 33132 and 39346 th
 
 That check was at first too wide. It also failed a handshake that a delayed copy of a SYN began after its connection had ended (flood 123642), which no server can tell from a new client's. It now leaves those out.
 
-**Left, by reading.** A holder cannot see that its bucket's owner is quiet. If it answers a new client on a straggler's tuple, a stale front lets that client connect elsewhere and close, and the quiet ends before the handshake moves, that client is still prompted until it sends a reset.
+## The last two cases
 
-**Left, and seen** once in 200,000 fresh schedules (4611686019137396687). The owner's kernel answered a repeated SYN 2 ms before the agent sent a keepalive, and the agent had yet to read that note.
-So a client that had just connected was sent one with the old numbers. The agent would have to fence SYN-ACKs and read the notes first, as for a list, or the gate would have to judge the keepalive.
+**The note that had yet to be read.** The owner's kernel answered a repeated SYN just before the agent sent a keepalive, so a client that had just connected was sent one with the old numbers.
+That was about one fresh schedule in 200,000, such as 7028957, and enough to fail every `make sim`.
+A sweep now fences SYN-ACKs on the tuples that it means to prompt, reads the notes, and lifts the fence after the keepalives (`TestAClientIsNotPromptedJustAfterThisKernelHasAnsweredIt`).
+That test was an expected failure. It now tries the SYN before every action of the sweep.
+
+It costs two more writes to the gate in such a sweep. A client that repeats its SYN in that moment must repeat it again, and if the agent stops just then, it connects only once an agent runs.
+The gate could judge the keepalive instead, with no such wait. But it would miss a connection that came and went in a pause of the agent, so that was not built.
+
+**The holder of a quiet bucket.** A holder answered a new client on a straggler's tuple, and a stale front let that client connect elsewhere (flood 913027931). It could not see that the owner was quiet.
+It now supposes so if the bucket left it quiet, if it has answered a List, or if its agent has restarted (`TestAHolderDoubtsItsHandshakesIfTheOwnerMayBeQuiet`). Those handshakes bear the cost of a doubtful one, above.

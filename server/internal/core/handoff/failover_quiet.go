@@ -146,6 +146,7 @@ func (n *Node) list(owner steering.Peer, id ID, l List) {
 		return
 	}
 	n.stopAwaiting(b)
+	b.mayBeQuiet = true
 	// A handshake that the owner cannot have heard of is listed, to be judged in its turn.
 	q := question{l.Claim.Epoch, id}
 	superseded := func(e *entry) bool { return slices.Contains(l.Superseded, e.flow) }

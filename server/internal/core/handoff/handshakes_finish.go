@@ -14,11 +14,34 @@ type Prompt struct{ steering.Opening }
 
 func (Prompt) action() {}
 
-// prompt stands in for the kernel's repeats. It is all that wakes a client which waits for the server to speak.
-func (n *Node) prompt(e *entry) {
-	if e.askedAt != 0 && n.now < e.askedAt+max((n.now-e.openings[0].Sent)/4, time.Second) {
+// lookAndPrompt is a sweep's look. From before it until the prompts have left, no SYN on their tuples is answered.
+// So the notes show every client that this kernel may have connected, and those are not prompted.
+func (n *Node) lookAndPrompt(looked members) {
+	due := slices.DeleteFunc(slices.Clone(looked), func(e *entry) bool { return !n.needsPrompt(e) })
+	if len(due) == 0 {
+		n.askKernel(looked.flows()...)
 		return
 	}
+	n.do(FenceSynAcks{due.flows()})
+	n.do(Flush{})
+	n.fencesSynAcks = true
+	n.look(looked.flows(), func(kernelStates) {
+		for _, e := range due {
+			if n.needsPrompt(e) {
+				n.prompt(e)
+			}
+		}
+	})
+}
+
+func (n *Node) needsPrompt(e *entry) bool {
+	return e.state == handshaking && e.bucket.owned() && e.route.Kind == steering.Unknown &&
+		slices.ContainsFunc(e.openings, func(o steering.Opening) bool { return !o.Doubtful && n.mayBeAnswered(o) }) &&
+		(e.askedAt == 0 || n.now >= e.askedAt+max((n.now-e.openings[0].Sent)/4, time.Second))
+}
+
+// prompt stands in for the kernel's repeats. It is all that wakes a client which waits for the server to speak.
+func (n *Node) prompt(e *entry) {
 	e.askedAt = n.now
 	for _, o := range e.openings {
 		if !o.Doubtful {
@@ -45,7 +68,7 @@ func (n *Node) doubtOpenings(e *entry) {
 
 // noteGreeting follows a SYN-ACK of this kernel's, which may not be the only one that its client is sent.
 func (n *Node) noteGreeting(e *entry) {
-	if e.bucket.route.Quiet {
+	if e.bucket.route.Quiet || e.bucket.mayBeQuiet {
 		n.doubt(e)
 	} else if len(e.openings) > 0 {
 		if own, known := n.opening(e.flow); !known || e.openingAt(own.Seq) < 0 {

@@ -55,6 +55,8 @@ func (e *entry) openingAt(seq uint32) int {
 	return slices.IndexFunc(e.openings, func(o steering.Opening) bool { return o.Seq == seq })
 }
 
+func (n *Node) mayBeAnswered(o steering.Opening) bool { return n.now < o.Sent+handshakeLife }
+
 // tendOpenings takes a handshake that has no connection. It reports whether that needs no socket to go on.
 func (n *Node) tendOpenings(e *entry, seen KernelState) bool {
 	b := e.bucket
@@ -62,15 +64,13 @@ func (n *Node) tendOpenings(e *entry, seen KernelState) bool {
 		_, known := n.opening(e.flow)
 		e.greeted = known || seen == HalfOpen || e.greeted && n.now < e.cookie
 	}
-	kept := slices.ContainsFunc(e.openings, func(o steering.Opening) bool { return n.now < o.Sent+handshakeLife })
+	kept := slices.ContainsFunc(e.openings, n.mayBeAnswered)
 	switch {
 	case !kept && seen != HalfOpen && e.cookie == 0:
 		return false
 	case e.route.Kind == steering.Local && !b.awaiting && n.now >= b.fullUntil && len(n.openingsOf(e)) > 0:
 		b.hasOpenings = b.hasOpenings || kept || n.now >= b.leftAt+finishingFor
 		return true
-	case kept && b.owned() && e.route.Kind == steering.Unknown:
-		n.prompt(e)
 	}
 	return kept && !n.overdue(e)
 }

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
@@ -230,12 +229,66 @@ func TestAHandshakeIsDoubtfulIfItMeetsAnotherOrAQuietBucket(t *testing.T) {
 	}
 }
 
+// A repeated SYN comes before each action of a sweep in turn. The gate's note of the answer is read only by a Flush.
 func TestAClientIsNotPromptedJustAfterThisKernelHasAnsweredIt(t *testing.T) {
-	bug := testkit.KnownBug(t, "K19f")
-	n, _ := owner()
-	n.recallOpenings([]steering.Opening{theOpening})
-	noteOpening(n, steering.Opening{Flow: theFlow, Terms: steering.Terms{Seq: 30, Ack: theOpening.Ack}})
-	if has[Prompt](step(n, time.Second, NoSocket, Tick{})) { // before the gate's report has been read
-		bug.Errorf("it is sent a keepalive with the old handshake's numbers")
+	prompts := 0
+	for synAt := range 10 {
+		n, _ := owner()
+		n.recallOpenings([]steering.Opening{theOpening})
+		at, fenced, answered := 0, false, false
+		for events := []Event{Tick{}}; len(events) > 0; events = events[1:] {
+			for _, action := range n.Step(time.Second, events[0]) {
+				if at == synAt && !fenced {
+					answered = true
+					noteOpening(n, steering.Opening{Flow: theFlow, Terms: steering.Terms{Seq: 30, Ack: theOpening.Ack}})
+				}
+				at++
+				switch a := action.(type) {
+				case FenceSynAcks:
+					fenced = len(a.Flows) > 0
+				case Flush:
+					if answered {
+						events = append(events, Handshake{Flow: theFlow})
+					}
+					events = append(events, Flushed(a))
+				case Look:
+					events = append(events, Observed{[]Observation{{Flow: theFlow}}})
+				case Prompt:
+					if prompts++; answered {
+						t.Errorf("after a SYN at action %d, it is sent a keepalive with the old handshake's numbers", synAt)
+					}
+				}
+			}
+		}
+		if fenced {
+			t.Errorf("after a SYN at action %d, no other is ever answered", synAt)
+		}
+	}
+	if prompts == 0 {
+		t.Error("nobody is prompted")
+	}
+}
+
+func TestAHolderDoubtsItsHandshakesIfTheOwnerMayBeQuiet(t *testing.T) {
+	for _, sign := range []string{"none", "it left quiet", "a List", "a restart"} {
+		n, b := owner()
+		n.ownAs(b, 5, sign == "it left quiet")
+		n.pin(b.add(theFlow))
+		n.forward(b, there.Addr, 6)
+		switch sign {
+		case "a List":
+			askList(n, 0, there, b.id, 6)
+		case "a restart":
+			n, _ = Recover(Config{Self: here, Layout: n.layout}, 0, Leftovers{
+				Buckets: map[steering.Bucket]steering.Route{b.id: b.route},
+				Flows:   map[steering.Flow]steering.Route{theFlow: {Kind: steering.Local}},
+				Sockets: []Observation{{Flow: theFlow, State: TimeWait}},
+			})
+		}
+		noteOpening(n, theOpening)
+		n.Step(0, Handshake{Flow: theFlow})
+		if all := n.openingsOf(n.bucket(b.id).entry(theFlow)); len(all) != 1 || all[0].Doubtful != (sign != "none") {
+			t.Errorf("its sign is %q, and it would move as %+v", sign, all)
+		}
 	}
 }

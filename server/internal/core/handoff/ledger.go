@@ -93,6 +93,7 @@ type bucket struct {
 	copied     int             // how many they were
 	answered   question        // the latest that it has answered, as a holder
 	awaiter    steering.Peer   // the source that named itself as a holder, for its latecomers
+	mayBeQuiet bool            // on its owner, which tells no holder when that ends
 
 	contested map[steering.Flow]time.Duration // listed in a flood, and till when a forgotten cookie may open each
 	soleAt    time.Duration                   // any other gateway's socket on a tuple that was served here began after this
@@ -387,7 +388,7 @@ func (n *Node) ownAs(b *bucket, epoch steering.Epoch, quiet bool) {
 	if quiet {
 		route.Peer = n.copiesGoTo(b)
 	}
-	b.ceded = false
+	b.ceded, b.mayBeQuiet = false, false
 	n.routeBucket(b, route)
 	if quiet {
 		n.markSplit(b)
@@ -402,6 +403,7 @@ func (n *Node) ownAs(b *bucket, epoch steering.Epoch, quiet bool) {
 
 func (n *Node) forward(b *bucket, owner netip.Addr, epoch steering.Epoch) {
 	b.unlisted, b.awaiter, b.contested = nil, steering.Peer{}, nil
+	b.mayBeQuiet = b.mayBeQuiet || b.route.Quiet
 	n.routeBucket(b, steering.Route{Kind: steering.Forward, Epoch: epoch, Peer: owner, Ceded: b.ceded})
 }
 

@@ -12,8 +12,7 @@ func (n *Node) sweep() {
 	n.expireReservations()
 
 	waiting := n.watched[:0]
-	var looked []*entry
-	var flows []steering.Flow
+	var looked members
 	due, mostDue := 0, maxLooks
 	if n.ownedCount == 0 {
 		mostDue *= 4 // few are left whom a long sweep could keep frozen
@@ -28,12 +27,10 @@ func (n *Node) sweep() {
 		case n.isDue(e) && due < mostDue: // a drain must not wait for their turn
 			due++
 			looked = append(looked, e)
-			flows = append(flows, e.flow)
-		case e.state == ended || len(flows)-due == maxLooks:
+		case e.state == ended || len(looked)-due == maxLooks:
 			waiting = append(waiting, e)
 		default:
 			looked = append(looked, e)
-			flows = append(flows, e.flow)
 		}
 	}
 	all := n.watched
@@ -42,8 +39,8 @@ func (n *Node) sweep() {
 	if n.hurried = due == mostDue; n.hurried {
 		n.nextSweep = n.now + hurriedSweep
 	}
-	if len(flows) > 0 {
-		n.askKernel(flows...)
+	if len(looked) > 0 {
+		n.lookAndPrompt(looked)
 	}
 }
 

@@ -87,6 +87,7 @@ func Recover(cfg Config, now time.Duration, r Leftovers) (*Node, []Action) {
 		for _, e := range b.entries {
 			e.doubtful = true // the gate notes that only of handshakes that have moved
 		}
+		b.mayBeQuiet = !b.owned()
 		if b.ceded || b.route.Quiet {
 			b.overtakeHandshakes()
 		}
