@@ -81,6 +81,8 @@ func (n *Node) inherit(b *bucket) {
 	n.withdrawIntent(b)
 	if b.owned() {
 		b.overtakeHandshakes()
+	} else {
+		n.keepTaken(b)
 	}
 	for _, e := range b.entries {
 		n.doubt(e)

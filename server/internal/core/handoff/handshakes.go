@@ -16,6 +16,9 @@ func (h Handshake) apply(n *Node) {
 		n.addLatecomer(h.Flow)
 		return
 	}
+	if n.now < b.lostUntil && b.mayBeHere() {
+		b.taken = remove(b.taken, h.Flow) // it has a new client
+	}
 	if b.entry(h.Flow) == nil && b.mayBeHere() && b.contested[h.Flow] == 0 && !n.makeRoom(b) {
 		return
 	}

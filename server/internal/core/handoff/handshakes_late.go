@@ -23,12 +23,24 @@ func (n *Node) awaitLatecomers(b *bucket, target steering.Peer, epoch steering.E
 	b.awaiting, b.leftTo = true, target
 	n.markSplit(b)
 	wait := AwaitLatecomers{Bucket: b.id, Epoch: epoch, Until: b.lateUntil}
+	if n.now < b.lostUntil {
+		wait.Taken = slices.DeleteFunc(b.taken, func(f steering.Flow) bool { return b.entry(f) != nil })
+	}
 	for _, e := range b.entries {
 		if !e.pinned() && (e.live() || e.state == away) {
 			wait.Taken = append(wait.Taken, e.flow)
 		}
 	}
+	b.taken = slices.Clone(wait.Taken)
 	n.do(wait)
+}
+
+// keepTaken is for a bucket that comes back without the connections that left with it. If it
+// leaves again, a repeat of one's first segment must still not be taken for a latecomer's.
+func (n *Node) keepTaken(b *bucket) {
+	if b.lostUntil = b.lateUntil + handshakeLife; n.now >= b.lostUntil {
+		b.taken = nil
+	}
 }
 
 // resumeAwaiting goes on even with a wait that is over, for no list has named its latecomers. A handoff that is rolled back ends its own.

@@ -69,6 +69,10 @@ type bucket struct {
 	awaiting    bool          // it has left, or is leaving, and its latecomers are waited for
 	leftTo      steering.Peer // the target of that handoff, while it is the owner
 
+	// Of its last wait for latecomers (handshakes_late.go).
+	taken     []steering.Flow
+	lostUntil time.Duration // till then, their clients may not know that their connections died
+
 	cameFrom    netip.Addr    // the source of the last handoff that brought any of it here
 	leftAt      time.Duration // when it was last committed to another gateway
 	hasOpenings bool          // some of its stragglers are handshakes that should follow it now

@@ -1,0 +1,20 @@
+package sim
+
+import "testing"
+
+// Each of these broke a promise once. A change to the core or the model may give a seed another course, so each cause has a test in the core too.
+func TestSeedsThatHaveFailed(t *testing.T) {
+	for bug, seeds := range map[string][]uint64{
+		"L35h": {1729382256917279658, 576460752310469908, 576460752310572180, 576460752310576374, 576460752310743018},
+		"K19f": {7028957, 7328412, 7348810, 7574774, 5188146770737825061},
+	} {
+		for _, seed := range seeds {
+			if _, v := Run(Options{Seed: seed}); v != nil {
+				t.Errorf("%s, -seed %d: %v", bug, seed, v)
+			}
+		}
+	}
+	if _, v := Run(Options{Seed: 7139358, plant: plant{event: forgetCookies}}); v != nil {
+		t.Errorf("S15g, a flood: %v", v)
+	}
+}
