@@ -3,10 +3,8 @@ package main
 import (
 	"bytes"
 	"context"
-	"crypto/rand"
 	"encoding/json"
 	"errors"
-	"log"
 	"net/http"
 	"time"
 
@@ -31,12 +29,24 @@ func newRoom(ctx context.Context, logAddr string) (r *room, err error) {
 	r = &room{log: backbone.NewClient(ctx, logAddr, backbone.Secret(logSecret)), patience: time.Minute}
 	r.upgrader.MaxMessageSize = 512
 	r.upgrader.MovedIn = r.movedIn
-	r.upgrader.CheckState = func(state []byte) error { return json.Unmarshal(state, new([]fanout.Position)) }
+	r.upgrader.CheckState = func(state []byte) error {
+		_, _, err := parseState(state)
+		return err
+	}
 	r.hub, err = r.log.NewHub(ctx, func(m fanout.Message) []byte { return append(bytes.Clone(m.Payload), '\n') })
 	return r, err
 }
 
-// A member is one connection. All its state is its place in the log.
+// parseState reads a member's place in the log. A line follows if the move came while the log had yet to confirm it.
+func parseState(state []byte) (positions []fanout.Position, unsaid *line, err error) {
+	place, rest, speaking := bytes.Cut(state, []byte("\n"))
+	if err = json.Unmarshal(place, &positions); err == nil && speaking {
+		err = json.Unmarshal(rest, &unsaid)
+	}
+	return positions, unsaid, err
+}
+
+// A member is one connection.
 type member struct {
 	*fanout.Subscriber
 	news chan struct{}
@@ -64,26 +74,25 @@ func (r *room) enter(w http.ResponseWriter, request *http.Request) {
 	m.Add(topic)
 	if c, err := r.upgrader.Upgrade(w, request); err == nil {
 		defer c.Close()
-		r.talk(c, m)
+		r.talk(c, m, nil)
 	}
 }
 
 func (r *room) movedIn(c *relayws.Conn) {
-	var positions []fanout.Position
-	_ = json.Unmarshal(c.State(), &positions) // CheckState has vetted it
+	positions, unsaid, _ := parseState(c.State()) // CheckState has vetted it
 	m := r.newMember(positions)
 	defer m.Leave()
-	r.talk(c, m)
+	r.talk(c, m, unsaid)
 }
 
-func (r *room) talk(c *relayws.Conn, m member) {
+func (r *room) talk(c *relayws.Conn, m member, unsaid *line) {
 	ctx, stop := context.WithCancel(context.Background())
 	stopped := make(chan struct{})
 	go func() {
 		defer close(stopped)
 		m.write(ctx, c)
 	}()
-	err := r.read(c)
+	unsaid, err := r.read(c, unsaid)
 	if stop(); !errors.Is(err, relay.ErrMoving) && !m.Slow() {
 		return
 	}
@@ -98,40 +107,17 @@ func (r *room) talk(c *relayws.Conn, m member) {
 	state, _ := json.Marshal(m.Leave())
 	if m.Slow() {
 		defer c.Stay()() // it is closed on purpose
+		if unsaid != nil {
+			r.sayOrWarn(context.Background(), c, unsaid)
+		}
 		_ = c.CloseWithStatus(relayws.StatusPolicyViolation, "messages were missed")
 		return
 	}
+	if unsaid != nil {
+		rest, _ := json.Marshal(unsaid)
+		state = append(append(state, '\n'), rest...)
+	}
 	_ = c.Handoff(state)
-}
-
-func (r *room) read(c *relayws.Conn) error {
-	for {
-		_, text, err := c.ReadMessage()
-		if err != nil {
-			return err
-		}
-		// A move begins only at a read, so no message is half published.
-		if err := r.say(bytes.ToValidUTF8(bytes.ReplaceAll(text, []byte("\n"), []byte(" ")), []byte("?"))); err != nil {
-			log.Print("a line may have been lost: ", err)
-			_ = c.WriteMessage(relayws.Text, []byte("(the room may have missed a line of yours)\n")) // the next are still read
-		}
-	}
-}
-
-// say waits for the log, however long that takes.
-func (r *room) say(text []byte) error {
-	line, before := backbone.Publication{ID: rand.Text(), Topic: topic, Payload: text}, r.hub.Latest().After
-	for {
-		ctx, cancel := context.WithTimeout(context.Background(), r.patience)
-		_, err := r.log.Publish(ctx, line)
-		if cancel(); !errors.Is(err, context.DeadlineExceeded) {
-			return err
-		}
-		// The log may have taken it, and will not know a retry for ever.
-		if has, err := r.log.Has(context.Background(), line.ID, before); has || err != nil {
-			return err
-		}
-	}
 }
 
 // write sends what has been said, as many lines to a message as are waiting.
