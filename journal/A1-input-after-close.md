@@ -41,3 +41,4 @@ But `TestAClientThatSendsAfterCloseGetsAllItsOutputAndThenAReset` hung for its w
 We keep the output, since the reset still says that the input was not read. It is what the client would see of a plain server that had called `Close` a little later.
 
 `TestInputIsNotAcknowledgedWhileAClosedConnectionDelivers` is expected to fail.
+Its last check failed once in 20 runs, and so found a race: a backlog's last flush sent the FIN though input was waiting. That flush now looks first.

@@ -139,6 +139,8 @@ func (s *socket) flush() bool {
 	if len(s.unflushed) == 0 {
 		s.patience, s.ahead = 0, false
 		s.restoreLinger()
+		// Input that linger has yet to see must not be answered with a FIN either.
+		s.discarded = s.discarded || owed > 0 && s.closed && !s.warned && s.hasUnread()
 	}
 	if len(s.unflushed) == 0 && s.owesFIN() {
 		_ = unix.Shutdown(s.fd, unix.SHUT_WR) // fails only if the connection has ended
