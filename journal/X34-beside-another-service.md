@@ -6,9 +6,9 @@ The cost is that the port takes no new client until another worker starts.
 
 **Cause.** A bucket has clients of every port. `Node.Leaving` lets the buckets go only if no process stays.
 
-**Options.** Neither was built.
+**Options.** The first was built, and the second was not.
 
-- Lend the buckets all the same. That is one line, but to stop one service would then move all of another's clients, with no command.
+- [Lend the buckets all the same](X34-lending-anyway.patch). The core then lets them go, and `TestALastWorkerIsLeavingOnceItHasRetiredOnePort` fails, rightly: to stop one service would then move all of another's clients, with no command.
   And a gateway that had given up a service on purpose would be emptied of the rest.
 - Move only that port's connections, and keep the buckets. The protocol moves a connection only with its bucket or to its bucket's owner, so this needs a new kind of handoff,
   and it leaves the [split buckets](H1-a-sick-target.md) that were tried and not kept.
