@@ -24,3 +24,5 @@ Relay cannot keep an etcd of your own from voting on an old disk, and `--wait-fo
 No daemon follows a roll's turns, so those are lost: a stopped roll runs some hooks again, which they must allow.
 
 **A regression, found by a tester.** One flipped bit in that file made a healthy store look like a backup, and a boot emptied it. The file now has a checksum (`TestAMemoryIsRecalledOnlyIfItIsWholeAndOfThisFleet`).
+
+**Another.** A disk that had been off brought back a zone's order that was lifted, so a later reboot left that host drained. The fronts now drop the order of a host that serves (`TestAMissedOrderIsDroppedOnlyIfItsHostServes`).

@@ -27,6 +27,23 @@ func putMissed(hosts ...string) (ops []clientv3.Op) {
 	return ops
 }
 
+// DropLiftedOrders deletes [fleet.Members.LiftedSinceMissed], once every node has spoken for itself.
+func (s *Store) DropLiftedOrders(ctx context.Context) error {
+	resp, err := s.txn(ctx, nil, getPrefix(membersPrefix))
+	if err != nil || stageIn(results(resp, 0)) != fleet.Whole {
+		return err
+	}
+	members, err := withMembers(fleet.Members{}, results(resp, 0))
+	var ops []clientv3.Op
+	for _, host := range members.LiftedSinceMissed() {
+		ops = append(ops, clientv3.OpDelete(missedPrefix+host))
+	}
+	if err == nil && len(ops) > 0 { // the next call does any more
+		_, err = s.In(resp.generation).txn(ctx, []clientv3.Cmp{unchangedSince(membersPrefix, resp.Header.Revision)}, batches(ops)[0]...)
+	}
+	return err
+}
+
 // AwaitMemories fails while the store is being restored, and a front may yet remember an order.
 func (s *Store) AwaitMemories(ctx context.Context) error {
 	_, err := s.awaitFrontsMemories(ctx)

@@ -81,7 +81,7 @@ func (f *front) members() fleet.Members { return f.memo.Load().Members }
 // register comes before the front reads any claim, and so before it passes any barrier.
 func (f *front) register(ctx context.Context) (store.Generation, error) {
 	m := f.memo.Load()
-	if last, found := f.file.LastBoot(m.Memory); found {
+	if last, found := f.file.LastBoot(m.Memory); found && !f.hasRegistered() { // or its own new key would show its disk to be old
 		self, _ := last.Members.FrontNamed(f.Name)
 		if err := f.Store.RemindAfterBoot(ctx, last, fleet.Members{Fronts: []fleet.Front{self}}, f.orders.Doubt); err != nil {
 			return "", err
@@ -102,6 +102,15 @@ func (f *front) register(ctx context.Context) (store.Generation, error) {
 		f.tendKey(ctx, f.Store.In(generation), fleet.Front{Name: f.Name, Addr: f.Addr}) // before it can be announced
 	}
 	return generation, err
+}
+
+func (f *front) hasRegistered() bool {
+	select {
+	case <-f.registered:
+		return true
+	default:
+		return false
+	}
 }
 
 // join ends the daemon if it has another front's name or address.
@@ -139,6 +148,9 @@ func (f *front) helpRestore(ctx context.Context) {
 		}
 		for _, g := range revived {
 			_ = s.MarkDyingAgain(ctx, g)
+		}
+		if at.stage == fleet.Whole && len(f.members().LiftedSinceMissed()) > 0 {
+			_ = s.DropLiftedOrders(ctx)
 		}
 		for _, g := range f.members().Displaced() {
 			_ = s.ForgetMissing(ctx, g)
