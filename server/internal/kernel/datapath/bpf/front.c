@@ -160,6 +160,14 @@ INLINE bool take_own_signal(struct __sk_buff *skb)
 	return read_signal(skb, &s) && s.ip.saddr == s.ip.daddr && !bpf_skb_change_type(skb, PACKET_HOST);
 }
 
+// The stack would take such a frame for its own. No router sends one, so it is not counted as traffic that holds up a drain.
+INLINE bool is_broadcast_to_vip(struct __sk_buff *skb)
+{
+	struct network n = {};
+	return skb->pkt_type != PACKET_OTHERHOST && read_network(skb, ETH_HLEN, skb->protocol, &n) && is_steered(&n.dst) &&
+	       !is_neighbour_discovery(skb, &n);
+}
+
 STEP take_any(struct __sk_buff *skb)
 {
 	struct flow flow = {};
@@ -172,7 +180,7 @@ STEP take_any(struct __sk_buff *skb)
 		return counted(QUESTIONS_SENT, send_question(skb));
 	// A switch may flood another front's frame. Steering it too would duplicate it.
 	if (skb->pkt_type != PACKET_HOST && !take_own_signal(skb))
-		return counted(PASSED, PASS);
+		return is_broadcast_to_vip(skb) ? counted(DROP_MALFORMED, DROP) : counted(PASSED, PASS);
 	if (read_probe(skb, &probe))
 		return check_health(skb, &probe);
 
