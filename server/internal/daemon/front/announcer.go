@@ -3,6 +3,7 @@ package front
 import (
 	"context"
 	"log/slog"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/tidewater/relay/server/internal/control/store"
 	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/core/routing"
+	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
 const (
@@ -98,6 +100,18 @@ func (a *announcer) askNetwork() {
 	if holds && !a.otherMaster.Load() && !a.yielding.Load() {
 		a.restartIdle()
 	}
+}
+
+// probed returns an address for each route that a front announces. A router may drop what is sent to a prefix's first.
+func probed(layout steering.Layout) (addrs []netip.Addr) {
+	for _, prefix := range layout.Prefixes() {
+		addr := prefix.Addr()
+		if prefix.Contains(addr.Next()) {
+			addr = addr.Next()
+		}
+		addrs = append(addrs, addr)
+	}
+	return addrs
 }
 
 // reviewAbstaining starts the idle time again until it is done, since a drain counts the last lease from that.
