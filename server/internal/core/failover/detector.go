@@ -28,6 +28,8 @@ type gate struct {
 	unsucceeded  int            // of those rounds, the ones before any bucket had a successor
 	sighted      int64          // the revision of the latest sighting since that mark
 	heardBy      map[string]int // what graced was when each other front may last have heard it
+	unreported   int            // what graced was when this front last lacked the evidence
+	counts       map[string]int // each front's [Count], as last read
 	answered     bool
 	accepts      bool
 	everAnswered bool
@@ -46,12 +48,21 @@ type Report struct {
 	Fenced  []steering.Peer `json:",omitempty"` // dying, and any lease from this front or the Lost has run out
 	Unsure  []steering.Peer `json:",omitempty"` // they have never answered this daemon, which has only just begun to ask
 	Lost    []string        `json:",omitempty"` // other fronts, for which a death need not wait
+	Counts  []Count         `json:",omitempty"`
+}
+
+// A Count is how much of a grace period had passed for a front when it regained the store.
+// The others had to take it that this front heard the gateway meanwhile.
+type Count struct {
+	Of     steering.Peer
+	Graced int
 }
 
 // Equal reports whether r and other say the same.
 func (r Report) Equal(other Report) bool {
 	return slices.Equal(r.Silent, other.Silent) && slices.Equal(r.Overdue, other.Overdue) &&
-		slices.Equal(r.Fenced, other.Fenced) && slices.Equal(r.Unsure, other.Unsure) && slices.Equal(r.Lost, other.Lost)
+		slices.Equal(r.Fenced, other.Fenced) && slices.Equal(r.Unsure, other.Unsure) && slices.Equal(r.Lost, other.Lost) &&
+		slices.Equal(r.Counts, other.Counts)
 }
 
 // A Hearing is the outcome of a round.
@@ -111,8 +122,11 @@ func (d *Detector) Round(m fleet.Members, answers []Answer, last Evidence, wasDe
 			}
 			h.witnesses = append(h.witnesses, state.heedSightings(g, m, last)...)
 			state.heedFronts(g, m, h, last)
+			if state.heedCounts(g.Peer, last); state.unreported > 0 && last.Fronts != nil {
+				h.Counts = append(h.Counts, Count{g.Peer, state.unreported})
+			}
 			if deserted {
-				state.marked, state.unsucceeded = 0, 0
+				state.awaitAgent(m, steered(g.Addr))
 			}
 			overdue := d.silent(g) && state.graced > d.grace*int(Usual)
 			if overdue {
@@ -177,6 +191,15 @@ func (d *Detector) count(m fleet.Members, answers []Answer, steered func(netip.A
 func (g gate) unseen(m fleet.Members) bool {
 	late := min(g.unsucceeded-rounds(takeover), rounds(latestSuccessor))
 	return g.marked < max(rounds(proofOver(m)), late)+rounds(LeastSeen)
+}
+
+// awaitAgent gives the first agent that returns its time to look, and to take over if that is still to do.
+func (g *gate) awaitAgent(m fleet.Members, steered uint64) {
+	var spent int
+	if g.steered != 0 && steered == 0 {
+		spent = rounds(proofOver(m)) + rounds(takeover)
+	}
+	g.marked, g.unsucceeded = min(g.marked, spent), 0
 }
 
 func (h *Hearing) note(g fleet.Gateway, state gate, overdue, unseen bool) {

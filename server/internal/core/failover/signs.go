@@ -71,7 +71,7 @@ func (s *gate) heedSightings(g fleet.Gateway, m fleet.Members, e Evidence) (witn
 	return witnesses
 }
 
-func (s *gate) startGrace() { s.graced, s.heardBy = 0, nil }
+func (s *gate) startGrace() { s.graced, s.unreported, s.heardBy = 0, 0, nil }
 
 // heedFronts notes which other fronts may hear a gateway that this one does not. Each counts
 // its own grace period, but its report goes with it when it is lost or drained.
@@ -81,6 +81,9 @@ func (s *gate) heedFronts(g fleet.Gateway, m fleet.Members, h Hearing, e Evidenc
 	}
 	var hearing []string
 	if e.Fronts == nil {
+		if g.Mode != fleet.Drained { // for which no evidence is read
+			s.unreported = s.graced
+		}
 		for _, f := range m.Fronts {
 			if f.Mode != fleet.Drained && !slices.Contains(h.Lost, f.Name) {
 				hearing = append(hearing, f.Name)
@@ -94,6 +97,24 @@ func (s *gate) heedFronts(g fleet.Gateway, m fleet.Members, h Hearing, e Evidenc
 			s.heardBy = map[string]int{}
 		}
 		s.heardBy[name] = s.graced - rounds(UnheardAfter)*int(h.Pace) // it takes that long to miss either
+	}
+}
+
+// heedCounts puts a front's own count in place of a guess. One that was read before may be older than that guess.
+func (s *gate) heedCounts(p steering.Peer, e Evidence) {
+	for name, at := range s.heardBy {
+		if e.Fronts[name] == nil {
+			continue
+		}
+		for _, c := range e.Fronts[name].Counts {
+			if c.Of != p || c.Graced == s.counts[name] {
+				continue
+			}
+			if s.counts == nil {
+				s.counts = map[string]int{}
+			}
+			s.counts[name], s.heardBy[name] = c.Graced, min(at, s.graced-c.Graced)
+		}
 	}
 }
 

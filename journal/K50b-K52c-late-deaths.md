@@ -1,0 +1,36 @@
+# K50b, K52c: deaths that two fixes made late
+
+**Found by** a tester of the fixes for [K50](K50-grace-used-up-while-heard.md) and [K52](K52-witness-without-agent.md), a model that wrote none of this.
+
+## K52c
+
+**How it showed.** The only survivor's agent restarted near the end of a grace period of 20 s. Resets came at 31 and 36 s.
+
+**Cause.** An agent that returned was given 4 s to take over and look, even if it had taken over long before.
+
+**Fix.** Once the buckets have their successors, it gets only the 2 s in which any successor looks. So one that is back within the grace period keeps the death within 5 s of its end.
+One that is back later still makes it late: only an agent can reset anybody.
+
+**Test.** `TestAnAgentThatIsBackWithinTheGracePeriodMakesNoDeathLate`.
+
+## K50b, narrowed
+
+**How it showed.** A gateway lost power, the store restarted, and a front then went off. The grace period ran from the store's return.
+
+**Cause.** A front without the store has to take it that the others hear the gateway. Nothing put that guess right afterwards.
+
+**Fix.** A front that regains the store reports how much of the grace period had passed by its own count. The others use that in place of the guess. Reading it late only understates it.
+
+**Not chosen:** a count that is always current. That is a write a second from every front.
+
+**Test.** `TestAFrontThatIsLostAfterTheStoreRestartedHasLeftItsCount`.
+
+**Cost.** One more field in a report, which 63ae1b46 ignores, and one more write by each front after an outage.
+
+**Left.** A front may go before it has left a count, or have left none because only the others lost the store. They cannot then know when it last heard the gateway, and to guess early is K50.
+`TestAFrontThatIsLostBeforeItLeavesItsCountPutsNoDeathOff` is expected to fail.
+
+## K52d, open
+
+Each absence of a witness's agent starts the grace period again, so one that keeps crashing puts a death off for ever. Only a core test has shown it: `TestAWitnessWhoseAgentKeepsCrashingDoesNotPutADeathOffForEver`.
+Nothing was built. Merely pausing the count is not safe, since a new agent drops the proofs that its gate had kept: they have no date.
