@@ -40,6 +40,7 @@ func (c *Client) statusOf(ctx context.Context, m fleet.Members) Status {
 	all := make([]GatewayStatus, len(m.Gateways))
 	_ = Each(m.Gateways, func(i int, g fleet.Gateway) error { all[i] = c.gatewayStatus(ctx, g); return nil })
 	noteNeighbours(all)
+	noteNoSuccessor(all, m)
 	slices.SortStableFunc(all, func(a, b GatewayStatus) int { return shorterFirst(a.Name, b.Name) })
 	return Status{all}
 }
