@@ -25,6 +25,8 @@ Linux turns to the next router only when it gives up on one, so such a host cann
 Now, while its gate hears nothing from the fleet, the agent asks every router once a second, and has Linux wait as long as none answers (`TestAHostWithTwoRoutersKeepsThemOnlyWhileNeitherAnswers`).
 A lapsed lease alone would not do as the sign: a dead first router causes one too.
 
+Only routers on the gate's link count. A tester found that a management link's, which answered, kept the bug alive.
+
 That takes a running agent, and only one that is stopped in a cut leaves the host patient. No setting of Linux's says "unless another answers".
 
 ## E4b, which the first fix caused

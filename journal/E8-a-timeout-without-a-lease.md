@@ -16,6 +16,8 @@ The brief lapses of an idle gateway with no daemons do not count, or a client th
 | Workers suspend their own timeouts | An agent that may be stopped would have to tell them, and a server on an open port has no link |
 | Call the program for every segment | Every connection would pay for it, all the time |
 
+At first an agent that borrowed the socket took the suspension over. A tester replaced a worker in a cut, and all 40 clients were reset as the loan ended. Each side now ends only its own.
+
 **Test.** `TestALapsedLeaseOutlastsAUserTimeout`, which also sees the timeout end a client that has gone.
 
 **Cost.** One call for each connection in the cgroup, as it opens. While a timeout is suspended, `getsockopt` shows one of six days.

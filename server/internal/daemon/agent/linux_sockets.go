@@ -66,10 +66,13 @@ func (t linuxTable) ChooseByBucket(fd int, port uint16) error {
 	return reuseport.ChooseByHash(fd, len(ports)) // which the gate has made of the bucket
 }
 
-type linuxRepair struct{ *repair.Host }
+type linuxRepair struct {
+	*repair.Host
+	gate *datapath.Gate
+}
 
 func (linuxRepair) Suspend(fd int) error   { return repair.Suspend(fd) }
-func (linuxRepair) Unsuspend(fd int)       { repair.Unsuspend(fd) }
+func (r linuxRepair) Unsuspend(fd int)     { repair.UnsuspendBeside(fd, r.gate.HasSuspended) }
 func (linuxRepair) Endangered(fd int) bool { return repair.Endangered(fd) }
 func (linuxRepair) Frozen(fd int) bool     { return repair.Frozen(fd) }
 func (linuxRepair) Discard(fd int) error   { return repair.Discard(fd) }

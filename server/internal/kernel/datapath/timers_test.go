@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tidewater/relay/server/internal/core/steering"
+	"github.com/tidewater/relay/server/internal/kernel/repair"
 )
 
 func onSocket(t *testing.T, c net.Conn, do func(fd int) error) {
@@ -98,10 +99,18 @@ func TestALapsedLeaseOutlastsAUserTimeout(t *testing.T) {
 		must(t, err)
 		go func() { _, err := server.Read(make([]byte, 1)); ended <- err }()
 	}
-	await(t, "3 s of tries", func() bool { return len(ended) > 0 || counters(t, f.gate)["fenced_no_lease"] > 36 })
-	if len(ended) > 0 {
-		t.Fatal(<-ended)
+	outlast := func(tries uint64) {
+		t.Helper()
+		tries += counters(t, f.gate)["fenced_no_lease"]
+		if await(t, "more tries", func() bool { return len(ended) > 0 || counters(t, f.gate)["fenced_no_lease"] > tries }); len(ended) > 0 {
+			t.Fatal(<-ended)
+		}
 	}
+	outlast(30)                             // which take over 3 s
+	onSocket(t, servers[0], repair.Suspend) // as when its worker is replaced
+	outlast(4)
+	onSocket(t, servers[0], func(fd int) error { repair.UnsuspendBeside(fd, f.gate.HasSuspended); return nil })
+	outlast(4)
 
 	// The timeout runs again: it ends the client that has gone, and the other's reads as it was set.
 	f.client.Run("nft", "add table ip6 gone; add chain ip6 gone in { type filter hook input priority 0; }; add rule ip6 gone in meta l4proto tcp drop")

@@ -27,7 +27,7 @@ const resolicits = "1000"
 type Neighbours struct {
 	Link int
 
-	routers        map[family][]router // the default ones
+	routers        map[family][]net.IP // the default ones on this link
 	listed         time.Time
 	carrierChanges uint32
 	wasCutOff      bool
@@ -39,11 +39,6 @@ type family struct {
 }
 
 var families = []family{{netlink.FAMILY_V4, "ipv4", "arp"}, {netlink.FAMILY_V6, "ipv6", "ndisc"}}
-
-type router struct {
-	link int
-	addr string
-}
 
 // listRoutesEvery is long, since a host may have very many.
 const listRoutesEvery = time.Minute
@@ -75,18 +70,18 @@ func (n *Neighbours) Tend(cutOff bool) error {
 }
 
 // mayWaitFor is true of several routers only while none answers, since Linux turns to another when it gives up on one.
-func (n *Neighbours) mayWaitFor(routers []router, cutOff bool) (bool, error) {
+func (n *Neighbours) mayWaitFor(routers []net.IP, cutOff bool) (bool, error) {
 	if len(routers) < 2 || !cutOff {
 		return len(routers) < 2, nil
 	}
-	known, err := listNeighbours(0)
+	known, err := listNeighbours(n.Link)
 	if err != nil {
 		return false, err
 	}
 	answered := false
 	for _, r := range routers {
-		entry := netlink.Neigh{LinkIndex: r.link, IP: net.ParseIP(r.addr)}
-		if at := slices.IndexFunc(known, func(k netlink.Neigh) bool { return k.LinkIndex == r.link && k.IP.Equal(entry.IP) }); at >= 0 {
+		entry := netlink.Neigh{LinkIndex: n.Link, IP: r}
+		if at := slices.IndexFunc(known, func(k netlink.Neigh) bool { return k.IP.Equal(r) }); at >= 0 {
 			entry = known[at]
 		}
 		// One that is reachable has answered since the last call asked it. A permanent one cannot be asked.
@@ -155,9 +150,9 @@ func (n *Neighbours) listRouters() (err error) {
 	if n.routers != nil && time.Since(n.listed) < listRoutesEvery {
 		return nil
 	}
-	routers := map[family][]router{}
+	routers := map[family][]net.IP{}
 	for _, f := range families {
-		if routers[f], err = Whole(func() ([]router, error) { return defaultRouters(f.number) }); err != nil {
+		if routers[f], err = Whole(func() ([]net.IP, error) { return defaultRouters(n.Link, f.number) }); err != nil {
 			return err
 		}
 	}
@@ -165,15 +160,15 @@ func (n *Neighbours) listRouters() (err error) {
 	return nil
 }
 
-func defaultRouters(family int) (routers []router, err error) {
+func defaultRouters(link, family int) (routers []net.IP, err error) {
 	err = netlink.RouteListFilteredIter(family, &netlink.Route{}, netlink.RT_FILTER_DST, func(r netlink.Route) bool {
 		for _, hop := range append(r.MultiPath, &netlink.NexthopInfo{LinkIndex: r.LinkIndex, Gw: r.Gw, Via: r.Via}) {
 			addr := hop.Gw
 			if via, ok := hop.Via.(*netlink.Via); ok {
 				addr = via.Addr
 			}
-			if found := (router{hop.LinkIndex, addr.String()}); addr != nil && !slices.Contains(routers, found) {
-				routers = append(routers, found)
+			if hop.LinkIndex == link && addr != nil && !slices.ContainsFunc(routers, addr.Equal) {
+				routers = append(routers, addr)
 			}
 		}
 		return true

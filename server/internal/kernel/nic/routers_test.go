@@ -77,3 +77,12 @@ func TestAHostWithTwoRoutersKeepsThemOnlyWhileNeitherAnswers(t *testing.T) {
 	s.routers.IP("addr add 10.0.0.2/24 dev eth0", "addr add fd00::2/64 dev eth0 nodad")
 	s.tendUntil("it to give up on the first", true, func() bool { return s.resolicits() == "0 0" })
 }
+
+func TestARouterOnAnotherLinkDoesNotCount(t *testing.T) {
+	s := newSegment(t)
+	netnstest.Veth(s.host, "eth1", s.routers, "eth1")
+	s.host.IP("route add default via 10.1.0.1 dev eth1 onlink metric 2000", "route add default via fe80::1 dev eth1 metric 2000")
+	if s.tend(false); s.resolicits() != "1000 1000" {
+		t.Errorf("it asks again %s times", s.resolicits())
+	}
+}

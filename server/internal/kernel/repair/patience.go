@@ -45,9 +45,16 @@ func Suspend(fd int) error {
 }
 
 // Unsuspend undoes [Suspend], and does nothing to any other socket.
-func Unsuspend(fd int) {
+func Unsuspend(fd int) { UnsuspendBeside(fd, func(int) bool { return false }) }
+
+// UnsuspendBeside is [Unsuspend], but leaves a suspension that the gate has made too, and will end.
+func UnsuspendBeside(fd int, gateHasSuspended func(fd int) bool) {
 	s := &socket{fd: fd}
-	if timeout := s.get(tcpUserTimeout); timeout&patience != 0 {
+	switch timeout := s.get(tcpUserTimeout); {
+	case timeout&patience == 0:
+	case timeout&hasMargin != 0 && gateHasSuspended(fd):
+		s.set(tcpUserTimeout, timeout&^patience)
+	default:
 		s.set(tcpUserTimeout, unsuspended(timeout))
 	}
 }

@@ -56,7 +56,9 @@ struct {
 
 INLINE bool is_second_try(const struct flow *flow, const struct tcp_header *out)
 {
-	__u32 index = (flow->client.word[3] * 0x9e3779b1 + flow->client_port) * 0x9e3779b1 >> 16;
+	// Both ends count, since all legs to one backend have the same client.
+	__u32 near = bpf_ntohl(flow->service.word[3]) * 0x9e3779b1 + flow->service_port;
+	__u32 index = ((flow->client.word[3] * 0x9e3779b1 + flow->client_port) * 0x9e3779b1 + near * 0x85ebca6b) >> 16;
 	__be32 *last = bpf_map_lookup_elem(&first_tries, &index);
 	if (!last)
 		return false;

@@ -10,7 +10,8 @@
 
 #include "waits.h"
 
-// Two of the three bits of repair/patience.go, so an agent that borrows the socket takes the suspension over.
+// Two of the three bits of repair/patience.go, whose third says that an agent has borrowed the socket. Each side leaves the other's.
+#define PATIENCE (1 << 30)
 #define MARGIN (1 << 20)
 #define SUSPENDED (1 << 29 | MARGIN)
 
@@ -30,11 +31,13 @@ static __always_inline int set_user_timeout(struct bpf_sock_ops *ops, __u32 time
 	return bpf_setsockopt(ops, IPPROTO_TCP, TCP_USER_TIMEOUT, &timeout, sizeof(timeout));
 }
 
-// suspend_timeout leaves one that an agent has suspended, or that is longer than TCP's own 15 minutes.
+// suspend_timeout leaves one that is longer than TCP's own 15 minutes.
 static __always_inline void suspend_timeout(struct bpf_sock_ops *ops, struct lease_wait *w)
 {
-	__u32 own = user_timeout(ops);
-	if (w->kept <= w->freed || own >= MARGIN || set_user_timeout(ops, own | SUSPENDED))
+	__u32 timeout = user_timeout(ops), own = timeout & ~PATIENCE;
+	if (timeout & PATIENCE && (own & SUSPENDED) == SUSPENDED)
+		own &= ~SUSPENDED;
+	if (w->kept <= w->freed || own >= MARGIN || set_user_timeout(ops, timeout | SUSPENDED))
 		return;
 	if (!w->suspended)
 		w->was_watched = ops->bpf_sock_ops_cb_flags & EACH_SEGMENT;
@@ -48,7 +51,10 @@ static __always_inline void resume_timeout(struct bpf_sock_ops *ops, struct leas
 	__u32 own = w->suspended & ~SUSPENDED;
 	if (w->kept > w->freed)
 		w->freed = now;
-	if (user_timeout(ops) == w->suspended) { // or its application or an agent has set another
+	__u32 timeout = user_timeout(ops);
+	if (timeout == (w->suspended | PATIENCE))
+		return;
+	if (timeout == w->suspended) { // or its application has set another
 		if (now - w->freed < (own ?: TIME_TO_ANSWER_MS) * 1000000ULL)
 			return;
 		set_user_timeout(ops, own);
