@@ -33,9 +33,7 @@ func main() {
 	}
 	stopped, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
 	context.AfterFunc(stopped, func() { stop(); _ = ln.Retire(context.Background()) })
-	if err := relayhttp.Serve(server, upgrader.Listener(ln)); !errors.Is(err, http.ErrServerClosed) {
-		log.Fatal(err)
-	}
+	log.Print(relayhttp.Serve(server, upgrader.Listener(ln)))
 }
 
 func hello(w http.ResponseWriter, r *http.Request) {
