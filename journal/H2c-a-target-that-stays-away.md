@@ -71,3 +71,6 @@ a second loss 5 s later; the third gateway rebooted and both fronts' daemons res
 
 It found a fault in the tests. A trap that nobody lifted was closed by the garbage collector, and its agent then went on. One of those runs so activated before it was killed, and passed for nothing;
 it was run again. `TestADrainGoesRoundATargetThatStaysAway` could do the same. A trap now holds until it is lifted, and that test's six cases still pass.
+
+**H2c in the simulation.** One fresh flood of 250,000 (`TestFloods -seed 7249479`) shows what is left, in another form. A holder lost power between the owner's vote on its follow-up and the decision.
+The owner then refused a second holder's follow-up for that bucket, so that one's drain waited for the first to be declared dead. So `make sim` can still fail.

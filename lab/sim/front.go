@@ -25,6 +25,7 @@ type front struct {
 	members    fleet.Members
 	generation int
 	refused    map[netip.Addr]steering.Peer // in the kernel, which needs no daemon
+	barred     []steering.Peer              // likewise
 
 	detector     *failover.Detector
 	last         failover.Evidence
@@ -71,6 +72,9 @@ func (f *front) sure() bool {
 func (f *front) see(members fleet.Members) {
 	before := f.members
 	f.members, f.generation = members, f.store.generation
+	for _, p := range members.Barred() {
+		f.barred = append(without(f.barred, p), p)
+	}
 	for _, g := range members.Gateways {
 		if was, _ := before.At(g.Addr); was.Peer != g.Peer || was.Mode == fleet.Drained && g.Mode != fleet.Drained {
 			f.machineAt(g.Addr).countedFrom = f.now

@@ -27,7 +27,7 @@ func (g *gate) askForLease(f *front) {
 	}
 	// Every front gets a stamp, and any that knows of this gateway's death says so.
 	g.toldOfDeath = g.toldOfDeath || slices.ContainsFunc(h.fronts, func(f *front) bool {
-		return f.refused[h.addr] == h.self && h.reaches(f) && f.reaches(h.machine)
+		return (f.refused[h.addr] == h.self || slices.Contains(f.barred, h.self)) && h.reaches(f) && f.reaches(h.machine)
 	})
 	if h.reaches(f) && f.vouches(h.machine) && !g.toldOfDeath {
 		until := asked + failover.Lease

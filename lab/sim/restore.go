@@ -8,7 +8,7 @@ import (
 
 // This is restore.go of server/internal/control/store.
 
-// wipe loses every record. The daemons at once remind it of the gateways' names and modes, and the fronts of the commits that drains have left.
+// wipe loses every record. The daemons at once remind it of the gateways' names, modes and incarnations, and the fronts of the commits that drains have left.
 func (s *store) wipe() {
 	s.activity[Wipes]++
 	s.generation++
@@ -20,7 +20,12 @@ func (s *store) wipe() {
 		s.addCommits(f.members.Commits)
 	}
 	for _, g := range s.members.Gateways {
-		s.putGateway(fleet.Gateway{Name: g.Name, Peer: steering.Peer{Addr: g.Addr, Incarnation: fleet.Missing}, Mode: g.Mode, Life: fleet.Alive})
+		missing := fleet.Gateway{Name: g.Name, Peer: g.Peer, Was: g.Was, Mode: g.Mode}.AsMissing()
+		for _, f := range s.fronts {
+			memory, _ := f.members.At(g.Addr)
+			missing.Was = missing.Recalling(memory).Was
+		}
+		s.putGateway(missing)
 	}
 	s.endRestoring(s.generation)
 }

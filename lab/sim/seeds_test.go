@@ -6,6 +6,7 @@ import "testing"
 func TestSeedsThatHaveFailed(t *testing.T) {
 	for bug, seeds := range map[string][]uint64{
 		"L35h": {1729382256917279658, 576460752310469908, 576460752310572180, 576460752310576374, 576460752310743018},
+		"F3m":  {144115188082901415},
 		"K19f": {7028957, 7328412, 7348810, 7574774, 5188146770737825061},
 	} {
 		for _, seed := range seeds {
@@ -14,7 +15,9 @@ func TestSeedsThatHaveFailed(t *testing.T) {
 			}
 		}
 	}
-	if _, v := Run(Options{Seed: 7139358, plant: plant{event: forgetCookies}}); v != nil {
-		t.Errorf("S15g, a flood: %v", v)
+	for bug, seed := range map[string]uint64{"S15g": 7139358, "K19f": 913027931} {
+		if _, v := Run(Options{Seed: seed, plant: plant{event: forgetCookies}}); v != nil {
+			t.Errorf("%s, flood %d: %v", bug, seed, v)
+		}
 	}
 }

@@ -69,7 +69,16 @@ func (m Members) Deaths() []steering.Peer {
 }
 
 // Barred returns the incarnations that must never have a lease again, whatever the gateways' records say.
-func (m Members) Barred() []steering.Peer { return slices.Concat(m.Buried, m.Gone) }
+// A front tells a gate of its death only by its incarnation, which a missing gateway's record does not name as its own.
+func (m Members) Barred() []steering.Peer {
+	barred := slices.Concat(m.Buried, m.Gone)
+	for _, g := range m.Gateways {
+		if g.Incarnation == Missing && g.Life != Alive && g.Was > NeverBooted {
+			barred = append(barred, steering.Peer{Addr: g.Addr, Incarnation: g.Was})
+		}
+	}
+	return barred
+}
 
 // Outdate reports whether m has a later life of a node than own, which is from that node's disk. So that disk has been put back.
 func (m Members) Outdate(own Members) bool {
