@@ -46,17 +46,34 @@ func TestCloseDoesNotLinger(t *testing.T) {
 	expectReturn(t, func() { nolinger.Close(fd) })
 }
 
-func TestALinkDoesNotLingerForADescriptorThatIsUnread(t *testing.T) {
+// withUnread returns a socket that has such a descriptor waiting in it.
+func withUnread(t *testing.T) *net.UnixConn {
 	pair := must(unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0))
-	defer unix.Close(pair[0])
+	t.Cleanup(func() { unix.Close(pair[0]) })
 	fd := lingering(t)
 	must(0, unix.Sendmsg(pair[0], []byte{0}, unix.UnixRights(fd), nil, 0))
 	unix.Close(fd)
 	file := os.NewFile(uintptr(pair[1]), "link")
-	link := workerlink.New(must(net.FileConn(file)).(*net.UnixConn))
-	file.Close()
+	defer file.Close()
+	return must(net.FileConn(file)).(*net.UnixConn)
+}
+
+func TestALinkDoesNotLingerForADescriptorThatIsUnread(t *testing.T) {
+	link := workerlink.New(withUnread(t))
 	expectReturn(t, func() {
 		_ = link.Send(&workerlink.Message{}, workerlink.NoFD) // which fails, and so ends the link
+		link.Close()
+	})
+}
+
+func TestALinkDoesNotLingerInTheLastGoroutineToUseIt(t *testing.T) {
+	conn := withUnread(t)
+	link := workerlink.New(conn)
+	expectReturn(t, func() {
+		_ = must(conn.SyscallConn()).Control(func(uintptr) {
+			go link.Close()
+			_, _ = conn.Write(make([]byte, 64<<20)) // which waits until it is being closed
+		})
 		link.Close()
 	})
 }

@@ -77,6 +77,16 @@ func (l *Link) fail(cause error) {
 	_ = l.conn.SetWriteDeadline(time.Unix(1, 0))
 }
 
+// hangUp closes the socket, and with it the descriptors that are unread. Go leaves
+// a close to whichever goroutine uses a descriptor last, so a copy outlives them all.
+func (l *Link) hangUp() {
+	last, _ := l.conn.File()
+	nolinger.Run(func() {
+		_ = l.conn.Close()
+		_ = last.Close()
+	})
+}
+
 // refuse makes Send fail from now on, and the writer end after its next batch.
 func (l *Link) refuse(cause error) {
 	l.mu.Lock()

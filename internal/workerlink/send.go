@@ -11,7 +11,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tidewater/relay/internal/nolinger"
 	"github.com/tidewater/relay/internal/scratch"
 )
 
@@ -105,7 +104,7 @@ func (l *Link) Uncork() {
 // write sends whatever has been queued while it was sending the last batch.
 func (l *Link) write() {
 	defer close(l.stopped)
-	defer nolinger.Run(func() { _ = l.conn.Close() }) // and with it the descriptors that are unread
+	defer l.hangUp()
 	var b batch
 	for range l.wake {
 		runtime.Gosched() // whoever else is about to answer joins this batch

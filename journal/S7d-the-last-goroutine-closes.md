@@ -1,0 +1,11 @@
+# S7d: a link could still linger for a descriptor that was unread
+
+**Found by:** `TestALinkDoesNotLingerForADescriptorThatIsUnread`, which failed once under the race detector on a busy host. Five of six loops of 300 then hung.
+
+**Cause.** Go closes a descriptor on whichever goroutine uses it last. If that was the one that set the link's deadline, or its reader, the close ran on a thread that `nolinger` does not interrupt. So a worker could hold up whoever had sent to it, for as long as it chose.
+
+**Fix.** The link copies its descriptor before it closes it, and closes the copy last. A process with no descriptor to spare has the old race.
+
+**Test.** `TestALinkDoesNotLingerInTheLastGoroutineToUseIt` forces that order. The six loops then passed.
+
+**Cost.** Two system calls as a link ends.
