@@ -7,7 +7,7 @@ PROGRAMS := $(sort $(dir $(wildcard ./*/cmd/*/main.go ./examples/*/main.go)))
 AS_ROOT := $(if $(filter 0,$(shell id -u)),,sudo --preserve-env env "PATH=$(PATH)")
 
 .PHONY: build deb rivals compare demo test test-deps test-units test-one-fleet test-all test-race test-fleets test-quiet-fleets test-busy-fleets
-.PHONY: test-kernels kernel-deps test-kernel-suites test-kernel-fleets test-oldest-go compile-tests audit sim mutate lint generate-deps generate check-generated
+.PHONY: test-kernels kernel-deps test-kernel-suites test-kernel-fleets test-oldest-go compile-tests test-timed audit fuzz sim mutate lint generate-deps generate check-generated
 
 build:
 	CGO_ENABLED=0 $(GO) build -o bin/ $(PROGRAMS)
@@ -66,10 +66,15 @@ test-fleets: test-quiet-fleets test-busy-fleets
 TEST_FLEETS := $(AS_ROOT) $(GO) test -count 1 -timeout 6h -exec '"$(CURDIR)/scripts/own-share.sh"'
 
 test-quiet-fleets: build test-deps
-	$(TEST_FLEETS) $$($(GO) list work | grep -E '$(LONG)' | grep -vE '$(BUSY)|/(kernels|oldest)$$')
+	$(TEST_FLEETS) $$($(GO) list work | grep -E '$(LONG)' | grep -vE '$(BUSY)|/(kernels|oldest|timed)$$')
 
 test-busy-fleets: build test-deps
 	$(TEST_FLEETS) $$($(GO) list work | grep -E '$(BUSY)')
+
+# The promises about time, from inside and outside. Nothing else may run on the machine.
+test-timed: build test-deps
+	$(TEST_FLEETS) ./lab/test/timed
+	$(MAKE) --no-print-directory audit AUDIT='-parallel 2 -run "^(patching|agent-crashes)\z"'
 
 # Debian's Linux 6.1 and 6.12, in emulated guests. See docs/reference/kernels.md.
 test-kernels: test-kernel-suites test-kernel-fleets
@@ -83,10 +88,15 @@ test-kernel-suites: kernel-deps
 test-kernel-fleets: kernel-deps
 	$(AS_ROOT) $(GO) test -count 1 -timeout 85m ./lab/test/kernels -skip '^TestSuites$$'
 
-# Checks the promises from outside, in about ten minutes. See lab/audit/README.md.
+# Checks the promises from outside, in about 20 minutes. See lab/audit/README.md.
 audit: build
 	$(GO) build -o bin/ ./lab/audit/...
 	$(AS_ROOT) bin/audit $(AUDIT)
+
+# For each fuzzer, a time or a count of inputs, such as 3000x.
+FUZZ ?= 10m
+fuzz:
+	$(AS_ROOT) scripts/fuzz.sh $(FUZZ)
 
 # A short run measures coverage, because counting would slow the long one.
 SCHEDULES ?= 1000000
