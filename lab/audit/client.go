@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"syscall"
 	"time"
 
 	"github.com/coder/websocket"
@@ -168,7 +169,8 @@ func (c *client) converse(stream io.ReadWriter, finished func() bool, script fun
 		err = errors.New("the server's FIN came before the client's")
 	}
 	_ = c.socket.SetWriteDeadline(time.Now().Add(time.Second))
-	if unsent := <-written; !finished() {
+	// A write on a socket that was reset never waits, so it met that deadline only because it began late.
+	if unsent := <-written; !finished() && !errors.Is(err, syscall.ECONNRESET) {
 		err = errors.Join(err, unsent)
 	}
 	return err

@@ -66,6 +66,12 @@ func (s *sample) send(more ...segment) {
 	s.segments[s.echo.local] = append(s.segments[s.echo.local], more...)
 }
 
+// comeBack lists a rebalance first, which fits the drain's change too, and has it bring the connection back.
+func (s *sample) comeBack() {
+	s.moves, s.empty = append([]span{{"", 3 * sec, 6 * sec}}, s.moves...), nil
+	s.send(segment{at: 7 * sec, gateway: "gw1", timestamp: 20})
+}
+
 // alternate adds a move from gw2, and more turns while both commands run.
 func (s *sample) alternate(senders ...string) {
 	s.moves = append(s.moves, span{"gw2", 2 * sec, 4 * sec})
@@ -123,6 +129,8 @@ func TestJudges(t *testing.T) {
 		{"a stale sender", "P2", func(s *sample) { s.segments[s.echo.local][0].ack, s.segments[s.echo.local][1].ack = 8, 7 }},
 		{"taken twice by one move", "", func(s *sample) { s.alternate("gw1", "gw2") }},
 		{"two senders during two moves", "P2", func(s *sample) { s.alternate("gw1", "gw2", "gw1") }},
+		{"there and back, by two commands", "", (*sample).comeBack},
+		{"the same, by one", "P2", func(s *sample) { s.comeBack(); s.moves = s.moves[:1] }},
 		{"a move that nobody asked for", "P2", func(s *sample) { s.moves = nil }},
 		{"a drained sender", "D2", func(s *sample) { s.empty[0].from = 0 }},
 		{"a falling timestamp", "P6", func(s *sample) { s.segments[s.echo.local][1].timestamp = 9 }},

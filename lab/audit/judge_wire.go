@@ -65,6 +65,7 @@ func (r *record) lessLosers(c *conn, sent []segment) []segment {
 // move may take a connection again, but only if a new command brought it back.
 func (v *verdict) judgeTurns(r *record, c *conn, all []turn) (changes int) {
 	used, broughtBack, unheard := map[span]bool{}, false, slices.Concat(r.absences, r.returns)
+	explained := map[span]func(span) bool{}
 	for i := 1; i < len(all); i++ {
 		old, next := all[i-1].last, all[i].first
 		if next.rst {
@@ -78,7 +79,7 @@ func (v *verdict) judgeTurns(r *record, c *conn, all []turn) (changes int) {
 		fits := func(m span) bool {
 			return (m.gateway == "" || m.gateway == old.gateway) && m.from <= next.at && m.to >= old.at
 		}
-		cause := slices.IndexFunc(r.moves, func(m span) bool { return fits(m) && !used[m] })
+		cause := r.freeCommand(fits, used, explained, map[span]bool{})
 		again := broughtBack && slices.ContainsFunc(r.moves, func(m span) bool { return fits(m) && m.gateway != "" })
 		mayTakeBack := func(a span) bool {
 			return !used[a] && a.from <= c.open && a.to <= next.at && max(c.open, old.at) <= r.takenBackBy(a, old.gateway)
@@ -87,7 +88,7 @@ func (v *verdict) judgeTurns(r *record, c *conn, all []turn) (changes int) {
 		if broughtBack = cause >= 0 || back >= 0; back >= 0 {
 			used[unheard[back]] = true // it was made meanwhile, in a bucket that has been taken back
 		} else if cause >= 0 {
-			used[r.moves[cause]] = true
+			used[r.moves[cause]], explained[r.moves[cause]] = true, fits
 		} else if !again {
 			v.expect("P2", r.wentBackAndOn(c, old, next, mayTakeBack, used), "no command explains the last change in%s: %v", describe(all[max(0, i-5):i+1]), story{r, c})
 		}
@@ -95,6 +96,27 @@ func (v *verdict) judgeTurns(r *record, c *conn, all []turn) (changes int) {
 		v.expect("P6", old.timestamp == 0 || int32(next.timestamp-old.timestamp) >= 0, "the timestamp fell from %d to %d at %v: %v", old.timestamp, next.timestamp, next.at, story{r, c})
 	}
 	return changes
+}
+
+// freeCommand returns the index of an unused command that fits a change, or -1. Several may fit a quiet connection's
+// change, so an earlier change gives its command up if another unused one fits it too.
+func (r *record) freeCommand(fits func(span) bool, used map[span]bool, explained map[span]func(span) bool, tried map[span]bool) int {
+	if i := slices.IndexFunc(r.moves, func(m span) bool { return fits(m) && !used[m] }); i >= 0 {
+		return i
+	}
+	return slices.IndexFunc(r.moves, func(m span) bool {
+		earlier := explained[m]
+		if earlier == nil || tried[m] || !fits(m) {
+			return false
+		}
+		tried[m] = true
+		other := r.freeCommand(earlier, used, explained, tried)
+		if other >= 0 {
+			used[r.moves[other]], explained[r.moves[other]] = true, earlier
+			used[m], explained[m] = false, nil
+		}
+		return other >= 0
+	})
 }
 
 // wentBackAndOn explains one change of sender by two moves of its bucket, and uses both up: a gateway that returned took

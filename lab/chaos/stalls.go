@@ -35,8 +35,14 @@ type obstacle struct {
 func (e evidence) checkStalls(c history.Record, found *tally) {
 	for i, s := range c.Stalls {
 		from, to := e.origin+s.From, e.origin+s.To
-		failed := !c.Ended.IsZero() && to > sinceEpoch(c.Ended)-settling // and so its packets are judged
-		if to > from+hiccup && c.Role != history.Publisher && !failed {
+		if !c.Ended.IsZero() && to > sinceEpoch(c.Ended)-settling {
+			d, died := e.deathOf(e.lifeOf(c))
+			if !died {
+				continue // its ending is judged
+			}
+			to = min(to, sinceEpoch(d.from)) // and from then on its packets are
+		}
+		if to > from+hiccup && c.Role != history.Publisher {
 			met := append(e.obstacles(e.lifeOf(c), from, to), e.legObstacles(c, from, to)...)
 			allowed, last := mustEndBy(from, firstTimeout(c.Stalls[:i], s), met)
 			allowed += 2 * e.machineDelay(from, to) // TCP backs off through a delay as through a fault

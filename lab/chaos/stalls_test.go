@@ -104,6 +104,19 @@ func TestAStallJustBeforeLengthensTheWaitForALostPacket(t *testing.T) {
 	}
 }
 
+// Its gateway dies at 10 s, and it waits until it is reset.
+func TestADeathExcusesNoStallThatCameBeforeIt(t *testing.T) {
+	for from, broken := range map[time.Duration]bool{4 * time.Second: true, 5 * time.Second: false, 20 * time.Second: false} {
+		l := newLoss()
+		l.deaths = []death{l.death}
+		l.client.Stalls = []history.Stall{{From: from, To: sinceEpoch(l.client.Ended)}}
+		var found tally
+		if l.checkStalls(l.client, &found); (len(found) > 0) != broken {
+			t.Errorf("it waited from %v: found %v", from, found)
+		}
+	}
+}
+
 func TestASourceIsSilentBetweenASnapshotAndItsDecision(t *testing.T) {
 	for name, c := range map[string]struct {
 		gateway uint16
