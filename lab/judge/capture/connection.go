@@ -57,6 +57,9 @@ func (c *connection) replay(segments []Segment) {
 			reset = &s
 			continue
 		}
+		if c.isLeftOver(last, s, segments[:i]) {
+			continue
+		}
 		c.require(reset == nil || reset.Gateway == s.Gateway, Undead, s)
 		if s.Gateway != last.Gateway {
 			c.changeSender(segments[0], last, s, segments[i:])
@@ -66,6 +69,14 @@ func (c *connection) replay(segments []Segment) {
 	}
 	// Data is retransmitted from further back, so only the finish can be compared.
 	c.require(c.moves == 0 || c.ended || c.lost || !after(c.before.end, c.own.end), SeqBehind, last)
+}
+
+// isLeftOver is for known issue K15d: what a socket leaves in a full queue when it closes may leave after its bucket has.
+// The segment must be older, by its timestamp, than a FIN that the same gateway has sent since.
+func (c *connection) isLeftOver(last, s Segment, earlier []Segment) bool {
+	return s.Gateway != last.Gateway && slices.ContainsFunc(earlier, func(fin Segment) bool {
+		return fin.Gateway == s.Gateway && fin.Flags&FIN != 0 && after(fin.Timestamp, s.Timestamp) && c.passed(fin.Time, s.Time)
+	})
 }
 
 func (c *connection) lostBy(s Segment) bool { return c.lost && s.Time >= c.lostSince }

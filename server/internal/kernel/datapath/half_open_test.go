@@ -2,8 +2,6 @@ package datapath
 
 import (
 	"net"
-	"net/netip"
-	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -216,35 +214,11 @@ func TestNoSynAckLeavesAFullLinkAfterAHandoffsMessage(t *testing.T) {
 	f := newFleet(t)
 	f.gateway.Sysctl("net.ipv4.tcp_syncookies", "2")
 	f.gateway.serveEcho(flow4.Service)
-	const discard, agent = 9, 7400
-	send := func(port uint16, size int) {
-		f.gateway.sendRaw(segment(netip.AddrPortFrom(gateAddr, 40000), netip.AddrPortFrom(client4, port), layers.TCP{RST: true}, make([]byte, size)))
-	}
-	arrivals := f.client.watchSegments()
-	arrived := func(what string, is func(*layers.TCP) bool) {
-		await(t, what, func() bool { return slices.ContainsFunc(arrivals(), is) })
-	}
-	send(discard, 0)
-	arrived("the router's address to be known", func(*layers.TCP) bool { return true })
-	rate := func(verb, rate string) {
-		f.gateway.Run("tc", "qdisc", verb, "dev", "eth0", "root", "handle", "1:", "tbf", "rate", rate, "burst", "1600", "limit", "100000")
-	}
-	rate("add", "80bit")
-	f.gateway.Run("tc", "qdisc", "add", "dev", "eth0", "parent", "1:1", "pfifo_fast")
-	send(discard, 1400)
-	send(discard, 1400) // this one waits for two minutes
+	overtaken := f.fillLink(t)
 
 	f.client.sendRaw(segment(flow4.Client, flow4.Service, layers.TCP{SYN: true}, nil))
 	await(t, "the SYN-ACK to pass the gate", func() bool { return counters(t, f.gate)["sent"] > 0 })
-	routeAll(f.gate, steering.Route{Kind: steering.Forward, Epoch: 2, Peer: peerAddr})
-	send(agent, 0)
-	rate("change", "1mbit")
-	send(discard, 0) // wakes the queue
-
-	isSynAck, isMessage := func(s *layers.TCP) bool { return s.SYN }, func(s *layers.TCP) bool { return s.DstPort == agent }
-	arrived("the SYN-ACK", isSynAck)
-	arrived("the message", isMessage)
-	if slices.IndexFunc(arrivals(), isSynAck) > slices.IndexFunc(arrivals(), isMessage) {
+	if overtaken(func(s *layers.TCP) bool { return s.SYN }) {
 		bug.Errorf("the SYN-ACK left after the message that lets another gateway send")
 	}
 }

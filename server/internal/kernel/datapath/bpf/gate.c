@@ -183,6 +183,8 @@ int gate_replay(struct __sk_buff *skb)
 // let_out takes a segment that no fence stops.
 INLINE int let_out(struct __sk_buff *skb, struct outgoing *o)
 {
+	if (is_challenge(skb->mark) || skb->mark == MARK_UNCOUNTED)
+		prioritise_clone(skb);
 	if (is_challenge(skb->mark))
 		return make_challenge(skb, &o->flow) ? counted(CHALLENGES_SENT, PASS) : DROP;
 	if (is_legs_syn(&o->flow, &o->tcp))

@@ -40,6 +40,9 @@ INLINE void prioritise_syn_ack(struct __sk_buff *skb)
 		skb->priority = TC_PRIO_CONTROL;
 }
 
+// prioritise_clone does the same for a challenge or a keepalive that the gate has cloned.
+INLINE void prioritise_clone(struct __sk_buff *skb) { skb->priority = TC_PRIO_CONTROL; }
+
 // Priorities must not starve a client to death. With nothing in flight, TCP offers a segment that the queue
 // has refused every half second, and ends the connection after 7.5 s. So such a second try goes first too.
 // Even that line can be full, so TCP is told that it left, and takes a refusal for an ordinary loss.
