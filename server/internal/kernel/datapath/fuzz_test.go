@@ -60,7 +60,7 @@ func FuzzParsers(f *testing.F) {
 				return // no connection has such a port
 			}
 			must(t, gate.OpenPort(to, NoOwner))
-			defer gate.ClosePort(to)
+			defer func() { must(t, gate.ClosePort(to)) }()
 			if isSYN := packet[at+13]&2 != 0; isSYN { // it loses its data and its request for ECN, and keeps its addresses, ports and numbers
 				same = func(a, b []byte) bool {
 					return bytes.HasPrefix(a[ethernetSize+12:], b[ethernetSize+12:ethernetSize+at+12])
