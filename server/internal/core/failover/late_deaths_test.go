@@ -75,3 +75,12 @@ func TestAWitnessWhoseAgentKeepsCrashingDoesNotPutADeathOffForEver(t *testing.T)
 		bug.Errorf("it lives twenty grace periods after the last sign of it")
 	}
 }
+
+func TestAnAgentThatIsAwayPastTheGracePeriodMakesNoDeathLate(t *testing.T) {
+	bug := testkit.KnownBug(t, "K52c")
+	s := newSite(t)
+	s.off, s.away = []int{1}, []string{"gw2", "gw3", "gw4"}
+	if s.run(2 * grace); s.Gateways[0].Life != fleet.Dead {
+		bug.Errorf("after two grace periods it is %s", s.Gateways[0].Life)
+	}
+}
