@@ -10,6 +10,9 @@
 
 **Tests.** `TestARestartOfABackendThatIgnoresExpectClosesNobody` is expected to fail.
 
-**What lost.** Sending again after a reset, which is what a closed accept queue gives. A server that acts and then aborts, or that dies with the last bytes unread, sends the same reset, so a message could be acted on twice.
+**What failed.** [This patch](V19-again-after-a-reset.patch) sends the events again after a reset, which is what a closed accept queue gives. The client then stayed.
+But a backend that read `buy 100` and then aborted got it twice, and nobody was told.
+
+**No fix is possible.** Those two backends send the same packets ([L12](L12-sent-unasked.md)), and GRIP has no number by which either could know a repeat. So the proxy must lose the message for one, or repeat it for the other. It does the first, and says so.
 
 **Cost.** None.
