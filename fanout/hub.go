@@ -27,6 +27,7 @@ type Hub struct {
 	nextSync  chan struct{} // what Sync returns, until the router is asked
 	syncs     []question
 	questions uint64
+	late      uint64 // until this question is answered, messages are ones that the hub has missed
 }
 
 type question struct {
@@ -57,6 +58,14 @@ func (h *Hub) sync() chan struct{} {
 		h.request(kindSync, Message{Seq: h.questions})
 	}
 	return h.nextSync
+}
+
+// Late says that the hub has heard nothing for a while, as in a pause. What then comes all at once makes no subscriber Slow.
+func (h *Hub) Late() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.sync()
+	h.late = h.questions
 }
 
 // Asking is signalled when there are Requests.
@@ -104,6 +113,9 @@ func (h *Hub) handle(e entry) {
 	}
 	switch {
 	case e.kind == kindSynced:
+		if h.late <= e.seq {
+			h.late = 0
+		}
 		for len(h.syncs) > 0 && h.syncs[0].number <= e.seq {
 			close(h.syncs[0].answered)
 			h.syncs = h.syncs[1:]
@@ -115,7 +127,7 @@ func (h *Hub) handle(e entry) {
 		}
 	case t == nil: // it was dropped, and the router had not heard
 	case e.kind == kindMessage:
-		t.deliver(h.newMessage(Message{Seq: e.seq, Topic: t.name, Payload: e.payload}))
+		t.deliver(h.newMessage(Message{Seq: e.seq, Topic: t.name, Payload: e.payload}), h.late > 0)
 	case e.kind == kindOlder:
 		h.older = append(h.older, h.newMessage(Message{Seq: e.seq, Topic: t.name, Payload: e.payload}))
 	case e.kind == kindAnswer:

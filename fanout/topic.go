@@ -45,19 +45,23 @@ func (t *topic) forget() {
 	*t = topic{name: t.name, subs: t.subs, from: unknown, asked: unknown}
 }
 
-func (t *topic) deliver(m *message) {
+func (t *topic) deliver(m *message, missed bool) {
 	if t.from == unknown {
 		return // it is from before a drop, and will be in the answer
 	}
 	t.log, t.bytes = append(t.log, m), t.bytes+len(m.data)+messageOverhead
 	keep := keptBytes
 	for _, sub := range t.subs {
-		if sub.owner.live {
+		if sub.owner.live && !missed {
 			sub.offer(m)
+		} else if sub.owner.live && sub.wants(m.seq) {
+			sub.owner.live = sub.owner.pushMissed(m)
+		}
+		if sub.owner.live {
 			continue
 		}
 		keep = MaxBacklog // or it might never find all its topics ready at once
-		if sub.wants(m.seq) && sub.owner.losesGround(len(m.data)) {
+		if !missed && sub.wants(m.seq) && sub.owner.losesGround(len(m.data)) {
 			sub.owner.fail(tooSlow)
 		}
 	}

@@ -64,10 +64,14 @@ func (c *Client) feed(l *link, hub *fanout.Hub) error {
 	defer silence.Stop()
 	hub.Reset()
 	var count numbering
+	heard := time.Now()
 	for poll := time.Tick(pollInterval); err == nil; {
 		select {
 		case m := <-batches:
-			silence.Reset(linkTimeout)
+			if silence.Reset(linkTimeout); time.Since(heard) > pollInterval*3/2 {
+				hub.Late()
+			}
+			heard = time.Now()
 			batch, ok := count.unwrap(m.Data)
 			if !ok {
 				return errSessionLost
