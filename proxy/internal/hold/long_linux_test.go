@@ -56,7 +56,6 @@ func TestALongAnswerArrivesWholeAndInItsPlace(t *testing.T) {
 		count, size int
 	}{{"", 200, 60_000}, {"gzip", 100, 60_000}, {"", 2, 7<<20 - 2}} {
 		w := newWorld(t, hold.Config{Timeout: patience})
-		w.proxies[0].SupposeRejoins()
 		c := w.dial(test.query)
 		w.answerNext(func() { w.publish("lobby", "update"); w.publish("news", "update") }, command("subscribe", "lobby")+rejoin+pages(test.count, test.size))
 		c.send("all")

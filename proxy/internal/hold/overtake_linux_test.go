@@ -4,7 +4,6 @@ import (
 	"net/http"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/coder/websocket"
 
@@ -20,8 +19,6 @@ func TestNoUpdatePrecedesTheSnapshotOfAChannelThatTheClientHad(t *testing.T) {
 		rejoin + snapshot, snapshot + rejoin, command("unsubscribe", "news") + rejoin + snapshot,
 		command("unsubscribe", "hall") + rejoin + snapshot, rejoin + snapshot + command("unsubscribe", "hall"),
 	} {
-		w.proxies[0].SupposeRejoins() // so that the host may be slow
-		w.proxies[1].SupposeRejoins()
 		c := w.dial("")
 		c.control(`{"type":"subscribe","channel":"hall"}`)
 		w.during(func() { w.publish("news", "older"); <-w.gate })
@@ -42,19 +39,6 @@ func (w *world) afterThat(f func()) {
 	w.onceRead(f)
 	read := *w.first.Load()
 	w.intercept(func(out http.ResponseWriter, r *http.Request) bool { return unread(out, r) || read(out, r) })
-}
-
-func TestAProxysFirstSnapshotOfAnOldChannelIsInOrderToo(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, hold.Config{Timeout: patience})
-	c, began := w.dial(""), time.Now()
-	w.onceRead(func() { w.publish("news", "update"); time.Sleep(100 * time.Millisecond) })
-	c.send("say " + rejoin + snapshot)
-	if got := c.read(); got == "snapshot" {
-		c.expect("update")
-	} else if took := time.Since(began); took < 2*time.Second {
-		t.Errorf("%q came first, after %v", got, took)
-	}
 }
 
 func TestASnapshotThatWasOvertakenIsNotSent(t *testing.T) {

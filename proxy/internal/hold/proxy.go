@@ -55,7 +55,6 @@ type Proxy struct {
 	clock             logClock
 	question          atomic.Pointer[question] // see look
 	joins             atomic.Bool              // the backend has subscribed a WebSocket after its OPEN
-	rejoins           atomic.Bool              // see rejoin.go
 	holdsUnrepeatable atomic.Bool              // it has made a stream of a request that is not a bare GET
 	log               atomic.Int64             // tells the hub's log from any other
 	plain             pass.Proxy

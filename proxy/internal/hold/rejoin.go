@@ -14,8 +14,8 @@ import (
 // come before that. So what is published is held back once the backend has the events, unless the answer is slow, or much is waiting.
 
 const (
-	shortHold = 2 * time.Second
-	longHold  = 20 * time.Second // once the backend has rejoined a channel
+	// holdTime outlasts a backend that is catching up after a restart, or waiting for the log.
+	holdTime = 20 * time.Second
 	// backlogDelay is how often to look for room in the kernel, while the handler cannot be told of it.
 	backlogDelay = 20 * time.Millisecond
 )
@@ -41,7 +41,7 @@ func (o *outbox) beginWait() (holdBack func()) {
 			w.asked = o.proxy.hub.Latest()
 			o.gate = gate{through: w.asked.After, yields: true}
 			w.hold.Stop() // of an earlier try
-			w.hold = awake.AfterFunc(o.proxy.holdTime(), func() {
+			w.hold = awake.AfterFunc(holdTime, func() {
 				o.during(w, func() { o.gate = openGate })
 				o.deliver()
 			})
@@ -78,13 +78,6 @@ func (o *outbox) pollBacklog() {
 	}
 }
 
-func (p *Proxy) holdTime() time.Duration {
-	if p.rejoins.Load() {
-		return longHold
-	}
-	return shortHold
-}
-
 // placeRejoins follows place, while the gate is shut. It fails if an update has overtaken the answer.
 func (s *socket) placeRejoins(before sighting, topics []string) error {
 	if s.sequel == nil && !slices.ContainsFunc(s.orders, order.speaks) {
@@ -100,7 +93,7 @@ func (s *socket) placeRejoins(before sighting, topics []string) error {
 	if len(rejoined) == 0 {
 		return nil
 	}
-	if s.proxy.rejoins.Store(true); s.Through > 0 && !before.stale { // or the end of another channel would bring these forward
+	if s.Through > 0 && !before.stale { // or the end of another channel would bring these forward
 		s.Again = again
 	}
 	if s.lastSent() <= before.asked.After {
