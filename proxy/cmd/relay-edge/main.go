@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"runtime"
 	"syscall"
 
@@ -97,9 +98,18 @@ func (p *process) reload() {
 	}
 	if err != nil {
 		slog.Error("not reloaded; the last settings still serve", "error", err)
+		tellUnit("not reloaded: " + err.Error())
 		return
 	}
 	slog.Info("reloaded")
+	tellUnit("reloaded")
+}
+
+// tellUnit leaves a reload's outcome where the unit's ExecReload waits for it, since a signal has no answer.
+func tellUnit(outcome string) {
+	if dir := os.Getenv("RUNTIME_DIRECTORY"); dir != "" {
+		_ = os.WriteFile(filepath.Join(dir, "reload"), []byte(outcome+"\n"), 0o600) // or that times out, and fails
+	}
 }
 
 // stop gives up early at a Ctrl-C. A supervisor may repeat its SIGTERM, and that must cost no connection.
