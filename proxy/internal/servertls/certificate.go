@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
+	"regexp"
 	"sync"
 	"time"
 
@@ -14,6 +16,8 @@ import (
 )
 
 const reloadInterval = time.Second
+
+var beginning = regexp.MustCompile(`(?m)^-----BEGIN CERTIFICATE-`)
 
 // Files name a certificate chain and its private key, in PEM. They may be one file.
 type Files struct{ Cert, Key string }
@@ -45,6 +49,9 @@ func (c *Certificate) load() error {
 		return nil
 	}
 	pair, err := tls.X509KeyPair(chain, key)
+	if err == nil && len(beginning.FindAll(chain, -1)) > len(pair.Certificate) { // which it passes over
+		err = errors.New("a certificate is cut short, or malformed")
+	}
 	if err != nil {
 		return fmt.Errorf("%s and %s: %w", c.files.Cert, c.files.Key, err)
 	}
