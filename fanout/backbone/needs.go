@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/nats-io/nats.go"
@@ -33,6 +34,15 @@ func checkServer(addr, version string, maxPayload int64) error {
 		return unfit("%s has version %q, and needs 2.%d or later", addr, version, leastMinor)
 	} else if maxPayload < leastPayload {
 		return unfit("%s has a max_payload of %d, and needs %d or more", addr, maxPayload, leastPayload)
+	}
+	return nil
+}
+
+// checkReplicated refuses the releases whose clusters erase a stream once all their disks have been full.
+func checkReplicated(addr, version string, replicas int) error {
+	has := make([]int, 3)
+	if _, _ = fmt.Sscanf(version, "%d.%d.%d", &has[0], &has[1], &has[2]); replicas > 1 && slices.Compare(has, []int{2, 12, 15}) < 0 {
+		return unfit("%s has version %q, and with replicas needs 2.12.15 or later", addr, version)
 	}
 	return nil
 }

@@ -52,6 +52,8 @@ func CreateStream(ctx context.Context, nc *nats.Conn, retention int64, replicas 
 	servers.room = ceiling
 	if err != nil {
 		return explain(nc, err)
+	} else if err := checkReplicated(nc.ConnectedAddr(), nc.ConnectedServerVersion(), copies); err != nil {
+		return err
 	} else if err := servers.check(ctx, nil); err != nil {
 		return err
 	} else if err := checkAccount(ctx, js, ceiling, copies); err != nil {
