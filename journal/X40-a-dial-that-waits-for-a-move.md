@@ -16,3 +16,4 @@ The edge's 20 s now count only a dial from the host, so that wait is not held ag
 **Cost.** Such a client may wait a minute for its first byte, also if the store goes away just then.
 
 **What is left (X40b).** With no agent, nobody can choose an egress tuple or let its SYN out. The client is then served from the host or not at all, and Relay's own failure must not stop traffic. That also holds for a move that never comes.
+An agent that has ended now has the 5 s that a silent one has, since a restart can take over 2 s.

@@ -19,7 +19,7 @@ import (
 const probeInterval, maxProbeWait = time.Second, 4 * time.Second
 
 // maxRelinkWait is how long after an agent's end dials wait for the next, so that a restart pins no client.
-const maxRelinkWait = 2 * time.Second
+const maxRelinkWait = probeInterval + maxProbeWait
 
 // A refusal is why the agent has made no leg.
 type refusal struct {
