@@ -11,3 +11,5 @@
 **Test.** `TestAReaderMayPauseThoughTheSenderHasClosedAndGone`.
 
 **Cost.** A peer that has stopped reading keeps its pair for that long.
+
+**Review.** A peer that kept sending then had its bytes acknowledged and dropped for that hour. It has a minute, as before (`TestAPeerThatTalksToNobodyIsResetThoughItIsBehind`).

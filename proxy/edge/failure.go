@@ -16,6 +16,8 @@ const (
 	// maxStall is how long a peer may take nothing of the other's last bytes, however that one has ended.
 	// A clean close becomes a reset too, when a keepalive finds its socket gone.
 	maxStall = time.Hour
+	// maxTalkingStall takes its place for a peer that is still sending, and must learn that nobody hears it.
+	maxTalkingStall = time.Minute
 )
 
 var errReset = errors.New("one side has failed")
@@ -53,5 +55,5 @@ func (p *pair) awaitDelivery(undelivered int) bool {
 	}
 	stall := maxStall - f.giveUp.Left()
 	f.timer.Reset(min(max(stall, firstLook), rarestLook))
-	return stall < maxStall
+	return stall < maxTalkingStall || !p.discarded && stall < maxStall
 }

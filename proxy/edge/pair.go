@@ -56,6 +56,7 @@ type pair struct {
 	backend     *backend // nil until it has a leg
 	client, leg side
 	failure     *failure // nil until a side has failed
+	discarded   bool     // some of the other side's input since
 }
 
 func (l *listener) openPair(client relay.Conn) (relay.Handler, error) {
@@ -107,7 +108,7 @@ func (p *pair) pass(from, to *side, buffer []byte, passed prometheus.Counter) (m
 			return false
 		}
 		n, err := fill(buffer, from.conn)
-		if n > 0 && !to.failed {
+		if p.discarded = p.discarded || n > 0 && to.failed; n > 0 && !to.failed {
 			_, failure := to.conn.Write(buffer[:n])
 			to.failed = failure != nil
 			passed.Add(float64(n))

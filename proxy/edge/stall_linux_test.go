@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"os"
 	"testing"
 	"time"
 
@@ -16,6 +17,32 @@ func TestAReaderMayPauseThoughTheSenderHasClosedAndGone(t *testing.T) {
 	sent := noise(300 << 10)
 	send(t, sender, sent)
 	check(t, sender.CloseWrite())
+	awaitAcknowledged(t, sender)
+	sender.reset()
+	time.Sleep(65 * time.Second)
+	check(t, reader.tcp.SetDeadline(time.Now().Add(patience)))
+	expect(t, reader, sent)
+}
+
+func TestAPeerThatTalksToNobodyIsResetThoughItIsBehind(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, kind{}).start()
+	talker, gone := w.dial(), w.accept()
+	check(t, talker.tcp.SetReadBuffer(64<<10))
+	send(t, gone, noise(300<<10))
+	awaitAcknowledged(t, gone)
+	gone.reset()
+	check(t, talker.tcp.SetDeadline(time.Now().Add(4*patience)))
+	var err error
+	for ; err == nil; time.Sleep(100 * time.Millisecond) {
+		_, err = talker.Write([]byte("a"))
+	}
+	if os.IsTimeout(err) {
+		t.Error("the edge is still taking its bytes")
+	}
+}
+
+func awaitAcknowledged(t *testing.T, sender peer) {
 	raw, _ := sender.tcp.SyscallConn()
 	await(t, "the edge to acknowledge it", func() (all bool) {
 		check(t, raw.Control(func(fd uintptr) {
@@ -24,8 +51,4 @@ func TestAReaderMayPauseThoughTheSenderHasClosedAndGone(t *testing.T) {
 		}))
 		return all
 	})
-	sender.reset()
-	time.Sleep(65 * time.Second)
-	check(t, reader.tcp.SetDeadline(time.Now().Add(patience)))
-	expect(t, reader, sent)
 }
