@@ -16,3 +16,5 @@ The hold ends at 1 MiB or 20 s, so it cannot close a fast reader, as the last re
 **What lost.** Sending the update again after the snapshot, which delivers it twice. Holding for only 2 s until the proxy had seen such an answer: on a starved host, the audit's restarts of the backend and the log then closed 22 clients that had only repeated a `SUB`.
 
 **Cost.** A client's updates wait for its own request, up to those limits. Past them, a client that joins a busy channel again is closed.
+
+**Review.** A plain reply then overtook what its own handler had published. What was held now goes first, unless the answer rejoins a channel or is over 4 MiB (`TestAReplyFollowsWhatWasHeldForIt`).

@@ -88,3 +88,14 @@ func TestAClientCatchesUpWhileTheBackendHasItsRequest(t *testing.T) {
 		w.equal(len(c.read()), 256<<10)
 	}
 }
+
+func TestAReplyFollowsWhatWasHeldForIt(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, hold.Config{Timeout: patience})
+	c, listener := w.dial(""), w.dial("")
+	w.onceRead(func() { w.publish("news", "part"); <-w.gate })
+	c.send("done")
+	listener.expect("part")
+	close(w.gate)
+	c.expect("part", "done")
+}

@@ -6,7 +6,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"slices"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -102,13 +101,9 @@ func TestAPauseOfTheProxyIsNotTheBackendsTime(t *testing.T) {
 		"joining a channel":  {joiner, []string{"second", "first"}},
 		"in an outage":       {turnedAway, []string{"second", "again"}},
 	} {
-		for i := range test.want {
-			_, got, err := test.ws.Read(w.ctx)
-			if i == 0 && string(got) == "first" && test.want[1] == "first" { // there is no order between channels
-				slices.Reverse(test.want)
-			}
-			if string(got) != test.want[i] {
-				t.Errorf("%s: got %q, %v; want %q", name, got, err, test.want[i])
+		for _, want := range test.want {
+			if _, got, err := test.ws.Read(w.ctx); string(got) != want {
+				t.Errorf("%s: got %q, %v; want %q", name, got, err, want)
 				break
 			}
 		}

@@ -78,23 +78,38 @@ func (o *outbox) pollBacklog() {
 	}
 }
 
-// placeRejoins follows place, while the gate is shut. It fails if an update has overtaken the answer.
-func (s *socket) placeRejoins(before sighting, topics []string) error {
+// rejoins returns those of topics that the plan rejoins.
+func (s *socket) rejoins(topics []string) (rejoined []string) {
 	if s.sequel == nil && !slices.ContainsFunc(s.orders, order.speaks) {
 		return nil
 	}
-	var rejoined []string
-	again := map[string]uint64{}
 	for _, o := range s.orders {
 		if topic := grip.Topic(s.format, o.control.Channel); o.subscribes() && slices.Contains(topics, topic) {
-			rejoined, again[topic] = append(rejoined, topic), max(before.head.After, s.lastSent())
+			rejoined = append(rejoined, topic)
 		}
 	}
+	return rejoined
+}
+
+// releaseHeld goes before any other answer, whose handler may have published those messages first.
+func (o *outbox) releaseHeld() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.gate = gate{through: o.proxy.hub.Latest().After}
+	o.flush()
+}
+
+// placeRejoins follows place, while the gate is shut. It fails if an update has overtaken the answer.
+func (s *socket) placeRejoins(before sighting, topics []string) error {
+	rejoined := s.rejoins(topics)
 	if len(rejoined) == 0 {
 		return nil
 	}
 	if s.Through > 0 && !before.stale { // or the end of another channel would bring these forward
-		s.Again = again
+		s.Again = map[string]uint64{}
+		for _, topic := range rejoined {
+			s.Again[topic] = max(before.head.After, s.lastSent())
+		}
 	}
 	if s.lastSent() <= before.asked.After {
 		return nil
