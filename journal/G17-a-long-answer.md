@@ -14,3 +14,6 @@
 
 **Cost.** A client cannot move during such an answer, as in any download (S10a), and is closed if it takes nothing for 15 minutes. If a later part is malformed, the earlier ones have been sent.
 One event is still limited, to 7 MiB, since a frame is written whole.
+
+**Review.** A stop dropped an answer that was waiting for its client, and now waits for it (`TestAProxyThatStopsFinishesAnAnswer`).
+Two finds are open, with no attempt (G17b): an `unsubscribe` in a long answer takes effect only at its end, and such an answer has given back its turn.

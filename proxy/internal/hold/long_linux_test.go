@@ -2,6 +2,7 @@ package hold_test
 
 import (
 	"compress/gzip"
+	"context"
 	"fmt"
 	"io"
 	"net/http"
@@ -156,4 +157,19 @@ func TestAClientThatLeavesInAnEndlessAnswerFreesTheBackend(t *testing.T) {
 	case <-w.ctx.Done():
 		t.Error("the backend is still writing")
 	}
+}
+
+func TestAProxyThatStopsFinishesAnAnswer(t *testing.T) {
+	t.Parallel()
+	const count, size = 32, 512 << 10
+	w := newWorld(t, hold.Config{Timeout: patience})
+	c, conn := w.dialRaw()
+	w.check(conn.SetReadBuffer(256 << 10))
+	w.answerNext(func() {}, event("TEXT", "m:start")+pages(count, size))
+	c.send("all")
+	c.expect("start")
+	atOnce, cancel := context.WithCancel(w.ctx)
+	cancel()
+	_, _ = w.proxies[0].Stop(atOnce)
+	c.expectPages(count, size)
 }

@@ -33,10 +33,15 @@ func (p *Proxy) Stop(ctx context.Context) (closed bool, err error) {
 	return closed, nil
 }
 
-// closeAll returns how many WebSockets are left.
+// closeAll ends each WebSocket once it has the answer that it is being given, and returns how many are left.
 func (p *Proxy) closeAll() (left int) {
-	for _, s := range p.sockets.Range {
-		s.(*socket).abandon(grip.Closing(uint16(relayws.StatusGoingAway), ""))
+	for _, value := range p.sockets.Range {
+		s := value.(*socket)
+		s.mu.Lock()
+		if s.topics != nil && s.Closing == nil && (!s.answering || s.stopping.hasStalled(s.conn)) {
+			s.end(grip.Closing(uint16(relayws.StatusGoingAway), ""))
+		}
+		s.mu.Unlock()
 		left++
 	}
 	return left
