@@ -13,3 +13,5 @@
 **What lost.** Refusing every other origin, which stops sites whose sockets have a subdomain, or that use tokens. Dropping the cookies, which fails silently, and would need a flag to undo.
 
 **Cost.** A backend that means to take cookies across sites must send one header. The `OPEN` still reaches it, as any site's `GET` can. The proxy carries the list of public suffixes.
+
+**Review.** Flask-CORS by default repeats any origin, and allows no credentials. So `Access-Control-Allow-Credentials: true` is needed too, as in a browser.

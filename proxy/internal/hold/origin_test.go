@@ -11,7 +11,7 @@ import (
 
 func TestAnotherSitesPageGetsNoWebSocketWithItsVisitorsCredentials(t *testing.T) {
 	t.Parallel()
-	const cookie = "Cookie: a=b"
+	const cookie, credentials = "Cookie: a=b", "&Access-Control-Allow-Credentials=true"
 	w := newWorld(t, hold.Config{Timeout: patience})
 	for _, test := range []struct {
 		host, origin, credentials, allowed string
@@ -21,12 +21,13 @@ func TestAnotherSitesPageGetsNoWebSocketWithItsVisitorsCredentials(t *testing.T)
 		{"a.com", "https://b.com", "Authorization: Basic YTpi", "", 403},
 		{"a.com", "https://a.com.b.com", cookie, "", 403},
 		{"a.com", "null", cookie, "", 403},
-		{"a.com", "https://b.com", cookie, "*", 403},
-		{"a.com", "https://b.com", cookie, "https://c.com", 403},
+		{"a.com", "https://b.com", cookie, "*" + credentials, 403},
+		{"a.com", "https://b.com", cookie, "https://c.com" + credentials, 403},
 		{"a.co.uk", "https://b.co.uk", cookie, "", 403},
 		{"a.github.io", "https://b.github.io", cookie, "", 403},
 		{"10.0.0.1", "http://11.0.0.1", cookie, "", 403},
-		{"a.com", "https://b.com", cookie, "https://b.com", 101},
+		{"a.com", "https://b.com", cookie, "https://b.com", 403},
+		{"a.com", "https://b.com", cookie, "https://b.com" + credentials, 101},
 		{"a.com", "https://b.com", "Authorization: Bearer a", "", 101},
 		{"a.com", "", cookie, "", 101},
 		{"WS.a.com:7443", "https://app.a.com", cookie, "", 101},
