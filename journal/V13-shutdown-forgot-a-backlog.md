@@ -17,7 +17,8 @@
 A listener that the application had wrapped hid the backlogs. The library now finds its own by the pointer that `Addr` returns. If the wrapper has an address of its own, `Shutdown` waits for every closed listener of the process.
 The test runs in all three ways.
 
-`examples/echo` gave up on `Retire` after 30 s, and its unit killed it after 40. The chat, the website and the adoption guide's server died of SIGTERM. Each now retires, with no limit, and a second signal ends it (`TestNoExampleExitsWithAClient`).
-So with clients and no other worker, a stop waits.
+`examples/echo` gave up on `Retire` after 30 s, and its unit killed it after 40. The chat, the website and the adoption guide's server died of SIGTERM. Each now retires, and a second signal ends it (`TestNoExampleExitsWithAClient`).
+So with clients and no other worker, a stop waits. A tester found that one idle client at the host's own address then kept the packaged echo from ever stopping.
+So after 30 s the echo closes each client once it has been answered in full and is quiet, and then exits (`TestALoneWorkerExitsOnceItOwesNothing`).
 
 A program that exits without `Retire` or `Shutdown`, or though one has failed, is a crash: its clients are reset. No process is left to send the rest.

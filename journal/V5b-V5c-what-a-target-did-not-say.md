@@ -10,6 +10,8 @@
 | the target's agent was restarting at the end | the drain asks for 10 s | the same |
 | that agent restarted, and forgot a loss or never heard of it | the worker says on each new link when it last had one | `TestADrainLearnsOfALossThoughItsTargetsAgentWasAway` |
 
+Its tester found that a drain which had failed then overran `--within` by a second, asking once more. That is bounded again.
+
 **Cost.** A worker that is killed for another reason, just as clients arrive, stops the drain too. A target whose worker stays silent fails it; a second try has moved nothing, and succeeds.
 A loss that an agent learns of late is charged to every drain that was under way.
 

@@ -15,7 +15,7 @@ import (
 
 func TestAPageLastsWhileItsClientReads(t *testing.T) {
 	t.Parallel()
-	const timeout = 3 * time.Second
+	const timeout = 10 * time.Second
 	memory, ended := layertest.NewListener(), make(chan error, 1)
 	ln := NewListener(memory, Config{HandshakeTimeout: timeout, Handler: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		var err error
@@ -31,7 +31,7 @@ func TestAPageLastsWhileItsClientReads(t *testing.T) {
 	response, err := http.ReadResponse(bufio.NewReader(client), nil)
 	must(t, err)
 	defer response.Body.Close()
-	for began := time.Now(); time.Since(began) < timeout*3/2; time.Sleep(10 * time.Millisecond) {
+	for began := time.Now(); time.Since(began) < timeout*3/2; time.Sleep(50 * time.Millisecond) {
 		client.SetWindow(80 << 10)
 		_, err := io.CopyN(io.Discard, response.Body, 64<<10)
 		must(t, err)

@@ -43,9 +43,6 @@ func TestNoExampleExitsWithAClient(t *testing.T) {
 			}
 			converse()
 			check(t, old.Process.Signal(syscall.SIGTERM))
-			if dir == "echo" && !testing.Short() {
-				time.Sleep(31 * time.Second) // its replacement is late
-			}
 			f.Start(exec.Command(program, args...))
 			check(t, old.Wait())
 			converse()

@@ -50,7 +50,7 @@ func (op *Operation) hearTargets(ctx context.Context, insist bool) error {
 		return op.cutOff
 	}
 	patience := stallTimeout
-	if op.deadline > 0 {
+	if op.deadline > 0 || !insist && op.limit() > 0 {
 		patience = min(patience, op.timeLeft()/4)
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
