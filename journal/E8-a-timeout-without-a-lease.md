@@ -22,5 +22,6 @@ At first an agent that borrowed the socket took the suspension over. A tester re
 
 **Cost.** One call for each connection in the cgroup, as it opens. While a timeout is suspended, `getsockopt` shows one of six days.
 
-**Left, as a limit.** Until the lease lapses, a cut looks like a client's own silence, which the timeout is there to end. So one that runs out before the socket's first try after that still ends it, as after one lost keepalive.
+**Left: E8b.** Until the lease lapses, a cut looks like a client's own silence, which the timeout is there to end. So one that runs out before the socket's first try after that still ends it, as after one lost keepalive.
 A socket outside the cgroup, or one that opened under the last release and has not moved, is not covered.
+A tester suggests that the agent sweep all sockets with a TCP iterator as the lease lapses. That was not tried. `TestAUserTimeoutOutlastsACutThatTheLeaseHasYetToShow` is expected to fail.

@@ -71,3 +71,23 @@ func TestAClientThatAwaitsAGreetingIsWokenByAGatewayInDoubt(t *testing.T) {
 		bug.Errorf("the repeat of its SYN-ACK was kept in")
 	}
 }
+
+func TestAUserTimeoutOutlastsACutThatTheLeaseHasYetToShow(t *testing.T) {
+	t.Parallel()
+	cgroup := inOwnCgroup(t)
+	if cgroup == "" {
+		return
+	}
+	bug := testkit.KnownBug(t, "E8b")
+	f := newFleet(t)
+	must(t, f.gate.GuardBinds(cgroup))
+	_, server := f.connectSilently(t)
+	setUserTimeout(t, server, 1)
+	f.frontHost.IP("link set eth0 down")
+	_, err := server.Write([]byte{1})
+	must(t, err)
+	ended := func() bool { return tcpState(t, server) == unix.BPF_TCP_CLOSE }
+	if await(t, "several tries", func() bool { return ended() || counters(t, f.gate)["sent"] > 7 }); ended() {
+		bug.Errorf("the connection has timed out")
+	}
+}
