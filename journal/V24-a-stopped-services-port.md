@@ -8,3 +8,5 @@
 Only the operator knows whose a port is, and no setting says so yet. A port under `net.ipv4.ip_unprivileged_port_start` is safe.
 
 **Test,** which is expected to fail: `TestAStoppedServiceKeepsItsPort`.
+
+**Left to try,** says a tester: a setting that gives each port to a user's name.

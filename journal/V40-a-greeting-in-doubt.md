@@ -7,3 +7,5 @@
 **No further fix was built.** To let repeats out is W19 again, with two senders. To repeat one as the doubt ends would shorten the wait, but not help a socket that has expired.
 
 **Test,** which is expected to fail: `TestAClientThatAwaitsAGreetingIsWokenByAGatewayInDoubt`.
+
+**Left to try,** says a tester: that repeat as the doubt ends.

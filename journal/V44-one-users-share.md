@@ -7,3 +7,5 @@
 **No fix was built.** A bound for each user that an honest service never meets is as large as the gateway, which that service usually has to itself.
 
 **Test,** which is expected to fail: `TestWhatOneUserCanMakeItsAgentRememberDoesNotGrowWithItsLinks`.
+
+**Left to try,** says a tester: a reserve for each other user that has a link, in place of a bound.

@@ -8,3 +8,5 @@
 To wait for every hole to fill would let any client hold up a drain, and would miss a hole behind unread data.
 
 **Test,** which is expected to fail: `TestAnUrgentByteThatWasReadEarlyIsNotOfferedAgain`.
+
+**Left to try,** says a tester: the gate sees the urgent pointer, and could note it for the dump.

@@ -8,3 +8,5 @@
 One reset, 0.5 ms after a moved connection's FIN, was also [never traced](testing-fail-static.md).
 
 **Test,** which is expected to fail: `TestATimeWaitThatMovedWithoutItsNumbersAcknowledgesItsClientsFIN`.
+
+**Left to try,** says a tester: ask the TIME_WAIT before the freeze, since its numbers do not change.
