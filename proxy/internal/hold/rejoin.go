@@ -96,7 +96,9 @@ func (o *outbox) releaseHeld() {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.gate = gate{through: o.proxy.hub.Latest().After}
-	o.flush()
+	if o.conn.Backlog() == 0 { // or they were waiting for the client anyway
+		o.fill(fanout.MaxBacklog / 2) // which is more than is ever held
+	}
 }
 
 // placeRejoins follows place, while the gate is shut. It fails if an update has overtaken the answer.
