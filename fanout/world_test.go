@@ -30,6 +30,9 @@ func (s *stream) Fetch(_ context.Context, after uint64) ([]Message, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.fetches++
+	if after >= uint64(len(s.messages)) {
+		return nil, fmt.Errorf("no message follows %d", after)
+	}
 	rest := s.messages[max(after, s.discarded):]
 	return rest[:min(len(rest), 7)], nil
 }

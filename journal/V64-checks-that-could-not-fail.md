@@ -5,7 +5,7 @@
 | gap | now |
 |---|---|
 | CI ran 5,000 schedules, and no `make sim` | It runs `make sim` with 50,000. Its seeds are fixed, so it cannot fail by chance. |
-| The fuzzers ran only on their seeds | `make fuzz`. CI gives each 3,000 inputs. It counts inputs, since a fuzzer that is starved for seconds is reported as hung. |
+| The fuzzers ran only on their seeds | `make fuzz`. CI gives each 3,000 inputs. It counts inputs, so a slow host tries as many. |
 | Nothing checked 60,000 in 30 s, cooling or the 200 ms | `make test-timed`, which also runs two rounds of the audit. It joins CI once it has passed 20 times running. |
 | Chaos did not judge a stall that ended in a loss | It is judged until the death that explains the loss. 300 faults broke no such bound. |
 | A wiped store's drain had no deadline; stand-ins eased chaos's floor | Both had been restored. |
@@ -15,9 +15,9 @@ Chaos's [other excuses](changed-tests-3.md) and the bench's lighter load are as 
 
 ## What the first runs found
 
-**Fuzzing,** ten minutes each, on the time that a busy host had to spare: no bug in 19 fuzzers. `FuzzParsers` failed within 15 s, three times over, and was wrong each time.
-It predated closed ports, the trimming of padding, and the rewriting of SYNs. It now opens the packet's port and allows for padding. Of a SYN it compares only the addresses, ports and numbers, and it passes over port 0.
-`FuzzABatchNeverPanics` was once reported as hung, at idle priority, on an input that passes at once.
+**Fuzzing,** ten minutes each, on the time that a busy host had to spare: 17 of 19 passed, and the other two were themselves wrong. `FuzzParsers` failed four times over.
+It predated closed ports, the trimming of padding, the rewriting of SYNs, and a front's answer to a packet that is too big. It now opens the packet's port and allows for padding. Of a SYN it compares only the addresses, ports and numbers, and it passes over port 0.
+`FuzzABatchNeverPanics` was reported as hung, on an input that passes. We blamed starvation until it came again: a shorter input had panicked in another goroutine. The test's archive gave an empty page, which `Archive` forbids.
 
 **The audit,** seed 271901 at 20b87cd3, five rounds at a time on 11 cores at a load of 100 to 200: 17 of 120 rounds failed.
 

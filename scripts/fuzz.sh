@@ -5,4 +5,4 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 
 git grep -E '^func Fuzz' -- '*_test.go' | sed -E 's|^(.*)/[^/]*:func (\w+).*|./\1 -fuzz=^\2$|' |
-	xargs -L 1 -P "$(nproc)" sh -c 'go test "$1" "$2" -run=^$ -parallel=1 -fuzztime="$0"' "$1"
+	xargs -L 1 -P "$(nproc)" sh -c 'go test "$1" "$2" -run=^$ -parallel=1 -fuzzminimizetime=500x -fuzztime="$0"' "$1"

@@ -49,6 +49,9 @@ func FuzzParsers(f *testing.F) {
 		}
 
 		outer := gopacket.NewPacket(tunnelled, layers.LayerTypeEthernet, gopacket.Default)
+		if outer.TransportLayer() == nil && len(packet) > 1400 {
+			return // the front has answered that it is too big
+		}
 		bucket := steering.Bucket(binary.BigEndian.Uint32(outer.TransportLayer().LayerPayload()[4:]))
 		gate.SetBucket(bucket, steering.Route{Kind: steering.Local, Epoch: steering.MaxEpoch})
 		defer gate.SetBucket(bucket, steering.Route{})
