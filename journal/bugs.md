@@ -90,6 +90,17 @@ These entries close most of what the later lists left open, and have the newest 
 - [V36: a drain cut streams and pipelined requests, and exited 0](V36-a-drain-cut-http-clients.md)
 - [Two faults that the edge passed on wrongly](edge-a-cut-and-a-bare-fin.md)
 - [Tidewater's worker exited with its clients](tidewater-exited-with-its-clients.md)
+- [A1c: Tidewater reset a dismissed subscriber that was still reading](A1c-a-dismissed-reader.md)
+- [G16: a client that closed while the log was away missed its last messages](G16-a-close-while-the-log-is-away.md)
+- [G17: an answer of over 4 MiB was dropped](G17-a-long-answer.md)
+- [G19: the proxy cut a steady reader, and downloads that met a short cut](G19-a-minute-is-no-stall.md)
+- [G22: on an older NATS, full disks erased the log](G22-full-disks-on-an-older-nats.md)
+- [V34: a drain overlooked a worker that had no beacon](V34-a-worker-with-no-beacon.md)
+- [V52, V53, O11b: what a node remembered ended with its boot](V53-a-memory-that-ends-with-the-boot.md)
+- [V54: a late witness, and a step of the log's clock that is undone](V54-a-late-witness-and-an-undone-step.md)
+- [V55: on Windows, two logs could share a directory](V55-two-logs-on-windows.md)
+- [V61: a socket that the kernel refused to wake was reset](V61-a-socket-that-would-not-wake.md)
+- [X41: the edge reset a slow reader whose sender had closed](X41-a-slow-reader-after-a-close.md)
 
 ## Security
 
@@ -121,6 +132,12 @@ These entries close most of what the later lists left open, and have the newest 
 - [V21: a publish call that gets 200 and delivers nothing is no bug](V21-a-200-that-delivers-nothing.md)
 - [V22: any site's page could open a WebSocket with its visitor's cookies](V22-any-origin.md)
 - [V49: workers' units allowed core files](V49-core-files.md)
+- [S7d: a link could still linger for a descriptor that was unread](S7d-the-last-goroutine-closes.md)
+- [V24: another service can take a stopped one's port (open)](V24-a-stopped-services-port.md)
+- [V44: one service can use up the agent's memory or descriptors (open)](V44-one-users-share.md)
+- [V45: a forged SYN kept the real client out](V45-a-forged-syn.md)
+- [V47: the hash key is for ever, and the tunnel is not signed (open)](V47-the-key-and-the-tunnel.md)
+- [V48: a broadcast frame reached a front's UDP services at a VIP](V48-a-broadcast-frame.md)
 
 ## Wrong answers
 
@@ -213,6 +230,22 @@ These entries close most of what the later lists left open, and have the newest 
 - [V37: a target that lost a port in a drain was still given buckets](V37-a-port-lost-in-a-round.md)
 - [V52: a backup was believed if the daemons were stopped](V52-a-backup-under-stopped-daemons.md)
 - [A step of the log's clock could double a retry](a-step-of-the-clock-expired-ids.md)
+- [F3m: nobody told a gateway that died while it was missing](F3m-dead-while-missing.md)
+- [G21: a half-written chain replaced a good certificate](G21-a-half-written-chain.md)
+- [G5b: an update came before the older snapshot of a channel that the client had](G5b-an-update-before-its-snapshot.md)
+- [K15c, K15d: an old source's segments left its full queue after the target had begun](K15c-clones-in-a-full-queue.md)
+- [O20: a drain that was queued outlived a cancel; and other leads](O20-a-queued-drain-and-other-leads.md)
+- [O21: a host's old disk undid an operator's drain](O21-a-hosts-disk-is-put-back.md)
+- [O22: two commands that took the store away, and a host that stayed drained](O22-commands-that-cut-the-store-off.md)
+- [S10d: a dry run named HTTP/2 connections that a drain would end](S10d-a-dry-run-and-goaway.md)
+- [S15g: a cookie was taken again in a second wait for latecomers](S15g-a-second-wait.md)
+- [V31, V57, F3e, open: nodes that act on what they last knew](V31-V57-F3e-what-a-node-cannot-know.md)
+- [V32b: a front's drain ignored the routes to the egress addresses](V32-a-fronts-other-routes.md)
+- [V35: three false answers of a drain](V35-three-false-answers-of-a-drain.md)
+- [V5b and V5c: a drain exited 0 without knowing that its clients were served](V5b-V5c-what-a-target-did-not-say.md)
+- [V60: an urgent byte that was read early is offered again (open)](V60-an-urgent-byte-read-early.md)
+- [X44: `systemctl reload` of the edge exited 0 though nothing was applied](X44-a-reload-that-exits-0.md)
+- [The adoption guide's proxy turned a reset into a FIN](the-guides-proxy-hid-a-reset.md)
 
 ## Hangs, crashes and drains that fail
 
@@ -291,6 +324,28 @@ These entries close most of what the later lists left open, and have the newest 
 - [A pause of Tidewater's worker used up the time to log in](a-pause-used-up-the-time-to-log-in.md)
 - [A pong's timeout broke a slow client's connection](a-pong-broke-a-slow-client.md)
 - [Longer batches halved a serial publisher's rate](longer-batches-halved-a-publisher.md)
+- [A16: a page was cut while its client was reading](A16-a-page-was-cut.md)
+- [E12: the kernel's list of sockets can skip one (open)](E12-a-list-that-skips.md)
+- [E13: a leg that left by another link was not fenced](E13-legs-by-another-link.md)
+- [E14: a full link ended legs, and so reset their clients](E14-legs-that-starved.md)
+- [E8: a user timeout ran on while the gateway had no lease](E8-a-timeout-without-a-lease.md)
+- [F3g, open: a drained survivor resets nobody](F3g-only-drained-survivors.md)
+- [G18: a keep-alive that a stopping backend drops closes its client](G18-a-dropped-keep-alive.md)
+- [G20: a short pause closed the fast readers of a busy channel](G20-a-short-pause.md)
+- [H12f: a second loss had its floor below a lost claim](H12f-a-floor-below-a-lost-claim.md)
+- [H50b: a finished download is blamed for its watcher (open)](H50b-a-watcher-takes-the-token.md)
+- [K50b, K52c: deaths that two fixes made late](K50b-K52c-late-deaths.md)
+- [L35h: a straggler that nobody forwards](L35h-a-straggler-that-nobody-forwards.md)
+- [V14: a reboot that cannot drain](V14-a-reboot-that-cannot-drain.md)
+- [V16, V16b, open: a gateway keeps new clients that it cannot serve](V16-a-gateway-that-keeps-its-share.md)
+- [V26: a server that closes on a move loses whole handoffs (open)](V26-a-trial-with-one-client.md)
+- [V40: a client that awaits a greeting waits while its gateway is in doubt (open)](V40-a-greeting-in-doubt.md)
+- [V62: a repeated FIN whose numbers are missing gets no answer (open)](V62-a-fin-without-numbers.md)
+- [V63: three hangs that were never traced (open)](V63-three-untraced-hangs.md)
+- [X40: a dial that waited 10 s for its client's move pinned that client](X40-a-dial-that-waits-for-a-move.md)
+- [X42: the edge left its only live backend for a dead one](X42-the-only-live-backend.md)
+- [X43: a reload that removes or widens a listener of the edge can block drains](X43-a-reload-that-blocks-drains.md)
+- [The chat's speakers could not move while its log was away](chat-speakers-could-not-move.md)
 
 ## Known from the record, or from reading
 
@@ -362,3 +417,5 @@ These entries close most of what the later lists left open, and have the newest 
 - [A storm of side copies](a-storm-of-side-copies.md)
 - [T20: CI's last lines named no test](T20-ci-names-what-failed.md)
 - [T21: six fleet tests failed in a starved run of CI (with H67, and X40)](T21-a-starved-run-of-ci.md)
+- [V64, V65, V67, V68: checks that nothing ran, or that could not fail](V64-checks-that-could-not-fail.md)
+- [What the later fixes cost a drain](what-the-later-fixes-cost.md)
