@@ -93,10 +93,10 @@ audit: build
 	$(GO) build -o bin/ ./lab/audit/...
 	$(AS_ROOT) bin/audit $(AUDIT)
 
-# For each fuzzer, a time or a count of inputs, such as 3000x.
+# For each fuzzer, a time or a count of inputs, such as 3000x. Go kills its workers, which would leave their mounts.
 FUZZ ?= 10m
 fuzz:
-	$(AS_ROOT) scripts/fuzz.sh $(FUZZ)
+	$(AS_ROOT) unshare --mount scripts/fuzz.sh $(FUZZ)
 
 # A short run measures coverage, because counting would slow the long one.
 SCHEDULES ?= 1000000

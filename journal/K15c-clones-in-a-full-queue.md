@@ -25,4 +25,4 @@ A challenge may now overtake data. It lies before the window, so the client does
 
 **Left to try.** The marker that K15 describes. No test forces this yet.
 
-**The judge.** The capture excuses this one symptom: after a full queue, a segment whose timestamp is older than a FIN that the same gateway has sent. `TestOnlyWhatAClosedSocketLeftInAQueueMayFollowItsMove` has a case beyond each condition.
+**The judge.** The capture excuses this symptom: after a full queue, a segment whose timestamp is older than a FIN that the same gateway has sent, if others have since sent only bare ACKs. A second reader asked for that last condition. It still passes a half-closed socket that moves and only acknowledges, and the full queue may be another gateway's. `TestOnlyWhatAClosedSocketLeftInAQueueMayFollowItsMove` has a case beyond each condition.

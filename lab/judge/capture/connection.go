@@ -72,11 +72,16 @@ func (c *connection) replay(segments []Segment) {
 }
 
 // isLeftOver is for known issue K15d: what a socket leaves in a full queue when it closes may leave after its bucket has.
-// The segment must be older, by its timestamp, than a FIN that the same gateway has sent since.
+// The segment must be older, by its timestamp, than a FIN that its gateway has sent. Others must have sent only bare ACKs since.
 func (c *connection) isLeftOver(last, s Segment, earlier []Segment) bool {
-	return s.Gateway != last.Gateway && slices.ContainsFunc(earlier, func(fin Segment) bool {
-		return fin.Gateway == s.Gateway && fin.Flags&FIN != 0 && after(fin.Timestamp, s.Timestamp) && c.passed(fin.Time, s.Time)
+	if s.Gateway == last.Gateway {
+		return false
+	}
+	fin := slices.IndexFunc(earlier, func(e Segment) bool {
+		return e.Gateway == s.Gateway && e.Flags&FIN != 0 && after(e.Timestamp, s.Timestamp)
 	})
+	return fin >= 0 && c.passed(earlier[fin].Time, s.Time) &&
+		!slices.ContainsFunc(earlier[fin:], func(e Segment) bool { return e.Gateway != s.Gateway && (e.Flags != ACK || e.Length > 0) })
 }
 
 func (c *connection) lostBy(s Segment) bool { return c.lost && s.Time >= c.lostSince }
