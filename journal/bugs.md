@@ -419,3 +419,4 @@ These entries close most of what the later lists left open, and have the newest 
 - [T21: six fleet tests failed in a starved run of CI (with H67, and X40)](T21-a-starved-run-of-ci.md)
 - [V64, V65, V67, V68: checks that nothing ran, or that could not fail](V64-checks-that-could-not-fail.md)
 - [What the later fixes cost a drain](what-the-later-fixes-cost.md)
+- [T22: two failures in a run of CI beside other loads](T22-two-failures-beside-other-loads.md)
