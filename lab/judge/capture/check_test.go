@@ -71,27 +71,15 @@ func TestEachRuleCanBeBroken(t *testing.T) {
 	}
 }
 
-func TestOnlyWhatAClosedSocketLeftInAQueueMayFollowItsMove(t *testing.T) {
-	for name, c := range map[string]struct {
-		last              uint8  // the flags of the source's
-		timestamp, length uint32 // of the late one, and of the target's
-		queued, excused   bool
-	}{
-		"left over":          {FIN, 150, 0, true, true},
-		"of one that moved":  {FIN, 150, 1, true, false},
-		"with no queue":      {FIN, 150, 0, false, false},
-		"of an open socket":  {0, 150, 0, true, false},
-		"made after the FIN": {FIN, 200, 0, true, false},
-	} {
-		segments := []Segment{sent(0, SYN, 0, 0, 1, 100), sent(0, c.last, 1, 99, 100, 200), sent(1, 0, 100-c.length, c.length, 101, 201), sent(0, 0, 1, 99, 100, c.timestamp)}
-		for i := range segments {
-			segments[i].Time = time.Duration(i)
-		}
-		summary := Check(Trace{Gateways: []string{"gw1", "gw2"}, Flows: map[Flow][]Segment{flow: segments}}, Expectations{
-			MaxMoves: 9, Left: map[netip.AddrPort]bool{flow.Client: true}, Passed: func(Flow, time.Duration, time.Duration) bool { return c.queued },
-		})
-		if (len(summary.Breaches) == 0) != c.excused {
-			t.Errorf("%s: broke %v", name, summary.Breaches)
-		}
+func TestWhatAClosedSocketLeftInAQueueMustNotFollowItsMove(t *testing.T) {
+	segments := []Segment{sent(0, SYN, 0, 0, 1, 100), sent(0, FIN, 1, 99, 100, 200), sent(1, 0, 101, 0, 101, 201), sent(0, 0, 1, 99, 100, 150)}
+	for i := range segments {
+		segments[i].Time = time.Duration(i)
+	}
+	summary := Check(Trace{Gateways: []string{"gw1", "gw2"}, Flows: map[Flow][]Segment{flow: segments}}, Expectations{
+		MaxMoves: 9, Left: map[netip.AddrPort]bool{flow.Client: true}, Passed: func(Flow, time.Duration, time.Duration) bool { return true },
+	})
+	if len(summary.Breaches) == 0 {
+		t.Error("it was excused")
 	}
 }

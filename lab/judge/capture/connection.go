@@ -57,9 +57,6 @@ func (c *connection) replay(segments []Segment) {
 			reset = &s
 			continue
 		}
-		if c.isLeftOver(last, s, segments[:i]) {
-			continue
-		}
 		c.require(reset == nil || reset.Gateway == s.Gateway, Undead, s)
 		if s.Gateway != last.Gateway {
 			c.changeSender(segments[0], last, s, segments[i:])
@@ -69,19 +66,6 @@ func (c *connection) replay(segments []Segment) {
 	}
 	// Data is retransmitted from further back, so only the finish can be compared.
 	c.require(c.moves == 0 || c.ended || c.lost || !after(c.before.end, c.own.end), SeqBehind, last)
-}
-
-// isLeftOver is for known issue K15d: what a socket leaves in a full queue when it closes may leave after its bucket has.
-// The segment must be older, by its timestamp, than a FIN that its gateway has sent. Others must have sent only bare ACKs since.
-func (c *connection) isLeftOver(last, s Segment, earlier []Segment) bool {
-	if s.Gateway == last.Gateway {
-		return false
-	}
-	fin := slices.IndexFunc(earlier, func(e Segment) bool {
-		return e.Gateway == s.Gateway && e.Flags&FIN != 0 && after(e.Timestamp, s.Timestamp)
-	})
-	return fin >= 0 && c.passed(earlier[fin].Time, s.Time) &&
-		!slices.ContainsFunc(earlier[fin:], func(e Segment) bool { return e.Gateway != s.Gateway && (e.Flags != ACK || e.Length > 0) })
 }
 
 func (c *connection) lostBy(s Segment) bool { return c.lost && s.Time >= c.lostSince }

@@ -137,7 +137,7 @@ func TestASYNFloodIsBounded(t *testing.T) {
 	if n.bucketOf(newest).entry(newest) == nil {
 		t.Fatal("the newest handshake is not protected")
 	}
-	n.Step(handshakeTimeout, Observed{[]Observation{{Flow: newest, State: NoSocket}}})
+	n.Step(handshakeTimeout, Observed{Observations: []Observation{{Flow: newest, State: NoSocket}}})
 	if n.Step(handshakeTimeout, Handshake{Flow: nthFlow(1 << 20)}); n.Status().Dropped.Handshakes != 100 {
 		t.Fatal("a handshake that expired did not make room")
 	}

@@ -5,7 +5,7 @@ import "testing"
 func TestACrashedWorkersClientMakesProgressOnlyByTakingBytes(t *testing.T) {
 	n, _ := owner()
 	observe := func(left uint32) int {
-		n.Step(0, Observed{[]Observation{{Flow: theFlow, State: Open, Undelivered: left}}})
+		n.Step(0, Observed{Observations: []Observation{{Flow: theFlow, State: Open, Undelivered: left}}})
 		return n.Status().Deliveries
 	}
 	observe(10 * deliveryStep)

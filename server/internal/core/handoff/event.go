@@ -272,7 +272,11 @@ type (
 	Flushed struct{ Handoff ID }
 
 	// Observed reports what the kernel has for some flows.
-	Observed struct{ Observations []Observation }
+	Observed struct {
+		Observations []Observation
+		// At is just after they were made. What sockets had sent before Cleared has left the link's queue.
+		At, Cleared time.Duration
+	}
 
 	// Survivors lists the beacons of the workers that exist, for [Node.MissesWorkers].
 	Survivors struct{ Beacons []string }
@@ -323,6 +327,9 @@ type Observation struct {
 	// Undelivered is how many bytes an Open socket that has no descriptor has yet to deliver.
 	Undelivered uint32
 }
+
+// HasClosed reports whether no socket has anything left to send.
+func (o Observation) HasClosed() bool { return o.Spent || o.State == TimeWait || o.State == NoSocket }
 
 // KernelState is as much of a socket's state as the protocol cares about.
 type KernelState uint8

@@ -121,7 +121,7 @@ func TestABucketStaysWhileAnUnheardHolderMayHaveTheClientOfItsHandshake(t *testi
 	if !n.wouldHide(b) {
 		t.Error("it may move")
 	}
-	n.Step(0, Observed{[]Observation{{Flow: theFlow, State: Open}}})
+	n.Step(0, Observed{Observations: []Observation{{Flow: theFlow, State: Open}}})
 	if n.Step(0, Handshake{Flow: neighbour(n)}); n.wouldHide(b) {
 		t.Error("a later handshake holds it up too")
 	}

@@ -26,7 +26,7 @@ func step(n *Node, now time.Duration, kernel KernelState, ev Event) []Action {
 		actions = append(actions, n.Step(now, Flushed{})...)
 	}
 	if has[Look](actions) {
-		actions = append(actions, n.Step(now, Observed{[]Observation{{Flow: theFlow, State: kernel}}})...)
+		actions = append(actions, n.Step(now, Observed{Observations: []Observation{{Flow: theFlow, State: kernel}}})...)
 	}
 	return actions
 }
@@ -112,7 +112,7 @@ func TestASupersededSocketEndsInSilence(t *testing.T) {
 
 func TestACessionMissesNoHandshakeOrTimeWait(t *testing.T) {
 	n, b := owner()
-	n.Step(0, Observed{[]Observation{{Flow: neighbour(n), State: TimeWait}}})
+	n.Step(0, Observed{Observations: []Observation{{Flow: neighbour(n), State: TimeWait}}})
 	n.Step(0, Superseded{By: []Owner{{steering.Claim{Bucket: b.id, Epoch: 6}, there}}})
 	if b.route.Kind != steering.InHandoff {
 		t.Fatalf("SYNs can still be answered after the flush: %+v", b.route)
@@ -232,7 +232,7 @@ func TestAStragglerThatMayBeHalfOpenDoesNotEndAHoldersTimeWait(t *testing.T) {
 
 func TestAVerdictOnATuplesLastConnectionDoesNotEndItsNext(t *testing.T) {
 	n, b := owner()
-	n.Step(0, Observed{[]Observation{{Flow: theFlow, State: TimeWait}}})
+	n.Step(0, Observed{Observations: []Observation{{Flow: theFlow, State: TimeWait}}})
 	n.pin(b.entry(theFlow))
 	n.forward(b, there.Addr, 6)
 	verdict := List{Claim: b.claim(), Superseded: []steering.Flow{theFlow}}

@@ -110,7 +110,7 @@ func takesPairAfter(late time.Duration) bool {
 		Flows:   map[steering.Flow]steering.Route{theFlow: local, leg.Flow: local},
 		Sockets: seen,
 	})
-	n.Step(late, Observed{seen})
+	n.Step(late, Observed{Observations: seen})
 	n.Step(late, Joined{Worker: 1, Port: vip.Port(), Capacity: 10})
 	n.Step(late, Opened{Worker: 1, Socket: 1, Flow: theFlow, Legs: []Leg{leg}})
 	n.Step(late, Ready{1})
@@ -132,7 +132,7 @@ func TestAStragglerWhoseLegHasEndedCanMoveThoughItsWorkerLinksLate(t *testing.T)
 func TestALegThatIsStillConnectingStaysWithItsClientAndFollowsWithIt(t *testing.T) {
 	n, b := dialer(3)
 	c := only[Connect](t, n.Step(0, aDial))
-	n.Step(0, Observed{[]Observation{{Flow: c.Flow, State: HalfOpen}}})
+	n.Step(0, Observed{Observations: []Observation{{Flow: c.Flow, State: HalfOpen}}})
 	if p := leave(t, n, b); len(p.Stragglers) != 2 || n.Status().Stragglers != 1 {
 		t.Fatalf("it sent %+v, and has %+v", p, n.Status())
 	}
@@ -291,7 +291,7 @@ func TestAWorkerThatKnowsNoLegsIsOfferedNoGroup(t *testing.T) {
 func TestAGroupWithAnEndedLegIsPlacedThoughItsBucketLeftBeforeItWasReported(t *testing.T) {
 	n, b := withEgress(3)
 	n.own(b, 5)
-	n.Step(0, Observed{[]Observation{{Flow: theFlow, State: Open}}})
+	n.Step(0, Observed{Observations: []Observation{{Flow: theFlow, State: Open}}})
 	if p := leave(t, n, b); len(p.Stragglers) != 1 {
 		t.Fatalf("it sent %+v", p)
 	}

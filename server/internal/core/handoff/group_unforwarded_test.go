@@ -11,7 +11,7 @@ import (
 func holdPairWithEndedLeg(t *testing.T) (*Node, *bucket) {
 	n, b := withEgress(3)
 	n.own(b, 5)
-	n.Step(0, Observed{[]Observation{{Flow: theFlow, State: Open}}})
+	n.Step(0, Observed{Observations: []Observation{{Flow: theFlow, State: Open}}})
 	leave(t, n, b)
 	n.Step(0, Opened{Worker: 1, Socket: 1, Flow: theFlow, Legs: []Leg{{2, legIn(0)}}})
 	return n, b
@@ -44,7 +44,7 @@ func TestATupleThatItsOwnerDoesNotForwardEndsWithoutAFollowUp(t *testing.T) {
 	n, b := holdPairWithEndedLeg(t)
 	n.Step(0, Tick{})
 	n.Step(0, Closed{Worker: 1, Socket: 2})
-	n.Step(0, Observed{[]Observation{{Flow: legIn(0)}}})
+	n.Step(0, Observed{Observations: []Observation{{Flow: legIn(0)}}})
 	if b.entry(legIn(0)) != nil || n.Status().Stragglers != 1 {
 		t.Errorf("a drain still waits for it: %+v", n.Status())
 	}

@@ -203,7 +203,7 @@ func TestWhatIsLeftOfATuplesLastConnectionGivesWayToAnArrivingBucket(t *testing.
 
 func TestACommitLeavesNoTimeWaitToAnswerForTheTuplesNextConnection(t *testing.T) {
 	n, b := owner()
-	n.Step(0, Observed{[]Observation{{Flow: theFlow, State: TimeWait}}})
+	n.Step(0, Observed{Observations: []Observation{{Flow: theFlow, State: TimeWait}}})
 	answer(n, offered(n, b), Admit{Handoff: 7})
 	n.Step(0, Flushed{7})
 	n.Step(0, Dumped{Handoff: 7})
@@ -254,7 +254,7 @@ func TestASocketThatIsRefusedIsDestroyedBeforeItsWorkerIsTold(t *testing.T) {
 
 func TestALateReportDoesNotReviveAFlowThatAHandoffSaysHasEnded(t *testing.T) {
 	n, b := owner()
-	n.Step(0, Observed{[]Observation{{Flow: theFlow, State: TimeWait}}})
+	n.Step(0, Observed{Observations: []Observation{{Flow: theFlow, State: TimeWait}}})
 	answer(n, offered(n, b), Admit{Handoff: 7})
 	n.Step(0, Flushed{7})
 	n.Step(0, Dumped{Handoff: 7})
@@ -271,7 +271,7 @@ func TestASYNCookieIsRememberedForItsFullTime(t *testing.T) {
 	if step(n, handshakeTimeout+2*time.Second, NoSocket, Tick{}); b.entry(theFlow) == nil {
 		t.Fatal("it expired with the tuple's last cookie")
 	}
-	if n.Step(time.Minute, Observed{[]Observation{{Flow: theFlow}}}); b.entry(theFlow) == nil {
+	if n.Step(time.Minute, Observed{Observations: []Observation{{Flow: theFlow}}}); b.entry(theFlow) == nil {
 		t.Error("it expired on what the kernel said before a pause")
 	}
 }

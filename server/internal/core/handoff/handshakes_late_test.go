@@ -168,7 +168,7 @@ func TestSYNsForALatecomersTupleCannotHoldUpItsGatewaysDrain(t *testing.T) {
 func TestAVerdictOnAnEmptyTupleDoesNotEndAConnectionThatAFloodHid(t *testing.T) {
 	for _, repeats := range []int{0, 1} {
 		n, b := owner()
-		n.Step(0, Observed{[]Observation{{Flow: theFlow, State: TimeWait}}})
+		n.Step(0, Observed{Observations: []Observation{{Flow: theFlow, State: TimeWait}}})
 		n.pin(b.entry(theFlow))
 		n.forward(b, there.Addr, 6)
 		verdict := List{Claim: b.claim(), Superseded: []steering.Flow{theFlow}}

@@ -32,7 +32,7 @@ func leaveUnfinished() *Node {
 }
 
 func prepareFollowUp(n *Node, now time.Duration, room int) Prepare {
-	n.Step(now, Observed{[]Observation{{Flow: theFlow, State: HalfOpen}}})
+	n.Step(now, Observed{Observations: []Observation{{Flow: theFlow, State: HalfOpen}}})
 	n.Step(now, Tick{})
 	n.Step(now, from(there, n.sources[0].id, Admit{Handoff: 7, Room: room}))
 	n.Step(now, Flushed{7})
@@ -48,7 +48,7 @@ func TestADrainSparesAHandshakeThatAFaultHasDelayed(t *testing.T) {
 				noteOpening(n, latest)
 				n.Step(now, Handshake{Flow: theFlow, Cookie: true})
 			}
-			if has[Destroy](n.Step(now, Observed{[]Observation{{Flow: theFlow, State: HalfOpen}}})) {
+			if has[Destroy](n.Step(now, Observed{Observations: []Observation{{Flow: theFlow, State: HalfOpen}}})) {
 				t.Fatalf("it is ended after %v, though its client is connected", now)
 			}
 		}
@@ -139,7 +139,7 @@ func TestAMovedHandshakeDoesNotMoveOnIfItsClientHasConnectedHere(t *testing.T) {
 	noteOpening(n, steering.Opening{Flow: theFlow, Terms: steering.Terms{Seq: 30, Ack: theOpening.Ack}})
 	n.Step(0, Handshake{Flow: theFlow})
 	leaveAll(n)
-	n.Step(time.Second, Observed{[]Observation{{Flow: theFlow, State: HalfOpen}}})
+	n.Step(time.Second, Observed{Observations: []Observation{{Flow: theFlow, State: HalfOpen}}})
 	n.Step(n.now, Tick{})
 	noteOpening(n, steering.Opening{})
 	n.Step(n.now, from(there, n.sources[0].id, Admit{Handoff: 7, Room: 1}))
@@ -252,7 +252,7 @@ func TestAClientIsNotPromptedJustAfterThisKernelHasAnsweredIt(t *testing.T) {
 					}
 					events = append(events, Flushed(a))
 				case Look:
-					events = append(events, Observed{[]Observation{{Flow: theFlow}}})
+					events = append(events, Observed{Observations: []Observation{{Flow: theFlow}}})
 				case Prompt:
 					if prompts++; answered {
 						t.Errorf("after a SYN at action %d, it is sent a keepalive with the old handshake's numbers", synAt)

@@ -28,7 +28,7 @@ func TestAClientThatFollowsAnAbandonedHandshakeHasItsTimeInAFloodedDrain(t *test
 				answered = now
 				do(now, Handshake{Flow: theFlow, Cookie: true, At: now})
 			}
-			if has[Destroy](do(now, from(there, 0, Recall{b.claim()}), Observed{[]Observation{{Flow: theFlow}}})) {
+			if has[Destroy](do(now, from(there, 0, Recall{b.claim()}), Observed{Observations: []Observation{{Flow: theFlow}}})) {
 				break
 			}
 		}
@@ -50,7 +50,7 @@ func TestALaterClientHasItsTimeIfNoTupleCanBeReserved(t *testing.T) {
 		t.Error("the gate has no room for that")
 	}
 	for now := syn; now < syn+handshakeTimeout; now += time.Second {
-		if recallAll(n, now); has[Destroy](n.Step(now, Observed{[]Observation{{Flow: theFlow}}})) {
+		if recallAll(n, now); has[Destroy](n.Step(now, Observed{Observations: []Observation{{Flow: theFlow}}})) {
 			t.Fatalf("it is given up after %v", now-syn)
 		}
 	}
@@ -63,7 +63,7 @@ func TestAContestedTupleStaysReservedThoughItsHandshakeIsReset(t *testing.T) {
 	if !has[Reserve](step(n, now, HalfOpen, from(elsewhere, b.listID, Held{Claim: b.claim(), Flows: []HeldFlow{{Flow: theFlow, State: Open}}}))) {
 		t.Fatal("a client could begin just before the tuple is given to its holder")
 	}
-	if has[Reserve](n.Step(now, Observed{[]Observation{{Flow: theFlow}}})) || b.entry(theFlow) != nil {
+	if has[Reserve](n.Step(now, Observed{Observations: []Observation{{Flow: theFlow}}})) || b.entry(theFlow) != nil {
 		t.Error("the next SYN would begin the wait again")
 	}
 	if !slices.Contains(actionsOf[Reserve](n.Step(now+reservedFor, Tick{})), Reserve{Flow: theFlow}) {

@@ -90,11 +90,11 @@ func TestOpeningAHandshakeAgainBuysNoTimeFromADrain(t *testing.T) {
 				recallAll(n, now)
 				n.lookedAt = now
 				if now == handshakeTimeout-time.Second {
-					n.Step(now, Observed{[]Observation{{Flow: theFlow, State: between}}})
+					n.Step(now, Observed{Observations: []Observation{{Flow: theFlow, State: between}}})
 					n.Step(now, again)
 				}
 				state := map[bool]KernelState{false: HalfOpen, true: NoSocket}[again.Cookie && now >= handshakeTimeout-time.Second]
-				if actions = n.Step(now, Observed{[]Observation{{Flow: theFlow, State: state}}}); has[Destroy](actions) != (now == handshakeTimeout) {
+				if actions = n.Step(now, Observed{Observations: []Observation{{Flow: theFlow, State: state}}}); has[Destroy](actions) != (now == handshakeTimeout) {
 					t.Errorf("with %s after state %d, at %v: %+v", name, between, now, actions)
 				}
 			}
@@ -189,7 +189,7 @@ func TestASYNThatAnAbortedFollowUpLetsInGetsItsTime(t *testing.T) {
 	for at := time.Duration(0); at <= now; at += recallInterval {
 		recallAll(n, at)
 	}
-	halfOpen := Observed{[]Observation{{Flow: theFlow, State: HalfOpen}}}
+	halfOpen := Observed{Observations: []Observation{{Flow: theFlow, State: HalfOpen}}}
 	if !has[Destroy](n.Step(now, halfOpen)) {
 		t.Fatal("the first handshake was not given up")
 	}

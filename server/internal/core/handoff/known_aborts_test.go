@@ -16,7 +16,7 @@ func TestAbortedFollowUpsBuyAForgedSYNNoMoreTime(t *testing.T) {
 	var givenUp []time.Duration
 	for now := time.Duration(0); now < time.Minute; now += recallInterval {
 		recallAll(n, now)
-		if !has[Destroy](n.Step(now, Observed{[]Observation{{Flow: theFlow, State: HalfOpen}}})) {
+		if !has[Destroy](n.Step(now, Observed{Observations: []Observation{{Flow: theFlow, State: HalfOpen}}})) {
 			continue
 		}
 		givenUp = append(givenUp, now)

@@ -27,7 +27,7 @@ func TestACrashedWorkersSocketDoesNotFailADrain(t *testing.T) {
 	bug := testkit.KnownBug(t, "K20")
 	const drainGivesUp = 35 * time.Second
 	n, _ := owner()
-	n.Step(0, Observed{[]Observation{{Flow: theFlow, State: Open}}}) // it has bytes to deliver, and no worker
+	n.Step(0, Observed{Observations: []Observation{{Flow: theFlow, State: Open}}}) // it has bytes to deliver, and no worker
 	leaveAll(n)
 	for now := time.Second; now <= drainGivesUp; now += time.Second {
 		recallAll(n, now)

@@ -184,6 +184,7 @@ type entry struct {
 	spent       bool          // it is unattended, and has nothing left to deliver
 	undelivered uint32        // as last observed
 	passing     time.Duration // till then, it is unattended only as any socket is before its accept or after its close
+	closedAt    time.Duration // when it was first seen closed, while it waits for the link's queue
 	askedAt     time.Duration // when it was last made to repeat its SYN-ACK, or to send a keepalive
 	until       time.Duration // when a half-open or spent socket has had its time, or a TIME_WAIT is over
 }
@@ -287,7 +288,7 @@ func (l *ledger) become(e *entry, state entryState) {
 		l.handshakes++
 	}
 	if e.unfinished = state == handshaking || e.unfinished && state == gone; changed {
-		e.unlinked, e.spent, e.overtaken, e.doubtful, e.passing = false, false, false, false, 0
+		e.unlinked, e.spent, e.overtaken, e.doubtful, e.passing, e.closedAt = false, false, false, false, 0, 0
 	}
 	// In a quiet bucket a reset and a SYN could otherwise begin the wait again.
 	if !e.unfinished && (state != forgotten || !e.bucket.owned() || !e.bucket.route.Quiet) {

@@ -75,7 +75,7 @@ func TestConnectionsThatHaveEndedDoNotLengthenAFreeze(t *testing.T) {
 func TestADrainSparesAClosedSocketWhoseClientIsSlowToClose(t *testing.T) {
 	n, b := owner()
 	knowLastAck(n)
-	spent := Observed{[]Observation{{Flow: theFlow, State: Open, Spent: true}}}
+	spent := Observed{Observations: []Observation{{Flow: theFlow, State: Open, Spent: true}}}
 	n.Step(0, spent)
 	leaveAll(n)
 	for now := time.Second; now < 30*time.Second; now += time.Second {
@@ -150,7 +150,7 @@ func TestATimeWaitAndAConnectionOnOneTupleAreBothKept(t *testing.T) {
 
 func TestASocketWithBytesToDeliverIsNeverTakenForEnded(t *testing.T) {
 	n, b := owner()
-	open := Observed{[]Observation{{Flow: theFlow, State: Open}}}
+	open := Observed{Observations: []Observation{{Flow: theFlow, State: Open}}}
 	n.Step(0, open)
 	leaveAll(n)
 	for now := time.Second; now < time.Minute; now += time.Second {

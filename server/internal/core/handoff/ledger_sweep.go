@@ -1,6 +1,10 @@
 package handoff
 
-import "github.com/tidewater/relay/server/internal/core/steering"
+import (
+	"cmp"
+
+	"github.com/tidewater/relay/server/internal/core/steering"
+)
 
 // sweep asks the kernel about the flows whose end no worker will report.
 func (n *Node) sweep() {
@@ -13,7 +17,7 @@ func (n *Node) sweep() {
 
 	waiting := n.watched[:0]
 	var looked members
-	due, mostDue := 0, maxLooks
+	due, again, mostDue := 0, 0, maxLooks
 	if n.ownedCount == 0 {
 		mostDue *= 4 // few are left whom a long sweep could keep frozen
 	}
@@ -27,7 +31,10 @@ func (n *Node) sweep() {
 		case n.isDue(e) && due < mostDue: // a drain must not wait for their turn
 			due++
 			looked = append(looked, e)
-		case e.state == ended || len(looked)-due == maxLooks:
+		case e.closedAt != 0 && again < maxLooks: // on a real link most need this second look
+			again++
+			looked = append(looked, e)
+		case e.state == ended || len(looked)-due-again == maxLooks:
 			waiting = append(waiting, e)
 		default:
 			looked = append(looked, e)
@@ -67,6 +74,9 @@ func (s Observed) apply(n *Node) {
 			continue
 		}
 		if e.state == handshaking && seen.State != Open && n.tendOpenings(e, seen.State) {
+			continue
+		}
+		if e.state == unattended && e.awaitsQueue(seen, s) {
 			continue
 		}
 		switch seen.State {
@@ -113,6 +123,16 @@ func (s Observed) apply(n *Node) {
 		}
 		n.answerSynsAgain()
 	}
+}
+
+// awaitsQueue keeps a closed socket's flow here while its segments may be in the link's queue.
+// Otherwise they could follow the next owner's answer to its client.
+func (e *entry) awaitsQueue(seen Observation, s Observed) bool {
+	since := cmp.Or(e.closedAt, s.At)
+	if e.closedAt = 0; seen.HasClosed() && since > s.Cleared {
+		e.closedAt, e.spent = since, true
+	}
+	return e.closedAt != 0
 }
 
 // mayYetBeReported is true of a straggler that a new agent has taken for a handshake, while its workers are linking.

@@ -11,7 +11,7 @@ import (
 // The gate answers a SYN after the agent last read its notes, and before the agent has fenced the tuple.
 func TestAVerdictSparesAHandshakeThatBeginsAsItIsCarriedOut(t *testing.T) {
 	n, b := owner()
-	n.Step(0, Observed{[]Observation{{Flow: theFlow, State: TimeWait}}})
+	n.Step(0, Observed{Observations: []Observation{{Flow: theFlow, State: TimeWait}}})
 	n.pin(b.entry(theFlow))
 	n.forward(b, there.Addr, 6)
 	step(n, 0, TimeWait, from(there, 1, List{Claim: b.claim()}))
@@ -63,7 +63,7 @@ func TestAFollowUpAsksTheKernelAboutACookieThatItHasGivenUp(t *testing.T) {
 
 func TestAVerdictIsCarriedOutOnlyUnderASeal(t *testing.T) {
 	n, b := owner()
-	n.Step(0, Observed{[]Observation{{Flow: theFlow, State: TimeWait}}})
+	n.Step(0, Observed{Observations: []Observation{{Flow: theFlow, State: TimeWait}}})
 	n.pin(b.entry(theFlow))
 	n.forward(b, there.Addr, 6)
 	step(n, 0, TimeWait, from(there, 1, List{Claim: b.claim()}))
@@ -85,7 +85,7 @@ func TestAVerdictSparesAHandshakeHoweverLongItsAgentIsPaused(t *testing.T) {
 	for _, pause := range []time.Duration{0, 900 * time.Millisecond, time.Minute} {
 		for pausedAt := range 6 {
 			n, b := owner()
-			n.Step(0, Observed{[]Observation{{Flow: theFlow, State: TimeWait}}})
+			n.Step(0, Observed{Observations: []Observation{{Flow: theFlow, State: TimeWait}}})
 			n.pin(b.entry(theFlow))
 			n.forward(b, there.Addr, 6)
 			step(n, 0, TimeWait, from(there, 1, List{Claim: b.claim()}))
@@ -103,7 +103,7 @@ func TestAVerdictSparesAHandshakeHoweverLongItsAgentIsPaused(t *testing.T) {
 				case SetFlow:
 					gate, fenced = a.Route, fenced || a.Route.Kind == steering.Forward
 				case Look: // a cookie has no socket
-					actions = append(actions, n.Step(now, Observed{[]Observation{{Flow: theFlow}}})...)
+					actions = append(actions, n.Step(now, Observed{Observations: []Observation{{Flow: theFlow}}})...)
 				}
 			}
 			if answered && fenced || pause == 0 && !fenced {

@@ -77,7 +77,7 @@ func Recover(cfg Config, now time.Duration, r Leftovers) (*Node, []Action) {
 	n.recallOpenings(r.Openings)
 	n.recallStandIns(r.StandIns)
 	n.resumeAwaiting(r.Awaited)
-	Observed{r.Sockets}.apply(n)
+	Observed{Observations: r.Sockets}.apply(n)
 	n.destroyUnvoted(r.Sockets)
 	for _, slot := range slices.Sorted(maps.Keys(r.Records)) {
 		n.slotInUse[slot] = true

@@ -35,7 +35,7 @@ func TestNoRunOfUnfinishedHandshakesHoldsADrainForLong(t *testing.T) {
 				kernel = []KernelState{NoSocket, HalfOpen}[dice.IntN(2)]
 				n.Step(now, Handshake{Flow: theFlow, Cookie: kernel == NoSocket, At: now})
 			}
-			n.Step(now, Observed{[]Observation{{Flow: theFlow, State: kernel}}})
+			n.Step(now, Observed{Observations: []Observation{{Flow: theFlow, State: kernel}}})
 		}
 	}
 }

@@ -42,9 +42,9 @@ func TestAConnectionIsLeftBehindEvenIfItsWorkerLosesItsLink(t *testing.T) {
 	}
 	expect(1, "while it is served")
 	n.Step(0, Left{Worker: 1})
-	n.Step(0, Observed{[]Observation{{Flow: theFlow, State: Open}}})
+	n.Step(0, Observed{Observations: []Observation{{Flow: theFlow, State: Open}}})
 	expect(1, "with no link")
-	n.Step(0, Observed{[]Observation{{Flow: theFlow, State: TimeWait}}})
+	n.Step(0, Observed{Observations: []Observation{{Flow: theFlow, State: TimeWait}}})
 	expect(0, "once it has ended")
 }
 

@@ -21,7 +21,7 @@ func TestAConnectionThatWasJustClosedIsNoBlockerInADryRun(t *testing.T) {
 
 func TestADryRunNamesOnlyTheSocketsThatWouldHoldUpADrain(t *testing.T) {
 	opened, closed := Opened{Worker: 1, Socket: 1, Flow: theFlow}, Closed{Worker: 1, Socket: 1}
-	open, spent := Observed{[]Observation{{Flow: theFlow, State: Open}}}, Observed{[]Observation{{Flow: theFlow, State: Open, Spent: true}}}
+	open, spent := Observed{Observations: []Observation{{Flow: theFlow, State: Open}}}, Observed{Observations: []Observation{{Flow: theFlow, State: Open, Spent: true}}}
 	for name, c := range map[string]struct {
 		events       []Event
 		atOnce, then int
@@ -49,7 +49,7 @@ func TestADryRunNamesOnlyTheSocketsThatWouldHoldUpADrain(t *testing.T) {
 func TestAClientThatWaitsToBeAcceptedIsCountedWithinASecond(t *testing.T) {
 	n, _ := owner()
 	n.Step(0, Handshake{Flow: theFlow})
-	n.Step(0, Observed{[]Observation{{Flow: theFlow, State: Open}}})
+	n.Step(0, Observed{Observations: []Observation{{Flow: theFlow, State: Open}}})
 	if n.Step(time.Second-sweepInterval, Tick{}); len(n.Unattended()) != 1 {
 		t.Error("status leaves it out")
 	}

@@ -51,7 +51,7 @@ func TestAHandshakeFromJustBeforeTheFenceKeepsItsTuple(t *testing.T) {
 		n, b := successor(now)
 		actions := n.Step(now, listsTheFlow(b))
 		now += pause
-		for _, ev := range []Event{Handshake{Flow: theFlow, At: now}, Flushed{}, Observed{[]Observation{{Flow: theFlow, State: HalfOpen}}}} {
+		for _, ev := range []Event{Handshake{Flow: theFlow, At: now}, Flushed{}, Observed{Observations: []Observation{{Flow: theFlow, State: HalfOpen}}}} {
 			actions = append(actions, n.Step(now, ev)...)
 		}
 		if e := b.entry(theFlow); has[Destroy](actions) || e.route.Kind != steering.Unknown || e.state != handshaking || !b.route.Quiet {

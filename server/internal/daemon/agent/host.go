@@ -85,6 +85,7 @@ type Routes interface {
 	StopAwaiting(steering.Bucket) error
 	Awaited() (map[steering.Bucket]time.Duration, error)
 	LastAck(steering.Flow) steering.LastAck
+	QueueCleared() time.Duration
 	Ended() ([]steering.Ended, error)
 	KeepEnded(all []steering.Ended, overflow time.Duration) error
 	ForgetEnded([]steering.EndedKey) error
@@ -127,10 +128,11 @@ type Ports interface {
 }
 
 // Windows is the part of the gate that knows what a socket cannot say or be told: what tells
-// a window probe from a keepalive, and its last timestamp. Any goroutine may use it.
+// a window probe from a keepalive, its last timestamp, and its clones. Any goroutine may use it.
 type Windows interface {
 	NoteShutWindow(fd int, seq uint32) error
 	LastDeparture(steering.Flow) time.Time
+	CloneQueued(steering.Flow) bool
 }
 
 // Pins keeps a note for the next agent, until the machine boots.

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/steering"
@@ -108,7 +109,12 @@ func (l *loop) look(flows []steering.Flow) error {
 		}
 		seen[i] = handoff.Observation{Flow: f, State: kernelStates[state], Spent: state == sockdiag.Spent, Undelivered: undelivered}
 	}
-	l.queued = append(l.queued, handoff.Observed{Observations: seen})
+	observed := handoff.Observed{Observations: seen}
+	if slices.ContainsFunc(seen, handoff.Observation.HasClosed) {
+		observed.At = now()
+		observed.Cleared = l.gate.QueueCleared()
+	}
+	l.queued = append(l.queued, observed)
 	return nil
 }
 

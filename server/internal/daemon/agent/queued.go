@@ -18,7 +18,7 @@ func (o socketOps) awaitDeparture(sockets []*socket, patience time.Duration) (qu
 	for begun := now(); ; time.Sleep(100*time.Microsecond + waited/16) {
 		some, forged := false, o.repair.ForgedQueued()
 		for i, s := range sockets {
-			queued[i] = queued[i] && s.any(func(m *socket) bool { return forged || o.repair.Queued(m.fd) })
+			queued[i] = queued[i] && s.any(func(m *socket) bool { return forged || o.repair.Queued(m.fd) || o.windows.CloneQueued(m.flow) })
 			some = some || queued[i]
 		}
 		if waited = now() - begun; !some || waited >= patience {

@@ -31,6 +31,9 @@ type Gate struct {
 	untracking firewall.Holder
 	neighbours nic.Neighbours
 	lent       *ebpf.Map // nil unless it guards binds
+
+	cloned                  []atomic.Int64
+	ordinaryLine, cloneLine line
 }
 
 // OpenGate loads a gate, with the routes and records that are pinned if there
@@ -75,6 +78,9 @@ func (g *Gate) open(c Config) error {
 		return fmt.Errorf("list the open ports: %w", err)
 	}
 	if err := g.openTrial(c.Addr); err != nil {
+		return err
+	}
+	if err := g.openLines(); err != nil {
 		return err
 	}
 	if err := g.openLease(); err != nil {

@@ -20,6 +20,7 @@ const (
 	gateMapAwaited        = "awaited"
 	gateMapBuckets        = "buckets"
 	gateMapChallenged     = "challenged"
+	gateMapCloned         = "cloned"
 	gateMapCopiedFlows    = "copied_flows"
 	gateMapCounters       = "counters"
 	gateMapDepartures     = "departures"
@@ -141,6 +142,7 @@ type gateMapSpecs struct {
 	Awaited       *ebpf.MapSpec `ebpf:"awaited"`
 	Buckets       *ebpf.MapSpec `ebpf:"buckets"`
 	Challenged    *ebpf.MapSpec `ebpf:"challenged"`
+	Cloned        *ebpf.MapSpec `ebpf:"cloned"`
 	CopiedFlows   *ebpf.MapSpec `ebpf:"copied_flows"`
 	Counters      *ebpf.MapSpec `ebpf:"counters"`
 	Departures    *ebpf.MapSpec `ebpf:"departures"`
@@ -230,6 +232,7 @@ type gateMaps struct {
 	Awaited       *ebpf.Map `ebpf:"awaited"`
 	Buckets       *ebpf.Map `ebpf:"buckets"`
 	Challenged    *ebpf.Map `ebpf:"challenged"`
+	Cloned        *ebpf.Map `ebpf:"cloned"`
 	CopiedFlows   *ebpf.Map `ebpf:"copied_flows"`
 	Counters      *ebpf.Map `ebpf:"counters"`
 	Departures    *ebpf.Map `ebpf:"departures"`
@@ -293,6 +296,7 @@ func (m *gateMaps) Close() error {
 		m.Awaited,
 		m.Buckets,
 		m.Challenged,
+		m.Cloned,
 		m.CopiedFlows,
 		m.Counters,
 		m.Departures,

@@ -40,9 +40,14 @@ func (g *Gate) openTrial(self netip.Addr) error {
 		self = g.layout.VIPs[i]
 	}
 	g.trial = trial{fd, trialPacket(self), &seen[0]}
+	return aimAtLink(fd, g.settings.Link, markTrial)
+}
+
+// aimAtLink is for a socket that sends to trialGroup.
+func aimAtLink(fd int, link uint32, mark int) error {
 	return errors.Join(
-		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_BINDTOIFINDEX, int(g.settings.Link)),
-		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_MARK, markTrial),
+		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_BINDTOIFINDEX, int(link)),
+		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_MARK, mark),
 		unix.SetsockoptInt(fd, unix.SOL_IP, unix.IP_MULTICAST_LOOP, 0))
 }
 

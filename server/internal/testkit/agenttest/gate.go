@@ -67,6 +67,8 @@ func (g *gate) SetRecord(s steering.Slot, r steering.Record)  { defer g.lock()()
 func (g *gate) SetPhase(s steering.Slot, p steering.Phase)    { defer g.lock()(); g.records[s].Phase = p }
 
 func (g *gate) NoteShutWindow(int, uint32) error      { return nil }
+func (g *gate) CloneQueued(steering.Flow) bool        { return false }
+func (g *gate) QueueCleared() time.Duration           { return math.MaxInt64 }
 func (g *gate) LastDeparture(steering.Flow) time.Time { return time.Time{} }
 
 func (*gate) LastAck(steering.Flow) steering.LastAck          { return steering.LastAck{} }

@@ -13,6 +13,7 @@
 #include "gate/signals.h"
 #include "handoff/fence.h"
 #include "handoff/pacing.h"
+#include "handoff/queue.h"
 #include "host/unclosed.h"
 #include "routers/health.h"
 
@@ -183,8 +184,12 @@ int gate_replay(struct __sk_buff *skb)
 // let_out takes a segment that no fence stops.
 INLINE int let_out(struct __sk_buff *skb, struct outgoing *o)
 {
-	if (is_challenge(skb->mark) || skb->mark == MARK_UNCOUNTED)
-		prioritise_clone(skb);
+	if (is_challenge(skb->mark) || skb->mark == MARK_UNCOUNTED) {
+		note_clone(o->by.hash);
+		prioritise_uncharged(skb);
+	} else if (o->tcp.flags == TCP_ACK && !o->has_data && !is_from_connection(skb)) {
+		prioritise_uncharged(skb);
+	}
 	if (is_challenge(skb->mark))
 		return make_challenge(skb, &o->flow) ? counted(CHALLENGES_SENT, PASS) : DROP;
 	if (is_legs_syn(&o->flow, &o->tcp))
@@ -208,6 +213,8 @@ STEP send_any(struct __sk_buff *skb)
 
 	if (skb->mark == MARK_TRIAL)
 		return take_trial();
+	if (skb->mark == MARK_MARKER)
+		return let_marker_out(skb);
 	switch (parse_outbound(skb, ETH_HLEN, &o.flow, &o.tcp, &o.has_data)) {
 	case STEERED:
 		break;

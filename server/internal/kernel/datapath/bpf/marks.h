@@ -30,4 +30,5 @@
 #define MARK_DIAL 0x524c5905 // datapath.MarkDial
 #define MARK_SEARCH 0x524c5906
 #define MARK_TRIAL 0x524c5910
+#define MARK_MARKER 0x524c5911
 #define MARK_CHALLENGE 0x524c6000 // and its ending

@@ -40,8 +40,8 @@ INLINE void prioritise_syn_ack(struct __sk_buff *skb)
 		skb->priority = TC_PRIO_CONTROL;
 }
 
-// prioritise_clone does the same for a challenge or a keepalive that the gate has cloned.
-INLINE void prioritise_clone(struct __sk_buff *skb) { skb->priority = TC_PRIO_CONTROL; }
+// prioritise_uncharged does the same for a challenge or a keepalive that the gate has cloned, and for a TIME_WAIT's ACK.
+INLINE void prioritise_uncharged(struct __sk_buff *skb) { skb->priority = TC_PRIO_CONTROL; }
 
 // Priorities must not starve a client to death. With nothing in flight, TCP offers a segment that the queue
 // has refused every half second, and ends the connection after 7.5 s. So such a second try goes first too.
