@@ -15,7 +15,7 @@ Before Linux 6.6 there is no second line: the programs are filters themselves, a
 **Review.** The fix could stop all traffic. When a front moved to a bridge on top of its link, the filter stayed beneath it and dropped every client.
 A front now removes it from its other links (`TestAFrontThatMovesUpALinkLeavesNothingInItsWay`).
 
-## W10b, narrowed: a gateway that loses its pins loses its clients
+## W10b: a gateway that loses its pins loses its clients
 
 **How it showed.** The pins of a host that was both gateway and front were removed, and its daemons restarted 1.5 s later. That gateway's clients, 34 to 38 of 100, were reset in five runs of five. Nobody else's were.
 63ae1b46 kept them in three runs of three. With a restart after 5 s it reset them too. The machine was short of CPU throughout.
@@ -28,6 +28,15 @@ So it has the whole grace period, and one that was declared dead meanwhile is no
 
 **Not chosen:** a successor asks the new incarnation for the old one's list. The new agent would have to let every socket send, with no record of which had been handed off.
 
-**What stays open.** Only the gate knew how a handoff had ended. So a gateway that the store shows as party to a move, or to stragglers, still joins as new. Guessing could give a connection two senders.
+**In a move.** Only the gate knew how a handoff had ended, so at first a gateway that was party to a move, or to stragglers, still joined as new.
+Now the agent adds each change of a route or a record to `/run/relay/agent.sock.routes` before it tells the gate. A new gate is filled from that file, and the rest is an ordinary restart.
+The store's claims serve only if the file is missing or older than they are, as under an agent of 63ae1b46.
 
-**Tests.** `TestAGatewayThatLosesItsPinsKeepsItsClientsThoughItHadASuccessor`, `TestWhoMayResumeWithoutItsGate`. `TestAGatewayThatLosesItsPinsInAMoveKeepsItsClients` is expected to fail.
+| also weighed | why not |
+|---|---|
+| The running agent pins its maps again | It may not be running |
+| A filter keeps the maps alive, and the next agent finds them by ID | That needs `CAP_SYS_ADMIN` |
+
+**Cost.** One write to memory for each change, and a file of a few MB. The gate's lesser notes still go with the pins: a handshake that had moved there and not finished is reset.
+
+**Tests.** `TestAGatewayThatLosesItsPinsKeepsItsClientsThoughItHadASuccessor`, `TestAGatewayThatLosesItsPinsInAMoveKeepsItsClients`, `TestWhoMayResumeWithoutItsGate`, `resume_routes_test.go`.

@@ -10,6 +10,8 @@ import (
 // Unattended is the blocker of a straggler whose worker has no link, or has yet to accept it.
 var Unattended = reason.NoWorker.Because("no worker answers for it")
 
+var leftInQueue = reason.Socket.Because("it has closed, but its segments may still be in the link's queue")
+
 // Unfinished is the blocker of a straggler that is still in its TCP handshake.
 var Unfinished = reason.Handshake.Because("its handshake is not finished")
 
@@ -186,6 +188,8 @@ func (n *Node) blocker(e *entry) reason.Reason {
 	switch {
 	case e.state == handshaking:
 		return Unfinished
+	case e.closedAt != 0:
+		return leftInQueue
 	case e.state == unattended:
 		return Unattended
 	case e.state == dialing || e.state == served && e.group.dials > 0:

@@ -29,6 +29,7 @@ type Machine interface {
 // A Host is an open Machine. Each part of the agent gets only what it needs of it.
 type Host struct {
 	Boot        string // changes only when the machine boots
+	RoutesFile  string // where to keep a copy of the gate's routes, in memory
 	Gate        Gate
 	Table       SocketTable
 	Repair      Repair

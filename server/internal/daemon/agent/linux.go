@@ -117,7 +117,8 @@ func (m linux) Open(layout steering.Layout) (_ *Host, err error) {
 	}
 	opened = append(opened, workers)
 	return &Host{
-		Boot: boot, Gate: linuxGate{gate, hold}, Table: linuxTable{table, gate}, Repair: linuxRepair{repairer, gate}, Descriptors: linuxDescriptors{namespace, gate},
+		Boot: boot, RoutesFile: m.Socket + ".routes",
+		Gate: linuxGate{gate, hold}, Table: linuxTable{table, gate}, Repair: linuxRepair{repairer, gate}, Descriptors: linuxDescriptors{namespace, gate},
 		Workers: linuxWorkers{workers}, Egress: linuxEgress{repairer}, Fleet: fleet, Addrs: nic.Addrs, Close: closeAll,
 		Keep: func(ctx context.Context) { announce.KeepLocal(ctx, layout.VIPs, layout.Egress, m.Log) },
 		Ping: func(ctx context.Context, fronts []netip.Addr) ([]netip.Addr, error) {

@@ -16,16 +16,9 @@ func (l *loop) recover(leeway time.Duration) (err error) {
 	l.borrowed, l.suspended = map[socketKey]*socket{}, map[handoff.Loan]*socket{}
 	l.waiting = map[uint64]chan<- handoff.Decided{}
 
-	r := handoff.Leftovers{Buckets: map[steering.Bucket]steering.Route{}, Records: map[steering.Slot]steering.Record{}}
-	for b := range steering.Bucket(l.layout.Buckets) {
-		if route := l.gate.Bucket(b); route.Kind != steering.Unknown {
-			r.Buckets[b] = route
-		}
-	}
-	for slot := range steering.Slot(steering.Slots) {
-		if record := l.gate.Record(slot); record.Phase != steering.Free {
-			r.Records[slot] = record
-		}
+	r, err := readRoutes(l.gate, l.layout.Buckets)
+	if err != nil {
+		return err
 	}
 	for _, record := range r.Records {
 		if record.Phase != steering.Committed || record.Peer == l.self {
@@ -34,9 +27,6 @@ func (l *loop) recover(leeway time.Duration) (err error) {
 		if err := l.ops.fds.NoteCommitted(handoff.ID(record.ID)); err != nil {
 			return err
 		}
-	}
-	if r.Flows, err = l.gate.Flows(); err != nil {
-		return err
 	}
 	if err := errors.Join(l.gate.FenceSynAcks(nil), l.gate.ReserveNone()); err != nil {
 		return err
@@ -76,6 +66,28 @@ func (l *loop) recover(leeway time.Duration) (err error) {
 	l.performAll(actions)
 	l.step(l.admission())
 	return l.failure
+}
+
+func noRoutes() handoff.Leftovers {
+	return handoff.Leftovers{
+		Buckets: map[steering.Bucket]steering.Route{}, Flows: map[steering.Flow]steering.Route{}, Records: map[steering.Slot]steering.Record{},
+	}
+}
+
+func readRoutes(gate Routes, buckets uint32) (r handoff.Leftovers, err error) {
+	r = noRoutes()
+	for b := range steering.Bucket(buckets) {
+		if route := gate.Bucket(b); route.Kind != steering.Unknown {
+			r.Buckets[b] = route
+		}
+	}
+	for slot := range steering.Slot(steering.Slots) {
+		if record := gate.Record(slot); record.Phase != steering.Free {
+			r.Records[slot] = record
+		}
+	}
+	r.Flows, err = gate.Flows()
+	return r, err
 }
 
 // ownDescriptors is ample for what an idle agent holds: about 70, half of them the gate's maps.

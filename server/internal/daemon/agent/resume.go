@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 
 	"github.com/tidewater/relay/server/internal/control/store"
+	"github.com/tidewater/relay/server/internal/core/placement"
 	"github.com/tidewater/relay/server/internal/core/steering"
 	"github.com/tidewater/relay/server/internal/kernel/tick"
 )
@@ -33,10 +34,20 @@ func resume(ctx context.Context, c Config, h *Host, m memo) error {
 		return nil
 	}
 	if was.Boot == is.Boot && !m.Joined.Addr.IsValid() {
-		if may, err := mayResume(ctx, c, was.Incarnation, m.Layout.Buckets); err != nil {
+		census, err := awaitCensus(ctx, c, m.Layout.Buckets)
+		if err = cmp.Or(err, h.Gate.Clear()); err != nil { // a crash may have left half of the routes
 			return err
-		} else if may {
-			c.Log.Warn("the gate's pins were removed, so it takes its buckets from the store", "incarnation", was.Incarnation)
+		}
+		self := steering.Peer{Addr: c.Addr, Incarnation: was.Incarnation}
+		routes, found := readCopiedRoutes(h.RoutesFile, was)
+		if found = found && census.MayResumeWith(self, routes.Buckets); !found {
+			routes = noRoutes()
+		}
+		if found || census.MayResume(self) {
+			c.Log.Warn("the gate's pins were removed, so it is given its routes again", "incarnation", was.Incarnation, "from_copy", found)
+			if err := writeRoutes(h.Gate, routes); err != nil {
+				return err
+			}
 			return cmp.Or(h.Gate.Resume(was.Incarnation), errNewIncarnation)
 		}
 	}
@@ -47,16 +58,18 @@ func resume(ctx context.Context, c Config, h *Host, m memo) error {
 	return nil
 }
 
-// mayResume waits for the store, without which a new gate has no routes anyway.
-func mayResume(ctx context.Context, c Config, incarnation uint64, buckets uint32) (bool, error) {
+// awaitCensus waits for the store, without which a new gate has no members anyway. One that is being restored gives an empty census.
+func awaitCensus(ctx context.Context, c Config, buckets uint32) (placement.Census, error) {
 	for {
 		census, _, err := c.Store.Census(ctx, buckets)
-		if err == nil || errors.Is(err, store.ErrRestoring) {
-			return err == nil && census.MayResume(steering.Peer{Addr: c.Addr, Incarnation: incarnation}), nil
+		if err == nil {
+			return census, nil
+		} else if errors.Is(err, store.ErrRestoring) {
+			return placement.Census{}, nil
 		}
 		c.Log.Warn("the gate's pins were removed, and the store cannot yet say what it had", "error", err)
 		if !tick.Wait(ctx, seldom) {
-			return false, ctx.Err()
+			return placement.Census{}, ctx.Err()
 		}
 	}
 }

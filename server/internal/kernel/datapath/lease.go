@@ -107,7 +107,7 @@ func (g *Gate) Clear() error {
 // find. This gate must be retired, and stays so.
 func (g *Gate) Reincarnate() error { return g.Resume(newIncarnation()) }
 
-// Resume pins an earlier incarnation likewise, in a gate that has had no route.
+// Resume pins an earlier incarnation likewise, in a gate that has had no member.
 func (g *Gate) Resume(incarnation uint64) error {
 	g.lease.until.Store(0)
 	g.lease.resetsUntil.Store(0)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/netip"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -54,7 +55,8 @@ func (m *machine) Open(steering.Layout) (*agent.Host, error) {
 	network, addr := m.gateway.fleet.network, m.gateway.Addr
 	peers, workers := network.listen(addr), m.worker.listen()
 	return &agent.Host{
-		Keep: func(context.Context) {}, Addrs: func() ([]netlink.Addr, error) { return nil, nil },
+		RoutesFile: filepath.Join(m.gateway.Disk, "routes"),
+		Keep:       func(context.Context) {}, Addrs: func() ([]netlink.Addr, error) { return nil, nil },
 		Boot: fmt.Sprint(m.gate.Incarnation()), Gate: m.gate, Table: m.kernel, Repair: m.kernel, Descriptors: m.kernel,
 		Workers: workers, Fleet: peers, Dial: network.dialer(addr), Close: func() { _, _ = peers.Close(), workers.Close() },
 	}, nil

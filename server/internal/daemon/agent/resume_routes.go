@@ -1,0 +1,189 @@
+package agent
+
+// Only the gate knows how each handoff has ended, and its pins can be removed. So every change to
+// its routes is first added to a file. That need not outlast a boot, and is never synced.
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/gob"
+	"errors"
+	"io"
+	"log/slog"
+	"os"
+	"syscall"
+
+	"github.com/tidewater/relay/server/internal/core/handoff"
+	"github.com/tidewater/relay/server/internal/core/steering"
+)
+
+// spareChanges is how far the file may grow before it is written afresh.
+const spareChanges = 1 << 16
+
+// A routeChange has one of its fields.
+type routeChange struct {
+	Bucket *handoff.SetBucket
+	Flow   *handoff.SetFlow
+	Record *handoff.SetRecord
+}
+
+// copiedRoutes is a gate's Routes, with that file.
+type copiedRoutes struct {
+	Routes
+	buckets uint32
+	path    string
+	life    lifeNote
+	log     *slog.Logger
+
+	file    *os.File // nil after a failure
+	pending bytes.Buffer
+	encoder *gob.Encoder
+	room    int
+}
+
+func copyRoutes(h *Host, buckets uint32, log *slog.Logger) *copiedRoutes {
+	c := &copiedRoutes{Routes: h.Gate, buckets: buckets, path: h.RoutesFile, life: lifeNote{h.Boot, h.Gate.Incarnation()}, log: log}
+	c.check(c.rewrite())
+	return c
+}
+
+func (c *copiedRoutes) SetBucket(b steering.Bucket, r steering.Route) {
+	c.add(routeChange{Bucket: &handoff.SetBucket{Bucket: b, Route: r}})
+	c.Routes.SetBucket(b, r)
+}
+
+func (c *copiedRoutes) SetFlow(f steering.Flow, r steering.Route) error {
+	c.add(routeChange{Flow: &handoff.SetFlow{Flow: f, Route: r}})
+	return c.Routes.SetFlow(f, r)
+}
+
+func (c *copiedRoutes) DeleteFlow(f steering.Flow) error {
+	c.add(routeChange{Flow: &handoff.SetFlow{Flow: f}})
+	return c.Routes.DeleteFlow(f)
+}
+
+func (c *copiedRoutes) SetRecord(s steering.Slot, r steering.Record) {
+	c.add(routeChange{Record: &handoff.SetRecord{Slot: s, Record: r}})
+	c.Routes.SetRecord(s, r)
+}
+
+func (c *copiedRoutes) SetPhase(s steering.Slot, p steering.Phase) {
+	r := c.Record(s)
+	r.Phase = p
+	c.add(routeChange{Record: &handoff.SetRecord{Slot: s, Record: r}})
+	c.Routes.SetPhase(s, p)
+}
+
+func (c *copiedRoutes) add(change routeChange) {
+	if c.room--; c.room < 0 {
+		c.check(c.rewrite())
+	}
+	if c.file != nil {
+		c.check(c.write(change))
+	}
+}
+
+// check leaves no file that lacks a change.
+func (c *copiedRoutes) check(err error) {
+	if err == nil {
+		return
+	}
+	c.log.Warn("could not copy the gate's routes, so removing its pins in a move would reset its clients", "error", err)
+	c.close()
+	_ = os.Remove(c.path) // there may be none
+}
+
+func (c *copiedRoutes) close() {
+	_ = c.file.Close() // each write was checked
+	c.file = nil
+}
+
+func (c *copiedRoutes) write(values ...any) error {
+	defer c.pending.Reset()
+	for _, v := range values {
+		if err := c.encoder.Encode(v); err != nil {
+			return err
+		}
+	}
+	_, err := c.pending.WriteTo(c.file)
+	return err
+}
+
+func (c *copiedRoutes) rewrite() error {
+	c.close()
+	c.encoder, c.room = gob.NewEncoder(&c.pending), spareChanges
+	r, err := readRoutes(c.Routes, c.buckets)
+	if err != nil {
+		return err
+	}
+	values := []any{c.life}
+	for b, route := range r.Buckets {
+		values = append(values, routeChange{Bucket: &handoff.SetBucket{Bucket: b, Route: route}})
+	}
+	for f, route := range r.Flows {
+		values = append(values, routeChange{Flow: &handoff.SetFlow{Flow: f, Route: route}})
+	}
+	for s, record := range r.Records {
+		values = append(values, routeChange{Record: &handoff.SetRecord{Slot: s, Record: record}})
+	}
+	c.room += len(values)
+	draft := c.path + ".draft"
+	_ = os.Remove(draft) // a crash may have left one
+	if c.file, err = os.OpenFile(draft, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err != nil {
+		return err
+	}
+	if err := c.write(values...); err != nil {
+		return err
+	}
+	return os.Rename(draft, c.path)
+}
+
+// readCopiedRoutes returns what the gate of that life had.
+func readCopiedRoutes(path string, life lifeNote) (_ handoff.Leftovers, found bool) {
+	r := noRoutes()
+	file, err := os.Open(path)
+	if err != nil {
+		return r, false
+	}
+	defer file.Close()
+	if info, err := file.Stat(); err != nil || int(info.Sys().(*syscall.Stat_t).Uid) != os.Geteuid() {
+		return r, false
+	}
+	var of lifeNote
+	decoder := gob.NewDecoder(bufio.NewReader(file))
+	if decoder.Decode(&of) != nil || of != life {
+		return r, false
+	}
+	for {
+		var c routeChange
+		switch err := decoder.Decode(&c); {
+		case err != nil: // a change that a crash cut short never reached the gate
+			return r, errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
+		case c.Bucket != nil:
+			r.Buckets[c.Bucket.Bucket] = c.Bucket.Route
+		case c.Record != nil:
+			r.Records[c.Record.Slot] = c.Record.Record
+		case c.Flow == nil:
+			return r, false
+		case c.Flow.Route.Kind == steering.Unknown:
+			delete(r.Flows, c.Flow.Flow)
+		default:
+			r.Flows[c.Flow.Flow] = c.Flow.Route
+		}
+	}
+}
+
+func writeRoutes(gate Routes, r handoff.Leftovers) error {
+	for s, record := range r.Records {
+		gate.SetRecord(s, record)
+	}
+	for f, route := range r.Flows {
+		if err := gate.SetFlow(f, route); err != nil {
+			return err
+		}
+	}
+	for b, route := range r.Buckets {
+		gate.SetBucket(b, route)
+	}
+	return nil
+}
