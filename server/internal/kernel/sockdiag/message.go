@@ -14,9 +14,10 @@ import (
 
 // From linux/inet_diag.h.
 const (
-	withDetails  = 1 << 1 // INET_DIAG_INFO, which brings the MD5 keys
-	md5Attribute = 18     // INET_DIAG_MD5SIG
-	ulpAttribute = 19     // INET_DIAG_ULP_INFO
+	withDetails   = 1 << 1 // INET_DIAG_INFO, which brings the MD5 keys
+	md5Attribute  = 18     // INET_DIAG_MD5SIG
+	ulpAttribute  = 19     // INET_DIAG_ULP_INFO
+	timeWaitTimer = 3
 )
 
 // connected selects every TCP state that has a peer.
@@ -44,10 +45,10 @@ type request struct {
 
 // description is struct inet_diag_msg.
 type description struct {
-	Family, State, _, _ uint8
-	ID                  socketID
-	_, Unread, Unacked  uint32
-	UID, Inode          uint32
+	Family, State, Timer, _ uint8
+	ID                      socketID
+	_, Unread, Unacked      uint32
+	UID, Inode              uint32
 }
 
 func (d description) owner() uint32 {
@@ -70,6 +71,7 @@ type reply struct {
 	inode       uint32
 	unread      uint32
 	undelivered uint32
+	timeWait    bool // it is no full socket, though its state may be FIN_WAIT2
 	attributes  []byte
 }
 
@@ -111,6 +113,7 @@ func parseReply(data []byte) (reply, error) {
 		unread:      d.Unread,
 		undelivered: d.undelivered(),
 		cookie:      d.ID.Cookie,
+		timeWait:    d.Timer == timeWaitTimer,
 		attributes:  data[size:],
 	}, nil
 }

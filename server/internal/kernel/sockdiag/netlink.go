@@ -2,8 +2,10 @@ package sockdiag
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
-	"sync/atomic"
+	"os"
+	"sync"
 
 	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
@@ -14,11 +16,28 @@ import (
 type Conn struct {
 	sockets map[int]*nl.SocketHandle // just the one, as package nl wants it
 	device  uint32
-	listed  atomic.Int64 // how long the last list was
+
+	listing sync.Mutex
+	listers [len(datagramSizes)]*os.File
 }
 
 // Open connects to the kernel.
 func Open() (*Conn, error) {
+	c, err := openForLookups()
+	if err != nil {
+		return nil, err
+	}
+	for i := range c.listers {
+		fd, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_CLOEXEC, unix.NETLINK_SOCK_DIAG)
+		if err != nil {
+			return nil, errors.Join(fmt.Errorf("opening sock_diag: %w", err), c.Close())
+		}
+		c.listers[i] = os.NewFile(uintptr(fd), "sock_diag")
+	}
+	return c, nil
+}
+
+func openForLookups() (*Conn, error) {
 	socket, err := nl.Subscribe(unix.NETLINK_SOCK_DIAG) // to no group
 	if err != nil {
 		return nil, fmt.Errorf("opening sock_diag (the kernel needs CONFIG_INET_DIAG): %w", err)
@@ -33,6 +52,9 @@ func (c *Conn) SetDevice(index uint32) { c.device = index }
 // Close releases the connection.
 func (c *Conn) Close() error {
 	c.sockets[unix.NETLINK_SOCK_DIAG].Socket.Close()
+	for _, l := range c.listers {
+		_ = l.Close() // it may be nil
+	}
 	return nil
 }
 

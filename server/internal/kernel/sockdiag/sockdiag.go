@@ -70,22 +70,6 @@ func (c *Conn) Unread(local, remote netip.AddrPort, device uint32) (uint32, erro
 	return found.unread, err
 }
 
-// List returns every socket but the listeners. One that opens or closes
-// meanwhile may be missed.
-func (c *Conn) List() ([]Socket, error) { return c.list(connected) }
-
-// Connections is List without the handshakes, of which a flood leaves many.
-func (c *Conn) Connections() ([]Socket, error) { return c.list(established) }
-
-func (c *Conn) list(states uint32) ([]Socket, error) {
-	sockets := make([]Socket, 0, c.listed.Load()*9/8)
-	if err := c.dump(states, func(r reply) { sockets = append(sockets, r.Socket) }); err != nil {
-		return nil, err
-	}
-	c.listed.Store(int64(len(sockets)))
-	return sockets, nil
-}
-
 // ListExtended visits the connections that have TCP MD5 keys, or an upper-layer protocol such as kTLS.
 // The kernel tells only callers with CAP_NET_ADMIN, and takes each socket's lock.
 func (c *Conn) ListExtended(visit func(s Socket, md5 bool)) error {

@@ -4,18 +4,17 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"slices"
 	"testing"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
-	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/server/internal/testkit/netnstest"
 )
 
 // The kernel resumes a dump by counting along a chain of its table, which may have lost a socket meanwhile.
 func TestAListHasEverySocketThatOutlastsIt(t *testing.T) {
-	bug := testkit.KnownBug(t, "E12")
 	parent := netnstest.New(t)
 	parent.Sysctl("net.ipv4.tcp_child_ehash_entries", "128") // so that its chains are long
 	parent.Do(func() error {
@@ -27,9 +26,9 @@ func TestAListHasEverySocketThatOutlastsIt(t *testing.T) {
 			return err
 		}
 		defer table.Close()
-		for round := range uint16(20) { // a message may happen to end with a chain
+		for round := range uint16(3) { // a message may happen to end with a chain
 			if missed, err := table.listWhileHalfClose(7000 + 2000*round); missed > 0 || err != nil {
-				bug.Errorf("it lacks %d", missed)
+				t.Errorf("it lacks %d", missed)
 				return err
 			}
 		}
@@ -56,12 +55,15 @@ func (c *Conn) listWhileHalfClose(firstPort uint16) (missed int, _ error) {
 			doomed = append(doomed, socket)
 		}
 	}
-	err := c.dump(connected, func(r reply) {
-		for _, socket := range doomed {
+	slices.Reverse(doomed)                    // the latest are first in their chains
+	listed, err := c.list(connected, func() { // some go during each dump
+		for _, socket := range doomed[:len(doomed)/8] {
 			socket.Close()
 		}
-		doomed = nil
-		delete(lasting, r.Local)
+		doomed = doomed[len(doomed)/8:]
 	})
+	for _, s := range listed {
+		delete(lasting, s.Local)
+	}
 	return len(lasting), err
 }

@@ -1,0 +1,145 @@
+package sockdiag
+
+// Between two datagrams of a dump, the kernel keeps its place as a count along one chain of its table. If a socket
+// before that place goes, the next is passed over. So a long dump is repeated with datagrams of another size,
+// until each stretch of the table has been inside one.
+
+import (
+	"encoding/binary"
+	"fmt"
+	"os"
+	"slices"
+	"syscall"
+
+	"github.com/vishvananda/netlink/nl"
+	"golang.org/x/sys/unix"
+)
+
+// Each size needs a socket of its own, since the kernel goes by the longest read that one has had.
+var datagramSizes = [...]int{32 << 10, 31 << 10, 29 << 10, 26 << 10}
+
+// A dump has the indexes of its sockets in a listing, and this wherever some may be missing.
+const seam = -1
+
+// A listing is the union of one family's dumps.
+type listing struct {
+	sockets []Socket
+	seen    []sighting // for each
+	indexes map[uint64]int32
+	dumps   [][]int32
+}
+
+type sighting struct {
+	dumps    int // in a row, from the first
+	timeWait bool
+}
+
+// List returns every socket but the listeners. Only one that opens or closes meanwhile may be missed.
+func (c *Conn) List() ([]Socket, error) { return c.list(connected, func() {}) }
+
+// Connections is List without the handshakes, of which a flood leaves many.
+func (c *Conn) Connections() ([]Socket, error) { return c.list(established, func() {}) }
+
+func (c *Conn) list(states uint32, afterDatagram func()) (all []Socket, _ error) {
+	c.listing.Lock()
+	defer c.listing.Unlock()
+	for _, family := range []uint8{unix.AF_INET, unix.AF_INET6} {
+		req := newRequest(family)
+		req.States = states
+		l := listing{indexes: map[uint64]int32{}}
+		for i, size := range datagramSizes {
+			if err := l.dump(c.listers[i], size, req, afterDatagram); err != nil {
+				return nil, fmt.Errorf("listing sockets: %w", err)
+			}
+			if l.isWhole() {
+				break
+			}
+		}
+		all = append(all, l.sockets...)
+	}
+	return all, nil
+}
+
+func (l *listing) dump(lister *os.File, size int, req request, afterDatagram func()) error {
+	ask := nl.NewNetlinkRequest(unix.SOCK_DIAG_BY_FAMILY, unix.NLM_F_DUMP)
+	ask.AddRawData(req.marshal())
+	if _, err := lister.Write(ask.Serialize()); err != nil {
+		return err
+	}
+	var dump []int32
+	for buf, begun := make([]byte, size), false; ; begun = true {
+		n, err := lister.Read(buf)
+		if err != nil {
+			return err
+		}
+		messages, err := syscall.ParseNetlinkMessage(buf[:n])
+		if err != nil {
+			return err
+		}
+		for i, m := range messages {
+			if m.Header.Type == unix.NLMSG_DONE || m.Header.Type == unix.NLMSG_ERROR {
+				l.dumps = append(l.dumps, dump)
+				return errorIn(m)
+			}
+			r, err := parseReply(m.Data)
+			if err != nil {
+				return err
+			}
+			if i == 0 && begun {
+				dump = append(dump, seam)
+			}
+			dump = append(dump, l.add(r))
+		}
+		if mayBeFull(n, size) { // then the last may be missing too
+			dump = append(dump, seam)
+		}
+		afterDatagram()
+	}
+}
+
+func errorIn(m syscall.NetlinkMessage) error {
+	if code := int32(binary.NativeEndian.Uint32(m.Data)); code < 0 {
+		return unix.Errno(-code)
+	}
+	return nil
+}
+
+// mayBeFull allows for a kernel that had only a page for the datagram.
+func mayBeFull(length, size int) bool {
+	fills := func(room int) bool { return length <= room && length > room-1024 }
+	return fills(size) || fills(min(os.Getpagesize(), 8<<10))
+}
+
+func (l *listing) add(r reply) int32 {
+	i, known := l.indexes[r.soCookie()]
+	if !known {
+		i = int32(len(l.sockets))
+		l.indexes[r.soCookie()] = i
+		l.sockets, l.seen = append(l.sockets, Socket{}), append(l.seen, sighting{timeWait: r.timeWait})
+	}
+	// A TIME_WAIT has its socket's cookie, but may have another place.
+	if s := &l.seen[i]; s.dumps == len(l.dumps) && s.timeWait == r.timeWait {
+		s.dumps++
+	}
+	l.sockets[i] = r.Socket
+	return i
+}
+
+// isWhole divides the table into stretches, at the sockets that every dump has.
+// One that none has would lie in a stretch where all have a seam.
+func (l *listing) isWhole() bool {
+	seams := make([]int, len(l.sockets)+1) // by stretch, in how many dumps
+	passed := make([]bool, len(l.sockets))
+	for d, dump := range l.dumps {
+		stretch := 0
+		clear(passed)
+		for _, i := range dump {
+			if i == seam && seams[stretch] == d {
+				seams[stretch]++
+			} else if i != seam && l.seen[i].dumps == len(l.dumps) && !passed[i] {
+				stretch, passed[i] = stretch+1, true
+			}
+		}
+	}
+	return !slices.Contains(seams, len(l.dumps))
+}
