@@ -29,7 +29,6 @@ The clients that an agentless gateway has in those buckets depend on another gat
   speaks or is dead. It waits 90 s, since to stop at the promised 35 s would fail a drain that can succeed (`TestADrainWithAnUnheardPeerStopsAfter35Seconds`).
   That was tried: with 35 s, `TestADrainWaitsOutTheGracePeriodOfItsTargetAndNoMore` fails. For their first 35 s the two tests show a drain the same things, and one wants it to stop where the other wants it to go on.
   So no drain can keep both promises, unless a target could pass on connections that it is in doubt about, which this protocol has no way to do.
-- H2c, if the third gateway has voted: see below.
 
 ## H2c: an owner that was moving the bucket on
 
@@ -43,8 +42,11 @@ The simulation seldom gets there: 8 such claims in 5,000 deserted drains. So it 
 
 **Cost.** A bypass now makes up to four more gateways read a census. The owner's own clients in those buckets depend on the third gateway's copies until its agent is back.
 
-**Left.** If the third gateway has voted and not heard the decision, it inherits the bucket but takes no follow-up, since a bucket can be in one handoff only. That failed in the lab, with the agent killed just before its commit, and just after
-(`TestATargetInDoubtTakesOtherStragglersOfItsBucket`, expected to fail). A target finds its dormant sockets by their bucket, after a restart too, so a second handoff would wake the first one's.
+**If the third gateway had voted,** and not heard the decision, it inherited the bucket but took no follow-up, since a bucket could be in one handoff only. The simulation's flood 7249479 showed another form:
+a holder lost power between the owner's vote on its follow-up and the decision, and a second holder's drain waited for its death.
+
+Both kinds of handoff hold their flows one by one, each by its own slot. So once a decision is 500 ms overdue, the owner takes other holders' lists and follow-ups beside it (`takesAnother`).
+A list that names a tuple which is in doubt still waits, as in H2b. Tests: `target_shared_test.go`, and the seed in `TestSeedsThatHaveFailed`.
 
 **Review.** Without `Intercept` the lab's test failed in two cases of three; in the third it passed all the same, which was not traced. With it, the drain also ended when the owner's agent was killed before its Prepare,
 came back 12 s later, or the third gateway's agent restarted. With the owner's killed just after its commit, one drain of the two in which it stayed away failed, which fits a decision that had not left yet.
@@ -71,6 +73,3 @@ a second loss 5 s later; the third gateway rebooted and both fronts' daemons res
 
 It found a fault in the tests. A trap that nobody lifted was closed by the garbage collector, and its agent then went on. One of those runs so activated before it was killed, and passed for nothing;
 it was run again. `TestADrainGoesRoundATargetThatStaysAway` could do the same. A trap now holds until it is lifted, and that test's six cases still pass.
-
-**H2c in the simulation.** One fresh flood of 250,000 (`TestFloods -seed 7249479`) shows what is left, in another form. A holder lost power between the owner's vote on its follow-up and the decision.
-The owner then refused a second holder's follow-up for that bucket, so that one's drain waited for the first to be declared dead. So `make sim` can still fail.

@@ -15,7 +15,7 @@ func TestSeedsThatHaveFailed(t *testing.T) {
 			}
 		}
 	}
-	for bug, seed := range map[string]uint64{"S15g": 7139358, "K19f": 913027931} {
+	for bug, seed := range map[string]uint64{"S15g": 7139358, "K19f": 913027931, "H2c": 7249479} {
 		if _, v := Run(Options{Seed: seed, plant: plant{event: forgetCookies}}); v != nil {
 			t.Errorf("%s, flood %d: %v", bug, seed, v)
 		}

@@ -206,14 +206,16 @@ type listing struct {
 	id     ID
 }
 
-// askedAbout returns nil unless l answers the latest List for a bucket that is in no handoff. An
+// askedAbout returns nil unless l answers the latest List for its bucket, and no handoff is in its way. An
 // answer to an earlier one could name a tuple that the holder has since given up.
 func (n *Node) askedAbout(l listing) *bucket {
 	if uint32(l.Claim.Bucket) >= n.layout.Buckets {
 		return nil
 	}
 	b := n.bucket(l.Claim.Bucket)
-	if b.busy || l.id != b.listID || !slices.Contains(b.unlisted, l.holder) {
+	isHeld := func(h HeldFlow) bool { e := b.entry(h.Flow); return e != nil && e.route.Kind == steering.InHandoff }
+	busy := b.busy && (!n.takesAnother(b, l.holder.Addr) || slices.ContainsFunc(l.Flows, isHeld))
+	if busy || l.id != b.listID || !slices.Contains(b.unlisted, l.holder) {
 		return nil
 	}
 	return b

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/tidewater/relay/internal/testkit"
-	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
 // A cut beyond the fronts loses the client's ACKs for 14 s, and no gateway or front can see it. A flood has made the gate forget its numbers.
@@ -37,21 +36,6 @@ func TestACrashedWorkersSocketDoesNotFailADrain(t *testing.T) {
 	}
 	if blockers, _ := n.Blockers(); blockers[Unattended] > 0 {
 		bug.Errorf("after %v it still holds up the drain", drainGivesUp)
-	}
-}
-
-// The bucket's owner lost its agent after this gateway's vote. A third gateway is being drained of a straggler.
-func TestATargetInDoubtTakesOtherStragglersOfItsBucket(t *testing.T) {
-	bug := testkit.KnownBug(t, "H2c")
-	n, b := dormant()
-	n.sendAway(b.add(nthFlow(1)), elsewhere.Addr)
-	n.Step(time.Minute, Inherit{Claims: []steering.Claim{{Bucket: b.id, Epoch: 7}}})
-	b.awaitLists([]steering.Peer{there})
-	if refuse := new(stragglers).check(n, elsewhere, b.claim()); refuse.Reason.Given() {
-		t.Fatal(refuse.Reason)
-	}
-	if refuse := n.checkOffer(elsewhere, Offer{FollowUp: true, Claims: []steering.Claim{b.claim()}}); refuse.Reason.Given() {
-		bug.Errorf("it refuses: %v", refuse.Reason)
 	}
 }
 

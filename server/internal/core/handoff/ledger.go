@@ -63,6 +63,7 @@ type bucket struct {
 	tally   tally
 	lastRow uint64 // that a dial tried
 	busy    bool   // in a handoff, as source or target
+	shared  bool   // it may be in several, as target: see takesAnother
 
 	unseenUntil time.Duration // till then, a handshake that it has forgotten may finish
 	lateUntil   time.Duration // till then, one is worth waiting for

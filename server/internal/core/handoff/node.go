@@ -259,7 +259,7 @@ func (n *Node) sourceOf(b *bucket) *source {
 }
 
 func (n *Node) targetOf(b *bucket) *target {
-	return find(n.targets, func(t *target) bool { return slices.Contains(t.parts, b) })
+	return findLatest(n.targets, func(t *target) bool { return slices.Contains(t.parts, b) })
 }
 
 func (n *Node) target(id ID) *target {

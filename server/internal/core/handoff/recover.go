@@ -102,7 +102,7 @@ func Recover(cfg Config, now time.Duration, r Leftovers) (*Node, []Action) {
 func (n *Node) readRoutes(r Leftovers) map[steering.Slot][]*bucket {
 	parts := map[steering.Slot][]*bucket{}
 	note := func(b *bucket, route steering.Route) {
-		if route.Kind == steering.InHandoff && !b.busy {
+		if route.Kind == steering.InHandoff && !slices.Contains(parts[route.Slot], b) {
 			b.busy = true
 			parts[route.Slot] = append(parts[route.Slot], b)
 		}
@@ -167,6 +167,7 @@ func (n *Node) resumeHandoff(slot steering.Slot, r steering.Record, parts []*buc
 	if r.Phase == steering.Dormant || r.Phase == steering.Active {
 		t := &target{Node: n, id: ID(r.ID), peer: r.Peer, slot: slot, parts: parts, scope: scopeOf(followUp), state: voted}
 		for _, b := range parts {
+			b.busy, b.shared = true, true // another of its handoffs may just have been finished
 			if !followUp {
 				t.claims = append(t.claims, b.claim())
 			}

@@ -10,7 +10,7 @@ import (
 // Unattended is the blocker of a straggler whose worker has no link, or has yet to accept it.
 var Unattended = reason.NoWorker.Because("no worker answers for it")
 
-var leftInQueue = reason.Socket.Because("it has closed, but its segments may still be in the link's queue")
+var leftInQueue = reason.Busy.Because("it has closed, but its segments may still be in the link's queue")
 
 // Unfinished is the blocker of a straggler that is still in its TCP handshake.
 var Unfinished = reason.Handshake.Because("its handshake is not finished")

@@ -25,7 +25,7 @@ func (n *Node) tendStragglers() {
 	var begun []*bucket
 	for i, b := range split {
 		switch {
-		case b.busy || n.now < b.nextTry:
+		case n.now < b.nextTry || b.busy && !n.takesAnother(b, netip.Addr{}):
 		case b.owned() && recalls == 0:
 			waiting = cmp.Or(waiting, i)
 		case b.owned():

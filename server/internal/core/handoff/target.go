@@ -114,7 +114,7 @@ func (t *target) install(p Prepare) {
 func (t *target) heldFlows() (held []*entry) {
 	for _, b := range t.parts {
 		for _, e := range b.entries {
-			if e.route.Kind == steering.InHandoff {
+			if e.route.Kind == steering.InHandoff && e.route.Slot == t.slot {
 				held = append(held, e)
 			}
 		}
@@ -270,12 +270,13 @@ func (t *target) finishIfDone() {
 	if t.state < active || t.unsettled[t.id] > 0 || t.storedAt > t.publishing.stored {
 		return
 	}
+	t.targets = remove(t.targets, t)
 	for _, b := range t.parts {
-		b.busy = false
-		t.forget(b, func(e *entry) bool { return e.state == gone && b.owned() })
+		b.busy = b.shared && t.targetOf(b) != nil
+		b.shared = b.busy
+		t.forget(b, func(e *entry) bool { return e.state == gone && b.owned() && e.route.Kind != steering.InHandoff })
 	}
 	t.freeSlot(t.slot)
-	t.targets = remove(t.targets, t)
 	if t.state == active && !t.finishes() {
 		t.send(t.peer, t.id, Ack{})
 	}

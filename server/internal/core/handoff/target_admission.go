@@ -51,7 +51,7 @@ func (n *Node) offered(m Message, o Offer) {
 	}
 	for _, c := range o.Claims {
 		b := n.bucket(c.Bucket)
-		b.busy = true
+		b.busy, b.shared = true, b.busy
 		t.parts = append(t.parts, b)
 	}
 	if o.FollowUp {
@@ -86,7 +86,7 @@ func (n *Node) checkOffer(from steering.Peer, o Offer) Refuse {
 		if uint32(c.Bucket) >= n.layout.Buckets || i > 0 && slices.ContainsFunc(o.Claims[:i], sameBucket(c)) {
 			return Refuse{Reason: reason.Malformed.Becausef("malformed offer: bad bucket %d", c.Bucket)}
 		}
-		if n.bucket(c.Bucket).busy {
+		if b := n.bucket(c.Bucket); b.busy && (!o.FollowUp || !n.takesAnother(b, from.Addr)) {
 			return Refuse{Reason: reason.Busy.Because("a bucket is still in another handoff")}
 		}
 		if refuse := sc.check(n, from, c); refuse.Reason.Given() {

@@ -1,6 +1,7 @@
 package handoff
 
 import (
+	"net/netip"
 	"slices"
 	"time"
 
@@ -37,6 +38,15 @@ func (n *Node) intentOf(b *bucket) steering.Intent {
 func (n *Node) InDoubt(patience time.Duration) bool {
 	return slices.ContainsFunc(n.targets, func(t *target) bool { return t.state == voted && n.now >= t.votedAt+doubtAfter+patience }) ||
 		slices.ContainsFunc(n.sources, (*source).overdue)
+}
+
+// takesAnother reports whether b is busy only with handoffs whose decisions are overdue, and that hold their flows one by one.
+// Their sources may be away for a whole grace period, and no other holder's stragglers should wait for that.
+func (n *Node) takesAnother(b *bucket, holder netip.Addr) bool {
+	return b.owned() && n.targetOf(b) != nil && !slices.ContainsFunc(n.targets, func(t *target) bool {
+		overdue := t.state == voted && n.now >= t.votedAt+doubtAfter
+		return (!overdue || t.peer.Addr == holder) && slices.Contains(t.parts, b)
+	})
 }
 
 func (c Confirmed) apply(n *Node) {
