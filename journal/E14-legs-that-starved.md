@@ -9,4 +9,5 @@ It noted first tries by the far end's address and port alone. All legs to one ba
 
 **Test.** `TestTheSecondTryOfEachLegToOneBackendIsSpared`.
 
-**Left.** Two connections still share one of the 65,536 places by chance, which matters only if both starve at once.
+**By chance,** two connections could still share one of the 65,536 places. So a socket that has ever had to try again also has a note of its own (`TestASecondTryIsSparedThoughAnotherConnectionHasItsPlace`).
+That costs it about 300 bytes, which is why the others still share.

@@ -14,6 +14,13 @@ A bucket that returns by a handoff keeps none: what does not return with it has 
 
 **Cost.** A new client on such a tuple is reset, if the flood loses the note of its SYN and it finishes its handshake after the bucket has left again. None of its bytes was acknowledged.
 
-**Left, by reading.** Linux takes a cookie whenever its tuple has no socket, on any server. So the same repeat opens a second connection if it comes while the source owns the bucket again.
-So it does in a later wait, if the agent has restarted or the bucket came back by way of another successor (`TestACookieIsNotTakenAgainAfterARestart`, expected to fail).
-A whole cure would have the gate note the number of every cookie that a connection takes away, as it does for handshakes that move. That has not been tried.
+## The rest
+
+Linux takes a cookie whenever its tuple has no socket. So the same repeat opened a second connection while the source owned the bucket again, and in a later wait after a restart or by way of another successor.
+
+**Fix** (`bpf/handshake/spent.h`). If the kernel has made a cookie in the last two minutes, each dump notes its tuple in the gate. The kernel is shown no cookie for that tuple until it answers a new SYN there, or that time is over.
+That depends on neither the bucket's way back nor the agent. The client is reset, like any other of a dead gateway's.
+
+**Test.** `TestACookieIsNotTakenAgainOnceItsConnectionHasLeft`, on a real kernel. It replaces one that wanted the core to remember the tuple.
+
+**Cost.** After a flood, one more call in each dump, and about 200 bytes for up to five minutes.

@@ -1,12 +1,14 @@
-# V60: an urgent byte that was read early is offered again (open)
+# V60: an urgent byte that was read early was offered again
 
 **Found by:** a reading of the documents of 63ae1b46, which admitted it.
 
 **Cause.** Linux offers an urgent byte though it came out of order. A move leaves such data behind, the client repeats it, and the new socket offers it too.
 
-**No fix was built.** We found no call that shows a mark beyond the queue once its byte is read: `MSG_OOB` fails as it does with no mark, and `SIOCATMARK` speaks only of the queue's head.
-To wait for every hole to fill would let any client hold up a drain, and would miss a hole behind unread data.
+**Fix** (`bpf/handoff/urgent.h`, `repair/urgent_early.go`). The gate notes each socket's furthest urgent byte. If that lies beyond a hole and has been read, the socket does not move until the hole is filled.
 
-**Test,** which is expected to fail: `TestAnUrgentByteThatWasReadEarlyIsNotOfferedAgain`.
+No call tells a mark that was read from one that the kernel never took, and a client could have used that to hold up any drain. So the dump first repeats the mark to the socket, with no data.
+A kernel that had it takes no notice. Any other begins to wait for the byte, and that socket may move.
 
-**Left to try,** says a tester: the gate sees the urgent pointer, and could note it for the dump.
+**Tests.** `TestAnUrgentByteThatWasReadEarlyIsNotOfferedAgain`, `TestAnUrgentSegmentThatTheKernelDroppedHoldsUpNoMove`, `TestTheGateNotesWhereAnUrgentByteWas`.
+
+**Cost.** One lookup in the dump of a socket that has ever had data out of order. A client of a server that reads urgent bytes can stay, by never filling its hole.

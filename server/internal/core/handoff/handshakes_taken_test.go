@@ -3,9 +3,7 @@ package handoff
 import (
 	"slices"
 	"testing"
-	"time"
 
-	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
@@ -28,24 +26,5 @@ func TestACookieIsNotTakenAgainInASecondWaitForLatecomers(t *testing.T) {
 		if wait := only[AwaitLatecomers](t, n.Step(0, Flushed{8})); slices.Contains(wait.Taken, theFlow) == reused {
 			t.Errorf("its tuple has a new client = %t, and the gate is told %+v", reused, wait)
 		}
-	}
-}
-
-func TestACookieIsNotTakenAgainAfterARestart(t *testing.T) {
-	bug := testkit.KnownBug(t, "S15g")
-	old, was := owner()
-	old.Step(0, Missed{})
-	old.Step(0, Opened{Worker: 1, Socket: 1, Flow: theFlow})
-	commitTo(old, was)
-	n, _ := Recover(Config{Self: here, Layout: old.layout}, 0, Leftovers{
-		Buckets: map[steering.Bucket]steering.Route{was.id: {Kind: steering.Forward, Peer: there.Addr, Epoch: 6}},
-		Awaited: map[steering.Bucket]time.Duration{was.id: was.lateUntil},
-	})
-	n.Step(0, Inherit{Claims: []steering.Claim{{Bucket: was.id, Epoch: 7}}})
-	n.Step(0, Holders{Of: map[steering.Bucket][]steering.Peer{was.id: nil}})
-	n.Step(0, Missed{})
-	hear(n, offered(n, n.bucket(was.id)), Admit{Handoff: 8})
-	if wait := only[AwaitLatecomers](t, n.Step(0, Flushed{8})); !slices.Contains(wait.Taken, theFlow) {
-		bug.Errorf("its first segment would be read again")
 	}
 }

@@ -129,11 +129,13 @@ type Ports interface {
 }
 
 // Windows is the part of the gate that knows what a socket cannot say or be told: what tells
-// a window probe from a keepalive, its last timestamp, and its clones. Any goroutine may use it.
+// a window probe from a keepalive, its last timestamp, its clones, its urgent byte and its SYN cookie. Any goroutine may use it.
 type Windows interface {
 	NoteShutWindow(fd int, seq uint32) error
 	LastDeparture(steering.Flow) time.Time
 	CloneQueued(steering.Flow) bool
+	UrgentByte(fd int, received uint64) (seq uint32, found bool)
+	SpendCookie(steering.Flow) error
 }
 
 // Pins keeps a note for the next agent, until the machine boots.

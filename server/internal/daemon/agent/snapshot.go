@@ -39,9 +39,13 @@ func (o socketOps) dumpOne(s *socket, options repair.DumpOptions) (_ *wire.Froze
 		return nil, false, err
 	}
 	options.Inherited, options.LastDeparture = s.inherited, o.windows.LastDeparture(s.flow)
+	options.UrgentByte = o.windows.UrgentByte
 	snapshot, err := o.repair.Dump(s.fd, options)
 	if err == nil {
 		err = o.noteWindow(s.fd, snapshot)
+	}
+	if err == nil && !options.OrEnded { // the tuple of one that has ended may have a new client
+		err = o.windows.SpendCookie(s.flow)
 	}
 	if err != nil {
 		return nil, false, err

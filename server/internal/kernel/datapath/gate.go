@@ -32,6 +32,7 @@ type Gate struct {
 	neighbours nic.Neighbours
 	lent       *ebpf.Map // nil unless it guards binds
 
+	spent                   spentCookies
 	cloned                  []atomic.Int64
 	ordinaryLine, cloneLine line
 }
@@ -113,6 +114,9 @@ func (g *Gate) openMaps() (err error) {
 		return err
 	}
 	if g.departures, err = share[atomic.Int64](&g.node, g.objects.Departures); err != nil {
+		return err
+	}
+	if g.spent.last, err = share[atomic.Int64](&g.node, g.objects.LastCookie); err != nil {
 		return err
 	}
 	g.handshakes, err = openHandshakeLog(&g.node, g.objects.Handshakes, g.objects.Overflow)

@@ -39,6 +39,7 @@ const (
 	gateMapKeptResets     = "kept_resets"
 	gateMapLapse          = "lapse"
 	gateMapLastAcks       = "last_acks"
+	gateMapLastCookie     = "last_cookie"
 	gateMapLastSent       = "last_sent"
 	gateMapLastSyns       = "last_syns"
 	gateMapLease          = "lease"
@@ -53,6 +54,7 @@ const (
 	gateMapNudging        = "nudging"
 	gateMapOpenings       = "openings"
 	gateMapOverflow       = "overflow"
+	gateMapOwnTries       = "own_tries"
 	gateMapPorts          = "ports"
 	gateMapRecords        = "records"
 	gateMapRefusals       = "refusals"
@@ -65,6 +67,7 @@ const (
 	gateMapScores         = "scores"
 	gateMapShutWindows    = "shut_windows"
 	gateMapSigns          = "signs"
+	gateMapSpentCookies   = "spent_cookies"
 	gateMapStages         = "stages"
 	gateMapSyns           = "syns"
 	gateMapTaken          = "taken"
@@ -74,6 +77,7 @@ const (
 	gateMapUnclosed       = "unclosed"
 	gateMapUndecided      = "undecided"
 	gateMapUnnoted        = "unnoted"
+	gateMapUrgentBytes    = "urgent_bytes"
 	gateMapWaiters        = "waiters"
 	gateMapWitnesses      = "witnesses"
 	gateProgGateEgress    = "gate_egress"
@@ -161,6 +165,7 @@ type gateMapSpecs struct {
 	KeptResets    *ebpf.MapSpec `ebpf:"kept_resets"`
 	Lapse         *ebpf.MapSpec `ebpf:"lapse"`
 	LastAcks      *ebpf.MapSpec `ebpf:"last_acks"`
+	LastCookie    *ebpf.MapSpec `ebpf:"last_cookie"`
 	LastSent      *ebpf.MapSpec `ebpf:"last_sent"`
 	LastSyns      *ebpf.MapSpec `ebpf:"last_syns"`
 	Lease         *ebpf.MapSpec `ebpf:"lease"`
@@ -175,6 +180,7 @@ type gateMapSpecs struct {
 	Nudging       *ebpf.MapSpec `ebpf:"nudging"`
 	Openings      *ebpf.MapSpec `ebpf:"openings"`
 	Overflow      *ebpf.MapSpec `ebpf:"overflow"`
+	OwnTries      *ebpf.MapSpec `ebpf:"own_tries"`
 	Ports         *ebpf.MapSpec `ebpf:"ports"`
 	Records       *ebpf.MapSpec `ebpf:"records"`
 	Refusals      *ebpf.MapSpec `ebpf:"refusals"`
@@ -187,6 +193,7 @@ type gateMapSpecs struct {
 	Scores        *ebpf.MapSpec `ebpf:"scores"`
 	ShutWindows   *ebpf.MapSpec `ebpf:"shut_windows"`
 	Signs         *ebpf.MapSpec `ebpf:"signs"`
+	SpentCookies  *ebpf.MapSpec `ebpf:"spent_cookies"`
 	Stages        *ebpf.MapSpec `ebpf:"stages"`
 	Syns          *ebpf.MapSpec `ebpf:"syns"`
 	Taken         *ebpf.MapSpec `ebpf:"taken"`
@@ -196,6 +203,7 @@ type gateMapSpecs struct {
 	Unclosed      *ebpf.MapSpec `ebpf:"unclosed"`
 	Undecided     *ebpf.MapSpec `ebpf:"undecided"`
 	Unnoted       *ebpf.MapSpec `ebpf:"unnoted"`
+	UrgentBytes   *ebpf.MapSpec `ebpf:"urgent_bytes"`
 	Waiters       *ebpf.MapSpec `ebpf:"waiters"`
 	Witnesses     *ebpf.MapSpec `ebpf:"witnesses"`
 }
@@ -251,6 +259,7 @@ type gateMaps struct {
 	KeptResets    *ebpf.Map `ebpf:"kept_resets"`
 	Lapse         *ebpf.Map `ebpf:"lapse"`
 	LastAcks      *ebpf.Map `ebpf:"last_acks"`
+	LastCookie    *ebpf.Map `ebpf:"last_cookie"`
 	LastSent      *ebpf.Map `ebpf:"last_sent"`
 	LastSyns      *ebpf.Map `ebpf:"last_syns"`
 	Lease         *ebpf.Map `ebpf:"lease"`
@@ -265,6 +274,7 @@ type gateMaps struct {
 	Nudging       *ebpf.Map `ebpf:"nudging"`
 	Openings      *ebpf.Map `ebpf:"openings"`
 	Overflow      *ebpf.Map `ebpf:"overflow"`
+	OwnTries      *ebpf.Map `ebpf:"own_tries"`
 	Ports         *ebpf.Map `ebpf:"ports"`
 	Records       *ebpf.Map `ebpf:"records"`
 	Refusals      *ebpf.Map `ebpf:"refusals"`
@@ -277,6 +287,7 @@ type gateMaps struct {
 	Scores        *ebpf.Map `ebpf:"scores"`
 	ShutWindows   *ebpf.Map `ebpf:"shut_windows"`
 	Signs         *ebpf.Map `ebpf:"signs"`
+	SpentCookies  *ebpf.Map `ebpf:"spent_cookies"`
 	Stages        *ebpf.Map `ebpf:"stages"`
 	Syns          *ebpf.Map `ebpf:"syns"`
 	Taken         *ebpf.Map `ebpf:"taken"`
@@ -286,6 +297,7 @@ type gateMaps struct {
 	Unclosed      *ebpf.Map `ebpf:"unclosed"`
 	Undecided     *ebpf.Map `ebpf:"undecided"`
 	Unnoted       *ebpf.Map `ebpf:"unnoted"`
+	UrgentBytes   *ebpf.Map `ebpf:"urgent_bytes"`
 	Waiters       *ebpf.Map `ebpf:"waiters"`
 	Witnesses     *ebpf.Map `ebpf:"witnesses"`
 }
@@ -315,6 +327,7 @@ func (m *gateMaps) Close() error {
 		m.KeptResets,
 		m.Lapse,
 		m.LastAcks,
+		m.LastCookie,
 		m.LastSent,
 		m.LastSyns,
 		m.Lease,
@@ -329,6 +342,7 @@ func (m *gateMaps) Close() error {
 		m.Nudging,
 		m.Openings,
 		m.Overflow,
+		m.OwnTries,
 		m.Ports,
 		m.Records,
 		m.Refusals,
@@ -341,6 +355,7 @@ func (m *gateMaps) Close() error {
 		m.Scores,
 		m.ShutWindows,
 		m.Signs,
+		m.SpentCookies,
 		m.Stages,
 		m.Syns,
 		m.Taken,
@@ -350,6 +365,7 @@ func (m *gateMaps) Close() error {
 		m.Unclosed,
 		m.Undecided,
 		m.Unnoted,
+		m.UrgentBytes,
 		m.Waiters,
 		m.Witnesses,
 	)

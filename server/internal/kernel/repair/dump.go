@@ -36,6 +36,9 @@ type DumpOptions struct {
 	// LastDeparture is the latest time with which the socket has stamped a segment, as
 	// measured on the way out. It is zero if that is not known.
 	LastDeparture time.Time
+	// UrgentByte returns the number of the furthest urgent byte that has come to a socket,
+	// which has received so many bytes. It is nil if that is not known.
+	UrgentByte func(fd int, received uint64) (seq uint32, found bool)
 	// OrEnded accepts a connection that has ended, once all its input and its error have been read.
 	OrEnded bool
 }
@@ -86,7 +89,7 @@ func (h *Host) dumpSettled(fd int, snap *Snapshot, o DumpOptions) error {
 		}
 		h.dumpState(s, snap, &before, o)
 		after := meter.info()
-		if after.sameInput(&before) {
+		if after.sameInput(&before) || errors.Is(s.err, errUrgentReadEarly) {
 			if muted && s.err == nil && snap.WaitsShut() {
 				s.setWindows(snap.waitingWindows())
 				s.unmute()
@@ -119,6 +122,11 @@ func (h *Host) dumpState(s *socket, snap *Snapshot, i *info, o DumpOptions) {
 		}
 	}
 	snap.Send = s.dumpSender(i, mem, win)
+	if s.err == nil && o.UrgentByte != nil && i.Rcv_ooopack > 0 && !snap.State.peerClosed() {
+		if mark, found := o.UrgentByte(s.fd, i.Bytes_received); found && h.readUrgentEarly(s, snap, mark) {
+			s.err = errUrgentReadEarly
+		}
+	}
 }
 
 // holdsOutOfOrder looks for receive memory that nothing else explains. So it

@@ -69,6 +69,8 @@ func (g *gate) SetPhase(s steering.Slot, p steering.Phase)    { defer g.lock()()
 func (g *gate) NoteShutWindow(int, uint32) error      { return nil }
 func (g *gate) CloneQueued(steering.Flow) bool        { return false }
 func (g *gate) QueueCleared() time.Duration           { return math.MaxInt64 }
+func (g *gate) UrgentByte(int, uint64) (uint32, bool) { return 0, false }
+func (g *gate) SpendCookie(steering.Flow) error       { return nil }
 func (g *gate) LastDeparture(steering.Flow) time.Time { return time.Time{} }
 
 func (*gate) LastAck(steering.Flow) steering.LastAck          { return steering.LastAck{} }

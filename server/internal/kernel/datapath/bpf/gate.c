@@ -14,6 +14,7 @@
 #include "handoff/fence.h"
 #include "handoff/pacing.h"
 #include "handoff/queue.h"
+#include "handoff/urgent.h"
 #include "host/unclosed.h"
 #include "routers/health.h"
 
@@ -58,6 +59,7 @@ INLINE int deliver(struct __sk_buff *skb, struct arrival *a)
 	if (state == BPF_TCP_LAST_ACK)
 		note_last_ack(&a->flow);
 	note_window(skb, &a->flow, a->type, &a->tcp);
+	note_urgent(skb, &a->flow, a->type, &a->tcp);
 
 	if (refused) // counted as on a host whose kernel would take it, and answer in vain
 		return counted(DELIVERED, counted(FENCED_UNPROVEN_RESET, DROP));

@@ -8,6 +8,7 @@
 #include "held_syns.h"
 #include "openings.h"
 #include "reserved.h"
+#include "spent.h"
 
 // note_handshake ends in an atomic exchange either way, so the note is visible
 // before the route is read. Thus an agent that begins a hold and then reads
@@ -31,7 +32,7 @@ INLINE void note_handshake(const struct flow *flow, bool cookie)
 // It does so even with a half-open socket, if the segment does not fit that.
 INLINE bool may_be_others_cookie(struct arrival *a, __u32 state)
 {
-	if (may_finish_handshake(&a->tcp, state) && answers_past_opening(&a->flow, &a->tcp))
+	if (may_finish_handshake(&a->tcp, state) && (answers_past_opening(&a->flow, &a->tcp) || has_spent_cookie(&a->flow)))
 		return true;
 	if (!settings.shares_kernel || !may_finish_handshake(&a->tcp, state))
 		return false;
@@ -72,6 +73,7 @@ INLINE void note_syn_ack(struct __sk_buff *skb, const struct flow *flow, const s
 {
 	__u64 hash = flow_hash(flow);
 	note_handshake(flow, is_cookie(skb));
+	note_new_handshake(flow, is_cookie(skb));
 	note_opening(skb, flow, hash, tcp->seq);
 	expect_answer(hash, tcp);
 }

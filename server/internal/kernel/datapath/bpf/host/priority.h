@@ -57,7 +57,7 @@ struct {
 	__type(value, __be32);
 } first_tries SEC(".maps");
 
-INLINE bool is_second_try(const struct flow *flow, const struct tcp_header *out)
+INLINE bool repeats_in_shared_place(const struct flow *flow, const struct tcp_header *out)
 {
 	// Both ends count, since all legs to one backend have the same client.
 	__u32 near = bpf_ntohl(flow->service.word[3]) * 0x9e3779b1 + flow->service_port;
@@ -70,10 +70,39 @@ INLINE bool is_second_try(const struct flow *flow, const struct tcp_header *out)
 	return repeated;
 }
 
+// Two that starve together may share a place. So one that has ever had to try again also has its own.
+struct {
+	__uint(type, BPF_MAP_TYPE_SK_STORAGE);
+	__uint(map_flags, BPF_F_NO_PREALLOC);
+	__type(key, int);
+	__type(value, __be32);
+} own_tries SEC(".maps");
+
+INLINE bool repeats_in_own_place(struct __sk_buff *skb, const struct tcp_header *out)
+{
+	struct bpf_sock *sk = skb->sk;
+	if (!sk || !(sk = bpf_sk_fullsock(sk)))
+		return false;
+	struct bpf_tcp_sock *tp = bpf_tcp_sock(sk);
+	if (!tp || (!(out->flags & TCP_FIN) && (__s32)(tp->data_segs_out - skb->gso_segs - tp->delivered) <= 0)) // a bare FIN is not counted
+		return false;
+	__be32 *last = bpf_sk_storage_get(&own_tries, sk, 0, BPF_SK_STORAGE_GET_F_CREATE);
+	if (!last)
+		return false;
+	bool repeated = *last == out->seq;
+	*last = out->seq;
+	return repeated;
+}
+
+INLINE bool is_second_try(struct __sk_buff *skb, const struct flow *flow, const struct tcp_header *out)
+{
+	return repeats_in_shared_place(flow, out) || repeats_in_own_place(skb, out);
+}
+
 // is_starving is for a segment that is about to be sent. A window probe is given up as quickly.
 INLINE bool is_starving(struct __sk_buff *skb, const struct flow *flow, const struct tcp_header *out, bool has_data)
 {
-	return has_data || out->flags & TCP_FIN ? !has_data_in_flight(skb) && is_second_try(flow, out) : out->flags == TCP_ACK && is_window_probe(skb, flow, out);
+	return has_data || out->flags & TCP_FIN ? !has_data_in_flight(skb) && is_second_try(skb, flow, out) : out->flags == TCP_ACK && is_window_probe(skb, flow, out);
 }
 
 // send_unreported sends a segment, and keeps from TCP whether the queue took it.
