@@ -170,7 +170,7 @@ These entries close most of what the later lists left open, and have the newest 
 - [W8: a dead gateway's replies took another link](W8-another-link.md)
 - [W9, W9b, and W9c: a stale memory of a drain removed the grace period](W9-stale-memory-of-a-drain.md)
 - [W10: a front that lost its programs reset everybody's clients](W10-front-without-programs.md)
-- [W10b: a gateway that loses its pins loses its clients (narrowed)](W10-front-without-programs.md#w10b-narrowed-a-gateway-that-loses-its-pins-loses-its-clients)
+- [W10b: a gateway that loses its pins loses its clients (narrowed)](W10-front-without-programs.md#w10b-a-gateway-that-loses-its-pins-loses-its-clients)
 - [W11: a secure WebSocket server was opted in without asking](W11-opted-in-unasked.md)
 - [W12: a gateway's connections to its own VIP were reset](W12-a-gateways-own-clients.md)
 - [W13: a boot undid an operator's drain](W13-whose-drain.md)
