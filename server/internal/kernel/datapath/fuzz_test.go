@@ -43,38 +43,57 @@ func FuzzParsers(f *testing.F) {
 			t.Fatalf("the front steered %v", p)
 		}
 
-		unpadded := arriving(lessPadding(packet))
-		if v, _, _ := run(front.objects.FrontIngress, unpadded); v != redirect {
-			return // its headers reach into its padding, so the gate or the kernel drops it
-		}
-
 		outer := gopacket.NewPacket(tunnelled, layers.LayerTypeEthernet, gopacket.Default)
-		if outer.TransportLayer() == nil && len(packet) > 1400 {
-			return // the front has answered that it is too big
+		if outer.TransportLayer() == nil {
+			if p := protocolOf(tunnelled[ethernetSize:]); len(packet) <= 1400 || p != layers.IPProtocolICMPv4 && p != layers.IPProtocolICMPv6 {
+				t.Fatalf("the front neither tunnelled it nor said that it is too big: %x", tunnelled)
+			}
+			return
 		}
 		bucket := steering.Bucket(binary.BigEndian.Uint32(outer.TransportLayer().LayerPayload()[4:]))
 		gate.SetBucket(bucket, steering.Route{Kind: steering.Local, Epoch: steering.MaxEpoch})
 		defer gate.SetBucket(bucket, steering.Route{})
-		same := bytes.Equal
+
+		unpadded, at := lessPadding(packet), transportOffset(packet)
+		var isSYN, hasNoPort bool
 		if protocolOf(packet) == layers.IPProtocolTCP {
-			at := transportOffset(packet)
 			from, to := binary.BigEndian.Uint16(packet[at:]), binary.BigEndian.Uint16(packet[at+2:])
-			if from == 0 || to == 0 {
-				return // no connection has such a port
-			}
-			must(t, gate.OpenPort(to, NoOwner))
-			defer func() { must(t, gate.ClosePort(to)) }()
-			if isSYN := packet[at+13]&2 != 0; isSYN { // it loses its data and its request for ECN, and keeps its addresses, ports and numbers
-				same = func(a, b []byte) bool {
-					return bytes.HasPrefix(a[ethernetSize+12:], b[ethernetSize+12:ethernetSize+at+12])
-				}
+			if isSYN, hasNoPort = len(packet) > at+13 && packet[at+13]&2 != 0, from == 0 || to == 0; to != 0 {
+				must(t, gate.OpenPort(to, NoOwner))
+				defer func() { must(t, gate.ClosePort(to)) }()
 			}
 		}
 		v, out, err := run(gate.objects.GateIngress, arriving(tunnelled[ethernetSize:]))
-		if err != nil || v != pass || !same(out, in) && !same(out, unpadded) {
-			t.Fatalf("the gate gave verdict %d, frame %x, error %v, and counted %v", v, out, err, counters(t, gate))
+		must(t, err)
+		right := v == pass && (bytes.Equal(out, in) || bytes.Equal(out, arriving(unpadded)))
+		if isSYN && hasNoPort {
+			right = v != pass
+		} else if isSYN {
+			right = v == pass && isAdmittedSYN(out[ethernetSize:], packet)
+		}
+		// If its headers reach into its padding, the gate may drop it, or leave that to the kernel.
+		if whole, _, _ := run(front.objects.FrontIngress, arriving(unpadded)); whole != redirect {
+			right = v != pass || len(lessPadding(out[ethernetSize:])) <= len(unpadded)
+		}
+		if !right {
+			t.Fatalf("the gate gave verdict %d, frame %x, and counted %v", v, out, counters(t, gate))
 		}
 	})
+}
+
+// isAdmittedSYN reports whether got is sent, less its request for ECN and any data. Other tests have a kernel verify the checksums.
+func isAdmittedSYN(got, sent []byte) bool {
+	at, want := transportOffset(sent), bytes.Clone(sent)
+	want[at+12], want[at+13] = want[at+12]&^0x01, want[at+13]&^0xc0
+	if end := at + 4*int(sent[at+12]>>4); end < len(lessPadding(sent)) && sent[0]>>4 == 6 {
+		binary.BigEndian.PutUint16(want[4:], uint16(end-at))
+	} else if end < len(lessPadding(sent)) {
+		binary.BigEndian.PutUint16(want[2:], uint16(end))
+	}
+	if copy(want[at+16:at+18], got[min(at+16, len(got)):]); sent[0]>>4 != 6 {
+		copy(want[10:12], got[10:])
+	}
+	return bytes.Equal(lessPadding(got), lessPadding(want))
 }
 
 func protocolOf(packet []byte) layers.IPProtocol {
