@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -95,11 +96,12 @@ func (c *connection) endpointsListedBy(ctx context.Context, member *clientv3.Cli
 		return 0
 	}
 	var listed Voters
+	here := []netip.Addr{netip.IPv6Loopback()} // any address will do, if both sides have it
 	for _, m := range list.Members {
-		listed = append(listed, Voter{Addrs: hostsOf(ctx, slices.Concat(m.PeerURLs, m.ClientURLs))})
+		listed = append(listed, Voter{Addrs: hostsOf(ctx, slices.Concat(m.PeerURLs, m.ClientURLs), here)})
 	}
 	for _, endpoint := range c.members {
-		if _, found := listed.At(hostsOf(ctx, endpoint.Endpoints())...); found {
+		if _, found := listed.At(hostsOf(ctx, endpoint.Endpoints(), here)...); found {
 			count++
 		}
 	}

@@ -13,7 +13,7 @@ import (
 
 // A Voter is a member of the store that counts towards its majority, or is about to.
 type Voter struct {
-	Addrs   []netip.Addr // of its host
+	Addrs   []netip.Addr // of its host; none if it is silent, and its name is unknown here
 	Healthy bool         // it has just served a read, so it is in a majority and has caught up
 	Joining bool         // it has no vote yet
 }
@@ -29,9 +29,13 @@ func (c *connection) Voters(ctx context.Context) (Voters, error) {
 // Endpoints returns how many members it was told of.
 func (c *connection) Endpoints() int { return len(c.members) }
 
-// ListVoters is Voters without their health, so it waits for no member that is down.
+// ListVoters is Voters without their health. It waits for a member that is down only if it must ask where the members are.
 func (c *connection) ListVoters(ctx context.Context) (Voters, error) {
-	return c.voters(ctx, func(context.Context) []uint64 { return nil })
+	voters, err := c.voters(ctx, func(context.Context) []uint64 { return nil })
+	if !voters.AllPlaced() {
+		return c.Voters(ctx)
+	}
+	return voters, err
 }
 
 func (c *connection) voters(ctx context.Context, healthyMembers func(context.Context) []uint64) (voters Voters, err error) {
@@ -44,7 +48,11 @@ func (c *connection) voters(ctx context.Context, healthyMembers func(context.Con
 	}
 	healthy := healthyMembers(ctx)
 	for _, m := range list.Members {
-		voters = append(voters, Voter{hostsOf(ctx, slices.Concat(m.PeerURLs, m.ClientURLs)), !m.IsLearner && slices.Contains(healthy, m.ID), m.IsLearner})
+		addrs := hostsOf(ctx, slices.Concat(m.PeerURLs, m.ClientURLs), nil)
+		if i := slices.Index(healthy, m.ID); i >= 0 && len(addrs) == 0 { // the names that it advertises need not be known here
+			addrs = hostsOf(ctx, c.members[i].Endpoints(), c.ownAddrs(ctx))
+		}
+		voters = append(voters, Voter{addrs, !m.IsLearner && slices.Contains(healthy, m.ID), m.IsLearner})
 	}
 	return voters, nil
 }
@@ -85,16 +93,41 @@ func (c *connection) healthyMembers(ctx context.Context) []uint64 {
 	return ids
 }
 
-func hostsOf(ctx context.Context, urls []string) (addrs []netip.Addr) {
+// hostsOf gives own for a name with a loopback address, such as a host's own has on Debian.
+func hostsOf(ctx context.Context, urls []string, own []netip.Addr) (addrs []netip.Addr) {
 	for _, text := range urls {
-		if u, err := url.Parse(text); err == nil {
-			found, _ := net.DefaultResolver.LookupNetIP(ctx, "ip4", u.Hostname())
-			for _, addr := range found {
-				addrs = append(addrs, addr.Unmap())
+		u, err := url.Parse(text)
+		if err != nil {
+			continue
+		}
+		found, _ := net.DefaultResolver.LookupNetIP(ctx, "ip4", u.Hostname())
+		for _, addr := range found {
+			if addr = addr.Unmap(); addr.IsLoopback() && addr.String() != u.Hostname() {
+				addrs = append(addrs, own...)
+			} else if !addr.IsUnspecified() {
+				addrs = append(addrs, addr)
 			}
 		}
 	}
 	return addrs
+}
+
+// ownAddrs returns those from which this host reaches the members. Its others, such as a VIP, may be on every host.
+func (c *connection) ownAddrs(ctx context.Context) (own []netip.Addr) {
+	for _, member := range c.members {
+		for _, addr := range hostsOf(ctx, member.Endpoints(), nil) {
+			if route, err := net.DialUDP("udp4", nil, net.UDPAddrFromAddrPort(netip.AddrPortFrom(addr, 1))); err == nil { // it sends nothing
+				own = append(own, route.LocalAddr().(*net.UDPAddr).AddrPort().Addr().Unmap())
+				route.Close()
+			}
+		}
+	}
+	return own
+}
+
+// AllPlaced reports whether every member's host is known.
+func (v Voters) AllPlaced() bool {
+	return !slices.ContainsFunc(v, func(m Voter) bool { return len(m.Addrs) == 0 })
 }
 
 func (m Voter) on(host []netip.Addr) bool {
@@ -108,7 +141,7 @@ func (c *connection) Hosts(ctx context.Context) (addrs []netip.Addr, _ error) {
 		addrs = append(addrs, v.Addrs...)
 	}
 	for _, member := range c.members {
-		addrs = append(addrs, hostsOf(ctx, member.Endpoints())...)
+		addrs = append(addrs, hostsOf(ctx, member.Endpoints(), nil)...)
 	}
 	return addrs, err
 }

@@ -72,12 +72,13 @@ func (r *roll) hasStore(name string) bool {
 
 // checkMajority fails if the store needs this host. The plan takes out one member's at a time, but another may have failed.
 func (t *turn) checkMajority(ctx context.Context) error {
-	if !t.hasStore(t.name) {
+	if !t.hasStore(t.name) && t.voters.AllPlaced() {
 		return nil
 	}
 	for begun := time.Now(); ; {
 		voters, err := t.readVoters(ctx)
-		if err != nil || voters.CanSpare(t.addrsOf(t.name)...) {
+		_, found := voters.At(t.addrsOf(t.name)...)
+		if err != nil || !found && !t.hasStore(t.name) || voters.CanSpare(t.addrsOf(t.name)...) {
 			return err
 		} else if time.Since(begun) > majorityPatience {
 			return fmt.Errorf("without its member, fewer than a majority of the store's %d would be up; start the others, or add members", len(voters))
