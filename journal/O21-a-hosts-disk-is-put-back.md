@@ -11,3 +11,6 @@
 **Tests.** `TestADiskFromAnEarlierShutdownUndoesNoOperatorsDrain`, `TestOnlyALaterKeyShowsThatAFrontsDiskIsOld`.
 
 **Cost.** One read after a boot. Such a host needs `relay undrain`, unless a roll has it out. If the store loses its contents at the same time, nothing shows that a gateway's disk is old: that is V52.
+
+**Still open: O21b.** A snapshot from earlier in the same boot has the right incarnation, so nothing shows that it lacks an order. `TestADiskFromEarlierInTheSameBootUndoesNoOperatorsDrain` is expected to fail.
+Nothing was built. A fix would keep a count of a node's orders in its record in the store.

@@ -37,3 +37,5 @@ Once its bucket has gone, a handshake that its client does not finish can only b
 So a fix must either let a stranger fail or delay a move, or move a handshake half done, which `crypto/tls` has no means to save. To follow late is the least harm, since no client notices.
 
 A move now reports those handshakes: see [cause 9](cause-9-what-a-command-reports.md).
+
+The promise check met it twice more, after a roll's last refill, with clients that were starved for 20 s in their TLS handshakes. It is a known issue again, and no longer an exception among the promises.

@@ -3,6 +3,8 @@ package admin_test
 import (
 	"os"
 	"testing"
+
+	"github.com/tidewater/relay/internal/testkit"
 )
 
 func TestADiskFromAnEarlierShutdownUndoesNoOperatorsDrain(t *testing.T) {
@@ -19,5 +21,21 @@ func TestADiskFromAnEarlierShutdownUndoesNoOperatorsDrain(t *testing.T) {
 	defer g.StopAgent() // before that is removed
 	if reboot(f); bootUndrains(t, c) {
 		t.Error("the boot undid an operator's drain")
+	}
+}
+
+func TestADiskFromEarlierInTheSameBootUndoesNoOperatorsDrain(t *testing.T) {
+	bug := testkit.KnownBug(t, "O21b")
+	f, c := startIdle(t)
+	g, snapshot := f.Gateways[0], t.TempDir()
+	shutDown(t, c, func() {})
+	g.StopAgent()
+	check(t, os.CopyFS(snapshot, os.DirFS(g.Disk)))
+	g.StartAgent()
+	drainToPowerOff(t, c, ignore)
+	g.Disk = snapshot
+	defer g.StopAgent() // before that is removed
+	if reboot(f); bootUndrains(t, c) {
+		bug.Errorf("the boot undid an operator's drain")
 	}
 }
