@@ -55,10 +55,12 @@ func FuzzParsers(f *testing.F) {
 		defer gate.SetBucket(bucket, steering.Route{})
 
 		unpadded, at := lessPadding(packet), transportOffset(packet)
-		var isSYN, hasNoPort bool
+		var isSYN, isRefused bool
 		if protocolOf(packet) == layers.IPProtocolTCP {
 			from, to := binary.BigEndian.Uint16(packet[at:]), binary.BigEndian.Uint16(packet[at+2:])
-			if isSYN, hasNoPort = len(packet) > at+13 && packet[at+13]&2 != 0, from == 0 || to == 0; to != 0 {
+			isSYN = len(packet) > at+13 && packet[at+13]&0x02 != 0
+			isRefused = isSYN && (to == 0 || from == 0 && packet[at+13]&0x10 == 0) // with an ACK it opens nothing
+			if to != 0 {
 				must(t, gate.OpenPort(to, NoOwner))
 				defer func() { must(t, gate.ClosePort(to)) }()
 			}
@@ -66,7 +68,7 @@ func FuzzParsers(f *testing.F) {
 		v, out, err := run(gate.objects.GateIngress, arriving(tunnelled[ethernetSize:]))
 		must(t, err)
 		right := v == pass && (bytes.Equal(out, in) || bytes.Equal(out, arriving(unpadded)))
-		if isSYN && hasNoPort {
+		if isRefused {
 			right = v != pass
 		} else if isSYN {
 			right = v == pass && isAdmittedSYN(out[ethernetSize:], packet)
