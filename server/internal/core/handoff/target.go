@@ -40,6 +40,7 @@ type target struct {
 	votedAt  time.Duration
 	arriving loans // in the order of the Restore
 	loans    loans
+	adopters []*worker // of its loans, at the vote
 	refused  []Refusal
 	doomed   bool   // discard as soon as the restore is done
 	storedAt uint64 // the version of the holdings that has its claims
@@ -194,6 +195,7 @@ func (t *target) vote() {
 	for _, e := range t.heldFlows() {
 		t.do(SetFlow{e.flow, e.route})
 	}
+	t.noteAdopters()
 	t.state, t.votedAt, t.deadline = voted, t.now, t.now+retryInterval
 	if t.finishes() {
 		t.receive(Decision{Commit: len(t.loans) > 0})

@@ -20,10 +20,19 @@ type arrival struct {
 	answered bool // the worker has since
 }
 
-func (t *target) noteArrivals() {
+func (t *target) noteAdopters() {
 	for _, w := range t.workers {
 		if slices.ContainsFunc(t.loans, func(l *loan) bool { return l.Worker == w.id }) {
-			w.arrivals = append(remove(w.arrivals, w.arrivalFrom(t.peer.Addr)), &arrival{source: t.peer.Addr, at: t.now})
+			t.adopters = append(t.adopters, w)
+		}
+	}
+}
+
+func (t *target) noteArrivals() {
+	for _, w := range t.adopters {
+		w.arrivals = append(remove(w.arrivals, w.arrivalFrom(t.peer.Addr)), &arrival{source: t.peer.Addr, at: t.now})
+		if t.worker(w.id) == nil { // its link has ended since the vote
+			t.missing = appendNew(t.missing, w)
 		}
 	}
 }
