@@ -22,6 +22,16 @@ At first an agent that borrowed the socket took the suspension over. A tester re
 
 **Cost.** One call for each connection in the cgroup, as it opens. While a timeout is suspended, `getsockopt` shows one of six days.
 
-**Left: E8b.** Until the lease lapses, a cut looks like a client's own silence, which the timeout is there to end. So one that runs out before the socket's first try after that still ends it, as after one lost keepalive.
-A socket outside the cgroup, or one that opened under the last release and has not moved, is not covered.
-A tester suggests that the agent sweep all sockets with a TCP iterator as the lease lapses. That was not tried. `TestAUserTimeoutOutlastsACutThatTheLeaseHasYetToShow` is expected to fail.
+## E8b: a timeout that ran out before the socket's next try
+
+**Cause.** After a keepalive or a segment that was lost early in the cut, TCP's next timer may end the socket without sending anything. The gate then never hears of it.
+
+**Fix** (`agent/lapse.go`). As the lease lapses, the agent lists the sockets that await an answer, and makes each send an ACK. The gate keeps that in, and suspends the timeout as for any other.
+A TCP iterator would have needed a second way to suspend a timeout, and a running agent to end that.
+
+**Tests.** `TestAUserTimeoutOutlastsAKeepaliveThatWasLostBeforeTheLapse`, `TestAnUnansweredSocketIsMadeToSendAsTheLeaseLapses`. `TestALapsedLeaseOutlastsTheShortestUserTimeout` has E8's first case, of 1 ms.
+
+**Cost.** Two lists of the sockets for each lapse.
+
+**Left.** Until the lease lapses, a cut looks like a client's own silence, which the timeout is there to end. To outlast the one, a timeout would have to be late for the other, so that part has no fix
+(`TestAUserTimeoutOutlastsACutThatTheLeaseHasYetToShow`, expected to fail). A socket outside the cgroup, or one that opened under the last release and has not moved, is still not covered.

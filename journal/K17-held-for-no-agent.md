@@ -2,8 +2,6 @@
 
 **Found by:** not recorded; the review of 10ca791 listed it from the record.
 
-**Fixed** where systemd keeps descriptors, as the package's unit has it do. Open elsewhere.
-
 **Cause.** Held packets go to a TAP, whose queue ends with the agent's descriptor. Clients' tries were lost, so they [backed off](slow-restarts.md).
 
 **Fix** (`daemon/agent/linux_hold.go`). When a hold begins, the agent gives systemd a descriptor of the TAP. The next agent goes on with that one, and finds the clients' tries in its queue.
@@ -16,8 +14,10 @@ An agent of an earlier build cannot open the TAP while systemd has it. So it is 
 
 **Cost.** Two messages to systemd for each drain, neither in a freeze. If an agent crashes in a handoff and the next is of an earlier build, that one does not start until the unit has been stopped.
 
-**Left.** With no supervisor nothing outlives the agent that could hold a descriptor, as in the lab: `TestAPacketThatIsHeldIsKeptThoughNobodyKeepsTheHold` is expected to fail.
-A worker must not have it, since it could read and forge every service's packets. An orderly stop in a handoff drops packets too, so that going back to an older package works.
+**With no supervisor** nothing outlives the agent that could hold a descriptor. A worker must not, since it could read and forge every service's packets.
+So the gate also keeps one held frame of each flow, its earliest with data (`bpf/handoff/tries.h`). The next agent replays those, and the ACK ends each client's backoff.
+Tests: `TestAPacketThatIsHeldIsKeptThoughNobodyKeepsTheHold`, `TestAClientIsAnsweredByTheNextAgentWithoutTryingAgain`.
+It costs a lookup for each held packet, and 2 KB for each such flow until a second after its hold. There is room for 16,384, of up to 1,600 bytes, so a client that sends jumbo frames still backs off.
 
 **Review.** Run on labs, in both IP families, with a stand-in for systemd: a source and a target killed at five points, an absence of 20 s, 60 KB from each client, a second kill during the start, and a gateway that was declared dead meanwhile.
 No start was wedged, and every client had its echo. An older agent started after an orderly stop. After a crash it did not, as the cost says, and a new one then did. `TestUpkeepUnderSystemd` passes.

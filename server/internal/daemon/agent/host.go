@@ -85,7 +85,7 @@ type Routes interface {
 	AwaitLatecomers(b steering.Bucket, epoch steering.Epoch, until time.Duration, taken []steering.Flow) error
 	StopAwaiting(steering.Bucket) error
 	Awaited() (map[steering.Bucket]time.Duration, error)
-	LastAck(steering.Flow) steering.LastAck
+	AskLastAck(f steering.Flow, poke func(local, remote netip.AddrPort)) steering.LastAck
 	QueueCleared() time.Duration
 	Ended() ([]steering.Ended, error)
 	KeepEnded(all []steering.Ended, overflow time.Duration) error
@@ -112,6 +112,7 @@ type Routes interface {
 type Lease interface {
 	Incarnation() uint64
 	Leased() bool
+	LeaseLeft() time.Duration
 	AllowResets(until time.Duration)
 	MayReset() bool
 	Retire()
@@ -145,6 +146,8 @@ type Pins interface{ WriteMemo(v any) error }
 type SocketTable interface {
 	List() ([]sockdiag.Socket, error)
 	Connections() ([]sockdiag.Socket, error)
+	// Unanswered is for any goroutine.
+	Unanswered() ([]sockdiag.Socket, error)
 	AwaitingAccept() ([]sockdiag.AcceptQueue, error)
 	Lookup(local, remote netip.AddrPort) (sockdiag.State, error)
 	Observe(local, remote netip.AddrPort) (_ sockdiag.State, undelivered uint32, _ error)
@@ -177,6 +180,7 @@ type Repair interface {
 	Activate(fd int, s *repair.Snapshot) error
 	Discard(fd int) error
 	Prompt(o steering.Opening, now time.Duration)
+	Poke(local, remote netip.AddrPort)
 	RepeatSYN(local, remote netip.AddrPort, seq uint32) error
 }
 

@@ -34,7 +34,7 @@ func (l *loop) recover(leeway time.Duration) (err error) {
 	if r.Ended, err = l.gate.Ended(); err != nil {
 		return err
 	}
-	r.LastAck = l.gate.LastAck
+	r.LastAck = func(f steering.Flow) steering.LastAck { return l.gate.AskLastAck(f, l.ops.repair.Poke) }
 	r.Hearing = func(f steering.Flow) handoff.Hearing { return handoff.Hearing(l.gate.Hearing(f)) }
 	r.Opening = l.gate.Opening
 	r.RoomForOpenings = func() int { return l.gate.RoomForOpenings(now()) }

@@ -3,6 +3,7 @@ package datapath
 import (
 	"encoding/binary"
 	"fmt"
+	"net/netip"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -12,8 +13,8 @@ import (
 
 // lastAck is struct last_ack of bpf/handoff/ended.h.
 type lastAck struct {
-	Seq, Ack, Clock, _ uint32
-	Time               time.Duration
+	Seq, Ack, Clock, Asked uint32
+	Time                   time.Duration
 }
 
 func (a lastAck) numbers() steering.LastAck {
@@ -37,6 +38,17 @@ func (g *Gate) LastAck(f steering.Flow) steering.LastAck {
 	key := g.layout.Hash(f)
 	_ = g.objects.LastSent.Lookup(&key, &last) // it stays zero
 	return last.numbers().After(time.Duration(readClock(unix.CLOCK_MONOTONIC)) - last.Time)
+}
+
+// AskLastAck is [Gate.LastAck], but if the gate has forgotten, it takes the numbers from the TIME_WAIT's answer to poke.
+func (g *Gate) AskLastAck(f steering.Flow, poke func(local, remote netip.AddrPort)) steering.LastAck {
+	if last := g.LastAck(f); last != (steering.LastAck{}) {
+		return last
+	}
+	if g.objects.LastSent.Put(g.layout.Hash(f), lastAck{Asked: 1, Time: time.Duration(readClock(unix.CLOCK_MONOTONIC))}) == nil {
+		poke(f.Service, f.Client)
+	}
+	return g.LastAck(f)
 }
 
 // KeepEnded has the gate answer the late segments of connections that have no socket here. Until

@@ -87,7 +87,11 @@ func (g *Gate) open(c Config) error {
 	if err := g.openLease(); err != nil {
 		return err
 	}
-	g.hold = startHold(tap, g.records)
+	kept, err := g.keptTries()
+	if err != nil {
+		return err
+	}
+	g.hold = startHold(tap, g.records, kept)
 	g.onClose(g.hold.stop)
 	return nil
 }

@@ -27,6 +27,7 @@ const (
 	gateMapDestroyed      = "destroyed"
 	gateMapDirect         = "direct"
 	gateMapDoubt          = "doubt"
+	gateMapDraftTry       = "draft_try"
 	gateMapDueAnswers     = "due_answers"
 	gateMapEnded          = "ended"
 	gateMapEndedOverflow  = "ended_overflow"
@@ -34,6 +35,7 @@ const (
 	gateMapFlows          = "flows"
 	gateMapHandshakes     = "handshakes"
 	gateMapHearings       = "hearings"
+	gateMapHeldTries      = "held_tries"
 	gateMapHolders        = "holders"
 	gateMapKeptProbes     = "kept_probes"
 	gateMapKeptResets     = "kept_resets"
@@ -153,6 +155,7 @@ type gateMapSpecs struct {
 	Destroyed     *ebpf.MapSpec `ebpf:"destroyed"`
 	Direct        *ebpf.MapSpec `ebpf:"direct"`
 	Doubt         *ebpf.MapSpec `ebpf:"doubt"`
+	DraftTry      *ebpf.MapSpec `ebpf:"draft_try"`
 	DueAnswers    *ebpf.MapSpec `ebpf:"due_answers"`
 	Ended         *ebpf.MapSpec `ebpf:"ended"`
 	EndedOverflow *ebpf.MapSpec `ebpf:"ended_overflow"`
@@ -160,6 +163,7 @@ type gateMapSpecs struct {
 	Flows         *ebpf.MapSpec `ebpf:"flows"`
 	Handshakes    *ebpf.MapSpec `ebpf:"handshakes"`
 	Hearings      *ebpf.MapSpec `ebpf:"hearings"`
+	HeldTries     *ebpf.MapSpec `ebpf:"held_tries"`
 	Holders       *ebpf.MapSpec `ebpf:"holders"`
 	KeptProbes    *ebpf.MapSpec `ebpf:"kept_probes"`
 	KeptResets    *ebpf.MapSpec `ebpf:"kept_resets"`
@@ -247,6 +251,7 @@ type gateMaps struct {
 	Destroyed     *ebpf.Map `ebpf:"destroyed"`
 	Direct        *ebpf.Map `ebpf:"direct"`
 	Doubt         *ebpf.Map `ebpf:"doubt"`
+	DraftTry      *ebpf.Map `ebpf:"draft_try"`
 	DueAnswers    *ebpf.Map `ebpf:"due_answers"`
 	Ended         *ebpf.Map `ebpf:"ended"`
 	EndedOverflow *ebpf.Map `ebpf:"ended_overflow"`
@@ -254,6 +259,7 @@ type gateMaps struct {
 	Flows         *ebpf.Map `ebpf:"flows"`
 	Handshakes    *ebpf.Map `ebpf:"handshakes"`
 	Hearings      *ebpf.Map `ebpf:"hearings"`
+	HeldTries     *ebpf.Map `ebpf:"held_tries"`
 	Holders       *ebpf.Map `ebpf:"holders"`
 	KeptProbes    *ebpf.Map `ebpf:"kept_probes"`
 	KeptResets    *ebpf.Map `ebpf:"kept_resets"`
@@ -315,6 +321,7 @@ func (m *gateMaps) Close() error {
 		m.Destroyed,
 		m.Direct,
 		m.Doubt,
+		m.DraftTry,
 		m.DueAnswers,
 		m.Ended,
 		m.EndedOverflow,
@@ -322,6 +329,7 @@ func (m *gateMaps) Close() error {
 		m.Flows,
 		m.Handshakes,
 		m.Hearings,
+		m.HeldTries,
 		m.Holders,
 		m.KeptProbes,
 		m.KeptResets,

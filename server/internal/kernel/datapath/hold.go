@@ -55,10 +55,13 @@ type queue struct {
 	bytes  int
 }
 
-func startHold(t *tap, records []record) *hold {
+func startHold(t *tap, records []record, kept [][]byte) *hold {
 	h := &hold{tap: t, records: records, stopped: make(chan struct{}), buf: make([]byte, maxFrame)}
 	for i := range records {
 		records[i].replaying.Store(0) // the last agent may have died in a release
+	}
+	for _, frame := range kept {
+		h.admit(frame)
 	}
 	go h.run()
 	return h

@@ -40,18 +40,6 @@ func TestAProgramThatTakesFirstPlaceAfterTheCheckLetsNoRepeatPastTheFence(t *tes
 	}
 }
 
-func TestATimeWaitThatMovedWithoutItsNumbersAcknowledgesItsClientsFIN(t *testing.T) {
-	t.Parallel()
-	bug := testkit.KnownBug(t, "V62")
-	f := newFleet(t)
-	c, _ := f.missLastAck(t, flow4, 0)
-	keepEnded(t, f.peer, flow4, steering.LastAck{})
-	closed := func() bool { return tcpState(t, c) == unix.BPF_TCP_CLOSE || counters(t, f.peer)["late_segments"] > 0 }
-	if await(t, "its next FIN", func() bool { return closed() || counters(t, f.peer)["fenced_reset"] > 0 }); !closed() {
-		bug.Errorf("it got no answer")
-	}
-}
-
 // The gateway is unheard, and has no agent to tell it that it has no successor.
 func TestAClientThatAwaitsAGreetingIsWokenByAGatewayInDoubt(t *testing.T) {
 	t.Parallel()

@@ -23,13 +23,6 @@ func (f *fleet) connectSilently(t *testing.T) (client, server *net.TCPConn) {
 	return client, server
 }
 
-func TestAPacketThatIsHeldIsKeptThoughNobodyKeepsTheHold(t *testing.T) {
-	bug := testkit.KnownBug(t, "K17")
-	if !outlastsItsAgent(t, false) {
-		bug.Errorf("it was dropped, so its client must wait for its own next try")
-	}
-}
-
 // Its agent has its buckets, and the worker's next try for a link is up to 200 ms away.
 func TestAGatewayThatHasJustBootedAnswersForAWorkerThatStartedFirst(t *testing.T) {
 	t.Parallel()

@@ -44,6 +44,11 @@ func (r *restorer) await(what string, done func() bool) {
 	}
 }
 
+// Poke makes a TIME_WAIT repeat its last ACK, unless the number zero happens to be in its window. A tuple with no socket answers with a reset.
+func (h *Host) Poke(local, remote netip.AddrPort) {
+	h.sendHint(segment{from: remote, to: local, flags: flagACK})
+}
+
 // RepeatSYN gives a half-open socket its SYN again, which makes the kernel repeat the SYN-ACK at once.
 // Only the first sequence number will do. Another may end the socket.
 func (h *Host) RepeatSYN(local, remote netip.AddrPort, seq uint32) error {

@@ -95,6 +95,20 @@ func newPacket(from, to netip.Addr, protocol uint8, size int) (packet, body []by
 	return packet, packet[ipHeaderSize(to):]
 }
 
+// CompleteChecksum finishes a TCP packet's, if a virtual link or GRO has left only its pseudo-header's sum there.
+func CompleteChecksum(packet []byte) {
+	var addresses, tcp []byte
+	switch {
+	case len(packet) >= 40 && packet[0] == 0x45:
+		addresses, tcp = packet[12:20], packet[20:min(max(int(be.Uint16(packet[2:])), 20), len(packet))]
+	case len(packet) >= 60 && packet[0]>>4 == 6 && packet[6] == unix.IPPROTO_TCP:
+		addresses, tcp = packet[8:40], packet[40:min(40+int(be.Uint16(packet[4:])), len(packet))]
+	}
+	if len(tcp) >= tcpHeaderSize && be.Uint16(tcp[16:]) == ^checksum(unix.IPPROTO_TCP+uint32(len(tcp)), addresses) {
+		be.PutUint16(tcp[16:], checksum(0, tcp))
+	}
+}
+
 // pseudoHeaderSum serves both families: the prefix that maps an IPv4 address
 // is a ones' complement zero.
 func pseudoHeaderSum(from, to netip.Addr, protocol uint8, size int) uint32 {

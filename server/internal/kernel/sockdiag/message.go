@@ -45,10 +45,10 @@ type request struct {
 
 // description is struct inet_diag_msg.
 type description struct {
-	Family, State, Timer, _ uint8
-	ID                      socketID
-	_, Unread, Unacked      uint32
-	UID, Inode              uint32
+	Family, State, Timer, Tries uint8
+	ID                          socketID
+	_, Unread, Unacked          uint32
+	UID, Inode                  uint32
 }
 
 func (d description) owner() uint32 {
@@ -72,6 +72,7 @@ type reply struct {
 	unread      uint32
 	undelivered uint32
 	timeWait    bool // it is no full socket, though its state may be FIN_WAIT2
+	unanswered  bool // it waits for the answer to a segment or a probe
 	attributes  []byte
 }
 
@@ -114,6 +115,7 @@ func parseReply(data []byte) (reply, error) {
 		undelivered: d.undelivered(),
 		cookie:      d.ID.Cookie,
 		timeWait:    d.Timer == timeWaitTimer,
+		unanswered:  d.Tries > 0 || d.Unacked > 0,
 		attributes:  data[size:],
 	}, nil
 }

@@ -70,6 +70,16 @@ func (c *Conn) Unread(local, remote netip.AddrPort, device uint32) (uint32, erro
 	return found.unread, err
 }
 
+// Unanswered returns the connections that wait for their peers to acknowledge data or a probe.
+func (c *Conn) Unanswered() (sockets []Socket, err error) {
+	err = c.dump(established, func(r reply) {
+		if r.State == Connected && r.unanswered {
+			sockets = append(sockets, r.Socket)
+		}
+	})
+	return sockets, err
+}
+
 // ListExtended visits the connections that have TCP MD5 keys, or an upper-layer protocol such as kTLS.
 // The kernel tells only callers with CAP_NET_ADMIN, and takes each socket's lock.
 func (c *Conn) ListExtended(visit func(s Socket, md5 bool)) error {

@@ -73,7 +73,10 @@ func (g *gate) UrgentByte(int, uint64) (uint32, bool) { return 0, false }
 func (g *gate) SpendCookie(steering.Flow) error       { return nil }
 func (g *gate) LastDeparture(steering.Flow) time.Time { return time.Time{} }
 
-func (*gate) LastAck(steering.Flow) steering.LastAck          { return steering.LastAck{} }
+func (*gate) LeaseLeft() time.Duration { return time.Hour }
+func (*gate) AskLastAck(steering.Flow, func(_, _ netip.AddrPort)) steering.LastAck {
+	return steering.LastAck{}
+}
 func (*gate) Ended() ([]steering.Ended, error)                { return nil, nil }
 func (*gate) KeepEnded([]steering.Ended, time.Duration) error { return nil }
 func (*gate) Reserve(steering.Flow, time.Duration) error      { return nil }

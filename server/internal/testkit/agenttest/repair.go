@@ -102,6 +102,10 @@ func (k *kernel) Unsuspend(fd int)     { k.setPatient(fd, false) }
 
 func (*kernel) Prompt(steering.Opening, time.Duration) {}
 
+func (*kernel) Poke(_, _ netip.AddrPort) {}
+
+func (*kernel) Unanswered() ([]sockdiag.Socket, error) { return nil, nil }
+
 func (*kernel) RepeatSYN(_, _ netip.AddrPort, _ uint32) error { return nil }
 
 func (k *kernel) Endangered(fd int) bool {

@@ -14,6 +14,7 @@
 #include "handoff/fence.h"
 #include "handoff/pacing.h"
 #include "handoff/queue.h"
+#include "handoff/tries.h"
 #include "handoff/urgent.h"
 #include "host/unclosed.h"
 #include "routers/health.h"
@@ -77,7 +78,7 @@ INLINE int forward(struct __sk_buff *skb, struct arrival *a, __u32 peer)
 
 INLINE __be16 held_mark(route_t route) { return bpf_htons(SLOT_HELD | route_slot(route)); }
 
-INLINE int hold(struct __sk_buff *skb, struct arrival *a)
+INLINE int hold(struct __sk_buff *skb, struct arrival *a, const struct record *record)
 {
 	if (a->tunnel.hops++ >= MAX_HOPS)
 		return counted(DROP_HOP_LIMIT, DROP);
@@ -85,6 +86,7 @@ INLINE int hold(struct __sk_buff *skb, struct arrival *a)
 	a->tunnel.slot = held_mark(a->by.route);
 	if (!write_tunnel(skb, &a->tunnel))
 		return counted(DROP_REWRITE_FAILED, DROP);
+	keep_try(skb, a, READ_ONCE(record->id));
 	return counted(HELD, bpf_redirect(settings.tap, 0));
 }
 
@@ -96,7 +98,7 @@ INLINE int follow_handoff(struct __sk_buff *skb, struct arrival *a)
 
 	enum phase phase = READ_ONCE(record->phase);
 	if (READ_ONCE(record->replaying) && a->tunnel.slot != held_mark(a->by.route))
-		return hold(skb, a);
+		return hold(skb, a, record);
 
 	switch (phase) {
 	case COMMITTED:
@@ -106,7 +108,7 @@ INLINE int follow_handoff(struct __sk_buff *skb, struct arrival *a)
 		return deliver(skb, a);
 	default:
 		// FREE too: the route was being rewritten, and the agent replays the packet at once.
-		return hold(skb, a);
+		return hold(skb, a, record);
 	}
 }
 
@@ -245,6 +247,8 @@ STEP send_any(struct __sk_buff *skb)
 	}
 	if (settings.has_open_ports)
 		note_unclosed(skb, o.flow.service_port);
+	if (!(o.tcp.flags & TCP_SYN) && !o.has_data && !is_from_connection(skb) && takes_asked(skb, &o.flow, &o.tcp))
+		return DROP;
 	note_departure(skb, &o.flow);
 	note_last_sent(skb, &o.flow, &o.tcp);
 

@@ -59,7 +59,7 @@ STEP send_ordinary(struct __sk_buff *skb)
 	bool has_data = end > ETH_HLEN + network_length(s.type == ETH_IPV4) + (s.tcp.offset >> 4) * 4;
 	__u64 now = bpf_ktime_get_boot_ns();
 	if (runs_low(l, now) || skb->tstamp > bpf_ktime_get_ns() || needs_witness() || is_from_destroyed(skb) ||
-	    (!has_data && (now > READ_ONCE(l->reached_until) || may_have_shut_window(skb))))
+	    (!has_data && (now > READ_ONCE(l->reached_until) || !is_from_connection(skb) || may_have_shut_window(skb))))
 		return NOT_TAKEN;
 	if (settings.has_open_ports)
 		note_unclosed(skb, s.flow.service_port);

@@ -8,7 +8,7 @@
 // steering.LastAck
 struct last_ack {
 	__u32 seq, ack, clock; // in host order
-	__u32 zero;
+	__u32 zero; // but for ASKED
 	__u64 time; // on CLOCK_MONOTONIC: when it was sent, or in ended, when that is over
 };
 
@@ -63,6 +63,24 @@ INLINE void note_last_sent(struct __sk_buff *skb, const struct flow *flow, const
 	};
 	__u64 hash = flow_hash(flow);
 	bpf_map_update_elem(&last_sent, &hash, &last, BPF_ANY);
+}
+
+// The agent puts this in place of a note that has been pushed out, and pokes the TIME_WAIT.
+#define ASKED 1
+#define ASKED_FOR 1000000000ULL
+
+// takes_asked takes a bare segment that no connection has sent, and reports whether it is the answer. That is a reset if the TIME_WAIT has gone.
+INLINE bool takes_asked(struct __sk_buff *skb, const struct flow *flow, const struct tcp_header *tcp)
+{
+	struct network n = {};
+	__u64 hash = flow_hash(flow), now = bpf_ktime_get_ns();
+	struct last_ack *last = bpf_map_lookup_elem(&last_sent, &hash);
+	if (!last || last->zero != ASKED || now > last->time + ASKED_FOR || !read_network(skb, ETH_HLEN, skb->protocol, &n))
+		return false;
+	if (tcp->flags == TCP_ACK)
+		*last = (struct last_ack){bpf_ntohl(tcp->seq), bpf_ntohl(tcp->ack), bpf_ntohl(read_stamp(skb, n.payload, tcp)), .time = now};
+	last->zero = 0;
+	return true;
 }
 
 INLINE struct last_ack *find_ended(struct flow *flow, __u32 near)
