@@ -17,7 +17,7 @@ An agent of an earlier build cannot open the TAP while systemd has it. So it is 
 **With no supervisor** nothing outlives the agent that could hold a descriptor. A worker must not, since it could read and forge every service's packets.
 So the gate also keeps one held frame of each flow, its earliest with data (`bpf/handoff/tries.h`). The next agent replays those, and the ACK ends each client's backoff.
 Tests: `TestAPacketThatIsHeldIsKeptThoughNobodyKeepsTheHold`, `TestAClientIsAnsweredByTheNextAgentWithoutTryingAgain`.
-It costs a lookup for each held packet, and 2 KB for each such flow until a second after its hold. There is room for 16,384, of up to 1,600 bytes, so a client that sends jumbo frames still backs off.
+It costs a lookup for each held packet, and 2 KB for each such flow until a second after its hold. There is room for 16,384, of up to 1,600 bytes, so a client that sends jumbo frames still backs off (K17c, `TestAJumboFrameIsKeptForTheNextAgent`, expected to fail).
 
 **Review.** Run on labs, in both IP families, with a stand-in for systemd: a source and a target killed at five points, an absence of 20 s, 60 KB from each client, a second kill during the start, and a gateway that was declared dead meanwhile.
 No start was wedged, and every client had its echo. An older agent started after an orderly stop. After a crash it did not, as the cost says, and a new one then did. `TestUpkeepUnderSystemd` passes.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
@@ -48,5 +49,19 @@ func TestAClientIsAnsweredByTheNextAgentWithoutTryingAgain(t *testing.T) {
 	}
 	if kept() > 0 {
 		t.Error("they are kept after the hold")
+	}
+}
+
+func TestAJumboFrameIsKeptForTheNextAgent(t *testing.T) {
+	t.Parallel()
+	bug := testkit.KnownBug(t, "K17c")
+	g := detachedGate(t)
+	g.SetRecord(slot, steering.Record{Phase: steering.Holding})
+	routeAll(g, inHandoff)
+	_, _, err := run(g.objects.GateIngress, arriving(fromFront.around(segment(flow4.Client, flow4.Service, ack, make([]byte, 1700)))))
+	must(t, err)
+	kept, err := g.keptTries()
+	if must(t, err); counters(t, g)["held"] > 0 && len(kept) == 0 {
+		bug.Errorf("it ends with this agent")
 	}
 }
