@@ -19,5 +19,16 @@
 
 **Cost.** If such a worker drops its link and its sockets without `Closed`, and lives on, drains wait until it exits. So they do if its ID is used again while no agent runs.
 
-**What is left.** The agent knows only the process that connected, and only in its own PID namespace. Nor does it know of clients that an idle worker accepts with no link.
-The gate could [note every socket](L35d-open-ports-sockets.md) of every port, at a cost to each packet. That was not built.
+## A worker whose process says nothing
+
+The agent knows only the process that connected, and only in its own PID namespace. Nor does it know of clients that an idle worker accepts with no link.
+
+**Fix.** A `Hello` with no beacon has the gate [note every socket](L35d-open-ports-sockets.md) of that port until it is closed, and the agent notes each that such a worker adopts.
+A drain waits for the notes. A transfer's outcome is kept while a noted socket goes unreported at two looks in a row.
+
+To note every port's sockets lost. A note that both watchers miss fails a drain, and services with beacons would have run that risk for nothing.
+
+**Tests.** `TestADrainWaitsForAClientThatAWorkerWithNoBeaconNeverReported`, `TestTheNotesOfAWorkerWithNoBeaconHoldUpNoMove` and `TestATransferIsRememberedForAWorkerThatCannotBeSeen`.
+The last replaces an expected failure in the core, which supplied the very survey that the agent now withholds.
+
+**Cost.** A lookup in an empty map for each segment that a gateway sends. With such a worker, the costs of an open port. If it is outside the agent's cgroup and closes a socket while no agent runs, the next drain needs `--evict`.

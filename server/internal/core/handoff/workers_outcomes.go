@@ -77,3 +77,6 @@ func (n *Node) AtStake(id WorkerID) bool {
 	return w != nil && (!w.ready || w.conns > 0 || slices.ContainsFunc(n.transfers, unheard) ||
 		slices.ContainsFunc(n.unplaced, func(s *unplacedReport) bool { return s.Worker == id }))
 }
+
+// IsReported reports whether a worker that has a link has said that it holds a socket.
+func (n *Node) IsReported(id SocketID) bool { return n.sockets[id] != nil }

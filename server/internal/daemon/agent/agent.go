@@ -156,7 +156,7 @@ func serve(ctx context.Context, c Config, h *Host, memo memo, metrics *metrics) 
 	routes := copyRoutes(h, layout.Buckets, c.Log)
 	defer routes.close()
 	loop := &loop{
-		self: self, layout: layout, gate: routes, lease: h.Gate, table: h.Table, ops: ops, ports: h.Gate, listedPorts: c.OpenPorts,
+		self: self, layout: layout, gate: routes, lease: h.Gate, table: h.Table, ops: ops, ports: h.Gate, notes: h.Gate, listedPorts: c.OpenPorts,
 		member:    failover.NewMember(failover.Config{Name: c.Name, Self: self, Buckets: layout.Buckets}),
 		destroyer: destroyer, searcher: newSearcher(layout, h.Egress),
 		dialer:    dialer{egress: h.Egress, allowed: c.Backends, made: map[handoff.ID]*socket{}},

@@ -63,7 +63,9 @@ func (l *loop) survey() {
 		l.log.Warn("could not look for workers", "error", err)
 		return
 	}
-	l.queued = append(l.queued, handoff.Surveyed{Beacons: beacons})
+	if !l.hasUnseenHolder() {
+		l.queued = append(l.queued, handoff.Surveyed{Beacons: beacons})
+	}
 }
 
 // absentWorkers names the workers that are alive, and have no link or have yet to answer.

@@ -3,10 +3,14 @@ package agent
 import (
 	"fmt"
 	"slices"
+	"time"
 )
 
 // A worker that names no beacon has its process stand in for one. That lasts from its first client until the process
 // ends, or its link does with nothing at stake. It is pinned, so that the next agent waits for the worker too.
+//
+// That misses a process in another PID namespace, a child, and clients that come while there is no link.
+// So the gate also notes each socket of that port until it is closed (unclosed.go).
 
 type beaconless struct {
 	Port uint16
@@ -59,3 +63,44 @@ func (l *loop) setBeaconless(all []beaconless) {
 		l.log.Error("could not pin which workers have no beacon", "error", err)
 	}
 }
+
+func (l *loop) watchBeaconless(w *worker) error {
+	if _, owned := l.portOwners[w.port]; !owned || !w.beaconless {
+		return nil
+	}
+	if err := l.notes.WatchPort(w.port); err != nil {
+		return fmt.Errorf("the worker has no beacon, and the gate cannot follow its sockets: %w", err)
+	}
+	return nil
+}
+
+// noteAdopted is for a socket that may bring input, and have ended already.
+func (l *loop) noteAdopted(w *worker, s *socket) {
+	if !w.beaconless {
+		return
+	}
+	if err := l.notes.NoteUnclosed(s.fd, cookieOf(s.id), w.port); err != nil {
+		l.log.Error("could not note a socket of a worker that has no beacon", "error", err)
+	}
+}
+
+// hasUnseenHolder reports whether some process may hold a worker's socket that no link has reported. It takes
+// two looks to say no, if there is any such socket, since each is one for a moment as it begins and as it ends.
+func (l *loop) hasUnseenHolder() bool {
+	noted, err := l.notes.Unclosed()
+	before, lasting := l.unreported, err != nil
+	if time.Since(l.unreportedAt) > maxLookGap {
+		before = nil
+	}
+	l.unreported, l.unreportedAt = map[uint64]bool{}, time.Now()
+	for cookie, port := range noted {
+		_, owned := l.portOwners[port]
+		if (owned || !slices.Contains(l.listedPorts, port)) && !l.node.IsReported(socketID(port, cookie)) {
+			l.unreported[cookie], lasting = true, lasting || before == nil || before[cookie]
+		}
+	}
+	return lasting
+}
+
+// maxLookGap is several of the Node's pauses between surveys, and less than it waits for the first.
+const maxLookGap = 30 * time.Second

@@ -54,6 +54,7 @@ type Gate interface {
 	Pins
 	Ports
 	Windows
+	SocketNotes
 	Maintain(context.Context, *slog.Logger) error
 	CheckFence() error
 	Members() ([]netip.Addr, error)
@@ -64,11 +65,17 @@ type Gate interface {
 	Signs() (map[netip.Addr]failover.Sign, error)
 	HighestEpoch() steering.Epoch
 	Counters() (map[string]uint64, error)
+	DelayRefusals(time.Duration) error
+	Traffic() (map[steering.Bucket]steering.Usage, error)
+}
+
+// SocketNotes is the part of the gate that follows the sockets which no worker can be relied on to report.
+type SocketNotes interface {
+	WatchPort(port uint16) error
+	NoteUnclosed(fd int, cookie uint64, port uint16) error
 	Unclosed() (ports map[uint64]uint16, err error)
 	NoteClosed(cookie uint64) error
 	GiveUpUnclosed() error
-	DelayRefusals(time.Duration) error
-	Traffic() (map[steering.Bucket]steering.Usage, error)
 }
 
 // Routes is the part of the gate that says where packets go. Only the loop uses it.

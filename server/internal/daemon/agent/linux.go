@@ -19,7 +19,6 @@ import (
 	"github.com/tidewater/relay/server/internal/kernel/datapath"
 	"github.com/tidewater/relay/server/internal/kernel/nic"
 	"github.com/tidewater/relay/server/internal/kernel/repair"
-	"github.com/tidewater/relay/server/internal/kernel/sockdiag"
 )
 
 // linux is the real Machine.
@@ -85,12 +84,12 @@ func (m linux) Open(layout steering.Layout) (_ *Host, err error) {
 	}
 	hold := keepHold(supervisor, gate.HoldDevice())
 	opened = append(opened, gate, hold)
-	if left, _ := gate.Unclosed(); len(m.OpenPorts)+len(left) > 0 {
-		watcher, err := sockdiag.WatchFreed(func(cookie uint64) { _ = gate.NoteClosed(cookie) }) // a note that stays only holds up a drain
-		if err != nil {
+	freed := &freedWatcher{gate: gate}
+	opened = append(opened, freed)
+	if left, _ := gate.Unclosed(); gate.NotesSockets() || len(left) > 0 {
+		if err := freed.start(); err != nil {
 			return nil, err
 		}
-		opened = append(opened, watcher)
 	}
 	if err := gate.SecureUntracking(); err != nil {
 		return nil, err
@@ -118,7 +117,7 @@ func (m linux) Open(layout steering.Layout) (_ *Host, err error) {
 	opened = append(opened, workers)
 	return &Host{
 		Boot: boot, RoutesFile: m.Socket + ".routes",
-		Gate: linuxGate{gate, hold}, Table: linuxTable{table, gate}, Repair: linuxRepair{repairer, gate}, Descriptors: linuxDescriptors{namespace, gate},
+		Gate: linuxGate{gate, hold, freed}, Table: linuxTable{table, gate}, Repair: linuxRepair{repairer, gate}, Descriptors: linuxDescriptors{namespace, gate},
 		Workers: linuxWorkers{workers}, Egress: linuxEgress{repairer}, Fleet: fleet, Addrs: nic.Addrs, Close: closeAll,
 		Keep: func(ctx context.Context) { announce.KeepLocal(ctx, layout.VIPs, layout.Egress, m.Log) },
 		Ping: func(ctx context.Context, fronts []netip.Addr) ([]netip.Addr, error) {

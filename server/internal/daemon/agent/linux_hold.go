@@ -33,7 +33,8 @@ func keptHold(inherited []*os.File) *os.File {
 // A linuxGate tells its holdKeeper when a hold begins.
 type linuxGate struct {
 	*datapath.Gate
-	hold holdKeeper
+	hold  holdKeeper
+	freed *freedWatcher
 }
 
 func (g linuxGate) SetRecord(slot steering.Slot, r steering.Record) {

@@ -70,6 +70,7 @@ func (l *loop) adopt(a handoff.Adopt) {
 				m.cargo.Untouched = w.inherited.Explains(m.dormant) || w.inherited.Equal(m.inherited)
 			}
 			l.ops.fds.Chown(m.fd, cmp.Or(w.uid, s.owner.uid)) // with root it stays its owner's, so that it can go back
+			l.noteAdopted(w, m)
 		}
 		l.cork(w).adopt(a, s)
 	}

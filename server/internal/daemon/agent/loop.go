@@ -48,14 +48,19 @@ type loop struct {
 	listedPorts []uint16                 // the operator's
 	corked      []*worker
 	beaconless  []beaconless // as in the memo
-	borrowed    map[socketKey]*socket
-	overdue     overdue
-	suspended   map[handoff.Loan]*socket
-	witnesses   witnesses
-	unlinked    []string // the workers that a drain last found with no link
-	unlinkedAt  time.Time
-	accepts     acceptQueues   // since the gateway became empty
-	lastSeen    handoff.Status // by a drain
+
+	notes        SocketNotes
+	unreported   map[uint64]bool // see hasUnseenHolder
+	unreportedAt time.Time
+
+	borrowed   map[socketKey]*socket
+	overdue    overdue
+	suspended  map[handoff.Loan]*socket
+	witnesses  witnesses
+	unlinked   []string // the workers that a drain last found with no link
+	unlinkedAt time.Time
+	accepts    acceptQueues   // since the gateway became empty
+	lastSeen   handoff.Status // by a drain
 
 	loss         loss
 	lossesPinned int // of those that the Node has counted

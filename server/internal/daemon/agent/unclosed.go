@@ -8,13 +8,13 @@ import (
 	"github.com/tidewater/relay/server/internal/core/handoff"
 )
 
-// Nothing says how much a server on an open port has read of a connection that has ended. So a drain waits until it has closed the socket.
+// Nothing says how much a server on an open port, or an unseen worker, has read of a connection that has ended. So a drain waits until it has closed the socket.
 
 // unclosed describes the sockets that such servers still have.
 func (g drainGateway) unclosed() (texts []string) {
 	sockets, err := g.gate.Unclosed()
 	if err != nil {
-		return []string{"the sockets of its open ports cannot be listed: " + err.Error()}
+		return []string{"the sockets that its gate has noted cannot be listed: " + err.Error()}
 	}
 	counts := map[uint16]int{}
 	for _, port := range sockets {

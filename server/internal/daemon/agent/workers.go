@@ -99,6 +99,9 @@ func (l *loop) join(w *worker, joined handoff.Joined) error {
 	if err := l.claimPort(w); err != nil {
 		return err
 	}
+	if err := l.watchBeaconless(w); err != nil {
+		return err
+	}
 	l.workers[w.id] = w
 	l.step(joined)
 	if !w.proven {

@@ -90,7 +90,7 @@ type State struct {
 	Absent []string
 	// Unaccepted describes the accept queues that may hold clients of the VIPs, once nothing else is left.
 	Unaccepted []string
-	// Unclosed describes the sockets that servers on open ports still have, once nothing else at all is left.
+	// Unclosed describes the sockets that servers on open ports, or workers with no beacon, still have, once nothing else at all is left.
 	Unclosed []string
 	// LastLoss is of Abandoned, but outlives the agent.
 	LastLoss Loss

@@ -29,9 +29,6 @@ func (g *Gate) GuardBinds(cgroup string) error {
 	for _, m := range spec.Maps {
 		m.Pinning = ebpf.PinByName
 	}
-	if g.settings.HasOpenPorts == 0 {
-		delete(spec.Programs, "on_close") // an earlier agent's stays, for the notes that are left
-	}
 	loaded, err := ebpf.NewCollectionWithOptions(spec, ebpf.CollectionOptions{Maps: ebpf.MapOptions{PinPath: g.dir}})
 	if err != nil {
 		return fmt.Errorf("load the programs that watch binds (they need CONFIG_CGROUP_BPF): %w", err)
@@ -39,20 +36,30 @@ func (g *Gate) GuardBinds(cgroup string) error {
 	defer loaded.Close()
 	g.lent = loaded.DetachMap("lent")
 	g.onClose(g.lent.Close)
+	if !g.NotesSockets() { // an earlier agent's program stays, for the notes that are left
+		onClose := loaded.DetachProgram("on_close")
+		g.onClose(onClose.Close)
+		g.watchCloses = func() error { return g.attachToCgroup(cgroup, "on_close", ebpf.AttachCgroupInetSockRelease, onClose) }
+	}
 	var timeouts error
 	for name, program := range loaded.Programs {
-		l, err := link.AttachCgroup(link.CgroupOptions{Path: cgroup, Attach: spec.Programs[name].AttachType, Program: program})
-		if err == nil {
-			err = errors.Join(pinOver(l, filepath.Join(g.dir, name)), l.Close())
-		}
+		err := g.attachToCgroup(cgroup, name, spec.Programs[name].AttachType, program)
 		if err != nil && name == "on_tcp" {
 			timeouts = fmt.Errorf("%w: attach %s to %s: %w", ErrTimeoutsRun, name, cgroup, err)
 		} else if err != nil {
-			g.lent = nil // some of the programs are no guard
+			g.lent, g.watchCloses = nil, nil // some of the programs are no guard
 			return fmt.Errorf("attach %s to %s: %w", name, cgroup, err)
 		}
 	}
 	return cmp.Or(g.proveOwnSockets(cgroup), timeouts)
+}
+
+func (g *Gate) attachToCgroup(cgroup, name string, hook ebpf.AttachType, program *ebpf.Program) error {
+	l, err := link.AttachCgroup(link.CgroupOptions{Path: cgroup, Attach: hook, Program: program})
+	if err != nil {
+		return err
+	}
+	return errors.Join(pinOver(l, filepath.Join(g.dir, name)), l.Close())
 }
 
 // ErrTimeoutsRun means that binds are guarded, but that the program of bpf/timers/timeouts.h is missing. Other software may have that hook to itself.

@@ -35,6 +35,8 @@ type Gate struct {
 	spent                   spentCookies
 	cloned                  []atomic.Int64
 	ordinaryLine, cloneLine line
+
+	watchCloses func() error // attaches on_close, if that has yet to be done
 }
 
 // OpenGate loads a gate, with the routes and records that are pinned if there

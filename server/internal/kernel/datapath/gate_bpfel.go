@@ -81,6 +81,7 @@ const (
 	gateMapUnnoted        = "unnoted"
 	gateMapUrgentBytes    = "urgent_bytes"
 	gateMapWaiters        = "waiters"
+	gateMapWatchedPorts   = "watched_ports"
 	gateMapWitnesses      = "witnesses"
 	gateProgGateEgress    = "gate_egress"
 	gateProgGateElsewhere = "gate_elsewhere"
@@ -209,6 +210,7 @@ type gateMapSpecs struct {
 	Unnoted       *ebpf.MapSpec `ebpf:"unnoted"`
 	UrgentBytes   *ebpf.MapSpec `ebpf:"urgent_bytes"`
 	Waiters       *ebpf.MapSpec `ebpf:"waiters"`
+	WatchedPorts  *ebpf.MapSpec `ebpf:"watched_ports"`
 	Witnesses     *ebpf.MapSpec `ebpf:"witnesses"`
 }
 
@@ -305,6 +307,7 @@ type gateMaps struct {
 	Unnoted       *ebpf.Map `ebpf:"unnoted"`
 	UrgentBytes   *ebpf.Map `ebpf:"urgent_bytes"`
 	Waiters       *ebpf.Map `ebpf:"waiters"`
+	WatchedPorts  *ebpf.Map `ebpf:"watched_ports"`
 	Witnesses     *ebpf.Map `ebpf:"witnesses"`
 }
 
@@ -375,6 +378,7 @@ func (m *gateMaps) Close() error {
 		m.Unnoted,
 		m.UrgentBytes,
 		m.Waiters,
+		m.WatchedPorts,
 		m.Witnesses,
 	)
 }

@@ -27,7 +27,9 @@ func (g *Gate) DelayRefusals(d time.Duration) error {
 }
 
 // ClosePort drops port's SYNs. The connections that it has go on.
-func (g *Gate) ClosePort(port uint16) error { return deleteIfPresent(g.objects.Ports, portKey(port)) }
+func (g *Gate) ClosePort(port uint16) error {
+	return errors.Join(deleteIfPresent(g.objects.Ports, portKey(port)), deleteIfPresent(g.objects.WatchedPorts, portKey(port)))
+}
 
 // Ports returns the owner of each port that is open.
 func (g *Gate) Ports() (map[uint16]uint32, error) {

@@ -226,3 +226,6 @@ func (g *gate) Counters() (map[string]uint64, error) {
 	}
 	return counters, nil
 }
+
+func (*gate) WatchPort(uint16) error                 { return nil }
+func (*gate) NoteUnclosed(int, uint64, uint16) error { return nil }

@@ -49,7 +49,7 @@ int before_bind4(struct bpf_sock_addr *call) { return judge(call->sk); }
 SEC("cgroup/bind6")
 int before_bind6(struct bpf_sock_addr *call) { return judge(call->sk); }
 
-// on_close ends a note of host/unclosed.h. It is attached only on a host that has open ports, and is not told a socket's own port.
+// on_close ends a note of host/unclosed.h. It is attached only on a host that makes such notes, and is not told a socket's own port.
 SEC("cgroup/sock_release")
 int on_close(struct bpf_sock *sk)
 {

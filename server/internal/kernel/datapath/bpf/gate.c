@@ -245,8 +245,7 @@ STEP send_any(struct __sk_buff *skb)
 			return counted(DROP_OTHER_USER, DROP);
 		note_syn_ack(skb, &o.flow, &o.tcp);
 	}
-	if (settings.has_open_ports)
-		note_unclosed(skb, o.flow.service_port);
+	note_unclosed(skb, o.flow.service_port);
 	if (!(o.tcp.flags & TCP_SYN) && !o.has_data && !is_from_connection(skb) && takes_asked(skb, &o.flow, &o.tcp))
 		return DROP;
 	note_departure(skb, &o.flow);

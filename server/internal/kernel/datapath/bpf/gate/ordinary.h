@@ -61,8 +61,7 @@ STEP send_ordinary(struct __sk_buff *skb)
 	if (runs_low(l, now) || skb->tstamp > bpf_ktime_get_ns() || needs_witness() || is_from_destroyed(skb) ||
 	    (!has_data && (now > READ_ONCE(l->reached_until) || !is_from_connection(skb) || may_have_shut_window(skb))))
 		return NOT_TAKEN;
-	if (settings.has_open_ports)
-		note_unclosed(skb, s.flow.service_port);
+	note_unclosed(skb, s.flow.service_port);
 	struct decision by = decide(&s.flow);
 	if (!is_simply_here(by))
 		return NOT_TAKEN;
