@@ -1,16 +1,19 @@
-# V26: a server that closes on a move loses whole handoffs (open)
+# V26: a server that closed on a move lost whole handoffs
 
 **Found by:** a reader of [this journal](awkward-servers.md).
 
-**How it shows.** A server closes on `ErrMoving`. The drain stops at the first report, but by then every connection of up to three handoffs has been asked, and is lost.
+**How it showed.** A server closed on `ErrMoving`. The drain stopped at the first report, but by then every connection of up to three handoffs had been asked, and was lost.
 
 **Cause.** The first close is the only sign, and a handoff asks for all its connections at once.
 
-**Tried, and not kept:** [a trial in the worker](V26-a-trial.patch). Until its application has handed one connection off, it tells one at a time, and declines the rest.
-On a fleet the faulty server then lost 1 client of 2,000. But a healthy server's first handoff no longer moved whole, so a user's test that moves several clients at once failed (the patch has one).
-`TestAHandlerThatMovingWakesIsBlamedThoughItSaysGoodbye`, which waits for all its handlers to be told, hung.
+**Fix.** Until its application has handed one connection off, a listener tells only one of a move (`internal/worker/trial.go`). The others' requests stay pending, and their clients are served as ever.
+A `Handoff` releases them all, so a sound server's first handoff still moves whole. Each 250 ms with none admits twice as many again, so a stuck handler holds up no drain.
 
-**Left to try:** hold the other requests until the first is answered, where this declines them. That delays a worker's first handoff by its handler's time to answer.
-No trial saves the first client, nor those of a faulty handler beside a sound one.
+**What failed.** The first attempt declined the other requests. A healthy server's first handoff then moved one client, which failed users' own tests, and handlers that waited for one another hung.
 
-**Test.** `TestAServerThatClosesOnAMoveLosesOnlyOneClient` is expected to fail.
+**Tests.** In `trial_test.go`. `TestAServerThatClosesOnAMoveLosesOnlyItsFirstClients` replaces an expected failure whose fake gateway had no worker in it.
+
+**Cost.** A listener's first handoff takes its handlers' time to answer twice. If that passes 20 ms, its clients follow as stragglers.
+
+**What no trial can do.** The first client is lost, since only its close shows the fault. And once one handler has passed, a faulty one beside it is found only in the handoffs under way, unless every connection moved by itself.
+Those losses are counted, and fail the drain.

@@ -24,6 +24,9 @@ func (c *Conn) Close() error {
 	if c.closesForMove() {
 		c.abandon(errClosedInstead)
 	}
+	if c.onTrial {
+		s.listener.trial.closed(c.abandoned)
+	}
 	s.close()
 	return nil
 }

@@ -28,6 +28,7 @@ type Conn struct {
 	handedOff   bool
 	told        bool // the application knows of a move, which cannot be taken back
 	readMoving  bool // and it was Read that said so
+	onTrial     bool // it was among the first to be told (trial.go)
 	dawdles     bool // it has known for Linger, so a closed listener's Accept waits no more
 	tried       bool // Dial has been called, or Read, if only with no buffer, as a layer does before it returns what it holds
 	readLast    bool // a Read has returned since the last Write
@@ -87,7 +88,7 @@ func (c *Conn) Moving() <-chan struct{} {
 		c.moving = make(chan struct{}, 1)
 		if c.told {
 			c.closeMoving()
-		} else if c.socket.asked && !c.spent() {
+		} else if !c.spent() && c.isMoving() {
 			c.tell()
 		}
 	}
@@ -125,7 +126,9 @@ func (c *Conn) giveUp(state []byte) {
 
 func (c *Conn) handOff(state []byte) {
 	s := c.socket
-	c.giveUp(state)
+	if c.giveUp(state); c.told {
+		s.listener.trial.pass()
+	}
 	for _, leg := range s.servedLegs() {
 		leg.giveUp(leg.state)
 	}

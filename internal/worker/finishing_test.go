@@ -11,24 +11,30 @@ import (
 	"github.com/tidewater/relay/relaytest"
 )
 
-// blamed asks for three connections whose handlers have just found Moving open. Each then
-// does last and closes. It reports whether that would have stopped a drain.
+// blamed asks for three connections whose handlers have just found Moving open. The first
+// to be told does last and closes. It reports whether that would have stopped a drain.
 func blamed(t *testing.T, p pile, last func(relay.Conn)) bool {
 	t.Helper()
 	f := relaytest.New(t)
 	raw := f.Listen()
 	ln := p.over(raw)
-	servers := map[relay.Conn]<-chan struct{}{}
-	for range 3 {
-		_, server := p.connect(t, f, ln)
-		servers[server] = server.Moving()
+	var servers [3]relay.Conn
+	for i := range servers {
+		_, servers[i] = p.connect(t, f, ln)
+		servers[i].Moving()
 	}
 	h := f.Ask(raw)
-	for server, asked := range servers {
-		<-asked
-		last(server)
-		check(t, server.Close())
+	var server relay.Conn
+	select {
+	case <-servers[0].Moving():
+		server = servers[0]
+	case <-servers[1].Moving():
+		server = servers[1]
+	case <-servers[2].Moving():
+		server = servers[2]
 	}
+	last(server)
+	check(t, server.Close())
 	err := h.Abort()
 	return err != nil && strings.Contains(err.Error(), "would stop a drain")
 }

@@ -38,6 +38,7 @@ type Listener struct {
 	poller *poll.Poller
 	pool   poll.Pool // runs checks of state, and wakes parked conns
 	spares spares
+	trial  trial
 
 	acceptTurn sync.Mutex // held from a client's accept until its report, and taken before a socket's mu
 

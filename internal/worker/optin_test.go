@@ -119,7 +119,13 @@ func TestClosesThatAMoveDidNotCauseAreNotReported(t *testing.T) {
 func TestClosingOnMovingIsReportedOnceItIsAHabit(t *testing.T) {
 	f := relaytest.New(t)
 	a, b := f.Listen(), f.Listen()
-	serve(func(c relay.Conn) { _ = write(c, []byte("hi")); <-c.Moving() }, a)
+	serve(func(c relay.Conn) {
+		_ = write(c, []byte("hi"))
+		select {
+		case <-c.Moving():
+		case <-t.Context().Done(): // the trial has spared it
+		}
+	}, a)
 	for range 3 {
 		expect(t, f.Dial(a), []byte("hi"))
 	}

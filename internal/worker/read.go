@@ -71,7 +71,7 @@ func (c *Conn) Read(p []byte) (int, error) {
 
 // reportsMove reports whether the caller is to return ErrMoving, and notes that it has.
 func (c *Conn) reportsMove() bool {
-	if !c.isMoving() || c.stays > 0 {
+	if c.stays > 0 || !c.isMoving() {
 		return false
 	}
 	c.tell()
@@ -79,7 +79,7 @@ func (c *Conn) reportsMove() bool {
 	return true
 }
 
-func (c *Conn) isMoving() bool { return c.socket.asked || c.told }
+func (c *Conn) isMoving() bool { return c.told || c.socket.asked && c.mayHear() }
 
 // receive tries to complete the current Read, and reports whether it did.
 func (s *socket) receive() bool {

@@ -18,13 +18,14 @@ import (
 
 // Why a Yield is declined.
 const (
-	reasonUnknown    = "the worker does not hold this socket"
-	reasonSuspended  = "the socket is part of another handoff"
-	reasonStaying    = workerlink.Staying
-	reasonStationary = "the application has not opted in to moves: it calls Accept, not AcceptConn or Serve"
-	reasonAbandoned  = "the application closed it instead of handing it off"
-	reasonClosed     = "the application has closed its listener, so a move that failed would have nowhere to return; it should call Retire instead"
-	reasonUnflushed  = "the application has written too much that the client has not taken"
+	reasonUnknown     = "the worker does not hold this socket"
+	reasonSuspended   = "the socket is part of another handoff"
+	reasonStaying     = workerlink.Staying
+	reasonStationary  = "the application has not opted in to moves: it calls Accept, not AcceptConn or Serve"
+	reasonAbandoned   = "the application closed it instead of handing it off"
+	reasonFailedTrial = "the application has closed another connection instead of handing it off"
+	reasonClosed      = "the application has closed its listener, so a move that failed would have nowhere to return; it should call Retire instead"
+	reasonUnflushed   = "the application has written too much that the client has not taken"
 )
 
 // maxCargo leaves room in a message for what surrounds the cargo.
@@ -43,6 +44,11 @@ func (s *socket) ask(y *workerlink.Yield) {
 		return
 	}
 	s.handoff, s.asked, s.unhurried = y.GetHandoff(), true, y.GetUnhurried()
+	s.answer()
+}
+
+// answer lends the socket, declines the pending Yield, or puts that to the application.
+func (s *socket) answer() {
 	switch c := s.conn; {
 	case s.listener.stationary.Load():
 		s.decline(reasonStationary)
@@ -57,7 +63,7 @@ func (s *socket) ask(y *workerlink.Yield) {
 	case c.stays > 0:
 		c.declineForNow()
 	default:
-		if c.moving != nil {
+		if c.moving != nil && c.isMoving() {
 			c.tell()
 		}
 		s.interrupt()

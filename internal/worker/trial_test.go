@@ -1,0 +1,80 @@
+//go:build linux
+
+package worker_test
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/tidewater/relay"
+	"github.com/tidewater/relay/relaytest"
+)
+
+const crowd = 100
+
+// Each of these greets its client, and waits for a move.
+var waysToHear = map[string]func(relay.Conn) bool{
+	"Read": func(c relay.Conn) bool {
+		_ = write(c, []byte{1})
+		return errors.Is(readError(c), relay.ErrMoving)
+	},
+	"Moving": func(c relay.Conn) bool {
+		c.Moving()
+		_ = write(c, []byte{1})
+		return errors.Is(readError(c), relay.ErrMoving)
+	},
+}
+
+func askACrowd(t *testing.T, hear func(relay.Conn) bool, answer func(relay.Conn)) (*relaytest.Handoff, relay.Listener) {
+	f := relaytest.New(t)
+	a, b := f.Listen(), f.Listen()
+	serve(func(c relay.Conn) {
+		if hear(c) {
+			answer(c)
+		}
+	}, a, b)
+	for range crowd {
+		expect(t, f.Dial(a), []byte{1})
+	}
+	return f.Ask(a), b
+}
+
+func TestAServerThatClosesOnAMoveLosesOnlyItsFirstClients(t *testing.T) {
+	for name, hear := range waysToHear {
+		t.Run(name, func(t *testing.T) {
+			lost := make(chan error, crowd)
+			h, _ := askACrowd(t, hear, func(c relay.Conn) { lost <- c.Close() })
+			check(t, <-lost)
+			wantReason(t, h.Abort(), "would stop a drain")
+			if n := 1 + len(lost); n > crowd/3 { // one, unless this host stalls again and again
+				t.Errorf("it cut off %d of %d", n, crowd)
+			}
+		})
+	}
+}
+
+func TestASoundServersFirstHandoffMovesWhole(t *testing.T) {
+	for name, hear := range waysToHear {
+		t.Run(name, func(t *testing.T) {
+			h, b := askACrowd(t, hear, func(c relay.Conn) { _ = c.Handoff(nil) })
+			check(t, h.MoveTo(b))
+		})
+	}
+}
+
+func TestHandlersThatAreSlowOnTrialKeepNoOthersFromMoving(t *testing.T) {
+	var told atomic.Int32
+	var others sync.WaitGroup
+	others.Add(crowd - 2)
+	h, b := askACrowd(t, waysToHear["Read"], func(c relay.Conn) {
+		if told.Add(1) <= 2 {
+			others.Wait()
+		} else {
+			defer others.Done()
+		}
+		_ = c.Handoff(nil)
+	})
+	check(t, h.MoveTo(b))
+}
