@@ -41,6 +41,8 @@ agent:
   #worker-user: [alice]
   # Who may be given the connections, and the secrets, that root's workers have accepted. By default only root.
   #for-root: [app]
+  # A port is kept for the last user who served it. This gives it to another. By default there are none.
+  #port-user: [7000=app]
 
   # Ports that clients may reach at the VIPs though no worker has them. By default there are none.
   #open-port: [80, 443]

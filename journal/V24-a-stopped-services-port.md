@@ -1,12 +1,20 @@
-# V24: another service can take a stopped one's port (open)
+# V24: another service could take a stopped one's port
 
 **Found by:** a reading of the threat model of 63ae1b46, which admitted it.
 
-**Cause.** A port is its user's only while that has a worker or a connection, as on plain Linux.
+**How it showed.** With a service stopped, any other system user could listen on its port, link to the agent, and get its new clients.
 
-**No fix was built.** The agent cannot tell a thief from the same service under a new user ID, which systemd may give a dynamic user at any start. To keep the port for its last owner would lock that service out.
-Only the operator knows whose a port is, and no setting says so yet. A port under `net.ipv4.ip_unprivileged_port_start` is safe.
+**Cause.** A port was its user's only while that had a worker or a connection, as on plain Linux.
 
-**Test,** which is expected to fail: `TestAStoppedServiceKeepsItsPort`.
+**Fix.** The agent keeps each unprivileged port for the name of the last user who served it, in `ports.json` in its state directory (`ports_kept.go`). `port-user` gives it to another.
 
-**Left to try,** says a tester: a setting that gives each port to a user's name.
+| what lost | why |
+|---|---|
+| keep it for the user's number | systemd may give a dynamic user another at any start. We first took that to mean that nothing could be done |
+| only a setting | the default would still be open |
+| keep it until a reboot, or for a day | at a boot every service is stopped, and a thief can wait |
+| keep privileged ports too | root has chosen who may bind those, and replacing one server on 443 with another would fail |
+
+**Test.** `TestAStoppedServiceKeepsItsPort`.
+
+**Cost.** To pass a port to another user, or from root, now takes a setting and a restart of the agent. The rejection says which. A port that nobody has served on a gateway still goes to the first who does.

@@ -60,6 +60,21 @@ func newAgentCommand() *cobra.Command {
 	// This lets root's connections move to a service that has stopped running as root. It is off since their TLS secrets go with them. Set it
 	// for that change. See the same entry.
 	listFlag(cmd, &workers.ForRoot, "for-root", "a `user` whose workers may be given the connections that root's have accepted")
+	// A port is kept for the last user who served it. Name one here when it is to pass to another. See journal/V24-a-stopped-services-port.md.
+	workers.PortUsers = map[uint16]string{}
+	cmd.Flags().Func("port-user", "give a port to a user, though another has served it, as `PORT=USER`; repeat it for each", func(list string) error {
+		for _, text := range splitList(spacedEquals.ReplaceAllString(list, "=")) {
+			number, user, _ := strings.Cut(text, "=")
+			port, err := strconv.ParseUint(number, 10, 16)
+			if err != nil || port == 0 || user == "" {
+				return fmt.Errorf("%q is not PORT=USER", text)
+			} else if workers.PortUsers[uint16(port)] != "" {
+				return fmt.Errorf("port %d is given twice", port)
+			}
+			workers.PortUsers[uint16(port)] = user
+		}
+		return nil
+	})
 	// This lets clients reach a server that does not use Relay. No port is open by default, or the VIPs would expose all that the host listens
 	// on, and such connections cannot move. Open one only for a service that is meant to be public. See journal/ordinary-hosts.md.
 	cmd.Flags().Func("open-port", "a `port` that clients may reach at the VIPs though no worker has it; repeat it for each", func(list string) error {

@@ -155,6 +155,8 @@ func serve(ctx context.Context, c Config, h *Host, memo memo, metrics *metrics) 
 	own := newOwnAddrs(h.Addrs)
 	routes := copyRoutes(h, layout.Buckets, c.Log)
 	defer routes.close()
+	kept := recallKeptPorts(c, h.Unprivileged)
+	defer waitBriefly(&kept.saving)
 	loop := &loop{
 		self: self, layout: layout, gate: routes, lease: h.Gate, table: h.Table, ops: ops, ports: h.Gate, notes: h.Gate, listedPorts: c.OpenPorts,
 		member:    failover.NewMember(failover.Config{Name: c.Name, Self: self, Buckets: layout.Buckets}),
@@ -162,7 +164,7 @@ func serve(ctx context.Context, c Config, h *Host, memo memo, metrics *metrics) 
 		dialer:    dialer{egress: h.Egress, allowed: c.Backends, made: map[handoff.ID]*socket{}},
 		sender:    newSender(peers, outgoing, mail, counters),
 		admission: admission.current, publish: members.wake, rerouted: load.noteReroute,
-		mail: mail, memory: memory, counters: counters, metrics: metrics, own: own, log: c.Log, loss: memo.Loss,
+		mail: mail, memory: memory, counters: counters, metrics: metrics, own: own, kept: kept, log: c.Log, loss: memo.Loss,
 	}
 	workers := &workerServer{policy: c.Workers, own: own, layout: layout, table: h.Table, ops: ops, mail: mail, counters: counters, log: c.Log}
 	drainer = drain.New(ctx, drainGateway{

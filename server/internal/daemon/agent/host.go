@@ -38,6 +38,8 @@ type Host struct {
 	Egress      Egress
 	Fleet       net.Listener // for peers and operators
 	Dial        wire.Dialer
+	// Unprivileged is the first port that any user may bind.
+	Unprivileged uint16
 	// Addrs lists the host's own addresses. It may take seconds.
 	Addrs func() ([]netlink.Addr, error)
 	// Ping pings fronts for about a second, and returns those whose datapaths answered. It fails if ctx ends first.

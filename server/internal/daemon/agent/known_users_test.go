@@ -1,26 +1,13 @@
 package agent
 
 import (
-	"errors"
 	"net/netip"
 	"testing"
 
 	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/internal/workerlink"
-	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
-
-func TestAStoppedServiceKeepsItsPort(t *testing.T) {
-	bug := testkit.KnownBug(t, "V24")
-	const alice, bob = 1000, 1001
-	pins := pinnedPorts{7000: alice}
-	l := &loop{ports: pins, table: noBeacons{}}
-	l.node, _ = handoff.Recover(handoff.Config{Layout: steering.Layout{Buckets: 1}}, 0, handoff.Leftovers{})
-	if errors.Join(l.recallPorts(), l.claimPort(&worker{port: 7000, uid: bob, proven: true})) == nil && pins[7000] == bob {
-		bug.Errorf("another user has it, and gets its new clients")
-	}
-}
 
 func TestWhatOneUserCanMakeItsAgentRememberDoesNotGrowWithItsLinks(t *testing.T) {
 	bug := testkit.KnownBug(t, "V44")

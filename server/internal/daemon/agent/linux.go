@@ -118,7 +118,7 @@ func (m linux) Open(layout steering.Layout) (_ *Host, err error) {
 	return &Host{
 		Boot: boot, RoutesFile: m.Socket + ".routes",
 		Gate: linuxGate{gate, hold, freed}, Table: linuxTable{table, gate}, Repair: linuxRepair{repairer, gate}, Descriptors: linuxDescriptors{namespace, gate},
-		Workers: linuxWorkers{workers}, Egress: linuxEgress{repairer}, Fleet: fleet, Addrs: nic.Addrs, Close: closeAll,
+		Workers: linuxWorkers{workers}, Egress: linuxEgress{repairer}, Fleet: fleet, Unprivileged: firstUnprivilegedPort(), Addrs: nic.Addrs, Close: closeAll,
 		Keep: func(ctx context.Context) { announce.KeepLocal(ctx, layout.VIPs, layout.Egress, m.Log) },
 		Ping: func(ctx context.Context, fronts []netip.Addr) ([]netip.Addr, error) {
 			return pingFronts(ctx, m.Addr, layout, fronts)

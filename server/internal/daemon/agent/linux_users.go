@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"net"
+	"os"
 	"os/exec"
 	"os/user"
 	"strconv"
@@ -65,4 +66,11 @@ func askSystemd(socket string, query map[string]any) (_ owner, found bool) {
 	}
 	record := reply.Parameters.Record
 	return owner{record.UserName, record.UID}, record.UserName != ""
+}
+
+// firstUnprivilegedPort is zero, the safe answer, if it cannot tell.
+func firstUnprivilegedPort() uint16 {
+	text, _ := os.ReadFile("/proc/sys/net/ipv4/ip_unprivileged_port_start")
+	port, _ := strconv.ParseUint(strings.TrimSpace(string(text)), 10, 16)
+	return uint16(port)
 }

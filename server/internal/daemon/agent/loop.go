@@ -46,6 +46,7 @@ type loop struct {
 	portOwners  map[uint16]uint32        // by user ID
 	portUsed    map[uint16]time.Duration // when each port that a worker opened last had a use
 	listedPorts []uint16                 // the operator's
+	kept        *keptPorts
 	corked      []*worker
 	beaconless  []beaconless // as in the memo
 

@@ -8,9 +8,9 @@ import (
 )
 
 // A service is a port, and a port belongs to one user: the first to prove that
-// it listens there, for as long as it has a worker or a connection. A worker
-// can name no flow and no socket of another port, so whatever lies it tells
-// hurt only its own service.
+// it listens there, for as long as it has a worker or a connection, and is
+// then kept for it (ports_kept.go). A worker can name no flow and no socket of
+// another port, so whatever lies it tells hurt only its own service.
 
 const root = 0
 
@@ -18,6 +18,9 @@ const root = 0
 func (l *loop) claimPort(w *worker) error {
 	owner, owned := l.portOwners[w.port]
 	if owned && owner == w.uid {
+		if l.checkKept(w) == nil { // or its number was another user's until a moment ago
+			l.keepPort(w)
+		}
 		return nil // even one that is no longer admitted, so that an upgrade stops no service
 	}
 	if w.barred {
@@ -29,8 +32,12 @@ func (l *loop) claimPort(w *worker) error {
 		}
 		return fmt.Errorf("port %d belongs to user %d", w.port, owner)
 	}
-	if w.proven {
+	if err := l.checkKept(w); err != nil {
+		return err
+	}
+	if w.proven || owned && l.keeps(w.port) && l.kept.users[w.port] != "" {
 		l.dropOtherUsers(w.port, w.uid)
+		l.keepPort(w)
 		return l.setPortOwner(w.port, w.uid)
 	} else if owned {
 		return l.setPortOwner(w.port, datapath.NoOwner)

@@ -28,6 +28,8 @@ type WorkerPolicy struct {
 	Also             []string // names or numbers
 	// ForRoot may be given the connections that root accepted, as when a service stops running as root.
 	ForRoot []string
+	// PortUsers gives ports to users, in place of those for whom they were kept.
+	PortUsers map[uint16]string
 }
 
 // The ranges are those of Debian and of systemd's DynamicUser.
