@@ -4,8 +4,8 @@
 
 **Cause.** Go closes a descriptor on whichever goroutine uses it last. If that was the one that set the link's deadline, or its reader, the close ran on a thread that `nolinger` does not interrupt. So a worker could hold up whoever had sent to it, for as long as it chose.
 
-**Fix.** The link copies its descriptor before it closes it, and closes the copy last. A process with no descriptor to spare has the old race.
+**Fix.** The link shuts its socket for reading, and empties it under `nolinger`, so the close has nothing to wait for. The first fix closed a copy of the descriptor last, which left the race in a process with none to spare.
 
-**Test.** `TestALinkDoesNotLingerInTheLastGoroutineToUseIt` forces that order. The six loops then passed.
+**Test.** `TestALinkDoesNotLingerInTheLastGoroutineToUseIt` forces that order, and so does `TestALinkDoesNotLingerInAProcessWithNoDescriptorToSpare`.
 
-**Cost.** Two system calls as a link ends.
+**Cost.** A few system calls as a link ends.

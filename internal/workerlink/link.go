@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewater/relay/internal/nolinger"
@@ -32,6 +33,7 @@ type Link struct {
 	conn    *net.UnixConn
 	wake    chan struct{} // tells the writer to look at the queue
 	stopped chan struct{} // closed when the writer has ended
+	hungUp  atomic.Bool
 
 	mu    sync.Mutex
 	queue batch
@@ -77,14 +79,19 @@ func (l *Link) fail(cause error) {
 	_ = l.conn.SetWriteDeadline(time.Unix(1, 0))
 }
 
-// hangUp closes the socket, and with it the descriptors that are unread. Go leaves
-// a close to whichever goroutine uses a descriptor last, so a copy outlives them all.
+// hangUp empties the socket before it closes it. Go leaves a close to whichever goroutine
+// uses a descriptor last, and that one would wait for any unread descriptor that lingers.
 func (l *Link) hangUp() {
-	last, _ := l.conn.File()
-	nolinger.Run(func() {
-		_ = l.conn.Close()
-		_ = last.Close()
-	})
+	l.hungUp.Store(true)
+	_ = l.conn.CloseRead() // the peer can send no more, and Receive returns
+	l.receiving.Lock()
+	defer l.receiving.Unlock()
+	_ = l.conn.SetReadDeadline(time.Time{})
+	var err error
+	for unread := make([]byte, 4<<10); err == nil; {
+		nolinger.Run(func() { _, err = l.conn.Read(unread) })
+	}
+	_ = l.conn.Close()
 }
 
 // refuse makes Send fail from now on, and the writer end after its next batch.

@@ -28,7 +28,7 @@ func (l *Link) Receive() (m *Message, fd int, err error) {
 	m, err = decode(l.frames)
 	closedHere := errors.Is(l.failure(), net.ErrClosed)
 	switch {
-	case closedHere || errors.Is(err, net.ErrClosed):
+	case closedHere || err != nil && l.hungUp.Load():
 		return nil, NoFD, l.failure()
 	case err != nil:
 		return nil, NoFD, err
