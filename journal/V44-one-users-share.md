@@ -1,11 +1,15 @@
-# V44: one service can use up the agent's memory or descriptors (open)
+# V44: one service could use up the agent's memory or descriptors
 
 **Found by:** a reading of the threat model of 63ae1b46, which admitted it.
 
-**Cause.** What a worker may report or lend is bounded for each link, and a user may have 512 links.
+**How it showed.** A link could leave 1,012 descriptors and a message of 32 MiB unfinished, and 256 MiB unread. One link's false reports also filled the list of unplaced sockets, so that other services' were dropped.
 
-**No fix was built.** A bound for each user that an honest service never meets is as large as the gateway, which that service usually has to itself.
+**Cause.** Each bound was for a link, of which a user may have 512, or else for all users together.
 
-**Test,** which is expected to fail: `TestWhatOneUserCanMakeItsAgentRememberDoesNotGrowWithItsLinks`.
+**Fix.** A user's links draw on one allowance (`workerlink/allowance.go`, `agent/quota.go`): half of the agent's descriptors, and 768 MiB. The link that would pass it ends, as for a full queue. Reports are bounded for each user too.
 
-**Left to try,** says a tester: a reserve for each other user that has a link, in place of a bound.
+We had thought that an honest service could meet any useful bound. But it holds only what the agent asks it to lend, which is at most 3/8 of the descriptors.
+
+**Tests.** `TestWhatLinksHoldDoesNotGrowWithTheirNumber`, `TestOneUsersReportsCrowdOutNoOthers` and `TestWhatOneUserCanMakeItsAgentRememberDoesNotGrowWithItsLinks`.
+
+**Cost.** A few atomic additions for each message. Two users together can still take every descriptor.

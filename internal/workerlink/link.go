@@ -35,6 +35,8 @@ type Link struct {
 	stopped chan struct{} // closed when the writer has ended
 	hungUp  atomic.Bool
 
+	allowance *Allowance
+
 	mu    sync.Mutex
 	queue batch
 	err   error // why the link takes no more messages
@@ -69,7 +71,7 @@ func (l *Link) Close() error {
 	defer l.receiving.Unlock()
 	closeAll(l.rights.fds)
 	l.rights.fds = nil
-	return nil
+	return l.rights.tab.Set(0, 0)
 }
 
 // fail ends the link at once. Receive reports the cause. It leaves closing to the

@@ -206,3 +206,5 @@ func FuzzDecode(f *testing.F) {
 		}
 	})
 }
+
+func decode(r *bufio.Reader) (*Message, error) { return (&Link{frames: r}).next() }

@@ -2,6 +2,7 @@ package workerlink
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -25,7 +26,7 @@ var ErrMalformed = errors.New("workerlink: malformed input")
 func (l *Link) Receive() (m *Message, fd int, err error) {
 	l.receiving.Lock()
 	defer l.receiving.Unlock()
-	m, err = decode(l.frames)
+	m, err = l.next()
 	closedHere := errors.Is(l.failure(), net.ErrClosed)
 	switch {
 	case closedHere || err != nil && l.hungUp.Load():
@@ -38,7 +39,21 @@ func (l *Link) Receive() (m *Message, fd int, err error) {
 		return nil, NoFD, fmt.Errorf("%w: %T came without a descriptor", ErrMalformed, m.GetBody())
 	}
 	fd, l.rights.fds = l.rights.fds[0], l.rights.fds[1:]
-	return m, fd, nil
+	return m, fd, l.rights.tab.Set(len(l.rights.fds), 0)
+}
+
+// next pays for a message's buffer, which the peer may take as long as it likes to fill.
+func (l *Link) next() (*Message, error) {
+	size, err := decodeSize(l.frames)
+	if err != nil {
+		return nil, err
+	}
+	buffer := Tab{Of: l.allowance}
+	defer buffer.Set(0, 0) //nolint:errcheck // less never fails
+	if err := buffer.Set(0, size); err != nil {
+		return nil, err
+	}
+	return decodeBody(l.frames, size)
 }
 
 // Buffered reports whether a whole message is waiting, so that Receive would not block.
@@ -53,16 +68,20 @@ func (l *Link) Buffered() bool {
 	return uint32(body) >= binary.BigEndian.Uint32(header)
 }
 
-func decode(r *bufio.Reader) (*Message, error) {
+func decodeSize(r *bufio.Reader) (int, error) {
 	header, err := take(r, headerSize)
 	if err != nil {
-		return nil, err
+		return 0, err
 	}
 	size := binary.BigEndian.Uint32(header)
 	if size > MaxMessage {
-		return nil, fmt.Errorf("%w: a message of %d bytes, and the limit is %d", ErrMalformed, size, MaxMessage)
+		return 0, fmt.Errorf("%w: a message of %d bytes, and the limit is %d", ErrMalformed, size, MaxMessage)
 	}
-	body, err := take(r, int(size))
+	return int(size), nil
+}
+
+func decodeBody(r *bufio.Reader, size int) (*Message, error) {
+	body, err := take(r, size)
 	if errors.Is(err, io.EOF) {
 		err = io.ErrUnexpectedEOF
 	}
@@ -102,6 +121,7 @@ type rightsReader struct {
 	conn    *net.UnixConn
 	control []byte
 	fds     []int
+	tab     Tab
 }
 
 func (r *rightsReader) Read(p []byte) (int, error) {
@@ -123,5 +143,5 @@ func (r *rightsReader) add(controlSize, flags int) (err error) {
 	if r.fds, err = appendRights(r.fds, r.control[:controlSize], flags); err == nil && len(r.fds) > maxEarlyDescriptors {
 		err = fmt.Errorf("%w: %d descriptors without messages", ErrMalformed, len(r.fds))
 	}
-	return err
+	return cmp.Or(err, r.tab.Set(len(r.fds), 0))
 }

@@ -81,6 +81,10 @@ func (l *Link) enqueue(m *Message, fd int, given bool) error {
 	if l.corks == 0 {
 		defer l.wakeWriter()
 	}
+	l.queue.tab.Of = l.allowance
+	if err := l.queue.payFor(m, given && fd != NoFD); err != nil {
+		return err
+	}
 	return l.queue.add(m, fd, given)
 }
 
@@ -164,6 +168,19 @@ type batch struct {
 	fds     []int
 	given   []int // those that it must close
 	offsets []int // where the message of each descriptor starts
+	tab     Tab
+}
+
+// payFor comes before add.
+func (b *batch) payFor(m *Message, withDescriptor bool) error {
+	if b.tab.Of == nil {
+		return nil
+	}
+	descriptors := len(b.given)
+	if withDescriptor {
+		descriptors++
+	}
+	return b.tab.Set(descriptors, len(b.bytes)+proto.Size(m))
 }
 
 func (b *batch) add(m *Message, fd int, given bool) error {
@@ -196,6 +213,7 @@ func (b *batch) add(m *Message, fd int, given bool) error {
 
 func (b *batch) reset() {
 	closeAll(b.given)
+	_ = b.tab.Set(0, 0)
 	b.bytes, b.fds, b.given, b.offsets = b.bytes[:0], b.fds[:0], b.given[:0], b.offsets[:0]
 	if cap(b.bytes) > maxSpareBytes {
 		scratch.Put(b.bytes)

@@ -103,6 +103,7 @@ const (
 	maxBareFollowUps   = 64
 	maxUnplaced        = 1 << 16
 	maxWorkerConns     = 1 << 18
+	maxUserConns       = 1 << 22
 	minRecalls         = 256 // per tick, of the buckets that are due
 	maxLooks           = 512 // per sweep
 

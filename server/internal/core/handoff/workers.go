@@ -18,6 +18,7 @@ type worker struct {
 	bound    bool
 	wildcard bool
 	process  *process
+	usage    *usage
 	conns    int
 	others   int // sockets that never move
 	ready    bool
@@ -40,7 +41,11 @@ type process struct {
 	room int
 }
 
+// A usage is what all of one user's workers have reported. A bound for each link would grow with their number.
+type usage struct{ conns int }
+
 func (w *worker) count(conns int) {
+	w.usage.conns += conns
 	w.conns += conns
 	w.process.room -= conns
 }
@@ -125,6 +130,10 @@ func (j Joined) apply(n *Node) {
 	if sibling := find(n.workers, func(o *worker) bool { return o.process.id == j.Process }); sibling != nil {
 		w.process = sibling.process
 	}
+	w.usage = &usage{}
+	if fellow := find(n.workers, func(o *worker) bool { return o.user == j.User }); fellow != nil {
+		w.usage = fellow.usage
+	}
 	n.workers = append(n.workers, w)
 	n.distrustPolls()
 }
@@ -177,11 +186,11 @@ func (o Opened) apply(n *Node) {
 	w := n.worker(o.Worker)
 	switch {
 	case w == nil:
-	case w.port != o.service().Port() || !n.isGroup(o) || w.conns >= maxWorkerConns:
+	case w.port != o.service().Port() || !n.isGroup(o) || w.conns >= maxWorkerConns || w.usage.conns >= maxUserConns:
 		n.dropped.Reports++
 	case n.place(w, o):
-	case len(n.unplaced) < maxUnplaced:
-		n.unplaced = append(n.unplaced, &unplacedReport{Opened: o})
+	case n.mayKeepUnplaced(w):
+		n.unplaced = append(n.unplaced, &unplacedReport{Opened: o, usage: w.usage})
 		n.keepForUnseen(o.Flow)
 	default:
 		n.dropped.Reports++
@@ -235,9 +244,21 @@ func (n *Node) isFlushing(b *bucket) bool {
 
 type unplacedReport struct {
 	Opened
+	usage     *usage
 	line      line
 	destroyed []SocketID // that is done once
 	ousted    bool       // another gateway has claimed one of its tuples
+}
+
+// mayKeepUnplaced gives each user room of its own.
+func (n *Node) mayKeepUnplaced(w *worker) bool {
+	own := len(n.unplaced)
+	for i := 0; own >= maxUnplaced && i < len(n.unplaced); i++ {
+		if n.unplaced[i].usage != w.usage {
+			own--
+		}
+	}
+	return own < maxUnplaced
 }
 
 // keepUnplaced is for a socket that is about to lose its place, which its whole group then does. Its worker may still have bytes to read.
@@ -245,8 +266,8 @@ func (n *Node) keepUnplaced(e *entry) {
 	if e.state != served {
 		return
 	}
-	if len(n.unplaced) < maxUnplaced {
-		n.unplaced = append(n.unplaced, &unplacedReport{Opened: e.group.report(), ousted: true})
+	if n.mayKeepUnplaced(e.worker) {
+		n.unplaced = append(n.unplaced, &unplacedReport{Opened: e.group.report(), usage: e.worker.usage, ousted: true})
 	}
 	for _, m := range e.group.members {
 		n.become(m, unattended)

@@ -18,7 +18,7 @@ import (
 // maxHeard bounds how long one worker's messages keep the loop.
 const maxHeard = 128
 
-// maxUnmovable bounds what one worker can make its agent remember of sockets that never move.
+// maxUnmovable bounds what one user can make its agent remember of sockets that never move.
 const maxUnmovable = 1 << 18
 
 var errAnotherSocket = errors.New("its worker lent another socket")
@@ -32,6 +32,11 @@ type reader struct {
 	heard    []task    // and not yet passed to the loop
 	legs     []*socket // of the next Yielded or Suspended
 
+	share    *share
+	tab      workerlink.Tab
+	received int            // descriptors that are on it
+	cargoes  workerlink.Tab // those of legs
+
 	hadClient, stoodIn bool // see standIn
 
 	unmovable map[uint64]bool // the worker's sockets that the ledger does not have
@@ -41,6 +46,7 @@ type reader struct {
 func (s *reader) hearAll(w *worker) error {
 	s.ops.errands.await(s.mail.ctx, w.uid, maxErrands)
 	defer s.passOn()
+	defer s.settle(w)
 	for {
 		if err := s.hear(w); err != nil || len(s.heard) == maxHeard || !w.link.Buffered() {
 			return err
@@ -61,6 +67,9 @@ func (s *reader) passOn() {
 
 func (s *reader) hear(w *worker) error {
 	m, fd, err := w.link.Receive()
+	if err == nil {
+		err = s.charge(fd)
+	}
 	if err != nil {
 		return err
 	}
@@ -70,6 +79,7 @@ func (s *reader) hear(w *worker) error {
 	case *workerlink.Message_Closed:
 		if s.unmovable[body.Closed.Socket] {
 			delete(s.unmovable, body.Closed.Socket)
+			s.share.unmovable.Add(-1)
 			s.post(handoff.Occupied{Worker: w.id, By: -1})
 		}
 		s.post(handoff.Closed{Worker: w.id, Socket: socketID(w.port, body.Closed.Socket)})
@@ -125,7 +135,8 @@ func (s *reader) hearOpened(w *worker, o *workerlink.Opened) error {
 	if s.movable(flow) {
 		s.standIn(w, true)
 		s.post(report)
-	} else if !s.unmovable[o.Socket] && len(s.unmovable) < maxUnmovable {
+	} else if !s.unmovable[o.Socket] && s.share.unmovable.Load() < maxUnmovable {
+		s.share.unmovable.Add(1)
 		s.unmovable[o.Socket] = true
 		s.post(handoff.Occupied{Worker: w.id, By: 1})
 	}
@@ -239,6 +250,7 @@ func (s *reader) hearSuspended(w *worker, p *workerlink.Suspended, fd int) error
 		l.step(handoff.Suspended{Loan: loan, Adopted: adopted})
 	}})
 	// One at a time, so that an agent that is short of descriptors gets through them all.
+	s.settle(w)
 	s.passOn()
 	call(s.mail, func(*loop) bool { return true })
 	s.ops.errands.await(s.mail.ctx, w.uid, 0)

@@ -6,6 +6,8 @@ import (
 	"net/netip"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tidewater/relay/internal/workerlink"
 	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/reason"
@@ -27,12 +29,17 @@ func (s *reader) hearLeg(w *worker, leg *workerlink.Leg, fd int) error {
 	if len(s.legs) > handoff.MaxLegs {
 		return fmt.Errorf("a group may have only %d legs", handoff.MaxLegs)
 	}
-	return nil
+	size := 0
+	for _, leg := range s.legs {
+		size += proto.Size(leg.cargo) + len(leg.ticket)
+	}
+	return s.cargoes.Set(0, size)
 }
 
 // withLegs gives first the legs that came before it.
 func (s *reader) withLegs(first *socket) *socket {
 	first.legs, s.legs = s.legs, nil
+	_ = s.cargoes.Set(0, 0)
 	return first
 }
 

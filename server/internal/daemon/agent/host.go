@@ -234,6 +234,7 @@ type Workers interface {
 type Link interface {
 	Receive() (m *workerlink.Message, fd int, err error)
 	Buffered() bool
+	Share(*workerlink.Allowance)
 	SetReadDeadline(time.Time) error
 	Send(m *workerlink.Message, fd int) error
 	Cork()

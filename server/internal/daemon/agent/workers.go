@@ -43,19 +43,21 @@ func (s *workerServer) run(ctx context.Context, ln Workers) error {
 			time.Sleep(100 * time.Millisecond)
 			continue
 		}
-		if !s.quota.take(uid) {
+		share := s.quota.take(uid)
+		if share == nil {
 			s.counters.add(refusedLinks, 1)
 			link.Close()
 			continue
 		}
 		links.Go(func() {
-			defer s.quota.giveBack(uid)
-			s.serve(ctx, &worker{id: handoff.WorkerID(s.lastID.Add(1)), link: link, pid: pid, uid: uid})
+			defer s.quota.giveBack(share)
+			link.Share(&share.Allowance)
+			s.serve(ctx, &worker{id: handoff.WorkerID(s.lastID.Add(1)), link: link, pid: pid, uid: uid}, share)
 		})
 	}
 }
 
-func (s *workerServer) serve(ctx context.Context, w *worker) {
+func (s *workerServer) serve(ctx context.Context, w *worker, share *share) {
 	defer w.link.Close()
 	defer context.AfterFunc(ctx, func() { w.link.Close() })()
 
@@ -78,11 +80,14 @@ func (s *workerServer) serve(ctx context.Context, w *worker) {
 			s.mail.do(func(l *loop) { l.forgetWorker(left) })
 		}()
 	}
-	r := reader{workerServer: s, unmovable: map[uint64]bool{}}
+	r := reader{workerServer: s, unmovable: map[uint64]bool{}, share: share}
+	r.tab.Of, r.cargoes.Of = &share.Allowance, &share.Allowance
 	for err == nil {
 		err = r.hearAll(w)
 	}
 	s.ops.close(r.legs...)
+	_, _ = r.tab.Set(0, 0), r.cargoes.Set(0, 0)
+	share.unmovable.Add(-int64(len(r.unmovable)))
 	if s.mail.ctx.Err() == nil && !errors.Is(err, io.EOF) {
 		s.counters.add(loss, 1)
 		s.log.Warn("dropped a worker's link", "pid", w.pid, "uid", w.uid, "port", w.port, "error", err)

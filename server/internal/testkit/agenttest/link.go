@@ -87,6 +87,7 @@ func (l *link) Close() error {
 
 func (*link) SetReadDeadline(time.Time) error { return nil }
 func (*link) Cork()                           {}
+func (*link) Share(*workerlink.Allowance)     {}
 func (*link) Uncork()                         {}
 
 // A listener is an [agent.Workers] to which one worker comes.

@@ -4,17 +4,16 @@ import (
 	"net/netip"
 	"testing"
 
-	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/internal/workerlink"
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
 func TestWhatOneUserCanMakeItsAgentRememberDoesNotGrowWithItsLinks(t *testing.T) {
-	bug := testkit.KnownBug(t, "V44")
+	share := new(share)
 	server := &workerServer{layout: steering.Layout{VIPs: []netip.Addr{netip.MustParseAddr("192.0.2.1")}}}
 	remembered := 0
 	for _, reports := range []uint64{maxUnmovable, 1} {
-		r, w := reader{workerServer: server, unmovable: map[uint64]bool{}}, &worker{uid: 1000}
+		r, w := reader{workerServer: server, unmovable: map[uint64]bool{}, share: share}, &worker{uid: 1000}
 		for socket := range reports {
 			if err := r.hearOpened(w, &workerlink.Opened{Socket: socket, Client: "10.0.0.1:1", Service: "10.0.0.2:7000"}); err != nil {
 				t.Fatal(err)
@@ -24,6 +23,6 @@ func TestWhatOneUserCanMakeItsAgentRememberDoesNotGrowWithItsLinks(t *testing.T)
 		remembered += len(r.unmovable)
 	}
 	if remembered > maxUnmovable {
-		bug.Errorf("each of its %d links may make up %d sockets", maxLinksPerUser, maxUnmovable)
+		t.Errorf("each of its %d links may make up %d sockets", maxLinksPerUser, maxUnmovable)
 	}
 }
