@@ -53,3 +53,17 @@ Two ways were run on real kernels, with a Linux client whose packets were droppe
 A third way does work in the kernel: the owner keeps the handshake's numbers and no socket, and makes one in repair mode when the client's next segment comes. A Linux client that had sent bytes into a cut
 was served in three runs of three, with timestamps from across their range. One that waited for a greeting sent nothing, so the owner would also have to repeat the SYN-ACK, for every forged SYN too.
 It was not built into the agent. It needs new state in the gate and in the Prepare, which a flood could fill, and a way to give a worker a connection that no listener has accepted. It would cure neither cookies nor TLS.
+
+## A late ClientHello
+
+The promise check showed a client that was silent for 17 s, sent its ClientHello, and was closed 2 s later.
+
+| fix | test |
+|---|---|
+| A client that has sent nothing is handed off as a new one, a second after a drain first asks for it. One that comes back three times gets its 15 s, as before | `TestADrainMovesAClientThatHasYetToBeginItsHandshake`, `TestAClientWhoseHelloIsDelayedOutlastsTwoDrains` |
+| The 15 s begin again when the client acknowledges an answer, up to 25 s in all. Input alone earns nothing, since a stranger can trickle it | `TestAHandshakeThatGetsFurtherEarnsTimeButNotForEver` |
+
+**Cost.** A stranger can hold up a drain for 25 s, not 15. A silent client's two minutes begin again at each move.
+
+**Tried, and failed: moving a half-finished TLS handshake by replaying it.** The target would run `crypto/tls` on the same input, with the same seed for `Config.Rand` and the same time, and skip what was already sent.
+Under Go 1.26 none of 60 replays gave the same flight. With `GODEBUG=cryptocustomrand=1`, which is the application's to set, 40 of 40 did for X25519 and P-256, and none of 20 for X25519MLKEM768, the default.

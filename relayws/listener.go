@@ -57,7 +57,7 @@ type Config struct {
 
 	// HandshakeTimeout is how long a client has to upgrade, or to ask for a page, and then how long that
 	// may make no progress. Zero means two minutes, and then 15. Whatever it is, a connection is closed once its
-	// handshakes, that of TLS too, have held up a drain for 15 seconds.
+	// handshakes, that of TLS too, have held up a drain for 15 seconds with no progress, or 25 in all.
 	// Once Handler has the request, only 15 seconds in which the client does nothing count.
 	HandshakeTimeout time.Duration
 

@@ -18,6 +18,8 @@ const (
 	// grace is how long it may be in the way: of a drain, of Close, or of other clients.
 	// After an outage of 6 s, TCP does not try again until 12.6 s have passed.
 	grace = 15 * time.Second
+	// maxEarned is how much of its time in a drain's way a handshake can win back, by getting a step further.
+	maxEarned = 10 * time.Second
 	// lookInterval is the most that a pause of this process counts for.
 	lookInterval = time.Second
 )
@@ -77,7 +79,7 @@ func (l *listener) await(c relay.Conn, tab *Tab, looked time.Time, closing, done
 	}
 	base, interval := Base(c), min(lookInterval, l.protocol.Timeout)
 	var age, stalled, sinceClose, excused time.Duration
-	var progress uint64
+	var progress, delivered uint64
 	for {
 		select {
 		case <-done:
@@ -99,6 +101,8 @@ func (l *listener) await(c relay.Conn, tab *Tab, looked time.Time, closing, done
 		heldUp, settled := base.HeldUp(), tab.settled()
 		if settled {
 			excused = max(heldUp, 0)
+		} else if now := base.Delivered(); now != delivered { // bytes that only trickle in draw no answer
+			delivered, excused = now, max(excused, min(heldUp, maxEarned))
 		}
 		stalled += interval
 		if steps := tab.steps.Load(); steps > 0 {
@@ -110,6 +114,8 @@ func (l *listener) await(c relay.Conn, tab *Tab, looked time.Time, closing, done
 		case progress == 0 && age >= l.protocol.Timeout, stalled >= l.stall:
 			return errTimeout
 		case sinceClose > 0 && base.Silent(): // any other may have had its first message acknowledged
+			return net.ErrClosed
+		case heldUp > 0 && base.GiveBackIfSilent():
 			return net.ErrClosed
 		case heldUp-excused >= grace || sinceClose >= grace && !settled:
 			return errInTheWay

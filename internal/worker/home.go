@@ -183,14 +183,22 @@ func (c *Conn) Withhold() (closing <-chan struct{}, release func()) {
 func (c *Conn) Unclaim() { _ = c.do("handoff", func(s *socket) { s.resumed = false }) }
 
 func (c *Conn) Silent() (silent bool) {
-	_ = c.do("read", func(s *socket) { silent = s.tcpInfo().Bytes_received == 0 })
+	_ = c.do("read", func(*socket) { silent = c.silent() })
 	return silent
 }
 
+// silent looks at the state too, since the kernel's count begins again at a move.
+func (c *Conn) silent() bool { return len(c.state) == 0 && c.socket.tcpInfo().Bytes_received == 0 }
+
+// maxGiveBacks keeps a silent client that cannot move from holding up a drain for ever.
+const maxGiveBacks = 3
+
 func (c *Conn) GiveBackIfSilent() (given bool) {
 	_ = c.do("handoff", func(s *socket) {
-		if given = s.tcpInfo().Bytes_received == 0 && s.offerFirst(); given {
+		forDrain := c.heldUp > 0 && c.keptWaiting() && s.givenBack < maxGiveBacks && !s.listener.isClosed()
+		if given = c.silent() && (s.offerFirst() || forDrain); given {
 			s.resumed = false
+			s.givenBack++
 			c.handOff(nil)
 		}
 	})

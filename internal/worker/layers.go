@@ -43,8 +43,8 @@ type Base interface {
 	HasInput() bool
 	// Silent reports whether the client has yet to send a byte.
 	Silent() bool
-	// GiveBackIfSilent hands such a connection off as a new one, unless no other worker could take it,
-	// or none did. That is one step with the look, so that the layer cannot read a byte in between.
+	// GiveBackIfSilent hands such a connection off as a new one, if it is in the way of Close or of a drain, unless no other
+	// worker could take it, or none did. That is one step with the look, so that the layer cannot read a byte in between.
 	GiveBackIfSilent() (given bool)
 }
 

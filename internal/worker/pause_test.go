@@ -33,6 +33,7 @@ func TestADrainAllowsAHandshakeTheTimeThatItsWorkerWasPaused(t *testing.T) {
 	cmd.Env = append(cmd.Environ(), "RELAY_TEST_WEBSOCKETS=1")
 	worker := f.Start(cmd)
 	tcp := f.Dial(worker)
+	check(t, write(tcp, []byte(upgradeRequest[:1]))) // or it would simply move
 	eventually(t, "the handshake to begin", func() bool {
 		err := f.Ask(worker).Abort()
 		return err != nil && strings.Contains(err.Error(), workerlink.InHandshake)
@@ -44,5 +45,6 @@ func TestADrainAllowsAHandshakeTheTimeThatItsWorkerWasPaused(t *testing.T) {
 	for began := time.Now(); time.Since(began) < 17*time.Second; time.Sleep(200 * time.Millisecond) {
 		f.Ask(worker).Withdraw()
 	}
-	pile{ws: true}.greet(t, tcp)
+	check(t, write(tcp, []byte(upgradeRequest[1:])))
+	expect(t, tcp, []byte("HTTP/1.1 101"))
 }

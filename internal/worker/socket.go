@@ -92,9 +92,10 @@ type socket struct {
 	pinned    string        // why it does not move, until a while after its Close
 	resumedAt time.Duration // since processStart; zero once the application has taken it up (abandon.go)
 	epoch     uint32
-	adopted   bool // it was another worker's before
-	asked     bool // its Yield awaits an answer
-	unhurried bool // and no drain waits for that
+	adopted   bool  // it was another worker's before
+	asked     bool  // its Yield awaits an answer
+	unhurried bool  // and no drain waits for that
+	givenBack uint8 // see GiveBackIfSilent
 
 	// For parked conns.
 	watched   bool // by the listener's poller

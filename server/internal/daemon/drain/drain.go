@@ -21,7 +21,7 @@ import (
 const (
 	// stallTimeout is how long an operation goes on while nothing happens. It
 	// outlasts the failover of a dead target, and a client that takes all the time
-	// allowed for its handshakes: 10 s for TCP, and 15 s for the layers above.
+	// allowed for a stalled handshake: 10 s for TCP, and 15 s for the layers above.
 	stallTimeout = 35 * time.Second
 	// deathTimeout takes its place while a handoff's other party is unheard. That one may come back and
 	// need this gateway's word, until it is declared dead. A wiped store waits as long for one that it misses.
