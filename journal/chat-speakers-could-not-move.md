@@ -11,3 +11,5 @@
 **Test.** `TestASpeakerMovesWhileTheLogDoesNotAnswer`.
 
 **Cost.** One more goroutine for each member. A chat of 63ae1b46 refuses a state with such a line, so that member moves at a later try.
+
+**Newcomers.** Another tester found the same for a client that connected in the outage, whose request waited for the log. After 5 s it now joins from the last line that its server has, so it may get a few earlier lines, and misses none (`TestANewcomerMovesWhileTheLogDoesNotAnswer`).

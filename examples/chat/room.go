@@ -66,6 +66,7 @@ func (r *room) newMember(positions []fanout.Position) member {
 func (r *room) enter(w http.ResponseWriter, request *http.Request) {
 	select {
 	case <-r.hub.Sync():
+	case <-time.After(5 * time.Second): // a request cannot move. Without the log, it may only get some earlier lines too
 	case <-request.Context().Done():
 		return
 	}
