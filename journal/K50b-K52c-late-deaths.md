@@ -39,7 +39,6 @@ One that is back later still makes it late: only an agent can reset anybody. `Te
 **Left.** A front may go before it has left a count, or have left none because only the others lost the store. They cannot then know when it last heard the gateway, and to guess early is K50.
 `TestAFrontThatIsLostBeforeItLeavesItsCountPutsNoDeathOff` is expected to fail.
 
-## K52d, open
+## K52d
 
-Each absence of a witness's agent starts the grace period again, so one that keeps crashing puts a death off for ever. Only a core test has shown it: `TestAWitnessWhoseAgentKeepsCrashingDoesNotPutADeathOffForEver`.
-Nothing was built. Merely pausing the count is not safe, since a new agent drops the proofs that its gate had kept: they have no date.
+It was [fixed with K52b](K52b-a-gate-speaks-for-itself.md), which narrowed K52c again.

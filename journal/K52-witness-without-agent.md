@@ -10,8 +10,8 @@
 And while no other gateway has an agent, the death waits until one has had its 4 s to take over and look. Nobody could have reset a client meanwhile.
 
 **Not chosen:** waiting for every successor's agent. One stopped agent would then keep all the clients of a host that lost power from being told.
-So (K52b, open) a gateway is still declared dead if all its clients are in the buckets of a successor whose agent stops between taking them and its first proof, and stays away for the grace period.
+That left [K52b](K52b-a-gate-speaks-for-itself.md).
 
-**Tests.** `TestNoGracePeriodRunsWhileAWitnessHasNoAgent`, `TestADeathWaitsForAnAgentThatCouldSpeak`. `TestADeathWaitsForASuccessorThatHasYetToSpeak` is expected to fail.
+**Tests.** `TestNoGracePeriodRunsWhileAWitnessHasNoAgent`, `TestADeathWaitsForAnAgentThatCouldSpeak`.
 
 **Cost.** If such a gateway then does lose power, its clients wait for the witness's agent, or for `relay dead`.

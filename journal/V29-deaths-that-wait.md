@@ -1,16 +1,29 @@
-# V29, open: deaths that wait without end
+# V29: deaths that waited without end
 
-**Found by** a reading of the limits at 63ae1b46. Nothing was built for either half.
+**Found by** a reading of the limits at 63ae1b46.
 
-**A gateway that is cut from every front, and reaches the store.** Its clients wait until the cut heals or their TCP gives up. We keep that. The gateway is known to live, and a reset would lose what it has acknowledged,
-as [K51](K51-grace-used-up-while-present.md) did.
+## A front without its daemon or the store
 
-**A front that is up without its daemon, or without the store.** Its kernel goes on vouching for the gateway, which may hear it. So no other front can know that the lease has run out.
+**How it showed.** A gateway lost power while one front's daemon was stopped, cut from the store, or kept restarting. Its clients were never reset.
+
+**Cause.** That front's kernel goes on vouching, and may hear the gateway. Only its daemon could say otherwise, and only through the store.
 
 | option | why not |
 |---|---|
 | pass over that front, as over one that is lost | The routers still send it packets, so its word renews a lease. The dead could send. |
 | its kernel stops vouching when the daemon stops | With no daemons, the fleet would fall silent. |
-| another front tells its kernel to refuse the gateway, and counts a lease from the answer | This looks sound. It needs two new signals, a wire version and a model in the simulation. |
+| another front only tells its kernel to refuse the gateway | A living gateway that only this front reaches would die because a daemon had stopped. |
 
-**Test.** `TestADeathDoesNotWaitForAFrontsDaemon` is expected to fail.
+**Fix.** Another front gives that kernel errands, signed with its own key: send a heartbeat, say when the gate last answered, and, once it is dying, stop vouching. It counts a lease from the first reply that says so.
+An answer to any of those heartbeats starts the grace period again.
+
+**Tests.** `TestADeathDoesNotWaitForAFrontsDaemon` and its neighbours, `TestAFrontsKernelRunsOnlyErrandsThatHaveItsOwnKey`, and on a fleet `TestAFrontsKernelConfirmsADeath`.
+`TestAFrontThatCannotConfirmLeavesClientsInSilence` had pinned the bug. It now drops the errands, and demands what it did.
+
+**Cost.** Two signals and a map. The grace period is then the other fronts', though this one may have been given a longer.
+
+**Left.** A death still waits for a front that takes no errand and is not lost: one of 63ae1b46, or one that is heard only by way of the routers. Nothing can stop that from vouching.
+
+## A gateway that is cut from every front, and reaches the store
+
+Its clients wait until the cut heals or their TCP gives up. The gateway is known to live, and a reset would lose what it has acknowledged, as [K51](K51-grace-used-up-while-present.md) did.

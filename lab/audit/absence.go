@@ -123,15 +123,12 @@ func graceEnds(r *round) {
 	})
 }
 
-// unconfirmed kills a gateway while front3 cannot confirm that. Only the operator can then end the silence.
+// unconfirmed kills a gateway while front3's daemon cannot confirm that. Its kernel must do so.
 func unconfirmed(fault, repair string) func(*round) {
 	return func(r *round) {
 		r.fault(fault)
-		r.lose("gw2", "kill")
-		r.record.unproven[0].to = forever
-		time.Sleep(r.grace() + servedAgain)
-		r.expectProblem("front3")
-		r.declareDead("gw2")
+		loss := r.lose("gw2", "kill")
+		time.Sleep(loss.from + r.grace() - now())
 		r.awaitResets("gw2")
 		r.fault(repair)
 		r.patch(func() {})

@@ -57,7 +57,7 @@ func TestAGatewayThatIsHeardCannotBeDeclaredDead(t *testing.T) {
 	s.expectNobodyLost()
 }
 
-// That front may still be keeping the gateway's lease alive, for all that the others know.
+// That front may still be keeping the gateway's lease alive, for all that the others know. Its kernel takes no errand, like one of the last release.
 func TestAFrontThatCannotConfirmLeavesClientsInSilence(t *testing.T) {
 	t.Parallel()
 	for name, event := range map[string]struct{ cause, end func(*scene) }{
@@ -74,6 +74,7 @@ func TestAFrontThatCannotConfirmLeavesClientsInSilence(t *testing.T) {
 			s := newScene(t, usual)
 			watcher := prometheus.Watch(t, s.Fleet)
 			its, others := s.Split(96, "gw1")
+			s.dropErrands()
 			event.cause(s)
 			s.Do("kill", "gw1")
 			waiting := s.nudge(its, *hold)

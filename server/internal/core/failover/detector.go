@@ -15,6 +15,9 @@ type Detector struct {
 	grace  int
 	gates  map[steering.Peer]gate
 	fronts otherFronts
+
+	replies Replies
+	telling map[netip.Addr]int // for how many more rounds each gate counts as one that answers questions
 }
 
 type gate struct {
@@ -30,6 +33,7 @@ type gate struct {
 	heardBy      map[string]int // what graced was when each other front may last have heard it
 	unreported   int            // what graced was when this front last lacked the evidence
 	counts       map[string]int // each front's [Count], as last read
+	wards        map[string]ward
 	answered     bool
 	accepts      bool
 	everAnswered bool
@@ -79,7 +83,11 @@ type Hearing struct {
 	JustLost    []string        // the lost fronts whose reports may be left over
 	Pace        Pace            // of the grace periods
 	Welcome     bool            // every gate that answers accepts this front's tunnel
+	Errands     []Errand
+	Questions   []Question
 
+	hearsay   []string                   // the gateways of which gates have that
+	wards     map[steering.Peer][]string // the fronts whose kernels confirm the next step of each death
 	witnesses []string                   // the gateways that have spoken for an unheard one
 	counting  map[steering.Peer][]string // for the overdue, the fronts that may have heard them within a grace period
 }
@@ -111,21 +119,33 @@ func (d *Detector) Round(m fleet.Members, answers []Answer, last Evidence, wasDe
 	// One that has only just come to its notice may turn out to be silent too.
 	unsure := h.Pace != PaceOf(m, func(g fleet.Gateway) bool { return lost(g) || !d.silent(g) && !d.gates[g.Peer].everAnswered })
 	h.counting = map[steering.Peer][]string{}
-	deserted := last.nobodyCanSpeak(m)
+	h.wards = map[steering.Peer][]string{}
+	ofWards, ofGates := d.sortReplies()
+	mute := d.cannotSpeak(last)
+	deserted, anyMute := last.nobodyCanSpeak(m), slices.ContainsFunc(survivors(m), mute)
 	for _, g := range m.Gateways {
 		state, watched := d.gates[g.Peer]
+		if watched {
+			if confirming := state.tendWards(g, m, last, ofWards[g.Peer], &h); len(confirming) > 0 {
+				h.wards[g.Peer] = confirming
+			}
+			d.gates[g.Peer] = state
+		}
 		switch {
 		case !watched:
 		case g.Life == fleet.Alive:
 			if state.graced += int(h.Pace); h.Pace == Stopped || state.missed == 0 {
 				state.startGrace()
 			}
-			h.witnesses = append(h.witnesses, state.heedSightings(g, m, last)...)
+			h.witnesses = append(h.witnesses, state.heedSightings(g, m, last, mute)...)
+			if state.heedGates(ofGates[g.Addr]) {
+				h.hearsay = append(h.hearsay, g.Name)
+			}
 			state.heedFronts(g, m, h, last)
 			if state.heedCounts(g.Peer, last); state.unreported > 0 && last.Fronts != nil {
 				h.Counts = append(h.Counts, Count{g.Peer, state.unreported})
 			}
-			if deserted {
+			if succeeded := state.steered != 0 && steered(g.Addr) == 0; deserted && (anyMute || !succeeded) {
 				state.awaitAgent(m, steered(g.Addr))
 			}
 			overdue := d.silent(g) && state.graced > d.grace*int(Usual)
@@ -136,7 +156,7 @@ func (d *Detector) Round(m fleet.Members, answers []Answer, last Evidence, wasDe
 			}
 			if !overdue || slices.Contains(last.Present, g.Name) {
 				state.putOff = 0
-			} else if slices.Contains(last.Hearsay, g.Name) {
+			} else if h.hasHearsay(last, g) {
 				state.putOff++
 			}
 			// The store has lost its word that it needs no hearsay, and it gets copies from every bucket, of anybody's clients.
@@ -149,7 +169,12 @@ func (d *Detector) Round(m fleet.Members, answers []Answer, last Evidence, wasDe
 			h.Fenced = append(h.Fenced, g.Peer)
 		}
 	}
+	h.Questions, d.replies = d.questions(m, h.Heard), Replies{}
 	return h
+}
+
+func (h Hearing) hasHearsay(e Evidence, g fleet.Gateway) bool {
+	return slices.Contains(e.Hearsay, g.Name) || slices.Contains(h.hearsay, g.Name)
 }
 
 func (d *Detector) silent(g fleet.Gateway) bool {

@@ -46,6 +46,7 @@ type site struct {
 	wasDead bool
 	buckets uint64 // that the fronts steer to each gateway
 	last    failover.Evidence
+	kernels func(failover.Hearing) failover.Replies // if any reply
 }
 
 func (s *site) steered(netip.Addr) uint64 { return s.buckets }
@@ -68,6 +69,9 @@ func (s *site) run(d time.Duration) {
 		var hearings []failover.Hearing
 		for i, f := range s.fronts {
 			h := f.Round(s.Members, s.answers(f), s.last, func(fleet.Gateway) bool { return s.wasDead }, s.steered)
+			if s.kernels != nil {
+				f.Hear(s.kernels(h))
+			}
 			if f.drained {
 				e.Drained[fmt.Sprint(i)] = h.Report
 			} else if e.Fronts[fmt.Sprint(i)] = nil; !f.absent {

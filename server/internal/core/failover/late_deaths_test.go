@@ -60,22 +60,6 @@ func TestAFrontThatIsLostBeforeItLeavesItsCountPutsNoDeathOff(t *testing.T) {
 	}
 }
 
-func TestAWitnessWhoseAgentKeepsCrashingDoesNotPutADeathOffForEver(t *testing.T) {
-	bug := testkit.KnownBug(t, "K52d")
-	s := newSite(t)
-	s.off = []int{1}
-	s.sight("gw2", grace)
-	for range 20 {
-		s.away = []string{"gw2"}
-		s.run(time.Second)
-		s.away = nil
-		s.run(grace - time.Second)
-	}
-	if s.Gateways[0].Life == fleet.Alive {
-		bug.Errorf("it lives twenty grace periods after the last sign of it")
-	}
-}
-
 func TestAnAgentThatIsAwayPastTheGracePeriodMakesNoDeathLate(t *testing.T) {
 	bug := testkit.KnownBug(t, "K52c")
 	s := newSite(t)

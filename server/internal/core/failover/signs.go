@@ -52,18 +52,18 @@ func (e Evidence) nobodyCanSpeak(m fleet.Members) bool {
 }
 
 // heedSightings starts the grace period again at each new sighting, and while a witness cannot tell of one.
-func (s *gate) heedSightings(g fleet.Gateway, m fleet.Members, e Evidence) (witnesses []string) {
+func (s *gate) heedSightings(g fleet.Gateway, m fleet.Members, e Evidence, mute func(fleet.Gateway) bool) (witnesses []string) {
 	var latest int64
+	var muted bool
 	for _, seen := range e.Sightings {
 		if seen.Of != g.Name || g.Unheard == 0 || seen.Revision <= g.Unheard {
 			continue
 		}
 		latest = max(latest, seen.Revision)
 		if by, known := m.Named(seen.By); known && mayWitness(by) {
-			witnesses = append(witnesses, by.Name)
+			witnesses, muted = append(witnesses, by.Name), muted || mute(by)
 		}
 	}
-	muted := slices.ContainsFunc(witnesses, func(name string) bool { return slices.Contains(e.Away, name) })
 	if latest > s.sighted || muted {
 		s.sighted = latest
 		s.startGrace()

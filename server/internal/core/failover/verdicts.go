@@ -53,7 +53,7 @@ func Verdicts(gateways []fleet.Gateway, h Hearing, e Evidence) (verdicts []Verdi
 	for _, g := range gateways {
 		next := g
 		switch {
-		case g.Life == fleet.Dying && e.confirmed(g.Peer, fenced):
+		case g.Life == fleet.Dying && slices.Contains(h.Fenced, g.Peer) && e.confirmed(g.Peer, fenced, h.wards[g.Peer]):
 			next.Life = fleet.Dead
 		case g.Life != fleet.Alive:
 		case g.Unheard == 0 && len(e.Absent()) < len(e.Fronts) && h.areLeftOver(e, e.Hearing(g.Peer)):
@@ -64,8 +64,8 @@ func Verdicts(gateways []fleet.Gateway, h Hearing, e Evidence) (verdicts []Verdi
 			next.Unheard, next.Returning = 0, true
 		case slices.Contains(h.Recent, g.Peer):
 		case e.lacksAny(h.counting[g.Peer], g.Peer):
-		case slices.Contains(e.Hearsay, g.Name) && !slices.Contains(h.Disbelieved, g.Peer):
-		case slices.Contains(h.Overdue, g.Peer) && e.confirmed(g.Peer, overdue) && !slices.Contains(e.Present, g.Name):
+		case h.hasHearsay(e, g) && !slices.Contains(h.Disbelieved, g.Peer):
+		case slices.Contains(h.Overdue, g.Peer) && e.confirmed(g.Peer, overdue, h.wards[g.Peer]) && !slices.Contains(e.Present, g.Name):
 			next.Life = fleet.Dying
 		}
 		if next != g {
@@ -78,9 +78,10 @@ func Verdicts(gateways []fleet.Gateway, h Hearing, e Evidence) (verdicts []Verdi
 func overdue(r *Report) []steering.Peer { return r.Overdue }
 func fenced(r *Report) []steering.Peer  { return r.Fenced }
 
-// confirmed reports whether every front that is not drained or passed over lists p.
-func (e Evidence) confirmed(p steering.Peer, list func(*Report) []steering.Peer) bool {
-	return len(e.awaited(func(r *Report) bool { return !slices.Contains(list(r), p) })) == 0
+// confirmed reports whether every front that is not drained or passed over lists p, or is one of the wards whose kernels confirm it.
+func (e Evidence) confirmed(p steering.Peer, list func(*Report) []steering.Peer, wards []string) bool {
+	awaited := e.awaited(func(r *Report) bool { return !slices.Contains(list(r), p) })
+	return !slices.ContainsFunc(awaited, func(name string) bool { return !slices.Contains(wards, name) })
 }
 
 // awaited returns the fronts whose reports match, and those that have none and are not passed over.

@@ -39,6 +39,7 @@ func (f *front) detect(ctx context.Context, pinger *datapath.Pinger) {
 	round := func() {
 		digest := f.path.Digests()
 		detector.MissFronts(*f.silentPeers.Load())
+		detector.Hear(pinger.Replies())
 		h := detector.Round(f.members(), f.answers(), *evidence.Load(), f.wasDead, digest)
 		vouches, err := f.path.Vouching()
 		if err != nil {
@@ -50,6 +51,12 @@ func (f *front) detect(ctx context.Context, pinger *datapath.Pinger) {
 			} else {
 				pinger.Heartbeat(g.Addr, vouches(g.Addr), digest(g.Addr))
 			}
+		}
+		for _, e := range h.Errands {
+			pinger.Send(e)
+		}
+		for _, q := range h.Questions {
+			pinger.Ask(q)
 		}
 		rounds++ // the first has asked nobody yet, and so has nothing to report
 		if was := f.hearing.Swap(&h); rounds == 2 || rounds > 2 && !was.Equal(h.Report) {

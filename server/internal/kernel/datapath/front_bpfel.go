@@ -76,6 +76,7 @@ const (
 	frontMapCounters        = "counters"
 	frontMapFallbacks       = "fallbacks"
 	frontMapGone            = "gone"
+	frontMapLastHeard       = "last_heard"
 	frontMapRefused         = "refused"
 	frontMapStanding        = "standing"
 	frontMapYielding        = "yielding"
@@ -150,6 +151,7 @@ type frontMapSpecs struct {
 	Counters     *ebpf.MapSpec `ebpf:"counters"`
 	Fallbacks    *ebpf.MapSpec `ebpf:"fallbacks"`
 	Gone         *ebpf.MapSpec `ebpf:"gone"`
+	LastHeard    *ebpf.MapSpec `ebpf:"last_heard"`
 	Refused      *ebpf.MapSpec `ebpf:"refused"`
 	Standing     *ebpf.MapSpec `ebpf:"standing"`
 	Yielding     *ebpf.MapSpec `ebpf:"yielding"`
@@ -192,6 +194,7 @@ type frontMaps struct {
 	Counters     *ebpf.Map `ebpf:"counters"`
 	Fallbacks    *ebpf.Map `ebpf:"fallbacks"`
 	Gone         *ebpf.Map `ebpf:"gone"`
+	LastHeard    *ebpf.Map `ebpf:"last_heard"`
 	Refused      *ebpf.Map `ebpf:"refused"`
 	Standing     *ebpf.Map `ebpf:"standing"`
 	Yielding     *ebpf.Map `ebpf:"yielding"`
@@ -208,6 +211,7 @@ func (m *frontMaps) Close() error {
 		m.Counters,
 		m.Fallbacks,
 		m.Gone,
+		m.LastHeard,
 		m.Refused,
 		m.Standing,
 		m.Yielding,

@@ -43,6 +43,7 @@ const (
 	gateMapLastAcks       = "last_acks"
 	gateMapLastCookie     = "last_cookie"
 	gateMapLastSent       = "last_sent"
+	gateMapLastSigns      = "last_signs"
 	gateMapLastSyns       = "last_syns"
 	gateMapLease          = "lease"
 	gateMapLeaseWaits     = "lease_waits"
@@ -172,6 +173,7 @@ type gateMapSpecs struct {
 	LastAcks      *ebpf.MapSpec `ebpf:"last_acks"`
 	LastCookie    *ebpf.MapSpec `ebpf:"last_cookie"`
 	LastSent      *ebpf.MapSpec `ebpf:"last_sent"`
+	LastSigns     *ebpf.MapSpec `ebpf:"last_signs"`
 	LastSyns      *ebpf.MapSpec `ebpf:"last_syns"`
 	Lease         *ebpf.MapSpec `ebpf:"lease"`
 	LeaseWaits    *ebpf.MapSpec `ebpf:"lease_waits"`
@@ -269,6 +271,7 @@ type gateMaps struct {
 	LastAcks      *ebpf.Map `ebpf:"last_acks"`
 	LastCookie    *ebpf.Map `ebpf:"last_cookie"`
 	LastSent      *ebpf.Map `ebpf:"last_sent"`
+	LastSigns     *ebpf.Map `ebpf:"last_signs"`
 	LastSyns      *ebpf.Map `ebpf:"last_syns"`
 	Lease         *ebpf.Map `ebpf:"lease"`
 	LeaseWaits    *ebpf.Map `ebpf:"lease_waits"`
@@ -340,6 +343,7 @@ func (m *gateMaps) Close() error {
 		m.LastAcks,
 		m.LastCookie,
 		m.LastSent,
+		m.LastSigns,
 		m.LastSyns,
 		m.Lease,
 		m.LeaseWaits,

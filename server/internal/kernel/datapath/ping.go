@@ -158,9 +158,18 @@ func (p *Pinger) IgnorePathMTU() error {
 }
 
 // Answers returns those that have come since the last call.
-func (p *Pinger) Answers() []Answer {
+func (p *Pinger) Answers() (answers []Answer) {
+	p.receive(func(from netip.Addr, s signal) {
+		if s.Kind == kindPong || s.Kind == kindWho {
+			answers = append(answers, Answer{steering.Peer{Addr: from, Incarnation: s.Incarnation}, s.Kind == kindWho})
+		}
+	})
+	return answers
+}
+
+// receive takes each authentic signal that is waiting.
+func (p *Pinger) receive(take func(from netip.Addr, s signal)) {
 	const most = 1 << 14 // a flood must not keep us here
-	var answers []Answer
 	var buf [64]byte
 	for range most {
 		n, from, err := unix.Recvfrom(p.fd, buf[:], 0)
@@ -170,11 +179,10 @@ func (p *Pinger) Answers() []Answer {
 		var s signal
 		addr := netip.AddrFrom4(from.(*unix.SockaddrInet4).Addr)
 		_, err = binary.Decode(buf[:n], binary.LittleEndian, &s)
-		if err == nil && (s.Kind == kindPong || s.Kind == kindWho) && s == s.signed(p.key, addr) {
-			answers = append(answers, Answer{steering.Peer{Addr: addr, Incarnation: s.Incarnation}, s.Kind == kindWho})
+		if err == nil && s == s.signed(p.key, addr) {
+			take(addr, s)
 		}
 	}
-	return answers
 }
 
 // Close releases the pinger's socket.

@@ -96,7 +96,7 @@ func (c *Client) problems(ctx context.Context, m fleet.Members) (problems []stri
 			"Check the network, or run 'relay dead' for each host that is off.", len(down)))
 	}
 	if absent := e.Unready(); len(absent) > 0 && len(down) > 0 {
-		problems = append(problems, fmt.Sprintf("No gateway is declared dead by a timer, since %s cannot confirm it. "+
+		problems = append(problems, fmt.Sprintf("A death may have to wait, since %s cannot confirm it unless another front reaches its kernel. "+
 			"Give each front its daemon and the store, or drain it; or run 'relay dead'.", Abridge(absent)))
 	}
 	for _, g := range down {

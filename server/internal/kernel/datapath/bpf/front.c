@@ -7,6 +7,7 @@
 #include "packet/delivered.h"
 #include "packet/plain.h"
 #include "failover/fallback.h"
+#include "failover/ward.h"
 #include "host/forgery.h"
 #include "routers/health.h"
 #include "routers/rival.h"
@@ -138,11 +139,13 @@ INLINE int screen_foreign(struct __sk_buff *skb)
 {
 	struct signal s = {};
 	// The other kinds are for a gate, which may share the link.
-	if (!read_signal(skb, &s) || s.kind == HEARTBEAT || s.kind == ECHO || s.kind == REPEAT || s.kind == OWNER)
+	if (!read_signal(skb, &s) || s.kind == HEARTBEAT || s.kind == ECHO || s.kind == REPEAT || s.kind == OWNER || s.kind == WHEN_SEEN)
 		return counted(PASSED, PASS);
 	if (s.kind == CLAIM)
 		return counted(take_claim(&s) ? CLAIMS_HEARD : DROP_BAD_SIGNAL, DROP);
-	if (!is_authentic(&s) || s.kind == PONG)
+	if (s.kind == ERRAND)
+		return has_own_key(&s) ? counted(PINGS_ANSWERED, run_errand(skb, &s)) : counted(DROP_BAD_SIGNAL, DROP);
+	if (!is_authentic(&s) || s.kind > ERRAND || s.kind == PONG)
 		return counted(DROP_BAD_SIGNAL, DROP);
 	if (s.kind == WHO)
 		return counted(OWNERS_ASKED, name_owner(skb, &s));

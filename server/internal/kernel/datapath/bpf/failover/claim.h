@@ -23,12 +23,14 @@ INLINE bool is_signed_by(const struct signal *s, __u32 which)
 	return k0 && k1 && s->tag == keyed_tag(s, k0, k1);
 }
 
+INLINE bool has_own_key(const struct signal *s) { return is_signed_by(s, 0) || is_signed_by(s, 1); }
+
 // take_claim lets the highest epoch win, as when the daemon merges claims. So one that is late or replayed changes nothing.
 INLINE bool take_claim(const struct signal *s)
 {
 	__u32 bucket = s->claim.bucket;
 	route_t *route = bpf_map_lookup_elem(&buckets, &bucket), claimed = s->claim.route;
-	if (!route || route_kind(claimed) != FORWARD || !(is_signed_by(s, 0) || is_signed_by(s, 1)))
+	if (!route || route_kind(claimed) != FORWARD || !has_own_key(s))
 		return false;
 	route_t was = READ_ONCE(*route);
 	if (route_epoch(claimed) > route_epoch(was))

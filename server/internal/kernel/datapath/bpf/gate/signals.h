@@ -9,6 +9,8 @@
 
 INLINE int hear(struct __sk_buff *skb, struct signal *s)
 {
+	if (asks_for_signs(s))
+		return counted(PINGS_ANSWERED, tell_signs(skb, s));
 	if (!is_authentic(s))
 		return counted(DROP_BAD_SIGNAL, DROP);
 	struct clocks *member = bpf_map_lookup_elem(&members, &s->ip.saddr);

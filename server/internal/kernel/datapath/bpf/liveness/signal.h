@@ -8,6 +8,8 @@
 //	ASK        from a gate to a front, with a SYN-ACK behind it, which goes on from gate to gate as REPEAT: see detour.h
 //	WHO_SERVES from a front to a VIP, and so perhaps to itself: see rival.h and standing.h
 //	WHO        from a gate to a front, which answers OWNER: see newcomers.h
+//	ERRAND     from a front's daemon to a front that has none, which answers ERRAND_DONE: see ward.h
+//	WHEN_SEEN  from a front's daemon to a gate, which answers LAST_SEEN: see signs.h
 //
 // A gate that would not take the sender's tunnel answers STRANGER or WHO instead.
 #pragma once
@@ -15,7 +17,8 @@
 #include "../packet/tunnel.h"
 
 // The first byte is where a tunnelled packet has its version.
-enum signal_kind { PING = 0x81, PONG, WHO, HEARTBEAT, ALIVE, STRANGER, STAMP, ECHO, CLAIM, ASK, REPEAT, WHO_SERVES, OWNER };
+enum signal_kind { PING = 0x81, PONG, WHO, HEARTBEAT, ALIVE, STRANGER, STAMP, ECHO, CLAIM, ASK, REPEAT, WHO_SERVES, OWNER,
+		   ERRAND = 0xa0, ERRAND_DONE, WHEN_SEEN, LAST_SEEN };
 
 // All that follows the Ethernet header. It is no longer than the headers of a
 // tunnelled packet, so one can be made out of those. Whatever follows is padding. Its own fields are in host order.
@@ -54,6 +57,16 @@ struct signal {
 			__u32 addr, incarnation; // that and the time are the question's
 			__u64 time;
 		} owner;
+		struct {
+			__u64 incarnation;
+			__be32 gateway;
+			__u16 what, heard; // an enum errand, and the age of that gate's last answer
+		} errand;
+		struct {
+			__u64 zero;
+			__be32 holder;
+			__u16 proof, answered; // the age of each sign
+		} seen;
 		__u64 words[2];
 	};
 	__u64 tag;
@@ -108,10 +121,27 @@ INLINE int send_signal(struct __sk_buff *skb, struct signal *s, enum signal_kind
 	return write_signal(skb, s, kind, to) ? send_out(to) : DROP;
 }
 
-INLINE int answer_ping(struct __sk_buff *skb, struct signal *s, enum signal_kind kind)
+// answer_socket sends the frame back to the port that it came from.
+INLINE int answer_socket(struct __sk_buff *skb, struct signal *s, enum signal_kind kind)
 {
-	s->incarnation = settings.incarnation;
 	s->udp.dest = s->udp.source;
 	s->udp.source = bpf_htons(TUNNEL_PORT);
 	return write_signal(skb, s, kind, s->ip.saddr) ? send_out(s->ip.daddr) : DROP;
+}
+
+INLINE int answer_ping(struct __sk_buff *skb, struct signal *s, enum signal_kind kind)
+{
+	s->incarnation = settings.incarnation;
+	return answer_socket(skb, s, kind);
+}
+
+#define LONG_AGO 0xffff // 36 minutes
+
+// age_in_ticks takes a time since boot, or NULL for never.
+INLINE __u16 age_in_ticks(const __u64 *time)
+{
+	if (!time)
+		return LONG_AGO;
+	__u64 then = READ_ONCE(*time), age = (bpf_ktime_get_boot_ns() - then) >> TICK_BITS;
+	return age < LONG_AGO ? age : LONG_AGO;
 }

@@ -45,6 +45,19 @@ struct {
 	__type(value, struct answer);
 } answers SEC(".maps");
 
+struct heard {
+	__u64 incarnation;
+	__u64 time; // since boot
+};
+
+// When each gate last answered, for another front to ask: see failover/ward.h.
+struct {
+	__uint(type, BPF_MAP_TYPE_LRU_HASH);
+	__uint(max_entries, 1 << 13);
+	__type(key, __be32);
+	__type(value, struct heard);
+} last_heard SEC(".maps");
+
 // vouches takes zero for an incarnation that is not known.
 INLINE bool vouches(__be32 gateway, __u64 incarnation)
 {
@@ -67,4 +80,9 @@ INLINE void note_answer(const struct signal *s)
 	struct answer a = {s->incarnation, s->kind == STRANGER};
 	__be32 gateway = s->ip.saddr;
 	bpf_map_update_elem(&answers, &gateway, &a, BPF_ANY);
+	struct heard now = {s->incarnation, bpf_ktime_get_boot_ns()}, *last = bpf_map_lookup_elem(&last_heard, &gateway);
+	if (last)
+		*last = now;
+	else
+		bpf_map_update_elem(&last_heard, &gateway, &now, BPF_NOEXIST);
 }
