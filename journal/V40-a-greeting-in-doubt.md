@@ -1,11 +1,18 @@
-# V40: a client that awaits a greeting waits while its gateway is in doubt (open)
+# V40: a client that awaits a greeting was never woken after a doubt
 
 **Found by:** a reading of [W19](W19-repeated-syn-ack.md) and [W19b](W19b-a-greeting-after-a-cut.md), which gave it as their cost.
 
-**Cause.** Only a repeated SYN-ACK wakes a client whose last ACK was lost. A gateway that may have a successor keeps repeats in, since that client may have connected there. If the doubt outlasts the half-open socket, none ever leaves.
+**Cause.** Only a repeated SYN-ACK woke a client whose last ACK was lost. A gateway that may have a successor keeps repeats in, since that client may have connected there.
+The next might be two minutes after the doubt, and if that outlasted the half-open socket, none ever left.
 
-**No further fix was built.** To let repeats out is W19 again, with two senders. To repeat one as the doubt ends would shorten the wait, but not help a socket that has expired.
+**Fix.** The gate keeps the header of each repeat that it stops (`bpf/handshake/prompts.h`). Once it has its agent's proof, and the bucket is back, it sends that as a keepalive.
+A client that took the SYN-ACK answers, and is accepted, or reset if the socket has gone.
 
-**Test,** which is expected to fail: `TestAClientThatAwaitsAGreetingIsWokenByAGatewayInDoubt`.
+**Not chosen:** sending the SYN-ACK itself. A client that never got the first would take it, for a socket that may have expired, where its next SYN would have been served.
 
-**Left to try,** says a tester: that repeat as the doubt ends.
+**Tests.** `TestAClientThatAwaitsAGreetingIsWokenAsTheDoubtEnds`, `TestAClientWhoseHandshakeExpiredInDoubtIsResetOnceItsBucketIsBack`.
+
+**Cost.** A map of 350 KiB, and one small packet for each repeat that was kept in.
+
+**Left.** The client waits while the doubt lasts: to let a repeat out then is W19 again, with two senders (`TestAClientThatAwaitsAGreetingIsWokenByAGatewayInDoubt` is expected to fail).
+An expired handshake gets no keepalive if its bucket never comes back, or 4,096 later repeats have pushed it out.

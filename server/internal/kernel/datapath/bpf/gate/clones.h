@@ -4,6 +4,7 @@
 #include "../failover/newcomers.h"
 #include "../failover/resets.h"
 #include "../handshake/detour.h"
+#include "../handshake/prompts.h"
 #include "../handshake/steps.h"
 #include "../host/listeners.h"
 #include "../liveness/steps.h"
@@ -47,6 +48,10 @@ INLINE int take_clone(struct __sk_buff *skb)
 	switch (mark) {
 	case MARK_DETOUR:
 		return begin_detour(skb);
+	case MARK_KEEP_PROMPT:
+		return keep_prompt(skb);
+	case MARK_SEND_PROMPT:
+		return send_prompt(skb);
 	case MARK_PROBE:
 		return send_kept_probe(skb);
 	case MARK_RESET:
