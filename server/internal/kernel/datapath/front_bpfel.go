@@ -61,6 +61,7 @@ const (
 	frontCounterQUESTIONS_SENT       frontCounter = 20
 	frontCounterQUESTIONS_HEARD      frontCounter = 21
 	frontCounterOWNERS_ASKED         frontCounter = 22
+	frontCounterORPHANS_RESET        frontCounter = 23
 )
 
 // Names of all BPF objects in the ELF.
@@ -74,9 +75,12 @@ const (
 	frontMapBuckets         = "buckets"
 	frontMapClaimKeys       = "claim_keys"
 	frontMapCounters        = "counters"
+	frontMapDueResets       = "due_resets"
 	frontMapFallbacks       = "fallbacks"
 	frontMapGone            = "gone"
 	frontMapLastHeard       = "last_heard"
+	frontMapNotingOrphans   = "noting_orphans"
+	frontMapOrphans         = "orphans"
 	frontMapRefused         = "refused"
 	frontMapStanding        = "standing"
 	frontMapYielding        = "yielding"
@@ -142,19 +146,22 @@ type frontProgramSpecs struct {
 //
 // It can be passed ebpf.CollectionSpec.Assign.
 type frontMapSpecs struct {
-	Abstaining   *ebpf.MapSpec `ebpf:"abstaining"`
-	Announcement *ebpf.MapSpec `ebpf:"announcement"`
-	Answers      *ebpf.MapSpec `ebpf:"answers"`
-	Askers       *ebpf.MapSpec `ebpf:"askers"`
-	Buckets      *ebpf.MapSpec `ebpf:"buckets"`
-	ClaimKeys    *ebpf.MapSpec `ebpf:"claim_keys"`
-	Counters     *ebpf.MapSpec `ebpf:"counters"`
-	Fallbacks    *ebpf.MapSpec `ebpf:"fallbacks"`
-	Gone         *ebpf.MapSpec `ebpf:"gone"`
-	LastHeard    *ebpf.MapSpec `ebpf:"last_heard"`
-	Refused      *ebpf.MapSpec `ebpf:"refused"`
-	Standing     *ebpf.MapSpec `ebpf:"standing"`
-	Yielding     *ebpf.MapSpec `ebpf:"yielding"`
+	Abstaining    *ebpf.MapSpec `ebpf:"abstaining"`
+	Announcement  *ebpf.MapSpec `ebpf:"announcement"`
+	Answers       *ebpf.MapSpec `ebpf:"answers"`
+	Askers        *ebpf.MapSpec `ebpf:"askers"`
+	Buckets       *ebpf.MapSpec `ebpf:"buckets"`
+	ClaimKeys     *ebpf.MapSpec `ebpf:"claim_keys"`
+	Counters      *ebpf.MapSpec `ebpf:"counters"`
+	DueResets     *ebpf.MapSpec `ebpf:"due_resets"`
+	Fallbacks     *ebpf.MapSpec `ebpf:"fallbacks"`
+	Gone          *ebpf.MapSpec `ebpf:"gone"`
+	LastHeard     *ebpf.MapSpec `ebpf:"last_heard"`
+	NotingOrphans *ebpf.MapSpec `ebpf:"noting_orphans"`
+	Orphans       *ebpf.MapSpec `ebpf:"orphans"`
+	Refused       *ebpf.MapSpec `ebpf:"refused"`
+	Standing      *ebpf.MapSpec `ebpf:"standing"`
+	Yielding      *ebpf.MapSpec `ebpf:"yielding"`
 }
 
 // frontVariableSpecs contains global variables before they are loaded into the kernel.
@@ -185,19 +192,22 @@ func (o *frontObjects) Close() error {
 //
 // It can be passed to loadFrontObjects or ebpf.CollectionSpec.LoadAndAssign.
 type frontMaps struct {
-	Abstaining   *ebpf.Map `ebpf:"abstaining"`
-	Announcement *ebpf.Map `ebpf:"announcement"`
-	Answers      *ebpf.Map `ebpf:"answers"`
-	Askers       *ebpf.Map `ebpf:"askers"`
-	Buckets      *ebpf.Map `ebpf:"buckets"`
-	ClaimKeys    *ebpf.Map `ebpf:"claim_keys"`
-	Counters     *ebpf.Map `ebpf:"counters"`
-	Fallbacks    *ebpf.Map `ebpf:"fallbacks"`
-	Gone         *ebpf.Map `ebpf:"gone"`
-	LastHeard    *ebpf.Map `ebpf:"last_heard"`
-	Refused      *ebpf.Map `ebpf:"refused"`
-	Standing     *ebpf.Map `ebpf:"standing"`
-	Yielding     *ebpf.Map `ebpf:"yielding"`
+	Abstaining    *ebpf.Map `ebpf:"abstaining"`
+	Announcement  *ebpf.Map `ebpf:"announcement"`
+	Answers       *ebpf.Map `ebpf:"answers"`
+	Askers        *ebpf.Map `ebpf:"askers"`
+	Buckets       *ebpf.Map `ebpf:"buckets"`
+	ClaimKeys     *ebpf.Map `ebpf:"claim_keys"`
+	Counters      *ebpf.Map `ebpf:"counters"`
+	DueResets     *ebpf.Map `ebpf:"due_resets"`
+	Fallbacks     *ebpf.Map `ebpf:"fallbacks"`
+	Gone          *ebpf.Map `ebpf:"gone"`
+	LastHeard     *ebpf.Map `ebpf:"last_heard"`
+	NotingOrphans *ebpf.Map `ebpf:"noting_orphans"`
+	Orphans       *ebpf.Map `ebpf:"orphans"`
+	Refused       *ebpf.Map `ebpf:"refused"`
+	Standing      *ebpf.Map `ebpf:"standing"`
+	Yielding      *ebpf.Map `ebpf:"yielding"`
 }
 
 func (m *frontMaps) Close() error {
@@ -209,9 +219,12 @@ func (m *frontMaps) Close() error {
 		m.Buckets,
 		m.ClaimKeys,
 		m.Counters,
+		m.DueResets,
 		m.Fallbacks,
 		m.Gone,
 		m.LastHeard,
+		m.NotingOrphans,
+		m.Orphans,
 		m.Refused,
 		m.Standing,
 		m.Yielding,

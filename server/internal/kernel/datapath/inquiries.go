@@ -16,6 +16,7 @@ const (
 	kindErrandDone
 	kindWhenSeen
 	kindLastSeen
+	kindResetOrphan
 )
 
 // enum errand in bpf/failover/ward.h.

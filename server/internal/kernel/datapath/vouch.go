@@ -103,3 +103,9 @@ func (f *Front) Answers() (answers []Answer, err error) {
 	})
 	return answers, err
 }
+
+// LastHeardAnother reports whether the last answer from p's address was another incarnation's.
+func (f *Front) LastHeardAnother(p steering.Peer) bool {
+	var last struct{ Incarnation, Time uint64 }
+	return f.objects.LastHeard.Lookup(p.Addr.As4(), &last) == nil && last.Incarnation != p.Incarnation
+}

@@ -63,14 +63,14 @@ func whyDown(g fleet.Gateway) string {
 	return fmt.Sprintf("no front hears it, so its clients wait and others take its new ones; if its host is off, run 'relay dead %s'", g.Name)
 }
 
-// noteNoSuccessor takes the status of each member. Only a successor resets the clients of the dead.
+// noteNoSuccessor takes the status of each member.
 func noteNoSuccessor(all []GatewayStatus, m fleet.Members) {
 	if slices.ContainsFunc(m.Gateways, func(g fleet.Gateway) bool { return !g.Down() && g.Mode != fleet.Drained }) {
 		return
 	}
 	for i, g := range m.Gateways {
 		if g.Life == fleet.Dead && g.Mode != fleet.Drained {
-			all[i].Trouble = "it was declared dead, and no gateway is left to reset its clients; undrain or start one"
+			all[i].Trouble = "it was declared dead, and no gateway is left for new clients; undrain or start one"
 		}
 	}
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/tidewater/relay/server/internal/core/fleet"
 )
 
-func TestStatusDoesNotSayThatClientsAreResetIfNobodyIsLeftToDoIt(t *testing.T) {
+func TestStatusSaysThatNoGatewayIsLeftForNewClients(t *testing.T) {
 	m := fleet.Members{Gateways: []fleet.Gateway{
 		{Name: "gw1", Mode: fleet.Serving, Life: fleet.Dead},
 		{Name: "gw2", Mode: fleet.Drained, Life: fleet.Alive, Unheard: 1},

@@ -7,6 +7,7 @@
 #include "packet/delivered.h"
 #include "packet/plain.h"
 #include "failover/fallback.h"
+#include "failover/orphans.h"
 #include "failover/ward.h"
 #include "host/forgery.h"
 #include "routers/health.h"
@@ -40,6 +41,7 @@ enum counter {
 	QUESTIONS_SENT,
 	QUESTIONS_HEARD,
 	OWNERS_ASKED,
+	ORPHANS_RESET,
 };
 
 const enum counter *counter_names; // keeps the enum in the object's type information
@@ -60,7 +62,7 @@ INLINE int check_health(struct __sk_buff *skb, struct probe *p)
 	return counted(HEALTH_CHECKED, send_out(p->ip.daddr));
 }
 
-INLINE int steer(struct __sk_buff *skb, const struct flow *flow)
+INLINE int steer(struct __sk_buff *skb, const struct flow *flow, const struct tcp_header *tcp)
 {
 	__u64 hash = flow_hash(flow);
 	route_t route = bucket_route(hash);
@@ -68,6 +70,7 @@ INLINE int steer(struct __sk_buff *skb, const struct flow *flow)
 
 	if (route_kind(route) != FORWARD)
 		return counted(DROP_NO_OWNER, DROP);
+	note_orphan(skb, flow, tcp, route);
 	if (!fits_tunnel(skb))
 		return counted(DROP_OVER_MTU, answer_too_big(skb));
 	if (fallback_of(hash, 0))
@@ -145,6 +148,8 @@ INLINE int screen_foreign(struct __sk_buff *skb)
 		return counted(take_claim(&s) ? CLAIMS_HEARD : DROP_BAD_SIGNAL, DROP);
 	if (s.kind == ERRAND)
 		return has_own_key(&s) ? counted(PINGS_ANSWERED, run_errand(skb, &s)) : counted(DROP_BAD_SIGNAL, DROP);
+	if (s.kind == RESET_ORPHAN && s.ip.saddr == s.ip.daddr && is_authentic(&s))
+		return counted(ORPHANS_RESET, reset_orphan(skb));
 	if (!is_authentic(&s) || s.kind > ERRAND || s.kind == PONG)
 		return counted(DROP_BAD_SIGNAL, DROP);
 	if (s.kind == WHO)
@@ -195,7 +200,7 @@ STEP take_any(struct __sk_buff *skb)
 		// That connection would be left on the wrong side of the cut.
 		if (tcp.flags & TCP_SYN && is_trying() && !is_sure())
 			return counted(DROP_YIELDED, DROP);
-		return steer(skb, &flow);
+		return steer(skb, &flow, &tcp);
 	case FRAGMENT:
 		return counted(DROP_FRAGMENT, DROP);
 	case MALFORMED:
@@ -216,7 +221,7 @@ STEP steer_plain(struct __sk_buff *skb)
 	if (skb->mark >> 16 == MARKS_HIGH_HALF || skb->pkt_type != PACKET_HOST || !load_plain(skb, &h, 0) || !parse_plain(&h, true, &s) ||
 	    s.type != skb->protocol || is_health_port(s.flow.service_port))
 		return NOT_TAKEN;
-	return steer(skb, &s.flow);
+	return steer(skb, &s.flow, &s.tcp);
 }
 
 SEC("tc")

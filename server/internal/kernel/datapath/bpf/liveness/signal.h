@@ -10,6 +10,7 @@
 //	WHO        from a gate to a front, which answers OWNER: see newcomers.h
 //	ERRAND     from a front's daemon to a front that has none, which answers ERRAND_DONE: see ward.h
 //	WHEN_SEEN  from a front's daemon to a gate, which answers LAST_SEEN: see signs.h
+//	RESET_ORPHAN from a front's daemon to its own kernel: see orphans.h
 //
 // A gate that would not take the sender's tunnel answers STRANGER or WHO instead.
 #pragma once
@@ -18,7 +19,7 @@
 
 // The first byte is where a tunnelled packet has its version.
 enum signal_kind { PING = 0x81, PONG, WHO, HEARTBEAT, ALIVE, STRANGER, STAMP, ECHO, CLAIM, ASK, REPEAT, WHO_SERVES, OWNER,
-		   ERRAND = 0xa0, ERRAND_DONE, WHEN_SEEN, LAST_SEEN };
+		   ERRAND = 0xa0, ERRAND_DONE, WHEN_SEEN, LAST_SEEN, RESET_ORPHAN };
 
 // All that follows the Ethernet header. It is no longer than the headers of a
 // tunnelled packet, so one can be made out of those. Whatever follows is padding. Its own fields are in host order.
