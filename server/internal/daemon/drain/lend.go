@@ -20,7 +20,7 @@ type Notebook interface {
 	SetLent([]steering.Bucket)
 }
 
-// Lend gives the gateway's buckets away while it has no worker, and takes them back afterwards, until ctx ends.
+// Lend gives the gateway's buckets away while it has no worker that answers, and takes them back afterwards, until ctx ends.
 func (d *Drainer) Lend(ctx context.Context, self steering.Peer, notes Notebook) {
 	var lender balance.Lender
 	was := balance.Well
@@ -30,9 +30,13 @@ func (d *Drainer) Lend(ctx context.Context, self steering.Peer, notes Notebook) 
 			continue // it has yet to join
 		}
 		// After a drain, it is for the operator to fill it.
-		if d.drainBegun.Swap(false) || mode != fleet.Serving {
-			lender = balance.Lender{}
+		last := d.lastDrain.Load()
+		draining := d.drainBegun.Swap(false) || last != nil && !last.finished()
+		if draining || mode != fleet.Serving {
 			notes.SetLent(nil)
+		}
+		if draining || mode == fleet.Drained {
+			lender = balance.Lender{}
 			continue
 		}
 		lent := notes.Lent()
@@ -95,7 +99,7 @@ func (d *Drainer) lend(ctx context.Context, notes Notebook) bool {
 		notes.SetLent(slices.Compact(lent))
 		ctx, cancel := context.WithTimeout(ctx, balance.MoveTimeout)
 		defer cancel()
-		_, _ = d.ShedIfIdle(ctx, "the agent, which has no worker", shares) // it logs any failure
+		_, _ = d.ShedIfIdle(ctx, "the agent, which has no worker that answers", shares) // it logs any failure
 	}
 	return true
 }

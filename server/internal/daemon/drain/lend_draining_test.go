@@ -6,7 +6,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
@@ -20,7 +19,6 @@ func (*workerlessAndDraining) Mode() fleet.Mode         { return fleet.Draining 
 func (g *workerlessAndDraining) Loads() []steering.Load { g.lends = true; return nil }
 
 func TestAGatewayThatIsLeftDrainingWithNoWorkerLendsItsBuckets(t *testing.T) {
-	bug := testkit.KnownBug(t, "V16b")
 	g := &workerlessAndDraining{workerlessGateway: workerlessGateway{alone: true}}
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
@@ -28,6 +26,6 @@ func TestAGatewayThatIsLeftDrainingWithNoWorkerLendsItsBuckets(t *testing.T) {
 		(&Drainer{gateway: g}).Lend(ctx, steering.Peer{}, g)
 	})
 	if !g.lends {
-		bug.Errorf("after a minute it has not tried")
+		t.Error("after a minute it has not tried")
 	}
 }
