@@ -26,4 +26,15 @@ An answer to any of those heartbeats starts the grace period again.
 
 ## A gateway that is cut from every front, and reaches the store
 
-Its clients wait until the cut heals or their TCP gives up. The gateway is known to live, and a reset would lose what it has acknowledged, as [K51](K51-grace-used-up-while-present.md) did.
+**Cause.** It is known to live, so it is never declared dead: a reset would lose what it has acknowledged, as [K51](K51-grace-used-up-while-present.md) did.
+Its successors' copies reached it, but only a front could give it the lease to answer.
+
+**Fix.** Its agent reads its record twice a second anyway. If that is unheard and alive, no timer can declare it dead within a lease, so the gate gets one from the time of asking. The simulation has this lease too.
+
+It gets none unless a packet has lately reached it. With a lease and no way for answers to come, keepalives and user timeouts would end connections that a lapsed lease spares.
+
+**Test.** `TestAGatewayThatIsCutFromEveryFrontServesByItsSuccessors`.
+
+**Cost.** After a lull, the first answer takes up to a second. If it is cut from some successors too, the timers of their clients' sockets run.
+
+**Left.** Its clients wait while none of them sends, or no successor reaches it. In that last case only its death could end the wait.

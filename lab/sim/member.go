@@ -63,10 +63,11 @@ func (m *member) feed(in failover.Input) {
 		m.step(ev)
 	}
 	m.reviewAdmission()
-	if out.ResetsUntil == 0 && out.Request == nil {
+	if out.ResetsUntil == 0 && out.LeasedUntil == 0 && out.Request == nil {
 		return
 	}
 	m.inbox = slices.Insert(m.inbox, 0, func() {
+		m.gate.leasedUntil = max(m.gate.leasedUntil, out.LeasedUntil) // as if it were always reached
 		m.gate.resetsUntil = max(m.gate.resetsUntil, out.ResetsUntil)
 		if out.Request != nil {
 			m.request(out.Request)

@@ -184,6 +184,8 @@ func (m *Member) wrote(w Write) {
 func (m *Member) proven() {
 	if m.checkAt = m.sentAt + checkEvery; m.record.Current() {
 		m.soleAt, m.out.ResetsUntil = m.sentAt, m.sentAt+ResetProof
+	} else if m.record.Unheard != 0 && m.record.Life == fleet.Alive {
+		m.out.LeasedUntil = m.sentAt + Lease // it is not yet dying, and the fronts wait for longer than this after that
 	}
 }
 

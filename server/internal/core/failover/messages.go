@@ -104,6 +104,8 @@ type Output struct {
 	Events []handoff.Event
 	// ResetsUntil, if not zero, is until when the gate may reset unknown tuples.
 	ResetsUntil time.Duration
+	// LeasedUntil, if not zero, is until when an unheard gateway may send, though no front vouches for it.
+	LeasedUntil time.Duration
 	Request     Request
 }
 

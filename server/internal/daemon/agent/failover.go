@@ -18,6 +18,9 @@ func (l *loop) stepMember(in failover.Input) failover.Output {
 	if out.ResetsUntil != 0 && l.failure == nil {
 		l.lease.AllowResets(out.ResetsUntil)
 	}
+	if out.LeasedUntil != 0 && l.failure == nil {
+		l.lease.ExtendIfReached(out.LeasedUntil)
+	}
 	return out
 }
 

@@ -123,6 +123,7 @@ type Lease interface {
 	Leased() bool
 	LeaseLeft() time.Duration
 	AllowResets(until time.Duration)
+	ExtendIfReached(until time.Duration)
 	MayReset() bool
 	Retire()
 	Retired() bool

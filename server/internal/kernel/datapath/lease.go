@@ -73,10 +73,22 @@ func (g *Gate) removeFront(addr netip.Addr) {
 func frontWord(addr netip.Addr) uint32 { return binary.NativeEndian.Uint32(addr.Unmap().AsSlice()) }
 
 // AllowResets lets the gate reset unknown tuples until a time on CLOCK_MONOTONIC.
-func (g *Gate) AllowResets(until time.Duration) {
-	// In this order, a pause between the two makes it end sooner.
+func (g *Gate) AllowResets(until time.Duration) { g.lease.resetsUntil.Store(onBootClock(until)) }
+
+func onBootClock(monotonic time.Duration) int64 {
+	// In this order, a pause between the two makes it sooner.
 	sinceBoot := readClock(unix.CLOCK_BOOTTIME)
-	g.lease.resetsUntil.Store(max(sinceBoot+int64(until)-readClock(unix.CLOCK_MONOTONIC), 0))
+	return max(sinceBoot+int64(monotonic)-readClock(unix.CLOCK_MONOTONIC), 0)
+}
+
+// ExtendIfReached gives an unheard gate a lease until a time on CLOCK_MONOTONIC, if packets are reaching it, as its successors' copies do.
+// Otherwise its clients' answers could not, and only the want of a lease keeps TCP's timers from ending those connections.
+func (g *Gate) ExtendIfReached(until time.Duration) {
+	const doubted = uint32(0) // enum event
+	now, was, next := readClock(unix.CLOCK_BOOTTIME), g.lease.until.Load(), onBootClock(until)
+	if now < g.lease.reachedUntil.Load() && next > was && g.objects.Doubt.Put(doubted, now) == nil {
+		g.lease.until.CompareAndSwap(was, next)
+	}
 }
 
 // MayReset reports whether the time that [Gate.AllowResets] gave has yet to come, so that this gateway has no successor.

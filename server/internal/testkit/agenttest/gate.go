@@ -207,6 +207,7 @@ func (*gate) ResetOpenings() []steering.OpeningKey                   { return ni
 func (*gate) Acknowledged() []steering.OpeningKey                    { return nil }
 
 func (*gate) MayReset() bool                                                  { return true }
+func (*gate) ExtendIfReached(time.Duration)                                   {}
 func (*gate) AllowResets(time.Duration)                                       {}
 func (*gate) LacksSACK(steering.Flow) bool                                    { return false }
 func (*gate) AddFront(netip.Addr, bool) error                                 { return nil }
