@@ -66,8 +66,13 @@ INLINE void note_sign(route_t route, enum sign sign)
 	}
 }
 
-INLINE bool has_sign(route_t route, enum sign sign)
+#define PROOF_FRESH_FOR 1000000000ULL // an agent would have taken it by then
+
+INLINE bool has_fresh_proof(route_t route)
 {
-	struct sighting s = {bpf_htonl(route_peer(route)), sign};
-	return bpf_map_lookup_elem(&signs, &s);
+	struct sighting s = {bpf_htonl(route_peer(route)), PROOF};
+	if (!bpf_map_lookup_elem(&signs, &s))
+		return false;
+	__u64 *last = bpf_map_lookup_elem(&last_signs, &s);
+	return !last || bpf_ktime_get_boot_ns() < READ_ONCE(*last) + PROOF_FRESH_FOR;
 }

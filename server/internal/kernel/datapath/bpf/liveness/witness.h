@@ -244,6 +244,5 @@ INLINE void note_duplicate(const struct flow *flow, __u64 hash, route_t route, _
 // nonce_for is zero for a holder that has just been seen.
 INLINE __be16 nonce_for(route_t route)
 {
-	bool is_fresh = has_sign(route, PROOF) && age_of_sign(bpf_htonl(route_peer(route)), PROOF) < ticks(1000 * MILLISECOND);
-	return is_fresh ? 0 : bpf_htons(nonce_of(bpf_ktime_get_boot_ns()));
+	return has_fresh_proof(route) ? 0 : bpf_htons(nonce_of(bpf_ktime_get_boot_ns()));
 }
