@@ -19,5 +19,4 @@ To spare the gap, the log would have to serve nobody after a power loss until ev
 
 **Cost.** Up to three more questions, when the log was slow at an `unsubscribe`.
 
-**What is left.** A step that keeps the stamps in that order gives the very log that a true clock would have, had those messages come a little earlier or later. NATS keeps no other time, so no reader can tell.
-`TestASmallStepOfTheLogsClockThatIsUndoneIsNoticedToo` is expected to fail. The embedded log could watch its own host's clock. That was not built.
+A step that keeps the stamps in that order is [V54b](V54b-a-small-undone-step.md).

@@ -37,6 +37,7 @@ type Client struct {
 	options []nats.Option
 	started struct{ log, start uint64 } // the latest that it has seen; guarded by turn
 	routes  atomic.Bool                 // Route has been called
+	steps   stepWatch
 
 	mu         sync.Mutex
 	link       *link

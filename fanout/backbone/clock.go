@@ -28,6 +28,15 @@ type reading struct {
 // at returns what the clock would have said to a question that was sent at t.
 func (r *reading) at(t time.Time) time.Time { return r.said.Add(t.Sub(r.sent)) }
 
+func (l *link) readClock() (*reading, error) {
+	sent := time.Now()
+	info, err := l.info()
+	if err != nil {
+		return nil, err
+	}
+	return &reading{info.TimeStamp, sent, time.Since(sent)}, nil
+}
+
 // A Clock follows the log's, for as long as its client lives.
 type Clock struct {
 	client *Client
@@ -55,13 +64,9 @@ func (c *Client) NewClock(ctx context.Context) (*Clock, error) {
 // read asks for as long as that gets quicker, since one question may have been held up by a cut.
 func (k *Clock) read(ctx context.Context) (best *reading, err error) {
 	for again := true; again; {
-		r := new(reading)
-		if err := k.client.call(ctx, func(l *link) error {
-			r.sent = time.Now()
-			info, err := l.info()
-			if err == nil {
-				r.said, r.trip = info.TimeStamp, time.Since(r.sent)
-			}
+		var r *reading
+		if err := k.client.call(ctx, func(l *link) (err error) {
+			r, err = l.readClock()
 			return err
 		}); err != nil {
 			return nil, err
@@ -106,14 +111,19 @@ func (k *Clock) HeadAt(ctx context.Context, m Moment, low, high uint64) (least, 
 	if err != nil {
 		return 0, 0, err
 	}
-	return m.head(after, low, high, func(seq uint64) (time.Time, error) { return k.client.stampOf(ctx, seq) })
+	stepped, err := k.client.steppedSince(ctx, m.before.sent)
+	if err != nil {
+		return 0, 0, err
+	}
+	return m.head(after, stepped, low, high, func(seq uint64) (time.Time, error) { return k.client.stampOf(ctx, seq) })
 }
 
 // A stamps gives a message's. That of one which has been discarded is zero, so it counts as old.
 type stamps func(seq uint64) (time.Time, error)
 
-func (m Moment) head(after *reading, low, high uint64, stampOf stamps) (least, most uint64, err error) {
+func (m Moment) head(after *reading, stepped time.Duration, low, high uint64, stampOf stamps) (least, most uint64, err error) {
 	early, late := m.stamps(after)
+	early, late = early.Add(-stepped), late.Add(stepped)
 	if most, err = stampOf.lastBy(late, low, high); err != nil {
 		return 0, 0, err
 	} else if !early.Equal(late) {

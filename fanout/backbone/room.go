@@ -83,7 +83,7 @@ func (c *Client) keepTrimming() {
 		case <-c.ctx.Done():
 			return
 		}
-		if l := c.current(); l != nil { // a failure must not break the link that feeds the hubs
+		if l := c.current(); l != nil {
 			if err := l.trim(); err != nil {
 				slog.Debug("cannot discard the log's oldest messages", "err", explain(l.nc, err))
 			}
@@ -91,33 +91,62 @@ func (c *Client) keepTrimming() {
 	}
 }
 
+// aside returns l for a router's chores, whose failure must not break the link that feeds the hubs.
+func (l *link) aside() (_ *link, done func()) {
+	ctx, cancel := context.WithTimeout(l.ctx, checkTimeout) // a cluster that changes its leader may drop a question
+	return &link{ctx: ctx, nc: l.nc, js: l.js, stream: l.stream, log: l.log}, cancel
+}
+
 // trim discards what is both beyond the retention and outside the duplicate window.
 func (l *link) trim() error {
-	ctx, cancel := context.WithTimeout(l.ctx, checkTimeout) // a cluster that changes its leader may drop a question
-	defer cancel()
-	l = &link{ctx: ctx, nc: l.nc, js: l.js, stream: l.stream, log: l.log}
+	l, done := l.aside()
+	defer done()
 	for {
 		info, err := l.info()
 		if err != nil {
 			return err
 		}
-		s, retention := info.State, retentionOf(info.Config)
-		keep := uint64(retention)
-		if retention <= 0 || s.Bytes <= keep+keep/64 {
+		if surplus(info) <= retentionOf(info.Config)/64 || retentionOf(info.Config) <= 0 {
 			return nil
 		}
-		// Sizes differ, so the estimate is followed only a little way at a time.
-		surplus := min(float64(s.Bytes-keep)/float64(s.Bytes), 1.0/16)
-		first := min(s.FirstSeq+max(1, uint64(surplus*float64(s.Msgs))), s.LastSeq)
+		first := info.State.LastSeq
 		young, found, err := l.askLeader(fmt.Sprintf(`{"start_time":%q}`, info.TimeStamp.Add(-info.Config.Duplicates).Format(time.RFC3339Nano)))
 		if found {
 			first = min(first, young.Seq)
 		}
-		if err != nil || first <= max(s.FirstSeq, 1) {
+		if err == nil && first > info.State.FirstSeq {
+			first, err = l.firstToKeep(info.State.FirstSeq, first)
+		}
+		if err != nil || first <= info.State.FirstSeq {
 			return err
 		}
-		if err := l.stream.Purge(ctx, jetstream.WithPurgeSequence(first)); err != nil {
+		if err := l.stream.Purge(l.ctx, jetstream.WithPurgeSequence(first)); err != nil {
 			return err
 		}
 	}
+}
+
+func surplus(info *jetstream.StreamInfo) int64 {
+	return int64(info.State.Bytes) - retentionOf(info.Config)
+}
+
+// firstToKeep reads some of the oldest messages, since nothing else gives their sizes. It returns at most limit.
+func (l *link) firstToKeep(oldest, limit uint64) (uint64, error) {
+	page, err := l.fetchRaw(oldest - 1)
+	if err != nil {
+		return 0, err
+	}
+	info, err := l.info()
+	if err != nil || info.State.FirstSeq != oldest { // another router is at work
+		return 0, err
+	}
+	spare, first := surplus(info), oldest
+	for _, raw := range page {
+		m, err := decode(raw)
+		if err != nil || spare <= 0 {
+			break
+		}
+		spare, first = spare-int64(raw.Size()), m.Seq+1 // with the headers of a fetch, that is more than it takes on disk
+	}
+	return min(first, limit), nil
 }

@@ -35,6 +35,7 @@ func (c *Client) Route(ctx context.Context) error {
 		return err
 	}
 	go c.keepTrimming()
+	go c.watchSteps()
 	go func() {
 		for err := error(nil); err == nil; serve, err = c.newRouter(c.ctx) {
 			serve()
@@ -75,7 +76,7 @@ func (c *Client) newRouter(ctx context.Context) (serve func(), err error) {
 		case <-synced:
 			return func() {
 				go keepFlushing(feed.ctx, router, added)
-				_ = c.retry(feed.ctx, func(l *link) error { return l.serveHubs(feed, router) })
+				_ = c.retry(feed.ctx, func(l *link) error { return l.serveHubs(feed, router, &c.steps) })
 				feed.release()
 			}, nil
 		case <-feed.Done():
@@ -126,7 +127,7 @@ type hubSession struct {
 
 // serveHubs runs until the link breaks or the feed ends. A hub is known by the subject at which it
 // listens. Its first request goes to any router, and the answer says where the rest go.
-func (l *link) serveHubs(feed *Feed, router *fanout.Router) error {
+func (l *link) serveHubs(feed *Feed, router *fanout.Router, steps *stepWatch) error {
 	ctx := feed.ctx
 	select {
 	case <-feed.Sync(): // or what a cut has kept from the router would reach subscribers all at once, and make them slow
@@ -143,7 +144,7 @@ func (l *link) serveHubs(feed *Feed, router *fanout.Router) error {
 	defer inbox.Unsubscribe() //nolint:errcheck // fails only on a broken link
 	finder, err := l.nc.QueueSubscribe(findSubject, routersQueue, func(m *nats.Msg) {
 		mark, _ := router.Mark().MarshalText()
-		_ = m.RespondMsg(&nats.Msg{Data: []byte(own), Header: nats.Header{markHeader: {string(mark)}}})
+		_ = m.RespondMsg(&nats.Msg{Data: []byte(own), Header: nats.Header{markHeader: {string(mark)}, stepsHeader: {steps.report()}}})
 	})
 	if err != nil {
 		return err
