@@ -16,4 +16,4 @@
 One event is still limited, to 7 MiB, since a frame is written whole.
 
 **Review.** A stop dropped an answer that was waiting for its client, and now waits for it (`TestAProxyThatStopsFinishesAnAnswer`).
-Two finds are open, with no attempt (G17b): an `unsubscribe` in a long answer takes effect only at its end, and such an answer has given back its turn.
+Two more finds were [G17b](G17b-an-unsubscribe-in-a-long-answer.md).

@@ -24,5 +24,4 @@ Python takes a zero and a FIN for a clean end, so a cut first makes the size 1, 
 
 **Cost.** One more segment for each stream. HTTP/1.0 has no chunks, so such a client is counted until the next message, or until TCP's keepalives find it gone.
 
-**What is left (V10b).** TLS's `close_notify` still cuts a stream. TLS 1.2 demands that. In 1.3 it may be a half-close, as Go's `CloseWrite` means it.
-But Python's asyncio sends the same bytes to close, waits for the answer, and fails if data comes first. Nothing tells the two apart, so the proxy serves the commoner. The other sees a cut, and never a clean end.
+TLS's `close_notify` still cut a stream. That was [V10b](V10b-close-notify.md).

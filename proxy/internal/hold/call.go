@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/textproto"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/tidewater/relay/proxy/internal/awake"
@@ -61,7 +62,13 @@ func (p *Proxy) call(s *socketState, events []byte) (answer, error) {
 // callInTurn is call after awaitTurn.
 func (p *Proxy) callInTurn(r request) (a answer, err error) {
 	endTurn := p.occupy(p.turns)
-	defer func() { endTurn(err) }()
+	defer func() {
+		if a.sequel == nil {
+			endTurn(err)
+		} else {
+			a.sequel.endTurn, a.sequel.began = sync.OnceFunc(func() { endTurn(nil) }), p.arriveInPart()
+		}
+	}()
 	s, events := r.socket, r.events
 	r.patience, r.grace = p.Timeout, time.Duration(p.grace.Load())
 	if len(events) > 0 {

@@ -2,14 +2,12 @@ package hold_test
 
 import (
 	"crypto/tls"
-	"errors"
 	"io"
 	"net"
 	"net/http"
 	"strings"
 	"testing"
 
-	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/proxy/internal/hold"
 )
 
@@ -72,14 +70,33 @@ func TestAHalfClosedClientsStreamIsNeverCutAtAZero(t *testing.T) {
 
 func TestAStreamOutlastsItsClientsCloseNotify(t *testing.T) {
 	t.Parallel()
-	bug := testkit.KnownBug(t, "V10b")
-	w := newWorld(t, hold.Config{Timeout: patience})
-	conn := w.dialer(true)().(*tls.Conn)
-	body := w.askRaw(conn, newsStream+"&Grip-Keep-Alive=a%3Btimeout=10", "1.1")
-	w.check(conn.CloseWrite())
-	if _, err := io.ReadFull(body, make([]byte, 4)); errors.Is(err, io.ErrUnexpectedEOF) {
-		bug.Errorf("the stream was cut")
-	} else {
+	for _, version := range []string{"1.1", "1.0"} {
+		w := newWorld(t, hold.Config{Timeout: patience})
+		conn := w.dialer(true)().(*tls.Conn)
+		body := w.askRaw(conn, newsStream, version)
+		w.check(conn.CloseWrite())
+		w.eventually(func() bool { return unacknowledged(conn.NetConn().(*net.TCPConn)) == 0 })
+		w.move()
+		w.move()
+		w.publish("news", "goal")
+		w.equal(w.post(string(secret), `{"items":[{"channel":"news","http-stream":{"action":"close"}}]}`), http.StatusOK)
+		got, err := io.ReadAll(body)
 		w.check(err)
+		w.equal(string(got), "goal\n")
 	}
+}
+
+func TestAQuietStreamEndsOnceItsClientHasClosedTLS(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, hold.Config{Timeout: patience})
+	conn := w.dialer(true)()
+	w.askRaw(conn, newsStream, "1.1")
+	w.check(conn.Close())
+	old := tls.Client(w.fleet.Dial(w.here), &tls.Config{InsecureSkipVerify: true, MaxVersion: tls.VersionTLS12}) //nolint:gosec // its own server
+	body := w.askRaw(old, newsStream, "1.1")
+	w.check(old.CloseWrite())
+	_, err := io.ReadAll(body)
+	w.equal(err, io.ErrUnexpectedEOF)
+	w.check(old.Close())
+	w.eventually(func() bool { return w.fleet.Count(w.here) == 0 })
 }

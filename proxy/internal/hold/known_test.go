@@ -44,27 +44,3 @@ func TestAPingIsAnsweredHoweverMuchIsWaitingBeforeIt(t *testing.T) {
 		bug.Errorf("the outage ended with no pong")
 	}
 }
-
-func TestAnUnsubscribeInALongAnswerEndsItsChannelThere(t *testing.T) {
-	t.Parallel()
-	bug := testkit.KnownBug(t, "G17b")
-	w := newWorld(t, hold.Config{Timeout: patience})
-	c := w.dial("")
-	w.intercept(func(out http.ResponseWriter, r *http.Request) bool {
-		w.first.Store(nil)
-		_, _ = io.Copy(io.Discard, r.Body)
-		sendPart(out, command("unsubscribe", "news")+event("TEXT", "m:left")+pages(10, 512<<10))
-		<-w.gate
-		sendPart(out, event("TEXT", "m:end"))
-		return true
-	})
-	c.send("leave")
-	c.expect("left")
-	w.publish("news", "later")
-	close(w.gate)
-	for got := c.read(); got != "end"; got = c.read() {
-		if got == "later" {
-			bug.Errorf("the channel went on")
-		}
-	}
-}

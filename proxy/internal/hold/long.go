@@ -27,9 +27,12 @@ type sequel struct {
 	body     io.Reader // nil once it has ended
 	unparsed []byte
 	patience time.Duration // for each read
+	endTurn  func()
+	began    arrival
 
 	before   sighting
 	deferred []order // changes of channels, which wait for the last part
+	leaving  leaving
 	release  func()
 	output   output
 }
@@ -76,9 +79,49 @@ func (q *sequel) arrange(orders []order) (due []order, err error) {
 	return due, nil
 }
 
+// A leaving is the topics that deferred orders will end. If the gate opens first, they end then.
+type leaving struct {
+	topics  []string
+	through uint64
+	ended   []string
+}
+
+// placeDeferred follows arrange, for a client that has topics.
+func (q *sequel) placeDeferred(p *Proxy, topics []string) (err error) {
+	leaves := map[string]bool{}
+	for _, o := range q.deferred {
+		leaves[grip.Topic(grip.WebSocketFormat, o.control.Channel)] = o.unsubscribes()
+	}
+	topics = slices.DeleteFunc(slices.Clone(topics), func(topic string) bool { return !leaves[topic] })
+	if len(topics) > 0 && !slices.Equal(topics, q.leaving.topics) {
+		q.leaving.through, err = p.placeOfEnd(q.began, topics)
+	}
+	q.leaving.topics = topics
+	return err
+}
+
+// yield takes a step towards opening the gate, if it can. It needs the lock.
+func (o *outbox) yield() bool {
+	if l := o.gate.leaving; l != nil && len(l.topics) > 0 {
+		if o.gate.through < l.through {
+			o.gate.through = l.through
+			return true
+		} else if o.topics.Owed(l.through) {
+			return false
+		}
+		for _, topic := range l.topics {
+			o.topics.Drop(topic)
+		}
+		l.topics, l.ended = nil, append(l.ended, l.topics...)
+	}
+	o.gate = openGate
+	return true
+}
+
 func (q *sequel) close() {
 	if q != nil {
 		_ = q.conn.Close()
+		q.endTurn()
 	}
 }
 

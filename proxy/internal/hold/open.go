@@ -71,10 +71,11 @@ func (p *Proxy) openSocket(w http.ResponseWriter, r *http.Request) {
 		s.orders, err = a.sequel.arrange(s.orders)
 	}
 	if err == nil {
-		err = s.place(p, before, nil)
+		err = s.place(p, before, a.sequel, nil)
 	}
 	if err != nil {
 		if p.sayFarewell(s.socketState, disconnect); errors.Is(err, errStartInDoubt) {
+			a.sequel.close()
 			p.openSocket(w, r) // under a new ID, as its client would have to. The log is back
 		} else {
 			refuse(w, r, err)

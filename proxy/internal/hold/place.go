@@ -28,6 +28,9 @@ const (
 // prompt is how soon the log must give its head for that to be an answer's place.
 const prompt = 25 * time.Millisecond
 
+// clockMargin is more than a reading of the log's clock runs ahead, which is by the way there.
+const clockMargin = 100 * time.Millisecond
+
 var errStartInDoubt = errNoLog.because(errors.New("a new channel has a message that may be older than its request"))
 
 var errEndInDoubt = errNoLog.because(errors.New("its clock was set, and a channel has a message that may be newer than the answer that ends it"))
@@ -43,6 +46,27 @@ type sighting struct {
 	head  fanout.Position
 	stale bool            // the log may have had more
 	asked fanout.Position // see wait
+	sent  arrival         // of the request, if it is stale
+}
+
+// mend finds the head that a stale sighting has missed, by the log's clock. It fails if a message of topics is too near to tell.
+func (s *sighting) mend(p *Proxy, topics []string) (err error) {
+	if !s.stale {
+		return nil
+	}
+	earlier, surely := s.sent, s.head
+	earlier.at.Time = earlier.at.Add(-clockMargin)
+	if surely.After, err = p.placeOfEnd(earlier, topics); err != nil {
+		return err
+	} else if s.head.After, err = p.placeOfEnd(s.sent, topics); err != nil {
+		return err
+	}
+	s.asked.After = max(s.asked.After, s.head.After)
+	found, err := p.hasMessage(topics, surely, s.head.After)
+	if found {
+		err = errStartInDoubt
+	}
+	return err
 }
 
 // A question is the oldest that the log may have yet to answer.
@@ -137,16 +161,40 @@ func (p *Proxy) placeNow() (uint64, error) {
 	}
 }
 
-// placeOfEnd is placeNow, less what was published while it waited for a slow log. It fails if a message of topics is in doubt.
-func (p *Proxy) placeOfEnd(topics []string) (uint64, error) {
-	known, answered := p.hub.Latest(), p.clock.Now() // in this order, or a pause between them would let a later message in
-	head, err := p.placeNow()
-	if err != nil || head == known.After || time.Since(answered.Time) < prompt {
+// An arrival is an answer's, or that of a long one's first part.
+type arrival struct {
+	known fanout.Position
+	at    backbone.Moment
+	head  uint64    // the log's next
+	heard time.Time // when that came; zero if it has not
+}
+
+func (p *Proxy) arrive() arrival {
+	return arrival{known: p.hub.Latest(), at: p.clock.Now()} // in this order, or a pause between them would let a later message in
+}
+
+// arriveInPart is for an answer that may yet end a channel.
+func (p *Proxy) arriveInPart() arrival {
+	a := p.arrive()
+	if s := p.look(shortPatience, nil); !s.stale {
+		a.head, a.heard = s.head.After, time.Now()
+	}
+	return a
+}
+
+// placeOfEnd is the head that followed a, less what was published while it waited for a slow log. It fails if a message of topics is in doubt.
+func (p *Proxy) placeOfEnd(a arrival, topics []string) (_ uint64, err error) {
+	if a.heard.IsZero() {
+		a.head, err = p.placeNow()
+		a.heard = time.Now()
+	}
+	known, head := a.known, a.head
+	if err != nil || head == known.After || a.heard.Sub(a.at.Time) < prompt {
 		return head, err
 	}
 	ctx, cancel := awake.WithTimeout(context.Background(), p.Timeout)
 	defer cancel()
-	if known.After, head, err = p.clock.HeadAt(ctx, answered, known.After, head); err != nil {
+	if known.After, head, err = p.clock.HeadAt(ctx, a.at, known.After, head); err != nil {
 		return 0, errNoLog
 	} else if known.After == head {
 		return head, nil

@@ -132,7 +132,7 @@ func (o *posting) exchange(ctx context.Context, text []byte) (a answer, reusable
 	unsent := o.withdraw()
 	var rest io.Reader
 	if a.body, rest, err = readStart(response); rest != nil && accepted && o.heeded {
-		a.sequel = &sequel{conn: o.conn.tcp, body: rest, unparsed: a.body, patience: o.patience + o.grace}
+		a.sequel = &sequel{conn: o.conn.tcp, body: rest, unparsed: a.body, patience: o.patience + o.grace, endTurn: func() {}}
 	} else if rest != nil {
 		a.body, err = nil, errTooLong
 	}

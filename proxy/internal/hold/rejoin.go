@@ -101,13 +101,26 @@ func (o *outbox) releaseHeld() {
 	}
 }
 
-// placeRejoins follows place, while the gate is shut. It fails if an update has overtaken the answer.
+// placeReply has such an answer follow those that the hub has yet to hear of, too. It does not depend on a log that is away.
+func (s *socket) placeReply(topics []string) {
+	if len(topics) == 0 || !slices.ContainsFunc(s.orders, order.speaks) {
+		return
+	} else if slices.ContainsFunc(s.orders, order.ends) {
+		s.Behind = s.Through
+	} else if now := s.proxy.look(shortPatience, nil); !now.stale {
+		s.Behind = now.head.After
+	}
+}
+
+// placeRejoins follows place, while the gate is shut. It fails if an update has overtaken the answer, or may be older than it.
 func (s *socket) placeRejoins(before sighting, topics []string) error {
 	rejoined := s.rejoins(topics)
 	if len(rejoined) == 0 {
 		return nil
+	} else if err := before.mend(s.proxy, rejoined); err != nil {
+		return err
 	}
-	if s.Through > 0 && !before.stale { // or the end of another channel would bring these forward
+	if s.Behind = before.head.After; s.Through > 0 { // or the end of another channel would bring these forward
 		s.Again = map[string]uint64{}
 		for _, topic := range rejoined {
 			s.Again[topic] = max(before.head.After, s.lastSent())

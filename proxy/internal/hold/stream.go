@@ -3,6 +3,7 @@ package hold
 import (
 	"bytes"
 	"cmp"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -160,10 +161,10 @@ func (s *stream) Ready() error {
 	}
 }
 
-// mayBeListening is for a client whose input has ended. One that has ended TLS is waiting for the same, and may fail at anything else.
+// mayBeListening is for a client whose input has ended. Before TLS 1.3, close_notify ends both halves.
 func (s *stream) mayBeListening() bool {
 	secure, ok := s.conn.(*relaytls.Conn)
-	return (!ok || !secure.CloseNotified()) && pass.WireOf(s.conn).IsSound()
+	return (!ok || !secure.CloseNotified() || secure.ConnectionState().Version >= tls.VersionTLS13) && pass.WireOf(s.conn).IsSound()
 }
 
 // probe draws a reset from a client that has closed both halves, whose FIN looks like that of one that has only no more to say.

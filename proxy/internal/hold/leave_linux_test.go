@@ -1,0 +1,88 @@
+package hold_test
+
+import (
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/tidewater/relay/proxy/internal/hold"
+)
+
+var leave, longStart = command("unsubscribe", "news"), event("TEXT", "m:start") + pages(10, 512<<10)
+
+// answerInTwo has the backend wait at the gate between the parts of its next answer. It returns once the client has the start.
+func (c client) answerInTwo(first, second string) {
+	c.intercept(func(out http.ResponseWriter, r *http.Request) bool {
+		c.first.Store(nil)
+		_, _ = io.Copy(io.Discard, r.Body)
+		c.publish("news", "earlier")
+		sendPart(out, first+longStart)
+		<-c.gate
+		sendPart(out, second)
+		return true
+	})
+	c.send("go")
+	c.expect("start")
+}
+
+// shortOnesUntil leaves out the pages.
+func (c client) shortOnesUntil(last string) string {
+	var short []string
+	for got := c.read(); got != last; got = c.read() {
+		if len(got) < 100 {
+			short = append(short, got)
+		}
+	}
+	return strings.Join(short, " ")
+}
+
+func TestALongAnswerEndsAChannelWhereItBegan(t *testing.T) {
+	t.Parallel()
+	for first, second := range map[string]string{leave: "", "": leave} {
+		w := newWorld(t, hold.Config{Timeout: patience})
+		c := w.dial("")
+		c.answerInTwo(first, second+event("TEXT", "m:end"))
+		w.publish("news", "later")
+		close(w.gate)
+		w.equal(c.shortOnesUntil("end"), "earlier")
+		c.echo("next")
+	}
+}
+
+// crowd publishes more than is ever held back for an answer.
+func (w *world) crowd(channel string) {
+	for range 5 {
+		w.publish(channel, strings.Repeat("x", 256<<10))
+	}
+	w.publish(channel, "crowded")
+}
+
+func TestAChannelThatALongAnswerEndsIsNotReleasedWithTheOthers(t *testing.T) {
+	t.Parallel()
+	for _, second := range []string{"", rejoin} {
+		w := newWorld(t, hold.Config{Timeout: patience})
+		c := w.dial("")
+		c.control(`{"type":"subscribe","channel":"hall"}`)
+		c.answerInTwo(leave, second+event("TEXT", "m:end"))
+		w.publish("news", "later")
+		w.crowd("hall")
+		w.equal(c.shortOnesUntil("crowded"), "earlier")
+		if close(w.gate); second == rejoin {
+			c.expectClose(1011, "too long")
+		} else {
+			w.equal(c.shortOnesUntil("end"), "")
+		}
+	}
+}
+
+func TestALongAnswerKeepsItsTurn(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, hold.Config{Timeout: 3 * patience, Calls: 1})
+	c := w.dial("")
+	c.answerInTwo("", event("TEXT", "m:end"))
+	w.equal(w.proxies[0].Turns(), 1)
+	close(w.gate)
+	w.equal(c.shortOnesUntil("earlier"), "end")
+	c.echo("next")
+}
