@@ -51,6 +51,19 @@ func full(info *jetstream.StreamInfo) bool {
 	return most > 0 && info.State.Bytes > uint64(most-most/8)
 }
 
+// CheckRoom fails while the log is too full to take a publication.
+func (c *Client) CheckRoom(ctx context.Context) error {
+	var info *jetstream.StreamInfo
+	err := c.call(ctx, func(l *link) (err error) {
+		info, err = l.info()
+		return err
+	})
+	if err == nil && full(info) {
+		return errFull
+	}
+	return err
+}
+
 // checkRoom fails with errFull unless pubs may be sent.
 func (l *link) checkRoom(pubs []keyed) error {
 	var size int64

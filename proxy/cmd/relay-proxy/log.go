@@ -111,7 +111,7 @@ func logUp(log *backbone.Client) prometheus.Collector {
 	return prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "relay_proxy_log_up", Help: "1 if the message log answers, and can write."}, func() float64 {
 		ctx, cancel := context.WithTimeout(context.Background(), 2*time.Second)
 		defer cancel()
-		if log.Ping(ctx) != nil {
+		if log.Ping(ctx) != nil || log.CheckRoom(ctx) != nil {
 			return 0
 		}
 		return 1
