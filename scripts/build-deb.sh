@@ -50,7 +50,7 @@ for pages in docs docs/guides docs/reference docs/design docs/lab; do
 done
 install -D -m 644 deploy/systemd/relay.sysusers "$root/usr/lib/sysusers.d/relay.conf"
 install -D -m 644 deploy/systemd/relay.tmpfiles "$root/usr/lib/tmpfiles.d/relay.conf"
-install -m 755 deploy/systemd/revive deploy/systemd/check-env "$root/usr/lib/relay"
+install -m 755 deploy/systemd/revive deploy/systemd/cutoff deploy/systemd/check-env "$root/usr/lib/relay"
 install -d "$root/etc/relay"
 
 # The programs are static, so they carry their libraries' terms.
