@@ -9,6 +9,7 @@
 **Fix.** In TLS 1.3 the alert ends only the client's half, so it is treated as a FIN is: the stream goes on, and a zero finds a socket that has closed. TLS 1.2 has no half-close, and its standard demands that the rest be discarded.
 
 **Tests.** `TestAStreamOutlastsItsClientsCloseNotify`. `TestAQuietStreamEndsOnceItsClientHasClosedTLS` guards the other side, and passed before too.
+`TestAnHTTP10StreamEndsCleanlyOnlyIfTheBackendClosesIt` cut its TLS stream by that alert, and now does so by a stop.
 
 **Cost.** A client that waits for the proxy's own `close_notify` gets that zero first. OpenSSL calls this an error, so asyncio's `wait_closed` raises one, as it already did if a message crossed its close. The connection ends at once, and no data is lost.
 

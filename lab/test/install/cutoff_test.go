@@ -41,3 +41,13 @@ esac`
 		}
 	}
 }
+
+func TestRemovingThePackageIsRefusedIfAWorkerNeverStops(t *testing.T) {
+	script, err := os.ReadFile("../../../deploy/debian/prerm")
+	check(t, err)
+	tools := map[string]string{"systemctl": `echo "$@" >>asked`, "runuser": "", "deb-systemd-invoke": "", "timeout": "exit 124"}
+	prerm := strings.ReplaceAll(string(script), "/run/systemd/system", "/")
+	if asked := withTools(t, tools, "sh", "-c", `! sh -c "$0" prerm remove`, prerm); strings.Contains(asked, "relay-agent") {
+		t.Errorf("it went on:\n%s", asked)
+	}
+}

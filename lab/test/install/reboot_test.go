@@ -106,7 +106,7 @@ func TestRemovingThePackageStopsNothingIfTheDrainFails(t *testing.T) {
 	script, err := os.ReadFile("../../../deploy/debian/prerm")
 	check(t, err)
 	for _, drains := range []string{"true", "false"} {
-		const standIns = `systemctl() { echo "$@"; [ "$*" != "is-active --quiet relay-agent.service" ]; }; invoke() { echo "$@"; }; runuser() { $DRAINS; }` + "\n"
+		const standIns = `systemctl() { echo "$@"; [ "$*" != "is-active --quiet relay-agent.service" ]; }; invoke() { echo "$@"; }; runuser() { $DRAINS; }; timeout() { shift; "$@"; }` + "\n"
 		prerm := strings.NewReplacer("/run/systemd/system", "/", "deb-systemd-invoke", "invoke").Replace(string(script))
 		out, err := exec.CommandContext(t.Context(), "env", "DRAINS="+drains, "sh", "-c", standIns+prerm, "prerm", "remove").Output()
 		if want := drains == "true"; (err == nil) != want || strings.Contains(string(out), "stop relay-echo") != want {

@@ -149,12 +149,8 @@ func TestAnHTTP10StreamEndsCleanlyOnlyIfTheBackendClosesIt(t *testing.T) {
 			if moves {
 				w.move()
 			}
-			if secure {
-				w.check(conn.(interface{ CloseWrite() error }).CloseWrite())
-			} else {
-				for _, p := range w.proxies {
-					_, _ = p.Stop(w.ctx)
-				}
+			for _, p := range w.proxies {
+				_, _ = p.Stop(w.ctx)
 			}
 			if _, err := io.ReadAll(cut); err == nil || os.IsTimeout(err) {
 				t.Errorf("with TLS %v and a move %v, a stream that was cut ended with %v", secure, moves, err)

@@ -1,0 +1,13 @@
+# X45: one connection that could not move kept a drained host from rebooting
+
+**Found by:** a tester of the package, under systemd.
+
+**How it showed.** An idle client had connected to `relay-edge` at the host's own address. The shutdown's drain succeeded, and 390 s later the host was still going down. By reading, so it would be for a proxy whose backend had stopped, and for `apt remove`.
+
+**Cause.** A worker's unit has no limit on its stop, since another worker may yet come. In a shutdown none will, and a unit has only one `TimeoutStopSec`.
+
+**Fix.** `relay-cutoff.service` stops beside the workers, after the drain. In a shutdown it sends them SIGINT after 90 s, and SIGKILL 5 s later. The package's removal waits 90 s, and is then refused.
+
+**Tests.** `lab/test/install/cutoff_test.go`, with a stand-in for `systemctl`.
+
+**Cost.** In a shutdown, a proxy loses the messages that its backend has not taken by then. Its log says so.
