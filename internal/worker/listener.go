@@ -71,6 +71,7 @@ type Listener struct {
 	draining chan struct{}    // made when asked for
 	dialer   dialer
 	phase    phase
+	former   bool           // see SetFormer
 	cutOffAt time.Time      // when a connection last ended as it arrived
 	waits    [waitKinds]int // sockets that a closed listener has yet to find a home (home.go)
 }

@@ -2,7 +2,11 @@
 
 package worker
 
-import "golang.org/x/sys/unix"
+import (
+	"golang.org/x/sys/unix"
+
+	"github.com/tidewater/relay/internal/workerlink"
+)
 
 // These methods are for relay-edge, which passes one parked connection's stream, and its end, to another.
 
@@ -45,4 +49,14 @@ func (c *Conn) Reset() {
 		}
 	})
 	_ = c.Close()
+}
+
+// SetFormer says whether the listener is open only for connections that it once took, here or elsewhere.
+func (l *Listener) SetFormer(former bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.former != former {
+		l.former = former
+		l.sendLocked(&workerlink.Message{Body: &workerlink.Message_Ready{Ready: &workerlink.Ready{Former: former}}})
+	}
 }

@@ -644,7 +644,10 @@ type Ready struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// How many nanoseconds ago the worker last said Abandoned with arrived, or would have; zero for never.
 	// No agent may have heard that, or it may have died since.
-	CutOffAgo     int64 `protobuf:"varint,1,opt,name=cut_off_ago,json=cutOffAgo,proto3" json:"cut_off_ago,omitempty"`
+	CutOffAgo int64 `protobuf:"varint,1,opt,name=cut_off_ago,json=cutOffAgo,proto3" json:"cut_off_ago,omitempty"`
+	// The listener is open only for the connections that it once took, here or elsewhere. So no target need
+	// have its port, and any listener that has a connection's address may take that. Ready is repeated when this changes.
+	Former        bool `protobuf:"varint,2,opt,name=former,proto3" json:"former,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -684,6 +687,13 @@ func (x *Ready) GetCutOffAgo() int64 {
 		return x.CutOffAgo
 	}
 	return 0
+}
+
+func (x *Ready) GetFormer() bool {
+	if x != nil {
+		return x.Former
+	}
+	return false
 }
 
 // Rejected says why the agent is about to close the link.
@@ -2056,9 +2066,10 @@ const file_worker_proto_rawDesc = "" +
 	"\aaddress\x18\t \x01(\tR\aaddress\":\n" +
 	"\x04Vips\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x14\n" +
-	"\x05dials\x18\x02 \x01(\bR\x05dials\"'\n" +
+	"\x05dials\x18\x02 \x01(\bR\x05dials\"?\n" +
 	"\x05Ready\x12\x1e\n" +
-	"\vcut_off_ago\x18\x01 \x01(\x03R\tcutOffAgo\"\"\n" +
+	"\vcut_off_ago\x18\x01 \x01(\x03R\tcutOffAgo\x12\x16\n" +
+	"\x06former\x18\x02 \x01(\bR\x06former\"\"\n" +
 	"\bRejected\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\"\xb4\x01\n" +
 	"\x06Opened\x12\x16\n" +

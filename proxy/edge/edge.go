@@ -23,6 +23,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewater/relay"
+	"github.com/tidewater/relay/internal/worker"
 	"github.com/tidewater/relay/relaytls"
 )
 
@@ -69,10 +70,11 @@ func (e *Edge) Apply(routes []Route) error {
 		} else {
 			go l.serve()
 		}
+		l.setFormer(false)
 		delete(e.listeners, r.Listen)
 	}
 	for address, l := range e.listeners {
-		if slices.ContainsFunc(routes, func(r Route) bool { return next[r.Listen].port() == l.port() }) {
+		if l.setFormer(true); slices.ContainsFunc(routes, func(r Route) bool { return next[r.Listen].covers(l) }) {
 			e.retire(l)
 			continue
 		}
@@ -85,7 +87,18 @@ func (e *Edge) Apply(routes []Route) error {
 	return nil
 }
 
-func (l *listener) port() int { return l.Addr().(*net.TCPAddr).Port }
+// covers reports whether l listens wherever other does.
+func (l *listener) covers(other *listener) bool {
+	own, theirs := l.Addr().(*net.TCPAddr), other.Addr().(*net.TCPAddr)
+	return own.Port == theirs.Port && (own.IP.IsUnspecified() || own.IP.Equal(theirs.IP))
+}
+
+// setFormer tells the agent whether a drain's target may do without this listener.
+func (l *listener) setFormer(former bool) {
+	if base, ok := worker.Beneath(l.Listener).(interface{ SetFormer(bool) }); ok {
+		base.SetFormer(former)
+	}
+}
 
 // open returns a listener for each route. The new ones accept nothing yet.
 func (e *Edge) open(routes []Route) (map[string]*listener, error) {

@@ -4,8 +4,6 @@ import (
 	"crypto/tls"
 	"os"
 	"testing"
-
-	"github.com/tidewater/relay/internal/testkit"
 )
 
 func TestAClientGoesBackToASilentBackendIfTheOthersRefuse(t *testing.T) {
@@ -21,13 +19,4 @@ func TestAClientGoesBackToASilentBackendIfTheOthersRefuse(t *testing.T) {
 	defer silent.Close()
 	r.turn(r.candidates[0], os.ErrDeadlineExceeded)
 	expect(t, w.accept(), []byte("first"))
-}
-
-// The agent asks a target for every port that has a listener here.
-func TestARemovedListenerThatHasNoPairsIsNoService(t *testing.T) {
-	bug := testkit.KnownBug(t, "X43")
-	w := newWorld(t, kind{}).start()
-	if check(t, w.here.edge.Apply(nil)); len(w.here.edge.listeners) > 0 {
-		bug.Errorf("it is still listening")
-	}
 }

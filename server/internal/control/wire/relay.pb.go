@@ -816,6 +816,7 @@ type GatewayStatus struct {
 	Counters             map[string]uint64      `protobuf:"bytes,9,rep,name=counters,proto3" json:"counters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	Leased               bool                   `protobuf:"varint,10,opt,name=leased,proto3" json:"leased,omitempty"`
 	Room                 map[uint32]uint32      `protobuf:"bytes,11,rep,name=room,proto3" json:"room,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // how many more connections its workers can take, for each port that they serve
+	FormerPorts          []uint32               `protobuf:"varint,43,rep,packed,name=former_ports,json=formerPorts,proto3" json:"former_ports,omitempty"`                                    // those of room whose listeners want no new clients
 	Fitness              *Fitness               `protobuf:"bytes,25,opt,name=fitness,proto3" json:"fitness,omitempty"`                                                                       // only in answer to a Probe
 	ClockNs              int64                  `protobuf:"varint,15,opt,name=clock_ns,json=clockNs,proto3" json:"clock_ns,omitempty"`                                                       // since 1970
 	Boot                 string                 `protobuf:"bytes,16,opt,name=boot,proto3" json:"boot,omitempty"`                                                                             // changes only when the host boots, unlike the incarnation
@@ -930,6 +931,13 @@ func (x *GatewayStatus) GetLeased() bool {
 func (x *GatewayStatus) GetRoom() map[uint32]uint32 {
 	if x != nil {
 		return x.Room
+	}
+	return nil
+}
+
+func (x *GatewayStatus) GetFormerPorts() []uint32 {
+	if x != nil {
+		return x.FormerPorts
 	}
 	return nil
 }
@@ -3370,7 +3378,7 @@ const file_relay_proto_rawDesc = "" +
 	"\x06age_ns\x18\x03 \x01(\x03R\x05ageNs\x12)\n" +
 	"\x05doubt\x18\x04 \x01(\v2\x13.relay.fleet.ReasonR\x05doubt\x12 \n" +
 	"\fdoubt_age_ns\x18\x05 \x01(\x03R\n" +
-	"doubtAgeNs\"\x9e\x06\n" +
+	"doubtAgeNs\"\xc1\x06\n" +
 	"\rGatewayStatus\x12\x12\n" +
 	"\x04mode\x18\x01 \x01(\tR\x04mode\x12%\n" +
 	"\x04peer\x18\x02 \x01(\v2\x11.relay.fleet.PeerR\x04peer\x12 \n" +
@@ -3385,7 +3393,8 @@ const file_relay_proto_rawDesc = "" +
 	"\bcounters\x18\t \x03(\v2(.relay.fleet.GatewayStatus.CountersEntryR\bcounters\x12\x16\n" +
 	"\x06leased\x18\n" +
 	" \x01(\bR\x06leased\x128\n" +
-	"\x04room\x18\v \x03(\v2$.relay.fleet.GatewayStatus.RoomEntryR\x04room\x12.\n" +
+	"\x04room\x18\v \x03(\v2$.relay.fleet.GatewayStatus.RoomEntryR\x04room\x12!\n" +
+	"\fformer_ports\x18+ \x03(\rR\vformerPorts\x12.\n" +
 	"\afitness\x18\x19 \x01(\v2\x14.relay.fleet.FitnessR\afitness\x12\x19\n" +
 	"\bclock_ns\x18\x0f \x01(\x03R\aclockNs\x12\x12\n" +
 	"\x04boot\x18\x10 \x01(\tR\x04boot\x123\n" +

@@ -165,7 +165,10 @@ type (
 	}
 
 	// Ready says that the worker has reported all its sockets.
-	Ready struct{ Worker WorkerID }
+	Ready struct {
+		Worker WorkerID
+		Former bool // it listens only for the sake of earlier connections; it says Ready again if that changes
+	}
 
 	// AbandonedEarlier says when, before this link, the worker last ended a connection that had just arrived.
 	AbandonedEarlier struct {

@@ -57,7 +57,7 @@ func (e *entry) service() netip.AddrPort {
 
 func (e *entry) kind() kind {
 	k := kind{service: e.service(), hasLegs: e.service() != e.flow.Service || e.group != nil && len(e.group.members) > 1}
-	if w := e.worker; w != nil {
+	if w := e.worker; w != nil && !w.former {
 		k.bound, k.wildcard = w.bound, w.wildcard
 	}
 	return k

@@ -21,7 +21,7 @@ type loan struct {
 
 // borrow asks for e's group.
 func (n *Node) borrow(id ID, e *entry, urgent bool) *loan {
-	l := &loan{Loan: Loan{id, e.worker.id, e.socket}, members: e.group.members, entry: e, report: e.group.report(), wildcard: e.worker.wildcard}
+	l := &loan{Loan: Loan{id, e.worker.id, e.socket}, members: e.group.members, entry: e, report: e.group.report(), wildcard: e.kind().wildcard}
 	l.setLent(true)
 	n.do(Yield{Loan: l.Loan, Flow: e.flow, Urgent: urgent && !n.excused(e), Legs: l.report.Legs})
 	return l

@@ -23,6 +23,7 @@ type worker struct {
 	others   int // sockets that never move
 	ready    bool
 	retiring bool
+	former   bool // see [Ready]
 
 	stationary bool
 	noLegs     bool
@@ -140,7 +141,7 @@ func (j Joined) apply(n *Node) {
 
 func (r Ready) apply(n *Node) {
 	if w := n.worker(r.Worker); w != nil {
-		w.ready = true
+		w.ready, w.former = true, r.Former
 	}
 }
 

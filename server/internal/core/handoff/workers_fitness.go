@@ -22,13 +22,23 @@ func (n *Node) Services() (services []Demand) {
 			vips = []netip.Addr{{}}
 		}
 		for _, vip := range vips {
-			if w.listens() || partlyLeft {
+			if (w.listens() || partlyLeft) && !w.former {
 				services = appendNew(services, Demand{Port: w.port, VIP: vip, User: w.user, Bound: w.bound, Wildcard: w.wildcard})
 			}
 		}
 	}
 	slices.SortStableFunc(services, func(a, b Demand) int { return cmp.Compare(a.Port, b.Port) })
 	return services
+}
+
+// FormerPorts returns those at which workers listen, and none wants new clients.
+func (n *Node) FormerPorts() (ports []uint32) {
+	for _, w := range n.workers {
+		if w.former && !slices.ContainsFunc(n.workers, func(o *worker) bool { return o.port == w.port && o.listens() && !o.former }) {
+			ports = appendNew(ports, uint32(w.port))
+		}
+	}
+	return ports
 }
 
 // Leaving reports whether the gateway's last workers are stopping, and only another gateway can take their connections.

@@ -10,13 +10,15 @@ import (
 // A connection goes only to a worker of its own service: one that listens on
 // its port and at its VIP, and whose user is that of the worker which it leaves.
 // A listener that is bound to the VIP and one at every address are two services, as they are to the kernel.
+// But either may take over from a former one.
 
 // demand is what e's group asks of the worker that is to take it. It is no more exact than its own worker was.
 func (e *entry) demand() Demand {
 	d := Demand{Port: e.service().Port(), Conns: 1}
 	if w := e.worker; w != nil {
 		d.Conns = len(e.group.members)
-		if d.User, d.Bound, d.Wildcard = w.user, w.bound, w.wildcard; w.vips != nil {
+		k := e.kind()
+		if d.User, d.Bound, d.Wildcard = w.user, k.bound, k.wildcard; w.vips != nil {
 			d.VIP = e.service().Addr()
 		}
 	}

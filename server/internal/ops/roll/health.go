@@ -28,7 +28,9 @@ type report struct{ *wire.GatewayStatus }
 
 func (r report) ports() (ports []uint16) {
 	for _, port := range slices.Sorted(maps.Keys(r.GetRoom())) {
-		ports = append(ports, uint16(port))
+		if !slices.Contains(r.GetFormerPorts(), port) {
+			ports = append(ports, uint16(port))
+		}
 	}
 	return ports
 }
