@@ -165,9 +165,12 @@ type (
 	}
 
 	// Ready says that the worker has reported all its sockets.
-	Ready struct {
+	Ready struct{ Worker WorkerID }
+
+	// Former says whether the worker listens only for the sake of connections that it once took, here or elsewhere.
+	Former struct {
 		Worker WorkerID
-		Former bool // it listens only for the sake of earlier connections; it says Ready again if that changes
+		Is     bool
 	}
 
 	// AbandonedEarlier says when, before this link, the worker last ended a connection that had just arrived.

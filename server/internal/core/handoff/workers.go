@@ -23,7 +23,7 @@ type worker struct {
 	others   int // sockets that never move
 	ready    bool
 	retiring bool
-	former   bool // see [Ready]
+	former   bool // see [Former]
 
 	stationary bool
 	noLegs     bool
@@ -141,7 +141,13 @@ func (j Joined) apply(n *Node) {
 
 func (r Ready) apply(n *Node) {
 	if w := n.worker(r.Worker); w != nil {
-		w.ready, w.former = true, r.Former
+		w.ready = true
+	}
+}
+
+func (f Former) apply(n *Node) {
+	if w := n.worker(f.Worker); w != nil {
+		w.former = f.Is
 	}
 }
 

@@ -89,7 +89,8 @@ func (s *reader) hear(w *worker) error {
 		if ago := time.Duration(body.Ready.GetCutOffAgo()); ago > 0 {
 			s.post(handoff.AbandonedEarlier{Worker: w.id, Ago: ago})
 		}
-		s.post(handoff.Ready{Worker: w.id, Former: body.Ready.GetFormer()})
+		s.post(handoff.Former{Worker: w.id, Is: body.Ready.GetFormer()})
+		s.post(handoff.Ready{Worker: w.id})
 	case *workerlink.Message_Retire:
 		s.retiring = true
 		s.post(handoff.Retiring{Worker: w.id})
