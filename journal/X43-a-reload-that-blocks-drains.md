@@ -8,6 +8,9 @@ After a change from one VIP to every address, the old pairs moved nowhere.
 **Cause.** A removed listener stays open, so that other gateways' pairs can still come to it, and the agent asks a target for every port that has a listener.
 A listener at one VIP and one at every address are two services.
 
-**Still open, with no attempt.** To close the listener would strand the others' pairs. A worker has no way to say that it takes old connections and wants no new ones, or that two listeners are one service.
+**Fix.** A worker can now say that a listener is a former one, in its `Ready`. It still takes pairs, but no drain or roll asks for its port, and its own pairs may go to any listener at their address. An older agent ignores that.
+A listener that a reload narrows to one VIP is now kept like a removed one, for the pairs at the others.
 
-**Test.** `TestARemovedListenerThatHasNoPairsIsNoService` is expected to fail. The second case has none.
+**Tests.** `workers_former_test.go`, and `TestAReloadThatWidensAndRemovesListenersBlocksNoDrain` on a fleet. The test that was expected to fail wanted the listener closed, which would strand other gateways' pairs.
+
+**Cost.** One field in the worker's protocol, and one in a gateway's status. The pairs of a removed port still cannot go to an edge that has restarted without it.

@@ -24,6 +24,7 @@ func main() {
 	if err != nil {
 		log.Fatal(err)
 	}
+	signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE) // connections outlive the terminal, and whoever reads the log
 	stopped, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
 	context.AfterFunc(stopped, func() {
 		stop() // so a second signal ends it at once

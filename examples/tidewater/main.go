@@ -27,6 +27,7 @@ func main() {
 		fmt.Fprintln(os.Stderr, usage)
 		os.Exit(2)
 	}
+	signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE) // connections outlive the terminal, and whoever reads the log
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // a second signal ends it at once
 	err := commands[os.Args[1]](ctx, os.Args[2:])

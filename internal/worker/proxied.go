@@ -60,3 +60,16 @@ func (l *Listener) SetFormer(former bool) {
 		l.sendLocked(&workerlink.Message{Body: &workerlink.Message_Ready{Ready: &workerlink.Ready{Former: former}}})
 	}
 }
+
+// ResetOnClose chooses between a reset and a FIN, for Close and for the death of the process. Call it again after a move.
+func (c *Conn) ResetOnClose(reset bool) {
+	_ = c.do("close", func(s *socket) {
+		var linger unix.Linger
+		if reset {
+			linger.Onoff = 1
+		}
+		s.ownLinger = nil
+		s.setLingerOption(&linger)
+		s.resetOnExit()
+	})
+}

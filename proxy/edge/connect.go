@@ -101,7 +101,9 @@ func withProtocolOf(client relay.Conn, config *tls.Config) *tls.Config {
 	if secure, ok := client.(*relaytls.Conn); ok {
 		if protocol := secure.ConnectionState().NegotiatedProtocol; protocol != "" {
 			config = config.Clone()
-			config.NextProtos = []string{protocol}
+			if config.NextProtos = []string{protocol}; protocol == "http/1.0" { // many that serve it name only 1.1
+				config.NextProtos = append(config.NextProtos, "http/1.1")
+			}
 		}
 	}
 	return config

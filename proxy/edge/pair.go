@@ -30,6 +30,7 @@ type socket interface {
 	Undelivered() int
 	CloseWrite() error
 	Reset()
+	ResetOnClose(bool)
 }
 
 // A side is a pair's connection to its client, or to its backend.
@@ -44,6 +45,9 @@ type progress struct {
 	ended  bool // all its input has been passed on, with its FIN if it sent one
 	failed bool // it was reset, timed out or broke the rules of TLS, so it takes no more output
 }
+
+// isCutShort reports whether the other side must be reset if the edge dies now, lest it take part of a stream for the whole.
+func (p progress) isCutShort() bool { return !p.ended || p.failed }
 
 func (s *side) take(conn relay.Conn) {
 	s.conn, s.socket = conn, layer.Base(conn).(socket)
@@ -68,6 +72,7 @@ func (l *listener) openPair(client relay.Conn) (relay.Handler, error) {
 		p.client.socket.Reset()
 		return nil, err
 	}
+	p.client.socket.ResetOnClose(p.leg.isCutShort())
 	l.edge.pairs.add(p)
 	l.metrics.pairs.Inc()
 	return p, nil
@@ -78,6 +83,7 @@ func (p *pair) attach(leg relay.Conn, b *backend) {
 	p.backend = b
 	p.leg.take(leg)
 	p.leg.socket.ParkWithClient()
+	p.leg.socket.ResetOnClose(p.client.isCutShort())
 }
 
 func (p *pair) Ready() error {
@@ -131,6 +137,7 @@ func (p *pair) pass(from, to *side, buffer []byte, passed prometheus.Counter) (m
 
 // passEnd passes a FIN that cuts TLS short as just that, since close_notify would say that the stream is whole.
 func passEnd(from, to *side) error {
+	to.socket.ResetOnClose(false)
 	if secure, ok := from.conn.(*relaytls.Conn); ok && !secure.CloseNotified() {
 		return to.socket.CloseWrite()
 	}

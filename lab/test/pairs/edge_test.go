@@ -41,34 +41,62 @@ listeners:
   - {listen: ":%d", backend: "%v", cert: %q, key: %q}
 `
 
-func (w *world) startEdge(gateway string) (reload func()) {
+// startEdge takes pairs of a text in the settings, and what it is until a reload.
+func (w *world) startEdge(gateway string, atFirst ...string) (reload func()) {
 	certs, config := filepath.Dir(w.MustStatus().CAFile), filepath.Join(w.t.TempDir(), "edge.yaml")
 	settings := fmt.Appendf(nil, edgeSettings, patience, plainPort, netip.AddrPortFrom(backbone[0], backendPort),
 		tlsPort, netip.AddrPortFrom(backbone[1], backendPort), filepath.Join(certs, pki.CertFile), filepath.Join(certs, pki.KeyFile))
 	socket, err := w.AgentSocket(gateway)
-	w.check(errors.Join(err, os.WriteFile(config, settings, 0o600)))
+	first := strings.NewReplacer(atFirst...).Replace(string(settings))
+	w.check(errors.Join(err, os.WriteFile(config, []byte(first), 0o600)))
 	cmd := w.Command(gateway, "env", "RELAY_AGENT="+socket, filepath.Join(labtest.BinDir(w.t), "relay-edge"), "--config", config)
 	log, err := cmd.StderrPipe()
 	w.check(errors.Join(err, cmd.Start()))
 	w.t.Cleanup(func() { _ = cmd.Process.Kill(); _ = cmd.Wait() })
 
-	done := make(chan bool, 3)
+	serving, done := make(chan bool, 16), make(chan bool, 3)
 	go func() {
+		defer close(serving)
 		defer close(done)
 		for lines := bufio.NewScanner(log); lines.Scan(); {
-			if line := lines.Text(); strings.Contains(line, "INFO serving") || strings.Contains(line, "reloaded") {
+			if line := lines.Text(); strings.Contains(line, "INFO serving") {
+				serving <- true
+			} else if strings.Contains(line, "reloaded") {
 				done <- strings.Contains(line, "INFO")
 			}
 			fmt.Fprintln(os.Stderr, gateway, lines.Text())
 		}
 	}()
-	if first, second := <-done, <-done; !first || !second {
-		w.t.Fatal("relay-edge did not start")
+	for range strings.Count(first, "{listen:") {
+		if !<-serving {
+			w.t.Fatal("relay-edge did not start")
+		}
 	}
 	w.retire[gateway] = func() error { return errors.Join(cmd.Process.Signal(syscall.SIGTERM), cmd.Wait()) }
 	return func() {
+		w.check(os.WriteFile(config, settings, 0o600))
 		if w.check(cmd.Process.Signal(syscall.SIGHUP)); !<-done {
 			w.t.Fatal("relay-edge did not reload")
 		}
 	}
+}
+
+func TestAReloadThatWidensAndRemovesListenersBlocksNoDrain(t *testing.T) {
+	reload := map[string]func(){}
+	w := newWorldOf(t, lab.Options{Gateways: 2, Fronts: 1, EchoOnly: true, Egress: true}, func(w *world, gateway string) {
+		s, backend := w.MustStatus(), netip.AddrPortFrom(backbone[0], backendPort)
+		reload[gateway] = w.startEdge(gateway, fmt.Sprintf(`":%d"`, plainPort), fmt.Sprintf(`":8002", backend: "%v"}
+  - {listen: "%v", backend: "%[1]v"}
+  - {listen: "%[3]v"`, backend, netip.AddrPortFrom(s.VIP4, plainPort), netip.AddrPortFrom(s.VIP6, plainPort)))
+	})
+	w.gather(2 * kindsOfPair)
+	reload["gw1"]()
+	reload["gw2"]()
+	retire := w.retire["gw2"]
+	w.startEdge("gw2")
+	w.check(retire())
+
+	t.Log(w.MustRelay("drain", "gw1"))
+	w.MustRelay("lab", "fault", "kill", "gw1")
+	w.finish()
 }

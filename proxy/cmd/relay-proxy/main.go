@@ -30,8 +30,12 @@ const (
 	replacedTimeout = 15 * time.Second
 )
 
-// Tests shorten this.
-var retireTimeout = 30 * time.Second
+// Tests shorten these.
+var (
+	retireTimeout = 30 * time.Second
+	// silenceTimeout is how long a proxy that is stopping, and so refuses new clients, waits for a host that answers nothing. It is the usual grace period.
+	silenceTimeout = time.Minute
+)
 
 func main() {
 	// Hooks send SIGHUP after a renewal, which the proxy sees by itself. And connections outlive whoever reads its stderr.
@@ -143,6 +147,7 @@ func retire(proxy *hold.Proxy, ln relay.Listener) error {
 	offering, stopOffering := context.WithCancel(context.Background())
 	defer stopOffering()
 	go func() { _ = ln.Retire(offering) }() // a proxy that starts meanwhile takes over what is owed
+	go resetSilent(offering, ln, silenceTimeout)
 	if closed, _ := proxy.Stop(context.Background()); !closed {
 		err = within(moveTimeout)
 	}
@@ -151,4 +156,13 @@ func retire(proxy *hold.Proxy, ln relay.Listener) error {
 		worker.Beneath(ln).AwaitDelivery() // after the exit, the kernel would answer a ping with a reset, and drop the rest
 	}
 	return err
+}
+
+// resetSilent keeps giving up the clients that have vanished, until ctx ends. TCP would take a quarter of an hour.
+func resetSilent(ctx context.Context, ln relay.Listener, limit time.Duration) {
+	base, ok := worker.Beneath(ln).(interface{ ResetSilent(time.Duration) int })
+	for began, start := time.Now(), awake.After(0); ok && ctx.Err() == nil; time.Sleep(time.Second) {
+		pauses := start.Left() + time.Since(began)
+		hold.CountVanished(base.ResetSilent(limit + pauses))
+	}
 }

@@ -71,6 +71,7 @@ func TestAClientThatOutlastsALogCarriesNoNumberOfIt(t *testing.T) {
 	first.Close()
 	backbonetest.StartAt(t, first.Addr(), t.TempDir(), 1<<24)
 	witness.expectClose(1011, "has lost messages")
+	w.publish("other", "first")
 	for _, hall := range []string{"subscribe", "unsubscribe"} {
 		c.send("say " + rejoin + command(hall, "hall") + snapshot)
 		c.expect("snapshot")

@@ -38,6 +38,7 @@ type client struct {
 	mu    sync.Mutex
 	state http.ConnState
 	idle  *awake.Timer
+	waits int // changes when one is over
 }
 
 type clientKey struct{}
@@ -49,9 +50,12 @@ func (p *Proxy) Attend(server *http.Server) {
 	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
 		inner, _ := conn.(layer.Hijacked).Movable() // it is not released, so it stays for each request
 		c := &client{Wire: WireOf(inner), proxy: p, served: conn}
-		c.taking, c.idle = awake.NewStall(c.traffic, c.cutStalled), awake.AfterFunc(headTimeout, c.closeIfIdle)
-		if inner.Resumed() {
-			c.idle.Reset(idleTimeout)
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if c.taking = awake.NewStall(c.traffic, c.cutStalled); inner.Resumed() {
+			c.awaitHead(laterHead)
+		} else {
+			c.awaitHead(firstHead)
 		}
 		p.clients.Store(conn, c)
 		return context.WithValue(ctx, clientKey{}, c)
@@ -98,12 +102,13 @@ func (c *client) enter(state http.ConnState) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.idle.Stop()
+	c.waits++
 	c.taking.Stop()
 	switch c.state = state; state {
 	case http.StateActive:
 		_ = c.served.SetReadDeadline(time.Time{}) // closeIfIdle may have come just too late
 	case http.StateIdle:
-		c.idle = awake.AfterFunc(idleTimeout, c.closeIfIdle)
+		c.awaitHead(laterHead)
 	default:
 		c.proxy.clients.Delete(c.served)
 	}
@@ -113,6 +118,10 @@ func (c *client) enter(state http.ConnState) {
 func (c *client) closeIfIdle() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.expire()
+}
+
+func (c *client) expire() {
 	if c.state == http.StateNew || c.state == http.StateIdle {
 		_ = c.served.SetReadDeadline(time.Unix(1, 0))
 	}
