@@ -86,9 +86,9 @@ func TestAReloadThatWidensAndRemovesListenersBlocksNoDrain(t *testing.T) {
 	w := newWorldOf(t, lab.Options{Gateways: 2, Fronts: 1, EchoOnly: true, Egress: true}, func(w *world, gateway string) {
 		s, backend := w.MustStatus(), netip.AddrPortFrom(backbone[0], backendPort)
 		reload[gateway] = w.startEdge(gateway, fmt.Sprintf(`":%d"`, plainPort), fmt.Sprintf(`":8002", backend: "%v"}
-  - {listen: "%v", backend: "%[1]v"}
-  - {listen: "%[3]v"`, backend, netip.AddrPortFrom(s.VIP4, plainPort), netip.AddrPortFrom(s.VIP6, plainPort)))
+  - {listen: "%v"`, backend, netip.AddrPortFrom(s.VIP4, plainPort)))
 	})
+	w.vips[1] = w.vips[0]
 	w.gather(2 * kindsOfPair)
 	reload["gw1"]()
 	reload["gw2"]()

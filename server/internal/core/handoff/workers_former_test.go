@@ -10,6 +10,7 @@ import (
 func TestNoTargetNeedsThePortOfAFormerListener(t *testing.T) {
 	source := newNode(0)
 	source.Step(0, Joined{Worker: 2, Process: 2, Port: 8002, Capacity: 5})
+	source.Step(0, Ready{Worker: 2})
 	for _, former := range []bool{false, true, false} {
 		source.Step(0, Former{Worker: 2, Is: former})
 		if f := newNode(0).Fitness(source.Services()); f.Partial() == former || slices.Contains(source.FormerPorts(), 8002) != former {
