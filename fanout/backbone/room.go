@@ -156,7 +156,9 @@ func (l *link) firstToKeep(oldest, limit uint64) (uint64, error) {
 	spare, first := surplus(info), oldest
 	for _, raw := range page {
 		m, err := decode(raw)
-		if err != nil || spare <= 0 {
+		if err != nil {
+			return 0, err
+		} else if spare <= 0 {
 			break
 		}
 		spare, first = spare-int64(raw.Size()), m.Seq+1 // with the headers of a fetch, that is more than it takes on disk

@@ -75,7 +75,10 @@ func TestAProxyThatStopsWaitsForASlowClientAndForNoneThatHasVanished(t *testing.
 		t.Errorf("the slow client got %d bytes, and %v", n, err)
 	}
 	select {
-	case <-exited:
+	case err := <-exited:
+		if err == nil {
+			t.Error("the proxy does not say that it has closed any")
+		}
 	case <-time.After(2 * time.Minute):
 		t.Fatal("the proxy is still stopping")
 	}
