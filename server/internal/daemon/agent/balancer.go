@@ -57,8 +57,11 @@ func (b *balancer) run(ctx context.Context) {
 func (b *balancer) balanceOnce(ctx context.Context, m fleet.Members) {
 	view := balance.View{Buckets: b.load.buckets, Patching: m.Patching()}
 	services := wire.EncodeProbe(ask(b.load.mail, (*handoff.Node).Services))
+	mayMove := b.drainer.MayMoveUnasked()
 	view.Neighbours = askAll(ctx, balance.Neighbours(b.addr, m.Gateways), func(ctx context.Context, g fleet.Gateway) (balance.Gateway, bool) {
-		return b.neighbourLoad(ctx, g, services)
+		load, known := b.neighbourLoad(ctx, g, services)
+		load.Open = load.Open && mayMove(g.Peer)
+		return load, known
 	})
 	view.Self = b.load.promised()
 	shares := askAll(ctx, balance.Decide(view), b.reserve)

@@ -70,6 +70,11 @@ func (op *Operation) hearTargets(ctx context.Context, insist bool) error {
 	}
 	_ = op.waitWhile(askingTargets, func() error { asking.Wait(); return nil })
 	op.cutOff = cmp.Or(lost...)
+	for i, g := range known {
+		if lost[i] != nil {
+			op.cutters = append(op.cutters, g.Peer)
+		}
+	}
 	return cmp.Or(op.cutOff, cmp.Or(unknown...))
 }
 

@@ -110,6 +110,7 @@ type Drainer struct {
 
 	drainBegun atomic.Bool // since Lend last looked
 	lastDrain  atomic.Pointer[Operation]
+	cutters    sync.Map // has each target that has cut clients off since an operator last asked for a move
 
 	mu       sync.Mutex
 	current  *Operation

@@ -49,7 +49,7 @@ func (d *Drainer) Lend(ctx context.Context, self steering.Peer, notes Notebook) 
 		switch step {
 		case balance.Wait:
 		case balance.Lend:
-			if !d.lend(ctx, notes) {
+			if !d.lend(ctx, notes, health) {
 				lender.FoundNone(time.Since(begun), len(d.gateway.Known()))
 			}
 		case balance.Reclaim:
@@ -84,8 +84,16 @@ func (d *Drainer) borrowers(ctx context.Context) []placement.Target {
 }
 
 // lend notes the buckets before it tries to give them away. It reports whether it found a borrower.
-func (d *Drainer) lend(ctx context.Context, notes Notebook) bool {
+func (d *Drainer) lend(ctx context.Context, notes Notebook, health balance.Health) bool {
 	well := d.borrowers(ctx)
+	switch health {
+	case balance.Hung:
+		may := d.MayMoveUnasked()
+		well = slices.DeleteFunc(well, func(t placement.Target) bool { return !may(t.Peer) })
+	case balance.Leaving: // its own servers have asked for this
+		well = slices.DeleteFunc(well, func(t placement.Target) bool { return d.isCutter(t.Peer) })
+	default: // it has no client to lose
+	}
 	if len(well) == 0 {
 		return false
 	}

@@ -60,6 +60,7 @@ type Operation struct {
 	sent        []steering.Bucket // those that it has committed; only its own goroutine uses this
 	filled      []netip.Addr      // the gateways that it has given buckets; likewise
 	cutOff      error             // one of them has ended connections; likewise
+	cutters     []steering.Peer   // those that have; likewise
 	sentConns   int               // in those
 	owesEarlier bool              // it is to move what earlier moves left behind, too
 	leftBehind  atomic.Int64      // their connections that are still here, once all have gone
@@ -109,8 +110,9 @@ func (op *Operation) start(d *Drainer) {
 	}
 	if op.before = d.gateway.State(); asked {
 		d.forgiven = op.before.Abandoned.Count
+		d.cutters.Clear()
 	}
-	op.barred = op.refill && (op.before.Abandoned.Count > d.forgiven || op.before.LastLoss.Why.Given() && !op.before.LastLoss.Forgiven)
+	op.barred = op.refill && d.hasCutOff(op.before)
 	ctx, cancel := context.WithCancelCause(d.ctx)
 	op.cancel = cancel
 	op.untimed, op.endUntimed = context.WithCancel(context.Background())
@@ -123,6 +125,9 @@ func (op *Operation) start(d *Drainer) {
 			err = ErrStopping // what a stopping agent says proves nothing
 		}
 		err = op.withReasonsNotToRepeat(ctx, err)
+		for _, p := range op.cutters {
+			d.cutters.Store(p, true)
+		}
 		op.gateway.Intend(handoff.Intend{})
 		if err == nil {
 			op.enter(Done)

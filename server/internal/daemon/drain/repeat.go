@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidewater/relay/server/internal/core/reason"
+	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
 // Only an operator may repeat what cut clients off. A verdict that says so is lost if the agent stops, so the next one must know too.
@@ -40,4 +41,23 @@ func (op *Operation) askFirstTrysTargets(ctx context.Context) error {
 	op.askTargets(ctx)
 	op.filled = nil
 	return op.cutOff
+}
+
+// hasCutOff reports whether this gateway's servers have, since an operator last asked for a move. The caller holds d.mu.
+func (d *Drainer) hasCutOff(s State) bool {
+	return s.Abandoned.Count > d.forgiven || s.LastLoss.Why.Given() && !s.LastLoss.Forgiven
+}
+
+// MayMoveUnasked returns a test of targets. It is false where a move would repeat one that cut clients off, there or here.
+func (d *Drainer) MayMoveUnasked() func(steering.Peer) bool {
+	s := d.gateway.State()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	here := d.hasCutOff(s)
+	return func(to steering.Peer) bool { return !here && !d.isCutter(to) }
+}
+
+func (d *Drainer) isCutter(p steering.Peer) bool {
+	_, is := d.cutters.Load(p)
+	return is
 }
