@@ -138,6 +138,9 @@ INLINE int screen_unsteered(struct __sk_buff *skb)
 	return counted(s.ip.saddr == bpf_htonl(settings.addr) ? QUESTIONS_RETURNED : QUESTIONS_HEARD, DROP);
 }
 
+// A verdict for front_ingress to act on. Linux 6.1 has no room for that step's stack on top of take_any's.
+#define RESET_IS_DUE -3
+
 INLINE int screen_foreign(struct __sk_buff *skb)
 {
 	struct signal s = {};
@@ -149,7 +152,7 @@ INLINE int screen_foreign(struct __sk_buff *skb)
 	if (s.kind == ERRAND)
 		return has_own_key(&s) ? counted(PINGS_ANSWERED, run_errand(skb, &s)) : counted(DROP_BAD_SIGNAL, DROP);
 	if (s.kind == RESET_ORPHAN && s.ip.saddr == s.ip.daddr && is_authentic(&s))
-		return counted(ORPHANS_RESET, reset_orphan(skb));
+		return RESET_IS_DUE;
 	if (!is_authentic(&s) || s.kind > ERRAND || s.kind == PONG)
 		return counted(DROP_BAD_SIGNAL, DROP);
 	if (s.kind == WHO)
@@ -228,7 +231,9 @@ SEC("tc")
 int front_ingress(struct __sk_buff *skb)
 {
 	int verdict = steer_plain(skb);
-	return verdict == NOT_TAKEN ? take_any(skb) : verdict;
+	if (verdict == NOT_TAKEN)
+		verdict = take_any(skb);
+	return verdict == RESET_IS_DUE ? counted(ORPHANS_RESET, reset_orphan(skb)) : verdict;
 }
 
 // front_backstop runs after all the link's programs. A segment for a VIP that gets this
