@@ -94,6 +94,7 @@ func (op *Operation) askTarget(ctx context.Context, g fleet.Gateway, insist bool
 		case err != nil && (!insist || !op.isUp(g.Addr)):
 			return nil // if it is down, its clients' fate is that host's
 		case err != nil: // its last answer stands
+			op.waitFor(obstacle{why: reason.Unreachable.Becausef("%s cannot be asked whether it serves the connections that have moved to it", g.Name)})
 		case insist && a.DoubtSince.After(op.begun):
 			doubt = a.Doubt
 		default:

@@ -3,7 +3,10 @@ package drain
 import (
 	"context"
 	"errors"
+	"fmt"
+	"log/slog"
 	"net/netip"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -55,6 +58,7 @@ func TestADrainDoesNotTakeATargetsSilenceForSuccess(t *testing.T) {
 			defer cancel()
 			c.until, c.then.At = time.Now().Add(c.silence), time.Now()
 			op := &Operation{gateway: c.mutedGateway, begun: time.Now().Add(-time.Second)}
+			op.logStart(slog.New(slog.DiscardHandler))
 			if err := op.askTarget(ctx, fleet.Gateway{}, true); (err == nil) != (c.want == reason.None) || err != nil && !c.want.In(err) {
 				t.Errorf("%s: got %v, want %v", name, err, c.want)
 			}
@@ -68,8 +72,12 @@ func TestADrainDoesNotSucceedWhileATargetsAgentStaysAway(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), stallTimeout)
 		defer cancel()
 		op := &Operation{gateway: mutedGateway{until: time.Now().Add(time.Hour)}}
-		if op.askTarget(ctx, fleet.Gateway{}, true) == nil {
+		op.logStart(slog.New(slog.DiscardHandler))
+		if op.askTarget(ctx, fleet.Gateway{Name: "gw2"}, true) == nil {
 			bug.Errorf("it finds that no client was cut off, though the target could not be asked")
+		}
+		if said := fmt.Sprint(op.soFar().WaitingFor); !strings.Contains(said, "gw2 cannot be asked") {
+			t.Errorf("it does not name that target: %s", said)
 		}
 	})
 }
