@@ -10,10 +10,18 @@
 A `Handoff` releases them all, so a sound server's first handoff still moves whole. Each 250 ms with none admits twice as many again, so a stuck handler holds up no drain.
 
 **What failed.** The first attempt declined the other requests. A healthy server's first handoff then moved one client, which failed users' own tests, and handlers that waited for one another hung.
+This one's tester found that after one failure, connections that were nearly always in a `Stay` were never told again. They now are, if a drain goes on asking.
 
 **Tests.** In `trial_test.go`. `TestAServerThatClosesOnAMoveLosesOnlyItsFirstClients` replaces an expected failure whose fake gateway had no worker in it.
 
-**Cost.** A listener's first handoff takes its handlers' time to answer twice. If that passes 20 ms, its clients follow as stragglers.
+**Cost.** A listener's first handoff takes its handlers' time to answer twice. If that passes 20 ms, its clients follow as stragglers. One run each, on a busy host:
+
+| server | before | after |
+|---|---|---|
+| closes at once, with 2,000 clients | 18 lost | 1 |
+| closes after 300 ms, with 1,000 | 180 lost | 3 |
+| closes 990 of 1,000, under `--deadline 5s` | the other 10 moved, in 1.6 s | in 3.0 s |
+| hands off after 100 ms, with 1,000 | drained in 25 s | 26 s |
 
 **What no trial can do.** The first client is lost, since only its close shows the fault. And once one handler has passed, a faulty one beside it is found only in the handoffs under way, unless every connection moved by itself.
 Those losses are counted, and fail the drain.

@@ -17,11 +17,12 @@ type trial struct {
 	passed atomic.Bool
 	failed atomic.Bool // a move has ended one, so the others are declined. A drain that goes on still gets to them all
 
-	mu      sync.Mutex // taken after a socket's
-	told    int        // connections, but for those that then ended by themselves
-	more    int        // how many may be, beyond the first
-	waiting map[*socket]struct{}
-	timer   *time.Timer
+	mu       sync.Mutex // taken after a socket's
+	told     int        // connections, but for those that then ended by themselves
+	more     int        // how many may be, beyond the first
+	waiting  map[*socket]struct{}
+	failedAt time.Time
+	timer    *time.Timer
 }
 
 // mayHear reports whether the application may learn of a move from c. If not, a pending Yield is looked at again later.
@@ -30,19 +31,19 @@ func (c *Conn) mayHear() bool {
 	if c.onTrial || l.trial.passed.Load() || l.retiring.Load() > 0 { // what a retiring worker keeps is lost anyway
 		return true
 	}
-	if c.onTrial = l.trial.admit(c.socket); !c.onTrial && l.trial.failed.Load() {
+	if c.onTrial = l.trial.admit(c.socket, c.askedAt); !c.onTrial && l.trial.failed.Load() {
 		c.socket.decline(reasonFailedTrial)
 	}
 	return c.onTrial
 }
 
-func (t *trial) admit(s *socket) bool {
+func (t *trial) admit(s *socket, askedAt time.Time) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	switch {
 	case t.passed.Load():
 		return true
-	case t.failed.Load() && !s.asked: // the move that it kept waiting has probably stopped
+	case !s.asked && askedAt.Before(t.failedAt.Add(trialStep)): // the move that it kept waiting has probably stopped
 		return false
 	case t.told <= t.more:
 		t.told++
@@ -52,9 +53,15 @@ func (t *trial) admit(s *socket) bool {
 		t.waiting = map[*socket]struct{}{}
 	}
 	if t.waiting[s] = struct{}{}; t.timer == nil {
-		t.timer = time.AfterFunc(trialStep, func() { t.widen(func() { t.more, t.timer = 2*t.told, nil }) })
+		t.timer = time.AfterFunc(trialStep, func() { t.widen(t.step) })
 	}
 	return false
+}
+
+func (t *trial) step() {
+	if t.more, t.timer = 2*t.told, nil; t.failed.Load() {
+		t.more *= 8 // a drain that goes on regardless has a deadline, and must find the sound ones in time
+	}
 }
 
 // widen makes a change, and has those that wait try again.
@@ -84,6 +91,7 @@ func (t *trial) closed(abandoned bool) {
 	t.widen(func() {
 		if abandoned {
 			t.failed.Store(true)
+			t.failedAt = time.Now()
 		} else {
 			t.told--
 		}

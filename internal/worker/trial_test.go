@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/tidewater/relay"
+	"github.com/tidewater/relay/internal/worker"
 	"github.com/tidewater/relay/relaytest"
 )
 
@@ -77,4 +78,20 @@ func TestHandlersThatAreSlowOnTrialKeepNoOthersFromMoving(t *testing.T) {
 		_ = c.Handoff(nil)
 	})
 	check(t, h.MoveTo(b))
+}
+
+func TestAConnectionThatIsSeldomFreeMovesAfterAnotherHasFailedItsTrial(t *testing.T) {
+	s := newScene(t, relay.ListenConfig{})
+	h := s.Ask(s.a)
+	wantError(t, readError(s.server), relay.ErrMoving)
+	check(t, s.server.Close())
+	wantReason(t, h.Abort(), "would stop a drain")
+
+	_, busy := pile{}.connect(t, s.Fleet, s.a)
+	eventually(t, "it to be told", func() bool {
+		release := busy.Stay()
+		s.Ask(s.a).Withdraw()
+		release()
+		return worker.Told(busy)
+	})
 }
