@@ -9,6 +9,9 @@
 **Tried, and failed:** [complete a blocked `Write` first](H50b-telling-later.patch), and close `Moving` only at the next one, or after 100 ms. That only moves the blame by one piece:
 a download with one piece left, which now hands off, was told during its last, and failed the drain. The patch has that test.
 
+**Tried too:** [excuse such a close once the server has handed a connection off](H50b-a-good-record.patch). A sound server's download then passed. But a feed that hands off only when it is idle
+was excused for its slow clients, whom a drain would cut off with exit 0. The patch has both tests.
+
 **No fix is possible.** Take a download in its last `Write`, and an endless feed that returns when the same context ends. In both, the watcher receives from `Moving`, the `Write` returns, and the handler calls `Close`.
 One client has everything and the other is cut off, and no call or packet differs. Whichever `Write` the library tells them in may be the last.
 63ae1b46 excused both, and so cut off every client of the feed and exited 0. We blame both: that drain loses nothing, and can be repeated.

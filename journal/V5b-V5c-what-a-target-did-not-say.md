@@ -19,6 +19,10 @@ A loss that an agent learns of late is charged to every drain that was under way
 [A drain must go round such a target](H2c-a-target-that-stays-away.md), whose workers may not even have their verdicts yet. So the two promises conflict, and exit 0 keeps its meaning: this host can be powered off.
 `TestADrainDoesNotSucceedWhileATargetsAgentStaysAway` is expected to fail.
 
+**Tried again:** [fail only if that target had acknowledged some connections](V5c-only-what-was-taken.patch), and so given them to its servers. The tests above then pass, since their targets go before that.
+But with healthy servers, and one target's agent killed in the middle, a drain moved all 96 clients, lost none, and exited 1. One ordinary fault would so stop most drains, against P19, to report a loss that takes a faulty server as well.
+It was not kept. The drain does now name such a target, in its progress and its log.
+
 **Two more targets are not waited for.** One that the fronts no longer hear has failed as a host, and its clients' fate is the failover's.
 An agent of 63ae1b46 has no answer to give, nor do its workers report such a loss. To fail for that would fail the first drain of every upgrade, so it is judged as that release judged it.
 

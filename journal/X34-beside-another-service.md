@@ -13,4 +13,6 @@ The cost is that the port takes no new client until another worker starts.
 - Move only that port's connections, and keep the buckets. The protocol moves a connection only with its bucket or to its bucket's owner, so this needs a new kind of handoff,
   and it leaves the [split buckets](H1-a-sick-target.md) that were tried and not kept.
 
+**No fix keeps the promises.** Nothing may move without a command (P39), unless its gateway has no worker at all. This one has, so either option breaks that, and so would any other that moves these clients.
+
 **Test.** `TestAPortsLastWorkerCanLeaveBesideAnotherService` is expected to fail. It checks the core's decision, not the edge's reset.
