@@ -37,17 +37,18 @@ const (
 // failure breaks it, so the server gets what was sent on it in order and with
 // nothing missing from the middle.
 type link struct {
-	ctx    context.Context // ends when the link breaks
-	cancel context.CancelFunc
-	dialer nats.CustomDialer // the caller's, if it has given one
-	door   door.Dialer
-	secure bool // TLS will say who answers
-	nc     *nats.Conn
-	tenure tenure
-	js     jetstream.JetStream
-	stream jetstream.Stream
-	log    uint64  // the stream's identity when the link was made
-	clock  reading // and the log's time
+	ctx      context.Context // ends when the link breaks
+	cancel   context.CancelFunc
+	dialer   nats.CustomDialer // the caller's, if it has given one
+	door     door.Dialer
+	silences *silences // its client's, if it has one
+	secure   bool      // TLS will say who answers
+	nc       *nats.Conn
+	tenure   tenure
+	js       jetstream.JetStream
+	stream   jetstream.Stream
+	log      uint64  // the stream's identity when the link was made
+	clock    reading // and the log's time
 
 	embedded bool      // it has proved the secret, so Start runs it: on one server, which syncs, and sheds nothing
 	monitors *monitors // of any other
@@ -57,10 +58,10 @@ type link struct {
 	unstored         *semaphore.Weighted // bytes on their way to a NATS of your own, which no look at its size shows
 }
 
-func dial(ctx context.Context, addr string, options []nats.Option) (*link, error) {
+func dial(ctx context.Context, addr string, options []nats.Option, silent *silences) (*link, error) {
 	l := newLink(ctx, addr)
 	return l, l.try(func() (err error) {
-		if err := l.connect(addr, options); err != nil {
+		if err := silent.connect(l, addr, options); err != nil {
 			return err
 		}
 		if err := checkConnected(l.nc); err != nil {
@@ -142,10 +143,15 @@ func (l *link) wrapDialer(o *nats.Options) error {
 // stuck on a silent server.
 func (l *link) Dial(network, addr string) (net.Conn, error) {
 	var raw net.Conn
-	var err error
-	if l.dialer == nil {
+	err := l.ctx.Err()
+	if err == nil {
+		err = l.silences.admit(addr)
+	}
+	if err != nil {
+		return nil, err
+	} else if l.dialer == nil {
 		raw, err = new(net.Dialer).DialContext(l.ctx, network, addr)
-	} else if err = l.ctx.Err(); err == nil {
+	} else {
 		raw, err = l.dialer.Dial(network, addr)
 	}
 	if err != nil {

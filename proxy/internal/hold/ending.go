@@ -41,6 +41,9 @@ func (s *socket) endInput(err error) {
 			farewell.Content = grip.Closing(uint16(closed.Status), closed.Reason).Content
 		}
 	} else {
+		if len(s.Unsent) > 0 { // it may still be reading, and will not get their answers
+			s.abandon(grip.Closing(uint16(relayws.StatusInternalError), string(errUnreachable)))
+		}
 		s.abandon(grip.Closing(uint16(relayws.StatusNormal), ""))
 		s.HangUpAt = after(0) // with no close frame yet: the client has gone
 	}

@@ -81,3 +81,18 @@ func TestAClientThatOutlastsALogCarriesNoNumberOfIt(t *testing.T) {
 	}
 	c.expect("1", "2", "3", "4")
 }
+
+func TestAHalfClosedClientThatMissesItsRepliesGetsNoCleanClose(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, hold.Config{Timeout: patience, Outage: patience})
+	c, conn := w.dialRaw()
+	dropped := w.takeBackendAway()
+	c.send("question")
+	w.check(conn.CloseWrite())
+	w.eventually(func() bool { return unacknowledged(conn) == 0 })
+	tries := dropped.Load()
+	w.eventually(func() bool { return dropped.Load() > tries+2 })
+	w.first.Store(nil)
+	w.expectHeard("TEXT question ada")
+	c.expectClose(1011, "cannot be reached")
+}
