@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tidewater/relay/server/internal/core/routing"
+	"github.com/tidewater/relay/server/internal/kernel/nic"
 )
 
 // The links' names, which the configurations in deploy/ rely on.
@@ -43,7 +44,7 @@ func IsUp(name string) bool {
 func isUp(link netlink.Link) bool { return link.Attrs().Flags&net.FlagUp != 0 }
 
 func setLink(name string, up bool, steered []netip.Prefix, metric int) error {
-	link, err := findOrAdd(name)
+	link, err := nic.Dummy(name)
 	if err == nil && up && !isUp(link) {
 		err = netlink.LinkSetUp(link)
 	}
@@ -55,22 +56,6 @@ func setLink(name string, up bool, steered []netip.Prefix, metric int) error {
 		err = netlink.LinkSetDown(link)
 	}
 	return err
-}
-
-func findOrAdd(name string) (netlink.Link, error) {
-	link, err := netlink.LinkByName(name)
-	if !errors.As(err, new(netlink.LinkNotFoundError)) {
-		return link, err
-	}
-	attrs := netlink.NewLinkAttrs()
-	attrs.Name = name
-	if err = netlink.LinkAdd(&netlink.Dummy{LinkAttrs: attrs}); errors.Is(err, unix.EOPNOTSUPP) {
-		err = netlink.LinkAdd(&netlink.Bridge{LinkAttrs: attrs}) // with no ports, it does the same
-	}
-	if err != nil {
-		return nil, fmt.Errorf("add the link %s: %w", name, err)
-	}
-	return netlink.LinkByName(name)
 }
 
 func setRoutes(link netlink.Link, wanted bool, steered []netip.Prefix, metric int) error {

@@ -54,6 +54,7 @@ func (f *Front) Attach() error {
 	}
 	_, _ = f.guardOtherLinks(f.objects.FrontElsewhere) // Maintain tries again, and warns
 	_, _ = f.keepBackstop()                            // so too
+	_, _ = f.keepTicks()                               // so too
 	if err := f.attach("loopback", f.objects.FrontLoopback, loopback, ebpf.AttachTCXIngress); err != nil {
 		return err
 	}

@@ -79,6 +79,7 @@ const (
 	frontMapFallbacks       = "fallbacks"
 	frontMapGone            = "gone"
 	frontMapLastHeard       = "last_heard"
+	frontMapLastService     = "last_service"
 	frontMapNotingOrphans   = "noting_orphans"
 	frontMapOrphans         = "orphans"
 	frontMapRefused         = "refused"
@@ -89,6 +90,7 @@ const (
 	frontProgFrontElsewhere = "front_elsewhere"
 	frontProgFrontIngress   = "front_ingress"
 	frontProgFrontLoopback  = "front_loopback"
+	frontProgFrontTick      = "front_tick"
 	frontVarCounterNames    = "counter_names"
 	frontVarSettings        = "settings"
 )
@@ -140,6 +142,7 @@ type frontProgramSpecs struct {
 	FrontElsewhere *ebpf.ProgramSpec `ebpf:"front_elsewhere"`
 	FrontIngress   *ebpf.ProgramSpec `ebpf:"front_ingress"`
 	FrontLoopback  *ebpf.ProgramSpec `ebpf:"front_loopback"`
+	FrontTick      *ebpf.ProgramSpec `ebpf:"front_tick"`
 }
 
 // frontMapSpecs contains maps before they are loaded into the kernel.
@@ -157,6 +160,7 @@ type frontMapSpecs struct {
 	Fallbacks     *ebpf.MapSpec `ebpf:"fallbacks"`
 	Gone          *ebpf.MapSpec `ebpf:"gone"`
 	LastHeard     *ebpf.MapSpec `ebpf:"last_heard"`
+	LastService   *ebpf.MapSpec `ebpf:"last_service"`
 	NotingOrphans *ebpf.MapSpec `ebpf:"noting_orphans"`
 	Orphans       *ebpf.MapSpec `ebpf:"orphans"`
 	Refused       *ebpf.MapSpec `ebpf:"refused"`
@@ -203,6 +207,7 @@ type frontMaps struct {
 	Fallbacks     *ebpf.Map `ebpf:"fallbacks"`
 	Gone          *ebpf.Map `ebpf:"gone"`
 	LastHeard     *ebpf.Map `ebpf:"last_heard"`
+	LastService   *ebpf.Map `ebpf:"last_service"`
 	NotingOrphans *ebpf.Map `ebpf:"noting_orphans"`
 	Orphans       *ebpf.Map `ebpf:"orphans"`
 	Refused       *ebpf.Map `ebpf:"refused"`
@@ -223,6 +228,7 @@ func (m *frontMaps) Close() error {
 		m.Fallbacks,
 		m.Gone,
 		m.LastHeard,
+		m.LastService,
 		m.NotingOrphans,
 		m.Orphans,
 		m.Refused,
@@ -248,6 +254,7 @@ type frontPrograms struct {
 	FrontElsewhere *ebpf.Program `ebpf:"front_elsewhere"`
 	FrontIngress   *ebpf.Program `ebpf:"front_ingress"`
 	FrontLoopback  *ebpf.Program `ebpf:"front_loopback"`
+	FrontTick      *ebpf.Program `ebpf:"front_tick"`
 }
 
 func (p *frontPrograms) Close() error {
@@ -257,6 +264,7 @@ func (p *frontPrograms) Close() error {
 		p.FrontElsewhere,
 		p.FrontIngress,
 		p.FrontLoopback,
+		p.FrontTick,
 	)
 }
 

@@ -41,6 +41,7 @@ type chore struct {
 func (f *Front) Maintain(ctx context.Context, log *slog.Logger) error {
 	return f.maintain(ctx, log, f.guardingChore(f.objects.FrontElsewhere),
 		chore{"put back the filter that keeps clients from this host's own stack", f.keepBackstop},
+		chore{"put back the timer of the link " + ticksName, f.keepTicks},
 		chore{"switched LRO off again", func() (bool, error) { return nic.DisableLRO(int(f.settings.Link)) }})
 }
 

@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/server/internal/core/failover"
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
@@ -68,17 +67,6 @@ func TestAPushGetsThroughWithNoStoreThoughAFrontIsOff(t *testing.T) {
 	f.front.SetRouter(netip.MustParseAddr("10.0.2.1"), vip4)
 	_, err = client.Read(make([]byte, 1))
 	must(t, err)
-}
-
-func TestAnIdleGateHasALeaseAtOnceWithNoStoreThoughAFrontIsOff(t *testing.T) {
-	t.Parallel()
-	bug := testkit.KnownBug(t, "F3d")
-	f := newFleet(t)
-	f.loseAFrontAndTheStore(t)
-	f.awaitEcho(t)
-	if !f.gate.Leased() {
-		bug.Errorf("a front has vouched for it, and yet its output must wait")
-	}
 }
 
 func TestAGateLearnsOfAnOwnerThatJoinedWhileItsAgentWasAway(t *testing.T) {

@@ -14,7 +14,7 @@
 #include "routers/rival.h"
 #include "packet/too_big.h"
 #include "liveness/clocks.h"
-#include "liveness/standing.h"
+#include "liveness/tcp_question.h"
 #include "liveness/vouch.h"
 
 enum counter {
@@ -81,7 +81,8 @@ INLINE int steer(struct __sk_buff *skb, const struct flow *flow, const struct tc
 	if (!address_to(skb, &t, route_peer(route), route_epoch(route), 0))
 		return counted(DROP_REWRITE_FAILED, DROP);
 	__u64 now = bpf_ktime_get_boot_ns();
-	note_routed(now);
+	if (note_routed(now))
+		note_service(flow);
 	plan_question(skb, now);
 	// If this host is the owner, its gate is the link's next program.
 	return counted(STEERED_TO_OWNER, route_peer(route) == settings.addr ? PASS : send_out(t.ip.daddr));
@@ -189,6 +190,8 @@ STEP take_any(struct __sk_buff *skb)
 		return counted(COPIED_TO_LAST_OWNER, send_fallback(skb));
 	if (skb->mark == MARK_QUESTION)
 		return counted(QUESTIONS_SENT, send_question(skb));
+	if (skb->mark == MARK_TCP_QUESTION)
+		return counted(QUESTIONS_SENT, send_tcp_question(skb));
 	// A switch may flood another front's frame. Steering it too would duplicate it.
 	if (skb->pkt_type != PACKET_HOST && !take_own_signal(skb))
 		return is_broadcast_to_vip(skb) ? counted(DROP_MALFORMED, DROP) : counted(PASSED, PASS);
@@ -200,6 +203,8 @@ STEP take_any(struct __sk_buff *skb)
 		// It is no probe, as with IP options, and a gate would not fence its connection.
 		if (is_health_flow(skb, &flow))
 			return counted(DROP_UNSTEERED, DROP);
+		if (tcp.flags == TCP_RST && take_tcp_question(skb))
+			return counted(QUESTIONS_HEARD, DROP);
 		// That connection would be left on the wrong side of the cut.
 		if (tcp.flags & TCP_SYN && is_trying() && !is_sure())
 			return counted(DROP_YIELDED, DROP);
@@ -269,6 +274,15 @@ int front_loopback(struct __sk_buff *skb)
 	if (!read_signal(skb, &s))
 		return counted(DROP_FORGED, DROP);
 	return bpf_redirect(settings.link, BPF_F_INGRESS);
+}
+
+SEC("tc")
+int front_tick(struct __sk_buff *skb)
+{
+	if (skb->protocol != bpf_htons(ETH_P_ARP))
+		return PASS;
+	take_tick(skb);
+	return DROP;
 }
 
 SEC("tc")

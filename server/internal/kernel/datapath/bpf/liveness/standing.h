@@ -11,6 +11,7 @@
 #include "../routers/rival.h"
 
 #define MARK_QUESTION 0x524c5920
+#define MARK_TCP_QUESTION 0x524c591f // see tcp_question.h
 
 #define ASK_EVERY 100000000ULL
 #define ROUTED_AFTER 1250000000ULL // failover.LateAnswer: by then a gate that is back has been told if it is dead
@@ -70,18 +71,19 @@ INLINE bool is_sure(void)
 	return now < READ_ONCE(s->reported_until) || (now < last + ROUTED_FOR && last > READ_ONCE(s->routed_since) + ROUTED_AFTER);
 }
 
-// note_routed is for a packet that the routers have sent to a VIP.
-INLINE void note_routed(__u64 now)
+// note_routed is for a packet that the routers have sent to a VIP. It reports whether that was news.
+INLINE bool note_routed(__u64 now)
 {
 	struct standing *s = own_standing();
 	if (!s || now < READ_ONCE(s->routed_last) + ASK_EVERY / 2) // so that the CPUs seldom write to it
-		return;
+		return false;
 	if (now > READ_ONCE(s->routed_last) + ROUTED_FOR)
 		__sync_lock_test_and_set(&s->routed_since, now); // before any other CPU can see the next
 	s->routed_last = now;
+	return true;
 }
 
-// plan_question takes a signal or a tunnelled packet, so it needs no daemon.
+// plan_question takes a signal, a tunnelled packet or a tick, so it needs no daemon.
 INLINE void plan_question(struct __sk_buff *skb, __u64 now)
 {
 	struct standing *s = own_standing();
@@ -90,6 +92,23 @@ INLINE void plan_question(struct __sk_buff *skb, __u64 now)
 		return;
 	s->asked = now;
 	spin_off(skb, MARK_QUESTION);
+	spin_off(skb, MARK_TCP_QUESTION);
+}
+
+// take_tick takes a frame that a kernel's timer has sent: see ticks.go. So the questions go on through a lull.
+INLINE void take_tick(struct __sk_buff *skb)
+{
+	struct {
+		struct iphdr ip;
+		struct udphdr udp;
+	} blank = {
+		{.version = 4, .ihl = 5, .tot_len = bpf_htons(sizeof(struct signal)), .frag_off = bpf_htons(IP_DONT_FRAGMENT), .protocol = IPPROTO_UDP},
+		{.dest = bpf_htons(TUNNEL_PORT), .len = bpf_htons(sizeof(struct signal) - sizeof(struct iphdr))},
+	};
+	struct ethhdr ethernet = {.h_proto = ETH_IPV4};
+	if (!bpf_skb_change_tail(skb, ETH_HLEN + sizeof(struct signal), 0) && !bpf_skb_store_bytes(skb, 0, &ethernet, sizeof(ethernet), 0) &&
+	    !bpf_skb_store_bytes(skb, ETH_HLEN, &blank, sizeof(blank), 0))
+		plan_question(skb, bpf_ktime_get_boot_ns());
 }
 
 // send_question takes a spun-off clone. It has a new port each time, to try every path.

@@ -52,6 +52,12 @@ struct tunnel {
 
 #define INNER_OFFSET (ETH_HLEN + sizeof(struct tunnel))
 
+INLINE __sum16 folded(__u32 sum)
+{
+	sum = (sum & 0xffff) + (sum >> 16);
+	return ~(sum + (sum >> 16));
+}
+
 INLINE __sum16 ip_checksum(const struct iphdr *ip)
 {
 	const __u16 *words = (const __u16 *)ip;
@@ -59,8 +65,7 @@ INLINE __sum16 ip_checksum(const struct iphdr *ip)
 #pragma unroll
 	for (__u32 i = 0; i < sizeof(*ip) / 2; i++)
 		sum += words[i];
-	sum = (sum & 0xffff) + (sum >> 16);
-	return ~(sum + (sum >> 16));
+	return folded(sum);
 }
 
 INLINE bool write_tunnel(struct __sk_buff *skb, const struct tunnel *t)

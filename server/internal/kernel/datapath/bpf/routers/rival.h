@@ -6,14 +6,17 @@
 
 #define AF_INET 2
 
+// A VIP may be this host's own, or on its subnet, so no route would lead to the router.
+INLINE int send_by_router(__u32 addr)
+{
+	struct bpf_redir_neigh router = {.nh_family = AF_INET, .ipv4_nh = bpf_htonl(addr)};
+	return bpf_redirect_neigh(settings.link, &router, sizeof(router), 0);
+}
+
 // ask_by_router takes a question, whose time is the router and the VIP.
-// The VIP may be this host's own, or on its subnet, so no route would lead to the router.
 INLINE int ask_by_router(struct __sk_buff *skb, struct signal *s)
 {
-	struct bpf_redir_neigh router = {.nh_family = AF_INET, .ipv4_nh = bpf_htonl(s->who_serves.router)};
-	if (!write_signal(skb, s, WHO_SERVES, bpf_htonl(s->who_serves.vip)))
-		return DROP;
-	return bpf_redirect_neigh(settings.link, &router, sizeof(router), 0);
+	return write_signal(skb, s, WHO_SERVES, bpf_htonl(s->who_serves.vip)) ? send_by_router(s->who_serves.router) : DROP;
 }
 
 // read_question is for a packet to a VIP.

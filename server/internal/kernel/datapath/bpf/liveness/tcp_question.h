@@ -1,0 +1,96 @@
+// A firewall may let nothing reach a VIP but its services. So each question of standing.h also goes
+// where a client's packet last went, as a reset, which nobody answers.
+#pragma once
+
+#include "standing.h"
+
+// It is a WHO_SERVES whose first bytes are a TCP header.
+union tcp_question {
+	struct signal signal;
+	struct {
+		struct iphdr ip;
+		struct tcp_header tcp; // its acknowledgement is the signal's kind
+		__u64 sure;
+	};
+};
+
+union service {
+	struct {
+		__be32 vip;
+		__be16 port;
+	};
+	__u64 word;
+};
+
+struct {
+	__uint(type, BPF_MAP_TYPE_ARRAY);
+	__uint(max_entries, 1);
+	__type(key, __u32);
+	__type(value, __u64);
+} last_service SEC(".maps");
+
+INLINE __u64 *own_service(void)
+{
+	__u32 only = 0;
+	return bpf_map_lookup_elem(&last_service, &only);
+}
+
+INLINE void note_service(const struct flow *f)
+{
+	__u64 *last = own_service();
+	union service s = {.word = 0};
+	s.vip = f->service.word[3];
+	s.port = f->service_port;
+	if (last && is_mapped(&f->service) && !is_egress(&f->service))
+		*last = s.word;
+}
+
+// send_tcp_question takes a spun-off clone. What is left of it is the link's padding.
+STEP send_tcp_question(struct __sk_buff *skb)
+{
+	struct standing *own = own_standing();
+	__u64 *last = own_service();
+	union service to = {.word = last ? READ_ONCE(*last) : 0};
+	skb->mark = 0;
+	if (!own)
+		return DROP;
+	__u64 router_and_vip = READ_ONCE(own->router_and_vip);
+	if (!to.word) {
+		to.vip = bpf_htonl((__u32)router_and_vip);
+		to.port = bpf_htons(TUNNEL_PORT);
+	}
+
+	union tcp_question q = {.signal = {
+		.ip = {
+			.version = 4, .ihl = 5, .tot_len = bpf_htons(sizeof(q)), .frag_off = bpf_htons(IP_DONT_FRAGMENT),
+			.ttl = TUNNEL_TTL, .protocol = IPPROTO_TCP, .saddr = bpf_htonl(settings.addr), .daddr = to.vip,
+		},
+		.kind = WHO_SERVES,
+	}};
+	q.sure = is_sure();
+	q.signal.tag = signal_tag(&q.signal);
+	q.tcp.src = bpf_htons(0xc000 | bpf_get_prandom_u32());
+	q.tcp.dst = to.port;
+	q.tcp.offset = sizeof(q.tcp) / 4 << 4;
+	q.tcp.flags = TCP_RST;
+	const __u32 length = sizeof(q) - sizeof(q.ip);
+	q.tcp.checksum = folded(bpf_csum_diff(NULL, 0, &q.ip.saddr, 2 * sizeof(to.vip) + length, bpf_htons(IPPROTO_TCP + length)));
+	q.ip.check = folded(bpf_csum_diff(NULL, 0, (__be32 *)&q.ip, sizeof(q.ip), 0));
+	return bpf_skb_store_bytes(skb, ETH_HLEN, &q, sizeof(q), BPF_F_RECOMPUTE_CSUM) ? DROP : send_by_router(router_and_vip >> 32);
+}
+
+// take_tcp_question is for a reset to a VIP. A death need not wait for an asker that is unsure, since that gives no lease by itself.
+__noinline int take_tcp_question(struct __sk_buff *skb)
+{
+	union tcp_question q = {};
+	if (skb->protocol != ETH_IPV4 || bpf_skb_load_bytes(skb, ETH_HLEN, &q, sizeof(q)) || q.signal.kind != WHO_SERVES)
+		return false;
+	q.signal.who_serves.zero = 0;
+	if (!is_authentic(&q.signal))
+		return false;
+	if (q.sure)
+		hear_question(&q.signal);
+	else
+		note_routed(bpf_ktime_get_boot_ns());
+	return true;
+}
