@@ -17,5 +17,5 @@ It also took a verdict on a missing gateway to be about an earlier life, if the 
 
 **Cost.** None known.
 
-**Left.** If memories differ, as when a daemon has missed a reboot, the record has no incarnation (`TestAGatewayThatDiesWhileMissingIsBarredThoughMemoriesDiffer`, expected to fail).
-Telling every gate at that address would silence one that has just booted, for good. The record would have to keep all that are remembered, which has not been tried.
+**When memories differ,** as when a daemon has missed a reboot, the record at first had no incarnation. Telling every gate at that address would silence one that has just booted, for good.
+So the record now keeps all that are remembered there, and all of them die with it (`TestAGatewayThatDiesWhileMissingIsBarredThoughMemoriesDiffer`). That costs one more field in a missing gateway's record.

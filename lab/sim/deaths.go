@@ -61,7 +61,7 @@ func (m *machine) noteVerdict(v failover.Verdict) {
 		h = nil // it is about an earlier life
 	}
 	switch {
-	case v.To.Life != fleet.Alive && h != nil && v.From.AsMissing().Was != h.self.Incarnation && !h.joined:
+	case v.To.Life != fleet.Alive && h != nil && !slices.Contains(v.From.Incarnations(), h.self) && !h.joined:
 		h.unclaimed = append(h.unclaimed, h.judge(v))
 	case v.To.Life != fleet.Alive && h != nil:
 		h.judge(v).apply()

@@ -106,7 +106,7 @@ func (s *store) join(h *host, j failover.Join) (failover.Input, error) {
 		return nil, errConflict
 	case g.Incarnation > h.self.Incarnation || h.off && g.Peer != h.self:
 		return nil, errConflict // a request that has outlived its host
-	case (g.AsMissing().Was == h.self.Incarnation || h.joined) && g.Life != fleet.Alive:
+	case (slices.Contains(g.Incarnations(), h.self) || h.joined) && g.Life != fleet.Alive:
 		return nil, errDead
 	case g.Peer == h.self:
 	case h.joined:

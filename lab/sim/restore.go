@@ -20,10 +20,11 @@ func (s *store) wipe() {
 		s.addCommits(f.members.Commits)
 	}
 	for _, g := range s.members.Gateways {
-		missing := fleet.Gateway{Name: g.Name, Peer: g.Peer, Was: g.Was, Mode: g.Mode}.AsMissing()
+		missing := fleet.Gateway{Name: g.Name, Peer: g.Peer, Was: g.Was, MayBe: g.MayBe, Mode: g.Mode}.AsMissing()
 		for _, f := range s.fronts {
 			memory, _ := f.members.At(g.Addr)
-			missing.Was = missing.Recalling(memory).Was
+			recalled := missing.Recalling(memory)
+			missing.Was, missing.MayBe = recalled.Was, recalled.MayBe
 		}
 		s.putGateway(missing)
 	}

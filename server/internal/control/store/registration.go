@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -107,7 +108,7 @@ func (s *Store) Join(ctx context.Context, a JoinRequest) (*Registration, error) 
 		// A stale memory has the gateway that had this name before.
 	case named.Addr != self.Addr:
 		return nil, fmt.Errorf("%w: %s is at %v", ErrNameTaken, name, named.Addr)
-	case (named.AsMissing().Was == self.Incarnation || a.Remembered != nil) && named.Life != fleet.Alive:
+	case (slices.Contains(named.Incarnations(), self) || a.Remembered != nil) && named.Life != fleet.Alive:
 		return nil, ErrDead
 	case named.Peer == self:
 		if t.Gateway = named; named.Zone == a.Zone {

@@ -60,6 +60,8 @@ type Gateway struct {
 	Disputed bool `json:",omitempty"`
 	// Was is the incarnation of a missing gateway, if every memory has the same.
 	Was uint64 `json:",omitempty"`
+	// MayBe has each that is remembered, if they differ. It is a list in text, so that records can be compared.
+	MayBe string `json:",omitempty"`
 	// Skipped says of a missing gateway that every front has said whom it remembers, so no other will turn up. See [Members.Skipped].
 	Skipped bool `json:",omitempty"`
 }

@@ -2,6 +2,8 @@ package fleet
 
 import (
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
@@ -15,7 +17,7 @@ var modeOrder = []Mode{Serving, Draining, Drained}
 // AsMissing returns the record that stands for a remembered gateway until it is back.
 func (g Gateway) AsMissing() Gateway {
 	if g.Incarnation != Missing {
-		g.Was = g.Incarnation
+		g.Was, g.MayBe = g.Incarnation, ""
 	}
 	g.Incarnation, g.Life, g.Skipped = Missing, Alive, false
 	return g
@@ -30,10 +32,28 @@ func (g Gateway) Recalling(memory Gateway) Gateway {
 	if slices.Index(modeOrder, g.Mode) < slices.Index(modeOrder, memory.Mode) {
 		g.Mode = memory.Mode
 	}
-	if g.Was != memory.AsMissing().Was {
-		g.Was = 0
+	if g.Was == 0 || g.Was != memory.AsMissing().Was {
+		var all []string
+		for _, p := range slices.Concat(g.Incarnations(), memory.Incarnations()) {
+			if p.Addr == g.Addr { // nobody has listened for one at another address
+				all = append(all, strconv.FormatUint(p.Incarnation, 10))
+			}
+		}
+		slices.Sort(all)
+		g.Was, g.MayBe = 0, strings.Join(slices.Compact(all), " ")
 	}
 	return g
+}
+
+// Incarnations returns those that die with g: its own, or each that is remembered if it is missing.
+func (g Gateway) Incarnations() []steering.Peer {
+	g = g.AsMissing()
+	all := []steering.Peer{{Addr: g.Addr, Incarnation: g.Was}}
+	for word := range strings.FieldsSeq(g.MayBe) {
+		incarnation, _ := strconv.ParseUint(word, 10, 64)
+		all = append(all, steering.Peer{Addr: g.Addr, Incarnation: incarnation})
+	}
+	return slices.DeleteFunc(all, func(p steering.Peer) bool { return p.Incarnation <= NeverBooted })
 }
 
 // SurelyDrained reports whether g is drained, by every memory if it is missing.
@@ -61,8 +81,13 @@ func (m Members) Deaths() []steering.Peer {
 		return g.Incarnation != Missing && g.Peer != p
 	})
 	for _, g := range m.Gateways {
-		if p := (steering.Peer{Addr: g.Addr, Incarnation: g.AsMissing().Was}); g.Life != Alive && p.Incarnation > NeverBooted && !slices.Contains(dead, p) {
-			dead = append(dead, p)
+		if g.Life == Alive {
+			continue
+		}
+		for _, p := range g.Incarnations() {
+			if !slices.Contains(dead, p) {
+				dead = append(dead, p)
+			}
 		}
 	}
 	return dead
@@ -73,8 +98,8 @@ func (m Members) Deaths() []steering.Peer {
 func (m Members) Barred() []steering.Peer {
 	barred := slices.Concat(m.Buried, m.Gone)
 	for _, g := range m.Gateways {
-		if g.Incarnation == Missing && g.Life != Alive && g.Was > NeverBooted {
-			barred = append(barred, steering.Peer{Addr: g.Addr, Incarnation: g.Was})
+		if g.Incarnation == Missing && g.Life != Alive {
+			barred = append(barred, g.Incarnations()...)
 		}
 	}
 	return barred

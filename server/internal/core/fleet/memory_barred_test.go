@@ -5,7 +5,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
@@ -22,12 +21,15 @@ func TestAGatewayThatDiesWhileMissingIsBarred(t *testing.T) {
 }
 
 func TestAGatewayThatDiesWhileMissingIsBarredThoughMemoriesDiffer(t *testing.T) {
-	bug := testkit.KnownBug(t, "F3m")
 	stale := remembered
 	stale.Incarnation = 5
-	g := remembered.AsMissing().Recalling(stale)
-	g.Life = Dead
-	if !slices.Contains((Members{Gateways: []Gateway{g}}).Barred(), remembered.Peer) {
-		bug.Errorf("no front tells its gate that it is dead")
+	elsewhere := Gateway{Peer: steering.Peer{Addr: remembered.Addr.Next(), Incarnation: 9}}
+	both := remembered.AsMissing().Recalling(stale)
+	for _, g := range []Gateway{both, stale.AsMissing().Recalling(remembered), both.Recalling(stale), stale.AsMissing().Recalling(both), both.Recalling(elsewhere)} {
+		g.Life = Dead
+		m, want := Members{Gateways: []Gateway{g}}, []steering.Peer{stale.Peer, remembered.Peer}
+		if !slices.Equal(m.Barred(), want) || !slices.Equal(m.Deaths(), want) {
+			t.Errorf("the fronts bar %v, and the next store is told of %v", m.Barred(), m.Deaths())
+		}
 	}
 }
