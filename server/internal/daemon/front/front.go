@@ -184,6 +184,7 @@ func (f *front) run(ctx context.Context, lag *lagMeter) (err error) {
 	running.Go(func() { f.contest(ctx, peerPinger) })
 	running.Go(func() { f.pingPeers(ctx, peerPinger) })
 	running.Go(func() { f.tendOrphans(ctx, peerPinger) })
+	running.Go(func() { f.tellTheDead(ctx, peerPinger) })
 	running.Go(func() { f.tellWards(ctx, peerPinger, remembered) })
 	running.Go(func() {
 		if err := f.path.Maintain(ctx, f.Log); err != nil {

@@ -8,7 +8,9 @@ import (
 
 	"github.com/tidewater/relay/server/internal/control/store"
 	"github.com/tidewater/relay/server/internal/core/failover"
+	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/kernel/announce"
+	"github.com/tidewater/relay/server/internal/kernel/datapath"
 )
 
 const findRouterEvery = 10 * time.Second
@@ -30,6 +32,20 @@ func (f *front) keepStanding(ctx context.Context, terms <-chan store.Term) {
 			f.path.SetReported(t.Until)
 		}
 	}
+}
+
+// tellTheDead does not wait to be asked. A gate asks only when its lease runs low, which a hidden pause or its own front can put off.
+func (f *front) tellTheDead(ctx context.Context, pinger *datapath.Pinger) {
+	every(ctx, failover.Round, func() {
+		for _, g := range f.members().Gateways {
+			if g.Life != fleet.Dead {
+				continue
+			}
+			for _, p := range g.Incarnations() {
+				pinger.TellDead(p)
+			}
+		}
+	})
 }
 
 // findRouter tells the kernel whom to ask whether clients still come here, should it lose the store or this daemon.

@@ -18,10 +18,7 @@ import (
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
-const (
-	kindStamp = kindHeartbeat + 3 + iota
-	kindEcho
-)
+const kindStamp = kindHeartbeat + 3
 
 func (f *fleet) self() steering.Peer {
 	return steering.Peer{Addr: gateAddr, Incarnation: f.gate.Incarnation()}

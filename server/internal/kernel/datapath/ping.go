@@ -23,6 +23,7 @@ const (
 	kindPong
 	kindWho
 	kindHeartbeat
+	kindEcho      = kindHeartbeat + 4
 	kindClaim     = kindHeartbeat + 5
 	kindWhoServes = kindClaim + 3
 )
@@ -126,6 +127,11 @@ func (p *Pinger) heartbeat(addr netip.Addr, vouches bool, word, digest uint64) {
 		trailer |= unsure
 	}
 	sendSignal(p.fd, s.signed(p.key, p.addr), addr, binary.LittleEndian.AppendUint16(nil, trailer)...)
+}
+
+// TellDead has a gate give up its lease for good, if it is that incarnation.
+func (p *Pinger) TellDead(dead steering.Peer) {
+	sendSignal(p.fd, signal{Kind: kindEcho, Incarnation: dead.Incarnation}.signed(p.key, p.addr), dead.Addr)
 }
 
 // Claim has the front at addr, whose key it takes, send b's packets to owner, unless it knows of a higher epoch. It needs no daemon there.
