@@ -213,7 +213,9 @@ func (a *announcer) trouble() string {
 	return a.worse
 }
 
-func every(ctx context.Context, interval time.Duration, f func()) {
+func every(ctx context.Context, interval time.Duration, f func()) { everyOrWhen(ctx, interval, nil, f) }
+
+func everyOrWhen(ctx context.Context, interval time.Duration, event <-chan struct{}, f func()) {
 	tick := time.NewTicker(interval)
 	defer tick.Stop()
 	for {
@@ -221,6 +223,8 @@ func every(ctx context.Context, interval time.Duration, f func()) {
 		case <-ctx.Done():
 			return
 		case <-tick.C:
+			f()
+		case <-event:
 			f()
 		}
 	}

@@ -70,6 +70,7 @@ type front struct {
 	unwelcome      atomic.Bool                      // one of them refuses its packets
 	missesPeer     atomic.Bool                      // some front's kernel does not answer its pings
 	silentPeers    atomic.Pointer[[]string]         // those that it does not hear by way of the routers either
+	peerBack       chan struct{}                    // one of those that it missed has answered
 	fail           context.CancelCauseFunc
 	registered     chan struct{} // closed once the store has it under its name
 	noteRegistered func()
@@ -93,7 +94,7 @@ func Run(ctx context.Context, c Config) error {
 
 // live runs a front for as long as its layout lasts.
 func live(ctx context.Context, c Config, lag *lagMeter) error {
-	f := &front{Config: c, progress: newProgress(), registered: make(chan struct{})}
+	f := &front{Config: c, progress: newProgress(), registered: make(chan struct{}), peerBack: make(chan struct{}, 1)}
 	f.file = memofile.At(filepath.Join(c.StateDir, "front-memo.json"), c.Log)
 	defer f.file.Close()
 	f.noteRegistered = sync.OnceFunc(func() { close(f.registered) })

@@ -28,7 +28,7 @@ func (f *front) tellWards(ctx context.Context, pinger *datapath.Pinger, members 
 	var missed map[fleet.Front]int // it has every ward
 	begun := false                 // until then, a gateway may have been lost that it has not heard of
 	var telling routing.Telling
-	every(ctx, tellEvery, func() {
+	everyOrWhen(ctx, tellEvery, f.peerBack, func() {
 		before, was := missed, members
 		if members = f.members(); begun && len(before) == 0 && !routing.NeedsClaims(was, members) {
 			return
@@ -49,7 +49,7 @@ func (f *front) tellWards(ctx context.Context, pinger *datapath.Pinger, members 
 		}
 		for _, p := range wards {
 			if missed[p] = before[p] + 1; slices.Contains(off, p.Name) {
-				missed[p] = 0 // it may come back as it was, and is told then
+				missed[p] = tellAfter - 1 // it may come back as it was, and is then told at once
 			}
 		}
 		telling.Look(time.Now(), f.memo.Load().Layout.Buckets, func(b steering.Bucket) steering.Epoch {
