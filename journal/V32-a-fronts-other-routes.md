@@ -10,9 +10,18 @@
 
 **Test.** `TestALeavingFrontProbesEveryRouteThatItAnnounces`.
 
-## V32, open
+## V32: dropped probes were taken for another route
 
-A probe that does not come back is taken to have gone to another front. But a firewall may have dropped it, or it may have taken a router that clients do not. By reading, it is also lost if keepalived's next master lacks that address.
+**Found by** a reading of the documents. A tester's lead was that keepalived's next master may lack an address.
 
-Nothing was built. Another front could confirm that it got the probes. That would fail every drain of an idle front behind such a firewall, and still show nothing of a router that this front does not use.
-`TestAFrontWhoseProbesAreDroppedDoesNotTakeThatForAnotherRoute` is expected to fail.
+**Cause.** A probe that did not come back was taken to have gone to another front. A firewall may have dropped it.
+
+**Fix.** A leaving front withdraws only once another says that it has had a packet since, or is a master with every address that this one had.
+By itself that would fail every idle drain behind a firewall that drops UDP. So the front also sends [questions by TCP](F3d-output-waits-after-a-lull.md), which go where clients' packets do.
+
+**Tests.** `TestAFrontWhoseProbesAreDroppedDoesNotTakeThatForAnotherRoute`, on a fleet, and `TestALeavingFrontStaysUntilAnotherIsSeenToTakeOver`.
+
+**Cost.** If nothing passes from a front to a VIP, its drain waits for some client to send, and fails after 45 s.
+
+**Left.** No packet of ours can show the routes of a router that no front sends to (`TestALeavingFrontStaysForARouterThatItDoesNotUse`, expected to fail).
+The new check is waived if a front's daemon does not answer, so that a front can be drained in a partition, and for a front that no client has reached, so that a fleet without routers can be rolled.

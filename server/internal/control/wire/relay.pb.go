@@ -299,6 +299,8 @@ type FrontStatus struct {
 	UnheardNames  []string `protobuf:"bytes,17,rep,name=unheard_names,json=unheardNames,proto3" json:"unheard_names,omitempty"`
 	Unconfirmed   []string `protobuf:"bytes,16,rep,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`         // the gateways that may have clients, and have not said that they accept its packets
 	Master        bool     `protobuf:"varint,11,opt,name=master,proto3" json:"master,omitempty"`                  // keepalived has put a VIP on its link
+	Holds         []string `protobuf:"bytes,20,rep,name=holds,proto3" json:"holds,omitempty"`                     // each VIP or egress address that it has put there
+	Needed        string   `protobuf:"bytes,21,opt,name=needed,proto3" json:"needed,omitempty"`                   // why it does not withdraw, though it is leaving and gets no packets
 	ClockNs       int64    `protobuf:"varint,15,opt,name=clock_ns,json=clockNs,proto3" json:"clock_ns,omitempty"` // since 1970
 	Build         *Build   `protobuf:"bytes,30,opt,name=build,proto3" json:"build,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -424,6 +426,20 @@ func (x *FrontStatus) GetMaster() bool {
 		return x.Master
 	}
 	return false
+}
+
+func (x *FrontStatus) GetHolds() []string {
+	if x != nil {
+		return x.Holds
+	}
+	return nil
+}
+
+func (x *FrontStatus) GetNeeded() string {
+	if x != nil {
+		return x.Needed
+	}
+	return ""
 }
 
 func (x *FrontStatus) GetClockNs() int64 {
@@ -3332,7 +3348,7 @@ const file_relay_proto_rawDesc = "" +
 	"\n" +
 	"NO_ADDRESS\x10\x16\x12\v\n" +
 	"\aCUT_OFF\x10\x17\x12\r\n" +
-	"\tCANCELLED\x10\x18\"\xc6\x03\n" +
+	"\tCANCELLED\x10\x18\"\xf4\x03\n" +
 	"\vFrontStatus\x12\"\n" +
 	"\fannouncement\x18\x01 \x01(\rR\fannouncement\x12\x18\n" +
 	"\atrouble\x18\x02 \x01(\tR\atrouble\x12\x17\n" +
@@ -3349,7 +3365,9 @@ const file_relay_proto_rawDesc = "" +
 	" \x01(\rR\funheardGates\x12#\n" +
 	"\runheard_names\x18\x11 \x03(\tR\funheardNames\x12 \n" +
 	"\vunconfirmed\x18\x10 \x03(\tR\vunconfirmed\x12\x16\n" +
-	"\x06master\x18\v \x01(\bR\x06master\x12\x19\n" +
+	"\x06master\x18\v \x01(\bR\x06master\x12\x14\n" +
+	"\x05holds\x18\x14 \x03(\tR\x05holds\x12\x16\n" +
+	"\x06needed\x18\x15 \x01(\tR\x06needed\x12\x19\n" +
 	"\bclock_ns\x18\x0f \x01(\x03R\aclockNs\x12(\n" +
 	"\x05build\x18\x1e \x01(\v2\x12.relay.fleet.BuildR\x05build\"y\n" +
 	"\x05Build\x12\x12\n" +

@@ -26,6 +26,7 @@ type State struct {
 	Mode      fleet.Mode    // as of the revision that its table has reached; empty until it has reached one
 	Loaded    bool          // its table has all that the store has, and the gates accept its tunnel
 	Worse     bool          // see [Trouble]
+	Needed    bool          // see [Needed]
 	Idle      time.Duration // since its last client's packet, or the last change of Announced
 }
 
@@ -37,7 +38,7 @@ func (s State) Next() Announcement {
 		return Withdrawn
 	case s.Announced == Leaving && s.Mode == "":
 		return Leaving
-	case s.Announced == Leaving && drained && s.Idle >= Quiet:
+	case s.Announced == Leaving && drained && s.Idle >= Quiet && !s.Needed:
 		// Packets would still be coming if no router had a better route.
 		return Withdrawn
 	case drained:

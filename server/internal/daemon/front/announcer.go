@@ -43,9 +43,10 @@ type announcer struct {
 	complete func() bool // its table has had a claim for every bucket
 	log      *slog.Logger
 
-	master      atomic.Bool // it held a VIP when it last looked
-	otherMaster atomic.Bool // so does a front that is not leaving, while this one is
-	yielding    atomic.Bool // see [routing.Contest]
+	master      atomic.Bool            // it held a VIP when it last looked
+	otherMaster atomic.Bool            // so does a front that is not leaving, while this one is
+	yielding    atomic.Bool            // see [routing.Contest]
+	needed      atomic.Pointer[string] // see [routing.Needed]
 
 	mu        sync.Mutex
 	announced routing.Announcement
@@ -129,7 +130,7 @@ func (a *announcer) reviewAbstaining() {
 
 func (a *announcer) measureIdle() {
 	counters, err := a.path.Counters()
-	if packets := counters["steered_to_owner"] + counters["drop_unsteered"]; err != nil || packets != a.packets {
+	if packets := counters["steered_to_owner"] + counters["drop_unsteered"] + counters["tcp_questions_heard"]; err != nil || packets != a.packets {
 		a.packets = packets
 		a.restartIdle()
 	}
@@ -182,7 +183,7 @@ func (a *announcer) stateLocked() routing.State {
 	}
 	// A store that is being restored may wait for minutes for one gateway. The others' clients need not.
 	worse := a.worse != "" || at.stage != fleet.Whole && !a.complete()
-	return routing.State{Announced: a.announced, Mode: self.Mode, Loaded: a.welcome && at.Number > 0, Worse: worse, Idle: a.idle}
+	return routing.State{Announced: a.announced, Mode: self.Mode, Loaded: a.welcome && at.Number > 0, Worse: worse, Needed: a.whyNeeded() != "", Idle: a.idle}
 }
 
 // leave begins a drain that the store has at r. It is how a front that has lost the store can be drained.

@@ -67,6 +67,7 @@ type front struct {
 	hearing        atomic.Pointer[failover.Hearing] // of the last round
 	gates          atomic.Int64                     // that are not drained
 	unheardGates   atomic.Value                     // the names of some of those
+	held           atomic.Value                     // see holds
 	unwelcome      atomic.Bool                      // one of them refuses its packets
 	missesPeer     atomic.Bool                      // some front's kernel does not answer its pings
 	silentPeers    atomic.Pointer[[]string]         // those that it does not hear by way of the routers either
@@ -182,6 +183,7 @@ func (f *front) run(ctx context.Context, lag *lagMeter) (err error) {
 	running.Go(func() { f.compare(ctx) })
 	running.Go(func() { f.findRouter(ctx) })
 	running.Go(func() { f.watchMasters(ctx) })
+	running.Go(func() { f.awaitRelief(ctx) })
 	running.Go(func() { f.contest(ctx, peerPinger) })
 	running.Go(func() { f.pingPeers(ctx, peerPinger) })
 	running.Go(func() { f.tendOrphans(ctx, peerPinger) })

@@ -26,6 +26,7 @@ func (f *front) watchMasters(ctx context.Context) {
 	}
 	a := f.announcer
 	every(ctx, compareEvery, func() {
+		f.noteHolds()
 		master, own := a.holdsVIP(), a.state().Announced
 		a.master.Store(master)
 		relief := func(p fleet.Front) bool { return asMaster(p).Relieves(own) }

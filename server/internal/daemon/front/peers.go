@@ -85,6 +85,16 @@ func (f *front) peers() []fleet.Front {
 }
 
 func askViews(ctx context.Context, pool *wire.Pool, peers []fleet.Front) (views []routing.View) {
+	for _, s := range askFronts(ctx, pool, peers) {
+		views = append(views, routing.View{
+			HasStore: s.HasStore, Generation: s.Generation, Changed: s.Changed, Gates: int(s.Gates), Unheard: int(s.UnheardGates), Names: s.UnheardNames,
+		})
+	}
+	return views
+}
+
+// askFronts returns the answers that come in time.
+func askFronts(ctx context.Context, pool *wire.Pool, peers []fleet.Front) []*wire.FrontStatus {
 	ctx, cancel := context.WithTimeout(ctx, compareEvery)
 	defer cancel()
 	var asking sync.WaitGroup
@@ -93,14 +103,7 @@ func askViews(ctx context.Context, pool *wire.Pool, peers []fleet.Front) (views 
 		asking.Go(func() { answers[i], _ = pool.FrontStatus(ctx, p.Addr) })
 	}
 	asking.Wait()
-	for _, s := range answers {
-		if s != nil {
-			views = append(views, routing.View{
-				HasStore: s.HasStore, Generation: s.Generation, Changed: s.Changed, Gates: int(s.Gates), Unheard: int(s.UnheardGates), Names: s.UnheardNames,
-			})
-		}
-	}
-	return views
+	return slices.DeleteFunc(answers, func(s *wire.FrontStatus) bool { return s == nil })
 }
 
 // pingPeers tells barriers and the detector which fronts' kernels this one cannot hear.

@@ -18,6 +18,7 @@ type server struct {
 	announcer *announcer
 	members   func() fleet.Members
 	hearing   func() *failover.Hearing
+	holds     func() []string
 }
 
 func (s server) Status(context.Context, *wire.Empty) (*wire.FrontStatus, error) {
@@ -27,7 +28,7 @@ func (s server) Status(context.Context, *wire.Empty) (*wire.FrontStatus, error) 
 		HasStore: view.HasStore, Generation: view.Generation, Changed: view.Changed,
 		Gates: uint32(view.Gates), UnheardGates: uint32(view.Unheard), UnheardNames: view.Names, ClockNs: time.Now().UnixNano(),
 		Build: wire.ThisBuild(s.members().Versions), Master: s.announcer.master.Load() && !s.announcer.yielding.Load(),
-		Unconfirmed: s.hearing().Unconfirmed,
+		Unconfirmed: s.hearing().Unconfirmed, Holds: s.holds(), Needed: s.announcer.whyNeeded(),
 	}, nil
 }
 
@@ -38,7 +39,7 @@ func (s server) Leave(ctx context.Context, r *wire.LeaveRequest) (*wire.FrontSta
 
 func (f *front) serve(ctx context.Context, ln net.Listener) error {
 	s := wire.NewServer(f.Identity.Server())
-	wire.RegisterFrontServer(s, server{announcer: f.announcer, members: f.members, hearing: f.hearing.Load})
+	wire.RegisterFrontServer(s, server{announcer: f.announcer, members: f.members, hearing: f.hearing.Load, holds: f.holds})
 	wire.RegisterHostServer(s, f.orders)
 	defer context.AfterFunc(ctx, s.Stop)()
 	if err := s.Serve(ln); ctx.Err() == nil {

@@ -4,7 +4,6 @@ import (
 	"net/netip"
 	"slices"
 
-	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
 	"github.com/tidewater/relay/server/internal/kernel/nic"
@@ -27,15 +26,28 @@ func Probe(link string, addr netip.Addr, vips []netip.Addr) {
 
 // Holds reports whether a VIP is an address of link, as it is while keepalived has chosen this host.
 func Holds(link string, vips []netip.Addr) bool {
+	return slices.ContainsFunc(addrsOf(link), func(a netip.Addr) bool { return slices.Contains(vips, a) })
+}
+
+// Held returns the addresses of link that are in those prefixes.
+func Held(link string, steered []netip.Prefix) []netip.Addr {
+	return slices.DeleteFunc(addrsOf(link), func(a netip.Addr) bool {
+		return !slices.ContainsFunc(steered, func(p netip.Prefix) bool { return p.Contains(a) })
+	})
+}
+
+func addrsOf(link string) (its []netip.Addr) {
 	index, err := nic.Index(link)
 	if err != nil {
-		return false
+		return nil
 	}
 	addrs, _ := nic.Addrs()
-	return slices.ContainsFunc(addrs, func(a netlink.Addr) bool {
-		addr, _ := netip.AddrFromSlice(a.IP)
-		return a.LinkIndex == index && slices.Contains(vips, addr.Unmap())
-	})
+	for _, a := range addrs {
+		if addr, _ := netip.AddrFromSlice(a.IP); a.LinkIndex == index {
+			its = append(its, addr.Unmap())
+		}
+	}
+	return its
 }
 
 // send takes a new port each time, to try every path.

@@ -62,6 +62,7 @@ const (
 	frontCounterQUESTIONS_HEARD      frontCounter = 21
 	frontCounterOWNERS_ASKED         frontCounter = 22
 	frontCounterORPHANS_RESET        frontCounter = 23
+	frontCounterTCP_QUESTIONS_HEARD  frontCounter = 24
 )
 
 // Names of all BPF objects in the ELF.

@@ -57,7 +57,10 @@ func (c *Client) finishFrontDrain(ctx context.Context, f fleet.Front, all store.
 	if err != nil {
 		return err
 	}
-	if announced := routing.Announcement(s.Announcement); announced != routing.Withdrawn || time.Duration(s.IdleNs) < routing.Quiet {
+	announced := routing.Announcement(s.Announcement)
+	if announced == routing.Leaving && time.Duration(s.IdleNs) >= routing.Quiet && s.Needed != "" {
+		return fmt.Errorf("it gets no packets, but %s", s.Needed)
+	} else if announced != routing.Withdrawn || time.Duration(s.IdleNs) < routing.Quiet {
 		return fmt.Errorf("clients' packets still arrive, though it is %v; check that the routers have the other fronts' routes, and prefer them", announced)
 	}
 	if err := c.checkFrontCanGo(ctx, all.Members, f); err != nil || f.Mode == fleet.Drained {

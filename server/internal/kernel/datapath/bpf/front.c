@@ -42,6 +42,7 @@ enum counter {
 	QUESTIONS_HEARD,
 	OWNERS_ASKED,
 	ORPHANS_RESET,
+	TCP_QUESTIONS_HEARD,
 };
 
 const enum counter *counter_names; // keeps the enum in the object's type information
@@ -204,7 +205,7 @@ STEP take_any(struct __sk_buff *skb)
 		if (is_health_flow(skb, &flow))
 			return counted(DROP_UNSTEERED, DROP);
 		if (tcp.flags == TCP_RST && take_tcp_question(skb))
-			return counted(QUESTIONS_HEARD, DROP);
+			return counted(TCP_QUESTIONS_HEARD, DROP);
 		// That connection would be left on the wrong side of the cut.
 		if (tcp.flags & TCP_SYN && is_trying() && !is_sure())
 			return counted(DROP_YIELDED, DROP);
@@ -281,7 +282,12 @@ int front_tick(struct __sk_buff *skb)
 {
 	if (skb->protocol != bpf_htons(ETH_P_ARP))
 		return PASS;
-	take_tick(skb);
+	if (!shape_tick(skb))
+		return DROP;
+	plan_question(skb, bpf_ktime_get_boot_ns());
+	__u32 only = 0, *announced = bpf_map_lookup_elem(&announcement, &only);
+	if (announced && *announced == LEAVING) // a firewall may drop its daemon's probes
+		spin_off(skb, MARK_TCP_QUESTION);
 	return DROP;
 }
 

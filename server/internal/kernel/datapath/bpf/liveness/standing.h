@@ -95,8 +95,8 @@ INLINE void plan_question(struct __sk_buff *skb, __u64 now)
 	spin_off(skb, MARK_TCP_QUESTION);
 }
 
-// take_tick takes a frame that a kernel's timer has sent: see ticks.go. So the questions go on through a lull.
-INLINE void take_tick(struct __sk_buff *skb)
+// shape_tick gives a signal's headers to a frame that a kernel's timer has sent, so that questions go on through a lull. See ticks.go.
+INLINE bool shape_tick(struct __sk_buff *skb)
 {
 	struct {
 		struct iphdr ip;
@@ -106,9 +106,8 @@ INLINE void take_tick(struct __sk_buff *skb)
 		{.dest = bpf_htons(TUNNEL_PORT), .len = bpf_htons(sizeof(struct signal) - sizeof(struct iphdr))},
 	};
 	struct ethhdr ethernet = {.h_proto = ETH_IPV4};
-	if (!bpf_skb_change_tail(skb, ETH_HLEN + sizeof(struct signal), 0) && !bpf_skb_store_bytes(skb, 0, &ethernet, sizeof(ethernet), 0) &&
-	    !bpf_skb_store_bytes(skb, ETH_HLEN, &blank, sizeof(blank), 0))
-		plan_question(skb, bpf_ktime_get_boot_ns());
+	return !bpf_skb_change_tail(skb, ETH_HLEN + sizeof(struct signal), 0) && !bpf_skb_store_bytes(skb, 0, &ethernet, sizeof(ethernet), 0) &&
+	       !bpf_skb_store_bytes(skb, ETH_HLEN, &blank, sizeof(blank), 0);
 }
 
 // send_question takes a spun-off clone. It has a new port each time, to try every path.

@@ -52,9 +52,9 @@ STEP send_tcp_question(struct __sk_buff *skb)
 	__u64 *last = own_service();
 	union service to = {.word = last ? READ_ONCE(*last) : 0};
 	skb->mark = 0;
-	if (!own)
+	__u64 router_and_vip = own ? READ_ONCE(own->router_and_vip) : 0;
+	if (!router_and_vip)
 		return DROP;
-	__u64 router_and_vip = READ_ONCE(own->router_and_vip);
 	if (!to.word) {
 		to.vip = bpf_htonl((__u32)router_and_vip);
 		to.port = bpf_htons(TUNNEL_PORT);

@@ -1,0 +1,33 @@
+package routing
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+// A Relief is what another front says of itself to one that is leaving.
+type Relief struct {
+	Announced Announcement
+	Idle      time.Duration
+	Master    bool
+	Holds     []string // the addresses that keepalived has given it. A front of the last release names none
+}
+
+// Needed says why a leaving front that has had no packet for so long must stay all the same, or returns "". Its own probes may
+// just have been dropped, so some other front must have had a packet since. held is what keepalived had given it.
+// It has asked the fronts whose kernels it hears. One that has not answered may be getting everything.
+func Needed(idle time.Duration, held []string, peers []Relief, asked int) string {
+	if len(peers) == 0 || len(peers) < asked {
+		return ""
+	}
+	for _, addr := range held {
+		if !slices.ContainsFunc(peers, func(p Relief) bool { return slices.Contains(p.Holds, addr) || p.Master && len(p.Holds) == 0 }) {
+			return fmt.Sprintf("no other front has taken %s; check that keepalived runs there, with the same addresses", addr)
+		}
+	}
+	if !slices.ContainsFunc(peers, func(p Relief) bool { return p.Announced > Leaving && (p.Master || p.Idle < idle) }) {
+		return "no other front gets packets either; check that the routers have their routes, and let a front send to the VIPs"
+	}
+	return ""
+}
