@@ -124,7 +124,11 @@ func (f *front) run(ctx context.Context, lag *lagMeter) (err error) {
 		return err
 	}
 	layout, remembered := f.memo.Load().Layout, f.members()
-	if f.path, err = datapath.OpenFront(datapath.Config{Link: f.Link, Addr: f.Addr, Layout: layout, PinDir: f.PinDir, MTU: f.MTU}); err != nil {
+	config := datapath.Config{Link: f.Link, Addr: f.Addr, Layout: layout, PinDir: f.PinDir, MTU: f.MTU}
+	if len(remembered.Fronts) == 0 { // it has just booted
+		config.Behind = f.behindFleet(ctx)
+	}
+	if f.path, err = datapath.OpenFront(config); err != nil {
 		return err
 	}
 	defer f.path.Close()

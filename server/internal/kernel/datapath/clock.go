@@ -2,6 +2,7 @@ package datapath
 
 import (
 	"path/filepath"
+	"time"
 
 	"github.com/cilium/ebpf"
 	"golang.org/x/sys/unix"
@@ -11,7 +12,7 @@ var bootedSpec = &ebpf.MapSpec{Name: "booted", Type: ebpf.Array, KeySize: 4, Val
 
 // pinBooted returns when the host booted. The first answer stands, for its front and
 // its gate alike, so that setting the time of day does not move the clock in their packets.
-func pinBooted(pinDir, role string) (booted int64, err error) {
+func pinBooted(pinDir, role string, behind time.Duration) (booted int64, err error) {
 	for _, pinner := range []string{"front", "gate"} {
 		if booted == 0 && err == nil {
 			err = withPinned(filepath.Join(pinDir, pinner), bootedSpec.Name, func(m *ebpf.Map) error { return m.Lookup(uint32(0), &booted) })
@@ -20,7 +21,7 @@ func pinBooted(pinDir, role string) (booted int64, err error) {
 	if err != nil {
 		return 0, err
 	} else if booted == 0 {
-		booted = readBooted()
+		booted = readBooted() + int64(behind)>>tickBits<<tickBits
 	}
 	m, err := ebpf.NewMapWithOptions(bootedSpec, ebpf.MapOptions{PinPath: filepath.Join(pinDir, role)})
 	if err != nil {

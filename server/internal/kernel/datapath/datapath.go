@@ -21,6 +21,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"time"
 
 	"github.com/tidewater/relay/server/internal/core/steering"
 	"github.com/tidewater/relay/server/internal/kernel/nic"
@@ -44,6 +45,8 @@ type Config struct {
 	Layout steering.Layout
 	PinDir string // on bpffs; made if missing
 	MTU    int    // between the fleet's nodes. The link's own applies if that is less, or this is zero.
+
+	Behind time.Duration // how far this host's time of day is behind the fleet's. Only the first node of a boot heeds it.
 
 	KeptHold *os.File // the last gate's [Gate.HoldDevice], or nil. It stays the caller's to close.
 	Firewall *os.File // a gate's [firewall.Holder.Lasting]

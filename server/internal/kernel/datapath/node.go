@@ -57,7 +57,7 @@ func (n *node) prepare(c Config, role string) (err error) {
 	if err := os.MkdirAll(n.dir, 0o700); err != nil {
 		return err
 	}
-	booted, err := pinBooted(c.PinDir, role)
+	booted, err := pinBooted(c.PinDir, role, c.Behind)
 	if err != nil {
 		return err
 	}

@@ -160,7 +160,7 @@ func TestSettingTheTimeOfDayDoesNotMoveAHostsClock(t *testing.T) {
 	pinDir := filepath.Dir(g.dir)
 	for _, role := range []string{"front", "gate"} {
 		must(t, os.MkdirAll(filepath.Join(pinDir, role), 0o700))
-		if booted, err := pinBooted(pinDir, role); booted != earlier {
+		if booted, err := pinBooted(pinDir, role, time.Minute); booted != earlier {
 			t.Errorf("the next %s has %d, %v", role, booted, err)
 		}
 	}
