@@ -191,8 +191,6 @@ STEP take_any(struct __sk_buff *skb)
 		return counted(COPIED_TO_LAST_OWNER, send_fallback(skb));
 	if (skb->mark == MARK_QUESTION)
 		return counted(QUESTIONS_SENT, send_question(skb));
-	if (skb->mark == MARK_TCP_QUESTION)
-		return counted(QUESTIONS_SENT, send_tcp_question(skb));
 	// A switch may flood another front's frame. Steering it too would duplicate it.
 	if (skb->pkt_type != PACKET_HOST && !take_own_signal(skb))
 		return is_broadcast_to_vip(skb) ? counted(DROP_MALFORMED, DROP) : counted(PASSED, PASS);
@@ -204,8 +202,6 @@ STEP take_any(struct __sk_buff *skb)
 		// It is no probe, as with IP options, and a gate would not fence its connection.
 		if (is_health_flow(skb, &flow))
 			return counted(DROP_UNSTEERED, DROP);
-		if (tcp.flags == TCP_RST && take_tcp_question(skb))
-			return counted(TCP_QUESTIONS_HEARD, DROP);
 		// That connection would be left on the wrong side of the cut.
 		if (tcp.flags & TCP_SYN && is_trying() && !is_sure())
 			return counted(DROP_YIELDED, DROP);
@@ -237,8 +233,13 @@ SEC("tc")
 int front_ingress(struct __sk_buff *skb)
 {
 	int verdict = steer_plain(skb);
-	if (verdict == NOT_TAKEN)
-		verdict = take_any(skb);
+	if (verdict != NOT_TAKEN)
+		return verdict;
+	if (skb->mark == MARK_TCP_QUESTION)
+		return counted(QUESTIONS_SENT, send_tcp_question(skb));
+	if (take_tcp_question(skb))
+		return counted(TCP_QUESTIONS_HEARD, DROP);
+	verdict = take_any(skb);
 	return verdict == RESET_IS_DUE ? counted(ORPHANS_RESET, reset_orphan(skb)) : verdict;
 }
 

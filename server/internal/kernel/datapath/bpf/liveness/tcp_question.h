@@ -2,6 +2,8 @@
 // where a client's packet last went, as a reset, which nobody answers.
 #pragma once
 
+#include <linux/if_packet.h>
+
 #include "standing.h"
 
 // It is a WHO_SERVES whose first bytes are a TCP header.
@@ -79,11 +81,12 @@ STEP send_tcp_question(struct __sk_buff *skb)
 	return bpf_skb_store_bytes(skb, ETH_HLEN, &q, sizeof(q), BPF_F_RECOMPUTE_CSUM) ? DROP : send_by_router(router_and_vip >> 32);
 }
 
-// take_tcp_question is for a reset to a VIP. A death need not wait for an asker that is unsure, since that gives no lease by itself.
+// take_tcp_question reports whether the frame is one. A death need not wait for an asker that is unsure, since that gives no lease by itself.
 __noinline int take_tcp_question(struct __sk_buff *skb)
 {
 	union tcp_question q = {};
-	if (skb->protocol != ETH_IPV4 || bpf_skb_load_bytes(skb, ETH_HLEN, &q, sizeof(q)) || q.signal.kind != WHO_SERVES)
+	if (skb->protocol != ETH_IPV4 || skb->pkt_type != PACKET_HOST || bpf_skb_load_bytes(skb, ETH_HLEN, &q, sizeof(q)) ||
+	    q.ip.protocol != IPPROTO_TCP || q.signal.kind != WHO_SERVES)
 		return false;
 	q.signal.who_serves.zero = 0;
 	if (!is_authentic(&q.signal))
