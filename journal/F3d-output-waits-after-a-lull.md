@@ -20,6 +20,7 @@ Each question also goes as a TCP reset, to the address and port of the last clie
 **Tests.** `TestAnIdleGateHasALeaseAtOnceWithNoStoreThoughAFrontIsOff`, with and without the firewall. `idle-fleet` now holds: its latest message took 219 ms, which is TCP's first try after a lapsed lease.
 
 **Cost.** One more link on each front, with nine frames a second. A front without the store sends twice as many questions.
+In the partition of [F3e](V31-V57-F3e-what-a-node-cannot-know.md), which looks the same from inside, a dead gateway now sends without that wait too.
 
 **Left.** Questions are IPv4, and a stateful firewall may drop both kinds. An idle gateway then sees the same whether the others are off, or have declared it dead behind a cut, so it must wait.
 `TestAnIdleGateHasALeaseThoughNoQuestionPasses` is expected to fail.

@@ -48,9 +48,7 @@ func (f *front) tellWards(ctx context.Context, pinger *datapath.Pinger, members 
 			missed[p] = 0
 		}
 		for _, p := range wards {
-			if missed[p] = before[p] + 1; slices.Contains(off, p.Name) {
-				missed[p] = tellAfter - 1 // it may come back as it was, and is then told at once
-			}
+			missed[p] = missedAgain(before[p], slices.Contains(off, p.Name))
 		}
 		telling.Look(time.Now(), f.memo.Load().Layout.Buckets, func(b steering.Bucket) steering.Epoch {
 			_, epoch := f.path.Steering(b)
@@ -60,6 +58,14 @@ func (f *front) tellWards(ctx context.Context, pinger *datapath.Pinger, members 
 			f.sendClaims(ctx, pinger, telling.Next(), wards)
 		}
 	})
+}
+
+// missedAgain counts a call that a ward has not answered. One that is off may come back as it was, and is then told at once.
+func missedAgain(missed int, off bool) int {
+	if off {
+		return tellAfter - 1
+	}
+	return missed + 1
 }
 
 func (f *front) sendClaims(ctx context.Context, pinger *datapath.Pinger, buckets []steering.Bucket, to []fleet.Front) {

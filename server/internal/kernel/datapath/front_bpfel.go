@@ -73,6 +73,7 @@ const (
 	frontMapAnnouncement    = "announcement"
 	frontMapAnswers         = "answers"
 	frontMapAskers          = "askers"
+	frontMapAsking          = "asking"
 	frontMapBuckets         = "buckets"
 	frontMapClaimKeys       = "claim_keys"
 	frontMapCounters        = "counters"
@@ -80,7 +81,6 @@ const (
 	frontMapFallbacks       = "fallbacks"
 	frontMapGone            = "gone"
 	frontMapLastHeard       = "last_heard"
-	frontMapLastService     = "last_service"
 	frontMapNotingOrphans   = "noting_orphans"
 	frontMapOrphans         = "orphans"
 	frontMapRefused         = "refused"
@@ -154,6 +154,7 @@ type frontMapSpecs struct {
 	Announcement  *ebpf.MapSpec `ebpf:"announcement"`
 	Answers       *ebpf.MapSpec `ebpf:"answers"`
 	Askers        *ebpf.MapSpec `ebpf:"askers"`
+	Asking        *ebpf.MapSpec `ebpf:"asking"`
 	Buckets       *ebpf.MapSpec `ebpf:"buckets"`
 	ClaimKeys     *ebpf.MapSpec `ebpf:"claim_keys"`
 	Counters      *ebpf.MapSpec `ebpf:"counters"`
@@ -161,7 +162,6 @@ type frontMapSpecs struct {
 	Fallbacks     *ebpf.MapSpec `ebpf:"fallbacks"`
 	Gone          *ebpf.MapSpec `ebpf:"gone"`
 	LastHeard     *ebpf.MapSpec `ebpf:"last_heard"`
-	LastService   *ebpf.MapSpec `ebpf:"last_service"`
 	NotingOrphans *ebpf.MapSpec `ebpf:"noting_orphans"`
 	Orphans       *ebpf.MapSpec `ebpf:"orphans"`
 	Refused       *ebpf.MapSpec `ebpf:"refused"`
@@ -201,6 +201,7 @@ type frontMaps struct {
 	Announcement  *ebpf.Map `ebpf:"announcement"`
 	Answers       *ebpf.Map `ebpf:"answers"`
 	Askers        *ebpf.Map `ebpf:"askers"`
+	Asking        *ebpf.Map `ebpf:"asking"`
 	Buckets       *ebpf.Map `ebpf:"buckets"`
 	ClaimKeys     *ebpf.Map `ebpf:"claim_keys"`
 	Counters      *ebpf.Map `ebpf:"counters"`
@@ -208,7 +209,6 @@ type frontMaps struct {
 	Fallbacks     *ebpf.Map `ebpf:"fallbacks"`
 	Gone          *ebpf.Map `ebpf:"gone"`
 	LastHeard     *ebpf.Map `ebpf:"last_heard"`
-	LastService   *ebpf.Map `ebpf:"last_service"`
 	NotingOrphans *ebpf.Map `ebpf:"noting_orphans"`
 	Orphans       *ebpf.Map `ebpf:"orphans"`
 	Refused       *ebpf.Map `ebpf:"refused"`
@@ -222,6 +222,7 @@ func (m *frontMaps) Close() error {
 		m.Announcement,
 		m.Answers,
 		m.Askers,
+		m.Asking,
 		m.Buckets,
 		m.ClaimKeys,
 		m.Counters,
@@ -229,7 +230,6 @@ func (m *frontMaps) Close() error {
 		m.Fallbacks,
 		m.Gone,
 		m.LastHeard,
-		m.LastService,
 		m.NotingOrphans,
 		m.Orphans,
 		m.Refused,

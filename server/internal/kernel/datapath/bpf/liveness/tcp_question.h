@@ -24,38 +24,46 @@ union service {
 	__u64 word;
 };
 
+// A front that gets back only its share of its own questions is unsure now and then, for a moment.
+#define STAYS_SURE (3 * ROUTED_FOR)
+
+struct asking {
+	__u64 service; // where a client's packet last went
+	__u64 sure_until;
+};
+
 struct {
 	__uint(type, BPF_MAP_TYPE_ARRAY);
 	__uint(max_entries, 1);
 	__type(key, __u32);
-	__type(value, __u64);
-} last_service SEC(".maps");
+	__type(value, struct asking);
+} asking SEC(".maps");
 
-INLINE __u64 *own_service(void)
+INLINE struct asking *own_asking(void)
 {
 	__u32 only = 0;
-	return bpf_map_lookup_elem(&last_service, &only);
+	return bpf_map_lookup_elem(&asking, &only);
 }
 
 INLINE void note_service(const struct flow *f)
 {
-	__u64 *last = own_service();
+	struct asking *last = own_asking();
 	union service s = {.word = 0};
 	s.vip = f->service.word[3];
 	s.port = f->service_port;
 	if (last && is_mapped(&f->service) && !is_egress(&f->service))
-		*last = s.word;
+		last->service = s.word;
 }
 
 // send_tcp_question takes a spun-off clone. What is left of it is the link's padding.
 STEP send_tcp_question(struct __sk_buff *skb)
 {
 	struct standing *own = own_standing();
-	__u64 *last = own_service();
-	union service to = {.word = last ? READ_ONCE(*last) : 0};
+	struct asking *last = own_asking();
+	union service to = {.word = last ? READ_ONCE(last->service) : 0};
 	skb->mark = 0;
 	__u64 router_and_vip = own ? READ_ONCE(own->router_and_vip) : 0;
-	if (!router_and_vip)
+	if (!last || !router_and_vip)
 		return DROP;
 	if (!to.word) {
 		to.vip = bpf_htonl((__u32)router_and_vip);
@@ -69,7 +77,10 @@ STEP send_tcp_question(struct __sk_buff *skb)
 		},
 		.kind = WHO_SERVES,
 	}};
-	q.sure = is_sure();
+	__u64 now = bpf_ktime_get_boot_ns();
+	if (is_sure())
+		last->sure_until = now + STAYS_SURE;
+	q.sure = now < READ_ONCE(last->sure_until);
 	q.signal.tag = signal_tag(&q.signal);
 	q.tcp.src = bpf_htons(0xc000 | bpf_get_prandom_u32());
 	q.tcp.dst = to.port;
