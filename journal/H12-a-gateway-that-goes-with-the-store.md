@@ -73,3 +73,12 @@ It failed when the gateway died before the adoption. By reading, so it would if 
 Outbidding whoever told it would cover the first, but could take a bucket from a living owner, which nothing would then make cede. So it is not used.
 
 It was [fixed at its cause](H12f-a-floor-below-a-lost-claim.md) instead.
+
+## Beside a stopped agent
+
+One stopped agent kept every missing gateway from being skipped, since its buckets were as unclaimed as theirs. But a front already stores which buckets it steers to each gateway that it skips.
+Now, while a missing gateway is heard, only those are adopted. That gateway gets their copies too, for it may have stragglers there, or a commit that no front saw.
+
+**Tests.** `TestAGatewayThatGoesWithTheStoreGetsASuccessorBesideAStoppedAgent`, and `TestSkippedGatewaysBesideAStoppedAgent` in the simulation, whose store now has the fronts' tables.
+
+**Left.** At most three may be heard, since a packet has 16 copies and the skipped may need 12. A front without its daemon still stops any skip. Nothing was built for that.

@@ -187,6 +187,9 @@ func hideWithStore(h *host) {
 		d := h.between(5*time.Second, 18*time.Second)
 		h.hiddenUntil = h.now + d
 		h.strike("the loss of the store", loseStore, h.briefly(), h)
+		if h.stopsAnAgent {
+			h.strike("a stopped agent", stopAgent, h.between(3*time.Second, 18*time.Second), oneOf(&h.clock, h.running()...))
+		}
 		gone := slices.DeleteFunc(h.running(), func(other *host) bool { return other != h && h.chance(0.85) })
 		h.strike("an absence", oneOf[outage](&h.clock, cutOff, freeze, cutFromTheFleet, cutOneWayAndFromStore, die), d, gone...)
 	}

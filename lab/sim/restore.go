@@ -4,6 +4,7 @@ import (
 	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/core/placement"
 	"github.com/tidewater/relay/server/internal/core/steering"
+	"net/netip"
 )
 
 // This is restore.go of server/internal/control/store.
@@ -15,7 +16,7 @@ func (s *store) wipe() {
 	s.stage, s.holdings, s.floor = fleet.Restoring, nil, s.frontsFloor()
 	clear(s.holdingsRevision)
 	clear(s.reports)
-	s.members.Commits = nil
+	s.members.Commits, s.steered = nil, map[steering.Bucket]netip.Addr{}
 	for _, f := range s.fronts {
 		s.addCommits(f.members.Commits)
 	}
@@ -72,6 +73,11 @@ func (s *store) skip() {
 		if !g.Skipped {
 			g.Skipped = true
 			s.floor = max(s.floor, s.frontsFloor()) // the fronts have said what they had
+			for b, to := range s.fronts[0].table {
+				if to.owner == g.Addr {
+					s.steered[steering.Bucket(b)] = g.Addr
+				}
+			}
 			s.activity[Skips]++
 			s.putGateway(g)
 		}

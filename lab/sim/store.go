@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"net/netip"
 	"slices"
 	"time"
 
@@ -29,6 +30,7 @@ type store struct {
 	generation int // one more each time that it is wiped
 	stage      fleet.Stage
 	floor      steering.Epoch
+	steered    map[steering.Bucket]netip.Addr // to the skipped
 
 	// When each key was last written.
 	gatewayRevision    map[string]int64
@@ -123,7 +125,7 @@ func (s *store) forget(owner steering.Peer) {
 }
 
 func (s *store) census() placement.Census {
-	return placement.Census{Members: s.members, Present: s.present(), Holdings: s.holdings, Floor: s.floor, Adopting: s.stage != fleet.Whole}
+	return placement.Census{Members: s.members, Present: s.present(), Holdings: s.holdings, Floor: s.floor, Steered: s.steered, Adopting: s.stage != fleet.Whole}
 }
 
 func (s *store) present() (names []string) {

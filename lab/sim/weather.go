@@ -24,6 +24,7 @@ type weather struct {
 	still        bool        // the operators do nothing
 
 	drains, churn, cookies, ghosts, bigQueues, pacing, noBeacons, desertions, relapses float64
+	stopsAnAgent                                                                       bool // as a gateway goes with the store
 
 	dials, tornVerdicts float64 // only with legs (legs.go)
 }

@@ -194,7 +194,7 @@ func (s *Store) Skip(ctx context.Context, steered map[netip.Addr][]steering.Buck
 		return err
 	}
 	members, err := withMembers(fleet.Members{}, results(resp, 0))
-	if err != nil || len(members.Skippable()) == len(members.Skipped()) || steered == nil && len(members.Skippable()) > fleet.CopiedSkipped {
+	if err != nil || len(members.Skippable()) == len(members.Skipped()) || steered == nil && (len(members.Skippable()) > fleet.CopiedSkipped || len(members.Agentless()) > 0) {
 		return err
 	}
 	s = s.In(resp.generation)

@@ -83,7 +83,7 @@ func (r ReadCensus) Answer(c placement.Census, revision int64) Counted {
 // likelyHolders returns who should get each bucket's copies. An owner that has failed since the store did comes first,
 // and then the skipped gateway that the fronts steered to, for there may be more of those than can get copies.
 func likelyHolders(known map[steering.Bucket][]steering.Peer, c placement.Census, self steering.Peer) map[steering.Bucket][]netip.Addr {
-	m := c.Members
+	m, agentless := c.Members, c.Members.Agentless()
 	likely, down, skipped := make(map[steering.Bucket][]netip.Addr, len(known)), m.Addrs(fleet.Gateway.Down), m.Skipped()
 	for b, holders := range known {
 		var first, last []netip.Addr
@@ -100,7 +100,7 @@ func likelyHolders(known map[steering.Bucket][]steering.Peer, c placement.Census
 				first = append(first, g.Addr)
 			}
 		}
-		likely[b] = slices.DeleteFunc(append(first, last...), func(a netip.Addr) bool { return a == self.Addr })
+		likely[b] = slices.DeleteFunc(slices.Concat(first, agentless, last), func(a netip.Addr) bool { return a == self.Addr })
 	}
 	return likely
 }

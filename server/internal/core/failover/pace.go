@@ -33,7 +33,7 @@ func PaceOf(m fleet.Members, unheard func(fleet.Gateway) bool) Pace {
 
 // Awaited names the gateways that are missing from a wiped store, if one grace period will end the wait for every one.
 func Awaited(m fleet.Members) (names []string) {
-	if missing := m.Skippable(); len(missing) > 0 && PaceOf(m, fleet.Gateway.Down) == Usual {
+	if missing := m.Skippable(); len(missing) > 0 && len(m.Agentless()) == 0 && PaceOf(m, fleet.Gateway.Down) == Usual {
 		for _, g := range missing {
 			names = append(names, g.Name)
 		}

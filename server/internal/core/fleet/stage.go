@@ -1,6 +1,9 @@
 package fleet
 
-import "slices"
+import (
+	"net/netip"
+	"slices"
+)
 
 // A Stage is how far the fleet has come in restoring a store that lost everything.
 type Stage string
@@ -15,15 +18,23 @@ const (
 // CopiedSkipped is how many skipped gateways get a copy of each packet, since nobody knows whose it is.
 const CopiedSkipped = 12
 
-// Skippable returns the gateways that are missing, if no front hears any of them.
+// maxAgentless is how many missing gateways may be heard while others are skipped. Each gets a copy too.
+const maxAgentless = 3
+
+// Agentless returns the gateways that are missing, and that a front hears. They serve on, by their gates' routes.
+func (m Members) Agentless() []netip.Addr {
+	return m.Addrs(func(g Gateway) bool { return g.Incarnation == Missing && g.Life != Dead && g.Unheard == 0 })
+}
+
+// Skippable returns the gateways that are missing and unheard, unless many others are [Members.Agentless].
 func (m Members) Skippable() (missing []Gateway) {
 	for _, g := range m.Gateways {
-		if g.Incarnation != Missing || g.Life == Dead {
-			continue
-		} else if g.Unheard == 0 {
-			return nil
+		if g.Incarnation == Missing && g.Life != Dead && g.Unheard != 0 {
+			missing = append(missing, g)
 		}
-		missing = append(missing, g)
+	}
+	if len(missing) > 0 && len(m.Agentless()) > maxAgentless {
+		return nil
 	}
 	return missing
 }

@@ -14,17 +14,20 @@ func missingAndUnheard(n int) (m Members) {
 	return m
 }
 
-func TestNobodyIsSkippedWhileAMissingGatewayIsHeardOrNew(t *testing.T) {
+func TestNobodyIsSkippedWhileSeveralMissingGatewaysAreHeardOrNew(t *testing.T) {
 	for name, spoil := range map[string]func(*Gateway){
 		"heard":               func(g *Gateway) { g.Unheard = 0 },
 		"of an earlier store": func(g *Gateway) { *g = g.AsMissing() },
 	} {
-		m := missingAndUnheard(2)
+		m := missingAndUnheard(2 + maxAgentless)
+		for i := range maxAgentless {
+			m.Gateways[2+i].Unheard = 0
+		}
 		if len(m.Skipped()) != 2 {
 			t.Fatal("they are not skipped")
 		}
 		if spoil(&m.Gateways[1]); len(m.Skipped()) > 0 {
-			t.Errorf("they are skipped, though one is %s", name)
+			t.Errorf("they are skipped, though one too many is %s", name)
 		}
 	}
 }
@@ -35,10 +38,13 @@ func TestARackThatGoesWithTheStoresContentsGetsSuccessors(t *testing.T) {
 	}
 }
 
-func TestAGatewayThatGoesWithTheStoreGetsSuccessorsThoughAnotherHasNoAgent(t *testing.T) {
+func TestAGatewayThatGoesWithTheStoreGetsSuccessorsThoughFourOthersHaveNoAgent(t *testing.T) {
 	bug := testkit.KnownBug(t, "H12")
-	m := missingAndUnheard(2)
-	if m.Gateways[1].Unheard = 0; len(m.Skipped()) == 0 {
-		bug.Errorf("its new clients wait for that agent")
+	m := missingAndUnheard(5)
+	for i := range 4 {
+		m.Gateways[i].Unheard = 0
+	}
+	if len(m.Skipped()) == 0 {
+		bug.Errorf("its new clients wait for those agents")
 	}
 }

@@ -24,7 +24,11 @@ func (c Census) Inheritance(ownerships []Ownership, silenced []steering.Peer, se
 	s := succession{Census: c, silenced: silenced}
 	decided := map[handover]*heirs{} // a million buckets have few different answers
 	in := Inheritance{Share: !c.Adopting}
+	mayServe := c.servedByAgentless()
 	for b, t := range ownerships {
+		if mayServe(steering.Bucket(b), t) {
+			continue
+		}
 		key := handover{t.Owner, t.Intent.Target, t.Intent.Committed}
 		h, known := decided[key]
 		if !known {
@@ -44,6 +48,18 @@ func (c Census) Inheritance(ownerships []Ownership, silenced []steering.Peer, se
 		}
 	}
 	return in
+}
+
+// servedByAgentless tells the buckets that a gateway which is missing and heard may have. Only a front's table can say.
+func (c Census) servedByAgentless() func(steering.Bucket, Ownership) bool {
+	agentless := c.Members.Agentless()
+	return func(b steering.Bucket, t Ownership) bool {
+		if len(agentless) == 0 || t.Owner != (steering.Peer{}) {
+			return false
+		}
+		to, skipped := c.Steered[b]
+		return !skipped || slices.Contains(agentless, to)
+	}
 }
 
 // maxStandIns is small since they take turns at the store.
@@ -96,7 +112,7 @@ func (s succession) decide(h handover) *heirs {
 
 func (s succession) failed(p steering.Peer) bool {
 	g, _ := s.Members.At(p.Addr)
-	if s.Members.IsDead(p) || g.Skipped {
+	if s.Members.IsDead(p) || g.Skipped && g.Unheard != 0 {
 		return true
 	}
 	if !slices.Contains(s.silenced, p) {
