@@ -10,9 +10,9 @@
 A `Handoff` releases them all, so a sound server's first handoff still moves whole. Each 250 ms with none admits twice as many again, so a stuck handler holds up no drain.
 
 **What failed.** The first attempt declined the other requests. A healthy server's first handoff then moved one client, which failed users' own tests, and handlers that waited for one another hung.
-This one's tester found that after one failure, connections that were nearly always in a `Stay` were never told again. They now are, if a drain goes on asking.
+This one's tester found that after one failure, connections that were nearly always in a `Stay` were never told again. And of a sound server's 200 Stays that ended together, as few as one began its move. So a release is now exempt.
 
-**Tests.** In `trial_test.go`. `TestAServerThatClosesOnAMoveLosesOnlyItsFirstClients` replaces an expected failure whose fake gateway had no worker in it.
+**Tests.** In `trial_test.go`. `TestAServerThatClosesOnAMoveLosesOnlyOneClient` replaces an expected failure whose fake gateway had no worker in it.
 
 **Cost.** A listener's first handoff takes its handlers' time to answer twice. If that passes 20 ms, its clients follow as stragglers. One run each, on a busy host:
 
@@ -24,4 +24,4 @@ This one's tester found that after one failure, connections that were nearly alw
 | hands off after 100 ms, with 1,000 | drained in 25 s | 26 s |
 
 **What no trial can do.** The first client is lost, since only its close shows the fault. And once one handler has passed, a faulty one beside it is found only in the handoffs under way, unless every connection moved by itself.
-Those losses are counted, and fail the drain.
+So is one whose connections were in a `Stay` (`TestAServerThatClosesAfterEachStayLosesOnlyOneClient`, expected to fail). Those losses are counted, and fail the drain.

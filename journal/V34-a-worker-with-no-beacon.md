@@ -29,6 +29,6 @@ A drain waits for the notes. A transfer's outcome is kept while a noted socket g
 To note every port's sockets lost. A note that both watchers miss fails a drain, and services with beacons would have run that risk for nothing.
 
 **Tests.** `TestADrainWaitsForAClientThatAWorkerWithNoBeaconNeverReported`, `TestTheNotesOfAWorkerWithNoBeaconHoldUpNoMove` and `TestATransferIsRememberedForAWorkerThatCannotBeSeen`.
-The last replaces an expected failure in the core, which supplied the very survey that the agent now withholds.
+The last shows that the agent withholds its survey, and `TestATransferIsRememberedForAWorkerWithNoBeacon` that the verdict is then right.
 
 **Cost.** A lookup in an empty map for each segment that a gateway sends. With such a worker, the costs of an open port. If it is outside the agent's cgroup and closes a socket while no agent runs, the next drain needs `--evict`.

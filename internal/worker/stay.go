@@ -46,7 +46,7 @@ func (c *Conn) Stay() (release func()) {
 	})
 	return sync.OnceFunc(func() {
 		_ = c.do("stay", func(s *socket) {
-			if c.stays--; c.stays == 0 && (c.told || c.keptWaiting() && c.mayHear()) {
+			if c.stays--; c.stays == 0 && (c.told || c.keptWaiting()) {
 				c.tell()
 				s.interrupt()
 			}

@@ -13,16 +13,16 @@ const trialStep = 250 * time.Millisecond
 
 // A trial limits what an application can lose by closing the connections that it is asked to move. Until it
 // has handed one off, only one hears of a move. The others' Yields stay pending, and their clients are served as ever.
+// The release of a Stay is exempt, since that may be a connection's only chance to move.
 type trial struct {
 	passed atomic.Bool
 	failed atomic.Bool // a move has ended one, so the others are declined. A drain that goes on still gets to them all
 
-	mu       sync.Mutex // taken after a socket's
-	told     int        // connections, but for those that then ended by themselves
-	more     int        // how many may be, beyond the first
-	waiting  map[*socket]struct{}
-	failedAt time.Time
-	timer    *time.Timer
+	mu      sync.Mutex // taken after a socket's
+	told    int        // connections, but for those that then ended by themselves
+	more    int        // how many may be, beyond the first
+	waiting map[*socket]struct{}
+	timer   *time.Timer
 }
 
 // mayHear reports whether the application may learn of a move from c. If not, a pending Yield is looked at again later.
@@ -31,20 +31,18 @@ func (c *Conn) mayHear() bool {
 	if c.onTrial || l.trial.passed.Load() || l.retiring.Load() > 0 { // what a retiring worker keeps is lost anyway
 		return true
 	}
-	if c.onTrial = l.trial.admit(c.socket, c.askedAt); !c.onTrial && l.trial.failed.Load() {
+	if c.onTrial = l.trial.admit(c.socket); !c.onTrial && l.trial.failed.Load() {
 		c.socket.decline(reasonFailedTrial)
 	}
 	return c.onTrial
 }
 
-func (t *trial) admit(s *socket, askedAt time.Time) bool {
+func (t *trial) admit(s *socket) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	switch {
 	case t.passed.Load():
 		return true
-	case !s.asked && askedAt.Before(t.failedAt.Add(trialStep)): // the move that it kept waiting has probably stopped
-		return false
 	case t.told <= t.more:
 		t.told++
 		return true
@@ -91,7 +89,6 @@ func (t *trial) closed(abandoned bool) {
 	t.widen(func() {
 		if abandoned {
 			t.failed.Store(true)
-			t.failedAt = time.Now()
 		} else {
 			t.told--
 		}

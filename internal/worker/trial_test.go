@@ -7,8 +7,10 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/tidewater/relay"
+	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/internal/worker"
 	"github.com/tidewater/relay/relaytest"
 )
@@ -42,14 +44,18 @@ func askACrowd(t *testing.T, hear func(relay.Conn) bool, answer func(relay.Conn)
 	return f.Ask(a), b
 }
 
-func TestAServerThatClosesOnAMoveLosesOnlyItsFirstClients(t *testing.T) {
+func TestAServerThatClosesOnAMoveLosesOnlyOneClient(t *testing.T) {
 	for name, hear := range waysToHear {
 		t.Run(name, func(t *testing.T) {
-			lost := make(chan error, crowd)
+			lost, began := make(chan error, crowd), time.Now()
 			h, _ := askACrowd(t, hear, func(c relay.Conn) { lost <- c.Close() })
 			check(t, <-lost)
 			wantReason(t, h.Abort(), "would stop a drain")
-			if n := 1 + len(lost); n > crowd/3 { // one, unless this host stalls again and again
+			most := 1
+			for range time.Since(began) / (250 * time.Millisecond) { // if this host has stalled
+				most = min(17*most, crowd)
+			}
+			if n := 1 + len(lost); n > most {
 				t.Errorf("it cut off %d of %d", n, crowd)
 			}
 		})
@@ -94,4 +100,27 @@ func TestAConnectionThatIsSeldomFreeMovesAfterAnotherHasFailedItsTrial(t *testin
 		release()
 		return worker.Told(busy)
 	})
+}
+
+// keepAMoveWaiting returns the servers of two connections whose Stays have done so, and have ended together.
+func keepAMoveWaiting(t *testing.T) (first, second relay.Conn) {
+	s := newScene(t, relay.ListenConfig{})
+	_, second = pile{}.connect(t, s.Fleet, s.a)
+	defer second.Stay()()
+	defer s.server.Stay()()
+	s.Ask(s.a).Withdraw()
+	return s.server, second
+}
+
+func TestStaysThatEndTogetherAllBeginTheirMoves(t *testing.T) {
+	if first, second := keepAMoveWaiting(t); worker.Told(first) != worker.Told(second) {
+		t.Error("only one was told")
+	}
+}
+
+func TestAServerThatClosesAfterEachStayLosesOnlyOneClient(t *testing.T) {
+	bug := testkit.KnownBug(t, "V26")
+	if first, second := keepAMoveWaiting(t); worker.Told(first) && worker.Told(second) {
+		bug.Errorf("both were told before either had answered")
+	}
 }
