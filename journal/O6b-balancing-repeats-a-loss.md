@@ -8,7 +8,7 @@ A gateway whose last worker was retiring did the same with its loans.
 **Cause.** Only a refill remembered such a loss, and only one on the source.
 
 **Fix.** A gateway remembers each target that has cut its clients off, until an operator asks it for a move or that target reboots. Neither the balancer nor a loan with connections goes there.
-Nor do they move anything once its own servers have closed connections, unless those servers are retiring. The same run now loses 260.
+Nor does the balancer move anything once its own servers have closed connections. The same run now loses 260.
 
 **Test.** `TestOnlyAnOperatorRepeatsAnAutomaticMoveThatCutClientsOff`.
 

@@ -1,11 +1,27 @@
-# V16, V16b, open: a gateway keeps new clients that it cannot serve
+# V16, V16b: a gateway keeps new clients that it cannot serve
 
-**V16. Found by** the audit. A gateway lends its buckets only if it has no worker. One whose workers are hung or full, or that has lost one service of several, keeps them.
+## V16b, fixed
 
-Nothing was built. Lending moves connections, and nothing may move unasked from a gateway that has a worker. The buckets would have to go while every connection stays as a straggler.
-`TestAGatewayWhoseWorkersStayHungOrFullGivesUpItsNewClients` is expected to fail.
+**Found by** a model, by reading. A gateway whose drain had failed may still have buckets. If it then lost its last worker it lent none, and their new clients were refused.
 
-**V16b. Found by** a model, by reading. A gateway whose drain was cancelled, or failed, may still have buckets. If it then loses its last worker, it lends none: `Drainer.Lend` acts only while it is serving.
+**Cause.** `Drainer.Lend` acted only while the gateway was serving.
 
-Nothing was built. A loan would replace that drain as the gateway's last operation, so the two must first be kept apart.
-`TestAGatewayThatIsLeftDrainingWithNoWorkerLendsItsBuckets` is expected to fail.
+**Fix.** It also lends while it is left draining with no drain running. It takes nothing back, since it was meant to be empty.
+
+**Test.** `TestAGatewayThatIsLeftDrainingWithNoWorkerLendsItsBuckets`.
+
+## V16, open: its fix was undone
+
+**Found by** the audit. A gateway lends its buckets only if it has no worker. It keeps them if its workers are hung or full, it has lost one service of several, or its proxy has no backend.
+
+**What was built.** [The agent polled its workers, and lent its buckets once none had answered for 10 s](V16-lending-when-hung.patch). On a fleet, 100 new clients were then served, and nobody was lost when the workers woke.
+
+**What broke.**
+
+- A tester stopped a gateway's workers for 20 s. When they woke, all their clients moved to the borrowers and back, with no command. Relay promises that this happens only to a gateway with no worker.
+  Holding those stragglers would not be enough: either the newcomers move unasked when the buckets return, or the buckets stay [split for good](H1-a-sick-target.md).
+- Each answer to the poll made a worker trusted for a while, so a drain just after a hang took it for well. That one could have been mended.
+
+**The other three cases** were not built. There the workers still serve their clients, so a loan would move healthy connections unasked, as [X34's did](X34-beside-another-service.md) beside another service.
+
+**Test.** `TestAGatewayWhoseWorkersStayHungOrFullGivesUpItsNewClients` is expected to fail.

@@ -7,7 +7,7 @@ import (
 	"github.com/tidewater/relay/internal/testkit"
 )
 
-func TestAGatewayWhoseWorkersStayFullGivesUpItsNewClients(t *testing.T) {
+func TestAGatewayWhoseWorkersStayHungOrFullGivesUpItsNewClients(t *testing.T) {
 	bug := testkit.KnownBug(t, "V16")
 	var l Lender
 	for now := time.Duration(0); now < time.Hour; now += time.Second {

@@ -7,8 +7,6 @@ const (
 	lendAfter = 8 * time.Second
 	// lendAfterLoss is how long it waits once it has lost its last. A client repeats its SYN after as long, so a quicker restart moves nothing.
 	lendAfterLoss = time.Second
-	// lendAfterHang is how long none of its workers must have answered. Their clients will move twice if they wake.
-	lendAfterHang = 10 * time.Second
 	// LentWithin is by when its buckets have gone, if anybody can take them.
 	LentWithin = lendAfter + 3*time.Second
 	// reclaimAfter is how long its workers must then have been well, so that one which crashes at once moves nothing.
@@ -26,16 +24,15 @@ type Health uint8
 
 // The states.
 const (
-	Ailing   Health = iota // it has some, which may be full, unlinked or unchecked
+	Ailing   Health = iota // it has some, which are hung, full, unlinked or unchecked
 	NoWorker               // none has started
 	Lost                   // the last has ended
 	Leaving                // none listens, and the last are waiting to pass their connections on
-	Hung                   // none answers
 	Well
 )
 
 // graces are how long each may last. Whoever restarts a worker that is leaving may be waiting for its exit.
-var graces = map[Health]time.Duration{NoWorker: lendAfter, Lost: lendAfterLoss, Leaving: 0, Hung: lendAfterHang}
+var graces = map[Health]time.Duration{NoWorker: lendAfter, Lost: lendAfterLoss, Leaving: 0}
 
 // Deserted reports whether nobody listens for new clients.
 func (h Health) Deserted() bool { return h == NoWorker || h == Lost || h == Leaving }
@@ -62,10 +59,10 @@ func (l *Lender) Step(now time.Duration, health Health, has, lent bool) Step {
 	if health != l.health {
 		*l = Lender{health: health, since: now}
 	}
-	grace, lends := graces[health]
+	grace := graces[health]
 	switch lasted := now - l.since; {
 	case now < l.next:
-	case lends && has && lasted >= grace:
+	case health.Deserted() && has && lasted >= grace:
 		l.next = now + min((lasted-grace)/4, longestPause)
 		return Lend
 	case health == Well && lent && lasted > reclaimAfter+reclaimFor:

@@ -69,12 +69,6 @@ func (n *Node) isHung(w *worker) bool {
 	return w.check != nil && n.now >= w.check.at+hungAfter+n.leeway
 }
 
-// AllHung reports whether some workers listen, and none of them has answered [CheckWorkers].
-func (n *Node) AllHung() bool {
-	answers := func(w *worker) bool { return w.listens() && !n.isHung(w) }
-	return slices.ContainsFunc(n.workers, (*worker).listens) && !slices.ContainsFunc(n.workers, answers)
-}
-
 // Fitness says how well a gateway would serve the new clients of some services.
 type Fitness struct {
 	// Trouble is the worst that is wrong with its workers, if anything.

@@ -44,16 +44,8 @@ func (g drainGateway) Health(check bool) (balance.Health, int) {
 		}
 	} else if check && !g.mail.fitness(ask(g.mail, (*handoff.Node).Services)).Trouble.Given() {
 		return balance.Well, s.Buckets
-	} else if call(g.mail, (*loop).allHung) {
-		return balance.Hung, s.Buckets
 	}
 	return balance.Ailing, s.Buckets
-}
-
-// allHung polls the workers, for the sake of its next call.
-func (l *loop) allHung() bool {
-	l.step(handoff.CheckWorkers{})
-	return l.node.AllHung() && len(l.absentWorkers(l.node.Unlinked)) == 0
 }
 
 func (g drainGateway) DelayRefusals(d time.Duration) error { return g.gate.DelayRefusals(d) }

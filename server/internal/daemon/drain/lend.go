@@ -20,7 +20,7 @@ type Notebook interface {
 	SetLent([]steering.Bucket)
 }
 
-// Lend gives the gateway's buckets away while it has no worker that answers, and takes them back afterwards, until ctx ends.
+// Lend gives the gateway's buckets away while it has no worker, and takes them back afterwards, until ctx ends.
 func (d *Drainer) Lend(ctx context.Context, self steering.Peer, notes Notebook) {
 	var lender balance.Lender
 	was := balance.Well
@@ -86,13 +86,8 @@ func (d *Drainer) borrowers(ctx context.Context) []placement.Target {
 // lend notes the buckets before it tries to give them away. It reports whether it found a borrower.
 func (d *Drainer) lend(ctx context.Context, notes Notebook, health balance.Health) bool {
 	well := d.borrowers(ctx)
-	switch health {
-	case balance.Hung:
-		may := d.MayMoveUnasked()
-		well = slices.DeleteFunc(well, func(t placement.Target) bool { return !may(t.Peer) })
-	case balance.Leaving: // its own servers have asked for this
+	if health == balance.Leaving { // otherwise it has no client to lose
 		well = slices.DeleteFunc(well, func(t placement.Target) bool { return d.isCutter(t.Peer) })
-	default: // it has no client to lose
 	}
 	if len(well) == 0 {
 		return false
@@ -107,7 +102,7 @@ func (d *Drainer) lend(ctx context.Context, notes Notebook, health balance.Healt
 		notes.SetLent(slices.Compact(lent))
 		ctx, cancel := context.WithTimeout(ctx, balance.MoveTimeout)
 		defer cancel()
-		_, _ = d.ShedIfIdle(ctx, "the agent, which has no worker that answers", shares) // it logs any failure
+		_, _ = d.ShedIfIdle(ctx, "the agent, which has no worker", shares) // it logs any failure
 	}
 	return true
 }
