@@ -16,3 +16,5 @@ so a gateway that is undrained just then loses none of its own. And it resets no
 **Cost.** Three maps, and one more word read for each packet that a front steers. `--reset-rate` does not pace these resets: no gateway is left to log in at.
 
 **A wrong guess.** We expected this to hold where each gateway is its own front. There a drain withdraws the front too, so no client's packet reaches any host.
+
+**Left,** as a tester found: a front that lacks its daemon or the store resets nobody. `TestAFrontWithoutItsDaemonResetsTheClientsOfTheLastGateway` is expected to fail.

@@ -35,6 +35,9 @@ It gets none unless a packet has lately reached it. With a lease and no way for 
 
 **Test.** `TestAGatewayThatIsCutFromEveryFrontServesByItsSuccessors`.
 
-**Cost.** After a lull, the first answer takes up to a second. If it is cut from some successors too, the timers of their clients' sockets run.
+**Cost.** After a lull, the first answer takes up to a second.
 
-**Left.** Its clients wait while none of them sends, or no successor reaches it. In that last case only its death could end the wait.
+**A bug in that fix.** A tester cut the gateway from one of two successors too. The other's copies kept the lease, and user timeouts ended 11 of 31 connections, which would only have waited before.
+So its agent now pings every gateway that may be a successor, and takes this lease only while all answer (`TestAGatewayThatIsCutFromASuccessorTooTakesNoLease`). It notices a new cut up to 2 s late.
+
+**Left.** Its clients wait while none of them sends, or it is cut from any successor.

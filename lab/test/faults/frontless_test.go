@@ -23,3 +23,15 @@ func TestAGatewayThatIsCutFromEveryFrontServesByItsSuccessors(t *testing.T) {
 	r.ExpectResets(its)
 	r.ExpectNothingSentAfter(tap, declared, its)
 }
+
+// With a lease, the timers of the clients behind that successor would run.
+func TestAGatewayThatIsCutFromASuccessorTooTakesNoLease(t *testing.T) {
+	r := rig.Start(t, lab.Options{Gateways: 3, Fronts: 1, Workers: 1, EchoOnly: true, Grace: time.Hour})
+	its, _ := r.Split(48, "gw1")
+	r.Between("cut", "gw1", "gw3", "front1")
+	r.AwaitService()
+	time.Sleep(failover.LeaseOver)
+	if waiting := len(rig.Unanswered(its, 4*time.Second)); waiting < len(its) {
+		t.Errorf("it answered %d clients", len(its)-waiting)
+	}
+}

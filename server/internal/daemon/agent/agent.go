@@ -201,6 +201,7 @@ func serve(ctx context.Context, c Config, h *Host, memo memo, metrics *metrics) 
 	group.Go(func() error { return serveFleet(ctx, h.Fleet, c.Identity, server, balancer, host) })
 	for _, run := range []func(context.Context){
 		h.Keep, loop.searcher.run, own.follow, memory.keepPinned, load.run, balancer.run, neighbour.run, publisher.followMembers, publisher.speakForHolders, publisher.speakForItself, publisher.offerWitnesses,
+		reach{publisher.name, publisher.members, h.Ping, publisher.mail}.watch,
 		func(ctx context.Context) { spareFromLapses(ctx, h, layout, c.Log) },
 		func(ctx context.Context) { drainer.Lend(ctx, self, memory) },
 		func(ctx context.Context) { admission.watch(ctx, mail, c.Log) },

@@ -18,7 +18,7 @@ func (l *loop) stepMember(in failover.Input) failover.Output {
 	if out.ResetsUntil != 0 && l.failure == nil {
 		l.lease.AllowResets(out.ResetsUntil)
 	}
-	if out.LeasedUntil != 0 && l.failure == nil {
+	if out.LeasedUntil != 0 && l.reachesSuccessors && l.failure == nil {
 		l.lease.ExtendIfReached(out.LeasedUntil)
 	}
 	return out

@@ -42,8 +42,8 @@ type Host struct {
 	Unprivileged uint16
 	// Addrs lists the host's own addresses. It may take seconds.
 	Addrs func() ([]netlink.Addr, error)
-	// Ping pings fronts for about a second, and returns those whose datapaths answered. It fails if ctx ends first.
-	Ping func(ctx context.Context, fronts []netip.Addr) ([]netip.Addr, error)
+	// Ping pings nodes for about a second, and returns those whose datapaths answered. It fails if ctx ends first.
+	Ping func(ctx context.Context, nodes []netip.Addr) ([]netip.Addr, error)
 	// Keep mends the host's own settings, until ctx ends.
 	Keep  func(ctx context.Context)
 	Close func()

@@ -70,6 +70,8 @@ type loop struct {
 	waiting     map[uint64]chan<- handoff.Decided // by request
 	requests    uint64
 	committedAt time.Time // the oldest commit that the publisher has not taken
+
+	reachesSuccessors bool // see [reach]
 }
 
 // run returns an error if the gate fails it. Starting again from what the gate
