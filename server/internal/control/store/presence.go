@@ -4,12 +4,14 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"net/netip"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/tidewater/relay/server/internal/core/failover"
+	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/kernel/tick"
 )
 
@@ -25,6 +27,23 @@ const (
 // StayPresent shows that the named gateway's agent is in touch, until ctx ends.
 func (s *Store) StayPresent(ctx context.Context, name string) {
 	s.keepLeased(ctx, presentPrefix+name, "", nil, func(Term) {})
+}
+
+// AwaitName returns once the store does not have that gateway at another address. An agent that is present
+// under another's name would keep that one from being declared dead, or removed.
+func (s *Store) AwaitName(ctx context.Context, name string, addr netip.Addr) {
+	for taken := true; taken; {
+		beat, cancel := context.WithTimeout(ctx, presenceTTL/3)
+		var m fleet.Members
+		if resp, err := s.txn(beat, nil, clientv3.OpGet(gatewaysPrefix+name)); err == nil { // in doubt it is present, which resets nobody
+			m, _ = withMembers(m, results(resp, 0))
+		}
+		g, known := m.Named(name)
+		if taken = known && g.Addr != addr; taken {
+			<-beat.Done()
+		}
+		cancel()
+	}
 }
 
 // A Term is an unbroken stay of a front's report in the store.

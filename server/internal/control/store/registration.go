@@ -107,7 +107,7 @@ func (s *Store) Join(ctx context.Context, a JoinRequest) (*Registration, error) 
 	case named.Addr != self.Addr && named.Incarnation == fleet.Missing && a.Remembered != nil:
 		// A stale memory has the gateway that had this name before.
 	case named.Addr != self.Addr:
-		return nil, fmt.Errorf("%w: %s is at %v", ErrNameTaken, name, named.Addr)
+		return nil, fmt.Errorf("%w: %s is at %v; if that was this host's address, run 'relay remove %[2]s'", ErrNameTaken, name, named.Addr)
 	case (slices.Contains(named.Incarnations(), self) || a.Remembered != nil) && named.Life != fleet.Alive:
 		return nil, ErrDead
 	case named.Peer == self:

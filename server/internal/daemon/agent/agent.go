@@ -207,7 +207,7 @@ func serve(ctx context.Context, c Config, h *Host, memo memo, metrics *metrics) 
 		func(ctx context.Context) { admission.watch(ctx, mail, c.Log) },
 		func(ctx context.Context) { c.Monitor.Watch(ctx, server.sample) },
 		func(ctx context.Context) { publisher.resetWaiters(ctx, resetter) },
-		func(ctx context.Context) { c.Store.StayPresent(ctx, c.Name) },
+		func(ctx context.Context) { c.Store.AwaitName(ctx, c.Name, c.Addr); c.Store.StayPresent(ctx, c.Name) },
 	} {
 		group.Go(func() error { run(ctx); return nil })
 	}

@@ -73,7 +73,7 @@ func recall(ctx context.Context, c Config, machine Machine) (m memo, err error) 
 		m.Layout, err = join.Await(ctx, c.Store, c.Identity, c.Addr, c.Log)
 	}
 	if was := m.Joined.Addr; err == nil && was.IsValid() && was != c.Addr {
-		err = fmt.Errorf("%w: the gate here is that of %v, not %v: set addr back, or drain this gateway with that setting and reboot it", datapath.ErrWrongSetting, was, c.Addr)
+		err = fmt.Errorf("%w: the gate here is that of %v, not %v: set addr back, or drain this gateway with that setting and reboot it, and then 'relay remove' it", datapath.ErrWrongSetting, was, c.Addr)
 	}
 	return m, cmp.Or(err, m.Members.Versions.Check())
 }
