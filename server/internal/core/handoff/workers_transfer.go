@@ -70,7 +70,7 @@ func (n *Node) retireWorkers() {
 			continue
 		}
 		for _, e := range b.entries {
-			if !n.movable(e) || !e.worker.retiring || n.roomiest(e.kind()) == nil {
+			if !n.movable(e) || !e.worker.retiring || n.replacement(e.kind()) == nil {
 				continue
 			}
 			if e.alone {
@@ -151,7 +151,7 @@ func (t *transfer) distribute() {
 		return
 	}
 	for i, l := range t.from {
-		w := t.roomiest(l.kind(demand))
+		w := t.replacement(l.kind(demand))
 		if w == nil || w.process.room < len(l.members) {
 			t.decide(t.from[i:])
 			return

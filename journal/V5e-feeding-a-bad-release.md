@@ -1,0 +1,10 @@
+# V5e: `Retire` went on feeding a worker that cut its clients off
+
+**Found by:** a tester of 9481d928, with a release whose handler panics on every resumed connection. `Retire` gave it all 4,000 clients, and returned nil. A drain stopped after 370.
+
+**Cause.** Only drains looked at what had ended on arriving.
+
+**Fix.** A worker that has cut off 32 connections, and over half of those it was given, gets no more from a retiring one. A single loss does not stop that, since the old worker is usually about to be killed.
+The tester's old worker now keeps 3,103, and its `Retire` fails at its deadline. They are saved only if it does not then exit.
+
+**Test.** `TestARetiringWorkerStopsFeedingOneThatCutsMostClientsOff`.
