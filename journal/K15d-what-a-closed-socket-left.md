@@ -11,8 +11,10 @@ No freeze waits for it, which was [the objection to a marker](K15-a-queued-syn-a
 
 **Tests.** `TestAFlowStaysUntilWhatItsClosedSocketSentHasLeft` in the lab, `TestAClosedSocketsFlowStaysUntilTheQueueHasCleared`, and `queue_test.go` in `datapath`.
 
+A tester found that a new agent knew nothing of the sockets that had closed before it. It now begins no handoff until its first marker has left (`TestANewAgentGivesNothingAwayUntilTheQueueHasCleared`).
+
 **Cost.** While connections close, about 20 empty datagrams a second, addressed to the gateway's own MAC. A drain behind a full link lasts until the queue has turned over once.
 A filter that drops markers looks like a full queue, so after 15 s of nothing but refusals they are no longer awaited.
 
-**Left: K15e.** A marker speaks only for its own line (`TestAFlowStaysThoughItsSegmentsWaitInALineOfTheirOwn`, expected to fail). A new agent also knows nothing of the sockets that closed before it started.
+**Left: K15e.** A marker speaks only for its own line (`TestAFlowStaysThoughItsSegmentsWaitInALineOfTheirOwn`, expected to fail).
 The kernel frees a socket when its last segment has left, whatever the queue, and can announce that. But it drops announcements under load, and makes none while a child process has the socket, so a drain could wait for ever. That was not built.

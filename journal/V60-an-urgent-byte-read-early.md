@@ -12,3 +12,6 @@ A kernel that had it takes no notice. Any other begins to wait for the byte, and
 **Tests.** `TestAnUrgentByteThatWasReadEarlyIsNotOfferedAgain`, `TestAnUrgentSegmentThatTheKernelDroppedHoldsUpNoMove`, `TestTheGateNotesWhereAnUrgentByteWas`.
 
 **Cost.** One lookup in the dump of a socket that has ever had data out of order. A client of a server that reads urgent bytes can stay, by never filling its hole.
+
+**The fix lost a byte,** a tester found. A segment that was damaged so that it had a mark was noted, and the dump repeated that mark with a good checksum. After an abort the kernel took a byte out of the stream.
+The gate now checks the checksum of a segment before it notes its mark.

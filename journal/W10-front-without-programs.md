@@ -30,7 +30,7 @@ So it has the whole grace period, and one that was declared dead meanwhile is no
 
 **In a move.** Only the gate knew how a handoff had ended, so at first a gateway that was party to a move, or to stragglers, still joined as new.
 Now the agent adds each change of a route or a record to `/run/relay/agent.sock.routes` before it tells the gate. A new gate is filled from that file, and the rest is an ordinary restart.
-The store's claims serve only if the file is missing or older than they are, as under an agent of 63ae1b46.
+The store's claims serve only if the file is missing or older than they are.
 
 | also weighed | why not |
 |---|---|
@@ -40,3 +40,5 @@ The store's claims serve only if the file is missing or older than they are, as 
 **Cost.** One write to memory for each change, and a file of a few MB. The gate's lesser notes still go with the pins: a handshake that had moved there and not finished is reset.
 
 **Tests.** `TestAGatewayThatLosesItsPinsKeepsItsClientsThoughItHadASuccessor`, `TestAGatewayThatLosesItsPinsInAMoveKeepsItsClients`, `TestWhoMayResumeWithoutItsGate`, `resume_routes_test.go`.
+
+**With an emptied store too,** a tester found, it still joined as new. The agent now also copies its own part of the memo, and rejoins as a gateway that has its pins would.

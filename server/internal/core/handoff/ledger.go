@@ -21,7 +21,8 @@ type ledger struct {
 	lastAck func(steering.Flow) steering.LastAck         // from the Leftovers
 	opening func(steering.Flow) (steering.Opening, bool) // likewise
 
-	roomForOpenings func() int // likewise
+	roomForOpenings func() int  // likewise
+	queueCleared    func() bool // likewise, until it has been true
 
 	met        []*bucket // in order of number: the few of the fleet's that it has had to do with
 	sockets    map[SocketID]*entry

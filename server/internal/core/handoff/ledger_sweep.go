@@ -135,6 +135,14 @@ func (e *entry) awaitsQueue(seen Observation, s Observed) bool {
 	return e.closedAt != 0
 }
 
+// mayHaveUnknownQueued is awaitsQueue for the sockets that closed before this agent started.
+func (l *ledger) mayHaveUnknownQueued() bool {
+	if l.queueCleared != nil && l.queueCleared() {
+		l.queueCleared = nil
+	}
+	return l.queueCleared != nil
+}
+
 // mayYetBeReported is true of a straggler that a new agent has taken for a handshake, while its workers are linking.
 // Ending it would leave its whole group with no place.
 func (n *Node) mayYetBeReported(e *entry) bool {

@@ -1,6 +1,10 @@
 package handoff
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/tidewater/relay/server/internal/core/steering"
+)
 
 func TestAClosedSocketsFlowStaysUntilTheQueueHasCleared(t *testing.T) {
 	for _, closed := range []Observation{{State: NoSocket}, {State: TimeWait}, {State: Open, Spent: true}} {
@@ -21,6 +25,18 @@ func TestAClosedSocketsFlowStaysUntilTheQueueHasCleared(t *testing.T) {
 		n.Step(spentTimeout+1, Observed{Observations: []Observation{closed}, At: spentTimeout + 1, Cleared: 2})
 		if e.live() {
 			t.Errorf("%+v: it stays, though the queue has cleared", closed)
+		}
+	}
+}
+
+func TestANewAgentGivesNothingAwayUntilTheQueueHasCleared(t *testing.T) {
+	for _, cleared := range []bool{false, true} {
+		n, b := owner()
+		n.queueCleared = func() bool { return cleared }
+		n.Step(0, Intend{Moves: []Move{{b.id, there}}})
+		stored(n)
+		if has[Message](n.Step(0, Start{Buckets: []steering.Bucket{b.id}})) != cleared {
+			t.Errorf("cleared = %t, and it did the opposite", cleared)
 		}
 	}
 }

@@ -29,6 +29,8 @@ type Leftovers struct {
 	Opening func(steering.Flow) (steering.Opening, bool)
 	// RoomForOpenings returns for how many more flows the gate can keep handshakes. It may be nil.
 	RoomForOpenings func() int
+	// QueueCleared reports whether all that was sent before this agent started has left the link's queue. It may be nil.
+	QueueCleared func() bool
 	// SentCookies says that the kernel has answered with SYN cookies at some time.
 	SentCookies bool
 	// Hearing asks the gate about an open socket.
@@ -73,6 +75,7 @@ func Recover(cfg Config, now time.Duration, r Leftovers) (*Node, []Action) {
 	if n.roomForOpenings = r.RoomForOpenings; n.roomForOpenings == nil {
 		n.roomForOpenings = func() int { return maxOpenings }
 	}
+	n.queueCleared = r.QueueCleared
 	parts := n.readRoutes(r)
 	n.recallOpenings(r.Openings)
 	n.recallStandIns(r.StandIns)

@@ -92,6 +92,9 @@ func (n *Node) ready(b *bucket) bool {
 
 func (s *source) offer() {
 	why := s.scope.obstacle(s)
+	if !why.Given() && s.mayHaveUnknownQueued() {
+		why = reason.Restart.Because("segments from before the agent restarted may still be in the link's queue")
+	}
 	if len(s.parts) == 0 {
 		why = reason.Busy.Because("its buckets are busy")
 	}

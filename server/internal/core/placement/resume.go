@@ -10,20 +10,17 @@ import (
 // MayResumeWith reports whether a gateway that has lost its gate, and kept its sockets and a copy of its routes,
 // may go on as the same incarnation. The copy is stale if an agent that keeps none has claimed a bucket since.
 func (c Census) MayResumeWith(self steering.Peer, routes map[steering.Bucket]steering.Route) bool {
-	return c.hasAlive(self) && !slices.ContainsFunc(c.Holdings, func(h steering.Holdings) bool {
+	g, _ := c.Members.At(self.Addr)
+	mayLive := !g.Addr.IsValid() || g.Life == fleet.Alive && (g.Peer == self || g.Incarnation == fleet.Missing) // if the store has lost it, its join will tell
+	return mayLive && !slices.ContainsFunc(c.Holdings, func(h steering.Holdings) bool {
 		return h.Owner == self && slices.ContainsFunc(h.Claims, func(claim steering.Claim) bool { return claim.Epoch > routes[claim.Bucket].Epoch })
 	})
-}
-
-func (c Census) hasAlive(self steering.Peer) bool {
-	g, _ := c.Members.At(self.Addr)
-	return !c.Adopting && g.Peer == self && g.Life == fleet.Alive
 }
 
 // MayResume is MayResumeWith for one that has no copy.
 // Its claims give it back its routes. But only the gate knew how a handoff had ended, so it must be party to none.
 func (c Census) MayResume(self steering.Peer) bool {
-	if !c.hasAlive(self) {
+	if g, _ := c.Members.At(self.Addr); c.Adopting || g.Peer != self || g.Life != fleet.Alive {
 		return false
 	}
 	own := map[steering.Bucket]bool{}

@@ -3,6 +3,7 @@ package placement_test
 import (
 	"testing"
 
+	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
@@ -18,6 +19,9 @@ func TestOnlyTheLivingResumeWithACopyOfTheirRoutesAndOnlyAFreshOne(t *testing.T)
 	}
 	if !c.MayResumeWith(gw(1), routes) {
 		t.Error("a holder of stragglers must join as new")
+	}
+	if c.gateway(1).Incarnation = fleet.Missing; !c.MayResumeWith(gw(1), routes) {
+		t.Error("one that the store has lost must join as new")
 	}
 	if c.gateway(1).Life = "dying"; c.MayResumeWith(gw(1), routes) {
 		t.Error("a dying gateway may resume")

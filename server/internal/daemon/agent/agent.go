@@ -139,7 +139,7 @@ func serve(ctx context.Context, c Config, h *Host, memo memo, metrics *metrics) 
 	defer mail.abandonAll()
 	file := memofile.At(filepath.Join(c.StateDir, "agent-memo.json"), c.Log)
 	defer file.Close()
-	memory := &memory{pins: h.Gate, file: file, log: c.Log, memo: memo, outdated: make(chan struct{}, 2)}
+	memory := &memory{pins: copyPins(h), file: file, log: c.Log, memo: memo, outdated: make(chan struct{}, 2)}
 	members := newMembership()
 	var drainer *drain.Drainer
 	admission := admission{members, h.Gate, c.Store, func() bool { return drainer.Hurried() }}

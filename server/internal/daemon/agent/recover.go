@@ -36,6 +36,9 @@ func (l *loop) recover(leeway time.Duration) (err error) {
 	}
 	r.LastAck = func(f steering.Flow) steering.LastAck { return l.gate.AskLastAck(f, l.ops.repair.Poke) }
 	r.Hearing = func(f steering.Flow) handoff.Hearing { return handoff.Hearing(l.gate.Hearing(f)) }
+	started := uptime()
+	r.QueueCleared = func() bool { return l.gate.QueueCleared() >= started }
+	r.QueueCleared() // which sends the marker
 	r.Opening = l.gate.Opening
 	r.RoomForOpenings = func() int { return l.gate.RoomForOpenings(now()) }
 	if r.Openings, err = l.gate.KeptOpenings(); err != nil {

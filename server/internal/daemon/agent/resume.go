@@ -33,20 +33,26 @@ func resume(ctx context.Context, c Config, h *Host, m memo) error {
 	if was == is {
 		return nil
 	}
-	if was.Boot == is.Boot && !m.Joined.Addr.IsValid() {
+	if was.Boot == is.Boot && (!m.Joined.Addr.IsValid() || m.Joined.Incarnation == was.Incarnation) { // a crash may have cut this short
 		census, err := awaitCensus(ctx, c, m.Layout.Buckets)
 		if err = cmp.Or(err, h.Gate.Clear()); err != nil { // a crash may have left half of the routes
 			return err
 		}
 		self := steering.Peer{Addr: c.Addr, Incarnation: was.Incarnation}
 		routes, found := readCopiedRoutes(h.RoutesFile, was)
-		if found = found && census.MayResumeWith(self, routes.Buckets); !found {
+		own, kept := copyPins(h).read()
+		if found = found && kept && own.Joined == self && census.MayResumeWith(self, routes.Buckets); !found {
 			routes = noRoutes()
 		}
 		if found || census.MayResume(self) {
 			c.Log.Warn("the gate's pins were removed, so it is given its routes again", "incarnation", was.Incarnation, "from_copy", found)
 			if err := writeRoutes(h.Gate, routes); err != nil {
 				return err
+			}
+			if own.Memory = m.Memory; found { // so that it can give an emptied store its claims
+				if err := h.Gate.WriteMemo(own); err != nil {
+					return err
+				}
 			}
 			return cmp.Or(h.Gate.Resume(was.Incarnation), errNewIncarnation)
 		}

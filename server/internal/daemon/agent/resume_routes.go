@@ -98,14 +98,21 @@ func (c *copiedRoutes) close() {
 	c.file = nil
 }
 
-func (c *copiedRoutes) write(values ...any) error {
-	defer c.pending.Reset()
+func (c *copiedRoutes) encode(values ...any) error {
 	for _, v := range values {
 		if err := c.encoder.Encode(v); err != nil {
 			return err
 		}
 	}
-	_, err := c.pending.WriteTo(c.file)
+	return nil
+}
+
+func (c *copiedRoutes) write(change routeChange) error {
+	defer c.pending.Reset()
+	err := c.encode(change)
+	if err == nil {
+		_, err = c.pending.WriteTo(c.file)
+	}
 	return err
 }
 
@@ -127,28 +134,51 @@ func (c *copiedRoutes) rewrite() error {
 		values = append(values, routeChange{Record: &handoff.SetRecord{Slot: s, Record: record}})
 	}
 	c.room += len(values)
-	draft := c.path + ".draft"
+	defer c.pending.Reset()
+	if err = c.encode(values...); err == nil {
+		c.file, err = replaceFile(c.path, c.pending.Bytes())
+	}
+	return err
+}
+
+// replaceFile returns the new one, open for more.
+func replaceFile(path string, text []byte) (*os.File, error) {
+	draft := path + ".draft"
 	_ = os.Remove(draft) // a crash may have left one
-	if c.file, err = os.OpenFile(draft, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err != nil {
-		return err
+	file, err := os.OpenFile(draft, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return nil, err
 	}
-	if err := c.write(values...); err != nil {
-		return err
+	if _, err = file.Write(text); err == nil {
+		err = os.Rename(draft, path)
 	}
-	return os.Rename(draft, c.path)
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+// openOwn ignores another user's file.
+func openOwn(path string) (_ *os.File, found bool) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, false
+	}
+	if info, err := file.Stat(); err != nil || int(info.Sys().(*syscall.Stat_t).Uid) != os.Geteuid() {
+		file.Close()
+		return nil, false
+	}
+	return file, true
 }
 
 // readCopiedRoutes returns what the gate of that life had.
 func readCopiedRoutes(path string, life lifeNote) (_ handoff.Leftovers, found bool) {
 	r := noRoutes()
-	file, err := os.Open(path)
-	if err != nil {
+	file, found := openOwn(path)
+	if !found {
 		return r, false
 	}
 	defer file.Close()
-	if info, err := file.Stat(); err != nil || int(info.Sys().(*syscall.Stat_t).Uid) != os.Geteuid() {
-		return r, false
-	}
 	var of lifeNote
 	decoder := gob.NewDecoder(bufio.NewReader(file))
 	if decoder.Decode(&of) != nil || of != life {

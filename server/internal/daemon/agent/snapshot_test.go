@@ -60,11 +60,14 @@ func (*groupKernel) Unsuspend(int)                         {}
 func (*groupKernel) Endangered(int) bool                   { return false }
 func (*groupKernel) Frozen(int) bool                       { return true }
 func (*groupKernel) LastDeparture(steering.Flow) time.Time { return time.Time{} }
-func (*groupKernel) SpendCookie(steering.Flow) error       { return nil }
 func (*groupKernel) Cookie(fd int) (uint64, error)         { return uint64(fd), nil }
 func (k *groupKernel) GivenUp(fd int, _ handoff.ID) bool   { return fd == k.givenUp }
 func (k *groupKernel) Thaw(fd int) error                   { return k.note("thaw", fd) }
 func (k *groupKernel) Discard(fd int) error                { return k.note("discard", fd) }
+
+func (k *groupKernel) SpendCookie(f steering.Flow) error {
+	return k.note("spend", int(f.Client.Port()))
+}
 
 func (k *groupKernel) Close(fds ...int) {
 	for _, fd := range fds {

@@ -1,0 +1,38 @@
+package agent
+
+import (
+	"encoding/json"
+	"os"
+
+	"github.com/tidewater/relay/server/internal/control/store"
+)
+
+// copiedPins keeps a copy of the memo beside that of the routes. It leaves out what is known of the fleet, which has secrets, and a file of its own.
+type copiedPins struct {
+	Pins
+	path string
+}
+
+func copyPins(h *Host) copiedPins { return copiedPins{h.Gate, h.RoutesFile + ".memo"} }
+
+func (c copiedPins) WriteMemo(v any) error {
+	own := v.(memo)
+	own.Memory, own.SeenAt = store.Memory{}, 0
+	text, _ := json.Marshal(own) // the pins would fail too
+	if file, err := replaceFile(c.path, text); err != nil {
+		_ = os.Remove(c.path) // a stale one is worse than none
+	} else {
+		file.Close()
+	}
+	return c.Pins.WriteMemo(v)
+}
+
+func (c copiedPins) read() (m memo, found bool) {
+	file, found := openOwn(c.path)
+	if !found {
+		return m, false
+	}
+	defer file.Close()
+	found = json.NewDecoder(file).Decode(&m) == nil
+	return m, found
+}
