@@ -18,3 +18,5 @@ A filter that drops markers looks like a full queue, so after 15 s of nothing bu
 
 **Left: K15e.** A marker speaks only for its own line (`TestAFlowStaysThoughItsSegmentsWaitInALineOfTheirOwn`, expected to fail).
 The kernel frees a socket when its last segment has left, whatever the queue, and can announce that. But it drops announcements under load, and makes none while a child process has the socket, so a drain could wait for ever. That was not built.
+
+**The fix slowed drains,** a tester found. Markers went to the tunnel's port, so a front on the same host dropped them, and its first drain took 15 s (`TestAFrontOnTheSameHostLetsMarkersOut`).

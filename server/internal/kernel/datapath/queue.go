@@ -18,6 +18,7 @@ import (
 
 const (
 	markMarker = 0x524c5911 // MARK_MARKER of bpf/marks.h
+	markerPort = 9          // discard. A front on this host would take the tunnel's for a forgery.
 
 	ordinaryPriority, clonePriority = 0, 7 // TC_PRIO_BESTEFFORT and TC_PRIO_CONTROL
 
@@ -94,7 +95,7 @@ func (l *line) markerLeft() bool {
 
 func (l *line) sendMarker() {
 	now := time.Duration(readClock(unix.CLOCK_MONOTONIC))
-	if unix.Sendto(l.fd, nil, 0, &unix.SockaddrInet4{Addr: trialGroup, Port: TunnelPort}) != unix.ENOBUFS {
+	if unix.Sendto(l.fd, nil, 0, &unix.SockaddrInet4{Addr: trialGroup, Port: markerPort}) != unix.ENOBUFS {
 		l.sent, l.refusedSince = now, 0 // after any other error the link is down, or a firewall lets no marker out
 	} else if l.refusedSince = cmp.Or(l.refusedSince, now); now > l.refusedSince+longestRefusal {
 		l.sent = now

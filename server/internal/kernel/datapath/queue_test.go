@@ -36,6 +36,14 @@ func TestAQueueThatRefusesEveryMarkerIsNotAwaitedForEver(t *testing.T) {
 	}
 }
 
+func TestAFrontOnTheSameHostLetsMarkersOut(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t)
+	if f.gateway.openFront(); f.gate.QueueCleared() == 0 && f.gate.ordinaryLine.refusedSince != 0 {
+		t.Error("it was refused")
+	}
+}
+
 func TestAChallengeIsAwaitedInAQueueWithNoPriorities(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t)
