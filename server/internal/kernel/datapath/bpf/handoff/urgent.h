@@ -40,7 +40,7 @@ INLINE __u16 fold_sum(__u32 sum)
 #define PART 512 // the most that bpf_csum_diff takes
 
 // add_part adds a frame's next bytes to a sum, unless they lie beyond its end. The stack has no room for them.
-// Neither this nor is_intact is inlined, so that the verifier goes through each only once.
+// Neither this nor sums_up is inlined, so that the verifier goes through each only once.
 __noinline __u32 add_part(struct __sk_buff *skb, __u32 at, __u32 end, __u32 sum)
 {
 	__u32 only = 0;
@@ -54,7 +54,7 @@ __noinline __u32 add_part(struct __sk_buff *skb, __u32 at, __u32 end, __u32 sum)
 	return bpf_csum_diff(NULL, 0, (__be32 *)draft->frame, PART, sum);
 }
 
-INLINE bool sums_up(struct __sk_buff *skb, __u32 at, __u32 end, __u32 sum)
+__noinline int sums_up(struct __sk_buff *skb, __u32 at, __u32 end, __u32 sum)
 {
 #pragma nounroll
 	for (__u32 done = 0; done < LONGEST_SEGMENT; done += PART)
@@ -63,7 +63,7 @@ INLINE bool sums_up(struct __sk_buff *skb, __u32 at, __u32 end, __u32 sum)
 }
 
 // is_intact takes a tunnelled segment. A virtual link leaves only the pseudo-header's sum in one.
-__noinline int is_intact(struct __sk_buff *skb, __u32 type, __u32 checksum)
+INLINE bool is_intact(struct __sk_buff *skb, __be16 type, __be16 checksum)
 {
 	struct network n = {};
 	if (!read_network(skb, INNER_OFFSET, type, &n) || n.end > skb->len)
