@@ -22,6 +22,14 @@
   Holding those stragglers would not be enough: either the newcomers move unasked when the buckets return, or the buckets stay [split for good](H1-a-sick-target.md).
 - Each answer to the poll made a worker trusted for a while, so a drain just after a hang took it for well. That one could have been mended.
 
-**The other three cases** were not built. There the workers still serve their clients, so a loan would move healthy connections unasked, as [X34's did](X34-beside-another-service.md) beside another service.
+**A second attempt** moves no connection: [a gateway with a service that is lost, hung or full lends only its empty buckets](V16-lending-empty-buckets.patch). It helps only a gateway that is nearly idle.
+Each figure is one run with two gateways, and gives the buckets that the sick one kept, of 2,048.
+
+| clients in the fleet | one service of two is killed | it is stopped |
+|--:|--:|--:|
+| 200 | 89 | 110 |
+| 8,000 | 1,733 | 1,754 |
+
+Full workers were not run, since such a gateway has even fewer empty buckets. Nothing was built for a proxy with no backend: it could only report its service as lost, which leads here.
 
 **Test.** `TestAGatewayWhoseWorkersStayHungOrFullGivesUpItsNewClients` is expected to fail.

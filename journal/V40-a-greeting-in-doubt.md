@@ -10,6 +10,8 @@ A client that took the SYN-ACK answers, and is accepted, or reset if the socket 
 
 **Not chosen:** sending the SYN-ACK itself. A client that never got the first would take it, for a socket that may have expired, where its next SYN would have been served.
 
+At first a clone carried the header to that queue. A tester saw those clones in a capture, where they look like repeats that had left.
+
 **Tests.** `TestAClientThatAwaitsAGreetingIsWokenAsTheDoubtEnds`, `TestAClientWhoseHandshakeExpiredInDoubtIsResetOnceItsBucketIsBack`.
 
 **Cost.** A map of 350 KiB, and one small packet for each repeat that was kept in.

@@ -20,7 +20,6 @@
 #define MARK_STILL_SHUT 0x524c4018
 #define MARK_WAIT 0x524c4019
 #define MARK_WHO 0x524c4020
-#define MARK_KEEP_PROMPT 0x524c4030
 #define MARK_SEND_PROMPT 0x524c4031
 #define MARK_STAMP 0x524c4100 // and the place of a front
 #define MARK_NUDGE_TALLIED 0x524c4200 // and its place
@@ -33,4 +32,5 @@
 #define MARK_SEARCH 0x524c5906
 #define MARK_TRIAL 0x524c5910
 #define MARK_MARKER 0x524c5911
+#define MARK_KEEP_PROMPT 0x524c5940
 #define MARK_CHALLENGE 0x524c6000 // and its ending

@@ -48,8 +48,6 @@ INLINE int take_clone(struct __sk_buff *skb)
 	switch (mark) {
 	case MARK_DETOUR:
 		return begin_detour(skb);
-	case MARK_KEEP_PROMPT:
-		return keep_prompt(skb);
 	case MARK_SEND_PROMPT:
 		return send_prompt(skb);
 	case MARK_PROBE:
