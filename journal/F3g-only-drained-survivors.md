@@ -9,6 +9,8 @@
 **Fix.** While every gateway is down or drained, each front notes who sends. Once all are dead or drained, it resets those clients. It reads the store after it has collected them,
 so a gateway that is undrained just then loses none of its own. And it resets nobody if it has heard a later incarnation of the dead, as it would have if the store's disk went back.
 
+At first the resets came after 17 s, since the death waited 10 s for a successor that could not come (`TestADeathAwaitsNoSuccessorIfNoneCanCome`).
+
 **Not chosen:** a claim by which a drained gateway resets and accepts nobody. That host may be powered off at any moment, and nobody watches it, so its buckets would be stranded.
 
 **Tests.** `TestTheClientsOfTheDeadAreResetThoughEverySurvivorIsDrained`, `TestAFrontResetsNobodyWhileAnyGatewayMayHaveAConnection`.

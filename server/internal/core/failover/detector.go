@@ -215,6 +215,9 @@ func (d *Detector) count(m fleet.Members, answers []Answer, steered func(netip.A
 // unseen reports whether no successor has had time to see the gateway serving. A slow store or agent makes one late.
 func (g gate) unseen(m fleet.Members) bool {
 	late := min(g.unsucceeded-rounds(takeover), rounds(latestSuccessor))
+	if late > 0 && NoneCanSucceed(m) {
+		late = 0
+	}
 	return g.marked < max(rounds(proofOver(m)), late)+rounds(LeastSeen)
 }
 

@@ -2,6 +2,7 @@ package failover_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/tidewater/relay/server/internal/core/failover"
 	"github.com/tidewater/relay/server/internal/core/fleet"
@@ -23,4 +24,12 @@ func TestAFrontResetsNobodyWhileAnyGatewayMayHaveAConnection(t *testing.T) {
 			t.Errorf("it resets clients though a gateway is %s", name)
 		}
 	}
+}
+
+func TestADeathAwaitsNoSuccessorIfNoneCanCome(t *testing.T) {
+	s := newSite(t)
+	s.Members, s.off, s.buckets = gateways(2), []int{1}, 1
+	s.Gateways[1].Mode = fleet.Drained
+	s.after(grace, "unheard")
+	s.after(time.Second, "dying")
 }
