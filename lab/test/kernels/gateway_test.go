@@ -49,7 +49,9 @@ systemctl enable --now relay-agent relay-echo@1 relay-echo@2
 const asNobody = `systemctl stop relay-echo@1 relay-echo@2
 mkdir -p /etc/systemd/system/relay-echo@.service.d
 printf '[Service]\nUser=nobody\nGroup=nogroup\n' >/etc/systemd/system/relay-echo@.service.d/user.conf
+echo '  port-user: [7000=nobody]' >>/etc/relay/relay.yaml
 systemctl daemon-reload
+systemctl restart relay-agent
 systemctl start relay-echo@1 relay-echo@2
 `
 

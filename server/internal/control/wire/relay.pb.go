@@ -840,6 +840,7 @@ type GatewayStatus struct {
 	Unattended           uint32                 `protobuf:"varint,21,opt,name=unattended,proto3" json:"unattended,omitempty"`                                                                // sockets that no worker answers for, which are not among the connections
 	DrainTrouble         string                 `protobuf:"bytes,22,opt,name=drain_trouble,json=drainTrouble,proto3" json:"drain_trouble,omitempty"`                                         // why it is still draining
 	Build                *Build                 `protobuf:"bytes,30,opt,name=build,proto3" json:"build,omitempty"`
+	KeptOut              string                 `protobuf:"bytes,44,opt,name=kept_out,json=keptOut,proto3" json:"kept_out,omitempty"` // why a worker is being refused a port that is kept for another user, if one is
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -1005,6 +1006,13 @@ func (x *GatewayStatus) GetBuild() *Build {
 		return x.Build
 	}
 	return nil
+}
+
+func (x *GatewayStatus) GetKeptOut() string {
+	if x != nil {
+		return x.KeptOut
+	}
+	return ""
 }
 
 type DrainRequest struct {
@@ -3396,7 +3404,7 @@ const file_relay_proto_rawDesc = "" +
 	"\x06age_ns\x18\x03 \x01(\x03R\x05ageNs\x12)\n" +
 	"\x05doubt\x18\x04 \x01(\v2\x13.relay.fleet.ReasonR\x05doubt\x12 \n" +
 	"\fdoubt_age_ns\x18\x05 \x01(\x03R\n" +
-	"doubtAgeNs\"\xc1\x06\n" +
+	"doubtAgeNs\"\xdc\x06\n" +
 	"\rGatewayStatus\x12\x12\n" +
 	"\x04mode\x18\x01 \x01(\tR\x04mode\x12%\n" +
 	"\x04peer\x18\x02 \x01(\v2\x11.relay.fleet.PeerR\x04peer\x12 \n" +
@@ -3421,7 +3429,8 @@ const file_relay_proto_rawDesc = "" +
 	"unattended\x18\x15 \x01(\rR\n" +
 	"unattended\x12#\n" +
 	"\rdrain_trouble\x18\x16 \x01(\tR\fdrainTrouble\x12(\n" +
-	"\x05build\x18\x1e \x01(\v2\x12.relay.fleet.BuildR\x05build\x1a;\n" +
+	"\x05build\x18\x1e \x01(\v2\x12.relay.fleet.BuildR\x05build\x12\x19\n" +
+	"\bkept_out\x18, \x01(\tR\akeptOut\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a7\n" +

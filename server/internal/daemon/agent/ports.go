@@ -33,6 +33,7 @@ func (l *loop) claimPort(w *worker) error {
 		return fmt.Errorf("port %d belongs to user %d", w.port, owner)
 	}
 	if err := l.checkKept(w); err != nil {
+		l.kept.refusal, l.kept.refusedAt = err.Error(), now()
 		return err
 	}
 	if w.proven || owned && l.keeps(w.port) && l.kept.users[w.port] != "" {

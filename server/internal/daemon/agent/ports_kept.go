@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/tidewater/relay/server/internal/control/durable"
 )
@@ -25,6 +26,9 @@ type keptPorts struct {
 	from  uint16            // below it, root has already chosen who may listen
 	given map[uint16]string // by the operator
 	users map[uint16]string
+
+	refusal   string // the latest
+	refusedAt time.Duration
 
 	unsaved atomic.Pointer[map[uint16]string]
 	turn    sync.Mutex
@@ -63,6 +67,14 @@ func (l *loop) checkKept(w *worker) error {
 		return nil
 	}
 	return fmt.Errorf("port %d is kept for user %s: to give it to %s, add %[1]d=%[3]s to port-user in the agent's configuration, and restart the agent", w.port, user, w.user)
+}
+
+// keptOut says why a worker is being refused, if one is. It would try several times a second.
+func (l *loop) keptOut() string {
+	if now()-l.kept.refusedAt > 5*time.Second {
+		return ""
+	}
+	return l.kept.refusal
 }
 
 // keepPort is for a worker that owns its port. Root may only be standing in for the last user.

@@ -47,6 +47,9 @@ func TestAStoppedServiceKeepsItsPort(t *testing.T) {
 		if err := l.claimPort(&step.worker); (err == nil) != step.admitted || pins[step.port] != want {
 			t.Errorf("%s: the owners are %v, and the error is %v", step.name, pins, err)
 		}
+		if why := l.keptOut(); (why == "") != step.admitted {
+			t.Errorf("%s: the status says %q", step.name, why)
+		}
 		l.kept.saving.Wait()
 	}
 }

@@ -63,7 +63,7 @@ func (s *server) Status(context.Context, *wire.Empty) (*wire.GatewayStatus, erro
 		UnreachableNeighbour: s.neighbour.unreachable(), Build: wire.ThisBuild(s.memory.read().Members.Versions),
 		Unattended: uint32(s.unattended()), DrainTrouble: s.drainer.Trouble(),
 		Boot: s.boot, Leased: s.gate.Leased(), Room: convertRoom[uint32, uint32](ask(s.mail, (*handoff.Node).Room)),
-		FormerPorts: ask(s.mail, (*handoff.Node).FormerPorts),
+		KeptOut: call(s.mail, (*loop).keptOut), FormerPorts: ask(s.mail, (*handoff.Node).FormerPorts),
 	}, nil
 }
 

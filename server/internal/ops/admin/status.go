@@ -80,6 +80,6 @@ func (c *Client) gatewayStatus(ctx context.Context, g fleet.Gateway) GatewayStat
 	} else if s.Listeners == 0 && s.Mode == string(fleet.Serving) {
 		out.Trouble = troubles(out.Trouble, "no worker is linked to its agent, so it is given no clients; start the application, or drain it")
 	}
-	out.Trouble = troubles(out.Trouble, s.DrainTrouble, clockTrouble(s.ClockNs, asked))
+	out.Trouble = troubles(out.Trouble, s.KeptOut, s.DrainTrouble, clockTrouble(s.ClockNs, asked))
 	return out
 }
