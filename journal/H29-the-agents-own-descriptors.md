@@ -17,3 +17,5 @@ So under a limit of about 4,500, many of those could make a handoff abort until 
 **Second fix.** Those now take at most a sixteenth of the limit. With a limit of 1,024 they took every descriptor that was left, and now take 64 (`TestBrakesLeaveAnAgentWithFewDescriptorsRoomForItsHandoffs`).
 The cost: under a limit of 16,384, fewer BBR connections are spared the losses of a second startup.
 A review saw that test fail without it. By reading, a sixteenth and an idle agent's 128 fit in the spare quarter for any limit from about 700.
+
+**Again.** CI failed `TestAgentsWithFewDescriptorsTakeTurns` once an idle agent had grown to 144 descriptors, past the fixed 128. It now counts its own at its start, and adds 40.

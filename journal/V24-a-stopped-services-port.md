@@ -17,4 +17,4 @@
 
 **Test.** `TestAStoppedServiceKeepsItsPort`.
 
-**Cost.** To pass a port to another user, or from root, now takes a setting and a restart of the agent. The rejection says which. A port that nobody has served on a gateway still goes to the first who does.
+**Cost.** To pass a port to another user, or from root, now takes a setting and a restart of the agent. The worker's log and `relay status` say which. A port that nobody has served on a gateway still goes to the first who does.

@@ -3,6 +3,7 @@ package agent
 import (
 	"errors"
 	"math/rand/v2"
+	"os"
 	"time"
 
 	"github.com/tidewater/relay/internal/workerlink"
@@ -93,8 +94,11 @@ func readRoutes(gate Routes, buckets uint32) (r handoff.Leftovers, err error) {
 	return r, err
 }
 
-// ownDescriptors is ample for what an idle agent holds: about 70, half of them the gate's maps.
-const ownDescriptors = 128
+// laterDescriptors is for what an agent opens after its start: links, and connections to its peers and the store.
+const laterDescriptors = 40
 
 // loansWithin is how many sockets fit in limit descriptors. One on its way to a worker takes two.
-func loansWithin(limit int) int { return max((limit-max(limit/4, ownDescriptors))/2, 1) }
+func loansWithin(limit int) int {
+	open, _ := os.ReadDir("/proc/self/fd") // about 130, so only a very low limit needs the count
+	return max((limit-max(limit/4, len(open)+laterDescriptors))/2, 1)
+}
