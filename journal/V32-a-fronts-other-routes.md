@@ -25,3 +25,4 @@ By itself that would fail every idle drain behind a firewall that drops UDP. So 
 
 **Left.** No packet of ours can show the routes of a router that no front sends to (`TestALeavingFrontStaysForARouterThatItDoesNotUse`, expected to fail).
 The new check is waived if a front's daemon does not answer, so that a front can be drained in a partition, and for a front that no client has reached, so that a fleet without routers can be rolled.
+A tester, a model, then showed that the TCP question proves only one IPv4 route. With UDP dropped and no other route for IPv6, the drain exited 0 and those clients hung. A question for each prefix has not been tried.
