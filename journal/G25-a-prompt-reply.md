@@ -6,8 +6,7 @@
 
 **Cause.** The reply followed only what the hub had heard of, and a router sends a batch every 5 ms.
 
-**Fix.** A reply to a client that has channels waits for the log's head, and follows everything up to it. If the log is silent for 4 s it goes ahead.
+**What failed.** [This patch](G25-a-reply-that-waits.patch) has a reply wait for the log's head. That gave 0 of 50, and a tester found two worse bugs, so it was undone.
+What was published just after the answer now overtook it, in up to 6 rounds of 100. And a client that was behind had no more messages passed on until it caught up.
 
-**Test.** `TestAReplyFollowsWhatItsProxyHasYetToHearOf`.
-
-**Cost.** A second round trip to the log for each such call, shared among all that are waiting. A client that is behind gets its reply only once it has caught up.
+**Test.** `TestAReplyFollowsWhatItsProxyHasYetToHearOf` is expected to fail.

@@ -66,7 +66,7 @@ func (p *Proxy) callInTurn(r request) (a answer, err error) {
 		if a.sequel == nil {
 			endTurn(err)
 		} else {
-			a.sequel.endTurn, a.sequel.began = sync.OnceFunc(func() { endTurn(nil) }), p.arriveInPart()
+			a.sequel.endTurn, a.sequel.ending = sync.OnceFunc(func() { endTurn(nil) }), p.arriveInPart()
 		}
 	}()
 	s, events := r.socket, r.events

@@ -1,11 +1,14 @@
 package hold_test
 
 import (
+	"bytes"
+	"compress/gzip"
 	"io"
 	"net/http"
 	"strings"
 	"testing"
 
+	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/proxy/internal/hold"
 )
 
@@ -35,19 +38,6 @@ func (c client) shortOnesUntil(last string) string {
 		}
 	}
 	return strings.Join(short, " ")
-}
-
-func TestALongAnswerEndsAChannelWhereItBegan(t *testing.T) {
-	t.Parallel()
-	for first, second := range map[string]string{leave: "", "": leave} {
-		w := newWorld(t, hold.Config{Timeout: patience})
-		c := w.dial("")
-		c.answerInTwo(first, second+event("TEXT", "m:end"))
-		w.publish("news", "later")
-		close(w.gate)
-		w.equal(c.shortOnesUntil("end"), "earlier")
-		c.echo("next")
-	}
 }
 
 // crowd publishes more than is ever held back for an answer.
@@ -85,4 +75,45 @@ func TestALongAnswerKeepsItsTurn(t *testing.T) {
 	close(w.gate)
 	w.equal(c.shortOnesUntil("earlier"), "end")
 	c.echo("next")
+}
+
+func TestALongAnswerEndsAChannelWhereItsOrderArrives(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct{ first, second, want string }{{leave, "", "earlier"}, {"", leave, "earlier later"}} {
+		w := newWorld(t, hold.Config{Timeout: patience})
+		c := w.dial("")
+		c.answerInTwo(test.first, test.second+event("TEXT", "m:end"))
+		w.publish("news", "later")
+		close(w.gate)
+		w.equal(c.shortOnesUntil("end"), test.want)
+		c.echo("next")
+	}
+}
+
+// The answer is compressed, so the backend has written it all before the client reads any.
+func TestASlowClientDoesNotPutOffAnUnsubscribeAtTheEndOfALongAnswer(t *testing.T) {
+	t.Parallel()
+	bug := testkit.KnownBug(t, "G17b")
+	w := newWorld(t, hold.Config{Timeout: patience})
+	narrow := w.narrowPath()
+	c, conn := w.dialRaw()
+	narrow(conn)
+	var packed bytes.Buffer
+	packer, _ := gzip.NewWriterLevel(&packed, gzip.BestSpeed)
+	_, _ = io.WriteString(packer, pages(20, 512<<10)+leave+event("TEXT", "m:end"))
+	w.check(packer.Close())
+	w.intercept(func(out http.ResponseWriter, r *http.Request) bool {
+		w.first.Store(nil)
+		_, _ = io.Copy(io.Discard, r.Body)
+		out.Header().Set("Content-Encoding", "gzip")
+		sendPart(out, packed.String())
+		w.heard <- "answered"
+		return true
+	})
+	c.send("go")
+	w.expectHeard("answered")
+	w.publish("news", "later")
+	if c.shortOnesUntil("end") != "" {
+		bug.Errorf("the channel went on")
+	}
 }

@@ -28,7 +28,7 @@ type sequel struct {
 	unparsed []byte
 	patience time.Duration // for each read
 	endTurn  func()
-	began    arrival
+	ending   arrival // of the last part that ends something, or else of the first
 
 	before   sighting
 	deferred []order // changes of channels, which wait for the last part
@@ -94,7 +94,7 @@ func (q *sequel) placeDeferred(p *Proxy, topics []string) (err error) {
 	}
 	topics = slices.DeleteFunc(slices.Clone(topics), func(topic string) bool { return !leaves[topic] })
 	if len(topics) > 0 && !slices.Equal(topics, q.leaving.topics) {
-		q.leaving.through, err = p.placeOfEnd(q.began, topics)
+		q.leaving.through, err = p.placeOfEnd(q.ending, topics)
 	}
 	q.leaving.topics = topics
 	return err

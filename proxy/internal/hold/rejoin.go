@@ -101,17 +101,6 @@ func (o *outbox) releaseHeld() {
 	}
 }
 
-// placeReply has such an answer follow those that the hub has yet to hear of, too. It does not depend on a log that is away.
-func (s *socket) placeReply(topics []string) {
-	if len(topics) == 0 || !slices.ContainsFunc(s.orders, order.speaks) {
-		return
-	} else if slices.ContainsFunc(s.orders, order.ends) {
-		s.Behind = s.Through
-	} else if now := s.proxy.look(shortPatience, nil); !now.stale {
-		s.Behind = now.head.After
-	}
-}
-
 // placeRejoins follows place, while the gate is shut. It fails if an update has overtaken the answer, or may be older than it.
 func (s *socket) placeRejoins(before sighting, topics []string) error {
 	rejoined := s.rejoins(topics)
