@@ -10,4 +10,6 @@
 
 **Tests.** `lab/test/install/cutoff_test.go`, with a stand-in for `systemctl`.
 
-**Cost.** In a shutdown, a proxy loses the messages that its backend has not taken by then. Its log says so.
+**Cost.** In a shutdown, the edge resets the pairs that are left by then.
+
+**What failed (X45c).** The same limit for the proxy. Its host went down in 92 s, but a tester lost acknowledged messages whose backend was back after 105 s, so that was undone. Left to try: give up only the ends that it owes.

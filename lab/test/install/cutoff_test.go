@@ -20,7 +20,7 @@ func withTools(t *testing.T, tools map[string]string, command ...string) string 
 }
 
 func TestAWorkerThatNeverStopsDoesNotHoldAShutdown(t *testing.T) {
-	for _, name := range []string{"relay-echo@", "relay-proxy@", "relay-edge@"} {
+	for _, name := range []string{"relay-echo@", "relay-edge@"} {
 		if !slices.Contains(readUnit(t, name)["Wants"], "relay-cutoff.service") {
 			t.Fatalf("nothing limits the stop of %s", name)
 		}
