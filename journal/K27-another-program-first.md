@@ -64,3 +64,6 @@ Nobody can mark a half-open socket, so two gateways could still send for one tup
 
 **Review.** Drains passed behind the lab's firewall, and on gateways that are fronts too. With a rule that dropped every trial, a drain of 10,000 connections took 1.40 s instead of 1.25,
 and its stalls stayed under its control's. The trial arrives on a host with no route at all, and past a queue that sends nothing. We did not try a dropped trial while RTNL was held.
+
+**Tried, and not kept: muting every socket that has a flight** ([the patch](K27-muting-every-flight.patch)). Such a socket could then repeat nothing. But `TestPathMTU` failed in six cases, waiting for a smaller MTU.
+We did not trace that. Half-open sockets, and ACKs, would still get past.

@@ -91,3 +91,6 @@ since a new agent gives the flood's handshakes their 10 s again. A handoff that 
 
 **Review of S15c.** By reading: a side copy reaches only a connected socket, so it can neither finish a handshake nor draw a stranger's reset. The simulation models that.
 One that meets a hold has no hop left, so it is lost, and counted as `drop_hop_limit`. The client sends again. The runbook called every such drop a bug, and no longer does.
+
+**Tried, and not kept: taking a later owner's latecomers on a shared kernel** ([the patch](S15b-any-owners-latecomers.patch)). The known-bug test then passed. But in the patch's own test, the first owner answered a repeat
+of the SYN with the same cookie, accepted the client, and died. The source then accepted its first byte again. It sees the same segments as for a true latecomer, so after a failover it must refuse both.

@@ -8,3 +8,5 @@
 The tester's old worker now keeps 3,103, and its `Retire` fails at its deadline. They are saved only if it does not then exit.
 
 **Test.** `TestARetiringWorkerStopsFeedingOneThatCutsMostClientsOff`.
+
+**The fix lost clients,** a tester found: losses from long before barred a sound worker for good. The count now starts with each `Retire`.

@@ -12,6 +12,7 @@ func TestARetiringWorkerStopsFeedingOneThatCutsMostClientsOff(t *testing.T) {
 		}
 		n.Step(0, Joined{Worker: 2, Process: 2, Port: vip.Port(), Capacity: 1 << 16})
 		n.Step(0, Ready{Worker: 2})
+		n.worker(2).given, n.worker(2).lost = 100, 100 // long ago
 		obey := func(first []Action) {
 			for actions := append([]Action(nil), first...); len(actions) > 0; actions = actions[1:] {
 				switch a := actions[0].(type) {

@@ -50,6 +50,9 @@ func (n *Node) transferring() bool {
 func (r Retiring) apply(n *Node) {
 	if w := n.worker(r.Worker); w != nil {
 		w.retiring = true
+		for _, other := range n.workers {
+			other.given, other.lost = 0, 0 // an earlier loss may have had a passing cause
+		}
 	}
 }
 
