@@ -28,3 +28,6 @@ It predated closed ports, the trimming of padding, the rewriting of SYNs, and a 
 | `edge-deadlines` | X40; and the judge of P2, which gave a change of sender the first command that fitted, and so had none left for the next. It now reassigns, and still wants a command for each. |
 | `eviction`, `notice`, `notice-whole-hosts` | A starved client that had been reset met the audit's own write deadline, which was taken for a hang. One capture also dropped packets. |
 | `flood-forgets`, `flood-holds-back` | S16b: the drains took over a minute. With more cores both passed, in 24 and 26 s, where 63ae1b46 took 14. In a second pair the two builds took 23 and 28 s. A profile had 16% of the agent's time in `tendOpenings`, which 63ae1b46 lacks. |
+
+**A short audit for CI.** We tried `agent-crashes`, `proxy-agents` and `edge-agents`, which judge no stall, at 9481d928 on a busy host. They take 150 s. Twelve runs passed, and the thirteenth broke P2: one connection changed hands with no command running.
+We first blamed W18b, but the move had counted no handshake. The logs show that it had gone round a target whose agent was down, which then took those buckets back. That is X30b. While it is open, these rounds cannot join CI.
