@@ -101,6 +101,15 @@ These entries close most of what the later lists left open, and have the newest 
 - [V55: on Windows, two logs could share a directory](V55-two-logs-on-windows.md)
 - [V61: a socket that the kernel refused to wake was reset](V61-a-socket-that-would-not-wake.md)
 - [X41: the edge reset a slow reader whose sender had closed](X41-a-slow-reader-after-a-close.md)
+- [G23: the log discarded most of its retention if its oldest messages were its largest](G23-a-trim-below-the-retention.md)
+- [G26: a client that outlasted a log was given a gap](G26-an-old-logs-number.md)
+- [G30: a half-closed WebSocket got 1000 without its replies](G30-a-clean-close-without-replies.md)
+- [O6b: automatic moves repeated one that had cut clients off](O6b-balancing-repeats-a-loss.md)
+- [V10b: `close_notify` cut a stream whose client was still reading](V10b-close-notify.md)
+- [V54b: a small step of the log's clock, undone in a cut, ended a channel at the wrong message](V54b-a-small-undone-step.md)
+- [V5d: a drain exited 0 though a target's worker had died with its connections](V5d-a-worker-that-died-before-the-commit.md)
+- [V5e: `Retire` went on feeding a worker that cut its clients off](V5e-feeding-a-bad-release.md)
+- [X46: a killed edge ended plain streams cleanly](X46-a-killed-edge-sent-fins.md)
 
 ## Security
 
@@ -133,11 +142,12 @@ These entries close most of what the later lists left open, and have the newest 
 - [V22: any site's page could open a WebSocket with its visitor's cookies](V22-any-origin.md)
 - [V49: workers' units allowed core files](V49-core-files.md)
 - [S7d: a link could still linger for a descriptor that was unread](S7d-the-last-goroutine-closes.md)
-- [V24: another service can take a stopped one's port (open)](V24-a-stopped-services-port.md)
-- [V44: one service can use up the agent's memory or descriptors (open)](V44-one-users-share.md)
+- [V24: another service could take a stopped one's port](V24-a-stopped-services-port.md)
+- [V44: one service could use up the agent's memory or descriptors](V44-one-users-share.md)
 - [V45: a forged SYN kept the real client out](V45-a-forged-syn.md)
 - [V47: the hash key is for ever, and the tunnel is not signed (open)](V47-the-key-and-the-tunnel.md)
 - [V48: a broadcast frame reached a front's UDP services at a VIP](V48-a-broadcast-frame.md)
+- [O24: a proxy started without the secret that its file gave](O24-a-secret-that-systemd-passes-over.md)
 
 ## Wrong answers
 
@@ -243,9 +253,15 @@ These entries close most of what the later lists left open, and have the newest 
 - [V32b: a front's drain ignored the routes to the egress addresses](V32-a-fronts-other-routes.md)
 - [V35: three false answers of a drain](V35-three-false-answers-of-a-drain.md)
 - [V5b and V5c: a drain exited 0 without knowing that its clients were served](V5b-V5c-what-a-target-did-not-say.md)
-- [V60: an urgent byte that was read early is offered again (open)](V60-an-urgent-byte-read-early.md)
+- [V60: an urgent byte that was read early was offered again](V60-an-urgent-byte-read-early.md)
 - [X44: `systemctl reload` of the edge exited 0 though nothing was applied](X44-a-reload-that-exits-0.md)
 - [The adoption guide's proxy turned a reset into a FIN](the-guides-proxy-hid-a-reset.md)
+- [G17b: a channel outlasted its `unsubscribe` in a long answer](G17b-an-unsubscribe-in-a-long-answer.md)
+- [G24: older updates followed a snapshot that was asked for while the log was cut off](G24-a-snapshot-in-a-cut.md)
+- [G25: a prompt reply overtook what its handler had published](G25-a-prompt-reply.md)
+- [G28: `log_up` was 1 while every publish call got 503](G28-a-full-log-was-up.md)
+- [K15d: a closed socket's segment left a full queue after another gateway had answered](K15d-what-a-closed-socket-left.md)
+- [O23: a drain overlooked a member of the store that advertises a name](O23-an-etcd-that-advertises-names.md)
 
 ## Hangs, crashes and drains that fail
 
@@ -325,7 +341,7 @@ These entries close most of what the later lists left open, and have the newest 
 - [A pong's timeout broke a slow client's connection](a-pong-broke-a-slow-client.md)
 - [Longer batches halved a serial publisher's rate](longer-batches-halved-a-publisher.md)
 - [A16: a page was cut while its client was reading](A16-a-page-was-cut.md)
-- [E12: the kernel's list of sockets can skip one (open)](E12-a-list-that-skips.md)
+- [E12: the kernel's list of sockets could skip one](E12-a-list-that-skips.md)
 - [E13: a leg that left by another link was not fenced](E13-legs-by-another-link.md)
 - [E14: a full link ended legs, and so reset their clients](E14-legs-that-starved.md)
 - [E8: a user timeout ran on while the gateway had no lease](E8-a-timeout-without-a-lease.md)
@@ -338,14 +354,27 @@ These entries close most of what the later lists left open, and have the newest 
 - [L35h: a straggler that nobody forwards](L35h-a-straggler-that-nobody-forwards.md)
 - [V14: a reboot that cannot drain](V14-a-reboot-that-cannot-drain.md)
 - [V16, V16b, open: a gateway keeps new clients that it cannot serve](V16-a-gateway-that-keeps-its-share.md)
-- [V26: a server that closes on a move loses whole handoffs (open)](V26-a-trial-with-one-client.md)
-- [V40: a client that awaits a greeting waits while its gateway is in doubt (open)](V40-a-greeting-in-doubt.md)
-- [V62: a repeated FIN whose numbers are missing gets no answer (open)](V62-a-fin-without-numbers.md)
+- [V26: a server that closed on a move lost whole handoffs](V26-a-trial-with-one-client.md)
+- [V40: a client that awaits a greeting was never woken after a doubt](V40-a-greeting-in-doubt.md)
+- [V62: a repeated FIN whose numbers were missing got no answer](V62-a-fin-without-numbers.md)
 - [V63: three hangs that were never traced (open)](V63-three-untraced-hangs.md)
 - [X40: a dial that waited 10 s for its client's move pinned that client](X40-a-dial-that-waits-for-a-move.md)
 - [X42: the edge left its only live backend for a dead one](X42-the-only-live-backend.md)
 - [X43: a reload that removes or widens a listener of the edge can block drains](X43-a-reload-that-blocks-drains.md)
 - [The chat's speakers could not move while its log was away](chat-speakers-could-not-move.md)
+- [F3d: output waited after a lull, while a front was off](F3d-output-waits-after-a-lull.md)
+- [G12b: SIGHUP or a closed log ended Tidewater](G12b-the-examples-and-signals.md)
+- [G27: a close frame that followed a message was not answered while the backend was away](G27-a-close-behind-a-message.md)
+- [G29: the time for a request's head counted a cut, and could end as one arrived](G29-the-time-for-a-head.md)
+- [G31: a NATS member that lost power got clients closed](G31-a-silent-member.md)
+- [K52b, K52d: a client's proof needed the successor's agent](K52b-a-gate-speaks-for-itself.md)
+- [V56: two earlier owners that return without the store](V56-two-earlier-owners.md)
+- [W42d: fronts that booted with the wrong time silenced a gateway](W42d-a-front-boots-with-the-wrong-time.md)
+- [X45: one connection that could not move kept a drained host from rebooting](X45-a-worker-holds-a-reboot.md)
+- [X45b: one client that had vanished kept a proxy stopping for a quarter of an hour](X45b-a-vanished-client-holds-a-stop.md)
+- [X47: a client of HTTP/1.0 could not reach a backend over TLS](X47-alpn-for-http-10.md)
+- [F1: a gateway that was short of CPU could not be drained](a-slow-worker.md)
+- [V66: a roll of 500 did not end](U3-the-roll-of-500.md)
 
 ## Known from the record, or from reading
 
@@ -420,3 +449,4 @@ These entries close most of what the later lists left open, and have the newest 
 - [V64, V65, V67, V68: checks that nothing ran, or that could not fail](V64-checks-that-could-not-fail.md)
 - [What the later fixes cost a drain](what-the-later-fixes-cost.md)
 - [T22: two failures in a run of CI beside other loads](T22-two-failures-beside-other-loads.md)
+- [T23: five failures in a run of CI, each caused by a fix](T23-five-failures-that-fixes-caused.md)
