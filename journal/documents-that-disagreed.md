@@ -16,7 +16,7 @@ Another checked each against today's pages and this journal. It read the code on
 | a drain gives up after 35, 90 or 280 s | The code has all three. `operating.md` now has the last, and H2b the second. The 90 s also apply to a gateway that a wiped store misses |
 | whether a plain reboot ends connections | All agree: it drains first. V14 is open |
 | how to go back after an upgrade | One procedure now |
-| a proxy's stop has no limit, or 90 s | Its unit has none, but a shutdown does. `proxy.md` now says so |
+| a proxy's stop has no limit, or 90 s | It has none, in a shutdown too: X45c |
 | a daemon retakes first place only with tcx | By the code, it does so without too, and exits if detached. `kernels.md` now says so |
 | taking a stopped service's port | Fixed (V24) |
 | the list's last column was stale | It has gone |

@@ -31,7 +31,6 @@ func (n *Node) borrow(id ID, e *entry, urgent bool) *loan {
 func (n *Node) offerTo(w *worker, l *loan) *loan {
 	to := &loan{Loan: Loan{l.Handoff, w.id, l.Socket}, members: l.members, entry: l.entry, report: l.report}
 	n.serve(l.members, w, l.report)
-	w.given++
 	n.do(Adopt{Loan: to.Loan, Flow: l.entry.flow, Legs: l.report.Legs, Service: l.report.Service})
 	return to
 }

@@ -25,8 +25,6 @@ type worker struct {
 	retiring bool
 	former   bool // see [Former]
 
-	given, lost int // connections that were offered to it, and that it then could not carry on with
-
 	stationary bool
 	noLegs     bool
 	abandons   bool // it has since the last Retry
@@ -84,9 +82,6 @@ func (n *Node) bestFor(k kind, favoured *process) (best *worker) {
 
 // prefers puts a silent worker last. One that is stopped never fills, so it would get every handoff.
 func (n *Node) prefers(w, other *worker, favoured *process) bool {
-	if w.spoils() != other.spoils() {
-		return other.spoils()
-	}
 	if silent := n.now < w.slowness.silentUntil; silent != (n.now < other.slowness.silentUntil) {
 		return !silent
 	}

@@ -37,21 +37,8 @@ func (a Abandoned) apply(n *Node) {
 		w.abandons = true
 		n.abandoned = Abandonments{n.abandoned.Count + 1, w.abandonment()}
 	case e != nil && e.worker == w:
-		w.lost++
 		n.noteCutOff(e.bucket.cameFrom, n.now, w.failedToResume())
 	}
-}
-
-// spoils reports whether w cuts off most of what it is given. A few losses must not stop a
-// transfer, since what a retiring worker keeps is lost too, unless an operator steps in.
-func (w *worker) spoils() bool { return w.lost >= 32 && 2*w.lost > w.given }
-
-// replacement returns the worker that should have a retiring one's socket, if any.
-func (n *Node) replacement(k kind) *worker {
-	if w := n.roomiest(k); w != nil && !w.spoils() {
-		return w
-	}
-	return nil
 }
 
 // Abandonments are the connections that applications closed when asked to move them.

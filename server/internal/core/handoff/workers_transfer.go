@@ -50,9 +50,6 @@ func (n *Node) transferring() bool {
 func (r Retiring) apply(n *Node) {
 	if w := n.worker(r.Worker); w != nil {
 		w.retiring = true
-		for _, other := range n.workers {
-			other.given, other.lost = 0, 0 // an earlier loss may have had a passing cause
-		}
 	}
 }
 
@@ -73,7 +70,7 @@ func (n *Node) retireWorkers() {
 			continue
 		}
 		for _, e := range b.entries {
-			if !n.movable(e) || !e.worker.retiring || n.replacement(e.kind()) == nil {
+			if !n.movable(e) || !e.worker.retiring || n.roomiest(e.kind()) == nil {
 				continue
 			}
 			if e.alone {
@@ -154,7 +151,7 @@ func (t *transfer) distribute() {
 		return
 	}
 	for i, l := range t.from {
-		w := t.replacement(l.kind(demand))
+		w := t.roomiest(l.kind(demand))
 		if w == nil || w.process.room < len(l.members) {
 			t.decide(t.from[i:])
 			return
