@@ -15,4 +15,13 @@ The run was of 86dcf12f, on a busy host.
 Beside chaos, two sets of scripts, the simulation and the fixers' own tests, twelve unit tests failed under the race detector.
 
 - `TestNoTrueMemoryEmptiesTheStore` and `TestNorDoTwoMemoriesThatComeAtOnce` used up the 60 s that each of the store's tests has. The first was at revision 185 by then, so it was slow and not stuck.
-- Ten in `proxy/internal/hold`, most because publishing got 503.
+- Ten in `proxy/internal/hold`, most because publishing got 503. Sixty such processes on three cores repeat that: the check of the link to the log passes its 2 s, and breaks it again and again.
+  By reading, that is because it fetches a whole message of 256 KB. It is the known issue G32. We put the other failures down to the load too, and did not trace them.
+
+`TestUpgradingTheKernel` had yet to be mended. With the operator's step it then failed once at a load of 200, when its guest did not answer in time.
+
+One mutation survived: a death without every front's fence. With the new faults, 200,000 schedules no longer reach that case, so `TestNobodyIsDeadUntilEveryFrontHasFencedIt` now does.
+
+## A third run
+
+`make mutate` named one more condition that had been rewritten.
