@@ -6,7 +6,7 @@ PROGRAMS := $(sort $(dir $(wildcard ./*/cmd/*/main.go ./examples/*/main.go)))
 # The lab makes network namespaces, so the demo and the tests need root.
 AS_ROOT := $(if $(filter 0,$(shell id -u)),,sudo --preserve-env env "PATH=$(PATH)")
 
-.PHONY: build deb rivals compare demo test test-deps test-units test-one-fleet test-all test-race test-fleets test-quiet-fleets test-busy-fleets
+.PHONY: build deb rivals compare demo test test-deps test-units test-one-fleet test-all test-race test-fleets test-hurried-fleets test-quiet-fleets test-busy-fleets
 .PHONY: test-kernels kernel-deps test-kernel-suites test-kernel-fleets test-oldest-go compile-tests test-timed audit fuzz sim mutate lint generate-deps generate check-generated
 
 build:
@@ -33,6 +33,8 @@ demo: build
 LONG := /lab(/test/.*|/bench)?$$
 # Those of them that load their fleets, and judge stalls.
 BUSY := /lab/(bench|test/chaos|test/scale)$$
+# Tests that race a clock which they cannot stop: a SYN cookie's 10 s, or a capture's ring. No other labs run beside them.
+HURRIED := ^Test(ALatecomerHasOneGateway|AHandshakeThatAFloodPushedOut|AGatewayWithAFullLink|AQueueThatIgnoresPriorities)
 
 # Everything that needs no fleet, and beside it one fleet that is drained and rebooted.
 test: build test-deps
@@ -60,13 +62,18 @@ compile-tests:
 	$(GO) test -exec true work >/dev/null
 	for tags in sabotage sabotage,skew drop drop,skew; do CGO_ENABLED=0 $(GO) build -tags $$tags $(PROGRAMS) || exit; done
 
-test-fleets: test-quiet-fleets test-busy-fleets
+test-fleets: test-hurried-fleets test-quiet-fleets test-busy-fleets
 
 # A package's time includes its wait for a lab: see lab/labtest/slot.go. Go's cache of results would miss a change to the programs in bin/
 TEST_FLEETS := $(AS_ROOT) $(GO) test -count 1 -timeout 6h -exec '"$(CURDIR)/scripts/own-share.sh"'
 
+QUIET := $$($(GO) list work | grep -E '$(LONG)' | grep -vE '$(BUSY)|/(kernels|oldest|timed)$$')
+
+test-hurried-fleets: build test-deps
+	$(TEST_FLEETS) $(QUIET) -parallel 2 -run '$(HURRIED)'
+
 test-quiet-fleets: build test-deps
-	$(TEST_FLEETS) $$($(GO) list work | grep -E '$(LONG)' | grep -vE '$(BUSY)|/(kernels|oldest|timed)$$')
+	$(TEST_FLEETS) $(QUIET) -skip '$(HURRIED)'
 
 test-busy-fleets: build test-deps
 	$(TEST_FLEETS) $$($(GO) list work | grep -E '$(BUSY)')

@@ -22,8 +22,8 @@ type pool struct {
 }
 
 var (
-	// Most labs wait, and use about half a core. Two cores are left for the rest, and more than 32 labs have not been tried.
-	quiet = pool{name: "labtest", slots: min(max(1, runtime.NumCPU()*3/2-2), 32)}
+	// A lab uses most of a core, and several as it starts. More than 32 labs have not been tried.
+	quiet = pool{name: "labtest", slots: min(max(1, runtime.NumCPU()*3/4), 32)}
 	// One that is loaded, and whose clients' stalls are judged, needs four.
 	busy = pool{name: "labtest-busy", slots: max(1, runtime.NumCPU()/4)}
 )
