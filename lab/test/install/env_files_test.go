@@ -35,3 +35,29 @@ func TestNoUnitStartsWithoutASettingThatSystemdPassesOver(t *testing.T) {
 		}
 	}
 }
+
+// systemd takes all that follows such a quote for one value.
+func TestNoUnitStartsWithoutASettingThatAnUnclosedQuoteHides(t *testing.T) {
+	t.Parallel()
+	file := filepath.Join(t.TempDir(), "proxy.env")
+	const args, secret = "RELAY_PROXY_LOG_ARGS=", "RELAY_PROXY_SECRET=hidden"
+	for _, c := range []struct {
+		text    string
+		read    []string // by systemd
+		refused bool
+	}{
+		{args + "\"--route\n" + secret, []string{args + "--route\n" + secret}, true},
+		{args + "--route \\\n" + secret, []string{args + "--route " + secret}, true},
+		{"RELAY_PROXY_SECRET: hidden\n", nil, true},
+		{args + "\"--route\n\"\n  " + secret, []string{args + "--route\n", secret}, false},
+		{args + "\n#" + secret, []string{args}, false},
+	} {
+		check(t, os.WriteFile(file, []byte(c.text), 0o600))
+		cmd := exec.CommandContext(t.Context(), "../../../deploy/systemd/check-env", file+".absent", file)
+		cmd.Env = append([]string{"PATH=/usr/bin:/bin"}, c.read...)
+		out, err := cmd.CombinedOutput()
+		if (err != nil) != c.refused || strings.Contains(string(out), "RELAY_PROXY_SECRET") != c.refused || strings.Contains(string(out), "hidden") {
+			t.Errorf("%q: %v: %s", c.text, err, out)
+		}
+	}
+}
