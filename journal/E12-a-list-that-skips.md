@@ -15,3 +15,5 @@ The sockets that both have show whether each seam of one fell inside a message o
 **Limits of the proof.** Four dumps may all have a seam in one place, and the kernel also takes a chain of over 16 sockets in parts. A socket there is lost only if each dump skips it, for a different close.
 
 **Wrong guess.** That a second list could only make it rarer. That is so only if nobody looks at where the messages end.
+
+**Open (E12b).** After the fourth dump the list is returned, whole or not. An error there would let mere churn fail a handoff. `TestAListHasASocketThatFourDumpsSkip` is expected to fail. It replays such dumps, which no real kernel has been seen to give.

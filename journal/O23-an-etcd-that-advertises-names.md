@@ -13,3 +13,4 @@
 **Test.** `TestAMemberWhoseNameHasNoUsefulAddressIsFoundByItsEndpoint`.
 
 **Cost.** In such a fleet, a drain without a deadline first waits for a member that is down to time out. A member that neither resolves nor is in `store` still counts as on no host.
+That is O23b, and `TestAMemberThatHasNoUsefulNameAndIsNoEndpointIsOnSomeHost` is expected to fail.

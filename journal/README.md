@@ -169,6 +169,7 @@ Older entries say *coroner* for the failure detector, *heir* for successor, *bur
 | [Changed tests, the fifth time](changed-tests-5.md) | Two were looser, and one of those hid a bug. Both are mended. |
 | [Changed tests, the sixth time](changed-tests-6.md) | The fleet roll's load is still easier. None of S7b, K19, S15b and W42d is shown to be a limit. |
 | [Documents that disagreed](documents-that-disagreed.md) | What became of 16 contradictions, and of 33 exceptions to the promises. |
+| [Limits that were bugs](limits-that-were-bugs.md) | Eight more exceptions became known issues. |
 | [Installing 0.2.0](installing-0.2.0.md) | The package has the lab. `go install` needs a clone. |
 
 ## Designs that were replaced

@@ -13,3 +13,6 @@ We had thought that an honest service could meet any useful bound. But it holds 
 **Tests.** `TestWhatLinksHoldDoesNotGrowWithTheirNumber`, `TestOneUsersReportsCrowdOutNoOthers` and `TestWhatOneUserCanMakeItsAgentRememberDoesNotGrowWithItsLinks`.
 
 **Cost.** A few atomic additions for each message. Two users together can still take every descriptor.
+
+**Open.** That is V44b, and `TestTwoUsersLeaveTheAgentSomeDescriptors` is expected to fail.
+V44c is older: a user's old and new workers share its 512 links, so a replacement may get none. `TestAServiceThatHasAllItsLinksCanBeReplaced` is expected to fail.

@@ -8,3 +8,5 @@
 Its connections still end, as any crashed worker's do.
 
 **Test.** `TestASourceHearsOfAWorkerThatDiedBetweenTheVoteAndTheCommit`.
+
+**Open (V5f).** That worker had read nothing of them, so another could have served them. But `target.activate` gives its verdicts only to the adopters. `TestAClientOutlivesAWorkerThatDiedBeforeItWasToldToServeIt` is expected to fail. No fix has been tried.

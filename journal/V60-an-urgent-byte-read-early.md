@@ -15,3 +15,5 @@ A kernel that had it takes no notice. Any other begins to wait for the byte, and
 
 **The fix lost a byte,** a tester found. A segment that was damaged so that it had a mark was noted, and the dump repeated that mark with a good checksum. After an abort the kernel took a byte out of the stream.
 The gate now checks the checksum of a segment before it notes its mark.
+
+**Open (V60b):** the client that never fills its hole. `TestAClientThatNeverSendsTheDataBeforeAnUrgentByteMoves` is expected to fail.

@@ -12,3 +12,6 @@ That happens when the agent first sees the TIME_WAIT, so seldom in a freeze.
 **Cost.** One lookup for each bare segment that no connection sent. The question fails if its number falls in the TIME_WAIT's window: once in 65,000, at 64 KiB.
 
 One reset, 0.5 ms after a moved connection's FIN, was also listed under this ID, and was [never traced](testing-fail-static.md).
+
+**Open (V62b):** the question that fails. `TestATimeWaitGivesItsNumbersThoughZeroIsInItsWindow` is expected to fail. Its client chooses its first sequence number.
+Its first version did not show the bug, since a TIME_WAIT that has had the client's FIN does answer inside its window. Only one that still awaits that FIN is silent. Left to try: a second question, 2^31 further on.

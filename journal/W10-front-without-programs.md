@@ -42,3 +42,4 @@ The store's claims serve only if the file is missing or older than they are.
 **Tests.** `TestAGatewayThatLosesItsPinsKeepsItsClientsThoughItHadASuccessor`, `TestAGatewayThatLosesItsPinsInAMoveKeepsItsClients`, `TestWhoMayResumeWithoutItsGate`, `resume_routes_test.go`.
 
 **With an emptied store too,** a tester found, it still joined as new. The agent now also copies its own part of the memo, and rejoins as a gateway that has its pins would.
+What is left is W10c, and `TestAGatewayThatLosesItsPinsAndTheirCopyInAMoveKeepsItsClients` is expected to fail. No test shows the handshakes.

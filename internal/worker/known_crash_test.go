@@ -1,0 +1,35 @@
+//go:build linux
+
+package worker_test
+
+import (
+	"errors"
+	"io"
+	"os"
+	"os/exec"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tidewater/relay/internal/testkit"
+	"github.com/tidewater/relay/relaytest"
+)
+
+func TestAllThatACrashedWorkerHadWrittenIsDelivered(t *testing.T) {
+	bug := testkit.KnownBug(t, "V13b")
+	f := relaytest.New(t)
+	cmd := exec.Command(os.Args[0])
+	cmd.Env = append(cmd.Environ(), "RELAY_TEST_DOWNLOADS=1")
+	worker := f.Start(cmd)
+	client := f.Dial(worker)
+	check(t, errors.Join(client.SetReadBuffer(128<<10), client.SetDeadline(inAMinute())))
+	expect(t, client, []byte{0})
+	f.Abort(worker) // which waits for its Close
+
+	check(t, worker.Process.Kill())
+	_ = worker.Wait()
+	if n, err := io.Copy(io.Discard, client); n+1 < parkedSize {
+		bug.Errorf("the client got %d bytes of %d", n+1, parkedSize)
+		wantError(t, err, unix.ECONNRESET)
+	}
+}
