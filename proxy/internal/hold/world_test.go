@@ -11,6 +11,7 @@ import (
 	"net/netip"
 	"net/url"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -90,8 +91,22 @@ func (w *world) newProxy(log *backbone.Client) relay.Listener {
 	w.check(err)
 	w.proxies = append(w.proxies, proxy)
 	ln := w.fleet.Listen()
-	go func() { _ = proxy.Serve(ln) }()
+	accepting := make(chan struct{})
+	go func() { _ = proxy.Serve(watchedListener{ln, sync.OnceFunc(func() { close(accepting) })}) }()
+	<-accepting // a real worker greets its agent only then, with CheckState set. The fleet would not wait
 	return ln
+}
+
+type watchedListener struct {
+	relay.Listener
+	onAccept func()
+}
+
+func (l watchedListener) Inner() net.Listener { return l.Listener }
+
+func (l watchedListener) AcceptConn() (relay.Conn, error) {
+	l.onAccept()
+	return l.Listener.AcceptConn()
 }
 
 func (w *world) move() {
