@@ -54,6 +54,8 @@ type (
 		Draining bool
 		// Hurried says that its drain has a deadline.
 		Hurried bool
+		// Evicting says that its drain may end what cannot move.
+		Evicting bool
 	}
 
 	// PollWorkers polls the workers that have not been since the last commit from here.

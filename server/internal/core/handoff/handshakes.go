@@ -90,9 +90,11 @@ func (b *bucket) hearFromOwner(now time.Duration) {
 }
 
 // overdue reports whether a drain has waited long enough for a half-open
-// socket. A cut from its bucket's owner is not its client's fault.
+// socket. A cut from its bucket's owner is not its client's fault. One that must
+// finish here is waited for as its server's connections are, since its client may be connected.
 func (n *Node) overdue(e *entry) bool {
-	return n.holdsUpDrain(e) && n.now <= e.bucket.heardUntil && n.now >= n.waitedForUntil(e)
+	return n.holdsUpDrain(e) && n.now <= e.bucket.heardUntil && n.now >= n.waitedForUntil(e) &&
+		(n.admission.Evicting || !n.mustFinishHere(e))
 }
 
 func (n *Node) waitedForUntil(e *entry) time.Duration {

@@ -51,6 +51,21 @@ func (n *Node) openingsOf(e *entry) []steering.Opening {
 	return e.openings
 }
 
+func (n *Node) canMoveOpenings(e *entry) bool {
+	return !n.mustFinishHere(e) && len(n.openingsOf(e)) > 0
+}
+
+// mustFinishHere reports whether e's server takes no connection from an agent, so that no owner could finish its handshake.
+func (n *Node) mustFinishHere(e *entry) bool {
+	service := e.flow.Service
+	listens := func(w *worker) bool { return w.port == service.Port() && w.listensAt(service.Addr()) }
+	if len(e.openings) > 0 || slices.ContainsFunc(n.workers, func(w *worker) bool { return listens(w) && !w.stationary }) {
+		return false
+	}
+	return slices.ContainsFunc(n.workers, listens) || slices.Contains(n.openPorts, service.Port()) ||
+		n.now < n.relinkBy // its worker has yet to say
+}
+
 func (e *entry) openingAt(seq uint32) int {
 	return slices.IndexFunc(e.openings, func(o steering.Opening) bool { return o.Seq == seq })
 }
@@ -68,7 +83,7 @@ func (n *Node) tendOpenings(e *entry, seen KernelState) bool {
 	switch {
 	case !kept && seen != HalfOpen && e.cookie == 0:
 		return false
-	case e.route.Kind == steering.Local && !b.awaiting && n.now >= b.fullUntil && len(n.openingsOf(e)) > 0:
+	case e.route.Kind == steering.Local && !b.awaiting && n.now >= b.fullUntil && n.canMoveOpenings(e):
 		b.hasOpenings = b.hasOpenings || kept || n.now >= b.leftAt+finishingFor
 		return true
 	}
@@ -76,6 +91,22 @@ func (n *Node) tendOpenings(e *entry, seen KernelState) bool {
 }
 
 // On the source.
+
+// demandForOpenings has an owner refuse the follow-up if it has no worker to finish them. It cannot say so later, for the
+// Prepare takes them from this kernel. What this gateway lacks too is not asked for.
+func (s *source) demandForOpenings(b *bucket) (demand []Demand) {
+	if !b.hasOpenings {
+		return nil
+	}
+	for _, e := range b.entries {
+		if service := e.flow.Service; e.state == handshaking && !slices.Contains(s.announced, service) && s.canMoveOpenings(e) {
+			if s.announced = append(s.announced, service); s.hasWorker(service.Port()) {
+				demand = append(demand, Demand{Port: service.Port(), VIP: service.Addr()})
+			}
+		}
+	}
+	return demand
+}
 
 // holdOpenings lets no more packets reach the handshakes that a follow-up may take.
 func (s *source) holdOpenings(b *bucket) {
@@ -85,7 +116,7 @@ func (s *source) holdOpenings(b *bucket) {
 	b.hasOpenings = false
 	room := min(s.room, s.roomForOpenings())
 	for _, e := range b.entries {
-		if e.state != handshaking || len(s.openingsOf(e)) == 0 {
+		if e.state != handshaking || !slices.Contains(s.announced, e.flow.Service) || !s.canMoveOpenings(e) {
 			continue
 		}
 		if room--; room < 0 {

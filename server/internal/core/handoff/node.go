@@ -22,6 +22,8 @@ type Config struct {
 	Leeway time.Duration
 	// Egress is nil if the fleet has no addresses for legs.
 	Egress Egress
+	// OpenPorts are those whose servers need not be workers.
+	OpenPorts []uint16
 }
 
 // Egress lists the tuples that legs may have. Each bucket has the same number of them, its rows, for one backend.
@@ -33,11 +35,12 @@ type Egress interface {
 // A Node is one gateway's part in every handoff. It is not safe for
 // concurrent use. It never ranges over a map, so equal events give equal actions.
 type Node struct {
-	self     steering.Peer
-	lastID   ID
-	egress   Egress
-	maxLoans int
-	leeway   time.Duration
+	self      steering.Peer
+	lastID    ID
+	egress    Egress
+	openPorts []uint16
+	maxLoans  int
+	leeway    time.Duration
 	// starvedUntil is when to believe maxLoans again, once descriptors have run out below it.
 	starvedUntil time.Duration
 

@@ -15,7 +15,10 @@ type stragglers struct {
 
 func (*stragglers) given(*source) []*bucket        { return nil }
 func (*stragglers) obstacle(*source) reason.Reason { return reason.Reason{} }
-func (*stragglers) offer(*source) Offer            { return Offer{FollowUp: true} }
+
+func (*stragglers) offer(s *source) Offer {
+	return Offer{FollowUp: true, Demand: s.demandForOpenings(s.parts[0])}
+}
 
 // refused takes note if the owner lacks the workers or the room. A refusal names no bucket, so those that shared one ask again, each alone.
 func (*stragglers) refused(s *source, r Refuse) {

@@ -1,6 +1,7 @@
 package handoff
 
 import (
+	"net/netip"
 	"slices"
 	"time"
 
@@ -56,7 +57,8 @@ type source struct {
 	seenSending bool // a slow link has been seen to carry its Prepare
 
 	// For handshakes that move (handshakes_moved.go).
-	room       int // from the Admit
+	announced  []netip.AddrPort // their services, as of the Offer
+	room       int              // from the Admit
 	unfinished []movingHandshake
 
 	// For a commit that is not acknowledged (source_owed.go).

@@ -18,15 +18,16 @@ var (
 
 // admission decides whether this gateway takes buckets from others.
 type admission struct {
-	members *membership
-	lease   Lease
-	store   interface{ Reachable() bool }
-	hurried func() bool
+	members  *membership
+	lease    Lease
+	store    interface{ Reachable() bool }
+	hurried  func() bool
+	evicting func() bool
 }
 
 func (a admission) current() handoff.Admission {
 	mode := a.members.mode()
-	return handoff.Admission{Closed: a.closed(mode), Draining: mode == fleet.Draining, Hurried: a.hurried()}
+	return handoff.Admission{Closed: a.closed(mode), Draining: mode == fleet.Draining, Hurried: a.hurried(), Evicting: a.evicting()}
 }
 
 func (a admission) closed(mode fleet.Mode) reason.Reason {
@@ -46,17 +47,17 @@ func (a admission) closed(mode fleet.Mode) reason.Reason {
 // reviewAdmission has the loop itself look, so that no stale answer can overtake a newer one.
 func (m mailbox) reviewAdmission() { m.do(func(l *loop) { l.step(l.admission()) }) }
 
-// watch reviews the admission whenever the lease or the store is lost or found, or a deadline comes or goes. The gate renews its lease by itself.
+// watch reviews the admission whenever the lease or the store is lost or found, or a drain's terms change. The gate renews its lease by itself.
 func (a admission) watch(ctx context.Context, mail mailbox, log *slog.Logger) {
-	for wasLeased, hadStore, wasHurried := false, false, false; ; {
-		leased, hasStore, hurried := a.lease.Leased(), a.store.Reachable(), a.hurried()
+	for wasLeased, hadStore, wasHurried, wasEvicting := false, false, false, false; ; {
+		leased, hasStore, hurried, evicting := a.lease.Leased(), a.store.Reachable(), a.hurried(), a.evicting()
 		if leased && !wasLeased {
 			log.Info("the gate has a lease")
 		} else if wasLeased && !leased {
 			log.Warn("the gate's lease has lapsed, so it sends nothing until a front renews it")
 		}
-		if leased != wasLeased || hasStore != hadStore || hurried != wasHurried {
-			wasLeased, hadStore, wasHurried = leased, hasStore, hurried
+		if leased != wasLeased || hasStore != hadStore || hurried != wasHurried || evicting != wasEvicting {
+			wasLeased, hadStore, wasHurried, wasEvicting = leased, hasStore, hurried, evicting
 			mail.reviewAdmission()
 			a.members.wake()
 		}

@@ -142,7 +142,7 @@ func serve(ctx context.Context, c Config, h *Host, memo memo, metrics *metrics) 
 	memory := &memory{pins: copyPins(h), file: file, log: c.Log, memo: memo, outdated: make(chan struct{}, 2)}
 	members := newMembership()
 	var drainer *drain.Drainer
-	admission := admission{members, h.Gate, c.Store, func() bool { return drainer.Hurried() }}
+	admission := admission{members, h.Gate, c.Store, func() bool { return drainer.Hurried() }, func() bool { return drainer.Evicting() }}
 	ops := socketOps{h.Repair, h.Descriptors, h.Gate, newTicketKey(layout.HashKey), errands, &users{}}
 	load := &loadMeter{self: self, gate: h.Gate, mail: mail, log: c.Log}
 	publisher := &publisher{

@@ -65,7 +65,7 @@ func (l *loop) recover(leeway time.Duration) (err error) {
 	var actions []handoff.Action
 	l.node, actions = handoff.Recover(handoff.Config{
 		Self: l.self, Layout: l.layout, Egress: l.layout, FirstID: handoff.ID(rand.Uint64()), Leeway: leeway,
-		MaxLoans: loansWithin(workerlink.DescriptorLimit()),
+		MaxLoans: loansWithin(workerlink.DescriptorLimit()), OpenPorts: l.listedPorts,
 	}, now(), r)
 	l.performAll(actions)
 	l.step(l.admission())

@@ -163,6 +163,7 @@ func (d *Drainer) Drain(ctx context.Context, r Request) (*Operation, error) {
 	op.mu.Lock()
 	defer op.mu.Unlock()
 	op.evictTerms = op.evictTerms.and(r)
+	op.evicting.Store(op.evictTerms.gap > 0)
 	return op, nil
 }
 
@@ -173,6 +174,12 @@ func (d *Drainer) State() State { return d.gateway.State() }
 func (d *Drainer) Hurried() bool {
 	op := d.lastDrain.Load()
 	return op != nil && !op.finished() && op.hurried.Load()
+}
+
+// Evicting reports whether a drain that may evict is under way. It never waits.
+func (d *Drainer) Evicting() bool {
+	op := d.lastDrain.Load()
+	return op != nil && !op.finished() && op.evicting.Load()
 }
 
 // Move starts moving about count connections to the named gateway, or to any.

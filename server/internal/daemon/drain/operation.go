@@ -48,6 +48,7 @@ type Operation struct {
 
 	goingDown atomic.Bool // the host is, whatever comes of this drain
 	hurried   atomic.Bool // some request for it has a deadline
+	evicting  atomic.Bool // some request lets it evict
 	evicted   atomic.Int64
 	bursting  atomic.Bool
 	record    placement.Record // only its own goroutine writes this, and never during a probe
