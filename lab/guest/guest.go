@@ -24,7 +24,8 @@ type Guest struct {
 	NIC     *NIC   // nil for none
 	// Favoured keeps two cores for the guest on a busy host. One that serves clients
 	// has deadlines to meet, and emulation has left it little to spare.
-	Favoured bool
+	Favoured   bool
+	Processors int // two at least
 
 	qemu     *exec.Cmd
 	requests io.Writer
