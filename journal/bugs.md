@@ -450,3 +450,13 @@ These entries close most of what the later lists left open, and have the newest 
 - [What the later fixes cost a drain](what-the-later-fixes-cost.md)
 - [T22: two failures in a run of CI beside other loads](T22-two-failures-beside-other-loads.md)
 - [T23: five failures in a run of CI, each caused by a fix](T23-five-failures-that-fixes-caused.md)
+- [G33: a backend gets messages after a gap, if it dies in its answer](G33-a-gap-after-a-cut-answer.md)
+- [G34: a WebSocket that half-closes gets 1000 without all its messages](G34-a-half-closed-subscriber.md)
+- [L3c: an outside NATS loses confirmed messages after three faults](L3c-a-nats-member-on-an-old-disk.md)
+- [K61: a drain exits 0 though its target lacks an open port's server](K61-an-open-port-with-no-server.md)
+- [V40b: a successor's half-open client is never greeted](V40b-a-greeting-after-a-failover.md)
+- [K60: a drain moved a handshake that nobody could finish](K60-a-handshake-that-nobody-could-finish.md)
+- [Limits that were bugs (V13b, S12c, F3n, V41b, O25, W68c, T3c, V45b)](limits-that-were-bugs.md)
+- [T24, T25: two tests race a cookie](T24-two-tests-race-a-cookie.md)
+- [T26: a gateway was shown as down just after a restart](T26-down-just-after-a-restart.md)
+- [T27: the quiet fleets and a guest were starved](T27-two-starved-harnesses.md)

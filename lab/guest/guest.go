@@ -22,7 +22,7 @@ type Guest struct {
 	Dir     string // for its disk, its console's log and what it shares
 	Systemd bool   // otherwise nothing runs but scripts
 	NIC     *NIC   // nil for none
-	// Favoured keeps two cores for the guest on a busy host. One that serves clients
+	// Favoured keeps a core for each processor on a busy host. One that serves clients
 	// has deadlines to meet, and emulation has left it little to spare.
 	Favoured   bool
 	Processors int // two at least
