@@ -59,7 +59,6 @@ const (
 	gateMapOverflow       = "overflow"
 	gateMapOwnTries       = "own_tries"
 	gateMapPorts          = "ports"
-	gateMapPrompts        = "prompts"
 	gateMapRecords        = "records"
 	gateMapRefusals       = "refusals"
 	gateMapRefusing       = "refusing"
@@ -190,7 +189,6 @@ type gateMapSpecs struct {
 	Overflow      *ebpf.MapSpec `ebpf:"overflow"`
 	OwnTries      *ebpf.MapSpec `ebpf:"own_tries"`
 	Ports         *ebpf.MapSpec `ebpf:"ports"`
-	Prompts       *ebpf.MapSpec `ebpf:"prompts"`
 	Records       *ebpf.MapSpec `ebpf:"records"`
 	Refusals      *ebpf.MapSpec `ebpf:"refusals"`
 	Refusing      *ebpf.MapSpec `ebpf:"refusing"`
@@ -289,7 +287,6 @@ type gateMaps struct {
 	Overflow      *ebpf.Map `ebpf:"overflow"`
 	OwnTries      *ebpf.Map `ebpf:"own_tries"`
 	Ports         *ebpf.Map `ebpf:"ports"`
-	Prompts       *ebpf.Map `ebpf:"prompts"`
 	Records       *ebpf.Map `ebpf:"records"`
 	Refusals      *ebpf.Map `ebpf:"refusals"`
 	Refusing      *ebpf.Map `ebpf:"refusing"`
@@ -362,7 +359,6 @@ func (m *gateMaps) Close() error {
 		m.Overflow,
 		m.OwnTries,
 		m.Ports,
-		m.Prompts,
 		m.Records,
 		m.Refusals,
 		m.Refusing,

@@ -260,10 +260,5 @@ SEC("tc")
 int gate_egress(struct __sk_buff *skb)
 {
 	int verdict = send_ordinary(skb);
-	if (verdict != NOT_TAKEN)
-		return verdict;
-	verdict = send_any(skb);
-	if (skb->mark == MARK_KEEP_PROMPT)
-		keep_prompt(skb);
-	return verdict;
+	return verdict == NOT_TAKEN ? send_any(skb) : verdict;
 }

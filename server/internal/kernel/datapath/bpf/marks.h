@@ -20,7 +20,6 @@
 #define MARK_STILL_SHUT 0x524c4018
 #define MARK_WAIT 0x524c4019
 #define MARK_WHO 0x524c4020
-#define MARK_SEND_PROMPT 0x524c4031
 #define MARK_STAMP 0x524c4100 // and the place of a front
 #define MARK_NUDGE_TALLIED 0x524c4200 // and its place
 #define MARK_SIDE_COPY 0x524c4300 // and the place of a holder

@@ -4,7 +4,6 @@
 #include "../failover/newcomers.h"
 #include "../failover/resets.h"
 #include "../handshake/detour.h"
-#include "../handshake/prompts.h"
 #include "../handshake/steps.h"
 #include "../host/listeners.h"
 #include "../liveness/steps.h"
@@ -48,8 +47,6 @@ INLINE int take_clone(struct __sk_buff *skb)
 	switch (mark) {
 	case MARK_DETOUR:
 		return begin_detour(skb);
-	case MARK_SEND_PROMPT:
-		return send_prompt(skb);
 	case MARK_PROBE:
 		return send_kept_probe(skb);
 	case MARK_RESET:

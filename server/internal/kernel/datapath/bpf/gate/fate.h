@@ -111,8 +111,6 @@ INLINE int fate_of(struct __sk_buff *skb, struct outgoing *o)
 		return FENCED_RESET;
 
 	fate = check_lease(skb, o->by.hash, flags, o->tcp.seq);
-	if (fate == FENCED_SYN_ACK)
-		skb->mark = MARK_KEEP_PROMPT; // for gate_egress, which has the stack to spare
 	if (fate == FENCED_SYN_ACK && may_detour(o->by.hash))
 		spin_off(skb, MARK_DETOUR);
 	return fate == SENT && flags == TCP_RST && awaits_its_turn(&o->flow) ? FENCED_RESET : fate;

@@ -4,7 +4,6 @@
 #include "../failover/newcomers.h"
 #include "../failover/resets.h"
 #include "../handshake/detour.h"
-#include "../handshake/prompts.h"
 #include "../liveness/nudge.h"
 #include "counters.h"
 
@@ -19,7 +18,6 @@ INLINE int hear(struct __sk_buff *skb, struct signal *s)
 	case HEARTBEAT:
 		plan_nudge(skb, s);
 		plan_reset(skb);
-		plan_prompt(skb);
 		return counted(HEARTBEATS_ANSWERED, answer_heartbeat(skb, s, member));
 	case ECHO:
 		return renew(skb, s, member) ? counted(LEASE_RENEWED, send_kept_probe(skb)) : counted(DROP_BAD_SIGNAL, DROP);

@@ -24,7 +24,7 @@ struct {
 struct {
 	__uint(type, BPF_MAP_TYPE_HASH);
 	__uint(map_flags, BPF_F_NO_PREALLOC);
-	__uint(max_entries, 1 << 12);
+	__uint(max_entries, 1 << 14);
 	__type(key, struct sighting);
 	__type(value, __u64);
 } last_signs SEC(".maps");
