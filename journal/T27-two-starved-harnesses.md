@@ -13,7 +13,9 @@ They ran 22 labs on 16 cores, on the belief that a lab uses half of one. Over 13
 | `TestAGatewayThatAStaleFrontFeedsResetsNoneOfItsSuccessorsClients` | new clients waited 21 s, at a load of 400. The successors had the buckets 1.6 s after the gateway was missed |
 | `TestTheWebsitesClientsSurviveAHundredDrains` | its own five minutes ran out. No agent logged a warning |
 
-**The wrong guess** was that a fix had made the daemons dearer. An idle lab uses 0.3 cores at both `9481d928` and `f0c95555`.
+For the last two, starvation is likely, and not proved.
+
+**We first guessed** that a fix had made the daemons dearer. An idle lab uses 0.3 cores at both `9481d928` and `f0c95555`. A busy one may cost more, by T24's figures.
 
 **The fix:** three labs for every four cores. The floods and the full links run first, with no other lab on their cores. No test's load, limit or check changed.
 

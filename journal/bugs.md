@@ -460,3 +460,5 @@ These entries close most of what the later lists left open, and have the newest 
 - [T24, T25: two tests race a cookie](T24-two-tests-race-a-cookie.md)
 - [T26: a gateway was shown as down just after a restart](T26-down-just-after-a-restart.md)
 - [T27: the quiet fleets and a guest were starved](T27-two-starved-harnesses.md)
+- [T28, T29: a test that hung, and a reset after both FINs](T28-a-hang-and-a-late-reset.md)
+- [A test moved clients to a proxy that was not yet serving](a-move-to-a-proxy-that-was-not-yet-serving.md)

@@ -42,8 +42,11 @@ func shutDownWithABacklog(t *testing.T, wrap func(relay.Listener) relay.Listener
 	a, b := f.ListenWith(narrow), f.ListenWith(narrow)
 	handler := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(make([]byte, size)) })
 	source, target := &http.Server{Handler: handler}, &http.Server{Handler: handler}
-	closed := make(chan struct{}, 2)
+	accepted, closed := make(chan struct{}, 2), make(chan struct{}, 2)
 	target.ConnState = func(_ net.Conn, state http.ConnState) {
+		if state == http.StateNew {
+			accepted <- struct{}{}
+		}
 		if state == http.StateClosed {
 			closed <- struct{}{}
 		}
@@ -68,6 +71,8 @@ func shutDownWithABacklog(t *testing.T, wrap func(relay.Listener) relay.Listener
 	if err := a.Retire(t.Context()); err != nil { // or it would take the closed connection back
 		t.Fatal(err)
 	}
+	<-accepted
+	<-accepted // or the server would never see it, and so never report it closed
 
 	done := make(chan error, 1)
 	go func() { done <- target.Shutdown(t.Context()) }()
