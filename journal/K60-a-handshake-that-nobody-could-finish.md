@@ -22,5 +22,6 @@ A refused follow-up also keeps back its bucket's other stragglers.
 **Not covered.** A SYN cookie is still waited for only 10 s. If the owner's last worker goes after the move, the client waits for the next, for up to five minutes. A dry run names no handshake.
 
 **Tests.** `TestADrainWaitsForAHalfOpenClientOfAnOpenPort`, `TestADrainThatMayEvictGivesUpAnOpenPortsHandshake`, and the core's `handshakes_stay_test.go`.
+The first also passes without the fix, and the others were not tried so. A second tester saw the fix hold on the real programs.
 
 **A wrong step.** The core's first test of the wait proved nothing, for its look at the kernel was stale, and a stale look ends nothing. Its check of `--evict` showed that.

@@ -5,7 +5,7 @@
 ## T28
 
 `TestShutdownWaitsForAResponseThatAMoveCompleted` hung. Its stacks showed it waiting for the server to report a moved connection as closed, while the library was rightly sending that connection's backlog.
-A move ends when the worker has the connection, which may be before the server has accepted it. If `Shutdown` comes between, the server reports nothing of it.
+A move ends when the worker has the connection, which may be before the server has accepted it. We infer that `Shutdown` came between. Delaying every `Accept` by 700 ms did not repeat the hang, so that is not proved.
 
 **The fix:** the test waits for that accept. Its checks are unchanged.
 
