@@ -35,7 +35,7 @@ type ListenConfig struct {
 	// waking threads. By default input waits only behind a crowd, and for 1 ms. A lone connection's waits half as long as Gather.
 	//
 	// It is off since every request may wait that much longer. Set it where CPU is short. Its gain was not measured alone: with three other
-	// changes, a delivery's CPU fell from 65-69 to 45-50 µs. See journal/wake-ups.md.
+	// changes, a delivery's CPU fell from 65-69 to 45-50 µs. See journal/decisions/wake-ups.md.
 	Gather time.Duration
 
 	// MaxState is the size of the largest state that may travel. A connection

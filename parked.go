@@ -146,5 +146,5 @@ func (p *parkedConn) endIfPanicking() {
 //
 // It is off unless called, since it affects the whole process, and a timer may then be 2 ms late. Call it in a process that does little but
 // serve many connections. Its control of GOMAXPROCS cut a delivery's CPU from 65-66 to 60-62 µs. The gain of its timers was not measured
-// alone. See journal/wake-ups.md.
+// alone. See journal/decisions/wake-ups.md.
 func SaveWakeups(ctx context.Context) { poll.SaveWakeups(ctx) }

@@ -9,6 +9,8 @@ import (
 	"testing"
 )
 
+//go:generate ../scripts/index-journal.sh
+
 var (
 	code        = regexp.MustCompile("(?ms)^```.*?^```")
 	span        = regexp.MustCompile("`[^`\n]*`")

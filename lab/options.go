@@ -56,29 +56,29 @@ type Options struct {
 
 	// These make a lab more like a real site, so that it can show that site's faults. They are off since the plain lab needs no BIRD,
 	// keepalived or nftables, and real hosts have no fixed ARP. Turn on those that a test is about. No gain was measured. See
-	// journal/no-router.md, and journal/ordinary-hosts.md for the firewall. FixedARP, which chaos needs, has no entry.
+	// journal/decisions/no-router.md, and journal/decisions/ordinary-hosts.md for the firewall. FixedARP, which chaos needs, has no entry.
 	Routers    int  `json:"routers,omitempty"`    // that run BGP between the clients and the fronts
 	Keepalived bool `json:"keepalived,omitempty"` // the fronts share the VIPs by VRRP
 	FixedARP   bool `json:"fixed_arp,omitempty"`  // on a flat subnet, packets for a gateway that is off still reach the wire
 	Firewall   bool `json:"firewall,omitempty"`   // gateways and fronts track connections, and drop by default
 
 	// EchoOnly fits more gateways on a machine, and is off since the contract's lab has Tidewater. Turn it on for hundreds. Its gain was
-	// reasoned, not measured: see journal/scale.md. Proxy is off since it needs a backend that you start. Turn it on to try one. It has no
-	// gain to measure: see journal/proxy.md.
+	// reasoned, not measured: see journal/measurements/scale.md. Proxy is off since it needs a backend that you start. Turn it on to try one. It has no
+	// gain to measure: see journal/decisions/proxy.md.
 	EchoOnly bool `json:"echo_only,omitempty"` // the gateways run no Tidewater, whose every worker follows the whole feed
 	Proxy    bool `json:"proxy,omitempty"`     // the gateways run relay-proxy too
-	// Interface adds an echo service on port 7010 that uses one of [Interfaces], with so much state. It is for the bench: see journal/interfaces.md.
+	// Interface adds an echo service on port 7010 that uses one of [Interfaces], with so much state. It is for the bench: see journal/measurements/interfaces.md.
 	Interface string `json:"interface,omitempty"`
 	StateSize int    `json:"state_size,omitempty"`
 	// Egress is off since only workers that call relay.Dial use it. SpareAddress makes it what a small site has. Neither has a gain
-	// to measure: see journal/egress-addresses.md.
+	// to measure: see journal/decisions/egress-addresses.md.
 	Egress       bool `json:"egress,omitempty"`
 	SpareAddress bool `json:"spare_address,omitempty"`
 	// Edge runs relay-edge on the gateways, and implies Egress. It is off since it needs backends that you start, as chaos and the audit do.
-	// It has no gain to measure: see journal/checking-the-edge.md.
+	// It has no gain to measure: see journal/decisions/checking-the-edge.md.
 	Edge bool `json:"edge,omitempty"`
 	// Each gives "relay store" a value for --wait-for-all: true, or false. With neither it has its default.
-	// Set one only to test that setting, which has no gain to measure here. See journal/L10-waiting-for-all.md.
+	// Set one only to test that setting, which has no gain to measure here. See journal/bugs/L10-waiting-for-all.md.
 	StoresWaitForAll bool `json:"stores_wait_for_all,omitempty"`
 	StoresGoOn       bool `json:"stores_go_on,omitempty"`
 

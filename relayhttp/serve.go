@@ -17,7 +17,7 @@ type Option struct{ apply func(*listener) }
 // and its client then connects again, to another gateway.
 //
 // Without it a drain waits until those clients leave, since HTTP/2 cannot move. It is off because they must then reconnect. Use it whenever
-// the server offers HTTP/2. The gain was not measured. See journal/net-http.md.
+// the server offers HTTP/2. The gain was not measured. See journal/decisions/net-http.md.
 func WithGoAway() Option { return Option{func(l *listener) { l.goAway = true }} }
 
 // Serve is server.Serve for connections that can move. It wraps the server's Handler,

@@ -39,7 +39,7 @@ type Upgrader struct {
 	// Parked leaves the connection open when MovedIn returns, for [relay.ServeParkedConn].
 	//
 	// It is off since MovedIn must then park or close every connection itself. Turn it on for many idle ones: a secure WebSocket took 6.5 kB
-	// parked, against 15.8 with goroutines, though a push took 19.3 µs against 16.3. See journal/parked-connections.md.
+	// parked, against 15.8 with goroutines, though a push took 19.3 µs against 16.3. See journal/decisions/parked-connections.md.
 	Parked bool
 
 	// CheckState, if set, vets that state before a move here commits.

@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// processor lacks CMPXCHG16B, which corrupts the flags in QEMU 7.2. See journal/T10-an-oops-in-a-guest.md.
+// processor lacks CMPXCHG16B, which corrupts the flags in QEMU 7.2. See journal/bugs/T10-an-oops-in-a-guest.md.
 const processor = "qemu64,cx16=off"
 
 func (g *Guest) command(k Kernel) *exec.Cmd {

@@ -49,7 +49,7 @@ fails if any promise was broken. See docs/lab/bench.md.`,
 	f := cmd.Flags()
 	f.BoolVar(&out.json, "json", false, "print the report as JSON")
 	// --compare and --overhead put Relay beside its alternatives. They are off since each takes several runs. Use them to renew the published
-	// figures. They have no gain to measure. See journal/comparisons.md and journal/targets.md.
+	// figures. They have no gain to measure. See journal/decisions/comparisons.md and journal/measurements/targets.md.
 	f.BoolVar(&compare, "compare", false, "run relay, drop, reconnect and reconnect-paced in turn, and measure the floor")
 	f.StringVar(&out.reportDir, "report", "", "write the comparison to this directory, as Markdown with plots")
 	f.BoolVar(&out.summary, "summary", false, "end with the comparison as one line, from which benchplot draws the report")
@@ -73,11 +73,11 @@ func addBenchFlags(cmd *cobra.Command, o *bench.Options) {
 	f.BoolVar(&o.Full, "full", false, "put about as many connections on each gateway that is drained")
 	f.DurationVar(&o.Notice, "notice", 0, "give the drain this deadline, and cut the power then, whatever it says")
 	// This shows what a target's death costs the source's clients: at most 134 ms with 60,000, and 6.9 s in one small run. It is off since the
-	// target's own are lost. Use it after a change to aborts. See journal/targets-3.md.
+	// target's own are lost. Use it after a change to aborts. See journal/measurements/targets-3.md.
 	f.BoolVar(&o.KillTarget, "kill-target", false, "kill one of the drain's targets as a burst strikes")
 	f.IntVar(&o.Busy, "busy", o.Busy, "more clients, which exchange a message every 10 ms")
 	// This gains nothing, and so is off: one seed's p99 was 174 ms with it, and 61 without. Use it to compare with a smaller machine. See
-	// journal/targets-3.md.
+	// journal/measurements/targets-3.md.
 	f.BoolVar(&o.Shared, "shared-cores", false, "give no node cores of its own, as on a machine with fewer than 32")
 	f.IntVar(&o.Connections, "connections", o.Connections, "connections on the gateway that is drained")
 	f.IntVar(&o.Bystanders, "bystanders", 0, "connections on the other gateways (default a tenth as many)")
@@ -102,7 +102,7 @@ func addBenchFlags(cmd *cobra.Command, o *bench.Options) {
 	f.DurationVar(&o.Path.Jitter, "jitter", 0, "and up to this much more")
 	f.Var(suffixed{&o.Path.LossPercent, "%"}, "loss", "packets lost each way, as in 1%")
 	// This catches a second sender. It is off since it takes CPU from what is being timed; how much was not measured. Use it after a change to
-	// the fence. See journal/bench-workload.md.
+	// the fence. See journal/decisions/bench-workload.md.
 	f.BoolVar(&o.Capture, "capture", false, "capture on the gateways' links and check for one sender at a time")
 }
 

@@ -72,10 +72,10 @@ func addChaosFlags(cmd *cobra.Command, o *chaos.Options) {
 	f.IntVar(&o.Fleet.Zones, "zones", 0, "zones in the lab; they add the faults kill-zone and freeze-zone")
 	f.IntVar(&o.Fleet.Routers, "routers", 0, "BGP routers in the lab; they add the faults "+strings.Join(chaos.RouterKinds(), ", "))
 	// This finds faults that only connection tracking shows. It is off since it needs nftables. Use it in some runs of every campaign. No gain
-	// was measured. See journal/stricter-chaos.md.
+	// was measured. See journal/decisions/stricter-chaos.md.
 	f.BoolVar(&o.Fleet.Firewall, "firewall", false, "give gateways and fronts a stateful firewall")
 	// This is off since a pair's stalls are judged more loosely. Use it in some runs of every campaign. It has no gain to measure. See
-	// journal/checking-the-edge.md.
+	// journal/decisions/checking-the-edge.md.
 	f.BoolVar(&o.Fleet.Edge, "edge", false, "send two clients in five through relay-edge, to a server that is not drained")
 	f.DurationVar(&o.Fleet.SteeringSkew, "steering-skew", o.Fleet.SteeringSkew, "make each front apply each update up to this late")
 	f.DurationVar(&o.Fleet.Grace, "grace", o.Fleet.Grace, "the fleet's grace period, which the long faults outlast")

@@ -48,11 +48,11 @@ or the roll did not finish. The defaults need a large machine: see docs/lab/scal
 	f.DurationVar(&o.Notice, "notice", o.Notice, "how long they have; a zone has four times that")
 	f.IntVar(&o.Fleet.Routers, "routers", 0, "BGP routers in the lab")
 	// --firewall and --roll-fronts try a whole site's patching. They are off since the usual run times the gateways' roll alone. Use them
-	// after a change to the fronts. No gain was measured. See journal/no-router.md.
+	// after a change to the fronts. No gain was measured. See journal/decisions/no-router.md.
 	f.BoolVar(&o.Fleet.Firewall, "firewall", false, "give gateways and fronts a stateful firewall")
 	f.BoolVar(&o.RollFronts, "roll-fronts", false, "reboot every front too, after the gateways")
 	// This tells the handoffs' stalls from the machine's. It is off since it rolls nothing. Run it beside a roll whose p99 is high. It has yet
-	// to finish with 500 gateways. See journal/U3-the-roll-of-500.md.
+	// to finish with 500 gateways. See journal/bugs/U3-the-roll-of-500.md.
 	f.BoolVar(&o.Control, "control", false, "the same clients and as many boots, but of empty gateways, so that nothing moves")
 	f.IntVar(&o.Fleet.Buckets, "buckets", 0, "a power of two (default: at least 2,048 for each gateway)")
 	f.IntVar(&o.Parallel, "parallel", o.Parallel, "gateways that are out at once")

@@ -25,7 +25,7 @@ func newShapeCommand() *cobra.Command {
 	cmd.Flags().Var((*wan.Rate)(&s.BitsPerSecond), "rate", "such as 100mbit")
 	cmd.Flags().DurationVar(&s.Queue, "queue", 200*time.Millisecond, "drop what would wait longer than this")
 	// This shapes a link as most people do. It is off since handoffs then queue behind clients' data until the agent acts. Use it to test that
-	// it does. It has no gain to measure. See journal/full-link.md.
+	// it does. It has no gain to measure. See journal/decisions/full-link.md.
 	cmd.Flags().BoolVar(&s.FIFO, "fifo", false, "leave tbf its own queue, which ignores priorities until an agent replaces it")
 	return cmd
 }

@@ -39,7 +39,7 @@ func newSimulateCommand() *cobra.Command {
 	f.Uint32Var(&o.Buckets, "buckets", o.Buckets, "how many buckets; a power of two")
 	f.IntVar(&o.Parallel, "parallel", o.Parallel, "the most gateways to have out at once")
 	// This gains nothing, and is off since 'relay roll' does better: on a lab of 100 the fullest gateway ended with 1.48 of an even share. Use
-	// it only to compare. See journal/roll.md.
+	// it only to compare. See journal/decisions/roll.md.
 	f.BoolVar(&o.AnyTarget, "any-target", false, "let each drain choose its own targets, as a script around 'relay drain' would")
 	f.IntVar(&o.DrainRate, "drain-rate", o.DrainRate, "how many connections one drain moves in a second")
 	f.DurationVar(&o.Reboot, "reboot", o.Reboot, "the mean time to patch and reboot a gateway")

@@ -8,7 +8,7 @@ import (
 )
 
 // Linux allocates with CMPXCHG16B if the processor has it. Where QEMU gets that wrong, a guest now and
-// then runs with its direction flag set, and writes over its own memory. See journal/T10-an-oops-in-a-guest.md.
+// then runs with its direction flag set, and writes over its own memory. See journal/bugs/T10-an-oops-in-a-guest.md.
 func TestAGuestsProcessorKeepsItsFlags(t *testing.T) {
 	t.Parallel()
 	probe := filepath.Join(t.TempDir(), "flags")

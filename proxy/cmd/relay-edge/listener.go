@@ -49,7 +49,7 @@ func (l *listener) keys() *flag.FlagSet {
 	text(&l.ticketSecret, "ticket-secret", "a `file` of random text, the same on every gateway, with which they resume each other's TLS 1.2 sessions as well as 1.3's")
 
 	// These two are off since a backend that does not expect them cannot be spoken to. Turn each on for one that does. There is no gain to
-	// measure. See journal/edge.md.
+	// measure. See journal/decisions/edge.md.
 	flags.BoolVar(&l.proxyProtocol, "proxy-protocol", l.proxyProtocol, "tell the backend the client's address, in the PROXY protocol's version 2")
 	flags.BoolVar(&l.backendTLS, "backend-tls", l.backendTLS, "speak TLS to the backends")
 	text(&l.backendCA, "backend-ca", "the PEM `file` of the authority for their certificates (default: the system's)")

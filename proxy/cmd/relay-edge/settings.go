@@ -31,9 +31,9 @@ func newSettings() *settings {
 func (s *settings) keys() *flag.FlagSet {
 	flags := s.common.keys()
 	// Metrics are off since each worker on a host needs a port of its own for them. Give one wherever workers are monitored. There is no gain
-	// to measure. See journal/edge.md.
+	// to measure. See journal/decisions/edge.md.
 	flags.StringVar(&s.metrics, "metrics", s.metrics, "the `address` for /metrics")
-	// This bounds a stop, and is off since it resets connections that are well. Set it if a restart matters more. See journal/X34-beside-another-service.md.
+	// This bounds a stop, and is off since it resets connections that are well. Set it if a restart matters more. See journal/bugs/X34-beside-another-service.md.
 	flags.DurationVar(&s.stopTimeout, "stop-timeout", s.stopTimeout, "how long after SIGTERM connections may wait for another worker, before they are reset (default: no limit)")
 	return flags
 }

@@ -41,13 +41,13 @@ func parseOptions(args []string) (o options, err error) {
 	backend := flags.String("backend", "", "the `URL` that gets every request")
 	flags.StringVar(&o.listen, "listen", ":7080", "the `address` for clients")
 	// TLS needs a certificate, so it is off. Turn it on whenever clients cross the internet. There is no gain to measure. See
-	// journal/proxy.md.
+	// journal/decisions/proxy.md.
 	flags.StringVar(&o.listenTLS, "listen-tls", "", "the `address` for clients over TLS")
 	flags.StringVar(&o.cert, "cert", "", "the certificate chain's PEM `file`, which is read again when it changes")
 	flags.StringVar(&o.key, "key", "", "the PEM `file` of its private key")
 	flags.StringVar(&o.publish, "publish", "127.0.0.1:5561", "the `address` for publish calls")
 	// This lets a backend on another host publish with no key. It is off since anybody who can reach the address could too. Turn it on only
-	// where the network admits the backend alone. There is no gain to measure. See journal/S6-log-open-to-all.md.
+	// where the network admits the backend alone. There is no gain to measure. See journal/bugs/S6-log-open-to-all.md.
 	flags.BoolVar(&o.publishWithoutKey, "publish-without-key", false, "let anyone who can reach that address publish")
 	// Metrics are off since each proxy on a host needs a port of its own for them. Give one wherever proxies are monitored. There is no gain
 	// to measure, and no entry in the journal.
@@ -61,7 +61,7 @@ func parseOptions(args []string) (o options, err error) {
 	flags.StringVar(&o.natsCA, "nats-ca", "", "the PEM `file` of the authority for your NATS's certificates, if the system does not trust it")
 	// With a NATS cluster, the log outlives a host: killing the leader of three lost nothing. This is off since the proxy's own log needs no
 	// router, and with a cluster most proxies are fed by one. Turn it on in the few that are to feed the rest. No gain in speed was measured.
-	// See journal/proxy-at-scale.md.
+	// See journal/decisions/proxy-at-scale.md.
 	flags.BoolVar(&o.route, "route", false, "create the log's stream in a NATS of your own, and feed other proxies from it")
 	flags.Int64Var(&o.retention, "log-retention", 0, "how many `bytes` of messages the log keeps, besides all of the last five minutes (default 1 GiB, or what it has); --route never lowers it")
 	flags.IntVar(&o.replicas, "replicas", 0, "of the stream that --route sets up (default 1); one that has more keeps them")

@@ -55,12 +55,12 @@ func newAgentCommand() *cobra.Command {
 		return nil
 	})
 	cmd.Flags().BoolVar(&workers.ServiceUsersOnly, "only-service-users", true, "let only system users, systemd's dynamic users and each --worker-user run workers")
-	// Nobody is excepted by default, since each is trusted with a port. Name a login user who runs your service. See journal/S5-another-users-port.md.
+	// Nobody is excepted by default, since each is trusted with a port. Name a login user who runs your service. See journal/bugs/S5-another-users-port.md.
 	listFlag(cmd, &workers.Also, "worker-user", "another `user` who may run workers, in spite of --only-service-users")
 	// This lets root's connections move to a service that has stopped running as root. It is off since their TLS secrets go with them. Set it
 	// for that change. See the same entry.
 	listFlag(cmd, &workers.ForRoot, "for-root", "a `user` whose workers may be given the connections that root's have accepted")
-	// A port is kept for the last user who served it. Name one here when it is to pass to another. See journal/V24-a-stopped-services-port.md.
+	// A port is kept for the last user who served it. Name one here when it is to pass to another. See journal/bugs/V24-a-stopped-services-port.md.
 	workers.PortUsers = map[uint16]string{}
 	cmd.Flags().Func("port-user", "give a port to a user, though another has served it, as `PORT=USER`; repeat it for each", func(list string) error {
 		for _, text := range splitList(spacedEquals.ReplaceAllString(list, "=")) {
@@ -76,7 +76,7 @@ func newAgentCommand() *cobra.Command {
 		return nil
 	})
 	// This lets clients reach a server that does not use Relay. No port is open by default, or the VIPs would expose all that the host listens
-	// on, and such connections cannot move. Open one only for a service that is meant to be public. See journal/ordinary-hosts.md.
+	// on, and such connections cannot move. Open one only for a service that is meant to be public. See journal/decisions/ordinary-hosts.md.
 	cmd.Flags().Func("open-port", "a `port` that clients may reach at the VIPs though no worker has it; repeat it for each", func(list string) error {
 		for _, text := range splitList(list) {
 			port, err := strconv.ParseUint(text, 10, 16)

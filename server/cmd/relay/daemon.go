@@ -115,7 +115,7 @@ func (f *datapathFlags) register(cmd *cobra.Command, monitorPort uint16) {
 	f.node.register(cmd)
 	registerDatapath(cmd, &f.link, &f.pinDir, &f.mtu)
 	// This lets a roll fill a host that booted while its hook ran. It is off since Relay cannot check it, as it does relay-drain.service. Turn it
-	// on if something else runs that drain. See journal/W61-one-reboot-for-another.md.
+	// on if something else runs that drain. See journal/bugs/W61-one-reboot-for-another.md.
 	cmd.Flags().BoolVar(&f.drainsAtShutdown, "drains-at-shutdown", false, "your word that this host runs 'relay host drain' as it goes down, though not by relay-drain.service")
 }
 

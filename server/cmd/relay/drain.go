@@ -71,7 +71,7 @@ A host without which the store has no majority is drained all the same, but the 
 	flags.register(cmd)
 	// A pace spreads a drain's work. There is none by default, since it makes the drain slower, and fails it at the deadline. Give one on a
 	// busy fleet, or when time is limited. With 30s, one seed's drain took 16.6 s, and the p99 stall was 69 ms, against 61 flat out. So no
-	// gain in stall was shown. See journal/targets-3.md.
+	// gain in stall was shown. See journal/measurements/targets-3.md.
 	cmd.Flags().DurationVar(&flags.Within, "within", 0, "spread the drain over this time, and stop if it takes longer")
 	deadlineFlag(cmd, &flags.deadline, "the power goes off this `time` after the command starts; it returns by then")
 	evictFlag(cmd, &flags.Evict)

@@ -71,7 +71,7 @@ func addPrefixes(to *[]netip.Prefix, list string) error {
 	return nil
 }
 
-// No backend is allowed by default, since backends trust the egress addresses. Name those of your edge. See journal/egress-addresses.md.
+// No backend is allowed by default, since backends trust the egress addresses. Name those of your edge. See journal/decisions/egress-addresses.md.
 func registerBackends(cmd *cobra.Command, backends *agent.Backends) {
 	const usage = "what workers may dial from the egress addresses, as `[USER@]ADDRESS[/BITS][:PORT]`; repeat it for each"
 	cmd.Flags().Func("allow-backend", usage, func(list string) error {

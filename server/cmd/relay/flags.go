@@ -87,7 +87,7 @@ func deadlineFlag(cmd *cobra.Command, deadline *time.Duration, usage string) {
 }
 
 // This lets a drain finish beside connections that cannot move. It is off since it cuts their clients off. Give it when
-// the host must go anyway, and those clients can reconnect. There is no gain to measure. See journal/deadlines.md.
+// the host must go anyway, and those clients can reconnect. There is no gain to measure. See journal/decisions/deadlines.md.
 func evictFlag(cmd *cobra.Command, rate *int) {
 	cmd.Flags().Func("evict", "end the connections that cannot move, at no more than this `rate`, such as 100/s", func(s string) (err error) {
 		if *rate, err = strconv.Atoi(strings.TrimSuffix(s, "/s")); err != nil || *rate < 1 || *rate > 1e6 {

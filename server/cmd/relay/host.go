@@ -52,7 +52,7 @@ func newHostVerb(use, short string, verb func(*host, context.Context) error) *co
 	if h.fleet.register(cmd); use == "drain" {
 		deadlineFlag(cmd, &h.deadline, "the host goes down this `time` after the command starts; by default relay-drain.service's timeout, or 5m")
 		// This spares the clients of a server that closes what it is asked to move. It is off since a shutdown cannot be called off, and would
-		// cut them off anyway. The package's removal turns it on. See journal/O5-a-drain-that-is-repeated.md.
+		// cut them off anyway. The package's removal turns it on. See journal/bugs/O5-a-drain-that-is-repeated.md.
 		cmd.Flags().BoolVar(&h.staysUp, "stays-up", false, "the host stays up if this fails, so stop rather than cut clients off")
 	}
 	cmd.Flags().String("name", "", "has no effect: the host is found by its addresses")

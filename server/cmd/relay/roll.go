@@ -64,11 +64,11 @@ A failure or Ctrl-C stops the roll, and the same command resumes it.`,
 	f.DurationVar(&c.HealthTimeout, "health-timeout", 10*time.Minute, "stop if a gateway is not healthy this long after its hook")
 	f.Duration("healthy-for", rebootWatch, "how long a host must stay healthy before it is undrained; 1s if --reboots says whether it reboots")
 	// This waits for a reboot however long that takes to begin. It is off since a roll whose hook does not reboot would wait in vain.
-	// Turn it on whenever the hook reboots. There is no gain to measure. See journal/roll.md.
+	// Turn it on whenever the hook reboots. There is no gain to measure. See journal/decisions/roll.md.
 	f.BoolVar(&c.Reboots, "reboots", false, "the hook reboots the gateway, so it is not healthy until it has booted")
 	f.DurationVar(&c.LockTimeout, "lock-timeout", roll.DefaultLockTimeout, "how long the next roll waits if this one is killed, at least 10s; without the store, hooks are ended sooner than that")
 	// This spares the hosts that are done another drain. It is off since they would never get the new hook. Turn it on when you have only
-	// mended the old one. The gain was not measured. See journal/roll.md.
+	// mended the old one. The gain was not measured. See journal/decisions/roll.md.
 	f.BoolVar(&c.Resume, "resume", false, "carry on the unfinished roll, though with another hook")
 	f.BoolVar(&abandon, "abandon", false, "forget the unfinished roll, and do nothing else")
 	cmd.MarkFlagsMutuallyExclusive("exec", "abandon")

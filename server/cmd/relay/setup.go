@@ -68,7 +68,7 @@ It makes the fleet's certificates, and a file for each host, in a new directory.
 	flags.Uint32Var(&f.RoutersAS, "router-as", 65000, "the routers' autonomous system")
 	flags.Uint8Var(&f.VRID, "vrid", 74, "keepalived's virtual router ID, which no other group on the subnet may have")
 	// This gives a new fleet something to drain. It is off since it echoes to anybody. Turn it on for a trial. There is no gain to measure.
-	// See journal/three-clean-hosts.md.
+	// See journal/reviews/three-clean-hosts.md.
 	flags.BoolVar(&f.Example, "example", false, "run the example service, which echoes on port 7000")
 	flags.DurationVar(&f.Grace, "grace", 0, fmt.Sprintf("how long a silent host keeps its connections (default %v)", failover.DefaultGrace))
 	flags.StringVar(&dir, "out", "relay-fleet", "the `directory` for the authority and the hosts' files")

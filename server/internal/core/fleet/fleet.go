@@ -105,9 +105,9 @@ type Members struct {
 	// Egress has the addresses that the fleet has gained since it began.
 	Egress []netip.Prefix `json:",omitempty"`
 	// Balancing says that the operator has switched automatic balancing on.
-	// That cools a hot gateway with no command: in 2.0 to 3.0 s on average, on labs of up to 18,000 clients (journal/balancing.md). It is
+	// That cools a hot gateway with no command: in 2.0 to 3.0 s on average, on labs of up to 18,000 clients (journal/decisions/balancing.md). It is
 	// off in a new fleet, so that nothing moves unasked. Turn it on if some gateways' clients can become much busier than the rest. It was not
-	// timed with 60,000 on a gateway. See journal/balancing.md.
+	// timed with 60,000 on a gateway. See journal/decisions/balancing.md.
 	Balancing bool
 	// Rolling says that a roll has begun, and has neither finished nor been abandoned.
 	Rolling bool

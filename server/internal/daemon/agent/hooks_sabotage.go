@@ -10,7 +10,7 @@ import (
 )
 
 // The tag sabotage plants bugs and crashes, to show that chaos would notice them. Build with it only for those tests, never for a fleet. There
-// is no gain to measure. See journal/stricter-chaos.md.
+// is no gain to measure. See journal/decisions/stricter-chaos.md.
 var (
 	saboteur sabotage.Saboteur
 	bug      sabotage.AgentBug

@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// These benchmarks give the figures in journal/priming.md. A bulk run takes six
+// These benchmarks give the figures in journal/decisions/priming.md. A bulk run takes six
 // seconds, so pick some:
 //
 //	go test ./server/internal/kernel/repair -run '^$' -bench Bulk/150ms/download -benchtime 5x

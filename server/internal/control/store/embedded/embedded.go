@@ -57,7 +57,7 @@ type Config struct {
 	// GoOn is the operator's word that the disk has not been rolled back. See turn.go.
 	// It is --wait-for-all=false, and lets a majority start while a member is down. It is off since writes are lost if that word is wrong.
 	// Turn it on only to end such an outage, on a disk that you know. The gain, which is the rest of that outage, was not measured. See
-	// journal/L10-waiting-for-all.md.
+	// journal/bugs/L10-waiting-for-all.md.
 	GoOn  bool
 	Log   *slog.Logger
 	Ready func() // called once the member votes, or can only wait for others

@@ -1,0 +1,100 @@
+# The decisions
+
+Each entry has a problem, the options that were tried with their numbers, and the reason for the choice.
+
+<!-- Written by scripts/index-journal.sh. -->
+
+- [A worker that is alive and has no link](absent-workers.md)
+- [The agent's parts, and reasons as values](agent-parts.md)
+- [Changing the authority with no restart](authority-rotation.md)
+- [Servers that a drain treated badly](awkward-servers.md)
+- [A cheaper handoff](a-cheaper-handoff.md)
+- [A front that is lost with its gateway](a-front-that-is-lost-too.md)
+- [A short way through the gate](a-short-way-through-the-gate.md)
+- [A slow store gets less work](a-slow-store.md)
+- [A slow worker](a-slow-worker.md)
+- [A smaller gate](a-smaller-gate.md)
+- [Balancing](balancing.md)
+- [The bench's workload](bench-workload.md)
+- [Crash points, chaos and planted bugs](chaos.md)
+- [Chaos: a stray reset, narrower excuses, and a missing fence](chaos-excuses.md)
+- [Fewer system calls in a move](cheaper-repair.md)
+- [Checking the edge](checking-the-edge.md)
+- [The clock, in starved guests](clock-in-guests.md)
+- [The commit protocol](commit-protocol.md)
+- [Deciding alone, against committing through the store](commit-through-the-store.md)
+- [What a drain is compared with](comparisons.md)
+- [The flags are the configuration's schema](configuration.md)
+- [The cost and the rate of a move](cost-of-a-move.md)
+- [The datapath: replaying in order, and what a packet costs](datapath.md)
+- [Deadlines and eviction](deadlines.md)
+- [relay-edge: a pair that holds nothing](edge.md)
+- [Egress addresses](egress-addresses.md)
+- [Failing static](fail-static.md)
+- [Three gaps in failing static](fail-static-gaps.md)
+- [Fan-out, and what bounds a burst](fanout.md)
+- [A faster CI](faster-ci.md)
+- [Fifteen seconds, with skew and a failing store](fifteen-seconds.md)
+- [Behind a full link](full-link.md)
+- [The gate as a pipeline](gate-pipeline.md)
+- [Giving way](giving-way.md)
+- [Groups](groups.md)
+- [Half-open connections](half-open-connections.md)
+- [Handshakes move](handshakes-move.md)
+- [A harder bench](harder-bench.md)
+- [What an heir may assume](heirs.md)
+- [Hold versus drop](hold-versus-drop.md)
+- [The lab's machines and fabric](lab-fabric.md)
+- [Late SYN-ACKs](late-syn-acks.md)
+- [Layers that carry their own state](layered-state.md)
+- [The lease and the coroner](lease.md)
+- [Legs in the library](legs-in-the-library.md)
+- [The library's API, and what is behind it](library-api.md)
+- [The library as a module](library-module.md)
+- [Linux 6.1](linux-6.1.md)
+- [The longest line](longest-line.md)
+- [Many drains, with no leader](many-drains.md)
+- [Metrics that cannot slow a handoff](metrics.md)
+- [Four modules](modules.md)
+- [Proving that the checks can fail](mutation.md)
+- [net/http](net-http.md)
+- [No router of our own](no-router.md)
+- [A store on an old disk](old-disks.md)
+- [One clock for a crash, and resets at the verdict](one-clock.md)
+- [One worker for each bucket](one-worker-for-a-bucket.md)
+- [Ordinary hosts](ordinary-hosts.md)
+- [Overload](overload.md)
+- [Batch size and pace](pace.md)
+- [Parked connections](parked-connections.md)
+- [Priming: teaching a new socket what the old one knew](priming.md)
+- [A proxy that keeps nothing upstream](proxy.md)
+- [The proxy at scale](proxy-at-scale.md)
+- [Raising a fleet's versions](raising-versions.md)
+- [Dump and restore: what goes where](repair.md)
+- [Repair in the agent, or in the worker](repair-in-worker.md)
+- [Rolling a fleet](roll.md)
+- [The router](router.md)
+- [A scope and a barrier](scope-and-barrier.md)
+- [Simulating failover](simulating-failover.md)
+- [The simulation](simulation.md)
+- [Slow handshakes](slow-handshakes.md)
+- [Slow links](slow-links.md)
+- [Smaller handoffs, and shorter batches](smaller-handoffs.md)
+- [How old is a socket, after the agent has restarted?](socket-ages.md)
+- [Spreading successors](spreading-successors.md)
+- [Sending the fronts only what changed](steering-changes.md)
+- [The store, and losing it](store.md)
+- [Chaos, made strict again](stricter-chaos.md)
+- [Testing that Relay fails static](testing-fail-static.md)
+- [How many handoffs run at once](the-window.md)
+- [How a Tidewater subscriber resumes](tidewater-resume.md)
+- [Our own record layer behind crypto/tls](tls-record-layer.md)
+- [Draining at shutdown](units.md)
+- [The unit of steering](unit-of-steering.md)
+- [Upgrading from a real release](upgrading-from-a-real-release.md)
+- [The urgent byte, and testing repair against a twin](urgent-byte.md)
+- [Versions, and upgrading in place](versions.md)
+- [Wake-ups, and what a burst is](wake-ups.md)
+- [The WAN emulator](wan-emulator.md)
+- [Two gaps where the store is missing](without-the-store.md)
+- [How far the agent trusts a worker](worker-trust.md)

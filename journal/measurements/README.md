@@ -1,0 +1,22 @@
+# The measurements
+
+These are runs of past builds. [The documents](../../docs/measurements.md) have the current figures.
+
+<!-- Written by scripts/index-journal.sh. -->
+
+- [A sixth of the fleet at once](a-sixth-at-once.md)
+- [The baseline](baseline.md)
+- [Four ways to empty a gateway](comparison/README.md)
+- [What removing the causes cost a drain](cost-of-the-causes.md)
+- [What the fixes cost a drain](cost-of-the-fixes.md)
+- [500 gateways on separate machines](five-hundred-on-separate-machines.md)
+- [The speed of each interface](interfaces.md)
+- [Rolling 500 gateways on one machine](scale.md)
+- [Simulating 30 million connections](scale-simulation.md)
+- [A fleet on separate machines](separate-machines.md)
+- [60,000 on separate machines, and an hour's run](separate-machines-2.md)
+- [What a worker spends, and why a burst stalls](serving-in-a-burst.md)
+- [The speed targets, measured](targets.md)
+- [The speed targets, on the harder load](targets-2.md)
+- [The speed targets, after cheaper serving and cheaper moves](targets-3.md)
+- [What the later fixes cost a drain](what-the-later-fixes-cost.md)

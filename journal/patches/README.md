@@ -1,0 +1,29 @@
+# The patches
+
+These designs were built and not kept. Each applies to the commit of its time, and an entry elsewhere in the journal says why it lost.
+
+<!-- Written by scripts/index-journal.sh. -->
+
+- [A1-a-filter.patch](A1-a-filter.patch)
+- [G18-a-chunked-keep-alive.patch](G18-a-chunked-keep-alive.patch)
+- [G18-a-closed-listener.patch](G18-a-closed-listener.patch)
+- [G25-a-reply-that-waits.patch](G25-a-reply-that-waits.patch)
+- [H50b-a-good-record.patch](H50b-a-good-record.patch)
+- [H50b-telling-later.patch](H50b-telling-later.patch)
+- [K27-muting-every-flight.patch](K27-muting-every-flight.patch)
+- [N18-a-new-write.patch](N18-a-new-write.patch)
+- [S15b-any-owners-latecomers.patch](S15b-any-owners-latecomers.patch)
+- [V5c-only-what-was-taken.patch](V5c-only-what-was-taken.patch)
+- [V5e-barring-a-worker.patch](V5e-barring-a-worker.patch)
+- [V7-no-half-is-believed.patch](V7-no-half-is-believed.patch)
+- [V16-lending-empty-buckets.patch](V16-lending-empty-buckets.patch)
+- [V16-lending-when-hung.patch](V16-lending-when-hung.patch)
+- [V19-again-after-a-reset.patch](V19-again-after-a-reset.patch)
+- [X34-lending-anyway.patch](X34-lending-anyway.patch)
+- [five-hundred-cheaper-scan.patch](five-hundred-cheaper-scan.patch)
+- [five-hundred-giving-way.patch](five-hundred-giving-way.patch)
+- [forwarded-headers.patch](forwarded-headers.patch)
+- [open-port-iterator.patch](open-port-iterator.patch)
+- [serving-threads.patch](serving-threads.patch)
+- [smaller-handoffs.patch](smaller-handoffs.patch)
+- [smaller-handoffs-settings.patch](smaller-handoffs-settings.patch)

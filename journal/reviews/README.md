@@ -1,0 +1,39 @@
+# The reviews
+
+These are checks of the promises, and readings of changed tests and of the documents, by models that wrote none of what they checked.
+
+<!-- Written by scripts/index-journal.sh. -->
+
+- [What is left of the lost data, clause by clause](L-verdicts.md)
+- [The audit's findings and first runs](audit-runs.md)
+- [Tests that were changed after they failed](changed-tests.md)
+- [Changed tests, the second time](changed-tests-2.md)
+- [Changed tests, the third time](changed-tests-3.md)
+- [Changed tests, the fourth time](changed-tests-4.md)
+- [Changed tests, the fifth time](changed-tests-5.md)
+- [Changed tests, the sixth time, and four open bugs](changed-tests-6.md)
+- [Documents that disagreed](documents-that-disagreed.md)
+- [Installing 0.2.0, and opening what came before](installing-0.2.0.md)
+- [Limits that were bugs](limits-that-were-bugs.md)
+- [The first repeat of the promise check](promise-check-1.md)
+- [The second repeat of the promise check](promise-check-2.md)
+- [The third repeat of the promise check](promise-check-3.md)
+- [The fourth repeat of the promise check](promise-check-4.md)
+- [The fifth repeat of the promise check](promise-check-5.md)
+- [The sixth repeat of the promise check](promise-check-6.md)
+- [The sixth check's judges, read again](promise-check-6-review.md)
+- [The seventh repeat of the promise check](promise-check-7.md)
+- [The eighth repeat of the promise check](promise-check-8.md)
+- [The ninth repeat of the promise check](promise-check-9.md)
+- [The tenth check of the promises](promise-check-10.md)
+- [The eleventh check of the promises](promise-check-11.md)
+- [The twelfth check of the promises](promise-check-12.md)
+- [The thirteenth check of the promises, and the first of pairs](promise-check-13.md)
+- [The fourteenth check of the promises, for 0.2.0](promise-check-14.md)
+- [The fifteenth check of the promises, and its testers](promise-check-15.md)
+- [The list of promises, with the ninth check's verdicts](promise-list-verdicts.md)
+- [Every timer and size limit in `proxy/`](proxy-limits.md)
+- [Restored tests](restored-tests.md)
+- [Testers](testers.md)
+- [Three clean hosts](three-clean-hosts.md)
+- [What cannot be fixed: a second reading](what-cannot-be-fixed.md)
