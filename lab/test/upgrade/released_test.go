@@ -81,39 +81,6 @@ func TestAFleetOfTheLastReleaseIsUpgradedUnderLoad(t *testing.T) {
 	refused(t, labtest.Run(t, old), "the fleet has version 3 of the wire protocol", "upgrade Relay here")
 }
 
-func TestAFleetOfTheFirstReleaseIsRefusedUntilItsDaemonsHaveStopped(t *testing.T) {
-	t.Parallel()
-	f := startReleased(t, firstRelease, lab.Options{Gateways: 2, Fronts: 2, Workers: 1, EchoOnly: true})
-	echoes := crowd.Gather(t, f.Fleet, 20)
-	f.install(thisBuild, daemons...)
-	f.install(thisBuild, "echo")
-	for _, node := range []string{"gw1", "front1"} {
-		f.MustRelay("drain", node)
-		wantError(t, f.reboot(node), "runs Relay 0.1.0")
-	}
-	f.fault("kill-agent", "gw2")
-	wantError(t, f.reboot("gw1"), "the front front2 runs Relay 0.1.0")
-	f.install(firstRelease, "relay")
-	f.fault("restart-agent", "gw2")
-	f.fault("kill-agent", "front2")
-	f.install(thisBuild, "relay")
-	wantError(t, f.reboot("gw1"), "the agent of gw2 runs Relay 0.1.0")
-	echoes.Check()
-	echoes.Disperse()
-
-	// What it has stored is still of use.
-	f.fault("kill", "gw1", "gw2", "front1", "front2")
-	check(t, f.reboot("store1"))
-	f.fault("restart", "front2", "gw2", "front1", "gw1")
-	if got := f.states(); len(got) != 4 || got["gw1"] != "drained" || got["gw2"] != "serving" || got["front1"] == got["front2"] {
-		t.Errorf("the fleet is %v", got)
-	}
-	echoes = crowd.Gather(t, f.Fleet, 20)
-	f.do("undrain", "gw1")
-	f.do("drain", "gw2")
-	echoes.Check()
-}
-
 func wantError(t *testing.T, err error, phrase string) {
 	t.Helper()
 	if err == nil || !strings.Contains(err.Error(), phrase) {

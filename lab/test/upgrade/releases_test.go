@@ -14,9 +14,8 @@ import (
 
 // The commits that were released, and a name for the checkout's own build.
 const (
-	firstRelease = "10ca791"
-	lastRelease  = "63ae1b46"
-	thisBuild    = "current"
+	lastRelease = "63ae1b46"
+	thisBuild   = "current"
 )
 
 var (

@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater/relay/internal/workerlink"
 	"github.com/tidewater/relay/server/internal/core/failover"
 	"github.com/tidewater/relay/server/internal/daemon/agent"
+	"github.com/tidewater/relay/server/internal/daemon/agent/member"
 	"github.com/tidewater/relay/server/internal/daemon/monitor"
 )
 
@@ -29,7 +30,7 @@ func newAgentCommand() *cobra.Command {
 
 		Annotations: inSection("agent"),
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			flags.keepName(cmd, agent.NameInService)
+			flags.keepName(cmd, member.NameInService)
 			return flags.run(cmd, flags.node.name, func(d daemon) error {
 				if os.Getenv("GOGC") == "" {
 					defer runtime.KeepAlive(spaceCollections())

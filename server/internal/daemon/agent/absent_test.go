@@ -5,9 +5,9 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/steering"
+	"github.com/tidewater/relay/server/internal/daemon/agent/member"
 )
 
 func TestAStoppedWorkerIsNamedThoughAHandoffIsOpen(t *testing.T) {
@@ -22,8 +22,7 @@ func TestAStoppedWorkerIsNamedThoughAHandoffIsOpen(t *testing.T) {
 			Sockets: []handoff.Observation{{Flow: flow, State: handoff.Open}},
 			Records: open,
 		})
-		g := drainGateway{mail: newMailbox(t.Context()), members: &membership{}, counters: &counters{}}
-		g.members.latest.Store(&fleet.Members{})
+		g := drainGateway{mail: newMailbox(t.Context()), members: member.NewMembership(), counters: &counters{}}
 		go func() { (<-g.mail.inbox).run(l) }()
 		s := g.State()
 		if s.Handoffs != len(open) || s.Blockers[handoff.Unattended] != 1 {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tidewater/relay/server/internal/daemon/agent/host"
 	"github.com/tidewater/relay/server/internal/kernel/sockdiag"
 )
 
@@ -18,7 +19,7 @@ type acceptQueues struct {
 }
 
 // look leaves q as it was if it fails.
-func (q *acceptQueues) look(table SocketTable) error {
+func (q *acceptQueues) look(table host.SocketTable) error {
 	now, err := table.AwaitingAccept()
 	if err != nil {
 		return err

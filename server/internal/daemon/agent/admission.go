@@ -7,6 +7,8 @@ import (
 	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/reason"
+	"github.com/tidewater/relay/server/internal/daemon/agent/host"
+	"github.com/tidewater/relay/server/internal/daemon/agent/member"
 	"github.com/tidewater/relay/server/internal/kernel/tick"
 )
 
@@ -18,15 +20,15 @@ var (
 
 // admission decides whether this gateway takes buckets from others.
 type admission struct {
-	members  *membership
-	lease    Lease
+	members  *member.Membership
+	lease    host.Lease
 	store    interface{ Reachable() bool }
 	hurried  func() bool
 	evicting func() bool
 }
 
 func (a admission) current() handoff.Admission {
-	mode := a.members.mode()
+	mode := a.members.Mode()
 	return handoff.Admission{Closed: a.closed(mode), Draining: mode == fleet.Draining, Hurried: a.hurried(), Evicting: a.evicting()}
 }
 
@@ -59,9 +61,9 @@ func (a admission) watch(ctx context.Context, mail mailbox, log *slog.Logger) {
 		if leased != wasLeased || hasStore != hadStore || hurried != wasHurried || evicting != wasEvicting {
 			wasLeased, hadStore, wasHurried, wasEvicting = leased, hasStore, hurried, evicting
 			mail.reviewAdmission()
-			a.members.wake()
+			a.members.Wake()
 		}
-		if !tick.Wait(ctx, lookEvery(leased && hasStore)) {
+		if !tick.Wait(ctx, member.LookEvery(leased && hasStore)) {
 			return
 		}
 	}

@@ -6,19 +6,19 @@
 //	server ───────┼─ mailbox ─> loop: Node.Step, ───┼─> sockets    (loans.go)
 //	publisher ────┤             then its actions    ├─> workers    (worker.go)
 //	drainGateway ─┘                                 ├─> sender     (peers.go)
-//	                                                └─> publisher  (publisher.go)
+//	                                                └─> publisher  (package member)
 //
 // Two goroutines own state that has no lock, and nobody else has a pointer to it:
 //
 //   - the loop has the Node, the failover.Member, the workers' links and the borrowed sockets;
 //   - the publisher has this gateway's records in the store.
 //
-// What they share is safe for concurrent use: memory, membership, loadMeter and
-// the counters. The workerServer runs a goroutine for each worker, and the server
+// What they share is safe for concurrent use: the Memory, the Membership, the LoadMeter
+// and the counters. The workerServer runs a goroutine for each worker, and the server
 // one for each call from a peer or an operator.
 //
-// All I/O on the machine goes through the interfaces in host.go. Package
-// agenttest has their twins in memory.
+// All I/O on the machine goes through the interfaces of package host. Package linux
+// implements them, and package agenttest has their twins in memory.
 //
 // Nothing that matters lives only here, so an agent may be killed at any time.
 package agent
@@ -30,13 +30,10 @@ import (
 	"fmt"
 	"log/slog"
 	"net/netip"
-	"os"
 	"path/filepath"
 	"time"
 
 	"golang.org/x/sync/errgroup"
-
-	"github.com/coreos/go-systemd/v22/activation"
 
 	"github.com/tidewater/relay/internal/workerlink"
 	"github.com/tidewater/relay/server/internal/control/pki"
@@ -46,8 +43,11 @@ import (
 	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/steering"
+	"github.com/tidewater/relay/server/internal/daemon/agent/host"
+	"github.com/tidewater/relay/server/internal/daemon/agent/linux"
+	"github.com/tidewater/relay/server/internal/daemon/agent/member"
+	"github.com/tidewater/relay/server/internal/daemon/balancer"
 	"github.com/tidewater/relay/server/internal/daemon/drain"
-	"github.com/tidewater/relay/server/internal/daemon/memofile"
 	"github.com/tidewater/relay/server/internal/daemon/monitor"
 	"github.com/tidewater/relay/server/internal/daemon/orders"
 )
@@ -77,6 +77,10 @@ type Config struct {
 	System func() orders.System // as in [orders.Node]
 }
 
+func (c Config) asMember() member.Config {
+	return member.Config{Name: c.Name, Zone: c.Zone, Addr: c.Addr, StateDir: c.StateDir, Store: c.Store, Log: c.Log}
+}
+
 // Run runs an agent on this machine until ctx ends. The gate keeps working after it returns.
 func Run(ctx context.Context, c Config) error {
 	workerlink.GrowDescriptorTable()
@@ -84,23 +88,25 @@ func Run(ctx context.Context, c Config) error {
 	if err := c.begin(); err != nil {
 		return err
 	}
-	inherited := activation.Files(true)
-	return RunOn(ctx, c, linux{c, keptHold(inherited), firewallSocket(inherited)})
+	return RunOn(ctx, c, linux.New(linux.Config{
+		Addr: c.Addr, Link: c.Link, PinDir: c.PinDir, Cgroup: c.Cgroup, Socket: c.Socket,
+		OpenPorts: c.OpenPorts, MTU: c.MTU, OwnKernel: assumeOwnKernel, Log: c.Log,
+	}))
 }
 
 // RunOn is Run on any Machine.
-func RunOn(ctx context.Context, c Config, m Machine) error {
+func RunOn(ctx context.Context, c Config, m host.Machine) error {
 	metrics := newMetrics(c.Monitor)
 	for {
-		if err := live(ctx, c, m, metrics); !errors.Is(err, errNewIncarnation) && !errors.Is(err, store.ErrNewEgress) {
+		if err := live(ctx, c, m, metrics); !errors.Is(err, member.ErrNewIncarnation) && !errors.Is(err, store.ErrNewEgress) {
 			return err
 		}
 	}
 }
 
 // live runs the agent for as long as its incarnation lasts.
-func live(ctx context.Context, c Config, m Machine, metrics *metrics) error {
-	memo, err := recall(ctx, c, m)
+func live(ctx context.Context, c Config, m host.Machine, metrics *metrics) error {
+	memo, err := member.Recall(ctx, c.asMember(), m)
 	if err != nil {
 		return err
 	}
@@ -111,13 +117,13 @@ func live(ctx context.Context, c Config, m Machine, metrics *metrics) error {
 	defer h.Close()
 
 	if !h.Gate.Retired() {
-		if err = resume(ctx, c, h, memo); err == nil {
+		if err = member.Resume(ctx, c.asMember(), h, memo); err == nil {
 			err = serve(ctx, c, h, memo, metrics)
 		}
 	}
 	switch {
 	case h.Gate.Retired():
-		_ = os.Remove(c.lifePath()) // the store may have lost the death; if the note stays, a front retires the gate again
+		c.asMember().ForgetIncarnation()
 		return reincarnate(h.Gate, h.Table, memo.Layout, c.Log)
 	case errors.Is(err, context.Canceled):
 		return nil
@@ -126,7 +132,7 @@ func live(ctx context.Context, c Config, m Machine, metrics *metrics) error {
 }
 
 // serve makes the agent's parts, and runs them until one fails.
-func serve(ctx context.Context, c Config, h *Host, memo memo, metrics *metrics) error {
+func serve(ctx context.Context, c Config, h *host.Host, memo member.Memo, metrics *metrics) error {
 	group, ctx := errgroup.WithContext(ctx)
 	self, layout := steering.Peer{Addr: c.Addr, Incarnation: h.Gate.Incarnation()}, memo.Layout
 	outgoing := &outgoing{dialer: h.Dial}
@@ -137,24 +143,19 @@ func serve(ctx context.Context, c Config, h *Host, memo memo, metrics *metrics) 
 	errands := &errands{}
 	defer waitBriefly(&errands.running)
 	defer mail.abandonAll()
-	file := memofile.At(filepath.Join(c.StateDir, "agent-memo.json"), c.Log)
-	defer file.Close()
-	memory := &memory{pins: copyPins(h), file: file, log: c.Log, memo: memo, outdated: make(chan struct{}, 2)}
-	members := newMembership()
+	memory := member.OpenMemory(c.asMember(), h, memo)
+	defer memory.Close()
+	members := member.NewMembership()
 	var drainer *drain.Drainer
 	admission := admission{members, h.Gate, c.Store, func() bool { return drainer.Hurried() }, func() bool { return drainer.Evicting() }}
 	ops := socketOps{h.Repair, h.Descriptors, h.Gate, newTicketKey(layout.HashKey), errands, &users{}}
-	load := &loadMeter{self: self, gate: h.Gate, mail: mail, log: c.Log}
-	publisher := &publisher{
-		name: c.Name, zone: c.Zone, self: self, buckets: layout.Buckets, store: c.Store, gate: h.Gate, ready: c.Ready,
-		mail: mail, memory: memory, members: members, storing: metrics.storing, log: c.Log,
-	}
+	load := balancer.NewLoadMeter(self, h.Gate, balancedGateway{mail, counters}, c.Log)
 	resetter := failover.NewResetter(cmp.Or(c.ResetRate, failover.DefaultResetRate))
 	destroyer := newDestroyer(h.Table, c.Log)
 	defer destroyer.finish()
 	own := newOwnAddrs(h.Addrs)
-	routes := copyRoutes(h, layout.Buckets, c.Log)
-	defer routes.close()
+	routes := member.CopyRoutes(h, layout.Buckets, c.Log)
+	defer routes.Close()
 	kept := recallKeptPorts(c, h.Unprivileged)
 	defer waitBriefly(&kept.saving)
 	loop := &loop{
@@ -163,7 +164,7 @@ func serve(ctx context.Context, c Config, h *Host, memo memo, metrics *metrics) 
 		destroyer: destroyer, searcher: newSearcher(layout, h.Egress),
 		dialer:    dialer{egress: h.Egress, allowed: c.Backends, made: map[handoff.ID]*socket{}},
 		sender:    newSender(peers, outgoing, mail, counters),
-		admission: admission.current, publish: members.wake, rerouted: load.noteReroute,
+		admission: admission.current, publish: members.Wake, rerouted: load.NoteReroute,
 		mail: mail, memory: memory, counters: counters, metrics: metrics, own: own, kept: kept, log: c.Log, loss: memo.Loss,
 	}
 	workers := &workerServer{policy: c.Workers, own: own, layout: layout, table: h.Table, ops: ops, mail: mail, counters: counters, log: c.Log}
@@ -173,42 +174,40 @@ func serve(ctx context.Context, c Config, h *Host, memo memo, metrics *metrics) 
 		fronts: frontBarrier{store: c.Store, ping: h.Ping, counters: h.Gate.Counters},
 		name:   c.Name, store: c.Store, peers: peers, mail: mail, members: members, counters: counters,
 	}, c.Log)
-	balancer := &balancer{
-		addr: c.Addr, buckets: layout.Buckets, load: load, peers: peers, drainer: drainer, members: members, counters: counters, log: c.Log,
-	}
-	neighbour := &neighbourCheck{name: c.Name, peers: peers, members: members}
+	balancing := balancer.New(load, layout.Buckets, peers, drainer, members)
+	neighbour := balancer.NewNeighbourCheck(c.Name, peers, members)
 	server := &server{
 		neighbour: neighbour,
 		self:      self, boot: h.Boot, layout: layout, gate: h.Gate, store: c.Store, drainer: drainer,
 		mail: mail, members: members, memory: memory, counters: counters, log: c.Log,
 	}
 
-	host := orders.Open(filepath.Join(c.StateDir, "agent-orders.json"), orders.Node{
-		Boot: h.Boot, System: c.System, Mode: func() fleet.Mode { return cmp.Or(members.mode(), memo.Mode) },
+	orders := orders.Open(filepath.Join(c.StateDir, "agent-orders.json"), orders.Node{
+		Boot: h.Boot, System: c.System, Mode: func() fleet.Mode { return cmp.Or(members.Mode(), memo.Mode) },
 		Serve: func(ctx context.Context) error { return drainer.Undrain(ctx, wire.Caller(ctx)) },
 	}, c.Log)
-	publisher.oldDisk = host.Doubt
+	publisher := member.NewPublisher(c.asMember(), member.PublisherParts{
+		Self: self, Gate: h.Gate, Loop: memberLoop{mail}, Memory: memory, Members: members,
+		Storing: metrics.storing, Ready: c.Ready, OldDisk: orders.Doubt,
+	})
 
 	if err := loop.recover(c.Leeway); err != nil {
 		return fmt.Errorf("recover from the last agent: %w", err)
 	}
 	group.Go(loop.run)
-	group.Go(func() error { return memory.awaitEgress(ctx) })
-	publisher.see(failover.View{Generation: string(memo.Generation), Members: memo.Members, Age: memo.age()})
-	group.Go(func() error { return publisher.run(ctx) })
+	group.Go(func() error { return memory.AwaitEgress(ctx) })
+	publisher.Remember(memo)
+	group.Go(func() error { return publisher.Run(ctx) })
 	group.Go(func() error { return h.Gate.Maintain(ctx, c.Log) })
 	group.Go(func() error { return workers.run(ctx, h.Workers) })
-	group.Go(func() error { return serveFleet(ctx, h.Fleet, c.Identity, server, balancer, host) })
-	for _, run := range []func(context.Context){
-		h.Keep, loop.searcher.run, own.follow, memory.keepPinned, load.run, balancer.run, neighbour.run, publisher.followMembers, publisher.speakForHolders, publisher.speakForItself, publisher.offerWitnesses,
-		reach{publisher.name, publisher.members, h.Ping, publisher.mail}.watch,
+	group.Go(func() error { return serveFleet(ctx, h.Fleet, c.Identity, server, balancing, orders) })
+	for _, run := range append(publisher.Jobs(h, resetter),
+		h.Keep, loop.searcher.run, own.follow, load.Run, balancing.Run, neighbour.Run,
 		func(ctx context.Context) { spareFromLapses(ctx, h, layout, c.Log) },
 		func(ctx context.Context) { drainer.Lend(ctx, self, memory) },
 		func(ctx context.Context) { admission.watch(ctx, mail, c.Log) },
 		func(ctx context.Context) { c.Monitor.Watch(ctx, server.sample) },
-		func(ctx context.Context) { publisher.resetWaiters(ctx, resetter) },
-		func(ctx context.Context) { c.Store.AwaitName(ctx, c.Name, c.Addr); c.Store.StayPresent(ctx, c.Name) },
-	} {
+	) {
 		group.Go(func() error { run(ctx); return nil })
 	}
 	return group.Wait()

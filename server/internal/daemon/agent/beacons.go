@@ -50,7 +50,7 @@ func (l *loop) beaconNames() (names []string, err error) {
 		names = append(names, b.name)
 	}
 	for _, b := range l.livingBeaconless() {
-		names = append(names, b.name())
+		names = append(names, b.Name())
 	}
 	slices.Sort(names)
 	return names, err

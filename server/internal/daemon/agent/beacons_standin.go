@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/tidewater/relay/server/internal/daemon/agent/member"
 )
 
 // A worker that names no beacon has its process stand in for one. That lasts from its first client until the process
@@ -12,14 +14,7 @@ import (
 // That misses a process in another PID namespace, a child, and clients that come while there is no link.
 // So the gate also notes each socket of that port until it is closed (unclosed.go).
 
-type beaconless struct {
-	Port uint16
-	PID  int
-}
-
-func (w *worker) asBeaconless() beaconless { return beaconless{w.port, w.pid} }
-
-func (b beaconless) name() string { return fmt.Sprintf("%d/pid-%d", b.Port, b.PID) }
+func (w *worker) asBeaconless() member.Beaconless { return member.Beaconless{Port: w.port, PID: w.pid} }
 
 // standIn begins that once w has finished its greeting and has had a client, before the Node hears of either.
 func (s *reader) standIn(w *worker, hasClient bool) {
@@ -45,21 +40,21 @@ func (l *loop) forgetBeaconless(w *worker) {
 			return
 		}
 	}
-	l.setBeaconless(slices.DeleteFunc(slices.Clone(l.beaconless), func(b beaconless) bool { return b == w.asBeaconless() }))
+	l.setBeaconless(slices.DeleteFunc(slices.Clone(l.beaconless), func(b member.Beaconless) bool { return b == w.asBeaconless() }))
 }
 
 // livingBeaconless forgets the others, before their process IDs are used again.
-func (l *loop) livingBeaconless() []beaconless {
-	l.setBeaconless(slices.DeleteFunc(slices.Clone(l.beaconless), func(b beaconless) bool { return !l.table.Runs(b.PID) }))
+func (l *loop) livingBeaconless() []member.Beaconless {
+	l.setBeaconless(slices.DeleteFunc(slices.Clone(l.beaconless), func(b member.Beaconless) bool { return !l.table.Runs(b.PID) }))
 	return slices.Clone(l.beaconless)
 }
 
-func (l *loop) setBeaconless(all []beaconless) {
+func (l *loop) setBeaconless(all []member.Beaconless) {
 	if slices.Equal(all, l.beaconless) {
 		return
 	}
 	l.beaconless = all
-	if err := l.memory.change(func(m *memo) { m.Beaconless = all }); err != nil {
+	if err := l.memory.Change(func(m *member.Memo) { m.Beaconless = all }); err != nil {
 		l.log.Error("could not pin which workers have no beacon", "error", err)
 	}
 }

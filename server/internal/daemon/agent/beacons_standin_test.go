@@ -6,10 +6,11 @@ import (
 
 	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/steering"
+	"github.com/tidewater/relay/server/internal/daemon/agent/host"
 )
 
 type notedSockets struct {
-	SocketNotes
+	host.SocketNotes
 	ports map[uint64]uint16
 }
 

@@ -11,12 +11,13 @@ import (
 	"github.com/tidewater/relay/server/internal/control/wire"
 	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/steering"
+	"github.com/tidewater/relay/server/internal/daemon/agent/host"
 	"github.com/tidewater/relay/server/internal/kernel/repair"
 )
 
 type idleKernel struct {
-	Repair
-	Descriptors
+	host.Repair
+	host.Descriptors
 }
 
 func (idleKernel) Restore(*repair.Snapshot, time.Duration) (int, error) { return 3, nil }
@@ -41,6 +42,6 @@ func TestATicketFitsInAMessageHoweverMuchIsQueued(t *testing.T) {
 	}
 }
 
-type idleWindows struct{ Windows }
+type idleWindows struct{ host.Windows }
 
 func (idleWindows) NoteShutWindow(int, uint32) error { return nil }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidewater/relay/server/internal/core/steering"
+	"github.com/tidewater/relay/server/internal/daemon/agent/host"
 	"github.com/tidewater/relay/server/internal/kernel/sockdiag"
 )
 
@@ -20,7 +21,7 @@ const (
 // So it waits only briefly, and then lets the socket end later. The gate has a note of it by then:
 // it sends nothing more, whatever its route, and no agent will wake it. Only one goroutine may use it.
 type destroyer struct {
-	table SocketTable
+	table host.SocketTable
 	log   *slog.Logger
 	queue errands
 	users map[uint32]*destroyAccount
@@ -31,7 +32,7 @@ type destroyAccount struct {
 	since, waited time.Duration
 }
 
-func newDestroyer(table SocketTable, log *slog.Logger) *destroyer {
+func newDestroyer(table host.SocketTable, log *slog.Logger) *destroyer {
 	return &destroyer{table: table, log: log, users: map[uint32]*destroyAccount{}}
 }
 

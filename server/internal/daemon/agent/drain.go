@@ -19,6 +19,8 @@ import (
 	"github.com/tidewater/relay/server/internal/core/placement"
 	"github.com/tidewater/relay/server/internal/core/reason"
 	"github.com/tidewater/relay/server/internal/core/steering"
+	"github.com/tidewater/relay/server/internal/daemon/agent/host"
+	"github.com/tidewater/relay/server/internal/daemon/agent/member"
 	"github.com/tidewater/relay/server/internal/daemon/drain"
 	"github.com/tidewater/relay/server/internal/kernel/sockdiag"
 )
@@ -30,11 +32,11 @@ type drainGateway struct {
 	store    *store.Store
 	peers    *wire.Pool
 	mail     mailbox
-	members  *membership
-	memory   *memory
+	members  *member.Membership
+	memory   *member.Memory
 	counters *counters
-	gate     Gate
-	repair   Repair
+	gate     host.Gate
+	repair   host.Repair
 	fronts   frontBarrier
 }
 
@@ -42,14 +44,14 @@ func (g drainGateway) State() drain.State {
 	return call(g.mail, func(l *loop) drain.State {
 		n := l.node
 		s := drain.State{
-			Status: n.Status(), Unwelcome: n.Unwelcome(), Awaited: failover.Awaited(*g.members.all()),
+			Status: n.Status(), Unwelcome: n.Unwelcome(), Awaited: failover.Awaited(*g.members.All()),
 			Moved: int(g.counters[connectionsMoved].Load()), Aborted: int(g.counters[handoffsAborted].Load()),
 		}
 		s.LeftBehind, s.Handshakes, s.Accepted = n.LeftBehind()
 		s.Blockers, s.Examples = n.Blockers()
 		s.LastLoss = l.lastLoss(s.Abandoned)
 		for _, addr := range n.Unfinished() {
-			peer, _ := g.members.all().At(addr)
+			peer, _ := g.members.All().At(addr)
 			s.Peers = append(s.Peers, cmp.Or(peer.Name, addr.String()))
 		}
 		if !s.EmptySince(l.lastSeen) {
@@ -109,7 +111,11 @@ func (g drainGateway) Handoff(buckets []steering.Bucket, patience int) handoff.D
 	}
 }
 
-func (g drainGateway) Mode() fleet.Mode { return g.members.mode() }
+func (g drainGateway) Mode() fleet.Mode { return g.members.Mode() }
+
+func (g drainGateway) SetMode(ctx context.Context, mode fleet.Mode) error {
+	return member.Mark{Life: g.mail.ctx, Name: g.name, Members: g.members, Memory: g.memory}.SetMode(ctx, mode)
+}
 
 func (g drainGateway) AwaitFronts(ctx context.Context) error {
 	return g.fronts.await(ctx, ask(g.mail, (*handoff.Node).Commits)...)
@@ -141,7 +147,7 @@ func (g drainGateway) Others(ctx context.Context) ([]fleet.Gateway, error) {
 }
 
 func (g drainGateway) Known() []fleet.Gateway {
-	return slices.DeleteFunc(slices.Clone(g.members.all().Gateways), func(other fleet.Gateway) bool { return other.Name == g.name })
+	return slices.DeleteFunc(slices.Clone(g.members.All().Gateways), func(other fleet.Gateway) bool { return other.Name == g.name })
 }
 
 func (g drainGateway) Evict(f steering.Flow) bool {

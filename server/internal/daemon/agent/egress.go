@@ -12,31 +12,13 @@ import (
 	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/reason"
 	"github.com/tidewater/relay/server/internal/core/steering"
-	"github.com/tidewater/relay/server/internal/kernel/datapath"
+	"github.com/tidewater/relay/server/internal/daemon/agent/host"
 	"github.com/tidewater/relay/server/internal/kernel/repair"
 )
 
-// Egress sends from the fleet's egress addresses. Any goroutine may use it.
-type Egress interface {
-	// Connect returns an established socket, or [repair.ErrTaken].
-	Connect(context.Context, steering.Flow) (fd int, err error)
-	// Search has the backend send something, if it has this leg and this gateway does not.
-	Search(steering.Flow) error
-}
-
-type linuxEgress struct{ host *repair.Host }
-
-func (e linuxEgress) Connect(ctx context.Context, f steering.Flow) (int, error) {
-	return e.host.Dial(ctx, f.Service, f.Client, datapath.MarkDial)
-}
-
-func (e linuxEgress) Search(f steering.Flow) error {
-	return e.host.Provoke(f.Service, f.Client, datapath.MarkSearch)
-}
-
 // dialer is the loop's part in opening legs.
 type dialer struct {
-	egress  Egress
+	egress  host.Egress
 	allowed Backends
 	made    map[handoff.ID]*socket // from Connected until Dialed
 }
@@ -80,7 +62,7 @@ func (l *loop) refuseDial(w *worker, f steering.Flow) reason.Reason {
 }
 
 func (l *loop) isGateway(addr netip.Addr) bool {
-	_, found := l.memory.read().Members.At(addr)
+	_, found := l.memory.Read().Members.At(addr)
 	return found
 }
 

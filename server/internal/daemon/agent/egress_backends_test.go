@@ -6,10 +6,12 @@ import (
 
 	"github.com/vishvananda/netlink"
 
+	"github.com/tidewater/relay/server/internal/control/store"
 	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/reason"
 	"github.com/tidewater/relay/server/internal/core/steering"
+	"github.com/tidewater/relay/server/internal/daemon/agent/member"
 )
 
 func TestAWorkerMayDialOnlyWhatIsAllowed(t *testing.T) {
@@ -48,9 +50,9 @@ func TestTheAgentRefusesADialWithoutSendingAnything(t *testing.T) {
 		layout:  steering.Layout{Buckets: 1024, Egress: []netip.Prefix{netip.MustParsePrefix("10.0.1.9/32")}},
 		dialer:  dialer{allowed: Backends{{Prefix: netip.MustParsePrefix("10.0.1.0/24")}}},
 		own:     newOwnAddrs(func() ([]netlink.Addr, error) { return nil, nil }),
-		workers: map[handoff.WorkerID]*worker{1: {}}, memory: &memory{},
+		workers: map[handoff.WorkerID]*worker{1: {}},
+		memory:  member.Remembering(member.Memo{Memory: store.Memory{Members: fleet.Members{Gateways: []fleet.Gateway{gateway}}}}),
 	}
-	l.memory.memo.Members.Gateways = []fleet.Gateway{gateway}
 	for backend, want := range map[string]reason.Code{"10.0.2.5:80": reason.Other, "10.0.1.2:80": reason.NoAddress, "10.0.1.9:80": reason.NoAddress} {
 		l.queued = nil
 		l.connect(handoff.Connect{Dial: handoff.Dial{Worker: 1}, Flow: l.layout.Leg(0, netip.MustParseAddrPort(backend), 0)})

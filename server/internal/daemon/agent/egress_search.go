@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/steering"
+	"github.com/tidewater/relay/server/internal/daemon/agent/host"
 )
 
 const (
@@ -25,7 +26,7 @@ const (
 // A backend answers for one that it has, and that draws a reset like any other packet for a dead connection.
 type searcher struct {
 	layout steering.Layout
-	egress Egress
+	egress host.Egress
 	wake   chan struct{}
 
 	inherited map[steering.Bucket]bool // and still quiet. Only the loop uses it
@@ -35,7 +36,7 @@ type searcher struct {
 	due      []steering.Bucket
 }
 
-func newSearcher(layout steering.Layout, egress Egress) *searcher {
+func newSearcher(layout steering.Layout, egress host.Egress) *searcher {
 	return &searcher{layout: layout, egress: egress, wake: make(chan struct{}, 1), inherited: map[steering.Bucket]bool{}, backends: map[netip.AddrPort]bool{}}
 }
 
@@ -74,7 +75,7 @@ func (l *loop) planSearch(a handoff.SetBucket) {
 
 // isDown tells of a quiet bucket that another agent inherited.
 func (l *loop) isDown(holder netip.Addr) bool {
-	g, found := l.memory.read().Members.At(holder)
+	g, found := l.memory.Read().Members.At(holder)
 	return found && g.Down()
 }
 

@@ -9,17 +9,19 @@ import (
 
 	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/steering"
+	"github.com/tidewater/relay/server/internal/daemon/agent/host"
+	"github.com/tidewater/relay/server/internal/daemon/agent/member"
 )
 
 type searched struct {
-	Egress
+	host.Egress
 	flows map[steering.Flow]int
 }
 
 func (s searched) Search(f steering.Flow) error { s.flows[f]++; return nil }
 
 type bucketRoutes struct {
-	Routes
+	host.Routes
 	routes map[steering.Bucket]steering.Route
 }
 
@@ -30,7 +32,7 @@ func TestOnlyAnInheritedBucketIsSearchedAndOnlyOnceItIsNotQuiet(t *testing.T) {
 		layout := steering.Layout{Buckets: 1024, Egress: []netip.Prefix{netip.MustParsePrefix("10.9.0.1/32")}}
 		backend := netip.MustParseAddrPort("10.0.1.5:5432")
 		egress, gate := searched{flows: map[steering.Flow]int{}}, bucketRoutes{routes: map[steering.Bucket]steering.Route{}}
-		l := &loop{layout: layout, gate: gate, memory: &memory{}, searcher: newSearcher(layout, egress)}
+		l := &loop{layout: layout, gate: gate, memory: &member.Memory{}, searcher: newSearcher(layout, egress)}
 		l.searcher.noteLegs(handoff.Leg{Flow: layout.Leg(0, backend, 0)})
 		go l.searcher.run(t.Context())
 

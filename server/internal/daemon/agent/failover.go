@@ -1,8 +1,11 @@
 package agent
 
 import (
+	"time"
+
 	"github.com/tidewater/relay/server/internal/control/store"
 	"github.com/tidewater/relay/server/internal/core/failover"
+	"github.com/tidewater/relay/server/internal/daemon/agent/member"
 )
 
 // stepMember gives the Member an input, and does all that it asks but a request.
@@ -32,4 +35,26 @@ func (l *loop) nextRequest() failover.Request {
 		}
 	}
 	return nil
+}
+
+// memberLoop is the loop as a [member.Loop].
+type memberLoop struct{ mail mailbox }
+
+func (m memberLoop) Step(in failover.Input) { m.mail.do(func(l *loop) { l.stepMember(in) }) }
+func (m memberLoop) HasWitness() bool       { return call(m.mail, (*loop).hasWitness) }
+func (m memberLoop) ReviewAdmission()       { m.mail.reviewAdmission() }
+
+func (m memberLoop) ReachesSuccessors(all bool) {
+	m.mail.do(func(l *loop) { l.reachesSuccessors = all })
+}
+
+func (m memberLoop) Next() member.Next {
+	return call(m.mail, func(l *loop) member.Next {
+		next := member.Next{Request: l.nextRequest()}
+		next.AtRest = l.member.AtRest() && l.node.AtRest()
+		if _, writes := next.Request.(failover.Write); writes {
+			next.CommittedAt, l.committedAt = l.committedAt, time.Time{}
+		}
+		return next
+	})
 }

@@ -11,12 +11,13 @@ import (
 	"github.com/tidewater/relay/internal/workerlink"
 	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/version"
+	"github.com/tidewater/relay/server/internal/daemon/agent/host"
 )
 
 // helloTimeout is how long a link may keep its place without a word.
 const helloTimeout = 5 * time.Second
 
-func firstMessage(link Link) (m *workerlink.Message, fd int, err error) {
+func firstMessage(link host.Link) (m *workerlink.Message, fd int, err error) {
 	_ = link.SetReadDeadline(time.Now().Add(helloTimeout))
 	defer link.SetReadDeadline(time.Time{}) //nolint:errcheck // the next Receive would fail too
 	return link.Receive()
@@ -48,7 +49,7 @@ func (s *workerServer) greet(w *worker, hello *workerlink.Hello, fd int) (_ hand
 		NoLegs: !hello.Groups,
 	}
 	if w.beaconless = hello.Beacon == ""; w.beaconless {
-		joined.Beacon = w.asBeaconless().name()
+		joined.Beacon = w.asBeaconless().Name()
 	}
 	if w.uid != root {
 		joined.User = w.user

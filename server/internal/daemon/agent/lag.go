@@ -17,22 +17,3 @@ func (l *loop) noteCommit(a handoff.SetBucket) {
 		l.committedAt = time.Now()
 	}
 }
-
-// noteCommit takes a commit's time from the loop. It returns that of the oldest
-// commit whose claims the store lacks, in nanoseconds since 1970, or else zero.
-func (p *publisher) noteCommit(at time.Time) int64 {
-	if p.committedAt.IsZero() {
-		p.committedAt = at
-	}
-	if p.committedAt.IsZero() {
-		return 0
-	}
-	return p.committedAt.UnixNano()
-}
-
-func (p *publisher) noteStored() {
-	if !p.committedAt.IsZero() {
-		p.storing.Observe(time.Since(p.committedAt).Seconds())
-		p.committedAt = time.Time{}
-	}
-}

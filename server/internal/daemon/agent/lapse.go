@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tidewater/relay/server/internal/core/steering"
+	"github.com/tidewater/relay/server/internal/daemon/agent/host"
 )
 
 const (
@@ -18,7 +19,7 @@ const (
 	pokesPerLapse = 2
 )
 
-func spareFromLapses(ctx context.Context, h *Host, layout steering.Layout, log *slog.Logger) {
+func spareFromLapses(ctx context.Context, h *host.Host, layout steering.Layout, log *slog.Logger) {
 	for pokes := 0; ctx.Err() == nil; {
 		pause := h.Gate.LeaseLeft()
 		if pause > 0 {

@@ -9,13 +9,14 @@ import (
 	"time"
 
 	"github.com/tidewater/relay/server/internal/core/steering"
+	"github.com/tidewater/relay/server/internal/daemon/agent/host"
 	"github.com/tidewater/relay/server/internal/kernel/sockdiag"
 )
 
 type lapsingHost struct {
-	Gate
-	SocketTable
-	Repair
+	host.Gate
+	host.SocketTable
+	host.Repair
 	until   time.Time
 	sockets []sockdiag.Socket
 	pokes   atomic.Int32
@@ -29,7 +30,7 @@ func TestAnUnansweredSocketIsMadeToSendAsTheLeaseLapses(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		vip, own, client := netip.MustParseAddrPort("192.0.2.1:80"), netip.MustParseAddrPort("10.0.0.1:22"), netip.MustParseAddrPort("198.51.100.1:9")
 		h := &lapsingHost{until: time.Now().Add(2 * time.Second), sockets: []sockdiag.Socket{{Local: vip, Remote: client}, {Local: own, Remote: client}}}
-		go spareFromLapses(t.Context(), &Host{Gate: h, Table: h, Repair: h}, steering.Layout{VIPs: []netip.Addr{vip.Addr()}}, slog.New(slog.DiscardHandler))
+		go spareFromLapses(t.Context(), &host.Host{Gate: h, Table: h, Repair: h}, steering.Layout{VIPs: []netip.Addr{vip.Addr()}}, slog.New(slog.DiscardHandler))
 		for _, step := range []struct {
 			after time.Duration
 			pokes int32

@@ -5,11 +5,12 @@ import (
 
 	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/steering"
+	"github.com/tidewater/relay/server/internal/daemon/agent/host"
 	"github.com/tidewater/relay/server/internal/kernel/sockdiag"
 )
 
 // oneWorker is a kernel with one beacon, and nothing in any accept queue.
-type oneWorker struct{ SocketTable }
+type oneWorker struct{ host.SocketTable }
 
 const itsBeacon = "7000/pid-1-a"
 

@@ -8,6 +8,8 @@ import (
 	"github.com/tidewater/relay/server/internal/core/failover"
 	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/steering"
+	"github.com/tidewater/relay/server/internal/daemon/agent/host"
+	"github.com/tidewater/relay/server/internal/daemon/agent/member"
 	"github.com/tidewater/relay/server/internal/kernel/sockdiag"
 	"github.com/tidewater/relay/server/internal/kernel/tick"
 )
@@ -18,10 +20,10 @@ type loop struct {
 	self      steering.Peer
 	layout    steering.Layout
 	own       *ownAddrs
-	gate      Routes
-	ports     Ports
-	lease     Lease
-	table     SocketTable
+	gate      host.Routes
+	ports     host.Ports
+	lease     host.Lease
+	table     host.SocketTable
 	destroyer *destroyer
 	searcher  *searcher
 	dialer    dialer
@@ -31,7 +33,7 @@ type loop struct {
 	publish   func() // wakes the publisher
 	rerouted  func() // tells the loadMeter that a bucket came or went
 	mail      mailbox
-	memory    *memory
+	memory    *member.Memory
 	counters  *counters
 	metrics   *metrics
 	log       *slog.Logger
@@ -48,9 +50,9 @@ type loop struct {
 	listedPorts []uint16                 // the operator's
 	kept        *keptPorts
 	corked      []*worker
-	beaconless  []beaconless // as in the memo
+	beaconless  []member.Beaconless // as in the memo
 
-	notes        SocketNotes
+	notes        host.SocketNotes
 	unreported   map[uint64]bool // see hasUnseenHolder
 	unreportedAt time.Time
 
@@ -63,7 +65,7 @@ type loop struct {
 	accepts    acceptQueues   // since the gateway became empty
 	lastSeen   handoff.Status // by a drain
 
-	loss         loss
+	loss         member.Loss
 	lossesPinned int // of those that the Node has counted
 	waiters      []waiter
 
@@ -71,7 +73,7 @@ type loop struct {
 	requests    uint64
 	committedAt time.Time // the oldest commit that the publisher has not taken
 
-	reachesSuccessors bool // see [reach]
+	reachesSuccessors bool // see [member.Loop]
 }
 
 // run returns an error if the gate fails it. Starting again from what the gate
@@ -120,22 +122,11 @@ func (l *loop) run() error {
 	return l.failure
 }
 
-// restingTick is how often an agent wakes while no deadline is running.
-const restingTick = 250 * time.Millisecond
-
 func (l *loop) tickInterval() time.Duration {
 	if l.node.AtRest() {
-		return tick.Within(restingTick)
+		return tick.Within(member.RestingTick)
 	}
 	return l.node.TickInterval()
-}
-
-// lookEvery is for the jobs that wait for something which sends no event.
-func lookEvery(atRest bool) time.Duration {
-	if atRest {
-		return restingTick
-	}
-	return 100 * time.Millisecond
 }
 
 func (l *loop) stop() {

@@ -58,8 +58,8 @@ var (
 )
 
 func (s *server) sample(out *monitor.Sample) {
-	st, mode, leased := call(s.mail, (*loop).status), s.members.mode(), s.gate.Leased()
-	if m := s.memory.read(); mode == "" && m.Joined == s.self {
+	st, mode, leased := call(s.mail, (*loop).status), s.members.Mode(), s.gate.Leased()
+	if m := s.memory.Read(); mode == "" && m.Joined == s.self {
 		mode = m.Mode // the gate serves on, though this agent has yet to reach the store
 	}
 	st.Connections += s.unattended()
@@ -69,7 +69,7 @@ func (s *server) sample(out *monitor.Sample) {
 	out.Gauge(underWayMetric, float64(st.Handoffs))
 	out.Gauge(listenersMetric, float64(st.Listeners))
 	out.Flag(leasedMetric, leased)
-	out.Flag(neighbourMetric, s.neighbour.unreachable() == "")
+	out.Flag(neighbourMetric, s.neighbour.Unreachable() == "")
 	for _, m := range []fleet.Mode{fleet.Serving, fleet.Draining, fleet.Drained} {
 		out.Flag(modeMetric, m == mode, string(m))
 	}

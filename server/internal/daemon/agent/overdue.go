@@ -35,7 +35,7 @@ func (l *loop) leaveOverdue(id handoff.ID, all []settlement, settled []atomic.Bo
 			continue
 		}
 		for _, id := range s.ids() {
-			if s.discard && l.ops.fds.NoteGivenUp(id) != nil {
+			if s.discard && l.ops.fds.NoteGivenUp(cookieOf(id)) != nil {
 				return false
 			}
 		}

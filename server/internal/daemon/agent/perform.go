@@ -89,9 +89,9 @@ func (l *loop) perform(action handoff.Action) error {
 	case handoff.Publish:
 		l.publish()
 	case handoff.NoteStandIns:
-		l.memory.setStandIns(a.StandIns)
+		l.memory.SetStandIns(a.StandIns)
 	case handoff.NoteOwed:
-		l.memory.setOwed(a.Owed)
+		l.memory.SetOwed(a.Owed)
 	case handoff.Decided:
 		l.decided(a)
 	default:

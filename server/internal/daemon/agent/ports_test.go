@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/steering"
+	"github.com/tidewater/relay/server/internal/daemon/agent/host"
 	"github.com/tidewater/relay/server/internal/kernel/datapath"
 	"github.com/tidewater/relay/server/internal/kernel/sockdiag"
 )
@@ -17,7 +18,7 @@ func (p pinnedPorts) Ports() (map[uint16]uint32, error)        { return maps.Clo
 func (p pinnedPorts) OpenPort(port uint16, owner uint32) error { p[port] = owner; return nil }
 func (p pinnedPorts) ClosePort(port uint16) error              { delete(p, port); return nil }
 
-type noBeacons struct{ SocketTable }
+type noBeacons struct{ host.SocketTable }
 
 func (noBeacons) Abstracts() ([]sockdiag.Abstract, error) { return nil, nil }
 

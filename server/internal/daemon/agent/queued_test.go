@@ -5,11 +5,12 @@ import (
 	"testing"
 
 	"github.com/tidewater/relay/server/internal/core/steering"
+	"github.com/tidewater/relay/server/internal/daemon/agent/host"
 )
 
 type busyLink struct {
-	Repair
-	Windows
+	host.Repair
+	host.Windows
 	fd             int // has segments queued
 	forged, cloned bool
 }

@@ -9,6 +9,8 @@ import (
 	"github.com/tidewater/relay/internal/workerlink"
 	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/steering"
+	"github.com/tidewater/relay/server/internal/daemon/agent/host"
+	"github.com/tidewater/relay/server/internal/daemon/agent/member"
 )
 
 // recover makes the Node from what the last agent left in the gate and the kernel.
@@ -17,7 +19,7 @@ func (l *loop) recover(leeway time.Duration) (err error) {
 	l.borrowed, l.suspended = map[socketKey]*socket{}, map[handoff.Loan]*socket{}
 	l.waiting = map[uint64]chan<- handoff.Decided{}
 
-	r, err := readRoutes(l.gate, l.layout.Buckets)
+	r, err := member.ReadRoutes(l.gate, l.layout.Buckets)
 	if err != nil {
 		return err
 	}
@@ -37,7 +39,7 @@ func (l *loop) recover(leeway time.Duration) (err error) {
 	}
 	r.LastAck = func(f steering.Flow) steering.LastAck { return l.gate.AskLastAck(f, l.ops.repair.Poke) }
 	r.Hearing = func(f steering.Flow) handoff.Hearing { return handoff.Hearing(l.gate.Hearing(f)) }
-	started := uptime()
+	started := host.SinceBoot()
 	r.QueueCleared = func() bool { return l.gate.QueueCleared() >= started }
 	r.QueueCleared() // which sends the marker
 	r.Opening = l.gate.Opening
@@ -52,8 +54,8 @@ func (l *loop) recover(leeway time.Duration) (err error) {
 	if err != nil {
 		return err
 	}
-	r.Sockets, r.StandIns = l.observations(sockets), l.memory.read().StandIns
-	r.Owed, l.beaconless = l.memory.read().Owed, l.memory.read().Beaconless
+	r.Sockets, r.StandIns = l.observations(sockets), l.memory.Read().StandIns
+	r.Owed, l.beaconless = l.memory.Read().Owed, l.memory.Read().Beaconless
 	if err := l.recallPorts(); err != nil {
 		return err
 	}
@@ -70,28 +72,6 @@ func (l *loop) recover(leeway time.Duration) (err error) {
 	l.performAll(actions)
 	l.step(l.admission())
 	return l.failure
-}
-
-func noRoutes() handoff.Leftovers {
-	return handoff.Leftovers{
-		Buckets: map[steering.Bucket]steering.Route{}, Flows: map[steering.Flow]steering.Route{}, Records: map[steering.Slot]steering.Record{},
-	}
-}
-
-func readRoutes(gate Routes, buckets uint32) (r handoff.Leftovers, err error) {
-	r = noRoutes()
-	for b := range steering.Bucket(buckets) {
-		if route := gate.Bucket(b); route.Kind != steering.Unknown {
-			r.Buckets[b] = route
-		}
-	}
-	for slot := range steering.Slot(steering.Slots) {
-		if record := gate.Record(slot); record.Phase != steering.Free {
-			r.Records[slot] = record
-		}
-	}
-	r.Flows, err = gate.Flows()
-	return r, err
 }
 
 // laterDescriptors is for what an agent opens after its start: links, and connections to its peers and the store.

@@ -6,14 +6,14 @@ import (
 	"log/slog"
 
 	"github.com/tidewater/relay/server/internal/core/steering"
+	"github.com/tidewater/relay/server/internal/daemon/agent/host"
+	"github.com/tidewater/relay/server/internal/daemon/agent/member"
 )
-
-var errNewIncarnation = errors.New("the gateway has a new incarnation")
 
 // reincarnate wipes a gateway that the fleet took for dead, as a reboot would.
 // The gate is retired, so nothing of this is heard outside, and an agent that
 // finds it so starts here again.
-func reincarnate(gate Lease, table SocketTable, layout steering.Layout, log *slog.Logger) error {
+func reincarnate(gate host.Lease, table host.SocketTable, layout steering.Layout, log *slog.Logger) error {
 	log.Warn("the fleet has declared this gateway dead, so it drops its connections and starts again", "incarnation", gate.Incarnation())
 	// Routes go first, so that no packet arrives to make another socket.
 	err := gate.Clear()
@@ -26,7 +26,7 @@ func reincarnate(gate Lease, table SocketTable, layout steering.Layout, log *slo
 	if err != nil {
 		return fmt.Errorf("start again after being taken for dead: %w", err)
 	}
-	return errNewIncarnation
+	return member.ErrNewIncarnation
 }
 
 // destroySockets looks again until it finds none, since a listing can miss a

@@ -17,6 +17,9 @@ import (
 	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/reason"
 	"github.com/tidewater/relay/server/internal/core/steering"
+	"github.com/tidewater/relay/server/internal/daemon/agent/host"
+	"github.com/tidewater/relay/server/internal/daemon/agent/member"
+	"github.com/tidewater/relay/server/internal/daemon/balancer"
 	"github.com/tidewater/relay/server/internal/daemon/drain"
 )
 
@@ -26,22 +29,22 @@ type server struct {
 	self      steering.Peer
 	boot      string
 	layout    steering.Layout
-	gate      Gate
+	gate      host.Gate
 	store     *store.Store
 	drainer   *drain.Drainer
 	mail      mailbox
-	neighbour *neighbourCheck
-	members   *membership
-	memory    *memory
+	neighbour *balancer.NeighbourCheck
+	members   *member.Membership
+	memory    *member.Memory
 	counters  *counters
 	log       *slog.Logger
 }
 
-func serveFleet(ctx context.Context, ln net.Listener, id *pki.Identity, agent *server, b *balancer, host wire.HostServer) error {
+func serveFleet(ctx context.Context, ln net.Listener, id *pki.Identity, agent *server, b wire.BalancerServer, orders wire.HostServer) error {
 	s := wire.NewServer(id.Server())
 	wire.RegisterAgentServer(s, agent)
 	wire.RegisterBalancerServer(s, b)
-	wire.RegisterHostServer(s, host)
+	wire.RegisterHostServer(s, orders)
 	defer context.AfterFunc(ctx, s.Stop)()
 	if err := s.Serve(ln); ctx.Err() == nil {
 		return err
@@ -57,10 +60,10 @@ func (s *server) Status(context.Context, *wire.Empty) (*wire.GatewayStatus, erro
 	st := call(s.mail, (*loop).status)
 	s.counters.report(counters, st.Dropped)
 	return &wire.GatewayStatus{
-		Mode: string(s.members.mode()), Peer: wire.EncodePeer(s.self), Closed: wire.EncodeReason(st.Closed),
+		Mode: string(s.members.Mode()), Peer: wire.EncodePeer(s.self), Closed: wire.EncodeReason(st.Closed),
 		Connections: uint32(st.Connections), Buckets: uint32(st.Buckets), Stragglers: uint32(st.Stragglers),
 		Handoffs: uint32(st.Handoffs), Listeners: uint32(st.Listeners), Counters: counters, ClockNs: time.Now().UnixNano(),
-		UnreachableNeighbour: s.neighbour.unreachable(), Build: wire.ThisBuild(s.memory.read().Members.Versions),
+		UnreachableNeighbour: s.neighbour.Unreachable(), Build: wire.ThisBuild(s.memory.Read().Members.Versions),
 		Unattended: uint32(s.unattended()), DrainTrouble: s.drainer.Trouble(),
 		Boot: s.boot, Leased: s.gate.Leased(), Room: convertRoom[uint32, uint32](ask(s.mail, (*handoff.Node).Room)),
 		KeptOut: call(s.mail, (*loop).keptOut), FormerPorts: ask(s.mail, (*handoff.Node).FormerPorts),

@@ -14,14 +14,15 @@ import (
 	"github.com/tidewater/relay/server/internal/control/wire"
 	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/steering"
+	"github.com/tidewater/relay/server/internal/daemon/agent/host"
 	"github.com/tidewater/relay/server/internal/kernel/repair"
 )
 
 // A groupKernel has sockets whose descriptors and cookies are their peers' ports.
 type groupKernel struct {
-	Repair
-	Descriptors
-	Windows
+	host.Repair
+	host.Descriptors
+	host.Windows
 	fails, givenUp int
 
 	mu     sync.Mutex

@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/reason"
 	"github.com/tidewater/relay/server/internal/core/steering"
+	"github.com/tidewater/relay/server/internal/daemon/agent/host"
 	"github.com/tidewater/relay/server/internal/kernel/repair"
 )
 
@@ -62,9 +63,9 @@ func keyOf(l handoff.Loan) socketKey { return socketKey{l.Handoff, l.Socket} }
 // socketOps does the work on one socket. Any goroutine that has the socket may use it,
 // but the loop calls nothing that could wait: see errands.go.
 type socketOps struct {
-	repair  Repair
-	fds     Descriptors
-	windows Windows
+	repair  host.Repair
+	fds     host.Descriptors
+	windows host.Windows
 	tickets ticketKey
 	errands *errands
 	users   *users

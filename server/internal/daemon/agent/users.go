@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/tidewater/relay/server/internal/daemon/agent/linux"
 )
 
 // An owner is the user whose service a connection is of. Gateways compare names,
@@ -60,7 +62,10 @@ func (u *users) withID(uid uint32) owner {
 }
 
 func (u *users) find(key string) (owner, bool) {
-	answer, asked := u.known.LoadOrStore(key, sync.OnceValues(func() (owner, bool) { return lookUpUser(key) }))
+	answer, asked := u.known.LoadOrStore(key, sync.OnceValues(func() (owner, bool) {
+		user, found := linux.LookUpUser(key)
+		return owner{user.Name, user.UID}, found
+	}))
 	if !asked {
 		time.AfterFunc(userMemory, func() { u.known.Delete(key) })
 	}

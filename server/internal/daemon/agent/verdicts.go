@@ -113,7 +113,7 @@ func (l *loop) resume(a handoff.Resume) (err error) {
 	// A handoff that may yet commit leaves its sockets behind one at a time.
 	if len(all) == 1 && !all[0].suspended && all[0].socket != nil && all[0].socket.fenced {
 		for _, id := range all[0].ids() {
-			err = cmp.Or(err, l.ops.fds.NoteLeftBehind(handoff.Loan{Handoff: a.Handoff, Socket: id}))
+			err = cmp.Or(err, l.ops.fds.NoteLeftBehind(a.Handoff, cookieOf(id)))
 		}
 	}
 	settleAll[handoff.Resume](l, a.Handoff, all, func(s settlement) {

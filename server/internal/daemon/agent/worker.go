@@ -5,6 +5,7 @@ import (
 
 	wl "github.com/tidewater/relay/internal/workerlink"
 	"github.com/tidewater/relay/server/internal/core/handoff"
+	"github.com/tidewater/relay/server/internal/daemon/agent/host"
 	"github.com/tidewater/relay/server/internal/kernel/repair"
 )
 
@@ -13,7 +14,7 @@ import (
 // what it has suspended when it returns.
 type worker struct {
 	id      handoff.WorkerID
-	link    Link
+	link    host.Link
 	pid     int
 	uid     uint32
 	user    string // as in an owner

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/steering"
+	"github.com/tidewater/relay/server/internal/daemon/agent/host"
 )
 
 // A workerServer reads each worker's link in a goroutine of its own, checks
@@ -20,7 +21,7 @@ type workerServer struct {
 	policy   WorkerPolicy
 	own      *ownAddrs
 	layout   steering.Layout
-	table    SocketTable
+	table    host.SocketTable
 	ops      socketOps
 	mail     mailbox
 	counters *counters
@@ -29,7 +30,7 @@ type workerServer struct {
 	lastID   atomic.Uint64
 }
 
-func (s *workerServer) run(ctx context.Context, ln Workers) error {
+func (s *workerServer) run(ctx context.Context, ln host.Workers) error {
 	var links sync.WaitGroup
 	defer waitBriefly(&links)
 	context.AfterFunc(ctx, func() { ln.Close() })

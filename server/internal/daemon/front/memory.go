@@ -13,7 +13,6 @@ import (
 	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/core/routing"
 	"github.com/tidewater/relay/server/internal/core/steering"
-	"github.com/tidewater/relay/server/internal/daemon/join"
 	"github.com/tidewater/relay/server/internal/kernel/announce"
 	"github.com/tidewater/relay/server/internal/kernel/datapath"
 )
@@ -32,7 +31,7 @@ func (f *front) recall(ctx context.Context) (err error) {
 		return err
 	}
 	if m.Layout.Buckets == 0 {
-		m.Layout, err = join.Await(ctx, f.Store, f.Identity, f.Addr, f.Log)
+		m.Layout, err = f.Store.AwaitLayout(ctx, f.Log)
 	}
 	f.memo.Store(&m)
 	return cmp.Or(err, m.Members.Versions.Check())

@@ -16,7 +16,7 @@ import (
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
-// A gate is an [agent.Gate] that holds routes and sees no packet. Every front answers it.
+// A gate is an [host.Gate] that holds routes and sees no packet. Every front answers it.
 type gate struct {
 	layout steering.Layout
 

@@ -17,6 +17,7 @@ import (
 	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/core/steering"
 	"github.com/tidewater/relay/server/internal/daemon/agent"
+	"github.com/tidewater/relay/server/internal/daemon/agent/host"
 	"github.com/tidewater/relay/server/internal/daemon/monitor"
 	"github.com/tidewater/relay/server/internal/daemon/orders"
 	"github.com/tidewater/relay/server/internal/testkit/storetest"
@@ -40,7 +41,7 @@ type Gateway struct {
 	stop    func() // ends the agent, if one runs
 }
 
-// A machine is all that a gateway loses with its power. It is an [agent.Machine].
+// A machine is all that a gateway loses with its power. It is an [host.Machine].
 type machine struct {
 	gateway *Gateway
 	gate    *gate
@@ -51,10 +52,10 @@ type machine struct {
 
 func (m *machine) ReadMemo(v any) error { return m.gate.readMemo(v) }
 
-func (m *machine) Open(steering.Layout) (*agent.Host, error) {
+func (m *machine) Open(steering.Layout) (*host.Host, error) {
 	network, addr := m.gateway.fleet.network, m.gateway.Addr
 	peers, workers := network.listen(addr), m.worker.listen()
-	return &agent.Host{
+	return &host.Host{
 		RoutesFile: filepath.Join(m.gateway.Disk, "routes"),
 		Keep:       func(context.Context) {}, Addrs: func() ([]netlink.Addr, error) { return nil, nil },
 		Boot: fmt.Sprint(m.gate.Incarnation()), Gate: m.gate, Table: m.kernel, Repair: m.kernel, Descriptors: m.kernel,

@@ -13,7 +13,7 @@ import (
 	"github.com/tidewater/relay/server/internal/kernel/sockdiag"
 )
 
-// A kernel is an [agent.SocketTable], an [agent.Repair] and an [agent.Descriptors].
+// A kernel is an [host.SocketTable], an [host.Repair] and an [host.Descriptors].
 // The agent and the worker share its one table of descriptors.
 type kernel struct {
 	machine *machine
@@ -111,7 +111,7 @@ func (k *kernel) ProveNoBind(fd int) error                     { return k.Forbid
 func (k *kernel) Cookie(fd int) (uint64, error)                { return k.peek(fd).cookie, nil }
 func (k *kernel) GivenUp(fd int, _ handoff.ID) bool            { return k.peek(fd).state == destroyed }
 func (*kernel) NoteCommitted(handoff.ID) error                 { return nil }
-func (*kernel) NoteLeftBehind(handoff.Loan) error              { return nil }
+func (*kernel) NoteLeftBehind(handoff.ID, uint64) error        { return nil }
 func (*kernel) ListenerAddr(int) (netip.AddrPort, bool, error) { return Service, false, nil }
 func (*kernel) Owner(int) uint32                               { return 0 }
 func (*kernel) NoteListener(int)                               {}

@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"github.com/tidewater/relay/internal/workerlink"
-	"github.com/tidewater/relay/server/internal/daemon/agent"
+	"github.com/tidewater/relay/server/internal/daemon/agent/host"
 )
 
-// A link is the agent's end of an [agent.Link].
+// A link is the agent's end of an [host.Link].
 type link struct {
 	worker *Worker
 
@@ -90,7 +90,7 @@ func (*link) Cork()                           {}
 func (*link) Share(*workerlink.Allowance)     {}
 func (*link) Uncork()                         {}
 
-// A listener is an [agent.Workers] to which one worker comes.
+// A listener is an [host.Workers] to which one worker comes.
 type listener struct {
 	links chan *link
 	close func()
@@ -102,7 +102,7 @@ func newListener(l *link) listener {
 	return listener{links, sync.OnceFunc(func() { close(links) })}
 }
 
-func (ln listener) Accept() (_ agent.Link, pid int, uid uint32, _ error) {
+func (ln listener) Accept() (_ host.Link, pid int, uid uint32, _ error) {
 	if l, ok := <-ln.links; ok {
 		return l, 1, 0, nil
 	}

@@ -8,13 +8,12 @@ import (
 	"time"
 
 	"github.com/tidewater/relay/internal/workerlink"
-	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/steering"
 	"github.com/tidewater/relay/server/internal/kernel/repair"
 	"github.com/tidewater/relay/server/internal/kernel/sockdiag"
 )
 
-// The kernel as an [agent.Repair].
+// The kernel as an [host.Repair].
 
 func (k *kernel) Inspect(fd int) (repair.Identity, error) {
 	s := k.peek(fd)
@@ -170,10 +169,10 @@ func (g *Gateway) BeforeDiscarding(f func()) {
 	k.beforeDiscarding = f
 }
 
-func (k *kernel) NoteGivenUp(id handoff.SocketID) error {
+func (k *kernel) NoteGivenUp(cookie uint64) error {
 	defer k.lock()()
 	for _, s := range k.fds {
-		s.noted = s.noted || uint32(s.cookie) == uint32(id)
+		s.noted = s.noted || uint32(s.cookie) == uint32(cookie)
 	}
 	return nil
 }

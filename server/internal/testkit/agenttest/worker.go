@@ -8,7 +8,7 @@ import (
 
 	wl "github.com/tidewater/relay/internal/workerlink"
 	"github.com/tidewater/relay/server/internal/core/steering"
-	"github.com/tidewater/relay/server/internal/daemon/agent"
+	"github.com/tidewater/relay/server/internal/daemon/agent/host"
 )
 
 // A Worker is an application that answers its agent at once, unless a test says otherwise.
@@ -85,7 +85,7 @@ func (w *Worker) Relink() {
 const capacity = 10_000
 
 // listen links the worker to an agent that has just started.
-func (w *Worker) listen() agent.Workers {
+func (w *Worker) listen() host.Workers {
 	defer w.lock()()
 	w.agent = newListener(w.newLink())
 	return w.agent
