@@ -12,17 +12,17 @@ import (
 )
 
 var (
-	knownRow   = regexp.MustCompile(`(?m)^\| ([A-Z]\d+[a-z]?) \|`)
+	knownIssue = regexp.MustCompile(`^([A-Z]\d+[a-z]?)\b`)
 	knownLimit = regexp.MustCompile(`<!-- ([A-Z]\d+[a-z]?) -->`)
 	knownTest  = regexp.MustCompile(`testkit\.KnownBug\(\w+, "([^"]+)"\)`)
 )
 
 func TestEveryKnownIssueHasATestAndEverySuchTestIsListed(t *testing.T) {
-	_, section, _ := strings.Cut(prose(t, "../README.md"), "\n## Known issues\n")
-	section, _, _ = strings.Cut(section, "\n#")
 	listed, shown := map[string]bool{}, map[string]bool{}
-	for _, row := range knownRow.FindAllStringSubmatch(section, -1) {
-		listed[row[1]] = true
+	for _, entry := range strings.Split(prose(t, "known-issues.md"), "\n### ")[1:] {
+		if !strings.Contains(entry, "<!-- no test -->") {
+			listed[knownIssue.FindString(entry)] = true
+		}
 	}
 	for _, limit := range knownLimit.FindAllStringSubmatch(prose(t, "reference/limits.md"), -1) {
 		listed[limit[1]] = true
@@ -44,6 +44,6 @@ func TestEveryKnownIssueHasATestAndEverySuchTestIsListed(t *testing.T) {
 		t.Fatal(err)
 	}
 	if !maps.Equal(listed, shown) {
-		t.Errorf("the README and the limits list %v, but tests are expected to fail for %v", slices.Sorted(maps.Keys(listed)), slices.Sorted(maps.Keys(shown)))
+		t.Errorf("the known issues and the limits list %v, but tests are expected to fail for %v", slices.Sorted(maps.Keys(listed)), slices.Sorted(maps.Keys(shown)))
 	}
 }

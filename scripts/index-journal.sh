@@ -19,7 +19,7 @@ index() (
 	} >README.md
 )
 
-index bugs 'The bugs' 'Each entry says how a bug showed, and what its cause, its fix and its test are. Those that are still open are among the [known issues](../../README.md#known-issues).'
+index bugs 'The bugs' 'Each entry says how a bug showed, and what its cause, its fix and its test are. Those that are still open are among the [known issues](../../docs/known-issues.md).'
 index decisions 'The decisions' 'Each entry has a problem, the options that were tried with their numbers, and the reason for the choice.'
 index measurements 'The measurements' 'These are runs of past builds. [The documents](../../docs/measurements.md) have the current figures.'
 index reviews 'The reviews' 'These are checks of the promises, and readings of changed tests and of the documents, by models that wrote none of what they checked.'

@@ -1,6 +1,6 @@
 # The bugs
 
-Each entry says how a bug showed, and what its cause, its fix and its test are. Those that are still open are among the [known issues](../../README.md#known-issues).
+Each entry says how a bug showed, and what its cause, its fix and its test are. Those that are still open are among the [known issues](../../docs/known-issues.md).
 
 <!-- Written by scripts/index-journal.sh. -->
 

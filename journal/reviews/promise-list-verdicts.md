@@ -10,7 +10,7 @@ Its host was overloaded. "Missed" marks a round that failed in one run by the ch
 
 - **held** names the rounds that tried it; "all" is all 31. It means only that those runs, of 1,000 to 6,000 connections each, did not break it. "Audit" marks rounds of `make audit`, all of which ran.
 - **broken** was seen. **tested** means that no round tried it, and names a test of the project's own, which the check did not run. **not checked** means that there is neither.
-- **open** has the bugs among the [known issues](../../README.md#known-issues) and [limits](../../docs/reference/limits.md#what-no-design-can-prevent) that break it, and the [admitted breaks](#admitted-breaks), X4 and so on. **A promise with anything there is broken, whatever the check saw.**
+- **open** has the bugs among the [known issues](../../docs/known-issues.md) and [limits](../../docs/reference/limits.md#what-no-design-can-prevent) that break it, and the [admitted breaks](#admitted-breaks), X4 and so on. **A promise with anything there is broken, whatever the check saw.**
 
 A source is a document, then its heading; "brief" is the requirements, and "same" is the row above.
 
