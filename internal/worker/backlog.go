@@ -134,8 +134,6 @@ func (s *socket) settleLinger() {
 	}
 	if len(s.unflushed) == 0 {
 		s.restoreLinger()
-	} else if s.ownLinger != nil {
-		s.setLingerOption(&unix.Linger{Onoff: 1}) // an older agent may have rebuilt it with only its listener's options
 	}
 }
 

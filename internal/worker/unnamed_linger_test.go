@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tidewater/relay"
-	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/internal/worker"
 )
 
@@ -34,11 +33,5 @@ func resetsAfterAnUnnamedZero(t *testing.T, target relay.ListenConfig) bool {
 func TestAZeroLingerThatTheListenerHasTooIsKept(t *testing.T) {
 	if !resetsAfterAnUnnamedZero(t, relay.ListenConfig{Control: func(_, _ string, c syscall.RawConn) error { return c.Control(setZeroLinger) }}) {
 		t.Error("it ended cleanly")
-	}
-}
-
-func TestAZeroLingerFromAnOlderWorkerIsKept(t *testing.T) {
-	if bug := testkit.KnownBug(t, "A4"); !resetsAfterAnUnnamedZero(t, relay.ListenConfig{}) {
-		bug.Errorf("it ended cleanly")
 	}
 }

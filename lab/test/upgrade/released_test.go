@@ -2,12 +2,10 @@ package upgrade
 
 import (
 	"encoding/json"
-	"os/exec"
 	"strings"
 	"testing"
 
 	"github.com/tidewater/relay/server/lab"
-	"github.com/tidewater/relay/server/lab/labtest"
 	"github.com/tidewater/relay/server/lab/test/crowd"
 )
 
@@ -39,16 +37,17 @@ func TestAFleetOfTheLastReleaseIsUpgradedUnderLoad(t *testing.T) {
 		checkClients()
 	}
 
-	// Without a reboot this build is refused, and leaves the node to the old one.
+	// This build takes over from the running daemons, and gives way to them again.
 	for _, node := range []string{"gw1", "front1"} {
 		pins, err := f.PinDir(node)
 		check(t, err)
-		refused(t, f.try("version", "--can-replace", pins), "version 1, not 2", "reboot this node")
-		f.install(thisBuild, "relay")
-		wantError(t, f.Fault(t.Context(), "restart-agent", node, ""), "version 1, not 2")
-		checkClients()
-		f.install(lastRelease, "relay")
-		f.fault("restart-agent", node)
+		f.do("version", "--can-replace", pins)
+	}
+	for _, build := range []string{thisBuild, lastRelease} {
+		f.install(build, "relay")
+		f.fault("restart-agent", "gw1", "front1")
+		moveAll("gw2", "gw1")
+		moveAll("gw1", "gw2")
 	}
 
 	f.install(thisBuild, daemons...)
@@ -67,7 +66,6 @@ func TestAFleetOfTheLastReleaseIsUpgradedUnderLoad(t *testing.T) {
 	for _, pair := range [][2]string{{"gw3", "gw2"}, {"gw2", "gw1"}, {"gw1", "gw3"}, {"gw3", "gw1"}, {"gw1", "gw2"}, {"gw2", "gw3"}} {
 		moveAll(pair[0], pair[1])
 	}
-	refused(t, f.try("raise-version"), "the agent of gw3 runs relay")
 
 	check(t, f.RestartBackbone(t.Context()))
 	checkClients()
@@ -77,8 +75,6 @@ func TestAFleetOfTheLastReleaseIsUpgradedUnderLoad(t *testing.T) {
 	f.roll("gw3")
 	f.do("raise-version")
 	moveAll("gw1", "gw3")
-	old := exec.Command(f.dir+"/"+lastRelease+"/relay", "drain", "gw3", "--name", f.Options().Name)
-	refused(t, labtest.Run(t, old), "the fleet has version 3 of the wire protocol", "upgrade Relay here")
 }
 
 func wantError(t *testing.T, err error, phrase string) {

@@ -12,9 +12,9 @@ import (
 	"github.com/tidewater/relay/server/lab/labtest"
 )
 
-// The commits that were released, and a name for the checkout's own build.
+// The commit that was last released, and a name for the checkout's own build.
 const (
-	lastRelease = "63ae1b46"
+	lastRelease = "4c1246d1"
 	thisBuild   = "current"
 )
 
@@ -23,11 +23,8 @@ var (
 	workers = []string{"echo", "tidewater", "relay-proxy"}
 )
 
-// launcher stands for each program. It gives the log's secret, and a flag that the first release lacks, in a way that suits every build.
+// launcher stands for each program. It runs the build that was last installed.
 const launcher = `#!/bin/sh
-export TIDEWATER_SECRET="$RELAY_LOG_SECRET" RELAY_PROXY_SECRET="$RELAY_LOG_SECRET"
-export RELAY_ONLY_SERVICE_USERS=false
-for word; do shift; [ "$word" = --only-service-users=false ] || set -- "$@" "$word"; done
 exec "$0.installed" "$@"
 `
 

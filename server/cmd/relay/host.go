@@ -26,7 +26,7 @@ import (
 // A host is the gateway or front that a command runs on.
 type host struct {
 	operatorFlags
-	// note is a file that stands for the shutdown's order, in case the daemon is of a release that keeps none.
+	// note is a file that stands for the shutdown's order, in case no daemon here has started since the boot.
 	note                    string
 	keepsOrders, onLastGood bool
 	staysUp                 bool

@@ -3,7 +3,6 @@ package store
 import (
 	"context"
 	"fmt"
-	"net/netip"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -48,10 +47,4 @@ func (s *Store) awaitFrontsMemories(ctx context.Context) (*Store, error) {
 		return nil, fmt.Errorf("%w, and a front may remember this gateway as drained or dead: %w", ErrRestoring, err)
 	}
 	return s, nil
-}
-
-// SetDrainOrdered tells the boot of a host whose daemons keep no orders that its drain is an operator's.
-func (s *Store) SetDrainOrdered(ctx context.Context, host netip.Addr) error {
-	_, err := s.txn(ctx, nil, clientv3.OpPut(root+"ordered/"+host.String(), "yes"))
-	return err
 }

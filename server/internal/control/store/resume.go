@@ -44,16 +44,14 @@ func (f *follower) sameHistory(ctx context.Context) (bool, error) {
 	if f.stamp == nil || f.stamp.ModRevision != f.changed {
 		return false, nil
 	}
-	// An older release writes no stamp. What it has done since the last one shows as a later key, or one fewer.
 	then := clientv3.WithRev(f.revision)
-	resp, err := f.txn(ctx, nil, clientv3.OpGet(string(f.stamp.Key), then),
-		getPrefix(f.prefix, then, clientv3.WithMinModRev(f.changed+1), clientv3.WithKeysOnly()))
+	resp, err := f.txn(ctx, nil, clientv3.OpGet(string(f.stamp.Key), then), getPrefix(f.prefix, then, clientv3.WithCountOnly()))
 	switch {
 	case errors.Is(err, rpctypes.ErrCompacted), errors.Is(err, rpctypes.ErrFutureRev), errors.Is(err, ErrLost), errors.Is(err, ErrNoFleet):
 		return false, nil
 	case err != nil:
 		return false, err
 	}
-	stamps, later := results(resp, 0), resp.Responses[1].GetResponseRange()
-	return len(stamps) == 1 && bytes.Equal(stamps[0].Value, f.stamp.Value) && len(later.Kvs) == 0 && later.Count == f.keys, nil
+	stamps, keys := results(resp, 0), resp.Responses[1].GetResponseRange()
+	return len(stamps) == 1 && bytes.Equal(stamps[0].Value, f.stamp.Value) && keys.Count == f.keys, nil
 }

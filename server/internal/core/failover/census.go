@@ -54,7 +54,7 @@ func (r ReadCensus) Answer(c placement.Census, revision int64) Counted {
 	}
 	counted.heirless = c.Heirless()
 	in := c.Inheritance(ownerships, silenced, self, r.late)
-	counted.inherits, counted.share, counted.orphans = in.Claims, in.Share && !mayHaveOldGates(c.Members), in.Orphans
+	counted.inherits, counted.share, counted.orphans = in.Claims, in.Share, in.Orphans
 	counted.inheriting = slices.ContainsFunc(ownerships, func(t placement.Ownership) bool { return t.Pending && t.Owner == self })
 	counted.findCommits(c, self)
 	skipped := c.Members.Skipped()

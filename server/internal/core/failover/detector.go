@@ -165,7 +165,7 @@ func (d *Detector) Round(m fleet.Members, answers []Answer, last Evidence, wasDe
 			}
 			d.gates[g.Peer] = state
 			h.note(g, state, overdue && !unsure, state.unseen(m) || last.Fronts == nil)
-		case state.refused > rounds(leaseOver(m)):
+		case state.refused > rounds(LeaseOver):
 			h.Fenced = append(h.Fenced, g.Peer)
 		}
 	}
@@ -218,14 +218,14 @@ func (g gate) unseen(m fleet.Members) bool {
 	if late > 0 && NoneCanSucceed(m) {
 		late = 0
 	}
-	return g.marked < max(rounds(proofOver(m)), late)+rounds(LeastSeen)
+	return g.marked < max(rounds(ProofOver), late)+rounds(LeastSeen)
 }
 
 // awaitAgent gives the first agent that returns its time to look, and to take over if that is still to do.
 func (g *gate) awaitAgent(m fleet.Members, steered uint64) {
 	var spent int
 	if g.steered != 0 && steered == 0 {
-		spent = rounds(proofOver(m)) + rounds(takeover)
+		spent = rounds(ProofOver) + rounds(takeover)
 	}
 	g.marked, g.unsucceeded = min(g.marked, spent), 0
 }

@@ -116,24 +116,16 @@ func (s *site) after(d time.Duration, want string) {
 }
 
 func TestAGatewayDiesOnlyAfterItsGracePeriodAndItsLease(t *testing.T) {
-	// An old gate may have woken to an old packet, just before its lease would have lapsed.
-	for wire, leases := range map[uint32]time.Duration{0: 2, 1: 2, 2: 1} {
-		for _, grace := range []time.Duration{5 * time.Second, time.Minute} {
-			s := newSite(t)
-			s.off, s.Versions.Wire, s.fronts = []int{1}, wire, []*front{{Detector: waiting(grace)}}
-			s.after(failover.UnheardAfter, "alive")
-			s.after(failover.Round, "unheard")
-			lease := failover.Lease
-			if leases > 1 {
-				lease = 3 * time.Second
-				grace = max(grace, 7*time.Second) // its successor comes later
-			}
-			s.after(grace-failover.UnheardAfter, "unheard")
-			s.after(failover.Round, "dying")
-			s.off = nil // too late
-			s.after(leases*lease+failover.Round, "dying")
-			s.after(leases*failover.Round, "dead")
-		}
+	for _, grace := range []time.Duration{5 * time.Second, time.Minute} {
+		s := newSite(t)
+		s.off, s.fronts = []int{1}, []*front{{Detector: waiting(grace)}}
+		s.after(failover.UnheardAfter, "alive")
+		s.after(failover.Round, "unheard")
+		s.after(grace-failover.UnheardAfter, "unheard")
+		s.after(failover.Round, "dying")
+		s.off = nil // too late
+		s.after(failover.Lease+failover.Round, "dying")
+		s.after(failover.Round, "dead")
 	}
 }
 
@@ -504,12 +496,11 @@ func TestADeathPassesOverOnlyAFrontThatHasNoReportAndThatNobodyHears(t *testing.
 		spoil func(*site)
 		want  string
 	}{
-		"it is off":               {func(*site) {}, "dead"},
-		"it has the store":        {func(s *site) { s.fronts[2].absent = false; s.run(grace); s.Members = gateways(4) }, "alive"},
-		"one front hears it":      {func(s *site) { s.fronts[1].MissFronts(nil) }, "unheard"},
-		"another has no daemon":   {func(s *site) { s.fronts[1].absent = true }, "unheard"},
-		"an old gate believes it": {func(s *site) { s.Versions.Wire = 1 }, "unheard"},
-		"only one front is left":  {func(s *site) { s.fronts[1].absent = true; s.fronts[0].MissFronts([]string{"1", "2"}) }, "dead"},
+		"it is off":              {func(*site) {}, "dead"},
+		"it has the store":       {func(s *site) { s.fronts[2].absent = false; s.run(grace); s.Members = gateways(4) }, "alive"},
+		"one front hears it":     {func(s *site) { s.fronts[1].MissFronts(nil) }, "unheard"},
+		"another has no daemon":  {func(s *site) { s.fronts[1].absent = true }, "unheard"},
+		"only one front is left": {func(s *site) { s.fronts[1].absent = true; s.fronts[0].MissFronts([]string{"1", "2"}) }, "dead"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSite(t)

@@ -34,7 +34,7 @@ func (o *otherFronts) review(m fleet.Members, last Evidence) (more bool) {
 	o.lost = nil
 	for _, name := range o.silent {
 		// Until a lease is to run out it need not wait for the evidence, which a verdict checks anyway.
-		if !mayHaveOldGates(m) && (!dying || slices.Contains(o.absent, name)) {
+		if !dying || slices.Contains(o.absent, name) {
 			o.lost, more = append(o.lost, name), more || !slices.Contains(before, name)
 		}
 	}

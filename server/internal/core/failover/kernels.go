@@ -83,7 +83,7 @@ func (s *gate) tendWards(g fleet.Gateway, m fleet.Members, e Evidence, replies [
 		}
 		wards[f.Name] = w
 		h.Errands = append(h.Errands, Errand{f, g.Peer, g.Life == fleet.Dying})
-		if g.Life == fleet.Dying && w.refused > rounds(leaseOver(m)) ||
+		if g.Life == fleet.Dying && w.refused > rounds(LeaseOver) ||
 			g.Life == fleet.Alive && w.replies > rounds(UnheardAfter+LateAnswer) && w.missed == 0 {
 			confirming = append(confirming, f.Name)
 		}

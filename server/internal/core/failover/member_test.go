@@ -125,16 +125,6 @@ func TestASuccessorWaitsOutTheOwnersRightToReset(t *testing.T) {
 	m.expect(steering.Route{Kind: steering.Local, Epoch: 2})
 }
 
-func TestASuccessorWaitsOutAnOldGatesLongerRightToReset(t *testing.T) {
-	m := newMember(t, 1)
-	m.store.Members.Versions.Wire, m.store.Members.Gateways[0].Unheard = 1, 1
-	m.watch()
-	m.run(3200 * time.Millisecond)
-	m.expect(steering.Route{})
-	m.run(time.Second)
-	m.expect(steering.Route{Kind: steering.Local, Epoch: 2, Quiet: true, Peer: gw(1).Addr})
-}
-
 func TestAMarkedGatewayResetsNobodyUntilItHasCeded(t *testing.T) {
 	m := newMember(t, 2)
 	self, marked := &m.store.Members.Gateways[1], m.now

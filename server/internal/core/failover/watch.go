@@ -53,7 +53,7 @@ func (m *Member) noteChanges(before View) {
 	m.marks = slices.DeleteFunc(m.marks, func(k mark) bool { return !slices.ContainsFunc(gateways, k.is) })
 	for _, g := range gateways {
 		if (g.Unheard != 0 || g.Bypassed != 0) && !slices.ContainsFunc(m.marks, func(k mark) bool { return k.is(g) }) {
-			m.marks = append(m.marks, mark{gateway: g, silenced: m.now - m.view.Age + proofOver(m.view.Members), looked: g.Mode == fleet.Drained})
+			m.marks = append(m.marks, mark{gateway: g, silenced: m.now - m.view.Age + ProofOver, looked: g.Mode == fleet.Drained})
 		}
 	}
 	for _, dead := range m.view.Members.DeadSince(before.Members) {

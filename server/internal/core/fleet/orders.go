@@ -14,7 +14,7 @@ const (
 	ByRoll         Party = "a roll"
 	ByShutdown     Party = "a shutdown"        // of this boot, so the host may be going down
 	ByLastShutdown Party = "the last shutdown" // from which it has booted
-	ByUnknown      Party = "an unknown party"  // the node has lost its disk, or its last daemon kept no orders
+	ByUnknown      Party = "an unknown party"  // the node has lost its disk
 )
 
 // Orders are the parties for whom a node is drained. It serves again when each has lifted its own.

@@ -11,7 +11,7 @@ type Relief struct {
 	Announced Announcement
 	Idle      time.Duration
 	Master    bool
-	Holds     []string // the addresses that keepalived has given it. A front of the last release names none
+	Holds     []string // the addresses that keepalived has given it
 }
 
 // Needed says why a leaving front that has had no packet for so long must stay all the same, or returns "". Its own probes may
@@ -22,7 +22,7 @@ func Needed(idle time.Duration, held []string, peers []Relief, asked int) string
 		return ""
 	}
 	for _, addr := range held {
-		if !slices.ContainsFunc(peers, func(p Relief) bool { return slices.Contains(p.Holds, addr) || p.Master && len(p.Holds) == 0 }) {
+		if !slices.ContainsFunc(peers, func(p Relief) bool { return slices.Contains(p.Holds, addr) }) {
 			return fmt.Sprintf("no other front has taken %s; check that keepalived runs there, with the same addresses", addr)
 		}
 	}

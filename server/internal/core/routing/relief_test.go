@@ -19,7 +19,6 @@ func TestALeavingFrontStaysUntilAnotherIsSeenToTakeOver(t *testing.T) {
 		"they may reach one with no word": {nil, Relief{Announced: Preferred, Idle: time.Hour}, 2, false},
 		"the master has every address":    {both, Relief{Preferred, time.Hour, true, both}, 1, false},
 		"it lacks one":                    {both, Relief{Preferred, 0, true, both[:1]}, 1, true},
-		"it is of the last release":       {both, Relief{Preferred, 0, true, nil}, 1, false},
 	} {
 		if why := Needed(time.Second, c.held, []Relief{c.peer}, c.asked); (why != "") != c.needed {
 			t.Errorf("%s: %q", name, why)

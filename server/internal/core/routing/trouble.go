@@ -7,7 +7,7 @@ type View struct {
 	Changed    int64    // the revision of the last change that it received
 	Gates      int      // that should answer it
 	Unheard    int      // of those
-	Names      []string // of the unheard. A front of the last release gives none
+	Names      []string // of the unheard
 }
 
 // Sound reports whether nothing is wrong, so that no peer need be asked.

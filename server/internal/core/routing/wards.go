@@ -35,6 +35,6 @@ func Wards(self View, following []fleet.Front, view func(fleet.Front) *View) (wa
 }
 
 func (v View) missesAllOf(other View) bool {
-	reaches := func(name string) bool { return len(v.Names) > 0 && !slices.Contains(v.Names, name) }
+	reaches := func(name string) bool { return !slices.Contains(v.Names, name) }
 	return v.Unheard >= other.Unheard && !slices.ContainsFunc(other.Names, reaches)
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 	"time"
 
 	"google.golang.org/grpc"
@@ -36,8 +35,7 @@ type DrainOptions struct {
 
 // MayRepeat reports whether a drain that failed so may be run again with no operator's word.
 func MayRepeat(err error) bool {
-	// An agent of 63ae1b46 blames the application when clients were cut off, and has no code for a cancel.
-	return !reason.CutOff.In(err) && !reason.Application.In(err) && !reason.Cancelled.In(err) && !strings.Contains(err.Error(), "was cancelled by ")
+	return !reason.CutOff.In(err) && !reason.Application.In(err) && !reason.Cancelled.In(err)
 }
 
 // bound ends a context at the deadline, if there is one.

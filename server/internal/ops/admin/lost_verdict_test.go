@@ -45,14 +45,6 @@ func TestARestartedAgentRepeatsNothingThatCutClientsOff(t *testing.T) {
 	check(t, c.Drain(t.Context(), "gw2", 0, ignore))
 }
 
-func TestACancelOnAnAgentOfTheLastReleaseIsNotRepeated(t *testing.T) {
-	for _, text := range []string{"it was cancelled by root@a: 3 are left", "the drain was cancelled by an undrain from root@a"} {
-		if admin.MayRepeat(reason.Other.Because(text)) {
-			t.Error(text)
-		}
-	}
-}
-
 func TestADrainThatFinishesAsItsAgentStopsSucceeds(t *testing.T) {
 	f, c := start(t)
 	gw := f.Gateways[0]

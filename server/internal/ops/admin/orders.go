@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/tidewater/relay/server/internal/control/wire"
@@ -19,9 +18,6 @@ import (
 
 // A hostMethod is one of a [wire.HostClient].
 type hostMethod func(wire.HostClient, context.Context, *wire.Parties, ...grpc.CallOption) (*wire.HostState, error)
-
-// errNoOrders is the answer of a daemon that has yet to be upgraded to keep any.
-var errNoOrders = errors.New("its daemon keeps no orders")
 
 // callHost asks the daemon of a host's front, or of its gateway. It does without the store, as the end of a drain must.
 func (c *Client) callHost(ctx context.Context, roles Roles, front bool, method hostMethod, by ...fleet.Party) (s *wire.HostState, err error) {
@@ -40,8 +36,6 @@ func (c *Client) callHost(ctx context.Context, roles Roles, front bool, method h
 		return s, nil
 	case errors.Is(ctx.Err(), context.Canceled):
 		return nil, ctx.Err()
-	case status.Code(err) == codes.Unimplemented:
-		return nil, errNoOrders
 	case why.Code == reason.LockedOut:
 		return nil, refusal{fmt.Errorf("%s: %w", who, why)}
 	case why.Given():
@@ -57,11 +51,7 @@ func (c *Client) order(ctx context.Context, roles Roles, front bool, by fleet.Pa
 		ctx, cancel := context.WithTimeout(ctx, reachTimeout)
 		defer cancel()
 		s, err := c.callHost(ctx, roles, front, wire.HostClient.Order, cmp.Or(by, fleet.ByOperator))
-		if all = wire.DecodeOrders(s.GetOrderedBy()); errors.Is(err, errNoOrders) {
-			if all, err = (fleet.Orders{fleet.ByUnknown}), nil; cmp.Or(by, fleet.ByOperator) == fleet.ByOperator {
-				err = c.store.SetDrainOrdered(ctx, cmp.Or(roles.Addr, roles.FrontAddr))
-			}
-		}
+		all = wire.DecodeOrders(s.GetOrderedBy())
 		return err
 	})
 	return all, err
@@ -103,9 +93,7 @@ func (c *Client) Describe(ctx context.Context, roles Roles) (d Description, err 
 		if uptime := time.Duration(s.GetUptimeNs()); uptime > 0 {
 			d.BootedAfter = asked.Add(-uptime)
 		}
-		if !errors.Is(failure, errNoOrders) {
-			err = errors.Join(err, failure)
-		}
+		err = errors.Join(err, failure)
 		d.Orders, d.DrainsAtShutdown = d.Orders.With(wire.DecodeOrders(s.GetOrderedBy())...), d.DrainsAtShutdown || s.GetDrainsAtShutdown()
 		d.ShutdownScheduled = d.ShutdownScheduled || s.GetShutdownScheduled()
 		for _, text := range s.GetAddrs() {
@@ -128,15 +116,9 @@ func (c *Client) Lift(ctx context.Context, name string, by ...fleet.Party) (left
 	for _, front := range roles.daemons() {
 		var s *wire.HostState
 		if err := insist(ctx, reachTimeout, func(ctx context.Context) (err error) {
-			if s, err = c.callHost(ctx, roles, front, wire.HostClient.Lift, by...); errors.Is(err, errNoOrders) {
-				return refusal{err}
-			}
+			s, err = c.callHost(ctx, roles, front, wire.HostClient.Lift, by...)
 			return err
-		}); errors.Is(err, errNoOrders) && fleet.Orders(by).Has(fleet.ByUnknown) {
-			return nil, c.UndrainHost(ctx, name)
-		} else if errors.Is(err, errNoOrders) {
-			return fleet.Orders{}.Standing(roles.Mode), nil
-		} else if err != nil {
+		}); err != nil {
 			return nil, err
 		}
 		left = left.With(wire.DecodeOrders(s.GetOrderedBy())...)

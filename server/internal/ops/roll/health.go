@@ -97,7 +97,7 @@ func (t *turn) awaitHealth(ctx context.Context) error {
 		}
 		// Such a boot may be a crash's, with the hook's reboot still to come.
 		reached := t.Reboots && boot == t.Reached && !host.BootedAfter.After(cmp.Or(t.hookEnded, begun))
-		exposed := !host.DrainsAtShutdown && !host.BootedAfter.IsZero() // an older daemon says neither
+		exposed := !host.DrainsAtShutdown
 		switch {
 		case err != nil:
 			last = life{}

@@ -29,7 +29,6 @@ type Gateway struct {
 	Addr netip.Addr
 	Disk string // a directory
 
-	Reticent          bool   // its next agent says nothing of its host, as one of an older release
 	WithoutUnits      bool   // its next agent says that no shutdown drains it
 	Describing        func() // its next agent calls this before it describes its host
 	ShutdownScheduled atomic.Bool
@@ -85,9 +84,6 @@ func (g *Gateway) StartAgent() {
 			describing()
 		}
 		return orders.System{Uptime: time.Since(booted), DrainsAtShutdown: drains, ShutdownScheduled: g.ShutdownScheduled.Load()}
-	}
-	if g.Reticent {
-		system = nil
 	}
 	c := agent.Config{
 		Name: g.Name, Addr: g.Addr, StateDir: g.Disk, Identity: id, Store: s, Monitor: monitor.New(), Leeway: f.leeway,

@@ -21,16 +21,9 @@ func (d disk) claim() (*os.File, error) {
 	if err := durable.MkdirAll(string(d), 0o700); err != nil {
 		return nil, err
 	}
-	inUse := fmt.Errorf("another member is already running on %s; give this one a --data-dir of its own", d)
-	// One of an earlier release locks only its database.
-	if db, err := lockPath(d.path(databaseFile)); errors.Is(err, unix.EWOULDBLOCK) {
-		return nil, inUse
-	} else if err == nil {
-		db.Close()
-	}
 	dir, err := lockPath(string(d))
 	if errors.Is(err, unix.EWOULDBLOCK) {
-		return nil, inUse
+		return nil, fmt.Errorf("another member is already running on %s; give this one a --data-dir of its own", d)
 	}
 	return dir, err
 }

@@ -52,10 +52,9 @@ func TestAMemberLeavesAnothersDataAlone(t *testing.T) {
 
 	cfg := first.etcd()
 	cfg.LogLevel = "fatal"
-	etcd, err := embed.StartEtcd(cfg) // with no claim, as an earlier release
+	etcd, err := embed.StartEtcd(cfg)
 	succeed(t, err)
 	<-etcd.Server.ReadyNotify()
-	refused(Run(over, second), "already running")
 	etcd.Close()
 
 	succeed(t, d.seal())
