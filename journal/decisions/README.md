@@ -61,6 +61,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [No router of our own](no-router.md)
 - [A store on an old disk](old-disks.md)
 - [One clock for a crash, and resets at the verdict](one-clock.md)
+- [Upgrades reach back one release, and stored data reaches back to the first](one-release-back.md)
 - [One worker for each bucket](one-worker-for-a-bucket.md)
 - [Ordinary hosts](ordinary-hosts.md)
 - [Overload](overload.md)
@@ -81,6 +82,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Slow links](slow-links.md)
 - [Smaller handoffs, and shorter batches](smaller-handoffs.md)
 - [How old is a socket, after the agent has restarted?](socket-ages.md)
+- [Splitting the agent](splitting-the-agent.md)
 - [Spreading successors](spreading-successors.md)
 - [Sending the fronts only what changed](steering-changes.md)
 - [The store, and losing it](store.md)
