@@ -6,7 +6,7 @@ PROGRAMS := $(sort $(dir $(wildcard ./*/cmd/*/main.go ./examples/*/main.go)))
 # The lab makes network namespaces, so the demo and the tests need root.
 AS_ROOT := $(if $(filter 0,$(shell id -u)),,sudo --preserve-env env "PATH=$(PATH)")
 
-.PHONY: build deb rivals compare demo test test-deps test-units test-one-fleet test-all test-race test-fleets test-hurried-fleets test-quiet-fleets test-busy-fleets
+.PHONY: check check-mutations check-ebpf build deb rivals compare demo test test-deps test-units test-one-fleet test-all test-race test-fleets test-hurried-fleets test-quiet-fleets test-busy-fleets
 .PHONY: test-kernels kernel-deps test-kernel-suites test-kernel-fleets test-oldest-go compile-tests test-timed audit fuzz sim mutate lint generate-deps generate check-generated
 
 build:
@@ -35,6 +35,16 @@ LONG := /lab(/test/.*|/bench)?$$
 BUSY := /lab/(bench|test/chaos|test/scale)$$
 # Tests that race a clock which they cannot stop: a SYN cookie's 10 s, or a capture's ring. No other labs run beside them.
 HURRIED := ^Test(ALatecomerHasOneGateway|AHandshakeThatAFloodPushedOut|AGatewayWithAFullLink|AQueueThatIgnoresPriorities)
+
+# What to run before a merge: about five minutes on 32 cores. It goes on after a failure.
+check: build test-deps kernel-deps
+	$(MAKE) --no-print-directory -k -j -O lint check-mutations check-ebpf test-units
+
+check-mutations:
+	$(GO) run ./lab/sim/mutate -check
+
+check-ebpf: kernel-deps
+	$(AS_ROOT) $(GO) test -count 1 ./lab/test/kernels -run '^TestTheProgramsLoadOnTheOldestKernel$$'
 
 # Everything that needs no fleet, and beside it one fleet that is drained and rebooted.
 test: build test-deps
@@ -117,7 +127,7 @@ mutate:
 	$(if $(shell command -v chrt),chrt --idle 0) $(GO) run ./lab/sim/mutate $(MUTATE)
 
 lint:
-	$(GO) run $(LINT) run $(MODULES:=/...)
+	$(GO) run $(LINT) run --allow-parallel-runners $(MODULES:=/...)
 
 generate-deps:
 	$(AS_ROOT) scripts/apt-install.sh clang-14 llvm-14 libbpf-dev protobuf-compiler

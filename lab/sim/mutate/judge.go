@@ -1,11 +1,13 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -45,6 +47,24 @@ func (j judge) try(m *mutation) (finding string, ok bool) {
 		return "the simulation fails without it:\n" + out, false
 	}
 	return fmt.Sprintf("seed %d breaks %s", seed, found[2]), true
+}
+
+// findTests fails if a mutation names a test that its package lacks.
+func (j judge) findTests(mutations []*mutation) (missing error) {
+	tests := map[string][]string{}
+	for _, m := range mutations {
+		if m.test == "" {
+			continue
+		}
+		if tests[m.pkg] == nil {
+			out, _ := j.run(m.pkg, 0, "-test.list", ".")
+			tests[m.pkg] = strings.Fields(out)
+		}
+		if !slices.Contains(tests[m.pkg], m.test) {
+			missing = errors.Join(missing, fmt.Errorf("%v: there is no %s", m, m.test))
+		}
+	}
+	return missing
 }
 
 func (j judge) tryTest(m *mutation) (finding string, ok bool) {

@@ -6,6 +6,7 @@
 // (overlay.go), and each run turns one on (judge.go).
 //
 //	make mutate
+//	make check-mutations                     # does the list still match the source?
 //	make mutate MUTATE='-only Flushed.apply'
 //	make mutate MUTATE='-survey failover'    # what might the list be missing?
 package main
@@ -23,17 +24,18 @@ import (
 func main() {
 	only := flag.String("only", "", "try only the mutations that match this regular expression")
 	survey := flag.String("survey", "", "try every condition and statement of this package that is not listed")
+	check := flag.Bool("check", false, "check only that each mutation still matches the source, and that its test exists")
 	var j judge
 	flag.IntVar(&j.schedules, "schedules", 200_000, "how many schedules a mutation may take to be caught")
 	flag.IntVar(&j.patience, "redundant", 2000, "how many schedules must pass without a redundant condition")
 	flag.Parse()
-	if err := run(*only, *survey, j); err != nil {
+	if err := run(*only, *survey, *check, j); err != nil {
 		fmt.Fprintln(os.Stderr, "mutate:", err)
 		os.Exit(1)
 	}
 }
 
-func run(only, survey string, j judge) error {
+func run(only, survey string, check bool, j judge) error {
 	filter, err := regexp.Compile(only)
 	if err != nil {
 		return err
@@ -56,6 +58,9 @@ func run(only, survey string, j judge) error {
 	defer os.RemoveAll(j.dir)
 	if err := build(j.dir, mutations); err != nil {
 		return err
+	}
+	if check {
+		return j.findTests(mutations)
 	}
 	if failed := judgeAll(j, mutations); failed > 0 && survey == "" {
 		return fmt.Errorf("%d of %d mutations failed", failed, len(mutations))

@@ -56,6 +56,16 @@ func TestSuites(t *testing.T) {
 	}
 }
 
+// TestTheProgramsLoadOnTheOldestKernel is the part of TestSuites that a change to the eBPF most often breaks.
+func TestTheProgramsLoadOnTheOldestKernel(t *testing.T) {
+	queue := make(chan job, 1)
+	loading := compile(t, "datapath")[0]
+	loading.test = "TestEveryProgramLoads"
+	queue <- loading
+	close(queue)
+	work(t, &guest.Guest{Dir: t.TempDir()}, fetch(t, oldest), queue)
+}
+
 func compile(t *testing.T, suite string) (jobs []job) {
 	dir, binary := filepath.Join(labtest.Root(), "server/internal/kernel", suite), filepath.Join(t.TempDir(), suite)
 	onHost(t, "go", "-C", dir, "test", "-c", "-o", binary)
