@@ -2,7 +2,6 @@ package upgrade
 
 import (
 	"encoding/json"
-	"strings"
 	"testing"
 
 	"github.com/tidewater/relay/server/lab"
@@ -75,11 +74,4 @@ func TestAFleetOfTheLastReleaseIsUpgradedUnderLoad(t *testing.T) {
 	f.roll("gw3")
 	f.do("raise-version")
 	moveAll("gw1", "gw3")
-}
-
-func wantError(t *testing.T, err error, phrase string) {
-	t.Helper()
-	if err == nil || !strings.Contains(err.Error(), phrase) {
-		t.Fatalf("got %v, want %q", err, phrase)
-	}
 }

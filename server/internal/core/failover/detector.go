@@ -146,7 +146,7 @@ func (d *Detector) Round(m fleet.Members, answers []Answer, last Evidence, wasDe
 				h.Counts = append(h.Counts, Count{g.Peer, state.unreported})
 			}
 			if succeeded := state.steered != 0 && steered(g.Addr) == 0; deserted && (anyMute || !succeeded) {
-				state.awaitAgent(m, steered(g.Addr))
+				state.awaitAgent(steered(g.Addr))
 			}
 			overdue := d.silent(g) && state.graced > d.grace*int(Usual)
 			if overdue {
@@ -222,7 +222,7 @@ func (g gate) unseen(m fleet.Members) bool {
 }
 
 // awaitAgent gives the first agent that returns its time to look, and to take over if that is still to do.
-func (g *gate) awaitAgent(m fleet.Members, steered uint64) {
+func (g *gate) awaitAgent(steered uint64) {
 	var spent int
 	if g.steered != 0 && steered == 0 {
 		spent = rounds(ProofOver) + rounds(takeover)
