@@ -45,9 +45,21 @@ for unit in deploy/systemd/*.service; do
 done
 put usr/lib/systemd/system deploy/systemd/relay-agent.socket
 put usr/share/relay deploy/relay.yaml deploy/edge.yaml deploy/sysctl/* deploy/bird/* deploy/frr/* deploy/keepalived/* deploy/prometheus/* deploy/grafana/*
+# The documents keep their folders, with the changelog beside them. A link to any other part of the repository becomes that path, as text.
+manual=$root/usr/share/doc/relay
 for pages in docs docs/guides docs/reference docs/design docs/lab; do
 	put "usr/share/doc/relay${pages#docs}" "$pages"/*.md
 done
+put usr/share/doc/relay docs/*.png CHANGELOG.md
+sed -i -E 's,\]\(([^):#]+[#)]),](../\1,g; s,\]\([.][.]/docs/,](,g' "$manual/CHANGELOG.md"
+# relink UP PAGE... is for pages from which UP leads to the top of the repository.
+relink() {
+	up=$1
+	shift
+	sed -i -E -e "s,\]\([.][.]/([./]*CHANGELOG),](\1,g" -e "s,\[([^]]*)\]\($(echo "$up" | sed 's/[.]/[.]/g')([^)#]*)[^)]*\),\1 (\2 in the source),g" "$@"
+}
+relink ../ "$manual"/*.md
+relink ../../ "$manual"/*/*.md
 install -D -m 644 deploy/systemd/relay.sysusers "$root/usr/lib/sysusers.d/relay.conf"
 install -D -m 644 deploy/systemd/relay.tmpfiles "$root/usr/lib/tmpfiles.d/relay.conf"
 install -m 755 deploy/systemd/revive deploy/systemd/cutoff deploy/systemd/check-env "$root/usr/lib/relay"

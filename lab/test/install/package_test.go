@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -36,6 +37,23 @@ func TestThePackage(t *testing.T) {
 		for _, program := range []string{"relay", "relay-store", "relay-proxy", "relay-edge", "echo", "tidewater", "numberer"} {
 			_, err := exec.LookPath(filepath.Join(filepath.Dir(lab), program))
 			check(t, err)
+		}
+	})
+
+	t.Run("has documents whose links all lead somewhere", func(t *testing.T) {
+		top, _ := filepath.Glob(root + "/usr/share/doc/relay/*.md") // the patterns are good
+		below, _ := filepath.Glob(root + "/usr/share/doc/relay/*/*.md")
+		if !slices.Contains(top, root+"/usr/share/doc/relay/known-issues.md") {
+			t.Errorf("the known issues are not among %v", top)
+		}
+		for _, page := range append(top, below...) {
+			text, err := os.ReadFile(page)
+			check(t, err)
+			for _, link := range regexp.MustCompile(`\]\(([^):#\s]+)[#)]`).FindAllSubmatch(text, -1) {
+				if _, err := os.Stat(filepath.Join(filepath.Dir(page), string(link[1]))); err != nil {
+					t.Errorf("%s links to %s", strings.TrimPrefix(page, root), link[1])
+				}
+			}
 		}
 	})
 
