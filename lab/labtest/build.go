@@ -32,9 +32,30 @@ func BuildRival(t testing.TB, tag string) {
 	must(t, func() (string, error) { return build(filepath.Join("test", tag), tag) })
 }
 
+// builtVariable names the checkout whose programs a parent process has built.
+const builtVariable = "LABTEST_BUILT"
+
+// BuildForChildren builds the programs once for all the test processes that this one starts.
+// Otherwise each would check them in turn, while its cores stood idle.
+func BuildForChildren() error {
+	for _, build := range []func() (string, error){buildShipped, buildSabotaged} {
+		if _, err := build(); err != nil {
+			return err
+		}
+	}
+	return os.Setenv(builtVariable, Root())
+}
+
+func buildUnlessBuilt(name, tags string) (string, error) {
+	if os.Getenv(builtVariable) == Root() {
+		return filepath.Join(Root(), "bin", name), nil
+	}
+	return build(name, tags)
+}
+
 var (
-	buildShipped   = sync.OnceValues(func() (string, error) { return build("test", "") })
-	buildSabotaged = sync.OnceValues(func() (string, error) { return build("sabotaged", "sabotage") })
+	buildShipped   = sync.OnceValues(func() (string, error) { return buildUnlessBuilt("test", "") })
+	buildSabotaged = sync.OnceValues(func() (string, error) { return buildUnlessBuilt("sabotaged", "sabotage") })
 )
 
 func must(t testing.TB, build func() (string, error)) string {

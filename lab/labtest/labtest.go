@@ -48,7 +48,7 @@ func Start(t testing.TB, o lab.Options) *Fleet {
 // for it. A lab of that name is taken down when the test ends.
 func Reserve(t testing.TB) string {
 	t.Helper()
-	quiet.takeSlot(t)
+	takeCores(t, Cores)
 	name := "test-" + strings.ToLower(rand.Text()[:10])
 	own(t, name)
 	watchOver(t, name)
@@ -62,10 +62,10 @@ func Reserve(t testing.TB) string {
 	return name
 }
 
-// ReserveBusy is like Reserve, for a lab that needs cores of its own. The Makefile keeps such packages from the others.
+// ReserveBusy is like Reserve, for a lab that needs more cores. Its test must be named in lab/suite/plan.go.
 func ReserveBusy(t testing.TB) string {
 	t.Helper()
-	busy.takeSlot(t)
+	takeCores(t, BusyCores)
 	return Reserve(t)
 }
 
