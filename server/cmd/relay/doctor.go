@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"path/filepath"
 
@@ -34,7 +35,11 @@ For a node of a lab, use 'relay lab doctor NODE'.`,
 			return configure(cmd, args)
 		},
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			config.Stores, config.CertDir, config.Backends = fleet.stores, fleet.certs, backends.Named()
+			config.Stores, config.CertDir = fleet.stores, fleet.certs
+			for _, b := range backends {
+				const discard = 9 // for one with any port
+				config.Backends = append(config.Backends, doctor.Backend{Prefix: b.Prefix, Port: cmp.Or(b.Port, discard)})
+			}
 			return reportFindings(config.Role, doctor.Examine(cmd.Context(), config), asJSON)
 		},
 	}

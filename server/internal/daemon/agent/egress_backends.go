@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"cmp"
 	"fmt"
 	"net"
 	"net/netip"
@@ -37,16 +36,6 @@ func ParseBackend(text string) (b Backend, err error) {
 		return b, fmt.Errorf("%q is not a backend such as 10.0.1.5:5432, 10.0.1.0/24, [2001:db8::/64]:443 or app@10.0.1.5", text)
 	}
 	return b, nil
-}
-
-// Named returns those that are one address. For one with any port it gives that of the discard service.
-func (all Backends) Named() (named []netip.AddrPort) {
-	for _, b := range all {
-		if b.Prefix.IsSingleIP() {
-			named = append(named, netip.AddrPortFrom(b.Prefix.Addr(), cmp.Or(b.Port, 9)))
-		}
-	}
-	return named
 }
 
 func (all Backends) allow(w *worker, to netip.AddrPort) bool {

@@ -43,7 +43,7 @@ type Config struct {
 	PinDir   string
 	Cgroup   string
 	MTU      int
-	Backends []netip.AddrPort // that must be able to reach the egress addresses
+	Backends []Backend // that must be able to reach the egress addresses
 }
 
 // A Status is how a check came out.
@@ -119,6 +119,7 @@ var checks = []check{
 	{"pings", datapaths, []string{"fleet", "address", "privileges"}, (*exam).checkPings},
 	{"mtu", datapaths, []string{"pings", "link"}, (*exam).checkMTU},
 	{"lease", gateways, []string{"fleet"}, (*exam).checkLease},
+	{"legs", gateways, []string{"fleet", "link"}, (*exam).checkLegRoutes},
 	{"egress", gateways, []string{"fleet", "repair"}, (*exam).checkEgress},
 	{"clock", all, []string{"fleet"}, (*exam).checkClock},
 }

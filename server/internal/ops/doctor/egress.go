@@ -35,7 +35,11 @@ func (e *exam) checkEgress() Finding {
 		return skip(room + "; only a gateway that has buckets can check the route")
 	}
 	var answered []netip.AddrPort
-	for _, backend := range e.Backends {
+	for _, b := range e.Backends {
+		if !b.Prefix.IsSingleIP() {
+			continue
+		}
+		backend := netip.AddrPortFrom(b.Prefix.Addr(), b.Port)
 		if e.layout.Rows(backend.Addr()) == 0 {
 			return warn(fmt.Sprintf("no egress address is in the family of %v, so its pairs cannot move", backend), "add one with 'relay egress'")
 		} else if err := e.tryBackend(backend, gate); err != nil {

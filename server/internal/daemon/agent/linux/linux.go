@@ -95,6 +95,11 @@ func (m machine) Open(layout steering.Layout) (_ *host.Host, err error) {
 		return nil, err
 	}
 	opened = append(opened, table)
+	legs := legRoutes{layout: layout}
+	if legs.routes, err = nic.OpenRoutes(m.Link); err != nil {
+		return nil, err
+	}
+	opened = append(opened, legs.routes)
 	supervisor := os.Getenv("NOTIFY_SOCKET")
 	_ = unstore(supervisor, holdName) // or the next incarnation, which inherits nothing, would find the device busy
 	gate, err := openGate(datapath.Config{
@@ -140,8 +145,8 @@ func (m machine) Open(layout steering.Layout) (_ *host.Host, err error) {
 	opened = append(opened, workers)
 	return &host.Host{
 		Boot: boot, RoutesFile: m.Socket + ".routes",
-		Gate: linuxGate{gate, hold, freed}, Table: linuxTable{table, gate}, Repair: linuxRepair{repairer, gate}, Descriptors: linuxDescriptors{namespace, gate},
-		Workers: linuxWorkers{workers}, Egress: linuxEgress{repairer}, Fleet: fleet, Unprivileged: firstUnprivilegedPort(), Addrs: nic.Addrs, Close: closeAll,
+		Gate: linuxGate{gate, hold, freed}, Table: linuxTable{table, gate}, Repair: linuxRepair{repairer, gate, legs}, Descriptors: linuxDescriptors{namespace, gate},
+		Workers: linuxWorkers{workers}, Egress: linuxEgress{repairer, legs}, Fleet: fleet, Unprivileged: firstUnprivilegedPort(), Addrs: nic.Addrs, Close: closeAll,
 		Keep: func(ctx context.Context) { announce.KeepLocal(ctx, layout.VIPs, layout.Egress, m.Log) },
 		Ping: func(ctx context.Context, fronts []netip.Addr) ([]netip.Addr, error) {
 			return pingFronts(ctx, m.Addr, layout, fronts)

@@ -69,6 +69,7 @@ func (t linuxTable) ChooseByBucket(fd int, port uint16) error {
 type linuxRepair struct {
 	*repair.Host
 	gate *datapath.Gate
+	legs legRoutes
 }
 
 func (linuxRepair) Suspend(fd int) error   { return repair.Suspend(fd) }
