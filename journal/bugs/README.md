@@ -21,6 +21,7 @@ Each entry says how a bug showed, and what its cause, its fix and its test are. 
 - [A14: Gin's streams panicked under Resumable](A14-resumable-hid-methods.md)
 - [A15: a handler that said "chunked" pinned its stream](A15-a-chunked-header-pinned-a-stream.md)
 - [A16: a page was cut while its client was reading](A16-a-page-was-cut.md)
+- [B1: a host that is cut off spins in its kernel](B1-a-cut-host-spins.md)
 - [D1: IDs that differed in white space made one message](D1-an-id-is-any-bytes.md)
 - [D2: a router's start shrank the log](D2-a-routers-start-shrank-the-log.md)
 - [D3: a backup was believed after an empty start](D3-a-backup-after-a-loss.md)

@@ -4,6 +4,7 @@ import (
 	"net"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/gopacket/gopacket/layers"
 
@@ -110,4 +111,23 @@ func TestEveryProbeThatWaitedForALeaseIsSent(t *testing.T) {
 			return len(ports) == clients
 		})
 	})
+}
+
+// A host that is cut off still has its own front's echoes, which give no lease. A probe that was sent
+// for one would be kept again, and be sent for that echo's clone, for as long as the cut lasted.
+func TestAProbeStaysKeptUntilAnEchoGivesALease(t *testing.T) {
+	t.Parallel()
+	front := distantFront{t, detachedGate(t), 0}
+	probes := front.gate.objects.KeptProbes
+	probe := make([]byte, probes.ValueSize())
+	must(t, probes.Put(nil, probe))
+	lapse(front.gate)
+
+	front.echo(time.Minute)
+	if front.gate.Leased() || counters(t, front.gate)["lease_renewed"] != 1 {
+		t.Fatal("the echo must be taken, and be too late to give a lease")
+	}
+	if err := probes.LookupAndDelete(nil, &probe); err != nil {
+		t.Errorf("the probe was sent with no lease: %v", err)
+	}
 }

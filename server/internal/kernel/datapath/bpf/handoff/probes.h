@@ -10,6 +10,7 @@
 #pragma once
 
 #include "../failover/successor.h"
+#include "../liveness/lease.h"
 #include "../packet/segment.h"
 
 struct {
@@ -71,11 +72,13 @@ INLINE void keep_probe(struct __sk_buff *skb, const struct flow *flow)
 		bpf_map_push_elem(&kept_probes, &kept, BPF_EXIST);
 }
 
-// send_kept_probe uses up an echo that has renewed the lease. A clone of it comes back for the next probe.
+// send_kept_probe uses up an echo. A clone of it comes back for the next probe.
+// Not every echo gives a lease. Without one the probe would be kept again, and the clones would never end.
 STEP send_kept_probe(struct __sk_buff *skb)
 {
 	struct kept_probe kept = {};
-	if (bpf_map_pop_elem(&kept_probes, &kept))
+	struct lease *l = own_lease();
+	if (!l || bpf_ktime_get_boot_ns() >= READ_ONCE(l->until) || bpf_map_pop_elem(&kept_probes, &kept))
 		return DROP;
 	spin_off(skb, MARK_PROBE);
 	return bpf_ktime_get_boot_ns() < kept.until ? send_segment(skb, &kept.flow, &kept.header) : DROP;
