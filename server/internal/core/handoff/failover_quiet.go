@@ -174,7 +174,7 @@ func (n *Node) list(owner steering.Peer, id ID, l List) {
 			// A connection that has opened since it was listed is listed again, for a flood may have hidden its handshake.
 			return ok && judged(e) && n.takesNoSyn(route) && (e.namedOpen || seen[e.flow] != Open)
 		})
-		held := Held{Claim: l.Claim, Ended: n.standsInFor(b), Reclaim: n.wantsBack(b)}
+		held := Held{Claim: l.Claim, Ended: append(n.standsInFor(b), n.lingeringIn(b)...), Reclaim: n.wantsBack(b)}
 		for _, e := range b.toList(owner) {
 			if superseded(e) || e.route.IsSealed(n.now+ownerSilence) { // a pause or a crash may have left one held
 				n.sealForVerdict(e, verdictSeal)

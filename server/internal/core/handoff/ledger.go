@@ -19,6 +19,7 @@ type ledger struct {
 	moment
 	layout  steering.Layout
 	lastAck func(steering.Flow) steering.LastAck         // from the Leftovers
+	lingers func(steering.Flow) time.Duration            // likewise
 	opening func(steering.Flow) (steering.Opening, bool) // likewise
 
 	roomForOpenings func() int  // likewise
@@ -61,6 +62,7 @@ type bucket struct {
 	route   steering.Route // as in the gate
 	entries []*entry
 	ended   []steering.EndedKey
+	closed  []steering.Ended // lately, by their clients first (ledger_lingering.go)
 	tally   tally
 	lastRow uint64 // that a dial tried
 	busy    bool   // in a handoff, as source or target

@@ -109,6 +109,7 @@ func (s Observed) apply(n *Node) {
 			}
 		case NoSocket:
 			if !stale && n.now >= e.cookie {
+				n.noteLingering(e.flow)
 				n.expire(e)
 			}
 		}

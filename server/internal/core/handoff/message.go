@@ -70,7 +70,7 @@ type Prepare struct {
 	Conns      []Conn
 	Stragglers []Straggler // in a follow-up: all that the source still holds
 	Ended      []Ended     // on the source. Each is on a tuple of its own
-	Earlier    []Ended     // before the source had their buckets, or among the Conns
+	Earlier    []Ended     // before the source had their buckets, or among the Conns, or just closed by their clients
 	Quiet      []Quiet
 	// Openings are a follow-up's unfinished handshakes. Their clock reads zero at the snapshots.
 	Openings []steering.Opening
@@ -96,7 +96,7 @@ type Straggler struct {
 	Holder netip.Addr
 }
 
-// Ended is a connection in TIME_WAIT, whose late segments must draw no reset.
+// Ended is a connection in TIME_WAIT, or one that has just closed with none, whose late segments must draw no reset.
 type Ended struct {
 	Flow steering.Flow
 	For  time.Duration

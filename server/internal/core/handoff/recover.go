@@ -39,6 +39,10 @@ type Leftovers struct {
 	Ended []steering.Ended
 	// LastAck returns what the gate knows of a closed socket's last segment. It may be nil.
 	LastAck func(steering.Flow) steering.LastAck
+	// Lingers returns for how much longer the gate keeps in the resets of a flow whose client closed first. It may be nil.
+	Lingers func(steering.Flow) time.Duration
+	// Lingering has the flows for which that is not zero.
+	Lingering []steering.Flow
 }
 
 // Recover makes a Node from what the last agent left, and returns the actions
@@ -69,6 +73,12 @@ func Recover(cfg Config, now time.Duration, r Leftovers) (*Node, []Action) {
 	}
 	for _, e := range r.Ended {
 		n.noteEnded(e)
+	}
+	if n.lingers = r.Lingers; n.lingers == nil {
+		n.lingers = func(steering.Flow) time.Duration { return 0 }
+	}
+	for _, f := range r.Lingering {
+		n.noteLingering(f)
 	}
 	if n.opening = r.Opening; n.opening == nil {
 		n.opening = func(steering.Flow) (steering.Opening, bool) { return steering.Opening{}, false }

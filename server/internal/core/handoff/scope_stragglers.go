@@ -59,6 +59,9 @@ func (sc *stragglers) fenced(s *source, dump *Dump) {
 	for _, l := range s.loans {
 		if s.movesEnded(l.entry) {
 			dump.Ended = append(dump.Ended, l.Socket)
+			for _, e := range l.members {
+				s.noteLingering(e.flow)
+			}
 		}
 	}
 	// So long a wait must freeze nobody else, and a bucket's hold would take in its new clients.

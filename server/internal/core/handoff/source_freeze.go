@@ -231,6 +231,7 @@ func (s *source) prepare() Prepare {
 		p.Earlier = append(p.Earlier, s.standsInFor(b)...)
 	}
 	for _, b := range s.parts {
+		p.Earlier = append(p.Earlier, s.lingeringIn(b)...)
 		for _, e := range b.entries {
 			switch {
 			case e.unforwarded:

@@ -37,6 +37,10 @@ func (l *loop) recover(leeway time.Duration) (err error) {
 	if r.Ended, err = l.gate.Ended(); err != nil {
 		return err
 	}
+	if r.Lingering, err = l.gate.Lingering(); err != nil {
+		return err
+	}
+	r.Lingers = l.gate.Lingers
 	r.LastAck = func(f steering.Flow) steering.LastAck { return l.gate.AskLastAck(f, l.ops.repair.Poke) }
 	r.Hearing = func(f steering.Flow) handoff.Hearing { return handoff.Hearing(l.gate.Hearing(f)) }
 	started := host.SinceBoot()

@@ -27,5 +27,11 @@ func TestARepeatedLastAcknowledgementDrawsNoReset(t *testing.T) {
 
 		f.gate.SetPhase(slot, steering.Aborted)
 		await(t, "a reset to be fenced", func() bool { return counters(t, f.gate)["fenced_reset"] > 0 })
+
+		all, err := f.gate.Lingering()
+		must(t, err)
+		if left := f.gate.Lingers(flow); left <= 0 || left > lingering || len(all) != 1 || all[0] != flow {
+			t.Errorf("the agent is told that it lingers for %v, and that these do: %v", left, all)
+		}
 	})
 }

@@ -77,6 +77,8 @@ func (*gate) LeaseLeft() time.Duration { return time.Hour }
 func (*gate) AskLastAck(steering.Flow, func(_, _ netip.AddrPort)) steering.LastAck {
 	return steering.LastAck{}
 }
+func (*gate) Lingers(steering.Flow) time.Duration             { return 0 }
+func (*gate) Lingering() ([]steering.Flow, error)             { return nil, nil }
 func (*gate) Ended() ([]steering.Ended, error)                { return nil, nil }
 func (*gate) KeepEnded([]steering.Ended, time.Duration) error { return nil }
 func (*gate) Reserve(steering.Flow, time.Duration) error      { return nil }

@@ -97,6 +97,8 @@ type Routes interface {
 	StopAwaiting(steering.Bucket) error
 	Awaited() (map[steering.Bucket]time.Duration, error)
 	AskLastAck(f steering.Flow, poke func(local, remote netip.AddrPort)) steering.LastAck
+	Lingers(steering.Flow) time.Duration
+	Lingering() ([]steering.Flow, error)
 	QueueCleared() time.Duration
 	Ended() ([]steering.Ended, error)
 	KeepEnded(all []steering.Ended, overflow time.Duration) error

@@ -1,12 +1,13 @@
 // A socket whose client closed first ends on the acknowledgement of its FIN, and leaves no TIME_WAIT.
 // Any segment that comes after that one would draw a reset. A client sends one if the FIN overtook
 // another segment, or was repeated while a handoff held the first acknowledgement.
+// When the bucket moves, the agent passes these notes on: see core/handoff/ledger_lingering.go.
 #pragma once
 
 #include "../liveness/lease.h"
 
 // Held segments arrive together, so this has only to outlast a slow path.
-#define LINGERING (5000 * MILLISECOND)
+#define LINGERING (5000 * MILLISECOND) // datapath.lingering
 
 struct {
 	__uint(type, BPF_MAP_TYPE_LRU_HASH);
