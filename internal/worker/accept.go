@@ -76,7 +76,7 @@ func (l *Listener) awaitRoom() bool {
 }
 
 func (l *Listener) acceptOne(from int) error {
-	if processIsFull() {
+	if !hasRoomFor(l.place()) {
 		return errFull
 	}
 	l.spares.refill()

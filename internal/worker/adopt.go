@@ -120,7 +120,7 @@ func (l *Listener) admit(s *socket) (func([]byte) error, error) {
 		return nil, errors.New("the worker is retiring")
 	case slices.ContainsFunc(s.members(), func(m *socket) bool { return l.sockets[m.cookie] != nil }):
 		return nil, errors.New("the worker already holds this socket")
-	case processIsFull():
+	case !hasRoomFor(max(len(s.members()), l.place())):
 		return nil, errFull
 	case l.checks.Load() >= maxChecks:
 		return nil, errors.New("too many checks of state are unfinished")

@@ -74,7 +74,7 @@ func (d *dial) throughAgent(ctx context.Context) (*Conn, error) {
 	s := d.client.socket
 	s.mu.Lock()
 	err := d.obstacle(ctx)
-	if err == nil && processIsFull() {
+	if err == nil && !s.listener.pairs && !hasRoomFor(1) { // a pair has had room for its leg all along
 		err = d.client.opError("dial", errFull)
 	}
 	if err == nil {

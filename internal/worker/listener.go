@@ -33,6 +33,7 @@ type Listener struct {
 	file   *os.File
 	addr   *net.TCPAddr
 	resets bool               // its clients inherit a zero SO_LINGER
+	pairs  bool               // see ServePairs
 	beacon *workerlink.Beacon // lit from Start until it is emptied
 
 	poller *poll.Poller

@@ -10,6 +10,9 @@ import (
 
 // These methods are for relay-edge, which passes one parked connection's stream, and its end, to another.
 
+// ServePairs says that each client will have one leg at a time, and has room kept for that. Call it before the first Accept.
+func (l *Listener) ServePairs() { l.pairs = true }
+
 // TrustPoller lets a parked Read return ErrWouldBlock without asking the kernel, if the last one took all that
 // there was. A message then costs one system call to read. The poller may be late, so this is
 // only for a handler that concludes nothing from ErrWouldBlock, and waits to be woken.

@@ -11,7 +11,7 @@ import (
 	"github.com/tidewater/relay/internal/workerlink"
 )
 
-// socketsInProcess counts the sockets of all listeners, which share one limit.
+// socketsInProcess counts the sockets of all listeners, which share one limit, and the legs for which room is kept.
 var socketsInProcess atomic.Int64
 
 // capacity is how many sockets the process may hold. The slack is for the
@@ -22,12 +22,29 @@ var capacity = sync.OnceValue(func() int {
 	return limit - min(max(limit/16, 256), limit/2)
 })
 
-func processIsFull() bool { return socketsInProcess.Load() >= int64(capacity()) }
+func hasRoomFor(sockets int) bool { return socketsInProcess.Load()+int64(sockets) <= int64(capacity()) }
+
+// place is the least room that a group takes up. A proxy that gave the last of it to a client could not serve that client.
+func (l *Listener) place() int {
+	if l.pairs {
+		return 2
+	}
+	return 1
+}
+
+// keptFor returns how much of a group's place is empty, if it has so many sockets.
+func (l *Listener) keptFor(sockets int) int {
+	if sockets == 0 {
+		return 0
+	}
+	return max(l.place()-sockets, 0)
+}
 
 func (l *Listener) addLocked(s *socket) {
 	l.sockets[s.cookie] = s
 	l.open++
-	socketsInProcess.Add(1)
+	before := slices.Index(s.members(), s)
+	socketsInProcess.Add(int64(1 + l.keptFor(before+1) - l.keptFor(before)))
 }
 
 // record is the listener's part of enter.
@@ -35,6 +52,7 @@ func (l *Listener) record(s *socket, next state) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.dequeueLocked(s)
+	members := len(s.members())
 	switch s.state = next; next {
 	case queued:
 		s.place = l.queue.PushBack(s)
@@ -42,6 +60,7 @@ func (l *Listener) record(s *socket, next state) {
 	case gone:
 		delete(l.sockets, s.cookie)
 		s.quitLocked()
+		socketsInProcess.Add(int64(l.keptFor(members-1) - l.keptFor(members))) // dispose takes off the socket itself
 	}
 }
 

@@ -488,7 +488,10 @@ type Hello struct {
 	Groups bool `protobuf:"varint,8,opt,name=groups,proto3" json:"groups,omitempty"`
 	// Without listening: the IP address to which the listener was bound, which may be the
 	// unspecified one. Its connections go only to a worker that listens in the same way.
-	Address       string `protobuf:"bytes,9,opt,name=address,proto3" json:"address,omitempty"`
+	Address string `protobuf:"bytes,9,opt,name=address,proto3" json:"address,omitempty"`
+	// The worker is a proxy, and gives each client one leg. A client then takes up
+	// two of capacity from the start, and a leg from the host takes up no more.
+	Pairs         bool `protobuf:"varint,10,opt,name=pairs,proto3" json:"pairs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -584,6 +587,13 @@ func (x *Hello) GetAddress() string {
 		return x.Address
 	}
 	return ""
+}
+
+func (x *Hello) GetPairs() bool {
+	if x != nil {
+		return x.Pairs
+	}
+	return false
 }
 
 // Vips answers a Hello that wants it. A connection to any other address never moves.
@@ -2050,7 +2060,7 @@ const file_worker_proto_rawDesc = "" +
 	"\x04vips\x18\x16 \x01(\v2\x12.relay.worker.VipsH\x00R\x04vips\x12.\n" +
 	"\x06dialed\x18\x17 \x01(\v2\x14.relay.worker.DialedH\x00R\x06dialed\x12%\n" +
 	"\x03leg\x18\x18 \x01(\v2\x11.relay.worker.LegH\x00R\x03legB\x06\n" +
-	"\x04bodyJ\x04\b\f\x10\x0f\"\xf8\x01\n" +
+	"\x04bodyJ\x04\b\f\x10\x0f\"\x8e\x02\n" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04port\x18\x02 \x01(\rR\x04port\x12\x1a\n" +
@@ -2063,7 +2073,9 @@ const file_worker_proto_rawDesc = "" +
 	"\n" +
 	"wants_vips\x18\a \x01(\bR\twantsVips\x12\x16\n" +
 	"\x06groups\x18\b \x01(\bR\x06groups\x12\x18\n" +
-	"\aaddress\x18\t \x01(\tR\aaddress\":\n" +
+	"\aaddress\x18\t \x01(\tR\aaddress\x12\x14\n" +
+	"\x05pairs\x18\n" +
+	" \x01(\bR\x05pairs\":\n" +
 	"\x04Vips\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x14\n" +
 	"\x05dials\x18\x02 \x01(\bR\x05dials\"?\n" +

@@ -86,6 +86,7 @@ func (r *route) dial(ctx context.Context, client relay.Conn, c *candidate) (rela
 		leg, err = relaytls.Client(greeting, plain, withProtocolOf(client, c.tls))
 	}
 	if err != nil {
+		socketOf(plain).ResetOnClose(true) // the next leg needs its room at once
 		_ = plain.Close()
 		return nil, err
 	}

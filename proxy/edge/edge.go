@@ -130,6 +130,9 @@ func (e *Edge) newListener(r Route) (*listener, error) {
 	if err != nil {
 		return nil, err
 	}
+	if base, ok := worker.Beneath(ln).(interface{ ServePairs() }); ok {
+		base.ServePairs()
+	}
 	l := &listener{Listener: ln, edge: e, metrics: metricsOf(r.Listen)}
 	if r.TLS != nil {
 		latest := func(*tls.ClientHelloInfo) (*tls.Config, error) { return l.route.Load().TLS, nil }

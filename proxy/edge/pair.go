@@ -50,9 +50,11 @@ type progress struct {
 func (p progress) isCutShort() bool { return !p.ended || p.failed }
 
 func (s *side) take(conn relay.Conn) {
-	s.conn, s.socket = conn, layer.Base(conn).(socket)
+	s.conn, s.socket = conn, socketOf(conn)
 	s.socket.TrustPoller()
 }
+
+func socketOf(conn relay.Conn) socket { return layer.Base(conn).(socket) }
 
 // A pair is a client and its leg. It is a relay.Handler, so one call runs at a time.
 type pair struct {

@@ -126,6 +126,14 @@ func (w *world) dial() peer {
 	return w.greet(w.fleet.Dial(w.here), w.route.TLS != nil, tls.Client, w.cert.Client)
 }
 
+// dialAt makes a plain client, and does not wait for an edge to accept it.
+func (w *world) dialAt(edge net.Addr) peer {
+	w.Helper()
+	tcp, err := net.DialTCP("tcp", nil, edge.(*net.TCPAddr))
+	check(w, err)
+	return w.greet(tcp, false, nil, nil)
+}
+
 func (w *world) accept() peer {
 	w.Helper()
 	tcp, err := w.backend.AcceptTCP()

@@ -157,6 +157,8 @@ type (
 		Stationary bool
 		// NoLegs says that it can adopt only a client that has none.
 		NoLegs bool
+		// Pairs says that it gives each client a leg, which needs room from the start.
+		Pairs bool
 		// User runs it, and has that name on every gateway. It is empty for root, who may serve anybody's.
 		User string
 		// VIPs are those at which it listens; nil means all. Bound says that its listener names one.

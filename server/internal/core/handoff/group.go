@@ -121,7 +121,7 @@ func (l *ledger) join(g *group, e *entry, w *worker, socket SocketID) {
 	l.become(e, served)
 	e.group, e.socket, e.worker, e.since = g, socket, w, l.now
 	l.sockets[socket] = e
-	w.count(+1)
+	w.count(len(g.members), len(g.members)+1)
 	if g.members = append(slices.Clip(g.members), e); len(g.members) > 1 {
 		l.legs++
 	}
@@ -133,6 +133,6 @@ func (l *ledger) quit(e *entry) {
 		l.legs--
 	}
 	delete(l.sockets, e.socket)
-	e.worker.count(-1)
+	e.worker.count(len(e.group.members)+1, len(e.group.members))
 	e.socket, e.worker = 0, nil
 }

@@ -62,7 +62,7 @@ func (n *Node) Inventory(byWorkers map[SocketID]reason.Reason, byKernel map[stee
 			inv.Obstacles[e.flow] = Obstacle{Why: why}
 			continue
 		}
-		inv.ByPort[e.service().Port()] += len(e.group.members)
+		inv.ByPort[e.service().Port()] += e.worker.roomTaken(len(e.group.members))
 		if e.stays.Given() {
 			inv.Obstacles[e.flow] = Obstacle{e.stays, true, n.keepsDeclining(e)}
 		}

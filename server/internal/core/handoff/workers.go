@@ -20,13 +20,14 @@ type worker struct {
 	process  *process
 	usage    *usage
 	conns    int
-	others   int // sockets that never move
+	others   int // the room that sockets take which never move
 	ready    bool
 	retiring bool
 	former   bool // see [Former]
 
 	stationary bool
 	noLegs     bool
+	pairs      bool
 	abandons   bool // it has since the last Retry
 	slowness   slowness
 	arrivals   []*arrival // one for each source
@@ -45,11 +46,22 @@ type process struct {
 // A usage is what all of one user's workers have reported. A bound for each link would grow with their number.
 type usage struct{ conns int }
 
-func (w *worker) count(conns int) {
-	w.usage.conns += conns
-	w.conns += conns
-	w.process.room -= conns
+// count notes that one of w's groups has grown or shrunk, from so many sockets to so many.
+func (w *worker) count(from, to int) {
+	w.usage.conns += to - from
+	w.conns += to - from
+	w.process.room -= w.roomTaken(to) - w.roomTaken(from)
 }
+
+// roomTaken is for a group of so many sockets. A proxy's client has room for its leg before it has dialled that.
+func (w *worker) roomTaken(sockets int) int {
+	if w.pairs && sockets == 1 {
+		return 2
+	}
+	return sockets
+}
+
+func (w *worker) fits(sockets int) bool { return w.process.room >= w.roomTaken(sockets) }
 
 func (w *worker) takes(port uint16) bool {
 	return w.port == port && w.ready && !w.retiring && !w.stationary
@@ -73,7 +85,7 @@ func (n *Node) roomiest(k kind) *worker { return n.bestFor(k, nil) }
 // bestFor is roomiest, but favours one process, which may be nil.
 func (n *Node) bestFor(k kind, favoured *process) (best *worker) {
 	for _, w := range n.workers {
-		if n.serves(w, k) && (!k.hasLegs || !w.noLegs) && w.process.room > 0 && (best == nil || n.prefers(w, best, favoured)) {
+		if n.serves(w, k) && (!k.hasLegs || !w.noLegs) && w.fits(1) && (best == nil || n.prefers(w, best, favoured)) {
 			best = w
 		}
 	}
@@ -101,7 +113,7 @@ type run struct {
 	left   int
 }
 
-func (r *run) takes(sockets int) bool { return r.left > 0 && r.worker.process.room >= sockets }
+func (r *run) takes(sockets int) bool { return r.left > 0 && r.worker.fits(sockets) }
 
 // woken returns a process that is getting sockets of another kind, and can take these too.
 func (d *picker) woken(sockets int) *process {
@@ -115,7 +127,7 @@ func (d *picker) next(k kind, sockets int) *worker {
 	r := find(d.runs, func(r *run) bool { return r.kind == k && r.takes(sockets) })
 	if r == nil {
 		w := d.bestFor(k, d.woken(sockets))
-		if w == nil || w.process.room < sockets {
+		if w == nil || !w.fits(sockets) {
 			return nil
 		}
 		r = &run{k, w, adoptRun}
@@ -127,7 +139,7 @@ func (d *picker) next(k kind, sockets int) *worker {
 
 func (j Joined) apply(n *Node) {
 	w := &worker{id: j.Worker, port: j.Port, beacon: j.Beacon, stationary: j.Stationary, process: &process{id: j.Process, room: j.Capacity}}
-	w.user, w.vips, w.bound, w.wildcard, w.noLegs = j.User, j.VIPs, j.Bound, j.Wildcard, j.NoLegs
+	w.user, w.vips, w.bound, w.wildcard, w.noLegs, w.pairs = j.User, j.VIPs, j.Bound, j.Wildcard, j.NoLegs, j.Pairs
 	if sibling := find(n.workers, func(o *worker) bool { return o.process.id == j.Process }); sibling != nil {
 		w.process = sibling.process
 	}
@@ -153,8 +165,9 @@ func (f Former) apply(n *Node) {
 
 func (o Occupied) apply(n *Node) {
 	if w := n.worker(o.Worker); w != nil {
-		w.others += o.By
-		w.process.room -= o.By
+		taken := o.By * w.roomTaken(1)
+		w.others += taken
+		w.process.room -= taken
 	}
 }
 

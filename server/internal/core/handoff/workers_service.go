@@ -16,7 +16,7 @@ import (
 func (e *entry) demand() Demand {
 	d := Demand{Port: e.service().Port(), Conns: 1}
 	if w := e.worker; w != nil {
-		d.Conns = len(e.group.members)
+		d.Conns = w.roomTaken(len(e.group.members))
 		k := e.kind()
 		if d.User, d.Bound, d.Wildcard = w.user, k.bound, k.wildcard; w.vips != nil {
 			d.VIP = e.service().Addr()

@@ -36,7 +36,7 @@ func TestAHandoffWakesOneProcessForAllItsPorts(t *testing.T) {
 	var got []int
 	for _, port := range []uint16{80, 81, 80, 81} {
 		w := p.next(kind{service: netip.AddrPortFrom(theFlow.Service.Addr(), port)}, 1)
-		w.count(1)
+		w.count(0, 1)
 		got = append(got, w.process.id)
 	}
 	if want := []int{10, 10, 10, 11}; !slices.Equal(got, want) {

@@ -152,7 +152,7 @@ func (t *transfer) distribute() {
 	}
 	for i, l := range t.from {
 		w := t.roomiest(l.kind(demand))
-		if w == nil || w.process.room < len(l.members) {
+		if w == nil || !w.fits(len(l.members)) {
 			t.decide(t.from[i:])
 			return
 		}

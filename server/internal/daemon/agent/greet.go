@@ -40,13 +40,13 @@ func (s *workerServer) greet(w *worker, hello *workerlink.Hello, fd int) (_ hand
 	if hello.Beacon != "" && !workerlink.IsBeacon(hello.Beacon, hello.Port) {
 		return handoff.Joined{}, errors.New("the beacon must be named PORT/TAG, with the link's own port")
 	}
-	w.port = uint16(hello.Port)
+	w.port, w.pairs = uint16(hello.Port), hello.Pairs
 	w.user = s.ops.users.withID(w.uid).name
 	w.barred = !s.policy.admits(w.uid, w.user)
 	w.forRoot = namesUser(s.policy.ForRoot, w.uid, w.user)
 	joined := handoff.Joined{
 		Worker: w.id, Process: w.pid, Port: w.port, Capacity: int(hello.Capacity), Beacon: hello.Beacon, Stationary: hello.Stationary,
-		NoLegs: !hello.Groups,
+		NoLegs: !hello.Groups, Pairs: hello.Pairs,
 	}
 	if w.beaconless = hello.Beacon == ""; w.beaconless {
 		joined.Beacon = w.asBeaconless().Name()

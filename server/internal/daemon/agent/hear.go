@@ -133,10 +133,12 @@ func (s *reader) hearOpened(w *worker, o *workerlink.Opened) error {
 	if err := cmp.Or(err, s.addLegs(&report, w, o)); err != nil {
 		return fmt.Errorf("malformed Opened: %w", err)
 	}
-	if s.movable(flow) {
+	switch {
+	case s.movable(flow):
 		s.standIn(w, true)
 		s.post(report)
-	} else if !s.unmovable[o.Socket] && s.share.unmovable.Load() < maxUnmovable {
+	case w.pairs && flow.Service.Port() != w.port: // a leg from the host, whose room was counted with its client
+	case !s.unmovable[o.Socket] && s.share.unmovable.Load() < maxUnmovable:
 		s.share.unmovable.Add(1)
 		s.unmovable[o.Socket] = true
 		s.post(handoff.Occupied{Worker: w.id, By: 1})

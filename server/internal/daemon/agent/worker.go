@@ -22,6 +22,7 @@ type worker struct {
 	forRoot bool   // the operator lets it take root's connections
 	port    uint16
 	proven  bool // it listens on port, for a VIP
+	pairs   bool // it is a proxy, and gives each client one leg
 
 	beaconless bool
 	inherited  *repair.Inherited // its listener's options, or nil

@@ -194,9 +194,9 @@ func (f *DryRunReport) checkTargets(ctx context.Context, op *Operation, others [
 	}
 	for _, port := range slices.Sorted(maps.Keys(inv.ByPort)) {
 		if spare, served := room[port]; !served {
-			f.block("start the application on a target", "no target has a worker for port %d, which has %d connections", port, inv.ByPort[port])
+			f.block("start the application on a target", "no target has a worker for port %d, which has %d sockets", port, inv.ByPort[port])
 		} else if spare < inv.ByPort[port] {
-			f.block("run more workers on the targets, or use more targets", "port %d has %d connections, and the targets have room for %d", port, inv.ByPort[port], spare)
+			f.block("run more workers on the targets, or use more targets", "port %d needs room for %d sockets, and the targets have room for %d", port, inv.ByPort[port], spare)
 		}
 	}
 }
