@@ -98,25 +98,6 @@ func (d *dial) throughHost(ctx context.Context) (*Conn, error) {
 	return d.await(ctx, forever, nil)
 }
 
-// connect opens a socket from the host's own address.
-func (l *Listener) connect(ctx context.Context, backend netip.AddrPort) (leg *socket, err error) {
-	c, err := (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", backend.String())
-	if err != nil {
-		return nil, err
-	}
-	defer c.Close()
-	raw, _ := c.(*net.TCPConn).SyscallConn() // this and Control fail only once it is closed
-	_ = raw.Control(func(original uintptr) {
-		var fd int
-		if fd, err = workerlink.Duplicate(int(original)); err == nil {
-			cookie, _ := unix.GetsockoptUint64(fd, unix.SOL_SOCKET, unix.SO_COOKIE) // its client had one
-			leg = newSocket(l, fd, cookie, backend, c.LocalAddr().(*net.TCPAddr).AddrPort())
-			leg.fromHost = true
-		}
-	})
-	return leg, err
-}
-
 // obstacle returns why the client has no use for a leg here.
 func (d *dial) obstacle(ctx context.Context) error {
 	switch {

@@ -78,7 +78,10 @@ func (r *route) dial(ctx context.Context, client relay.Conn, c *candidate) (rela
 	}
 	leg := plain
 	if r.ProxyProtocol {
-		_, err = plain.Write(proxyHeader(client))
+		// A backend that has spoken and then reset has answered this client, who must hear it.
+		if _, err = plain.Write(proxyHeader(client)); err != nil && c.tls == nil && socketOf(plain).HasInput() {
+			return plain, nil
+		}
 	}
 	if err == nil && c.tls != nil {
 		greeting, cancel := awake.WithTimeout(ctx, handshakeTimeout)

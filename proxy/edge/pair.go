@@ -27,6 +27,7 @@ type socket interface {
 	TrustPoller()
 	ParkWithClient()
 	Failed() bool
+	HasInput() bool
 	Undelivered() int
 	CloseWrite() error
 	Reset()

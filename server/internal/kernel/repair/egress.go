@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/tidewater/relay/internal/sockets"
 )
 
 // ErrTaken is a dial's error if this host or the peer already has a connection with those addresses.
@@ -70,19 +72,17 @@ func (s *socket) awaitHandshake(ctx context.Context) error {
 	}
 	defer context.AfterFunc(ctx, func() { _ = file.Close() })()
 	var challenged bool
-	over := func(uintptr) bool {
-		i, err := unix.GetsockoptTCPInfo(s.fd, unix.SOL_TCP, unix.TCP_INFO)
-		challenged = err == nil && i.Segs_in > 0
-		return err != nil || i.State != unix.BPF_TCP_SYN_SENT
+	over := func(uintptr) (over bool) {
+		i, unknown := unix.GetsockoptTCPInfo(s.fd, unix.SOL_TCP, unix.TCP_INFO)
+		challenged = unknown == nil && i.Segs_in > 0
+		over, err = sockets.Connected(s.fd)
+		return over
 	}
 	for patience := challengePatience; ; patience = min(2*patience, time.Second/4) {
 		_ = file.SetWriteDeadline(time.Now().Add(patience)) // it fails only once ctx has ended
 		switch {
 		case raw.Write(over) == nil || over(0):
-			if errno := s.get(soError); errno != 0 {
-				return unix.Errno(errno)
-			}
-			return s.err
+			return err
 		case challenged:
 			return ErrTaken
 		case ctx.Err() != nil:

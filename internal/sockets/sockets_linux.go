@@ -1,0 +1,22 @@
+package sockets
+
+import "golang.org/x/sys/unix"
+
+// Connected reports whether a connect is over, and how it has failed. It has not failed if the peer has sent
+// something, even if a reset has followed. That error stays in the socket, for whoever reads to the end.
+func Connected(fd int) (over bool, _ error) {
+	info, err := unix.GetsockoptTCPInfo(fd, unix.SOL_TCP, unix.TCP_INFO)
+	switch {
+	case err != nil:
+		return true, err
+	case info.State == unix.BPF_TCP_SYN_SENT:
+		return false, nil
+	case info.State != unix.BPF_TCP_CLOSE || info.Bytes_received > 0:
+		return true, nil
+	}
+	errno, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_ERROR)
+	if errno != 0 {
+		err = unix.Errno(errno)
+	}
+	return true, err
+}
