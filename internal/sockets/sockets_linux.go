@@ -20,3 +20,11 @@ func Connected(fd int) (over bool, _ error) {
 	}
 	return true, err
 }
+
+// PrepareForPair sets the options that both sockets of a proxy's pair need from their first segment on.
+// An urgent byte stays in the stream, and the process's death sends a reset, since a FIN would say that the stream is whole.
+func PrepareForPair(fd int) {
+	// These fail only for a bad descriptor.
+	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_OOBINLINE, 1)
+	_ = unix.SetsockoptLinger(fd, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
+}

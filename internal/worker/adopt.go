@@ -94,6 +94,7 @@ func (l *Listener) unpack(m *workerlink.Adopt, fd int) (*socket, error) {
 	s.saved, s.unread, s.unflushed = cargo.GetState(), cargo.GetUnread(), cargo.GetUnflushed()
 	s.resumed, s.closed, s.discarded = cargo.GetResumed(), cargo.GetClosed(), cargo.GetDiscarded()
 	s.touched, s.warned = !cargo.GetUntouched(), cargo.GetWarned()
+	s.touched = s.touched || l.pairs && s.closed // an older edge has left it to end with a FIN, unlike this listener's clients
 	s.writeClosed = cargo.GetWriteClosed() || s.closed
 	if errno := cargo.GetFailure(); errno != 0 {
 		s.broken = unix.Errno(errno)

@@ -27,6 +27,7 @@ func (c *Conn) Close() error {
 	if c.onTrial {
 		s.listener.trial.closed(c.abandoned)
 	}
+	c.closeUnpaired()
 	s.close()
 	return nil
 }

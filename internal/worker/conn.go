@@ -40,6 +40,7 @@ type Conn struct {
 	greeting    bool // one of its stays is a layer's handshake
 	answering   bool // or an HTTP request: see StayForRequest
 	trusting    bool // see TrustPoller
+	paired      bool // see JoinPair
 	dismissible bool // see EndsAtDrain
 	withheld    int8 // by so many layers: see Withhold
 	resuming    int8 // likewise: see Resuming

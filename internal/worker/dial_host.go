@@ -36,6 +36,9 @@ func (l *Listener) connectSocket(ctx context.Context, backend netip.AddrPort) (i
 	}
 	file := os.NewFile(uintptr(fd), "tcp")
 	defer file.Close()
+	if l.pairs {
+		sockets.PrepareForPair(fd)
+	}
 	if err := unix.Connect(fd, to); err != nil && err != unix.EINPROGRESS { //nolint:errorlint // a bare errno
 		return 0, os.NewSyscallError("connect", err)
 	}

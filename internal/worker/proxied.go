@@ -5,13 +5,34 @@ package worker
 import (
 	"golang.org/x/sys/unix"
 
+	"github.com/tidewater/relay/internal/sockets"
 	"github.com/tidewater/relay/internal/workerlink"
 )
 
 // These methods are for relay-edge, which passes one parked connection's stream, and its end, to another.
 
-// ServePairs says that each client will have one leg at a time, and has room kept for that. Call it before the first Accept.
-func (l *Listener) ServePairs() { l.pairs = true }
+// ServePairs says that each client will have one leg at a time, and has room kept for that.
+// Both begin as [sockets.PrepareForPair] leaves them. Call it before the first Accept.
+func (l *Listener) ServePairs() {
+	l.pairs, l.resets = true, true
+	raw, _ := l.file.SyscallConn() // this and Control fail only once it is closed
+	_ = raw.Control(func(fd uintptr) { sockets.PrepareForPair(int(fd)) })
+}
+
+// JoinPair begins a side's service here. An older worker or agent may have made its socket, which would then drop an urgent byte.
+func (c *Conn) JoinPair() {
+	_ = c.do("park", func(s *socket) {
+		_ = unix.SetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_OOBINLINE, 1)
+		c.paired = true
+	})
+}
+
+// closeUnpaired is for a proxy's client that has no pair, as after a failed handshake. A reset could overtake TLS's alert.
+func (c *Conn) closeUnpaired() {
+	if s := c.socket; s.listener.pairs && !c.paired && s == s.first() {
+		s.setResetOnClose(false)
+	}
+}
 
 // TrustPoller lets a parked Read return ErrWouldBlock without asking the kernel, if the last one took all that
 // there was. A message then costs one system call to read. The poller may be late, so this is
@@ -66,13 +87,16 @@ func (l *Listener) SetFormer(former bool) {
 
 // ResetOnClose chooses between a reset and a FIN, for Close and for the death of the process. Call it again after a move.
 func (c *Conn) ResetOnClose(reset bool) {
-	_ = c.do("close", func(s *socket) {
-		var linger unix.Linger
-		if reset {
-			linger.Onoff = 1
-		}
-		s.ownLinger = nil
-		s.setLingerOption(&linger)
-		s.resetOnExit()
-	})
+	_ = c.do("close", func(s *socket) { s.setResetOnClose(reset) })
+}
+
+func (s *socket) setResetOnClose(reset bool) {
+	var linger unix.Linger
+	if reset {
+		linger.Onoff = 1
+	}
+	s.touched = s.touched || reset != s.listener.resets // or the next move would give it the listener's choice
+	s.ownLinger = nil
+	s.setLingerOption(&linger)
+	s.resetOnExit()
 }

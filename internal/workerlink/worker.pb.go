@@ -491,6 +491,7 @@ type Hello struct {
 	Address string `protobuf:"bytes,9,opt,name=address,proto3" json:"address,omitempty"`
 	// The worker is a proxy, and gives each client one leg. A client then takes up
 	// two of capacity from the start, and a leg from the host takes up no more.
+	// Its legs are dialled with SO_OOBINLINE on, and SO_LINGER at zero.
 	Pairs         bool `protobuf:"varint,10,opt,name=pairs,proto3" json:"pairs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -24,6 +24,7 @@ Each entry says how a bug showed, and what its cause, its fix and its test are. 
 - [B1: a host that is cut off spins in its kernel](B1-a-cut-host-spins.md)
 - [B3, B4: a client's place in the edge includes its leg](B3-B4-a-place-includes-the-leg.md)
 - [B5: a backend's last words were lost in the dial](B5-last-words-in-the-dial.md)
+- [B6, B7: a pair's sockets need their options from the first segment](B6-B7-options-from-the-first-segment.md)
 - [D1: IDs that differed in white space made one message](D1-an-id-is-any-bytes.md)
 - [D2: a router's start shrank the log](D2-a-routers-start-shrank-the-log.md)
 - [D3: a backup was believed after an empty start](D3-a-backup-after-a-loss.md)

@@ -77,6 +77,8 @@ func (r *route) dial(ctx context.Context, client relay.Conn, c *candidate) (rela
 		return nil, err
 	}
 	leg := plain
+	socketOf(plain).JoinPair()
+	socketOf(plain).ResetOnClose(true) // so one that fails here also leaves its room to the next at once
 	if r.ProxyProtocol {
 		// A backend that has spoken and then reset has answered this client, who must hear it.
 		if _, err = plain.Write(proxyHeader(client)); err != nil && c.tls == nil && socketOf(plain).HasInput() {
@@ -89,7 +91,6 @@ func (r *route) dial(ctx context.Context, client relay.Conn, c *candidate) (rela
 		leg, err = relaytls.Client(greeting, plain, withProtocolOf(client, c.tls))
 	}
 	if err != nil {
-		socketOf(plain).ResetOnClose(true) // the next leg needs its room at once
 		_ = plain.Close()
 		return nil, err
 	}

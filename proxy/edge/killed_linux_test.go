@@ -1,12 +1,17 @@
 package edge
 
 import (
+	"crypto/tls"
 	"io"
 	"os"
 	"os/exec"
+	"strings"
 	"syscall"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
+	"github.com/tidewater/relay"
 	"github.com/tidewater/relay/relaytest"
 )
 
@@ -51,4 +56,35 @@ func TestAKilledEdgeResetsTheStreamsThatHaveNotEnded(t *testing.T) {
 	for _, cut := range []peer{client, backend, finished} {
 		expectEnd(t, cut, syscall.ECONNRESET)
 	}
+}
+
+// A target's edge may be killed between a move's verdict and its first call for the pair. The agent gives
+// a client that nobody has touched the options of its listener, so those must be what a pair needs.
+func TestAClientThatHasNoPairYetIsResetIfTheEdgeDies(t *testing.T) {
+	w := newWorld(t, kind{})
+	e := New(func(string, string) (relay.Listener, error) { return w.fleet.ListenWith(Listening), nil })
+	l, err := e.newListener(w.route)
+	check(t, err)
+	w.fleet.Dial(l)
+	client, err := l.AcceptConn()
+	check(t, err)
+	defer client.Close()
+	raw, err := client.(syscall.Conn).SyscallConn()
+	check(t, err)
+	check(t, raw.Control(func(fd uintptr) {
+		if linger, err := unix.GetsockoptLinger(int(fd), unix.SOL_SOCKET, unix.SO_LINGER); err != nil || *linger != (unix.Linger{Onoff: 1}) {
+			t.Errorf("its SO_LINGER is %+v, %v", linger, err)
+		}
+	}))
+}
+
+func TestAFailedHandshakeEndsWithItsAlertAndNoReset(t *testing.T) {
+	w := newWorld(t, kind{client: tls.VersionTLS12}).start()
+	config := w.cert.Client.Clone()
+	config.MinVersion = tls.VersionTLS13
+	tcp := w.fleet.Dial(w.here)
+	if err := tls.Client(tcp, config).Handshake(); err == nil || !strings.Contains(err.Error(), "protocol version") {
+		t.Fatalf("the handshake ends with %v", err)
+	}
+	expectEnd(t, tcp, io.EOF)
 }

@@ -24,6 +24,7 @@ var buffers = sync.Pool{New: func() any { return new([bufferSize]byte) }}
 
 // A socket is the library's connection beneath any TLS: see internal/worker/proxied.go.
 type socket interface {
+	JoinPair()
 	TrustPoller()
 	ParkWithClient()
 	Failed() bool
@@ -52,6 +53,7 @@ func (p progress) isCutShort() bool { return !p.ended || p.failed }
 
 func (s *side) take(conn relay.Conn) {
 	s.conn, s.socket = conn, socketOf(conn)
+	s.socket.JoinPair()
 	s.socket.TrustPoller()
 }
 

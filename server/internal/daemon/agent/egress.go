@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/tidewater/relay/internal/sockets"
 	"github.com/tidewater/relay/internal/workerlink"
 	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/reason"
@@ -32,7 +33,7 @@ func (l *loop) connect(a handoff.Connect) {
 	l.background.Go(func() {
 		ctx, cancel := context.WithTimeout(l.mail.ctx, handoff.ConnectTimeout)
 		defer cancel()
-		fd, err := l.dialer.egress.Connect(ctx, a.Flow)
+		fd, err := l.dialer.egress.Connect(ctx, a.Flow, w.prepareLeg)
 		if err != nil {
 			failed := handoff.Connected{ID: a.ID, Failed: dialTrouble(a.Flow.Client, err), Taken: errors.Is(err, repair.ErrTaken)}
 			l.mail.send(task{run: func(l *loop) { l.step(failed) }})
@@ -46,6 +47,12 @@ func (l *loop) connect(a handoff.Connect) {
 			l.step(handoff.Connected{ID: a.ID, Socket: socketID(w.port, cookie)})
 		}})
 	})
+}
+
+func (w *worker) prepareLeg(fd int) {
+	if w.pairs {
+		sockets.PrepareForPair(fd)
+	}
 }
 
 func (l *loop) refuseDial(w *worker, f steering.Flow) reason.Reason {

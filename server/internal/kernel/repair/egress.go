@@ -36,10 +36,14 @@ func (h *Host) bind(s *socket, local netip.AddrPort) {
 }
 
 // Dial makes an ordinary connection from exactly local, if need be over a TIME_WAIT. Its handshake has the mark.
-func (h *Host) Dial(ctx context.Context, local, remote netip.AddrPort, mark uint32) (fd int, err error) {
+// Each of prepare may set options first.
+func (h *Host) Dial(ctx context.Context, local, remote netip.AddrPort, mark uint32, prepare ...func(fd int)) (fd int, err error) {
 	s := newSocket(domainOf(local.Addr()))
 	if s.err != nil {
 		return -1, s.err
+	}
+	for _, set := range prepare {
+		set(s.fd)
 	}
 	s.set(dialMark, mark)
 	s.enterRepair()

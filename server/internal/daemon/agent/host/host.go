@@ -250,7 +250,8 @@ type Link interface {
 // Egress sends from the fleet's egress addresses. Any goroutine may use it.
 type Egress interface {
 	// Connect returns an established socket, or [repair.ErrTaken].
-	Connect(context.Context, steering.Flow) (fd int, err error)
+	// Each of prepare may set options before the SYN leaves.
+	Connect(ctx context.Context, f steering.Flow, prepare ...func(fd int)) (fd int, err error)
 	// Search has the backend send something, if it has this leg and this gateway does not.
 	Search(steering.Flow) error
 }

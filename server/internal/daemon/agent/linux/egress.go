@@ -75,11 +75,11 @@ type linuxEgress struct {
 	legs     legRoutes
 }
 
-func (e linuxEgress) Connect(ctx context.Context, f steering.Flow) (int, error) {
+func (e linuxEgress) Connect(ctx context.Context, f steering.Flow, prepare ...func(fd int)) (int, error) {
 	if err := e.legs.check(f.Service, f.Client, agentsUID); err != nil {
 		return -1, err
 	}
-	return e.repairer.Dial(ctx, f.Service, f.Client, datapath.MarkDial)
+	return e.repairer.Dial(ctx, f.Service, f.Client, datapath.MarkDial, prepare...)
 }
 
 // Search makes its numbers up, and only the gate keeps them from a live leg.
