@@ -25,6 +25,8 @@ Each entry says how a bug showed, and what its cause, its fix and its test are. 
 - [B3, B4: a client's place in the edge includes its leg](B3-B4-a-place-includes-the-leg.md)
 - [B5: a backend's last words were lost in the dial](B5-last-words-in-the-dial.md)
 - [B6, B7: a pair's sockets need their options from the first segment](B6-B7-options-from-the-first-segment.md)
+- [B9: a reload that narrowed `listen` reset handshakes](B9-a-reload-that-narrows.md)
+- [B13: a leg that was routed by another link could pass the fence](B13-a-leg-by-another-link.md)
 - [D1: IDs that differed in white space made one message](D1-an-id-is-any-bytes.md)
 - [D2: a router's start shrank the log](D2-a-routers-start-shrank-the-log.md)
 - [D3: a backup was believed after an empty start](D3-a-backup-after-a-loss.md)

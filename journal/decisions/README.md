@@ -25,6 +25,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Deciding alone, against committing through the store](commit-through-the-store.md)
 - [What a drain is compared with](comparisons.md)
 - [The flags are the configuration's schema](configuration.md)
+- [Cores of their own](cores-of-their-own.md)
 - [The cost and the rate of a move](cost-of-a-move.md)
 - [The datapath: replaying in order, and what a packet costs](datapath.md)
 - [Deadlines and eviction](deadlines.md)

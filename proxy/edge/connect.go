@@ -46,7 +46,7 @@ func (p *pair) connect() error {
 }
 
 func (p *pair) tryBackends() error {
-	r, failure := p.listener.route.Load(), errNoBackend
+	r, failure := p.listener.routeFor(p.client.conn), errNoBackend
 	for tried := make([]*candidate, 0, maxAttempts); len(tried) < maxAttempts; {
 		c, worthwhile := r.choose(tried)
 		if c == nil {

@@ -17,6 +17,7 @@ import (
 	"maps"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -34,7 +35,8 @@ var Listening = relay.ListenConfig{Linger: maxStall}
 // An Edge serves a set of listeners. Its methods are for one goroutine.
 type Edge struct {
 	listen    func(network, address string) (relay.Listener, error)
-	listeners map[string]*listener // by Route.Listen
+	listeners map[string]*listener        // by Route.Listen
+	serving   atomic.Pointer[[]*listener] // those of them that have a route
 	backends  backends
 	pairs     pairs
 
@@ -53,6 +55,7 @@ type listener struct {
 // New returns an Edge with no listeners. It will open them with listen, which is Listening.Listen outside tests.
 func New(listen func(network, address string) (relay.Listener, error)) *Edge {
 	e := &Edge{listen: listen}
+	e.serving.Store(new([]*listener))
 	e.patience, e.giveUp = context.WithCancel(context.Background())
 	return e
 }
@@ -63,8 +66,10 @@ func (e *Edge) Apply(routes []Route) error {
 	if err != nil {
 		return err
 	}
+	var serving []*listener
 	for _, r := range routes {
 		l := next[r.Listen]
+		serving = append(serving, l)
 		if last := l.route.Swap(e.start(r, l.route.Load())); last != nil {
 			last.stopChecks()
 		} else {
@@ -73,24 +78,46 @@ func (e *Edge) Apply(routes []Route) error {
 		l.setFormer(false)
 		delete(e.listeners, r.Listen)
 	}
+	e.serving.Store(&serving)
 	for address, l := range e.listeners {
-		if l.setFormer(true); slices.ContainsFunc(routes, func(r Route) bool { return next[r.Listen].covers(l) }) {
+		l.setFormer(true)
+		l.route.Swap(e.start(Route{Listen: address, TLS: l.route.Load().TLS}, nil)).stopChecks()
+		if e.servingAt(l.Addr()) != nil {
 			e.retire(l)
 			continue
 		}
-		// A listener with no route stays open, and resets new clients. Its pairs can then still move, here too.
+		// A listener with no route stays open, and resets the new clients that no other would serve. Its pairs can then still move, here too.
 		// If it retired, the agent would take the process to be stopping, and send the pairs of every port away.
-		l.route.Swap(e.start(Route{Listen: address, TLS: l.route.Load().TLS}, nil)).stopChecks()
 		next[address] = l
 	}
 	e.listeners = next
 	return nil
 }
 
-// covers reports whether l listens wherever other does.
-func (l *listener) covers(other *listener) bool {
-	own, theirs := l.Addr().(*net.TCPAddr), other.Addr().(*net.TCPAddr)
-	return own.Port == theirs.Port && (own.IP.IsUnspecified() || own.IP.Equal(theirs.IP))
+// servingAt returns the listener with a route that listens at all of addr, if there is one.
+func (e *Edge) servingAt(addr net.Addr) *listener {
+	at := addr.(*net.TCPAddr)
+	for _, l := range *e.serving.Load() {
+		if own := l.Addr().(*net.TCPAddr); own.Port == at.Port && (own.IP.IsUnspecified() || own.IP.Equal(at.IP)) {
+			return l
+		}
+	}
+	return nil
+}
+
+// routeFor goes by the address that a client has called, since it may have come before a reload that changed the listener's.
+func (l *listener) routeFor(client net.Conn) *route {
+	r := l.route.Load()
+	if len(r.Backends) == 0 {
+		if successor := l.edge.servingAt(client.LocalAddr()); successor != nil {
+			return successor.route.Load()
+		}
+	}
+	return r
+}
+
+func samePort(one, other string) bool {
+	return one[strings.LastIndexByte(one, ':')+1:] == other[strings.LastIndexByte(other, ':')+1:]
 }
 
 // setFormer tells the agent whether a drain's target may do without this listener.
@@ -103,8 +130,10 @@ func (l *listener) setFormer(former bool) {
 // open returns a listener for each route. The new ones accept nothing yet.
 func (e *Edge) open(routes []Route) (map[string]*listener, error) {
 	for _, r := range routes {
-		if l := e.listeners[r.Listen]; l != nil && (l.route.Load().TLS == nil) != (r.TLS == nil) {
-			return nil, fmt.Errorf("%s cannot begin or cease to end TLS, since its connections could not move between the two kinds; use another port", r.Listen)
+		for address, l := range e.listeners {
+			if samePort(address, r.Listen) && (l.route.Load().TLS == nil) != (r.TLS == nil) {
+				return nil, fmt.Errorf("%s cannot begin or cease to end TLS, since its connections could not move between the two kinds; use another port", r.Listen)
+			}
 		}
 	}
 	next := map[string]*listener{}
@@ -135,7 +164,7 @@ func (e *Edge) newListener(r Route) (*listener, error) {
 	}
 	l := &listener{Listener: ln, edge: e, metrics: metricsOf(r.Listen)}
 	if r.TLS != nil {
-		latest := func(*tls.ClientHelloInfo) (*tls.Config, error) { return l.route.Load().TLS, nil }
+		latest := func(hello *tls.ClientHelloInfo) (*tls.Config, error) { return l.routeFor(hello.Conn).TLS, nil }
 		l.Listener = relaytls.NewListener(ln, &tls.Config{GetConfigForClient: latest})
 	}
 	l.CheckState(func(saved []byte) error {

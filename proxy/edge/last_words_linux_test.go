@@ -75,7 +75,7 @@ func TestLastWordsThatComeAtOnceArePassedOn(t *testing.T) {
 	for _, header := range []bool{false, true} {
 		w := newWorld(t, kind{})
 		w.route.Listen, w.route.ProxyProtocol = "127.0.0.1:0", header
-		e := New(relay.ListenConfig{Agent: t.TempDir() + "/none"}.Listen)
+		e := aloneEdge(t)
 		check(t, e.Apply([]Route{w.route}))
 		for range 100 {
 			client := w.dialAt(e.listeners[w.route.Listen].Addr())
@@ -93,6 +93,5 @@ func TestLastWordsThatComeAtOnceArePassedOn(t *testing.T) {
 			expect(t, backend, want)
 			expectEnd(t, backend, syscall.ECONNRESET)
 		}
-		check(t, e.Stop(t.Context()))
 	}
 }

@@ -45,9 +45,7 @@ func TestAnUrgentBytePassesAsAnOrdinaryOne(t *testing.T) {
 func TestUrgentBytesThatComeBeforeThePairIsMadePass(t *testing.T) {
 	w := newWorld(t, kind{})
 	w.route.Listen = "127.0.0.1:0"
-	alone := Listening
-	alone.Agent = t.TempDir() + "/none"
-	e := New(alone.Listen)
+	e := aloneEdge(t)
 	check(t, e.Apply([]Route{w.route}))
 	for range 50 {
 		client := w.dialAt(e.listeners[w.route.Listen].Addr())
@@ -61,7 +59,6 @@ func TestUrgentBytesThatComeBeforeThePairIsMadePass(t *testing.T) {
 		client.reset()
 		backend.reset()
 	}
-	check(t, e.Stop(t.Context()))
 }
 
 func awaitInput(t testing.TB, c *net.TCPConn) {

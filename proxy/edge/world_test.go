@@ -102,6 +102,15 @@ func (w *world) start() *world {
 	return w
 }
 
+// aloneEdge has no agent, so it listens where it is told to, and dials from the host.
+func aloneEdge(t testing.TB) *Edge {
+	config := Listening
+	config.Agent = t.TempDir() + "/none"
+	e := New(config.Listen)
+	t.Cleanup(func() { _ = e.Stop(t.Context()) }) // which has ended, so the pairs that are left are reset
+	return e
+}
+
 // move moves every pair, after a move that fails.
 func (w *world) move() {
 	w.Helper()
