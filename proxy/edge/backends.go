@@ -2,7 +2,6 @@ package edge
 
 import (
 	"context"
-	"crypto/tls"
 	"log/slog"
 	"slices"
 	"sync"
@@ -50,7 +49,6 @@ func (bs *backends) named(address string) *backend {
 // A candidate is a backend as one route sees it.
 type candidate struct {
 	*backend
-	tls *tls.Config
 
 	// Under the route's lock.
 	up         context.Context // ends when its health checks fail

@@ -52,10 +52,10 @@ func (r *route) check(c *candidate) error {
 	if r.ProxyProtocol {
 		_, err = conn.Write([]byte(localHeader))
 	}
-	if err != nil || c.tls == nil {
+	if err != nil || r.BackendTLS == nil {
 		return err
 	}
-	secure := tls.Client(conn, c.tls)
+	secure := tls.Client(conn, r.tlsTo(c.address))
 	defer secure.Close()
 	return secure.HandshakeContext(ctx)
 }

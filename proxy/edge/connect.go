@@ -81,14 +81,14 @@ func (r *route) dial(ctx context.Context, client relay.Conn, c *candidate) (rela
 	socketOf(plain).ResetOnClose(true) // so one that fails here also leaves its room to the next at once
 	if r.ProxyProtocol {
 		// A backend that has spoken and then reset has answered this client, who must hear it.
-		if _, err = plain.Write(proxyHeader(client)); err != nil && c.tls == nil && socketOf(plain).HasInput() {
+		if _, err = plain.Write(proxyHeader(client)); err != nil && r.BackendTLS == nil && socketOf(plain).HasInput() {
 			return plain, nil
 		}
 	}
-	if err == nil && c.tls != nil {
+	if err == nil && r.BackendTLS != nil {
 		greeting, cancel := awake.WithTimeout(ctx, handshakeTimeout)
 		defer cancel()
-		leg, err = relaytls.Client(greeting, plain, withProtocolOf(client, c.tls))
+		leg, err = relaytls.Client(greeting, plain, withProtocolOf(client, r.tlsTo(c.address)))
 	}
 	if err != nil {
 		_ = plain.Close()
@@ -105,7 +105,6 @@ func limitDial(ctx context.Context) (context.Context, context.CancelFunc) {
 func withProtocolOf(client relay.Conn, config *tls.Config) *tls.Config {
 	if secure, ok := client.(*relaytls.Conn); ok {
 		if protocol := secure.ConnectionState().NegotiatedProtocol; protocol != "" {
-			config = config.Clone()
 			if config.NextProtos = []string{protocol}; protocol == "http/1.0" { // many that serve it name only 1.1
 				config.NextProtos = append(config.NextProtos, "http/1.1")
 			}

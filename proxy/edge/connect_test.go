@@ -70,7 +70,7 @@ func TestTheBackendGetsTheHeaderAndThenTLSWithTheClientsProtocol(t *testing.T) {
 
 func TestABackendWithTheWrongCertificateGetsNothing(t *testing.T) {
 	w := newWorld(t, kind{backend: tls.VersionTLS13})
-	w.route.BackendTLS.ServerName = "another.test"
+	w.backendTLS.ServerName = "another.test"
 	client := w.start().dial()
 	tcp, err := w.backend.AcceptTCP()
 	check(t, err)

@@ -13,10 +13,10 @@ type Route struct {
 	Listen   string
 	Backends []string // each as host:port
 
-	TLS           *tls.Config   // ends the client's; nil passes everything through
-	BackendTLS    *tls.Config   // nil for none; its ServerName defaults to each backend's host
-	ProxyProtocol bool          // send version 2's header
-	CheckInterval time.Duration // zero for no health checks
+	TLS           *tls.Config        // ends the client's; nil passes everything through
+	BackendTLS    func() *tls.Config // nil for none; it makes a config for each connection, whose ServerName defaults to the backend's host
+	ProxyProtocol bool               // send version 2's header
+	CheckInterval time.Duration      // zero for no health checks
 }
 
 // A route is a Route in use.
@@ -35,7 +35,7 @@ func (e *Edge) start(settings Route, last *route) *route {
 	ctx, cancel := context.WithCancel(context.Background())
 	r.stopChecks = cancel
 	for _, address := range r.Backends {
-		c := &candidate{backend: e.backends.named(address), tls: r.tlsTo(address)}
+		c := &candidate{backend: e.backends.named(address)}
 		c.up, c.markDown = context.WithCancel(context.Background())
 		r.candidates = append(r.candidates, c)
 		// A lone backend is dialled whatever a check would say.
@@ -50,8 +50,8 @@ func (e *Edge) start(settings Route, last *route) *route {
 }
 
 func (r *route) tlsTo(address string) *tls.Config {
-	config := r.BackendTLS.Clone()
-	if config != nil && config.ServerName == "" {
+	config := r.BackendTLS()
+	if config.ServerName == "" {
 		config.ServerName, _, _ = net.SplitHostPort(address) // a bad address fails its dial
 	}
 	return config

@@ -41,6 +41,7 @@ type world struct {
 	fleet       *relaytest.Fleet
 	route       Route
 	cert        testcert.Cert
+	backendTLS  *tls.Config
 	backend     *net.TCPListener
 	here, there *listener
 }
@@ -78,8 +79,8 @@ func newWorld(t testing.TB, k kind) *world {
 		w.route.TLS.MaxVersion = k.client
 	}
 	if k.backend != 0 {
-		w.route.BackendTLS = w.cert.Client.Clone()
-		w.route.BackendTLS.MaxVersion = k.backend
+		w.backendTLS = w.cert.Client.Clone()
+		w.backendTLS.MaxVersion, w.route.BackendTLS = k.backend, w.backendTLS.Clone
 	}
 	return w
 }

@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"flag"
 	"fmt"
@@ -14,9 +13,6 @@ import (
 	"github.com/tidewater/relay/proxy/edge"
 	"github.com/tidewater/relay/proxy/internal/servertls"
 )
-
-// leastSecret is the length of the shortest ticket-secret.
-const leastSecret = 32
 
 // A listener is the settings of one port.
 type listener struct {
@@ -52,7 +48,7 @@ func (l *listener) keys() *flag.FlagSet {
 	// measure. See journal/decisions/edge.md.
 	flags.BoolVar(&l.proxyProtocol, "proxy-protocol", l.proxyProtocol, "tell the backend the client's address, in the PROXY protocol's version 2")
 	flags.BoolVar(&l.backendTLS, "backend-tls", l.backendTLS, "speak TLS to the backends")
-	text(&l.backendCA, "backend-ca", "the PEM `file` of the authority for their certificates (default: the system's)")
+	text(&l.backendCA, "backend-ca", "the PEM `file` of the authority for their certificates, which is read again when it changes (default: the system's)")
 	text(&l.backendName, "backend-name", "the `name` that their certificates must have (default: each one's host)")
 	text(&l.backendCert, "backend-cert", "the PEM `file` of a certificate to show them")
 	text(&l.backendKey, "backend-key", "the PEM `file` of its private key (default: the certificate's own)")
@@ -112,7 +108,7 @@ func (l *listener) tlsForClients() (*tls.Config, error) {
 	case slices.ContainsFunc(l.alpn, func(protocol string) bool { return !protocolName.MatchString(protocol) }):
 		return nil, fmt.Errorf("alpn: %q is not a list of protocols, such as h2,http/1.1", l.alpn)
 	}
-	secret, err := l.readSecret()
+	secret, err := l.secret()
 	if err != nil {
 		return nil, fmt.Errorf("ticket-secret: %w", err)
 	}
@@ -129,18 +125,16 @@ func (l *listener) tlsForClients() (*tls.Config, error) {
 	return config, nil
 }
 
-func (l *listener) readSecret() ([]byte, error) {
+func (l *listener) secret() (func() []byte, error) {
 	if l.ticketSecret == "" {
 		return nil, nil
 	}
-	secret, err := servertls.ReadText(l.ticketSecret)
-	if err == nil && len(secret) < leastSecret {
-		err = fmt.Errorf("%s has under %d characters; make it with 'openssl rand -hex 32'", l.ticketSecret, leastSecret)
-	}
-	return secret, err
+	secret, err := servertls.LoadSecret(l.ticketSecret)
+	return secret.Current, err
 }
 
-func (l *listener) tlsForBackends() (*tls.Config, error) {
+// tlsForBackends returns what makes each connection's config, from the files as they are then.
+func (l *listener) tlsForBackends() (func() *tls.Config, error) {
 	switch {
 	case !l.backendTLS && l.backendCA+l.backendName+l.backendCert+l.backendKey != "":
 		return nil, errors.New("backend-ca, backend-name, backend-cert and backend-key need backend-tls")
@@ -150,15 +144,6 @@ func (l *listener) tlsForBackends() (*tls.Config, error) {
 		return nil, errors.New("backend-key needs backend-cert")
 	}
 	config := &tls.Config{ServerName: l.backendName}
-	if l.backendCA != "" {
-		text, err := servertls.ReadText(l.backendCA)
-		if err != nil {
-			return nil, fmt.Errorf("backend-ca: %w", err)
-		}
-		if config.RootCAs = x509.NewCertPool(); !config.RootCAs.AppendCertsFromPEM(text) {
-			return nil, fmt.Errorf("backend-ca: %s has no certificate in PEM", l.backendCA)
-		}
-	}
 	if l.backendCert != "" {
 		own, err := servertls.Load(servertls.Files{Cert: l.backendCert, Key: cmp.Or(l.backendKey, l.backendCert)})
 		if err != nil {
@@ -166,5 +151,16 @@ func (l *listener) tlsForBackends() (*tls.Config, error) {
 		}
 		config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return own.Current(), nil }
 	}
-	return config, nil
+	if l.backendCA == "" {
+		return config.Clone, nil
+	}
+	authorities, err := servertls.LoadAuthorities(l.backendCA)
+	if err != nil {
+		return nil, fmt.Errorf("backend-ca: %w", err)
+	}
+	return func() *tls.Config {
+		current := config.Clone()
+		current.RootCAs = authorities.Current()
+		return current
+	}, nil
 }

@@ -33,7 +33,7 @@ var listening = relay.ListenConfig{Gather: 4 * time.Millisecond, MaxState: 7 << 
 func listen(o options) (listeners []relay.Listener, err error) {
 	if o.listenTLS != "" {
 		// HTTP/2 is not offered, since it cannot move.
-		config, err := servertls.New([]servertls.Files{{Cert: o.cert, Key: o.key}}, []string{"http/1.1"}, o.Secret)
+		config, err := servertls.New([]servertls.Files{{Cert: o.cert, Key: o.key}}, []string{"http/1.1"}, func() []byte { return o.Secret })
 		if err != nil {
 			return nil, err
 		}

@@ -10,7 +10,7 @@ import (
 
 // New returns a config with one or more certificates. A client gets the first that suits it, or else the first of all.
 // Workers with the same first private key and secret resume each other's sessions. With no secret, that is only so in TLS 1.3.
-func New(files []Files, protocols []string, secret []byte) (*tls.Config, error) {
+func New(files []Files, protocols []string, secret func() []byte) (*tls.Config, error) {
 	var all certificates
 	for _, f := range files {
 		c, err := Load(f)

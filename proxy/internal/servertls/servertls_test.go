@@ -1,6 +1,7 @@
 package servertls
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/tls"
 	"io"
@@ -22,7 +23,7 @@ func configOf(t *testing.T, secret string, certs ...testcert.Cert) *tls.Config {
 	for _, c := range certs {
 		files = append(files, Files{c.File, c.File})
 	}
-	config, err := New(files, nil, []byte(secret))
+	config, err := New(files, nil, func() []byte { return []byte(secret) })
 	check(t, err)
 	return config
 }
@@ -109,6 +110,24 @@ func TestATicketOpensFromTheDayBeforeUntilAWeekAfter(t *testing.T) {
 		handshake(t, on(0), cert.Client)
 		if got := handshake(t, on(day), cert.Client).DidResume; got != (day >= -1 && day <= ticketDays) {
 			t.Errorf("on day %d, resumed is %v", day, got)
+		}
+	}
+}
+
+func TestAReplacedSecretOpensNoEarlierTicket(t *testing.T) {
+	cert, file := testcert.New(t, "a.test"), t.TempDir()+"/secret"
+	check(t, os.WriteFile(file, bytes.Repeat([]byte("a"), leastSecret), 0o600))
+	secret, err := LoadSecret(file)
+	check(t, err)
+	config, err := New([]Files{{cert.File, cert.File}}, nil, secret.Current)
+	check(t, err)
+	cert.Client.ClientSessionCache = tls.NewLRUClientSessionCache(1)
+	handshake(t, config, cert.Client)
+	for _, letter := range []string{"a", "b"} {
+		check(t, os.WriteFile(file, bytes.Repeat([]byte(letter), leastSecret), 0o600))
+		secret.loaded = secret.loaded.Add(-reloadInterval)
+		if got := handshake(t, config, cert.Client).DidResume; got != (letter == "a") {
+			t.Errorf("with a secret of %s, resumed is %v", letter, got)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package servertls
 
 import (
+	"bytes"
 	"crypto/hkdf"
 	"crypto/sha256"
 	"crypto/tls"
@@ -10,8 +11,22 @@ import (
 	"time"
 )
 
-// ticketDays is how long crypto/tls accepts a ticket.
-const ticketDays = 7
+const (
+	// ticketDays is how long crypto/tls accepts a ticket.
+	ticketDays = 7
+	// leastSecret is the length of the shortest secret in a file.
+	leastSecret = 32
+)
+
+// LoadSecret reads a secret for tickets for the first time.
+func LoadSecret(path string) (*Followed[[]byte], error) {
+	return follow(func(texts [][]byte) ([]byte, error) {
+		if len(texts[0]) < leastSecret {
+			return nil, fmt.Errorf("it has under %d characters; make it with 'openssl rand -hex 32'", leastSecret)
+		}
+		return texts[0], nil
+	}, path)
+}
 
 // tickets seals sessions with a key for each day, which every worker derives from what they already share.
 //
@@ -20,13 +35,14 @@ const ticketDays = 7
 // TLS 1.3 has no such weakness, since a resumed session makes a new key exchange.
 type tickets struct {
 	certificate *Certificate
-	secret      []byte
+	secret      func() []byte // nil for none
 	now         func() time.Time
 	own         tls.Config // only for its ticket keys, as is shared
 
 	mu     sync.Mutex
 	shared *tls.Config
 	from   *tls.Certificate
+	salt   []byte // the secret that it was derived with
 	day    int64
 }
 
@@ -47,18 +63,22 @@ func (t *tickets) unwrap(ticket []byte, state tls.ConnectionState) (*tls.Session
 }
 
 func (t *tickets) keys(version uint16) (*tls.Config, error) {
-	if version < tls.VersionTLS13 && len(t.secret) == 0 {
+	var secret []byte
+	if t.secret != nil {
+		secret = t.secret()
+	}
+	if version < tls.VersionTLS13 && len(secret) == 0 {
 		return &t.own, nil
 	}
 	certificate, today := t.certificate.Current(), t.now().Unix()/(24*60*60)
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if certificate != t.from || today != t.day {
-		keys, err := derive(certificate, t.secret, today)
+	if certificate != t.from || today != t.day || !bytes.Equal(secret, t.salt) {
+		keys, err := derive(certificate, secret, today)
 		if err != nil {
 			return nil, err
 		}
-		t.shared, t.from, t.day = new(tls.Config), certificate, today
+		t.shared, t.from, t.salt, t.day = new(tls.Config), certificate, secret, today
 		t.shared.SetSessionTicketKeys(keys)
 	}
 	return t.shared, nil
