@@ -9,7 +9,7 @@ import (
 )
 
 // New returns a config with one or more certificates. A client gets the first that suits it, or else the first of all.
-// Workers with the same first private key and secret resume each other's sessions. With no secret, that is only so in TLS 1.3.
+// Workers with the same private key for a name, and the same secret, resume each other's sessions of it. With no secret, that is only so in TLS 1.3.
 func New(files []Files, protocols []string, secret func() []byte) (*tls.Config, error) {
 	var all certificates
 	for _, f := range files {
@@ -17,23 +17,41 @@ func New(files []Files, protocols []string, secret func() []byte) (*tls.Config, 
 		if err != nil {
 			return nil, err
 		}
-		all = append(all, c)
+		all = append(all, &tickets{certificate: c, secret: secret, now: time.Now})
 	}
 	// Whatever serves HTTP/1.1 serves 1.0, and some clients offer only that.
 	if slices.Contains(protocols, "http/1.1") {
 		protocols = append(slices.Clip(protocols), "http/1.0")
 	}
-	t := &tickets{certificate: all[0], secret: secret, now: time.Now}
-	return &tls.Config{GetCertificate: all.choose, NextProtos: protocols, WrapSession: t.wrap, UnwrapSession: t.unwrap}, nil
+	return &tls.Config{GetCertificate: all.choose, NextProtos: protocols, WrapSession: all.wrap, UnwrapSession: all.unwrap}, nil
 }
 
-type certificates []*Certificate
+// certificates each have tickets of their own, so that one site's key neither opens nor voids another's.
+type certificates []*tickets
 
 func (all certificates) choose(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
-	for _, c := range all {
-		if current := c.Current(); len(all) == 1 || hello.SupportsCertificate(current) == nil {
+	for _, t := range all {
+		if current := t.certificate.Current(); len(all) == 1 || hello.SupportsCertificate(current) == nil {
 			return current, nil
 		}
 	}
-	return all[0].Current(), nil
+	return all[0].certificate.Current(), nil
+}
+
+// named goes by the name alone, since a session's hooks do not see the rest of its hello.
+func (all certificates) named(name string) *tickets {
+	for _, t := range all {
+		if leaf := t.certificate.Current().Leaf; leaf != nil && leaf.VerifyHostname(name) == nil {
+			return t
+		}
+	}
+	return all[0]
+}
+
+func (all certificates) wrap(state tls.ConnectionState, session *tls.SessionState) ([]byte, error) {
+	return all.named(state.ServerName).wrap(state, session)
+}
+
+func (all certificates) unwrap(ticket []byte, state tls.ConnectionState) (*tls.SessionState, error) {
+	return all.named(state.ServerName).unwrap(ticket, state)
 }

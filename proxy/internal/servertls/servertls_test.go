@@ -131,3 +131,45 @@ func TestAReplacedSecretOpensNoEarlierTicket(t *testing.T) {
 		}
 	}
 }
+
+// oneSession offers its session to every name.
+type oneSession struct{ *tls.ClientSessionState }
+
+func (o *oneSession) Get(string) (*tls.ClientSessionState, bool) {
+	return o.ClientSessionState, o.ClientSessionState != nil
+}
+func (o *oneSession) Put(_ string, s *tls.ClientSessionState) { o.ClientSessionState = s }
+
+func TestASessionResumesOnlyUnderItsOwnName(t *testing.T) {
+	a, b := testcert.New(t, "a.test"), testcert.New(t, "*.b.test")
+	for _, version := range []uint16{tls.VersionTLS12, tls.VersionTLS13} {
+		for _, secret := range []string{"", "s"} {
+			config := configOf(t, secret, a, b)
+			for names, resumes := range map[[2]string]bool{
+				{"a.test", "a.test"}: true, {"x.b.test", "X.B.test"}: true, {"", ""}: true,
+				{"a.test", "x.b.test"}: false, {"x.b.test", "y.b.test"}: false, {"a.test", ""}: false, {"", "a.test"}: false,
+			} {
+				session := new(oneSession)
+				as := func(name string) *tls.Config {
+					return &tls.Config{MaxVersion: version, ServerName: name, InsecureSkipVerify: true, ClientSessionCache: session}
+				}
+				handshake(t, config, as(names[0]))
+				if got := handshake(t, config, as(names[1])).DidResume; got != resumes {
+					t.Errorf("%s, secret %q, names %q: resumed is %v", tls.VersionName(version), secret, names, got)
+				}
+			}
+		}
+	}
+}
+
+func TestReplacingOneCertificateVoidsOnlyItsOwnTickets(t *testing.T) {
+	b := testcert.New(t, "b.test")
+	before, after := configOf(t, "", testcert.New(t, "a.test"), b), configOf(t, "", testcert.New(t, "a.test"), b)
+	for name, resumes := range map[string]bool{"a.test": false, "b.test": true} {
+		client := &tls.Config{ServerName: name, InsecureSkipVerify: true, ClientSessionCache: new(oneSession)}
+		handshake(t, before, client)
+		if got := handshake(t, after, client).DidResume; got != resumes {
+			t.Errorf("%s: resumed is %v", name, got)
+		}
+	}
+}

@@ -7,6 +7,8 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 )
@@ -28,7 +30,7 @@ func LoadSecret(path string) (*Followed[[]byte], error) {
 	}, path)
 }
 
-// tickets seals sessions with a key for each day, which every worker derives from what they already share.
+// tickets seals the sessions of one certificate with a key for each day, which every worker derives from what they already share.
 //
 // A ticket of TLS 1.2 crosses the network in the clear, and holds its session's keys. If the private key alone could open
 // it, whoever stole that could read every recorded session. So with no secret, those have keys that never leave the process.
@@ -51,6 +53,7 @@ func (t *tickets) wrap(state tls.ConnectionState, session *tls.SessionState) ([]
 	if err != nil {
 		return nil, err
 	}
+	session.Extra = append(session.Extra, nameOf(state))
 	return keys.EncryptTicket(state, session)
 }
 
@@ -59,7 +62,16 @@ func (t *tickets) unwrap(ticket []byte, state tls.ConnectionState) (*tls.Session
 	if err != nil {
 		return nil, err
 	}
-	return keys.DecryptTicket(ticket, state)
+	session, err := keys.DecryptTicket(ticket, state)
+	if session == nil || !slices.ContainsFunc(session.Extra, func(extra []byte) bool { return bytes.Equal(extra, nameOf(state)) }) {
+		return nil, err // and the client gets a whole handshake
+	}
+	return session, nil
+}
+
+// nameOf ties a session to the server name that it was made for, as RFC 6066 demands in section 3.
+func nameOf(state tls.ConnectionState) []byte {
+	return []byte("relay server name " + strings.ToLower(state.ServerName))
 }
 
 func (t *tickets) keys(version uint16) (*tls.Config, error) {
