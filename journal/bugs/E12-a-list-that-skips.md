@@ -16,4 +16,21 @@ The sockets that both have show whether each seam of one fell inside a message o
 
 **Wrong guess.** That a second list could only make it rarer. That is so only if nobody looks at where the messages end.
 
-**Open (E12b).** After the fourth dump the list is returned, whole or not. An error there would let mere churn fail a handoff. `TestAListHasASocketThatFourDumpsSkip` is expected to fail. It replays such dumps, which no real kernel has been seen to give.
+## E12b: the fourth dump was believed, whole or not
+
+Only a replayed kernel has been seen to skip a socket four times. But the list knew that it might lack one, and said nothing.
+
+**Fix.** It goes round the four sizes up to four times, and then returns an error, which stops the agent. None of 300 lists of 18,000 churning sockets had needed over four dumps.
+
+**What lost.** The plain rule, "repeat until whole", would have stopped agents that had lost nothing, in two cases that no size changes:
+
+| case | why it is never whole | rule |
+|---|---|---|
+| The whole list is 3 to 4 KiB, some thirty sockets | It looks like a page that the kernel filled, so its end counts as a seam | That guess is made only in the first four dumps |
+| The kernel is short of memory, and sends a page at a time | In a quiet table every dump has the same seams | After four dumps, two in a row with the same sockets are believed |
+
+Asking for more attributes would move those seams, but a TIME_WAIT has none to give.
+
+**Tests.** `TestAListHasASocketThatManyDumpsSkip`, `TestAListThatEveryDumpMayHaveSkippedIsAnError`, and for the two cases `TestSeamsThatNoSizeMovesFailNoList`.
+
+**Limits of the proof.** The kernel also counts sockets that it does not list, such as the other family's. If one of those closes at the same seam in every dump, the table looks quiet.

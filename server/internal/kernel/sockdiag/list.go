@@ -2,10 +2,11 @@ package sockdiag
 
 // Between two datagrams of a dump, the kernel keeps its place as a count along one chain of its table. If a socket
 // before that place goes, the next is passed over. So a long dump is repeated with datagrams of another size,
-// until each stretch of the table has been inside one.
+// until each stretch of the table has been inside one. A list that cannot be shown to be whole is an error.
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -17,6 +18,11 @@ import (
 
 // Each size needs a socket of its own, since the kernel goes by the longest read that one has had.
 var datagramSizes = [...]int{32 << 10, 31 << 10, 29 << 10, 26 << 10}
+
+// maxDumps is far more than churn has been seen to need, since the error stops an agent.
+const maxDumps = 16
+
+var errNotWhole = errors.New("sockets keep closing where the kernel's list may skip one")
 
 // A dump has the indexes of its sockets in a listing, and this wherever some may be missing.
 const seam = -1
@@ -46,18 +52,38 @@ func (c *Conn) list(states uint32, afterDatagram func()) (all []Socket, _ error)
 	for _, family := range []uint8{unix.AF_INET, unix.AF_INET6} {
 		req := newRequest(family)
 		req.States = states
-		l := listing{indexes: map[uint64]int32{}}
-		for i, size := range datagramSizes {
-			if err := l.dump(c.listers[i], size, req, afterDatagram); err != nil {
-				return nil, fmt.Errorf("listing sockets: %w", err)
-			}
-			if l.isWhole() {
-				break
-			}
+		sockets, err := c.listFamily(req, afterDatagram)
+		if err != nil {
+			return nil, fmt.Errorf("listing sockets: %w", err)
 		}
-		all = append(all, l.sockets...)
+		all = append(all, sockets...)
 	}
 	return all, nil
+}
+
+func (c *Conn) listFamily(req request, afterDatagram func()) ([]Socket, error) {
+	l := listing{indexes: map[uint64]int32{}}
+	for try := range maxDumps {
+		i := try % len(datagramSizes)
+		if err := l.dump(c.listers[i], datagramSizes[i], req, afterDatagram); err != nil {
+			return nil, err
+		}
+		if l.isWhole() || l.triedEverySize() && l.isQuiet() {
+			return l.sockets, nil
+		}
+	}
+	return nil, errNotWhole
+}
+
+func (l *listing) triedEverySize() bool { return len(l.dumps) >= len(datagramSizes) }
+
+// isQuiet reports whether the last two dumps have the same sockets, so that none which either has can have caused a skip.
+// A kernel that is short of memory sends pages whatever the size, and then the seams of a quiet table never move.
+func (l *listing) isQuiet() bool {
+	sockets := func(dump []int32) []int32 {
+		return slices.DeleteFunc(slices.Clone(dump), func(i int32) bool { return i == seam })
+	}
+	return slices.Equal(sockets(l.dumps[len(l.dumps)-2]), sockets(l.dumps[len(l.dumps)-1]))
 }
 
 func (l *listing) dump(lister *os.File, size int, req request, afterDatagram func()) error {
@@ -90,7 +116,9 @@ func (l *listing) dump(lister *os.File, size int, req request, afterDatagram fun
 			}
 			dump = append(dump, l.add(r))
 		}
-		if mayBeFull(n, size) { // then the last may be missing too
+		// After a full datagram the last socket may be missing too. One as long as a page may be full, if the kernel
+		// had no more. But so is a whole list of some thirty sockets, at every size.
+		if fills(n, size) || !l.triedEverySize() && fills(n, min(os.Getpagesize(), 8<<10)) {
 			dump = append(dump, seam)
 		}
 		afterDatagram()
@@ -104,11 +132,7 @@ func errorIn(m syscall.NetlinkMessage) error {
 	return nil
 }
 
-// mayBeFull allows for a kernel that had only a page for the datagram.
-func mayBeFull(length, size int) bool {
-	fills := func(room int) bool { return length <= room && length > room-1024 }
-	return fills(size) || fills(min(os.Getpagesize(), 8<<10))
-}
+func fills(length, room int) bool { return length <= room && length > room-1024 }
 
 func (l *listing) add(r reply) int32 {
 	i, known := l.indexes[r.soCookie()]
