@@ -17,4 +17,12 @@
 **Halves.** At first either half was believed while the other was silent. Now an empty one is not, so no stray is given the fleet (`TestAnEmptyStoreThatHasHalfOfTheListIsNotBelieved`).
 
 [To believe no half](../patches/V7-no-half-is-believed.patch) was built, and failed `TestASilentMemberFailsNoRequest` and `TestAFollowerLeavesASilentMemberThoughAnotherAnswersItsReads`: with two ways to one store, the loss of either stopped it.
-A silent address does not say what is behind it, and a command remembers nothing. So two halves that each hold a fleet stay open (`TestAnotherFleetsStoreThatHasHalfOfTheListIsNotBelieved`).
+A silent address does not say what is behind it, and a command remembers nothing. So a command still believed either of two halves that each held a fleet.
+
+**Fix for that.** The patch applied one rule to two kinds of caller. A daemon knows its fleet's hash key and refuses any other, and it must outlast the loss of a way, so half is still enough for it. A command now needs more than half.
+`relay host drain` and `relay host undrain` count as daemons: they find their host by its addresses, which another fleet lacks, and a refusal at a shutdown would cost clients.
+
+Members are counted from the store's own list, so a member that is down refuses nothing. Only an even list of addresses that are not members' own, such as two balancers, can now stop a command, and `--store` gets round that.
+`status` is refused like the rest, since the other fleet's status is a wrong answer too.
+
+**Tests.** `TestACommandRefusesAFleetThatHasOnlyHalfOfTheList`, `TestAnotherFleetsStoreThatHasHalfOfTheListIsNotBelieved`.

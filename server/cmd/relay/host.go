@@ -102,7 +102,8 @@ func (h *host) drain(ctx context.Context) error {
 		defer release() //nolint:errcheck // nothing was written
 	}
 	return h.operate(func(c *admin.Client, watch func(admin.Progress)) error {
-		var noting error // without the note it stays drained, which is better than not draining
+		c.Store().RefuseHalf(false) // the host goes down anyway, and only its own fleet has its addresses
+		var noting error            // without the note it stays drained, which is better than not draining
 		err := c.DrainForShutdown(ctx, admin.Shutdown{
 			Deadline: max(h.timeAllowed()-time.Since(started), 1), Addrs: localAddrs(), HasClients: hasClients, Watch: watch, StaysUp: h.staysUp,
 			Serving: func() {
@@ -135,6 +136,7 @@ func (h *host) undrain(ctx context.Context) error {
 		own = fleet.Orders{fleet.ByUnknown}
 	}
 	return h.operate(func(c *admin.Client, watch func(admin.Progress)) error {
+		c.Store().RefuseHalf(false) // as in drain
 		left, err := c.UndoShutdown(ctx, localAddrs(), own, watch)
 		if err != nil {
 			return err

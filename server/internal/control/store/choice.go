@@ -58,14 +58,19 @@ func (c *connection) choose(ctx context.Context) (*clientv3.Client, error) {
 		}
 	}
 	for _, said := range stores {
-		if len(stores) == 1 && 2*said.endpoints == len(c.members) && said.holdsFleet {
+		if len(stores) == 1 && 2*said.endpoints == len(c.members) && said.holdsFleet && !c.refusesHalf.Load() {
 			return c.trust(said), nil // none could have more, and no empty half is ever given the fleet
 		}
-		failure = fmt.Errorf("%w: that of %s has only %d of the %d. Correct that list, or empty the stray member and start it with all the others in 'member'",
+		failure = fmt.Errorf("%w: that of %s has only %d of the %d. "+
+			"Start the members that are down, correct that list, or empty the stray member and start it with all the others in 'member'",
 			ErrTwoStores, said.member.Endpoints()[0], said.endpoints, len(c.members))
 	}
 	return nil, fmt.Errorf("%w: %w", ErrUnreachable, failure)
 }
+
+// RefuseHalf says whether to refuse a store that has just half of the endpoints, though it holds a fleet and no other answers. The rest
+// may be other ways to it, or another fleet's. A node must outlast the loss of a way, and knows its own fleet. A command knows nothing.
+func (c *connection) RefuseHalf(refuse bool) { c.refusesHalf.Store(refuse) }
 
 func (c *connection) trust(said claim) *clientv3.Client {
 	c.cluster.Store(said.cluster)

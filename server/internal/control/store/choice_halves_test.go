@@ -8,7 +8,6 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/server/internal/control/pki"
 	"github.com/tidewater/relay/server/internal/control/store"
 	"github.com/tidewater/relay/server/internal/testkit/storetest"
@@ -21,8 +20,8 @@ func TestAnEmptyStoreThatHasHalfOfTheListIsNotBelieved(t *testing.T) {
 }
 
 func TestAnotherFleetsStoreThatHasHalfOfTheListIsNotBelieved(t *testing.T) {
-	if bug := testkit.KnownBug(t, "V7"); believesHalf(t, true) {
-		bug.Errorf("a command would act on that fleet")
+	if believesHalf(t, true) {
+		t.Error("a command would act on that fleet")
 	}
 }
 
@@ -53,6 +52,7 @@ func believesHalf(t *testing.T, holdsFleet bool) (believed bool) {
 	s, err := store.Connect([]string{silent, storetest.Endpoint}, id.Client, dial)
 	e.check(err)
 	defer s.Close()
+	s.RefuseHalf(holdsFleet) // as a command does. A daemon must refuse an empty one too
 	e.eventually(func() error {
 		_, err := s.Layout(ctx)
 		if believed = err == nil || errors.Is(err, store.ErrNoFleet); believed || errors.Is(err, store.ErrTwoStores) && strings.Contains(err.Error(), "1 of the 2") {

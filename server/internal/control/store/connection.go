@@ -43,6 +43,8 @@ type connection struct {
 	latest   atomic.Pointer[Revision] // that any answer has shown
 	answered atomic.Pointer[time.Time]
 	writes   atomic.Pointer[error] // the outcome of the last trial
+
+	refusesHalf atomic.Bool
 }
 
 var wellFormed = regexp.MustCompile(`^([\w.-]+|\[[[:xdigit:]:.]+(%.+)?\]):\d{1,5}$`)

@@ -26,6 +26,7 @@ func Connect(endpoints []string, id *pki.Identity, dial wire.Dialer) (*Client, e
 	if err != nil {
 		return nil, err
 	}
+	s.RefuseHalf(true)
 	return &Client{store: s, agents: wire.NewPool(id.Client, dial), fronts: wire.NewFrontPool(id.Client, dial)}, nil
 }
 

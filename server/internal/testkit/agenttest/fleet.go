@@ -115,8 +115,11 @@ func (f *Fleet) Admin() *admin.Client { return f.admin }
 // NewAdmin returns a client that has seen nothing of the store.
 func (f *Fleet) NewAdmin() *admin.Client { return f.connect() }
 
-func (f *Fleet) connect() *admin.Client {
-	c, err := admin.Connect([]string{storetest.Endpoint}, f.identity("operator"), f.network.dialer(netip.Addr{}))
+func (f *Fleet) connect() *admin.Client { return f.AdminOf(storetest.Endpoint) }
+
+// AdminOf returns a new client whose setting 'store' has those addresses.
+func (f *Fleet) AdminOf(endpoints ...string) *admin.Client {
+	c, err := admin.Connect(endpoints, f.identity("operator"), f.network.dialer(netip.Addr{}))
 	f.check(err)
 	f.t.Cleanup(func() { _ = c.Close() })
 	return c
