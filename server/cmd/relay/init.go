@@ -128,7 +128,7 @@ func initFleet(ctx context.Context, s *store.Store, id *pki.Identity, layout ste
 	var stores []netip.Addr
 	err := store.Retry(ctx, func() (err error) {
 		if stores, err = s.Hosts(ctx); err == nil {
-			exposed, err = s.Exposed(ctx, id.Client)
+			exposed, err = s.Exposed(ctx)
 		}
 		return err
 	})

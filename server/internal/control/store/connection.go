@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/http"
 	"regexp"
 	"strconv"
 	"sync/atomic"
@@ -37,6 +38,7 @@ var ErrFull error = causedError{ErrUnreachable, "the store is out of space, and 
 // answers first. etcd's own client takes them in turn, the paused and the cut off too.
 type connection struct {
 	members  []*clientv3.Client
+	web      *http.Client  // for what a member serves beside gRPC
 	cluster  atomic.Uint64 // the one that most of them are known to be in
 	choosing chan struct{} // held by the one request that is asking them all
 	trusted  atomic.Pointer[clientv3.Client]
@@ -52,7 +54,7 @@ var wellFormed = regexp.MustCompile(`^([\w.-]+|\[[[:xdigit:]:.]+(%.+)?\]):\d{1,5
 // Connect returns at once; requests wait for the connection. Each endpoint is
 // a host, with or without a port.
 func Connect(endpoints []string, config wire.ClientTLS, dial wire.Dialer) (*Store, error) {
-	c := &connection{choosing: make(chan struct{}, 1)}
+	c := &connection{choosing: make(chan struct{}, 1), web: webClient(config, dial)}
 	c.latest.Store(&Revision{})
 	for _, endpoint := range endpoints {
 		if !wellFormed.MatchString(HostPort(endpoint)) { // or it would seem to be a member that is down

@@ -32,7 +32,7 @@ func TestAMemberThatIsRejoiningIsOnItsHostButHasNoVote(t *testing.T) {
 	voters, err := e.Voters(e.ctx)
 	e.check(err)
 	host := []netip.Addr{netip.MustParseAddr("10.0.0.9"), netip.MustParseAddr("127.0.0.9")}
-	if member, found := voters.At(host...); !found || member.Healthy || !voters.CanSpare(host...) {
+	if member, found := voters.At(host...); !found || member.Healthy || !voters.CanSpare(host) {
 		t.Errorf("the members are %+v", voters)
 	}
 }

@@ -13,17 +13,17 @@ import (
 
 // A Voter is a member of the store that counts towards its majority, or is about to.
 type Voter struct {
-	Addrs   []netip.Addr // of its host; none if it is silent, and its name is unknown here
-	Healthy bool         // it has just served a read, so it is in a majority and has caught up
+	Addrs   []netip.Addr // of its host; none if its name is unknown here, and it answers at no endpoint
+	Healthy bool         // it has just served a read, so it is in a majority and has caught up; or, if it has no Addrs, it is linked to one that has
 	Joining bool         // it has no vote yet
 }
 
 // Voters is all of them.
 type Voters []Voter
 
-// Voters asks every member. One that is not among this connection's endpoints counts as unhealthy.
+// Voters asks every member. One that is on a known host, and not among this connection's endpoints, counts as unhealthy.
 func (c *connection) Voters(ctx context.Context) (Voters, error) {
-	return c.voters(ctx, c.healthyMembers)
+	return c.voters(ctx, c.healthyMembers, c.linkedMembers)
 }
 
 // Endpoints returns how many members it was told of.
@@ -31,14 +31,15 @@ func (c *connection) Endpoints() int { return len(c.members) }
 
 // ListVoters is Voters without their health. It waits for a member that is down only if it must ask where the members are.
 func (c *connection) ListVoters(ctx context.Context) (Voters, error) {
-	voters, err := c.voters(ctx, func(context.Context) []uint64 { return nil })
+	none := func(context.Context) []uint64 { return nil }
+	voters, err := c.voters(ctx, none, none)
 	if !voters.AllPlaced() {
 		return c.Voters(ctx)
 	}
 	return voters, err
 }
 
-func (c *connection) voters(ctx context.Context, healthyMembers func(context.Context) []uint64) (voters Voters, err error) {
+func (c *connection) voters(ctx context.Context, healthyMembers, linkedMembers func(context.Context) []uint64) (voters Voters, err error) {
 	var list *clientv3.MemberListResponse
 	if err := c.request(ctx, func(ctx context.Context, member *clientv3.Client) (err error) {
 		list, err = member.MemberList(ctx)
@@ -46,13 +47,14 @@ func (c *connection) voters(ctx context.Context, healthyMembers func(context.Con
 	}); err != nil {
 		return nil, err
 	}
-	healthy := healthyMembers(ctx)
+	healthy, linked := healthyMembers(ctx), sync.OnceValue(func() []uint64 { return linkedMembers(ctx) })
 	for _, m := range list.Members {
 		addrs := hostsOf(ctx, slices.Concat(m.PeerURLs, m.ClientURLs), nil)
 		if i := slices.Index(healthy, m.ID); i >= 0 && len(addrs) == 0 { // the names that it advertises need not be known here
 			addrs = hostsOf(ctx, c.members[i].Endpoints(), c.ownAddrs(ctx))
 		}
-		voters = append(voters, Voter{addrs, !m.IsLearner && slices.Contains(healthy, m.ID), m.IsLearner})
+		up := slices.Contains(healthy, m.ID) || len(addrs) == 0 && slices.Contains(linked(), m.ID)
+		voters = append(voters, Voter{addrs, up && !m.IsLearner, m.IsLearner})
 	}
 	return voters, nil
 }
@@ -154,9 +156,38 @@ func (v Voters) At(host ...netip.Addr) (Voter, bool) {
 	return Voter{}, false
 }
 
-// CanSpare reports whether a majority is healthy without a host.
-func (v Voters) CanSpare(host ...netip.Addr) bool {
-	votes := slices.DeleteFunc(slices.Clone(v), func(m Voter) bool { return m.Joining })
-	others := slices.DeleteFunc(slices.Clone(votes), func(m Voter) bool { return !m.Healthy || m.on(host) })
-	return len(others) > len(votes)/2
+// MayBeAt reports whether a member runs on the host with those addresses, or on one that is unknown.
+func (v Voters) MayBeAt(host ...netip.Addr) bool {
+	_, found := v.At(host...)
+	return found || !v.AllPlaced()
+}
+
+// CanSpare reports whether a majority is healthy without some hosts, each given by its addresses.
+// One that has no known member is taken to have a member whose host is unknown.
+func (v Voters) CanSpare(hosts ...[]netip.Addr) bool {
+	var votes, placed, unplaced int
+	for _, m := range v {
+		if !m.Joining {
+			votes++
+		}
+		if m.Healthy && len(m.Addrs) == 0 {
+			unplaced++
+		} else if m.Healthy && !slices.ContainsFunc(hosts, m.on) {
+			placed++
+		}
+	}
+	for _, host := range hosts {
+		if _, found := v.At(host...); !found {
+			unplaced--
+		}
+	}
+	return placed+max(unplaced, 0) > votes/2
+}
+
+// Doubt is a sentence for the end of a refusal, if that may be only for lack of knowing where the members are.
+func (v Voters) Doubt() string {
+	if v.AllPlaced() {
+		return ""
+	}
+	return ". A member whose name does not resolve here, and which is not in --store, counts as being on a host that is drained: list every member there"
 }

@@ -50,12 +50,12 @@ func (c *Client) DrainToPowerOff(ctx context.Context, name string, o DrainOption
 	if err != nil {
 		return "", err
 	}
+	going := slices.Collect(slices.Chunk(addrs, 1))
 	for _, h := range hosts {
-		addrs = append(addrs, h.Addrs...)
+		going = append(going, h.Addrs)
 	}
-	voters, unlisted := listVoters()
-	if _, hasVoter := voters.At(addrs...); hasVoter || unlisted != nil {
-		if caveat, err = c.checkStoreCanSpare(ctx, addrs, majorityPatience); err != nil {
+	if voters, unlisted := listVoters(); unlisted != nil || voters.MayBeAt(slices.Concat(going...)...) {
+		if caveat, err = c.checkStoreCanSpare(ctx, going, majorityPatience); err != nil {
 			return "", fmt.Errorf("%s is drained, but is not safe to power off: %w", Subject(names), err)
 		}
 	}
@@ -91,30 +91,29 @@ func (c *Client) listVoters(ctx context.Context) (voters store.Voters, err error
 }
 
 func (c *Client) checkStoreCanSpareHost(ctx context.Context, host []netip.Addr, patience time.Duration) (err error) {
-	voters, unlisted := c.listVoters(ctx)
-	if _, hasVoter := voters.At(host...); hasVoter || unlisted != nil {
-		_, err = c.checkStoreCanSpare(ctx, host, patience)
+	if voters, unlisted := c.listVoters(ctx); unlisted != nil || voters.MayBeAt(host...) {
+		_, err = c.checkStoreCanSpare(ctx, [][]netip.Addr{host}, patience)
 	}
 	return err
 }
 
-func (c *Client) checkStoreCanSpare(ctx context.Context, host []netip.Addr, patience time.Duration) (caveat string, err error) {
+func (c *Client) checkStoreCanSpare(ctx context.Context, hosts [][]netip.Addr, patience time.Duration) (caveat string, err error) {
 	var voters store.Voters
 	err = insist(ctx, patience, func(ctx context.Context) (err error) {
 		// A store of one or two can never spare a member, and whoever made it so must still patch its hosts.
 		// But a larger one has fewer voters while a member rejoins.
-		if voters, err = c.store.Voters(ctx); err == nil && max(len(voters), c.store.Endpoints()) > 2 && !voters.CanSpare(host...) {
+		if voters, err = c.store.Voters(ctx); err == nil && max(len(voters), c.store.Endpoints()) > 2 && !voters.CanSpare(hosts...) {
 			err = errors.New("without its member, too few of those that --store names are up for a majority. " + withoutAMajority +
-				". Start the others first, unless you accept that")
+				". Start the others first, unless you accept that" + voters.Doubt())
 		}
 		return err
 	})
 	if err != nil {
 		return "", err
-	} else if !voters.CanSpare(host...) {
+	} else if !voters.CanSpare(hosts...) {
 		return "The store has no majority without this host. " + withoutAMajority + ".", nil
 	}
-	if m, err := c.Members(ctx); err != nil || !withoutTheDrained(voters, m).CanSpare(host...) {
+	if m, err := c.Members(ctx); err != nil || !withoutTheDrained(voters, m).CanSpare(hosts...) {
 		return "If the other drained hosts go off too, the store loses its majority. " + withoutAMajority + ".", nil //nolint:nilerr // it may be so
 	}
 	return "", nil

@@ -70,18 +70,19 @@ func (r *roll) hasStore(name string) bool {
 	return has
 }
 
+func (r *roll) mayHaveStore(name string) bool { return r.voters.MayBeAt(r.addrsOf(name)...) }
+
 // checkMajority fails if the store needs this host. The plan takes out one member's at a time, but another may have failed.
 func (t *turn) checkMajority(ctx context.Context) error {
-	if !t.hasStore(t.name) && t.voters.AllPlaced() {
+	if !t.mayHaveStore(t.name) {
 		return nil
 	}
 	for begun := time.Now(); ; {
 		voters, err := t.readVoters(ctx)
-		_, found := voters.At(t.addrsOf(t.name)...)
-		if err != nil || !found && !t.hasStore(t.name) || voters.CanSpare(t.addrsOf(t.name)...) {
+		if host := t.addrsOf(t.name); err != nil || !voters.MayBeAt(host...) && !t.hasStore(t.name) || voters.CanSpare(host) {
 			return err
 		} else if time.Since(begun) > majorityPatience {
-			return fmt.Errorf("without its member, fewer than a majority of the store's %d would be up; start the others, or add members", len(voters))
+			return fmt.Errorf("without its member, fewer than a majority of the store's %d would be up; start the others, or add members%s", len(voters), voters.Doubt())
 		}
 		if err := sleep(ctx, healthInterval); err != nil {
 			return err

@@ -123,10 +123,10 @@ func (r *roll) updatePlan() {
 	for _, g := range m.Gateways {
 		f, _ := m.FrontNamed(g.Name)
 		fit := r.unfitGateway(g) == nil
-		r.plan.Observe(rollplan.Gateway{Name: g.Name, Load: r.seen[g.Name].load, Serving: fit, Front: fit && f.Mode == fleet.Serving, Store: r.hasStore(g.Name)})
+		r.plan.Observe(rollplan.Gateway{Name: g.Name, Load: r.seen[g.Name].load, Serving: fit, Front: fit && f.Mode == fleet.Serving, Store: r.mayHaveStore(g.Name)})
 	}
 	for _, f := range onlyFronts(m) {
 		serves := r.unfitFront(f) == nil || r.Only == "gateways" && f.Mode == fleet.Serving
-		r.plan.Observe(rollplan.Gateway{Name: f.Name, Front: serves, OnlyFront: true, Store: r.hasStore(f.Name)})
+		r.plan.Observe(rollplan.Gateway{Name: f.Name, Front: serves, OnlyFront: true, Store: r.mayHaveStore(f.Name)})
 	}
 }

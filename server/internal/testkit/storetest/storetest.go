@@ -57,9 +57,7 @@ func (s *Server) Addr() string { return s.etcd.Load().Clients[0].Addr().String()
 
 // Start starts a server that was stopped.
 func (s *Server) Start() {
-	cfg := embed.NewConfig()
-	cfg.Dir, cfg.LogLevel, cfg.UnsafeNoFsync, cfg.EnableGRPCGateway = s.Dir, "fatal", true, false
-	cfg.TickMs, cfg.ElectionMs = 10, 100
+	cfg := quick(s.Dir)
 	cfg.InitialClusterToken = s.Dir // so that no two have one identity
 	cfg.ListenClientUrls = []url.URL{{Scheme: "https", Host: Endpoint + ":0"}}
 	cfg.ListenPeerUrls = []url.URL{{Scheme: "http", Host: Endpoint + ":0"}}
@@ -69,6 +67,13 @@ func (s *Server) Start() {
 	<-etcd.Server.ReadyNotify()
 	s.etcd.Store(etcd)
 	s.stopped.Store(false)
+}
+
+func quick(dir string) *embed.Config {
+	cfg := embed.NewConfig()
+	cfg.Dir, cfg.LogLevel, cfg.UnsafeNoFsync, cfg.EnableGRPCGateway = dir, "fatal", true, false
+	cfg.TickMs, cfg.ElectionMs, cfg.StrictReconfigCheck = 10, 100, false
+	return cfg
 }
 
 // Stop stops the server, and keeps its disk.

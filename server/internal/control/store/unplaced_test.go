@@ -1,0 +1,40 @@
+package store_test
+
+import (
+	"fmt"
+	"net/netip"
+	"testing"
+
+	"github.com/tidewater/relay/server/internal/control/store"
+)
+
+// The store has one endpoint, as behind a balancer, and its other members have names that say nothing of their hosts.
+func TestAMemberOnNoKnownHostCountsAsOnEachThatIsDrained(t *testing.T) {
+	e := startEtcd(t)
+	e.server.AddMember()
+	stopThird := e.server.AddMember()
+	one, another := []netip.Addr{netip.MustParseAddr("10.0.0.1")}, []netip.Addr{netip.MustParseAddr("10.0.0.2")}
+	var voters store.Voters
+	awaitSpare := func(want bool) {
+		e.eventually(func() (err error) {
+			if voters, err = e.ListVoters(e.ctx); err == nil && (len(voters) != 3 || !voters.MayBeAt(one...) || voters.CanSpare(one) != want) {
+				return fmt.Errorf("the members are %+v", voters)
+			}
+			return err
+		})
+	}
+	awaitSpare(true)
+	if voters.CanSpare(one, another) {
+		t.Errorf("two hosts may have two of %+v", voters)
+	}
+	stopThird()
+	awaitSpare(false)
+}
+
+func TestAMemberOnNoKnownHostThatIsDownStopsNoOtherHostsDrain(t *testing.T) {
+	at := func(addr string) []netip.Addr { return []netip.Addr{netip.MustParseAddr(addr)} }
+	voters := store.Voters{{Addrs: at("10.0.2.1"), Healthy: true}, {Addrs: at("10.0.2.2"), Healthy: true}, {}}
+	if !voters.CanSpare(at("10.0.0.1"), at("10.0.0.2")) || voters.CanSpare(at("10.0.2.1")) {
+		t.Error("only the two that are up are needed")
+	}
+}
