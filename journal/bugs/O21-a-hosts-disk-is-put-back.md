@@ -12,5 +12,18 @@
 
 **Cost.** One read after a boot. Such a host needs `relay undrain`, unless a roll has it out. If the store loses its contents at the same time, nothing shows that a gateway's disk is old: that is V52.
 
-**Still open: O21b.** A snapshot from earlier in the same boot has the right incarnation, so nothing shows that it lacks an order. `TestADiskFromEarlierInTheSameBootUndoesNoOperatorsDrain` is expected to fail.
-Nothing was built. A fix would keep a count of a node's orders in its record in the store.
+## O21b: a snapshot from earlier in the same boot
+
+That has the right incarnation, so nothing showed that it lacked an order.
+
+**Fix.** The store already kept an operator's order for a host that was off when its zone was drained, and gave it to the host before a roll or a boot lifted its own. It now keeps every operator's order, until an undrain, a cancel or a removal.
+
+**What lost.**
+
+- A count of orders in the node's record. It is a new field in two kinds of record, and a new rule for restoring them.
+- To write the order before the drain begins, when the store has just answered. A front drops the order of a host that it sees serving, and would race with that.
+- To fail every drain that cannot write it at its end. A drain is promised to finish without the store. So it waits half a second, and insists only if a roll or a shutdown has the host out.
+
+**Test.** `TestADiskFromEarlierInTheSameBootUndoesNoOperatorsDrain`, which puts the snapshot back twice.
+
+**Limit.** If the store is away as the drain ends, and the disk then goes back to a shutdown's order of the same boot that had been lifted, the boot undrains the host. That takes two faults, as V52 does.

@@ -9,7 +9,7 @@ import (
 	"github.com/tidewater/relay/server/internal/core/fleet"
 )
 
-// SetMissedOrder keeps or drops an operator's order for a host that may be off.
+// SetMissedOrder keeps or drops an operator's order for a host, whose disk may lack it.
 func (s *Store) SetMissedOrder(ctx context.Context, host netip.Addr, missed bool) error {
 	ops := []clientv3.Op{clientv3.OpDelete(missedPrefix + host.String()), clientv3.OpDelete(oldMissedPrefix + host.String())}
 	if missed {

@@ -97,7 +97,7 @@ type Members struct {
 	FormerFronts []Front `json:",omitempty"`
 	// Ended are the store's earlier generations. A store that has one of them has been put back from a backup.
 	Ended []string `json:",omitempty"`
-	// Missed are the addresses of hosts that may have been off when an operator drained their zone, and have yet to be given that order.
+	// Missed are the addresses of hosts that an operator has drained. Their disks may lack that order, if they were off or have been put back.
 	Missed []string `json:",omitempty"`
 	// Commits were left by drains for targets that were away. They are here since
 	// every daemon remembers the members, and gives them back to a store that has lost them.

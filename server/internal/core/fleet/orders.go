@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"net/netip"
 	"slices"
 	"strings"
 )
@@ -58,6 +59,12 @@ func (o Orders) String() string {
 		names = append(names, string(p))
 	}
 	return strings.Join(names, " and ")
+}
+
+// HasNodeAt reports whether a gateway or a front has that address.
+func (m Members) HasNodeAt(addr netip.Addr) bool {
+	return slices.ContainsFunc(m.Gateways, func(g Gateway) bool { return g.Addr == addr }) ||
+		slices.ContainsFunc(m.Fronts, func(f Front) bool { return f.Addr == addr })
 }
 
 // LiftedSinceMissed returns those of Missed that serve. So the order has been lifted, and a stale memory has brought it back.

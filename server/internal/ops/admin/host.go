@@ -107,14 +107,14 @@ func (c *Client) drainSideBySide(ctx context.Context, roles Roles, o DrainOption
 // UndrainHost is an operator's undrain, which ends every party's order.
 func (c *Client) UndrainHost(ctx context.Context, name string) error {
 	roles, err := c.Roles(ctx, name)
-	if err == nil {
-		err = c.deliverOrder(ctx, roles)
-	}
 	if err == nil && roles.Gateway {
 		err = c.Undrain(ctx, roles.GatewayName)
 	}
 	if err == nil && roles.Front {
 		err = c.UndrainFront(ctx, roles.FrontName)
+	}
+	if err == nil {
+		c.dropOrder(ctx, roles.Addr)
 	}
 	return err
 }
@@ -136,10 +136,15 @@ func (c *Client) CancelHost(ctx context.Context, name string) (p Progress, err e
 	case isFront && !isGateway && f.Mode != fleet.Draining:
 		return p, fmt.Errorf("%s is %s, and no drain is running", name, f.Mode)
 	case onlyTheFront:
-		return Progress{Phase: "cancelled"}, c.UndrainFront(ctx, roles.FrontName)
+		p.Phase = "cancelled"
+	default:
+		p, err = c.Cancel(ctx, roles.GatewayName)
 	}
-	if p, err = c.Cancel(ctx, roles.GatewayName); err == nil && isFront {
+	if err == nil && isFront {
 		err = c.UndrainFront(ctx, roles.FrontName)
+	}
+	if err == nil {
+		c.dropOrder(ctx, roles.Addr)
 	}
 	return p, err
 }

@@ -4,12 +4,36 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/netip"
+	"time"
 
 	"github.com/tidewater/relay/server/internal/control/store"
 	"github.com/tidewater/relay/server/internal/core/fleet"
 )
 
-// A zone's drain skips a host that is off. But that may be only rebooting, so the store keeps its order for it.
+// The store keeps every operator's order until an undrain, since the host's disk may lack it: that may be put back to a snapshot,
+// and a zone's drain skips a host that is off, though it may be only rebooting.
+
+// keepPatience is short, since a drain can end without the store, and may have a deadline.
+const keepPatience = time.Second / 2
+
+// keepOrder needs the store only if the host has another party's order too, for that party is about to lift its own.
+func (c *Client) keepOrder(ctx context.Context, roles Roles, all fleet.Orders) error {
+	keep := func(ctx context.Context) error { return c.store.SetMissedOrder(ctx, roles.Addr, true) }
+	if !all.Has(fleet.ByRoll, fleet.ByShutdown, fleet.ByLastShutdown) {
+		ctx, cancel := context.WithTimeout(ctx, keepPatience)
+		defer cancel()
+		_ = store.Retry(ctx, func() error { return keep(ctx) })
+	} else if err := insist(ctx, reachTimeout, keep); err != nil {
+		return fmt.Errorf("it is also drained for %v, and the store has not kept your order: %w", all.Without(fleet.ByOperator), err)
+	}
+	return nil
+}
+
+// dropOrder follows an undrain or a removal. If it fails, a front drops the order as soon as it sees that host serve.
+func (c *Client) dropOrder(ctx context.Context, host netip.Addr) {
+	_ = c.store.SetMissedOrder(ctx, host, false)
+}
 
 func (c *Client) leaveOrder(ctx context.Context, h *host) error {
 	if err := insist(ctx, reachTimeout, func(ctx context.Context) error {
@@ -25,7 +49,7 @@ func (c *Client) leaveOrder(ctx context.Context, h *host) error {
 	return nil
 }
 
-// deliverOrder comes before any order is lifted.
+// deliverOrder comes before any other party lifts its own.
 func (c *Client) deliverOrder(ctx context.Context, roles Roles) error {
 	return insist(ctx, reachTimeout, func(ctx context.Context) error {
 		if missed, err := c.store.MissedOrder(ctx, roles.Addr); !missed {
@@ -36,6 +60,6 @@ func (c *Client) deliverOrder(ctx context.Context, roles Roles) error {
 				return err
 			}
 		}
-		return c.store.SetMissedOrder(ctx, roles.Addr, false)
+		return nil
 	})
 }

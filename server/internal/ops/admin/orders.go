@@ -70,7 +70,10 @@ func (c *Client) confirm(ctx context.Context, roles Roles, by fleet.Party) (all 
 		}
 		all = all.With(orders...)
 	}
-	return all, nil
+	if cmp.Or(by, fleet.ByOperator) == fleet.ByOperator {
+		err = c.keepOrder(ctx, roles, all)
+	}
+	return all, err
 }
 
 // A Description is what a host's daemons say of it.

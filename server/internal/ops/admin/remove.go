@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -27,7 +28,7 @@ func (c *Client) RemoveGateway(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	return remove(ctx, name, func(ctx context.Context) error {
+	return c.remove(ctx, name, g.Addr, func(ctx context.Context) error {
 		m, err := c.Members(ctx)
 		if now, known := m.Named(name); err != nil || !known && m.IsDead(g.Peer) {
 			return err // or nil, for an earlier try did land
@@ -63,7 +64,7 @@ func (c *Client) stepToRemoval(ctx context.Context, g fleet.Gateway) error {
 
 // RemoveFront takes a front out of the fleet for good, if it carries no packets.
 func (c *Client) RemoveFront(ctx context.Context, f fleet.Front) error {
-	return remove(ctx, f.Name, func(ctx context.Context) error {
+	return c.remove(ctx, f.Name, f.Addr, func(ctx context.Context) error {
 		if _, err := c.AskFront(ctx, f); err == nil {
 			return refusal{fmt.Errorf("its daemon is running, and would join again; run 'relay drain %s', and then stop that", f.Name)}
 		}
@@ -84,9 +85,12 @@ func (c *Client) RemoveFront(ctx context.Context, f fleet.Front) error {
 }
 
 // remove tries until it succeeds or is refused, since what has just been turned off takes a while to be missed.
-func remove(ctx context.Context, name string, try func(context.Context) error) error {
+func (c *Client) remove(ctx context.Context, name string, host netip.Addr, try func(context.Context) error) error {
 	if err := insist(ctx, removalPatience, try); err != nil {
 		return fmt.Errorf("%s cannot be removed: %w", name, err)
+	}
+	if m, err := c.store.Members(ctx); err == nil && !m.HasNodeAt(host) {
+		c.dropOrder(ctx, host)
 	}
 	return nil
 }
