@@ -14,10 +14,26 @@
 
 **Cost.** 15 s for each host, in a roll that does not say.
 
-**Still open, with V42.** A hook is any command. One that does nothing, and one that has some other machine cut the host's power in an hour, look the same to the roll and to the host until then.
-So no wait is long enough, and the only complete rule is to refill no host that has not booted, which is `--reboots`. As the default, that would stop every roll of 63ae1b46's guide whose hook does not reboot.
+**Still open.** A hook is any command. One that does nothing, and one that has some other machine cut the host's power in an hour, look the same to the roll and to the host until then.
+So no wait is long enough. These were weighed again after 0.2.0:
 
-V42 is the same with a hook that was ended: the far side of its `ssh` runs on. With `--reboots` the boot ends that before the host is refilled.
-Without it, to demand a boot would keep such a roll from being resumed (P57). The daemons' sandbox hides other users' processes, and one that lingers may be a server that the hook has started.
+| rule | why it lost |
+|---|---|
+| Refuse a roll that says neither | It closes V15. But 0.2.0 documents such a roll, and it would fail for everybody, though with `relay-drain.service` a late reboot costs no client |
+| Refuse it only for a host without `relay-drain.service` | That is every host of the lab, and every host without systemd. Their rolls that do not reboot would all stop |
+| Undrain such a host, but do not refill it | The next host's drain fills it, so this helps only a roll of one host |
 
-Nothing was built for either. `known_late_reboot_test.go` shows both.
+`known_late_reboot_test.go` shows it.
+
+## V42: the far side of a hook that was ended
+
+A roll that is killed, or whose hook times out, cannot end the far side of its `ssh`. The resumed roll ran the hook again, which may have found nothing to do, and refilled the host before the first one rebooted it.
+
+**Fix.** Here the roll knows that it does not know. Before a hook starts, the turn records the host's boot, and forgets it only when the hook ends by itself. A timeout, a signal and `ssh`'s status 255 do not count.
+If the host is still in that boot, no shutdown would drain it, and the operator has said nothing of reboots, it stays drained and the roll fails with the remedy.
+
+**What lost.** To demand a boot would keep a roll whose hook never reboots from being resumed (P57). To look for the far side fails since the daemons' sandbox hides other users' processes, and one that lingers may be a server that the hook has started.
+
+**Test.** `TestAResumedRollLeavesAHostEmptyForTheFarSideOfAHookThatWasEnded`.
+
+**Limit.** A store that loses the roll's record while no roll runs loses this with it.

@@ -42,7 +42,7 @@ A failure or Ctrl-C stops the roll, and the same command resumes it.`,
 			if abandon {
 				return flags.withFleet(func(client *admin.Client) error { return abandonRoll(cmd.Context(), client, flags.json) })
 			}
-			c.Names, c.HealthyFor = args, healthyFor(cmd)
+			c.Names, c.HealthyFor, c.RebootsUnsaid = args, healthyFor(cmd), !cmd.Flags().Changed("reboots")
 			c.Reserve, err = parseReserve(reserve)
 			if err = errors.Join(err, checkRoll(c)); err != nil {
 				return cli.BadUsage(err)

@@ -20,6 +20,7 @@ type Turn struct {
 	Boot        string   `json:",omitempty"` // the last that its daemon reported before that
 	Reached     string   `json:",omitempty"` // the last boot that its hook can have reached, if that is known
 	Ordered     bool     `json:",omitempty"` // an operator had drained it too, which a new disk would not know
+	CutShort    string   `json:",omitempty"` // the boot in which a hook was not seen to end, and so may still be running there
 	MayReboot   bool     `json:",omitempty"` // its hook may have come after a reboot, so a new boot may yet be followed by another
 }
 

@@ -81,6 +81,9 @@ func (t *turn) examine(ctx context.Context) (l life, host admin.Description, err
 var errMayReboot = errors.New("it booted before its hook ended, so the hook may have asked for another reboot, and no shutdown would drain it. " +
 	"Reboot it, or start its relay-drain.service; or, if the hook waits for its own reboot, leave out --reboots")
 
+var errMayStillRun = errors.New("an earlier hook was cut short, and may still be running there. If that reboots it, no shutdown would drain it. " +
+	"Add --reboots to wait for a boot, or --reboots=false if none can come")
+
 // awaitHealth returns once the host has been healthy, in one life and with the same workers, for HealthyFor.
 func (t *turn) awaitHealth(ctx context.Context) error {
 	var last life
@@ -110,7 +113,10 @@ func (t *turn) awaitHealth(ctx context.Context) error {
 			fallthrough
 		case reached && t.MayReboot && time.Since(begun) < shutdownTime:
 			giveUp = time.Now().Add(t.HealthTimeout) // that reboot gets as long as the first
-		case time.Since(since) >= t.HealthyFor:
+		case time.Since(since) < t.HealthyFor:
+		case t.RebootsUnsaid && exposed && boot != "" && boot == t.CutShort:
+			return fmt.Errorf("it stays drained: %w", errMayStillRun)
+		default:
 			return nil
 		}
 		if err != nil && time.Now().After(giveUp) {

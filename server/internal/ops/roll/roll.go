@@ -44,6 +44,7 @@ type Config struct {
 	HookTimeout, HealthTimeout, LockTimeout time.Duration
 	HealthyFor                              time.Duration
 	Reboots                                 bool // a gateway is not healthy until it has
+	RebootsUnsaid                           bool // the operator has not said whether the hook reboots
 
 	// Stop, once closed, lets the hooks that have begun finish, and starts no more.
 	Stop <-chan struct{}

@@ -184,13 +184,21 @@ func (t *turn) patch(ctx context.Context) error {
 	roles, _ := admin.RolesOf(*t.members.Load(), t.name)
 	host, _ := t.fleet.Describe(ctx, roles) // the last hook may have left it off
 	t.Ordered = t.Ordered || host.Orders.Has(fleet.ByOperator)
+	earlier := t.CutShort
+	t.CutShort = t.Boot // now, for this roll may be killed
 	g, err := t.record.lockOut(ctx, t.name, t.Turn)
 	if err != nil {
 		return fmt.Errorf("its hook was not run: %w", err)
 	}
 	t.Incarnation = g.Incarnation
 	t.say("running the hook")
-	if err := t.runHook(ctx); err != nil {
+	if err = t.runHook(ctx); !errors.Is(err, hook.ErrCutShort) {
+		t.CutShort = earlier
+	}
+	if err != nil {
+		if t.CutShort != t.Boot && ctx.Err() == nil {
+			t.note(ctx)
+		}
 		return fmt.Errorf("its hook failed, and it stays drained: %w", err)
 	}
 	if t.hookEnded = time.Now(); t.upset && t.Reboots {
@@ -200,6 +208,14 @@ func (t *turn) patch(ctx context.Context) error {
 	}
 	t.Step = fleet.Returning
 	return t.record.setTurn(ctx, t.name, t.Turn)
+}
+
+// note records what it can of a turn that has failed, and holds up no stop for long.
+func (t *turn) note(ctx context.Context) {
+	t.stop(fmt.Errorf("%s failed", t.name))
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	_ = t.record.setTurn(ctx, t.name, t.Turn) // or the next roll takes that hook to have been cut short
 }
 
 func (t *turn) runHook(ctx context.Context) error {

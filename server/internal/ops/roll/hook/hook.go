@@ -66,8 +66,21 @@ func (h Hook) Run(ctx context.Context) error {
 	} else if !guard.ProcessState.Exited() {
 		signalAll(jobs(guard.Process.Pid), syscall.SIGKILL) // the guard was itself killed
 	}
-	return errors.Join(context.Cause(ctx), err)
+	if code := guard.ProcessState.ExitCode(); ctx.Err() != nil || code < 0 || code > signalled {
+		return cutShort{errors.Join(context.Cause(ctx), err)}
+	}
+	return err
 }
+
+// A shell's status is above this after a signal, and ssh's after a broken connection.
+const signalled = 128
+
+// ErrCutShort matches the error of a command that did not end by itself. What it has begun on another host may still be running.
+var ErrCutShort = errors.New("it was cut short")
+
+type cutShort struct{ error }
+
+func (c cutShort) Unwrap() []error { return []error{c.error, ErrCutShort} }
 
 func (h Hook) extend(ctx context.Context, permits io.WriteCloser) {
 	defer permits.Close()
