@@ -57,7 +57,7 @@ func newInitCommand() *cobra.Command {
 				return err
 			}
 			rand.Read(layout.HashKey[:])
-			if err := initFleet(cmd.Context(), s, id, layout, gateways); err != nil {
+			if err := initFleet(cmd.Context(), s, layout, gateways); err != nil {
 				return err
 			}
 			fmt.Println("Created the fleet. Its daemons join within seconds; 'relay status' shows them.")
@@ -114,7 +114,7 @@ func refuseLiveFleet(ctx context.Context, id *pki.Identity, gateways map[string]
 	return asking.Wait()
 }
 
-func initFleet(ctx context.Context, s *store.Store, id *pki.Identity, layout steering.Layout, addrs map[string]netip.Addr) error {
+func initFleet(ctx context.Context, s *store.Store, layout steering.Layout, addrs map[string]netip.Addr) error {
 	var gateways []fleet.Gateway
 	var owners []steering.Peer
 	for _, name := range slices.Sorted(maps.Keys(addrs)) {

@@ -47,11 +47,11 @@ func TestInitFromOutsideTheFleetRefusesTooFewVIPs(t *testing.T) {
 	succeed(err)
 	defer s.Close()
 
-	if err := initFleet(ctx, s, id, steering.Layout{VIPs: vips[:1], Buckets: 8}, c.Members); err == nil || !strings.Contains(err.Error(), "192.0.2.2") {
+	if err := initFleet(ctx, s, steering.Layout{VIPs: vips[:1], Buckets: 8}, c.Members); err == nil || !strings.Contains(err.Error(), "192.0.2.2") {
 		t.Fatalf("with one VIP of two: %v", err)
 	}
-	if err := initFleet(ctx, s, id, steering.Layout{VIPs: append(vips, addr), Buckets: 8}, c.Members); err == nil || !strings.Contains(err.Error(), "spare") {
+	if err := initFleet(ctx, s, steering.Layout{VIPs: append(vips, addr), Buckets: 8}, c.Members); err == nil || !strings.Contains(err.Error(), "spare") {
 		t.Fatalf("with the store's address as a VIP: %v", err)
 	}
-	succeed(initFleet(ctx, s, id, steering.Layout{VIPs: vips, Buckets: 8}, c.Members))
+	succeed(initFleet(ctx, s, steering.Layout{VIPs: vips, Buckets: 8}, c.Members))
 }

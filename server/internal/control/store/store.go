@@ -19,7 +19,7 @@
 //	/relay/steering/members/buried/ADDR/N      incarnation N died before a loss: no front may vouch for it
 //	/relay/steering/members/former/ADDR/N      the front there was removed when its key had serial N
 //	/relay/steering/members/ended/GENERATION   it came before this one
-//	/relay/steering/members/missed/ADDR        an operator has drained its zone while that host may have been off
+//	/relay/steering/members/missed/ADDR        an operator has drained that host, whose disk may lack the order
 //	/relay/steering/holdings/ADDR/INCARNATION  their base, written by that incarnation alone
 //	/relay/changes/ADDR/INCARNATION/N          what it has changed since
 //	/relay/steering/claims/ADDR                the claims that its last change added, for the fronts
