@@ -23,6 +23,17 @@ By itself that would fail every idle drain behind a firewall that drops UDP. So 
 
 **Cost.** If nothing passes from a front to a VIP, its drain waits for some client to send, and fails after 45 s.
 
-**Left.** No packet of ours can show the routes of a router that no front sends to (`TestALeavingFrontStaysForARouterThatItDoesNotUse`, expected to fail).
-The new check is waived if a front's daemon does not answer, so that a front can be drained in a partition, and for a front that no client has reached, so that a fleet without routers can be rolled.
-A tester, a model, then showed that the TCP question proves only one IPv4 route. With UDP dropped and no other route for IPv6, the drain exited 0 and those clients hung. A question for each prefix has not been tried.
+## Narrowing it again
+
+Two more of its cases could be seen.
+
+- **One route of several.** The TCP question proves only one IPv4 route. With UDP dropped and no other route for IPv6, the drain exited 0 and those clients hung. A leaving front now also sends a bare reset to an address in every prefix, at the port that a client last used. One that comes back counts as a client's packet.
+  A question for each prefix, built in eBPF, lost: it needs a second packet format, and a reset needs no signature, since forging one only keeps a front in service. A SYN would have needed no raw socket, but leaves half-open sockets on the gateways.
+- **A front that does not answer.** The check was waived then, so that a front could be drained in a partition. That took silence for relief. Now some front must say that it gets packets. A `--force` for the old way was not added: the operator can start that daemon, or power the front off regardless.
+
+**Tests.** `TestAFrontStaysForOneAddressThoughItsDatagramsAreDropped`, on a fleet, and the last check of `TestALeavingFrontStaysUntilAnotherIsSeenToTakeOver`, whose case for a silent front had pinned the waiver.
+
+**Left.** No packet of ours can show the routes of a router that the front does not send through, or of an address for which every probe is dropped. The check is still waived for a front that no client has reached, so that a fleet without routers can be rolled.
+
+The test of that could never have seen a fix: it gave `Needed` the same arguments as the case "they reach another", and demanded the opposite answer.
+`TestALeavingFrontStaysForARouterThatItDoesNotUse` now builds such a router with BIRD, drains the front, and reads that router's table. Any fix that makes the drain fail will pass it.

@@ -1,9 +1,13 @@
 package fronts
 
 import (
+	"fmt"
+	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
+	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/server/lab"
 	"github.com/tidewater/relay/server/lab/test/faults/rig"
 )
@@ -25,5 +29,37 @@ func TestAFrontWhoseProbesAreDroppedDoesNotTakeThatForAnotherRoute(t *testing.T)
 		drop(match)
 		s.refused("not safe to power off", "drain", "front1", "--within", "5s")
 		s.ExpectEchoes(idle)
+	}
+}
+
+// The router passes only TCP, and has the IPv6 VIP by front1 alone.
+func TestAFrontStaysForOneAddressThoughItsDatagramsAreDropped(t *testing.T) {
+	s := &site{Rig: rig.Start(t, lab.Options{Workers: 1, EchoOnly: true, Gateways: 1, Fronts: 2, Routers: 1}), t: t}
+	status, idle := s.MustStatus(), s.Connect(32)
+	s.nft("router1", "table inet deaf { chain c { type filter hook forward priority 0; udp dport 9 drop; }; }")
+	s.Check(s.Command("router1", "ip", "-6", "route", "add", status.VIP6.String(), "via", status.Node("front1").Addrs[1].String(), "dev", "eth0", "onlink", "metric", "1").Run())
+	s.ExpectEchoes(idle)
+	s.refused("packets still arrive", "drain", "front1", "--within", "8s")
+	s.ExpectEchoes(idle)
+}
+
+// router2 knows only front1, and no packet of front1's goes through it.
+func TestALeavingFrontStaysForARouterThatItDoesNotUse(t *testing.T) {
+	s := &site{Rig: rig.Start(t, lab.Options{Workers: 1, EchoOnly: true, Gateways: 1, Fronts: 2, Routers: 2}), t: t}
+	bug := testkit.KnownBug(t, "V32")
+	status := s.MustStatus()
+	s.Connect(32)
+	routesBy := func(front string) bool {
+		routes, err := s.Command("router2", "ip", "route", "show", status.VIP4.String()).Output()
+		s.Check(err)
+		return slices.Contains(strings.Fields(string(routes)), status.Node(front).Addrs[0].String())
+	}
+	s.Between("cut", "router2", "front2")
+	s.Eventually("router2 knew only front1", func() bool { return routesBy("front1") && !routesBy("front2") })
+	from := status.Node("front1").Addrs
+	s.nft("router2", fmt.Sprintf("table inet unused { chain c { type filter hook forward priority 0; ip saddr %v drop; ip6 saddr %v drop; }; }", from[0], from[1]))
+	if s.Relay("drain", "front1", "--within", "15s").Code == 0 {
+		s.Eventually("router2 had no route", func() bool { return !routesBy("front1") && !routesBy("front2") })
+		bug.Errorf("the drain exited 0, and withdrew the only route of router2")
 	}
 }

@@ -16,10 +16,10 @@ type Relief struct {
 
 // Needed says why a leaving front that has had no packet for so long must stay all the same, or returns "". Its own probes may
 // just have been dropped, so some other front must have had a packet since. held is what keepalived had given it.
-// It has asked the fronts whose kernels it hears. One that has not answered may be getting everything.
-func Needed(idle time.Duration, held []string, peers []Relief, asked int) string {
-	if len(peers) == 0 || len(peers) < asked {
-		return ""
+// peers are those that have answered. One that has not may be getting everything, or nothing.
+func Needed(idle time.Duration, held []string, peers []Relief) string {
+	if len(peers) == 0 {
+		return "no other front's daemon answers it, so none is known to get them; check that it can reach one"
 	}
 	for _, addr := range held {
 		if !slices.ContainsFunc(peers, func(p Relief) bool { return slices.Contains(p.Holds, addr) }) {
@@ -27,7 +27,7 @@ func Needed(idle time.Duration, held []string, peers []Relief, asked int) string
 		}
 	}
 	if !slices.ContainsFunc(peers, func(p Relief) bool { return p.Announced > Leaving && (p.Master || p.Idle < idle) }) {
-		return "no other front gets packets either; check that the routers have their routes, and let a front send to the VIPs"
+		return "no other front says that it does; check that their daemons run and the routers have their routes, and let a front send to the VIPs"
 	}
 	return ""
 }

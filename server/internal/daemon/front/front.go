@@ -156,7 +156,7 @@ func (f *front) run(ctx context.Context, lag *lagMeter) (err error) {
 	f.announcer = &announcer{
 		name: f.Name, boot: fmt.Sprintf("%s/%x", bytes.TrimSpace(boot), f.path.Incarnation()), path: f.path, table: f.table, view: f.view, log: f.Log,
 		setLinks:  func(a routing.Announcement) error { return announce.Set(a, layout.Prefixes()) },
-		probe:     func() { announce.Probe(f.Link, f.Addr, probed(layout)) },
+		probe:     func() { announce.Probe(f.Link, f.Addr, probed(layout), f.path.LastPort()) },
 		holdsVIP:  func() bool { return announce.Holds(f.Link, layout.VIPs) },
 		announced: f.path.Announcement(), idleSince: time.Now(), complete: func() bool { return f.memo.Load().Loaded },
 	}

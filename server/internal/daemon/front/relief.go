@@ -37,7 +37,7 @@ func (f *front) awaitRelief(ctx context.Context) {
 		for _, p := range askFronts(ctx, pool, heard) {
 			peers = append(peers, routing.Relief{Announced: routing.Announcement(p.Announcement), Idle: time.Duration(p.IdleNs), Master: p.Master, Holds: p.Holds})
 		}
-		a.needed.Store(new(routing.Needed(s.Idle, held, peers, len(heard))))
+		a.needed.Store(new(routing.Needed(s.Idle, held, peers)))
 	})
 }
 

@@ -43,6 +43,13 @@ func (f *Front) Sure() bool {
 	return now < s.reportedUntil.Load() || now < last+routedFor && last > s.routedSince.Load()+routedAfter
 }
 
+// LastPort returns the port of a VIP to which a client last sent over IPv4, or 0 if none has.
+func (f *Front) LastPort() uint16 {
+	var asking [16]byte                             // struct asking of bpf/liveness/tcp_question.h
+	_ = f.objects.Asking.Lookup(uint32(0), &asking) // an array has every key
+	return binary.BigEndian.Uint16(asking[4:])
+}
+
 // Askers returns the fronts whose questions the routers have brought here since the last call.
 func (f *Front) Askers() (askers []netip.Addr, err error) {
 	err = inBatches(f.objects.Askers, (*ebpf.Map).BatchLookupAndDelete, func(addr [4]byte, _ uint8) {

@@ -109,6 +109,11 @@ func CompleteChecksum(packet []byte) {
 	}
 }
 
+// SetChecksum fills in that of a TCP segment, in which it is zero.
+func SetChecksum(from, to netip.Addr, tcp []byte) {
+	be.PutUint16(tcp[16:], checksum(pseudoHeaderSum(from, to, unix.IPPROTO_TCP, len(tcp)), tcp))
+}
+
 // pseudoHeaderSum serves both families: the prefix that maps an IPv4 address
 // is a ones' complement zero.
 func pseudoHeaderSum(from, to netip.Addr, protocol uint8, size int) uint32 {
