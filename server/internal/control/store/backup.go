@@ -63,7 +63,7 @@ func (s *Store) discardIfBackup(ctx context.Context, m Memory) error {
 	if lacks, err := s.lacks(ctx, m.Stamp); err != nil {
 		return err
 	} else if lacks {
-		return errors.Join(ErrLost, s.discard(ctx, s.generation))
+		return s.discard(ctx, s.generation)
 	}
 	resp, err := s.txn(ctx, nil, getPrefix(frontsPrefix), getPrefix(gatewaysPrefix), getPrefix(enrolledPrefix))
 	if err != nil {
@@ -83,7 +83,7 @@ func (s *Store) discardIfBackup(ctx context.Context, m Memory) error {
 	neverCame := func(f fleet.Front) bool { return !slices.Contains(enrolled, enrolment(f)) }
 	if resp.Header.Revision < m.Revision || slices.ContainsFunc(stayed.Fronts, frontLeft) || slices.ContainsFunc(stayed.Gateways, gatewayLeft) ||
 		slices.ContainsFunc(m.Members.Fronts, neverCame) {
-		return errors.Join(ErrLost, s.discard(ctx, s.generation))
+		return s.discard(ctx, s.generation)
 	}
 	return nil
 }

@@ -42,7 +42,7 @@ type connection struct {
 	cluster  atomic.Uint64 // the one that most of them are known to be in
 	choosing chan struct{} // held by the one request that is asking them all
 	trusted  atomic.Pointer[clientv3.Client]
-	latest   atomic.Pointer[Revision] // that any answer has shown
+	latest   atomic.Pointer[mark] // that any answer has shown
 	answered atomic.Pointer[time.Time]
 	writes   atomic.Pointer[error] // the outcome of the last trial
 
@@ -55,7 +55,7 @@ var wellFormed = regexp.MustCompile(`^([\w.-]+|\[[[:xdigit:]:.]+(%.+)?\]):\d{1,5
 // a host, with or without a port.
 func Connect(endpoints []string, config wire.ClientTLS, dial wire.Dialer) (*Store, error) {
 	c := &connection{choosing: make(chan struct{}, 1), web: webClient(config, dial)}
-	c.latest.Store(&Revision{})
+	c.latest.Store(&mark{})
 	for _, endpoint := range endpoints {
 		if !wellFormed.MatchString(HostPort(endpoint)) { // or it would seem to be a member that is down
 			return nil, errors.Join(fmt.Errorf("the store %q is not a host, or host:port", endpoint), c.Close())

@@ -26,7 +26,7 @@ func (s *Store) Ping(ctx context.Context) bool {
 
 // TryWrite says why the store takes no writes, if so. Its own goes through the members' logs and past their quota, but changes nothing.
 func (s *Store) TryWrite(ctx context.Context) error {
-	_, err := s.commit(ctx, []clientv3.Cmp{unchanged(generationKey, -1)}, []clientv3.Op{clientv3.OpPut(root+"never", "")})
+	_, err := s.commit(ctx, []clientv3.Cmp{unchanged(generationKey, -1)}, []clientv3.Op{clientv3.OpPut(neverKey, "")})
 	return err
 }
 

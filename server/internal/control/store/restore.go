@@ -41,7 +41,12 @@ func (m *Memory) Take(u Update) {
 // store what it lacks, and the highest epoch that the daemon has seen.
 //
 // A memory may be stale, so of each gateway it says only that it is missing, its mode, and which incarnation has died.
-func (s *Store) Remind(ctx context.Context, m Memory, highest func() steering.Epoch) (Generation, error) {
+func (s *Store) Remind(ctx context.Context, m Memory, highest func() steering.Epoch) (g Generation, err error) {
+	err = s.confirming(func(s *Store) (err error) { g, err = s.remind(ctx, m, highest); return err })
+	return g, err
+}
+
+func (s *Store) remind(ctx context.Context, m Memory, highest func() steering.Epoch) (Generation, error) {
 	layout, g, err := s.layout(ctx)
 	if errors.Is(err, ErrNoFleet) && m.Generation != "" {
 		if err = s.recreate(ctx, m); err == nil || errors.Is(err, ErrFleetExists) {
@@ -54,7 +59,7 @@ func (s *Store) Remind(ctx context.Context, m Memory, highest func() steering.Ep
 	case layout.HashKey != m.Layout.HashKey:
 		return "", ErrOtherFleet
 	case slices.Contains(m.Members.Ended, string(g)):
-		return g, errors.Join(ErrLost, s.discard(ctx, g))
+		return g, s.discard(ctx, g)
 	case g == m.Generation:
 		if err := s.In(g).discardIfBackup(ctx, m); err != nil {
 			return g, err
@@ -89,7 +94,7 @@ func (s *Store) discardIfUnburied(ctx context.Context, g fleet.Gateway) error {
 	}
 	members, err := withMembers(fleet.Members{}, results(resp, 0))
 	if stored, _ := members.Named(g.Name); g.Life == fleet.Dead && stored.Peer == g.Peer && stored.Life != fleet.Dead {
-		return errors.Join(ErrLost, s.discard(ctx, s.generation))
+		return s.discard(ctx, s.generation)
 	}
 	return err
 }

@@ -52,6 +52,7 @@ const ClientPort = 2379
 const (
 	root             = "/relay/"
 	generationKey    = root + "generation"
+	neverKey         = root + "never" // is never there
 	layoutKey        = root + "layout"
 	floorPrefix      = root + "floors/"
 	deadPrefix       = root + "dead/"
@@ -98,6 +99,7 @@ const (
 type Store struct {
 	*connection
 	generation Generation // if set, no other will do
+	logged     bool       // see throughLog
 }
 
 // unchanged holds if key was last written at revision, where 0 means that it is absent.

@@ -47,7 +47,7 @@ func (c *connection) openStream(ctx context.Context) (_ *stream, err error) {
 }
 
 // revisionSince makes a read, unless member has answered another request of this daemon since last.
-func (s *Store) revisionSince(ctx context.Context, last *Revision, member *clientv3.Client) (int64, error) {
+func (s *Store) revisionSince(ctx context.Context, last *mark, member *clientv3.Client) (int64, error) {
 	if r := s.latest.Load(); r != last && r.Generation == s.generation && s.trusted.Load() == member {
 		return r.Number, nil
 	}

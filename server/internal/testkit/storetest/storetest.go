@@ -15,6 +15,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/embed"
+	"google.golang.org/grpc"
 
 	"github.com/tidewater/relay/server/internal/control/pki"
 )
@@ -30,6 +31,7 @@ type Server struct {
 	t       testing.TB
 	etcd    atomic.Pointer[embed.Etcd]
 	stopped atomic.Bool
+	staleAt atomic.Int64
 }
 
 // Start starts an empty server, with a certificate from authority.
@@ -62,6 +64,7 @@ func (s *Server) Start() {
 	cfg.ListenClientUrls = []url.URL{{Scheme: "https", Host: Endpoint + ":0"}}
 	cfg.ListenPeerUrls = []url.URL{{Scheme: "http", Host: Endpoint + ":0"}}
 	cfg.ClientTLSInfo = transport.TLSInfo{CertFile: filepath.Join(s.Certs, pki.CertFile), KeyFile: filepath.Join(s.Certs, pki.KeyFile)}
+	cfg.GRPCAdditionalServerOptions = []grpc.ServerOption{grpc.ChainUnaryInterceptor(s.serveStale)}
 	etcd, err := embed.StartEtcd(cfg)
 	s.check(err)
 	<-etcd.Server.ReadyNotify()
