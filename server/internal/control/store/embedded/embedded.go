@@ -10,6 +10,7 @@
 //
 // A disk with data may be a copy from before the member's last vote or write, so
 // that is vetted before etcd runs on it (vet.go, turn.go, shun.go, bookmark.go).
+// One whose data comes to differ from the others' is replaced (corruption.go).
 //
 // A member whose cluster has lost too many disks ever to have a leader again
 // gives up its own data. The fleet then restores the contents, or else that member does (salvage.go).
@@ -30,7 +31,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"go.etcd.io/etcd/pkg/v3/featuregate"
 	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/features"
 	"golang.org/x/time/rate"
 
 	"github.com/tidewater/relay/server/internal/control/pki"
@@ -194,6 +197,7 @@ func (m *member) live(ctx context.Context) error {
 	defer cancel()
 	offering.Go(func() { m.offerSalvage(ctx) })
 	offering.Go(func() { tendSpace(ctx, etcd.Server, m.Log) })
+	offering.Go(func() { tendCorruption(ctx, etcd.Server, m.Log) })
 	offering.Go(func() { m.noteZone(ctx, etcd.Server) })
 	return m.tend(ctx, etcd)
 }
@@ -219,6 +223,9 @@ func (c Config) etcd() *embed.Config {
 
 	// Holdings are rewritten whole and often, and nobody needs their history.
 	cfg.AutoCompactionMode, cfg.AutoCompactionRetention = embed.CompactorModePeriodic, "1m"
+	// See corruption.go. The check at start is left off: it waits for each silent member, and vet.go deals with an old disk.
+	_ = cfg.ServerFeatureGate.(featuregate.MutableFeatureGate).SetFromMap(map[string]bool{string(features.CompactHashCheck): true}) // it has that one
+	cfg.CompactHashCheckTime = compareEvery
 	cfg.MaxRequestBytes = store.MaxRequestSize
 	// A member that is short of CPU would spend it on a warning for each request.
 	cfg.WarningApplyDuration, cfg.WarningUnaryRequestDuration = time.Second, 5*time.Second

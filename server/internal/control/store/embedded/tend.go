@@ -32,6 +32,9 @@ func (m *member) tend(ctx context.Context, etcd *embed.Etcd) error {
 			return m.explain(ctx, server, errors.New("etcd has stopped"))
 		case <-time.After(round):
 		}
+		if isCorrupt(server) {
+			return errCorrupt
+		}
 		if err := errors.Join(m.advance(ctx, server), m.reviewShunning(ctx, server)); err != nil {
 			return err
 		}
@@ -105,6 +108,9 @@ func outnumbered(own report, reports map[string]report) bool {
 
 // explain recognises, behind a failure, the disk of a member that has since been replaced.
 func (m *member) explain(ctx context.Context, server *etcdserver.EtcdServer, failure error) error {
+	if isCorrupt(server) {
+		return errCorrupt
+	}
 	for name, r := range m.survey(ctx) {
 		if name != m.Name && r.disowns(uint64(server.Cluster().ID()), uint64(server.MemberID())) {
 			return errReplaced
