@@ -91,6 +91,7 @@ type Message struct {
 	//	*Message_Available
 	//	*Message_Abandoned
 	//	*Message_Dial
+	//	*Message_Check
 	//	*Message_Rejected
 	//	*Message_Yield
 	//	*Message_Adopt
@@ -99,6 +100,7 @@ type Message struct {
 	//	*Message_Draining
 	//	*Message_Vips
 	//	*Message_Dialed
+	//	*Message_Checked
 	//	*Message_Leg
 	Body          isMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
@@ -250,6 +252,15 @@ func (x *Message) GetDial() *Dial {
 	return nil
 }
 
+func (x *Message) GetCheck() *Check {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Check); ok {
+			return x.Check
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetRejected() *Rejected {
 	if x != nil {
 		if x, ok := x.Body.(*Message_Rejected); ok {
@@ -322,6 +333,15 @@ func (x *Message) GetDialed() *Dialed {
 	return nil
 }
 
+func (x *Message) GetChecked() *Checked {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Checked); ok {
+			return x.Checked
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetLeg() *Leg {
 	if x != nil {
 		if x, ok := x.Body.(*Message_Leg); ok {
@@ -384,6 +404,10 @@ type Message_Dial struct {
 	Dial *Dial `protobuf:"bytes,15,opt,name=dial,proto3,oneof"`
 }
 
+type Message_Check struct {
+	Check *Check `protobuf:"bytes,25,opt,name=check,proto3,oneof"`
+}
+
 type Message_Rejected struct {
 	// From the agent.
 	Rejected *Rejected `protobuf:"bytes,16,opt,name=rejected,proto3,oneof"`
@@ -417,6 +441,10 @@ type Message_Dialed struct {
 	Dialed *Dialed `protobuf:"bytes,23,opt,name=dialed,proto3,oneof"` // +fd if it has a leg
 }
 
+type Message_Checked struct {
+	Checked *Checked `protobuf:"bytes,26,opt,name=checked,proto3,oneof"`
+}
+
 type Message_Leg struct {
 	// From either.
 	Leg *Leg `protobuf:"bytes,24,opt,name=leg,proto3,oneof"` // +fd
@@ -446,6 +474,8 @@ func (*Message_Abandoned) isMessage_Body() {}
 
 func (*Message_Dial) isMessage_Body() {}
 
+func (*Message_Check) isMessage_Body() {}
+
 func (*Message_Rejected) isMessage_Body() {}
 
 func (*Message_Yield) isMessage_Body() {}
@@ -461,6 +491,8 @@ func (*Message_Draining) isMessage_Body() {}
 func (*Message_Vips) isMessage_Body() {}
 
 func (*Message_Dialed) isMessage_Body() {}
+
+func (*Message_Checked) isMessage_Body() {}
 
 func (*Message_Leg) isMessage_Body() {}
 
@@ -1057,6 +1089,104 @@ func (x *Dialed) GetErrno() uint32 {
 	return 0
 }
 
+// Check takes the place of Hello, on a link that only asks which backends a Dial would
+// not be allowed. The answer is Checked, and then the agent closes the link.
+type Check struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Backends      []string               `protobuf:"bytes,1,rep,name=backends,proto3" json:"backends,omitempty"`               // address:port
+	AnyUser       bool                   `protobuf:"varint,2,opt,name=any_user,json=anyUser,proto3" json:"any_user,omitempty"` // from root: a backend that some user may dial will do
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Check) Reset() {
+	*x = Check{}
+	mi := &file_worker_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Check) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Check) ProtoMessage() {}
+
+func (x *Check) ProtoReflect() protoreflect.Message {
+	mi := &file_worker_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Check.ProtoReflect.Descriptor instead.
+func (*Check) Descriptor() ([]byte, []int) {
+	return file_worker_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Check) GetBackends() []string {
+	if x != nil {
+		return x.Backends
+	}
+	return nil
+}
+
+func (x *Check) GetAnyUser() bool {
+	if x != nil {
+		return x.AnyUser
+	}
+	return false
+}
+
+type Checked struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Forbidden     []string               `protobuf:"bytes,1,rep,name=forbidden,proto3" json:"forbidden,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Checked) Reset() {
+	*x = Checked{}
+	mi := &file_worker_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Checked) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Checked) ProtoMessage() {}
+
+func (x *Checked) ProtoReflect() protoreflect.Message {
+	mi := &file_worker_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Checked.ProtoReflect.Descriptor instead.
+func (*Checked) Descriptor() ([]byte, []int) {
+	return file_worker_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Checked) GetForbidden() []string {
+	if x != nil {
+		return x.Forbidden
+	}
+	return nil
+}
+
 // Closed reports that the worker closed a socket of its own accord.
 type Closed struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1067,7 +1197,7 @@ type Closed struct {
 
 func (x *Closed) Reset() {
 	*x = Closed{}
-	mi := &file_worker_proto_msgTypes[9]
+	mi := &file_worker_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1079,7 +1209,7 @@ func (x *Closed) String() string {
 func (*Closed) ProtoMessage() {}
 
 func (x *Closed) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[9]
+	mi := &file_worker_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1092,7 +1222,7 @@ func (x *Closed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Closed.ProtoReflect.Descriptor instead.
 func (*Closed) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{9}
+	return file_worker_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Closed) GetSocket() uint64 {
@@ -1121,7 +1251,7 @@ type Yield struct {
 
 func (x *Yield) Reset() {
 	*x = Yield{}
-	mi := &file_worker_proto_msgTypes[10]
+	mi := &file_worker_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1133,7 +1263,7 @@ func (x *Yield) String() string {
 func (*Yield) ProtoMessage() {}
 
 func (x *Yield) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[10]
+	mi := &file_worker_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1146,7 +1276,7 @@ func (x *Yield) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Yield.ProtoReflect.Descriptor instead.
 func (*Yield) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{10}
+	return file_worker_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Yield) GetHandoff() uint64 {
@@ -1197,7 +1327,7 @@ type Yielded struct {
 
 func (x *Yielded) Reset() {
 	*x = Yielded{}
-	mi := &file_worker_proto_msgTypes[11]
+	mi := &file_worker_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1209,7 +1339,7 @@ func (x *Yielded) String() string {
 func (*Yielded) ProtoMessage() {}
 
 func (x *Yielded) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[11]
+	mi := &file_worker_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1222,7 +1352,7 @@ func (x *Yielded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Yielded.ProtoReflect.Descriptor instead.
 func (*Yielded) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{11}
+	return file_worker_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Yielded) GetHandoff() uint64 {
@@ -1266,7 +1396,7 @@ type Adopt struct {
 
 func (x *Adopt) Reset() {
 	*x = Adopt{}
-	mi := &file_worker_proto_msgTypes[12]
+	mi := &file_worker_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1278,7 +1408,7 @@ func (x *Adopt) String() string {
 func (*Adopt) ProtoMessage() {}
 
 func (x *Adopt) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[12]
+	mi := &file_worker_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1291,7 +1421,7 @@ func (x *Adopt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Adopt.ProtoReflect.Descriptor instead.
 func (*Adopt) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{12}
+	return file_worker_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Adopt) GetHandoff() uint64 {
@@ -1353,7 +1483,7 @@ type Adopted struct {
 
 func (x *Adopted) Reset() {
 	*x = Adopted{}
-	mi := &file_worker_proto_msgTypes[13]
+	mi := &file_worker_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1365,7 +1495,7 @@ func (x *Adopted) String() string {
 func (*Adopted) ProtoMessage() {}
 
 func (x *Adopted) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[13]
+	mi := &file_worker_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1378,7 +1508,7 @@ func (x *Adopted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Adopted.ProtoReflect.Descriptor instead.
 func (*Adopted) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{13}
+	return file_worker_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Adopted) GetHandoff() uint64 {
@@ -1408,7 +1538,7 @@ type Declined struct {
 
 func (x *Declined) Reset() {
 	*x = Declined{}
-	mi := &file_worker_proto_msgTypes[14]
+	mi := &file_worker_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1420,7 +1550,7 @@ func (x *Declined) String() string {
 func (*Declined) ProtoMessage() {}
 
 func (x *Declined) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[14]
+	mi := &file_worker_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1433,7 +1563,7 @@ func (x *Declined) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Declined.ProtoReflect.Descriptor instead.
 func (*Declined) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{14}
+	return file_worker_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Declined) GetHandoff() uint64 {
@@ -1483,7 +1613,7 @@ type Kept struct {
 
 func (x *Kept) Reset() {
 	*x = Kept{}
-	mi := &file_worker_proto_msgTypes[15]
+	mi := &file_worker_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1495,7 +1625,7 @@ func (x *Kept) String() string {
 func (*Kept) ProtoMessage() {}
 
 func (x *Kept) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[15]
+	mi := &file_worker_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1508,7 +1638,7 @@ func (x *Kept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Kept.ProtoReflect.Descriptor instead.
 func (*Kept) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{15}
+	return file_worker_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Kept) GetReason() string {
@@ -1543,7 +1673,7 @@ type Available struct {
 
 func (x *Available) Reset() {
 	*x = Available{}
-	mi := &file_worker_proto_msgTypes[16]
+	mi := &file_worker_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1555,7 +1685,7 @@ func (x *Available) String() string {
 func (*Available) ProtoMessage() {}
 
 func (x *Available) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[16]
+	mi := &file_worker_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1568,7 +1698,7 @@ func (x *Available) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Available.ProtoReflect.Descriptor instead.
 func (*Available) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{16}
+	return file_worker_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Available) GetSocket() uint64 {
@@ -1591,7 +1721,7 @@ type Abandoned struct {
 
 func (x *Abandoned) Reset() {
 	*x = Abandoned{}
-	mi := &file_worker_proto_msgTypes[17]
+	mi := &file_worker_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1603,7 +1733,7 @@ func (x *Abandoned) String() string {
 func (*Abandoned) ProtoMessage() {}
 
 func (x *Abandoned) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[17]
+	mi := &file_worker_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1616,7 +1746,7 @@ func (x *Abandoned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abandoned.ProtoReflect.Descriptor instead.
 func (*Abandoned) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{17}
+	return file_worker_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Abandoned) GetSocket() uint64 {
@@ -1645,7 +1775,7 @@ type Suspended struct {
 
 func (x *Suspended) Reset() {
 	*x = Suspended{}
-	mi := &file_worker_proto_msgTypes[18]
+	mi := &file_worker_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1657,7 +1787,7 @@ func (x *Suspended) String() string {
 func (*Suspended) ProtoMessage() {}
 
 func (x *Suspended) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[18]
+	mi := &file_worker_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1670,7 +1800,7 @@ func (x *Suspended) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Suspended.ProtoReflect.Descriptor instead.
 func (*Suspended) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{18}
+	return file_worker_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Suspended) GetHandoff() uint64 {
@@ -1708,7 +1838,7 @@ type Resume struct {
 
 func (x *Resume) Reset() {
 	*x = Resume{}
-	mi := &file_worker_proto_msgTypes[19]
+	mi := &file_worker_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1720,7 +1850,7 @@ func (x *Resume) String() string {
 func (*Resume) ProtoMessage() {}
 
 func (x *Resume) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[19]
+	mi := &file_worker_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1733,7 +1863,7 @@ func (x *Resume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resume.ProtoReflect.Descriptor instead.
 func (*Resume) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{19}
+	return file_worker_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Resume) GetHandoff() uint64 {
@@ -1769,7 +1899,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_worker_proto_msgTypes[20]
+	mi := &file_worker_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1781,7 +1911,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[20]
+	mi := &file_worker_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1794,7 +1924,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{20}
+	return file_worker_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Release) GetHandoff() uint64 {
@@ -1821,7 +1951,7 @@ type Draining struct {
 
 func (x *Draining) Reset() {
 	*x = Draining{}
-	mi := &file_worker_proto_msgTypes[21]
+	mi := &file_worker_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1833,7 +1963,7 @@ func (x *Draining) String() string {
 func (*Draining) ProtoMessage() {}
 
 func (x *Draining) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[21]
+	mi := &file_worker_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1846,7 +1976,7 @@ func (x *Draining) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Draining.ProtoReflect.Descriptor instead.
 func (*Draining) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{21}
+	return file_worker_proto_rawDescGZIP(), []int{23}
 }
 
 // Retire asks the agent to hand this link's sockets to other workers on this
@@ -1859,7 +1989,7 @@ type Retire struct {
 
 func (x *Retire) Reset() {
 	*x = Retire{}
-	mi := &file_worker_proto_msgTypes[22]
+	mi := &file_worker_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1871,7 +2001,7 @@ func (x *Retire) String() string {
 func (*Retire) ProtoMessage() {}
 
 func (x *Retire) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[22]
+	mi := &file_worker_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1884,7 +2014,7 @@ func (x *Retire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retire.ProtoReflect.Descriptor instead.
 func (*Retire) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{22}
+	return file_worker_proto_rawDescGZIP(), []int{24}
 }
 
 // Cargo is what travels with a connection besides the kernel's state. Only
@@ -1914,7 +2044,7 @@ type Cargo struct {
 
 func (x *Cargo) Reset() {
 	*x = Cargo{}
-	mi := &file_worker_proto_msgTypes[23]
+	mi := &file_worker_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1926,7 +2056,7 @@ func (x *Cargo) String() string {
 func (*Cargo) ProtoMessage() {}
 
 func (x *Cargo) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[23]
+	mi := &file_worker_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1939,7 +2069,7 @@ func (x *Cargo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cargo.ProtoReflect.Descriptor instead.
 func (*Cargo) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{23}
+	return file_worker_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Cargo) GetState() []byte {
@@ -2037,7 +2167,7 @@ var File_worker_proto protoreflect.FileDescriptor
 
 const file_worker_proto_rawDesc = "" +
 	"\n" +
-	"\fworker.proto\x12\frelay.worker\"\x9c\b\n" +
+	"\fworker.proto\x12\frelay.worker\"\xfc\b\n" +
 	"\aMessage\x12+\n" +
 	"\x05hello\x18\x01 \x01(\v2\x13.relay.worker.HelloH\x00R\x05hello\x12.\n" +
 	"\x06opened\x18\x02 \x01(\v2\x14.relay.worker.OpenedH\x00R\x06opened\x12.\n" +
@@ -2051,7 +2181,8 @@ const file_worker_proto_rawDesc = "" +
 	"\tavailable\x18\n" +
 	" \x01(\v2\x17.relay.worker.AvailableH\x00R\tavailable\x127\n" +
 	"\tabandoned\x18\v \x01(\v2\x17.relay.worker.AbandonedH\x00R\tabandoned\x12(\n" +
-	"\x04dial\x18\x0f \x01(\v2\x12.relay.worker.DialH\x00R\x04dial\x124\n" +
+	"\x04dial\x18\x0f \x01(\v2\x12.relay.worker.DialH\x00R\x04dial\x12+\n" +
+	"\x05check\x18\x19 \x01(\v2\x13.relay.worker.CheckH\x00R\x05check\x124\n" +
 	"\brejected\x18\x10 \x01(\v2\x16.relay.worker.RejectedH\x00R\brejected\x12+\n" +
 	"\x05yield\x18\x11 \x01(\v2\x13.relay.worker.YieldH\x00R\x05yield\x12+\n" +
 	"\x05adopt\x18\x12 \x01(\v2\x13.relay.worker.AdoptH\x00R\x05adopt\x12.\n" +
@@ -2059,7 +2190,8 @@ const file_worker_proto_rawDesc = "" +
 	"\arelease\x18\x14 \x01(\v2\x15.relay.worker.ReleaseH\x00R\arelease\x124\n" +
 	"\bdraining\x18\x15 \x01(\v2\x16.relay.worker.DrainingH\x00R\bdraining\x12(\n" +
 	"\x04vips\x18\x16 \x01(\v2\x12.relay.worker.VipsH\x00R\x04vips\x12.\n" +
-	"\x06dialed\x18\x17 \x01(\v2\x14.relay.worker.DialedH\x00R\x06dialed\x12%\n" +
+	"\x06dialed\x18\x17 \x01(\v2\x14.relay.worker.DialedH\x00R\x06dialed\x121\n" +
+	"\achecked\x18\x1a \x01(\v2\x15.relay.worker.CheckedH\x00R\achecked\x12%\n" +
 	"\x03leg\x18\x18 \x01(\v2\x11.relay.worker.LegH\x00R\x03legB\x06\n" +
 	"\x04bodyJ\x04\b\f\x10\x0f\"\x8e\x02\n" +
 	"\x05Hello\x12\x18\n" +
@@ -2114,7 +2246,12 @@ const file_worker_proto_rawDesc = "" +
 	"\n" +
 	"\x06MOVING\x10\x01\x12\x0e\n" +
 	"\n" +
-	"NO_ADDRESS\x10\x02\" \n" +
+	"NO_ADDRESS\x10\x02\">\n" +
+	"\x05Check\x12\x1a\n" +
+	"\bbackends\x18\x01 \x03(\tR\bbackends\x12\x19\n" +
+	"\bany_user\x18\x02 \x01(\bR\aanyUser\"'\n" +
+	"\aChecked\x12\x1c\n" +
+	"\tforbidden\x18\x01 \x03(\tR\tforbidden\" \n" +
 	"\x06Closed\x12\x16\n" +
 	"\x06socket\x18\x01 \x01(\x04R\x06socket\"\x93\x01\n" +
 	"\x05Yield\x12\x18\n" +
@@ -2198,7 +2335,7 @@ func file_worker_proto_rawDescGZIP() []byte {
 }
 
 var file_worker_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_worker_proto_goTypes = []any{
 	(Dialed_Refusal)(0), // 0: relay.worker.Dialed.Refusal
 	(*Message)(nil),     // 1: relay.worker.Message
@@ -2210,56 +2347,60 @@ var file_worker_proto_goTypes = []any{
 	(*Leg)(nil),         // 7: relay.worker.Leg
 	(*Dial)(nil),        // 8: relay.worker.Dial
 	(*Dialed)(nil),      // 9: relay.worker.Dialed
-	(*Closed)(nil),      // 10: relay.worker.Closed
-	(*Yield)(nil),       // 11: relay.worker.Yield
-	(*Yielded)(nil),     // 12: relay.worker.Yielded
-	(*Adopt)(nil),       // 13: relay.worker.Adopt
-	(*Adopted)(nil),     // 14: relay.worker.Adopted
-	(*Declined)(nil),    // 15: relay.worker.Declined
-	(*Kept)(nil),        // 16: relay.worker.Kept
-	(*Available)(nil),   // 17: relay.worker.Available
-	(*Abandoned)(nil),   // 18: relay.worker.Abandoned
-	(*Suspended)(nil),   // 19: relay.worker.Suspended
-	(*Resume)(nil),      // 20: relay.worker.Resume
-	(*Release)(nil),     // 21: relay.worker.Release
-	(*Draining)(nil),    // 22: relay.worker.Draining
-	(*Retire)(nil),      // 23: relay.worker.Retire
-	(*Cargo)(nil),       // 24: relay.worker.Cargo
+	(*Check)(nil),       // 10: relay.worker.Check
+	(*Checked)(nil),     // 11: relay.worker.Checked
+	(*Closed)(nil),      // 12: relay.worker.Closed
+	(*Yield)(nil),       // 13: relay.worker.Yield
+	(*Yielded)(nil),     // 14: relay.worker.Yielded
+	(*Adopt)(nil),       // 15: relay.worker.Adopt
+	(*Adopted)(nil),     // 16: relay.worker.Adopted
+	(*Declined)(nil),    // 17: relay.worker.Declined
+	(*Kept)(nil),        // 18: relay.worker.Kept
+	(*Available)(nil),   // 19: relay.worker.Available
+	(*Abandoned)(nil),   // 20: relay.worker.Abandoned
+	(*Suspended)(nil),   // 21: relay.worker.Suspended
+	(*Resume)(nil),      // 22: relay.worker.Resume
+	(*Release)(nil),     // 23: relay.worker.Release
+	(*Draining)(nil),    // 24: relay.worker.Draining
+	(*Retire)(nil),      // 25: relay.worker.Retire
+	(*Cargo)(nil),       // 26: relay.worker.Cargo
 }
 var file_worker_proto_depIdxs = []int32{
 	2,  // 0: relay.worker.Message.hello:type_name -> relay.worker.Hello
 	6,  // 1: relay.worker.Message.opened:type_name -> relay.worker.Opened
-	10, // 2: relay.worker.Message.closed:type_name -> relay.worker.Closed
-	19, // 3: relay.worker.Message.suspended:type_name -> relay.worker.Suspended
+	12, // 2: relay.worker.Message.closed:type_name -> relay.worker.Closed
+	21, // 3: relay.worker.Message.suspended:type_name -> relay.worker.Suspended
 	4,  // 4: relay.worker.Message.ready:type_name -> relay.worker.Ready
-	12, // 5: relay.worker.Message.yielded:type_name -> relay.worker.Yielded
-	14, // 6: relay.worker.Message.adopted:type_name -> relay.worker.Adopted
-	15, // 7: relay.worker.Message.declined:type_name -> relay.worker.Declined
-	23, // 8: relay.worker.Message.retire:type_name -> relay.worker.Retire
-	17, // 9: relay.worker.Message.available:type_name -> relay.worker.Available
-	18, // 10: relay.worker.Message.abandoned:type_name -> relay.worker.Abandoned
+	14, // 5: relay.worker.Message.yielded:type_name -> relay.worker.Yielded
+	16, // 6: relay.worker.Message.adopted:type_name -> relay.worker.Adopted
+	17, // 7: relay.worker.Message.declined:type_name -> relay.worker.Declined
+	25, // 8: relay.worker.Message.retire:type_name -> relay.worker.Retire
+	19, // 9: relay.worker.Message.available:type_name -> relay.worker.Available
+	20, // 10: relay.worker.Message.abandoned:type_name -> relay.worker.Abandoned
 	8,  // 11: relay.worker.Message.dial:type_name -> relay.worker.Dial
-	5,  // 12: relay.worker.Message.rejected:type_name -> relay.worker.Rejected
-	11, // 13: relay.worker.Message.yield:type_name -> relay.worker.Yield
-	13, // 14: relay.worker.Message.adopt:type_name -> relay.worker.Adopt
-	20, // 15: relay.worker.Message.resume:type_name -> relay.worker.Resume
-	21, // 16: relay.worker.Message.release:type_name -> relay.worker.Release
-	22, // 17: relay.worker.Message.draining:type_name -> relay.worker.Draining
-	3,  // 18: relay.worker.Message.vips:type_name -> relay.worker.Vips
-	9,  // 19: relay.worker.Message.dialed:type_name -> relay.worker.Dialed
-	7,  // 20: relay.worker.Message.leg:type_name -> relay.worker.Leg
-	7,  // 21: relay.worker.Opened.legs:type_name -> relay.worker.Leg
-	24, // 22: relay.worker.Leg.cargo:type_name -> relay.worker.Cargo
-	7,  // 23: relay.worker.Dialed.leg:type_name -> relay.worker.Leg
-	0,  // 24: relay.worker.Dialed.refusal:type_name -> relay.worker.Dialed.Refusal
-	24, // 25: relay.worker.Yielded.cargo:type_name -> relay.worker.Cargo
-	24, // 26: relay.worker.Adopt.cargo:type_name -> relay.worker.Cargo
-	16, // 27: relay.worker.Declined.kept:type_name -> relay.worker.Kept
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	10, // 12: relay.worker.Message.check:type_name -> relay.worker.Check
+	5,  // 13: relay.worker.Message.rejected:type_name -> relay.worker.Rejected
+	13, // 14: relay.worker.Message.yield:type_name -> relay.worker.Yield
+	15, // 15: relay.worker.Message.adopt:type_name -> relay.worker.Adopt
+	22, // 16: relay.worker.Message.resume:type_name -> relay.worker.Resume
+	23, // 17: relay.worker.Message.release:type_name -> relay.worker.Release
+	24, // 18: relay.worker.Message.draining:type_name -> relay.worker.Draining
+	3,  // 19: relay.worker.Message.vips:type_name -> relay.worker.Vips
+	9,  // 20: relay.worker.Message.dialed:type_name -> relay.worker.Dialed
+	11, // 21: relay.worker.Message.checked:type_name -> relay.worker.Checked
+	7,  // 22: relay.worker.Message.leg:type_name -> relay.worker.Leg
+	7,  // 23: relay.worker.Opened.legs:type_name -> relay.worker.Leg
+	26, // 24: relay.worker.Leg.cargo:type_name -> relay.worker.Cargo
+	7,  // 25: relay.worker.Dialed.leg:type_name -> relay.worker.Leg
+	0,  // 26: relay.worker.Dialed.refusal:type_name -> relay.worker.Dialed.Refusal
+	26, // 27: relay.worker.Yielded.cargo:type_name -> relay.worker.Cargo
+	26, // 28: relay.worker.Adopt.cargo:type_name -> relay.worker.Cargo
+	18, // 29: relay.worker.Declined.kept:type_name -> relay.worker.Kept
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_worker_proto_init() }
@@ -2280,6 +2421,7 @@ func file_worker_proto_init() {
 		(*Message_Available)(nil),
 		(*Message_Abandoned)(nil),
 		(*Message_Dial)(nil),
+		(*Message_Check)(nil),
 		(*Message_Rejected)(nil),
 		(*Message_Yield)(nil),
 		(*Message_Adopt)(nil),
@@ -2288,16 +2430,17 @@ func file_worker_proto_init() {
 		(*Message_Draining)(nil),
 		(*Message_Vips)(nil),
 		(*Message_Dialed)(nil),
+		(*Message_Checked)(nil),
 		(*Message_Leg)(nil),
 	}
-	file_worker_proto_msgTypes[23].OneofWrappers = []any{}
+	file_worker_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_worker_proto_rawDesc), len(file_worker_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   24,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

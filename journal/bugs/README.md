@@ -26,6 +26,7 @@ Each entry says how a bug showed, and what its cause, its fix and its test are. 
 - [B5: a backend's last words were lost in the dial](B5-last-words-in-the-dial.md)
 - [B6, B7: a pair's sockets need their options from the first segment](B6-B7-options-from-the-first-segment.md)
 - [B9: a reload that narrowed `listen` reset handshakes](B9-a-reload-that-narrows.md)
+- [B10: a reload accepted a backend that the agent does not allow](B10-a-backend-that-is-not-allowed.md)
 - [B11: a ticket resumed under another server name](B11-a-ticket-has-a-name.md)
 - [B12: a changed `backend-ca` was not read](B12-every-file-is-followed.md)
 - [B13: a leg that was routed by another link could pass the fence](B13-a-leg-by-another-link.md)

@@ -23,7 +23,7 @@ func main() {
 	// From the start, since SIGHUP would otherwise end the process.
 	reloads := make(chan os.Signal, 1)
 	signal.Notify(reloads, syscall.SIGHUP)
-	switch s, err := load(os.Args[1:]); {
+	switch s, err := loadToStart(os.Args[1:]); {
 	case errors.Is(err, flag.ErrHelp):
 		usage(os.Stdout)
 	case err != nil:
@@ -93,6 +93,9 @@ func (p *process) apply(s *settings) (err error) {
 
 func (p *process) reload() {
 	s, err := load(os.Args[1:])
+	if err == nil {
+		_, err = s.checkAllowed()
+	}
 	if err == nil {
 		err = p.apply(s)
 	}

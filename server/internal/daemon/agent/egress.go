@@ -59,7 +59,7 @@ func (l *loop) refuseDial(w *worker, f steering.Flow) reason.Reason {
 	switch backend := f.Client; {
 	case w == nil:
 		return reason.NoWorker.Because("its worker has left")
-	case !l.layout.Steers(f) || l.own.has(backend.Addr()) || l.isGateway(backend.Addr()):
+	case !l.layout.Steers(f) || l.isOnGateway(backend.Addr()):
 		// The egress addresses are every gateway's own, so its answers would never leave it.
 		return reason.NoAddress.Becausef("the backend %v is on a gateway, which no egress address can reach", backend)
 	case !l.dialer.allowed.allow(w, backend):
@@ -68,9 +68,9 @@ func (l *loop) refuseDial(w *worker, f steering.Flow) reason.Reason {
 	return reason.Reason{}
 }
 
-func (l *loop) isGateway(addr netip.Addr) bool {
+func (l *loop) isOnGateway(addr netip.Addr) bool {
 	_, found := l.memory.Read().Members.At(addr)
-	return found
+	return found || l.own.has(addr)
 }
 
 func dialTrouble(backend netip.AddrPort, err error) reason.Reason {

@@ -44,3 +44,11 @@ func (all Backends) allow(w *worker, to netip.AddrPort) bool {
 			(b.User == "" || b.User == w.user || b.User == strconv.Itoa(int(w.uid)))
 	})
 }
+
+func (all Backends) forAnyUser() Backends {
+	all = slices.Clone(all)
+	for i := range all {
+		all[i].User = ""
+	}
+	return all
+}

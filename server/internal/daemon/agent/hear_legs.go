@@ -15,13 +15,17 @@ import (
 )
 
 func (s *reader) hearDial(w *worker, d *workerlink.Dial) error {
-	backend, err := netip.ParseAddrPort(d.Backend)
+	backend, err := parseBackend(d.Backend)
 	if err != nil {
 		return fmt.Errorf("malformed Dial: %w", err)
 	}
-	backend = netip.AddrPortFrom(backend.Addr().Unmap().WithZone(""), backend.Port())
 	s.post(handoff.Dial{Worker: w.id, Request: d.Request, Socket: socketID(w.port, d.Socket), Backend: backend})
 	return nil
+}
+
+func parseBackend(text string) (netip.AddrPort, error) {
+	backend, err := netip.ParseAddrPort(text)
+	return netip.AddrPortFrom(backend.Addr().Unmap().WithZone(""), backend.Port()), err
 }
 
 func (s *reader) hearLeg(w *worker, leg *workerlink.Leg, fd int) error {

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -65,6 +66,9 @@ func (s *workerServer) serve(ctx context.Context, w *worker, share *share) {
 	loss := refusedLinks
 	var joined handoff.Joined
 	m, fd, err := firstMessage(w.link)
+	if check := m.GetCheck(); check != nil {
+		err = cmp.Or(s.answerCheck(w, check), io.EOF)
+	}
 	if err == nil {
 		joined, err = s.greet(w, m.GetHello(), fd)
 	}

@@ -1,0 +1,29 @@
+package workerlink
+
+import (
+	"context"
+	"errors"
+	"net"
+)
+
+// Forbidden asks the agent at a path which of some backends it would not let this user dial.
+func Forbidden(ctx context.Context, agent string, question *Check) ([]string, error) {
+	c, err := new(net.Dialer).DialContext(ctx, "unix", agent)
+	if err != nil {
+		return nil, err
+	}
+	link := New(c.(*net.UnixConn))
+	defer link.Close()
+	defer context.AfterFunc(ctx, func() { _ = link.Close() })()
+	_ = link.Send(&Message{Body: &Message_Check{Check: question}}, NoFD) // a failure closes the link
+	switch m, _, err := link.Receive(); {
+	case ctx.Err() != nil:
+		return nil, errors.New("the agent did not answer")
+	case err != nil:
+		return nil, err
+	case m.GetChecked() == nil:
+		return nil, errors.New("the agent is too old to say")
+	default:
+		return m.GetChecked().GetForbidden(), nil
+	}
+}

@@ -1,0 +1,52 @@
+package pairs
+
+import (
+	"bufio"
+	"fmt"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/tidewater/relay/server/lab"
+	"github.com/tidewater/relay/server/lab/labtest"
+)
+
+func TestTheEdgeRefusesABackendThatTheAgentDoesNotAllow(t *testing.T) {
+	w := newWorldOf(t, lab.Options{Gateways: 1, Fronts: 1, EchoOnly: true, Egress: true}, func(w *world, gateway string) { w.startEdge(gateway) })
+	socket, err := w.AgentSocket("gw1")
+	w.check(err)
+	config, allowed := filepath.Join(t.TempDir(), "edge.yaml"), netip.AddrPortFrom(backbone[0], backendPort).String()
+	edge := []string{"RELAY_AGENT=" + socket, filepath.Join(labtest.BinDir(t), "relay-edge"), "--config", config}
+	use := func(backend string) {
+		w.check(os.WriteFile(config, fmt.Appendf(nil, "listen: :9443\nbackend: %q\n", backend), 0o600))
+	}
+	use(allowed)
+	running := w.Command("gw1", append([]string{"env"}, edge...)...)
+	stderr, err := running.StderrPipe()
+	w.check(err)
+	w.check(running.Start())
+	t.Cleanup(func() { _ = running.Process.Kill(); _ = running.Wait() })
+	log := bufio.NewScanner(stderr)
+	awaitLine := func(with string) string {
+		for log.Scan() && !strings.Contains(log.Text(), with) {
+		}
+		return log.Text()
+	}
+	awaitLine("INFO serving")
+
+	// One on the gateway itself is dialled from the host, which needs no permission.
+	for backend, passes := range map[string]bool{allowed: true, "127.0.0.1:80": true, "198.18.200.1:80": false, "[2001:db8:bad::1]:80": false} {
+		use(backend)
+		said, err := w.Command("gw1", append(append([]string{"env"}, edge...), "--check")...).CombinedOutput()
+		if (err == nil) != passes || strings.Contains(string(said), "allow-backend") == passes {
+			t.Errorf("%s: the check ended with %v, and said %q", backend, err, said)
+		}
+		w.check(running.Process.Signal(syscall.SIGHUP))
+		if line := awaitLine("reloaded"); strings.Contains(line, "INFO reloaded") != passes {
+			t.Errorf("%s: the reload said %q", backend, line)
+		}
+	}
+}

@@ -1,0 +1,48 @@
+package agent
+
+import (
+	"fmt"
+	"net/netip"
+
+	"github.com/tidewater/relay/internal/workerlink"
+)
+
+// maxChecked bounds how long one Check keeps the loop.
+const maxChecked = 4096
+
+// answerCheck lets a worker find out that a backend is not allowed before a client does.
+func (s *workerServer) answerCheck(w *worker, check *workerlink.Check) error {
+	if len(check.Backends) > maxChecked {
+		return fmt.Errorf("a Check may name only %d backends", maxChecked)
+	}
+	var backends []netip.AddrPort
+	for _, text := range check.Backends {
+		backend, err := parseBackend(text)
+		if err != nil {
+			return fmt.Errorf("malformed Check: %w", err)
+		}
+		backends = append(backends, backend)
+	}
+	w.user = s.ops.users.withID(w.uid).name
+	answer := call(s.mail, func(l *loop) *workerlink.Checked {
+		allowed, answer := l.dialer.allowed, &workerlink.Checked{}
+		if check.AnyUser && w.uid == root {
+			allowed = allowed.forAnyUser()
+		}
+		for i, backend := range backends {
+			if l.hasEgressTo(backend.Addr()) && !allowed.allow(w, backend) {
+				answer.Forbidden = append(answer.Forbidden, check.Backends[i])
+			}
+		}
+		return answer
+	})
+	if answer != nil { // or the agent is stopping
+		w.send(&workerlink.Message{Body: &workerlink.Message_Checked{Checked: answer}}, workerlink.NoFD)
+	}
+	return nil
+}
+
+// hasEgressTo is false for a backend that is dialled from the host, which needs no permission.
+func (l *loop) hasEgressTo(addr netip.Addr) bool {
+	return l.layout.Rows(addr) > 0 && !l.isOnGateway(addr)
+}
