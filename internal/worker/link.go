@@ -171,6 +171,10 @@ func (l *Listener) handle(m *workerlink.Message, fd int, next *arrival) error {
 			l.reviewAll()
 		}
 		l.noteAgentDials(body.Vips.GetDials())
+	case *workerlink.Message_Evict:
+		if s := l.lookup(body.Evict.GetSocket()); s != nil {
+			s.evict()
+		}
 	case *workerlink.Message_Draining:
 		l.announceDrain()
 	case *workerlink.Message_Rejected:

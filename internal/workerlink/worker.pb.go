@@ -101,6 +101,7 @@ type Message struct {
 	//	*Message_Vips
 	//	*Message_Dialed
 	//	*Message_Checked
+	//	*Message_Evict
 	//	*Message_Leg
 	Body          isMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
@@ -342,6 +343,15 @@ func (x *Message) GetChecked() *Checked {
 	return nil
 }
 
+func (x *Message) GetEvict() *Evict {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Evict); ok {
+			return x.Evict
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetLeg() *Leg {
 	if x != nil {
 		if x, ok := x.Body.(*Message_Leg); ok {
@@ -445,6 +455,10 @@ type Message_Checked struct {
 	Checked *Checked `protobuf:"bytes,26,opt,name=checked,proto3,oneof"`
 }
 
+type Message_Evict struct {
+	Evict *Evict `protobuf:"bytes,27,opt,name=evict,proto3,oneof"`
+}
+
 type Message_Leg struct {
 	// From either.
 	Leg *Leg `protobuf:"bytes,24,opt,name=leg,proto3,oneof"` // +fd
@@ -493,6 +507,8 @@ func (*Message_Vips) isMessage_Body() {}
 func (*Message_Dialed) isMessage_Body() {}
 
 func (*Message_Checked) isMessage_Body() {}
+
+func (*Message_Evict) isMessage_Body() {}
 
 func (*Message_Leg) isMessage_Body() {}
 
@@ -1979,6 +1995,52 @@ func (*Draining) Descriptor() ([]byte, []int) {
 	return file_worker_proto_rawDescGZIP(), []int{23}
 }
 
+// Evict goes only to a worker that has said pairs. A drain that may end what cannot move is waiting for
+// this group, whose client has ended. The worker resets the rest, whatever it has yet to deliver.
+type Evict struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Socket        uint64                 `protobuf:"varint,1,opt,name=socket,proto3" json:"socket,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Evict) Reset() {
+	*x = Evict{}
+	mi := &file_worker_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Evict) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Evict) ProtoMessage() {}
+
+func (x *Evict) ProtoReflect() protoreflect.Message {
+	mi := &file_worker_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Evict.ProtoReflect.Descriptor instead.
+func (*Evict) Descriptor() ([]byte, []int) {
+	return file_worker_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *Evict) GetSocket() uint64 {
+	if x != nil {
+		return x.Socket
+	}
+	return 0
+}
+
 // Retire asks the agent to hand this link's sockets to other workers on this
 // host, and to send it no more.
 type Retire struct {
@@ -1989,7 +2051,7 @@ type Retire struct {
 
 func (x *Retire) Reset() {
 	*x = Retire{}
-	mi := &file_worker_proto_msgTypes[24]
+	mi := &file_worker_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2001,7 +2063,7 @@ func (x *Retire) String() string {
 func (*Retire) ProtoMessage() {}
 
 func (x *Retire) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[24]
+	mi := &file_worker_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2014,7 +2076,7 @@ func (x *Retire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retire.ProtoReflect.Descriptor instead.
 func (*Retire) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{24}
+	return file_worker_proto_rawDescGZIP(), []int{25}
 }
 
 // Cargo is what travels with a connection besides the kernel's state. Only
@@ -2044,7 +2106,7 @@ type Cargo struct {
 
 func (x *Cargo) Reset() {
 	*x = Cargo{}
-	mi := &file_worker_proto_msgTypes[25]
+	mi := &file_worker_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2056,7 +2118,7 @@ func (x *Cargo) String() string {
 func (*Cargo) ProtoMessage() {}
 
 func (x *Cargo) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[25]
+	mi := &file_worker_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2069,7 +2131,7 @@ func (x *Cargo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cargo.ProtoReflect.Descriptor instead.
 func (*Cargo) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{25}
+	return file_worker_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Cargo) GetState() []byte {
@@ -2167,7 +2229,7 @@ var File_worker_proto protoreflect.FileDescriptor
 
 const file_worker_proto_rawDesc = "" +
 	"\n" +
-	"\fworker.proto\x12\frelay.worker\"\xfc\b\n" +
+	"\fworker.proto\x12\frelay.worker\"\xa9\t\n" +
 	"\aMessage\x12+\n" +
 	"\x05hello\x18\x01 \x01(\v2\x13.relay.worker.HelloH\x00R\x05hello\x12.\n" +
 	"\x06opened\x18\x02 \x01(\v2\x14.relay.worker.OpenedH\x00R\x06opened\x12.\n" +
@@ -2191,7 +2253,8 @@ const file_worker_proto_rawDesc = "" +
 	"\bdraining\x18\x15 \x01(\v2\x16.relay.worker.DrainingH\x00R\bdraining\x12(\n" +
 	"\x04vips\x18\x16 \x01(\v2\x12.relay.worker.VipsH\x00R\x04vips\x12.\n" +
 	"\x06dialed\x18\x17 \x01(\v2\x14.relay.worker.DialedH\x00R\x06dialed\x121\n" +
-	"\achecked\x18\x1a \x01(\v2\x15.relay.worker.CheckedH\x00R\achecked\x12%\n" +
+	"\achecked\x18\x1a \x01(\v2\x15.relay.worker.CheckedH\x00R\achecked\x12+\n" +
+	"\x05evict\x18\x1b \x01(\v2\x13.relay.worker.EvictH\x00R\x05evict\x12%\n" +
 	"\x03leg\x18\x18 \x01(\v2\x11.relay.worker.LegH\x00R\x03legB\x06\n" +
 	"\x04bodyJ\x04\b\f\x10\x0f\"\x8e\x02\n" +
 	"\x05Hello\x12\x18\n" +
@@ -2303,7 +2366,9 @@ const file_worker_proto_rawDesc = "" +
 	"\ahandoff\x18\x01 \x01(\x04R\ahandoff\x12\x16\n" +
 	"\x06socket\x18\x02 \x01(\x04R\x06socket\"\n" +
 	"\n" +
-	"\bDraining\"\b\n" +
+	"\bDraining\"\x1f\n" +
+	"\x05Evict\x12\x16\n" +
+	"\x06socket\x18\x01 \x01(\x04R\x06socket\"\b\n" +
 	"\x06Retire\"\xf0\x02\n" +
 	"\x05Cargo\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\fR\x05state\x12\x16\n" +
@@ -2335,7 +2400,7 @@ func file_worker_proto_rawDescGZIP() []byte {
 }
 
 var file_worker_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_worker_proto_goTypes = []any{
 	(Dialed_Refusal)(0), // 0: relay.worker.Dialed.Refusal
 	(*Message)(nil),     // 1: relay.worker.Message
@@ -2362,8 +2427,9 @@ var file_worker_proto_goTypes = []any{
 	(*Resume)(nil),      // 22: relay.worker.Resume
 	(*Release)(nil),     // 23: relay.worker.Release
 	(*Draining)(nil),    // 24: relay.worker.Draining
-	(*Retire)(nil),      // 25: relay.worker.Retire
-	(*Cargo)(nil),       // 26: relay.worker.Cargo
+	(*Evict)(nil),       // 25: relay.worker.Evict
+	(*Retire)(nil),      // 26: relay.worker.Retire
+	(*Cargo)(nil),       // 27: relay.worker.Cargo
 }
 var file_worker_proto_depIdxs = []int32{
 	2,  // 0: relay.worker.Message.hello:type_name -> relay.worker.Hello
@@ -2374,7 +2440,7 @@ var file_worker_proto_depIdxs = []int32{
 	14, // 5: relay.worker.Message.yielded:type_name -> relay.worker.Yielded
 	16, // 6: relay.worker.Message.adopted:type_name -> relay.worker.Adopted
 	17, // 7: relay.worker.Message.declined:type_name -> relay.worker.Declined
-	25, // 8: relay.worker.Message.retire:type_name -> relay.worker.Retire
+	26, // 8: relay.worker.Message.retire:type_name -> relay.worker.Retire
 	19, // 9: relay.worker.Message.available:type_name -> relay.worker.Available
 	20, // 10: relay.worker.Message.abandoned:type_name -> relay.worker.Abandoned
 	8,  // 11: relay.worker.Message.dial:type_name -> relay.worker.Dial
@@ -2388,19 +2454,20 @@ var file_worker_proto_depIdxs = []int32{
 	3,  // 19: relay.worker.Message.vips:type_name -> relay.worker.Vips
 	9,  // 20: relay.worker.Message.dialed:type_name -> relay.worker.Dialed
 	11, // 21: relay.worker.Message.checked:type_name -> relay.worker.Checked
-	7,  // 22: relay.worker.Message.leg:type_name -> relay.worker.Leg
-	7,  // 23: relay.worker.Opened.legs:type_name -> relay.worker.Leg
-	26, // 24: relay.worker.Leg.cargo:type_name -> relay.worker.Cargo
-	7,  // 25: relay.worker.Dialed.leg:type_name -> relay.worker.Leg
-	0,  // 26: relay.worker.Dialed.refusal:type_name -> relay.worker.Dialed.Refusal
-	26, // 27: relay.worker.Yielded.cargo:type_name -> relay.worker.Cargo
-	26, // 28: relay.worker.Adopt.cargo:type_name -> relay.worker.Cargo
-	18, // 29: relay.worker.Declined.kept:type_name -> relay.worker.Kept
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	25, // 22: relay.worker.Message.evict:type_name -> relay.worker.Evict
+	7,  // 23: relay.worker.Message.leg:type_name -> relay.worker.Leg
+	7,  // 24: relay.worker.Opened.legs:type_name -> relay.worker.Leg
+	27, // 25: relay.worker.Leg.cargo:type_name -> relay.worker.Cargo
+	7,  // 26: relay.worker.Dialed.leg:type_name -> relay.worker.Leg
+	0,  // 27: relay.worker.Dialed.refusal:type_name -> relay.worker.Dialed.Refusal
+	27, // 28: relay.worker.Yielded.cargo:type_name -> relay.worker.Cargo
+	27, // 29: relay.worker.Adopt.cargo:type_name -> relay.worker.Cargo
+	18, // 30: relay.worker.Declined.kept:type_name -> relay.worker.Kept
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_worker_proto_init() }
@@ -2431,16 +2498,17 @@ func file_worker_proto_init() {
 		(*Message_Vips)(nil),
 		(*Message_Dialed)(nil),
 		(*Message_Checked)(nil),
+		(*Message_Evict)(nil),
 		(*Message_Leg)(nil),
 	}
-	file_worker_proto_msgTypes[25].OneofWrappers = []any{}
+	file_worker_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_worker_proto_rawDesc), len(file_worker_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -30,6 +30,7 @@ Each entry says how a bug showed, and what its cause, its fix and its test are. 
 - [B11: a ticket resumed under another server name](B11-a-ticket-has-a-name.md)
 - [B12: a changed `backend-ca` was not read](B12-every-file-is-followed.md)
 - [B13: a leg that was routed by another link could pass the fence](B13-a-leg-by-another-link.md)
+- [B19: `--evict` left a pair whose backend was not reading](B19-evicting-a-stalled-pair.md)
 - [D1: IDs that differed in white space made one message](D1-an-id-is-any-bytes.md)
 - [D2: a router's start shrank the log](D2-a-routers-start-shrank-the-log.md)
 - [D3: a backup was believed after an empty start](D3-a-backup-after-a-loss.md)

@@ -154,6 +154,14 @@ func (n *Node) Where(f steering.Flow) FlowState {
 	return w
 }
 
+// Holder returns the worker that holds the socket of f, and its name for that. Both are zero if none does.
+func (n *Node) Holder(f steering.Flow) (WorkerID, SocketID) {
+	if e := n.bucketOf(f).entry(f); e != nil && e.state == served {
+		return e.worker.id, e.socket
+	}
+	return 0, 0
+}
+
 // Unfinished returns the other party of each handoff that is not over, once each. It leaves out follow-ups
 // to an owner that is answering: they come and go for as long as a straggler is stuck, through no fault of that owner's.
 func (n *Node) Unfinished() (peers []netip.Addr) {

@@ -152,8 +152,12 @@ func (g drainGateway) Known() []fleet.Gateway {
 
 func (g drainGateway) Evict(f steering.Flow) bool {
 	return call(g.mail, func(l *loop) bool {
-		if socket, _ := l.table.Lookup(f.Service, f.Client); socket != sockdiag.Connected || !l.node.Where(f).StaysBecause.Given() {
+		if !l.node.Where(f).StaysBecause.Given() {
 			return false
+		}
+		if socket, err := l.table.Lookup(f.Service, f.Client); socket != sockdiag.Connected {
+			id, socket := l.node.Holder(f)
+			return err == nil && l.workers[id].evict(socket)
 		}
 		v, err := l.table.PickUnfenced(f.Service, f.Client)
 		if err == nil {

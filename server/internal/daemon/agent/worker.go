@@ -80,6 +80,15 @@ func (w *worker) tellVIPs(vips []netip.Addr) {
 	w.send(&wl.Message{Body: &wl.Message_Vips{Vips: told}}, wl.NoFD)
 }
 
+// evict is for a client that has ended, and reports whether w is a proxy, which may be keeping it for its leg's sake.
+func (w *worker) evict(client handoff.SocketID) bool {
+	if w == nil || !w.pairs {
+		return false
+	}
+	w.send(&wl.Message{Body: &wl.Message_Evict{Evict: &wl.Evict{Socket: cookieOf(client)}}}, wl.NoFD)
+	return true
+}
+
 func (w *worker) announceDrain() {
 	w.send(&wl.Message{Body: &wl.Message_Draining{Draining: &wl.Draining{}}}, wl.NoFD)
 }

@@ -32,7 +32,7 @@ type Gateway interface {
 	Retry()
 	// Announce tells the servers that a drain is waiting for the connections that they keep.
 	Announce()
-	// Evict resets a straggler, and reports whether there was one.
+	// Evict resets a straggler, or if that has ended its leg, and reports whether there was one.
 	Evict(steering.Flow) bool
 	// GiveUpUnclosed empties State.Unclosed, and returns how many sockets that had.
 	GiveUpUnclosed() int

@@ -47,6 +47,7 @@ type evictor struct {
 	look          func() Inventory
 	since         map[steering.Flow]time.Time // when each was first found unable to move
 	due           []steering.Flow
+	ended         map[steering.Flow]bool
 	looked, next  time.Time
 	unclosedSince time.Time
 	sharers, turn int64 // how many gateways share the rate, and this one's place among them
@@ -78,7 +79,8 @@ func (op *Operation) evict(ctx context.Context, e *evictor, s State) {
 		e.next = now
 	}
 	for ; len(e.due) > 0 && !e.next.After(now) && ctx.Err() == nil; e.due = e.due[1:] {
-		if op.gateway.Evict(e.due[0]) {
+		if f := e.due[0]; op.gateway.Evict(f) && !e.ended[f] { // a pair may need a second call, for its leg
+			e.ended[f] = true
 			op.evicted.Add(1)
 			e.next = e.turnFrom(e.next.Add(e.gap))
 		}
@@ -116,7 +118,9 @@ func (e *evictor) findDue(inv Inventory) {
 		e.next = e.turnFrom(now)
 	}
 	var pinned, kept []steering.Flow
-	e.since = map[steering.Flow]time.Time{}
+	if e.since = map[steering.Flow]time.Time{}; e.ended == nil {
+		e.ended = map[steering.Flow]bool{}
+	}
 	for flow, o := range inv.Obstacles {
 		// One that waits for a slow worker or for its target could move, so it is neither, however long that takes.
 		switch code, allAnswer := o.Why.Code, len(inv.Absent) == 0; {
