@@ -3,12 +3,15 @@
 package worker
 
 import (
+	"context"
 	"errors"
 	"net/netip"
 	"os"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/tidewater/relay/internal/poll"
 )
 
 const (
@@ -43,8 +46,7 @@ func (l *Listener) acceptClients() {
 	}
 	// Closing the socket would reset what the kernel has queued on it.
 	_ = raw.Control(func(fd uintptr) {
-		for l.acceptOne(int(fd)) == nil {
-		}
+		l.emptyQueue(int(fd))
 		// A duplicate may be on its way to an agent that is not reading.
 		_ = unix.Shutdown(int(fd), unix.SHUT_RD)
 	})
@@ -52,17 +54,60 @@ func (l *Listener) acceptClients() {
 
 	l.mu.Lock()
 	close(l.listenClosed)
-	l.sendLocked(retireMessage())
+	l.retireLocked()
 	l.mu.Unlock()
 	l.descriptorClosed()
 }
 
-// stopAccepting returns once the listening socket is closed.
-func (l *Listener) stopAccepting() {
+// emptyQueue accepts what the kernel has queued. A process that is full has its sockets sent away first, to make room.
+func (l *Listener) emptyQueue(fd int) {
+	for {
+		err := l.acceptOne(fd)
+		if err == nil {
+			continue
+		}
+		if full := errors.Is(err, errFull) || errors.Is(err, unix.EMFILE); !full || !poll.Readable(fd) || !l.askForRoom() {
+			return
+		}
+		_ = unix.Listen(fd, 0) // no more clients join the queue
+		time.Sleep(acceptPause)
+	}
+}
+
+// askForRoom reports whether that is worth waiting for.
+func (l *Listener) askForRoom() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.isClosed() || l.patience.Err() != nil {
+		return false
+	}
+	l.retireLocked()
+	return true
+}
+
+func (l *Listener) retireLocked() {
+	if !l.retired {
+		l.retired = true
+		l.sendLocked(retireMessage())
+	}
+}
+
+// stopAccepting returns once the listening socket is closed. Until patience ends, that waits for room for the clients that it has queued.
+func (l *Listener) stopAccepting(patience context.Context) {
+	l.mu.Lock()
+	l.patience = patience
+	l.mu.Unlock()
 	l.advance(stopping)
 	_ = l.file.SetReadDeadline(longAgo)
 	l.Start()
-	<-l.listenClosed
+	for {
+		select {
+		case <-l.listenClosed:
+			return
+		case <-time.After(announceInterval):
+			l.announceDrain()
+		}
+	}
 }
 
 // awaitRoom waits for room in the queue, and reports whether to go on.

@@ -116,10 +116,8 @@ func (l *Listener) greet(link *workerlink.Link) {
 		}
 	}
 	l.sendLocked(readyMessage(l))
-	select {
-	case <-l.listenClosed:
+	if l.retired {
 		l.sendLocked(retireMessage())
-	default:
 	}
 }
 

@@ -72,9 +72,11 @@ type Listener struct {
 	draining chan struct{}    // made when asked for
 	dialer   dialer
 	phase    phase
-	former   bool           // see SetFormer
-	cutOffAt time.Time      // when a connection last ended as it arrived
-	waits    [waitKinds]int // sockets that a closed listener has yet to find a home (home.go)
+	patience context.Context // see stopAccepting
+	retired  bool            // it has sent Retire, or would have
+	former   bool            // see SetFormer
+	cutOffAt time.Time       // when a connection last ended as it arrived
+	waits    [waitKinds]int  // sockets that a closed listener has yet to find a home (home.go)
 }
 
 func newListener(config Config, file *os.File, addr *net.TCPAddr, beacon *workerlink.Beacon, poller *poll.Poller) *Listener {

@@ -14,7 +14,7 @@ const announceInterval = time.Second
 func (l *Listener) Retire(ctx context.Context) error {
 	l.retiring.Add(1)
 	defer l.retiring.Add(-1)
-	l.stopAccepting()
+	l.stopAccepting(ctx)
 	for ctx.Err() == nil {
 		l.announceDrain()
 		select {
@@ -37,7 +37,7 @@ func (l *Listener) Retire(ctx context.Context) error {
 func (l *Listener) Close() error {
 	first := l.advance(closingDown)
 	if first {
-		l.stopAccepting()
+		l.stopAccepting(l.closing)
 		for _, s := range l.held() {
 			s.noteClose()
 		}

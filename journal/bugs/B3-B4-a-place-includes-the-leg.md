@@ -26,4 +26,12 @@ A leg whose greeting fails is reset, so that it does not linger beside the next 
 An older source asks for too little. The target then refuses the clients that do not fit, one by one, and they stay where they are.
 With an older agent at the target, the worker's own vote does that.
 
+## A full edge that stops
+
+The same clients were reset by SIGTERM, if the host had no other edge for the kernel to pass them to. The listener closed its socket as soon as it had no room to accept,
+and only then asked for its pairs to be taken away. Now `Retire` asks first, lets no more clients into the queue, and accepts the rest as room comes free.
+`Close` does not wait so, since a program may end its connections only after that has returned.
+
+## What is left
+
 A program that calls `relay.Dial` itself still gets an error from it when its process is full, as it would from `net.Dial`. Only it knows how many legs a client needs.

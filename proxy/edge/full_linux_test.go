@@ -5,6 +5,8 @@ import (
 	"os"
 	"syscall"
 	"testing"
+
+	"github.com/tidewater/relay/relaytest"
 )
 
 // fullAt is how many pairs fit in the small edge, which keeps half of its descriptors in reserve.
@@ -19,6 +21,18 @@ func beSmallEdge(t *testing.T) bool {
 }
 
 func TestAFullEdgeLeavesClientsWaitingUntilOthersLeave(t *testing.T) {
+	overfill(t, func(*world, *relaytest.Process) {})
+}
+
+func TestAFullEdgeThatStopsPassesOnTheClientsThatAreWaiting(t *testing.T) {
+	overfill(t, func(w *world, full *relaytest.Process) {
+		check(t, full.Process.Signal(syscall.SIGTERM))
+		w.start()
+	})
+}
+
+// overfill calls then when an edge is full, and expects every client to be served.
+func overfill(t *testing.T, then func(*world, *relaytest.Process)) {
 	if beSmallEdge(t) {
 		return
 	}
@@ -35,6 +49,7 @@ func TestAFullEdgeLeavesClientsWaitingUntilOthersLeave(t *testing.T) {
 	for range fullAt {
 		served = append(served, w.accept())
 	}
+	then(w, edge)
 	for left := len(clients); left > 0; left-- {
 		expect(t, served[0], []byte("hello"))
 		send(t, served[0], []byte("bye"))

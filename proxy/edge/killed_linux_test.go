@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"os/signal"
 	"strings"
 	"syscall"
 	"testing"
@@ -21,7 +22,13 @@ const backendVariable = "EDGE_TEST_BACKEND"
 func beEdge(t *testing.T) bool {
 	backend := os.Getenv(backendVariable)
 	if backend != "" {
-		check(t, New(Listening.Listen).Apply([]Route{{Listen: "127.0.0.1:0", Backends: []string{backend}}}))
+		e, stops := New(Listening.Listen), make(chan os.Signal, 1)
+		signal.Notify(stops, syscall.SIGTERM)
+		check(t, e.Apply([]Route{{Listen: "127.0.0.1:0", Backends: []string{backend}}}))
+		go func() {
+			<-stops
+			_ = e.Stop(t.Context())
+		}()
 		_, _ = io.Copy(io.Discard, os.Stdin)
 	}
 	return backend != ""
