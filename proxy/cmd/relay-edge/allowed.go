@@ -18,7 +18,7 @@ import (
 	"github.com/tidewater/relay/internal/workerlink"
 )
 
-// askTimeout is for looking the backends up, and again for the agent's answer. Both fit in the unit's wait for a reload.
+// askTimeout is for looking the backends up, and again for the agent's answer.
 const askTimeout = 2 * time.Second
 
 // checkAllowed returns an error if the agent would refuse to dial a backend, and says whether that leaves a listener with none.
