@@ -233,7 +233,7 @@ func (f *Fleet) releaseAll(ln relay.Listener) {
 }
 
 func (w *worker) yield(handoff, cookie uint64) {
-	yield := &workerlink.Yield{Handoff: handoff, Socket: cookie}
+	yield := &workerlink.Yield{Handoff: handoff, Socket: cookie, Patient: true} // as a drain with no limit does
 	_ = w.link.Send(&workerlink.Message{Body: &workerlink.Message_Yield{Yield: yield}}, workerlink.NoFD)
 }
 

@@ -35,7 +35,8 @@ type Option struct{ apply func(*layer.Protocol) }
 
 // WithHandshakeTimeout sets how long a client has to complete its handshake.
 // The default is two minutes. Whatever it is, a handshake is closed once it has
-// held up a drain for 15 seconds with no progress, or 25 in all. A client that has sent nothing moves.
+// held up its worker's exit for 15 seconds with no progress, or 25 in all, or a drain has reached its limit.
+// A client that has sent nothing moves.
 func WithHandshakeTimeout(d time.Duration) Option {
 	return Option{func(p *layer.Protocol) { p.Timeout = d }}
 }

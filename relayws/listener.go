@@ -56,9 +56,9 @@ type Config struct {
 	WriteType MessageType
 
 	// HandshakeTimeout is how long a client has to upgrade, or to ask for a page, and then how long that
-	// may make no progress. Zero means two minutes, and then 15. Whatever it is, a connection is closed once its
-	// handshakes, that of TLS too, have held up a drain for 15 seconds with no progress, or 25 in all.
-	// Once Handler has the request, only 15 seconds in which the client does nothing count.
+	// may make no progress. Zero means two minutes, and then 15. A drain waits for that long, unless it has a limit.
+	// A connection is closed sooner once its handshakes, that of TLS too, have held up its worker's exit for 15 seconds with no progress, or 25 in all.
+	// Once Handler has the request, it is closed when it has held up an exit or a drain for 15 seconds in which the client does nothing.
 	HandshakeTimeout time.Duration
 
 	// Logger hears of failed upgrades (at debug level) and of panics in the

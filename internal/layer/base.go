@@ -36,17 +36,19 @@ func (Foreign) MaxState() int                       { return 1 << 20 } // Listen
 func (Foreign) InputCapacity() int                  { return 0 }
 func (Foreign) Delivered() uint64                   { return 0 }
 func (Foreign) Hurry()                              {}
-func (f Foreign) StayForHandshake() func()          { return f.Stay() }
 func (f Foreign) StayForRequest() func()            { return f.Stay() }
 func (Foreign) EndsAtDrain(bool)                    {}
 func (Foreign) HeldUp() time.Duration               { return 0 }
-func (Foreign) Excuse(time.Duration)                {}
+func (Foreign) Awaited() bool                       { return false }
+func (Foreign) GiveUp()                             {}
 func (Foreign) Withhold() (<-chan struct{}, func()) { return nil, func() {} }
 func (Foreign) Unclaim()                            {}
 func (Foreign) HasInput() bool                      { return false }
 func (Foreign) Silent() bool                        { return true }
 func (Foreign) GiveBackIfSilent() bool              { return false }
 func (Foreign) Resuming() func()                    { return func() {} }
+
+func (f Foreign) StayForHandshake() (<-chan struct{}, func()) { return nil, f.Stay() }
 
 func (f Foreign) ExpectFarewell()             { f.Pin(worker.PinExpectFarewell) }
 func (f Foreign) Abandon(why error)           { f.Pin(worker.PinAbandon + why.Error()) }

@@ -203,11 +203,10 @@ func (l *listener) admit(inner relay.Conn, a arrival) {
 		return
 	}
 	l.handshakes.Add(1)
-	began := time.Now()
-	release := Base(inner).StayForHandshake()
+	overdue, release := Base(inner).StayForHandshake()
 	go func() {
 		defer l.handshakes.Add(-1)
-		if a.conn = l.handshake(inner, began, a.closing); a.conn == nil {
+		if a.conn = l.handshake(inner, a.closing, overdue); a.conn == nil {
 			_ = inner.Close()
 			a.release()
 		}
@@ -219,16 +218,19 @@ func (l *listener) admit(inner relay.Conn, a arrival) {
 }
 
 // handshake returns nil if there is no connection for the application.
-func (l *listener) handshake(inner relay.Conn, began time.Time, closing <-chan struct{}) relay.Conn {
+func (l *listener) handshake(inner relay.Conn, closing, overdue <-chan struct{}) relay.Conn {
 	ctx, cancel := context.WithCancelCause(context.Background())
 	defer cancel(nil)
 	tab := new(Tab)
 	ctx = context.WithValue(ctx, tabKey{}, tab)
-	go func() { cancel(l.await(inner, tab, began, closing, ctx.Done())) }()
+	go func() { cancel(l.await(inner, tab, closing, overdue, ctx.Done())) }()
 	// Closing, unlike a deadline, also frees a drain from a hook that is stuck.
 	closed := make(chan struct{})
 	keep := context.AfterFunc(ctx, func() {
 		defer close(closed)
+		if errors.Is(context.Cause(ctx), errOverdue) {
+			Base(inner).GiveUp()
+		}
 		_ = inner.Close()
 	})
 	defer func() {
@@ -245,7 +247,7 @@ func (l *listener) handshake(inner relay.Conn, began time.Time, closing <-chan s
 	switch {
 	case err == nil:
 		return conn
-	case errors.Is(err, errInTheWay) || errors.Is(err, errCrowded):
+	case errors.Is(err, errInTheWay) || errors.Is(err, errOverdue) || errors.Is(err, errCrowded):
 		l.protocol.Logger.Warn("closed an unfinished handshake", "client", inner.RemoteAddr(), "reason", err, "total", l.givenUp.Add(1))
 	default:
 		l.protocol.Logger.Debug("handshake failed", "client", inner.RemoteAddr(), "error", err)

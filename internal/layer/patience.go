@@ -15,10 +15,10 @@ const (
 	DefaultTimeout = 2 * time.Minute
 	// defaultStall is how long a page may make no progress. A steady reader shows none until it has freed much of its buffer.
 	defaultStall = 15 * time.Minute
-	// grace is how long it may be in the way: of a drain, of Close, or of other clients.
+	// grace is how long it may be in the way: of its worker's exit, of Close, or of other clients. A drain sets its own limit, except for a page.
 	// After an outage of 6 s, TCP does not try again until 12.6 s have passed.
 	grace = 15 * time.Second
-	// maxEarned is how much of its time in a drain's way a handshake can win back, by getting a step further.
+	// maxEarned is how much of its time in an exit's way a handshake can win back, by getting a step further.
 	maxEarned = 10 * time.Second
 	// lookInterval is the most that a pause of this process counts for.
 	lookInterval = time.Second
@@ -27,6 +27,7 @@ const (
 var (
 	errTimeout  = errors.New("it took too long")
 	errInTheWay = errors.New("it was holding up a drain, or its listener's Close")
+	errOverdue  = errors.New("a drain has reached its limit")
 	errCrowded  = errors.New("it was slow, and too many others were waiting")
 )
 
@@ -72,8 +73,7 @@ func (t *Tab) settled() bool {
 }
 
 // await returns nil once done is closed, or else why to give up on c's handshake.
-// Each look is timed from the last, and the first from looked, so that no pause falls between two.
-func (l *listener) await(c relay.Conn, tab *Tab, looked time.Time, closing, done <-chan struct{}) error {
+func (l *listener) await(c relay.Conn, tab *Tab, closing, overdue, done <-chan struct{}) error {
 	if closing == nil {
 		closing = l.closing.Done()
 	}
@@ -89,18 +89,21 @@ func (l *listener) await(c relay.Conn, tab *Tab, looked time.Time, closing, done
 				return net.ErrClosed
 			}
 			continue
+		case <-overdue:
+			if overdue = nil; tab.steps.Load() > 0 { // a page is no handshake
+				continue
+			} else if base.GiveBackIfSilent() {
+				return net.ErrClosed
+			}
+			return errOverdue
 		case <-time.After(interval):
 		}
 		if age += interval; closing == nil {
 			sinceClose += interval
 		}
-		slept := time.Since(looked)
-		if looked = looked.Add(slept); slept > interval+lookInterval {
-			base.Excuse(slept) // the process was paused, and perhaps its host
-		}
 		heldUp, settled := base.HeldUp(), tab.settled()
-		if settled {
-			excused = max(heldUp, 0)
+		if settled || tab.steps.Load() == 0 && base.Awaited() {
+			excused = heldUp
 		} else if now := base.Delivered(); now != delivered { // bytes that only trickle in draw no answer
 			delivered, excused = now, max(excused, min(heldUp, maxEarned))
 		}

@@ -29,9 +29,34 @@ func TestAHandshakeThatGetsFurtherEarnsTimeButNotForEver(t *testing.T) {
 			t.Parallel()
 			l := &listener{protocol: Protocol{Timeout: time.Hour}, stall: time.Hour, closing: t.Context()}
 			conn := &laggard{delivered: c.delivered}
-			if err := l.await(conn, new(Tab), time.Now(), nil, nil); !errors.Is(err, errInTheWay) || conn.heldUp != c.want {
+			if err := l.await(conn, new(Tab), nil, nil, nil); !errors.Is(err, errInTheWay) || conn.heldUp != c.want {
 				t.Errorf("after %v: %v", conn.heldUp, err)
 			}
 		})
+	}
+}
+
+// An awaited connection has held up a drain for a minute more at each look. After the second, that drain's time is up.
+type awaited struct {
+	Foreign
+	heldUp  time.Duration
+	overdue chan struct{}
+}
+
+func (*awaited) Awaited() bool { return true }
+
+func (c *awaited) HeldUp() time.Duration {
+	if c.heldUp += time.Minute; c.heldUp == 2*time.Minute {
+		c.overdue <- struct{}{}
+	}
+	return c.heldUp
+}
+
+func TestADrainEndsAHandshakeOnlyWhenItSaysSo(t *testing.T) {
+	t.Parallel()
+	l := &listener{protocol: Protocol{Timeout: time.Hour}, stall: time.Hour, closing: t.Context()}
+	conn := &awaited{overdue: make(chan struct{}, 1)}
+	if err := l.await(conn, new(Tab), nil, conn.overdue, nil); !errors.Is(err, errOverdue) {
+		t.Errorf("after %v: %v", conn.heldUp, err)
 	}
 }

@@ -37,7 +37,6 @@ type Conn struct {
 	hurried     bool // a layer is closing it
 	tookOver    bool // a Write has joined the backlog, since the last StayForRequest
 	renewed     bool // and the write deadline has been set since
-	greeting    bool // one of its stays is a layer's handshake
 	answering   bool // or an HTTP request: see StayForRequest
 	trusting    bool // see TrustPoller
 	paired      bool // see JoinPair
@@ -47,10 +46,11 @@ type Conn struct {
 	stays       int32
 
 	moving      chan struct{} // made when first asked for
+	greeting    chan struct{} // nil unless one of its stays is a layer's handshake: see StayForHandshake
 	waker       *poll.Waker   // nil unless it is parked
 	stayedAt    time.Duration // when its stays began, since epoch
 	heldUp      time.Duration // how long staying has kept a drain waiting
-	askedAt     time.Time     // when it last did
+	askedAt     time.Duration // when it last did, likewise since epoch; zero if never
 	keptForStay int           // output that has joined the backlog so that a Stay could end
 
 	readDeadline, writeDeadline time.Time

@@ -43,7 +43,7 @@ func (s *socket) keptBecause(stayedSince time.Duration) string {
 		return s.pinnedBecause()
 	case !c.told && s.listener.keepsServed():
 		return reasonClosed
-	case c.stays > 0 && !c.greeting && c.stayedAt <= stayedSince:
+	case c.stays > 0 && c.greeting == nil && c.stayedAt <= stayedSince:
 		return reasonStaying
 	}
 	return ""

@@ -28,11 +28,12 @@ type Base interface {
 	Resuming() (done func())
 
 	// These are in stay.go.
-	StayForHandshake() (release func())
+	StayForHandshake() (overdue <-chan struct{}, release func())
 	StayForRequest() (release func())
 	EndsAtDrain(idle bool)
 	HeldUp() time.Duration
-	Excuse(time.Duration)
+	Awaited() bool
+	GiveUp()
 
 	// Withhold says that the application does not have the connection, until release is called.
 	// Meanwhile the listener's Close waits for it, and Handoff does not. closing is closed at that Close.

@@ -25,7 +25,7 @@ func serveWebSockets() {
 	log.Fatal(err)
 }
 
-// After a host has been frozen, its client's next try may be longer in coming than a drain allows a handshake.
+// After a host has been frozen, its client's next try may be longer in coming than an exit allows a handshake.
 func TestADrainAllowsAHandshakeTheTimeThatItsWorkerWasPaused(t *testing.T) {
 	t.Parallel()
 	f := relaytest.New(t)

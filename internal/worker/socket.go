@@ -95,6 +95,7 @@ type socket struct {
 	adopted   bool  // it was another worker's before
 	asked     bool  // its Yield awaits an answer
 	unhurried bool  // and no drain waits for that
+	patient   bool  // or one does, and will say when the time is up
 	givenBack uint8 // see GiveBackIfSilent
 
 	// For parked conns.

@@ -28,8 +28,6 @@ const (
 	maxYieldWait = 100 * time.Millisecond
 	// lastPinned is time for a pinned connection to end where it is, once it is closed.
 	lastPinned = time.Second
-	// maxExcuse, with the 15 s that the layers allow a handshake, is within what a drain waits.
-	maxExcuse = 15 * time.Second
 	// maxStayingBacklog bounds the output that is kept so that a Stay can end though its client does not read.
 	maxStayingBacklog = 256 << 10
 )
@@ -54,14 +52,28 @@ func (c *Conn) Stay() (release func()) {
 	})
 }
 
-// StayForHandshake is Stay for the layers, and tells the agent why.
-func (c *Conn) StayForHandshake() (release func()) {
-	_ = c.do("stay", func(*socket) { c.greeting = true })
+// StayForHandshake is Stay for the layers, and tells the agent why. overdue receives when a drain has reached its limit.
+func (c *Conn) StayForHandshake() (overdue <-chan struct{}, release func()) {
+	greeting := make(chan struct{}, 1)
+	_ = c.do("stay", func(*socket) { c.greeting = greeting })
 	stay := c.Stay()
-	return func() {
-		_ = c.do("stay", func(*socket) { c.greeting = false })
+	return greeting, func() {
+		_ = c.do("stay", func(*socket) { c.greeting = nil })
 		stay()
 	}
+}
+
+// Awaited reports whether what the connection holds up is a drain that will say when it can wait no longer.
+func (c *Conn) Awaited() (is bool) {
+	_ = c.do("stay", func(s *socket) { is = s.patient })
+	return is
+}
+
+// GiveUp has that drain count the connection's handshake, which is about to be closed.
+func (c *Conn) GiveUp() {
+	_ = c.do("stay", func(s *socket) {
+		s.listener.send(&workerlink.Message{Body: &workerlink.Message_Declined{Declined: &workerlink.Declined{Socket: s.cookie, GivenUp: true}}})
+	})
 }
 
 // StayForRequest is Stay for relayhttp. A Read that runs beside a Write only watches for the client's end, so
@@ -130,11 +142,11 @@ func (c *Conn) holdsUpAMove() bool {
 
 // declineForNow refuses the pending Yield, and remembers it.
 func (c *Conn) declineForNow() {
-	if c.keptWaiting() && !c.socket.unhurried && !c.socket.delayedHere() {
-		c.heldUp += time.Since(c.askedAt)
+	if c.keptWaiting() && !c.socket.unhurried {
+		c.heldUp += time.Since(processStart) - c.askedAt
 	}
-	c.askedAt = time.Now()
-	if c.greeting {
+	c.askedAt = time.Since(processStart)
+	if c.greeting != nil {
 		c.socket.decline(workerlink.InHandshake)
 	} else {
 		c.socket.decline(reasonStaying)
@@ -144,31 +156,13 @@ func (c *Conn) declineForNow() {
 	}
 }
 
-// delayedHere reports whether the client is waiting for output, on a connection whose segments
-// this host has refused to send, as a full link does. Linux counts those as sent, though the
-// stream has not advanced. No client can bring that about.
-func (s *socket) delayedHere() bool {
-	undelivered := s.undelivered()
-	if undelivered == 0 {
-		return false
-	}
-	info := s.tcpInfo()
-	return info.Bytes_sent-info.Bytes_retrans+uint64(info.Notsent_bytes) > info.Bytes_acked+uint64(undelivered)
+// keptWaiting reports whether a move is probably still waiting for c.
+func (c *Conn) keptWaiting() bool {
+	return c.askedAt != 0 && time.Since(processStart)-c.askedAt < maxAskGap
 }
 
-// keptWaiting reports whether a move is probably still waiting for c.
-func (c *Conn) keptWaiting() bool { return !c.askedAt.IsZero() && time.Since(c.askedAt) < maxAskGap }
-
-// HeldUp returns how long the connection has kept a drain or its worker's exit waiting, by staying,
-// apart from the time for which this host's link is to blame. It is for the layers,
-// which must not let a handshake hold up a drain for ever.
+// HeldUp returns how long the connection has kept a drain or its worker's exit waiting, by staying.
 func (c *Conn) HeldUp() (d time.Duration) {
 	_ = c.do("stay", func(*socket) { d = c.heldUp })
 	return d
-}
-
-// Excuse takes d off HeldUp, for a fault that lasted so long. TCP doubles its wait at
-// each try, so the client's next may come as long again after the fault has ended.
-func (c *Conn) Excuse(d time.Duration) {
-	_ = c.do("stay", func(*socket) { c.heldUp = max(c.heldUp-d, -maxExcuse) })
 }

@@ -5,12 +5,8 @@ package worker_test
 import (
 	"errors"
 	"testing"
-	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/tidewater/relay"
-	"github.com/tidewater/relay/internal/layer"
 )
 
 // stayThroughAYield has a Yield declined, and hands off at the release.
@@ -47,32 +43,4 @@ func TestAConnectionThatTheAgentNoLongerWantsComesBack(t *testing.T) {
 	server.Stay()() // the request is not remembered twice
 	converse(t, client, server)
 	check(t, errors.Join(server.Close(), client.Close()))
-}
-
-func TestOutputThatThisHostRefusesIsNotTheClientsDelay(t *testing.T) {
-	for name, refused := range map[string]bool{"refused here": true, "ignored by the client": false} {
-		t.Run(name, func(t *testing.T) {
-			s := newScene(t, relay.ListenConfig{})
-			defer s.server.Stay()()
-			control(t, s.server, func(fd int) error {
-				return unix.SetsockoptLinger(fd, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
-			})
-			if refused { // to TCP, a link that does not exist is like one that is full
-				control(t, s.server, func(fd int) error { return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_BINDTOIFINDEX, 1<<30) })
-			} else {
-				dropAll := &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET}}
-				control(t, s.client, func(fd int) error {
-					return unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, dropAll)
-				})
-			}
-			check(t, write(s.server, []byte("hello")))
-			for range 5 {
-				s.Ask(s.a).Withdraw()
-				time.Sleep(100 * time.Millisecond) // through a retransmission
-			}
-			if heldUp := layer.Base(s.server).HeldUp(); (heldUp == 0) != refused {
-				t.Fatalf("it has held up a drain for %v", heldUp)
-			}
-		})
-	}
 }

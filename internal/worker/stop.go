@@ -59,7 +59,7 @@ func (s *socket) noteClose() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if c := s.conn; c != nil && !c.told {
-		c.askedAt = time.Time{}
+		c.askedAt = 0
 		s.decline(reasonClosed)
 	} else if s.state == queued && s.offerFirst() {
 		s.rest()

@@ -1259,8 +1259,13 @@ type Yield struct {
 	Unhurried bool `protobuf:"varint,3,opt,name=unhurried,proto3" json:"unhurried,omitempty"`
 	// The agent asks, with socket 0, for Declined.kept. A socket that is kept only for now
 	// is left out unless it has been so for stayed_for nanoseconds.
-	ListKept      bool  `protobuf:"varint,4,opt,name=list_kept,json=listKept,proto3" json:"list_kept,omitempty"`
-	StayedFor     int64 `protobuf:"varint,5,opt,name=stayed_for,json=stayedFor,proto3" json:"stayed_for,omitempty"`
+	ListKept  bool  `protobuf:"varint,4,opt,name=list_kept,json=listKept,proto3" json:"list_kept,omitempty"`
+	StayedFor int64 `protobuf:"varint,5,opt,name=stayed_for,json=stayedFor,proto3" json:"stayed_for,omitempty"`
+	// A drain waits for it, and will say when a handshake's time is up. With neither
+	// this nor unhurried, the worker itself limits how long a handshake may be in the way.
+	Patient bool `protobuf:"varint,6,opt,name=patient,proto3" json:"patient,omitempty"`
+	// That time is up. A worker that closes a handshake for it says so first: see Declined.given_up.
+	Overdue       bool `protobuf:"varint,7,opt,name=overdue,proto3" json:"overdue,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1328,6 +1333,20 @@ func (x *Yield) GetStayedFor() int64 {
 		return x.StayedFor
 	}
 	return 0
+}
+
+func (x *Yield) GetPatient() bool {
+	if x != nil {
+		return x.Patient
+	}
+	return false
+}
+
+func (x *Yield) GetOverdue() bool {
+	if x != nil {
+		return x.Overdue
+	}
+	return false
 }
 
 // Yielded lends a socket. The worker suspends its own descriptor: it keeps it
@@ -1547,7 +1566,8 @@ type Declined struct {
 	Socket        uint64                 `protobuf:"varint,2,opt,name=socket,proto3" json:"socket,omitempty"`
 	Reason        string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
 	Kept          []*Kept                `protobuf:"bytes,4,rep,name=kept,proto3" json:"kept,omitempty"`
-	Resuming      uint32                 `protobuf:"varint,5,opt,name=resuming,proto3" json:"resuming,omitempty"` // with kept: how many sockets have just been resumed, and may yet be Abandoned
+	Resuming      uint32                 `protobuf:"varint,5,opt,name=resuming,proto3" json:"resuming,omitempty"`              // with kept: how many sockets have just been resumed, and may yet be Abandoned
+	GivenUp       bool                   `protobuf:"varint,6,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"` // with handoff 0, after an overdue Yield: the socket's handshake is about to be closed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1615,6 +1635,13 @@ func (x *Declined) GetResuming() uint32 {
 		return x.Resuming
 	}
 	return 0
+}
+
+func (x *Declined) GetGivenUp() bool {
+	if x != nil {
+		return x.GivenUp
+	}
+	return false
 }
 
 // Kept lists the sockets whose Yield would be declined, for one reason.
@@ -2316,14 +2343,16 @@ const file_worker_proto_rawDesc = "" +
 	"\aChecked\x12\x1c\n" +
 	"\tforbidden\x18\x01 \x03(\tR\tforbidden\" \n" +
 	"\x06Closed\x12\x16\n" +
-	"\x06socket\x18\x01 \x01(\x04R\x06socket\"\x93\x01\n" +
+	"\x06socket\x18\x01 \x01(\x04R\x06socket\"\xc7\x01\n" +
 	"\x05Yield\x12\x18\n" +
 	"\ahandoff\x18\x01 \x01(\x04R\ahandoff\x12\x16\n" +
 	"\x06socket\x18\x02 \x01(\x04R\x06socket\x12\x1c\n" +
 	"\tunhurried\x18\x03 \x01(\bR\tunhurried\x12\x1b\n" +
 	"\tlist_kept\x18\x04 \x01(\bR\blistKept\x12\x1d\n" +
 	"\n" +
-	"stayed_for\x18\x05 \x01(\x03R\tstayedFor\"f\n" +
+	"stayed_for\x18\x05 \x01(\x03R\tstayedFor\x12\x18\n" +
+	"\apatient\x18\x06 \x01(\bR\apatient\x12\x18\n" +
+	"\aoverdue\x18\a \x01(\bR\aoverdue\"f\n" +
 	"\aYielded\x12\x18\n" +
 	"\ahandoff\x18\x01 \x01(\x04R\ahandoff\x12\x16\n" +
 	"\x06socket\x18\x02 \x01(\x04R\x06socket\x12)\n" +
@@ -2338,13 +2367,14 @@ const file_worker_proto_rawDesc = "" +
 	"\rgroup_service\x18\a \x01(\tR\fgroupService\";\n" +
 	"\aAdopted\x12\x18\n" +
 	"\ahandoff\x18\x01 \x01(\x04R\ahandoff\x12\x16\n" +
-	"\x06socket\x18\x02 \x01(\x04R\x06socket\"\x98\x01\n" +
+	"\x06socket\x18\x02 \x01(\x04R\x06socket\"\xb3\x01\n" +
 	"\bDeclined\x12\x18\n" +
 	"\ahandoff\x18\x01 \x01(\x04R\ahandoff\x12\x16\n" +
 	"\x06socket\x18\x02 \x01(\x04R\x06socket\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12&\n" +
 	"\x04kept\x18\x04 \x03(\v2\x12.relay.worker.KeptR\x04kept\x12\x1a\n" +
-	"\bresuming\x18\x05 \x01(\rR\bresuming\"Q\n" +
+	"\bresuming\x18\x05 \x01(\rR\bresuming\x12\x19\n" +
+	"\bgiven_up\x18\x06 \x01(\bR\agivenUp\"Q\n" +
 	"\x04Kept\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x17\n" +
 	"\afor_now\x18\x02 \x01(\bR\x06forNow\x12\x18\n" +

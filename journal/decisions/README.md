@@ -9,6 +9,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Changing the authority with no restart](authority-rotation.md)
 - [Servers that a drain treated badly](awkward-servers.md)
 - [A cheaper handoff](a-cheaper-handoff.md)
+- [A drain ends no handshake unless it was given a limit](a-drain-ends-no-handshake.md)
 - [A front that is lost with its gateway](a-front-that-is-lost-too.md)
 - [A short way through the gate](a-short-way-through-the-gate.md)
 - [A slow store gets less work](a-slow-store.md)

@@ -8,6 +8,9 @@ import (
 	"time"
 )
 
+// aLimit lets a drain give up handshakes, and changes neither its pace nor its time.
+const aLimit = "--evict 1/s"
+
 // floodOne leaves gw1 all the buckets, so that it alone meets a flood. Shared among four, one is too small to make any forget a handshake.
 func (r *round) floodOne() (stop func()) {
 	for _, g := range gateways[1:] {
@@ -46,7 +49,7 @@ func floodForgets(r *round) {
 	r.remark("%d handshakes forgotten", forgotten)
 	time.Sleep(12 * sec) // the flood's own have had their time
 	var drain sync.WaitGroup
-	drain.Go(func() { r.mustPowerOff("Q8", "gw1", "clients that a flood had hidden") })
+	drain.Go(func() { r.mustPowerOff("Q8", "gw1", "clients that a flood had hidden", aLimit) })
 	r.persist("Q8", "moving the buckets", func() bool {
 		states, _ := r.status()
 		return states["gw1"].Buckets == 0
@@ -61,7 +64,7 @@ func floodHoldsBack(r *round) {
 	stop := r.floodOne()
 	defer stop()
 	time.Sleep(12 * sec)
-	res := r.drain("gw1", "")
+	res := r.drain("gw1", aLimit)
 	took := res.to - res.from
 	r.expect("Q9", res.exit == 0 && took < 30*sec, "in a flood, a drain exited %d after %v", res.exit, took)
 	r.remark("the drain took %.1f s", took.Seconds())

@@ -89,8 +89,8 @@ func (r *round) powerOff(gateway, flags string) bool {
 }
 
 // mustPowerOff allows a gateway one drain, and then reboots it.
-func (r *round) mustPowerOff(id, gateway, beside string) {
-	if !r.powerOff(gateway, "") {
+func (r *round) mustPowerOff(id, gateway, beside string, flags ...string) {
+	if !r.powerOff(gateway, strings.Join(flags, " ")) {
 		r.expect(id, false, "drain %s failed beside %s", gateway, beside)
 		return
 	}

@@ -77,10 +77,10 @@ func synFlood(r *round) {
 	var flood sync.WaitGroup
 	flood.Go(func() { r.check(inNamespace(r.lab.node("client1").Netns, func() error { return r.sendSYNs(ctx) })) })
 	time.Sleep(8 * sec)
-	r.steadily(func() { r.mustPowerOff("Q3", "gw1", "a flood") })
+	r.steadily(func() { r.mustPowerOff("Q3", "gw1", "a flood", aLimit) })
 	stop()
 	flood.Wait()
-	r.mustPowerOff("Q3", "gw2", "what a flood had left")
+	r.mustPowerOff("Q3", "gw2", "what a flood had left", aLimit)
 }
 
 func (r *round) sendSYNs(ctx context.Context) error {

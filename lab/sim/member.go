@@ -127,7 +127,7 @@ func (m *member) watch() {
 }
 
 func (m *member) reviewAdmission() {
-	admission := handoff.Admission{Draining: m.mode() == fleet.Draining, Hurried: true} // which has it go round more owners
+	admission := handoff.Admission{Draining: m.mode() == fleet.Draining, Hurried: true, Limited: true} // which has it go round more owners
 	if m.mode() != fleet.Serving {
 		admission.Closed = reason.NotServing.Because("it is not serving")
 	}

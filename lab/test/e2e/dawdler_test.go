@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -14,7 +15,7 @@ import (
 	"github.com/tidewater/relay/server/lab/test/crowd"
 )
 
-// Longer than a drain waits for a TCP handshake, and than it waits for TLS.
+// Longer than a drain with --evict waits for a TCP handshake, and than it waits for TLS.
 const pastTCPGrace, pastTLSGrace = 12 * time.Second, 17 * time.Second
 
 // stallHandshakes connects n clients whose handshakes stay unfinished until finish, which checks an echo on each.
@@ -108,7 +109,7 @@ func TestAFloodDoesNotCrowdOutTheNewestHandshake(t *testing.T) {
 	finish()
 }
 
-func TestASlowTLSHandshakeIsClosedOnlyForADrain(t *testing.T) {
+func TestASlowTLSHandshakeIsClosedOnlyForADrainThatHasALimit(t *testing.T) {
 	f := startOnOne(t)
 	wss, _ := f.vips(7003)
 	slow := tls.Client(crowd.Dial(t, f.Fleet, wss), &tls.Config{InsecureSkipVerify: true})
@@ -116,7 +117,9 @@ func TestASlowTLSHandshakeIsClosedOnlyForADrain(t *testing.T) {
 	check(t, slow.Handshake())
 	// It never asks for its WebSocket, and another says nothing at all.
 	crowd.Dial(t, f.Fleet, wss)
-	f.MustRelay("drain", "gw1")
+	if p := f.operate("drain", "gw1", "--deadline", "10s"); p.Handshakes != 1 || p.Ended != 0 {
+		t.Errorf("the first must be counted, and the second must move: %+v", p)
+	}
 }
 
 // The agent goes on asking for a straggler after its drain has been called off.
@@ -132,4 +135,24 @@ func TestASlowTLSHandshakeSurvivesAMoveIfNoDrainIsWaiting(t *testing.T) {
 	check(t, err)
 	_, err = slow.Read(make([]byte, 1))
 	check(t, err)
+}
+
+func TestADrainWithNoLimitWaitsForASlowTLSHandshake(t *testing.T) {
+	f := startOnOne(t)
+	wss, _ := f.vips(7003)
+	slow := tls.Client(crowd.Dial(t, f.Fleet, wss), &tls.Config{InsecureSkipVerify: true})
+	check(t, slow.Handshake()) // so the worker has it, and awaits its request for a WebSocket
+	drained := f.drainInBackground(1)
+	eventually(t, "it said what bounds the wait", func() bool { return strings.Contains(f.gateway("gw1").Trouble, "--deadline") })
+	time.Sleep(pastTLSGrace)
+
+	_, err := io.WriteString(slow, "GET /ws HTTP/1.1\r\nHost: relay\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n"+
+		"Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n")
+	check(t, err)
+	_, err = slow.Read(make([]byte, 1))
+	check(t, err)
+	drained()
+	if g := f.gateway("gw2"); g.Connections != 1 {
+		t.Errorf("it did not move: %+v", g)
+	}
 }

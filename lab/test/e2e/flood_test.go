@@ -73,7 +73,7 @@ func TestAHandshakeThatAFloodPushedOutFinishesAfterItsBucketHasLeft(t *testing.T
 				}
 			}
 			eventually(t, "the ledger was full", func() bool { return f.gateway("gw1").Counters["drop_handshake_notes"] > 1000 })
-			drain := f.RelayCommand("drain", "gw1")
+			drain := f.RelayCommand("drain", "gw1", "--evict", "1") // or it waits for the flood's own to die
 			check(t, drain.Start())
 			eventually(t, "the buckets left", func() bool { g := f.gateway("gw1"); return g.Buckets+g.Handoffs == 0 })
 			finish()
@@ -110,7 +110,7 @@ func TestALatecomerHasOneGatewayThoughBothSendCookies(t *testing.T) {
 				}
 			}
 			eventually(t, "the ledger was full", func() bool { return f.gateway("gw1").Counters["drop_handshake_notes"] > 1000 })
-			f.MustRelay("drain", "gw1", "--detach")
+			f.MustRelay("drain", "gw1", "--detach", "--evict", "1")
 			eventually(t, "the buckets left", func() bool { g := f.gateway("gw1"); return g.Buckets+g.Handoffs == 0 })
 			if c.restart {
 				f.MustRelay("lab", "fault", "restart-agent", "gw1")

@@ -239,7 +239,7 @@ func TestADrainEndsInSpiteOfASYNFlood(t *testing.T) {
 			clients := crowd.Gather(t, f.Fleet, 100)
 			f.flood(crowd.EchoAddrs(f.Fleet)[0])
 			eventually(t, "the flood had set in", func() bool { return f.gateway("gw1").Counters["handshakes_noted"] > 5000 })
-			t.Log("seconds:", f.operate("drain", "gw1").Seconds)
+			t.Logf("%+v", f.operate("drain", "gw1", "--evict", "1"))
 			f.powerOff("gw1")
 			clients.Check()
 		})

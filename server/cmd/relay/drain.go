@@ -85,6 +85,7 @@ A host without which the store has no majority is drained all the same, but the 
 
 func (f *drainFlags) drain(ctx context.Context, names []string) error {
 	var caveat string
+	f.drains = true
 	err := f.operate(func(c *admin.Client, watch func(admin.Progress)) (err error) {
 		if names, err = f.hosts(ctx, c, names, f.Deadline); err == nil {
 			caveat, err = c.DrainToPowerOff(ctx, names[0], f.DrainOptions, watch, names[1:]...)

@@ -101,6 +101,7 @@ func (h *host) drain(ctx context.Context) error {
 		}
 		defer release() //nolint:errcheck // nothing was written
 	}
+	h.drains = true
 	return h.operate(func(c *admin.Client, watch func(admin.Progress)) error {
 		c.Store().RefuseHalf(false) // the host goes down anyway, and only its own fleet has its addresses
 		var noting error            // without the note it stays drained, which is better than not draining

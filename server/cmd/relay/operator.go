@@ -24,6 +24,8 @@ type operatorFlags struct {
 	fleet fleetFlags
 	lab   string
 	json  bool
+
+	drains bool // the operation is a drain
 }
 
 func (f *operatorFlags) register(cmd *cobra.Command) {

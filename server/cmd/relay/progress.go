@@ -37,12 +37,16 @@ func (f *operatorFlags) operate(run func(*admin.Client, func(admin.Progress)) er
 		if p := view.last; p.Evicted > 0 {
 			fmt.Printf("%d connections could not move, and were evicted.\n", p.Evicted)
 		}
-		if p := view.last; p.Handshakes > 0 {
+		if p := view.last; p.Handshakes > 0 && f.drains {
+			fmt.Printf(handshakesGivenUp, p.Handshakes)
+		} else if p.Handshakes > 0 {
 			fmt.Printf("%d handshakes are unfinished. Each will follow its bucket if it finishes.\n", p.Handshakes)
 		}
 		return err
 	})
 }
+
+const handshakesGivenUp = "%d handshakes were unfinished when the drain could wait no longer, and were given up.\n"
 
 // An outcome says why it is incomplete, so that its zeros cannot pass for success.
 type outcome struct {

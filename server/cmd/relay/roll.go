@@ -129,6 +129,9 @@ func runRoll(ctx context.Context, client *admin.Client, c roll.Config, asJSON bo
 	}
 	fmt.Printf("Patched %d of %d hosts. Moved %d connections in %.1f s, and %d handoffs aborted.\n",
 		len(result.Patched), len(result.Patched)+len(result.Left), result.Moved+result.Refilled, result.Seconds, result.Aborted)
+	if result.Handshakes > 0 {
+		fmt.Printf(handshakesGivenUp, result.Handshakes)
+	}
 	if result.Evicted > 0 {
 		fmt.Printf("%d connections could not move, and were evicted.\n", result.Evicted)
 	}

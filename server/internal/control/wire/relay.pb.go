@@ -1024,6 +1024,7 @@ type DrainRequest struct {
 	EvictPerSecond  uint32                 `protobuf:"varint,5,opt,name=evict_per_second,json=evictPerSecond,proto3" json:"evict_per_second,omitempty"`
 	With            []string               `protobuf:"bytes,6,rep,name=with,proto3" json:"with,omitempty"`                                                   // the gateways that are drained together
 	SinceFirstTryNs int64                  `protobuf:"varint,7,opt,name=since_first_try_ns,json=sinceFirstTryNs,proto3" json:"since_first_try_ns,omitempty"` // if it follows another unasked: how long ago that began
+	Unattended      bool                   `protobuf:"varint,12,opt,name=unattended,proto3" json:"unattended,omitempty"`                                     // a roll's or a shutdown's: nobody is there to give it a limit, so it waits only briefly for handshakes
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1105,6 +1106,13 @@ func (x *DrainRequest) GetSinceFirstTryNs() int64 {
 		return x.SinceFirstTryNs
 	}
 	return 0
+}
+
+func (x *DrainRequest) GetUnattended() bool {
+	if x != nil {
+		return x.Unattended
+	}
+	return false
 }
 
 type DryRunReport struct {
@@ -3436,7 +3444,7 @@ const file_relay_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a7\n" +
 	"\tRoomEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xe6\x01\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x86\x02\n" +
 	"\fDrainRequest\x12\x1b\n" +
 	"\twithin_ns\x18\x01 \x01(\x03R\bwithinNs\x12\x0e\n" +
 	"\x02to\x18\x02 \x03(\tR\x02to\x12\x1d\n" +
@@ -3446,7 +3454,10 @@ const file_relay_proto_rawDesc = "" +
 	"deadlineNs\x12(\n" +
 	"\x10evict_per_second\x18\x05 \x01(\rR\x0eevictPerSecond\x12\x12\n" +
 	"\x04with\x18\x06 \x03(\tR\x04with\x12+\n" +
-	"\x12since_first_try_ns\x18\a \x01(\x03R\x0fsinceFirstTryNs\"\x96\x01\n" +
+	"\x12since_first_try_ns\x18\a \x01(\x03R\x0fsinceFirstTryNs\x12\x1e\n" +
+	"\n" +
+	"unattended\x18\f \x01(\bR\n" +
+	"unattended\"\x96\x01\n" +
 	"\fDryRunReport\x12 \n" +
 	"\vconnections\x18\x01 \x01(\rR\vconnections\x12\x18\n" +
 	"\abuckets\x18\x02 \x01(\rR\abuckets\x12\x18\n" +

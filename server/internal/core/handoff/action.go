@@ -82,10 +82,9 @@ type (
 	// Yield asks a worker to lend a group, and may be Answered.
 	Yield struct {
 		Loan
-		Flow steering.Flow
-		// Urgent says that a drain or a worker's exit is waiting, and not because of an outage. A move can leave a straggler behind.
-		Urgent bool
-		Legs   []Leg
+		Flow    steering.Flow
+		Urgency Urgency
+		Legs    []Leg
 	}
 
 	// Connect opens a leg, and is answered by Connected once that is established or has failed, within [ConnectTimeout].

@@ -50,12 +50,14 @@ type (
 	// Admission says why buckets are refused here, unless they are welcome.
 	Admission struct {
 		Closed reason.Reason
-		// Draining says that the gateway is to be emptied, so handshakes cannot take for ever.
+		// Draining says that the gateway is to be emptied.
 		Draining bool
 		// Hurried says that its drain has a deadline.
 		Hurried bool
 		// Evicting says that its drain may end what cannot move.
 		Evicting bool
+		// Limited says that its drain may give handshakes up, and OutOfTime that it can wait for none any longer (handshakes_patience.go).
+		Limited, OutOfTime bool
 	}
 
 	// PollWorkers polls the workers that have not been since the last commit from here.
@@ -269,7 +271,9 @@ type (
 	}
 
 	// Missed says that some SYN-ACKs were not noted.
-	Missed struct{}
+	Missed struct {
+		SentCookies bool // as in the Leftovers
+	}
 
 	// Listed answers ListSockets.
 	Listed struct {

@@ -181,7 +181,7 @@ func (n *Node) stateOf(e *entry, seen kernelStates) KernelState {
 	switch state := seen[e.flow]; {
 	case e.state == away:
 		return e.listedAs
-	case state != Open && (n.now < e.cookie || len(e.openings) > 0):
+	case state != Open && (n.now < n.cookieUntil(e) || len(e.openings) > 0):
 		return HalfOpen
 	case state == NoSocket && e.state == ended:
 		return TimeWait

@@ -142,7 +142,7 @@ func (q question) follows(p question) bool {
 // certain what stays. From then on no flow can be added to those.
 func (n *Node) list(owner steering.Peer, id ID, l List) {
 	b := n.learnOwner(owner.Addr, l.Claim)
-	if b == nil || b.awaiting && n.now < b.lateUntil {
+	if b == nil || b.awaiting && n.now < n.awaitedUntil(b) {
 		return
 	}
 	n.stopAwaiting(b)

@@ -99,7 +99,7 @@ func cededInAHandshake() (*Node, *bucket) {
 func TestADrainKeepsAHandshakeUntilItsOwnerHasTakenTheList(t *testing.T) {
 	const taken = time.Minute
 	n, b := cededInAHandshake()
-	n.Step(0, Admission{Draining: true})
+	n.Step(0, Admission{Draining: true, Limited: true})
 	for now := time.Second; now <= taken+handshakeTimeout; now += time.Second {
 		if now <= taken {
 			step(n, now, HalfOpen, from(there, ID(now), List{Claim: b.claim()}))

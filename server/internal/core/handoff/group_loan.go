@@ -20,10 +20,10 @@ type loan struct {
 }
 
 // borrow asks for e's group.
-func (n *Node) borrow(id ID, e *entry, urgent bool) *loan {
+func (n *Node) borrow(id ID, e *entry, urgency Urgency) *loan {
 	l := &loan{Loan: Loan{id, e.worker.id, e.socket}, members: e.group.members, entry: e, report: e.group.report(), wildcard: e.kind().wildcard}
 	l.setLent(true)
-	n.do(Yield{Loan: l.Loan, Flow: e.flow, Urgent: urgent && !n.excused(e), Legs: l.report.Legs})
+	n.do(Yield{Loan: l.Loan, Flow: e.flow, Urgency: urgency, Legs: l.report.Legs})
 	return l
 }
 

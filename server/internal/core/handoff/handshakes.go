@@ -8,7 +8,7 @@ import (
 )
 
 // An unfinished handshake stays behind as a straggler, and soon follows its bucket (handshakes_moved.go).
-// A flood's are too many for that. A drain waits only so long for those, and the ledger has only so much room.
+// A flood's are too many for that. A drain waits for those (handshakes_patience.go), and the ledger has only so much room.
 
 func (h Handshake) apply(n *Node) {
 	b := n.bucketOf(h.Flow)
@@ -20,6 +20,7 @@ func (h Handshake) apply(n *Node) {
 		b.taken = remove(b.taken, h.Flow) // it has a new client
 	}
 	if b.entry(h.Flow) == nil && b.mayBeHere() && b.contested[h.Flow] == 0 && !n.makeRoom(b) {
+		b.forgotten.add(n.now, h.Flow, n.now+lifeOf(h.Cookie))
 		return
 	}
 	if e := b.entry(h.Flow); e != nil && e.state == away && b.owned() && !b.busy {
@@ -48,6 +49,7 @@ func (n *Node) timeHandshake(e *entry, h Handshake) {
 	}
 	if e.until = n.handshakeDeadline(e); h.Cookie {
 		e.cookie = e.until
+		e.cookieDies = e.until - handshakeTimeout + cookieLife
 	}
 	if e.state != handshaking && n.holdsUpDrain(e) {
 		e.reopened = true
@@ -87,14 +89,6 @@ func (b *bucket) hearFromOwner(now time.Duration) {
 		b.healedAt = now
 	}
 	b.heardUntil = now + ownerSilence
-}
-
-// overdue reports whether a drain has waited long enough for a half-open
-// socket. A cut from its bucket's owner is not its client's fault. One that must
-// finish here is waited for as its server's connections are, since its client may be connected.
-func (n *Node) overdue(e *entry) bool {
-	return n.holdsUpDrain(e) && n.now <= e.bucket.heardUntil && n.now >= n.waitedForUntil(e) &&
-		(n.admission.Evicting || !n.mustFinishHere(e))
 }
 
 func (n *Node) waitedForUntil(e *entry) time.Duration {

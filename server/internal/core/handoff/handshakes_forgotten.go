@@ -33,6 +33,7 @@ func (n *Node) makeRoom(b *bucket) bool {
 	}
 	n.mayFinishUnseen(oldest.bucket)
 	oldest.bucket.lateUntil = max(oldest.bucket.lateUntil, oldest.born+handshakeTimeout)
+	oldest.bucket.forgotten.add(n.now, oldest.flow, oldest.born+lifeOf(oldest.cookie != 0))
 	n.forget(oldest.bucket, func(e *entry) bool { return e == oldest })
 	return true
 }
@@ -53,8 +54,11 @@ func (n *Node) oldestHandshake() *entry {
 
 func (n *Node) mayFinishUnseen(b *bucket) { b.unseenUntil = n.now + handshakeLife }
 
-func (Missed) apply(n *Node) {
+func (m Missed) apply(n *Node) {
 	n.missedUntil, n.missedLateUntil = n.now+handshakeLife, n.now+handshakeTimeout
+	if m.SentCookies { // any other handshake has a socket, which the kernel lists
+		n.missedAliveUntil = n.now + cookieLife
+	}
 	if n.openings > 0 {
 		for _, e := range n.watched {
 			n.doubtOpenings(e) // this kernel may have answered its client too

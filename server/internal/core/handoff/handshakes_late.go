@@ -17,12 +17,17 @@ import (
 
 // awaitLatecomers is for a bucket that is held, once its stragglers are pinned. A cession has no target.
 func (n *Node) awaitLatecomers(b *bucket, target steering.Peer, epoch steering.Epoch) {
-	if b.lateUntil = max(b.lateUntil, n.missedLateUntil); n.now >= b.lateUntil {
+	b.lateUntil = max(b.lateUntil, n.missedLateUntil)
+	if b.patientUntil = b.lateUntil; n.admission.isPatient() {
+		b.patientUntil = max(b.lateUntil, n.forgottenUntil(b))
+	}
+	if n.now >= b.patientUntil {
+		n.giveUpForgotten(b)
 		return
 	}
 	b.awaiting, b.leftTo = true, target
 	n.markSplit(b)
-	wait := AwaitLatecomers{Bucket: b.id, Epoch: epoch, Until: b.lateUntil}
+	wait := AwaitLatecomers{Bucket: b.id, Epoch: epoch, Until: b.patientUntil}
 	if n.now < b.lostUntil {
 		wait.Taken = slices.DeleteFunc(b.taken, func(f steering.Flow) bool { return b.entry(f) != nil })
 	}
@@ -38,7 +43,7 @@ func (n *Node) awaitLatecomers(b *bucket, target steering.Peer, epoch steering.E
 // keepTaken is for a bucket that comes back without the connections that left with it. If it
 // leaves again, a repeat of one's first segment must still not be taken for a latecomer's.
 func (n *Node) keepTaken(b *bucket) {
-	if b.lostUntil = b.lateUntil + handshakeLife; n.now >= b.lostUntil {
+	if b.lostUntil = max(b.lateUntil, b.patientUntil) + handshakeLife; n.now >= b.lostUntil {
 		b.taken = nil
 	}
 }
@@ -46,7 +51,8 @@ func (n *Node) keepTaken(b *bucket) {
 // resumeAwaiting goes on even with a wait that is over, for no list has named its latecomers. A handoff that is rolled back ends its own.
 func (n *Node) resumeAwaiting(awaited map[steering.Bucket]time.Duration) {
 	for _, b := range n.met {
-		if b.lateUntil, b.awaiting = awaited[b.id]; b.awaiting {
+		if b.patientUntil, b.awaiting = awaited[b.id]; b.awaiting {
+			b.lateUntil, b.forgotten.restUntil = min(b.patientUntil, n.now+handshakeTimeout), b.patientUntil
 			n.markSplit(b)
 		}
 	}
@@ -86,7 +92,9 @@ func (b *bucket) changesOwner(r steering.Route) bool {
 
 func (n *Node) stopAwaiting(b *bucket) {
 	if b.awaiting {
-		b.awaiting = false
+		if b.awaiting = false; b.route.Kind == steering.Forward && !b.busy {
+			n.giveUpForgotten(b)
+		}
 		n.do(StopAwaiting{b.id})
 		n.publishing.change()
 	}

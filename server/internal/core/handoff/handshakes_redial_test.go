@@ -28,7 +28,7 @@ func redialAtANewAgent(t *testing.T, notes ...Handshake) time.Duration {
 		Buckets: map[steering.Bucket]steering.Route{b.id: b.route},
 		Flows:   map[steering.Flow]steering.Route{theFlow: b.entry(theFlow).route},
 	})
-	n.Step(restart, Admission{Draining: true})
+	n.Step(restart, Admission{Draining: true, Limited: true})
 	for _, note := range notes {
 		note.At = restart / 2
 		n.Step(restart, note)

@@ -21,7 +21,7 @@ func TestAClientThatFollowsAnAbandonedHandshakeHasItsTimeInAFloodedDrain(t *test
 			}
 			return actions
 		}
-		do(0, Admission{Draining: true})
+		do(0, Admission{Draining: true, Limited: true})
 		do(0, admitAt(n, 0, b), Flushed{7}, Dumped{Handoff: 7}, from(there, 7, Vote{}), from(there, 7, Ack{}))
 		for now := time.Second; now < time.Minute; now += time.Second {
 			if now == syn && now >= reservedUntil {

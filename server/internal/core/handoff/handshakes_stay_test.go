@@ -29,7 +29,7 @@ func TestADrainWaitsForAHandshakeThatNoOwnerCouldFinish(t *testing.T) {
 					t.Fatalf("it is ended after %v, though its client may be connected", now)
 				}
 			}
-			if n.Step(n.now, Admission{Draining: true, Evicting: true}); !has[Destroy](n.Step(n.now, stillHalfOpen)) {
+			if n.Step(n.now, Admission{Draining: true, Limited: true, Evicting: true}); !has[Destroy](n.Step(n.now, stillHalfOpen)) {
 				t.Error("it holds up a drain that may evict")
 			}
 		})

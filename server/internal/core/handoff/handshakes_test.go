@@ -9,7 +9,7 @@ import (
 
 // leaveAll makes stragglers of all that n has, in a drain whose target is well.
 func leaveAll(n *Node) {
-	n.Step(0, Admission{Draining: true})
+	n.Step(0, Admission{Draining: true, Limited: true})
 	for _, b := range n.met {
 		for _, e := range b.entries {
 			n.pin(e)

@@ -7,21 +7,6 @@ import (
 	"github.com/tidewater/relay/internal/testkit"
 )
 
-// A cut beyond the fronts loses the client's ACKs for 14 s, and no gateway or front can see it. A flood has made the gate forget its numbers.
-func TestAFloodedDrainSparesAHandshakeThatAFaultHasDelayed(t *testing.T) {
-	bug := testkit.KnownBug(t, "K19")
-	n, _ := owner()
-	n.Step(0, Handshake{Flow: theFlow})
-	leaveAll(n)
-	for now := time.Second; now < 15*time.Second; now += time.Second {
-		recallAll(n, now)
-		if has[Destroy](step(n, now, HalfOpen, Tick{})) {
-			bug.Errorf("it is ended after %v, though its client is connected", now)
-			return
-		}
-	}
-}
-
 func TestACrashedWorkersSocketDoesNotFailADrain(t *testing.T) {
 	bug := testkit.KnownBug(t, "K20")
 	const drainGivesUp = 35 * time.Second

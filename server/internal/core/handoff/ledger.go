@@ -38,6 +38,7 @@ type ledger struct {
 	openings   int       // of all entries
 	acked      []*entry  // those that have openings, and whose clients have answered
 	dropped    Dropped
+	givenUp    int           // see Status
 	deliveries int           // see Status
 	startedAt  time.Duration // of this agent
 	lookedAt   time.Duration // when the kernel was last asked
@@ -51,10 +52,11 @@ type ledger struct {
 	reserved   map[steering.Flow]reservation // as in the gate (handshakes_reserved.go)
 	nextExpiry time.Duration
 
-	missedUntil     time.Duration // as a bucket's unseenUntil, for them all
-	missedLateUntil time.Duration // and as its lateUntil
-	listedAt        time.Duration // when the kernel last listed its sockets
-	nextList        time.Duration // till then, it is asked again only for an accept queue
+	missedUntil      time.Duration // as a bucket's unseenUntil, for them all
+	missedLateUntil  time.Duration // and as its lateUntil
+	missedAliveUntil time.Duration // and as the life of its forgotten handshakes
+	listedAt         time.Duration // when the kernel last listed its sockets
+	nextList         time.Duration // till then, it is asked again only for an accept queue
 }
 
 type bucket struct {
@@ -68,10 +70,12 @@ type bucket struct {
 	busy    bool   // in a handoff, as source or target
 	shared  bool   // it may be in several, as target: see takesAnother
 
-	unseenUntil time.Duration // till then, a handshake that it has forgotten may finish
-	lateUntil   time.Duration // till then, one is worth waiting for
-	awaiting    bool          // it has left, or is leaving, and its latecomers are waited for
-	leftTo      steering.Peer // the target of that handoff, while it is the owner
+	unseenUntil  time.Duration // till then, a handshake that it has forgotten may finish
+	lateUntil    time.Duration // till then, one is worth waiting for
+	patientUntil time.Duration // or till then, by a drain that has no limit
+	forgotten    forgottenHandshakes
+	awaiting     bool          // it has left, or is leaving, and its latecomers are waited for
+	leftTo       steering.Peer // the target of that handoff, while it is the owner
 
 	// Of its last wait for latecomers (handshakes_late.go).
 	taken     []steering.Flow
@@ -202,8 +206,10 @@ type handshakeFacts struct {
 	openings   []steering.Opening // those that have moved here
 	greeted    bool               // this kernel has answered its SYN, and could still finish that at the last look
 	doubtful   bool               // and so may another gateway have
+	givenUp    bool               // its worker has closed it for a drain
 	acked      uint32             // the Seq of the one that its client answered
 	cookie     time.Duration      // until when a client may hold one, which needs no socket
+	cookieDies time.Duration      // when the kernel would no longer take it, which is much later
 }
 
 // failoverFacts decide who keeps a tuple that two gateways may have (failover_contest.go).
@@ -297,6 +303,12 @@ func (l *ledger) become(e *entry, state entryState) {
 	// In a quiet bucket a reset and a SYN could otherwise begin the wait again.
 	if !e.unfinished && (state != forgotten || !e.bucket.owned() || !e.bucket.route.Quiet) {
 		l.unreserve(e.flow)
+	}
+	if state == served {
+		e.givenUp = false
+	}
+	if state == served || state == unattended {
+		e.bucket.forgotten.finished(e.flow)
 	}
 	if state == unattended {
 		e.until = l.now + spentTimeout

@@ -54,7 +54,7 @@ func (n *Node) sweep() {
 // isDue reports whether e is a handshake that a drain would end, if the kernel says that it is still unfinished.
 func (n *Node) isDue(e *entry) bool {
 	return e.state == handshaking && e.route.Kind == steering.Local && n.holdsUpDrain(e) &&
-		n.now <= e.bucket.heardUntil && (e.cookie != 0 && n.now >= e.cookie || n.overdue(e))
+		n.now <= e.bucket.heardUntil && (e.cookie != 0 && n.now >= n.cookieUntil(e) || n.overdue(e))
 }
 
 func (l *ledger) askKernel(flows ...steering.Flow) {
@@ -105,10 +105,11 @@ func (s Observed) apply(n *Node) {
 				Handshake{Flow: e.flow}.apply(n)
 			} else if !stale && n.overdue(e) {
 				n.dropped.SlowHandshakes++
+				n.givenUp++
 				n.writeOff(e)
 			}
 		case NoSocket:
-			if !stale && n.now >= e.cookie {
+			if !stale && n.now >= n.cookieUntil(e) {
 				n.noteLingering(e.flow)
 				n.expire(e)
 			}
@@ -166,6 +167,13 @@ func (l *ledger) outstays(e *entry) bool {
 
 // expire is for a flow that has no socket, and no cookie that is still waited for.
 func (n *Node) expire(e *entry) {
+	switch {
+	case !n.mayStillFinish(e):
+	case n.holdsUpDrain(e):
+		n.givenUp++
+	default:
+		e.bucket.forgotten.add(n.now, e.flow, e.cookieDies)
+	}
 	if e.state == handshaking && e.cookie != 0 {
 		n.dropped.Cookies++
 		n.mayFinishUnseen(e.bucket)

@@ -71,14 +71,16 @@ const (
 	relinkTimeout = time.Second
 	// starvedFor is how long an agent that ran out of descriptors borrows one socket at a time.
 	starvedFor = 10 * time.Second
-	// handshakeTimeout is how long a half-open connection that cannot move can hold up a drain,
-	// and how long a SYN cookie is remembered.
+	// handshakeTimeout is how long a half-open connection that cannot move can hold up a drain that has a limit,
+	// and how long a SYN cookie is remembered, except by a drain that has none.
 	handshakeTimeout = 10 * time.Second
 	// reservedFor outlasts that wait by enough that a flood's tuples are reserved only once.
 	reservedFor = handshakeTimeout + 2*ownerSilence
 	// finishingFor is how long after its bucket has left a handshake may finish where it began, which costs its client no wait.
 	finishingFor = 500 * time.Millisecond
-	// handshakeLife outlasts a half-open socket's 247 s, and a SYN cookie's two minutes.
+	// Linux finishes a handshake for so long after its SYN, with a socket and with a cookie.
+	halfOpenLife, cookieLife = 250 * time.Second, 2 * time.Minute
+	// handshakeLife outlasts both.
 	handshakeLife = 5 * time.Minute
 	// listSpacing times what a list of sockets took is the wait for the next, up to maxListGap.
 	listSpacing, maxListGap = 20, 2 * time.Second
@@ -140,6 +142,8 @@ const (
 	maxHandshakes  = 100_000
 	// minHandshakes is the room that the buckets which are still here keep, however many have stayed as stragglers.
 	minHandshakes = maxHandshakes / 8
+	// maxNamedForgotten is of how many forgotten handshakes a bucket keeps the tuples.
+	maxNamedForgotten = 32
 	// floodedAbove is how many unfinished handshakes a bucket's stragglers may have and still be reported one by one.
 	floodedAbove = 8
 	// maxOpenings is how many handshakes may have moved here, and maxFinishing how many get their sockets at one tick.

@@ -72,7 +72,6 @@ type Node struct {
 	unsettled     map[ID]int // Resume and Release actions not yet answered
 	admission     Admission
 	drainingSince time.Duration
-	outage        outage
 	liveness      Liveness
 	inheriting    []*bucket // those whose inherited claims are waiting for a handoff to end
 	ceding        *cession

@@ -22,7 +22,7 @@ func TestAHandshakeThatARestartOnlySupposesTakesNoTimeFromTheNext(t *testing.T) 
 				left.Sockets = []Observation{{Flow: theFlow, State: found}}
 			}
 			n, _ := Recover(Config{Self: old.self, Layout: old.layout}, restart, left)
-			n.Step(restart, Admission{Draining: true})
+			n.Step(restart, Admission{Draining: true, Limited: true})
 			for now := restart; now <= syn+5*time.Second; now += time.Second {
 				n.Step(now, from(there, 0, Recall{b.claim()}))
 				if now >= syn { // repeats buy nothing
@@ -40,7 +40,7 @@ func TestAHandshakeThatARestartOnlySupposesTakesNoTimeFromTheNext(t *testing.T) 
 func TestAHandshakeOnAHalfOpenTupleHasItsTimeIfItsBucketHadNotLeft(t *testing.T) {
 	const syn = 15 * time.Second
 	n, b := owner()
-	n.Step(0, Admission{Draining: true})
+	n.Step(0, Admission{Draining: true, Limited: true})
 	n.Step(0, Handshake{Flow: theFlow})
 	n.Step(syn, Handshake{Flow: theFlow, At: syn})
 	e := b.entry(theFlow)
@@ -59,7 +59,7 @@ func TestAHandshakeOnAHalfOpenTupleHasItsTimeIfItsBucketHadNotLeft(t *testing.T)
 func TestACookieThatFollowsACutInADrainHasItsTime(t *testing.T) {
 	const healed = 14 * time.Second
 	n, b := owner()
-	n.Step(0, Admission{Draining: true})
+	n.Step(0, Admission{Draining: true, Limited: true})
 	n.Step(0, Handshake{Flow: theFlow, Cookie: true})
 	e := b.entry(theFlow)
 	n.pin(e)

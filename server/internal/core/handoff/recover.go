@@ -60,7 +60,7 @@ func Recover(cfg Config, now time.Duration, r Leftovers) (*Node, []Action) {
 	}
 	if r.SentCookies && len(r.Buckets) > 0 {
 		n.blindUntil = now + handshakeTimeout
-		Missed{}.apply(n)
+		Missed{SentCookies: true}.apply(n)
 	}
 
 	n.startedAt, n.reserved = now, map[steering.Flow]reservation{}
@@ -152,6 +152,9 @@ func (n *Node) readRoutes(r Leftovers) map[steering.Slot][]*bucket {
 		e.cookie, e.until = n.now+handshakeTimeout, n.now+handshakeTimeout
 		if !r.SentCookies && !halfOpen[f] && e.route.Kind == steering.Local && e.bucket.route.Kind == steering.Forward {
 			e.cookie = n.now + relinkTimeout // a straggler with no socket has then ended, unless its worker says otherwise
+		}
+		if r.SentCookies {
+			e.cookieDies = n.now + cookieLife
 		}
 		e.unfinished = halfOpen[f] // a guess must not use up the next client's time
 	}

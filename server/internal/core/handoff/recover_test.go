@@ -14,7 +14,7 @@ func waitsForClosedStraggler(sentCookies bool) func(at time.Duration) bool {
 		Buckets: map[steering.Bucket]steering.Route{0: {Kind: steering.Forward, Epoch: 2, Peer: there.Addr}},
 		Flows:   map[steering.Flow]steering.Route{theFlow: {Kind: steering.Local}}, SentCookies: sentCookies,
 	})
-	n.Step(0, Admission{Draining: true})
+	n.Step(0, Admission{Draining: true, Limited: true})
 	return func(now time.Duration) bool {
 		recallAll(n, now)
 		tickWithNoSockets(n, now)

@@ -22,7 +22,7 @@ func TestNoRunOfUnfinishedHandshakesHoldsADrainForLong(t *testing.T) {
 				Buckets: map[steering.Bucket]steering.Route{b.id: b.route},
 				Flows:   map[steering.Flow]steering.Route{theFlow: {Kind: steering.Local}},
 			})
-			n.Step(0, Admission{Draining: true})
+			n.Step(0, Admission{Draining: true, Limited: true})
 			recallAll(n, 0)
 			bound *= 2
 		}

@@ -198,6 +198,8 @@ func (n *Node) blocker(e *entry) reason.Reason {
 		return disputed
 	case e.state == served && !e.worker.yields():
 		return e.worker.immovable()
+	case e.bucket.awaiting && n.admission.isPatient(): // nobody has asked for it since
+		return notTaken
 	case e.state == served && e.stays.Given():
 		return e.stays
 	}

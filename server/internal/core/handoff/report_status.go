@@ -27,6 +27,7 @@ type Status struct {
 	// One that has a beacon is waited for beyond that: see [Node.Unaccounted].
 	Awaiting   bool
 	Ended      int          // stragglers that have ended here instead of moving, since the agent started
+	GivenUp    int          // handshakes that drains have ended, likewise
 	Deliveries int          // rises as the clients of stragglers that have no descriptor take their bytes
 	Abandoned  Abandonments // since the agent started
 	Dropped    Dropped
@@ -67,6 +68,7 @@ func (n *Node) Status() Status {
 		Stored:      n.Stored(),
 		Awaiting:    n.now < n.relinkBy,
 		Ended:       n.endedHere,
+		GivenUp:     n.givenUp,
 		Deliveries:  n.deliveries,
 		Abandoned:   n.abandoned,
 		Dropped:     n.dropped,

@@ -26,7 +26,7 @@ func TestAConnectionThatHasEndedWaitsForItsTuplesCookies(t *testing.T) {
 func TestTheTimeWaitOfAConnectionThatMovesGoesWithIt(t *testing.T) {
 	n, b := stuck()
 	for _, timeWait := range []bool{false, true} {
-		s := &source{Node: n, scope: &stragglers{}, loans: loans{n.borrow(1, b.entry(theFlow), false)}}
+		s := &source{Node: n, scope: &stragglers{}, loans: loans{n.borrow(1, b.entry(theFlow), Unhurried)}}
 		if timeWait {
 			s.loans[0].timeWaits = s.loans[0].flows()
 		}

@@ -58,7 +58,7 @@ func (s *source) yield() {
 	}
 	for _, e := range s.candidates() {
 		e.group.raiseEpoch(s.floor)
-		s.loans = append(s.loans, s.borrow(s.id, e, s.admission.Draining))
+		s.loans = append(s.loans, s.borrow(s.id, e, s.admission.urgency()))
 	}
 	if len(s.loans) == 0 {
 		s.hold()

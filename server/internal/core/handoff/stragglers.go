@@ -33,7 +33,7 @@ func (n *Node) tendStragglers() {
 			n.recall(b)
 			n.askForLists(b)
 		case b.awaiting: // its owner takes no follow-up before the list
-			if n.now >= b.lateUntil+ownerSilence {
+			if n.now >= n.awaitedUntil(b)+ownerSilence {
 				n.stopAwaiting(b)
 			}
 		case n.isDown(b.route.Peer):

@@ -13,6 +13,9 @@ var tooManyHandoffs = reason.Overload.Because("it has too many handoffs under wa
 
 func (e Admission) apply(n *Node) {
 	begins := e.Draining && !n.admission.Draining
+	if e.OutOfTime && !n.admission.OutOfTime {
+		n.askAgainNow()
+	}
 	if n.admission = e; begins {
 		n.drainingSince = n.now
 		for _, straggler := range entriesOf(n.split) {

@@ -347,7 +347,7 @@ func (c Closed) apply(n *Node) {
 		return
 	}
 	first := e.group.members[0].socket
-	if e.pinned() && !e.bucket.owned() && len(e.group.members) == 1 {
+	if e.pinned() && !e.bucket.owned() && len(e.group.members) == 1 && !e.givenUp {
 		n.endedHere++
 	}
 	n.become(e, unattended)

@@ -102,7 +102,7 @@ func (n *Node) startTransfer(entries []*entry, patience int) {
 	t := &transfer{Node: n, id: n.newID(), slot: slot, deadline: n.now + yieldTimeout<<patience}
 	n.transfers = append(n.transfers, t)
 	for _, e := range entries {
-		t.from = append(t.from, n.borrow(t.id, e, true))
+		t.from = append(t.from, n.borrow(t.id, e, Exiting))
 	}
 }
 

@@ -20,16 +20,16 @@ var (
 
 // admission decides whether this gateway takes buckets from others.
 type admission struct {
-	members  *member.Membership
-	lease    host.Lease
-	store    interface{ Reachable() bool }
-	hurried  func() bool
-	evicting func() bool
+	members *member.Membership
+	lease   host.Lease
+	store   interface{ Reachable() bool }
+	terms   func() handoff.Admission // those of the drain that is under way
 }
 
 func (a admission) current() handoff.Admission {
-	mode := a.members.Mode()
-	return handoff.Admission{Closed: a.closed(mode), Draining: mode == fleet.Draining, Hurried: a.hurried(), Evicting: a.evicting()}
+	current, mode := a.terms(), a.members.Mode()
+	current.Closed, current.Draining = a.closed(mode), mode == fleet.Draining
+	return current
 }
 
 func (a admission) closed(mode fleet.Mode) reason.Reason {
@@ -51,15 +51,15 @@ func (m mailbox) reviewAdmission() { m.do(func(l *loop) { l.step(l.admission()) 
 
 // watch reviews the admission whenever the lease or the store is lost or found, or a drain's terms change. The gate renews its lease by itself.
 func (a admission) watch(ctx context.Context, mail mailbox, log *slog.Logger) {
-	for wasLeased, hadStore, wasHurried, wasEvicting := false, false, false, false; ; {
-		leased, hasStore, hurried, evicting := a.lease.Leased(), a.store.Reachable(), a.hurried(), a.evicting()
+	for wasLeased, hadStore, hadTerms := false, false, (handoff.Admission{}); ; {
+		leased, hasStore, terms := a.lease.Leased(), a.store.Reachable(), a.terms()
 		if leased && !wasLeased {
 			log.Info("the gate has a lease")
 		} else if wasLeased && !leased {
 			log.Warn("the gate's lease has lapsed, so it sends nothing until a front renews it")
 		}
-		if leased != wasLeased || hasStore != hadStore || hurried != wasHurried || evicting != wasEvicting {
-			wasLeased, hadStore, wasHurried, wasEvicting = leased, hasStore, hurried, evicting
+		if leased != wasLeased || hasStore != hadStore || terms != hadTerms {
+			wasLeased, hadStore, hadTerms = leased, hasStore, terms
 			mail.reviewAdmission()
 			a.members.Wake()
 		}

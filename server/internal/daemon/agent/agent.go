@@ -147,7 +147,7 @@ func serve(ctx context.Context, c Config, h *host.Host, memo member.Memo, metric
 	defer memory.Close()
 	members := member.NewMembership()
 	var drainer *drain.Drainer
-	admission := admission{members, h.Gate, c.Store, func() bool { return drainer.Hurried() }, func() bool { return drainer.Evicting() }}
+	admission := admission{members, h.Gate, c.Store, func() handoff.Admission { return drainer.Terms() }}
 	ops := socketOps{h.Repair, h.Descriptors, h.Gate, newTicketKey(layout.HashKey), errands, &users{}}
 	load := balancer.NewLoadMeter(self, h.Gate, balancedGateway{mail, counters}, c.Log)
 	resetter := failover.NewResetter(cmp.Or(c.ResetRate, failover.DefaultResetRate))

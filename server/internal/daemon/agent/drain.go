@@ -88,6 +88,7 @@ func (g drainGateway) Unlinked() []string {
 
 func (g drainGateway) Announce() {
 	g.mail.do(func(l *loop) {
+		l.step(l.admission()) // it may have just run out of time
 		for _, w := range l.workers {
 			w.announceDrain()
 		}

@@ -108,16 +108,15 @@ func TestAHandoffWhoseConnectionsAreAllRejectedIsAborted(t *testing.T) {
 	expectOn(f, f.Gateways[0], conns)
 }
 
-func TestADrainHurriesNoClientWhileItsGateHasNoLease(t *testing.T) {
+func TestADrainTellsAWorkerThatItsTimeIsUpOnlyIfItHasALimit(t *testing.T) {
 	f, conns := start(t, 2)
 	gw1 := f.Gateways[0]
 	gw1.Worker().Follow(agenttest.Policy{Keeps: "a handshake is under way"})
-	check(t, f.Admin().StartDrain(t.Context(), "gw1", admin.DrainOptions{}, ignore))
-	for _, leased := range []bool{false, true} {
-		gw1.SetLeased(leased)
+	for _, o := range []admin.DrainOptions{{}, {Within: 10 * time.Second}} {
+		check(t, f.Admin().StartDrain(t.Context(), "gw1", o, ignore))
 		f.Eventually(func() error {
-			if gw1.Worker().Unhurried() == leased {
-				return fmt.Errorf("leased is %v, and so is unhurried", leased)
+			if y := gw1.Worker().LastYield(); !y.GetPatient() || y.GetOverdue() != (o.Within > 0) {
+				return fmt.Errorf("with a limit of %v, the worker is sent %v", o.Within, y)
 			}
 			return nil
 		})

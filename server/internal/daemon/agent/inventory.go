@@ -59,6 +59,10 @@ func (w *worker) poll(p handoff.Poll) {
 }
 
 func (l *loop) hearDeclined(w *worker, d *workerlink.Declined) {
+	if d.GivenUp {
+		l.step(handoff.GivenUp{Worker: w.id, Socket: socketID(w.port, d.Socket)})
+		return
+	}
 	kept := map[handoff.SocketID]reason.Reason{}
 	for _, k := range d.Kept {
 		why := reason.Other.Because(k.Reason)

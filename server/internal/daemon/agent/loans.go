@@ -23,7 +23,7 @@ func (l *loop) yield(a handoff.Yield) {
 		l.queued = append(l.queued, handoff.Answered{Loan: a.Loan, Declined: errOverdue})
 		return
 	}
-	l.cork(l.workers[a.Worker]).yield(a.Loan, a.Urgent)
+	l.cork(l.workers[a.Worker]).yield(a.Loan, a.Urgency)
 }
 
 func (l *loop) restore(a handoff.Restore) {

@@ -105,9 +105,6 @@ func (l *loop) run() error {
 				t.run(l)
 			}
 			l.readHandshakes()
-			if !l.lease.Leased() {
-				l.step(handoff.Unleased{})
-			}
 			l.step(handoff.Tick{Late: now() - due})
 			if due = 1<<63 - 1; now() >= portsDue && l.failure == nil {
 				portsDue, l.failure = now()+portCheckEvery, l.closeUnusedPorts(now())
@@ -186,7 +183,11 @@ func (l *loop) queueHandshakes() error {
 	}
 	l.log.Warn("missed some handshakes, so listing every socket")
 	sockets, err := l.table.List()
-	l.queued = append(l.queued, handoff.Missed{}, handoff.Observed{Observations: l.observations(sockets)})
+	if err != nil {
+		return err
+	}
+	cookies, err := l.table.SentCookies()
+	l.queued = append(l.queued, handoff.Missed{SentCookies: cookies}, handoff.Observed{Observations: l.observations(sockets)})
 	return err
 }
 

@@ -102,6 +102,7 @@ func (s *server) Drain(r *wire.DrainRequest, stream grpc.ServerStreamingServer[w
 	op, err := s.drainer.Drain(stream.Context(), drain.Request{
 		By: wire.Caller(stream.Context()), Self: s.self.Addr, Within: time.Duration(r.WithinNs), Deadline: time.Duration(r.DeadlineNs),
 		To: r.To, With: r.With, GoingDown: r.GoingDown, Evict: int(r.EvictPerSecond), SinceFirstTry: time.Duration(r.SinceFirstTryNs),
+		Unattended: r.Unattended,
 	})
 	return report(op, err, stream)
 }

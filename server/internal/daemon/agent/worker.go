@@ -45,8 +45,11 @@ func (w *worker) send(m *wl.Message, fd int) {
 	}
 }
 
-func (w *worker) yield(l handoff.Loan, urgent bool) {
-	w.send(&wl.Message{Body: &wl.Message_Yield{Yield: &wl.Yield{Handoff: uint64(l.Handoff), Socket: cookieOf(l.Socket), Unhurried: !urgent}}}, wl.NoFD)
+func (w *worker) yield(l handoff.Loan, u handoff.Urgency) {
+	w.send(&wl.Message{Body: &wl.Message_Yield{Yield: &wl.Yield{
+		Handoff: uint64(l.Handoff), Socket: cookieOf(l.Socket),
+		Unhurried: u == handoff.Unhurried, Patient: u == handoff.Awaited || u == handoff.Overdue, Overdue: u == handoff.Overdue,
+	}}}, wl.NoFD)
 }
 
 func (w *worker) adopt(a handoff.Adopt, s *socket) {

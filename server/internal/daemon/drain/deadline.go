@@ -62,7 +62,7 @@ func (op *Operation) atMost(wait time.Duration, share float64) time.Duration {
 // timeLeft is how long the drain will go on if nothing more happens.
 func (op *Operation) timeLeft() time.Duration {
 	if op.limit() == 0 {
-		return stallTimeout - op.watch.idle()
+		return stallTimeout - op.watch.stuck()
 	}
 	return op.limit() - time.Since(op.begun)
 }

@@ -20,8 +20,7 @@ import (
 
 const (
 	// stallTimeout is how long an operation goes on while nothing happens. It
-	// outlasts the failover of a dead target, and a client that takes all the time
-	// allowed for a stalled handshake: 10 s for TCP, and 15 s for the layers above.
+	// outlasts the failover of a dead target, and the time that a limit of --evict allows a handshake.
 	stallTimeout = 35 * time.Second
 	// deathTimeout takes its place while a handoff's other party is unheard. That one may come back and
 	// need this gateway's word, until it is declared dead. A wiped store waits as long for one that it misses.
@@ -119,12 +118,16 @@ func (op *Operation) empty(ctx context.Context, pacer *pace.Pace) error {
 		}
 		watch.delivered(s.Deliveries)
 		watch.await(s.Unheard+len(s.Awaited) > 0)
+		watch.spare(s.awaitsOnlyHandshakes())
 		watch.patient = op.deadline > 0 || op.within > 0 && s.Buckets == 0 && s.Stragglers > 0
 		if watch.stalled(s.Buckets, s.Stragglers, s.Blockers[handoff.Unfinished], -s.Ended) || ctx.Err() != nil {
 			return fmt.Errorf("%w: %w", cmp.Or(context.Cause(ctx), errStalled), op.explain(s, trouble))
 		}
 		if op.limit() == 0 && watch.outstayed(s) {
 			return fmt.Errorf("it has waited %v for sockets that have no worker: %w", unattendedTimeout, explain(s, nil))
+		}
+		if op.runsOutOfTime(s) {
+			announced = time.Time{}
 		}
 		// No sooner, or a client that is asked to reconnect could come back here. No later, or a server could hear of a drain that has failed.
 		failing := !op.goingDown.Load() && op.timeLeft() < time.Second/2

@@ -136,6 +136,8 @@ type Request struct {
 	// GoingDown says that the host will go whatever comes of it, so a target that lacks some of its ports is better than none.
 	GoingDown bool
 	Evict     int // how many connections that cannot move it may end each second
+	// Unattended says that no operator is there to give it a limit, so it waits only briefly for handshakes.
+	Unattended bool
 	// SinceFirstTry is not zero if it follows another unasked. It then answers for the clients that were cut off in that time.
 	SinceFirstTry time.Duration
 }
@@ -146,11 +148,13 @@ func (d *Drainer) Drain(ctx context.Context, r Request) (*Operation, error) {
 	op := &Operation{by: r.By, self: r.Self, isDrain: true, within: r.Within, deadline: r.Deadline, to: r.To, with: r.With, sinceFirstTry: r.SinceFirstTry}
 	op.goingDown.Store(r.GoingDown)
 	op.hurried.Store(r.Deadline > 0)
+	op.limited.Store(r.limitsHandshakes())
 	op, begun, err := d.begin(ctx, op)
 	if err != nil {
 		return nil, err
 	}
 	op.goingDown.CompareAndSwap(false, r.GoingDown)
+	op.limitHandshakes(r)
 	if !begun {
 		r.Within = 0 // it sets no pace now, and so no limit
 		if r.Deadline > 0 && !op.hurried.Swap(true) {
@@ -170,16 +174,14 @@ func (d *Drainer) Drain(ctx context.Context, r Request) (*Operation, error) {
 // State is its gateway's.
 func (d *Drainer) State() State { return d.gateway.State() }
 
-// Hurried reports whether a drain with a deadline is under way. It never waits.
-func (d *Drainer) Hurried() bool {
+// Terms returns the part of the gateway's Admission that the drain under way sets, if there is one. It never waits.
+func (d *Drainer) Terms() handoff.Admission {
 	op := d.lastDrain.Load()
-	return op != nil && !op.finished() && op.hurried.Load()
-}
-
-// Evicting reports whether a drain that may evict is under way. It never waits.
-func (d *Drainer) Evicting() bool {
-	op := d.lastDrain.Load()
-	return op != nil && !op.finished() && op.evicting.Load()
+	if op == nil || op.finished() {
+		return handoff.Admission{}
+	}
+	outOfTime := op.outOfTime.Load() // first, since it is set last
+	return handoff.Admission{Hurried: op.hurried.Load(), Evicting: op.evicting.Load(), Limited: op.limited.Load(), OutOfTime: outOfTime}
 }
 
 // Move starts moving about count connections to the named gateway, or to any.

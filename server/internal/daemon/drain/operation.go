@@ -49,11 +49,14 @@ type Operation struct {
 	goingDown atomic.Bool // the host is, whatever comes of this drain
 	hurried   atomic.Bool // some request for it has a deadline
 	evicting  atomic.Bool // some request lets it evict
+	limited   atomic.Bool // some request lets it give up handshakes
+	outOfTime atomic.Bool // and it can wait for them no longer
 	evicted   atomic.Int64
 	bursting  atomic.Bool
 	record    placement.Record // only its own goroutine writes this, and never during a probe
 
 	watch       *watchdog         // only its own goroutine writes this
+	emptied     time.Time         // when its last bucket left, if it has; only its own goroutine uses this
 	foundNone   bool              // at its last look for targets; only its own goroutine uses this
 	was         fleet.Mode        // as a drain began; likewise
 	tookPartial bool              // likewise
@@ -67,11 +70,12 @@ type Operation struct {
 	leftBehind  atomic.Int64      // their connections that are still here, once all have gone
 	handshakes  atomic.Int64      // likewise
 
-	mu         sync.Mutex
-	evictTerms evictTerms
-	later      Request // the one that gave it a deadline, which here counts from begun
-	final      *Progress
-	err        error
+	mu             sync.Mutex
+	evictTerms     evictTerms
+	handshakeTerms handshakeTerms
+	later          Request // the one that gave it a deadline, which here counts from begun
+	final          *Progress
+	err            error
 }
 
 // A Phase is what an Operation is doing.
@@ -94,7 +98,7 @@ type Progress struct {
 	Remaining  int // connections
 	Ended      int // connections that stayed behind, and ended here
 	Evicted    int // connections that it ended
-	Handshakes int // that a move left unfinished, and that follow their buckets if they finish
+	Handshakes int // that a drain gave up; or that a move left unfinished, which follow their buckets if they finish
 	Aborted    int // handoffs
 	Elapsed    time.Duration
 	WaitingFor []reason.Reason // what holds it up just now
@@ -226,7 +230,7 @@ func (op *Operation) Progress() Progress {
 	p.Moved, p.Aborted, p.Elapsed = s.Moved-op.before.Moved, s.Aborted-op.before.Aborted, time.Since(op.begun)
 	switch {
 	case op.isDrain:
-		p.Remaining = max(s.Connections, s.Stragglers)
+		p.Remaining, p.Handshakes = max(s.Connections, s.Stragglers), s.GivenUp-op.before.GivenUp
 	case p.Phase == WaitingForStragglers:
 		p.Remaining = int(op.leftBehind.Load())
 	case p.Phase != Done:

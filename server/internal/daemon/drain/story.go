@@ -66,7 +66,7 @@ func (op *Operation) logStart(log *slog.Logger) {
 }
 
 func (s *story) logEnd(p Progress, err error) {
-	log := s.log.With("moved", p.Moved, "remaining", p.Remaining, "aborted", p.Aborted, "ended", p.Ended, "evicted", p.Evicted, "took", p.Elapsed)
+	log := s.log.With("moved", p.Moved, "remaining", p.Remaining, "aborted", p.Aborted, "ended", p.Ended, "evicted", p.Evicted, "handshakes", p.Handshakes, "took", p.Elapsed)
 	if err != nil {
 		log.Warn("the "+s.kind+" failed", "error", err)
 	} else {

@@ -22,6 +22,7 @@ type watchdog struct {
 	// unheard says that the work is waiting for a gateway that may be dead.
 	unheard bool
 	heard   time.Time // when it last ceased to
+	spared  time.Time // when it was last waiting for handshakes alone
 
 	deliveries    int
 	firstDelivery time.Time
@@ -67,8 +68,18 @@ func (w *watchdog) outstayed(s State) bool {
 }
 
 func (w *watchdog) expired() bool {
-	return !w.patient && (min(w.idle(), time.Since(w.heard)) > stallTimeout && !w.unheard || w.idle() > deathTimeout)
+	return !w.patient && (min(w.stuck(), time.Since(w.heard)) > stallTimeout && !w.unheard || w.stuck() > deathTimeout)
 }
+
+// spare notes whether the work waits for handshakes alone. Those end by themselves.
+func (w *watchdog) spare(handshakes bool) {
+	if handshakes && w.idle() < handshakeTimeout {
+		w.spared = time.Now()
+	}
+}
+
+// stuck is idle, less the wait for handshakes.
+func (w *watchdog) stuck() time.Duration { return min(w.idle(), time.Since(w.spared)) }
 
 // await notes whether the work waits for an unheard gateway. That is no progress, however often it changes.
 func (w *watchdog) await(unheard bool) {
@@ -98,7 +109,7 @@ func (op *Operation) review(w *watchdog, s State, trouble error) {
 	if !op.isDrain && trouble == nil {
 		s.Buckets = 0 // they are to stay
 	}
-	op.waitFor(obstacles(s, trouble)...)
+	op.waitFor(op.withRemedyForHandshakes(obstacles(s, trouble))...)
 }
 
 // obstacles lists what is left on a gateway, and why.

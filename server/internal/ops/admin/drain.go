@@ -56,6 +56,7 @@ func (o DrainOptions) request() *wire.DrainRequest {
 	if !o.Deadline.IsZero() {
 		r.DeadlineNs, r.GoingDown = max(int64(JustUnder(time.Until(o.Deadline))), 1), o.By != fleet.ByRoll
 	}
+	r.Unattended = o.By == fleet.ByShutdown || o.By == fleet.ByRoll && o.Within == 0 && o.Deadline.IsZero()
 	if !o.FirstTry.IsZero() {
 		r.SinceFirstTryNs = int64(time.Since(o.FirstTry))
 	}

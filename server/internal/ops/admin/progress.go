@@ -37,7 +37,7 @@ type Progress struct {
 	Remaining  int     `json:"remaining"`  // connections
 	Ended      int     `json:"ended"`      // connections that stayed behind, and ended instead of moving
 	Evicted    int     `json:"evicted"`    // connections that could not move, and that the drain ended
-	Handshakes int     `json:"handshakes"` // that a move left unfinished; each follows its bucket if it finishes
+	Handshakes int     `json:"handshakes"` // that a drain gave up; or that a move left unfinished, which follow their buckets if they finish
 	Aborted    int     `json:"aborted"`    // handoffs
 	Seconds    float64 `json:"seconds"`
 

@@ -13,15 +13,16 @@ import (
 
 // A Result is what came of a roll.
 type Result struct {
-	Patched  []string          `json:"patched"`  // also before it was resumed
-	Left     []string          `json:"left"`     // all the others
-	Failed   map[string]string `json:"failed"`   // those of them that stopped the roll, and why
-	Skipped  map[string]string `json:"skipped"`  // those of them that were not serving, and why
-	Moved    int               `json:"moved"`    // connections, by this run's drains
-	Refilled int               `json:"refilled"` // connections that moved at its end, to the gateways that it left empty
-	Evicted  int               `json:"evicted"`  // connections
-	Aborted  int               `json:"aborted"`  // handoffs
-	Seconds  float64           `json:"seconds"`
+	Patched    []string          `json:"patched"`    // also before it was resumed
+	Left       []string          `json:"left"`       // all the others
+	Failed     map[string]string `json:"failed"`     // those of them that stopped the roll, and why
+	Skipped    map[string]string `json:"skipped"`    // those of them that were not serving, and why
+	Moved      int               `json:"moved"`      // connections, by this run's drains
+	Refilled   int               `json:"refilled"`   // connections that moved at its end, to the gateways that it left empty
+	Evicted    int               `json:"evicted"`    // connections
+	Handshakes int               `json:"handshakes"` // that its drains gave up
+	Aborted    int               `json:"aborted"`    // handoffs
+	Seconds    float64           `json:"seconds"`
 }
 
 // choose returns the hosts that the operator means.

@@ -152,6 +152,7 @@ func (t *turn) drainTo(ctx context.Context, o admin.DrainOptions) error {
 	err := t.fleet.DrainHost(ctx, t.name, o, func(p admin.Progress) { last = p })
 	t.do(func() {
 		t.result.Moved, t.result.Aborted, t.result.Evicted = t.result.Moved+last.Moved, t.result.Aborted+last.Aborted, t.result.Evicted+last.Evicted
+		t.result.Handshakes += last.Handshakes
 	})
 	if err == nil {
 		t.say("drained; %d connections moved in %.1f s", last.Moved, last.Seconds)

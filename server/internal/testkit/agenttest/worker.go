@@ -21,7 +21,7 @@ type Worker struct {
 	link      *link
 	conns     map[uint64]*conn // by cookie
 	policy    Policy
-	unhurried bool // the last Yield was
+	lastYield *wl.Yield
 }
 
 // A Policy says how a Worker misbehaves. The zero Policy does all that is asked.
@@ -69,8 +69,8 @@ func (w *Worker) Pin() {
 	}
 }
 
-// Unhurried reports whether the agent's last request for a socket said that its client is not to be hurried.
-func (w *Worker) Unhurried() bool { defer w.lock()(); return w.unhurried }
+// LastYield returns the agent's last request for a socket, if it has made any.
+func (w *Worker) LastYield() *wl.Yield { defer w.lock()(); return w.lastYield }
 
 // Unlink ends the worker's link, as its crash would.
 func (w *Worker) Unlink() { defer w.lock()(); _ = w.link.Close() }
@@ -180,7 +180,7 @@ func (w *Worker) yield(y *wl.Yield) {
 	}
 	c := w.conns[y.Socket]
 	if c != nil {
-		w.unhurried = y.Unhurried
+		w.lastYield = y
 	}
 	if c == nil || w.policy.Keeps != "" {
 		w.decline(y.Handoff, y.Socket, cmp.Or(w.policy.Keeps, "no such socket"))
