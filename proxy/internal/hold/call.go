@@ -46,6 +46,7 @@ type answer struct {
 	header    http.Header
 	body      []byte
 	sequel    *sequel // if that is only the start. The caller must close it
+	framed    bool    // its body's end is marked, so a backend's death cannot pass for that
 	continued bool    // it followed "100 Continue"
 	unsent    bool    // the events never left
 	premature bool    // it is a bare 200 to events that never left. The backend may have meant to read them next
@@ -107,8 +108,9 @@ func (a answer) mayPass() bool {
 		a.status == http.StatusRequestTimeout || a.status == http.StatusTooEarly || a.status == http.StatusTooManyRequests
 }
 
-// inDoubt reports whether nobody can know if the backend has had the events.
-func (a answer) inDoubt() bool { return a.status == 0 || a.isBalancers() }
+// inDoubt reports whether nobody can know how many of the events the backend has had, if its answer is not a whole 200.
+// A backend may write each reply as it handles each event, so the start of a 200 is no receipt.
+func (a answer) inDoubt() bool { return a.status == 0 || a.status == http.StatusOK || a.isBalancers() }
 
 func (a answer) isBalancers() bool {
 	return a.status == http.StatusBadGateway || a.status == http.StatusGatewayTimeout

@@ -177,24 +177,6 @@ func TestAnAnswerThatIsLateCostsNothing(t *testing.T) {
 	}
 }
 
-// The backend has said that it took the first message, so the next follows no gap.
-func TestAnAnswerThatIsCutShortCostsNoMessage(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, hold.Config{Timeout: patience})
-	c, conn := w.dialRaw()
-	w.intercept(func(out http.ResponseWriter, r *http.Request) bool {
-		w.first.Store(nil)
-		_, _ = io.Copy(io.Discard, r.Body)
-		c.send("third")
-		w.eventually(func() bool { return unacknowledged(conn) == 0 })
-		sendPart(out, "TEXT 5\r\n")
-		panic(http.ErrAbortHandler)
-	})
-	c.send("second")
-	c.expectClose(1011, "backend failed")
-	w.expectHeard("TEXT third ada")
-}
-
 func TestA503IsSentAgainToABackendThatIgnoresExpect(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, hold.Config{Timeout: patience})

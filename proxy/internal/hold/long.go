@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"net/http"
 	"slices"
 	"time"
 
@@ -26,6 +27,9 @@ type sequel struct {
 	conn     net.Conn
 	body     io.Reader // nil once it has ended
 	unparsed []byte
+	framed   bool          // see answer
+	whole    bool          // it has been read to its end
+	carried  bool          // its request had a client's messages
 	patience time.Duration // for each read
 	endTurn  func()
 	ending   arrival // of the last part that ends something, or else of the first
@@ -50,8 +54,9 @@ func (q *sequel) next() (events []grip.Event, err error) {
 		if part.Len() > maxEvent+len("BINARY 700000\r\n\r\n") {
 			return nil, errMalformed.because(errors.New("an event is malformed, or over 7 MiB"))
 		} else if _, err := io.CopyN(part, q, partSize); errors.Is(err, io.EOF) {
-			q.body = nil
-			return parseEvents(part.Bytes())
+			events, err = parseEvents(part.Bytes())
+			q.body, q.whole = nil, q.framed || err == nil
+			return events, err
 		} else if err != nil {
 			return nil, classify(err)
 		}
@@ -136,7 +141,9 @@ func (s *socket) dropSequel() {
 	if q := s.sequel; q != nil {
 		s.sequel = nil
 		q.close()
-		q.release()
+		if q.release(); q.carried && !q.whole {
+			s.lose(answer{status: http.StatusOK}, errors.New("its answer was not read to the end"))
+		}
 	}
 }
 

@@ -125,6 +125,7 @@ func (o *posting) exchange(ctx context.Context, text []byte) (a answer, reusable
 		return answer{continued: continued}, false, classify(err)
 	}
 	a = answer{status: response.StatusCode, header: response.Header, continued: continued}
+	a.framed = response.ContentLength >= 0 || len(response.TransferEncoding) > 0
 	accepted := a.status == http.StatusOK
 	if accepted && (response.ContentLength != 0 || !response.Close) { // it may be about to read them
 		o.send(o.events)
@@ -132,7 +133,7 @@ func (o *posting) exchange(ctx context.Context, text []byte) (a answer, reusable
 	unsent := o.withdraw()
 	var rest io.Reader
 	if a.body, rest, err = readStart(response); rest != nil && accepted && o.heeded {
-		a.sequel = &sequel{conn: o.conn.tcp, body: rest, unparsed: a.body, patience: o.patience + o.grace, endTurn: func() {}}
+		a.sequel = &sequel{conn: o.conn.tcp, body: rest, unparsed: a.body, framed: a.framed, patience: o.patience + o.grace, endTurn: func() {}}
 	} else if rest != nil {
 		a.body, err = nil, errTooLong
 	}
