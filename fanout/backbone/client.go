@@ -38,7 +38,6 @@ type Client struct {
 	started struct{ log, start uint64 } // the latest that it has seen; guarded by turn
 	silent  silences                    // likewise
 	routes  atomic.Bool                 // Route has been called
-	steps   stepWatch
 
 	mu         sync.Mutex
 	link       *link

@@ -2,13 +2,6 @@ package backbone
 
 import "time"
 
-// SupposeStep makes it seem that the log's clock has been put forward by d since m.
-func (m *Moment) SupposeStep(d time.Duration) {
-	r := *m.before
-	r.said = r.said.Add(-d)
-	m.before = &r
-}
-
 // SupposeStep makes it seem that the log's clock has been put forward by d since c's link was made.
 func (c *Client) SupposeStep(d time.Duration) {
 	l := c.current()

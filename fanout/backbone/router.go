@@ -35,7 +35,6 @@ func (c *Client) Route(ctx context.Context) error {
 		return err
 	}
 	go c.keepTrimming()
-	go c.watchSteps()
 	go func() {
 		for err := error(nil); err == nil; serve, err = c.newRouter(c.ctx) {
 			serve()
@@ -76,7 +75,7 @@ func (c *Client) newRouter(ctx context.Context) (serve func(), err error) {
 		case <-synced:
 			return func() {
 				go keepFlushing(feed.ctx, router, added)
-				_ = c.retry(feed.ctx, func(l *link) error { return l.serveHubs(feed, router, &c.steps) })
+				_ = c.retry(feed.ctx, func(l *link) error { return l.serveHubs(feed, router) })
 				feed.release()
 			}, nil
 		case <-feed.Done():
@@ -127,7 +126,7 @@ type hubSession struct {
 
 // serveHubs runs until the link breaks or the feed ends. A hub is known by the subject at which it
 // listens. Its first request goes to any router, and the answer says where the rest go.
-func (l *link) serveHubs(feed *Feed, router *fanout.Router, steps *stepWatch) error {
+func (l *link) serveHubs(feed *Feed, router *fanout.Router) error {
 	ctx := feed.ctx
 	select {
 	case <-feed.Sync(): // or what a cut has kept from the router would reach subscribers all at once, and make them slow
@@ -144,7 +143,7 @@ func (l *link) serveHubs(feed *Feed, router *fanout.Router, steps *stepWatch) er
 	defer inbox.Unsubscribe() //nolint:errcheck // fails only on a broken link
 	finder, err := l.nc.QueueSubscribe(findSubject, routersQueue, func(m *nats.Msg) {
 		mark, _ := router.Mark().MarshalText()
-		_ = m.RespondMsg(&nats.Msg{Data: []byte(own), Header: nats.Header{markHeader: {string(mark)}, stepsHeader: {steps.report()}}})
+		_ = m.RespondMsg(&nats.Msg{Data: []byte(own), Header: nats.Header{markHeader: {string(mark)}}})
 	})
 	if err != nil {
 		return err

@@ -17,3 +17,5 @@ To place it at the answer's start, which was built: a tester showed that it drop
 **Cost.** A question to the log for each long answer, and each such order. If the hold has ended early, an answer that subscribes again to a channel that was ended then closes its client with 1011.
 
 **What is left.** An order far into the answer is read only as the client gets there. `TestASlowClientDoesNotPutOffAnUnsubscribeAtTheEndOfALongAnswer` is expected to fail.
+
+**Fixed since,** by [one rule for every answer](../decisions/an-answers-place-in-the-log.md).

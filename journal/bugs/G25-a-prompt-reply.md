@@ -10,3 +10,5 @@
 What was published just after the answer now overtook it, in up to 6 rounds of 100. And a client that was behind had no more messages passed on until it caught up.
 
 **Test.** `TestAReplyFollowsWhatItsProxyHasYetToHearOf` is expected to fail.
+
+**Fixed since,** by [one rule for every answer](../decisions/an-answers-place-in-the-log.md).

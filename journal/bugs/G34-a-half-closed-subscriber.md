@@ -7,3 +7,5 @@
 **The cause:** `endInput` in `proxy/internal/hold/ending.go` closes without asking what the client is owed.
 
 **Open.** No fix has been tried. One would wait as the answer to a close frame does. It has no test yet.
+
+**Fixed since,** by [one rule for every answer](../decisions/an-answers-place-in-the-log.md).

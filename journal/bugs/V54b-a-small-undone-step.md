@@ -12,3 +12,5 @@
 
 **What is left.** A step that no router remembers: it was undone within 250 ms, or the router was cut off too, or has restarted since. NATS keeps no other time.
 `TestASmallStepThatNoRouterSawIsNoticedToo` is expected to fail.
+
+**Fixed since,** by [one rule for every answer](../decisions/an-answers-place-in-the-log.md).

@@ -67,7 +67,7 @@ func (p *Proxy) callInTurn(r request) (a answer, err error) {
 		if a.sequel == nil {
 			endTurn(err)
 		} else {
-			a.sequel.endTurn, a.sequel.ending = sync.OnceFunc(func() { endTurn(nil) }), p.arriveInPart()
+			a.sequel.endTurn, a.sequel.ending = sync.OnceFunc(func() { endTurn(nil) }), p.arrive()
 		}
 	}()
 	s, events := r.socket, r.events

@@ -41,7 +41,7 @@ func (w *world) cutOffLog() *backbonetest.Path {
 	return path
 }
 
-// The proxy hears nothing from the log from before the client speaks, and again from before the answer.
+// The proxy hears nothing from the log from before the client speaks, and again from before the answer. The channel that ends is quiet meanwhile.
 func TestPlacesAreFoundThoughTheLogIsSlowToAnswer(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, hold.Config{Timeout: patience})
@@ -50,16 +50,17 @@ func TestPlacesAreFoundThoughTheLogIsSlowToAnswer(t *testing.T) {
 	c.echo("first")
 	path.Hold()
 	w.publish("lobby", "too early")
-	w.onceRead(func() { path.Hold(); w.publish("news", "last"); w.publish("lobby", "first") })
+	w.publish("news", "last")
+	w.onceRead(func() { path.Hold(); w.publish("lobby", "first") })
 	c.send("say " + command("subscribe", "lobby") + command("unsubscribe", "news") + event("TEXT", "m:done"))
 	time.Sleep(500 * time.Millisecond)
 	path.Release()
 	<-w.heard
 	time.Sleep(2 * time.Second) // for the answer to reach the proxy
-	w.publish("news", "too late")
 	w.publish("lobby", "second")
 	path.Release()
 	c.expect("last", "done", "first", "second")
+	w.publish("news", "too late")
 	w.publish("lobby", "next")
 	c.expect("next")
 }
@@ -74,7 +75,7 @@ func TestALogThatStaysAwayStopsNoTrafficAndGivesNoChannelAWrongStart(t *testing.
 	w.publish("news", "goal") // which they have, and so is in no doubt
 	talker.echo("still there")
 	w.equal(w.get("/").StatusCode, http.StatusOK) //nolint:bodyclose // ends with ctx
-	quiet.send("say " + command("subscribe", "quiet") + command("subscribe", "news") + event("TEXT", "m:done"))
+	quiet.send("say " + command("subscribe", "quiet") + event("TEXT", "m:done"))
 	busy.send("say " + command("subscribe", "busy"))
 	<-w.heard
 	<-w.heard
@@ -172,42 +173,34 @@ func TestAClientThatSubscribesOutlastsACutFromTheLogAndMovesMeanwhile(t *testing
 	}
 }
 
-// A channel may end late by one trip to the log. So a round that fails is made again, with a longer gap, only if a trip can have outlasted its gap.
-func TestAProxyThatIsCutOffSendsNothingFromAfterAnUnsubscribe(t *testing.T) {
+// A channel may end up to the tolerance after its answer. If the log is any slower, the client gets nothing that is in doubt.
+func TestAProxyThatIsCutOffSendsNothingFromLongAfterAnUnsubscribe(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, hold.Config{Timeout: patience})
-	path := w.cutOffLog()
-	log := backbone.NewClient(w.ctx, path.Addr())
-	round := func(gap time.Duration) (late bool, longestTrip time.Duration) {
-		c, began := w.dial(""), time.Now()
-		clock, err := log.NewClock(w.ctx)
-		w.check(err)
-		answers := w.proxies[len(w.proxies)-1].WatchClock(clock)
-		w.onceRead(func() { path.Hold(); w.publish("news", "last") })
-		c.send("say " + command("unsubscribe", "news") + event("TEXT", "m:done"))
-		<-w.heard
-		before := (<-answers).Sub(began)
-		time.Sleep(gap)
-		w.publish("news", "too late")
-		released := time.Now()
-		path.Release()
-		c.expect("last")
-		next := c.read()
-		if late = next == "too late"; !late {
-			w.equal(next, "done")
-			c.echo("nothing followed")
-		}
-		return late, max(before, time.Since(released))
-	}
-	for range 20 {
-		for gap := 100 * time.Millisecond; ; {
-			late, longestTrip := round(gap)
-			if !late {
-				break
-			} else if longestTrip < gap {
-				t.Fatalf("the client got a message from %v after the answer, though no trip took over %v", gap, longestTrip)
+	for name, end := range map[string]string{"unsubscribe": command("unsubscribe", "news") + event("TEXT", "m:done"), "close": event("CLOSE", "")} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, hold.Config{Timeout: patience})
+			path := w.cutOffLog()
+			c := w.dial("")
+			w.onceRead(func() { path.Hold(); w.publish("news", "last") })
+			c.send("say " + end)
+			w.outlastTolerance()
+			w.publish("news", "too late")
+			path.Release()
+			if _, got, err := c.ws.Read(w.ctx); websocket.CloseStatus(err) != websocket.StatusInternalError {
+				t.Errorf("got %q and %v", got, err)
 			}
-			gap = 2 * longestTrip
-		}
+		})
 	}
+}
+
+// awaitAnswer returns once the latest proxy has read an answer, or the first part of a long one.
+func (w *world) awaitAnswer() {
+	w.nextHeard()
+	w.eventually(func() bool { return w.proxies[len(w.proxies)-1].Answered() })
+}
+
+func (w *world) outlastTolerance() {
+	w.awaitAnswer()
+	time.Sleep(hold.Tolerance + 100*time.Millisecond)
 }

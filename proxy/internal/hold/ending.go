@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"io"
 	"log/slog"
 	"net/http"
 	"slices"
@@ -40,11 +41,11 @@ func (s *socket) endInput(err error) {
 		if farewell.Type = "CLOSE"; closed.Status != relayws.StatusNone {
 			farewell.Content = grip.Closing(uint16(closed.Status), closed.Reason).Content
 		}
-	} else {
-		if len(s.Unsent) > 0 { // it may still be reading, and will not get their answers
-			s.abandon(grip.Closing(uint16(relayws.StatusInternalError), string(errUnreachable)))
-		}
-		s.abandon(grip.Closing(uint16(relayws.StatusNormal), ""))
+	} else if len(s.Unsent) > 0 { // it may still be reading, and will not get their answers
+		s.abandon(grip.Closing(uint16(relayws.StatusInternalError), string(errUnreachable)))
+		s.HangUpAt = after(0)
+	} else if !errors.Is(err, io.ErrUnexpectedEOF) { // a FIN is answered as a close frame is, since it may close only one half
+		s.abandon(grip.Closing(uint16(relayws.StatusInternalError), ""))
 		s.HangUpAt = after(0) // with no close frame yet: the client has gone
 	}
 	if s.Ended = true; s.Farewell == nil || s.Farewell.Type == farewell.Type { // the client's own CLOSE, for the one that sendClose supposed
@@ -60,7 +61,7 @@ func clientsClose(err error) *relayws.CloseError {
 	return nil
 }
 
-// answerClose has the client's close frame answered with the backend's reply, after all that has been published.
+// answerClose has the client's close frame or FIN answered with the backend's reply, after all that has been published.
 // If that has no CLOSE, or the backend is away, the client gets its own status back. It returns false if a move comes first.
 func (s *socket) answerClose() bool {
 	var end sighting
@@ -181,10 +182,11 @@ func (s *socket) tell() bool {
 	release, err := s.awaitTurn()
 	defer release()
 	var a answer
+	heeded := s.Farewell.Type == "CLOSE"
 	if err == nil {
-		a, err = s.proxy.callInTurn(request{socket: &s.socketState, events: s.Farewell.Append(nil), heeded: true})
+		a, err = s.proxy.callInTurn(request{socket: &s.socketState, events: s.Farewell.Append(nil), heeded: heeded})
 	}
-	if s.follow(a.sequel, sighting{}); err == nil && a.status == http.StatusOK && a.sequel == nil && s.closing() == nil {
+	if s.follow(a.sequel, sighting{}); heeded && err == nil && a.status == http.StatusOK && a.sequel == nil && s.closing() == nil {
 		s.Reply = a.body
 	}
 	s.tried = !isPause(err)

@@ -24,6 +24,7 @@ const (
 	errFailed      cause = "the backend failed"
 	errMalformed   cause = "the backend's answer is malformed or unsupported"
 	errNoLog       cause = "the message log cannot be reached"
+	errDoubt       cause = "the end of a channel is in doubt"
 	errLost        cause = "the message log has lost messages"
 	errSlow        cause = "the client is too far behind"
 	errStalled     cause = "the client has stalled"

@@ -7,8 +7,10 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
-	"github.com/tidewater/relay/internal/testkit"
+	"github.com/coder/websocket"
+
 	"github.com/tidewater/relay/proxy/internal/hold"
 )
 
@@ -48,21 +50,17 @@ func (w *world) crowd(channel string) {
 	w.publish(channel, "crowded")
 }
 
-func TestAChannelThatALongAnswerEndsIsNotReleasedWithTheOthers(t *testing.T) {
+func TestWhatIsPublishedWaitsForTheWholeOfALongAnswer(t *testing.T) {
 	t.Parallel()
-	for _, second := range []string{"", rejoin} {
+	for second, want := range map[string]string{"": "earlier end", rejoin: "end earlier later"} {
 		w := newWorld(t, hold.Config{Timeout: patience})
 		c := w.dial("")
 		c.control(`{"type":"subscribe","channel":"hall"}`)
 		c.answerInTwo(leave, second+event("TEXT", "m:end"))
 		w.publish("news", "later")
 		w.crowd("hall")
-		w.equal(c.shortOnesUntil("crowded"), "earlier")
-		if close(w.gate); second == rejoin {
-			c.expectClose(1011, "too long")
-		} else {
-			w.equal(c.shortOnesUntil("end"), "")
-		}
+		close(w.gate)
+		w.equal(c.shortOnesUntil("crowded"), want)
 	}
 }
 
@@ -79,21 +77,33 @@ func TestALongAnswerKeepsItsTurn(t *testing.T) {
 
 func TestALongAnswerEndsAChannelWhereItsOrderArrives(t *testing.T) {
 	t.Parallel()
-	for _, test := range []struct{ first, second, want string }{{leave, "", "earlier"}, {"", leave, "earlier later"}} {
-		w := newWorld(t, hold.Config{Timeout: patience})
-		c := w.dial("")
-		c.answerInTwo(test.first, test.second+event("TEXT", "m:end"))
-		w.publish("news", "later")
-		close(w.gate)
-		w.equal(c.shortOnesUntil("end"), test.want)
-		c.echo("next")
-	}
+	w := newWorld(t, hold.Config{Timeout: patience})
+	c := w.dial("")
+	c.answerInTwo(leave, event("TEXT", "m:end"))
+	w.publish("news", "later")
+	time.Sleep(hold.Tolerance) // which the order's place has not used
+	close(w.gate)
+	w.equal(c.shortOnesUntil("end"), "earlier")
+	c.echo("next")
+}
+
+func TestALateOrderOfALongAnswerEndsAQuietChannel(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, hold.Config{Timeout: patience})
+	c := w.dial("")
+	c.control(`{"type":"subscribe","channel":"hall"}`)
+	c.answerInTwo("", command("unsubscribe", "hall")+event("TEXT", "m:end"))
+	time.Sleep(hold.Tolerance)
+	w.publish("news", "later")
+	close(w.gate)
+	w.equal(c.shortOnesUntil("end"), "earlier later")
+	w.publish("hall", "too late")
+	c.echo("next")
 }
 
 // The answer is compressed, so the backend has written it all before the client reads any.
 func TestASlowClientDoesNotPutOffAnUnsubscribeAtTheEndOfALongAnswer(t *testing.T) {
 	t.Parallel()
-	bug := testkit.KnownBug(t, "G17b")
 	w := newWorld(t, hold.Config{Timeout: patience})
 	narrow := w.narrowPath()
 	c, conn := w.dialRaw()
@@ -111,9 +121,13 @@ func TestASlowClientDoesNotPutOffAnUnsubscribeAtTheEndOfALongAnswer(t *testing.T
 		return true
 	})
 	c.send("go")
-	w.expectHeard("answered")
+	w.outlastTolerance()
 	w.publish("news", "later")
-	if c.shortOnesUntil("end") != "" {
-		bug.Errorf("the channel went on")
+	for {
+		if _, got, err := c.ws.Read(w.ctx); len(got) < 100 {
+			w.equal(string(got), "")
+			w.equal(websocket.CloseStatus(err), websocket.StatusInternalError)
+			return
+		}
 	}
 }

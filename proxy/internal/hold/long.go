@@ -15,6 +15,7 @@ import (
 
 // One request may have thousands of a client's messages, so its answer has no limit. Past maxResponse it is
 // read a part at a time, as fast as the client takes it. The connection cannot move meanwhile.
+// What is published waits for the whole of it, since any part may have a snapshot, or end a channel.
 
 const (
 	partSize = 256 << 10
@@ -32,11 +33,10 @@ type sequel struct {
 	carried  bool          // its request had a client's messages
 	patience time.Duration // for each read
 	endTurn  func()
-	ending   arrival // of the last part that ends something, or else of the first
+	ending   arrival
 
 	before   sighting
 	deferred []order // changes of channels, which wait for the last part
-	leaving  leaving
 	release  func()
 	output   output
 }
@@ -65,7 +65,10 @@ func (q *sequel) next() (events []grip.Event, err error) {
 }
 
 // arrange takes one part's orders, and returns those that are due.
-func (q *sequel) arrange(orders []order) (due []order, err error) {
+func (q *sequel) arrange(p *Proxy, orders []order) (due []order, err error) {
+	if slices.ContainsFunc(orders, order.ends) {
+		q.ending.hear(p)
+	}
 	if !q.goesOn() || slices.ContainsFunc(orders, order.closes) {
 		q.body = nil
 		return subscribeLast(append(q.deferred, orders...)), nil
@@ -82,45 +85,6 @@ func (q *sequel) arrange(orders []order) (due []order, err error) {
 		return nil, errMalformed.because(errors.New("it changes channels without end"))
 	}
 	return due, nil
-}
-
-// A leaving is the topics that deferred orders will end. If the gate opens first, they end then.
-type leaving struct {
-	topics  []string
-	through uint64
-	ended   []string
-}
-
-// placeDeferred follows arrange, for a client that has topics.
-func (q *sequel) placeDeferred(p *Proxy, topics []string) (err error) {
-	leaves := map[string]bool{}
-	for _, o := range q.deferred {
-		leaves[grip.Topic(grip.WebSocketFormat, o.control.Channel)] = o.unsubscribes()
-	}
-	topics = slices.DeleteFunc(slices.Clone(topics), func(topic string) bool { return !leaves[topic] })
-	if len(topics) > 0 && !slices.Equal(topics, q.leaving.topics) {
-		q.leaving.through, err = p.placeOfEnd(q.ending, topics)
-	}
-	q.leaving.topics = topics
-	return err
-}
-
-// yield takes a step towards opening the gate, if it can. It needs the lock.
-func (o *outbox) yield() bool {
-	if l := o.gate.leaving; l != nil && len(l.topics) > 0 {
-		if o.gate.through < l.through {
-			o.gate.through = l.through
-			return true
-		} else if o.topics.Owed(l.through) {
-			return false
-		}
-		for _, topic := range l.topics {
-			o.topics.Drop(topic)
-		}
-		l.topics, l.ended = nil, append(l.ended, l.topics...)
-	}
-	o.gate = openGate
-	return true
 }
 
 func (q *sequel) close() {

@@ -68,7 +68,7 @@ func (p *Proxy) openSocket(w http.ResponseWriter, r *http.Request) {
 
 	s := &socket{socketState: saved.Socket}
 	if s.plan, err = s.prepare(a.header, events[1:]); err == nil && a.sequel != nil {
-		s.orders, err = a.sequel.arrange(s.orders)
+		s.orders, err = a.sequel.arrange(p, s.orders)
 	}
 	if err == nil {
 		err = s.place(p, before, a.sequel, nil)

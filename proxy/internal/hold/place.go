@@ -7,16 +7,16 @@ import (
 	"time"
 
 	"github.com/tidewater/relay/fanout"
-	"github.com/tidewater/relay/fanout/backbone"
 	"github.com/tidewater/relay/proxy/internal/awake"
 )
 
-// What the backend says of a client's channels has a place in the log. A subscription begins
-// at the head that the log gave before the request. An unsubscription, or a close, comes at its head when the answer arrived:
+// What the backend says has a place in the log. A subscription begins at the head that the log gave before the request.
+// A reply, an unsubscription or a close follows the first head that the log gives after it is read:
 //
-//	look, request, ..., answer, placeOfEnd
+//	look, request, ..., answer, look
 //
-// So a client misses nothing that is published while the backend is dealing with it.
+// So a client misses nothing that is published while the backend is dealing with it. No place is exact,
+// since a publication just before an answer and one just after it can reach the proxy alike.
 
 // How long the log may be silent before a request goes ahead without its head.
 const (
@@ -25,48 +25,18 @@ const (
 	plainPatience = 500 * time.Millisecond // for a plain request, which seldom needs the log, and can often be made again
 )
 
-// prompt is how soon the log must give its head for that to be an answer's place.
-const prompt = 25 * time.Millisecond
-
-// clockMargin is more than a reading of the log's clock runs ahead, which is by the way there.
-const clockMargin = 100 * time.Millisecond
+// tolerance is how long after its answer a channel may end.
+const tolerance = time.Second
 
 var errStartInDoubt = errNoLog.because(errors.New("a new channel has a message that may be older than its request"))
 
-var errEndInDoubt = errNoLog.because(errors.New("its clock was set, and a channel has a message that may be newer than the answer that ends it"))
-
-// A logClock is a backbone.Clock, which a test may watch.
-type logClock interface {
-	Now() backbone.Moment
-	HeadAt(ctx context.Context, m backbone.Moment, low, high uint64) (least, most uint64, err error)
-}
+var errEndInDoubt = errDoubt.because(errors.New("the log or the client was slow, and it has a message that may be newer than the answer that ends it"))
 
 // A sighting is the log's head as the hub knew it.
 type sighting struct {
 	head  fanout.Position
 	stale bool            // the log may have had more
 	asked fanout.Position // see wait
-	sent  arrival         // of the request, if it is stale
-}
-
-// mend finds the head that a stale sighting has missed, by the log's clock. It fails if a message of topics is too near to tell.
-func (s *sighting) mend(p *Proxy, topics []string) (err error) {
-	if !s.stale {
-		return nil
-	}
-	earlier, surely := s.sent, s.head
-	earlier.at.Time = earlier.at.Add(-clockMargin)
-	if surely.After, err = p.placeOfEnd(earlier, topics); err != nil {
-		return err
-	} else if s.head.After, err = p.placeOfEnd(s.sent, topics); err != nil {
-		return err
-	}
-	s.asked.After = max(s.asked.After, s.head.After)
-	found, err := p.hasMessage(topics, surely, s.head.After)
-	if found {
-		err = errStartInDoubt
-	}
-	return err
 }
 
 // A question is the oldest that the log may have yet to answer.
@@ -163,45 +133,43 @@ func (p *Proxy) placeNow() (uint64, error) {
 
 // An arrival is an answer's, or that of a long one's first part.
 type arrival struct {
-	known fanout.Position
-	at    backbone.Moment
-	head  uint64    // the log's next
-	heard time.Time // when that came; zero if it has not
+	known fanout.Position // is older than the answer
+	due   awake.Limit     // a pause does not count, as it does not if the answer comes during one
+	head  uint64          // the log's, once the answer's last order to end something had been read
+	heard bool
+	late  bool // that head came after it was due
 }
 
 func (p *Proxy) arrive() arrival {
-	return arrival{known: p.hub.Latest(), at: p.clock.Now()} // in this order, or a pause between them would let a later message in
+	return arrival{known: p.hub.Latest(), due: awake.After(tolerance)}
 }
 
-// arriveInPart is for an answer that may yet end a channel.
-func (p *Proxy) arriveInPart() arrival {
-	a := p.arrive()
-	if s := p.look(shortPatience, nil); !s.stale {
-		a.head, a.heard = s.head.After, time.Now()
-	}
-	return a
+// hear places an order of a long answer as soon as it is read, though it is obeyed only after the last part.
+func (a *arrival) hear(p *Proxy) {
+	s := p.look(shortPatience, nil)
+	a.head, a.heard, a.late = s.head.After, !s.stale, a.due.Passed()
 }
 
-// placeOfEnd is the head that followed a, less what was published while it waited for a slow log. It fails if a message of topics is in doubt.
-func (p *Proxy) placeOfEnd(a arrival, topics []string) (_ uint64, err error) {
-	if a.heard.IsZero() {
-		a.head, err = p.placeNow()
-		a.heard = time.Now()
+// placeOfEnd returns where topics end. It fails if that is too long after a, and one of them has a message in between.
+func (p *Proxy) placeOfEnd(a arrival, topics []string) (head uint64, err error) {
+	if head = a.head; !a.heard {
+		head, err = p.placeNow()
+		a.late = a.due.Passed()
 	}
-	known, head := a.known, a.head
-	if err != nil || head == known.After || a.heard.Sub(a.at.Time) < prompt {
+	if err != nil || head == a.known.After || len(topics) == 0 || !a.late {
 		return head, err
 	}
-	ctx, cancel := awake.WithTimeout(context.Background(), p.Timeout)
-	defer cancel()
-	if known.After, head, err = p.clock.HeadAt(ctx, a.at, known.After, head); err != nil {
-		return 0, errNoLog
-	} else if known.After == head {
-		return head, nil
-	}
-	found, err := p.hasMessage(topics, known, head)
+	found, err := p.hasMessage(topics, a.known, head)
 	if found {
 		err = errEndInDoubt
 	}
 	return head, err
+}
+
+// placeOfReply returns zero once the log has been silent for long, since a client's own calls must not depend on it.
+func (p *Proxy) placeOfReply() uint64 {
+	if s := p.look(shortPatience, nil); !s.stale {
+		return s.head.After
+	}
+	return 0
 }

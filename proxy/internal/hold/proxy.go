@@ -52,7 +52,6 @@ type Config struct {
 type Proxy struct {
 	Config
 	hub               *fanout.Hub
-	clock             logClock
 	question          atomic.Pointer[question] // see look
 	joins             atomic.Bool              // the backend has subscribed a WebSocket after its OPEN
 	holdsUnrepeatable atomic.Bool              // it has made a stream of a request that is not a bare GET
@@ -84,11 +83,7 @@ func New(ctx context.Context, log *backbone.Client, config Config) (*Proxy, erro
 	if err != nil {
 		return nil, err
 	}
-	clock, err := log.NewClock(ctx)
-	if err != nil {
-		return nil, err
-	}
-	p := &Proxy{Config: config, clock: clock}
+	p := &Proxy{Config: config}
 	p.log.Store(created.UnixNano())
 	p.grace.Store(int64(answerGrace))
 	p.turns = make(chan struct{}, config.Calls)

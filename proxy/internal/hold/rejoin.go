@@ -70,7 +70,7 @@ func (o *outbox) endWait() (asked fanout.Position) {
 // pollBacklog needs the lock.
 func (o *outbox) pollBacklog() {
 	switch w := o.wait; {
-	case w == nil || o.conn.Backlog() == 0:
+	case w == nil || o.conn.Backlog() == 0 && len(o.replies) == 0:
 	case w.poll == nil:
 		w.poll = time.AfterFunc(backlogDelay, o.deliver)
 	default:
@@ -91,7 +91,7 @@ func (s *socket) rejoins(topics []string) (rejoined []string) {
 	return rejoined
 }
 
-// releaseHeld goes before any other answer, whose handler may have published those messages first.
+// releaseHeld goes before a failure, or an answer that has no place in the log. Its handler may have published those messages first.
 func (o *outbox) releaseHeld() {
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -106,10 +106,10 @@ func (s *socket) placeRejoins(before sighting, topics []string) error {
 	rejoined := s.rejoins(topics)
 	if len(rejoined) == 0 {
 		return nil
-	} else if err := before.mend(s.proxy, rejoined); err != nil {
+	} else if _, err := s.proxy.placeOf(before, rejoined); err != nil {
 		return err
 	}
-	if s.Behind = before.head.After; s.Through > 0 { // or the end of another channel would bring these forward
+	if s.Behind = before.head.After; s.Through > 0 { // or the wait for the other channels would bring these forward
 		s.Again = map[string]uint64{}
 		for _, topic := range rejoined {
 			s.Again[topic] = max(before.head.After, s.lastSent())

@@ -1,13 +1,16 @@
 package hold_test
 
 import (
+	"fmt"
 	"io"
+	"net"
 	"net/netip"
 	"testing"
 	"time"
 
+	"github.com/coder/websocket"
+
 	"github.com/tidewater/relay/fanout/backbone/backbonetest"
-	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/proxy/internal/hold"
 )
 
@@ -21,9 +24,12 @@ func TestNoOlderUpdateFollowsASnapshotThatWasAskedForInACut(t *testing.T) {
 	w.publish("news", "older")
 	w.answerNext(path.Release, rejoin+snapshot)
 	c.send("join")
-	c.expect("older", "snapshot")
-	w.publish("news", "next")
-	c.expect("next")
+	for { // the update may as well be newer than the snapshot, so there is no right order
+		if _, got, err := c.ws.Read(w.ctx); string(got) != "older" {
+			w.equal(websocket.CloseStatus(err), websocket.StatusInternalError)
+			return
+		}
+	}
 }
 
 func TestACloseThatFollowsAMessageIsAnsweredThoughTheBackendStaysAway(t *testing.T) {
@@ -81,15 +87,88 @@ func TestAHalfClosedClientThatMissesItsRepliesGetsNoCleanClose(t *testing.T) {
 
 func TestAReplyFollowsWhatItsProxyHasYetToHearOf(t *testing.T) {
 	t.Parallel()
-	bug := testkit.KnownBug(t, "G25")
+	for name, test := range map[string]struct{ channel, controls string }{
+		"alone":            {"news", ""},
+		"with a subscribe": {"news", command("subscribe", "lobby")},
+		"with a snapshot":  {"hall", rejoin},
+		"with a close":     {"news", event("CLOSE", "")},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, hold.Config{Timeout: patience})
+			path := w.cutOffLog()
+			c := w.dial("")
+			c.control(`{"type":"subscribe","channel":"hall"}`)
+			w.onceRead(func() { path.Hold(); w.publish(test.channel, "part") })
+			c.send("say " + event("TEXT", "m:done") + test.controls)
+			w.awaitAnswer()
+			path.Release()
+			c.expect("part", "done")
+		})
+	}
+}
+
+// fallBehind gives the world a client that has pages waiting in the proxy. It reads nothing until it is told to.
+func (w *world) fallBehind(count int) (client, *net.TCPConn) {
+	narrow := w.narrowPath()
+	c, conn := w.dialRaw()
+	narrow(conn)
+	for i := range count {
+		w.publish("news", page(i, 32<<10))
+	}
+	return c, conn
+}
+
+func TestAClientThatIsBehindIsHeardWhileItsRepliesWait(t *testing.T) {
+	t.Parallel()
+	for _, moves := range []bool{false, true} {
+		const count, calls = 40, 5
+		w := newWorld(t, hold.Config{Timeout: patience})
+		c, _ := w.fallBehind(count)
+		for i := range calls {
+			w.onceRead(func() { w.publish("news", fmt.Sprint("part", i)) })
+			c.send(fmt.Sprint("reply", i))
+			w.expectHeard(fmt.Sprintf("TEXT reply%d ada", i))
+			if moves && i%2 == 1 {
+				w.move()
+			}
+		}
+		c.expectPages(count, 32<<10)
+		for parts, replies := 0, 0; replies < calls; {
+			if got := c.read(); got == fmt.Sprint("part", parts) {
+				parts++
+			} else if replies++; got != fmt.Sprint("reply", replies-1) || parts < replies {
+				t.Fatalf("after %d parts, reply %d is %q", parts, replies-1, got)
+			}
+		}
+		c.echo("next")
+	}
+}
+
+func TestAHalfClosedClientGetsAllThatWasConfirmed(t *testing.T) {
+	t.Parallel()
+	for _, moves := range []bool{false, true} {
+		const count = 40
+		w := newWorld(t, hold.Config{Timeout: patience})
+		_, conn := w.fallBehind(count)
+		w.check(conn.CloseWrite())
+		if w.expectHeard("DISCONNECT  ada"); moves {
+			w.move()
+		}
+		for i := range count {
+			w.expectBytes(conn, "\x81\x7e\x80\x00"+page(i, 32<<10))
+		}
+		w.expectBytes(conn, "\x88\x02\x03\xe8")
+	}
+}
+
+func TestAHalfCloseIsNotAnsweredCleanlyIfTheLogStaysAway(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, hold.Config{Timeout: patience})
 	path := w.cutOffLog()
-	c := w.dial("")
-	c.echo("first")
-	w.answerNext(func() { path.Hold(); w.publish("news", "part") }, event("TEXT", "m:done"))
-	c.send("go")
-	if c.read() != "part" {
-		bug.Errorf("the reply came first")
-	}
-	path.Release()
+	_, conn := w.dialRaw()
+	path.Hold()
+	w.publish("news", "a")
+	w.check(conn.CloseWrite())
+	w.expectBytes(conn, "\x88\x23\x03\xf3the message log cannot be reached")
 }

@@ -38,7 +38,7 @@ func (p *Proxy) closeAll() (left int) {
 	for _, value := range p.sockets.Range {
 		s := value.(*socket)
 		s.mu.Lock()
-		if s.topics != nil && s.Closing == nil && (!s.answering || s.stopping.hasStalled(s.conn)) {
+		if s.topics != nil && s.Closing == nil && (!s.answering && len(s.replies) == 0 || s.stopping.hasStalled(s.conn)) {
 			s.end(grip.Closing(uint16(relayws.StatusGoingAway), ""))
 		}
 		s.mu.Unlock()
