@@ -30,12 +30,9 @@ const (
 	replacedTimeout = 15 * time.Second
 )
 
-// Tests shorten these.
-var (
-	retireTimeout = 30 * time.Second
-	// silenceTimeout is how long a proxy that is stopping, and so refuses new clients, waits for a host that answers nothing. It is the usual grace period.
-	silenceTimeout = time.Minute
-)
+var retireTimeout = 30 * time.Second // tests shorten it
+
+var errStopTimeout = errors.New("--stop-timeout has passed, so it gives up what it still owes to clients and to the backend")
 
 func main() {
 	// Hooks send SIGHUP after a renewal, which the proxy sees by itself. And connections outlive whoever reads its stderr.
@@ -57,6 +54,9 @@ func exit(status int, err error) {
 func run(o options) error {
 	stopped, release := signal.NotifyContext(context.Background(), syscall.SIGTERM, os.Interrupt)
 	context.AfterFunc(stopped, release) // a second signal ends it at once
+	if o.stopTimeout > 0 {
+		context.AfterFunc(stopped, func() { awake.AfterFunc(o.stopTimeout, func() { exit(1, errStopTimeout) }) })
+	}
 	go relay.SaveWakeups(stopped)
 	starting, cancel := context.WithTimeout(stopped, startTimeout)
 	defer cancel()
@@ -147,7 +147,6 @@ func retire(proxy *hold.Proxy, ln relay.Listener) error {
 	offering, stopOffering := context.WithCancel(context.Background())
 	defer stopOffering()
 	go func() { _ = ln.Retire(offering) }() // a proxy that starts meanwhile takes over what is owed
-	go resetSilent(offering, ln, silenceTimeout)
 	if closed, _ := proxy.Stop(context.Background()); !closed {
 		err = within(moveTimeout)
 	}
@@ -156,13 +155,4 @@ func retire(proxy *hold.Proxy, ln relay.Listener) error {
 		worker.Beneath(ln).AwaitDelivery() // after the exit, the kernel would answer a ping with a reset, and drop the rest
 	}
 	return err
-}
-
-// resetSilent keeps giving up the clients that have vanished, until ctx ends. TCP would take a quarter of an hour.
-func resetSilent(ctx context.Context, ln relay.Listener, limit time.Duration) {
-	base, ok := worker.Beneath(ln).(interface{ ResetSilent(time.Duration) int })
-	for began, start := time.Now(), awake.After(0); ok && ctx.Err() == nil; time.Sleep(time.Second) {
-		pauses := start.Left() + time.Since(began)
-		hold.CountVanished(base.ResetSilent(limit + pauses))
-	}
 }

@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"net/url"
 	"os"
+	"time"
 
 	"github.com/tidewater/relay/fanout/door"
 	"github.com/tidewater/relay/proxy/internal/hold"
@@ -21,6 +22,7 @@ type options struct {
 	listen, listenTLS, cert, key string
 	publish, metrics             string
 	publishWithoutKey            bool
+	stopTimeout                  time.Duration
 
 	nats, natsCredentials, natsCA string
 	dataDir, logSecret            string
@@ -56,6 +58,9 @@ func parseOptions(args []string) (o options, err error) {
 	flags.DurationVar(&o.Timeout, "backend-timeout", 0, fmt.Sprintf("how long the backend may take to answer a request (default %v), or to ask for a WebSocket's events (default %v)", hold.DefaultRequestTimeout, hold.DefaultTimeout))
 	flags.DurationVar(&o.Outage, "backend-outage", hold.DefaultOutage, "how long a client with messages waits for a backend that cannot be reached, before it is closed")
 	flags.IntVar(&o.Calls, "backend-calls", hold.DefaultCalls, "the most requests with WebSocket events that the backend has at once")
+	// A limit is off since it loses what is still owed, and TCP ends a client that has gone within a quarter of an hour. Give one where a stop must
+	// not wait for that, or for a backend that is away. There is no gain to measure. See journal/decisions/a-silent-client-is-left-to-tcp.md.
+	flags.DurationVar(&o.stopTimeout, "stop-timeout", 0, "how long after SIGTERM it may go on, before it gives up what it still owes (default: no limit)")
 	flags.StringVar(&o.nats, "nats", "", "the log's NATS `servers`, with commas between; by default, this process runs the log")
 	flags.StringVar(&o.natsCredentials, "nats-credentials", "", "a NATS credentials `file`")
 	flags.StringVar(&o.natsCA, "nats-ca", "", "the PEM `file` of the authority for your NATS's certificates, if the system does not trust it")
@@ -82,6 +87,8 @@ func parseOptions(args []string) (o options, err error) {
 		return o, errors.New("--listen-tls needs --cert and --key")
 	case o.Timeout < 0 || o.Outage <= 0 || o.Calls <= 0:
 		return o, errors.New("--backend-timeout, --backend-outage and --backend-calls must be positive")
+	case o.stopTimeout < 0:
+		return o, errors.New("--stop-timeout cannot be negative")
 	case o.publish != "" && len(o.Secret) == 0 && !o.publishWithoutKey && !isLoopback(o.publish):
 		return o, fmt.Errorf("publishing on %s needs a key: set $%s", o.publish, secretVariable)
 	case o.retention != 0 && o.retention < 1<<20:

@@ -50,9 +50,6 @@ func classify(err error) error {
 	return errFailed.because(err)
 }
 
-// CountVanished counts clients that a proxy has reset as it stops.
-func CountVanished(n int) { failures.WithLabelValues(string(errStalled)).Add(float64(n)) }
-
 // A dead backend fails every connection at once.
 var warnings = rate.NewLimiter(rate.Every(time.Second), 20)
 

@@ -117,6 +117,7 @@ func TestAPauseOfTheProxyIsNotAClientsTime(t *testing.T) {
 	}
 	w := newWorld(t, hold.Config{Timeout: patience})
 	w.proxies[0].SetStall(20 * time.Second)
+	w.proxies[0].SetIdleTime(30 * time.Second)
 	w.flood()
 	silent := w.fleet.Dial(w.here)
 	download := w.askRaw(w.fleet.Dial(w.here), "/", "1.1")

@@ -15,9 +15,7 @@ import (
 
 // These limits take the place of net/http's deadlines, which count a pause of the proxy, and end a transfer that is moving.
 const (
-	// headTimeout is for a new client's first request to come as far as its body.
-	headTimeout = 30 * time.Second
-	// idleTimeout is the same for each later one.
+	// idleTimeout is for each request to come as far as its body. A new client has as long, since its silence may be a cut, and TCP ends one that has gone.
 	idleTimeout = 10 * time.Minute
 	// StallTimeout ends a response that the client has stopped taking, or the backend has stopped sending. A slow reader's
 	// window stays shut for minutes, and a cut that the gateway survives keeps its peers silent for as long.
@@ -52,11 +50,8 @@ func (p *Proxy) Attend(server *http.Server) {
 		c := &client{Wire: WireOf(inner), proxy: p, served: conn}
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		if c.taking = awake.NewStall(c.traffic, c.cutStalled); inner.Resumed() {
-			c.awaitHead(laterHead)
-		} else {
-			c.awaitHead(firstHead)
-		}
+		c.taking = awake.NewStall(c.traffic, c.cutStalled)
+		c.awaitHead()
 		p.clients.Store(conn, c)
 		return context.WithValue(ctx, clientKey{}, c)
 	}
@@ -108,10 +103,22 @@ func (c *client) enter(state http.ConnState) {
 	case http.StateActive:
 		_ = c.served.SetReadDeadline(time.Time{}) // closeIfIdle may have come just too late
 	case http.StateIdle:
-		c.awaitHead(laterHead)
+		c.awaitHead()
 	default:
 		c.proxy.clients.Delete(c.served)
 	}
+}
+
+// awaitHead needs the lock.
+func (c *client) awaitHead() {
+	wait := c.waits
+	c.idle = awake.AfterFunc(cmp.Or(time.Duration(c.proxy.IdleTime.Load()), idleTimeout), func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if c.waits == wait {
+			c.expire()
+		}
+	})
 }
 
 // closeIfIdle leaves that to net/http, so that a request is either answered or never begun.

@@ -29,7 +29,7 @@ type Proxy struct {
 	Refuse    func(http.ResponseWriter, *http.Request, error)
 	Report    func(err error, client string) // of a response that is cut
 
-	Stall, UploadTime atomic.Int64 // in place of StallTimeout and uploadTimeout, for tests
+	Stall, UploadTime, IdleTime atomic.Int64 // in place of StallTimeout, uploadTimeout and idleTimeout, for tests
 
 	clients sync.Map // of *client, by what net/http serves
 }

@@ -2,11 +2,6 @@
 
 package pass
 
-import (
-	"net"
-	"time"
-)
+import "net"
 
 func traffic(net.Conn) uint64 { return 0 }
-
-func silence(net.Conn) (ofAll, ofData time.Duration) { return 0, 0 }
