@@ -52,8 +52,8 @@ func listen(o options) (listeners []relay.Listener, err error) {
 
 // serveAPIs serves publish calls and metrics, which do not move.
 func serveAPIs(o options, log *backbone.Client) (stop func(), err error) {
-	var servers []*http.Server
-	start := func(config net.ListenConfig, address string, serve func(net.Listener) *http.Server) error {
+	var stops []func()
+	start := func(config net.ListenConfig, address string, serve func(net.Listener) (stop func())) error {
 		if address == "" {
 			return nil
 		}
@@ -61,7 +61,7 @@ func serveAPIs(o options, log *backbone.Client) (stop func(), err error) {
 		if err != nil {
 			return err
 		}
-		servers = append(servers, serve(ln))
+		stops = append(stops, serve(ln))
 		return nil
 	}
 	secret, shared := o.Secret, net.ListenConfig{}
@@ -81,11 +81,15 @@ func serveAPIs(o options, log *backbone.Client) (stop func(), err error) {
 	if len(secret) == 0 && !o.publishWithoutKey {
 		publishing = publish.OwnUsers(publishing)
 	}
-	servePublishing := func(ln net.Listener) *http.Server { return api.Serve(ln, seats, hasKey, publishing) }
-	err = errors.Join(start(shared, o.publish, servePublishing), start(net.ListenConfig{}, o.metrics, api.ServeMetrics))
+	servePublishing := func(ln net.Listener) func() { return api.Serve(ln, seats, hasKey, publishing).Stop }
+	serveMetrics := func(ln net.Listener) func() {
+		server := api.ServeMetrics(ln)
+		return func() { _ = server.Shutdown(context.Background()) }
+	}
+	err = errors.Join(start(shared, o.publish, servePublishing), start(net.ListenConfig{}, o.metrics, serveMetrics))
 	return func() {
-		for _, server := range servers {
-			_ = server.Shutdown(context.Background()) // each call has limits of its own
+		for _, stop := range stops {
+			stop()
 		}
 	}, err
 }

@@ -33,19 +33,20 @@ func Conn(r *http.Request) net.Conn { return callerOf(r).conn }
 
 // ServeMetrics serves the process's metrics in the background.
 func ServeMetrics(ln net.Listener) *http.Server {
-	return Serve(ln, MetricsSeats, func(*http.Request) bool { return false }, promhttp.Handler())
+	return Serve(ln, MetricsSeats, func(*http.Request) bool { return false }, promhttp.Handler()).Server
 }
 
 // Serve serves in the background. Each caller takes one of the seats until one of its requests is trusted.
-func Serve(ln net.Listener, seats int, trusts func(*http.Request) bool, handler http.Handler) *http.Server {
+func Serve(ln net.Listener, seats int, trusts func(*http.Request) bool, handler http.Handler) *Server {
 	callers := lobby.New(seats)
-	server := &http.Server{
+	s := &Server{port: ln, ended: make(chan struct{})}
+	s.Server = &http.Server{
 		ReadTimeout: ReadTimeout, IdleTimeout: 10 * time.Minute, MaxHeaderBytes: 16 << 10,
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
 			return context.WithValue(ctx, callerKey{}, &caller{conn: conn})
 		},
 		ConnState: func(conn net.Conn, state http.ConnState) {
-			if state == http.StateClosed {
+			if s.enter(conn, state); state == http.StateClosed {
 				callers.Leave(conn)
 			}
 		},
@@ -54,14 +55,21 @@ func Serve(ln net.Listener, seats int, trusts func(*http.Request) bool, handler 
 				callers.Admit(c.conn)
 				c.trusted = true
 			}
+			Conn(r).(*patientConn).silent.Store(nil) // the request may have been read with the one before
+			if s.stopping.Load() {
+				w.Header().Set("Connection", "close")
+			}
 			handler.ServeHTTP(w, r)
 		}),
 	}
-	go func() { _ = server.Serve(gentleListener{callers.Listen(patientListener{ln}), ln}) }()
-	return server
+	go func() {
+		defer close(s.ended)
+		_ = s.Serve(gentleListener{callers.Listen(patientListener{ln}), ln})
+	}()
+	return s
 }
 
-// A gentleListener's Close leaves the lobby's callers to the server, whose Shutdown finishes their calls.
+// A gentleListener's Close leaves the lobby's callers to the server, whose Stop finishes their calls.
 type gentleListener struct {
 	net.Listener
 	port net.Listener

@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewater/relay/proxy/internal/awake"
@@ -26,6 +27,7 @@ func (l patientListener) Accept() (net.Conn, error) {
 // A patientConn's limits do not count a pause of this process.
 type patientConn struct {
 	net.Conn
+	silent atomic.Pointer[awake.Limit] // when a stop may close it; nil from the first byte of a request until its answer
 
 	mu    sync.Mutex
 	limit awake.Limit // for reading
@@ -42,7 +44,10 @@ func (c *patientConn) SetReadDeadline(t time.Time) error {
 
 func (c *patientConn) Read(p []byte) (int, error) {
 	for {
-		if n, err := c.Conn.Read(p); !errors.Is(err, os.ErrDeadlineExceeded) || !c.extend() {
+		if n, err := c.Conn.Read(p); n > 0 {
+			c.silent.Store(nil)
+			return n, err
+		} else if !errors.Is(err, os.ErrDeadlineExceeded) || !c.extend() {
 			return n, err
 		}
 	}
